@@ -1,12 +1,9 @@
 # Every folder with Go code of its own module; test programs and pinned tools are not among them.
 MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path '*/testdata/*' -not -path './tools/*' | sort))
 
-# A few tests make network namespaces or a setgid binary, and run only for root.
-ROOT := $(if $(filter 0,$(shell id -u)),root)
-
 export CGO_ENABLED := 0
 
-.PHONY: build demo test lint bench measure-reruns clean
+.PHONY: build demo check test soak lint bench measure-reruns clean
 
 build: ## one static binary, bin/reprise
 	go build -trimpath -o bin/reprise ./cmd/reprise
@@ -17,26 +14,15 @@ demo: build ## from a double booking to its cause, in three clusters on this mac
 	go build -o bin/demo ./examples/demo
 	bin/demo $(ARGS)
 
-# How many whole fleets a test may have up at once.
-FLEETS := $(shell echo $$(($$(nproc) / 6 + 1)))
+# test/run/tiers.go lists the steps of each tier. STEPS names some of them, to run only those.
+check: ## vet, the house rules and the short tests
+	go run ./test/run check $(STEPS)
 
-# The simulation runs the seeds from 1 to this, on any machine.
-SEEDS := 256
+test: build ## vet, lint and the tests that need only Go; with FULL=1, also those that need root or other programs
+	go run ./test/run $(if $(FULL),full,test) $(STEPS)
 
-# The simulation, the conformance suite and whole fleets run by themselves, after the rest, so that
-# a small machine holds one at a time. The last two build what they test, which Go's test cache cannot see.
-test: build lint ## everything, the end-to-end tests included
-	@set -e; for module in $(MODULES); do \
-		packages=$$(go -C $$module list ./... | grep -Ev '/test/(simulation|conformance|fleet)$$|/promises$$'); \
-		go -C $$module test -timeout 30m $$packages; \
-	done
-	go test -timeout 40m ./test/simulation -seeds $(SEEDS)
-	go test -timeout 40m -count 1 -parallel $$(($$(nproc) / 2 + 2)) -tags "$(ROOT)" ./test/conformance
-	go test -timeout 40m -count 1 -parallel $$(($$(nproc) / 2 + 2)) ./test/conformance -go go1.27.3 -grpc v1.81.1
-	go test -timeout 60m -count 1 -parallel $(FLEETS) -tags "$(ROOT)" ./test/fleet
-	go -C test/promises test -timeout 60m -count 1 -parallel $(FLEETS) .
-	$(MAKE) demo ARGS=-page=false
-	go run ./test/known
+soak: ## long storms on fresh seeds, planted bugs, and the known issues
+	go run ./test/run soak $(STEPS)
 
 lint: bin/golangci-lint ## gofmt, go vet, staticcheck and more: see .golangci.yml
 	@set -e; for module in $(MODULES); do \

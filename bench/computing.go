@@ -70,19 +70,19 @@ func (b *computingBench) compare(ctx context.Context, f *figures, s workload) er
 		f.add(prefix+"stock p99, ms", stock[i].Latency.P99)
 		f.add(prefix+"added at p99, ms", recorded[i].Latency.P99-stock[i].Latency.P99).AtMost = 2
 		f.add(prefix+"more failed than stock", float64(recorded[i].Errors-stock[i].Errors))
-		f.add(prefix+"time in no hole, %", 100*exact[i])
+		f.add(prefix+"time exact, %", 100*exact[i])
 	}
 	return nil
 }
 
-// measure also returns the share of each phase in which no process was in a hole.
+// measure also returns the share of each phase in which every process was exact.
 func (b *computingBench) measure(ctx context.Context, s workload, recorded bool) (seen [2]traffic, exact [2]float64, err error) {
 	d, send, err := s.start(ctx, recorded)
 	defer d.stop()
 	for i := 0; i < len(seen) && err == nil; i++ {
 		finish := sampleEvery(ctx, 100*time.Millisecond, func() (float64, error) {
 			for _, service := range d.services {
-				if ring, err := ringOf(service.Pid); !recorded || err != nil || ring.LostSince != 0 {
+				if ring, err := ringOf(service.Pid); !recorded || err != nil || !ring.Exact() {
 					return 0, nil
 				}
 			}

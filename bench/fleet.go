@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"reprise.dev/reprise/internal/standin/topology"
+	"reprise.dev/reprise/internal/devcluster/topology"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"reprise.dev/reprise/internal/standin/topology"
+	"reprise.dev/reprise/internal/devcluster/topology"
 )
 
 // injected has a fault of every kind. Each is completed with a process's name and a length.

@@ -49,10 +49,10 @@ func (b *outgrowBench) rush(ctx context.Context, f *figures, build string) error
 	if _, err := d.call(ctx, warmUp, b.rate/10); err != nil {
 		return err
 	}
-	// send also tells how long it was until the process was in a hole, or out of one.
-	send := func(name string, length time.Duration, rate int, hole bool) (seconds float64, err error) {
+	// send also tells how long it was until the process had left its core, or was exact again.
+	send := func(name string, length time.Duration, rate int, spreads bool) (seconds float64, err error) {
 		finish := sampleEvery(ctx, look, func() (float64, error) {
-			if ring, err := ringOf(d.services[0].Pid); err == nil && (ring.LostSince != 0) == hole {
+			if ring, err := ringOf(d.services[0].Pid); err == nil && ring.Exact() != spreads {
 				return 1, nil
 			}
 			return 0, nil

@@ -10,7 +10,7 @@ import (
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -104,7 +104,7 @@ func checkWhy(in *inspect.Inspector, first, second, relation string) error {
 				return
 			}
 		}
-	}, ends[0].ID, ends[1].ID)
+	}, ends[0].ID, ends[1].ID, nil)
 	if apart := relation == "concurrent" || relation == "unknown"; scan.Err == nil && (leads && relation != ordered || !leads && !apart) {
 		return fmt.Errorf("%s is said to be %s %s, and a chain between them is %v", first, relation, second, leads)
 	}

@@ -3,7 +3,7 @@
 Why Reprise is as it is. Each page takes one decision: the problem, the options with their numbers, the choice, and what failed on the way.
 For what was built, see [the architecture](../ARCHITECTURE.md). A test fails if a page is missing from this list.
 
-Each bug has a page too, in [bugs/](bugs/README.md).
+Each bug has a page too, in [bugs/](bugs/).
 
 ## One process
 
@@ -13,6 +13,7 @@ Each bug has a page too, in [bugs/](bugs/README.md).
 - [large-heaps.md](large-heaps.md): a checkpoint of a gigabyte that stops the service for a millisecond.
 - [gc-tail.md](gc-tail.md): keeping the collector and busy goroutines out of traffic's way, on one thread.
 - [outgrowing.md](outgrowing.md): taking all cores when one is too few, and giving them back.
+- [messages-level.md](messages-level.md): what a process records when it cannot be replayed, and when it switches.
 - [rpc-hooks.md](rpc-hooks.md): naming messages above TLS and framing.
 - [proving-exactness.md](proving-exactness.md): what a passing replay has to mean.
 - [stray-word.md](stray-word.md): one word of memory that differed, and why.
@@ -21,7 +22,9 @@ Each bug has a page too, in [bugs/](bugs/README.md).
 ## A fleet
 
 - [agreeing-on-tags.md](agreeing-on-tags.md): how two processes agree to use tags, with no round trip.
+- [links.md](links.md): one table of links, and a tag in a header that crosses NAT and proxies.
 - [clock.md](clock.md): order, cuts and happened-before, without vector clocks.
+- [clock-bounds.md](clock-bounds.md): ordering what passed outside the record by measured clocks, and closing a cut without them.
 - [clock-sync.md](clock-sync.md): keeping the fleet's time when wall clocks are wrong.
 - [collecting.md](collecting.md): from rings to chunks, with promises that survive a crash.
 - [simulation.md](simulation.md): whole fleets in virtual time, one run to a seed, and the five bugs that they showed.
@@ -30,10 +33,14 @@ Each bug has a page too, in [bugs/](bugs/README.md).
 - [payloads.md](payloads.md): why any are kept, and order only against keeping them all.
 - [store.md](store.md): recorders whose disks may be lost, rolled back or damaged.
 - [changing-recorders.md](changing-recorders.md): adding and retiring them under load.
+- [old-formats.md](old-formats.md): test data from each release, and reading 0.1 with no migration.
+- [full-disks.md](full-disks.md): fair shares of a disk, in place of deleting early.
 - [archive.md](archive.md): a copy that outlives its cluster.
 - [operations.md](operations.md): who tells the operator, and what a container changes.
 - [rights.md](rights.md): who may write, read and inject; the audit log; signed cuts.
 - [cut.md](cut.md): how a window is known to be whole.
+- [verdicts.md](verdicts.md): a verdict for each process, partial windows, and seals that are final.
+- [membership.md](membership.md): which hosts and peers a seal accounts for.
 - [wild-clocks.md](wild-clocks.md): a whole host that is far ahead of the fleet's time, or behind it.
 - [deleted-folder.md](deleted-folder.md): a service that outlives its ring, and the seal that left it out.
 - [scale.md](scale.md): what broke at 2,400 processes and at 1,000 hosts, and what did not.
@@ -46,7 +53,11 @@ Each bug has a page too, in [bugs/](bugs/README.md).
 - [queries.md](queries.md): `check`, `why` and a cold history, on billions of events.
 - [stopping.md](stopping.md): reaching any event quickly, going back, and Delve.
 - [export.md](export.md): spans that claim no more than is known.
+- [search-coverage.md](search-coverage.md): a search names whatever it cannot show to be plain.
+- [reading-files.md](reading-files.md): reading YAML and flags so that no value is dropped or changed.
 - [rerun.md](rerun.md): what answers a process once its log is no longer true.
+- [rerun-verdicts.md](rerun-verdicts.md): which guesses matter, why silence is no cure, and when a database's recorded answer holds.
+- [rerun-proxies.md](rerun-proxies.md): carrying a rerun's messages across proxies and NAT.
 - [rerun-speed.md](rerun-speed.md): a simulation on all cores that gives the same bytes on one.
 - [rerun-measures.md](rerun-measures.md): how often a delay of 1 µs removes an incident, and whether restarts invent one.
 - [rerun-overload.md](rerun-overload.md): what a rerun can copy of a fleet with too few cores, and how it owns up to the rest.
@@ -59,7 +70,11 @@ Each bug has a page too, in [bugs/](bugs/README.md).
 - [workload.md](workload.md): Larkspur, and keeping it from flattering the recorder.
 - [standin.md](standin.md): three clusters on one machine, without root.
 - [checking.md](checking.md): a truth that Reprise had no hand in, and the bugs that it showed.
+- [checking-runs.md](checking-runs.md): the seeds and counts of the checks of 0.1 to 0.5.
 - [hardening.md](hardening.md): a majority that forgets, forged tags, and a replay's memory.
 - [attacks.md](attacks.md): what a stranger, a neighbour, a host and a client could do, and could not.
 - [reading.md](reading.md): what reading every line found that no test had, and what stays hand-written.
 - [go-suite.md](go-suite.md): Go's own tests, recorded and replayed.
+- [test-tiers.md](test-tiers.md): which tests run together, and why fleets do not get half of the cores.
+- [one-driver.md](one-driver.md): one loop over the tape, and one pool of workers, for replay, stepping and reruns.
+- [test-review.md](test-review.md): whether each removed or changed test has a successor as strict, and a fresh try at breaking the fixes.

@@ -120,3 +120,74 @@ To look for it, 0.1 (f6d61c3) was built again and run under its own checker. All
 The last two were aimed at [S5](bugs/S5-deleted-ring.md) and [K4](bugs/K4-late-agent-then-deleted-folder.md). Those two, [D11](bugs/D11-restarted-host-seals-lost-events.md) and [D16](bugs/D16-lost-spool-seals-lost-events.md) all sealed time without its events under faults like this storm's, and are fixed. Nothing shows that the report was any of them.
 
 The third run found a mistake of the checker's. A restart killed only the nodes that it had listed, so a service that started just then ran on. Its host was then a hole, as documented, and the checker said NO HEALING, of 0.1 and of 0.4.0 (seed 506510960) alike. A restart now kills such a service too.
+
+## The check of 0.6
+
+A model made this check, separately from the work on the code, while the release was still changing. The machine had 32 cores and a load of 100 to 650, so the 2 ms was not judged.
+
+**The problem.** The audit knew only sealed windows and absent hosts. It excused every line of an absent host, and only checked that other time was refused. A partial window can lie in a new way, by listing too little.
+
+| Option | For | Against |
+|---|---|---|
+| Excuse a process if any gap names it | Simple | A gap of 1 ms would excuse a minute |
+| Compare gaps with the true time alone | Independent | Blind for 250 ms on each side of a gap |
+| **Do that, and demand a gap between the stamps of any two stored lines that were not neighbours** | The second test needs no margin | A gap that is up to 250 ms too short still passes |
+
+A gap names a process's life by an id that witnesses do not know. So a gap of one life excuses another life of that name at the same time.
+
+### The runs
+
+Each had a fresh seed and was run once. *Lines* are those that replays printed, and *at messages* those of them at that level. Windows overlap, so some lines count twice.
+
+| Test | Commit | Seed | Windows | Partial | Lines | At messages | Calls | Causal pairs | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| `TestStormAtTheMessagesLevel` | 7c57787 | 535149438 | 11 | 8 | 33,046 | 7,368 | 3,270 | 208,934 | Passed |
+| `TestHarshStormAtEveryLevel`, `-long 30s` | 7c57787 | 399461597 | 26 | 17 | 40,182 | 84 | 3,206 | 340,163 | Passed |
+| `TestLostHost` | 8120de8 | 173714922 | 10 | 4 | 20,609 | 0 | 1,177 | 172,465 | Passed |
+| `TestLostAgent` | 8120de8 | 173714922 | 12 | 6 | 21,771 | 0 | 1,751 | 186,881 | Passed |
+| `TestLostCluster` | 8120de8 | 173714922 | 11 | 3 | 25,879 | 0 | 1,549 | 204,015 | Passed |
+| `TestKilledAsItPrintsAtTheMessagesLevel` | f7f49b5 | 170820365 | 24 | 21 | 52,788 | 47,620 | 4,434 | 349,529 | Passed |
+| `TestHarshStorm` | 2f53357 | 158765222 | 10 | 5 | 33,558 | 0 | 3,099 | 260,936 | Passed |
+| `TestInjectedFaultsReproduce` | 2f53357 | 507263406 | 5 | 0 | 16,111 | 0 | 1,275 | 127,706 | Passed |
+
+`TestNoVerdictIsFalse` passed at 8459898, with seed 811946998. Of its 32 verdicts, 14 were true and 18 inconclusive.
+
+These runs failed, or did not end.
+
+| Test | Commit | Seed | What happened |
+|---|---|---|---|
+| `TestHarshStorm`, with the audit of 0.5 | 01dafbe | 2758128750 | It never sealed again after a host was replaced. `TestStorm`, `TestLostAgent` and `TestLostCluster` passed with that seed. |
+| `TestLostHost`, likewise | 01dafbe | 2758128750 | All four hosts were fenced before the fault, so the first partial span was not the one that the test wanted. Starvation is the likely cause. The test is unchanged, and can fail so again. |
+| `TestHarshStormAtEveryLevel` | 01dafbe | 489971296 | It never sealed again, for the same reason, and one run-up had an inversion. It was stopped during its audits, as was a storm at the messages level that had no complaint. |
+| `TestKilledAsItPrintsAtTheMessagesLevel` | 2d45ee2 | 624369104 | A replay printed a line that was never printed live. It was stopped during its audits. |
+| `TestHarshStorm` | 8120de8 | 173714922 | It was stopped during a `history` that had widened for minutes, with no complaint so far. |
+| `TestInjectedFaultsAtTheMessagesLevel` | 2f53357 | 1024541832 | The live effects were as demanded. The next sealed epoch took 63.8 s, which is at the limit. It was stopped during its audits, with no complaint so far. |
+
+One build had both new planted bugs, at 2f53357 with seed 104564799. The storm at the messages level said PASSED OFF for one and FALSE SEAL for the other. The older planted bugs were not run.
+
+### What it found
+
+1. **A line that was never printed was shown as real,** if its process was killed at the messages level between the record and the write. [It is fixed](bugs/N-unmade-line-on-all-cores.md). In the later run, six such lines were all marked.
+2. **Eight verdicts were false.** They were `absent` and confirmed, where the truth was `caused`. See below.
+3. **A host that lost its memory and its disk kept all later time partial,** until `hosts remove`. An agent now ends a dead incarnation of the same kernel by itself. After a real restart with no data folder, an operator is still needed.
+4. **A run-up held an effect 18 ms before its cause.** The cause passed through a third process just before its checkpoint, and then through a proxy. A client with measured clocks, 0d6c48b, ordered the same recording rightly.
+
+`TestNoVerdictIsFalse` did not find the false verdicts. A witness's request holds its vector clock, so a late request is never one that was recorded, and every outside answer is then a guess.
+A plainer program did, which is not in the repository. It wrote to a real Redis, PostgreSQL or HTTP store, and read 250 ms later. The write was then delayed by 800 ms, in 18 ways. Ten were rightly inconclusive at 8459898. These were false:
+
+- one store at two addresses, for Redis and for HTTP;
+- a self-join, a partition of a table, and two spellings of one timestamp or of one UUID;
+- a store that writes a file which the service reads, and one that calls the service back.
+
+At 11032bf all eight were inconclusive, on the same recording. [The known issue](bugs/N-rerun-trusts-a-view.md) says what is left.
+
+### The checker's own mistakes
+
+- It demanded `state` at a run-up's event at the messages level, in a sealed window. That is rightly refused.
+- It asked for the history of a request that was wholly missing, with no bound, and the search widened towards ten minutes. It now passes `--within` there.
+- After a first complaint, it deleted the windows of later ones.
+
+### Not checked, and next
+
+The scenarios across machines, far clocks, outgrowing, retention, keys and divergence were not run. Nor were `peers`, address translation, or a fall to the messages level under real overload; the tests gave orders for it.
+No storm of this check ran after 2f53357, so the last changes to 0.6 were not checked here. The storms were 30 s long, and all their hosts read one clock, so measured clocks were not tested. Next, run `TestKnownFault...` with partial windows and proxies, and move the plainer program into `TestNoVerdictIsFalse`.

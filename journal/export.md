@@ -22,9 +22,23 @@ Memory is then 64 events for each process, and the calls that are open. The pric
 
 An HTTP body has no marked end, and may go on long after its head. Dropping the rest would have passed off a fragment as the whole, so late parts become rows of their own.
 
-## Masks fail closed
+## What leaves the machine
 
-Masking by pattern looks fine until a body is binary, or cut short. Once any field is masked, a body that cannot be parsed is withheld.
+0.5 exported everything, less the values of the names in `--mask`. Four releases of fixes gave the mask 1,324 lines, and it still missed a value that was apart from its name.
+Worse, the default hid nothing, and a misspelt name hid nothing and exited 0.
+
+| Option | Verdict |
+|---|---|
+| More patterns, and a default list of secret names | No list of names or encodings is complete, and each miss is a leak. |
+| Keep bodies, and replace every value that is not allowed | Keys leak: a map may be keyed by a token or an e-mail address. |
+| **Copy only the scalars that are asked for, from what parses completely** | Chosen. A mistake hides too much, and is reported. |
+
+Encoders get an `event`, which one function fills in, so a field that is added to `inspect.Event` cannot leave by accident. Things that looked harmless and were not:
+an HTTP verb (any token), the tail of a `traceparent` of a later version, a gRPC status's text, the keys on the way to a value, and a rerun's label, which may name a file.
+A write that begins in mid-line can turn `pin_of_order=` into `order=`, so writes are joined into lines, and the first pair of a line whose start was not seen is dropped.
+
+OTLP's JSON is written here, and not by OpenTelemetry's `pdata`: the spans are streamed, and the test sends them to a real Jaeger. Requests are cut at 20 MB and not lower, so
+that every file which a collector took from 0.5 is still one request.
 
 ## Not done
 

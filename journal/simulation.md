@@ -9,7 +9,7 @@ three faults in the right order, so we wanted thousands of runs, each of which c
 |---|---|
 | A model of the protocol | `internal/seal` has one, and it had passed thousands of seeds. It cannot show what the real collector says, and every bug below lay there or between two packages. |
 | Rewrite the nodes as state machines without I/O | The surest way to determinism, and a rewrite of all of them. Not tried. |
-| **The real nodes in a `testing/synctest` bubble** | `agent.Run`, `recorder.Run`, `catalog.Publish` and `Catalog.Pull` as they are. The seams are a file system, a monotonic clock, a transport and etcd's client. |
+| **The real nodes in a `testing/synctest` bubble** | `agent.Run`, `recorder.Run`, `publisher.Run` and `Catalog.Pull` as they are. The seams are a file system, a monotonic clock, a transport and etcd's client. |
 
 A seed draws one or two clusters, two or three hosts, a spool size, skews (one wild clock in five seeds), and two to nine of 24 kinds of
 fault, which strike for 20 s: at once, or on a node's nth write, sync or call. Played processes keep the truth. An operator asks for

@@ -18,7 +18,7 @@ We took the last two, driven by one file. A cut holds bytes instead of resetting
 gives and is the harder case: an error tells a caller at once. A cut with `--for` stores its end time, so it heals even if the command has gone.
 
 The relay adds 0.8 ms to an 80 ms round trip, and one connection carries 216 MB/s over 90 ms each way
-(`go test -bench . ./internal/standin/relay`). The fleet's whole output is expected to be about 43 MB/s.
+(`go test -bench . ./internal/devcluster/relay`). The fleet's whole output is expected to be about 43 MB/s.
 
 ## One goroutine for all the children
 

@@ -13,7 +13,7 @@ spec:
       automountServiceAccountToken: false
       # The agent must own the host folder, which the kubelet makes for root. Recorded pods join its group.
       securityContext: {runAsUser: 0, runAsGroup: 7400}
-      tolerations: [{operator: Exists}] # a service on a node with no agent would be left out of every window
+      tolerations: [{operator: Exists}] # a service on a node with no agent would be an unknown peer
       priorityClassName: system-node-critical
       containers:
         - name: agent

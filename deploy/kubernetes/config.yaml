@@ -11,7 +11,6 @@ metadata: {name: reprise, namespace: reprise}
 data:
   config.yaml: |
     keys: /etc/reprise/keys
-    keep_size: 900GiB
     clusters:
       - name: us
         recorders:

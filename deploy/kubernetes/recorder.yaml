@@ -63,4 +63,4 @@ spec:
     - metadata: {name: data}
       spec:
         accessModes: [ReadWriteOnce]
-        resources: {requests: {storage: 1Ti}}
+        resources: {requests: {storage: 5Ti}} # for 800 processes and 72 hours; see "Sizing" in docs/runbook.md

@@ -1,4 +1,5 @@
 # Each alert has a row in docs/runbook.md. Scrape every agent, recorder and monitor as the job "reprise".
+# Where a target has its own label "cluster" or "host", Prometheus renames Reprise's to "exported_cluster" or "exported_host".
 groups:
   - name: reprise
     rules:
@@ -12,14 +13,24 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The last 20 minutes have a hole: {{ $labels.cause }}"}
       - alert: RepriseHostIsFenced
-        expr: max by (host) (reprise_host_fenced == 1 and reprise_host_lag_seconds < 3600)
+        expr: max by (host, exported_host) (reprise_host_fenced == 1)
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.host }} fell silent, so windows are partial."}
+        annotations: {summary: "{{ or $labels.exported_host $labels.host }} fell silent, so windows are partial."}
       - alert: RepriseLacksACopy
-        expr: max by (cluster) (reprise_copies) < max by (cluster) (reprise_copies_wanted)
+        expr: max by (cluster, exported_cluster) (reprise_copies) < max by (cluster, exported_cluster) (reprise_copies_wanted)
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "A recorder in {{ $labels.cluster }} is down or behind. One more, and sealing stops."}
+        annotations: {summary: "A recorder in {{ or $labels.exported_cluster $labels.cluster }} is down or behind. One more, and sealing stops."}
+      - alert: RepriseRecorderIsFilling
+        expr: reprise_recorder_stored_bytes / (reprise_recorder_stored_bytes + reprise_recorder_free_bytes) > 0.75
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is over 75% full. From 80%, it may refuse the hosts that hold most."}
+      - alert: RepriseRecorderRefusesAHost
+        expr: max by (host, exported_host) (reprise_recorder_refuses_host == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ or $labels.exported_host $labels.host }} holds its share of a recorder's disk, and can store nothing more there."}
       - alert: RepriseRecorderIsFull
         expr: reprise_recorder_writable == 0
         for: 1m
@@ -45,10 +56,10 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.process }} is held for over 2 ms more than once a second."}
       - alert: RepriseArchiveIsLate
-        expr: max by (cluster) (reprise_archive_lag_seconds) > 600
+        expr: max by (cluster, exported_cluster) (reprise_archive_lag_seconds) > 600
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "What {{ $labels.cluster }} records is not reaching the archive."}
+        annotations: {summary: "What {{ or $labels.exported_cluster $labels.cluster }} records is not reaching the archive."}
       - alert: RepriseIsUnwatched
         expr: absent(reprise_monitor_age_seconds < 120)
         for: 3m

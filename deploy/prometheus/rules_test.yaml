@@ -25,8 +25,9 @@ tests:
     input_series:
       - {series: 'reprise_host_fenced{host="a"}', values: 0x10 1x20}
       - {series: 'reprise_host_lag_seconds{host="a"}', values: 1x10 120+60x20}
-      - {series: 'reprise_host_fenced{host="gone"}', values: 1x30}
-      - {series: 'reprise_host_lag_seconds{host="gone"}', values: 9000x30}
+      - {series: 'reprise_host_fenced{host="declared"}', values: 0x10 1x20}
+      - {series: 'reprise_host_lag_seconds{host="declared"}', values: 1x10 9000x20}
+      - {series: 'reprise_host_fenced{host="removed"}', values: 0x10 1x5 stale}
     alert_rule_test:
       - {alertname: RepriseHostIsFenced, eval_time: 10m}
       - alertname: RepriseHostIsFenced
@@ -34,6 +35,8 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, host: a}
             exp_annotations: {summary: "a fell silent, so windows are partial."}
+          - exp_labels: {severity: ticket, host: declared}
+            exp_annotations: {summary: "declared fell silent, so windows are partial."}
   - interval: 1m
     input_series:
       - {series: 'reprise_copies{cluster="us"}', values: 3 2x7 3x1 2x20}
@@ -45,6 +48,41 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, cluster: us}
             exp_annotations: {summary: "A recorder in us is down or behind. One more, and sealing stops."}
+  - interval: 1m # the monitor's target has a label "cluster" of its own
+    input_series:
+      - {series: 'reprise_copies{cluster="prod", exported_cluster="us"}', values: 3x10 2x20}
+      - {series: 'reprise_copies{cluster="prod", exported_cluster="eu"}', values: 3x30}
+      - {series: 'reprise_copies_wanted{cluster="prod", exported_cluster="us"}', values: 3x30}
+      - {series: 'reprise_copies_wanted{cluster="prod", exported_cluster="eu"}', values: 3x30}
+    alert_rule_test:
+      - {alertname: RepriseLacksACopy, eval_time: 10m}
+      - alertname: RepriseLacksACopy
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket, cluster: prod, exported_cluster: us}
+            exp_annotations: {summary: "A recorder in us is down or behind. One more, and sealing stops."}
+  - interval: 1m
+    input_series:
+      - {series: 'reprise_recorder_stored_bytes{instance="a"}', values: 70x10 76x20}
+      - {series: 'reprise_recorder_free_bytes{instance="a"}', values: 30x10 24x20}
+    alert_rule_test:
+      - {alertname: RepriseRecorderIsFilling, eval_time: 10m}
+      - alertname: RepriseRecorderIsFilling
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "a is over 75% full. From 80%, it may refuse the hosts that hold most."}
+  - interval: 1m
+    input_series:
+      - {series: 'reprise_recorder_refuses_host{instance="a", host="big"}', values: 0x10 1x20}
+      - {series: 'reprise_recorder_refuses_host{instance="b", host="big"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {alertname: RepriseRecorderRefusesAHost, eval_time: 10m}
+      - alertname: RepriseRecorderRefusesAHost
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: page, host: big}
+            exp_annotations: {summary: "big holds its share of a recorder's disk, and can store nothing more there."}
   - interval: 1m
     input_series:
       - {series: 'reprise_recorder_writable{instance="a"}', values: 1x10 0x20}

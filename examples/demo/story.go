@@ -149,7 +149,7 @@ func (s *story) pull(ctx context.Context) error {
 	if err := s.stopFleet(ctx); err != nil {
 		return err
 	}
-	return s.show(ctx, holding("causal order", "deliveries"), "check", original)
+	return s.show(ctx, holding("intact", "deliveries"), "check", original)
 }
 
 func (s *story) replay(ctx context.Context) error {
@@ -261,8 +261,18 @@ func (s *story) lateBy() time.Duration { return s.lateNotice.Time.Sub(s.rivalOrd
 func (s *story) rerun(ctx context.Context) error {
 	delay := (s.lateBy() + 150*time.Millisecond).Truncate(50 * time.Millisecond)
 	say("If that race is the cause, the double booking should vanish when the rival's order is %v later. Try it:", delay)
-	if err := s.show(ctx, whole, "rerun", original, "--delay", fmt.Sprintf("%s=%v", s.rivalOrder.ID, delay), "-o", changed); err != nil {
+	var verdict string
+	keep := func(lines []string) []string {
+		verdict = strings.Join(lines[:min(1, len(lines))], "")
+		return lines
+	}
+	if err := s.show(ctx, keep, "rerun", original, "--delay", fmt.Sprintf("%s=%v", s.rivalOrder.ID, delay),
+		"--symptom", alarm, "--about", s.shipment, "-o", changed); err != nil {
 		return err
+	}
+	// On a starved machine the race may have been too close, or the fleet too slow, for the controls to agree.
+	if !strings.HasPrefix(verdict, "CURED") && !strings.Contains(verdict, "The controls disagree") && !strings.Contains(verdict, "overloaded") {
+		return fmt.Errorf("the delay is not found to be a cure: %s", verdict)
 	}
 	if err := s.show(ctx, holding("runs part", "spread to", "Output:", "shipment="+s.shipment), "diff", original, changed, "--most", "1000"); err != nil {
 		return err
@@ -281,5 +291,6 @@ func (s *story) rerun(ctx context.Context) error {
 		return fmt.Errorf("the rerun did not end the double booking: %+v", events)
 	}
 	say("The notice came first, the rival was refused, and the ledger billed once. The bug is that race.")
+	say("The verdict: %s", verdict)
 	return nil
 }

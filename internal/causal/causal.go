@@ -76,27 +76,52 @@ type Detour struct {
 	Returned Step
 }
 
-// Chain returns the Hear steps by which a first reaches b's process, if that is in time for b.
-// It stops reading steps as soon as it knows.
-func Chain(steps iter.Seq[Step], a, b ID) (chain []Step, ok bool) {
+// Chain returns Hear steps by which a reaches b. It has as few as it can of those that avoid reports, if that is
+// not nil, and is otherwise the earliest to reach b's process. It stops reading steps as soon as it knows.
+func Chain(steps iter.Seq[Step], a, b ID, avoid func(Step) bool) (chain []Step, ok bool) {
 	if a.Process == b.Process {
 		return nil, a.Seq <= b.Seq
 	}
-	f := futureOf(a)
-	for s := range steps {
-		if !f.extend(s) || s.Process != b.Process {
-			continue
+	// For each process, the steps by which a reached it with fewer avoided ones than before.
+	type arrival struct {
+		Step
+		avoided int
+		before  *arrival
+	}
+	arrivals := map[uint64][]*arrival{a.Process: {{Step: Step{Stamp: Stamp{ID: a}}}}}
+	bestBy := func(e ID) *arrival {
+		for _, by := range slices.Backward(arrivals[e.Process]) {
+			if by.Seq <= e.Seq {
+				return by
+			}
 		}
-		if s.Seq > b.Seq {
+		return nil
+	}
+	for s := range steps {
+		if s.Process == b.Process && s.Seq > b.Seq {
 			break
 		}
-		for ; s.Process != a.Process; s = f[s.From.Process] {
-			chain = append(chain, s)
+		before := bestBy(s.From)
+		if s.Kind != Hear || before == nil {
+			continue
 		}
-		slices.Reverse(chain)
-		return chain, true
+		avoided := before.avoided
+		if avoid != nil && avoid(s) {
+			avoided++
+		}
+		if best := bestBy(s.ID); best != nil && best.avoided <= avoided {
+			continue
+		}
+		arrivals[s.Process] = append(arrivals[s.Process], &arrival{s, avoided, before})
+		if s.Process == b.Process && avoided == 0 {
+			break
+		}
 	}
-	return nil, false
+	for by := bestBy(b); by != nil && by.before != nil; by = by.before {
+		chain = append(chain, by.Step)
+	}
+	slices.Reverse(chain)
+	return chain, len(chain) > 0
 }
 
 // A future holds, for each process that an event has reached, the step at which it did.

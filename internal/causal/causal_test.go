@@ -218,7 +218,7 @@ func BenchmarkSweep(b *testing.B) {
 		steps[i].Kind, steps[i].ID = causal.Hear, causal.ID{Process: to, Seq: seqs[to]}
 	}
 	for b.Loop() {
-		causal.Chain(slices.Values(steps), causal.ID{}, causal.ID{Process: processes})
+		causal.Chain(slices.Values(steps), causal.ID{}, causal.ID{Process: processes}, nil)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/messages, "ns/message")
 }

@@ -138,9 +138,10 @@ func (h History) detour(a Stamp, past []Span) *Detour {
 	if a.Time < h.From {
 		return d
 	}
-	// A way out that is near is the quickest to find, and the likeliest to matter.
+	// A way out that is near is the quickest to find, and the likeliest to matter. One that is stamped
+	// after the return is taken only if there is no other.
 	const near = 50_000
-	for _, through := range slices.Compact([]int64{min(a.Time+near, limit, h.Through), min(limit, h.Through)}) {
+	for _, through := range slices.Compact([]int64{min(a.Time+near, d.Returned.Time-1), d.Returned.Time - 1, min(limit, h.Through)}) {
 		if d.Left = h.wayOut(a, through); d.Left != nil {
 			return d
 		}

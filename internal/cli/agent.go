@@ -16,10 +16,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/agent"
 	"reprise.dev/reprise/internal/config"
-	"reprise.dev/reprise/internal/hostdir"
-	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/host/agent"
+	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/store/client"
 )
 
 func agentCommand(a *app) *cobra.Command {
@@ -63,11 +63,6 @@ user that a service runs as, root included: the others' unrecorded processes are
 	// as a user who is not listed is left out of sealed time. Set it on a host with users who are not trusted.
 	// Neither its gain nor its cost was measured. See journal/bugs/N-any-user-can-prevent-seals.md.
 	cmd.Flags().StringSliceVar(&users, "service-users", nil, "the only `users`, by name or id, whose unrecorded processes make a hole (default all)")
-	// This bounds what a service can have the agent allocate. It is off because no size suits every service, and
-	// one that is too small makes a hole at each checkpoint. Set it where the agent cannot see its services'
-	// cgroups, as in a pod with no hostPID. Its gain was not measured. See
-	// journal/bugs/N-allocator-serves-any-request.md.
-	cmd.Flags().Var(&o.UserMemory, "user-memory", "the memory limit, as a `size`, to assume for all of a user's services together where their cgroups cannot be seen")
 	// This gives a fleet on one machine the delays and cuts of long links. It is off because it only slows a real
 	// fleet, and has no gain to measure there. The stand-in sets it. See journal/standin.md.
 	cmd.Flags().StringVar(&o.Links, "links", "", "`file` of simulated links between clusters (for the stand-in)")

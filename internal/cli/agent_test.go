@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"reprise.dev/reprise/internal/agent"
+	"reprise.dev/reprise/internal/host/agent"
 	"reprise.dev/reprise/internal/must"
-	"reprise.dev/reprise/internal/recorder/client"
-	"reprise.dev/reprise/internal/recorder/recordertest"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
 )
 
 func TestAnAgentWithAnotherFleetsKeysIsRefusedAtStart(t *testing.T) {

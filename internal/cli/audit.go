@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/audit"
-	"reprise.dev/reprise/internal/catalog"
+	"reprise.dev/reprise/internal/store/audit"
+	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
 )
 

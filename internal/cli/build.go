@@ -16,9 +16,10 @@ func buildCommand(a *app) *cobra.Command {
 		Use:   "build [go build flags] [packages]",
 		Short: "Build a service as go build does, ready to be recorded",
 		Long: `Build takes the flags and packages of go build, and adds the shim to the binary. The service's
-source and go.mod are not touched. With no agent, the binary runs as stock Go on all cores.
+source and go.mod are not touched. Without REPRISE_HOST, the binary runs as stock Go on all cores.
 
-It needs Go 1.26 or 1.27, for linux/amd64. It refuses -race, and packages that use cgo unless CGO_ENABLED is 0.`,
+It needs Go 1.26 or 1.27, for linux/amd64. It refuses -race, programs that need the dynamic loader, and packages
+that use cgo unless CGO_ENABLED is 0.`,
 		Example:               "  reprise build -o bin/ ./cmd/...",
 		DisableFlagParsing:    true,
 		DisableFlagsInUseLine: true,

@@ -3,18 +3,24 @@ package cli
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/check"
+	"reprise.dev/reprise/internal/query/check"
 	"reprise.dev/reprise/internal/window"
 )
 
 func checkCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "check WINDOW",
-		Short: "Verify a window's hashes, closure and causal order, without replaying it",
-		Args:  cobra.ExactArgs(1),
+		Short: "Verify a window's hashes, closure and the order of its messages, without replaying it",
+		Long: `Verify a window's hashes, that it holds the send of every delivery, and that each recorded message is
+stored after its send. That much of the order is proved.
+
+A cause that passed outside the record, as through a client or a database, left nothing to verify. Its order
+rests on the hosts' clocks, and check says how well those were measured.`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			w, err := window.OpenAny(args[0])
 			if err != nil {
@@ -39,9 +45,13 @@ func (a *app) printCheck(r *check.Report) {
 		fmt.Fprintf(a.stdout, "%-12s"+text+"\n", append([]any{label}, args...)...)
 	}
 	if r.Part.Of > 0 {
-		fmt.Fprintf(a.stdout, "Part %v of the window is intact, closed and in causal order. The other epochs are not here.\n", r.Part)
+		fmt.Fprintf(a.stdout, "Part %v of the window is intact, and every recorded message there is stored after its send. The other epochs are not here.\n", r.Part)
+	} else if len(r.Absent)+len(r.Missing)+len(r.Unclosed) > 0 {
+		fmt.Fprintln(a.stdout, "The window is partial. What it has is intact, and every recorded message there is stored after its send.")
+	} else if !r.Closed {
+		fmt.Fprintln(a.stdout, "The window is intact, and every recorded message is stored after its send.")
 	} else {
-		fmt.Fprintln(a.stdout, "The window is intact, closed and in causal order.")
+		fmt.Fprintln(a.stdout, "The window is intact and closed, and every recorded message is stored after its send.")
 	}
 	line("span", "%s to %s", showTime(r.From.UnixMicro()), showTime(r.To.UnixMicro()))
 	if r.Derived != "" {
@@ -50,21 +60,43 @@ func (a *app) printCheck(r *check.Report) {
 	if len(r.Absent) > 0 {
 		line("partial", "without %s", strings.Join(r.Absent, ", "))
 	}
+	if len(r.Missing) > 0 {
+		line("missing", "%s; the first is %s", showCount(len(r.Missing), "gap", "gaps"), r.Missing[0])
+	}
 	if len(r.Hosts) > 0 { // a window of 0.2 does not say
 		line("hosts", "%s", showSome(r.Hosts))
 		line("outside", "%s", showSome(r.Outside))
+	}
+	if len(r.Unclosed) > 0 {
+		line("open end", "its last inputs may have come from later writes on %s", showSome(r.Unclosed))
+	} else if !r.Closed {
+		line("end", "no watermark proves that its last inputs did not come from later writes")
 	}
 	line("processes", "%d", r.Processes)
 	line("epochs", "%d", r.Epochs)
 	line("events", "%d", r.Events)
 	line("deliveries", "%d; wall clocks put %d of them before their send", r.Deliveries, r.Inversions)
-	if n := r.Deliveries - r.Paired; n > 0 {
-		line("unpaired", "%d of them name no send in the window, so their order rests on the clocks and was not checked", n)
-	}
+	line("proved", "%d deliveries follow their sends", r.Paired)
+	line("estimated", "%d other deliveries, among %d inputs from outside the record: %s", r.Deliveries-r.Paired, r.Inputs, showOrder(r.Order))
 	line("tags", "%s, %.1f bytes a write", showBytes(int64(r.TagBytes)), float64(r.TagBytes)/float64(max(r.TaggedWrites, 1)))
 	line("log", "%s, %.1f bytes a delivery", showBytes(r.Log), float64(r.Log)/float64(max(r.Deliveries, 1)))
 	line("payloads", "%s", showBytes(r.Payload))
 	line("checkpoints", "%s", showBytes(r.Checkpoint))
 	line("binaries", "%s", showBytes(r.Binary))
 	line("tables", "%s", showBytes(r.Table))
+}
+
+func showOrder(o check.Order) string {
+	switch o.Basis {
+	case check.OneClock:
+		return "they are ordered by the one clock that all processes read"
+	case check.Measured:
+		return fmt.Sprintf("they are ordered by measured clocks, which may be out by %v at most", time.Duration(o.Resolution)*time.Microsecond)
+	case check.Simulated:
+		return "they are ordered as the rerun simulated them"
+	}
+	if len(o.Unmeasured) > 0 {
+		return "their order is unknown, since the clocks of " + showSome(o.Unmeasured) + " were not measured"
+	}
+	return "their order is unknown, since the hosts' clocks were not measured or applied"
 }

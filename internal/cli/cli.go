@@ -14,14 +14,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/config"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
 )
 
-const version = "0.5.0"
+const version = "0.6.0-dev"
 
 // The exit codes that scripts rely on.
 const (
@@ -43,7 +43,7 @@ var groups = []struct {
 	{"Verifying a window", []command{checkCommand, replayCommand, mergeCommand}},
 	{"Looking into a window", []command{uiCommand, eventsCommand, findCommand, whyCommand, racesCommand, stateCommand, stepCommand, debugCommand, exportCommand}},
 	{"Changing what happens", []command{rerunCommand, diffCommand, faultCommand}},
-	{"Running a fleet", []command{keysCommand, recorderCommand, agentCommand, hostsCommand, monitorCommand, settleCommand}},
+	{"Running a fleet", []command{keysCommand, recorderCommand, agentCommand, hostsCommand, peersCommand, modeCommand, monitorCommand, settleCommand}},
 	{"Running a stand-in fleet", []command{upCommand, psCommand, linkCommand, downCommand, superviseCommand}},
 }
 
@@ -169,6 +169,7 @@ func (a *app) root() *cobra.Command {
 			root.AddCommand(cmd)
 		}
 	}
+	readAsTyped(root)
 	return root
 }
 

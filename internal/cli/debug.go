@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/inspect"
-	"reprise.dev/reprise/internal/inspect/debug"
+	"reprise.dev/reprise/internal/query/debug"
+	"reprise.dev/reprise/internal/query/inspect"
 )
 
 func debugCommand(a *app) *cobra.Command {

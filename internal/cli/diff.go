@@ -7,19 +7,23 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/diff"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/diff"
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/window"
 )
 
 func diffCommand(a *app) *cobra.Command {
 	var most int
+	var all bool
 	cmd := &cobra.Command{
 		Use:   "diff WINDOW OTHER",
 		Short: "Show where two runs part, how the change spread, and what came of it",
 		Long: `Diff compares a window with a rerun of it, over the time that both cover. It lists each
 process's first differing event, then the output and the replies to clients that only one of the
-runs has. What differs only in times and durations is counted, and not listed.`,
+runs has. What differs only in times and durations is counted, and not listed.
+
+If the rerun had to guess, the first line says from where it cannot be trusted, and the output
+and replies are compared only up to there.`,
 		Args: cobra.ExactArgs(2),
 		RunE: withInspector(func(cmd *cobra.Command, first *inspect.Inspector, args []string) error {
 			second, err := window.Open(args[0])
@@ -28,18 +32,23 @@ runs has. What differs only in times and durations is counted, and not listed.`,
 			}
 			a.label(first.Manifest)
 			a.label(second.Manifest)
-			report, err := diff.Compare(cmd.Context(), first, inspect.New(second), a.replayProgress())
+			report, err := diff.Compare(cmd.Context(), first, inspect.New(second), all, a.replayProgress())
 			if err != nil {
 				return err
 			}
 			if a.json {
 				return a.printJSON(report)
 			}
+			a.printTrust(report.UntrustedFrom)
+			if report.UntrustedFrom != nil && !all {
+				fmt.Fprintln(a.stdout, "Output and replies are compared only until then; --past-guesses goes on.")
+			}
 			a.printDiff(report, most)
 			return nil
 		}),
 	}
 	cmd.Flags().IntVar(&most, "most", 12, "list at most `N` of each sort; --json lists all")
+	cmd.Flags().BoolVar(&all, "past-guesses", false, "also compare what follows a guess, which may be false")
 	return cmd
 }
 

@@ -3,11 +3,11 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/standin"
+	"reprise.dev/reprise/internal/devcluster"
 )
 
 func downCommand(a *app) *cobra.Command {
-	var dir standin.Dir
+	var dir devcluster.Dir
 	return dirFlag(&cobra.Command{
 		Use:   "down --dir D",
 		Short: "Stop a stand-in fleet, and keep its data",
@@ -18,7 +18,7 @@ func downCommand(a *app) *cobra.Command {
 			if err := dir.Down(cmd.Context(), a.stderr); err != nil || !a.json {
 				return err
 			}
-			return a.printJSON(map[string]standin.Dir{"dir": dir})
+			return a.printJSON(map[string]devcluster.Dir{"dir": dir})
 		},
 	}, &dir)
 }

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
 )

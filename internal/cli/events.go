@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/inspect"
 )
 
 func eventsCommand(a *app) *cobra.Command {
@@ -24,9 +24,9 @@ func eventsCommand(a *app) *cobra.Command {
 		Short: "List a window's events in the stored order, which respects recorded causes",
 		Long: `List a window's events, its run-up included, in the stored order. If recorded messages lead from
 one event to another, it is listed first, whatever the hosts' clocks said. A cause that passed outside
-the record, as through a client or a database, is placed by the clocks alone, which is exact only on
-one machine. An event that may be listed before such a cause has ~ after its time, and order_uncertain
-in JSON.
+the record, as through a client or a database, is placed by the hosts' measured clocks, which is exact
+only on one machine. An event that is not proved to follow every such cause has ~ after its time, and
+order_uncertain in JSON.
 
 What a process printed is not stored. To show it, the process is replayed.`,
 		Args: cobra.ExactArgs(1),

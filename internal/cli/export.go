@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/export"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/export"
+	"reprise.dev/reprise/internal/query/inspect"
 )
 
 func exportCommand(a *app) *cobra.Command {
@@ -26,15 +25,22 @@ func exportCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "export WINDOW --format FORMAT -o FILE",
 		Short: "Write a window's messages and output for Jaeger, Perfetto or a query engine",
-		Long: `Export replays a window, and writes what its processes said. The file appears only if the replay is exact.
+		Long: `Export replays a window, and writes its events. The file appears only if the replay is exact.
 
   otlp       spans, as OTLP JSON; RPCs keep the services' own trace ids
   perfetto   a timeline for ui.perfetto.dev, with an arrow for each message
   parquet    a row for each event
 
 A viewer cannot hold a whole fleet's window, so narrow it with --about, --process, --from and --to.
-Bodies hold whatever the services sent. See docs/export.md for what --mask can and cannot hide.`,
+The file holds nothing that a service wrote, but for methods, status codes and trace ids. Ask for more
+with --show, or for everything with --raw.`,
 		Args: cobra.ExactArgs(1),
+		PreRunE: func(cmd *cobra.Command, _ []string) error {
+			if cmd.Flags().Changed("mask") {
+				return misuse("--mask is gone: an export now leaves out all that the services wrote. Remove it, and name the fields to keep with --show FIELD")
+			}
+			return nil
+		},
 		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			if !slices.Contains(export.Formats(), o.Format) {
 				return misuse("%q is not a format: the formats are %s", o.Format, formats)
@@ -59,32 +65,15 @@ Bodies hold whatever the services sent. See docs/export.md for what --mask can a
 				return fmt.Errorf("cannot write %s: %w", file, errors.Unwrap(err))
 			}
 			defer os.Remove(draft.Name())
-			o.Progress, o.Unsearched = a.replayProgress(), new(inspect.Unsearched)
-			events, err := export.Write(ctx, draft, in, o)
-			if errors.As(err, &o.Overrun) {
-				fmt.Fprintf(a.stderr, "Exporting again, since %v. The later output of %d of the processes' descriptors is withheld.\n", err, len(o.Overrun))
-				o.Progress, o.Unsearched = a.replayProgress(), new(inspect.Unsearched)
-				if _, err = draft.Seek(0, io.SeekStart); err == nil {
-					err = draft.Truncate(0)
-				}
-				if err == nil {
-					events, err = export.Write(ctx, draft, in, o)
-				}
-			}
+			o.Progress = a.replayProgress()
+			report, err := export.Write(ctx, draft, in, o)
 			if err = errors.Join(err, draft.Close()); err == nil {
 				err = os.Rename(draft.Name(), file)
 			}
 			if err != nil {
 				return err
 			}
-			if o.About != "" {
-				printUnsearched(a.stderr, o.Unsearched.List())
-			}
-			if a.json {
-				return a.printJSON(map[string]any{"file": file, "format": o.Format, "events": events})
-			}
-			fmt.Fprintf(a.stdout, "%s: %d events, as %s\n", file, events, o.Format)
-			return nil
+			return a.printExported(file, o.Format, report)
 		}),
 	}
 	flags := cmd.Flags()
@@ -96,15 +85,34 @@ Bodies hold whatever the services sent. See docs/export.md for what --mask can a
 	// This is off so that no file is lost by mistake; use it to repeat an export. It has no gain to measure, and
 	// no journal entry.
 	flags.BoolVar(&force, "force", false, "replace the file if it exists")
-	// This keeps the named values out of the file. It is off because only the user knows the names, and it
-	// withholds any body that it cannot parse. Use it for a file that others will read. There is no gain in speed
-	// or size to measure. See journal/export.md.
-	flags.StringSliceVar(&o.Mask, "mask", nil, "hide the values of the fields, headers and parameters with these `names`")
-	// This also keeps out the values that a mask can miss. It is off because the file then shows no contents. Use
-	// it when no secret may leave. The space saved was not measured. See
-	// journal/bugs/N-mask-misses-a-value-apart-from-its-name.md.
-	flags.BoolVar(&o.NoBodies, "no-bodies", false, "leave out every body and all output")
+	// These two put the services' data in the file. They are off because that data may hold secrets. Use --show
+	// for a file that others will read, and --raw for one that stays with the window. See journal/export.md.
+	flags.StringSliceVar(&o.Show, "show", nil, "copy the values of the fields, headers and parameters with these `names`; url.path is a request's path")
+	flags.BoolVar(&o.Raw, "raw", false, "copy every path, header, body and line of output, secrets included")
+	flags.StringSlice("mask", nil, "refused, with the upgrade step")
+	flags.Bool("no-bodies", false, "the default")
+	cobra.CheckErr(errors.Join(flags.MarkHidden("mask"), flags.MarkHidden("no-bodies")))
+	cmd.MarkFlagsMutuallyExclusive("no-bodies", "raw")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("format"), cmd.MarkFlagRequired("output")))
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(export.Formats(), cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
+}
+
+func (a *app) printExported(file, format string, report export.Report) error {
+	printUnsearched(a.stderr, report.Unsearched)
+	for _, name := range report.Unmatched {
+		fmt.Fprintf(a.stderr, "--show %q matched nothing: no exported message that could be parsed has a string, number or boolean of that name.\n", name)
+	}
+	if report.Requests > 1 {
+		fmt.Fprintf(a.stderr, "The file has %d OTLP requests, one on each line. Send each to the collector by itself.\n", report.Requests)
+	}
+	if a.json {
+		return a.printJSON(struct {
+			File   string `json:"file"`
+			Format string `json:"format"`
+			export.Report
+		}{file, format, report})
+	}
+	fmt.Fprintf(a.stdout, "%s: %d events, as %s\n", file, report.Events, format)
+	return nil
 }

@@ -72,12 +72,27 @@ func TestAQuestionThatTheWindowCannotAnswerIsBadUsage(t *testing.T) {
 		"find W small --from " + late, "find W small --to " + early, "events W --from " + late, "events W --from " + late + " --to " + early,
 		"export W --format otlp -o " + t.TempDir() + "/out --to " + early,
 		"events W --to 0001-01-01T00:00:00Z",
-		"why W " + event + " " + event + " --uncertainty -1s", "why W nonsense " + event, "state W nonsense",
+		"why W nonsense " + event, "state W nonsense",
 	} {
 		args := strings.Fields(line)
 		args[1] = w.Dir()
 		if code := Main(args, io.Discard, io.Discard); code != exitUsage {
 			t.Errorf("reprise %s exits %d", line, code)
 		}
+	}
+}
+
+func TestExportRefusesAMaskAndReportsAFieldThatMatchesNothing(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "out")
+	line := []string{"export", replaytest.Relay(t).Dir(), "--format", "otlp", "-o", path}
+	var stderr strings.Builder
+	code := Main(append(line, "--mask", "password"), io.Discard, &stderr)
+	if _, err := os.Stat(path); code != exitUsage || err == nil || !strings.Contains(stderr.String(), "--show FIELD") {
+		t.Errorf("with --mask it exits %d, and says %q", code, &stderr)
+	}
+	stderr.Reset()
+	code = Main(append(line, "--show", "service,servcie"), io.Discard, &stderr)
+	if code != exitDone || strings.Count(stderr.String(), "matched nothing") != 1 || !strings.Contains(stderr.String(), "servcie") {
+		t.Errorf("with a misspelt field it exits %d, and says %q", code, &stderr)
 	}
 }

@@ -46,11 +46,11 @@ func faultCommand(a *app) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return a.withController(func(c *inject.Controller) error {
-				orders, err := c.List(cmd.Context())
+				orders, failed, err := c.List(cmd.Context())
 				if err != nil {
 					return err
 				}
-				return a.printFaults(orders, nil)
+				return a.printFaults(orders, &inject.Reach{Failed: failed})
 			})
 		},
 	}, &cobra.Command{
@@ -115,6 +115,7 @@ type faultReport struct {
 	Applied   time.Time `json:"applied"`
 	Expires   time.Time `json:"expires"`
 	Unreached []string  `json:"unreached,omitempty"`
+	Failed    string    `json:"failed,omitempty"` // why it spares some of the traffic that it names
 }
 
 func (a *app) printFaults(orders []fault.Order, reach *inject.Reach) error {
@@ -123,9 +124,11 @@ func (a *app) printFaults(orders []fault.Order, reach *inject.Reach) error {
 	}
 	return printList(a, "ID\tEXPIRES\tFAULT", orders, func(o fault.Order) (string, any) {
 		r := faultReport{ID: fmt.Sprintf("%x", o.ID), Kind: o.Kind, Fault: o.String(), Applied: window.Time(o.Applied), Expires: window.Time(o.Expires())}
-		if reach != nil {
-			r.Unreached = reach.Unreached
+		r.Unreached, r.Failed = reach.Unreached, reach.Failed[o.ID]
+		line := fmt.Sprintf("%s\t%s\t%s", r.ID, showTime(o.Expires()), r.Fault)
+		if r.Failed != "" {
+			line += "; FAILED, since it spares some connections: " + r.Failed
 		}
-		return fmt.Sprintf("%s\t%s\t%s", r.ID, showTime(o.Expires()), r.Fault), r
+		return line, r
 	})
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/inspect"
 )
 
 var errNoText = misuse("the text to find is empty; `reprise events` lists everything")
@@ -21,8 +21,8 @@ func findCommand(a *app) *cobra.Command {
 		Long: `Find replays a window, and lists each message and output that holds TEXT, in the stored order.
 Bodies are shown as the application saw them, above TLS. Protobuf is decoded by the descriptors
 in the service's own binary. Each message names its other end, and its reply or request.
-A later part of a streamed body is listed at the write or read by which it passed. Whatever could
-not be read, such as TLS on a protocol with no hooks, is named on stderr.
+A later part of a streamed body is listed at the write or read by which it passed. TEXT is also found
+beneath escapes, base64 and compression. Bytes that could not be shown to be plain are named on stderr.
 TEXT may also be one of the services' own trace ids, as OpenTelemetry writes them.`,
 		Args: cobra.ExactArgs(2),
 		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
@@ -35,11 +35,10 @@ TEXT may also be one of the services' own trace ids, as OpenTelemetry writes the
 				return err
 			}
 			out, found := bufio.NewWriter(a.stdout), 0
-			q.Unsearched = new(inspect.Unsearched)
 			var note orderNote
 			defer note.print(a)
 			lines := json.NewEncoder(out)
-			err = in.Find(cmd.Context(), q, func(some []inspect.Message) error {
+			coverage, err := in.Find(cmd.Context(), q, func(some []inspect.Message) error {
 				for _, m := range some {
 					note.see(&m.Event)
 					if found++; !a.json {
@@ -50,9 +49,14 @@ TEXT may also be one of the services' own trace ids, as OpenTelemetry writes the
 				}
 				return out.Flush()
 			})
-			printUnsearched(a.stderr, q.Unsearched.List())
-			if err == nil && found == 0 {
-				fmt.Fprintf(a.stderr, "Nothing holds %q. If it is not a string in its message, try --decoded. Files and pipes are not searched.\n", q.Text)
+			printUnsearched(a.stderr, coverage.List())
+			const advice = "If it is not a string in its message, try --decoded. Files and pipes are not searched."
+			switch {
+			case err != nil || found > 0:
+			case len(coverage) > 0:
+				fmt.Fprintf(a.stderr, "%q was not found, but may be in what was not searched. %s\n", q.Text, advice)
+			default:
+				fmt.Fprintf(a.stderr, "Nothing holds %q. %s\n", q.Text, advice)
 			}
 			return err
 		}),

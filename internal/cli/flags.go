@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"reprise.dev/reprise/internal/devcluster"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/standin"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -83,7 +83,7 @@ func decodedFlag(cmd *cobra.Command, decoded *bool) {
 }
 
 // dirFlag adds the flag that every command of the stand-in needs.
-func dirFlag(cmd *cobra.Command, dir *standin.Dir) *cobra.Command {
+func dirFlag(cmd *cobra.Command, dir *devcluster.Dir) *cobra.Command {
 	cmd.Flags().StringVar((*string)(dir), "dir", "", "the stand-in's `folder`")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	return cmd

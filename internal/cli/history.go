@@ -3,13 +3,15 @@ package cli
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/catalog"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -27,9 +29,12 @@ func historyCommand(a *app) *cobra.Command {
 their requests and replies, in the order of "reprise events". It comes from a verified replay.
 
 With -o it begins with no window. It pulls the epoch nearest to T, and searches that. If TEXT is not
-there, or is close to one end, it pulls and searches another epoch, and so on, right up to any
-hole. W is left holding all that was searched, for "reprise why", "state" and "rerun".
+there, or is close to one end, it pulls and searches another epoch, and so on. W is left holding all that was searched, for "reprise why", "state" and "rerun".
 Given a window, it widens within that.
+
+Time that is not sealed as a whole is pulled as with "reprise pull --partial". The answer then lists
+what the window lacks, and says if that is of a process in the story. If nothing is found, and
+something is lacking, it exits 3.
 
 It says just what stretch it searched. It cannot know that TEXT does not appear again long after.`,
 		Args: cobra.RangeArgs(1, 2),
@@ -46,7 +51,11 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 			case cold:
 				return a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
 					hunt.Reach = widening(cmd.Context(), c, &catalog.Widening{Request: a.telling(r), Around: hunt.Around})
-					return a.printHistory(inspect.Trace(cmd.Context(), q, hunt))
+					h, err := inspect.Trace(cmd.Context(), q, hunt)
+					if err == nil && len(h.Events) == 0 && lacksOf(h).Partial() {
+						return notFoundInPart(h)
+					}
+					return a.printHistory(h, err)
 				})(cmd, args)
 			}
 			return withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
@@ -67,8 +76,8 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 	// is all that is wanted. See journal/queries.md.
 	flags.BoolVar(&hunt.Quick, "quick", false, "stop then, and not at the epoch's end: its memory is not compared, and a first \"reprise state\" is slow")
 	decodedFlag(cmd, &q.Decoded)
-	// This is off, and is turned on, for the same reasons as pull's flag of that name. See journal/cut.md.
-	flags.StringSliceVar(&r.AcceptAbsent, "accept-absent", nil, "a fenced `host` that the window may lack; repeat for each")
+	flags.StringSlice("accept-absent", nil, "")
+	_ = flags.MarkDeprecated("accept-absent", "a history does without any host that is absent, and says so") // the flag exists
 	flags.StringVarP(&r.Dir, "output", "o", "", "the `folder` to pull into")
 	return cmd
 }
@@ -88,11 +97,24 @@ func widening(ctx context.Context, c *catalog.Catalog, wider *catalog.Widening) 
 	}
 }
 
+// lacksOf returns the labels of the window that a history came from.
+func lacksOf(h *inspect.History) *window.Manifest {
+	return &window.Manifest{Derived: h.Derived, Absent: h.Absent, Missing: h.Missing}
+}
+
+// notFoundInPart is the refusal of a search that found nothing, and could not look everywhere.
+func notFoundInPart(h *inspect.History) error {
+	var text strings.Builder
+	fmt.Fprintf(&text, "nothing that is sealed from %s to %s holds %q, but it may be in what is not.\n", showTime(h.From.UnixMicro()), showTime(h.To.UnixMicro()), h.Text)
+	printLacks(&text, lacksOf(h))
+	return &exit{code: exitUnsealed, err: errors.New(strings.TrimSpace(text.String())), report: h}
+}
+
 func (a *app) printHistory(h *inspect.History, err error) error {
 	if err != nil {
 		return err
 	}
-	if a.label(&window.Manifest{Derived: h.Derived, Absent: h.Absent}); a.json {
+	if a.label(lacksOf(h)); a.json {
 		return a.printJSON(h)
 	}
 	out := bufio.NewWriter(a.stdout)
@@ -105,8 +127,12 @@ func (a *app) printHistory(h *inspect.History, err error) error {
 			holding++
 		}
 	}
-	fmt.Fprintf(out, "%d events hold %q, and %d more link them.\nAll from %s to %s was replayed exactly, and searched.\n",
-		holding, h.Text, len(h.Events)-holding, showTime(h.From.UnixMicro()), showTime(h.To.UnixMicro()))
+	searched := "All from %s to %s was replayed exactly, and searched.\n"
+	if !lacksOf(h).Complete() {
+		searched = "What the window has from %s to %s was verified, and searched. It is partial.\n"
+	}
+	fmt.Fprintf(out, "%d events hold %q, and %d more link them.\n", holding, h.Text, len(h.Events)-holding)
+	fmt.Fprintf(out, searched, showTime(h.From.UnixMicro()), showTime(h.To.UnixMicro()))
 	printUnsearched(out, h.Unsearched)
 	if h.Stopped {
 		fmt.Fprintln(out, "The replay was stopped there, so the last epoch's writes were verified, and its memory was not.")

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/catalog"
+	"reprise.dev/reprise/internal/store/catalog"
 )
 
 func hostsCommand(a *app) *cobra.Command {
@@ -29,7 +29,7 @@ func hostsAddCommand(a *app) *cobra.Command {
 		Long: `Declare a host, so that no time is sealed without it until it is removed.
 
 Run this before a new machine can start a service. Time is partial until its agent joins. A declared
-host neither leaves when its agent stops nor is removed after remove_after: only "reprise hosts remove" drops it.`,
+host does not leave when its agent stops: only "reprise hosts remove" drops it.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
 			if err := c.AddHost(cmd.Context(), cmd.Flags().Arg(0), cluster, addresses); err != nil {
@@ -39,27 +39,24 @@ host neither leaves when its agent stops nor is removed after remove_after: only
 		}),
 	}
 	cmd.Flags().StringVar(&cluster, "cluster", "", "the `name` of its cluster, if the host is new and the fleet has several")
-	cmd.Flags().StringSliceVar(&addresses, "address", nil, "an IP `address` or CIDR range that its services use, besides the one that its agent calls from; repeat for each")
+	cmd.Flags().StringSliceVar(&addresses, "address", nil, "an IP `address` or CIDR range that its services use, besides those of its machine and its recorded processes; repeat for each")
 	return cmd
 }
 
 func hostsRemoveCommand(a *app) *cobra.Command {
-	var release bool
 	cmd := &cobra.Command{
 		Use:   "remove HOST",
 		Short: "Drop a dead host, so that time from now on is sealed without it",
 		Args:  cobra.ExactArgs(1),
 		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
-			if err := c.RemoveHost(cmd.Context(), cmd.Flags().Arg(0), release); err != nil {
+			if err := c.RemoveHost(cmd.Context(), cmd.Flags().Arg(0)); err != nil {
 				return err
 			}
 			return a.printHosts(cmd, c)
 		}),
 	}
-	// This lets time be sealed while another machine uses the host's addresses. It is off because a removed host
-	// that still runs looks the same, and could then be left out of sealed time. Use it once the machine is known
-	// to be gone. The sealed time that it gains was not measured. See journal/bugs/N-a-departed-hosts-address.md.
-	cmd.Flags().BoolVar(&release, "release-addresses", false, "its addresses now belong to other machines, so traffic from them makes no time partial")
+	cmd.Flags().Bool("release-addresses", false, "")
+	cobra.CheckErr(cmd.Flags().MarkDeprecated("release-addresses", "a removed host has no addresses; name a peer there with `reprise peers add`"))
 	return cmd
 }
 

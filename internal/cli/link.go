@@ -6,12 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/standin"
+	"reprise.dev/reprise/internal/devcluster"
 )
 
 func linkCommand(a *app) *cobra.Command {
-	var dir standin.Dir
-	var change standin.LinkChange
+	var dir devcluster.Dir
+	var change devcluster.LinkChange
 	cmd := &cobra.Command{
 		Use:   "link cut|heal A B --dir D",
 		Short: "Cut or heal the link between two of a stand-in's clusters",

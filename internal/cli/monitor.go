@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/metrics"
 	"reprise.dev/reprise/internal/monitor"
+	"reprise.dev/reprise/internal/store/catalog"
 )
 
 func monitorCommand(a *app) *cobra.Command {

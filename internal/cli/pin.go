@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/catalog"
-	"reprise.dev/reprise/internal/retention"
+	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/store/retention"
 	"reprise.dev/reprise/internal/window"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"reprise.dev/reprise/internal/must"
-	"reprise.dev/reprise/internal/recorder/disk"
+	"reprise.dev/reprise/internal/store/disk"
 )
 
 func TestOtherUsersCannotLockOrReadADataFolder(t *testing.T) {

@@ -5,11 +5,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/standin"
+	"reprise.dev/reprise/internal/devcluster"
 )
 
 func psCommand(a *app) *cobra.Command {
-	var dir standin.Dir
+	var dir devcluster.Dir
 	return dirFlag(&cobra.Command{
 		Use:   "ps --dir D",
 		Short: "List a stand-in's services, agents and recorders",
@@ -19,7 +19,7 @@ func psCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printList(a, "NAME\tKIND\tCLUSTER\tHOST\tPID\tSTARTS", nodes, func(n standin.Node) (string, any) {
+			return printList(a, "NAME\tKIND\tCLUSTER\tHOST\tPID\tSTARTS", nodes, func(n devcluster.Node) (string, any) {
 				pid := "stopped"
 				if n.Running {
 					pid = fmt.Sprint(n.Pid)

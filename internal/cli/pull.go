@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -30,7 +30,14 @@ func pullCommand(a *app) *cobra.Command {
 		Long: `Fetch a sealed window, with all that it takes to replay it: logs, checkpoints and binaries.
 
 Times are RFC 3339, in the fleet's time, which is close to the wall clock's. A span that is
-not sealed is refused, with exit code 3. No flag fetches a window with a hole in it.
+not sealed as a whole is refused, with exit code 3, unless one of these is given:
+
+  --process GLOB   only the matching processes must be sealed. The window has those, and as much of
+                   others as a replay of them needs.
+  --partial        the window has all that can be replayed, and the logs of processes that were
+                   recorded at the messages level. It waits --wait for what is still on its way.
+
+Either way, every process in the window is itself sealed, and the window lists what it lacks.
 
 A pull that is interrupted leaves W as it was, and the same command carries on where it stopped.
 A window in W is replaced only if the new one covers it, or the recorders still have it, or it is a
@@ -59,7 +66,7 @@ Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
 			if !given("wait") && !given("to") {
 				r.Wait = usualWait
 			}
-			return nil
+			return checkSelection(r.Only)
 		},
 		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
 			m, size, err := c.Pull(cmd.Context(), a.telling(r))
@@ -80,6 +87,9 @@ Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
 	// unless its reader knows that. Use it when the host will not be back in time. There is no gain in speed or
 	// size to measure. See journal/cut.md.
 	flags.StringSliceVar(&r.AcceptAbsent, "accept-absent", nil, "a fenced `host` that it may lack; repeat for each")
+	flags.StringSliceVar((*[]string)(&r.Only), "process", nil, "fetch only the processes whose names match `GLOB`; repeat for more")
+	// This is off for the same reason. Use it when the span is refused and will not be sealed. See journal/verdicts.md.
+	flags.BoolVar(&r.Partial, "partial", false, "fetch what there is of a span that is not sealed as a whole")
 	flags.StringVarP(&r.Dir, "output", "o", "", "the `folder` to write it to")
 	flags.Var(&r.Part, "part", "fetch only the epochs of part `I/N`")
 	_ = cmd.MarkFlagRequired("output") // it fails only for a flag that does not exist
@@ -99,14 +109,13 @@ func (a *app) telling(r catalog.Request) catalog.Request {
 
 func (a *app) printPulled(r catalog.Request, m *window.Manifest, size int64) error {
 	state := seal.Sealed
-	if len(m.Absent) > 0 {
+	if !m.Complete() {
 		state = seal.Partial
 	}
 	if a.json {
-		// Each absent host was accepted by name. The other names are those of fenced clusters.
 		hosts, clusters := []string{}, []string{}
 		for _, name := range m.Absent {
-			if slices.Contains(r.AcceptAbsent, name) {
+			if slices.ContainsFunc(m.Missing, func(g window.Gap) bool { return g.Host == name }) || slices.Contains(r.AcceptAbsent, name) {
 				hosts = append(hosts, name)
 			} else {
 				clusters = append(clusters, name)
@@ -114,7 +123,7 @@ func (a *app) printPulled(r catalog.Request, m *window.Manifest, size int64) err
 		}
 		report := map[string]any{
 			"from": window.Time(m.From), "to": window.Time(m.To), "state": state, "absent": hosts, "absent_clusters": clusters,
-			"bytes": size, "processes": len(m.Processes), "epochs": len(m.Share(m.Held)),
+			"missing": append([]window.Gap{}, m.Missing...), "bytes": size, "processes": len(m.Processes), "epochs": len(m.Share(m.Held)),
 			"hosts": append([]string{}, m.Hosts...), "outside_peers": append([]string{}, m.Outside...),
 		}
 		if m.InPart() {
@@ -128,9 +137,7 @@ func (a *app) printPulled(r catalog.Request, m *window.Manifest, size int64) err
 	if m.InPart() {
 		fmt.Fprintf(a.stdout, "This is part %v alone: %d of its %d epochs.\n", m.Held, len(m.Share(m.Held)), len(m.Epochs()))
 	}
-	if state == seal.Partial {
-		fmt.Fprintln(a.stdout, "It lacks whatever ran on", strings.Join(m.Absent, ", "))
-	}
+	printLacks(a.stdout, m)
 	return nil
 }
 
@@ -148,14 +155,13 @@ func refused(err error) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "the span from %s to %s is %v, not sealed:\n  %s\n", showTime(r.From), showTime(r.To), r.State,
 		strings.Join(report.Reasons(8), "\n  "))
-	switch r.State {
-	case seal.Broken:
-		text.WriteString("Nothing replays across a hole.")
-	case seal.Open:
-		text.WriteString("Give it time with --wait 60s; `reprise status` shows who is behind.")
-	case seal.Partial:
-		text.WriteString("To do without them, add --accept-absent " + strings.Join(r.Absent, ",") + ".")
+	switch {
+	case r.State == seal.Open:
+		text.WriteString("Give it time with --wait 60s; `reprise status` shows who is behind. ")
+	case len(r.Holes) == 0:
+		text.WriteString("To do without them, add --accept-absent " + strings.Join(r.Absent, ",") + ". ")
 	}
+	text.WriteString("--partial fetches all that can be replayed, and --process some processes alone.")
 	if len(r.Nearest) > 0 {
 		text.WriteString(" The nearest sealed spans are:")
 	}

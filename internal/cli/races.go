@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/inspect"
 )
 
 func racesCommand(a *app) *cobra.Command {

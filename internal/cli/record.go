@@ -7,11 +7,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/record"
 )
 
 func recordCommand(a *app) *cobra.Command {
 	var o record.Options
+	ringSize := 256 * config.MiB
 	cmd := &cobra.Command{
 		Use:   "record -o WINDOW [flags] -- COMMAND...",
 		Short: "Record one command on this machine, with no recorders",
@@ -25,12 +27,16 @@ Other processes are recorded in the same window if they are started with REPRISE
 		RunE: func(cmd *cobra.Command, args []string) error {
 			child := exec.Command(args[0], args[1:]...)
 			child.Stdin, child.Stdout, child.Stderr = cmd.InOrStdin(), a.stdout, a.stderr
+			o.RingSize = uint64(ringSize)
 			result, err := record.Run(child, o)
 			if err != nil {
 				return err
 			}
 			for _, hole := range result.Manifest.Holes {
 				fmt.Fprintln(a.stderr, "reprise: the recording has a hole:", hole)
+			}
+			if gaps := result.Manifest.Missing; len(gaps) > 0 && !o.Messages {
+				fmt.Fprintf(a.stderr, "reprise: the recording lacks %v; `reprise check` counts its gaps\n", gaps[0])
 			}
 			if result.Manifest.Whole() != nil {
 				fmt.Fprintln(a.stderr, "reprise: so it will not replay; record again with --until-hole to keep what comes before")
@@ -54,10 +60,13 @@ Other processes are recorded in the same window if they are started with REPRISE
 	// entry of its own; journal/outgrowing.md has one cause of holes.
 	flags.BoolVar(&o.UntilHole, "until-hole", false, "end the window just before its first hole, if it has one")
 	// This lets a process that needs more than one core keep up: under such a load, p99 was about 1.5 s against
-	// 9.4 to 9.9. It is off here, though on in a fleet, because the hole that it makes cannot be replayed. Use it
+	// 9.4 to 9.9. It is off here, though on in a fleet, because the process then has no state to replay. Use it
 	// for a command that serves real traffic. See journal/outgrowing.md.
-	flags.DurationVar(&o.OutgrowAfter, "outgrow-after", 0, "take all cores, and make a hole, once traffic has queued this long; if negative, by turns of this length, as a drill (default: never)")
-	flags.Uint64Var(&o.RingSize, "ring-size", 256<<20, "the `bytes` of events that a process may be ahead of the recording")
+	flags.DurationVar(&o.OutgrowAfter, "outgrow-after", 0, "take all cores, at the messages level, once traffic has queued this long; if negative, by turns of this length, as a drill (default: never)")
+	// This gives the command all cores from its start. It is off because there is then no state to replay. Use it to
+	// trace the messages of a command that needs them. See journal/messages-level.md.
+	flags.BoolVar(&o.Messages, "messages", false, "record only messages and output, on all cores")
+	flags.Var(&ringSize, "ring-size", "the `size` of the events that a process may be ahead of the recording")
 	flags.StringVar(&o.HostDir, "host-dir", "", "the host `folder`, for other processes to join (default: a temporary one)")
 	flags.StringVar(&o.PidFile, "pid-file", "", "write the command's pid to this `file`")
 	_ = cmd.MarkFlagRequired("output") // it fails only for a flag that does not exist

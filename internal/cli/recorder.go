@@ -9,10 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/config"
-	"reprise.dev/reprise/internal/recorder"
-	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/publisher"
+	"reprise.dev/reprise/internal/store/recorder"
 )
 
 // reloadGap is about as long as a recorder takes to start again, so that a cluster keeps its quorum.
@@ -46,17 +47,20 @@ was rolled back, and has no say in the roster until it has heard from both of it
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return n.run(a, "recorder", o.Name, func(log *slog.Logger, ready func()) error {
 				o.Dir, o.WallSkew, o.Log, o.Metrics = n.dir, n.wallSkew, log, n.page
-				o.Judge, o.Archived = catalog.Judge, catalog.ArchivedThrough
+				o.Judge = catalog.Judge
 				o.VMClock = recorder.VMClock
 				o.Serve = func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) {
 					ready()
 					var copying sync.WaitGroup
 					defer copying.Wait()
 					copying.Go(func() { catalog.Copy(ctx, cluster, place, o.Config.Recording, log) })
-					catalog.Publish(ctx, fleet, cluster, place, o.Config.Recording, log)
+					publisher.Run(ctx, fleet, cluster, place, o.Config.Recording, log)
 				}
 				return a.followConfig(cmd.Context(), log, inTurn(o.Name), func(ctx context.Context, cfg *config.Config) error {
-					o.Config = cfg
+					o.Config, o.Archived = cfg, nil
+					if cfg.Archive != "" {
+						o.Archived = catalog.Archived
+					}
 					return recorder.Run(ctx, o)
 				})
 			})
@@ -69,11 +73,6 @@ was rolled back, and has no say in the roster until it has heard from both of it
 	// the disk would allow a false seal. Set it on every real recorder. The sealed time that it gains was not
 	// measured. See journal/hardening.md.
 	cmd.Flags().StringVar(&o.RunDir, "run-dir", "", "a `folder` on tmpfs that outlasts the recorder, and is never restored from a copy")
-	// This keeps one host from filling the disk. It is off because no size suits every fleet, and nothing is
-	// sealed while an honest host is over it. Set it if a host may be broken into, and you know what each should
-	// need. Its gain was not measured; it should cost about 60 bytes of index for each item. See
-	// journal/bugs/N-one-host-fills-the-recorders.md.
-	cmd.Flags().Var(&o.HostQuota, "host-quota", "the `size` that each host's data may take on this disk; it needs remove_after: 0s")
 	cobra.CheckErr(cmd.MarkFlagRequired("name"))
 	return cmd
 }

@@ -8,7 +8,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/must"
-	"reprise.dev/reprise/internal/recorder/recordertest"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
 )
 
 func TestARunningNodeTakesUpARevocation(t *testing.T) {

@@ -22,7 +22,8 @@ func replayCommand(a *app) *cobra.Command {
 		Short: "Run a window's processes again, and verify that they do what they did live",
 		Long: `Replay restores every process from its checkpoint, in a sandbox, and runs its real code.
 Each write must match the live digest, and each epoch must end in the live checkpoint's memory.
-It exits 4 with the first differing event if not.
+It exits 4 with the first differing event if not. Of a partial window it verifies what is there, and
+lists what is not. A process at the messages level is not run: its stored bytes are checked.
 
 The files that --logs writes cover the window from its start to its end, without the run-up
 from the checkpoints before it. The lives of one name follow each other in the same file.
@@ -106,7 +107,7 @@ part is missing, is given twice, or is of another window.`,
 			}
 			report, err := replay.Merge(verdicts)
 			if err == nil {
-				a.label(&window.Manifest{Derived: report.Derived, Absent: report.Absent})
+				a.label(&window.Manifest{Derived: report.Derived, Absent: report.Absent, Missing: report.Missing})
 			}
 			return a.printReplay(report, err)
 		},
@@ -123,7 +124,11 @@ func (a *app) printReplay(r *replay.Report, err error) error {
 	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PROCESS\tEVENTS\tDELIVERIES\tCHECKPOINTS\tMESSAGES\tSTATE")
 	for _, p := range r.Processes {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.16s\t%.16s\n", p.Name, p.Events, p.Deliveries, p.Checkpoints, p.MessageDigest, p.StateDigest)
+		state := p.StateDigest.String()
+		if p.StateDigest.IsZero() {
+			state = "unknown"
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.16s\t%.16s\n", p.Name, p.Events, p.Deliveries, p.Checkpoints, p.MessageDigest, state)
 	}
 	err = table.Flush()
 	for _, p := range r.Processes {
@@ -131,7 +136,15 @@ func (a *app) printReplay(r *replay.Report, err error) error {
 			fmt.Fprintln(a.stdout, p.Unconfirmed)
 		}
 	}
-	_, last := fmt.Fprintf(a.stdout, "Exact: %d events, %d deliveries and %d checkpoints' memory matched, in %.1f s (%.1f s of CPU).\n",
-		r.Events, r.Deliveries, r.Checkpoints, r.Seconds, r.CPUSeconds)
+	verdict, lacks := "Exact", &window.Manifest{Absent: r.Absent, Missing: r.Missing}
+	if !lacks.Complete() {
+		verdict = "Exact in what the window has"
+	}
+	_, last := fmt.Fprintf(a.stdout, "%s: %d events, %d deliveries and %d checkpoints' memory matched, in %.1f s (%.1f s of CPU).\n",
+		verdict, r.Events, r.Deliveries, r.Checkpoints, r.Seconds, r.CPUSeconds)
+	if r.Stored > 0 {
+		fmt.Fprintf(a.stdout, "%d of those events are at the messages level. Their stored bytes were checked, and they were not replayed.\n", r.Stored)
+	}
+	printLacks(a.stdout, lacks)
 	return errors.Join(err, last)
 }

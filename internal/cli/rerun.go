@@ -5,71 +5,148 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"reprise.dev/reprise/internal/fault"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/verdict"
 	"reprise.dev/reprise/internal/rerun"
-	"reprise.dev/reprise/internal/rerun/world"
+	"reprise.dev/reprise/internal/rerun/simkernel"
+	"reprise.dev/reprise/internal/window"
 )
 
+// rerunFlags are those of reprise rerun.
+type rerunFlags struct {
+	delays                 []string
+	dir, faults            string
+	follow                 time.Duration
+	symptom, about, expect string
+}
+
 func rerunCommand(a *app) *cobra.Command {
-	var delays []string
-	var dir, faults string
-	var options rerun.Options
+	var f rerunFlags
 	cmd := &cobra.Command{
-		Use:   "rerun WINDOW (--delay EVENT=DURATION | --faults FILE) -o NEW",
+		Use:   "rerun WINDOW (--delay EVENT=DURATION | --faults FILE) [--symptom REGEXP] -o NEW",
 		Short: "Run a window again with one message late, or with faults, and keep what happens as a new window",
 		Long: `Rerun runs the real processes again under a simulated kernel and network. Each follows its
 log until the change reaches it, and from there really does whatever it then would: timeouts
 fire, retries go out, connections open. Files go to a scratch layer.
-
-Outside peers answer from the recording. Where that may no longer be what they would say, the
-answer is reported as assumed; what the recording cannot answer is reported as unanswered.
 The new window is marked as derived, and every command works on it.
 
-Where a process could not keep up for a second or more, timeouts and races may come out otherwise
-whatever the change. The new window's label then says so, and names the process.`,
+With --symptom it also makes control runs, and gives a verdict: cured, caused, persists, absent
+or inconclusive. It is inconclusive if the controls disagree, if the window ends too soon, or if
+the outcome rests on a guess, such as a database's answer that the change may have altered.
+
+Without it, the first line says from where the rerun cannot be trusted, if it had to guess.`,
 		Args: cobra.ExactArgs(1),
 		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			ctx, stop := untilHangUp(cmd.Context())
 			defer stop()
-			if sameFolder(in.Dir(), dir) {
-				return misuse("the new window must not replace the one that it is made from")
-			}
-			change, err := delaying(in, delays)
-			if err == nil && faults != "" {
-				err = addFaults(&change, in, faults)
-			}
-			if err != nil {
-				return err
-			}
-			a.label(in.Manifest)
-			debug.SetGCPercent(50) // the processes need the memory
-			say := a.progress()
-			options.Progress = func(done, total int64) { say("rerunning: %d%% of %v", 100*done/max(total, 1), showLength(total)) }
-			report, err := rerun.Run(ctx, in.Window, change, dir, options)
+			err := a.rerun(ctx, in, &f)
 			if errors.Is(err, context.Canceled) && ctx.Err() != nil {
 				return errors.New("interrupted")
-			} else if err != nil {
-				return err
 			}
-			if a.json {
-				return a.printJSON(report)
-			}
-			a.printRerun(report, in.Dir(), dir)
-			return nil
+			return err
 		}),
 	}
-	cmd.Flags().StringArrayVar(&delays, "delay", nil, "make a message late, given its send or its delivery, as `EVENT=1s`")
-	cmd.Flags().StringVarP(&dir, "output", "o", "", "write the new window in this `folder`")
-	cmd.Flags().DurationVar(&options.For, "for", 0, "follow the change for this long (default: to the window's end)")
-	cmd.Flags().StringVar(&faults, "faults", "", "apply the faults in this `file`, as if at the window's start")
+	cmd.Flags().StringArrayVar(&f.delays, "delay", nil, "make a message late, given its send or its delivery, as `EVENT=1s`")
+	cmd.Flags().StringVarP(&f.dir, "output", "o", "", "write the new window in this `folder`")
+	cmd.Flags().DurationVar(&f.follow, "for", 0, "follow the change for this long (default: to the window's end)")
+	cmd.Flags().StringVar(&f.faults, "faults", "", "apply the faults in this `file`, as if at the window's start")
+	cmd.Flags().StringVar(&f.symptom, "symptom", "", "give a verdict on the lines of output and the messages that match this `regexp`")
+	cmd.Flags().StringVar(&f.about, "about", "", "count only the symptoms of one story: those that hold this `text`, or answer a request that does")
+	cmd.Flags().StringVar(&f.expect, "expect", "", "exit 1 on any other `verdict`")
 	cmd.MarkFlagsOneRequired("delay", "faults")
 	cmd.MarkFlagsOneRequired("output")
 	return cmd
+}
+
+// predicate reads --symptom and its companions. Its Symptom is nil if there is none.
+func (f *rerunFlags) predicate() (p verdict.Predicate, err error) {
+	switch {
+	case f.symptom == "" && (f.about != "" || f.expect != ""):
+		return p, misuse("--about and --expect need --symptom")
+	case f.expect != "" && !slices.Contains(verdict.Verdicts, verdict.Verdict(f.expect)):
+		return p, misuse("--expect %s: the verdicts are %s", f.expect, strings.Trim(fmt.Sprint(verdict.Verdicts), "[]"))
+	case f.symptom == "":
+		return p, nil
+	}
+	p.About = f.about
+	if p.Symptom, err = regexp.Compile(f.symptom); err != nil {
+		return p, misuse("--symptom: %w", err)
+	}
+	return p, nil
+}
+
+func (a *app) rerun(ctx context.Context, in *inspect.Inspector, f *rerunFlags) error {
+	if sameFolder(in.Dir(), f.dir) {
+		return misuse("the new window must not replace the one that it is made from")
+	}
+	predicate, err := f.predicate()
+	if err != nil {
+		return err
+	}
+	change, err := delaying(in, f.delays)
+	if err == nil && f.faults != "" {
+		err = addFaults(&change, in, f.faults)
+	}
+	if err != nil {
+		return err
+	}
+	a.label(in.Manifest)
+	debug.SetGCPercent(50) // the processes need the memory
+	say := a.progress()
+	progress := func(run string, done, total int64) {
+		say("%s: %d%% of %v", run, 100*done/max(total, 1), showLength(total))
+	}
+	if predicate.Symptom != nil {
+		return a.giveVerdict(ctx, &verdict.Rerunner{Window: in, Output: f.dir, For: f.follow, Progress: progress}, change, predicate, verdict.Verdict(f.expect))
+	}
+	report, err := rerun.Run(ctx, in.Window, change, f.dir, rerun.Options{For: f.follow, Progress: func(done, total int64) { progress("rerunning", done, total) }})
+	if err != nil {
+		return err
+	}
+	if a.json {
+		return a.printJSON(report)
+	}
+	a.printTrust(report.UntrustedFrom)
+	a.printRerun(report, in.Dir(), f.dir)
+	return nil
+}
+
+// giveVerdict prints a verdict. It fails if one was expected, and this is another.
+func (a *app) giveVerdict(ctx context.Context, r *verdict.Rerunner, change rerun.Change, p verdict.Predicate, expected verdict.Verdict) error {
+	o, err := r.Run(ctx, change, p)
+	if err != nil {
+		return err
+	}
+	if a.json {
+		err = a.printJSON(o)
+	} else {
+		fmt.Fprintf(a.stdout, "%s. %s\n", strings.ToUpper(string(o.Verdict)), printable(o.Reason))
+		for _, c := range o.Controls {
+			fmt.Fprintf(a.stdout, "  With %s: %s.\n", c.Change, showCount(c.Matches, "match", "matches"))
+		}
+		fmt.Fprintln(a.stdout)
+		a.printRerun(o.Report, r.Window.Dir(), r.Output)
+	}
+	if err == nil && expected != "" && o.Verdict != expected {
+		return fmt.Errorf("the verdict is %s, not %s", o.Verdict, expected)
+	}
+	return err
+}
+
+// printTrust says from where a rerun cannot be trusted, if it has a guess.
+func (a *app) printTrust(guess *window.Doubt) {
+	if guess != nil {
+		fmt.Fprintf(a.stdout, "The rerun CANNOT BE TRUSTED from %s on. %s.\n", guess.Time.Format("15:04:05.000"), printable(verdict.Describe(guess)))
+	}
 }
 
 func sameFolder(a, b string) bool {
@@ -112,7 +189,7 @@ func (a *app) printRerun(r *rerun.Report, from, to string) {
 	fmt.Fprintf(a.stdout, "The first difference is %v, and the change reached %s.\n", r.FirstDifference, showCount(len(r.Departures), "process", "processes"))
 	for _, list := range []struct {
 		title  string
-		doubts []*world.Doubt
+		doubts []*simkernel.Doubt
 	}{{"Assumed", r.Assumed}, {"Unanswered", r.Unanswered}} {
 		if len(list.doubts) == 0 {
 			fmt.Fprintf(a.stdout, "%s: nothing.\n", list.title)
@@ -127,9 +204,9 @@ func (a *app) printRerun(r *rerun.Report, from, to string) {
 }
 
 // doubtLines gives one line to each doubt, however many processes have it. A large fleet has few kinds.
-func doubtLines(doubts []*world.Doubt) (lines []string) {
+func doubtLines(doubts []*simkernel.Doubt) (lines []string) {
 	type kind struct{ peer, why string }
-	alike := map[kind][]*world.Doubt{}
+	alike := map[kind][]*simkernel.Doubt{}
 	for _, d := range doubts {
 		alike[kind{d.Peer, d.Why}] = append(alike[kind{d.Peer, d.Why}], d)
 	}

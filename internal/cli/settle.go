@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/catalog"
+	"reprise.dev/reprise/internal/store/catalog"
 )
 
 func settleCommand(a *app) *cobra.Command {

@@ -12,9 +12,9 @@ import (
 	"time"
 	"unicode"
 
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -46,9 +46,7 @@ func (a *app) label(m *window.Manifest) {
 		fmt.Fprintf(a.stderr, "It rests on %s and %s, which its manifest.json lists.\n",
 			showCount(len(m.Assumed), "assumption", "assumptions"), showCount(len(m.Unanswered), "unanswered question", "unanswered questions"))
 	}
-	if len(m.Absent) > 0 {
-		fmt.Fprintln(a.stderr, "This window is partial. It lacks whatever ran on", strings.Join(m.Absent, ", "))
-	}
+	printLacks(a.stderr, m)
 	if broken, ok := errors.AsType[*window.Broken](m.Whole()); ok {
 		fmt.Fprintf(a.stderr, "This window is broken. It has %s, of which the first is: %v\n", showCount(len(broken.Holes), "hole", "holes"), printable(broken.Holes[0].String()))
 	}
@@ -96,7 +94,7 @@ func (n *orderNote) see(e *inspect.Event) { n.needed = n.needed || e.OrderUncert
 
 func (n *orderNote) print(a *app) {
 	if n.needed && !a.json {
-		fmt.Fprintf(a.stderr, "~ A cause that passed outside the record, as through a client or a database, may be listed up to %v later, or more if a clock was wrong or a process stopped. `reprise why` tells.\n", inspect.DefaultUncertainty)
+		fmt.Fprintln(a.stderr, "~ This event's place is estimated, not proved. A cause that passed outside the record, as through a client or a database, may be listed later. `reprise why` tells.")
 	}
 }
 
@@ -116,11 +114,17 @@ func printMessage(w io.Writer, m inspect.Message, around string) {
 	if strings.Contains(m.Metadata, around) {
 		fmt.Fprintln(w, "   ", excerpt(m.Metadata, around))
 	}
+	if m.Decoded != "" {
+		fmt.Fprintf(w, "    decoded from %s: %s\n", strings.Join(m.Encodings, ", "), excerpt(m.Decoded, around))
+	}
 	var links []string
 	for i, id := range []*format.EventID{m.SentAt, m.DeliveredAt, m.RepliedAt, m.RequestedAt, m.BegunAt, m.EndedAt} {
 		if id != nil {
 			links = append(links, fmt.Sprint([]string{"sent", "delivered", "replied", "requested", "begun", "body ended"}[i], " at ", id))
 		}
+	}
+	if m.Unlinked {
+		links = append(links, "unlinked: its other end was not found in this window")
 	}
 	if links != nil {
 		fmt.Fprintln(w, "   ", strings.Join(links, ", "))

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/inspect"
-	"reprise.dev/reprise/internal/inspect/core"
+	"reprise.dev/reprise/internal/query/core"
+	"reprise.dev/reprise/internal/query/inspect"
 )
 
 func stateCommand(a *app) *cobra.Command {

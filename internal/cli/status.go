@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/catalog"
-	"reprise.dev/reprise/internal/recorder/api"
-	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -26,11 +26,11 @@ func statusCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			outside, err := c.OutsidePeers(cmd.Context(), status)
+			peers, err := c.RecentPeers(cmd.Context(), status)
 			if err != nil { // the rest is most needed when something is wrong
 				fmt.Fprintln(a.stderr, "reprise: the list of outside peers is incomplete:", err)
 			}
-			report := reportStatus(status, outside)
+			report := reportStatus(status, peers)
 			if a.json {
 				return a.printJSON(report)
 			}
@@ -47,6 +47,7 @@ type statusReport struct {
 	Absent        []string             `json:"absent"`
 	Hosts         []string             `json:"hosts"` // those that a seal now awaits
 	Outside       []string             `json:"outside_peers"`
+	Unknown       []string             `json:"unknown_peers"`
 	Clusters      []clusterReport      `json:"clusters"`
 }
 
@@ -59,9 +60,15 @@ type clusterReport struct {
 }
 
 type archiveReport struct {
-	CopiedThrough time.Time `json:"copied_through"` // the year 1 if nothing is known to be copied
-	InUse         bool      `json:"in_use"`         // it is read in place of the recorders
-	Problem       string    `json:"problem,omitempty"`
+	CopiedThrough time.Time    `json:"copied_through"` // the year 1 if nothing is known to be copied
+	InUse         bool         `json:"in_use"`         // it is read in place of the recorders
+	Gaps          []archiveGap `json:"gaps"`           // what the recorders had deleted or lost before it was copied
+	Problem       string       `json:"problem,omitempty"`
+}
+
+type archiveGap struct {
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
 }
 
 type recorderReport struct {
@@ -79,10 +86,11 @@ type hostReport struct {
 	Problem        string    `json:"problem,omitempty"`
 }
 
-func reportStatus(s *catalog.Status, outside []string) statusReport {
+func reportStatus(s *catalog.Status, peers []seal.Peer) statusReport {
 	unsealed := catalog.Report(s.Unsealed)
 	r := statusReport{Now: window.Time(s.Now), WaitingFor: unsealed.WaitingFor, Holes: unsealed.Holes, Absent: unsealed.Absent}
-	r.Hosts, r.Outside = []string{}, append([]string{}, outside...)
+	r.Hosts, r.Outside = []string{}, addressesIn(peers, seal.PeerOutside)
+	r.Unknown = addressesIn(peers, seal.PeerUnknown)
 	if s.SealedThrough != 0 {
 		r.SealedThrough = window.Time(s.SealedThrough)
 	}
@@ -118,7 +126,10 @@ func reportArchive(c *catalog.Copied) *archiveReport {
 	if c == nil {
 		return nil
 	}
-	r := &archiveReport{InUse: c.Needed}
+	r := &archiveReport{InUse: c.Needed, Gaps: []archiveGap{}}
+	for _, gap := range c.Gaps {
+		r.Gaps = append(r.Gaps, archiveGap{window.Time(gap.From), window.Time(gap.To)})
+	}
 	if c.Through != 0 {
 		r.CopiedThrough = window.Time(c.Through)
 	}
@@ -143,6 +154,22 @@ func (r *archiveReport) lag(now int64) string {
 	return fmt.Sprint(showLength(now-r.CopiedThrough.UnixMicro()), " behind")
 }
 
+// showGaps lists the latest gaps, or returns "" if there are none.
+func (r *archiveReport) showGaps() string {
+	const most = 5
+	var shown []string
+	for _, gap := range r.Gaps[max(0, len(r.Gaps)-most):] {
+		shown = append(shown, showTime(gap.From.UnixMicro())+" to "+showTime(gap.To.UnixMicro()))
+	}
+	if len(r.Gaps) > most {
+		shown = append(shown, fmt.Sprintf("and %d earlier gaps (--json lists all)", len(r.Gaps)-most))
+	}
+	if len(shown) == 0 {
+		return ""
+	}
+	return "it lacks " + strings.Join(shown, ", ")
+}
+
 func reportRecorder(h client.Health) recorderReport {
 	r := recorderReport{Name: h.Recorder, State: "up", StoredBytes: h.GetStoredBytes(), Problem: h.GetProblem()}
 	if h.HealthResponse == nil {
@@ -164,6 +191,9 @@ func (a *app) printStatus(s *catalog.Status, report statusReport) error {
 	}
 
 	fmt.Fprintf(a.stdout, "Hosts covered: %s. Outside peers in the last %v: %s.\n", showSome(report.Hosts), catalog.Lately, printable(showSome(report.Outside)))
+	if len(report.Unknown) > 0 {
+		fmt.Fprintf(a.stdout, "Unknown peers: %s. Enrol their hosts, or name them with `reprise peers add NAME ADDRESS`.\n", showSome(report.Unknown))
+	}
 
 	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nCLUSTER\tRECORDERS\tSTORED\tHOSTS\tSLOWEST HOST\tARCHIVE")
@@ -193,6 +223,7 @@ func (a *app) printStatus(s *catalog.Status, report statusReport) error {
 		fmt.Fprintf(table, "%s\t%d of %d up\t%s\t%d\t%s\t%s\n", c.Name, up, len(c.Recorders), showBytes(stored), len(c.Hosts), slowest, c.Archive.lag(s.Now))
 		if c.Archive != nil {
 			problem("the archive of "+c.Name, c.Archive.Problem)
+			problem("the archive of "+c.Name, c.Archive.showGaps())
 		}
 	}
 	if len(problems) > 0 {

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/inspect"
 )
 
 const stepHelp = `  n, next [N]       go forward in this process       N, Next [N]   in any process

@@ -6,10 +6,12 @@ import (
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/replay/replaytest"
 	"reprise.dev/reprise/test/browser"
+	"reprise.dev/reprise/test/needs"
 )
 
 // inPage opens the recording's page, and returns what the body of an async function returns there.
 func inPage(t *testing.T, script string) string {
+	needs.Programs(t)
 	w := replaytest.Relay(t)
 	url, stop, err := browser.Serve(w.Command("ui", w.Dir(), "--json", "--config="))
 	must.Do(t, err)

@@ -10,14 +10,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/config"
-	"reprise.dev/reprise/internal/standin"
+	"reprise.dev/reprise/internal/devcluster"
+	"reprise.dev/reprise/internal/store/catalog"
 )
 
 func upCommand(a *app) *cobra.Command {
-	var dir standin.Dir
-	var o standin.Options
+	var dir devcluster.Dir
+	var o devcluster.Options
 	cmd := &cobra.Command{
 		Use:   "up TOPOLOGY --dir D",
 		Short: "Start a stand-in fleet, and return once it is recording",
@@ -50,7 +50,7 @@ Other commands find the fleet through D/config.yaml.`,
 }
 
 func superviseCommand(a *app) *cobra.Command {
-	var dir standin.Dir
+	var dir devcluster.Dir
 	return dirFlag(&cobra.Command{
 		Use:    "supervise --dir D",
 		Short:  "Keep a stand-in's nodes running; 'up' starts this",

@@ -2,30 +2,27 @@ package cli
 
 import (
 	"fmt"
-	"time"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/inspect"
 )
 
 func whyCommand(a *app) *cobra.Command {
-	var uncertainty time.Duration
+	var about string
 	cmd := &cobra.Command{
 		Use:   "why WINDOW A B",
 		Short: "Say whether one event happened before another, and through which messages",
 		Long: `Say how event A stands to event B: before it, after it, concurrent with it, or unknown.
 
 The answer is exact for causes that recorded messages carried. A cause can also pass through
-something that is not recorded, such as a database, a client or a file. Where the times allow
-for that, the answer is unknown, and never concurrent.`,
+something that is not recorded, such as a database, a client or a file. The answer is concurrent only
+if the hosts' measured clocks prove that none did, and is otherwise unknown.`,
 		Args: cobra.ExactArgs(3),
-		RunE: withInspector(func(_ *cobra.Command, in *inspect.Inspector, args []string) error {
-			if uncertainty < 0 {
-				return misuse("--uncertainty cannot be negative")
-			}
+		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
 			var events [2]inspect.Event
 			for i, arg := range args {
 				id, err := parseEventID(arg)
@@ -36,7 +33,14 @@ for that, the answer is unknown, and never concurrent.`,
 					return err
 				}
 			}
-			x, err := in.Why(events[0], events[1], uncertainty)
+			story := new(inspect.History)
+			if about != "" {
+				var err error
+				if story, err = in.History(cmd.Context(), inspect.Search{Text: about}); err != nil {
+					return err
+				}
+			}
+			x, err := in.Why(events[0], events[1], story.Events...)
 			if err != nil {
 				return err
 			}
@@ -47,7 +51,7 @@ for that, the answer is unknown, and never concurrent.`,
 			return nil
 		}),
 	}
-	cmd.Flags().DurationVar(&uncertainty, "uncertainty", inspect.DefaultUncertainty, "how far apart two hosts' readings of the fleet's time may be")
+	cmd.Flags().StringVar(&about, "about", "", "prefer the messages that hold `TEXT`, and mark the others; this replays the window")
 	return cmd
 }
 
@@ -68,7 +72,11 @@ func (a *app) printWhy(first, second format.EventID, x *inspect.Explanation) {
 	default:
 		fmt.Fprintf(a.stdout, "%v happened %s %v:\n", first, x.Relation, second)
 		for _, e := range x.Chain {
-			fmt.Fprintln(a.stdout, " ", showEvent(e))
+			if slices.Contains(x.Others, e.ID) {
+				fmt.Fprintln(a.stdout, " ", showEvent(e), "[another story]")
+			} else {
+				fmt.Fprintln(a.stdout, " ", showEvent(e))
+			}
 		}
 	}
 }

@@ -1,24 +1,31 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/catalog"
 )
 
 func windowsCommand(a *app) *cobra.Command {
 	var last time.Duration
+	var only []string
 	cmd := &cobra.Command{
 		Use:   "windows",
-		Short: "List the spans of time that are sealed, open, broken or partial",
-		Args:  cobra.NoArgs,
+		Short: "List the spans of time that are sealed, open, broken, partial or lost",
+		Long: `List the spans of time that are sealed, open, broken, partial or lost.
+
+A span is sealed only if every process is exact throughout. With --process, the states are those
+of the matching processes alone, and "reprise pull --process" fetches any span that is sealed.`,
+		Args:    cobra.NoArgs,
+		PreRunE: func(*cobra.Command, []string) error { return checkSelection(only) },
 		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
-			spans, err := c.Spans(cmd.Context(), last)
+			spans, err := a.spans(cmd.Context(), c, last, only)
 			if err != nil {
 				return err
 			}
@@ -29,5 +36,24 @@ func windowsCommand(a *app) *cobra.Command {
 		}),
 	}
 	cmd.Flags().DurationVar(&last, "last", 24*time.Hour, "how far back to list")
+	cmd.Flags().StringSliceVar(&only, "process", nil, "judge only the processes whose names match `GLOB`; repeat for more")
 	return cmd
+}
+
+func checkSelection(only seal.Selection) error {
+	if err := only.Check(); err != nil {
+		return misuse("--process: %v", err)
+	}
+	return nil
+}
+
+func (a *app) spans(ctx context.Context, c *catalog.Catalog, last time.Duration, only seal.Selection) ([]seal.Span, error) {
+	if len(only) == 0 {
+		return c.Spans(ctx, last)
+	}
+	spans, found, err := c.SpansOf(ctx, last, only)
+	if err == nil && !found {
+		fmt.Fprintf(a.stderr, "No process that matches %s is running, or ran in any time that is not sealed as a whole.\n", strings.Join(only, " or "))
+	}
+	return spans, err
 }

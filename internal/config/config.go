@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -27,8 +28,8 @@ type Config struct {
 	// Faults lets an injector disturb live services, in ways that replay. It is off because that harms their
 	// traffic on purpose. Turn it on for a fleet that is under test; the stand-in does. There is no gain in speed
 	// or size to measure. See journal/faults.md.
-	Faults bool `yaml:"faults"` // whether live faults may be injected
-	Keys   Keys `yaml:"keys"`   // in the file, relative to the file
+	Faults bool `yaml:"faults"`               // whether live faults may be injected
+	Keys   Keys `yaml:"keys" text:"verbatim"` // in the file, relative to the file
 
 	Revoked Revoked `yaml:"revoked,omitempty"` // certificates that are no longer accepted
 
@@ -44,21 +45,18 @@ type Recording struct {
 	CheckpointEvery time.Duration `yaml:"checkpoint_every"` // the length of an epoch
 	CutEvery        time.Duration `yaml:"cut_every"`        // how often each cluster publishes a cut
 	FenceAfter      time.Duration `yaml:"fence_after"`      // how long a host or cluster may stay silent
-	RemoveAfter     time.Duration `yaml:"remove_after"`     // how long a host may stay silent before time is sealed without it; 0 for ever
 	OutgrowAfter    time.Duration `yaml:"outgrow_after"`    // how long traffic may queue for one core; 0 for ever
 	RingSize        Size          `yaml:"ring_size"`        // for each process
 	SpoolSize       Size          `yaml:"spool_size"`       // for each agent
 	KeepFor         time.Duration `yaml:"keep_for"`         // how long a window is kept, unless it is pinned
-	// KeepSize lets sealing go on where a recorder's disk would fill. It is off because windows then expire before
-	// KeepFor, even if the archive lacks them. Set it if the disk may not hold KeepFor of data. The sealed time
-	// that it gains was not measured. See journal/store.md.
-	KeepSize Size          `yaml:"keep_size"` // for each recorder: beyond this, the oldest go sooner; 0 for no limit
-	PinLimit time.Duration `yaml:"pin_limit"` // how much time all pins together may keep; 0 for no limit
-	// With an Archive, windows outlive their cluster: with all nine recorders gone, one of 23 s was pulled in 6 s.
-	// It is off because it needs a bucket, and makes about one request a second for each host. Set it if windows
-	// must survive the loss of a site. It was not measured at a large fleet's rate. See journal/archive.md.
+	KeepSize        Size          `yaml:"keep_size"`        // the most of its disk that each recorder fills; 0 for all of it
+	PinLimit        time.Duration `yaml:"pin_limit"`        // how much time all pins together may keep; 0 for no limit
+	// With an Archive, windows outlive their cluster and keep_for. It is off because it needs a bucket. Set it if
+	// windows must survive the loss of a site. See journal/archive.md.
 	Archive        string    `yaml:"archive,omitempty"` // the URL of an S3 bucket that everything is copied to
 	CompanionPorts PortRange `yaml:"companion_ports,flow"`
+
+	RemoveAfter time.Duration `yaml:"remove_after,omitempty"` // ignored; configs of 0.5 have it
 }
 
 // A PortRange includes both its ends.
@@ -91,8 +89,7 @@ func DefaultRecording() Recording {
 		CheckpointEvery: time.Minute,
 		CutEvery:        time.Second,
 		FenceAfter:      2 * time.Minute,
-		RemoveAfter:     time.Hour,
-		OutgrowAfter:    3 * time.Second,
+		OutgrowAfter:    500 * time.Millisecond,
 		RingSize:        64 * MiB,
 		SpoolSize:       4 * GiB,
 		KeepFor:         72 * time.Hour,
@@ -195,7 +192,6 @@ func (r Recording) Check(p yamlfile.Place) {
 		{"keep_for", r.KeepFor, time.Minute},
 		{"pin_limit", r.PinLimit, 0},
 		{"fence_after", r.FenceAfter, time.Second},
-		{"remove_after", r.RemoveAfter, 0},
 		{"outgrow_after", r.OutgrowAfter, 0},
 	} {
 		if d.value < d.least {
@@ -210,6 +206,9 @@ func (r Recording) Check(p yamlfile.Place) {
 	}
 	if r.Archive != "" && !strings.HasPrefix(r.Archive, "s3://") {
 		p.At("archive").Errorf("archive must be a URL such as s3://BUCKET?region=REGION")
+	}
+	if u, err := url.Parse(r.Archive); err == nil && (strings.HasSuffix(u.Host, "--x-s3") || strings.HasSuffix(u.Host, "--xa-s3")) {
+		p.At("archive").Errorf("%s is a directory bucket, which cannot list keys in order or by any prefix; use a general purpose bucket", u.Host)
 	}
 	if ports := r.CompanionPorts; ports.First == 0 || ports.First > ports.Last {
 		p.At("companion_ports").Errorf("companion_ports needs a first port above 0, and a last that is no lower")

@@ -179,3 +179,22 @@ func TestCutIsOneWayAndExpires(t *testing.T) {
 		t.Errorf("us to eu, later: %+v", l)
 	}
 }
+
+func TestRevokedIgnoresStraySpacesAndRefusesWhatCannotMatch(t *testing.T) {
+	c := must.Get(load(t, sample+`revoked: ["agent:web-17 ", " client: ada", "serial: 5F", "client :bob"]`))
+	if diff := cmp.Diff(c.Revoked, Revoked{"agent:web-17", "client:ada", "serial:5F", "client:bob"}); diff != "" {
+		t.Error(diff)
+	}
+	for _, entry := range []string{`"client:"`, `"agent:a, agent:b"`, `"client:a,client:b"`, `"agent:web-*"`, `"agent:web\t17"`, "agent: web-17", "null"} {
+		if _, err := load(t, sample+"revoked: ["+entry+"]"); !strings.Contains(fmt.Sprint(err), "config.yaml:12: ") {
+			t.Errorf("%s gives %v", entry, err)
+		}
+	}
+}
+
+func TestSettingsReadAsPeopleTypeThem(t *testing.T) {
+	c := must.Get(load(t, sample+"keep_for: 7d\nspool_size: 64Mi\ncompanion_ports: {first: \"62000\"}"))
+	if c.KeepFor != 168*time.Hour || c.SpoolSize != 64*MiB || c.CompanionPorts != (PortRange{62000, 65535}) {
+		t.Errorf("got %+v", c.Recording)
+	}
+}

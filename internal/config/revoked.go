@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"unicode"
 
 	"reprise.dev/reprise/internal/yamlfile"
 )
@@ -58,14 +59,25 @@ func parseSerial(entry string) (*big.Int, bool) {
 	return new(big.Int).SetString(strings.ReplaceAll(digits, ":", ""), 16)
 }
 
-// check notes the entries that could match no certificate, since those would silently revoke nothing.
+// check removes the spaces around each entry's first colon, and notes the entries that could match no
+// certificate, since those would silently revoke nothing.
 func (r Revoked) check(p yamlfile.Place) {
 	for i, entry := range r {
-		role, holder, _ := strings.Cut(entry, ":")
-		_, isSerial := parseSerial(entry)
-		isName := slices.Contains(sharedRoles, Role(role)) || Role(role) == RoleAgent && holder != "" || entry == issuerName
+		role, holder, hasHolder := strings.Cut(entry, ":")
+		role, holder = strings.TrimSpace(role), strings.TrimSpace(holder)
+		if hasHolder {
+			r[i] = role + ":" + holder
+		}
+		_, isSerial := parseSerial(r[i])
+		isShared := slices.Contains(sharedRoles, Role(role))
+		isName := entry == issuerName || isShared && (!hasHolder || isHolder(holder)) || Role(role) == RoleAgent && isHolder(holder)
 		if !isSerial && !isName {
 			p.At(i).Errorf("%q is neither a certificate's name, such as agent:HOST or client:NAME, nor serial:HEX", entry)
 		}
 	}
+}
+
+// isHolder is false of text that is meant as a list or a pattern, or has a character that cannot be seen.
+func isHolder(name string) bool {
+	return name != "" && !strings.ContainsAny(name, ",;*?") && !strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) })
 }

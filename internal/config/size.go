@@ -2,11 +2,10 @@ package config
 
 import (
 	"fmt"
-	"math"
-	"strconv"
-	"strings"
 
 	"go.yaml.in/yaml/v4"
+
+	"reprise.dev/reprise/internal/quantity"
 )
 
 // A Size is a number of bytes, written like 64MiB.
@@ -23,7 +22,7 @@ const (
 var units = []struct {
 	name string
 	size Size
-}{{"TiB", TiB}, {"GiB", GiB}, {"MiB", MiB}, {"KiB", KiB}, {"B", 1}, {"", 1}}
+}{{"TiB", TiB}, {"GiB", GiB}, {"MiB", MiB}, {"KiB", KiB}, {"B", 1}}
 
 func (s Size) String() string {
 	for _, u := range units {
@@ -43,15 +42,9 @@ func (s *Size) UnmarshalYAML(n *yaml.Node) error { return s.Set(n.Value) }
 // Type names the value of a flag.
 func (*Size) Type() string { return "size" }
 
-// Set reads a whole number and an optional unit.
+// Set reads a size as package quantity does.
 func (s *Size) Set(text string) error {
-	for _, u := range units {
-		digits, ok := strings.CutSuffix(text, u.name)
-		count, err := strconv.ParseInt(strings.TrimSpace(digits), 10, 64)
-		if ok && err == nil && count >= 0 && Size(count) <= math.MaxInt64/u.size {
-			*s = Size(count) * u.size
-			return nil
-		}
-	}
-	return fmt.Errorf("%q is not a size; write one like 512KiB, 64MiB or 4GiB", text)
+	bytes, err := quantity.Size(text)
+	*s = Size(bytes)
+	return err
 }

@@ -17,8 +17,8 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/instrument"
-	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/store/client"
 )
 
 // A Level is how much a finding matters.
@@ -170,7 +170,7 @@ func Fleet(ctx context.Context, cfg *config.Config, host string) (findings []Fin
 			"Give it three, on separate machines, so that one may be lost."))
 		for _, r := range cluster.Recorders {
 			call, cancel := context.WithTimeout(ctx, 3*time.Second)
-			_, _, _, err := r.ReadClock(call)
+			_, err := r.ReadClock(call)
 			cancel()
 			findings = append(findings, expect(err == nil, Failure, "recorder "+r.Name, yesNo(err == nil, "it answers", fmt.Sprint(err)),
 				"Start it, open its port, and see that both ends have keys from the same folder."))

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/shim/abi"
-	"reprise.dev/reprise/internal/shim/judge"
+	"reprise.dev/reprise/internal/shim/faultmatch"
 )
 
 func TestAnEmptyFieldIsRefused(t *testing.T) {
@@ -26,17 +26,17 @@ func TestAnEmptyFieldIsRefused(t *testing.T) {
 
 func TestAResetLeavesDatagramsAlone(t *testing.T) {
 	j := judgeOf("b", rules(t, `{kind: reset, to: b}`))
-	if j.Arrival(0, judge.Datagram, party("a"), nil) != nil || j.Arrival(0, judge.Frame, party("a"), nil) == nil {
+	if j.Arrival(0, faultmatch.Datagram, party("a"), nil) != nil || j.Arrival(0, faultmatch.Frame, party("a"), nil) == nil {
 		t.Error("a reset must fire on streams, and only there")
 	}
 }
 
 func TestADelayEndsWithItsFault(t *testing.T) {
 	plan := rules(t, `{kind: delay, to: b, by: 1h, for: 5s}`, `{kind: delay, to: b, by: 1h}`)
-	if held := judge.Verdict(&plan[0], 0) / 1000; held < 5*second || held >= 6*second {
+	if held := faultmatch.Verdict(&plan[0], 0) / 1000; held < 5*second || held >= 6*second {
 		t.Errorf("a fault of 5 s holds a message for %d µs", held)
 	}
-	if held := judge.Verdict(&plan[1], 0) / 1000; held != 3600*second {
+	if held := faultmatch.Verdict(&plan[1], 0) / 1000; held != 3600*second {
 		t.Errorf("with no for, a delay of an hour holds a message for %d µs", held)
 	}
 }
@@ -53,5 +53,20 @@ func TestAHostTakesAFileWholeOrSaysThatItHasNoRoom(t *testing.T) {
 	b.Withdrawn = []uint64{3}
 	if slices.ContainsFunc(b.Plan(plan, second), func(r abi.Rule) bool { return r.ID == 3 }) {
 		t.Error("an order that was withdrawn stays in force")
+	}
+}
+
+func TestAFileMeansWhatItSays(t *testing.T) {
+	typed := rules(t, `{kind: Drop, to: "a , b ", nth: 010, probability: 10%, for: 0.5d}`)[0]
+	if plain := rules(t, `{kind: drop, to: [a, b], nth: 10, probability: 0.1, for: 12h}`)[0]; typed != plain {
+		t.Errorf("got %+v, want %+v", typed, plain)
+	}
+	if twice := rules(t, `{kind: drop, to: a, seed: 0}`, `{kind: drop, to: a, seed: 0}`); twice[0].Seed != twice[1].Seed {
+		t.Error("seed: 0 gives a different seed each time")
+	}
+	for _, fault := range []string{`{kind: partition, to: a, by: 30s}`, `{kind: delay, to: a, by: 200ns}`, `{kind: drop, to: “a”}`} {
+		if _, err := load(t, "faults: ["+fault+"]"); err == nil {
+			t.Errorf("%s is accepted", fault)
+		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/shim/abi"
-	"reprise.dev/reprise/internal/shim/judge"
+	"reprise.dev/reprise/internal/shim/faultmatch"
 )
 
 const second = 1_000_000
@@ -37,16 +37,16 @@ func rules(t testing.TB, faults ...string) (all []abi.Rule) {
 }
 
 // party reads the service and the cluster from a name like ledger-us-1.
-func party(name string) *judge.Party {
-	p := &judge.Party{Name: abi.NameOf(name)}
+func party(name string) *faultmatch.Party {
+	p := &faultmatch.Party{Name: abi.NameOf(name)}
 	if parts := strings.Split(name, "-"); len(parts) == 3 {
 		p.Service, p.Cluster = abi.NameOf(parts[0]), abi.NameOf(parts[1])
 	}
 	return p
 }
 
-func judgeOf(name string, rules []abi.Rule) *judge.Judge {
-	j := &judge.Judge{Self: *party(name), Process: 7}
+func judgeOf(name string, rules []abi.Rule) *faultmatch.Judge {
+	j := &faultmatch.Judge{Self: *party(name), Process: 7}
 	j.Load(rules)
 	return j
 }
@@ -55,12 +55,12 @@ func TestAim(t *testing.T) {
 	const commit = "/larkspur.Ledger/Commit"
 	type arrival struct {
 		from, to string
-		form     judge.Form
+		form     faultmatch.Form
 		method   string
 	}
-	call := func(from, to string) arrival { return arrival{from, to, judge.Request, commit} }
-	bytes := func(from, to string) arrival { return arrival{from, to, judge.Carried, ""} }
-	of := func(form judge.Form, method string) arrival {
+	call := func(from, to string) arrival { return arrival{from, to, faultmatch.Request, commit} }
+	bytes := func(from, to string) arrival { return arrival{from, to, faultmatch.Carried, ""} }
+	of := func(form faultmatch.Form, method string) arrival {
 		return arrival{"booking-us-1", "ledger-eu-1", form, method}
 	}
 	for _, c := range []struct {
@@ -68,21 +68,21 @@ func TestAim(t *testing.T) {
 		hits, misses []arrival
 	}{
 		{`{kind: delay, from: booking-us-1, to: "ledger-*", by: 1s}`,
-			[]arrival{call("booking-us-1", "ledger-eu-1"), of(judge.Frame, ""), of(judge.Datagram, ""), of(judge.Reply, commit)},
-			[]arrival{call("booking-us-10", "ledger-eu-1"), call("ledger-eu-1", "booking-us-1"), of(judge.Carried, "")}},
+			[]arrival{call("booking-us-1", "ledger-eu-1"), of(faultmatch.Frame, ""), of(faultmatch.Datagram, ""), of(faultmatch.Reply, commit)},
+			[]arrival{call("booking-us-10", "ledger-eu-1"), call("ledger-eu-1", "booking-us-1"), of(faultmatch.Carried, "")}},
 		{`{kind: drop, from: [ap, outside], service: ledger, cluster: "e?"}`,
 			[]arrival{call("booking-ap-1", "ledger-eu-1"), call("outside", "ledger-eu-1")},
 			[]arrival{call("booking-us-1", "ledger-eu-1"), call("outside", "ledger-us-1"), call("outside", "booking-eu-1")}},
 		{`{kind: error, process: ledger}`,
-			[]arrival{of(judge.Request, commit), of(judge.OnlyRequest, commit), call("outside", "ledger-us-1")},
-			[]arrival{of(judge.Reply, commit), of(judge.Frame, "")}},
-		{`{kind: error, from: booking}`, []arrival{of(judge.Reply, commit)}, nil},
+			[]arrival{of(faultmatch.Request, commit), of(faultmatch.OnlyRequest, commit), call("outside", "ledger-us-1")},
+			[]arrival{of(faultmatch.Reply, commit), of(faultmatch.Frame, "")}},
+		{`{kind: error, from: booking}`, []arrival{of(faultmatch.Reply, commit)}, nil},
 		{`{kind: duplicate, to: ledger}`,
-			[]arrival{of(judge.Request, commit), of(judge.Datagram, "")},
-			[]arrival{of(judge.OnlyRequest, commit), of(judge.Reply, commit), of(judge.Frame, "")}},
+			[]arrival{of(faultmatch.Request, commit), of(faultmatch.Datagram, "")},
+			[]arrival{of(faultmatch.OnlyRequest, commit), of(faultmatch.Reply, commit), of(faultmatch.Frame, "")}},
 		{`{kind: reset, method: [Ledger/Commit, /book, PUT]}`,
-			[]arrival{of(judge.Request, commit), of(judge.Request, "POST /book"), of(judge.Request, "PUT /x")},
-			[]arrival{of(judge.Request, commit+"ted"), of(judge.Request, "POST /rebook"), of(judge.Frame, "")}},
+			[]arrival{of(faultmatch.Request, commit), of(faultmatch.Request, "POST /book"), of(faultmatch.Request, "PUT /x")},
+			[]arrival{of(faultmatch.Request, commit+"ted"), of(faultmatch.Request, "POST /rebook"), of(faultmatch.Frame, "")}},
 		{`{kind: partition, between: [us, [eu, ap]]}`,
 			[]arrival{bytes("a-us-1", "b-eu-1"), bytes("b-ap-1", "a-us-1")},
 			[]arrival{bytes("a-us-1", "b-us-1"), bytes("a-ap-1", "b-eu-1"), bytes("outside", "b-eu-1"), call("a-us-1", "b-eu-1")}},
@@ -92,8 +92,8 @@ func TestAim(t *testing.T) {
 		{`{kind: partition, from: eu}`,
 			[]arrival{bytes("b-eu-1", "a-us-1")},
 			[]arrival{bytes("a-us-1", "b-eu-1"), bytes("a-eu-1", "b-eu-1")}},
-		{`{kind: crash, process: ledger, method: Commit}`, []arrival{of(judge.Request, commit)}, []arrival{of(judge.Request, "GET /")}},
-		{`{kind: crash, process: ledger}`, nil, []arrival{of(judge.Request, commit)}},
+		{`{kind: crash, process: ledger, method: Commit}`, []arrival{of(faultmatch.Request, commit)}, []arrival{of(faultmatch.Request, "GET /")}},
+		{`{kind: crash, process: ledger}`, nil, []arrival{of(faultmatch.Request, commit)}},
 	} {
 		for i, a := range slices.Concat(c.hits, c.misses) {
 			fired := judgeOf(a.to, rules(t, c.fault)).Arrival(0, a.form, party(a.from), []byte(a.method)) != nil
@@ -105,9 +105,9 @@ func TestAim(t *testing.T) {
 }
 
 // picks lists which of n messages a judge fires on, one a millisecond.
-func picks(j *judge.Judge, n int) (picked []int) {
+func picks(j *faultmatch.Judge, n int) (picked []int) {
 	for i := range n {
-		if j.Arrival(int64(i)*1000, judge.Request, party("a"), nil) != nil {
+		if j.Arrival(int64(i)*1000, faultmatch.Request, party("a"), nil) != nil {
 			picked = append(picked, i+1)
 		}
 	}
@@ -142,7 +142,7 @@ func TestPicking(t *testing.T) {
 
 func TestTheNextLifeCountsOn(t *testing.T) {
 	plan := rules(t, `{kind: clock, process: b, by: 1s, nth: 1}`, `{kind: drop, to: b, nth: 5}`)
-	var counts judge.Counts
+	var counts faultmatch.Counts
 	var lives []string
 	for _, messages := range []int{3, 0, 3, 9} {
 		j := judgeOf("b", plan)
@@ -159,7 +159,7 @@ func TestTheNextLifeCountsOn(t *testing.T) {
 }
 
 func TestACrashSparesTheNextLife(t *testing.T) {
-	j := &judge.Judge{Self: *party("b"), Born: 1}
+	j := &faultmatch.Judge{Self: *party("b"), Born: 1}
 	j.Load(rules(t, `{kind: crash, process: b}`, `{kind: pause, process: b}`, `{kind: crash, process: b, nth: 1}`))
 	if r, _ := j.Notice(2); r != nil || len(picks(j, 3)) > 0 {
 		t.Error("it fired in a process born after it")
@@ -170,7 +170,7 @@ func TestPausesAndStepsEnd(t *testing.T) {
 	j := judgeOf("b", rules(t, `{kind: pause, process: b, for: 2s}`, `{kind: clock, process: b, by: -5s, for: 1h}`))
 	tell := func(now int64) (notices []string) {
 		for r, ends := j.Notice(now); r != nil; r, ends = j.Notice(now) {
-			notices = append(notices, string(judge.Note(make([]byte, judge.MaxNote), r, ends, nil)))
+			notices = append(notices, string(faultmatch.Note(make([]byte, faultmatch.MaxNote), r, ends, nil)))
 		}
 		return append(notices, fmt.Sprint(j.PausedUntil()/second, j.Step()/second))
 	}
@@ -243,7 +243,7 @@ func FuzzAnyFileIsJudgedSafely(f *testing.F) {
 				t.Fatalf("%v is in force from %d until %d", faults[i], rule.Start, rule.Until)
 			}
 			j := judgeOf("b", []abi.Rule{rule})
-			j.Arrival(0, judge.Request, party(from), []byte(method))
+			j.Arrival(0, faultmatch.Request, party(from), []byte(method))
 			j.Notice(0)
 		}
 	})
@@ -253,7 +253,7 @@ func BenchmarkArrival(b *testing.B) {
 	j := judgeOf("ledger-eu-1", rules(b, `{kind: delay, from: booking-us-1, to: "ledger-*", method: Commit, by: 1s, probability: 0.1}`))
 	from, method := party("booking-us-1"), []byte("/larkspur.Ledger/Commit")
 	for b.Loop() {
-		j.Arrival(0, judge.Request, from, method)
+		j.Arrival(0, faultmatch.Request, from, method)
 	}
 }
 

@@ -3,6 +3,7 @@ package fault
 import (
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -47,13 +48,20 @@ func (g *Globs) UnmarshalYAML(n *yaml.Node) error {
 		if item.Kind != yaml.ScalarNode {
 			return errors.New(`expected a name, a glob like "ledger-*", or a list of them`)
 		}
-		globs = append(globs, item.Value)
+		text, err := yamlfile.Text(item)
+		if err != nil {
+			return err
+		}
+		for glob := range strings.SplitSeq(text, ",") {
+			globs = append(globs, strings.TrimSpace(glob))
+		}
 	}
-	*g = Globs(strings.ReplaceAll(strings.Join(globs, ","), ", ", ","))
+	*g = Globs(strings.Join(globs, ","))
 	return nil
 }
 
 func (f *Fault) check(at yamlfile.Place) {
+	f.Kind = strings.ToLower(f.Kind)
 	kind := f.kind()
 	if kind == 0 {
 		at.At("kind").Errorf("unknown kind of fault %q; choose from %s", f.Kind, strings.Join(kinds[1:], ", "))
@@ -74,6 +82,15 @@ func (f *Fault) check(at yamlfile.Place) {
 		at.At("by").Errorf("by cannot be negative")
 	case f.By > Longest && kind != abi.Step:
 		at.At("by").Errorf("by can be at most %v", Longest)
+	}
+	if f.By != 0 && f.By.Abs() < time.Microsecond {
+		at.At("by").Errorf("by must be at least a microsecond")
+	}
+	if at.Has("by") && !slices.Contains([]abi.FaultKind{abi.Delay, abi.Step, abi.Pause, abi.Disk}, kind) {
+		at.At("by").Errorf("a %s takes no by; say how long it lasts with for, and when it begins with after", f.Kind)
+	}
+	if at.Has("seed") && f.Seed == 0 {
+		f.Seed = math.MaxUint64 // a Seed of 0 asks for a new one each time, and the file has asked for a fixed one
 	}
 	if f.After < 0 {
 		at.At("after").Errorf("after cannot be negative")

@@ -102,4 +102,8 @@ type Stream struct {
 	Network  string `json:"network,omitempty"`  // for a loopback address, whose it is
 	Dialled  bool   `json:"dialled,omitempty"`  // the process is the client
 	Unlisted bool   `json:"unlisted,omitempty"` // as in abi.Ring
+	Unheld   bool   `json:"unheld,omitempty"`   // likewise; a Stream that says so has no Listener
+	Headed   bool   `json:"headed,omitempty"`   // it carries RPCs, and this end uses the tags in their headers
+	// Openings are digests of the first bytes of its connections, in each direction. NAT and TCP proxies leave those as they are.
+	Openings []uint32 `json:"openings,omitempty"`
 }

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/clockbounds"
 )
 
 const (
@@ -23,12 +25,15 @@ const (
 	warnAfter   = 2 * foundAfter
 )
 
-// A Source reads one recorder's clocks, in µs. The fleet's time is 0 if it does not know it.
-// Guess is as Clock.Guessed.
-type Source func(context.Context) (fleet, wall int64, guess bool, err error)
+// A Source reads one recorder's clocks.
+type Source func(context.Context) (Reading, error)
 
 // Config describes a node's clock.
 type Config struct {
+	// Name is the node's, and Kernel is as for clockbounds.Name. If Kernel is 0, no exchanges are logged.
+	Name   string
+	Kernel uint64
+
 	Sources  []Source
 	Recorder bool          // a recorder has a say in the fleet's time; an agent only follows
 	WallSkew time.Duration // added to the wall clock; for the stand-in
@@ -40,7 +45,7 @@ type Config struct {
 	File string
 	// Past, if not 0, is a time that the fleet is known to have reached: a recorder's last stored cut.
 	Past int64
-	// Monotonic, if not nil, stands in for CLOCK_MONOTONIC, in µs.
+	// Monotonic, if not nil, stands in for CLOCK_MONOTONIC, in µs. Each recorder is then read only once a second.
 	Monotonic func() int64
 	// Log, if not nil, is told once if a recorder is slow to learn the fleet's time.
 	Log *slog.Logger
@@ -52,20 +57,25 @@ type Clock struct {
 	offset atomic.Int64
 	latest atomic.Int64
 	heard  atomic.Int64
-	ahead  atomic.Int64
 	guess  atomic.Bool
 	known  chan struct{}
 
+	simulated bool
+
 	mu        sync.Mutex
 	histories []history
+	exchanges []clockbounds.Exchange // those that have not been handed on
+
+	unmeasured atomic.Bool // the last recorder to answer does not tell its monotonic clock
 }
 
 // New returns a clock, which keeps time while Run runs.
 func New(c Config) *Clock {
-	if c.Monotonic == nil {
+	simulated := c.Monotonic != nil
+	if !simulated {
 		c.Monotonic = Monotonic
 	}
-	return &Clock{Config: c, known: make(chan struct{}), histories: make([]history, len(c.Sources))}
+	return &Clock{Config: c, simulated: simulated, known: make(chan struct{}), histories: make([]history, len(c.Sources))}
 }
 
 // Known is closed once the clock knows the fleet's time.
@@ -92,10 +102,6 @@ func (c *Clock) Heard() int64 { return c.heard.Load() }
 
 // Guessed reports whether the time rests on the wall clocks of one cluster, which the others may yet outvote.
 func (c *Clock) Guessed() bool { return c.guess.Load() }
-
-// Ahead returns how far the clock was ahead of the recorders' when they last answered, in µs, or behind if it is
-// negative. It is 0 unless the clock is faulty. One that is ahead by up to MaxAhead gives back only 1 ms a second.
-func (c *Clock) Ahead() int64 { return c.ahead.Load() }
 
 // Wall reads the node's wall clock, in µs.
 func (c *Clock) Wall() int64 { return time.Now().Add(c.WallSkew).UnixMicro() }
@@ -138,9 +144,6 @@ func (c *Clock) Run(ctx context.Context) {
 		}
 		c.set(offset)
 		c.guess.Store(guess)
-		if ahead, known := v.ahead(offset); known && offset != 0 {
-			c.ahead.Store(ahead)
-		}
 		if offset != 0 && guess != savedGuess && c.saveGuess(guess) == nil {
 			savedGuess = guess
 		}
@@ -221,20 +224,28 @@ func (c *Clock) sample(ctx context.Context, source int) {
 	// A call that follows a failure must first connect, which makes its way out longer than its
 	// way back. So it is not used.
 	for connected := false; ; {
-		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
-		asked := c.Monotonic()
-		fleet, wall, guess, err := c.Sources[source](callCtx)
-		s := newSample(asked, c.Monotonic(), fleet, wall)
-		s.Guess = guess
-		cancel()
+		s, fastest, err := c.call(ctx, source)
+		measures := err == nil && fastest.Peer != 0 && c.Kernel != 0
+		often := measures && !fastest.Local && !c.simulated && c.Offset() != 0
+		for calls := 1; often && calls < burst; calls++ {
+			if _, e, err := c.call(ctx, source); err == nil && e.Answered-e.Asked < fastest.Answered-fastest.Asked {
+				fastest = e
+			}
+		}
+		if measures {
+			c.keep(s.Told, fastest)
+		}
 
 		pause := sampleEvery
-		if c.Offset() == 0 {
-			pause = steerEvery / 2
-		}
-		if err == nil && !connected {
+		switch {
+		case err == nil && !connected:
 			pause = 0
-		} else if err == nil && s.Trip < callTimeout.Microseconds() { // a frozen caller outlasts its timeout
+		case c.Offset() == 0:
+			pause = steerEvery / 2
+		case often:
+			pause = exchangeEvery
+		}
+		if err == nil && connected && s.Trip < callTimeout.Microseconds() { // a frozen caller outlasts its timeout
 			c.mu.Lock()
 			c.histories[source] = append(c.histories[source], s)
 			c.mu.Unlock()
@@ -244,6 +255,23 @@ func (c *Clock) sample(ctx context.Context, source int) {
 			return
 		}
 	}
+}
+
+// call reads a recorder's clocks once, and logs the exchanges that it hands over.
+func (c *Clock) call(ctx context.Context, source int) (sample, clockbounds.Exchange, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	asked := c.Monotonic()
+	r, err := c.Sources[source](ctx)
+	answered := c.Monotonic()
+	if err != nil {
+		return sample{}, clockbounds.Exchange{}, err
+	}
+	c.unmeasured.Store(r.Clock == 0)
+	c.keep(r.Fleet, r.Exchanges...)
+	s := newSample(asked, answered, r.Fleet, r.Wall)
+	s.Guess = r.Guess
+	return s, c.exchangeOf(asked, answered, r), nil
 }
 
 func sleep(ctx context.Context, d time.Duration) bool {

@@ -16,10 +16,10 @@ func TestARecorderThatWaitsForTheTimeSaysWhy(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var log strings.Builder
 			began := time.Now()
-			up := func(context.Context) (int64, int64, bool, error) {
-				return 0, time.Now().Add(skew).UnixMicro(), false, nil
+			up := func(context.Context) (Reading, error) {
+				return Reading{Wall: time.Now().Add(skew).UnixMicro()}, nil
 			}
-			down := func(context.Context) (int64, int64, bool, error) { return 0, 0, false, errors.New("it is down") }
+			down := func(context.Context) (Reading, error) { return Reading{}, errors.New("it is down") }
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			New(Config{

@@ -59,12 +59,12 @@ func (s *site) start(skew time.Duration, recorders ...int) {
 }
 
 func (s *site) source(i int) Source {
-	return func(context.Context) (int64, int64, bool, error) {
+	return func(context.Context) (Reading, error) {
 		c := s.clocks[i].Load()
 		if c == nil {
-			return 0, 0, false, errors.New("it is down")
+			return Reading{}, errors.New("it is down")
 		}
-		return c.Now(), c.Wall(), c.Guessed(), nil
+		return c.Read(false), nil
 	}
 }
 

@@ -228,21 +228,6 @@ func (v view) steer(offset, elapsed int64) int64 {
 	return offset + change
 }
 
-// ahead returns how far an offset is ahead of the recorders', or 0 if that is little, or slow answers can explain it.
-func (v view) ahead(offset int64) (by int64, known bool) {
-	const least = 100_000 // µs; two clocks that are each this far out are within the usual uncertainty
-	fleets := v.fleets()
-	if len(fleets) == 0 {
-		return 0, false
-	}
-	agreed := median(fleets)
-	trip := v.heard[slices.IndexFunc(v.heard, func(s sample) bool { return s.Fleet == agreed })].Trip
-	if distance(offset, agreed) <= max(least, trip) {
-		return 0, true
-	}
-	return offset - agreed, true
-}
-
 func distance(a, b int64) int64 { return max(a-b, b-a) }
 
 // median takes the lower of two middles, since a clock that runs ahead does the more harm.

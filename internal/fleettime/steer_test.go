@@ -161,7 +161,7 @@ func learn(t *testing.T, c Config) *Clock {
 func TestAnAgentIgnoresItsWallClockAndRemembersTheTime(t *testing.T) {
 	const offset = 1 << 50
 	c := Config{WallSkew: time.Hour, File: filepath.Join(t.TempDir(), "clock"), Sources: []Source{
-		func(context.Context) (int64, int64, bool, error) { return Monotonic() + offset, 1, false, nil },
+		func(context.Context) (Reading, error) { return Reading{Fleet: Monotonic() + offset, Wall: 1}, nil },
 	}}
 	first := learn(t, c)
 	if wrong := distance(first.Offset(), offset); wrong > callTimeout.Microseconds() {
@@ -189,17 +189,5 @@ func TestAnAgentStepsBackOnlyOnAMajoritysWord(t *testing.T) {
 		if got := v.steer(ahead, 100_000); (got == epoch) != steps {
 			t.Errorf("with %d recorders heard, it moved by %d", heard, got-ahead)
 		}
-	}
-}
-
-func TestAClockKnowsWhenItIsAhead(t *testing.T) {
-	v := view{heard: []sample{{Fleet: epoch, Trip: 300_000}, {Fleet: epoch, Trip: 300_000}, {Fleet: epoch - 9e6}}}
-	for by, want := range map[int64]int64{1e6: 1e6, -400_000: -400_000, 200_000: 0} {
-		if got, known := v.ahead(epoch + by); got != want || !known {
-			t.Errorf("%d ahead, it says %d", by, got)
-		}
-	}
-	if _, known := (view{}).ahead(epoch); known {
-		t.Error("it knows, with no answers")
 	}
 }

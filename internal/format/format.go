@@ -19,8 +19,15 @@ import (
 	"lukechampine.com/blake3"
 )
 
-// Version is the version of the stored forms. Decoders refuse any other.
-const Version = 1
+// The versions of the stored forms. A decoder reads all of them, and refuses a later one.
+const (
+	// Version1 is what 0.1 to 0.5 wrote. Images and pieces still have it, so their names stay the same.
+	Version1 = 1
+	// Version2 is written from 0.6 on. A log's records have 32 flags, and a summary ends in numbered sections.
+	Version2 = 2
+
+	latestVersion = Version2
+)
 
 // The second byte of each stored form.
 const (
@@ -48,8 +55,8 @@ func open(b []byte, letter byte, what string) ([]byte, error) {
 	if len(b) < 2 || b[1] != letter {
 		return nil, malformed("%s: it does not begin like one", what)
 	}
-	if b[0] != Version {
-		return nil, fmt.Errorf("%s of version %d, not %d: %w", what, b[0], Version, ErrVersion)
+	if b[0] < Version1 || b[0] > latestVersion {
+		return nil, fmt.Errorf("%s of version %d, and the latest known is %d: %w", what, b[0], latestVersion, ErrVersion)
 	}
 	return b[2:], nil
 }

@@ -29,11 +29,13 @@ func NewImageReader(r io.Reader) (*ImageReader, error) {
 	if err := binary.Read(image.r, binary.LittleEndian, &image.Header); err != nil {
 		return nil, cutShort(err)
 	}
-	if image.Header.Magic == abi.ImageMagic&(1<<56-1)|1<<56 {
-		return nil, fmt.Errorf("image of version 1, not %d: %w", abi.Version, ErrVersion)
-	}
-	if image.Header.Magic != abi.ImageMagic {
+	// The magic number ends in a version. Images of version 1 have the same layout, but only their own binaries take them.
+	const versionShift = 56
+	switch magic := image.Header.Magic; {
+	case (magic^abi.ImageMagic)<<(64-versionShift) != 0 || magic>>versionShift == 0:
 		return nil, malformed("image: it begins with %#x, not %#x", image.Header.Magic, uint64(abi.ImageMagic))
+	case magic>>versionShift > abi.ImageVersion:
+		return nil, fmt.Errorf("image of version %d, and the latest known is %d: %w", magic>>versionShift, abi.ImageVersion, ErrVersion)
 	}
 	return image, nil
 }

@@ -113,7 +113,7 @@ func (w *layerWriter) flush(pages uint64) error {
 	w.packed.b = w.packed.b[:0]
 	w.packed.sheet(s)
 	s.addresses.b, s.masks.b, s.lines.b = s.addresses.b[:0], s.masks.b[:0], s.lines.b[:0]
-	name, err := w.put(quickEncoder().EncodeAll(w.packed.b, binary.AppendUvarint([]byte{Version, imageLetter}, pages)))
+	name, err := w.put(quickEncoder().EncodeAll(w.packed.b, binary.AppendUvarint([]byte{Version1, imageLetter}, pages)))
 	w.names = append(w.names, name)
 	return err
 }

@@ -11,7 +11,7 @@ func TestASmallSummaryTakesLittleMemory(t *testing.T) {
 		s := &Summary{Host: "web-17", Reports: []Report{{Runs: make([]Run, runs)}}}
 		var c coder
 		c.summary(s)
-		bomb := compress([]byte{Version, summaryLetter}, c.b)
+		bomb := compress([]byte{Version1, summaryLetter}, c.b)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		_, err := ParseSummary(bomb)

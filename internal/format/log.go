@@ -86,7 +86,7 @@ func (w *LogWriter) Append(process ProcessID, r *abi.Record) {
 		w.index[s], w.shapes = i, append(w.shapes, s)
 	}
 	m.tokens[first] = w.counter.note(context, i)
-	w.size += tokenSize*(len(m.tokens)-first) + len(r.Data)
+	w.size += tokenSize*(len(m.tokens)-first) + len(r.Data) + len(r.Body)
 }
 
 // Size is about how much memory the records take.
@@ -110,7 +110,7 @@ func (w *LogWriter) Finish() []byte {
 	}
 	var dir coder
 	dir.directory(&d)
-	chunk := coder{b: []byte{Version, logLetter}}
+	chunk := coder{b: []byte{Version2, logLetter}}
 	for i, part := range [][]byte{dir.b, joined[dataPart], joined[payloadPart]} {
 		if len(part) > 0 && i == 1+payloadPart {
 			part = quickEncoder().EncodeAll(part, nil)

@@ -18,12 +18,15 @@ import (
 func anyRecord(rng *rand.Rand) abi.Record {
 	n := func() uint64 { return [...]uint64{0, 0, rng.Uint64N(4), rng.Uint64N(300), rng.Uint64()}[rng.IntN(5)] }
 	r := abi.Record{
-		Kind: abi.Kind(rng.IntN(int(abi.Fault) + 2)), Flags: abi.Flags(n()), Op: abi.Op(n()),
+		Kind: abi.Kind(rng.IntN(int(abi.Part) + 2)), Flags: abi.Flags(n()), Op: abi.Op(n()),
 		Seq: n(), Time: int64(n()), Mono: int64(n()), Wall: int64(n()), FD: int32(n()), Digest: uint32(n()),
 		Result: int64(n()), Peer: n(), Conn: n(), Sent: n(), Offset: n(), Stream: n(), Checks: n(),
 	}
 	for range n() % 9 {
 		r.Data = append(r.Data, byte(n()))
+	}
+	for i := n() % 9; i > 0 && r.HasBody(); i-- {
+		r.Body = append(r.Body, byte(n()))
 	}
 	return r
 }
@@ -53,6 +56,9 @@ func readLog(chunk []byte) (map[ProcessID][]abi.Record, error) {
 		for r := new(abi.Record); reader.Next(r); {
 			if len(r.Data) == 0 {
 				r.Data = nil
+			}
+			if len(r.Body) == 0 {
+				r.Body = nil
 			}
 			all[id] = append(all[id], *r)
 		}
@@ -180,7 +186,7 @@ func FuzzLogParts(f *testing.F) {
 		f.Add(uint8(i), part)
 	}
 	f.Fuzz(func(_ *testing.T, which uint8, plain []byte) {
-		changed := coder{b: []byte{Version, logLetter}}
+		changed := coder{b: []byte{Version1, logLetter}}
 		for i, part := range all {
 			if i == int(which)%len(all) {
 				if part = plain; i != 1+numbersPart {

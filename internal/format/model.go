@@ -40,13 +40,16 @@ const (
 
 	grainField // is never coded; the shape says that the clock has moved by whole grains
 
+	// highFlagsField is a surprise from Version2 on: the record has flags above the 16 in its shape. They go among the data.
+	highFlagsField
+
 	firstExactField = shapeField
 )
 
 // A shape is a record's Kind, Flags and Op, and the set of its fields that are surprises. A chunk
 // has a few dozen different ones.
 //
-//	| surprises:24 | op:16 | flags:16 | kind:8 |
+//	| surprises:24 | op:16 | low flags:16 | kind:8 |
 type shape uint64
 
 // A model turns the records of one process into numbers, and back. Reader and writer keep the same
@@ -103,7 +106,7 @@ type socket struct {
 }
 
 func (m *model) write(r *abi.Record) shape {
-	m.shape = shape(r.Kind) | shape(r.Flags)<<8 | shape(r.Op)<<24
+	m.shape = shape(r.Kind) | shape(uint16(r.Flags))<<8 | shape(r.Op)<<24
 	copied := *r
 	m.rest = leftovers{r.FD, r.Digest, r.Result, r.Peer, r.Conn, r.Sent, r.Stream, r.Data}
 	m.code(&copied)
@@ -113,9 +116,9 @@ func (m *model) write(r *abi.Record) shape {
 
 func (m *model) read(s shape, r *abi.Record) bool {
 	m.shape, *r = s, abi.Record{}
-	r.Kind, r.Flags, r.Op = abi.Kind(s), abi.Flags(s>>8), abi.Op(s>>24)
+	r.Kind, r.Flags, r.Op = abi.Kind(s), abi.Flags(uint16(s>>8)), abi.Op(s>>24)
 	m.code(r)
-	return m.numbers.sound() && !m.data.failed && !m.payloads.failed && len(r.Data) <= abi.MaxData
+	return m.numbers.sound() && !m.data.failed && !m.payloads.failed && len(r.Data)+len(r.Body) <= abi.MaxData
 }
 
 func (m *model) uint(f field, hint uint32, v uint64) uint64 {
@@ -172,6 +175,9 @@ func (m *model) code(r *abi.Record) {
 	}
 	r.Seq, r.Mono, r.Time, r.Wall = uint64(m.next), m.mono, m.mono+m.lead, m.wall
 	m.next++
+	if m.surprise(highFlagsField, r.Flags>>16 != 0) {
+		r.Flags |= abi.Flags(m.data.uint(uint64(r.Flags>>16))) << 16
+	}
 
 	// What its kind usually has is coded by its kind's method. Each clears what it coded from
 	// rest, so that anything more is still kept.
@@ -245,6 +251,9 @@ func (m *model) message(r *abi.Record, rest *leftovers) (step uint32) {
 		if s.method = m.data.bytes(r.Data); !m.reading {
 			s.method = bytes.Clone(r.Data)
 		}
+	}
+	if r.HasBody() {
+		r.Body = m.payloads.bytes(r.Body)
 	}
 	s.step = step
 	r.Stream, r.Data, rest.Stream, rest.Data = s.stream, s.method, 0, nil
@@ -355,6 +364,9 @@ const (
 // isPayload reports whether a record's Data is bytes that came from a peer or a file, and not
 // the small change of a system call.
 func isPayload(r *abi.Record) bool {
+	if r.Flags&abi.AtMessages != 0 {
+		return r.Flags&abi.Kept != 0 || r.Kind == abi.Part
+	}
 	switch r.Op {
 	case sysRead, sysMmap, sysPread, sysReadv, sysPreadv, sysPreadv2:
 		return r.Kind == abi.Read || r.Kind == abi.Syscall

@@ -16,6 +16,29 @@ type Peer struct {
 	// A write shows nothing of the kind: it also succeeds for a while after the peer's machine is off.
 	Answered bool
 	Outside  bool // bytes went to or came from it without tags
+
+	// Public says that every address that was merged into this entry is public; see IsPublic.
+	Public bool
+	// Connections are those on which the untagged bytes passed, in order of port. A public peer has none listed.
+	Connections []Connection
+}
+
+// A Connection is known by its client's port, which both ends see alike unless a translator replaces it.
+type Connection struct {
+	ClientPort uint16 // 0 stands for all those whose port is not known, or that were too many to list
+	Read       bool   // this end read from it, and did not only write
+}
+
+// notPublic has the ranges that networks use privately, besides those of netip.Addr.IsPrivate.
+var notPublic = []netip.Prefix{
+	netip.MustParsePrefix("100.64.0.0/10"),
+	netip.MustParsePrefix("198.18.0.0/15"),
+	netip.MustParsePrefix("240.0.0.0/4"),
+}
+
+// IsPublic reports whether an address is one of the internet's.
+func IsPublic(ip netip.Addr) bool {
+	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !slices.ContainsFunc(notPublic, func(p netip.Prefix) bool { return p.Contains(ip) })
 }
 
 // Prefix returns Address as a range, which is not valid if Address is malformed.
@@ -27,24 +50,42 @@ func (p Peer) Prefix() netip.Prefix {
 	return prefix
 }
 
-// OutsidePeers lists the outside peers that some summaries report between two times, each once and in order.
+// Endpoint returns the peer's address, with the port if that was dialled.
+func (p Peer) Endpoint() Endpoint { return Endpoint{Prefix: p.Prefix(), Port: uint16(p.Port)} }
+
+// OutsidePeers lists the peers that some summaries report untagged traffic with between two times, each once and in order.
 func OutsidePeers(summaries []*Summary, from, to int64) []string {
 	seen := map[string]bool{}
 	for _, s := range summaries {
 		for _, p := range s.Peers {
-			if !p.Outside || p.From > to || p.To < from {
-				continue
-			}
-			switch prefix := p.Prefix(); {
-			case !prefix.IsValid():
-			case !prefix.IsSingleIP():
-				seen[prefix.String()] = true
-			case p.Port == 0:
-				seen[prefix.Addr().String()] = true
-			default:
-				seen[netip.AddrPortFrom(prefix.Addr(), uint16(p.Port)).String()] = true
+			if p.Outside && p.From <= to && p.To >= from && p.Prefix().IsValid() {
+				seen[p.Endpoint().String()] = true
 			}
 		}
 	}
 	return slices.Sorted(maps.Keys(seen))
+}
+
+// membership codes what a seal needs in order to classify a host's peers.
+func (c *coder) membership(s *Summary) {
+	c.bool(&s.ListsAddresses)
+	list(c, &s.Addresses, func(address *string) { c.strings(address) })
+	c.strings(&s.Unrecorded)
+	for i := range s.Peers {
+		p := &s.Peers[i]
+		c.bool(&p.Public)
+		list(c, &p.Connections, func(conn *Connection) {
+			set(c, &conn.ClientPort, uint16(c.uint(uint64(conn.ClientPort))))
+			c.bool(&conn.Read)
+		})
+	}
+}
+
+// callers codes each run's Callers.
+func (c *coder) callers(s *Summary) {
+	for _, report := range s.Reports {
+		for i := range report.Runs {
+			list(c, &report.Runs[i].Callers, func(id *ProcessID) { set(c, id, ProcessID(c.uint(uint64(*id)))) })
+		}
+	}
 }

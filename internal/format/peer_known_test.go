@@ -9,13 +9,14 @@ import (
 )
 
 // See journal/bugs/N-recorded-peers-listed-as-outside.md. These are the two ends of datagrams whose
-// tags a firewall drops, and all that status reads.
-func TestKnownIssueStatusListsARecordedPeerAsOutside(t *testing.T) {
+// tags a firewall drops, from which a window makes its list.
+func TestKnownIssueAWindowListsARecordedPeerAsOutside(t *testing.T) {
+	connections := []format.Connection{{ClientPort: 40000, Read: true}}
 	summaries := []*format.Summary{
-		{Host: "client", Peers: []format.Peer{{Address: "10.0.0.2", Port: 80, From: 1, To: 2, Answered: true, Outside: true}}},
-		{Host: "server", Peers: []format.Peer{{Address: "10.0.0.1", From: 1, To: 2, Answered: true, Outside: true}}},
+		{Addresses: []string{"10.0.0.1"}, Peers: []format.Peer{{Address: "10.0.0.2", Port: 80, From: 1, To: 2, Outside: true, Connections: connections}}},
+		{Addresses: []string{"10.0.0.2"}, Peers: []format.Peer{{Address: "10.0.0.1", From: 1, To: 2, Outside: true, Connections: connections}}},
 	}
-	if got := format.UnpairedPeers(summaries, 1, 2); len(got) > 0 {
+	if got := format.OutsidePeers(summaries, 1, 2); len(got) > 0 {
 		t.Errorf("the outside peers are %q", got)
 	}
 }

@@ -1,27 +1,59 @@
 package format_test
 
 import (
+	"reflect"
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/must"
 )
 
-func TestAConnectionWhoseOtherEndIsYetToBeReportedIsNotListed(t *testing.T) {
-	const now = 30e6
-	report := func(address string, at int64, end format.End) *format.Summary {
-		s := &format.Summary{Peers: []format.Peer{{Address: address, From: at, To: at, Outside: true}}, Ends: []format.PeerEnds{{Ends: []format.End{end}}}, ClockError: -1}
-		parsed, err := format.ParseSummary(s.Encode())
-		if err != nil || parsed.ClockError != -1 {
-			t.Fatalf("%+v: %v", parsed, err)
+func TestASummaryKeepsWhatClassifiesItsPeers(t *testing.T) {
+	want := &format.Summary{
+		Addresses: []string{"10.0.0.1"}, ListsAddresses: true, Unrecorded: "pid 7",
+		Peers: []format.Peer{{Address: "8.8.8.8", Public: true}, {Address: "10.0.0.2", Connections: []format.Connection{{ClientPort: 65535, Read: true}, {}}}},
+	}
+	got, err := format.ParseSummary(want.Encode())
+	if err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func endpoint(t *testing.T, text string) format.Endpoint {
+	e, err := format.ParseEndpoint(text)
+	must.Do(t, err)
+	return e
+}
+
+func TestEndpointsAreParsed(t *testing.T) {
+	for text, want := range map[string]string{
+		"10.0.0.1": "10.0.0.1", "10.0.0.1:5432": "10.0.0.1:5432", "10.0.0.9/24": "10.0.0.0/24", "10.0.0.1/32": "10.0.0.1",
+		"[fd00::1]:80": "[fd00::1]:80", "::ffff:10.0.0.1": "10.0.0.1",
+	} {
+		if got := endpoint(t, text).String(); got != want {
+			t.Errorf("%s is read as %s", text, got)
 		}
-		return parsed
 	}
-	summaries := []*format.Summary{report("10.0.0.1", 10e6, 2), report("10.0.0.2", 10e6, 3), report("10.0.0.1", now, 4), report("10.0.0.3", now, 6)}
-	if got := format.UnpairedPeers(summaries, 0, now); len(got) != 1 || got[0] != "10.0.0.3" {
-		t.Errorf("the outside peers are %q", got)
+	for _, text := range []string{"", "db", "db:5432", "10.0.0.1:0", "10.0.0.1:70000", "10.0.0.0/33", "10.0.0.0/24:80"} {
+		if e, err := format.ParseEndpoint(text); err == nil {
+			t.Errorf("%q is read as %v", text, e)
+		}
 	}
-	// The port of the first connection is used again, by a process that is not recorded.
-	if got := format.UnpairedPeers(append(summaries, report("10.0.0.1", 20e6, 2)), 0, now); len(got) != 2 {
-		t.Errorf("the outside peers are %q", got)
+}
+
+func TestTheNarrowestAndLatestNameCounts(t *testing.T) {
+	names := format.PeerNames{
+		{Name: "database", Address: endpoint(t, "10.0.0.1:5432"), Added: 2},
+		{Name: "renamed", Address: endpoint(t, "10.0.0.1:5432"), Added: 1},
+		{Name: "office", Address: endpoint(t, "10.0.0.0/24"), Added: 3},
+		{Name: "withdrawn", Address: endpoint(t, "10.1.0.1"), Added: 3, Until: 5},
+	}
+	for peer, want := range map[string]string{"10.0.0.1:5432": "database", "10.0.0.1": "office", "10.0.0.0/16": "", "10.1.0.1": ""} {
+		if got := names.Lookup(endpoint(t, peer), 6); got != want {
+			t.Errorf("%s is named %q, want %q", peer, got, want)
+		}
+	}
+	if got := names.Lookup(endpoint(t, "10.1.0.1"), 5); got != "withdrawn" {
+		t.Errorf("before its withdrawal, the name is %q", got)
 	}
 }

@@ -36,7 +36,7 @@ func CutBinary(r io.Reader, put Put) (names []Hash, err error) {
 		if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
 			return nil, err
 		}
-		name, err := put(quickEncoder().EncodeAll(plain[:n], []byte{Version, pieceLetter}))
+		name, err := put(quickEncoder().EncodeAll(plain[:n], []byte{Version1, pieceLetter}))
 		if err != nil {
 			return nil, err
 		}

@@ -14,6 +14,9 @@ type Position struct {
 	Segment uint64 // as in a Run
 	Epoch   int64
 	Exited  bool
+
+	Level Level  `json:",omitempty"` // these too are as in a Run
+	Cause string `json:",omitempty"`
 }
 
 // Add moves p past r, and extends runs to describe it. If r cannot come next in a log, Add says
@@ -25,14 +28,16 @@ func (p *Position) Add(runs []Run, r *abi.Record) ([]Run, error) {
 	run := Run{First: p.Next, From: r.Time}
 	switch r.Kind {
 	case abi.Checkpoint:
-		p.Segment, p.Epoch = r.Seq, r.Result
+		p.Segment, p.Epoch, p.Level, p.Cause = r.Seq, r.Result, LevelExact, ""
+	case abi.Fallback:
+		p.Segment, p.Epoch, p.Level, p.Cause = r.Seq, r.Result, LevelMessages, string(r.Cause())
 	case abi.Hole:
-		p.Segment, p.Epoch = 0, 0
+		p.Segment, p.Epoch, p.Level, p.Cause = 0, 0, LevelExact, ""
 		run.From = min(r.Result, r.Time)
 		run.Hole = &Hole{First: r.Sent, Last: r.Seq, From: run.From, To: r.Time, Cause: string(r.Data), Code: CodeOf(string(r.Data))}
 	}
-	if len(runs) == 0 || r.Kind == abi.Checkpoint || r.Kind == abi.Hole {
-		run.Segment, run.Epoch = p.Segment, p.Epoch
+	if len(runs) == 0 || r.BeginsSegment() || r.Kind == abi.Hole {
+		run.Segment, run.Epoch, run.Level, run.Cause = p.Segment, p.Epoch, p.Level, p.Cause
 		runs = append(runs, run)
 	}
 	last := &runs[len(runs)-1]
@@ -40,6 +45,11 @@ func (p *Position) Add(runs []Run, r *abi.Record) ([]Run, error) {
 	last.Tally.Add(r)
 	if r.Kind == abi.Read && r.Flags&abi.Tagged != 0 {
 		last.hear(r)
+	}
+	if r.Kind == abi.Deliver && r.Flags&(abi.Headed|abi.Tagged|abi.Reply) == abi.Headed {
+		if i, found := slices.BinarySearch(last.Callers, ProcessID(r.Peer)); !found {
+			last.Callers = slices.Insert(last.Callers, i, ProcessID(r.Peer))
+		}
 	}
 	p.Next, p.Time, p.Exited = r.Seq+1, r.Time, r.Kind == abi.Exit
 	return runs, nil
@@ -52,7 +62,7 @@ func (p *Position) Admits(r *abi.Record) error {
 		first = r.Sent
 	}
 	switch {
-	case r.Kind < abi.Start || r.Kind > abi.Fault:
+	case r.Kind < abi.Start || r.Kind > abi.Fallback && r.Kind != abi.Part:
 		return malformed("log: event %d is of the unknown kind %d", r.Seq, r.Kind)
 	case p.Exited:
 		return malformed("log: event %d comes after the exit", r.Seq)
@@ -83,10 +93,12 @@ func (run *Run) hear(r *abi.Record) {
 	}
 }
 
-// IsAnswer reports whether an event answers a question, or only marks a place in the log.
+// IsAnswer reports whether a replay gives an event to the process, as the answer to a question.
 func IsAnswer(r *abi.Record) bool {
-	return r.Kind != abi.Start && r.Kind != abi.Checkpoint && r.Kind != abi.Hole && (r.Kind != abi.Exit || r.Op == abi.OpExit) && !IsLastPrint(r)
+	return r.Flags&abi.AtMessages == 0 && r.Kind != abi.Start && !r.BeginsSegment() && r.Kind != abi.Hole && (r.Kind != abi.Exit || r.Op == abi.OpExit) && !IsLastPrint(r)
 }
 
 // IsLastPrint reports whether an event is an Output that the agent added for a process that died during the write.
-func IsLastPrint(r *abi.Record) bool { return r.Kind == abi.Output && r.Flags&abi.Kept != 0 }
+func IsLastPrint(r *abi.Record) bool {
+	return r.Kind == abi.Output && r.Flags&(abi.Kept|abi.AtMessages) == abi.Kept
+}

@@ -2,6 +2,7 @@ package format
 
 import (
 	"fmt"
+	"hash/crc32"
 	"strconv"
 	"strings"
 
@@ -36,6 +37,17 @@ type Process struct {
 	Binary   string       `json:"binary"` // the shim's name for the executable
 	Features abi.Features `json:"features,string"`
 	Pid      int          `json:"pid"`
+	// Legacy says that release 0.1 built it. Its digests are CRC-32C, its tape has an earlier form for the parts of
+	// bodies, and its tallies leave out most of the events that Outside counts.
+	Legacy bool `json:"legacy,omitempty"`
+}
+
+// Checksum is the digest that the process's records hold of the bytes written.
+func (p *Process) Checksum(b []byte) uint32 {
+	if p.Legacy {
+		return crc32.Checksum(b, castagnoli)
+	}
+	return abi.Checksum(b)
 }
 
 // lifeDigits is how many hex digits of a ProcessID tell apart the lives that share a name.

@@ -1,9 +1,9 @@
 package format
 
 import (
-	"encoding/binary"
 	"strings"
 
+	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -48,12 +48,18 @@ type Summary struct {
 	Agent, Serial uint64
 
 	Peers []Peer // where the processes' new connections and untagged traffic led
-	Ends  []PeerEnds
+	// Addresses are those of the host's machine and of its recorded processes, which may have network namespaces
+	// of their own. ListsAddresses is false in the summaries of 0.5 and before, whose Peers have no Connections either.
+	Addresses      []string
+	ListsAddresses bool
+	// Unrecorded, if not empty, says that a process which was told to record here ran unrecorded after Since, and why.
+	Unrecorded string
 
-	// ClockError is how far the host's stamps are known to be ahead of its recorders' time, in µs, or behind if it is
-	// negative. It is 0 unless the clock is faulty.
+	// Clocks relates the host's monotonic clock to the recorders'.
+	Clocks clockbounds.Report
+	// ClockError is set only by agents of 0.5. It is how far the host's stamps were known to be ahead of its
+	// recorders' time, in µs, or behind if it is negative.
 	ClockError int64
-	Kernel     KernelSample
 
 	Log     Hash     // the chunk that holds every run here; zero if there are none
 	Reports []Report // in order of process id
@@ -109,6 +115,10 @@ type Report struct {
 	Exited bool   // event Next-1 is the process's Exit
 	Gap    *Hole  // events from Next on are being lost; Last and To are not known yet
 
+	// Level and Cause are those of event Next-1, as in a Run. They still apply while the process is idle.
+	Level Level
+	Cause string
+
 	Images  []Image  // the checkpoints whose fate has just become known
 	Pending []uint64 // the checkpoints below Next whose fate is still to be reported
 
@@ -130,9 +140,18 @@ type Run struct {
 	Segment uint64 // the number of the Checkpoint event that began the segment; 0 if none
 	Epoch   int64  // that checkpoint's epoch
 
+	// Level is LevelExact or LevelMessages. At the messages level, Segment is the number of the Fallback
+	// event that began the stretch, Cause is that event's, and Epoch is the one in which the run's events fall.
+	Level Level
+	Cause string
+
 	Tally
 	Hole  *Hole   // set if the run begins with a hole
 	Heard []Heard // in order of sender
+
+	// Callers are the senders of the requests that it knew only by their headers, in order. Replies do not count, since a
+	// proxy's cache may hold one from a process that ended long ago.
+	Callers []ProcessID
 }
 
 // Heard is what a run read from one recorded sender, by the numbers of the sender's writes.
@@ -174,172 +193,4 @@ func (s *Summary) Chunks() []Hash {
 		}
 	}
 	return names
-}
-
-// Encode returns the stored form of s: its fields in order, as varints and counted strings and
-// lists, compressed. The fields that 0.5 added come first, in a frame that zstd skips, so that 0.4 reads the rest.
-func (s *Summary) Encode() []byte {
-	var c coder
-	stored := []byte{Version, summaryLetter}
-	if s.ClockError != 0 || s.Kernel.Clock != 0 || len(s.Ends) > 0 {
-		c.annex(s)
-		stored, c.b = appendSkippable(stored, annexFrame, c.b), nil
-	}
-	c.summary(s)
-	stored = compress(stored, c.b)
-	// One that compresses too well is padded with a frame that zstd skips.
-	if size := max(c.memory, len(c.b)); size > summaryLimit(len(stored)) && size <= maxLists {
-		stored = appendSkippable(stored, paddingFrame, make([]byte, size/summaryExpansion-len(stored)))
-	}
-	return stored
-}
-
-// The magic numbers of the frames that zstd skips. Each is followed by its length, in four bytes.
-const (
-	paddingFrame = 0x184d2a50
-	annexFrame   = 0x184d2a51
-)
-
-func appendSkippable(b []byte, magic uint32, content []byte) []byte {
-	b = binary.LittleEndian.AppendUint32(b, magic)
-	b = binary.LittleEndian.AppendUint32(b, uint32(len(content)))
-	return append(b, content...)
-}
-
-// annexOf returns the content of the annex that some frames begin with, or nil.
-func annexOf(frames []byte) []byte {
-	if len(frames) < 8 || binary.LittleEndian.Uint32(frames) != annexFrame {
-		return nil
-	}
-	content := frames[8:]
-	return content[:min(int(binary.LittleEndian.Uint32(frames[4:])), len(content))]
-}
-
-// summaryExpansion is how many times its stored size a summary may take in memory. Readers keep
-// many, so a bound on each alone would not stop a host from filling them with small ones.
-const summaryExpansion = 128
-
-// summaryLimit bounds the text of a summary that is stored in so many bytes, and also its lists.
-func summaryLimit(stored int) int { return min(maxLists, 64<<10+summaryExpansion*stored) }
-
-// ParseSummary decodes what Summary.Encode wrote.
-func ParseSummary(b []byte) (*Summary, error) {
-	limit := summaryLimit(len(b))
-	letter := byte(summaryLetter)
-	if len(b) > 1 && b[1] == oldSummaryLetter {
-		letter = oldSummaryLetter
-	}
-	b, err := open(b, letter, "summary")
-	if err != nil {
-		return nil, err
-	}
-	annex := annexOf(b)
-	if b, err = decompress(b); err != nil {
-		return nil, malformed("summary: %v", err)
-	}
-	if len(b) > limit {
-		return nil, malformed("summary: it is larger than any is")
-	}
-	c, s := coder{b: b, reading: true, limit: limit, old: letter == oldSummaryLetter}, new(Summary)
-	if c.summary(s); c.failed || len(c.b) != 0 {
-		return nil, malformed("summary")
-	}
-	if c.b = annex; len(annex) > 0 {
-		if c.annex(s); c.failed { // a later version may add to its end
-			return nil, malformed("summary: its annex")
-		}
-	}
-	return s, nil
-}
-
-func (c *coder) summary(s *Summary) {
-	c.strings(&s.Host, &s.Cluster, &s.Lost)
-	c.ints(&s.Since, &s.Time)
-	c.hash(&s.Log)
-	list(c, &s.Reports, c.report)
-	c.code(&s.LostCode, s.Lost)
-	if !c.old {
-		c.uints(&s.Incarnation)
-		c.bool(&s.Unconfirmed)
-		c.bool(&s.Farewell)
-		list(c, &s.Unfollowed, func(u *Unfollowed) {
-			c.uints((*uint64)(&u.Sender), &u.Seq)
-			c.ints(&u.From, &u.Stamp)
-		})
-	}
-	if !c.old && (!c.reading || len(c.b) > 0) { // a summary of 0.2 ends before this
-		c.tail(s)
-	}
-}
-
-func (c *coder) tail(s *Summary) {
-	c.bool(&s.Inherited)
-	c.uints(&s.Agent, &s.Serial)
-	list(c, &s.Peers, func(p *Peer) {
-		c.strings(&p.Address)
-		c.uints(&p.Port)
-		c.ints(&p.From, &p.To)
-		c.bool(&p.Answered)
-		c.bool(&p.Outside)
-	})
-}
-
-// annex codes the fields that 0.4 does not have.
-func (c *coder) annex(s *Summary) {
-	c.ints(&s.ClockError, &s.Kernel.Before, &s.Kernel.After)
-	c.uints(&s.Kernel.Clock, &s.Kernel.Switches)
-	list(c, &s.Ends, func(p *PeerEnds) {
-		c.uints(&p.Peer)
-		list(c, &p.Ends, func(e *End) { c.uints((*uint64)(e)) })
-	})
-}
-
-func (c *coder) code(code *Code, cause string) {
-	if c.old {
-		set(c, code, CodeOf(cause))
-	} else {
-		set(c, code, Code(c.uint(uint64(*code))))
-	}
-}
-
-func (c *coder) report(r *Report) {
-	c.uints((*uint64)(&r.ID), (*uint64)(&r.Features), &r.Next, &r.TagBytes, &r.TaggedWrites)
-	c.ints(&r.Vitals.Checkpoints, &r.Vitals.Image, &r.Vitals.Delays, (*int64)(&r.Vitals.Delayed))
-	for cause := range r.Vitals.Stalls {
-		s := &r.Vitals.Stalls[cause]
-		c.ints(&s.Count, &s.Over, &s.Last, &s.Longest)
-	}
-	c.strings(&r.Name, &r.Service, &r.Host, &r.Cluster, &r.Binary)
-	c.bool(&r.Exited)
-	set(c, &r.Pid, int(c.int(int64(r.Pid))))
-	list(c, &r.Runs, c.run)
-	optional(c, &r.Gap, c.hole)
-	list(c, &r.Images, c.image)
-	list(c, &r.Pending, func(seq *uint64) { c.uints(seq) })
-	if !c.old {
-		c.ints(&r.Latest)
-	}
-}
-
-func (c *coder) run(r *Run) {
-	c.uints(&r.First, &r.Last, &r.Segment, &r.Deliveries, &r.Faults, &r.Leaves, &r.Returns)
-	c.ints(&r.From, &r.To, &r.Epoch)
-	optional(c, &r.Hole, c.hole)
-	list(c, &r.Heard, func(h *Heard) {
-		c.uints((*uint64)(&h.Sender), &h.Highest, &h.FirstNeeded, &h.LastNeeded)
-	})
-}
-
-func (c *coder) hole(h *Hole) {
-	c.uints(&h.First, &h.Last)
-	c.ints(&h.From, &h.To)
-	c.strings(&h.Cause)
-	c.code(&h.Code, h.Cause)
-}
-
-func (c *coder) image(i *Image) {
-	c.uints(&i.Seq)
-	c.strings(&i.Lost)
-	list(c, &i.Pieces, c.hash)
-	list(c, &i.Binary, c.hash)
 }

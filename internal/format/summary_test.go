@@ -37,6 +37,9 @@ func fill(v reflect.Value, rng *rand.Rand) {
 func anySummary(seed int64) *Summary {
 	s := new(Summary)
 	fill(reflect.ValueOf(s).Elem(), rand.New(rand.NewSource(seed)))
+	for i := range s.Reports {
+		s.Reports[i].Legacy = false // the layout says this, and Encode writes only the latest
+	}
 	return s
 }
 
@@ -59,7 +62,7 @@ func FuzzSummary(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, plain []byte) {
 		_, _ = ParseSummary(plain)
-		s, err := ParseSummary(compress([]byte{Version, summaryLetter}, plain))
+		s, err := ParseSummary(compress([]byte{Version2, summaryLetter}, plain))
 		if err != nil {
 			return
 		}

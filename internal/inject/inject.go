@@ -1,4 +1,4 @@
-// Package inject applies faults to a live fleet, lists them and clears them.
+// Package inject applies faults to a live fleet, lists them and clears them. It sets services' modes in the same way.
 //
 //	a bulletin on the recorders' boards -> each agent -> the plan in its host's page -> services
 //
@@ -13,15 +13,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/fault"
-	"reprise.dev/reprise/internal/recorder/api"
-	"reprise.dev/reprise/internal/recorder/board"
-	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/board"
+	"reprise.dev/reprise/internal/store/client"
 )
 
 const (
@@ -57,6 +56,7 @@ type Reach struct {
 	Aimed     map[uint64]int      // how many processes each order names
 	Senders   map[uint64]int      // and how many it names as a sender
 	Untagged  map[uint64][]string // the hosts on which an order may spare connections, since they have no tags to name their sender
+	Failed    map[uint64]string   // as List has them, for the orders that were cleared
 	noRoom    []uint64            // orders that some host has heard of, and not put in force
 }
 
@@ -106,10 +106,12 @@ func (c *Controller) withdraw(ctx context.Context, orders []fault.Order, now, ex
 	return errors.Join(fmt.Errorf("other faults were applied meanwhile, and there is room for %d in all, so these have been withdrawn; wait, or run 'reprise fault clear'", abi.MaxRules), err)
 }
 
-// List returns the faults that are in force, or are yet to begin.
-func (c *Controller) List(ctx context.Context) ([]fault.Order, error) {
-	now, b, _, err := c.look(ctx)
-	return unexpired(b, now), err
+// List returns the faults that are in force, or are yet to begin. With them comes, by id, why any has been found
+// to spare some of the traffic that it names.
+func (c *Controller) List(ctx context.Context) ([]fault.Order, map[uint64]string, error) {
+	now, b, receipts, err := c.look(ctx)
+	orders := unexpired(b, now)
+	return orders, failedOrders(orders, receipts), err
 }
 
 func unexpired(b fault.Bulletin, now int64) []fault.Order {
@@ -118,49 +120,32 @@ func unexpired(b fault.Bulletin, now int64) []fault.Order {
 
 // Clear ends every fault, and returns those that it knew of. It works even if faults are off.
 func (c *Controller) Clear(ctx context.Context) ([]fault.Order, *Reach, error) {
-	now, b, _, err := c.look(ctx)
+	now, b, receipts, err := c.look(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
 	expires := now + (fault.Longest + linger).Microseconds()
 	reach, err := c.spread(ctx, board.Cleared, fault.Bulletin{Cleared: now}, now, expires, func(r fault.Receipt) bool { return r.Cleared >= now })
-	return unexpired(b, now), reach, err
+	if err != nil {
+		return nil, nil, err
+	}
+	orders := unexpired(b, now)
+	reach.Failed = failedOrders(orders, receipts)
+	return orders, reach, nil
 }
 
 // look asks the first cluster that answers for the bulletins and receipts so far, and for a time after them all.
 func (c *Controller) look(ctx context.Context) (now int64, b fault.Bulletin, receipts map[string][]byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*patience)
-	defer cancel()
-	type sight struct {
-		now     int64
-		notices []*api.Notice
-		err     error
+	now, seen, err := readBoard(ctx, c.fleet)
+	if err != nil {
+		return 0, b, nil, fmt.Errorf("no cluster can be reached; faults that are in force will expire by themselves: %w", err)
 	}
-	sights := make(chan sight, len(c.fleet.Clusters))
-	for _, cluster := range c.fleet.Clusters {
-		go func() {
-			var s sight
-			if s.notices, s.err = cluster.Notices(ctx); s.err == nil {
-				s.now, s.err = cluster.Now(ctx)
-			}
-			sights <- s
-		}()
+	b = fault.Gather(seen.Read(board.Faults))
+	now = max(now, b.Cleared+1)
+	for _, o := range b.Orders {
+		now = max(now, o.Applied+1)
 	}
-	for range c.fleet.Clusters {
-		s := <-sights
-		if err = errors.Join(err, s.err); s.err != nil {
-			continue
-		}
-		seen := board.New(func() int64 { return s.now })
-		seen.Post(s.notices...)
-		b = fault.Gather(seen.Read(board.Faults))
-		now = max(s.now, b.Cleared+1)
-		for _, o := range b.Orders {
-			now = max(now, o.Applied+1)
-		}
-		return now, b, seen.Read(board.Receipts), nil
-	}
-	return 0, b, nil, fmt.Errorf("no cluster can be reached; faults that are in force will expire by themselves: %w", err)
+	return now, b, seen.Read(board.Receipts), nil
 }
 
 // spread posts a bulletin in every cluster, and waits for the receipts that show it was heard.
@@ -170,41 +155,16 @@ func (c *Controller) spread(ctx context.Context, key string, b fault.Bulletin, n
 		return nil, err
 	}
 	notice := &api.Notice{Key: key, Value: encoded, Posted: now, Expires: expires}
-	waiting, stop := context.WithTimeout(ctx, patience)
-	defer stop()
-
-	receipts := board.New(func() int64 { return now })
-	hosts, failures := make([][]string, len(c.fleet.Clusters)), make([]error, len(c.fleet.Clusters))
-	var posting sync.WaitGroup
-	for i, cluster := range c.fleet.Clusters {
-		for _, r := range cluster.Recorders {
-			go r.WatchBoard(waiting, receipts.Post)
-		}
-		posting.Go(func() { failures[i] = cluster.Post(waiting, notice) })
-		posting.Go(func() { hosts[i] = members(waiting, cluster) })
+	var reach *Reach
+	failures, unlisted := broadcast(ctx, c.fleet, notice, now, func(hosts []string, receipts *board.Board) bool {
+		reach = tally(hosts, receipts.Read(board.Receipts), heard)
+		return len(reach.Unreached) == 0
+	})
+	if reach.Hosts == 0 && !slices.Contains(failures, nil) {
+		return nil, fmt.Errorf("no recorder confirmed it; see 'reprise fault list' for whether one heard: %w", errors.Join(failures...))
 	}
-	posting.Wait()
-
-	for {
-		changed := receipts.Changed()
-		reach := tally(slices.Concat(hosts...), receipts.Read(board.Receipts), heard)
-		if len(reach.Unreached) > 0 && waiting.Err() == nil {
-			select {
-			case <-changed:
-			case <-waiting.Done():
-			}
-			continue
-		}
-		if reach.Hosts == 0 && !slices.Contains(failures, nil) {
-			return nil, fmt.Errorf("no recorder confirmed it; see 'reprise fault list' for whether one heard: %w", errors.Join(failures...))
-		}
-		for i, cluster := range c.fleet.Clusters {
-			if hosts[i] == nil {
-				reach.Unreached = append(reach.Unreached, "cluster "+cluster.Name)
-			}
-		}
-		return reach, ctx.Err()
-	}
+	reach.Unreached = append(reach.Unreached, unlisted...)
+	return reach, ctx.Err()
 }
 
 // members lists a cluster's hosts that are not fenced. It is nil if they cannot be learnt.

@@ -8,9 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"reprise.dev/reprise/internal/recorder/api"
-	"reprise.dev/reprise/internal/recorder/client"
-	"reprise.dev/reprise/internal/roster"
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // A voter is a recorder whose etcd has no leader before some time.

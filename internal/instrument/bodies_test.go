@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"reprise.dev/reprise/internal/export"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/export"
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/record"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/window"
@@ -58,7 +58,7 @@ func recordBodies(t *testing.T, toolchain string) searches {
 
 func (s searches) find(t *testing.T, text string) (found []inspect.Message) {
 	t.Helper()
-	err := s.Find(t.Context(), inspect.Search{Text: text}, func(some []inspect.Message) error {
+	_, err := s.Find(t.Context(), inspect.Search{Text: text}, func(some []inspect.Message) error {
 		found = append(found, some...)
 		return nil
 	})
@@ -161,7 +161,8 @@ func (s searches) reopenedOutput(t *testing.T) {
 func (s searches) export(t *testing.T) {
 	for _, text := range []string{"grpc-bytes", "typed-bytes", "silent-metadata", "grpc-metadata", "h2-streamed", "read-in-halves"} {
 		var file bytes.Buffer
-		events, err := export.Write(t.Context(), &file, s.Inspector, export.Options{Format: "otlp", About: text, Mask: []string{"token"}})
+		report, err := export.Write(t.Context(), &file, s.Inspector, export.Options{Format: "otlp", About: text, Show: []string{"id"}})
+		events := report.Events
 		found := s.find(t, text)
 		if err != nil || events != len(found) || events == 0 {
 			t.Errorf("%s is found in %d events, and exported in %d: %v", text, len(found), events, err)
@@ -172,7 +173,7 @@ func (s searches) export(t *testing.T) {
 			}
 		}
 		if out := file.String(); strings.Contains(out, "grpc-secret") || strings.Contains(out, "grpc-binary") || text == "grpc-metadata" && !strings.Contains(out, text) {
-			t.Errorf("the metadata is not masked as it should be:\n%s", out)
+			t.Errorf("the metadata should show the field id and no other:\n%s", out)
 		}
 	}
 }

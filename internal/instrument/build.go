@@ -46,16 +46,9 @@ func (b Builder) run(ctx context.Context, verb string, args []string) error {
 	if err := errors.Join(env.check(), line.check(defaults)); err != nil {
 		return err
 	}
-	// Some packages build without cgo and then fail, or behave otherwise. So cgo is turned off only
-	// where go build would not use it either, or would use it only for the standard library.
 	if env.CGO != "0" {
-		const advice = "use a pure Go package instead, or set CGO_ENABLED=0 if the service works without cgo"
-		switch users := b.cgoUsers(ctx, line); {
-		case users == "":
-		case slices.Contains(b.Env, "CGO_ENABLED=1"):
-			return fmt.Errorf("cgo cannot be recorded, and is used by %s; %s", users, advice)
-		default:
-			return fmt.Errorf("go build would turn cgo on here. Cgo cannot be recorded, and is used by %s; %s", users, advice)
+		if err := b.checkCgo(ctx, line, defaults); err != nil {
+			return err
 		}
 	}
 
@@ -73,9 +66,9 @@ func (b Builder) run(ctx context.Context, verb string, args []string) error {
 		envMirror+"="+root, envGoroot+"="+env.GOROOT, envOverlay+"="+overlay)
 	cmd.Stdout, cmd.Stderr = b.Stdout, b.Stderr
 	if err := cmd.Run(); err != nil {
-		if users := b.cgoUsers(ctx, line); users != "" {
+		if users, _ := b.cgoUsers(ctx, line, defaults); len(users) > 0 {
 			return fmt.Errorf("go %s failed with cgo off. Cgo cannot be recorded, and is used by %s; "+
-				"if the errors above come from that, use a pure Go package instead", verb, users)
+				"if the errors above come from that, use a pure Go package instead", verb, strings.Join(users, ", "))
 		}
 		return fmt.Errorf("go %s: %w", verb, err)
 	}
@@ -120,16 +113,6 @@ func (e goEnv) check() error {
 		return errors.New("GOAMD64=v4 is not supported, since AVX-512 is hidden so that a recording replays on any server; use v3")
 	}
 	return nil
-}
-
-// cgoUsers names the packages that would use cgo if it were on. The standard library does as
-// well without it. If they cannot be listed it names none, and the build says what is wrong.
-func (b Builder) cgoUsers(ctx context.Context, line commandLine) string {
-	args := []string{"list", "-e", "-deps", "-f", "{{if and .CgoFiles (not .Standard)}}{{.ImportPath}}{{end}}"}
-	cmd := b.command(ctx, line.dir, "go", append(args, line.without("o", "json", "n", "x")...)...)
-	cmd.Env = append(cmd.Env, "CGO_ENABLED=1")
-	out, _ := cmd.Output()
-	return string(bytes.Join(bytes.Fields(out), []byte(", ")))
 }
 
 // quote joins words as the go command splits them, which knows quotes but no escapes.

@@ -255,6 +255,13 @@ func TestRefusals(t *testing.T) {
 		"optional/c.go":    "package main\n\nimport \"C\"\n",
 		"optional/main.go": hello,
 
+		"boring/main.go": "package main\n\nimport _ \"crypto/boring\"\n\nfunc main() {}\n",
+		"plugin/main.go": "package main\n\nimport _ \"plugin\"\n\nfunc main() {}\n",
+		"net/main.go":    "package main\n\nimport _ \"net\"\n\nfunc main() {}\n",
+
+		// The go command allows this directive anywhere, and purego uses it to call C without cgo.
+		"loader/main.go": "package main\n\n//go:cgo_import_dynamic _ _ \"libc.so.6\"\n\nfunc main() {}\n",
+
 		"old/main.go":      "package main\n\nimport _ \"google.golang.org/grpc\"\n\nfunc main() {}\n",
 		"grpc/go.mod":      "module google.golang.org/grpc\n",
 		"grpc/rpc_util.go": "package grpc\n",
@@ -276,6 +283,10 @@ func TestRefusals(t *testing.T) {
 		{env: "CGO_ENABLED=1", args: "./c", want: "cgo cannot be recorded, and is used by service/c"},
 		{args: "./optional", want: "Cgo cannot be recorded, and is used by service/optional"},
 		{env: "CGO_ENABLED=0", args: "./c", want: "Cgo cannot be recorded, and is used by service/c"},
+		{env: "GOEXPERIMENT=boringcrypto CGO_ENABLED=1", args: "./boring", want: "is used by crypto/internal/boring"},
+		{env: "CGO_ENABLED=1", args: "./plugin", want: "is used by plugin"},
+		{env: "CGO_ENABLED=1", args: "-tags netcgo ./net", want: "is used by net"},
+		{env: "CGO_ENABLED=0", args: "./loader", want: "needs the dynamic loader, for libc.so.6"},
 		{args: "./old", want: "this version of google.golang.org/grpc is not supported"},
 		{args: "-overlay=patched.json", want: "build with an unpatched release"},
 	} {
@@ -292,6 +303,18 @@ func TestRefusals(t *testing.T) {
 		if err := (goEnv{GOVERSION: version, GOOS: "linux", GOARCH: "amd64"}).check(); (err == nil) != ok {
 			t.Errorf("%s: got %v", version, err)
 		}
+	}
+}
+
+func TestTheBuildSaysWhatLosesTheCLibrary(t *testing.T) {
+	t.Parallel()
+	dir := tree(t, map[string]string{"go.mod": goMod, "main.go": "package main\n\nimport (_ \"net\"; _ \"os/user\")\n\nfunc main() {}\n"})
+	out, err := goWithShim(t, dir, []string{"CGO_ENABLED=1"}, "build", "-o", os.DevNull)
+	if err != nil || !strings.Contains(out, "Go's own resolver") || !strings.Contains(out, "/etc/passwd") {
+		t.Errorf("with cgo on, got %v and %q", err, out)
+	}
+	if out, err := goWithShim(t, dir, []string{"CGO_ENABLED=0"}, "build", "-o", os.DevNull); err != nil || out != "" {
+		t.Errorf("with cgo off, got %v and %q", err, out)
 	}
 }
 

@@ -32,6 +32,7 @@ func TestRPCHooks(t *testing.T) {
 			t.Parallel()
 			dir := buildRPCs(t, c.toolchain, c.grpc)
 			t.Run("a server does not act on a held request", func(t *testing.T) { playScenes(t, dir, "unseen") })
+			t.Run("a lost request gets no 100 Continue", func(t *testing.T) { playScenes(t, dir, "continues") })
 
 			var got bytes.Buffer
 			cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "program"))

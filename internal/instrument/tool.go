@@ -32,7 +32,7 @@ const (
 var toolSource embed.FS
 
 // RunTool stands between the go command and one of its tools, whose command line is args.
-// It changes the tool's inputs and then becomes the tool.
+// It changes the inputs of the compiler and the assembler, and checks the output of the linker.
 func RunTool(args []string) error {
 	if len(args) == 0 {
 		return errors.New("no tool to run")
@@ -51,8 +51,8 @@ func RunTool(args []string) error {
 		}
 	case name == "asm":
 		err = t.assemble()
-	case name == "link" && os.Getenv("GOROOT") != "": // -trimpath empties it
-		err = os.Setenv("GOROOT", os.Getenv(envGoroot))
+	case name == "link" && t.flag("-o") != "":
+		return t.link()
 	}
 	if err != nil {
 		return err
@@ -94,7 +94,7 @@ func printVersion(args []string) error {
 	return err
 }
 
-// A toolRun is the command line of the compiler or the assembler.
+// A toolRun is the command line of the compiler, the assembler or the linker.
 type toolRun struct{ args []string }
 
 func (t *toolRun) flag(name string) string {
@@ -242,9 +242,11 @@ func hookModule(pkg string, files fileSet) (changed, guests fileSet, err error) 
 			if edited, ok := changed[name]; ok {
 				src = edited
 			}
-			changed[name], err = e.Apply(src)
+			if src, err = e.Apply(src); err == nil {
+				changed[name] = src
+			}
 		}
-		if err != nil {
+		if err != nil && !e.Optional {
 			return nil, nil, fmt.Errorf("this version of %s is not supported; use %s: %w", pkg, edits.GRPCVersions, err)
 		}
 	}

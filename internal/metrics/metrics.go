@@ -121,6 +121,11 @@ func (s *Sheet) Counter(name, help string, count int64, labels ...string) {
 	s.add(prometheus.CounterValue, name+"_total", help, float64(count), labels)
 }
 
+// Seconds shows for how long something has been so in all, as reprise_NAME_seconds_total.
+func (s *Sheet) Seconds(name, help string, total time.Duration, labels ...string) {
+	s.add(prometheus.CounterValue, name+"_seconds_total", help, total.Seconds(), labels)
+}
+
 // Flag is a Gauge of 1 or 0.
 func (s *Sheet) Flag(name, help string, on bool, labels ...string) {
 	value := 0.0

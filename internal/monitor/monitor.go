@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/metrics"
-	"reprise.dev/reprise/internal/recorder/client"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/store/client"
 )
 
 // recent is how far back spans are counted: the length of a usual window.
@@ -85,7 +85,7 @@ func (l *look) figures(sheet *metrics.Sheet) {
 			}
 		}
 	}
-	for _, state := range []seal.State{seal.Sealed, seal.Open, seal.Partial, seal.Broken} {
+	for _, state := range []seal.State{seal.Sealed, seal.Open, seal.Partial, seal.Broken, seal.Lost} {
 		sheet.Gauge("recent_seconds", "How much of the last 20 minutes is in each state.", seconds(lengths[state]), "state", state.String())
 	}
 	for cause, n := range causes {

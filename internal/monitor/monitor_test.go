@@ -3,8 +3,8 @@ package monitor
 import (
 	"testing"
 
-	"reprise.dev/reprise/internal/recorder/api"
-	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/client"
 )
 
 func TestARecorderThatHasFallenBehindIsNoCopy(t *testing.T) {

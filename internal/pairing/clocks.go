@@ -11,13 +11,12 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// A cause that passes through the outside takes time. So if two processes read one monotonic clock, it is
-// enough to order each return from the outside after every way out that this clock puts earlier.
+// A cause that passes through the outside takes time. So if two processes share a timeline, it is
+// enough to order each return from the outside after every way out that the timeline puts earlier.
 
 // crossings are the events of one process by which causes may leave the record or return to it.
 type crossings struct {
-	first Clock  // that of the log's first checkpoint
-	clock uint64 // its boot id, or 0 if the log gives none
+	timeline timeline
 	// pausesGain says that the shim is from before 0.4, so a pause can make a stamp gain on its reading.
 	pausesGain bool
 	// leaves has the event before each way out too, because a way out may read the clock only after its call.
@@ -26,7 +25,7 @@ type crossings struct {
 	runs     []packedReadings
 	returns  packedReadings
 	last     reading
-	lastMono int64 // as recorded
+	lastMono int64 // before any allowance for a pause
 }
 
 // A reading is an event and its monotonic time.
@@ -44,13 +43,13 @@ const leastPause = 10_000
 // read returns the monotonic time at which an event was stamped. Before 0.4, a process that is paused after it has read the
 // clock stamps its event later, after all that its agent has promised meanwhile. A step of the host's clock, or a
 // peer's tag, looks the same, until the next reading shows that there was no pause.
-func (c *crossings) read(r *abi.Record) reading {
+func (c *crossings) read(r *abi.Record, mono int64) reading {
 	if !c.pausesGain {
-		return reading{stampOf(r), r.Mono}
+		return reading{stampOf(r), mono}
 	}
-	if r.Mono > c.lastMono {
-		latest := r.Mono
-		if gained := c.last.mono - c.lastMono; gained > 2*(r.Mono-c.lastMono) {
+	if mono > c.lastMono {
+		latest := mono
+		if gained := c.last.mono - c.lastMono; gained > 2*(mono-c.lastMono) {
 			latest = c.lastMono // too little time has passed for a pause to explain the gain
 		}
 		for i := len(c.leaves) - 1; i >= 0 && c.leaves[i].mono > latest; i-- {
@@ -58,11 +57,11 @@ func (c *crossings) read(r *abi.Record) reading {
 		}
 		c.last.mono = min(c.last.mono, latest)
 	}
-	now := reading{stampOf(r), max(r.Mono, c.last.mono)}
-	if lifted := r.Time - c.last.time - (r.Mono - c.lastMono); c.last.seq+1 == r.Seq && c.last.time != 0 && lifted > leastPause {
+	now := reading{stampOf(r), max(mono, c.last.mono)}
+	if lifted := r.Time - c.last.time - (mono - c.lastMono); c.last.seq+1 == r.Seq && c.last.time != 0 && lifted > leastPause {
 		now.mono += lifted
 	}
-	c.lastMono = r.Mono
+	c.lastMono = mono
 	return now
 }
 
@@ -76,7 +75,7 @@ type beginnings struct {
 func (b *beginnings) cross(process uint64, r *abi.Record) (leaves, returns bool) {
 	switch {
 	case r.Time >= b.start:
-	case r.Kind == abi.Checkpoint:
+	case r.BeginsSegment():
 		returns = r.Seq > 1 && r.Seq == b.first[process].seq // one at 1 follows only the start
 	case r.Flags&abi.Tagged != 0:
 		peer, logged := b.first[r.Peer]
@@ -87,10 +86,11 @@ func (b *beginnings) cross(process uint64, r *abi.Record) (leaves, returns bool)
 }
 
 func (c *crossings) take(r *abi.Record, log *Log, begun *beginnings) {
-	if r.Kind == abi.Checkpoint && c.first == (Clock{}) {
-		c.first, c.clock, c.pausesGain = ClockOf(log.Host, log.Clone, r), r.Stream, r.Offset != abi.StampsFollowReadings
+	if c.timeline.number() == 0 || r.Kind == abi.Start {
+		return
 	}
-	now := c.read(r)
+	mono := c.timeline.place(r)
+	now := c.read(r, mono)
 	leaves, returns := format.Outside(r)
 	leaves = leaves || r.Kind == abi.Write && r.Conn == 0 // a datagram whose tag is lost may never be linked
 	if r.Flags&abi.Tagged != 0 && log.Absent != nil && log.Absent(r.Peer) {
@@ -98,16 +98,17 @@ func (c *crossings) take(r *abi.Record, log *Log, begun *beginnings) {
 	}
 	toUnlogged, fromUnlogged := begun.cross(log.Process, r)
 	leaves, returns = leaves || toUnlogged, returns || fromUnlogged
-	if c.clock != 0 && (leaves || r.Kind == abi.Exit) {
-		if n := len(c.leaves); c.last.mono < now.mono && (n == 0 || c.leaves[n-1] != c.last) || !format.IsAnswer(r) {
+	if leaves || r.Kind == abi.Exit {
+		readsClock := format.IsAnswer(r) || r.Flags&abi.AtMessages != 0 // the exit of a killed process does not
+		if n := len(c.leaves); c.last.mono < now.mono && (n == 0 || c.leaves[n-1] != c.last) || !readsClock {
 			c.leaves = append(c.leaves, c.last)
 		}
-		if format.IsAnswer(r) { // the exit of a killed process reads no clock
+		if readsClock {
 			c.leaves = append(c.leaves, now)
 		}
 	}
-	if c.clock != 0 && returns {
-		c.returns.add(reading{now.stamp, r.Mono})
+	if returns {
+		c.returns.add(reading{now.stamp, mono})
 	}
 	if len(c.leaves) > leavesBatch && !c.pausesGain {
 		c.packLeaves(leavesBatch)
@@ -115,11 +116,7 @@ func (c *crossings) take(r *abi.Record, log *Log, begun *beginnings) {
 	c.last = now
 }
 
-func (p *process) sharesKernel(q *process) bool {
-	return p.clock != 0 && p.clock == q.clock
-}
-
-// clockNodes returns a sharedClock for each clock that several processes read: a node whose events are copies
+// clockNodes returns a sharedClock for each timeline that several processes share: a node whose events are copies
 // of their ways out, in that clock's order. It gives each of their returns an edge from there.
 func clockNodes(all []*process) []*node {
 	byClock := map[uint64][]*process{}

@@ -102,6 +102,7 @@ func (p *process) survey(begun *beginnings) {
 		t.take(r)
 		p.crossings.take(r, &p.Log, begun)
 		p.remotes.take(r, t)
+		p.headed.take(r)
 		p.spliced = p.spliced || r.Op == sysSplice
 	}
 	p.crossings.packLeaves(len(p.crossings.leaves))

@@ -3,10 +3,12 @@
 // It matches the two ends of each connection, by its number, its addresses or its contents, and then
 // each untagged read with a write, by byte offsets that the writes' digests confirm. An end that has more
 // than one possible match gets none. Equal contents alone prove nothing, since strangers can send the same
-// bytes, so they raise stamps and give no link or pair.
+// bytes, so they raise stamps, and give no link and no peer.
 //
-// Processes that read one monotonic clock are also ordered by that clock wherever a cause may have passed
-// between them outside the record.
+// A message that had a tag in its header is linked by that tag, whatever proxies it passed.
+//
+// Wherever a cause may have passed between processes outside the record, they are also ordered by their
+// monotonic clocks, as package clockbounds has measured those against each other.
 //
 // Stamps only rise, just as if a tag had arrived. An event whose cause is after the cut rises past the cut,
 // along with all that it led to, so the cut stays closed.
@@ -21,19 +23,15 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-const (
-	// MaxSkew is the most that two hosts' stamps differ in sealed time, in µs: fleettime.MaxAhead.
-	MaxSkew = 5_000_000
-	// UsualSkew bounds that when no clock is faulty.
-	UsualSkew = 250_000
-)
+// MaxSkew is the most that two hosts' stamps differ in sealed time, in µs: fleettime.MaxAhead.
+const MaxSkew = 5_000_000
 
 // A Log is the events of one process.
 type Log struct {
 	Process uint64
 	Host    string
-	// Clone says that the host shares its clock with no other, whatever their boot ids are.
-	Clone bool
+	// Clock, if set, says what is known of the clock that a checkpoint of this log identifies.
+	Clock func(kernel uint64) Clock
 	// Whole says that the process had no more events up to the cut.
 	Whole bool
 	// Absent, if set, reports whether a peer may be on a host that the window lacks. Causes pass through
@@ -50,6 +48,8 @@ type Findings struct {
 	Pairs  []Pair
 	// Enters is the first event that was stamped before the window's start and has risen to it, or 0.
 	Enters uint64
+	// Rise is the most by which any stamp has risen.
+	Rise int64
 
 	Remotes Remotes
 }
@@ -61,12 +61,13 @@ type Raise struct {
 }
 
 // A Link says that the last byte of the read Seq came from event Sent of process Peer. It overrides any tag.
+// Or it says that the delivery Seq, which had a tag in its header, is of that send.
 type Link struct{ Seq, Peer, Sent uint64 }
 
 // A Pair names the other end of a connection that lacked tags.
 type Pair struct {
 	Conn, ClientConn uint64 // its number at this end, and at the client's
-	Peer             uint64
+	Peer             uint64 // 0 if a recorded process has the same bytes, and there is no other evidence
 	First, Last      uint64 // the events between which it was open
 }
 
@@ -78,8 +79,10 @@ type process struct {
 	ends      []*end
 	datagrams []datagram // those that it read with no tag
 	spliced   bool       // it moved bytes to descriptors that its log does not name
+	timeline  timeline
 	crossings crossings
 	remotes   Remotes
+	headed    headed
 }
 
 // Find returns the Findings for each log. The logs may begin before the window's start, and run past the cut.
@@ -88,8 +91,13 @@ func Find(logs []Log, start, cut int64) []Findings {
 	parallel.For(len(logs), func(i int) {
 		all[i] = &process{Log: logs[i], remotes: Remotes{}}
 		for r := range logs[i].Records {
-			all[i].begins = stampOf(r)
-			break
+			if all[i].begins == (stamp{}) {
+				all[i].begins = stampOf(r)
+			}
+			if r.Kind != abi.Start {
+				all[i].identifyClock(r)
+				break
+			}
 		}
 	})
 	begun := &beginnings{map[uint64]stamp{}, start}
@@ -97,18 +105,12 @@ func Find(logs []Log, start, cut int64) []Findings {
 		begun.first[p.Process] = p.begins
 	}
 	parallel.For(len(all), func(i int) { all[i].survey(begun) })
-	clocks := make([]Clock, len(all))
-	for i, p := range all {
-		clocks[i] = p.crossings.first
-	}
-	for i, clock := range SharedClocks(clocks) {
-		all[i].clock = clock
-	}
 	connections := connect(all)
 	for _, c := range connections {
 		c.addEdges(cut)
 	}
 	linkDatagrams(all)
+	linkHeaders(all)
 	restamp(all, clockNodes(all), begun)
 	noteEnds(all, connections)
 
@@ -118,6 +120,7 @@ func Find(logs []Log, start, cut int64) []Findings {
 		found[p], findings[i].Remotes = &findings[i], p.remotes
 		for _, r := range p.raises {
 			findings[i].Raises = append(findings[i].Raises, r.Raise)
+			findings[i].Rise = max(findings[i].Rise, r.Time-r.recorded)
 			if findings[i].Enters == 0 && r.recorded < start && start <= r.Time {
 				findings[i].Enters = r.Seq
 			}
@@ -130,10 +133,15 @@ func Find(logs []Log, start, cut int64) []Findings {
 	}
 	for _, c := range connections {
 		for i, e := range c.ends {
-			if other := c.ends[1-i]; !c.refuted && c.evidence != sameContents && (e.untagged || other.untagged) {
-				f := found[e.process]
-				f.Pairs = append(f.Pairs, Pair{e.firstConn, c.ends[0].conn, other.process.Process, e.opened.seq, e.closed.seq})
+			other := c.ends[1-i]
+			if c.refuted || !e.untagged && !other.untagged {
+				continue
 			}
+			pair := Pair{e.firstConn, c.ends[0].conn, other.process.Process, e.opened.seq, e.closed.seq}
+			if c.evidence == sameContents {
+				pair.ClientConn, pair.Peer = e.firstConn, 0
+			}
+			found[e.process].Pairs = append(found[e.process].Pairs, pair)
 		}
 	}
 	for _, f := range findings {

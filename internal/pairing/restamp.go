@@ -43,7 +43,7 @@ type node struct {
 	readers []*node // of a sharedClock
 	sources []*node // of the node that unloggedCauses returns
 
-	clock uint64           // of a process, as SharedClocks numbers it
+	clock uint64           // of a process, as its timeline numbers it
 	monos map[uint64]int64 // the monotonic time of each event that has a possible or a bounded edge
 
 	done    int     // how many edges have been applied
@@ -111,7 +111,7 @@ func unloggedCauses(all []*process, begun *beginnings) *node {
 	parallel.For(len(all), func(i int) {
 		for r := range all[i].Records {
 			before := int64(0)
-			if b, logged := begun.first[r.Peer]; r.Kind == abi.Checkpoint && r.Seq == all[i].begins.seq {
+			if b, logged := begun.first[r.Peer]; r.BeginsSegment() && r.Seq == all[i].begins.seq {
 				before = min(r.Time, begun.start)
 			} else if r.Kind != abi.Read || r.Flags&abi.Tagged == 0 {
 				continue
@@ -122,7 +122,7 @@ func unloggedCauses(all []*process, begun *beginnings) *node {
 			}
 			if before > 0 {
 				added[i] = append(added[i], edge{stamp: stampOf(r), from: n, sent: uint64(before - 1), kind: possible})
-				all[i].monos[r.Seq] = r.Mono
+				all[i].monos[r.Seq] = all[i].timeline.place(r)
 			}
 		}
 	})
@@ -170,9 +170,9 @@ func (p *process) addTaggedEdges(byID map[uint64]*node, logged int64) (orphans [
 					heard[d.Conn] = true
 				}
 			}
-		case r.Kind == abi.Deliver && !heard[r.Conn] && byID[r.Peer] != nil:
+		case r.Kind == abi.Deliver && r.Flags&abi.Headed == 0 && !heard[r.Conn] && byID[r.Peer] != nil:
 			orphans = append(orphans, edge{stamp: stampOf(r), from: byID[r.Peer], kind: bounded})
-			p.monos[r.Seq] = r.Mono
+			p.monos[r.Seq] = p.timeline.place(r)
 		}
 		next = r.Seq + 1
 	}
@@ -335,8 +335,8 @@ func breakCycle(n *node, nodes []*node) *node {
 
 // earliestGuess chooses which of the possible and bounded edges to narrow, when that of n is in a cycle.
 // Such an edge waits for all that has an earlier stamp, and some of that may in truth have come later.
-// The causes of the event that truly came first wait for none of the others. Only a shared clock says
-// which that is; between machines the stamps must do.
+// The causes of the event that truly came first wait for none of the others. Only a shared timeline says
+// which that is; without one the stamps must do.
 func earliestGuess(n *node, nodes []*node) *node {
 	if e := n.next(); e.kind == possible {
 		n = e.from.waiters[0]

@@ -18,9 +18,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise.dev/reprise/internal/collect"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/host/collect"
+	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -32,6 +32,7 @@ type Options struct {
 	CheckpointEvery time.Duration
 	OutgrowAfter    time.Duration
 	RingSize        uint64
+	Messages        bool // record at the messages level throughout
 
 	// FromCheckpoint starts the window at the command's checkpoint with this number, counted from
 	// 0, or from the end if negative.
@@ -91,8 +92,12 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 	if o.HostDir, err = filepath.Abs(o.HostDir); err != nil {
 		return result, err
 	}
+	mode := abi.Automatic
+	if o.Messages {
+		mode = abi.MessagesOnly
+	}
 	dir, err := hostdir.Open(o.HostDir, hostdir.Config{
-		Name: local, Secret: rand.Uint64(), Epoch: o.CheckpointEvery, OutgrowAfter: o.OutgrowAfter, RingSize: o.RingSize, Allocates: true,
+		Name: local, Secret: rand.Uint64(), Epoch: o.CheckpointEvery, OutgrowAfter: o.OutgrowAfter, Mode: mode, RingSize: o.RingSize, Allocates: true,
 	})
 	if err != nil {
 		return result, err
@@ -147,18 +152,21 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 	return result, w.Sync()
 }
 
-// unpromised returns as holes the time that the collector passed without a promise, because a process
-// ran that had no ring.
+// unpromised returns as holes the time in which a process ran that had no ring, or that the collector passed without a promise.
 func unpromised(summaries []*format.Summary, promised int64) (holes []window.Hole) {
-	for _, s := range summaries {
-		if s.Since > promised && s.Lost != "" {
-			from, to := time.UnixMicro(promised+1).UTC(), time.UnixMicro(s.Since).UTC()
-			if n := len(holes); n > 0 && holes[n-1].To.UnixMicro() == promised {
-				holes[n-1].To = to
-			} else {
-				holes = append(holes, window.Hole{Process: "unknown", From: from, To: to, Cause: s.Lost})
-			}
+	add := func(after, through int64, cause string) {
+		if cause == "" || through <= after {
+			return
 		}
+		if n := len(holes); n > 0 && holes[n-1].To.UnixMicro() == after {
+			holes[n-1].To = window.Time(through)
+		} else {
+			holes = append(holes, window.Hole{Process: "unknown", From: window.Time(after + 1), To: window.Time(through), Cause: cause})
+		}
+	}
+	for _, s := range summaries {
+		add(promised, s.Since, s.Lost)
+		add(s.Since, s.Time, s.Unrecorded)
 		promised = max(promised, s.Time)
 	}
 	return holes

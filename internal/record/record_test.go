@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"reprise.dev/reprise/internal/check"
-	"reprise.dev/reprise/internal/hostdir/hostdirtest"
+	"reprise.dev/reprise/internal/host/hostdir/hostdirtest"
+	"reprise.dev/reprise/internal/query/check"
 	"reprise.dev/reprise/internal/record"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"

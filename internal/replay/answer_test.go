@@ -3,11 +3,11 @@ package replay
 import (
 	"testing"
 
+	"reprise.dev/reprise/internal/replay/driver"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
 func TestAnAnswerCountsTheChecksThatFollowIt(t *testing.T) {
-	event := abi.Record{Kind: abi.Poll, Op: abi.OpPreempt, Checks: 7}
 	for name, c := range map[string]struct {
 		next abi.Record
 		want uint64
@@ -21,7 +21,7 @@ func TestAnAnswerCountsTheChecksThatFollowIt(t *testing.T) {
 		"the cut": {abi.Record{}, 1},
 		"a kill":  {abi.Record{Kind: abi.Exit, Result: -9}, 1},
 	} {
-		if got := answer(&event, nil, &c.next, nil).Checks; got != c.want {
+		if got := driver.ChecksBefore(&c.next); got != c.want {
 			t.Errorf("before %s: %d checks, want %d", name, got, c.want)
 		}
 	}
@@ -39,9 +39,8 @@ func TestAProcessThatRunsOnIsNotPreemptedWhereItsLogEnds(t *testing.T) {
 		"a checkpoint": {abi.Record{Kind: abi.Checkpoint, Checks: 9}, 9},
 		"a read":       {abi.Record{Kind: abi.Read}, 0},
 	} {
-		r := answer(&abi.Record{Kind: abi.Clock}, nil, &c.next, nil)
-		if (&Stop{RunOn: true}).lengthen(&r, &c.next); r.Checks != c.want {
-			t.Errorf("before %s: %d checks, want %d", name, r.Checks, c.want)
+		if got := (&Stop{RunOn: true}).checksBefore(&c.next); got != c.want {
+			t.Errorf("before %s: %d checks, want %d", name, got, c.want)
 		}
 	}
 }

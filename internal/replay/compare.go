@@ -9,7 +9,7 @@ import (
 	"math"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/replay/puppet"
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -43,7 +43,7 @@ const maxWords = 16
 
 // compare returns a *Divergence unless a process that has run a segment is in the state of the next
 // image, whose checkpoint is at. It returns that image's header.
-func (s *Stage) compare(segment *window.Segment, replayed *puppet.Puppet, at *abi.Record) (*abi.Image, error) {
+func (s *Stage) compare(segment *window.Segment, replayed *tracee.Process, at *abi.Record) (*abi.Image, error) {
 	p, next := segment.Process, segment.Next
 	d := &Difference{After: p.Event(segment.Checkpoint), Before: p.Event(next.Checkpoint)}
 	live, err := format.NewImageReader(s.window.Image(next))
@@ -136,7 +136,7 @@ func (d *Difference) page(address uint64, recorded, replayed []byte) {
 	}
 }
 
-func region(b *puppet.Binary, extents abi.Memory, address uint64) string {
+func region(b *tracee.Binary, extents abi.Memory, address uint64) string {
 	if symbol := b.Symbol(address); symbol != "" {
 		return "the variable " + symbol
 	}

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/replay/puppet"
+	"reprise.dev/reprise/internal/replay/driver"
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -29,6 +30,14 @@ func newDivergence(p *window.Process, at *abi.Record, replayed string) *Divergen
 	return &Divergence{
 		Event: p.Event(at.Seq), Process: p.Name, Recorded: describe(at), Replayed: replayed, Time: window.Time(at.Time), ProcessID: p.ID,
 	}
+}
+
+// mismatched describes a recorded event that the process did not follow.
+func mismatched(p *window.Process, at *abi.Record, m *driver.Mismatch) *Divergence {
+	if m.Question == nil {
+		return newDivergence(p, at, describeBytes(p, at.FD, m.Shown))
+	}
+	return newDivergence(p, at, describeQuestion(m.Question, at))
 }
 
 func (d *Divergence) Error() string {
@@ -77,7 +86,7 @@ func describeCall(r *abi.Record) string {
 // describeQuestion says what the process asked in place of a recorded event.
 func describeQuestion(q, recorded *abi.Record) string {
 	s := describeCall(q)
-	if _, inputs := puppet.Arguments(q); len(inputs) > 0 {
+	if _, inputs := tracee.Arguments(q); len(inputs) > 0 {
 		s += ": " + excerpt(bytes.Join(inputs, []byte(" ")))
 	}
 	if q.Op == recorded.Op && q.FD == recorded.FD && q.Digest == recorded.Digest && q.Stream == recorded.Stream {
@@ -86,8 +95,8 @@ func describeQuestion(q, recorded *abi.Record) string {
 	return s
 }
 
-func describeBytes(fd int32, b []byte) string {
-	return fmt.Sprintf("a write of %d bytes to descriptor %d, with checksum %08x: %s", len(b), fd, puppet.Checksum(b), excerpt(b))
+func describeBytes(p *window.Process, fd int32, b []byte) string {
+	return fmt.Sprintf("a write of %d bytes to descriptor %d, with checksum %08x: %s", len(b), fd, p.Checksum(b), excerpt(b))
 }
 
 func excerpt(b []byte) string {
@@ -114,5 +123,5 @@ var questions = map[abi.Op]string{
 	abi.OpCleared: "a check for cleared faults", abi.OpPings: "a client's excess of pings",
 	abi.OpPreempt: "a preemption", abi.OpWatch: "the start of polling", abi.OpUnwatch: "the end of polling",
 	abi.OpInstruction: "a question to the processor", abi.OpExit: "an exit", abi.OpSend: "a message sent",
-	abi.OpDeliver: "a message delivered", abi.OpGuess: "a guess about a held request",
+	abi.OpDeliver: "a message delivered", abi.OpGuess: "a guess about a held request", abi.OpTag: "the making of a tag",
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/replay/driver"
 	"reprise.dev/reprise/internal/replay/replaytest"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -54,7 +55,7 @@ func BenchmarkKeeping(b *testing.B) {
 					calling[r.FD] = r.Flags&abi.Reply == 0
 				}
 				if payload, ok := payloads.Load(id(s, r)); ok && c.keeps(r.Result, calling[r.FD]) {
-					r.Data = answer(r, payload.([]byte), r, new([]byte)).Data
+					r.Data = driver.WithPayload(nil, r.Data, payload.([]byte))
 					r.Flags |= abi.Kept
 				}
 			}}))

@@ -89,6 +89,8 @@ func (s *scan) read(w *window.Window) error {
 		from := writer(w, r)
 		if from == nil {
 			return missingSend(s.segment, r, "which is not in the window")
+		} else if !from.IsExact() {
+			return missingSend(s.segment, r, "which is at the messages level")
 		}
 		n := needs[from]
 		if n == nil {
@@ -102,6 +104,11 @@ func (s *scan) read(w *window.Window) error {
 		s.records = nil
 	}
 	return err
+}
+
+// needsWrite reports whether an event's payload must come from the replay of its sender.
+func needsWrite(r *abi.Record) bool {
+	return r.Kind == abi.Read && r.Flags&abi.Kept == 0 && r.Result > 0
 }
 
 // writer returns the segment that holds the write which a read names, or nil.

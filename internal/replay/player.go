@@ -7,7 +7,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay/inputs"
-	"reprise.dev/reprise/internal/replay/puppet"
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -18,11 +18,11 @@ import (
 // on each process replays alone, for this Player or any later one.
 type Player struct {
 	session *session
-	takes   []*take // the one that is stopped at a Moment, and then the others from the latest
+	seekers []*seeker // the one that is stopped at a Moment, and then the others from the latest
 }
 
-// maxTakes bounds the segments that a Player is ready to go back to at once.
-const maxTakes = 6
+// maxSeekers bounds the segments that a Player is ready to go back to at once.
+const maxSeekers = 6
 
 // NewPlayer returns a Player, which must be closed.
 func NewPlayer(w *window.Window, o Options) (*Player, error) {
@@ -41,8 +41,8 @@ type Moment struct {
 	// matched, but memory can differ from the live process's for a while before that shows.
 	Doubt *Divergence
 
-	Puppet *puppet.Puppet
-	Binary *puppet.Binary
+	Process *tracee.Process
+	Binary  *tracee.Binary
 }
 
 // Seek goes to an event.
@@ -51,14 +51,17 @@ func (p *Player) Seek(ctx context.Context, event format.EventID) (*Moment, error
 	if err != nil {
 		return nil, err
 	}
-	t, err := p.take(ctx, segment, event.Seq)
+	if !segment.IsExact() {
+		return nil, noMemory(p.session.window, segment, event.Seq)
+	}
+	t, err := p.seeker(ctx, segment, event.Seq)
 	if err != nil {
 		return nil, err
 	}
 	moment, err := t.seek(ctx, int(event.Seq-segment.First))
 	if err != nil {
 		t.close()
-		p.takes = p.takes[1:]
+		p.seekers = p.seekers[1:]
 	}
 	return moment, err
 }
@@ -66,47 +69,47 @@ func (p *Player) Seek(ctx context.Context, event format.EventID) (*Moment, error
 // Follow takes the process from the latest Moment to the end of its recording, checking it as Run
 // does. It never loses patience, so a debugger may hold the process for as long as it likes.
 func (p *Player) Follow(ctx context.Context, output func(text []byte)) error {
-	for t := p.takes[0]; ; {
+	for t := p.seekers[0]; ; {
 		if t.stops != nil {
 			return t.stops
 		}
 		if err := t.follow(ctx, output); err != nil || t.segment.Next == nil {
 			return err
 		}
-		next, err := p.take(ctx, t.segment.Next, t.segment.Next.First)
+		next, err := p.seeker(ctx, t.segment.Next, t.segment.Next.First)
 		if err != nil {
 			return err
 		}
-		next.actor.close()
-		next.actor, t.actor, t = runner{Puppet: t.actor.Puppet}, runner{}, next
+		next.current.close()
+		next.current, t.current, t = runner{Driver: t.current.Driver}, runner{}, next
 	}
 }
 
-// take finds or makes a take of a segment that reaches an event, and puts it first.
-func (p *Player) take(ctx context.Context, segment *window.Segment, event uint64) (*take, error) {
-	var t *take
-	if i := slices.IndexFunc(p.takes, func(t *take) bool { return t.segment == segment }); i >= 0 {
-		t = p.takes[i]
-		p.takes = slices.Delete(p.takes, i, i+1)
+// seeker finds or makes a seeker of a segment that reaches an event, and puts it first.
+func (p *Player) seeker(ctx context.Context, segment *window.Segment, event uint64) (*seeker, error) {
+	var t *seeker
+	if i := slices.IndexFunc(p.seekers, func(t *seeker) bool { return t.segment == segment }); i >= 0 {
+		t = p.seekers[i]
+		p.seekers = slices.Delete(p.seekers, i, i+1)
 	}
 	if t == nil || t.stops != nil && event > t.known {
 		if t != nil {
 			t.close()
 		}
-		t = newTake(p.session.Stage, segment)
+		t = newSeeker(p.session.Stage, segment)
 		if err := p.regenerate(ctx, t, event); err != nil {
 			return nil, err
 		}
 	}
-	if p.takes = slices.Insert(p.takes, 0, t); len(p.takes) > maxTakes {
-		p.takes[maxTakes].close()
-		p.takes = p.takes[:maxTakes]
+	if p.seekers = slices.Insert(p.seekers, 0, t); len(p.seekers) > maxSeekers {
+		p.seekers[maxSeekers].close()
+		p.seekers = p.seekers[:maxSeekers]
 	}
 	return t, nil
 }
 
-// regenerate finds a take's inputs, as far as an event or further.
-func (p *Player) regenerate(ctx context.Context, t *take, event uint64) error {
+// regenerate finds a seeker's inputs, as far as an event or further.
+func (p *Player) regenerate(ctx context.Context, t *seeker, event uint64) error {
 	w, segment := p.session.window, t.segment
 	var ok bool
 	if t.inputs, ok = inputs.Load(w, segment); ok {
@@ -136,7 +139,7 @@ func (p *Player) regenerate(ctx context.Context, t *take, event uint64) error {
 	// whose own past is exact can be reached, whatever became of the rest of its epoch.
 	t.inputs, t.known, t.stops = nil, segment.First, err
 	past := goal{segment: segment, through: min(event+lookahead, segment.Last)}
-	err = p.session.run(ctx, job{goals: []goal{past}, begin: func(l *lane) { l.observer = gather }, end: func(*lane) error { return nil }})
+	err = p.session.run(ctx, job{goals: []goal{past}, begin: func(l *task) { l.observer = gather }, end: func(*task) error { return nil }})
 	if _, diverged := errors.AsType[*Divergence](err); err != nil && (!diverged || t.known < event) {
 		return err
 	}
@@ -145,7 +148,7 @@ func (p *Player) regenerate(ctx context.Context, t *take, event uint64) error {
 
 // remembering adds the storing of inputs to an Observer, which may be nil, and to the end of a job.
 // Only a segment that passes is remembered, so that every look at another finds out what is wrong.
-func remembering(keeper *inputs.Keeper, next Observer, verify func(*lane) error) (Observer, func(*lane) error) {
+func remembering(keeper *inputs.Keeper, next Observer, verify func(*task) error) (Observer, func(*task) error) {
 	observe := func(s *window.Segment, r *abi.Record, bytes []byte) error {
 		if needsWrite(r) {
 			keeper.Add(s, bytes)
@@ -155,7 +158,7 @@ func remembering(keeper *inputs.Keeper, next Observer, verify func(*lane) error)
 		}
 		return next(s, r, bytes)
 	}
-	return observe, func(l *lane) error {
+	return observe, func(l *task) error {
 		err := verify(l)
 		if err == nil && l.observer != nil { // a second attempt is not observed
 			keeper.Finish(l.segment)
@@ -166,7 +169,7 @@ func remembering(keeper *inputs.Keeper, next Observer, verify func(*lane) error)
 
 // Close ends the processes that the Player holds.
 func (p *Player) Close() {
-	for _, t := range p.takes {
+	for _, t := range p.seekers {
 		t.close()
 	}
 	p.session.Close()

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"reprise.dev/reprise/internal/replay/puppet"
+	"reprise.dev/reprise/internal/replay/driver"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -21,11 +21,9 @@ type Stop struct {
 	// Asks chooses the events whose questions are wanted, and Keeps the writes whose bytes are.
 	Asks, Keeps func(*abi.Record) bool
 
-	Puppet    *puppet.Puppet // if held; the caller's to close, even after an error
+	Process   *driver.Driver // if held; the caller's to close, even after an error
 	Questions map[uint64]abi.Record
 	Writes    map[uint64][]byte
-
-	asked []uint64 // events whose questions are on their way
 }
 
 // Reach replays up to some stops, as fast as Run. Of the options it heeds Progress, Memory and Patience.
@@ -41,27 +39,20 @@ func Reach(ctx context.Context, w *window.Window, stops []*Stop, o Options) erro
 		goals = append(goals, goal{segment: stop.Segment, through: stop.Through})
 		s.total += stop.Through - stop.Segment.First + 1
 	}
-	return s.run(ctx, job{goals: goals, begin: func(l *lane) {
+	return s.run(ctx, job{goals: goals, begin: func(l *task) {
 		stop := stops[l.index]
-		if stop.Puppet != nil { // of an attempt that was given up
-			stop.Puppet.Close()
+		if stop.Process != nil { // of an attempt that was given up
+			stop.Process.Close()
 		}
-		stop.Puppet, stop.Questions, stop.Writes, stop.asked = nil, map[uint64]abi.Record{}, map[uint64][]byte{}, nil
+		stop.Process, stop.Questions, stop.Writes = nil, map[uint64]abi.Record{}, map[uint64][]byte{}
 		l.stop = stop
-	}, end: func(l *lane) error {
+	}, end: func(l *task) error {
 		if l.stop.Hold {
-			l.stop.Puppet, l.puppet = l.puppet, nil
+			l.process.Observer = driver.Observer{}
+			l.stop.Process, l.process = l.process, nil
 		}
 		return nil
 	}})
-}
-
-// ask has the process show its question, if that is wanted, before it is given the answer.
-func (l *lane) ask(answer *abi.Record) {
-	if l.stop != nil && l.stop.Asks(answer) {
-		l.puppet.Queue(&abi.Record{Op: abi.OpAsk, Seq: answer.Seq - 1})
-		l.owed, l.stop.asked = l.owed+1, append(l.stop.asked, answer.Seq)
-	}
 }
 
 // runOnChecks is more preemption checks than a live process makes in one slice.
@@ -70,24 +61,15 @@ const runOnChecks = 1 << 15
 // slowRunOnChecks is fewer than those after which a goroutine begins to put more work between its checks.
 const slowRunOnChecks = 48
 
-// lengthen puts off the preemption that follows the last answer of a log, if the stop asks for that.
-func (s *Stop) lengthen(answer, next *abi.Record) {
+// checksBefore is driver.ChecksBefore, but puts off the preemption that follows the last answer of a log if the stop asks for that.
+func (s *Stop) checksBefore(next *abi.Record) uint64 {
 	switch {
-	case s == nil || !s.RunOn || !endsLog(next):
+	case s == nil || !s.RunOn || !driver.EndsLog(next):
+		return driver.ChecksBefore(next)
 	case s.Slow:
-		answer.Checks = slowRunOnChecks
-	default:
-		answer.Checks = runOnChecks
+		return slowRunOnChecks
 	}
-}
-
-// hear keeps a record from the process, if it is wanted.
-func (s *Stop) hear(r *abi.Record) {
-	if s != nil && r.Kind == 0 && len(s.asked) > 0 && s.asked[0] == r.Seq+1 {
-		question := *r
-		question.Data = slices.Clone(r.Data)
-		s.Questions[s.asked[0]], s.asked = question, s.asked[1:]
-	}
+	return runOnChecks
 }
 
 func (s *Stop) wrote(write *abi.Record, bytes []byte) {

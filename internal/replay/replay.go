@@ -2,9 +2,11 @@
 //
 // Each segment is restored from its image and fed its own events in its own order. A read whose
 // payload was not kept takes it from the replay of the write, and that is the only thing for
-// which one process waits for another: there is no global order. A crew of workers,
+// which one process waits for another: there is no global order. A pool of workers,
 // one to a core, gives the processes their turns. Epochs need nothing of each other, so they can
 // run side by side, or on different machines.
+//
+// A segment at the messages level is not run. Its stored bytes are checked, and go to the same observers.
 //
 // Three things are checked. Each process must ask the questions that it asked live. Each write
 // must have the live digest. And at the end of a segment its memory must be, byte for byte,
@@ -21,6 +23,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/replay/inputs"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -54,7 +57,7 @@ type Options struct {
 
 	Epochs   int           // how many to run at once; by default, one of a large fleet and several of a small one
 	Memory   uint64        // how many bytes to use at most; by default, what the machine has free
-	Patience time.Duration // how long a process may spin; by default, puppet.DefaultPatience
+	Patience time.Duration // how long a process may spin; by default, tracee.DefaultPatience
 }
 
 // Run replays a window. A replay that leaves the recording returns the earliest *Divergence;
@@ -115,12 +118,17 @@ func Judge(ctx context.Context, w *window.Window, o Options) (*Verdict, error) {
 			if moot {
 				return nil
 			}
-			err := s.run(ctx, job{goals: goals, end: end, begin: func(l *lane) {
-				l.outcome = &outcome{observer: o.Observe, parts: o.Parts, logging: logs != nil}
+			begin := func(segment *window.Segment) *outcome {
 				mu.Lock()
 				defer mu.Unlock()
-				outcomes[l.segment] = l.outcome
-			}})
+				outcomes[segment] = &outcome{observer: o.Observe, parts: o.Parts, logging: logs != nil}
+				return outcomes[segment]
+			}
+			exact, stored := divideByLevel(goals)
+			err := parallel.Each(ctx, stored, func(g goal) error { return s.readStored(ctx, g.segment, begin(g.segment)) })
+			if err == nil && len(exact) > 0 {
+				err = s.run(ctx, job{goals: exact, end: end, begin: func(l *task) { l.outcome = begin(l.segment) }})
+			}
 
 			mu.Lock()
 			defer mu.Unlock()
@@ -181,23 +189,23 @@ func earliest(goals []goal) int64 {
 }
 
 // verify judges the state in which a segment ends.
-func (s *session) verify(l *lane) (err error) {
+func (s *session) verify(l *task) (err error) {
 	next := l.segment.Next
 	if next == nil {
 		if all := l.segment.Process.Segments; l.segment == all[len(all)-1] {
-			l.state, err = l.puppet.Digest()
+			l.state, err = l.process.Digest()
 		}
 		return err
 	}
 	l.Checkpoints++
-	live, err := s.compare(l.segment, l.puppet, l.next())
+	live, err := s.compare(l.segment, l.process.Process, l.next())
 	if err != nil {
 		return err
 	}
 	// An image that differs in anything else is left for its restore to judge.
-	header, err := l.puppet.Header()
-	if header.Seq = next.Checkpoint; err == nil && header == *live && s.survivors.keep(next, l.puppet) {
-		l.puppet = nil
+	header, err := l.process.Header()
+	if header.Seq = next.Checkpoint; err == nil && header == *live && s.survivors.keep(next, l.process) {
+		l.process = nil
 	}
 	return err
 }

@@ -17,8 +17,8 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/replay/puppet"
 	"reprise.dev/reprise/internal/replay/replaytest"
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
@@ -237,8 +237,8 @@ func TestJoinedEpochsRunOneAfterAnother(t *testing.T) {
 	must(t, err)
 	defer s.Close()
 	var pids sync.Map
-	must(t, s.run(t.Context(), job{goals: s.epochs()[0], begin: func(*lane) {}, end: func(l *lane) error {
-		if pid, _ := pids.LoadOrStore(l.segment.Process, l.puppet.Pid()); pid != l.puppet.Pid() {
+	must(t, s.run(t.Context(), job{goals: s.epochs()[0], begin: func(*task) {}, end: func(l *task) error {
+		if pid, _ := pids.LoadOrStore(l.segment.Process, l.process.Pid()); pid != l.process.Pid() {
 			t.Errorf("%s was restored again", l.segment.Process.Name)
 		}
 		return s.verify(l)
@@ -285,7 +285,7 @@ func TestAProcessThatDiesOrSpinsDivergesAtOneEvent(t *testing.T) {
 			s.binaries[fmt.Sprint(first.Process.Executable)] = patched(t, w, "main.stamp", code)
 			err = s.run(t.Context(), job{
 				goals: []goal{{segment: first, through: first.Last}, {segment: first.Next, through: first.Next.Last}},
-				begin: func(l *lane) { l.observer = observer }, end: s.verify,
+				begin: func(l *task) { l.observer = observer }, end: s.verify,
 			})
 			s.Close()
 			d, ok := errors.AsType[*Divergence](err)
@@ -301,7 +301,7 @@ func TestAProcessThatDiesOrSpinsDivergesAtOneEvent(t *testing.T) {
 }
 
 // patched loads the recording's binary, with a function overwritten.
-func patched(t *testing.T, w *window.Window, function string, code []byte) *puppet.Binary {
+func patched(t *testing.T, w *window.Window, function string, code []byte) *tracee.Binary {
 	executable, err := io.ReadAll(w.Executable(w.Processes[0]))
 	must(t, err)
 	f, err := elf.NewFile(bytes.NewReader(executable))
@@ -313,7 +313,7 @@ func patched(t *testing.T, w *window.Window, function string, code []byte) *pupp
 			copy(executable[s.Value-text.Addr+text.Offset:], code)
 		}
 	}
-	b, err := puppet.Load(bytes.NewReader(executable))
+	b, err := tracee.Load(bytes.NewReader(executable))
 	must(t, err)
 	return b
 }
@@ -328,7 +328,7 @@ func TestAPlayerArrivesAtTheLiveImage(t *testing.T) {
 	must(t, err)
 	live, err := format.StateDigest(w.Image(s))
 	must(t, err)
-	if got, err := at.Puppet.Digest(); err != nil || got != live {
+	if got, err := at.Process.Digest(); err != nil || got != live {
 		t.Errorf("at its checkpoint its digest is %v (%v), and was %v live", got, err, live)
 	}
 
@@ -336,11 +336,11 @@ func TestAPlayerArrivesAtTheLiveImage(t *testing.T) {
 	at, err = player.Seek(t.Context(), s.Process.Event((s.First+s.Last)/2))
 	must(t, err)
 	var image bytes.Buffer
-	must(t, at.Puppet.WriteImage(&image, at.Record.Seq))
-	twin, question, err := puppet.Start(t.Context(), at.Binary, bytes.NewReader(image.Bytes()))
+	must(t, at.Process.WriteImage(&image, at.Record.Seq))
+	twin, question, err := tracee.Start(t.Context(), at.Binary, bytes.NewReader(image.Bytes()))
 	must(t, err)
 	defer twin.Close()
-	want, err := at.Puppet.Digest()
+	want, err := at.Process.Digest()
 	must(t, err)
 	if got, err := twin.Digest(); err != nil || got != want || got == live || question.Op != at.Record.Op {
 		t.Errorf("its twin has digest %v (%v) and asks %v, want %v and %v", got, err, question.Op, want, at.Record.Op)
@@ -352,7 +352,7 @@ func TestAPlayerArrivesAtTheLiveImage(t *testing.T) {
 		"no stack":       func(b []byte) []byte { clear(b[40:72]); return b },
 		"cut short":      func(b []byte) []byte { return b[:len(b)/2] },
 	} {
-		if _, _, err := puppet.Start(t.Context(), at.Binary, bytes.NewReader(damage(bytes.Clone(image.Bytes())))); !errors.Is(err, puppet.ErrUnfit) {
+		if _, _, err := tracee.Start(t.Context(), at.Binary, bytes.NewReader(damage(bytes.Clone(image.Bytes())))); !errors.Is(err, tracee.ErrUnfit) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -378,7 +378,7 @@ func TestAPlayerGoesBackFromItsMarks(t *testing.T) {
 	digest := func(player *Player, seq uint64) format.Hash {
 		at, err := player.Seek(t.Context(), s.Process.Event(seq))
 		must(t, err)
-		sum, err := at.Puppet.Digest()
+		sum, err := at.Process.Digest()
 		must(t, err)
 		return sum
 	}
@@ -389,7 +389,7 @@ func TestAPlayerGoesBackFromItsMarks(t *testing.T) {
 	step := (s.Last - s.First) / 8
 	for i := range uint64(8) {
 		if path = append(path, digest(player, s.First+i*step)); i%2 == 1 {
-			must(t, player.takes[0].mark(&player.takes[0].actor, 0))
+			must(t, player.seekers[0].snapshot(&player.seekers[0].current, 0))
 		}
 	}
 	for i, want := range slices.Backward(path) {

@@ -16,6 +16,8 @@ import (
 type Report struct {
 	Derived string   `json:"derived,omitempty"`
 	Absent  []string `json:"absent,omitempty"`
+	// Missing is the window's. The report says nothing of what that lists.
+	Missing []window.Gap `json:"missing"`
 
 	Counts
 	Processes []Process `json:"processes"`
@@ -44,12 +46,15 @@ type Counts struct {
 	Events      uint64 `json:"events"`
 	Deliveries  uint64 `json:"deliveries"`
 	Checkpoints int    `json:"checkpoints_verified"` // those whose live memory the replay arrived at
+	// Stored counts those of the Events that are at the messages level, and were read and not replayed.
+	Stored uint64 `json:"stored_events,omitempty"`
 }
 
 func (c *Counts) add(d Counts) {
 	c.Events += d.Events
 	c.Deliveries += d.Deliveries
 	c.Checkpoints += d.Checkpoints
+	c.Stored += d.Stored
 }
 
 // A Process is one process's part of a Report.
@@ -59,7 +64,7 @@ type Process struct {
 	Counts
 	MessageDigest     Digest      `json:"message_digest"`      // of all that it sent in the replay
 	LiveMessageDigest Digest      `json:"live_message_digest"` // the same, from the live digests in its log
-	StateDigest       format.Hash `json:"state_digest"`        // of its memory after its last event
+	StateDigest       format.Hash `json:"state_digest"`        // of its memory after its last event; zero if that is not exact
 
 	Unconfirmed Unconfirmed `json:"unconfirmed,omitzero"`
 }
@@ -156,7 +161,7 @@ func (o *outcome) note(w *window.Window, s *window.Segment, r *abi.Record, bytes
 
 // newReport sums the outcomes, and says where in the window's list each of its processes is.
 func newReport(w *window.Window, outcomes map[*window.Segment]*outcome) (report *Report, places []int) {
-	report = &Report{Derived: w.Derived, Absent: w.Absent, Processes: []Process{}}
+	report = &Report{Derived: w.Derived, Absent: w.Absent, Missing: append([]window.Gap{}, w.Missing...), Processes: []Process{}}
 	for place, p := range w.Processes {
 		sum := Process{Name: p.Name, ID: p.ID}
 		for _, s := range p.Segments {

@@ -15,9 +15,9 @@ const (
 	// leastMemory is what the smallest Go process grows to. Its image may be far smaller, since
 	// that leaves out garbage.
 	leastMemory = 6 << 20
-	// laneMemory is a lane's decoded log and buffers, and its process's page tables and socket.
+	// laneMemory is a task's decoded log and buffers, and its process's page tables and socket.
 	laneMemory = 2 << 20
-	// logMemory bounds the unpacked logs that no lane is reading. It holds an epoch of a host or two.
+	// logMemory bounds the unpacked logs that no task is reading. It holds an epoch of a host or two.
 	logMemory = 384 << 20
 	// memoryPerCore bounds the epochs that run at once. One epoch of a large fleet keeps every core
 	// busy, and a second would only double the memory.
@@ -48,7 +48,9 @@ func (s *session) afford(goals []goal) (need uint64, err error) {
 func Afford(w *window.Window, segments []*window.Segment, extra, free uint64) (need uint64, err error) {
 	largest := map[*window.Process]uint64{} // a process's segments run one after another
 	for _, s := range segments {
-		largest[s.Process] = max(largest[s.Process], footprint(w, s))
+		if s.IsExact() {
+			largest[s.Process] = max(largest[s.Process], footprint(w, s))
+		}
 	}
 	for _, size := range largest {
 		need += size + extra

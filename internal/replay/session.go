@@ -5,15 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"reprise.dev/reprise/internal/replay/puppet"
+	"reprise.dev/reprise/internal/replay/driver"
+	"reprise.dev/reprise/internal/replay/pool"
 	"reprise.dev/reprise/internal/replay/sandbox"
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -21,17 +25,17 @@ import (
 // A session is what the jobs of one replay share.
 type session struct {
 	*Stage
-	options   Options
-	limit     uint64 // on memory
-	memory    *semaphore.Weighted
-	crew      *crew
-	survivors survivors
-	phrases   *phrases
-	patience  time.Duration
-	examining chan struct{} // holds a token for each process whose memory is being read
-	total     uint64        // events to replay
-	turns     atomic.Int64
-	done      atomic.Uint64
+	options     Options
+	limit       uint64 // on memory
+	memory      *semaphore.Weighted
+	pool        *pool.Pool
+	survivors   survivors
+	smallWrites *smallWrites
+	patience    time.Duration
+	examining   chan struct{} // holds a token for each process whose memory is being read
+	total       uint64        // events to replay
+	turns       atomic.Int64
+	done        atomic.Uint64
 }
 
 func newSession(w *window.Window, o Options) (*session, error) {
@@ -43,8 +47,8 @@ func newSession(w *window.Window, o Options) (*session, error) {
 		return nil, err
 	}
 	s := &session{
-		Stage: stage, options: o, limit: o.Memory, crew: newCrew(), phrases: new(phrases),
-		patience: cmp.Or(o.Patience, puppet.DefaultPatience), examining: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		Stage: stage, options: o, limit: o.Memory, pool: pool.New(runtime.GOMAXPROCS(0), 0), smallWrites: new(smallWrites),
+		patience: cmp.Or(o.Patience, tracee.DefaultPatience), examining: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	if s.limit == 0 {
 		s.limit = sandbox.FreeMemory()
@@ -53,55 +57,82 @@ func newSession(w *window.Window, o Options) (*session, error) {
 	return s, nil
 }
 
-// Close ends the crew and any processes that are left, and frees the binaries.
+// Close ends the workers and any processes that are left, and frees the binaries.
 func (s *session) Close() {
-	s.crew.close()
+	s.pool.Close()
 	s.survivors.close()
 	s.Stage.Close()
 }
 
-// A Stage makes puppets from a window's segments, and keeps one copy of each binary for them.
+// A Stage makes processes from a window's segments, and keeps one copy of each binary for them.
 // It is safe for concurrent use.
 type Stage struct {
 	window   *window.Window
 	mu       sync.Mutex
-	binaries map[string]*puppet.Binary
+	binaries map[string]*tracee.Binary
 }
 
 // NewStage refuses a window that this machine's processor cannot replay.
 func NewStage(w *window.Window) (*Stage, error) {
 	var features abi.Features
 	for _, p := range w.Processes {
-		features |= p.Features
+		if slices.ContainsFunc(p.Segments, (*window.Segment).IsExact) {
+			features |= p.Features
+		}
 	}
-	return &Stage{window: w, binaries: map[string]*puppet.Binary{}}, puppet.CheckFeatures(features)
+	return &Stage{window: w, binaries: map[string]*tracee.Binary{}}, tracee.CheckFeatures(features)
 }
 
-// Restore returns a segment's process as it was at its checkpoint, and its first question.
-func (s *Stage) Restore(ctx context.Context, segment *window.Segment) (*puppet.Puppet, abi.Record, error) {
-	var p *puppet.Puppet
-	var question abi.Record
-	b, err := s.Binary(segment.Process)
-	if err == nil {
-		p, question, err = puppet.Start(ctx, b, s.window.Image(segment))
+// Restore returns a segment's process as it was at its checkpoint.
+func (s *Stage) Restore(ctx context.Context, segment *window.Segment) (*driver.Driver, error) {
+	if !segment.IsExact() {
+		return nil, noMemory(s.window, segment, segment.First)
 	}
+	p, err := s.start(ctx, segment.Process, s.window.Image(segment))
 	if err == nil && !p.Began(uint64(segment.Process.ID), segment.Checkpoint) {
 		p.Close()
-		p, err = nil, fmt.Errorf("%w: it has the image of another", puppet.ErrUnfit)
+		p, err = nil, fmt.Errorf("%w: it has the image of another", tracee.ErrUnfit)
 	}
-	if errors.Is(err, puppet.ErrUnfit) {
+	if errors.Is(err, tracee.ErrUnfit) {
 		err = &window.Damaged{What: segment.Process.Event(segment.Checkpoint).String(), Why: "this checkpoint " + err.Error()}
 	}
-	return p, question, err
+	return p, err
+}
+
+// start makes a process from any image of it.
+func (s *Stage) start(ctx context.Context, process *window.Process, image io.Reader) (*driver.Driver, error) {
+	b, err := s.Binary(process)
+	if err != nil {
+		return nil, err
+	}
+	p, question, err := tracee.Start(ctx, b, image)
+	if err != nil {
+		return nil, err
+	}
+	return driver.New(p, &process.Process, question, func(seq uint64) (*abi.Record, error) { return s.record(process, seq) }), nil
+}
+
+// record returns one of a process's events, or nil if the window lacks it.
+func (s *Stage) record(p *window.Process, seq uint64) (*abi.Record, error) {
+	segment := p.Segment(seq)
+	if segment == nil {
+		return nil, nil
+	}
+	c := s.window.RecordsFrom(segment, seq)
+	if !c.Next() {
+		return nil, c.Err()
+	}
+	c.Record.Data = slices.Clone(c.Record.Data)
+	return &c.Record, nil
 }
 
 // Binary returns a process's executable, which stays the stage's to close.
-func (s *Stage) Binary(p *window.Process) (*puppet.Binary, error) {
+func (s *Stage) Binary(p *window.Process) (*tracee.Binary, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	key := fmt.Sprint(p.Executable)
 	if s.binaries[key] == nil {
-		b, err := puppet.Load(s.window.Executable(p))
+		b, err := tracee.Load(s.window.Executable(p))
 		if err != nil {
 			return nil, err
 		}
@@ -110,7 +141,7 @@ func (s *Stage) Binary(p *window.Process) (*puppet.Binary, error) {
 	return s.binaries[key], nil
 }
 
-// Close frees the binaries. The puppets are the caller's to close.
+// Close frees the binaries. The processes are the caller's to close.
 func (s *Stage) Close() {
 	for _, b := range s.binaries {
 		b.Close()

@@ -53,7 +53,7 @@ func Merge(verdicts []*Verdict) (*Report, error) {
 		return nil, first
 	}
 
-	whole := &Report{Derived: verdicts[0].Exact.Derived, Absent: verdicts[0].Exact.Absent, Processes: []Process{}}
+	whole := &Report{Derived: verdicts[0].Exact.Derived, Absent: verdicts[0].Exact.Absent, Missing: verdicts[0].Exact.Missing, Processes: []Process{}}
 	sums := map[int]Process{}
 	for _, v := range verdicts {
 		whole.add(v.Exact.Counts)

@@ -9,9 +9,11 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay"
-	"reprise.dev/reprise/internal/replay/puppet"
-	"reprise.dev/reprise/internal/rerun/past"
-	"reprise.dev/reprise/internal/rerun/world"
+	"reprise.dev/reprise/internal/replay/driver"
+	"reprise.dev/reprise/internal/replay/pool"
+	"reprise.dev/reprise/internal/replay/tracee"
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -23,7 +25,7 @@ type actor struct {
 	ctx   context.Context
 	from  *window.Window
 	stage *replay.Stage
-	life  *past.Life
+	life  *baseline.Life
 	log   *log
 
 	runUp  runUp
@@ -33,22 +35,18 @@ type actor struct {
 	next   int
 	left   bool // an event has happened that its log does not hold
 
-	puppet         *puppet.Puppet
-	worker, placed *worker // who has its turn, and whose core the process is on
-	question       *world.Question
-	asking         bool       // the question is what the process now asks
-	refused        bool       // an answer did not fit
-	misfit         abi.Record // its Seq, and what the process asked instead
-	owed           []owed
-	scratch        []byte
+	process        *driver.Driver
+	worker, placed *pool.Worker // who has its turn, and whose core the process is on
+	question       *simkernel.Question
+	asking         bool   // the question is what the process now asks
+	owed           []owed // in order
+	offered        []driver.Event
 }
 
-// owed is a write that the process has yet to show.
+// owed is a write that the process has yet to show, and where its bytes are wanted.
 type owed struct {
-	seq    uint64
-	size   int64
-	digest uint32
-	to     *[]byte
+	seq uint64
+	to  *[]byte
 }
 
 const (
@@ -82,9 +80,9 @@ func (a *actor) Peek(n int) (*abi.Record, error) {
 
 func (a *actor) Epoch() int64 { return a.log.epoch() }
 
-func (a *actor) ReadAt(b []byte, address int64) (int, error) { return a.puppet.ReadAt(b, address) }
+func (a *actor) ReadAt(b []byte, address int64) (int, error) { return a.process.ReadAt(b, address) }
 
-func (a *actor) Mirrors() (abi.Mirrors, error) { return a.puppet.Mirrors() }
+func (a *actor) Mirrors() (abi.Mirrors, error) { return a.process.Mirrors() }
 
 func (a *actor) Follow(payload []byte, checks uint64, written *[]byte) error {
 	r := &a.ahead[a.next]
@@ -119,24 +117,20 @@ func (a *actor) answer(r *abi.Record, payload []byte, checks uint64, written *[]
 	if format.IsLastPrint(r) {
 		return nil
 	}
-	if a.puppet == nil || a.puppet.Queued() > maxQueued {
+	if a.process == nil || a.process.Queued() > maxQueued {
 		if _, err := a.Question(); err != nil {
 			return err
 		}
 	}
-	answer := *r
-	if answer.Checks = checks; r.Kind == abi.Read {
-		a.scratch = withPayload(a.scratch, r.Data, payload)
-		answer.Data = a.scratch
-	}
+	e := driver.Event{Record: r, Payload: payload, Checks: checks}
 	if a.left {
-		answer.Flags |= a.pacing(r)
+		e.Flags = a.pacing(r)
 	}
 	if written != nil {
-		answer.Flags |= abi.Show
-		a.owed = append(a.owed, owed{r.Seq, r.Result, r.Digest, written})
+		e.Flags |= abi.Show
+		a.owed = append(a.owed, owed{r.Seq, written})
 	}
-	a.puppet.Queue(&answer)
+	a.process.Queue(e)
 	a.asking = false
 	return nil
 }
@@ -153,14 +147,11 @@ func (a *actor) Rest() error {
 	if len(a.owed) == 0 {
 		return nil
 	}
-	err := a.exchange(func() bool { return len(a.owed) == 0 || a.refused })
-	if err == nil && a.refused {
-		return a.diverged(&a.misfit)
-	}
-	return err
+	a.pin()
+	return a.explain(a.process.Flush(a.ctx))
 }
 
-func (a *actor) Question() (*world.Question, error) {
+func (a *actor) Question() (*simkernel.Question, error) {
 	if a.next < len(a.ahead) && a.ahead[a.next].Seq < a.life.Resumes {
 		return newQuestion(a.runUp.questions[a.ahead[a.next].Seq]), nil
 	}
@@ -168,32 +159,34 @@ func (a *actor) Question() (*world.Question, error) {
 	return a.question, err
 }
 
-func newQuestion(r abi.Record) *world.Question {
-	q := &world.Question{Record: r}
-	q.Args, q.Inputs = puppet.Arguments(&q.Record)
+func newQuestion(r abi.Record) *simkernel.Question {
+	q := &simkernel.Question{Record: r}
+	q.Args, q.Inputs = tracee.Arguments(&q.Record)
 	return q
 }
 
 func (a *actor) Offer(events []abi.Record, checks uint64) (taken int, err error) {
 	if a.asking {
 		return 0, nil
-	} else if a.puppet == nil {
-		return 0, a.restore()
 	}
-	for _, r := range events {
-		r.Checks, r.Flags = checks, r.Flags|a.pacing(&r)
-		a.puppet.Queue(&r)
-	}
-	a.puppet.Queue(&abi.Record{Op: abi.OpAsk})
-	if err := a.exchange(func() bool { return a.asking }); err != nil {
-		return 0, err
-	}
-	if taken = len(events); a.refused {
-		if taken = slices.IndexFunc(events, func(r abi.Record) bool { return r.Seq == a.misfit.Seq }); taken < 0 {
-			return 0, a.diverged(&a.misfit)
+	if a.process == nil {
+		p, err := a.stage.Restore(a.ctx, a.life.Segments[0])
+		if err != nil {
+			return 0, a.explain(err)
 		}
-		a.refused = false
+		a.drive(p)
+		events = nil
 	}
+	a.offered = a.offered[:0]
+	for i := range events {
+		a.offered = append(a.offered, driver.Event{Record: &events[i], Checks: checks, Flags: a.pacing(&events[i])})
+	}
+	a.pin()
+	taken, question, err := a.process.Offer(a.ctx, a.offered)
+	if err != nil {
+		return 0, a.explain(err)
+	}
+	a.question, a.asking = newQuestion(*question), true
 	for i := range taken {
 		if err := a.log.append(&events[i]); err != nil {
 			return 0, err
@@ -202,57 +195,43 @@ func (a *actor) Offer(events []abi.Record, checks uint64) (taken int, err error)
 	return taken, nil
 }
 
-func (a *actor) restore() error {
-	p, q, err := a.stage.Restore(a.ctx, a.life.Segments[0])
-	if err != nil {
-		return fmt.Errorf("rerunning %s: %w", a.life.Process.Name, err)
+// drive gives the actor its process.
+func (a *actor) drive(p *driver.Driver) {
+	a.process = p
+	p.Observer.Followed = func(seq uint64, shown []byte) error {
+		if len(a.owed) > 0 && a.owed[0].seq == seq {
+			*a.owed[0].to = bytes.Clone(shown)
+			a.owed = slices.Delete(a.owed, 0, 1)
+		}
+		return nil
 	}
-	a.puppet = p
-	return a.hear(&q)
 }
 
-func (a *actor) exchange(done func() bool) error {
+// pin moves the process to the core of the worker that has its turn.
+func (a *actor) pin() {
 	if a.placed != a.worker {
 		a.placed = a.worker
-		place(a.puppet.Pid(), a.worker.core)
+		a.worker.Pin(a.process.Pid())
 	}
-	if err := a.puppet.Exchange(a.ctx, done, a.hear); err != nil {
+}
+
+// explain says which process an error of the driver's is about.
+func (a *actor) explain(err error) error {
+	m := driver.AsMismatch(err)
+	switch {
+	case err == nil:
+		return nil
+	case m == nil:
 		return fmt.Errorf("rerunning %s: %w", a.life.Process.Name, err)
 	}
-	return nil
-}
-
-// hear takes one record from the process.
-func (a *actor) hear(r *abi.Record) error {
-	switch {
-	case r.Flags&abi.Mismatch != 0:
-		a.refused, a.misfit = true, *r
-	case r.Kind == 0:
-		q := *r
-		q.Data = bytes.Clone(r.Data)
-		a.question, a.asking = newQuestion(q), true
-	case len(a.owed) > 0 && a.owed[0].seq == r.Seq && a.owed[0].size == int64(len(r.Data)) && a.owed[0].digest == puppet.Checksum(r.Data):
-		*a.owed[0].to = bytes.Clone(r.Data)
-		a.owed = slices.Delete(a.owed, 0, 1)
-	default:
-		return a.diverged(r)
+	replayed := "a write of other bytes"
+	if q := m.Question; q != nil {
+		replayed = fmt.Sprintf("question %d on descriptor %d, which it does not fit", q.Op, q.FD)
 	}
-	return nil
-}
-
-func (a *actor) diverged(q *abi.Record) error {
 	return &replay.Divergence{
-		Event: a.life.Process.Event(q.Seq), Process: a.life.Process.Name, ProcessID: a.life.Process.ID,
-		Recorded: "the answer that the rerun gave", Replayed: fmt.Sprintf("question %d on descriptor %d, which it does not fit", q.Op, q.FD),
+		Event: a.life.Process.Event(m.Seq), Process: a.life.Process.Name, ProcessID: a.life.Process.ID,
+		Recorded: "the answer that the rerun gave", Replayed: replayed,
 	}
-}
-
-// withPayload puts in room the Data of a read, with another payload.
-func withPayload(room, data, payload []byte) []byte {
-	_, rest, _ := abi.NextPiece(data)
-	room = slices.Grow(room[:0], abi.PieceOverhead+len(payload))[:abi.PieceOverhead+len(payload)]
-	abi.PutPiece(room, payload)
-	return append(room, rest...)
 }
 
 var imageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -265,7 +244,7 @@ func (a *actor) image(ctx context.Context, seq uint64, to *window.Writer) ([]for
 	image := imageBuffers.Get().(*bytes.Buffer)
 	defer imageBuffers.Put(image)
 	image.Reset()
-	if err := a.puppet.WriteImage(image, seq); err != nil {
+	if err := a.process.WriteImage(image, seq); err != nil {
 		return nil, err
 	}
 	return format.CutImage(image, func(chunk []byte) (format.Hash, error) { return to.Put(ctx, chunk) })
@@ -284,7 +263,7 @@ func (a *actor) Checkpoint(r *abi.Record) error {
 
 // finish makes sure that the process has taken every answer, and ends it.
 func (a *actor) finish() (err error) {
-	if a.puppet != nil {
+	if a.process != nil {
 		_, err = a.Question()
 	}
 	a.close()
@@ -292,8 +271,8 @@ func (a *actor) finish() (err error) {
 }
 
 func (a *actor) close() {
-	if a.puppet != nil {
-		a.puppet.Close()
-		a.puppet = nil
+	if a.process != nil {
+		a.process.Close()
+		a.process = nil
 	}
 }

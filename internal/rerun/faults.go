@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"reprise.dev/reprise/internal/fault"
-	"reprise.dev/reprise/internal/rerun/world"
-	"reprise.dev/reprise/internal/shim/judge"
+	"reprise.dev/reprise/internal/rerun/simkernel"
+	"reprise.dev/reprise/internal/shim/faultmatch"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -23,11 +23,11 @@ func (c *Change) AddFaults(w *window.Window, faults []fault.Fault) error {
 		if rule.Start > w.To {
 			return fmt.Errorf("fault %d (%v) begins after the window has ended; the window is %v long", rule.ID, f, window.Time(w.To).Sub(window.Time(w.From)))
 		}
-		if !slices.ContainsFunc(w.Processes, func(p *window.Process) bool { return judge.Aims(&rule, world.PartyOf(p)) }) {
+		if !slices.ContainsFunc(w.Processes, func(p *window.Process) bool { return faultmatch.Aims(&rule, simkernel.PartyOf(p)) }) {
 			return fmt.Errorf("fault %d (%v) names no process, service or cluster of this window", rule.ID, f)
 		}
-		if !slices.ContainsFunc(w.Processes, func(p *window.Process) bool { return judge.Sends(&rule, world.PartyOf(p)) }) {
-			return fmt.Errorf("fault %d (%v) names no process, service or cluster of this window as its sender; a peer that is not recorded is named %s", rule.ID, f, judge.Outside)
+		if !slices.ContainsFunc(w.Processes, func(p *window.Process) bool { return faultmatch.Sends(&rule, simkernel.PartyOf(p)) }) {
+			return fmt.Errorf("fault %d (%v) names no process, service or cluster of this window as its sender; a peer that is not recorded is named %s", rule.ID, f, faultmatch.Outside)
 		}
 		c.Faults, c.At, labels = append(c.Faults, rule), min(c.At, rule.Start), append(labels, f.String())
 	}

@@ -9,7 +9,8 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/parallel"
-	"reprise.dev/reprise/internal/rerun/world"
+	"reprise.dev/reprise/internal/replay/driver"
+	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/packs"
@@ -26,7 +27,7 @@ type fork struct {
 	at       int64
 	draft    string         // the folder of the excerpts, until the derived window has a hash
 	original *window.Writer // that has the images, or nil
-	inFlight map[world.WriteID][]byte
+	inFlight map[simkernel.WriteID][]byte
 
 	mu     sync.Mutex
 	starts map[format.ProcessID]start
@@ -47,7 +48,7 @@ func Excerpt(derived, of *window.Window) *window.Window {
 }
 
 // take images the actors, who must be between turns.
-func (f *fork) take(ctx context.Context, actors []*actor, inFlight map[world.WriteID][]byte) {
+func (f *fork) take(ctx context.Context, actors []*actor, inFlight map[simkernel.WriteID][]byte) {
 	f.inFlight, f.starts = inFlight, map[format.ProcessID]start{}
 	original, err := window.Create(filepath.Join(f.draft, "original"))
 	if err != nil {
@@ -101,7 +102,7 @@ func (f *fork) keep(ctx context.Context, original *window.Window, dir string) er
 
 // write makes the excerpt of a window, with a writer that has the images.
 func (f *fork) write(ctx context.Context, writer *window.Writer, until int64, w *window.Window) error {
-	m := &window.Manifest{From: min(f.at, until), To: until, Derived: w.Derived, Ordered: true}
+	m := &window.Manifest{From: min(f.at, until), To: until, Derived: w.Derived, Ordered: true, Clocks: w.Clocks}
 	for _, p := range w.Processes {
 		m.Processes = append(m.Processes, &window.Process{Process: p.Process, Executable: p.Executable})
 	}
@@ -156,7 +157,7 @@ func (f *fork) copy(l *log, w *window.Window, s *window.Segment, until int64) er
 
 // supply makes a read keep its payload, if that was written before the fork.
 func (f *fork) supply(r *abi.Record) {
-	if b, ok := f.inFlight[world.WriteID{Process: r.Peer, Seq: r.Sent}]; ok && r.Offset+uint64(r.Result) <= uint64(len(b)) {
-		r.Flags, r.Data = r.Flags|abi.Kept, withPayload(nil, r.Data, b[r.Offset:][:r.Result])
+	if b, ok := f.inFlight[simkernel.WriteID{Process: r.Peer, Seq: r.Sent}]; ok && r.Offset+uint64(r.Result) <= uint64(len(b)) {
+		r.Flags, r.Data = r.Flags|abi.Kept, driver.WithPayload(nil, r.Data, b[r.Offset:][:r.Result])
 	}
 }

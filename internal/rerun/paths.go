@@ -6,22 +6,22 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/replay"
-	"reprise.dev/reprise/internal/rerun/past"
-	"reprise.dev/reprise/internal/rerun/world"
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
 // learnPaths replays the lives that changed names in the live run, and that are restarted, or on whose hosts a folder is listed.
 // A log has only a digest of each path, and the world needs the paths to keep those changes out of the rerun.
-func learnPaths(ctx context.Context, w *window.Window, lives []*past.Life) error {
-	last, lists := map[string]*past.Life{}, map[string]bool{}
+func learnPaths(ctx context.Context, w *window.Window, lives []*baseline.Life) error {
+	last, lists := map[string]*baseline.Life{}, map[string]bool{}
 	for _, l := range lives {
 		last[l.Process.Name] = l
 		lists[l.Process.Host] = lists[l.Process.Host] || l.Lists()
 	}
 	var stops []*replay.Stop
-	var owners []*past.Life
+	var owners []*baseline.Life
 	var answers []map[uint64]abi.Record
 	for _, l := range lives {
 		if !l.ChangesNames() || !lists[l.Process.Host] && last[l.Process.Name] == l {
@@ -30,7 +30,7 @@ func learnPaths(ctx context.Context, w *window.Window, lives []*past.Life) error
 		for _, s := range l.Segments {
 			found := map[uint64]abi.Record{}
 			asks := func(r *abi.Record) bool {
-				wanted := world.IsPathCall(r)
+				wanted := simkernel.IsPathCall(r)
 				if wanted {
 					answer := *r
 					answer.Data = nil
@@ -48,7 +48,7 @@ func learnPaths(ctx context.Context, w *window.Window, lives []*past.Life) error
 	for i, stop := range stops {
 		for _, seq := range slices.Sorted(maps.Keys(stop.Questions)) {
 			q := newQuestion(stop.Questions[seq])
-			owners[i].PathCalls = append(owners[i].PathCalls, past.PathCall{Record: answers[i][seq], Args: q.Args, Inputs: q.Inputs})
+			owners[i].PathCalls = append(owners[i].PathCalls, baseline.PathCall{Record: answers[i][seq], Args: q.Args, Inputs: q.Inputs})
 		}
 	}
 	for _, l := range lives {

@@ -4,16 +4,16 @@ import (
 	"context"
 
 	"reprise.dev/reprise/internal/replay"
-	"reprise.dev/reprise/internal/replay/puppet"
-	"reprise.dev/reprise/internal/rerun/past"
-	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/replay/driver"
+	"reprise.dev/reprise/internal/replay/tracee"
+	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/window"
 )
 
 // findLastPauses replays the lives that end in a silence, to learn what each was asking then. A log holds
 // only the questions that were answered. A life that cannot be asked stays assumed to be idle.
-func findLastPauses(ctx context.Context, w *window.Window, lives []*past.Life, until int64) error {
-	var silent []*past.Life
+func findLastPauses(ctx context.Context, w *window.Window, lives []*baseline.Life, until int64) error {
+	var silent []*baseline.Life
 	var stops []*replay.Stop
 	for _, l := range lives {
 		if !l.MayBePaused(until) {
@@ -32,24 +32,20 @@ func findLastPauses(ctx context.Context, w *window.Window, lives []*past.Life, u
 	}
 	failed := replay.Reach(ctx, w, stops, replay.Options{}) != nil
 	for i, stop := range stops {
-		if stop.Puppet == nil {
+		if stop.Process == nil {
 			continue
 		}
 		if !failed {
-			askLast(ctx, stop.Puppet, silent[i])
+			askLast(ctx, stop.Process, silent[i])
 		}
-		stop.Puppet.Close()
+		stop.Process.Close()
 	}
 	return ctx.Err()
 }
 
-func askLast(ctx context.Context, p *puppet.Puppet, l *past.Life) {
-	heard := false
-	p.Queue(&abi.Record{Op: abi.OpAsk})
-	_ = p.Exchange(ctx, func() bool { return heard }, func(q *abi.Record) error { // without an answer, nothing is noted
-		args, _ := puppet.Arguments(q)
+func askLast(ctx context.Context, p *driver.Driver, l *baseline.Life) {
+	if q, err := p.Question(ctx); err == nil { // without an answer, nothing is noted
+		args, _ := tracee.Arguments(q)
 		l.NoteLastQuestion(q.Op, int64(args[0]))
-		heard = true
-		return nil
-	})
+	}
 }

@@ -15,27 +15,35 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/parallel"
+	"reprise.dev/reprise/internal/quantity"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/replay/sandbox"
-	"reprise.dev/reprise/internal/rerun/past"
-	"reprise.dev/reprise/internal/rerun/world"
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
 // A Change is what a rerun does differently.
 type Change struct {
-	Delays []world.Delay
+	Delays []simkernel.Delay
 	Faults []abi.Rule
 	At     int64  // when the first of it takes effect
 	Label  string // in words, for the derived window
+
+	// Story is a value, such as an order's id. If it is set, the first guess about that is listed, besides the first of all.
+	Story string
+
+	// These make a control run; see simkernel.Options.
+	Alternative bool
+	Departures  map[format.ProcessID]int64
 }
 
 // ParseDelay reads EVENT=DURATION.
 func ParseDelay(text string) (format.EventID, time.Duration, error) {
 	event, duration, _ := strings.Cut(text, "=")
 	id, idErr := format.ParseEventID(event)
-	by, err := time.ParseDuration(duration)
+	by, err := quantity.Duration(duration)
 	if idErr != nil || err != nil || by < 0 {
 		return id, 0, fmt.Errorf("%s: want an event's id and a duration, as in booking-us-1.3fa9c2.48211=1s", text)
 	}
@@ -44,9 +52,9 @@ func ParseDelay(text string) (format.EventID, time.Duration, error) {
 
 // AddDelay makes one of a process's deliveries late. Two delays of one delivery add up.
 func (c *Change) AddDelay(p *window.Process, delivery *abi.Record, by time.Duration) {
-	d := world.Delay{Process: p.ID, Record: *delivery, By: by}
+	d := simkernel.Delay{Process: p.ID, Record: *delivery, By: by}
 	d.Data = nil
-	if i := slices.IndexFunc(c.Delays, func(other world.Delay) bool { return other.Process == d.Process && other.Seq == d.Seq }); i >= 0 {
+	if i := slices.IndexFunc(c.Delays, func(other simkernel.Delay) bool { return other.Process == d.Process && other.Seq == d.Seq }); i >= 0 {
 		c.Delays[i].By += by
 	} else {
 		c.Delays = append(c.Delays, d)
@@ -59,7 +67,28 @@ func (c *Change) AddDelay(p *window.Process, delivery *abi.Record, by time.Durat
 
 // isNone reports whether c leaves every process in step, so that the model answers nothing.
 func (c *Change) isNone() bool {
-	return len(c.Faults) == 0 && !slices.ContainsFunc(c.Delays, func(d world.Delay) bool { return d.By > 0 })
+	return len(c.Faults) == 0 && len(c.Departures) == 0 && !slices.ContainsFunc(c.Delays, func(d simkernel.Delay) bool { return d.By > 0 })
+}
+
+// ModelError is about how far a rerun moves a message whatever the change.
+const ModelError = 2 * time.Millisecond
+
+// tolerance is how far two requests to an outside server may move and still be taken to be in their recorded order.
+// It is the model's own error, unless the change is about as small, and so is meant to tell such requests apart.
+func (c *Change) tolerance() time.Duration {
+	const negligible = 100 * time.Microsecond
+	tolerance := ModelError
+	for _, d := range c.Delays {
+		if d.By >= negligible {
+			tolerance = min(tolerance, d.By/2)
+		}
+	}
+	for _, f := range c.Faults {
+		if by := time.Duration(f.By) * time.Microsecond; by >= negligible {
+			tolerance = min(tolerance, by/2)
+		}
+	}
+	return tolerance
 }
 
 // Options adjust a rerun.
@@ -74,8 +103,10 @@ type Report struct {
 	From            time.Time       `json:"from"`
 	To              time.Time       `json:"to"`
 	FirstDifference *format.EventID `json:"first_difference"`
-	Overload        *past.Overload  `json:"overload,omitempty"`
-	*world.Outcome
+	// UntrustedFrom is the earliest guess from which the rerun may be false, or nil.
+	UntrustedFrom *window.Doubt      `json:"untrusted_from"`
+	Overload      *baseline.Overload `json:"overload,omitempty"`
+	*simkernel.Outcome
 }
 
 // lifeMemory is what a process costs a rerun beyond what it costs a replay: its past, and its new log.
@@ -86,6 +117,9 @@ const logMemory = 384 << 20
 
 // Run reruns w with a change, and writes the derived window in dir.
 func Run(ctx context.Context, w *window.Window, change Change, dir string, o Options) (*Report, error) {
+	if i := slices.IndexFunc(w.Processes, func(p *window.Process) bool { return p.Legacy }); i >= 0 {
+		return nil, fmt.Errorf("release 0.1 built %s, so the window can be replayed but not rerun; rerun it with 0.1", w.Processes[i].Name)
+	}
 	if err := window.Expendable(dir); err != nil {
 		return nil, err
 	}
@@ -93,14 +127,15 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	if o.For > 0 {
 		until = min(until, change.At+o.For.Microseconds())
 	}
-	lives, err := study(w, change.At, until)
+	absent := absentees(baseline.Absent(w, change.At, until))
+	lives, err := study(ctx, w, change, absent, until)
 	if err != nil {
 		return nil, err
 	}
-	var overload *past.Overload
+	var overload *baseline.Overload
 	if !change.isNone() {
-		overload = past.LongestOverload(lives, change.At, until)
-		if err := cmp.Or(findLastPauses(ctx, w, lives, until), learnPaths(ctx, w, lives)); err != nil {
+		overload = baseline.LongestOverload(lives, change.At, until)
+		if err := cmp.Or(findLastPauses(ctx, w, lives, until), learnPaths(ctx, w, lives), learnRequests(ctx, w, lives, until), learnTranscripts(ctx, w, lives)); err != nil {
 			return nil, err
 		}
 	}
@@ -132,13 +167,16 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	}
 	fork := &fork{at: change.At, draft: writer.Scratch()}
 	defer os.RemoveAll(fork.draft)
-	outcome, err := simulate(ctx, w, actors, change, until, fork, o.Progress)
+	outcome, err := simulate(ctx, w, actors, change, absent.ids(w, change.At, until), until, fork, o.Progress)
 	if err != nil {
 		return nil, err
 	}
 
 	m, err := derive(w, actors, outcome.Until)
 	if err != nil {
+		return nil, err
+	}
+	if err := absent.leaveOut(ctx, w, m, writer, change.At); err != nil {
 		return nil, err
 	}
 	m.Derived = fmt.Sprintf("%s, in window %.12s", change.Label, w.Hash)
@@ -163,15 +201,18 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	}
 	finished = true
 	report := &Report{Derived: m.Derived, From: window.Time(m.From), To: window.Time(m.To), Overload: overload, Outcome: outcome}
+	report.UntrustedFrom = FirstGuess(m)
 	if len(outcome.Departures) > 0 {
 		report.FirstDifference = &outcome.Departures[0].Event
+	}
+	if len(outcome.Departures) > 0 && len(absent) == 0 {
 		_ = fork.keep(ctx, w, dir) // diff does without
 	}
 	return report, nil
 }
 
 // stored is a manifest's list of doubts: those of the window that was rerun, and then the new ones.
-func stored(inherited []window.Doubt, doubts []*world.Doubt) []window.Doubt {
+func stored(inherited []window.Doubt, doubts []*simkernel.Doubt) []window.Doubt {
 	all := slices.Clone(inherited)
 	for _, d := range doubts {
 		all = append(all, d.Doubt)
@@ -179,17 +220,30 @@ func stored(inherited []window.Doubt, doubts []*world.Doubt) []window.Doubt {
 	return all
 }
 
+// FirstGuess returns the earliest decisive doubt of some derived windows, or nil. What follows it may be false.
+func FirstGuess(windows ...*window.Manifest) (first *window.Doubt) {
+	for _, m := range windows {
+		for _, d := range slices.Concat(m.Unanswered, m.Assumed) {
+			if d.Decisive && (first == nil || d.Time.Before(first.Time)) {
+				first = &d
+			}
+		}
+	}
+	return first
+}
+
 // study returns the lives that must run, unless the window or the machine will not do.
-func study(w *window.Window, at, until int64) ([]*past.Life, error) {
-	if err := w.Whole(); err != nil {
+func study(ctx context.Context, w *window.Window, change Change, absent absentees, until int64) ([]*baseline.Life, error) {
+	at := change.At
+	if err := cmp.Or(w.Whole(), absent.refuse(w, change, until)); err != nil {
 		return nil, err
 	}
 	for _, h := range w.Holes {
-		if h.To.UnixMicro() >= at {
+		if h.To.UnixMicro() >= at && !slices.Contains(absent, w.Process(h.ID)) {
 			return nil, fmt.Errorf("the change is in the run-up, before a hole: %v; choose a later event", h)
 		}
 	}
-	lives, err := past.Lives(w, at, until)
+	lives, err := baseline.Lives(w, at, until)
 	if err != nil {
 		return nil, err
 	}
@@ -200,14 +254,17 @@ func study(w *window.Window, at, until int64) ([]*past.Life, error) {
 	if _, err := replay.Afford(w, segments, lifeMemory, sandbox.FreeMemory()); err != nil {
 		return nil, err
 	}
+	if err := absent.supply(ctx, w, lives, until); err != nil {
+		return nil, err
+	}
 	w.CacheLogs(logMemory)
-	return lives, past.Study(w, lives, at, until)
+	return lives, baseline.Study(w, lives, at, until)
 }
 
 // simulate brings the actors to the change, takes the fork, and follows the change until a time.
-func simulate(ctx context.Context, w *window.Window, actors []*actor, change Change, until int64, f *fork, tell func(done, total int64)) (*world.Outcome, error) {
-	var lives []*past.Life
-	var cast []world.Actor
+func simulate(ctx context.Context, w *window.Window, actors []*actor, change Change, absent []format.ProcessID, until int64, f *fork, tell func(done, total int64)) (*simkernel.Outcome, error) {
+	var lives []*baseline.Life
+	var cast []simkernel.Actor
 	start := change.At
 	for _, a := range actors {
 		lives, cast, start = append(lives, a.life), append(cast, a), min(start, a.life.Segments[0].From)
@@ -226,7 +283,11 @@ func simulate(ctx context.Context, w *window.Window, actors []*actor, change Cha
 		return nil, err
 	}
 
-	simulation := world.New(lives, cast, change.Delays)
+	simulation := simkernel.New(lives, cast, change.Delays)
+	simulation.Options = simkernel.Options{
+		Alternative: change.Alternative, Departures: change.Departures, Absent: absent, Story: change.Story,
+		Tolerance: change.tolerance().Microseconds(), Prepared: preparedStatements(w),
+	}
 	simulation.Inject(change.Faults, w.Processes)
 	crew := hire(actors)
 	err = simulation.RunUp(ctx, change.At, crew.play)
@@ -245,7 +306,8 @@ func simulate(ctx context.Context, w *window.Window, actors []*actor, change Cha
 // derive returns the new window's manifest: the segments from before the simulation began as
 // they were, and then the actors'.
 func derive(w *window.Window, actors []*actor, until int64) (_ *window.Manifest, err error) {
-	m := &window.Manifest{From: min(w.From, until), To: until, Absent: w.Absent, Holes: w.Holes, TagBytes: w.TagBytes, TaggedWrites: w.TaggedWrites}
+	m := &window.Manifest{From: min(w.From, until), To: until, Absent: w.Absent, Missing: w.Missing, Holes: w.Holes, TagBytes: w.TagBytes, TaggedWrites: w.TaggedWrites}
+	m.Clocks = w.Clocks
 	m.Hosts, m.Outside = w.Hosts, w.Outside
 	played := map[*window.Process][]*actor{}
 	for _, a := range actors {

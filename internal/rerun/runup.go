@@ -5,8 +5,8 @@ import (
 	"maps"
 
 	"reprise.dev/reprise/internal/replay"
-	"reprise.dev/reprise/internal/replay/puppet"
-	"reprise.dev/reprise/internal/rerun/world"
+	"reprise.dev/reprise/internal/replay/tracee"
+	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -31,7 +31,7 @@ func replayRunUp(ctx context.Context, w *window.Window, actors []*actor, progres
 				over := a.life.Ends && s.Next == nil && through == s.Last
 				stops, owners = append(stops, &replay.Stop{
 					Segment: s, Through: through, Hold: !over && (s.Next == nil || a.life.Resumes <= s.Next.Checkpoint),
-					Asks: world.NeedsQuestion, Keeps: a.life.MayBeInFlight,
+					Asks: simkernel.NeedsQuestion, Keeps: a.life.MayBeInFlight,
 				}), append(owners, a)
 			}
 		}
@@ -42,8 +42,9 @@ func replayRunUp(ctx context.Context, w *window.Window, actors []*actor, progres
 	err := replay.Reach(ctx, w, stops, replay.Options{Progress: progress})
 	for i, stop := range stops {
 		a := owners[i]
-		if stop.Puppet != nil {
-			a.puppet, stop.Puppet.Patience = stop.Puppet, puppet.DefaultPatience
+		if stop.Process != nil {
+			stop.Process.Patience = tracee.DefaultPatience
+			a.drive(stop.Process)
 		}
 		maps.Copy(a.runUp.questions, stop.Questions)
 		maps.Copy(a.runUp.writes, stop.Writes)

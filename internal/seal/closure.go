@@ -6,43 +6,75 @@ import (
 	"reprise.dev/reprise/internal/format"
 )
 
-// A Closure is a set of segments that need no others.
-type Closure map[segmentID]bool
+// A Closure is a set of segments that need no others. For each, it has the last instant through which
+// the segment can be replayed from these alone.
+type Closure map[segmentID]int64
 
 type segmentID struct {
 	process    format.ProcessID
 	checkpoint uint64
 }
 
-// Holds reports whether c holds the segment that begins at a process's Checkpoint event.
+// Holds reports whether c holds the segment that begins at a process's Checkpoint or Fallback event.
 func (c Closure) Holds(process format.ProcessID, checkpoint uint64) bool {
+	_, held := c[segmentID{process, checkpoint}]
+	return held
+}
+
+// Through returns the last instant of such a segment that c holds.
+func (c Closure) Through(process format.ProcessID, checkpoint uint64) int64 {
 	return c[segmentID{process, checkpoint}]
 }
 
-// Closure returns the segments of the window from one time through another, which must be
-// Sealed or Partial. Each can be replayed up to its end or to the cut, from these alone.
+// Add extends c by the closure of another time.
+func (c Closure) Add(other Closure) {
+	for id, through := range other {
+		c[id] = max(c[id], through)
+	}
+}
+
+// recentEpochs is how many epochs before a window's own are held whole, if it needs any of them. Of an older
+// one it holds only what it needs, or one process with no recent checkpoint would bring in the whole fleet's past.
+const recentEpochs = 2
+
+// epochAt returns the latest epoch in which any process had taken a checkpoint by a time.
+func (v *Verdict) epochAt(t int64) (epoch int64) {
+	for _, s := range v.segments {
+		if s.from <= t {
+			epoch = max(epoch, s.epoch)
+		}
+	}
+	return epoch
+}
+
+// Closure returns the segments of a window from one time through another: all that the selected processes
+// did then which is not in one of the Gaps, and what that needs.
 func (v *Verdict) Closure(from, to int64) Closure {
 	held := Closure{}
-	oldest := int64(never)
+	oldest, recent := int64(never), v.epochAt(from)-recentEpochs
 	var hold func(s *segment)
 	hold = func(s *segment) {
 		id := segmentID{s.log.ID, s.checkpoint}
-		if held[id] {
+		if _, known := held[id]; known {
 			return
 		}
-		held[id], oldest = true, min(oldest, s.epoch)
+		held[id] = min(to, s.spoiled[awaited].since-1)
+		if s.epoch >= recent {
+			oldest = min(oldest, s.epoch)
+		}
 		for _, n := range s.needs {
-			if n.since <= to {
+			if n.since <= held[id] {
 				hold(n.of)
 			}
 		}
 	}
-	// What has no event in the window is held only if it comes at no risk.
-	sound := func(s *segment) bool { return s.from <= to && s.spoiled[Open].since > from }
+	sound := func(s *segment) bool {
+		return s.from <= to && s.spoiled[awaited].since > max(from, s.from) && v.selection.Has(s.log.Name)
+	}
 
 	for _, s := range v.segments {
 		active := slices.ContainsFunc(s.runs, func(r run) bool { return r.From <= to && r.To >= from })
-		if idle := s.runs[len(s.runs)-1].until >= from && sound(s); active || idle {
+		if idle := s.runs[len(s.runs)-1].until >= from; sound(s) && (active || idle) {
 			hold(s)
 		}
 	}

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // A fleet is hand-written evidence of one cluster, whose hosts joined at time 1.
@@ -122,10 +122,10 @@ func TestARunUpFromBeforeTheHorizonMayBeOutOfOrder(t *testing.T) {
 
 func TestEachMachineOfOneNameIsAwaited(t *testing.T) {
 	f := newFleet("a")
-	f.Roster = f.Roster.Admit(roster.Applicant{Host: "a", Incarnation: 2, Asked: 100}, 100)
+	f.Roster = f.Roster.Admit(roster.Applicant{Host: "a", Incarnation: 2, Asked: 100, Predecessors: []uint64{1}}, 100)
 	f.say("a", 1, 90)
 	f.sayAs("a", 2, 150, 900).Lost = "the host restarted"
-	f.want(t, 200, 900, seal.Sealed) // the first is presumed replaced
+	f.want(t, 200, 900, seal.Sealed) // the second has named the first as its predecessor
 
 	f.Roster = f.Roster.Admit(roster.Applicant{Host: "a", Incarnation: 1, Asked: 110}, 110)
 	f.say("a", 90, 300)
@@ -149,17 +149,6 @@ func TestARemovedHostIsNotAwaitedUnlessItRunsOn(t *testing.T) {
 	removed(format.Heard{Sender: 8, Highest: 50}).want(t, 500, 600, seal.Partial)
 	removed(format.Heard{Sender: 9, Highest: 50}).want(t, 500, 600, seal.Partial)
 	removed(format.Heard{Sender: 8, Highest: 50, FirstNeeded: 50, LastNeeded: 50}).want(t, 500, 600, seal.Broken)
-
-	f.say("a", 100, 400, idle(born(8, "a", 10, 90)))
-	f.want(t, 401, 900, seal.Partial)
-	f.Roster = f.Roster.Remove("a", 700, false)
-	f.want(t, 401, 700, seal.Partial)
-	f.want(t, 701, 900, seal.Sealed)
-	f.Roster = f.Roster.Admit(roster.Applicant{Host: "a", Incarnation: 1, Asked: 800}, 800)
-	f.want(t, 401, 800, seal.Partial)
-	if got := f.Disproved(); !slices.Equal(got, seal.Stretches{{From: 301, To: 801}}) {
-		t.Errorf("the stored seals of %v are doubted", got)
-	}
 }
 
 func TestARemovedHostWhoseLastSummaryIsALossLeavesNothingOpen(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // Machines restart, go silent, are removed and come back. Whatever the roster then forgets, later time is judged the same.
@@ -25,7 +25,7 @@ func TestForgettingChangesNoVerdictAfterTheHorizon(t *testing.T) {
 			host, address := fmt.Sprint("h", rng.IntN(4)), fmt.Sprint("10.0.0.", 1+rng.IntN(8)/7+2*rng.IntN(2))
 			switch r := m.Roster; rng.IntN(7) {
 			case 0, 1, 2:
-				m.Roster = r.Admit(roster.Applicant{Host: host, Incarnation: uint64(now), Succeeds: last[host], Asked: now, Address: address}, now)
+				m.Roster = r.Admit(roster.Applicant{Host: host, Incarnation: uint64(now), Predecessors: []uint64{last[host]}, Asked: now, Addresses: []string{address}}, now)
 				last[host], running[host] = uint64(now), true
 			case 3:
 				m.Roster, running[host] = r.Fence(host, now), false
@@ -33,8 +33,6 @@ func TestForgettingChangesNoVerdictAfterTheHorizon(t *testing.T) {
 				if r.Awaits(host) {
 					m.Roster, running[host] = r.Remove(host, now, rng.IntN(2) == 0), false
 				}
-			default:
-				m.Roster = r.Release(host, now)
 			}
 			m.Roster = m.Roster.Close(now + step - 1)
 			copies = append(copies, m.Roster)
@@ -42,7 +40,7 @@ func TestForgettingChangesNoVerdictAfterTheHorizon(t *testing.T) {
 				if host := fmt.Sprint("h", i); running[host] {
 					s := &format.Summary{Host: host, Cluster: "us", Incarnation: last[host], Since: now - 1, Time: now + step - 1}
 					if rng.IntN(4) == 0 {
-						s.Peers = []format.Peer{{Address: fmt.Sprint("10.0.0.", 1+rng.IntN(4)), From: now + 5, To: now + 9, Answered: true}}
+						s.ListsAddresses, s.Peers = true, []format.Peer{{Address: fmt.Sprint("10.0.0.", 1+rng.IntN(4)), From: now + 5, To: now + 9, Outside: true}}
 					}
 					summaries, m.Stored[host], m.Chains[roster.Key(host, last[host])] = append(summaries, s), s.Time, s.Time
 				}

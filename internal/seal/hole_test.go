@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // An agent that cannot read a ring ends its log with a hole, though others have read writes from

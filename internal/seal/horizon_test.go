@@ -15,8 +15,8 @@ func TestAHorizonThatOnlyAnotherClusterKnowsDropsNoHost(t *testing.T) {
 	f.join("gone", 1, "10.0.0.3", 1)
 	f.say("held", 2, 100)
 	f.say("gone", 2, 100)
-	f.Roster = f.Roster.Remove("held", 100, true).Remove("gone", 100, true).Release("gone", 110).Close(1000)
-	f.say("b", 1, 900).Peers = []format.Peer{{Address: "10.0.0.1", From: 500, To: 600, Answered: true}}
+	f.Roster = f.Roster.Remove("held", 400, false).Remove("gone", 100, true).Close(1000)
+	f.say("b", 1, 900)
 
 	later := f.Manifest
 	if later.Roster = f.Roster.Forget(200); later.Roster.Knows("gone") || !later.Roster.Knows("held") {
@@ -25,7 +25,7 @@ func TestAHorizonThatOnlyAnotherClusterKnowsDropsNoHost(t *testing.T) {
 	other := seal.Manifest{Cluster: "eu", Others: map[string]seal.Sighting{"us": later.Sighting()}}
 	other.Roster.Through = 1000
 	v := seal.Judge(seal.Evidence{Manifests: []seal.Manifest{f.Manifest, other}, RunUp: runUp, Summaries: f.summaries})
-	for from, want := range map[int64]seal.State{300: seal.Sealed, 500: seal.Partial} {
+	for from, want := range map[int64]seal.State{300: seal.Partial, 500: seal.Sealed} {
 		if span := v.Span(from, from+100); span.State != want {
 			t.Errorf("got %+v, want it %v", span, want)
 		}

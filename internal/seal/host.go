@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/roster"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // A host is what is known of one machine.
@@ -30,6 +30,9 @@ func (v *Verdict) gatherHosts(e Evidence) {
 		v.blockSplits(m)
 		if m.Roster.Through == 0 {
 			v.unreadable = m.Cluster
+		}
+		if m.Roster.Horizon != 0 { // it has forgotten some removals
+			v.firstRemoval = min(v.firstRemoval, m.Roster.Horizon)
 		}
 		known := m.Known(seen)
 		for _, member := range known.Roster.Members {
@@ -191,7 +194,9 @@ func (v *Verdict) blockUnlessFenced(h *host, from, to int64, o obstacle) {
 		v.block(from, min(to, m.Until), o)
 		absent := Stretch{From: max(from, m.Until+1), To: min(to, back)}
 		v.block(absent.From, absent.To, obstacle{state: Partial, wait: Wait{Host: h.name}})
-		if o.state == Open && h.removals[i].After == 0 && absent.From <= absent.To {
+		// A removal gives up on the host's earlier memberships too.
+		removed := slices.ContainsFunc(h.removals[i:], func(r roster.Removal) bool { return r.After != 0 })
+		if o.state == Open && !removed && absent.From <= absent.To {
 			v.fenced = append(v.fenced, absent)
 		}
 		from = max(from, back+1)

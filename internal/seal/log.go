@@ -198,7 +198,7 @@ func (v *Verdict) blockHidden(l *log, from, to int64) obstacle {
 
 // earlierLog is the obstacle that summaries from before the horizon would remove.
 func (l *log) earlierLog() obstacle {
-	return obstacle{state: Open, earlier: true, wait: Wait{Cluster: l.Cluster, Host: l.Host, Process: l.Name, For: "its earlier log"}}
+	return obstacle{state: Open, of: l, earlier: true, wait: Wait{Cluster: l.Cluster, Host: l.Host, Process: l.Name, For: "its earlier log"}}
 }
 
 // addMissing accounts for events that are known to have happened between two times. Each report
@@ -214,6 +214,7 @@ func (v *Verdict) addMissing(l *log, first, last uint64, from, to int64) {
 		to := min(to, l.notAfter(end))
 		from := min(l.notBefore(first, from), to)
 		o := l.host.awaited(l.Name)
+		o.of = l
 		if l.loss != nil && end < l.loss.first() {
 			o = l.lost(first, end, from, to, l.lossOf(end).Lost)
 		}

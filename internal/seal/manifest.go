@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/roster"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // A Manifest is one cluster's account of a cut. Each says all that earlier ones did, so a reader
@@ -23,7 +23,7 @@ type Manifest struct {
 	// Stored holds, for each host, the Time of a summary that is on a quorum. A host ships in
 	// order, so its earlier summaries are too, and all the chunks that they name.
 	Stored map[string]int64 `json:"stored"`
-	// Chains is Stored for each incarnation, by its roster.Key, of the hosts that have had several.
+	// Chains is Stored for each incarnation, by its roster.Key.
 	Chains map[string]int64 `json:"chains,omitempty"`
 	// Splits is the time in which another cluster was seen to be far ahead of this one.
 	Splits Stretches `json:"splits,omitempty"`
@@ -55,7 +55,7 @@ type Sighting struct {
 
 // Sighting is what another cluster learns from m.
 func (m Manifest) Sighting() Sighting {
-	m.Roster.Incarnations, m.Roster.Addresses, m.Roster.Tombstones = nil, nil, nil // they are of no use without the cluster's own summaries
+	m.Roster.Incarnations, m.Roster.Addresses = nil, nil // they are of no use without the cluster's own summaries
 	return Sighting{Roster: m.Roster}
 }
 
@@ -69,10 +69,10 @@ func (s Sighting) Hosts() (hosts []string) {
 	return slices.Compact(hosts)
 }
 
-// forgotten lists the members that others have seen, and that m lacks though its cut is past their
+// Forgotten lists the members that others have seen, and that m lacks though its cut is past their
 // joining. Only a cluster that has lost every disk forgets one. They count as fenced all along, so
 // that their time is sealed only by their own promises.
-func (m Manifest) forgotten(seen Sighting) (members []roster.Member) {
+func (m Manifest) Forgotten(seen Sighting) (members []roster.Member) {
 	type key struct {
 		host  string
 		since int64
@@ -192,7 +192,7 @@ func (m Manifest) Heard(member roster.Member) int64 { return max(m.Stored[member
 
 // Encode returns the stored form. Equal manifests have equal forms.
 func (m Manifest) Encode() []byte {
-	m.Version = format.Version
+	m.Version = format.Version1
 	b, err := json.Marshal(m)
 	if err != nil {
 		panic(err) // strings and integers always encode
@@ -206,7 +206,7 @@ func ParseManifest(b []byte) (Manifest, error) {
 	if err := json.Unmarshal(b, &m); err != nil {
 		return Manifest{}, fmt.Errorf("%w manifest: %v", format.ErrMalformed, err)
 	}
-	if m.Version != format.Version {
+	if m.Version != format.Version1 {
 		return Manifest{}, fmt.Errorf("manifest of version %d: %w", m.Version, format.ErrVersion)
 	}
 	return m.Merge(Manifest{}), nil

@@ -2,7 +2,7 @@ package seal
 
 import (
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/roster"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // A far tag spoils time well after the summary that reports it. Its host repeats the report until that

@@ -1,53 +1,158 @@
 package seal_test
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/roster"
+	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
-// join admits an incarnation from an address.
-func (f *fleet) join(host string, incarnation uint64, address string, now int64, claimed ...string) {
-	f.Roster = f.Roster.Admit(roster.Applicant{Host: host, Incarnation: incarnation, Asked: now + 1, Address: address, Claimed: claimed}, now)
+// join admits an incarnation that has an address.
+func (f *fleet) join(host string, incarnation uint64, address string, now int64, predecessors ...uint64) {
+	f.Roster = f.Roster.Admit(roster.Applicant{Host: host, Incarnation: incarnation, Asked: now + 1, Addresses: []string{address}, Predecessors: predecessors}, now)
 }
 
-func TestAnAnswerFromAHostThatIsOffTheRosterIsPartial(t *testing.T) {
-	answer := format.Peer{Address: "10.0.0.1", From: 500, To: 600, Answered: true}
+// talk stores a host's summary of all its time, with its addresses and its untagged traffic from 500 through 600.
+func (f *fleet) talk(host string, addresses []string, peers ...format.Peer) *format.Summary {
+	s := f.say(host, 1, 900)
+	s.ListsAddresses, s.Addresses = true, addresses
+	for _, p := range peers {
+		p.From, p.To, p.Outside = 500, 600, true
+		s.Peers = append(s.Peers, p)
+	}
+	return s
+}
+
+func (f *fleet) name(t *testing.T, name, address string, now int64) {
+	e, err := format.ParseEndpoint(address)
+	must.Do(t, err)
+	f.Roster = f.Roster.NamePeer(name, e, now)
+}
+
+func (f *fleet) wantPeers(t *testing.T, want ...string) {
+	t.Helper()
+	var got []string
+	for _, p := range f.judge(0).Peers(0, 60*second) {
+		got = append(got, strings.TrimSpace(fmt.Sprint(p.Address, " ", p.State, " ", p.Name)))
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("the peers are %q, want %q", got, want)
+	}
+}
+
+func read(ports ...uint16) (list []format.Connection) {
+	for _, port := range ports {
+		list = append(list, format.Connection{ClientPort: port, Read: true})
+	}
+	return list
+}
+
+func TestAHostThatNeverJoinedKeepsItsTrafficFromBeingSealed(t *testing.T) {
+	f := newFleet("a")
+	f.talk("a", []string{"10.0.0.1"}, format.Peer{Address: "10.0.0.2", Connections: read(40000)})
+	f.want(t, 2, 499, seal.Sealed)
+	f.want(t, 500, 600, seal.Partial)
+	f.want(t, 601, 900, seal.Sealed)
+	f.wantPeers(t, "10.0.0.2 unknown")
+
+	// Its joining vouches for nothing earlier.
+	f.join("b", 1, "10.0.0.2", 699)
+	late := f.say("b", 700, 900)
+	late.ListsAddresses, late.Addresses = true, []string{"10.0.0.2"}
+	f.want(t, 500, 600, seal.Partial)
+	f.want(t, 601, 900, seal.Sealed)
+}
+
+func TestEveryPeerIsRecordedOutsideOrUnknown(t *testing.T) {
+	database := format.Peer{Address: "10.0.0.9", Port: 5432, Connections: read(40000)}
 	for name, c := range map[string]struct {
-		change func(*fleet, *format.Peer)
-		want   seal.State
+		peer  format.Peer
+		named string
+		want  string
 	}{
-		"it has left":            {func(*fleet, *format.Peer) {}, seal.Partial},
-		"its second address":     {func(_ *fleet, p *format.Peer) { p.Address = "10.1.0.1" }, seal.Partial},
-		"a range that holds it":  {func(_ *fleet, p *format.Peer) { p.Address = "10.0.0.0/24" }, seal.Partial},
-		"another host claims it": {func(f *fleet, _ *format.Peer) { f.join("b", 1, "10.0.0.2", 200, "10.0.0.1") }, seal.Partial},
-		"another address":        {func(_ *fleet, p *format.Peer) { p.Address = "10.0.0.3" }, seal.Sealed},
-		"it was only written to": {func(_ *fleet, p *format.Peer) { p.Answered = false }, seal.Sealed},
-		"another host has it":    {func(f *fleet, _ *format.Peer) { f.join("b", 1, "10.0.0.1", 200) }, seal.Sealed},
-		"it was released":        {func(f *fleet, _ *format.Peer) { f.Roster = f.Roster.Release("a", 200) }, seal.Sealed},
+		"public":                 {format.Peer{Address: "8.8.8.8", Public: true}, "", "8.8.8.8 outside"},
+		"loopback":               {format.Peer{Address: "127.0.0.1", Port: 6379}, "", "127.0.0.1:6379 outside"},
+		"on its own machine":     {format.Peer{Address: "10.0.0.1", Port: 6379}, "", "10.0.0.1:6379 outside"},
+		"on another host":        {format.Peer{Address: "10.0.0.2"}, "", "10.0.0.2 outside"},
+		"private":                {database, "", "10.0.0.9:5432 unknown"},
+		"only written to":        {format.Peer{Address: "10.0.0.9", Port: 8125, Connections: []format.Connection{{ClientPort: 1}}}, "", "10.0.0.9:8125 unknown"},
+		"named":                  {database, "10.0.0.9:5432", "10.0.0.9:5432 outside db"},
+		"named by a range":       {database, "10.0.0.0/24", "10.0.0.9:5432 outside db"},
+		"named at another port":  {database, "10.0.0.9:80", "10.0.0.9:5432 unknown"},
+		"a range, named in part": {format.Peer{Address: "10.0.0.0/16"}, "10.0.0.0/24", "10.0.0.0/16 unknown"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, peer := newFleet(), answer
-			f.join("a", 1, "10.0.0.1", 0, "10.1.0.1")
-			f.join("b", 1, "10.0.0.2", 0)
-			f.say("a", 1, 100)
-			f.Roster = f.Roster.Remove("a", 100, true)
-			c.change(f, &peer)
-			f.say("b", 1, 900).Peers = []format.Peer{peer}
-			f.want(t, 2, 499, seal.Sealed)
-			f.want(t, 500, 600, c.want)
-			f.want(t, 601, 900, seal.Sealed)
+			f := newFleet("a", "b")
+			f.talk("a", []string{"10.0.0.1"}, c.peer)
+			f.talk("b", []string{"10.0.0.2"})
+			if c.named != "" {
+				f.name(t, "db", c.named, 800) // after the traffic
+			}
+			f.wantPeers(t, c.want)
+			f.want(t, 500, 600, map[bool]seal.State{true: seal.Partial, false: seal.Sealed}[strings.HasSuffix(c.want, "unknown")])
 		})
 	}
 }
 
+func TestARecordedPeerBehindATranslatedAddressIsNotOutside(t *testing.T) {
+	for name, source := range map[string]string{"DNAT": "10.244.0.5", "DNAT and SNAT": "10.0.0.1"} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet("a", "b")
+			client := f.talk("a", []string{"10.0.0.1", "10.244.0.5"}, format.Peer{Address: "10.96.0.1", Port: 80, Connections: read(40000)})
+			f.talk("b", []string{"10.0.0.2"}, format.Peer{Address: source, Connections: read(40000)})
+			f.wantPeers(t)
+			f.want(t, 500, 600, seal.Sealed)
+
+			// The same address also leads to a machine that has not enrolled.
+			client.Peers[0].Connections = read(40000, 40001)
+			f.wantPeers(t, "10.96.0.1:80 unknown")
+			f.want(t, 500, 600, seal.Partial)
+		})
+	}
+}
+
+func TestAnAddressIsAHostsOnlyWhileItIsEnrolled(t *testing.T) {
+	f := newFleet("b")
+	f.join("a", 1, "10.0.0.1", 0)
+	gone := f.say("a", 1, 100)
+	gone.ListsAddresses, gone.Addresses = true, []string{"10.0.0.1", "10.244.0.5"}
+	f.talk("b", nil, format.Peer{Address: "10.0.0.1"}, format.Peer{Address: "10.244.0.5"})
+	f.wantPeers(t, "10.0.0.1 outside", "10.244.0.5 outside") // it is silent, and awaited
+
+	f.Roster = f.Roster.Remove("a", 100, true)
+	f.want(t, 101, 499, seal.Sealed)
+	f.want(t, 500, 600, seal.Partial)
+
+	// The network has given the addresses to machines that are not recorded.
+	f.name(t, "batch", "10.0.0.0/8", 800)
+	f.want(t, 500, 600, seal.Sealed)
+}
+
+func TestAWithdrawnNameStillHoldsForEarlierTime(t *testing.T) {
+	f := newFleet("a")
+	f.talk("a", nil, format.Peer{Address: "10.0.0.9"})
+	f.name(t, "db", "10.0.0.9", 100)
+	f.Roster = f.Roster.WithdrawPeerName("db", 550)
+	f.want(t, 500, 550, seal.Sealed)
+	f.want(t, 551, 600, seal.Partial)
+}
+
+func TestTheTimeOfAnOlderAgentIsSealedAsItWas(t *testing.T) {
+	f := newFleet("a")
+	f.talk("a", nil, format.Peer{Address: "10.0.0.9"}).ListsAddresses = false
+	f.want(t, 500, 600, seal.Sealed)
+}
+
 func TestADeclaredHostIsAbsentUntilItJoins(t *testing.T) {
 	f := newFleet("a")
-	f.say("a", 1, 900).Peers = []format.Peer{{Address: "10.4.0.7", From: 800, To: 810, Answered: true}}
+	a := f.say("a", 1, 900)
+	a.ListsAddresses, a.Peers = true, []format.Peer{{Address: "10.4.0.7", From: 450, To: 460, Outside: true}, {Address: "10.4.0.7", From: 800, To: 810, Outside: true}}
 	f.Roster = f.Roster.Declare("b", []netip.Prefix{netip.MustParsePrefix("10.4.0.0/24")}, 99)
 	f.want(t, 2, 100, seal.Sealed)
 	f.want(t, 101, 900, seal.Partial)
@@ -75,20 +180,19 @@ func TestASilentMachineIsNotTakenAsReplacedByAnotherOfItsName(t *testing.T) {
 		f.say("b", 1, 900)
 		return f
 	}
-	f := twins(roster.Applicant{Address: "10.0.0.2"})
+	f := twins(roster.Applicant{Addresses: []string{"10.0.0.1"}})
 	f.want(t, 200, 900, seal.Open)
 	silent := f.Roster.IncarnationsOf("a")[0]
 	silent.Fenced = 90
-	f.Roster = f.Roster.Merge(roster.Roster{Incarnations: []roster.Incarnation{silent}}).EndFenced("a", 500)
+	f.Roster = f.Roster.Merge(roster.Roster{Incarnations: []roster.Incarnation{silent}}).EndSilent("a", nil, 0, 500)
 	f.want(t, 200, 500, seal.Partial)
 	f.want(t, 501, 900, seal.Sealed)
 
-	twins(roster.Applicant{Address: "10.0.0.1"}).want(t, 200, 900, seal.Sealed)
-
-	// One with its data folder is taken for the same machine, unless the old address still answers.
-	f = twins(roster.Applicant{Address: "10.0.0.2", Succeeds: 1})
+	// One that names it as its predecessor ends it. If it was wrong, the old machine's traffic is that of an unknown peer.
+	f = twins(roster.Applicant{Addresses: []string{"10.0.0.2"}, Predecessors: []uint64{1}})
 	f.want(t, 200, 900, seal.Sealed)
-	f.say("b", 900, 950).Peers = []format.Peer{{Address: "10.0.0.1", From: 910, To: 920, Answered: true}}
+	b := f.say("b", 900, 950)
+	b.ListsAddresses, b.Peers = true, []format.Peer{{Address: "10.0.0.1", From: 910, To: 920, Outside: true}}
 	f.sayAs("a", 2, 900, 950)
 	f.want(t, 910, 920, seal.Partial)
 }
@@ -99,7 +203,7 @@ func TestAClonedIncarnationIsAHoleUntilItIsReplaced(t *testing.T) {
 	f.Roster = f.Roster.Merge(roster.Roster{Incarnations: []roster.Incarnation{{Host: "a", ID: 1, Since: 1, Cloned: 300}}})
 	f.want(t, 2, 299, seal.Sealed)
 	f.want(t, 300, 600, seal.Broken)
-	f.join("a", 2, "", 600)
+	f.join("a", 2, "", 600, 1)
 	f.sayAs("a", 2, 650, 900).Lost = "the host restarted"
 	f.want(t, 651, 900, seal.Sealed)
 	if got := f.Disproved(); !slices.Equal(got, seal.Stretches{{From: 300, To: 601}}) {

@@ -1,6 +1,7 @@
 package seal_test
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -42,6 +43,7 @@ func eachStorm(t *testing.T, shownBugs []uint64, test func(*storm) error) {
 type twin struct {
 	*world
 	verdict        *seal.Verdict
+	only           seal.Selection
 	stored, imaged [][]bool // by process and event
 }
 
@@ -71,21 +73,40 @@ func (w *world) twin(v *seal.Verdict) twin {
 	return t
 }
 
-// replay returns the first event that a window of this span should hold, and could not replay.
+// replay returns the first event that a window of this span should hold, and could not replay. The window may lack
+// only what its gaps list, and it may have those only if the span is not sealed.
 func (t twin) replay(span seal.Span) error {
 	closure, replayed := t.verdict.Closure(span.From, span.To), t.marks()
+	var gaps []window.Gap
+	for _, g := range t.verdict.Gaps(span.From, span.To) {
+		gap := window.NewGap(g.Process, g.From, g.To, g.Level, g.Cause)
+		unasked := !t.only.Has(gap.Process) || gap.Process == "" && t.only != nil
+		if span.State <= seal.Partial && !unasked && !slices.Contains(t.verdict.Lacks(span), cmp.Or(gap.Host, gap.Cluster)) && (len(span.Holes) == 0 || g.Level != format.LevelMessages) {
+			return fmt.Errorf("%v has the gap %+v", span, gap)
+		}
+		gaps = append(gaps, gap)
+	}
+	listed := func(e *event, level format.Level) bool {
+		return slices.ContainsFunc(gaps, func(g window.Gap) bool { return g.Level >= level && g.Of(e.of.Process) && g.Overlaps(e.Time, e.Time) })
+	}
 	for _, e := range t.history {
 		if e.Time > span.To {
 			break
 		}
 		id := e.of.ID
-		if !t.stored[id][e.Seq] || e.lost || e.segment != 0 && !closure.Holds(id, e.segment) {
-			if e.Time >= span.From && !slices.Contains(span.Absent, e.of.Host) {
+		if !t.stored[id][e.Seq] || e.lost || e.segment != 0 && e.Time > closure.Through(id, e.segment) {
+			if e.Time >= span.From && t.only.Has(e.of.Name) && !listed(e, format.LevelMissing) {
 				return fmt.Errorf("%v: the window lacks event %d of %s, at %d", span, e.Seq, e.of.Name, e.Time)
 			}
 			continue
 		}
 		if e.segment == 0 {
+			continue
+		}
+		if e.level == format.LevelMessages {
+			if e.Time >= span.From && !listed(e, format.LevelMessages) {
+				return fmt.Errorf("%v: event %d of %s, at %d, is taken for exact", span, e.Seq, e.of.Name, e.Time)
+			}
 			continue
 		}
 		follows := t.imaged[id][e.Seq] || replayed[id][e.Seq-1]
@@ -94,7 +115,10 @@ func (t twin) replay(span seal.Span) error {
 			return fmt.Errorf("%v: event %d of %s, at %d, cannot replay (follows: %v, fed: %v)", span, e.Seq, e.of.Name, e.Time, follows, fed)
 		}
 	}
-	m := window.Plan(t.verdict.Summaries(), window.Span{From: span.From, To: span.To, Sealed: true, Absent: span.Absent, Holds: closure.Holds})
+	m := window.Plan(t.verdict.Summaries(), window.Span{
+		From: span.From, To: span.To, Sealed: true, Absent: span.Absent, Missing: gaps,
+		Chosen: t.only.Has, Holds: closure.Holds, Through: closure.Through,
+	})
 	return errors.Join(m.Whole(), m.Ended())
 }
 
@@ -102,6 +126,8 @@ func (t twin) replay(span seal.Span) error {
 type storm struct {
 	world
 	*rand.Rand
+	picks    *rand.Rand // for partial windows and the messages level, so that the rest of a seed's storm stays as it was
+	busy     bool       // processes fall back to the messages level now and then
 	inFlight map[*process][]message
 	asleep   map[any]int64 // until when a process is paused, an agent down, or a cluster silent
 }
@@ -109,7 +135,7 @@ type storm struct {
 const tick = second / 4
 
 func newStorm(seed uint64) *storm {
-	s := &storm{Rand: rand.New(rand.NewPCG(seed, 0)), inFlight: map[*process][]message{}, asleep: map[any]int64{}}
+	s := &storm{Rand: rand.New(rand.NewPCG(seed, 0)), picks: rand.New(rand.NewPCG(seed, 1)), inFlight: map[*process][]message{}, asleep: map[any]int64{}}
 	for i := range 2 + s.IntN(3) {
 		s.join(fmt.Sprint("h", i), fmt.Sprint("c", i%2))
 	}
@@ -186,6 +212,9 @@ func (s *storm) stepProcess(p, peer *process, w weather) {
 	} else if len(p.pending) == 1 && s.chance(1) {
 		s.written(p)
 	}
+	if s.busy && w > calm && s.picks.IntN(80) == 0 {
+		s.fallBack(p)
+	}
 	if w > calm {
 		s.doze(p, 80)
 	}
@@ -227,6 +256,9 @@ func (s *storm) stepHost(h *host, w weather) {
 // sample judges some windows of each span that can be pulled, against the twin.
 func (s *storm) sample(v *seal.Verdict, from int64) (sealed seal.Stretches, err error) {
 	twin := s.twin(v)
+	if err := s.samplePartial(twin, from); err != nil {
+		return nil, err
+	}
 	for _, span := range v.Spans(from, s.now) {
 		if span.State > seal.Partial {
 			continue
@@ -242,6 +274,24 @@ func (s *storm) sample(v *seal.Verdict, from int64) (sealed seal.Stretches, err 
 		}
 	}
 	return sealed, nil
+}
+
+// samplePartial judges some windows of any time, of all processes and of a few.
+func (s *storm) samplePartial(all twin, from int64) error {
+	some := all
+	some.only = seal.Selection{fmt.Sprint("p*", s.picks.IntN(10))}
+	some.verdict = all.verdict.Only(some.only)
+	for _, t := range []twin{all, all, some, some} {
+		first := from + s.picks.Int64N(s.now-from+1)
+		last := min(s.now, first+s.picks.Int64N(3*epoch))
+		if t.verdict.WantsEarlier(first, last) { // a pull would read further back
+			continue
+		}
+		if err := t.replay(t.verdict.Span(first, last)); err != nil {
+			return fmt.Errorf("of %v: %w", t.only, err)
+		}
+	}
+	return nil
 }
 
 // blow runs a storm, checking each verdict on the way, and returns the last.
@@ -332,6 +382,21 @@ func TestHarshWeatherSealsNothingFalse(t *testing.T) {
 		if !reached[state].Load() {
 			t.Errorf("no span was %v", state)
 		}
+	}
+}
+
+func TestTheMessagesLevelIsNeverTakenForExact(t *testing.T) {
+	var reached atomic.Bool
+	eachStorm(t, []uint64{0}, func(s *storm) error {
+		s.busy = true
+		v, err := s.blow(harsh, 100*second, 0)
+		if err == nil && slices.ContainsFunc(v.Gaps(1, s.now), func(g seal.Gap) bool { return g.Level == format.LevelMessages }) {
+			reached.Store(true)
+		}
+		return err
+	})
+	if !reached.Load() {
+		t.Error("no process was at the messages level")
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/roster"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // UnknownHost stands among the absent hosts for that of a sender which no summary names.
@@ -14,26 +14,18 @@ const UnknownHost = "unknown"
 // Known returns m with all that the fleet remembers of its cluster's hosts.
 func (m Manifest) Known(seen Sighting) Manifest {
 	// This is not a whole copy, so its horizon must be m's own: with any other, the merge would drop hosts.
-	m.Roster = m.Roster.Merge(roster.Roster{Members: m.forgotten(seen), Removals: seen.Removals, Horizon: m.Roster.Horizon})
+	m.Roster = m.Roster.Merge(roster.Roster{Members: m.Forgotten(seen), Removals: seen.Removals, Horizon: m.Roster.Horizon})
 	return m
 }
 
-// Removal returns the removal that ended a membership, or the zero value if none stands. A removal
-// is disproved by a later promise from the host.
+// Removal returns the removal that ended a membership, or the zero value if there is none.
 func (m Manifest) Removal(member roster.Member) roster.Removal {
 	for _, removal := range m.Roster.RemovalsOf(member) {
-		if !m.disproves(removal) {
+		if !removal.Void {
 			return removal
 		}
 	}
 	return roster.Removal{}
-}
-
-func (m Manifest) disproves(removal roster.Removal) bool {
-	if removal.Void || m.Stored[removal.Host] <= removal.After {
-		return removal.Void
-	}
-	return m.returned(removal) == never
 }
 
 // returned is when a removed host next joined, or never.
@@ -46,9 +38,9 @@ func (m Manifest) returned(removal roster.Removal) int64 {
 	return never
 }
 
-// Disproved is the time that may have been found sealed on a premise that m shows to be false: a
-// host was running before it joined or after it was removed or replaced, a running machine was cloned,
-// or two clusters disagreed about the time.
+// Disproved is the time whose stored seals no longer hold, because the stored logs contradict each other: a running
+// machine was cloned, or two clusters disagreed about the time. It also has the time that 0.5 took back for a host
+// that had run before it joined or after its removal. No change of membership adds to it now.
 func (m Manifest) Disproved() Stretches {
 	doubted := slices.Clone(m.Splits)
 	for _, member := range m.Roster.Members {
@@ -57,15 +49,12 @@ func (m Manifest) Disproved() Stretches {
 		}
 	}
 	for _, removal := range m.Roster.Removals {
-		if m.disproves(removal) {
+		if removal.Void {
 			again := m.Removal(roster.Member{Host: removal.Host, Since: removal.After})
 			doubted = append(doubted, Stretch{From: removal.After + 1, To: cmp.Or(again.After, m.returned(removal))})
 		}
 	}
 	for _, in := range m.Roster.Incarnations {
-		if in.Back != 0 {
-			doubted = append(doubted, Stretch{From: in.Missed + 1, To: in.Back})
-		}
 		if in.Cloned != 0 {
 			latest, _ := m.Roster.Latest(in.Host)
 			doubted = append(doubted, Stretch{From: in.Cloned, To: cloneEnd(in, m.Removal(latest))})
@@ -140,6 +129,9 @@ func (v *Verdict) tileIncarnations(h *host) {
 		}
 		stored := h.chains[roster.Key(h.name, in.ID)]
 		own := slices.DeleteFunc(slices.Clone(h.summaries), func(s *format.Summary) bool { return s.Incarnation != in.ID || s.Time > stored })
+		if in.Back != 0 { // it owes no promise for the time in which it was not enrolled
+			own = append(own, &format.Summary{Since: in.Missed, Time: in.Back})
+		}
 		from := v.blockGaps(h, own, in.Since) + 1
 		absent := obstacle{state: Partial, wait: Wait{Host: h.name}}
 		switch {
@@ -163,7 +155,7 @@ func (v *Verdict) blockClones(h *host) {
 			continue
 		}
 		until := cloneEnd(in, h.removals[len(h.removals)-1])
-		v.block(in.Cloned, until, obstacle{state: Broken, hole: Hole{
+		v.block(in.Cloned, until, obstacle{state: Broken, taints: true, hole: Hole{
 			Process: format.Process{Host: h.name, Cluster: h.cluster},
 			Hole:    format.Hole{From: in.Cloned, To: until, Cause: "its machine was cloned or rolled back as it ran; restart every copy of the machine, each under a --host of its own"},
 		}})

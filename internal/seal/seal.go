@@ -5,13 +5,16 @@
 //
 //   - every cluster has closed its roster through that instant;
 //   - every host on a roster has promised that its summaries hold all its events up to then;
-//   - no process was answered from the address of a machine that is no longer awaited;
+//   - no process had traffic with an unknown peer;
 //   - no process was in a hole, and no log lacks an event;
 //   - every segment with events around then can be replayed, and so can all that it needs;
 //   - none of those ran while a wrong clock could stamp an effect before its cause.
 //
 // A segment needs the segments whose writes it read without keeping them. If its image is not
 // stored it also needs the segment before it, which a replay then runs on from.
+//
+// Each obstacle names the processes that it costs, so the same evidence gives a verdict on any
+// selection of processes (Verdict.Only), and says what a window of unsealed time lacks (Verdict.Gaps).
 //
 // More evidence can turn any state into Sealed, and never Sealed into another, unless a host
 // contradicts a promise that it has made.
@@ -43,12 +46,13 @@ type State uint8
 // The states.
 const (
 	Sealed  State = iota
-	Partial       // complete, but for hosts that were fenced
+	Partial       // complete, but for hosts that were fenced and the memory of processes at the messages level
 	Open          // evidence is still awaited
 	Broken        // something is lost
+	Lost          // it was sealed, and a cluster's data has since been destroyed; only the stored seals show this
 )
 
-func (s State) String() string { return [...]string{"sealed", "partial", "open", "broken"}[s] }
+func (s State) String() string { return [...]string{"sealed", "partial", "open", "broken", "lost"}[s] }
 
 // MarshalText writes s as String does.
 func (s State) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
@@ -70,6 +74,8 @@ type Hole struct {
 	format.Hole
 	// Knock-on holes are events that are stored, but need something that is not.
 	KnockOn bool
+	// Messages says that the events are stored with their payloads, so that only the process's memory is unknown.
+	Messages bool
 }
 
 // A Wait is evidence that has not arrived. It names its source as closely as it can.
@@ -95,15 +101,23 @@ const (
 	forever = -never
 )
 
-// An obstacle keeps the time from through to from being sealed.
+// An obstacle keeps the time from through to from being sealed as a whole. It costs only the
+// processes of its subject.
 type obstacle struct {
 	from, to int64
 	state    State
-	hole     Hole // if Broken
+	hole     Hole // if Broken, or at the messages level
 	wait     Wait // if Open; if Partial, its Host is the absentee
-	earlier  bool // it stands only for want of evidence from before the horizon
-	unknown  bool // it comes of a sender that no summary names
-	unasked  bool // it would be Broken, but that sender may be in a cluster that could not be read
+
+	of     *log // the process that it costs, if its hole or wait names only the cause
+	reach  reach
+	taints bool   // the events of its host that are stored cannot be trusted
+	cause  string // for a Gap, in place of the usual words for its state
+	aged   bool   // it is the limit on a run-up, and so applies to every segment that needs this one
+
+	earlier bool // it stands only for want of evidence from before the horizon
+	unknown bool // it comes of a sender that no summary names
+	unasked bool // it would be Broken, but that sender may be in a cluster that could not be read
 }
 
 // A Verdict is what the evidence shows, for any time from Margin after its horizon on.
@@ -118,10 +132,16 @@ type Verdict struct {
 	hosts          map[string]*host
 	logs           map[format.ProcessID]*log
 	segments       []*segment // by process, then in order
-	obstacles      []obstacle
+	obstacles      []obstacle // those that cost the selected processes
+	others         []obstacle // the rest
+	excused        []obstacle // those of processes whose hosts were not enrolled; they cost the whole fleet nothing
+	selection      Selection
+	places         map[place]*residents
 	awaited        Stretches // the time that some host or cluster is yet to account for
+	unclosed       []Stretch // the time that awaits a watermark
 	fenced         []Stretch // the time that a fenced host may yet account for
 	unread         obstacle  // of the events reported before the horizon, those that may be stamped latest
+	peers          peerIndex
 }
 
 // Judge weighs the evidence.
@@ -129,10 +149,15 @@ func Judge(e Evidence) *Verdict {
 	v := &Verdict{Began: never, horizon: e.Horizon, runUp: e.RunUp, firstRemoval: never, unread: obstacle{to: forever}}
 	v.gatherHosts(e)
 	v.gatherLogs()
+	v.blockUnclosed()
 	v.blockOverhangs(e.Manifests)
 	v.blockUnfollowed()
-	v.blockUnawaitedPeers()
+	v.blockUnknownPeers(e.Manifests)
+	v.blockUnrecorded()
 	v.spoil()
+	v.blockMessages()
+	v.excuseUnenrolled()
+	v.gatherPlaces(e.Manifests)
 	return v
 }
 
@@ -152,15 +177,15 @@ func (v *Verdict) Span(from, to int64) Span {
 		if o.from > to || o.to < from {
 			continue
 		}
-		switch s.State = max(s.State, o.state); o.state {
-		case Broken:
+		switch s.State = max(s.State, o.state); {
+		case o.state == Broken || o.hole.Messages:
 			if o.hole.To == never { // its end is not known yet, and never is no time to show
 				o.hole.To = max(to, o.hole.From)
 			}
 			s.Holes = append(s.Holes, o.hole)
-		case Open:
+		case o.state == Open:
 			s.Waits = append(s.Waits, o.wait)
-		case Partial:
+		case o.state == Partial:
 			s.Absent = append(s.Absent, o.wait.Host)
 		}
 	}
@@ -187,6 +212,8 @@ func (s *Span) tidy() {
 
 func (h *Hole) rank() int {
 	switch {
+	case h.Messages:
+		return 3
 	case h.KnockOn:
 		return 2
 	case h.Process.ID == 0:

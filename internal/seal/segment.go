@@ -1,7 +1,6 @@
 package seal
 
 import (
-	"container/heap"
 	"fmt"
 	"slices"
 	"sync"
@@ -22,17 +21,19 @@ const Margin = linger + int64(time.Second/time.Microsecond)
 // checkBatch is how many segments one goroutine checks.
 const checkBatch = 128
 
-// A segment is a checkpoint and the events after it.
+// A segment is a checkpoint and the events after it. At the messages level it begins with a Fallback
+// event instead, has no image and needs no other segment.
 type segment struct {
 	log        *log
 	checkpoint uint64
 	epoch      int64
+	level      format.Level
 	runs       []run
 	from       int64 // the time of its first known event
 
 	needs, neededBy []need
-	// spoiled holds, for Open and for Broken, from when the segment is at least that bad.
-	spoiled [Broken + 1]spoilage
+	// spoiled holds, for each grade, from when the segment is at least that bad.
+	spoiled [lost + 1]spoilage
 }
 
 // A run is one of a segment's runs, and the quiet after it.
@@ -46,12 +47,7 @@ type need struct {
 	by, of *segment
 	since  int64
 	sure   bool // false if it would end with the arrival of an image
-}
-
-// A spoilage is the time from which a segment cannot be replayed, and the cause at the root of that.
-type spoilage struct {
-	since int64
-	cause *obstacle
+	runsOn bool // by has no image, and a replay runs on into it from the end of the other
 }
 
 // findSegments groups a log's runs into segments.
@@ -63,8 +59,10 @@ func (v *Verdict) findSegments(l *log) {
 			continue
 		}
 		if s == nil || s.checkpoint != p.run.Segment {
-			s = &segment{log: l, checkpoint: p.run.Segment, epoch: p.run.Epoch, from: p.from}
-			s.spoiled[Open].since, s.spoiled[Broken].since = never, never
+			s = &segment{log: l, checkpoint: p.run.Segment, epoch: p.run.Epoch, level: p.run.Level, from: p.from}
+			for g := range s.spoiled {
+				s.spoiled[g].since = never
+			}
 			v.segments = append(v.segments, s)
 		}
 		r := run{p.run, p.run.To}
@@ -80,7 +78,7 @@ func (v *Verdict) findSegments(l *log) {
 func (v *Verdict) spoil() {
 	var disorder []obstacle
 	for _, o := range v.obstacles {
-		if o.disorders() {
+		if o.disorders() || o.taints {
 			disorder = append(disorder, o)
 		}
 		if o.state == Open && !o.earlier {
@@ -107,20 +105,22 @@ func (v *Verdict) spoil() {
 			n.of.neededBy = append(n.of.neededBy, n)
 		}
 	}
-	v.spread(Open)
-	v.spread(Broken)
+	for g := doubted; g <= lost; g++ {
+		v.spread(g)
+	}
 	for _, s := range v.segments {
 		v.blockSpoiled(s)
 		v.checkRemoved(s)
+		v.checkCallers(s)
 	}
 }
 
 // lacks notes that a segment cannot be replayed from some time on, because of o.
 func (v *Verdict) lacks(s *segment, since int64, o obstacle) {
-	for state := Open; state <= o.state; state++ {
-		if since < s.spoiled[state].since {
-			s.spoiled[state] = spoilage{since, &o}
-		}
+	if o.state == Broken {
+		s.spoil(lost, since, o)
+	} else {
+		s.spoil(awaited, since, o)
 	}
 	if o.earlier { // then there is a limit to how far back it is worth looking
 		// What is lacking was stamped before the horizon, or no later than o.to if it was part of a backlog.
@@ -129,17 +129,13 @@ func (v *Verdict) lacks(s *segment, since int64, o obstacle) {
 			limit, cause = since, "it needs events that were never stored"
 		}
 		flaw := s.flaw(cause)
-		flaw.unknown = o.unknown
+		flaw.unknown, flaw.aged = o.unknown, v.horizon > v.Began
 		v.lacks(s, max(since, limit), flaw)
 	}
 }
 
 // await is lacks for evidence that does not lengthen the run-up, and so sets no limit on how far back to look.
-func (s *segment) await(since int64, o obstacle) {
-	if since < s.spoiled[Open].since {
-		s.spoiled[Open] = spoilage{since, &o}
-	}
-}
+func (s *segment) await(since int64, o obstacle) { s.spoil(awaited, since, o) }
 
 func (v *Verdict) tooOld() string {
 	return fmt.Sprintf("a replay would have to start more than %v earlier", time.Duration(v.runUp)*time.Microsecond)
@@ -161,7 +157,9 @@ func (v *Verdict) checkLog(s *segment) {
 			missing = nil
 		}
 	}
-	v.lacks(s, s.from+v.runUp, s.flaw(v.tooOld()))
+	old := s.flaw(v.tooOld())
+	old.aged = true
+	v.lacks(s, s.from+v.runUp, old)
 	if l.rival != nil {
 		v.lacks(s, s.from, s.flaw(fmt.Sprintf("host %s reports a process with the same id", l.rival.name)))
 	}
@@ -169,6 +167,9 @@ func (v *Verdict) checkLog(s *segment) {
 
 // checkStart finds where a replay of the segment can start.
 func (v *Verdict) checkStart(s *segment) {
+	if s.level == format.LevelMessages {
+		return
+	}
 	l := s.log
 	state, cause := l.image(s.checkpoint)
 	if state == Sealed || l.parts[l.find(s.checkpoint)].missing != nil || cause == format.Stillborn {
@@ -178,8 +179,8 @@ func (v *Verdict) checkStart(s *segment) {
 	switch {
 	case v.hidesFate(l, s.checkpoint):
 		s.await(s.from, l.earlierLog())
-	case before.segment != nil:
-		s.need(before.segment, s.from, state == Broken)
+	case before.segment != nil && before.segment.level == format.LevelExact:
+		s.need(need{of: before.segment, since: s.from, sure: state == Broken, runsOn: true})
 	case before.missing != nil && before.missing.earlier && state == Broken:
 		v.lacks(s, s.from, *before.missing)
 	case state == Broken:
@@ -196,6 +197,10 @@ func (v *Verdict) checkHeard(s *segment) {
 		for _, h := range run.Heard {
 			v.checkCause(s, run, h)
 			if h.LastNeeded == 0 {
+				continue
+			}
+			if s.level == format.LevelMessages {
+				v.lacks(s, run.From, s.flaw("it did not keep a payload that it read at the messages level"))
 				continue
 			}
 			sender := v.sender(h.Sender, run.From-v.runUp)
@@ -217,8 +222,10 @@ func (v *Verdict) checkHeard(s *segment) {
 					v.lacks(s, run.From, s.flaw(sender.denial()))
 				case p.missing != nil:
 					v.lacks(s, max(run.From, p.from), *p.missing)
-				case p.segment != nil:
-					s.need(p.segment, max(run.From, p.from), true)
+				case p.segment != nil && p.segment.level == format.LevelExact:
+					s.need(need{of: p.segment, since: max(run.From, p.from), sure: true})
+				case p.segment != nil && (i == first || i == last):
+					v.lacks(s, max(run.From, p.from), s.flaw("it did not keep a payload that "+sender.Name+" sent at the messages level"))
 				}
 			}
 		}
@@ -234,19 +241,19 @@ func (v *Verdict) checkCause(s *segment, run run, h format.Heard) {
 	// While the run's end is awaited, a sender that the segment's own time does not name may just have been
 	// born. That is common, and is not worth a search.
 	if v.sender(h.Sender, s.from) == nil && v.awaitsAllAfter(run.To) {
-		s.await(run.From, unknownSender(h.Sender, false))
+		s.spoil(doubted, run.From, unknownSender(h.Sender, false))
 	}
 	sender := v.sender(h.Sender, v.recall(run))
 	if sender == nil {
 		if v.hides(v.recall(run)) {
-			s.await(run.From, unknownSender(h.Sender, true))
+			s.spoil(doubted, run.From, unknownSender(h.Sender, true))
 		}
 		return
 	}
 	switch i := sender.find(h.Highest); {
 	case sender.parts[i].from < run.To || sender.holeAt(i) != nil:
 	case i > 0 && sender.parts[i].from == never && sender.parts[i-1].missing != nil && sender.parts[i-1].missing.earlier:
-		s.await(run.From, sender.earlierLog()) // which says whether it ended in a hole
+		s.spoil(doubted, run.From, sender.earlierLog()) // which says whether it ended in a hole
 	default:
 		v.lacks(s, run.From, s.flaw(sender.denial()))
 	}
@@ -257,7 +264,7 @@ func (l *log) denial() string { return fmt.Sprintf("it read writes of %s that it
 // disorders reports whether any event in o's time, whoever's it is, may be stamped before a cause.
 func (o *obstacle) disorders() bool { return o.hole.Code.Disorders() }
 
-// checkOrder keeps such events out of the run-up of any later window.
+// checkOrder keeps such events, and those of a tainted host, out of every window and its run-up.
 func (v *Verdict) checkOrder(s *segment, disorder []obstacle) {
 	// A host that promised nothing for a while hands over old events under a late promise. Whether
 	// any clock was wrong at their own time shows only in the evidence of that time.
@@ -269,107 +276,20 @@ func (v *Verdict) checkOrder(s *segment, disorder []obstacle) {
 		s.await(s.from, v.unread)
 	}
 	for _, o := range disorder {
+		if o.taints && o.subject().Host != s.log.Host {
+			continue
+		}
 		if i := slices.IndexFunc(s.runs, func(r run) bool { return r.To >= o.from }); i >= 0 && s.runs[i].From <= o.to {
 			v.lacks(s, max(s.runs[i].From, o.from), o)
 		}
 	}
 }
 
-// need notes a need, unless it is known already. Runs are taken in order, so the first is the earliest.
-func (s *segment) need(of *segment, since int64, sure bool) {
-	if of == s || slices.ContainsFunc(s.needs, func(n need) bool { return n.of == of && (n.sure || !sure) }) {
-		return
+// need notes a need of s, unless it is known already. Runs are taken in order, so the first is the earliest.
+func (s *segment) need(n need) {
+	known := func(old need) bool { return old.of == n.of && (old.sure || !n.sure) && old.runsOn == n.runsOn }
+	if n.of != s && !slices.ContainsFunc(s.needs, known) {
+		n.by = s
+		s.needs = append(s.needs, n)
 	}
-	s.needs = append(s.needs, need{by: s, of: of, since: since, sure: sure})
-}
-
-// spread passes spoilage on, earliest first. It never travels back in time, which is what stops
-// the coarseness of runs from spoiling all of the past, run by run.
-func (v *Verdict) spread(state State) {
-	var q queue
-	for _, s := range v.segments {
-		heap.Push(&q, queued{s, s.spoiled[state].since})
-	}
-	for len(q) > 0 {
-		next := heap.Pop(&q).(queued)
-		from := next.spoiled[state]
-		if from.since != next.since {
-			continue
-		}
-		for _, n := range next.neededBy {
-			if since := max(n.since, from.since); since < n.by.spoiled[state].since && (n.sure || state == Open) {
-				n.by.spoiled[state] = spoilage{since, from.cause}
-				heap.Push(&q, queued{n.by, since})
-			}
-		}
-	}
-}
-
-// blockSpoiled blocks the time for which a segment ran and cannot be replayed.
-func (v *Verdict) blockSpoiled(s *segment) {
-	until := int64(never)
-	for state := Broken; state >= Open; state-- {
-		since, cause := s.spoiled[state].since, s.spoiled[state].cause
-		var stretches []format.Hole
-		for _, run := range s.runs {
-			if run.To < since {
-				continue
-			}
-			h := format.Hole{First: run.First, Last: run.Last, From: max(run.From, since), To: min(run.To+linger, run.until)}
-			if n := len(stretches); n > 0 && h.From <= stretches[n-1].To+1 {
-				h.First, h.From, stretches = stretches[n-1].First, stretches[n-1].From, stretches[:n-1]
-			}
-			stretches = append(stretches, h)
-		}
-		for _, h := range stretches {
-			o := s.explain(state, *cause, h)
-			if o.state == Broken && o.unknown && v.unreadable != "" { // that cluster's summaries may name the sender
-				o = obstacle{state: Open, unknown: true, unasked: true, wait: Wait{Cluster: v.unreadable, For: "its manifest"}}
-			}
-			v.block(h.From, min(h.To, until), o)
-		}
-		if len(stretches) > 0 {
-			until = stretches[0].From - 1
-		}
-	}
-}
-
-// explain turns the root cause of a segment's spoilage into an obstacle of the segment's own.
-func (s *segment) explain(state State, root obstacle, extent format.Hole) obstacle {
-	owner := root.hole.Process
-	if state == Open {
-		if root.state == Broken { // it is reached only for want of an image
-			return obstacle{state: Open, wait: Wait{Cluster: owner.Cluster, For: "a checkpoint, to get past a hole in " + owner.Name}}
-		}
-		return root
-	}
-	own := owner.ID == s.log.ID && root.hole.From == never
-	switch extent.Cause = root.hole.Cause; {
-	case root.disorders():
-		extent.Cause = fmt.Sprintf("they may be stamped before their causes, since on %s %s", owner.Host, root.hole.Cause)
-	case root.hole.From != never:
-		extent.Cause = fmt.Sprintf("they depend on events of %s, from %d on, that are lost: %s", owner.Name, root.hole.First, root.hole.Cause)
-	case !own:
-		extent.Cause = fmt.Sprintf("they depend on %s, which cannot be replayed: %s", owner.Name, root.hole.Cause)
-	}
-	return obstacle{state: Broken, unknown: root.unknown, hole: Hole{Process: s.log.Process, Hole: extent, KnockOn: !own}}
-}
-
-// A queue yields segments in the order that they are spoiled.
-type (
-	queue  []queued
-	queued struct {
-		*segment
-		since int64
-	}
-)
-
-func (q queue) Len() int           { return len(q) }
-func (q queue) Less(i, j int) bool { return q[i].since < q[j].since }
-func (q queue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
-func (q *queue) Push(x any)        { *q = append(*q, x.(queued)) }
-func (q *queue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
 }

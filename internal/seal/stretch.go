@@ -51,6 +51,16 @@ func (s Stretches) Without(other Stretches) Stretches {
 	return rest
 }
 
+// Within returns the instants of s from one time through another.
+func (s Stretches) Within(from, to int64) (within Stretches) {
+	for _, in := range s {
+		if in.From <= to && in.To >= from {
+			within = append(within, Stretch{max(from, in.From), min(to, in.To)})
+		}
+	}
+	return within.With()
+}
+
 // Join puts spans that do not overlap in order, and makes one of those that touch and agree.
 func Join(spans []Span) []Span {
 	var joined []Span

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 const (
@@ -57,7 +57,8 @@ type event struct {
 	abi.Record
 	of      *process
 	segment uint64 // 0 if it is in none
-	lost    bool   // it fell in a hole
+	level   format.Level
+	lost    bool // it fell in a hole
 }
 
 // A message is a write on its way.
@@ -137,7 +138,7 @@ func (w *world) add(p *process, r abi.Record) abi.Record {
 			panic(err)
 		}
 	}
-	e := &event{Record: r, of: p, segment: p.position.Segment, lost: p.gap != nil || r.Kind == abi.Hole}
+	e := &event{Record: r, of: p, segment: p.position.Segment, level: p.position.Level, lost: p.gap != nil || r.Kind == abi.Hole}
 	p.events, w.history = append(p.events, e), append(w.history, e)
 	return r
 }
@@ -151,9 +152,18 @@ func (w *world) checkpoint(p *process) {
 
 // written says that the latest image is complete on its host. That is not yet to be stored.
 func (w *world) written(p *process) {
-	if p.gap == nil {
+	if p.gap == nil && p.position.Level == format.LevelExact {
 		p.epoch = p.position.Epoch
 	}
+}
+
+// fallBack begins a segment at the messages level, in which the process is in no epoch.
+func (w *world) fallBack(p *process) {
+	w.endHole(p)
+	data := make([]byte, 32)
+	data = data[:abi.PutPiece(data, []byte("it is busy"))]
+	w.add(p, abi.Record{Kind: abi.Fallback, Result: w.now / epoch, Data: data})
+	p.epoch = -1
 }
 
 // settle gives the oldest pending image its fate: stored, if there is no cause.
@@ -207,8 +217,12 @@ func (w *world) flush(h *host, through int64) {
 		}
 		s.Reports = append(s.Reports, format.Report{
 			Process: p.Process, Runs: p.runs, Next: p.position.Next, Exited: p.dead, Gap: p.gap,
+			Level: p.position.Level, Cause: p.position.Cause,
 			Images: p.images, Pending: slices.Clone(p.pending),
 		})
+		if p.position.Level == format.LevelMessages { // the others are as 0.1 made them, with no Latest
+			s.Reports[len(s.Reports)-1].Latest = p.position.Time
+		}
 		p.runs, p.images = nil, nil
 		p.gone = p.dead && len(p.pending) == 0 && p.position.Time <= through
 	}

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"reprise.dev/reprise/internal/catalog"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -95,6 +95,8 @@ func explain(err error) *failure {
 		f.Kind = "damaged"
 	} else if _, ok := errors.AsType[*window.Broken](err); ok {
 		f.Kind = "broken"
+	} else if absent, ok := errors.AsType[*absentWindow](err); ok {
+		f.Kind, f.Detail = "absent", absent
 	} else if errors.Is(err, inspect.ErrCrowded) {
 		f.Kind = "crowded"
 	}

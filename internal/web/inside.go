@@ -3,8 +3,8 @@ package web
 import (
 	"context"
 
-	"reprise.dev/reprise/internal/inspect"
-	"reprise.dev/reprise/internal/inspect/core"
+	"reprise.dev/reprise/internal/query/core"
+	"reprise.dev/reprise/internal/query/inspect"
 )
 
 // stand takes the window's one stepper to the event, and holds it there while look runs.

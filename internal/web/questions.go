@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"reprise.dev/reprise/internal/diff"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/diff"
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/window"
 )
@@ -54,6 +54,7 @@ func (s *Server) questions() map[string]http.Handler {
 		"recording": call(s.recording),
 		"pull":      call(s.pull),
 		"diff":      call(s.diff),
+		"verdict":   call(s.verdict),
 		"outline":   about(s, (*asking).outline),
 		"tile":      about(s, (*asking).tile),
 		"slice":     about(s, (*asking).slice),
@@ -80,14 +81,18 @@ func about[A any](s *Server, answer func(*asking, context.Context) (A, error)) h
 }
 
 type shelfAnswer struct {
-	Windows []string `json:"windows"`
-	Live    bool     `json:"live"`
+	Windows []string          `json:"windows"`
+	Given   map[string]string `json:"given"` // the addresses of those from the command line, by name
+	Live    bool              `json:"live"`
 }
 
 func (s *Server) listShelf(context.Context, *meter, struct{}) (shelfAnswer, error) {
-	a := shelfAnswer{Windows: []string{}, Live: s.fleet != nil}
+	a := shelfAnswer{Windows: []string{}, Given: map[string]string{}, Live: s.fleet != nil}
 	for _, v := range s.shelf.list() {
-		a.Windows = append(a.Windows, v.name)
+		a.Windows = append(a.Windows, v.address())
+		if v.wasGiven {
+			a.Given[v.name] = v.address()
+		}
 	}
 	return a, nil
 }
@@ -100,6 +105,7 @@ type outline struct {
 	Derived   string          `json:"derived"`
 	Reruns    []*rerun.Report `json:"reruns"`
 	Absent    []string        `json:"absent"`
+	Missing   []window.Gap    `json:"missing"`
 	Holes     []window.Hole   `json:"holes"`
 	Processes []life          `json:"processes"`
 }
@@ -114,7 +120,7 @@ type life struct {
 
 func (a *asking) outline(context.Context) (outline, error) {
 	w := a.in
-	o := outline{Dir: w.Dir(), From: w.From, To: w.To, Derived: w.Derived, Reruns: w.reports, Absent: w.Absent, Holes: w.Holes}
+	o := outline{Dir: w.Dir(), From: w.From, To: w.To, Derived: w.Derived, Reruns: w.reports, Absent: w.Absent, Missing: w.Missing, Holes: w.Holes}
 	for _, p := range w.Processes {
 		o.Processes = append(o.Processes, life{p.Name, p.Service, p.Cluster, p.Segments[0].From, p.Segments[len(p.Segments)-1].To})
 	}
@@ -190,13 +196,20 @@ func (a *asking) cones(ctx context.Context) (*inspect.Cones, error) {
 	return a.in.Cones(ctx, e, max(a.From, e.Time.Add(-coneReach).UnixMicro()), min(a.To, e.Time.Add(coneReach).UnixMicro()))
 }
 
-func (a *asking) why(context.Context) (*inspect.Explanation, error) {
+func (a *asking) why(ctx context.Context) (*inspect.Explanation, error) {
 	first, err := a.in.Event(a.Event)
 	second, other := a.in.Event(a.Other)
 	if err = errors.Join(err, other); err != nil {
 		return nil, err
 	}
-	return a.in.Why(first, second, inspect.DefaultUncertainty)
+	if a.Text == "" {
+		return a.in.Why(first, second)
+	}
+	story, err := a.history(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return a.in.Why(first, second, story.Events...)
 }
 
 // diff compares a rerun with what it is a rerun of.
@@ -213,6 +226,6 @@ func (s *Server) diff(ctx context.Context, m *meter, r ref) (*diff.Report, error
 		return nil, err
 	}
 	return once(ctx, &s.jobs, m, is.key("diff"), func(ctx context.Context, m *meter) (*diff.Report, error) {
-		return diff.Compare(ctx, was.Inspector, is.Inspector, m.of("Replaying both runs, to compare what they said"))
+		return diff.Compare(ctx, was.Inspector, is.Inspector, false, m.of("Replaying both runs, to compare what they said"))
 	})
 }

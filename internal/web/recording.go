@@ -10,13 +10,14 @@ import (
 	"sync"
 	"time"
 
-	"reprise.dev/reprise/internal/audit"
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/fault"
 	"reprise.dev/reprise/internal/inject"
-	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/audit"
+	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/store/roster"
+	"reprise.dev/reprise/internal/window"
 )
 
 const (
@@ -61,7 +62,8 @@ func (f *fleet) inForce(ctx context.Context) ([]fault.Order, error) {
 	if f.faults == nil {
 		return nil, errors.New("only an injector's certificate shows which are still in force")
 	}
-	return f.faults.List(ctx)
+	orders, _, err := f.faults.List(ctx)
+	return orders, err
 }
 
 type recording struct {
@@ -119,6 +121,9 @@ func (s *Server) recording(ctx context.Context, m *meter, q struct{ Seconds int6
 	if err != nil {
 		return nil, err
 	}
+	if !anyRecorderAnswers(status) {
+		return nil, errors.New("no recorder answers, so nothing is being sealed; `reprise status` shows each of them")
+	}
 	spans, err := f.catalog.Spans(ctx, last)
 	if err != nil {
 		return nil, err
@@ -142,6 +147,17 @@ func (s *Server) recording(ctx context.Context, m *meter, q struct{ Seconds int6
 	return r, nil
 }
 
+func anyRecorderAnswers(status *catalog.Status) bool {
+	for _, c := range status.Clusters {
+		for _, r := range c.Recorders {
+			if r.HealthResponse != nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // blame returns a span with only those of its reasons that lie in one cluster, and the state that
 // they alone would give it.
 func blame(s seal.Span, m seal.Manifest) seal.Span {
@@ -154,7 +170,8 @@ func blame(s seal.Span, m seal.Manifest) seal.Span {
 			return len(m.Roster.Members) > 0 && !slices.ContainsFunc(m.Roster.Members, func(m roster.Member) bool { return m.Host == host })
 		}),
 	}
-	for state, applies := range map[seal.State]bool{seal.Broken: len(own.Holes) > 0, seal.Open: len(own.Waits) > 0, seal.Partial: len(own.Absent) > 0} {
+	lost := slices.ContainsFunc(own.Holes, func(h seal.Hole) bool { return !h.Messages })
+	for state, applies := range map[seal.State]bool{max(s.State, seal.Broken): lost, seal.Open: len(own.Waits) > 0, seal.Partial: len(own.Absent)+len(own.Holes) > 0} {
 		if applies {
 			own.State = max(own.State, state)
 		}
@@ -183,10 +200,10 @@ func (f *fleet) injections(ctx context.Context, last time.Duration) ([]injection
 
 type pullQuestion struct {
 	From, To int64
-	Absent   []string // the fenced hosts that the window may lack
+	Partial  bool // take what there is of a span that is not sealed
 }
 
-// pull fetches a window, and returns its name.
+// pull fetches a window, and returns its address.
 func (s *Server) pull(ctx context.Context, m *meter, q pullQuestion) (string, error) {
 	if s.fleet == nil {
 		return "", errNoFleet
@@ -199,21 +216,21 @@ func (s *Server) pull(ctx context.Context, m *meter, q pullQuestion) (string, er
 		return "", err
 	}
 	defer c.Close()
-	dir, err := s.shelf.place("pulled")
+	dir, err := s.shelf.place(pulledPrefix)
 	if err != nil {
 		return "", err
 	}
 	tell := m.of("Fetching the window")
 	if _, _, err = c.Pull(ctx, catalog.Request{
-		Span: func(int64) (int64, int64) { return q.From, q.To }, Wait: pullWait, AcceptAbsent: q.Absent, Dir: dir,
+		Span: func(int64) (int64, int64) { return q.From, q.To }, Wait: pullWait, Partial: q.Partial, Dir: dir,
 		Waiting: func(s seal.Span) { m.of("Not sealed yet: " + strings.Join(catalog.Report(s).Reasons(1), "; ")) },
 		Fetched: func(chunks, of int, _ int64) { tell(uint64(chunks), uint64(of)) },
 	}); err != nil {
 		return "", errors.Join(err, os.RemoveAll(dir))
 	}
-	v, err := s.shelf.add(dir)
+	w, err := window.Open(dir)
 	if err != nil {
 		return "", err
 	}
-	return v.name, nil
+	return s.shelf.add(w, false).address(), nil
 }

@@ -25,6 +25,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/connlimit"
+	"reprise.dev/reprise/internal/window"
 )
 
 //go:embed page
@@ -56,9 +57,11 @@ func Listen(o Options) (*Server, error) {
 	s := &Server{token: rand.Text(), shelf: &shelf{folder: o.Keep}}
 	var err error
 	for _, dir := range o.Windows {
-		if _, err = s.shelf.add(dir); err != nil {
+		var w *window.Window
+		if w, err = window.Open(dir); err != nil {
 			break
 		}
+		s.shelf.add(w, true)
 	}
 	if err == nil && o.Config != nil {
 		s.fleet, err = openFleet(o.Config)

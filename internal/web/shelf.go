@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/window"
 )
@@ -28,8 +28,9 @@ type ref struct {
 // A volume is an open window.
 type volume struct {
 	*inspect.Inspector
-	name    string
-	reports []*rerun.Report // of the reruns that led to it, in order
+	name     string
+	wasGiven bool            // on the command line
+	reports  []*rerun.Report // of the reruns that led to it, in order
 
 	stepping sync.Mutex
 	stepper  *inspect.Stepper
@@ -45,20 +46,17 @@ type shelf struct {
 	reruns    sync.Map // by what was rerun and how, a *volume
 }
 
-// add opens a window, under the name of its folder.
-func (s *shelf) add(dir string) (*volume, error) {
-	w, err := window.Open(dir)
-	if err != nil {
-		return nil, err
-	}
+// add puts a window on the shelf, under the name of its folder.
+func (s *shelf) add(w *window.Window, wasGiven bool) *volume {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	v := &volume{Inspector: inspect.New(w), name: filepath.Base(dir)}
+	base := filepath.Base(w.Dir())
+	v := &volume{Inspector: inspect.New(w), name: base, wasGiven: wasGiven}
 	for n := 2; slices.ContainsFunc(s.named, func(other *volume) bool { return other.name == v.name }); n++ {
-		v.name = fmt.Sprint(filepath.Base(dir), "-", n)
+		v.name = fmt.Sprint(base, "-", n)
 	}
 	s.named = append(s.named, v)
-	return v, nil
+	return v
 }
 
 func (s *shelf) list() []*volume {
@@ -103,12 +101,9 @@ func (s *shelf) close() error {
 
 // resolve returns the window that r names, rerunning whatever has not been rerun yet.
 func (s *Server) resolve(ctx context.Context, m *meter, r ref) (v *volume, err error) {
-	named := s.shelf.list()
-	i := slices.IndexFunc(named, func(v *volume) bool { return v.name == r.Window })
-	if i < 0 {
-		return nil, fmt.Errorf("no window named %q is open here; give its folder to `reprise ui`, or pull it again", r.Window)
+	if v, err = s.lookUp(r.Window); err != nil {
+		return nil, err
 	}
-	v = named[i]
 	for _, delay := range r.Delays {
 		from, key := v, v.key("rerun", delay)
 		if known, ok := s.shelf.reruns.Load(key); ok {
@@ -131,24 +126,33 @@ func (s *Server) resolve(ctx context.Context, m *meter, r ref) (v *volume, err e
 // key names a question about the window.
 func (v *volume) key(question ...any) string { return fmt.Sprintf("%v %q", v.Hash, question) }
 
-func (s *shelf) rerun(ctx context.Context, m *meter, from *volume, delay string) (*volume, error) {
+// delaying reads EVENT=DURATION, and returns that change and how long to follow it.
+func (v *volume) delaying(delay string) (change rerun.Change, followed time.Duration, err error) {
 	id, by, err := rerun.ParseDelay(delay)
 	if err != nil {
-		return nil, err
+		return change, 0, err
 	}
-	delivery, err := from.Delivery(id)
+	delivery, err := v.Delivery(id)
+	if err != nil {
+		return change, 0, err
+	}
+	change.At = v.To
+	change.AddDelay(delivery.Segment.Process, &delivery.Record, by)
+	return change, by + follow, nil
+}
+
+func (s *shelf) rerun(ctx context.Context, m *meter, from *volume, delay string) (*volume, error) {
+	change, followed, err := from.delaying(delay)
 	if err != nil {
 		return nil, err
 	}
-	change := rerun.Change{At: from.To}
-	change.AddDelay(delivery.Segment.Process, &delivery.Record, by)
 	dir, err := s.place("what-if")
 	if err != nil {
 		return nil, err
 	}
 	tell := m.of("Running the real processes again")
 	report, err := rerun.Run(ctx, from.Window, change, dir, rerun.Options{
-		For: by + follow, Progress: func(done, total int64) { tell(uint64(done), uint64(total)) },
+		For: followed, Progress: func(done, total int64) { tell(uint64(done), uint64(total)) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))

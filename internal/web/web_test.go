@@ -14,20 +14,23 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay/replaytest"
-	"reprise.dev/reprise/internal/roster"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/store/roster"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
 	"reprise.dev/reprise/test/browser"
+	"reprise.dev/reprise/test/needs"
 )
 
 // The tour of the whole page is in test/fleet. Here are the doors, and the states that a healthy fleet never shows.
 
 func TestMain(m *testing.M) { replaytest.Main(m) }
 
-func serve(t *testing.T, dir string) *Server {
-	s, err := Listen(Options{Windows: []string{dir}})
+func serve(t *testing.T, dir string) *Server { return serveWith(t, Options{Windows: []string{dir}}) }
+
+func serveWith(t *testing.T, o Options) *Server {
+	s, err := Listen(o)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -42,6 +45,7 @@ func serve(t *testing.T, dir string) *Server {
 }
 
 func open(t *testing.T) *browser.Page {
+	needs.Programs(t)
 	page := browser.Open(t.Context(), func(err error) { t.Fatal(err) })
 	t.Cleanup(page.Close)
 	return page

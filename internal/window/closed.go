@@ -17,10 +17,10 @@ func (m *Manifest) BeyondCut(p *Process, seq uint64) bool {
 }
 
 // Ended returns an error if some log stops within the window with neither an exit nor a promise that
-// there is no more.
+// there is no more, and no gap says so.
 func (m *Manifest) Ended() error {
 	for _, p := range m.Processes {
-		if p.Vanished != 0 && p.Vanished >= m.From && !slices.Contains(m.Absent, p.Host) {
+		if p.Vanished != 0 && p.Vanished >= m.From && !m.Lacks(p, p.Vanished, m.To) {
 			next := p.Segments[len(p.Segments)-1].Last + 1
 			return &Broken{Holes: []Hole{{
 				Process: p.Name, ID: p.ID, First: next, Last: next, From: Time(p.Vanished + 1), To: Time(m.To),

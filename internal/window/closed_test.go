@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"reprise.dev/reprise/internal/check"
+	"reprise.dev/reprise/internal/query/check"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"

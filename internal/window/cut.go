@@ -1,6 +1,7 @@
 package window
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -10,19 +11,49 @@ import (
 
 // unsettled reports whether a part must be read to know what the window has of it. Summaries tell
 // only when a run began and ended, and the cut may fall in between.
-func (m *Manifest) unsettled(s *Segment, i int) bool {
-	if i == 0 && s.From > m.To || i > 0 && s.Logs[i-1].To > m.To {
+func (s *Segment) unsettled(i int, cut int64) bool {
+	if i == 0 && s.From > cut || i > 0 && s.Logs[i-1].To > cut {
 		return false
 	}
-	return s.Logs[i].rough || s.Logs[i].To > m.To
+	return s.Logs[i].rough || s.Logs[i].To > cut
+}
+
+// eachUnsettled calls f for the logs that trim and cut read.
+func (m *Manifest) eachUnsettled(f func(*format.Hash, use)) {
+	for _, p := range m.Processes {
+		for _, s := range p.Segments {
+			for i := range s.Logs {
+				if s.unsettled(i, cmp.Or(s.limit, m.To)) {
+					f(&s.Logs[i].Chunk, forLog)
+				}
+			}
+		}
+	}
+	if m.earlier != nil {
+		m.earlier.eachUnsettled(f)
+	}
+}
+
+// trim ends each segment at its limit. That goes by the stamps as recorded, as the seal does, and so comes before order.
+func (m *Manifest) trim(chunk func(format.Hash) ([]byte, error)) error {
+	err := m.cutAt(chunk, func(s *Segment) int64 { return s.limit })
+	if m.earlier != nil && err == nil {
+		return m.earlier.trim(chunk)
+	}
+	return err
 }
 
 // cut ends each process at its last event at or before To.
 func (m *Manifest) cut(chunk func(format.Hash) ([]byte, error)) error {
+	return m.cutAt(chunk, func(*Segment) int64 { return m.To })
+}
+
+// cutAt ends each segment at a time of its own, or leaves it as it is if that is 0.
+func (m *Manifest) cutAt(chunk func(format.Hash) ([]byte, error), end func(*Segment) int64) error {
 	logs := &cache{chunk: chunk}
 	err := parallel.Each(context.Background(), m.Processes, func(p *Process) error {
 		for _, s := range p.Segments {
-			if err := m.cutSegment(s, logs); err != nil {
+			if err := s.cut(end(s), logs); err != nil {
 				return err
 			}
 		}
@@ -34,27 +65,27 @@ func (m *Manifest) cut(chunk func(format.Hash) ([]byte, error)) error {
 	return err
 }
 
-// cutSegment shortens s to its events at or before To, which may be none.
-func (m *Manifest) cutSegment(s *Segment, logs *cache) error {
-	if s.To <= m.To && !slices.ContainsFunc(s.Logs, func(p Part) bool { return p.rough }) {
+// cut shortens s to its events at or before a time, which may be none.
+func (s *Segment) cut(to int64, logs *cache) error {
+	if to == 0 || s.To <= to && !slices.ContainsFunc(s.Logs, func(p Part) bool { return p.rough }) {
 		return nil
 	}
 	var kept []Part
 	for i, part := range s.Logs {
-		if m.unsettled(s, i) {
+		if s.unsettled(i, to) {
 			c := Cursor{logs: logs, segment: s, parts: s.Logs[i : i+1], next: s.Begins(s, i)}
-			for part = (Part{Chunk: part.Chunk, raises: part.raises, links: part.links}); c.Next() && c.Record.Time <= m.To; {
+			for part = (Part{Chunk: part.Chunk, raises: part.raises, links: part.links}); c.Next() && c.Record.Time <= to; {
 				part.Add(&c.Record)
 			}
 			if c.err != nil {
 				return c.err
 			}
 		}
-		if part.To != 0 && part.To <= m.To {
+		if part.To != 0 && part.To <= to {
 			kept = append(kept, part)
 		}
 	}
-	if s.Logs = kept; len(kept) > 0 && s.To > m.To {
+	if s.Logs = kept; len(kept) > 0 && s.To > to {
 		s.Last, s.To = kept[len(kept)-1].Last, kept[len(kept)-1].To
 	}
 	return nil

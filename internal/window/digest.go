@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/pairing"
 )
 
 // A Digest is what planning needs of a span's summaries, which is little more than the window's tables.
@@ -16,9 +15,7 @@ type Digest struct {
 	processes map[format.ProcessID]*history
 	hosts     map[string]bool // those that account for some of the span
 	outside   map[string]bool
-	kernels   map[string][]format.KernelSample // by host
-	ahead     int64                            // the greatest ClockError
-	behind    int64                            // and the least
+	clocks    clockEvidence
 	// needed has the last event by which a process wrote or read bytes that an epoch's replay must regenerate.
 	needed map[participant]uint64
 }
@@ -55,7 +52,6 @@ func NewDigest(from, to int64) *Digest {
 	return &Digest{
 		from: from, to: to, processes: map[format.ProcessID]*history{},
 		hosts: map[string]bool{}, outside: map[string]bool{}, needed: map[participant]uint64{},
-		kernels: map[string][]format.KernelSample{},
 	}
 }
 
@@ -67,20 +63,13 @@ func (d *Digest) Add(summaries []*format.Summary) {
 	for _, s := range summaries {
 		if s.Since < d.to && s.Time >= d.from {
 			d.hosts[s.Host] = true
-			d.kernels[s.Host] = append(d.kernels[s.Host], s.Kernel)
-			// Beyond this, the host's time is a hole or is left out.
-			if max(s.ClockError, -s.ClockError) <= 2*pairing.MaxSkew {
-				d.ahead, d.behind = max(d.ahead, s.ClockError), min(d.behind, s.ClockError)
-			}
 		}
+		d.clocks.add(s, d.from, d.to)
 		for i := range s.Reports {
 			d.addReport(s, &s.Reports[i])
 		}
 	}
 }
-
-// LookAhead is how far after the cut a cause of an earlier event may be stamped, in µs, by the summaries so far.
-func (d *Digest) LookAhead() int64 { return min(pairing.UsualSkew+d.ahead-d.behind, pairing.MaxSkew) }
 
 func (d *Digest) addReport(s *format.Summary, r *format.Report) {
 	h, known := d.processes[r.ID]
@@ -113,7 +102,7 @@ func (d *Digest) addReport(s *format.Summary, r *format.Report) {
 				d.needed[writer] = max(d.needed[writer], heard.LastNeeded)
 			}
 		}
-		stored.Heard = nil
+		stored.Heard, stored.Callers = nil, nil
 		h.runs, done = append(h.runs, stored), done+events(run)
 	}
 	for _, image := range r.Images {

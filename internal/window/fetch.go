@@ -70,21 +70,16 @@ func (w *Writer) fetch(ctx context.Context, m *Manifest, source Source) (int64, 
 		if m.needsOrder() {
 			m.eachOrdered(want)
 		}
-		for _, p := range m.Processes {
-			for _, s := range p.Segments {
-				for i := range s.Logs {
-					if m.unsettled(s, i) {
-						want(&s.Logs[i].Chunk, forLog)
-					}
-				}
-			}
-		}
+		m.eachUnsettled(want)
 	})
+	fetched := func(name format.Hash) ([]byte, error) { h, _ := w.packs.Fetched(name); return w.packs.Get(h) }
+	if err == nil {
+		err = m.trim(fetched)
+	}
 	if err == nil && m.needsOrder() {
-		_ = w.fetchNew(ctx, source, m.eachAhead) // they are not sealed, so the window may not depend on them
+		err = w.fetchNew(ctx, source, m.eachAhead)
 	}
 	if err == nil {
-		fetched := func(name format.Hash) ([]byte, error) { h, _ := w.packs.Fetched(name); return w.packs.Get(h) }
 		m.order(fetched)
 		err = m.cut(fetched)
 	}
@@ -109,14 +104,16 @@ func (w *Writer) fetch(ctx context.Context, m *Manifest, source Source) (int64, 
 	return w.store(m)
 }
 
-var errOtherVersion = errors.New("another version of Reprise recorded it, and this one cannot replay that. " +
-	"Choose a later span, or pull this one with that version's client and recorders; the stored data is unchanged")
+var errOtherVersion = errors.New("another version of Reprise recorded it, which is later than this one. Pull it with that version; the stored data is unchanged")
 
-// checkVersions refuses processes that another version recorded. Recorders keep what they stored before an
-// upgrade, and a window of that, in this version's form, could be read by neither. Damage is left for its readers.
+// checkVersions refuses processes that a later version recorded. A window of those, in this version's form,
+// might be read by neither. Damage is left for its readers.
 func (w *Writer) checkVersions(m *Manifest) error {
 	return parallel.Each(context.Background(), m.Processes, func(p *Process) error {
 		for _, s := range p.Segments {
+			if !s.IsExact() {
+				continue
+			}
 			_, err := format.NewImageReader(format.JoinImage(s.Image, w.packs.Get))
 			if errors.Is(err, format.ErrVersion) {
 				return fmt.Errorf("the span needs process %s, but %w", p.Name, errOtherVersion)

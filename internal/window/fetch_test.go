@@ -154,12 +154,12 @@ func TestAPullCarriesOnPastWhatWasHalfRemoved(t *testing.T) {
 	}
 }
 
-// Recorders keep their data through an upgrade.
-func TestAPullRefusesWhatAnEarlierVersionRecorded(t *testing.T) {
+// Recorders store what a later release recorded, since they cannot read it.
+func TestAPullRefusesWhatALaterVersionRecorded(t *testing.T) {
 	s, parent := newStore(t), t.TempDir()
 	encoder, err := zstd.NewWriter(nil)
 	ok(t, err)
-	magic, earlier := binary.LittleEndian.AppendUint64(nil, abi.ImageMagic), binary.LittleEndian.AppendUint64(nil, abi.ImageMagic&(1<<56-1)|1<<56)
+	magic, later := binary.LittleEndian.AppendUint64(nil, abi.ImageMagic), binary.LittleEndian.AppendUint64(nil, abi.ImageMagic+1<<56)
 	m := window.Plan(s.summaries, window.Span{From: s.whole.From, To: s.whole.To})
 	_, err = window.Write(t.Context(), filepath.Join(parent, "w"), m, windowtest.Source(func(name format.Hash) ([]byte, error) {
 		chunk, err := s.whole.Chunk(name)
@@ -168,7 +168,7 @@ func TestAPullRefusesWhatAnEarlierVersionRecorded(t *testing.T) {
 		}
 		const head = 3 // the version, the letter and the number of pages
 		plain, err := zstd.DecodeTo(nil, chunk[head:])
-		return encoder.EncodeAll(bytes.Replace(plain, magic, earlier, 1), bytes.Clone(chunk[:head])), err
+		return encoder.EncodeAll(bytes.Replace(plain, magic, later, 1), bytes.Clone(chunk[:head])), err
 	}))
 	if left, _ := os.ReadDir(parent); err == nil || !strings.Contains(err.Error(), "another version of Reprise recorded it") || len(left) != 0 {
 		t.Errorf("got %v, and the folders %v", err, left)

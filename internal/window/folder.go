@@ -62,7 +62,7 @@ func (m *Manifest) Covers(old *Manifest) bool {
 	shared := slices.ContainsFunc(old.Processes, func(p *Process) bool {
 		return p != nil && slices.ContainsFunc(m.Processes, func(q *Process) bool { return q.ID == p.ID })
 	})
-	lacksMore := slices.ContainsFunc(m.Absent, func(host string) bool { return !slices.Contains(old.Absent, host) })
+	lacksMore := slices.ContainsFunc(m.Absent, func(host string) bool { return !slices.Contains(old.Absent, host) }) || m.lacksMoreThan(old)
 	if m.InPart() { // which epochs that is depends on the span
 		return shared && !lacksMore && m.Held == old.Held && m.From == old.From && m.To == old.To
 	}

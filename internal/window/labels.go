@@ -9,7 +9,7 @@ import (
 // A service chooses its name, and a window may come from anyone.
 func (m *Manifest) blankControls() {
 	blank(&m.Derived)
-	for _, list := range [][]string{m.Absent, m.Hosts, m.Outside} {
+	for _, list := range [][]string{m.Absent, m.Hosts, m.Outside, m.Only} {
 		for i := range list {
 			blank(&list[i])
 		}
@@ -18,6 +18,9 @@ func (m *Manifest) blankControls() {
 		for i := range list {
 			blank(&list[i].Process, &list[i].Peer, &list[i].Why)
 		}
+	}
+	for i := range m.Missing {
+		blank(&m.Missing[i].Host, &m.Missing[i].Cluster, &m.Missing[i].Process, &m.Missing[i].Cause)
 	}
 	for i := range m.Holes {
 		blank(&m.Holes[i].Process, &m.Holes[i].Cause)

@@ -7,15 +7,21 @@ import (
 	"sort"
 	"time"
 
+	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/format"
 )
 
-// Version is that of a window as a whole. Those of Reprise 0.1 are of version 1: their digests are
-// CRC-32C, and their tables count other events as leaving the fleet.
+// legacyVersion is that of the windows of Reprise 0.1, all of whose processes are Legacy.
+const legacyVersion = 1
+
+// Version is that of a window as a whole.
 const Version = 2
 
 // correctedVersion is that of a window in which some table has raises, links or pairs. Reprise 0.2 cannot read those.
 const correctedVersion = 3
+
+// partialVersion is that of a window with gaps, or with a segment at the messages level. Reprise 0.5 would take one for complete.
+const partialVersion = 4
 
 // A Manifest says what a window holds. Times are hybrid logical times, in µs since 1970.
 type Manifest struct {
@@ -27,15 +33,17 @@ type Manifest struct {
 	Absent  []string `json:"absent,omitempty"`  // for a partial window: the hosts that it lacks
 	Holes   []Hole   `json:"holes,omitempty"`   // those of the run-up too
 
+	// Missing lists everything in the window's time that is not exact. It is empty in a window that is sealed as a whole.
+	Missing []Gap `json:"missing,omitempty"`
+	// Only has the patterns by which the window's processes were chosen, if they were.
+	Only []string `json:"only,omitempty"`
+
 	// Hosts are those whose processes the window holds, if they ran any. Outside lists the other addresses
 	// with which those exchanged bytes between From and To. Windows of 0.2 have neither.
 	Hosts   []string `json:"hosts,omitempty"`
 	Outside []string `json:"outside_peers,omitempty"`
 
-	// Skew is how far apart two hosts' stamps may be, in µs, by the errors that their agents reported. It is 0 unless a clock was faulty.
-	Skew int64 `json:"skew,omitempty"`
-	// Clones are the hosts that have the boot id of another, and may not share its kernel.
-	Clones []string `json:"clones,omitempty"`
+	Clocks Clocks `json:"clocks,omitzero"`
 
 	// For a rerun: the answers that were guessed, and the questions that had none. They include those of the window that it was made from.
 	Assumed    []Doubt `json:"assumed,omitempty"`
@@ -53,7 +61,10 @@ type Manifest struct {
 	TagBytes     uint64 `json:"tag_bytes"`
 	TaggedWrites uint64 `json:"tagged_writes"`
 
-	earlier *Manifest // see LookBack
+	// These are set only while a window is being written.
+	earlier  *Manifest // see LookBack
+	end      End
+	estimate *clockbounds.Estimate
 }
 
 // A Doubt is a run of answers in a rerun that the real world might not have given.
@@ -63,6 +74,11 @@ type Doubt struct {
 	Why     string         `json:"why"`
 	First   format.EventID `json:"first"`
 	Count   int            `json:"count"`
+	Time    time.Time      `json:"time,omitzero"` // of First
+	// Decisive marks a guess at what a process was told, as against a detail of timing. What follows one may be false.
+	Decisive bool `json:"decisive,omitempty"`
+	// Remedy says what would make the guess unnecessary.
+	Remedy string `json:"remedy,omitempty"`
 }
 
 // A Process is one process's part of a window.
@@ -89,7 +105,7 @@ type Process struct {
 // and a replay passes over it.
 type Segment struct {
 	Process *Process
-	// Next is the segment that begins where this one ends, if the window holds it. Its first
+	// Next is the segment that begins where this one ends, if the window holds it and both are exact. Its first
 	// record is the Checkpoint, and its image is the state that a replay of this one must reach.
 	Next *Segment
 
@@ -100,10 +116,21 @@ type Segment struct {
 	From       int64  // the time of First
 	To         int64  // the time of Last
 
+	// Level is LevelExact or LevelMessages. A segment at the messages level has a log, and no image.
+	// Checkpoint is then the number of the Fallback event, and the segment is read and never replayed.
+	Level format.Level
+
 	// Contents are for one who writes a window. Opening one leaves them empty: see Window.Contents.
 	Contents
 	table format.Hash // the chunk that lists them; zero if they are in another share
+
+	// For one who plans a window:
+	limit int64  // if not 0, the events after this time are to be trimmed, since they cannot be replayed
+	cause string // why it is at the messages level
 }
+
+// IsExact reports whether the segment can be replayed.
+func (s *Segment) IsExact() bool { return s.Level == format.LevelExact }
 
 // A Hole is events of one process that happened and cannot be replayed.
 type Hole struct {
@@ -128,7 +155,7 @@ func (m *Manifest) link() {
 	for _, p := range m.Processes {
 		for i, s := range p.Segments {
 			s.Process, s.Next = p, nil
-			if i+1 < len(p.Segments) && p.Segments[i+1].First == s.Last+1 {
+			if i+1 < len(p.Segments) && p.Segments[i+1].First == s.Last+1 && s.IsExact() && p.Segments[i+1].IsExact() {
 				s.Next = p.Segments[i+1]
 			}
 		}

@@ -42,9 +42,15 @@ func (m *Manifest) order(chunk func(format.Hash) ([]byte, error)) {
 	found := m.find(chunk, m.isOrdered)
 	if m.earlier != nil && m.disagreesAtStart(found, chunk) {
 		m.Processes, m.Holes, m.TagBytes, m.TaggedWrites = m.earlier.Processes, m.earlier.Holes, m.earlier.TagBytes, m.earlier.TaggedWrites
+		m.Missing, m.Clocks = m.earlier.Missing, m.earlier.Clocks
 		found = m.find(chunk, m.isOrdered)
 	}
 	m.Ordered, m.earlier = !m.InPart(), nil
+	var rise int64
+	for _, f := range found {
+		rise = max(rise, f.Rise)
+	}
+	m.Clocks.allowForRaises(rise)
 	m.dropPairedPeers(found)
 	for _, p := range m.Processes {
 		if m.InPart() {
@@ -62,17 +68,17 @@ func (m *Manifest) find(chunk func(format.Hash) ([]byte, error), chosen func(*Se
 	chunks := &cache{chunk: chunk, limit: orderCacheBytes}
 	logs := make([]pairing.Log, len(processes))
 	var absent func(uint64) bool
-	if len(m.Absent) > 0 {
+	if m.Partial() {
 		present := map[uint64]bool{}
 		for _, p := range processes {
-			present[uint64(p.ID)] = !slices.Contains(m.Absent, p.Host)
+			present[uint64(p.ID)] = !m.Lacks(p, m.From, m.To)
 		}
 		absent = func(peer uint64) bool { return !present[peer] }
 	}
 	for i, p := range processes {
 		last := p.Segments[len(p.Segments)-1]
 		whole := p.Vanished == 0 && !slices.Contains(m.Absent, p.Host) && chosen(last)
-		logs[i] = pairing.Log{Process: uint64(p.ID), Host: p.Host, Clone: slices.Contains(m.Clones, p.Host), Whole: whole, Absent: absent, Records: func(yield func(*abi.Record) bool) {
+		logs[i] = pairing.Log{Process: uint64(p.ID), Host: p.Host, Clock: m.clockOn(p.Host), Whole: whole, Absent: absent, Records: func(yield func(*abi.Record) bool) {
 			for _, s := range p.Segments {
 				if !chosen(s) {
 					continue
@@ -99,7 +105,7 @@ func (m *Manifest) find(chunk func(format.Hash) ([]byte, error), chosen func(*Se
 // dropPairedPeers takes out of Outside the addresses whose every connection has its other end in the window.
 // The summaries list them because some of their bytes had no tags.
 func (m *Manifest) dropPairedPeers(findings map[format.ProcessID]pairing.Findings) {
-	if len(m.Absent) > 0 || m.InPart() { // the summaries may list peers of logs that were not read
+	if m.Partial() || m.InPart() { // the summaries may list peers of logs that were not read
 		return
 	}
 	recorded := map[string]bool{}
@@ -159,12 +165,12 @@ func (p *Process) adopt(found pairing.Findings) {
 
 // A Pair names the other end of a connection that lacked tags.
 type Pair struct {
-	Conn, ClientConn uint64 // its number at this end, and at the client's
-	Peer             format.ProcessID
+	Conn, ClientConn uint64           // its number at this end, and at the client's
+	Peer             format.ProcessID // 0 if it is probably recorded, and cannot be named
 }
 
 // Corrected reports whether some table has raises, links or pairs.
-func (m *Manifest) Corrected() bool { return m.Version == correctedVersion }
+func (m *Manifest) Corrected() bool { return m.Version >= correctedVersion }
 
 // A Link says that the last byte of a read, Seq, came from event Sent of process Peer. It overrides any tag.
 type Link = pairing.Link

@@ -110,6 +110,9 @@ func (m *Manifest) narrow() {
 // it has. It leaves out the names of chunks and the corrected stamps, which a window that was pulled in part may not know.
 func (m *Manifest) Outline() format.Hash {
 	text := fmt.Appendf(nil, "%d %d %q %q\n", m.From, m.To, m.Derived, m.Absent)
+	for _, g := range m.Missing {
+		text = fmt.Appendln(text, g.Host, g.Cluster, g.ID, g.Level, g.From.UnixMicro(), g.To.UnixMicro())
+	}
 	for _, p := range m.Processes {
 		for _, s := range p.Segments {
 			text = fmt.Appendln(text, p.ID, s.Epoch, s.First, s.Last)

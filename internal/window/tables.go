@@ -12,6 +12,7 @@ import (
 //
 //	the list of segments   | version | 'O' | for each process, a count, and for each segment its
 //	                         first, checkpoint, last, epoch, from, to, and the hash of its table |
+//	                       | only if any is not exact, the level of each segment |
 //	a segment's table      | version | 'T' | the image's hashes | the senders' ids | and for each
 //	                         part its hash, last, to, tally, and who it heard, by place in the ids |
 //	                       | only if it has any, each part's raises and links, and the pairs (order.go) |
@@ -43,7 +44,7 @@ type decoder struct {
 }
 
 func newDecoder(chunk []byte, letter byte) *decoder {
-	if len(chunk) < 2 || chunk[0] != format.Version || chunk[1] != letter {
+	if len(chunk) < 2 || chunk[0] != format.Version1 || chunk[1] != letter {
 		return &decoder{failed: true}
 	}
 	return &decoder{b: chunk[2:]}
@@ -91,14 +92,21 @@ func (d *decoder) end() error {
 
 // encodeList returns the list of m's segments.
 func (m *Manifest) encodeList() []byte {
-	e := encoder{format.Version, listLetter}
+	e := encoder{format.Version1, listLetter}
+	var levels encoder
+	mixed := false
 	for _, p := range m.Processes {
 		e.uints(uint64(len(p.Segments)))
 		for _, s := range p.Segments {
 			e.uints(s.First, s.Checkpoint-s.First, s.Last-s.First)
 			e.ints(s.Epoch, s.From-m.From, s.To-s.From)
 			e.hash(s.table)
+			levels.uints(uint64(s.Level))
+			mixed = mixed || !s.IsExact()
 		}
+	}
+	if mixed {
+		e = append(e, levels...)
 	}
 	return e
 }
@@ -117,6 +125,18 @@ func (m *Manifest) parseList(chunk []byte) error {
 			s.Epoch, s.From = d.int(), m.From+d.int()
 			s.To, s.table = s.From+d.int(), d.hash()
 			p.Segments = append(p.Segments, s)
+		}
+	}
+	if len(d.b) == 0 {
+		return d.end()
+	}
+	for _, p := range m.Processes {
+		for _, s := range p.Segments {
+			level := d.uint()
+			if level > uint64(format.LevelMessages) {
+				d.fail()
+			}
+			s.Level = format.Level(level)
 		}
 	}
 	return d.end()
@@ -143,7 +163,7 @@ func encodeTable(s *Segment) []byte {
 		}
 		last = p
 	}
-	e := encoder{format.Version, tableLetter}
+	e := encoder{format.Version1, tableLetter}
 	e.uints(uint64(len(s.Image)))
 	for _, h := range s.Image {
 		e.hash(h)

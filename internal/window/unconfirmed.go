@@ -1,6 +1,8 @@
 package window
 
 import (
+	"slices"
+
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -11,11 +13,41 @@ import (
 // that it finds unmade. Any later event shows that the process went on to make it, and so does a
 // read. That leaves the last event of a process that was killed just then, or that the window's
 // end finds standing there. Damage proves nothing here, and is left for others to report.
+//
+// On all cores a later event may be another thread's, so only one that names the write shows that it was made.
 func (w *Window) Unconfirmed(s *Segment, r *abi.Record) bool {
-	if r.Flags&abi.Unmade == 0 || s.Next != nil || r.Seq < s.Last && !w.KilledAfter(s, r.Seq) {
+	switch {
+	case r.Flags&abi.Unmade == 0:
+		return false
+	case r.Flags&abi.Concurrent != 0:
+		if w.wasMade(s, r) {
+			return false
+		}
+	case successor(s) != nil, r.Seq < s.Last && !w.KilledAfter(s, r.Seq):
 		return false
 	}
 	return r.Flags&abi.Tagged == 0 || !w.wasRead(s, r)
+}
+
+// successor is the segment that begins where s ends, at any level, or nil.
+func successor(s *Segment) *Segment {
+	all := s.Process.Segments
+	if i := slices.IndexFunc(all, func(next *Segment) bool { return next.First == s.Last+1 }); i >= 0 {
+		return all[i]
+	}
+	return nil
+}
+
+// wasMade looks for the event that confirms a write. That comes before the process is exact again.
+func (w *Window) wasMade(s *Segment, write *abi.Record) bool {
+	for from := write.Seq; s != nil && !s.IsExact(); s = successor(s) {
+		for c := w.RecordsFrom(s, max(from, s.First)); c.Next(); {
+			if c.Record.Op == abi.OpMade && c.Record.Sent == write.Seq {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // KilledAfter reports whether all that follows an event in s is what the agent added at the process's death:

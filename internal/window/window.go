@@ -106,12 +106,17 @@ func (w *Window) readManifest() error {
 		return damaged(manifestFile, "it does not have the hash in %s", hashFile)
 	}
 	switch err := json.Unmarshal(text, w.Manifest); {
-	case w.Version > 0 && w.Version != Version && w.Version != correctedVersion:
+	case w.Version > partialVersion:
 		return fmt.Errorf("window of version %d, not %d: %w", w.Version, Version, format.ErrVersion)
 	case err != nil:
 		return damaged(manifestFile, "%v", err)
 	case w.Version <= 0:
 		return damaged(manifestFile, "it has no version")
+	}
+	for _, p := range w.Processes {
+		if p != nil && w.Version == legacyVersion {
+			p.Legacy = true
+		}
 	}
 	w.blankControls()
 	return nil
@@ -181,6 +186,9 @@ func (w *Window) Contents(s *Segment) (Contents, error) {
 	case !w.InPart() && c.Holding(s.Last) == len(c.Logs):
 		return Contents{}, w.lacks(s, s.Last)
 	}
+	for i := 0; s.Process.Legacy && i < len(c.Logs); i++ { // a count of 0 would let a reader pass over the part
+		c.Logs[i].Leaves, c.Logs[i].Returns = max(1, c.Logs[i].Leaves), max(1, c.Logs[i].Returns)
+	}
 	return c, nil
 }
 
@@ -204,6 +212,8 @@ func (w *Window) Locate(id format.EventID) (found *Segment, err error) {
 	switch {
 	case w.lives[id.Life] == nil:
 		return nil, fmt.Errorf("the window has no process %s: `reprise events` lists what it holds", id.Life)
+	case found == nil && w.Lacks(w.lives[id.Life][0], w.From, w.To):
+		return nil, fmt.Errorf("the window does not hold event %v, and is partial: some events of that process are missing", id)
 	case found == nil:
 		return nil, fmt.Errorf("the window does not hold event %v: `reprise events --process` lists those that it does", id)
 	}

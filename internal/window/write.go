@@ -113,13 +113,21 @@ func (w *Writer) store(m *Manifest) (bytes int64, err error) {
 	}
 	m.Version = Version
 	logs := &cache{chunk: w.packs.Get, limit: orderCacheBytes}
-	for _, p := range m.Processes {
-		for _, s := range p.Segments {
-			if m.Derived != "" {
+	if m.Derived != "" {
+		for _, p := range m.Processes {
+			for _, s := range p.Segments {
 				s.unlink(logs)
 			}
+		}
+		m.linkHeaders(logs)
+	}
+	for _, p := range m.Processes {
+		for _, s := range p.Segments {
 			if s.corrected() {
-				m.Version = correctedVersion
+				m.Version = max(m.Version, correctedVersion)
+			}
+			if !s.IsExact() || len(m.Missing) > 0 {
+				m.Version = partialVersion
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -28,27 +29,52 @@ type mistake struct {
 	text string
 }
 
-// Load decodes the file at path into out. Fields that the file leaves out keep their values,
-// and fields that out lacks are mistakes.
+// Load decodes the file at path into the struct that out points to. Fields that the file leaves out keep
+// their values. Fields that out lacks are mistakes, and so are fields with no value, other than lists and maps.
+// Numbers and durations are read by package quantity.
 func Load(path string, out any) (*File, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
 	f := &File{path: path}
-	if err = yaml.Unmarshal(text, &f.root); err == nil {
-		d := yaml.NewDecoder(bytes.NewReader(text))
-		d.KnownFields(true)
-		if err = d.Decode(out); err == nil {
-			err = f.refuseMore(d)
+	if err := f.parse(text); err != nil {
+		return nil, f.syntaxError(err, text)
+	}
+	if len(f.root.Content) > 0 {
+		f.At().decode(destination{Value: reflect.ValueOf(out).Elem(), name: "the file"})
+	}
+	if err := f.Err(); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// parse sets the root to the file's one document that is not empty, if it has one.
+func (f *File) parse(text []byte) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	for {
+		var document yaml.Node
+		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		// This finds repeated keys, and aliases that make a cycle or expand without bound.
+		if err := document.Decode(new(any)); err != nil {
+			return err
+		}
+		switch {
+		case len(document.Content) == 0 || isNull(document.Content[0]):
+		case len(f.root.Content) == 0:
+			f.root = document
+		default:
+			Place{f, document.Content[0]}.Errorf("this is a second document; join it to the first, without the ---")
 		}
 	}
-	if errors.Is(err, io.EOF) {
-		if err := f.Err(); err != nil {
-			return nil, err
-		}
-		return f, nil
-	}
+}
+
+func (f *File) syntaxError(err error, text []byte) error {
 	var found []*yaml.LoadError
 	if many, ok := errors.AsType[*yaml.LoadErrors](err); ok {
 		found = many.Errors
@@ -56,47 +82,31 @@ func Load(path string, out any) (*File, error) {
 		found = append(found, one)
 	}
 	if len(found) == 0 {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %w", f.path, err)
 	}
 	for _, e := range found {
-		f.mistakes = append(f.mistakes, mistake{e.Mark.Line, plainly(e.Message)})
+		f.mistakes = append(f.mistakes, mistake{e.Mark.Line, e.Message + likelyCause(text, e.Mark.Line)})
 	}
-	return nil, f.Err()
+	return f.Err()
 }
 
-// refuseMore reads to the end, and notes any further document, which would otherwise be ignored.
-func (f *File) refuseMore(d *yaml.Decoder) error {
-	for {
-		var more yaml.Node
-		if err := d.Decode(&more); err != nil {
-			return err
-		}
-		if len(more.Content) > 0 && more.Content[0].ShortTag() != "!!null" {
-			Place{f, more.Content[0]}.Errorf("this is a second document; join it to the first, without the ---")
-		}
-	}
-}
-
-// rewordings turn the decoder's talk of Go types into talk of the file. The first to match wins.
-var rewordings = []struct {
-	pattern *regexp.Regexp
-	with    string
-}{
-	{regexp.MustCompile(`^field (.*) not found in type .*`), `unknown field "$1"`},
-	{regexp.MustCompile("^cannot .* `(.*)` into time.Duration$"), `"$1" is not a duration; write one like 40ms or 1m30s`},
-	{regexp.MustCompile("^cannot .* `(.*)` into u?int[0-9]*$"), `"$1" is not a whole number in range`},
-	{regexp.MustCompile("^cannot .* `(.*)` into bool$"), `"$1" is not true or false`},
-	{regexp.MustCompile(`^cannot .* into \[\].*`), `expected a list, like [a, b]`},
-	{regexp.MustCompile(`^cannot .* into (map\[|\w+\.[A-Z]).*`), `expected fields, like {name: value}`},
-}
-
-func plainly(message string) string {
-	for _, r := range rewordings {
-		if r.pattern.MatchString(message) {
-			return r.pattern.ReplaceAllString(message, r.with)
+// likelyCause explains a syntax error by what an editor or a web page left on its line, or on the one before.
+func likelyCause(text []byte, number int) string {
+	lines := strings.Split(string(text), "\n")
+	for i := min(number, len(lines)); i >= max(number-1, 1); i-- {
+		line := strings.TrimLeft(lines[i-1], " ")
+		switch {
+		case strings.Contains(line, "\u00a0"):
+			return fmt.Sprintf("; line %d has a no-break space: type a plain one", i)
+		case strings.HasPrefix(line, "\t"):
+			return fmt.Sprintf("; line %d is indented with a tab: use spaces", i)
+		case strings.HasPrefix(line, "```"):
+			return fmt.Sprintf("; line %d is a Markdown fence: remove it", i)
+		case strings.HasPrefix(line, "//"):
+			return fmt.Sprintf("; line %d begins with //: a comment begins with #", i)
 		}
 	}
-	return message
+	return ""
 }
 
 // A Place is a value in a File. The place of a value that was left out is that of its parent.
@@ -130,43 +140,13 @@ func (p Place) At(steps ...any) Place {
 func (p Place) Has(field string) bool { return child(p.node, field) != nil }
 
 // Blanks lists the fields of p that are given with no value, or with a list in which one is missing.
-// It sees through aliases and merge keys.
 func (p Place) Blanks() (fields []string) {
-	n := p.node
-	if n.Kind == yaml.AliasNode {
-		n = n.Alias
-	}
-	for i, value := range n.Content {
-		switch {
-		case n.Kind == yaml.SequenceNode, i%2 == 1 && n.Content[i-1].ShortTag() == "!!merge":
-			fields = append(fields, Place{p.file, value}.Blanks()...)
-		case i%2 == 1 && blank(value):
-			fields = append(fields, n.Content[i-1].Value)
+	for _, e := range entries(p.node) {
+		if blank(e.value) {
+			fields = append(fields, e.name())
 		}
 	}
 	return fields
-}
-
-func blank(n *yaml.Node) bool {
-	switch n.Kind {
-	case yaml.AliasNode:
-		return blank(n.Alias)
-	case yaml.ScalarNode:
-		return n.ShortTag() == "!!null" || strings.TrimSpace(n.Value) == ""
-	}
-	return len(n.Content) == 0 || slices.ContainsFunc(n.Content, blank)
-}
-
-func child(n *yaml.Node, step any) *yaml.Node {
-	if i, ok := step.(int); ok && n.Kind == yaml.SequenceNode && i < len(n.Content) {
-		return n.Content[i]
-	}
-	for i := 0; n.Kind == yaml.MappingNode && i+1 < len(n.Content); i += 2 {
-		if n.Content[i].Value == step {
-			return n.Content[i+1]
-		}
-	}
-	return nil
 }
 
 // Errorf notes a mistake at p.

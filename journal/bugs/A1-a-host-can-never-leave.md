@@ -1,6 +1,11 @@
 # A1: a host can never leave
 
-State: partly fixed
+State: fixed
+
+**Fix in 0.6.** A seal claims its named processes and its enrolled hosts, so a host that has left is outside the claim, and the notices that tried to bring it back are deleted ([membership.md](../membership.md)). A service there that has traffic with the fleet is an unknown peer or an unknown sender, and that time is refused. A silent one cannot be known.
+**Test.** `TestAServiceOnAHostThatIsNotEnrolledIsRefusedOnceItHasTraffic` and `TestAHostThatComesBackUnsealsNothing` in `internal/seal`; `TestAHostLeavesByItselfAndItsReturnUnsealsNothing` in `test/fleet`.
+
+## Up to 0.5
 
 **How it showed.** After a clean stop every later window was partial. Once hosts could leave (0.2), a service that started on such a host with no agent, or ran on after a removal, was left out of sealed windows unless a recorded process read its tags.
 
@@ -18,7 +23,7 @@ State: partly fixed
 With a working link, a machine that has restarted has an empty host folder, and so no key. Until its agent runs it is as one that never joined ([S4](S4-host-that-never-joined.md)). On loopback, or from an address that the roster lacks or has released, only tags show a host's traffic.
 Some processes send no standing notice, and a removed host that runs only those is still missed if they talk to no recorded process: those built by 0.4, those whose seccomp filter forbids it or was installed after their start, and those that are not recorded, which may not read the secret that dates a notice. One of the last that can read it could be given a thread for this, which has not been tried.
 
-**Test.** `TestAHostIsNotRemovedWhileItsServicesAreKnownToRun` in `internal/catalog`; `TestAStandingNoticeCountsOnlyWithAServicesDate` in `internal/recorder`; `TestARemovedHostWhoseServiceRunsOnIsAwaited`, `TestAServiceOnAHostThatHasLeftIsAwaited` and `TestTrafficFromARemovedHostIsNotSealed` in `test/fleet`; `TestAHostIsAwaitedAgainOnceAServiceStartsThere`, `TestAnAnswerFromAHostThatIsOffTheRosterIsPartial` and `TestARemovedHostIsNotAwaitedUnlessItRunsOn` in `internal/seal`; `TestARemovedHostIsAwaitedOnTheWordOfItsNeighbour` in `internal/agent`; `TestOnlyAHostsOwnStartNoticeIsTaken` and `TestANoticeAgainstARemovalLeavesAMemberAlone` in `internal/recorder`; `TestHostsLeaveAndAreRemoved` and `TestADeclaredHostGoesOnlyOnAnOperatorsWord` in `internal/catalog`; `TestASummaryListsThePeersOfItsProcesses` and `TestOnlyAnIdleHostSaysFarewell` in `internal/collect`; open: `TestKnownIssueAServiceOnAHostThatHasLeftIsLeftOut` in `internal/agent`
+**Test.** `TestAHostIsNotRemovedWhileItsServicesAreKnownToRun` in `internal/store/catalog`; `TestAStandingNoticeCountsOnlyWithAServicesDate` in `internal/store/recorder`; `TestARemovedHostWhoseServiceRunsOnIsAwaited`, `TestAServiceOnAHostThatHasLeftIsAwaited` and `TestTrafficFromARemovedHostIsNotSealed` in `test/fleet`; `TestAHostIsAwaitedAgainOnceAServiceStartsThere`, `TestAnAnswerFromAHostThatIsOffTheRosterIsPartial` and `TestARemovedHostIsNotAwaitedUnlessItRunsOn` in `internal/seal`; `TestARemovedHostIsAwaitedOnTheWordOfItsNeighbour` in `internal/host/agent`; `TestOnlyAHostsOwnStartNoticeIsTaken` and `TestANoticeAgainstARemovalLeavesAMemberAlone` in `internal/store/recorder`; `TestHostsLeaveAndAreRemoved` and `TestADeclaredHostGoesOnlyOnAnOperatorsWord` in `internal/store/catalog`; `TestASummaryListsThePeersOfItsProcesses` and `TestOnlyAnIdleHostSaysFarewell` in `internal/host/collect`; open: `TestKnownIssueAServiceOnAHostThatHasLeftIsLeftOut` in `internal/host/agent`
 
 **Cost.** All reasoned. Sealing pauses for 15 s when a host leaves. A service on a host that has left starts one roster change later, and up to 2 s if no recorder answers. If a departed host's address passes to a machine that is not recorded, its traffic [makes time partial](N-a-departed-hosts-address.md). The roster keeps a host that has left [until its time has expired](N-roster-only-grows.md), and about 100 bytes for each boot and 20 for each further address. A summary grows by about 25 bytes for each peer, and recorders and clients of 0.2 refuse it, so upgrade those before the agents. Since 0.4, any agent with services sends S4's datagrams from its start until it joins; recorders of 0.3 ignore a notice against a removal. Since 0.5, a service makes one more `fcntl` every 30 s, and under seccomp one more trial fork at its start. While its agent is down it starts up to 0.25 s later, and opens one connection to a recorder every 30 s, which it holds for 0.5 s and never waits for. A host whose services run is no longer removed: its time stays partial until its agent is back or they end, and `hosts remove` is refused or undone.
 

@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** Recorders step back to a majority, and no longer leap to whichever few they hear first. The collector ends such a hole only at a checkpoint that is in order. A cut-off cluster may guess at most 40 s beyond its last cut. A recorder with no last cut founds a time only if it hears a majority of the fleet's recorders.
 
-**Test.** `TestAWrongClockGivesWayOnlyToAMajority`, `TestACutOffClusterDoesNotGuessATimeFarFromItsLastCut` and `TestACutOffClusterOnEmptyDisksDoesNotBelieveItsWallClocks` in `internal/fleettime`, `TestStampsThatFallBelowTheLogDoNotDamageIt` in `internal/collect`
+**Test.** `TestAWrongClockGivesWayOnlyToAMajority`, `TestACutOffClusterDoesNotGuessATimeFarFromItsLastCut` and `TestACutOffClusterOnEmptyDisksDoesNotBelieveItsWallClocks` in `internal/fleettime`, `TestStampsThatFallBelowTheLogDoNotDamageIt` in `internal/host/collect`
 
 **Cost.** Availability: a new fleet records only once a majority of all its recorders are up. A cluster whose recorders were all off for over 40 s or emptied, and which hears no such majority, waits for the link (reasoned).
 

@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** It stops at that host's first promise beyond the span. Of the summaries over 30 s beyond the span, it keeps only those of the hosts that it lacks.
 
-**Test.** `TestAnOldOutageIsJudgedWithoutAllThatCameAfter` in `internal/catalog`
+**Test.** `TestAnOldOutageIsJudgedWithoutAllThatCameAfter` in `internal/store/catalog`
 
 **Cost.** None. The time that it takes still grows with the length of the outage, though not with its age.
 

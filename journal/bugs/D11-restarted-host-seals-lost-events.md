@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** A log that ends with neither an exit nor a promise always has a hole just after its last event. The new agent also withholds its promises for as long as stamps can lead: 5 s, or up to 15 s if its last summary shows more. A kept read of a lost write is not made a hole: that write is already inside this one, and the rule would take back seals when such a read comes late.
 
-**Test.** `TestALogThatJustStopsEndsInAHole` in `internal/seal`, `TestTheHoleOfALostFolderCoversStampsThatWereAhead` in `internal/collect`
+**Test.** `TestALogThatJustStopsEndsInAHole` in `internal/seal`, `TestTheHoleOfALostFolderCoversStampsThatWereAhead` in `internal/host/collect`
 
 **Cost.** Sealed time: 5 s more is lost at each restart of a host, unless it had left cleanly (reasoned).
 

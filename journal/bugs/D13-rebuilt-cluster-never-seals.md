@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** Hosts that only the archive remembers count as fenced, so new time is partial at once. `reprise hosts remove` drops them, and time is then sealed. `remove_after` does not apply to them.
 
-**Test.** `TestHostsThatOnlyTheArchiveRemembersCanBeDoneWithout` in `internal/catalog`
+**Test.** `TestHostsThatOnlyTheArchiveRemembersCanBeDoneWithout` in `internal/store/catalog`
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** Each report carries the stamp of its latest event, and a loss lasts until that. Raising the promise to the latest stamp was rejected, since it lets one process drag the stamps of its whole host.
 
-**Test.** `TestLostEventsArePlacedByTheirOwnStamps` in `internal/seal`, `TestAReportGivesItsLatestStamp` in `internal/collect`
+**Test.** `TestLostEventsArePlacedByTheirOwnStamps` in `internal/seal`, `TestAReportGivesItsLatestStamp` in `internal/host/collect`
 
 **Cost.** Format: summaries have a new letter and new fields, about 8 bytes a report before compression (reasoned). Those of 0.1 are still read; 0.1 cannot read the new ones, so upgrade recorders and clients before agents.
 

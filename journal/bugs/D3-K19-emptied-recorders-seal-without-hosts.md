@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** The recorders post who is present, and an agent that is not listed joins within a second. Each agent keeps those names on its disk, and the first to return to an emptied roster puts them all on it. If only brand-new hosts can reach the emptied recorders, nothing remembers the old ones.
 
-**Test.** `TestEmptiedRecordersWaitForAHostThatHasYetToReturn` in `internal/agent`, `TestAnEmptiedRosterLearnsItsHostsFromTheFirstToReturn` in `internal/roster`, `TestARosterWithNoHostsIsAnnounced` in `internal/recorder`
+**Test.** `TestEmptiedRecordersWaitForAHostThatHasYetToReturn` in `internal/host/agent`, `TestAnEmptiedRosterLearnsItsHostsFromTheFirstToReturn` in `internal/store/roster`, `TestARosterWithNoHostsIsAnnounced` in `internal/store/recorder`
 
 **Cost.** Protocol: a join carries the names of the cluster's hosts (reasoned: about 20 kB a minute for each of 1,000 hosts).
 

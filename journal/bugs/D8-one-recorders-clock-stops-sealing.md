@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** The time is the median of the recorders, and one that is stored needs a quorum. A recorder steps to a majority that is far from it. An agent takes a long step forward only on the word of a majority.
 
-**Test.** `TestOneWildRecorderNeverSetsTheTime` in `internal/recorder/client`, `TestAWrongClockGivesWayOnlyToAMajority` in `internal/fleettime`
+**Test.** `TestOneWildRecorderNeverSetsTheTime` in `internal/store/client`, `TestAWrongClockGivesWayOnlyToAMajority` in `internal/fleettime`
 
 **Cost.** Three calls for a reading of the time, in place of one, and one such reading for each join (reasoned).
 

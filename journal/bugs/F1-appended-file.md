@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** The record of an open now has the file's identity and size, and a checkpoint has the identity of each open file. Where the size is still unknown, a read is listed as assumed. So is reading a file that another changed process writes.
 
-**Test.** `TestAProcessReadsBackWhatItAppends` in `internal/rerun/world`
+**Test.** `TestAProcessReadsBackWhatItAppends` in `internal/rerun/simkernel`
 
 **Cost.** One `fstat` for each open. Format: unused fields of an open's record and of a checkpoint's descriptors now hold these. Reasoned.
 

@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** A local address stays on its host if any process there, recorded or not, has had it. Otherwise reaching another host is listed, unless the recording shows that the hosts share a machine.
 
-**Test.** `TestALocalAddressStaysOnItsHost` in `internal/rerun/world`
+**Test.** `TestALocalAddressStaysOnItsHost` in `internal/rerun/simkernel`
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** The next life takes over the files that the last one made, replaced or appended to, and leaves its log when it opens one. If an older file was written in place, the bytes that the live run overwrote are not recorded; the rerun then ends where the next life opens it, and its label says so.
 
-**Test.** `TestTheNextLifeFindsTheFilesOfTheRerun` and `TestARerunEndsWhereARestartWouldReadAFileThatCannotBeRebuilt` in `internal/rerun/world`
+**Test.** `TestTheNextLifeFindsTheFilesOfTheRerun` and `TestARerunEndsWhereARestartWouldReadAFileThatCannotBeRebuilt` in `internal/rerun/simkernel`
 
 **Cost.** A rerun cannot be followed through the restart of an embedded database. Reasoned.
 

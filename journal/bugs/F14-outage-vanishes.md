@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** It ends as the recorded connect to that address that is nearest in time, with the same error. If that is 0.1 s away or another process's, it is listed.
 
-**Test.** `TestAnOutsideServerIsDownWhenItWas` in `internal/rerun/world`
+**Test.** `TestAnOutsideServerIsDownWhenItWas` in `internal/rerun/simkernel`
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** On TCP the write succeeds and is lost, and those after the returning reset fail.
 
-**Test.** `TestTheFirstWriteToAClosedConnectionIsLost` in `internal/rerun/world`
+**Test.** `TestTheFirstWriteToAClosedConnectionIsLost` in `internal/rerun/simkernel`
 
 **Cost.** None.
 

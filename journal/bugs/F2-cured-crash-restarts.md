@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** A life whose predecessor had ended by itself, and is still running, is left out; if that was told to stop, the restart waits for it. Both are listed, since the supervisor is not recorded. A refused connect no longer stands if a listener is open that was not.
 
-**Test.** `TestARestartWaitsForTheLastLifeToEnd` and `TestARecordedConnectHoldsOnlyWhileItsListenerIsAsRecorded` in `internal/rerun/world`
+**Test.** `TestARestartWaitsForTheLastLifeToEnd` and `TestARecordedConnectHoldsOnlyWhileItsListenerIsAsRecorded` in `internal/rerun/simkernel`
 
 **Cost.** None.
 

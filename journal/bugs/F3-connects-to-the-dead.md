@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** It leaves its log if the listener has closed in the rerun, and is refused. Connections in the backlog of a closing listener are reset.
 
-**Test.** `TestARecordedConnectHoldsOnlyWhileItsListenerIsAsRecorded` in `internal/rerun/world`
+**Test.** `TestARecordedConnectHoldsOnlyWhileItsListenerIsAsRecorded` in `internal/rerun/simkernel`
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** It is also listed when it says something before it has been sent all that it had been by then. What a broker would really have done cannot be known from the record.
 
-**Test.** `TestWhatABrokerPassesOnBeforeItIsPublishedIsListed` in `internal/rerun/world`
+**Test.** `TestWhatABrokerPassesOnBeforeItIsPublishedIsListed` in `internal/rerun/simkernel`
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** `flock` and `fcntl` locks get the recorded answer to the same question that is nearest in time, and are listed, since the holder may predate the window or be unrecorded. A lock taken in step is listed once another process that has the file has left its log.
 
-**Test.** `TestALockThatWasRefusedIsRefused` and `TestALockTakenInStepIsListedIfItsHolderMayHaveChanged` in `internal/rerun/world`
+**Test.** `TestALockThatWasRefusedIsRefused` and `TestALockTakenInStepIsListedIfItsHolderMayHaveChanged` in `internal/rerun/simkernel`
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** It comes at the recorded exit's time, the last at which the agent knew the process to be alive. For a quiet process, that guess is listed. One that left messages unread stays paused until then.
 
-**Test.** `TestAnIdleProcessIsKilledNoEarlierThanItWas` in `internal/rerun/world`
+**Test.** `TestAnIdleProcessIsKilledNoEarlierThanItWas` in `internal/rerun/simkernel`
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** Output is masked as a stream (`mask.Stream`), for each process and descriptor. Segments replay in no order, so the first 256 writes of each are held until the state that the segment before it left is known. Pieces of a raw connection are masked as a stream too.
 
-**Test.** `FuzzASecretInAnyEncodingCutAnywhere` in `internal/export/mask`; `TestALineThatACheckpointCutsIsMasked` in `internal/export`
+**Test.** `FuzzASecretInAnyEncodingCutAnywhere` in `internal/query/export/mask`; `TestALineThatACheckpointCutsIsMasked` in `internal/query/export`
 
 **Cost.** Reasoned: a line that is cut between writes loses all that follows its masked name. The first write of an output in a window is withheld unless it begins a log record. A body's later pieces (`more`) are always withheld.
 

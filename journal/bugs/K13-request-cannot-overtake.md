@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** Every wait of over 1 ms is listed. The request still does not overtake: the record cannot tell a pool, which would open another connection, from a client that waits for each reply.
 
-**Test.** `TestARequestThatCannotOvertakeIsListed` in `internal/rerun/world`; `TestRerunWakesAnIdleServerAndListsTheRequestThatWaited` in `test/conformance`
+**Test.** `TestARequestThatCannotOvertakeIsListed` in `internal/rerun/simkernel`; `TestRerunWakesAnIdleServerAndListsTheRequestThatWaited` in `test/conformance`
 
 **Cost.** None.
 

@@ -2,6 +2,9 @@
 
 State: partly fixed
 
+**Since 0.6** taking all cores costs no hole, and the rules are those of [the messages level](../messages-level.md). `TestAProcessLeavesItsThreadWhenItsOwnWorkQueues` in `internal/shim/overload` has the rare late replies that never got more cores.
+`TestKnownIssueShortRequestsQueueBeforeTheSwitch` there shows what is left. The rest of this page is about 0.5 and earlier, whose tests of the gauge went with it.
+
 **How it showed.** Traffic queued without limit for a process that had called `LockOSThread` or `mmap`, had under eight callers or a fixed pool of workers, or got under 85% of a core. Handlers of 5 and 25 ms that used 0.45 of a core had a p99 of 163 ms, against 10.
 **Cause.** The first two kept the process on one thread for good. The others each lacked one of the three signs that `shim/strain` wanted, none of which measured how long a request waits.
 **Fix.** Three callers are enough. A goroutine that wakes another or writes to a socket is not taken for background work. A queue of eight that lasts ten times `outgrow_after`, and never empties, is enough without the full core.
@@ -19,8 +22,8 @@ Each change of that copy's protection had interrupted every core. In a profile, 
 - On all cores, ticks still slow a tight loop by about 15%, and socket calls take turns under one lock. What adds etcd's remaining 12 to 17 ms was not shown. Next: time the waits for that lock, which each of bbolt's page writes takes twice, and keep the real mapping while the process has all cores.
 
 Keeping a worker that wakes others in the front lane was built, and showed no gain for etcd, so it was dropped.
-**Test.** `TestVerdicts`, `TestLateReplies`, `TestRequestsThatPileUpBehindAWorkerGetAllCoresSooner`, `TestRareLateRepliesOnABusyCore` and `TestAQueueThatKeepsGrowingGetsAllCoresSooner` in `internal/shim/strain`; `TestAFixedPoolOutgrowsItsCore`, `TestTwoCallersWhoseHandlersComputeGetTwoCores` and `TestBackgroundWorkThatWaitsForItselfStaysRecorded` in `test/conformance`.
-`TestKnownIssueRareLateRepliesNeverGetMoreCores` in `internal/shim/strain` shows what is left. `TestOnAllCoresSyncsAndOutputAreLeftToTheAsker` is in `internal/shim/live`. `TestOnAllCoresTheRuntimeDropsWhatOnlyAReplayNeeds` in `test/conformance` has the generator, the collector and `/proc/self/mem`.
+**Test.** `TestVerdicts`, `TestLateReplies`, `TestRequestsThatPileUpBehindAWorkerGetAllCoresSooner`, `TestRareLateRepliesOnABusyCore` and `TestAQueueThatKeepsGrowingGetsAllCoresSooner` in `internal/shim/overload`; `TestAFixedPoolOutgrowsItsCore`, `TestTwoCallersWhoseHandlersComputeGetTwoCores` and `TestBackgroundWorkThatWaitsForItselfStaysRecorded` in `test/conformance`.
+`TestKnownIssueRareLateRepliesNeverGetMoreCores` in `internal/shim/overload` shows what is left. `TestOnAllCoresSyncsAndOutputAreLeftToTheAsker` is in `internal/shim/live`. `TestOnAllCoresTheRuntimeDropsWhatOnlyAReplayNeeds` in `test/conformance` has the generator, the collector and `/proc/self/mem`.
 **Cost.** More holes. A service whose computing handlers often overlap is now in a hole for as long as that load lasts, unless `outgrow_after` is `0s`. An overload of 1 s can now make a hole. So can one that fills its core with three callers, or whose traffic has queued for 30 s on a crowded host.
 So can a second in which a process with a full core keeps starting goroutines faster than they end, and long handlers that overlap every few seconds.
 **Checked.** New connections were taken for a queue ([N-connections-taken-for-a-queue](N-connections-taken-for-a-queue.md)), which is now fixed. A starved process cannot meet the rules for goroutines or for rare late replies, which need 85% and 40% of a core.

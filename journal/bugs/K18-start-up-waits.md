@@ -1,6 +1,13 @@
 # K18: recording holds up a service's start
 
-State: open
+State: fixed
+
+**Fix in 0.6.** A service waits for neither. With no page in its folder it begins in a hole, with the claims of an unrecorded process, and makes its ring within about half a second of its host's enrolment (`shim/live/early.go`). What undid the first attempt no longer holds: a host that has not enrolled is outside a seal's claim, and its traffic is refused ([membership.md](../membership.md)).
+The first image is written beside the running service. A process that exits by itself before that is done waits for it then.
+**Test.** `TestAServiceThatStartsBeforeItsAgentIsMissingUntilItHasARing`, `TestAServiceRunsWhileItsFirstImageIsWritten` and `TestAServiceThatIsKilledWithItsFirstWriterIsRefused` in `test/conformance`; `TestAServiceStartsWithNoAgentAndIsRecordedOnceOneComes` in `test/fleet`.
+**Cost.** A service that starts before its agent is ready is missing until then, where it used to wait. One that is killed together with its first image's writer is missing for those milliseconds.
+
+## Up to 0.5
 
 **How it showed.** With no agent, a service starts 10 s late. It also waits for its first image, for 2 s at most.
 **Cause.** Recording cannot begin later in a life, and a life that is not recorded keeps the whole fleet from being sealed. So a service waits for an agent that may be starting.

@@ -8,6 +8,6 @@ State: fixed
 
 **Fix.** Summaries say that the clock is unconfirmed, and the next boot reports its loss with the code of a clock that was behind, which no partial window may cross. The seal now decides by such codes, and not by the text of a cause. A ring still holds only text, which the collector classifies once.
 
-**Test.** `TestARestartDoesNotSettleADoubtAboutTheClock` in `internal/collect`, `TestSummariesOfTheFirstReleaseAreStillRead` in `internal/format`
+**Test.** `TestARestartDoesNotSettleADoubtAboutTheClock` in `internal/host/collect`, `TestSummariesOfTheFirstReleaseAreStillRead` in `internal/format`
 
 **Cost.** That time is broken, where it was partial.

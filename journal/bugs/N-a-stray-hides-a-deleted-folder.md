@@ -5,5 +5,5 @@ State: fixed
 **How it showed.** While such a service lived in its network namespace, an agent whose folder was deleted went on reporting a missing file, and did not stop and say what to do. `TestAFolderThatIsDeletedUnderItsCollectorPromisesNoMore` could fail by chance for that reason. No release had this.
 **Cause.** The check for such services returned its own error first. That had been fixed once, with no test, and a later change undid it.
 **Fix.** That check ignores a missing folder.
-**Test.** `TestAStrayDoesNotHideThatTheFolderWasDeleted` in `internal/hostdir`
+**Test.** `TestAStrayDoesNotHideThatTheFolderWasDeleted` in `internal/host/hostdir`
 **Cost.** None.

@@ -6,7 +6,7 @@ State: fixed
 **Cause.** Images, the ring and the binary's copy are files on tmpfs, and each page is charged to the cgroup that allocates it.
 **Fix.** A process allocates at most a fortieth of its limit for each of the three. For the rest it passes the file to the agent over a socket in the host folder, and the agent allocates the pages (`shim/live/cgroup.go`, `hostdir/allocator.go`).
 A copier or a writer waits for that; the thread that runs Go does not, and has its ring allocated 4 MB ahead. A fork can double the process by copy-on-write, so near the limit only the copier is used, and a fork's child is killed if the process grows by half of what was spare. The agent refuses what would bring it within 64 MB, or a quarter, of a limit of its own.
-**Test.** `TestAProcessNearItsMemoryLimitTakesCheckpoints`, `TestAProcessAllocatesOnlyASmallShareOfItsMemoryLimit` and `TestAForkIsGivenUpWhenItsProcessGrowsNearItsMemoryLimit` in `test/conformance`, with made-up cgroup files; `TestAllocations` in `internal/hostdir`.
+**Test.** `TestAProcessNearItsMemoryLimitTakesCheckpoints`, `TestAProcessAllocatesOnlyASmallShareOfItsMemoryLimit` and `TestAForkIsGivenUpWhenItsProcessGrowsNearItsMemoryLimit` in `test/conformance`, with made-up cgroup files; `TestAllocations` in `internal/host/hostdir`.
 The second replaces `TestKnownIssueAnImageStaysChargedToItsService`, which wanted an image removed as the limit came near. That is still not done: an image of under a fortieth of the limit stays charged. The new test bounds what is charged instead, well within the 15% that is promised.
 **Cost.** Reasoned. While its agent is away, a process with a limit under 40 times its ring (2.5 GB by default) has a hole after 4 MB and a fortieth of its limit, and takes no checkpoint that it would need the agent for.
 If it starts then, and its binary or its first image is over that share, it is in a hole until the agent is back. An agent of 0.2 allocates nothing, so with one the process allocates for itself, and can be killed as before. A process with a limit waits for the agent at start-up, for at most 0.1 s and then up to 2 s if the agent is frozen.

@@ -8,6 +8,6 @@ State: fixed
 
 **Fix.** After a farewell, an agent joins before it records, as a new host does, and says whether any service has come to its folder. The removal stands if none has. A new folder promises from the join. A join that was asked before the farewell is ignored.
 
-**Test.** `TestAHostThatLeftReturnsWithNoLossOfSealedTime` in `internal/agent`, `TestADelayedJoinDoesNotUndoAFarewell` in `internal/roster`
+**Test.** `TestAHostThatLeftReturnsWithNoLossOfSealedTime` in `internal/host/agent`, `TestADelayedJoinDoesNotUndoAFarewell` in `internal/store/roster`
 
 **Cost.** Protocol: a new field in the request to join. Availability: such an agent is not ready until the roster answers or a service appears; after a reboot its services wait as on a new host (reasoned).

@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** They try again for up to 20 s, for as long as a quorum of recorders answers; the fault commands within their own 5 s. With no quorum they fail as soon as before.
 
-**Test.** `TestAnOperatorsCallsOutlastAnElection` in `internal/recorder/client`; `TestAClustersHostsAreListedDuringAnElection` in `internal/inject`
+**Test.** `TestAnOperatorsCallsOutlastAnElection` in `internal/store/client`; `TestAClustersHostsAreListedDuringAnElection` in `internal/inject`
 
 **Cost.** If a quorum answers and still cannot change the roster, the error comes 20 s later (reasoned).
 

@@ -6,7 +6,7 @@ State: partly fixed
 **Cause.** After any datagram the agent listed the whole folder and opened every note, while its flushes waited.
 **Fix.** That look stops at 65,536 entries or 2,048 notes. With `--service-users` it then reads just the usual names of those users' notes. Without, it makes a hole, as [any user can](N-any-user-can-prevent-seals.md).
 **Tried.** The agent also lists the whole folder for the notes of unrecorded processes, as it starts and whenever its last check began over 0.5 s before. A listing that takes so long causes the next. With those 500,000 links, after a pause of 1 s, it took a core and time was sealed 2 to 3 s late; more names should delay it in proportion. A bound there would let the same user hide a process, and was not built. Left to try: to follow the folder with inotify.
-**Test.** `TestALookForNotesIsBounded` in `internal/hostdir`; for what is left, `TestKnownIssueAnAgentListsEveryNameInDevShm` there
+**Test.** `TestALookForNotesIsBounded` in `internal/host/hostdir`; for what is left, `TestKnownIssueAnAgentListsEveryNameInDevShm` there
 **Cost.** While the folder is so crowded, and without `--service-users`, each datagram from a service with no agent makes a hole. With that flag, a note that has no usual name is then missed.
 **Checked.** Under the same links and datagrams, time is now sealed within 2 s, and the agent takes 0.6 of a core.
 A tester ran two services with no agent beside a fleet, without `--service-users`. With 5,000 and 30,000 plain files in `/dev/shm`, time was sealed within 1.5 s while they called only each other. With 30,000, a call to a recorded service made a hole, as it should. With 70,000, their calls to each other made one too, which is the cost above.

@@ -8,6 +8,6 @@ State: fixed
 
 **Fix.** A farewell ends one membership, fenced or not.
 
-**Test.** `TestAFarewellCountsOnceEvenIfTheHostWasFenced` in `internal/catalog`
+**Test.** `TestAFarewellCountsOnceEvenIfTheHostWasFenced` in `internal/store/publisher`
 
 **Cost.** None.

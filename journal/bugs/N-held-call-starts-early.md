@@ -10,14 +10,14 @@ State: partly fixed
 
 **Cause.** The hold is where a message is handed over, since a fault is judged by the message. grpc-go begins a call on its header, before that. The hooks are told how long to hold, and not when the fault ends.
 
-**Fix.** A rerun lists the first two as assumed, when they happen. Timeouts on the call's context [stop during the hold](N-late-grpc-request-skips-its-handler.md), and `fault clear` lets a cancellation go.
+**Fix.** A rerun lists the first two as assumed, when they happen. Timeouts on the call's context [stop during the hold](N-late-grpc-request-skips-its-handler.md), and a cancellation is let go when the fault is cleared or expires: the fault's event now says how long it has left.
 
 **Tried.** Stopping those timeouts is as far as the early start could be undone. The rest was only thought through.
 A tap runs in the connection's reader, before the message has been read, so holding it would hold every call on the connection. Holding the others means reading the first message ahead of grpc-go, and a stream of requests may never send one.
-HTTP/1 does not hear of a hang-up until the body has been read, so it cannot tell how late to make it. The fault's end would need a new field in the log.
-Treating its expiry as a `fault clear` would not do, since that lets go of what every other fault holds as well.
+HTTP/1 does not hear of a hang-up until the body has been read, so it cannot tell how late to make it.
+Left to try: judge every gRPC call as it opens, in its own goroutine, before the stats handler. A rerun's delay names a delivery, and would have to move there too.
 
-**Test.** `TestKnownIssueATapRunsBeforeItsHeldRequest` in `internal/instrument`. `TestRPCHooks` there shows that both are owned up to. `TestKnownIssueALateCancellationOutlastsItsFault` in `internal/shim/rpc` shows the third.
+**Test.** `TestKnownIssueATapRunsBeforeItsHeldRequest` in `internal/instrument`. `TestRPCHooks` there shows that both are owned up to. `TestALateCancellationEndsWithItsFault` in `internal/shim/rpc` shows that the third is fixed.
 
 **Cost.** A rerun that delays a stream's first request, or a call to a server with a tap or a stats handler, such as OpenTelemetry's, lists one more assumption. Reasoned.
 

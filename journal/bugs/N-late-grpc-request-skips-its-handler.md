@@ -10,7 +10,7 @@ State: fixed
 
 A review of that fix found that a timeout which a tap had set still ran during the hold, with the same toss of a coin, and that the late cancellation outlasted `fault clear`. The timeouts of all contexts that derive from the call's now stop too, unless it has a stream of requests, and a clear lets the cancellation go.
 
-**Test.** `TestRPCHooks` in `internal/instrument`, with `unseen.go`; `TestWhatTheHooksGuessOfAHeldRequestIsAssumed` in `internal/rerun/world`; `TestClearingAFaultLetsALateCancellationGo` in `internal/shim/rpc`.
+**Test.** `TestRPCHooks` in `internal/instrument`, with `unseen.go`; `TestWhatTheHooksGuessOfAHeldRequestIsAssumed` in `internal/rerun/simkernel`; `TestClearingAFaultLetsALateCancellationGo` in `internal/shim/rpc`.
 
 **Cost.** The log has a new question, `OpGuess`, asked only about a held request. A late handler may now run for as long as its caller allowed, after the fault has expired. Six more edits must fit grpc-go. Reasoned.
 

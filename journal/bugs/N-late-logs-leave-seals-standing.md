@@ -8,6 +8,6 @@ State: fixed
 
 **Fix.** A join carries the last promise of the earlier boot, which voids a removal that it is beyond. The roster keeps the time that a returning incarnation missed, and stored seals of that time are judged afresh.
 
-**Test.** `TestAHostThatRanOnAfterItsRemovalSaysSoAfterAReboot` in `internal/agent`; `TestLateLogsOfAnEarlierBootVoidARemoval` and `TestAMachineThatWasWronglyTakenAsReplacedVoidsStoredSeals` in `internal/seal`
+**Test.** `TestAHostThatRanOnAfterItsRemovalSaysSoAfterAReboot` in `internal/host/agent`; `TestLateLogsOfAnEarlierBootVoidARemoval` and `TestAMachineThatWasWronglyTakenAsReplacedVoidsStoredSeals` in `internal/seal`
 
 **Cost.** Format and protocol: two new fields in the roster, and one in the request to join.

@@ -6,5 +6,5 @@ State: fixed
 **Cause.** Its binary was over a fortieth of its limit, so [only the agent could allocate the copy](N-checkpoint-exceeds-cgroup.md). An agent of 0.2 cannot, and a new one kept 64 MB of even a small limit for itself.
 It also allocated no ring in a folder that was over half full, however large.
 **Fix.** In a folder that has no allocator's socket, a process goes by what is spare, as in 0.2. The agent keeps at most a quarter of its limit, and at most 256 MB of the folder, from such requests.
-**Test.** `TestAProcessWithALimitIsRecordedByAnAgentThatCannotAllocate` in `test/conformance`; `TestAnAgentWithASmallLimitStillAllocatesABinary` in `internal/hostdir`
+**Test.** `TestAProcessWithALimitIsRecordedByAnAgentThatCannotAllocate` in `test/conformance`; `TestAnAgentWithASmallLimitStillAllocatesABinary` in `internal/host/hostdir`
 **Cost.** Under an agent of 0.2, the ring and the binary's copy can still take a service over a tight limit. Reasoned.

@@ -1,6 +1,10 @@
 # N: with no tags, a run-up can hold an effect before its cause
 
-State: open
+State: fixed
+
+**In 0.6.** What passed through a log that the window lacks is ordered by measured clocks, as it already was on one machine. See [clock-bounds.md](../clock-bounds.md). Test: `TestCausesThatNoTagCarriedBetweenMachines` in `internal/query/inspect`.
+
+The rest of this page is as of 0.5.
 
 **How it showed.** `TestKnownFaultFirewall` at ef090e5, with seed 359929673. In one of eight windows, a line of the run-up was stored 118 µs before a cause on another machine. Both were marked `order_uncertain`, and `why` said `unknown`. The window's own time was in order.
 
@@ -11,6 +15,6 @@ State: open
 **Tried.** The cause was traced in the stored window, and reduced to the test, which passes if the third process takes its checkpoint first. No fix was built. One that uses only the window was ruled out on that window's events: a checkpoint's byte counts show which writes it follows, but placing every read of earlier bytes after the checkpoint makes a cycle, since such a reader had already answered.
 What to try next: have `pull` read the logs of the epoch before the run-up, where a connection has no tags, and pair with those too. The same gap then moves to the start of that epoch, which is not listed.
 
-**Test.** `TestKnownIssueACauseThatWasRelayedBeforeACheckpointIsUnordered` in `internal/inspect`
+**Test.** a test that was expected to fail in `internal/query/inspect`
 
 **Cost.** None.

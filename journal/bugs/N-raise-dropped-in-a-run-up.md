@@ -14,7 +14,7 @@ State: fixed
 **Fix.** In a cycle, an edge that rests on stamps now follows those of its causes that are settled. The edge of the event that came first by the shared clock is narrowed first, so on one machine no true cause is left out.
 On one machine, a log's first checkpoint and a run-up's messages to and from a process before its log begins count as crossings to the outside. `pull` takes the plan with 5 s more whenever the two plans disagree on what rises into the window.
 
-**Test.** In `internal/pairing`: `TestARaisePassesThroughALateLogThoughAnEffectHasAnEarlierStamp`, `TestARaisePassesThroughALateLogTwice`, `TestADeliveryRisesWithItsSendThoughAnEffectHasAnEarlierStamp`, `TestARaisedCheckpointPassesThroughALateLog` and `TestACausePassesThroughTheOutsideAndALateLog`. In `internal/inspect`: `TestAnEventDoesNotRiseIntoAWindowForWantOfEarlierLogs`.
+**Test.** In `internal/pairing`: `TestARaisePassesThroughALateLogThoughAnEffectHasAnEarlierStamp`, `TestARaisePassesThroughALateLogTwice`, `TestADeliveryRisesWithItsSendThoughAnEffectHasAnEarlierStamp`, `TestARaisedCheckpointPassesThroughALateLog` and `TestACausePassesThroughTheOutsideAndALateLog`. In `internal/query/inspect`: `TestAnEventDoesNotRiseIntoAWindowForWantOfEarlierLogs`.
 
 **Cost.** Pairing the tester's two windows takes about 50 ms each, as before, and gives 1 % and 6 % more raises. A window that had no raises may now have some, and `pull` then decodes its logs twice more. A window's run-up can be an epoch longer, if a checkpoint would otherwise rise past its start.
 

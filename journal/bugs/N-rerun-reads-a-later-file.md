@@ -8,6 +8,6 @@ State: fixed
 
 **Fix.** The study notes the live run's changes to files and names. A file that the rerun has not changed is answered as it was last seen before them. That is listed; so is a file that was not seen before, a name that may have come or gone by a call of this process or another, and an end of file that something else had moved. Files in `/dev/shm` were taken for devices, and had none of the rules for files; they now have them all.
 
-**Test.** `TestWhatOnlyTheLiveRunDidToAFileIsLeftOutOrListed`, `TestALateAppendGoesWhereTheFileEndedInTheRerun`, `TestAFileThatAnotherProcessWroteOnlyLiveIsListed` and `TestAFileThatAnotherProcessRemovedOnlyLiveIsListed` in `internal/rerun/world`
+**Test.** `TestWhatOnlyTheLiveRunDidToAFileIsLeftOutOrListed`, `TestALateAppendGoesWhereTheFileEndedInTheRerun`, `TestAFileThatAnotherProcessWroteOnlyLiveIsListed` and `TestAFileThatAnotherProcessRemovedOnlyLiveIsListed` in `internal/rerun/simkernel`
 
 **Cost.** 32 bytes of a rerun's memory for each recorded write to a file. Reasoned.

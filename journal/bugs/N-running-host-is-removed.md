@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** A recorder also asks its peers for their reports. One that has listened for under 5 s, and learns of no report, answers that it cannot tell yet, and the command tries again.
 
-**Test.** `TestAHostThatReportsToOneRecorderIsNotRemoved` and `TestARecorderRemovesNoHostBeforeItsAgentCouldReport` in `internal/recorder`
+**Test.** `TestAHostThatReportsToOneRecorderIsNotRemoved` and `TestARecorderRemovesNoHostBeforeItsAgentCouldReport` in `internal/store/recorder`
 
 **Cost.** A removal takes one more round of calls, and waits up to 5 s after all of a cluster's recorders have restarted (reasoned).
 

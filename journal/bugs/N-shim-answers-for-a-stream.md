@@ -9,7 +9,7 @@ Its siblings: a callback that took a short read to mean "empty" hung, so did a r
 **Fix.** `Writable` is always passed on. Each descriptor is watched and woken on its own. Only a TCP `write` or `writev` is shortened to fit, and a call that the driver has shortened is followed by a fresh edge. The kernel is asked whether a socket is empty.
 A peek is left whole, in a rerun too, and `SO_PEEK_OFF` ends a connection's tags.
 **Test.** In `test/conformance`, `TestSocketsAnswerAsInStockGo` with `copiedwrite`, `directsendfile`, `shortwrite`, `wholewrites`, `shortread`, `widepeek`, `peekoffset`, `readmark` and `urgent`.
-`TestAHeldReadIsWokenOnEachDescriptor` in `internal/shim/live`, and `TestAPeekInARerunSeesEachWriteAsItComes` in `internal/rerun/world`.
+`TestAHeldReadIsWokenOnEachDescriptor` in `internal/shim/live`, and `TestAPeekInARerunSeesEachWriteAsItComes` in `internal/rerun/simkernel`.
 **Cost.** One `poll` for each short TCP read from outside, and one `epoll_ctl` for each shortened call. The log has more Wakeups, most of all on Unix streams, where a peer's read makes the writer writable. A peek at several writes names none, and its bytes are stored. No format changed.
 It took turns with its parent on a quiet machine of 32 cores, with `bench fleet -processes 60 -checkpoint-every 10s -epochs 3` on 24 of them and `bench latency -scenarios plain` on the rest.
 In three runs the log went from 31.8–32.2 B a message to 32.6–33.1, and the services' CPU from 7.9–8.5 ms a request to 8.3–9.0. Checkpoints were no larger, though they were by a third in three runs of one epoch, which is not explained.

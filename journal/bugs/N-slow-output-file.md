@@ -6,7 +6,7 @@ State: partly fixed
 **Cause.** Output to a file is recorded before it is written, so that a process killed just then replays exactly what it printed. The standby thread could not take over a call that was already recorded as done.
 **Fix.** The standby watches these writes too (`live/slow_output.go`). If it takes over, and finds the writer asleep in the kernel twice, it amends the record to Pending, and the output is recorded when the job ends. A writer that only lacks a core
 is awaited, so a busy machine changes nothing. Meanwhile other output to that file waits for its turn, and a checkpoint does not ask for the file's offset, which would wait for the same lock.
-The file could then hold a line that no record has, so the agent looks there if the process dies, and records what it finds ([N-kill-during-slow-output](N-kill-during-slow-output.md)). On all cores, each thread makes such a write itself.
+The file could then hold a line that no record has, so the agent looks there if the process dies, and records what it finds ([N-kill-during-slow-output](N-kill-during-slow-output.md)). On all cores, each thread makes such a write itself, a `println` too.
 **Tried.** The process still waits, as it did, for `println`, a panic's text, `RawSyscall`, a goroutine that has a private thread, and any but the main one during `init`. It also waits without `/proc`, under an agent of 0.3, and if the standby got no core for 100 ms.
 The first three cannot park their goroutine; `println` holds the runtime's lock as it writes. The next two cannot be replaced by the standby, which would run Go on the wrong thread.
 Next, for those two: record first, give the write to a worker, and amend the record if it has not ended in a millisecond. That adds two changes of thread to each line.

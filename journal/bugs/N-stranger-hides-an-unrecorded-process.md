@@ -8,6 +8,6 @@ State: fixed
 Between the end of a write lock and the waiting thread's next turn there is an instant with neither. To use it, a stranger would have to let go and lock again ahead of that thread at each of some twenty checks in a row, without one check seeing the lock.
 While the agent was down, a stranger could also erase the only note in a folder that is not on tmpfs, pass for the agent so that a process left no note in `/dev/shm`, or take that note's name first. The agent now gives `unrecorded` a date in the past, which any resizing changes and only its owner can restore. A process that can leave no note in the folder always leaves one in `/dev/shm`, under a random name if need be, and an agent that sees an orphan reads those notes then.
 What a stranger can still do needs the agent to be down, and is on [that bug's page](N-unrecorded-while-the-agent-is-down.md).
-**Test.** `TestAClaimThatAStrangerPreventedIsTakenLater`, `TestAStrangerCannotPassForTheParentOfASuccessor`, `TestAStrangerCannotEraseTheNoteOfAnUnrecordedService`, `TestAStrangerCannotKeepAServiceFromLeavingANote` and `TestANoteThatWasLeftUnderARunningAgentIsNoHoleLater` in `test/conformance`; `TestANoteThatWasErasedWhileTheAgentWasDownIsStillFound` and `TestTheDatesInAnEarlierReleasesFolderAreNoNote` in `internal/hostdir`
+**Test.** `TestAClaimThatAStrangerPreventedIsTakenLater`, `TestAStrangerCannotPassForTheParentOfASuccessor`, `TestAStrangerCannotEraseTheNoteOfAnUnrecordedService`, `TestAStrangerCannotKeepAServiceFromLeavingANote` and `TestANoteThatWasLeftUnderARunningAgentIsNoHoleLater` in `test/conformance`; `TestANoteThatWasErasedWhileTheAgentWasDownIsStillFound` and `TestTheDatesInAnEarlierReleasesFolderAreNoNote` in `internal/host/hostdir`
 **Cost.** Reasoned. While a recorded process has a descendant that was built for recording, each check lists the rings and opens one. A process that seccomp allows no such thread starts up to 1 s late if its claim is prevented. While there is an orphan, each check also lists `/dev/shm`. An agent of 0.3 may make a second hole of a new service's note, when it next restarts. Services must be built again for all but the parent's lock and the date.
 **Checked.** Thirty services that started at once, parents with short and lasting helpers, and a busy parent all sealed and replayed exactly. Under a stranger's write lock, unrecorded services exited, replaced their program and ran helpers with no hang; one that outlived the lock was a hole until it ended, and no longer. The three ways to suppress a note were reproduced, and fixed.

@@ -9,6 +9,6 @@ State: partly fixed
 A successor is also missed if it began under a running or frozen agent, and both took over and ended while that was away. It could leave its note always. That was not done, since every service that has ever started such a helper would then make a hole by ending while its agent restarts, which is the ordinary path.
 A hostile local user [can no longer erase or prevent a note](N-stranger-hides-an-unrecorded-process.md), except by using up the inodes of `/dev/shm`, which leaves a process that cannot reach the folder with none.
 With `--service-users`, a lock does not say whose it is, so a process leaves a note only for one whose label it can read, as the agent does: of its own user, which is not root, and in its own PID namespace. It is not told the list of users.
-**Test.** `TestASuccessorThatComesAndGoesWhileTheAgentIsDownIsAHole`, `TestAServiceThatLeavesNoRingWhileTheAgentIsDownIsAHole` and `TestAServiceThatCannotReachTheFolderWhileTheAgentIsDownIsAHole`, `TestARecordedProcessLeavesANoteForAnUnrecordedCaller` and `TestARecordedProcessLeavesANoteOnlyForAListedUsersSuccessor` in `test/conformance`; for what is left, `TestKnownIssueAnUnrecordedProcessComesAndGoesWhileTheAgentIsDown` in `internal/collect`
+**Test.** `TestASuccessorThatComesAndGoesWhileTheAgentIsDownIsAHole`, `TestAServiceThatLeavesNoRingWhileTheAgentIsDownIsAHole` and `TestAServiceThatCannotReachTheFolderWhileTheAgentIsDownIsAHole`, `TestARecordedProcessLeavesANoteForAnUnrecordedCaller` and `TestARecordedProcessLeavesANoteOnlyForAListedUsersSuccessor` in `test/conformance`; for what is left, `TestKnownIssueAnUnrecordedProcessComesAndGoesWhileTheAgentIsDown` in `internal/host/collect`
 **Cost.** Reasoned: an agent's absence is a hole if a service starts a helper that was built for recording, and ends, within it. Under an agent of 0.4, such a helper always leaves a note, one for each ancestor. And a file with no contents stays in `/dev/shm` for each such user, until the machine restarts. The host folder has a new file, `touched`, and its page two more words; a folder of 0.2 is taken over as it is. A process that reads from outside peers makes one more `fcntl` in each millisecond in which it does, or five while its agent is down.
 **Checked.** `TestAServiceThatCannotReachTheFolderWhileTheAgentIsDownIsAHole` fails on 0.2.0 in both its parts. With a full host folder and 70 unrecorded jobs while the agent was down, sealing resumed 12 times of 12. That `fcntl` took 4 to 8 µs on a machine with 700 such locks (measured).

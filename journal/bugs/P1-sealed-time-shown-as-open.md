@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** The recorder that signs a seal (S6) stores it in every cluster that it can reach.
 
-**Test.** `TestEveryClusterKnowsWhatWasSealed` in `internal/catalog`
+**Test.** `TestEveryClusterKnowsWhatWasSealed` in `internal/store/catalog`
 
 **Cost.** One small write to each cluster for each new seal (reasoned).
 

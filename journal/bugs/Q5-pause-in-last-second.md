@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** A process that acts in the rerun over 0.1 s after its last recorded event is listed as assumed to have been idle. [A later fix](N-rerun-wakes-a-late-pause.md) tells most such pauses from idleness.
 
-**Test.** `TestAPauseInTheLastSecondIsListed` in `internal/rerun/world`
+**Test.** `TestAPauseInTheLastSecondIsListed` in `internal/rerun/simkernel`
 
 **Cost.** None.
 

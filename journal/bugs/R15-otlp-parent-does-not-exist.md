@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** Deliveries' spans are written last, beneath the sender's span if that was exported, and otherwise beneath the service's own.
 
-**Test.** `TestASpanHangsOnlyBeneathOneThatExists` in `internal/export`
+**Test.** `TestASpanHangsOnlyBeneathOneThatExists` in `internal/query/export`
 
 **Cost.** Reasoned: an OTLP export holds its deliveries' spans in memory until it ends.
 

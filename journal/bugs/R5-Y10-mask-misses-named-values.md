@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** One function finds a masked name behind any escapes, base64 or hexadecimal. A value is replaced exactly only where its end is certain. Elsewhere, all that follows the name is hidden. One row of the old test wanted the word after an unquoted value to be kept, which is the bug with `Bearer TOKEN`; it now wants the words before the name, and the next field of the line.
 
-**Test.** `FuzzASecretInAnyEncodingCutAnywhere`, `TestASecretNeverGetsOut` and `TestEncodedBytesThatHoldAMaskedNameAreHidden` in `internal/export/mask`
+**Test.** `FuzzASecretInAnyEncodingCutAnywhere`, `TestASecretNeverGetsOut` and `TestEncodedBytesThatHoldAMaskedNameAreHidden` in `internal/query/export/mask`
 
 **Cost.** Reasoned: more is hidden than the value, and a name now matches as a part of a longer one, such as `old_password`.
 

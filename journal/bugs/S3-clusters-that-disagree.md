@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** A minority never founds a time before its last cut, nor over 40 s after it. A cluster that sees another's cut over 15 s ahead, or that leaps to catch up, records that time in its manifest as a hole; a reader makes the same comparison.
 
-**Test.** `TestTimeInWhichClustersDisagreedIsAHole` in `internal/seal`, `TestAPublisherNotesThatClustersDisagreed` in `internal/catalog`, `TestACutOffClusterDoesNotGuessATimeFarFromItsLastCut` in `internal/fleettime`
+**Test.** `TestTimeInWhichClustersDisagreedIsAHole` in `internal/seal`, `TestAPublisherNotesThatClustersDisagreed` in `internal/store/publisher`, `TestACutOffClusterDoesNotGuessATimeFarFromItsLastCut` in `internal/fleettime`
 
 **Cost.** Sealed time: all of the disagreement, and as long again as the lead (reasoned). See also A3.
 

@@ -1,6 +1,12 @@
 # S4: a new host, or a host with no agent, is silently left out
 
-State: partly fixed
+State: fixed
+
+**Fix in 0.6.** Every peer is recorded, outside or unknown, and an unknown peer keeps the time of its traffic from being sealed ([membership.md](../membership.md)). The host needs no key and no path to Reprise: its address is enough.
+A process that has not enrolled, and is silent, at a public address or behind a named one, cannot be known. A seal claims only the processes that it names.
+**Test.** `TestAHostThatNeverJoinedKeepsItsTrafficFromBeingSealed` in `internal/seal`, and `TestAnUnknownPeerKeepsTimeUnsealedUntilItIsNamed` in `test/fleet`.
+
+## Up to 0.5
 
 **How it showed.** Windows were sealed for 58 s without the services of a host that could reach its peers and not its recorders, and stayed sealed after it had joined.
 **Cause.** The roster held only hosts that had joined. To its peers, an unrecorded service is the same as any outside client.
@@ -19,7 +25,7 @@ The other way to tell would be a mark in its traffic, such as a packet to a comp
 *No agent, in another network namespace, with its own address translated.* If a proxy or masquerading replaces the client's address and port, neither end knows a fact that the other does. The agent sees the same whether the service or a stranger is behind that address. To refuse both is to stop sealing while any such service runs on the machine, which would let one that belongs to another fleet stop this one's.
 *No traffic.* A machine that reaches neither a recorder nor an agent looks like no machine. That includes one whose peers are all at public addresses of other networks, or behind a firewall that blocks the companion ports.
 Narrower gaps could still be closed, by hooks in package `syscall` and a queue that outlasts the service. From another namespace, a service is missed if it ends within 0.1 s or while the agent is down; if it uses a Unix socket; if its server's address is translated, and each of its connections waits over 0.1 s to be accepted or is one among many from its address; or if its traffic with the fleet is only on connections beyond the four a second that it claims for a peer. In one network namespace, a service is missed if it uses sockets that package `net` did not make; on a Unix datagram socket with no connection; or beyond 256 claims. So is one that ends before the next check, if the agent was down, or its queue was full and [no note could be left](N-flood-hides-a-service-with-no-agent.md), or the namespace has over 256 agents, or it had made 32 other claims in that second.
-**Test.** `TestANewHostThatReachesOnlyItsPeersIsAwaited`, `TestAServiceWithNoAgentThatTalksToARecordedOneIsAHole`, `TestAServiceWithNoAgentThatIsKilledUnseenIsAHole`, `TestAServiceWithNoAgentInAnotherNamespaceIsAHole` and `TestTrafficFromARemovedHostIsNotSealed` in `test/fleet`; `TestAClientsEndAloneShowsAStrayOnlyIfItIsNoCoincidence` in `internal/hostdir`; `TestANewHostIsAwaitedOnTheWordOfItsNeighbour` and `TestOnlyTheFleetsOwnDatagramsAreRelayed` in `internal/agent`; `TestADeclaredHostIsAbsentUntilItJoins` and `TestTimeInWhichAHostRanBeforeItJoinedIsPartial` in `internal/seal`; `TestADeclaredHostJoinsWithNoHole`, `TestAHostThatRestartsBeforeItJoinsSaysThatItRanServices` and `TestAHostThatStartsWhileCutOffRecordsItsServices` in `internal/agent`; `TestALateAgentLearnsSinceWhenAServiceHasRun` in `test/conformance`; for what is left, `TestKnownIssueAHostThatNeverJoinedIsLeftOut` in `internal/seal`
+**Test.** `TestANewHostThatReachesOnlyItsPeersIsAwaited`, `TestAServiceWithNoAgentThatTalksToARecordedOneIsAHole`, `TestAServiceWithNoAgentThatIsKilledUnseenIsAHole`, `TestAServiceWithNoAgentInAnotherNamespaceIsAHole` and `TestTrafficFromARemovedHostIsNotSealed` in `test/fleet`; `TestAClientsEndAloneShowsAStrayOnlyIfItIsNoCoincidence` in `internal/host/hostdir`; `TestANewHostIsAwaitedOnTheWordOfItsNeighbour` and `TestOnlyTheFleetsOwnDatagramsAreRelayed` in `internal/host/agent`; `TestADeclaredHostIsAbsentUntilItJoins` and `TestTimeInWhichAHostRanBeforeItJoinedIsPartial` in `internal/seal`; `TestADeclaredHostJoinsWithNoHole`, `TestAHostThatRestartsBeforeItJoinsSaysThatItRanServices` and `TestAHostThatStartsWhileCutOffRecordsItsServices` in `internal/host/agent`; `TestALateAgentLearnsSinceWhenAServiceHasRun` in `test/conformance`; for what is left, `TestKnownIssueAHostThatNeverJoinedIsLeftOut` in `internal/seal`
 **Cost.** All reasoned. The time from a declaration to the host's join is partial for good, as is a declared host's time while it is off. Declarations are lost if all of a cluster's recorders lose their disks. Time that was shown as sealed can become partial, from up to a second before the service began, or 5 s after a restart. `status` reads 30 s of summaries more.
 Protocol, since 0.4: one agent on each machine listens at an abstract Unix socket, and in a fleet of several machines at the first of the `companion_ports`. A local user who takes either first stops that machine from relaying. An agent that has services and cannot join sends up to 512 encrypted datagrams a second. A recorder of 0.3 ignores the notice of a host that it has never known. The first companion port is no longer free for a process. Every agent has one more abstract socket. A service with no agent takes one descriptor, and makes 256 more system calls for each new local address. Its claims [are dated or withdrawn](N-an-old-claim-makes-a-false-hole.md).
 Since 0.5 it also makes up to eight system calls for each of four connections a second with each peer, and holds up to 193 more locks. Each check by an agent takes one more `fcntl`, and two for each such lock on the machine. An agent keeps both ends of its processes' sockets, about 40 bytes each. Sealed time, only on a machine that has such a service: another program is taken for it if it calls a recorded process from the same address and port within 0.2 s (three times in one summary, if that address has over eight connections with the host), or repeats one of its last 64 connections, as may happen in another network with the same addresses. That hole names the service.

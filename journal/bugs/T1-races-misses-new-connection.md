@@ -8,6 +8,6 @@ State: fixed
 
 **Fix.** For gRPC, the order of two deliveries is judged by their whole messages. Doing so for HTTP would invent a race after a streamed reply.
 
-**Test.** `TestAHandshakeDoesNotHideARace` in `internal/inspect`
+**Test.** `TestAHandshakeDoesNotHideARace` in `internal/query/inspect`
 
 **Cost.** None.

@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** Every pair is tried. Over 100,000 pairs it tries only the nearest, and says so. Two tests had the old limit built into what they expected; they now expect every pair.
 
-**Test.** `TestRacesAgreeWithVectorClocks` in `internal/inspect`
+**Test.** `TestRacesAgreeWithVectorClocks` in `internal/query/inspect`
 
 **Cost.** Reasoned: the list is longer, and the work is quadratic in a history's deliveries to one process, up to that bound.
 

@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** A sweep deletes only summaries that it has read, and a pack that keeps an overdue item stays due.
 
-**Test.** `TestWhatWasSparedGoesWhenNobodyAsksAfterIt` and `TestWhatIsOverdueGoesWhateverElseItsPackHolds` in `internal/recorder`
+**Test.** `TestWhatWasSparedGoesWhenNobodyAsksAfterIt` and `TestWhatIsOverdueGoesWhateverElseItsPackHolds` in `internal/store/recorder`
 
 **Cost.** None.
 

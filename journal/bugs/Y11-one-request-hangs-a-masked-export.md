@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** The search for names is one pass over the text, and nothing recurses on what is left of it.
 
-**Test.** `TestMaskingTakesLinearTime` in `internal/export/mask`
+**Test.** `TestMaskingTakesLinearTime` in `internal/query/export/mask`
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** Reprise checks the caller itself, before Delve sees the connection: the other end must be established, held open by a process, and this user's.
 
-**Test.** `TestACallerThatHasClosedItsSocketIsNotServed` in `internal/inspect/debug`
+**Test.** `TestACallerThatHasClosedItsSocketIsNotServed` in `internal/query/debug`
 
 **Cost.** A client that closes or half-closes before it is accepted is not served.
 

@@ -9,7 +9,7 @@ func TestTwoCallersWhoseHandlersComputeGetTwoCores(t *testing.T) {
 	r.env = append(r.env, "GOMAXPROCS=2")
 	r.start("callers", stalls.shimmed.path(t), "callers")
 	r.wait(0)
-	reprise(t, "replay", r.finish().Dir()).expect(t, 3, "outgrew one core")
+	r.hasAllOutput(r.finish(), "outgrew one core")
 }
 
 func TestBackgroundWorkThatWaitsForItselfStaysRecorded(t *testing.T) {

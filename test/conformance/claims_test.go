@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -99,6 +99,9 @@ func removeNotes(t *testing.T, path string) {
 func wantOneSighting(t *testing.T, path string) {
 	t.Helper()
 	awaitNoClaim(t, path) // so only its note can show it
+	var folder unix.Stat_t
+	must(t, unix.Stat(path, &folder))
+	awaitNoClaimUnder(t, abi.InodeKey(folder.Dev, folder.Ino)) // the service may know the folder by another path
 	d := openHost(t, path)
 	if !sighted(t, d) || sighted(t, d) {
 		t.Error("the next agent did not learn of the service just once")
@@ -124,7 +127,7 @@ func TestARecordedServiceMayCloseAllDescriptorsOrPickLowOnes(t *testing.T) {
 				r.shell("exec env "+script, build.path(t)).expect(t, 0)
 			}
 			if w := r.finish(); name == "close_range" { // which is not modelled
-				wantHole(t, w, name)
+				wantFallback(t, w, name, false)
 			} else if len(w.Holes) > 0 || len(replay(t, w.Dir())) != 1 {
 				t.Errorf("it was not recorded: the holes are %v", w.Holes)
 			}
@@ -156,7 +159,7 @@ func TestCloseRangePassesOverTheDriversDescriptors(t *testing.T) {
 	if standard, own := 3, 7; len(left) < standard+own { // its folder, ring and claim, an epoll set and three sources of events
 		t.Errorf("only descriptors %v are left", left)
 	}
-	wantHole(t, r.finish(), "close_range")
+	wantFallback(t, r.finish(), "close_range", false)
 }
 
 func TestTheSuccessorOfAnUnrecordedServiceIsAHoleWithNoEnvironment(t *testing.T) {

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"reprise.dev/reprise/test/needs"
 )
 
 var hosts atomic.Int32
@@ -39,6 +41,7 @@ func serveUntilReady(t *testing.T, server *exec.Cmd, probe ...string) {
 const redisPort, postgresPort = "16379", "15432"
 
 func startRedis(t *testing.T) string {
+	needs.Programs(t)
 	host := ownHost()
 	server := command(t, "redis-server", "--bind", host, "--port", redisPort,
 		"--dir", t.TempDir(), "--save", "", "--loglevel", "warning")
@@ -47,6 +50,7 @@ func startRedis(t *testing.T) string {
 }
 
 func startPostgres(t *testing.T) string {
+	needs.Programs(t)
 	installed, _ := filepath.Glob("/usr/lib/postgresql/*/bin") // the pattern is good
 	if len(installed) == 0 {
 		t.Fatal("PostgreSQL is not installed; .ci/run installs the packages that the tests need")

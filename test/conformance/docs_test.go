@@ -10,7 +10,7 @@ import (
 )
 
 var (
-	row   = regexp.MustCompile(`(?m)^\|.*\| (exact|hole|refused) \|(.*)\|$`)
+	row   = regexp.MustCompile(`(?m)^\|.*\| (exact|messages|hole|refused) \|(.*)\|$`)
 	quote = regexp.MustCompile("`([^`]+)`")
 )
 
@@ -19,8 +19,8 @@ var (
 func TestTheDocumentedTableIsTrue(t *testing.T) {
 	outcomes := map[string]string{}
 	for _, p := range programs {
-		if outcomes[p.name] = "exact"; p.hole != "" {
-			outcomes[p.name] = "hole"
+		if outcomes[p.name] = "exact"; p.cause != "" {
+			outcomes[p.name] = "messages"
 		}
 	}
 	page, tests, documented := read(t, "../../docs/exactness.md"), allTests(t), map[string]bool{}

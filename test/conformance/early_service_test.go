@@ -1,47 +1,93 @@
 package conformance
 
 import (
-	"fmt"
+	"bufio"
+	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// No seal awaits a host until its first agent has joined, so a service that ran sooner would be left out.
-func TestAServiceThatStartsJustBeforeItsFirstAgentIsRecordedFromItsStart(t *testing.T) {
+func TestAServiceThatStartsBeforeItsAgentIsMissingUntilItHasARing(t *testing.T) {
 	t.Parallel()
-	dir := t.TempDir()
-	path := filepath.Join(dir, "host")
+	path := filepath.Join(t.TempDir(), "host")
 	removeNotes(t, path)
-	out, err := os.Create(filepath.Join(dir, "out"))
+	c := command(t, plain.shimmed.path(t), "-for", "1h", "timers")
+	c.Env = []string{abi.EnvHost + "=" + path}
+	out, err := c.StdoutPipe()
 	must(t, err)
-	defer out.Close()
-	c := command(t, plain.shimmed.path(t), "closer")
-	c.Env, c.Stdout, c.Stderr = []string{abi.EnvHost + "=" + path}, out, out
 	must(t, c.Start())
-	for start := time.Now(); ; time.Sleep(time.Millisecond) {
-		if said := read(t, out.Name()); said != "" || time.Since(start) > patience {
-			t.Fatalf("the service did not wait for its agent: %s", said)
+	defer func() { _, _ = c.Process.Kill(), c.Wait() }()
+	lines := bufio.NewScanner(out)
+	if !lines.Scan() {
+		t.Fatal("the service did not run")
+	}
+	go func() {
+		for lines.Scan() {
+			continue
 		}
-		if strings.HasPrefix(read(t, fmt.Sprintf("/proc/%d/syscall", c.Process.Pid)), fmt.Sprint(unix.SYS_NANOSLEEP, " ")) {
-			break
+	}()
+
+	d, err := hostdir.Open(path, hostdir.Config{Name: path})
+	must(t, err)
+	defer d.Close()
+	if !sighted(t, d) {
+		t.Error("the agent did not notice the service")
+	}
+	for start := time.Now(); sighted(t, d); time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > patience {
+			t.Fatal("the service is still not recorded")
 		}
 	}
-	must(t, c.Process.Signal(syscall.SIGSTOP)) // it counts its sleeps, so a slow test does not use up its patience
-	d := openHost(t, path)
-	must(t, c.Process.Signal(syscall.SIGCONT))
-	must(t, c.Wait())
+	if rings, _, err := d.List(); len(rings) != 1 {
+		t.Errorf("there are %d rings: %v", len(rings), err)
+	}
+}
 
-	rings, _, err := d.List()
+// startWithItsWriterHeld starts an endless program, and returns once it has printed. Its first image's writer is held where
+// it copies the binary, by the lock that another process of it would hold.
+func startWithItsWriterHeld(t *testing.T) (r *recording, writer int, release func()) {
+	var copied string
+	t.Run("to learn the copy's name", func(t *testing.T) {
+		ring := startEndless(t, "timers", allowed).ring()
+		copied = unix.ByteSliceToString(ring.Binary[:])
+	})
+	r = record(t, usual)
+	lock, err := os.Create(filepath.Join(r.host, "binaries", "."+copied))
 	must(t, err)
-	if said := read(t, out.Name()); len(rings) != 1 || sighted(t, d) || strings.Contains(said, "reprise:") {
-		t.Errorf("the service was not recorded: it left %d rings, and said %q", len(rings), said)
+	must(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
+	r.start("timers", plain.shimmed.path(t), "-for", "1h", "timers")
+	r.awaitLines("timers", 1)
+	r.until("its writer waits for the lock", func() bool {
+		writer = childInFlock(r.processes["timers"].Process.Pid)
+		return writer != 0
+	})
+	return r, writer, func() { must(t, errors.Join(unix.Flock(int(lock.Fd()), unix.LOCK_UN), lock.Close())) }
+}
+
+func TestAServiceRunsWhileItsFirstImageIsWritten(t *testing.T) {
+	t.Parallel()
+	r, _, release := startWithItsWriterHeld(t)
+	r.end("timers", syscall.SIGKILL)
+	release()
+	r.checksAndReplays(r.finish())
+}
+
+// As a control group's kill would have it.
+func TestAServiceThatIsKilledWithItsFirstWriterIsRefused(t *testing.T) {
+	t.Parallel()
+	r, writer, release := startWithItsWriterHeld(t)
+	r.end("timers", syscall.SIGKILL)
+	must(t, syscall.Kill(writer, syscall.SIGKILL))
+	release()
+	if w := r.finishIfBegun(); w != nil && len(w.Holes) == 0 {
+		t.Errorf("its events cannot be replayed, and record said %q", &r.said)
 	}
 }

@@ -17,7 +17,7 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// A program is one behaviour that must replay, or make a hole.
+// A program is one behaviour that must replay, or fall back to the messages level.
 type program struct {
 	name   string
 	from   *collection
@@ -25,7 +25,7 @@ type program struct {
 	racy   bool                    // it takes part in the soak
 	status int                     // how it ends: an exit code, or a negated signal
 	needs  func(*testing.T) string // starts a database, and returns the variable that names it
-	hole   string                  // a word that the cause of its hole must hold
+	cause  string                  // a word in the reason why it falls back to the messages level
 }
 
 var programs = []program{
@@ -110,8 +110,8 @@ var programs = []program{
 	{name: "lastwrite", from: borrowed, needs: startPostgres},
 	{name: "redis", from: borrowed, needs: startRedis},
 
-	{name: "sharedmap", from: plain, hole: "mapping"},
-	{name: "unmodelled", from: plain, hole: "system call sched_rr_get_interval is not modelled"},
+	{name: "sharedmap", from: plain, cause: "mapping"},
+	{name: "unmodelled", from: plain, cause: "system call sched_rr_get_interval is not modelled"},
 }
 
 func named(name string) program {
@@ -174,7 +174,7 @@ func regenerates(t *testing.T, w *window.Window, p *window.Process) bool {
 }
 
 func TestExact(t *testing.T) {
-	each(t, func(p program) bool { return p.hole == "" }, func(t *testing.T, p program) {
+	each(t, func(p program) bool { return p.cause == "" }, func(t *testing.T, p program) {
 		r, w := p.record(t, usual, "")
 		r.replays(w, p.roles()...)
 		r.replaysFromMidRun(w, p.roles()...)
@@ -202,31 +202,6 @@ func TestExactWithAnOutsidePeer(t *testing.T) {
 			})
 		}
 	})
-}
-
-func TestHoles(t *testing.T) {
-	each(t, func(p program) bool { return p.hole != "" }, func(t *testing.T, p program) {
-		r, w := p.record(t, pace{length: 2 * usual.length, epoch: usual.epoch}, "")
-		if !strings.Contains(read(t, r.in(p.name+".out")), "done it") {
-			t.Fatal("the program never came to what makes its hole")
-		}
-		r.recoversFromHole(w, p.name, p.hole)
-	})
-}
-
-// recoversFromHole requires a hole that names its cause, that replay refuses the window for it,
-// and that all which follows the hole replays.
-func (r *recording) recoversFromHole(w *window.Window, name, cause string) {
-	r.t.Helper()
-	if len(w.Holes) == 0 || !strings.Contains(w.Holes[0].Cause, cause) {
-		r.t.Fatalf("want a hole that names %q, got %v", cause, w.Holes)
-	}
-	reprise(r.t, "replay", w.Dir()).expect(r.t, 3, cause)
-	r.compare(rewritten(r.t, w, func(m *window.Manifest) {
-		p, end := m.Processes[0], m.Holes[len(m.Holes)-1].Last
-		p.Segments = slices.DeleteFunc(p.Segments, func(s *window.Segment) bool { return s.First <= end })
-		m.Holes = nil
-	}), []string{name}, strings.HasSuffix)
 }
 
 // With nothing draining its ring, a service must carry on and lose events, and not wait.

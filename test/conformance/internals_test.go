@@ -18,8 +18,7 @@ func TestOnAllCoresTheRuntimeDropsWhatOnlyAReplayNeeds(t *testing.T) {
 	got := probe{name: "internals", env: "GOMAXPROCS=4"}.run(t, r.env, path, func() bool { return true })
 	const want = `one core: own stream true oblet 8192
 all cores: own stream false oblet 131072
-a write to a mapped file is made 2 times, and seen true
-two faults past the end are retried: true true
+a write to a mapped file is made 1 times, and seen true
 `
 	if got != want {
 		t.Errorf("it printed\n%s", got)

@@ -4,12 +4,8 @@ package conformance
 
 import "testing"
 
-func TestKnownIssueAFirstListenWaits(t *testing.T) {
-	for _, program := range []string{"firstlisten", "firstbind"} {
-		t.Run(program, func(t *testing.T) {
-			if took, _ := startAmongMachines(t, program); took >= spread {
-				t.Errorf("it took %v", took)
-			}
-		})
+func TestKnownIssueAFirstBindWaits(t *testing.T) {
+	if took, _ := startAmongMachines(t, "firstbind", spread); took >= spread {
+		t.Errorf("it took %v", took)
 	}
 }

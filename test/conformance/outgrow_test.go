@@ -11,12 +11,11 @@ import (
 	"unsafe"
 
 	"reprise.dev/reprise/internal/shim/abi"
-	"reprise.dev/reprise/internal/window"
 )
 
 // Whether a process outgrows its core depends on the machine, so these are drilled: each takes all
-// cores and gives them back several times, in the midst of its work. It must stay sane, and what
-// it does afterwards must replay.
+// cores and gives them back several times, in the midst of its work. It must stay sane, its
+// output must all be there, and what it does on one core must replay.
 func TestOutgrowingAndRecordingAgain(t *testing.T) {
 	drilled := []string{"mutexes", "timers", "spins", "collector", "wal", "exec", "crowd", "http2", "grpc", "lockosthread", "mmap", "bbolt"}
 	each(t, func(p program) bool { return slices.Contains(drilled, p.name) }, func(t *testing.T, p program) {
@@ -24,9 +23,9 @@ func TestOutgrowingAndRecordingAgain(t *testing.T) {
 		r := record(t, pace{length: time.Hour, epoch: usual.epoch / 2}, "--outgrow-after=-50ms")
 		r.env = append(r.env, "GOMAXPROCS=4")
 		p.launch(r.stage, "")
-		r.awaitChanges(8, func(ring *abi.Ring) int64 { return ring.LostSince })
+		r.awaitChanges(4, func(ring *abi.Ring) int64 { return ring.Spreads })
 		r.endDrill()
-		// The first round ends every process's last hole. Only what follows the latest of those is replayed.
+		// The first round ends every process's last stretch at the messages level.
 		for range 2 {
 			r.awaitChanges(4, func(ring *abi.Ring) int64 { return ring.Checkpoints })
 		}
@@ -35,15 +34,10 @@ func TestOutgrowingAndRecordingAgain(t *testing.T) {
 		}
 
 		w := r.finish()
-		reprise(t, "replay", w.Dir()).expect(t, 3, "outgrew one core")
-		for i, again := range replay(t, rewritten(t, w, dropEpochsWithHoles).Dir()) {
-			if again.Verified == 0 || !strings.Contains(read(t, r.in(again.Name+".out")), butLastLine(again.stdout)) {
-				t.Errorf("process %d matched %d checkpoints, or printed what it did not live; the holes are %+v", i, again.Verified, w.Holes)
-				for _, p := range w.Processes {
-					for _, s := range p.Segments {
-						t.Logf("%s has events %d to %d in epoch %d", p.Name, s.First, s.Last, s.Epoch)
-					}
-				}
+		wantFallback(t, w, "outgrew one core", false)
+		for _, again := range replayAtAnyLevel(t, w.Dir()) {
+			if live := read(t, r.in(again.Name+".out")); again.Verified == 0 || !strings.HasPrefix(live, butLastLine(again.stdout)) || !strings.HasPrefix(again.stdout, butLastLine(live)) {
+				t.Errorf("%s matched %d checkpoints, and printed %d bytes live and %d in replay", again.Name, again.Verified, len(live), len(again.stdout))
 			}
 		}
 	})
@@ -51,21 +45,6 @@ func TestOutgrowingAndRecordingAgain(t *testing.T) {
 
 func butLastLine(text string) string {
 	return text[:strings.LastIndex(strings.TrimSuffix(text, "\n"), "\n")+1]
-}
-
-func dropEpochsWithHoles(m *window.Manifest) {
-	var last int64
-	for _, p := range m.Processes {
-		for i, s := range p.Segments[1:] {
-			if s.First > p.Segments[i].Last+1 {
-				last = max(last, s.Epoch)
-			}
-		}
-	}
-	for _, p := range m.Processes {
-		p.Segments = slices.DeleteFunc(p.Segments, func(s *window.Segment) bool { return s.Epoch <= last })
-	}
-	m.Holes = nil
 }
 
 // awaitChanges waits until a word in the ring of every process has changed n times.

@@ -33,5 +33,5 @@ func TestAMappingOnAnOverlayShowsStoresThatIgnoreTheLock(t *testing.T) {
 		t.Skip("no overlay: ", err)
 	}
 	defer func() { must(t, unix.Unmount(merged, unix.MNT_DETACH)) }()
-	probe{name: "mapped-stored-again", hole: "mapping", lasting: true, env: "DISK=" + merged}.try(t, probes.stock.path(t), probes.shimmed.path(t))
+	probe{name: "mapped-stored-again", fallback: "mapping", lasting: true, env: "DISK=" + merged}.try(t, probes.stock.path(t), probes.shimmed.path(t))
 }

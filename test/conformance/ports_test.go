@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 

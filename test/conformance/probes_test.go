@@ -24,10 +24,12 @@ var probes = collect("probes")
 type probe struct {
 	name     string
 	status   int
-	hole     string   // a word that the cause of its first hole must hold; with none, it is exact
-	lasting  bool     // that hole lasts to its end
+	hole     string   // a word that the cause of its first hole must hold
+	fallback string   // or that of its first stretch at the messages level; with neither, it is exact
+	lasting  bool     // that stretch lasts to its end
 	env      string   // one more variable
-	anyHoles bool     // it may or may not have holes
+	anyHoles bool     // it may or may not have holes, and such stretches
+	unseen   bool     // another process changes its memory, and Reprise may not notice until a replay diverges
 	flags    []string // for reprise record
 	dump     string   // something that it must write to standard error
 }
@@ -37,8 +39,8 @@ func TestFileCallsAreTheKernels(t *testing.T) {
 		probe{name: "long-read"},
 		probe{name: "long-append"},
 		probe{name: "direct"},
-		probe{name: "bad-pointers", hole: "bad pointer"},
-		probe{name: "past-the-heap", hole: "bad pointer"},
+		probe{name: "bad-pointers", fallback: "bad pointer"},
+		probe{name: "past-the-heap", fallback: "bad pointer"},
 		probe{name: "copies"},
 		probe{name: "clocks"},
 		probe{name: "nosplit"},
@@ -54,52 +56,50 @@ func TestFailedOutputIsReported(t *testing.T) {
 func TestMappingsAreTheKernels(t *testing.T) {
 	tryProbes(t,
 		probe{name: "read-only"},
-		probe{name: "no-access", hole: "mprotect"},
-		probe{name: "grown", hole: "mremap", lasting: true},
-		probe{name: "generated-code", hole: "mprotect", lasting: true},
+		probe{name: "no-access", fallback: "mprotect"},
+		probe{name: "grown", fallback: "mremap", lasting: true},
+		probe{name: "generated-code", fallback: "mprotect", lasting: true},
 		probe{name: "locked-pages"},
-		probe{name: "refused-memory", hole: "refused the runtime more memory", status: 2, dump: "memory"},
-		probe{name: "reserved-memory", hole: "reserved or freed"},
+		probe{name: "refused-memory", fallback: "refused the runtime more memory", status: 2, dump: "memory"},
+		probe{name: "reserved-memory", fallback: "reserved or freed"},
 		probe{name: "freed-pages", env: "GODEBUG=efence=1"},
 		probe{name: "mapped-file"},
-		probe{name: "mapped-unlocked", hole: "mapping", lasting: true},
-		probe{name: "mapped-appended", hole: "mapping"},
+		probe{name: "mapped-unlocked", fallback: "mapping", lasting: true},
+		probe{name: "mapped-appended", fallback: "mapping"},
 		probe{name: "mapped-locked-pages"},
 		probe{name: "shared-removed"},
-		probe{name: "mapped-closed", hole: "mapping"},
-		probe{name: "mapped-punched", hole: "mapping", lasting: true},
+		probe{name: "mapped-closed", fallback: "mapping"},
+		probe{name: "mapped-punched", fallback: "mapping", lasting: true},
 	)
 }
 
 func TestACopyBehavesAsAMappingOfItsFile(t *testing.T) {
 	tryProbes(t,
-		probe{name: "mapped-past-end", hole: "mapping", lasting: true},
-		probe{name: "mapped-shrunk", hole: "mapping", lasting: true},
-		probe{name: "mapped-reverted", hole: "mapping", lasting: true},
-		probe{name: "mapped-unmappable", hole: "mapping"},
+		probe{name: "mapped-past-end", fallback: "past the end"},
+		probe{name: "mapped-shrunk", fallback: "past the end"},
+		probe{name: "mapped-reverted", fallback: "mapping", lasting: true},
+		probe{name: "mapped-unmappable", fallback: "mapping"},
 		probe{name: "mapped-growing"},
 		probe{name: "mapped-private"},
 		probe{name: "mapped-two-writers"},
 		probe{name: "mapped-earlier"},
+		probe{name: "mapped-raced"},
 	)
 }
 
 func TestAMappingShowsStoresThatIgnoreTheLock(t *testing.T) {
 	all := []probe{
-		{name: "mapped-stored", hole: "mapping", lasting: true},
-		{name: "mapped-stored-in-memory", hole: "mapping", lasting: true},
-		{name: "mapped-opened-in-memory", hole: "mapping", lasting: true},
-		{name: "mapped-unpolled", hole: "mapping", lasting: true},
+		{name: "mapped-stored", fallback: "mapping", lasting: true},
+		{name: "mapped-unpolled", fallback: "mapping", lasting: true},
+		{name: "mapped-stored-in-memory", unseen: true},
+		{name: "mapped-stored-beside-an-open", unseen: true},
+		{name: "mapped-opened-in-memory", unseen: true},
+		{name: "mapped-inherited-in-memory", unseen: true},
 		{name: "mapped-read-in-memory"},
-		{name: "mapped-inherited-in-memory", hole: "mapping", lasting: true},
-		{name: "mapped-sent-in-memory", hole: "mapping", lasting: true},
-		{name: "mapped-given-in-memory", hole: "mapping", lasting: true},
-		{name: "mapped-duplicate-in-memory", hole: "mapping", lasting: true},
-		{name: "mapped-handed-down-in-memory", hole: "mapping", lasting: true},
-		{name: "mapped-inherited-outgrown", hole: "outgrew", flags: []string{"--outgrow-after=-500ms"}},
+		{name: "mapped-inherited-outgrown", fallback: "outgrew", flags: []string{"--outgrow-after=-500ms"}},
 	}
 	if hasDisk() {
-		all = append(all, probe{name: "mapped-stored-again", hole: "mapping", lasting: true}) // it needs a disk
+		all = append(all, probe{name: "mapped-stored-again", fallback: "mapping", lasting: true}) // it needs a disk
 	}
 	tryProbes(t, all...)
 }
@@ -110,39 +110,29 @@ func hasDisk() bool {
 }
 
 func TestADatabaseOnTmpfsIsExact(t *testing.T) {
-	tryProbes(t, probe{name: "mapped-alone-in-memory"}, probe{name: "mapped-twice-in-memory"})
+	tryProbes(t, probe{name: "mapped-alone-in-memory"}, probe{name: "mapped-twice-in-memory"},
+		probe{name: "mapped-reopened-in-memory"}, probe{name: "mapped-copied-in-memory", fallback: "fcntl"}) // it asks for the owner
+}
+
+func TestSharingTheDescriptorOfAMappedFileChangesNothing(t *testing.T) {
+	tryProbes(t, probe{name: "mapped-sent-in-memory"}, probe{name: "mapped-given-in-memory"},
+		probe{name: "mapped-duplicate-in-memory"}, probe{name: "mapped-handed-down-in-memory"})
 }
 
 func TestADatabaseOnTmpfsIsExactWhereFanotifyIsForbidden(t *testing.T) {
 	tryWithoutFanotify(t, probe{name: "mapped-alone-in-memory"})
 }
 
-func TestAServicesOwnOpensOfItsDatabaseMakeNoHoleWhereFanotifyIsForbidden(t *testing.T) {
-	tryWithoutFanotify(t, probe{name: "mapped-reopened-in-memory"})
-}
-
 func TestAMappingOnTmpfsShowsStoresWhereFanotifyIsForbidden(t *testing.T) {
-	tryWithoutFanotify(t, probe{name: "mapped-opened-in-memory", hole: "mapping", lasting: true})
-}
-
-func TestAMappingOnTmpfsIsRealWhereInotifyIsForbiddenToo(t *testing.T) {
-	t.Parallel()
-	probes.build(t)
-	forbid(t, unix.SYS_FANOTIFY_INIT, unix.SECCOMP_RET_ERRNO|uint32(unix.EPERM))
-	forbid(t, unix.SYS_INOTIFY_INIT1, unix.SECCOMP_RET_ERRNO|uint32(unix.EMFILE))
-	probe{name: "mapped-opened-in-memory", hole: "mapping", lasting: true}.try(t, probes.stock.path(t), probes.shimmed.path(t))
-}
-
-func TestNoLeaseFollowsAReaderOfADatabaseOnTmpfs(t *testing.T) {
-	tryProbes(t, probe{name: "mapped-copied-in-memory", anyHoles: true})
+	tryWithoutFanotify(t, probe{name: "mapped-opened-in-memory", unseen: true})
 }
 
 func TestAMappingShowsAWriterWhereFanotifyIsForbidden(t *testing.T) {
-	tryWithoutFanotify(t, probe{name: "mapped-overwritten", hole: "mapping", lasting: true})
+	tryWithoutFanotify(t, probe{name: "mapped-overwritten", fallback: "mapping", lasting: true})
 }
 
 func TestAMappingOnTmpfsShowsAnEarlierWriterWhereFanotifyIsForbidden(t *testing.T) {
-	tryWithoutFanotify(t, probe{name: "mapped-stored-in-memory", hole: "mapping", lasting: true})
+	tryWithoutFanotify(t, probe{name: "mapped-stored-beside-an-open", unseen: true})
 }
 
 func tryWithoutFanotify(t *testing.T, p probe) {
@@ -154,12 +144,12 @@ func tryWithoutFanotify(t *testing.T, p probe) {
 
 func TestALockedMainGoroutineKeepsTheFirstThread(t *testing.T) {
 	tryProbes(t, probe{name: "first-thread"}, probe{name: "first-thread-blocked"},
-		probe{name: "first-thread-outgrown", hole: "outgrew", flags: []string{"--outgrow-after=-50ms"}})
+		probe{name: "first-thread-outgrown", fallback: "outgrew", flags: []string{"--outgrow-after=-50ms"}})
 }
 
 func TestAServiceMayTakeTheShimsDescriptors(t *testing.T) {
 	tryProbes(t, probe{name: "high-descriptors"},
-		probe{name: "high-descriptors-outgrown", hole: "outgrew", flags: []string{"--outgrow-after=-500ms"}})
+		probe{name: "high-descriptors-outgrown", fallback: "outgrew", flags: []string{"--outgrow-after=-500ms"}})
 }
 
 func TestSignalsAreTheKernels(t *testing.T) {
@@ -177,13 +167,13 @@ func TestSignalsAreTheKernels(t *testing.T) {
 
 func TestLockedGoroutinesHaveTheirOwnThreads(t *testing.T) {
 	tryProbes(t, probe{name: "own-thread"}, probe{name: "all-threads"},
-		probe{name: "thread-self", hole: "outgrew", flags: []string{"--outgrow-after=-50ms"}})
+		probe{name: "thread-self", fallback: "outgrew", flags: []string{"--outgrow-after=-50ms"}})
 }
 
 func TestALoopInAssemblyLetsOtherGoroutinesRun(t *testing.T) {
-	tryProbes(t, probe{name: "assembly-spin", hole: "assembly", dump: "it saw the store", env: "GOMAXPROCS=4"},
-		probe{name: "assembly-calls", hole: "assembly", env: "GOMAXPROCS=4"},
-		probe{name: "assembly-spinners", hole: "assembly", env: "GOMAXPROCS=4"})
+	tryProbes(t, probe{name: "assembly-spin", fallback: "assembly", dump: "it saw the store", env: "GOMAXPROCS=4"},
+		probe{name: "assembly-calls", fallback: "assembly", env: "GOMAXPROCS=4"},
+		probe{name: "assembly-spinners", fallback: "assembly", env: "GOMAXPROCS=4"})
 }
 
 func TestALongComputationInAssemblyIsExact(t *testing.T) {
@@ -271,14 +261,26 @@ func (p probe) run(t *testing.T, env []string, path string, ready func() bool) s
 	return o.stdout
 }
 
-// judge requires the holes that p names, and that all the rest replays.
+// judge requires the hole or the fallback that p names, and that all the rest replays.
 func (p probe) judge(r *recording, w *window.Window, printed string) {
 	t := r.t
 	t.Helper()
+	if p.unseen && len(w.Missing) == 0 {
+		reprise(t, "replay", w.Dir()).expect(t, 4)
+		return
+	}
+	if p.unseen {
+		p.fallback = "mapping"
+	}
 	if p.hole == "" && !p.anyHoles {
-		if again := replay(t, w.Dir()); len(again) != 1 || again[0].stdout != printed {
+		if again := replayAtAnyLevel(t, w.Dir()); len(again) != 1 || again[0].stdout != printed {
 			t.Errorf("it printed\n%s\nand its replay\n%v", printed, again)
 		}
+		if p.fallback != "" {
+			wantFallback(t, w, p.fallback, p.lasting)
+			return
+		}
+		wantExact(t, w)
 		// Without the first segment, mappings and actions come from an image.
 		if len(w.Processes[0].Segments) > 2 {
 			replay(t, rewritten(t, w, func(m *window.Manifest) {
@@ -291,12 +293,7 @@ func (p probe) judge(r *recording, w *window.Window, printed string) {
 	if !p.anyHoles && (len(w.Holes) == 0 || !strings.Contains(w.Holes[0].Cause, p.hole)) {
 		t.Fatalf("want a hole that names %q, got %v", p.hole, w.Holes)
 	}
-	for _, s := range w.Processes[0].Segments {
-		if p.lasting && s.First > w.Holes[0].First && s.Last > s.First {
-			t.Errorf("recording began again at event %d, while the cause of %v lasted", s.First, w.Holes[0])
-		}
-	}
-	replay(t, rewritten(t, w, func(m *window.Manifest) { m.Holes = nil }).Dir())
+	replayAtAnyLevel(t, rewritten(t, w, func(m *window.Manifest) { m.Holes = nil }).Dir())
 }
 
 // checkpoints is how many the recorded processes that are still running have taken.

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
@@ -168,7 +169,21 @@ type replayed struct {
 	stdout, stderr string
 }
 
+// replay requires that a window replays, and has nothing at the messages level.
 func replay(t *testing.T, dir string) []replayed {
+	t.Helper()
+	wantExact(t, windowtest.Open(t, dir))
+	return replayAtAnyLevel(t, dir)
+}
+
+func wantExact(t *testing.T, w *window.Window) {
+	t.Helper()
+	if i := slices.IndexFunc(w.Missing, func(g window.Gap) bool { return g.Level == format.LevelMessages }); i >= 0 {
+		t.Fatalf("the window lacks %v", w.Missing[i])
+	}
+}
+
+func replayAtAnyLevel(t *testing.T, dir string) []replayed {
 	t.Helper()
 	logs := t.TempDir()
 	var report struct{ Processes []replayed }

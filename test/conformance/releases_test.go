@@ -11,20 +11,15 @@ import (
 //
 //	reprise build -trimpath -ldflags='-s -w' -o /tmp/kept ./testdata/kept
 //	cd /tmp && env -i reprise record -o VERSION --checkpoint-every 300ms -- ./kept 2>VERSION.err
-func TestWindowsOfEarlierReleasesReplayOrAreRefusedClearly(t *testing.T) {
+func TestWindowsOfEarlierReleasesReplay(t *testing.T) {
 	t.Parallel()
 	outputs, err := filepath.Glob("testdata/releases/*.err")
 	if err != nil || len(outputs) == 0 {
 		t.Fatal("no window is kept:", err)
 	}
-	current := strings.Fields(reprise(t, "--version").expect(t, 0).stdout)[2]
 	for _, output := range outputs {
 		w, logs := strings.TrimSuffix(output, ".err"), t.TempDir()
 		o := reprise(t, "replay", w, "--logs", logs)
-		if filepath.Base(w) != current && o.code == 1 {
-			o.expect(t, 1, "written by another version of Reprise")
-			continue
-		}
 		reprise(t, "check", w).expect(t, 0)
 		if o.code == 1 && strings.Contains(o.stderr, "processor lacks") { // it is older than the one that recorded
 			continue

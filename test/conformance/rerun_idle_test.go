@@ -33,10 +33,16 @@ func TestRerunWakesAnIdleServerAndListsTheRequestThatWaited(t *testing.T) {
 		_, err = replies.ReadString('\n')
 		must(t, err)
 	}
-	for stat := fmt.Sprintf("/proc/%d/stat", r.processes["idle"].Process.Pid); !strings.Contains(read(t, stat), ") S "); {
-		time.Sleep(time.Millisecond)
+	// A process that is ready to run at the window's end, and gets no core, is truly paused there.
+	sleeps := func() bool {
+		return strings.Contains(read(t, fmt.Sprintf("/proc/%d/stat", r.processes["idle"].Process.Pid)), ") S ")
 	}
-	time.Sleep(time.Second) // the silence itself
+	for silent := false; !silent; silent = sleeps() {
+		for !sleeps() {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(time.Second) // the silence itself
+	}
 	w := r.finish()
 	must(t, r.processes["idle"].Process.Kill())
 

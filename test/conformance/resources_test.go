@@ -115,7 +115,7 @@ func TestTheHeapKeepsNearItsLimit(t *testing.T) {
 	}
 }
 
-// With a whole core that takes 0.2 s of queueing, and with less, 2 s.
+// With a whole core that takes 0.2 s of queueing, and with less, 4 s.
 func TestAFixedPoolOutgrowsItsCore(t *testing.T) {
 	t.Parallel()
 	stalls.build(t)
@@ -123,7 +123,7 @@ func TestAFixedPoolOutgrowsItsCore(t *testing.T) {
 	r.env = append(r.env, "GOMAXPROCS=2")
 	r.start("pool", stalls.shimmed.path(t), "pool")
 	r.wait(0)
-	reprise(t, "replay", r.finish().Dir()).expect(t, 3, "outgrew one core")
+	r.hasAllOutput(r.finish(), "outgrew one core")
 }
 
 func TestALargeProcessStartsChildrenWithoutCopyingItsMemory(t *testing.T) {

@@ -50,7 +50,7 @@ func TestLockedGoroutinesHaveTheirOwnIdentities(t *testing.T) {
 }
 
 func TestAMappingShowsAWriterThatIgnoresTheLock(t *testing.T) {
-	tryProbes(t, probe{name: "mapped-overwritten", hole: "mapping", lasting: true})
+	tryProbes(t, probe{name: "mapped-overwritten", fallback: "mapping", lasting: true})
 }
 
 // In a container the host folder may have another path than the agent's.

@@ -82,13 +82,14 @@ func leaseOn(t *testing.T, path string) *os.File {
 	return file
 }
 
-// Leases and message queues are not modelled, so these make holes.
+// Leases and message queues are not modelled, so these fall back.
 func TestAnUnmodelledWaitHoldsUpOnlyItsGoroutine(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"semaphore", "leases"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			reprise(t, "replay", bothWays(t, name, 0, nil).finish().Dir()).expect(t, 3, "is not modelled")
+			r := bothWays(t, name, 0, nil)
+			r.hasAllOutput(r.finish(), "is not modelled")
 		})
 		t.Run(name+" on all cores", func(t *testing.T) {
 			t.Parallel()

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise.dev/reprise/internal/hostdir"
+	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -239,10 +239,16 @@ func TestAServiceThatLeavesNoRingWhileTheAgentIsDownIsAHole(t *testing.T) {
 }
 
 // awaitNoClaim waits until the kernel has released the claims of processes that have ended, which it may do after their exit.
-func awaitNoClaim(t *testing.T, path string) {
+func awaitNoClaim(t *testing.T, path string) { awaitNoClaimUnder(t, abi.PathKey([]byte(path))) }
+
+func awaitNoClaimUnder(t *testing.T, key abi.ClaimKey) {
+	fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	must(t, err)
+	defer unix.Close(fd)
 	for start := time.Now(); ; time.Sleep(time.Millisecond) {
-		since, err := hostdir.RunningSince(path)
-		if must(t, err); since == 0 {
+		lock := unix.Flock_t{Type: unix.F_WRLCK, Start: key.Start(), Len: abi.ClaimTags}
+		must(t, unix.FcntlFlock(uintptr(fd), unix.F_OFD_GETLK, &lock))
+		if lock.Type == unix.F_UNLCK {
 			return
 		}
 		if time.Since(start) > patience {

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise.dev/reprise/internal/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -127,8 +126,5 @@ func TestAStrangerCannotEraseTheNoteOfAnUnrecordedService(t *testing.T) {
 	c.Env = []string{abi.EnvHost + "=" + path}
 	run(t, c).expect(t, 0, "not recording")
 	must(t, os.Truncate(filepath.Join(path, abi.UnrecordedFile), 0))
-	if !hostdir.HasServices(path) {
-		t.Error("the folder is said to have no trace of a service")
-	}
 	wantOneSighting(t, path)
 }

@@ -16,6 +16,7 @@ import (
 	batch "k8s.io/api/batch/v1"
 	core "k8s.io/api/core/v1"
 	policy "k8s.io/api/policy/v1"
+	"k8s.io/apimachinery/pkg/api/resource"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/serializer"
 	"k8s.io/apimachinery/pkg/util/yaml"
@@ -60,6 +61,17 @@ func TestTheAlertsFireWhenTheyShould(t *testing.T) {
 		if !strings.Contains(string(tests), alert[1]) || !strings.Contains(string(runbook), alert[1]) {
 			t.Errorf("%s needs a test, and a row in the runbook", alert[1])
 		}
+	}
+}
+
+// The runbook says to keep a disk under 75% full.
+func TestTheExampleHasRoomForWhatTheRunbookMeasured(t *testing.T) {
+	find := func(file, pattern string) resource.Quantity {
+		return resource.MustParse(regexp.MustCompile(pattern).FindStringSubmatch(strings.ReplaceAll(string(must(os.ReadFile(file))), " TB", "T"))[1])
+	}
+	needed, volume := find("../../docs/runbook.md", `to ([\d.]+T) for the default`), find(folder+"kubernetes/recorder.yaml", `storage: (\w+)`)
+	if volume.Value()/4*3 < needed.Value() || strings.Contains(string(must(os.ReadFile(folder+"kubernetes/config.yaml"))), "keep_size") {
+		t.Errorf("the runbook needs %v, and the volume has %v, or keep_size limits it", &needed, &volume)
 	}
 }
 

@@ -66,7 +66,10 @@ func (f *fleet) assumedBesidesStalls(w window, o outcome) (others []string) {
 		}
 	}
 	for _, a := range o.Assumed {
-		if copied := a.Peer == "its host" && stalled[a.Process] || a.Peer == "the network" && len(stalled) > 0; !copied {
+		copied := a.Peer == "its host" && stalled[a.Process] || a.Peer == "the network" && len(stalled) > 0
+		// A stall of a few milliseconds is enough for this one, and the times of events cannot tell that from a wait.
+		crossed := a.Peer == "its host" && strings.Contains(a.Why, "on the other side of a stall")
+		if !copied && !crossed {
 			others = append(others, a.Why)
 		}
 	}

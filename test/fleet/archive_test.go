@@ -110,14 +110,11 @@ func TestWindowsOutliveTheirRecorders(t *testing.T) {
 	again := f.pull(all)
 
 	// The bucket can read nothing, and what it changes is not believed.
-	b.each(f, "eu/chunks", func(path string, content []byte) {
+	b.each(f, "eu/packs", func(path string, content []byte) {
 		if !bytes.Contains(content, []byte("age-encryption.org/v1")) {
 			t.Errorf("%s is not encrypted", path)
 		}
-		if len(content) > 0 {
-			content[len(content)-1] ^= 1
-			f.must(os.WriteFile(path, content, 0o644))
-		}
+		f.must(os.WriteFile(path, bytes.ReplaceAll(content, []byte("age-encryption"), []byte("bge-encryption")), 0o644)) // in every chunk
 	})
 	if a := f.run(all.pull(f.path("damaged"))...); a.code == 0 {
 		t.Errorf("a window was made of damaged chunks: %v", a)

@@ -6,10 +6,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 )
 
-// The service talks to no recorded process, so only its start notice shows that it runs.
-func TestAServiceOnAHostThatHasLeftIsAwaited(t *testing.T) {
+// A host that stops cleanly leaves with no operator. Its service talks to nobody, so time is sealed without it, for good.
+func TestAHostLeavesByItselfAndItsReturnUnsealsNothing(t *testing.T) {
 	t.Parallel()
 	f := &fleet{T: t, dir: t.ArtifactDir()}
 	f.start("checkpoint_every: 4s\nclusters: [{name: us, recorders: 1}]\nhosts: [{name: stays, cluster: us}]\nprocesses:\n" +
@@ -35,20 +36,11 @@ func TestAServiceOnAHostThatHasLeftIsAwaited(t *testing.T) {
 	before := f.pull(next(blur))
 
 	run("msg=ready", program("peer"), "await", "late", "tcp://127.0.0.1:1")
-	f.eventually("the host is expected", func() bool { return slices.Contains(list[host](f, f.ok("hosts")), host{"leaves", "expected"}) })
-	next(2 * blur)
-	s := next(blur)
-	f.eventually("a verdict", func() bool {
-		states := f.states(s)
-		return len(states) > 0 && !slices.Contains(states, "open") && f.states(span{From: s.To, To: s.To.Add(1)}) != nil
-	})
-	if refusal, a := f.refused(s); len(refusal.Absent) != 1 || string(refusal.Absent[0]) != `"leaves"` {
-		t.Errorf("got %v", a)
-	}
+	s := next(2 * blur)
+	f.pull(s)
 
 	run("msg=ready", agent...)
-	w := f.pull(span{From: before.From, To: s.To})
-	if got := one[replayed](f, f.ok("replay", w.path)); len(got.Processes) != 2 {
-		t.Errorf("once its agent is back, the window holds %+v", got.Processes)
-	}
+	back := time.Now()
+	f.eventually("time is sealed with the host", func() bool { return sealedThrough(f).After(back) })
+	f.ok("replay", f.pull(span{From: before.From, To: s.To}).path)
 }

@@ -63,7 +63,16 @@ func TestARerunLeavesOutAProcessThatWasLostWithItsHost(t *testing.T) {
 	if senders = slices.Compact(senders); o.FirstDifference == nil || !slices.Equal(senders, []string{"a", "b"}) {
 		t.Errorf("well after the change, %v were heard from: %+v", senders, o)
 	}
-	if a := f.exits(1, "rerun", w, delayAfter(alive.From), "-o", f.path("never")); !strings.Contains(a.stderr, "nothing is known of victim") {
-		t.Errorf("a rerun across the loss is not refused for the victim: %v", a)
+
+	// Across the loss the victim is an outside peer. It is not brought back to life, and what it might have done is a guess.
+	across := f.rerun(w, delayAfter(alive.From))
+	for _, m := range list[message](f, f.ok("events", across.path, "--kind", "deliver")) {
+		if m.Peer == "victim" && m.Time.After(later.From) {
+			t.Fatalf("the victim is heard from after it was lost: %+v", m)
+		}
+	}
+	judged := f.ok("rerun", w, delayAfter(alive.From), "--symptom", "is in no line", "-o", f.path("judged"))
+	if got := one[struct{ Verdict, Reason string }](f, judged); got.Verdict != "inconclusive" || !strings.Contains(got.Reason, "not recorded exactly") {
+		t.Errorf("a verdict across the loss does not rest on the victim: %+v", got)
 	}
 }

@@ -68,6 +68,8 @@ func TestFleetSpreadOverMachines(t *testing.T) {
 		return
 	}
 
+	machines[0].ok("peers", "add", "customers", "10.99.0.254")
+
 	// The load begins at once, so connections are made as early as they can be.
 	from := time.Now()
 	customers.load("-for", (3 * epoch).String())(false)

@@ -30,6 +30,10 @@ func TestMain(m *testing.M) {
 			panic(err)
 		}
 	}
+	// A fleet stops with this process, even if that is killed.
+	if err := os.Setenv("REPRISE_OWNER", fmt.Sprint(os.Getpid())); err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 
@@ -46,6 +50,7 @@ func build() error {
 		{".", reprise, "build", "-o", program("peer"), "./peer"},
 		{".", "go", "build", "-o", program("peer-stock"), "./peer"},
 		{".", reprise, "build", "-o", program("gossip"), "./gossip"},
+		{".", reprise, "build", "-o", program("routes"), "./routes"},
 		{".", reprise, "build", "-o", program("witness"), "./witness"},
 		{".", reprise, "build", "-o", program("victim"), "./victim"},
 		{".", reprise, "build", "-o", program("eventloop"), "./eventloop"},

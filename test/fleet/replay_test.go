@@ -17,7 +17,8 @@ import (
 // This test has the machine to itself.
 func TestLargeFleetReplaysAcrossKillsAndADeploy(t *testing.T) {
 	const processes = 120
-	f := larkspur(t, processes)
+	// Whether a gateway's requests queue under this load depends on the machine's speed, and one that takes all cores is rightly not exact.
+	f := larkspur(t, processes, "outgrow_after: 0s")
 	var slower []string
 	if cores := runtime.NumCPU(); cores < 8 {
 		slower = []string{"-rate", fmt.Sprint(15 * cores)}

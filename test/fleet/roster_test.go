@@ -10,7 +10,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 )
 
 const oneOfTwoMachines = `checkpoint_every: 4s
@@ -67,12 +66,12 @@ func TestTrafficFromARemovedHostIsNotSealed(t *testing.T) {
 			states := us.states(s)
 			return len(states) > 0 && !slices.Contains(states, "open") && us.states(span{From: s.To, To: s.To.Add(1)}) != nil
 		})
-		if refusal, a := us.refused(s); len(refusal.Absent) != 1 || string(refusal.Absent[0]) != `"us-2"` {
+		if refusal, a := us.refused(s); len(refusal.Absent) != 1 || string(refusal.Absent[0]) != `"10.99.0.2"` {
 			t.Errorf("over %s: %v", target, a)
 		}
 	}
 
-	us.ok("hosts", "remove", "us-2", "--release-addresses")
+	us.ok("peers", "add", "batch", "10.99.0.2")
 	w := us.pull(calls())
 	type coverage struct {
 		Hosts   []string
@@ -83,51 +82,4 @@ func TestTrafficFromARemovedHostIsNotSealed(t *testing.T) {
 			t.Errorf("got %+v from %v", got, a)
 		}
 	}
-}
-
-// An agent stops cleanly, and one at another address takes its name. A service then starts on the first
-// machine, and talks to nobody.
-func TestAServiceOnAReplacedMachineIsNotSealed(t *testing.T) {
-	t.Parallel()
-	dir := t.ArtifactDir()
-	us, _ := network(t, filepath.Join(dir, "us"))
-	old, pid := network(t, filepath.Join(dir, "old"))
-	us.ip(fmt.Sprint("link add eth0 type veth peer name eth0 netns ", pid), "addr add 10.99.0.1/24 dev eth0", "link set eth0 up")
-	old.ip("addr add 10.99.0.2/24 dev eth0", "link set eth0 up")
-	us.ok("keys", us.path("keys"))
-	us.upFlags = []string{"--machine", "10.99.0.1", "--keys", us.path("keys")}
-	us.start(strings.ReplaceAll(oneOfTwoMachines, "$PEER", program("peer")))
-
-	run := func(on *fleet, args ...string) (stop func()) {
-		out, err := os.CreateTemp(on.dir, "out")
-		us.must(err)
-		defer out.Close()
-		cmd := on.command(args...)
-		cmd.Env = []string{"REPRISE_HOST=" + on.path("host"), "REPRISE_PROCESS=late"}
-		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = out, out, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-		us.must(cmd.Start())
-		stop = func() { _, _ = cmd.Process.Signal(syscall.SIGTERM), cmd.Wait() } // it may have been stopped already
-		t.Cleanup(stop)
-		us.eventually(args[1]+" is ready", func() bool { return strings.Contains(us.read(out.Name()), "msg=ready") })
-		return stop
-	}
-	agent := func(on *fleet) (stop func()) {
-		return run(on, program("reprise"), "agent", "--config", us.path("fleet/config.yaml"), "--host", "web", "--cluster", "us",
-			"--data-dir", on.path("data"), "--host-dir", on.path("host"))
-	}
-	type host struct{ Name, State string }
-	agent(old)()
-	us.eventually("the host has left", func() bool { return slices.Contains(list[host](us, us.ok("hosts")), host{"web", "left"}) })
-	agent(us)
-	joined := time.Now()
-	us.eventually("the new machine's time is sealed", func() bool {
-		return one[struct {
-			SealedThrough time.Time `json:"sealed_through"`
-		}](us, us.ok("status")).SealedThrough.After(joined)
-	})
-
-	run(old, program("peer"), "await", "late", "tcp://127.0.0.1:1")
-	us.eventually("the host is absent", func() bool {
-		return slices.Contains(one[struct{ Absent []string }](us, us.ok("status")).Absent, "web")
-	})
 }

@@ -10,19 +10,24 @@ import (
 
 // sharePort starts some servers on one port, a client and a pinger, and waits until every server has answered both.
 func sharePort(t *testing.T, servers ...string) (f *fleet, address string) {
+	return sharePortWith(t, "client", servers...)
+}
+
+// sharePortWith is sharePort for a client that has one of the program's roles.
+func sharePortWith(t *testing.T, role string, servers ...string) (f *fleet, address string) {
 	t.Parallel()
 	f, address = &fleet{T: t, dir: t.ArtifactDir()}, loopback()+".1:7000"
 	topology := `
 clusters: [{name: us, recorders: 1}]
 hosts: [{name: us-1, cluster: us}]
 processes:
-  - {name: client, host: us-1, command: [%[1]s, client, %[2]q]}
+  - {name: client, host: us-1, command: [%[1]s, %[3]s, %[2]q]}
   - {name: pinger, host: us-1, command: [%[1]s, pinger, %[2]q]}
 `
 	for _, name := range servers {
 		topology += "  - {name: server-" + name + ", host: us-1, command: [%[1]s, server, %[2]q, " + name + "]}\n"
 	}
-	f.start(fmt.Sprintf(topology, program("sharedport"), address))
+	f.start(fmt.Sprintf(topology, program("sharedport"), address, role))
 	f.awaitAnswers(servers...)
 	return f, address
 }
@@ -63,6 +68,16 @@ func TestAFaultKnowsTheSendersToASharedPort(t *testing.T) {
 		t.Errorf("the calls that the faults name ended in %q", got)
 	}
 	f.proves(since(began))
+}
+
+// The fifth server gets no tags beside its connections, so only the headers name its client.
+func TestAFaultKnowsAnHTTPSenderToAListenerWithNoTags(t *testing.T) {
+	f, _ := sharePort(t, "a", "b", "c", "d", "e")
+	f.pull(since(time.Now())) // the agent has reported the connections
+	f.ok("fault", "apply", f.faultFile("{kind: error, from: client, to: 'server-*', for: 1h}"))
+	if got := f.outcomes("client"); !slices.Equal(got, []string{"503"}) {
+		t.Errorf("the calls that the fault names ended in %q", got)
+	}
 }
 
 func TestARerunKeepsToTheProcessesThatShareAPort(t *testing.T) {
@@ -109,7 +124,7 @@ processes:
 }
 
 func TestARefusedFaultHasNoEffect(t *testing.T) {
-	f, _ := sharePort(t, "a", "b", "c", "d", "e")
+	f, _ := sharePortWith(t, "manual", "a", "b", "c", "d", "e")
 	// Until the agent has reported the connections, the file is applied, and the crash is rightly felt.
 	f.eventually("the file is refused", func() bool {
 		before := f.node("pinger").Pid
@@ -128,7 +143,7 @@ func TestARefusedFaultHasNoEffect(t *testing.T) {
 }
 
 func TestAFaultThatWouldSpareAListenerWithNoTagsIsRefused(t *testing.T) {
-	f, _ := sharePort(t, "a", "b", "c", "d", "e") // one more than an address has entries
+	f, _ := sharePortWith(t, "manual", "a", "b", "c", "d", "e") // one more than an address has entries
 	refuses := func(fault string) bool {
 		a := f.run("fault", "apply", f.faultFile(fault))
 		refused := strings.Contains(a.stderr, "would spare some connections")

@@ -50,6 +50,7 @@ type status struct {
 			CopiedThrough time.Time `json:"copied_through"`
 			InUse         bool      `json:"in_use"`
 			Problem       string
+			Gaps          []span
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Command known runs the tests of the bugs that are still open, which the README lists under "Known issues".
+// Command known runs the tests of the bugs that are still open, which docs/known-issues.md lists.
 //
 // Each is expected to fail, so this command exits 0 whatever they do, and reports any that passes.
 // They are the tests named TestKnownIssue... under the build tag knownissues. Run it from the top of the repository.
@@ -74,7 +74,7 @@ func (t test) run(ctx context.Context) (outcome string) {
 	case err == nil && strings.Contains(string(out), "no tests to run"):
 		return "not run: it needs root"
 	case err == nil:
-		return "IT PASSED. If the bug is fixed, make this an ordinary test, and take it out of the README."
+		return "IT PASSED. If the bug is fixed, make this an ordinary test, and take it out of docs/known-issues.md."
 	case strings.Contains(string(out), "--- FAIL: "):
 		return "fails, as expected"
 	}

@@ -19,6 +19,24 @@ func TestKilledAsItPrints(t *testing.T) {
 	onlyIfLong(t, "it needs strace")
 	f := up(t, recorded, nil)
 	c, w := f.load(recorded), f.watch()
+	f.killAsTheyPrint()
+	f.auditAll(f.awaitWhole(), w, c)
+	if f.counted("doubted lines that were not") == 0 {
+		t.Error("NO FAULT: no witness died between a line's record and its writing")
+	}
+}
+
+func TestKilledAsItPrintsAtTheMessagesLevel(t *testing.T) {
+	onlyIfLong(t, "it needs strace")
+	f := up(t, recorded, nil)
+	c, w := f.load(recorded), f.watch()
+	f.order("messages", "*")
+	f.killAsTheyPrint()
+	f.order("auto", "*")
+	f.auditAll(f.awaitSealing(), w, c)
+}
+
+func (f *fleet) killAsTheyPrint() {
 	time.Sleep(epoch)
 	dice := f.dice("holds")
 	for range 3 {
@@ -40,10 +58,6 @@ func TestKilledAsItPrints(t *testing.T) {
 				signal(syscall.SIGCONT, agent)
 			}
 		}
-	}
-	f.auditAll(f.awaitWhole(), w, c)
-	if f.counted("doubted lines that were not") == 0 {
-		t.Error("NO FAULT: no witness died between a line's record and its writing")
 	}
 }
 

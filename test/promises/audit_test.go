@@ -101,16 +101,21 @@ type extent map[string][2]int
 // audit checks a window against what the witnesses printed and their client was told.
 // Then it is put to the further checks.
 func (f *fleet) audit(w window, c *client, further ...func(window, *client, replay)) extent {
-	failed := f.Failed()
+	complaints := f.counted("complaints")
 	defer func() {
-		if f.Failed() == failed {
+		if f.counted("complaints") == complaints {
 			os.RemoveAll(w.dir)
 			os.RemoveAll(w.dir + ".logs")
 		}
 	}()
 	f.count("windows", 1)
+	if len(w.Missing) > 0 {
+		f.count("partial windows", 1)
+	}
 	if o := run("check", w.dir); o.code != 0 {
 		f.Errorf("FALSE SEAL: %v does not pass its own check: %v", w, o)
+	} else {
+		f.checkRepeated(w, o)
 	}
 	r := f.replayTwice(w)
 	if r.said == nil {
@@ -126,6 +131,7 @@ func (f *fleet) audit(w window, c *client, further ...func(window, *client, repl
 	if c != nil {
 		f.checkCalls(w, c, replayed)
 	}
+	f.checkGapTimes(w, live, outputs)
 	f.checkOrder(w, live, replayed, outputs)
 	for _, check := range further {
 		check(w, c, r)
@@ -176,6 +182,7 @@ func (f *fleet) replayTwice(w window) replay {
 			f.Errorf("NOT EXACT: %v does not replay: %v", w, o)
 			return replay{}
 		}
+		f.checkRepeated(w, o)
 		both[i] = replay{one[report](f.T, o), f.readLogs(w.dir + ".logs")}
 	}
 	if !reflect.DeepEqual(both[0].report, both[1].report) || !both[0].saysAs(both[1]) {
@@ -221,10 +228,9 @@ func (f *fleet) settleDoubts(w window, live map[string]*testimony, r replay, out
 }
 
 // checkTestimony checks that a replay prints just what a witness printed live in a window's time:
-// the same bytes, in the same order, with none left out. It returns where they are among the live lines.
+// the same bytes, in the same order, with none left out but in a gap. It returns where they are among the live lines.
 func (f *fleet) checkTestimony(w window, name string, live, replayed *testimony) (first, last int, any bool) {
-	absent := slices.Contains(w.Absent, hostOf(name))
-	outer := span{From: w.From.Add(-margin), To: w.To.Add(margin)}
+	outer := w.widened(margin)
 	for i, said := range replayed.facts {
 		at, printed := live.place[said.ID]
 		switch {
@@ -237,9 +243,9 @@ func (f *fleet) checkTestimony(w window, name string, live, replayed *testimony)
 		case any && at <= last:
 			f.Errorf("FALSE STORY: the replay of %v prints %v after %v", w, said.ID, live.facts[last].ID)
 			return 0, 0, false
-		case any && at != last+1 && !absent:
-			f.Errorf("FALSE SEAL: the replay of %v goes from %v to %v, and lacks %d lines from %s on",
-				w, live.facts[last].ID, said.ID, at-last-1, show(wall(live.facts[last+1].At)))
+		case any && w.unexcused(name, live, last+1, at-1) >= 0:
+			f.Errorf("FALSE SEAL: the replay of %v goes from %v to %v, and lacks %d lines from %s on: %v",
+				w, live.facts[last].ID, said.ID, at-last-1, show(wall(live.facts[last+1].At)), w.Missing)
 		}
 		if last = at; !any {
 			first, any = at, true
@@ -247,8 +253,8 @@ func (f *fleet) checkTestimony(w window, name string, live, replayed *testimony)
 	}
 	f.count("lines", len(replayed.facts))
 	for i, said := range live.facts {
-		if _, found := replayed.place[said.ID]; !absent && w.inner().covers(live.written(i)) && !found {
-			f.Errorf("FALSE SEAL: the replay of %v lacks %v, printed at %s", w, said.ID, show(wall(said.At)))
+		if _, found := replayed.place[said.ID]; !found && w.inner().covers(live.written(i)) && !w.excuses(name, live.written(i)) {
+			f.Errorf("FALSE SEAL: the replay of %v lacks %v, printed at %s: %v", w, said.ID, show(wall(said.At)), w.Missing)
 			break
 		}
 	}
@@ -256,9 +262,9 @@ func (f *fleet) checkTestimony(w window, name string, live, replayed *testimony)
 }
 
 // inner is the true time that is surely within a window.
-func (w window) inner() span { return span{From: w.From.Add(margin), To: w.To.Add(-margin)} }
+func (w window) inner() span { return w.widened(-margin) }
 
-// checkSeam checks that no line falls between two windows that touch, and that none is in both.
+// checkSeam checks that no line falls between two windows that touch, but in a gap, and that none is in both.
 // It returns the extent of the two together.
 func (f *fleet) checkSeam(before, after extent, w window) extent {
 	if after == nil {
@@ -267,7 +273,7 @@ func (f *fleet) checkSeam(before, after extent, w window) extent {
 	for name, lines := range before {
 		if next, any := after[name]; !any {
 			after[name] = lines
-		} else if next[0] != lines[1]+1 {
+		} else if next[0] <= lines[1] || w.unexcused(name, f.truth.of[name], lines[1]+1, next[0]-1) >= 0 {
 			facts := f.truth.of[name].facts
 			f.Errorf("FALSE SEAL: %v begins with %v, but the one before ends with %v, %d lines earlier", w, facts[next[0]].ID, facts[lines[1]].ID, next[0]-lines[1])
 		}
@@ -289,10 +295,14 @@ func (f *fleet) checkCalls(w window, c *client, replayed map[string]*testimony) 
 				continue
 			}
 			t := replayed[told.Name]
-			if t == nil || slices.Contains(w.Absent, hostOf(told.Name)) {
+			if t == nil {
 				continue
 			}
-			if i, found := t.place[told.ID]; !found || t.facts[i].State != told.State || t.facts[i].Message != told.Message {
+			i, found := t.place[told.ID]
+			if !found && w.excuses(told.Name, span{From: wall(told.At), To: made.done}) {
+				continue
+			}
+			if !found || t.facts[i].State != told.State || t.facts[i].Message != told.Message {
 				f.Errorf("FALSE SEAL: the answer to %s told of %+v, which is not in the replay of %v", made.id, told, w)
 				return
 			}

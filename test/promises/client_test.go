@@ -19,6 +19,8 @@ import (
 // usualRate is in requests a second. Each makes up to three hops and fourteen facts.
 const usualRate = 30
 
+var usualProtocols = []string{"http", "grpc", "grpc", "tcp", "udp"}
+
 // A call is what the client sent, and what it got back.
 type call struct {
 	id        string
@@ -58,7 +60,7 @@ func (f *fleet) exchangeOf(said fact.Fact) exchange {
 // load starts a client that sends requests along random routes among some witnesses.
 func (f *fleet) load(witnesses []string, protocols ...string) *client {
 	if protocols == nil {
-		protocols = []string{"http", "grpc", "grpc", "tcp", "udp"}
+		protocols = usualProtocols
 	}
 	c, dice := &client{}, f.dice("load")
 	c.rate.Store(usualRate)
@@ -69,8 +71,12 @@ func (f *fleet) load(witnesses []string, protocols ...string) *client {
 		defer waiting.Wait()
 		for n, due := 0, now(); sleep(due.Sub(now()), stopped); n++ {
 			request := fact.Message{ID: fmt.Sprint("request-", n, "."), Padding: strings.Repeat(fmt.Sprint(dice.Uint32()), 1<<dice.IntN(11))}
-			for range 2 + dice.IntN(3) {
-				request.Route = append(request.Route, fact.Hop{Witness: f.address(pick(dice, witnesses)), Via: pick(dice, protocols)})
+			for i := range 2 + dice.IntN(3) {
+				witness, via := pick(dice, witnesses), pick(dice, protocols)
+				if i == 0 {
+					via = "http" // the client itself calls the first
+				}
+				request.Route = append(request.Route, f.hop(witness, via))
 			}
 			made := call{id: request.ID, padding: request.Padding, due: due}
 			made.datagrams = slices.ContainsFunc(request.Route[1:], func(h fact.Hop) bool { return h.Via == "udp" })

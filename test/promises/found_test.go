@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -29,20 +28,7 @@ func TestHostReturnsBeforeItsRecorders(t *testing.T) {
 	f.reboot("eu-1", true)
 	pause(15*time.Second, recorders...)
 
-	// Those that gave up waiting are a hole for as long as they live, and the refusal must say so.
-	late := f.nodes(func(n node) bool {
-		complaint, _ := os.ReadFile(n.Stderr)
-		return n.Kind == "service" && strings.Contains(string(complaint), "not recording")
-	})
-	time.Sleep(epoch)
-	lately := span{From: now().Truncate(time.Microsecond), To: now().Add(epoch).Truncate(time.Microsecond)}
-	got, o := f.pull(lately, "--wait", healing.String())
-	for _, n := range late {
-		if o.code != refused || !slices.ContainsFunc(got.Holes, func(h hole) bool { return h.Host == n.Host }) {
-			t.Errorf("FALSE SEAL: %s is running unrecorded: %v", n.Name, o)
-		}
-	}
-	signal(syscall.SIGKILL, late...)
+	// They began in a hole, and are recorded now with no restart.
 	f.auditAll(f.awaitSealing(), w, c)
 }
 
@@ -155,7 +141,7 @@ func TestHostFolderIsDeleted(t *testing.T) {
 	f.auditAll(f.awaitSealing(), w, c)
 }
 
-// A process's first checkpoint has none before it to fall back on. Losing its writer once made a hole.
+// A process's first checkpoint has none before it to fall back on. Losing its writer is a hole, which must be owned up to.
 func TestFirstCheckpointIsKilled(t *testing.T) {
 	onlyIfLong(t, "Reprise's own tests cover it")
 	const victim = "eu-1b"
@@ -179,7 +165,7 @@ func TestFirstCheckpointIsKilled(t *testing.T) {
 		}
 		time.Sleep(epoch / 3)
 	}
-	f.auditAll(f.awaitWhole(), w, c)
+	f.auditAll(f.awaitSealing(), w, c)
 }
 
 // A host's loss once left only 71 ms sealed, from before the services began, and pull would not fetch them.

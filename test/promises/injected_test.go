@@ -13,9 +13,24 @@ import (
 // Here alone the faults are Reprise's own. Each must show in what the witnesses printed live, and be
 // an event; the audit then proves that a replay prints the same.
 func TestInjectedFaultsReproduce(t *testing.T) {
-	const delay = 300 * time.Millisecond
 	f := up(t, recorded, nil)
-	c, w := f.load(recorded), f.watch()
+	f.checkInjected(f.load(recorded), f.awaitWhole)
+}
+
+// Faults do the same at the messages level, and to calls that pass through a proxy.
+func TestInjectedFaultsAtTheMessagesLevel(t *testing.T) {
+	onlyIfLong(t, "it repeats a test")
+	f := up(t, recorded, nil)
+	f.order("messages", "*")
+	f.checkInjected(f.load(recorded, f.withProxies()...), func() []span {
+		f.order("auto", "*")
+		return f.awaitSealing()
+	}, "--partial")
+}
+
+func (f *fleet) checkInjected(c *client, settle func() []span, pullFlags ...string) {
+	const delay = 300 * time.Millisecond
+	t, w := f.T, f.watch()
 	c.rate.Store(2 * usualRate)
 	time.Sleep(epoch)
 	lasts := (3 * epoch).String()
@@ -36,7 +51,7 @@ func TestInjectedFaultsReproduce(t *testing.T) {
 	}
 	inForce := span{From: now(), To: applied.Add(3 * epoch)}
 	time.Sleep(3 * epoch)
-	spans := f.awaitWhole()
+	spans := settle()
 
 	live := f.readTruth()
 	got := map[string][]fact.Fact{} // by message
@@ -56,6 +71,18 @@ func TestInjectedFaultsReproduce(t *testing.T) {
 			}
 		}
 	}
+	parted := span{From: inForce.From.Add(2 * time.Second), To: applied.Add(5 * time.Second)}.widened(-margin)
+	for name, witness := range live {
+		for _, sent := range witness.facts {
+			for _, arrival := range got[sent.Message] {
+				between := name[:2] + arrival.Name[:2]
+				if sent.Did == "sent" && (between == "usap" || between == "apus") && arrival.Clock.Knows(sent.ID) &&
+					parted.covers(span{From: wall(sent.At), To: wall(arrival.At)}) {
+					t.Errorf("NO FAULT: %s crossed the partition, from %v to %v", sent.Message, sent.ID, arrival.ID)
+				}
+			}
+		}
+	}
 	some := func(name string, holds func(fact.Fact) bool) bool {
 		return slices.ContainsFunc(live[name].facts, holds)
 	}
@@ -70,7 +97,7 @@ func TestInjectedFaultsReproduce(t *testing.T) {
 		}
 	}
 
-	whole, o := f.pull(spans[0])
+	whole, o := f.pull(span{From: spans[0].From, To: spans[len(spans)-1].To}, pullFlags...)
 	if o.code != 0 {
 		t.Fatalf("LOST: %v", o)
 	}

@@ -25,7 +25,7 @@ func TestLostAgent(t *testing.T) {
 func checkLoss(t *testing.T, host string, lost func(node) bool) {
 	const fenceAfter = 5 * time.Second
 	f := up(t, recorded, object{"fence_after": fenceAfter.String()})
-	c, w := f.load(recorded), f.watch()
+	c, w := f.load(recorded), f.watchPartial(f.watch())
 	time.Sleep(epoch + upTo(f.dice("loss"), epoch))
 	f.note("lose", host)
 	freeze(f.nodes(lost)...)

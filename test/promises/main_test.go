@@ -25,6 +25,7 @@ var (
 	long    = flag.Duration("long", 0, "run each storm for this long, with longer faults and with those that need strace")
 	reprise = flag.String("reprise", "", "the program to check (default: build this repository's)")
 	built   = flag.String("witnesses", "", "the folder of a recorded and a stock witness (default: build them)")
+	atOnce  = flag.Int("audits", 0, "audit this many windows of a fleet at once (default: one, and more in a long run)")
 	keep    = flag.String("keep", "", "put the fleets in this folder, and leave those that fail")
 )
 
@@ -49,6 +50,10 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		os.RemoveAll(bin)
 		log.Fatal(err)
+	}
+	// A fleet stops with this process, even if that is killed.
+	if err := os.Setenv("REPRISE_OWNER", fmt.Sprint(os.Getpid())); err != nil {
+		panic(err)
 	}
 	m.Run()
 }

@@ -66,8 +66,8 @@ func (f *fleet) checkOrder(w window, live, replayed map[string]*testimony, event
 				return
 			} else if listed {
 				f.count("causes", 1)
-			} else if t := replayed[name]; t != nil && len(t.facts) > 0 && !slices.Contains(w.Absent, hostOf(name)) &&
-				live[name].place[cause] > live[name].place[t.facts[0].ID] {
+			} else if t := replayed[name]; t != nil && len(t.facts) > 0 &&
+				live[name].place[cause] > live[name].place[t.facts[0].ID] && !w.excuses(name, live[name].written(live[name].place[cause])) {
 				f.Errorf("FALSE SEAL: %v is not closed: it holds %s (%v), but not its cause %v", w, e.ID, e.said.ID, cause)
 				return
 			}
@@ -155,7 +155,7 @@ func (f *fleet) checkWhy(w window, events []event, live map[string]*testimony) {
 			f.Errorf("FALSE STORY: %v is no cause of %v by this chain: %v", a.said.ID, b.said.ID, o)
 		case got.Relation == "concurrent" && (carried || viaClient(a, b)):
 			f.Errorf("DENIED: %v may be a cause of %v: %v", a.said.ID, b.said.ID, o)
-		case got.Relation != "before" && carried && len(w.Absent) == 0:
+		case got.Relation != "before" && carried && !w.Missing.lackEvents():
 			f.Errorf("DENIED: recorded messages carried %v to %v: %v", a.said.ID, b.said.ID, o)
 		}
 	}

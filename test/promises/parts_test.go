@@ -101,7 +101,7 @@ func (f *fleet) checkInterruptedPull(w window, _ *client, whole replay) {
 			f.Errorf("PASSED OFF: as a pull of %v was killed and resumed, check said %q", s, seen)
 		}
 	}
-	if got := f.replayTwice(window{w.span, dir}); !reflect.DeepEqual(got.report, whole.report) || !got.saysAs(whole) {
+	if got := f.replayTwice(window{span: w.span, dir: dir}); !reflect.DeepEqual(got.report, whole.report) || !got.saysAs(whole) {
 		f.Errorf("NOT EXACT: %v is another window when its pull is interrupted", w)
 	}
 }

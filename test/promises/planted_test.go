@@ -18,19 +18,19 @@ var planted = []struct {
 	file, old, new string
 	test, verdict  string
 }{
-	{"a dropped tail", "collect/flush.go",
+	{"a dropped tail", "host/collect/flush.go",
 		"case full || m.Exited:", "case full || m.Exited || !f.views[id].alive && r.Kind == abi.Output && r.Time > f.views[id].Floor:",
 		"TestStorm", "FALSE SEAL|NOT SEALED"},
 	{"the last 50 ms of a window left out", "replay/report.go",
 		"!w.IsRunUp(s.Process, r.Seq, r.Time) {", "!w.IsRunUp(s.Process, r.Seq, r.Time) && r.Time < w.To-50_000 {",
 		"TestStorm", "FALSE SEAL"},
-	{"a process missing from the roster", "collect/collect.go",
+	{"a process missing from the roster", "host/collect/collect.go",
 		"ring.Host, ring.Cluster =", "if ring.Name == \"ap-1a\" {\ncontinue\n}\nring.Host, ring.Cluster =",
 		"TestStorm", "FALSE SEAL|NOT SEALED"},
 	{"a host missing from the roster", "seal/host.go",
 		`v.blockUnpromised(h, covered+1, never, h.awaited(""))`, "_ = covered",
 		"TestLostHost", "FALSE SEAL"},
-	{"order by wall clock", "inspect/event.go",
+	{"order by wall clock", "query/inspect/event.go",
 		"Seq: r.Seq}, Time: r.Time}", "Seq: r.Seq}, Time: r.Mono + r.Wall}",
 		"TestLostHost", "INVERSION"},
 	{"a cause through a client denied", "format/tally.go",
@@ -42,15 +42,15 @@ var planted = []struct {
 	{"a swallowed difference in memory", "replay/compare.go",
 		"case d.Bytes == 0:", "case d.Bytes >= 0:",
 		"TestChangedMemoryDiverges", "SILENT DIVERGENCE"},
-	{"an ack before the write", "recorder/calls.go",
+	{"an ack before the write", "store/recorder/calls.go",
 		"if err := put(request.Items...); err != nil {",
 		"time.AfterFunc(2*time.Second, func() { _ = put(request.Items...) })\nif err := error(nil); err != nil {",
 		"TestStorm", "NO HEALING|NOT SEALED|LOST"},
 	{"time after a tag from the future believed", "seal/segment.go",
 		"v.checkOrder(s, disorder)", "",
 		"TestHostFarBehind", "INVERSION|FALSE SEAL"},
-	{"a masked number let through", "export/mask/mask.go",
-		` && strings.ContainsAny(masked[:1], "{[")`, "",
+	{"a body exported unasked", "query/export/event.go",
+		"if p.raw && l.Body != nil {", "if l.Body != nil {",
 		"TestQuestions", "LEAK"},
 	{"a merge that lacks a part", "replay/verdict.go",
 		"if len(verdicts) == one.Part.Of {", "if true {",
@@ -58,9 +58,15 @@ var planted = []struct {
 	{"a page that a checkpoint misses", "shim/live/catch.go",
 		"page := run.Start; page < run.End;", "page := run.Start + abi.PageSize; page < run.End;",
 		"TestStorm", "NOT EXACT"},
-	{"an absent host accepted unasked", "catalog/pull.go",
+	{"an absent host accepted unasked", "store/catalog/pull.go",
 		"!slices.Contains(r.AcceptAbsent, host) })", "false })",
 		"TestLostHost", "PASSED OFF"},
+	{"a window that lacks only memory called sealed", "cli/pull.go",
+		"state := seal.Sealed\n\tif !m.Complete() {", "state := seal.Sealed\n\tif m.Partial() {",
+		"TestStormAtTheMessagesLevel", "PASSED OFF"},
+	{"a line left out at the messages level", "replay/stored.go",
+		"if r.Kind == abi.Write {", "if r.Kind == abi.Output && r.Seq%100 == 0 {\ncontinue\n}\nif r.Kind == abi.Write {",
+		"TestStormAtTheMessagesLevel", "FALSE SEAL"},
 	{"one key for every process's math/rand", "shim/guest/runtime/reprise_rand.go",
 		"[2]uint64{bootstrapRand(), bootstrapRand()}", "[2]uint64{rand(), rand()}",
 		"TestSealedTimeInWhichNothingRan", "SAME NUMBERS"},
@@ -71,8 +77,7 @@ var planted = []struct {
 
 // Some bugs do harm only if a second defence is taken away too.
 var secondDefences = map[string]struct{ file, old, new string }{
-	"time after a tag from the future believed": {"collect/clock.go", "case f.doubted == 0:", "case true:"},
-	"a masked number let through":               {"export/mask/stream.go", "if parsed && !s.InsideValue() {", "if parsed {"},
+	"time after a tag from the future believed": {"host/collect/clock.go", "case f.doubted == 0:", "case true:"},
 }
 
 // TestPlanted shows that the checker can fail. The repository is not touched: go build lays each

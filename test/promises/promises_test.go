@@ -17,7 +17,7 @@ func TestStorm(t *testing.T) {
 // lost, and none of it may be passed off as sealed.
 func TestHarshStorm(t *testing.T) {
 	f := up(t, recorded, object{"ring_size": "2MiB", "fence_after": "5s"})
-	c, w := f.load(recorded), f.watch()
+	c, w := f.load(recorded), f.watchPartial(f.watch())
 	time.Sleep(epoch)
 	storm{fleet: f, client: c, harsh: true}.blow()
 	f.auditAll(f.awaitSealing(), w, c)

@@ -44,7 +44,7 @@ func TestQuestions(t *testing.T) {
 
 // everything is the checks that are too slow to be made of every window.
 func (f *fleet) everything() []func(window, *client, replay) {
-	return []func(window, *client, replay){f.checkParts, f.checkInterruptedPull, f.checkSearches, f.checkState, f.checkMask, f.checkReruns}
+	return []func(window, *client, replay){f.checkParts, f.checkInterruptedPull, f.checkSearches, f.checkState, f.checkExports, f.checkReruns}
 }
 
 // story picks a call that was answered within a window, if there is any.
@@ -72,20 +72,31 @@ func (f *fleet) checkSearches(w window, c *client, _ replay) {
 		return
 	}
 	o := run("find", w.dir, made.id)
-	f.checkFindings(made, list[finding](f.T, o), o)
+	f.checkFindings(made, list[finding](f.T, o), w.Missing, o)
 
 	dir := f.newWindow()
 	defer os.RemoveAll(dir)
 	defer os.RemoveAll(dir + ".quick")
 	around := slices.MinFunc([]time.Time{made.due.Add(time.Second), w.To}, time.Time.Compare)
 	for _, where := range [][]string{{"history", "-o", dir}, {"history", "-o", dir + ".quick", "--quick"}, {"history", w.dir}} {
+		if w.Missing.lackEvents() { // all of the request may be missing, and the search would then widen for minutes
+			where = append(where, "--within", (4 * epoch).String())
+		}
 		o = f.ask(append(where, made.id, "--around", around.Format(time.RFC3339Nano))...)
-		f.checkFindings(made, one[struct{ Events []finding }](f.T, o).Events, o)
+		got := one[struct {
+			Events  []finding
+			Missing gaps
+		}](f.T, o)
+		if o.code == refused && len(got.Events) == 0 && got.Missing.lackEvents() {
+			o.code = 0 // each line must still be excused
+		}
+		f.checkFindings(made, got.Events, got.Missing, o)
 	}
 }
 
 // checkFindings wants every line that was printed about a call, and a message for each that tells of one.
-func (f *fleet) checkFindings(made call, found []finding, o outcome) {
+// Only those in a gap that the answer lists may be left out.
+func (f *fleet) checkFindings(made call, found []finding, missing gaps, o outcome) {
 	if o.code != 0 {
 		f.Errorf("NOT EXACT: %v", o)
 		return
@@ -107,7 +118,14 @@ func (f *fleet) checkFindings(made call, found []finding, o outcome) {
 			if !strings.HasPrefix(said.Message, made.id) {
 				continue
 			}
-			printed = append(printed, string(bytes.TrimSpace(live.lines[i])))
+			line := string(bytes.TrimSpace(live.lines[i]))
+			if missing.excuse(name, span{From: made.due, To: made.done}) {
+				if slices.Contains(lines, line) {
+					printed = append(printed, line)
+				}
+				continue
+			}
+			printed = append(printed, line)
 			kind := map[string]string{"got": "deliver", "heard": "deliver", "sent": "send", "answered": "send"}[said.Did]
 			if messages[name+" "+kind]--; messages[name+" "+kind] < 0 {
 				f.Errorf("MISSED: %v %s %s, and no such message is listed: %v", said.ID, said.Did, said.Message, o)
@@ -121,6 +139,7 @@ func (f *fleet) checkFindings(made call, found []finding, o outcome) {
 }
 
 // checkState looks inside witnesses as they print, for the state that they printed live.
+// At the messages level there is none, so it must be refused.
 func (f *fleet) checkState(w window, _ *client, _ replay) {
 	outputs, dice := list[event](f.T, run("events", w.dir, "--kind", "output")), f.dice("state"+w.dir[len(f.dir):])
 	for range min(3, len(outputs)) {
@@ -130,6 +149,10 @@ func (f *fleet) checkState(w window, _ *client, _ replay) {
 		}
 		f.count("states", 1)
 		o := run("state", w.dir, e.ID, "--print", fmt.Sprintf("main.ballast[%d]", e.said.State%1024), "--print", "main.spoke")
+		if o.code != 0 && (w.Missing.admit("messages", e.Process, span{From: e.Time, To: e.Time}) || e.RunUp) && strings.Contains(o.stderr, "messages level") {
+			f.count("states refused", 1)
+			continue
+		}
 		got := one[struct{ Values []struct{ Value string } }](f.T, o).Values
 		if o.code != 0 || len(got) != 2 || got[0].Value != fmt.Sprint(e.said.State) || got[1].Value != fmt.Sprint(e.said.N-1) {
 			f.Errorf("FALSE STORY: %v was printed in state %d, and not %v: %v", e.said.ID, e.said.State, got, o)
@@ -137,8 +160,8 @@ func (f *fleet) checkState(w window, _ *client, _ replay) {
 	}
 }
 
-// checkMask exports a request, which must show what the client sent; and then, masked, the whole window.
-func (f *fleet) checkMask(w window, c *client, _ replay) {
+// checkExports exports a request, which must show what the client sent; and then the whole window, with only its ids shown.
+func (f *fleet) checkExports(w window, c *client, _ replay) {
 	made, any := f.story(w, c, "mask")
 	if !any {
 		return
@@ -152,14 +175,14 @@ func (f *fleet) checkMask(w window, c *client, _ replay) {
 		text, _ := os.ReadFile(path) // its absence has just been reported
 		return text
 	}
-	plain, masked := export("--about", made.id), export("--mask", "padding")
-	if !bytes.Contains(plain, []byte(made.padding[:20])) || !bytes.Contains(masked, []byte(made.id)) {
+	plain, idsOnly := export("--about", made.id, "--raw"), export("--show", "id")
+	if !bytes.Contains(plain, []byte(made.padding[:20])) || !bytes.Contains(idsOnly, []byte(made.id)) {
 		f.Errorf("MISSED: an export of %v lacks %s", w, made.id)
 	}
 	f.count("exports", 1)
 	for _, made := range c.between(w.span) {
-		if len(made.padding) >= 20 && bytes.Contains(masked, []byte(made.padding[:20])) {
-			f.Errorf("LEAK: a masked export of %v has the padding of %s", w, made.id)
+		if len(made.padding) >= 20 && bytes.Contains(idsOnly, []byte(made.padding[:20])) {
+			f.Errorf("LEAK: an export of the ids in %v has the padding of %s", w, made.id)
 			return
 		}
 	}

@@ -30,7 +30,7 @@ func (f *fleet) checkReruns(w window, c *client, truth replay) {
 		return
 	}
 	for _, delay := range []time.Duration{0, margin / 2} {
-		again := window{w.span, f.newWindow()}
+		again := window{span: w.span, dir: f.newWindow()}
 		o := run("rerun", w.dir, "--delay", fmt.Sprint(found[first].ID, "=", delay), "-o", again.dir)
 		recently := span{From: made.due.Add(-10 * epoch), To: made.due} // a pause draws an epoch out
 		if strings.Contains(o.stderr, "too soon after a hole") && f.hasGap(recently) {
@@ -179,7 +179,7 @@ func TestAProcessThatWasPausedInTheLastSecondStaysPaused(t *testing.T) {
 	if o.code != 0 {
 		t.Fatal(o)
 	}
-	again := window{w.span, f.newWindow()}
+	again := window{span: w.span, dir: f.newWindow()}
 	faults := f.write("faults.yaml", object{"faults": []object{{"kind": "delay", "to": victim, "by": "5ms", "for": "1m"}}})
 	if o := run("rerun", w.dir, "--faults", faults, "-o", again.dir); o.code != 0 {
 		t.Fatal(o)
@@ -232,7 +232,7 @@ func TestTwoDelaysAreBothMade(t *testing.T) {
 	}
 	type lists struct{ Assumed, Unanswered []any }
 	for id, hop := range onward {
-		again := window{w.span, f.newWindow()}
+		again := window{span: w.span, dir: f.newWindow()}
 		command := []string{"rerun", w.dir, "-o", again.dir}
 		var delivered []finding // the request, and the reply
 		found := list[finding](t, run("find", w.dir, id))

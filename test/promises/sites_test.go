@@ -167,6 +167,9 @@ func onSites(t *testing.T, scenario func(*sites)) {
 		started()
 	}
 	s.findOutputs()
+	if o := s.ask("peers", "add", "customers", "10.99.0.254"); o.code != 0 { // the test itself
+		t.Fatal(o)
+	}
 	for _, name := range recorded { // up does not wait for a service to listen
 		for _, via := range []string{"http", "grpc", "tcp", "udp"} {
 			route := []fact.Hop{{Witness: s.address(name)}, {Witness: s.address(name), Via: via}}

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -20,10 +21,11 @@ type span struct {
 	State      string
 	Holes      []hole
 	Absent     []string
+	Missing    gaps
 	WaitingFor []object `json:"waiting_for"`
 }
 
-type hole struct{ Process, Host, Cause string }
+type hole struct{ Process, Host, Cause, Level string }
 
 func (s span) String() string { return fmt.Sprintf("%s %s..%s", s.State, show(s.From), show(s.To)) }
 
@@ -42,7 +44,8 @@ func (s span) flags() []string {
 // A window is a span that was pulled.
 type window struct {
 	span
-	dir string
+	dir  string
+	only string // the witness that it was pulled for, if not all
 }
 
 // spans asks how the recording stands. The answer is empty if no recorder can be reached.
@@ -67,6 +70,11 @@ func (f *fleet) pull(s span, flags ...string) (window, outcome) {
 	if _, err := os.Stat(w.dir); o.code != 0 && err == nil {
 		f.Errorf("PASSED OFF: a pull that failed left a window behind: %v", o)
 	}
+	if o.code == 0 {
+		f.checkLabel(w, o, slices.ContainsFunc(flags, func(flag string) bool {
+			return flag == "--partial" || flag == "--process" || flag == "--accept-absent"
+		}))
+	}
 	if o.code == 0 && !w.covers(s) {
 		f.Errorf("PASSED OFF: asked for %v, and got only %v", s, w)
 	}
@@ -89,8 +97,8 @@ func (f *fleet) watch() *watch {
 			for _, s := range f.spans() {
 				if s.State == "sealed" {
 					w.sealed, newest = append(w.sealed, s), s
-				} else if i := slices.IndexFunc(w.sealed, s.overlaps); i >= 0 && s.State == "broken" {
-					f.Errorf("UNSEALED: %v is now %v: %v", w.sealed[i], s, s.Holes)
+				} else if i := slices.IndexFunc(w.sealed, s.overlaps); i >= 0 {
+					f.Errorf("UNSEALED: %v is now %v: %v %v %v", w.sealed[i], s, s.Holes, s.Absent, s.WaitingFor)
 				}
 			}
 			if newest.To.Sub(pulled) < max(2*epoch, *long/20) {
@@ -164,7 +172,7 @@ func (f *fleet) checkRefusal(s span) {
 }
 
 // auditAll ends the run. It pulls all that is sealed, in windows that touch, and checks each against
-// the truth. Whatever else there is must be refused.
+// the truth. Whatever else there is must be refused, and is then audited in partial windows.
 func (f *fleet) auditAll(spans []span, w *watch, c *client) {
 	c.stop()
 	w.stop()
@@ -187,7 +195,7 @@ func (f *fleet) auditAll(spans []span, w *watch, c *client) {
 	f.truth.final = true
 
 	var audits sync.WaitGroup
-	turns := make(chan struct{}, 1+min(5, *long/time.Minute)) // a long run has the machine to itself
+	turns := make(chan struct{}, cmp.Or(*atOnce, 1+min(5, int(*long/time.Minute)))) // a long run has the machine to itself
 	begin := func(audit func()) {
 		turns <- struct{}{}
 		audits.Go(func() {
@@ -202,23 +210,19 @@ func (f *fleet) auditAll(spans []span, w *watch, c *client) {
 		window
 		extent
 	}
-	var sealed [][]piece
+	var touching [][]piece
 	dice, pulled := f.dice("windows"), 0
-	for _, s := range spans {
-		if f.count("ms "+s.State, int(s.length().Milliseconds())); s.State != "sealed" {
-			f.checkRefusal(s)
-			continue
-		}
+	auditPieces := func(s span, slow []func(window, *client, replay), flags ...string) {
 		parts := s.split(dice)
 		pieces := make([]piece, len(parts))
-		sealed = append(sealed, pieces)
+		touching = append(touching, pieces)
 		for i, part := range parts {
 			var further []func(window, *client, replay)
-			if pulled++; *long > 0 && pulled%4 == 2 {
-				further = f.everything()
+			if pulled++; *long > 0 && pulled%4 == 2 || len(flags) > 0 && (i == 0 || *long > 0) {
+				further = slow
 			}
 			begin(func() {
-				if got, o := f.pull(part, "--wait", "30s"); o.code != 0 {
+				if got, o := f.pull(part, append([]string{"--wait", "30s"}, flags...)...); o.code != 0 {
 					f.Errorf("LOST: %v cannot be pulled: %v", part, o)
 				} else {
 					pieces[i] = piece{got, f.audit(got, c, further...)}
@@ -226,11 +230,39 @@ func (f *fleet) auditAll(spans []span, w *watch, c *client) {
 			})
 		}
 	}
+	for _, s := range spans {
+		if f.count("ms "+s.State, int(s.length().Milliseconds())); s.State == "sealed" {
+			auditPieces(s, f.everything())
+		} else {
+			f.checkRefusal(s)
+		}
+	}
+	for _, s := range unsealed(spans) {
+		auditPieces(s, []func(window, *client, replay){f.checkPartialQuestions}, "--partial")
+	}
+	for _, witness := range recorded {
+		if unsealed(spans) == nil || *long == 0 && f.counted("single witnesses") > 0 {
+			break
+		}
+		if s, any := f.sealedFor(witness, spans, dice); any {
+			f.count("single witnesses", 1)
+			begin(func() {
+				if got, o := f.pullProcess(s, witness, "--wait", "30s"); o.code != 0 {
+					f.Errorf("LOST: %v is sealed for %s, and cannot be pulled: %v", s, witness, o)
+				} else {
+					f.audit(got, c)
+				}
+			})
+		}
+	}
 	audits.Wait()
-	for _, pieces := range sealed {
+	for _, pieces := range touching {
 		var before extent
+		var both window
 		for _, p := range pieces {
-			before = f.checkSeam(before, p.extent, p.window)
+			both.Missing = append(both.Missing, p.Missing...)
+			both.From, both.To, both.State = p.From, p.To, p.State
+			before = f.checkSeam(before, p.extent, both)
 		}
 	}
 }

@@ -18,6 +18,8 @@ type storm struct {
 	harsh bool
 	// injects adds the faults of `reprise fault`.
 	injects bool
+	// modes are those of `reprise mode set` that are dealt.
+	modes []string
 }
 
 // A deck is faults by name. Each is handed its victim, and the time that it may last.
@@ -57,6 +59,9 @@ func (s storm) blow() {
 	lane("links", s.networkFaults(longestCut), 2*longestCut/3, longest, func(n node) bool { return n.Kind == "agent" }, func() {})
 	if s.injects {
 		lane("injector", s.injectedFaults(), 2*time.Second, longest/2, func(n node) bool { return n.Kind == "service" }, func() {})
+	}
+	if s.modes != nil {
+		lane("modes", s.modeFaults(), 2*time.Second, longest, func(n node) bool { return n.Kind == "service" }, func() {})
 	}
 	lanes.Wait()
 	s.note("calm")

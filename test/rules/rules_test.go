@@ -19,30 +19,36 @@ const internal = "reprise.dev/reprise/internal/"
 // A part is a folder of internal/, with everything below it that is not a part itself.
 // It may import only the parts of earlier layers.
 var layers = [][]string{
-	{"connlimit"},
+	{"clockbounds", "connlimit", "quantity"},
 	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "parallel"},
-	{"shim", "format", "fault", "config", "roster"},
-	{"pairing"},
-	{"instrument", "hostdir", "recorder/api", "window"},
-	{"collect", "recorder/client", "roster/etcd", "seal", "check"},
-	{"recorder/board", "retention", "archive", "audit"},
-	{"record", "recorder", "catalog", "replay"},
-	{"agent", "inject", "monitor", "doctor", "rerun"},
-	{"inspect", "standin"},
-	{"export", "diff"},
+	{"shim", "format", "fault", "mode", "config"},
+	{"pairing", "store/roster"},
+	{"store/api"},
+	{"store/pack"},
+	{"instrument", "host/hostdir", "store/disk", "host/spool", "window"},
+	{"links"},
+	{"host/collect", "store/client", "store/roster/etcd", "seal", "query/check"},
+	{"store/board", "store/manifests", "store/retention", "store/archive", "store/audit"},
+	{"record", "store/recorder", "store/publisher", "store/catalog", "replay"},
+	{"host/agent", "inject", "monitor", "doctor", "rerun"},
+	{"query/core", "query/schema", "query/decode"},
+	{"query/debug"},
+	{"query/inspect", "devcluster"},
+	{"query/export", "query/diff"},
+	{"query/verdict"},
 	{"web"},
 	{"cli"},
 }
 
 // A window replays with every node stopped, so the two sides know nothing of each other.
 var (
-	recording = []string{"hostdir", "collect", "record", "agent", "recorder", "catalog", "archive", "inject", "monitor", "doctor", "standin"}
-	replaying = []string{"check", "replay", "rerun", "inspect", "export", "diff"}
+	recording = []string{"host/hostdir", "host/collect", "record", "host/agent", "store/recorder", "store/publisher", "store/catalog", "store/archive", "inject", "monitor", "doctor", "devcluster"}
+	replaying = []string{"links", "query/check", "replay", "rerun", "query/inspect", "query/export", "query/diff", "query/verdict"}
 )
 
 // Pure packages decide, and leave acting to their callers.
 var (
-	pure   = []string{"causal", "format", "pairing", "seal", "fault"}
+	pure   = []string{"causal", "clockbounds", "format", "pairing", "seal", "fault"}
 	acting = []string{"os", "os/exec", "net", "net/http", "syscall", "math/rand", "math/rand/v2", "golang.org/x/sys/unix"}
 )
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -60,7 +61,7 @@ func (w *world) goAstray() {
 
 // strayed is how far a node's clock has gone wrong by now.
 func (n *node) strayed() time.Duration {
-	switch s, now := n.world.astray, time.Now(); {
+	switch s, now := cmp.Or(n.world.astray, n.world.nudge), time.Now(); {
 	case s == nil || s.host.node != n || now.Before(s.begins):
 		return 0
 	case now.Before(s.ends):

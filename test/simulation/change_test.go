@@ -15,9 +15,6 @@ import (
 // In the seeds from this one on, the fleet itself changes, as an operator or an orchestrator would change it.
 const firstChange = 2_000_000
 
-// removeAfter is longer than any fault or change keeps a running host silent, but for a run of bad luck.
-const removeAfter = 45 * time.Second
-
 // A change takes place in one seed of every len(changes), beside that seed's storm or by itself.
 type change struct {
 	name     string
@@ -57,7 +54,7 @@ func TestTheFleetChanges(t *testing.T) {
 
 // changeOf returns a seed's change, or nil.
 func changeOf(seed uint64) *change {
-	if seed < firstChange {
+	if seed < firstChange || seed >= firstOutside {
 		return nil
 	}
 	return &changes[seed%uint64(len(changes))]
@@ -66,7 +63,7 @@ func changeOf(seed uint64) *change {
 // planChange makes the storm long enough for the change, and decides whether other faults strike too.
 func (w *world) planChange() {
 	w.storm, w.quiet = w.change.lasts, w.dice("quiet").chance(0.4)
-	w.config.FenceAfter, w.config.RemoveAfter = 4*time.Second, removeAfter
+	w.config.FenceAfter = 4 * time.Second
 	w.harsh = w.harsh && !w.quiet
 }
 

@@ -17,11 +17,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"reprise.dev/reprise/internal/agent"
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/config"
-	"reprise.dev/reprise/internal/recorder"
-	"reprise.dev/reprise/internal/recorder/client"
+	"reprise.dev/reprise/internal/host/agent"
+	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/publisher"
+	"reprise.dev/reprise/internal/store/recorder"
 )
 
 // A node is a machine, and the agent or recorder that is kept running on it.
@@ -80,7 +81,7 @@ func (w *world) newRecorder(name string, c *cluster) *node {
 		cfg, log := l.config(), l.log()
 		return recorder.Run(l.ctx, recorder.Options{
 			Config: cfg, Name: name, Dir: n.dir(), WallSkew: n.skew, Log: log,
-			FS: l.fs, Monotonic: n.clock(l.boot), Etcd: etcdClient{from: l},
+			FS: l.fs, Monotonic: n.clock(l.boot), Kernel: n.kernel(l.boot), Etcd: etcdClient{from: l},
 			Listen: func(ctx context.Context, calls http.Handler) error {
 				w.locked(func() { l.calls, l.serving = calls, ctx })
 				<-ctx.Done()
@@ -89,7 +90,7 @@ func (w *world) newRecorder(name string, c *cluster) *node {
 			},
 			Judge: catalog.Judge,
 			Serve: func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) {
-				catalog.Publish(ctx, fleet, cluster, place, cfg.Recording, log)
+				publisher.Run(ctx, fleet, cluster, place, cfg.Recording, log)
 			},
 		})
 	}
@@ -108,7 +109,7 @@ func (w *world) newHost(name string, c *cluster) *host {
 	h.run = func(l *life) error {
 		return agent.Run(l.ctx, agent.Options{
 			Config: l.config(), Host: name, Cluster: c.name, Dir: h.dir(), HostDir: h.folder(l.boot), WallSkew: h.skew, Log: l.log(),
-			FS: l.fs, Monotonic: h.clock(l.boot),
+			FS: l.fs, Monotonic: h.clock(l.boot), Kernel: h.kernel(l.boot),
 			Ready: func() { w.locked(func() { h.opened = l.boot + 1 }) },
 		})
 	}

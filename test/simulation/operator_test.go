@@ -3,12 +3,14 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"time"
 
-	"reprise.dev/reprise/internal/catalog"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/window"
 )
 
 // An operator uses the fleet as the command line would, and holds it to its word.
@@ -16,7 +18,9 @@ type operator struct {
 	*world
 	catalog *catalog.Catalog
 	dice    dice
+	picks   dice           // for partial windows
 	sealed  seal.Stretches // all that it was ever told is sealed
+	spans   []seal.Span    // the latest that it was told
 	pulls   int
 }
 
@@ -29,7 +33,7 @@ func (w *world) operate() error {
 		return err
 	}
 	defer c.Close()
-	o := &operator{world: w, catalog: c, dice: w.dice("operator")}
+	o := &operator{world: w, catalog: c, dice: w.dice("operator"), picks: w.dice("partial windows")}
 	// Some runs lose all but one copy in mid-storm, straight after a verdict, before anything is mended.
 	until, sudden := w.calm(), o.dice.chance(0.25)
 	if sudden {
@@ -39,6 +43,9 @@ func (w *world) operate() error {
 		_, err = o.look()
 	} else if err == nil {
 		err = o.awaitSealing()
+	}
+	for i := 0; i < 2 && err == nil && !sudden; i++ {
+		err = o.pullPart(true)
 	}
 	if err != nil {
 		return err
@@ -54,12 +61,15 @@ func (o *operator) look() ([]seal.Span, error) {
 	line := ""
 	for _, s := range spans {
 		line += fmt.Sprintf(" %s %v", o.show(s.From), s.State)
-		if s.State == seal.Broken && !slices.Equal(o.sealed.Around(s.From, s.To), seal.Stretches{{From: s.From, To: s.To}}) {
+		if s.State >= seal.Broken && !slices.Equal(o.sealed.Around(s.From, s.To), seal.Stretches{{From: s.From, To: s.To}}) {
 			return nil, fmt.Errorf("a seal was taken back: %s", o.describe(s))
 		}
 		if s.State == seal.Sealed {
 			o.sealed = o.sealed.With(seal.Stretch{From: s.From, To: s.To})
 		}
+	}
+	if len(spans) > 0 {
+		o.spans = spans
 	}
 	o.locked(func() { o.tell("SPANS%s", line) })
 	return spans, nil
@@ -72,6 +82,11 @@ func (o *operator) weatherStorm(until time.Time) error {
 		spans, err := o.look()
 		if err != nil {
 			return err
+		}
+		if o.picks.chance(0.15) {
+			if err := o.pullPart(false); err != nil {
+				return err
+			}
 		}
 		spans = slices.DeleteFunc(spans, func(s seal.Span) bool { return s.State > seal.Partial })
 		if len(spans) == 0 || !o.dice.chance(0.2) {
@@ -95,6 +110,7 @@ func (o *operator) awaitSealing() error {
 		if spans, err = o.look(); err != nil {
 			return err
 		}
+		o.removeTheDead()
 		// Only the present is ever open for long.
 		open := slices.IndexFunc(spans, func(s seal.Span) bool { return s.State == seal.Open })
 		if open < 1 {
@@ -113,6 +129,23 @@ func (o *operator) awaitSealing() error {
 		text += "\n\t" + o.describe(s)
 	}
 	return fmt.Errorf("sealing has not resumed, %v after the last fault healed:%s", resumeWithin, text)
+}
+
+// removeTheDead makes the statement that silence cannot: a host that was destroyed, or a machine that lost both
+// its memory and its disk, will never account for its time.
+func (o *operator) removeTheDead() {
+	listed, _ := o.catalog.Hosts(o.ctx) // the next look tries again
+	for _, h := range o.hosts {
+		i := slices.IndexFunc(listed, func(l catalog.Host) bool { return l.Name == h.name })
+		var dead bool
+		o.locked(func() {
+			dead = i >= 0 && (h.retired && listed[i].State == "fenced" || o.harsh && listed[i].Machines > 1 && h.opened == h.boot+1 && h.running())
+		})
+		if dead {
+			err := o.catalog.RemoveHost(o.ctx, h.name)
+			o.locked(func() { o.tell("REMOVE %s: %v", h.name, err) })
+		}
+	}
 }
 
 // settled says what is wrong with the spans, if they are the fleet's last word.
@@ -167,18 +200,74 @@ func (o *operator) pullAll() error {
 		}
 		o.locked(func() { o.counts["sealed seconds"] += int((s.To - s.From + 5e5) / 1e6) })
 	}
+	if o.measured() {
+		return o.verifyHalves(around)
+	}
+	return nil
+}
+
+// pullPart pulls what there is of some time around a span that is not sealed, or one process of that time. In a
+// storm that may fail, but not because the window contradicts its seal. Once the fleet is calm, --partial must work.
+func (o *operator) pullPart(calm bool) error {
+	unsealed := slices.DeleteFunc(slices.Clone(o.spans), func(s seal.Span) bool { return s.State == seal.Sealed })
+	if len(unsealed) == 0 {
+		return nil
+	}
+	s := pick(o.picks, unsealed...)
+	at := s.From + o.picks.Int64N(s.To-s.From+1)
+	from, to := at-o.picks.Int64N(epoch.Microseconds()), min(at+o.picks.Int64N(epoch.Microseconds()), o.spans[len(o.spans)-1].To)
+	r := catalog.Request{Partial: true}
+	o.locked(func() {
+		if len(o.processes) > 0 && o.picks.chance(0.4) {
+			id := pick(o.picks, slices.Sorted(maps.Keys(o.processes))...)
+			r = catalog.Request{Only: seal.Selection{o.processes[id].name}, Partial: o.picks.chance(0.3)}
+		}
+	})
+	dir, err := o.request(from, to, r)
+	_, broken := errors.AsType[*window.Broken](err)
+	_, damaged := errors.AsType[*window.Damaged](err)
+	switch {
+	case err == nil:
+		err = o.verify(dir)
+	case !broken && !damaged && (!calm || r.Only != nil):
+		return nil
+	}
+	if err == nil && !r.Partial {
+		err = chosenAreWhole(dir, r.Only)
+	}
+	if err != nil {
+		return fmt.Errorf("of %v from %s to %s: %w", r.Only, o.show(from), o.show(to), err)
+	}
+	return nil
+}
+
+// chosenAreWhole checks that a window has no gap in the processes that it was pulled for.
+func chosenAreWhole(dir string, only seal.Selection) error {
+	pulled, err := window.Open(dir)
+	if err != nil {
+		return err
+	}
+	for _, g := range pulled.Missing {
+		if g.Process != "" && only.Has(g.Process) {
+			return fmt.Errorf("it was taken for sealed, and lacks %v", g)
+		}
+	}
 	return nil
 }
 
 func (o *operator) pull(from, to int64, absent []string, wait time.Duration) (dir string, err error) {
+	return o.request(from, to, catalog.Request{Wait: wait, AcceptAbsent: absent})
+}
+
+func (o *operator) request(from, to int64, r catalog.Request) (dir string, err error) {
 	o.pulls++
-	dir = filepath.Join(o.folder, fmt.Sprint("window", o.pulls))
-	_, _, err = o.catalog.Pull(o.ctx, catalog.Request{
-		Span: func(int64) (int64, int64) { return from, to }, Wait: wait, AcceptAbsent: absent, Dir: dir,
-		Waiting: func(seal.Span) {}, Fetched: func(int, int, int64) {},
+	r.Dir = filepath.Join(o.folder, fmt.Sprint("window", o.pulls))
+	r.Span, r.Waiting, r.Fetched = func(int64) (int64, int64) { return from, to }, func(seal.Span) {}, func(int, int, int64) {}
+	_, _, err = o.catalog.Pull(o.ctx, r)
+	o.locked(func() {
+		o.tell("PULL %s to %s (partial %v, of %v): %v", o.show(from), o.show(to), r.Partial, r.Only, err)
 	})
-	o.locked(func() { o.tell("PULL %s to %s: %v", o.show(from), o.show(to), err) })
-	return dir, err
+	return r.Dir, err
 }
 
 func (w *world) describe(s seal.Span) string {

@@ -17,38 +17,38 @@ type bug struct {
 
 var planted = map[string]bug{
 	"a recorder never syncs": {"", []edit{
-		{"recorder/disk/disk.go", "\tif err := d.packs.Sync(); err != nil {\n\t\treturn err\n\t}\n\tif err := batch.Commit", "\tif err := batch.Commit"},
+		{"store/disk/disk.go", "\tif err := d.packs.Sync(); err != nil {\n\t\treturn err\n\t}\n\tif err := batch.Commit", "\tif err := batch.Commit"},
 	}},
 	"a recorder acks 20 ms before it syncs": {"", []edit{
-		{"recorder/disk/disk.go", "\tif err := d.packs.Sync(); err != nil {\n\t\treturn err\n\t}\n\tif err := batch.Commit",
+		{"store/disk/disk.go", "\tif err := d.packs.Sync(); err != nil {\n\t\treturn err\n\t}\n\tif err := batch.Commit",
 			"\ttime.AfterFunc(20*time.Millisecond, func() { d.writing.Lock(); defer d.writing.Unlock(); _ = d.packs.Sync() })\n\tif err := batch.Commit"},
 	}},
 	"one disk is a quorum": {"", []edit{
-		{"recorder/client/client.go", "return len(c.Recorders)/2 + 1", "return 1"},
+		{"store/client/client.go", "return len(c.Recorders)/2 + 1", "return 1"},
 	}},
 	"the tail of a dead process is dropped": {"false s", []edit{
-		{"collect/flush.go", "if m.Damaged || m.Exited || ring == nil {", "if m.Damaged || m.Exited || ring == nil || !f.views[id].alive {"},
+		{"host/collect/flush.go", "if m.Damaged || m.Exited || ring == nil {", "if m.Damaged || m.Exited || ring == nil || !f.views[id].alive {"},
 	}},
 	"the tail that a host lost is passed over": {"false seal", []edit{
-		{"collect/bookmark.go", "\t\t\tc.saved.Promised = max(c.saved.Promised, last.Time+1)\n", "\t\t\tc.saved.Promised, c.saved.Lost = last.Time, \"\"\n"},
+		{"host/collect/bookmark.go", "\t\t\tc.saved.Promised = max(c.saved.Promised, last.Time+1)\n", "\t\t\tc.saved.Promised, c.saved.Lost = last.Time, \"\"\n"},
 	}},
 	"a host records before it is on the roster": {"false seal", []edit{
-		{"agent/fleet.go", "\tif a.sink.latest != nil {\n", "\tif a.sink.latest == nil {\n\t\treturn a.clock.Now(), true\n\t}\n\tif a.sink.latest != nil {\n"},
+		{"host/agent/fleet.go", "\tif a.sink.latest != nil {\n", "\tif a.sink.latest == nil {\n\t\treturn a.clock.Now(), true\n\t}\n\tif a.sink.latest != nil {\n"},
 	}},
 	"a host that was never heard from is missing from the roster": {"false seal", []edit{
 		{"seal/host.go", "\t\t\tif seen.IsFenced() && member.Until == 0 {\n", "\t\t\tif m.Stored[member.Host] == 0 {\n\t\t\t\tcontinue\n\t\t\t}\n\t\t\tif seen.IsFenced() && member.Until == 0 {\n"},
 	}},
 	"a new process is missing from its host's promise": {"false seal", []edit{
-		{"collect/flush.go", "\t\tif ring.Alive() {\n", "\t\tif f.saved.Flushed && f.marks[id].Next == 0 && ring.Alive() && f.time/1e6%3 != 0 {\n\t\t\tcontinue\n\t\t}\n\t\tif ring.Alive() {\n"},
+		{"host/collect/flush.go", "\t\tif ring.Alive() {\n", "\t\tif f.saved.Flushed && f.marks[id].Next == 0 && ring.Alive() && f.time/1e6%3 != 0 {\n\t\t\tcontinue\n\t\t}\n\t\tif ring.Alive() {\n"},
 	}},
 	"a promise does not raise the floor": {"false seal", []edit{
-		{"collect/flush.go", "\t\t\tring.RaiseFloor(f.time)\n", ""},
+		{"host/collect/flush.go", "\t\t\tring.RaiseFloor(f.time)\n", ""},
 	}},
 	"events are ordered by wall clock": {"before the write that it read", []edit{
-		{"inspect/order.go", "{ return stamp(k.segment, &k.Record) }", "{\ns := stamp(k.segment, &k.Record)\nif k.Wall != 0 { s.Time = k.Mono + k.Wall }\nreturn s\n}"},
+		{"query/inspect/order.go", "{ return stamp(k.segment, &k.Record) }", "{\ns := stamp(k.segment, &k.Record)\nif k.Wall != 0 { s.Time = k.Mono + k.Wall }\nreturn s\n}"},
 	}},
 	"a window is cut by wall clock": {"", []edit{
-		{"window/cut.go", "c.Record.Time <= m.To; {", "c.Record.Time <= m.To && c.Record.Mono+c.Record.Wall <= m.To; {"},
+		{"window/cut.go", "c.Record.Time <= to; {", "c.Record.Time <= to && c.Record.Mono+c.Record.Wall <= to; {"},
 	}},
 	"a window lacks the senders that it needs": {"no replay of its epoch", []edit{
 		{"seal/segment.go", "\t\t\tif h.LastNeeded == 0 {\n", "\t\t\tif true {\n"},
@@ -56,37 +56,37 @@ var planted = map[string]bug{
 
 	// These were real.
 	"a death ends a hole too soon": {"", []edit{
-		{"collect/flush.go", "max(end.Time, gap.From, m.Died)", "max(end.Time, gap.From)"},
+		{"host/collect/flush.go", "max(end.Time, gap.From, m.Died)", "max(end.Time, gap.From)"},
 	}},
 	"a read from a hole is one that the log denies": {"taken back", []edit{
 		{"seal/segment.go", "case hole != nil &&", "case false && hole != nil &&"},
 	}},
 	"an end is invented from an old spool": {"the sealed span", []edit{
-		{"collect/bookmark.go", "if c.rings[r.ID] != nil {", "if true {"},
+		{"host/collect/bookmark.go", "if c.rings[r.ID] != nil {", "if true {"},
 	}},
 	"a majority gives a chunk up": {"nothing was destroyed", []edit{
-		{"agent/ship.go", "answered == len(a.cluster.Recorders) ||", "answered >= a.cluster.Quorum() ||"},
+		{"host/agent/ship.go", "answered == len(a.cluster.Recorders) ||", "answered >= a.cluster.Quorum() ||"},
 	}},
 	"a host that has only just joined has a past": {"nothing was destroyed", []edit{
-		{"agent/fleet.go", "return hostdir.MarkUnused(a.HostDir)\n\t\t}", "return hostdir.MarkUnused(a.HostDir)\n} else if err == nil { forgotten = true }"},
-		{"agent/fleet.go", "\tvar since int64\n", "\tvar since int64\n\tvar forgotten bool\n"},
-		{"agent/fleet.go", "if !hostdir.Unused(a.HostDir) {", "if forgotten {"},
+		{"host/agent/fleet.go", "return hostdir.MarkUnused(a.HostDir)\n\t\t}", "return hostdir.MarkUnused(a.HostDir)\n} else if err == nil { forgotten = true }"},
+		{"host/agent/fleet.go", "\tvar since int64\n", "\tvar since int64\n\tvar forgotten bool\n"},
+		{"host/agent/fleet.go", "if !hostdir.Unused(a.HostDir) {", "if forgotten {"},
 	}},
 }
 
 // These show only when a host goes astray.
 var plantedInClocks = map[string]bug{
 	"a clock that has jumped is believed": {"", []edit{
-		{"collect/clock.go", "\t\treturn errUnconfirmed\n", ""},
+		{"host/collect/clock.go", "\t\treturn errUnconfirmed\n", ""},
 	}},
 	"what was stamped ahead is taken once the clock is set back": {"", []edit{
-		{"collect/clock.go", "cmp.Or(m.Astray, promised+1)", "cmp.Or(m.Astray, 0*promised)"},
+		{"host/collect/clock.go", "cmp.Or(m.Astray, promised+1)", "cmp.Or(m.Astray, 0*promised)"},
 	}},
 	"what a fast clock spooled is shipped": {"", []edit{
-		{"agent/ship.go", "return max(page.setBack, a.distrusted), nil", "return 0, nil"},
+		{"host/agent/ship.go", "return max(page.setBack, a.distrusted), nil", "return 0, nil"},
 	}},
 	"a host that was behind promises that time": {"before one of its causes", []edit{
-		{"collect/clock.go", "case f.doubted == 0:", "case true:"},
+		{"host/collect/clock.go", "case f.doubted == 0:", "case true:"},
 	}},
 	"a run-up may be out of order": {"before one of its causes", []edit{
 		{"seal/segment.go", "\t\t\t\tv.checkOrder(s, disorder)\n", ""},

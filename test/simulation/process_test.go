@@ -12,7 +12,7 @@ import (
 
 	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/hostdir/hostdirtest"
+	"reprise.dev/reprise/internal/host/hostdir/hostdirtest"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/tag"
 )
@@ -40,6 +40,7 @@ type process struct {
 	epoch, due int64 // the one that it is in, and the next for which it owes a checkpoint
 	writing    *hostdirtest.Image
 	losing     bool
+	committing bool  // it has stamped an event, and not yet committed it
 	retry      int64 // if not 0, its hole lasts until this time, because of a clock
 }
 
@@ -64,6 +65,7 @@ func (h *host) keepRunning(name string) {
 		w.locked(func() {
 			if h.opened == h.boot+1 && !h.drained {
 				p.Process = hostdirtest.BornAs(w.t, h.folder(h.boot), name, format.ProcessID(p.dice.Uint64()|1), h.clock(h.boot))
+				p.Kernel = h.kernel(h.boot)
 				p.Header.Pid = 1 // the real one differs from run to run
 				w.processes[p.ID], w.living = p, append(w.living, p)
 				w.tell("%s is born as %v", name, p.ID)
@@ -96,9 +98,15 @@ func (p *process) live() {
 	})
 	for sleep(p.ctx, p.dice.upTo(300*time.Millisecond)) {
 		var commit func()
-		w.locked(func() { commit = p.act() })
+		w.locked(func() {
+			commit = p.act()
+			p.committing = commit != nil
+		})
 		if commit != nil && sleep(p.ctx, p.hesitation()) {
-			w.locked(commit)
+			w.locked(func() {
+				commit()
+				p.committing = false
+			})
 		}
 	}
 }
@@ -148,6 +156,8 @@ func (p *process) act() (commit func()) {
 		p.stop()
 	case waiting && !p.fromTheFuture(p.inbox[0]):
 		return p.read()
+	case w.measured() && dice.chance(0.5):
+		p.tellOutside()
 	default:
 		write := p.stamp(abi.Record{Kind: abi.Write, FD: 3, Result: 8, Digest: dice.Uint32()})
 		return func() { p.send(write()) }

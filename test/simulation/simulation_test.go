@@ -34,6 +34,7 @@ var (
 	first    = flag.Int("first", 1, "the first of them")
 	astray   = flag.Int("astray", 32, "how many seeds TestAHostGoesAstray runs")
 	changing = flag.Int("changing", 36, "how many seeds TestTheFleetChanges runs")
+	outside  = flag.Int("outside", 32, "how many seeds TestCausesPassThroughTheOutside runs")
 	jobs     = flag.Int("jobs", runtime.NumCPU(), "how many seeds run at once")
 	seed     = flag.Int("seed", 0, "the seed whose story TestStory tells")
 )

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -10,8 +11,8 @@ import (
 
 	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/hostdir/hostdirtest"
-	"reprise.dev/reprise/internal/inspect"
+	"reprise.dev/reprise/internal/host/hostdir/hostdirtest"
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -21,6 +22,12 @@ import (
 type event struct {
 	process format.ProcessID
 	seq     uint64
+}
+
+// A stored event is one as a window has it.
+type stored struct {
+	*window.Segment
+	abi.Record
 }
 
 // eachEvent visits all that really happened from one time through another, lost events too. A Start
@@ -67,15 +74,11 @@ func (w *world) holesAreNamed(s seal.Span) error {
 	})
 }
 
-// verify checks that a window holds the truth, the whole of it, and all that its replay needs.
+// verify checks that a window holds the truth, the whole of it but for the gaps that it lists, and all that its replay needs.
 func (w *world) verify(dir string) error {
 	pulled, err := window.Open(dir)
 	if err != nil {
 		return err
-	}
-	type stored struct {
-		*window.Segment
-		abi.Record
 	}
 	var all []stored
 	var segments []*window.Segment
@@ -94,7 +97,7 @@ func (w *world) verify(dir string) error {
 	defer w.mu.Unlock()
 	w.counts["windows verified"]++
 	w.counts["events verified"] += len(all)
-	if len(pulled.Absent) > 0 {
+	if !pulled.Complete() {
 		w.counts["partial windows verified"]++
 	}
 	for _, s := range segments {
@@ -126,11 +129,25 @@ func (w *world) verify(dir string) error {
 		}
 		return fmt.Errorf("a false story: event %d of %s (%v), at %s, %s", e.Seq, p.name, p.ID, w.show(e.Time), problem)
 	}
+	if w.measured() {
+		if err := cmp.Or(w.verifyWatermarks(pulled, all), w.verifyOutside(pulled, held)); err != nil {
+			return fmt.Errorf("a false story: %w", err)
+		}
+	}
 	return w.eachEvent(pulled.From, pulled.To, func(p *process, r abi.Record, _ bool) error {
-		if _, ok := held[event{p.ID, r.Seq}]; ok || slices.Contains(pulled.Absent, p.host.name) || slices.Contains(pulled.Absent, p.host.cluster.name) {
+		if _, ok := held[event{p.ID, r.Seq}]; ok {
 			return nil
 		}
-		return fmt.Errorf("is not in the window: a false seal")
+		who := format.Process{ID: p.ID, Name: p.name, Host: p.host.name, Cluster: p.host.cluster.name}
+		switch {
+		case slices.ContainsFunc(pulled.Gaps(r.Time, r.Time), func(g window.Gap) bool { return g.Level == format.LevelMissing && g.Of(who) }):
+			w.counts["events that a gap listed"]++
+		case w.mayHaveRisenPast(pulled.To, p, r.Seq):
+			w.counts["events left to the next window"]++
+		default:
+			return fmt.Errorf("is not in the window, and no gap lists it: a false seal. The gaps are %v", pulled.Missing)
+		}
+		return nil
 	})
 }
 
@@ -143,6 +160,9 @@ func (p *process) did(r abi.Record) bool {
 	logged := p.Logged[i]
 	same := bytes.Equal(logged.Data, r.Data)
 	logged.Data, r.Data = nil, nil
+	if p.host.world.measured() { // its stamp may have been raised
+		logged.Time = max(logged.Time, r.Time)
+	}
 	return same && reflect.DeepEqual(logged, r)
 }
 

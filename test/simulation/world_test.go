@@ -36,6 +36,7 @@ type world struct {
 	storm time.Duration
 
 	astray *straying // nil in most worlds
+	nudge  *straying // likewise: one that is too small to make a hole
 	change *change   // likewise
 	quiet  bool      // no fault strikes beside the change
 
@@ -56,6 +57,7 @@ type world struct {
 	lossEnds     time.Time
 	processes    map[format.ProcessID]*process // all that ever lived
 	living       []*process
+	rumours      map[event]event // for each read from the outside peer, the write that led to it
 	story        strings.Builder
 	counts       map[string]int // how often each thing of note has happened
 }
@@ -76,6 +78,7 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, keys config.Keys) 
 	w := &world{
 		t: t, seed: seed, folder: folder, began: time.Now(), storm: storm, ctx: ctx,
 		nodes: map[string]*node{}, cuts: map[[2]*node]time.Time{}, processes: map[format.ProcessID]*process{}, counts: map[string]int{},
+		rumours: map[event]event{},
 	}
 	dice := w.dice("world")
 	w.harsh = dice.chance(0.6)
@@ -113,8 +116,10 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, keys config.Keys) 
 	}
 	if w.change != nil {
 		w.planChange()
-	} else if seed >= firstAstray {
+	} else if seed >= firstAstray && (!w.measured() || seed%2 == 1) {
 		w.goAstray()
+	} else if w.measured() && seed%4 == 2 {
+		w.goSlightlyAstray()
 	}
 	w.operator = w.newNode("operator", w.clusters[0], config.RoleClient)
 	return w

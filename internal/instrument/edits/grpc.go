@@ -2,6 +2,7 @@ package edits
 
 const (
 	grpcUtil      = "google.golang.org/grpc/rpc_util.go"
+	grpcStream    = "google.golang.org/grpc/stream.go"
 	grpcCalls     = "google.golang.org/grpc/server.go"
 	grpcTransport = "google.golang.org/grpc/internal/transport/"
 	grpcClient    = grpcTransport + "http2_client.go"
@@ -17,15 +18,30 @@ var GRPC = []Edit{
 	field(grpcTransport+"transport.go", "Stream", "reprise *repriseStream; repriseHeaded bool"),
 	field(grpcTransport+"client_stream.go", "ClientStream", "repriseStatus *status.Status"),
 
+	field(grpcTransport+"controlbuf.go", "loopyWriter", "reprise *repriseSocket"),
+	before(grpcTransport+"controlbuf.go", "if err := l.hEnc.WriteField(f); err != nil {", "l.reprise.ShowField(true, f.Name, f.Value); ",
+		"show a header as it is compressed, so that a rerun can pass it through a proxy"),
+	before(grpcClient, "if err := t.loopy.run(); !isIOError(err) {", "t.loopy.reprise = t.reprise; ",
+		"give the writer the socket"),
+	before(grpcServer, "err := t.loopy.run()", "t.loopy.reprise = t.reprise; ",
+		"give the writer the socket"),
+
 	field(grpcClient, "http2Client", "reprise *repriseSocket"),
-	before(grpcClient, "transportCreds := opts.TransportCredentials", "reprise := repriseCarry(conn); ",
+	before(grpcClient, "transportCreds := opts.TransportCredentials", "reprise := repriseCarryDialled(conn); ",
 		"mark the socket before the TLS handshake"),
 	after(grpcClient, "t := &http2Client{", "reprise: reprise.Secured(conn),",
 		"keep the socket"),
 	after(grpcClient, "operateHeaders(frame *http2.MetaHeadersFrame) {", "for _, f := range frame.Fields { t.reprise.ShowField(false, f.Name, f.Value) }",
 		"show a header, which may be of no call"),
-	after(grpcClient, "s.id = hdr.streamID", "; s.reprise = t.reprise.GRPC(repriseClient, s.id, s.method); s.repriseBegin(hdr.hf)",
+	field(grpcTransport+"transport.go", "CallHdr", "RepriseItems bool"),
+	after(grpcStream, "Host:           cc.authority,", "RepriseItems: desc.ClientStreams,",
+		"know that a call has a stream of requests"),
+	before(grpcClient, "cleanup := func(err error) {", "headerFields = s.repriseTagRequest(t.reprise, callHdr, headerFields); ",
+		"tag a call"),
+	after(grpcClient, "s.id = hdr.streamID", "; s.reprise.Number(s.id); s.repriseBegin(hdr.hf)",
 		"begin a call"),
+	before(grpcClient, "initialHeader := atomic.LoadUint32(", "s.repriseTakeTag(frame); ",
+		"take the tag of the replies, or of the status"),
 	before(grpcTransport+"client_stream.go", "return s.ct.write(s, hdr, data, opts)", "s.repriseSend(hdr, data); ",
 		"send a request"),
 	before(grpcClient, "t.closeStream(s, io.EOF, rstStream, http2.ErrCodeNo, status, mdata, true)", "s.repriseStatus = status; ",
@@ -36,9 +52,9 @@ var GRPC = []Edit{
 		"mark the socket before the TLS handshake"),
 	after(grpcServer, "t := &http2Server{", "reprise: reprise.Secured(conn),",
 		"keep the socket"),
-	before(grpcServer, "streamID := frame.Header().StreamID", "for _, f := range frame.Fields { t.reprise.ShowField(false, f.Name, f.Value) }; ",
-		"show a header, which may be refused"),
-	after(grpcServer, "t.activeStreams[streamID] = s", "; s.reprise = t.reprise.GRPC(repriseServer, s.id, s.method); s.repriseBegin(frame.Fields)",
+	before(grpcServer, "streamID := frame.Header().StreamID", "for _, f := range frame.Fields { t.reprise.ShowField(false, f.Name, f.Value) }; repriseTag := repriseTakeTag(frame); ",
+		"show a header, which may be refused, and take its tag"),
+	after(grpcServer, "t.activeStreams[streamID] = s", "; s.reprise = t.reprise.GRPC(repriseServer, s.id, s.method); s.reprise.Received(repriseTag); s.repriseBegin(frame.Fields)",
 		"begin a call"),
 	before(grpcTransport+"server_stream.go", "return s.st.write(s, hdr, data, opts)", "s.repriseSend(hdr, data); ",
 		"send a reply"),
@@ -46,6 +62,10 @@ var GRPC = []Edit{
 		"show a header that is sent ahead of any reply"),
 	before(grpcTransport+"client_stream.go", "return s.header.Copy(), nil", "s.repriseOpenReply(s.header); ",
 		"show a header that is asked for ahead of any reply"),
+	after(grpcServer, "headerFields = appendHeaderFieldsFromMD(headerFields, s.header)", "; headerFields = repriseAddTag(headerFields, s.reprise.Tag())",
+		"tag the replies"),
+	after(grpcServer, "headerFields = appendHeaderFieldsFromMD(headerFields, s.trailer)", "; headerFields = repriseAddTag(headerFields, s.reprise.StatusTag(st.Code().String()))",
+		"tag the status"),
 	before(grpcServer, "t.finishStream(s, rst, http2.ErrCodeNo, trailingHeader, true)",
 		"s.repriseSendStatus(st, trailingHeader.hf); ",
 		"send the status"),

@@ -6,10 +6,11 @@ import "slices"
 var HTTP = slices.Concat(
 	http1Server,
 	http1Client,
-	http2("go1.26", "net/http/h2_bundle.go", "net/http/h2_bundle.go", "http2", "http2noBody", ""),
-	http2("go1.27", "net/http/internal/http2/server.go", "net/http/internal/http2/transport.go", "", "NoBody", "()"),
+	http2("go1.26", "net/http/h2_bundle.go", "net/http/h2_bundle.go", "net/http/h2_bundle.go", "http2", "http2noBody", ""),
+	http2("go1.27", "net/http/internal/http2/server.go", "net/http/internal/http2/transport.go", "net/http/internal/http2/write.go", "", "NoBody", "()"),
 	http2Faults,
 	plainBytes,
+	otherServers,
 )
 
 const (
@@ -43,6 +44,8 @@ var http1Server = []Edit{
 	before(httpServer, "writeStatusLine(w.conn.bufw, w.req.ProtoAtLeast(1, 1), code, w.statusBuf[:])\n\tcw.header.WriteSubset",
 		"w.repriseSent = w.reprise.SendReply(code, header, w.handlerDone.Load()); ",
 		"send the reply"),
+	before(httpServer, "setHeader.Write(w.conn.bufw)", "w.conn.bufw.WriteString(w.reprise.TagLine()); ",
+		"tag the reply"),
 	before(httpServer, "n, err = cw.res.conn.bufw.Write(p)", "cw.res.repriseSent.Show(p); ",
 		"show the reply's body"),
 	after(httpTransfer, "if err == io.EOF {\n\t\tb.sawEOF = true", "; b.reprise.End(err)",
@@ -58,18 +61,20 @@ var http1Server = []Edit{
 var http1Client = []Edit{
 	field(httpTransport, "persistConn", "reprise *RepriseSocket"),
 	field(httpTransport, "transportRequest", "reprise *RepriseStream; repriseSent RepriseMessage"),
-	{File: httpRequest, Old: "\totherValues map[string]string", New: "\trepriseShown RepriseMessage; otherValues map[string]string",
+	{File: httpRequest, Old: "\totherValues map[string]string", New: "\trepriseTagLine string; repriseShown RepriseMessage; otherValues map[string]string",
 		Why: "keep the hooks' state"},
-	after(httpTransport, "pconn.conn = conn\n", "pconn.reprise = RepriseCarry(conn); ",
+	after(httpTransport, "pconn.conn = conn\n", "pconn.reprise = RepriseCarryDialled(conn); if cm.proxyURL != nil { pconn.reprise.Tunnel() }; ",
 		"mark the socket before the TLS handshake"),
 	before(httpTransport, "if next, ok := t.TLSNextProto[s.NegotiatedProtocol];", `if s.NegotiatedProtocol != "http/1.1" { pconn.reprise.Release() }; `,
 		"the next protocol may have no hooks"),
-	before(httpTransport, "pconn.br = bufio.NewReaderSize(", "if pconn.reprise == nil { pconn.reprise = RepriseCarry(pconn.conn) }; pconn.reprise.Secured(pconn.conn); ",
+	before(httpTransport, "pconn.br = bufio.NewReaderSize(", "if pconn.reprise == nil { pconn.reprise = RepriseCarry(pconn.conn) }; if cm.proxyURL != nil { pconn.reprise.Tunnel() }; pconn.reprise.Secured(pconn.conn); ",
 		"mark a socket that came from the service's own TLS dialer, and see through TLS"),
 	before(httpTransport, "pc.writech <- writeRequest{", "pc.repriseSend(req); ",
 		"send the request"),
 	{File: httpTransport, Old: "wr.req.Request.write(", New: "wr.req.repriseRequest().write(",
 		Why: "bring the message to where the body is written"},
+	before(httpRequest, `_, err = io.WriteString(w, "\r\n")`, `if r.repriseTagLine != "" { if _, err = io.WriteString(w, r.repriseTagLine); err != nil { return err } }; `,
+		"tag the request"),
 	before(httpRequest, "err = tw.writeBody(w)", "tw.Body = r.repriseShown.Tee(tw.Body); ",
 		"show the request's body, once its type has decided how it is written"),
 	after(httpRequest, "err = tw.writeBody(w)", "; r.repriseShown.ShowTrailer(tw.Trailer)",
@@ -104,6 +109,12 @@ var plainBytes = []Edit{
 		"show a field that is skipped, since the header is refused"),
 }
 
+// otherServers have no hooks, but their handlers must not see a tag. From Go 1.27 on, x/net may use net/http's server instead.
+var otherServers = []Edit{
+	{File: "golang.org/x/net/http2/server.go", Old: "handler(rw, req)\n\tdidPanic = false", Optional: true,
+		New: "http.RepriseTakeTag(req.Header); handler(rw, req)\n\tdidPanic = false", Why: "remove the tag"},
+}
+
 // http2Faults find, in each release, the last place where an HTTP/2 request's handler is a Handler.
 var http2Faults = []Edit{
 	{File: "net/http/h2_bundle.go", Old: "handler(rw, req)\n\tdidPanic = false", Only: "go1.26",
@@ -115,7 +126,7 @@ var http2Faults = []Edit{
 
 // http2 returns the edits for one release. Go 1.27 moved this code, and took a prefix off its names.
 // It also made the server's timeouts methods, which call is for.
-func http2(release, server, client, prefix, noBody, call string) []Edit {
+func http2(release, server, client, writers, prefix, noBody, call string) []Edit {
 	idleTimeout := "sc.srv.IdleTimeout"
 	if call != "" {
 		idleTimeout = "sc.hs.IdleTimeout()"
@@ -133,8 +144,10 @@ func http2(release, server, client, prefix, noBody, call string) []Edit {
 			"rw.rws.reprise = sc.reprise.HTTP2(RepriseServer, rw.rws.stream.id, req.Method, req.URL); "+
 				"rw.rws.stream.reprise = rw.rws.reprise; "+
 				"rw.rws.reprise.ServerTimeouts(rw, sc.hs.ReadTimeout"+call+", sc.hs.WriteTimeout"+call+"); "+
-				"req.Body = rw.rws.reprise.DeliverRequest(req.URL, req.Host, req.Header).TeeBody(req.Body); ",
-			"deliver the request"),
+				"repriseRequest := rw.rws.reprise.DeliverRequest(req.URL, req.Host, req.Header); "+
+				"if b, ok := req.Body.(*"+prefix+"requestBody); ok && rw.rws.reprise.Refusal() != nil { b.needsContinue = false }; "+
+				"req.Body = repriseRequest.TeeBody(req.Body); ",
+			"deliver the request, and do not ask for the body of one that is lost"),
 		before(server, "sc.hpackEncoder = hpack.NewEncoder(",
 			"sc.reprise.ServeHTTP2("+idleTimeout+", sc.onIdleTimer, func() { sc.sendServeMsg((*"+prefix+"serverConn).repriseMakeRoom) }, "+
 				"func() bool { return "+prefix+"h1ServerKeepAlivesDisabled(sc.hs) }, "+
@@ -158,6 +171,11 @@ func http2(release, server, client, prefix, noBody, call string) []Edit {
 			"close to the requests that are held"),
 		after(server, "rws.sentHeader = true", "; rws.repriseSent = rws.reprise.SendReply(rws.status, rws.snapHeader, rws.handlerDone)",
 			"send the reply"),
+		field(writers, prefix+"writeResHeaders", "repriseTag string"),
+		after(server, "date:          date,", "repriseTag: rws.reprise.Tag(),",
+			"bring the tag to where the reply's head is written"),
+		before(writers, `if w.date != "" {`, `if w.repriseTag != "" { enc.WriteField(hpack.HeaderField{Name: RepriseTagField, Value: w.repriseTag, Sensitive: true}) }; `,
+			"tag the reply, and keep the tag out of the table of fields"),
 		before(server, "if err := rws.conn.writeDataFromHandler(rws.stream, p, endStream)", "if !rws.handlerDone { rws.repriseSent.Show(p) }; ",
 			"show the reply's body"),
 		field(server, prefix+"stream", "reprise *RepriseStream"),
@@ -170,7 +188,7 @@ func http2(release, server, client, prefix, noBody, call string) []Edit {
 
 		field(client, prefix+"ClientConn", "reprise *RepriseSocket"),
 		field(client, prefix+"clientStream", "reprise *RepriseStream; repriseSent RepriseMessage"),
-		after(client, "cc := &"+prefix+"ClientConn{", "reprise: RepriseCarry(c),",
+		after(client, "cc := &"+prefix+"ClientConn{", "reprise: RepriseCarryDialled(c),",
 			"mark the socket"),
 		after(client, "cc.henc = hpack.NewEncoder(&cc.hbuf)", "; cc.henc.RepriseShow, cc.fr.ReadMetaHeaders.RepriseShow = cc.reprise.FieldHook(), cc.reprise.FieldHook()",
 			"show the fields of headers"),
@@ -178,11 +196,13 @@ func http2(release, server, client, prefix, noBody, call string) []Edit {
 			"cs.reprise = cc.reprise.HTTP2(RepriseClient, cs.ID, req.Method, req.URL); "+
 				"cs.repriseSent = cs.reprise.SendRequest(req.URL, req.Host, req.Header, req.ContentLength); ",
 			"send the request"),
+		before(client, "hdrs := cc.hbuf.Bytes()", `if tag := cs.reprise.Tag(); tag != "" { cc.henc.WriteField(hpack.HeaderField{Name: RepriseTagField, Value: tag, Sensitive: true}) }; `,
+			"tag the request"),
 		{File: client, Old: "body := cs.reqBody\n\tsentEnd", New: "body := cs.repriseSent.Tee(cs.reqBody)\n\tsentEnd",
 			Why: "show the request's body"},
 		before(client, "trls, err = cc.encodeTrailers(trailer)", "cs.repriseSent.ShowTrailer(trailer); ",
 			"show the request's trailer"),
-		after(client, "copyTrailers() {", "cs.reprise.Delivered().ShowTrailer(cs.trailer);",
+		after(client, "copyTrailers() {", "RepriseTakeTag(cs.trailer); cs.reprise.Delivered().ShowTrailer(cs.trailer);",
 			"show the reply's trailer"),
 		before(client, "respHeaderTimer = timer.C", "cs.reprise.ReplyTimeout(d); ",
 			"the timeout also covers a reply that a fault holds"),

@@ -41,7 +41,7 @@ var oneThread = []Edit{
 	after(proc, "func LockOSThread() {", "if repriseOn { repriseLockThread(); return };",
 		"no goroutine may have Go's thread to itself; the driver gives its system calls another"),
 	after(proc, "func UnlockOSThread() {", "if repriseOn { repriseUnlockThread(); return };", "as LockOSThread"),
-	after("runtime/runtime2.go", "\tlockedm         muintptr", "; repriseLocks uint32; repriseCaller guintptr", "as LockOSThread"),
+	goroutineField("repriseLocks uint32; repriseCaller guintptr", "as LockOSThread"),
 	before(proc, "casgstatus(gp, _Grunning, _Gdead)", "repriseGoroutineEnds(gp); ", "that thread ends with its goroutine"),
 	before("runtime/coro.go", "gp.coroarg = c\n\tc.gp.set(gp)", "repriseNewCoroutine(gp); ", "and is shared with its coroutines"),
 	before(proc, "needUnlock = false", "repriseInitialized = true; ", "until then, the main goroutine is sure to be on the first thread"),
@@ -53,21 +53,23 @@ var oneThread = []Edit{
 
 var outgrowing = []Edit{
 	after(proc, "mput(gp.m)\n\tunlock(&sched.lock)\n\tmPark()", "; repriseMayLeave(false)", "idle threads end when the process gathers itself"),
-	after(proc, "\t\tusleep(delay)", "; repriseMayLeave(true)", "and so does sysmon"),
+	{File: proc, Why: "and so does sysmon", Old: "\t\tusleep(delay)", New: "\t\trepriseNap(delay)"},
+	after(proc, "func (pp *p) init(id int32) {", "repriseJoinMarking(pp);", "a process may spread in the middle of a collection"),
+	before("runtime/mgc.go", "systemstack(gcResetMarkState)", "repriseSmallOblets = repriseAlone; ", "which goes on as it began"),
 	{File: proc, Why: "they have no P to hand on",
 		Old: "handoffp(releasep())\n\t// After this point", New: "if mp.p != 0 { handoffp(releasep()) }\n\t// After this point"},
 	after(signalUnix, "func minitSignalMask() {", "if repriseOn && !repriseAlone { repriseMaskSignals(); repriseMaskSignal(_SIG_UNBLOCK, sigPerThreadSyscall); return };",
 		"signals arrive as events, on any number of threads"),
-	after(signalUnix, "func sigtrampgo(sig uint32, info *siginfo, ctx unsafe.Pointer) {", "if sig == sigPreempt && repriseInPort() { return };",
-		"a driver is no goroutine, and cannot be preempted"),
+	after(signalUnix, "func sigtrampgo(sig uint32, info *siginfo, ctx unsafe.Pointer) {", "if (sig == sigPreempt || sig == _SIGPROF) && repriseInPort() { return };",
+		"a driver is no goroutine, and cannot be preempted or sampled"),
 	{File: "syscall/exec_unix.go", Why: "a child with Pdeathsig needs a parent thread that outlasts the gathering",
 		Old: "pid, err1 = forkAndExecInChild(", New: "pid, err1 = repriseForkAndExec("},
 }
 
 var scheduler = []Edit{
-	after("runtime/runtime2.go", "\tgcAssistBytes int64", "; repriseGauge repriseGauge",
+	goroutineField("repriseGauge repriseGauge",
 		"goroutines differ in how often they must check for preemption"),
-	after("runtime/runtime2.go", "\tstktopsp  uintptr", "; repriseSuspension uintptr", "one that stays in assembly is suspended by a signal"),
+	goroutineField("repriseSuspension uintptr", "one that stays in assembly is suspended by a signal"),
 	before(mark, "var state stackScanState", "repriseScanSuspended(gp, gcw); ", "and its own stack is then not the one that is unwound"),
 	{File: proc, Why: "a scheduler that is never idle must still hear of input",
 		Old: "\tnow, pollUntil, _ := pp.timers.check(0, nil)", New: "\trepriseSliceOver(); now, pollUntil, _ := pp.timers.check(0, nil)"},
@@ -87,9 +89,10 @@ var scheduler = []Edit{
 	{File: proc, Why: "an idle process waits at the port, and keeps its P",
 		Old: "\tgp, otherReady := beforeIdle(now, pollUntil)",
 		New: "\tif repriseAlone { repriseIdle(pollUntil); goto top }; gp, otherReady := beforeIdle(now, pollUntil)"},
-	after(epoll, "func netpollinit() {", "if repriseAlone { return };", "the driver owns epoll"),
-	after(epoll, "func netpoll(delay int64) (gList, int32) {", "if repriseAlone { return gList{}, 0 };",
-		"the runtime's own is only for the timers of a process that has spread"),
+	after(epoll, "func netpollinit() {", skip, "the driver owns epoll"),
+	after(epoll, "func netpoll(delay int64) (gList, int32) {", "if repriseOn { return repriseNetpoll(delay) };",
+		"a process that has spread waits on the driver's"),
+	after(epoll, "func netpollBreak() {", "if repriseOn { repriseNetpollBreak(); return };", "and is woken by the driver's bell"),
 	after(epoll, "func netpollopen(fd uintptr, pd *pollDesc) uintptr {", "if repriseOn { return repriseWatch(fd, pd) };",
 		"descriptors are watched through the port"),
 	after(epoll, "func netpollclose(fd uintptr) uintptr {", "if repriseOn { return repriseUnwatch(fd) };",
@@ -126,7 +129,7 @@ var collector = slices.Concat(oblets("runtime/mgcmark_greenteagc.go"), oblets("r
 func oblets(file string) []Edit {
 	return []Edit{
 		before(file, "if n > maxObletBytes {", "maxObletBytes := repriseOblet(n); ", "one piece of a large array of pointers could take milliseconds"),
-		before(file, "if b == s.base() {", "if repriseAlone { repriseNextOblet(b, s, gcw) } else ", "each piece queues the next"),
+		before(file, "if b == s.base() {", "if repriseSmallOblets { repriseNextOblet(b, s, gcw) } else ", "each piece queues the next"),
 	}
 }
 
@@ -164,8 +167,6 @@ var memory = []Edit{
 	divert(sysLinux, "TEXT runtime·madvise(SB),NOSPLIT,$0", "repriseMadvise", "it would fail for locked pages, which a replay does not have"),
 	countRemap("sysMmap"), countRemap("sysMunmap"), countRemap("madvise"),
 	after(signalUnix, "func sigpanic() {", "repriseFaulted(getg());", "an image does not say which of the runtime's pages fault"),
-	after(signalUnix, "func sighandler(sig uint32, info *siginfo, ctxt unsafe.Pointer, gp *g) {", "if repriseRetries(sig, &sigctxt{info, ctxt}) { return };",
-		"only a file's real mapping can say what lies past its end"),
 	{File: "runtime/malloc.go", Why: "the heap stays within its part of the address space",
 		Old: "\t\t\tcase randomizeHeapBase:", New: "\t\t\tcase randomizeHeapBase && !repriseOn:"},
 }
@@ -182,7 +183,7 @@ var signals = []Edit{
 		"death by a signal is the last event"),
 	after(signalUnix, "func setProcessCPUProfilerTimer(hz int32) {", skip,
 		"SIGPROF lands at a place that no replay could find; the profile samples at preemption checks"),
-	after(osLinux, "func setThreadCPUProfiler(hz int32) {", skip, "as setProcessCPUProfilerTimer"),
+	after(osLinux, "func setThreadCPUProfiler(hz int32) {", "if repriseAlone { return };", "but on all cores each thread has its timer"),
 }
 
 const (
@@ -223,9 +224,9 @@ var syscalls = []Edit{
 		"package os borrows the runtime's fcntl"),
 	{File: "runtime/time_nofake.go", Why: "what print and panic write is output",
 		Old: "\treturn write1(fd, p, n)", New: "\tif repriseOn { return repriseWrite(fd, p, n) }; return write1(fd, p, n)"},
-	after("runtime/runtime2.go", "\tvalgrindStackID uintptr", "; repriseServing int32",
+	goroutineField("repriseServing int32",
 		"a goroutine remembers the connection that it last read or dialled"),
-	after("runtime/runtime2.go", "\tpreemptShrink bool", "; reprisePinned bool", "a job may have addresses on its goroutine's stack"),
+	goroutineField("reprisePinned bool", "a job may have addresses on its goroutine's stack"),
 	after("runtime/stack.go", "func shrinkstack(gp *g) {", "if gp.reprisePinned { return };", "which must then stay where it is"),
 	after(proc, "\tnewg.parentGoid = callergp.goid", "; newg.repriseServing = callergp.repriseServing",
 		"and so do those that it starts"),

@@ -48,7 +48,7 @@ func init() {
 		guesses[g].Store(true)
 	}
 	cleared = func() int64 { return int64(released.Load()) }
-	tell = func(m port.Message, method string, body []byte) port.Message {
+	tell = func(m port.Message, method string, body, tag []byte) port.Message {
 		switch {
 		case m.Op != abi.OpDeliver || m.Flags&abi.Collect != 0:
 		case bytes.Contains(bytes.ToLower(body), []byte("slow")):
@@ -63,7 +63,7 @@ func init() {
 			m.Kind, m.Result = abi.Fault, int64(time.Hour)
 		}
 		if m.Kind != abi.Fault {
-			return runtimeTell(m, method, body)
+			return runtimeTell(m, method, body, tag)
 		}
 		held <- struct{}{}
 		return m

@@ -11,7 +11,6 @@ package abi
 //	key<<29 + tag           one byte, locked by a process; the tag is the low 28 bits of its id
 //	key<<29 + 1<<28         locked by an agent, whose lock grows by a byte after each check for claims
 //	1<<62 + tag<<32         locked by the process, for as many bytes as its pid
-//	1<<62 + tag<<32 + 1<<31 locked by an unrecorded one, for a byte more than CLOCK_MONOTONIC's seconds at its start
 //
 // A recorded process claims the keys in Host.Claims once its ring has its name. A process that
 // cannot be recorded may be unable to read those, so it claims the PathKey and the InodeKey of its
@@ -74,9 +73,6 @@ func ClaimTag(process uint64) int64 { return int64(process % ClaimTags) }
 
 // PidLock is the offset of the lock that gives the pid of the process with a tag.
 func PidLock(tag int64) int64 { return 1<<62 + tag<<32 }
-
-// StartLock is the offset of the lock that says when the unrecorded process with a tag began.
-func StartLock(tag int64) int64 { return PidLock(tag) + 1<<31 }
 
 // PathKey is the key of an absolute path. Repeated slashes and "." components make no difference.
 func PathKey(path []byte) ClaimKey {

@@ -57,6 +57,7 @@ const (
 
 // The Result of a Fault that answers OpDeliver says what becomes of the message. If it is not
 // negative, the message is held for that many ns, and the process asks again with Collect.
+// The Offset of such a delay is then how long its fault has left, in µs, or 0 if that has no end.
 // Otherwise it is one of these codes, less the time that the fault has left, in ns but a whole number of µs.
 const (
 	Refused  = -1 // it is never delivered, and its call fails at once

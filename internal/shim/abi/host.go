@@ -2,8 +2,8 @@ package abi
 
 // A service and its agent never talk, but for an Allocation. They share a host folder, best kept on tmpfs, which
 // outlives both; so either may start, stop or die at any instant without the other.
-// Only a folder that no agent has yet made holds a service up: it waits ten seconds for one, and
-// then says so and runs as stock Go. A process that is not recorded takes a claim (see ClaimKey), so
+// A folder has no page until its host has enrolled. A service that starts sooner begins in a hole, and makes its
+// ring later. A process that is not recorded takes a claim (see ClaimKey), so
 // that its life is a hole. If it can, it also leaves a Ring with UnrecordedMagic, no bytes, and the
 // reason in LostCause.
 //
@@ -54,12 +54,12 @@ const (
 	EnvFork = "REPRISE_FORK" // if not empty, it forks as though userfaultfd were forbidden
 )
 
-// Magic numbers begin each file: seven letters, then the Version.
+// Magic numbers begin each file: seven letters, then the Version, or for an image the ImageVersion.
 const (
-	HostMagic   = 0x74736f68727072 | Version<<56 // "rprhost"
-	RingMagic   = 0x676e6972727072 | Version<<56 // "rprring"
-	ImageMagic  = 0x67616d69727072 | Version<<56 // "rprimag"
-	MirrorMagic = 0x7272696d727072 | Version<<56 // "rprmirr"
+	HostMagic   = 0x74736f68727072 | Version<<56      // "rprhost"
+	RingMagic   = 0x676e6972727072 | Version<<56      // "rprring"
+	ImageMagic  = 0x67616d69727072 | ImageVersion<<56 // "rprimag"
+	MirrorMagic = 0x7272696d727072 | Version<<56      // "rprmirr"
 
 	UnrecordedMagic = 0x656e6f6e727072 | Version<<56 // "rprnone"
 )
@@ -111,8 +111,8 @@ type Host struct {
 	// Spread is how long, in µs, other machines may take to hear of a new Listener; 0 if there are none.
 	Spread int64
 
-	// OutgrowAfter is how long, in µs, traffic may queue for a process's one thread before it gives
-	// up recording and takes all cores; 0 for never. Below 0 it is a drill: whatever the load,
+	// OutgrowAfter is how long, in µs, traffic may queue for a process's one thread before it falls
+	// back to the messages level and takes all cores; 0 for never. Below 0 it is a drill: whatever the load,
 	// processes take all cores and give them back, by turns of that length.
 	OutgrowAfter int64
 
@@ -141,6 +141,9 @@ type Host struct {
 
 	// ChecksPrints is above Floor while the agent is one that checks Ring.Slow. One of 0.3 raises only Floor.
 	ChecksPrints int64
+
+	// Mode is the least for every process, whatever its Ring says.
+	Mode uint64
 }
 
 // NetworkFile stands for the network namespace of whoever looks at it.
@@ -247,7 +250,44 @@ type Ring struct {
 
 	// Network is the inode of the process's NetworkFile, or 0 if it is not known.
 	Network uint64
+
+	// TakenThrough is written by the agent, which has given up waiting for the Unsettled writes up to this number.
+	// It stores this and then reads the Result once more. If that changes later, the process makes a hole.
+	TakenThrough uint64
+
+	// Ordered is written by the agent: the Mode that an operator has chosen for the process.
+	Ordered uint64
+	// Spreads counts the times that the process has taken all cores.
+	Spreads int64
+	// Latest is the Kind of the record that began its latest segment.
+	Latest uint64
+
+	// Headers is not 0 if the process puts tags in the headers of its RPCs, as one that 0.5 built does not.
+	Headers uint64
+	// Unheld is not 0 once the process has read from an internet socket whose input no fault can hold.
+	Unheld uint64
+	// Listened is the time at which the process last opened a port that other machines had yet to hear of.
+	Listened int64
 }
+
+// Exact reports whether the process is recorded so that it replays, and is not in a hole.
+func (r *Ring) Exact() bool { return r.LostSince == 0 && Kind(r.Latest) != Fallback }
+
+// A Mode is how much of a process is to be recorded.
+type Mode uint8
+
+// The modes. A greater one records less.
+const (
+	Automatic    Mode = iota // as much as its load allows
+	MessagesOnly             // the messages level, on all cores
+	Off                      // nothing, on all cores
+)
+
+// The causes of the Fallback and of the Hole that those bring about.
+const (
+	OrderedMessages = "an operator has set its mode to messages"
+	OrderedOff      = "an operator has turned its recording off"
+)
 
 // A SlowPrint is a write of output that has been started, and has no Output record yet.
 type SlowPrint struct {

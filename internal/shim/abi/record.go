@@ -7,8 +7,11 @@ package abi
 
 import "unsafe"
 
-// Version names the layouts in this package. Any change to one of them raises it.
+// Version names the layouts of the files in a host folder. A change that an earlier agent or service would misread raises it.
 const Version = 2
+
+// ImageVersion names the layout of a checkpoint's image, which is stored. Release 0.1 wrote version 1.
+const ImageVersion = 2
 
 // A Record is one event of a process: a question that crossed the port, and its answer.
 // Op, FD, Stream and Digest describe the question; the other fields, the answer.
@@ -36,6 +39,9 @@ type Record struct {
 	// output of the call in order. A read's first piece is its payload, empty unless Kept.
 	// Start, Checkpoint, Hole, Poll, Send, Deliver and Fault differ, as their comments say.
 	Data []byte
+
+	// Body is that of a Send or a Deliver at the messages level: what a replay of it would show. Parts may follow.
+	Body []byte
 }
 
 // ClockGrain is how finely a recorded process is told the time, in µs. The bits below it would
@@ -107,10 +113,18 @@ const (
 	// For OpDeliver, see Refused. For OpWait and OpPreempt it is an empty Poll. For a system call,
 	// Result is the call's. Data describes it, and then on a second line any method.
 	Fault
+	// Fallback begins a segment that is recorded at the messages level, and is not replayed. It answers no question,
+	// and has no image. Result, Stream, Sent and Offset are as in a Checkpoint. Data is a piece with the cause, in
+	// words, and then the Descriptors of the open sockets. There is a new one in each epoch. See AtMessages.
+	Fallback
 )
 
+// Part is more of a message's body, at the messages level. It is the record that a tape returns for ShowParts,
+// except that it has its own Seq, and Offset is the Seq that the tape would give.
+const Part Kind = 19
+
 // Flags qualify a record.
-type Flags uint16
+type Flags uint32
 
 // The flags. Those from Show to ShowParts appear only on a tape, never in a log.
 const (
@@ -135,6 +149,26 @@ const (
 	Unlinked // a Read whose tag is missing: it is Kept and not Tagged, though its Write may be
 	Peeked   // a Read of a stream that left its bytes to be read again
 )
+
+// AtMessages marks the records that a process writes from a Fallback until its next Checkpoint or Hole. Each Read,
+// Write, Output, Send and Deliver is Kept: the Data of a Write or an Output is its plain bytes. Syscalls lack the bytes
+// of files. Clocks, Timers, Polls and the calls that fail with EAGAIN are left out, and have no numbers.
+const AtMessages Flags = 1 << 20
+
+// Headed marks a Send or a Deliver whose message had a tag in its header. Sent is the tag's number, and Peer is the
+// process at the far side of any proxy: the sender of a delivery, or for a reply that is sent, the request's sender.
+const Headed Flags = 1 << 16
+
+// Concurrent marks an Unmade write that its thread was making outside the driver. Other threads' later events say
+// nothing of it. If it is made after all, a Syscall with OpMade follows, whose Sent is its number.
+const Concurrent Flags = 1 << 21
+
+// OpMade is no question. See Concurrent.
+const OpMade Op = 1120
+
+// Unsettled is set in the Result of a Write or an Output in a ring, at the messages level, until the call has returned.
+// The process then stores the real result over that one word. See Ring.TakenThrough. No stored record has it.
+const Unsettled = 1 << 62
 
 // Paced, to the process, has a goroutine with slow ticks preempted after as many checks as in its last slice. Such a
 // goroutine spends its time in assembly. Its question OpPreempt has a Sent of 1. Binaries of 0.4 and earlier do neither.
@@ -161,6 +195,18 @@ const (
 	OpPings                        // fd: a gRPC server is about to drop this client for too many pings; a Result of 1, which only a rerun gives, keeps it
 	OpGuess                        // a Guess, which a rerun lists; the answer is 0
 )
+
+// OpTag asks for the tag that goes in the header of an RPC message; see tag.Header. Its arguments are the descriptor, a
+// hint, room for the tag, and for a Reply the size of the request's tag, which is in that room. The hint is the record's Stream.
+// It follows from the asking goroutine, so a rerun can give the same tag again. With Opening, many messages will share the tag.
+// The Result is its size, or 0 for none, or NeverTagged.
+const OpTag Op = 1100
+
+// MaxHeaderTag is the room for such a tag, in bytes.
+const MaxHeaderTag = 18 + 2*MaxName
+
+// NeverTagged says that a socket's peer has a public address.
+const NeverTagged = -1
 
 // A Guess is a point at which the hooks cannot know what a real delay of a request would have done.
 type Guess uintptr
@@ -203,11 +249,12 @@ const (
 
 // In a ring and on a tape, a record is little-endian 64-bit words:
 //
-//	| size:32 kind:8 present:8 flags:16 | op:16 0:16 len(Data):32 | Seq | Time | Mono | Wall |
+//	| size:32 kind:8 present:8 low flags:16 | op:16 high flags:16 len(Data):32 | Seq | Time | Mono | Wall |
 //	| each optional word that is present | Data, padded to a word |
 //
-// The optional words are those of Record.optional, present when not zero. This form is
-// quick to write and needs no state to read. Stored logs use a denser one.
+// The optional words are those of Record.optional, present when not zero. A Body follows its Data, and is counted
+// with it; its own length takes the place of Checks. This form is quick to write and needs no state to read.
+// Stored logs use a denser one.
 const (
 	fixedWords    = 6
 	optionalWords = 8
@@ -222,11 +269,11 @@ const (
 func (r *Record) optional() [optionalWords]uint64 {
 	return [...]uint64{
 		uint64(uint32(r.FD)) | uint64(r.Digest)<<32,
-		uint64(r.Result), r.Peer, r.Conn, r.Sent, r.Offset, r.Stream, r.Checks,
+		uint64(r.Result), r.Peer, r.Conn, r.Sent, r.Offset, r.Stream, r.Checks | uint64(len(r.Body)),
 	}
 }
 
-// Put encodes r into b, which must hold MaxOverhead+len(r.Data) bytes, and returns its size.
+// Put encodes r into b, which must hold MaxOverhead+len(r.Data)+len(r.Body) bytes, and returns its size.
 func (r *Record) Put(b []byte) int {
 	at, present := 8*fixedWords, uint64(0)
 	for i, w := range r.optional() {
@@ -237,11 +284,12 @@ func (r *Record) Put(b []byte) int {
 		}
 	}
 	at += copy(b[at:], r.Data)
+	at += copy(b[at:], r.Body)
 	for ; at%8 != 0; at++ {
 		b[at] = 0
 	}
 	putWord(b, uint64(at)|uint64(r.Kind)<<32|present<<40|uint64(r.Flags)<<48)
-	putWord(b[8:], uint64(r.Op)|uint64(len(r.Data))<<32)
+	putWord(b[8:], uint64(r.Op)|uint64(r.Flags>>16)<<16|uint64(len(r.Data)+len(r.Body))<<32)
 	putWord(b[16:], r.Seq)
 	putWord(b[24:], uint64(r.Time))
 	putWord(b[32:], uint64(r.Mono))
@@ -277,13 +325,50 @@ func Parse(b []byte) (r Record, size int) {
 	if data > size-at {
 		return r, -1
 	}
-	return Record{
-		Kind: Kind(first >> 32), Flags: Flags(first >> 48), Op: Op(second),
+	r = Record{
+		Kind: Kind(first >> 32), Flags: Flags(first>>48) | Flags(second)&^0xffff, Op: Op(second),
 		Seq: word(b[16:]), Time: int64(word(b[24:])), Mono: int64(word(b[32:])), Wall: int64(word(b[40:])),
 		FD: int32(w[0]), Digest: uint32(w[0] >> 32), Result: int64(w[1]),
 		Peer: w[2], Conn: w[3], Sent: w[4], Offset: w[5], Stream: w[6], Checks: w[7],
 		Data: b[at : at+data : at+data],
-	}, size
+	}
+	if r.HasBody() {
+		if r.Checks > uint64(data) {
+			return Record{}, -1
+		}
+		method := data - int(r.Checks)
+		r.Data, r.Body, r.Checks = r.Data[:method:method], r.Data[method:], 0
+	}
+	return r, size
+}
+
+// ResultOffset is where the encoded record that b begins has its Result, which must not be 0.
+func ResultOffset(b []byte) int { return 8 * (fixedWords + int(word(b)>>40&1)) }
+
+// HasBody reports whether r is a Send or a Deliver whose Body is stored.
+func (r *Record) HasBody() bool {
+	return (r.Kind == Send || r.Kind == Deliver) && r.Flags&AtMessages != 0
+}
+
+// BeginsSegment reports whether r is a Checkpoint or a Fallback.
+func (r *Record) BeginsSegment() bool { return r.Kind == Checkpoint || r.Kind == Fallback }
+
+// Cause is why a Hole or a Fallback came about, in words.
+func (r *Record) Cause() []byte {
+	if r.Kind != Fallback {
+		return r.Data
+	}
+	cause, _, _ := NextPiece(r.Data)
+	return cause
+}
+
+// Descriptors is the list that a Checkpoint or a Fallback holds, for NextDescriptor.
+func (r *Record) Descriptors() []byte {
+	if r.Kind != Fallback {
+		return r.Data
+	}
+	_, list, _ := NextPiece(r.Data)
+	return list
 }
 
 // PieceOverhead is the size of the little-endian length that precedes each piece.

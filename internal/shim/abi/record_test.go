@@ -46,3 +46,11 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestABodyIsPartedFromItsMethod(t *testing.T) {
+	b := make([]byte, 256)
+	sent := Record{Kind: Send, Flags: Kept | AtMessages, Data: []byte("GET /"), Body: []byte("hello")}
+	if r, size := Parse(b[:sent.Put(b)]); size <= 0 || string(r.Data) != "GET /" || string(r.Body) != "hello" || r.Checks != 0 {
+		t.Errorf("got %+v, of size %d", r, size)
+	}
+}

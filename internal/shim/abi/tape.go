@@ -85,6 +85,9 @@ const (
 // Mirrors lists the runtime's copies of mapped files that are complete, and begin at the file's start. The unused entries are zero.
 type Mirrors [16]struct{ FD, Start, FileSize uint64 }
 
+// ViewOffset is how far above its copy the service sees a mapped file: live the real mapping, and on a tape a second copy.
+const ViewOffset = DriverBase + 8<<40 - MappingsBase
+
 // A Span is the addresses from Start up to End.
 type Span struct{ Start, End uint64 }
 

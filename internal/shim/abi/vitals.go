@@ -75,7 +75,7 @@ func (p PutOff) String() string {
 	case Untracked:
 		return "it is too large to fork in time, and may not track its writes; allow userfaultfd (Linux 6.7), or set " + EnvPause
 	case Restless:
-		return "its memory is too large, or changes too fast, to be caught in time; if that lasts, set " + EnvPause
+		return "its memory is too large, or it or its files change too fast, to be caught in time; if that lasts, set " + EnvPause
 	case Limited:
 		return "its image would not fit within its cgroup's memory limit; see that its agent is running, and allow it userfaultfd (Linux 6.7) or three times its size"
 	}

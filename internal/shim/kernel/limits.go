@@ -54,9 +54,6 @@ func User() uint32 {
 // filter, which may answer a call by killing, a child tries them first. Their arguments are invalid.
 func Survives(calls ...uintptr) bool { return survives(false, calls) }
 
-// SurvivesDialling is Survives for calling a server by TCP. A filter may forbid only some sockets, so the child makes real ones.
-func SurvivesDialling() bool { return survives(true, []uintptr{SysConnect, SysSendto, SysPpoll}) }
-
 func survives(dials bool, calls []uintptr) bool {
 	const getSeccomp, invalid = 21, ^uintptr(0)
 	if Call3(SysPrctl, getSeccomp, 0, 0) <= 0 {

@@ -15,14 +15,18 @@ func (d *driver) settle(x *exchange, result int64) {
 		}
 		r.Digest = x.call.Digest(&x.shape, r)
 		if d.begun && !d.log.amend(r) {
-			var cause kernel.Text
-			cause.Add("the process was stopped during a write, which the kernel then refused or cut short")
-			d.lose(&cause)
-			d.abandonCopier()
+			d.loseStoppedWrite()
 			d.record(x)
 		}
 	}
 	made()
+}
+
+func (d *driver) loseStoppedWrite() {
+	var cause kernel.Text
+	cause.Add("the process was stopped during a write, which the kernel then refused or cut short")
+	d.lose(&cause)
+	d.abandonCopier()
 }
 
 // amend appends a record that replaces the last one, and reports whether it could. See abi.Ring.Taken.
@@ -32,6 +36,9 @@ func (l *log) amend(r *abi.Record) bool {
 	}
 	if !l.room(abi.MaxOverhead) {
 		return false
+	}
+	if r.Kind != abi.Write && r.Kind != abi.Output {
+		r.Flags &^= abi.Kept
 	}
 	head := l.head + uint64(r.Put(kernel.Bytes(uintptr(ringBytes+l.head%l.size), abi.MaxOverhead)))
 	for {

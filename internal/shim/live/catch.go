@@ -45,6 +45,7 @@ func (d *driver) tendCopier(call *port.Call, idleUntil int64) {
 		switch {
 		case c.abandoned != 0:
 			c.order(copying)
+		case k.sweepsAgain:
 		case k.resume == 0:
 			if !d.catch(call, idleUntil) {
 				d.missed()

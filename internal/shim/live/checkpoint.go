@@ -38,8 +38,9 @@ type checkpoints struct {
 	resume   int64 // if not 0, when it goes on, by the monotonic clock
 	sizedAt  int64 // when watchGrowth last looked
 
-	swept     int32 // if not 0, the next descriptor that the sweep before a checkpoint will describe
-	sweptSize int   // the bytes of the checkpoint's record that those before it will take
+	swept       int32 // if not 0, the next descriptor that the sweep before a checkpoint will describe
+	sweepsAgain bool  // a stop was abandoned for the files that had been used since, and the copier waits for this sweep
+	sweptSize   int   // the bytes of the checkpoint's record that those before it will take
 }
 
 const (
@@ -67,12 +68,13 @@ func (k *checkpoints) open(setup *port.Setup) {
 // comes, the process has nothing to do before the monotonic time idleUntil.
 func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 	k := &d.checkpoints
-	if !d.begun {
+	if !d.begun || d.early.waiting && !d.findAgent() {
 		return
 	}
 	if setBack := load(&host().SetBack); setBack != ring().SetBack {
 		d.rewind(setBack)
 	}
+	d.heedOrder()
 	if k.copying {
 		d.tendCopier(c, idleUntil)
 	}
@@ -81,6 +83,11 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 		d.watchWriter()
 	}
 	now := max(d.clock.fleet(), d.log.time)
+	d.keepFallback(now)
+	if k.sweepsAgain = k.sweepsAgain && k.copying; k.sweepsAgain {
+		k.sweepsAgain = !d.sweep(c)
+		return
+	}
 	if k.copying || k.writer != 0 || d.outgrown || now < d.nextCheckpoint() {
 		k.swept = 0
 		return
@@ -91,7 +98,7 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 		return
 	}
 	k.retry = now + min(host().Epoch/4, 1e6)
-	if k.never || k.unshared > 0 || *kernel.At[uint64](d.setup.Inexact) != 0 || d.log.lost && d.log.free() < d.log.size/2 {
+	if d.cannotBeExact() || d.log.lost && d.log.free() < d.log.size/2 {
 		return
 	}
 	switch began, size := d.clock.nanos(), d.resident(); {
@@ -104,7 +111,7 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 		d.putOff(abi.Cramped)
 	case !d.planImage(size):
 		d.putOff(abi.Limited)
-	case (k.thwarted || (d.log.lost || !k.safe) && !d.budget.delegated) && d.budget.mayFork && d.forkable(size):
+	case (k.thwarted || !d.replayable() && !d.budget.delegated) && d.budget.mayFork && d.forkable(size):
 		d.forkCheckpoint(c, size, began)
 	case k.tracked:
 		d.startCopier(began)
@@ -171,7 +178,7 @@ func (d *driver) putOff(why abi.PutOff) {
 // nextCheckpoint is when to try for one, in the fleet's time.
 func (d *driver) nextCheckpoint() int64 {
 	k := &d.checkpoints
-	if d.log.lost || !k.safe {
+	if !d.replayable() {
 		return k.retry
 	}
 	return max(k.due, k.retry)
@@ -182,6 +189,8 @@ func (d *driver) untilCheckpoint() int64 {
 	switch k := &d.checkpoints; {
 	case k.writer != 0:
 		return writerPoll
+	case d.outgrown:
+		return forever // planPoll has a limit of its own
 	case k.swept != 0:
 		return 0
 	case k.copying && k.resume > d.clock.mono:
@@ -227,8 +236,12 @@ func (d *driver) imageName(seq uint64, suffix string) kernel.Text {
 
 // prepareCheckpoint makes room for a checkpoint's record, and returns its Data and its number.
 func (d *driver) prepareCheckpoint() (descriptors []byte, seq uint64, ok bool) {
-	descriptors, seq = d.descriptors(), d.log.seq
-	if d.log.lost {
+	if descriptors, ok = d.descriptors(); !ok {
+		d.checkpoints.sweepsAgain = true
+		d.putOff(abi.Restless)
+		return nil, 0, false
+	}
+	if seq = d.log.seq; d.log.lost {
 		seq++
 	}
 	return descriptors, seq, d.log.room(uint64(2*abi.MaxOverhead + len(d.log.cause) + len(descriptors)))
@@ -245,21 +258,28 @@ func (d *driver) image(magic, seq uint64) abi.Image {
 	}
 }
 
-// commitCheckpoint records a checkpoint whose part file is locked.
-func (d *driver) commitCheckpoint(c *port.Call, seq uint64, descriptors []byte) {
+// beginSegment ends any hole, and returns the Checkpoint or the Fallback that the caller must commit next.
+func (d *driver) beginSegment(kind abi.Kind) abi.Record {
 	k := &d.checkpoints
 	if d.log.lost {
 		d.endHole()
 	}
+	d.log.messages, ring().Latest = kind == abi.Fallback, uint64(kind)
 	d.log.stamp(d.clock.fleet())
-	r := abi.Record{Kind: abi.Checkpoint, Result: d.log.time / host().Epoch, Stream: d.log.clockID}
-	r.Sent, r.Offset = d.clock.setting(), abi.StampsFollowReadings
+	k.epoch = d.log.time / host().Epoch
+	k.due = (k.epoch+1)*host().Epoch + int64(d.log.process>>1)%max(host().Stagger, 1)
+	return abi.Record{Kind: kind, Result: k.epoch, Stream: d.log.clockID, Sent: d.clock.setting(), Offset: abi.StampsFollowReadings}
+}
+
+// commitCheckpoint records a checkpoint whose part file is locked.
+func (d *driver) commitCheckpoint(c *port.Call, seq uint64, descriptors []byte) {
+	k := &d.checkpoints
+	r := d.beginSegment(abi.Checkpoint)
 	if c.Op == abi.OpPreempt {
 		r.Checks = port.TheControl().Checks
 	}
 	d.commit(&r, descriptors)
-	k.taken, k.safe, k.thwarted, k.epoch = true, false, false, r.Result
-	k.due = (k.epoch+1)*host().Epoch + int64(d.log.process>>1)%max(host().Stagger, 1)
+	k.taken, k.safe, k.thwarted = true, false, false
 	copy(k.recent[:], k.recent[1:])
 	k.recent[backlog-1] = seq
 	ring().Checkpoints, ring().Delayed = ring().Checkpoints+1, 0

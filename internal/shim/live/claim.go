@@ -94,23 +94,24 @@ func (p *hostPath) set(given uintptr) {
 // Decline says why the process is not being recorded, and makes its whole life a hole. The service
 // then runs as stock Go. It needs none of the driver's memory, and no special instruction.
 func Decline(setup *port.Setup, why string) {
-	var t kernel.Text
-	t.Add("reprise: not recording to ")
-	t.AddBytes(kernel.CString(setup.Host))
-	t.Add(": ")
-	t.Add(why)
-	t.Add("\n")
-	kernel.Warn(t.Bytes())
-
+	warn("not recording to ", setup, why)
 	var l log
 	l.chooseID()
 	folder := kernel.Call3(kernel.SysOpen, setup.Host, kernel.OPath|kernel.OCloexec, 0) // this needs no rights on it
 	marked := folder >= 0 && trusted(folder) && l.mark(folder, setup, why)
 	setup.Stray = claimUnrecorded(setup.Host, folder, l.process, marked)
-	if folder >= 0 && trusted(folder) {
-		sendStartNotice(folder)
-	}
 	spareFolder(folder)
+}
+
+func warn(what string, setup *port.Setup, why string) {
+	var t kernel.Text
+	t.Add("reprise: ")
+	t.Add(what)
+	t.AddBytes(kernel.CString(setup.Host))
+	t.Add(": ")
+	t.Add(why)
+	t.Add("\n")
+	kernel.Warn(t.Bytes())
 }
 
 // spareFolder closes the folder if descriptors are scarce. Otherwise it stays open, so that no other gets the same inode.
@@ -143,7 +144,8 @@ func claimUnrecorded(given uintptr, folder int64, process uint64, marked bool) (
 	path.set(given)
 	keys := path.keys(folder)
 	var c claim
-	c.takeUnrecorded(keys, process) // before the note, which an agent may take away at once
+	c.open()
+	c.take(keys, process) // before the note, which an agent may take away at once
 	if !marked {
 		for _, key := range keys {
 			c.lockTag(key.Unmarked(), process)
@@ -178,12 +180,6 @@ func (p *hostPath) keys(folder int64) [2]abi.ClaimKey {
 		keys[0] = abi.InodeKey(stat.Dev, stat.Inode)
 	}
 	return keys
-}
-
-func (c *claim) takeUnrecorded(keys [2]abi.ClaimKey, process uint64) {
-	c.open()
-	c.lock(abi.StartLock(abi.ClaimTag(process)), kernel.Now(0, kernel.ClockMonotonic)/1e9+1)
-	c.take(keys, process)
 }
 
 // mark leaves the agent a ring with no events, which names the process and says why. Unlike a claim,

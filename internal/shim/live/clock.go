@@ -53,7 +53,7 @@ func (c *clock) fleet() int64 { return c.mono + host().ClockOffset }
 // identifyClock names the monotonic clock by the kernel's boot id and the offsets of the process's time
 // namespace. It returns 0 if either is unknown.
 func identifyClock(boot []byte) uint64 {
-	var offsets [128]byte
+	var offsets tag.TimeOffsets
 	switch fd := kernel.Open(0, "/proc/self/timens_offsets", 0); {
 	case fd >= 0:
 		n := kernel.Read(fd, offsets[:])
@@ -66,7 +66,7 @@ func identifyClock(boot []byte) uint64 {
 	if boot[0] == 0 {
 		return 0
 	}
-	return tag.Hash(host().Secret, tag.ForFlow, uint64(abi.Checksum(offsets[:])), boot)
+	return tag.Clock(host().Secret, &offsets, boot)
 }
 
 // setting is how the wall clock is set: its exact difference from the monotonic clock, in ns, or 0 if unknown.

@@ -7,25 +7,45 @@ import (
 )
 
 // descriptors lists what is open, for a Checkpoint's Data. Sockets are told from memory, since
-// a server may have thousands and the process is standing still.
-func (d *driver) descriptors() []byte {
-	n := 0
+// a server may have thousands and the process is standing still. It gives up, and reports false, if so many
+// files have been used since the sweep that the stop would pass its budget.
+func (d *driver) descriptors() ([]byte, bool) {
+	n, used := 0, 0
 	for fd := int32(0); fd <= d.highest && n+abi.MaxDescriptor <= len(d.data); fd++ {
 		if s := d.socketOf(fd); s != nil {
-			entry := s.descriptor(fd)
-			n += abi.PutDescriptor(d.data[n:], &entry, s.local.bytes[:s.local.size], s.target.bytes[:s.target.size])
+			n += s.putDescriptor(d.data[n:], fd)
 		} else if d.files[fd].open {
+			if fd >= fewFiles && !d.files[fd].described {
+				if used++; used > fewFiles && d.checkpoints.taken {
+					return nil, false
+				}
+			}
 			if fd < fewFiles || !d.files[fd].described {
 				d.describe(fd)
 			}
 			n += abi.PutDescriptor(d.data[n:], &d.descriptions[fd], nil, nil)
 		}
 	}
-	return d.data[:n]
+	return d.data[:n], true
+}
+
+// listSockets writes the list that a Fallback holds, and returns its size.
+func (d *driver) listSockets(b []byte) (n int) {
+	for fd := int32(0); fd <= d.highest && n+abi.MaxDescriptor <= len(b); fd++ {
+		if s := d.socketOf(fd); s != nil {
+			n += s.putDescriptor(b[n:], fd)
+		}
+	}
+	return n
+}
+
+func (s *socket) putDescriptor(b []byte, fd int32) int {
+	entry := s.descriptor(fd)
+	return abi.PutDescriptor(b, &entry, s.local.bytes[:s.local.size], s.target.bytes[:s.target.size])
 }
 
 // Describing a file takes three system calls. The lowest descriptors are described while the process
-// stands still, and so is any that it has used since the sweep.
+// stands still, and so are as many more that it has used since the sweep.
 const fewFiles = 128
 
 // sweep describes the other files ahead of a checkpoint, a few at each look for input. It reports
@@ -37,7 +57,7 @@ func (d *driver) sweep(c *port.Call) bool {
 		k.swept, k.sweptSize = fewFiles, 0
 	}
 	for n := 0; k.swept <= d.highest; k.swept++ {
-		if f := &d.files[k.swept]; !f.open || f.socket != 0 {
+		if f := &d.files[k.swept]; !f.open || f.socket != 0 || f.described && k.sweepsAgain {
 			continue
 		}
 		if n++; n > perLook || c.Op != abi.OpWait && c.Op != abi.OpPreempt {

@@ -136,7 +136,7 @@ func (s *socket) resolve(to *address) address {
 // usesDirectory reports whether the process may take tagged traffic, and believe what others announce.
 // Were it in another network namespace, it would take a neighbour's 127.0.0.1 for its own.
 func (d *driver) usesDirectory() bool {
-	if !d.begun {
+	if !d.begun || d.early.waiting {
 		return false
 	}
 	var path kernel.Text
@@ -235,7 +235,6 @@ func (d *driver) handOver(control []byte) {
 			if s := d.socketOf(fd); s != nil {
 				d.share(s)
 			}
-			d.give(uintptr(fd))
 		}
 		control = control[min((h.size+7)&^7, uint64(len(control))):]
 	}

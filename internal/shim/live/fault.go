@@ -2,7 +2,7 @@ package live
 
 import (
 	"reprise.dev/reprise/internal/shim/abi"
-	"reprise.dev/reprise/internal/shim/judge"
+	"reprise.dev/reprise/internal/shim/faultmatch"
 	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/shim/tag"
 )
@@ -10,18 +10,19 @@ import (
 // faults is what the process knows of its host's plan. A fault that fires answers the question
 // in hand, so its whole effect on the process is in the log, and a replay needs no plan.
 type faults struct {
-	judge.Judge
+	faultmatch.Judge
 	version uint64
 	plan    abi.Plan
-	earlier judge.Counts // as the last process of this name left them
-	cleared uint64       // the first event after the latest clearing of a fault that had matched something
-	crash   bool         // once the answer in hand is recorded
-	note    [judge.MaxNote]byte
+	earlier faultmatch.Counts // as the last process of this name left them
+	cleared uint64            // the first event after the latest clearing of a fault that had matched something
+	crash   bool              // once the answer in hand is recorded
+	note    [faultmatch.MaxNote]byte
 }
 
 // awaitPlans introduces the process to its judge. The bell wakes it if a plan comes as it sleeps.
 func (d *driver) awaitPlans() {
 	f := &d.faults
+	ring().Headers = 1
 	f.Process, f.Born = d.log.process, d.clock.fleet()
 	f.Self.Name, f.Self.Service = abi.NameOf(kernel.CString(d.setup.Name)), abi.NameOf(kernel.CString(d.setup.Service))
 	f.Self.Cluster = host().Clusters[host().Cluster%abi.MaxClusters]
@@ -107,7 +108,7 @@ func (d *driver) releaseHolds() {
 // fire makes a fault the answer.
 func (d *driver) fire(x *exchange, rule *abi.Rule, result int64, ends bool, method []byte) {
 	x.record.Kind, x.record.Result = abi.Fault, result
-	x.note = spanOf(judge.Note(d.faults.note[:], rule, ends, method))
+	x.note = spanOf(faultmatch.Note(d.faults.note[:], rule, ends, method))
 	d.faults.crash = rule.Kind == abi.Crash
 }
 
@@ -125,28 +126,34 @@ func (d *driver) faultWait(x *exchange) bool {
 }
 
 // partyOf names the sender of a hello. With no hello, it is outside.
-func partyOf(h *tag.Hello) judge.Party {
+func partyOf(h *tag.Hello) faultmatch.Party {
 	if h.Process == 0 {
-		return judge.Party{Name: abi.NameOf(judge.Outside)}
+		return faultmatch.Party{Name: abi.NameOf(faultmatch.Outside)}
 	}
-	return judge.Party{Name: h.Name, Service: h.Service, Cluster: host().Clusters[h.Cluster%abi.MaxClusters]}
+	return faultmatch.Party{Name: h.Name, Service: h.Service, Cluster: host().Clusters[h.Cluster%abi.MaxClusters]}
+}
+
+// peerOf names the other end of a connection, whose socket s may have closed.
+func (d *driver) peerOf(conn uint64, s *socket) faultmatch.Party {
+	if s != nil {
+		return partyOf(&s.peer)
+	}
+	// What a closed socket knew lasts until its place is taken.
+	var peer faultmatch.Party
+	for i := 1; i <= d.sockets.count; i++ {
+		if closed := socketAt(int32(i)); closed.conn == conn {
+			peer = partyOf(&closed.peer)
+		}
+	}
+	return peer
 }
 
 // faultDelivery applies the plan to an RPC message, whose socket s may have closed.
-func (d *driver) faultDelivery(x *exchange, s *socket) {
+func (d *driver) faultDelivery(x *exchange, s *socket, from *faultmatch.Party) {
 	r, now := &x.record, d.clock.fleet()
-	var from judge.Party
-	if s != nil {
-		from = partyOf(&s.peer)
-	}
-	// What a closed socket knew lasts until its place is taken.
-	for i := 1; s == nil && i <= d.sockets.count; i++ {
-		if closed := socketAt(int32(i)); closed.conn == r.Conn {
-			from = partyOf(&closed.peer)
-		}
-	}
-	if rule := d.faults.Arrival(now, judge.FormOf(r, false), &from, x.call.Method()); rule != nil {
-		d.fire(x, rule, judge.Verdict(rule, now), false, x.call.Method())
+	if rule := d.faults.Arrival(now, faultmatch.FormOf(r, false), from, x.call.Method()); rule != nil {
+		d.fire(x, rule, faultmatch.Verdict(rule, now), false, x.call.Method())
+		r.Offset = faultmatch.Left(rule, now)
 		if rule.Kind == abi.Reset && s != nil {
 			d.reset(s)
 		}
@@ -177,7 +184,7 @@ func (d *driver) faultRead(x *exchange, s *socket) bool {
 		arrived = s.beginBatch(arrived)
 	}
 	from := partyOf(&hello)
-	rule := d.faults.Arrival(now, judge.FormOf(r, s.kind == datagram), &from, nil)
+	rule := d.faults.Arrival(now, faultmatch.FormOf(r, s.kind == datagram), &from, nil)
 	if rule == nil {
 		return false
 	}
@@ -189,7 +196,7 @@ func (d *driver) faultRead(x *exchange, s *socket) bool {
 	switch {
 	case rule.Kind == abi.Delay:
 		// The fleet's time may gain a thousandth, in steps of up to 110 µs, and a delay may not fall short.
-		hold := judge.Hold(rule, arrived)
+		hold := faultmatch.Hold(rule, arrived)
 		s.judged = arrived + hold + hold/900 + 120
 		wake = s.judged
 	case rule.Kind == abi.Duplicate:
@@ -266,7 +273,7 @@ func (d *driver) keepCopy(x *exchange, s *socket) {
 
 // faultDisk applies the plan to a call about a file, and reports whether it has answered.
 func (d *driver) faultDisk(x *exchange) bool {
-	call := abi.NameOf(judge.DiskCall(x.call.Op))
+	call := abi.NameOf(faultmatch.DiskCall(x.call.Op))
 	if call.Size == 0 || d.isOutput(x) || string(call.Text()) != "sync" && d.mannerOf(x.record.FD) > synchronous {
 		return false
 	}
@@ -277,11 +284,11 @@ func (d *driver) faultDisk(x *exchange) bool {
 		d.fire(x, rule, -rule.Errno, false, call.Text())
 	case d.offload(x):
 		// A slow sync is a job like any other. The fault is the answer that ends it.
-		d.workers.state[x.record.Result].notBefore = d.clock.mono + judge.Hold(rule, d.clock.fleet())
+		d.workers.state[x.record.Result].notBefore = d.clock.mono + faultmatch.Hold(rule, d.clock.fleet())
 		workerAt(x.record.Result).slowed = *rule
 	default:
 		slowed := *rule // a new plan may move it
-		d.sleepUnlessCleared(judge.Hold(rule, d.clock.fleet()))
+		d.sleepUnlessCleared(faultmatch.Hold(rule, d.clock.fleet()))
 		d.run(x)
 		d.fire(x, &slowed, x.record.Result, false, call.Text())
 	}
@@ -299,7 +306,7 @@ func (d *driver) sleepUnlessCleared(micros int64) {
 // faultCollect answers the second asking of job n with the fault that slowed it, if one did.
 func (d *driver) faultCollect(x *exchange, n int64) {
 	if state := &d.workers.state[n]; state.notBefore != 0 {
-		call := abi.NameOf(judge.DiskCall(x.call.Op))
+		call := abi.NameOf(faultmatch.DiskCall(x.call.Op))
 		d.fire(x, &workerAt(n).slowed, x.record.Result, false, call.Text())
 		state.notBefore = 0
 	}

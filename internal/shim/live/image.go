@@ -23,16 +23,12 @@ func (d *driver) forkCheckpoint(c *port.Call, size, began int64) {
 
 	// The fork comes before the record. A kill aborts a fork, and a first checkpoint that was
 	// recorded and never written would be a hole.
-	first := !k.taken
 	if fd >= 0 {
 		d.forkWriter(fd, seq)
 	}
 	d.commitCheckpoint(c, seq, descriptors)
 	ring().Image = max(ring().Image, size)
 	d.stalled(abi.ByCheckpoint, began)
-	if first {
-		d.awaitFirstImage(fd, seq)
-	}
 	kernel.Close(fd)
 }
 
@@ -50,22 +46,15 @@ func (d *driver) forkWriter(fd int64, seq uint64) {
 	d.checkpoints.writer, d.checkpoints.askedAt = max(pid, 0), d.clock.mono
 }
 
-// awaitFirstImage holds a starting process until its first image is written, since no other can
-// stand in for that one. While memory has not changed, a writer that is killed can be replaced; and
-// while the part file is open here, its lock keeps the agent from calling the image lost.
-func (d *driver) awaitFirstImage(fd int64, seq uint64) {
+// awaitFirstImage comes before the exit of a process whose only image is still being written. No other image can
+// stand in for that one, and a container's end would kill its writer.
+func (d *driver) awaitFirstImage() {
 	const patience, poll = 2_000_000, 500 // in µs
-	k, part := &d.checkpoints, d.imageName(seq, ".part")
-	for end := d.clock.mono + patience; k.writer != 0 && d.clock.mono < end; d.clock.read() {
+	k := &d.checkpoints
+	for end := d.clock.mono + patience; ring().Checkpoints == 1 && k.writer != 0 && d.clock.mono < end; d.clock.read() {
 		kernel.Sleep(poll)
-		// A writer that ends by itself takes the part file with it, whether it fails or not.
-		if d.askWriter(); k.writer == 0 && part.Exists(d.folder) {
-			kernel.Call3(kernel.SysFtruncate, uintptr(fd), 0, 0)
-			kernel.Call3(kernel.SysLseek, uintptr(fd), 0, 0)
-			d.forkWriter(fd, seq)
-		}
+		d.askWriter()
 	}
-	d.clock.startSlice()
 }
 
 // writeImage is the whole life of a checkpoint's child, whose memory is the frozen copy.

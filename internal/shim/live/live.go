@@ -11,8 +11,8 @@ import (
 
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/overload"
 	"reprise.dev/reprise/internal/shim/port"
-	"reprise.dev/reprise/internal/shim/strain"
 )
 
 // The plan of the address space above the gate's. Only the driver's own state is passed on to
@@ -26,7 +26,7 @@ const (
 	workersAt = abi.DriverBase + 1<<40
 	flowsAt   = abi.DriverBase + 2<<40
 	socketsAt = flowsAt + 1<<32
-	asideAt   = abi.DriverBase + 8<<40 // the real mappings of which the service has copies
+	stashAt   = abi.DriverBase + 24<<40 // above the views of mapped files
 )
 
 type driver struct {
@@ -38,27 +38,31 @@ type driver struct {
 	path     hostPath
 	alive    claim
 	unseen   unseen
-	standing standingCalls
+	early    early
 	ancestry bool        // it is stored in a limit, where every descendant finds it
 	binary   kernel.Text // the name of the binary's copy
 	born     int64       // when the log began, by the monotonic clock
 
 	clock        clock
 	log          log
+	fallback     fallback
+	directWrites directWrites
 	checkpoints  checkpoints
 	budget       budget
 	poller       poller
 	workers      workers
 	threads      privateThreads
 	writers      writers
+	frozen       frozenPages
 	longCalls    longCalls
 	standby      standby
 	watchdog     watchdog
 	sockets      sockets
 	resends      resends
 	channel      channel
+	headerTags   uint32 // how many it has made
 	faults       faults
-	load         strain.Gauge
+	load         overload.Gauge
 	files        [maxFiles]file
 	descriptions [maxFiles]abi.Descriptor // of those that are not sockets; see sweep
 	prints       slowPrints
@@ -108,58 +112,65 @@ func (s span) bytes() []byte { return kernel.Bytes(s.addr, s.size) }
 func Answer(c *port.Call) {
 	d := kernel.At[driver](port.State)
 	switch {
-	case c.Op == abi.OpBody, d.forked && c.Flags&abi.Collect != 0: // a child has none of its parent's jobs
-		return
-	case d.forked && c.Op == kernel.SysExecve:
+	case d.forked:
+		d.answerChild(c)
+	case c.Op == abi.OpBody:
+		d.recordPart(c)
+	case c.Op >= port.OpOpen:
+		d.takeNote(c)
+	default:
+		d.answer(c)
+	}
+}
+
+// answerChild makes the calls of a child on its way to exec, and records nothing.
+func (d *driver) answerChild(c *port.Call) {
+	switch {
+	case c.Flags&abi.Collect != 0: // it has none of its parent's jobs
+	case c.Op == kernel.SysExecve:
 		call := *c
 		call.Args[2] = d.childEnvironment(c.Args[0], c.Args[2])
 		c.Result = passOn(&call)
-		return
-	case d.forked:
+	default:
 		c.Result = passOn(c)
-		return
-	case c.Op == port.OpOpen:
+	}
+}
+
+// takeNote answers the questions that only tell the driver something.
+func (d *driver) takeNote(c *port.Call) {
+	switch c.Op {
+	case port.OpOpen:
 		c.Result = d.open(kernel.At[port.Setup](c.Args[0]))
-		return
-	case c.Op == port.OpBegin:
+	case port.OpBegin:
 		d.begin()
-		return
-	case c.Op == port.OpRelease:
+	case port.OpRelease:
 		d.threads.release(c.Thread, c.Args[0] != 0)
-		return
-	case c.Op == port.OpLeaveFirst:
+	case port.OpLeaveFirst:
 		d.handBack()
 		d.leaveFirstThread()
-		return
-	case c.Op == port.OpFreeJob:
+	case port.OpFreeJob:
 		d.workers.collect(int64(c.Args[0]))
-		return
-	case c.Op == port.OpGive:
-		d.give(c.Args[0])
-		return
-	case c.Op == port.OpSuspend:
+	case port.OpSuspend:
 		d.suspend()
-		return
-	case c.Op == port.OpResume:
+	case port.OpResume:
 		d.resume()
-		return
-	case c.Op == port.OpMirror:
+	case port.OpMirror:
 		c.Result = d.mirror(&c.Args)
-		return
-	case c.Op == port.OpDropMirror:
+	case port.OpDropMirror:
 		d.dropMirror(c.Args[0], c.Args[1])
-		return
-	case c.Op == port.OpReplaceMirror:
-		c.Result = d.replaceMirror(c.Args[0], c.Args[1])
-		return
-	case c.Op == port.OpLose:
+	case port.OpUpdateView:
+		d.frozen.update(c.Args[0], c.Args[1])
+	case port.OpLeaveMirror:
+		d.leaveMirror(c.Args[0], c.Args[1])
+	case port.OpFallBack:
 		var cause kernel.Text
 		cause.AddBytes(kernel.Bytes(c.Args[0], c.Args[1]))
 		d.clock.read()
-		d.lose(&cause)
-		return
+		d.fallBack(&cause)
 	}
+}
 
+func (d *driver) answer(c *port.Call) {
 	d.handBack()
 	x := exchange{call: c}
 	memory := port.Mapped(d.setup.Memory)
@@ -183,6 +194,9 @@ func Answer(c *port.Call) {
 	if x.long != 0 {
 		d.longCalls.passed(&x)
 	}
+	if d.outgrown {
+		d.planPoll(&x)
+	}
 }
 
 func (d *driver) ask(x *exchange) {
@@ -195,9 +209,10 @@ func (d *driver) ask(x *exchange) {
 		r.Kind = abi.Timer
 	case abi.OpWait, abi.OpPreempt:
 		d.overran(abi.BySlice, d.clock.mono-d.clock.ran())
+		began := d.clock.mono
 		d.wait(x)
-		d.weigh(x)
-		d.watchdog.polled(d.clock.mono)
+		d.weigh(x, began)
+		d.watchdog.polled(d.clock.mono, d.outgrown)
 	case abi.OpCleared:
 		r.Result = int64(d.faults.cleared)
 	case abi.OpPings, abi.OpGuess: // the answer is 0
@@ -209,94 +224,24 @@ func (d *driver) ask(x *exchange) {
 		d.instruction(x)
 	case abi.OpSend, abi.OpDeliver:
 		d.message(x)
+	case abi.OpTag:
+		d.makeTag(x)
 	case abi.OpExit:
 		d.exit(x)
 	default:
 		began := d.clock.mono
 		d.watchdog.beforeCall(c)
-		d.standing.beforeCall(c)
 		d.beforeChange(c)
-		d.beforeOpen(c)
 		d.syscallOnItsThread(x)
-		d.afterChange(c, r.Kind == abi.Pending)
-		d.afterOpen(x)
+		d.afterChange(x)
 		d.afterInput(x)
+		d.noteUnheld(x)
 		d.overran(abi.ByCall, began)
 		if r.Kind == abi.Read {
 			d.load.Read(r.Result)
 			d.passJudged(x)
 		}
 	}
-}
-
-// recordFirst records a write before it is made, so that nothing which anyone saw is missing. Until
-// made is called, the agent can see that the process may die without making it.
-func (d *driver) recordFirst(x *exchange) {
-	ring().Making = d.log.seq
-	d.record(x)
-}
-
-func made() { ring().Making = 0 }
-
-// record writes x to the log.
-func (d *driver) record(x *exchange) {
-	r, payload := &x.record, x.payload.bytes()
-	x.recorded = true
-	r.Digest = x.call.Digest(&x.shape, r)
-	if r.Kind == abi.Output {
-		r.Offset = uint64(d.files[r.FD].standard)
-	}
-	if r.Kind == abi.Read && r.Flags&abi.Tagged == 0 {
-		d.noteUnseenPeer()
-	}
-	if r.Kind == abi.Read && r.Flags&abi.Kept == 0 {
-		payload = nil
-	}
-	var data []byte
-	switch {
-	case r.Kind == abi.Fault:
-		data = x.note.bytes()
-	case r.Kind == abi.Poll:
-		data = payload
-	case r.Op == abi.OpSend || r.Op == abi.OpDeliver:
-		data = x.call.Method()
-	case x.shape.Traits&port.Takes == 0:
-		data = x.pieces.bytes()
-	case len(payload) > 0 || x.pieces.size > 0:
-		n := abi.PutPiece(d.data[:], payload)
-		data = d.data[:n+copy(d.data[n:], x.pieces.bytes())]
-	}
-	d.commit(r, data)
-}
-
-// commit stamps r with the clocks' last reading and its number, and appends it to the log.
-func (d *driver) commit(r *abi.Record, data []byte) {
-	r.Mono, r.Wall = d.clock.mono, d.clock.wall+d.clock.step
-	if d.begun {
-		d.log.commit(r, data, &d.clock)
-	}
-}
-
-// lose makes a hole, beginning with the next event.
-func (d *driver) lose(cause *kernel.Text) {
-	if d.begun {
-		d.log.lose(cause.Bytes(), d.clock.fleet())
-	}
-}
-
-// loseForGood makes a hole that lasts as long as the process.
-func (d *driver) loseForGood(cause *kernel.Text) {
-	d.lose(cause)
-	d.abandonCopier()
-	d.checkpoints.never = true
-}
-
-// epoch is the epoch that the process is in, for the rule on keeping payloads, or 0 for none.
-func (d *driver) epoch() int64 {
-	if d.log.lost || !d.checkpoints.safe {
-		return 0
-	}
-	return d.checkpoints.epoch
 }
 
 func (d *driver) message(x *exchange) {
@@ -315,8 +260,13 @@ func (d *driver) message(x *exchange) {
 		r.Peer, r.Conn = m.Peer, m.Conn
 		d.sockets.closed.describe(r)
 	}
+	header, namesSender := describeHeader(x)
 	if !d.faults.Idle() && r.Op == abi.OpDeliver && r.Flags&abi.Collect == 0 {
-		d.faultDelivery(x, s)
+		from := d.peerOf(r.Conn, s)
+		if namesSender {
+			from = senderOf(&header)
+		}
+		d.faultDelivery(x, s, &from)
 	}
 }
 

@@ -22,6 +22,9 @@ type log struct {
 	// At most own bytes of the ring are charged to the process, all before position ownEnd.
 	own, ownEnd, allowance uint64
 
+	messages  bool // the latest segment began with a Fallback
+	unsettled bool // the next record is of a direct write
+
 	lost     bool // events are being numbered and stamped, but not written
 	lostFrom uint64
 	lostAt   int64
@@ -158,13 +161,16 @@ func (l *log) prefault(size uint64) {
 
 // commit numbers and stamps r, no earlier than c's last reading, and appends it. It never waits: an event
 // that does not fit still uses up its number, and begins a hole.
-func (l *log) commit(r *abi.Record, data []byte, c *clock) {
+func (l *log) commit(r *abi.Record, data, body []byte, c *clock) {
 	const pause = 5000 // µs
-	size, now := uint64(abi.MaxOverhead+len(data)), c.fleet()
+	size, now := uint64(abi.MaxOverhead+len(data)+len(body)), c.fleet()
 	if !l.lost && !l.room(size) {
 		var cause kernel.Text
 		cause.Add("the ring overflowed")
 		l.lose(cause.Bytes(), now)
+	}
+	if l.messages {
+		r.Flags |= abi.AtMessages
 	}
 	r.Seq = l.seq
 	l.seq++
@@ -180,13 +186,22 @@ func (l *log) commit(r *abi.Record, data []byte, c *clock) {
 			return
 		}
 		whole := *r
-		whole.Data = data
+		whole.Data, whole.Body = data, body
+		if l.unsettled {
+			whole.Result |= abi.Unsettled
+		}
 		head := l.head + uint64(whole.Put(kernel.Bytes(uintptr(ringBytes+l.head%l.size), uintptr(size))))
 		if kernel.Swap(&ring().Commit, before, head<<abi.TurnBits|before&turnMask) {
 			l.last, l.head = l.head, head
 			return
 		}
 	}
+}
+
+// lastResult is the address of the last record's Result, which must not be 0.
+func (l *log) lastResult() uintptr {
+	at := uintptr(ringBytes + l.last%l.size)
+	return at + uintptr(abi.ResultOffset(kernel.Bytes(at, 8)))
 }
 
 // stamp moves the log's time up to now and above the floor. The stamp holds if Commit is
@@ -222,11 +237,11 @@ func (l *log) blame(cause []byte) {
 	ring().LostCause = l.cause
 }
 
-// endHole records the open hole. The caller has made room for it, and a checkpoint or the exit
+// endHole records the open hole. The caller has made room for it, and a new segment or the exit
 // must follow.
 func (d *driver) endHole() {
 	l := &d.log
-	l.lost = false
+	l.lost, l.messages = false, false
 	d.commit(&abi.Record{Kind: abi.Hole, Sent: l.lostFrom, Result: l.lostAt}, kernel.CString(kernel.Addr(&l.cause)))
 	ring().LostSince = 0
 }

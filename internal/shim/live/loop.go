@@ -36,7 +36,7 @@ func (d *driver) epollCtl(x *exchange) {
 		e.present, e.muted = false, false
 	default: // the kernel reports the entry afresh, and the read that follows mutes it again
 		e.epoll, e.fd, e.event, e.present, e.muted = epoll, fd, *kernel.At[kernel.EpollEvent](d.stage.Args[3]), true, false
-		e.unfit = e.unfit || e.event.Events&(epollExclusive|epollOneShot) != 0
+		e.unfit = e.unfit || e.event.Events&epollOneShot != 0
 	}
 }
 
@@ -72,5 +72,10 @@ func (e *loopEntry) rearm() {
 func (e *loopEntry) modify(events uint32) int64 {
 	event := e.event
 	event.Events = events
-	return kernel.Call(kernel.SysEpollCtl, uintptr(e.epoll), epollModify, uintptr(e.fd), kernel.Addr(&event), 0, 0)
+	op := uintptr(epollModify)
+	if events&epollExclusive != 0 { // the kernel refuses to change such an entry
+		kernel.Call(kernel.SysEpollCtl, uintptr(e.epoll), kernel.EpollDelete, uintptr(e.fd), 0, 0, 0)
+		op = kernel.EpollAdd
+	}
+	return kernel.Call(kernel.SysEpollCtl, uintptr(e.epoll), op, uintptr(e.fd), kernel.Addr(&event), 0, 0)
 }

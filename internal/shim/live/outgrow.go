@@ -4,48 +4,93 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/shim/port"
-	"reprise.dev/reprise/internal/shim/strain"
 )
 
-// weigh is told of each poll. It has the process spread over all cores when traffic is queueing
-// for its one thread, and gather itself again when that would no longer be so.
-func (d *driver) weigh(x *exchange) {
-	g, waiting, patience := &d.load, x.call.Args[port.Waiting], host().OutgrowAfter
-	switch {
-	case waiting == port.Outgrown && (!g.Spread || patience == 0):
-		g.Spread = false
-		return // it is to gather
-	case waiting == port.Outgrown:
-		waiting = 0
-	case d.outgrown:
-		d.outgrown, *g = false, strain.Gauge{}
-	case patience == 0 || waiting == 0 || !d.begun:
-		*g = strain.Gauge{}
+// weigh is told of each poll, which began at a monotonic time. It has the process spread over all cores when work is
+// queueing for its one thread, or when that thread would gain nothing; and has it return when neither is so.
+func (d *driver) weigh(x *exchange, began int64) {
+	waiting := x.call.Args[port.Waiting]
+	if d.outgrown && waiting != port.Outgrown {
+		d.outgrown = false
+		d.load.Restart()
+	}
+	if waiting == 0 || !d.begun {
+		d.load.Restart()
 		return
 	}
-	if x.call.Op == abi.OpWait && waiting == 1 {
-		g.Idle()
-	}
-	g.Late(int64(uint32(x.call.Args[port.Late])))
-	g.Alive(int64(x.call.Args[port.Late] >> port.AliveShift))
-	if patience < 0 {
-		g.Drill(d.clock.mono, -patience)
-	} else if g.Look(d.clock.mono, int64(waiting)) {
-		if g.Spread {
-			g.Judge(cpuTime(kernel.ClockProcess), patience)
-		} else {
-			g.Judge(d.standby.goCPU(), patience)
-		}
-	}
-	if !g.Spread || x.record.Kind != abi.Poll {
+	d.measureLoad(x, began)
+	if x.record.Kind != abi.Poll || d.load.Spread == 0 && !d.gainsNothingFromOneThread() {
 		return
 	}
 	if !d.outgrown {
-		var cause kernel.Text
-		cause.Add("the process outgrew one core, and took them all; run more processes, or set outgrow_after to 0s")
-		d.lose(&cause)
-		d.abandonCopier()
-		d.outgrown = true
+		d.spread()
 	}
-	x.record.Result = d.poller.epoll
+	x.record.Result = port.Spread
+}
+
+func (d *driver) spread() {
+	if d.gainsNothingFromOneThread() { // so it has fallen back already, for that cause
+		d.abandonCopier()
+		d.load.Restart()
+	} else {
+		var cause kernel.Text
+		cause.Add("the process outgrew one core: ")
+		cause.Add(d.load.Spread.String())
+		d.fallBackAgain(&cause)
+	}
+	d.outgrown = true
+	ring().Spreads++
+}
+
+// gainsNothingFromOneThread reports whether the process cannot be exact for as far ahead as it can tell.
+func (d *driver) gainsNothingFromOneThread() bool {
+	return d.fallback.ordered != abi.Automatic || host().OutgrowAfter > 0 && d.fallback.lasts(d.clock.mono)
+}
+
+func (d *driver) measureLoad(x *exchange, began int64) {
+	g, args, patience := &d.load, &x.call.Args, host().OutgrowAfter
+	waiting := int64(args[port.Waiting])
+	switch {
+	case d.outgrown && g.Spread == 0, patience == 0:
+		g.Restart() // it is about to return, or has all cores for another reason
+		return
+	case patience < 0:
+		g.Drill(d.clock.mono, -patience)
+		return
+	case d.outgrown:
+		waiting = 0
+	default:
+		g.Late(int64(uint32(args[port.Late])))
+		g.Alive(int64(args[port.Late] >> port.AliveShift))
+		if x.call.Op == abi.OpWait && waiting == 1 {
+			g.Idle(d.clock.mono - began)
+		}
+	}
+	switch {
+	case !g.Look(d.clock.mono, waiting):
+	case g.Spread != 0:
+		g.Judge(cpuTime(kernel.ClockProcess), patience)
+	default:
+		g.Judge(d.standby.goCPU(), patience)
+	}
+}
+
+// planPoll comes after each answer on all cores. The runtime's poller sleeps outside the driver, until input comes or
+// until Control.PollBy; so it is woken if an answer to another thread has brought that time forward.
+func (d *driver) planPoll(x *exchange) {
+	const longest = 20_000 // µs
+	control := port.TheControl()
+	switch {
+	case x.call.Op == abi.OpPreempt && x.record.Kind != abi.Poll:
+		control.PollBy = 0
+	case x.call.Op == abi.OpPreempt:
+		d.poller.count = 0
+		control.PollBy = 1000 * (d.clock.mono + min(d.untilDue(d.clock.mono+longest), longest))
+	case d.sockets.heldSize > 0 || signalled():
+		if by := 1000 * (d.clock.mono + d.untilBusy(d.clock.mono+longest)); by < control.PollBy {
+			control.PollBy = by
+			one := uint64(1)
+			kernel.Call3(kernel.SysWrite, uintptr(d.poller.bell), kernel.Addr(&one), 8)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package live
 import (
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
 )
 
 // isOutput reports whether x writes to stdout or stderr, by whatever descriptor.
@@ -43,16 +44,23 @@ func (d *driver) output(x *exchange) {
 	r := &x.record
 	f, size, manner := &d.files[r.FD], x.shape.Room, d.mannerOf(r.FD)
 	toFile := manner == cached || manner == synchronous
-	if toFile && x.leaveToAsker() {
+	if d.outgrown && isBeingPrintedTo(d.streamOf(r.FD)) {
+		d.skip(x)
+		r.Kind, r.Result = abi.Pending, port.AskAgain
 		return
 	}
 	if toFile && d.queuePrint(x) {
 		return
 	}
-	sure := size > 0 && (manner == cached ||
+	sure := size > 0 && (manner == cached || toFile && x.call.Direct ||
 		size <= atomic && kernel.Poll(int64(r.FD), kernel.PollOut, 0) == kernel.PollOut)
 	if sure {
 		r.Kind, r.Result = abi.Output, int64(size)
+		if d.recordDirectWrite(x) != nil {
+			port.TheControl().Printing[d.streamOf(r.FD)] = x.call.Asker
+			x.leaveToAsker()
+			return
+		}
 		if f.standard == 0 {
 			f.locate(uintptr(r.FD), &ring().Files[r.FD-1])
 		}
@@ -65,6 +73,12 @@ func (d *driver) output(x *exchange) {
 	} else if !d.mayWait(x) || !d.offload(x) {
 		d.run(x)
 	}
+}
+
+// isBeingPrintedTo reports whether a thread is making a write to the file of stdout, which is 0, or of stderr.
+func isBeingPrintedTo(stream uint8) bool {
+	printing := &port.TheControl().Printing
+	return printing[stream] != 0 || printing[1-stream] != 0 && standardFile(2) == 1
 }
 
 // A whence is the argument of lseek that tells where a file's next write will begin.

@@ -88,8 +88,7 @@ func (d *driver) move(from int64) bool {
 	}
 	d.folder, d.alive.fd, d.log.fd, d.channel.fd = renumber(d.folder), renumber(d.alive.fd), renumber(d.log.fd), renumber(d.channel.fd)
 	p.epoll, p.signals, d.writers.group = renumber(p.epoll), renumber(p.signals), renumber(d.writers.group)
-	d.writers.opens.fd = renumber(d.writers.opens.fd)
-	d.standing.fd = renumber(d.standing.fd)
+	port.TheControl().Epoll = p.epoll
 	tracker.Renumber(renumber(faults), renumber(pagemap))
 	for n := range int32(d.sockets.count) {
 		s := socketAt(n + 1)

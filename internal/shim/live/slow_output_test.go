@@ -46,11 +46,13 @@ func TestOnAllCoresSyncsAndOutputAreLeftToTheAsker(t *testing.T) {
 	defer file.Close()
 	fd := file.Fd()
 	b.outgrown, b.files[fd].compared, b.files[fd].standard = true, true, 1
+	b.log.lost = true
+	reserve(t, abi.DriverBase, abi.PageSize)
+	line := []byte("a line\n")
 	for _, op := range []abi.Op{sysFsync, sysFdatasync, kernel.SysWrite} {
-		x := exchange{call: &port.Call{Op: op, Args: [6]uintptr{fd}, Direct: true}, record: abi.Record{Op: op, FD: int32(fd)}}
-		x.shape.Traits = port.Modelled | port.OnFD | port.Waits
+		x := describe(&port.Call{Op: op, Args: [6]uintptr{fd, kernel.Base(line), uintptr(len(line))}, Direct: true, Asker: 1})
 		b.stage.Nr = kernel.SysGetpid
-		if b.fileCall(&x); x.record.Kind != abi.Pending || x.record.Result != port.OwnThread {
+		if b.fileCall(x); x.record.Kind != abi.Pending || x.record.Result != port.OwnThread {
 			t.Errorf("%s is answered with %+v", abi.CallName(op), x.record)
 		}
 	}

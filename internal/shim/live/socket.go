@@ -77,6 +77,9 @@ type socket struct {
 	wrote          uint64  // the last tagged Write
 	heard          tag.Tag // of the last tagged Read
 
+	reader, writer uintptr // the goroutines that are making such a call on their own threads; see direct.go
+	readsTagged    bool    // that read takes only bytes whose tags have been looked for
+
 	wasReset          bool // by a fault, which the calls that follow report
 	readErr, writeErr int64
 

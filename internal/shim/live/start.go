@@ -32,23 +32,30 @@ func (d *driver) open(setup *port.Setup) int64 {
 	d.setup = *setup
 	d.clock.vdso = setup.Clock
 	d.path.set(setup.Host)
-	why := d.openHost()
+	d.folder = -1
+	page, why := d.openPage(), ""
+	d.early.waiting = page == -kernel.ENOENT
+	if !d.early.waiting {
+		why = d.mapHost(page)
+	}
 	switch {
 	case why != "":
-	case kernel.Limit(kernel.LimitFileSize) < abi.RingHeader+host().RingSize:
-		why = "the limit on the size of its files (LimitFSIZE) is less than a ring"
-	case !mapAside(copierAt, copierSize) || !mapShared() || !mapAside(flowsAt, flowsSize) || !mapAside(socketsAt, socketsStepSize):
+	case !mapAside(copierAt, copierSize) || !mapShared() || !mapAside(flowsAt, flowsSize) || !mapAside(socketsAt, socketsStepSize),
+		d.early.waiting && !d.mapPrivatePages():
 		why = "there is not enough address space"
 	case !d.openPoller() || !d.openClaim():
 		why = "epoll or eventfd is not available"
-	case !d.createRing():
+	case !d.early.waiting && !d.createRing():
 		why = "no ring can be made there"
 	default:
-		d.openStandingCalls()
 		d.nameBinary()
 		d.checkpoints.open(setup)
 		d.keepTracker()
-		d.openBudget()
+		if d.early.waiting {
+			setup.Stray = d.claimEarly()
+		} else {
+			d.openBudget()
+		}
 		d.watchdog.open()
 		d.clock.read()
 		return 0
@@ -72,28 +79,21 @@ func (d *driver) createRing() bool {
 	return created
 }
 
-// awaitHost opens the host folder and its page. A service may start before its agent has made them,
-// and recording cannot begin later in its life, so it waits a little. No seal awaits a host that has
-// not joined, so windows would also be sealed without a service that ran sooner.
-func (d *driver) awaitHost() (page int64) {
-	const patience, poll = 10_000_000, 20_000 // in µs
-	for waited := 0; ; waited += poll {
-		d.folder = d.keep(kernel.Call3(kernel.SysOpen, d.setup.Host, kernel.OPath|kernel.OCloexec, 0))
-		if page = d.folder; d.folder >= 0 {
-			page = kernel.Open(d.folder, "host", 0)
-		}
-		if page != -kernel.ENOENT || waited >= patience {
-			return page
-		}
-		d.drop(d.folder)
-		kernel.Sleep(poll)
+// openPage opens the host folder afresh, and returns a descriptor of its page or an error.
+func (d *driver) openPage() int64 {
+	folder := kernel.Call3(kernel.SysOpen, kernel.Addr(&d.path), kernel.OPath|kernel.OCloexec, 0)
+	if folder < 0 {
+		return folder
 	}
+	d.drop(d.folder)
+	d.folder = d.keep(folder)
+	return kernel.Open(d.folder, "host", 0)
 }
 
-func (d *driver) openHost() (why string) {
-	fd := d.awaitHost()
+// mapHost maps the page that openPage returned, and closes it. It returns why the process cannot record there, or "".
+func (d *driver) mapHost(fd int64) (why string) {
 	if fd < 0 {
-		return "no agent has run there, or it may not be read"
+		return "it may not be read"
 	}
 	if !trusted(d.folder) {
 		kernel.Close(fd)
@@ -107,6 +107,9 @@ func (d *driver) openHost() (why string) {
 		h.Epoch <= 0 || h.RingSize < abi.MinRingSize || h.RingSize%abi.RingBlock != 0 {
 		return "its agent is of another version; build the service again"
 	}
+	if kernel.Limit(kernel.LimitFileSize) < abi.RingHeader+host().RingSize {
+		return "the limit on the size of its files (LimitFSIZE) is less than a ring"
+	}
 	return ""
 }
 
@@ -118,19 +121,29 @@ func mapAside(addr, size uintptr) bool {
 // begin starts the log. The next question takes the first checkpoint.
 func (d *driver) begin() {
 	kernel.SetSignalMask(port.AsyncSignals)
-	if d.begun = d.log.publish(d.folder); !d.begun {
+	d.begun = !d.early.waiting && d.log.publish(d.folder)
+	switch {
+	case d.early.waiting:
+		d.beginEarly()
+	case d.begun:
+		d.clock.read()
+		d.born = d.clock.mono
+		d.claimRecorded()
+		d.commit(&abi.Record{Kind: abi.Start}, kernel.CString(d.setup.Name))
+	default:
 		Decline(&d.setup, "its ring could not be given its name")
 		return
 	}
-	d.unseen.keys = d.path.keys(d.folder)
-	d.alive.take(host().Claims, d.log.process)
-	d.ancestry = host().Successors != 0 && storeInLimit(kernel.LimitLocks, abi.Ancestry(host().Successors, d.log.process))
-	d.clock.read()
-	d.born = d.clock.mono
-	d.awaitPlans()
-	d.commit(&abi.Record{Kind: abi.Start}, kernel.CString(d.setup.Name))
 	d.watchdog.postpone()
 	d.clock.startSlice()
+}
+
+// claimRecorded comes once the process's ring has its name.
+func (d *driver) claimRecorded() {
+	d.alive.take(host().Claims, d.log.process)
+	d.ancestry = host().Successors != 0 && storeInLimit(kernel.LimitLocks, abi.Ancestry(host().Successors, d.log.process))
+	d.unseen.keys = d.path.keys(d.folder)
+	d.awaitPlans()
 }
 
 // exit records the last event, and ends the process as the runtime asked.
@@ -144,6 +157,8 @@ func (d *driver) exit(x *exchange) {
 	}
 	d.recordExit(x, code)
 	d.announceExit()
+	d.awaitSighting()
+	d.awaitFirstImage()
 	d.awaitCopier()
 	awaitRelease()
 	die(code)
@@ -183,7 +198,6 @@ func (d *driver) fork(x *exchange) {
 			d.share(s)
 		}
 	}
-	d.giveToChild()
 	if result, ok := d.lendMemory(kernel.SysClone, d.stage.Args[0], &d.stage.Args, 0); ok {
 		d.took(x, &d.stage, result)
 	} else {

@@ -121,14 +121,14 @@ func (d *driver) readStream(x *exchange, s *socket) {
 		}
 		return
 	}
-	if flags&(kernel.MsgOutOfBand|kernel.MsgTruncated) != 0 || d.mayWait(x) {
+	if flags&(kernel.MsgOutOfBand|kernel.MsgTruncated) != 0 || s.reader != 0 || !s.suitsDirect(x) && d.mayWait(x) {
 		d.stopCounting(s)
 	}
 	d.lookAgain(s)
 	// The first bytes of an accepted connection may follow a Hello that is still in the channel.
 	if s.flow != 0 && (s.tagged || s.received == 0 || s.inbound().first != 0) {
 		d.readTagged(x, s)
-	} else {
+	} else if !d.readDirectly(x, s) {
 		d.readOutside(x, s)
 	}
 	if r.Kind == abi.Read && flags&kernel.MsgPeek == 0 {
@@ -157,12 +157,13 @@ func (d *driver) readTagged(x *exchange, s *socket) {
 	}
 	a, limit := d.findWrite(s)
 	if !s.tagged && a == nil && s.inbound().first == 0 {
-		d.readOutside(x, s)
+		if !d.readDirectly(x, s) {
+			d.readOutside(x, s)
+		}
 		return
 	}
-	begins := a != nil && a.Offset == s.received
 	var head []byte
-	if begins && !s.packets && x.shape.Room < min(limit, tag.SumSize) && s.queued() > 0 {
+	if a != nil && a.Offset == s.received && !s.packets && x.shape.Room < min(limit, tag.SumSize) && s.queued() > 0 {
 		head = theFlows().peeked[:min(limit, tag.SumSize)]
 		n := kernel.Call(kernel.SysRecvfrom, uintptr(s.fd), kernel.Base(head), uintptr(len(head)), kernel.MsgPeek|kernel.MsgDontWait, 0, 0)
 		head = head[:max(n, 0)]
@@ -176,15 +177,33 @@ func (d *driver) readTagged(x *exchange, s *socket) {
 	default:
 		size = min(size, limit, seen)
 	}
+	if head == nil && seen > 0 && d.readDirectly(x, s) {
+		x.call.Args[2], s.readsTagged = size, true
+		return
+	}
 	st.SetPayload(&x.shape, st.Payload[:size])
 	if d.took(x, st, st.Run()); r.Result <= 0 {
 		return
 	}
 	if uintptr(r.Result) > seen {
 		d.receiveTags()
-		a, limit = s.nextWrite()
-		begins = a != nil && a.Offset == s.received
 	}
+	d.nameWrite(x, s, head)
+	switch {
+	case flagsOf(x)&kernel.MsgPeek != 0:
+	case uintptr(r.Result) < seen || s.readable(): // fewer bytes than SO_RCVLOWAT do not make it readable
+		d.noteCut(x, s, size)
+	case flagsOf(x) == 0:
+		r.Flags |= abi.Dry
+	}
+}
+
+// nameWrite makes a Read of the bytes that x has taken, and names their write if it can. head is the start of
+// that write if it had to be peeked at, or else nil.
+func (d *driver) nameWrite(x *exchange, s *socket, head []byte) {
+	r := &x.record
+	a, limit := s.nextWrite()
+	begins := a != nil && a.Offset == s.received
 	if begins && head == nil {
 		head = x.payload.bytes()
 	}
@@ -215,13 +234,6 @@ func (d *driver) readTagged(x *exchange, s *socket) {
 		}
 		s.heard = a.Tag
 	}
-	switch {
-	case flagsOf(x)&kernel.MsgPeek != 0:
-	case uintptr(r.Result) < seen || s.readable(): // fewer bytes than SO_RCVLOWAT do not make it readable
-		d.noteCut(x, s, size)
-	case flagsOf(x) == 0:
-		r.Flags |= abi.Dry
-	}
 }
 
 // sumOf is the Sum of a write at an offset.
@@ -251,129 +263,6 @@ func (d *driver) followEnd(s *socket) {
 		d.follow(&f.peer, &tag.Tag{Time: f.ended})
 	} else if s.peer.Process != 0 {
 		d.followLead() // the peer was killed, or its message was lost
-	}
-}
-
-func (d *driver) writeStream(x *exchange, s *socket) {
-	const usual = kernel.MsgNoSignal | kernel.MsgDontWait | kernel.MsgMore
-	r, size := &x.record, x.shape.Room
-	switch {
-	case s.wasReset:
-		r.Result, s.writeErr = s.writeErr, -kernel.EPIPE
-		return
-	case s.hungUp && d.heldStream(s) && kernel.Poll(int64(s.fd), 0, 0) != 0:
-		// A reset may not cross a simulated link ahead of the bytes before it. gRPC retries without
-		// a pause for as long as its writer has failed and its reader has not.
-		r.Result = -kernel.EAGAIN
-		return
-	case flagsOf(x)&^usual != 0 || d.mayWait(x) || s.packets && size == 0: // an empty packet has no offset of its own
-		d.stopCounting(s)
-		d.writeOutside(x, s)
-		d.noteCut(x, s, size)
-		return
-	}
-	d.lookAgain(s)
-	if s.flow != 0 && !s.dialled && !s.tagged && s.sent == 0 || s.tagged && s.peer.Process == 0 {
-		d.receiveTags()
-	}
-	room, queued := s.room()
-	s.inFlight = queued > 0
-	control := x.call.Op == kernel.SysSendmsg && d.stage.Msg.ControlLen > 0
-	sure := s.connected && !s.hungUp && !control && !s.misjudged
-	if size > 0 && (s.tagged || d.mayBeGreeted(s)) {
-		const leastCut = 16 << 10
-		if s.mayCutWrite(x) {
-			size = min(size, max(room, leastCut))
-		}
-		d.writeTagged(x, s, size, sure && size <= room && d.fitsSurely(s, size, room, queued))
-	} else if sure && size > 0 && size <= room {
-		r.Kind, r.Result = abi.Write, int64(size)
-		s.describe(r)
-		d.recordFirst(x)
-		d.stage.LoadPayload(&x.shape)
-		d.settle(x, d.stage.Run())
-	} else {
-		d.writeOutside(x, s)
-	}
-	switch {
-	case r.Kind == abi.Write:
-		s.sent += uint64(r.Result)
-		d.noteCut(x, s, size)
-	case r.Result < 0 && r.Result != -kernel.EAGAIN:
-		d.followEnd(s)
-	}
-}
-
-// mayCutWrite reports whether a write that may not fit can be made shorter, so that few need a correction. Package net
-// goes on with the rest of a write or a writev, but not of a sendmsg. On a Unix socket, callers count on whole writes.
-func (s *socket) mayCutWrite(x *exchange) bool {
-	return s.watched() && !s.polled && s.family != kernel.FamilyUnix && (x.call.Op == kernel.SysWrite || x.call.Op == kernel.SysWritev)
-}
-
-// noteCut is told how many bytes the driver let a call move. If that is what ended it, the caller may take the socket to be
-// full or empty, as epoll(7) allows, and wait for an edge that the kernel has no reason to give.
-func (d *driver) noteCut(x *exchange, s *socket, size uintptr) {
-	if x.record.Result == int64(size) && size < x.shape.Size() {
-		d.poller.rearm(x.record.FD)
-		s.loop.rearm()
-	}
-}
-
-// room is how many bytes a stream is all but sure to take. Half of its buffer is left for the kernel's overhead.
-// It also returns how much of the buffer is in use.
-func (s *socket) room() (room, used uintptr) {
-	const allocated, capacity, queued = 2, 3, 5
-	var memory [6]uint32
-	size := uint32(len(kernel.BytesOf(&memory)))
-	kernel.Call(kernel.SysGetsockopt, uintptr(s.fd), kernel.SolSocket, kernel.SoMemoryInfo, kernel.Addr(&memory), kernel.Addr(&size), 0)
-	used = uintptr(max(memory[allocated], memory[queued]))
-	return uintptr(max(0, int64(memory[capacity])-int64(used)) / 2), used
-}
-
-// writeTagged records a write, sends its tag and then makes it. If the kernel takes less, it corrects both.
-func (d *driver) writeTagged(x *exchange, s *socket, size uintptr, sure bool) {
-	st, r := &d.stage, &x.record
-	r.Kind, r.Result = abi.Write, int64(size)
-	if s.tagged {
-		s.describe(r)
-	} else {
-		r.Flags |= abi.Tagged // the client's Hello will give the connection's number
-	}
-	d.recordFirst(x)
-	b := x.shape.Gather(st.Payload[:size])
-	t := tag.Tag{Offset: s.sent, Size: uint64(size), Seq: r.Seq, Time: r.Time, Epoch: d.epoch(), Sum: sumOf(s.sent, b)}
-	var flags tag.Flags
-	if !sure {
-		flags = tag.Unsure
-	}
-	d.tellWrite(s, &t, flags)
-	ring().TaggedWrites++
-
-	st.SetPayload(&x.shape, b)
-	result := st.Run()
-	if 0 < result && result < int64(size) {
-		r.Offset = uint64(size)
-	}
-	switch {
-	case sure && leavesStreamOpen(result, size):
-		s.disownedEnd = s.sent + uint64(size)
-		d.disown(x, result)
-	case s.sent < s.disownedEnd && result > 0:
-		d.disown(x, result)
-	default:
-		d.settle(x, result)
-	}
-	if !sure || result != int64(size) {
-		s.misjudged = s.misjudged || sure
-		t.Size = uint64(max(result, 0))
-		t.Sum = sumOf(s.sent, b[:t.Size])
-		d.tellWrite(s, &t, 0)
-	}
-	if result > 0 {
-		s.wrote = t.Seq
-	}
-	if result > 0 && s.distant && s.tagged {
-		d.keepTag(s, &t)
 	}
 }
 

@@ -77,15 +77,27 @@ func leavesStreamOpen(result int64, size uintptr) bool {
 // disown is settle for a write that a reader may name wrongly. A hole begins with that write, so no
 // sealed window holds it, or depends on it.
 func (d *driver) disown(x *exchange, result int64) {
-	const caution = 600_000_000 // µs
-	d.channel.unsureUntil = d.clock.mono + caution
-	var cause kernel.Text
-	cause.Add("the kernel cut short a write that had room, and its reader may not have heard of that")
+	cause := d.distrustKernel()
 	if d.begun && !d.log.lost {
 		d.log.retract(&x.record, cause.Bytes())
 		d.abandonCopier()
 	}
 	d.settle(x, result)
+}
+
+// disownDirect is disown for a direct write, which other events may have followed. It stays Unsettled, so the agent
+// marks it Unmade; and the hole begins now, before any bytes take the place of the rest.
+func (d *driver) disownDirect() {
+	cause := d.distrustKernel()
+	d.lose(&cause)
+}
+
+// distrustKernel has tags marked Unsure for a while, and returns the cause of the hole.
+func (d *driver) distrustKernel() (cause kernel.Text) {
+	const caution = 600_000_000 // µs
+	d.channel.unsureUntil = d.clock.mono + caution
+	cause.Add("the kernel cut short a write that had room, and its reader may not have heard of that")
+	return cause
 }
 
 // retract begins a hole at r, the last record, which is being made. If the agent has taken that record,

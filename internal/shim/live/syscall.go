@@ -10,19 +10,17 @@ const maxFiles = 1 << 20
 
 // A file is what the driver has learnt about one descriptor.
 type file struct {
-	socket     int32 // its number among the sockets, or 0
-	open       bool
-	watched    bool // it is a socket's, and the process waits on it
-	own        bool // it is the driver's; see keep
-	manner     manner
-	whence     whence
-	compared   bool  // standard is known
-	standard   uint8 // 1 or 2, if this is another descriptor for stdout or stderr
-	described  bool  // the driver's description of it is from after the last call on it
-	private    bool  // this process opened it; no other has had it, or has opened its mapped file on tmpfs
-	duplicated bool  // it is a duplicate, or has had one
-	mapped     mapped
-	changing   uint16 // how many calls that change its file have yet to be collected
+	socket    int32 // its number among the sockets, or 0
+	open      bool
+	watched   bool // it is a socket's, and the process waits on it
+	own       bool // it is the driver's; see keep
+	manner    manner
+	whence    whence
+	compared  bool  // standard is known
+	standard  uint8 // 1 or 2, if this is another descriptor for stdout or stderr
+	described bool  // the driver's description of it is from after the last call on it
+	mapped    mapped
+	changing  uint16 // how many calls that change its file have yet to be collected
 }
 
 // A manner says whether reading or writing a descriptor may take long.
@@ -205,22 +203,11 @@ func syncs(op abi.Op) bool {
 	return op == sysFsync || op == sysFdatasync || op == sysSyncFileRange
 }
 
-// leaveToAsker has a process on all cores make x on the asker's own thread, and reports whether it could.
-func (x *exchange) leaveToAsker() bool {
-	if !x.call.Direct || x.seat != 0 {
-		return false
-	}
-	x.record.Kind, x.record.Result = abi.Pending, port.OwnThread
-	return true
-}
-
 // collect answers the second asking of a Pending call.
 func (d *driver) collect(x *exchange) {
 	c, r := x.call, &x.record
 	if c.Direct {
-		r.Result = c.Result
-		d.noteDescriptor(x)
-		d.noteBrokenPipe(x, c.Result)
+		d.collectDirect(x)
 		return
 	}
 	n := c.Result
@@ -236,6 +223,11 @@ func (d *driver) collect(x *exchange) {
 	if d.workers.state[n].unmodelled {
 		r.Result = result
 		d.checkpoints.unshared--
+		if d.mayHideMessage(x) { // a Fallback may have ended the hole while the call waited
+			var cause kernel.Text
+			cause.Add("a call that is not modelled has moved bytes")
+			d.lose(&cause)
+		}
 		return
 	}
 	if x.shape.Wild {
@@ -283,11 +275,6 @@ func (d *driver) noteDescriptor(x *exchange) {
 	case op == kernel.SysOpenat, op == kernel.SysOpen:
 		d.opened(x.record.Result)
 		describeOpened(&x.record)
-		fallthrough
-	case op == sysMemfdCreate:
-		if fd := x.record.Result; fd < maxFiles {
-			d.files[fd].private = true
-		}
 	case x.shape.Traits&port.OnFD != 0 && op != kernel.SysClose:
 		d.opened(int64(x.record.FD))
 	}
@@ -321,94 +308,6 @@ func (s *socket) waitsFor(x *exchange) bool {
 		kernel.Call3(kernel.SysFcntl, uintptr(x.record.FD), kernel.FGetFlags, 0)&kernel.ONonblock == 0
 }
 
-// unmodelled lets a call through unrecorded. A replay could not know what it wrote to memory.
-func (d *driver) unmodelled(x *exchange) {
-	c, k := x.call, &d.checkpoints
-	var cause kernel.Text
-	switch {
-	case x.shape.Wild:
-		cause.Add("system call ")
-		cause.Add(abi.CallName(c.Op))
-		cause.Add(" was given a bad pointer")
-	case c.Op == kernel.SysExecve:
-		cause.Add("the process replaced its program (execve)")
-	case c.Op == kernel.SysMmap:
-		cause.Add(unfollowedMapping)
-	default:
-		cause.Add("system call ")
-		if name := abi.CallName(c.Op); name != "" {
-			cause.Add(name)
-		} else {
-			cause.AddDecimal(uint64(c.Op))
-		}
-		cause.Add(" is not modelled")
-	}
-	d.lose(&cause)
-	d.abandonCopier() // the call may unmap memory behind the runtime's back
-	if c.Done > 0 || c.Flags&abi.Collect != 0 {
-		x.record.Result = -kernel.EFAULT // the call has been made, and its memory was unmapped meanwhile
-		return
-	}
-	if c.Op == kernel.SysCloseRange && c.Args[2] == 0 {
-		x.record.Result = d.closeRange(uint32(c.Args[0]), uint32(c.Args[1]))
-		return
-	}
-	if x.shape.Traits&port.Modelled == 0 && mayBlock(c.Op) && !lasts(c) && d.guard(x) {
-		if r := &x.record; r.Kind == abi.Pending && r.Result != port.OwnThread {
-			k.unshared++ // until it returns, the call may write to Go's memory at any time
-		}
-		return
-	}
-	call := *c
-	if c.Op == kernel.SysExecve {
-		call.Args[2] = d.inherit(c.Args[2])
-	}
-	var result int64
-	if c.Op == kernel.SysClone3 {
-		result = d.clone3(&call)
-	} else {
-		result = passOn(&call)
-	}
-	x.record.Result = result
-	switch {
-	case c.Op == kernel.SysClone3 && result == 0:
-		d.forked, x.recorded = true, true
-	case c.Op == sysShmat && result > 0:
-		k.unshared++
-	case c.Op == sysShmdt && result == 0 && k.unshared > 0:
-		k.unshared--
-	case result >= 0 && lasts(c):
-		d.loseForGood(&cause)
-	}
-}
-
-// lasts reports whether an unmodelled call lets the kernel, or another thread, go on changing the
-// process's memory or the course of its code after the call has returned.
-func lasts(c *port.Call) bool {
-	switch c.Op {
-	case 206, 425, // io_setup, io_uring_setup
-		kernel.SysUserfaultfd, 216, 334, 462, // remap_file_pages, rseq, mseal
-		154, 330: // modify_ldt, pkey_alloc
-		return true
-	case kernel.SysSigaction, kernel.SysSigaltstack:
-		return c.Op == kernel.SysSigaction || c.Args[0] != 0
-	}
-	return false
-}
-
-const sysShmat, sysShmdt, sysMlockall, sysMemfdCreate = 30, 67, 151, 319
-
-// mayBlock reports false for the unmodelled calls that must return to the driver on the thread that made them.
-func mayBlock(op abi.Op) bool {
-	const sysFork, sysVfork, sysExecveat = 57, 58, 322
-	switch op {
-	case kernel.SysMmap, kernel.SysMunmap, kernel.SysMremap, sysShmat, sysShmdt,
-		sysFork, sysVfork, kernel.SysClone3, kernel.SysExecve, sysExecveat, kernel.SysExit:
-		return false
-	}
-	return true
-}
-
 // duplicate keeps the table of files true through dup and fcntl.
 func (d *driver) duplicate(x *exchange) {
 	c, from := x.call, x.record.FD
@@ -433,9 +332,6 @@ func (d *driver) duplicate(x *exchange) {
 		d.files[to] = file{socket: s.number}
 		s.descriptors, s.copied = s.descriptors+1, true
 		d.opened(to)
-	} else if to >= 0 && to < maxFiles && uint32(from) < maxFiles && d.files[from].private {
-		d.files[from].duplicated, d.files[to].duplicated, d.files[to].private = true, true, true
-		d.highest = max(d.highest, int32(to))
 	}
 }
 

@@ -18,7 +18,7 @@ type unseen struct {
 func (d *driver) noteUnseenPeer() {
 	const every = 1000 // µs; a process takes longer than this from its claim to its first message
 	u := &d.unseen
-	if !d.begun || d.clock.mono < u.lookAfter {
+	if !d.begun || d.early.waiting || d.clock.mono < u.lookAfter {
 		return
 	}
 	u.lookAfter = d.clock.mono + every

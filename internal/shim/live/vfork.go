@@ -54,7 +54,6 @@ func (d *driver) clone3(c *port.Call) int64 {
 	if args.flags&kernel.ClonePidfd == 0 {
 		pidfd = 0
 	}
-	d.giveToChild()
 	if args.stack == 0 {
 		if result, ok := d.lendMemory(c.Op, args.flags, &c.Args, pidfd); ok {
 			return result

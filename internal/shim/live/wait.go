@@ -39,7 +39,7 @@ func (d *driver) openPoller() bool {
 	p.epoll = d.keep(kernel.Call3(kernel.SysEpollCreate1, kernel.OCloexec, 0, 0))
 	p.signals = d.keep(kernel.Call(kernel.SysSignalfd, ^uintptr(0), kernel.Addr(&mask), 8, kernel.OCloexec|kernel.ONonblock, 0, 0))
 	p.bell = d.keep(kernel.Call3(kernel.SysEventfd, 0, kernel.OCloexec|kernel.ONonblock, 0))
-	port.TheControl().Bell = p.bell
+	port.TheControl().Bell, port.TheControl().Epoll = p.bell, p.epoll
 	return p.add(p.signals, kernel.EpollEvent{Events: kernel.PollIn, Source: fromSignals}) == 0 &&
 		p.add(p.bell, kernel.EpollEvent{Events: kernel.PollIn | kernel.EpollEdge, Source: fromWorkers}) == 0
 }
@@ -145,7 +145,7 @@ func (d *driver) wait(x *exchange) {
 				break
 			}
 		}
-		events := p.sleep(max(0, min(d.untilBusy(end), d.untilCheckpoint(), d.untilResend(), d.untilWarning(), d.untilFirstThread(), d.untilStandingCall())))
+		events := p.sleep(max(0, d.untilDue(end)))
 		d.clock.read()
 		d.heedPlan()
 		for _, e := range events {
@@ -157,9 +157,13 @@ func (d *driver) wait(x *exchange) {
 		d.release()
 		d.resend()
 		d.warn()
-		d.keepStandingCalls()
 	}
 	d.clock.startSlice()
+}
+
+// untilDue is how long the driver may sleep, in a wait that ends at a monotonic time, in µs.
+func (d *driver) untilDue(end int64) int64 {
+	return min(d.untilBusy(end), d.untilCheckpoint(), d.untilResend(), d.untilWarning(), d.untilFirstThread())
 }
 
 // untilBusy is how long a wait that ends at a monotonic time will last if no input comes, in µs.
@@ -176,7 +180,7 @@ const warning = 60_000
 
 // untilWarning is how long it is until the process must be told of its next checkpoint, in µs.
 func (d *driver) untilWarning() int64 {
-	if due := d.checkpoints.due; due != d.poller.warnedOf {
+	if due := d.checkpoints.due; due != d.poller.warnedOf && !d.outgrown {
 		return due - warning - d.clock.fleet()
 	}
 	return 1<<63 - 1
@@ -195,7 +199,6 @@ func (d *driver) notice(e kernel.EpollEvent) {
 		d.poller.collectSignals()
 	case fromWriters:
 		d.writers.read()
-		d.readOpens()
 	case fromWorkers:
 		d.workers.rung = true
 	case fromChannel:

@@ -26,8 +26,13 @@ func (w *watchdog) open() {
 	w.off = !kernel.Survives(sysTimerCreate, sysTimerSettime, sysTimerDelete)
 }
 
-// polled is part of each poll.
-func (w *watchdog) polled(now int64) {
+// polled is part of each poll. On all cores Go preempts by itself, and there is no watchdog.
+func (w *watchdog) polled(now int64, spread bool) {
+	if spread {
+		w.remove()
+		w.armedAt = 0
+		return
+	}
 	stuck := &port.TheControl().Stuck
 	stuck.G, stuck.For, stuck.Waited, stuck.Trap = 0, 0, 0, 0
 	if now-w.armedAt >= watchdogPeriod {
@@ -80,8 +85,7 @@ func (d *driver) suspend() {
 	var cause kernel.Text
 	cause.Add("a goroutine stayed in assembly for over 0.1 s, and was interrupted so that others could run")
 	d.clock.read()
-	d.lose(&cause)
-	d.abandonCopier()
+	d.fallBack(&cause)
 	d.checkpoints.unshared++
 }
 

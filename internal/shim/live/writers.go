@@ -6,12 +6,11 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
-// The runtime keeps a copy in place of a read-only mapping of a file that the process has locked. A
-// lock is only advice, so the driver tells the runtime, with its next input, of a change that another
-// process makes. It has two sources. Fanotify reports writes, and says whose they are. The file's
-// time of modification also shows stores through a mapping, and is there where fanotify is forbidden;
-// but a change that falls within one of this process's own is taken for that. On tmpfs a store may set
-// no time; see tmpfs.go.
+// The runtime keeps a copy of a read-only mapping of a file that the process has locked. A lock is only advice,
+// so the driver tells the runtime, with its next input, of a change that another process makes; and the process
+// falls back. Fanotify reports writes, and says whose they are. The file's time of modification also shows stores
+// through a mapping, and is there where fanotify is forbidden. A change that neither shows, as a store on tmpfs
+// may not, still reaches the service, and its replay then diverges.
 type writers struct {
 	group       int64   // fanotify's descriptor; 0 until it is needed, and negative if it cannot be had
 	overwritten bool    // the runtime has yet to be told
@@ -21,20 +20,17 @@ type writers struct {
 	era         uint32  // rises when a file is added
 	count, next int
 	files       [1024]watchedFile
-	opens       openWatch
 }
 
 // A watchedFile is that of one copy.
 type watchedFile struct {
 	start, end    uintptr
+	offset        uintptr // in the file, of start
 	fd            uintptr // the service's, which it may close
 	device, inode uint64
 	modified      kernel.Timespec
-	timed         bool  // its time changes only during a write; a server sets it again later
-	inMemory      bool  // it is on tmpfs, and the mapping is shared
-	writable      bool  // it is in memory, and fd can write
-	watch         int32 // inotify's number for it, if that reports its opens
-	opened        bool  // inotify has reported an open, which has yet to be judged
+	timed         bool // its time changes only during a write; a server sets it again later
+	inMemory      bool // it is on tmpfs
 }
 
 // A mapped says whether a descriptor is of a watchedFile.
@@ -48,11 +44,11 @@ const (
 
 	markAdd, markRemove, markFlush = 0x1, 0x2, 0x80
 
-	onModify, onCloseWrite, onOpen = 0x2, 0x8, 0x20
+	onModify, onCloseWrite = 0x2, 0x8
 )
 
-// watchWriters begins to watch the file behind a copy, and reports false if a change could be missed from the start.
-func (d *driver) watchWriters(start, size, fd uintptr, shared bool) bool {
+// watchWriters begins to watch the file behind a copy.
+func (d *driver) watchWriters(start, size, fd, offset uintptr) {
 	const tmpfs = 0x01021994
 	w := &d.writers
 	if w.group == 0 {
@@ -60,27 +56,26 @@ func (d *driver) watchWriters(start, size, fd uintptr, shared bool) bool {
 	}
 	var fs [15]int64
 	kernel.Call3(kernel.SysFstatfs, fd, kernel.Addr(&fs), 0)
-	f, events := watchedFile{start: start, end: start + size, fd: fd}, uintptr(onModify)
+	f, events := watchedFile{start: start, end: start + size, offset: offset, fd: fd}, uintptr(onModify)
 	switch fs[0] {
 	case 0xef53, 0x58465342, 0x9123683e, 0xf2f52010, tmpfs, 0x794c7630: // ext4, XFS, Btrfs, F2FS, and overlay
 		f.timed = true
 	}
-	if f.inMemory = shared && fs[0] == tmpfs; f.inMemory {
-		events |= onOpen | onCloseWrite
-		f.writable = canWrite(fd)
+	if f.inMemory = fs[0] == tmpfs; f.inMemory {
+		events |= onCloseWrite // a store there may set no time
 	}
 	w.copied += size
-	marked := w.group > 0 && kernel.Call(sysFanotifyMark, uintptr(w.group), markAdd, events, fd, 0, 0) == 0
+	if w.group > 0 {
+		kernel.Call(sysFanotifyMark, uintptr(w.group), markAdd, events, fd, 0, 0)
+	}
 	var stat kernel.Stat
 	if w.count == len(w.files) || kernel.Call3(kernel.SysFstat, fd, kernel.Addr(&stat), 0) != 0 {
 		w.unlisted = true
-		return !f.inMemory
+		return
 	}
 	f.device, f.inode, f.modified = stat.Dev, stat.Inode, stat.Modified
-	reported := marked || f.inMemory && d.watchOpens(&f)
 	w.files[w.count] = f
 	w.count, w.era = w.count+1, w.era+1
-	return !f.inMemory || reported && !d.hasEarlierWriter(&f)
 }
 
 // unwatch is told that part of a copy is gone.
@@ -92,9 +87,8 @@ func (w *writers) unwatch(start, end uintptr) {
 			w.count--
 			*f = w.files[w.count]
 			w.unmark(&gone)
-			w.unwatchOpens(&gone)
 		case start <= f.start && f.start < end:
-			f.start = end
+			f.start, f.offset = end, f.offset+end-f.start
 		case start < f.end && f.end <= end:
 			f.end = start
 		}
@@ -120,7 +114,7 @@ func (w *writers) unmark(gone *watchedFile) {
 			return
 		}
 	}
-	kernel.Call(sysFanotifyMark, uintptr(w.group), markRemove, onModify|onOpen|onCloseWrite, gone.fd, 0, 0)
+	kernel.Call(sysFanotifyMark, uintptr(w.group), markRemove, onModify|onCloseWrite, gone.fd, 0, 0)
 }
 
 // checkSome checks every file; or with many copies, a few in turn. It reports whether one of those is in memory.
@@ -143,7 +137,6 @@ func (d *driver) afterInput(x *exchange) {
 	}
 	if d.checkSome() {
 		w.read()
-		d.readOpens()
 	}
 	if w.overwritten {
 		port.TheControl().Overwritten = true
@@ -217,7 +210,8 @@ func (d *driver) beforeChange(c *port.Call) {
 }
 
 // afterChange comes after each system call, and accepts the time that it has given a file.
-func (d *driver) afterChange(c *port.Call, pending bool) {
+func (d *driver) afterChange(x *exchange) {
+	c, pending := x.call, x.record.Kind == abi.Pending
 	w, f := &d.writers, d.changedBy(c)
 	if f == nil {
 		if op := c.Op; op == 132 || op == 235 || op == 261 || op == 280 { // utime and its kin
@@ -234,16 +228,23 @@ func (d *driver) afterChange(c *port.Call, pending bool) {
 	}
 	if c.Flags&abi.Collect != 0 && f.changing > 0 {
 		f.changing--
+		d.frozen.thaw(c.Asker)
 	}
-	var stat kernel.Stat
 	if pending {
 		f.changing++
 		d.highest = max(d.highest, int32(c.Args[0]))
-	} else if d.isMapped(c.Args[0], &stat) {
-		for i := range w.count {
-			if w.files[i].matches(&stat) {
-				w.files[i].modified = stat.Modified
-			}
+	}
+	var stat kernel.Stat
+	if !d.isMapped(c.Args[0], &stat) {
+		return
+	}
+	for i := range w.count {
+		switch file := &w.files[i]; {
+		case !file.matches(&stat):
+		case !pending:
+			file.modified = stat.Modified
+		case c.Op == kernel.SysPwrite || c.Op == kernel.SysPwritev:
+			d.freeze(x, file)
 		}
 	}
 }
@@ -279,7 +280,7 @@ func (d *driver) openWriters() {
 func (w *writers) read() {
 	type report struct {
 		size, _ uint32
-		events  uint64
+		_       uint64
 		_, pid  int32
 	}
 	var buffer [512]uint64
@@ -287,15 +288,10 @@ func (w *writers) read() {
 	if n <= 0 {
 		return
 	}
-	self, opened := kernel.Call3(kernel.SysGetpid, 0, 0, 0), false
+	self := kernel.Call3(kernel.SysGetpid, 0, 0, 0)
 	for at := int64(0); at < n; {
 		r := kernel.At[report](kernel.Addr(&buffer) + uintptr(at))
-		if int64(r.pid) != self {
-			opened, w.overwritten = true, w.overwritten || r.events != onOpen
-		}
+		w.overwritten = w.overwritten || int64(r.pid) != self
 		at += int64(r.size)
-	}
-	if opened {
-		kernel.At[driver](port.State).afterOthersOpen()
 	}
 }

@@ -19,7 +19,7 @@ func TestTimesThatAJobOfTheProcessSetsAreNoChange(t *testing.T) {
 	defer f.Close()
 	d := new(driver)
 	d.writers.group = -1
-	d.watchWriters(0, abi.PageSize, f.Fd(), false)
+	d.watchWriters(0, abi.PageSize, f.Fd(), 0)
 	d.writers.files[0].timed = true // on any file system
 	seenAsChange := func(seconds int64) bool {
 		if err := os.Chtimes(f.Name(), time.Time{}, time.Unix(seconds, 0)); err != nil {
@@ -28,11 +28,11 @@ func TestTimesThatAJobOfTheProcessSetsAreNoChange(t *testing.T) {
 		d.checkSome()
 		return d.writers.overwritten
 	}
-	d.afterChange(&port.Call{Op: syscall.SYS_UTIMENSAT}, true)
+	d.afterChange(&exchange{call: &port.Call{Op: syscall.SYS_UTIMENSAT}, record: abi.Record{Kind: abi.Pending}})
 	if seenAsChange(1) {
 		t.Error("the job was taken for another process")
 	}
-	d.afterChange(&port.Call{Op: syscall.SYS_UTIMENSAT, Flags: abi.Collect}, false)
+	d.afterChange(&exchange{call: &port.Call{Op: syscall.SYS_UTIMENSAT, Flags: abi.Collect}})
 	if !seenAsChange(2) {
 		t.Error("a change after the job was missed")
 	}

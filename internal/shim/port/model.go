@@ -6,7 +6,7 @@ import (
 )
 
 // A model says which of a call's arguments point at memory, and how much. A call that has no
-// model still runs, and makes a hole. To teach the shim a system call, add a line below.
+// model still runs, at the messages level. To teach the shim a system call, add a line below.
 type model struct {
 	traits Traits
 	params [4]param
@@ -65,6 +65,8 @@ func modelOf(c *Call, memory *probe) model {
 		return with(Takes, data(1, 2))
 	case abi.OpWatch, abi.OpUnwatch, abi.OpSend, abi.OpDeliver, abi.OpPings:
 		return with(OnFD)
+	case abi.OpTag:
+		return with(OnFD, out(2, abi.MaxHeaderTag))
 	case abi.OpInstruction:
 		return with(0, out(3, 16))
 

@@ -48,43 +48,51 @@ const (
 // A Message is the Call that asks OpSend or OpDeliver.
 type Message struct {
 	Call
-	Seq uint64 // of the answer
+	Seq  uint64 // of the answer
+	Left uint64 // the Offset of an answer that is a Fault
 	// These are the answer's too. They go into the next question, since a message can be
 	// delivered after its socket has closed, when the driver no longer knows them.
 	Peer, Conn uint64
+
+	Tag, TagSize uintptr // the tag in the message's header, if it has one
+	Requester    uint64  // of a reply that is sent with a tag: the process whose tag its request had
 }
+
+// HeaderTag is the tag in the message's header, or empty.
+func (m *Message) HeaderTag() []byte { return kernel.Bytes(m.Tag, min(m.TagSize, 1<<10)) }
 
 // Message returns the Message that c is part of.
 func (c *Call) Message() *Message { return kernel.At[Message](kernel.Addr(c)) }
 
 // The questions that only tell a driver something. They are never recorded.
 const (
-	OpOpen          abi.Op = 2048 + iota // a Setup; the result is 0 if the process can be recorded
-	OpBegin                              // the runtime is ready: record from here on
-	OpLose                               // a cause and its length: what the process does next cannot be replayed
-	OpRelease                            // Thread has unlocked its thread; or has ended, if the argument is not 0
-	OpMirror                             // mmap's arguments, for a copy: keep the real mapping aside, and report others' writes to the file as Overwritten
-	OpDropMirror                         // an address and a length: that part of a copy is being unmapped
-	OpReplaceMirror                      // the same: begin a hole, and move the real mapping there
-	OpLeaveFirst                         // the main goroutine is to have the process's first thread to itself
-	OpFreeJob                            // a print that was collected before its Wakeup was heeded: its number may be used again
-	OpSuspend                            // the watchdog has interrupted a goroutine: begin a hole, which lasts at least until OpResume
+	OpOpen        abi.Op = 2048 + iota // a Setup; the result is 0 if the process can be recorded
+	OpBegin                            // the runtime is ready: record from here on
+	OpFallBack                         // a cause and its length: what the process does next cannot be replayed
+	OpRelease                          // Thread has unlocked its thread; or has ended, if the argument is not 0
+	OpMirror                           // mmap's arguments, with the address of a copy: map the file at its view, and report others' writes as Overwritten
+	OpUpdateView                       // an address and a length: that part of a copy has changed
+	OpDropMirror                       // the same: it is being unmapped, with its view
+	OpLeaveMirror                      // the same: it is no longer kept true, so fall back; its view stays
+	OpLeaveFirst                       // the main goroutine is to have the process's first thread to itself
+	OpFreeJob                          // a print that was collected before its Wakeup was heeded: its number may be used again
+	OpSuspend                          // the watchdog has interrupted a goroutine: fall back, at least until OpResume
 	OpResume
-	OpGive // a descriptor that a child is about to be given
 )
 
 // Waiting is the argument of OpWait and OpPreempt that tells how many goroutines want the one
 // thread, the asker included; or 0 if the process must keep to it. It is not recorded.
 //
-// A Result above 0 has the process spread over all cores, and is a descriptor that is readable
-// when it should ask again. From then until it is back on one thread, the argument is Outgrown.
-// All of that happens within a hole.
+// A Result of Spread has the process spread over all cores. It should then ask again when Control.Epoll is
+// readable, and at Control.PollBy. From then until it is back on one thread, the argument is Outgrown.
+// All of that happens at the messages level.
 const (
 	Waiting  = 3
 	Outgrown = ^uintptr(0)
+	Spread   = 1
 )
 
-// Late is the argument of OpWait and OpPreempt that tells how many replies since the last of those had
+// Late is the argument of OpWait and OpPreempt that tells how many requests since the last of those have
 // waited for over 2 ms behind goroutines that compute. Its bits from AliveShift up tell how many goroutines
 // there are. It is not recorded.
 const (
@@ -93,8 +101,12 @@ const (
 )
 
 // OwnThread is the Result of a Pending answer that has a Direct asker make the call itself, as stock Go
-// would. It then asks again with Collect, and the call's result as Result. This too happens only in a hole.
+// would. It then asks again with Collect, and the call's result as Result. This too happens only on all cores.
 const OwnThread = -1
+
+// AskAgain is the Result of a Pending answer to a write of output, while another thread is making one to the same file.
+// So the log has the file's order. See Control.Printing.
+const AskAgain = -2
 
 // The instructions that OpInstruction stands in for.
 const (
@@ -119,6 +131,8 @@ type Setup struct {
 	FaultHandler                     uintptr
 
 	Stray uint64 // the driver's answer: if the process is one (see abi.StrayKey), its claim's tag plus 1
+	// StrayWord is where package net keeps that, and StrayFile an int64 with the descriptor that holds its claims.
+	StrayWord, StrayFile uintptr
 }
 
 // ChildWrites is all of Go's memory that the child of the clone being asked for may write before it execs.
@@ -145,7 +159,7 @@ type Control struct {
 	Ringing uint64
 
 	// Another process has changed a file of which the runtime has a copy. Only the live driver sets
-	// this, and what the runtime does about it begins a hole.
+	// this, and what the runtime does about it falls back.
 	Overwritten bool
 
 	Refused bool // the kernel has refused a mapping since the last question
@@ -174,6 +188,12 @@ type Control struct {
 	Paced, SlowSlice bool
 
 	Mirrors uintptr // the address of an abi.Mirrors; only a restore sets it
+
+	// These are for a process on all cores: the driver's descriptor, and a monotonic time in ns. See Waiting.
+	Epoll, PollBy int64
+	// Printing has the Askers that are to write to stdout and to stderr. Each clears its own as soon as its call
+	// returns, and may not be preempted until then, since a thread that cannot be may be waiting.
+	Printing [2]uintptr
 }
 
 // The watchdog's timer sends SIGFPE, which is never blocked or ignored, with a value that tells it from others.
@@ -228,7 +248,7 @@ func (c *Call) Question(s *Shape) abi.Record {
 	if s.Traits&OnFD != 0 {
 		r.FD = int32(c.Args[0])
 	}
-	if c.Op == abi.OpSend || c.Op == abi.OpDeliver {
+	if c.Op == abi.OpSend || c.Op == abi.OpDeliver || c.Op == abi.OpTag {
 		r.Stream = uint64(c.Args[1])
 	}
 	if c.Op == kernel.SysPread || c.Op == kernel.SysPreadv {
@@ -309,7 +329,10 @@ func (c *Call) Accept(s *Shape, r *abi.Record, payload, pieces []byte) {
 	c.More = s.Long && r.Result == MaxPayload && r.Flags&abi.Dry == 0 && (r.Kind == abi.Syscall || r.Kind == abi.Output || r.Kind == abi.Fault)
 	if c.Op == abi.OpSend || c.Op == abi.OpDeliver {
 		m := c.Message()
-		m.Seq, m.Peer, m.Conn = r.Seq, r.Peer, r.Conn
+		m.Seq, m.Conn, m.Left = r.Seq, r.Conn, r.Offset
+		if r.Flags&(abi.Headed|abi.Tagged) != abi.Headed { // or else the Peer is the message's, and not the socket's
+			m.Peer = r.Peer
+		}
 	}
 	TheControl().Checks = 0
 }

@@ -16,6 +16,7 @@ var ErrRefused = errors.New("reprise: an injected fault failed this call")
 type firing struct {
 	event   uint64
 	verdict int64
+	left    time.Duration // until the fault expires, or 0 if it never does
 }
 
 // A loss is what an injected drop or reset gives in place of a message. The call hangs until the

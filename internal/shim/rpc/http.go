@@ -25,7 +25,8 @@ const unmatchedClient, unmatchedServer = 1 << 29, 1 << 28
 
 // HTTP1 begins the next exchange on the connection.
 func (s *Socket) HTTP1(side Side, method string, u *url.URL) *Stream {
-	if s == nil || method == "CONNECT" { // clients write these by hand, so the two counts would differ
+	// Clients write a CONNECT by hand, so the two counts would differ. A PRI is no request, but HTTP/2's preface.
+	if s == nil || method == "CONNECT" || side == Server && method == "PRI" && u.Path == "*" {
 		return nil
 	}
 	switch {
@@ -71,6 +72,7 @@ func (s *Stream) SendRequest(u *url.URL, host string, header map[string][]string
 
 // DeliverRequest is Deliver for a request. The server must then heed Refusal and Repeat.
 func (s *Stream) DeliverRequest(u *url.URL, host string, header map[string][]string) Message {
+	s.Received(TakeTag(header))
 	if s == nil {
 		return Message{}
 	}
@@ -97,6 +99,7 @@ func (s *Stream) SendReply(status int, header map[string][]string, complete bool
 
 // DeliverReply is Deliver for a reply.
 func (s *Stream) DeliverReply(ctx context.Context, status int, header map[string][]string) (Message, error) {
+	s.Received(TakeTag(header))
 	if s == nil {
 		return Message{}, nil
 	}

@@ -49,7 +49,7 @@ func TestClearingAFaultLetsALateCancellationGo(t *testing.T) {
 		s, began, came := new(Stream), time.Now(), make(chan time.Time)
 		s.behind.begin()
 		s.Behind(func() { came <- time.Now() })
-		s.endBehind(7, time.Hour)
+		s.endBehind(firing{event: 7}, time.Now(), time.Hour)
 		if late := (<-came).Sub(began); late > recheck {
 			t.Errorf("it came %v after its fault was cleared", late)
 		}

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"time"
 	_ "unsafe" // for linkname
 
 	"reprise.dev/reprise/internal/shim/abi"
@@ -16,7 +17,13 @@ var recorded bool
 func carry(fd uintptr, carrier bool) (exchanged bool)
 
 //go:linkname runtimeTell runtime.repriseTell
-func runtimeTell(m port.Message, method string, body []byte) port.Message
+func runtimeTell(m port.Message, method string, body, tag []byte) port.Message
+
+//go:linkname askTag runtime.repriseAskTag
+func askTag(c port.Call, room *[abi.MaxHeaderTag]byte) int64
+
+//go:linkname isTunnel runtime.repriseIsTunnel
+func isTunnel(fd uintptr, is bool) bool
 
 //go:linkname show runtime.repriseShow
 func show(m port.Message, method string, part []byte)
@@ -50,23 +57,26 @@ type message struct {
 	stream uint64
 	method string
 	body   []byte
+
+	tag       []byte
+	requester uint64
 }
 
 // tell returns the event that m became, or else the fault that fired on it.
 func (s *Socket) tell(m message) (uint64, firing) {
 	const closed = ^uintptr(0)
 	head := m.body[:min(len(m.body), port.MaxPayload)]
-	q := port.Message{Call: port.Call{Op: m.op, Flags: m.flags}, Peer: s.peer, Conn: s.conn}
+	q := port.Message{Call: port.Call{Op: m.op, Flags: m.flags}, Peer: s.peer, Conn: s.conn, Requester: m.requester}
 	ask := func(fd uintptr) {
 		q.Args[0], q.Args[1] = fd, uintptr(m.stream)
-		q = tell(q, m.method, head)
+		q = tell(q, m.method, head, m.tag)
 	}
 	// The number of a closed socket may already be another's.
 	if s.raw.Control(ask) != nil {
 		ask(closed)
 	}
 	if q.Kind == abi.Fault {
-		return 0, firing{q.Seq, q.Result}
+		return 0, firing{q.Seq, q.Result, time.Duration(q.Left) * time.Microsecond}
 	}
 	s.peer, s.conn = q.Peer, q.Conn
 	return q.Seq, firing{}

@@ -1,8 +1,8 @@
 // Package rpc tells the port of each RPC message: as it leaves the application, and as it is
 // about to reach it. The hooks in net/http and grpc-go call it.
 //
-// Nothing is added to the wire. Each end numbers a message by what both already know, its
-// stream and its place in that stream, and the two events are matched offline.
+// Each end numbers a message by what both already know, its stream and its place in that stream, and the
+// two events are matched offline. Where a proxy or NAT may be between them, a header names the send; see tag.go.
 //
 // In a process that is not recorded there are no Sockets and no Streams, and every method
 // does nothing on nil or zero.
@@ -11,6 +11,7 @@ package rpc
 import (
 	"net"
 	"reflect"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -21,6 +22,8 @@ type Socket struct {
 	used     bool    // the service had made an exchange of its own on it before Carry
 	secure   bool    // it was under TLS by then
 	requests uint32  // how many HTTP/1 requests it has carried
+
+	untagged atomic.Bool // no tag may be sent in a header
 
 	serving serving
 
@@ -43,6 +46,16 @@ func Carry(c net.Conn) *Socket {
 	if s.used = s.mark(true); session.IsValid() {
 		s.secure, s.used = true, hasWritten(session)
 		s.showRecordsOf(session)
+	}
+	_ = raw.Control(func(fd uintptr) { s.untagged.Store(isTunnel(fd, false)) }) // a closed socket sends nothing
+	return s
+}
+
+// CarryDialled is Carry for a client's socket. An exchange that a dialler has made on it may have opened a tunnel, as SOCKS does.
+func CarryDialled(c net.Conn) *Socket {
+	s := Carry(c)
+	if s != nil && s.used && !s.secure {
+		s.Tunnel()
 	}
 	return s
 }

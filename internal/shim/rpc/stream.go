@@ -34,6 +34,7 @@ type Stream struct {
 	metadata        atomic.Pointer[[]byte] // of the call, until it has a message to be shown with
 
 	lastSent, lastDelivered Message
+	tags                    tags
 
 	once, repeat bool   // a request cannot be handed over twice; a fault wants the last one to be
 	refusal      error  // why an HTTP request was not delivered
@@ -54,6 +55,13 @@ func (s *Socket) GRPC(side Side, id uint32, method string) *Stream {
 		return nil
 	}
 	return &Stream{socket: s, id: id, side: side, path: method, method: method[:min(len(method), maxMethod)]}
+}
+
+// Number gives a gRPC client's call its stream id, which it lacks when its head is made.
+func (s *Stream) Number(id uint32) {
+	if s != nil {
+		s.id = id
+	}
 }
 
 // Trace gives the call the service's own trace context, which is shown with each of its messages.
@@ -146,10 +154,12 @@ const (
 
 // SendStatus is Send for the status that ends a gRPC call.
 func (s *Stream) SendStatus(code, text string) {
-	if s != nil && (code != statusOK || s.sent == 0) {
+	if s != nil && s.sendsStatus(code) {
 		s.send(statusPlace, []byte(code+": "+text))
 	}
 }
+
+func (s *Stream) sendsStatus(code string) bool { return code != statusOK || s.sent == 0 }
 
 // DeliverStatus is Deliver for the status that ends a gRPC call.
 func (s *Stream) DeliverStatus(ctx context.Context, code, text string) (err error) {
@@ -163,6 +173,17 @@ func (s *Stream) message(op abi.Op, place uint32, body []byte) message {
 	m := message{op: op, stream: uint64(s.id)<<32 | uint64(place), method: s.method, body: body}
 	if (op == abi.OpSend) == (s.side == Server) {
 		m.flags = abi.Reply
+	}
+	switch {
+	case place == statusPlace:
+		m.tag = s.tags.status
+	case op == abi.OpSend:
+		m.tag = s.ownTag()
+	default:
+		m.tag = s.tags.peer
+	}
+	if op == abi.OpSend {
+		m.requester = s.requester(m.tag)
 	}
 	return m
 }

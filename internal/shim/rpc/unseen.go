@@ -51,7 +51,7 @@ func (s *Stream) holdRequest(f firing, d time.Duration) error {
 	err := s.wait(open, f.event, d)
 	held := time.Since(began)
 	arrives := recall(held)
-	s.endBehind(f.event, time.Duration(f.verdict)-max(d, 0)+held)
+	s.endBehind(f, began, time.Duration(f.verdict)-max(d, 0)+held)
 	if err != nil || !arrives {
 		return ErrUnseen
 	}
@@ -154,8 +154,8 @@ func (b *behind) begin() {
 	b.holding = true
 }
 
-// endBehind acts on each cancellation so late after it came, or when the fault that fired in an event is cleared.
-func (s *Stream) endBehind(event uint64, late time.Duration) {
+// endBehind acts on each cancellation so late after it came, or when the fault that fired at a time expires or is cleared.
+func (s *Stream) endBehind(f firing, fired time.Time, late time.Duration) {
 	b := &s.behind
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -163,7 +163,11 @@ func (s *Stream) endBehind(event uint64, late time.Duration) {
 		guess(abi.LateCancel)
 		go func() {
 			for _, e := range ends {
-				_ = s.wait(context.Background(), event, time.Until(e.came.Add(late))) // only a client's wait can fail so
+				d := time.Until(e.came.Add(late))
+				if f.left != 0 {
+					d = min(d, time.Until(fired.Add(f.left))+recheck) // its handler may only just have begun
+				}
+				_ = s.wait(context.Background(), f.event, d) // only a client's wait can fail so
 				e.do()
 			}
 		}()

@@ -12,6 +12,8 @@ const (
 	ForFleet
 	ForChallenge
 	ForDate
+	ForRequestHeader
+	ForReplyHeader
 )
 
 // Hash is SipHash-2-4 of the 8 bytes of first and then b, under the key (secret, purpose).

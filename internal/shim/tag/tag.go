@@ -1,6 +1,6 @@
 // Package tag encodes the causal metadata that travels between recorded processes.
 //
-// Tags never enter a service's own sockets. Each process has one UDP socket for them, and each
+// An HTTP or gRPC message may carry a Header. All other tags go beside the service's sockets: each process has one UDP socket for them, and each
 // Message is one datagram:
 //
 //	message   | MAC:8 | kind and flags:1 | flow:8 | hello, if flagged | body |

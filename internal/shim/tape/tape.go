@@ -29,7 +29,11 @@ func Answer(c *port.Call) {
 		c, d.memory = restore()
 		tidy()
 	}
-	if c.Op == port.OpRelease || c.Op == port.OpMirror || c.Op == port.OpDropMirror || c.Op == port.OpLeaveFirst || c.Op == port.OpFreeJob || c.Op == port.OpGive {
+	switch c.Op {
+	case port.OpRelease, port.OpLeaveFirst, port.OpFreeJob:
+		return
+	case port.OpMirror, port.OpUpdateView, port.OpDropMirror:
+		changeView(c)
 		return
 	}
 	if c.Op == abi.OpBody {
@@ -73,6 +77,22 @@ func Answer(c *port.Call) {
 			port.TheControl().Limit = r.Checks
 		}
 		return
+	}
+}
+
+// changeView keeps the service's view of a mapped file equal to the runtime's copy.
+func changeView(c *port.Call) {
+	start, size, ok := c.Args[0], c.Args[1], true
+	switch c.Op {
+	case port.OpMirror:
+		ok = port.MapView(start, size)
+	case port.OpUpdateView:
+		ok = port.UpdateView(start, size)
+	default:
+		kernel.Call3(kernel.SysMunmap, start+abi.ViewOffset, size, 0)
+	}
+	if !ok {
+		kernel.Exit(abi.NoMemory)
 	}
 }
 
@@ -133,9 +153,10 @@ func (d *driver) ask(c *port.Call, s *port.Shape, seq uint64, flags abi.Flags) {
 	n := abi.PutPiece(d.scratch[:], kernel.BytesOf(&c.Args))
 	switch {
 	case c.Op == abi.OpSend || c.Op == abi.OpDeliver:
-		q.Peer, q.Conn = c.Message().Peer, c.Message().Conn
+		q.Peer, q.Conn, q.Offset = c.Message().Peer, c.Message().Conn, c.Message().Requester
 		n += abi.PutPiece(d.scratch[n:], c.Method())
 		n += abi.PutPiece(d.scratch[n:], c.Body())
+		n += abi.PutPiece(d.scratch[n:], c.Message().HeaderTag())
 	case s.Traits&port.Gives != 0:
 		n += abi.PutPiece(d.scratch[n:], s.Gather(d.scratch[n+abi.PieceOverhead:][:s.Room]))
 	}

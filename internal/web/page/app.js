@@ -3,7 +3,7 @@
 import {ask, takeToken} from './ask.js';
 import {fill, h, onKeys} from './dom.js';
 import {load} from './panels/notice.js';
-import {address, adjust, current, searchOf, windowOf} from './route.js';
+import {address, adjust, current, nameOf, searchOf, viewKey, windowOf} from './route.js';
 import {compareView} from './views/compare.js';
 import {historyView} from './views/history.js';
 import {recordingView} from './views/recording.js';
@@ -11,13 +11,14 @@ import {windowView} from './views/window.js';
 
 const $ = selector => document.querySelector(selector);
 const search = $('#search input');
+const eventId = /^\S+\.[0-9a-f]+\.\d+$/;
 let shown = {};
 
 // route shows the view that the address names. A view is made once, and then hears of smaller changes.
 function route() {
   const fresh = current().token;
   takeToken();
-  const r = current(), key = JSON.stringify([r.view, r.w, r.delay, r.q, r.near]);
+  const r = current(), key = viewKey(r);
   if (key === shown.key && !fresh) return shown.update?.(r);
 
   shown.controller?.abort();
@@ -28,6 +29,7 @@ function route() {
     if (!r.w && r.view !== 'recording') {
       return adjust(shelf.windows.length ? {w: shelf.windows[0]} : {view: 'recording'});
     }
+    if (Object.hasOwn(shelf.given, r.w)) return adjust({w: shelf.given[r.w]});
     showTrail(r, shelf);
     const view = r.view === 'recording' ? recordingView : r.view === 'compare' ? compareView : r.q ? historyView : windowView;
     const {element, update} = await view(r, options, shelf);
@@ -40,8 +42,8 @@ function route() {
 function showTrail(r, shelf) {
   const steps = [
     shelf.live && ['Live recording', {view: 'recording'}],
-    r.w && [r.w, {w: r.w}],
-    r.q && [r.q, {w: r.w, ...searchOf(r)}],
+    r.w && [nameOf(r.w), {w: r.w}],
+    r.w && r.q && [r.q, {w: r.w, ...searchOf(r)}],
     r.delay.length > 0 && ['What if', {view: 'compare', ...windowOf(r), ...searchOf(r)}],
     r.delay.length > 0 && r.view !== 'compare' && ['The rerun alone', r],
   ].filter(Boolean);
@@ -50,12 +52,14 @@ function showTrail(r, shelf) {
   $('#search').hidden = !r.w;
 }
 
-$('#search').onsubmit = e => {
+$('#search').onsubmit = async e => {
   e.preventDefault();
   search.blur();
   // Whoever has zoomed in on a window knows roughly when, which in a long one saves most of the replay.
   const r = current(), [from, to] = (r.t ?? '').split('-').map(Number);
-  location.hash = address({...windowOf(r), q: search.value.trim(), near: r.q ? r.near : Math.round((from + to) / 2)});
+  const text = search.value.trim();
+  const event = eventId.test(text) && await ask('event', {...windowOf(r), event: text}).catch(() => null); // if it is none, it is text
+  location.hash = event ? address({...windowOf(r), e: event.id}) : address({...windowOf(r), q: text, near: r.q ? r.near : Math.round((from + to) / 2)});
 };
 search.onkeydown = e => { if (e.key === 'Escape') search.blur(); };
 

@@ -1,7 +1,7 @@
 // The fragment of the address is all of the page's state:
 //
 //   view     "recording" or "compare"; otherwise the history of q, or with no q the whole window
-//   w, delay the window, and the reruns of it that lead to the one in sight
+//   w, delay the window, as NAME.HASH.FROM-TO, and the reruns of it that lead to the one in sight
 //   q, near  the text that was searched for, and the time to search outwards from, if not all
 //   e, b     the chosen event, and a second one to relate it to
 //   inside   set while looking inside the process; print is an expression to show there
@@ -9,12 +9,16 @@
 //   t        the stretch of time in sight, in µs, as from-to
 //   open     the services whose processes each have a lane
 //   hide     the processes whose events are left out of a history
+//   then     the address to go on to after a pull, less its window
 //   last     how many seconds of the recording are shown
 
 const lists = ['delay', 'open', 'hide'];
 
-export function current() {
-  const params = new URLSearchParams(location.hash.slice(1));
+export const current = () => parse(location.hash);
+
+export function parse(hash) {
+  const params = new URLSearchParams(hash.slice(1));
+  if (!/^\d{1,18}$/.test(params.get('near'))) params.delete('near'); // all of the window is then searched
   return {...Object.fromEntries(params), ...Object.fromEntries(lists.map(name => [name, params.getAll(name)]))};
 }
 
@@ -44,7 +48,13 @@ export const toggled = (list, item) => list.includes(item) ? list.filter(other =
 // windowOf names the window of a route, as every question does.
 export const windowOf = ({w, delay}) => ({w, delay});
 
+// nameOf is the part of a window's address that is for people.
+export const nameOf = w => w.replace(/\.[0-9a-f]{12}\.\d+-\d+$/, '');
+
 export const searchOf = ({q, near}) => ({q, near});
+
+// viewKey is equal in two routes if one view serves both.
+export const viewKey = r => JSON.stringify([r.view, r.w, r.delay, r.q, r.near]);
 
 // rerunAddress is where to see what comes of making a message late.
 export function rerunAddress(id, by) {

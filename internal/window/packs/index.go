@@ -113,7 +113,7 @@ type index struct {
 
 func encodeIndex(entries []entry, origins format.Hash) []byte {
 	slices.SortFunc(entries, func(a, b entry) int { return bytes.Compare(a.hash[:], b.hash[:]) })
-	b := append(make([]byte, 0, 2+len(entries)*entrySize+2*hashSize), format.Version, 'I')
+	b := append(make([]byte, 0, 2+len(entries)*entrySize+2*hashSize), format.Version1, 'I')
 	for _, e := range entries {
 		b = e.append(b)
 	}

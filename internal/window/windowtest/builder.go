@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -45,6 +46,15 @@ func New(t testing.TB) *Builder {
 type Process struct {
 	format.Process
 	Skew int64 // how far its wall clock is ahead, in µs
+
+	// These are for Measurements. Uptime is its monotonic clock less the true time, and CutOff
+	// is the first and the last true time at which its host reaches no recorder.
+	Uptime int64
+	Clone  bool
+	CutOff [2]int64
+
+	kernel   uint64
+	readings []clockbounds.Range
 
 	b        *Builder
 	position format.Position
@@ -86,6 +96,7 @@ func (p *Process) Add(r abi.Record) abi.Record {
 	p.runs, err = p.position.Add(p.runs, &r)
 	must(p.b.t, err)
 	p.b.log.Append(p.ID, &r)
+	p.noteReading(&r)
 	return r
 }
 

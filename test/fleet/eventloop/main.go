@@ -19,6 +19,10 @@ func main() {
 		serve(address, syscall.EPOLLIN)
 	case "exclusive":
 		serve(address, syscall.EPOLLIN|1<<28)
+	case "blocking":
+		serveBlocking(address)
+	case "oneshot":
+		serve(address, syscall.EPOLLIN|syscall.EPOLLONESHOT)
 	case "edge":
 		serve(address, syscall.EPOLLIN|syscall.EPOLLRDHUP|1<<31)
 	}
@@ -55,6 +59,9 @@ func serve(address netip.AddrPort, interest uint32) {
 		if n, _ := syscall.EpollWait(epoll, events, -1); n < 1 {
 			continue
 		}
+		if interest&syscall.EPOLLONESHOT != 0 {
+			check(syscall.EpollCtl(epoll, syscall.EPOLL_CTL_MOD, int(events[0].Fd), &syscall.EpollEvent{Events: interest, Fd: events[0].Fd}))
+		}
 		if fd := int(events[0].Fd); fd == listener {
 			for conn, _, err := syscall.Accept4(fd, syscall.SOCK_NONBLOCK); err == nil; conn, _, err = syscall.Accept4(fd, syscall.SOCK_NONBLOCK) {
 				watch(conn)
@@ -63,6 +70,18 @@ func serve(address netip.AddrPort, interest uint32) {
 			idle = 0
 		} else if idle == 100 {
 			fmt.Println("spinning=true")
+		}
+	}
+}
+
+// serveBlocking serves one connection at a time.
+func serveBlocking(address netip.AddrPort) {
+	listener := must(syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0))
+	check(syscall.Bind(listener, &syscall.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}))
+	check(syscall.Listen(listener, 16))
+	for {
+		if conn, _, err := syscall.Accept(listener); err == nil {
+			echo(conn)
 		}
 	}
 }

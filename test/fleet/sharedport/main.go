@@ -2,6 +2,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"log"
@@ -18,6 +19,8 @@ func main() {
 		serve(address, os.Args[3])
 	case "client":
 		call(address)
+	case "manual":
+		callByHand(address)
 	case "pinger":
 		ping(address)
 	}
@@ -57,6 +60,22 @@ func call(address string) {
 			fmt.Printf("%d%s\n", response.StatusCode, response.Header.Get("Server"))
 			response.Body.Close()
 		}
+	}
+}
+
+// callByHand is call without net/http's client, so its requests have no tag in their headers.
+func callByHand(address string) {
+	for range time.Tick(20 * time.Millisecond) {
+		c, err := net.Dial("tcp", address)
+		if err != nil {
+			continue
+		}
+		fmt.Fprint(c, "GET / HTTP/1.0\r\n\r\n")
+		if response, err := http.ReadResponse(bufio.NewReader(c), nil); err == nil {
+			fmt.Printf("%d%s\n", response.StatusCode, response.Header.Get("Server"))
+			response.Body.Close()
+		}
+		c.Close()
 	}
 }
 

@@ -38,6 +38,7 @@ type witness struct {
 	clock fact.Clock
 	state uint32
 	heap  heap
+	keys  sync.Map
 }
 
 func main() {
@@ -93,7 +94,7 @@ func (w *witness) handle(request *fact.Message) *fact.Message {
 	answer := &fact.Message{}
 	if len(request.Route) > 0 {
 		hop := request.Route[0]
-		onward := &fact.Message{ID: request.ID + ">", Route: request.Route[1:], Padding: request.Padding}
+		onward := &fact.Message{ID: request.ID + ">", Route: request.Route[1:], Padding: request.Padding, Put: request.Put, Want: request.Want}
 		onward.Clock = w.note("sent", onward).Clock
 		if err := callers[hop.Via](hop.Address(), onward, answer); err != nil {
 			answer = &fact.Message{ID: onward.ID, Failed: err.Error()}
@@ -101,6 +102,10 @@ func (w *witness) handle(request *fact.Message) *fact.Message {
 		} else {
 			w.note("heard", answer)
 		}
+	} else if request.Put != "" {
+		w.keys.Store(request.Put, true)
+	} else if _, kept := w.keys.Load(request.Want); request.Want != "" && !kept {
+		answer.Failed = "it lacks " + request.Want
 	}
 	if answer.ID = request.ID; request.Rounds > 0 {
 		answer.Result = fact.Toil(request.ID, request.Rounds)

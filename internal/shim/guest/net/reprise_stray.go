@@ -13,10 +13,13 @@ import (
 	shim "reprise.dev/reprise/internal/shim/abi"
 )
 
-// This file runs only in a stray (see shim.StrayKey), which is otherwise stock Go.
+// This file runs only in a stray (see shim.StrayKey). One that is recorded later stops being a stray.
 
 //go:linkname repriseStray runtime.repriseStray
 var repriseStray uint64
+
+//go:linkname repriseStrayFile runtime.repriseStrayFile
+var repriseStrayFile int64
 
 var repriseContacts struct {
 	sync.Mutex
@@ -246,6 +249,7 @@ func repriseOpenLocks() bool {
 		return false
 	}
 	repriseContacts.fd, repriseContacts.inode = int(fd), stat.Ino
+	repriseStrayFile = int64(fd)
 	return true
 }
 
@@ -269,6 +273,9 @@ func repriseHasLocks() bool {
 
 func repriseLock(kind int16, start, length int64) {
 	const openSetLock = 37
+	if repriseStray == 0 {
+		return
+	}
 	_ = syscall.FcntlFlock(uintptr(repriseContacts.fd), openSetLock, &syscall.Flock_t{Type: kind, Start: start, Len: length})
 }
 

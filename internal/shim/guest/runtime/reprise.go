@@ -27,6 +27,11 @@ var repriseOn bool
 //go:linkname repriseStray
 var repriseStray uint64
 
+// repriseStrayFile is as in Setup.StrayFile.
+//
+//go:linkname repriseStrayFile
+var repriseStrayFile int64
+
 // repriseAlone says that the process keeps to one thread, as it must to be recorded. It
 // changes only while the world is stopped; see reprise_outgrow.go.
 var repriseAlone bool
@@ -59,6 +64,8 @@ func repriseOpen() {
 		Remaps:       uintptr(unsafe.Pointer(&repriseRemaps)),
 		Inexact:      uintptr(unsafe.Pointer(&repriseInexact)),
 		ChildWrites:  uintptr(unsafe.Pointer(&repriseChildWrites)),
+		StrayWord:    uintptr(unsafe.Pointer(&repriseStray)),
+		StrayFile:    uintptr(unsafe.Pointer(&repriseStrayFile)),
 		Keep:         repriseEnv(shim.EnvKeep),
 		Memory:       uintptr(unsafe.Pointer(&repriseMemory)),
 		Clock:        vdsoClockgettimeSym,
@@ -81,7 +88,7 @@ func repriseOpen() {
 		setup.Service = setup.Program
 	}
 	if repriseOn = gate.Record(&setup); repriseOn {
-		repriseAlone = true
+		repriseAlone, repriseSmallOblets = true, true
 		repriseMapMemory()
 		repriseReadClock()
 	}

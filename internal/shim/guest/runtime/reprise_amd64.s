@@ -181,6 +181,8 @@ sent:
 	JNE	catch
 	CMPL	DI, $const_sigPreempt
 	JEQ	done
+	CMPL	DI, $const__SIGPROF
+	JEQ	done
 	CMPL	DI, $const_sigPerThreadSyscall
 	JEQ	done
 catch:

@@ -29,10 +29,13 @@ func repriseMarker(pp *p) *g {
 	return gp
 }
 
+// repriseSmallOblets is repriseAlone as it was when the collection began, since a cycle must divide objects in one way.
+var repriseSmallOblets bool
+
 // repriseOblet is how much of an object of this size is scanned at a go. Only a large object,
-// which has a span to itself, can be divided. No collection is under way when repriseAlone changes.
+// which has a span to itself, can be divided.
 func repriseOblet(size uintptr) uintptr {
-	if repriseAlone && size > maxSmallSize {
+	if repriseSmallOblets && size > maxSmallSize {
 		return 8 << 10
 	}
 	return maxObletBytes

@@ -12,8 +12,8 @@ import (
 
 // The service's own mappings are all in one table. Those that an image and a replay can reproduce are
 // made here, at addresses chosen from the table, by calls that a replay makes too. Any other call goes
-// to the kernel through the port with the service's arguments, which opens a hole; and while the table
-// holds a mapping that cannot be reproduced, the driver takes no checkpoint, so the hole stays open.
+// to the kernel through the port with the service's arguments, and falls back to the messages level. While the
+// table holds a mapping that cannot be reproduced, the driver takes no checkpoint, so the process stays there.
 
 // A repriseMapped is one mapping, or a part of one whose pages are all alike.
 type repriseMapped struct {
@@ -23,9 +23,9 @@ type repriseMapped struct {
 	foreign    bool // the kernel made or changed it in a way that an image does not describe
 	used       bool // it has been accessible, so it may hold more than zeros
 
-	// A mirror is a read-only copy of a file; see reprise_mirrors.go.
+	// A mirror is a copy of a file; see reprise_mirrors.go.
 	mirror     bool
-	replaced   bool // it was one, and is still readable
+	abandoned  bool // it was one, until just now
 	fd, offset uintptr
 	fileSize   uintptr
 	inode      repriseInode
@@ -54,7 +54,7 @@ var (
 )
 
 // repriseMapping answers a call that makes, changes or removes a mapping.
-func repriseMapping(r *repriseRequest) (result int64) {
+func repriseMapping(r *repriseRequest) int64 {
 	a := &r.Args
 	start, end := a[0], a[0]+alignUp(a[1], shim.PageSize)
 	if r.Op == kernel.SysMadvise && kernel.IsHint(a[2]) {
@@ -67,9 +67,12 @@ func repriseMapping(r *repriseRequest) (result int64) {
 		}
 	}
 	var unread repriseMapped
+	result, answered := int64(-kernel.ENOMEM), true // as the kernel says, at a quarter of the table's size
+	if len(repriseMappings)+8 <= cap(repriseMappings) {
+		result, answered = repriseOnViews(r, start, end)
+	}
 	switch {
-	case len(repriseMappings)+8 > cap(repriseMappings):
-		result = -kernel.ENOMEM // as the kernel says, at a quarter of that number
+	case answered:
 	case r.Op == kernel.SysMmap:
 		result, unread = repriseMap(r)
 	case start%shim.PageSize != 0 || end <= start && r.Op != kernel.SysMremap:
@@ -104,6 +107,7 @@ func (r *repriseRequest) pass() int64 {
 }
 
 func repriseUnlockMappings() {
+	repriseListViews()
 	inexact, mirrors, whole := repriseTampered, 0, 0
 	for i := range repriseMappings {
 		m := &repriseMappings[i]
@@ -146,6 +150,9 @@ func repriseMap(r *repriseRequest) (result int64, unread repriseMapped) {
 		repriseList(m)
 		extent := &repriseMemory[shim.Mappings]
 		extent.End = max(extent.End, uint64(m.end))
+		if m.mirror {
+			return int64(m.start + shim.ViewOffset), m
+		}
 		return int64(m.start), m
 	} else if exact {
 		port.TheControl().Refused = true
@@ -154,13 +161,13 @@ func repriseMap(r *repriseRequest) (result int64, unread repriseMapped) {
 		}
 	}
 
-	if !fixed && shim.HeapBase <= hint && hint < shim.DriverBase+1<<44 {
+	if !fixed && shim.HeapBase <= hint && hint < shim.DriverBase+40<<40 {
 		r.Args[0] = 0 // the runtime or a driver may yet want that place
 	}
 	if result = r.pass(); result >= 0 {
 		repriseListForeign(uintptr(result), uintptr(result)+size)
 		if ofFile && m.shared && repriseMirrors > 0 {
-			repriseReplaceMirrors(repriseInodeOf(r.Args[4])) // stores to this one would not reach them
+			repriseAbandonMirrors(repriseInodeOf(r.Args[4])) // stores to this one would not reach them
 		}
 	}
 	return result, repriseMapped{}
@@ -169,16 +176,10 @@ func repriseMap(r *repriseRequest) (result int64, unread repriseMapped) {
 func (m *repriseMapped) mapZeros(flags uintptr) bool {
 	const always = kernel.MapPrivate | kernel.MapAnonymous | kernel.MapFixed
 	repriseRemaps++
-	if !m.mirror {
-		return kernel.Call(kernel.SysMmap, m.start, m.end-m.start, uintptr(m.prot), always|flags, ^uintptr(0), 0) >= 0
+	if m.mirror {
+		return kernel.MapZeros(m.start, m.end-m.start)
 	}
-	if !kernel.MapZeros(m.start, m.end-m.start) {
-		return false
-	}
-	// Once a mapping has been written, the kernel can merge its parts again after each store.
-	*(*byte)(unsafe.Pointer(m.start)) = 0
-	madvise(unsafe.Pointer(m.start), shim.PageSize, _MADV_DONTNEED)
-	return repriseMprotect(m.start, m.end, kernel.ProtRead) && m.guardEnd()
+	return kernel.Call(kernel.SysMmap, m.start, m.end-m.start, uintptr(m.prot), always|flags, ^uintptr(0), 0) >= 0
 }
 
 func repriseMprotect(start, end, prot uintptr) bool {
@@ -219,10 +220,6 @@ func repriseProtect(r *repriseRequest, start, end uintptr) int64 {
 	}
 	parts, exact := repriseParts(start, end), true
 	for i := range parts {
-		if m := &parts[i]; m.mirror && prot != kernel.ProtRead {
-			m.replace()
-		}
-		parts[i].replaced = false
 		after := parts[i]
 		after.prot = uint8(prot)
 		exact = exact && after.exact()
@@ -233,9 +230,7 @@ func repriseProtect(r *repriseRequest, start, end uintptr) int64 {
 	}
 	for i := range parts {
 		if m := &parts[i]; result == 0 {
-			if m.prot, m.used = uint8(prot), m.used || prot != 0; !m.guardEnd() {
-				m.replace()
-			}
+			m.prot, m.used = uint8(prot), m.used || prot != 0
 		} else {
 			m.foreign = true // the call may have changed some pages before it failed
 		}
@@ -245,9 +240,9 @@ func repriseProtect(r *repriseRequest, start, end uintptr) int64 {
 
 // repriseDiscard answers advice that lets the kernel drop pages.
 func repriseDiscard(r *repriseRequest, start, end uintptr) int64 {
-	// The kernel would fill these pages again with what they hold, from the file or from shared memory.
+	// The kernel would fill these pages again with what they hold, from shared memory.
 	for _, m := range repriseMappings {
-		if m.start < end && start < m.end && !m.foreign && (m.shared || m.mirror) {
+		if m.start < end && start < m.end && !m.foreign && m.shared {
 			if r.Args[2] != kernel.MadvDontNeed {
 				return -kernel.EINVAL
 			}
@@ -281,7 +276,7 @@ func repriseDrop(r *repriseRequest, start, end uintptr) int64 {
 		// A replay has made no call yet; and after MADV_FREE, the kernel would choose when pages become zeros.
 		madvise(unsafe.Pointer(start), end-start, _MADV_DONTNEED)
 	case end-start > shim.PageSize:
-		repriseLose("a call of madvise failed, and may have emptied some pages first")
+		repriseFallBack("a call of madvise failed, and may have emptied some pages first")
 	}
 	return result
 }
@@ -289,12 +284,6 @@ func repriseDrop(r *repriseRequest, start, end uintptr) int64 {
 // repriseChange has the kernel make a call after which the pages that it names are foreign.
 func repriseChange(r *repriseRequest, start, end uintptr) int64 {
 	parts := repriseParts(start, end)
-	for i := range parts {
-		if m := &parts[i]; m.mirror {
-			m.replace()
-		}
-		parts[i].replaced = false
-	}
 	result := r.pass()
 	if r.Op == kernel.SysMremap && result < 0 {
 		return result
@@ -398,8 +387,11 @@ func repriseRestoreMappings() {
 	from := uintptr(shim.MappingsBase)
 	for _, m := range repriseMappings {
 		kernel.Call3(kernel.SysMunmap, from, m.start-from, 0)
-		repriseMprotect(m.start, m.end, uintptr(m.prot))
-		m.guardEnd()
+		if !m.mirror {
+			repriseMprotect(m.start, m.end, uintptr(m.prot))
+		} else if !port.MapView(m.start, m.end-m.start) || !port.UpdateView(m.start, m.limit()-m.start) {
+			kernel.Exit(shim.NoMemory)
+		}
 		from = m.end
 	}
 	kernel.Call3(kernel.SysMunmap, from, uintptr(repriseMemory[shim.Mappings].End)-from, 0)

@@ -54,7 +54,7 @@ func repriseMmap(hint unsafe.Pointer, size uintptr, prot, flags, fd int32, offse
 		if !fixed && !inHeap {
 			atomic.Cas64(&repriseMemory[shim.OffHeap].End, at+pages, at)
 		}
-		systemstack(func() { repriseLose("the kernel refused the runtime more memory (mmap)") })
+		systemstack(func() { repriseFallBack("the kernel refused the runtime more memory (mmap)") })
 	case !fixed && inHeap:
 		heap.End = max(heap.End, at+pages) // the caller has the heap's lock
 	case inHeap && prot != _PROT_NONE:
@@ -72,11 +72,14 @@ func repriseMmap(hint unsafe.Pointer, size uintptr, prot, flags, fd int32, offse
 func repriseFaulted(gp *g) {
 	at := uint64(gp.sigcode1)
 	if repriseOn && gp.sig == _SIGSEGV && (at >= shim.HeapBase && at < repriseMemory[shim.Heap].End || at >= shim.OffHeapBase && at < repriseMemory[shim.OffHeap].End) {
-		repriseLose("the process used memory that the runtime had reserved or freed")
+		repriseFallBack("the process used memory that the runtime had reserved or freed")
+	}
+	if repriseOn && gp.sig == _SIGBUS && repriseOwnArea(gp.sigcode1-shim.ViewOffset, gp.sigcode1-shim.ViewOffset+1) {
+		repriseFallBack("the process read a mapping past the end of its file")
 	}
 }
 
-// repriseLose makes a hole, which lasts until the next checkpoint.
-func repriseLose(cause string) {
-	repriseAsk(&port.Call{Op: port.OpLose, Args: [6]uintptr{uintptr(unsafe.Pointer(unsafe.StringData(cause))), uintptr(len(cause))}})
+// repriseFallBack falls back to the messages level until the next checkpoint.
+func repriseFallBack(cause string) {
+	repriseAsk(&port.Call{Op: port.OpFallBack, Args: [6]uintptr{uintptr(unsafe.Pointer(unsafe.StringData(cause))), uintptr(len(cause))}})
 }

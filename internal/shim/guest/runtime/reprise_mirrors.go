@@ -10,12 +10,12 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
-// A mirror stands in for a read-only mapping of a file, so that a database such as bbolt can be
-// recorded. It is a copy, read through the port, to which the process's own writes are applied. A
-// shared mapping gets one only while the process holds the file's lock, which is the sign that nobody
-// else writes. Before the lock is given up, or after any change that is not followed here, another
-// process's included, the real mapping takes the mirror's place. The process is then in a hole until it unmaps that.
-// A mirror's pages past the end of the file are inaccessible, and reading one has the same effect.
+// A mirror is a copy of a read-only mapping of a file, so that a database such as bbolt can be recorded. It is read
+// through the port, and the process's own writes are applied to it. The service never sees it: its view, at
+// shim.ViewOffset above, is the real mapping, and in a replay a copy of the mirror. A shared mapping gets one only
+// while the process holds the file's lock, which is the sign that nobody else writes. Before the lock is given up,
+// or after any change that is not followed here, another process's included, the mirror is abandoned. The view is
+// then a foreign mapping like any other, and the process is at the messages level until it unmaps that.
 
 // repriseMaxMirror bounds the file behind a new mirror, since all of it is in every checkpoint.
 const repriseMaxMirror = 256 << 20
@@ -70,70 +70,69 @@ func (m *repriseMapped) fill() {
 	repriseLoad(m.fd, m.inode, m.offset, m.offset+size)
 }
 
-// limit is the address of a mirror's first page past the end of its file, or its own end.
+// limit is the address at which a mirror's file ends, or its own end.
 func (m *repriseMapped) limit() uintptr {
-	return m.start + min(max(alignUp(m.fileSize, shim.PageSize), m.offset)-m.offset, m.end-m.start)
+	return m.start + min(max(m.fileSize, m.offset)-m.offset, m.end-m.start)
 }
 
-// resize gives a mirror the pages that a file of some size has, and reports whether it could.
-func (m *repriseMapped) resize(size uintptr) bool {
-	before := m.limit()
-	m.fileSize = size
-	switch after := m.limit(); {
-	case after > before:
-		return repriseMprotect(before, after, kernel.ProtRead)
-	case after < before:
-		madvise(unsafe.Pointer(after), before-after, _MADV_DONTNEED) // a checkpoint reads every page that exists
-		return repriseMprotect(after, before, 0)
-	}
-	return true
-}
-
-// guardEnd makes a mirror's pages past the end inaccessible, after all have been made readable.
-func (m *repriseMapped) guardEnd() bool {
-	return !m.mirror || m.limit() == m.end || repriseMprotect(m.limit(), m.end, 0)
-}
-
-// repriseRetries is told of each signal that Go handles, and reports whether it came from reading a
-// mirror past its end. The read is then made again on the real mapping, and faults only if that does.
-func repriseRetries(signal uint32, c *sigctxt) bool {
-	const writeOrFetch = 0x2 | 0x10
-	at := uintptr(c.sigaddr())
-	if !repriseOn || signal != _SIGSEGV || c.sigFromUser() || !repriseOwnArea(at, at+1) || c.regs().err&writeOrFetch != 0 {
-		return false
-	}
-	lock(&repriseMappingsLock)
-	i := repriseAfter(at)
-	again := false
-	if i < len(repriseMappings) && repriseMappings[i].start <= at {
-		m := &repriseMappings[i]
-		if m.mirror {
-			m.replace()
-		}
-		again = m.replaced // on all cores, another thread may have done that since the fault
-	}
-	repriseUnlockMappings()
-	return again
-}
-
-// replace puts the real mapping in the place of a mirror.
-func (m *repriseMapped) replace() {
-	repriseRemaps++
+// abandon stops keeping a mirror true. repriseListViews must follow, before the table is unlocked.
+func (m *repriseMapped) abandon() {
 	repriseInexact = 1
-	if m.tell(port.OpReplaceMirror) < 0 {
-		// The service was told that it has this mapping, and a stale copy would give it wrong answers.
-		throw("reprise: a file that was mapped as a copy cannot be mapped")
-	}
-	m.mirror, m.foreign, m.replaced = false, true, true
+	m.tell(port.OpLeaveMirror)
+	m.mirror, m.abandoned = false, true
 }
 
-// repriseReplaceMirrors replaces those of one file, or all if the inode is zero. The table is locked.
-func repriseReplaceMirrors(inode repriseInode) {
+// repriseListViews frees each abandoned mirror, and lists its view in its place.
+func repriseListViews() {
+	for i := len(repriseMappings) - 1; i >= 0; i-- { // views lie above all mirrors
+		if m := repriseMappings[i]; m.abandoned {
+			repriseRemaps++
+			kernel.Call3(kernel.SysMunmap, m.start, m.end-m.start, 0)
+			repriseUnlist(m.start, m.end)
+			repriseListForeign(m.start+shim.ViewOffset, m.end+shim.ViewOffset)
+		}
+	}
+}
+
+// repriseAbandonMirrors abandons those of one file, or all if the inode is zero. The table is locked.
+func repriseAbandonMirrors(inode repriseInode) {
 	for i := range repriseMappings {
 		if m := &repriseMappings[i]; m.mirror && (m.inode == inode || inode == repriseInode{}) {
-			m.replace()
+			m.abandon()
 		}
 	}
+}
+
+// repriseOnViews answers a call about views that leaves their mirrors true, and reports whether it has. For any
+// other call that touches a view, it abandons that part of the mirror. The table is locked.
+func repriseOnViews(r *repriseRequest, start, end uintptr) (result int64, answered bool) {
+	first, last := max(start, shim.MappingsBase+shim.ViewOffset)-shim.ViewOffset, min(end, shim.DriverBase+shim.ViewOffset)-shim.ViewOffset
+	if end <= shim.MappingsBase+shim.ViewOffset || first >= last || start%shim.PageSize != 0 || r.Op == kernel.SysMmap && r.Args[3]&kernel.MapFixed == 0 {
+		return 0, false
+	}
+	parts := repriseParts(first, last)
+	whole := last-first == end-start && repriseCovered(first, last)
+	for i := range parts {
+		whole = whole && parts[i].mirror
+	}
+	switch {
+	case whole && r.Op == kernel.SysMunmap:
+		repriseRemaps++
+		kernel.Call3(kernel.SysMunmap, first, last-first, 0)
+		repriseUnlist(first, last)
+		return 0, true
+	case whole && r.Op == kernel.SysMprotect && r.Args[2] == kernel.ProtRead:
+		return 0, true
+	case whole && r.Op == kernel.SysMadvise && kernel.Discards(r.Args[2]): // the kernel reads the pages again
+		return r.pass(), true
+	}
+	for i := range parts {
+		if parts[i].mirror {
+			parts[i].abandon()
+		}
+	}
+	repriseListViews()
+	return 0, false
 }
 
 // repriseHeedWriters comes after each system call.
@@ -145,11 +144,11 @@ func repriseHeedWriters() {
 
 func repriseStopMirroring(inode repriseInode) {
 	lock(&repriseMappingsLock)
-	repriseReplaceMirrors(inode)
+	repriseAbandonMirrors(inode)
 	repriseUnlockMappings()
 }
 
-// repriseBeforeCall replaces the mirrors whose descriptor or lock a call is about to give up, and notes where a write begins.
+// repriseBeforeCall abandons the mirrors whose descriptor or lock a call is about to give up, and notes where a write begins.
 func repriseBeforeCall(r *repriseRequest) {
 	first, last := r.Args[0], r.Args[0]
 	switch r.Op {
@@ -182,7 +181,7 @@ func repriseBeforeCall(r *repriseRequest) {
 		switch m := &repriseMappings[i]; {
 		case !m.mirror || m.fd < first || m.fd > last:
 		case m.shared:
-			m.replace()
+			m.abandon()
 		default:
 			m.fd = repriseClosed
 		}
@@ -241,8 +240,8 @@ func repriseAfterCall(r *repriseRequest) {
 	case r.Op == kernel.SysFallocate:
 		lock(&repriseMappingsLock)
 		for i := range repriseMappings {
-			if m := &repriseMappings[i]; m.mirror && m.inode == inode && !m.resize(max(m.fileSize, a[2]+a[3])) {
-				m.replace()
+			if m := &repriseMappings[i]; m.mirror && m.inode == inode {
+				m.fileSize = max(m.fileSize, a[2]+a[3])
 			}
 		}
 		repriseUnlockMappings()
@@ -328,7 +327,7 @@ func repriseLoad(fd uintptr, inode repriseInode, from, to uintptr) {
 		lock(&repriseMappingsLock)
 		switch try++; {
 		case n < 0 || try > tries:
-			repriseReplaceMirrors(inode)
+			repriseAbandonMirrors(inode)
 			from = to
 		case n == 0:
 			from = to
@@ -349,34 +348,25 @@ func repriseStore(inode repriseInode, from, to uintptr, source unsafe.Pointer) {
 		if !m.mirror || m.inode != inode || from == to && source != nil {
 			continue
 		}
-		size := max(m.fileSize, to)
+		limit := m.limit()
 		if source == nil {
-			size = from
+			m.fileSize = from
+		} else {
+			m.fileSize = max(m.fileSize, to)
+			limit = m.limit()
 		}
-		if !m.resize(size) {
-			m.replace()
-			continue
-		}
-		first, last := max(from, m.offset), min(to, m.offset+m.limit()-m.start)
+		first, last := max(from, m.offset), min(to, m.offset+limit-m.start)
 		if first >= last {
 			continue
 		}
-		at := m.start + first - m.offset
-		if !repriseAlone && source != nil && repriseForceStore(at, add(source, first-from), last-first) {
-			continue
-		}
-		start, end := alignDown(at, shim.PageSize), alignUp(at+last-first, shim.PageSize)
-		if !repriseMprotect(start, end, kernel.ProtRead|kernel.ProtWrite) {
-			m.replace()
-			continue
-		}
+		changed := repriseMapped{start: m.start + first - m.offset, end: m.start + last - m.offset}
 		if source == nil {
-			memclrNoHeapPointers(unsafe.Pointer(at), last-first)
+			memclrNoHeapPointers(unsafe.Pointer(changed.start), last-first)
 		} else {
-			memmove(unsafe.Pointer(at), add(source, first-from), last-first)
+			memmove(unsafe.Pointer(changed.start), add(source, first-from), last-first)
 		}
-		if !repriseMprotect(start, end, kernel.ProtRead) {
-			m.replace()
+		if repriseAlone {
+			changed.tell(port.OpUpdateView)
 		}
 	}
 }

@@ -3,8 +3,9 @@
 package runtime
 
 import (
+	"internal/goarch"
 	"internal/runtime/atomic"
-	"internal/runtime/syscall/linux"
+	"internal/runtime/sys"
 	"unsafe"
 
 	shim "reprise.dev/reprise/internal/shim/abi"
@@ -13,22 +14,23 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
-// A process that has outgrown its thread spreads over all cores, and later gathers itself back.
-// In between Go's own scheduler runs, with sysmon and signals. System calls still go through the
-// port, one at a time, because the driver holds the other end of every tagged stream. The driver
-// opens a hole before it says to spread, and ends it after the gathering; so no replay comes here.
+// A process that has outgrown its thread spreads over all cores, and later gathers itself back. In between Go's own
+// scheduler and poller run, with sysmon. Threads take turns in the driver, which logs their messages, and they make
+// the slow calls themselves. The driver falls back to the messages level before it says to spread, and takes
+// no checkpoint until after the gathering; so no replay comes here.
 
 var repriseGrowth struct {
 	procs    int32                         // how many Ps stock Go would have had
 	claims   atomic.Int64                  // reasons to keep to one thread, whatever it costs
 	direct   atomic.Int64                  // calls that may be made on Go's threads, which cannot end meanwhile
 	errand   atomic.Pointer[repriseErrand] // for the porter to run
-	porter   guintptr                      // while it is parked
+	porter   guintptr                      // while it is parked on one thread
+	summons  repriseJob                    // what it waits for on all cores
+	signals  atomic.Uint64                 // bit n-1 is set while signal n waits for the porter
+	stale    atomic.Bool                   // and this while the copy of a mapped file does
 	outgrown bool                          // from the driver's word until the porter has gathered
 	spread   bool                          // the driver's latest word
-	epoll    int32                         // the driver's, to sleep on
-	netpolls bool                          // the runtime's own poller has been made, for its timers
-	leaving  atomic.Bool                   // threads are to end
+	leaving  uint32                        // 1 while threads are to end; sysmon sleeps on it
 }
 
 func init() {
@@ -45,10 +47,8 @@ func repriseTellLoad(c *port.Call) {
 	case w.procs > 1 && w.claims.Load() == 0 && w.porter != 0:
 		c.Args[port.Waiting] = 1 + repriseWaiting(getg().m.p.ptr())
 	}
-	c.Args[port.Late], repriseLate.replies = uintptr(uint32(repriseLate.replies)), 0
-	if repriseAlone {
-		c.Args[port.Late] |= uintptr(gcount(true)) << port.AliveShift
-	}
+	c.Args[port.Late] = uintptr(uint32(repriseLate.requests)) | uintptr(gcount(true))<<port.AliveShift
+	repriseLate.requests = 0
 }
 
 // repriseHeedLoad acts on the driver's judgement.
@@ -57,9 +57,7 @@ func repriseHeedLoad(c *port.Call) {
 	if c.Kind != shim.Poll {
 		return
 	}
-	if w.spread = c.Result > 0; w.spread {
-		w.epoll = int32(c.Result) // a dup2 may have moved it
-	}
+	w.spread = c.Result == port.Spread
 	if w.spread && !w.outgrown {
 		w.outgrown = true
 		ready(w.porter.ptr(), 0, true)
@@ -104,6 +102,9 @@ func repriseOnLastingThread(f func()) {
 	for !repriseGrowth.errand.CompareAndSwap(nil, errand) {
 		timeSleep(1e5)
 	}
+	var porter gList
+	repriseGrowth.summons.finish(&porter)
+	systemstack(func() { injectglist(&porter) })
 	semacquire(&errand.done)
 }
 
@@ -120,7 +121,7 @@ func repriseHoldThreads() (hold *atomic.Int64) {
 
 func repriseReleaseThreads(hold *atomic.Int64) { hold.Add(-1) }
 
-// reprisePorter spreads the process, brings in its input meanwhile, and gathers it again.
+// reprisePorter spreads the process, does for its poller what needs a goroutine, and gathers it again.
 func reprisePorter() {
 	w := &repriseGrowth
 	for ; ; w.outgrown = false {
@@ -132,42 +133,45 @@ func reprisePorter() {
 			continue
 		}
 		for repriseWantsCores() || w.direct.Load() != 0 || !repriseGather() {
-			repriseAwaitInput()
-			systemstack(func() { reprisePoll(shim.OpPreempt, 0) })
-			if errand := w.errand.Load(); errand != nil {
-				errand.run()
-				w.errand.Store(nil)
-				semrelease(&errand.done)
-			}
+			w.summons.await()
+			repriseDoErrands()
 		}
+		repriseDoErrands()
 	}
 }
 
-// repriseAwaitInput sleeps outside the port. It wakes every millisecond, for the driver's timers.
-func repriseAwaitInput() {
-	input := struct {
-		fd          int32
-		events, got uint16
-	}{fd: repriseGrowth.epoll, events: kernel.PollIn}
-	entersyscallblock()
-	linux.Syscall6(kernel.SysPoll, uintptr(unsafe.Pointer(&input)), 1, 1, 0, 0, 0)
-	exitsyscall()
+func repriseDoErrands() {
+	w := &repriseGrowth
+	for signals := w.signals.Swap(0); signals != 0; signals &= signals - 1 {
+		systemstack(func() {
+			repriseSignal(uint32(1 + sys.TrailingZeros64(signals)))
+			repriseWakeNotes()
+		})
+	}
+	if w.stale.Load() {
+		w.stale.Store(false)
+		repriseStopMirroring(repriseInode{})
+	}
+	if errand := w.errand.Load(); errand != nil {
+		errand.run()
+		w.errand.Store(nil)
+		semrelease(&errand.done)
+	}
 }
 
 // repriseSpread reports whether it could. The porter keeps the first thread to itself, so that it
-// is there when the others have gone: that is the one which a checkpoint describes.
+// is there when the others have gone: that is the one which a checkpoint describes. It does not
+// wait for a collection to end, which could take a second.
 func repriseSpread() bool {
 	w := &repriseGrowth
-	defer startTheWorldGC(stopTheWorldGC(stwGOMAXPROCS))
-	if w.claims.Load() != 0 || !w.netpolls && !repriseTwoDescriptorsFree() {
+	defer startTheWorld(stopTheWorld(stwGOMAXPROCS))
+	if w.claims.Load() != 0 {
 		return false
 	}
 	netpollGenericInit()
 	repriseAlone, repriseFuel, debug.asyncpreemptoff = false, 0, 0
-	if !w.netpolls {
-		w.netpolls = true
-		netpollinit()
-	}
+	repriseSmallOblets = repriseSmallOblets && gcphase != _GCoff
+	netpollAdjustWaiters(1) // the driver always has something to wait for
 	lock(&sched.lock)
 	globrunqputbatch(&repriseBack.queue)
 	repriseBack.old = 0
@@ -180,12 +184,11 @@ func repriseSpread() bool {
 	return true
 }
 
-// repriseTwoDescriptorsFree says whether netpollinit will work. It ends the process if not.
-func repriseTwoDescriptorsFree() bool {
-	first, second := kernel.Call3(kernel.SysDup, uintptr(repriseGrowth.epoll), 0, 0), kernel.Call3(kernel.SysDup, uintptr(repriseGrowth.epoll), 0, 0)
-	kernel.Close(first)
-	kernel.Close(second)
-	return first >= 0 && second >= 0
+// repriseJoinMarking gives a P that is made during a collection what gcStart gives the others.
+func repriseJoinMarking(pp *p) {
+	if gcphase != _GCoff && pp.gcw.ptrBuf == nil {
+		pp.gcw.ptrBuf = (*[pageSize / goarch.PtrSize]uintptr)(persistentalloc(pageSize, goarch.PtrSize, &memstats.gcMiscSys))
+	}
 }
 
 // repriseGather ends every other thread. One that only slept could still write to Go's memory
@@ -196,12 +199,17 @@ func repriseGather() bool {
 	if repriseGrowth.direct.Load() != 0 {
 		return false
 	}
-	repriseGrowth.leaving.Store(true)
+	atomic.Store(&repriseGrowth.leaving, 1)
+	futexwakeup(&repriseGrowth.leaving, 1)
 	for repriseDismiss() {
 		netpollBreak()
 		usleep(50)
 	}
-	repriseGrowth.leaving.Store(false)
+	atomic.Store(&repriseGrowth.leaving, 0)
+	netpollAdjustWaiters(-1)
+	netpollWakeSig.Store(0)
+	repriseSmallOblets = true
+	setThreadCPUProfiler(0)
 	repriseNow = max(repriseNow, nanotime())
 	repriseVforking.known, repriseChildWrites = false, port.ChildWrites{}
 	repriseAlone, repriseFuel, debug.asyncpreemptoff = true, repriseTank, 1
@@ -229,10 +237,20 @@ func repriseDismiss() (left bool) {
 	return left
 }
 
+// repriseNap is sysmon's sleep, which a gathering cuts short, since the world is stopped meanwhile.
+func repriseNap(micros uint32) {
+	if !repriseOn {
+		usleep(micros)
+		return
+	}
+	futexsleep(&repriseGrowth.leaving, 0, int64(micros)*1000)
+	repriseMayLeave(true)
+}
+
 // repriseMayLeave is called by threads that have no P. No collection is under way while they
 // leave, so they need none.
 func repriseMayLeave(system bool) {
-	if !repriseGrowth.leaving.Load() {
+	if atomic.Load(&repriseGrowth.leaving) == 0 {
 		return
 	}
 	if system {
@@ -240,6 +258,7 @@ func repriseMayLeave(system bool) {
 		sched.nmsys--
 		unlock(&sched.lock)
 	}
+	setThreadCPUProfiler(0)
 	mexit(false)
 }
 
@@ -259,7 +278,15 @@ func repriseAskInTurn(c *port.Call) {
 		if gate.Ask(c); repriseIsChild() {
 			return // the lock is its parent's
 		}
-		repriseWall = c.Wall * 1000
+		for !c.MayPark && c.Kind == shim.Pending && c.Result == port.AskAgain {
+			unlock(&reprisePortLock)
+			usleep(20)
+			lock(&reprisePortLock)
+			gate.Ask(c)
+		}
+		if c.Wall != 0 { // some questions have no answer
+			repriseWall = c.Wall * 1000
+		}
 		unlock(&reprisePortLock)
 		if mp := getg().m; mp.signalPending.Swap(0) != 0 {
 			mp.preemptGen.Add(1) // the signal may have been ignored, so have it sent again
@@ -274,24 +301,13 @@ func repriseInPort() bool {
 	return uintptr(unsafe.Pointer(getg()))-shim.DriverBase < shim.PageSize
 }
 
-// repriseMaskSignals gives a new thread the first one's mask, but lets it be preempted.
-func repriseMaskSignals() { kernel.SetSignalMask(port.AsyncSignals &^ (1 << (sigPreempt - 1))) }
+// repriseMaskSignals gives a new thread the first one's mask, but lets it be preempted and sampled.
+func repriseMaskSignals() {
+	kernel.SetSignalMask(port.AsyncSignals &^ (1<<(sigPreempt-1) | 1<<(_SIGPROF-1)))
+}
 
 func repriseMaskSignal(how int32, signal int) {
 	var set sigset
 	sigaddset(&set, signal)
 	sigprocmask(how, &set, nil)
-}
-
-// repriseForceStore copies bytes into read-only memory, and reports whether it could. A change of protection
-// would interrupt every core that the process is using, and wait for them all.
-func repriseForceStore(to uintptr, from unsafe.Pointer, size uintptr) bool {
-	const memory = "/proc/self/mem\x00"
-	fd := kernel.Call3(kernel.SysOpen, uintptr(unsafe.Pointer(unsafe.StringData(memory))), kernel.OWriteOnly|kernel.OCloexec, 0)
-	if fd < 0 {
-		return false
-	}
-	stored, _, _ := linux.Syscall6(kernel.SysPwrite, uintptr(fd), uintptr(from), size, to, 0, 0)
-	kernel.Close(fd)
-	return stored == size
 }

@@ -20,6 +20,7 @@ type repriseStream struct {
 	seeded  uint64 // seeds of hashes, and starting points in maps
 	chosen  uint64 // steps in the shuffle of a select
 	derived uint64 // ids
+	tags    uint64 // hints for the tags in headers
 	timers  uint64 // ids of timers; on a system stack, the id that the timer which is firing gives to a goroutine
 }
 

@@ -24,14 +24,38 @@ func repriseCarry(fd uintptr, carrier bool) (exchanged bool) {
 // repriseTell asks OpSend or OpDeliver, and returns m with its answer.
 //
 //go:linkname repriseTell
-func repriseTell(m port.Message, method string, body []byte) port.Message {
+func repriseTell(m port.Message, method string, body, tag []byte) port.Message {
+	m.Tag, m.TagSize = uintptr(unsafe.Pointer(unsafe.SliceData(tag))), uintptr(len(tag))
 	m.Args[2], m.Args[3] = uintptr(unsafe.Pointer(unsafe.StringData(method))), uintptr(len(method))
 	m.Args[4], m.Args[5] = uintptr(unsafe.Pointer(unsafe.SliceData(body))), uintptr(len(body))
 	request := m.Flags&shim.Reply == 0
 	if repriseAsk(&m.Call); request && m.Kind == shim.Deliver {
 		repriseHandle(m.Seq, m.Result)
+		getg().repriseGauge.handling = true
 	}
+	KeepAlive(tag)
 	return m
+}
+
+// repriseAskTag asks OpTag.
+//
+//go:linkname repriseAskTag
+func repriseAskTag(c port.Call, room *[shim.MaxHeaderTag]byte) int64 {
+	s := &getg().repriseStream
+	s.tags++
+	c.Args[1], c.Args[2] = uintptr(repriseMix(s.id, 1<<62|s.tags)>>32), uintptr(unsafe.Pointer(room))
+	size := repriseAsk(&c)
+	KeepAlive(room)
+	return size
+}
+
+// repriseIsTunnel reports whether a socket leads to a forward proxy, which it first notes if is is set.
+//
+//go:linkname repriseIsTunnel
+func repriseIsTunnel(fd uintptr, is bool) bool {
+	f := repriseFileOf(fd)
+	f.tunnel = f.tunnel || is
+	return f.tunnel
 }
 
 //go:linkname repriseShow
@@ -40,6 +64,8 @@ func repriseShow(m port.Message, method string, part []byte) {
 	m.Args[4], m.Args[5] = uintptr(unsafe.Pointer(unsafe.SliceData(part))), uintptr(len(part))
 	if repriseAlone {
 		gate.Ask(&m.Call) // there is no answer, and so no time in it
+	} else {
+		repriseAskInTurn(&m.Call)
 	}
 }
 

@@ -37,6 +37,7 @@ type repriseGauge struct {
 	// See reprise_late.go.
 	computed uint8 // full slices since it last blocked, woke another or used a socket
 	waited   uint8 // slices for which its work has waited behind goroutines that compute
+	handling bool  // it has read from a socket, or been given a request, since it last blocked
 }
 
 func (g *repriseGauge) greedy() bool { return g.turns >= repriseGreedy }
@@ -191,23 +192,10 @@ func reprisePoll(op shim.Op, timeout int64) shim.Kind {
 	repriseSliceBegan = repriseNow
 
 	var woken gList
-	for _, w := range &repriseWakeups {
-		if w == 0 {
-			break
-		}
-		if n := w >> shim.WakeupShift; w == shim.Tidy {
-			repriseUntidy.finish(&woken)
-		} else if w == shim.Overwritten {
-			repriseStopMirroring(repriseInode{})
-		} else if w&shim.JobDone != 0 {
-			repriseJobs[n%shim.MaxJobs].finish(&woken)
-		} else {
-			repriseFileOf(uintptr(n)).wake(w, &woken)
-		}
+	if repriseWake(&repriseWakeups, &woken) {
+		repriseStopMirroring(repriseInode{})
 	}
-	if repriseAlone {
-		repriseTend(&woken)
-	}
+	repriseTend(&woken)
 
 	// The list is last in, first out, and input should be served in the order that it came.
 	var inOrder gList
@@ -218,6 +206,25 @@ func reprisePoll(op shim.Op, timeout int64) shim.Kind {
 	repriseWakeNotes()
 	repriseHeedLoad(&c)
 	return c.Kind
+}
+
+// repriseWake adds to a list the goroutines that a Poll lets go on. It reports whether a mapped file was overwritten.
+func repriseWake(wakeups *[shim.MaxWakeups]shim.Wakeup, woken *gList) (overwritten bool) {
+	for _, w := range wakeups {
+		switch n := w >> shim.WakeupShift; {
+		case w == 0:
+			return overwritten
+		case w == shim.Tidy:
+			repriseUntidy.finish(woken)
+		case w == shim.Overwritten:
+			overwritten = true
+		case w&shim.JobDone != 0:
+			repriseJobs[n%shim.MaxJobs].finish(woken)
+		default:
+			repriseFileOf(uintptr(n)).wake(w, woken)
+		}
+	}
+	return overwritten
 }
 
 // repriseTend does sysmon's chores.
@@ -300,16 +307,22 @@ func repriseAwaitNote(n *note, ns int64) bool {
 
 func repriseWakeNotes() (any bool) {
 	var woken gList
+	repriseFindNotes(&woken)
+	any = !woken.empty()
+	injectglist(&woken)
+	return any
+}
+
+// repriseFindNotes adds to a list the sleepers whose notes have been woken.
+func repriseFindNotes(woken *gList) {
 	lock(&repriseWaitersLock)
 	for i := range repriseSleepers {
 		if s := &repriseSleepers[i]; s.waiter != 0 && (*note)(unsafe.Pointer(s.note)).key != 0 {
 			woken.push(s.waiter.ptr())
-			s.waiter, any = 0, true
+			s.waiter = 0
 		}
 	}
 	unlock(&repriseWaitersLock)
-	injectglist(&woken)
-	return any
 }
 
 var repriseIdleTime, repriseNextSample int64

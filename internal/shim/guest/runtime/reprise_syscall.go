@@ -17,6 +17,7 @@ type repriseFile struct {
 	carrier shim.Flags    // Carrier, or none
 	dry     uint32        // if a read would fail, until its next Wakeup: 1 + repriseBlockingEra at the time
 	used    uint8         // how it has been used since it was opened
+	tunnel  bool          // it leads to a forward proxy
 	failure uint8         // an error that ended the last recvmmsg early, and that the next must report
 	locked  uint32        // if flock has locked it: 1 + repriseLockEra at the time
 	inPlace uint32        // if it is known to lack O_APPEND: 1 + repriseFlagsEra at the time
@@ -150,7 +151,7 @@ func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
 		f.used |= repriseWasRead
 		r.Flags, f.dry = f.carrier, 0
 		if f.watcher != 0 {
-			gp.repriseServing, gp.repriseGauge.computed = int32(a1), 0
+			gp.repriseServing, gp.repriseGauge.computed, gp.repriseGauge.handling = int32(a1), 0, true
 		}
 	case kernel.SysConnect:
 		gp.repriseServing = int32(a1)
@@ -187,115 +188,6 @@ func (r *repriseRequest) run(nr uintptr, gp *g) int64 {
 		return -kernel.ENOSYS
 	}
 	return r.dispatch(f)
-}
-
-// A repriseRequest is a system call that may outlive a move of its goroutine's stack.
-type repriseRequest struct {
-	port.Call
-	stack  stack   // as it was when the arguments were made
-	offset uintptr // in a mirrored file, before which a write cannot begin
-	turn   uint64  // among the slow prints
-}
-
-// follow moves the arguments that point into the stack to where the stack is now.
-//
-//go:nosplit
-func (r *repriseRequest) follow() {
-	if !r.MayPark {
-		return
-	}
-	now := getg().stack
-	for i, a := range r.Args {
-		if r.stack.lo <= a && a < r.stack.hi {
-			r.Args[i] += now.hi - r.stack.hi
-		}
-	}
-	r.stack = now
-}
-
-//go:nosplit
-func (r *repriseRequest) ask() int64 {
-	r.follow()
-	return repriseAsk(&r.Call)
-}
-
-// await asks, and if the call blocks lets other goroutines run until it is done. A job that is not
-// modelled has addresses on this stack, so the stack may neither grow nor shrink until the job ends.
-func (r *repriseRequest) await() int64 {
-	if !r.MayPark {
-		return r.ask()
-	}
-	gp, flags := getg(), r.Flags
-	gp.reprisePinned = true
-	repriseReserveStack(0)
-	r.Direct = !repriseAlone && repriseBeginDirect()
-	job := r.ask()
-	if r.Kind == shim.Pending && job == port.OwnThread {
-		r.runDirectly()
-		r.Flags = flags | shim.Collect
-		r.ask()
-	}
-	if r.Direct {
-		r.Direct = false
-		repriseGrowth.direct.Add(-1)
-	}
-	if r.Kind == shim.Pending {
-		j, prints := &repriseJobs[job%shim.MaxJobs], r.Flags&shim.Dry != 0
-		if r.Flags = flags | shim.Collect; prints {
-			j.notePrint(r)
-		}
-		repriseAwaited.Add(1)
-		j.await()
-		repriseAwaited.Add(-1)
-		if !prints || j.takePrint() {
-			r.ask()
-		} else {
-			repriseNote(port.OpFreeJob, uintptr(job))
-		}
-	}
-	gp.reprisePinned = false
-	return r.Result
-}
-
-// repriseReserveStack grows the stack, if need be, so that its caller can park without another move.
-//
-//go:noinline
-func repriseReserveStack(i uint8) byte {
-	var frame [384]byte
-	frame[int(i)+1] = i
-	return frame[i]
-}
-
-// runDirectly makes the call as stock Go does, on this thread and outside the port.
-func (r *repriseRequest) runDirectly() {
-	r.follow()
-	a := &r.Args
-	entersyscall()
-	result, _, errno := linux.Syscall6(uintptr(r.Op), a[0], a[1], a[2], a[3], a[4], a[5])
-	exitsyscall()
-	if r.Result = int64(result); errno != 0 {
-		r.Result = -int64(errno)
-	}
-}
-
-// awaitWhole is await for a call that may be answered in parts.
-func (r *repriseRequest) awaitWhole() int64 {
-	flags, offset := r.Flags, r.Args[3]
-	result := r.await()
-	for r.More {
-		r.Done, r.Flags = r.Done+port.MaxPayload, flags
-		if int64(offset) >= 0 && r.Op != kernel.SysRead && r.Op != kernel.SysWrite && r.Op != kernel.SysReadv && r.Op != kernel.SysWritev {
-			r.Args[3] += port.MaxPayload
-		}
-		if r.MayPark {
-			Gosched()
-		}
-		result = int64(r.Done) + max(r.await(), 0)
-	}
-	if r.Done > 0 {
-		r.Result, r.Args[3] = result, offset
-	}
-	return result
 }
 
 func (r *repriseRequest) dispatch(f *repriseFile) int64 {
@@ -410,7 +302,15 @@ func repriseWrite(fd uintptr, p unsafe.Pointer, n int32) int32 {
 	if fd == 1 || fd == 2 {
 		repriseCollectPrints()
 	}
-	return int32(repriseRawSyscall(kernel.SysWrite, fd, uintptr(p), uintptr(min(n, port.MaxPayload)), 0, 0, 0))
+	c := port.Call{Op: kernel.SysWrite, Direct: !repriseAlone, Asker: uintptr(unsafe.Pointer(getg()))}
+	c.Args[0], c.Args[1], c.Args[2] = fd, uintptr(p), uintptr(min(n, port.MaxPayload))
+	// As in stock Go, a slow file then holds up only this thread. It cannot end meanwhile, so the process stays spread.
+	if repriseAsk(&c) == port.OwnThread && c.Kind == shim.Pending {
+		c.Result, c.Flags = int64(write1(fd, p, int32(c.Args[2]))), shim.Collect
+		repriseEndPrinting(c.Asker)
+		repriseAsk(&c)
+	}
+	return int32(c.Result)
 }
 
 //go:nosplit

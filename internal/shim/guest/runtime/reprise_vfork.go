@@ -22,11 +22,6 @@ var repriseVforking struct {
 
 var repriseChildWrites port.ChildWrites
 
-// repriseGive is told of each descriptor that package syscall is about to give to a child.
-//
-//go:linkname repriseGive
-func repriseGive(fd uintptr) { repriseNote(port.OpGive, fd) }
-
 // repriseClone asks for a child, on the system stack. See the live driver's lendMemory.
 func repriseClone(r *repriseRequest) int64 {
 	if !repriseAlone {

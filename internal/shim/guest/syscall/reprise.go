@@ -50,11 +50,6 @@ func repriseOnLastingThread(f func())
 
 // repriseForkAndExec stands in for forkAndExecInChild.
 func repriseForkAndExec(argv0 *byte, argv, envv []*byte, chroot, dir *byte, attr *ProcAttr, sys *SysProcAttr, pipe int) (int, Errno) {
-	if repriseOn {
-		for _, fd := range attr.Files {
-			repriseGive(fd)
-		}
-	}
 	if !repriseOn || sys.Pdeathsig == 0 {
 		return forkAndExecInChild(argv0, argv, envv, chroot, dir, attr, sys, pipe)
 	}
@@ -63,9 +58,6 @@ func repriseForkAndExec(argv0 *byte, argv, envv []*byte, chroot, dir *byte, attr
 	repriseOnLastingThread(func() { pid, err = forkAndExecInChild(argv0, argv, envv, chroot, dir, attr, sys, pipe) })
 	return pid, err
 }
-
-//go:linkname repriseGive runtime.repriseGive
-func repriseGive(fd uintptr)
 
 //go:linkname repriseVforking runtime.repriseVforking
 var repriseVforking struct {

@@ -11,6 +11,15 @@ export function banners(outline, r) {
       !outline.reruns ? h('span.aside', 'What it assumed was printed when it was made.')
         : r.view === 'compare' ? h('span.aside', told)
           : h('a.aside', {href: address({view: 'compare', ...windowOf(r), ...searchOf(r)})}, `${told}: compare the two runs`)),
-    outline.absent && h('.banner.partial', h('b', 'A partial window.'), h('span', `It lacks whatever ran on ${outline.absent.join(', ')}.`)),
+    (outline.absent || outline.missing) && h('.banner.partial', h('b', 'A partial window.'), h('span', `It lacks ${lacks(outline)}.`)),
   ];
+}
+
+// lackedIn says what a gap takes from a window.
+export const lackedIn = gap => gap.process ? `${gap.level === 'messages' ? 'the memory' : 'events'} of ${gap.process}` : `whatever ran on ${gap.host || gap.cluster}`;
+
+// lacks names the first few things that a partial window lacks.
+function lacks({absent, missing}) {
+  const all = [...new Set([...(absent ?? []).map(host => lackedIn({host})), ...(missing ?? []).map(lackedIn)])];
+  return all.slice(0, 6).join(', ') + (all.length > 6 ? `, and ${all.length - 6} more` : '');
 }

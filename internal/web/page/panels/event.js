@@ -8,6 +8,7 @@ import {line} from './findings.js';
 import {insidePanel} from './inside.js';
 import {button, load} from './notice.js';
 
+const shortestDelay = 0.001, longestDelay = 864e5; // ms
 const links = {sent_at: 'Its send', delivered_at: 'Its delivery', replied_at: 'The reply', requested_at: 'The request', begun_at: 'Its start'};
 
 export function eventPanel(e, r, signal, {step, races = []}) {
@@ -31,7 +32,8 @@ export function eventPanel(e, r, signal, {step, races = []}) {
       h('.actions', Object.entries(links).map(([link, name]) => e[link] && button(name, here({e: e[link]}), 'small')))),
     h('nav.tabs', tab('What it said', null), tab('Inside the process', 1)),
     r.inside ? insidePanel(e, r, signal) : [
-      h('section', bodyOf(e, r, signal), r.q && e.metadata?.includes(r.q) && h('pre.body', marked(e.metadata, r.q))),
+      h('section', bodyOf(e, r, signal), r.q && e.metadata?.includes(r.q) && h('pre.body', marked(e.metadata, r.q)),
+        e.decoded && [h('p.soft', `Decoded from ${e.encodings.join(', ')}:`), h('pre.body', marked(e.decoded, r.q))]),
       message && (e.kind === 'deliver' || e.delivered_at) && delayForm(e, races),
       h('section', h('p.soft', h('kbd', 'Shift'), ' click another event to see whether one could have caused the other.')),
     ],
@@ -51,29 +53,34 @@ function bodyOf(e, r, signal) {
 
 function delayForm(e, races) {
   const flip = races.find(race => race.first.id === (e.delivered_at ?? e.id))?.flip_ns;
-  const by = h('input', {type: 'number', min: 0, step: 'any', required: true, value: flip ? flip / 1e6 : 200, ariaLabel: 'Delay in milliseconds'});
+  const by = h('input', {type: 'number', min: 0, step: 'any', value: flip ? flip / 1e6 : 200, ariaLabel: 'Delay in milliseconds'});
+  const complaint = h('span.complaint', {role: 'alert'});
   const onsubmit = submit => {
     submit.preventDefault();
-    location.hash = rerunAddress(e.delivered_at ?? e.id, `${by.valueAsNumber}ms`);
+    const ms = by.valueAsNumber, valid = ms === 0 || ms >= shortestDelay && ms <= longestDelay;
+    fill(complaint, !valid && `Give a delay from ${shortestDelay} ms to a day.`);
+    if (valid) location.hash = rerunAddress(e.delivered_at ?? e.id, `${ms}ms`);
   };
-  return h('section', h('h3', 'What if it came later?'), h('form.actions', {onsubmit}, 'Delay it by', by, h('span.grow', 'ms'), h('button.primary', 'Rerun')));
+  return h('section', h('h3', 'What if it came later?'),
+    h('form.actions', {onsubmit, noValidate: true}, 'Delay it by', by, h('span.grow', 'ms'), h('button.primary', 'Rerun'), complaint));
 }
 
 // whyPanel says how two events stand to each other.
-export function whyPanel(a, b, {relation, chain, left, returned}) {
+export function whyPanel(a, b, {relation, chain, left, returned, other_story: others = []}) {
   const ordered = (x, y) => [`“${x.title}” happened before “${y.title}”`, 'By these messages, the one could have caused the other.'];
   const [title, text] = {
     same: ['They are the same event', 'Choose another.'],
     before: ordered(a, b),
     after: ordered(b, a),
-    concurrent: ['Concurrent', 'No chain of messages leads from either to the other. Nor could a cause have passed outside the record, but for the bare opening or closing of a connection.'],
+    concurrent: ['Concurrent', 'No chain of messages leads from either to the other. Nor could a cause have passed outside the record.'],
     unknown: ['No recorded message joins them', 'They may be concurrent. But a cause may have passed through something that is not recorded, such as a client or a file, so it is unknown.'],
   }[relation];
   const link = (e, tone) => line({...e, title: `${e.title} ${direction(e)}`}, tone, here({e: e.id, b: null}));
   const known = e => [a, b].find(chosen => chosen.id === e.id) ?? toEvent(e);
+  const hop = e => others.includes(e.id) ? link({...known(e), title: `Another story: ${known(e).title}`}) : link(known(e), 'past');
   return [
     h('section.chosen', h('.actions', h('span.chip', 'two events'), h('span.grow'), close({b: null})), h('h2', title), h('p.soft', text)),
-    h('section.chain', chain.length ? chain.map(e => link(known(e), 'past')) : [link(a), link(b)]),
+    h('section.chain', chain.length ? chain.map(hop) : [link(a), link(b)]),
     (left || returned) && h('section', h('h3', 'One way out, and back in'), [left, returned].map(e => e && link(toEvent(e)))),
   ];
 }

@@ -23,7 +23,7 @@ export function findings(events, races, focus) {
 }
 
 // line is an event as a link, in a panel.
-export function line(e, tone, href = here({e: e.id, t: null})) {
+export function line(e, tone, href = here({e: e.id})) {
   return h(`a.line.${tone ?? ''}`, {href, title: e.body ?? ''}, h('b', e.title), h('span', e.process), h('time', timeOfDay(e.t, 3)));
 }
 
@@ -35,7 +35,7 @@ export function some(items, few, draw) {
 }
 
 function raceCard(race, first, focus) {
-  const entry = (e, when) => h('a', {href: here({e: e.id, t: null})}, h('b', e.title), h('span', direction(e)), h('time', when));
+  const entry = (e, when) => h('a', {href: here({e: e.id})}, h('b', e.title), h('span', direction(e)), h('time', when));
   return h('.race', {onpointerenter: () => focus(race), dataset: {at: race.first.process}},
     h('h4', 'At ', race.first.process),
     entry(race.first, 'first'), entry(race.second, '+' + length(race.gap_ns / 1000)),

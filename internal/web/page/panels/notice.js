@@ -1,7 +1,8 @@
 // What is shown in place of an answer: that it is coming, or why there is none and what to do next.
 
 import {fill, h} from '../dom.js';
-import {address, current, windowOf} from '../route.js';
+import {address, current, here, windowOf} from '../route.js';
+import {day, length, rfc3339, timeOfDay} from '../words.js';
 
 export const command = text => h('code.command', text);
 export const button = (text, href, kind = '') => h(`a.button.${kind}`, {href}, text);
@@ -48,9 +49,22 @@ export function failed(error) {
       return notice('bad', 'This window is damaged', said, 'The recorders hold their own copies. Pull the same span again.', command('reprise pull --from … --to … -o WINDOW'));
     case 'broken':
       return notice('bad', 'This window has a hole', said, 'Pull a span that ends before the hole, or begins after it.', whole);
+    case 'absent':
+      return absentWindow(detail, said);
     case 'crowded':
       return notice('empty', 'That is too common to draw', 'Thousands of messages hold it.', 'Search for something that belongs to one request, such as an order’s or a trace’s id.', whole);
     default:
       return notice('bad', 'That did not work', said, h('.actions', again, whole));
   }
+}
+
+// absentWindow is for an address whose window this server does not have. A pull leads on to the same view.
+function absentWindow({name, from, to, pullable, namesake}, said) {
+  const r = current(), {view, w, t, ...rest} = r;
+  const pullAgain = address({view: 'recording', t: `${from}-${to}`, then: address({...rest, view, t})});
+  return notice('bad', 'That window is not open here', !to ? said : [
+    h('p', `It was called “${name}”, and held ${length(to - from)} from ${day(from)} ${timeOfDay(from, 0)} UTC. Give its folder to reprise ui, or pull that time again.`),
+    !pullable && command(`reprise pull --from ${rfc3339(from)} --to ${rfc3339(to)} -o WINDOW`),
+    h('.actions', pullable && button('Pull it again', pullAgain, 'primary'), namesake && button(`Open the other window called “${name}”`, here({w: namesake}))),
+  ]);
 }

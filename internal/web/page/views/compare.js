@@ -65,9 +65,9 @@ export async function compareView(r, options) {
         h('.runs', panes),
         h('.caption', h('.legend', h('span.key.parting', `the runs part at ${timeOfDay(partsAt, 3)}, in ${parting.process}`)), zoom.element)),
       h('aside',
-        h('section.verdict', r.q ? verdict(gone, added, runs[1]) : h('h2', count(gone.length + added.length, 'difference'), ' in what was printed and answered'), h('p.soft',
+        h('section.verdict', untrusted(diff.untrusted_from), r.q ? verdict(runs, gone.length + added.length, {...windows[1], q: r.q}, signal) : h('h2', count(gone.length + added.length, 'difference'), ' in what was printed and answered'), h('p.soft',
           r.q && `That is for ${r.q} alone. `,
-          late && `${late.title} ${direction(late)} reached ${late.process} ${by} later. `,
+          late && `${late.title} ${direction(late)} was held back from ${late.process} for ${by}. `,
           `The change spread to ${count(diff.spread.length, 'process', 'processes')}, and was followed until ${timeOfDay(outline.to, 0)}.`)),
         h('section', h('h3', before.derived ? 'Only in the rerun before' : 'Only in what happened'), changes(gone, 0)),
         h('section', h('h3', 'Only in the rerun'), changes(added, 1),
@@ -77,13 +77,30 @@ export async function compareView(r, options) {
   };
 }
 
-// verdict names an error in the history of one run that is not in the other's. It claims no more than that.
-function verdict(gone, added, rerun) {
-  const errors = events => events.filter(e => e.alarm === 'error'), left = errors([...rerun, ...added]);
-  const cured = errors(gone).find(e => !left.some(other => other.title === e.title));
-  if (cured) return h('h2', h('span.good', `No “${cured.title}”`), ' in the rerun');
-  if (left.length) return h('h2', h('span.bad', `“${left[0].title}”`), errors(added).length && !errors(gone).length ? ' appears in the rerun' : ' is still there');
-  return h('h2', gone.length + added.length ? 'The rerun went differently' : 'The same was printed and answered');
+// untrusted says from where a rerun may be false, if it had to guess.
+function untrusted(guess) {
+  return guess && h('.untrusted', h('h2', h('span.bad', 'Cannot be trusted'), ` from ${timeOfDay(micros(guess.time), 3)} on`),
+    h('p', h('b', guess.process), `, ${guess.peer}: ${guess.why}. What was said is compared only until then.`));
+}
+
+// verdict says what became of the story's error, once control runs have checked that. Until then it claims nothing.
+function verdict(runs, differences, question, signal) {
+  const [was, is] = runs.map(events => events.filter(e => e.alarm === 'error'));
+  const error = was.find(e => !is.some(other => other.title === e.title)) ?? is.find(e => !was.some(other => other.title === e.title)) ?? is[0];
+  const plain = h('h2', differences ? 'The rerun went differently' : 'The same was printed and answered');
+  if (error?.kind !== 'output') return plain;
+  const name = `“${error.title}”`, box = h('.judging', h('h2', `Checking ${name} against control runs…`));
+  const headings = {
+    cured: [h('span.good', `No ${name}`), ' in the rerun'],
+    caused: [h('span.bad', name), ' appears in the rerun'],
+    persists: [h('span.bad', name), ' is still there'],
+    inconclusive: [`Inconclusive about ${name}`],
+  };
+  const show = (...children) => box.replaceWith(h('', ...children));
+  ask('verdict', {...question, symptom: error.title}, {signal}).then(
+    answer => show(headings[answer.verdict] ? [h('h2', ...headings[answer.verdict]), h('p', answer.reason)] : plain),
+    failure => show(plain, h('p.complaint', `The control runs failed: ${failure.message}`)));
+  return box;
 }
 
 function doubts(reports) {

@@ -14,22 +14,24 @@ import {count, length, micros, timeOfDay, toEvent} from '../words.js';
 import {choose, chooser, clockOf, clockSwitch, legend, withChosen, zoomer} from './stage.js';
 
 export async function fetchHistory(question, options) {
-  const {from, to, events, races} = await ask('history', question, options);
+  const {from, to, events, races, unsearched} = await ask('history', question, options);
   return {
-    from: micros(from), to: micros(to), events: events.map(toEvent),
+    from: micros(from), to: micros(to), events: events.map(toEvent), unsearched: unsearched ?? [],
     races: races.map(race => ({...race, first: toEvent(race.first), second: toEvent(race.second)})),
   };
 }
 
 export async function historyView(r, options) {
   const {signal} = options, outline = await ask('outline', windowOf(r), options);
-  const {from, to, events, races} = await fetchHistory({...windowOf(r), ...searchOf(r)}, options);
+  const {from, to, events, races, unsearched} = await fetchHistory({...windowOf(r), ...searchOf(r)}, options);
   const searched = `${timeOfDay(from, 0)} to ${timeOfDay(to, 0)} UTC`;
   const above = [banners(outline, r), (from > outline.from || to < outline.to) && h('.banner.past',
-    h('b', 'Part of the window was searched:'), searched, h('a.aside', {href: address({...windowOf(r), q: r.q})}, 'Search all of it'))];
+    h('b', 'Part of the window was searched:'), searched, h('a.aside', {href: address({...windowOf(r), q: r.q})}, 'Search all of it')),
+    unsearched.map(what => h('.banner.partial', h('b', 'Not searched:'), h('span', what)))];
+  const covered = !unsearched.length && !outline.absent && !outline.missing?.some(gap => gap.level === 'missing');
   if (!events.length) {
-    return {update() {}, element: [above, notice('empty', `Nothing holds “${r.q}”`,
-      `Every message and every line of output was read, from ${searched}.`,
+    return {update() {}, element: [above, notice('empty', covered ? `Nothing holds “${r.q}”` : `“${r.q}” was not found`,
+      covered ? `Every message and every line of output was read, from ${searched}.` : `It may be in what is named above. The rest was read, from ${searched}.`,
       'The search is exact, and capitals count. Try a shorter part of the id, or pull a window that begins earlier.',
       button('See the whole window', address(windowOf(r))))]};
   }

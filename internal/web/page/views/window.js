@@ -7,10 +7,10 @@ import {box, write} from '../diagram/pen.js';
 import {Tiles} from '../diagram/tiles.js';
 import {Viewport, linear} from '../diagram/viewport.js';
 import {debounced, fill, h, latest} from '../dom.js';
-import {banners} from '../panels/banner.js';
+import {banners, lackedIn} from '../panels/banner.js';
 import {line, some} from '../panels/findings.js';
 import {failed} from '../panels/notice.js';
-import {adjust, current, here, toggled, windowOf} from '../route.js';
+import {adjust, current, here, nameOf, toggled, windowOf} from '../route.js';
 import {count, day, length, micros, timeOfDay, toEvent} from '../words.js';
 import {chooser, clockOf, clockSwitch, legend, withChosen, zoomer} from './stage.js';
 
@@ -23,7 +23,7 @@ export async function windowView(r, options) {
   const holes = (outline.holes ?? []).map(hole => ({...hole, from: micros(hole.from), to: micros(hole.to)}));
   const viewport = new Viewport(linear(from, outline.to)), diagram = new Diagram(viewport, signal);
   const zoom = zoomer(viewport, signal), clocks = clockSwitch(signal), side = h('aside'), keys = h('.legend'), hint = h('span.soft'), trouble = h('section');
-  const state = holes.some(hole => hole.to >= outline.from) ? 'broken' : outline.absent ? 'partial' : outline.derived ? 'rerun' : 'sealed';
+  const state = holes.some(hole => hole.to >= outline.from) ? 'broken' : outline.absent || outline.missing ? 'partial' : outline.derived ? 'rerun' : 'sealed';
   let events = [], single = false;
 
   function show(changes) {
@@ -73,12 +73,12 @@ export async function windowView(r, options) {
     diagram.repaint();
   }, error => fill(trouble, failed(error)));
 
-  const chooseBy = chooser({diagram, side, signal, show, resting: () => [welcome(), facts(outline, state), trouble]});
+  const chooseBy = chooser({diagram, side, signal, show, resting: () => [welcome(), facts(outline, state), lacks(outline), trouble]});
   let opened;
   return {
     element: [banners(outline, r), h('.bench',
       h('.stage',
-        h('.toolbar', h('h1', r.w), h(`span.chip.${state}`, state),
+        h('.toolbar', h('h1', nameOf(r.w)), h(`span.chip.${state}`, state),
           h('span.soft.grow', `${count(processes.length, 'process', 'processes')}, over ${length(outline.to - outline.from)}`), clocks.element, zoom.element),
         diagram.element,
         h('.caption', keys, hint)),
@@ -127,9 +127,16 @@ function welcome() {
     h('button.primary', {onclick: () => document.querySelector('#search input').focus()}, 'Search this window'));
 }
 
+// lacks lists the gaps of a partial window. Each leads to its time.
+function lacks({missing}) {
+  const gapLine = gap => h('a.line.warning', {href: here({t: `${micros(gap.from) - 1e6}-${micros(gap.to) + 1e6}`}), title: gap.cause},
+    h('b', gap.cause), h('span', lackedIn(gap)), h('time', `${timeOfDay(micros(gap.from), 0)}, ${length(micros(gap.to) - micros(gap.from))}`));
+  return missing && h('section.lacks', h('h3', 'What it lacks'), some(missing, 8, gapLine));
+}
+
 function facts(outline, state) {
   const meaning = {
-    sealed: 'Complete, so it replays exactly.', partial: 'Complete, but for the hosts that it lacks.',
+    sealed: 'Complete, so it replays exactly.', partial: 'It replays exactly, but for what it lacks.',
     broken: 'Some events are lost, so it does not replay.', rerun: 'A model of what would have happened.',
   };
   return h('section', h('h3', 'This window'), h('dl.facts',

@@ -120,6 +120,20 @@ func mappedReopened() {
 	say(string(price))
 }
 
+// mappedRaced reads a byte while a write of it is under way, as bbolt's readers do with its first two pages.
+func mappedRaced() {
+	_, price := lockAndMap()
+	fd := Must(unix.Open("table", unix.O_WRONLY|unix.O_DSYNC, 0)) // so each write is a job
+	for i := range byte(20) {
+		written := make(chan int)
+		go func() { written <- Must(unix.Pwrite(fd, []byte{i}, 0)) }()
+		for price[0] != i {
+			time.Sleep(time.Microsecond)
+		}
+		say(<-written, price[0])
+	}
+}
+
 // awaitAllCores returns just after a drill has given the process all cores; or at once, under stock Go.
 func awaitAllCores() {
 	for runtime.GOMAXPROCS(0) < min(runtime.NumCPU(), 2) {

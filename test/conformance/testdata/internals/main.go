@@ -19,9 +19,6 @@ func hash(id, count uint64) uint64
 //go:linkname oblet runtime.repriseOblet
 func oblet(size uintptr) uintptr
 
-//go:linkname retries runtime.repriseRetries
-func retries(signal uint32, context *[2]unsafe.Pointer) bool
-
 //go:linkname holdThreads runtime.repriseHoldThreads
 func holdThreads() unsafe.Pointer
 
@@ -52,7 +49,6 @@ func main() {
 	data, before := bytes.Repeat([]byte("x"), size), written()
 	must(syscall.Pwrite(fd, data, 0))
 	fmt.Println("a write to a mapped file is made", (written()-before)/size, "times, and seen", bytes.Equal(table[:size], data))
-	fmt.Println("two faults past the end are retried:", fault(&table[size]), fault(&table[size]))
 	releaseThreads(hold)
 }
 
@@ -79,16 +75,9 @@ func drawsFromItsStream() bool {
 	return false
 }
 
-// written counts the bytes that the process has written, to /proc/self/mem too.
+// written counts the bytes that the process has written, by any call.
 func written() (n int) {
 	var read int
 	must(fmt.Sscanf(string(must(os.ReadFile("/proc/self/io"))), "rchar: %d\nwchar: %d", &read, &n))
 	return n
-}
-
-// fault does what the signal handler of a thread does that had read at an address while it was inaccessible.
-func fault(at *byte) bool {
-	const accessError = 2
-	info, context := [16]uintptr{1: accessError, 2: uintptr(unsafe.Pointer(at))}, [128]uintptr{}
-	return retries(uint32(syscall.SIGSEGV), &[2]unsafe.Pointer{unsafe.Pointer(&info), unsafe.Pointer(&context)})
 }

@@ -293,7 +293,12 @@ func losesUpload(kind string) {
 
 // continues panics if a server asks for the body of a request that it has lost.
 func continues() {
-	server := &http.Server{Handler: http.NotFoundHandler()}
+	continuesOver(protocolsOf("h1"))
+	continuesOver(protocolsOf("h2c"))
+}
+
+func continuesOver(protocols http.Protocols) {
+	server := &http.Server{Protocols: &protocols, Handler: http.NotFoundHandler()}
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go server.Serve(listener)
 	defer server.Close()
@@ -302,7 +307,7 @@ func continues() {
 	})
 	request := must(http.NewRequestWithContext(ctx, "POST", "http://"+listener.Addr().String()+"/gated/lost", strings.NewReader("awaited")))
 	request.Header.Set("Expect", "100-continue")
-	failed := begin(func() { _, _ = (&http.Transport{ExpectContinueTimeout: time.Hour}).RoundTrip(request) })
+	failed := begin(func() { _, _ = (&http.Transport{Protocols: &protocols, ExpectContinueTimeout: time.Hour}).RoundTrip(request) })
 	await("the request is lost", gate.holding)
 	gate.letGo()
 	await("the request fails", failed)

@@ -29,6 +29,15 @@ const (
 // RepriseCarry is rpc.Carry.
 func RepriseCarry(c net.Conn) *RepriseSocket { return rpc.Carry(c) }
 
+// RepriseCarryDialled is rpc.CarryDialled.
+func RepriseCarryDialled(c net.Conn) *RepriseSocket { return rpc.CarryDialled(c) }
+
+// RepriseTagField is rpc.TagField.
+const RepriseTagField = rpc.TagField
+
+// RepriseTakeTag is rpc.TakeTag.
+func RepriseTakeTag(header map[string][]string) string { return rpc.TakeTag(header) }
+
 // RepriseTimeout is rpc.Timeout.
 func RepriseTimeout(err, own error) error { return rpc.Timeout(err, own) }
 
@@ -41,6 +50,7 @@ func RepriseRecorded() bool { return rpc.Recorded() }
 // repriseDeliver hands an HTTP/1 request to the application, and returns the handler for it.
 func (w *response) repriseDeliver(h Handler) Handler {
 	if w.conn.reprise == nil {
+		rpc.TakeTag(w.req.Header)
 		return h
 	}
 	w.reprise = w.conn.reprise.HTTP1(rpc.Server, w.req.Method, w.req.URL)
@@ -51,6 +61,9 @@ func (w *response) repriseDeliver(h Handler) Handler {
 	w.reprise.ServerTimeouts(w, read, w.conn.server.WriteTimeout)
 	w.reprise.HostedBy((*repriseHost)(w.conn))
 	request := w.reprise.DeliverRequest(w.req.URL, w.req.Host, w.req.Header)
+	if refusal := w.reprise.Refusal(); refusal != nil && refusal != rpc.ErrRefused {
+		w.canWriteContinue.Store(false) // the server never asks for the body of a request that it lacks
+	}
 	if w.reprise.Unseen() {
 		w.conn.rwc.Close() // or the server would wait for the rest of the body
 	}
@@ -95,20 +108,22 @@ func (pc *persistConn) repriseSend(req *transportRequest) {
 	req.repriseSent = req.reprise.SendRequest(req.URL, req.Host, req.Header, req.ContentLength)
 }
 
-// repriseRequest returns a request that shows its body as it is written. It is a copy, since
+// repriseRequest returns a request that has its tag, and shows its body as it is written. It is a copy, since
 // the caller may be reading the original.
 func (req *transportRequest) repriseRequest() *Request {
-	if !req.repriseSent.Exists() || req.Body == nil {
+	line := req.reprise.TagLine()
+	if line == "" && (!req.repriseSent.Exists() || req.Body == nil) {
 		return req.Request
 	}
 	shown := *req.Request
-	shown.repriseShown = req.repriseSent
+	shown.repriseShown, shown.repriseTagLine = req.repriseSent, line
 	return &shown
 }
 
 // repriseDeliver hands an HTTP/1 reply to the application.
 func (pc *persistConn) repriseDeliver(req *transportRequest, res *Response) (*Response, error) {
 	if req.reprise == nil {
+		rpc.TakeTag(res.Header)
 		return res, nil
 	}
 	// The transport ends req.ctx as soon as it is done with a reply, so wait on the caller's.

@@ -24,6 +24,15 @@ const (
 // RepriseCarry is rpc.Carry.
 func RepriseCarry(c net.Conn) *RepriseSocket { return rpc.Carry(c) }
 
+// RepriseCarryDialled is rpc.CarryDialled.
+func RepriseCarryDialled(c net.Conn) *RepriseSocket { return rpc.CarryDialled(c) }
+
+// RepriseTagField is rpc.TagField.
+const RepriseTagField = rpc.TagField
+
+// RepriseTakeTag is rpc.TakeTag.
+func RepriseTakeTag(header map[string][]string) string { return rpc.TakeTag(header) }
+
 // RepriseTimeout is rpc.Timeout.
 func RepriseTimeout(err, own error) error { return rpc.Timeout(err, own) }
 

@@ -1,0 +1,168 @@
+package clockbounds
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sort"
+)
+
+const (
+	// knotEvery is how often the offsets are solved, at multiples of it in the fleet's time.
+	knotEvery = 500_000
+	// fitOver is how much time's exchanges one solution uses. They end knotEvery before it, so the estimate
+	// for an instant depends on nothing later, and every window that holds that instant has the same one.
+	fitOver = 4_000_000
+	// mostDrift is the fastest that two clocks are taken to part. It is twice the kernel's limit on slewing.
+	mostDrift = 1e-3
+
+	unbounded = math.MaxInt64 / 4 // with room to add
+)
+
+// A Scale maps one clock's readings to the shared time line, which stays near the fleet's time.
+type Scale struct{ knots []knot } // both fields rise
+
+type knot struct{ reading, time int64 }
+
+// Time returns the estimated time of a reading. It never falls as the reading rises.
+func (s *Scale) Time(reading int64) int64 {
+	i := sort.Search(len(s.knots), func(i int) bool { return s.knots[i].reading > reading })
+	if i == 0 || i == len(s.knots) {
+		k := s.knots[max(i-1, 0)]
+		return k.time + reading - k.reading
+	}
+	a, b := s.knots[i-1], s.knots[i]
+	if isJump(a, b) { // nothing says when it came, so the clock is believed until the next knot, as its stamps were
+		return min(a.time+reading-a.reading, b.time)
+	}
+	gain := float64((b.time-b.reading)-(a.time-a.reading)) * float64(reading-a.reading) / float64(b.reading-a.reading)
+	return a.time + reading - a.reading + int64(math.Floor(gain))
+}
+
+// An Estimate is the solution for all of a graph's clocks.
+type Estimate struct {
+	*Graph
+	scales []Scale           // by vertex
+	widths []map[int64]int64 // by vertex and knot: the round trip to the vertex that was solved first
+}
+
+// Scale returns a clock's scale, or nil if no exchange joins it to another clock.
+func (e *Estimate) Scale(id ID) *Scale {
+	v, known := e.vertex[id]
+	if !known || len(e.scales[v].knots) == 0 {
+		return nil
+	}
+	return &e.scales[v]
+}
+
+// Resolution returns the most by which the bounds let the estimate misplace two of some clocks, from one time
+// through another. It leaves out the times at which a clock had no recent exchange.
+func (e *Estimate) Resolution(ids []ID, from, to int64) (most int64) {
+	widest, seen := map[int64][2]int64{}, map[int]bool{}
+	for _, id := range ids {
+		v, known := e.vertex[id]
+		if !known || seen[v] {
+			continue
+		}
+		seen[v] = true
+		for at, width := range e.widths[v] {
+			if two := widest[at]; from-knotEvery <= at && at <= to+knotEvery {
+				widest[at] = [2]int64{max(two[0], width), max(two[1], min(two[0], width))}
+				most = max(most, widest[at][0]+widest[at][1])
+			}
+		}
+	}
+	if len(seen) < 2 {
+		return 0
+	}
+	return most
+}
+
+// Estimate solves the clocks' offsets at every knot that has exchanges.
+func (g *Graph) Estimate() *Estimate {
+	e := &Estimate{Graph: g, scales: make([]Scale, g.vertices), widths: make([]map[int64]int64, g.vertices)}
+	byTime, knots := make([][]Exchange, len(g.links)), map[int64]bool{}
+	for i, l := range g.links {
+		byTime[i] = slices.Clone(l.exchanges)
+		sort.SliceStable(byTime[i], func(a, b int) bool { return byTime[i][a].At < byTime[i][b].At })
+		for _, x := range l.exchanges {
+			first := (x.At + 2*knotEvery - 1) / knotEvery * knotEvery
+			knots[first], knots[first+knotEvery], knots[first+2*knotEvery] = true, true, true
+		}
+	}
+	for _, at := range slices.Sorted(maps.Keys(knots)) {
+		var bounds []bound
+		for i, l := range g.links {
+			upTo := func(t int64) int { return sort.Search(len(byTime[i]), func(j int) bool { return byTime[i][j].At > t }) }
+			if b, ok := fit(byTime[i][upTo(at-knotEvery-fitOver):upTo(at-knotEvery)], at); ok {
+				b.asker, b.peer = l.asker, l.peer
+				bounds = append(bounds, b)
+			}
+		}
+		for v, s := range solve(bounds, g.vertices) {
+			e.add(v, at, s)
+		}
+	}
+	e.followJumps()
+	return e
+}
+
+func (e *Estimate) add(v int, at int64, s solution) {
+	knots := e.scales[v].knots
+	if !s.solved || len(knots) > 0 && knots[len(knots)-1].reading >= at-s.offset {
+		return
+	}
+	if e.widths[v] == nil {
+		e.widths[v] = map[int64]int64{}
+	}
+	e.scales[v].knots, e.widths[v][at] = append(knots, knot{at - s.offset, at}), s.width
+}
+
+// A bound says that the peer's clock less the asker's is from low to high, at one instant.
+type bound struct {
+	asker, peer int
+	low, high   int64
+	fleet       int64 // the fleet's time less the asker's clock, roughly
+}
+
+// fit returns the bound that some exchanges of one link give for an instant. It fails if no steady drift
+// explains them, as when a clock has jumped.
+func fit(exchanges []Exchange, at int64) (bound, bool) {
+	if len(exchanges) == 0 {
+		return bound{}, false
+	}
+	fleet := int64(unbounded)
+	for _, x := range exchanges {
+		fleet = min(fleet, x.At-x.Held-x.Answered)
+	}
+	under := func(drift float64) bound {
+		b := bound{low: -unbounded, high: unbounded, fleet: fleet}
+		for _, x := range exchanges {
+			moved := int64(drift * float64(at-fleet-x.Asked))
+			b.low, b.high = max(b.low, x.Read-x.Answered+moved-1), min(b.high, x.Read-x.Asked+moved+1)
+		}
+		return b
+	}
+	width := func(b bound) int64 { return b.high - b.low }
+	// Clocks that NTP steers hardly drift, and a drift that is fitted to noise does harm. So one is
+	// sought only if the fastest exchange is far slower than the bound that all give together.
+	steady, fastest := under(0), int64(unbounded)
+	for _, x := range exchanges {
+		fastest = min(fastest, x.Answered-x.Asked)
+	}
+	if 2*width(steady) >= fastest {
+		return steady, true
+	}
+	low, high := -mostDrift, mostDrift
+	for high-low > 1e-7 { // the width is concave in the drift
+		if a, b := (2*low+high)/3, (low+2*high)/3; width(under(a)) < width(under(b)) {
+			low = a
+		} else {
+			high = b
+		}
+	}
+	if drifting := under(low); width(drifting) > 2*max(width(steady), 0) {
+		return drifting, true
+	}
+	return steady, width(steady) >= 0
+}

@@ -1,0 +1,77 @@
+package clockbounds
+
+import (
+	"maps"
+	"slices"
+)
+
+// A pivot is an instant on one vertex's clock. What chains of messages lead from precedes it, and what they lead
+// to follows it.
+type pivot struct {
+	vertex  int
+	reading int64
+	at      int64 // roughly the fleet's time
+}
+
+// A pivotSet has pivots at fixed readings, so that all windows have the same ones. It holds
+// the At of each, by its vertex and its reading over pivotEvery.
+type pivotSet map[int]map[int64]int64
+
+// add adds the pivots that follow a reading of a vertex's clock. Of two estimates of one's time, the earlier stands.
+func (s pivotSet) add(vertex int, reading, at int64) {
+	if s[vertex] == nil {
+		s[vertex] = map[int64]int64{}
+	}
+	for i := reading / pivotEvery; i <= (reading+pivotsFor)/pivotEvery; i++ {
+		if known, ok := s[vertex][i]; !ok || at+i*pivotEvery-reading < known {
+			s[vertex][i] = at + i*pivotEvery - reading
+		}
+	}
+}
+
+func (g *Graph) addPivots(exchanges []Exchange) {
+	type cell struct {
+		vertex int
+		index  int64
+	}
+	leads := map[cell]int64{} // of the fleet's time over the clock, at least
+	for _, x := range exchanges {
+		c := cell{g.vertex[x.Peer], x.Read / pivotEvery}
+		if lead, known := leads[c]; !known || x.At-x.Held-x.Read < lead {
+			leads[c] = x.At - x.Held - x.Read
+		}
+	}
+	g.pivots = pivotSet{}
+	for c, lead := range leads {
+		g.pivots.add(c.vertex, c.index*pivotEvery, c.index*pivotEvery+lead)
+	}
+}
+
+// pivots returns a list for each vertex that has any, in order.
+func (p *Prover) pivots() (lists [][]pivot) {
+	own := pivotSet{}
+	if p.onOneClock() { // the hosts need no exchange, so they have watermarks while the recorders are away too
+		for _, h := range p.hosts {
+			for _, r := range h.Ranges {
+				own.add(p.graph.vertex[h.ID], r.Last, r.Latest)
+			}
+		}
+	}
+	for _, set := range []pivotSet{p.graph.pivots, own} {
+		for _, vertex := range slices.Sorted(maps.Keys(set)) {
+			var list []pivot
+			for _, i := range slices.Sorted(maps.Keys(set[vertex])) {
+				list = append(list, pivot{vertex, i * pivotEvery, set[vertex][i]})
+			}
+			lists = append(lists, list)
+		}
+	}
+	return lists
+}
+
+func (p *Prover) onOneClock() bool {
+	return !slices.ContainsFunc(p.hosts, func(h *hostStamps) bool {
+		v, known := p.graph.Vertex(h.ID)
+		return !known || v != p.graph.vertex[p.hosts[0].ID]
+	})
+}

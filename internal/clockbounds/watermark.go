@@ -1,0 +1,227 @@
+package clockbounds
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+)
+
+// A Watermark says that every event stamped at or before Before happened before every event stamped after After.
+type Watermark struct{ Before, After int64 }
+
+// Watermarks are in rising order of both fields.
+type Watermarks []Watermark
+
+// The ends of an interval that nothing bounds.
+const (
+	Always = math.MinInt64 / 4
+	Never  = math.MaxInt64 / 4
+)
+
+// Latest returns the stamp after which every event is proved to follow all events stamped up to t, or Never.
+func (w Watermarks) Latest(t int64) int64 {
+	i := sort.Search(len(w), func(i int) bool { return w[i].Before >= t })
+	if i == len(w) {
+		return Never
+	}
+	return max(t, w[i].After)
+}
+
+// Earliest returns the stamp before which every event is proved to precede all events stamped from t on, or Always.
+func (w Watermarks) Earliest(t int64) int64 {
+	i := sort.Search(len(w), func(i int) bool { return w[i].After >= t })
+	if i == 0 {
+		return Always
+	}
+	return min(t, w[i-1].Before+1)
+}
+
+// Width returns how much later than its effect a cause may be stamped, among the events from one time through another.
+// It is Never if nothing bounds that.
+func (w Watermarks) Width(from, to int64) (width int64) {
+	if w.Earliest(from) == Always || w.Latest(to) == Never {
+		return Never
+	}
+	for i := max(1, sort.Search(len(w), func(i int) bool { return w[i].After >= from })); i < len(w) && w[i-1].Before < to; i++ {
+		width = max(width, w[i].After-w[i-1].Before)
+	}
+	return width
+}
+
+// A Host is what the summaries say of one host's clock.
+type Host struct {
+	Name     string
+	ID       ID
+	Ranges   []Range // one for each summary that has events
+	Drained  int64   // the greatest
+	Promised int64   // no event that is stamped up to this time is in a later summary
+	// Ended says that no event on this clock is awaited, and Absent that this is because its host is lost or out of reach.
+	Ended, Absent bool
+
+	began int64 // no process ran on it before this time
+	idle  int64 // its last promise at which no process was running
+}
+
+const (
+	// grain is how far an event's reading may be before the instant at which it was taken.
+	grain = 8
+	// pivotEvery is the distance between the instants on a recorder's clock around which watermarks are sought.
+	pivotEvery = 100_000
+	// pivotsFor is how long after each of its logged readings a clock has such instants.
+	pivotsFor = 1_200_000
+	// LongestTail is how far a host's stamps are assumed to be behind the fleet's time at most, after its last
+	// exchange, or if it is absent. That is the seal's limit on skew.
+	LongestTail = 5_000_000
+	// LongestClosure is how far beyond a cut its watermark is awaited. If a host was cut off for longer, the logs of
+	// that much time are taken to hold every cause. This closes cuts, and proves no order.
+	LongestClosure = 120_000_000
+)
+
+// A Prover finds the watermarks of some hosts.
+type Prover struct {
+	graph *Graph
+	hosts []*hostStamps
+}
+
+// Prover prepares to find the watermarks of the events on some hosts.
+func (g *Graph) Prover(hosts []Host) *Prover {
+	p := &Prover{graph: g}
+	for _, h := range hosts {
+		p.hosts = append(p.hosts, newHostStamps(h))
+	}
+	return p
+}
+
+// Watermarks returns those that bear on the stamps from one time through another.
+func (p *Prover) Watermarks(from, to int64) Watermarks {
+	var all Watermarks
+	lists := p.pivots()
+	for _, pivots := range lists {
+		reaches := func(t int64) int {
+			return sort.Search(len(pivots), func(i int) bool { w, _ := p.around(pivots[i]); return w.Before >= t })
+		}
+		// The first pivot to follow the end closes it. Of the others, a few in each pivotEvery are enough.
+		first, last, stride := reaches(from)-pivotsFor/pivotEvery, reaches(to), int64(len(lists)+1)/2
+		for i := max(first, 0); i <= min(last, len(pivots)-1); i++ {
+			if i != last && i != max(first, 0) && pivots[i].reading/pivotEvery%stride != 0 {
+				continue
+			}
+			if w, _ := p.around(pivots[i]); w.After != Never {
+				all = append(all, w)
+			}
+		}
+	}
+	all = append(all, p.extremes()...)
+	slices.SortFunc(all, func(a, b Watermark) int {
+		return cmp.Or(cmp.Compare(a.After, b.After), cmp.Compare(b.Before, a.Before))
+	})
+	var best Watermarks
+	for _, w := range all {
+		if len(best) == 0 || w.Before > best[len(best)-1].Before {
+			best = append(best, w)
+		}
+	}
+	start := sort.Search(len(best), func(i int) bool { return best[i].After >= from })
+	end := sort.Search(len(best), func(i int) bool { return best[i].Before >= to })
+	return best[max(min(start-1, end), 0):min(max(end+1, start), len(best))]
+}
+
+// extremes returns the watermarks that need no exchange: nothing is before the first event, or after the last that is awaited.
+func (p *Prover) extremes() Watermarks {
+	first, last := Watermark{Never, Always}, Watermark{Never, Always}
+	for _, h := range p.hosts {
+		first.Before, last.After = min(first.Before, h.stampedBefore(Always)), max(last.After, h.stampedAfter(Never))
+	}
+	if last.After == Never {
+		return Watermarks{first}
+	}
+	return Watermarks{first, last}
+}
+
+// Outwaited returns the latest cut whose watermark is no longer awaited, because of LongestClosure.
+func (p *Prover) Outwaited() int64 {
+	promised := int64(Never)
+	for _, h := range p.hosts {
+		if !h.Ended {
+			promised = min(promised, h.Promised)
+		}
+	}
+	return promised - LongestClosure
+}
+
+// Closed returns the latest stamp that some watermark reaches.
+func (p *Prover) Closed() int64 {
+	closed := slices.MaxFunc(p.extremes(), func(a, b Watermark) int { return cmp.Compare(a.Before, b.Before) }).Before
+	if closed == Never {
+		return closed
+	}
+	for _, pivots := range p.pivots() {
+		i := sort.Search(len(pivots), func(i int) bool { w, _ := p.around(pivots[i]); return w.After == Never })
+		if i > 0 {
+			w, _ := p.around(pivots[i-1])
+			closed = max(closed, w.Before)
+		}
+	}
+	return closed
+}
+
+// Awaited returns the hosts for want of whose summaries no watermark reaches a time. If some pivot is known to
+// follow that time, they are those whose logs stop before the pivot. If not, they are those that have made no exchange since.
+func (p *Prover) Awaited(t int64) []string {
+	var unlogged, silent []string
+	hostsAround := func(at pivot, lacking func(Watermark) bool) (names []string) {
+		_, each := p.around(at)
+		for i, w := range each {
+			if lacking(w) {
+				names = append(names, p.hosts[i].Name)
+			}
+		}
+		return names
+	}
+	keepFewer := func(kept *[]string, names []string) {
+		if *kept == nil || len(names) < len(*kept) {
+			*kept = names
+		}
+	}
+	for _, pivots := range p.pivots() {
+		i := sort.Search(len(pivots), func(i int) bool { w, _ := p.around(pivots[i]); return w.Before >= t })
+		if i < len(pivots) {
+			keepFewer(&unlogged, hostsAround(pivots[i], func(w Watermark) bool { return w.After == Never }))
+		} else if i > 0 {
+			keepFewer(&silent, hostsAround(pivots[i-1], func(w Watermark) bool { return w.Before < t }))
+		}
+	}
+	if unlogged != nil {
+		return slices.Compact(unlogged)
+	}
+	// A host that has ended makes no more exchanges, so the others' later ones must do.
+	var running []string
+	for _, h := range p.hosts {
+		if !h.Ended {
+			running = append(running, h.Name)
+		}
+	}
+	if silent = slices.DeleteFunc(silent, func(name string) bool { return !slices.Contains(running, name) }); len(silent) > 0 {
+		return slices.Compact(silent)
+	}
+	return running
+}
+
+// around returns the watermark of a pivot for all hosts, and for each.
+func (p *Prover) around(at pivot) (Watermark, []Watermark) {
+	past, future := p.graph.reach(at, false), p.graph.reach(at, true)
+	all, each := Watermark{Never, Always}, make([]Watermark, len(p.hosts))
+	for i, h := range p.hosts {
+		last, first := int64(Always), int64(Never)
+		if v, known := p.graph.vertex[h.ID]; known {
+			last, first = past[v], future[v]
+		}
+		each[i] = Watermark{h.stampedBefore(last), h.stampedAfter(first)}
+		if h.Absent || h.Ended && at.at >= p.graph.lastHeard[h.ID] {
+			each[i].Before = max(each[i].Before, at.at-LongestTail)
+		}
+		all = Watermark{min(all.Before, each[i].Before), max(all.After, each[i].After)}
+	}
+	return all, each
+}

@@ -1,0 +1,86 @@
+package format
+
+import (
+	"fmt"
+	"net/netip"
+)
+
+// An Endpoint is an IP address with or without a port, or a range of addresses.
+type Endpoint struct {
+	Prefix netip.Prefix
+	Port   uint16 // 0 for any; only a single address has one
+}
+
+// ParseEndpoint reads IP, IP:PORT or a CIDR range.
+func ParseEndpoint(text string) (Endpoint, error) {
+	if prefix, err := netip.ParsePrefix(text); err == nil {
+		return Endpoint{Prefix: prefix.Masked()}, nil
+	}
+	address, err := netip.ParseAddrPort(text)
+	if ip, ipErr := netip.ParseAddr(text); ipErr == nil {
+		address = netip.AddrPortFrom(ip, 0)
+	} else if err != nil || address.Port() == 0 {
+		return Endpoint{}, fmt.Errorf("%.80q is not an IP address, an IP address and port, or a CIDR range", text)
+	}
+	return EndpointAt(address), nil
+}
+
+// EndpointAt returns the endpoint of one address and port.
+func EndpointAt(address netip.AddrPort) Endpoint {
+	ip := address.Addr().Unmap()
+	return Endpoint{Prefix: netip.PrefixFrom(ip, ip.BitLen()), Port: address.Port()}
+}
+
+func (e Endpoint) String() string {
+	switch {
+	case !e.Prefix.IsSingleIP():
+		return e.Prefix.String()
+	case e.Port == 0:
+		return e.Prefix.Addr().String()
+	}
+	return netip.AddrPortFrom(e.Prefix.Addr(), e.Port).String()
+}
+
+// MarshalText writes e as String does.
+func (e Endpoint) MarshalText() ([]byte, error) { return []byte(e.String()), nil }
+
+// UnmarshalText is ParseEndpoint.
+func (e *Endpoint) UnmarshalText(text []byte) (err error) {
+	*e, err = ParseEndpoint(string(text))
+	return err
+}
+
+// Covers reports whether e includes all of another endpoint.
+func (e Endpoint) Covers(other Endpoint) bool {
+	return e.Prefix.Bits() <= other.Prefix.Bits() && e.Prefix.Overlaps(other.Prefix) && (e.Port == 0 || e.Port == other.Port)
+}
+
+// A PeerName is an operator's statement that the peers at an endpoint are not meant to be recorded.
+// It applies to earlier time too.
+type PeerName struct {
+	Name    string   `json:"name"`
+	Address Endpoint `json:"address"`
+	Added   int64    `json:"added"`
+	Until   int64    `json:"until,omitempty"` // if not 0, it was withdrawn, and applies only through this time
+}
+
+// PeerNames is a list of such statements.
+type PeerNames []PeerName
+
+// Lookup returns the name that a peer had at a time, or "". The narrowest statement counts, and of equal ones the latest.
+func (names PeerNames) Lookup(peer Endpoint, at int64) string {
+	var best *PeerName
+	for i := range names {
+		n := &names[i]
+		if !n.Address.Covers(peer) || n.Until != 0 && n.Until < at {
+			continue
+		}
+		if best == nil || best.Address.Covers(n.Address) && (best.Address != n.Address || best.Added < n.Added) {
+			best = n
+		}
+	}
+	if best == nil {
+		return ""
+	}
+	return best.Name
+}

@@ -1,0 +1,311 @@
+// Package agent is the node that runs on every host. It tells the host's services the fleet's
+// time, and carries what they record to the cluster's recorders.
+//
+//	rings and images -> collector -> sink -> spool -> three lanes -> a quorum of recorders
+//
+// Each arrow may stall without harm to the one before, until the spool and then the rings are
+// full; then services make holes, and carry on. Nothing is freed until the next step has it
+// safe, so the agent may be killed at any instant.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/fleettime"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/host/collect"
+	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/host/spool"
+	"reprise.dev/reprise/internal/metrics"
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/board"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/pack"
+)
+
+// farewell is how long an agent that is told to stop goes on shipping. What is left then stays
+// in the spool for the next one.
+const farewell = 10 * time.Second
+
+// Options describe one agent.
+type Options struct {
+	Config        *config.Config
+	Host, Cluster string
+	Dir           string // for the spool
+	HostDir       string
+	ServiceUsers  []uint32 // as in a hostdir.Config
+	Log           *slog.Logger
+	Metrics       *metrics.Page
+	// Ready, if not nil, is called once the host's services can be recorded.
+	Ready func()
+
+	// Only the stand-in sets these.
+	WallSkew time.Duration
+	Links    string // the path of a links file
+
+	// Only a simulation sets these, in place of the machine's disk and its monotonic clock in µs.
+	FS        vfs.FS
+	Monotonic func() int64
+	Kernel    uint64 // identifies that clock
+}
+
+type agent struct {
+	Options
+	cluster  *client.Cluster
+	clock    *fleettime.Clock
+	board    *board.Board
+	spool    *spool.Spool
+	sink     *sink
+	troubles troubles
+
+	incarnation  uint64   // as in a summary
+	predecessors []uint64 // as in a roster.Applicant, until a join succeeds
+	streams      recentUntagged
+
+	pageClock atomic.Pointer[pageClock]
+	opened    chan struct{} // closed once there is a pageClock
+
+	inherited  int64         // the last promise of an earlier boot, until it has been compared with the fleet's time
+	distrusted int64         // that promise, if it was far ahead
+	lost       string        // a loss that the next summary to be shipped must own up to
+	doubting   time.Time     // since when a majority has lacked a chunk that was shipped
+	chunksLost chan struct{} // tells the collector that what it stored before cannot be relied on
+
+	spoolDamaged atomic.Bool // some chunk may have left the spool without being shipped
+}
+
+// Run runs an agent until ctx ends or its disk fails.
+func Run(ctx context.Context, o Options) (err error) {
+	if _, _, err := o.Config.Cluster(o.Cluster); err != nil {
+		return err
+	}
+	fleet, err := client.DialAgent(o.Config, o.Host, o.Cluster)
+	if err != nil {
+		return err
+	}
+	defer fleet.Close()
+	o.FS = cmp.Or(o.FS, vfs.Default)
+	a := &agent{Options: o, cluster: fleet.Cluster(o.Cluster), troubles: troubles{log: o.Log}, chunksLost: make(chan struct{}, 1), opened: make(chan struct{})}
+	if err := pack.MakeFolder(a.FS, o.Dir); err != nil {
+		return err
+	}
+	lock, err := a.FS.Lock(filepath.Join(o.Dir, "lock"))
+	if err != nil {
+		return fmt.Errorf("%s is in use; is another agent running there? %w", o.Dir, err)
+	}
+	defer lock.Close()
+	if a.incarnation, err = hostdir.Incarnation(o.HostDir); err != nil {
+		return err
+	}
+	if err := a.openSpool(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, a.spool.Close()) }()
+	if o.Config.Network == nil { // a simulation's machines share this one's kernel
+		release, err := hostdir.HoldIncarnation(a.incarnation)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	defer o.Metrics.Show(a.figures)()
+
+	clock := fleettime.Config{WallSkew: o.WallSkew, File: filepath.Join(o.Dir, "clock"), Monotonic: o.Monotonic}
+	if clock.Name, clock.Kernel = o.Host, o.Kernel; o.Monotonic == nil {
+		clock.Kernel = hostdir.KernelClock(o.Config.Keys)
+	}
+	for _, r := range a.cluster.Recorders {
+		clock.Sources = append(clock.Sources, r.ReadClock)
+	}
+	a.clock = fleettime.New(clock)
+	a.board = board.New(a.clock.Now)
+
+	// These outlast ctx, to see the last flush off. None of them waits for the roster.
+	defer together(ctx,
+		a.clock.Run, a.watchBoard, a.report,
+		func(ctx context.Context) { a.ship(ctx, spool.Logs, "shipping logs", a.sendLogs) },
+		func(ctx context.Context) { a.ship(ctx, spool.Pieces, "shipping checkpoints", a.sendPieces) },
+		func(ctx context.Context) { a.ship(ctx, spool.Summaries, "shipping summaries", a.sendSummaries) },
+	)()
+	if joined, ok := a.enrol(ctx); ok {
+		return a.record(ctx, joined)
+	}
+	return nil
+}
+
+// together starts tasks, which run until stop is called, even if ctx ends first.
+func together(ctx context.Context, tasks ...func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var running sync.WaitGroup
+	for _, task := range tasks {
+		running.Go(func() { task(ctx) })
+	}
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (a *agent) openSpool() error {
+	hashKey, err := a.Config.Keys.HashKey()
+	if err != nil {
+		return err
+	}
+	s, latest, err := spool.Open(a.FS, filepath.Join(a.Dir, "spool"), int64(a.Config.SpoolSize))
+	if err != nil {
+		return err
+	}
+	a.spool, a.sink = s, &sink{spool: s, cluster: a.cluster, hashKey: hashKey, seen: tally{holes: map[string]int64{}}}
+	if a.lost = a.owed(); latest == nil {
+		return nil
+	}
+	last, err := format.ParseSummary(latest.Summary)
+	if err != nil {
+		return err
+	}
+	if last.Host != a.Host || last.Cluster != a.Cluster {
+		return fmt.Errorf("%s is the data folder of host %s in cluster %s; give this agent one of its own", a.Dir, last.Host, last.Cluster)
+	}
+	// What was spooled under one key is refused under another, so the two are never mixed.
+	if a.cluster.Verify(&api.Item{Label: latest}) != nil {
+		return fmt.Errorf("%s was written with another fleet.key; put that key back, or give this agent a new data folder if the host has changed fleets", a.Dir)
+	}
+	a.sink.latest = last
+	if last.Incarnation != a.incarnation {
+		a.inherited = last.Time
+	}
+	return nil
+}
+
+// record runs the host folder until ctx ends.
+func (a *agent) record(ctx context.Context, joined int64) error {
+	dir, err := a.openHostDir()
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	a.tendPage(dir)
+	close(a.opened)
+	defer together(ctx,
+		a.stayOnRoster,
+		func(ctx context.Context) { every(ctx, config.LinksPoll, func() { a.tendPage(dir) }) },
+		func(ctx context.Context) { a.spreadListeners(ctx, dir) },
+		func(ctx context.Context) { a.spreadFaults(ctx, dir) },
+		func(ctx context.Context) { a.passOnModes(ctx, dir) },
+	)()
+
+	ready := sync.OnceFunc(func() {
+		a.Log.Info("ready", "host_dir", a.HostDir)
+		if a.Ready != nil {
+			a.Ready()
+		}
+	})
+	var untagged func(collect.Untagged, uint32, uint32)
+	if a.Config.Faults {
+		untagged = a.streams.note
+	}
+	for ; ctx.Err() == nil; joined = 0 {
+		c, err := collect.New(dir, a.sink, collect.Config{
+			Host: a.Host, Cluster: a.Cluster, Incarnation: a.incarnation,
+			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard,
+			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.ownAddresses,
+		})
+		if err != nil {
+			return err
+		}
+		ready()
+		if err := errors.Join(a.collect(ctx, c), c.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// collect runs a collector until ctx ends, or until it must be replaced by one that will store
+// its binaries and pieces afresh.
+func (a *agent) collect(ctx context.Context, c *collect.Collector) error {
+	running, replace := context.WithCancel(ctx)
+	defer replace()
+	go func() {
+		select {
+		case <-a.chunksLost:
+			replace()
+		case <-running.Done():
+		}
+	}()
+	for running.Err() == nil {
+		// A run that lasts a while without an error has put the last one behind it.
+		mended := time.AfterFunc(3*a.Config.CutEvery, func() { a.troubles.note("collecting", nil) })
+		err := c.Run(running)
+		mended.Stop()
+		if errors.Is(err, hostdir.ErrDeleted) {
+			return err
+		}
+		if errors.Is(err, pack.ErrSync) {
+			return fmt.Errorf("%w; start the agent again, on another disk if this recurs", err)
+		}
+		a.troubles.note("collecting", err)
+		client.Pause(running)
+	}
+	if ctx.Err() == nil {
+		return nil
+	}
+
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewell)
+	defer cancel()
+	_, err := c.Drain(ctx)
+	if err == nil {
+		err = c.Farewell(ctx)
+	}
+	if err := errors.Join(err, a.spool.AwaitEmpty(ctx)); err != nil {
+		_, unshipped := a.spool.Size()
+		a.Log.Warn("stopping with work left for the next start", "unshipped_bytes", unshipped, "error", err)
+	}
+	return nil
+}
+
+func (a *agent) openHostDir() (*hostdir.Dir, error) {
+	secret, err := a.Config.Keys.Secret()
+	if err != nil {
+		return nil, err
+	}
+	_, place, err := a.Config.Cluster(a.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	var clusters []string
+	for _, c := range a.Config.Clusters {
+		clusters = append(clusters, c.Name)
+	}
+	return hostdir.Open(a.HostDir, hostdir.Config{
+		Name: a.Host, Secret: secret, Cluster: uint64(place), Clusters: clusters, ClockOffset: a.clock.Offset(),
+		Epoch: a.Config.CheckpointEvery, Stagger: a.Config.Stagger(), MaxAhead: fleettime.MaxAhead,
+		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config), OutgrowAfter: a.Config.OutgrowAfter,
+		Monotonic: a.Monotonic, Successors: true, ServiceUsers: a.ServiceUsers,
+		Allocates: a.Monotonic == nil, // a simulation has no services, and cannot wait on a real socket
+		FirstPort: uint64(a.Config.CompanionPorts.First), LastPort: uint64(a.Config.CompanionPorts.Last),
+	})
+}
+
+// every calls f at intervals until ctx ends.
+func every(ctx context.Context, interval time.Duration, f func()) {
+	for tick := time.Tick(interval); ; {
+		select {
+		case <-tick:
+			f()
+		case <-ctx.Done():
+			return
+		}
+	}
+}

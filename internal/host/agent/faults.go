@@ -1,0 +1,128 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/fault"
+	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/faultmatch"
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/board"
+)
+
+// A planner copies the fleet's faults to the host's page.
+type planner struct {
+	*agent
+	dir      *hostdir.Dir
+	aimed    map[uint64]int
+	senders  map[uint64]int
+	receipt  []byte
+	repeatAt time.Time // when a receipt that has Streams is posted again
+	untagged []uint64
+	// confirmAt is when other machines will know the listeners that were new as a fault that names senders began.
+	confirmAt time.Time
+}
+
+// spreadFaults keeps the host's plan up to date until ctx ends. Receipts go out by themselves,
+// so that a recorder which hangs cannot hold up the clearing of a fault.
+func (a *agent) spreadFaults(ctx context.Context, dir *hostdir.Dir) {
+	const lifetime = time.Minute // of a receipt
+	p := &planner{agent: a, dir: dir, receipt: []byte("{}")}
+	for tick := time.Tick(time.Second); ctx.Err() == nil; {
+		changed := a.board.Changed()
+		streams := a.streams.list(a.Cluster)
+		if receipt := p.turn(streams); !bytes.Equal(receipt, p.receipt) || len(streams) > 0 && time.Now().After(p.repeatAt) {
+			p.receipt, p.repeatAt = receipt, time.Now().Add(lifetime/3)
+			now := a.clock.Now()
+			notice := &api.Notice{Key: board.Receipts + a.Host, Value: receipt, Posted: now, Expires: now + lifetime.Microseconds()}
+			time.AfterFunc(time.Until(p.confirmAt), func() { _ = a.cluster.Post(ctx, notice) }) // failing that, the command says that it did not reach us
+		}
+		select {
+		case <-changed:
+		case <-tick:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// turn brings the plan up to date, and returns the receipt for it.
+func (p *planner) turn(streams []fault.Stream) []byte {
+	bulletin := fault.Gather(p.board.Read(board.Faults))
+	now := p.dir.Now()
+	rules := bulletin.Plan(p.dir.Plan(), now)
+	receipt := fault.Receipt{Cleared: bulletin.Cleared, Aimed: map[uint64]int{}, Senders: map[uint64]int{}, NoRoom: bulletin.Unplanned(rules, now), Streams: streams}
+	if !p.Config.Faults {
+		rules, receipt.Disabled = nil, len(rules) > 0
+	}
+	// Processes are counted first, since a fault may be the end of them.
+	var parties []party
+	namesSender := false // a new order does
+	for _, o := range bulletin.Orders {
+		n, counted := p.aimed[o.ID]
+		senders, untagged := p.senders[o.ID], slices.Contains(p.untagged, o.ID)
+		if rule := o.Rule(o.ID, o.Applied); !counted {
+			namesSender = namesSender || faultmatch.NamesSender(&rule)
+			if parties == nil {
+				parties = p.parties()
+			}
+			for i := range parties {
+				if faultmatch.Aims(&rule, &parties[i].Party) {
+					n++
+				}
+				if faultmatch.Sends(&rule, &parties[i].Party) {
+					senders++
+				}
+				untagged = untagged || parties[i].unlisted && faultmatch.NeedsTags(&rule, &parties[i].Party)
+			}
+		}
+		receipt.Aimed[o.ID], receipt.Senders[o.ID] = n, senders
+		if untagged {
+			receipt.Untagged = append(receipt.Untagged, o.ID)
+		}
+	}
+	p.aimed, p.senders, p.untagged = receipt.Aimed, receipt.Senders, receipt.Untagged
+	p.troubles.note("injecting faults", p.dir.SetPlan(rules))
+	if namesSender {
+		p.awaitNewListeners()
+	}
+	encoded, _ := json.Marshal(receipt) // it holds nothing that can fail
+	return encoded
+}
+
+// awaitNewListeners puts off the receipts until other machines have heard of every listener here. Before that,
+// their raw streams to it would have no tags.
+func (p *planner) awaitNewListeners() {
+	for _, party := range p.parties() {
+		age := time.Duration(p.dir.Now()-party.listened) * time.Microsecond
+		if left := timeToSpread(p.Config) - max(age, 0); party.listened != 0 && left > time.Until(p.confirmAt) {
+			p.confirmAt = time.Now().Add(left)
+		}
+	}
+}
+
+// A party is a living process, as faults know it.
+type party struct {
+	faultmatch.Party
+	unlisted bool  // it has a listener that gets no tags
+	listened int64 // as in abi.Ring
+}
+
+// parties lists the host's living processes. One that cannot be read is the collector's to report.
+func (p *planner) parties() (parties []party) {
+	ids, _, _ := p.dir.List()
+	for _, id := range ids {
+		if ring, err := p.dir.OpenRing(id); err == nil {
+			if ring.Alive() {
+				names := faultmatch.Party{Name: abi.NameOf(ring.Name), Service: abi.NameOf(ring.Service), Cluster: abi.NameOf(p.Cluster)}
+				parties = append(parties, party{names, ring.Unlisted(), ring.Listened()})
+			}
+			_ = ring.Close()
+		}
+	}
+	return parties
+}

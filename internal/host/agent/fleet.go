@@ -1,0 +1,118 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/board"
+)
+
+const reportEvery = 2 * time.Second
+
+// fenced lists the fenced hosts of every cluster.
+func (a *agent) fenced() (hosts []string) {
+	for _, names := range a.board.Read(board.Fenced) {
+		hosts = append(hosts, strings.Split(string(names), "\n")...)
+	}
+	slices.Sort(hosts)
+	return hosts
+}
+
+func (a *agent) watchBoard(ctx context.Context) {
+	var watchers sync.WaitGroup
+	for _, r := range a.cluster.Recorders {
+		watchers.Go(func() { r.WatchBoard(ctx, a.board.Post) })
+	}
+	watchers.Wait()
+}
+
+// tendPage brings up to date all that the host's services are told. Whatever else the fleet has
+// to tell them comes the same way: as a notice on the board, copied to the page here.
+func (a *agent) tendPage(dir *hostdir.Dir) {
+	dir.SetClockOffset(a.clock.Offset())
+	a.pageClock.Store(&pageClock{now: dir.Now(), setBack: dir.SetBack()})
+	dir.SetWallSkew(a.WallSkew)
+	var fenced []uint64
+	for _, host := range a.fenced() {
+		fenced = append(fenced, hostdir.HostID(host))
+	}
+	dir.SetFenced(fenced)
+
+	if a.Links != "" {
+		links, err := config.ReadLinks(a.Links)
+		if a.troubles.note("reading the links", err); err == nil {
+			for cluster, link := range links.Into(a.Config, a.Cluster, time.Now()) {
+				dir.SetLink(cluster, link)
+			}
+		}
+	}
+}
+
+// report tells the recorders how the agent is doing, for 'reprise status' to show.
+func (a *agent) report(ctx context.Context) {
+	every(ctx, reportEvery, func() {
+		a.troubles.note("taking checkpoints", putOff(a.sink.last()))
+		health := &api.AgentHealth{Host: a.Host, Time: a.clock.Now(), Problem: a.troubles.String()}
+		health.SpoolBytes, health.UnshippedBytes = a.spool.Size()
+		_ = a.cluster.Report(ctx, health) // shipping complains of recorders that cannot be reached
+	})
+}
+
+// putOff tells of the processes whose checkpoints are overdue in a summary, if there is one.
+func putOff(s *format.Summary) error {
+	if s == nil {
+		return nil
+	}
+	late := slices.DeleteFunc(slices.Clone(s.Reports), func(r format.Report) bool { return r.Vitals.Delayed == 0 || r.Exited })
+	if len(late) == 0 {
+		return nil
+	}
+	return fmt.Errorf("put off by %d of its processes, whose inputs are being kept; by %s because %v", len(late), late[0].Name, late[0].Vitals.Delayed)
+}
+
+// troubles is what is going wrong at present. Each is logged as it begins and as it ends, and
+// not at every try between.
+type troubles struct {
+	log *slog.Logger
+	mu  sync.Mutex
+	now map[string]error
+}
+
+// note records how the latest try at some work went.
+func (t *troubles) note(work string, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch failing := t.now[work] != nil; {
+	case err == nil && failing:
+		t.log.Info("working again", "work", work)
+		delete(t.now, work)
+	case err != nil:
+		if !failing {
+			t.log.Warn("failing, and still trying", "work", work, "error", err)
+		}
+		if t.now == nil {
+			t.now = map[string]error{}
+		}
+		t.now[work] = err
+	}
+}
+
+func (t *troubles) String() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var lines []string
+	for _, work := range slices.Sorted(maps.Keys(t.now)) {
+		lines = append(lines, fmt.Sprintf("%s: %v", work, t.now[work]))
+	}
+	return strings.Join(lines, "; ")
+}

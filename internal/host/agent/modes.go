@@ -1,0 +1,78 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"time"
+
+	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/mode"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/board"
+)
+
+// passOnModes gives each process the mode that an operator has ordered for it, until ctx ends. A process that no order
+// names is left as it is, so an agent that starts while cut off turns nothing back on.
+func (a *agent) passOnModes(ctx context.Context, dir *hostdir.Dir) {
+	const newcomers, lifetime = 250 * time.Millisecond, time.Minute // between looks for new processes; of a receipt
+	posted := []byte("{}")
+	for ctx.Err() == nil {
+		changed := a.board.Changed()
+		var again <-chan time.Time
+		if orders := mode.Gather(a.board.Read(board.Modes)); len(orders) > 0 {
+			receipt, err := a.applyModes(dir, orders)
+			a.troubles.note("passing on modes", err)
+			encoded, _ := json.Marshal(receipt) // it holds nothing that can fail
+			if err == nil && !bytes.Equal(encoded, posted) {
+				now := a.clock.Now()
+				notice := &api.Notice{Key: board.ModeReceipts + a.Host, Value: encoded, Posted: now, Expires: now + lifetime.Microseconds()}
+				go func() { _ = a.cluster.Post(ctx, notice) }() // failing that, the command says that it did not reach us
+				posted = encoded
+			}
+			if err != nil || len(orders.InForce()) > 0 {
+				again = time.After(newcomers)
+			}
+		}
+		select {
+		case <-changed:
+		case <-again:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (a *agent) applyModes(dir *hostdir.Dir, orders mode.Orders) (mode.Receipt, error) {
+	receipt := mode.Receipt{}
+	for _, o := range orders {
+		receipt[o.Key()] = mode.Effect{Given: o.Given}
+	}
+	ids, _, err := dir.List()
+	errs, changed := []error{err}, false
+	for _, id := range ids {
+		ring, err := dir.OpenRing(id)
+		if err != nil {
+			if !errors.Is(err, fs.ErrNotExist) {
+				errs = append(errs, err)
+			}
+			continue
+		}
+		if o, named := orders.For(a.Host, ring.Service, ring.Name); named && ring.Alive() {
+			effect := receipt[o.Key()]
+			effect.Processes++
+			if !ring.Obeys() {
+				effect.Old++
+			}
+			receipt[o.Key()] = effect
+			changed = ring.Order(abi.Mode(o.Mode)) || changed
+		}
+		errs = append(errs, ring.Close())
+	}
+	if changed {
+		errs = append(errs, dir.WakeServices())
+	}
+	return receipt, errors.Join(errs...)
+}

@@ -1,0 +1,265 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/fleettime"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/host/spool"
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/pack"
+)
+
+// The causes of holes that only the agent can know of.
+const (
+	lostToDamage = "part of the spool of the host's agent was damaged"
+	lostChunk    = "a chunk is neither in the spool of the host's agent nor on its recorders"
+)
+
+// batchItems bounds the items that are shipped in one call.
+const batchItems = 256
+
+// lastCopyWait is how long a silent recorder is waited for, when a chunk that the others lack may
+// have been damaged in the spool, and never shipped.
+const lastCopyWait = 45 * time.Second
+
+// ship empties one lane of the spool, batch by batch, until ctx ends. It never gives up on one.
+// A call to send returns how many of the entries it has dealt with.
+func (a *agent) ship(ctx context.Context, lane spool.Lane, what string, send func(context.Context, []*spool.Entry) (int, error)) {
+	for {
+		batch, err := a.spool.Next(ctx, lane, batchItems)
+		sent := 0
+		if err == nil {
+			sent, err = send(ctx, batch)
+		}
+		if err == nil {
+			err = a.spool.Shipped(batch[:sent])
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if a.troubles.note(what, err); err != nil {
+			client.Pause(ctx)
+		}
+	}
+}
+
+// sendLogs stores chunks on a quorum. One that is damaged is passed over: the summary that names
+// it finds that out for itself.
+func (a *agent) sendLogs(ctx context.Context, batch []*spool.Entry) (int, error) {
+	var items []*api.Item
+	for _, e := range batch {
+		it, err := a.spool.Read(e)
+		if errors.Is(err, pack.ErrDamaged) {
+			a.Log.Error("a chunk in the spool is damaged", "error", err)
+			a.spoolDamaged.Store(true)
+			continue
+		} else if err != nil {
+			return 0, err
+		}
+		items = append(items, it)
+	}
+	items, err := a.withoutOldChunks(ctx, items)
+	if err != nil {
+		return 0, err
+	}
+	if len(items) == 0 {
+		return len(batch), nil
+	}
+	return len(batch), a.cluster.PutWrapped(ctx, items...)
+}
+
+// withoutOldChunks leaves out the chunks that 0.1 spooled, whose names recorders cannot check and so
+// refuse. A spool keeps some that were shipped already. It fails if one was not, and nothing is deleted.
+func (a *agent) withoutOldChunks(ctx context.Context, items []*api.Item) (rest []*api.Item, _ error) {
+	var old []api.ID
+	for _, it := range items {
+		if id := api.ID(it.Label.Id); id == api.ChunkID(it.Label.BodyHash) {
+			rest = append(rest, it)
+		} else {
+			old = append(old, id)
+		}
+	}
+	copies, err := a.cluster.Copies(ctx, old)
+	if err == nil && slices.Contains(copies, 0) {
+		err = fmt.Errorf("%s holds chunks that 0.1 did not ship, and that only recorders of 0.1 take: ship them with 0.1, or give the agent a new data folder, which makes that time a hole", a.Dir)
+	}
+	return rest, err
+}
+
+// sendPieces asks before it sends, since other hosts run the same binaries.
+func (a *agent) sendPieces(ctx context.Context, batch []*spool.Entry) (int, error) {
+	ids := make([]api.ID, len(batch))
+	for i, e := range batch {
+		ids[i] = e.ID
+	}
+	copies, err := a.cluster.Copies(ctx, ids)
+	if err != nil {
+		return 0, err
+	}
+	var needed []*spool.Entry
+	for i, e := range batch {
+		if copies[i] < a.cluster.Quorum() {
+			needed = append(needed, e)
+		}
+	}
+	_, err = a.sendLogs(ctx, needed)
+	return len(batch), err
+}
+
+// sendSummaries stores summaries in order, each only once every chunk that it names is seen on a
+// quorum. So a host's latest summary on a quorum vouches for all that the host said before it.
+func (a *agent) sendSummaries(ctx context.Context, batch []*spool.Entry) (int, error) {
+	distrusted, err := a.checkClock(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var summaries []*format.Summary // nil for one that cannot be read
+	var named []api.ID
+	for i, e := range batch {
+		s, err := a.readSummary(e)
+		if err != nil {
+			return 0, err
+		}
+		if e.AfterDamage {
+			a.spoolDamaged.Store(true)
+		}
+		var ids []api.ID
+		if s != nil {
+			ids = client.IDs(s.Chunks())
+		}
+		if i > 0 && a.spool.Waiting(ids) {
+			break
+		}
+		if err := a.spool.AwaitShipped(ctx, ids); err != nil {
+			return 0, err
+		}
+		summaries, named = append(summaries, s), append(named, ids...)
+	}
+	missing, err := a.missing(ctx, named)
+	if err != nil {
+		return 0, err
+	}
+
+	var items []client.Item
+	lost := a.lost
+	for i, s := range summaries {
+		if s == nil || batch[i].AfterDamage {
+			lost = lostToDamage
+		}
+		if s != nil && s.Since <= distrusted {
+			lost = format.ClockAhead
+		}
+		if s != nil && missing[s.Log] {
+			lost = lostChunk
+		} else if s != nil && s.Time > distrusted {
+			s.Lost, lost = cmp.Or(s.Lost, lost), ""
+			s.Inherited = s.Incarnation != a.incarnation
+			items = append(items, summaryItem(without(s, missing)))
+		}
+	}
+	if err := a.cluster.Put(ctx, items...); err != nil {
+		return 0, err
+	}
+	if a.owe(lost); len(missing) > 0 {
+		a.Log.Error("chunks are lost, and were reported so", "chunks", len(missing))
+		select {
+		case a.chunksLost <- struct{}{}:
+		default:
+		}
+	}
+	return len(summaries), nil
+}
+
+// A pageClock is a reading of the clock that the host's services go by.
+type pageClock struct{ now, setBack int64 }
+
+// checkClock fails while the host's clock is far ahead, and then returns the last promise that was
+// made before it was set back, or 0. A clock that runs fast while the host is cut off fills the spool
+// with stamps that are out of order, and nothing says when that began.
+func (a *agent) checkClock(ctx context.Context) (distrusted int64, err error) {
+	select {
+	case <-a.opened:
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	page := a.pageClock.Load()
+	if least := page.now - hostdir.FarStep - fleettime.MaxAhead.Microseconds(); least > a.clock.Heard() {
+		if now, err := a.cluster.Now(ctx); err != nil || least > now {
+			return 0, cmp.Or(err, errors.New("the host's clock is far ahead; it is set back once a majority of the recorders say so"))
+		}
+	}
+	// After a restart of the machine, the spool is all that is left of a clock that was far ahead.
+	if heard := a.clock.Heard(); a.inherited != 0 {
+		if heard == 0 {
+			return 0, errors.New("no recorder has told the time yet")
+		}
+		if a.inherited-hostdir.FarStep > max(heard, page.now) {
+			a.distrusted = a.inherited
+		}
+		a.inherited = 0
+	}
+	return max(page.setBack, a.distrusted), nil
+}
+
+// readSummary returns nil for a summary that is damaged.
+func (a *agent) readSummary(e *spool.Entry) (*format.Summary, error) {
+	it, err := a.spool.Read(e)
+	if errors.Is(err, pack.ErrDamaged) {
+		a.Log.Error("a summary in the spool is damaged", "error", err)
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return format.ParseSummary(it.Label.Summary)
+}
+
+// missing returns those of some chunks, all gone from the spool, that no recorder has. It fails
+// while any is short of a quorum and may yet reach one, as the recorders repair themselves.
+//
+// A majority's word is not enough to give a chunk up: one of them may have been emptied, and the
+// other copy be on the recorder that is silent. So that one is waited for, until it answers, if only
+// from an empty disk. The wait has a limit only if the spool was damaged, which explains the loss.
+func (a *agent) missing(ctx context.Context, ids []api.ID) (map[format.Hash]bool, error) {
+	short := func(copies int) bool { return copies < a.cluster.Quorum() }
+	if copies, err := a.cluster.Copies(ctx, ids); err != nil || !slices.ContainsFunc(copies, short) {
+		if err == nil {
+			a.doubting = time.Time{}
+		}
+		return nil, err
+	}
+	copies, answered, err := a.cluster.Census(ctx, ids)
+	if a.doubting.IsZero() || answered < a.cluster.Quorum() {
+		a.doubting = time.Now()
+	}
+	sure := answered == len(a.cluster.Recorders) || a.spoolDamaged.Load() && time.Since(a.doubting) > lastCopyWait
+	missing := map[format.Hash]bool{}
+	for i, n := range copies {
+		if n == 0 && sure {
+			missing[ids[i]] = true
+		} else if short(n) {
+			return nil, fmt.Errorf("chunk %x is on %d of the %d recorders that answer; start the others, on empty folders if need be", ids[i], n, answered)
+		}
+	}
+	a.doubting = time.Time{}
+	return missing, err
+}
+
+// without marks as lost the images of s that need a missing chunk, and returns s.
+func without(s *format.Summary, missing map[format.Hash]bool) *format.Summary {
+	for _, r := range s.Reports {
+		for i, image := range r.Images {
+			if slices.ContainsFunc(slices.Concat(image.Pieces, image.Binary), func(h format.Hash) bool { return missing[h] }) {
+				r.Images[i] = format.Image{Seq: image.Seq, Lost: lostChunk}
+			}
+		}
+	}
+	return s
+}

@@ -1,0 +1,47 @@
+package collect
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+)
+
+// farewellTries bounds the flushes that Farewell makes while it waits for a promise to pass the last exit.
+const farewellTries = 5
+
+// Farewell commits a summary that lets the host leave the roster, if no recorded process is running.
+// Otherwise it does nothing.
+func (c *Collector) Farewell(ctx context.Context) error {
+	for range farewellTries {
+		if !c.startLeaving() {
+			return nil
+		}
+		if err := c.Flush(ctx); err != nil || c.hasLeft() {
+			return err
+		}
+		time.Sleep(glance)
+	}
+	return nil
+}
+
+// startLeaving reports whether every process is done, and if so has later flushes say farewell.
+func (c *Collector) startLeaving() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.leaving = len(c.rings) == 0
+	return c.leaving
+}
+
+func (c *Collector) hasLeft() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.left
+}
+
+// mayLeave reports whether s accounts for all that the host's processes ever did.
+func (f *flush) mayLeave(s *format.Summary) bool {
+	unsettled := func(r format.Report) bool { return !r.Exited || r.Latest > s.Time }
+	return f.leaving && len(f.rings) == 0 && s.Time == f.time && s.Lost == "" && s.Unrecorded == "" && !slices.ContainsFunc(s.Reports, unsettled)
+}

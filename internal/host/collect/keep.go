@@ -1,0 +1,91 @@
+package collect
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/host/hostdir"
+)
+
+// A keeper stores images, each as what it adds to those that it has stored before. All that it
+// knows is in memory: the next collector's begins afresh, and relies on nothing that this one stored.
+type keeper struct {
+	dir      *hostdir.Dir
+	put      format.Put
+	programs map[string]*program // by the name of the binary
+	lineages map[format.ProcessID]*format.Lineage
+}
+
+// A program is what is stored once for all the processes of one binary.
+type program struct {
+	binary []format.Hash
+	root   format.Base
+	user   uint32    // whose copy was stored; another user's could be anything
+	seen   time.Time // when a process last ran it
+}
+
+// programLinger is how long a binary that nothing runs is remembered, in case it is started again.
+// Recorders delete what no summary has named for long enough, so it must not be for ever.
+const programLinger = time.Minute
+
+func newKeeper(dir *hostdir.Dir, put format.Put) *keeper {
+	return &keeper{dir: dir, put: put, programs: map[string]*program{}, lineages: map[format.ProcessID]*format.Lineage{}}
+}
+
+func (k *keeper) store(j job) (format.Image, error) {
+	openImage := func() (io.ReadCloser, error) { return k.dir.OpenImage(j.Checkpoint) }
+	user, _, err := k.dir.Users(j.Process)
+	if err != nil {
+		return format.Image{}, err
+	}
+	p := k.programs[j.binary]
+	if p == nil || p.user != user {
+		// An image is whole only once its binary has been copied, so it is opened first.
+		root, err := cut(openImage, format.CutRoot, k.put)
+		if err != nil {
+			return format.Image{}, err
+		}
+		binary, err := cut(func() (io.ReadCloser, error) { return k.dir.OpenBinary(j.Process, j.binary) }, format.CutBinary, k.put)
+		if err != nil {
+			return format.Image{}, err
+		}
+		if len(binary) == 0 {
+			return format.Image{}, errors.New("its binary is empty")
+		}
+		p = &program{binary: binary, root: root, user: user, seen: time.Now()}
+		k.programs[j.binary] = p
+	}
+	if k.lineages[j.Process] == nil {
+		k.lineages[j.Process] = &format.Lineage{Root: p.root}
+	}
+	pieces, err := cut(openImage, k.lineages[j.Process].Cut, k.put)
+	return format.Image{Seq: j.Seq, Pieces: pieces, Binary: p.binary}, err
+}
+
+// cut has a file cut into chunks and stored.
+func cut[T any](open func() (io.ReadCloser, error), cutter func(io.Reader, format.Put) (T, error), put format.Put) (stored T, err error) {
+	f, err := open()
+	if err != nil {
+		return stored, err
+	}
+	defer f.Close()
+	return cutter(f, put)
+}
+
+// keepOnly forgets all but some processes, which are given with their binaries.
+func (k *keeper) keepOnly(processes map[format.ProcessID]string) {
+	maps.DeleteFunc(k.lineages, func(id format.ProcessID, _ *format.Lineage) bool {
+		_, kept := processes[id]
+		return !kept
+	})
+	now := time.Now()
+	for _, binary := range processes {
+		if p := k.programs[binary]; p != nil {
+			p.seen = now
+		}
+	}
+	maps.DeleteFunc(k.programs, func(_ string, p *program) bool { return now.Sub(p.seen) > programLinger })
+}

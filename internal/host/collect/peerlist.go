@@ -1,0 +1,192 @@
+package collect
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"net/netip"
+	"slices"
+
+	"reprise.dev/reprise/internal/format"
+)
+
+// This file turns the traffic that peers.go has followed into a summary's lists, and saves what the next collector needs.
+
+func keyOf(remote netip.AddrPort) peerKey {
+	ip := remote.Addr()
+	return peerKey{prefix: netip.PrefixFrom(ip, ip.BitLen()), port: remote.Port(), public: format.IsPublic(ip)}
+}
+
+func (f *flush) notePeer(key peerKey, p format.Peer) {
+	if f.traffic.peers == nil {
+		f.traffic.peers = map[peerKey]format.Peer{}
+	}
+	mergePeer(f.traffic.peers, key, p)
+}
+
+func mergePeer(peers map[peerKey]format.Peer, key peerKey, p format.Peer) {
+	if old, known := peers[key]; known {
+		p = format.Peer{From: min(p.From, old.From), To: max(p.To, old.To), Answered: p.Answered || old.Answered, Outside: p.Outside || old.Outside}
+	}
+	peers[key] = p
+}
+
+// notePort is told of untagged bytes on the connection with a client's port.
+func (f *flush) notePort(key peerKey, port uint16, read bool) {
+	if key.public {
+		return
+	}
+	t := &f.traffic
+	if t.ports == nil {
+		t.ports = map[peerKey]map[uint16]bool{}
+	}
+	if t.ports[key] == nil {
+		t.ports[key] = map[uint16]bool{}
+	}
+	ports := t.ports[key]
+	if _, listed := ports[port]; !listed && t.portCount >= mostConnections {
+		port = 0
+	} else if !listed {
+		t.portCount++
+	}
+	ports[port] = ports[port] || read
+}
+
+// shorten merges the public or the private peers into ever wider ranges, until few enough are left. No address is dropped.
+func shorten(peers map[peerKey]format.Peer, public bool, most int) map[peerKey]format.Peer {
+	for kept := 4; kept >= 0 && countPeers(peers, public) > most; kept-- { // quarters of an address
+		wider := map[peerKey]format.Peer{}
+		for key, p := range peers {
+			if ip := key.prefix.Addr(); key.public == public {
+				bits := min(key.prefix.Bits(), max(kept*ip.BitLen()/4, 8))
+				key = peerKey{prefix: netip.PrefixFrom(ip, bits).Masked(), public: public}
+			}
+			mergePeer(wider, key, p)
+		}
+		peers = wider
+	}
+	return peers
+}
+
+func countPeers(peers map[peerKey]format.Peer, public bool) (n int) {
+	for key := range peers {
+		if key.public == public {
+			n++
+		}
+	}
+	return n
+}
+
+func sortedKeys(peers map[peerKey]format.Peer) []peerKey {
+	return slices.SortedFunc(maps.Keys(peers), func(a, b peerKey) int { return cmp.Or(a.prefix.Compare(b.prefix), cmp.Compare(a.port, b.port)) })
+}
+
+// listPeers returns a summary's Peers.
+func (f *flush) listPeers() (list []format.Peer) {
+	merged := countPeers(f.traffic.peers, false) > mostPrivatePeers
+	peers := shorten(shorten(f.traffic.peers, true, mostPeers), false, mostPrivatePeers)
+	for _, key := range sortedKeys(peers) {
+		p := peers[key]
+		p.Address, p.Port, p.Public = format.Endpoint{Prefix: key.prefix}.String(), uint64(key.port), key.public
+		if ports := f.traffic.ports[key]; !merged {
+			for _, port := range slices.Sorted(maps.Keys(ports)) {
+				p.Connections = append(p.Connections, format.Connection{ClientPort: port, Read: ports[port]})
+			}
+		}
+		list = append(list, p)
+	}
+	return list
+}
+
+// noteAddress is told of the local address of one of a process's sockets.
+func (m *mark) noteAddress(ip netip.Addr) {
+	if ip.IsGlobalUnicast() && !slices.Contains(m.Addresses, ip) {
+		m.Addresses = slices.Concat(m.Addresses[max(0, len(m.Addresses)+1-mostOwn):], []netip.Addr{ip})
+	}
+}
+
+// listAddresses returns a summary's Addresses.
+func (f *flush) listAddresses() (list []string) {
+	var all []netip.Addr
+	if f.config.Addresses != nil {
+		all = slices.Clone(f.config.Addresses())
+	}
+	for _, m := range f.marks {
+		all = append(all, m.Addresses...)
+	}
+	slices.SortFunc(all, netip.Addr.Compare)
+	for _, ip := range slices.Compact(all) {
+		list = append(list, ip.String())
+	}
+	return list
+}
+
+// commitTraffic must come after the sink has committed, and before the marks are saved.
+func (f *flush) commitTraffic() {
+	for id, all := range f.traffic.changed {
+		f.remote[id] = all
+		m := f.marks[id]
+		m.saveSockets(all)
+		f.marks[id] = m
+	}
+	f.traffic = traffic{}
+}
+
+// A savedSocket is the form of a socket in a mark. An IPv4 address is mapped into IPv6.
+type savedSocket struct {
+	FD                                int32
+	Local, Remote                     [16]byte
+	LocalPort, RemotePort, ClientPort uint16
+	HasLocal, HasRemote, Stream       bool
+}
+
+// saveSockets sets a mark's Sockets and Remotes.
+func (m *mark) saveSockets(all *sockets) {
+	var saved []savedSocket
+	remotes := map[peerKey]format.Peer{}
+	for fd, s := range all.byFD {
+		switch {
+		case s.tagged || s.dialling:
+		case s.remote.IsValid() && (format.IsPublic(s.remote.Addr()) || len(saved) >= mostSaved):
+			remotes[keyOf(netip.AddrPortFrom(s.remote.Addr(), 0))] = format.Peer{}
+		case len(saved) < mostSaved:
+			saved = append(saved, savedSocket{
+				FD: fd, Local: s.local.Addr().As16(), Remote: s.remote.Addr().As16(),
+				LocalPort: s.local.Port(), RemotePort: s.remote.Port(), ClientPort: s.clientPort,
+				HasLocal: s.local.IsValid(), HasRemote: s.remote.IsValid(), Stream: s.stream,
+			})
+		}
+	}
+	if !all.whole {
+		for _, prefix := range m.Remotes {
+			remotes[peerKey{prefix: prefix, public: format.IsPublic(prefix.Addr())}] = format.Peer{}
+		}
+	}
+	m.Sockets, _ = binary.Append(nil, binary.LittleEndian, saved) // they are of a fixed size
+	m.Remotes = nil
+	for _, key := range sortedKeys(shorten(shorten(remotes, true, mostRemotes), false, mostRemotes)) {
+		m.Remotes = append(m.Remotes, key.prefix)
+	}
+}
+
+// recallSockets starts from each mark's Sockets, so that peers are known before the next checkpoint.
+func (c *Collector) recallSockets() {
+	address := func(valid bool, ip [16]byte, port uint16) netip.AddrPort {
+		if !valid {
+			return netip.AddrPort{}
+		}
+		return netip.AddrPortFrom(netip.AddrFrom16(ip).Unmap(), port)
+	}
+	for id, m := range c.saved.Marks {
+		saved := make([]savedSocket, len(m.Sockets)/binary.Size(savedSocket{}))
+		_, _ = binary.Decode(m.Sockets, binary.LittleEndian, saved) // there are enough bytes
+		all := &sockets{byFD: map[int32]socket{}}
+		for _, s := range saved {
+			all.byFD[s.FD] = socket{
+				local: address(s.HasLocal, s.Local, s.LocalPort), remote: address(s.HasRemote, s.Remote, s.RemotePort),
+				clientPort: s.ClientPort, stream: s.Stream,
+			}
+		}
+		c.remote[id] = all
+	}
+}

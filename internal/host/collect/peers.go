@@ -1,0 +1,310 @@
+package collect
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"net/netip"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A summary lists the addresses with which its processes had traffic. A read or a write names only a
+// descriptor, so the collector follows each process's sockets through its log.
+
+const (
+	mostPeers        = 1024    // public ones in a summary; beyond this, addresses are merged into ranges
+	mostPrivatePeers = 1 << 14 // likewise. A range is an unknown peer unless it is named, so this is above any fleet's size.
+	mostConnections  = 1 << 15 // in a summary
+	mostRemotes      = 64      // in a mark; beyond this, addresses are merged into ranges
+	mostSaved        = 4096    // sockets in a mark
+	mostOwn          = 16      // addresses of one process
+	mostSockets      = 1 << 20
+	mostUsed         = 1 << 16 // connections that one summary compares with the claims of strays
+)
+
+// sockets is what is known of one process's sockets that have a remote end.
+type sockets struct {
+	byFD  map[int32]socket
+	whole bool // it has been followed from a checkpoint
+}
+
+type socket struct {
+	remote   netip.AddrPort // the port is 0 unless this end dialled
+	path     string         // the name of a Unix socket's other end
+	dialling bool           // a stream that has not been seen to connect
+	stream   bool           // it is known to be one
+	tagged   bool
+	untagged bool // it has had bytes without tags; see noteUntagged
+	began    opening
+
+	// These tell its connection from others; see noteConnection.
+	local      netip.AddrPort
+	clientPort uint16 // the remote port, if this end accepted
+	opened     int64  // as in a hostdir.Connection
+}
+
+// traffic is what a flush has read since its last commit.
+type traffic struct {
+	changed   map[format.ProcessID]*sockets // copies, so that a flush that fails changes nothing
+	peers     map[peerKey]format.Peer
+	ports     map[peerKey]map[uint16]bool // the client ports of untagged traffic, and whether each was read from
+	portCount int
+	paths     map[string]bool         // the named Unix sockets with which bytes were exchanged without tags
+	datagrams map[netip.AddrPort]bool // the peers that were dialled on a socket which may not be a stream
+	used      map[hostdir.Connection]bool
+	untagged  map[untaggedKey]bool
+}
+
+type peerKey struct {
+	prefix netip.Prefix
+	port   uint16
+	public bool
+}
+
+func (f *flush) socketsOf(id format.ProcessID) sockets {
+	if s := cmp.Or(f.traffic.changed[id], f.remote[id]); s != nil {
+		return *s
+	}
+	return sockets{}
+}
+
+// changeSockets returns the flush's own copy of a process's sockets.
+func (f *flush) changeSockets(id format.ProcessID) *sockets {
+	if f.traffic.changed[id] == nil {
+		old := f.socketsOf(id)
+		s := &sockets{byFD: make(map[int32]socket, len(old.byFD)), whole: old.whole}
+		maps.Copy(s.byFD, old.byFD)
+		if f.traffic.changed == nil {
+			f.traffic.changed = map[format.ProcessID]*sockets{}
+		}
+		f.traffic.changed[id] = s
+	}
+	return f.traffic.changed[id]
+}
+
+func (f *flush) setSocket(id format.ProcessID, fd int32, s socket) {
+	if all := f.changeSockets(id); len(all.byFD) < mostSockets {
+		all.byFD[fd] = s
+	}
+}
+
+// noteTraffic is told of each record of a process.
+func (f *flush) noteTraffic(m *mark, r *abi.Record) {
+	id, tagged := m.Process.ID, r.Flags&abi.Tagged != 0
+	switch {
+	case r.BeginsSegment():
+		f.noteDescriptors(id, r.Descriptors())
+		return
+	case r.Kind != abi.Read && r.Kind != abi.Write && r.Kind != abi.Syscall, r.Kind == abi.Write && tagged:
+		return
+	}
+	known := f.socketsOf(id)
+	s, open := known.byFD[r.FD]
+	switch r.Op {
+	case unix.SYS_CONNECT:
+		f.setSocket(id, r.FD, socket{dialling: r.Conn != 0 || r.Result == -int64(unix.EINPROGRESS)})
+	case unix.SYS_ACCEPT, unix.SYS_ACCEPT4:
+		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() {
+			port := remote.Port()
+			remote = netip.AddrPortFrom(remote.Addr(), 0)
+			f.setSocket(id, int32(r.Result), socket{remote: remote, tagged: tagged, stream: true, clientPort: port, opened: r.Mono / abi.TranslatedTick})
+			f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
+		}
+	case unix.SYS_GETPEERNAME: // package net asks this of every connection that it has dialled
+		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() && !s.remote.IsValid() {
+			f.setSocket(id, r.FD, socket{remote: remote, stream: s.dialling, local: s.local, opened: r.Mono / abi.TranslatedTick})
+			if s.dialling {
+				f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
+			}
+		} else if path := firstPath(r.Data); r.Result >= 0 && path != "" {
+			f.setSocket(id, r.FD, socket{path: path})
+		}
+	case unix.SYS_GETSOCKNAME: // and this of every socket
+		if local := firstAddress(r.Data); r.Result >= 0 && local.IsValid() && local != s.local {
+			s.local = local
+			m.noteAddress(local.Addr())
+			f.setSocket(id, r.FD, s)
+			if s.stream && !s.tagged {
+				f.noteConnection(id, s, s.otherEnd())
+			}
+		}
+	case unix.SYS_CLOSE:
+		if open && r.Flags&abi.Collect == 0 {
+			delete(f.changeSockets(id).byFD, r.FD)
+		}
+	case unix.SYS_SOCKET, unix.SYS_OPENAT: // the descriptor's last close may have been another call
+		if _, stale := known.byFD[int32(r.Result)]; stale {
+			delete(f.changeSockets(id).byFD, int32(r.Result))
+		}
+	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG:
+		if r.Result > 0 && s.remote.IsValid() {
+			f.notePeer(keyOf(s.remote), format.Peer{From: r.Time, To: r.Time, Outside: true})
+			f.notePort(keyOf(s.remote), s.portOfClient(), false)
+			if s.stream {
+				f.noteConnection(id, s, s.otherEnd())
+			}
+			f.noteDatagrams(s)
+		}
+		if r.Result > 0 {
+			f.noteUntagged(id, r, s)
+		}
+		f.notePath(s, r)
+	case unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG:
+		if !tagged {
+			f.noteRead(m, r, known)
+			f.notePath(s, r)
+		} else if open && !s.tagged {
+			s.tagged = true
+			f.setSocket(id, r.FD, s)
+		}
+	}
+}
+
+// noteRead notes where an untagged read came from.
+func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
+	if r.Result <= 0 {
+		return
+	}
+	s := known.byFD[r.FD]
+	remote, sender, port := s.remote, s.otherEnd(), s.portOfClient()
+	if !remote.IsValid() && (r.Op == unix.SYS_RECVFROM || r.Op == unix.SYS_RECVMSG) {
+		_, rest, _ := abi.NextPiece(r.Data)
+		sender = firstAddress(rest)
+		remote, port = netip.AddrPortFrom(sender.Addr(), 0), sender.Port()
+	}
+	f.noteConnection(m.Process.ID, s, sender)
+	if r.Peer == 0 {
+		f.noteUntagged(m.Process.ID, r, s)
+	}
+	read := format.Peer{From: r.Time, To: r.Time, Answered: true, Outside: true}
+	if remote.IsValid() {
+		read.Outside = r.Peer == 0 // or else only this read's tag is missing
+		f.notePeer(keyOf(remote), read)
+		if read.Outside {
+			f.notePort(keyOf(remote), port, true)
+		}
+		f.noteDatagrams(s)
+	} else if r.Kind == abi.Read && !known.whole { // it may be any socket that was open when the last collector stopped
+		for _, prefix := range m.Remotes {
+			f.notePeer(peerKey{prefix: prefix, public: format.IsPublic(prefix.Addr())}, read)
+		}
+	}
+}
+
+// otherEnd is the remote address with its port, whichever end dialled.
+func (s socket) otherEnd() netip.AddrPort {
+	return netip.AddrPortFrom(s.remote.Addr(), cmp.Or(s.remote.Port(), s.clientPort))
+}
+
+// portOfClient returns the port of the end that dialled, or 0 if that is not known.
+func (s socket) portOfClient() uint16 {
+	if s.remote.Port() != 0 {
+		return s.local.Port()
+	}
+	return s.clientPort
+}
+
+// noteConnection notes untagged traffic by both its ends, which a stray of any network namespace may have claimed.
+func (f *flush) noteConnection(id format.ProcessID, s socket, other netip.AddrPort) {
+	if !s.local.IsValid() || !other.IsValid() || len(f.traffic.used) >= mostUsed {
+		return
+	}
+	if f.traffic.used == nil {
+		f.traffic.used = map[hostdir.Connection]bool{}
+	}
+	f.traffic.used[hostdir.Connection{
+		Local: s.local, Remote: other, Network: f.views[id].Network, Opened: s.opened, Dialled: s.remote.Port() != 0, Stream: s.stream,
+	}] = true
+}
+
+// noteDatagrams is told of untagged bytes on a socket.
+func (f *flush) noteDatagrams(s socket) {
+	if s.stream || s.remote.Port() == 0 {
+		return
+	}
+	if f.traffic.datagrams == nil {
+		f.traffic.datagrams = map[netip.AddrPort]bool{}
+	}
+	f.traffic.datagrams[s.remote] = true
+}
+
+// notePath is told of each untagged read and write.
+func (f *flush) notePath(s socket, r *abi.Record) {
+	if s.path == "" || r.Result <= 0 || len(f.traffic.paths) >= mostPeers {
+		return
+	}
+	if f.traffic.paths == nil {
+		f.traffic.paths = map[string]bool{}
+	}
+	f.traffic.paths[s.path] = true
+}
+
+// noteDescriptors starts afresh from a checkpoint's list.
+func (f *flush) noteDescriptors(id format.ProcessID, data []byte) {
+	all := f.changeSockets(id)
+	old := all.byFD
+	*all = sockets{byFD: map[int32]socket{}, whole: true}
+	for {
+		d, own, address, rest, ok := abi.NextDescriptor(data)
+		if data = rest; !ok {
+			return
+		}
+		s := socket{remote: parseAddress(address), stream: d.Type == abi.Stream, dialling: d.Traits&abi.IsDialling != 0, tagged: d.Traits&abi.IsTagged != 0}
+		before, open := old[d.FD]
+		if before.local.IsValid() && !before.remote.IsValid() && s.remote.IsValid() { // only its own end was known
+			open = false
+		}
+		if !open {
+			s.local = parseAddress(own)
+		}
+		if d.Traits&abi.IsDialled == 0 && d.Type == abi.Stream {
+			s.clientPort = s.remote.Port()
+			s.remote = netip.AddrPortFrom(s.remote.Addr(), 0)
+		}
+		if open && d.Type != abi.File { // the list has no address for a socket that blocks
+			all.byFD[d.FD] = before
+		} else if s.dialling {
+			all.byFD[d.FD] = socket{dialling: true}
+		} else if s.remote.IsValid() || s.local.IsValid() {
+			all.byFD[d.FD] = s
+		}
+	}
+}
+
+func firstAddress(pieces []byte) netip.AddrPort {
+	address, _, _ := abi.NextPiece(pieces)
+	return parseAddress(address)
+}
+
+// firstPath spells a Unix socket's name as package net does. Any other address has none.
+func firstPath(pieces []byte) string {
+	b, _, _ := abi.NextPiece(pieces)
+	if len(b) < 4 || binary.LittleEndian.Uint16(b) != unix.AF_UNIX {
+		return ""
+	}
+	rest, _, _ := strings.Cut(string(b[3:]), "\x00")
+	switch {
+	case b[2] != 0:
+		return string(b[2:3]) + rest
+	case rest != "":
+		return "@" + rest
+	}
+	return ""
+}
+
+// parseAddress reads a socket's address as the kernel lays it out. Only an internet address is valid.
+func parseAddress(b []byte) netip.AddrPort {
+	switch {
+	case len(b) >= 8 && binary.LittleEndian.Uint16(b) == unix.AF_INET:
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(b[4:])), binary.BigEndian.Uint16(b[2:]))
+	case len(b) >= 24 && binary.LittleEndian.Uint16(b) == unix.AF_INET6:
+		return netip.AddrPortFrom(netip.AddrFrom16([16]byte(b[8:])).Unmap(), binary.BigEndian.Uint16(b[2:]))
+	}
+	return netip.AddrPort{}
+}

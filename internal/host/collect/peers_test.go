@@ -1,0 +1,119 @@
+package collect_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// pieces returns a record's Data. A nil piece is empty, and any other is an IPv4 address and a port.
+func pieces(addresses ...string) (data []byte) {
+	for _, text := range addresses {
+		var piece []byte
+		if a, err := netip.ParseAddrPort(text); err == nil {
+			piece = append(binary.BigEndian.AppendUint16([]byte{unix.AF_INET, 0}, a.Port()), a.Addr().AsSlice()...)
+		}
+		data = append(binary.LittleEndian.AppendUint32(data, uint32(len(piece))), piece...)
+	}
+	return data
+}
+
+func wantPeers(t *testing.T, s *format.Summary, want ...string) {
+	t.Helper()
+	var got []string
+	for _, p := range s.Peers {
+		got = append(got, fmt.Sprintf("%s:%d answered=%v outside=%v", p.Address, p.Port, p.Answered, p.Outside))
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestASummaryListsThePeersOfItsProcesses(t *testing.T) {
+	h := newHost(t)
+	p := h.start("a")
+	for _, r := range []abi.Record{
+		{Kind: abi.Syscall, Op: unix.SYS_ACCEPT4, FD: 3, Result: 4, Data: pieces("10.0.0.1:40000")},
+		{Kind: abi.Syscall, Op: unix.SYS_CONNECT, FD: 5, Result: -int64(unix.EINPROGRESS)},
+		{Kind: abi.Syscall, Op: unix.SYS_GETPEERNAME, FD: 5, Data: pieces("10.0.0.2:5432")},
+		{Kind: abi.Syscall, Op: unix.SYS_CONNECT, FD: 6}, // of UDP, which succeeds with nobody there
+		{Kind: abi.Syscall, Op: unix.SYS_GETPEERNAME, FD: 6, Data: pieces("10.0.0.3:8125")},
+		{Kind: abi.Write, Op: unix.SYS_WRITE, FD: 6, Result: 1},
+		{Kind: abi.Read, Op: unix.SYS_RECVFROM, FD: 7, Result: 1, Data: pieces("", "10.0.0.4:53")},
+	} {
+		p.Add(r)
+	}
+	wantPeers(t, h.flush(), "10.0.0.1:0 answered=true outside=false", "10.0.0.2:5432 answered=true outside=false",
+		"10.0.0.3:8125 answered=false outside=true", "10.0.0.4:0 answered=true outside=true")
+
+	read := abi.Record{Kind: abi.Read, Op: unix.SYS_READ, FD: 5, Result: 1}
+	p.Add(read)
+	p.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_CLOSE, FD: 4})
+	p.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_CLOSE, FD: 6})
+	wantPeers(t, h.flush(), "10.0.0.2:5432 answered=true outside=true")
+
+	h.restart(h.last())
+	p.Add(read)
+	wantPeers(t, h.flush(), "10.0.0.2:5432 answered=true outside=true")
+}
+
+func TestASummaryListsTheAddressesAndClientPortsOfItsProcesses(t *testing.T) {
+	h := newHost(t)
+	client, server := h.start("client"), h.start("server")
+	client.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_CONNECT, FD: 5, Result: -int64(unix.EINPROGRESS)})
+	client.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_GETPEERNAME, FD: 5, Data: pieces("10.96.0.1:80")})
+	client.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_GETSOCKNAME, FD: 5, Data: pieces("10.0.0.1:40000")})
+	server.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_ACCEPT4, FD: 3, Result: 4, Data: pieces("10.0.0.1:40000")})
+	server.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_GETSOCKNAME, FD: 4, Data: pieces("10.0.0.2:8080")})
+	for range 2 { // a new collector knows as much
+		client.Add(abi.Record{Kind: abi.Write, Op: unix.SYS_WRITE, FD: 5, Result: 1})
+		server.Add(abi.Record{Kind: abi.Read, Op: unix.SYS_READ, FD: 4, Result: 1})
+		s := h.flush()
+		got := fmt.Sprint(s.ListsAddresses, s.Addresses)
+		for _, p := range s.Peers {
+			got += fmt.Sprint(" ", p.Endpoint(), p.Connections)
+		}
+		if want := "true [10.0.0.1 10.0.0.2] 10.0.0.1 [{40000 true}] 10.96.0.1:80 [{40000 false}]"; got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+		h.restart(h.last())
+	}
+}
+
+func TestTooManyPeersAreMergedAndNoneIsDropped(t *testing.T) {
+	h := newHost(t)
+	p := h.start("a")
+	for i := range 1100 {
+		p.Add(abi.Record{Kind: abi.Read, Op: unix.SYS_RECVFROM, Result: 1, Data: pieces("", fmt.Sprintf("8.0.%d.%d:1", i/600, i%200))})
+		p.Add(abi.Record{Kind: abi.Read, Op: unix.SYS_RECVFROM, Result: 1, Data: pieces("", fmt.Sprintf("9.0.%d.%d:1", i/200, i%200))})
+	}
+	p.Add(abi.Record{Kind: abi.Read, Op: unix.SYS_RECVFROM, Result: 1, Data: pieces("", "10.0.0.1:1")})
+	got := format.OutsidePeers([]*format.Summary{h.flush()}, 0, p.Now()+hour)
+	if len(got) != 9 || got[0] != "10.0.0.1" || got[1] != "8.0.0.0/24" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAWriteOverTenMinutesAheadIsReported(t *testing.T) {
+	h, _ := newFleetHost(t)
+	p := h.start("a")
+	h.drain()
+	hear := func(sender uint64, lead int64) []format.Unfollowed {
+		p.Header.Far = abi.FarWrite{Process: sender, Seq: 5, Time: p.Now() + lead}
+		p.HearFar(p.Now() + 30e6)
+		return h.flush().Unfollowed
+	}
+	for forged := range uint64(40) {
+		hear(100+forged, 10_000*hour)
+	}
+	if !slices.ContainsFunc(hear(8, hour), func(u format.Unfollowed) bool { return u.Sender == 8 }) {
+		t.Error("nothing keeps the write's causes out of a window, if its host ships them")
+	}
+}

@@ -1,0 +1,70 @@
+package hostdir
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+const bellFile = "bell"
+
+// Plan returns the faults that the host's services have been told of. One that an agent died
+// while writing is empty. Plan and SetPlan are for one goroutine.
+func (d *Dir) Plan() []abi.Rule {
+	p := &d.host.Plan
+	if p.Version%2 != 0 {
+		return nil
+	}
+	return slices.Clone(p.Rules[:min(p.Count, abi.MaxRules)])
+}
+
+// SetPlan tells the host's services which faults are in force, and wakes those that sleep.
+func (d *Dir) SetPlan(rules []abi.Rule) error {
+	p := &d.host.Plan
+	if p.Version%2 == 0 && slices.Equal(rules, d.Plan()) {
+		return nil
+	}
+	atomic.StoreUint64(&p.Version, p.Version|1)
+	p.Count = uint64(copy(p.Rules[:], rules))
+	atomic.AddUint64(&p.Version, 1)
+	return d.WakeServices()
+}
+
+// Order sets the mode of a process, and reports whether that is a change. One that sleeps must then be woken.
+func (r *Ring) Order(mode abi.Mode) (changed bool) {
+	r.touch(func(h *abi.Ring) { changed = atomic.SwapUint64(&h.Ordered, uint64(mode)) != uint64(mode) })
+	return changed
+}
+
+// Obeys reports false if the process is known to have been built before there were modes.
+func (r *Ring) Obeys() bool {
+	old := false
+	r.touch(func(h *abi.Ring) { old = atomic.LoadInt64(&h.Checkpoints) > 0 && atomic.LoadUint64(&h.Latest) == 0 })
+	return !old
+}
+
+// WakeServices has those that sleep look at their plan and their mode.
+func (d *Dir) WakeServices() error {
+	// Every service watches the pipe for a new byte, and none takes it, so one write wakes them all.
+	bell, err := unix.Open(d.file(bellFile), unix.O_RDWR|unix.O_NONBLOCK|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	_, _ = unix.Read(bell, make([]byte, 64)) // the last ring's byte, if there was one
+	_, err = unix.Write(bell, []byte{1})
+	return errors.Join(err, unix.Close(bell))
+}
+
+func (d *Dir) hangBell() error {
+	err := unix.Mkfifo(d.file(bellFile), fileMode)
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return os.Chmod(d.file(bellFile), fileMode) // whatever the umask
+}

@@ -1,0 +1,75 @@
+package inject
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/board"
+	"reprise.dev/reprise/internal/store/client"
+)
+
+// readBoard returns the time and the board of the first cluster that answers.
+func readBoard(ctx context.Context, fleet *client.Fleet) (now int64, seen *board.Board, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	type sight struct {
+		now     int64
+		notices []*api.Notice
+		err     error
+	}
+	sights := make(chan sight, len(fleet.Clusters))
+	for _, cluster := range fleet.Clusters {
+		go func() {
+			var s sight
+			if s.notices, s.err = cluster.Notices(ctx); s.err == nil {
+				s.now, s.err = cluster.Now(ctx)
+			}
+			sights <- s
+		}()
+	}
+	for range fleet.Clusters {
+		s := <-sights
+		if err = errors.Join(err, s.err); s.err == nil {
+			seen = board.New(func() int64 { return s.now })
+			seen.Post(s.notices...)
+			return s.now, seen, nil
+		}
+	}
+	return 0, nil, err
+}
+
+// broadcast posts a notice in every cluster. It then shows the hosts and their receipts to confirmed, until that is
+// satisfied or time runs out. It returns each cluster's failure to take the notice, and those whose hosts it could not list.
+func broadcast(ctx context.Context, fleet *client.Fleet, notice *api.Notice, now int64, confirmed func(hosts []string, receipts *board.Board) bool) (failures []error, unlisted []string) {
+	waiting, stop := context.WithTimeout(ctx, patience)
+	defer stop()
+
+	receipts := board.New(func() int64 { return now })
+	hosts, failures := make([][]string, len(fleet.Clusters)), make([]error, len(fleet.Clusters))
+	var posting sync.WaitGroup
+	for i, cluster := range fleet.Clusters {
+		for _, r := range cluster.Recorders {
+			go r.WatchBoard(waiting, receipts.Post)
+		}
+		posting.Go(func() { failures[i] = cluster.Post(waiting, notice) })
+		posting.Go(func() { hosts[i] = members(waiting, cluster) })
+	}
+	posting.Wait()
+
+	for changed := receipts.Changed(); !confirmed(slices.Concat(hosts...), receipts) && waiting.Err() == nil; {
+		select {
+		case <-changed:
+		case <-waiting.Done():
+		}
+		changed = receipts.Changed()
+	}
+	for i, cluster := range fleet.Clusters {
+		if hosts[i] == nil {
+			unlisted = append(unlisted, "cluster "+cluster.Name)
+		}
+	}
+	return failures, unlisted
+}

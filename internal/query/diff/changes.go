@@ -1,0 +1,168 @@
+package diff
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+
+	"reprise.dev/reprise/internal/parallel"
+	"reprise.dev/reprise/internal/query/inspect"
+)
+
+// Changes is how the things that processes said differ between two runs. Once a change has
+// spread, nearly everything happens a little sooner or later and says so; listing all that would
+// bury the few lines that matter. So what differs only in times and durations is just counted.
+type Changes struct {
+	Gone    []inspect.Message `json:"gone"`    // said only in the first run
+	New     []inspect.Message `json:"new"`     // said only in the second
+	Changed []Answer          `json:"changed"` // the most different first
+	Retimed int               `json:"retimed"`
+}
+
+// An Answer is the two replies to one request of a client.
+type Answer struct {
+	Was inspect.Message `json:"was"`
+	Is  inspect.Message `json:"is"`
+	// From here on the two bodies differ, once times are taken out.
+	WasRest string `json:"-"`
+	IsRest  string `json:"-"`
+
+	alike int
+}
+
+func changes(was, is []inspect.Message) Changes {
+	exact := func(m *inspect.Message) string { return m.Process + "\n" + sortLines(*m.Body) }
+
+	// Replies are paired first. Errors are often word for word alike, and one request's must not
+	// pass for another's.
+	pairs, was, is := pair(was, is)
+	was, is = cancel(was, is, exact)
+	c := Changes{Changed: []Answer{}}
+	c.Gone, c.New = cancel(was, is, func(m *inspect.Message) string { return m.Process + "\n" + timeless(m) })
+	c.Retimed = len(was) - len(c.Gone)
+
+	pairs = slices.DeleteFunc(pairs, func(a Answer) bool { return exact(&a.Was) == exact(&a.Is) })
+	parallel.For(len(pairs), func(i int) { pairs[i] = answer(pairs[i].Was, pairs[i].Is) })
+	for _, a := range pairs {
+		if a.WasRest == a.IsRest {
+			c.Retimed++
+		} else {
+			c.Changed = append(c.Changed, a)
+		}
+	}
+	slices.SortStableFunc(c.Changed, func(a, b Answer) int { return cmp.Compare(a.alike, b.alike) })
+	return c
+}
+
+// pair takes from the two lists the replies to the same requests. An outside client's connection
+// keeps its number in a rerun, and so each request its place.
+func pair(was, is []inspect.Message) (pairs []Answer, onlyWas, onlyIs []inspect.Message) {
+	type request struct {
+		process      string
+		conn, stream uint64
+	}
+	requestOf := func(m *inspect.Message) request { return request{m.Process, m.Record.Conn, m.Record.Stream} }
+	replies := map[request][]int{}
+	for i := range is {
+		if r := requestOf(&is[i]); is[i].Reply {
+			replies[r] = append(replies[r], i)
+		}
+	}
+	paired := make([]bool, len(is))
+	for _, m := range was {
+		if r := requestOf(&m); m.Reply && len(replies[r]) > 0 {
+			i := replies[r][0]
+			pairs, paired[i], replies[r] = append(pairs, Answer{Was: m, Is: is[i]}), true, replies[r][1:]
+		} else {
+			onlyWas = append(onlyWas, m)
+		}
+	}
+	for i, m := range is {
+		if !paired[i] {
+			onlyIs = append(onlyIs, m)
+		}
+	}
+	return pairs, onlyWas, onlyIs
+}
+
+// link gives the messages that are listed their links. Most that were said are only counted.
+func (c *Changes) link(a, b *inspect.Inspector) error {
+	for side, in := range []*inspect.Inspector{a, b} {
+		var listed []*inspect.Message
+		for list, i := [2][]inspect.Message{c.Gone, c.New}[side], 0; i < len(list); i++ {
+			listed = append(listed, &list[i])
+		}
+		for i := range c.Changed {
+			listed = append(listed, [2]*inspect.Message{&c.Changed[i].Was, &c.Changed[i].Is}[side])
+		}
+		events := make([]inspect.Event, len(listed))
+		for i, m := range listed {
+			events[i] = m.Event
+		}
+		links, err := in.Link(events)
+		if err != nil {
+			return err
+		}
+		for i, m := range listed {
+			m.Links = links[i]
+		}
+	}
+	return nil
+}
+
+func timeless(m *inspect.Message) string { return sortLines(times.ReplaceAllString(*m.Body, "")) }
+
+func answer(was, is inspect.Message) Answer {
+	a, b, n := timeless(&was), timeless(&is), 0
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	word := strings.LastIndexAny(a[:n], " \n,{") + 1
+	return Answer{Was: was, Is: is, WasRest: a[word:], IsRest: b[word:], alike: n}
+}
+
+// cancel removes from each list, earliest first, the messages that the other has too.
+func cancel(was, is []inspect.Message, key func(*inspect.Message) string) (gone, added []inspect.Message) {
+	keysOf := func(list []inspect.Message) []string {
+		keys := make([]string, len(list))
+		parallel.For(len(list), func(i int) { keys[i] = key(&list[i]) })
+		return keys
+	}
+	without := func(list []inspect.Message, keys, others []string) []inspect.Message {
+		count := map[string]int{}
+		for _, k := range others {
+			count[k]++
+		}
+		rest := []inspect.Message{}
+		for i, k := range keys {
+			if count[k] > 0 {
+				count[k]--
+			} else {
+				rest = append(rest, list[i])
+			}
+		}
+		return rest
+	}
+	a, b := keysOf(was), keysOf(is)
+	return without(was, a, b), without(is, b, a)
+}
+
+// sortLines hides the order of an HTTP message's headers, which is that of a map.
+func sortLines(s string) string {
+	head, body, ok := strings.Cut(s, "\n\n")
+	if !ok {
+		return s
+	}
+	lines := strings.Split(head, "\n")
+	slices.Sort(lines)
+	return strings.Join(lines, "\n") + "\n\n" + body
+}
+
+var times = regexp.MustCompile(strings.Join([]string{
+	`\d\d:\d\d:\d\d(\.\d+)?`,                  // a time of day
+	`\bm=[+-][\d.]+`,                          // Go's monotonic reading
+	`\b(\d+h)?(\d+m)?\d+(\.\d+)?[nµum]?s\b`,   // a duration with its unit
+	`(Ms|_ms|Seconds|_seconds)"?[:=] ?[\d.]+`, // and one whose name is its unit
+	`(?m:^Content-Length: \d+$)`,              // which follows from the rest
+}, "|"))

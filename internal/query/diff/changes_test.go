@@ -1,0 +1,79 @@
+package diff
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+func said(lines ...string) (messages []inspect.Message) {
+	for _, line := range lines {
+		process, body, _ := strings.Cut(line, ": ")
+		messages = append(messages, inspect.Message{Event: inspect.Event{Process: process}, Body: &body})
+	}
+	return messages
+}
+
+func bodies(messages []inspect.Message) (all []string) {
+	for _, m := range messages {
+		all = append(all, *m.Body)
+	}
+	return all
+}
+
+func TestOnlyTimesAreOverlooked(t *testing.T) {
+	c := changes(said(
+		"a: 10:00:01.5 booked S1 in 3.2ms",
+		"a: 10:00:02.1 refused S2",
+		"a: retry",
+		"a: price 10.50",
+		"a: 200\nA: 1\nB: 2\n\n{\"waitedMs\":68.1}",
+		"b: moved",
+	), said(
+		"a: 10:00:01.7 booked S1 in 1m0.2s",
+		"a: 10:00:02.1 booked S2",
+		"a: retry",
+		"a: retry",
+		"a: price 10.51",
+		"a: 200\nB: 2\nA: 1\n\n{\"waitedMs\":58}",
+		"c: moved",
+	))
+	gone, added := []string{"10:00:02.1 refused S2", "price 10.50", "moved"}, []string{"10:00:02.1 booked S2", "retry", "price 10.51", "moved"}
+	if !slices.Equal(bodies(c.Gone), gone) || !slices.Equal(bodies(c.New), added) || c.Retimed != 2 {
+		t.Errorf("gone %q, new %q, %d retimed", bodies(c.Gone), bodies(c.New), c.Retimed)
+	}
+}
+
+func TestOneRequestsReplyDoesNotPassForAnothers(t *testing.T) {
+	replies := func(lines ...string) []inspect.Message {
+		all := said(lines...)
+		for i := range all {
+			all[i].Reply, all[i].Record.Conn = true, uint64(i+1)
+		}
+		return all
+	}
+	c := changes(
+		replies("a: 503", "a: 503", "a: 200 S3", "a: 200 S4 in 3ms", "a: 200 S5", "a: 200 S6"),
+		replies("a: 200 S1", "a: 503", "a: 503", "a: 200 S4 in 5ms", "a: 200 S5"),
+	)
+	var changed []string
+	for _, a := range c.Changed {
+		changed = append(changed, *a.Was.Body+" > "+*a.Is.Body)
+	}
+	if !slices.Equal(changed, []string{"503 > 200 S1", "200 S3 > 503"}) || !slices.Equal(bodies(c.Gone), []string{"200 S6"}) || len(c.New) > 0 || c.Retimed != 1 {
+		t.Errorf("changed %q, gone %q, new %q, %d retimed", changed, bodies(c.Gone), bodies(c.New), c.Retimed)
+	}
+}
+
+func TestSendsWhoseTagsNeverArrivedAreComparedInBothRuns(t *testing.T) {
+	was, is := said("web: behind a firewall", "web: the first on a tagged connection"), said("web: behind a firewall")
+	was[0].Record = abi.Record{Kind: abi.Send, Flags: abi.Tagged, Conn: 1}
+	was[1].Record = abi.Record{Kind: abi.Send, Flags: abi.Tagged, Conn: 2}
+	is[0].Record = abi.Record{Kind: abi.Send, Conn: 1}
+	if c := changes(toOutside(was, is), toOutside(is, was)); !mayGoOutside(&was[0].Record) || len(c.Gone)+len(c.New) > 0 {
+		t.Errorf("gone: %q, and new: %q", bodies(c.Gone), bodies(c.New))
+	}
+}

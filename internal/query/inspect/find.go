@@ -1,0 +1,188 @@
+package inspect
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A Search is what Find looks for.
+type Search struct {
+	Text      string
+	Processes []string // as in a Query
+	From, To  int64    // likewise
+	// Decoded also looks in protobuf messages as they are shown, where fields have names and
+	// numbers are digits. That is several times slower. Text that is all digits implies it.
+	Decoded bool
+	// Only, if set, chooses the events to look in.
+	Only func(*abi.Record) bool
+	// WholeBodies adds each later part of a body to the first that is found in its segment, and does not list it.
+	WholeBodies bool
+	// Most, if not 0, ends a search with ErrCrowded once one replay has found more than so many.
+	Most int
+	// Covered, if set, is given what FindIn could not see into.
+	Covered *Coverage
+	// Remember keeps beside the window what makes a Stepper quick in the epochs that were searched.
+	Remember bool
+	Progress func(done, total uint64)
+
+	tally *tally // nil if nobody asks what was covered
+}
+
+// A Message is an event with what it said, and where that went.
+type Message struct {
+	Event
+	Body *string `json:"body,omitempty"`
+	// Metadata is gRPC's, or an HTTP trailer, in lines of "name: value".
+	Metadata string `json:"metadata,omitempty"`
+	// Decoded is the bytes around the text that was sought, if that was beneath the Encodings, outermost first.
+	Decoded   string   `json:"decoded,omitempty"`
+	Encodings []string `json:"encodings,omitempty"`
+	// Part marks a later part of a message's body. Its event is the write or the read by which it passed.
+	Part bool `json:"part,omitempty"`
+	// Traceparent is the W3C trace context that the services themselves gave an RPC, if any.
+	Traceparent string `json:"traceparent,omitempty"`
+	// Linking marks, in a History, a message that does not hold the text.
+	Linking bool `json:"linking,omitempty"`
+	Links
+}
+
+// Find passes on the messages and outputs that hold some text, in the stored order. The window stores
+// neither, so it is replayed, and they come as soon as each round of the replay is verified.
+func (in *Inspector) Find(ctx context.Context, q Search, each func([]Message) error) (Coverage, error) {
+	q.tally = new(tally)
+	err := in.find(ctx, q, each)
+	return q.tally.coverage(), err
+}
+
+func (in *Inspector) find(ctx context.Context, q Search, each func([]Message) error) error {
+	choose, err := in.chooser(q.Processes, q.From, q.To)
+	if err != nil {
+		return err
+	}
+	var waiting []*utterance
+	var seams seams
+	listed := map[utteranceID]bool{}
+	for _, r := range in.rounds(choose, q.Progress) {
+		q.Progress = r.progress
+		found, err := in.newFinder(q, r.segments, &seams).listen(ctx)
+		if err != nil {
+			return err
+		}
+		var ready, later []*utterance
+		for _, u := range inTextOrder(append(waiting, found...), r.next, until(q.To)) {
+			if u.record.Time >= r.next {
+				later = append(later, u)
+			} else if !listed[u.id()] {
+				ready = append(ready, u)
+			}
+		}
+		for _, u := range ready {
+			listed[u.id()] = true
+		}
+		messages, err := in.messages(ready)
+		if waiting = later; err == nil {
+			err = each(messages)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// messages puts what was found in order, with its links. An event that was found twice, as
+// in two pieces of a very long body, is listed once.
+func (in *Inspector) messages(found []*utterance) ([]Message, error) {
+	messages, err := in.unlinked(found)
+	if err != nil {
+		return nil, err
+	}
+	return messages, in.addLinks(messages)
+}
+
+func (in *Inspector) unlinked(found []*utterance) (messages []Message, err error) {
+	order := func(a, b *utterance) int {
+		return cmp.Or(causal.Compare(a.stamp(), b.stamp()), cmp.Compare(a.head, b.head), cmp.Compare(a.record.Stream, b.record.Stream))
+	}
+	// Of two with one event, that which holds the text comes first.
+	rank := func(u *utterance) int {
+		if u.linking {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(found, func(a, b *utterance) int { return cmp.Or(order(a, b), rank(a)-rank(b)) })
+	for _, u := range slices.CompactFunc(found, func(a, b *utterance) bool { return order(a, b) == 0 }) {
+		m, err := in.utter(u)
+		if err != nil {
+			return nil, err
+		}
+		m.Decoded = readable(u.decoded.Excerpt)
+		m.Encodings = u.decoded.Encodings
+		messages = append(messages, m)
+	}
+	return messages, nil
+}
+
+func (in *Inspector) addLinks(messages []Message) error {
+	events := make([]Event, len(messages))
+	for i := range messages {
+		if !messages[i].Part { // the two ends of a stream cut it in different places
+			events[i] = messages[i].Event
+		}
+	}
+	links, err := in.Link(events)
+	for i := range links {
+		links[i].BegunAt, links[i].EndedAt = messages[i].BegunAt, messages[i].EndedAt
+		messages[i].Links = links[i]
+	}
+	return err
+}
+
+// speaks reports whether an event has a body: it is a message or an output.
+func speaks(r *abi.Record) bool {
+	kind := KindOf(r)
+	return kind == Send || kind == Deliver || kind == Output
+}
+
+// utter describes an utterance, without the links that take a search of the logs.
+func (in *Inspector) utter(u *utterance) (Message, error) {
+	said := u.said
+	if len(u.before) > 0 {
+		said = slices.Concat([]byte("..."), u.before, said)
+	}
+	if u.part {
+		m := Message{Event: in.Describe(u.segment, &u.record), Body: new(readable(said)), Metadata: readable(u.metadata), Part: true}
+		if p := u.segment.Process; u.head != 0 && p.Segment(u.head) != nil {
+			m.BegunAt = new(p.Event(u.head))
+			in.namePeerOfPart(&m)
+		}
+		return m, in.MarkOrder(&m.Event)
+	}
+	m, err := in.message(u.segment, &u.record, said)
+	if u.through != 0 {
+		m.EndedAt = new(u.segment.Process.Event(u.through))
+	}
+	if m.Metadata, m.Traceparent, m.Linking = readable(u.metadata), u.trace, u.linking; m.Text != nil {
+		*m.Text = string(u.said)
+	}
+	return m, err
+}
+
+// message describes an event, with its bytes if it is one that speaks, and without its links.
+func (in *Inspector) message(s *window.Segment, r *abi.Record, said []byte) (Message, error) {
+	m := Message{Event: in.Describe(s, r)}
+	if err := in.MarkOrder(&m.Event); err != nil || !speaks(r) {
+		return m, err
+	}
+	body, err := in.body(s, r, said)
+	if m.Body = &body; m.Kind == Output {
+		m.Text = new(string(said))
+	}
+	return m, err
+}

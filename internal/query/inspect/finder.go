@@ -1,0 +1,253 @@
+package inspect
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"reprise.dev/reprise/internal/links"
+	"reprise.dev/reprise/internal/query/decode"
+	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// newFinder returns a finder for some segments. Finders that share seams also find text that runs from one's segments into another's.
+func (in *Inspector) newFinder(q Search, segments map[*window.Segment]bool, seams *seams) *finder {
+	f := &finder{
+		in: in, q: q, text: []byte(q.Text), decoded: q.Decoded || strings.Trim(q.Text, "0123456789") == "",
+		searches: map[*window.Segment]*segmentSearch{}, seams: seams, scanner: decode.NewScanner(q.Text),
+	}
+	for s := range segments {
+		search := &segmentSearch{asked: map[call]bool{}, bodies: map[uint64]*utterance{}, tails: tails{}, strayTails: map[strayChannel]tail{}}
+		search.streams, search.lastStream = map[channel]*rawStream{}, map[channel]*rawStream{}
+		search.edges.last = map[channel][]byte{}
+		search.assembler = newAssembler(s, q.tally, func(u *utterance) error { return f.hear(search, u) })
+		search.heard.Store(s.From - 1)
+		f.searches[s] = search
+	}
+	return f
+}
+
+// listen replays the segments, and returns what holds the text, in no order.
+func (f *finder) listen(ctx context.Context) ([]*utterance, error) {
+	if len(f.searches) == 0 {
+		return nil, nil
+	}
+	_, err := replay.Run(ctx, f.in.Window, replay.Options{
+		Only:     func(s *window.Segment) bool { return f.searches[s] != nil },
+		Observe:  f.observe,
+		Parts:    f.part,
+		Progress: f.q.Progress,
+		Remember: f.q.Remember,
+	})
+	return f.finish(err)
+}
+
+// finish returns what was found by a replay that has ended in err.
+func (f *finder) finish(err error) ([]*utterance, error) {
+	for s, search := range f.searches {
+		err = cmp.Or(err, search.finish())
+		for _, stream := range search.streams {
+			stream.finish(f.q.tally)
+		}
+		f.seams.add(s, search)
+	}
+	return slices.Concat(f.found, f.seams.join(f.in, f.text), f.seams.joinEncoded(f)), err
+}
+
+// reached returns a time through which every segment has been heard, and that of the latest event
+// that is known to hold the text, or 0.
+func (f *finder) reached() (through, latest int64) {
+	through = math.MaxInt64
+	for _, search := range f.searches {
+		through = min(through, search.heard.Load())
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return through, f.latest
+}
+
+// A finder watches a replay for text.
+type finder struct {
+	in       *Inspector
+	q        Search
+	text     []byte
+	scanner  *decode.Scanner
+	decoded  bool
+	replies  bool // keep the first reply to each request that is found
+	searches map[*window.Segment]*segmentSearch
+	seams    *seams
+
+	mu     sync.Mutex
+	found  []*utterance
+	latest int64
+}
+
+// A segmentSearch is a finder's state in one segment.
+type segmentSearch struct {
+	*assembler
+	heard    atomic.Int64          // a time through which all of it has been
+	asked    map[call]bool         // requests that were found, and await a reply
+	bodies   map[uint64]*utterance // for Search.WholeBodies, by their first events
+	tails    tails
+	openings []opening
+
+	strayTails map[strayChannel]tail
+	streams    map[channel]*rawStream
+	lastStream map[channel]*rawStream // by descriptor and direction, so that a closed one's memory is freed
+
+	edges  edges
+	firsts []*utterance // the first of each channel that may have begun in an earlier segment
+}
+
+// A call names an RPC within one process.
+type call struct {
+	fd     int32
+	stream uint64
+}
+
+func callOf(r *abi.Record) call { return call{r.FD, r.Stream >> 32} }
+
+// traceIDLength is that of a trace id in hexadecimal. Shorter text would match one by chance.
+const traceIDLength = 32
+
+func (f *finder) observe(s *window.Segment, r *abi.Record, said []byte) error {
+	const often = 32 // a process that says nothing must be seen to get on
+	search := f.searches[s]
+	f.scanCarried(s, r, onTheWire, strayBytes(r, said))
+	if links.IsBlockingRead(r) && f.q.tally != nil && f.chooses(r) {
+		f.scanBlockingRead(s, r)
+	}
+	err := search.observe(r, said, speaks(r))
+	if r.Seq == s.Last {
+		search.heard.Store(math.MaxInt64)
+	} else if r.Seq%often == 0 || speaks(r) {
+		search.heard.Store(search.through() - 1)
+	}
+	return err
+}
+
+func (f *finder) chooses(r *abi.Record) bool {
+	return r.Time >= f.q.From && r.Time <= until(f.q.To) && (f.q.Only == nil || f.q.Only(r))
+}
+
+// hear keeps an utterance if it holds the text, or the end of it.
+func (f *finder) hear(search *segmentSearch, u *utterance) error {
+	r := &u.record
+	before, continues := search.tails.extend(u, f.text)
+	if f.q.tally != nil && len(f.text) > 0 {
+		if n := occurrences(before, u.said, f.text) + bytes.Count(u.metadata, f.text); n > 0 && f.chooses(r) {
+			f.q.tally.strays.listed(u.segment, r, n)
+		}
+	}
+	var stream *rawStream
+	var unframed *utterance
+	if len(f.text) > 0 {
+		stream = search.rawStream(u)
+	}
+	if stream != nil {
+		unframed = f.unframe(stream, u)
+	}
+	edge, seen := search.edges.extend(u, f.scanner.Reach())
+	if !f.chooses(r) {
+		return f.hearLater(u)
+	}
+	if whole := search.bodies[u.head]; whole != nil {
+		if len(whole.said) < maxBody {
+			whole.said = append(whole.said, u.said...)
+		}
+		return nil
+	}
+	found, typed, err := f.holds(u)
+	if err != nil {
+		return err
+	}
+	if !found && completes(before, u.said, f.text) {
+		found, u.before = true, before
+	}
+	if !found && unframed != nil {
+		u, found = unframed, true
+	}
+	found = found || f.reveal(u, stream, typed) || f.revealAcross(edge, u)
+	if u.decoded.Excerpt != nil && f.q.tally != nil {
+		f.q.tally.strays.listed(u.segment, r, 1)
+	}
+	if !found && !seen && continues {
+		first := *u
+		first.said = u.said[:min(len(u.said), f.scanner.Reach())]
+		search.firsts = append(search.firsts, first.clone())
+	}
+	if !found && continues && mayComplete(before, u.said, f.text) {
+		search.openings = append(search.openings, opening{u.clone(), before})
+	}
+	switch {
+	case !f.replies || u.part || r.Kind != abi.Send && r.Kind != abi.Deliver:
+	case r.Flags&abi.Reply == 0 && found:
+		search.asked[callOf(r)] = true
+	case r.Flags&abi.Reply == 0 && uint32(r.Stream) == 0: // a new call, on a descriptor that may have been used before
+		delete(search.asked, callOf(r))
+	case r.Flags&abi.Reply != 0 && search.asked[callOf(r)]:
+		delete(search.asked, callOf(r))
+		found, u.linking = true, !found
+	}
+	if !found {
+		return nil
+	}
+	if !f.q.WholeBodies && !u.linking {
+		u.carriers = u.partsWith(f.text)
+	}
+	if u = u.clone(); f.q.WholeBodies && u.head != 0 {
+		search.bodies[u.head] = u
+	}
+	return f.keep(u)
+}
+
+// hearLater keeps those parts of a whole body that hold the text and are in the range, where its head is not.
+func (f *finder) hearLater(u *utterance) error {
+	if f.q.WholeBodies || u.record.Time >= f.q.From {
+		return nil
+	}
+	for _, part := range u.partsWith(f.text) {
+		if !f.chooses(&part.record) {
+			continue
+		}
+		if f.q.tally != nil {
+			f.q.tally.strays.listed(u.segment, &part.record, occurrences(part.before, part.said, f.text)+bytes.Count(part.metadata, f.text))
+		}
+		if err := f.keep(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *finder) keep(u *utterance) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !u.linking {
+		f.latest = max(f.latest, u.record.Time)
+	}
+	if f.found = append(f.found, u); f.q.Most > 0 && len(f.found) > f.q.Most {
+		return ErrCrowded
+	}
+	return nil
+}
+
+// holds reports whether an utterance has the text as it is, and whether it was also searched as protobuf of a known type.
+func (f *finder) holds(u *utterance) (found, typed bool, err error) {
+	switch {
+	case bytes.Contains(u.said, f.text), bytes.Contains(u.metadata, f.text),
+		len(f.text) == traceIDLength && strings.Contains(u.trace, f.q.Text):
+		return true, false, nil
+	case !f.decoded || u.part || !isGRPC(&u.record):
+		return false, false, nil
+	}
+	body, err := f.in.body(u.segment, &u.record, u.said)
+	return strings.Contains(body, f.q.Text), strings.HasPrefix(body, "{"), err
+}

@@ -1,0 +1,155 @@
+package inspect
+
+import (
+	"bytes"
+	"slices"
+
+	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// Text may lie across several reads or writes of a stream, or parts of a body, and a checkpoint may come
+// between them. It is found at the event that completes it.
+
+// A channel is one stream of bytes in a process: a body, or one direction of a descriptor.
+type channel struct {
+	kind abi.Kind
+	fd   int32
+	id   uint64 // the body's head, or the connection
+}
+
+// channel reports false of a datagram.
+func (u *utterance) channel() (channel, bool) {
+	r := &u.record
+	if u.head != 0 {
+		return channel{id: u.head}, true
+	}
+	return channel{r.Kind, r.FD, r.Conn}, r.Conn != 0 && !u.part || r.Kind == abi.Output
+}
+
+// A tail is the end of what has passed on a channel, as far as that may be the start of the text.
+type tail struct {
+	bytes []byte
+	// whole says that this is all that has passed in the segment, so that the text may have begun before.
+	whole bool
+}
+
+type tails map[channel]tail
+
+// extend adds an utterance to its channel, and returns the channel's tail before that.
+func (t tails) extend(u *utterance, text []byte) (before []byte, whole bool) {
+	c, ok := u.channel()
+	if !ok || len(text) < 2 {
+		return nil, false
+	}
+	old, seen := t[c]
+	if !seen {
+		old.whole = u.head == 0 || u.head < u.segment.First
+	}
+	next := old.then(u.said, text)
+	if seen || old.whole || len(next.bytes) > 0 {
+		t[c] = next
+	}
+	return old.bytes, old.whole
+}
+
+func (t tail) then(said, text []byte) tail {
+	if t.whole && len(t.bytes)+len(said) < len(text)-1 {
+		return tail{slices.Concat(t.bytes, said), true}
+	}
+	if len(said) < len(text) {
+		said = slices.Concat(t.bytes, said)
+	}
+	for n := min(len(said), len(text)-1); n > 0; n-- {
+		if bytes.HasSuffix(said, text[:n]) {
+			return tail{bytes: text[:n]}
+		}
+	}
+	return tail{}
+}
+
+// completes reports whether text begins in before and ends in said.
+func completes(before, said, text []byte) bool {
+	before = before[max(0, len(before)-len(text)+1):]
+	return len(before) > 0 && bytes.Contains(slices.Concat(before, said[:min(len(said), len(text)-1)]), text)
+}
+
+// mayComplete reports whether text would end in said, given the right bytes ahead of before.
+func mayComplete(before, said, text []byte) bool {
+	start := slices.Concat(before, said[:min(len(said), len(text)-1)])
+	for n := len(before) + 1; n < len(text); n++ {
+		if bytes.HasPrefix(start, text[len(text)-n:]) {
+			return true
+		}
+	}
+	return false
+}
+
+// An opening is an utterance that may complete text which began in an earlier segment.
+type opening struct {
+	*utterance
+	earlier []byte // all that passed on its channel in its own segment
+}
+
+// seams holds the ends of the segments that have been searched, and the openings that wait for others.
+type seams struct {
+	tails    map[causal.ID]tails // by the segment's last event
+	openings []opening
+
+	// These two are the same for the text in encoded form.
+	edges  map[causal.ID]map[channel][]byte
+	firsts []*utterance
+}
+
+func (s *seams) add(segment *window.Segment, search *segmentSearch) {
+	if s.tails == nil {
+		s.tails = map[causal.ID]tails{}
+		s.edges = map[causal.ID]map[channel][]byte{}
+	}
+	end := causal.ID{Process: uint64(segment.Process.ID), Seq: segment.Last}
+	s.tails[end] = search.tails
+	s.edges[end] = search.edges.last
+	s.openings = append(s.openings, search.openings...)
+	s.firsts = append(s.firsts, search.firsts...)
+}
+
+// joinEncoded returns the utterances that are now known to complete an encoded form of the text.
+func (s *seams) joinEncoded(f *finder) (found []*utterance) {
+	s.firsts = slices.DeleteFunc(s.firsts, func(u *utterance) bool {
+		edges, searched := s.edges[causal.ID{Process: uint64(u.segment.Process.ID), Seq: u.segment.First - 1}]
+		c, _ := u.channel()
+		if f.revealAcross(edges[c], u) {
+			found = append(found, u)
+		}
+		return searched || u.segment.First == 0
+	})
+	return found
+}
+
+// join returns the openings that are now known to complete the text.
+func (s *seams) join(in *Inspector, text []byte) (found []*utterance) {
+	s.openings = slices.DeleteFunc(s.openings, func(o opening) bool {
+		p := in.Process(o.segment.Process.ID)
+		c, _ := o.channel()
+		before := o.earlier
+		for first := o.segment.First; first > 0 && p != nil; {
+			previous := p.Segment(first - 1)
+			ends, searched := s.tails[causal.ID{Process: uint64(p.ID), Seq: first - 1}]
+			if previous == nil || !searched {
+				return false
+			}
+			end, seen := ends[c]
+			if before = slices.Concat(end.bytes, before); completes(before, o.said, text) {
+				o.before, found = before, append(found, o.utterance)
+				break
+			}
+			if seen && !end.whole || !seen && o.head >= previous.First && o.head != 0 {
+				break
+			}
+			first = previous.First
+		}
+		return true
+	})
+	return found
+}

@@ -1,0 +1,150 @@
+package inspect
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/core"
+	"reprise.dev/reprise/internal/query/debug"
+	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A Stepper stands at one event of a window, with the real process there to look at. That process
+// has done everything before the event, and is about to do the event.
+type Stepper struct {
+	in     *Inspector
+	player *replay.Player
+	moment *replay.Moment
+	core   *core.Core // of moment, once somebody has looked
+}
+
+// A State is an event, and the digest of its process's memory there.
+type State struct {
+	Event  Message     `json:"event"`
+	Digest format.Hash `json:"state_digest"`
+	// Doubt, if set, says why the memory may not be what it was live.
+	Doubt string `json:"doubt,omitempty"`
+}
+
+// NewStepper returns a Stepper that is nowhere yet. It must be closed.
+func (in *Inspector) NewStepper() (*Stepper, error) {
+	player, err := replay.NewPlayer(in.Window, replay.Options{})
+	return &Stepper{in: in, player: player}, err
+}
+
+// Go moves to an event.
+func (st *Stepper) Go(ctx context.Context, id format.EventID) (*State, error) {
+	if _, err := st.in.Locate(id); err != nil {
+		return nil, err // and stays where it was
+	}
+	st.leave()
+	moment, err := st.player.Seek(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	st.moment = moment
+	state := new(State)
+	if state.Event, err = st.in.message(moment.Segment, &moment.Record, moment.Bytes); err != nil {
+		return nil, err
+	}
+	if d := moment.Doubt; d != nil {
+		state.Doubt = fmt.Sprintf("The replay of this epoch diverges at %v, so this memory may not be what it was live.", d.Event)
+	}
+	if moment.Diverges {
+		state.Event.Body, state.Event.Text = nil, nil
+	}
+	state.Digest, err = moment.Process.Digest()
+	return state, err
+}
+
+var errNowhere = errors.New("no process is stopped here; go to an event first")
+
+// Core returns the process to look inside. It is good until the next Go.
+func (st *Stepper) Core() (c *core.Core, err error) {
+	if st.moment == nil {
+		return nil, errNowhere
+	}
+	if st.core == nil {
+		st.core, err = core.Open(st.moment.Process, st.moment.Binary.Path())
+	}
+	return st.core, err
+}
+
+// Target gives the process up to a debugger, and passes on what it prints from then on.
+// After that, the Stepper can only be closed.
+func (st *Stepper) Target(output func(text []byte)) (t debug.Target, err error) {
+	if st.moment == nil {
+		return t, errNowhere
+	}
+	if core.Stripped(st.moment.Binary.Path()) {
+		return t, core.ErrStripped
+	}
+	process := st.moment.Process
+	t.Pid = process.Pid()
+	t.Follow = func(ctx context.Context) error {
+		defer process.Abandon()
+		return st.player.Follow(ctx, output)
+	}
+	t.Resume, err = core.Resume(process)
+	return t, err
+}
+
+func (st *Stepper) leave() {
+	if st.core != nil {
+		st.core.Close()
+	}
+	st.moment, st.core = nil, nil
+}
+
+// Close ends the process.
+func (st *Stepper) Close() {
+	st.leave()
+	st.player.Close()
+}
+
+// ErrEdge is returned for a step out of the window.
+var ErrEdge = errors.New("the window has no more events that way")
+
+// A Step is a way to move from one event to another, in the stored order.
+type Step struct {
+	Count  int    // how many events on, or back if negative; not 0
+	Across bool   // count the events of all processes, and not only those of the first event's
+	Kinds  []Kind // count only these, if there are any
+}
+
+// Neighbour returns the event that a step leads to. It reads logs, and replays nothing.
+func (in *Inspector) Neighbour(e Event, step Step) (format.EventID, error) {
+	scan := Scan{Window: in.Window, Processes: []*window.Process{e.Segment.Process}, Keep: func(s *window.Segment, r *abi.Record) bool {
+		return causal.Compare(stamp(s, r), e.Stamp())*step.Count > 0 && (len(step.Kinds) == 0 || slices.Contains(step.Kinds, KindOf(r)))
+	}}
+	if step.Across {
+		scan.Processes = in.Processes
+	}
+	if left := step.Count; left > 0 {
+		for s, r := range scan.Records(e.Record.Time, in.To) {
+			if left--; left == 0 {
+				return s.Process.Event(r.Seq), nil
+			}
+		}
+	}
+	// Logs read only forwards, so going back looks at a longer and longer stretch.
+	for span := int64(1000); step.Count < 0 && span/16 <= e.Record.Time && scan.Err == nil; span *= 16 {
+		var before []format.EventID
+		for s, r := range scan.Records(e.Record.Time-span, e.Record.Time) {
+			before = append(before, s.Process.Event(r.Seq))
+		}
+		if at := len(before) + step.Count; at >= 0 && scan.Err == nil {
+			return before[at], nil
+		}
+	}
+	if scan.Err != nil {
+		return format.EventID{}, scan.Err
+	}
+	return format.EventID{}, ErrEdge
+}

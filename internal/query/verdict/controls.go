@@ -1,0 +1,79 @@
+package verdict
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/rerun"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A control is a change, and whether the symptom must show with it.
+type control struct {
+	change rerun.Change
+	shows  bool
+	remedy string
+	guess  *window.Doubt // that it tests
+}
+
+// controls returns the runs that must agree with a verdict.
+func (e *experiment) controls() []control {
+	all := []control{{
+		change: e.placebo(), shows: len(e.recorded.symptoms) > 0,
+		remedy: "rerun another occurrence, in which the race was less close or the hosts less busy",
+	}}
+	shows := len(e.changed.symptoms) > 0
+	for _, sign := range []time.Duration{-1, 1} {
+		if change, differs := e.nudged(sign); differs {
+			all = append(all, control{change: change, shows: shows, remedy: "use a delay that is clearly longer or shorter"})
+		}
+	}
+	if e.report.Varies {
+		c := control{change: e.change, shows: shows, remedy: "record the client or the proxy too, or apply the change live"}
+		c.change.Alternative = true
+		c.change.Label = "the same change, if outside clients do not wait for their connections and proxies pick other replicas"
+		for _, g := range e.report.Guesses {
+			if g.Varied && (c.guess == nil || g.Time.Before(c.guess.Time)) {
+				c.guess = &g.Doubt
+			}
+		}
+		all = append(all, c)
+	}
+	return all
+}
+
+// placebo is a change that alters nothing, but has the model answer the same processes from the same times as the real one.
+func (e *experiment) placebo() rerun.Change {
+	c := rerun.Change{At: e.change.At, Label: "no change", Delays: slices.Clone(e.change.Delays), Departures: map[format.ProcessID]int64{}}
+	for i := range c.Delays {
+		c.Delays[i].By, c.Label = time.Microsecond, "a delay of only 1µs"
+	}
+	for _, d := range e.report.Departures {
+		c.Departures[d.Life] = d.Time.UnixMicro()
+	}
+	return c
+}
+
+// nudged is the change with its delays shorter or longer by the model's own error, or by a quarter if that is less.
+func (e *experiment) nudged(sign time.Duration) (c rerun.Change, differs bool) {
+	c = e.change
+	c.Delays, c.Faults = slices.Clone(c.Delays), slices.Clone(c.Faults)
+	var most time.Duration
+	nudge := func(by time.Duration) time.Duration {
+		step := min(rerun.ModelError, by/4).Truncate(time.Microsecond)
+		most = max(most, step)
+		return by + sign*step
+	}
+	for i := range c.Delays {
+		c.Delays[i].By = nudge(c.Delays[i].By)
+	}
+	for i, f := range c.Faults {
+		if f.By > 0 {
+			c.Faults[i].By = nudge(time.Duration(f.By) * time.Microsecond).Microseconds()
+		}
+	}
+	c.Label = fmt.Sprintf("a delay that is %v %s", most, map[time.Duration]string{-1: "shorter", 1: "longer"}[sign])
+	return c, most > 0
+}

@@ -1,0 +1,171 @@
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/rerun"
+	"reprise.dev/reprise/internal/rerun/simkernel"
+	"reprise.dev/reprise/internal/window"
+)
+
+// An experiment is a rerun beside its recording.
+type experiment struct {
+	Predicate
+	change            rerun.Change
+	report            *rerun.Report
+	recorded, changed *run
+	was, is           *timeline
+}
+
+// apparent is the verdict, if nothing stands in its way.
+func (e *experiment) apparent() Verdict {
+	switch was, is := len(e.recorded.symptoms) > 0, len(e.changed.symptoms) > 0; {
+	case was && is:
+		return Persists
+	case was:
+		return Cured
+	case is:
+		return Caused
+	}
+	return Absent
+}
+
+// objection returns why the apparent verdict may be false, or nil.
+func (e *experiment) objection(v Verdict) (o *objection, err error) {
+	if e.was, err = e.recorded.readTimeline(); err != nil {
+		return nil, err
+	}
+	if e.is, err = e.changed.readTimeline(); err != nil {
+		return nil, err
+	}
+	if d := rerun.FirstGuess(e.recorded.in.Manifest); d != nil {
+		return &objection{why: "The window is itself a rerun that rests on a guess. " + Describe(d), remedy: d.Remedy, guess: d}, nil
+	}
+	if v == Persists || v == Caused {
+		first := e.changed.symptoms[0]
+		return e.doubt(map[string]bool{first.Process: true}, first.Record.Time), nil
+	}
+	s, err := e.newSilence(v)
+	if err != nil {
+		return nil, err
+	}
+	return s.objection(), nil
+}
+
+// doubt objects to a guess, or an overload, that may have reached some processes by a time. Nil stands for all of them.
+// Of several it names the earliest about the story itself, or else the earliest.
+func (e *experiment) doubt(processes map[string]bool, by int64) *objection {
+	guesses := slices.Clone(e.report.Guesses)
+	bystander := func(g simkernel.Guess) int {
+		if strings.Contains(g.Why, e.change.Story) {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(guesses, func(a, b simkernel.Guess) int { return cmp.Or(bystander(a)-bystander(b), a.Time.Compare(b.Time)) })
+	for _, g := range guesses {
+		if !g.Varied && g.Time.UnixMicro() <= by && e.reaches(g, processes, by) {
+			return &objection{why: "The outcome rests on a guess. " + Describe(&g.Doubt), remedy: g.Remedy, guess: &g.Doubt}
+		}
+	}
+	if o := e.report.Overload; o != nil && o.From.UnixMicro() <= by && e.change.At <= by {
+		return &objection{why: "The fleet was overloaded, so a race may go either way whatever the change: " + o.String(), remedy: "rerun an occurrence from a calmer time"}
+	}
+	return nil
+}
+
+// reaches reports whether a guess may have affected one of some processes by a time.
+//
+// That is more than happened-before, since a wrong guess may also keep a message from being sent. A process is taken to affect
+// all those that it ever sends requests to or shares an outside server with, and those whose calls it has yet to answer.
+func (e *experiment) reaches(g simkernel.Guess, processes map[string]bool, by int64) bool {
+	since := map[string]int64{g.Process: g.Time.UnixMicro()}
+	grew := true
+	spread := func(from, to format.ProcessID, begins, ends int64) {
+		a, b := e.recorded.in.Process(from), e.recorded.in.Process(to)
+		if a == nil || b == nil {
+			return
+		}
+		at, affected := since[a.Name]
+		if earlier, ok := since[b.Name]; affected && at <= ends && begins <= by && (!ok || max(at, begins) < earlier) {
+			since[b.Name], grew = max(at, begins), true
+		}
+	}
+	for grew {
+		grew = false
+		for _, t := range []*timeline{e.was, e.is} {
+			for flow := range t.flows {
+				spread(flow[0], flow[1], 0, never)
+			}
+		}
+		for _, c := range e.is.calls {
+			if c.serves {
+				spread(c.request.process.ID, c.peer, c.request.time, c.ended)
+			}
+		}
+		for _, group := range e.report.Neighbours {
+			for _, id := range group {
+				spread(group[0], id, 0, never)
+				spread(id, group[0], 0, never)
+			}
+		}
+	}
+	for name := range since {
+		if processes == nil || processes[name] {
+			return true
+		}
+	}
+	return false
+}
+
+// Describe puts a guess in words.
+func Describe(d *window.Doubt) string {
+	return fmt.Sprintf("At %v (%s), %s: %s", d.First, d.Time.Format("15:04:05.000"), d.Peer, d.Why)
+}
+
+// explain gives the reason for a verdict that stands.
+func (e *experiment) explain(o *Outcome) string {
+	was, is := e.recorded.symptoms, e.changed.symptoms
+	var reason string
+	switch o.Verdict {
+	case Cured:
+		reason = fmt.Sprintf("The recording has %s, and the rerun does not. The story's requests and the check that raised it have finished.", quote(was[0]))
+	case Caused:
+		reason = fmt.Sprintf("Only the rerun has %s.", quote(is[0]))
+	case Persists:
+		reason = fmt.Sprintf("The rerun still has %s.", quote(is[0]))
+		if is[0].Record.Time < e.change.At {
+			reason += " That is before the change."
+		}
+		if len(was) != len(is) {
+			reason += fmt.Sprintf(" It has %d matches, and the recording %d; --about picks out one story.", len(is), len(was))
+		}
+	case Absent:
+		reason = "Neither the recording nor the rerun has the symptom."
+	}
+	if o.FirstDifference == nil {
+		return reason + " The change had no effect at all."
+	}
+	if len(o.Controls) == 1 {
+		reason += " No guess bears on that, and the control agrees."
+	} else {
+		reason += fmt.Sprintf(" No guess bears on that, and %d controls agree.", len(o.Controls))
+	}
+	if len(o.Premises) > 0 {
+		reason += " It holds if " + strings.Join(o.Premises, ", and ") + "."
+	}
+	return reason
+}
+
+func quote(s symptom) string {
+	return fmt.Sprintf("%.160q at %v", strings.Join(strings.Fields(s.text), " "), s.ID)
+}
+
+func length(micros int64) time.Duration {
+	return (time.Duration(micros) * time.Microsecond).Round(100 * time.Microsecond)
+}

@@ -1,0 +1,138 @@
+package verdict
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/diff"
+	"reprise.dev/reprise/internal/query/inspect"
+)
+
+// A run is what a predicate finds in one window.
+type run struct {
+	in       *inspect.Inspector
+	from     int64
+	symptoms []symptom // in order
+	// unrelated match the symptom, and do not hold the story's text.
+	unrelated     []symptom
+	story         map[format.EventID]int64  // the times of the events that hold that text
+	requests      map[format.EventID]string // what each request said, without its headers
+	unended       map[output]string         // what no newline has ended
+	storyRequests []*storyRequest           // those that hold it
+	storyCalls    map[channel]*storyRequest // those of them whose channels no other RPC has taken
+
+	coverage inspect.Coverage
+	timeline *timeline // once it has been read
+}
+
+// An output is one of a process's descriptors.
+type output struct {
+	process string
+	fd      int32
+}
+
+// A symptom is an event that shows one.
+type symptom struct {
+	inspect.Event
+	text string
+}
+
+// observe searches a window from a time on. What is earlier it takes from the run that the window was made from, if any.
+func observe(ctx context.Context, in *inspect.Inspector, p Predicate, from int64, original *run) (*run, error) {
+	r := &run{in: in, from: from, story: map[format.EventID]int64{}, requests: map[format.EventID]string{}, unended: map[output]string{}}
+	r.storyCalls = map[channel]*storyRequest{}
+	if original != nil {
+		r.inherit(original)
+	}
+	said, err := diff.Hear(ctx, in, in.Window, inspect.Search{From: from, To: in.To, WholeBodies: true, Covered: &r.coverage})
+	for i := range said {
+		r.hear(&said[i], p)
+	}
+	return r, err
+}
+
+func (r *run) inherit(original *run) {
+	later := func(s symptom) bool { return s.Record.Time >= r.from }
+	r.symptoms = slices.DeleteFunc(slices.Clone(original.symptoms), later)
+	r.unrelated = slices.DeleteFunc(slices.Clone(original.unrelated), later)
+	for id, at := range original.story {
+		if at < r.from {
+			r.story[id], r.requests[id] = at, original.requests[id]
+		}
+	}
+	for _, request := range original.storyRequests {
+		if request.from < r.from && request.until >= r.from {
+			r.storyCalls[request.channel] = new(*request)
+		}
+	}
+}
+
+func (r *run) hear(m *inspect.Message, p Predicate) {
+	if m.Body == nil {
+		return
+	}
+	texts, inStory := []string{*m.Body}, false
+	switch {
+	case m.Kind == inspect.Output:
+		// A line that takes several writes is matched again as it grows, and counted once.
+		begun := r.unended[output{m.Process, m.Record.FD}]
+		texts = strings.Split(begun+*m.Body, "\n")
+		r.unended[output{m.Process, m.Record.FD}] = texts[len(texts)-1]
+		if begun != "" && p.Symptom.MatchString(begun) && strings.Contains(begun, p.About) {
+			texts = texts[1:]
+		}
+	case m.Reply:
+		inStory = r.storyCalls[channelOf(m)] != nil
+	case !m.Part:
+		first, rest, _ := strings.Cut(*m.Body, "\n")
+		_, body, _ := strings.Cut(rest, "\n\n")
+		r.requests[m.ID] = first + "\n" + body
+	}
+	holds := p.About != "" && (strings.Contains(*m.Body, p.About) || strings.Contains(m.Metadata, p.About))
+	if holds || inStory {
+		r.story[m.ID] = m.Record.Time
+	}
+	if m.Kind != inspect.Output && !m.Reply && !m.Part && *m.Method != "" {
+		r.asked(m, holds)
+	}
+	for _, text := range texts {
+		switch {
+		case text == "" || !p.Symptom.MatchString(text):
+		case inStory || strings.Contains(text, p.About) || holds && m.Kind != inspect.Output:
+			r.symptoms = append(r.symptoms, symptom{m.Event, text})
+		default:
+			r.unrelated = append(r.unrelated, symptom{m.Event, text})
+		}
+	}
+}
+
+// A channel names the RPC that a message is part of, within its process and for as long as its descriptor is open.
+type channel struct {
+	process string
+	fd      int32
+	stream  uint64
+}
+
+func channelOf(m *inspect.Message) channel {
+	return channel{m.Process, m.Record.FD, m.Record.Stream >> 32}
+}
+
+// A storyRequest holds the story's text, so its reply is part of the story too.
+type storyRequest struct {
+	channel
+	from, until int64 // the channel is another RPC's after that
+}
+
+func (r *run) asked(m *inspect.Message, inStory bool) {
+	c := channelOf(m)
+	if earlier := r.storyCalls[c]; earlier != nil && uint32(m.Record.Stream) == 0 {
+		earlier.until = m.Record.Time
+		delete(r.storyCalls, c)
+	}
+	if inStory {
+		r.storyCalls[c] = &storyRequest{c, m.Record.Time, never}
+		r.storyRequests = append(r.storyRequests, r.storyCalls[c])
+	}
+}

@@ -1,0 +1,391 @@
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/rerun"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+const longerWindow = "pull a window that ends later, or use a shorter delay"
+
+// A silence is a rerun that does not show the symptom. That means something only if all that could have raised it has finished.
+type silence struct {
+	*experiment
+	cured bool
+	end   int64 // of the rerun
+	late  int64 // the most by which the change holds anything up
+
+	released int64          // when the last delayed message arrives
+	delayed  map[*call]bool // in the rerun: the calls that a delayed message is part of, or holds up
+	alarms   []alarm        // in the recording
+	settled  int64          // when the story's delayed part is over
+	horizon  int64          // when the symptom would have shown, were it only late
+}
+
+// An alarm is an occurrence of the symptom, and the requests and timers that led to it, the nearest first.
+type alarm struct {
+	symptom
+	starts []*step
+}
+
+var times = regexp.MustCompile(`\d\d:\d\d:\d\d(\.\d+)?|\b1\d{9,18}(\.\d+)?\b`)
+
+// findAlarms traces the recorded symptoms. It leaves out those in which a periodic check only repeats itself.
+func (s *silence) findAlarms() error {
+	seen := map[string]bool{}
+	for _, found := range s.recorded.symptoms {
+		starts, err := s.was.trace(s.was.at(found.Segment.Process, found.Record.Seq))
+		if err != nil {
+			return err
+		}
+		polls := false
+		if n := len(starts); n > 0 {
+			root := starts[n-1]
+			polls = root.kind == timer && n == 1 || root.call != nil && s.isAudit(root.call)
+		}
+		key := found.Process + " " + times.ReplaceAllString(found.text, "")
+		if !polls || !seen[key] {
+			s.alarms, seen[key] = append(s.alarms, alarm{found, starts}), true
+		}
+	}
+	return nil
+}
+
+// ledToAlarm reports whether a step that passes a test led to any alarm.
+func (s *silence) ledToAlarm(test func(*step) bool) bool {
+	return slices.ContainsFunc(s.alarms, func(a alarm) bool { return slices.ContainsFunc(a.starts, test) })
+}
+
+func (e *experiment) newSilence(v Verdict) (s *silence, err error) {
+	s = &silence{experiment: e, cured: v == Cured, end: e.changed.in.To, released: e.change.At, delayed: map[*call]bool{}}
+	if err := s.findDelayed(); err != nil {
+		return nil, err
+	}
+	s.settled = s.released
+	for _, c := range e.is.calls {
+		if c.answered != never && (s.delayed[c] || s.inStory(c) && c.request.time <= s.released) {
+			s.settled = max(s.settled, c.answered)
+		}
+	}
+	s.horizon = max(s.settled, s.storyEnd()+s.late)
+	if s.cured {
+		if err := s.findAlarms(); err != nil {
+			return nil, err
+		}
+		s.horizon = max(s.settled, s.alarms[len(s.alarms)-1].Record.Time+s.late)
+	}
+	return s, nil
+}
+
+// findDelayed finds the messages that the change has held, and how late it can make anything.
+func (s *silence) findDelayed() error {
+	for _, h := range s.report.Holds {
+		held := s.is.at(s.changed.in.Process(h.Process), h.Fault)
+		s.late += h.By.Microseconds()
+		s.released = max(s.released, held.time+h.By.Microseconds())
+		if held.call == nil {
+			continue
+		}
+		s.delayed[held.call] = true
+		starts, err := s.is.trace(held.call.request)
+		if err != nil {
+			return err
+		}
+		for _, start := range starts {
+			if start.call != nil {
+				s.delayed[start.call] = true
+			}
+		}
+	}
+	var longest int64
+	for _, f := range s.change.Faults {
+		if f.Kind == abi.Partition || f.Kind == abi.Pause || f.Kind == abi.Drop {
+			f.By = f.Until - f.Start
+		}
+		longest = max(longest, f.By)
+	}
+	s.late += longest
+	if len(s.change.Faults) == 0 {
+		return nil
+	}
+	// A fault may go on firing, at other requests, after the story is over.
+	storyOver := int64(never)
+	if s.cured {
+		storyOver = s.recorded.symptoms[len(s.recorded.symptoms)-1].Record.Time
+	} else if at := s.storyEnd(); at != 0 {
+		storyOver = at
+	}
+	for _, steps := range s.is.steps {
+		for _, fired := range steps {
+			if fired.kind == inspect.Fault && fired.time >= s.change.At && fired.time <= storyOver {
+				s.released = max(s.released, fired.time+longest)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *silence) inStory(c *call) bool { return s.changed.story[c.request.id()] != 0 }
+
+// storyEnd is the time of the story's last recorded event. It is 0 if there is no story, or its requests keep coming.
+func (s *silence) storyEnd() (end int64) {
+	const many = 5
+	requests := map[[2]string]int{}
+	for _, c := range s.was.calls {
+		if s.recorded.story[c.request.id()] != 0 {
+			key := [2]string{c.request.process.Name, c.method}
+			if requests[key]++; requests[key] >= many {
+				return 0
+			}
+		}
+	}
+	for _, at := range s.recorded.story {
+		end = max(end, at)
+	}
+	return end
+}
+
+func (s *silence) objection() *objection {
+	if s.report.FirstDifference == nil && s.end == s.recorded.in.To {
+		return cmp.Or(s.alarmGone(), s.ambiguity(), s.undecoded())
+	}
+	var check int64
+	var missed *objection
+	for _, a := range s.alarms {
+		done, o := s.findCheck(a)
+		check, missed = max(check, done), cmp.Or(missed, o)
+	}
+	// A request that hung for want of a recorded answer is best explained by that.
+	var processes map[string]bool
+	bound := s.end
+	if s.cured {
+		processes, bound = map[string]bool{}, max(s.horizon, check)
+		for _, a := range s.alarms {
+			processes[a.Process] = true
+		}
+		for c := range s.delayed {
+			processes[c.request.process.Name] = true
+		}
+		for _, c := range s.is.calls {
+			if s.inStory(c) && c.serves && c.answered != never && s.storyEnd() != 0 {
+				bound = max(bound, c.answered)
+			}
+		}
+	}
+	return cmp.Or(s.endsTooSoon(), s.doubt(processes, bound), s.unfinished(), s.alarmGone(), missed, s.ambiguity(), s.undecoded())
+}
+
+func (s *silence) endsTooSoon() *objection {
+	remedy := longerWindow
+	if s.end < s.recorded.in.To {
+		remedy = "follow the change for longer, with --for"
+	}
+	needed := s.horizon + rerun.ModelError.Microseconds()
+	switch {
+	case s.report.Ended != "":
+		return &objection{why: "The rerun ends early, where " + s.report.Ended}
+	case s.released > s.end:
+		return &objection{why: fmt.Sprintf("The window ends too soon: the rerun stops %v before the delayed message arrives", length(s.released-s.end)), remedy: remedy}
+	case needed > s.end:
+		return &objection{why: fmt.Sprintf("The window ends too soon: if the change only makes the story late, the symptom could come %v after the rerun stops", length(needed-s.end)), remedy: remedy}
+	case s.cured && s.recorded.symptoms[len(s.recorded.symptoms)-1].Record.Time > s.end:
+		return &objection{why: "The rerun ends too soon: the recording has the symptom after its end", remedy: remedy}
+	}
+	return nil
+}
+
+// unfinished objects to a request that was never answered, unless that is so in the recording too, or it was made again and answered.
+func (s *silence) unfinished() *objection {
+	type likeness struct {
+		process, method, said string
+		serves                bool
+	}
+	likenessOf := func(r *run, c *call) likeness {
+		return likeness{c.request.process.Name, c.method, r.requests[c.request.id()], c.serves}
+	}
+	excuses, repeated := map[likeness]int{}, map[likeness]int64{}
+	for _, c := range s.was.calls {
+		if c.request.time <= s.end && c.answered > s.end && (c.request.time >= s.change.At || s.recorded.story[c.request.id()] != 0) {
+			excuses[likenessOf(s.recorded, c)]++
+		} else if c.answered > s.end && c.request.time < s.change.At {
+			excuses[likeness{c.request.process.Name, c.method, "", c.serves}]++
+		}
+	}
+	for _, c := range s.is.calls {
+		if c.answered != never {
+			like := likenessOf(s.changed, c)
+			repeated[like] = max(repeated[like], c.request.time)
+			if like.said = ""; s.inStory(c) {
+				repeated[like] = max(repeated[like], c.request.time)
+			}
+		}
+	}
+	var first *call
+	for _, c := range s.is.calls {
+		like := likenessOf(s.changed, c)
+		raises := s.ledToAlarm(func(a *step) bool {
+			return a.call != nil && a.call.method == c.method && a.process.Name == like.process
+		})
+		matters := s.delayed[c] || (s.About == "" || s.inStory(c) || raises && !c.delivered) && c.request.time <= s.horizon
+		// A caller that gives up has finished, unless the symptom may have gone with its request, or a fault has lost the reply.
+		gaveUp := !c.serves && !s.cured && len(s.change.Faults) == 0
+		switch {
+		case c.answered != never || !matters || gaveUp || repeated[like] > c.request.time:
+		case excuses[like] > 0 && !s.delayed[c]:
+			excuses[like]--
+		case first == nil || c.request.time > first.request.time: // the innermost
+			first = c
+		}
+	}
+	if first == nil {
+		return nil
+	}
+	what := map[bool]string{true: "never answered", false: "got no answer to"}[first.serves]
+	return &objection{
+		why:    fmt.Sprintf("A request did not finish, so the symptom may only be hidden: %s %s %s (%v)", first.request.process.Name, what, first.method, first.request.id()),
+		remedy: "use a change that lets it finish, or pull a window that ends later",
+	}
+}
+
+// alarmGone objects if a process on the way to the alarm has ended only in the rerun, and so may have lost what it knew.
+func (s *silence) alarmGone() *objection {
+	for _, found := range s.recorded.symptoms {
+		if s.changed.in.Lacks(found.Segment.Process, s.change.At, s.end) {
+			return &objection{
+				why:    fmt.Sprintf("The alarm never ran: %s raised it, and is not recorded exactly, so it cannot be rerun", found.Process),
+				remedy: "rerun an occurrence from a time in which that process is exact",
+			}
+		}
+	}
+	for _, p := range s.recorded.in.Processes {
+		at, ended := s.is.ended[p.ID]
+		if _, endedLive := s.was.ended[p.ID]; ended && !endedLive && at <= s.horizon && s.ledToAlarm(func(a *step) bool { return a.process == p }) {
+			return &objection{why: fmt.Sprintf("The alarm never ran: %s, which led to it, ends in the rerun before it could", p.Name), remedy: "use a change that spares that process"}
+		}
+	}
+	return nil
+}
+
+// undecoded objects to a body that may hide the symptom. A symptom that the recording shows in plain is taken to stay so, unless only the rerun has such bodies.
+func (s *silence) undecoded() *objection {
+	was, is := s.recorded.coverage.UndecodedBodies(), s.changed.coverage.UndecodedBodies()
+	if len(was)+len(is) == 0 || s.cured && len(was) > 0 {
+		return nil
+	}
+	return &objection{
+		why:    fmt.Sprintf("The symptom may be in a body that could not be decoded, such as that of %v", slices.Concat(is, was)[0]),
+		remedy: "have the service compress with gzip, deflate or zstd, or apply the change live",
+	}
+}
+
+// ambiguity objects if no symptom holds the story's text, and yet some may belong to the story.
+func (s *silence) ambiguity() *objection {
+	if s.cured || len(s.changed.unrelated)+len(s.recorded.unrelated) == 0 {
+		return nil
+	}
+	during := func(found symptom) bool {
+		return slices.ContainsFunc(s.is.calls, func(c *call) bool {
+			return s.inStory(c) && c.request.process.Name == found.Process && c.request.time <= found.Record.Time && found.Record.Time <= c.answered
+		})
+	}
+	var recorded int
+	for _, found := range s.recorded.unrelated {
+		if found.Record.Time <= s.end {
+			recorded++
+		}
+	}
+	if recorded == len(s.changed.unrelated) && !slices.ContainsFunc(s.changed.unrelated, during) {
+		return nil
+	}
+	example := slices.Concat(s.changed.unrelated, s.recorded.unrelated)[0]
+	return &objection{
+		why:    fmt.Sprintf("No match of the symptom holds %q, so it is not known whether one such as %s belongs to the story", s.About, quote(example)),
+		remedy: "leave out --about, or give it text that the symptom has",
+	}
+}
+
+// findCheck returns when the check that raised the alarm has run, in the rerun, on the finished story. It objects if it never does.
+func (s *silence) findCheck(a alarm) (done int64, missed *objection) {
+	if len(a.starts) == 0 {
+		return 0, nil
+	}
+	switch root := a.starts[len(a.starts)-1]; {
+	case root.kind == timer:
+		return s.findTimer(a, root)
+	case root.call != nil && root.call.serves && s.isAudit(root.call):
+		for _, c := range s.is.calls {
+			like := c.method == root.call.method && c.request.process.Name == root.process.Name && s.changed.requests[c.request.id()] == s.recorded.requests[root.id()]
+			if like && c.serves && c.request.time >= s.settled && c.answered != never {
+				return c.answered, nil
+			}
+		}
+		return 0, &objection{
+			why:    fmt.Sprintf("The alarm never ran on the finished story: %s raised it (%v), and the rerun has no such request after the delayed one is over", root.call.method, root.id()),
+			remedy: "use a shorter delay, or pull a window that has that request again",
+		}
+	}
+	return 0, nil
+}
+
+// isAudit reports whether a recorded request from the outside only looked at what had become of the delayed one, as against racing with it.
+func (s *silence) isAudit(c *call) bool {
+	reads := strings.HasPrefix(c.method, "GET ") || strings.HasPrefix(c.method, "HEAD ")
+	inStory := s.recorded.story[c.request.id()] != 0
+	for d := range s.delayed {
+		if d.method == c.method && d.request.process.Service == c.request.process.Service {
+			return false
+		}
+	}
+	return c.request.time > s.settled-s.late && (reads || s.About != "" && !inStory)
+}
+
+// findTimer is findCheck for an alarm that came of a background timer. A log does not say which timer fired. So the check is known by
+// what it did, and by its place in a regular series.
+func (s *silence) findTimer(a alarm, root *step) (done int64, missed *objection) {
+	carried := len(a.starts) > 1 // it only passed the story on, and does that only if there is something to pass
+	first := func(t *step) string {
+		if len(t.effects) == 0 || t.effects[0] == nil {
+			return fmt.Sprint(len(t.effects) > 0)
+		}
+		return t.effects[0].method
+	}
+	asks := len(root.effects) > 0 && a.Record.Time > root.time && s.was.at(root.process, a.Record.Seq).cause != root
+	like := func(t *step) bool { return carried || t.timers >= root.timers && (!asks || first(t) == first(root)) }
+	took := a.Record.Time - root.time
+	regular := carried || isRegular(s.was.background(root.process.Name, like), root)
+	for _, t := range s.is.background(root.process.Name, like) {
+		same := max(t.time-root.time, root.time-t.time) <= rerun.ModelError.Microseconds()
+		// The delayed message may itself have set the timer.
+		shifted := max(t.time-root.time-s.late, root.time+s.late-t.time) <= rerun.ModelError.Microseconds()
+		finished := !slices.ContainsFunc(t.effects, func(c *call) bool { return c != nil && c.answered == never })
+		if t.time >= s.settled && (same || shifted || regular && t.time > root.time) && finished && t.time+took < s.end {
+			return t.time + took + rerun.ModelError.Microseconds(), nil
+		}
+	}
+	return 0, &objection{
+		why:    fmt.Sprintf("The alarm never ran on the finished story: a timer in %s raised it (%v), and is not known to fire again after the delayed message is dealt with", root.process.Name, root.id()),
+		remedy: longerWindow,
+	}
+}
+
+// isRegular reports whether one of some timers is as far from its neighbours as they usually are from each other.
+func isRegular(timers []*step, one *step) bool {
+	var gaps, beside []int64
+	for i := 1; i < len(timers); i++ {
+		gap := timers[i].time - timers[i-1].time
+		if gaps = append(gaps, gap); timers[i-1].time <= one.time && one.time-timers[i].time < gap/2 {
+			beside = append(beside, gap)
+		}
+	}
+	slices.Sort(gaps)
+	return len(beside) > 0 && !slices.ContainsFunc(beside, func(gap int64) bool {
+		usual := gaps[len(gaps)/2]
+		return max(gap-usual, usual-gap) > usual/10+rerun.ModelError.Microseconds()
+	})
+}

@@ -1,0 +1,275 @@
+package verdict
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+const never = math.MaxInt64
+
+// A timeline is a window's messages, timers and calls, as its logs have them.
+//
+// A log does not say which goroutine made an event. But a process runs one at a time, and each until it blocks, so
+// an event is taken to come of the last input before it. That is used only to find what must finish, and never to excuse a guess.
+type timeline struct {
+	in    *inspect.Inspector
+	steps map[format.ProcessID][]*step // in order
+	calls []*call
+	ended map[format.ProcessID]int64 // when each process exited, if it did
+	// flows are the pairs of processes of which the first has sent the second something other than a reply.
+	flows map[[2]format.ProcessID]bool
+}
+
+// A step is a message, a timer, a fault or a line of output.
+type step struct {
+	process *window.Process
+	seq     uint64
+	time    int64
+	kind    inspect.Kind
+	call    *call // that it is part of; for a timer, the one whose reply came of it
+	cause   *step // in the same process; nil for a timer, a request, and what else starts something
+	timers  int   // for a timer, how many fired at that wake-up
+	effects []*call
+}
+
+func (s *step) id() format.EventID { return s.process.Event(s.seq) }
+
+// A call is a request and its first reply, at one end.
+type call struct {
+	request   *step
+	method    string
+	serves    bool // this is the server's end
+	delivered bool // the server's handler got it
+	peer      format.ProcessID
+	answered  int64 // or never
+	ended     int64 // when the server sent its last reply, or never
+}
+
+const timer inspect.Kind = "timer"
+
+func (r *run) readTimeline() (_ *timeline, err error) {
+	if r.timeline != nil {
+		return r.timeline, nil
+	}
+	t := &timeline{in: r.in, steps: map[format.ProcessID][]*step{}, ended: map[format.ProcessID]int64{}, flows: map[[2]format.ProcessID]bool{}}
+	for _, p := range r.in.Processes {
+		reader := &logReader{timeline: t, process: p, open: map[callKey]*call{}, dialled: map[int32]bool{}, lastWrite: map[int32]*step{}}
+		for _, s := range p.Segments {
+			c := r.in.Records(s)
+			for c.Next() {
+				reader.read(&c.Record)
+			}
+			if err := c.Err(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	r.timeline = t
+	return t, nil
+}
+
+// A callKey names an open call by its descriptor, or else by its connection's number, which outlasts that.
+type callKey struct {
+	fd           int32
+	conn, stream uint64
+}
+
+// A logReader adds one process's log to a timeline.
+type logReader struct {
+	*timeline
+	process   *window.Process
+	open      map[callKey]*call
+	dialled   map[int32]bool
+	lastWrite map[int32]*step
+	input     *step   // the last
+	fired     []*step // the timers since the process last waited
+}
+
+func (l *logReader) read(r *abi.Record) {
+	switch kind := inspect.KindOf(r); {
+	case r.BeginsSegment():
+		for data := r.Descriptors(); len(data) > 0; {
+			d, _, _, rest, _ := abi.NextDescriptor(data)
+			l.dialled[d.FD], data = d.Traits&abi.IsDialled != 0, rest
+		}
+	case r.Op == unix.SYS_CONNECT:
+		l.dialled[r.FD], l.lastWrite[r.FD] = true, nil
+	case r.Op == unix.SYS_ACCEPT4 && r.Result >= 0:
+		l.dialled[int32(r.Result)] = false
+	case r.Kind == abi.Exit:
+		l.ended[l.process.ID] = r.Time
+	case r.Kind == abi.Poll && r.Op == abi.OpWait:
+		l.fired = nil
+	case kind == timer:
+		l.input = l.add(r, kind, nil)
+		l.fired = append(l.fired, l.input)
+		for _, s := range l.fired {
+			s.timers = len(l.fired)
+		}
+	case r.Kind == abi.Send || r.Kind == abi.Deliver || r.Kind == abi.Fault && r.Op == abi.OpDeliver:
+		l.message(r, kind)
+	case kind == inspect.Send, kind == inspect.Deliver:
+		l.bytes(r, kind)
+	case kind == inspect.Output, kind == inspect.Fault:
+		l.add(r, kind, l.cause())
+	}
+}
+
+// cause is the input that the next event comes of. Once a request has been answered, a timer that fired with it is likelier.
+func (l *logReader) cause() *step {
+	if in := l.input; in != nil && in.call != nil && in.call.serves && in.call.answered != never && len(l.fired) > 0 {
+		return l.fired[len(l.fired)-1]
+	}
+	return l.input
+}
+
+func (l *logReader) add(r *abi.Record, kind inspect.Kind, cause *step) *step {
+	s := &step{process: l.process, seq: r.Seq, time: r.Time, kind: kind, cause: cause}
+	l.steps[l.process.ID] = append(l.steps[l.process.ID], s)
+	return s
+}
+
+// start follows a step back within its process, over the calls that it made, to the request or the timer that began the work.
+func (s *step) start() *step {
+	for s.cause != nil {
+		s = s.cause
+	}
+	return s
+}
+
+func (l *logReader) begin(request *step, method string, serves bool, peer uint64) *call {
+	c := &call{request: request, method: method, serves: serves, peer: format.ProcessID(peer), answered: never, ended: never}
+	if request.call = c; !serves {
+		request.start().effects = append(request.start().effects, c)
+	}
+	l.calls = append(l.calls, c)
+	return c
+}
+
+func (l *logReader) message(r *abi.Record, kind inspect.Kind) {
+	byFD, byConn := callKey{fd: r.FD, stream: r.Stream >> 32}, callKey{fd: -1, conn: r.Conn, stream: r.Stream >> 32}
+	c, reply := l.open[byFD], r.Flags&abi.Reply != 0
+	if r.Conn != 0 {
+		c = cmp.Or(l.open[byConn], c)
+	}
+	s := l.add(r, kind, nil)
+	if kind == inspect.Send {
+		s.cause = l.cause()
+	} else if kind == inspect.Deliver {
+		l.input = s
+	}
+	if !reply && kind != inspect.Send && r.Peer != 0 {
+		l.flows[[2]format.ProcessID{format.ProcessID(r.Peer), l.process.ID}] = true
+	}
+	held := c != nil && c.serves && !c.delivered && c.answered == never
+	switch {
+	case !reply && uint32(r.Stream) == 0 && !held:
+		method := string(r.Data)
+		if kind == inspect.Fault {
+			method = *l.in.Describe(l.process.Segment(r.Seq), r).Method
+		}
+		c = l.begin(s, method, kind != inspect.Send, r.Peer)
+		l.open[byFD], l.open[byConn] = c, c
+	case c == nil:
+		return
+	case !reply && held && kind == inspect.Deliver:
+		c.request = s
+	case reply && kind == inspect.Send:
+		if start := s.start(); start.kind == timer && c.answered == never {
+			start.call = c
+		}
+		c.answered, c.ended = min(c.answered, r.Time), r.Time
+	case reply && kind == inspect.Deliver:
+		s.cause, c.answered, c.peer = c.request, min(c.answered, r.Time), cmp.Or(c.peer, format.ProcessID(r.Peer))
+	}
+	s.call, c.delivered = c, c.delivered || kind == inspect.Deliver
+}
+
+// bytes takes a write or a read in a protocol that has no hooks. What a dialled connection to the outside brings comes of the last write to it.
+func (l *logReader) bytes(r *abi.Record, kind inspect.Kind) {
+	s := l.add(r, kind, nil)
+	switch {
+	case kind == inspect.Send && l.dialled[r.FD] && r.Flags&abi.Tagged == 0:
+		s.cause, l.lastWrite[r.FD] = l.cause(), s
+		s.start().effects = append(s.start().effects, nil)
+	case kind == inspect.Send:
+		s.cause = l.cause()
+	default:
+		if l.input = s; l.dialled[r.FD] && r.Peer == 0 {
+			s.cause = l.lastWrite[r.FD]
+		}
+		if r.Peer != 0 {
+			l.flows[[2]format.ProcessID{format.ProcessID(r.Peer), l.process.ID}] = true
+		}
+	}
+}
+
+// at returns a process's step with a number, or the last before it, or nil.
+func (t *timeline) at(p *window.Process, seq uint64) *step {
+	steps := t.steps[p.ID]
+	i := sort.Search(len(steps), func(i int) bool { return steps[i].seq > seq })
+	if i == 0 {
+		return nil
+	}
+	return steps[i-1]
+}
+
+// trace returns the requests and timers that led to a step, the nearest first. The last is a request from the outside, or a background timer.
+func (t *timeline) trace(s *step) (starts []*step, err error) {
+	const longest = 64 // messages may go to and fro without end
+	for s != nil && len(starts) < longest {
+		s = s.start()
+		if s.call != nil && s.call.serves {
+			s = s.call.request
+		} else if s.call != nil && s.call.request != s {
+			s = s.call.request
+			continue
+		}
+		if starts = append(starts, s); s.kind != inspect.Deliver {
+			break
+		}
+		if s, err = t.sendOf(s); err != nil {
+			return nil, err
+		}
+	}
+	return starts, nil
+}
+
+func (t *timeline) sendOf(delivery *step) (*step, error) {
+	e, err := t.in.Event(delivery.id())
+	if err != nil {
+		return nil, err
+	}
+	links, err := t.in.Link([]inspect.Event{e})
+	if err != nil || links[0].SentAt == nil {
+		return nil, err
+	}
+	s, err := t.in.Locate(*links[0].SentAt)
+	if err != nil {
+		return nil, err
+	}
+	return t.at(s.Process, links[0].SentAt.Seq), nil
+}
+
+// background returns the wake-ups of a process by timers that led to no reply, and that a test passes.
+func (t *timeline) background(name string, like func(*step) bool) (all []*step) {
+	for _, steps := range t.steps {
+		for _, s := range steps {
+			if s.process.Name == name && s.kind == timer && s.call == nil && like(s) {
+				all = append(all, s)
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b *step) int { return cmp.Compare(a.time, b.time) })
+	const together = 200 // µs
+	return slices.CompactFunc(all, func(a, b *step) bool { return max(a.time-b.time, b.time-a.time) < together })
+}

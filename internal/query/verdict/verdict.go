@@ -1,0 +1,199 @@
+// Package verdict runs a rerun as an experiment: it says whether a change cures or causes a symptom, or why that cannot be told.
+//
+// A verdict needs three things. No guess of the model may have reached the events that it rests on. If the symptom is
+// not there, everything that could raise it must have finished. And control runs must agree with it.
+package verdict
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/rerun"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A Verdict is what a change did to a symptom.
+type Verdict string
+
+// The verdicts.
+const (
+	Cured        Verdict = "cured"    // the recording has the symptom, and the rerun does not
+	Caused       Verdict = "caused"   // only the rerun has it
+	Persists     Verdict = "persists" // both have it
+	Absent       Verdict = "absent"   // neither has it
+	Inconclusive Verdict = "inconclusive"
+)
+
+// Verdicts lists them all.
+var Verdicts = []Verdict{Cured, Caused, Persists, Absent, Inconclusive}
+
+// A Predicate picks out a symptom: a line of output, or a message's body, that matches Symptom and holds About.
+type Predicate struct {
+	Symptom *regexp.Regexp
+	About   string // names the story, such as an order's id; may be empty
+}
+
+var word = regexp.MustCompile(`[\w.-]+`)
+
+// key is the longest word of About, which a statement may hold without the rest.
+func (p Predicate) key() string {
+	return slices.MaxFunc(append(word.FindAllString(p.About, -1), ""), func(a, b string) int { return len(a) - len(b) })
+}
+
+// An Outcome is a verdict, and what it rests on.
+type Outcome struct {
+	Verdict Verdict `json:"verdict"`
+	// Confirmed says that the verdict is conclusive, with all of the window's traffic running.
+	Confirmed bool   `json:"confirmed"`
+	Reason    string `json:"reason"`
+	// Guess is the one that makes the verdict inconclusive, if one does.
+	Guess    *window.Doubt `json:"guess,omitempty"`
+	Symptom  Matches       `json:"symptom"`
+	Controls []Control     `json:"controls"`
+	*rerun.Report
+}
+
+// Matches are the events that show the symptom.
+type Matches struct {
+	Recorded []format.EventID `json:"recorded"`
+	Rerun    []format.EventID `json:"rerun"`
+}
+
+// A Rerunner tries changes on one window. It is not safe for concurrent use.
+type Rerunner struct {
+	Window *inspect.Inspector
+	// Output is the folder for the derived window. The controls' windows are made beside it, and deleted.
+	Output string
+	// For is how long to follow a change; by default, to the window's end.
+	For time.Duration
+	// Progress, if set, is told how far one of the runs has come, in µs.
+	Progress func(run string, done, total int64)
+
+	recorded  *run // as last seen
+	predicate Predicate
+}
+
+// Run reruns the window with a change, and judges the result.
+func (r *Rerunner) Run(ctx context.Context, change rerun.Change, p Predicate) (*Outcome, error) {
+	if err := r.observeRecording(ctx, change.At, p); err != nil {
+		return nil, err
+	}
+	change.Story = p.key()
+	report, changed, err := r.try(ctx, "rerunning", change, r.Output)
+	if err != nil {
+		return nil, err
+	}
+	e := &experiment{Predicate: p, change: change, report: report, recorded: r.recorded, changed: changed}
+	o := &Outcome{Report: report, Symptom: Matches{ids(r.recorded.symptoms), ids(changed.symptoms)}, Controls: []Control{}}
+	o.Verdict = e.apparent()
+	objection, err := e.objection(o.Verdict)
+	if err == nil && objection == nil && report.FirstDifference != nil {
+		objection, err = r.runControls(ctx, e, o)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if objection != nil {
+		o.Verdict, o.Reason, o.Guess = Inconclusive, objection.String(), objection.guess
+	} else {
+		o.Confirmed, o.Reason = true, e.explain(o)
+	}
+	return o, nil
+}
+
+func (r *Rerunner) observeRecording(ctx context.Context, change int64, p Predicate) (err error) {
+	from := min(r.Window.From, change)
+	if r.recorded != nil && r.predicate == p && r.recorded.from == from {
+		return nil
+	}
+	if r.recorded, err = observe(ctx, r.Window, p, from, nil); err != nil {
+		return err
+	}
+	r.predicate = p
+	if p.About != "" && len(r.recorded.story) == 0 {
+		r.recorded = nil
+		return fmt.Errorf("no message or line of output in the window holds %q", p.About)
+	}
+	return nil
+}
+
+// try makes one rerun, and finds the symptom in it.
+func (r *Rerunner) try(ctx context.Context, name string, change rerun.Change, dir string) (*rerun.Report, *run, error) {
+	options := rerun.Options{For: r.For}
+	if r.Progress != nil {
+		options.Progress = func(done, total int64) { r.Progress(name, done, total) }
+	}
+	report, err := rerun.Run(ctx, r.Window.Window, change, dir, options)
+	if err != nil {
+		return nil, nil, err
+	}
+	w, err := window.Open(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	changed, err := observe(ctx, inspect.New(w), r.predicate, change.At, r.recorded)
+	return report, changed, err
+}
+
+// An objection is why no verdict can be given.
+type objection struct {
+	why, remedy string
+	guess       *window.Doubt
+}
+
+func (o *objection) String() string {
+	return fmt.Sprintf("%s. To settle it, %s.", o.why, cmp.Or(o.remedy, "apply the change live"))
+}
+
+// A Control is another run, which must agree with the verdict.
+type Control struct {
+	Change  string `json:"change"`
+	Matches int    `json:"matches"` // of the symptom
+	Agrees  bool   `json:"agrees"`
+}
+
+// runControls adds the controls to an outcome, up to the first that disagrees.
+func (r *Rerunner) runControls(ctx context.Context, e *experiment, o *Outcome) (*objection, error) {
+	scratch, err := os.MkdirTemp(filepath.Dir(filepath.Clean(r.Output)), ".controls-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(scratch)
+	controls := e.controls()
+	for i, c := range controls {
+		name := fmt.Sprintf("control %d of %d", i+1, len(controls))
+		report, seen, err := r.try(ctx, name, c.change, filepath.Join(scratch, fmt.Sprint(i)))
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+		agrees := (len(seen.symptoms) > 0) == c.shows
+		o.Controls = append(o.Controls, Control{c.change.Label, len(seen.symptoms), agrees})
+		if agrees {
+			continue
+		}
+		found := map[bool]string{true: "goes", false: "appears"}[c.shows]
+		disagreement := &objection{why: fmt.Sprintf("The controls disagree: the symptom %s with %s", found, c.change.Label), remedy: c.remedy, guess: c.guess}
+		if d := report.UntrustedFrom; d != nil && c.guess == nil {
+			disagreement.why += ". That run had to guess. " + Describe(d)
+			disagreement.remedy, disagreement.guess = d.Remedy, d
+		}
+		return disagreement, nil
+	}
+	return nil, nil
+}
+
+func ids(symptoms []symptom) []format.EventID {
+	all := []format.EventID{}
+	for _, s := range symptoms {
+		all = append(all, s.ID)
+	}
+	return slices.Compact(all)
+}

@@ -1,0 +1,93 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/replay/tracee"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// ErrNoMemory is wrapped by the error for a question about the memory of a process at the messages level.
+var ErrNoMemory = errors.New("its memory is unknown, and it cannot be replayed")
+
+func noMemory(w *window.Window, s *window.Segment, seq uint64) error {
+	cause := ""
+	if c := w.RecordsFrom(s, s.Checkpoint); c.Next() {
+		cause = " (" + string(c.Record.Cause()) + ")"
+	}
+	return fmt.Errorf("at %v, %s was recorded at the messages level%s: %w; `reprise events`, `find` and `why` show its messages and output",
+		s.Process.Event(seq), s.Process.Name, cause, ErrNoMemory)
+}
+
+// divideByLevel returns the goals that are to be replayed, and those that are to be read.
+func divideByLevel(goals []goal) (exact, stored []goal) {
+	for _, g := range goals {
+		if g.segment.IsExact() {
+			exact = append(exact, g)
+		} else {
+			stored = append(stored, g)
+		}
+	}
+	return exact, stored
+}
+
+// readStored takes a segment at the messages level to its outcome, with the bytes that its log holds.
+func (s *session) readStored(ctx context.Context, segment *window.Segment, o *outcome) error {
+	c := s.window.Records(segment)
+	for c.Next() && ctx.Err() == nil {
+		r := &c.Record
+		o.Stored++
+		if r.Kind == abi.Part {
+			o.Events++
+			if err := o.hearPart(segment, r); err != nil {
+				return err
+			}
+			continue
+		}
+		bytes, ok := storedBytes(r)
+		if !ok {
+			return &window.Damaged{What: segment.Process.Event(r.Seq).String(), Why: "it is at the messages level, and lacks the bytes that it describes"}
+		}
+		if r.Kind == abi.Write {
+			o.recorded.add(r.Seq, r.Result, r.Digest)
+			o.regenerated.add(r.Seq, r.Result, r.Digest)
+		}
+		if err := o.note(s.window, segment, r, bytes); err != nil {
+			return err
+		}
+	}
+	if done := s.done.Add(o.Stored); s.options.Progress != nil {
+		s.options.Progress(done, s.total)
+	}
+	return errors.Join(c.Err(), ctx.Err())
+}
+
+// storedBytes returns what an Observer is to hear with a record, and whether that agrees with the record.
+func storedBytes(r *abi.Record) (bytes []byte, ok bool) {
+	switch {
+	case format.IsLastPrint(r):
+		return r.Data, true
+	case r.Kind == abi.Write || r.Kind == abi.Output:
+		return r.Data, int64(len(r.Data)) == r.Result && tracee.Checksum(r.Data) == r.Digest
+	case r.Kind == abi.Read:
+		bytes, _, _ = abi.NextPiece(r.Data)
+		return bytes, !needsWrite(r)
+	}
+	return r.Body, true
+}
+
+// hearPart hands on a stored part of a message as a tape would have returned it.
+func (o *outcome) hearPart(segment *window.Segment, r *abi.Record) error {
+	if o.parts == nil {
+		return nil
+	}
+	of := *r
+	of.Kind, of.Seq, of.Sent, of.Offset = 0, r.Offset, r.Seq-1, 0
+	part, rest, _ := abi.NextPiece(r.Data)
+	of.Data, _, _ = abi.NextPiece(rest)
+	return o.parts(segment, &of, part)
+}

@@ -1,0 +1,112 @@
+package rerun
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/links"
+	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// absentees are the processes that a rerun cannot run, since they are missing or at the messages level for some of its time.
+// They are outside peers to it, and the derived window has none of their events after the change.
+type absentees []*window.Process
+
+// notRerun is the cause of their gaps in the derived window.
+const notRerun = "it was not rerun, since it is not recorded exactly"
+
+// refuse fails if the change is to a message of theirs.
+func (all absentees) refuse(w *window.Window, change Change, until int64) error {
+	for _, d := range change.Delays {
+		p := w.Process(d.Process)
+		if !slices.Contains(all, p) {
+			continue
+		}
+		advice := "delay a message to another process"
+		gaps := slices.DeleteFunc(w.Gaps(change.At, until), func(g window.Gap) bool { return !g.Of(p.Process) })
+		if len(gaps) > 0 && gaps[0].From.UnixMicro() > d.Time {
+			advice = fmt.Sprintf("end the rerun within %v, with --for", gaps[0].From.Sub(window.Time(change.At)))
+		}
+		return fmt.Errorf("%s cannot be rerun, since it is not recorded exactly for all of that time; %s", p.Name, advice)
+	}
+	return nil
+}
+
+// ids returns theirs, and a 0 if the window may lack other processes altogether.
+func (all absentees) ids(w *window.Window, from, until int64) (ids []format.ProcessID) {
+	for _, p := range all {
+		ids = append(ids, p.ID)
+	}
+	if len(w.Gaps(from, until)) > 0 {
+		ids = append(ids, 0)
+	}
+	return ids
+}
+
+// supply replays their exact segments, for the bytes that their peers read then and did not keep.
+func (all absentees) supply(ctx context.Context, w *window.Window, lives []*baseline.Life, until int64) error {
+	var stops []*replay.Stop
+	tagged := func(r *abi.Record) bool { return r.Flags&abi.Tagged != 0 && r.Time <= until }
+	for _, p := range all {
+		for _, s := range p.Segments {
+			if s.IsExact() && s.From <= until && slices.ContainsFunc(lives, func(l *baseline.Life) bool { return l.Segments[0].Epoch <= s.Epoch }) {
+				stops = append(stops, &replay.Stop{Segment: s, Through: s.Last, Asks: never, Keeps: tagged})
+			}
+		}
+	}
+	if len(stops) == 0 {
+		return nil
+	}
+	if err := replay.Reach(ctx, w, stops, replay.Options{}); err != nil {
+		return err
+	}
+	supplied := map[links.Link][]byte{}
+	for _, stop := range stops {
+		for seq, b := range stop.Writes {
+			supplied[links.Link{Process: stop.Segment.Process.ID, Seq: seq}] = b
+		}
+	}
+	for _, l := range lives {
+		l.Supplied = supplied
+	}
+	return nil
+}
+
+// leaveOut ends their logs at the change in a derived window's manifest, and lists what follows as missing.
+func (all absentees) leaveOut(ctx context.Context, w *window.Window, m *window.Manifest, writer *window.Writer, change int64) error {
+	for _, derived := range m.Processes {
+		p := w.Process(derived.ID)
+		if !slices.Contains(all, p) {
+			continue
+		}
+		derived.Segments = slices.DeleteFunc(derived.Segments, func(s *window.Segment) bool { return s.To >= change })
+		l := &log{ctx: ctx, from: w, writer: writer, process: p}
+		for _, s := range p.Segments {
+			if s.To < change || s.From >= change {
+				continue
+			}
+			c := w.Records(s)
+			for c.Next() && c.Record.Time < change {
+				if err := l.follow(&c.Record); err != nil {
+					return err
+				}
+			}
+			if err := cmp.Or(c.Err(), l.flush()); err != nil {
+				return err
+			}
+			l.current().Level = s.Level
+		}
+		derived.Segments = append(derived.Segments, l.segments...)
+	}
+	for _, p := range all {
+		m.Missing = append(slices.Clip(m.Missing), window.NewGap(p.Process, change, m.To, format.LevelMissing, notRerun))
+	}
+	m.Processes = slices.DeleteFunc(m.Processes, func(p *window.Process) bool { return len(p.Segments) == 0 })
+	return nil
+}

@@ -1,0 +1,72 @@
+package baseline
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A socket can have several descriptors, as after net.TCPConn.File or net.FileListener. They share one Opening.
+
+// noteCopy gives a socket the descriptor that a call has made for it, if the call is such a one.
+func (st *student) noteCopy(r *abi.Record, o *Opening) {
+	if o != nil && o.Type != abi.File && o.Type != abi.Device && r.Kind == abi.Syscall && r.Result >= 0 && r.Result != int64(r.FD) && isDup(r) {
+		st.share(o, int32(r.Result))
+	}
+}
+
+func (st *student) share(o *Opening, fd int32) {
+	o.descriptors++
+	st.open[fd], st.HighestFD = o, max(st.HighestFD, fd)
+}
+
+func (o *Opening) noteAcceptor(fd int32) {
+	if len(o.Copies) > 0 && !slices.Contains(o.acceptedBy, fd) {
+		o.acceptedBy = append(o.acceptedBy, fd)
+		o.Sharded = len(o.acceptedBy) > 1
+	}
+}
+
+// WasRead reports whether the recording has a read of it that took something.
+func (o *Opening) WasRead() bool { return o.lastRead != 0 }
+
+// isDup reports whether a call duplicates its descriptor. Only the digest shows the command of fcntl.
+func isDup(r *abi.Record) bool {
+	if r.Op == unix.SYS_FCNTL {
+		return r.Digest == fcntlDigest(r.FD, unix.F_DUPFD_CLOEXEC) || r.Digest == fcntlDigest(r.FD, unix.F_DUPFD)
+	}
+	return r.Op == unix.SYS_DUP || r.Op == unix.SYS_DUP2 || r.Op == unix.SYS_DUP3
+}
+
+// fcntlDigest is that of a command whose argument is 0.
+func fcntlDigest(fd int32, command uint64) uint32 {
+	var args [6 * 8]byte
+	binary.LittleEndian.PutUint64(args[:], uint64(fd))
+	binary.LittleEndian.PutUint64(args[8:], command)
+	var sum abi.Digest
+	sum.Add(args[:])
+	return sum.Sum()
+}
+
+// A socketKey names a socket in a checkpoint: one end of a connection, of which a process may hold both, or else by its addresses.
+// Listeners of one process that share a port by SO_REUSEPORT are so taken for one. Datagram sockets are kept apart,
+// even if they are copies: each gets what it read in the recording, which is right in either case.
+type socketKey struct {
+	kind          abi.DescriptorType
+	conn          uint64
+	dialled       bool
+	local, remote string
+}
+
+// keyOf returns a descriptor's key, or reports false if it has none.
+func keyOf(d *abi.Descriptor, local, remote []byte) (socketKey, bool) {
+	if d.Type == abi.Stream {
+		return socketKey{kind: d.Type, conn: d.Conn, dialled: d.Traits&abi.IsDialled != 0}, d.Conn != 0
+	}
+	at, internet := AddrPort(local)
+	bound := at.Port() != 0 || !internet && Address(local) != ""
+	return socketKey{kind: d.Type, local: string(local), remote: string(remote)}, bound && d.Type == abi.Listening
+}

@@ -1,0 +1,98 @@
+package baseline
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+	"reprise.dev/reprise/internal/window/windowtest"
+)
+
+// A process that was lost with its host, in the run-up, once ran on in a rerun beside its own next life.
+func TestAProcessThatDiedWithItsHostStaysDead(t *testing.T) {
+	b := windowtest.New(t)
+	lost, peer := b.Start("a", 1), b.Start("b", 1)
+	lost.Write(peer, "last words").Read()
+	lost.Vanish()
+	next := b.Start("a", 1)
+	soon := next.Write(peer, "back").Read()
+	next.Checkpoint(2)
+	peer.Checkpoint(2)
+	later := next.Write(peer, "still here").Read()
+	w := b.Finish(window.Plan(b.Summaries(), window.Span{From: soon.Time, To: later.Time}))
+
+	if _, err := Lives(w, soon.Time, math.MaxInt64); err == nil || !strings.Contains(err.Error(), "too soon after a hole") {
+		t.Errorf("a change in the epoch of the loss: %v", err)
+	}
+	if lives, err := Lives(w, later.Time, math.MaxInt64); err != nil || len(lives) != 2 {
+		t.Errorf("a change an epoch later runs %d lives: %v", len(lives), err)
+	}
+}
+
+// With no next life to show that it had died, it once passed for idle.
+func TestAProcessThatWasNeverStartedAgainStaysDead(t *testing.T) {
+	for name, lose := range map[string]func(*windowtest.Process){
+		"its host said no more": (*windowtest.Process).Vanish,
+		"its host came back without its ring": func(p *windowtest.Process) {
+			p.Hole(1, "the host folder was lost")
+			p.Add(abi.Record{Kind: abi.Exit, Result: -9})
+		},
+	} {
+		b := windowtest.New(t)
+		lost, idle, a, c := b.Start("lost", 1), b.Start("idle", 1), b.Start("a", 1), b.Start("c", 1)
+		lost.Write(a, "last words").Read()
+		lose(lost)
+		soon := a.Write(c, "where is it?").Read()
+		for _, p := range []*windowtest.Process{idle, a, c} {
+			p.Checkpoint(2)
+		}
+		later := a.Write(c, "gone").Read()
+		w := b.Finish(window.Plan(b.Summaries(), window.Span{From: soon.Time, To: later.Time}))
+
+		if _, err := Lives(w, soon.Time, w.To); err == nil || !strings.Contains(err.Error(), "some events of lost are lost") {
+			t.Errorf("%s: a change in the epoch of the loss: %v", name, err)
+		}
+		lives, err := Lives(w, later.Time, w.To)
+		var names []string
+		for _, l := range lives {
+			names = append(names, l.Process.Name)
+		}
+		if err != nil || !slices.Equal(names, []string{"a", "c", "idle"}) {
+			t.Errorf("%s: a change an epoch later runs %v: %v", name, names, err)
+		}
+	}
+}
+
+func TestNoRerunGoesOnAfterAHostFallsSilent(t *testing.T) {
+	b := windowtest.New(t)
+	lost, peer := b.Start("a", 1), b.Start("b", 1)
+	change := peer.Write(lost, "first").Read()
+	last := peer.Write(lost, "second").Read()
+	lost.Vanish()
+	peer.Write(lost, "unheard")
+	w := b.Finish(window.Plan(b.Summaries(), window.Span{From: change.Time, To: b.Now, Absent: []string{"host"}}))
+
+	if _, err := Lives(w, change.Time, w.To); err == nil || !strings.Contains(err.Error(), "nothing is known of a from 20µs after") {
+		t.Errorf("a rerun to the end: %v", err)
+	}
+	if lives, err := Lives(w, change.Time, last.Time); err != nil || len(lives) != 2 {
+		t.Errorf("one that ends in time runs %d lives: %v", len(lives), err)
+	}
+}
+
+// The reads of what was written in a hole once got ahead of those before it, and the rerun failed.
+func TestNoRerunCrossesAHole(t *testing.T) {
+	b := windowtest.New(t)
+	full, peer := b.Start("a", 1), b.Start("b", 1)
+	full.Write(peer, "before").Read()
+	full.Hole(5, "the ring overflowed")
+	full.Checkpoint(1)
+	soon := full.Write(peer, "after").Read()
+	w := b.Finish(window.Plan(b.Summaries(), window.Span{From: soon.Time, To: soon.Time}))
+	if _, err := Lives(w, soon.Time, math.MaxInt64); err == nil || !strings.Contains(err.Error(), "too soon after a hole") {
+		t.Errorf("a change in the epoch of the hole: %v", err)
+	}
+}

@@ -1,0 +1,195 @@
+package baseline
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A Tempo is how fast a process went, and when it did not go at all. That is mostly its host's
+// doing, so a rerun holds the process to it, whatever it is then working on.
+type Tempo struct {
+	usual    effort
+	from     int64
+	beats    []effort // from then on
+	stalls   []Stall  // in order
+	timeouts []Stall  // from the deadline of each wait that reached it, to the wait's end; in order
+
+	hitches []hitch // in order
+	burst   Burst   // the last
+
+	slow      []slowSlice // in order
+	sinceSlow int64       // the time since the last of those, less the stalls
+}
+
+// A slowSlice is one that had few preemption checks.
+type slowSlice struct {
+	Stall
+	gap int64 // the time since the one before, less the stalls
+}
+
+// An effort is some steps, and the time that they took.
+type effort struct{ time, steps int64 }
+
+// A Stall is a time in which a process had work, and made no event.
+type Stall struct{ From, To int64 }
+
+// All times here are in µs.
+const (
+	// A process that has left its log is preempted after a fixed number of checks, and that is
+	// taken to last one slice, as it about does live. It is also preempted once its events have taken that long.
+	SliceChecks = 2048
+	SliceTime   = 300
+
+	beat        = 100_000 // how long one pace holds
+	longestStep = 500     // the rest of a longer one is a stall
+	sameTime    = 500     // a rerun's wait that is this near to a recorded one is taken for it
+)
+
+// Computing is how long a process is taken to compute for so many preemption checks.
+func Computing(checks uint64) int64 { return int64(checks * SliceTime / SliceChecks) }
+
+// Pace is the time from one event to the next, at about a time.
+func (t *Tempo) Pace(at int64) int64 {
+	const (
+		few     = 16 // steps, which say less of a beat than the whole life does
+		slowest = 4  // times the usual pace; beyond that is a goroutine that computes beside the others
+	)
+	usual := max(1, t.usual.time/max(t.usual.steps, 1))
+	if i := (at - t.from) / beat; at >= t.from && i < int64(len(t.beats)) {
+		steps := t.beats[i].steps + few
+		return min(max(1, (t.beats[i].time+few*usual+steps/2)/steps), slowest*usual)
+	}
+	return usual
+}
+
+// NextStall is the first that is not over by a time. It reports false if there is none.
+func (t *Tempo) NextStall(at int64) (Stall, bool) {
+	i := sort.Search(len(t.stalls), func(i int) bool { return t.stalls[i].To > at })
+	if i == len(t.stalls) {
+		return Stall{}, false
+	}
+	return t.stalls[i], true
+}
+
+// Stalled is how much of the time between two others the process stood still for.
+func (t *Tempo) Stalled(from, to int64) (total int64) {
+	for s, ok := t.NextStall(from); ok && s.From < to && from < to; s, ok = t.NextStall(from) {
+		total, from = total+min(s.To, to)-max(s.From, from), s.To
+	}
+	return total
+}
+
+// SlowSlice is how long a slice of few preemption checks lasted at about a time. It reports false if there was none then.
+func (t *Tempo) SlowSlice(at int64) (int64, bool) {
+	const near = 20_000
+	if len(t.slow) == 0 {
+		return 0, false
+	}
+	i := sort.Search(len(t.slow), func(i int) bool { return t.slow[i].To > at })
+	if i == len(t.slow) || i > 0 && t.slow[i].From-at > near && t.slow[i].gap > near {
+		i--
+	}
+	s := t.slow[i]
+	return s.To - s.From, (s.From-near <= at || i > 0 && s.gap <= near) && at <= s.To+near
+}
+
+// InAssembly reports whether many slices of few preemption checks followed each other, between two times.
+func (t *Tempo) InAssembly(from, to int64) bool {
+	const many = 16 // a busy host makes a few of them by itself
+	run := 0
+	for _, s := range t.slow {
+		if s.From < from || s.To > to || s.gap > SliceTime {
+			run = 0
+		} else if run++; run == many {
+			return true
+		}
+	}
+	return false
+}
+
+// step notes how long it took from one event to the next, r, unless the process was waiting.
+// Only what is before until is kept in detail.
+func (t *Tempo) step(since int64, r *abi.Record, until int64) {
+	if r.Op == abi.OpWait {
+		t.sinceSlow += r.Time - since
+	}
+	if r.Op == abi.OpWait || r.Kind == abi.Checkpoint || r.Kind == abi.Exit {
+		return
+	}
+	took := effort{time: max(0, r.Time-since-Computing(r.Checks))}
+	if r.Op != abi.OpPreempt { // a rerun may make more or fewer of those, so their time goes to the other steps
+		took.steps = 1
+		t.usual.add(effort{min(took.time, longestStep), 1})
+	}
+	if r.Time < t.from || since > until {
+		return
+	}
+	const fewChecks = 64 // a goroutine that makes more than this puts more work between them
+	if r.Op == abi.OpPreempt && r.Checks <= fewChecks && took.time >= SliceTime/2 {
+		t.slow, t.sinceSlow = append(t.slow, slowSlice{Stall{since, r.Time}, t.sinceSlow}), 0
+	} else {
+		t.sinceSlow += min(r.Time-since, longestStep)
+	}
+	t.noteHitch(r, took.time)
+	if took.time > 2*longestStep {
+		t.stalls = append(t.stalls, Stall{r.Time - took.time + longestStep, r.Time})
+		took.time = longestStep
+	}
+	if r.Time <= until {
+		i := int((r.Time - t.from) / beat)
+		t.beats = reaching(t.beats, i)
+		t.beats[i].add(took)
+	}
+}
+
+// reaching lengthens s, if need be, so that it has an element i.
+func reaching[T any](s []T, i int) []T { return append(s, make([]T, max(0, i+1-len(s)))...) }
+
+func (e *effort) add(more effort) { e.time, e.steps = e.time+more.time, e.steps+more.steps }
+
+// longestWaking is how long a process may take to wake without being called stalled. Less is left to the messages' latencies, which hold it already.
+const longestWaking = 20_000
+
+// timedOut notes a wait that reached its deadline.
+func (t *Tempo) timedOut(wait Stall, deadline int64) {
+	const usual = 2000 // any later is a stall
+	if t.timeouts = append(t.timeouts, Stall{deadline, wait.To}); wait.To-deadline >= usual {
+		t.overdue(wait, deadline)
+	}
+}
+
+// Timeout is when a wait with a deadline ends, if no input comes. If a recorded wait had about that deadline, it ends when
+// that did. A loop that sleeps would otherwise gain the kernel's lateness at every turn, and soon be milliseconds ahead.
+func (t *Tempo) Timeout(deadline int64) int64 {
+	if len(t.timeouts) == 0 {
+		return deadline
+	}
+	recorded := Nearest(t.timeouts, deadline, func(s Stall) int64 { return s.From })
+	if deadline < recorded.From-sameTime {
+		return deadline
+	}
+	return max(deadline, recorded.To)
+}
+
+// overdue notes that a wait went on past its deadline. The stall began at some time before that. It is
+// taken to begin a little before, so that it also covers a timer that is a little early in a rerun.
+func (t *Tempo) overdue(wait Stall, deadline int64) {
+	early := max(0, min((deadline-wait.From)/2, wait.To-deadline, longestWaking))
+	t.stalls = append(t.stalls, Stall{max(wait.From, deadline-early), wait.To})
+}
+
+// overslept notes that a wait went on after some input had come.
+func (t *Tempo) overslept(wait Stall, came int64) {
+	if wait.From = max(wait.From, came); wait.To-wait.From > longestWaking {
+		t.stalls = append(t.stalls, wait)
+	}
+}
+
+// settle puts the stalls in order, and keeps for each wait the earliest input's.
+func (t *Tempo) settle() {
+	slices.SortFunc(t.stalls, func(a, b Stall) int { return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From)) })
+	t.stalls = slices.CompactFunc(t.stalls, func(a, b Stall) bool { return a.To == b.To })
+}

@@ -1,0 +1,84 @@
+package simkernel
+
+import (
+	"testing"
+
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window/windowtest"
+)
+
+// A fuelled actor keeps how many preemption checks it was last given.
+type fuelled struct {
+	scripted
+	checks uint64
+}
+
+func (f *fuelled) Follow(_ []byte, checks uint64, _ *[]byte) error {
+	f.checks = checks
+	return nil
+}
+
+// hashing returns a process whose log ends in slices that each took 1.2 ms for two preemption checks, and the last of them.
+func hashing(t *testing.T) (*process, abi.Record) { return hashingFor(t, 10) }
+
+func hashingFor(t *testing.T, count int) (*process, abi.Record) {
+	b := windowtest.New(t)
+	log := b.Start("a", 1)
+	change, last := log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock}), abi.Record{}
+	for range count {
+		last = log.Add(abi.Record{Kind: abi.Poll, Op: abi.OpPreempt, Checks: 2, Time: b.Now + 1200})
+	}
+	_, ps := studied(t, b, change)
+	return ps[0], last
+}
+
+func TestAProcessWhoseLogEndsInAssemblyIsStoppedAtItsNextCheck(t *testing.T) {
+	p, last := hashing(t)
+	actor := new(fuelled)
+	p.actor, p.left = actor, false
+	if err := p.follow(&last); err != nil || actor.checks != 1 {
+		t.Errorf("it runs on for %d checks: %v", actor.checks, err)
+	}
+}
+
+func TestOnlyASliceInAssemblyLastsAsLongAsItDidLive(t *testing.T) {
+	p, last := hashing(t)
+	for _, c := range []struct {
+		name      string
+		slow      uint64
+		at, lasts int64
+	}{
+		{"in assembly", 1, last.Time - 5000, 1200},
+		{"another goroutine", 0, last.Time - 5000, 1},
+		{"long after the recorded slices", 1, last.Time + 1e6, 1},
+	} {
+		p.last.Time = c.at
+		if got := p.dueFor(&Question{Record: abi.Record{Op: abi.OpPreempt, Checks: 2, Sent: c.slow}}) - c.at; got != c.lasts {
+			t.Errorf("%s: the slice lasts %d µs, want %d", c.name, got, c.lasts)
+		}
+	}
+}
+
+func TestLongWorkInAssemblyAfterTheChangeIsAssumed(t *testing.T) {
+	for count, assumed := range map[int]bool{4: false, 40: true} {
+		p, last := hashingFor(t, count)
+		if p.last.Time = last.Time; p.world.assumes("assembly") != assumed {
+			t.Errorf("after %d slow slices the rerun assumes %v", count, p.world.outcome.Assumed)
+		}
+	}
+}
+
+// Between two slow slices, the host held up another goroutine twice.
+func TestAStallDoesNotTakeAGoroutineOutOfAssembly(t *testing.T) {
+	b := windowtest.New(t)
+	log := b.Start("a", 1)
+	change := log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
+	log.Add(abi.Record{Kind: abi.Poll, Op: abi.OpPreempt, Checks: 2, Time: b.Now + 1200})
+	between := log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock, Time: b.Now + 50*ms})
+	log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock, Time: b.Now + 50*ms})
+	log.Add(abi.Record{Kind: abi.Poll, Op: abi.OpPreempt, Checks: 2, Time: b.Now + 1200})
+	_, ps := studied(t, b, change)
+	if _, slow := ps[0].Tempo.SlowSlice(between.Time); !slow {
+		t.Error("between the stalls, a slice has its usual count of checks")
+	}
+}

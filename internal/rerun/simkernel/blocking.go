@@ -1,0 +1,31 @@
+package simkernel
+
+import (
+	"bytes"
+
+	"golang.org/x/sys/unix"
+)
+
+// duration is how long a call blocks, or 0 if it returns at once. Where the arguments decide
+// that, they do so as in package port. Any other call does as most of its kind did in the recording.
+func (p *process) duration(q *Question) int64 {
+	var blocks bool
+	switch q.Op {
+	case unix.SYS_OPEN, unix.SYS_OPENAT:
+		blocks = atForm(q).Args[2]&(unix.O_CREAT|unix.O_TRUNC) != 0
+	case unix.SYS_FCNTL:
+		blocks = q.Args[1] == unix.F_SETLKW || q.Args[1] == unix.F_OFD_SETLKW
+	case unix.SYS_POLL:
+		blocks = int32(q.Args[2]) != 0
+	case unix.SYS_PPOLL:
+		blocks = q.Args[2] == 0 || !bytes.Equal(q.Input(1), words(0, 0))
+	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT:
+		blocks = int32(q.Args[3]) != 0
+	default:
+		blocks = p.MostlyBlocked(q.Op)
+	}
+	if !blocks {
+		return 0
+	}
+	return p.Duration(q.Op)
+}

@@ -1,0 +1,104 @@
+package simkernel
+
+import (
+	"slices"
+	"sort"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A Doubt is a guess or an unanswered question, as it is being counted.
+type Doubt struct {
+	window.Doubt
+
+	time       int64
+	unanswered bool
+	varied     bool // Options.Alternative makes the other choice
+}
+
+type doubtKey struct{ process, peer, why string }
+
+// A Guess is the first event of a life that has one decisive doubt.
+type Guess struct {
+	window.Doubt
+	Life format.ProcessID
+	// Varied says that Options.Alternative makes the other choice, so that a second run shows whether this one matters.
+	Varied bool
+}
+
+// assume notes that the next event's answer is a guess.
+func (p *process) assume(peer, why string) { p.doubt(p.seq, peer, why) }
+
+// approximate notes that the next event's timing, or a like detail, is taken from the recording. Control runs show whether such details matter.
+func (p *process) approximate(peer, why string) { p.list(p.seq, peer, why) }
+
+func (p *process) cannotAnswer(peer, why string) { p.doubt(p.seq, peer, why).unanswered = true }
+
+// doubt notes that an event's answer is a guess, so that what follows from it may be false.
+func (p *process) doubt(seq uint64, peer, why string) *Doubt {
+	d := p.list(seq, peer, why)
+	d.Decisive = true
+	return d
+}
+
+// list counts an assumption. Every one that the model makes passes through it, and so is stored in the derived window.
+func (p *process) list(seq uint64, peer, why string) *Doubt {
+	key := doubtKey{peer: peer, why: why}
+	d := p.doubted[key]
+	if d == nil {
+		d = &Doubt{Doubt: window.Doubt{Process: p.Process.Name, Peer: peer, Why: why, First: p.Process.Event(seq)}, time: p.last.Time}
+		p.doubted[key], p.doubts = d, append(p.doubts, d)
+	} else if seq < d.First.Seq {
+		d.First = p.Process.Event(seq)
+	}
+	d.Count++
+	return d
+}
+
+// presume notes a premise of the whole run. It must be called between waves.
+func (w *World) presume(premise string) {
+	if !slices.Contains(w.outcome.Premises, premise) {
+		w.outcome.Premises = append(w.outcome.Premises, premise)
+	}
+}
+
+// An eventTime is when a process had come to an event.
+type eventTime struct {
+	seq  uint64
+	time int64
+}
+
+// noteTime keeps the times of enough events that a doubt which is found later can be dated, to within 0.1 ms.
+func (p *process) noteTime(r *abi.Record) {
+	const grain = 100 // µs
+	if n := len(p.times); p.world.changed && (n == 0 || r.Time-p.times[n-1].time > grain) {
+		p.times = append(p.times, eventTime{r.Seq, r.Time})
+	}
+}
+
+// timeOf returns the time of an event, or a little less. Of one that is yet to come, it is the rerun's end.
+func (p *process) timeOf(seq uint64) int64 {
+	i := sort.Search(len(p.times), func(i int) bool { return p.times[i].seq > seq })
+	switch {
+	case seq >= p.seq && !p.dead:
+		return p.world.until
+	case i == 0:
+		return p.world.changedAt
+	}
+	return p.times[i-1].time
+}
+
+// guesses dates the process's doubts, and returns the decisive ones.
+func (p *process) guesses() (all []Guess) {
+	for _, d := range p.doubts {
+		if d.Time.IsZero() {
+			d.Time = window.Time(p.timeOf(d.First.Seq))
+		}
+		if d.Decisive {
+			all = append(all, Guess{d.Doubt, p.Process.ID, d.varied})
+		}
+	}
+	return all
+}

@@ -1,0 +1,124 @@
+package simkernel
+
+import (
+	"testing"
+
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+func TestAStallSlowsOnlyWhatIsSentDuringIt(t *testing.T) {
+	const ms = 1000
+	on := func(host string) *baseline.Life {
+		l := &baseline.Life{Process: &window.Process{}, Segments: []*window.Segment{{}}, Writes: map[uint64]*baseline.Write{}}
+		l.Process.Host = host
+		return l
+	}
+	client, server, far := on("a"), on("b"), on("c")
+	connect := func(reader *baseline.Life, trips ...baseline.Trip) *baseline.Opening {
+		from, to := &baseline.Opening{Life: client}, &baseline.Opening{Life: reader, Trips: trips}
+		from.Type, to.Type, from.Peer, to.Peer = abi.Stream, abi.Stream, to, from
+		client.Openings, reader.Openings = append(client.Openings, from), append(reader.Openings, to)
+		for _, trip := range trips {
+			client.Writes[uint64(len(client.Writes))] = &baseline.Write{Time: trip.Sent, From: from, To: to, ReadAt: trip.Sent + trip.Latency}
+		}
+		return from
+	}
+	quiet := connect(server, baseline.Trip{Sent: 1000 * ms, Latency: 800 * ms})
+	connect(server, baseline.Trip{Sent: 100 * ms, Latency: 2 * ms}, baseline.Trip{Sent: 1500 * ms, Latency: 3 * ms}, baseline.Trip{Sent: 5000 * ms, Latency: 1 * ms})
+	calm := connect(server, baseline.Trip{Sent: 9000 * ms, Latency: 4 * ms})
+	distant := connect(far, baseline.Trip{Sent: 1000 * ms, Latency: 90 * ms})
+	w := New([]*baseline.Life{client, server, far}, make([]Actor, 3), nil)
+
+	for _, c := range []struct {
+		name       string
+		from       *baseline.Opening
+		sent, want int64
+	}{
+		{"before the stall", quiet, 200, 2},
+		{"as it begins", quiet, 990, 800},
+		{"during it", quiet, 1500, 800},
+		{"after it", quiet, 4000, 1},
+		{"beside another's", calm, 1000, 4},
+		{"on a long link", distant, 5000, 90},
+	} {
+		s := w.network.sockets[c.from]
+		s.owner.left, s.owner.doubts, s.owner.doubted = true, nil, map[doubtKey]*Doubt{}
+		if got := s.latencyTo(s.peer, c.sent*ms); got != c.want*ms {
+			t.Errorf("%s: it takes %d µs, want %d ms", c.name, got, c.want)
+		}
+		if told := len(s.owner.doubts) > 0; told != (c.want == 800) {
+			t.Errorf("%s: told of a stall: %v", c.name, told)
+		}
+	}
+}
+
+// Bytes take 20 ms from one cluster to the other. In the stand-in a handshake takes no such time, and on a real network it does.
+func TestAHandshakeAcrossClustersTakesAsLongAsItDidLive(t *testing.T) {
+	for _, c := range []struct {
+		name, at       string
+		recorded, want int64
+	}{
+		{"the stand-in", "127.0.0.1:80", 500, 500},
+		{"the stand-in, with no recorded dial", "127.0.0.1:80", 0, 2 * nearby},
+		{"the stand-in on several machines", "10.0.0.1:80", 800, 800},
+		{"a real network", "10.0.0.1:80", 41 * ms, 40 * ms},
+		{"a real network, with no recorded dial", "10.0.0.1:80", 0, 40 * ms},
+	} {
+		from, to := opening(4, abi.Stream), opening(4, abi.Stream)
+		if from.Peer, to.Peer = to, from; c.recorded != 0 {
+			from.Opened, from.OpenedAt, from.Connected = 5, ms, ms+c.recorded
+		}
+		client, server := lifeOf("client", "a", from), lifeOf("server", "b", listening(c.at), to)
+		client.Process.Cluster, server.Process.Cluster = "us", "eu"
+		client.Writes = map[uint64]*baseline.Write{9: {Time: 50 * ms, From: from, To: to, ReadAt: 70 * ms}}
+		_, ps := changed(client, server)
+		s := ps[0].dialled(100*ms, c.at)
+		if got := s.connectAt - 100*ms; got != c.want {
+			t.Errorf("%s: the handshake takes %d µs, want %d", c.name, got, c.want)
+		}
+		if got := s.latencyTo(s.peer, s.connectAt); got != 20*ms {
+			t.Errorf("%s: its bytes take %d µs", c.name, got)
+		}
+	}
+}
+
+// The stand-in's links do not delay a close either, so a server there learns at once that its client has given up.
+func TestACloseAcrossClustersTakesAsLongAsItDidLive(t *testing.T) {
+	for _, c := range []struct {
+		name, at        string
+		handshake, want int64
+	}{
+		{"the stand-in", "127.0.0.1:80", 500, 250},
+		{"the stand-in, with no recorded dial", "127.0.0.1:80", 0, nearby},
+		{"a real network", "10.0.0.1:80", 41 * ms, 20 * ms},
+		{"a real network, with no recorded dial", "10.0.0.1:80", 0, 20 * ms},
+	} {
+		for _, closer := range []string{"client", "server"} {
+			from, to := opening(4, abi.Stream), opening(4, abi.Stream)
+			if from.Peer, to.Peer = to, from; c.handshake != 0 {
+				from.Opened, from.OpenedAt, from.Connected = 5, ms, ms+c.handshake
+			}
+			client, server := lifeOf("client", "a", from), lifeOf("server", "b", listening(c.at), to)
+			client.Process.Cluster, server.Process.Cluster = "us", "eu"
+			client.Writes = map[uint64]*baseline.Write{9: {Time: 50 * ms, From: from, To: to, ReadAt: 70 * ms}}
+			_, ps := changed(client, server)
+			s := ps[0].dialled(100*ms, c.at)
+			if closer == "server" {
+				s = s.peer
+			}
+			s.owner.last.Time = 200 * ms
+			s.close()
+			if got := s.owner.posted[0].frame.at - 200*ms; got != c.want {
+				t.Errorf("%s: the %s's close takes %d µs, want %d", c.name, closer, got, c.want)
+			}
+			if s.peer.receive(s.owner.posted[0].frame); s.peer.isReset(300 * ms) {
+				t.Errorf("%s: the first write after the %s's close fails", c.name, closer)
+			}
+			if s.peer.provokeReset(300 * ms); s.peer.resetAt-300*ms != 2*c.want {
+				t.Errorf("%s: the %s's reset takes %d µs, want %d", c.name, closer, s.peer.resetAt-300*ms, 2*c.want)
+			}
+		}
+	}
+}

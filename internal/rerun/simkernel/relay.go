@@ -1,0 +1,284 @@
+package simkernel
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/httpwire"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// This file passes requests and replies through a proxy that is being modelled; see proxies.go.
+
+const (
+	byItself    = "in the recording this proxy retried a request, or answered it by itself, and what it would now do is not known"
+	proxyRemedy = "apply the change live, with the real proxy"
+)
+
+var requestLine = regexp.MustCompile(`^[A-Z]+ \S+ HTTP/1\.[01]\r\n`)
+
+// sayToProxy takes a write, if it is part of an HTTP/1 request to a proxy, and reports whether it is.
+func (t *talk) sayToProxy(b []byte, write *abi.Record) bool {
+	if t.with.proxy == nil || len(t.with.proxy.hops) == 0 || len(t.unsent) == 0 && !requestLine.Match(b) {
+		t.proxied = false
+		return false
+	}
+	t.unsent = append(t.unsent, b...)
+	if m, whole := httpwire.ParseRequest(t.unsent); whole {
+		b, write := t.unsent, *write
+		t.unsent = nil
+		t.socket.owner.errand(write.Time, func() { t.relayRequest(m, b, &write) })
+	}
+	return true
+}
+
+// relayRequest passes a request on, as the proxy did the same one or one like it. It runs between waves.
+func (t *talk) relayRequest(m *httpwire.Message, b []byte, write *abi.Record) {
+	p, x, now := t.socket.owner, t.with.proxy, write.Time
+	guess := func(why string) *Doubt {
+		d := p.doubt(write.Seq, t.with.address, why)
+		d.Remedy = proxyRemedy
+		return d
+	}
+	shape := t.with.Protocol.Shape(b, write.Mono+write.Wall)
+	own := func(h *hop) bool { return h.client.Opening.Life == p.Life }
+	twin := nearestHop(x.byShape[shape], now, func(h *hop) bool { return own(h) && !h.used && x.byAsk[h.client] == h })
+	route := x.byRoute[m.Route()]
+	if t.proxied = twin != nil || !t.answerUnpassed(shape, b, write, len(route) > 0); !t.proxied {
+		return
+	}
+	like := cmp.Or(twin, nearestHop(route, now, own), nearestHop(route, now, nil), nearestHop(x.hops, now, nil))
+	passed, shown := like.Apply(m)
+	var place *baseline.Place
+	switch {
+	case twin != nil:
+		twin.used, place = true, twin.place
+	case len(route) == 0:
+		guess(fmt.Sprintf("the recording has no request for /%s through this proxy, so it was passed on as another was", m.Route()))
+	case !shown || slices.ContainsFunc(route, func(h *hop) bool {
+		return h.client.Opening.Life == like.client.Opening.Life && !like.AddsAlike(h.Rewrite)
+	}):
+		guess("this proxy rewrites each request in its own way, and a new one was rewritten as a recorded one had been")
+	}
+	if like.retried {
+		guess(byItself)
+	}
+	x.diverted = x.diverted || twin == nil
+	var picks []pick
+	for _, h := range x.byRoute[like.Sent.Route()] {
+		picks = append(picks, pick{h.server.Opening, h.sentAt()})
+	}
+	to := t.pickReplica(pick{like.server.Opening, like.sentAt()}, picks, write)
+	at := now + max(like.server.Answers[0].Time-like.sentAt(), 1)
+	f := p.world.launch(to, passed.Bytes(), place, at)
+	if t.askedAt = now; f == nil {
+		t.relayReply(nil, like, at)
+		return
+	}
+	f.socket.remote = like.server.Opening.Remote
+	f.client, f.like, t.awaited = t, like, f
+}
+
+// nearestHop returns the hop that was sent nearest to a time, of those that pass a test if there is one. It returns nil if there is none.
+func nearestHop(hops []*hop, now int64, fits func(*hop) bool) (best *hop) {
+	distance := func(h *hop) int64 { return max(h.sentAt()-now, now-h.sentAt()) }
+	for _, h := range hops {
+		if (fits == nil || fits(h)) && (best == nil || distance(h) < distance(best)) {
+			best = h
+		}
+	}
+	return best
+}
+
+// answerUnpassed gives a request the recorded answer, if the recording has the proxy answer it with no recorded server, and reports whether it does.
+func (t *talk) answerUnpassed(shape string, b []byte, write *abi.Record, routed bool) bool {
+	o, now := t.with, write.Time
+	var best *baseline.Exchange
+	distance := func(x *baseline.Exchange) int64 { return max(x.Asks[0].Time-now, now-x.Asks[0].Time) }
+	for _, x := range o.exchanges {
+		if c := o.calls[x]; !o.used[x] && len(c.Reads) > 0 && (best == nil || distance(x) < distance(best)) && o.Protocol.Shape(c.Request, c.Clock) == shape {
+			best = x
+		}
+	}
+	if best == nil || routed && distance(best) > longWait {
+		return false
+	}
+	o.asked(best)
+	t.noteWrite(b, write).answerFrom(o.calls[best])
+	t.answer(best, best.Asks[len(best.Asks)-1].Time, now)
+	if routed {
+		t.socket.owner.doubt(write.Seq, o.address, "it answered a request as in the recording, where it had not passed that on, as a cache would not").Remedy = proxyRemedy
+	}
+	return true
+}
+
+// A pick is the connection on which a proxy passed a recorded request on, and when it had been sent.
+type pick struct {
+	server *baseline.Opening
+	sentAt int64
+}
+
+// pickReplica returns the server for a request, given the pick for the one that it is like, and all those of its route.
+// That is a guess if the proxy has others, and has been sent a new request, or this one has changed places with another.
+func (t *talk) pickReplica(like pick, route []pick, write *abi.Record) *baseline.Opening {
+	p := t.socket.owner
+	from, to := min(like.sentAt, write.Time), max(like.sentAt, write.Time)
+	passes := to-from > p.world.Tolerance && slices.ContainsFunc(route, func(other pick) bool { return other != like && from <= other.sentAt && other.sentAt <= to })
+	if !passes && !t.with.proxy.diverted {
+		return like.server
+	}
+	others := p.world.replicas(like.server, route)
+	if len(others) == 0 {
+		return like.server
+	}
+	d := p.doubt(write.Seq, t.with.address, "it was taken to pick the same replica as for the recorded request, though it is asked in another order")
+	d.Remedy, d.varied, p.varies = proxyRemedy, true, true
+	if p.world.Alternative {
+		return others[0]
+	}
+	return like.server
+}
+
+// replicas returns the other servers that a proxy might have picked, each as a connection or a listener of its own.
+// Those are the ones that it did pick for that route. If the route had only a few requests, any process of the same service may be one too.
+func (w *World) replicas(server *baseline.Opening, route []pick) (others []*baseline.Opening) {
+	const enough = 8
+	picked := server.Life.Process
+	seen := map[string]bool{picked.Name: true}
+	for _, other := range route {
+		if name := other.server.Life.Process.Name; !seen[name] {
+			seen[name], others = true, append(others, other.server)
+		}
+	}
+	if len(route) >= enough {
+		return others
+	}
+	own, _ := baseline.AddrPort(server.Local)
+	for _, p := range w.processes {
+		if p.Process.Service != picked.Service || seen[p.Process.Name] {
+			continue
+		}
+		listeners := slices.DeleteFunc(slices.Clone(p.Openings), func(o *baseline.Opening) bool { return o.Type != abi.Listening })
+		samePort := slices.IndexFunc(listeners, func(l *baseline.Opening) bool {
+			at, _ := baseline.AddrPort(l.Local)
+			return at.Port() == own.Port()
+		})
+		if len(listeners) > 0 {
+			seen[p.Process.Name], others = true, append(others, listeners[max(samePort, 0)])
+		}
+	}
+	return others
+}
+
+// relayReply passes a server's reply back to the client, or tells it that there is none. It runs between waves.
+func (t *talk) relayReply(reply *httpwire.Message, like *hop, now int64) {
+	s, latency := t.socket, like.server.Answers[0].Time-like.sentAt()
+	if like.reply != nil && asks(like.client) && !like.retried {
+		latency = like.client.Answers[0].Time - like.reply.Asks[0].Time
+	}
+	t.doubtLongWait(t.askedAt, now)
+	if t.awaited, t.askedAt = nil, 0; s.closed {
+		return
+	}
+	if reply == nil {
+		reply = &httpwire.Message{Status: "502 Bad Gateway", Header: http.Header{}}
+		d := s.owner.doubt(s.owner.seq, t.with.address, "a server gave it no reply, and it was taken to answer 502, and not to try another")
+		d.Time, d.Remedy = cmp.Or(d.Time, window.Time(now)), proxyRemedy
+	}
+	s.receive(&frame{at: now + max(latency, 1), bytes: reply.AsRelayed().Bytes(), epoch: -1})
+	s.owner.world.wake(s.owner)
+}
+
+// doubtLongWait lists a request that the proxy may have given up on by a time.
+func (t *talk) doubtLongWait(askedAt, now int64) {
+	if askedAt == 0 {
+		return
+	}
+	p, patience := t.socket.owner, t.with.proxy.patience
+	if now-askedAt > patience {
+		d := p.doubt(p.last.Seq, t.with.address, fmt.Sprintf("it was taken to wait over %v for a reply, where it may have timed out or tried again", time.Duration(patience)*time.Microsecond))
+		d.Time, d.Remedy = cmp.Or(d.Time, window.Time(askedAt+patience)), proxyRemedy
+	} else if now-askedAt > t.with.proxy.waited+longWait/5 {
+		p.list(p.last.Seq, t.with.address, "it was taken to wait for a reply for longer than it ever had to in the recording, with no timeout of its own")
+		p.world.presume("no proxy has a timeout that is shorter than its client's wait")
+	}
+}
+
+// hangUpOnProxy makes a proxy close its connection to the server, when the client that waits for the reply has closed its own.
+func (t *talk) hangUpOnProxy() {
+	p, now := t.socket.owner, t.socket.owner.last.Time
+	if t.with == nil || t.with.proxy == nil || !p.left {
+		return
+	}
+	p.errand(now, func() {
+		t.doubtLongWait(t.askedAt, now)
+		if f := t.awaited; f != nil && !f.over {
+			f.socket.receive(&frame{at: now + max(f.like.server.Answers[0].Time-f.like.sentAt(), 1), end: true})
+			p.world.wake(f.socket.owner)
+		}
+		t.awaited, t.askedAt = nil, 0
+	})
+}
+
+// findRelays finds the outside servers that seem to pass a recorded process's messages on to another, with no link to prove it:
+// the same bytes, or a request for the same method, leave one and reach the other. What either reads is then a guess, once the change has reached the other.
+func (w *World) findRelays() {
+	const telling = 8 // bytes
+	type message struct {
+		method string
+		size   int64
+		digest uint32
+	}
+	linked := map[sendID]bool{}
+	w.eachRelayed(func(_, _ *talk, r *baseline.Request) { linked[sendID{uint64(r.Sender.Process), r.Sender.Seq}] = true })
+	senders := map[message][]*talk{}
+	note := func(m message, t *talk) {
+		if all := senders[m]; len(all) == 0 || all[len(all)-1] != t {
+			senders[m] = append(all, t)
+		}
+	}
+	w.eachTalk(func(t *talk) {
+		for _, r := range t.script.Requests {
+			if t.with != nil && t.with.proxy == nil && !linked[sendID{uint64(t.socket.owner.Process.ID), r.Seq}] {
+				note(message{method: lastElement(r.Method)}, t)
+			}
+		}
+		for _, x := range t.script.Exchanges {
+			if t.with != nil && len(t.script.Requests) == 0 && len(x.Asks) > 0 && x.Asks[0].Result >= telling {
+				note(message{size: x.Asks[0].Result, digest: x.Asks[0].Digest}, t)
+			}
+		}
+	})
+	w.eachTalk(func(t *talk) {
+		var got []message
+		for _, r := range t.script.Requests {
+			if r.Sender.Process == 0 {
+				got = append(got, message{method: lastElement(r.Method)})
+			}
+		}
+		for _, x := range t.script.Exchanges {
+			if asks(x) && len(t.script.Requests) == 0 {
+				got = append(got, message{size: x.Answers[0].Result, digest: abi.Checksum(x.Answers[0].Payload)})
+			}
+		}
+		for _, m := range slices.Compact(got) {
+			for _, sender := range senders[m] {
+				if p := sender.socket.owner; t.with == nil && p != t.socket.owner {
+					sender.addPeer(t.socket.owner)
+					t.addPeer(p)
+				}
+			}
+		}
+	})
+}
+
+var pathPrefix = regexp.MustCompile(`/.*/`)
+
+// lastElement shortens an RPC's method to what a proxy is unlikely to rewrite.
+func lastElement(method string) string { return pathPrefix.ReplaceAllString(method, "/") }

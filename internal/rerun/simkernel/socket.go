@@ -1,0 +1,455 @@
+package simkernel
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A socket is one end of a connection, a listener, a datagram socket or a device. Its buffers
+// have no limit: a rerun does not model back-pressure.
+type socket struct {
+	owner       *process
+	recorded    *baseline.Opening // nil if the rerun made it
+	twin        *baseline.Opening // if the model connected it: the recorded one that it stands for, or nil
+	place       *baseline.Place   // if the model made it for one request of an outside client: what stands for that request
+	fd          int32
+	descriptors int
+	kind        abi.DescriptorType
+	packets     bool // SOCK_SEQPACKET: a stream in which a read takes one whole write
+	peerClosed  bool // before its checkpoint, so that no frame says so
+	family      uint16
+	local       []byte
+	remote      []byte
+
+	peer    *socket // the other end, if a simulated process has it
+	talk    *talk   // or else the outside
+	conn    uint64
+	dialled bool
+	unknown bool              // a datagram socket is connected to an address that the recording does not know
+	options map[option][]byte // those that were set after the process left its log
+	reuses  bool              // an option lets it share its address
+	v6Only  *bool             // IPV6_V6ONLY, if it was on at the checkpoint or has been set since
+	pairEnd
+
+	connectAt         int64 // when its handshake ends, while that is still to be told
+	connectErr        unix.Errno
+	dialledAsRecorded bool // its client connected while in step
+	withdrawn         bool // its client, which had no tags, left its log before it connected
+	backlog           []call
+	successor         *socket // a listener that the rerun made, in place of this recorded one
+
+	inbox   []*frame
+	told    bool   // the process has been woken for the inbox or backlog, and has not emptied it
+	shown   *frame // the last that had come at a short peek, so that only a later one is news
+	paused  bool   // the next frame waits its turn
+	stuck   bool   // a write may be waiting for room, which it lacked in the recording or seemed to lack since
+	wrote   uint64
+	heard   uint64
+	part    int   // how much of write heard has been read
+	begun   int   // how many writes it has begun to read since the change
+	abrupt  bool  // closing resets the connection
+	broken  bool  // the process has been told of a reset
+	resetAt int64 // if not 0, when the reset comes that answers a write to a peer which has closed
+	shut    bool
+	closed  bool
+}
+
+// A call is a connection that waits to be accepted.
+type call struct {
+	at     int64
+	socket *socket
+}
+
+// create makes s what a call of socket asks for.
+func (s *socket) create(q *Question) *socket {
+	s.family, s.kind = uint16(q.Args[0]), abi.Datagrams
+	if s.packets = s.family == unix.AF_UNIX && q.Args[1]&0xf == unix.SOCK_SEQPACKET; s.packets || q.Args[1]&0xf == unix.SOCK_STREAM {
+		s.kind = abi.Stream
+	}
+	return s
+}
+
+func (s *socket) outside() bool { return s.talk != nil }
+
+const tookEveryWrite = "it was taken to have room for more unread bytes than Linux gives by default, so no write waited"
+
+// room is about how many unread bytes Linux holds by default before a write waits.
+func (s *socket) room() int {
+	switch {
+	case s.family == unix.AF_UNIX:
+		return 208 << 10
+	case s.mate != nil:
+		return 64 << 10
+	}
+	return 4 << 20
+}
+
+// unread counts the bytes in the inbox that the rerun has written, until they are more than there is room for.
+func (s *socket) unread() (n int) {
+	for _, f := range s.inbox {
+		if !f.recorded && f.event == 0 {
+			n += len(f.bytes) - f.read
+		}
+		if n > s.room() {
+			break
+		}
+	}
+	return n
+}
+
+// resume hands the socket over to the model, as its process leaves its log at an event.
+func (s *socket) resume(seq uint64) {
+	s.stuck = s.kind == abi.Stream && s.connectAt == 0
+	switch {
+	case s.talk != nil:
+		s.talk.resume(seq)
+	case s.kind == abi.Datagrams && s.recorded != nil:
+		s.forgetRefusals(seq)
+	case s.kind == abi.Device && len(s.inbox) > 0: // the model has not seen the reads that were made in step
+		last := s.inbox[len(s.inbox)-1]
+		s.inbox = slices.DeleteFunc(s.inbox, func(f *frame) bool { return f.event < seq && (f != last || !f.end) })
+	}
+}
+
+// name notes in r which connection it is on.
+func (s *socket) name(r *abi.Record) {
+	if r.Conn = s.conn; s.peer != nil {
+		r.Flags, r.Peer = r.Flags|abi.Tagged, uint64(s.peer.owner.Process.ID)
+	}
+}
+
+// answer fills in r if q is a question that a socket knows, and returns a Read's payload.
+func (s *socket) answer(q *Question, r *abi.Record) (payload []byte, ok bool) {
+	switch {
+	case s.mate != nil && s.answerAsPair(q, r):
+	case baseline.IsRead(q.Op):
+		return s.read(q, r), true
+	case baseline.IsWrite(q.Op):
+		s.write(q, r)
+	case s.kind == abi.Device && s.socketType == 0 && (s.mate == nil || q.Op != unix.SYS_FCNTL):
+		return nil, false
+	case q.Op == unix.SYS_CONNECT:
+		r.Result = s.dial(q, r.Time)
+		r.Conn = s.conn
+	case q.Op == unix.SYS_BIND:
+		s.bind(q, r)
+	case q.Op == unix.SYS_LISTEN:
+		s.listen()
+	case q.Op == unix.SYS_ACCEPT4:
+		s.accept(r)
+	case q.Op == unix.SYS_GETSOCKNAME:
+		r.Data = s.addressPieces(s.local)
+	case q.Op == unix.SYS_GETPEERNAME && !s.isConnected():
+		r.Result = failure(unix.ENOTCONN)
+	case q.Op == unix.SYS_GETPEERNAME:
+		r.Data = s.addressPieces(s.remote)
+	case q.Op == unix.SYS_GETSOCKOPT:
+		return nil, s.getOption(q, r)
+	case q.Op == unix.SYS_SHUTDOWN:
+		if q.Args[1] != unix.SHUT_RD {
+			s.shutdown(false)
+		} else if !slices.ContainsFunc(s.inbox, func(f *frame) bool { return f.end }) {
+			s.owner.assume("the kernel", "a connection that was shut down for reading was taken to go on as before")
+		}
+	case q.Op == unix.SYS_FCNTL && q.Args[1] == unix.F_GETFL:
+		r.Result = unix.O_RDWR | unix.O_NONBLOCK
+	case q.Op == unix.SYS_SETSOCKOPT:
+		s.setOption(q)
+	case q.Op != unix.SYS_FCNTL:
+		return nil, false
+	}
+	return nil, true
+}
+
+// isConnected reports whether s has a peer whose address can be asked for.
+func (s *socket) isConnected() bool {
+	if s.kind == abi.Listening || s.connectAt != 0 || s.connectErr != 0 {
+		return false
+	}
+	return s.remote != nil || !s.dialled && s.kind != abi.Datagrams
+}
+
+func (s *socket) addressPieces(address []byte) []byte {
+	if len(address) == 0 {
+		address = make([]byte, map[uint16]int{unix.AF_INET: 16, unix.AF_INET6: 28}[s.family]+2)
+		address[0] = byte(s.family)
+	}
+	return pieces(address, int32Bytes(len(address)))
+}
+
+func (s *socket) read(q *Question, r *abi.Record) []byte {
+	p := s.owner
+	// A recorded job ends at the poll that found it done. Its bytes have the time at which they were collected, which is later.
+	if q.Flags&abi.Collect != 0 && s.kind == abi.Device && len(s.inbox) > 0 {
+		s.inbox[0].at = min(s.inbox[0].at, r.Time)
+	}
+	if s.shown = nil; s.firstInput() > r.Time {
+		if s.recorded == nil || !s.recorded.Blocks || !p.block(q, r, s.firstInput()-r.Time) {
+			s.told, r.Result = false, failure(unix.EAGAIN)
+		}
+		return nil
+	}
+	f := s.inbox[0]
+	switch {
+	case f.doubt != "":
+		p.cannotAnswer(baseline.Address(s.remote), f.doubt)
+		f.at, s.told, r.Result = never, false, failure(unix.EAGAIN)
+		return nil
+	case s.kind == abi.Device && s.mate == nil:
+		p.assume("a pipe or device", "it gave what it gave in the recording, at the same times")
+	case s.talk != nil:
+		s.talk.heard(f.recordedAt)
+		s.talk.doubtFlowControl(f)
+		s.talk.reached = f.event
+	}
+	p.doubtOrder(s, f, r.Time)
+	if f.end {
+		s.broken = s.broken || f.result < 0
+		// An error on a datagram socket is only news of one lost datagram. A recorded end that more follows was an empty packet.
+		if r.Result, f.result = f.result, 0; s.kind == abi.Datagrams || s.packets && f.event != 0 && len(s.inbox) > 1 && !peeks(q) {
+			s.take(f, 0, false)
+		}
+		if r.Result == 0 && q.Op == unix.SYS_RECVMSG {
+			r.Data = append(pieces(nil), s.senderPieces(q, &frame{end: true}, false)...)
+		}
+		return nil
+	}
+
+	offset := f.offset + f.read
+	payload := s.take(f, int(q.Result), peeks(q))
+	first := len(payload)
+	if s.kind == abi.Stream && !s.packets && peeks(q) {
+		payload = s.peekFurther(payload, int(q.Result), r.Time)
+	}
+	if s.talk != nil && len(s.inbox) == 0 && len(f.bytes) == 1 {
+		s.talk.finishRequest(r.Time)
+	}
+	s.paused = len(s.inbox) > 0 && s.inbox[0] != f && s.inbox[0].turn
+	if s.mate != nil && len(s.inbox) > 0 {
+		s.endReads(1)
+	}
+	r.Result, r.Data = int64(len(payload)), pieces(payload)
+	truncated := (s.kind == abi.Datagrams || s.packets) && (len(payload) < len(f.bytes) || f.truncated)
+	if truncated && readFlags(q)&unix.MSG_TRUNC != 0 {
+		r.Result = max(int64(len(f.bytes)), f.size)
+	}
+	if s.kind == abi.Datagrams || s.kind == abi.Stream && r.Result > 0 {
+		r.Kind, r.Conn = abi.Read, s.conn
+		if f.process != 0 && len(payload) > first {
+			r.Flags, r.Peer = r.Flags|abi.Unlinked, f.process
+		} else if f.process != 0 {
+			r.Flags, r.Peer, r.Sent, r.Offset = r.Flags|abi.Tagged, f.process, f.seq, uint64(offset)
+		}
+		if s.kind == abi.Stream && peeks(q) {
+			r.Flags |= abi.Peeked
+		}
+		if f.epoch == p.actor.Epoch() && r.Result == int64(first) {
+			r.Data = pieces(nil)
+		} else {
+			r.Flags |= abi.Kept
+		}
+	}
+	r.Data = append(r.Data, s.senderPieces(q, f, truncated)...)
+	if len(r.Data) == abi.PieceOverhead {
+		r.Data = nil
+	}
+	if q.Op == unix.SYS_READ && s.kind == abi.Stream && s.firstInput() > r.Time {
+		r.Flags, s.told = r.Flags|abi.Dry, false
+	}
+	if s.kind == abi.Stream && !peeks(q) && r.Result < q.Result { // the caller may take it to be empty, and wait
+		s.told = false
+	}
+	return payload
+}
+
+// senderPieces is the outputs of recvfrom and recvmsg besides the payload.
+func (s *socket) senderPieces(q *Question, f *frame, truncated bool) []byte {
+	switch q.Op {
+	case unix.SYS_RECVFROM:
+		if q.Args[4] != 0 && q.Args[5] != 0 {
+			return pieces(f.sender, int32Bytes(len(f.sender)))
+		}
+	case unix.SYS_RECVMSG:
+		var header [48]byte                                      // a msghdr, as far as the room for control messages
+		_, _ = s.owner.actor.ReadAt(header[:], int64(q.Args[1])) // if it cannot be read there is no room
+		sender := f.sender[:min(len(f.sender), int(binary.LittleEndian.Uint32(header[8:])))]
+		if s.family == unix.AF_UNIX && !f.end && binary.LittleEndian.Uint64(header[40:]) > 0 {
+			s.owner.assume("a Unix socket", "no descriptors or credentials came with what it read")
+		}
+		controlAndFlags := make([]byte, 12)
+		if truncated {
+			controlAndFlags[8] = unix.MSG_TRUNC
+		}
+		return pieces(sender, nil, int32Bytes(len(sender)), controlAndFlags)
+	}
+	return nil
+}
+
+// usualFrame is the most that a write takes, if the live driver might have made it shorter.
+const usualFrame = 64 << 10
+
+// mostWritten is how many bytes one call puts on a stream. Package net goes on with the rest of
+// a write or a writev, but not of a sendmsg. On a Unix socket, callers count on whole writes.
+func (s *socket) mostWritten(op abi.Op) int {
+	if s.family != unix.AF_UNIX && (op == unix.SYS_WRITE || op == unix.SYS_WRITEV) {
+		return usualFrame
+	}
+	return s.room()
+}
+
+func (s *socket) write(q *Question, r *abi.Record) {
+	b := q.Input(0)
+	if s.kind == abi.Datagrams {
+		if r.Result = failure(s.sendError(q, r.Time)); r.Result < 0 {
+			return
+		}
+	}
+	switch {
+	case s.kind == abi.Stream && (s.shut || s.broken || s.isReset(r.Time)):
+		r.Result = failure(unix.EPIPE)
+		return
+	case s.kind == abi.Device || s.kind == abi.Stream && len(b) == 0 && !s.packets:
+		r.Result = int64(len(b))
+		return
+	case s.kind == abi.Stream && !s.packets:
+		s.stuck = s.stuck || len(b) > usualFrame // it may be cut, here or by the shim, and its caller may then wait for room
+		b = b[:min(len(b), s.mostWritten(q.Op))]
+	}
+	r.Kind, r.Result = abi.Write, int64(len(b))
+	s.provokeReset(r.Time)
+	s.name(r)
+	switch {
+	case s.kind == abi.Datagrams && s.talk == nil:
+		s.sendDatagram(q, r)
+	case s.peer != nil:
+		s.wrote = r.Seq
+		f := s.frame(r, b, r.Time+s.latencyTo(s.peer, r.Time))
+		f.recordedAt = s.recordedArrival(r.Time)
+		s.owner.post(s.peer, f)
+	case s.talk != nil:
+		s.paused = false
+		s.talk.say(b, r)
+	}
+}
+
+// closing is the frame that says that the peer has closed, if it has.
+func (s *socket) closing() *frame {
+	if n := len(s.inbox); n > 0 && s.inbox[n-1].reset {
+		return s.inbox[n-1]
+	}
+	return nil
+}
+
+// provokeReset notes a write that succeeds. If the peer has closed, TCP loses it, and fails only those after the reset that comes back.
+func (s *socket) provokeReset(now int64) {
+	if s.resetAt == 0 && s.peer != nil && s.closing() != nil {
+		s.resetAt = now + 2*s.controlLatency(now)
+	} else if s.resetAt == 0 && s.peerClosed {
+		s.resetAt = now + 2*nearby
+	}
+}
+
+// isReset reports whether a write fails because the peer has closed. A reset is not ahead of the close, however
+// long that is held up: gRPC retries without a pause for as long as its writer has failed and its reader has not.
+func (s *socket) isReset(now int64) bool {
+	if s.peerClosed {
+		return s.recorded.EndedAt <= now && (s.family == unix.AF_UNIX || s.resetAt != 0 && s.resetAt <= now)
+	}
+	f := s.closing()
+	return f != nil && max(f.at, s.inbox[0].held) <= now && (s.family == unix.AF_UNIX || f.result < 0 || s.resetAt != 0 && s.resetAt <= now)
+}
+
+func (s *socket) frame(write *abi.Record, b []byte, at int64) *frame {
+	f := &frame{at: at, bytes: slices.Clone(b), process: uint64(s.owner.Process.ID), seq: write.Seq, epoch: s.owner.actor.Epoch()}
+	if s.kind == abi.Datagrams {
+		f.sender = s.local
+	}
+	return f
+}
+
+// sendRecorded carries a write that was made in step, with the latency that it had. Its bytes follow.
+func (s *socket) sendRecorded(r *abi.Record) {
+	if s.wrote = r.Seq; s.peer != nil && s.peer.recorded.Drained(r.Seq) {
+		return
+	}
+	var to *socket
+	var at int64
+	if w := s.owner.Writes[r.Seq]; w != nil {
+		to, at = s.owner.world.network.sockets[w.To], w.ReadAt
+	}
+	if to == nil {
+		if to = s.peer; to == nil {
+			return // a datagram that was lost
+		}
+		at = min(r.Time+s.latencyTo(to, r.Time), to.recorded.NextUnlinked(r.Time))
+	}
+	f := s.frame(r, nil, at)
+	if f.recorded = true; s.owner.Writes[r.Seq] != nil {
+		f.recordedAt = s.owner.Writes[r.Seq].ReadAt
+	}
+	if s.kind == abi.Datagrams {
+		f.sender = s.addressAt(to)
+	} else if heard := to.recorded.Heard; r.Seq <= heard {
+		// The reader's checkpoint is later than ours, and it had read this, or some, by then.
+		if f.read = int(to.recorded.Offset); r.Seq < heard || f.read >= int(r.Result) {
+			return
+		}
+	}
+	s.owner.post(to, f)
+}
+
+func (s *socket) shutdown(closed bool) {
+	if s.mate != nil && !s.shut {
+		s.shutMate(closed)
+	}
+	if p := s.owner; s.peer != nil && !s.shut {
+		f := &frame{end: true, reset: closed, recorded: !p.left || p.dead && p.killedAsRecorded()}
+		if closed && (s.abrupt || len(s.inbox) > 0 && s.inbox[0].at <= p.last.Time && !s.inbox[0].end) {
+			f.result = failure(unix.ECONNRESET)
+		}
+		f.at = p.last.Time + s.controlLatency(p.last.Time)
+		if theirs := s.peer.recorded; f.recorded && theirs != nil && theirs.EndedAt != 0 {
+			f.at = max(theirs.EndedAt, p.last.Time)
+		}
+		p.post(s.peer, f)
+	}
+	s.shut = true
+}
+
+func (s *socket) close() {
+	s.shutdown(true)
+	if s.talk != nil {
+		s.talk.hangUp()
+	}
+	s.closed, s.inbox = true, nil
+	for _, c := range s.backlog {
+		if c.at <= s.owner.last.Time || c.socket.recorded == nil || s.owner.left && c.socket.peer != nil {
+			c.socket.close()
+		}
+	}
+}
+
+func (s *socket) describe(fd int32) *abi.Descriptor {
+	d := &abi.Descriptor{FD: fd, Type: s.kind, Family: s.family, Conn: s.conn, Wrote: s.wrote, Heard: s.heard, Offset: int64(s.part)}
+	if s.peer != nil {
+		d.Traits, d.Peer = abi.IsTagged, uint64(s.peer.owner.Process.ID)
+	}
+	if s.packets {
+		d.Traits |= abi.IsPackets
+	}
+	if s.v6Only != nil && *s.v6Only && s.kind != abi.Stream {
+		d.Traits |= abi.IsIPv6Only
+	}
+	if s.dialled {
+		d.Traits |= abi.IsDialled
+	}
+	if s.connectAt != 0 || s.connectErr != 0 {
+		d.Traits |= abi.IsDialling
+	}
+	return d
+}

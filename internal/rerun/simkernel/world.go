@@ -1,0 +1,213 @@
+// Package simkernel is the kernel and the network of a rerun: a discrete-event simulation in the
+// fleet's time, with no clock, no goroutines and no I/O of its own. The same past and the same
+// change always give the same run, however many processes take their turns at once.
+//
+// Every byte between recorded processes crosses the simulated network, from those in flight at the
+// change on. A process is IN STEP while that network gives it what its log says that it got; the log
+// then supplies what a simulation would otherwise guess, such as how long each step took. The
+// first time that an input is late, missing or new, the process LEAVES its log for good, and
+// from there its questions are answered by the model. So nothing differs until the change has
+// reached it.
+//
+// The model invents nothing silently. What it takes from the recording although the recording
+// may no longer apply is assumed, and what it cannot answer at all is unanswered.
+package simkernel
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/stores"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/faultmatch"
+)
+
+// An Actor is a real process under the world's direction, and the log that it is making.
+type Actor interface {
+	// Peek returns the recorded event that is n ahead, or nil if the log ends before it.
+	Peek(n int) (*abi.Record, error)
+	// Follow makes that event happen again. The payload is that of a Read. If the event answers a
+	// question, the process runs on, and is preempted after so many checks unless that is 0.
+	// The bytes of a Write are put in written, unless that is nil, by the time that Rest returns.
+	Follow(payload []byte, checks uint64, written *[]byte) error
+	// Rest ends a turn.
+	Rest() error
+	// Question is what the process is asking. It stays valid until the next event.
+	Question() (*Question, error)
+	// Happen is Follow for an event that the log does not hold.
+	Happen(r *abi.Record, payload []byte, checks uint64) error
+	// Offer makes events happen for as long as they answer what the process asks, and counts those.
+	Offer(events []abi.Record, checks uint64) (int, error)
+	// Checkpoint is Happen for a checkpoint of a process that has left its log.
+	Checkpoint(r *abi.Record) error
+	// Epoch is that of the segment which the process is in.
+	Epoch() int64
+	// ReadAt reads the process's memory.
+	ReadAt(b []byte, address int64) (int, error)
+	// Mirrors lists its copies of mapped files, as they are at its question.
+	Mirrors() (abi.Mirrors, error)
+}
+
+// A Question is one that a process asks at the port.
+type Question struct {
+	abi.Record
+	Args   [6]uint64
+	Inputs [][]byte // the payload that it gives, if any; then its other inputs
+}
+
+// Input is the question's i-th input, or nil.
+func (q *Question) Input(i int) []byte {
+	if i >= len(q.Inputs) {
+		return nil
+	}
+	return q.Inputs[i]
+}
+
+// A Delay makes one delivery late.
+type Delay struct {
+	Process    format.ProcessID
+	abi.Record // the delivery, without its Data
+	By         time.Duration
+}
+
+// A Hold is a delay that has taken effect.
+type Hold struct {
+	Delay
+	Fault uint64 // the rerun's event at which it began
+}
+
+// An Outcome is what a run has to tell besides its logs.
+type Outcome struct {
+	Departures []Departure `json:"departures"` // in the order that they happened
+	Assumed    []*Doubt    `json:"assumed"`
+	Unanswered []*Doubt    `json:"unanswered"`
+	Writes     int64       `json:"writes"`          // that crossed the network after their writers had left their logs
+	Overtaken  int64       `json:"overtaken"`       // of those, how many were seen late, by less than the lead
+	Until      int64       `json:"-"`               // when it ended
+	Ended      string      `json:"ended,omitempty"` // why, if that was early
+	Missed     []Delay     `json:"-"`               // those whose deliveries never came
+	Waves      int64       `json:"waves"`
+
+	Holds []Hold `json:"-"`
+	// Premises are what no recording can show, and every verdict on this run takes for granted.
+	Premises []string `json:"premises,omitempty"`
+	// Guesses are the decisive doubts of each life, in no order.
+	Guesses []Guess `json:"-"`
+	// Neighbours are groups of processes that may affect each other through an outside server.
+	Neighbours [][]format.ProcessID `json:"-"`
+	// Varies is set if the run made a choice that Options.Alternative makes otherwise.
+	Varies bool `json:"-"`
+}
+
+// A Departure is a process leaving its log.
+type Departure struct {
+	Process string         `json:"process"`
+	Event   format.EventID `json:"event"` // the first that is not taken from the log
+	Time    time.Time      `json:"time"`
+	Why     string         `json:"why"`
+
+	Life format.ProcessID `json:"-"`
+}
+
+// Options are set before a world runs.
+type Options struct {
+	// Alternative reverses the model's choices where the recording allows either: whether an outside client waits for
+	// its connection or opens another, and which replica a proxy picks.
+	Alternative bool
+	// Departures makes processes leave their logs at these times, if they have not by then. A control run uses it to see what the model does by itself.
+	Departures map[format.ProcessID]int64
+	// Absent are the processes that are not rerun, since they are missing or at the messages level. A 0 stands for those whose ids are not known.
+	Absent []format.ProcessID
+	// Tolerance is how far two requests to an outside server may move, in µs, and still be taken to be in their recorded order.
+	Tolerance int64
+	// Story is a value whose guesses are of most interest; see stores.Server.
+	Story string
+	// Prepared returns a statement that a life prepared before its checkpoint. It may be nil.
+	Prepared func(life *baseline.Life, name string) (stores.Statement, bool)
+}
+
+// A World is one rerun.
+type World struct {
+	processes []*process
+	schedule
+	Options
+	delays  []Delay
+	parties map[uint64]*faultmatch.Party // by process; 0 is the outside
+	network network
+	outside map[string]*outsider
+	dials   map[string][]*baseline.Opening // the recorded connects to an outside address, in order of time, if any failed
+	latest  map[string]*process            // the last life of each name
+	outcome Outcome
+
+	launched uint64 // how many connections the model has made from the outside
+}
+
+const never = math.MaxInt64
+
+// New returns a world in which each life is played by the actor at the same index.
+func New(lives []*baseline.Life, actors []Actor, delays []Delay) *World {
+	w := &World{
+		delays: delays, outside: map[string]*outsider{}, latest: map[string]*process{}, dials: map[string][]*baseline.Opening{},
+		outcome: Outcome{Departures: []Departure{}, Assumed: []*Doubt{}, Unanswered: []*Doubt{}},
+	}
+	w.agenda = make([]slot, len(lives))
+	for i, life := range lives {
+		w.processes = append(w.processes, newProcess(w, i, life, actors[i]))
+	}
+	w.buildNetwork()
+	w.meetOutsiders()
+	w.findProxies()
+	w.findUntagged()
+	w.findRelays()
+	return w
+}
+
+// conclude gathers what each process has to tell.
+func (w *World) conclude() *Outcome {
+	o := &w.outcome
+	var doubts []*Doubt
+	w.doubtAnswers()
+	w.doubtAbsentPeers()
+	w.doubtAliases()
+	w.doubtMadeNames()
+	for _, p := range w.processes {
+		p.doubtSharedFiles()
+		p.doubtMissingFiles()
+		p.doubtSharedFolders()
+		p.doubtSpellings()
+		if p.mourn(); p.left {
+			o.Departures = append(o.Departures, p.departure)
+		}
+		doubts, o.Guesses = append(doubts, p.doubts...), append(o.Guesses, p.guesses()...)
+		o.Varies, o.Holds = o.Varies || p.varies, append(o.Holds, p.holds...)
+	}
+	for _, d := range w.delays {
+		done := func(p *process) bool {
+			return p.Process.ID == d.Process && !slices.ContainsFunc(p.delays, func(left Delay) bool { return left.Seq == d.Seq })
+		}
+		if d.By > 0 && !slices.ContainsFunc(w.processes, done) {
+			o.Missed = append(o.Missed, d)
+		}
+	}
+	slices.SortStableFunc(o.Departures, func(a, b Departure) int { return a.Time.Compare(b.Time) })
+	slices.SortStableFunc(doubts, func(a, b *Doubt) int { return cmp.Compare(a.time, b.time) })
+	firsts := map[doubtKey]*Doubt{} // the lives of one name share theirs
+	for _, d := range doubts {
+		key := doubtKey{d.Process, d.Peer, d.Why}
+		if first := firsts[key]; first != nil {
+			first.Count += d.Count
+			if d.Decisive && (!first.Decisive || d.Time.Before(first.Time)) {
+				first.Decisive, first.First, first.Time, first.Remedy = true, d.First, d.Time, d.Remedy
+			}
+		} else if firsts[key] = d; d.unanswered {
+			o.Unanswered = append(o.Unanswered, d)
+		} else {
+			o.Assumed = append(o.Assumed, d)
+		}
+	}
+	return o
+}

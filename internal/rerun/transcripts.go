@@ -1,0 +1,91 @@
+package rerun
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// learnTranscripts replays the lives that speak HTTP/2 through a proxy, for the bytes and the plain headers of those connections.
+func learnTranscripts(ctx context.Context, w *window.Window, lives []*baseline.Life) error {
+	wanted := baseline.MayBeRelayed(lives)
+	if len(wanted) == 0 {
+		return nil
+	}
+	type end struct {
+		process *window.Process
+		conn    uint64
+	}
+	type descriptor struct {
+		process *window.Process
+		fd      int32
+	}
+	byFD := map[descriptor][]*baseline.Opening{}
+	openings, segments := map[end]*baseline.Opening{}, map[*window.Segment]bool{}
+	for _, o := range wanted {
+		o.Transcript, openings[end{o.Life.Process, o.Conn}] = new(baseline.Transcript), o
+		byFD[descriptor{o.Life.Process, o.FD}] = append(byFD[descriptor{o.Life.Process, o.FD}], o)
+		for _, s := range o.Life.Segments {
+			segments[s] = true
+		}
+	}
+	// Segments replay in any order, so each has its own transcripts until the end.
+	var mu sync.Mutex
+	type piece struct {
+		segment *window.Segment
+		conn    uint64
+	}
+	pieces := map[piece]*baseline.Transcript{}
+	add := func(s *window.Segment, conn uint64, to func(*baseline.Transcript)) error {
+		if openings[end{s.Process, conn}] != nil {
+			mu.Lock()
+			defer mu.Unlock()
+			if pieces[piece{s, conn}] == nil {
+				pieces[piece{s, conn}] = new(baseline.Transcript)
+			}
+			to(pieces[piece{s, conn}])
+		}
+		return nil
+	}
+	_, err := replay.Run(ctx, w, replay.Options{
+		Only: func(s *window.Segment) bool { return segments[s] },
+		Observe: func(s *window.Segment, r *abi.Record, said []byte) error {
+			if r.Kind != abi.Read && r.Kind != abi.Write || r.Flags&abi.Peeked != 0 {
+				return nil
+			}
+			return add(s, r.Conn, func(t *baseline.Transcript) {
+				chunk := baseline.Chunk{Seq: r.Seq, Time: r.Time, Bytes: slices.Clone(said)}
+				if r.Kind == abi.Read {
+					t.Read = append(t.Read, chunk)
+				} else {
+					t.Written = append(t.Written, chunk)
+				}
+			})
+		},
+		Parts: func(s *window.Segment, of *abi.Record, part []byte) error {
+			if of.Seq != abi.HeaderField || abi.PartTraits(of.Result)&abi.Outgoing == 0 {
+				return nil
+			}
+			held := byFD[descriptor{s.Process, of.FD}]
+			at := slices.IndexFunc(held, func(o *baseline.Opening) bool { return o.Opened <= of.Sent && of.Sent < o.Closed })
+			if at < 0 {
+				return nil
+			}
+			return add(s, held[at].Conn, func(t *baseline.Transcript) { t.Fields = append(t.Fields, string(part)) })
+		},
+	})
+	for _, o := range wanted {
+		for _, s := range o.Life.Segments {
+			if more := pieces[piece{s, o.Conn}]; more != nil {
+				t := o.Transcript
+				t.Read, t.Written, t.Fields = append(t.Read, more.Read...), append(t.Written, more.Written...), append(t.Fields, more.Fields...)
+			}
+		}
+	}
+	return err
+}

@@ -1,0 +1,30 @@
+package seal
+
+import "reprise.dev/reprise/internal/format"
+
+// checkCallers finds the runs that served a process of this fleet for which no enrolled host accounts. A request's
+// header proves that there is one, even behind a proxy that has been named as an outside peer.
+func (v *Verdict) checkCallers(s *segment) {
+	for _, run := range s.runs {
+		for _, id := range run.Callers {
+			if o, blocked := v.judgeCaller(id, run); blocked {
+				v.block(run.From, run.To, o)
+			}
+		}
+	}
+}
+
+func (v *Verdict) judgeCaller(id format.ProcessID, run run) (o obstacle, blocked bool) {
+	o = obstacle{state: Partial, reach: reachNobody, cause: "a process that no enrolled host reports called through a proxy or NAT", wait: Wait{Host: UnknownHost}}
+	switch caller := v.sender(id, v.recall(run)); {
+	case caller != nil:
+		o.wait.Host = caller.Host
+		return o, caller.host.removedBy(run.To) && !caller.reports[len(caller.reports)-1].Exited
+	case v.awaits(run.From, run.To+addressReach): // it may just have been born
+		o = unknownSender(id, false)
+		o.reach = reachNobody
+	default:
+		o.earlier = v.hides(v.recall(run))
+	}
+	return o, true
+}

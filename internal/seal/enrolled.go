@@ -1,0 +1,92 @@
+package seal
+
+import "slices"
+
+// Time is sealed without a host that has left or was removed, and that is final. If such a host ran on and
+// comes back, its logs add processes to that time. What they lack there is listed among the Gaps, and unseals nothing.
+
+// offRoster returns the time in which a host was not enrolled: before it joined, and after it left or was removed.
+func (h *host) offRoster() Stretches {
+	return h.afterRemovals().With(Stretch{From: forever, To: h.members[0].Since})
+}
+
+// afterRemovals returns the time from each of a host's removals until it next joined.
+func (h *host) afterRemovals() Stretches {
+	var off []Stretch
+	for i, removal := range h.removals {
+		if removal.After == 0 {
+			continue
+		}
+		back := int64(never)
+		if i+1 < len(h.members) {
+			back = h.members[i+1].Since
+		}
+		off = append(off, Stretch{From: removal.After + 1, To: back})
+	}
+	return Stretches{}.With(off...)
+}
+
+// unenrolled returns the time after its first enrolment in which one of a host's incarnations was not enrolled.
+func (h *host) unenrolled(incarnation uint64) Stretches {
+	off := h.afterRemovals()
+	for _, in := range h.incarnations {
+		if in.ID == incarnation && in.Back != 0 {
+			off = off.With(Stretch{From: in.Missed + 1, To: in.Back})
+		}
+	}
+	return off
+}
+
+// endOf returns when one of a host's incarnations ended, or never.
+func (h *host) endOf(incarnation uint64) int64 {
+	for _, in := range h.incarnations {
+		if in.ID == incarnation && in.Until != 0 {
+			return in.Until
+		}
+	}
+	return never
+}
+
+// excuseUnenrolled sets aside the obstacles of each process, for the time in which its host was not enrolled.
+// Disorder stays, since it may have reached other processes.
+func (v *Verdict) excuseUnenrolled() {
+	off := map[*log]Stretches{}
+	for _, l := range v.logs {
+		if unenrolled := l.host.unenrolled(l.reports[0].in.Incarnation); len(unenrolled) > 0 {
+			off[l] = unenrolled
+		}
+	}
+	all := v.obstacles
+	v.obstacles = make([]obstacle, 0, len(all))
+	for _, o := range all {
+		whole := Stretches{{From: o.from, To: o.to}}
+		counted := whole
+		if o.extent() != reachAll && !o.disorders() {
+			counted = whole.Without(off[v.logs[o.subject().ID]])
+		}
+		for _, s := range counted {
+			v.block(s.From, s.To, o)
+		}
+		for _, s := range whole.Without(counted) {
+			o.from, o.to = s.From, s.To
+			v.excused = append(v.excused, o)
+		}
+	}
+	for _, h := range inOrder(v.hosts) {
+		v.excuseUnshipped(h)
+	}
+}
+
+// excuseUnshipped notes the rest of a host's time off the roster, while its summaries of that time are arriving.
+func (v *Verdict) excuseUnshipped(h *host) {
+	if len(h.summaries) == 0 {
+		return
+	}
+	last := h.summaries[len(h.summaries)-1].Time
+	off := h.afterRemovals()
+	if i := slices.IndexFunc(off, func(s Stretch) bool { return s.From <= last && last < s.To }); i >= 0 {
+		o := h.awaited("")
+		o.from, o.to = last+1, off[i].To
+		v.excused = append(v.excused, o)
+	}
+}

@@ -1,0 +1,195 @@
+package seal
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"reprise.dev/reprise/internal/format"
+)
+
+// A Selection chooses processes by their names, with patterns as for path.Match. An empty one is the whole fleet.
+type Selection []string
+
+// Check returns an error if a pattern is malformed.
+func (s Selection) Check() error {
+	for _, pattern := range s {
+		if _, err := path.Match(pattern, ""); err != nil || pattern == "" {
+			return fmt.Errorf("%q is not a process's name, or a pattern such as 'booking-*'", pattern)
+		}
+	}
+	return nil
+}
+
+// Has reports whether a process is selected.
+func (s Selection) Has(name string) bool {
+	return len(s) == 0 || slices.ContainsFunc(s, func(pattern string) bool {
+		matched, _ := path.Match(pattern, name) // Check reports a malformed one
+		return matched || pattern == name
+	})
+}
+
+// A reach says which processes an obstacle costs.
+type reach uint8
+
+const (
+	reachSubject reach = iota // its subject: one process, or those of a host or of a cluster
+	reachAll
+	reachNobody // it stands for something that is not a recorded process, such as an unknown peer
+	reachCut    // no process lacks anything, but the cut of the whole fleet is not known to be closed
+)
+
+// subject returns whose the obstacle is, as closely as that is known.
+func (o *obstacle) subject() format.Process {
+	switch {
+	case o.of != nil:
+		return o.of.Process
+	case o.state == Broken:
+		return o.hole.Process
+	}
+	return format.Process{Name: o.wait.Process, Host: o.wait.Host, Cluster: o.wait.Cluster}
+}
+
+// extent is the obstacle's reach. Disorder, and the unread summaries that may report it, cost every process.
+func (o *obstacle) extent() reach {
+	if o.reach == reachSubject && o.of == nil && (o.disorders() || o.earlier && o.wait.Host == "") {
+		return reachAll
+	}
+	return o.reach
+}
+
+// A place is a host, or else a cluster.
+type place struct{ host, cluster string }
+
+func placeOf(p format.Process) place {
+	if p.Host != "" {
+		return place{host: p.Host}
+	}
+	return place{cluster: p.Cluster}
+}
+
+// residents is what is known of the processes in a place.
+type residents struct {
+	lives []life
+	// unknown says that the place has recorded processes, or may have, and that the evidence names none of them.
+	unknown bool
+}
+
+// A life is a process, and a time outside which it did not run.
+type life struct {
+	format.Process
+	Stretch
+}
+
+func (v *Verdict) residents(p place) *residents {
+	if v.places[p] == nil {
+		v.places[p] = new(residents)
+	}
+	return v.places[p]
+}
+
+// gatherPlaces finds which processes each host and each cluster has.
+func (v *Verdict) gatherPlaces(manifests []Manifest) {
+	v.places = map[place]*residents{}
+	for _, m := range manifests {
+		unread := m.Roster.Through == 0
+		v.residents(place{cluster: m.Cluster}).unknown = unread
+		for _, host := range Sight(manifests, m.Cluster).Hosts() {
+			v.residents(place{host: host}).unknown = unread || m.Stored[host] != 0
+		}
+	}
+	for _, s := range v.Summaries() {
+		v.residents(place{host: s.Host}).unknown = false
+	}
+	for _, l := range inOrder(v.logs) {
+		known := life{l.Process, Stretch{From: l.parts[0].from, To: never}}
+		last := len(l.parts) - 1
+		switch {
+		case l.parts[last].from == never && last > 0 && l.parts[last-1].run != nil:
+			known.To = l.parts[last-1].run.To
+		case l.abandoned != nil:
+			known.To = max(l.parts[last].from+1, l.abandoned.Since)
+		}
+		v.addLife(known)
+	}
+}
+
+func (v *Verdict) addLife(l life) {
+	for _, p := range []place{{host: l.Host}, {cluster: l.Cluster}} {
+		r := v.residents(p)
+		r.lives = append(r.lives, l)
+	}
+}
+
+// Unnamed lists the hosts that stand in the way between two times, and of which the evidence has no summary.
+func (v *Verdict) Unnamed(from, to int64) (hosts []string) {
+	for _, o := range v.obstacles {
+		host := o.subject().Host
+		if r := v.places[place{host: host}]; r != nil && r.unknown && o.from <= to && o.to >= from {
+			hosts = append(hosts, host)
+		}
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
+
+// Name tells the verdict which processes such a host ran, by its last summary. It changes no state of the whole fleet.
+func (v *Verdict) Name(last *format.Summary) {
+	v.residents(place{host: last.Host}).unknown = false
+	for _, r := range last.Reports {
+		if !r.Exited {
+			v.addLife(life{r.Process, Stretch{From: forever, To: never}})
+		}
+	}
+}
+
+// Selected lists the names of the selected processes that the evidence has.
+func (v *Verdict) Selected() (names []string) {
+	for _, r := range v.places {
+		for _, l := range r.lives {
+			if v.selection.Has(l.Name) {
+				names = append(names, l.Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// Only returns the verdict on some processes alone. A host or a cluster stands in their way if it is known to have
+// run one of them. If nothing is known of what it runs, it does unless each pattern is the name of a process elsewhere.
+func (v *Verdict) Only(selection Selection) *Verdict {
+	if len(selection) == 0 {
+		return v
+	}
+	only := *v
+	only.selection, only.obstacles, only.others = selection, nil, nil
+	only.excused = nil
+	names := only.Selected()
+	placed := !slices.ContainsFunc(selection, func(pattern string) bool {
+		return strings.ContainsAny(pattern, "*?[") || !slices.Contains(names, pattern)
+	})
+	hosting := map[place]bool{}
+	for p, r := range v.places {
+		hosting[p] = r.unknown && !placed || slices.ContainsFunc(r.lives, func(l life) bool { return selection.Has(l.Name) })
+	}
+	costs := func(o *obstacle) bool {
+		subject := o.subject()
+		switch {
+		case o.extent() != reachSubject:
+			return o.extent() == reachAll
+		case subject.Name != "":
+			return selection.Has(subject.Name)
+		}
+		return hosting[placeOf(subject)] || len(names) == 0
+	}
+	for _, o := range slices.Concat(v.obstacles, v.excused) {
+		if costs(&o) {
+			only.obstacles = append(only.obstacles, o)
+		} else {
+			only.others = append(only.others, o)
+		}
+	}
+	return &only
+}

@@ -1,0 +1,40 @@
+package seal_test
+
+import (
+	"testing"
+
+	"reprise.dev/reprise/internal/clockbounds"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/seal"
+)
+
+// Two hosts make an exchange each second, and one of them falls silent after its tenth.
+func TestTimeIsSealedOnlyOnceAWatermarkClosesIt(t *testing.T) {
+	const second = 1_000_000
+	for fate, want := range map[string]seal.State{"silent": seal.Open, "fenced": seal.Partial, "back": seal.Sealed, "idle": seal.Sealed} {
+		f := newFleet("a", "b")
+		f.Roster.Through = 100 * second
+		for i, host := range []string{"a", "b"} {
+			report := born(format.ProcessID(7+i), host, 400, 410)
+			for now := int64(second); now <= 10*second || now <= 30*second && (host == "a" || fate == "back"); now += second {
+				s := f.say(host, max(1, now-second), now, report)
+				s.Clocks = clockbounds.Report{Kernel: 1, Drained: now, Exchanges: []clockbounds.Exchange{{
+					Asker: clockbounds.Name(host, 1), Peer: 5, Asked: now - second/2, Read: now - second/2 + 50, Answered: now - second/2 + 100, At: now,
+				}}}
+				s.Clocks.Events.Add(now-second+1, now-second+1)
+				s.Clocks.Events.Add(now-1, now-1)
+				if report.Runs, report.Images = nil, nil; fate == "idle" && host == "b" && now == 10*second {
+					s.Reports = nil
+				}
+			}
+		}
+		if fate == "fenced" {
+			f.Roster = f.Roster.Fence("b", 10*second)
+		}
+		verdict := f.judge(0)
+		early, end := verdict.Span(7*second, 8*second), verdict.Span(9*second, 10*second)
+		if early.State != seal.Sealed || end.State != want || want == seal.Open && (len(end.Waits) != 1 || end.Waits[0].Host != "b") {
+			t.Errorf("%s: got %+v and then %+v, want it %v", fate, early, end, want)
+		}
+	}
+}

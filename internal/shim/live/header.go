@@ -1,0 +1,92 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/faultmatch"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/tag"
+)
+
+// The tags in the headers of RPCs are made and verified here, so the fleet's secret never enters Go's memory.
+
+// makeTag answers OpTag.
+func (d *driver) makeTag(x *exchange) {
+	r, args := &x.record, &x.call.Args
+	s, reply := d.socketOf(r.FD), r.Flags&abi.Reply != 0
+	var h tag.Header
+	switch {
+	case s == nil || d.early.waiting:
+		return
+	case !s.target.private() && s.family != kernel.FamilyUnix:
+		r.Result = abi.NeverTagged
+		return
+	case s.tagged && s.peer.Process != 0 && (s.dialled || s.inbound().known): // each end knows the other already
+		return
+	case reply && !h.Verify(kernel.Bytes(args[2], min(args[3], tag.MaxHeaderSize)), host().Secret, false):
+		return
+	}
+	d.headerTags++
+	h = tag.Header{Process: d.log.process, Number: d.headerTags}
+	if r.Flags&abi.Opening != 0 || d.planNamesSenders() {
+		h.Named, h.Cluster, h.Name, h.Service = true, uint8(host().Cluster), d.faults.Self.Name, d.faults.Self.Service
+	}
+	var encoded [tag.MaxHeaderSize]byte
+	size := h.Put(encoded[:], host().Secret, reply)
+	r.Result, x.pieces = int64(size), spanOf(d.pieces[:abi.PutPiece(d.pieces[:], encoded[:size])])
+	ring().TagBytes += uint64(size)
+	if !s.tagged { // or else its write is counted
+		ring().TaggedWrites++
+	}
+}
+
+// planNamesSenders reports whether a fault that is in force, or yet to begin, depends on who sent a message.
+func (d *driver) planNamesSenders() bool {
+	plan := &d.faults.plan
+	for i := range plan.Count {
+		if rule := &plan.Rules[i]; rule.Until > d.clock.fleet() && faultmatch.NamesSender(rule) {
+			return true
+		}
+	}
+	return false
+}
+
+// describeHeader adds to the record of an RPC message what its tag says, and returns that tag if it is what names the peer.
+// The record has its socket's peer already, who goes first: that one's writes are linked to their reads.
+func describeHeader(x *exchange) (h tag.Header, names bool) {
+	r, m := &x.record, x.call.Message()
+	switch {
+	case r.Op == abi.OpSend && h.Parse(m.HeaderTag()):
+		r.Flags, r.Sent = r.Flags|abi.Headed, uint64(h.Number)
+		if r.Peer == 0 && m.Requester != 0 {
+			r.Flags, r.Peer = r.Flags&^abi.Tagged, m.Requester
+		}
+	case r.Op == abi.OpDeliver && h.Verify(m.HeaderTag(), host().Secret, r.Flags&abi.Reply != 0) && h.Process != r.Peer:
+		r.Flags, r.Peer, r.Sent = r.Flags&^abi.Tagged|abi.Headed, h.Process, uint64(h.Number)
+		return h, true
+	}
+	return h, false
+}
+
+// senderOf is the party that a verified tag names. It has no names if the message left before its sender heard of the fault.
+func senderOf(h *tag.Header) faultmatch.Party {
+	p := faultmatch.Party{Name: h.Name, Service: h.Service, ByHeader: true}
+	if h.Named {
+		p.Cluster = host().Clusters[h.Cluster%abi.MaxClusters]
+	}
+	return p
+}
+
+// private reports whether an address is this machine's, or in a range that the internet does not route.
+// Link-local ones are left out, since a cloud's own services are there.
+func (a *address) private() bool {
+	high, low := a.ip()
+	switch v4 := uint32(low); {
+	case !a.internet():
+		return false
+	case a.local():
+		return true
+	case a.version4(): // 10/8, 172.16/12, 192.168/16 and 100.64/10
+		return v4>>24 == 10 || v4>>20 == 0xac1 || v4>>16 == 0xc0a8 || v4>>22 == 0x6440>>6
+	}
+	return high>>57 == 0xfc>>1
+}

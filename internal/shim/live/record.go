@@ -1,0 +1,90 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// recordFirst records a write before it is made, so that nothing which anyone saw is missing. Until
+// made is called, the agent can see that the process may die without making it.
+func (d *driver) recordFirst(x *exchange) {
+	ring().Making = d.log.seq
+	d.record(x)
+}
+
+func made() { ring().Making = 0 }
+
+// record writes x to the log.
+func (d *driver) record(x *exchange) {
+	r := &x.record
+	x.recorded = true
+	r.Digest = x.call.Digest(&x.shape, r)
+	if r.Kind == abi.Output {
+		r.Offset = uint64(d.files[r.FD].standard)
+	}
+	if r.Kind == abi.Read && r.Flags&abi.Tagged == 0 {
+		d.noteUnseenPeer()
+	}
+	switch {
+	case d.log.messages:
+		d.recordAtMessages(x)
+	case r.Kind == abi.Read && r.Flags&abi.Kept == 0:
+		d.commit(r, d.dataOf(x, nil))
+	default:
+		d.commit(r, d.dataOf(x, x.payload.bytes()))
+	}
+}
+
+// dataOf is the Data of x's record, given as much of its payload as is to be kept.
+func (d *driver) dataOf(x *exchange, payload []byte) []byte {
+	switch r := &x.record; {
+	case r.Kind == abi.Fault:
+		return x.note.bytes()
+	case r.Kind == abi.Poll:
+		return payload
+	case r.Op == abi.OpSend || r.Op == abi.OpDeliver:
+		return x.call.Method()
+	case x.shape.Traits&port.Takes == 0:
+		return x.pieces.bytes()
+	case len(payload) > 0 || x.pieces.size > 0:
+		n := abi.PutPiece(d.data[:], payload)
+		return d.data[:n+copy(d.data[n:], x.pieces.bytes())]
+	}
+	return nil
+}
+
+// commit stamps r with the clocks' last reading and its number, and appends it to the log.
+func (d *driver) commit(r *abi.Record, data []byte) { d.commitWithBody(r, data, nil) }
+
+func (d *driver) commitWithBody(r *abi.Record, data, body []byte) {
+	r.Mono, r.Wall = d.clock.mono, d.clock.wall+d.clock.step
+	if d.begun {
+		d.log.commit(r, data, body, &d.clock)
+	}
+}
+
+// lose makes a hole, beginning with the next event. That is for when even a message may be missing; see fallBack.
+func (d *driver) lose(cause *kernel.Text) {
+	if d.begun {
+		d.log.lose(cause.Bytes(), d.clock.fleet())
+	}
+}
+
+// loseForGood makes a hole that lasts as long as the process.
+func (d *driver) loseForGood(cause *kernel.Text) {
+	d.lose(cause)
+	d.abandonCopier()
+	d.checkpoints.never, d.fallback.unseen = true, true
+}
+
+// epoch is the epoch that the process is in, for the rule on keeping payloads, or 0 for none.
+func (d *driver) epoch() int64 {
+	if !d.replayable() {
+		return 0
+	}
+	return d.checkpoints.epoch
+}
+
+// replayable reports whether the next event could be replayed from an image that is complete.
+func (d *driver) replayable() bool { return !d.log.lost && !d.log.messages && d.checkpoints.safe }

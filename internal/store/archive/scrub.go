@@ -1,0 +1,146 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/client"
+)
+
+const (
+	// turnsPerScrub spaces the steps of the scrub: a minute apart, by default.
+	turnsPerScrub = 12
+	// scrubSpeed is how many times as fast as the recording grows the scrub moves through it.
+	scrubSpeed = 2
+)
+
+// keepScrubbing reads the archive back, round and round, over the time that the recorders still hold.
+// Only the recorder that made the latest mark does so. It begins anywhere, so that restarts favour no part.
+func (c *Copier) keepScrubbing(ctx context.Context, name string) {
+	pause := turnsPerScrub * c.Every
+	for next := int64(0); client.Sleep(ctx, pause); {
+		mark, err := c.Mark(ctx)
+		if err != nil || mark.By != name { // the copying says what is wrong
+			continue
+		}
+		first, err := c.firstKept(ctx, mark)
+		if err != nil || first >= mark.Through {
+			continue
+		}
+		if next == 0 {
+			next = first + rand.Int64N(mark.Through-first)
+		} else if next < first || next > mark.Through {
+			next = first
+		}
+		from := next
+		next += scrubSpeed * pause.Microseconds()
+		if err := c.Scrub(ctx, mark, from, next-1); err != nil && ctx.Err() == nil {
+			c.Log.Warn("cannot check some of the archive; it is checked again in the next pass", "error", err)
+		}
+	}
+}
+
+// firstKept returns the time from which the recorders hold all that was recorded.
+func (c *Copier) firstKept(ctx context.Context, mark Mark) (int64, error) {
+	expired, err := c.Expired(ctx, c.cluster)
+	first := firstJoined(mark.Manifest)
+	if n := len(expired); n > 0 {
+		first = max(first, expired[n-1].To+1)
+	}
+	return first, err
+}
+
+// Scrub reads back what a mark vouches for, from one time through another. Whatever is damaged or missing
+// it copies again from the recorders, under another key: the object may be one that only 0.1 can read.
+func (c *Copier) Scrub(ctx context.Context, mark Mark, from, to int64) error {
+	listing, err := c.cluster.List(ctx, client.TopicSummaries, from, to)
+	if err != nil {
+		return err
+	}
+	there, err := c.Summaries(ctx, from, to)
+	if err != nil && !unsound(err) {
+		return err
+	}
+	sound := map[client.ID]bool{}
+	for _, it := range there {
+		sound[it.ID] = true
+	}
+	lacking := map[string][]client.Item{}
+	var ids []client.ID
+	for _, e := range listing.Entries {
+		summary, err := format.ParseSummary(e.Summary)
+		if err != nil || !seal.Vouches(mark.Manifest.Stored[summary.Host], summary) {
+			continue
+		}
+		if !sound[e.ID] {
+			prefix := minuteOf(summariesFolder, e.Time) + "repair-"
+			lacking[prefix] = append(lacking[prefix], client.Item{ID: e.ID, Topic: client.TopicSummaries, Time: e.Time, Summary: e.Summary})
+		}
+		for _, id := range client.IDs(summary.Chunks()) {
+			if !sound[id] {
+				sound[id] = true
+				ids = append(ids, id)
+			}
+		}
+	}
+	errs := []error{c.scrubChunks(ctx, c.Chunks(from, to), ids)}
+	for prefix, items := range lacking {
+		c.Log.Warn("summaries in the archive are damaged or missing, and are copied again", "summaries", len(items))
+		errs = append(errs, c.writeInto(ctx, prefix, items...))
+	}
+	return cmp.Or(errs...)
+}
+
+// scrubChunks reads each pack once, and looks singly for the chunks that it did not find sound there.
+func (c *Copier) scrubChunks(ctx context.Context, chunks *Chunks, ids []client.ID) error {
+	index, err := chunks.locations(ctx)
+	if err != nil {
+		return err
+	}
+	byPack := map[format.Hash][]location{}
+	var scrubbing errgroup.Group
+	scrubbing.SetLimit(parallel)
+	for _, id := range ids {
+		if places := index[id]; len(places) > 0 {
+			byPack[places[0].Pack] = append(byPack[places[0].Pack], places[0])
+		} else {
+			scrubbing.Go(func() error { return c.scrubChunk(ctx, chunks, id) })
+		}
+	}
+	for _, places := range byPack {
+		scrubbing.Go(func() error {
+			stored, err := c.readPacked(ctx, places...)
+			if err != nil {
+				return err
+			}
+			for i, at := range places {
+				if stored[i] == nil {
+					err = cmp.Or(err, c.scrubChunk(ctx, chunks, at.Chunk))
+				}
+			}
+			return err
+		})
+	}
+	return scrubbing.Wait()
+}
+
+func (c *Copier) scrubChunk(ctx context.Context, chunks *Chunks, id client.ID) error {
+	if _, err := chunks.stored(ctx, id); !unsound(err) {
+		return err
+	}
+	stored, err := c.cluster.Stored(ctx, id)
+	if errors.Is(err, client.ErrAbsent) { // it has expired since it was listed
+		return nil
+	} else if err != nil {
+		return err
+	}
+	c.Log.Warn("a chunk in the archive is damaged or missing, and is copied again", "item", fmt.Sprintf("%x", id))
+	return c.write(ctx, repairKey(id), stored)
+}

@@ -1,0 +1,185 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/archive"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/manifests"
+	"reprise.dev/reprise/internal/store/retention"
+)
+
+const (
+	// cutsPerCopy spaces the turns at copying to the archive: five seconds apart, by default.
+	cutsPerCopy = 5
+	// archivePatience is how long a reader waits for an archive that it seems not to need.
+	archivePatience = time.Second
+	// neededPatience is how long it waits for one that may hold the only copy of what it was asked for.
+	neededPatience = 20 * time.Second
+)
+
+// Copy does a recorder's part in copying its cluster to the archive, if there is one, until ctx ends.
+func Copy(ctx context.Context, cluster *client.Cluster, place int, settings config.Recording, log *slog.Logger) {
+	if settings.Archive == "" {
+		return
+	}
+	a, err := archive.Open(settings.Archive, cluster)
+	if err != nil {
+		log.Error("nothing will be copied to the archive", "error", err)
+		return
+	}
+	defer a.Close()
+	expiredIn := func(ctx context.Context, cluster *client.Cluster) (seal.Stretches, error) {
+		kept, err := retention.Read(ctx, cluster)
+		return expired(kept, 1), err
+	}
+	(&archive.Copier{Archive: a, Place: place, Every: cutsPerCopy * settings.CutEvery, Log: log, Latest: manifests.Latest, Expired: expiredIn}).Run(ctx)
+}
+
+// Archived returns how much of a cluster is in its archive.
+func Archived(ctx context.Context, cluster *client.Cluster, settings config.Recording) (retention.Archived, error) {
+	a, err := archive.Open(settings.Archive, cluster)
+	if err != nil {
+		return retention.Archived{}, err
+	}
+	defer a.Close()
+	mark, err := a.Mark(ctx)
+	return retention.Archived{Through: mark.Through, Sure: mark.Sure}, err
+}
+
+// A Copied is what the archive holds of one cluster.
+type Copied struct {
+	archive.Mark
+	Failure error // why it could not be read
+	// Needed says that the cluster's recorders do not answer, or have all been emptied since, so
+	// that the archive is read in their place.
+	Needed bool
+
+	// fills says that the recorders lack some summaries that the archive has, as they do once they are
+	// all restored from a backup, so that it is read beside them.
+	fills bool
+	// horizon is the recorders'. The archive is read beside them for earlier time.
+	horizon int64
+	// listed spans the times of all the summaries that were looked for. The archive's index is read for that time.
+	listed seal.Stretch
+}
+
+func (c *Copied) isRead() bool { return c.Needed || c.fills }
+
+// consult starts to read a cluster's archive. The result is to be called with what its recorders
+// said, and waits longer if that was nothing.
+func (c *Catalog) consult(ctx context.Context, i int) func(live seal.Manifest, failure error) Copied {
+	if c.archives == nil {
+		return func(seal.Manifest, error) Copied { return Copied{} }
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	answer := make(chan Copied, 1)
+	go func() {
+		mark, err := c.archives[i].Mark(ctx)
+		answer <- Copied{Mark: mark, Failure: err}
+	}()
+	return func(live seal.Manifest, failure error) Copied {
+		defer cancel()
+		patience := archivePatience
+		if failure != nil {
+			patience = reachTimeout
+		}
+		if c.needsArchive {
+			patience = neededPatience
+		}
+		select {
+		case copied := <-answer:
+			copied.Needed = copied.Turn > 0 && (failure != nil || forgets(live, copied.Manifest))
+			for host, stored := range copied.Manifest.Stored {
+				copied.fills = copied.fills || stored > live.Stored[host]
+			}
+			return copied
+		case <-time.After(patience):
+			return Copied{Failure: fmt.Errorf("it did not answer within %v", patience)}
+		}
+	}
+}
+
+// forgets reports whether a manifest lacks a membership that a copy has.
+func forgets(live, copied seal.Manifest) bool {
+	return live.Roster.Through == 0 || len(live.Roster.Merge(copied.Roster).Members) > len(live.Roster.Members)
+}
+
+// fillGaps has a cluster's archive read from now on, if it vouches for some time from a horizon through
+// an instant that a host's summaries skip. It reports whether that changed anything.
+func (v *view) fillGaps(verdict *seal.Verdict, horizon, to int64) (changed bool) {
+	for i := range v.copies {
+		copied, covered := &v.copies[i], map[string]int64{}
+		if copied.isRead() || copied.Turn == 0 {
+			continue
+		}
+		for _, m := range slices.Backward(copied.Manifest.Roster.Members) { // so that a host's first membership stands
+			covered[m.Host] = max(horizon, m.Since)
+		}
+		for _, s := range verdict.Summaries() { // each host's are in order
+			if s.Cluster == copied.Manifest.Cluster {
+				copied.fills = copied.fills || s.Since > covered[s.Host] && copied.Manifest.Stored[s.Host] > covered[s.Host]
+				covered[s.Host] = max(covered[s.Host], s.Time)
+			}
+		}
+		for host, through := range covered {
+			copied.fills = copied.fills || through < min(to, copied.Manifest.Stored[host])
+		}
+		changed = changed || copied.fills
+	}
+	return changed
+}
+
+// archived lists a cluster's summaries from its archive. If that fails, they show as a gap.
+func (c *Catalog) archived(ctx context.Context, v *view, i int, from, to int64) (entries []client.Entry) {
+	copied := &v.copies[i]
+	if len(copied.Manifest.Stored) == 0 {
+		return nil
+	}
+	from, to = max(from, v.began-1), min(to, slices.Max(slices.Collect(maps.Values(copied.Manifest.Stored))))
+	copied.listed = seal.Stretch{From: min(from, cmp.Or(copied.listed.From, from)), To: max(to, copied.listed.To)}
+	if !copied.isRead() && from >= copied.horizon {
+		return nil
+	}
+	items, err := c.archives[i].Summaries(ctx, from, to)
+	copied.Failure = cmp.Or(copied.Failure, err)
+	for _, it := range items {
+		entries = append(entries, client.Entry{ID: it.ID, Time: it.Time, Summary: it.Summary})
+	}
+	return entries
+}
+
+// A source is where chunks may be had: a cluster's recorders, or its archive.
+type source interface {
+	Get(context.Context, client.ID) ([]byte, error)
+}
+
+// sources returns a cluster's sources, the likelier first.
+func (c *Catalog) sources(v *view, i int) []source {
+	recorders, copied := c.fleet.Clusters[i], v.copies[i]
+	if copied.Turn == 0 { // there is no archive, or it is empty or did not answer
+		return []source{recorders}
+	}
+	archived := c.archives[i].Chunks(copied.listed.From, copied.listed.To)
+	if copied.Needed {
+		return []source{archived, recorders}
+	}
+	return []source{recorders, archived}
+}
+
+// archiveHas reports whether a cluster's archive has a summary within a page of an instant.
+func (c *Catalog) archiveHas(ctx context.Context, v *view, i int, from int64) bool {
+	if v.copies[i].Turn == 0 {
+		return false
+	}
+	items, _ := c.archives[i].Summaries(ctx, from, from+page.Microseconds()) // a failure shows when the page is read
+	return len(items) > 0
+}

@@ -1,0 +1,174 @@
+// Package catalog is the I/O around sealing. A Catalog reads the manifests and summaries that a fleet
+// has stored, has package seal judge them, and pulls the windows that it allows.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/archive"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/manifests"
+	"reprise.dev/reprise/internal/store/retention"
+)
+
+// reachTimeout is how long a cluster may take to show its manifest before it counts as
+// unreachable. It leaves room for one frozen recorder behind a long link.
+const reachTimeout = 4 * time.Second
+
+// A Catalog reads what a fleet has recorded. It is for one goroutine.
+type Catalog struct {
+	fleet    *client.Fleet
+	archives []*archive.Archive // by cluster, or nil
+	settings config.Recording
+	parsed   map[client.ID]*format.Summary // those of the last listing, which the next mostly repeats
+	listed   seal.Stretch                  // and its time
+	wanted   func(*format.Summary) bool    // if not nil, a listing keeps only these
+
+	needsArchive bool // it was asked for time that only an archive can hold
+}
+
+// Open returns the catalog of a fleet. It connects when first used.
+func Open(cfg *config.Config) (*Catalog, error) {
+	fleet, err := client.Dial(cfg, config.RoleClient, cfg.Home())
+	if err != nil {
+		return nil, err
+	}
+	return open(fleet, cfg.Recording)
+}
+
+func open(fleet *client.Fleet, settings config.Recording) (*Catalog, error) {
+	c := &Catalog{fleet: fleet, settings: settings}
+	for i := 0; settings.Archive != "" && i < len(fleet.Clusters); i++ {
+		a, err := archive.Open(settings.Archive, fleet.Clusters[i])
+		if err != nil {
+			return nil, err
+		}
+		c.archives = append(c.archives, a)
+	}
+	return c, nil
+}
+
+// Close closes the catalog's connections.
+func (c *Catalog) Close() {
+	c.fleet.Close()
+	c.closeArchives()
+}
+
+func (c *Catalog) closeArchives() {
+	for _, a := range c.archives {
+		a.Close()
+	}
+}
+
+// A view is what the clusters had published at one moment.
+type view struct {
+	taken     time.Time       // by this machine's clock
+	now       int64           // the fleet's time
+	began     int64           // when the first host joined, or now
+	manifests []seal.Manifest // by cluster
+	failures  []error         // by cluster: why it could not be read
+	copies    []Copied        // by cluster
+	sealed    seal.Stretches  // what was found sealed before
+	lagging   string          // a cluster that failed to store a seal; the same command does not wait for that again
+	losses    []loss          // of that
+	expired   seal.Stretches  // what some cluster no longer keeps, which includes what follows
+	deleted   seal.Stretches  // expired, but for the horizons
+	horizons  []int64         // by cluster: its hosts up to this time are not all known
+	// unlisted has the time that may need a cluster which was taken out of the config, by its name.
+	unlisted map[string]seal.Stretch
+
+	// only has the processes that verdicts are about. Thorough says that a verdict is wanted on each process,
+	// even while the time cannot be sealed as a whole.
+	only     seal.Selection
+	thorough bool
+	matched  bool // some verdict had a selected process
+}
+
+// look reads every cluster's manifest. It fails only if none can be had, even from the archive.
+func (c *Catalog) look(ctx context.Context) (*view, error) {
+	n := len(c.fleet.Clusters)
+	v := &view{taken: time.Now(), manifests: make([]seal.Manifest, n), failures: make([]error, n), copies: make([]Copied, n)}
+	nows, sealed, kept := make([]int64, n), make([]seal.Stretches, n), make([]retention.Kept, n)
+	c.eachCluster(func(i int, cluster *client.Cluster) {
+		reach, cancel := context.WithTimeout(ctx, reachTimeout)
+		defer cancel()
+		var wg sync.WaitGroup
+		wg.Go(func() { nows[i], _ = cluster.Now(reach) }) // any one cluster's will do
+		var unread error                                  // without its seals, time that was sealed would be called open
+		var seals sync.WaitGroup
+		seals.Go(func() { sealed[i], unread = storedSeals(reach, cluster) })
+		wg.Go(func() { kept[i], _ = retention.Read(reach, cluster) }) // failing that, what has expired shows as awaited
+		copied := c.consult(ctx, i)
+		v.manifests[i], v.failures[i] = manifests.Latest(reach, cluster)
+		if seals.Wait(); v.failures[i] == nil && unread != nil {
+			v.manifests[i], v.failures[i] = seal.Manifest{Cluster: cluster.Name}, unread
+		}
+		if errors.Is(v.failures[i], context.DeadlineExceeded) {
+			v.failures[i] = errSilent(cluster)
+		}
+		if v.copies[i] = copied(v.manifests[i], v.failures[i]); v.copies[i].isRead() {
+			v.manifests[i] = withArchived(v.manifests[i], v.copies[i].Manifest)
+		}
+		wg.Wait()
+	})
+	if !slices.Contains(v.failures, nil) && !slices.ContainsFunc(v.copies, func(c Copied) bool { return c.Needed }) {
+		return nil, fmt.Errorf("no cluster can be read: %w", errors.Join(v.failures...))
+	}
+	if err := c.noteUnlisted(v); err != nil {
+		return nil, err
+	}
+	v.noteSplits(nows)
+	v.now, v.sealed = slices.Max(nows), seal.Stretches{}.With(slices.Concat(sealed...)...)
+	for i, cluster := range c.fleet.Clusters {
+		v.noteExpired(i, cluster.Name, kept[i])
+		v.horizons = append(v.horizons, seal.Sight(v.manifests, cluster.Name).Horizon)
+	}
+	v.deleted = v.expired
+	v.noteHorizons()
+	for _, m := range v.manifests {
+		v.now = max(v.now, m.Roster.Through)
+		v.sealed = v.sealed.Without(m.Disproved())
+	}
+	if v.now == 0 { // the recorders have only just started
+		v.now = time.Now().UnixMicro()
+	}
+	v.began = v.now
+	for _, m := range v.manifests {
+		for _, member := range m.Roster.Members {
+			v.began = min(v.began, member.Since+1)
+		}
+	}
+	if len(v.sealed) > 0 { // the first host may be in a cluster that cannot be read
+		v.began = min(v.began, v.sealed[0].From)
+	}
+	c.noteLosses(ctx, v)
+	return v, nil
+}
+
+// noteSplits finds the clusters that disagree about the time, in case their recorders cannot reach
+// each other. Nows has each cluster's present, or 0.
+func (v *view) noteSplits(nows []int64) {
+	for i, now := range nows {
+		for _, other := range v.manifests {
+			if now != 0 && other.Cluster != v.manifests[i].Cluster {
+				v.manifests[i].NoteSplit(other.Cluster, other.Roster.Through, now+reachTimeout.Microseconds(), other.Leaps...)
+			}
+		}
+	}
+}
+
+func (c *Catalog) eachCluster(do func(int, *client.Cluster)) {
+	var wg sync.WaitGroup
+	for i, cluster := range c.fleet.Clusters {
+		wg.Go(func() { do(i, cluster) })
+	}
+	wg.Wait()
+}

@@ -1,0 +1,79 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/retention"
+	"reprise.dev/reprise/internal/window"
+)
+
+// firstHost returns the first instant at which a cluster is known to have had a host, or the end of time.
+// It holds no part of any earlier window, so what it has deleted does not matter to those.
+func (v *view) firstHost(cluster string) int64 {
+	first := int64(math.MaxInt64)
+	for _, member := range seal.Sight(v.manifests, cluster).Members {
+		first = min(first, member.Since+1)
+	}
+	return first
+}
+
+// expired returns the instants that a cluster's recorders no longer keep, from its first on.
+func expired(k retention.Kept, first int64) seal.Stretches {
+	if k.Horizon <= first {
+		return nil
+	}
+	var pinned seal.Stretches
+	for _, p := range k.Pins {
+		if p.State == retention.Held {
+			pinned = pinned.With(seal.Stretch{From: p.From, To: p.To})
+		}
+	}
+	return pinned.Around(first, k.Horizon-1)
+}
+
+// noteExpired adds to the view the time that neither a cluster's recorders nor its archive hold.
+func (v *view) noteExpired(i int, cluster string, kept retention.Kept) {
+	copied := &v.copies[i]
+	copied.horizon = kept.Horizon
+	archived := copied.Gaps.Around(1, copied.Through)
+	v.expired = v.expired.With(expired(kept, v.firstHost(cluster)).Without(archived)...)
+}
+
+// checkKept fails if any of the time from through to has expired.
+func (v *view) checkKept(from, to int64) error {
+	for _, name := range slices.Sorted(maps.Keys(v.unlisted)) {
+		if s := v.unlisted[name]; s.From <= to && s.To >= from {
+			return fmt.Errorf("the time from %s to %s may need cluster %s, which the config lacks; list it again, or choose another time",
+				window.Time(s.From).Format(time.RFC3339Nano), window.Time(s.To).Format(time.RFC3339Nano), name)
+		}
+	}
+	if !slices.ContainsFunc(v.expired, func(s seal.Stretch) bool { return s.From <= to && s.To >= from }) {
+		return nil
+	}
+	for i, copied := range v.copies {
+		if copied.Failure != nil && from < copied.horizon {
+			return fmt.Errorf("the recorders of cluster %s no longer keep that time, and its archive cannot be read: %w", v.manifests[i].Cluster, copied.Failure)
+		}
+	}
+	where := "see keep_for in the config"
+	if slices.ContainsFunc(v.copies, func(c Copied) bool { return c.Turn > 0 }) {
+		where = "'reprise status' lists the archive's gaps"
+	}
+	return fmt.Errorf("some of that time has expired: only pinned windows are kept up to %s; %s",
+		window.Time(v.expired[len(v.expired)-1].To).Format(time.RFC3339Nano), where)
+}
+
+// allowSlowArchives is for time that the recorders lack. If an archive did not answer in a view, it makes
+// the catalog wait longer from now on, and reports that another view may hold more.
+func (c *Catalog) allowSlowArchives(v *view) bool {
+	if c.needsArchive || !slices.ContainsFunc(v.copies, func(c Copied) bool { return c.Failure != nil }) {
+		return false
+	}
+	c.needsArchive = true
+	return true
+}

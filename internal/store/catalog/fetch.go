@@ -1,0 +1,171 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/store/client"
+)
+
+const (
+	// fetchPatience is how long a chunk is asked for, beyond the request's own wait, while its
+	// recorders do not answer. One that is restarting is back well within it.
+	fetchPatience = 15 * time.Second
+	// batchChunks is how many chunks are asked for in one call.
+	batchChunks = 64
+	// singly is how many of a batch are asked for at once, when they must be asked for one by one.
+	singly = 16
+
+	// A cluster is asked for more batches at once while they come quickly, so that a long link
+	// fills, and for fewer when they do not, so that none times out on a thin one.
+	firstBatches, mostBatches = 4, 48
+	quickCall, slowCall       = 2 * time.Second, 4 * time.Second
+)
+
+// A fetcher gets chunks from the clusters whose summaries name them, or from their archives.
+type fetcher struct {
+	named    map[string][]format.Hash // by cluster
+	clusters []*client.Cluster        // the nearest is first, for the binaries that all of them hold
+	sources  [][]source               // by cluster
+	request  Request
+
+	chunks, of, bytes atomic.Int64
+}
+
+func (c *Catalog) newFetcher(v *view, r Request, named map[string][]format.Hash) *fetcher {
+	f := &fetcher{named: named, clusters: c.fleet.Clusters, request: r}
+	for i := range f.clusters {
+		f.sources = append(f.sources, c.sources(v, i))
+	}
+	return f
+}
+
+// homes returns the clusters that hold each of some chunks.
+func (f *fetcher) homes(names []format.Hash) map[format.Hash][]int {
+	homes := make(map[format.Hash][]int, len(names))
+	for _, name := range names {
+		homes[name] = nil
+	}
+	for i, cluster := range f.clusters {
+		for _, name := range f.named[cluster.Name] {
+			if known, wanted := homes[name]; wanted && !slices.Contains(known, i) {
+				homes[name] = append(known, i)
+			}
+		}
+	}
+	return homes
+}
+
+// fetch is a window.Source. Each cluster has a queue of its own, so a far one holds up no other.
+func (f *fetcher) fetch(ctx context.Context, names []format.Hash, put func([]format.Hash, [][]byte) error) error {
+	homes, queues := f.homes(names), make([][]format.Hash, len(f.clusters))
+	for _, name := range names {
+		if homes[name] == nil {
+			return fmt.Errorf("fetching a sealed chunk: no cluster of the config names %v: %w", name, client.ErrAbsent)
+		}
+		queues[homes[name][0]] = append(queues[homes[name][0]], name)
+	}
+	f.of.Add(int64(len(names)))
+	g, ctx := errgroup.WithContext(ctx)
+	for i, queue := range queues {
+		g.Go(func() error {
+			return paced(ctx, g, slices.Collect(slices.Chunk(queue, batchChunks)), func(batch []format.Hash) (slowest time.Duration, err error) {
+				for len(batch) > 0 && err == nil {
+					began := time.Now()
+					var chunks [][]byte
+					if chunks, err = f.some(ctx, i, batch, homes); err == nil {
+						err = put(batch[:len(chunks)], chunks)
+						f.count(chunks)
+					}
+					batch, slowest = batch[len(chunks):], max(slowest, time.Since(began))
+				}
+				return slowest, err
+			})
+		})
+	}
+	return g.Wait()
+}
+
+// paced starts each batch in a group, as many at once as their slowest calls allow.
+func paced(ctx context.Context, g *errgroup.Group, batches [][]format.Hash, do func([]format.Hash) (time.Duration, error)) error {
+	done := make(chan time.Duration, mostBatches)
+	running, limit := 0, firstBatches
+	for _, batch := range batches {
+		for running >= limit {
+			select {
+			case took := <-done:
+				if running--; took < quickCall {
+					limit = min(limit+int(min(quickCall/max(took, 1), 3)), mostBatches)
+				} else if took > slowCall {
+					limit = max(limit-1, 1)
+				}
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		running++
+		g.Go(func() error {
+			took, err := do(batch)
+			done <- took
+			return err
+		})
+	}
+	return nil
+}
+
+func (f *fetcher) count(chunks [][]byte) {
+	var size int64
+	for _, chunk := range chunks {
+		size += int64(len(chunk))
+	}
+	f.request.Fetched(int(f.chunks.Add(int64(len(chunks)))), int(f.of.Load()), f.bytes.Add(size))
+}
+
+// some returns the first of a batch's chunks, at least one. What one recorder cannot give in one
+// call is sought everywhere, a chunk at a time.
+func (f *fetcher) some(ctx context.Context, cluster int, batch []format.Hash, homes map[format.Hash][]int) ([][]byte, error) {
+	var chunks [][]byte
+	if recorders, ok := f.sources[cluster][0].(*client.Cluster); ok {
+		chunks = recorders.Some(ctx, client.IDs(batch))
+	}
+	if len(chunks) == 0 {
+		chunks = make([][]byte, len(batch))
+	}
+	g, stopped := errgroup.WithContext(ctx)
+	g.SetLimit(singly)
+	for i := range chunks {
+		if chunks[i] == nil {
+			g.Go(func() (err error) {
+				chunks[i], err = f.one(stopped, batch[i], homes[batch[i]])
+				return err
+			})
+		}
+	}
+	return chunks, cmp.Or(g.Wait(), ctx.Err())
+}
+
+func (f *fetcher) one(ctx context.Context, name format.Hash, homes []int) ([]byte, error) {
+	for deadline := time.Now().Add(f.request.Wait + fetchPatience); ; client.Pause(ctx) {
+		var failures error
+		for _, home := range homes {
+			for _, source := range f.sources[home] {
+				chunk, err := source.Get(ctx, name)
+				if err == nil {
+					return chunk, nil
+				}
+				failures = errors.Join(failures, err)
+			}
+		}
+		if errors.Is(failures, client.ErrAbsent) || ctx.Err() != nil || time.Now().After(deadline) {
+			return nil, fmt.Errorf("fetching a sealed chunk: %w", failures)
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
+	"reprise.dev/reprise/internal/store/roster"
+)
+
+func TestHostsThatOnlyTheArchiveRemembersCanBeDoneWithout(t *testing.T) {
+	archived := seal.Manifest{Cluster: "us", Roster: roster.Roster{}.Join("old", 0).Close(100), Stored: map[string]int64{"old": 100}}
+	live := seal.Manifest{Cluster: "us", Roster: roster.Roster{}.Close(900)}
+	state := func() seal.State {
+		return seal.Judge(seal.Evidence{Manifests: []seal.Manifest{withArchived(live, archived)}}).Span(600, 700).State
+	}
+	if state() != seal.Partial {
+		t.Errorf("new time is %v", state())
+	}
+	live.Roster = live.Roster.Remove("old", 500, false)
+	if state() != seal.Sealed {
+		t.Errorf("after the removal, new time is %v", state())
+	}
+}
+
+func TestAnOldOutageIsJudgedWithoutAllThatCameAfter(t *testing.T) {
+	f := recordertest.Start(t, "us")
+	f.Config.CheckpointEvery = time.Second
+	began := time.Now().UnixMicro() - 121*minute
+	m := seal.Manifest{Cluster: "us", Stored: map[string]int64{}}
+	m.Roster = m.Roster.Join("a", began-1).Join("b", began-1).Fence("b", began+minute).Join("b", began+20*minute).Close(began + 120*minute)
+	var items []client.Item
+	for since := began; since < began+120*minute; since += minute / 6 {
+		for _, host := range []string{"a", "b"} {
+			s := format.Summary{Host: host, Cluster: "us", Since: since, Time: since + minute/6}
+			if host == "b" && since >= began+minute && since <= began+20*minute {
+				continue
+			} else if host == "b" && since == began+20*minute+minute/6 {
+				s.Lost = "the host restarted"
+			}
+			items, m.Stored[host] = append(items, client.Note(client.TopicSummaries, s.Time, s.Encode())), s.Time
+		}
+	}
+	must.Do(t, f.DialInsider().Cluster("us").Put(t.Context(), items...))
+	must.Do(t, f.Dial(config.RoleRecorder).Cluster("us").Put(t.Context(), client.Note(client.TopicManifests, m.Roster.Through, m.Encode())))
+
+	c := must.Get(Open(f.Config))
+	defer c.Close()
+	from := began + 2*minute
+	verdict := must.Get(c.judge(t.Context(), must.Get(c.look(t.Context())), from, from+1))
+	if span := verdict.Span(from, from+1); span.State != seal.Partial || len(c.parsed) > len(items)/8 {
+		t.Errorf("it kept %d summaries of %d, and found %+v", len(c.parsed), len(items), span)
+	}
+}

@@ -1,0 +1,137 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/clockbounds"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/client"
+)
+
+const (
+	// slack is read beyond what a span must need, since a host's promises come seconds apart.
+	slack = 10 * time.Second
+	// nearAhead is how far beyond a span every host's summaries are kept. After that, only those of the
+	// hosts that the span lacks are.
+	nearAhead = 3 * slack
+)
+
+// judge returns a verdict on the time from through to. It reads the summaries of that time and
+// of the usual run-up, and looks further only while that could change the answer.
+func (c *Catalog) judge(ctx context.Context, v *view, from, to int64) (*seal.Verdict, error) {
+	return c.judgeBack(ctx, v, from, to, (2*c.settings.CheckpointEvery + slack).Microseconds())
+}
+
+// glance is judge for those who want only states. It reads back no further than the checkpoints that
+// are usually the latest, which is a third as much; a window would be the poorer for that.
+func (c *Catalog) glance(ctx context.Context, v *view, from, to int64) (*seal.Verdict, error) {
+	epoch, margin := c.settings.CheckpointEvery.Microseconds(), (3 * c.settings.CutEvery).Microseconds()
+	settled := from - c.settings.Stagger().Microseconds() - margin
+	return c.judgeBack(ctx, v, from, to, max(from-settled/epoch*epoch+margin, seal.Margin))
+}
+
+func (c *Catalog) judgeBack(ctx context.Context, v *view, from, to, back int64) (*seal.Verdict, error) {
+	defer func() { c.wanted = nil }()
+	lacking := map[string]bool{}
+	c.wanted = func(s *format.Summary) bool { return s.Since <= to+nearAhead.Microseconds() || lacking[s.Host] }
+	for ahead := slack.Microseconds(); ; {
+		evidence := seal.Evidence{Horizon: from - back, RunUp: c.settings.RunUp().Microseconds()}
+		for _, m := range v.manifests { // the config may have changed since
+			evidence.RunUp = max(evidence.RunUp, m.LongestRunUp(from))
+		}
+		var err error
+		if evidence.Summaries, err = c.summaries(ctx, v, evidence.Horizon, to+ahead); err != nil {
+			return nil, err
+		}
+		evidence.Manifests = v.manifests
+		verdict := seal.Judge(evidence)
+		if v.thorough {
+			c.nameProcesses(ctx, v, verdict, from, to)
+			verdict = verdict.Only(v.only)
+			v.matched = v.matched || len(verdict.Selected()) > 0
+		}
+		if verdict.Span(from, to).State != seal.Sealed && v.fillGaps(verdict, evidence.Horizon, to) {
+			continue
+		}
+		earlier := evidence.Horizon > v.began && verdict.WantsEarlier(from, to)
+		later := false
+		for host, stored := range v.lackingHosts(verdict, verdict.Span(from, to), evidence.RunUp) {
+			later = later || stored > to+ahead || !lacking[host] && stored > to+nearAhead.Microseconds()
+			lacking[host] = true
+		}
+		if !earlier && !later || v.unreachable() && !v.thorough {
+			return verdict, nil
+		}
+		if earlier {
+			back *= 3
+		}
+		if later {
+			ahead *= 3
+		}
+	}
+}
+
+// nameProcesses tells a verdict what ran on the hosts that have been silent for all of its time. If a host's
+// last summary cannot be read, the verdict allows for any process there.
+func (c *Catalog) nameProcesses(ctx context.Context, v *view, verdict *seal.Verdict, from, to int64) {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	hosts, last := verdict.Unnamed(from, to), make([][]*format.Summary, len(c.fleet.Clusters))
+	c.eachCluster(func(i int, cluster *client.Cluster) {
+		for _, host := range hosts {
+			stored := v.manifests[i].Stored[host]
+			if stored == 0 || v.failures[i] != nil {
+				continue
+			}
+			entries, _ := cluster.Skim(ctx, client.TopicSummaries, stored, stored, 0, func(client.ID) bool { return false })
+			for _, e := range entries {
+				if s, err := format.ParseSummary(e.Summary); err == nil && s.Host == host {
+					last[i] = append(last[i], s)
+				}
+			}
+		}
+	})
+	for _, s := range slices.Concat(last...) {
+		verdict.Name(s)
+	}
+}
+
+// unreachable reports whether some cluster cannot be read, and is still waited for.
+func (v *view) unreachable() bool {
+	return slices.ContainsFunc(v.manifests, func(m seal.Manifest) bool {
+		return v.cannotRead(m.Cluster) && !seal.Sight(v.manifests, m.Cluster).IsFenced()
+	})
+}
+
+// cannotRead reports whether neither a cluster's recorders nor its archive answer.
+func (v *view) cannotRead(cluster string) bool {
+	i := slices.IndexFunc(v.manifests, func(m seal.Manifest) bool { return m.Cluster == cluster })
+	return i >= 0 && v.failures[i] != nil && !v.copies[i].Needed
+}
+
+// lackingHosts returns how far each host is stored whose later summaries could change a span's state.
+// A host ships in order, so after its first promise beyond the span it can add only the fate of a
+// checkpoint, and no later than a run-up away.
+func (v *view) lackingHosts(verdict *seal.Verdict, s seal.Span, runUp int64) map[string]int64 {
+	hosts, promised := map[string]int64{}, map[string]int64{}
+	for _, summary := range verdict.Summaries() {
+		promised[summary.Host] = max(promised[summary.Host], summary.Time)
+	}
+	// Nothing that another host says later can stand in for a cluster that cannot be read.
+	waits := slices.DeleteFunc(slices.Clone(s.Waits), func(w seal.Wait) bool { return w.Host == "" && v.cannotRead(w.Cluster) })
+	unnamed, unclosed := verdict.WantsLater(s.From, s.To), verdict.AwaitsClosure(s.From, s.To)
+	for _, m := range v.manifests {
+		for host, stored := range m.Stored {
+			awaited := unnamed || slices.ContainsFunc(waits, func(w seal.Wait) bool { return w.Host == host || w.Host == "" })
+			absent := slices.Contains(s.Absent, host)
+			closes := unclosed && promised[host] <= s.To+clockbounds.LongestClosure
+			if closes || awaited && promised[host] <= s.To+runUp || absent && promised[host] <= s.To {
+				hosts[host] = max(hosts[host], stored)
+			}
+		}
+	}
+	return hosts
+}

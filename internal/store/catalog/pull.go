@@ -1,0 +1,235 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/window"
+)
+
+// poll is how often a span that is awaited is judged again.
+const poll = 500 * time.Millisecond
+
+// A Request asks for a window.
+type Request struct {
+	// Span chooses the window's times, given the fleet's time now. A start before the recording
+	// began is moved up to that.
+	Span func(now int64) (from, to int64)
+	// Wait is how long a span that is open, or partial, may take to be sealed.
+	Wait time.Duration
+	// AcceptAbsent names the fenced hosts that the window may lack.
+	AcceptAbsent []string
+	// Only, if not empty, chooses the processes that must be sealed. The window also has what they need of others.
+	Only seal.Selection
+	// Partial accepts a span in any state, once nothing is awaited or the Wait is over.
+	Partial bool
+	Dir     string
+	// Part, if set, chooses the epochs to fetch. The whole span must be sealed all the same.
+	Part window.Share
+
+	// Waiting is told of the span each time that it is found wanting, and waited for.
+	Waiting func(seal.Span)
+	// Fetched is told, from any goroutine, how many chunks have come, of how many, and their size.
+	Fetched func(chunks, of int, bytes int64)
+
+	needsProcess bool          // a span in which nothing ran is then errIdle, and not an empty window
+	outOfTime    bool          // the Wait is over
+	endPatience  time.Duration // replaces the constant, if it is set
+}
+
+var errIdle = errors.New("no process was being recorded then; `reprise windows` shows what there is")
+
+// A Refusal is the error for a span that is not sealed.
+type Refusal struct {
+	seal.Span
+	// Nearest is the sealed spans within it, and the closest on each side.
+	Nearest []seal.Span
+}
+
+func (r *Refusal) Error() string { return fmt.Sprintf("the span is %v, not sealed", r.State) }
+
+// Pull writes a sealed window, and returns its manifest and its size. If it fails, the folder is
+// as it was, and another Pull into it fetches only what this one did not. A window that is there
+// is replaced only if nothing is lost by that.
+func (c *Catalog) Pull(ctx context.Context, r Request) (*window.Manifest, int64, error) {
+	// Without the key, every chunk would look as if the recorders had lost it.
+	if err := errors.Join(window.Replaceable(r.Dir), c.fleet.Clusters[0].CanDecrypt()); err != nil {
+		return nil, 0, err
+	}
+	m, from, err := c.plan(ctx, r)
+	if err == nil {
+		m.LookBack(from.earlier)
+		err = c.mayReplace(ctx, r.Dir, m)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	purpose := fmt.Sprintf("from %s to %s", window.Time(m.From).Format(time.RFC3339Nano), window.Time(m.To).Format(time.RFC3339Nano))
+	size, err := window.Write(client.WithPurpose(ctx, purpose), r.Dir, m, from.source)
+	return m, size, err
+}
+
+// An origin is what it takes to write a planned window.
+type origin struct {
+	source  window.Source
+	earlier *window.Manifest
+}
+
+// plan waits for a span to be sealed, and returns its manifest.
+func (c *Catalog) plan(ctx context.Context, r Request) (*window.Manifest, *origin, error) {
+	v, s, err := c.await(ctx, r)
+	if err != nil {
+		return nil, nil, err
+	}
+	m := s.planned
+	// Planning walks the logs in its own way, and so is a second opinion.
+	if err := cmp.Or(m.Whole(), m.Ended()); err != nil {
+		return nil, nil, err
+	}
+	if len(r.Only) > 0 && !v.matched {
+		return nil, nil, fmt.Errorf("no process of that time matches %s; `reprise ps` and `reprise events` show their names", strings.Join(r.Only, " or "))
+	}
+	if len(m.Processes) == 0 && m.Complete() && r.needsProcess {
+		return nil, nil, errIdle
+	}
+	m.Held = r.Part
+	return m, &origin{c.newFetcher(v, r, s.chunks).fetch, s.planEarlier()}, nil
+}
+
+// mayReplace refuses to put m in the place of a window that it does not cover, unless that one
+// could be pulled again.
+func (c *Catalog) mayReplace(ctx context.Context, dir string, m *window.Manifest) error {
+	old, err := window.Original(dir)
+	if old == nil || m.Covers(old) {
+		return err
+	}
+	span := func(int64) (int64, int64) { return old.From, old.To }
+	again, _, err := c.plan(ctx, Request{Span: span, AcceptAbsent: old.Absent, Only: old.Only, Partial: len(old.Missing) > 0, outOfTime: true})
+	if err == nil && again.Covers(old) {
+		return nil
+	}
+	return cmp.Or(ctx.Err(), fmt.Errorf("%s holds a window from %s to %s that these recorders cannot give again, and which may be the only copy: choose another folder, or remove that one",
+		dir, window.Time(old.From).Format(TimeLayout), window.Time(old.To).Format(TimeLayout)))
+}
+
+// await returns once the request accepts the span.
+func (c *Catalog) await(ctx context.Context, r Request) (*view, *survey, error) {
+	deadline := time.Now().Add(r.Wait)
+	var from, to int64
+	var awaited *seal.Span // the first page that was found wanting
+	patience, endWaited := cmp.Or(r.endPatience, endPatience), time.Duration(0)
+	for {
+		v, err := c.look(ctx)
+		if err != nil {
+			if client.Pause(ctx); ctx.Err() == nil && time.Now().Before(deadline) {
+				continue
+			}
+			return nil, nil, err
+		}
+		v.only, v.thorough = r.Only, r.Partial || len(r.Only)+len(r.AcceptAbsent) > 0
+		if to == 0 {
+			from, to = r.Span(v.now)
+			// Every host is awaited for the last few seconds, which is no reason to do without them.
+			if lag := time.Duration(to-v.now) * time.Microsecond; r.Partial && lag < usualLag {
+				deadline = time.Now().Add(max(r.Wait, lag+usualLag))
+			}
+		}
+		r.outOfTime = r.outOfTime || time.Until(deadline).Microseconds() <= max(0, to-v.now)
+		if err := c.recallHosts(ctx, v, from); err != nil {
+			return nil, nil, err
+		}
+		if err := v.checkKept(from, to); err != nil {
+			if c.allowSlowArchives(v) {
+				continue
+			}
+			return nil, nil, err
+		}
+		mayWait := func(s seal.Span) bool {
+			return r.Partial || s.State < seal.Broken && time.Until(deadline).Microseconds() > max(0, to-v.now)
+		}
+		// The other pages of a long span are not read again until that one has changed.
+		if awaited != nil {
+			verdict, err := c.judge(ctx, v, awaited.From, awaited.To)
+			if err != nil {
+				return nil, nil, err
+			}
+			if page := verdict.Span(awaited.From, awaited.To); !r.accepts(page) && mayWait(page) {
+				if r.Waiting(page); !client.Sleep(ctx, poll) {
+					return nil, nil, ctx.Err()
+				}
+				continue
+			}
+		}
+		s, err := c.survey(ctx, v, r, max(from, min(v.began, to)), to)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case s.State == seal.Sealed && to < v.began:
+			return nil, nil, fmt.Errorf("nothing was recorded then: the recording begins at %s", window.Time(v.began).Format(time.RFC3339Nano))
+		case r.accepts(s.Span) && s.endOpen && v.now < to+patience.Microseconds() && endWaited < patience:
+			endWaited += poll
+			if !client.Sleep(ctx, poll) {
+				return nil, nil, ctx.Err()
+			}
+			continue
+		case r.accepts(s.Span) && len(s.unclosed) > 0 && !(r.Partial && r.outOfTime):
+			if s.Span = s.unclosedSpan(); !mayWait(s.Span) {
+				return nil, nil, c.refuse(ctx, v, s.Span)
+			}
+			s.wanting = &s.Span
+		case r.accepts(s.Span):
+			// A window holds its own evidence, so it is not withheld from a fleet that cannot store its seal.
+			if len(r.Only) == 0 {
+				c.storeSeals(ctx, v, []seal.Span{s.Span})
+			}
+			return v, s, nil
+		case !mayWait(v.withLosses(s.Span)):
+			return nil, nil, c.refuse(ctx, v, v.withLosses(s.Span))
+		}
+		if awaited = s.wanting; awaited.From == s.From && awaited.To == s.To {
+			awaited = nil
+		}
+		r.Waiting(s.Span)
+		if !client.Sleep(ctx, poll) {
+			return nil, nil, ctx.Err()
+		}
+	}
+}
+
+// accepts reports whether a span is sealed, or lacks only what the request allows it to.
+func (r Request) accepts(s seal.Span) bool {
+	if r.Partial {
+		// A fenced host has been waited for already.
+		return r.outOfTime || !slices.ContainsFunc(s.Waits, func(w seal.Wait) bool { return !slices.Contains(s.Absent, w.Host) })
+	}
+	unaccepted := slices.ContainsFunc(s.Absent, func(host string) bool { return !slices.Contains(r.AcceptAbsent, host) })
+	return s.State <= seal.Partial && len(s.Holes) == 0 && !unaccepted
+}
+
+func (c *Catalog) refuse(ctx context.Context, v *view, span seal.Span) error {
+	reach := (3*c.settings.CheckpointEvery + time.Minute).Microseconds()
+	around, err := c.spans(ctx, v, min(span.From, v.now)-reach, min(span.To+reach, v.now))
+	if err != nil {
+		return err
+	}
+	r := &Refusal{Span: span}
+	for _, s := range around {
+		if s.State != seal.Sealed {
+			continue
+		}
+		if s.From < span.From {
+			r.Nearest = nil
+		}
+		if r.Nearest = append(r.Nearest, s); s.To > span.To {
+			break
+		}
+	}
+	return r
+}

@@ -1,0 +1,106 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/client"
+)
+
+// Retired names the recorders that are retiring.
+type Retired struct {
+	Drained []string `json:"drained"` // all that they held is on every recorder that stays
+	Silent  []string `json:"silent"`  // they do not answer
+}
+
+// AwaitRecorders returns once all nodes use the config's recorders, and each of those holds all
+// that was stored under any earlier config. Until then, it tells waiting why not.
+func (c *Catalog) AwaitRecorders(ctx context.Context, waiting func(why error)) (Retired, error) {
+	retired := Retired{Drained: []string{}, Silent: []string{}}
+	await := func(try func() error) error {
+		for why := try(); why != nil; {
+			waiting(why)
+			client.Pause(ctx)
+			again := try()
+			if ctx.Err() != nil {
+				return why
+			}
+			why = again
+		}
+		return nil
+	}
+	for _, cluster := range c.fleet.Clusters {
+		var agreed int64
+		if err := await(func() (err error) { agreed, err = agree(ctx, cluster); return err }); err != nil {
+			return retired, err
+		}
+		sources := cluster.Names()
+		for _, r := range cluster.Retiring {
+			if answers(ctx, r) {
+				sources, retired.Drained = append(sources, r.Name), append(retired.Drained, r.Name)
+			} else {
+				retired.Silent = append(retired.Silent, r.Name)
+			}
+		}
+		if err := await(func() error { return holdAll(cluster.Health(ctx), sources, agreed) }); err != nil {
+			return retired, err
+		}
+	}
+	return retired, nil
+}
+
+// agree returns a time by which a cluster's recorders and hosts had all taken up the config.
+func agree(ctx context.Context, cluster *client.Cluster) (int64, error) {
+	reports := map[string]*api.AgentHealth{}
+	for _, h := range cluster.Health(ctx) {
+		if h.HealthResponse == nil {
+			return 0, fmt.Errorf("recorder %s does not answer", h.Recorder)
+		} else if !slices.Equal(h.Recorders, cluster.Names()) {
+			return 0, fmt.Errorf("recorder %s runs with the recorders %v; give it this config", h.Recorder, h.Recorders)
+		}
+		for _, agent := range h.Agents {
+			if agent.Time >= reports[agent.Host].GetTime() {
+				reports[agent.Host] = agent
+			}
+		}
+	}
+	roster, err := cluster.Roster(ctx, 0)
+	if err != nil {
+		return 0, err
+	}
+	for _, m := range roster.Members {
+		if m.Until == 0 && !slices.Equal(reports[m.Host].GetRecorders(), cluster.Names()) {
+			return 0, fmt.Errorf("host %s has not said that it ships to %v; give it this config", m.Host, cluster.Names())
+		}
+	}
+	return cluster.Now(ctx)
+}
+
+// answers reports whether a recorder does, given long enough to start again.
+func answers(ctx context.Context, r *client.Recorder) bool {
+	ctx, cancel := context.WithTimeout(ctx, fetchPatience)
+	defer cancel()
+	for ; ctx.Err() == nil; client.Pause(ctx) {
+		if _, err := r.Health(ctx, &api.HealthRequest{}); err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// holdAll fails unless each recorder holds all that some others did at a time.
+func holdAll(recorders []client.Health, sources []string, at int64) error {
+	for _, h := range recorders {
+		for _, source := range sources {
+			if source != h.Recorder && h.GetFollowed()[source] <= at {
+				return fmt.Errorf("recorder %s is still copying from %s", h.Recorder, source)
+			}
+		}
+		if !h.GetCurrent() || h.GetProblem() != "" {
+			return fmt.Errorf("recorder %s is not yet sound; see 'reprise status'", h.Recorder)
+		}
+	}
+	return nil
+}

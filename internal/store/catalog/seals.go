@@ -1,0 +1,170 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/client"
+)
+
+// A seal is stored in every cluster that can be read before anyone is told of it. The time is then still known
+// to be sealed on either side of a cut link, and is not judged twice. Only a recorder can store a seal, so a
+// client asks one to judge the same time, and then reads what is stored.
+
+const (
+	// maxSeals bounds the stretches that a stored seal lists. Older ones are judged afresh.
+	maxSeals = 1024
+	// recorderPage is the most time that a recorder judges at once. It has less memory to spare than a client.
+	recorderPage = 2 * time.Minute
+	// leastSealTimeout is how long a client waits for a seal to be stored, if it judged the time quickly itself.
+	leastSealTimeout = 15 * time.Second
+)
+
+// awaitedSeal is the Wait.For of time that is complete, and whose seal some cluster has not stored.
+const awaitedSeal = "its copy of the seal; the time is complete, and can be pulled"
+
+// Judge is a recorder's answer to a client that has found some time to be sealed. It judges the time
+// from through to for itself, and stores in every cluster what it finds to be sealed, under its signature.
+func Judge(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error {
+	c, err := open(fleet, settings)
+	if err != nil {
+		return err
+	}
+	defer c.closeArchives()
+	v, err := c.look(ctx)
+	if err != nil {
+		return err
+	}
+	var failures error
+	turn := v.now // each seal is listed after the last
+	for _, s := range v.sealed.With(v.expired...).Around(max(from, v.began), min(to, v.now)) {
+		for ; s.From <= s.To; s.From += recorderPage.Microseconds() {
+			spans, err := c.judgeSpans(ctx, v, s.From, min(s.From+recorderPage.Microseconds()-1, s.To))
+			if err != nil {
+				return err
+			}
+			if found := v.newlySealed(spans); len(found) > 0 {
+				turn++
+				v.sealed = v.sealed.With(found...)
+				failures = c.putSeals(ctx, v, turn) // it repeats the earlier pages' finds
+			}
+		}
+	}
+	return failures
+}
+
+// newlySealed returns the time that is sealed in some spans, and has no stored seal.
+func (v *view) newlySealed(spans []seal.Span) seal.Stretches {
+	var found seal.Stretches
+	for _, s := range spans {
+		if s.State == seal.Sealed {
+			found = append(found, v.sealed.Around(s.From, s.To)...)
+		}
+	}
+	return seal.Stretches{}.With(found...)
+}
+
+// putSeals stores all that a recorder knows to be sealed, in every cluster that can be read.
+func (c *Catalog) putSeals(ctx context.Context, v *view, turn int64) error {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	text, _ := json.Marshal(v.sealed[max(0, len(v.sealed)-maxSeals):]) // integers always encode
+	failures := make([]error, len(c.fleet.Clusters))
+	c.eachCluster(func(i int, cluster *client.Cluster) {
+		if v.failures[i] == nil {
+			failures[i] = cluster.Put(ctx, client.Note(client.TopicSealed, turn, text))
+		}
+	})
+	return errors.Join(failures...)
+}
+
+// storeSeals has the seals of some spans stored. It returns the spans as they may be reported: time
+// whose seal is not in every cluster that can be read is open.
+func (c *Catalog) storeSeals(ctx context.Context, v *view, spans []seal.Span) []seal.Span {
+	found := v.newlySealed(spans)
+	unstored, lagging := found, v.lagging
+	if !slices.Contains(v.failures, nil) { // it was all read from the archive, which does not change
+		unstored = nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, max(leastSealTimeout, 4*time.Since(v.taken)))
+	defer cancel()
+	for i, cluster := range c.fleet.Clusters {
+		if len(unstored) > 0 && v.failures[i] == nil && v.lagging == "" {
+			askToSeal(ctx, cluster, unstored)
+			unstored, lagging = c.unstored(ctx, v, unstored)
+		}
+	}
+	v.sealed, v.lagging = v.sealed.With(found.Without(unstored)...), lagging
+
+	var reported []seal.Span
+	for _, s := range spans {
+		if s.State != seal.Sealed {
+			reported = append(reported, s)
+			continue
+		}
+		whole := seal.Stretches{{From: s.From, To: s.To}}
+		stored := whole.Without(unstored)
+		for _, part := range stored {
+			reported = append(reported, seal.Span{From: part.From, To: part.To})
+		}
+		for _, part := range whole.Without(stored) {
+			reported = append(reported, seal.Span{From: part.From, To: part.To, State: seal.Open, Waits: []seal.Wait{{Cluster: lagging, For: awaitedSeal}}})
+		}
+	}
+	return seal.Join(reported)
+}
+
+// askToSeal has one of a cluster's recorders judge some time, unless the cluster falls silent.
+func askToSeal(ctx context.Context, cluster *client.Cluster, times seal.Stretches) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go watchSilence(ctx, cluster, new(atomic.Int64), giveUp)
+	for len(times) > 0 && ctx.Err() == nil {
+		near := 1 // a long time that is not sealed is not judged again
+		for near < len(times) && times[near].From-times[near-1].To <= recorderPage.Microseconds() {
+			near++
+		}
+		_ = cluster.Seal(ctx, times[0].From, times[near-1].To) // only what is then found stored counts
+		times = times[near:]
+	}
+}
+
+// unstored returns the part of some time whose seal is not in every cluster that could be read, and one such cluster.
+func (c *Catalog) unstored(ctx context.Context, v *view, times seal.Stretches) (rest seal.Stretches, lagging string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reachTimeout)
+	defer cancel()
+	lacking := make([]seal.Stretches, len(c.fleet.Clusters))
+	c.eachCluster(func(i int, cluster *client.Cluster) {
+		if v.failures[i] == nil {
+			stored, _ := storedSeals(ctx, cluster) // what cannot be read is not known to be stored
+			lacking[i] = times.Without(stored)
+		}
+	})
+	for i, cluster := range c.fleet.Clusters {
+		if len(lacking[i]) > 0 {
+			rest, lagging = rest.With(lacking[i]...), cluster.Name
+		}
+	}
+	return rest, lagging
+}
+
+// storedSeals returns the time that a cluster has seals of.
+func storedSeals(ctx context.Context, cluster *client.Cluster) (seal.Stretches, error) {
+	const racing = 8 // recorders that store at once do not know of each other's finds
+	listing, err := cluster.Last(ctx, client.TopicSealed, math.MaxInt64, racing)
+	var sealed seal.Stretches
+	for _, e := range listing.Entries {
+		var stretches []seal.Stretch
+		if json.Unmarshal(e.Summary, &stretches) == nil {
+			sealed = sealed.With(stretches...)
+		}
+	}
+	return sealed, err
+}

@@ -1,0 +1,110 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/client"
+)
+
+const (
+	// page is the most time that is judged at once, which bounds the evidence in memory.
+	page = 10 * time.Minute
+	// usualLag is how far a host or a cluster must lag before it is said to hold the seal back.
+	usualLag = 6 * time.Second
+)
+
+// Spans divides the last stretch of the recording by its state.
+func (c *Catalog) Spans(ctx context.Context, last time.Duration) ([]seal.Span, error) {
+	v, err := c.look(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.spans(ctx, v, v.now-last.Microseconds(), v.now)
+}
+
+// SpansOf is Spans for some processes alone. Found is false if none of them ran in the time that had to be judged.
+func (c *Catalog) SpansOf(ctx context.Context, last time.Duration, only seal.Selection) (spans []seal.Span, found bool, err error) {
+	v, err := c.look(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	if _, err := c.spans(ctx, v, v.now-last.Microseconds(), v.now); err != nil { // which stores what is sealed as a whole
+		return nil, false, err
+	}
+	v.only, v.thorough = only, true
+	spans, err = c.spans(ctx, v, v.now-last.Microseconds(), v.now)
+	return spans, v.matched, err
+}
+
+// spans divides a time by its state, and stores the seals that it finds. Time that has expired is left out.
+func (c *Catalog) spans(ctx context.Context, v *view, from, to int64) ([]seal.Span, error) {
+	spans, err := c.judgeSpans(ctx, v, from, to)
+	if err != nil || len(v.only) > 0 { // only the whole fleet's seals are stored
+		return spans, err
+	}
+	return c.storeSeals(ctx, v, spans), nil
+}
+
+// judgeSpans judges whatever part of a time has not been found sealed before.
+func (c *Catalog) judgeSpans(ctx context.Context, v *view, from, to int64) ([]seal.Span, error) {
+	from = max(from, v.began)
+	if err := c.recallHosts(ctx, v, from); err != nil {
+		return nil, err
+	}
+	var spans []seal.Span
+	known := v.sealed.Without(v.lost())
+	for _, s := range known.Within(from, to).Without(v.expired) {
+		spans = append(spans, seal.Span{From: s.From, To: s.To})
+	}
+	if len(v.only) == 0 { // or else some of them may be whole
+		known = v.sealed
+		for _, s := range v.lost().Within(from, to) {
+			spans = append(spans, v.withLosses(seal.Span{From: s.From, To: s.To}))
+		}
+	}
+	for rest := known.With(v.expired...).Around(from, to); len(rest) > 0; {
+		// One reading of the evidence serves all the stretches that fall within a page.
+		from := rest[0].From
+		end := c.pageEnd(ctx, v, from, to)
+		var near seal.Stretches
+		for len(rest) > 0 && rest[0].From <= end {
+			near = append(near, seal.Stretch{From: rest[0].From, To: min(rest[0].To, end)})
+			if rest[0].From = end + 1; rest[0].To <= end {
+				rest = rest[1:]
+			}
+		}
+		verdict, err := c.glance(ctx, v, from, near[len(near)-1].To)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range near {
+			spans = append(spans, verdict.Spans(s.From, s.To)...)
+		}
+	}
+	return seal.Join(spans), nil
+}
+
+// pageEnd returns the end of the page that begins at an instant. Time in which no host wrote a summary
+// takes no memory, so such a page is doubled until it would hold one.
+func (c *Catalog) pageEnd(ctx context.Context, v *view, from, to int64) int64 {
+	end := from + page.Microseconds()
+	for end < to && c.isEmpty(ctx, v, from+1, 2*end-from) {
+		end = 2*end - from
+	}
+	return end
+}
+
+// isEmpty reports whether no cluster that can be read has a summary from one time through another.
+func (c *Catalog) isEmpty(ctx context.Context, v *view, from, to int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	occupied := make([]bool, len(c.fleet.Clusters))
+	c.eachCluster(func(i int, cluster *client.Cluster) {
+		occupied[i] = v.copies[i].Needed || v.failures[i] == nil && len(v.manifests[i].Stored) > 0 && lastSummary(ctx, cluster, to) >= from ||
+			c.archiveHas(ctx, v, i, from)
+	})
+	return !slices.Contains(occupied, true)
+}

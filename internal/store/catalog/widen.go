@@ -1,0 +1,73 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"reprise.dev/reprise/internal/window"
+)
+
+// A Widening is wider and wider windows around one time, each pulled in the place of the last. They are
+// partial wherever the time is not sealed as a whole, since a story needs only its own processes.
+type Widening struct {
+	Request // but for its Span, and Partial
+	Around  int64
+
+	now  int64 // at the first pull, or a search for what is not there would chase the present
+	back int   // 1 if nothing ran in the first epoch, so that the one before goes with it
+}
+
+// Widen pulls the epoch that Around is in, with so many earlier and later ones. It returns which
+// of the window's segments are of those epochs.
+func (c *Catalog) Widen(ctx context.Context, w *Widening, earlier, later int) (holds func(*window.Segment) bool, err error) {
+	return c.widen(w, earlier, later, func(r Request) (*window.Manifest, error) {
+		r.needsProcess = true
+		m, _, err := c.Pull(ctx, r)
+		return m, err
+	})
+}
+
+func (c *Catalog) widen(w *Widening, earlier, later int, pull func(Request) (*window.Manifest, error)) (func(*window.Segment) bool, error) {
+	earlier += w.back
+	var last int64
+	w.Partial = true
+	w.Span = func(now int64) (from, to int64) {
+		w.now = cmp.Or(w.now, now)
+		from, to, last = c.epochs(min(w.Around, w.now), earlier, later)
+		return from, min(to, w.now)
+	}
+	m, err := pull(w.Request)
+	if errors.Is(err, errIdle) && earlier == 0 {
+		w.back = 1
+		return c.widen(w, 0, later, pull)
+	} else if err != nil {
+		return nil, err
+	}
+	if m.Partial() { // what did not come in one wait is not waited for at every step
+		w.Wait = 0
+	}
+	// The window has the start of the next epoch, and all of the one before if any process was late.
+	first := int64(0)
+	for _, e := range m.Epochs() {
+		if e.Number <= last-int64(earlier+later) { // or less, where a lost image has joined two
+			first = e.Number
+		}
+	}
+	// A process that has taken no checkpoint for long is still in an earlier epoch.
+	overdue := m.From + min(c.settings.CheckpointEvery.Microseconds(), m.To-m.From)/2
+	return func(s *window.Segment) bool { return s.Epoch <= last && (first <= s.Epoch || s.To >= overdue) }, nil
+}
+
+// epochs returns the span to pull for the epoch that a time is in, with so many earlier and later
+// ones, and the number of the last. It runs from just after one round of checkpoints to just after
+// another, so it needs next to no run-up, and holds the checkpoints against which its own are verified.
+func (c *Catalog) epochs(t int64, earlier, later int) (from, to, last int64) {
+	length := c.settings.CheckpointEvery.Microseconds()
+	const late = 250 * time.Millisecond
+	taken := (c.settings.Stagger()*3/2 + late).Microseconds()
+	nearest := (t - taken) / length
+	last = nearest + int64(later)
+	return (nearest-int64(earlier))*length + taken, (last+1)*length + taken, last
+}

@@ -1,0 +1,148 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"reprise.dev/reprise/internal/store/api"
+)
+
+// An Entry is an item without its body, and where it is.
+type Entry struct {
+	ID      ID
+	Time    int64
+	Summary []byte
+	Size    int64    // of the body, as stored
+	Disks   []string // the distinct disks that were seen to hold it
+}
+
+// A Listing is what the recorders hold of a topic.
+type Listing struct {
+	Entries []Entry // by Time, then ID; those on fewer disks than a quorum are included
+	// Complete says that nothing which was ever on a quorum can be missing from Entries,
+	// because enough recorders answered that know themselves to have lost nothing.
+	Complete bool
+}
+
+// List returns a topic's entries from one time through another. Its cost is that of the answer.
+func (c *Cluster) List(ctx context.Context, topic string, from, to int64) (Listing, error) {
+	return c.merge(ctx, func(ctx context.Context, r *Recorder) (*api.ListResponse, error) {
+		return r.listAll(ctx, topic, from, to, false)
+	})
+}
+
+// Skim is List for a topic so bulky that it should cross the network once. One recorder, chosen by
+// turn, sends its entries, and the others only say which they have; if turn is negative, all only
+// say. An entry that is known already may come with nothing but its ID and Time, and none has Disks.
+func (c *Cluster) Skim(ctx context.Context, topic string, from, to int64, turn int, known func(ID) bool) ([]Entry, error) {
+	whole := func(ctx context.Context, r *Recorder) (*api.ListResponse, error) {
+		return r.listAll(ctx, topic, from, to, false)
+	}
+	sent := make(chan *api.ListResponse, 1)
+	go func() {
+		var answer *api.ListResponse
+		if turn >= 0 {
+			answer, _ = first(ctx, c, turn, whole) // whatever it fails to bring is asked for again
+		}
+		sent <- answer
+	}()
+	briefs, err := gather(ctx, c, func(ctx context.Context, r *Recorder) (*api.ListResponse, error) {
+		return r.listAll(ctx, topic, from, to, true)
+	})
+	if err != nil {
+		return nil, err
+	}
+
+	var entries []Entry
+	have := map[ID]bool{}
+	take := func(answer *api.ListResponse) {
+		for _, l := range answer.GetLabels() {
+			if c.keys.trusts(l) && !have[ID(l.Id)] {
+				entries, have[ID(l.Id)] = append(entries, entryOf(l)), true
+			}
+		}
+	}
+	take(<-sent)
+	for _, brief := range briefs {
+		lacking := false
+		for _, l := range brief.value.Labels {
+			switch {
+			case len(l.Id) != len(ID{}) || have[ID(l.Id)]:
+			case known(ID(l.Id)):
+				entries, have[ID(l.Id)] = append(entries, Entry{ID: ID(l.Id), Time: l.Time}), true
+			default:
+				lacking = true
+			}
+		}
+		if lacking {
+			ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+			if answer, err := whole(ctx, brief.from); err == nil { // failing that, whatever was saved has another holder
+				take(answer)
+			}
+			cancel()
+		}
+	}
+	return entries, ctx.Err()
+}
+
+// Last returns the last n of a topic's entries at or before a time.
+func (c *Cluster) Last(ctx context.Context, topic string, atOrBefore int64, n int) (Listing, error) {
+	listing, err := c.merge(ctx, func(ctx context.Context, r *Recorder) (*api.ListResponse, error) {
+		return r.List(ctx, &api.ListRequest{Topic: topic, From: math.MinInt64, To: atOrBefore, Last: int32(n)})
+	})
+	listing.Entries = listing.Entries[max(0, len(listing.Entries)-n):]
+	return listing, err
+}
+
+// listAll joins the pages of one recorder's listing.
+func (r *Recorder) listAll(ctx context.Context, topic string, from, to int64, brief bool) (*api.ListResponse, error) {
+	all, err := r.List(ctx, &api.ListRequest{Topic: topic, From: from, To: to, Brief: brief})
+	for err == nil && all.More && len(all.Labels) > 0 {
+		last := all.Labels[len(all.Labels)-1]
+		var page *api.ListResponse
+		if page, err = r.List(ctx, &api.ListRequest{Topic: topic, From: last.Time, To: to, After: last.Id, Brief: brief}); err == nil {
+			all.Labels, all.More = append(all.Labels, page.Labels...), page.More
+			all.Current = all.Current && page.Current && page.Disk == all.Disk
+		}
+	}
+	return all, err
+}
+
+func (c *Cluster) merge(ctx context.Context, list func(context.Context, *Recorder) (*api.ListResponse, error)) (Listing, error) {
+	answers, err := gather(ctx, c, list)
+	if err != nil {
+		return Listing{}, err
+	}
+	var entries []Entry
+	var current []string
+	places := map[ID]int{}
+	for _, a := range answers {
+		sound := a.value.Current
+		for _, l := range a.value.Labels {
+			if !c.keys.trusts(l) {
+				sound = false
+				continue
+			}
+			i, seen := places[ID(l.Id)]
+			if !seen {
+				i, entries = len(entries), append(entries, entryOf(l))
+				places[ID(l.Id)] = i
+			}
+			entries[i].Disks = addDisk(entries[i].Disks, a.value.Disk)
+		}
+		if sound {
+			current = addDisk(current, a.value.Disk)
+		}
+	}
+	slices.SortFunc(entries, func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(a.Time, b.Time), bytes.Compare(a.ID[:], b.ID[:]))
+	})
+	return Listing{Entries: entries, Complete: len(current) > len(c.Recorders)-c.Quorum()}, nil
+}
+
+func entryOf(l *api.Label) Entry {
+	return Entry{ID: ID(l.Id), Time: l.Time, Summary: l.Summary, Size: l.BodySize}
+}

@@ -1,0 +1,103 @@
+package client
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/store/api"
+)
+
+// Every node holds the fleet's key, so a label's MAC shows only that some node wrote it. What
+// recorders alone may say is also signed with a recorder's certificate, and is no evidence without.
+func needsSignature(topic string) bool {
+	return topic == TopicManifests || topic == TopicMarks || topic == TopicAudit || topic == TopicSealed || topic == TopicFaults || topic == TopicContents
+}
+
+// maxChecked bounds the signatures that are remembered to be good. Every reader is shown the
+// latest manifests over and over.
+const maxChecked = 4096
+
+// A notary checks recorders' signatures and, on a recorder, makes them.
+type notary struct {
+	authority *x509.CertPool
+	key       crypto.Signer
+	chain     [][]byte
+
+	mu      sync.Mutex
+	checked map[[32]byte]bool
+}
+
+func newNotary(secure *tls.Config, role config.Role) *notary {
+	n := &notary{authority: secure.RootCAs, checked: map[[32]byte]bool{}}
+	if role == config.RoleRecorder {
+		n.key, _ = secure.Certificates[0].PrivateKey.(crypto.Signer)
+		n.chain = secure.Certificates[0].Certificate
+	}
+	return n
+}
+
+// statement is what is signed. Its first words keep it apart from all that TLS signs with the same key.
+func statement(l *api.Label) []byte {
+	return append([]byte("reprise label signature 1"), fieldsOf(l)...)
+}
+
+func (n *notary) sign(l *api.Label) (err error) {
+	if n.key == nil {
+		return fmt.Errorf("only a recorder can sign %s", l.Topic)
+	}
+	hash := crypto.SHA256
+	if _, whole := n.key.Public().(ed25519.PublicKey); whole {
+		hash = 0
+	}
+	l.Signer = n.chain
+	l.Signature, err = crypto.SignMessage(n.key, nil, statement(l), hash) // with no randomness, an item has one form
+	return err
+}
+
+// check fails unless a label is signed by a certificate that the fleet's authority gave to a recorder.
+func (n *notary) check(l *api.Label) error {
+	if len(l.Signer) == 0 {
+		return errors.New("it has no signature")
+	}
+	said := statement(l)
+	sum := sha256.Sum256(slices.Concat(said, l.Signature, slices.Concat(l.Signer...)))
+	n.mu.Lock()
+	known := n.checked[sum]
+	n.mu.Unlock()
+	if known {
+		return nil
+	}
+
+	chain, err := x509.ParseCertificates(slices.Concat(l.Signer...))
+	if err != nil || len(chain) == 0 {
+		return errors.New("its signer's certificate cannot be read")
+	}
+	// A recording outlives the certificate that signed it.
+	options := x509.VerifyOptions{Roots: n.authority, Intermediates: x509.NewCertPool(), DNSName: config.ServerName, CurrentTime: chain[0].NotBefore}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	if _, err := chain[0].Verify(options); err != nil {
+		return err
+	}
+	algorithm := map[x509.PublicKeyAlgorithm]x509.SignatureAlgorithm{x509.ECDSA: x509.ECDSAWithSHA256, x509.RSA: x509.SHA256WithRSA, x509.Ed25519: x509.PureEd25519}
+	if err := chain[0].CheckSignature(algorithm[chain[0].PublicKeyAlgorithm], said, l.Signature); err != nil {
+		return err
+	}
+
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.checked) >= maxChecked {
+		clear(n.checked)
+	}
+	n.checked[sum] = true
+	return nil
+}

@@ -1,0 +1,138 @@
+package recorder
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"sync"
+	"time"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/fault"
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/audit"
+)
+
+// auditPatience is how long a deed that is done in any case waits for its entry to reach a quorum.
+const auditPatience = 500 * time.Millisecond
+
+// Entries never expire, and a client chooses its purposes. So it may state purposeBurst new ones at once, and
+// one more in each purposeEvery. Its other pulls are served, and logged under unstatedPurpose.
+const (
+	purposeBurst    = 500
+	purposeEvery    = 10 * time.Second
+	unstatedPurpose = "further pulls, too many to log their purposes"
+)
+
+// pulls remembers those that were logged lately, so that each costs one entry and not one a chunk.
+type pulls struct {
+	mu     sync.Mutex
+	logged map[audit.Deed]*loggedPull
+	repaid map[string]time.Time // by client: when it will have its whole burst again
+}
+
+// mayState reports whether a client may have one more purpose logged, and if so counts that.
+func (p *pulls) mayState(client string, now time.Time) bool {
+	owed := max(0, p.repaid[client].Sub(now)) + purposeEvery
+	if owed > purposeBurst*purposeEvery {
+		return false
+	}
+	p.repaid[client] = now.Add(owed)
+	return true
+}
+
+type loggedPull struct {
+	at   time.Time
+	done chan struct{}
+	err  error
+}
+
+// auditPull logs that a client is fetching chunks. One disk's word is enough, since a window must
+// be had while one copy survives; the peers copy the entry when they are back.
+func (r *recorder) auditPull(ctx context.Context, purpose string) error {
+	if callerOf(ctx).Role != config.RoleClient {
+		return nil
+	}
+	deed := deedOf(ctx, audit.Pull, fmt.Sprintf("%.200s", cmp.Or(purpose, "no purpose was given")))
+	r.pulls.mu.Lock()
+	maps.DeleteFunc(r.pulls.logged, func(_ audit.Deed, p *loggedPull) bool { return time.Since(p.at) > audit.Again })
+	if r.pulls.logged[deed] == nil && !r.pulls.mayState(deed.Who, time.Now()) {
+		deed.Detail = unstatedPurpose
+	}
+	p, begun := r.pulls.logged[deed]
+	if !begun {
+		p = &loggedPull{at: time.Now(), done: make(chan struct{})}
+		r.pulls.logged[deed] = p
+	}
+	r.pulls.mu.Unlock()
+
+	if begun {
+		<-p.done
+		return p.err
+	}
+	defer close(p.done)
+	if p.err = r.logHere(ctx, deed); p.err != nil {
+		r.pulls.mu.Lock()
+		defer r.pulls.mu.Unlock()
+		delete(r.pulls.logged, deed)
+	}
+	return p.err
+}
+
+// auditFaults logs a bulletin. Faults begin only once that is on a quorum, but nothing may stand
+// in the way of ending them.
+func (r *recorder) auditFaults(ctx context.Context, n *api.Notice) error {
+	var b fault.Bulletin
+	if err := json.Unmarshal(n.Value, &b); err != nil {
+		return fmt.Errorf("the bulletin cannot be read: %w", err)
+	}
+	if len(b.Orders) == 0 { // a stalled disk holds up the entry and the answer, but not the clearing
+		defer time.AfterFunc(2*auditPatience, func() { r.post(n) }).Stop()
+	}
+	if len(b.Orders) == 0 || b.Cleared != 0 {
+		detail := "faults applied through " + time.UnixMicro(b.Cleared).UTC().Format(time.RFC3339Nano)
+		if err := r.logHere(ctx, deedOf(ctx, audit.Clear, detail)); err != nil {
+			r.Log.Error("faults were cleared, and the audit log does not say so", "who", callerOf(ctx).Name, "error", err)
+		}
+	}
+	if len(b.Orders) == 0 {
+		return nil
+	}
+	var orders []string
+	for _, o := range b.Orders {
+		orders = append(orders, fmt.Sprintf("%x: %v", o.ID, o.Fault))
+	}
+	item, err := r.entry(deedOf(ctx, audit.Apply, strings.Join(orders, "; ")))
+	if err != nil {
+		return err
+	}
+	return r.cluster.PutWrapped(ctx, item)
+}
+
+func deedOf(ctx context.Context, action audit.Action, detail string) audit.Deed {
+	caller := callerOf(ctx)
+	return audit.Deed{Who: caller.Name, Certificate: caller.Fingerprint(), Action: action, Detail: detail}
+}
+
+func (r *recorder) entry(deed audit.Deed) (*api.Item, error) {
+	return r.cluster.Wrap(audit.Entry{Deed: deed, Time: cmp.Or(r.clock.Now(), r.clock.Wall()), Recorders: []string{r.Name}}.Item())
+}
+
+// logHere stores an entry on this disk, or on a quorum. Usually it is both.
+func (r *recorder) logHere(ctx context.Context, deed audit.Deed) error {
+	item, err := r.entry(deed)
+	if err != nil {
+		return err
+	}
+	here := r.disk.PutOrOverflow(item)
+	ctx, cancel := context.WithTimeout(ctx, auditPatience)
+	defer cancel()
+	if err := r.cluster.PutWrapped(ctx, item); err != nil && here != nil {
+		return errors.Join(here, err)
+	}
+	return nil
+}

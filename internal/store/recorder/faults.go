@@ -1,0 +1,90 @@
+package recorder
+
+import (
+	"errors"
+	"math"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"reprise.dev/reprise/internal/fault"
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/board"
+	"reprise.dev/reprise/internal/store/client"
+)
+
+// Nobody repeats a notice of faults or of a mode, and it stays in force for a day or more. So each recorder stores
+// those that it hears, by their time of expiry, and posts them again when it starts.
+
+// clockSlack allows for a wrong wall clock at the start. The board drops what has expired.
+const clockSlack = 24 * time.Hour
+
+// farAhead bounds the time of an order, so that there is always a later one.
+const farAhead = 200 * 365 * 24 * time.Hour
+
+// checkClearable fails for a notice of faults that 'fault clear' could not overrule. That command posts under
+// one key, with a time just after the latest in any bulletin. The bound on times moves on with the clock, so
+// there is always a later one, and is too far off for any wrong clock to meet.
+func checkClearable(n *api.Notice, wall int64) error {
+	b := fault.Gather(map[string][]byte{n.Key: n.Value})
+	latest := b.Cleared
+	for _, o := range b.Orders {
+		if latest = max(latest, o.Applied); o.After < 0 {
+			return errors.New("a fault cannot begin before it is applied")
+		}
+	}
+	if latest > wall+farAhead.Microseconds() || n.Key == board.Cleared && n.Posted > b.Cleared {
+		return errors.New("the bulletin's times would keep faults from being cleared")
+	}
+	return nil
+}
+
+// storeFaults stores the notices of faults and modes among some notices. A failure does not hold them back,
+// since one may be the clearing of faults.
+func (r *recorder) storeFaults(notices []*api.Notice) {
+	for _, n := range notices {
+		if !strings.HasPrefix(n.Key, board.Faults) && !strings.HasPrefix(n.Key, board.Modes) {
+			continue
+		}
+		if err := r.storeNotice(n); err != nil {
+			r.Log.Warn("cannot store a notice; it is lost if every recorder restarts", "key", n.Key, "error", err)
+		}
+	}
+}
+
+func (r *recorder) storeNotice(n *api.Notice) error {
+	text, err := proto.MarshalOptions{Deterministic: true}.Marshal(n)
+	if err != nil {
+		return err
+	}
+	note := client.Note(client.TopicFaults, n.Expires, text)
+	if held, err := r.disk.Holds(note.ID); held || err != nil {
+		return err
+	}
+	item, err := r.cluster.Wrap(note)
+	if err != nil {
+		return err
+	}
+	return r.disk.PutVital(item)
+}
+
+// restoreFaults posts the stored notices that may not have expired.
+func (r *recorder) restoreFaults() error {
+	request := &api.ListRequest{Topic: client.TopicFaults, From: r.clock.Wall() - clockSlack.Microseconds(), To: math.MaxInt64}
+	for more := true; more; {
+		page, err := r.disk.List(request)
+		if err != nil {
+			return err
+		}
+		for _, l := range page.Labels {
+			n := new(api.Notice)
+			if r.cluster.Verify(&api.Item{Label: l}) == nil && proto.Unmarshal(l.Summary, n) == nil {
+				r.post(n)
+			}
+			request.From, request.After = l.Time, l.Id
+		}
+		more = page.More
+	}
+	return nil
+}

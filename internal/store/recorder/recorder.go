@@ -1,0 +1,337 @@
+// Package recorder is the node that stores what agents ship. It holds no key to any of it.
+//
+// A cluster's recorders have no leader. Each takes whatever it is sent, syncs it, and says so;
+// writers count the answers. Each also follows what its peers store and fetches what it lacks,
+// which is all the repair that a restart, an emptied disk or a damaged one needs.
+package recorder
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"connectrpc.com/connect/v2/connectproto"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/connlimit"
+	"reprise.dev/reprise/internal/fleettime"
+	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/metrics"
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/audit"
+	"reprise.dev/reprise/internal/store/board"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/disk"
+	"reprise.dev/reprise/internal/store/retention"
+	"reprise.dev/reprise/internal/store/roster/etcd"
+)
+
+// Options describe one recorder.
+type Options struct {
+	Config   *config.Config
+	Name     string
+	Dir      string
+	RunDir   string // a folder in memory that outlasts the recorder, if there is one; see memory
+	VMClock  string // the path of the machine's VMClock device, which need not exist
+	WallSkew time.Duration
+	Log      *slog.Logger
+	Metrics  *metrics.Page
+	// Serve is called once the recorder is ready: it knows the time, and can change the roster.
+	// It is given the recorder's cluster and its place there, and must return when ctx ends.
+	Serve func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int)
+	// Judge, if not nil, judges the time from through to, and stores what is sealed.
+	Judge func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
+	// Archived is nil with no archive. It returns how much of the cluster is in it. Nothing else is deleted.
+	Archived func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (retention.Archived, error)
+
+	// Only a simulation sets these, in place of the machine's disk, its monotonic clock in µs, its
+	// port, and etcd. Listen passes calls to a handler until ctx ends.
+	FS        vfs.FS
+	Monotonic func() int64
+	Kernel    uint64 // identifies that clock
+	Listen    func(ctx context.Context, calls http.Handler) error
+	Etcd      clientv3.KV
+}
+
+type recorder struct {
+	Options
+	identity *identity
+	fleet    *client.Fleet
+	cluster  *client.Cluster
+	peers    []*client.Recorder // the others of this cluster
+	disk     *disk.Disk
+	memory   *memory
+	clock    *fleettime.Clock
+	board    *board.Board
+	forHosts *board.Board // the same, but for the receipts that each host would otherwise hear from every other
+
+	member  *etcd.Member // nil with the operator's etcd
+	kv      func() (clientv3.KV, error)
+	changes chan *rosterChange
+
+	seals       sealQueue
+	pendingPins sync.Map // has the *api.Label of each pin, from before its check until it is stored
+	counting    sync.Mutex
+	pinCounts   map[string]pinCount // by client; under counting
+
+	pulls    pulls
+	caughtUp atomic.Int32 // with how many peers, since it started
+	noted    sync.Once    // the config's recorders, on the disk
+	repaired atomic.Int64
+	followed sync.Map // by peer, a time at which it held nothing that this disk has not fetched or wanted
+	agents   sync.Map // by host, the latest *api.AgentHealth
+
+	listening time.Time // since when agents could report
+}
+
+// Run runs a recorder until ctx ends or its disk fails. Running it again heals what can be healed.
+func Run(ctx context.Context, o Options) error {
+	counter := openGenerationCounter(o.VMClock, o.Log)
+	defer counter.close()
+	for {
+		err := runOnce(ctx, o, counter)
+		if !errors.Is(err, errRestored) {
+			return err
+		}
+		o.Log.Warn("starting afresh, with no say in the roster until it has caught up with its peers", "reason", err)
+	}
+}
+
+func runOnce(ctx context.Context, o Options, counter generationCounter) (err error) {
+	self, cluster, err := o.Config.Recorder(o.Name)
+	if err != nil {
+		return err
+	}
+	secure, err := o.Config.Keys.ServerTLS()
+	if err != nil {
+		return err
+	}
+	fleet, err := client.Dial(o.Config, config.RoleRecorder, cluster.Name)
+	if err != nil {
+		return err
+	}
+	defer fleet.Close()
+
+	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Cluster(cluster.Name), changes: make(chan *rosterChange, 1024)}
+	r.seals.asked = make(chan struct{}, 1)
+	r.pinCounts = map[string]pinCount{}
+	r.pulls.logged, r.pulls.repaid = map[audit.Deed]*loggedPull{}, map[string]time.Time{}
+	if r.identity, err = newIdentity(o.Config, o.Name, r.cluster); err != nil {
+		return err
+	}
+	if r.disk, err = disk.Open(cmp.Or(o.FS, vfs.Default), o.Dir, o.Log); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.disk.Close()) }()
+	if err := r.claimDisk(); err != nil {
+		return err
+	}
+	others := r.meet(fleet)
+	if err := r.checkMembers(); err != nil {
+		return err
+	}
+	if err := r.restoreFaults(); err != nil {
+		return err
+	}
+	if r.memory, err = openMemory(r.disk, r.current, counter, o.RunDir, o.Name); err != nil {
+		return err
+	}
+	switch {
+	case r.retiring():
+		r.kv = func() (clientv3.KV, error) { return nil, errors.New("it is retiring") }
+	case o.Etcd != nil:
+		r.kv = func() (clientv3.KV, error) { return o.Etcd, nil }
+	case len(cluster.Etcd) == 0:
+		r.embedEtcd(cluster)
+	default:
+		operators, err := etcd.Connect(cluster.Etcd, secure, o.Config.Revoked)
+		if err != nil {
+			return err
+		}
+		defer operators.Close()
+		r.kv = func() (clientv3.KV, error) { return operators, nil }
+	}
+	if r.Listen == nil {
+		listener, err := net.Listen("tcp", self.Address)
+		if err != nil {
+			return err
+		}
+		r.Listen = func(ctx context.Context, calls http.Handler) error {
+			return r.listen(ctx, tls.NewListener(connlimit.New(listener, maxConnections), secure), calls)
+		}
+	}
+	o.Log.Info("listening", "address", self.Address, "disk", r.disk.ID(), "stored_bytes", r.disk.Bytes())
+	defer o.Metrics.Show(r.figures)()
+	return r.run(ctx, others)
+}
+
+func (r *recorder) run(ctx context.Context, others []*client.Recorder) error {
+	r.listening = time.Now()
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	served := make(chan error, 1)
+	tasks.Go(func() { served <- r.serve(ctx) })
+	tasks.Go(func() { r.clock.Run(ctx) })
+	tasks.Go(func() { r.fetchWanted(ctx) })
+	tasks.Go(func() { r.scrub(ctx) })
+	tasks.Go(func() { r.keepRoster(ctx) })
+	tasks.Go(func() { r.sweep(ctx) })
+	tasks.Go(func() { r.judgeSeals(ctx) })
+	tasks.Go(func() { r.announce(ctx) })
+	if r.member != nil {
+		tasks.Go(func() { r.member.Run(ctx) })
+	}
+	if !r.retiring() { // and so it never catches up, and never deletes
+		for _, peer := range r.sources() {
+			tasks.Go(func() { r.follow(ctx, peer) })
+		}
+	}
+	for _, other := range others {
+		tasks.Go(func() { other.WatchBoard(ctx, r.hear) })
+	}
+	select {
+	case err := <-served:
+		return err
+	case <-r.memory.restored:
+		return errRestored
+	case <-r.disk.Failed():
+		return fmt.Errorf("the disk is out of service; start the recorder again, on a new disk if this recurs: %w", r.disk.Err())
+	}
+}
+
+// retiring reports whether this recorder is only here to hand over what it holds.
+func (r *recorder) retiring() bool { return !slices.Contains(r.cluster.Names(), r.Name) }
+
+// sources returns the recorders that this one copies from.
+func (r *recorder) sources() []*client.Recorder { return slices.Concat(r.peers, r.cluster.Retiring) }
+
+// meet sets up what depends on the other recorders, and returns those of all clusters.
+func (r *recorder) meet(fleet *client.Fleet) (others []*client.Recorder) {
+	clock := fleettime.Config{Recorder: true, WallSkew: r.WallSkew, File: filepath.Join(r.Dir, "clock"), Monotonic: r.Monotonic, Log: r.Log}
+	if clock.Name, clock.Kernel = "recorder "+r.Name, r.Kernel; r.Monotonic == nil {
+		clock.Kernel = hostdir.KernelClock(r.Config.Keys)
+	}
+	for _, cluster := range fleet.Clusters {
+		if len(fleet.Clusters) > 1 {
+			clock.Alike = max(clock.Alike, len(cluster.Recorders))
+		}
+		for _, other := range cluster.Recorders {
+			if other.Name == r.Name {
+				continue
+			}
+			others, clock.Sources = append(others, other), append(clock.Sources, other.ReadClock)
+			if cluster == r.cluster {
+				r.peers = append(r.peers, other)
+			}
+		}
+	}
+	clock.Past, _ = rosterHeight(r.disk) // without it, the wall clocks are believed
+	r.clock = fleettime.New(clock)
+	r.board, r.forHosts = board.New(r.clock.Now), board.New(r.clock.Now)
+	return others
+}
+
+func (r *recorder) embedEtcd(cluster *config.Cluster) {
+	c := etcd.Config{Name: r.Name, Cluster: cluster, Keys: r.Config.Keys, Revoked: r.Config.Revoked, Dir: filepath.Join(r.Dir, "etcd"), Whole: r.memory.isWhole, Room: r.disk.HasWorkingRoom, Log: r.Log}
+	for _, peer := range r.peers {
+		c.Peers = append(c.Peers, peer)
+	}
+	r.member = etcd.NewMember(c)
+	r.kv = r.member.KV
+}
+
+// announce calls Serve when it is time.
+func (r *recorder) announce(ctx context.Context) {
+	for poll := time.Tick(20 * time.Millisecond); ; {
+		if _, err := r.kv(); err == nil && r.clock.Now() != 0 && r.memory.isWhole() {
+			break
+		}
+		select {
+		case <-poll:
+		case <-ctx.Done():
+			return
+		}
+	}
+	r.Log.Info("ready")
+	r.Serve(ctx, r.fleet, r.cluster, slices.IndexFunc(r.cluster.Recorders, func(c *client.Recorder) bool { return c.Name == r.Name }))
+}
+
+// serve answers calls until ctx ends, and returns once none is using the disk.
+func (r *recorder) serve(ctx context.Context) error {
+	calls := connect.NewServer()
+	api.RegisterRecorderHandler(calls, r)
+	mux := http.NewServeMux()
+	codecs := connecthttp.WithCodecs(boundedProto{connectproto.NewBinaryCodec()}, boundedJSON{connectproto.NewJSONCodec()})
+	connecthttp.Mount(mux, calls, append(client.Options(), codecs)...)
+
+	intake, refusals := newIntake(), connecthttp.NewErrorWriter()
+	var open sync.RWMutex
+	defer open.Lock() // and never unlock
+	return r.Listen(ctx, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		caller := config.CallerOf(request.TLS)
+		countConn(request.Context(), caller)
+		path := request.URL.Path
+		if err := r.Config.Revoked.Check(request.TLS); err != nil {
+			w.Header().Set("Connection", "close")
+			_ = refusals.Write(w, request, connect.NewError(connect.CodePermissionDenied, err.Error()))
+			return
+		}
+		if caller.Role == config.RoleRecorder && r.member != nil && !strings.HasPrefix(path, "/"+api.RecorderName) {
+			r.member.ServeHTTP(w, request) // its streams have no limit of time
+			return
+		}
+		switch tooLarge := limitCall(w, request, caller.Role); {
+		case !mayCall(caller.Role, path):
+			_ = refusals.Write(w, request, forbidden(caller, "call "+path)) // it fails only if the caller has gone
+		case tooLarge != nil:
+			_ = refusals.Write(w, request, tooLarge)
+		case open.TryRLock():
+			defer open.RUnlock()
+			if err := r.identity.checkCall(caller.Role, path, client.EnvelopeOf(request.Header)); err != nil {
+				_ = refusals.Write(w, request, connect.NewError(connect.CodeFailedPrecondition, err.Error()))
+				return
+			}
+			request = request.WithContext(context.WithValue(request.Context(), callerKey{}, caller))
+			defer intake.admit(w, request)()
+			mux.ServeHTTP(w, request)
+		default:
+			http.Error(w, "the recorder is stopping", http.StatusServiceUnavailable)
+		}
+	}))
+}
+
+// listen passes the calls that come to a port to a handler, until ctx ends.
+func (r *recorder) listen(ctx context.Context, listener net.Listener, calls http.Handler) error {
+	server := &http.Server{
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       withConn,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: client.CallTimeout,
+		IdleTimeout:       2 * time.Minute, // longer than the callers', so that they are the ones to close
+		ErrorLog:          slog.NewLogLogger(r.Log.Handler(), slog.LevelDebug),
+		Handler:           calls,
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	err := server.Serve(listener)
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}

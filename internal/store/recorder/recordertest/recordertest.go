@@ -1,0 +1,175 @@
+// Package recordertest runs real recorders, with real sockets and disks, inside a test.
+package recordertest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/recorder"
+	"reprise.dev/reprise/internal/store/retention"
+)
+
+// A Fleet is the recorders of some clusters. Those of cluster "us" are us-1, us-2 and us-3.
+type Fleet struct {
+	Config *config.Config
+	Path   string // of the config file
+	// Monotonic may hold a clock for a recorder to use, from when it is next started.
+	Monotonic map[string]func() int64
+	// FS may hold a file system for it in the same way.
+	FS map[string]vfs.FS
+	// These are given to each recorder as it starts; see recorder.Options.
+	Judge    func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
+	Archived func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (retention.Archived, error)
+
+	t       testing.TB
+	running map[string]*node
+}
+
+type node struct {
+	stop        context.CancelFunc
+	ready, done chan struct{}
+}
+
+// New describes a fleet with three recorders in each cluster, and starts none of them.
+func New(t testing.TB, clusters ...string) *Fleet {
+	t.Helper()
+	dir := t.TempDir()
+	c := &config.Config{Recording: config.DefaultRecording(), Keys: config.Keys(filepath.Join(dir, "keys"))}
+	// The test has a loopback address to itself, so no port can be taken while its owner is down.
+	ip, port := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)), 17400
+	for _, name := range clusters {
+		cluster := config.Cluster{Name: name}
+		for i := range 3 {
+			port++
+			cluster.Recorders = append(cluster.Recorders, config.Recorder{Name: fmt.Sprintf("%s-%d", name, i+1), Address: fmt.Sprintf("%s:%d", ip, port)})
+		}
+		c.Clusters = append(c.Clusters, cluster)
+	}
+	f := &Fleet{Config: c, Path: filepath.Join(dir, "config.yaml"), t: t, running: map[string]*node{}}
+	must.Do(f.t, c.Keys.Generate())
+	must.Do(f.t, c.Save(f.Path))
+	t.Cleanup(f.StopAll)
+	return f
+}
+
+// Start returns a new fleet, once all its recorders are ready.
+func Start(t testing.TB, clusters ...string) *Fleet {
+	t.Helper()
+	f := New(t, clusters...)
+	f.StartAll()
+	return f
+}
+
+// StartAll starts every recorder, and returns once all are ready.
+func (f *Fleet) StartAll() {
+	f.t.Helper()
+	for _, cluster := range f.Config.Clusters {
+		for _, r := range cluster.Recorders {
+			f.Start(r.Name)
+		}
+	}
+	f.AwaitReady()
+}
+
+// StopAll stops every recorder that is running.
+func (f *Fleet) StopAll() {
+	for name := range f.running {
+		f.Stop(name)
+	}
+}
+
+// Dir is a recorder's data folder.
+func (f *Fleet) Dir(name string) string { return filepath.Join(filepath.Dir(f.Path), name) }
+
+// Start starts a recorder, and does not wait for it.
+func (f *Fleet) Start(name string) {
+	ctx, stop := context.WithCancel(context.Background())
+	n := &node{stop, make(chan struct{}), make(chan struct{})}
+	f.running[name] = n
+	monotonic, fsys := f.Monotonic[name], f.FS[name]
+	go func() {
+		defer close(n.done)
+		log := slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("recorder", name)
+		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log, Monotonic: monotonic, FS: fsys, Judge: f.Judge, Archived: f.Archived}
+		ready := sync.OnceFunc(func() { close(n.ready) })
+		o.VMClock, o.Serve = f.Dir(name+".vmclock"), func(context.Context, *client.Fleet, *client.Cluster, int) { ready() }
+		if err := recorder.Run(ctx, o); err != nil {
+			f.t.Errorf("recorder %s: %v", name, err)
+		}
+	}()
+}
+
+// AwaitReady waits for every recorder that was started to have been ready.
+func (f *Fleet) AwaitReady() {
+	f.t.Helper()
+	for name, n := range f.running {
+		select {
+		case <-n.ready:
+		case <-n.done:
+			f.t.Fatalf("recorder %s stopped", name)
+		case <-time.After(2 * time.Minute):
+			f.t.Fatalf("recorder %s is not ready", name)
+		}
+	}
+}
+
+// Stop stops a recorder, and waits for it.
+func (f *Fleet) Stop(name string) {
+	n := f.running[name]
+	delete(f.running, name)
+	n.stop()
+	<-n.done
+}
+
+// Dial returns a client in the given role. An agent is that of the host named "host".
+func (f *Fleet) Dial(role config.Role) *client.Fleet {
+	f.t.Helper()
+	if role == config.RoleAgent {
+		return f.dialled(client.DialAgent(f.Config, "host", f.Config.Home()))
+	}
+	return f.dialled(client.Dial(f.Config, role, f.Config.Home()))
+}
+
+func (f *Fleet) dialled(fleet *client.Fleet, err error) *client.Fleet {
+	f.t.Helper()
+	must.Do(f.t, err)
+	f.t.Cleanup(fleet.Close)
+	return fleet
+}
+
+// DialInsider returns a client that may do all but inject faults: it has a recorder's certificate
+// and a client's keys.
+func (f *Fleet) DialInsider() *client.Fleet {
+	f.t.Helper()
+	insider, keys := *f, f.t.TempDir()
+	insider.Config = new(*f.Config)
+	insider.Config.Keys = config.Keys(keys)
+	must.Do(f.t, os.CopyFS(keys, os.DirFS(string(f.Config.Keys))))
+	for _, file := range []string{".crt", ".key"} {
+		must.Do(f.t, os.Rename(filepath.Join(keys, "recorder"+file), filepath.Join(keys, "client"+file)))
+	}
+	return insider.Dial(config.RoleClient)
+}
+
+// NewSmall is New with one recorder in each cluster, for tests that need no quorum.
+func NewSmall(t testing.TB, clusters ...string) *Fleet {
+	t.Helper()
+	f := New(t, clusters...)
+	for i := range f.Config.Clusters {
+		f.Config.Clusters[i].Recorders = f.Config.Clusters[i].Recorders[:1]
+	}
+	must.Do(t, f.Config.Save(f.Path))
+	return f
+}

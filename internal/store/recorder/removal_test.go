@@ -1,0 +1,45 @@
+package recorder_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
+)
+
+func TestAHostThatReportsToOneRecorderIsNotRemoved(t *testing.T) {
+	t.Parallel()
+	f := recordertest.Start(t, "us")
+	agent, operator := f.Dial(config.RoleAgent).Cluster("us"), f.Dial(config.RoleClient).Cluster("us")
+	must.Eventually(t, "joining", func() error { _, err := agent.Join(t.Context(), "host"); return err })
+	// A report from the future stays recent however slowly the test runs.
+	report := &api.ReportRequest{Agent: &api.AgentHealth{Host: "host", Time: time.Now().Add(time.Hour).UnixMicro()}}
+	must.Eventually(t, "reporting", func() error { _, err := agent.Recorders[2].Report(t.Context(), report); return err })
+	must.Eventually(t, "a refusal", func() error {
+		r, err := operator.Remove(t.Context(), "host")
+		if err == nil {
+			t.Fatalf("the host was removed while its agent ran: %+v", r.Removals)
+		} else if errors.Is(err, client.ErrRefused) {
+			return nil
+		}
+		return err
+	})
+}
+
+func TestARecorderRemovesNoHostBeforeItsAgentCouldReport(t *testing.T) {
+	t.Parallel()
+	f := recordertest.NewSmall(t, "us")
+	began := time.Now()
+	f.StartAll()
+	agent, operator := f.Dial(config.RoleAgent).Cluster("us"), f.Dial(config.RoleClient).Cluster("us")
+	must.Eventually(t, "joining", func() error { _, err := agent.Join(t.Context(), "host"); return err })
+	must.Eventually(t, "removing", func() error { _, err := operator.Remove(t.Context(), "host"); return err })
+	if took := time.Since(began); took < client.DeadAfter {
+		t.Errorf("a recorder that had run for %v took the host for dead", took)
+	}
+}

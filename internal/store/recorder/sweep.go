@@ -1,0 +1,363 @@
+package recorder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/disk"
+	"reprise.dev/reprise/internal/store/retention"
+)
+
+const (
+	// cutsPerSweep spaces the sweeps: a minute apart, by default.
+	cutsPerSweep = 60
+	// overdueShare bounds how long what has expired may wait for the rest of its pack: one part in
+	// so many of the time for which it was kept. That also bounds how often an item is copied.
+	overdueShare = 16
+	// latestKept is how many of each topic's latest items are kept, however old. A fleet that was
+	// off for a long time starts again from those.
+	latestKept = 16
+	// markCursor names the sweeper's place in its own disk's feed. No peer can have this name.
+	markCursor = " sweeper"
+	forever    = math.MaxInt64
+)
+
+// A sweeper deletes what no kept window needs.
+//
+// Equal chunks are stored once, so a chunk's age says nothing. It is needed for as long as the
+// latest summary that names it, and the sweeper reads each summary once to note that. A pack is
+// dropped when half of it is no longer needed, or some of it is overdue, and the rest is copied
+// forward. So how long anything stays does not depend on how fast packs fill, or on what is pinned.
+type sweeper struct {
+	*recorder
+	margin  int64            // how far beyond a window that has not expired, either way, lies what a pull of it may read
+	grace   int64            // how long after it has expired something is overdue
+	due     map[uint64]int64 // by pack: it is to be dropped once this time has expired
+	spared  map[uint64]bool  // by pack: it would be due sooner, but for an item that was asked after lately
+	archive archiveProgress
+
+	pins    []retention.Pin
+	margins map[retention.Key]int64 // each pin's own, since it may be of a time with longer epochs
+	pinned  map[api.ID]bool
+	// An agent with a backlog reports a checkpoint's image any time after its events.
+	images map[checkpoint]bool // those that pinned summaries start from
+	seen   map[string]int64    // by host, the latest summary that was compared with the pins
+	missed bool                // images grew after a summary that may hold one of them was passed over
+	latest map[string]int64    // by topic: items from this time on are among its latest
+}
+
+// A checkpoint is named by its process and its event number.
+type checkpoint struct {
+	process format.ProcessID
+	seq     uint64
+}
+
+func (r *recorder) sweep(ctx context.Context) {
+	s := &sweeper{recorder: r, due: map[uint64]int64{}, spared: map[uint64]bool{}, margin: r.pinMargin()}
+	s.grace = (r.Config.KeepFor.Microseconds() + s.margin) / overdueShare
+	for failing := false; client.Sleep(ctx, cutsPerSweep*r.Config.CutEvery); r.disk.Age() {
+		err := errors.Join(s.turn(ctx), r.disk.DrainOverflow())
+		if err != nil && !failing && ctx.Err() == nil {
+			r.Log.Warn("cannot delete what has expired; still trying", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+func (s *sweeper) turn(ctx context.Context) error {
+	// One recorder whose clock had jumped would otherwise give up every window of its cluster.
+	now := s.clock.Now()
+	if len(s.peers) > 0 {
+		now = min(now, s.clock.Heard())
+	}
+	// A disk that lacks some summary cannot know what is needed. But if it is full, it must delete in order to
+	// catch up. It then deletes only below the horizon of peers that have lost nothing. Should a summary
+	// that it lacks need one of those chunks, the peers have kept it, and mark has it fetched again.
+	behind := !s.listsAll()
+	if now == 0 || behind && (s.retiring() || !errors.Is(s.disk.Writable(), disk.ErrFull)) {
+		return nil
+	}
+	kept, err := retention.Read(ctx, s.cluster)
+	if err != nil || behind && !kept.Sure {
+		return err
+	}
+	if kept.Horizon == 0 && s.adoptPins(ctx, kept) {
+		return nil // the next turn begins with the new pins
+	}
+	published, err := s.lastRound()
+	if err != nil {
+		return err
+	}
+	if err := s.forgetHosts(ctx, kept, published); err != nil && ctx.Err() == nil {
+		s.Log.Warn("cannot drop the hosts that have left from the roster", "error", err)
+	}
+	if err := s.archive.update(ctx, s.recorder, published, now); err != nil {
+		return err
+	}
+	horizon := max(kept.Horizon, min(now-s.Config.KeepFor.Microseconds(), s.archive.through()))
+	if behind {
+		horizon = kept.Horizon
+	}
+	s.margin = s.marginFrom(published, horizon)
+	pins, margins := slices.DeleteFunc(kept.Pins, func(p retention.Pin) bool { return p.State == retention.Removed }), map[retention.Key]int64{}
+	for _, p := range pins {
+		margins[p.Key()] = s.marginFrom(published, p.From)
+	}
+	if s.pinned == nil || s.missed || !slices.Equal(pins, s.pins) || !maps.Equal(margins, s.margins) {
+		s.pins, s.margins = pins, margins
+		clear(s.due)
+		if err := s.findPinned(); err != nil {
+			s.pinned = nil
+			return err
+		}
+	}
+	if err := s.mark(kept.Horizon); err != nil {
+		return err
+	}
+	sizes, open, err := s.disk.Packs()
+	if err != nil {
+		return err
+	}
+	defer delete(s.due, open) // it is still growing
+	s.latest = map[string]int64{}
+	for number := range sizes {
+		if _, known := s.due[number]; !known || s.spared[number] {
+			if _, err := s.examine(number, 0); err != nil {
+				return err
+			}
+		}
+	}
+
+	order := slices.SortedFunc(maps.Keys(sizes), func(a, b uint64) int { return cmp.Compare(s.due[a], s.due[b]) })
+	order = slices.DeleteFunc(order, func(number uint64) bool { return s.due[number] >= s.expiry(horizon) })
+	if len(order) == 0 {
+		return nil
+	}
+	return s.drop(ctx, order, horizon)
+}
+
+// expiry returns the time before which nothing is needed, given a horizon. Marking may make it earlier.
+func (s *sweeper) expiry(horizon int64) int64 {
+	return min(horizon, s.archive.firstUncopied()) - s.margin
+}
+
+// drop moves the horizon, and drops those of some packs that prove to be due.
+func (s *sweeper) drop(ctx context.Context, packs []uint64, horizon int64) error {
+	pins, err := retention.Advance(ctx, s.cluster, horizon)
+	if err != nil || !slices.Equal(pins, s.pins) {
+		return err // the next turn begins with the new pins
+	}
+	for _, number := range packs {
+		expired, err := s.examine(number, s.expiry(horizon))
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+		if s.due[number] >= s.expiry(horizon) {
+			continue
+		}
+		// A summary that came after this turn's marking must date its chunks before it goes.
+		if err := s.mark(horizon); err != nil {
+			return err
+		}
+		// That marking may also have found a use for some of the rest.
+		still, err := s.examine(number, s.expiry(horizon))
+		if err != nil || s.missed {
+			return err
+		}
+		if err := s.disk.Drop(number, inBoth(expired, still)); errors.Is(err, disk.ErrInUse) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		delete(s.due, number)
+		delete(s.spared, number)
+		s.Log.Info("deleted what had expired", "items", len(expired), "stored_bytes", s.disk.Bytes())
+	}
+	return nil
+}
+
+func inBoth(a, b []*api.Label) []*api.Label {
+	inB := map[api.ID]bool{}
+	for _, l := range b {
+		inB[api.ID(l.Id)] = true
+	}
+	return slices.DeleteFunc(a, func(l *api.Label) bool { return !inB[api.ID(l.Id)] })
+}
+
+// mark notes what the summaries that have arrived since the last turn need. That is an audit too:
+// a chunk that one of them names, and that this disk lacks, is fetched from a peer.
+func (s *sweeper) mark(horizon int64) error {
+	cursor, err := s.disk.PeerCursor(markCursor)
+	if err != nil {
+		return err
+	}
+	cursor, err = s.eachSummary(cursor, func(id api.ID, summary *format.Summary) error {
+		s.notePinned(id, summary)
+		s.archive.note(summary)
+		_, to := summary.Extent()
+		if to >= s.expiry(horizon) || s.pinned[id] {
+			return s.disk.Need(client.IDs(summary.Chunks()), to)
+		}
+		// A peer moved the horizon first. With no date these chunks would pass for new ones.
+		return s.disk.Needed(client.IDs(summary.Chunks()), to)
+	})
+	if err != nil {
+		return err
+	}
+	return s.disk.SetPeerCursor(markCursor, cursor)
+}
+
+// eachSummary visits the summaries that arrived after a cursor, and returns the next cursor.
+func (s *sweeper) eachSummary(cursor *api.Cursor, visit func(api.ID, *format.Summary) error) (*api.Cursor, error) {
+	damaged := s.disk.Damaged()
+	for more := true; more; {
+		page, err := s.disk.Feed(&api.FeedRequest{After: cursor, Topic: client.TopicSummaries})
+		if err != nil {
+			return nil, err
+		}
+		for _, label := range page.Labels {
+			summary, err := format.ParseSummary(label.Summary) // one of a later version may need anything
+			if err == nil {
+				err = visit(api.ID(label.Id), summary)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		cursor, more = page.Next, page.More || page.Lost
+	}
+	if s.disk.Damaged() != damaged {
+		return nil, errors.New("damage was found, and must be repaired first")
+	}
+	return cursor, nil
+}
+
+// findPinned lists the summaries that a pull of a pinned window may read, and their chunks. A host
+// whose agent was away tells of a time long after it, so every summary is looked at; but only when
+// the pins change, since mark sees to those that arrive later.
+func (s *sweeper) findPinned() error {
+	s.pinned, s.images, s.seen = map[api.ID]bool{}, map[checkpoint]bool{}, map[string]int64{}
+	for s.missed = len(s.pins) > 0; s.missed; {
+		s.missed = false
+		if _, err := s.eachSummary(nil, func(id api.ID, summary *format.Summary) error {
+			s.notePinned(id, summary)
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *sweeper) notePinned(id api.ID, summary *format.Summary) {
+	if len(s.pins) == 0 {
+		return
+	}
+	from, to := summary.Extent()
+	near := slices.ContainsFunc(s.pins, func(p retention.Pin) bool {
+		margin := s.margins[p.Key()]
+		return to+margin >= p.From && from-margin <= p.To
+	})
+	pinned, known := near, len(s.images)
+	for _, r := range summary.Reports {
+		for _, run := range r.Runs {
+			if near {
+				s.images[checkpoint{r.ID, run.Segment}] = true
+			}
+		}
+		for _, image := range r.Images {
+			pinned = pinned || s.images[checkpoint{r.ID, image.Seq}]
+		}
+	}
+	s.missed = s.missed || len(s.images) > known && summary.Time <= s.seen[summary.Host]
+	s.seen[summary.Host] = max(s.seen[summary.Host], summary.Time)
+	if pinned {
+		for _, id := range append(client.IDs(summary.Chunks()), id) {
+			s.pinned[id] = true
+		}
+	}
+}
+
+// examine works out when a pack is due, and returns its items that nothing needs from a time on.
+func (s *sweeper) examine(number uint64, expiry int64) (expired []*api.Label, err error) {
+	residents, err := s.disk.Residents(number)
+	if err != nil {
+		return nil, err
+	}
+	idle, err := s.disk.Idle(number)
+	if err != nil {
+		return nil, err
+	}
+	written := s.clock.Now() - idle.Microseconds()
+	bytes := map[int64]int64{} // by the time until which they are needed
+	total, overdue, spared := int64(0), int64(forever), int64(forever)
+	for _, r := range residents {
+		until, err := s.neededUntil(r, written)
+		if err != nil {
+			return nil, err
+		}
+		// Only what was recorded can be overdue. A horizon, say, is dated long before it is stored.
+		if recorded := r.Label.Topic == "" || r.Label.Topic == client.TopicSummaries; recorded && until != forever {
+			if r.Asked {
+				spared = min(spared, until+s.grace)
+			} else {
+				overdue = min(overdue, until+s.grace)
+			}
+		}
+		if until < expiry && !r.Asked {
+			expired = append(expired, r.Label)
+		}
+		size := r.Label.BodySize + int64(len(r.Label.Summary)+len(r.Label.Id))
+		bytes[until], total = bytes[until]+size, total+size
+	}
+	s.due[number] = 0
+	var before int64
+	for _, until := range slices.Sorted(maps.Keys(bytes)) {
+		if 2*before < total {
+			s.due[number], before = min(until, overdue), before+bytes[until]
+		}
+	}
+	s.spared[number] = spared < s.due[number]
+	return expired, nil
+}
+
+// neededUntil returns the latest time that needs an item, given when its pack was last written.
+func (s *sweeper) neededUntil(r disk.Resident, written int64) (int64, error) {
+	l := r.Label
+	switch {
+	case s.pinned[api.ID(l.Id)] || l.Topic == retention.TopicPins || l.Topic == client.TopicAudit:
+		return forever, nil
+	case l.Topic == client.TopicSeals:
+		return 0, nil
+	case l.Topic == "":
+		return cmp.Or(r.Needed, written), nil // if no summary names it, one may be on its way
+	case l.Topic == client.TopicSummaries:
+		summary, err := format.ParseSummary(l.Summary)
+		if err != nil {
+			return 0, err
+		}
+		if s.notePinned(api.ID(l.Id), summary); s.pinned[api.ID(l.Id)] { // it came after this turn's marking
+			return forever, nil
+		}
+		_, to := summary.Extent()
+		return to, nil
+	}
+	if _, known := s.latest[l.Topic]; !known {
+		last, err := s.disk.List(&api.ListRequest{Topic: l.Topic, To: forever, Last: latestKept})
+		if err != nil || len(last.Labels) == 0 {
+			return forever, err
+		}
+		s.latest[l.Topic] = last.Labels[0].Time
+	}
+	if l.Time >= s.latest[l.Topic] {
+		return max(l.Time, s.clock.Now()), nil
+	}
+	return l.Time, nil
+}

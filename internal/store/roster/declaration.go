@@ -1,0 +1,69 @@
+package roster
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+)
+
+// A Declaration is an operator's statement that a host may run services, whether or not it has an agent.
+// While it stands, the host does not leave when its agent stops.
+type Declaration struct {
+	Host  string `json:"host"`
+	Since int64  `json:"since"`
+	Until int64  `json:"until,omitempty"` // if not 0, an operator removed the host at this time
+}
+
+// IsDeclared reports whether a declaration of a host stands.
+func (r Roster) IsDeclared(host string) bool {
+	return slices.ContainsFunc(r.Declarations, func(d Declaration) bool { return d.Host == host && d.Until == 0 })
+}
+
+// Declare declares a host. If it is not on the roster, it is absent from now until its agent joins.
+func (r Roster) Declare(host string, addresses []netip.Prefix, now int64) Roster {
+	var news Roster
+	latest, known := r.Latest(host)
+	since := max(now, r.Through, latest.Until, r.lastRemoval(host)) + 1
+	if !known || len(r.RemovalsOf(latest)) > 0 {
+		news.Members = []Member{{Host: host, Since: since, Until: since, Declared: true}}
+	}
+	if !r.IsDeclared(host) {
+		news.Declarations = []Declaration{{Host: host, Since: since}}
+	}
+	r = r.Merge(news)
+	for _, prefix := range addresses {
+		r = r.addAddress(Address{Host: host, Prefix: prefix}, now)
+	}
+	return r
+}
+
+// Dismiss is an operator's removal of a host, which also ends its declaration. Repeating it changes nothing.
+func (r Roster) Dismiss(host string, now int64) Roster {
+	if _, known := r.Latest(host); known && !r.Awaits(host) {
+		return r
+	}
+	var ended []Declaration
+	for _, d := range r.Declarations {
+		if d.Host == host && d.Until == 0 {
+			d.Until = max(now, r.Through, d.Since)
+			ended = append(ended, d)
+		}
+	}
+	return r.Merge(Roster{Declarations: ended}).Remove(host, max(now, r.Through), false)
+}
+
+// Amend merges in a recorder's decisions, but for the removals of hosts that were declared, or came back, meanwhile.
+func (r Roster) Amend(decisions Roster) Roster {
+	decisions.Removals = slices.DeleteFunc(slices.Clone(decisions.Removals), func(removal Removal) bool {
+		return r.IsDeclared(removal.Host) || removal.Left && r.JoinedAfter(removal.Host, removal.After)
+	})
+	return r.Merge(decisions)
+}
+
+func mergeDeclarations(a, b []Declaration) []Declaration {
+	all := slices.Concat(a, b)
+	slices.SortFunc(all, func(a, b Declaration) int {
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Since, b.Since), cmp.Compare(b.Until, a.Until))
+	})
+	return slices.CompactFunc(all, func(a, b Declaration) bool { return a.Host == b.Host && a.Since == b.Since })
+}

@@ -1,0 +1,65 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// etcd keeps every revision until it is compacted, and by default nothing compacts it. Once its quota is used up it
+// raises the alarm NOSPACE, and refuses every client's writes until that is disarmed.
+
+const (
+	// compactAfter is how many bytes a recorder writes between two compactions. Each compacts up to the one before,
+	// so at one cut a second, other clients keep over two hours of history.
+	compactAfter = 1 << 20
+	// revisionSize is about what a revision takes in etcd's database, besides its value.
+	revisionSize = 256
+)
+
+// noteWrite compacts etcd's history if this recorder has added enough to it.
+func (s *Store) noteWrite(ctx context.Context, kv clientv3.KV, size int, revision int64) {
+	s.written += size + revisionSize
+	if s.written < compactAfter && s.compactTo != 0 {
+		return
+	}
+	if s.compactTo != 0 {
+		if err := compact(ctx, kv, s.compactTo); err != nil {
+			s.Log.Warn("cannot compact etcd, which will fill; let the recorders compact it, or turn on its auto-compaction", "error", err)
+		}
+	}
+	s.written, s.compactTo = 0, revision
+}
+
+func compact(ctx context.Context, kv clientv3.KV, revision int64, options ...clientv3.CompactOption) error {
+	_, err := await(ctx, func() (*clientv3.CompactResponse, error) { return kv.Compact(ctx, revision, options...) })
+	if errors.Is(err, rpctypes.ErrCompacted) { // another client has gone further
+		return nil
+	}
+	return err
+}
+
+// reclaimSpace clears the alarm NOSPACE of an embedded member, which an earlier release could raise.
+func (s *server) reclaimSpace(ctx context.Context) error {
+	for _, alarm := range s.Server.Alarms() {
+		if alarm.GetAlarm() != etcdserverpb.AlarmType_NOSPACE {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		if err := compact(ctx, s.client, s.Server.KV().Rev(), clientv3.WithCompactPhysical()); err != nil {
+			return err
+		}
+		if err := s.Server.Defragment(); err != nil {
+			return err
+		}
+		// A member that is still over its quota raises its alarm again at the next write, and then comes here.
+		_, err := s.client.AlarmDisarm(ctx, &clientv3.AlarmMember{})
+		return err
+	}
+	return nil
+}

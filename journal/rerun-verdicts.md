@@ -1,0 +1,66 @@
+# A rerun's verdict
+
+## The problem
+
+0.5 printed what a rerun did, and a list of what it had assumed. On unfamiliar services, 23 delays that truly changed an outcome were tried, and no rerun showed it. The list always had entries, so it warned of nothing.
+The aim: never a false verdict, and still a verdict when none of the guesses matters.
+
+## Two kinds of assumption
+
+About 80 places in the simulated kernel list an assumption. Each is now a **guess** (`assume`, `doubt`), which is the default, or a **detail of timing** (`approximate`, `list`), which controls test.
+Larkspur's demo lists only details in an ordinary rerun, and no guess.
+
+One could be either: an outside client that waits for a reply on its connection. A pool would have opened another, and a sequential script would not. Any delay under load causes such a wait, so as a guess it would spoil nearly every verdict.
+It became a control instead: `Options.Alternative` makes each request on a new connection. The same run tests a proxy's choice of replica.
+
+## How far a guess reaches
+
+| Option | Why not |
+|---|---|
+| Happened-before, from the guess to the symptom | Too little. A server that hangs on a guess sends nothing, its caller times out, and the guess is not in that timeout's past. |
+| By goroutine or request | Memory is shared, and a log does not name goroutines. |
+| Any earlier guess, anywhere | Too much: a service that only logs the story to a database would spoil every verdict. |
+| **Chosen:** along requests in either run, replies that are still owed, and shared servers | |
+
+## Silence
+
+A first idea was that `cured` needs the same check to run again. Larkspur refutes it: in the true cure the rival is refused, so its entry never reaches the ledger, and that check never runs.
+So the rule is about what must finish. The alarm is traced back to its root by the last input before each event (`timeline.go`), and the root decides.
+
+| Root | Needed in the rerun |
+|---|---|
+| A request of the story | Every story request is answered, or is made again and answered |
+| An audit: a GET, or a request without the story's text, that began after the delayed one had ended | The same request again, after the delayed one is over |
+| A background timer | One like it after that. A log does not say which timer fired, so it must be at the same time, shifted by the delay, or part of a regular series |
+
+A GET that truly races with the delayed request, and only just follows it, is taken for an audit, and gets `inconclusive`. Recording each timer's identity would make the last row exact.
+
+## Stores
+
+Package `rerun/stores` compares the two runs' requests after the rerun. It needs their bytes, which cost one more replay of the processes that call outside servers.
+
+- The rule by key, and the tolerance of 2 ms, come from a prototype that was checked against a real copy: 52 of 52 differing answers caught, and no false alarm in 44. The tolerance is not strictly sound. It shrinks to half the delay.
+- Statements are split into words by one regular expression. A full parser for PostgreSQL needs cgo, and what is not understood only widens a statement's scope.
+- pgx prepares a statement once, usually before the checkpoint, so the log has only its name. That name ends in the SHA-256 of the SQL, and the two lie side by side in the heap. The SQL is found there, and the hash proves it. No change to the recording was needed.
+- The first test with PostgreSQL got `inconclusive` for a race in memory. The delay made two requests overlap, and the pool then made requests that the recording lacked. Logins, pings, BEGIN, ROLLBACK and preparing now have fixed answers (`fixed.go`), and that test gets all four verdicts.
+- A time in a request differs in every rerun, so times near the sender's clock are masked before requests are matched.
+
+## What is next
+
+`verdict.Rerunner.Run(ctx, change, predicate)` is the whole interface, and keeps what it found in the recording between calls. It is slow: every run repeats the run-up, the study and a search of all messages, and controls run one after another.
+A scratch store belongs at `talk.ask`, in place of `choose`; `Server.Check` is then needed only for servers that have none.
+
+## What two reviews found
+
+Within half an hour of the first version, two reviewers staged 13 false verdicts with real servers, all `confirmed`. Each was a case in which "apart" had been too easy to prove.
+
+| Case | Now |
+|---|---|
+| One store at two addresses | All servers of a protocol are checked together |
+| A self-join; a table after a join's condition; a quoted name; a partition | The scope is wider |
+| Equal times or UUIDs, spelt differently | Only plain integers and words tell rows apart |
+| An EXEC after WATCH; an UPDATE that failed on a unique column | They read the watched keys; the whole table |
+| A server that writes a file, or calls back | Those are guesses while its request is late |
+| A line in two writes, with a line of stderr between | Lines are joined by descriptor |
+
+The lesson is that a list of statements that are known to be safe would fail better than a scope that is widened case by case. A scratch copy ends the class.

@@ -1,0 +1,62 @@
+# Are the tests of 0.6 as strict as those of 0.5?
+
+The redesign removed or changed some hundreds of tests. This review is by someone who wrote none of those changes.
+
+## Method
+
+- The names of all `Test` and `Fuzz` functions at c1c52a2 were compared with those at 8459898: 159 of 1,278 were gone, and 193 were new. Each that was gone was traced to a successor, or to a deleted feature.
+- The diff of each changed test file was read, from the commit that only moved packages. For `internal/`, that was each hunk that replaces lines. Files that went whole with a feature were judged by their tests' names.
+- The diff was searched for new skips and build tags.
+- Each `TestKnownIssue` test that was gone was compared with its successor and the state of its page.
+
+Successors were read, and not run or mutated.
+
+## Weaker, and restored
+
+`TestKnownIssueABurstOfOtherStepsMissesItsStall` was deleted, and [its page](bugs/N-rerun-misses-a-short-stall.md) marked as fixed, because a verdict's control now catches the effect.
+The test still fails, and a rerun with no `--symptom` has no control. It is a known issue again.
+
+The probes `mapped-{sent,given,duplicate,handed-down}-in-memory` went with the detectors for tmpfs, but also demanded the stock build's live output. They are back, in `TestSharingTheDescriptorOfAMappedFileChangesNothing`.
+
+## Weaker, and not restored
+
+| Test | What is no longer demanded | Judgement |
+|---|---|---|
+| The simulation's `mayHaveRisenPast`, for seeds from 9,000,000 | It excuses any absent event near a window's end, and not only one with an outside read in its past. It was widened after two seeds failed. `verifyHalves`, which was added then, checks one cut for each seed, and none of the storm's pulls. | Those seeds are new, so no old demand fell. It should demand each excused event in the next window. |
+| The probes of other processes' stores on tmpfs | A hole. A sealed window whose replay reports a divergence now passes too. | By design, and in `docs/exactness.md`. |
+| `TestFirstCheckpointIsKilled`, `TestTheFirstImageOutlivesItsWriter` | That a killed first writer makes no hole. | By design: a service no longer waits for its first image. The audit is unchanged. |
+| The tests of notices and relays | That a silent service on a host that is not enrolled is noticed. | By design: membership is closed. One with traffic is still refused. |
+| The harsh simulations | That sealing resumes with no operator after a machine is lost. They now run `hosts remove`. | By design: silence removes no host. |
+| `TestAHostThatStartsWhileCutOffRecordsItsServices` | That a host records while no recorder has answered it. | By design: it enrols first. |
+| `TestKnownIssueACheckpointsStopCopiesEveryOpenFile` | A copy of at most 64 kB in a stop. | The copy remains, and its page gives its time. It gives no wrong answer. |
+| The gauge of overload | Its old thresholds. | Replaced with the gauge. |
+| Tests that need PostgreSQL, Redis, nginx or Chromium | They skip without `REPRISE_TEST_FULL`. | The full tiers set it. |
+
+No old seed, time limit or workload of a fault test was changed to make it pass. The simulation's oracle for old seeds is stricter: an absent event needs a listed gap at its instant, and not just an absent host.
+Those seeds have no exchanges of clocks, though every fleet of 0.6 has them. So measured clocks are not simulated together with a changing fleet.
+
+A second pass, from 8459898 to f828eaa, found no test removed and no assertion loosened. Three tests changed their staging:
+the idle server must be asleep after its silence too, a near miss is delayed by its recorded margin, and the fixture of `final_test.go` in `internal/store/catalog` begins 15 s later, for no stated reason.
+The seeds that had failed are now kept, and the estimate no longer spreads a jump over seconds. But `mayHaveRisenPast` still allows for the whole jump, up to 2.1 s, which should go.
+
+A third, to 82ca51c, found none weaker either. The promises' audit now excuses a line only by a listed gap at its time, and takes any change of a sealed span for a broken promise.
+A rerun across a lost host is no longer refused; its test demands instead that the lost process stays silent, and that the verdict is inconclusive.
+
+Many pages in `bugs/` still name tests that went with their features.
+
+## Trying to break the fixes
+
+| Class | Tried | Found |
+|---|---|---|
+| Verdicts | About ten staged races, with real PostgreSQL and Redis | Seven false verdicts, each `confirmed`: an `EXEC` after `WATCH`; two updates that collide on a unique column; a quoted table name with a hyphen; a table after a join's condition; a line of stdout with stderr in its midst; a second occurrence that hangs; and a body that cannot be decoded. With their fixes, the first six are inconclusive or right. [The last was fixed too](bugs/N-verdict-misses-an-undecoded-body.md). |
+| Search | An id in fifteen forms, given to the scanner | [Silent misses](bugs/N-search-misses-printed-bytes.md), fixed. |
+| Export | The policy was read, and a window's three default exports were searched for its paths, ids and output | Nothing. |
+| YAML | The decoder was read, and nine odd fault files were given to `rerun` | Nothing. |
+| Upgrade | Four recorders, then three agents, then three services went from 0.5 to 8459898, one every 5 s, under 100 calls a second at most, on one machine | No gap: 62 s across it were sealed, and replayed exactly. |
+
+The fixes for the split line and for the second occurrence were seen to work on those recordings, and have no test of their own.
+
+## Late changes to the promises' checker
+
+A reading of them found two checks that are looser than before, and both are still so. `checkState` accepts a refusal for the `messages` level at any event of the run-up, even with no gap.
+`checkFindings` excuses lines by the history's own gaps, which it does not compare with the sealed window, so an empty history that was refused can pass.

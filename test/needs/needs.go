@@ -1,0 +1,16 @@
+// Package needs marks the tests that plain `make test` leaves out, since it may rely only on Go and make.
+package needs
+
+import (
+	"os"
+	"testing"
+)
+
+// Programs is for a test that runs a program which .ci/run installs, such as Chromium or PostgreSQL.
+// It skips the test unless REPRISE_TEST_FULL is set. If that is set, a missing program is a failure.
+func Programs(t testing.TB) {
+	t.Helper()
+	if os.Getenv("REPRISE_TEST_FULL") == "" {
+		t.Skip("it needs the programs that .ci/run installs; set REPRISE_TEST_FULL=1 to run it")
+	}
+}

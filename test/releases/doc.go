@@ -1,0 +1,12 @@
+// Package releases tests that what each release stored still opens, with the answers that the release itself gave.
+//
+// Each folder of testdata holds what one release's own binary made of a small fleet:
+//
+//	window.tar.zst    a window that it pulled
+//	recorder.tar.zst  its recorder's data folder, and the fleet's keys, which protect nothing else
+//	answers.json      what it said of that window, and what the processes printed live
+//
+// To add a release, build it with -trimpath and run:
+//
+//	go test ./test/releases -run Keep -keep /path/to/reprise
+package releases

@@ -1,0 +1,93 @@
+package releases
+
+import (
+	"archive/tar"
+	"encoding/json"
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+var keep = flag.String("keep", "", "a release's binary, with which to make that release's folder in testdata")
+
+const topology = `
+checkpoint_every: 3s
+clusters: [{name: us, recorders: 1}]
+hosts: [{name: front, cluster: us, clock_offset: -50ms}, {name: back, cluster: us}]
+processes:
+  - {name: server, host: back, command: [./shop, server, "127.0.9.44:7044"]}
+  - {name: client, host: front, command: [./shop, client, "127.0.9.44:7044"]}
+`
+
+const faults = "faults: [{kind: delay, from: client, to: server, by: 100ms, for: 2s}]\n"
+
+func TestKeepARelease(t *testing.T) {
+	if *keep == "" {
+		t.Skip("only with -keep")
+	}
+	// Paths get into the processes' memory, so they must say nothing of this machine.
+	dir, err := os.MkdirTemp("/tmp", "shop")
+	must(t, err)
+	defer os.RemoveAll(dir)
+	path := func(name string) string { return filepath.Join(dir, name) }
+	r := reprise(path("reprise"))
+	must(t, os.WriteFile(string(r), []byte(read(t, *keep)), 0o755))
+	version, err := r.command("--version").Output()
+	must(t, err)
+	for name, text := range map[string]string{"main.go": read(t, "testdata/shop/main.go"), "go.mod": "module shop\n\ngo 1.24\n", "topology.yaml": topology, "faults.yaml": faults} {
+		must(t, os.WriteFile(path(name), []byte(text), 0o644))
+	}
+	// Most of what is kept is this binary, so it is made as small as it can be.
+	build := exec.Command(string(r), "build", "-trimpath", "-tags=nethttpomithttp2", "-gcflags=all=-l", "-ldflags=-s -w", "-o", "shop", ".")
+	build.Dir, build.Env, build.Stderr = dir, append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
+	must(t, build.Run())
+
+	config := "--config=" + path("fleet/config.yaml")
+	ask[any](t, r, "up", path("topology.yaml"), "--dir", path("fleet"))
+	defer ask[any](t, r, "down", "--dir", path("fleet"))
+	time.Sleep(3 * time.Second) // these two sleeps choose the window
+	k := kept{From: time.Now().UTC().Truncate(time.Millisecond)}
+	k.To = k.From.Add(4 * time.Second)
+	ask[any](t, r, "fault", "apply", path("faults.yaml"), config)
+	time.Sleep(time.Until(k.To) + 2*time.Second)
+	ask[any](t, r, append([]string{"pull", config, "--wait", "60s", "-o", path("window")}, k.span()...)...)
+	ask[any](t, r, append([]string{"pin", "add", "kept", config}, k.span()...)...)
+	ask[any](t, r, "down", "--dir", path("fleet"))
+
+	k.Answers = question(t, r, path("window"))
+	for _, n := range ask[struct{ Name, Stdout string }](t, r, "ps", "--dir", path("fleet")) {
+		if replayed, ok := k.Answers.Logs[n.Name]; ok && (replayed == "" || !strings.Contains(read(t, n.Stdout), replayed)) {
+			t.Fatalf("%s replays to what it did not print live: %q", n.Name, replayed)
+		}
+	}
+	out := filepath.Join("testdata", strings.Fields(string(version))[2])
+	must(t, os.MkdirAll(out, 0o755))
+	text, err := json.MarshalIndent(k, "", " ")
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(out, "answers.json"), text, 0o644))
+	must(t, os.Mkdir(path("recorder"), 0o755))
+	must(t, os.Rename(path("fleet/keys"), path("recorder/keys")))
+	must(t, os.Rename(path("fleet/data/"+recorderName), path("recorder/data")))
+	must(t, compress(path("window"), filepath.Join(out, "window.tar.zst")))
+	must(t, compress(path("recorder"), filepath.Join(out, "recorder.tar.zst")))
+}
+
+func compress(dir, path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	compressor, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedBestCompression))
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	archive := tar.NewWriter(compressor)
+	return errors.Join(archive.AddFS(os.DirFS(dir)), archive.Close(), compressor.Close(), file.Close())
+}

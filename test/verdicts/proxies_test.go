@@ -1,0 +1,118 @@
+package verdicts
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+const (
+	till, ledger, otherLedger, proxy = 7003, 7004, 7005, 7006
+	doubleCharge                     = "DOUBLE CHARGE"
+)
+
+// pay makes payments until one is charged as wanted, and returns its order. The first try of each is held live for a time.
+func (f *fleet) pay(name, late string, double bool) (order string) {
+	f.Helper()
+	n := 0
+	f.eventually(fmt.Sprintf("a payment that is %s late is charged twice: %v", late, double), func() bool {
+		n++
+		order = fmt.Sprintf("%s-%03d", name, n)
+		f.call("POST", till, "/pay?order="+order+"&late="+late)
+		if double {
+			time.Sleep(500 * time.Millisecond) // for the first try
+		}
+		return f.printed(doubleCharge+" of "+order) == double
+	})
+	return order
+}
+
+// routes are the ways from the till to the ledger. Each returns the ledger's URL.
+var routes = map[string]func(f *fleet) string{
+	"direct": func(f *fleet) string { return "http://" + f.at(ledger) },
+	"forwarded": func(f *fleet) string {
+		f.forward(proxy, ledger)
+		return "http://" + f.at(proxy)
+	},
+	"nginx": func(f *fleet) string {
+		f.nginx(proxy, fmt.Sprintf("server { listen HOST:%d; location /ledger/ { proxy_pass http://HOST:%d/; } }", proxy, ledger))
+		return "http://" + f.at(proxy) + "/ledger"
+	},
+	"nginx with a pool": func(f *fleet) string {
+		f.nginx(proxy, fmt.Sprintf(`upstream ledger { server HOST:%d; keepalive 4; }
+			server { listen HOST:%d; location / { proxy_pass http://ledger; proxy_http_version 1.1; proxy_set_header Connection ""; } }`, ledger, proxy))
+		return "http://" + f.at(proxy)
+	},
+}
+
+func TestADelayCrossesAProxyBothWays(t *testing.T) {
+	for name, route := range routes {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t)
+			f.add("till", till, map[string]string{"LEDGER": route(f)})
+			f.add("ledger", ledger, nil)
+			f.up(till, ledger)
+			stop := f.background(func(n int) {
+				f.call("POST", till, fmt.Sprint("/pay?order=other-", n))
+				if strings.HasPrefix(name, "nginx with") {
+					f.call("POST", proxy, fmt.Sprint("/charge?order=customer-", n))
+				}
+			})
+			defer stop()
+			time.Sleep(3 * time.Second) // so that the window begins with connections open
+			began := time.Now()
+			order := f.pay("order", "", false)
+			var both sync.WaitGroup
+			for _, who := range []string{"alice", "bob"} {
+				both.Go(func() { f.call("POST", till, "/reserve?seat=stall-1&who="+who) })
+				f.eventually(who+" has an answer", func() bool { return f.printed(who + " ") })
+			}
+			both.Wait()
+			window := f.pull("window", began, time.Now().Add(3*time.Second))
+			f.pay("slow", "700ms", true)
+			f.pay("brisk", "100ms", false)
+			stop()
+
+			// The till times out and tries again, though only the ledger's side of the proxy is delayed.
+			charge := f.delivery(window, "ledger", "order="+order)
+			retried := f.expect(window, charge, "700ms", doubleCharge, order, "caused", "")
+			waited := f.expect(window, charge, "100ms", doubleCharge, order, "absent", "")
+			for dir, least := range map[string]time.Duration{retried: 390 * time.Millisecond, waited: 100 * time.Millisecond} {
+				paid := list[event](f, "find", dir, "paid "+order)
+				if len(paid) != 1 || paid[0].Time.Sub(charge.Time) < least {
+					t.Errorf("the till was not kept waiting for %v: %+v", least, paid)
+				}
+				others := func(dir string) int { return len(list[event](f, "find", dir, "order=")) }
+				if was, is := others(window), others(dir); is < was-20 || is > was+20 {
+					t.Errorf("the other requests make %d events, and %d in the rerun", was, is)
+				}
+			}
+
+			// A delay on the till's side changes the order at the ledger, and the replies that come back.
+			swapped := f.expect(window, f.delivery(window, "till", "who=alice"), "1s", "alice lost", "stall-1", "caused", "")
+			if !slices.ContainsFunc(list[event](f, "find", swapped, "bob won"), func(e event) bool { return e.Process == "till" }) {
+				t.Error("Bob was not told that he had won")
+			}
+		})
+	}
+}
+
+// Each ledger knows only its own charges, so whether a retry charges twice depends on where the proxy sends it.
+func TestAProxysChoiceOfReplicaIsAGuess(t *testing.T) {
+	f := newFleet(t)
+	f.nginx(proxy, fmt.Sprintf("upstream ledgers { server HOST:%d; server HOST:%d; } server { listen HOST:%d; location / { proxy_pass http://ledgers; } }", ledger, otherLedger, proxy))
+	f.add("till", till, map[string]string{"LEDGER": "http://" + f.at(proxy)})
+	f.add("ledger-1", ledger, nil)
+	f.add("ledger-2", otherLedger, nil)
+	f.up(till, ledger, otherLedger)
+	began := time.Now()
+	order := f.pay("order", "", false)
+	window := f.pull("window", began, time.Now().Add(2*time.Second))
+	charge := f.delivery(window, "ledger", "order="+order)
+	f.expect(window, charge, "700ms", doubleCharge, order, "inconclusive", "other replicas")
+	f.expect(window, charge, "700ms", "attempt=1", order, "caused", "")
+	f.expect(window, charge, "100ms", doubleCharge, order, "absent", "")
+}

@@ -1,0 +1,231 @@
+package verdicts
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+const (
+	desk, otherDesk = 7001, 7002
+	doubleBooking   = "DOUBLE BOOKING"
+)
+
+// A race is two bookings of one seat.
+type race struct {
+	path  string
+	ports [2]int
+	gap   time.Duration
+	late  [2]string // applied live
+}
+
+var seats struct {
+	sync.Mutex
+	n int
+}
+
+// book runs a race, and returns its seat.
+func (f *fleet) book(r race) string {
+	seats.Lock()
+	seats.n++
+	seat := fmt.Sprintf("seat-%04d", seats.n)
+	seats.Unlock()
+	var both sync.WaitGroup
+	for i, who := range []string{"first", "second"} {
+		both.Go(func() {
+			f.call("POST", r.ports[i], fmt.Sprintf("%s?seat=%s&who=%s-%s&late=%s", r.path, seat, who, seat, r.late[i]))
+		})
+		time.Sleep(r.gap)
+	}
+	both.Wait()
+	return seat
+}
+
+// stage runs a race until it ends as wanted, which it does at once unless the machine stalls.
+func (f *fleet) stage(r race, double bool) (seat string) {
+	f.Helper()
+	f.eventually(fmt.Sprintf("%+v books twice: %v", r, double), func() bool {
+		seat = f.book(r)
+		return f.printed(doubleBooking+" of "+seat) == double
+	})
+	return seat
+}
+
+// An incident is a window with a double booking and a near miss.
+type incident struct {
+	window, double, miss string
+	second, firstOfMiss  event
+	missedBy             string // as recorded
+}
+
+// record stages an incident, and shows live that a delay of 300 ms cures the double booking, and makes one of the near miss.
+func (f *fleet) record(path string, ports [2]int) (i incident) {
+	const near, far = 40 * time.Millisecond, 300 * time.Millisecond
+	began := time.Now()
+	i.double = f.stage(race{path: path, ports: ports, gap: near}, true)
+	i.miss = f.stage(race{path: path, ports: ports, gap: far}, false)
+	i.window = f.pull(path[1:], began, time.Now().Add(time.Second))
+	f.stage(race{path, ports, near, [2]string{"", "300ms"}}, false)
+	f.stage(race{path, ports, far, [2]string{"300ms", ""}}, true)
+	i.second, i.firstOfMiss = f.delivery(i.window, "desk", "second-"+i.double), f.delivery(i.window, "desk", "first-"+i.miss)
+	i.missedBy = f.delivery(i.window, "desk", "second-"+i.miss).Time.Sub(i.firstOfMiss.Time).String()
+	return i
+}
+
+// expectEveryVerdict checks a race that no guess bears on.
+func (f *fleet) expectEveryVerdict(i incident) {
+	f.expect(i.window, i.second, "300ms", doubleBooking, i.double, "cured", "")
+	f.expect(i.window, i.second, "5ms", doubleBooking, i.double, "persists", "")
+	f.expect(i.window, i.firstOfMiss, i.missedBy, doubleBooking, i.miss, "caused", "")
+	f.expect(i.window, i.firstOfMiss, "20ms", doubleBooking, i.miss, "absent", "")
+}
+
+func TestARaceInMemoryGetsEveryVerdict(t *testing.T) {
+	f := newFleet(t)
+	f.add("desk", desk, nil)
+	f.up(desk)
+	i := f.record("/memory", [2]int{desk, desk})
+	f.expectEveryVerdict(i)
+	f.expect(i.window, i.second, "300ms", doubleBooking, "", "cured", "")
+
+	// The second booking would still be made, after the window.
+	late := f.expect(i.window, i.second, "1m", doubleBooking, i.double, "inconclusive", "ends too soon")
+	for _, said := range []string{f.ok("rerun", i.window, "--delay", i.second.ID+"=1m", "-o", "plain"), f.ok("diff", i.window, late)} {
+		if first, _, _ := strings.Cut(said, "\n"); !strings.Contains(first, "CANNOT BE TRUSTED") || !strings.Contains(first, "before the delayed message") {
+			t.Errorf("the first line does not say that the message never arrives:\n%s", said)
+		}
+	}
+
+	flags := []string{"rerun", i.window, "--delay", i.second.ID + "=300ms", "-o", "expected", "--about", i.double}
+	for args, want := range map[string]int{"--symptom DOUBLE --expect cured": 0, "--symptom DOUBLE --expect persists": 1, "--symptom DOUBLE --expect well": 2, "--symptom (": 2, "--expect cured": 2} {
+		if _, stderr, code := f.run(append(flags, strings.Fields(args)...)...); code != want {
+			t.Errorf("%s exits %d, not %d: %s", args, code, want, stderr)
+		}
+	}
+}
+
+// A delay of the first booking only makes the pair late. The audit that came of old then finds nothing.
+func TestAnAuditThatComesTooSoonIsNoCure(t *testing.T) {
+	f := newFleet(t)
+	f.add("desk", desk, nil)
+	f.up(desk)
+	began, seat := time.Now(), ""
+	f.eventually("an audit finds a double booking", func() bool {
+		seat = f.book(race{path: "/quiet", ports: [2]int{desk, desk}, gap: 10 * time.Millisecond})
+		f.call("GET", desk, "/audit?seat="+seat)
+		return f.printed(doubleBooking + " of " + seat)
+	})
+	window := f.pull("window", began, time.Now().Add(time.Second))
+	f.expect(window, f.delivery(window, "desk", "first-"+seat), "70ms", doubleBooking, seat, "inconclusive", "The alarm never ran")
+}
+
+func TestASweepMustRunAgainAfterTheStory(t *testing.T) {
+	f := newFleet(t)
+	f.add("desk", desk, map[string]string{"SWEEP": "on"})
+	f.up(desk)
+	began, seat := time.Now(), ""
+	f.eventually("a sweep has run", func() bool { return f.printed("sweeping") })
+	f.eventually("a sweep finds a double booking", func() bool {
+		seat = f.book(race{path: "/swept", ports: [2]int{desk, desk}, gap: 10 * time.Millisecond})
+		time.Sleep(2500 * time.Millisecond) // for one sweep
+		return f.printed(doubleBooking + " of " + seat)
+	})
+	long := f.pull("long", began, time.Now().Add(4*time.Second))
+	second := f.delivery(long, "desk", "second-"+seat)
+	f.expect(long, second, "300ms", doubleBooking, seat, "cured", "")
+
+	// With this delay the second booking comes just after the sweep, and the next sweep is the first that could see it.
+	alarm := list[event](f, "find", long, doubleBooking+" of "+seat)[0]
+	delay := alarm.Time.Sub(second.Time) + 20*time.Millisecond
+	f.expect(long, second, delay.String(), doubleBooking, seat, "cured", "")
+
+	// This window ends just before the next sweep is due. A sweep may be late and is never early, so the earliest one gives their phase.
+	const period = 2 * time.Second
+	due := alarm.Time.Add(period)
+	for _, sweep := range list[event](f, "find", long, "sweeping") {
+		next := sweep.Time.Add(due.Sub(sweep.Time).Round(period))
+		if next.Before(due) {
+			due = next
+		}
+	}
+	short := f.pull("short", began, due.Add(-20*time.Millisecond))
+	f.expect(short, second, delay.String(), doubleBooking, seat, "inconclusive", "")
+}
+
+const schema = `create table bookings (seat text); create table visits (seat text, who text, at timestamptz);
+	create table halls (id int, price int); insert into halls values (0, 10), (1, 20), (2, 30)`
+
+func TestStoresAreTrustedOnlyWhereNoWriteHasChangedSides(t *testing.T) {
+	f := newFleet(t)
+	env := map[string]string{"POSTGRES": f.postgres(schema), "REDIS": f.redis()}
+	f.add("desk-1", desk, env)
+	f.add("desk-2", otherDesk, env)
+	f.up(desk, otherDesk)
+	paths := []string{"/memory", "/postgres", "/redis"}
+	defer f.background(func(n int) { f.call("POST", desk+n%2, fmt.Sprintf("%s?seat=other-%d&who=someone", paths[n%3], n)) })()
+	time.Sleep(4 * time.Second) // so that the windows begin after the statements were prepared
+
+	f.expectEveryVerdict(f.record("/memory", [2]int{desk, desk}))
+	for path, read := range map[string]string{"/postgres": "select count(*) from bookings", "/redis": "exists"} {
+		i := f.record(path, [2]int{desk, otherDesk})
+		guessed := f.expect(i.window, i.second, "300ms", doubleBooking, i.double, "inconclusive", read)
+		f.expect(i.window, i.firstOfMiss, i.missedBy, doubleBooking, i.miss, "inconclusive", i.miss)
+		f.expect(i.window, i.second, "1us", doubleBooking, i.double, "persists", "")
+		f.expect(i.window, i.firstOfMiss, "20ms", doubleBooking, i.miss, "absent", "")
+		if first, _, _ := strings.Cut(f.ok("diff", i.window, guessed), "\n"); !strings.Contains(first, "CANNOT BE TRUSTED") || !strings.Contains(first, i.double) {
+			t.Errorf("diff does not begin with the guess: %s", first)
+		}
+	}
+}
+
+// A race that a stall of microseconds decided can go either way in a rerun. Here the symptom is one reading of the clock, which any rerun moves.
+func TestWhatTheModelLosesByItselfIsNotCured(t *testing.T) {
+	f := newFleet(t)
+	f.add("desk", desk, nil)
+	f.up(desk)
+	began := time.Now()
+	f.call("POST", desk, "/clock")
+	window := f.pull("window", began, time.Now().Add(time.Second))
+	reading := strings.TrimSpace(list[event](f, "find", window, "the time is")[0].Body)
+	f.expect(window, f.delivery(window, "desk", "/clock"), "100ms", reading, "", "inconclusive", "The controls disagree")
+}
+
+func TestAProcessAtTheMessagesLevelIsAnOutsidePeer(t *testing.T) {
+	f := newFleet(t)
+	f.add("desk", desk, nil)
+	f.add("till", till, map[string]string{"LEDGER": "http://" + f.at(ledger)})
+	f.add("ledger", ledger, nil)
+	f.up(desk, till, ledger)
+	defer f.background(func(n int) { f.call("POST", till, fmt.Sprint("/pay?order=other-", n)) })()
+	began := time.Now()
+	early := f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: 40 * time.Millisecond}, true)
+	f.ok("mode", "set", "messages", "--service", "ledger")
+	f.eventually("the ledger has fallen back", func() bool {
+		stdout, _, _ := f.run("windows", "--process", "ledger")
+		return strings.Contains(stdout, "messages") || strings.Contains(stdout, "partial")
+	})
+	seat := f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: 40 * time.Millisecond}, true)
+	order := f.pay("order", "", false)
+	window := f.pull("window", began, time.Now().Add(2*time.Second), "--partial")
+
+	// The ledger has no part in these stories, whether it falls back before the change or after it.
+	f.expect(window, f.delivery(window, "desk", "second-"+early), "300ms", doubleBooking, early, "cured", "")
+	f.expect(window, f.delivery(window, "desk", "second-"+seat), "300ms", doubleBooking, seat, "cured", "")
+	f.expect(window, f.delivery(window, "till", "order="+order), "300ms", doubleCharge, order, "inconclusive", "guess")
+	if _, stderr, code := f.run("rerun", window, "--delay", f.delivery(window, "ledger", "order="+order).ID+"=1s", "-o", "never"); code != 1 || !strings.Contains(stderr, "not recorded exactly") {
+		t.Errorf("a delay in the ledger itself exits %d: %s", code, stderr)
+	}
+}
+
+// Both runs have the symptom.
+func TestASymptomInAnUndecodedBodyIsNotAbsent(t *testing.T) {
+	f := newFleet(t)
+	f.add("desk", desk, nil)
+	f.up(desk)
+	began := time.Now()
+	f.call("GET", desk, "/packed?seat=seat-1")
+	window := f.pull("window", began, time.Now().Add(time.Second))
+	f.expect(window, f.delivery(window, "desk", "seat-1"), "20ms", doubleBooking, "", "inconclusive", "could not be decoded")
+}
