@@ -14,6 +14,7 @@ var sections = []section{
 	{4, (*coder).membership},
 	{5, (*coder).clocks},
 	{6, (*coder).callers},
+	{10, (*coder).frames},
 }
 
 type section struct {

@@ -152,6 +152,10 @@ type Run struct {
 	// Callers are the senders of the requests that it knew only by their headers, in order. Replies do not count, since a
 	// proxy's cache may hold one from a process that ended long ago.
 	Callers []ProcessID
+
+	// Frame names the chunk in the host's payload cache that holds the run's bytes, as the recorders would name it.
+	// It is zero if the run has no such bytes, or if any were not cached. Chunks does not list it.
+	Frame Hash
 }
 
 // Heard is what a run read from one recorded sender, by the numbers of the sender's writes.

@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"instrument", "host/hostdir", "store/disk", "host/spool", "window"},
 	{"links"},
 	{"host/collect", "store/client", "store/roster/etcd", "seal", "query/check"},
-	{"store/board", "store/manifests", "store/retention", "store/archive", "store/audit"},
+	{"store/board", "store/caches", "store/manifests", "store/retention", "store/archive", "store/audit"},
 	{"record", "store/recorder", "store/publisher", "store/catalog", "replay"},
 	{"host/agent", "inject", "monitor", "doctor", "rerun"},
 	{"query/core", "query/schema", "query/decode"},

@@ -1,0 +1,106 @@
+package format
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A frame is a chunk of a host's payload cache. It holds the bytes that one run of one process exchanged.
+//
+//	| version | 'F' | process:64 | first event:64 | last event:64 | an s2 block of records |
+//
+// The records are in the form of a ring, and hold their bytes as at the messages level (abi.AtMessages). A Part is no event
+// of an exact process, so its Seq is that of the event before it. Each record but a Part has its event's number and time.
+const (
+	frameLetter = 'F'
+	frameHeader = 3 * 8
+	// MaxFrame bounds a frame's records, before compression.
+	MaxFrame = 64 << 20
+)
+
+// A Frame is the cached bytes of the events First through Last of a process. None of theirs is left out.
+type Frame struct {
+	Process     ProcessID
+	First, Last uint64
+	Records     []byte // encoded; see Add and Each
+}
+
+// Add appends a record.
+func (f *Frame) Add(r *abi.Record) {
+	at := len(f.Records)
+	f.Records = slices.Grow(f.Records, abi.MaxOverhead+len(r.Data)+len(r.Body))
+	f.Records = f.Records[:at+r.Put(f.Records[at:cap(f.Records)])]
+}
+
+// AddRead appends a Read from a log, with its payload.
+func (f *Frame) AddRead(r abi.Record, payload []byte) {
+	r.Flags |= abi.AtMessages
+	r.Data = make([]byte, abi.PieceOverhead+len(payload))
+	abi.PutPiece(r.Data, payload)
+	f.Add(&r)
+}
+
+// Each visits the records in order, until visit returns an error. A record's Data and Body point into the frame.
+func (f *Frame) Each(visit func(*abi.Record) error) error {
+	var r abi.Record
+	for rest := f.Records; len(rest) > 0; {
+		var size int
+		r, size = abi.Parse(rest)
+		if size <= 0 {
+			return malformed("frame: a record of process %v", f.Process)
+		}
+		if err := visit(&r); err != nil {
+			return err
+		}
+		rest = rest[size:]
+	}
+	return nil
+}
+
+// Encode returns the frame as a chunk.
+func (f *Frame) Encode() []byte {
+	chunk := make([]byte, 0, 2+frameHeader+s2.MaxEncodedLen(len(f.Records)))
+	chunk = append(chunk, Version2, frameLetter)
+	for _, n := range []uint64{uint64(f.Process), f.First, f.Last} {
+		chunk = binary.LittleEndian.AppendUint64(chunk, n)
+	}
+	return chunk[:len(chunk)+len(s2.Encode(chunk[len(chunk):cap(chunk)], f.Records))]
+}
+
+// ParseFrame decodes what Encode wrote.
+func ParseFrame(chunk []byte) (*Frame, error) {
+	b, err := open(chunk, frameLetter, "frame")
+	if err != nil {
+		return nil, err
+	}
+	if len(b) < frameHeader {
+		return nil, malformed("frame: it is cut short")
+	}
+	word := binary.LittleEndian.Uint64
+	f := &Frame{Process: ProcessID(word(b)), First: word(b[8:]), Last: word(b[16:])}
+	if size, err := s2.DecodedLen(b[frameHeader:]); err != nil || size > MaxFrame {
+		return nil, malformed("frame: its size")
+	}
+	if f.Records, err = s2.Decode(nil, b[frameHeader:]); err != nil {
+		return nil, malformed("frame: %v", err)
+	}
+	return f, nil
+}
+
+// NeedsPayloads reports whether the run has a read whose payload is not in its log.
+func (run *Run) NeedsPayloads() bool {
+	return slices.ContainsFunc(run.Heard, func(h Heard) bool { return h.LastNeeded != 0 })
+}
+
+// frames codes the name of each run's frame.
+func (c *coder) frames(s *Summary) {
+	for _, report := range s.Reports {
+		for i := range report.Runs {
+			c.hash(&report.Runs[i].Frame)
+		}
+	}
+}

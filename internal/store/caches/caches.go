@@ -1,0 +1,45 @@
+// Package caches reads and searches the payload caches of a fleet's hosts.
+//
+// A cache is best effort. Whatever it cannot give is reported, and the caller then gets it from a replay.
+package caches
+
+import (
+	"context"
+	"errors"
+
+	"reprise.dev/reprise/internal/format"
+)
+
+// A Source is the payload caches of a fleet. It is safe for concurrent use.
+type Source interface {
+	// Frames returns the chunks that some runs of one host name (format.Run.Frame), decrypted and in the order of the
+	// names. Each has been checked against its name. If any cannot be had, the error wraps ErrNotCached.
+	Frames(ctx context.Context, host Host, names []format.Hash) ([][]byte, error)
+
+	// Search scans the hosts' caches in parallel, and calls each, from one goroutine at a time, as hits arrive.
+	// A host that fails or falls silent is given up on, and is no error: the Coverage says what was scanned.
+	Search(ctx context.Context, q Query, each func(Hit)) (*Coverage, error)
+}
+
+// ErrNotCached says that a cache lacks some bytes, has damaged them, or cannot be reached.
+var ErrNotCached = errors.New("not in the host's payload cache")
+
+// A Host names a host, and the cluster whose recorders it dials.
+type Host struct{ Cluster, Name string }
+
+// HostOf returns the host of a process.
+func HostOf(p *format.Process) Host { return Host{Cluster: p.Cluster, Name: p.Host} }
+
+// A Query asks for the events that hold a text, plainly or beneath an encoding.
+type Query struct {
+	Text     string
+	From, To int64 // stamps as recorded, inclusive; every run that overlaps them is scanned whole
+	Hosts    []Host
+}
+
+// A Hit is an event whose bytes hold the text. It says which segment to replay; the replay has the last word.
+type Hit struct {
+	Process format.ProcessID
+	Seq     uint64
+	Time    int64 // as recorded
+}

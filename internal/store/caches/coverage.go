@@ -1,0 +1,89 @@
+package caches
+
+import (
+	"cmp"
+	"slices"
+
+	"reprise.dev/reprise/internal/format"
+)
+
+// A Range is the events First through Last of a process.
+type Range struct{ First, Last uint64 }
+
+// Ranges are in order, and neither overlap nor touch.
+type Ranges []Range
+
+// With returns the union of rs and r. It may change rs.
+func (rs Ranges) With(r Range) Ranges {
+	from, _ := slices.BinarySearchFunc(rs, r.First, func(x Range, first uint64) int { return cmp.Compare(x.Last+1, first) })
+	to := from
+	for ; to < len(rs) && rs[to].First <= r.Last+1; to++ {
+		r = Range{min(r.First, rs[to].First), max(r.Last, rs[to].Last)}
+	}
+	return slices.Replace(rs, from, to, r)
+}
+
+// Cover reports whether rs hold all of r.
+func (rs Ranges) Cover(r Range) bool {
+	return slices.ContainsFunc(rs, func(x Range) bool { return x.First <= r.First && r.Last <= x.Last })
+}
+
+// A Coverage says what a search scanned. An event that it does not list may hold the text.
+type Coverage struct {
+	From, To int64 // the query's
+	Scanned  map[format.ProcessID]Ranges
+	// Failed says why a host did not finish. What it scanned before that still counts.
+	Failed map[Host]string
+	// Opaque counts the scanned bytes that could not be shown to be plain. A replay's search would count the same.
+	Opaque []Opaque
+}
+
+// Opaque is the events of one process that may hide the text for one reason.
+type Opaque struct {
+	Process format.ProcessID
+	Reason  string // as a replay's search words it
+	First   uint64
+	Count   int
+}
+
+// Covers reports whether the events first through last of a process were all scanned.
+func (c *Coverage) Covers(id format.ProcessID, first, last uint64) bool {
+	return c.Scanned[id].Cover(Range{first, last})
+}
+
+// A Gap is consecutive events of one segment that were not scanned.
+type Gap struct {
+	Process format.Process
+	Segment uint64 // as in a format.Run
+	Range
+	From, To int64
+	Why      string
+}
+
+// Gaps lists the runs of some summaries that overlap the query's time and were not scanned, by process and in order.
+func (c *Coverage) Gaps(summaries []*format.Summary) []Gap {
+	var gaps []Gap
+	for _, s := range summaries {
+		for _, report := range s.Reports {
+			why := cmp.Or(c.Failed[HostOf(&report.Process)], ErrNotCached.Error())
+			for _, run := range report.Runs {
+				if run.Segment != 0 && run.From <= c.To && run.To >= c.From && !c.Covers(report.ID, run.First, run.Last) {
+					gaps = append(gaps, Gap{report.Process, run.Segment, Range{run.First, run.Last}, run.From, run.To, why})
+				}
+			}
+		}
+	}
+	slices.SortFunc(gaps, func(a, b Gap) int {
+		return cmp.Or(cmp.Compare(a.Process.ID, b.Process.ID), cmp.Compare(a.First, b.First))
+	})
+	joined := gaps[:0]
+	for _, g := range gaps {
+		n := len(joined) - 1
+		if n >= 0 && joined[n].Process.ID == g.Process.ID && joined[n].Segment == g.Segment && g.First <= joined[n].Last+1 {
+			joined[n].Last, joined[n].To = max(joined[n].Last, g.Last), max(joined[n].To, g.To)
+		} else {
+			joined = append(joined, g)
+		}
+	}
+	return joined
+}
