@@ -3,7 +3,7 @@ MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path '*/testd
 
 export CGO_ENABLED := 0
 
-.PHONY: build demo check test soak lint bench measure-reruns clean
+.PHONY: build demo production check test soak lint bench measure-reruns clean
 
 build: ## one static binary, bin/reprise
 	go build -trimpath -o bin/reprise ./cmd/reprise
@@ -13,6 +13,10 @@ demo: build ## from a double booking to its cause, in three clusters on this mac
 	cd examples/larkspur && ../../bin/reprise build -o ../../bin/larkspur ./cmd/larkspur
 	go build -o bin/demo ./examples/demo
 	bin/demo $(ARGS)
+
+production: build ## Larkspur behind NAT and proxies, with real stores, under faults; it needs root; pass flags in ARGS
+	go build -o bin/production ./examples/production
+	bin/production $(ARGS)
 
 # test/run/tiers.go lists the steps of each tier. STEPS names some of them, to run only those.
 check: ## vet, the house rules and the short tests

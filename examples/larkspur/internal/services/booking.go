@@ -1,10 +1,10 @@
 package services
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -27,13 +27,8 @@ type booking struct {
 	capacity node.Peers[node.JSONClient]
 	ledger   node.Peers[freight.LedgerClient]
 
-	mu    sync.Mutex
-	holds recent[hold] // by shipment
-}
-
-type hold struct {
-	order string
-	since time.Time
+	register       Register
+	memoryRegister // the register, unless SharedRegister is set
 }
 
 func runBooking(ctx context.Context, n *node.Node, s settings) error {
@@ -47,6 +42,7 @@ func runBooking(ctx context.Context, n *node.Node, s settings) error {
 		return err
 	}
 	b := &booking{node: n, regions: regions, pricing: pricing, capacity: node.DialJSON(s.capacity), ledger: ledger}
+	b.register = cmp.Or[Register](SharedRegister, &b.memoryRegister)
 	return n.ServeGRPC(ctx, func(r grpc.ServiceRegistrar) { freight.RegisterBookingServer(r, b) })
 }
 
@@ -55,19 +51,21 @@ func (b *booking) Book(ctx context.Context, r *freight.BookRequest) (*freight.Bo
 	if err := checkPaperwork(r.Paperwork, id); err != nil {
 		return nil, err
 	}
-	held, fresh := b.take(id, r.Order)
-	reply := &freight.BookReply{Holder: held.order, DecidedBy: b.node.Name, Paperwork: paper.Write(id)}
-	if held.order != r.Order {
-		known := time.Since(held.since)
+	held, fresh, err := b.register.Take(ctx, r.Shipment, r.Order)
+	if err != nil {
+		return nil, err
+	}
+	reply := &freight.BookReply{Holder: held.Order, DecidedBy: b.node.Name, Paperwork: paper.Write(id)}
+	if held.Order != r.Order {
+		known := time.Since(held.Since)
 		reply.KnownForMs = known.Seconds() * 1000
-		b.node.Log.Info("refused", "shipment", id, "order", r.Order, "holder", held.order, "known_for", known)
+		b.node.Log.Info("refused", "shipment", id, "order", r.Order, "holder", held.Order, "known_for", known)
 		return reply, nil
 	}
 	if fresh {
 		b.tellRegions(id, r.Order)
 	}
 
-	var err error
 	if reply.Cents, err = b.price(ctx, r.Shipment); err != nil {
 		return nil, err
 	}
@@ -83,23 +81,15 @@ func (b *booking) Book(ctx context.Context, r *freight.BookRequest) (*freight.Bo
 	return reply, nil
 }
 
-func (b *booking) Announce(_ context.Context, n *freight.Notice) (*freight.Receipt, error) {
-	if held, _ := b.take(n.Shipment, n.Order); held.order != n.Order {
-		b.node.Log.Warn("notice came too late", "shipment", n.Shipment, "from", n.DecidedBy, "late_by", time.Since(held.since))
+func (b *booking) Announce(ctx context.Context, n *freight.Notice) (*freight.Receipt, error) {
+	held, err := b.register.Note(ctx, n.Shipment, n.Order)
+	if err != nil {
+		return nil, err
+	}
+	if held.Order != n.Order {
+		b.node.Log.Warn("notice came too late", "shipment", n.Shipment, "from", n.DecidedBy, "late_by", time.Since(held.Since))
 	}
 	return &freight.Receipt{Paperwork: paper.Write(n.Shipment)}, nil
-}
-
-// take gives the shipment to the order unless it is held already, and returns the hold.
-func (b *booking) take(shipment, order string) (held hold, fresh bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if held, ok := b.holds.get(shipment); ok {
-		return held, false
-	}
-	held = hold{order, time.Now()}
-	b.holds.put(shipment, held)
-	return held, true
 }
 
 func (b *booking) tellRegions(shipment, order string) {

@@ -50,7 +50,7 @@ func runDesk(ctx context.Context, n *node.Node, s settings) error {
 	for range s.planners {
 		go func() {
 			for ctx.Err() == nil {
-				planRoute()
+				PlanRoute()
 			}
 		}()
 	}
@@ -74,7 +74,7 @@ func (d *desk) Assess(ctx context.Context, r *freight.AssessRequest) (*freight.A
 		charges = append(charges, &freight.Charge{Rule: rule, Cents: tariff.Surcharge(r.Shipment, rule)})
 	}
 	for range d.scrutiny {
-		planRoute()
+		PlanRoute()
 	}
 	d.journal.note(r.Paperwork)
 	if len(d.rulings) > 0 {

@@ -1,0 +1,138 @@
+package profile
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"os"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise.dev/reprise/test/harness"
+)
+
+const hostDir = "/dev/shm/reprise"
+
+// startRecorders makes the fleet's keys and config, and starts three recorders in each cluster.
+func (f *Fleet) startRecorders(ctx context.Context) error {
+	if f.Build == Stock {
+		return nil
+	}
+	if _, err := harness.Execute(f.Reprise(ctx, "keys", f.path("keys"))); err != nil {
+		return err
+	}
+	recorders := map[string]netip.Addr{}
+	config := fmt.Appendf(nil, "checkpoint_every: %v\nfaults: true\nclusters:\n", f.CheckpointEvery)
+	for cluster, clusterName := range Clusters {
+		config = fmt.Appendf(config, "  - name: %s\n    recorders:\n", clusterName)
+		for i := range 3 {
+			name := fmt.Sprintf("recorder-%s-%d", clusterName, i+1)
+			recorders[name] = addressIn(cluster, recorderByte+i)
+			config = fmt.Appendf(config, "      - {name: %s, address: \"%v:7400\"}\n", name, recorders[name])
+		}
+	}
+	if err := os.WriteFile(f.Config(), config, 0o644); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for name, address := range recorders {
+		group.Go(func() error {
+			m, err := f.bootMachine(name, address)
+			if err != nil {
+				return err
+			}
+			return f.startReprise(ctx, &Node{Name: name, Kind: Recorder, Host: name, machine: m}, "--name", name, "--run-dir", "/dev/shm/recorder")
+		})
+	}
+	return group.Wait()
+}
+
+// startReprise starts an agent or a recorder, and returns once it is ready.
+func (f *Fleet) startReprise(ctx context.Context, n *Node, flags ...string) error {
+	n.command = append([]string{f.Programs.Reprise(), string(n.Kind), "--config", f.Config(), "--data-dir", f.path("data", n.Name), "--metrics", ":9900"}, flags...)
+	f.run(n)
+	return f.await(ctx, n.Name, func() bool {
+		_, err := os.Stat(f.path("data", n.Name, "ready"))
+		return err == nil
+	})
+}
+
+// namePeers names the proxies, the stores and the balancers, as an operator does once.
+func (f *Fleet) namePeers(ctx context.Context) error {
+	if f.Build == Stock || !f.Has(ctx, "peers", "add") {
+		return nil
+	}
+	peers := [][2]string{{"postgres", database.String()}}
+	for cluster, name := range Clusters {
+		peers = append(peers,
+			[2]string{"redis-" + name, cacheOf(cluster).String()},
+			[2]string{"nginx-" + name, addressIn(cluster, proxyByte).String()},
+			[2]string{"balancer-" + name, addressIn(cluster, routerByte).String()},
+			[2]string{"balancer-" + name, virtual(addressIn(cluster, 0), snatOffset).String() + "/16"})
+	}
+	var group errgroup.Group
+	for _, peer := range peers {
+		group.Go(func() error {
+			_, err := harness.Execute(f.Reprise(ctx, "peers", "add", peer[0], peer[1]))
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// Has reports whether this release of Reprise has a command whose help holds some text, such as a flag.
+func (f *Fleet) Has(ctx context.Context, command, text string) bool {
+	help, err := harness.Execute(f.Reprise(ctx, command, "--help"))
+	return err == nil && strings.Contains(string(help.Stdout), "reprise "+command) && strings.Contains(string(help.Stdout), text)
+}
+
+func (f *Fleet) startHosts(ctx context.Context) error {
+	f.Log("starting %d processes on %d hosts", f.Processes, f.Hosts)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(64)
+	for _, h := range f.layout.Hosts {
+		group.Go(func() error { return f.startHost(ctx, h) })
+	}
+	return group.Wait()
+}
+
+// startHost boots a machine in a host's place, and returns once its services listen.
+func (f *Fleet) startHost(ctx context.Context, h *host) (err error) {
+	name, cluster := h.currentName(), clusterOf(h.Address)
+	if h.machine, err = f.bootMachine(name, h.Address); err != nil {
+		return err
+	}
+	if err := h.machine.configure("nft -f -", hostRules); err != nil {
+		return err
+	}
+	if f.Build != Stock {
+		agent := &Node{Name: "agent-" + name, Kind: Agent, Host: name, machine: h.machine}
+		if err := f.startReprise(ctx, agent, "--host", name, "--cluster", Clusters[cluster], "--host-dir", hostDir, "--wall-skew="+h.ClockOffset); err != nil {
+			return err
+		}
+	}
+	var group errgroup.Group
+	for _, p := range f.layout.Processes {
+		if p.Host != h.Name {
+			continue
+		}
+		f.run(&Node{Name: p.Name, Kind: Service, Host: name, machine: h.machine, command: p.Command, env: f.environment(p, cluster)})
+		port := netip.MustParseAddrPort(strings.TrimPrefix(p.listensAt(), "tls://")).Port()
+		group.Go(func() error { return f.await(ctx, p.Name, func() bool { return h.machine.listensOn(port) }) })
+	}
+	return group.Wait()
+}
+
+func (f *Fleet) environment(p *process, cluster int) (env []string) {
+	if f.Build != Stock {
+		env = append(env, "REPRISE_HOST="+hostDir, "REPRISE_PROCESS="+p.Name, "REPRISE_SERVICE="+p.Service)
+	}
+	if p.Service == "booking" {
+		env = append(env, "LARKSPUR_POSTGRES="+databaseURL+"&pool_max_conns=20", "LARKSPUR_REDIS="+cacheOf(cluster).String())
+	}
+	if p.computes {
+		env = append(env, fmt.Sprint("LARKSPUR_COMPUTE=", steadyCores*f.Compute))
+	}
+	return env
+}

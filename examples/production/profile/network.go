@@ -1,0 +1,111 @@
+package profile
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+)
+
+// Clusters are the fleet's three regions.
+var Clusters = [...]string{"us", "eu", "ap"}
+
+// Cluster c, from 0, has the addresses 10.(c+1).0.0/16. Its hosts begin at 10.(c+1).1.1, and its other machines
+// are in 10.(c+1).0.0/24, at these last bytes.
+const (
+	routerByte   = 1
+	proxyByte    = 2
+	cacheByte    = 3
+	databaseByte = 4 // only in the first cluster
+	engineerByte = 5 // likewise
+	recorderByte = 11
+)
+
+// Adding one of these to the second byte of a host's address gives a virtual address of that host.
+const (
+	dnatOffset = 16 // the caller's host translates it, as for a ClusterIP
+	snatOffset = 32 // the host's router does, and changes the caller's address and port too, as a balancer would
+)
+
+const (
+	customersAddress = "198.51.100.1" // it is public, and next to every cluster
+	mtu              = 9000
+)
+
+const (
+	hostRules = `table ip profile { chain output { type nat hook output priority -100;
+	ip daddr 10.16.0.0/12 meta l4proto tcp dnat to ip daddr & 255.15.255.255; }; }`
+	routerRules = `table ip profile {
+	chain arrive { type nat hook prerouting priority -100; ip daddr %s/16 meta l4proto tcp dnat to ip daddr & 255.15.255.255; }
+	chain leave { type nat hook postrouting priority 100; ct status dnat snat to %s fully-random; }
+}`
+)
+
+func addressIn(cluster, last int) netip.Addr {
+	return netip.AddrFrom4([4]byte{10, byte(cluster + 1), 0, byte(last)})
+}
+
+// hostAddress is that of the fleet's host number i. Hosts are dealt to the clusters in turn.
+func hostAddress(i int) netip.Addr {
+	n := i / len(Clusters)
+	return netip.AddrFrom4([4]byte{10, byte(i%len(Clusters) + 1), byte(1 + n/250), byte(1 + n%250)})
+}
+
+func clusterOf(a netip.Addr) int { return int(a.As4()[1]%dnatOffset) - 1 }
+
+func virtual(a netip.Addr, offset byte) netip.Addr {
+	b := a.As4()
+	b[1] += offset
+	return netip.AddrFrom4(b)
+}
+
+// A network is a router for each cluster, and the long links between them. It reaches nothing else.
+type network struct {
+	routers [len(Clusters)]*machine
+	wan     wan
+}
+
+// route makes a machine the router of a cluster.
+func (n *network) route(cluster int, router *machine) error {
+	n.routers[cluster] = router
+	err := router.do(func() (err error) {
+		n.wan.tunnels[cluster], err = openTunnel("wan")
+		return errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
+	})
+	if err != nil {
+		return err
+	}
+	own := addressIn(cluster, routerByte)
+	commands := []string{"link set lo up", fmt.Sprintf("addr add %v/32 dev lo", own), fmt.Sprintf("link set wan mtu %d txqueuelen 10000 up", mtu)}
+	for other := range Clusters {
+		for _, offset := range []byte{0, snatOffset} {
+			if other != cluster {
+				commands = append(commands, fmt.Sprintf("route add %v/16 dev wan", virtual(addressIn(other, 0), offset)))
+			}
+		}
+	}
+	return errors.Join(router.ip(commands...),
+		router.configure("nft -f -", fmt.Sprintf(routerRules, virtual(addressIn(cluster, 0), snatOffset), own)))
+}
+
+// cable names the router's end of a machine's link.
+func cable(a netip.Addr) string { return fmt.Sprintf("to%x", a.As4()) }
+
+// plug links a machine to a cluster's router, by which it then reaches a range of addresses.
+func (n *network) plug(m *machine, a netip.Addr, cluster int, reaches string) error {
+	device := fmt.Sprint("eth", cluster)
+	err := n.routers[cluster].ip(
+		fmt.Sprintf("link add name %s mtu %d type veth peer name %s mtu %[2]d netns %[4]d", cable(a), mtu, device, m.thread),
+		fmt.Sprintf("link set %s up", cable(a)),
+		fmt.Sprintf("route add %v/32 dev %s", a, cable(a)))
+	if err != nil {
+		return err
+	}
+	return m.ip("link set lo up", fmt.Sprintf("addr add %v/32 dev %s", a, device), fmt.Sprintf("link set %s up", device),
+		fmt.Sprintf("route add %s via %v dev %s onlink", reaches, addressIn(cluster, routerByte), device))
+}
+
+// unplug cuts a machine off, so that its peers get no word of what becomes of its connections.
+func (n *network) unplug(a netip.Addr) error {
+	return n.routers[clusterOf(a)].ip("link del " + cable(a))
+}

@@ -1,0 +1,228 @@
+// Package profile runs Larkspur as it would run in production, on one machine.
+//
+// Every host, recorder, proxy and store is a machine of its own: a set of namespaces, linked to its cluster's
+// router. Nodes are started as the runbook says, and not by "reprise up", so any release can be run, or none.
+// It needs root, and nothing of the fleet outlives the process that started it, but for its folder:
+//
+//	config.yaml, keys/   what the command line reads
+//	scratch.yaml         the stores, for --scratch; backup/ has the database's base backup and WAL
+//	logs/NAME.out, .err  each node's output, over all its lives
+//	data/NAME/           the disks of agents, recorders and the database
+package profile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise.dev/reprise/test/harness"
+)
+
+// patience bounds the wait for a node to become ready.
+const patience = 3 * time.Minute
+
+// Options say what fleet to start.
+type Options struct {
+	Dir             string // it must not exist yet
+	Programs        Programs
+	Build           Build // with Stock, there are no agents and no recorders
+	Processes       int
+	Hosts           int // if 0, one for five processes
+	CheckpointEvery time.Duration
+	Compute         float64 // scales the handlers' work; at 1, each process that computes averages 0.2 of a core
+	Log             func(format string, args ...any)
+}
+
+// AddFlags declares the flags that size a fleet.
+func (o *Options) AddFlags(flags *flag.FlagSet) {
+	flags.IntVar(&o.Processes, "processes", 30, "the fleet's size, from 12 to 2400")
+	flags.IntVar(&o.Hosts, "hosts", 0, "how many hosts (default: one for five processes)")
+	flags.DurationVar(&o.CheckpointEvery, "checkpoint-every", time.Minute, "the length of an epoch")
+	flags.Float64Var(&o.Compute, "compute", 1, "scales the work of the handlers that compute: at 1, a fifth of the processes average 0.2 of a core, with bursts of up to 4")
+}
+
+// A Fleet is a running profile.
+type Fleet struct {
+	Options
+	layout              layout
+	network             network
+	engineer, customers *machine
+	postgres            string // the folder of its programs
+	supervisors         sync.WaitGroup
+
+	mu       sync.Mutex
+	machines []*machine
+	nodes    []*Node
+	losses   []Loss
+}
+
+// Start returns once every service listens. If it fails, nothing is left running.
+func Start(ctx context.Context, o Options) (f *Fleet, err error) {
+	if os.Geteuid() != 0 {
+		return nil, errors.New("the production profile needs root, to make its machines and their network")
+	}
+	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
+		return nil, err
+	}
+	if strings.HasPrefix(o.Dir, "/dev/shm/") {
+		return nil, errors.New("each machine has its own /dev/shm, so choose a folder elsewhere")
+	}
+	if err := os.Mkdir(o.Dir, 0o755); err != nil {
+		return nil, fmt.Errorf("the fleet needs a new folder: %w", err)
+	}
+	o.Hosts = cmp.Or(o.Hosts, max(len(Clusters), o.Processes/5))
+	f = &Fleet{Options: o}
+	if err := errors.Join(os.Mkdir(f.path("logs"), 0o755), os.Mkdir(f.path("data"), 0o755), f.install(o.Build)); err != nil {
+		return nil, err
+	}
+	for _, step := range []func(context.Context) error{f.layOut, f.startNetwork, f.startServers, f.namePeers, f.startHosts} {
+		if err := step(ctx); err != nil {
+			f.Stop()
+			return nil, err
+		}
+	}
+	return f, nil
+}
+
+// Stop powers every machine off at once.
+func (f *Fleet) Stop() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, m := range f.machines {
+		f.supervisors.Go(m.powerOff)
+	}
+	f.supervisors.Wait()
+	for _, tunnel := range f.network.wan.tunnels {
+		tunnel.Close()
+	}
+}
+
+func (f *Fleet) path(parts ...string) string {
+	return filepath.Join(f.Dir, filepath.Join(parts...))
+}
+
+// Config is the path of the fleet's config.
+func (f *Fleet) Config() string { return f.path("config.yaml") }
+
+// Scratch is the path of the file that describes the fleet's stores to a rerun.
+func (f *Fleet) Scratch() string { return f.path("scratch.yaml") }
+
+// Within is the start of a command that runs the rest on the engineer's machine, which is in the first cluster.
+func (f *Fleet) Within() []string { return f.engineer.within() }
+
+// Reprise is a command of Reprise's, on the engineer's machine.
+func (f *Fleet) Reprise(ctx context.Context, args ...string) *exec.Cmd {
+	args = slices.Concat(f.Within(), []string{f.Programs.Reprise()}, args)
+	cmd := harness.Command(ctx, args[0], args[1:]...)
+	cmd.Env = append(os.Environ(), "REPRISE_CONFIG="+f.Config())
+	return cmd
+}
+
+// Load is larkspur-load with some more flags, on the customers' machine.
+func (f *Fleet) Load(ctx context.Context, flags ...string) *exec.Cmd {
+	args := slices.Concat(f.customers.within(), []string{f.Programs.path("larkspur-load"), "-topology", f.path("topology.yaml")}, flags)
+	return harness.Command(ctx, args[0], args[1:]...)
+}
+
+// Nodes lists the nodes of a kind by name, with those of vanished hosts.
+func (f *Fleet) Nodes(kind Kind) []*Node {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	nodes := slices.DeleteFunc(slices.Clone(f.nodes), func(n *Node) bool { return n.Kind != kind })
+	slices.SortStableFunc(nodes, func(a, b *Node) int { return strings.Compare(a.Name, b.Name) })
+	return nodes
+}
+
+func (f *Fleet) addMachine() (*machine, error) {
+	m, err := newMachine()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.machines = append(f.machines, m)
+	return m, err
+}
+
+func (f *Fleet) bootMachine(name string, a netip.Addr) (*machine, error) {
+	m, err := f.addMachine()
+	if err != nil {
+		return nil, err
+	}
+	if err := f.network.plug(m, a, clusterOf(a), "default"); err != nil {
+		return nil, err
+	}
+	return m, m.boot(name)
+}
+
+func (f *Fleet) run(n *Node) {
+	n.Stdout, n.Stderr = f.path("logs", n.Name+".out"), f.path("logs", n.Name+".err")
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.nodes = append(f.nodes, n)
+	f.supervisors.Go(n.supervise)
+}
+
+// await waits until the named node is ready.
+func (f *Fleet) await(ctx context.Context, name string, ready func() bool) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for !ready() {
+		if err := harness.SleepUntil(ctx, time.Now().Add(50*time.Millisecond)); err != nil {
+			said, _ := os.ReadFile(f.path("logs", name+".err")) // it may have said nothing
+			return fmt.Errorf("%s is not ready: %w; its stderr ends:\n%s", name, err, said[max(0, len(said)-2000):])
+		}
+	}
+	return nil
+}
+
+func (f *Fleet) startNetwork(context.Context) (err error) {
+	for _, link := range f.layout.Links {
+		a, b := slices.Index(Clusters[:], link.Between[0]), slices.Index(Clusters[:], link.Between[1])
+		f.network.wan.delay[a][b], f.network.wan.delay[b][a] = link.Delay, link.Delay
+	}
+	if f.customers, err = f.addMachine(); err != nil {
+		return err
+	}
+	for cluster := range Clusters {
+		router, err := f.addMachine()
+		if err != nil {
+			return err
+		}
+		if err := f.network.route(cluster, router); err != nil {
+			return err
+		}
+		if err := f.network.plug(f.customers, netip.MustParseAddr(customersAddress), cluster, addressIn(cluster, 0).String()+"/16"); err != nil {
+			return err
+		}
+	}
+	for cluster := range Clusters {
+		go f.network.wan.carry(cluster)
+	}
+	if f.engineer, err = f.addMachine(); err != nil {
+		return err
+	}
+	return f.network.plug(f.engineer, addressIn(0, engineerByte), 0, "default")
+}
+
+// startServers starts all that the hosts rely on.
+func (f *Fleet) startServers(ctx context.Context) error {
+	f.Log("starting the proxies, the stores and any recorders")
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return f.startDatabase(ctx) })
+	group.Go(func() error { return f.startRecorders(ctx) })
+	for cluster := range Clusters {
+		group.Go(func() error { return f.startCache(ctx, cluster) })
+		group.Go(func() error { return f.startProxy(ctx, cluster) })
+	}
+	return group.Wait()
+}
