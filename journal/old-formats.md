@@ -10,7 +10,7 @@ A pinned incident may be opened years later. The only test of that had one proce
 Today's binary must give the same answers from both. Each release takes about 6 MB, nearly all of it two copies of the service's binary. Plain TCP would have halved that, but the hooks and the
 parts of bodies are what changes most between releases. Building with no inlining and no HTTP/2 saved 1.3 MB a release. The recorder runs with its clock set to an hour after the recording, so the test does not age.
 
-Not kept: a gRPC service, several recorders or clusters, an agent's spool, and an archive.
+Not kept: a gRPC service, several recorders or clusters, and an agent's spool.
 
 ## 0.1
 
@@ -30,7 +30,10 @@ In one run outside the tests, 0.1 recorded 12 Larkspur processes with gRPC, on n
 the same 18,039 events, and the same 123 results of a search.
 
 A rerun is refused. It invents answers, and their digests and shapes are those of 0.2 on. Connections with no tags are not paired, since pairing compares today's digests.
-0.1's hooks showed no metadata and no content encoding, and `find` says so. 0.1's archive stays closed: any host could have forged its objects.
+0.1's hooks showed no metadata and no content encoding, and `find` says so.
+
+0.1 signed nothing in its archive but the marks, so a host that could write to the bucket could have forged the rest. To read unsigned objects would reopen that for every release, and to sign them unasked would take the decision from the operator.
+So `sign-archive` adds the signature in place, on request. The items in each object stay as they were. The test's archives of 0.1 and 0.5 were copied from the kept data by those releases' own recorders.
 
 ## Later formats
 

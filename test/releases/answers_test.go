@@ -21,7 +21,7 @@ type reprise string
 // command returns a command that inherits nothing from the environment, so that none of it is recorded.
 func (r reprise) command(args ...string) *exec.Cmd {
 	cmd := exec.Command(string(r), args...)
-	cmd.Env = []string{"PATH=/usr/bin:/bin"}
+	cmd.Env = append([]string{"PATH=/usr/bin:/bin"}, s3Account...)
 	return cmd
 }
 

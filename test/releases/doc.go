@@ -4,9 +4,11 @@
 //
 //	window.tar.zst    a window that it pulled
 //	recorder.tar.zst  its recorder's data folder, and the fleet's keys, which protect nothing else
+//	archive.tar.zst   a bucket to which it copied that data, and the keys; only one release of each layout has this
 //	answers.json      what it said of that window, and what the processes printed live
 //
 // To add a release, build it with -trimpath and run:
 //
-//	go test ./test/releases -run Keep -keep /path/to/reprise
+//	go test ./test/releases -run KeepARelease -keep /path/to/reprise
+//	go test ./test/releases -run KeepAnArchive -keep /path/to/reprise
 package releases

@@ -39,8 +39,6 @@ func TestKeepARelease(t *testing.T) {
 	path := func(name string) string { return filepath.Join(dir, name) }
 	r := reprise(path("reprise"))
 	must(t, os.WriteFile(string(r), []byte(read(t, *keep)), 0o755))
-	version, err := r.command("--version").Output()
-	must(t, err)
 	for name, text := range map[string]string{"main.go": read(t, "testdata/shop/main.go"), "go.mod": "module shop\n\ngo 1.24\n", "topology.yaml": topology, "faults.yaml": faults} {
 		must(t, os.WriteFile(path(name), []byte(text), 0o644))
 	}
@@ -67,7 +65,7 @@ func TestKeepARelease(t *testing.T) {
 			t.Fatalf("%s replays to what it did not print live: %q", n.Name, replayed)
 		}
 	}
-	out := filepath.Join("testdata", strings.Fields(string(version))[2])
+	out := r.folder(t)
 	must(t, os.MkdirAll(out, 0o755))
 	text, err := json.MarshalIndent(k, "", " ")
 	must(t, err)
@@ -77,6 +75,13 @@ func TestKeepARelease(t *testing.T) {
 	must(t, os.Rename(path("fleet/data/"+recorderName), path("recorder/data")))
 	must(t, compress(path("window"), filepath.Join(out, "window.tar.zst")))
 	must(t, compress(path("recorder"), filepath.Join(out, "recorder.tar.zst")))
+}
+
+// folder returns the release's folder in testdata.
+func (r reprise) folder(t *testing.T) string {
+	version, err := r.command("--version").Output()
+	must(t, err)
+	return filepath.Join("testdata", strings.Fields(string(version))[2])
 }
 
 func compress(dir, path string) error {

@@ -48,9 +48,7 @@ func eachRelease(t *testing.T, file string, test func(t *testing.T, dir string, 
 	for _, folder := range folders {
 		t.Run(filepath.Base(folder), func(t *testing.T) {
 			t.Parallel()
-			var k kept
-			must(t, json.Unmarshal([]byte(read(t, folder, "answers.json")), &k))
-			test(t, extract(t, filepath.Join(folder, file)), k)
+			test(t, extract(t, filepath.Join(folder, file)), readKept(t, folder))
 		})
 	}
 }
@@ -61,7 +59,8 @@ func TestAWindowGivesTheAnswersThatItsReleaseGave(t *testing.T) {
 
 func TestARecordersDataGivesTheWindowThatItsReleaseGave(t *testing.T) {
 	eachRelease(t, "recorder.tar.zst", func(t *testing.T, dir string, k kept) {
-		config := startRecorder(t, dir, k.To.Add(time.Hour))
+		config := writeConfig(t, dir, "")
+		startRecorder(t, current, dir, config, k.To.Add(time.Hour))
 		window := filepath.Join(dir, "window")
 		ask[any](t, current, append([]string{"pull", config, "--wait", "2m", "-o", window}, k.span()...)...)
 		k.expect(t, current, window)
@@ -80,21 +79,46 @@ func TestARecordersDataGivesTheWindowThatItsReleaseGave(t *testing.T) {
 	})
 }
 
-// startRecorder runs today's recorder on a release's data until the test ends, and returns the flag that names its config.
-// Its clock starts at a given time, so the test does not depend on how long ago the release was.
-func startRecorder(t *testing.T, dir string, now time.Time) string {
+func readKept(t *testing.T, folder string) (k kept) {
+	must(t, json.Unmarshal([]byte(read(t, folder, "answers.json")), &k))
+	return k
+}
+
+// freeAddress returns an unused port at a loopback address of this process's own.
+func freeAddress(t *testing.T) string {
 	free, err := net.Listen("tcp", fmt.Sprintf("127.15.%d.%d:0", os.Getpid()/250%256, 1+os.Getpid()%250))
 	must(t, err)
-	config := filepath.Join(dir, "config.yaml")
-	settings := "checkpoint_every: 3s\nkeys: keys\nclusters: [{name: us, recorders: [{name: %s, address: %q}]}]\n"
-	must(t, os.WriteFile(config, fmt.Appendf(nil, settings, recorderName, free.Addr()), 0o644))
+	defer free.Close()
+	return free.Addr().String()
+}
+
+// writeConfig writes the config of a kept fleet, with some more settings, and returns the flag that names it.
+func writeConfig(t *testing.T, dir, more string) string {
+	path := filepath.Join(dir, "config.yaml")
+	settings := "checkpoint_every: 3s\nkeys: keys\nclusters: [{name: us, recorders: [{name: %s, address: %q}]}]\n%s\n"
+	must(t, os.WriteFile(path, fmt.Appendf(nil, settings, recorderName, freeAddress(t), more), 0o644))
+	return "--config=" + path
+}
+
+func await(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting until", what)
+		}
+	}
+}
+
+// startRecorder runs a recorder on a release's data until the test ends.
+// Its clock starts at a given time, so the test does not depend on how long ago the release was.
+func startRecorder(t *testing.T, r reprise, dir, config string, now time.Time) {
 	ready := filepath.Join(dir, "data", "ready")
-	must(t, errors.Join(free.Close(), os.RemoveAll(ready), os.RemoveAll(filepath.Join(dir, "data", "clock"))))
+	must(t, errors.Join(os.RemoveAll(ready), os.RemoveAll(filepath.Join(dir, "data", "clock"))))
 
 	log, err := os.Create(filepath.Join(dir, "log"))
 	must(t, err)
 	defer log.Close()
-	recorder := current.command("recorder", "--config", config, "--name", recorderName, "--data-dir", filepath.Join(dir, "data"),
+	recorder := r.command("recorder", config, "--name", recorderName, "--data-dir", filepath.Join(dir, "data"),
 		"--run-dir", t.TempDir(), "--wall-skew", time.Until(now).String())
 	recorder.Stderr, recorder.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(t, recorder.Start())
@@ -104,14 +128,10 @@ func startRecorder(t *testing.T, dir string, now time.Time) string {
 			t.Log("the recorder's log:\n", read(t, log.Name()))
 		}
 	})
-	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(50 * time.Millisecond) {
-		if _, err := os.Stat(ready); err == nil {
-			return "--config=" + config
-		}
-		if time.Now().After(deadline) {
-			t.Fatal("the recorder is not ready")
-		}
-	}
+	await(t, "the recorder is ready", func() bool {
+		_, err := os.Stat(ready)
+		return err == nil
+	})
 }
 
 // extract unpacks a tar file into a new folder.

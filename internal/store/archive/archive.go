@@ -114,22 +114,22 @@ func unsound(err error) bool {
 
 func minuteOf(folder string, t int64) string { return fmt.Sprintf("%s/%d/", folder, t/minute) }
 
-// load returns the items of one object, which have yet to be verified.
-func (a *Archive) load(ctx context.Context, key string) ([]*api.Item, error) {
+// load returns the items of one object, which have yet to be verified, and whether all of it could be parsed.
+func (a *Archive) load(ctx context.Context, key string) (_ []*api.Item, whole bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
 	defer cancel()
 	b, err := a.bucket.ReadAll(ctx, key)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	var object api.PutRequest
-	_ = proto.Unmarshal(b, &object) // each item that it yields is judged by itself
-	return object.Items, nil
+	whole = proto.Unmarshal(b, &object) == nil
+	return object.Items, whole, nil
 }
 
 // read returns the sound items of one object.
 func (a *Archive) read(ctx context.Context, key string) ([]*api.Item, error) {
-	loaded, err := a.load(ctx, key)
+	loaded, _, err := a.load(ctx, key) // each item is judged by itself
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@ import (
 // Every host has the key to an item's MAC, and no recorder checks what is written to the bucket. So
 // each object ends with an item that a recorder has signed, which lists the digests of the others.
 
-var errUnsigned = errors.New("no recorder has signed an object that holds it: it is damaged or forged, or 0.1 wrote it; read it with 0.1, or change the archive's prefix to have all copied again")
+var errUnsigned = errors.New("no recorder has signed an object that holds it: it is damaged or forged, or 0.1 wrote it, and then 'reprise sign-archive' makes it readable")
 
 func digest(l *api.Label) format.Hash {
 	return format.Sum(fmt.Appendf(nil, "%x %q %d %x %x", l.Id, l.Topic, l.Time, l.BodyHash, format.Sum(l.Summary)))

@@ -79,7 +79,7 @@ func (a *Archive) Mark(ctx context.Context) (Mark, error) {
 
 // isWholeMark reports whether an object holds a mark that is not damaged, whoever signed it.
 func (a *Archive) isWholeMark(ctx context.Context, key string) (bool, error) {
-	items, err := a.load(ctx, key)
+	items, _, err := a.load(ctx, key)
 	return len(items) > 0 && items[0].Check() == nil && format.Sum(items[0].Label.Summary) == format.Hash(items[0].Label.Id), err
 }
 

@@ -58,7 +58,7 @@ func (c *Copier) firstKept(ctx context.Context, mark Mark) (int64, error) {
 }
 
 // Scrub reads back what a mark vouches for, from one time through another. Whatever is damaged or missing
-// it copies again from the recorders, under another key: the object may be one that only 0.1 can read.
+// it copies again from the recorders, under another key: the object may be one of 0.1 that has yet to be signed.
 func (c *Copier) Scrub(ctx context.Context, mark Mark, from, to int64) error {
 	listing, err := c.cluster.List(ctx, client.TopicSummaries, from, to)
 	if err != nil {
