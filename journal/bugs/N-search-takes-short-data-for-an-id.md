@@ -1,9 +1,10 @@
 # N: a search takes a short compressed value in base64 for an id
 
-State: open
+State: fixed
 
-**How it showed.** By design, and in the test below. Up to 64 bytes that are compressed with no magic number (raw deflate, Brotli, a Snappy block) or encrypted, and then written in base64, base32 or hexadecimal, are neither decoded nor named.
-Two more cases were reasoned, and not run: a short compressed field of an RPC that parses as protobuf by chance, and opaque bytes in a request that net/http refuses, or in a chunked body that nobody reads.
+**How it showed.** Up to 64 bytes that were compressed with no magic number (raw deflate, Brotli, a Snappy block), and then written in base64, base32 or hexadecimal, were neither decoded nor named. Nor was a text of under six bytes in such a run.
 **Cause.** Such a run looks just like a digest, a token or a trace id, which nearly every message has. See [search-coverage.md](../search-coverage.md).
-**Tried.** Nothing yet. To name every such run would name every fleet in every search. Raw deflate and Snappy could be tried on each run, at a cost for each id; that would leave ciphertext.
-**Test.** `TestKnownIssueAShortCompressedValueInBase64IsTakenForAnID` in `internal/query/decode`
+**Fix.** The three formats are tried on every such run. A short text that is in a run's bytes may be there by chance, so the run is named and not listed. An unread body with a binary type is named even if it has no length.
+**Tried.** To name every such run would name every fleet in every search. A short ciphertext cannot be told from a hash by any design, and like a hash it does not hold the text; `docs/windows.md` says so.
+Brotli's decoder first ran on a third of all ids, and its allocations made a line with two ids five times as slow to scan. A look at the first block's length now spares it most of them.
+**Test.** `TestAShortCompressedValueIsNotTakenForAnID` and `TestAShortTextInAnIDIsNamed`, which failed before; `TestIDsAreNeitherNamedNorFoundByChance`; all in `internal/query/decode`

@@ -22,7 +22,7 @@ type Opacity int
 const (
 	Plain   Opacity = iota
 	Binary          // they are in no format that this package knows, or it gave up on them
-	Armored         // they are a long run of base64, base32 or hexadecimal, of such bytes
+	Armored         // they are a run of base64, base32 or hexadecimal, of such bytes, that is too long for an id or has the text as if by chance
 )
 
 // A Result is what a Scanner made of some bytes. Once the text is found, the rest is not examined.

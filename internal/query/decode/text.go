@@ -229,9 +229,10 @@ func runs(text []byte, letters *alphabet, shortest int) iter.Seq[[]byte] {
 // examineRun tries each alignment, since a run may be cut, or have a prefix of the same letters.
 func (s *scan) examineRun(a *armor, run []byte) {
 	const minChance = 6 // a shorter text would be found by chance in what is decoded wrongly
-	mayBeData := len(run) > a.longest && share(run, a.mix[0]) > a.minShare && share(run, a.mix[1]) > a.minShare
+	mixed := share(run, a.mix[0]) > a.minShare && share(run, a.mix[1]) > a.minShare
+	mayBeData := mixed && len(run) > a.longest
 	opacity, hadProtobuf, understood := s.Opacity, s.Protobuf, false
-	plain := make([]byte, 0, len(run))
+	plain, mayHoldIt := make([]byte, 0, len(run)), false
 	for offset := range min(a.quantum, len(run)) {
 		plain, _ = a.decode(plain[:0], run[offset:]) // the last letters may stand for no whole byte
 		s.Opacity = Plain
@@ -241,11 +242,18 @@ func (s *scan) examineRun(a *armor, run []byte) {
 			understood = understood || s.Opacity == Plain
 		case len(s.text) >= minChance:
 			s.foundIn(a.name, plain)
+		default:
+			mayHoldIt = mayHoldIt || mixed && offset == 0 && bytes.Contains(plain, s.text)
+		}
+		if offset == 0 && mixed && !understood && !s.done() && len(plain) >= minOpaque {
+			s.undone = append(s.undone, a.name)
+			s.decompressUnmarked(plain)
+			s.undone = s.undone[:len(s.undone)-1]
 		}
 	}
 	s.Opacity = opacity
 	s.Protobuf = hadProtobuf || s.Protobuf && understood
-	if mayBeData && !understood {
+	if mayBeData && !understood || mayHoldIt {
 		s.mark(Armored)
 	}
 }

@@ -47,7 +47,7 @@ var reasons = [...]string{
 	compressedHeaders:   "the compressed headers in reads and writes (%d) that look like HTTP/2, on connections that are neither net/http's nor gRPC's; see",
 	partlyReadWebSocket: "reads and writes (%d) that look like WebSocket, where a message is binary or cut short, needs bytes from before its epoch, or is too large; see",
 	binaryData:          "whatever is compressed, encrypted or encoded within binary data (%d), which was searched as it is; see",
-	armoredData:         "binary data in long runs of base64, base32 or hexadecimal (%d); see",
+	armoredData:         "binary data in runs of base64, base32 or hexadecimal (%d); see",
 	protobufNumbers:     "the numbers and field names of protobuf messages (%d) with no known type; their strings were searched; see",
 	inNoMessage:         "what is in no message (%d), such as a refused request, an unread body or a blocking read; the text is in the bytes of",
 	recordedByLegacy:    "metadata, trailers, compressed bodies and streams that began before the window, in the segments (%d) that release 0.1 recorded; see",

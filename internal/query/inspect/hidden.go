@@ -144,7 +144,8 @@ func reasonOf(result decode.Result, needsNumbers bool) Reason {
 }
 
 var (
-	hasBody      = regexp.MustCompile(`\nContent-(Length: [1-9]|Encoding: )`)
+	hasBody      = regexp.MustCompile(`\nContent-(Length: [1-9]|Encoding: |Type: )`) // a chunked one has no length
+	isEmpty      = regexp.MustCompile(`\nContent-Length: 0`)
 	isCompressed = regexp.MustCompile(`\nContent-Encoding: [^i]`) // other than identity
 	isTextual    = regexp.MustCompile(`\nContent-Type: (text/|[^\n;]*(json|xml|urlencoded))`)
 )
@@ -152,7 +153,7 @@ var (
 // announcesBinaryBody reports whether an HTTP head has a body that may not be text. If the process does not read a body, it is
 // searched only in the connection's bytes; see strays.go.
 func announcesBinaryBody(head []byte) bool {
-	return hasBody.Match(head) && (isCompressed.Match(head) || !isTextual.Match(head))
+	return hasBody.Match(head) && !isEmpty.Match(head) && (isCompressed.Match(head) || !isTextual.Match(head))
 }
 
 // edges holds the last bytes of each channel of a segment, in which an encoded form of the text may have begun.
