@@ -58,5 +58,7 @@ The fixes for the split line and for the second occurrence were seen to work on 
 
 ## Late changes to the promises' checker
 
-A reading of them found two checks that are looser than before, and both are still so. `checkState` accepts a refusal for the `messages` level at any event of the run-up, even with no gap.
+A reading of them found two checks that are looser than before. `checkState` accepts a refusal for the `messages` level at any event of the run-up, even with no gap.
 `checkFindings` excuses lines by the history's own gaps, which it does not compare with the sealed window, so an empty history that was refused can pass.
+Both have since been tightened: `windows` must bear out a refusal in the run-up, and a history's gaps count only if the window has some.
+The simulation now pulls the next window for each event that `mayHaveRisenPast` excused (`verifyDeferred`). Without the allowance for a clock's jump, seed 9000050 fails: an event 104 ms before the cut is in the next window. So that stays.

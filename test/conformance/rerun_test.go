@@ -62,7 +62,7 @@ func carriesOn(t *testing.T, w *window.Window) derived {
 	for i, p := range d.window.Processes {
 		for r := range events(t, d.window, p) {
 			if r.Kind == abi.Exit {
-				t.Errorf("%s ended in the rerun with %d: %.500s", p.Name, r.Result, d.processes[i].stderr)
+				t.Errorf("%s ended in the rerun with %d: %.500s\nassumed: %+v", p.Name, r.Result, d.processes[i].stderr, d.Assumed)
 			}
 		}
 	}

@@ -87,6 +87,9 @@ func (f *fleet) checkSearches(w window, c *client, _ replay) {
 			Events  []finding
 			Missing gaps
 		}](f.T, o)
+		if w.only == "" && !w.Missing.lackEvents() {
+			got.Missing = nil // the call lies in time of which every event is known
+		}
 		if o.code == refused && len(got.Events) == 0 && got.Missing.lackEvents() {
 			o.code = 0 // each line must still be excused
 		}
@@ -149,7 +152,8 @@ func (f *fleet) checkState(w window, _ *client, _ replay) {
 		}
 		f.count("states", 1)
 		o := run("state", w.dir, e.ID, "--print", fmt.Sprintf("main.ballast[%d]", e.said.State%1024), "--print", "main.spoke")
-		if o.code != 0 && (w.Missing.admit("messages", e.Process, span{From: e.Time, To: e.Time}) || e.RunUp) && strings.Contains(o.stderr, "messages level") {
+		instant := span{From: e.Time, To: e.Time}
+		if o.code != 0 && (w.Missing.admit("messages", e.Process, instant) || e.RunUp && !f.callsSealed(instant)) && strings.Contains(o.stderr, "messages level") {
 			f.count("states refused", 1)
 			continue
 		}

@@ -56,6 +56,11 @@ func (f *fleet) hasGap(in span) bool {
 	return slices.ContainsFunc(f.spans(), func(s span) bool { return s.State != "sealed" && s.overlaps(in) })
 }
 
+// callsSealed reports whether all of a span is listed as sealed.
+func (f *fleet) callsSealed(in span) bool {
+	return slices.ContainsFunc(f.spans(), func(s span) bool { return s.State == "sealed" && s.covers(in) })
+}
+
 // newWindow names a folder that does not exist.
 func (f *fleet) newWindow() string {
 	return filepath.Join(f.dir, fmt.Sprint("window-", f.windows.Add(1)))

@@ -200,10 +200,13 @@ func (o *operator) pullAll() error {
 		}
 		o.locked(func() { o.counts["sealed seconds"] += int((s.To - s.From + 5e5) / 1e6) })
 	}
-	if o.measured() {
-		return o.verifyHalves(around)
+	if !o.measured() {
+		return nil
 	}
-	return nil
+	if err := o.verifyHalves(around); err != nil {
+		return err
+	}
+	return o.verifyDeferred()
 }
 
 // pullPart pulls what there is of some time around a span that is not sealed, or one process of that time. In a

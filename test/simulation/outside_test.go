@@ -14,6 +14,7 @@ import (
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -197,11 +198,48 @@ func (o *operator) verifyHalves(s seal.Stretch) error {
 	return nil
 }
 
+// verifyDeferred demands that each event which a window left to the next one is there, or in a gap that it lists.
+func (o *operator) verifyDeferred() error {
+	for _, cut := range slices.Sorted(maps.Keys(o.deferred)) {
+		to := min(cut+epoch.Microseconds(), o.sealed[len(o.sealed)-1].To)
+		if to <= cut {
+			continue // no later time was sealed
+		}
+		dir, err := o.request(cut+1, to, catalog.Request{Partial: true, Wait: resumeWithin})
+		if err != nil {
+			return fmt.Errorf("the window after %s: %w", o.show(cut), err)
+		}
+		next, err := window.Open(dir)
+		if err != nil {
+			return err
+		}
+		lacking := o.deferred[cut]
+		scan := inspect.Scan{Window: next, Processes: next.Processes}
+		for segment, r := range scan.Records(next.From, next.To) {
+			lacking = slices.DeleteFunc(lacking, func(e deferredEvent) bool { return e.who.ID == segment.Process.ID && e.seq == r.Seq })
+		}
+		for _, e := range lacking {
+			isListed := func(g window.Gap) bool { return g.Level == format.LevelMissing && g.Of(e.who) }
+			if !slices.ContainsFunc(next.Missing, isListed) && !o.mayHaveRisenPast(to, o.processes[e.who.ID], e.seq) {
+				return fmt.Errorf("event %d of %s is neither in the window that ends at %s nor in the next", e.seq, e.who.Name, o.show(cut))
+			}
+		}
+		o.locked(func() { o.counts["next windows verified"]++ })
+	}
+	return nil
+}
+
+// A deferredEvent was stamped within a window live, and is not in it.
+type deferredEvent struct {
+	who format.Process
+	seq uint64
+}
+
 // mayHaveRisenPast reports whether an event may rightly be left to the next window: something that happened before
 // it, or within the error of the measured clocks, is stamped after the cut.
 func (w *world) mayHaveRisenPast(cut int64, p *process, seq uint64) bool {
 	measuredError := int64(50_000)
-	if w.nudge != nil { // the estimate spreads a jump over the seconds around it
+	if w.nudge != nil { // near a clock's jump, the estimate may be off by all of it
 		measuredError += w.nudge.by.Microseconds()
 	}
 	own, known := p.truths[seq]

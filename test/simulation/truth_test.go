@@ -144,6 +144,10 @@ func (w *world) verify(dir string) error {
 			w.counts["events that a gap listed"]++
 		case w.mayHaveRisenPast(pulled.To, p, r.Seq):
 			w.counts["events left to the next window"]++
+			if w.deferred == nil {
+				w.deferred = map[int64][]deferredEvent{}
+			}
+			w.deferred[pulled.To] = append(w.deferred[pulled.To], deferredEvent{who, r.Seq})
 		default:
 			return fmt.Errorf("is not in the window, and no gap lists it: a false seal. The gaps are %v", pulled.Missing)
 		}

@@ -40,6 +40,8 @@ type world struct {
 	change *change   // likewise
 	quiet  bool      // no fault strikes beside the change
 
+	deferred map[int64][]deferredEvent // by the end of the window that left them out
+
 	clusters []*cluster
 	hosts    []*host
 	nodes    map[string]*node
