@@ -215,8 +215,15 @@ func (o *operator) verifyDeferred() error {
 		}
 		lacking := o.deferred[cut]
 		scan := inspect.Scan{Window: next, Processes: next.Processes}
-		for segment, r := range scan.Records(next.From, next.To) {
-			lacking = slices.DeleteFunc(lacking, func(e deferredEvent) bool { return e.who.ID == segment.Process.ID && e.seq == r.Seq })
+		for segment, r := range scan.Records(0, next.To) {
+			i := slices.IndexFunc(lacking, func(e deferredEvent) bool { return e.who.ID == segment.Process.ID && e.seq == r.Seq })
+			if i < 0 {
+				continue
+			}
+			lacking = slices.Delete(lacking, i, i+1)
+			if next.IsRunUp(segment.Process, r.Seq, r.Time) {
+				o.locked(func() { o.tell("event %d of %s %s", r.Seq, segment.Process.Name, onlyInTheRunUp) })
+			}
 		}
 		for _, e := range lacking {
 			isListed := func(g window.Gap) bool { return g.Level == format.LevelMissing && g.Of(e.who) }
@@ -228,6 +235,8 @@ func (o *operator) verifyDeferred() error {
 	}
 	return nil
 }
+
+const onlyInTheRunUp = "is after one window, and in the run-up of the next"
 
 // A deferredEvent was stamped within a window live, and is not in it.
 type deferredEvent struct {
