@@ -49,7 +49,7 @@ user that a service runs as, root included: the others' unrecorded processes are
 				o.Dir, o.WallSkew, o.Log, o.Ready, o.Metrics = n.dir, n.wallSkew, log, ready, n.page
 				atOnce := func(*config.Config) time.Duration { return 0 }
 				return a.followConfig(cmd.Context(), log, atOnce, func(ctx context.Context, cfg *config.Config) error {
-					o.Config = cfg
+					o.Config, o.Scanner = cfg, scanner(cfg.SearchWhenBusy)
 					return runAgent(ctx, o)
 				})
 			})

@@ -43,7 +43,7 @@ var groups = []struct {
 	{"Verifying a window", []command{checkCommand, replayCommand, mergeCommand}},
 	{"Looking into a window", []command{uiCommand, eventsCommand, findCommand, whyCommand, racesCommand, stateCommand, stepCommand, debugCommand, exportCommand}},
 	{"Changing what happens", []command{rerunCommand, diffCommand, faultCommand}},
-	{"Running a fleet", []command{keysCommand, recorderCommand, agentCommand, hostsCommand, peersCommand, modeCommand, monitorCommand, settleCommand, signArchiveCommand}},
+	{"Running a fleet", []command{keysCommand, recorderCommand, agentCommand, scanCommand, hostsCommand, peersCommand, modeCommand, monitorCommand, settleCommand, signArchiveCommand}},
 	{"Running a stand-in fleet", []command{upCommand, psCommand, linkCommand, downCommand, superviseCommand}},
 }
 

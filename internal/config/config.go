@@ -48,6 +48,7 @@ type Recording struct {
 	OutgrowAfter    time.Duration `yaml:"outgrow_after"`    // how long traffic may queue for one core; 0 for ever
 	RingSize        Size          `yaml:"ring_size"`        // for each process
 	SpoolSize       Size          `yaml:"spool_size"`       // for each agent
+	CacheSize       Size          `yaml:"cache_size"`       // for each agent's payload cache; 0 for none
 	KeepFor         time.Duration `yaml:"keep_for"`         // how long a window is kept, unless it is pinned
 	KeepSize        Size          `yaml:"keep_size"`        // the most of its disk that each recorder fills; 0 for all of it
 	PinLimit        time.Duration `yaml:"pin_limit"`        // how much time all pins together may keep; 0 for no limit
@@ -55,6 +56,11 @@ type Recording struct {
 	// windows must survive the loss of a site. See journal/archive.md.
 	Archive        string    `yaml:"archive,omitempty"` // the URL of an S3 bucket that everything is copied to
 	CompanionPorts PortRange `yaml:"companion_ports,flow"`
+
+	// SearchWhenBusy lets a search of the payload cache compete with the host's services for their cores. It is off because
+	// that can delay them; a search then gets only idle time, and a host that has none is searched by replay. Set it
+	// where batch work fills the cores. See journal/payload-cache.md.
+	SearchWhenBusy bool `yaml:"search_when_busy,omitempty"`
 
 	RemoveAfter time.Duration `yaml:"remove_after,omitempty"` // ignored; configs of 0.5 have it
 }
@@ -92,6 +98,7 @@ func DefaultRecording() Recording {
 		OutgrowAfter:    500 * time.Millisecond,
 		RingSize:        64 * MiB,
 		SpoolSize:       4 * GiB,
+		CacheSize:       8 * GiB,
 		KeepFor:         72 * time.Hour,
 		PinLimit:        72 * time.Hour,
 		CompanionPorts:  PortRange{61000, 65535}, // above Linux's ephemeral ports
@@ -203,6 +210,9 @@ func (r Recording) Check(p yamlfile.Place) {
 	}
 	if r.SpoolSize < MiB {
 		p.At("spool_size").Errorf("spool_size must be at least %v", MiB)
+	}
+	if r.CacheSize != 0 && r.CacheSize < MiB {
+		p.At("cache_size").Errorf("cache_size must be 0, or at least %v", MiB)
 	}
 	if r.Archive != "" && !strings.HasPrefix(r.Archive, "s3://") {
 		p.At("archive").Errorf("archive must be a URL such as s3://BUCKET?region=REGION")

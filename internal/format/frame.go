@@ -91,6 +91,15 @@ func ParseFrame(chunk []byte) (*Frame, error) {
 	return f, nil
 }
 
+// ParseFrameOf is ParseFrame for a frame that must be that of the given events.
+func ParseFrameOf(chunk []byte, id ProcessID, first, last uint64) (*Frame, error) {
+	f, err := ParseFrame(chunk)
+	if err == nil && (f.Process != id || f.First != first || f.Last != last) {
+		return nil, malformed("frame: it is not that of events %d to %d of process %v", first, last, id)
+	}
+	return f, err
+}
+
 // NeedsPayloads reports whether the run has a read whose payload is not in its log.
 func (run *Run) NeedsPayloads() bool {
 	return slices.ContainsFunc(run.Heard, func(h Heard) bool { return h.LastNeeded != 0 })

@@ -7,3 +7,34 @@ import "reprise.dev/reprise/internal/shim/abi"
 func IsDelivery(r *abi.Record) bool {
 	return r.Kind == abi.Deliver || r.Kind == abi.Read && r.Flags&abi.Carrier == 0
 }
+
+// IsBlockingRead reports whether an event completes a read that a worker thread waited for. The log does not say
+// whether that was of a socket. If so, it took no tag, and its writer may not yet have known that.
+func IsBlockingRead(r *abi.Record) bool {
+	switch r.Op {
+	case 0, 19, 45, 47: // read, readv, recvfrom, recvmsg
+		return r.Kind == abi.Syscall && r.Flags&abi.Collect != 0 && r.Result > 0
+	}
+	return false
+}
+
+// StoredBytes returns the payload, output or body of a record with abi.AtMessages.
+func StoredBytes(r *abi.Record) []byte {
+	switch r.Kind {
+	case abi.Write, abi.Output:
+		return r.Data
+	case abi.Read:
+		payload, _, _ := abi.NextPiece(r.Data)
+		return payload
+	}
+	return r.Body
+}
+
+// ShownPart returns a stored Part as a tape would have, after the event with some number. The record's Data is the method.
+func ShownPart(r *abi.Record, after uint64) (of abi.Record, part []byte) {
+	of = *r
+	of.Kind, of.Seq, of.Sent, of.Offset = 0, r.Offset, after, 0
+	part, rest, _ := abi.NextPiece(r.Data)
+	of.Data, _, _ = abi.NextPiece(rest)
+	return of, part
+}

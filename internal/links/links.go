@@ -12,7 +12,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"syscall"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/pairing"
@@ -85,7 +84,7 @@ func (t *Table) Cause(s *window.Segment, r *abi.Record) (Link, bool) {
 		return Link{format.ProcessID(r.Peer), r.Sent, ByTag}, true
 	case r.Kind == abi.Deliver && r.Flags&abi.Headed != 0:
 		evidence = ByHeader
-	case r.Kind != abi.Read && !IsBlockingRead(r):
+	case r.Kind != abi.Read && !format.IsBlockingRead(r):
 		return Link{}, false
 	}
 	if t.window.Corrected() {
@@ -160,14 +159,4 @@ func evidenceOf(r *abi.Record) Evidence {
 		return ByTag
 	}
 	return ByConnection
-}
-
-// IsBlockingRead reports whether an event completes a read that a worker thread waited for. The log does not say
-// whether that was of a socket. If so, it took no tag, and its writer may not yet have known that.
-func IsBlockingRead(r *abi.Record) bool {
-	switch r.Op {
-	case syscall.SYS_READ, syscall.SYS_READV, syscall.SYS_RECVFROM, syscall.SYS_RECVMSG:
-		return r.Kind == abi.Syscall && r.Flags&abi.Collect != 0 && r.Result > 0
-	}
-	return false
 }

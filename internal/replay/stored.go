@@ -74,8 +74,7 @@ func storedBytes(r *abi.Record) (bytes []byte, ok bool) {
 	case r.Kind == abi.Write || r.Kind == abi.Output:
 		return r.Data, int64(len(r.Data)) == r.Result && tracee.Checksum(r.Data) == r.Digest
 	case r.Kind == abi.Read:
-		bytes, _, _ = abi.NextPiece(r.Data)
-		return bytes, !needsWrite(r)
+		return format.StoredBytes(r), !needsWrite(r)
 	}
 	return r.Body, true
 }
@@ -85,9 +84,6 @@ func (o *outcome) hearPart(segment *window.Segment, r *abi.Record) error {
 	if o.parts == nil {
 		return nil
 	}
-	of := *r
-	of.Kind, of.Seq, of.Sent, of.Offset = 0, r.Offset, r.Seq-1, 0
-	part, rest, _ := abi.NextPiece(r.Data)
-	of.Data, _, _ = abi.NextPiece(rest)
+	of, part := format.ShownPart(r, r.Seq-1)
 	return o.parts(segment, &of, part)
 }

@@ -29,12 +29,12 @@ var layers = [][]string{
 	{"links"},
 	{"host/collect", "store/client", "store/roster/etcd", "seal", "query/check"},
 	{"store/board", "store/caches", "store/manifests", "store/retention", "store/archive", "store/audit"},
-	{"record", "store/recorder", "store/publisher", "store/catalog", "replay"},
+	{"record", "host/cache", "store/recorder", "store/publisher", "store/catalog", "replay"},
 	{"host/agent", "inject", "monitor", "doctor", "rerun"},
 	{"query/core", "query/schema", "query/decode"},
 	{"query/debug"},
 	{"query/inspect", "devcluster"},
-	{"query/export", "query/diff"},
+	{"query/cachescan", "query/export", "query/diff"},
 	{"query/verdict"},
 	{"web"},
 	{"cli"},
@@ -42,7 +42,7 @@ var layers = [][]string{
 
 // A window replays with every node stopped, so the two sides know nothing of each other.
 var (
-	recording = []string{"host/hostdir", "host/collect", "record", "host/agent", "store/recorder", "store/publisher", "store/catalog", "store/archive", "inject", "monitor", "doctor", "devcluster"}
+	recording = []string{"host/cache", "host/hostdir", "host/collect", "record", "host/agent", "store/recorder", "store/publisher", "store/catalog", "store/archive", "inject", "monitor", "doctor", "devcluster"}
 	replaying = []string{"links", "query/check", "replay", "rerun", "query/inspect", "query/export", "query/diff", "query/verdict"}
 )
 

@@ -24,6 +24,7 @@ import (
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/host/cache"
 	"reprise.dev/reprise/internal/host/collect"
 	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/host/spool"
@@ -42,7 +43,8 @@ const farewell = 10 * time.Second
 type Options struct {
 	Config        *config.Config
 	Host, Cluster string
-	Dir           string // for the spool
+	Dir           string   // for the spool and the payload cache
+	Scanner       []string // as in cache.Options
 	HostDir       string
 	ServiceUsers  []uint32 // as in a hostdir.Config
 	Log           *slog.Logger
@@ -67,6 +69,7 @@ type agent struct {
 	board    *board.Board
 	spool    *spool.Spool
 	sink     *sink
+	cache    *cache.Cache // nil if there is none
 	troubles troubles
 
 	incarnation  uint64   // as in a summary
@@ -119,6 +122,7 @@ func Run(ctx context.Context, o Options) (err error) {
 		}
 		defer release()
 	}
+	a.cache = a.newCache()
 	defer o.Metrics.Show(a.figures)()
 
 	clock := fleettime.Config{WallSkew: o.WallSkew, File: filepath.Join(o.Dir, "clock"), Monotonic: o.Monotonic}
@@ -130,6 +134,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	a.clock = fleettime.New(clock)
 	a.board = board.New(a.clock.Now)
+	defer a.startCache(ctx)()
 
 	// These outlast ctx, to see the last flush off. None of them waits for the roster.
 	defer together(ctx,
@@ -215,11 +220,15 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	if a.Config.Faults {
 		untagged = a.streams.note
 	}
+	var frames collect.Cache
+	if a.cache != nil {
+		frames = a.cache
+	}
 	for ; ctx.Err() == nil; joined = 0 {
 		c, err := collect.New(dir, a.sink, collect.Config{
 			Host: a.Host, Cluster: a.Cluster, Incarnation: a.incarnation,
 			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard,
-			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.ownAddresses,
+			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.ownAddresses, Cache: frames,
 		})
 		if err != nil {
 			return err
@@ -292,7 +301,7 @@ func (a *agent) openHostDir() (*hostdir.Dir, error) {
 		Name: a.Host, Secret: secret, Cluster: uint64(place), Clusters: clusters, ClockOffset: a.clock.Offset(),
 		Epoch: a.Config.CheckpointEvery, Stagger: a.Config.Stagger(), MaxAhead: fleettime.MaxAhead,
 		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config), OutgrowAfter: a.Config.OutgrowAfter,
-		Monotonic: a.Monotonic, Successors: true, ServiceUsers: a.ServiceUsers,
+		Monotonic: a.Monotonic, Successors: true, ServiceUsers: a.ServiceUsers, Caches: a.cache != nil,
 		Allocates: a.Monotonic == nil, // a simulation has no services, and cannot wait on a real socket
 		FirstPort: uint64(a.Config.CompanionPorts.First), LastPort: uint64(a.Config.CompanionPorts.Last),
 	})

@@ -45,6 +45,9 @@ func (a *agent) figures(sheet *metrics.Sheet) {
 	sheet.Gauge("agent_spool_bytes", "What the spool holds.", float64(size))
 	sheet.Gauge("agent_spool_limit_bytes", "What it may hold. Beyond that rings fill, and make holes.", float64(a.Config.SpoolSize))
 	sheet.Gauge("agent_unshipped_bytes", "What is not yet on a quorum of recorders.", float64(unshipped))
+	if a.cache != nil {
+		a.cacheFigures(sheet)
+	}
 	a.troubles.mu.Lock()
 	failing := slices.Collect(maps.Keys(a.troubles.now))
 	a.troubles.mu.Unlock()

@@ -27,6 +27,7 @@ import (
 	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // A Config says whose host folder it is, and how far the sink has come.
@@ -58,6 +59,8 @@ type Config struct {
 	Untagged func(u Untagged, fromClient, fromServer uint32)
 	// Addresses, if not nil, returns those of the machine.
 	Addresses func() []netip.Addr
+	// Cache, if not nil, is given a frame for each run.
+	Cache Cache
 }
 
 const (
@@ -79,6 +82,7 @@ type Collector struct {
 	saved  bookmark   // as of the last commit
 	rings  map[format.ProcessID]*hostdir.Ring
 	buffer *[hostdir.ReadBuffer]byte
+	framer framer
 	remote map[format.ProcessID]*sockets // as of the last commit
 
 	leaving, left bool // a farewell is wanted, and has been committed
@@ -137,7 +141,7 @@ func (c *Collector) filling() (bool, error) {
 	}
 	for id, ring := range c.rings {
 		m, s := c.saved.Marks[id], ring.State()
-		if !m.Damaged && !m.Exited && s.Head-s.Tail > s.Size/4 {
+		if !m.Damaged && !m.Exited && (s.Head-s.Tail > s.Size/4 || c.config.Cache != nil && ring.CacheBacklog() > abi.CacheSize/4) {
 			return true, nil
 		}
 	}

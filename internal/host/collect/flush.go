@@ -32,6 +32,9 @@ type flush struct {
 	log  format.LogWriter
 	runs map[format.ProcessID][]format.Run
 
+	pressed bool                        // see isPressed
+	cached  map[format.ProcessID]uint64 // how far each cache's ring has been read
+
 	traffic traffic
 	clocks  readings
 }
@@ -47,14 +50,18 @@ func (f *flush) run(ctx context.Context) error {
 		return err
 	}
 	for _, id := range slices.Sorted(maps.Keys(f.marks)) {
+		f.beginFrames(id)
 		for f.read(id) {
+			f.endFrames(id)
 			if err := f.commit(ctx, f.backlog()); err != nil {
 				return err
 			}
+			f.beginFrames(id)
 		}
 		if err := f.settle(id); err != nil {
 			return err
 		}
+		f.endFrames(id)
 	}
 	if err := f.images.work(ctx, f.marks); err != nil {
 		return err
@@ -86,6 +93,7 @@ func (f *flush) look() error {
 			f.marks[id] = mark{Process: ring.Process}
 		}
 	}
+	f.pressed, f.cached = f.isPressed(), map[format.ProcessID]uint64{}
 	return f.readClock()
 }
 
@@ -135,6 +143,7 @@ func (f *flush) add(m *mark, r *abi.Record) (err error) {
 		return err
 	}
 	f.log.Append(id, r)
+	f.framer.add(f.runs[id], r)
 	f.noteTraffic(m, r)
 	f.noteReading(m, r)
 	m.Mono, m.Wall, m.Gap = r.Mono, r.Wall, nil
@@ -270,6 +279,10 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 	if err := f.save(b); err != nil {
 		return err
 	}
+	for id, position := range f.cached {
+		f.rings[id].ReleaseCache(position)
+	}
+	clear(f.cached)
 	return f.free()
 }
 

@@ -65,6 +65,9 @@ type Config struct {
 	// Allocates has the folder grant each abi.Allocation while it is open.
 	Allocates bool
 
+	// Caches has services fill an abi.CacheRing.
+	Caches bool
+
 	// ClockOffset is that of a new folder. By default it gives the wall clock.
 	ClockOffset int64
 
@@ -222,6 +225,11 @@ func configure(h *abi.Host, c Config) {
 	atomic.StoreUint64(&h.FirstPort, c.FirstPort)
 	atomic.StoreUint64(&h.LastPort, c.LastPort)
 	atomic.StoreUint64(&h.Network, ownNetwork())
+	var caches uint64
+	if c.Caches {
+		caches = 1
+	}
+	atomic.StoreUint64(&h.Caches, caches)
 	for i, name := range c.Clusters {
 		h.Clusters[i] = abi.NameOf(name)
 	}

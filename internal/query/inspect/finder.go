@@ -10,7 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"reprise.dev/reprise/internal/links"
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/decode"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -121,7 +121,7 @@ func (f *finder) observe(s *window.Segment, r *abi.Record, said []byte) error {
 	const often = 32 // a process that says nothing must be seen to get on
 	search := f.searches[s]
 	f.scanCarried(s, r, onTheWire, strayBytes(r, said))
-	if links.IsBlockingRead(r) && f.q.tally != nil && f.chooses(r) {
+	if format.IsBlockingRead(r) && f.q.tally != nil && f.chooses(r) {
 		f.scanBlockingRead(s, r)
 	}
 	err := search.observe(r, said, speaks(r))

@@ -11,7 +11,6 @@ import (
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -105,7 +104,7 @@ func (l *logs) steps(at place) []causal.Step {
 }
 
 // unlinked reports whether a read may have come from a tagged write that it does not name.
-func unlinked(r *abi.Record) bool { return r.Flags&abi.Unlinked != 0 || links.IsBlockingRead(r) }
+func unlinked(r *abi.Record) bool { return r.Flags&abi.Unlinked != 0 || format.IsBlockingRead(r) }
 
 func followsAGap(s *window.Segment) bool { return s.First > 0 && s.Process.Segment(s.First-1) == nil }
 

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -58,7 +57,7 @@ func strayBytes(r *abi.Record, said []byte) []byte {
 	switch {
 	case (r.Kind == abi.Read || r.Kind == abi.Write) && r.Flags&abi.Carrier != 0:
 		return said
-	case links.IsBlockingRead(r):
+	case format.IsBlockingRead(r):
 		return r.Data
 	}
 	return nil

@@ -83,7 +83,7 @@ func (c *course) readPairedEnds(w *window.Window, l *Life) (map[uint64]*pairedEn
 				}
 			case r.Op == unix.SYS_CLOSE:
 				delete(byFD, r.FD)
-			case links.IsBlockingRead(r) && byFD[r.FD] != nil:
+			case format.IsBlockingRead(r) && byFD[r.FD] != nil:
 				byFD[r.FD].irregular = true
 			case r.Conn == 0:
 			case r.Op == unix.SYS_CONNECT:

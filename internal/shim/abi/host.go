@@ -144,6 +144,9 @@ type Host struct {
 
 	// Mode is the least for every process, whatever its Ring says.
 	Mode uint64
+
+	// Caches is not 0 if the agent keeps a payload cache. See CacheRing.
+	Caches uint64
 }
 
 // NetworkFile stands for the network namespace of whoever looks at it.
@@ -268,6 +271,8 @@ type Ring struct {
 	Unheld uint64
 	// Listened is the time at which the process last opened a port that other machines had yet to hear of.
 	Listened int64
+
+	Cache CacheRing
 }
 
 // Exact reports whether the process is recorded so that it replays, and is not in a hole.

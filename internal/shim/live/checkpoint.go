@@ -160,12 +160,18 @@ func (d *driver) forkable(size int64) bool {
 
 // hasRoomFor reports whether the host folder can take an image and still leave the ring its room.
 func (d *driver) hasRoomFor(size int64) bool {
+	whole, free := d.folderSpace()
+	return whole == 0 || free >= size+int64(d.log.size)
+}
+
+// folderSpace returns the size of the host folder's file system and its free bytes, or zeros if it has no known limit.
+func (d *driver) folderSpace() (size, free int64) {
 	var fs struct {
 		_, block, blocks, _, free int64
 		_                         [10]int64
 	}
-	return kernel.Call3(kernel.SysFstatfs, uintptr(d.folder), kernel.Addr(&fs), 0) != 0 || fs.blocks == 0 ||
-		fs.free*fs.block >= size+int64(d.log.size)
+	kernel.Call3(kernel.SysFstatfs, uintptr(d.folder), kernel.Addr(&fs), 0)
+	return fs.blocks * fs.block, fs.free * fs.block
 }
 
 func (d *driver) putOff(why abi.PutOff) {

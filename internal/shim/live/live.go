@@ -45,6 +45,7 @@ type driver struct {
 
 	clock        clock
 	log          log
+	cache        cacheWriter
 	fallback     fallback
 	directWrites directWrites
 	checkpoints  checkpoints
@@ -115,6 +116,7 @@ func Answer(c *port.Call) {
 	case d.forked:
 		d.answerChild(c)
 	case c.Op == abi.OpBody:
+		d.cachePart(c)
 		d.recordPart(c)
 	case c.Op >= port.OpOpen:
 		d.takeNote(c)

@@ -26,6 +26,7 @@ func (d *driver) record(x *exchange) {
 	if r.Kind == abi.Read && r.Flags&abi.Tagged == 0 {
 		d.noteUnseenPeer()
 	}
+	d.cacheEvent(x)
 	switch {
 	case d.log.messages:
 		d.recordAtMessages(x)

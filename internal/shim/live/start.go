@@ -76,6 +76,9 @@ func (d *driver) openClaim() bool {
 func (d *driver) createRing() bool {
 	created := d.log.create(d.folder, &d.setup)
 	d.log.fd = d.keep(d.log.fd)
+	if created {
+		d.openCache()
+	}
 	return created
 }
 

@@ -22,6 +22,7 @@ type Action string
 // The actions.
 const (
 	Pull  Action = "pull"  // chunks were asked for
+	Cache Action = "cache" // a host's payload cache was searched or read
 	Apply Action = "apply" // faults
 	Clear Action = "clear"
 	Mode  Action = "mode" // one was set

@@ -12,9 +12,10 @@ import (
 
 // A Source is the payload caches of a fleet. It is safe for concurrent use.
 type Source interface {
-	// Frames returns the chunks that some runs of one host name (format.Run.Frame), decrypted and in the order of the
-	// names. Each has been checked against its name. If any cannot be had, the error wraps ErrNotCached.
-	Frames(ctx context.Context, host Host, names []format.Hash) ([][]byte, error)
+	// Frames returns the frame of each of some runs, as a plain chunk that has been checked against the run's Frame.
+	// It uses only that and First of a run. One that is missing or damaged is nil. If the host cannot be reached,
+	// the error wraps ErrNotCached.
+	Frames(ctx context.Context, p *format.Process, runs []format.Run) ([][]byte, error)
 
 	// Search scans the hosts' caches in parallel, and calls each, from one goroutine at a time, as hits arrive.
 	// A host that fails or falls silent is given up on, and is no error: the Coverage says what was scanned.
@@ -41,5 +42,6 @@ type Query struct {
 type Hit struct {
 	Process format.ProcessID
 	Seq     uint64
-	Time    int64 // as recorded
+	Time    int64            // as recorded
+	Peer    format.ProcessID // 0 if the event names none
 }

@@ -48,13 +48,16 @@ type addressed struct {
 }
 
 func (a addressed) Do(request *http.Request) (*http.Response, error) {
-	h := request.Header
-	h.Set("Reprise-Fleet", a.Fleet)
-	h.Set("Reprise-Cluster", a.Cluster)
-	h.Set("Reprise-Recorder", a.Recorder)
-	h.Set("Reprise-Members", strings.Join(a.Members, " "))
-	h.Set("Reprise-From", a.From)
-	h.Set("Reprise-Clusters", strings.Join(a.Clusters, " "))
-	h.Set("Reprise-Recipient", a.Recipient)
+	a.address(request.Header)
 	return a.client.Do(request)
+}
+
+func (e *Envelope) address(h http.Header) {
+	h.Set("Reprise-Fleet", e.Fleet)
+	h.Set("Reprise-Cluster", e.Cluster)
+	h.Set("Reprise-Recorder", e.Recorder)
+	h.Set("Reprise-Members", strings.Join(e.Members, " "))
+	h.Set("Reprise-From", e.From)
+	h.Set("Reprise-Clusters", strings.Join(e.Clusters, " "))
+	h.Set("Reprise-Recipient", e.Recipient)
 }

@@ -38,6 +38,11 @@ func (c *Cluster) WrapChunk(hashKey [32]byte, chunk []byte) (*api.Item, error) {
 	if err != nil {
 		return nil, err
 	}
+	return c.WrapEncrypted(body)
+}
+
+// WrapEncrypted is WrapChunk for a chunk that is encrypted already.
+func (c *Cluster) WrapEncrypted(body []byte) (*api.Item, error) {
 	label := &api.Label{BodySize: int64(len(body)), BodyHash: api.HashBody(body)}
 	id := api.ChunkID(label.BodyHash)
 	label.Id = id[:]
@@ -63,7 +68,20 @@ func publicKey(r *age.X25519Recipient) (key []byte) {
 // encryptWith writes an age v1 file for one X25519 recipient (https://age-encryption.org/v1), with the
 // given values in place of random ones. They must be secret, and never be used for another text.
 func encryptWith(public, ephemeral, fileKey, nonce, plain []byte) ([]byte, error) {
-	const block = 64 << 10
+	header, err := ageHeader(public, ephemeral, fileKey, "")
+	if err != nil {
+		return nil, err
+	}
+	return ageFile(header, fileKey, nonce, plain)
+}
+
+func derive(secret, salt []byte, label string) []byte {
+	key, _ := hkdf.Key(sha256.New, secret, salt, label, chacha20poly1305.KeySize) // it fails only for a wrong length
+	return key
+}
+
+// ageHeader wraps a file key for one recipient, whose stanza any others follow.
+func ageHeader(public, ephemeral, fileKey []byte, stanzas string) ([]byte, error) {
 	ours, oursErr := ecdh.X25519().NewPrivateKey(ephemeral)
 	theirs, theirsErr := ecdh.X25519().NewPublicKey(public)
 	if err := errors.Join(oursErr, theirsErr); err != nil {
@@ -73,23 +91,29 @@ func encryptWith(public, ephemeral, fileKey, nonce, plain []byte) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	derive := func(secret, salt []byte, label string) []byte {
-		key, _ := hkdf.Key(sha256.New, secret, salt, label, chacha20poly1305.KeySize) // it fails only for a wrong length
-		return key
-	}
-	share, counter := ours.PublicKey().Bytes(), make([]byte, chacha20poly1305.NonceSize)
-	wrapping, wrappingErr := chacha20poly1305.New(derive(shared, slices.Concat(share, public), "age-encryption.org/v1/X25519"))
-	payload, payloadErr := chacha20poly1305.New(derive(fileKey, nonce, "payload"))
-	if err := errors.Join(wrappingErr, payloadErr); err != nil {
+	share := ours.PublicKey().Bytes()
+	wrapping, err := chacha20poly1305.New(derive(shared, slices.Concat(share, public), "age-encryption.org/v1/X25519"))
+	if err != nil {
 		return nil, err
 	}
-
 	encode := base64.RawStdEncoding.EncodeToString
-	out := make([]byte, 0, len(plain)+len(plain)/1024+512)
-	out = fmt.Appendf(out, "age-encryption.org/v1\n-> X25519 %s\n%s\n---", encode(share), encode(wrapping.Seal(nil, counter, fileKey, nil)))
+	wrapped := wrapping.Seal(nil, make([]byte, chacha20poly1305.NonceSize), fileKey, nil)
+	header := fmt.Appendf(nil, "age-encryption.org/v1\n-> X25519 %s\n%s\n%s---", encode(share), encode(wrapped), stanzas)
 	mac := hmac.New(sha256.New, derive(fileKey, nil, "header"))
-	mac.Write(out)
-	out = append(fmt.Appendf(out, " %s\n", encode(mac.Sum(nil))), nonce...)
+	mac.Write(header)
+	return fmt.Appendf(header, " %s\n", encode(mac.Sum(nil))), nil
+}
+
+// ageFile returns a header, followed by a text that is encrypted under its file key. No two texts may share a key and a nonce.
+func ageFile(header, fileKey, nonce, plain []byte) ([]byte, error) {
+	const block = 64 << 10
+	payload, err := chacha20poly1305.New(derive(fileKey, nonce, "payload"))
+	if err != nil {
+		return nil, err
+	}
+	counter := make([]byte, chacha20poly1305.NonceSize)
+	out := make([]byte, 0, len(plain)+len(plain)/1024+512)
+	out = append(append(out, header...), nonce...)
 	for i := uint64(0); ; i++ {
 		binary.BigEndian.PutUint64(counter[3:], i)
 		if len(plain) <= block {

@@ -51,6 +51,7 @@ type Cluster struct {
 	Recorders []*Recorder
 	Retiring  []*Recorder // no call of the Cluster's goes to these
 	keys      *keyring
+	revoked   config.Revoked
 	usual     atomic.Int64 // about how long an answer from one recorder has been taking, in ns
 }
 
@@ -63,6 +64,11 @@ type Recorder struct {
 	calls    chan struct{} // if not nil, it bounds the calls that ask has under way
 	forAgent bool
 	loopback bool // it is called at a loopback address
+
+	// These are for tunnels, which have connections of their own.
+	address  string
+	envelope Envelope
+	secure   *tls.Config
 }
 
 // agentCalls is how many calls an agent leaves unanswered by one recorder before it goes on without
@@ -118,6 +124,7 @@ func dialAs(cfg *config.Config, role config.Role, tlsConfig *tls.Config, from st
 			transport := connecthttp.NewTransport(addressed{caller, envelope}, "https://"+r.AddressFrom(from), Options()...)
 			recorder := &Recorder{Name: r.Name, RecorderClient: api.NewRecorderClient(connect.NewClient(transport))}
 			recorder.forAgent, recorder.loopback = role == config.RoleAgent, isLoopback(r.AddressFrom(from))
+			recorder.address, recorder.envelope, recorder.secure = r.AddressFrom(from), envelope, tlsConfig
 			if role == config.RoleAgent {
 				recorder.calls = make(chan struct{}, agentCalls)
 			}
@@ -130,7 +137,7 @@ func dialAs(cfg *config.Config, role config.Role, tlsConfig *tls.Config, from st
 		for _, r := range cluster.Recorders {
 			envelope.Members = append(envelope.Members, r.Name)
 		}
-		f.Clusters = append(f.Clusters, &Cluster{Name: cluster.Name, Recorders: dial(cluster.Name, cluster.Recorders), Retiring: dial(cluster.Name, cluster.Retiring), keys: keys})
+		f.Clusters = append(f.Clusters, &Cluster{Name: cluster.Name, Recorders: dial(cluster.Name, cluster.Recorders), Retiring: dial(cluster.Name, cluster.Retiring), keys: keys, revoked: cfg.Revoked})
 	}
 	return f, nil
 }

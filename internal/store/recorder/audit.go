@@ -51,13 +51,13 @@ type loggedPull struct {
 	err  error
 }
 
-// auditPull logs that a client is fetching chunks. One disk's word is enough, since a window must
+// auditRead logs that a client is reading data. One disk's word is enough, since a window must
 // be had while one copy survives; the peers copy the entry when they are back.
-func (r *recorder) auditPull(ctx context.Context, purpose string) error {
+func (r *recorder) auditRead(ctx context.Context, action audit.Action, purpose string) error {
 	if callerOf(ctx).Role != config.RoleClient {
 		return nil
 	}
-	deed := deedOf(ctx, audit.Pull, fmt.Sprintf("%.200s", cmp.Or(purpose, "no purpose was given")))
+	deed := deedOf(ctx, action, fmt.Sprintf("%.200s", cmp.Or(purpose, "no purpose was given")))
 	r.pulls.mu.Lock()
 	maps.DeleteFunc(r.pulls.logged, func(_ audit.Deed, p *loggedPull) bool { return time.Since(p.at) > audit.Again })
 	if r.pulls.logged[deed] == nil && !r.pulls.mayState(deed.Who, time.Now()) {

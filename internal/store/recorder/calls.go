@@ -13,6 +13,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/audit"
 	"reprise.dev/reprise/internal/store/board"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/disk"
@@ -68,7 +69,7 @@ func (r *recorder) Get(ctx context.Context, request *api.GetRequest) (*api.GetRe
 	if len(request.Id) != len(api.ID{}) {
 		return nil, errBadID
 	}
-	if err := r.auditPull(ctx, request.Purpose); err != nil {
+	if err := r.auditRead(ctx, audit.Pull, request.Purpose); err != nil {
 		return nil, unavailable(fmt.Errorf("the pull cannot be put in the audit log: %w", err))
 	}
 	current := r.current() // first, or an item could be repaired between the two
@@ -90,7 +91,7 @@ func (r *recorder) Get(ctx context.Context, request *api.GetRequest) (*api.GetRe
 }
 
 func (r *recorder) Fetch(ctx context.Context, request *api.FetchRequest) (*api.FetchResponse, error) {
-	if err := r.auditPull(ctx, request.Purpose); err != nil {
+	if err := r.auditRead(ctx, audit.Pull, request.Purpose); err != nil {
 		return nil, unavailable(fmt.Errorf("the pull cannot be put in the audit log: %w", err))
 	}
 	answer, size := new(api.FetchResponse), 0

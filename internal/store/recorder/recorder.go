@@ -90,6 +90,7 @@ type recorder struct {
 	pinCounts   map[string]pinCount // by client; under counting
 
 	pulls    pulls
+	tunnels  tunnels
 	caughtUp atomic.Int32 // with how many peers, since it started
 	noted    sync.Once    // the config's recorders, on the disk
 	repaired atomic.Int64
@@ -280,6 +281,8 @@ func (r *recorder) serve(ctx context.Context) error {
 	mux := http.NewServeMux()
 	codecs := connecthttp.WithCodecs(boundedProto{connectproto.NewBinaryCodec()}, boundedJSON{connectproto.NewJSONCodec()})
 	connecthttp.Mount(mux, calls, append(client.Options(), codecs)...)
+	mux.HandleFunc(client.OfferTunnelPath, r.offerTunnel)
+	mux.HandleFunc(client.OpenTunnelPath, r.openTunnel)
 
 	intake, refusals := newIntake(), connecthttp.NewErrorWriter()
 	var open sync.RWMutex

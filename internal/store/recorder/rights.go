@@ -42,8 +42,10 @@ func mayCall(role config.Role, path string) bool {
 		return role == config.RoleAgent || role == config.RoleRecorder
 	case api.RecorderGetProcedure, api.RecorderFetchProcedure, api.RecorderListProcedure, api.RecorderFeedProcedure, api.RecorderSealProcedure:
 		return role == config.RoleClient || role == config.RoleRecorder
-	case api.RecorderReportProcedure:
+	case api.RecorderReportProcedure, client.OfferTunnelPath:
 		return role == config.RoleAgent
+	case client.OpenTunnelPath:
+		return role == config.RoleClient
 	}
 	return role == config.RoleRecorder
 }

@@ -1,0 +1,48 @@
+package agent
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"reprise.dev/reprise/internal/host/cache"
+	"reprise.dev/reprise/internal/metrics"
+)
+
+// startCache writes the host's payload cache and serves its readers, until stop is called.
+func (a *agent) startCache(ctx context.Context) (stop func()) {
+	if a.cache == nil {
+		return func() {}
+	}
+	write := func(ctx context.Context) {
+		a.cache.Run(ctx, func(err error) { a.troubles.note("caching payloads", err) })
+	}
+	return together(ctx, write, a.cache.Serve)
+}
+
+// newCache returns nil if the cache is turned off, and in a simulation, which has no disk or tunnels for one.
+func (a *agent) newCache() *cache.Cache {
+	if a.Config.CacheSize == 0 || a.Config.Network != nil {
+		return nil
+	}
+	return cache.New(cache.Options{
+		Dir: filepath.Join(a.Dir, "cache"), Host: a.Host, Cluster: a.cluster, Scanner: a.Scanner,
+		Size: int64(a.Config.CacheSize), Reserve: int64(a.Config.SpoolSize), KeepFor: a.Config.KeepFor,
+		Now: func() int64 { return a.clock.Now() },
+	})
+}
+
+func (a *agent) cacheFigures(sheet *metrics.Sheet) {
+	counts, size, oldest := a.cache.Figures()
+	latest := a.sink.last()
+	sheet.Gauge("agent_cache_bytes", "What the payload cache holds.", float64(size))
+	sheet.Gauge("agent_cache_limit_bytes", "What it may hold.", float64(a.Config.CacheSize))
+	if oldest != 0 && latest != nil {
+		sheet.Gauge("agent_cache_reach_seconds", "How far back it reaches, apart from pins.", (time.Duration(latest.Time-oldest) * time.Microsecond).Seconds())
+	}
+	sheet.Counter("agent_cache_frames", "Runs of events that were cached.", counts.Frames)
+	sheet.Counter("agent_cache_written_bytes", "Their size.", counts.Bytes)
+	sheet.Counter("agent_cache_missed", "Runs that were not cached. Questions about them take longer.", counts.Missed)
+	sheet.Counter("agent_cache_damaged", "Cached frames that were missing or failed their check when read.", counts.Damaged)
+	sheet.Counter("agent_cache_searches", "Searches of the cache.", counts.Searches)
+}

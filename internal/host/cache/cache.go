@@ -1,0 +1,191 @@
+// Package cache is a host's payload cache: the frames of its processes' runs, encrypted, on its own disk.
+//
+// All of it can be done without. So nothing is synced, nothing waits for the disk, and whatever is missing or
+// fails its check is reported as not cached. The folder may be emptied at any time.
+package cache
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/store/client"
+)
+
+const (
+	// keyLife is how long one key encrypts frames. Whoever takes over a running agent can read that much of its past.
+	keyLife = 5 * time.Minute
+	// maxQueued bounds the frames that wait for the disk, in bytes. More are dropped.
+	maxQueued = 32 << 20
+)
+
+// Options describe a cache.
+type Options struct {
+	Dir     string
+	Host    string
+	Cluster *client.Cluster
+	Size    int64         // the most that it holds, in bytes
+	Reserve int64         // how much of the disk it leaves free, if the disk is four times as large
+	KeepFor time.Duration // the age at which a frame is deleted, unless it is pinned
+	Now     func() int64  // the fleet's time, or 0
+	// Scanner is the command line of a child process that runs cachescan.Serve.
+	Scanner []string
+}
+
+// A Cache may be used by any number of goroutines.
+type Cache struct {
+	Options
+	files *files
+	added chan struct{} // holds a value while the queue may not be empty
+	scans chan struct{} // holds a value for each search that is running
+
+	mu     sync.Mutex
+	cipher *client.FrameCipher
+	queue  []queued
+	queued int // bytes
+	counts Counts
+
+	writing sync.Mutex // held while the queue is being written
+}
+
+type queued struct {
+	entry
+	body []byte
+}
+
+// Counts are what a cache has done since it was opened.
+type Counts struct {
+	Frames, Bytes int64 // that were added
+	Missed        int64 // runs that have no frame, or whose frame never reached the disk
+	Damaged       int64 // frames that failed their check when read
+	Searches      int64
+}
+
+// New returns a cache. It touches the disk only in Run, and to serve readers.
+func New(o Options) *Cache {
+	const scansAtOnce = 2
+	return &Cache{Options: o, files: &files{dir: o.Dir, limit: o.Size, reserve: o.Reserve}, added: make(chan struct{}, 1), scans: make(chan struct{}, scansAtOnce)}
+}
+
+// Add implements collect.Cache.
+func (c *Cache) Add(frame *format.Frame, from, to int64) format.Hash {
+	q := queued{entry: entry{Process: frame.Process, First: frame.First, Last: frame.Last, From: from, To: to}}
+	if len(frame.Records) > 0 {
+		var err error
+		if q.body, err = c.encrypt(frame.Encode()); err != nil {
+			c.Miss(frame, from, to)
+			return format.Hash{}
+		}
+		q.Name, q.Size = client.NameOf(q.body), uint32(len(q.body))
+	}
+	if !c.enqueue(q) {
+		return format.Hash{}
+	}
+	return q.Name
+}
+
+// Miss implements collect.Cache.
+func (c *Cache) Miss(frame *format.Frame, from, to int64) {
+	c.enqueue(queued{entry: entry{Process: frame.Process, First: frame.First, Last: frame.Last, From: from, To: to, Missed: true}})
+}
+
+func (c *Cache) encrypt(plain []byte) (body []byte, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.cipher == nil {
+		cipher, err := c.Cluster.NewFrameCipher(c.Host)
+		if err != nil {
+			return nil, err
+		}
+		c.cipher = cipher
+		time.AfterFunc(keyLife, c.forgetKey)
+	}
+	return c.cipher.Encrypt(plain)
+}
+
+func (c *Cache) forgetKey() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cipher = nil
+}
+
+func (c *Cache) enqueue(q queued) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	size := entrySize + len(q.body)
+	fits := c.queued+size <= maxQueued
+	if !fits || q.Missed {
+		c.counts.Missed++
+	}
+	if !fits {
+		return false
+	}
+	c.queue = append(c.queue, q)
+	c.queued += size
+	if len(q.body) > 0 {
+		c.counts.Frames++
+		c.counts.Bytes += int64(size)
+	}
+	select {
+	case c.added <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+// Run writes what is added and deletes what is too old, until ctx ends. It tells report of each attempt's outcome.
+func (c *Cache) Run(ctx context.Context, report func(error)) {
+	const gather, tidyEvery = 100 * time.Millisecond, time.Minute // one write takes all of a flush
+	for ctx.Err() == nil {
+		select {
+		case <-c.added:
+			client.Sleep(ctx, gather)
+		case <-time.After(tidyEvery):
+		case <-ctx.Done():
+		}
+		report(c.write())
+	}
+}
+
+// write empties the queue.
+func (c *Cache) write() error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.mu.Lock()
+	batch, size := c.queue, c.queued
+	c.queue = nil
+	c.mu.Unlock()
+
+	err := c.files.makeRoom(int64(size), c.Now()-c.KeepFor.Microseconds())
+	if err == nil {
+		err = c.files.append(batch)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queued -= size
+	if err != nil {
+		c.counts.Missed += int64(len(batch))
+	}
+	return err
+}
+
+// read returns a frame as it is stored, or nil unless it matches its name.
+func (c *Cache) read(e *located) []byte {
+	body, err := c.files.read(e)
+	if err == nil && client.NameOf(body) == e.Name {
+		return body
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.counts.Damaged++
+	return nil
+}
+
+// Figures returns the counts, the cache's size, and the time of its oldest frame, or 0.
+func (c *Cache) Figures() (counts Counts, size, oldest int64) {
+	size, oldest = c.files.extent()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.counts, size, oldest
+}

@@ -1,0 +1,282 @@
+package cache
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/store/caches"
+)
+
+// The folder holds numbered pairs of files, which are appended to and then deleted whole.
+//
+//	N.frames   frames, end to end
+//	N.index    for each run, an entry in little-endian order, and its CRC-32
+//
+// Entries are of one size and each frame has its digest, so damage to either file costs only the runs that it touches.
+const (
+	framesSuffix = ".frames"
+	indexSuffix  = ".index"
+
+	// A new pair is begun once the last has this share of the limit, or this age.
+	pairsInLimit = 32
+	pairLife     = 10 * time.Minute
+)
+
+// An entry describes the frame of a run. It has no Name if the run exchanged no bytes, or was Missed.
+type entry struct {
+	Process     format.ProcessID
+	First, Last uint64
+	From, To    int64
+	Name        format.Hash
+	Offset      int64
+	Size        uint32
+	Missed      bool
+}
+
+var entrySize = binary.Size(entry{}) + crc32.Size
+
+// A located is an entry, and the number of its pair.
+type located struct {
+	entry
+	number uint64
+}
+
+// A pair is what is kept in memory of two files: enough to pass over them without reading the index.
+type pair struct {
+	number   uint64
+	size     int64
+	from, to int64
+	events   map[format.ProcessID]caches.Range
+	begun    time.Time // zero if an earlier agent began it
+}
+
+func newPair(number uint64) *pair {
+	return &pair{number: number, from: math.MaxInt64, events: map[format.ProcessID]caches.Range{}}
+}
+
+func (p *pair) note(e *entry) {
+	p.from, p.to = min(p.from, e.From), max(p.to, e.To)
+	r, known := p.events[e.Process]
+	if !known {
+		r.First = e.First
+	}
+	p.events[e.Process] = caches.Range{First: min(r.First, e.First), Last: max(r.Last, e.Last)}
+}
+
+// files is the folder. One goroutine at a time may call makeRoom and append.
+type files struct {
+	dir            string
+	limit, reserve int64
+	loaded         bool
+	next           uint64 // the next pair's number
+
+	mu    sync.Mutex // never held during I/O
+	pairs []*pair    // oldest first
+}
+
+func (f *files) path(number uint64, suffix string) string {
+	return filepath.Join(f.dir, fmt.Sprintf("%012d%s", number, suffix))
+}
+
+// load finds what earlier agents left.
+func (f *files) load() error {
+	listed, err := os.ReadDir(f.dir)
+	if err != nil {
+		return err
+	}
+	var pairs []*pair
+	for _, file := range listed {
+		var number uint64
+		info, err := file.Info()
+		if _, notOurs := fmt.Sscanf(file.Name(), "%d.", &number); err != nil || notOurs != nil {
+			continue
+		}
+		if len(pairs) == 0 || pairs[len(pairs)-1].number != number {
+			pairs = append(pairs, newPair(number))
+		}
+		p := pairs[len(pairs)-1]
+		p.size += info.Size()
+		if strings.HasSuffix(file.Name(), indexSuffix) {
+			f.readIndex(number, p.note)
+		}
+		f.next = max(f.next, number+1)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.pairs, f.loaded = pairs, true
+	return nil
+}
+
+// readIndex visits the sound entries of a pair.
+func (f *files) readIndex(number uint64, visit func(*entry)) {
+	index, _ := os.ReadFile(f.path(number, indexSuffix)) // what cannot be read is not cached
+	for ; len(index) >= entrySize; index = index[entrySize:] {
+		var e entry
+		size, _ := binary.Decode(index, binary.LittleEndian, &e) // there are enough bytes
+		if crc32.ChecksumIEEE(index[:size]) == binary.LittleEndian.Uint32(index[size:]) {
+			visit(&e)
+		}
+	}
+}
+
+// makeRoom deletes the pairs that ended before a time, and as many more as some new bytes need.
+func (f *files) makeRoom(needed, expired int64) error {
+	if err := os.MkdirAll(f.dir, 0o700); err != nil {
+		return err
+	}
+	if !f.loaded {
+		if err := f.load(); err != nil {
+			return err
+		}
+	}
+	var disk unix.Statfs_t
+	if err := unix.Statfs(f.dir, &disk); err != nil {
+		return err
+	}
+	size, _ := f.extent()
+	spare := int64(disk.Bavail)*disk.Bsize - min(f.reserve, int64(disk.Blocks)*disk.Bsize/4)
+	allowed := min(f.limit, size+spare) - needed
+	var errs []error
+	for _, p := range f.evict(allowed, expired) {
+		for _, suffix := range []string{framesSuffix, indexSuffix} {
+			if err := os.Remove(f.path(p.number, suffix)); !errors.Is(err, fs.ErrNotExist) {
+				errs = append(errs, err)
+			}
+		}
+	}
+	if allowed < 0 {
+		errs = append(errs, fmt.Errorf("%s has no room: its disk is nearly full, or cache_size is too small", f.dir))
+	}
+	return errors.Join(errs...)
+}
+
+// evict forgets the expired pairs, and then the oldest until the rest fit, and returns them.
+func (f *files) evict(allowed, expired int64) (evicted []*pair) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, p := range slices.Backward(f.pairs) {
+		if allowed -= p.size; allowed < 0 || p.to < expired {
+			evicted = append(evicted, p)
+		}
+	}
+	f.pairs = slices.DeleteFunc(f.pairs, func(p *pair) bool { return slices.Contains(evicted, p) })
+	return evicted
+}
+
+// latest returns the pair to append to.
+func (f *files) latest() *pair {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if n := len(f.pairs) - 1; n >= 0 && f.pairs[n].size < f.limit/pairsInLimit && time.Since(f.pairs[n].begun) < pairLife {
+		return f.pairs[n]
+	}
+	p := newPair(f.next)
+	p.begun = time.Now()
+	f.next++
+	f.pairs = append(f.pairs, p)
+	return p
+}
+
+// append opens the files afresh and goes by their sizes, in case they have been deleted or cut short.
+func (f *files) append(batch []queued) error {
+	if len(batch) == 0 {
+		return nil
+	}
+	p := f.latest()
+	var index []byte
+	err := appendTo(f.path(p.number, framesSuffix), 1, func(file *os.File, offset int64) error {
+		for _, q := range batch {
+			if _, err := file.WriteAt(q.body, offset); err != nil {
+				return err
+			}
+			q.Offset = offset
+			offset += int64(len(q.body))
+			index, _ = binary.Append(index, binary.LittleEndian, &q.entry) // it is of a fixed size
+			index = binary.LittleEndian.AppendUint32(index, crc32.ChecksumIEEE(index[len(index)-entrySize+crc32.Size:]))
+		}
+		return nil
+	})
+	err = cmp.Or(err, appendTo(f.path(p.number, indexSuffix), int64(entrySize), func(file *os.File, offset int64) error {
+		_, err := file.WriteAt(index, offset)
+		return err
+	}))
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, q := range batch {
+		p.note(&q.entry)
+		p.size += int64(entrySize + len(q.body))
+	}
+	return err
+}
+
+// appendTo calls write with a file, and the end of its last whole unit.
+func appendTo(path string, unit int64, write func(*os.File, int64) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	end, err := file.Seek(0, io.SeekEnd)
+	if err == nil {
+		err = write(file, end/unit*unit)
+	}
+	return errors.Join(err, file.Close())
+}
+
+// find returns the chosen entries of the chosen pairs, in the order that they were added.
+func (f *files) find(choosePair func(*pair) bool, choose func(*entry) bool) (found []located) {
+	var numbers []uint64
+	f.mu.Lock()
+	for _, p := range f.pairs {
+		if choosePair(p) {
+			numbers = append(numbers, p.number)
+		}
+	}
+	f.mu.Unlock()
+	for _, number := range numbers {
+		f.readIndex(number, func(e *entry) {
+			if choose(e) {
+				found = append(found, located{*e, number})
+			}
+		})
+	}
+	return found
+}
+
+func (f *files) read(e *located) ([]byte, error) {
+	file, err := os.Open(f.path(e.number, framesSuffix))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	body := make([]byte, min(e.Size, maxQueued))
+	_, err = file.ReadAt(body, e.Offset)
+	return body, err
+}
+
+// extent returns the size of all the files, and the time of the oldest frame, or 0.
+func (f *files) extent() (size, oldest int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, p := range f.pairs {
+		size += p.size
+		if p.to != 0 && (oldest == 0 || p.from < oldest) {
+			oldest = p.from
+		}
+	}
+	return size, oldest
+}

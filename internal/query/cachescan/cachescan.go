@@ -1,0 +1,173 @@
+// Package cachescan is the child process in which an agent searches its payload cache.
+package cachescan
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/store/caches"
+	"reprise.dev/reprise/internal/store/client"
+)
+
+const (
+	// maxWorkers bounds the frames that are in plain at once, and so the scan's memory.
+	maxWorkers = 4
+	// maxHits bounds those that are reported of one run. One is enough to have its segment replayed.
+	maxHits = 64
+)
+
+// Yield has the kernel run this process only on cores that are otherwise idle, and kill it first if memory runs out.
+func Yield() error {
+	if err := os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0); err != nil {
+		return err
+	}
+	// A thread that begins meanwhile may inherit the old policy.
+	for done, changed := map[string]bool{}, true; changed; {
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			return err
+		}
+		changed = false
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name()) // the kernel names them
+			if err := unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0); err != nil && !errors.Is(err, unix.ESRCH) {
+				return fmt.Errorf("lowering the scan's priority: %w", err)
+			}
+			changed = changed || !done[thread.Name()]
+			done[thread.Name()] = true
+		}
+	}
+	return nil
+}
+
+// Serve reads a caches.Request and then Pieces, and writes Replies until it has scanned them all.
+func Serve(from io.Reader, to io.Writer) error {
+	in, out := gob.NewDecoder(from), gob.NewEncoder(to)
+	var request caches.Request
+	if err := in.Decode(&request); err != nil {
+		return err
+	}
+	var working sync.WaitGroup
+	defer working.Wait()
+	queues := make([]chan *caches.Piece, min(maxWorkers, runtime.GOMAXPROCS(0)))
+	for i := range queues {
+		queues[i] = make(chan *caches.Piece, 4)
+		defer close(queues[i])
+		working.Go(func() { work(request.Text, queues[i], out) })
+	}
+	assigned := map[format.ProcessID]chan *caches.Piece{}
+	for {
+		piece := new(caches.Piece)
+		if err := in.Decode(piece); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if assigned[piece.Process] == nil {
+			assigned[piece.Process] = queues[len(assigned)%len(queues)]
+		}
+		assigned[piece.Process] <- piece
+	}
+}
+
+// work scans all the frames of some processes. If a reply cannot be written the agent has gone, and the pieces end too.
+func work(text string, pieces <-chan *caches.Piece, out *gob.Encoder) {
+	scans := map[format.ProcessID]*scan{}
+	for piece := range pieces {
+		if scans[piece.Process] == nil {
+			scans[piece.Process] = &scan{text: text, process: piece.Process}
+		}
+		reply := caches.Reply{Work: len(piece.Body)}
+		scans[piece.Process].add(piece, &reply)
+		_ = out.Encode(&reply)
+	}
+	var reply caches.Reply
+	for _, s := range scans {
+		s.finish(&reply)
+	}
+	_ = out.Encode(&reply)
+}
+
+// A scan searches one process. It starts afresh wherever its frames are not consecutive.
+type scan struct {
+	text    string
+	process format.ProcessID
+
+	search *inspect.CachedSearch // nil between stretches
+	firsts []uint64              // the first event of each frame in the stretch
+	hits   []int                 // and how many hits it has had
+	next   uint64
+}
+
+func (s *scan) add(piece *caches.Piece, reply *caches.Reply) {
+	frame, err := open(piece)
+	if err != nil && piece.First == s.next {
+		s.next-- // the lost frame may have begun with parts that belong to the event before it
+	}
+	if piece.First != s.next {
+		s.finish(reply)
+	}
+	if err != nil {
+		return
+	}
+	if s.search == nil {
+		s.search = inspect.NewCachedSearch(s.text, s.process, frame.First)
+		s.firsts, s.hits = nil, nil
+	}
+	s.firsts, s.hits = append(s.firsts, frame.First), append(s.hits, 0)
+	s.next = frame.Last + 1
+	hits, err := s.search.Add(frame)
+	s.report(hits, reply)
+	if err != nil {
+		s.search = nil // none of the stretch counts as scanned
+	}
+}
+
+func (s *scan) finish(reply *caches.Reply) {
+	if s.search == nil {
+		return
+	}
+	hits, opaque, err := s.search.Finish()
+	s.report(hits, reply)
+	if err == nil && s.next > s.firsts[0] {
+		reply.Scanned = append(reply.Scanned, caches.Scanned{Process: s.process, Range: caches.Range{First: s.firsts[0], Last: s.next - 1}})
+		reply.Opaque = append(reply.Opaque, opaque...)
+	}
+	s.search = nil
+}
+
+func (s *scan) report(hits []caches.Hit, reply *caches.Reply) {
+	for _, hit := range hits {
+		after, _ := slices.BinarySearch(s.firsts, hit.Seq+1)
+		count := &s.hits[max(0, after-1)]
+		if *count++; *count <= maxHits {
+			reply.Hits = append(reply.Hits, hit)
+		}
+	}
+}
+
+// open returns a piece's frame in plain.
+func open(piece *caches.Piece) (*format.Frame, error) {
+	if piece.Lost {
+		return nil, caches.ErrNotCached
+	}
+	if len(piece.Body) == 0 {
+		return &format.Frame{Process: piece.Process, First: piece.First, Last: piece.Last}, nil
+	}
+	chunk, err := client.DecryptFrame(piece.Key, piece.Body)
+	if err != nil {
+		return nil, err
+	}
+	return format.ParseFrameOf(chunk, piece.Process, piece.First, piece.Last)
+}

@@ -1,0 +1,54 @@
+package caches
+
+import "reprise.dev/reprise/internal/format"
+
+// A tunnel carries one Request, as gob, and then Replies until one is Done. The reader answers each
+// Reply that has a Header with a Key.
+
+// A Request asks a host for frames, or for a search.
+type Request struct {
+	Process format.ProcessID
+	Frames  []Wanted
+
+	Text     string
+	From, To int64
+}
+
+// Wanted names the frame of the run that begins at an event.
+type Wanted struct {
+	First uint64
+	Name  format.Hash
+}
+
+// A Reply is the next part of a host's answer.
+type Reply struct {
+	Frame  []byte // the next that was asked for, as it is stored
+	Header []byte // of frames whose key the search needs
+
+	Hits    []Hit
+	Scanned []Scanned // each follows all of its hits
+	Opaque  []Opaque
+	Work    int // how many bytes of frames have been scanned since the last reply
+
+	Done  bool
+	Error string
+}
+
+// A Key answers a Header.
+type Key struct{ Bytes []byte }
+
+// Scanned is some events that a search has covered.
+type Scanned struct {
+	Process format.ProcessID
+	Range
+}
+
+// An agent scans in a child process. It sends that the Request and then Pieces, and passes on its Replies.
+
+// A Piece is the next frame of a process. One with no Body is of events that exchanged no bytes.
+type Piece struct {
+	Process format.ProcessID
+	Range
+	Body, Key []byte
+	Lost      bool // the frame is missing or damaged
+}

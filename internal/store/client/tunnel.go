@@ -1,0 +1,144 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"reprise.dev/reprise/internal/config"
+)
+
+// A reader reaches a host through a tunnel, so that no host needs an open port. The agent keeps an idle connection to
+// each of its recorders, a reader asks one of them for the host, and that joins the two. The reader and the
+// agent then speak TLS of their own, so the recorder sees neither keys nor the text of a search.
+const (
+	OfferTunnelPath = "/tunnel/offer"
+	OpenTunnelPath  = "/tunnel/open" // its query has the host and the purpose
+	TunnelProtocol  = "reprise-tunnel"
+)
+
+// A tunnel is a connection that has left HTTP. Its reader may hold bytes that came with the response.
+type tunnel struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+func (t *tunnel) Read(b []byte) (int, error) { return t.reader.Read(b) }
+
+// upgrade makes a call that turns its connection into a tunnel. The context bounds only the call.
+func (r *Recorder) upgrade(ctx context.Context, path string) (*tunnel, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+r.address+path, http.NoBody)
+	if err != nil {
+		return nil, err
+	}
+	r.envelope.address(request.Header)
+	request.Header.Set("Connection", "Upgrade")
+	request.Header.Set("Upgrade", TunnelProtocol)
+	conn, err := (&tls.Dialer{Config: r.secure}).DialContext(ctx, "tcp", r.address)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	t := &tunnel{conn, bufio.NewReader(conn)}
+	if err := t.call(request); err != nil {
+		_ = conn.Close() // the call's error says more
+		return nil, err
+	}
+	return t, nil
+}
+
+func (t *tunnel) call(request *http.Request) error {
+	if err := request.Write(t); err != nil {
+		return err
+	}
+	response, err := http.ReadResponse(t.reader, request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusSwitchingProtocols {
+		return nil
+	}
+	why, _ := io.ReadAll(io.LimitReader(response.Body, 500)) // whatever came is shown
+	return errors.New(strings.TrimSpace(string(why)))
+}
+
+// AwaitReader offers a recorder a tunnel, and returns it once a reader has begun to speak. The handshake
+// fails unless that one has a client's certificate.
+func (c *Cluster) AwaitReader(ctx context.Context, r *Recorder) (*tls.Conn, error) {
+	calling, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	t, err := r.upgrade(calling, OfferTunnelPath)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = t.Close() })()
+	if _, err := t.reader.Peek(1); err != nil {
+		return nil, errors.Join(err, t.Close())
+	}
+	return tls.Server(t, config.ServingReaders(r.secure, c.revoked)), nil
+}
+
+// DialHost opens a tunnel to a host's agent, through whichever recorder is the first to make one. The recorder
+// logs that, with the context's purpose. The context bounds only the dialling.
+func (c *Cluster) DialHost(ctx context.Context, host string) (net.Conn, error) {
+	const hedgeAfter = 700 * time.Millisecond
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies := make(chan reply[net.Conn])
+	try := func(r *Recorder) {
+		conn, err := c.dialHostVia(ctx, r, host)
+		select {
+		case replies <- reply[net.Conn]{r, conn, err}:
+		case <-ctx.Done():
+			if err == nil {
+				_ = conn.Close() // nothing was said on it
+			}
+		}
+	}
+	var last error
+	n := len(c.Recorders)
+	for start, tried, failed := rand.IntN(n), 0, 0; failed < n; {
+		var hedge <-chan time.Time
+		if tried < n {
+			go try(c.Recorders[(start+tried)%n])
+			tried++
+			hedge = time.After(hedgeAfter)
+		}
+		select {
+		case reply := <-replies:
+			if reply.err == nil {
+				return reply.value, nil
+			}
+			last = fmt.Errorf("recorder %s: %w", reply.from.Name, reply.err)
+			failed++
+		case <-hedge:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	return nil, last
+}
+
+func (c *Cluster) dialHostVia(ctx context.Context, r *Recorder, host string) (net.Conn, error) {
+	purpose, _ := ctx.Value(purposeKey{}).(string)
+	t, err := r.upgrade(ctx, OpenTunnelPath+"?"+url.Values{"host": {host}, "purpose": {purpose}}.Encode())
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(t, config.CallingHost(r.secure, c.revoked, host))
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = t.Close() // the handshake's error says more
+		return nil, err
+	}
+	return conn, nil
+}

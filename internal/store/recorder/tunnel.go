@@ -1,0 +1,156 @@
+package recorder
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"reprise.dev/reprise/internal/store/audit"
+	"reprise.dev/reprise/internal/store/client"
+)
+
+const (
+	// offerWait is how long a reader waits for an agent to replace the tunnel that another reader took.
+	offerWait = 10 * time.Second
+	// tunnelLife bounds a tunnel that is in use.
+	tunnelLife = time.Hour
+)
+
+// tunnels joins readers to the agents that have offered a connection. See client.OfferTunnelPath.
+type tunnels struct {
+	mu    sync.Mutex
+	hosts map[string]*hostTunnels
+}
+
+type hostTunnels struct {
+	offers chan *offer // unbuffered, so an offer is taken only while its agent is connected
+	idle   int         // how many offers are waiting; under tunnels.mu, like taken
+	taken  time.Time   // when a reader last took one
+}
+
+// An offer is an agent's idle connection.
+type offer struct {
+	conn   net.Conn
+	reader *bufio.Reader
+	spoke  chan struct{} // closed once the agent has sent a byte, or has gone; nobody else may use reader until then
+}
+
+// waiting counts an offer of a host's, until done is called.
+func (t *tunnels) waiting(host string) (offers chan<- *offer, done func(taken bool)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.hosts == nil {
+		t.hosts = map[string]*hostTunnels{}
+	}
+	h := t.hosts[host]
+	if h == nil {
+		h = &hostTunnels{offers: make(chan *offer)}
+		t.hosts[host] = h
+	}
+	h.idle++
+	return h.offers, func(taken bool) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		h.idle--
+		if taken {
+			h.taken = time.Now()
+		}
+	}
+}
+
+// of returns a host's offers, or nil if none is to be expected.
+func (t *tunnels) of(host string) <-chan *offer {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if h := t.hosts[host]; h != nil && (h.idle > 0 || time.Since(h.taken) < offerWait) {
+		return h.offers
+	}
+	return nil
+}
+
+// offerTunnel holds an agent's connection until a reader takes it.
+func (r *recorder) offerTunnel(w http.ResponseWriter, request *http.Request) {
+	ctx, taken := request.Context(), false
+	offers, done := r.tunnels.waiting(callerOf(ctx).Host)
+	defer func() { done(taken) }()
+	conn, reader, err := leaveHTTP(w)
+	if err != nil {
+		return
+	}
+	o := &offer{conn, reader, make(chan struct{})}
+	go func() {
+		_, _ = reader.Peek(1) // an error comes again with the next read
+		close(o.spoke)
+	}()
+	select {
+	case offers <- o:
+		taken = true
+		return
+	case <-o.spoke:
+	case <-ctx.Done():
+	}
+	_ = conn.Close() // nothing was said on it
+}
+
+// openTunnel joins a reader to a host, once that is in the audit log.
+func (r *recorder) openTunnel(w http.ResponseWriter, request *http.Request) {
+	const absent = "the host's agent is not connected, or keeps no cache"
+	ctx, query := request.Context(), request.URL.Query()
+	offers := r.tunnels.of(query.Get("host"))
+	if offers == nil {
+		http.Error(w, absent, http.StatusNotFound)
+		return
+	}
+	if err := r.auditRead(ctx, audit.Cache, query.Get("purpose")); err != nil {
+		http.Error(w, "the audit log cannot be written: "+err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	select {
+	case o := <-offers:
+		o.join(ctx, w)
+	case <-time.After(offerWait):
+		http.Error(w, absent, http.StatusNotFound)
+	case <-ctx.Done():
+	}
+}
+
+// join copies bytes both ways until either end closes.
+func (o *offer) join(ctx context.Context, w http.ResponseWriter) {
+	defer o.conn.Close()
+	conn, reader, err := leaveHTTP(w)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	ctx, end := context.WithTimeout(ctx, tunnelLife)
+	defer end()
+	// The two ends see any failure for themselves.
+	go func() {
+		_, _ = io.Copy(o.conn, reader)
+		end()
+	}()
+	go func() {
+		<-o.spoke
+		_, _ = io.Copy(conn, o.reader)
+		end()
+	}()
+	<-ctx.Done()
+}
+
+// leaveHTTP accepts a request to upgrade, and takes over its connection.
+func leaveHTTP(w http.ResponseWriter) (net.Conn, *bufio.Reader, error) {
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return nil, nil, err
+	}
+	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+client.TunnelProtocol+"\r\n\r\n")
+	if err = errors.Join(err, conn.SetDeadline(time.Time{})); err != nil {
+		return nil, nil, errors.Join(err, conn.Close())
+	}
+	return conn, buffered.Reader, nil
+}
