@@ -50,6 +50,7 @@ Each bug has a page too, in [bugs/](bugs/).
 - [replay.md](replay.md): the sandbox, the schedule, and parts.
 - [replay-speed.md](replay-speed.md): turns, cold caches, and why a quarter of the live CPU is out of reach.
 - [window-layout.md](window-layout.md): a window that opens at once, comes in parts, and survives a broken pull.
+- [lazy-windows.md](lazy-windows.md): fetching and replaying only the processes of one story.
 - [queries.md](queries.md): `check`, `why` and a cold history, on billions of events.
 - [stopping.md](stopping.md): reaching any event quickly, going back, and Delve.
 - [export.md](export.md): spans that claim no more than is known.

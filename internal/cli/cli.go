@@ -15,7 +15,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise.dev/reprise/internal/config"
-	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
@@ -58,10 +57,11 @@ func family(name, short, members string) *cobra.Command {
 
 // An app is what every command shares: the global flags and the two output streams.
 type app struct {
-	json   bool
-	config string
-	stdout io.Writer // answers
-	stderr io.Writer // progress and errors
+	json    bool
+	config  string
+	offline bool
+	stdout  io.Writer // answers
+	stderr  io.Writer // progress and errors
 }
 
 // An exit is an error that chooses the exit code. Under --json its report is the answer.
@@ -95,7 +95,7 @@ func Main(args []string, stdout, stderr io.Writer) int {
 		began = err == nil
 		return err
 	}
-	cmd, err := root.ExecuteContextC(ctx)
+	cmd, err := root.ExecuteContextC(context.WithValue(ctx, appKey{}, a))
 	if err == nil {
 		return exitDone
 	}
@@ -161,6 +161,9 @@ func (a *app) root() *cobra.Command {
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "answer in JSON: one object, or one a line for lists")
 	root.PersistentFlags().StringVar(&a.config, "config", os.Getenv("REPRISE_CONFIG"),
 		"`file` with the recorders' addresses and the keys (default $REPRISE_CONFIG)")
+	// This lets a lazy window be read with no fleet. It is off because answers then leave out the processes that
+	// were not fetched. Use it once the recorders no longer have that time. See journal/lazy-windows.md.
+	root.PersistentFlags().BoolVar(&a.offline, "offline", false, "use only what a window from \"reprise history\" holds, and fetch no more")
 	for _, g := range groups {
 		root.AddGroup(&cobra.Group{ID: g.title, Title: g.title + ":"})
 		for _, build := range g.commands {
@@ -171,17 +174,6 @@ func (a *app) root() *cobra.Command {
 	}
 	readAsTyped(root)
 	return root
-}
-
-// withInspector runs a command on the window that is its first argument, and passes on the rest.
-func withInspector(run func(*cobra.Command, *inspect.Inspector, []string) error) func(*cobra.Command, []string) error {
-	return func(cmd *cobra.Command, args []string) error {
-		w, err := window.Open(args[0])
-		if err != nil {
-			return err
-		}
-		return run(cmd, inspect.New(w), args[1:])
-	}
 }
 
 // withCatalog runs a command against the fleet that the config describes.

@@ -9,7 +9,6 @@ import (
 
 	"reprise.dev/reprise/internal/query/diff"
 	"reprise.dev/reprise/internal/query/inspect"
-	"reprise.dev/reprise/internal/window"
 )
 
 func diffCommand(a *app) *cobra.Command {
@@ -26,7 +25,7 @@ If the rerun had to guess, the first line says from where it cannot be trusted, 
 and replies are compared only up to there.`,
 		Args: cobra.ExactArgs(2),
 		RunE: withInspector(func(cmd *cobra.Command, first *inspect.Inspector, args []string) error {
-			second, err := window.Open(args[0])
+			second, err := a.openWhole(cmd.Context(), args[0])
 			if err != nil {
 				return err
 			}

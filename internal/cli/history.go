@@ -28,8 +28,10 @@ func historyCommand(a *app) *cobra.Command {
 		Long: `History lists the messages and outputs that hold TEXT, with the other ends of those messages and
 their requests and replies, in the order of "reprise events". It comes from a verified replay.
 
-With -o it begins with no window. It pulls the epoch nearest to T, and searches that. If TEXT is not
-there, or is close to one end, it pulls and searches another epoch, and so on. W is left holding all that was searched, for "reprise why", "state" and "rerun".
+With -o it begins with no window. The hosts search their payload caches, outwards from T. Only the
+processes in which they find TEXT are fetched and replayed, with any that a host could not search.
+The search widens until TEXT has been absent for --gap at both ends. W is left as a lazy window: it
+holds those processes, and other commands fetch more into it when they need to.
 Given a window, it widens within that.
 
 Time that is not sealed as a whole is pulled as with "reprise pull --partial". The answer then lists
@@ -50,7 +52,11 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 				return misuse("give either a window, or --around and a folder to pull into with -o")
 			case cold:
 				return a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
-					hunt.Reach = widening(cmd.Context(), c, &catalog.Widening{Request: a.telling(r), Around: hunt.Around})
+					wider := &catalog.Widening{Request: a.telling(r), Around: hunt.Around, Within: hunt.Within, Gap: hunt.Gap}
+					if !q.Decoded { // hosts do not know the types of messages
+						wider.Text = q.Text
+					}
+					hunt.Reach = a.widening(cmd.Context(), c, wider)
 					h, err := inspect.Trace(cmd.Context(), q, hunt)
 					if err == nil && len(h.Events) == 0 && lacksOf(h).Partial() {
 						return notFoundInPart(h)
@@ -71,10 +77,6 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 	flags.Var((*instant)(&around), "around", "roughly when it happened")
 	flags.DurationVar(&hunt.Within, "within", 10*time.Minute, "how far from that to look, at most")
 	flags.DurationVar(&hunt.Gap, "gap", 5*time.Second, "how long TEXT must be absent, at each end, for the search to stop")
-	// On 2,400 processes this took 22 and 17 s against 45 and 42, for a third of the CPU. It is off because memory
-	// is then not compared, and the next question about state has nothing to start from. Use it when the history
-	// is all that is wanted. See journal/queries.md.
-	flags.BoolVar(&hunt.Quick, "quick", false, "stop then, and not at the epoch's end: its memory is not compared, and a first \"reprise state\" is slow")
 	decodedFlag(cmd, &q.Decoded)
 	flags.StringSlice("accept-absent", nil, "")
 	_ = flags.MarkDeprecated("accept-absent", "a history does without any host that is absent, and says so") // the flag exists
@@ -83,9 +85,9 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 }
 
 // widening is a Hunt's Reach into the recording.
-func widening(ctx context.Context, c *catalog.Catalog, wider *catalog.Widening) func(earlier, later int) (inspect.Stretch, error) {
+func (a *app) widening(ctx context.Context, c *catalog.Catalog, wider *catalog.Widening) func(earlier, later int) (inspect.Stretch, error) {
 	return func(earlier, later int) (inspect.Stretch, error) {
-		holds, err := c.Widen(ctx, wider, earlier, later)
+		scanned, err := c.Widen(ctx, wider, earlier, later)
 		if err != nil {
 			return inspect.Stretch{}, refused(err)
 		}
@@ -93,7 +95,11 @@ func widening(ctx context.Context, c *catalog.Catalog, wider *catalog.Widening) 
 		if err != nil {
 			return inspect.Stretch{}, err
 		}
-		return inspect.Stretch{In: inspect.New(w), Holds: holds}, nil
+		hosts := &inspect.HostSearch{From: scanned.From, To: scanned.To, Unscanned: scanned.Unscanned, Unverified: scanned.Unverified}
+		for _, o := range scanned.Opaque {
+			hosts.Opaque = append(hosts.Opaque, inspect.Opaque(o))
+		}
+		return inspect.Stretch{In: inspect.New(w), Holds: scanned.Suspects, Hosts: hosts}, a.rememberConfig(w)
 	}
 }
 
@@ -127,15 +133,15 @@ func (a *app) printHistory(h *inspect.History, err error) error {
 			holding++
 		}
 	}
-	searched := "All from %s to %s was replayed exactly, and searched.\n"
+	searched := "All from %s to %s was searched, and %s verified by replay.\n"
 	if !lacksOf(h).Complete() {
-		searched = "What the window has from %s to %s was verified, and searched. It is partial.\n"
+		searched = "What the window has from %s to %s was searched, and %s verified by replay. It is partial.\n"
 	}
 	fmt.Fprintf(out, "%d events hold %q, and %d more link them.\n", holding, h.Text, len(h.Events)-holding)
-	fmt.Fprintf(out, searched, showTime(h.From.UnixMicro()), showTime(h.To.UnixMicro()))
+	fmt.Fprintf(out, searched, showTime(h.From.UnixMicro()), showTime(h.To.UnixMicro()), showCount(h.Replayed, "process was", "processes were"))
 	printUnsearched(out, h.Unsearched)
-	if h.Stopped {
-		fmt.Fprintln(out, "The replay was stopped there, so the last epoch's writes were verified, and its memory was not.")
+	if len(h.Unscanned) > 0 {
+		fmt.Fprintln(out, "These hosts were searched by replay, which is slower:", printable(showSome(h.Unscanned)))
 	}
 	for _, why := range h.Unfinished {
 		fmt.Fprintln(out, "There may be more", why)

@@ -17,7 +17,7 @@ func printLacks(out io.Writer, m *window.Manifest) {
 	if m.Complete() {
 		return
 	}
-	var lines, unchosen []string
+	var lines, unchosen, unfetched []string
 	if len(m.Missing) == 0 { // as in a window of 0.5
 		lines = append(lines, "whatever ran on "+strings.Join(m.Absent, ", "))
 	}
@@ -25,9 +25,12 @@ func printLacks(out io.Writer, m *window.Manifest) {
 	gaps := slices.Clone(m.Missing)
 	slices.SortStableFunc(gaps, func(a, b window.Gap) int { return min(len(a.Process), 1) - min(len(b.Process), 1) })
 	for _, g := range gaps {
-		if g.Cause == window.NotChosen {
+		switch g.Cause {
+		case window.NotChosen:
 			unchosen = append(unchosen, g.Process)
-		} else {
+		case window.NotFetched:
+			unfetched = append(unfetched, g.Process)
+		default:
 			lines = append(lines, g.String())
 		}
 	}
@@ -37,6 +40,10 @@ func printLacks(out io.Writer, m *window.Manifest) {
 	if len(unchosen) > 0 {
 		slices.Sort(unchosen)
 		lines = append(lines, "some or all of the processes that were not asked for: "+showSome(slices.Compact(unchosen)))
+	}
+	if len(unfetched) > 0 {
+		slices.Sort(unfetched)
+		lines = append(lines, "some or all of the processes that have not been fetched: "+showSome(slices.Compact(unfetched)))
 	}
 	fmt.Fprintln(out, "This window is partial. It lacks", printableLines(strings.Join(lines, "\n  ")))
 }

@@ -20,10 +20,11 @@ func stateCommand(a *app) *cobra.Command {
 		Use:   "state WINDOW EVENT",
 		Short: "Show a process as it was at an event",
 		Long: `State replays a process, and stops it as it reaches an event: all that came before has happened,
-and the event itself has not. The first look at an epoch replays all of it; later ones need only the
-one process, whose inputs are then in the window's cache folder. It shows the digest of the process's
-memory, and its goroutines with their stacks. A binary stripped by -ldflags=-s or -w
-has only the digest.
+and the event itself has not. It shows the digest of the process's memory, and its goroutines with
+their stacks. A binary stripped by -ldflags=-s or -w has only the digest.
+
+With cached reads, as after "reprise history" or "reprise pull --reads", only that process is replayed.
+Otherwise the first look at an epoch replays all of it, and later ones need only the one process.
 
 --print takes a Go expression, as Delve does: main.orders["a"].Total, or len(s.queue). Local variables
 are taken from the innermost frame that has them, in the running goroutine if possible.`,
@@ -73,11 +74,16 @@ are taken from the innermost frame that has them, in the running goroutine if po
 
 // atEvent runs a command on a process that is stopped at the event that follows the window's name.
 func atEvent(run func(*cobra.Command, *inspect.Inspector, *inspect.Stepper, *inspect.State) error) func(*cobra.Command, []string) error {
-	return withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+	return withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
 		id, err := parseEventID(args[0])
 		if err != nil {
 			return err
 		}
+		w, err := appOf(cmd).holding(cmd.Context(), in.Window, id)
+		if err != nil {
+			return err
+		}
+		in = inspect.New(w)
 		stepper, err := in.NewStepper()
 		if err != nil {
 			return err

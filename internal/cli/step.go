@@ -14,6 +14,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/window"
 )
 
 const stepHelp = `  n, next [N]       go forward in this process       N, Next [N]   in any process
@@ -35,15 +36,15 @@ An event has the same state whichever way it is reached. With --json, each answe
 
 ` + stepHelp,
 		Args: cobra.RangeArgs(1, 2),
-		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) (err error) {
-			w := &walk{app: a, in: in, kinds: inspect.UsualKinds}
+		RunE: withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) (err error) {
+			w := &walk{app: a, given: in.Window, in: in, kinds: inspect.UsualKinds}
 			if all {
 				w.kinds = nil
 			}
 			if w.stepper, err = in.NewStepper(); err != nil {
 				return err
 			}
-			defer w.stepper.Close()
+			defer func() { w.stepper.Close() }()
 			a.label(in.Manifest)
 			if err := w.begin(cmd.Context(), args); err != nil {
 				return err
@@ -60,7 +61,8 @@ An event has the same state whichever way it is reached. With --json, each answe
 // A walk is one conversation with the step command.
 type walk struct {
 	*app
-	in      *inspect.Inspector
+	given   *window.Window
+	in      *inspect.Inspector // of that, or of its extension that holds the current event
 	stepper *inspect.Stepper
 	kinds   []inspect.Kind
 	at      inspect.Event
@@ -70,8 +72,12 @@ func (w *walk) begin(ctx context.Context, args []string) error {
 	if len(args) > 0 {
 		return w.do(ctx, "go", args[0])
 	}
-	scan := inspect.Scan{Window: w.in.Window, Processes: w.in.Processes}
-	for s, r := range scan.Records(w.in.From, w.in.To) {
+	logs, err := w.allLogs(ctx, w.given)
+	if err != nil {
+		return err
+	}
+	scan := inspect.Scan{Window: logs, Processes: logs.Processes}
+	for s, r := range scan.Records(logs.From, logs.To) {
 		return w.move(ctx, s.Process.Event(r.Seq))
 	}
 	return cmp.Or(scan.Err, errors.New("the window has no events"))
@@ -116,10 +122,8 @@ func (w *walk) do(ctx context.Context, command, argument string) error {
 	var to format.EventID
 	var err error
 	switch command {
-	case "n", "next", "N", "Next", "b", "back", "B", "Back":
-		to, err = w.step(command[0], argument)
-	case "f", "follow", "r", "reply":
-		to, err = w.link(command[0] == 'r')
+	case "n", "next", "N", "Next", "b", "back", "B", "Back", "f", "follow", "r", "reply":
+		to, err = w.destination(ctx, command[0], argument)
 	case "g", "go":
 		to, err = format.ParseEventID(argument)
 	case "p", "print", "s", "stacks":
@@ -133,7 +137,30 @@ func (w *walk) do(ctx context.Context, command, argument string) error {
 	return w.move(ctx, to)
 }
 
-func (w *walk) step(letter byte, argument string) (format.EventID, error) {
+// destination returns the event that a command leads to, by its first letter. In a lazy window, a step
+// across processes or out of the segment could pass over events, so it is taken in all the logs.
+func (w *walk) destination(ctx context.Context, letter byte, argument string) (format.EventID, error) {
+	to, err := w.step(w.in, w.at, letter, argument)
+	inSegment := err == nil && to.Life == w.at.ID.Life && w.at.Segment.Process.Segment(to.Seq) == w.at.Segment
+	if !w.given.IsLazy() || err == nil && letter == 'f' || inSegment && letter != 'N' && letter != 'B' {
+		return to, err
+	}
+	logs, err := w.allLogs(ctx, w.given)
+	if err != nil {
+		return to, err
+	}
+	in := inspect.New(logs)
+	at, err := in.Event(w.at.ID)
+	if err != nil {
+		return to, err
+	}
+	return w.step(in, at, letter, argument)
+}
+
+func (w *walk) step(in *inspect.Inspector, at inspect.Event, letter byte, argument string) (format.EventID, error) {
+	if letter == 'f' || letter == 'r' {
+		return follow(in, at, letter == 'r')
+	}
 	count, err := strconv.Atoi(cmp.Or(argument, "1"))
 	if err != nil || count < 1 {
 		return format.EventID{}, fmt.Errorf("%q is not a number of events", argument)
@@ -141,11 +168,11 @@ func (w *walk) step(letter byte, argument string) (format.EventID, error) {
 	if letter == 'b' || letter == 'B' {
 		count = -count
 	}
-	return w.in.Neighbour(w.at, inspect.Step{Count: count, Across: letter == 'N' || letter == 'B', Kinds: w.kinds})
+	return in.Neighbour(at, inspect.Step{Count: count, Across: letter == 'N' || letter == 'B', Kinds: w.kinds})
 }
 
-func (w *walk) link(reply bool) (format.EventID, error) {
-	links, err := w.in.Link([]inspect.Event{w.at})
+func follow(in *inspect.Inspector, at inspect.Event, reply bool) (format.EventID, error) {
+	links, err := in.Link([]inspect.Event{at})
 	if err != nil {
 		return format.EventID{}, err
 	}
@@ -156,13 +183,35 @@ func (w *walk) link(reply bool) (format.EventID, error) {
 	switch {
 	case to != nil:
 		return *to, nil
-	case w.at.Peer == "":
-		return format.EventID{}, fmt.Errorf("%v is not a message: its kind is %s", w.at.ID, w.at.Kind)
+	case at.Peer == "":
+		return format.EventID{}, fmt.Errorf("%v is not a message: its kind is %s", at.ID, at.Kind)
 	}
-	return format.EventID{}, fmt.Errorf("the window has no %s for this message, whose peer is %s", what, w.at.Peer)
+	return format.EventID{}, fmt.Errorf("the window has no %s for this message, whose peer is %s", what, at.Peer)
+}
+
+// enter changes to the window that holds an event.
+func (w *walk) enter(ctx context.Context, id format.EventID) error {
+	holder, err := w.holding(ctx, w.given, id)
+	if err != nil || holder.Hash == w.in.Hash {
+		return err
+	}
+	if _, err := holder.Locate(id); err != nil {
+		return err
+	}
+	in := inspect.New(holder)
+	stepper, err := in.NewStepper()
+	if err != nil {
+		return err
+	}
+	w.stepper.Close()
+	w.in, w.stepper = in, stepper
+	return nil
 }
 
 func (w *walk) move(ctx context.Context, to format.EventID) error {
+	if err := w.enter(ctx, to); err != nil {
+		return err
+	}
 	state, err := w.stepper.Go(ctx, to)
 	if err != nil {
 		return err

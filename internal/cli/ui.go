@@ -33,6 +33,13 @@ With a config, the page also shows the fleet's recording, and can pull windows f
 			} else if len(args) == 0 {
 				return misuse("name a window, or give --config to see a fleet's recording; `make demo` makes a window to try")
 			}
+			for i, dir := range args {
+				w, err := a.openWhole(cmd.Context(), dir)
+				if err != nil {
+					return err
+				}
+				o.Windows[i] = w.Dir()
+			}
 			server, err := web.Listen(o)
 			if err != nil {
 				return err

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -22,37 +24,59 @@ The answer is exact for causes that recorded messages carried. A cause can also 
 something that is not recorded, such as a database, a client or a file. The answer is concurrent only
 if the hosts' measured clocks prove that none did, and is otherwise unknown.`,
 		Args: cobra.ExactArgs(3),
-		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
-			var events [2]inspect.Event
+		RunE: withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) (err error) {
+			var ids [2]format.EventID
 			for i, arg := range args {
-				id, err := parseEventID(arg)
-				if err != nil {
-					return err
-				}
-				if events[i], err = in.Event(id); err != nil {
+				if ids[i], err = parseEventID(arg); err != nil {
 					return err
 				}
 			}
-			story := new(inspect.History)
-			if about != "" {
-				var err error
-				if story, err = in.History(cmd.Context(), inspect.Search{Text: about}); err != nil {
-					return err
+			x, err := relate(cmd.Context(), in, ids, about)
+			// A chain among a lazy window's own processes is proof. Any other answer needs every log.
+			if in.IsLazy() && (err != nil || x.Relation == causal.Unknown) {
+				extend := a.allLogs
+				if about != "" {
+					extend = a.whole
+				}
+				switch w, unfetched := extend(cmd.Context(), in.Window); {
+				case unfetched == nil:
+					in = inspect.New(w)
+					x, err = relate(cmd.Context(), in, ids, about)
+				case err == nil && cmd.Context().Err() == nil:
+					fmt.Fprintln(a.stderr, printableLines(unfetched.Error()))
+				default:
+					err = errors.Join(err, unfetched)
 				}
 			}
-			x, err := in.Why(events[0], events[1], story.Events...)
 			if err != nil {
 				return err
 			}
 			if a.label(in.Manifest); a.json {
 				return a.printJSON(x)
 			}
-			a.printWhy(events[0].ID, events[1].ID, x)
+			a.printWhy(ids[0], ids[1], x)
 			return nil
 		}),
 	}
 	cmd.Flags().StringVar(&about, "about", "", "prefer the messages that hold `TEXT`, and mark the others; this replays the window")
 	return cmd
+}
+
+// relate says how two events stand to each other, and prefers the messages that hold some text, if one is given.
+func relate(ctx context.Context, in *inspect.Inspector, ids [2]format.EventID, about string) (_ *inspect.Explanation, err error) {
+	var events [2]inspect.Event
+	for i, id := range ids {
+		if events[i], err = in.Event(id); err != nil {
+			return nil, err
+		}
+	}
+	story := new(inspect.History)
+	if about != "" {
+		if story, err = in.History(ctx, inspect.Search{Text: about}); err != nil {
+			return nil, err
+		}
+	}
+	return in.Why(events[0], events[1], story.Events...)
 }
 
 func (a *app) printWhy(first, second format.EventID, x *inspect.Explanation) {

@@ -24,7 +24,7 @@ type job struct {
 	end   func(*task) error
 }
 
-// An attempt is one attempt at a job: a task for each goal, and for each segment that those need.
+// An attempt is one attempt at a group of a job, with a task for each goal.
 type attempt struct {
 	*session
 	job
@@ -43,13 +43,8 @@ type attempt struct {
 	suspect []*window.Segment // those whose processes failed at an unknown event
 }
 
-// run does a job. If the replay leaves the recording, the error is the earliest *Divergence,
-// whatever the order in which the processes happened to run.
-func (s *session) run(ctx context.Context, j job) error {
-	goals, err := plan(ctx, s.window, j.goals)
-	if err != nil {
-		return err
-	}
+// runGroup is run for one group.
+func (s *session) runGroup(ctx context.Context, j job, goals []goal) error {
 	release, err := s.reserve(ctx, goals)
 	if err != nil {
 		return err
@@ -82,9 +77,10 @@ func (s *session) run(ctx context.Context, j job) error {
 func (s *session) newAttempt(j job, goals []goal, lockstep map[*window.Segment]bool, guessing bool) *attempt {
 	t := &attempt{session: s, job: j, bySegment: map[*window.Segment]*task{}, guessing: guessing, still: make(chan struct{}, 1)}
 	t.horizon.Store(math.MaxInt64)
-	for i, g := range goals {
-		l := &task{goal: g, outcome: &outcome{}, attempt: t, index: i, lockstep: lockstep[g.segment]}
-		if t.tasks, t.bySegment[g.segment] = append(t.tasks, l), l; i < len(j.goals) {
+	for _, g := range goals {
+		l := &task{goal: g, outcome: &outcome{}, attempt: t, lockstep: lockstep[g.segment]}
+		t.tasks, t.bySegment[g.segment] = append(t.tasks, l), l
+		if g.asked {
 			j.begin(l)
 		}
 		if len(lockstep) > 0 {
@@ -167,7 +163,9 @@ func (t *attempt) deal(tasks []*task) {
 	for i, l := range tasks {
 		w := workers[(first+i)%len(workers)]
 		w.Push(l)
-		w.Wake()
+		if !w.Wake() { // it may be busy with another group for a whole segment
+			w.Share()
+		}
 	}
 }
 
@@ -242,7 +240,7 @@ func (t *attempt) finish(l *task) {
 		t.examining <- struct{}{}
 		defer func() { <-t.examining }()
 		err := t.ctx.Err()
-		if err == nil && l.index < len(t.goals) {
+		if err == nil && l.asked {
 			err = t.end(l)
 		}
 		if l.close(); err == nil && l.successor != nil {

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -19,15 +20,22 @@ type goal struct {
 	// wanted holds, in order, the number of the write that each unkept read of it names. So a
 	// write's bytes are held for just as long as some reader has yet to take them.
 	wanted []uint64
+
+	receipts []receipt // those of its writes, in order
+
+	asked bool // it is one of a job's goals, and not only needed by them
+	index int  // its place among those
 }
 
 // plan adds to the goals that are asked for the past that they depend on: whatever must run to
 // regenerate the bytes that they read, and so on. The segments of an epoch need only each other, so
 // it usually adds nothing; but a segment that runs on past a lost image may belong to two epochs.
-func plan(ctx context.Context, w *window.Window, asked []goal) ([]goal, error) {
+// It returns the goals in groups.
+func plan(ctx context.Context, w *window.Window, asked []goal) ([][]goal, error) {
 	scans := map[*window.Segment]*scan{}
 	var all []*scan
-	for _, g := range asked {
+	for i, g := range asked {
+		g.asked, g.index = true, i
 		scans[g.segment] = &scan{goal: g, next: g.segment.First}
 		all = append(all, scans[g.segment])
 	}
@@ -45,6 +53,7 @@ func plan(ctx context.Context, w *window.Window, asked []goal) ([]goal, error) {
 					sender = &scan{goal: goal{segment: n.from}, next: n.from.First}
 					scans[n.from], all = sender, append(all, sender)
 				}
+				s.join(sender)
 				sender.wanted = append(sender.wanted, n.writes...)
 				if sender.through = max(sender.through, slices.Max(n.writes)); !sender.queued && sender.next <= sender.through {
 					sender.queued, behind = true, append(behind, sender)
@@ -54,11 +63,22 @@ func plan(ctx context.Context, w *window.Window, asked []goal) ([]goal, error) {
 		}
 		round = behind
 	}
-	var goals []goal
 	for _, s := range all {
-		goals = append(goals, s.goal)
+		for from, receipts := range s.issued {
+			if sender := scans[from]; sender != nil {
+				sender.receipts = append(sender.receipts, receipts...)
+			}
+		}
+		s.issued = nil
+		if next := scans[s.segment.Next]; next != nil { // one process runs both
+			s.join(next)
+		}
 	}
-	return goals, parallel.Each(ctx, goals, func(g goal) error { slices.Sort(g.wanted); return nil })
+	parallel.For(len(all), func(i int) {
+		slices.Sort(all[i].wanted)
+		slices.SortFunc(all[i].receipts, func(a, b receipt) int { return cmp.Compare(a.write, b.write) })
+	})
+	return groupsOf(all), ctx.Err()
 }
 
 // A scan goes through a goal's log for the reads that need another's writes.
@@ -68,6 +88,9 @@ type scan struct {
 	next    uint64 // the first event not yet scanned
 	queued  bool
 	needs   []*need // found in this round
+	joined  *scan   // another of its group, or nil if it is the leader
+
+	issued map[*window.Segment][]receipt // for its cached reads, by sender
 }
 
 // A need is writes of one segment, once for each read.
@@ -78,7 +101,7 @@ type need struct {
 
 func (s *scan) read(w *window.Window) error {
 	if s.queued = false; s.records == nil {
-		s.records = w.Records(s.segment)
+		s.records, s.issued = w.Records(s.segment), map[*window.Segment][]receipt{}
 	}
 	needs := map[*window.Segment]*need{}
 	for s.next <= s.through && s.records.Next() {
@@ -87,6 +110,12 @@ func (s *scan) read(w *window.Window) error {
 			continue
 		}
 		from := writer(w, r)
+		if payload, cached := s.records.CachedPayload(); cached {
+			if from != nil {
+				s.issued[from] = append(s.issued[from], receiptOf(s.segment.Process, r, payload))
+			}
+			continue
+		}
 		if from == nil {
 			return missingSend(s.segment, r, "which is not in the window")
 		} else if !from.IsExact() {
@@ -106,7 +135,7 @@ func (s *scan) read(w *window.Window) error {
 	return err
 }
 
-// needsWrite reports whether an event's payload must come from the replay of its sender.
+// needsWrite reports whether an event's payload is not in its log. It comes from a frame, or else from the replay of its sender.
 func needsWrite(r *abi.Record) bool {
 	return r.Kind == abi.Read && r.Flags&abi.Kept == 0 && r.Result > 0
 }

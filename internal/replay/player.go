@@ -14,8 +14,8 @@ import (
 
 // A Player takes processes to any of their events, in any order.
 //
-// The first visit to an epoch replays all of it, and remembers every process's inputs. From then
-// on each process replays alone, for this Player or any later one.
+// The first visit to a segment verifies it to its end, and remembers its inputs, for this Player or any later one.
+// In a window with no cached reads that would run most of its epoch, so all of the epoch is verified and remembered.
 type Player struct {
 	session *session
 	seekers []*seeker // the one that is stopped at a Moment, and then the others from the latest
@@ -124,7 +124,8 @@ func (p *Player) regenerate(ctx context.Context, t *seeker, event uint64) error 
 		return nil
 	}
 	o := p.session.options
-	o.Only, o.Observe, o.Remember = func(s *window.Segment) bool { return s.Epoch == segment.Epoch }, gather, true
+	o.Observe, o.Remember = gather, true
+	o.Only = func(s *window.Segment) bool { return s == segment || !w.Cached && s.Epoch == segment.Epoch }
 	_, err := Run(ctx, w, o)
 	if d, diverged := errors.AsType[*Divergence](err); diverged {
 		if _, passed := inputs.Load(w, segment); !passed {

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"reprise.dev/reprise/internal/replay/driver"
@@ -28,6 +29,9 @@ type Stop struct {
 
 // Reach replays up to some stops, as fast as Run. Of the options it heeds Progress, Memory and Patience.
 func Reach(ctx context.Context, w *window.Window, stops []*Stop, o Options) error {
+	if w.IsLazy() {
+		return errors.New("the window lacks the senders of what its processes read, so they cannot run on; leave out --offline")
+	}
 	s, err := newSession(w, o)
 	if err != nil {
 		return err
@@ -38,6 +42,9 @@ func Reach(ctx context.Context, w *window.Window, stops []*Stop, o Options) erro
 	for _, stop := range stops {
 		goals = append(goals, goal{segment: stop.Segment, through: stop.Through})
 		s.total += stop.Through - stop.Segment.First + 1
+	}
+	if _, err := s.afford(goals); err != nil { // they may all be held
+		return err
 	}
 	return s.run(ctx, job{goals: goals, begin: func(l *task) {
 		stop := stops[l.index]

@@ -1,15 +1,15 @@
 // Package replay runs a window's processes again, and proves that they did what they did live.
 //
 // Each segment is restored from its image and fed its own events in its own order. A read whose
-// payload was not kept takes it from the replay of the write, and that is the only thing for
-// which one process waits for another: there is no global order. A pool of workers,
+// payload was not kept takes it from the window's cached frames, or else from the replay of the write. That
+// is the only thing for which one process waits for another: there is no global order. A pool of workers,
 // one to a core, gives the processes their turns. Epochs need nothing of each other, so they can
 // run side by side, or on different machines.
 //
 // A segment at the messages level is not run. Its stored bytes are checked, and go to the same observers.
 //
 // Three things are checked. Each process must ask the questions that it asked live. Each write
-// must have the live digest. And at the end of a segment its memory must be, byte for byte,
+// must have the live digest, and the bytes that its readers cached. And at the end of a segment its memory must be, byte for byte,
 // the image of the next live checkpoint.
 package replay
 
@@ -93,7 +93,7 @@ func Judge(ctx context.Context, w *window.Window, o Options) (*Verdict, error) {
 	if err != nil {
 		return nil, err
 	}
-	if breadth == 1 {
+	if breadth == 1 && !w.Cached { // survivors would keep the whole fleet in memory
 		for _, g := range slices.Concat(epochs...) {
 			s.survivors.expect(g.segment)
 		}

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -69,6 +70,9 @@ func Afford(w *window.Window, segments []*window.Segment, extra, free uint64) (n
 // breadth returns how many epochs to run at once. If the machine is too small for any one of them,
 // it says so now, and not after the others have been replayed.
 func (s *session) breadth(epochs [][]goal) (int, error) {
+	if s.window.Cached { // its groups are not known yet; a second epoch is planned while the first runs
+		return cmp.Or(s.options.Epochs, 2), nil
+	}
 	var most uint64
 	for _, goals := range epochs {
 		need, err := s.afford(goals)

@@ -28,6 +28,7 @@ type session struct {
 	options     Options
 	limit       uint64 // on memory
 	memory      *semaphore.Weighted
+	groups      *semaphore.Weighted // bounds those that are running
 	pool        *pool.Pool
 	survivors   survivors
 	smallWrites *smallWrites
@@ -53,6 +54,7 @@ func newSession(w *window.Window, o Options) (*session, error) {
 	if s.limit == 0 {
 		s.limit = sandbox.FreeMemory()
 	}
+	s.groups = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), o.Epochs)))
 	s.memory = semaphore.NewWeighted(int64(s.limit))
 	return s, nil
 }

@@ -32,7 +32,6 @@ type task struct {
 	*outcome
 	attempt   *attempt
 	stop      *Stop // if the goal is one
-	index     int
 	process   *driver.Driver
 	successor *task        // the one for the process's next segment, if that waits for this
 	worker    *pool.Worker // the last to run the process, which is still on that core
@@ -81,7 +80,9 @@ func (l *task) decode(w *pool.Worker) error {
 		l.steps = append(l.steps, step{Record: l.records.Record})
 		s := &l.steps[len(l.steps)-1]
 		if needsWrite(&s.Record) {
-			s.writer = l.attempt.bySegment[writer(l.attempt.window, &s.Record)]
+			if err := l.findPayload(s); err != nil {
+				return err
+			}
 		}
 		for ; len(l.wanted) > 0 && l.wanted[0] == s.Seq; l.wanted = l.wanted[1:] {
 			s.readers++
@@ -100,6 +101,19 @@ func (l *task) decode(w *pool.Worker) error {
 		if s.Seq >= l.through {
 			return l.decodeLast()
 		}
+	}
+	return nil
+}
+
+// findPayload gives the read that was just decoded its cached payload, or else the task that will regenerate that.
+func (l *task) findPayload(s *step) error {
+	if payload, cached := l.records.CachedPayload(); cached {
+		s.bytes = payload
+		return nil
+	}
+	s.writer = l.attempt.bySegment[writer(l.attempt.window, &s.Record)]
+	if s.writer == nil {
+		return missingSend(l.segment, &s.Record, "whose cached copy can no longer be read")
 	}
 	return nil
 }
@@ -155,8 +169,10 @@ func (l *task) prepare(w *pool.Worker) (writer *task, err error) {
 
 // fill finds a read's payload, or else returns the task that has yet to write it.
 func (l *task) fill(s *step, w *pool.Worker) (*task, error) {
-	if s.writer == nil {
+	if !needsWrite(&s.Record) {
 		s.bytes, _, _ = abi.NextPiece(s.Data) // the process judges whether the data fits
+	}
+	if s.writer == nil {
 		return nil, nil
 	}
 	it, made := s.writer.outbox.take(s.Sent, w)
@@ -202,7 +218,7 @@ func (l *task) play(w *pool.Worker, confirm bool) error {
 
 func (l *task) queue(s *step, next *abi.Record) {
 	e := driver.Event{Record: &s.Record, Checks: l.stop.checksBefore(next)}
-	if s.writer != nil {
+	if needsWrite(&s.Record) {
 		e.Payload = s.bytes
 	}
 	if format.IsAnswer(&s.Record) {
@@ -247,6 +263,9 @@ func (l *task) land(_ uint64, shown []byte) error {
 	// No process shows the print that it died in, so the stored bytes are checked here.
 	if format.IsLastPrint(&s.Record) && (l.segment.Process.Checksum(shown) != s.Digest || int64(len(shown)) != s.Result) {
 		return l.diverged(&s.Record, describeBytes(l.segment.Process, s.FD, shown))
+	}
+	if err := l.checkReceipts(&s.Record, shown); err != nil {
+		return err
 	}
 	if s.readers > 0 {
 		l.attempt.smallWrites.learn(shown, s.Digest)

@@ -142,7 +142,7 @@ func (c *clockEvidence) measure(m *Manifest) {
 	graph := c.Graph()
 	estimate, prover := graph.Estimate(), graph.Prover(hosts)
 	m.Clocks.Shared, m.Clocks.Resolution = sharedKernels(graph, hosts), estimate.Resolution(ids, m.From, m.To)
-	m.estimate = estimate
+	m.scales = estimate.Scales()
 
 	watermarks := prover.Watermarks(first, m.To)
 	switch m.end.Through = watermarks.Latest(m.To); {
@@ -162,13 +162,12 @@ func (c *clockEvidence) measure(m *Manifest) {
 
 // clockOn returns a pairing.Log's Clock.
 func (m *Manifest) clockOn(host string) func(kernel uint64) pairing.Clock {
-	if m.estimate == nil {
+	if m.scales == nil {
 		return nil
 	}
 	return func(kernel uint64) pairing.Clock {
-		id := clockbounds.Name(host, kernel)
-		if machine, known := m.estimate.Vertex(id); known {
-			return pairing.Clock{Machine: uint64(machine) + 1, Scale: m.estimate.Scale(id)}
+		if machine, scale, known := m.scales.Of(clockbounds.Name(host, kernel)); known {
+			return pairing.Clock{Machine: uint64(machine) + 1, Scale: scale}
 		}
 		return pairing.Clock{}
 	}

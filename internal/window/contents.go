@@ -24,6 +24,10 @@ type Part struct {
 	format.Tally
 	Heard []Heard // in order of sender
 
+	// Frame, if not zero, is the chunk that has the payloads of the unkept reads.
+	Frame  format.Hash
+	inputs inputs // only in a plan
+
 	raises, links []byte // see order.go
 
 	rough bool // the rest tells of more events than these, until Writer has read them
@@ -76,5 +80,12 @@ func (c Contents) eachName(f func(*format.Hash, use)) {
 	}
 	for i := range c.Logs {
 		f(&c.Logs[i].Chunk, forLog)
+		if !c.Logs[i].Frame.IsZero() {
+			f(&c.Logs[i].Frame, forFrame)
+		}
 	}
+}
+
+func (c Contents) hasFrames() bool {
+	return slices.ContainsFunc(c.Logs, func(p Part) bool { return !p.Frame.IsZero() })
 }

@@ -43,6 +43,7 @@ type storedRun struct {
 	format.Run // without its Heard
 	heard      []Heard
 	chunk      format.Hash
+	inputs     inputs
 	// A report counts tags for all of its runs together, so each run gets a share, by its events.
 	tagBytes, taggedWrites uint64
 }
@@ -102,6 +103,7 @@ func (d *Digest) addReport(s *format.Summary, r *format.Report) {
 				d.needed[writer] = max(d.needed[writer], heard.LastNeeded)
 			}
 		}
+		stored.inputs = inputsOf(&run)
 		stored.Heard, stored.Callers = nil, nil
 		h.runs, done = append(h.runs, stored), done+events(run)
 	}

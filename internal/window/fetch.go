@@ -23,6 +23,11 @@ type Source func(ctx context.Context, names []format.Hash, put func(names []form
 // The work is done in a hidden folder beside dir, which changes only once that is whole. No chunk
 // is fetched that dir has, or that an earlier Write to dir got before it failed.
 func Write(ctx context.Context, dir string, m *Manifest, source Source) (bytes int64, err error) {
+	return write(ctx, dir, dir, m, source)
+}
+
+// write is Write, with the chunks of the window in lender.
+func write(ctx context.Context, dir, lender string, m *Manifest, source Source) (bytes int64, err error) {
 	if dir, err = filepath.Abs(dir); err != nil {
 		return 0, err
 	}
@@ -35,7 +40,7 @@ func Write(ctx context.Context, dir string, m *Manifest, source Source) (bytes i
 	if err := errors.Join(clearRemains(scratch), holdsOnlyAWindow(scratch)); err != nil {
 		return 0, err
 	}
-	packs.Borrow(scratch, dir)
+	packs.Borrow(scratch, lender)
 	w, err := create(scratch)
 	if err != nil {
 		return 0, err
@@ -63,9 +68,12 @@ func clearRemains(scratch string) (err error) {
 }
 
 func (w *Writer) fetch(ctx context.Context, m *Manifest, source Source) (int64, error) {
+	m.link()
+	if err := w.choose(ctx, m); err != nil {
+		return 0, err
+	}
 	// The cut comes first. It decides which segments there are, and so which are in a share.
 	// It depends on the corrected stamps.
-	m.link()
 	err := w.fetchNew(ctx, source, func(want func(*format.Hash, use)) {
 		if m.needsOrder() {
 			m.eachOrdered(want)

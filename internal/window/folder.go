@@ -116,6 +116,8 @@ func reserve(dir string) (*locked, error) {
 // A locked is a folder that is being written.
 type locked struct{ folder *os.File }
 
+var errBusy = errors.New("another pull or recording is at work")
+
 // lock does not wait. A file system that has no locks is written without.
 func lock(dir string) (*locked, error) {
 	f, err := os.OpenFile(dir, os.O_RDONLY|syscall.O_DIRECTORY, 0)
@@ -123,7 +125,7 @@ func lock(dir string) (*locked, error) {
 		return nil, err
 	}
 	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
-		return nil, errors.Join(fmt.Errorf("another pull or recording is at work in %s; wait for it, or choose another folder", dir), f.Close())
+		return nil, errors.Join(fmt.Errorf("%w in %s; wait for it, or choose another folder", errBusy, dir), f.Close())
 	}
 	return &locked{f}, nil
 }

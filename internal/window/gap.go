@@ -76,9 +76,23 @@ func (m *Manifest) Complete() bool { return len(m.Absent) == 0 && len(m.Missing)
 
 // Lacks reports whether the window says that it may lack events of a process, from one time through another.
 func (m *Manifest) Lacks(p *Process, from, to int64) bool {
-	return slices.Contains(m.Absent, p.Host) || slices.ContainsFunc(m.Missing, func(g Gap) bool {
-		return g.Level == format.LevelMissing && g.Of(p.Process) && g.Overlaps(from, to)
-	})
+	for i := range m.Missing {
+		g := &m.Missing[i]
+		if (g.ID == 0 || g.ID == p.ID) && g.Level == format.LevelMissing && g.Of(p.Process) && g.Overlaps(from, to) {
+			return true
+		}
+	}
+	return slices.Contains(m.Absent, p.Host)
+}
+
+// NameOfMissing returns the name of a process that has a gap, or else its id.
+func (m *Manifest) NameOfMissing(id format.ProcessID) string {
+	for i := range m.Missing {
+		if m.Missing[i].ID == id && m.Missing[i].Process != "" {
+			return m.Missing[i].Process
+		}
+	}
+	return id.String()
 }
 
 // Gaps returns the gaps with any instant from one time through another.

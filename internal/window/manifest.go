@@ -3,6 +3,7 @@ package window
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -20,7 +21,7 @@ const Version = 2
 // correctedVersion is that of a window in which some table has raises, links or pairs. Reprise 0.2 cannot read those.
 const correctedVersion = 3
 
-// partialVersion is that of a window with gaps, or with a segment at the messages level. Reprise 0.5 would take one for complete.
+// partialVersion is that of a window with gaps, frames, a plan, or a segment at the messages level. Reprise 0.5 would take one for complete.
 const partialVersion = 4
 
 // A Manifest says what a window holds. Times are hybrid logical times, in µs since 1970.
@@ -52,6 +53,12 @@ type Manifest struct {
 	// Ordered says that the stamps have been corrected for the causes that no tag carried.
 	Ordered bool `json:"ordered,omitempty"`
 
+	// Cached says that some parts have frames of the hosts' payload caches.
+	Cached bool `json:"cached,omitempty"`
+
+	// Plan is set in a lazy window. Its chunks say where to fetch what the window lacks.
+	Plan []format.Hash `json:"plan,omitempty"`
+
 	// Held says which epochs' chunks are here. The rest of a manifest tells of them all.
 	Held Share       `json:"part,omitzero"`
 	List format.Hash `json:"segments"` // the chunk that lists them
@@ -62,9 +69,10 @@ type Manifest struct {
 	TaggedWrites uint64 `json:"tagged_writes"`
 
 	// These are set only while a window is being written.
-	earlier  *Manifest // see LookBack
-	end      End
-	estimate *clockbounds.Estimate
+	earlier *Manifest // see LookBack
+	end     End
+	scales  *clockbounds.Scales
+	choice  Choice
 }
 
 // A Doubt is a run of answers in a rerun that the real world might not have given.
@@ -211,6 +219,38 @@ func (m *Manifest) Epochs() []Epoch {
 		epochs = append(epochs, Epoch{Number: n, Segments: segments[n]})
 	}
 	return epochs
+}
+
+// SpanOf returns the part of the window's time in which every event is in one of some segments, which are those of consecutive epochs.
+func (m *Manifest) SpanOf(holds func(*Segment) bool) (from, to int64) {
+	epochs := m.Epochs()
+	latest := int64(math.MaxInt64) // the last epoch that has any of them
+	for _, e := range epochs {
+		if slices.ContainsFunc(e.Segments, holds) {
+			latest = e.Number
+		}
+	}
+	from, to = m.From, m.To
+	for _, s := range m.segments() {
+		switch {
+		case holds(s):
+		case s.Epoch > latest && s.To >= m.From:
+			to = min(to, s.From-1)
+		default:
+			from = max(from, s.To+1)
+		}
+	}
+	return from, to
+}
+
+// PlannedChunks yields every chunk that the plan of a process names, some perhaps twice.
+func (p *Process) PlannedChunks(yield func(format.Hash) bool) {
+	more := true
+	each := func(name *format.Hash, _ use) { more = more && yield(*name) }
+	Contents{Image: p.Executable, Logs: p.ahead}.eachName(each)
+	for _, s := range p.Segments {
+		s.eachName(each)
+	}
 }
 
 // Segment returns the segment that holds the process's event number seq, or nil.

@@ -23,7 +23,9 @@ type Cursor struct {
 	reader  *format.LogReader
 	raiser  raiser
 	links   linkReader
-	untags  bool // see untag
+	frame   format.Hash  // the latest that CachedPayload read
+	cached  []cachedRead // its reads, from Record on
+	untags  bool         // see untag
 	next    uint64
 	err     error
 	lacking error // for the end of the parts, if that is not the segment's

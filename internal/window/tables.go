@@ -16,6 +16,7 @@ import (
 //	a segment's table      | version | 'T' | the image's hashes | the senders' ids | and for each
 //	                         part its hash, last, to, tally, and who it heard, by place in the ids |
 //	                       | only if it has any, each part's raises and links, and the pairs (order.go) |
+//	                       | only if it has any, and then after those, each part's frame |
 const (
 	listLetter  = 'O'
 	tableLetter = 'T'
@@ -36,6 +37,14 @@ func (e *encoder) ints(vs ...int64) {
 }
 
 func (e *encoder) hash(h format.Hash) { *e = append(*e, h[:]...) }
+
+func (e *encoder) bool(b bool) {
+	if b {
+		e.uints(1)
+	} else {
+		e.uints(0)
+	}
+}
 
 // A decoder reads what an encoder wrote. Once it has failed, everything reads as zero.
 type decoder struct {
@@ -63,6 +72,8 @@ func (d *decoder) uint() uint64 {
 }
 
 func (d *decoder) int() int64 { u := d.uint(); return int64(u>>1) ^ -int64(u&1) }
+
+func (d *decoder) bool() bool { return d.uint() != 0 }
 
 // count reads how many things follow, each of which takes at least size bytes.
 func (d *decoder) count(size int) int {
@@ -171,8 +182,14 @@ func encodeTable(s *Segment) []byte {
 	e.uints(uint64(len(places)))
 	e = append(e, senders...)
 	e.uints(uint64(len(s.Logs)))
-	if e = append(e, parts...); s.corrected() {
+	e = append(e, parts...)
+	if s.corrected() || s.hasFrames() {
 		e.order(s.Contents)
+	}
+	if s.hasFrames() {
+		for _, p := range s.Logs {
+			e.hash(p.Frame)
+		}
 	}
 	return e
 }
@@ -210,6 +227,11 @@ func parseTable(s *Segment, chunk []byte) (c Contents, err error) {
 	}
 	if len(d.b) > 0 {
 		d.order(&c)
+	}
+	if len(d.b) > 0 {
+		for i := range c.Logs {
+			c.Logs[i].Frame = d.hash()
+		}
 	}
 	return c, d.end()
 }

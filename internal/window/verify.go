@@ -14,6 +14,7 @@ type use uint32
 const (
 	forTable use = iota
 	forLog
+	forFrame
 	forImage
 	forBinary
 )
@@ -25,6 +26,7 @@ type Sizes struct {
 	Checkpoint int64 `json:"checkpoint_bytes"`
 	Binary     int64 `json:"binary_bytes"`
 	Table      int64 `json:"table_bytes"`
+	Cached     int64 `json:"cached_bytes,omitempty"` // frames of the hosts' payload caches
 }
 
 // Verify checks the hash of every chunk.
@@ -53,7 +55,7 @@ func (w *Window) Measure(ctx context.Context) (Sizes, error) {
 		return nil
 	})
 	return Sizes{
-		Log: sizes[forLog].Load() - payloads.Load(), Payload: payloads.Load(),
+		Log: sizes[forLog].Load() - payloads.Load(), Payload: payloads.Load(), Cached: sizes[forFrame].Load(),
 		Checkpoint: sizes[forImage].Load(), Binary: sizes[forBinary].Load(), Table: sizes[forTable].Load(),
 	}, err
 }

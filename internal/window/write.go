@@ -126,7 +126,8 @@ func (w *Writer) store(m *Manifest) (bytes int64, err error) {
 			if s.corrected() {
 				m.Version = max(m.Version, correctedVersion)
 			}
-			if !s.IsExact() || len(m.Missing) > 0 {
+			m.Cached = m.Cached || s.hasFrames()
+			if !s.IsExact() || len(m.Missing) > 0 || m.Cached || m.IsLazy() {
 				m.Version = partialVersion
 			}
 		}
@@ -139,6 +140,9 @@ func (w *Writer) store(m *Manifest) (bytes int64, err error) {
 	}
 	wanted := m.Chunks()
 	wanted[m.List] = true
+	for _, h := range m.Plan {
+		wanted[h] = true
+	}
 	m.eachAhead(func(name *format.Hash, _ use) { // so that a wider pull need not fetch them again
 		if h, ok := w.packs.Fetched(*name); ok {
 			wanted[h] = true

@@ -76,9 +76,8 @@ func (f *fleet) checkSearches(w window, c *client, _ replay) {
 
 	dir := f.newWindow()
 	defer os.RemoveAll(dir)
-	defer os.RemoveAll(dir + ".quick")
 	around := slices.MinFunc([]time.Time{made.due.Add(time.Second), w.To}, time.Time.Compare)
-	for _, where := range [][]string{{"history", "-o", dir}, {"history", "-o", dir + ".quick", "--quick"}, {"history", w.dir}} {
+	for _, where := range [][]string{{"history", "-o", dir}, {"history", w.dir}} {
 		if w.Missing.lackEvents() { // all of the request may be missing, and the search would then widen for minutes
 			where = append(where, "--within", (4 * epoch).String())
 		}

@@ -3,7 +3,7 @@
 //   - every chunk has its hash, and every image is that of its checkpoint;
 //   - every segment's log is free of gaps, and its times never fall;
 //   - the tables say of each part of a log just what is in it;
-//   - the window is closed: each read has its payload, or a write in the same epoch to regenerate it,
+//   - the window is closed: each read has its payload, kept or cached, or a write in the same epoch to regenerate it,
 //     and no read names a write that comes after the window's end;
 //   - each read is stamped after its write, and each delivery after its send.
 //

@@ -7,6 +7,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
 )
 
 // ends are the ends of one process's messages. What it gave out is read by everyone's matchers,
@@ -42,10 +43,15 @@ func (e *ends) turn() { e.before, e.now = e.now, e.before[:0] }
 
 func isWrite(r *abi.Record) bool { return r.Kind == abi.Write || r.Kind == abi.Send }
 
-func (e *ends) addRead(r *abi.Record, from links.Link) {
+// addRead notes a cursor's Record. A cached payload counts as kept.
+func (e *ends) addRead(c *window.Cursor, from links.Link) {
+	r := &c.Record
 	got := read{moment: momentOf(r), peer: from.Process, sent: from.Seq, kept: true, delivery: format.IsDelivery(r), rpc: r.Kind == abi.Deliver}
 	if r.Kind == abi.Read && from.Evidence == links.ByTag {
 		got.offset, got.size, got.kept = r.Offset, uint64(r.Result), r.Flags&abi.Kept != 0
+	}
+	if !got.kept {
+		_, got.kept = c.CachedPayload()
 	}
 	e.reads = append(e.reads, got)
 }

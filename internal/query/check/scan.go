@@ -92,7 +92,7 @@ func (sc *scan) take(s *window.Segment, r *abi.Record) error {
 	if isWrite(r) {
 		sc.now = append(sc.now, writeOf(r))
 	} else if from, linked := sc.links.Sender(s, r); linked {
-		sc.addRead(r, from)
+		sc.addRead(sc.cursor, from)
 	} else if _, returns := format.Outside(r); returns {
 		sc.counts.Inputs++
 	}

@@ -288,14 +288,6 @@ func (a *assembler) home(head uint64, of *abi.Record) *utterance {
 	return u
 }
 
-// through returns a time before which every event has been emitted.
-func (a *assembler) through() int64 {
-	if len(a.open) > 0 {
-		return a.open[0].record.Time
-	}
-	return a.last.Time
-}
-
 // release emits the utterances that are complete. At the segment's end, that is all but the last event's.
 func (a *assembler) release(ending bool) error {
 	for len(a.open) > 0 {

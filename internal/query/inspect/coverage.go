@@ -53,6 +53,14 @@ var reasons = [...]string{
 	recordedByLegacy:    "metadata, trailers, compressed bodies and streams that began before the window, in the segments (%d) that release 0.1 recorded; see",
 }
 
+// parseReason returns the Reason with some wording. One that another release words differently counts as binary data.
+func parseReason(wording string) Reason {
+	if i := slices.Index(reasons[:], wording); i > 0 {
+		return Reason(i)
+	}
+	return binaryData
+}
+
 func (u Uncovered) String() string {
 	const most = 5
 	var events []string

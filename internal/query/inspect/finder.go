@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/decode"
@@ -28,7 +26,6 @@ func (in *Inspector) newFinder(q Search, segments map[*window.Segment]bool, seam
 		search.streams, search.lastStream = map[channel]*rawStream{}, map[channel]*rawStream{}
 		search.edges.last = map[channel][]byte{}
 		search.assembler = newAssembler(s, q.tally, func(u *utterance) error { return f.hear(search, u) })
-		search.heard.Store(s.From - 1)
 		f.searches[s] = search
 	}
 	return f
@@ -61,18 +58,6 @@ func (f *finder) finish(err error) ([]*utterance, error) {
 	return slices.Concat(f.found, f.seams.join(f.in, f.text), f.seams.joinEncoded(f)), err
 }
 
-// reached returns a time through which every segment has been heard, and that of the latest event
-// that is known to hold the text, or 0.
-func (f *finder) reached() (through, latest int64) {
-	through = math.MaxInt64
-	for _, search := range f.searches {
-		through = min(through, search.heard.Load())
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return through, f.latest
-}
-
 // A finder watches a replay for text.
 type finder struct {
 	in       *Inspector
@@ -84,15 +69,13 @@ type finder struct {
 	searches map[*window.Segment]*segmentSearch
 	seams    *seams
 
-	mu     sync.Mutex
-	found  []*utterance
-	latest int64
+	mu    sync.Mutex
+	found []*utterance
 }
 
 // A segmentSearch is a finder's state in one segment.
 type segmentSearch struct {
 	*assembler
-	heard    atomic.Int64          // a time through which all of it has been
 	asked    map[call]bool         // requests that were found, and await a reply
 	bodies   map[uint64]*utterance // for Search.WholeBodies, by their first events
 	tails    tails
@@ -118,19 +101,12 @@ func callOf(r *abi.Record) call { return call{r.FD, r.Stream >> 32} }
 const traceIDLength = 32
 
 func (f *finder) observe(s *window.Segment, r *abi.Record, said []byte) error {
-	const often = 32 // a process that says nothing must be seen to get on
 	search := f.searches[s]
 	f.scanCarried(s, r, onTheWire, strayBytes(r, said))
 	if format.IsBlockingRead(r) && f.q.tally != nil && f.chooses(r) {
 		f.scanBlockingRead(s, r)
 	}
-	err := search.observe(r, said, speaks(r))
-	if r.Seq == s.Last {
-		search.heard.Store(math.MaxInt64)
-	} else if r.Seq%often == 0 || speaks(r) {
-		search.heard.Store(search.through() - 1)
-	}
-	return err
+	return search.observe(r, said, speaks(r))
 }
 
 func (f *finder) chooses(r *abi.Record) bool {
@@ -230,9 +206,6 @@ func (f *finder) hearLater(u *utterance) error {
 func (f *finder) keep(u *utterance) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !u.linking {
-		f.latest = max(f.latest, u.record.Time)
-	}
 	if f.found = append(f.found, u); f.q.Most > 0 && len(f.found) > f.q.Most {
 		return ErrCrowded
 	}

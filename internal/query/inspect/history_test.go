@@ -37,8 +37,8 @@ func TestATraceWidensUntilItIsSure(t *testing.T) {
 	in, line := relay(t)
 	q := Search{Text: line[len(line)-16:]}
 	want := found(t, in, q.Text)
-	for i, around := range []int64{in.From, in.To, in.From, in.To} {
-		h, err := Trace(t.Context(), q, Hunt{Reach: in.Around(around), Around: around, Within: time.Hour, Gap: 50 * time.Millisecond, Quick: i >= 2})
+	for _, around := range []int64{in.From, in.To} {
+		h, err := Trace(t.Context(), q, Hunt{Reach: in.Around(around), Around: around, Within: time.Hour, Gap: 50 * time.Millisecond})
 		if err != nil || !slices.Equal(ids(h.Events), ids(want)) {
 			t.Errorf("from %d: got %+v, %v; want %q", around, h, err, ids(want))
 		}

@@ -15,7 +15,7 @@ func (in *Inspector) writeOf(s *window.Segment, r *abi.Record) (write causal.ID,
 
 func idOf(l links.Link) causal.ID { return causal.ID{Process: uint64(l.Process), Seq: l.Seq} }
 
-// peer names the other end of a message or a socket. One that the window does not hold goes by its id.
+// peer names the other end of a message or a socket. One that the window neither holds nor lists goes by its id.
 func (in *Inspector) peer(s *window.Segment, r *abi.Record) string {
 	id, recorded := in.links.Peer(s, r)
 	switch p := in.Process(id); {
@@ -26,5 +26,5 @@ func (in *Inspector) peer(s *window.Segment, r *abi.Record) string {
 	case id == 0:
 		return "unknown"
 	}
-	return id.String()
+	return in.NameOfMissing(id)
 }

@@ -2,13 +2,17 @@
 package replaytest
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
+	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
 )
@@ -33,22 +37,59 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-const script = `set -e
+const build = `set -e
 export CGO_ENABLED=0
 go build -o "$1/reprise" reprise.dev/reprise/cmd/reprise
 "$1/reprise" build -o "$1/relay" reprise.dev/reprise/internal/replay/replaytest/testdata/relay
-cd "$1"
-./reprise record -o window --checkpoint-every 400ms -- sh -c '
-	run() { REPRISE_PROCESS=$1 timeout 120 ./relay . "$@" >$1.out 2>$1.err; }
-	run a b 2 & run b c & run c a; wait'
 `
 
-var record = sync.OnceValue(func() error {
-	if out, err := exec.Command("sh", "-c", script, "sh", folder).CombinedOutput(); err != nil {
+// ring takes the folder, the epoch and the seconds to run for.
+const ring = `set -e
+cd "$1"
+rm -rf window a b c
+./reprise record -o window --checkpoint-every "$2" -- sh -c '
+	run() { REPRISE_PROCESS=$1 timeout 120 ./relay . "$@" >$1.out 2>$1.err; }
+	run a b "$0" & run b c & run c a; wait' "$3"
+`
+
+func shell(script string, args ...string) error {
+	if out, err := exec.Command("sh", append([]string{"-c", script, "sh", folder}, args...)...).CombinedOutput(); err != nil {
 		return fmt.Errorf("recording: %w\n%s", err, out)
 	}
 	return nil
+}
+
+// record makes a recording in which every process has reads to regenerate. A payload is kept while either end is
+// writing a checkpoint, so a slow machine needs longer epochs for that.
+var record = sync.OnceValue(func() error {
+	if err := shell(build); err != nil {
+		return err
+	}
+	for epoch := 400 * time.Millisecond; epoch < 10*time.Second; epoch *= 2 {
+		if err := shell(ring, epoch.String(), fmt.Sprint(5*epoch.Seconds())); err != nil {
+			return err
+		}
+		w, err := window.Open(filepath.Join(folder, "window"))
+		if err != nil || !slices.ContainsFunc(w.Processes, func(p *window.Process) bool { return unkeptReads(w, p) < leastUnkeptReads }) {
+			return err
+		}
+	}
+	return errors.New("recording: however long the epochs, too few reads are left to regenerate")
 })
+
+// leastUnkeptReads is how many each process has after its first segment.
+const leastUnkeptReads = 40
+
+func unkeptReads(w *window.Window, p *window.Process) (n int) {
+	for _, s := range p.Segments[1:] {
+		for c := w.Records(s); c.Next(); {
+			if c.Record.Kind == abi.Read && c.Record.Flags&abi.Kept == 0 && c.Record.Result > 0 {
+				n++
+			}
+		}
+	}
+	return n
+}
 
 // Relay returns the recording, which is made once. The package's TestMain must call Main.
 func Relay(t testing.TB) Recording {

@@ -14,6 +14,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/archive"
+	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/manifests"
 	"reprise.dev/reprise/internal/store/retention"
@@ -27,6 +28,7 @@ const reachTimeout = 4 * time.Second
 type Catalog struct {
 	fleet    *client.Fleet
 	archives []*archive.Archive // by cluster, or nil
+	caches   caches.Source
 	settings config.Recording
 	parsed   map[client.ID]*format.Summary // those of the last listing, which the next mostly repeats
 	listed   seal.Stretch                  // and its time
@@ -151,6 +153,20 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	}
 	c.noteLosses(ctx, v)
 	return v, nil
+}
+
+// lookPatiently is look, repeated for some time while it fails.
+func (c *Catalog) lookPatiently(ctx context.Context, wait time.Duration) (*view, error) {
+	for deadline := time.Now().Add(wait); ; {
+		v, err := c.look(ctx)
+		if err == nil {
+			return v, nil
+		}
+		client.Pause(ctx)
+		if ctx.Err() != nil || !time.Now().Before(deadline) {
+			return nil, err
+		}
+	}
 }
 
 // noteSplits finds the clusters that disagree about the time, in case their recorders cannot reach

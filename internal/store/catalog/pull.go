@@ -30,7 +30,9 @@ type Request struct {
 	Only seal.Selection
 	// Partial accepts a span in any state, once nothing is awaited or the Wait is over.
 	Partial bool
-	Dir     string
+	// Reads also fetches the reads that the hosts have cached.
+	Reads bool
+	Dir   string
 	// Part, if set, chooses the epochs to fetch. The whole span must be sealed all the same.
 	Part window.Share
 
@@ -59,21 +61,32 @@ func (r *Refusal) Error() string { return fmt.Sprintf("the span is %v, not seale
 // as it was, and another Pull into it fetches only what this one did not. A window that is there
 // is replaced only if nothing is lost by that.
 func (c *Catalog) Pull(ctx context.Context, r Request) (*window.Manifest, int64, error) {
-	// Without the key, every chunk would look as if the recorders had lost it.
-	if err := errors.Join(window.Replaceable(r.Dir), c.fleet.Clusters[0].CanDecrypt()); err != nil {
+	if err := c.mayPullInto(r.Dir); err != nil {
 		return nil, 0, err
 	}
 	m, from, err := c.plan(ctx, r)
-	if err == nil {
-		m.LookBack(from.earlier)
-		err = c.mayReplace(ctx, r.Dir, m)
-	}
 	if err != nil {
 		return nil, 0, err
 	}
-	purpose := fmt.Sprintf("from %s to %s", window.Time(m.From).Format(time.RFC3339Nano), window.Time(m.To).Format(time.RFC3339Nano))
-	size, err := window.Write(client.WithPurpose(ctx, purpose), r.Dir, m, from.source)
+	m.LookBack(from.earlier)
+	if r.Reads {
+		m.Choose(window.Choice{Frames: c.Frames()})
+	}
+	size, err := c.write(ctx, r.Dir, m, from.source)
 	return m, size, err
+}
+
+func (c *Catalog) mayPullInto(dir string) error {
+	// Without the key, every chunk would look as if the recorders had lost it.
+	return errors.Join(window.Replaceable(dir), c.fleet.Clusters[0].CanDecrypt())
+}
+
+// write fetches a planned window into a folder.
+func (c *Catalog) write(ctx context.Context, dir string, m *window.Manifest, source window.Source) (int64, error) {
+	if err := c.mayReplace(ctx, dir, m); err != nil {
+		return 0, err
+	}
+	return window.Write(ctx, dir, m, withPurpose(m, source))
 }
 
 // An origin is what it takes to write a planned window.
@@ -107,7 +120,7 @@ func (c *Catalog) plan(ctx context.Context, r Request) (*window.Manifest, *origi
 // could be pulled again.
 func (c *Catalog) mayReplace(ctx context.Context, dir string, m *window.Manifest) error {
 	old, err := window.Original(dir)
-	if old == nil || m.Covers(old) {
+	if old == nil || m.Covers(old) || old.IsLazy() && len(old.Processes) == 0 {
 		return err
 	}
 	span := func(int64) (int64, int64) { return old.From, old.To }
@@ -126,11 +139,8 @@ func (c *Catalog) await(ctx context.Context, r Request) (*view, *survey, error) 
 	var awaited *seal.Span // the first page that was found wanting
 	patience, endWaited := cmp.Or(r.endPatience, endPatience), time.Duration(0)
 	for {
-		v, err := c.look(ctx)
+		v, err := c.lookPatiently(ctx, time.Until(deadline))
 		if err != nil {
-			if client.Pause(ctx); ctx.Err() == nil && time.Now().Before(deadline) {
-				continue
-			}
 			return nil, nil, err
 		}
 		v.only, v.thorough = r.Only, r.Partial || len(r.Only)+len(r.AcceptAbsent) > 0

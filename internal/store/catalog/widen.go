@@ -2,34 +2,35 @@ package catalog
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"time"
 
 	"reprise.dev/reprise/internal/window"
 )
 
-// A Widening is wider and wider windows around one time, each pulled in the place of the last. They are
+// A Widening is wider and wider lazy windows around one time, each pulled in the place of the last. They are
 // partial wherever the time is not sealed as a whole, since a story needs only its own processes.
 type Widening struct {
 	Request // but for its Span, and Partial
 	Around  int64
+	// Text is what the hosts are to search for. If it is empty they are not asked, and every segment is a suspect.
+	Text string
+	// Within is how far from Around to look, and Gap is how long the text must be absent at each end of its story.
+	Within, Gap time.Duration
+
+	scanner  *scanner
+	latest   *scan
+	suspects map[segmentID]bool
+	located  [2]int // how many epochs earlier and later the hosts' first hits need
+	doubles  bool   // the hosts found nothing, so a step costs little, and each is twice as long as the last
 
 	now  int64 // at the first pull, or a search for what is not there would chase the present
 	back int   // 1 if nothing ran in the first epoch, so that the one before goes with it
 }
 
-// Widen pulls the epoch that Around is in, with so many earlier and later ones. It returns which
+// widen plans the epoch that Around is in, with so many earlier and later ones. It returns which
 // of the window's segments are of those epochs.
-func (c *Catalog) Widen(ctx context.Context, w *Widening, earlier, later int) (holds func(*window.Segment) bool, err error) {
-	return c.widen(w, earlier, later, func(r Request) (*window.Manifest, error) {
-		r.needsProcess = true
-		m, _, err := c.Pull(ctx, r)
-		return m, err
-	})
-}
-
-func (c *Catalog) widen(w *Widening, earlier, later int, pull func(Request) (*window.Manifest, error)) (func(*window.Segment) bool, error) {
+func (c *Catalog) widen(w *Widening, earlier, later int, plan func(Request) (*window.Manifest, error)) (func(*window.Segment) bool, error) {
 	earlier += w.back
 	var last int64
 	w.Partial = true
@@ -38,10 +39,10 @@ func (c *Catalog) widen(w *Widening, earlier, later int, pull func(Request) (*wi
 		from, to, last = c.epochs(min(w.Around, w.now), earlier, later)
 		return from, min(to, w.now)
 	}
-	m, err := pull(w.Request)
+	m, err := plan(w.Request)
 	if errors.Is(err, errIdle) && earlier == 0 {
 		w.back = 1
-		return c.widen(w, 0, later, pull)
+		return c.widen(w, 0, later, plan)
 	} else if err != nil {
 		return nil, err
 	}

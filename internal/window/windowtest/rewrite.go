@@ -19,6 +19,7 @@ import (
 type Edit struct {
 	Record   func(s *window.Segment, r *abi.Record)
 	Page     func(s *window.Segment, address uint64, page []byte) // of the image that begins s
+	Frame    func(s *window.Segment, first, last uint64) []byte   // gives a part of the log a frame, unless it returns nil
 	Manifest func(m *window.Manifest)
 }
 
@@ -36,6 +37,12 @@ func Rewrite(t testing.TB, dir string, edit Edit) string {
 			must(t, err)
 			if edit.Record != nil {
 				s.Logs = rewriteLog(t, from, w, s, edit)
+			}
+			for i := 0; edit.Frame != nil && i < len(s.Logs); i++ {
+				if frame := edit.Frame(s, s.Begins(s, i), s.Logs[i].Last); frame != nil {
+					s.Logs[i].Frame, err = w.Put(t.Context(), frame)
+					must(t, err)
+				}
 			}
 			if edit.Page != nil {
 				s.Image = rewriteImage(t, from, w, s, edit)

@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A windowCommand runs on the window that is a command's first argument, and is given the other arguments.
+type windowCommand = func(*cobra.Command, *inspect.Inspector, []string) error
+
+// withInspector runs a command on a whole window. It first fetches the rest of a lazy one.
+func withInspector(run windowCommand) func(*cobra.Command, []string) error {
+	return withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+		w, err := appOf(cmd).whole(cmd.Context(), in.Window)
+		if err != nil {
+			return err
+		}
+		return run(cmd, inspect.New(w), args)
+	})
+}
+
+// withWindowAsItIs runs a command that fetches for itself what it needs of a lazy window.
+func withWindowAsItIs(run windowCommand) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		w, err := window.Open(args[0])
+		if err != nil {
+			return err
+		}
+		return run(cmd, inspect.New(w), args[1:])
+	}
+}
+
+// appKey is the key of the app in a command's context.
+type appKey struct{}
+
+func appOf(cmd *cobra.Command) *app { return cmd.Context().Value(appKey{}).(*app) }
+
+// openWhole opens a window, and fetches the rest of it if it is lazy.
+func (a *app) openWhole(ctx context.Context, dir string) (*window.Window, error) {
+	w, err := window.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	return a.whole(ctx, w)
+}
+
+// whole returns a window with every segment of w's time.
+func (a *app) whole(ctx context.Context, w *window.Window) (*window.Window, error) {
+	return a.extend(ctx, w, "whole", func(*window.Manifest, *catalog.Catalog) {})
+}
+
+// allLogs returns a window with every log of w's time, which perhaps cannot be replayed.
+func (a *app) allLogs(ctx context.Context, w *window.Window) (*window.Window, error) {
+	return a.extend(ctx, w, "logs", func(m *window.Manifest, _ *catalog.Catalog) { m.Choose(window.Choice{LogsOnly: true}) })
+}
+
+// holding returns a window that has an event of w's time. If there is no such event, it returns w.
+func (a *app) holding(ctx context.Context, w *window.Window, id format.EventID) (*window.Window, error) {
+	if !w.IsLazy() {
+		return w, nil
+	}
+	if s, err := w.Locate(id); err == nil && s.Last > s.Checkpoint { // it may have a checkpoint without the events that follow
+		return w, nil
+	}
+	plan, err := w.WholePlan()
+	if err != nil {
+		return nil, err
+	}
+	i := slices.IndexFunc(plan.Processes, func(p *window.Process) bool { return p.Life() == id.Life && p.Segment(id.Seq) != nil })
+	if i < 0 {
+		return w, nil
+	}
+	wanted := plan.Processes[i].Segment(id.Seq)
+	isWanted := func(s *window.Segment) bool { return s.Process.ID == wanted.Process.ID && s.First == wanted.First }
+	return a.extend(ctx, w, fmt.Sprintf("segment-%v.%d", wanted.Process.ID, wanted.Checkpoint), func(m *window.Manifest, c *catalog.Catalog) {
+		m.Choose(window.Choice{Segments: isWanted, Frames: c.Frames()})
+	})
+}
+
+// extend returns an extension of a lazy window, and any other window as it is.
+func (a *app) extend(ctx context.Context, w *window.Window, name string, choose func(*window.Manifest, *catalog.Catalog)) (*window.Window, error) {
+	if !w.IsLazy() || a.offline {
+		return w, nil
+	}
+	var c *catalog.Catalog
+	extension, err := w.Extension(ctx, name, func(m *window.Manifest) (window.Source, error) {
+		cfg, err := config.Load(cmp.Or(a.config, recalledConfig(w)))
+		if err != nil {
+			return nil, err
+		}
+		if c, err = catalog.Open(cfg); err != nil {
+			return nil, err
+		}
+		choose(m, c)
+		return c.SourceOf(ctx, m, a.telling(catalog.Request{}).Fetched)
+	})
+	if c != nil {
+		c.Close()
+	}
+	if err != nil && ctx.Err() == nil {
+		err = fmt.Errorf("%s holds only the processes of one history, and the others cannot be fetched (--offline does without them): %w", w.Dir(), err)
+	}
+	return extension, err
+}
+
+// rememberConfig notes in a lazy window's cache where its config is, so that later commands need not be told.
+func (a *app) rememberConfig(w *window.Window) error {
+	if !w.IsLazy() {
+		return nil
+	}
+	path, err := filepath.Abs(a.config)
+	if err := errors.Join(err, w.MakeCache()); err != nil {
+		return err
+	}
+	return os.Symlink(folderIdentity(w)+path, w.Cache("config"))
+}
+
+// recalledConfig returns what rememberConfig noted, unless the window has been copied since:
+// a window from anyone must not choose the addresses to call, or the keys to use.
+func recalledConfig(w *window.Window) string {
+	noted, _ := os.Readlink(w.Cache("config")) // config.Load says what to do without one
+	if path, ok := strings.CutPrefix(noted, folderIdentity(w)); ok {
+		return path
+	}
+	return ""
+}
+
+func folderIdentity(w *window.Window) string {
+	var stat syscall.Stat_t
+	_ = syscall.Stat(w.Dir(), &stat) // the window is open, so it is there
+	return fmt.Sprintf("%d.%d:", stat.Dev, stat.Ino)
+}

@@ -1,0 +1,83 @@
+package clockbounds
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+)
+
+// Scales is the part of an Estimate that places readings on the shared time line. It can be stored.
+type Scales struct {
+	vertex map[ID]int
+	scales []Scale // by vertex
+}
+
+// Scales returns the estimate's.
+func (e *Estimate) Scales() *Scales { return &Scales{e.vertex, e.scales} }
+
+// Of returns a clock's vertex, as Graph.Vertex does, and its scale, as Estimate.Scale does.
+func (s *Scales) Of(id ID) (vertex int, scale *Scale, known bool) {
+	vertex, known = s.vertex[id]
+	if known && len(s.scales[vertex].knots) > 0 {
+		scale = &s.scales[vertex]
+	}
+	return vertex, scale, known
+}
+
+// Encode returns varints: each scale's knots, less the knot before, and then each clock's vertex.
+func (s *Scales) Encode() (b []byte) {
+	put := func(values ...int64) {
+		for _, v := range values {
+			b = binary.AppendVarint(b, v)
+		}
+	}
+	put(int64(len(s.scales)))
+	for _, scale := range s.scales {
+		put(int64(len(scale.knots)))
+		var last knot
+		for _, k := range scale.knots {
+			put(k.reading-last.reading, k.time-last.time)
+			last = k
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.vertex)) {
+		put(int64(id), int64(s.vertex[id]))
+	}
+	return b
+}
+
+// ParseScales decodes what Encode returned.
+func ParseScales(b []byte) (*Scales, error) {
+	failed := false
+	next := func() int64 {
+		v, n := binary.Varint(b)
+		failed = failed || n <= 0
+		b = b[max(n, 0):]
+		return v
+	}
+	below := func(limit int) int {
+		n := next()
+		failed = failed || n < 0 || n >= int64(limit)
+		if failed {
+			return 0
+		}
+		return int(n)
+	}
+	s := &Scales{vertex: map[ID]int{}, scales: make([]Scale, below(len(b)))}
+	for v := range s.scales {
+		var last knot
+		for range below(len(b)) {
+			last = knot{last.reading + next(), last.time + next()}
+			s.scales[v].knots = append(s.scales[v].knots, last)
+		}
+	}
+	for len(b) > 0 && !failed {
+		id := ID(next())
+		s.vertex[id] = below(len(s.scales))
+	}
+	if failed {
+		return nil, errors.New("the clocks' scales cannot be read")
+	}
+	return s, nil
+}

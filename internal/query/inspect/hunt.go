@@ -1,0 +1,129 @@
+package inspect
+
+import (
+	"context"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A Stretch is some epochs of a window.
+type Stretch struct {
+	In    *Inspector
+	Holds func(*window.Segment) bool // nil for all
+	// Hosts is set if the hosts have searched their caches. Holds then chooses only the segments that may hold the text.
+	Hosts *HostSearch
+}
+
+// A HostSearch is what the hosts contribute to the search of a Stretch.
+type HostSearch struct {
+	From, To   int64    // as in a History, once the stretch has been searched too
+	Unscanned  []string // likewise
+	Unverified []string // for its Unfinished: the hits in what cannot be replayed
+	Opaque     []Opaque
+}
+
+// Opaque is the events of one process that its host could not see into, for one reason.
+type Opaque struct {
+	Reason string // as the table of reasons words it
+	First  format.EventID
+	Count  int
+}
+
+// A Hunt says how to look for a history, outwards from the epoch that it is likeliest to be in.
+type Hunt struct {
+	// Reach returns that epoch, with so many earlier and later ones. If it has to put one window in
+	// the place of another, the last must be left as it is by a failure.
+	Reach func(earlier, later int) (Stretch, error)
+	// Around is the likeliest time. Nothing is looked at that is further from it than Within.
+	Around int64
+	Within time.Duration
+	// Gap is how long the text must have been absent at each end for the history to be over.
+	Gap time.Duration
+	// Searched, if set, is told of each widening.
+	Searched func(from, to int64, found int)
+}
+
+// Trace searches a wider and wider stretch, until the text is found and has stopped appearing.
+func Trace(ctx context.Context, q Search, h Hunt) (*History, error) {
+	const earlier, later = 0, 1
+	q.tally = new(tally)
+	t := trail{Search: q}
+	var epochs [2]int
+	var ended [2]string // why a side can be widened no more
+	for side := -1; ; {
+		before := t.reach()
+		stretch, err := h.Reach(epochs[earlier], epochs[later])
+		switch {
+		case err != nil && (side < 0 || ctx.Err() != nil):
+			return nil, err
+		case err != nil:
+			epochs[side], ended[side] = epochs[side]-1, err.Error()
+		default:
+			if err := t.extend(ctx, stretch); err != nil {
+				return nil, err
+			}
+			if side >= 0 && t.reach() == before {
+				ended[side] = "the recording has no more"
+			} else if h.Searched != nil {
+				h.Searched(t.from, t.to, len(t.found))
+			}
+		}
+
+		// Of the ends that may hide more, the nearer is widened.
+		distance, quiet := [2]int64{h.Around - t.from, t.to - h.Around}, t.quiet()
+		var unfinished []string
+		side = -1
+		for s, name := range [2]string{"earlier", "later"} {
+			if ended[s] == "" && distance[s] >= h.Within.Microseconds() {
+				ended[s] = "that is as far as was asked"
+			}
+			switch {
+			case quiet[s] >= h.Gap.Microseconds():
+			case ended[s] != "":
+				unfinished = append(unfinished, name+": "+ended[s])
+			case side < 0 || distance[s] < distance[side]:
+				side = s
+			}
+		}
+		if side < 0 {
+			history, err := t.history()
+			if err == nil {
+				history.Unfinished = append(unfinished, history.Unfinished...)
+			}
+			return history, err
+		}
+		epochs[side]++
+	}
+}
+
+// Around returns a Hunt's Reach within this window.
+func (in *Inspector) Around(t int64) func(earlier, later int) (Stretch, error) {
+	epochs := in.Epochs()
+	// The nearest is the last in which most processes had begun by then.
+	nearest := 0
+	for i, e := range epochs {
+		begun := 0
+		for _, s := range e.Segments {
+			if s.From <= t {
+				begun++
+			}
+		}
+		if 2*begun > len(e.Segments) {
+			nearest = i
+		}
+	}
+	return func(earlier, later int) (Stretch, error) {
+		if len(epochs) == 0 {
+			return Stretch{In: in}, nil
+		}
+		first, last := epochs[max(nearest-earlier, 0)], epochs[min(nearest+later, len(epochs)-1)]
+		// A process that has taken no checkpoint for long is still in an earlier epoch.
+		from, to := first.Times()
+		overdue := from + (to-from)/2
+		return Stretch{In: in, Holds: func(s *window.Segment) bool {
+			return s.Epoch <= last.Number && (first.Number <= s.Epoch || s.To >= overdue)
+		}}, nil
+	}
+}

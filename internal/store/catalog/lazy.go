@@ -1,0 +1,59 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/window"
+)
+
+// Frames returns the hosts' caches as a source of frames.
+func (c *Catalog) Frames() window.FrameSource { return c.frames(new(scanner)) }
+
+// frames is Frames, less the hosts that have failed a scanner.
+func (c *Catalog) frames(sc *scanner) window.FrameSource {
+	return func(ctx context.Context, p *format.Process, runs []format.Run) [][]byte {
+		if c.caches == nil || sc.failure(p) != "" {
+			return nil
+		}
+		chunks, _ := c.caches.Frames(ctx, p, runs) // what a cache cannot give is regenerated
+		return chunks
+	}
+}
+
+// SourceOf returns the source of the chunks that a lazy window's WholePlan names. It reads no summaries.
+// Fetched is as in a Request.
+func (c *Catalog) SourceOf(ctx context.Context, m *window.Manifest, fetched func(chunks, of int, bytes int64)) (window.Source, error) {
+	if err := c.fleet.Clusters[0].CanDecrypt(); err != nil {
+		return nil, err
+	}
+	v := &view{copies: make([]Copied, len(c.fleet.Clusters))}
+	if c.archives != nil {
+		var err error
+		c.needsArchive = true
+		if v, err = c.look(ctx); err != nil {
+			return nil, err
+		}
+	}
+	named, listed := map[string][]format.Hash{}, seal.Stretch{From: m.From, To: m.To + c.settings.RunUp().Microseconds()}
+	for _, p := range m.Processes {
+		named[p.Cluster] = slices.AppendSeq(named[p.Cluster], p.PlannedChunks)
+		listed.From = min(listed.From, p.Segments[0].From-slack.Microseconds())
+	}
+	for i := range v.copies {
+		v.copies[i].listed = listed
+	}
+	return withPurpose(m, c.newFetcher(v, Request{Fetched: fetched}, named).fetch), nil
+}
+
+// withPurpose has the recorders' audit log say which window a source's chunks were fetched for.
+func withPurpose(m *window.Manifest, source window.Source) window.Source {
+	purpose := "from " + window.Time(m.From).Format(time.RFC3339Nano) + " to " + window.Time(m.To).Format(time.RFC3339Nano)
+	return func(ctx context.Context, names []format.Hash, put func([]format.Hash, [][]byte) error) error {
+		return source(client.WithPurpose(ctx, purpose), names, put)
+	}
+}

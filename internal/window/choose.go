@@ -1,0 +1,155 @@
+package window
+
+import (
+	"context"
+	"slices"
+
+	"reprise.dev/reprise/internal/format"
+)
+
+// A Choice says what Write is to fetch of a planned window. The zero Choice is every segment, and no frames.
+type Choice struct {
+	// Segments, if set, chooses some. The window also gets whatever those need in order to replay and be verified.
+	// If that is not everything, the window is lazy.
+	Segments func(*Segment) bool
+
+	// Frames, if set, supplies cached reads. A segment needs its senders only for the reads that it does not supply.
+	Frames FrameSource
+
+	// LogsOnly leaves out images and binaries. The window then answers questions of order, and cannot be replayed.
+	LogsOnly bool
+}
+
+// Choose sets what Write fetches of a manifest that has just been planned.
+func (m *Manifest) Choose(c Choice) { m.choice = c }
+
+// NotFetched is the cause of a gap that a lazy window can fill.
+const NotFetched = "it has not been fetched"
+
+// inputs says where a planned part's unkept reads can be had. It is zero if the part has none.
+type inputs struct {
+	frame  format.Hash // as the store names it; zero if the host cached none
+	first  uint64      // the frame's first event
+	writes []writes
+}
+
+// writes spans those of one sender that a part read and did not keep.
+type writes struct {
+	sender      format.ProcessID
+	first, last uint64
+}
+
+func inputsOf(run *format.Run) (in inputs) {
+	for _, h := range run.Heard {
+		if h.LastNeeded != 0 {
+			in.frame, in.first = run.Frame, run.First
+			in.writes = append(in.writes, writes{h.Sender, h.FirstNeeded, h.LastNeeded})
+		}
+	}
+	return in
+}
+
+// choose reduces m to its Choice, and fetches the frames.
+func (w *Writer) choose(ctx context.Context, m *Manifest) error {
+	all := m.segments()
+	held, err := w.closure(ctx, m, slices.DeleteFunc(slices.Clone(all), func(s *Segment) bool {
+		return m.choice.Segments != nil && !m.choice.Segments(s)
+	}))
+	if err != nil {
+		return err
+	}
+	if len(held) < len(all) {
+		if m.Plan, err = w.storePlan(m); err != nil {
+			return err
+		}
+		for _, p := range m.Processes {
+			m.keepOnly(p, held)
+		}
+		m.Processes = slices.DeleteFunc(m.Processes, func(p *Process) bool { return len(p.Segments) == 0 })
+		m.link()
+	}
+	if m.choice.LogsOnly {
+		for _, s := range m.segments() {
+			s.Image, s.Process.Executable = nil, nil
+		}
+	}
+	return nil
+}
+
+func (m *Manifest) segments() (all []*Segment) {
+	for _, p := range m.Processes {
+		all = append(all, p.Segments...)
+	}
+	return all
+}
+
+// closure returns some segments, and those of the senders whose writes they need and have no frames for, and so on.
+func (w *Writer) closure(ctx context.Context, m *Manifest, round []*Segment) (map[*Segment]bool, error) {
+	bySender, held := map[format.ProcessID][]*Segment{}, map[*Segment]bool{}
+	for _, p := range m.Processes {
+		bySender[p.ID] = p.Segments
+	}
+	for _, s := range round {
+		held[s] = true
+	}
+	for len(round) > 0 {
+		if m.choice.Frames != nil {
+			if err := w.fetchFrames(ctx, m.choice.Frames, round); err != nil {
+				return nil, err
+			}
+		}
+		var next []*Segment
+		for _, need := range uncached(round) {
+			for _, s := range bySender[need.sender] {
+				if !held[s] && s.First <= need.last && need.first <= s.Last {
+					held[s], next = true, append(next, s)
+				}
+			}
+		}
+		round = next
+	}
+	return held, nil
+}
+
+// uncached lists the writes that some segments need, and have no frames for.
+func uncached(segments []*Segment) (needs []writes) {
+	for _, s := range segments {
+		for i := range s.Logs {
+			if s.Logs[i].Frame.IsZero() {
+				needs = append(needs, s.Logs[i].inputs.writes...)
+			}
+		}
+	}
+	return needs
+}
+
+// keepOnly drops a process's segments that are not held, and lists their time as gaps. Of one that
+// follows a held segment it keeps the checkpoint, against which that is verified.
+func (m *Manifest) keepOnly(p *Process, held map[*Segment]bool) {
+	var kept []*Segment
+	lacking, since := false, m.From
+	endGap := func(to int64) {
+		if lacking && since <= to {
+			m.Missing = append(m.Missing, NewGap(p.Process, since, to, format.LevelMissing, NotFetched))
+		}
+		lacking = false
+	}
+	for i, s := range p.Segments {
+		switch {
+		case held[s]:
+			endGap(s.From)
+		case i > 0 && held[p.Segments[i-1]] && p.Segments[i-1].Next == s:
+			s.Last, s.To, s.limit, lacking = s.Checkpoint, s.From, 0, true
+			s.Logs = []Part{{Chunk: s.Logs[0].Chunk, Last: s.Last, To: s.To, rough: true}}
+		default:
+			lacking = true
+			continue
+		}
+		kept, since = append(kept, s), max(since, min(s.To, m.To))
+	}
+	if lacking && len(kept) > 0 {
+		p.Vanished, p.ahead = min(kept[len(kept)-1].To, m.To), nil
+	}
+	endGap(m.To)
+	p.Segments = kept
+}
