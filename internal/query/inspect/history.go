@@ -92,11 +92,40 @@ func (t *trail) extend(ctx context.Context, stretch Stretch) error {
 			}
 		}
 	}
+	if err := t.moveFinds(fresh); err != nil {
+		return err
+	}
 	f := in.newFinder(t.Search, fresh, &t.seams)
 	f.replies = true
 	found, err := f.listen(ctx)
 	t.found = append(t.found, found...)
 	return err
+}
+
+// moveFinds puts what has been found in the latest window, whose stamps may differ from an earlier one's.
+// It drops the finds of some segments, and those that the window lacks: a wider one may have a shorter run-up.
+func (t *trail) moveFinds(dropped map[*window.Segment]bool) error {
+	var kept []*utterance
+	for _, u := range t.found {
+		p := t.in.Process(u.segment.Process.ID)
+		if p == nil || p.Segment(u.record.Seq) == nil || dropped[p.Segment(u.record.Seq)] {
+			continue
+		}
+		u.carriers = slices.DeleteFunc(u.carriers, func(part *utterance) bool { return p.Segment(part.record.Seq) == nil })
+		for _, moved := range append([]*utterance{u}, u.carriers...) {
+			if moved.segment.Process == p {
+				continue
+			}
+			e, err := t.in.Event(p.Event(moved.record.Seq))
+			if err != nil {
+				return err
+			}
+			moved.segment, moved.record.Time = e.Segment, e.Record.Time
+		}
+		kept = append(kept, u)
+	}
+	t.found = kept
+	return nil
 }
 
 // span returns the times of the first event that holds the text and of the last, or zeros.
@@ -120,16 +149,10 @@ func (t *trail) quiet() (quiet [2]int64) {
 
 func (t *trail) history() (*History, error) {
 	in := t.in
-	for _, u := range t.found {
-		if p := in.Process(u.segment.Process.ID); p == nil {
-			u.segment = nil
-		} else {
-			u.segment = p.Segment(u.record.Seq)
-		}
+	if err := t.moveFinds(nil); err != nil { // the seams may have added some from an earlier window
+		return nil, err
 	}
-	// A wider window may have a shorter run-up.
-	found := slices.DeleteFunc(t.found, func(u *utterance) bool { return u.segment == nil })
-	all, err := in.messages(inTextOrder(found, math.MaxInt64, until(t.To)))
+	all, err := in.messages(inTextOrder(t.found, math.MaxInt64, until(t.To)))
 	if err != nil {
 		return nil, err
 	}

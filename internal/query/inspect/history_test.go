@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
 )
 
@@ -115,5 +116,28 @@ func TestATraceGoesOnPastAnEpochWithNothingChosen(t *testing.T) {
 	h, err := Trace(t.Context(), Search{Text: "x", Processes: []string{"chosen"}}, Hunt{Reach: in.Around(in.To), Around: in.To, Within: time.Hour, Gap: time.Hour})
 	if err == nil {
 		t.Errorf("it stopped at %v, and says %q", h.From, h.Unfinished)
+	}
+}
+
+// Each wider window corrects its stamps anew, and has more of a segment that the last one cut.
+func TestAWidenedHistoryHasEachEventOnceAtItsFinalTime(t *testing.T) {
+	in, _ := relay(t)
+	want := found(t, in, "small")
+	middle := want[len(want)/2].Record.Time
+	narrow := New(windowtest.Open(t, windowtest.Rewrite(t, in.Dir(), windowtest.Edit{
+		Record:   func(_ *window.Segment, r *abi.Record) { r.Time-- },
+		Manifest: func(m *window.Manifest) { m.To = middle },
+	})))
+	h, err := Trace(t.Context(), Search{Text: "small"}, Hunt{Around: middle, Within: time.Hour, Gap: time.Hour, Reach: func(earlier, later int) (Stretch, error) {
+		if earlier+later == 0 {
+			return Stretch{In: narrow}, nil
+		}
+		return Stretch{In: in}, nil
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.EqualFunc(h.Events, want, func(a, b Message) bool { return a.ID == b.ID && a.Time.Equal(b.Time) }) {
+		t.Errorf("its %d events are not the %d that find has, at their times", len(h.Events), len(want))
 	}
 }
