@@ -19,7 +19,7 @@ const internal = "reprise.dev/reprise/internal/"
 // A part is a folder of internal/, with everything below it that is not a part itself.
 // It may import only the parts of earlier layers.
 var layers = [][]string{
-	{"clockbounds", "connlimit", "quantity"},
+	{"clockbounds", "connlimit", "quantity", "query/protocols"},
 	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "parallel"},
 	{"shim", "format", "fault", "mode", "config"},
 	{"pairing", "store/roster"},

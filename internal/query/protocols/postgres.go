@@ -1,0 +1,249 @@
+package protocols
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+// A PostgresMessage is one message of PostgreSQL's protocol, version 3. Package pgproto3 decodes its Body.
+type PostgresMessage struct {
+	Kind byte // 0 for those that open a connection, which have none
+	Body []byte
+}
+
+// SplitPostgres returns the whole messages that b begins with, and the rest. They point into b.
+func SplitPostgres(b []byte) (messages []PostgresMessage, rest []byte) {
+	for m, size := nextPostgres(b); size > 0; m, size = nextPostgres(b) {
+		messages, b = append(messages, m), b[size:]
+	}
+	return messages, b
+}
+
+func nextPostgres(b []byte) (m PostgresMessage, size int) {
+	if len(b) < 5 {
+		return m, 0
+	}
+	start := 1
+	if b[0] == 0 {
+		start = 0
+	}
+	length := int(binary.BigEndian.Uint32(b[start:]))
+	switch size = start + length; {
+	case length < 4 || length > maxMessage:
+		return m, malformed
+	case size > len(b):
+		return m, 0
+	}
+	return PostgresMessage{b[0], b[start+4 : size : size]}, size
+}
+
+// The first two bytes of a message that opens a connection.
+const postgresVersion3, postgresSpecial = "\x00\x03", "\x04\xd2"
+
+// beginsPostgres reports whether a write is whole requests.
+func beginsPostgres(b []byte) bool {
+	messages, rest := SplitPostgres(b)
+	if len(messages) == 0 || len(rest) > 0 {
+		return false
+	}
+	switch first := messages[0]; first.Kind {
+	case 0:
+		return bytes.HasPrefix(first.Body, []byte(postgresVersion3)) && bytes.Contains(first.Body, []byte("user\x00")) ||
+			bytes.HasPrefix(first.Body, []byte(postgresSpecial+"\x16"))
+	case 'Q':
+		return len(first.Body) > 0 && bytes.IndexByte(first.Body, 0) == len(first.Body)-1
+	case 'P', 'B', 'C':
+		last := messages[len(messages)-1]
+		return (last.Kind == 'S' || last.Kind == 'H') && len(last.Body) == 0
+	}
+	return false
+}
+
+// postgres follows a connection's statements. The server answers the client's messages in order, but after an
+// error it skips those before the next Sync.
+type postgres struct {
+	earlier    func(name string) (sql string, description []byte, ok bool)
+	statements map[string]*statement
+	portal     *statement // of the latest Bind, with the formats that it asked for
+	current    *Operation // that the client's next message belongs to
+	preparing  bool       // current has had a Parse, and no Bind
+	expected   []expectation
+}
+
+// An expectation is a client's message that awaits its answer.
+type expectation struct {
+	kind      byte
+	operation *Operation
+	statement *statement
+}
+
+// oneByte is the kind of the expectation that follows a request for encryption.
+const oneByte = 1
+
+// endings has, for the kind of a client's message, the kinds of message that end its answer.
+var endings = map[byte]string{0: "Z", 'Q': "Z", 'S': "Z", 'F': "Z", 'P': "1", 'B': "2", 'C': "3", 'D': "Tn", 'E': "CIs"}
+
+func newPostgres(earlier func(string) (string, []byte, bool)) *postgres {
+	return &postgres{earlier: earlier, statements: map[string]*statement{}, portal: new(statement)}
+}
+
+func (p *postgres) begin(verb, table string) {
+	p.current, p.preparing = &Operation{Protocol: Postgres, Verb: verb, Target: table}, false
+}
+
+func (p *postgres) request(b []byte, m *message) int {
+	next, size := nextPostgres(b)
+	if size <= 0 {
+		return size
+	}
+	e := expectation{kind: next.Kind, statement: new(statement)}
+	line, err := p.follow(next, &e)
+	if err != nil || p.current == nil || len(p.expected) > maxPending {
+		return malformed
+	}
+	if next.Kind == 'P' && len(b) > size && b[size] == 'B' {
+		line = nil // the Bind repeats it, with its parameters
+	}
+	m.asks(p.current, line)
+	if e.operation = p.current; endings[e.kind] != "" || e.kind == oneByte {
+		p.expected = append(p.expected, e)
+	}
+	return size
+}
+
+// follow takes a client's message, fills in what its answer is about, and returns it in words.
+func (p *postgres) follow(m PostgresMessage, e *expectation) (line []byte, err error) {
+	switch m.Kind {
+	case 0:
+		return p.open(m.Body, e)
+	case 'Q':
+		var query pgproto3.Query
+		err = query.Decode(m.Body)
+		p.begin(nameSQL(query.String))
+		line = []byte(query.String)
+	case 'P':
+		var parse pgproto3.Parse
+		err = parse.Decode(m.Body)
+		e.statement = newStatement(parse.Query)
+		e.statement.types = parse.ParameterOIDs
+		p.statements[parse.Name] = e.statement
+		p.begin("PREPARE", "")
+		p.preparing, line = true, []byte(parse.Query)
+	case 'B':
+		var bind pgproto3.Bind
+		if err := bind.Decode(m.Body); err != nil {
+			return nil, err
+		}
+		s := p.statement(bind.PreparedStatement)
+		if !p.preparing {
+			p.begin("", "")
+		}
+		p.current.Verb, p.current.Target, p.preparing = s.verb, s.table, false
+		p.portal, line = s.bound(&bind), s.spell(&bind)
+	case 'D':
+		var describe pgproto3.Describe
+		err = describe.Decode(m.Body)
+		if e.statement = p.portal; describe.ObjectType == 'S' {
+			e.statement = p.statement(describe.Name)
+		}
+	case 'E':
+		e.statement = p.portal
+	case 'C':
+		var closing pgproto3.Close
+		if err = closing.Decode(m.Body); closing.ObjectType == 'S' {
+			delete(p.statements, closing.Name)
+		}
+		p.begin("DEALLOCATE", "")
+		line = []byte("deallocate " + closing.Name)
+	case 'S':
+		p.preparing = false
+	case 'F':
+		p.begin("CALL", "")
+	case 'd':
+		line = m.Body
+	case 'H', 'c', 'f', 'p': // the last holds a password
+	case 'X':
+		p.begin("DISCONNECT", "")
+		p.current.Answered = true
+	default:
+		err = fmt.Errorf("a message of kind %q", m.Kind)
+	}
+	return line, err
+}
+
+// open takes a message that has no kind.
+func (p *postgres) open(body []byte, e *expectation) (line []byte, err error) {
+	if p.current == nil {
+		p.begin("CONNECT", "")
+	}
+	switch {
+	case len(body) == 4:
+		e.kind = oneByte
+	case bytes.HasPrefix(body, []byte(postgresSpecial)):
+		p.current.Verb, p.current.Answered = "CANCEL", true
+	default:
+		var startup pgproto3.StartupMessage
+		err = startup.Decode(body)
+		line = fmt.Appendf(nil, "connect user=%s database=%s", startup.Parameters["user"], startup.Parameters["database"])
+	}
+	return line, err
+}
+
+// statement returns a prepared statement. One that is not known stands for itself.
+func (p *postgres) statement(name string) *statement {
+	if s := p.statements[name]; s != nil {
+		return s
+	}
+	s := newStatement("execute " + name)
+	if p.earlier != nil {
+		if sql, description, ok := p.earlier(name); ok {
+			s = newStatement(sql)
+			messages, _ := SplitPostgres(description)
+			for _, m := range messages {
+				_ = s.describe(m) // its values then stay in hexadecimal
+			}
+		}
+	}
+	p.statements[name] = s
+	return s
+}
+
+func (p *postgres) answer(b []byte, m *message) int {
+	if len(p.expected) > 0 && p.expected[0].kind == oneByte {
+		m.answers(p.expected[0].operation, nil)
+		p.expected = p.expected[1:]
+		return 1
+	}
+	next, size := nextPostgres(b)
+	if size <= 0 {
+		return size
+	}
+	if next.Kind == 'A' || len(p.expected) == 0 {
+		pushed := &Operation{Protocol: Postgres, Verb: "PUSH", Answered: true}
+		if line, _ := new(statement).answer(next, pushed); next.Kind == 'A' || next.Kind == 'E' {
+			m.answers(pushed, line)
+		}
+		return size
+	}
+	for next.Kind == 'Z' && len(p.expected) > 1 && endings[p.expected[0].kind] != "Z" {
+		skipped := p.expected[0].operation
+		if m.answers(skipped, nil); !skipped.Failed {
+			skipped.Answered, skipped.Failed, skipped.Outcome = true, true, "skipped after an error"
+		}
+		p.expected = p.expected[1:]
+	}
+	e := p.expected[0]
+	line, err := e.statement.answer(next, e.operation)
+	if err != nil {
+		return malformed
+	}
+	m.answers(e.operation, line)
+	if strings.IndexByte(endings[e.kind], next.Kind) >= 0 {
+		p.expected = p.expected[1:]
+	}
+	return size
+}

@@ -1,0 +1,105 @@
+package protocols
+
+import (
+	"regexp"
+	"strings"
+)
+
+var redisCommandStart = regexp.MustCompile(`^\*[1-9]\d{0,6}\r\n\$\d\d?\r\n[A-Za-z][A-Za-z._]+\r\n`)
+
+func beginsRedis(b []byte) bool { return redisCommandStart.Match(b[:min(len(b), 64)]) }
+
+// redis pairs commands with their answers, which come in the same order.
+type redis struct {
+	pending []*Operation
+	// early has the first commands that were answered. The connection may have had others under way when the
+	// session began. That shows as an answer too many, and the answers are then moved to their true commands.
+	early   []*Operation
+	settled bool
+}
+
+func (r *redis) request(b []byte, m *message) int {
+	v, size, err := ReadRESP(b)
+	if err != nil || size > 0 && (v.Kind != '*' || len(v.Items) == 0) || len(r.pending) > maxPending {
+		return malformed
+	}
+	if size == 0 {
+		return 0
+	}
+	name := strings.ToUpper(string(v.Items[0].Text))
+	o := &Operation{Protocol: Redis, Verb: name}
+	if !redisCommands[name] {
+		o.Verb, o.Target = otherVerb, name[:min(len(name), 40)]
+	}
+	line := []byte(name)
+	for _, arg := range v.Items[1:] {
+		if name == "AUTH" || name == "HELLO" && strings.EqualFold(string(arg.Text), "auth") {
+			break // a password follows
+		}
+		line = arg.spell(append(line, ' '))
+	}
+	m.asks(o, line)
+	if strings.HasSuffix(name, "SUBSCRIBE") { // its confirmations are pushes
+		o.Answered = true
+	} else {
+		r.pending = append(r.pending, o)
+	}
+	return size
+}
+
+var redisPushes = setOf("message pmessage smessage subscribe psubscribe ssubscribe unsubscribe punsubscribe sunsubscribe")
+
+func (r *redis) answer(b []byte, m *message) int {
+	const mostEarly = 4096
+	v, size, err := ReadRESP(b)
+	if err != nil {
+		return malformed
+	}
+	if size == 0 {
+		return 0
+	}
+	var o *Operation
+	switch {
+	case v.Kind == '>', len(r.pending) == 0 && len(v.Items) > 0 && redisPushes[string(v.Items[0].Text)]:
+		o = &Operation{Protocol: Redis, Verb: "PUSH"}
+	case len(r.pending) > 0:
+		o, r.pending = r.pending[0], r.pending[1:]
+		if len(r.early) == mostEarly {
+			r.early, r.settled = nil, true
+		} else if !r.settled {
+			r.early = append(r.early, o)
+		}
+	case len(r.early) > 0:
+		o = shiftAnswers(r.early)
+	default:
+		return size
+	}
+	m.answers(o, v.spell(nil))
+	o.Answered, o.Failed, o.Outcome = true, v.IsError(), o.Answer
+	return size
+}
+
+// shiftAnswers gives each operation the answer of the next. It returns the last, which then has none.
+func shiftAnswers(all []*Operation) *Operation {
+	for i, o := range all {
+		next := new(Operation)
+		if i+1 < len(all) {
+			next = all[i+1]
+		}
+		o.Answer, o.Outcome, o.Failed, o.Reads = next.Answer, next.Outcome, next.Failed, next.Reads
+	}
+	return all[len(all)-1]
+}
+
+var redisCommands = setOf(`ACL APPEND ASKING AUTH BITCOUNT BITFIELD BITOP BITPOS BLMOVE BLMPOP BLPOP BRPOP BRPOPLPUSH BZMPOP BZPOPMAX BZPOPMIN
+	CLIENT CLUSTER COMMAND CONFIG COPY DBSIZE DECR DECRBY DEL DISCARD DUMP ECHO EVAL EVALSHA EVALSHA_RO EVAL_RO EXEC EXISTS EXPIRE EXPIREAT EXPIRETIME
+	FCALL FCALL_RO FLUSHALL FLUSHDB FUNCTION GEOADD GEODIST GEOHASH GEOPOS GEORADIUS GEOSEARCH GET GETBIT GETDEL GETEX GETRANGE GETSET
+	HDEL HELLO HEXISTS HEXPIRE HGET HGETALL HINCRBY HINCRBYFLOAT HKEYS HLEN HMGET HMSET HRANDFIELD HSCAN HSET HSETNX HSTRLEN HVALS
+	INCR INCRBY INCRBYFLOAT INFO KEYS LINDEX LINSERT LLEN LMOVE LMPOP LPOP LPOS LPUSH LPUSHX LRANGE LREM LSET LTRIM MEMORY MGET MOVE MSET MSETNX MULTI
+	OBJECT PERSIST PEXPIRE PEXPIREAT PEXPIRETIME PFADD PFCOUNT PFMERGE PING PSETEX PSUBSCRIBE PTTL PUBLISH PUBSUB PUNSUBSCRIBE QUIT
+	RANDOMKEY READONLY READWRITE RENAME RENAMENX RESET RESTORE ROLE RPOP RPOPLPUSH RPUSH RPUSHX
+	SADD SCAN SCARD SCRIPT SDIFF SDIFFSTORE SELECT SENTINEL SET SETBIT SETEX SETNX SETRANGE SINTER SINTERCARD SINTERSTORE SISMEMBER SMEMBERS SMISMEMBER
+	SMOVE SORT SPOP SPUBLISH SRANDMEMBER SREM SSCAN SSUBSCRIBE STRLEN SUBSCRIBE SUNION SUNIONSTORE SUNSUBSCRIBE TIME TOUCH TTL TYPE
+	UNLINK UNSUBSCRIBE UNWATCH WAIT WATCH XACK XADD XAUTOCLAIM XCLAIM XDEL XGROUP XINFO XLEN XPENDING XRANGE XREAD XREADGROUP XREVRANGE XTRIM
+	ZADD ZCARD ZCOUNT ZDIFF ZDIFFSTORE ZINCRBY ZINTER ZINTERSTORE ZLEXCOUNT ZMPOP ZMSCORE ZPOPMAX ZPOPMIN ZRANDMEMBER ZRANGE ZRANGEBYLEX ZRANGEBYSCORE
+	ZRANGESTORE ZRANK ZREM ZREMRANGEBYLEX ZREMRANGEBYRANK ZREMRANGEBYSCORE ZREVRANGE ZREVRANGEBYLEX ZREVRANGEBYSCORE ZREVRANK ZSCAN ZSCORE ZUNION ZUNIONSTORE`)
