@@ -19,7 +19,7 @@ func TestDriversLeaveTheRuntimeAlone(t *testing.T) {
 		if out, err := goWithShim(t, dir, []string{env}, "build", "-o=empty", "."); err != nil {
 			t.Fatalf("%v\n%s", err, out)
 		}
-		code := run(t, dir, "go", "tool", "objdump", "-s", `^internal/reprise/(abi|kernel|tag|faultmatch|overload|port|gate|live|tape)\.`, "empty")
+		code := run(t, dir, "go", "tool", "objdump", "-s", `^internal/reprise/(abi|kernel|tag|faultmatch|overload|port|notes|gate|live|tape)\.`, "empty")
 
 		function, calls := "", 0
 		for line := range strings.Lines(code) {

@@ -46,6 +46,8 @@ type Options struct {
 	// event before it. The record is as abi has it for a tape, but its Data is the method alone.
 	// Its Seq is that of the Send or Deliver, which may be in an earlier segment or before the window.
 	Parts func(s *window.Segment, of *abi.Record, part []byte) error
+	// Notes adds the parts that are marked abi.NotesOf.
+	Notes bool
 	// Logs, if set, is a folder for the regenerated NAME.out and NAME.err. They cover the window
 	// from its From to its To and leave out the run-up, which may have gaps; so each file is one
 	// unbroken stretch of what that name's lives wrote.
@@ -121,7 +123,7 @@ func Judge(ctx context.Context, w *window.Window, o Options) (*Verdict, error) {
 			begin := func(segment *window.Segment) *outcome {
 				mu.Lock()
 				defer mu.Unlock()
-				outcomes[segment] = &outcome{observer: o.Observe, parts: o.Parts, logging: logs != nil}
+				outcomes[segment] = &outcome{observer: o.Observe, parts: o.Parts, notes: o.Notes, logging: logs != nil}
 				return outcomes[segment]
 			}
 			exact, stored := divideByLevel(goals)

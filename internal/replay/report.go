@@ -127,6 +127,7 @@ func (d *Digest) UnmarshalText(text []byte) error {
 type outcome struct {
 	observer Observer
 	parts    func(s *window.Segment, of *abi.Record, part []byte) error
+	notes    bool
 	logging  bool
 
 	Counts

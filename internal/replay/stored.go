@@ -81,7 +81,7 @@ func storedBytes(r *abi.Record) (bytes []byte, ok bool) {
 
 // hearPart hands on a stored part of a message as a tape would have returned it.
 func (o *outcome) hearPart(segment *window.Segment, r *abi.Record) error {
-	if o.parts == nil {
+	if o.parts == nil || r.Offset == abi.NotesOf && !o.notes {
 		return nil
 	}
 	of, part := format.ShownPart(r, r.Seq-1)

@@ -231,6 +231,9 @@ func (l *task) queue(s *step, next *abi.Record) {
 	if l.parts != nil {
 		e.Flags |= abi.ShowParts
 	}
+	if l.notes {
+		e.Flags |= abi.ShowNotes
+	}
 	l.process.Queue(e)
 }
 

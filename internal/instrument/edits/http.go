@@ -86,18 +86,12 @@ var http1Client = []Edit{
 }
 
 const (
-	tlsConn      = "crypto/tls/conn.go"
 	hpackDecoder = "vendor/golang.org/x/net/http2/hpack/hpack.go"
 	hpackEncoder = "vendor/golang.org/x/net/http2/hpack/encode.go"
 )
 
-// plainBytes let a search see what TLS and header compression hide. Package rpc sets the hooks, for carriers of RPCs only.
+// plainBytes let a search see what header compression hides. Package rpc sets the hooks, for carriers of RPCs only.
 var plainBytes = []Edit{
-	field(tlsConn, "Conn", "repriseShow func(outgoing bool, plain []byte)"),
-	before(tlsConn, "c.input.Reset(data)", "if c.repriseShow != nil { c.repriseShow(false, data) }; ",
-		"show a record that has been decrypted"),
-	before(tlsConn, "var m int\n\tif len(b) > 1 && c.vers == VersionTLS10 {", "if c.repriseShow != nil { c.repriseShow(true, b) }; ",
-		"show what is about to be encrypted"),
 	field(hpackEncoder, "Encoder", "RepriseShow func(outgoing bool, name, value string)"),
 	after(hpackEncoder, "WriteField(f HeaderField) error {", "if e.RepriseShow != nil { e.RepriseShow(true, f.Name, f.Value) }",
 		"show a field that is about to be compressed"),

@@ -121,6 +121,7 @@ func (d *driver) commitFallback() {
 	}
 	r := d.beginSegment(abi.Fallback)
 	d.commit(&r, data)
+	d.admitNotes()
 }
 
 // recordAtMessages is record for a process at the messages level.
@@ -148,6 +149,7 @@ func (d *driver) recordAtMessages(x *exchange) {
 	default:
 		d.commit(r, d.dataOf(x, nil))
 	}
+	d.noteEvent(x)
 }
 
 // skip leaves x out of the log. Its answer still tells the time.

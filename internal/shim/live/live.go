@@ -47,6 +47,7 @@ type driver struct {
 	log          log
 	cache        cacheWriter
 	fallback     fallback
+	noteCredit   noteCredit
 	directWrites directWrites
 	checkpoints  checkpoints
 	budget       budget
@@ -180,7 +181,9 @@ func (d *driver) answer(c *port.Call) {
 	x.record = c.Question(&x.shape)
 	d.clock.read()
 	d.heedPlan()
+	d.logNotes(c)
 	d.keepCheckpoints(c, 0)
+	d.admitNotes()
 	d.ask(&x)
 	if d.faults.Counted {
 		d.saveCounts()

@@ -30,6 +30,8 @@ type Call struct {
 	// Thread is the goroutine whose thread a system call belongs on, unless Lock is Unlocked or AllThreads.
 	Thread uintptr
 
+	Goroutine uint64 // the asker's id; see abi.NoteEvent
+
 	Result     int64 // also the job, when asking with Collect
 	Mono, Wall int64
 }

@@ -48,6 +48,7 @@ func Answer(c *port.Call) {
 		r := d.next()
 		if r.Op == abi.OpAsk {
 			d.derailed = false
+			d.showNotes()
 			d.ask(c, &s, r.Seq, 0)
 			continue
 		}
@@ -70,6 +71,7 @@ func Answer(c *port.Call) {
 			continue
 		}
 		c.Accept(&s, &r, payload, pieces)
+		d.noteAnswer(c, &r)
 		d.showParts, d.last = r.Flags&abi.ShowParts != 0, r.Seq
 		port.TheControl().Limit, port.TheControl().Refused = abi.Runaway, false
 		port.TheControl().Paced = r.Flags&abi.Paced != 0

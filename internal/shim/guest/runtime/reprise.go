@@ -138,6 +138,7 @@ func repriseBegin() {
 //
 //go:nosplit
 func repriseAsk(c *port.Call) int64 {
+	c.Goroutine = repriseAsker()
 	if !repriseAlone {
 		repriseAskInTurn(c)
 		return c.Result

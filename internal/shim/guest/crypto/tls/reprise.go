@@ -1,0 +1,12 @@
+//go:build reprise
+
+package tls
+
+import "reprise.dev/reprise/internal/shim/rpc"
+
+// repriseBegin has a session show its plain bytes, unless net/http or gRPC has arranged that.
+func (c *Conn) repriseBegin() {
+	if c.repriseShow == nil && c.conn != nil {
+		rpc.ShowSession(c)
+	}
+}

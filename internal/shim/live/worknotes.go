@@ -1,0 +1,66 @@
+package live
+
+import (
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/notes"
+	"reprise.dev/reprise/internal/shim/port"
+)
+
+// A process at the messages level cannot be replayed, so it logs its notes. One that does little but use channels
+// could fill its ring with them. So it earns credit for notes by time and by its events, and drops them when that is spent.
+const (
+	noteCapacity        = 2048
+	noteBatch           = 128
+	notesPerEvent       = 32
+	notesPerMillisecond = 32
+	maxNoteCredit       = 16 * noteCapacity
+)
+
+// noteCredit is how many more notes may be logged, as of a monotonic time in ms.
+type noteCredit struct{ left, at int64 }
+
+// noteEvent notes whose event x is, once that has been logged at the messages level.
+func (d *driver) noteEvent(x *exchange) {
+	if x.record.IsNoted() {
+		notes.Add(abi.NoteEvent, x.call.Goroutine, x.record.Seq, 0, 0)
+		d.noteCredit.left += notesPerEvent
+	}
+}
+
+// logNotes logs the waiting notes, if they are many or may not have another chance soon. It must not come between
+// a write's record and its system call.
+func (d *driver) logNotes(c *port.Call) {
+	queue := notes.TheQueue()
+	waiting := queue.Len()
+	if waiting == 0 {
+		return
+	}
+	mayEnd := !d.outgrown && d.fallback.ordered == abi.Automatic && !d.checkpoints.never // with a checkpoint, at any question
+	if waiting < noteBatch && !mayEnd && c.Op != abi.OpWait && c.Op != abi.OpPreempt && c.Op != abi.OpExit {
+		return
+	}
+	if d.noteCredit.left -= int64(waiting); d.noteCredit.left < 0 {
+		queue.Close()
+		queue.Lose()
+	}
+	if data := queue.Drain(d.data[:]); d.log.messages && !d.log.lost {
+		d.commit(&abi.Record{Kind: abi.Part, Op: abi.OpBody, Offset: abi.NotesOf}, data)
+	}
+}
+
+// admitNotes opens the queue of notes while they can be logged, and closes it otherwise.
+func (d *driver) admitNotes() {
+	queue, credit := notes.TheQueue(), &d.noteCredit
+	if !d.log.messages || d.log.lost {
+		if queue.IsOpen() {
+			queue.Close()
+		}
+		return
+	}
+	now := d.clock.mono / 1000
+	credit.left = min(credit.left+(now-credit.at)*notesPerMillisecond, maxNoteCredit)
+	credit.at = now
+	if !queue.IsOpen() && credit.left >= noteCapacity {
+		queue.Open(noteCapacity)
+	}
+}
