@@ -40,7 +40,7 @@ var groups = []struct {
 	{"Recording on one machine", []command{buildCommand, doctorCommand, recordCommand}},
 	{"Getting a window from a fleet", []command{statusCommand, windowsCommand, pullCommand, historyCommand, pinCommand, auditCommand}},
 	{"Verifying a window", []command{checkCommand, replayCommand, mergeCommand}},
-	{"Looking into a window", []command{uiCommand, eventsCommand, findCommand, whyCommand, racesCommand, stateCommand, stepCommand, debugCommand, exportCommand}},
+	{"Looking into a window", []command{uiCommand, eventsCommand, findCommand, traceCommand, whyCommand, racesCommand, stateCommand, stepCommand, debugCommand, exportCommand}},
 	{"Changing what happens", []command{rerunCommand, diffCommand, faultCommand}},
 	{"Running a fleet", []command{keysCommand, recorderCommand, agentCommand, scanCommand, hostsCommand, peersCommand, modeCommand, monitorCommand, settleCommand, signArchiveCommand}},
 	{"Running a stand-in fleet", []command{upCommand, psCommand, linkCommand, downCommand, superviseCommand}},

@@ -52,14 +52,14 @@ func preparedStatements(w *window.Window) func(*baseline.Life, string) (stores.S
 	return func(l *baseline.Life, name string) (stores.Statement, bool) {
 		if statements[name].SQL == "" && !searched[l] {
 			searched[l] = true
-			maps.Copy(statements, memoryAt(w, l.Segments[0]).Statements())
+			maps.Copy(statements, MemoryAt(w, l.Segments[0]).Statements())
 		}
 		return statements[name], statements[name].SQL != ""
 	}
 }
 
-// memoryAt returns as much of a checkpoint as can be read. The rerun has restored it already, and so has reported any damage.
-func memoryAt(w *window.Window, s *window.Segment) stores.Memory {
+// MemoryAt returns as much of a checkpoint as can be read. Damage is for a replay to report.
+func MemoryAt(w *window.Window, s *window.Segment) stores.Memory {
 	memory := stores.Memory{}
 	image, err := format.NewImageReader(w.Image(s))
 	for err == nil {

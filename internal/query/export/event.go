@@ -34,7 +34,7 @@ type event struct {
 	detail     string
 
 	// A service chose these. Each is empty unless it has the form that its protocol prescribes.
-	method        string // a gRPC method, or an HTTP verb; the path follows the verb only if asked for
+	method        string // a gRPC method, a store's verbs, or an HTTP verb; the path follows the verb only if asked for
 	status        status
 	trace, parent string // the ids of a W3C traceparent
 
@@ -157,6 +157,8 @@ func (p *policy) method(l *inspect.Line) string {
 	switch {
 	case p.raw, grpcMethod.MatchString(*l.Method):
 		return *l.Method
+	case l.Protocol != "":
+		return l.Verbs
 	case !isHTTP || !httpVerb.MatchString(verb):
 		return "_OTHER" // OpenTelemetry's name for a method that is not known
 	case showsPaths:

@@ -7,6 +7,7 @@ import (
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/query/decode"
+	"reprise.dev/reprise/internal/query/protocols"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -22,6 +23,7 @@ type utterance struct {
 
 	said, metadata []byte
 	trace          string
+	operations     protocols.Decoded // of a read or a write
 
 	// through, if not 0, is a later event until which a whole body was still being sent or delivered.
 	through uint64
@@ -85,6 +87,8 @@ type assembler struct {
 	decoders   map[uint64]*decode.Body // by head
 	unreadable map[uint64]bool         // compressed bodies that are not being decoded, by head
 	openings   map[opener]*utterance   // metadata that may yet prove to go with a message
+	rawReads   map[int32]*rawRead
+	wires      *Wires
 
 	// clock counts the time that the process has waited, and a little for each other event, so that a
 	// stall does not cut a body in parts.
@@ -93,7 +97,7 @@ type assembler struct {
 	barrier uint64 // the latest event that what is sent next may depend on
 }
 
-func newAssembler(s *window.Segment, tally *tally, emit func(*utterance) error) *assembler {
+func (in *Inspector) newAssembler(s *window.Segment, tally *tally, emit func(*utterance) error) *assembler {
 	if s.Process.Legacy {
 		tally.add(recordedByLegacy, s.Process.Event(s.First), 1)
 	}
@@ -101,7 +105,7 @@ func newAssembler(s *window.Segment, tally *tally, emit func(*utterance) error) 
 		segment: s, tally: tally, emit: emit, last: abi.Record{Seq: s.First, Time: s.From, Mono: s.From},
 		latest: map[uint64]*utterance{}, heads: map[uint64]*utterance{},
 		unwritten: map[int32][]*utterance{}, reads: map[int32]abi.Record{}, decoders: map[uint64]*decode.Body{},
-		unreadable: map[uint64]bool{}, openings: map[opener]*utterance{},
+		unreadable: map[uint64]bool{}, openings: map[opener]*utterance{}, rawReads: map[int32]*rawRead{}, wires: in.NewWires(s),
 	}
 }
 
@@ -123,9 +127,13 @@ func (a *assembler) observe(r *abi.Record, said []byte, wanted bool) error {
 	case r.Kind == abi.Write, r.Op == syscall.SYS_CLOSE:
 		a.written(r.FD)
 	}
-	if wanted {
+	passage := a.wires.Event(r, said)
+	if said = passage.Plain; wanted {
 		u := a.newUtterance()
 		u.record, u.said = *r, append(u.said, said...)
+		if passage.Wire != nil {
+			a.passed(u, passage)
+		}
 		if r.Kind == abi.Send || r.Kind == abi.Deliver {
 			u.head, a.latest[r.Seq], a.heads[r.Seq] = r.Seq, u, u
 			if opening := a.openings[openerOf(r)]; opening != nil {
@@ -176,6 +184,7 @@ func (a *assembler) part(of *abi.Record, part []byte) error {
 	head := of.Seq &^ (abi.TraceOf | abi.MetadataOf)
 	switch {
 	case isPlain(of):
+		a.decrypted(of, part)
 	case of.Seq&abi.TraceOf != 0: // it comes straight after its message
 		if u := a.latest[head]; u != nil {
 			u.trace = string(part)
@@ -294,7 +303,7 @@ func (a *assembler) release(ending bool) error {
 		u := a.open[0]
 		current := a.latest[u.head] == u || a.heads[u.head] == u
 		opens := u.part && a.openings[openerOf(&u.record)] == u
-		current = current || opens && !u.merged
+		current = current || opens && !u.merged || a.awaitsPlainBytes(u)
 		waits := current && (u.record.Seq == a.last.Seq || !ending && a.clock-u.began <= patience)
 		if waits && len(a.open) <= maxOpen && a.openBytes <= maxOpenBytes {
 			break
@@ -306,6 +315,9 @@ func (a *assembler) release(ending bool) error {
 			delete(a.openings, openerOf(&u.record))
 		}
 		delete(a.heads, u.head)
+		if read := a.rawReads[u.record.FD]; read != nil && read.utterance == u {
+			delete(a.rawReads, u.record.FD)
+		}
 		a.open[0], a.open, a.openBytes = nil, a.open[1:], a.openBytes-len(u.said)
 		if u.merged {
 			continue
@@ -341,5 +353,6 @@ func (a *assembler) finish() error {
 	clear(a.openings)
 	clear(a.latest)
 	clear(a.heads)
+	clear(a.rawReads)
 	return a.release(true)
 }

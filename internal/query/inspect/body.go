@@ -66,6 +66,9 @@ func (in *Inspector) schema(p *window.Process) (*schema.Schema, error) {
 	return load.(func() (*schema.Schema, error))()
 }
 
+// Readable writes the bytes of a text that are not UTF-8 as \xNN.
+func Readable(text string) string { return readable([]byte(text)) }
+
 // readable writes the bytes that are not UTF-8 as \xNN, which JSON would otherwise lose.
 func readable(b []byte) string {
 	var text strings.Builder

@@ -43,7 +43,7 @@ var reasons = [...]string{
 	undecodedBody: "compressed HTTP bodies (%d) that are not valid gzip, deflate or zstd, or are cut short, or began before their epoch, " +
 		fmt.Sprintf("or expand over %d times or beyond 1 GiB; see", decode.MaxRatio),
 	unreadBody:          "HTTP bodies (%d) that were not read when they came, if they are binary or compressed; see",
-	encrypted:           "reads and writes (%d) that look like TLS, on connections that are neither net/http's nor gRPC's; see",
+	encrypted:           "reads and writes (%d) that look like TLS, whose plain bytes the service did not show; see",
 	compressedHeaders:   "the compressed headers in reads and writes (%d) that look like HTTP/2, on connections that are neither net/http's nor gRPC's; see",
 	partlyReadWebSocket: "reads and writes (%d) that look like WebSocket, where a message is binary or cut short, needs bytes from before its epoch, or is too large; see",
 	binaryData:          "whatever is compressed, encrypted or encoded within binary data (%d), which was searched as it is; see",

@@ -36,7 +36,7 @@ type bodyFeeder struct {
 
 func newBodyFeeder(t *testing.T) *bodyFeeder {
 	f := &bodyFeeder{t: t}
-	f.assembler = newAssembler(&window.Segment{Process: new(window.Process), Last: 1 << 40}, new(tally), func(u *utterance) error {
+	f.assembler = new(Inspector).newAssembler(&window.Segment{Process: new(window.Process), Last: 1 << 40}, new(tally), func(u *utterance) error {
 		f.said.Write(u.said)
 		return nil
 	})

@@ -15,6 +15,7 @@ import (
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/links"
+	"reprise.dev/reprise/internal/query/protocols"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -35,7 +36,7 @@ type Event struct {
 	// Unconfirmed marks a write that may never have been made, since its process was killed or stopped just then.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 
-	// For whatever passes through a socket. Method is empty unless the message is an RPC's.
+	// For whatever passes through a socket. Method is empty unless the message is an RPC's, or has a Protocol.
 	Peer   string  `json:"peer,omitempty"`
 	Method *string `json:"method,omitempty"`
 	Reply  bool    `json:"reply,omitempty"`
@@ -43,6 +44,10 @@ type Event struct {
 	FD     int32   `json:"descriptor,omitempty"` // for a read or a write
 	// Tag, for what came from a recorded peer with no tag, is "lost" if a tag had named that peer, and otherwise "none".
 	Tag string `json:"tag,omitempty"`
+
+	// Protocol is that of a store or a queue. Method then names the operations that the event carried, and Verbs does so without their tables.
+	Protocol protocols.Protocol `json:"protocol,omitempty"`
+	Verbs    string             `json:"-"`
 
 	Text   *string `json:"text,omitempty"`   // for an output: what a replay wrote
 	Detail string  `json:"detail,omitempty"` // for the other kinds: the gist, in words
@@ -107,6 +112,7 @@ type Inspector struct {
 
 	processClocks func() []window.Clock
 	schemas       sync.Map // for each binary, a function that scans it once
+	statements    sync.Map // for each segment, a function that scans its checkpoint once
 	uncertain     sync.Map // for each slice of time, a function that finds its uncertainSpans once
 }
 

@@ -4,15 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math"
 	"path"
 	"slices"
-	"sync"
 
 	"reprise.dev/reprise/internal/causal"
-	"reprise.dev/reprise/internal/parallel"
-	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -23,11 +19,13 @@ type Query struct {
 	Processes []string // names, or patterns of them as a shell has
 	From, To  int64
 
-	// NoText leaves outputs without their text. That is not stored, and takes a replay to get.
+	// NoText leaves outputs without their text, and the traffic of stores without its methods. Those take a replay to get.
 	NoText bool
 	// Progress, if set, is told how far that replay has got.
 	Progress func(done, total uint64)
 }
+
+func (q *Query) wants(k Kind) bool { return len(q.Kinds) == 0 || slices.Contains(q.Kinds, k) }
 
 // Events calls each for the events that q chooses, in the stored order, until it returns an error.
 func (in *Inspector) Events(ctx context.Context, q Query, each func(Event) error) error {
@@ -35,28 +33,27 @@ func (in *Inspector) Events(ctx context.Context, q Query, each func(Event) error
 	if err != nil {
 		return err
 	}
-	wanted := func(k Kind) bool { return len(q.Kinds) == 0 || slices.Contains(q.Kinds, k) }
-	scan := Scan{Window: in.Window, Processes: processes, Keep: func(_ *window.Segment, r *abi.Record) bool { return wanted(KindOf(r)) }}
+	scan := Scan{Window: in.Window, Processes: processes, Keep: func(_ *window.Segment, r *abi.Record) bool { return q.wants(KindOf(r)) }}
 	if slices.Equal(q.Kinds, []Kind{Fault}) {
 		scan.Skip = func(p *window.Part) bool { return p.Faults == 0 }
 	}
 	var rounds []round
-	if wanted(Output) && !q.NoText {
+	if (q.wants(Output) || q.wants(Send) || q.wants(Deliver)) && !q.NoText {
 		rounds = in.rounds(among(processes, q.From, q.To), q.Progress)
 	}
-	texts := map[causal.ID]string{}
+	texts := map[causal.ID]regenerated{}
 	for s, r := range scan.Records(q.From, until(q.To)) {
 		e := in.Describe(s, r)
 		if err := in.MarkOrder(&e); err != nil {
 			return err
 		}
-		for ; e.Kind == Output && len(rounds) > 0 && rounds[0].first <= s.Epoch; rounds = rounds[1:] {
+		for ; (e.Kind == Output || IsRaw(r)) && len(rounds) > 0 && rounds[0].first <= s.Epoch; rounds = rounds[1:] {
 			if err := in.addTexts(ctx, texts, rounds[0], q); err != nil {
 				return err
 			}
 		}
 		if text, ok := texts[e.Stamp().ID]; ok {
-			e.Text = &text
+			text.addTo(&e)
 			delete(texts, e.Stamp().ID)
 		}
 		if err := cmp.Or(each(e), ctx.Err()); err != nil {
@@ -142,39 +139,4 @@ func (in *Inspector) rounds(choose func(*window.Segment) bool, progress func(don
 		}
 	}
 	return rounds
-}
-
-// addTexts replays those of a round's segments that have outputs, and notes what each output wrote.
-func (in *Inspector) addTexts(ctx context.Context, texts map[causal.ID]string, r round, q Query) error {
-	isWanted := func(r *abi.Record) bool { return r.Kind == abi.Output && q.From <= r.Time && r.Time <= until(q.To) }
-	var mu sync.Mutex
-	var failure error
-	segments, speaks := slices.Collect(maps.Keys(r.segments)), map[*window.Segment]bool{}
-	parallel.For(len(segments), func(i int) {
-		c, found := in.Records(segments[i]), false
-		for !found && c.Next() {
-			found = isWanted(&c.Record)
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		if failure = cmp.Or(failure, c.Err()); found {
-			speaks[segments[i]] = true
-		}
-	})
-	if failure != nil || len(speaks) == 0 {
-		return failure
-	}
-	_, err := replay.Run(ctx, in.Window, replay.Options{
-		Only:     func(s *window.Segment) bool { return speaks[s] },
-		Progress: r.progress,
-		Observe: func(s *window.Segment, r *abi.Record, bytes []byte) error {
-			if isWanted(r) {
-				mu.Lock()
-				defer mu.Unlock()
-				texts[stamp(s, r).ID] = string(bytes)
-			}
-			return nil
-		},
-	})
-	return err
 }

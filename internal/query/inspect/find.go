@@ -164,7 +164,11 @@ func (in *Inspector) utter(u *utterance) (Message, error) {
 		}
 		return m, in.MarkOrder(&m.Event)
 	}
+	if len(u.operations.Text) > 0 {
+		said = u.operations.Text
+	}
 	m, err := in.message(u.segment, &u.record, said)
+	namesOf(&u.operations).addTo(&m.Event)
 	if u.through != 0 {
 		m.EndedAt = new(u.segment.Process.Event(u.through))
 	}

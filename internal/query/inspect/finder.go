@@ -25,7 +25,7 @@ func (in *Inspector) newFinder(q Search, segments map[*window.Segment]bool, seam
 		search := &segmentSearch{asked: map[call]bool{}, bodies: map[uint64]*utterance{}, tails: tails{}, strayTails: map[strayChannel]tail{}}
 		search.streams, search.lastStream = map[channel]*rawStream{}, map[channel]*rawStream{}
 		search.edges.last = map[channel][]byte{}
-		search.assembler = newAssembler(s, q.tally, func(u *utterance) error { return f.hear(search, u) })
+		search.assembler = in.newAssembler(s, q.tally, func(u *utterance) error { return f.hear(search, u) })
 		f.searches[s] = search
 	}
 	return f
@@ -215,7 +215,7 @@ func (f *finder) keep(u *utterance) error {
 // holds reports whether an utterance has the text as it is, and whether it was also searched as protobuf of a known type.
 func (f *finder) holds(u *utterance) (found, typed bool, err error) {
 	switch {
-	case bytes.Contains(u.said, f.text), bytes.Contains(u.metadata, f.text),
+	case u.operationsHold(f.text), bytes.Contains(u.said, f.text), bytes.Contains(u.metadata, f.text),
 		len(f.text) == traceIDLength && strings.Contains(u.trace, f.q.Text):
 		return true, false, nil
 	case !f.decoded || u.part || !isGRPC(&u.record):

@@ -72,6 +72,7 @@ func (f *finder) part(s *window.Segment, of *abi.Record, part []byte) error {
 	if !isPlain(of) {
 		return search.part(of, part)
 	}
+	search.decrypted(of, part)
 	r, in := abi.Record{Kind: abi.Read, Flags: abi.Carrier, FD: of.FD, Conn: of.Conn, Seq: search.last.Seq, Time: search.last.Time}, decrypted
 	if abi.PartTraits(of.Result)&abi.Outgoing != 0 {
 		r.Kind = abi.Write

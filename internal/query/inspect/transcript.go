@@ -82,7 +82,7 @@ type transcriber struct {
 func (t *transcriber) assembler(s *window.Segment) *assembler {
 	a, ok := t.assemblers.Load(s)
 	if !ok {
-		a, _ = t.assemblers.LoadOrStore(s, newAssembler(s, nil, t.pass))
+		a, _ = t.assemblers.LoadOrStore(s, t.in.newAssembler(s, nil, t.pass))
 	}
 	return a.(*assembler)
 }

@@ -66,7 +66,7 @@ func beginsPostgres(b []byte) bool {
 // postgres follows a connection's statements. The server answers the client's messages in order, but after an
 // error it skips those before the next Sync.
 type postgres struct {
-	earlier    func(name string) (sql string, description []byte, ok bool)
+	earlier    Prepared
 	statements map[string]*statement
 	portal     *statement // of the latest Bind, with the formats that it asked for
 	current    *Operation // that the client's next message belongs to
@@ -87,7 +87,7 @@ const oneByte = 1
 // endings has, for the kind of a client's message, the kinds of message that end its answer.
 var endings = map[byte]string{0: "Z", 'Q': "Z", 'S': "Z", 'F': "Z", 'P': "1", 'B': "2", 'C': "3", 'D': "Tn", 'E': "CIs"}
 
-func newPostgres(earlier func(string) (string, []byte, bool)) *postgres {
+func newPostgres(earlier Prepared) *postgres {
 	return &postgres{earlier: earlier, statements: map[string]*statement{}, portal: new(statement)}
 }
 

@@ -135,11 +135,13 @@ func (m *message) answers(o *Operation, line []byte) {
 	m.say(&o.Answer, line)
 }
 
+// Prepared finds a PostgreSQL statement that was prepared before a session began. The description
+// is the messages in which the server described it, or empty.
+type Prepared func(name string) (sql string, description []byte, ok bool)
+
 // A Session decodes one connection, from the client's side. Its zero value is ready to use.
 type Session struct {
-	// Prepared, if set, finds a PostgreSQL statement that was prepared before the session began. The description
-	// is the messages in which the server described it, or empty.
-	Prepared func(name string) (sql string, description []byte, ok bool)
+	Prepared Prepared // optional
 
 	decoder       decoder
 	written, read direction

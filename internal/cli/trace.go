@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/trace"
+)
+
+func traceCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "trace WINDOW EVENT",
+		Short: "Show the whole request that an event belongs to, as a tree",
+		Long: `Trace shows all that one request did: its calls, statements, timers and output, in every recorded
+process that it reached. It follows the request into other goroutines, over channels and through proxies,
+so the services need pass no id along. EVENT may be any of the request's messages, timers or outputs.
+
+A call that may be the request's, but is not shown to be, is named after the tree as uncertain.`,
+		Args: cobra.ExactArgs(2),
+		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+			id, err := parseEventID(args[0])
+			if err != nil {
+				return err
+			}
+			a.label(in.Manifest)
+			tracer := trace.New(in)
+			tracer.Progress = a.replayProgress()
+			t, err := tracer.Trace(cmd.Context(), id)
+			if err != nil {
+				return err
+			}
+			if a.json {
+				return a.printJSON(t)
+			}
+			printTrace(a.stdout, t)
+			return nil
+		}),
+	}
+}
+
+// A traceLine is a span or a mark, with what is beneath it.
+type traceLine struct {
+	at       time.Time
+	took     string
+	text, id string
+	children []*traceLine
+}
+
+func printTrace(w io.Writer, t *trace.Trace) {
+	root := t.Spans[0]
+	fmt.Fprintf(w, "%s at %s", cmp.Or(root.Method, "A message"), root.From.Format(time.RFC3339Nano))
+	if t.TraceID != "" {
+		fmt.Fprint(w, ", trace ", t.TraceID)
+	}
+	fmt.Fprintf(w, "\n%9s %9s\n", "at ms", "took ms")
+	traceLines(t).print(w, root.From, "", "")
+	for _, c := range t.Missing {
+		fmt.Fprintf(w, "Missing: %s.\n", c.Why)
+	}
+	for _, c := range t.Uncertain {
+		fmt.Fprintf(w, "Uncertain, in %s: %s: %s\n", c.Span, c.Why, strings.Trim(fmt.Sprint(c.Events), "[]"))
+	}
+}
+
+func traceLines(t *trace.Trace) *traceLine {
+	lines := map[string]*traceLine{}
+	for _, s := range t.Spans {
+		line := &traceLine{at: s.From, took: inMilliseconds(s.To.Sub(s.From)), text: describeSpan(&s), id: s.Events[0].String()}
+		for _, m := range s.Marks {
+			line.add(&traceLine{at: m.Time, text: strings.TrimSpace(string(m.Kind) + " " + oneLine(m.Text, 100)), id: m.ID.String()})
+		}
+		if lines[s.ID] = line; s.Parent != nil {
+			lines[*s.Parent].add(line)
+		}
+	}
+	return lines[t.Spans[0].ID]
+}
+
+// add keeps the children in order of time.
+func (l *traceLine) add(child *traceLine) {
+	l.children = append(l.children, child)
+	for i := len(l.children) - 1; i > 0 && child.at.Before(l.children[i-1].at); i-- {
+		l.children[i], l.children[i-1] = l.children[i-1], child
+	}
+}
+
+func (l *traceLine) print(w io.Writer, start time.Time, branch, indent string) {
+	fmt.Fprintf(w, "%9s %9s  %s%s  [%s]\n", inMilliseconds(l.at.Sub(start)), l.took, branch, l.text, l.id)
+	for i, child := range l.children {
+		if i == len(l.children)-1 {
+			child.print(w, start, indent+"└ ", indent+"  ")
+		} else {
+			child.print(w, start, indent+"├ ", indent+"│ ")
+		}
+	}
+}
+
+func describeSpan(s *trace.Span) string {
+	peer, what := cmp.Or(s.Address, s.Peer), oneLine(cmp.Or(s.Statement, s.Method, "bytes"), 140)
+	if s.Peer != inspect.Outside {
+		peer = s.Peer
+	} else if s.Protocol != "" {
+		peer = string(s.Protocol) + " " + peer
+	}
+	if s.Method == "PREPARE" {
+		what = "prepare " + what
+	}
+	text := "to " + peer + ": " + what
+	if s.Kind == trace.Server || s.Kind == trace.Consumer {
+		text = s.Process + " gets " + what
+		if s.Parent == nil {
+			text += " from " + peer
+		}
+	}
+	if s.Unanswered {
+		text += " → no reply"
+	} else if s.Outcome != "" {
+		text += " → " + oneLine(s.Outcome, 80)
+	}
+	if s.Shared {
+		text += " (shared with other requests)"
+	}
+	return text
+}
+
+func inMilliseconds(d time.Duration) string { return fmt.Sprintf("%.2f", d.Seconds()*1000) }
+
+// oneLine cuts text to a length, and leaves out what would control a terminal.
+func oneLine(text string, most int) string {
+	runes := []rune(strings.Join(strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsGraphic(r) }), " "))
+	if len(runes) > most {
+		return string(runes[:most]) + "..."
+	}
+	return string(runes)
+}

@@ -1,0 +1,101 @@
+package inspect
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"syscall"
+
+	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/parallel"
+	"reprise.dev/reprise/internal/query/protocols"
+	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// regenerated is what a list says of an event that only a replay shows: an output's text, or the names of a store's operations.
+type regenerated struct {
+	text          *string
+	method, verbs string
+	protocol      protocols.Protocol
+}
+
+func namesOf(d *protocols.Decoded) regenerated {
+	if len(d.Operations) == 0 {
+		return regenerated{}
+	}
+	return regenerated{method: d.Method(), verbs: d.Verbs(), protocol: d.Operations[0].Protocol}
+}
+
+func (r regenerated) addTo(e *Event) {
+	e.Text = cmp.Or(r.text, e.Text)
+	if r.protocol != "" {
+		e.Method, e.Verbs, e.Protocol = &r.method, r.verbs, r.protocol
+	}
+}
+
+// addTexts replays those of a round's segments that need it, and notes what it regenerates of the events that q chooses.
+func (in *Inspector) addTexts(ctx context.Context, texts map[causal.ID]regenerated, r round, q Query) error {
+	isWanted := func(r *abi.Record) bool { return q.From <= r.Time && r.Time <= until(q.To) && q.wants(KindOf(r)) }
+	var mu sync.Mutex
+	var failure error
+	segments, wires := slices.Collect(maps.Keys(r.segments)), map[*window.Segment]*Wires{}
+	parallel.For(len(segments), func(i int) {
+		found, err := in.needsReplay(segments[i], isWanted)
+		mu.Lock()
+		defer mu.Unlock()
+		if failure = cmp.Or(failure, err); found {
+			wires[segments[i]] = in.NewWires(segments[i])
+		}
+	})
+	if failure != nil || len(wires) == 0 {
+		return failure
+	}
+	note := func(s *window.Segment, r *abi.Record, text regenerated) error {
+		if text != (regenerated{}) && isWanted(r) {
+			mu.Lock()
+			defer mu.Unlock()
+			texts[stamp(s, r).ID] = text
+		}
+		return nil
+	}
+	_, err := replay.Run(ctx, in.Window, replay.Options{
+		Only:     func(s *window.Segment) bool { return wires[s] != nil },
+		Progress: r.progress,
+		Observe: func(s *window.Segment, r *abi.Record, bytes []byte) error {
+			if r.Kind == abi.Output {
+				return note(s, r, regenerated{text: new(string(bytes))})
+			}
+			p := wires[s].Event(r, bytes)
+			return note(s, r, namesOf(&p.Decoded))
+		},
+		Parts: func(s *window.Segment, of *abi.Record, part []byte) error {
+			read, p := wires[s].Part(of, part)
+			return note(s, read, namesOf(&p.Decoded))
+		},
+	})
+	return err
+}
+
+// needsReplay reports whether any of a segment's wanted events is an output, or may be traffic with a store.
+func (in *Inspector) needsReplay(s *window.Segment, isWanted func(*abi.Record) bool) (bool, error) {
+	c, dialled := in.Records(s), map[int32]bool{}
+	for c.Next() {
+		switch r := &c.Record; {
+		case r.Kind == abi.Output || IsRaw(r) && dialled[r.FD] && r.Flags&abi.Tagged == 0:
+			if _, isRecorded := in.links.Peer(s, r); isWanted(r) && (r.Kind == abi.Output || !isRecorded) {
+				return true, nil
+			}
+		case r.BeginsSegment():
+			for d, _, _, rest, ok := abi.NextDescriptor(r.Descriptors()); ok; d, _, _, rest, ok = abi.NextDescriptor(rest) {
+				dialled[d.FD] = d.Traits&abi.IsDialled != 0
+			}
+		case r.Op == syscall.SYS_CONNECT || r.Op == syscall.SYS_CLOSE:
+			dialled[r.FD] = r.Op == syscall.SYS_CONNECT
+		}
+	}
+	return false, c.Err()
+}

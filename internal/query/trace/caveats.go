@@ -1,0 +1,102 @@
+package trace
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/work"
+	"reprise.dev/reprise/internal/window"
+)
+
+const withoutNotes = "its build does not say which goroutine did what; build it with this release of Reprise"
+
+// doubts puts in words why some calls may be a request's. Certain stands here for those that are no request's.
+var doubts = [...]string{
+	work.Certain:  "these calls were made meanwhile, for no request that is known; they are background work, or were handed over through shared memory",
+	work.Outlives: "it started a goroutine or a timer that goes on without it, and that made these calls",
+	work.Woken:    "it woke a goroutine that takes its work from shared memory, and that then made these calls",
+	work.Batched:  "its job was held with others by a goroutine that then made these calls",
+}
+
+// lacks adds to what is missing, unless that has been said.
+func (trace *Trace) lacks(span, why string) {
+	if !slices.ContainsFunc(trace.Missing, func(c Caveat) bool { return c.Why == why }) {
+		trace.Missing = append(trace.Missing, Caveat{Span: span, Why: why})
+	}
+}
+
+// addCaveats says what the trace cannot show of one span.
+func (t *Tracer) addCaveats(trace *Trace, n *node, s *Span, hasChildren bool) {
+	l, from, to := n.life, n.first().Time, n.end()
+	_, peerIsRecorded := t.links.Peer(n.segment(), &n.first().Record)
+	switch {
+	case n.isHeadless():
+		trace.lacks(s.ID, fmt.Sprintf("%s began before what the window has of %s", s.Method, s.Process))
+	case n.handles() && s.Parent == nil && peerIsRecorded:
+		trace.lacks(s.ID, fmt.Sprintf("the window lacks the send by %s, and whatever led to it", s.Peer))
+	case !n.handles() && !hasChildren && peerIsRecorded:
+		trace.lacks(s.ID, fmt.Sprintf("the window has no delivery of %s to %s", s.ID, s.Peer))
+	}
+	if !n.handles() {
+		return
+	}
+	if s.Unanswered {
+		trace.lacks(s.ID, fmt.Sprintf("%s has no reply to %s in the window, and may have done more for it", s.Process, s.Method))
+	}
+	if !l.hasNotes {
+		trace.lacks(s.ID, fmt.Sprintf("the calls of %s are not followed: %s", s.Process, withoutNotes))
+	} else if !n.hasAllNotes() {
+		trace.lacks(s.ID, fmt.Sprintf("some calls of %s may be left out: at the messages level, it could not log every handover between goroutines", s.Process))
+	}
+	if slices.ContainsFunc(l.segments, func(s *window.Segment) bool { return !s.IsExact() && s.From <= to && s.To >= from }) {
+		trace.lacks(s.ID, fmt.Sprintf("%s was recorded at the messages level, which has no timers", s.Process))
+	}
+	for doubt, why := range doubts {
+		calls := n.doubts[work.Doubt(doubt)]
+		if work.Doubt(doubt) == work.Certain {
+			calls = n.unownedMeanwhile()
+		}
+		const most = 8
+		var events []format.EventID
+		for _, call := range calls[:min(len(calls), most)] {
+			events = append(events, l.process.Event(call.first().Seq))
+		}
+		if len(calls) > most {
+			why += fmt.Sprintf(" (the first %d of %d)", most, len(calls))
+		}
+		if len(calls) > 0 {
+			trace.Uncertain = append(trace.Uncertain, Caveat{s.ID, why, slices.Compact(events)})
+		}
+	}
+}
+
+// hasAllNotes reports whether none was dropped while a request was handled.
+func (n *node) hasAllNotes() bool {
+	last := n.last().Seq
+	for _, child := range n.children {
+		last = max(last, child.last().Seq)
+	}
+	_, firstIsNoted := n.life.work.Causes(n.first().Seq)
+	_, lastIsNoted := n.life.work.Causes(last)
+	return firstIsNoted && lastIsNoted && !slices.ContainsFunc(n.life.work.Losses, func(after uint64) bool { return n.first().Seq <= after && after <= last })
+}
+
+// unownedMeanwhile returns the calls that a request's process began while it was handled, and that are not otherwise named.
+func (n *node) unownedMeanwhile() (calls []*node) {
+	all, end := n.life.unowned, n.end()
+	for _, call := range all[sort.Search(len(all), func(i int) bool { return all[i].first().Seq > n.first().Seq }):] {
+		if call.first().Time > end {
+			break
+		}
+		isNamed := false
+		for _, doubted := range n.doubts {
+			isNamed = isNamed || slices.Contains(doubted, call)
+		}
+		if !isNamed {
+			calls = append(calls, call)
+		}
+	}
+	return calls
+}

@@ -1,0 +1,194 @@
+package trace
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"syscall"
+
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/protocols"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A grouper puts a life's sends and deliveries into spans.
+type grouper struct {
+	*life
+	tracer     *Tracer
+	wires      *inspect.Wires
+	calls      map[callKey]*node
+	early      map[callKey][]*step // the faults and the opening of a call whose request is yet to be delivered
+	unanswered map[int32][]*node   // by descriptor; some may have been answered since
+	exchanges  map[*inspect.Wire]*node
+	decoded    map[*inspect.Wire]bool
+	operations map[*protocols.Operation]bool
+}
+
+// A callKey names one side of an RPC, by its descriptor or, since that may close first, by its connection.
+type callKey struct {
+	fd           int32
+	conn, stream uint64
+	serves       bool
+}
+
+func newGrouper(t *Tracer, l *life) *grouper {
+	return &grouper{
+		life: l, tracer: t, wires: t.in.NewWires(l.segments[0]),
+		calls: map[callKey]*node{}, early: map[callKey][]*step{}, unanswered: map[int32][]*node{},
+		exchanges: map[*inspect.Wire]*node{}, decoded: map[*inspect.Wire]bool{}, operations: map[*protocols.Operation]bool{},
+	}
+}
+
+// statusPlace is the place in its stream of the status that ends a gRPC call.
+const statusPlace = math.MaxUint32
+
+func isGRPC(r *abi.Record) bool { return len(r.Data) > 0 && r.Data[0] == '/' }
+
+// hasStatus reports whether r is a reply whose first line is its status.
+func hasStatus(r *abi.Record) bool {
+	return (r.Kind == abi.Send || r.Kind == abi.Deliver) && r.Flags&abi.Reply != 0 && (!isGRPC(r) || uint32(r.Stream) == statusPlace)
+}
+
+func (g *grouper) add(s *window.Segment, e *step) {
+	if e.Kind == 0 {
+		g.addPart(e)
+		return
+	}
+	g.events[e.Seq] = e
+	switch p := g.wires.Event(&e.Record, e.bytes); {
+	case p.Wire != nil:
+		if g.addOperations(e.FD, p); !g.decoded[p.Wire] {
+			g.addBytes(s, e, p.Wire)
+		}
+	case e.Op == abi.OpSend || e.Op == abi.OpDeliver:
+		g.addMessage(e)
+	case e.Op == syscall.SYS_CLOSE:
+		for _, n := range g.unanswered[e.FD] {
+			n.closed = e.Time
+		}
+		delete(g.unanswered, e.FD)
+	}
+}
+
+func (g *grouper) addPart(part *step) {
+	if part.Seq&abi.TraceOf == 0 {
+		_, p := g.wires.Part(&part.Record, part.bytes)
+		g.addOperations(part.FD, p)
+		return
+	}
+	if e := g.events[part.Seq&^abi.TraceOf]; e != nil {
+		if n := g.calls[keysOf(e)[0]]; n != nil {
+			n.traceID = traceIDOf(part.bytes)
+		}
+	}
+}
+
+func (g *grouper) newNode(kind Kind, fd int32) *node {
+	n := &node{life: g.life, kind: kind}
+	g.nodes = append(g.nodes, n)
+	if kind == Client {
+		g.unanswered[fd] = append(g.unanswered[fd], n)
+	}
+	return n
+}
+
+func keysOf(e *step) []callKey {
+	serves := (e.Op == abi.OpSend) == (e.Flags&abi.Reply != 0)
+	keys := []callKey{{fd: e.FD, stream: e.Stream >> 32, serves: serves}}
+	if e.Conn != 0 {
+		keys = slices.Insert(keys, 0, callKey{conn: e.Conn, stream: e.Stream >> 32, serves: serves})
+	}
+	return keys
+}
+
+func (g *grouper) addMessage(e *step) {
+	keys, isReply := keysOf(e), e.Flags&abi.Reply != 0
+	byFD := keys[len(keys)-1]
+	n := cmp.Or(g.calls[keys[0]], g.calls[byFD])
+	begins := !isReply && (uint32(e.Stream) == 0 || e.Opens())
+	switch {
+	case e.Kind == abi.Send || e.Kind == abi.Deliver:
+	case begins:
+		g.early[byFD] = append(g.early[byFD], e)
+		return
+	case n != nil:
+		n.marks = append(n.marks, e)
+		fallthrough
+	default:
+		return
+	}
+	if begins || n == nil {
+		n = g.newNode(map[bool]Kind{true: Server, false: Client}[byFD.serves], e.FD)
+		n.marks = g.early[byFD]
+		delete(g.early, byFD)
+	}
+	for _, key := range keys {
+		if key.fd >= 0 {
+			g.calls[key] = n
+		}
+	}
+	n.events = append(n.events, e)
+	if isReply {
+		n.answered = true
+	} else {
+		n.requests = int(uint32(e.Stream)) + 1
+	}
+}
+
+func (g *grouper) addOperations(fd int32, p inspect.Passage) {
+	for _, o := range p.Operations {
+		if !g.operations[o] {
+			g.operations[o], g.decoded[p.Wire] = true, true
+			g.newNode(Client, fd).operation = o
+		}
+	}
+}
+
+// addBytes takes a read or a write in an unknown protocol. With an outside server, some writes and the reads that follow
+// them are taken for a call. Any other is a message by itself.
+func (g *grouper) addBytes(s *window.Segment, e *step, wire *inspect.Wire) {
+	n := g.exchanges[wire]
+	_, isRecorded := g.tracer.links.Peer(s, &e.Record)
+	switch isCall := !wire.Accepted && !isRecorded; {
+	case e.Kind == abi.Read && isCall && n != nil:
+		n.answered = true
+	case e.Kind == abi.Read:
+		n = g.newNode(Consumer, e.FD)
+		n.answered = !wire.Accepted && e.Conn != 0 // it is itself an answer, and begins no work
+	case !isCall:
+		n = g.newNode(Producer, e.FD)
+	case n == nil || n.answered:
+		n = g.newNode(Client, e.FD)
+		g.exchanges[wire] = n
+	}
+	n.events = append(n.events, e)
+}
+
+// finish gives the operations their events, and takes apart the calls that have a stream of requests. One of
+// those may serve many requests, so each of its messages is a span.
+func (g *grouper) finish() {
+	var whole []*node
+	for _, n := range g.nodes {
+		if o := n.operation; o != nil {
+			for _, seq := range slices.Sorted(slices.Values(slices.Concat(o.Writes, o.Reads))) {
+				n.events = append(n.events, g.events[seq])
+			}
+			if n.answered = o.Answered; len(o.Writes) == 0 {
+				n.kind = Consumer
+			}
+		}
+		if n.requests <= 1 {
+			whole = append(whole, n)
+			continue
+		}
+		for _, e := range n.events {
+			item := &node{life: g.life, kind: Producer, events: []*step{e}}
+			if e.Kind == abi.Deliver {
+				item.kind, item.answered = Consumer, n.kind == Client
+			}
+			whole = append(whole, item)
+		}
+	}
+	g.nodes = whole
+}

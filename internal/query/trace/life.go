@@ -1,0 +1,190 @@
+package trace
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/protocols"
+	"reprise.dev/reprise/internal/query/work"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+const timer inspect.Kind = "timer"
+
+// A life is the spans of some consecutive segments of one process.
+type life struct {
+	process  *window.Process
+	segments []*window.Segment
+	events   map[uint64]*step
+	nodes    []*node            // in order of their first events
+	nodesOf  map[uint64][]*node // by event; one write may carry several statements
+	work     *work.Attribution
+	hasNotes bool
+	unowned  []*node // the calls that are no request's
+}
+
+// A node is a span within its process.
+type node struct {
+	life   *life
+	kind   Kind
+	events []*step // its sends and deliveries
+	marks  []*step
+
+	requests  int // of an RPC: how many have passed, or 0 if the first was before the life
+	answered  bool
+	closed    int64 // when its connection closed, if that was before any answer
+	traceID   string
+	operation *protocols.Operation
+
+	// Within the process, a call's parents are the requests that it was made for.
+	parents, children []*node
+	doubts            map[work.Doubt][]*node // the calls that may be its children
+}
+
+func (n *node) first() *step { return n.events[0] }
+func (n *node) last() *step  { return n.events[len(n.events)-1] }
+
+// handles reports whether the span is work that came to its process.
+func (n *node) handles() bool { return n.kind == Server || n.kind == Consumer }
+
+func (t *Tracer) newLife(segments []*window.Segment) *life {
+	l := &life{process: segments[0].Process, segments: segments, events: map[uint64]*step{}, nodesOf: map[uint64][]*node{}}
+	g := newGrouper(t, l)
+	for _, s := range segments {
+		log := t.logs[s]
+		for i := range log.steps {
+			g.add(s, &log.steps[i])
+		}
+		l.hasNotes = l.hasNotes || len(log.notes) > 0
+	}
+	g.finish()
+	slices.SortStableFunc(l.nodes, func(a, b *node) int { return cmp.Compare(a.first().Seq, b.first().Seq) })
+	for _, n := range l.nodes {
+		for _, e := range slices.Concat(n.events, n.marks) {
+			l.nodesOf[e.Seq] = append(l.nodesOf[e.Seq], n)
+		}
+	}
+	l.work = work.Follow(func(yield func(abi.Note) bool) { t.eachNote(segments, yield) }, l.role)
+	l.adoptCalls()
+	l.adoptMarks()
+	return l
+}
+
+func (t *Tracer) eachNote(segments []*window.Segment, yield func(abi.Note) bool) {
+	for _, s := range segments {
+		for _, batch := range t.logs[s].notes {
+			var coder abi.NoteCoder
+			for n, rest, ok := coder.Next(batch); ok; n, rest, ok = coder.Next(rest) {
+				if !yield(n) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// role tells package work what an event is.
+func (l *life) role(seq uint64) work.Event {
+	e, n := l.events[seq], cmp.Or(l.nodesOf[seq]...)
+	switch {
+	case e == nil:
+		return work.Event{}
+	case n == nil:
+		return work.Event{Timer: e.Kind == abi.Timer, Handles: e.Opens()}
+	case !n.handles():
+		return work.Event{Calls: e == n.first()}
+	case e.Kind == abi.Send:
+		return work.Event{Answers: e == n.last(), Request: work.Request(n.first().Seq)}
+	}
+	return work.Event{Handles: !n.answered || n.kind == Server, Request: work.Request(n.first().Seq), Awaited: n.kind == Server}
+}
+
+func (l *life) request(r work.Request) *node {
+	nodes := l.nodesOf[uint64(r)]
+	return nodes[slices.IndexFunc(nodes, (*node).handles)]
+}
+
+// adoptCalls gives each call to the requests that it was made for. The services' own trace id decides where the notes do not.
+func (l *life) adoptCalls() {
+	byTraceID := map[string][]*node{}
+	for _, n := range l.nodes {
+		if n.handles() {
+			byTraceID[n.traceID] = append(byTraceID[n.traceID], n)
+			continue
+		}
+		causes, _ := l.work.Causes(n.first().Seq)
+		if same := byTraceID[n.traceID]; n.traceID != "" && len(same) == 1 {
+			causes = []work.Cause{{Request: work.Request(same[0].first().Seq)}}
+		}
+		for _, c := range causes {
+			l.request(c.Request).adopt(n, c.Doubt)
+		}
+		if len(n.parents) == 0 {
+			l.unowned = append(l.unowned, n)
+		}
+	}
+}
+
+func (n *node) adopt(call *node, doubt work.Doubt) {
+	if doubt == work.Certain {
+		n.children = append(n.children, call)
+		call.parents = append(call.parents, n)
+		return
+	}
+	if n.doubts == nil {
+		n.doubts = map[work.Doubt][]*node{}
+	}
+	n.doubts[doubt] = append(n.doubts[doubt], call)
+}
+
+// adoptMarks gives each timer and output to its request.
+func (l *life) adoptMarks() {
+	for seq, e := range l.events {
+		if e.Kind != abi.Timer && e.Kind != abi.Output {
+			continue
+		}
+		if causes, _ := l.work.Causes(seq); len(causes) == 1 && causes[0].Doubt == work.Certain {
+			n := l.request(causes[0].Request)
+			n.marks = append(n.marks, e)
+		}
+	}
+	for _, n := range l.nodes {
+		slices.SortFunc(n.marks, func(a, b *step) int { return cmp.Compare(a.Seq, b.Seq) })
+		// A timer that fires after all else is one that was left running, such as a connection's idle timeout.
+		end := n.last().Seq
+		for _, child := range n.children {
+			if end = max(end, child.last().Seq); child.kind == Client && !child.answered {
+				end = max(end, cmp.Or(n.expiryAfter(child), child.last()).Seq)
+			}
+		}
+		for len(n.marks) > 0 && n.marks[len(n.marks)-1].Kind == abi.Timer && n.marks[len(n.marks)-1].Seq > end {
+			n.marks = n.marks[:len(n.marks)-1]
+		}
+		for _, e := range n.marks {
+			l.nodesOf[e.Seq] = []*node{n}
+		}
+	}
+}
+
+// expiryAfter returns the request's first deadline that passed after a call began, or nil.
+func (n *node) expiryAfter(call *node) *step {
+	for _, e := range n.marks {
+		if e.Seq > call.first().Seq && n.life.work.Expiries[e.Seq] {
+			return e
+		}
+	}
+	return nil
+}
+
+// traceIDOf returns the trace id in a W3C traceparent, or "" if there is none.
+func traceIDOf(traceparent []byte) string {
+	const digits = 32
+	fields := strings.Split(string(traceparent), "-")
+	if len(fields) < 4 || len(fields[1]) != digits || strings.Trim(fields[1], "0") == "" || strings.Trim(fields[1], "0123456789abcdef") != "" {
+		return ""
+	}
+	return fields[1]
+}

@@ -1,0 +1,236 @@
+package trace
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+
+	"reprise.dev/reprise/internal/links"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/work"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+const (
+	// A request is sought this far before an event, and followed this far after its last, in µs. A timer that is
+	// set is not known to be pending, so it is given less.
+	reach, timerReach = 60e6, 5e6
+	// Messages may go to and fro without end.
+	maxDepth, maxSpans = 256, 20_000
+)
+
+// nodeAt returns the span that holds an event, or nil if there is none or more must be replayed first.
+func (t *Tracer) nodeAt(s *window.Segment, seq uint64) *node {
+	l := t.lifeAt(s)
+	if l == nil {
+		return nil
+	}
+	if n := cmp.Or(l.nodesOf[seq]...); n != nil {
+		return n
+	}
+	t.want(s.Process, s.From-reach, s.From)
+	// A search lists a later part of a body at the read or the write that carried it.
+	c := t.in.RecordsFrom(s, seq)
+	if !c.Next() || c.Record.Flags&abi.Carrier == 0 {
+		return nil
+	}
+	var latest *node
+	for _, n := range l.nodes {
+		first := n.first()
+		if first.Seq < seq && first.FD == c.Record.FD && n.requests == 1 {
+			latest = n
+		}
+	}
+	if latest == nil || latest.first().Stream>>32&1 != 0 { // HTTP/2 mixes its calls
+		return nil
+	}
+	return latest
+}
+
+// linked returns the span at the other end of a link, or nil.
+func (t *Tracer) linked(link links.Link) *node {
+	p := t.in.Process(link.Process)
+	if p == nil || p.Segment(link.Seq) == nil {
+		return nil
+	}
+	if l := t.lifeAt(p.Segment(link.Seq)); l != nil {
+		return cmp.Or(l.nodesOf[link.Seq]...)
+	}
+	return nil
+}
+
+func (n *node) segment() *window.Segment { return n.life.process.Segment(n.first().Seq) }
+
+// parent returns nil for a root. Of a batch's requests, it takes the last.
+func (t *Tracer) parent(n *node) *node {
+	if len(n.parents) > 0 {
+		return n.parents[len(n.parents)-1]
+	}
+	first := n.first()
+	if !n.handles() || n.isHeadless() {
+		t.want(n.life.process, first.Time-reach, first.Time)
+		return nil
+	}
+	if link, ok := t.links.Sender(n.segment(), &first.Record); ok {
+		if sender := t.linked(link); sender != nil && !sender.handles() {
+			return sender
+		}
+	}
+	return nil
+}
+
+// isHeadless reports whether the span is of an RPC whose request was before its life.
+func (n *node) isHeadless() bool {
+	return (n.kind == Server || n.kind == Client) && n.first().Flags&abi.Reply != 0
+}
+
+func (t *Tracer) rootOf(n *node) *node {
+	for depth := 0; n != nil && depth < maxDepth/2; depth++ {
+		parent := t.parent(n)
+		if parent == nil {
+			break
+		}
+		n = parent
+	}
+	return n
+}
+
+func (t *Tracer) children(n *node) (children []*node) {
+	if n.handles() {
+		return n.children
+	}
+	if n.isHeadless() {
+		return nil
+	}
+	for _, link := range t.links.Deliveries(n.segment(), &n.first().Record) {
+		if child := t.linked(link); child != nil && child.handles() {
+			children = append(children, child)
+			children = append(children, t.laterReads(child)...)
+		}
+	}
+	return children
+}
+
+// laterReads returns the other spans that read some of the same write as a first.
+func (t *Tracer) laterReads(n *node) (later []*node) {
+	first, nodes := n.first(), n.life.nodes
+	if first.Kind != abi.Read {
+		return nil
+	}
+	write, _ := t.links.Sender(n.segment(), &first.Record)
+	for _, next := range nodes[sort.Search(len(nodes), func(i int) bool { return nodes[i].first().Seq > first.Seq }):] {
+		if e := next.first(); e.Kind == abi.Read && e.FD == first.FD {
+			if same, _ := t.links.Sender(next.segment(), &e.Record); same != write {
+				break
+			}
+			later = append(later, next)
+		}
+	}
+	return later
+}
+
+// end is the time of the last thing that a span did within its process.
+func (n *node) end() int64 {
+	end := n.last().Time
+	for _, child := range n.children {
+		end = max(end, child.last().Time)
+	}
+	for _, e := range n.marks {
+		end = max(end, e.Time)
+	}
+	return end
+}
+
+func (t *Tracer) tree(root *node) *Trace {
+	trace := &Trace{Missing: []Caveat{}, Uncertain: []Caveat{}}
+	seen := map[*node]bool{}
+	var visit func(n *node, parent *string, depth int)
+	visit = func(n *node, parent *string, depth int) {
+		if seen[n] {
+			return
+		}
+		if seen[n] = true; depth > maxDepth || len(trace.Spans) == maxSpans {
+			trace.lacks(*parent, fmt.Sprintf("the trace is cut short at %d spans, or %d levels", maxSpans, maxDepth))
+			return
+		}
+		ahead := int64(timerReach)
+		if n.isUnanswered() || n.life.work.Unfinished[work.Request(n.first().Seq)] {
+			ahead = reach
+		}
+		t.want(n.life.process, n.end(), n.end()+ahead)
+
+		s := t.span(n)
+		s.Parent, s.Depth = parent, depth
+		trace.TraceID = cmp.Or(trace.TraceID, n.traceID)
+		trace.Spans = append(trace.Spans, s)
+		children := t.children(n)
+		t.addCaveats(trace, n, &s, len(children) > 0)
+		for _, child := range children {
+			visit(child, &s.ID, depth+1)
+		}
+	}
+	visit(root, nil, 0)
+	return trace
+}
+
+func (n *node) isUnanswered() bool { return !n.answered && (n.kind == Server || n.kind == Client) }
+
+// id is that of the span's first event, with a number after it if other spans begin there too.
+func (n *node) id() string {
+	id := n.life.process.Event(n.first().Seq).String()
+	if i := slices.Index(n.life.nodesOf[n.first().Seq], n); i > 0 {
+		return fmt.Sprint(id, "-", i+1)
+	}
+	return id
+}
+
+func (t *Tracer) span(n *node) Span {
+	p, first := n.life.process, t.in.Describe(n.segment(), &n.first().Record)
+	s := Span{
+		ID: n.id(), Kind: n.kind, Process: p.Name, Peer: first.Peer, Method: *first.Method,
+		From: first.Time, To: window.Time(n.until()), Unanswered: n.isUnanswered(), Shared: len(n.parents) > 1,
+	}
+	for _, e := range slices.SortedFunc(slices.Values(slices.Concat(n.events, n.marks)), func(a, b *step) int { return cmp.Compare(a.Seq, b.Seq) }) {
+		mark := Mark{ID: p.Event(e.Seq), Kind: inspect.KindOf(&e.Record), Time: window.Time(e.Time), Text: inspect.Readable(string(e.bytes))}
+		switch mark.Kind {
+		case inspect.Send, inspect.Deliver:
+			s.Events = append(s.Events, mark.ID)
+		case timer:
+			s.Events = append(s.Events, mark.ID)
+			s.Marks = append(s.Marks, mark)
+		case inspect.Fault:
+			mark.Text, _, _ = strings.Cut(string(e.Data), "\n")
+			fallthrough
+		case inspect.Output:
+			s.Marks = append(s.Marks, mark)
+		}
+		if hasStatus(&e.Record) {
+			s.Outcome = strings.TrimSuffix(mark.Text, ": ")
+			s.Failed = isGRPC(&e.Record) && s.Outcome != "OK" || !isGRPC(&e.Record) && s.Outcome >= "400"
+		}
+	}
+	if o := n.operation; o != nil {
+		s.Method, s.Protocol, s.Failed = o.Name(), o.Protocol, o.Failed
+		s.Statement, s.Answer, s.Outcome = inspect.Readable(o.Request), inspect.Readable(o.Answer), inspect.Readable(o.Outcome)
+	}
+	return s
+}
+
+// until is when a span ends. A caller that got no answer gave up at its request's deadline, or when it closed the connection.
+func (n *node) until() int64 {
+	switch {
+	case n.kind == Consumer, n.kind == Server && !n.answered:
+		return n.end()
+	case !n.isUnanswered():
+		return n.last().Time
+	}
+	for _, parent := range n.parents {
+		if expiry := parent.expiryAfter(n); expiry != nil && (n.closed == 0 || expiry.Time < n.closed) {
+			return expiry.Time
+		}
+	}
+	return max(n.closed, n.last().Time)
+}

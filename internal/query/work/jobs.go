@@ -1,0 +1,138 @@
+package work
+
+import (
+	"slices"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A job is where a goroutine took its present work from.
+type job struct {
+	channel channelID
+	site    abi.Site
+}
+
+// take follows a goroutine's receive.
+func (f *follower) take(g *goroutine, c *channel, v value, site abi.Site) {
+	isToken := site&abi.Valueless != 0
+	switch atLoop := f.isAtLoop(g, c, site); {
+	case g.handler:
+	case v.timer != nil:
+		f.tick(g, v.timer, atLoop)
+	case isToken && atLoop && g.home.isCertain():
+		g.claim = g.home
+	case isToken && (atLoop || c.maker != g.id && (!g.isCertain() || g.lasting && f.workers[g.id] == nil)):
+		g.wokenBy(v.claim)
+	case isToken:
+	case atLoop || f.isJob(g, c, v, site):
+		f.begin(g, v.claim, &job{c.id, site}, atLoop)
+	}
+	if v.timer != nil {
+		f.credit(v.timer, g)
+	}
+}
+
+// isAtLoop reports whether a goroutine has come back for its next job.
+func (f *follower) isAtLoop(g *goroutine, c *channel, site abi.Site) bool {
+	if g.job == nil {
+		return false
+	}
+	return g.job.channel == c.id || g.job.site.PC() == site.PC() || f.sites[takerAt{taker{g.id, g.job.channel}, site.PC()}]
+}
+
+// isJob reports whether a value that a goroutine takes at a new place is work to do.
+func (f *follower) isJob(g *goroutine, c *channel, v value, site abi.Site) bool {
+	const mostResults = 2 // of one call: its value, and the end of its stream
+	takes := f.takes[taker{g.id, c.id}]
+	switch {
+	case f.usage.channels[c.id].isResource():
+		return false
+	case !g.isCertain():
+		return c.maker != g.id || takes > mostResults
+	case f.loans[f.now]:
+		return false
+	case g.lasting:
+		return c.maker != g.id || takes > mostResults && v.isCertain()
+	case c.maker == g.id, !v.isCertain() && g.job != nil:
+		return false
+	case g.job != nil: // what it needs for its job is taken further in, or before it has acted
+		return g.acted && site.Depth() <= g.job.site.Depth()
+	case v.Request == g.Request:
+		return c.madeFor != g.Request
+	}
+	return c.putFor[g.Request] || takes > 1 && v.isCertain() && !g.home.isCertain()
+}
+
+// begin gives a goroutine a job. One that would not have waited for it, and has done nothing about the last, is collecting a batch.
+func (f *follower) begin(g *goroutine, c claim, j *job, atLoop bool) {
+	if f.isRelay(g) {
+		g.backlog.add(c)
+	}
+	if atLoop && !g.acted && j.site&abi.Impatient != 0 && g.isCertain() {
+		c = claim{batch: newBatch(g.claim, c)}
+	}
+	g.claim, g.job, g.acted, g.lasting = c, j, false, false
+}
+
+// tick follows a receive from a timer.
+func (f *follower) tick(g *goroutine, t *firing, atLoop bool) {
+	switch {
+	case atLoop && g.home.isCertain():
+		g.claim = g.home
+	case atLoop && !g.acted && g.isCertain():
+		g.claim, g.acted = claim{batch: newBatch(g.claim, claim{})}, true
+	case atLoop:
+		g.claim = claim{}
+	case g.lasting, t.isTicker && g.job == nil && f.isOver(g.Request, f.now):
+		g.Doubt = Outlives
+	}
+}
+
+// maxMembers bounds a batch. The oldest are forgotten.
+const maxMembers = 1024
+
+// newBatch returns a batch of the jobs that a goroutine held, and the one that it has just taken, if any.
+func newBatch(held, taken claim) *batch {
+	b := &batch{last: taken.Request, answered: map[Request]uint64{}}
+	for _, c := range []claim{held, taken} {
+		if c.batch != nil {
+			b.members = append(b.members, c.batch.members...)
+		} else if c.Request != 0 && !slices.Contains(b.members, c.Cause) {
+			b.members = append(b.members, c.Cause)
+		}
+	}
+	b.members = b.members[max(0, len(b.members)-maxMembers):]
+	return b
+}
+
+// isRelay reports whether a goroutine only passes jobs on, and keeps some meanwhile in a queue of its own.
+func (f *follower) isRelay(g *goroutine) bool {
+	r := f.workers[g.id]
+	return r != nil && r.hoards && r.drains && !r.calls
+}
+
+// A backlog is the jobs that a relay has held since it last held none. Their order out of it is not known.
+type backlog struct {
+	held  claim
+	count int
+}
+
+func (b *backlog) add(c claim) {
+	if b.count++; b.count == 1 {
+		b.held = c
+		return
+	}
+	mixed := newBatch(b.held, c)
+	for i := range mixed.members {
+		mixed.members[i].Doubt = Batched
+	}
+	b.held = claim{batch: mixed}
+}
+
+func (b *backlog) next() claim {
+	if b.count == 0 {
+		return claim{}
+	}
+	b.count--
+	return b.held
+}

@@ -1,0 +1,136 @@
+package work
+
+import (
+	"iter"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A position is the number of a note, from 1.
+type position int
+
+// A channelID tells apart the channels that have had one address. One that is older than the notes was made at 0.
+type channelID struct {
+	address uint64
+	made    position
+}
+
+// A taker is a goroutine that takes from a channel.
+type taker struct {
+	goroutine uint64
+	channel   channelID
+}
+
+type takerAt struct {
+	taker
+	pc uint32
+}
+
+// usage is what only hindsight shows of a process's goroutines and channels. It counts only the values that could be jobs.
+type usage struct {
+	exits    map[uint64]position
+	answers  map[Request]position
+	awaited  map[Request]bool
+	channels map[channelID]*channelUsage
+	takes    map[taker]int
+	sites    map[takerAt]bool
+	loans    map[position]bool // the takes whose goroutine next puts a value back
+
+	workers map[uint64]*rhythm // the goroutines that take from a channel that another made
+}
+
+// A rhythm is how a worker's takes and sends alternate.
+type rhythm struct {
+	hoards bool // it has taken twice in a row
+	drains bool // it has sent twice in a row on one channel
+	calls  bool
+
+	took   bool
+	sentOn channelID // since it last took
+}
+
+func (r *rhythm) take() {
+	r.hoards, r.took, r.sentOn = r.hoards || r.took, true, channelID{}
+}
+
+func (r *rhythm) send(c channelID) {
+	if r != nil {
+		r.drains, r.took, r.sentOn = r.drains || r.sentOn == c, false, c
+	}
+}
+
+type channelUsage struct {
+	takes, loans int
+	handlersTake bool
+}
+
+// isResource reports whether a channel holds things to work with, such as connections, and not work to do.
+func (c *channelUsage) isResource() bool { return c.handlersTake || 5*c.loans >= 4*c.takes }
+
+func survey(notes iter.Seq[abi.Note], event func(uint64) Event) *usage {
+	u := &usage{
+		exits: map[uint64]position{}, answers: map[Request]position{}, awaited: map[Request]bool{}, channels: map[channelID]*channelUsage{},
+		takes: map[taker]int{}, sites: map[takerAt]bool{}, loans: map[position]bool{}, workers: map[uint64]*rhythm{},
+	}
+	type making struct {
+		at position
+		by uint64
+	}
+	made, handlers, held := map[uint64]making{}, map[uint64]bool{}, map[taker]position{}
+	var now position
+	put := func(t taker) {
+		u.workers[t.goroutine].send(t.channel)
+		if took, ok := held[t]; ok {
+			delete(held, t)
+			u.loans[took] = true
+			u.channels[t.channel].loans++
+		}
+	}
+	for n := range notes {
+		now++
+		t := taker{n.Goroutine, channelID{n.Object, made[n.Object].at}}
+		switch n.Kind {
+		case abi.NoteEvent:
+			if e := event(n.Object); e.Handles {
+				handlers[n.Goroutine], u.awaited[e.Request] = true, e.Awaited
+			} else if e.Answers {
+				u.answers[e.Request] = now
+			} else if worker := u.workers[n.Goroutine]; worker != nil && e.Calls {
+				worker.calls = true
+			}
+		case abi.NoteExit:
+			u.exits[n.Goroutine] = now
+		case abi.NoteMake:
+			made[n.Object] = making{now, n.Goroutine}
+		case abi.NotePut:
+			put(t)
+		case abi.NoteHandoff:
+			put(taker{n.Other, t.channel})
+		}
+		if n.Kind != abi.NoteTake && n.Kind != abi.NoteHandoff || n.Site&abi.Valueless != 0 {
+			continue
+		}
+		if u.channels[t.channel] == nil {
+			u.channels[t.channel] = new(channelUsage)
+		}
+		c := u.channels[t.channel]
+		c.takes++
+		c.handlersTake = c.handlersTake || handlers[n.Goroutine]
+		u.takes[t]++
+		if made[n.Object].by != n.Goroutine {
+			held[t] = now
+			u.sites[takerAt{t, n.Site.PC()}] = true
+			if u.workers[n.Goroutine] == nil {
+				u.workers[n.Goroutine] = new(rhythm)
+			}
+			u.workers[n.Goroutine].take()
+		}
+	}
+	return u
+}
+
+// isOver reports whether a request has been answered by some position. One that is owed no answer is over at once.
+func (u *usage) isOver(r Request, at position) bool {
+	answer, answered := u.answers[r]
+	return !u.awaited[r] || answered && answer < at
+}

@@ -1,0 +1,119 @@
+// Package work decides which request each event of a process was done for, from the runtime's notes.
+//
+// A goroutine works for the request that was delivered to it, or for its parent's, or for that of the job which it last
+// took from a channel. Not every value in a channel is a job: pooled connections, tokens and results pass there too.
+// So the notes are read twice: first to see how each channel and goroutine is used, and then to follow the requests.
+// journal/trace.md gives the reason for each rule. The package does no I/O.
+package work
+
+import (
+	"iter"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// A Request is the number of the event that delivered it. Zero stands for none.
+type Request uint64
+
+// An Event is what the caller knows of an event.
+type Event struct {
+	Handles bool    // it hands its goroutine a request, or the opening of a stream of them
+	Request Request // that request, or the one that it answers
+	Answers bool
+	Awaited bool // the request that it hands over is owed an answer
+	Calls   bool // it is the first event of a call or a message that leaves
+	Timer   bool
+}
+
+// A Doubt is why an event may or may not have been done for a request.
+type Doubt uint8
+
+// The doubts.
+const (
+	Certain  Doubt = iota
+	Outlives       // the request started a goroutine or a timer that goes on without it, and may serve others
+	Woken          // the request woke the goroutine, and gave it nothing; the work was in shared memory
+	Batched        // the goroutine held several requests' jobs
+)
+
+// A Cause is a request that an event was done for, or may have been.
+type Cause struct {
+	Request Request
+	Doubt   Doubt
+}
+
+// An Attribution is the result for one process.
+type Attribution struct {
+	events map[uint64]claim
+	// Expiries has the timers that ran a function, as a context's deadline does.
+	Expiries map[uint64]bool
+	// Unfinished has the requests for which a goroutine or a channel still holds work when the notes end.
+	Unfinished map[Request]bool
+	// Losses has the last event before each place where notes were dropped.
+	Losses []uint64
+}
+
+// Causes returns the requests of an event. There are several if it served a batch, and none for background work.
+// It reports false if the event has no note.
+func (a *Attribution) Causes(event uint64) (causes []Cause, noted bool) {
+	c, noted := a.events[event]
+	switch {
+	case c.batch != nil:
+		return c.batch.causes(event), noted
+	case c.Request != 0:
+		return []Cause{c.Cause}, noted
+	}
+	return nil, noted
+}
+
+// Follow attributes the events of some notes, which are consecutive.
+func Follow(notes iter.Seq[abi.Note], event func(seq uint64) Event) *Attribution {
+	f := &follower{
+		Attribution: &Attribution{events: map[uint64]claim{}, Expiries: map[uint64]bool{}, Unfinished: map[Request]bool{}},
+		usage:       survey(notes, event), event: event,
+		goroutines: map[uint64]*goroutine{}, channels: map[uint64]*channel{}, armed: map[uint64]claim{},
+	}
+	for n := range notes {
+		f.now++
+		f.follow(n)
+	}
+	for _, g := range f.goroutines {
+		f.Unfinished[g.Request] = f.Unfinished[g.Request] || !g.handler
+	}
+	for _, c := range f.channels {
+		for _, v := range c.slots {
+			f.Unfinished[v.Request] = true
+		}
+	}
+	return f.Attribution
+}
+
+// A claim says whom a goroutine is working for.
+type claim struct {
+	Cause
+	batch *batch // if set, the Cause is empty
+	late  bool   // it has passed through a timer since its request was answered
+}
+
+func (c claim) isCertain() bool { return c.batch != nil || c.Request != 0 && c.Doubt == Certain }
+
+// A batch is the jobs that a goroutine took before it acted on any.
+type batch struct {
+	members  []Cause
+	last     Request // the member whose job set it off, unless a timer did
+	calls    int
+	lastCall uint64
+	answered map[Request]uint64 // the latest event when each member was given a result
+}
+
+// causes counts an event as a member's only if it cannot have been for the others alone.
+func (b *batch) causes(event uint64) (all []Cause) {
+	for _, m := range b.members {
+		served := m.Request == b.last || b.answered[m.Request] >= max(event, b.lastCall)
+		if undivided := len(b.members) == 1 || b.calls == 1 && event == b.lastCall; !served || !undivided {
+			m.Doubt = Batched
+		}
+		all = append(all, m)
+	}
+	return all
+}
