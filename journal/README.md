@@ -54,6 +54,7 @@ Each bug has a page too, in [bugs/](bugs/).
 - [queries.md](queries.md): `check`, `why` and a cold history, on billions of events.
 - [stopping.md](stopping.md): reaching any event quickly, going back, and Delve.
 - [export.md](export.md): spans that claim no more than is known.
+- [trace.md](trace.md): the runtime notes handovers between goroutines, and rules decide offline whose work an event is.
 - [search-coverage.md](search-coverage.md): a search names whatever it cannot show to be plain.
 - [reading-files.md](reading-files.md): reading YAML and flags so that no value is dropped or changed.
 - [rerun.md](rerun.md): what answers a process once its log is no longer true.

@@ -6,7 +6,6 @@ import (
 	"io"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -134,7 +133,7 @@ func inMilliseconds(d time.Duration) string { return fmt.Sprintf("%.2f", d.Secon
 
 // oneLine cuts text to a length, and leaves out what would control a terminal.
 func oneLine(text string, most int) string {
-	runes := []rune(strings.Join(strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsGraphic(r) }), " "))
+	runes := []rune(strings.Join(strings.Fields(printable(text)), " "))
 	if len(runes) > most {
 		return string(runes[:most]) + "..."
 	}

@@ -62,7 +62,7 @@ func (s *script) search(t *testing.T, w *window.Window, q Search) (found []uint6
 			err = f.observe(segment, &c.Record, []byte(s.said[c.Record.Seq]))
 			for _, p := range s.parts[c.Record.Seq] {
 				if err == nil {
-					err = f.searches[segment].part(&p.of, []byte(p.text))
+					err = f.part(segment, &p.of, []byte(p.text))
 				}
 			}
 		}

@@ -170,6 +170,9 @@ func appendUntyped(line, value []byte) []byte {
 	if utf8.Valid(value) && !bytes.ContainsFunc(value, unicode.IsControl) {
 		return append(line, value...)
 	}
+	if len(value) == 16 { // most often a UUID, which a search must find
+		return fmt.Appendf(line, "%x-%x-%x-%x-%x", value[:4], value[4:6], value[6:8], value[8:10], value[10:])
+	}
 	return fmt.Appendf(line, `\x%x`, value)
 }
 

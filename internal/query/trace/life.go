@@ -107,7 +107,8 @@ func (l *life) request(r work.Request) *node {
 	return nodes[slices.IndexFunc(nodes, (*node).handles)]
 }
 
-// adoptCalls gives each call to the requests that it was made for. The services' own trace id decides where the notes do not.
+// adoptCalls gives each call to the requests that it was made for. The services' own trace id overrules the notes, if just one
+// request has it, and the call lies within that.
 func (l *life) adoptCalls() {
 	byTraceID := map[string][]*node{}
 	for _, n := range l.nodes {
@@ -116,7 +117,7 @@ func (l *life) adoptCalls() {
 			continue
 		}
 		causes, _ := l.work.Causes(n.first().Seq)
-		if same := byTraceID[n.traceID]; n.traceID != "" && len(same) == 1 {
+		if same := byTraceID[n.traceID]; n.traceID != "" && len(same) == 1 && (!same[0].answered || same[0].last().Seq > n.last().Seq) {
 			causes = []work.Cause{{Request: work.Request(same[0].first().Seq)}}
 		}
 		for _, c := range causes {

@@ -94,7 +94,7 @@ func (r *run) hear(m *inspect.Message, p Predicate) {
 	if holds || inStory {
 		r.story[m.ID] = m.Record.Time
 	}
-	if m.Kind != inspect.Output && !m.Reply && !m.Part && *m.Method != "" {
+	if m.Kind != inspect.Output && !m.Reply && !m.Part && *m.Method != "" && m.Protocol == "" {
 		r.asked(m, holds)
 	}
 	for _, text := range texts {

@@ -121,7 +121,6 @@ func (d *driver) commitFallback() {
 	}
 	r := d.beginSegment(abi.Fallback)
 	d.commit(&r, data)
-	d.admitNotes()
 }
 
 // recordAtMessages is record for a process at the messages level.

@@ -194,6 +194,7 @@ func (d *driver) answer(c *port.Call) {
 	if d.faults.crash {
 		die(-kernel.SigKill)
 	}
+	d.admitNotes() // the question may have made the process fall back
 	d.clock.told = x.record.Mono
 	c.Accept(&x.shape, &x.record, x.payload.bytes(), x.pieces.bytes())
 	if x.long != 0 {

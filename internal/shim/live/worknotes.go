@@ -17,11 +17,14 @@ const (
 )
 
 // noteCredit is how many more notes may be logged, as of a monotonic time in ms.
-type noteCredit struct{ left, at int64 }
+type noteCredit struct {
+	left, at int64
+	admits   bool // the queue is open
+}
 
 // noteEvent notes whose event x is, once that has been logged at the messages level.
 func (d *driver) noteEvent(x *exchange) {
-	if x.record.IsNoted() {
+	if d.noteCredit.admits && x.record.IsNoted() {
 		notes.Add(abi.NoteEvent, x.call.Goroutine, x.record.Seq, 0, 0)
 		d.noteCredit.left += notesPerEvent
 	}
@@ -40,6 +43,7 @@ func (d *driver) logNotes(c *port.Call) {
 		return
 	}
 	if d.noteCredit.left -= int64(waiting); d.noteCredit.left < 0 {
+		d.noteCredit.admits = false
 		queue.Close()
 		queue.Lose()
 	}
@@ -52,7 +56,8 @@ func (d *driver) logNotes(c *port.Call) {
 func (d *driver) admitNotes() {
 	queue, credit := notes.TheQueue(), &d.noteCredit
 	if !d.log.messages || d.log.lost {
-		if queue.IsOpen() {
+		if credit.admits {
+			credit.admits = false
 			queue.Close()
 		}
 		return
@@ -60,7 +65,8 @@ func (d *driver) admitNotes() {
 	now := d.clock.mono / 1000
 	credit.left = min(credit.left+(now-credit.at)*notesPerMillisecond, maxNoteCredit)
 	credit.at = now
-	if !queue.IsOpen() && credit.left >= noteCapacity {
+	if !credit.admits && credit.left >= noteCapacity {
+		credit.admits = true
 		queue.Open(noteCapacity)
 	}
 }

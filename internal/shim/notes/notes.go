@@ -48,9 +48,6 @@ func (q *Queue) Open(capacity uint64) { q.mask, q.open = capacity-1, 1 }
 // Close has it ignore them. It keeps those that it has.
 func (q *Queue) Close() { q.open = 0 }
 
-// IsOpen reports whether the queue takes notes.
-func (q *Queue) IsOpen() bool { return q.open != 0 }
-
 // Len is how many notes are waiting.
 func (q *Queue) Len() int { return int(kernel.Load(&q.head) - q.tail) }
 
