@@ -119,7 +119,7 @@ func (f *fleet) add(name string, port int, env map[string]string) {
 
 func (f *fleet) up(ports ...int) {
 	topology, err := json.Marshal(map[string]any{
-		"checkpoint_every": "2s", "processes": f.processes,
+		"checkpoint_every": "2s", "outgrow_after": "0s", "processes": f.processes,
 		"clusters": []any{map[string]any{"name": "us", "recorders": 3}}, "hosts": []any{map[string]any{"name": "us-1", "cluster": "us"}},
 	})
 	f.must(err)
@@ -132,14 +132,16 @@ func (f *fleet) up(ports ...int) {
 }
 
 // printed reports whether a process has printed some text live.
-func (f *fleet) printed(text string) bool {
+func (f *fleet) printed(text string) bool { return f.count(text) > 0 }
+
+// count returns how often they have.
+func (f *fleet) count(text string) (n int) {
 	logs, _ := filepath.Glob(f.dir + "/fleet/logs/*.out") // the pattern is good
 	for _, log := range logs {
-		if b, err := os.ReadFile(log); err == nil && bytes.Contains(b, []byte(text)) {
-			return true
-		}
+		b, _ := os.ReadFile(log) // whoever waits for the text will say that it never came
+		n += bytes.Count(b, []byte(text))
 	}
-	return false
+	return n
 }
 
 // pull fetches the time from one instant until a while after another.

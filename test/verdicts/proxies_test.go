@@ -12,6 +12,8 @@ import (
 const (
 	till, ledger, otherLedger, proxy = 7003, 7004, 7005, 7006
 	doubleCharge                     = "DOUBLE CHARGE"
+	patience                         = 1500 * time.Millisecond // the till's
+	tooLate                          = "2200ms"
 )
 
 // pay makes payments until one is charged as wanted, and returns its order. The first try of each is held live for a time.
@@ -23,7 +25,7 @@ func (f *fleet) pay(name, late string, double bool) (order string) {
 		order = fmt.Sprintf("%s-%03d", name, n)
 		f.call("POST", till, "/pay?order="+order+"&late="+late)
 		if double {
-			time.Sleep(500 * time.Millisecond) // for the first try
+			f.eventually("the first try arrives", func() bool { return f.printed(doubleCharge + " of " + order) })
 		}
 		return f.printed(doubleCharge+" of "+order) == double
 	})
@@ -71,18 +73,18 @@ func TestADelayCrossesAProxyBothWays(t *testing.T) {
 				f.eventually(who+" has an answer", func() bool { return f.printed(who + " ") })
 			}
 			both.Wait()
-			window := f.pull("window", began, time.Now().Add(3*time.Second))
-			f.pay("slow", "700ms", true)
+			window := f.pull("window", began, time.Now().Add(patience+aftermath))
+			f.pay("slow", tooLate, true)
 			f.pay("brisk", "100ms", false)
 			stop()
 
 			// The till times out and tries again, though only the ledger's side of the proxy is delayed.
 			charge := f.delivery(window, "ledger", "order="+order)
-			retried := f.expect(window, charge, "700ms", doubleCharge, order, "caused", "")
+			retried := f.expect(window, charge, tooLate, doubleCharge, order, "caused", "")
 			waited := f.expect(window, charge, "100ms", doubleCharge, order, "absent", "")
-			for dir, least := range map[string]time.Duration{retried: 390 * time.Millisecond, waited: 100 * time.Millisecond} {
+			for dir, least := range map[string]time.Duration{retried: patience, waited: 100 * time.Millisecond} {
 				paid := list[event](f, "find", dir, "paid "+order)
-				if len(paid) != 1 || paid[0].Time.Sub(charge.Time) < least {
+				if len(paid) != 1 || paid[0].Time.Sub(f.delivery(window, "till", "order="+order).Time) < least {
 					t.Errorf("the till was not kept waiting for %v: %+v", least, paid)
 				}
 				others := func(dir string) int { return len(list[event](f, "find", dir, "order=")) }
@@ -92,7 +94,8 @@ func TestADelayCrossesAProxyBothWays(t *testing.T) {
 			}
 
 			// A delay on the till's side changes the order at the ledger, and the replies that come back.
-			swapped := f.expect(window, f.delivery(window, "till", "who=alice"), "1s", "alice lost", "stall-1", "caused", "")
+			alice, bob := f.delivery(window, "till", "who=alice"), f.delivery(window, "ledger", "who=bob")
+			swapped := f.expect(window, alice, (bob.Time.Sub(alice.Time) + time.Second).String(), "alice lost", "stall-1", "caused", "")
 			if !slices.ContainsFunc(list[event](f, "find", swapped, "bob won"), func(e event) bool { return e.Process == "till" }) {
 				t.Error("Bob was not told that he had won")
 			}
@@ -110,9 +113,9 @@ func TestAProxysChoiceOfReplicaIsAGuess(t *testing.T) {
 	f.up(till, ledger, otherLedger)
 	began := time.Now()
 	order := f.pay("order", "", false)
-	window := f.pull("window", began, time.Now().Add(2*time.Second))
+	window := f.pull("window", began, time.Now().Add(patience+aftermath))
 	charge := f.delivery(window, "ledger", "order="+order)
-	f.expect(window, charge, "700ms", doubleCharge, order, "inconclusive", "other replicas")
-	f.expect(window, charge, "700ms", "attempt=1", order, "caused", "")
+	f.expect(window, charge, tooLate, doubleCharge, order, "inconclusive", "other replicas")
+	f.expect(window, charge, tooLate, "attempt=1", order, "caused", "")
 	f.expect(window, charge, "100ms", doubleCharge, order, "absent", "")
 }

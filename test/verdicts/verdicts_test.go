@@ -13,12 +13,22 @@ const (
 	doubleBooking   = "DOUBLE BOOKING"
 )
 
+// Every margin is several hundred milliseconds, so that a stall of the machine decides nothing.
+const (
+	payment = time.Second // as in the shop
+	near    = 400 * time.Millisecond
+	far     = 1800 * time.Millisecond
+	cure    = "1500ms"
+	// aftermath is how long a window must last beyond a double booking, for that delay.
+	aftermath = 2500 * time.Millisecond
+)
+
 // A race is two bookings of one seat.
 type race struct {
 	path  string
 	ports [2]int
-	gap   time.Duration
-	late  [2]string // applied live
+	gap   time.Duration // from when the first begins to pay, or is sent if it is to be late
+	late  [2]string     // applied live
 }
 
 var seats struct {
@@ -37,7 +47,10 @@ func (f *fleet) book(r race) string {
 		both.Go(func() {
 			f.call("POST", r.ports[i], fmt.Sprintf("%s?seat=%s&who=%s-%s&late=%s", r.path, seat, who, seat, r.late[i]))
 		})
-		time.Sleep(r.gap)
+		if i == 0 {
+			f.eventually("the first booking is under way", func() bool { return r.late[0] != "" || f.printed("paying for "+seat) })
+			time.Sleep(r.gap)
+		}
 	}
 	both.Wait()
 	return seat
@@ -60,15 +73,18 @@ type incident struct {
 	missedBy             string // as recorded
 }
 
-// record stages an incident, and shows live that a delay of 300 ms cures the double booking, and makes one of the near miss.
+// record stages an incident, and shows live that a delay cures the double booking, and makes one of the near miss.
 func (f *fleet) record(path string, ports [2]int) (i incident) {
-	const near, far = 40 * time.Millisecond, 300 * time.Millisecond
 	began := time.Now()
+	var all sync.WaitGroup
+	all.Go(func() { i.miss = f.stage(race{path: path, ports: ports, gap: far}, false) })
+	time.Sleep(near / 2)
 	i.double = f.stage(race{path: path, ports: ports, gap: near}, true)
-	i.miss = f.stage(race{path: path, ports: ports, gap: far}, false)
-	i.window = f.pull(path[1:], began, time.Now().Add(time.Second))
-	f.stage(race{path, ports, near, [2]string{"", "300ms"}}, false)
-	f.stage(race{path, ports, far, [2]string{"300ms", ""}}, true)
+	all.Wait()
+	i.window = f.pull(path[1:], began, time.Now().Add(aftermath))
+	all.Go(func() { f.stage(race{path, ports, near, [2]string{"", cure}}, false) })
+	f.stage(race{path, ports, far, [2]string{far.String(), ""}}, true)
+	all.Wait()
 	i.second, i.firstOfMiss = f.delivery(i.window, "desk", "second-"+i.double), f.delivery(i.window, "desk", "first-"+i.miss)
 	i.missedBy = f.delivery(i.window, "desk", "second-"+i.miss).Time.Sub(i.firstOfMiss.Time).String()
 	return i
@@ -76,7 +92,7 @@ func (f *fleet) record(path string, ports [2]int) (i incident) {
 
 // expectEveryVerdict checks a race that no guess bears on.
 func (f *fleet) expectEveryVerdict(i incident) {
-	f.expect(i.window, i.second, "300ms", doubleBooking, i.double, "cured", "")
+	f.expect(i.window, i.second, cure, doubleBooking, i.double, "cured", "")
 	f.expect(i.window, i.second, "5ms", doubleBooking, i.double, "persists", "")
 	f.expect(i.window, i.firstOfMiss, i.missedBy, doubleBooking, i.miss, "caused", "")
 	f.expect(i.window, i.firstOfMiss, "20ms", doubleBooking, i.miss, "absent", "")
@@ -88,7 +104,7 @@ func TestARaceInMemoryGetsEveryVerdict(t *testing.T) {
 	f.up(desk)
 	i := f.record("/memory", [2]int{desk, desk})
 	f.expectEveryVerdict(i)
-	f.expect(i.window, i.second, "300ms", doubleBooking, "", "cured", "")
+	f.expect(i.window, i.second, cure, doubleBooking, "", "cured", "")
 
 	// The second booking would still be made, after the window.
 	late := f.expect(i.window, i.second, "1m", doubleBooking, i.double, "inconclusive", "ends too soon")
@@ -98,7 +114,7 @@ func TestARaceInMemoryGetsEveryVerdict(t *testing.T) {
 		}
 	}
 
-	flags := []string{"rerun", i.window, "--delay", i.second.ID + "=300ms", "-o", "expected", "--about", i.double}
+	flags := []string{"rerun", i.window, "--delay", i.second.ID + "=" + cure, "-o", "expected", "--about", i.double}
 	for args, want := range map[string]int{"--symptom DOUBLE --expect cured": 0, "--symptom DOUBLE --expect persists": 1, "--symptom DOUBLE --expect well": 2, "--symptom (": 2, "--expect cured": 2} {
 		if _, stderr, code := f.run(append(flags, strings.Fields(args)...)...); code != want {
 			t.Errorf("%s exits %d, not %d: %s", args, code, want, stderr)
@@ -113,36 +129,38 @@ func TestAnAuditThatComesTooSoonIsNoCure(t *testing.T) {
 	f.up(desk)
 	began, seat := time.Now(), ""
 	f.eventually("an audit finds a double booking", func() bool {
-		seat = f.book(race{path: "/quiet", ports: [2]int{desk, desk}, gap: 10 * time.Millisecond})
+		seat = f.book(race{path: "/quiet", ports: [2]int{desk, desk}, gap: near})
 		f.call("GET", desk, "/audit?seat="+seat)
 		return f.printed(doubleBooking + " of " + seat)
 	})
-	window := f.pull("window", began, time.Now().Add(time.Second))
-	f.expect(window, f.delivery(window, "desk", "first-"+seat), "70ms", doubleBooking, seat, "inconclusive", "The alarm never ran")
+	window := f.pull("window", began, time.Now().Add(aftermath))
+	first, audit := f.delivery(window, "desk", "first-"+seat), f.delivery(window, "desk", "/audit?seat="+seat)
+	f.expect(window, first, (audit.Time.Sub(first.Time) - payment/2).String(), doubleBooking, seat, "inconclusive", "The alarm never ran")
 }
 
 func TestASweepMustRunAgainAfterTheStory(t *testing.T) {
 	f := newFleet(t)
 	f.add("desk", desk, map[string]string{"SWEEP": "on"})
 	f.up(desk)
+	const period = 5 * time.Second
 	began, seat := time.Now(), ""
 	f.eventually("a sweep has run", func() bool { return f.printed("sweeping") })
 	f.eventually("a sweep finds a double booking", func() bool {
-		seat = f.book(race{path: "/swept", ports: [2]int{desk, desk}, gap: 10 * time.Millisecond})
-		time.Sleep(2500 * time.Millisecond) // for one sweep
+		seat = f.book(race{path: "/swept", ports: [2]int{desk, desk}, gap: near})
+		sweeps := f.count("swept")
+		f.eventually("another sweep has run", func() bool { return f.count("swept") > sweeps })
 		return f.printed(doubleBooking + " of " + seat)
 	})
-	long := f.pull("long", began, time.Now().Add(4*time.Second))
+	long := f.pull("long", began, time.Now().Add(period+aftermath))
 	second := f.delivery(long, "desk", "second-"+seat)
-	f.expect(long, second, "300ms", doubleBooking, seat, "cured", "")
+	f.expect(long, second, cure, doubleBooking, seat, "cured", "")
 
 	// With this delay the second booking comes just after the sweep, and the next sweep is the first that could see it.
 	alarm := list[event](f, "find", long, doubleBooking+" of "+seat)[0]
-	delay := alarm.Time.Sub(second.Time) + 20*time.Millisecond
+	delay := alarm.Time.Sub(second.Time) + near
 	f.expect(long, second, delay.String(), doubleBooking, seat, "cured", "")
 
 	// This window ends just before the next sweep is due. A sweep may be late and is never early, so the earliest one gives their phase.
-	const period = 2 * time.Second
 	due := alarm.Time.Add(period)
 	for _, sweep := range list[event](f, "find", long, "sweeping") {
 		next := sweep.Time.Add(due.Sub(sweep.Time).Round(period))
@@ -150,7 +168,7 @@ func TestASweepMustRunAgainAfterTheStory(t *testing.T) {
 			due = next
 		}
 	}
-	short := f.pull("short", began, due.Add(-20*time.Millisecond))
+	short := f.pull("short", began, due.Add(-near/8))
 	f.expect(short, second, delay.String(), doubleBooking, seat, "inconclusive", "")
 }
 
@@ -170,7 +188,7 @@ func TestStoresAreTrustedOnlyWhereNoWriteHasChangedSides(t *testing.T) {
 	f.expectEveryVerdict(f.record("/memory", [2]int{desk, desk}))
 	for path, read := range map[string]string{"/postgres": "select count(*) from bookings", "/redis": "exists"} {
 		i := f.record(path, [2]int{desk, otherDesk})
-		guessed := f.expect(i.window, i.second, "300ms", doubleBooking, i.double, "inconclusive", read)
+		guessed := f.expect(i.window, i.second, cure, doubleBooking, i.double, "inconclusive", read)
 		f.expect(i.window, i.firstOfMiss, i.missedBy, doubleBooking, i.miss, "inconclusive", i.miss)
 		f.expect(i.window, i.second, "1us", doubleBooking, i.double, "persists", "")
 		f.expect(i.window, i.firstOfMiss, "20ms", doubleBooking, i.miss, "absent", "")
@@ -180,7 +198,7 @@ func TestStoresAreTrustedOnlyWhereNoWriteHasChangedSides(t *testing.T) {
 	}
 }
 
-// A race that a stall of microseconds decided can go either way in a rerun. Here the symptom is one reading of the clock, which any rerun moves.
+// A race that a stall of microseconds decided can go either way in a rerun. Here the symptom is some readings of the clock, which any rerun moves.
 func TestWhatTheModelLosesByItselfIsNotCured(t *testing.T) {
 	f := newFleet(t)
 	f.add("desk", desk, nil)
@@ -200,19 +218,19 @@ func TestAProcessAtTheMessagesLevelIsAnOutsidePeer(t *testing.T) {
 	f.up(desk, till, ledger)
 	defer f.background(func(n int) { f.call("POST", till, fmt.Sprint("/pay?order=other-", n)) })()
 	began := time.Now()
-	early := f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: 40 * time.Millisecond}, true)
+	early := f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: near}, true)
 	f.ok("mode", "set", "messages", "--service", "ledger")
 	f.eventually("the ledger has fallen back", func() bool {
 		stdout, _, _ := f.run("windows", "--process", "ledger")
 		return strings.Contains(stdout, "messages") || strings.Contains(stdout, "partial")
 	})
-	seat := f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: 40 * time.Millisecond}, true)
+	seat := f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: near}, true)
 	order := f.pay("order", "", false)
-	window := f.pull("window", began, time.Now().Add(2*time.Second), "--partial")
+	window := f.pull("window", began, time.Now().Add(aftermath), "--partial")
 
 	// The ledger has no part in these stories, whether it falls back before the change or after it.
-	f.expect(window, f.delivery(window, "desk", "second-"+early), "300ms", doubleBooking, early, "cured", "")
-	f.expect(window, f.delivery(window, "desk", "second-"+seat), "300ms", doubleBooking, seat, "cured", "")
+	f.expect(window, f.delivery(window, "desk", "second-"+early), cure, doubleBooking, early, "cured", "")
+	f.expect(window, f.delivery(window, "desk", "second-"+seat), cure, doubleBooking, seat, "cured", "")
 	f.expect(window, f.delivery(window, "till", "order="+order), "300ms", doubleCharge, order, "inconclusive", "guess")
 	if _, stderr, code := f.run("rerun", window, "--delay", f.delivery(window, "ledger", "order="+order).ID+"=1s", "-o", "never"); code != 1 || !strings.Contains(stderr, "not recorded exactly") {
 		t.Errorf("a delay in the ledger itself exits %d: %s", code, stderr)

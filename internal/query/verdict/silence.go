@@ -21,11 +21,12 @@ type silence struct {
 	end   int64 // of the rerun
 	late  int64 // the most by which the change holds anything up
 
-	released int64          // when the last delayed message arrives
-	delayed  map[*call]bool // in the rerun: the calls that a delayed message is part of, or holds up
-	alarms   []alarm        // in the recording
-	settled  int64          // when the story's delayed part is over
-	horizon  int64          // when the symptom would have shown, were it only late
+	released    int64          // when the last delayed message arrives
+	delayed     map[*call]bool // in the rerun: the calls that a delayed message is part of, or holds up
+	alarms      []alarm        // in the recording
+	settled     int64          // when the story's delayed part is over
+	settledLive int64          // and when the delayed calls were in the recording, or never
+	horizon     int64          // when the symptom would have shown, were it only late
 }
 
 // An alarm is an occurrence of the symptom, and the requests and timers that led to it, the nearest first.
@@ -89,20 +90,21 @@ func (s *silence) findDelayed() error {
 		held := s.is.at(s.changed.in.Process(h.Process), h.Fault)
 		s.late += h.By.Microseconds()
 		s.released = max(s.released, held.time+h.By.Microseconds())
-		if held.call == nil {
-			continue
-		}
-		s.delayed[held.call] = true
-		starts, err := s.is.trace(held.call.request)
+		calls, err := s.is.waitingFor(held)
 		if err != nil {
 			return err
 		}
-		for _, start := range starts {
-			if start.call != nil {
-				s.delayed[start.call] = true
-			}
+		for _, c := range calls {
+			s.delayed[c] = true
+		}
+		if calls, err = s.was.waitingFor(s.was.at(s.recorded.in.Process(h.Process), h.Seq)); err != nil {
+			return err
+		}
+		for _, c := range calls {
+			s.settledLive = max(s.settledLive, c.answered)
 		}
 	}
+	s.settledLive = cmp.Or(s.settledLive, never)
 	var longest int64
 	for _, f := range s.change.Faults {
 		if f.Kind == abi.Partition || f.Kind == abi.Pause || f.Kind == abi.Drop {
@@ -342,7 +344,7 @@ func (s *silence) isAudit(c *call) bool {
 			return false
 		}
 	}
-	return c.request.time > s.settled-s.late && (reads || s.About != "" && !inStory)
+	return c.request.time > min(s.settled-s.late, s.settledLive) && (reads || s.About != "" && !inStory)
 }
 
 // findTimer is findCheck for an alarm that came of a background timer. A log does not say which timer fired. So the check is known by

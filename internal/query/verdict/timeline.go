@@ -244,6 +244,21 @@ func (t *timeline) trace(s *step) (starts []*step, err error) {
 	return starts, nil
 }
 
+// waitingFor returns the call that a step is part of, and those that led to it.
+func (t *timeline) waitingFor(s *step) ([]*call, error) {
+	if s == nil || s.call == nil {
+		return nil, nil
+	}
+	calls := []*call{s.call}
+	starts, err := t.trace(s.call.request)
+	for _, start := range starts {
+		if start.call != nil {
+			calls = append(calls, start.call)
+		}
+	}
+	return calls, err
+}
+
 func (t *timeline) sendOf(delivery *step) (*step, error) {
 	e, err := t.in.Event(delivery.id())
 	if err != nil {

@@ -1,7 +1,7 @@
 // Shop has bugs of timing whose outcomes are known by construction. Each process is given a role and its address.
 //
-//	desk ADDRESS     books seats: it looks, pays for 100 ms, and then takes the seat, so two bookings that overlap both succeed
-//	till ADDRESS     charges through LEDGER, and tries again if that takes over 400 ms
+//	desk ADDRESS     books seats: it looks, pays for a second, and then takes the seat, so two bookings that overlap both succeed
+//	till ADDRESS     charges through LEDGER, and tries again if that takes over 1.5 s
 //	ledger ADDRESS   charges, as often as it is asked
 package main
 
@@ -22,9 +22,11 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
+// These are long, so that a stall of the machine decides no race.
 const (
-	payment  = 100 * time.Millisecond
-	patience = 400 * time.Millisecond
+	payment  = time.Second
+	patience = 1500 * time.Millisecond
+	period   = 5 * time.Second // of the sweeps
 )
 
 func main() {
@@ -77,6 +79,7 @@ func desk() {
 			if look(seat) > 0 {
 				return "refused"
 			}
+			fmt.Println("paying for", seat)
 			time.Sleep(payment)
 			if take(seat) > 1 {
 				fmt.Println("DOUBLE BOOKING of", seat)
@@ -95,7 +98,12 @@ func desk() {
 		return "audited"
 	})
 	handle("/clock", func(r *http.Request) string {
-		fmt.Println("the time is", time.Now().UnixMicro())
+		var readings []string
+		for range 10 {
+			fmt.Println("reading the clock")
+			readings = append(readings, fmt.Sprint(time.Now().UnixMicro()))
+		}
+		fmt.Println("the time is", strings.Join(readings, " "))
 		return "told"
 	})
 	book("/swept", func(seat string) int { return audited.add(seat, 0) }, func(seat string) int { return min(audited.add(seat, 1), 1) })
@@ -124,9 +132,9 @@ func desk() {
 	}
 }
 
-// sweep looks for double bookings every two seconds, and reports each once.
+// sweep looks for double bookings at intervals, and reports each once.
 func sweep(c *counter) {
-	for range time.Tick(2 * time.Second) {
+	for range time.Tick(period) {
 		c.Lock()
 		fmt.Println("sweeping")
 		for seat, n := range c.n {
@@ -135,6 +143,7 @@ func sweep(c *counter) {
 				c.n[seat] = 1
 			}
 		}
+		fmt.Println("swept")
 		c.Unlock()
 	}
 }
