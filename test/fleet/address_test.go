@@ -67,8 +67,8 @@ func (f *fleet) assumedBesidesStalls(w window, o outcome) (others []string) {
 	}
 	for _, a := range o.Assumed {
 		copied := a.Peer == "its host" && stalled[a.Process] || a.Peer == "the network" && len(stalled) > 0
-		// A stall of a few milliseconds is enough for this one, and the times of events cannot tell that from a wait.
-		crossed := a.Peer == "its host" && strings.Contains(a.Why, "on the other side of a stall")
+		// A stall of a few milliseconds is enough for these, and the times of events cannot tell that from a wait.
+		crossed := a.Peer == "its host" && (strings.Contains(a.Why, "on the other side of a stall") || strings.Contains(a.Why, "missed a stall"))
 		if !copied && !crossed {
 			others = append(others, a.Why)
 		}

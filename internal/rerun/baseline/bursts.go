@@ -60,3 +60,12 @@ func (t *Tempo) HeldUntil(b Burst, seq uint64) (until int64) {
 	}
 	return until
 }
+
+// LastHitch is when the last long step ended, in a recorded burst that began at about the same time. It is 0 if there was none.
+func (t *Tempo) LastHitch(b Burst) int64 {
+	i := sort.Search(len(t.hitches), func(i int) bool { return t.hitches[i].woke > b.woke+sameTime })
+	if i == 0 || t.hitches[i-1].woke < b.woke-sameTime {
+		return 0
+	}
+	return t.hitches[i-1].until
+}

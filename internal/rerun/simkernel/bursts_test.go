@@ -61,3 +61,15 @@ func TestComputingHoldsUpNoStep(t *testing.T) {
 		t.Errorf("a reading of the clock waits for %d µs", at-woke.Time)
 	}
 }
+
+// The burst has one step fewer than live, so it is over before the stall, and its next timer is 5 ms early.
+func TestABurstOfOtherStepsThatMissesItsStallIsAssumed(t *testing.T) {
+	for took, assumed := range map[int64]bool{10: true, 5 * ms: false} {
+		p, woke, _ := stalledOnce(t)
+		p.pass(&abi.Record{Kind: abi.Clock, Op: abi.OpClock, Seq: p.seq, Time: woke.Time + took, Mono: woke.Mono + took})
+		p.dueFor(question(abi.OpWait, 20*ms*1000, ""))
+		if p.world.assumes("missed a stall") != assumed {
+			t.Errorf("after a burst of %d µs, the rerun assumes %v", took, p.world.outcome.Assumed)
+		}
+	}
+}

@@ -29,6 +29,7 @@ func (p *process) dueFor(q *Question) int64 {
 	default:
 		return soonest
 	}
+	p.noteMissedStall()
 	due := p.deadline(q)
 	if due > soonest {
 		due = p.Tempo.Timeout(due)
@@ -44,6 +45,14 @@ func (p *process) dueFor(q *Question) int64 {
 		due = min(due, p.fates[0].Time)
 	}
 	return max(due, soonest)
+}
+
+// noteMissedStall lists a burst that is over while the recorded one was still held up.
+func (p *process) noteMissedStall() {
+	if until := p.Tempo.LastHitch(p.burst); until-p.last.Time > lead && until != p.missedStall {
+		p.missedStall = until
+		p.approximate("its host", "it missed a stall that it had in the recording, so a close race may go the other way whatever the change")
+	}
 }
 
 // slowSlice is how long the slice lasts that q ends, if it is that of a goroutine in assembly. Otherwise it reports false.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sort"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/rerun/baseline"
@@ -231,39 +230,14 @@ func (w *World) checkServers(group []*outsider) {
 		if r.unanswered != nil {
 			r.unanswered.Why += ": " + r.String()
 		}
-		if r.Twin == nil || r.Sent-r.Twin.Sent <= w.Tolerance {
-			continue
-		}
-		w.presume("a late request to an outside server changed nothing but its answer, and no unrecorded program changed that meanwhile")
-		if o := w.outside[r.Address]; all.Protocol == stores.Unknown && o.openings[0].Type == abi.Stream && !o.talks[0].isWithAbsentPeer() {
-			w.doubtSideEffects(r)
+		if r.Twin != nil && r.Sent-r.Twin.Sent > w.Tolerance {
+			w.presume("a late request to an outside server changed nothing but its answer, and no unrecorded program changed that meanwhile")
 		}
 	}
-}
-
-// doubtSideEffects lists the outside requests and the files that a process took in while a request to a server was late.
-// In the recording they came after it, and that server may have made them.
-func (w *World) doubtSideEffects(r *request) {
-	between := func(time int64) bool { return r.Twin.Sent < time && time < r.Sent }
-	for _, p := range w.processes {
-		first := int64(never)
-		for _, o := range p.Openings {
-			if o.Type == abi.File && o.Opened != 0 && !o.Written && between(o.OpenedAt) {
-				first = min(first, o.OpenedAt)
-			}
-			for _, x := range o.Exchanges {
-				if !o.Dialled() && asks(x) && between(x.Answers[0].Time) && !p.world.network.sockets[o].talk.isWired() {
-					first = min(first, x.Answers[0].Time)
-				}
-			}
-		}
-		if first == never {
-			continue
-		}
-		at := max(sort.Search(len(p.times), func(i int) bool { return p.times[i].time >= first })-1, 0)
-		if at < len(p.times) {
-			d := p.doubt(p.times[at].seq, r.Address, "a request from the outside, or a file, came as in the recording, though it may have come of a request to this server that is now later")
-			d.Remedy = w.outside[r.Address].remedy()
-		}
+	if all.Presumed {
+		w.presume(stores.SchemaPremise)
+	}
+	if all.Protocol == stores.Unknown {
+		w.doubtCallbacks(group, requests)
 	}
 }

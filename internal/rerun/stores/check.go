@@ -17,6 +17,8 @@ type Server struct {
 	Story string
 	// Prepared returns a statement that a process prepared before its log begins. It may be nil.
 	Prepared func(process int, name string) (Statement, bool)
+	// Presumed is set by Check if it has relied on SchemaPremise.
+	Presumed bool
 }
 
 // A Guess is an answer that a process was given, and that the server might not have given.
@@ -61,6 +63,7 @@ type comparison struct {
 	disturbed []*write           // those that have moved, or are altered
 	byShape   map[string][]*Call // the recorded reads
 	derived   map[string]bool    // by table; see isDerived
+	schema    *schemaEvidence
 }
 
 // Check returns each process's first guess among the answers to a rerun's calls, from the time of the change on. Two calls that have
@@ -73,6 +76,9 @@ func (s *Server) Check(rerun []*Call, change, tolerance int64) (guesses []Guess)
 		if len(call.ops) == 1 && !call.ops[0].writes && len(call.Reads) > 0 {
 			c.byShape[call.ops[0].shape] = append(c.byShape[call.ops[0].shape], call)
 		}
+	}
+	for _, same := range c.byShape {
+		slices.SortFunc(same, func(a, b *Call) int { return cmp.Compare(a.Sent, b.Sent) })
 	}
 	c.pairWrites(rerun, change)
 	c.findSwaps()
@@ -279,7 +285,12 @@ func (c *comparison) conflict(o *op, seen [2]span, shift int64, w *write) string
 	crosses := c.apart(shift, w.shift) && changesSides(when, seen)
 	before := when[1].side(seen[1]) <= 0
 	switch {
-	case !crosses && !before, !c.affects(w, o):
+	case !crosses && !before:
+		return ""
+	case !c.affects(w, o):
+		if crosses && c.mayBeLinked(w, c.twins[o]) {
+			return "has changed sides, and a view, a trigger or a constraint may link the two"
+		}
 		return ""
 	case crosses && when[1].from == never:
 		return "came before it in the recording, and not in the rerun"
@@ -325,7 +336,6 @@ func (c *comparison) isDerived(read *op) bool {
 	if c.derived == nil {
 		c.derived = map[string]bool{}
 		for _, same := range c.byShape {
-			slices.SortFunc(same, func(a, b *Call) int { return cmp.Compare(a.Sent, b.Sent) })
 			o := same[0].ops[0]
 			for i := 1; i < len(same) && c.Protocol == Postgres && !o.readsClock; i++ {
 				if c.differUnexplained(same[i-1], same[i]) {

@@ -61,7 +61,9 @@ func TestARequestThatPassesAWriteIsAGuessIfThatMayTouchIt(t *testing.T) {
 	}{
 		{"select n from a where k = 1", "update a set n = 2 where k = 1", true},
 		{"select n from a where k = 1", "update a set n = 2 where k = 2", false},
-		{"select n from a where k = 1", "update b set n = 2 where k = 1", false},
+		{"select n from a where k = 1", "update b set n = 2 where k = 1", true},
+		{"update a set n = n + 1 where k = 1", "update b set n = 2 where k = 3", false},
+		{"select 1", "delete from a", false},
 		{`select n from public."A" where "A".k = 1`, "update a set n = 2 where k = '1'", true},
 		{"select n from a where k = 1 or k = 2", "update a set n = 2 where k = 2", true},
 		{"select n from a where k = 1 and not j = 3", "update a set n = 2 where j = 4", true},
@@ -135,6 +137,35 @@ func TestWhatElseMakesAGuess(t *testing.T) {
 	} {
 		found := guesses(c.askings...)
 		if (len(found) > 0) != (c.words != "") || len(found) > 0 && !strings.Contains(found[0].Why, c.words) {
+			t.Errorf("%s: %+v", name, found)
+		}
+	}
+}
+
+func TestWhatTheSchemaMayLinkIsAGuess(t *testing.T) {
+	const price, book = "select price from halls where id = 1", "insert into bookings (k) values (1)"
+	for name, c := range map[string]struct {
+		askings []asking
+		guess   bool
+	}{
+		"a view":                        {[]asking{{0, "select n from free_seats where k = 1", 10, 30, ""}, {1, book, 20, 20, ""}}, true},
+		"a view with a join":            {[]asking{{0, "select n from free_seats where hall = 7", 10, 30, ""}, {1, book, 20, 20, ""}}, true},
+		"a trigger":                     {[]asking{{0, "update totals set n = 0", 1, 1, ""}, {0, "select n from totals", 10, 30, ""}, {1, book, 20, 20, ""}}, true},
+		"a trigger for each row":        {[]asking{{0, "update seats set n = 0 where k = 1", 1, 1, ""}, {0, "select n from seats where k = 1", 10, 30, ""}, {1, book, 20, 20, ""}}, true},
+		"a foreign key":                 {[]asking{{0, "insert into seats (id) values (1)", 10, 30, ""}, {1, book, 20, 20, ""}}, true},
+		"a deletion that cascades":      {[]asking{{0, "delete from seats where id = 1", 10, 30, ""}, {1, "select * from bookings", 20, 20, ""}}, true},
+		"a unique value that was freed": {[]asking{{0, "update a set s = 2 where k = 1", 10, 30, ""}, {1, "update a set s = 1 where k = 2", 20, 20, ""}}, true},
+		"one that a deletion freed":     {[]asking{{0, "delete from a where k = 1", 10, 30, ""}, {1, "insert into a (k, s) values (2, 5)", 20, 20, ""}}, true},
+
+		"a column that is not unique":   {[]asking{{0, "update a set s = 'paid' where k = 1", 10, 30, ""}, {1, "update a set s = 'paid' where k = 2", 20, 20, ""}}, false},
+		"a log of other things":         {[]asking{{0, "insert into visits (who) values ('ann')", 10, 30, ""}, {1, book, 20, 20, ""}}, false},
+		"the same answer on both sides": {[]asking{{0, price, 10, 30, "9"}, {1, book, 20, 20, ""}, {2, price, 50, 50, "9"}}, false},
+		"a table that such writes have left alone": {[]asking{
+			{2, price, 1, 1, "9"}, {1, "insert into bookings (k) values (5)", 3, 3, ""}, {2, price, 5, 5, "9"},
+			{0, "select price from halls where id = 2", 10, 30, "8"}, {1, book, 20, 20, ""},
+		}, false},
+	} {
+		if found := guesses(c.askings...); (len(found) > 0) != c.guess {
 			t.Errorf("%s: %+v", name, found)
 		}
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // This file finds the scope of a statement. It understands the plain forms of SELECT, INSERT, UPDATE and DELETE. Whatever
-// it does not understand widens the scope: to the whole table, or to every table. It cannot see views, triggers or foreign keys.
+// it does not understand widens the scope: to the whole table, or to every table.
 
 var sqlToken = regexp.MustCompile(`(?s)--[^\n]*|/\*.*?\*/|'(?:[^']|'')*'|"[^"]*"|\$\d+|\d+\.\d+|\w+|::|[<>!]=|<>|\S`)
 
@@ -42,7 +42,9 @@ var (
 	sqlClocks = setOf("clock_timestamp current_date current_time current_timestamp localtimestamp now statement_timestamp transaction_timestamp")
 	// sqlClauses end a list of tables, or a condition.
 	sqlClauses = setOf("fetch for group having limit offset on order returning select set union using values where")
-	sqlName    = regexp.MustCompile(`^[a-z_]\w*$`)
+	// sqlArithmetic come before a number that names no row.
+	sqlArithmetic = setOf("+ - * / limit offset")
+	sqlName       = regexp.MustCompile(`^[a-z_]\w*$`)
 )
 
 // A statement is its words, and its parameters as they are compared and as they are shown.
@@ -84,10 +86,18 @@ func (s *statement) op() *op {
 	case verb == "insert":
 		o.scope.fixed = s.inserted()
 		o.inserts, o.generates = !s.has("conflict"), s.has("returning")
+		o.assigned, o.updated = o.scope.fixed, s.clause("set")
 	default:
 		o.scope.fixed = s.conditions()
-		for _, word := range s.clause("set") {
+		o.updated = s.clause("set")
+		o.assigned = s.equalities(splitAt(o.updated, ","))
+		for _, word := range o.updated {
 			delete(o.scope.fixed, word)
+		}
+	}
+	for i, word := range s.words[1:] {
+		if v := s.valueOf(word); v != nil && !sqlArithmetic[s.words[i]] {
+			o.values = append(o.values, v.text)
 		}
 	}
 	return o
@@ -153,8 +163,13 @@ func (s *statement) conditions() map[string]value {
 			return nil
 		}
 	}
+	return s.equalities(splitAt(where, "and"))
+}
+
+// equalities returns the columns and values of those terms that equate the two.
+func (s *statement) equalities(terms [][]string) map[string]value {
 	fixed := map[string]value{}
-	for _, condition := range splitAt(where, "and") {
+	for _, condition := range terms {
 		if len(condition) == 3 && condition[1] == "=" && s.valueOf(condition[2]) != nil {
 			fixed[condition[0]] = *s.valueOf(condition[2])
 		}

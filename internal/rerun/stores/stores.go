@@ -114,6 +114,11 @@ type op struct {
 	writesClock bool  // what it stores does
 	expires     int64 // how long after it its key expires, in µs, or 0
 
+	// These are of a statement; see schema.go.
+	values   []string         // the known ones that it names
+	assigned map[string]value // the columns in which it stores a known value
+	updated  []string         // the columns that it may change in rows that exist
+
 	// The transaction that it is in began with one call and ended with another. Outside one, both are its own call.
 	// The end is nil if that never came.
 	begin, end *Call
