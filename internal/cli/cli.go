@@ -41,7 +41,7 @@ var groups = []struct {
 	{"Getting a window from a fleet", []command{statusCommand, windowsCommand, pullCommand, historyCommand, pinCommand, auditCommand}},
 	{"Verifying a window", []command{checkCommand, replayCommand, mergeCommand}},
 	{"Looking into a window", []command{uiCommand, eventsCommand, findCommand, traceCommand, whyCommand, racesCommand, stateCommand, stepCommand, debugCommand, exportCommand}},
-	{"Changing what happens", []command{rerunCommand, diffCommand, faultCommand}},
+	{"Changing what happens", []command{explainCommand, rerunCommand, diffCommand, faultCommand}},
 	{"Running a fleet", []command{keysCommand, recorderCommand, agentCommand, scanCommand, hostsCommand, peersCommand, modeCommand, monitorCommand, settleCommand, signArchiveCommand}},
 	{"Running a stand-in fleet", []command{upCommand, psCommand, linkCommand, downCommand, superviseCommand}},
 }

@@ -1,8 +1,8 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"regexp"
@@ -18,12 +18,13 @@ import (
 	"reprise.dev/reprise/internal/query/verdict"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/rerun/simkernel"
+	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
 // rerunFlags are those of reprise rerun.
 type rerunFlags struct {
-	delays                 []string
+	delays, drops, fails   []string
 	dir, faults            string
 	follow                 time.Duration
 	symptom, about, expect string
@@ -32,8 +33,8 @@ type rerunFlags struct {
 func rerunCommand(a *app) *cobra.Command {
 	var f rerunFlags
 	cmd := &cobra.Command{
-		Use:   "rerun WINDOW (--delay EVENT=DURATION | --faults FILE) [--symptom REGEXP] -o NEW",
-		Short: "Run a window again with one message late, or with faults, and keep what happens as a new window",
+		Use:   "rerun WINDOW (--delay EVENT=DURATION | --drop EVENT | --fail EVENT | --faults FILE)... [--symptom REGEXP] -o NEW",
+		Short: "Run a window again with a message late or lost, or with faults, and keep what happens as a new window",
 		Long: `Rerun runs the real processes again under a simulated kernel and network. Each follows its
 log until the change reaches it, and from there really does whatever it then would: timeouts
 fire, retries go out, connections open. Files go to a scratch layer.
@@ -46,23 +47,19 @@ the outcome rests on a guess, such as a database's answer that the change may ha
 Without it, the first line says from where the rerun cannot be trusted, if it had to guess.`,
 		Args: cobra.ExactArgs(1),
 		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
-			ctx, stop := untilHangUp(cmd.Context())
-			defer stop()
-			err := a.rerun(ctx, in, &f)
-			if errors.Is(err, context.Canceled) && ctx.Err() != nil {
-				return errors.New("interrupted")
-			}
-			return err
+			return untilInterrupted(cmd, func(ctx context.Context) error { return a.rerun(ctx, in, &f) })
 		}),
 	}
-	cmd.Flags().StringArrayVar(&f.delays, "delay", nil, "make a message late, given its send or its delivery, as `EVENT=1s`")
+	cmd.Flags().StringArrayVar(&f.delays, "delay", nil, "make a timer late, or a message, given its send or its delivery, as `EVENT=1s`")
+	cmd.Flags().StringArrayVar(&f.drops, "drop", nil, "lose the HTTP or gRPC message of this `event`")
+	cmd.Flags().StringArrayVar(&f.fails, "fail", nil, "fail the HTTP or gRPC call at this `event`, as an error fault does")
 	cmd.Flags().StringVarP(&f.dir, "output", "o", "", "write the new window in this `folder`")
 	cmd.Flags().DurationVar(&f.follow, "for", 0, "follow the change for this long (default: to the window's end)")
 	cmd.Flags().StringVar(&f.faults, "faults", "", "apply the faults in this `file`, as if at the window's start")
 	cmd.Flags().StringVar(&f.symptom, "symptom", "", "give a verdict on the lines of output and the messages that match this `regexp`")
 	cmd.Flags().StringVar(&f.about, "about", "", "count only the symptoms of one story: those that hold this `text`, or answer a request that does")
 	cmd.Flags().StringVar(&f.expect, "expect", "", "exit 1 on any other `verdict`")
-	cmd.MarkFlagsOneRequired("delay", "faults")
+	cmd.MarkFlagsOneRequired("delay", "drop", "fail", "faults")
 	cmd.MarkFlagsOneRequired("output")
 	return cmd
 }
@@ -93,6 +90,9 @@ func (a *app) rerun(ctx context.Context, in *inspect.Inspector, f *rerunFlags) e
 		return err
 	}
 	change, err := delaying(in, f.delays)
+	if err == nil {
+		err = cmp.Or(addLosses(&change, in, f.drops, abi.Drop), addLosses(&change, in, f.fails, abi.Error))
+	}
 	if err == nil && f.faults != "" {
 		err = addFaults(&change, in, f.faults)
 	}
@@ -171,13 +171,34 @@ func delaying(in *inspect.Inspector, flags []string) (rerun.Change, error) {
 		if err != nil {
 			return change, misuse("--delay %w", err)
 		}
-		delivery, err := in.Delivery(id)
+		e, err := in.Event(id)
+		if err == nil && e.Record.Kind != abi.Timer {
+			e, err = in.Delivery(id)
+		}
 		if err != nil {
 			return change, err
 		}
-		change.AddDelay(delivery.Segment.Process, &delivery.Record, by)
+		change.AddDelay(e.Segment.Process, &e.Record, by)
 	}
 	return change, nil
+}
+
+// addLosses reads the values of --drop or --fail.
+func addLosses(change *rerun.Change, in *inspect.Inspector, events []string, kind abi.FaultKind) error {
+	for _, event := range events {
+		id, err := parseEventID(event)
+		if err != nil {
+			return err
+		}
+		delivery, err := in.Delivery(id)
+		if err == nil {
+			err = change.AddLoss(delivery.Segment.Process, &delivery.Record, kind)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *app) printRerun(r *rerun.Report, from, to string) {

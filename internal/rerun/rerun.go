@@ -9,87 +9,17 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/parallel"
-	"reprise.dev/reprise/internal/quantity"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/simkernel"
-	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
-
-// A Change is what a rerun does differently.
-type Change struct {
-	Delays []simkernel.Delay
-	Faults []abi.Rule
-	At     int64  // when the first of it takes effect
-	Label  string // in words, for the derived window
-
-	// Story is a value, such as an order's id. If it is set, the first guess about that is listed, besides the first of all.
-	Story string
-
-	// These make a control run; see simkernel.Options.
-	Alternative bool
-	Departures  map[format.ProcessID]int64
-}
-
-// ParseDelay reads EVENT=DURATION.
-func ParseDelay(text string) (format.EventID, time.Duration, error) {
-	event, duration, _ := strings.Cut(text, "=")
-	id, idErr := format.ParseEventID(event)
-	by, err := quantity.Duration(duration)
-	if idErr != nil || err != nil || by < 0 {
-		return id, 0, fmt.Errorf("%s: want an event's id and a duration, as in booking-us-1.3fa9c2.48211=1s", text)
-	}
-	return id, by, nil
-}
-
-// AddDelay makes one of a process's deliveries late. Two delays of one delivery add up.
-func (c *Change) AddDelay(p *window.Process, delivery *abi.Record, by time.Duration) {
-	d := simkernel.Delay{Process: p.ID, Record: *delivery, By: by}
-	d.Data = nil
-	if i := slices.IndexFunc(c.Delays, func(other simkernel.Delay) bool { return other.Process == d.Process && other.Seq == d.Seq }); i >= 0 {
-		c.Delays[i].By += by
-	} else {
-		c.Delays = append(c.Delays, d)
-	}
-	if c.At = min(c.At, delivery.Time); c.Label != "" {
-		c.Label += ", "
-	}
-	c.Label += fmt.Sprintf("%v delayed by %v", p.Event(delivery.Seq), by)
-}
-
-// isNone reports whether c leaves every process in step, so that the model answers nothing.
-func (c *Change) isNone() bool {
-	return len(c.Faults) == 0 && len(c.Departures) == 0 && !slices.ContainsFunc(c.Delays, func(d simkernel.Delay) bool { return d.By > 0 })
-}
-
-// ModelError is about how far a rerun moves a message whatever the change.
-const ModelError = 2 * time.Millisecond
-
-// tolerance is how far two requests to an outside server may move and still be taken to be in their recorded order.
-// It is the model's own error, unless the change is about as small, and so is meant to tell such requests apart.
-func (c *Change) tolerance() time.Duration {
-	const negligible = 100 * time.Microsecond
-	tolerance := ModelError
-	for _, d := range c.Delays {
-		if d.By >= negligible {
-			tolerance = min(tolerance, d.By/2)
-		}
-	}
-	for _, f := range c.Faults {
-		if by := time.Duration(f.By) * time.Microsecond; by >= negligible {
-			tolerance = min(tolerance, by/2)
-		}
-	}
-	return tolerance
-}
 
 // Options adjust a rerun.
 type Options struct {
@@ -106,6 +36,8 @@ type Report struct {
 	// UntrustedFrom is the earliest guess from which the rerun may be false, or nil.
 	UntrustedFrom *window.Doubt      `json:"untrusted_from"`
 	Overload      *baseline.Overload `json:"overload,omitempty"`
+	// MostStalled is the most of any one second for which a recorded process stood still, with work waiting.
+	MostStalled time.Duration `json:"most_stalled_ns"`
 	*simkernel.Outcome
 }
 
@@ -201,7 +133,7 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	}
 	finished = true
 	report := &Report{Derived: m.Derived, From: window.Time(m.From), To: window.Time(m.To), Overload: overload, Outcome: outcome}
-	report.UntrustedFrom = FirstGuess(m)
+	report.UntrustedFrom, report.MostStalled = FirstGuess(m), baseline.MostStalled(lives)
 	if len(outcome.Departures) > 0 {
 		report.FirstDifference = &outcome.Departures[0].Event
 	}

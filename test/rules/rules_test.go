@@ -37,6 +37,7 @@ var layers = [][]string{
 	{"query/trace"},
 	{"query/cachescan", "query/export", "query/diff"},
 	{"query/verdict"},
+	{"query/explain"},
 	{"web"},
 	{"cli"},
 }
@@ -44,7 +45,7 @@ var layers = [][]string{
 // A window replays with every node stopped, so the two sides know nothing of each other.
 var (
 	recording = []string{"host/cache", "host/hostdir", "host/collect", "record", "host/agent", "store/recorder", "store/publisher", "store/catalog", "store/archive", "inject", "monitor", "doctor", "devcluster"}
-	replaying = []string{"links", "query/check", "replay", "rerun", "query/inspect", "query/export", "query/diff", "query/verdict"}
+	replaying = []string{"links", "query/check", "replay", "rerun", "query/inspect", "query/export", "query/diff", "query/verdict", "query/explain"}
 )
 
 // Pure packages decide, and leave acting to their callers.

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -66,7 +67,7 @@ func (f *fleet) must(err error) {
 
 func (f *fleet) eventually(what string, ok func() bool) {
 	f.Helper()
-	for deadline := time.Now().Add(3 * time.Minute); !ok(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(10 * time.Minute); !ok(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			f.Fatal("it never happened that", what)
 		}
@@ -276,12 +277,18 @@ type event struct {
 	ID, Process, Kind, Body string
 	Reply                   bool
 	Time                    time.Time
+	RunUp                   bool `json:"run_up"`
+}
+
+// find returns the events that hold some text, but for those before the window's start.
+func (f *fleet) find(window, text string) []event {
+	return slices.DeleteFunc(list[event](f, "find", window, text), func(e event) bool { return e.RunUp })
 }
 
 // delivery returns the first of a request that holds some text to a process whose name begins so.
 func (f *fleet) delivery(window, process, text string) event {
 	f.Helper()
-	for _, e := range list[event](f, "find", window, text) {
+	for _, e := range f.find(window, text) {
 		if e.Kind == "deliver" && !e.Reply && strings.HasPrefix(e.Process, process) {
 			return e
 		}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 )
@@ -19,10 +18,8 @@ const (
 // pay makes payments until one is charged as wanted, and returns its order. The first try of each is held live for a time.
 func (f *fleet) pay(name, late string, double bool) (order string) {
 	f.Helper()
-	n := 0
 	f.eventually(fmt.Sprintf("a payment that is %s late is charged twice: %v", late, double), func() bool {
-		n++
-		order = fmt.Sprintf("%s-%03d", name, n)
+		order = fresh(name)
 		f.call("POST", till, "/pay?order="+order+"&late="+late)
 		if double {
 			f.eventually("the first try arrives", func() bool { return f.printed(doubleCharge + " of " + order) })
@@ -65,15 +62,13 @@ func TestADelayCrossesAProxyBothWays(t *testing.T) {
 			})
 			defer stop()
 			time.Sleep(3 * time.Second) // so that the window begins with connections open
-			began := time.Now()
-			order := f.pay("order", "", false)
-			var both sync.WaitGroup
-			for _, who := range []string{"alice", "bob"} {
-				both.Go(func() { f.call("POST", till, "/reserve?seat=stall-1&who="+who) })
-				f.eventually(who+" has an answer", func() bool { return f.printed(who + " ") })
-			}
-			both.Wait()
-			window := f.pull("window", began, time.Now().Add(patience+aftermath))
+			var order, stall string
+			window := f.recordCalmly(patience+aftermath, func() {
+				order, stall = f.pay("order", "", false), fresh("stall")
+				for _, who := range []string{"alice", "bob"} {
+					f.call("POST", till, "/reserve?seat="+stall+"&who="+who)
+				}
+			})
 			f.pay("slow", tooLate, true)
 			f.pay("brisk", "100ms", false)
 			stop()
@@ -95,7 +90,7 @@ func TestADelayCrossesAProxyBothWays(t *testing.T) {
 
 			// A delay on the till's side changes the order at the ledger, and the replies that come back.
 			alice, bob := f.delivery(window, "till", "who=alice"), f.delivery(window, "ledger", "who=bob")
-			swapped := f.expect(window, alice, (bob.Time.Sub(alice.Time) + time.Second).String(), "alice lost", "stall-1", "caused", "")
+			swapped := f.expect(window, alice, (bob.Time.Sub(alice.Time) + time.Second).String(), "alice lost", stall, "caused", "")
 			if !slices.ContainsFunc(list[event](f, "find", swapped, "bob won"), func(e event) bool { return e.Process == "till" }) {
 				t.Error("Bob was not told that he had won")
 			}
@@ -111,9 +106,8 @@ func TestAProxysChoiceOfReplicaIsAGuess(t *testing.T) {
 	f.add("ledger-1", ledger, nil)
 	f.add("ledger-2", otherLedger, nil)
 	f.up(till, ledger, otherLedger)
-	began := time.Now()
-	order := f.pay("order", "", false)
-	window := f.pull("window", began, time.Now().Add(patience+aftermath))
+	var order string
+	window := f.recordCalmly(patience+aftermath, func() { order = f.pay("order", "", false) })
 	charge := f.delivery(window, "ledger", "order="+order)
 	f.expect(window, charge, tooLate, doubleCharge, order, "inconclusive", "other replicas")
 	f.expect(window, charge, tooLate, "attempt=1", order, "caused", "")

@@ -2,8 +2,10 @@ package verdicts
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -31,17 +33,14 @@ type race struct {
 	late  [2]string     // applied live
 }
 
-var seats struct {
-	sync.Mutex
-	n int
-}
+var names atomic.Int32
+
+// fresh returns a name that no other request has had.
+func fresh(kind string) string { return fmt.Sprintf("%s-%04d", kind, names.Add(1)) }
 
 // book runs a race, and returns its seat.
 func (f *fleet) book(r race) string {
-	seats.Lock()
-	seats.n++
-	seat := fmt.Sprintf("seat-%04d", seats.n)
-	seats.Unlock()
+	seat := fresh("seat")
 	var both sync.WaitGroup
 	for i, who := range []string{"first", "second"} {
 		both.Go(func() {
@@ -75,13 +74,13 @@ type incident struct {
 
 // record stages an incident, and shows live that a delay cures the double booking, and makes one of the near miss.
 func (f *fleet) record(path string, ports [2]int) (i incident) {
-	began := time.Now()
 	var all sync.WaitGroup
-	all.Go(func() { i.miss = f.stage(race{path: path, ports: ports, gap: far}, false) })
-	time.Sleep(near / 2)
-	i.double = f.stage(race{path: path, ports: ports, gap: near}, true)
-	all.Wait()
-	i.window = f.pull(path[1:], began, time.Now().Add(aftermath))
+	i.window = f.recordCalmly(aftermath, func() {
+		all.Go(func() { i.miss = f.stage(race{path: path, ports: ports, gap: far}, false) })
+		time.Sleep(near / 2)
+		i.double = f.stage(race{path: path, ports: ports, gap: near}, true)
+		all.Wait()
+	})
 	all.Go(func() { f.stage(race{path, ports, near, [2]string{"", cure}}, false) })
 	f.stage(race{path, ports, far, [2]string{far.String(), ""}}, true)
 	all.Wait()
@@ -127,13 +126,14 @@ func TestAnAuditThatComesTooSoonIsNoCure(t *testing.T) {
 	f := newFleet(t)
 	f.add("desk", desk, nil)
 	f.up(desk)
-	began, seat := time.Now(), ""
-	f.eventually("an audit finds a double booking", func() bool {
-		seat = f.book(race{path: "/quiet", ports: [2]int{desk, desk}, gap: near})
-		f.call("GET", desk, "/audit?seat="+seat)
-		return f.printed(doubleBooking + " of " + seat)
+	var seat string
+	window := f.recordCalmly(aftermath, func() {
+		f.eventually("an audit finds a double booking", func() bool {
+			seat = f.book(race{path: "/quiet", ports: [2]int{desk, desk}, gap: near})
+			f.call("GET", desk, "/audit?seat="+seat)
+			return f.printed(doubleBooking + " of " + seat)
+		})
 	})
-	window := f.pull("window", began, time.Now().Add(aftermath))
 	first, audit := f.delivery(window, "desk", "first-"+seat), f.delivery(window, "desk", "/audit?seat="+seat)
 	f.expect(window, first, (audit.Time.Sub(first.Time) - payment/2).String(), doubleBooking, seat, "inconclusive", "The alarm never ran")
 }
@@ -143,15 +143,21 @@ func TestASweepMustRunAgainAfterTheStory(t *testing.T) {
 	f.add("desk", desk, map[string]string{"SWEEP": "on"})
 	f.up(desk)
 	const period = 5 * time.Second
-	began, seat := time.Now(), ""
-	f.eventually("a sweep has run", func() bool { return f.printed("sweeping") })
-	f.eventually("a sweep finds a double booking", func() bool {
-		seat = f.book(race{path: "/swept", ports: [2]int{desk, desk}, gap: near})
+	awaitSweep := func() {
 		sweeps := f.count("swept")
 		f.eventually("another sweep has run", func() bool { return f.count("swept") > sweeps })
-		return f.printed(doubleBooking + " of " + seat)
+	}
+	var seat string
+	var began time.Time
+	long := f.recordCalmly(period+aftermath, func() {
+		began = time.Now()
+		awaitSweep()
+		f.eventually("a sweep finds a double booking", func() bool {
+			seat = f.book(race{path: "/swept", ports: [2]int{desk, desk}, gap: near})
+			awaitSweep()
+			return f.printed(doubleBooking + " of " + seat)
+		})
 	})
-	long := f.pull("long", began, time.Now().Add(period+aftermath))
 	second := f.delivery(long, "desk", "second-"+seat)
 	f.expect(long, second, cure, doubleBooking, seat, "cured", "")
 
@@ -203,10 +209,8 @@ func TestWhatTheModelLosesByItselfIsNotCured(t *testing.T) {
 	f := newFleet(t)
 	f.add("desk", desk, nil)
 	f.up(desk)
-	began := time.Now()
-	f.call("POST", desk, "/clock")
-	window := f.pull("window", began, time.Now().Add(time.Second))
-	reading := strings.TrimSpace(list[event](f, "find", window, "the time is")[0].Body)
+	window := f.recordCalmly(time.Second, func() { f.call("POST", desk, "/clock") })
+	reading := strings.TrimSpace(f.find(window, "the time is")[0].Body)
 	f.expect(window, f.delivery(window, "desk", "/clock"), "100ms", reading, "", "inconclusive", "The controls disagree")
 }
 
@@ -217,16 +221,22 @@ func TestAProcessAtTheMessagesLevelIsAnOutsidePeer(t *testing.T) {
 	f.add("ledger", ledger, nil)
 	f.up(desk, till, ledger)
 	defer f.background(func(n int) { f.call("POST", till, fmt.Sprint("/pay?order=other-", n)) })()
-	began := time.Now()
-	early := f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: near}, true)
-	f.ok("mode", "set", "messages", "--service", "ledger")
-	f.eventually("the ledger has fallen back", func() bool {
-		stdout, _, _ := f.run("windows", "--process", "ledger")
-		return strings.Contains(stdout, "messages") || strings.Contains(stdout, "partial")
-	})
-	seat := f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: near}, true)
-	order := f.pay("order", "", false)
-	window := f.pull("window", began, time.Now().Add(aftermath), "--partial")
+	setMode := func(mode string) {
+		f.ok("mode", "set", mode, "--service", "ledger")
+		f.eventually("the ledger is in the mode "+mode, func() bool {
+			spans := list[struct{ State string }](f, "windows", "--process", "ledger")
+			spans = slices.DeleteFunc(spans, func(s struct{ State string }) bool { return s.State == "open" })
+			return len(spans) > 0 && (spans[len(spans)-1].State == "sealed") == (mode == "auto")
+		})
+	}
+	var early, seat, order string
+	window := f.recordCalmly(aftermath, func() {
+		setMode("auto")
+		early = f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: near}, true)
+		setMode("messages")
+		seat = f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: near}, true)
+		order = f.pay("order", "", false)
+	}, "--partial")
 
 	// The ledger has no part in these stories, whether it falls back before the change or after it.
 	f.expect(window, f.delivery(window, "desk", "second-"+early), cure, doubleBooking, early, "cured", "")
@@ -242,8 +252,6 @@ func TestASymptomInAnUndecodedBodyIsNotAbsent(t *testing.T) {
 	f := newFleet(t)
 	f.add("desk", desk, nil)
 	f.up(desk)
-	began := time.Now()
-	f.call("GET", desk, "/packed?seat=seat-1")
-	window := f.pull("window", began, time.Now().Add(time.Second))
+	window := f.recordCalmly(time.Second, func() { f.call("GET", desk, "/packed?seat=seat-1") })
 	f.expect(window, f.delivery(window, "desk", "seat-1"), "20ms", doubleBooking, "", "inconclusive", "could not be decoded")
 }

@@ -149,7 +149,7 @@ var clocks = []Edit{
 		"so are time.Since and the setting of a timer"),
 	after("runtime/time.go", "func timeSleep(ns int64) {", "repriseReadClock();",
 		"a sleep that counted from the last answer could end early"),
-	after("runtime/time.go", "func (t *timer) unlockAndRun(now int64, bubble *synctestBubble) {", "repriseTimerFires();",
+	after("runtime/time.go", "func (t *timer) unlockAndRun(now int64, bubble *synctestBubble) {", "if !repriseTimerFires(t, now) { return };",
 		"a timer's firing is an event that can be stepped to"),
 	divert("runtime/asm_amd64.s", "TEXT runtime·cputicks(SB),NOSPLIT,$0-0", "repriseNanotime",
 		"profiles and traces count in recorded time"),

@@ -48,7 +48,7 @@ func (e *experiment) controls() []control {
 func (e *experiment) placebo() rerun.Change {
 	c := rerun.Change{At: e.change.At, Label: "no change", Delays: slices.Clone(e.change.Delays), Departures: map[format.ProcessID]int64{}}
 	for i := range c.Delays {
-		c.Delays[i].By, c.Label = time.Microsecond, "a delay of only 1µs"
+		c.Delays[i].By, c.Delays[i].Instead, c.Label = time.Microsecond, 0, "a delay of only 1µs"
 	}
 	for _, d := range e.report.Departures {
 		c.Departures[d.Life] = d.Time.UnixMicro()

@@ -46,6 +46,10 @@ func (e *experiment) objection(v Verdict) (o *objection, err error) {
 	if d := rerun.FirstGuess(e.recorded.in.Manifest); d != nil {
 		return &objection{why: "The window is itself a rerun that rests on a guess. " + Describe(d), remedy: d.Remedy, guess: d}, nil
 	}
+	if missed := e.report.Missed; len(missed) > 0 {
+		id := e.recorded.in.Process(missed[0].Process).Event(missed[0].Seq)
+		return &objection{why: fmt.Sprintf("Part of the change was not made, since the rerun has no event like %v", id), remedy: "make one change, and then rerun that rerun with the other"}, nil
+	}
 	if v == Persists || v == Caused {
 		first := e.changed.symptoms[0]
 		return e.doubt(map[string]bool{first.Process: true}, first.Record.Time), nil

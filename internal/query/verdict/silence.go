@@ -23,6 +23,7 @@ type silence struct {
 
 	released    int64          // when the last delayed message arrives
 	delayed     map[*call]bool // in the rerun: the calls that a delayed message is part of, or holds up
+	lost        map[*call]bool // and those of which the change has dropped or failed a message
 	alarms      []alarm        // in the recording
 	settled     int64          // when the story's delayed part is over
 	settledLive int64          // and when the delayed calls were in the recording, or never
@@ -64,7 +65,7 @@ func (s *silence) ledToAlarm(test func(*step) bool) bool {
 }
 
 func (e *experiment) newSilence(v Verdict) (s *silence, err error) {
-	s = &silence{experiment: e, cured: v == Cured, end: e.changed.in.To, released: e.change.At, delayed: map[*call]bool{}}
+	s = &silence{experiment: e, cured: v == Cured, end: e.changed.in.To, released: e.change.At, delayed: map[*call]bool{}, lost: map[*call]bool{}}
 	if err := s.findDelayed(); err != nil {
 		return nil, err
 	}
@@ -73,6 +74,9 @@ func (e *experiment) newSilence(v Verdict) (s *silence, err error) {
 		if c.answered != never && (s.delayed[c] || s.inStory(c) && c.request.time <= s.released) {
 			s.settled = max(s.settled, c.answered)
 		}
+	}
+	if len(s.lost) > 0 { // a retry may have made the story late by all that time
+		s.late += s.settled - s.change.At
 	}
 	s.horizon = max(s.settled, s.storyEnd()+s.late)
 	if s.cured {
@@ -90,6 +94,9 @@ func (s *silence) findDelayed() error {
 		held := s.is.at(s.changed.in.Process(h.Process), h.Fault)
 		s.late += h.By.Microseconds()
 		s.released = max(s.released, held.time+h.By.Microseconds())
+		if h.Instead != 0 {
+			s.lost[held.call] = true
+		}
 		calls, err := s.is.waitingFor(held)
 		if err != nil {
 			return err
@@ -236,9 +243,9 @@ func (s *silence) unfinished() *objection {
 		})
 		matters := s.delayed[c] || (s.About == "" || s.inStory(c) || raises && !c.delivered) && c.request.time <= s.horizon
 		// A caller that gives up has finished, unless the symptom may have gone with its request, or a fault has lost the reply.
-		gaveUp := !c.serves && !s.cured && len(s.change.Faults) == 0
+		gaveUp := !c.serves && !s.cured && len(s.change.Faults)+len(s.lost) == 0
 		switch {
-		case c.answered != never || !matters || gaveUp || repeated[like] > c.request.time:
+		case c.answered != never || !matters || gaveUp || s.lost[c] && c.serves && !s.cured || repeated[like] > c.request.time:
 		case excuses[like] > 0 && !s.delayed[c]:
 			excuses[like]--
 		case first == nil || c.request.time > first.request.time: // the innermost

@@ -67,7 +67,7 @@ type Matches struct {
 	Rerun    []format.EventID `json:"rerun"`
 }
 
-// A Rerunner tries changes on one window. It is not safe for concurrent use.
+// A Rerunner tries changes on one window. Only Probe is safe for concurrent use.
 type Rerunner struct {
 	Window *inspect.Inspector
 	// Output is the folder for the derived window. The controls' windows are made beside it, and deleted.
@@ -86,16 +86,33 @@ func (r *Rerunner) Run(ctx context.Context, change rerun.Change, p Predicate) (*
 	if err := r.observeRecording(ctx, change.At, p); err != nil {
 		return nil, err
 	}
-	change.Story = p.key()
+	return r.judge(ctx, change, true)
+}
+
+// Probe is Run with no controls, so its verdict is never confirmed. It follows the change for a time, and keeps no window.
+// It needs an earlier Run or Story for the predicate. Several probes may run at once.
+func (r *Rerunner) Probe(ctx context.Context, change rerun.Change, follow time.Duration) (*Outcome, error) {
+	dir, err := os.MkdirTemp(filepath.Dir(filepath.Clean(r.Output)), ".probe-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	probe := *r
+	probe.Output, probe.For, probe.Progress = dir, follow, nil
+	return probe.judge(ctx, change, false)
+}
+
+func (r *Rerunner) judge(ctx context.Context, change rerun.Change, controlled bool) (*Outcome, error) {
+	change.Story = r.predicate.key()
 	report, changed, err := r.try(ctx, "rerunning", change, r.Output)
 	if err != nil {
 		return nil, err
 	}
-	e := &experiment{Predicate: p, change: change, report: report, recorded: r.recorded, changed: changed}
+	e := &experiment{Predicate: r.predicate, change: change, report: report, recorded: r.recorded, changed: changed}
 	o := &Outcome{Report: report, Symptom: Matches{ids(r.recorded.symptoms), ids(changed.symptoms)}, Controls: []Control{}}
 	o.Verdict = e.apparent()
 	objection, err := e.objection(o.Verdict)
-	if err == nil && objection == nil && report.FirstDifference != nil {
+	if err == nil && objection == nil && controlled && report.FirstDifference != nil {
 		objection, err = r.runControls(ctx, e, o)
 	}
 	if err != nil {
@@ -104,7 +121,7 @@ func (r *Rerunner) Run(ctx context.Context, change rerun.Change, p Predicate) (*
 	if objection != nil {
 		o.Verdict, o.Reason, o.Guess = Inconclusive, objection.String(), objection.guess
 	} else {
-		o.Confirmed, o.Reason = true, e.explain(o)
+		o.Confirmed, o.Reason = controlled, e.explain(o)
 	}
 	return o, nil
 }
@@ -118,6 +135,9 @@ func (r *Rerunner) observeRecording(ctx context.Context, change int64, p Predica
 		return err
 	}
 	r.predicate = p
+	if _, err := r.recorded.readTimeline(); err != nil {
+		return err
+	}
 	if p.About != "" && len(r.recorded.story) == 0 {
 		r.recorded = nil
 		return fmt.Errorf("no message or line of output in the window holds %q", p.About)

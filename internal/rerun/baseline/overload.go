@@ -75,3 +75,14 @@ func (t *Tempo) overload(from, until int64) (began, lasted int64) {
 	}
 	return began, lasted
 }
+
+// MostStalled returns the most of any one second for which one of some studied lives stood still.
+func MostStalled(lives []*Life) time.Duration {
+	var most int64
+	for _, l := range lives {
+		for _, s := range l.Tempo.stalls {
+			most = max(most, l.Tempo.Stalled(s.From, s.From+second))
+		}
+	}
+	return time.Duration(most) * time.Microsecond
+}

@@ -117,7 +117,7 @@ func (p *process) delayAgain(q *Question, r *abi.Record) bool {
 			return false
 		}
 		*r = delivery
-		r.Kind, r.Data, r.Result = abi.Fault, fmt.Append(nil, "delay ", d.By), d.By.Nanoseconds()
+		d.replace(r)
 		p.errand(r.Time, func() {
 			if s == nil || s.twin != nil || s.peer != nil && s.peer.owner.left || delivery.Flags&abi.Reply != 0 {
 				p.list(delivery.Seq, "the change", fmt.Sprintf("a message was taken for %v, and delayed, since it had the same method and place on its connection", p.Process.Event(d.Seq)))

@@ -1,14 +1,17 @@
 package simkernel
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/faultmatch"
 )
 
 // follow makes a recorded event happen again, if the world still bears it out. If not, the
@@ -64,14 +67,39 @@ func NeedsQuestion(r *abi.Record) bool {
 	return (r.Kind == abi.Read || r.Kind == abi.Syscall) && r.Op != unix.SYS_READ && r.Op < abi.OpClock
 }
 
+// ErrFixedTimers is returned for a delay of a timer in an old binary.
+var ErrFixedTimers = errors.New("a release before 0.6 built it, so its timers cannot be delayed")
+
+// replace turns the event that d names into the fault that takes its place.
+func (d *Delay) replace(r *abi.Record) {
+	method := r.Data
+	r.Kind, r.Data, r.Result = abi.Fault, fmt.Append(nil, "delay ", d.By), d.By.Nanoseconds()
+	if d.Instead != 0 {
+		rule := &abi.Rule{Kind: d.Instead, Until: r.Time + (24 * time.Hour).Microseconds()}
+		r.Result, r.Offset = faultmatch.Verdict(rule, r.Time), faultmatch.Left(rule, r.Time)
+		r.Data = fmt.Appendf(nil, "%s\n%s", map[abi.FaultKind]string{abi.Drop: "drop", abi.Error: "error"}[d.Instead], method)
+	}
+}
+
 // delay is the change itself: a fault in place of a delivery.
 func (p *process) delay(delivery *abi.Record, d Delay) error {
-	p.leave(delivery.Time, fmt.Sprint("its message was delayed by ", d.By))
+	why := fmt.Sprint("its message was delayed by ", d.By)
+	if d.Instead != 0 {
+		why = "its message was lost or failed"
+	} else if delivery.Kind == abi.Timer {
+		why = fmt.Sprint("its timer was delayed by ", d.By)
+		if q, err := p.actor.Question(); err != nil {
+			return err
+		} else if q.Args[0] != abi.MovableTimer {
+			return fmt.Errorf("%s: %w", p.Process.Name, ErrFixedTimers)
+		}
+	}
+	p.leave(delivery.Time, why)
 	if delivery.Kind == abi.Deliver && delivery.Flags&abi.Reply == 0 {
 		p.origin(delivery)
 	}
 	r := *delivery
-	r.Kind, r.Data, r.Result = abi.Fault, fmt.Append(nil, "delay ", d.By), d.By.Nanoseconds()
+	d.replace(&r)
 	if delivery.Kind == abi.Read {
 		// Bytes cannot overtake each other, so all that follows on the connection waits too.
 		r.Result, r.Sent, r.Offset = failure(unix.EAGAIN), 0, 0

@@ -85,7 +85,7 @@ func newProcess(w *World, index int, life *baseline.Life, actor Actor) *process 
 	p.recordedConns, p.unwithdrawn = map[uint64]uint64{}, map[string]bool{}
 	p.disk, p.before = newDisk(), w.latest[life.Process.Name]
 	for _, d := range w.delays {
-		if d.Process == life.Process.ID && d.By > 0 {
+		if d.Process == life.Process.ID && d.Acts() {
 			p.delays = append(p.delays, d)
 		}
 	}

@@ -67,12 +67,16 @@ func (q *Question) Input(i int) []byte {
 	return q.Inputs[i]
 }
 
-// A Delay makes one delivery late.
+// A Delay makes one delivery or timer late, or else loses or fails one RPC message.
 type Delay struct {
 	Process    format.ProcessID
-	abi.Record // the delivery, without its Data
+	abi.Record // the event, without its Data
 	By         time.Duration
+	Instead    abi.FaultKind // Drop or Error, in place of a delay; or 0
 }
+
+// Acts reports whether d changes anything.
+func (d Delay) Acts() bool { return d.By > 0 || d.Instead != 0 }
 
 // A Hold is a delay that has taken effect.
 type Hold struct {
@@ -189,7 +193,7 @@ func (w *World) conclude() *Outcome {
 		done := func(p *process) bool {
 			return p.Process.ID == d.Process && !slices.ContainsFunc(p.delays, func(left Delay) bool { return left.Seq == d.Seq })
 		}
-		if d.By > 0 && !slices.ContainsFunc(w.processes, done) {
+		if d.Acts() && !slices.ContainsFunc(w.processes, done) {
 			o.Missed = append(o.Missed, d)
 		}
 	}

@@ -397,3 +397,6 @@ func NextPiece(data []byte) (piece, rest []byte, ok bool) {
 
 func word(b []byte) uint64       { return *(*uint64)(unsafe.Pointer((*[8]byte)(b))) }
 func putWord(b []byte, w uint64) { *(*uint64)(unsafe.Pointer((*[8]byte)(b))) = w }
+
+// MovableTimer is the argument of OpTimer in a binary that takes a Fault for an answer. Its Result puts the timer off, in ns.
+const MovableTimer = 1

@@ -196,11 +196,23 @@ func repriseTimeNow() (sec int64, nsec int32, mono int64) {
 // repriseStockTimeNow is the runtime's own time.now, under another name.
 func repriseStockTimeNow() (sec int64, nsec int32, mono int64)
 
-//go:nosplit
-func repriseTimerFires() {
-	if repriseAlone {
-		repriseNote(shim.OpTimer, 0)
+// repriseTimerFires reports whether a timer that is due may fire. A rerun may put it off instead, and it is then unlocked.
+func repriseTimerFires(t *timer, now int64) bool {
+	if !repriseAlone {
+		return true
 	}
+	c := port.Call{Op: shim.OpTimer, Args: [6]uintptr{shim.MovableTimer}}
+	late := repriseAsk(&c)
+	if c.Kind != shim.Fault {
+		return true
+	}
+	t.when = now + late
+	if t.state&timerHeaped != 0 {
+		t.state |= timerModified
+		t.updateHeap()
+	}
+	t.unlock()
+	return false
 }
 
 // repriseExit stands in for exit.

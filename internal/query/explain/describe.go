@@ -1,0 +1,124 @@
+package explain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/core"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/verdict"
+	"reprise.dev/reprise/internal/rerun"
+)
+
+// A Source is the line of a service's own code that made an event.
+type Source struct {
+	Event format.EventID `json:"event"`
+	What  string         `json:"what"`
+	core.Frame
+}
+
+// describe fills in a cause's summary, rival and sources.
+func (e *explainer) describe(ctx context.Context, c *cure, cause *Cause) (err error) {
+	steps := e.story.Steps
+	cause.Summary = fmt.Sprintf("The symptom goes if %s (%v) at least %v later.", inWords(&c.Event), c.ID, c.least)
+	// A delivery or a timer has none of the service's code on its stack, so what the process does next stands for it.
+	var shown []*inspect.Event
+	if i := slices.IndexFunc(steps, func(s verdict.Step) bool { return s.Start == c.Start && s.ID.Seq > c.ID.Seq }); i >= 0 {
+		shown = append(shown, &steps[i].Event)
+	}
+	if rival := rivalOf(c, steps); rival != nil {
+		cause.Rival, shown = &rival.ID, append(shown, &rival.Event)
+		cause.Summary += fmt.Sprintf(" That puts it after %s (%v), which in the recording it beat by %v.", inWords(&rival.Event), rival.ID, rival.Time.Sub(c.Time).Round(100*time.Microsecond))
+	}
+	cause.Sources, err = e.sources(ctx, append(shown, &e.story.Symptoms[0]))
+	return err
+}
+
+// rivalOf returns the last event of another request that a cure's least delay passes, or nil. It prefers one in the same service.
+func rivalOf(c *cure, steps []verdict.Step) (rival *verdict.Step) {
+	local := func(s *verdict.Step) bool { return s.Segment.Process.Service == c.Segment.Process.Service }
+	for i := range steps {
+		s := &steps[i]
+		passed := s.Time.After(c.Time) && s.Time.Sub(c.Time) <= c.least+rerun.ModelError
+		if passed && s.Root != c.Root && (rival == nil || local(s) || !local(rival)) {
+			rival = s
+		}
+	}
+	return rival
+}
+
+func inWords(e *inspect.Event) string {
+	switch e.Kind {
+	case inspect.Output:
+		return e.Process + " prints a line"
+	case inspect.Send, inspect.Deliver:
+	default:
+		return fmt.Sprintf("a %s fires in %s", e.Kind, e.Process)
+	}
+	what := *e.Method
+	if what == "" {
+		what = "a message"
+	} else if e.Reply {
+		what = "the reply to " + what
+	}
+	if e.Kind == inspect.Send {
+		return fmt.Sprintf("%s sends %s to %s", e.Process, what, e.Peer)
+	}
+	return fmt.Sprintf("%s gets %s from %s", e.Process, what, e.Peer)
+}
+
+// sources returns the source lines of those events that have one.
+func (e *explainer) sources(ctx context.Context, events []*inspect.Event) ([]Source, error) {
+	stepper, err := e.Window.NewStepper()
+	if err != nil {
+		return nil, err
+	}
+	defer stepper.Close()
+	all := []Source{}
+	for _, event := range events {
+		if !event.Segment.IsExact() || slices.ContainsFunc(all, func(s Source) bool { return s.Event == event.ID }) {
+			continue
+		}
+		stack, err := stackAt(ctx, stepper, event.ID)
+		if err != nil && !errors.Is(err, core.ErrStripped) {
+			return nil, err
+		}
+		if i := slices.IndexFunc(stack, isOwn); i >= 0 {
+			all = append(all, Source{event.ID, inWords(event), stack[i]})
+		}
+	}
+	return all, nil
+}
+
+// stackAt returns the stack of the goroutine that made an event, or nil if none did.
+func stackAt(ctx context.Context, stepper *inspect.Stepper, id format.EventID) ([]core.Frame, error) {
+	if _, err := stepper.Go(ctx, id); err != nil {
+		return nil, err
+	}
+	process, err := stepper.Core()
+	if err != nil {
+		return nil, err
+	}
+	goroutines, err := process.Goroutines()
+	if err != nil || len(goroutines) == 0 || goroutines[0].State != "running" {
+		return nil, err
+	}
+	return goroutines[0].Stack, nil
+}
+
+// isOwn reports whether a frame is neither of the standard library, nor of the shim, nor of a module that the service depends on.
+func isOwn(f core.Frame) bool {
+	folder, name := path.Split(f.Function)
+	name, _, _ = strings.Cut(name, ".")
+	pkg := folder + name
+	first, _, _ := strings.Cut(pkg, "/")
+	standard := !strings.Contains(first, ".") && (strings.HasSuffix(path.Dir(f.File), "/src/"+pkg) || path.Dir(f.File) == pkg) || pkg == "runtime"
+	return !standard && !strings.Contains(f.File, "@v") && !strings.Contains(f.File, "/vendor/") &&
+		!strings.HasPrefix(pkg, "reprise.dev/reprise/") && !strings.HasPrefix(pkg, "google.golang.org/grpc") && path.Ext(f.File) == ".go"
+}

@@ -1,0 +1,178 @@
+package explain
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/verdict"
+	"reprise.dev/reprise/internal/rerun"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+const (
+	mostSuspects = 48
+	mostCauses   = 3
+	// leastDelay is the shortest that is tried at first. Less is within the model's own error.
+	leastDelay = 2 * rerun.ModelError
+)
+
+// A search decides which delays to try. Its results do not depend on the number of workers.
+type search struct {
+	probe     func(context.Context, *verdict.Step, time.Duration) (*verdict.Outcome, error)
+	workers   int
+	symptomAt time.Time
+	room      time.Duration // from the last symptom to the window's end
+
+	suspects, untried int
+	trials            []*trial
+}
+
+// A trial is one delay of one event.
+type trial struct {
+	*verdict.Step
+	by      time.Duration
+	outcome *verdict.Outcome
+}
+
+// A cure is an event, the delay that was first found to cure the symptom, and the least one.
+type cure struct {
+	*verdict.Step
+	found, least time.Duration
+	tooShort     time.Duration // the longest delay below least that was tried
+}
+
+func isTimer(s *verdict.Step) bool   { return s.Record.Kind == abi.Timer }
+func isRequest(s *verdict.Step) bool { return s.Kind == inspect.Deliver && s.ID == s.Start }
+func isReply(s *verdict.Step) bool   { return s.Kind == inspect.Deliver && s.ID != s.Start }
+
+// run returns the cures, the closest race first. It tries requests before timers and replies, and stops at the first round that has a cure.
+func (s *search) run(ctx context.Context, steps []verdict.Step) ([]*cure, error) {
+	requests := s.choose(steps, isRequest)
+	others := s.choose(steps, func(step *verdict.Step) bool { return isTimer(step) || isReply(step) })
+	// A delay that outlasts the story undoes any race. But it may outlast a timeout too, or end inside another race.
+	for _, share := range []float64{1.1, 0.5, 2.5, 0.15} {
+		for _, suspects := range [][]*verdict.Step{requests, others} {
+			cures, err := s.round(ctx, suspects, share)
+			if err != nil {
+				return nil, err
+			} else if len(cures) > 0 {
+				return s.narrow(ctx, innermost(cures))
+			}
+		}
+	}
+	return nil, nil
+}
+
+// choose returns the steps of one kind; if there are too many, the last.
+func (s *search) choose(steps []verdict.Step, wanted func(*verdict.Step) bool) (chosen []*verdict.Step) {
+	for i := range steps {
+		if wanted(&steps[i]) {
+			chosen = append(chosen, &steps[i])
+		}
+	}
+	extra := max(0, len(chosen)-mostSuspects/2)
+	s.suspects, s.untried = s.suspects+len(chosen)-extra, s.untried+extra
+	return chosen[extra:]
+}
+
+func each[T any](ctx context.Context, workers int, all []T, do func(context.Context, T) error) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(workers)
+	for _, one := range all {
+		g.Go(func() error { return do(ctx, one) })
+	}
+	return g.Wait()
+}
+
+// round delays each suspect by a share of its time before the symptom, as far as the window has room.
+func (s *search) round(ctx context.Context, suspects []*verdict.Step, share float64) (cures []*cure, err error) {
+	var trials []*trial
+	for _, step := range suspects {
+		by := min(time.Duration(share*float64(s.symptomAt.Sub(step.Time)+2*leastDelay)), s.room*9/10).Truncate(time.Millisecond)
+		if by >= leastDelay && !slices.ContainsFunc(s.trials, func(t *trial) bool { return t.Step == step && t.by == by }) {
+			trials = append(trials, &trial{Step: step, by: by})
+		}
+	}
+	err = each(ctx, s.workers, trials, func(ctx context.Context, t *trial) (err error) {
+		t.outcome, err = s.probe(ctx, t.Step, t.by)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.trials = append(s.trials, trials...)
+	for _, t := range trials {
+		if t.outcome.Verdict == verdict.Cured {
+			cures = append(cures, &cure{Step: t.Step, found: t.by, least: t.by})
+		}
+	}
+	return cures, nil
+}
+
+// innermost keeps, of each outside request's cures, the last in time. The earlier ones cure only by making that one late.
+func innermost(cures []*cure) (kept []*cure) {
+	seen := map[format.EventID]bool{}
+	for _, c := range slices.Backward(cures) {
+		if !seen[c.Root] && len(kept) < mostCauses {
+			seen[c.Root], kept = true, append(kept, c)
+		}
+	}
+	return kept
+}
+
+// narrow finds the least delay of each cure, to within a twentieth or the model's error, and sorts them by it.
+func (s *search) narrow(ctx context.Context, cures []*cure) ([]*cure, error) {
+	err := each(ctx, s.workers, cures, func(ctx context.Context, c *cure) error {
+		for c.least-c.tooShort > max(c.least/20, rerun.ModelError) {
+			by := ((c.least + c.tooShort) / 2).Truncate(time.Millisecond)
+			o, err := s.probe(ctx, c.Step, by)
+			switch {
+			case err != nil:
+				return err
+			case o.Verdict == verdict.Cured:
+				c.least = by
+			default:
+				c.tooShort = by
+			}
+		}
+		return nil
+	})
+	slices.SortStableFunc(cures, func(a, b *cure) int { return cmp.Compare(a.least, b.least) })
+	return cures, err
+}
+
+// safeDelay is clear of the threshold, so that the controls can agree.
+func (c *cure) safeDelay() time.Duration {
+	return min(c.found, (c.least*5/4 + 2*leastDelay).Round(time.Millisecond))
+}
+
+// conclude says how far the search settles the question.
+func (s *search) conclude(causes int) string {
+	open := slices.DeleteFunc(slices.Clone(s.trials), func(t *trial) bool { return t.outcome.Verdict != verdict.Inconclusive })
+	tried := fmt.Sprintf("%d delays of the %d messages and timers that led up to it", len(s.trials), s.suspects)
+	if s.untried > 0 {
+		tried += fmt.Sprintf(" (%d earlier ones were not tried)", s.untried)
+	}
+	cramped := slices.ContainsFunc(s.trials, func(t *trial) bool { return s.symptomAt.Sub(t.Time) > s.room*9/10 })
+	switch {
+	case causes > 0:
+		return "The symptom depends on timing."
+	case s.suspects == 0:
+		return "No cause was found: the window has no message or timer that led up to the symptom. Pull a window that begins earlier."
+	case len(open) > 0:
+		// A guess is the likeliest to hide the cause, and its reason says what would settle it.
+		example := open[max(0, slices.IndexFunc(open, func(t *trial) bool { return t.outcome.Guess != nil }))]
+		return fmt.Sprintf("No cause was found, and timing is not ruled out: of %s, %d were inconclusive. One was --delay %v=%v. %s",
+			tried, len(open), example.ID, example.by, example.outcome.Reason)
+	case cramped || len(s.trials) == 0:
+		return fmt.Sprintf("No cause was found, and timing is not ruled out: the window ends only %v after the symptom, which limits the delays. Pull one that ends later.", s.room.Round(time.Millisecond))
+	}
+	return "No change of timing cures this: the symptom persists with " + tried + "."
+}

@@ -1,0 +1,86 @@
+package explain
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/verdict"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+const ms = time.Millisecond
+
+// The events of a story, by their times in ms. Two requests each pass a gateway, and the symptom comes at 1,000.
+const (
+	firstAtGateway, first, secondAtGateway, second, timeout = 1, 10, 400, 410, 800
+)
+
+// searched runs a search in which judge gives each delay its verdict.
+func searched(t *testing.T, room time.Duration, judge func(event uint64, by time.Duration) verdict.Verdict) ([]*cure, string) {
+	var steps []verdict.Step
+	for _, s := range [][2]uint64{{firstAtGateway, firstAtGateway}, {first, firstAtGateway}, {secondAtGateway, secondAtGateway}, {second, secondAtGateway}, {timeout, firstAtGateway}} {
+		id := format.EventID{Seq: s[0]}
+		steps = append(steps, verdict.Step{Event: inspect.Event{ID: id, Kind: inspect.Deliver, Time: time.UnixMilli(int64(s[0]))}, Start: id, Root: format.EventID{Seq: s[1]}})
+	}
+	steps[4].Kind, steps[4].Record.Kind = "timer", abi.Timer
+	s := &search{workers: 2, symptomAt: time.UnixMilli(1000), room: room, probe: func(_ context.Context, s *verdict.Step, by time.Duration) (*verdict.Outcome, error) {
+		return &verdict.Outcome{Verdict: judge(s.ID.Seq, by), Reason: "Its reason."}, nil
+	}}
+	cures, err := s.run(t.Context(), steps)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return cures, s.conclude(len(cures))
+}
+
+func curedIf(cured bool) verdict.Verdict {
+	if cured {
+		return verdict.Cured
+	}
+	return verdict.Persists
+}
+
+func TestTheClosestRaceComesFirstAtItsInnermostMessage(t *testing.T) {
+	least := map[uint64]time.Duration{firstAtGateway: 990 * ms, first: 990 * ms, secondAtGateway: 190 * ms, second: 190 * ms, timeout: time.Hour}
+	cures, _ := searched(t, time.Minute, func(event uint64, by time.Duration) verdict.Verdict { return curedIf(by >= least[event]) })
+	if len(cures) != 2 || cures[0].ID.Seq != second || cures[1].ID.Seq != first {
+		t.Fatalf("the cures are %+v", cures)
+	}
+	if c := cures[0]; c.least < 190*ms || c.least > 200*ms || c.safeDelay() < c.least+leastDelay {
+		t.Errorf("the threshold is %v, and the delay to confirm %v", c.least, c.safeDelay())
+	}
+}
+
+func TestATimerOrAShortDelayIsFoundIfNoLongDelayOfARequestCures(t *testing.T) {
+	for want, cures := range map[uint64]func(time.Duration) bool{
+		timeout: func(by time.Duration) bool { return by > 100*ms },
+		second:  func(by time.Duration) bool { return by > 20*ms && by < 150*ms },
+	} {
+		found, _ := searched(t, time.Minute, func(event uint64, by time.Duration) verdict.Verdict { return curedIf(event == want && cures(by)) })
+		if len(found) != 1 || found[0].ID.Seq != want || !cures(found[0].safeDelay()) {
+			t.Errorf("the cures are %+v, and not event %d", found, want)
+		}
+	}
+}
+
+func TestTimingIsRuledOutOnlyIfEveryDelayWasConclusive(t *testing.T) {
+	for _, c := range []struct {
+		room    time.Duration
+		verdict verdict.Verdict
+		words   string
+	}{
+		{time.Minute, verdict.Persists, "No change of timing cures this"},
+		{time.Minute, verdict.Inconclusive, "Its reason."},
+		{100 * ms, verdict.Persists, "ends only 100ms after"},
+		{0, verdict.Persists, "not ruled out"},
+	} {
+		cures, said := searched(t, c.room, func(uint64, time.Duration) verdict.Verdict { return c.verdict })
+		if len(cures) > 0 || !strings.Contains(said, c.words) {
+			t.Errorf("%+v: %s", c, said)
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package verdict
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/inspect"
+)
+
+// A Story is what led up to a symptom in the recording.
+type Story struct {
+	// Predicate has an About if one was given or found.
+	Predicate
+	Symptoms []inspect.Event
+	Text     string // of the first
+	// Steps are the messages, timers and lines of output that may have led to the first symptom, in order of time.
+	Steps []Step
+}
+
+// A Step is one event of a story.
+type Step struct {
+	inspect.Event
+	// Start is the request or timer that began this work in its process. Root began it in the fleet.
+	Start, Root format.EventID
+}
+
+// Story finds the symptom in the recording, and what led up to it. With no About, it picks out the story of the first match.
+func (r *Rerunner) Story(ctx context.Context, p Predicate) (*Story, error) {
+	if err := r.observeRecording(ctx, r.Window.From, p); err != nil {
+		return nil, err
+	}
+	recorded := r.recorded
+	if len(recorded.symptoms) == 0 {
+		return nil, errors.New("the window does not have the symptom, so there is nothing to explain")
+	}
+	if p.About == "" {
+		if p.About = recorded.subjectOf(recorded.symptoms[0]); p.About != "" {
+			return r.Story(ctx, p)
+		}
+	}
+	story := &Story{Predicate: p, Text: strings.TrimSpace(recorded.symptoms[0].text)}
+	for _, s := range recorded.symptoms {
+		story.Symptoms = append(story.Symptoms, s.Event)
+	}
+	roots, err := recorded.involved(p.About == "")
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range recorded.timeline.between(r.Window.From, story.Symptoms[0].Record.Time) {
+		root := roots[s.owner()]
+		if root == nil {
+			continue
+		}
+		e, err := r.Window.Event(s.id())
+		if err != nil {
+			return nil, err
+		}
+		story.Steps = append(story.Steps, Step{e, s.owner().id(), root.id()})
+	}
+	return story, nil
+}
+
+// subjectOf returns the word of a symptom that best names its story, or "". That is an id which requests hold too. Of several,
+// such as a seat and the two orders that took it, it is the one in the most requests, short of those that are in much of the traffic.
+func (r *run) subjectOf(s symptom) (subject string) {
+	const longestStory = 64 // ends of requests
+	most := 0
+	for _, candidate := range word.FindAllString(times.ReplaceAllString(s.text, ""), -1) {
+		candidate = strings.Trim(candidate, ".-")
+		if len(candidate) < 3 || !strings.ContainsAny(candidate, "0123456789") {
+			continue
+		}
+		holders := 0
+		for _, said := range r.requests {
+			if strings.Contains(said, candidate) {
+				holders++
+			}
+		}
+		if holders > most && holders <= longestStory {
+			subject, most = candidate, holders
+		}
+	}
+	return subject
+}
+
+// owner is the request or the background timer whose work a step is part of, within its process.
+func (s *step) owner() *step {
+	start := s.start()
+	if start.call != nil && start.call.serves {
+		return start.call.request
+	}
+	return start
+}
+
+// between returns the steps of all processes from one time through another, in order.
+func (t *timeline) between(from, to int64) (all []*step) {
+	for _, id := range slices.Sorted(maps.Keys(t.steps)) {
+		for _, s := range t.steps[id] {
+			if from <= s.time && s.time <= to {
+				all = append(all, s)
+			}
+		}
+	}
+	slices.SortStableFunc(all, func(a, b *step) int { return cmp.Compare(a.time, b.time) })
+	return all
+}
+
+// involved returns the requests and timers whose work holds the story's text or led to the first symptom, each with its root.
+// If no text names the story, a rival may be any request that was being served beside one of those.
+func (r *run) involved(nameless bool) (map[*step]*step, error) {
+	t, first := r.timeline, r.symptoms[0]
+	roots := map[*step]*step{}
+	add := func(s *step) error {
+		if roots[s.owner()] != nil {
+			return nil
+		}
+		starts, err := t.trace(s)
+		for _, start := range starts {
+			roots[start], roots[s.owner()] = starts[len(starts)-1], starts[len(starts)-1]
+		}
+		return err
+	}
+	if err := add(t.at(first.Segment.Process, first.Record.Seq)); err != nil {
+		return nil, err
+	}
+	alarm := slices.Collect(maps.Keys(roots))
+	for _, s := range t.between(r.from, first.Record.Time) {
+		overlaps := func(a *step) bool {
+			return a.call != nil && s.call != nil && s.call.serves && s.process.Service == a.process.Service && s.time <= a.call.ended && a.time <= s.call.ended
+		}
+		if r.story[s.id()] != 0 || nameless && slices.ContainsFunc(alarm, overlaps) {
+			if err := add(s); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return roots, nil
+}

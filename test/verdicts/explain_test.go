@@ -1,0 +1,81 @@
+package verdicts
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+type cause struct {
+	Summary, Message string
+	Threshold        time.Duration `json:"threshold_ns"`
+	RerunFlags       []string      `json:"rerun_flags"`
+	Confirmed        bool
+	Sources          []struct{ File string }
+}
+
+type explanation struct {
+	About, Conclusion string
+	Causes            []cause
+	Reruns            int
+}
+
+func (f *fleet) explain(window, symptom string, flags ...string) explanation {
+	f.Helper()
+	x := list[explanation](f, append([]string{"explain", window, "--symptom", symptom}, flags...)...)[0]
+	f.Logf("%s: %+v", symptom, x)
+	return x
+}
+
+// provenCause returns the first cause, which must be confirmed, and cure the symptom in a rerun.
+func (f *fleet) provenCause(window, symptom string, flags ...string) cause {
+	f.Helper()
+	x := f.explain(window, symptom, flags...)
+	if len(x.Causes) == 0 || !x.Causes[0].Confirmed {
+		f.Fatal("no cause is confirmed")
+	}
+	f.ok(slices.Concat([]string{"rerun", window, "--symptom", symptom, "--about", x.About, "--expect", "cured", "-o", "proof"}, x.Causes[0].RerunFlags)...)
+	return x.Causes[0]
+}
+
+func TestExplainFindsARaceAndATimeout(t *testing.T) {
+	f := newFleet(t)
+	f.add("desk", desk, nil)
+	f.add("till", till, map[string]string{"LEDGER": "http://" + f.at(ledger)})
+	f.add("ledger", ledger, nil)
+	f.up(desk, till, ledger)
+	var seat, slow, prompt string
+	window := f.recordCalmly(patience+aftermath, func() {
+		seat = f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: near}, true)
+		slow, prompt = f.pay("slow", tooLate, true), f.pay("prompt", "", false)
+	})
+
+	c := f.provenCause(window, doubleBooking)
+	first, second := f.delivery(window, "desk", "first-"+seat), f.delivery(window, "desk", "second-"+seat)
+	if margin := payment - second.Time.Sub(first.Time); c.Message != second.ID || (c.Threshold-margin).Abs() > near || !strings.Contains(fmt.Sprint(c.Sources), "shop/main.go") {
+		t.Errorf("%s won by %v, and the cause is %+v", second.ID, margin, c)
+	}
+
+	// No message that comes later cures a retry.
+	if c := f.provenCause(window, doubleCharge, "--about", slow); !strings.Contains(c.Summary, "a timer fires in till") {
+		t.Errorf("the cause of the double charge is %+v", c)
+	}
+	f.ok("replay", "proof")
+
+	if x := f.explain(window, "paying for"); len(x.Causes) > 0 || !strings.Contains(x.Conclusion, "No change of timing") {
+		t.Errorf("what every booking prints is explained by %+v", x)
+	}
+
+	request := f.delivery(window, "ledger", "order="+prompt)
+	replies := list[event](f, "find", window, "charge 1")
+	reply := replies[slices.IndexFunc(replies, func(e event) bool { return e.Process == "till" && e.Kind == "deliver" && e.Time.After(request.Time) })]
+	for _, c := range [][4]string{
+		{"--drop", request.ID, "attempt=1", "caused"}, {"--drop", request.ID, doubleCharge, "absent"},
+		{"--drop", reply.ID, doubleCharge, "caused"}, {"--fail", request.ID, "503", "caused"},
+	} {
+		f.ok("rerun", window, c[0], c[1], "--symptom", c[2], "--about", prompt, "--expect", c[3], "-o", "lost")
+		f.ok("replay", "lost")
+	}
+}
