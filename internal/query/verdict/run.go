@@ -39,10 +39,15 @@ type symptom struct {
 	text string
 }
 
-// observe searches a window from a time on. What is earlier it takes from the run that the window was made from, if any.
-func observe(ctx context.Context, in *inspect.Inspector, p Predicate, from int64, original *run) (*run, error) {
+func newRun(in *inspect.Inspector, from int64) *run {
 	r := &run{in: in, from: from, story: map[format.EventID]int64{}, requests: map[format.EventID]string{}, unended: map[output]string{}}
 	r.storyCalls = map[channel]*storyRequest{}
+	return r
+}
+
+// observe searches a window from a time on. What is earlier it takes from the run that the window was made from, if any.
+func observe(ctx context.Context, in *inspect.Inspector, p Predicate, from int64, original *run) (*run, error) {
+	r := newRun(in, from)
 	if original != nil {
 		r.inherit(original)
 	}

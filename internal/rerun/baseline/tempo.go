@@ -27,7 +27,8 @@ type Tempo struct {
 // A slowSlice is one that had few preemption checks.
 type slowSlice struct {
 	Stall
-	gap int64 // the time since the one before, less the stalls
+	gap        int64 // the time since the one before, less the stalls
+	collecting bool  // the garbage collector may be why
 }
 
 // An effort is some steps, and the time that they took.
@@ -97,13 +98,17 @@ func (t *Tempo) SlowSlice(at int64) (int64, bool) {
 }
 
 // InAssembly reports whether many slices of few preemption checks followed each other, between two times.
+// The collector's do not count: they are no request's work, and are part of the pace and the stalls.
 func (t *Tempo) InAssembly(from, to int64) bool {
 	const many = 16 // a busy host makes a few of them by itself
 	run := 0
 	for _, s := range t.slow {
 		if s.From < from || s.To > to || s.gap > SliceTime {
 			run = 0
-		} else if run++; run == many {
+		} else if !s.collecting {
+			run++
+		}
+		if run == many {
 			return true
 		}
 	}
@@ -129,7 +134,7 @@ func (t *Tempo) step(since int64, r *abi.Record, until int64) {
 	}
 	const fewChecks = 64 // a goroutine that makes more than this puts more work between them
 	if r.Op == abi.OpPreempt && r.Checks <= fewChecks && took.time >= SliceTime/2 {
-		t.slow, t.sinceSlow = append(t.slow, slowSlice{Stall{since, r.Time}, t.sinceSlow}), 0
+		t.slow, t.sinceSlow = append(t.slow, slowSlice{Stall{since, r.Time}, t.sinceSlow, r.Flags&abi.Collecting != 0}), 0
 	} else {
 		t.sinceSlow += min(r.Time-since, longestStep)
 	}

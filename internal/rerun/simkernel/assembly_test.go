@@ -82,3 +82,20 @@ func TestAStallDoesNotTakeAGoroutineOutOfAssembly(t *testing.T) {
 		t.Error("between the stalls, a slice has its usual count of checks")
 	}
 }
+
+func TestASlowCollectionIsNotTakenForAssembly(t *testing.T) {
+	// In the second case a goroutine in assembly has every other slice.
+	for other, assumed := range map[abi.Flags]bool{abi.Collecting: false, 0: true} {
+		b := windowtest.New(t)
+		log := b.Start("a", 1)
+		change := log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
+		for range 20 {
+			log.Add(abi.Record{Kind: abi.Poll, Op: abi.OpPreempt, Flags: abi.Collecting, Checks: 2, Time: b.Now + 1200})
+			log.Add(abi.Record{Kind: abi.Poll, Op: abi.OpPreempt, Flags: other, Checks: 2, Time: b.Now + 1200})
+		}
+		w, ps := studied(t, b, change)
+		if ps[0].last.Time = b.Now; w.assumes("assembly") != assumed {
+			t.Errorf("the rerun assumes %v", w.outcome.Assumed)
+		}
+	}
+}

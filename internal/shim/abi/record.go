@@ -155,6 +155,9 @@ const (
 // of files. Clocks, Timers, Polls and the calls that fail with EAGAIN are left out, and have no numbers.
 const AtMessages Flags = 1 << 20
 
+// Collecting marks an OpPreempt that ends a slice in which the garbage collector worked. That work has no preemption checks.
+const Collecting = Once
+
 // Headed marks a Send or a Deliver whose message had a tag in its header. Sent is the tag's number, and Peer is the
 // process at the far side of any proxy: the sender of a delivery, or for a reply that is sent, the request's sender.
 const Headed Flags = 1 << 16

@@ -117,3 +117,13 @@ func repriseBreathe() {
 		goschedguarded()
 	}
 }
+
+// repriseScanned is the collector's count of its work, as of the last poll.
+var repriseScanned int64
+
+// repriseCollected reports whether the collector has the thread, or has scanned anything since the last poll.
+func repriseCollected() bool {
+	before, gp := repriseScanned, getg().m.curg
+	repriseScanned = gcController.heapScanWork.Load() + gcController.stackScanWork.Load() + gcController.globalsScanWork.Load()
+	return repriseScanned != before || (gcphase != _GCoff || !isSweepDone()) && (gp == nil || isSystemGoroutine(gp, true))
+}

@@ -185,6 +185,9 @@ func reprisePoll(op shim.Op, timeout int64) shim.Kind {
 	clear(repriseWakeups[:])
 	c := port.Call{Op: op, Args: [6]uintptr{uintptr(timeout), uintptr(unsafe.Pointer(&repriseWakeups)), unsafe.Sizeof(repriseWakeups)}}
 	c.Args[shim.SharedDraw] = repriseTellShared()
+	if repriseCollected() && op == shim.OpPreempt {
+		c.Flags = shim.Collecting
+	}
 	repriseTellLoad(&c)
 	if signal := repriseAsk(&c); c.Kind == shim.Signal {
 		repriseSignal(uint32(signal))

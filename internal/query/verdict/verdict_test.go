@@ -1,0 +1,102 @@
+package verdict
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/rerun"
+	"reprise.dev/reprise/internal/rerun/simkernel"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window/windowtest"
+)
+
+var alarmed = Predicate{Symptom: regexp.MustCompile("DOUBLE BOOKING")}
+
+// An entry is an event of a desk's log, at a time in ms. Its text is a method, or what is printed.
+type entry struct {
+	at   int64
+	kind abi.Kind
+	fd   int32
+	text string
+}
+
+// scripted returns the run of a log, and the events of its entries.
+func scripted(t *testing.T, entries []entry) (*run, []inspect.Event) {
+	b := windowtest.New(t)
+	desk := b.Start("desk", 1)
+	began := b.Now
+	var records []abi.Record
+	for _, e := range entries {
+		r := abi.Record{Kind: e.kind, Op: abi.OpDeliver, FD: e.fd, Time: began + e.at*1000, Data: []byte(e.text)}
+		if e.kind == abi.Send {
+			r.Op, r.Flags = abi.OpSend, abi.Reply
+		}
+		records = append(records, desk.Add(r))
+	}
+	desk.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock, Time: began + 9e6})
+	in := inspect.New(b.Window())
+	r := newRun(in, began)
+	var events []inspect.Event
+	for i := range records {
+		events = append(events, in.Describe(in.Processes[0].Segments[0], &records[i]))
+		r.hear(&inspect.Message{Event: events[i], Body: &entries[i].text}, alarmed)
+	}
+	return r, events
+}
+
+// objectionTo returns why a rerun with no symptom is not a cure, or "". The change has delayed the first entry by 100 ms.
+func objectionTo(t *testing.T, was, is []entry) string {
+	recorded, events := scripted(t, was)
+	changed, _ := scripted(t, append([]entry{{was[0].at, abi.Fault, was[0].fd, "delay 100ms\n" + was[0].text}}, is...))
+	change := rerun.Change{At: never}
+	change.AddDelay(events[0].Segment.Process, &events[0].Record, 100*time.Millisecond)
+	outcome := &simkernel.Outcome{Holds: []simkernel.Hold{{Delay: change.Delays[0], Fault: events[0].ID.Seq}}}
+	e := &experiment{Predicate: alarmed, change: change, recorded: recorded, changed: changed, report: &rerun.Report{FirstDifference: new(format.EventID), Outcome: outcome}}
+	o, err := e.objection(Cured)
+	if err != nil {
+		t.Fatal(err)
+	} else if o == nil {
+		return ""
+	}
+	return o.why
+}
+
+func TestALineIsMatchedWholeThoughAnotherDescriptorInterruptsIt(t *testing.T) {
+	r, _ := scripted(t, []entry{{1, abi.Output, 1, "DOUBLE"}, {2, abi.Output, 2, "a warning\n"}, {3, abi.Output, 1, " BOOKING"}, {4, abi.Output, 1, " of 1A\n"}})
+	if len(r.symptoms) != 1 {
+		t.Errorf("the line is %d matches", len(r.symptoms))
+	}
+}
+
+func TestEveryMatchNeedsItsOwnCheckToRunAgain(t *testing.T) {
+	const book = "POST /book"
+	audit := func(at int64, path string, alarms bool) []entry {
+		all := []entry{{at, abi.Deliver, 6, path}, {at + 1, abi.Output, 1, "nothing\n"}, {at + 2, abi.Send, 6, path}}
+		if alarms {
+			all[1].text = "DOUBLE BOOKING by " + path + "\n"
+		}
+		return all
+	}
+	was := append(append([]entry{{10, abi.Deliver, 5, book}, {20, abi.Send, 5, book}}, audit(300, "GET /seats", true)...), audit(400, "GET /halls", true)...)
+	is := append([]entry{{110, abi.Deliver, 5, book}, {120, abi.Send, 5, book}}, audit(300, "GET /seats", false)...)
+	if why := objectionTo(t, was, is); !strings.Contains(why, "GET /halls raised it") {
+		t.Errorf("with only the first check, the objection is %q", why)
+	}
+	if why := objectionTo(t, was, append(is, audit(400, "GET /halls", false)...)); why != "" {
+		t.Errorf("with both checks, the objection is %q", why)
+	}
+}
+
+// In the rerun the booking also meets a stall of 50 ms.
+func TestAnAuditIsKnownByItsRecordedTime(t *testing.T) {
+	const book, audit = "POST /book", "GET /audit"
+	was := []entry{{10, abi.Deliver, 5, book}, {20, abi.Send, 5, book}, {30, abi.Deliver, 6, audit}, {31, abi.Output, 1, "DOUBLE BOOKING\n"}, {32, abi.Send, 6, audit}}
+	is := []entry{{30, abi.Deliver, 6, audit}, {32, abi.Send, 6, audit}, {110, abi.Deliver, 5, book}, {170, abi.Send, 5, book}}
+	if why := objectionTo(t, was, is); !strings.Contains(why, "The alarm never ran") {
+		t.Errorf("the objection is %q", why)
+	}
+}

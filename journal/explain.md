@@ -1,0 +1,25 @@
+# Searching for a cause
+
+## The problem
+
+In a real overbooking, the engineer found the cause only by knowing it. `races` looks within one process, so it misses two replicas that share a row, and it does not say which race matters.
+
+## What to try
+
+| Option | Why not, or why |
+|---|---|
+| Every delivery in the symptom's causal past | Under load that is the whole fleet within 0.3 s. |
+| The pairs that `races` lists | It needs a model of what is shared, which a database defeats. |
+| **Chosen:** the work of each request that holds the story's text or led to the alarm | It needs no such model: a rerun is the test. With no text, requests that overlap the alarm's are added. |
+
+Only later is tried. In a race of two, one that comes earlier is the other coming later. The exception is a timeout, where the other is a timer. So a timer can now be delayed:
+the runtime takes a fault for the answer to `OpTimer`, and sets the timer again. Holding the process's clock would have needed no hook, but it delays all its timers alike, and so changes no race between two of them.
+
+The first delay outlasts the story, which undoes any race. Three others follow only if nothing cures, since a long delay may meet a timeout. Requests come before timers and replies, as the more useful answer.
+A request that passes three services cures at each of them, so only the last is kept. That is the process in which the race is decided.
+
+A probe is a verdict with no controls, and ends a second after the symptom would have shown. So a postponed or hidden alarm is refused by the same code as in `rerun`. Only the final delay gets controls and the whole window.
+
+## What is next
+
+Each probe repeats the run-up and the study, and runs every process with all its traffic. Starting from the fork's images, and admitting only the story's requests, would make it cheap in a large fleet.
