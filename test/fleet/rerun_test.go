@@ -25,6 +25,7 @@ type message struct {
 type outcome struct {
 	FirstDifference     *string `json:"first_difference"`
 	Assumed, Unanswered []struct{ Process, Peer, Why string }
+	Overload            *struct{ Process string }
 	path                string
 }
 
@@ -108,7 +109,7 @@ func TestRerun(t *testing.T) {
 		return m.Kind == "send" && m.Method == "/larkspur.Booking/Announce" && m.Peer == miss.Rival.DecidedBy && !m.Reply
 	})
 	margin := time.Duration(miss.MarginMS * float64(time.Millisecond))
-	late := fmt.Sprintf("--delay=%s=%v", notice.ID, margin+100*time.Millisecond)
+	late := fmt.Sprintf("--delay=%s=%v", notice.ID, margin+blur)
 	changed := f.rerun(w.path, late)
 	run := func(name string, test func(f *fleet)) {
 		t.Run(name, func(t *testing.T) { test(&fleet{T: t, dir: f.dir}) })
@@ -322,7 +323,17 @@ func (f *fleet) inputsAt(path, process, event string) (inputs []message) {
 // recording asks of the simulated network.
 func TestRerunAcrossKillsAndACut(t *testing.T) {
 	t.Parallel()
-	f := larkspur(t, 12)
+	for range 3 {
+		if larkspur(t, 12).rerunsAcrossKillsAndACut() {
+			return
+		}
+	}
+	t.Error("the machine overloaded every recording, and each rerun lost deliveries")
+}
+
+// rerunsAcrossKillsAndACut reports false if the machine has spoilt the recording. In an overload, which requests time out is chance.
+func (f *fleet) rerunsAcrossKillsAndACut() (staged bool) {
+	t := f.T
 	finish := f.load()
 	time.Sleep(epoch)
 	began := time.Now()
@@ -344,7 +355,9 @@ func TestRerunAcrossKillsAndACut(t *testing.T) {
 	}
 	o := f.rerun(w.path, "--delay="+early.ID+"=20ms")
 	changed := one[replayed](f, f.ok("replay", o.path))
-	if len(changed.Processes) != len(original.Processes) || changed.Deliveries < original.Deliveries*8/10 {
+	lost := changed.Deliveries < original.Deliveries*8/10
+	staged = !lost || o.Overload == nil
+	if len(changed.Processes) != len(original.Processes) || lost && staged {
 		t.Errorf("%d lives made %d deliveries, and in the rerun %d made %d: %+v",
 			len(original.Processes), original.Deliveries, len(changed.Processes), changed.Deliveries, o.Unanswered)
 	}
@@ -356,6 +369,7 @@ func TestRerunAcrossKillsAndACut(t *testing.T) {
 		t.Errorf("no delay amid the faults changed the digests:\n%s", diff)
 	}
 	f.replayExcerpts(f.rerun(w.path, "--delay="+late.ID+"=20ms", "--for=3s"))
+	return staged
 }
 
 // A process that is stopped nine tenths of the time is one that has a tenth of a core, on any machine.
