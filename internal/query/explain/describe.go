@@ -46,7 +46,7 @@ func rivalOf(c *cure, steps []verdict.Step) (rival *verdict.Step) {
 	for i := range steps {
 		s := &steps[i]
 		passed := s.Time.After(c.Time) && s.Time.Sub(c.Time) <= c.least+rerun.ModelError
-		if passed && s.Root != c.Root && (rival == nil || local(s) || !local(rival)) {
+		if passed && s.Kind != inspect.Output && s.Root != c.Root && (rival == nil || local(s) || !local(rival)) {
 			rival = s
 		}
 	}

@@ -156,7 +156,7 @@ func (c *cure) safeDelay() time.Duration {
 // conclude says how far the search settles the question.
 func (s *search) conclude(causes int) string {
 	open := slices.DeleteFunc(slices.Clone(s.trials), func(t *trial) bool { return t.outcome.Verdict != verdict.Inconclusive })
-	tried := fmt.Sprintf("%d delays of the %d messages and timers that led up to it", len(s.trials), s.suspects)
+	tried := fmt.Sprintf("%d delays of the messages and timers that led up to it", len(s.trials))
 	if s.untried > 0 {
 		tried += fmt.Sprintf(" (%d earlier ones were not tried)", s.untried)
 	}

@@ -244,8 +244,9 @@ func (s *silence) unfinished() *objection {
 		matters := s.delayed[c] || (s.About == "" || s.inStory(c) || raises && !c.delivered) && c.request.time <= s.horizon
 		// A caller that gives up has finished, unless the symptom may have gone with its request, or a fault has lost the reply.
 		gaveUp := !c.serves && !s.cured && len(s.change.Faults)+len(s.lost) == 0
+		retried := len(s.lost) > 0 && repeated[likeness{like.process, like.method, "", like.serves}] > c.request.time
 		switch {
-		case c.answered != never || !matters || gaveUp || s.lost[c] && c.serves && !s.cured || repeated[like] > c.request.time:
+		case c.answered != never || !matters || gaveUp || retried || s.lost[c] && c.serves && !s.cured || repeated[like] > c.request.time:
 		case excuses[like] > 0 && !s.delayed[c]:
 			excuses[like]--
 		case first == nil || c.request.time > first.request.time: // the innermost
