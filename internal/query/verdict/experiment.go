@@ -10,6 +10,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/rerun/simkernel"
+	"reprise.dev/reprise/internal/rerun/stores"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -66,10 +67,13 @@ func (e *experiment) objection(v Verdict) (o *objection, err error) {
 func (e *experiment) doubt(processes map[string]bool, by int64) *objection {
 	guesses := slices.Clone(e.report.Guesses)
 	bystander := func(g simkernel.Guess) int {
-		if strings.Contains(g.Why, e.change.Story) {
-			return 0
+		switch {
+		case !strings.Contains(g.Why, e.change.Story):
+			return 2
+		case strings.HasSuffix(g.Why, stores.BySchema):
+			return 1
 		}
-		return 1
+		return 0
 	}
 	slices.SortStableFunc(guesses, func(a, b simkernel.Guess) int { return cmp.Or(bystander(a)-bystander(b), a.Time.Compare(b.Time)) })
 	for _, g := range guesses {

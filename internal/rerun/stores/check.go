@@ -84,8 +84,8 @@ func (s *Server) Check(rerun []*Call, change, tolerance int64) (guesses []Guess)
 	c.findSwaps()
 
 	type kind struct {
-		process int
-		inStory bool
+		process           int
+		inStory, bySchema bool
 	}
 	first := map[kind]int{} // the place of each in guesses
 	settled := func(k kind, seq uint64) bool {
@@ -94,11 +94,11 @@ func (s *Server) Check(rerun []*Call, change, tolerance int64) (guesses []Guess)
 	}
 	for _, call := range rerun {
 		for i, read := range call.Reads {
-			if read.Time < change || settled(kind{call.Process, true}, read.Seq) {
+			if read.Time < change || settled(kind{call.Process, true, false}, read.Seq) {
 				continue
 			}
 			why := c.doubt(call, i)
-			k := kind{call.Process, strings.Contains(why, s.Story)}
+			k := kind{call.Process, strings.Contains(why, s.Story), strings.HasSuffix(why, BySchema)}
 			if why == "" || settled(k, read.Seq) {
 				continue
 			}
@@ -289,7 +289,7 @@ func (c *comparison) conflict(o *op, seen [2]span, shift int64, w *write) string
 		return ""
 	case !c.affects(w, o):
 		if crosses && c.mayBeLinked(w, c.twins[o]) {
-			return "has changed sides, and a view, a trigger or a constraint may link the two"
+			return BySchema
 		}
 		return ""
 	case crosses && when[1].from == never:

@@ -12,6 +12,9 @@ import (
 // SchemaPremise is what that evidence cannot prove.
 const SchemaPremise = "no view, trigger or constraint of the database links rows that share no value, and that the recording shows to be apart"
 
+// BySchema ends the reason for such a guess. It is less likely to matter than one about the same rows.
+const BySchema = "has changed sides, and a view, a trigger or a constraint may link the two"
+
 // schemaEvidence is what the recording shows of the schema. Each part is found when it is first needed.
 type schemaEvidence struct {
 	written    map[string]bool    // by table
