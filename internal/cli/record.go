@@ -1,14 +1,17 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/record"
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 func recordCommand(a *app) *cobra.Command {
@@ -66,6 +69,16 @@ Other processes are recorded in the same window if they are started with REPRISE
 	// This gives the command all cores from its start. It is off because there is then no state to replay. Use it to
 	// trace the messages of a command that needs them. See journal/messages-level.md.
 	flags.BoolVar(&o.Messages, "messages", false, "record only messages and output, on all cores")
+	// This lets goroutines that compute use other cores. It is off here because a data race can then make the replay
+	// diverge. Use it for a command that needs the cores. See journal/offload.md.
+	flags.Func("offload", "`when` goroutines compute on other cores: never, busy (while another waits), or always, as a drill (default: never)", func(text string) error {
+		i := slices.Index([]string{abi.NeverOffload: "never", abi.OffloadIfBusy: "busy", abi.AlwaysOffload: "always"}, text)
+		if i < 0 {
+			return errors.New("give never, busy or always")
+		}
+		o.Offload = abi.Offload(i)
+		return nil
+	})
 	flags.Var(&ringSize, "ring-size", "the `size` of the events that a process may be ahead of the recording")
 	flags.StringVar(&o.HostDir, "host-dir", "", "the host `folder`, for other processes to join (default: a temporary one)")
 	flags.StringVar(&o.PidFile, "pid-file", "", "write the command's pid to this `file`")

@@ -263,7 +263,7 @@ func (m *model) message(r *abi.Record, rest *leftovers) (step uint32) {
 // poll codes a list of wakeups. That brings their sockets to the front, for the reads that follow.
 func (m *model) poll(r *abi.Record, rest *leftovers) {
 	const size = 4
-	if m.surprise(methodField, len(r.Data)%size != 0) {
+	if m.surprise(methodField, len(r.Data)%size != 0 || r.Offloads()) { // those wakeups name no socket
 		r.Data, rest.Data = m.data.bytes(r.Data), nil
 		return
 	}

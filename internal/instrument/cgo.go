@@ -64,7 +64,10 @@ func (t *toolRun) link() error {
 	if err := cmd.Run(); err != nil {
 		return err
 	}
-	return checkStatic(t.flag("-o"))
+	if err := checkStatic(t.flag("-o")); err != nil {
+		return err
+	}
+	return bindGoroutineLocals(t.flag("-o"))
 }
 
 // checkStatic fails if a program needs the dynamic loader. Code that the loader brings in makes its own

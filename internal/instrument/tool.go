@@ -28,11 +28,11 @@ const (
 	envOverlay = "REPRISE_BUILD_OVERLAY"
 )
 
-//go:embed tool.go
+//go:embed tool.go locals.go
 var toolSource embed.FS
 
 // RunTool stands between the go command and one of its tools, whose command line is args.
-// It changes the inputs of the compiler and the assembler, and checks the output of the linker.
+// It changes the inputs of the compiler and the assembler, and the output of the linker.
 func RunTool(args []string) error {
 	if len(args) == 0 {
 		return errors.New("no tool to run")
@@ -144,6 +144,12 @@ func (t *toolRun) compile() error {
 			return err
 		}
 		maps.Copy(files, changed)
+	}
+	gated, wrappers := rewrite.Gates(pkg)
+	maps.Copy(changed, gated)
+	maps.Copy(files, gated)
+	if wrappers != nil {
+		guests["reprise_gates.go"] = wrappers
 	}
 	ticked, declarations := rewrite.Ticks(pkg)
 	maps.Copy(changed, ticked)

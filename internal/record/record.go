@@ -31,6 +31,7 @@ type Options struct {
 	Name            string // the process's name
 	CheckpointEvery time.Duration
 	OutgrowAfter    time.Duration
+	Offload         abi.Offload
 	RingSize        uint64
 	Messages        bool // record at the messages level throughout
 
@@ -97,7 +98,7 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 		mode = abi.MessagesOnly
 	}
 	dir, err := hostdir.Open(o.HostDir, hostdir.Config{
-		Name: local, Secret: rand.Uint64(), Epoch: o.CheckpointEvery, OutgrowAfter: o.OutgrowAfter, Mode: mode, RingSize: o.RingSize, Allocates: true,
+		Name: local, Secret: rand.Uint64(), Epoch: o.CheckpointEvery, OutgrowAfter: o.OutgrowAfter, Mode: mode, Offload: o.Offload, RingSize: o.RingSize, Allocates: true,
 	})
 	if err != nil {
 		return result, err

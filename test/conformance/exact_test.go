@@ -37,6 +37,7 @@ var programs = []program{
 	{name: "contexts", from: plain, racy: true},
 	{name: "lockosthread", from: plain, racy: true},
 	{name: "spins", from: plain, racy: true},
+	{name: "computes", from: plain, racy: true},
 	{name: "maps", from: plain, racy: true},
 	{name: "pool", from: plain, racy: true},
 	{name: "finalizers", from: plain, racy: true},
@@ -96,6 +97,7 @@ var programs = []program{
 	{name: "http2", from: plain, pair: true, racy: true},
 	{name: "busy", from: plain, pair: true, racy: true},
 	{name: "spin", from: plain, pair: true, racy: true},
+	{name: "computing", from: plain, pair: true, racy: true},
 	{name: "pprof", from: plain, pair: true},
 	{name: "cpuprofile", from: plain, pair: true},
 	{name: "trace", from: plain, pair: true},
@@ -122,7 +124,7 @@ func named(name string) program {
 func each(t *testing.T, match func(program) bool, test func(*testing.T, program)) {
 	t.Parallel()
 	for _, p := range programs {
-		if match(p) {
+		if match(p) && p.mustReplay() {
 			t.Run(p.name, func(t *testing.T) {
 				t.Parallel()
 				test(t, p)
@@ -130,6 +132,11 @@ func each(t *testing.T, match func(program) bool, test func(*testing.T, program)
 		}
 	}
 }
+
+func offloadIsForced() bool { return strings.Contains(*recordFlags, alwaysOffload) }
+
+// mustReplay is false of the program with a data race, if its goroutines may be offloaded.
+func (p program) mustReplay() bool { return p.name != "datarace" || !offloadIsForced() }
 
 // roles names a program's processes.
 func (p program) roles() []string {
@@ -179,7 +186,7 @@ func TestExact(t *testing.T) {
 		r.replays(w, p.roles()...)
 		r.replaysFromMidRun(w, p.roles()...)
 		for _, process := range w.Processes {
-			if p.pair && !regenerates(t, w, process) {
+			if p.pair && !offloadIsForced() && !regenerates(t, w, process) {
 				t.Errorf("%s kept every payload, though its peer was recorded", process.Name)
 			}
 			// Its small replies could hide that the profiles were kept for want of tags.

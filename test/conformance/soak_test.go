@@ -14,7 +14,7 @@ var rounds = flag.Int("rounds", 20, "how many rounds TestSoak runs")
 // memory is compared often, and rounds run side by side, so that the machine is busy.
 func TestSoak(t *testing.T) {
 	t.Parallel()
-	racy := slices.DeleteFunc(slices.Clone(programs), func(p program) bool { return !p.racy })
+	racy := slices.DeleteFunc(slices.Clone(programs), func(p program) bool { return !p.racy || !p.mustReplay() })
 	for round := range *rounds {
 		p := racy[round%len(racy)]
 		t.Run(fmt.Sprint(p.name, "-", round), func(t *testing.T) {

@@ -22,6 +22,7 @@ const patience = 2 * time.Minute
 var (
 	goRelease   = flag.String("go", "local", "build the programs with this toolchain, such as go1.27.3")
 	grpcRelease = flag.String("grpc", "", "build them with this release of grpc-go, in place of their go.mod's")
+	recordFlags = flag.String("record", "", "more flags for every `reprise record`, such as --offload=always")
 
 	binaries    string   // the folder that holds all that the tests build
 	programsEnv []string // what those flags come to

@@ -53,6 +53,7 @@ type Config struct {
 	Epoch, Stagger, MaxAhead time.Duration
 	Spread, OutgrowAfter     time.Duration
 	Mode                     abi.Mode
+	Offload                  abi.Offload
 	RingSize                 uint64
 	FirstPort, LastPort      uint64
 
@@ -222,6 +223,7 @@ func configure(h *abi.Host, c Config) {
 	atomic.StoreInt64(&h.OutgrowAfter, c.OutgrowAfter.Microseconds())
 	atomic.StoreUint64(&h.RingSize, c.RingSize)
 	atomic.StoreUint64(&h.Mode, uint64(c.Mode))
+	atomic.StoreUint64(&h.Offload, uint64(c.Offload))
 	atomic.StoreUint64(&h.FirstPort, c.FirstPort)
 	atomic.StoreUint64(&h.LastPort, c.LastPort)
 	atomic.StoreUint64(&h.Network, ownNetwork())

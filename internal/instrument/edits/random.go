@@ -6,7 +6,7 @@ var Random = []Edit{
 	after(proc, "newg.parentGoid = callergp.goid", "; repriseSpawn(callergp, newg)", "a new goroutine's follow from its parent's"),
 	{File: "math/rand/rand.go", Old: "//go:linkname runtime_rand runtime.rand", New: "//go:linkname runtime_rand runtime.repriseRand", Why: "draw from it"},
 	{File: "math/rand/v2/rand.go", Old: "//go:linkname runtime_rand runtime.rand", New: "//go:linkname runtime_rand runtime.repriseRand", Why: "draw from it"},
-	after("runtime/rand.go", "\nfunc rand() uint64 {", "if repriseAlone && getg().repriseStream.id != 0 { return repriseSeed() }", "the order of a map, and the seed of a hash"),
+	after("runtime/rand.go", "\nfunc rand() uint64 {", "if repriseAlone && getg().repriseStream.id != 0 { return repriseSeed() }; "+gate, "the order of a map, and the seed of a hash"),
 	field("runtime/time.go", "timer", "repriseStream uint64"),
 	before("runtime/time.go", "t.modify(when, period, f, arg, 0)", "repriseSetTimer(&t.timer); ", "a timer's follows from its maker's"),
 	after("runtime/time.go", "\tf := t.f\n", "repriseFireTimer(t);", "and that of the goroutine that it starts from the timer's"),

@@ -4,7 +4,7 @@ import "slices"
 
 // Runtime makes the runtime, and the packages that enter the kernel, go through the port.
 // What the hooks call is in internal/shim/guest/runtime.
-var Runtime = slices.Concat(lifetime, oneThread, outgrowing, scheduler, collector, clocks, memory, signals, syscalls)
+var Runtime = slices.Concat(goroutineLocals, lifetime, oneThread, outgrowing, scheduler, offloading, collector, clocks, memory, signals, syscalls)
 
 // divert has an assembly function jump to a Go one while the process is recorded.
 func divert(file, text, to, why string) Edit {

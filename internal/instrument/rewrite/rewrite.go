@@ -1,12 +1,12 @@
-// Package rewrite makes the two changes that apply to all code in a service, whoever wrote it:
-// Go gains preemption ticks, and assembly loses the instructions that would bypass the port.
+// Package rewrite makes the changes that apply to all code in a service, whoever wrote it:
+// Go gains preemption ticks and gates, and assembly loses the instructions that would bypass the port.
 //
-// Both work on text and never add or remove a line, so stack traces and debuggers are unaffected.
+// All work on text and never add or remove a line, so stack traces and debuggers are unaffected.
 package rewrite
 
 import "embed"
 
 // Source is this package's own code. Its hash tells Go's build cache when the rewriting changed.
 //
-//go:embed rewrite.go ticks.go recursion.go assembly.go
+//go:embed rewrite.go ticks.go gates.go recursion.go assembly.go
 var Source embed.FS

@@ -12,8 +12,7 @@ import (
 )
 
 // A tick is a point at which a goroutine can be preempted. Ticks are counted, so a replay can
-// stop at the very same one. Fuel stays 0 in a process that is not recorded, so that its
-// cores only ever read the word and do not fight over it.
+// stop at the very same one. Each goroutine has its own fuel, which stays 0 in a process that is not recorded.
 const tick = "if _repriseFuel != 0 { if _repriseFuel--; _repriseFuel == 0 { _repriseRefuel() } };"
 
 const tickDeclarations = `package %s
@@ -21,13 +20,13 @@ const tickDeclarations = `package %s
 import _ "unsafe"
 
 //go:linkname _repriseFuel runtime.repriseFuel
-var _repriseFuel int32
+var _repriseFuel int64
 
 //go:linkname _repriseRefuel runtime.repriseRefuel
 func _repriseRefuel()
 `
 
-// A package that declares its own int32 cannot name the type of the fuel, so its ticks are calls.
+// A package that declares its own int64 cannot name the type of the fuel, so its ticks are calls.
 const (
 	calledTick             = "_repriseTick();"
 	calledTickDeclarations = `package %s
@@ -85,7 +84,7 @@ func Ticks(p Package) (changed map[string][]byte, declarations []byte) {
 	}
 
 	tick, tickDeclarations := tick, tickDeclarations
-	if declares(files, "int32") {
+	if declares(files, "int64") {
 		tick, tickDeclarations = calledTick, calledTickDeclarations
 	}
 	changed = map[string][]byte{}
@@ -96,15 +95,11 @@ func Ticks(p Package) (changed map[string][]byte, declarations []byte) {
 			continue
 		}
 		file := fset.File(f.Package)
-		src := p.Files[file.Name()]
-		var out []byte
-		done := 0
+		inserts := map[token.Pos]string{}
 		for _, place := range places {
-			at := file.Offset(place)
-			out = append(append(out, src[done:at]...), tick...)
-			done = at
+			inserts[place] += tick
 		}
-		changed[file.Name()] = append(out, src[done:]...)
+		changed[file.Name()] = insert(p.Files[file.Name()], file, inserts)
 		declarations = fmt.Appendf(nil, tickDeclarations, f.Name.Name)
 	}
 	return changed, declarations

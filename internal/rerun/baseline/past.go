@@ -61,6 +61,8 @@ type Life struct {
 	// LeastWall and MostWall bound the Wall of its answers from a little before the change on. They are 0 if it has none.
 	LeastWall, MostWall int64
 
+	Offloading Offloading
+
 	Tempo     Tempo
 	HighestFD int32
 

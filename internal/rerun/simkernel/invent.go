@@ -34,7 +34,7 @@ func (p *process) dueFor(q *Question) int64 {
 	if due > soonest {
 		due = p.Tempo.Timeout(due)
 	}
-	due = min(due, p.nextNotice())
+	due = min(due, p.nextNotice(), p.nextStretchDue(q))
 	for _, j := range p.jobs {
 		due = min(due, j.done)
 	}
@@ -207,7 +207,7 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 		r.Kind = abi.Timer
 	case abi.OpWait, abi.OpPreempt:
 		p.lookedAt = r.Time
-		r.Kind, r.Data, r.Checks = abi.Poll, p.wakeups(r.Time), preemptedAfter(q)
+		r.Kind, r.Data, r.Checks = abi.Poll, p.addStretches(p.wakeups(r.Time), q, r.Time), preemptedAfter(q)
 		if q.Op == abi.OpWait {
 			r.Offset = abi.Lateness(p.deadline(q), r.Time)
 		}

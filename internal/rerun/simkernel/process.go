@@ -63,6 +63,7 @@ type process struct {
 	disk        *disk
 	before      *process // the life of its name before this one, if the rerun has it
 	faults
+	offloading
 	deliveries
 	restart
 }
@@ -239,6 +240,7 @@ func (p *process) leave(now int64, why string) {
 			p.jobs = append(p.jobs, job{j.Number, j.EndedAt})
 		}
 	}
+	p.resumeOffloading()
 	for _, o := range p.Openings {
 		if o.Type == abi.Device && o.Opened < p.seq && p.seq <= o.Closed && p.descriptors[o.FD] == nil {
 			p.bind(o.FD, p.world.network.sockets[o])

@@ -147,6 +147,9 @@ type Host struct {
 
 	// Caches is not 0 if the agent keeps a payload cache. See CacheRing.
 	Caches uint64
+
+	// Offload says when a process whose Mode is Automatic offloads its goroutines.
+	Offload uint64
 }
 
 // NetworkFile stands for the network namespace of whoever looks at it.
@@ -273,6 +276,9 @@ type Ring struct {
 	Listened int64
 
 	Cache CacheRing
+
+	// Stretches counts the times that a goroutine has been offloaded, and Offloaded is how long those took, in ns.
+	Stretches, Offloaded int64
 }
 
 // Exact reports whether the process is recorded so that it replays, and is not in a hole.

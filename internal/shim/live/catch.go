@@ -46,7 +46,9 @@ func (d *driver) tendCopier(call *port.Call, idleUntil int64) {
 		case c.abandoned != 0:
 			c.order(copying)
 		case k.sweepsAgain:
+		case k.resume == 0 && !d.compute.drain(d.clock.mono):
 		case k.resume == 0:
+			d.compute.resume()
 			if !d.catch(call, idleUntil) {
 				d.missed()
 			}

@@ -92,11 +92,15 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 		k.swept = 0
 		return
 	}
+	if !d.compute.drain(d.clock.mono) {
+		return
+	}
 	if k.unshared > 0 {
 		k.swept = 0
 	} else if k.taken && !d.sweep(c) {
 		return
 	}
+	d.compute.resume()
 	k.retry = now + min(host().Epoch/4, 1e6)
 	if d.cannotBeExact() || d.log.lost && d.log.free() < d.log.size/2 {
 		return
@@ -286,6 +290,7 @@ func (d *driver) commitCheckpoint(c *port.Call, seq uint64, descriptors []byte) 
 	}
 	d.commit(&r, descriptors)
 	k.taken, k.safe, k.thwarted = true, false, false
+	d.compute.used = false
 	copy(k.recent[:], k.recent[1:])
 	k.recent[backlog-1] = seq
 	ring().Checkpoints, ring().Delayed = ring().Checkpoints+1, 0

@@ -54,6 +54,7 @@ type driver struct {
 	poller       poller
 	workers      workers
 	threads      privateThreads
+	compute      computeThreads
 	writers      writers
 	frozen       frozenPages
 	longCalls    longCalls
@@ -157,6 +158,12 @@ func (d *driver) takeNote(c *port.Call) {
 		d.suspend()
 	case port.OpResume:
 		d.resume()
+	case port.OpLaunch:
+		d.launch(c)
+	case port.OpJoin:
+		d.rejoin(int(c.Args[0]))
+	case port.OpRecall:
+		d.compute.recall()
 	case port.OpMirror:
 		c.Result = d.mirror(&c.Args)
 	case port.OpDropMirror:

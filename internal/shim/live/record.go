@@ -79,9 +79,10 @@ func (d *driver) loseForGood(cause *kernel.Text) {
 	d.checkpoints.never, d.fallback.unseen = true, true
 }
 
-// epoch is the epoch that the process is in, for the rule on keeping payloads, or 0 for none.
+// epoch is the epoch that the process is in, for the rule on keeping payloads, or 0 for none. A segment that has
+// offloaded is in none, since a data race could keep its replay from regenerating what it sends.
 func (d *driver) epoch() int64 {
-	if !d.replayable() {
+	if !d.replayable() || d.compute.used {
 		return 0
 	}
 	return d.checkpoints.epoch

@@ -223,6 +223,7 @@ func (d *driver) changedIdentity(x *exchange) {
 	s, w := &d.standby, &d.workers
 	w.retire()
 	s.retire()
+	d.compute.retire()
 	d.abandonCopier()
 	if t := d.threads.of(forChildren); t != nil && x.call.Lock != port.AllThreads {
 		t.owner = forEarlierChildren

@@ -67,9 +67,13 @@ func (p *poller) full() bool { return p.count == len(p.wakeups) }
 
 func (p *poller) wake(n int32, bits abi.Wakeup) {
 	if bits != 0 {
-		p.wakeups[p.count] = abi.Wakeup(n)<<abi.WakeupShift | bits
-		p.count++
+		p.push(abi.Wakeup(n)<<abi.WakeupShift | bits)
 	}
+}
+
+func (p *poller) push(w abi.Wakeup) {
+	p.wakeups[p.count] = w
+	p.count++
 }
 
 // sleep waits for events, for at most some µs.
@@ -153,6 +157,7 @@ func (d *driver) wait(x *exchange) {
 		}
 		d.lookForWriters()
 		d.collectFirstThreadsSignals()
+		d.tellOfStretches()
 		d.workers.finish(p, d.clock.mono)
 		d.release()
 		d.resend()
@@ -168,7 +173,7 @@ func (d *driver) untilDue(end int64) int64 {
 
 // untilBusy is how long a wait that ends at a monotonic time will last if no input comes, in µs.
 func (d *driver) untilBusy(end int64) int64 {
-	if d.poller.count > 0 || signalled() {
+	if d.poller.count > 0 || signalled() || d.compute.anyEnded() {
 		return 0
 	}
 	return min(end-d.clock.mono, d.untilRelease(), d.workers.untilDone(d.clock.mono), d.faults.NextNotice()-d.clock.fleet())

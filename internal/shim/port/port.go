@@ -28,6 +28,7 @@ type Call struct {
 	Done, Asker uintptr
 
 	// Thread is the goroutine whose thread a system call belongs on, unless Lock is Unlocked or AllThreads.
+	// For OpWait and OpPreempt it is the address of an abi.Stretches, or 0.
 	Thread uintptr
 
 	Goroutine uint64 // the asker's id; see abi.NoteEvent
@@ -80,6 +81,9 @@ const (
 	OpFreeJob                          // a print that was collected before its Wakeup was heeded: its number may be used again
 	OpSuspend                          // the watchdog has interrupted a goroutine: fall back, at least until OpResume
 	OpResume
+	OpLaunch // a slot, a goroutine, the function that enters it, and a limit on its checks: a Stretch may begin
+	OpJoin   // the same: it must have ended by the answer
+	OpRecall // every Stretch should end soon
 )
 
 // Waiting is the argument of OpWait and OpPreempt that tells how many goroutines want the one
@@ -225,6 +229,19 @@ const (
 
 // TheControl is the process's Control.
 func TheControl() *Control { return kernel.At[Control](abi.DriverBase) }
+
+// RingBell wakes the driver if it sleeps. Any thread may call it.
+func (c *Control) RingBell() {
+	count := func(by uint64) {
+		for old := kernel.Load(&c.Ringing); !kernel.Swap(&c.Ringing, old, old+by); {
+			old = kernel.Load(&c.Ringing)
+		}
+	}
+	one := uint64(1)
+	count(one)
+	kernel.Call3(kernel.SysWrite, uintptr(c.Bell), kernel.Addr(&one), 8)
+	count(-one)
+}
 
 // AsyncSignals are those that reach the process as events, and so are blocked in the kernel.
 // Faults are left out since they repeat by themselves, and job control so that it can stop the

@@ -30,7 +30,12 @@ func Answer(c *port.Call) {
 		tidy()
 	}
 	switch c.Op {
-	case port.OpRelease, port.OpLeaveFirst, port.OpFreeJob:
+	case port.OpRelease, port.OpLeaveFirst, port.OpFreeJob, port.OpLaunch, port.OpRecall:
+		return
+	case port.OpJoin:
+		stretch := port.TheStretch(int(c.Args[0]))
+		stretch.Load(c)
+		stretch.Run()
 		return
 	case port.OpMirror, port.OpUpdateView, port.OpDropMirror:
 		changeView(c)
@@ -159,6 +164,8 @@ func (d *driver) ask(c *port.Call, s *port.Shape, seq uint64, flags abi.Flags) {
 		n += abi.PutPiece(d.scratch[n:], c.Method())
 		n += abi.PutPiece(d.scratch[n:], c.Body())
 		n += abi.PutPiece(d.scratch[n:], c.Message().HeaderTag())
+	case (c.Op == abi.OpWait || c.Op == abi.OpPreempt) && c.Thread != 0:
+		n += abi.PutPiece(d.scratch[n:], kernel.BytesOf(kernel.At[abi.Stretches](c.Thread)))
 	case s.Traits&port.Gives != 0:
 		n += abi.PutPiece(d.scratch[n:], s.Gather(d.scratch[n+abi.PieceOverhead:][:s.Room]))
 	}

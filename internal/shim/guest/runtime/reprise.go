@@ -127,7 +127,7 @@ func repriseBegin() {
 	signalstack(&handler.stack)
 
 	repriseFiles = (*[repriseMaxFiles]repriseFile)(sysAlloc(unsafe.Sizeof(*repriseFiles), &memstats.other_sys, "descriptors"))
-	repriseFuel = repriseTank
+	getg().repriseFuel = repriseTank
 	repriseReadActions()
 	repriseBeginStreams()
 	gate.Ask(&port.Call{Op: port.OpBegin})

@@ -167,7 +167,7 @@ TEXT ·repriseCatch(SB),NOSPLIT|NOFRAME,$0
 	BTQ	DI, CX
 	JCC	sent
 	CMPL	siginfo_siginfoFields+siginfoFields_si_code(SI), $0
-	JGT	done // the processor raised it
+	JGT	raised // by the processor
 	CMPL	DI, $const_repriseWatchdogSignal
 	JNE	sent
 	CMPL	siginfo_siginfoFields+siginfoFields_si_code(SI), $-2 // SI_TIMER
@@ -176,6 +176,13 @@ TEXT ·repriseCatch(SB),NOSPLIT|NOFRAME,$0
 	JNE	sent
 watched:
 	JMP	watchdog<>(SB)
+raised:
+	MOVQ	(TLS), CX
+	TESTQ	CX, CX
+	JEQ	done
+	CMPQ	g_repriseGate(CX), $const_repriseArmed
+	JLS	done
+	JMP	·repriseCatchInStretch(SB)
 sent:
 	CMPB	·repriseAlone(SB), $0
 	JNE	catch

@@ -56,7 +56,7 @@ func repriseWatchdog(gp *g, info *struct{ signal, _, _, _, _, overruns int32 }, 
 	if !repriseAlone || control.Lent != 0 {
 		return
 	}
-	if stuck.G != uintptr(unsafe.Pointer(m0.curg)) || stuck.Fuel != repriseFuel || stuck.Checks != control.Checks {
+	if stuck.G != uintptr(unsafe.Pointer(m0.curg)) || stuck.Fuel != repriseFuelOf(m0.curg) || stuck.Checks != control.Checks {
 		repriseNoteStuck(m0.curg, 0)
 		return
 	}
@@ -95,10 +95,17 @@ func repriseComputes(r *sigcontext) bool {
 	return changed > 1
 }
 
+func repriseFuelOf(gp *g) int32 {
+	if gp == nil {
+		return 0
+	}
+	return int32(gp.repriseFuel)
+}
+
 func repriseNoteStuck(gp *g, micros int64) {
 	control := port.TheControl()
 	stuck := &control.Stuck
-	stuck.G, stuck.Fuel, stuck.Checks = uintptr(unsafe.Pointer(gp)), repriseFuel, control.Checks
+	stuck.G, stuck.Fuel, stuck.Checks = uintptr(unsafe.Pointer(gp)), repriseFuelOf(gp), control.Checks
 	stuck.For, stuck.Waited = micros, 0
 }
 
@@ -178,7 +185,7 @@ func repriseSuspended() {
 	goschedguarded()
 	repriseNote(port.OpResume, 0)
 	repriseGrowth.claims.Add(-1)
-	repriseFuel = 1
+	gp.repriseFuel = 1
 	repriseNoteStuck(gp, repriseStuckComputing)
 
 	s := kernel.At[repriseSuspension](gp.repriseSuspension)

@@ -25,7 +25,7 @@ func repriseNetpoll(delay int64) (woken gList, _ int32) {
 	if delay != 0 {
 		netpollWakeSig.Store(0)
 	} else if netpollWakeSig.Load() != 0 && sched.lastpoll.Load() == 0 {
-		repriseRingBell() // this poll may have taken the ring that was meant for the thread that sleeps
+		port.TheControl().RingBell() // this poll may have taken the ring that was meant for the thread that sleeps
 	}
 	return woken, 0
 }
@@ -75,13 +75,6 @@ func repriseTakeInput(woken *gList) {
 // repriseNetpollBreak stands in for netpollBreak.
 func repriseNetpollBreak() {
 	if !repriseAlone && netpollWakeSig.CompareAndSwap(0, 1) {
-		repriseRingBell()
+		port.TheControl().RingBell()
 	}
-}
-
-func repriseRingBell() {
-	control, one := port.TheControl(), uint64(1)
-	atomic.Xadd64(&control.Ringing, 1)
-	kernel.Call3(kernel.SysWrite, uintptr(atomic.Loadint64(&control.Bell)), kernel.Addr(&one), 8)
-	atomic.Xadd64(&control.Ringing, -1)
 }

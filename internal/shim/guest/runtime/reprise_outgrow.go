@@ -169,7 +169,7 @@ func repriseSpread() bool {
 		return false
 	}
 	netpollGenericInit()
-	repriseAlone, repriseFuel, debug.asyncpreemptoff = false, 0, 0
+	repriseAlone, debug.asyncpreemptoff = false, 0
 	repriseSmallOblets = repriseSmallOblets && gcphase != _GCoff
 	netpollAdjustWaiters(1) // the driver always has something to wait for
 	lock(&sched.lock)
@@ -212,7 +212,7 @@ func repriseGather() bool {
 	setThreadCPUProfiler(0)
 	repriseNow = max(repriseNow, nanotime())
 	repriseVforking.known, repriseChildWrites = false, port.ChildWrites{}
-	repriseAlone, repriseFuel, debug.asyncpreemptoff = true, repriseTank, 1
+	repriseAlone, debug.asyncpreemptoff = true, 1
 	repriseMaskSignal(_SIG_BLOCK, sigPerThreadSyscall)
 	dounlockOSThread()
 	newprocs = 1

@@ -98,6 +98,7 @@ func repriseDraw(drawer *uint64) {
 	}
 	id := getg().repriseStream.id
 	if *drawer != id && *drawer != 0 {
+		repriseGate()
 		repriseStreams.shared = true
 	}
 	*drawer = id

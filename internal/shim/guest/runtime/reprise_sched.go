@@ -15,11 +15,11 @@ import (
 // The scheduler keeps its one P on its one thread. Where stock Go would sleep, block
 // in a system call or be interrupted by sysmon, it asks the port.
 
-// repriseFuel counts down in every loop and recursion that `reprise build` has marked. It stays
-// 0 in stock Go, so that the cores only ever read it.
+// repriseFuel stands for the running goroutine's field of that name, in other packages. That counts down in
+// every loop and recursion that `reprise build` has marked. It stays 0 in stock Go.
 //
 //go:linkname repriseFuel
-var repriseFuel int32
+var repriseFuel = shim.GoroutineLocal + int64(unsafe.Offsetof(g{}.repriseFuel))
 
 // repriseTank is the most ticks that pass between two preemption checks.
 const repriseTank = 64
@@ -42,7 +42,7 @@ type repriseGauge struct {
 
 func (g *repriseGauge) greedy() bool { return g.turns >= repriseGreedy }
 
-func (g *repriseGauge) tank() int32 { return repriseTank >> g.halvings }
+func (g *repriseGauge) tank() int64 { return repriseTank >> g.halvings }
 
 // inTime doubles the tank once it has run out many times in one slice.
 func (g *repriseGauge) inTime() {
@@ -81,10 +81,11 @@ var repriseSliceBegan int64
 //
 //go:linkname repriseTick
 func repriseTick() {
-	if repriseFuel == 0 {
+	gp := getg()
+	if gp.repriseFuel == 0 {
 		return
 	}
-	if repriseFuel--; repriseFuel == 0 {
+	if gp.repriseFuel--; gp.repriseFuel == 0 {
 		repriseRefuel()
 	}
 }
@@ -93,17 +94,28 @@ func repriseTick() {
 //
 //go:linkname repriseRefuel
 func repriseRefuel() {
+	gp := getg()
+	if gp.repriseGate > repriseArmed {
+		repriseCheckStretch(gp)
+		return
+	}
 	if !repriseAlone {
 		return
 	}
-	gp := getg()
 	gauge := &gp.repriseGauge
-	repriseFuel = gauge.tank()
+	gp.repriseFuel = gauge.tank()
 	if gp != gp.m.curg || !canPreemptM(gp.m) {
 		return
 	}
 	if prof.hz.Load() != 0 {
 		repriseProfile(gp)
+	}
+	if repriseOffload.drains > 0 && !runqempty(gp.m.p.ptr()) {
+		goyield() // the drain needs a turn for each goroutine that has rejoined, and then one for itself
+		return
+	}
+	if repriseOffload.setting != shim.NeverOffload && repriseMayOffload(gp) && repriseBeginStretch(gp) {
+		return
 	}
 	port.TheControl().SlowSlice = gauge.endsSlowSlice()
 	if !gate.Due() {
@@ -117,9 +129,12 @@ func repriseRefuel() {
 	port.TheControl().SlowSlice = false
 	gauge.preempted(repriseSliceBegan - began)
 	before := gauge.countSlice(repriseSliceBegan - began)
+	if repriseMayOffload(gp) && repriseBeginStretch(gp) {
+		return
+	}
 	if goschedguarded(); repriseAlone {
 		gauge.resumed(before)
-		repriseFuel = gauge.tank()
+		gp.repriseFuel = gauge.tank()
 	}
 }
 
@@ -188,6 +203,9 @@ func reprisePoll(op shim.Op, timeout int64) shim.Kind {
 	if repriseCollected() && op == shim.OpPreempt {
 		c.Flags = shim.Collecting
 	}
+	if repriseOffload.inUse > 0 {
+		c.Thread = uintptr(unsafe.Pointer(&repriseOffload.stretches))
+	}
 	repriseTellLoad(&c)
 	if signal := repriseAsk(&c); c.Kind == shim.Signal {
 		repriseSignal(uint32(signal))
@@ -221,6 +239,8 @@ func repriseWake(wakeups *[shim.MaxWakeups]shim.Wakeup, woken *gList) (overwritt
 			repriseUntidy.finish(woken)
 		case w == shim.Overwritten:
 			overwritten = true
+		case w == n<<shim.WakeupShift:
+			repriseHeedOffload(w, woken)
 		case w&shim.JobDone != 0:
 			repriseJobs[n%shim.MaxJobs].finish(woken)
 		default:

@@ -60,6 +60,9 @@ func repriseInTurns(step func(i int) bool) {
 }
 
 func repriseClearSpan(s *mspan) bool {
+	if repriseOffload.inUse > 0 && s.sweepgen == mheap_.sweepgen+3 {
+		return true // a stretch may be allocating from it
+	}
 	switch s.state.get() {
 	case mSpanInUse:
 		for i := uintptr(s.freeindex); i < uintptr(s.nelems) && s.needzero != 0 && !s.isUserArenaChunk; i++ {
@@ -79,6 +82,9 @@ func repriseClearSpan(s *mspan) bool {
 // repriseClearStack clears what lies beyond the top of a stack that is not in use.
 func repriseClearStack(gp *g) bool {
 	const margin = 128
+	if gp.repriseOffloading.hasSlot {
+		return true
+	}
 	if status := readgstatus(gp); (status == _Gwaiting || status == _Grunnable) && gp.sched.sp > gp.stack.lo+margin && gp.sched.sp < gp.stack.hi {
 		memclrNoHeapPointers(unsafe.Pointer(gp.stack.lo), min(gp.sched.sp-margin-gp.stack.lo, 1<<20))
 	}

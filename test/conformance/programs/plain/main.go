@@ -13,6 +13,8 @@ func main() {
 		"timers":       timers,
 		"contexts":     contexts,
 		"spins":        spins,
+		"computes":     computes,
+		"alone":        computesAlone,
 		"lockosthread": lockOSThread,
 
 		"maps":       mapOrder,
@@ -91,6 +93,9 @@ func main() {
 		"busy":    {Server: busyServer, Client: http1Client},
 		"spin":    {Server: spinningServer, Client: http1Client},
 		"signals": {Server: drainingServer, Client: signallingClient},
+
+		"computing": {Server: computingServer, Client: quotingClient},
+		"racing":    {Server: racingServer, Client: quotingClient},
 
 		"pprof":      {Server: profiledServer, Client: profilesClient},
 		"cpuprofile": {Server: profiledServer, Client: cpuProfileClient},

@@ -307,7 +307,9 @@ func continuesOver(protocols http.Protocols) {
 	})
 	request := must(http.NewRequestWithContext(ctx, "POST", "http://"+listener.Addr().String()+"/gated/lost", strings.NewReader("awaited")))
 	request.Header.Set("Expect", "100-continue")
-	failed := begin(func() { _, _ = (&http.Transport{Protocols: &protocols, ExpectContinueTimeout: time.Hour}).RoundTrip(request) })
+	failed := begin(func() {
+		_, _ = (&http.Transport{Protocols: &protocols, ExpectContinueTimeout: time.Hour}).RoundTrip(request)
+	})
 	await("the request is lost", gate.holding)
 	gate.letGo()
 	await("the request fails", failed)

@@ -3,7 +3,7 @@ package shadow
 
 import "sync/atomic"
 
-const int32 = "a constant" //nolint:revive,predeclared // that is what is tested
+const int64 = "a constant" //nolint:revive,predeclared // that is what is tested
 
 // Spin returns once another goroutine has run, which on one thread needs its loop to be preempted.
 func Spin() string {
@@ -12,5 +12,5 @@ func Spin() string {
 	for !done.Load() {
 		continue
 	}
-	return int32
+	return int64
 }

@@ -1,0 +1,78 @@
+package baseline
+
+import (
+	"sort"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// Offloading is what a log says of the goroutines that computed on other threads.
+type Offloading struct {
+	stretches []Stretch // in the order of their ends
+	settings  []setting
+}
+
+// A Stretch is one run of an offloaded goroutine.
+type Stretch struct {
+	Slot     int
+	Limit    uint64 // as in abi.StretchRan
+	End      uint64 // the Poll that told of it
+	From, To int64
+}
+
+type setting struct {
+	seq   uint64
+	time  int64
+	value abi.Offload
+}
+
+func (o *Offloading) take(poll *abi.Record) {
+	var limit uint64
+	for i := range poll.WakeupCount() {
+		switch step, slot, value := poll.Wakeup(i).OffloadStep(); step {
+		case abi.OffloadSet:
+			o.settings = append(o.settings, setting{poll.Seq, poll.Time, abi.Offload(value)})
+		case abi.StretchRan:
+			limit = value
+		case abi.StretchRejoins:
+			o.stretches = append(o.stretches, Stretch{slot, limit, poll.Seq, poll.Time - int64(value), poll.Time})
+			limit = 0 // a rerun's own stretches have none here, since they ran at an earlier Poll
+		}
+	}
+}
+
+// UnderWay returns the stretches that had begun by a time, and that end at an event or later.
+func (o *Offloading) UnderWay(at int64, seq uint64) (found []Stretch) {
+	for _, s := range o.stretches {
+		if s.From <= at && s.End >= seq {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+// Resumed is the setting that comes back soon after a time and an event, if a checkpoint had offloading stopped then.
+func (o *Offloading) Resumed(at int64, seq uint64) abi.Offload {
+	const soon = 1_000_000
+	for _, s := range o.settings {
+		if s.seq >= seq && s.time-at < soon {
+			return s.value
+		}
+	}
+	return abi.NeverOffload
+}
+
+// Rate is how long some preemption checks took in the stretches at about a time. Both are at least 1.
+func (o *Offloading) Rate(at int64) (time, checks int64) {
+	const near = 64
+	i := sort.Search(len(o.stretches), func(i int) bool { return o.stretches[i].To >= at })
+	for _, s := range o.stretches[max(i-near, 0):min(i+near, len(o.stretches))] {
+		if s.Limit > 0 {
+			time, checks = time+s.To-s.From, checks+int64(s.Limit)
+		}
+	}
+	if time == 0 {
+		return SliceTime, SliceChecks
+	}
+	return time, checks
+}

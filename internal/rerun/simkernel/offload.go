@@ -1,0 +1,85 @@
+package simkernel
+
+import (
+	"encoding/binary"
+
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// The model cannot know how long an offloaded goroutine will compute until it has. So one Poll has the stretch run, and
+// a later one lets its goroutine go on, once its checks have had the time that they took in the recording.
+
+// offloading is the state of a process's compute threads, once it has left its log.
+type offloading struct {
+	stretches [abi.MaxStretches]baseline.Stretch // To is 0 unless it is a recorded one
+	resumed   abi.Offload                        // a setting that the process has yet to be told
+}
+
+// longestStretch is about how long a stretch runs before it is stopped, in µs. A collection may have to wait for that.
+const longestStretch = 1000
+
+func (p *process) resumeOffloading() {
+	p.resumed = p.Offloading.Resumed(p.last.Time, p.seq)
+	for _, s := range p.Offloading.UnderWay(p.last.Time, p.seq) {
+		p.stretches[s.Slot] = s
+	}
+}
+
+// stretchesOf decodes the input of a wait or a preemption.
+func stretchesOf(q *Question) (all abi.Stretches) {
+	if input := q.Input(0); len(input) > 0 {
+		_, _ = binary.Decode(input, binary.LittleEndian, &all) // a short one tells of no stretch
+	}
+	return all
+}
+
+// stretchDue is when a slot gets the Wakeup that it awaits.
+func (p *process) stretchDue(slot int, awaits abi.OffloadStep, checks uint32) int64 {
+	switch s := p.stretches[slot]; {
+	case awaits == abi.StretchRan:
+		return 0
+	case awaits != abi.StretchRejoins:
+		return never
+	case s.To != 0:
+		return s.To
+	default:
+		time, per := p.Offloading.Rate(s.From)
+		return s.From + int64(checks+1)*time/per
+	}
+}
+
+// nextStretchDue is the earliest of those times.
+func (p *process) nextStretchDue(q *Question) int64 {
+	due := int64(never)
+	for slot, s := range stretchesOf(q) {
+		due = min(due, p.stretchDue(slot, abi.OffloadStep(s.Awaits), s.Checks))
+	}
+	return due
+}
+
+// addStretches adds to the Data of a Poll the Wakeups of compute threads that are due, as far as there is room.
+func (p *process) addStretches(data []byte, q *Question, now int64) []byte {
+	add := func(w abi.Wakeup) { data = binary.LittleEndian.AppendUint32(data, uint32(w)) }
+	if p.resumed != abi.NeverOffload && len(data) < 4*abi.MaxWakeups {
+		add(abi.OffloadSet.Wakeup(0, uint64(p.resumed)))
+		p.resumed = abi.NeverOffload
+	}
+	for slot, asked := range stretchesOf(q) {
+		s, step := &p.stretches[slot], abi.OffloadStep(asked.Awaits)
+		switch {
+		case len(data) == 4*abi.MaxWakeups || p.stretchDue(slot, step, asked.Checks) > now:
+		case step == abi.StretchRejoins:
+			add(step.Wakeup(slot, uint64(now-s.From)))
+			*s = baseline.Stretch{}
+		case s.Limit != 0:
+			add(step.Wakeup(slot, s.Limit))
+		default:
+			p.approximate("its speed", "its offloaded goroutines were taken to compute at the mean rate of those at that time in the recording")
+			time, checks := p.Offloading.Rate(now)
+			add(step.Wakeup(slot, uint64(max(longestStretch*checks/time, 1))))
+			*s = baseline.Stretch{From: now}
+		}
+	}
+	return data
+}

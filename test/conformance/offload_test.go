@@ -1,0 +1,108 @@
+package conformance
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+const alwaysOffload = "--offload=always"
+
+// stretchEnds lists the Polls that tell of a process's offloaded goroutines.
+func stretchEnds(t *testing.T, w *window.Window, name string) (seqs []uint64) {
+	for r := range events(t, w, process(w, name)) {
+		if r.Offloads() {
+			seqs = append(seqs, r.Seq)
+		}
+	}
+	return seqs
+}
+
+// recordUntilOffloaded records a program until each process has taken checkpoints after the named one has offloaded.
+func (p program) recordUntilOffloaded(t *testing.T, name, flag string) (*recording, *window.Window) {
+	t.Helper()
+	p.from.build(t)
+	r := record(t, pace{length: time.Hour, epoch: usual.epoch / 2}, flag)
+	r.env = append(r.env, "GOMAXPROCS=4")
+	p.launch(r.stage, "")
+	r.waitUntil(name+" has offloaded", func() bool {
+		ring := r.ringOf(r.processes[name].Process.Pid)
+		return ring != nil && ring.Stretches >= 20
+	})
+	r.awaitLines(name, 30)
+	r.awaitChanges(3, func(ring *abi.Ring) int64 { return ring.Checkpoints })
+	for _, role := range slices.Backward(p.roles()) { // a client that outlived its server would complain
+		_, _ = r.processes[role].Process.Kill(), r.processes[role].Wait() // the replay judges what came before
+	}
+	return r, r.finish()
+}
+
+func wantMemoryVerified(t *testing.T, w *window.Window) {
+	t.Helper()
+	for _, again := range replay(t, w.Dir()) {
+		if again.Verified < 2 {
+			t.Errorf("%s had its memory verified at %d checkpoints", again.Name, again.Verified)
+		}
+	}
+}
+
+func TestOffloadedGoroutinesReplay(t *testing.T) {
+	drilled := []string{"computes", "collector", "mutexes", "privileges", "exec", "http2"}
+	each(t, func(p program) bool { return slices.Contains(drilled, p.name) }, func(t *testing.T, p program) {
+		_, w := p.recordUntilOffloaded(t, p.roles()[0], alwaysOffload)
+		wantMemoryVerified(t, w)
+	})
+}
+
+func TestAGoroutineThatComputesAloneStaysSerial(t *testing.T) {
+	t.Parallel()
+	plain.build(t)
+	r := record(t, pace{length: time.Hour, epoch: 10_000 * time.Hour}, "--offload=busy")
+	r.env = append(r.env, "GOMAXPROCS=4", "GOGC=off")
+	r.start("alone", plain.shimmed.path(t), "alone")
+	r.wait(0)
+	if ends := stretchEnds(t, r.finish(), "alone"); len(ends) > 0 {
+		t.Errorf("it was offloaded before events %v", ends)
+	}
+}
+
+func TestHandlersThatComputeAreOffloadedAndCanBeExamined(t *testing.T) {
+	t.Parallel()
+	_, w := named("computing").recordUntilOffloaded(t, "server", "--offload=busy")
+	wantMemoryVerified(t, w)
+	server, ends := process(w, "server"), stretchEnds(t, w, "server")
+
+	for r := range events(t, w, process(w, "client")) {
+		if r.Kind != abi.Read || r.Flags&(abi.Tagged|abi.Kept) != abi.Tagged {
+			continue
+		}
+		segment := server.Segments[slices.IndexFunc(server.Segments, func(s *window.Segment) bool { return r.Sent <= s.Last })]
+		if slices.ContainsFunc(ends, func(end uint64) bool { return segment.First <= end && end < r.Sent }) {
+			t.Fatalf("the client did not keep write %d, which the server made after it had offloaded", r.Sent)
+		}
+	}
+
+	// A state is that on entering the port, so at the end of a stretch its goroutine has yet to run it.
+	at := server.Event(ends[len(ends)/2]).String()
+	reprise(t, "state", w.Dir(), at, "--print", "main.priced.v").expect(t, 0, "main.priced.v")
+	step := command(t, repriseTool.path(t), "step", w.Dir(), at)
+	step.Stdin = strings.NewReader("next\nback\nprint main.priced.v\n")
+	run(t, step).expect(t, 0)
+	debug := command(t, repriseTool.path(t), "debug", w.Dir(), at)
+	debug.Env = []string{"HOME=" + t.TempDir()}
+	debug.Stdin = strings.NewReader("break runtime.repriseCheckStretch\ncontinue\nclearall\nbreak main.priceStep\ncontinue\nstack\nargs\nclearall\ncontinue\nexit\n")
+	run(t, debug).expect(t, 0, "main.computingServer", "step = ")
+
+	first := deliveries(t, w, "server")[0]
+	d := rerun(t, w, server.Event(first.Seq), time.Millisecond)
+	if again, served := stretchEnds(t, d.window, "server"), deliveries(t, d.window, "server"); len(again) == 0 || len(served) <= 4 {
+		t.Errorf("the rerun offloaded %d times, and its four callers made %d requests", len(again), len(served))
+	} else if !strings.Contains(fmt.Sprint(d.Assumed), "offloaded") {
+		t.Errorf("the rerun does not say how it timed the stretches: %v", d.Assumed)
+	}
+}
