@@ -13,6 +13,7 @@ Each bug has a page too, in [bugs/](bugs/).
 - [large-heaps.md](large-heaps.md): a checkpoint of a gigabyte that stops the service for a millisecond.
 - [gc-tail.md](gc-tail.md): keeping the collector and busy goroutines out of traffic's way, on one thread.
 - [outgrowing.md](outgrowing.md): taking all cores when one is too few, and giving them back.
+- [offload.md](offload.md): how goroutines compute on other cores while their process stays exact.
 - [messages-level.md](messages-level.md): what a process records when it cannot be replayed, and when it switches.
 - [rpc-hooks.md](rpc-hooks.md): naming messages above TLS and framing.
 - [proving-exactness.md](proving-exactness.md): what a passing replay has to mean.

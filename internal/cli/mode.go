@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -34,13 +35,14 @@ func modeCommand(a *app) *cobra.Command {
 func modeSetCommand(a *app) *cobra.Command {
 	var o mode.Order
 	cmd := &cobra.Command{
-		Use:   "set auto|messages|off",
+		Use:   "set auto|serial|messages|off",
 		Short: "Record less of a service, a host or the fleet, with no restart",
 		Long: `Record less of a service, a host or the fleet, with no restart.
 
 With messages a process takes all cores, and logs its messages but not its memory. With off it takes all cores,
-and logs nothing. With auto it is exact whenever its load allows. An order lasts until a later one names the
-same process, and applies to processes that start later.`,
+and logs nothing. With auto it is exact whenever its load allows. With serial it also offloads no goroutine, so it
+replays even if it has data races. An order lasts until a later one names the same process, and applies to processes
+that start later. One with --binary, as the monitor gives, is undone only by another with the same --binary.`,
 		Example: `  reprise mode set messages --service pricing
   reprise mode set off --host 'eu-*'
   reprise mode set auto`,
@@ -57,6 +59,7 @@ same process, and applies to processes that start later.`,
 	}
 	cmd.Flags().StringVar(&o.Service, "service", mode.Any, "only the processes whose service or own name matches this `glob`")
 	cmd.Flags().StringVar(&o.Host, "host", mode.Any, "only the hosts that match this `glob`")
+	cmd.Flags().StringVar(&o.Binary, "binary", "", "only the processes that run the binary with this `hash`")
 	return cmd
 }
 
@@ -91,6 +94,7 @@ func (a *app) judgeModeReach(reach *inject.ModeReach) error {
 type modeReport struct {
 	Service   string    `json:"service"`
 	Host      string    `json:"host"`
+	Binary    string    `json:"binary,omitempty"`
 	Mode      mode.Mode `json:"mode"`
 	Given     time.Time `json:"given"`
 	Processes *int      `json:"processes,omitempty"`
@@ -98,11 +102,11 @@ type modeReport struct {
 }
 
 func (a *app) printModes(orders mode.Orders, reach *inject.ModeReach) error {
-	return printList(a, "GIVEN\tSERVICE\tHOST\tMODE", orders, func(o mode.Order) (string, any) {
-		r := modeReport{Service: o.Service, Host: o.Host, Mode: o.Mode, Given: window.Time(o.Given)}
+	return printList(a, "GIVEN\tSERVICE\tHOST\tMODE\tBINARY", orders, func(o mode.Order) (string, any) {
+		r := modeReport{Service: o.Service, Host: o.Host, Binary: o.Binary, Mode: o.Mode, Given: window.Time(o.Given)}
 		if reach != nil {
 			r.Processes, r.Unreached = &reach.Processes, reach.Unreached
 		}
-		return fmt.Sprintf("%s\t%s\t%s\t%v", showTime(o.Given), printable(o.Service), printable(o.Host), o.Mode), r
+		return fmt.Sprintf("%s\t%s\t%s\t%v\t%s", showTime(o.Given), printable(o.Service), printable(o.Host), o.Mode, cmp.Or(o.Binary, mode.Any)), r
 	})
 }

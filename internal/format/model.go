@@ -367,6 +367,9 @@ func isPayload(r *abi.Record) bool {
 	if r.Flags&abi.AtMessages != 0 {
 		return r.Flags&abi.Kept != 0 || r.Kind == abi.Part
 	}
+	if r.Flags&abi.Offloaded != 0 {
+		return true
+	}
 	switch r.Op {
 	case sysRead, sysMmap, sysPread, sysReadv, sysPreadv, sysPreadv2:
 		return r.Kind == abi.Read || r.Kind == abi.Syscall

@@ -15,6 +15,7 @@ var sections = []section{
 	{5, (*coder).clocks},
 	{6, (*coder).callers},
 	{10, (*coder).frames},
+	{14, (*coder).offloads},
 }
 
 type section struct {

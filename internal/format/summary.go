@@ -124,6 +124,7 @@ type Report struct {
 
 	TagBytes     uint64 // what tags added to its writes since its last report
 	TaggedWrites uint64
+	Offloaded    int64 // for how long its goroutines have computed on other threads since its last report, in µs
 	Vitals       abi.Vitals
 }
 

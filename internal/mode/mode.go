@@ -2,7 +2,8 @@
 //
 //	an Order on the recorders' boards -> each agent -> the rings of the processes that it names
 //
-// An order never expires and is never withdrawn. Of those that name a process, the latest stands.
+// An order never expires and is never withdrawn. Of those that name a process, the latest stands. Orders that name a binary
+// are reckoned apart from the rest, and of the two that stand, the stricter applies. So they never undo an operator's `off`.
 package mode
 
 import (
@@ -12,6 +13,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -19,7 +21,7 @@ import (
 // A Mode is an abi.Mode that has a name.
 type Mode abi.Mode
 
-var names = []string{abi.Automatic: "auto", abi.MessagesOnly: "messages", abi.Off: "off"}
+var names = []string{abi.Automatic: "auto", abi.Serial: "serial", abi.MessagesOnly: "messages", abi.Off: "off"}
 
 func (m Mode) String() string { return names[m] }
 
@@ -30,7 +32,7 @@ func (m Mode) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
 func (m *Mode) UnmarshalText(text []byte) error {
 	i := slices.Index(names, string(text))
 	if i < 0 {
-		return fmt.Errorf("%q is not a mode; give auto, messages or off", text)
+		return fmt.Errorf("%q is not a mode; give auto, serial, messages or off", text)
 	}
 	*m = Mode(i)
 	return nil
@@ -43,12 +45,18 @@ const Any = "*"
 type Order struct {
 	Service string `json:"service"`
 	Host    string `json:"host"`
+	Binary  string `json:"binary,omitempty"` // if set, only the processes that run this; see BinaryOf
 	Mode    Mode   `json:"mode"`
 	Given   int64  `json:"given"` // in the fleet's time, and after every earlier order
 }
 
 // Key is equal for orders with the same patterns, so that the later replaces the earlier on a board.
-func (o Order) Key() string { return fmt.Sprintf("%q%q", o.Service, o.Host) }
+func (o Order) Key() string { return fmt.Sprintf("%q%q%s", o.Service, o.Host, o.Binary) }
+
+const binaryDigits = 16
+
+// BinaryOf returns the name by which an order knows a binary: the start of the hash in the shim's name for it.
+func BinaryOf(shimName string) string { return shimName[:min(len(shimName), binaryDigits)] }
 
 // Check says what is wrong with the patterns, if anything.
 func (o Order) Check() error {
@@ -59,10 +67,16 @@ func (o Order) Check() error {
 			return errors.New("an empty pattern matches nothing; leave it out to match everything")
 		}
 	}
+	if o.Binary != "" && (len(o.Binary) != binaryDigits || strings.Trim(o.Binary, "0123456789abcdef") != "") {
+		return fmt.Errorf("%q does not name a binary; give the %d hexadecimal digits that `reprise mode` shows", o.Binary, binaryDigits)
+	}
 	return nil
 }
 
 func (o Order) String() string {
+	if o.Binary != "" {
+		return fmt.Sprintf("%v for binary %s of service %s on host %s", o.Mode, o.Binary, o.Service, o.Host)
+	}
 	return fmt.Sprintf("%v for service %s on host %s", o.Mode, o.Service, o.Host)
 }
 
@@ -94,21 +108,29 @@ func Gather(notices map[string][]byte) (orders Orders) {
 	return orders
 }
 
-// For returns the order that stands for a process, if any names it.
-func (orders Orders) For(host, service, process string) (Order, bool) {
-	for _, o := range slices.Backward(orders) {
-		if o.Names(host, service, process) {
-			return o, true
+// For returns the order that stands for a process, if any names it. The binary has the shim's name.
+func (orders Orders) For(host, service, process, binary string) (Order, bool) {
+	var general, particular Order
+	for _, o := range orders {
+		switch {
+		case !o.Names(host, service, process):
+		case o.Binary == "":
+			general = o
+		case o.Binary == BinaryOf(binary):
+			particular = o
 		}
 	}
-	return Order{}, false
+	if general == (Order{}) || particular.Mode > general.Mode || particular.Mode == general.Mode && particular.Given > general.Given {
+		return particular, particular != Order{}
+	}
+	return general, true
 }
 
 // InForce leaves out the orders that a later one plainly replaces, and those for auto that make no exception.
 func (orders Orders) InForce() (kept Orders) {
 	for i, o := range orders {
 		replaces := func(later Order) bool {
-			return (later.Service == Any || later.Service == o.Service) && (later.Host == Any || later.Host == o.Host)
+			return later.Binary == o.Binary && (later.Service == Any || later.Service == o.Service) && (later.Host == Any || later.Host == o.Host)
 		}
 		if !slices.ContainsFunc(orders[i+1:], replaces) && (len(kept) > 0 || o.Mode != Mode(abi.Automatic)) {
 			kept = append(kept, o)

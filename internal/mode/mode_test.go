@@ -35,7 +35,7 @@ func TestTheLatestOrderThatNamesAProcessStands(t *testing.T) {
 		{"eu-1", "desk", "desk-eu-1", auto},
 		{"eu-1", "booking", "b/1", off},
 	} {
-		if o, _ := orders.For(c.host, c.service, c.process); o.Mode != c.want {
+		if o, _ := orders.For(c.host, c.service, c.process, ""); o.Mode != c.want {
 			t.Errorf("%+v: got %v", c, o)
 		}
 	}
@@ -49,6 +49,28 @@ func TestAPatternThatCanMatchNothingIsRefused(t *testing.T) {
 	for _, o := range []Order{{Service: "", Host: Any}, {Service: Any, Host: "eu-["}} {
 		if o.Check() == nil {
 			t.Errorf("%v was accepted", o)
+		}
+	}
+}
+
+func TestAnOrderForABinaryOnlyRestricts(t *testing.T) {
+	const racy, other = "0123456789abcdef0123-99-0", "ffff456789abcdef0123-99-0"
+	keepSerial := Order{Service: Any, Host: Any, Binary: BinaryOf(racy), Mode: Mode(abi.Serial)}
+	undo := Order{Service: Any, Host: Any, Binary: BinaryOf(racy)}
+	off, auto := Order{Service: Any, Host: Any, Mode: Mode(abi.Off)}, Order{Service: Any, Host: Any}
+	for _, c := range []struct {
+		orders []Order
+		binary string
+		want   abi.Mode
+	}{
+		{[]Order{keepSerial}, racy, abi.Serial},
+		{[]Order{keepSerial}, other, abi.Automatic},
+		{[]Order{off, keepSerial}, racy, abi.Off},
+		{[]Order{keepSerial, auto}, racy, abi.Serial},
+		{[]Order{keepSerial, undo}, racy, abi.Automatic},
+	} {
+		if o, _ := Gather(board(c.orders...)).For("us-1", "desk", "desk-1", c.binary); o.Mode != Mode(c.want) {
+			t.Errorf("after %v, %s has %v", c.orders, c.binary, o)
 		}
 	}
 }

@@ -22,6 +22,8 @@ type job struct {
 	// it has got there.
 	begin func(*task)
 	end   func(*task) error
+	// pastRaces has a segment that diverges after an offload read to its goal from its log, and not fail the job.
+	pastRaces bool
 }
 
 // An attempt is one attempt at a group of a job, with a task for each goal.
@@ -243,11 +245,8 @@ func (t *attempt) finish(l *task) {
 		if err == nil && l.asked {
 			err = t.end(l)
 		}
-		if l.close(); err == nil && l.successor != nil {
-			if err = t.start(l.successor); err == nil {
-				t.active.Add(1)
-				t.deal([]*task{l.successor})
-			}
+		if l.close(); err == nil {
+			err = t.startSuccessor(l)
 		}
 		if err != nil {
 			t.fail(l, err)
@@ -255,9 +254,30 @@ func (t *attempt) finish(l *task) {
 	}()
 }
 
+func (t *attempt) startSuccessor(l *task) error {
+	if l.successor == nil {
+		return nil
+	}
+	if err := t.start(l.successor); err != nil {
+		return err
+	}
+	t.active.Add(1)
+	t.deal([]*task{l.successor})
+	return nil
+}
+
 // fail ends a task. A divergence does not end the attempt, since another may yet come before it.
 func (t *attempt) fail(l *task, err error) {
 	l.close()
+	offloaded := l.failedAfterOffloading(err)
+	if offloaded && t.pastRaces {
+		if err = l.readRest(); err == nil {
+			err = t.startSuccessor(l)
+		}
+		if err == nil {
+			return
+		}
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if failure, ok := errors.AsType[*tracee.Failure](err); ok {
@@ -274,7 +294,7 @@ func (t *attempt) fail(l *task, err error) {
 	if d, ok := errors.AsType[*Divergence](err); !ok {
 		t.cancel(err)
 	} else if d.before(t.first) {
-		t.first = d
+		t.first, d.Offloaded = d, offloaded
 		t.horizon.Store(d.Time.UnixMicro())
 	}
 }

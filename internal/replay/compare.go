@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
+	"strings"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay/tracee"
@@ -29,6 +31,13 @@ type Word struct {
 	Recorded hex    `json:"recorded"`
 	Replayed hex    `json:"replayed"`
 }
+
+// isServiceVariable reports whether w is in a named variable outside the runtime, where a difference says the most.
+func (w Word) isServiceVariable() bool {
+	return strings.HasPrefix(w.Region, variable) && !strings.HasPrefix(w.Region, variable+"runtime.")
+}
+
+const variable = "the variable "
 
 type hex uint64
 
@@ -65,7 +74,7 @@ func (s *Stage) compare(segment *window.Segment, replayed *tracee.Process, at *a
 	for i, w := range d.Words {
 		d.Words[i].Region = region(b, live.Header.Extents, uint64(w.Address))
 	}
-	first := d.Words[0]
+	first := d.Words[max(slices.IndexFunc(d.Words, Word.isServiceVariable), 0)]
 	divergence := newDivergence(p, at, fmt.Sprintf("memory with %#x there", first.Replayed))
 	divergence.Recorded = fmt.Sprintf("a checkpoint with %#x at %#x, in %s", first.Recorded, first.Address, first.Region)
 	divergence.Memory = d
@@ -138,7 +147,7 @@ func (d *Difference) page(address uint64, recorded, replayed []byte) {
 
 func region(b *tracee.Binary, extents abi.Memory, address uint64) string {
 	if symbol := b.Symbol(address); symbol != "" {
-		return "the variable " + symbol
+		return variable + symbol
 	}
 	names := [...]string{
 		abi.Data: "the binary's data", abi.Heap: "the heap or a goroutine's stack", abi.OffHeap: "the runtime's own memory",

@@ -20,6 +20,8 @@ type Divergence struct {
 	Recorded string         `json:"recorded"`
 	Replayed string         `json:"replayed"`
 	Memory   *Difference    `json:"memory,omitempty"` // set if nothing differed but memory
+	// Offloaded says that the segment had offloaded a goroutine by then, so the likely cause is a data race.
+	Offloaded bool `json:"offloaded,omitempty"`
 
 	// These place the event in the stored order.
 	Time      time.Time        `json:"time,omitzero"`
@@ -44,6 +46,10 @@ func (d *Divergence) Error() string {
 	s := fmt.Sprintf("the replay diverged at %v\n  recorded: %s\n  replayed: %s", d.Event, d.Recorded, d.Replayed)
 	if m := d.Memory; m != nil {
 		s += fmt.Sprintf("\n  Every event matched. The difference arose between %v and %v, and is %d bytes in all.", m.After, m.Before, m.Bytes)
+	}
+	if d.Offloaded {
+		s += "\n  Its goroutines had run on several cores, so it probably has a data race; `go test -race` may find it." +
+			"\n  Other segments do not depend on this one, and `reprise events`, `find` and `why` still show its messages and output."
 	}
 	return s
 }

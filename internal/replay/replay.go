@@ -32,7 +32,7 @@ import (
 // An Observer hears each event of a segment in order, the run-up included, once the process has
 // followed it. Bytes are the regenerated ones of a Write, Output, Send or Deliver, or the payload
 // of a Read. They and the record are valid only during the call. Different segments call at once.
-// An error ends the replay.
+// An error ends the replay. If a segment diverges after it has offloaded, the rest of it is heard from its log, and that is no error.
 type Observer func(s *window.Segment, r *abi.Record, bytes []byte) error
 
 // Options adjust a replay. None changes the verdict on a segment, or its digests.
@@ -82,7 +82,7 @@ func Judge(ctx context.Context, w *window.Window, o Options) (*Verdict, error) {
 		return nil, err
 	}
 	defer s.Close()
-	end := s.verify
+	end, pastRaces := s.verify, o.Observe != nil
 	if o.Remember {
 		keeper := inputs.NewKeeper(w)
 		defer keeper.Close()
@@ -129,7 +129,7 @@ func Judge(ctx context.Context, w *window.Window, o Options) (*Verdict, error) {
 			exact, stored := divideByLevel(goals)
 			err := parallel.Each(ctx, stored, func(g goal) error { return s.readStored(ctx, g.segment, begin(g.segment)) })
 			if err == nil && len(exact) > 0 {
-				err = s.run(ctx, job{goals: exact, end: end, begin: func(l *task) { l.outcome = begin(l.segment) }})
+				err = s.run(ctx, job{goals: exact, end: end, pastRaces: pastRaces, begin: func(l *task) { l.outcome = begin(l.segment) }})
 			}
 
 			mu.Lock()

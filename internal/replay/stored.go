@@ -39,24 +39,7 @@ func divideByLevel(goals []goal) (exact, stored []goal) {
 func (s *session) readStored(ctx context.Context, segment *window.Segment, o *outcome) error {
 	c := s.window.Records(segment)
 	for c.Next() && ctx.Err() == nil {
-		r := &c.Record
-		o.Stored++
-		if r.Kind == abi.Part {
-			o.Events++
-			if err := o.hearPart(segment, r); err != nil {
-				return err
-			}
-			continue
-		}
-		bytes, ok := storedBytes(r)
-		if !ok {
-			return &window.Damaged{What: segment.Process.Event(r.Seq).String(), Why: "it is at the messages level, and lacks the bytes that it describes"}
-		}
-		if r.Kind == abi.Write {
-			o.recorded.add(r.Seq, r.Result, r.Digest)
-			o.regenerated.add(r.Seq, r.Result, r.Digest)
-		}
-		if err := o.note(s.window, segment, r, bytes); err != nil {
+		if err := o.hearStored(s.window, segment, &c.Record); err != nil {
 			return err
 		}
 	}
@@ -64,6 +47,24 @@ func (s *session) readStored(ctx context.Context, segment *window.Segment, o *ou
 		s.options.Progress(done, s.total)
 	}
 	return errors.Join(c.Err(), ctx.Err())
+}
+
+// hearStored accounts for an event whose bytes are in its record.
+func (o *outcome) hearStored(w *window.Window, segment *window.Segment, r *abi.Record) error {
+	o.Stored++
+	if r.Kind == abi.Part {
+		o.Events++
+		return o.hearPart(segment, r)
+	}
+	bytes, ok := storedBytes(r)
+	if !ok {
+		return &window.Damaged{What: segment.Process.Event(r.Seq).String(), Why: "it is at the messages level, and lacks the bytes that it describes"}
+	}
+	if r.Kind == abi.Write {
+		o.recorded.add(r.Seq, r.Result, r.Digest)
+		o.regenerated.add(r.Seq, r.Result, r.Digest)
+	}
+	return o.note(w, segment, r, bytes)
 }
 
 // storedBytes returns what an Observer is to hear with a record, and whether that agrees with the record.

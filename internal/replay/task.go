@@ -252,7 +252,13 @@ func (l *task) observe() {
 func (l *task) land(_ uint64, shown []byte) error {
 	s := &l.steps[l.landed]
 	l.landed++
-	if !s.show {
+	switch {
+	case s.Kind == abi.Part:
+		l.Events++
+		return l.hearPart(l.segment, &s.Record)
+	case s.HasBody(): // no digest covers a body, so a data race could change it unnoticed until its write
+		shown = s.Body
+	case !s.show:
 		shown = s.bytes
 	}
 	if s.Kind == abi.Write {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	engine "reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -104,5 +105,40 @@ func TestHandlersThatComputeAreOffloadedAndCanBeExamined(t *testing.T) {
 		t.Errorf("the rerun offloaded %d times, and its four callers made %d requests", len(again), len(served))
 	} else if !strings.Contains(fmt.Sprint(d.Assumed), "offloaded") {
 		t.Errorf("the rerun does not say how it timed the stretches: %v", d.Assumed)
+	}
+}
+
+func TestADataRaceCostsOnlyTheMemoryOfItsOwnSegment(t *testing.T) {
+	t.Parallel()
+	plain.build(t)
+	r := record(t, pace{length: time.Millisecond, epoch: usual.epoch}, alwaysOffload)
+	program{name: "racing", from: plain, pair: true}.launch(r.stage, "")
+	r.wait(0)
+	w := r.finish()
+
+	var diverged struct {
+		Process   string
+		Offloaded bool
+	}
+	reprise(t, "replay", w.Dir(), "--json").expect(t, 4, "data race").decode(t, &diverged)
+	if diverged.Process != "server" || !diverged.Offloaded {
+		t.Errorf("the divergence is %+v", diverged)
+	}
+	client := process(w, "client")
+	if _, err := engine.Run(t.Context(), w, engine.Options{Only: func(s *window.Segment) bool { return s.Process == client }}); err != nil {
+		t.Errorf("the client does not replay: %v", err)
+	}
+
+	printed := reprise(t, "events", w.Dir(), "--process", "server", "--kind", "output", "--json").expect(t, 0).stdout
+	for line := range strings.Lines(read(t, r.in("server.out"))) {
+		if !strings.Contains(printed, strings.TrimSpace(line)+`\n`) {
+			t.Fatalf("the server's events lack the line %q", line)
+		}
+	}
+	replies := reprise(t, "find", w.Dir(), "quote for parcel-", "--json").expect(t, 0).stdout
+	for line := range strings.Lines(read(t, r.in("client.out"))) {
+		if n := strings.Count(replies, strings.TrimSpace(line)); n < 2 {
+			t.Fatalf("a search shows %q %d times, and not as a send and as a delivery:\n%.2000s", line, n, replies)
+		}
 	}
 }

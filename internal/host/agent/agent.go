@@ -300,7 +300,7 @@ func (a *agent) openHostDir() (*hostdir.Dir, error) {
 	return hostdir.Open(a.HostDir, hostdir.Config{
 		Name: a.Host, Secret: secret, Cluster: uint64(place), Clusters: clusters, ClockOffset: a.clock.Offset(),
 		Epoch: a.Config.CheckpointEvery, Stagger: a.Config.Stagger(), MaxAhead: fleettime.MaxAhead,
-		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config), OutgrowAfter: a.Config.OutgrowAfter,
+		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config), OutgrowAfter: a.Config.OutgrowAfter, Offload: offloadSetting(a.Config),
 		Monotonic: a.Monotonic, Successors: true, ServiceUsers: a.ServiceUsers, Caches: a.cache != nil,
 		Allocates: a.Monotonic == nil, // a simulation has no services, and cannot wait on a real socket
 		FirstPort: uint64(a.Config.CompanionPorts.First), LastPort: uint64(a.Config.CompanionPorts.Last),

@@ -9,10 +9,11 @@ import (
 
 // A levelTally is one process's time at each level, as far as this agent's summaries have told.
 type levelTally struct {
-	now     levelAndCause
-	through int64
-	micros  [format.LevelMissing + 1]int64
-	changes map[levelAndCause]int64
+	now       levelAndCause
+	through   int64
+	micros    [format.LevelMissing + 1]int64
+	offloaded int64 // on compute threads
+	changes   map[levelAndCause]int64
 }
 
 type levelAndCause struct {
@@ -25,6 +26,7 @@ const mostCauses = 32
 
 // add takes the process's report in a summary that promises some time.
 func (t *levelTally) add(r *format.Report, promised int64) {
+	t.offloaded += r.Offloaded
 	for _, run := range r.Runs {
 		if run.Hole != nil {
 			t.enter(run.From, format.LevelMissing, run.Hole.Cause)
@@ -59,6 +61,7 @@ func (t *levelTally) figures(sheet *metrics.Sheet, process string) {
 	for level, micros := range t.micros {
 		sheet.Seconds("process_level", "Its time at each level.", time.Duration(micros)*time.Microsecond, "process", process, "level", format.Level(level).String())
 	}
+	sheet.Seconds("process_offloaded", "How long its goroutines have computed on other cores while it was exact.", time.Duration(t.offloaded)*time.Microsecond, "process", process)
 	for change, n := range t.changes {
 		sheet.Counter("process_level_changes", "Its changes to each level, by cause.", n, "process", process, "level", change.level.String(), "cause", change.cause)
 	}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"time"
 
+	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/mode"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -60,7 +61,7 @@ func (a *agent) applyModes(dir *hostdir.Dir, orders mode.Orders) (mode.Receipt, 
 			}
 			continue
 		}
-		if o, named := orders.For(a.Host, ring.Service, ring.Name); named && ring.Alive() {
+		if o, named := orders.For(a.Host, ring.Service, ring.Name, ring.Binary); named && ring.Alive() {
 			effect := receipt[o.Key()]
 			effect.Processes++
 			if !ring.Obeys() {
@@ -75,4 +76,11 @@ func (a *agent) applyModes(dir *hostdir.Dir, orders mode.Orders) (mode.Receipt, 
 		errs = append(errs, dir.WakeServices())
 	}
 	return receipt, errors.Join(errs...)
+}
+
+func offloadSetting(cfg *config.Config) abi.Offload {
+	if cfg.Offload {
+		return abi.OffloadIfBusy
+	}
+	return abi.NeverOffload
 }

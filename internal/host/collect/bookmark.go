@@ -61,6 +61,7 @@ type mark struct {
 	Addresses []netip.Addr `json:",omitempty"` // never changed in place
 
 	TagBytes, TaggedWrites uint64 // the ring's counts, as far as they were reported
+	Offloaded              int64
 }
 
 // done reports whether there is no more to learn of the process.

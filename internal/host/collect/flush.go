@@ -297,6 +297,9 @@ func (f *flush) report(id format.ProcessID) format.Report {
 		r.TagBytes, r.TaggedWrites = v.TagBytes-m.TagBytes, v.TaggedWrites-m.TaggedWrites
 		m.TagBytes, m.TaggedWrites = v.TagBytes, v.TaggedWrites
 	}
+	if v.Offloaded > m.Offloaded {
+		r.Offloaded, m.Offloaded = v.Offloaded-m.Offloaded, v.Offloaded
+	}
 	for _, seq := range m.Pending {
 		image, known := f.images.fate(hostdir.Checkpoint{Process: id, Seq: seq})
 		if image.Lost != "" && m.Stillborn {

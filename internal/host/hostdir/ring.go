@@ -137,6 +137,7 @@ type State struct {
 	Far           abi.FarWrite
 
 	TagBytes, TaggedWrites uint64
+	Offloaded              int64
 	Vitals                 abi.Vitals // each word is whole, but they may be of different instants
 }
 
@@ -156,6 +157,7 @@ func (r *Ring) State() (s State) {
 		s.Printing, s.Signal = atomic.LoadUint64(&h.Printing), atomic.LoadUint64(&h.Signal)
 		s.Far = h.Far // if it is torn, the next reading is not
 		s.TagBytes, s.TaggedWrites = atomic.LoadUint64(&h.TagBytes), atomic.LoadUint64(&h.TaggedWrites)
+		s.Offloaded = atomic.LoadInt64(&h.Offloaded)
 		s.Vitals, s.Network = h.Vitals, h.Network
 	})
 	return s
@@ -235,7 +237,7 @@ func (r *Ring) Read(from, head uint64, buffer *[ReadBuffer]byte, each func(*abi.
 					break // the buffer may end inside its amendment
 				}
 				if next, n := abi.Parse(rest); n > 0 && next.Seq == record.Seq && next.Op == record.Op && next.Time == record.Time {
-					if next.Flags&abi.Kept != 0 { // the bytes that left are the first of those that were to
+					if next.Flags&(abi.Kept|abi.Offloaded) != 0 { // the bytes that left are the first of those that were to
 						next.Data = record.Data[:min(uint64(next.Result), uint64(len(record.Data)))]
 					}
 					record, size = next, size+n

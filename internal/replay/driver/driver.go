@@ -109,6 +109,12 @@ func (d *Driver) Queue(e Event) {
 	r := *e.Record
 	r.Checks = e.Checks
 	r.Flags |= e.Flags
+	if r.Flags&abi.Offloaded != 0 { // the process makes those bytes itself
+		if !r.HasBody() {
+			r.Data = nil
+		}
+		r.Flags, r.Body = r.Flags&^abi.Offloaded, nil
+	}
 	if e.Payload != nil && r.Kind == abi.Read {
 		d.scratch = WithPayload(d.scratch, r.Data, e.Payload)
 		r.Data = d.scratch

@@ -227,6 +227,8 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 		if r.Kind == abi.Deliver && r.Flags&abi.Reply == 0 {
 			r.Result = p.origin(r)
 		}
+	case abi.OpBody:
+		keepPart(q, r)
 	case abi.OpTag:
 		p.makeTag(q, r)
 	case abi.OpWatch:

@@ -83,3 +83,9 @@ func (p *process) addStretches(data []byte, q *Question, now int64) []byte {
 	}
 	return data
 }
+
+// keepPart answers OpBody. A rerun's stretches cannot race, so the process need not ask again until its next one.
+func keepPart(q *Question, r *abi.Record) {
+	r.Kind, r.Flags = abi.Part, r.Flags|abi.Kept|abi.Offloaded|abi.Dry
+	r.Result, r.Peer, r.Conn, r.Data = q.Result, q.Peer, q.Conn, pieces(q.Input(0), q.Input(1))
+}

@@ -277,7 +277,7 @@ type Ring struct {
 
 	Cache CacheRing
 
-	// Stretches counts the times that a goroutine has been offloaded, and Offloaded is how long those took, in ns.
+	// Stretches counts the times that a goroutine has been offloaded, and Offloaded is how long those took, in µs.
 	Stretches, Offloaded int64
 }
 
@@ -287,9 +287,10 @@ func (r *Ring) Exact() bool { return r.LostSince == 0 && Kind(r.Latest) != Fallb
 // A Mode is how much of a process is to be recorded.
 type Mode uint8
 
-// The modes. A greater one records less.
+// The modes. A greater one allows less.
 const (
 	Automatic    Mode = iota // as much as its load allows
+	Serial                   // the same, but no goroutine is offloaded
 	MessagesOnly             // the messages level, on all cores
 	Off                      // nothing, on all cores
 )

@@ -4,6 +4,18 @@ package abi
 // state. That run is a stretch. Its start is no event, since it follows from Go's memory. Its end is two Wakeups in
 // a Poll, and a tape runs the whole stretch there. See journal/offload.md.
 
+// Offloaded marks each Write, Output, Send, Deliver and Part that follows the start of a stretch in its segment. A data race
+// could keep a replay from regenerating their bytes, so they hold those as they would at the messages level.
+//
+// Such a Part is an event like any other: it answers a question OpBody that has the flag Kept. The runtime asks so from the
+// start of a stretch, until an answer has the flag Dry.
+const Offloaded Flags = 1 << 28
+
+// ShowsBytes reports whether r is of a kind whose bytes the process makes.
+func (r *Record) ShowsBytes() bool {
+	return r.Kind == Write || r.Kind == Output || r.Kind == Send || r.Kind == Deliver || r.Kind == Part
+}
+
 // An Offload says when goroutines are offloaded.
 type Offload uint8
 

@@ -193,7 +193,7 @@ const (
 	OpSend                         // fd, stream, method and its length, body and its length
 	OpDeliver                      // as OpSend
 	OpAsk                          // only on a tape: see tape.go
-	OpBody                         // as OpSend: more of a message's body; no event, and never answered
+	OpBody                         // as OpSend: more of a message's body; no event, but see Offloaded
 	OpCleared                      // none; what injected faults began before the event numbered Result has been cleared
 	OpPings                        // fd: a gRPC server is about to drop this client for too many pings; a Result of 1, which only a rerun gives, keeps it
 	OpGuess                        // a Guess, which a rerun lists; the answer is 0
@@ -350,7 +350,7 @@ func ResultOffset(b []byte) int { return 8 * (fixedWords + int(word(b)>>40&1)) }
 
 // HasBody reports whether r is a Send or a Deliver whose Body is stored.
 func (r *Record) HasBody() bool {
-	return (r.Kind == Send || r.Kind == Deliver) && r.Flags&AtMessages != 0
+	return (r.Kind == Send || r.Kind == Deliver) && r.Flags&(AtMessages|Offloaded) != 0
 }
 
 // BeginsSegment reports whether r is a Checkpoint or a Fallback.

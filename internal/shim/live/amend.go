@@ -38,7 +38,7 @@ func (l *log) amend(r *abi.Record) bool {
 		return false
 	}
 	if r.Kind != abi.Write && r.Kind != abi.Output {
-		r.Flags &^= abi.Kept
+		r.Flags &^= abi.Kept | abi.Offloaded
 	}
 	head := l.head + uint64(r.Put(kernel.Bytes(uintptr(ringBytes+l.head%l.size), abi.MaxOverhead)))
 	for {

@@ -61,7 +61,7 @@ func (d *driver) rejoin(slot int) {
 	t := &d.compute.each[slot]
 	d.compute.busy--
 	ring().Stretches++
-	ring().Offloaded += t.ended - t.launched
+	ring().Offloaded += 1 + (t.ended-t.launched)/1000
 }
 
 // start reports whether there is a thread that may be given a stretch.

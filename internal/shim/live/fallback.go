@@ -32,7 +32,7 @@ func (d *driver) heedOrder() {
 	}
 	var cause kernel.Text
 	switch d.fallback.ordered = mode; mode {
-	case abi.Automatic:
+	case abi.Automatic, abi.Serial:
 	case abi.MessagesOnly:
 		cause.Add(abi.OrderedMessages)
 		d.fallBackAgain(&cause)
@@ -72,7 +72,7 @@ func (d *driver) fallBackForGood(cause *kernel.Text) {
 
 // cannotBeExact reports whether a checkpoint would be false if it were taken now.
 func (d *driver) cannotBeExact() bool {
-	return d.outgrown || d.fallback.ordered != abi.Automatic || d.escapesImages()
+	return d.outgrown || d.fallback.ordered > abi.Serial || d.escapesImages()
 }
 
 // escapesImages reports whether the process has state that no image describes.
@@ -172,10 +172,10 @@ func worthLogging(r *abi.Record, traits port.Traits) bool {
 	return true
 }
 
-// recordPart answers OpBody. An exact process keeps nothing, since a replay shows the part again.
-func (d *driver) recordPart(c *port.Call) {
-	if !d.log.messages || d.log.lost {
-		return
+// recordPart answers OpBody. A serial process keeps nothing, since a replay shows the part again.
+func (d *driver) recordPart(c *port.Call) abi.Record {
+	if c.Flags&abi.Kept == 0 && (!d.log.messages || d.log.lost) {
+		return abi.Record{}
 	}
 	m := c.Message()
 	n := abi.PutPiece(d.data[:], c.Body())
@@ -184,6 +184,13 @@ func (d *driver) recordPart(c *port.Call) {
 		Kind: abi.Part, Op: abi.OpBody, Flags: c.Flags, Offset: m.Seq, Result: c.Result,
 		FD: int32(c.Args[0]), Stream: uint64(c.Args[1]), Peer: m.Peer, Conn: m.Conn,
 	}
+	if c.Flags&abi.Kept != 0 {
+		r.Flags |= abi.Offloaded
+		if !d.compute.used {
+			r.Flags |= abi.Dry
+		}
+	}
 	d.clock.read()
 	d.commit(&r, d.data[:n])
+	return r
 }

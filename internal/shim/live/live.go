@@ -117,7 +117,7 @@ func Answer(c *port.Call) {
 	switch {
 	case d.forked:
 		d.answerChild(c)
-	case c.Op == abi.OpBody:
+	case c.Op == abi.OpBody && c.Flags&abi.Kept == 0:
 		d.cachePart(c)
 		d.recordPart(c)
 	case c.Op >= port.OpOpen:
@@ -237,6 +237,9 @@ func (d *driver) ask(x *exchange) {
 		d.instruction(x)
 	case abi.OpSend, abi.OpDeliver:
 		d.message(x)
+	case abi.OpBody:
+		d.cachePart(c)
+		x.record, x.recorded = d.recordPart(c), true
 	case abi.OpTag:
 		d.makeTag(x)
 	case abi.OpExit:

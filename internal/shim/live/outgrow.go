@@ -44,7 +44,7 @@ func (d *driver) spread() {
 
 // gainsNothingFromOneThread reports whether the process cannot be exact for as far ahead as it can tell.
 func (d *driver) gainsNothingFromOneThread() bool {
-	return d.fallback.ordered != abi.Automatic || host().OutgrowAfter > 0 && d.fallback.lasts(d.clock.mono)
+	return d.fallback.ordered > abi.Serial || host().OutgrowAfter > 0 && d.fallback.lasts(d.clock.mono)
 }
 
 func (d *driver) measureLoad(x *exchange, began int64) {

@@ -30,6 +30,12 @@ func (d *driver) record(x *exchange) {
 	switch {
 	case d.log.messages:
 		d.recordAtMessages(x)
+	case d.compute.used && (r.Kind == abi.Write || r.Kind == abi.Output):
+		r.Flags |= abi.Offloaded
+		d.commit(r, x.shape.Gather(d.data[:r.Result]))
+	case d.compute.used && (r.Kind == abi.Send || r.Kind == abi.Deliver):
+		r.Flags |= abi.Offloaded
+		d.commitWithBody(r, x.call.Method(), x.call.Body())
 	case r.Kind == abi.Read && r.Flags&abi.Kept == 0:
 		d.commit(r, d.dataOf(x, nil))
 	default:

@@ -63,7 +63,7 @@ func modelOf(c *Call, memory *probe) model {
 		return model{traits: Modelled}
 	case abi.OpWait, abi.OpPreempt:
 		return with(Takes, data(1, 2))
-	case abi.OpWatch, abi.OpUnwatch, abi.OpSend, abi.OpDeliver, abi.OpPings:
+	case abi.OpWatch, abi.OpUnwatch, abi.OpSend, abi.OpDeliver, abi.OpBody, abi.OpPings:
 		return with(OnFD)
 	case abi.OpTag:
 		return with(OnFD, out(2, abi.MaxHeaderTag))

@@ -267,7 +267,7 @@ func (c *Call) Question(s *Shape) abi.Record {
 	if s.Traits&OnFD != 0 {
 		r.FD = int32(c.Args[0])
 	}
-	if c.Op == abi.OpSend || c.Op == abi.OpDeliver || c.Op == abi.OpTag {
+	if c.Op == abi.OpSend || c.Op == abi.OpDeliver || c.Op == abi.OpBody || c.Op == abi.OpTag {
 		r.Stream = uint64(c.Args[1])
 	}
 	if c.Op == kernel.SysPread || c.Op == kernel.SysPreadv {

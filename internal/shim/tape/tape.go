@@ -41,7 +41,7 @@ func Answer(c *port.Call) {
 		changeView(c)
 		return
 	}
-	if c.Op == abi.OpBody {
+	if c.Op == abi.OpBody && c.Flags&abi.Kept == 0 {
 		if d.showParts {
 			d.showPart(c)
 		}
@@ -159,6 +159,10 @@ func (d *driver) ask(c *port.Call, s *port.Shape, seq uint64, flags abi.Flags) {
 
 	n := abi.PutPiece(d.scratch[:], kernel.BytesOf(&c.Args))
 	switch {
+	case c.Op == abi.OpBody:
+		q.Peer, q.Conn, q.Offset, q.Result = c.Message().Peer, c.Message().Conn, c.Message().Seq, c.Result
+		n += abi.PutPiece(d.scratch[n:], c.Body())
+		n += abi.PutPiece(d.scratch[n:], c.Method())
 	case c.Op == abi.OpSend || c.Op == abi.OpDeliver:
 		q.Peer, q.Conn, q.Offset = c.Message().Peer, c.Message().Conn, c.Message().Requester
 		n += abi.PutPiece(d.scratch[n:], c.Method())

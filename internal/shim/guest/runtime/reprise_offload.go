@@ -52,6 +52,8 @@ var repriseOffload struct {
 	drains  int   // goroutines that wait for that to be 0
 	drained gList // those of them that are parked
 
+	keepsParts bool // see abi.Offloaded
+
 	stretches shim.Stretches
 	slots     [shim.MaxStretches]repriseSlot
 }
@@ -160,6 +162,7 @@ func repriseLaunch(gp *g) {
 	s.gp.set(gp)
 	s.cutShort, own.hasSlot = false, true
 	o.inUse++
+	o.keepsParts = true
 	o.latest, o.stretches[n].Awaits = repriseNow, uint32(shim.StretchRan)
 	gp.preempt, gp.stackguard0 = false, gp.stack.lo+stackGuard
 	gp.repriseGate = uintptr(unsafe.Pointer(port.TheStretch(n)))

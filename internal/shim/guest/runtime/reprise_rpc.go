@@ -62,10 +62,15 @@ func repriseIsTunnel(fd uintptr, is bool) bool {
 func repriseShow(m port.Message, method string, part []byte) {
 	m.Args[2], m.Args[3] = uintptr(unsafe.Pointer(unsafe.StringData(method))), uintptr(len(method))
 	m.Args[4], m.Args[5] = uintptr(unsafe.Pointer(unsafe.SliceData(part))), uintptr(len(part))
-	if repriseAlone {
-		gate.Ask(&m.Call) // there is no answer, and so no time in it
-	} else {
+	switch {
+	case !repriseAlone:
 		repriseAskInTurn(&m.Call)
+	case repriseOffload.keepsParts:
+		m.Flags |= shim.Kept
+		repriseAsk(&m.Call)
+		repriseOffload.keepsParts = m.Flags&shim.Dry == 0
+	default:
+		gate.Ask(&m.Call) // there is no answer, and so no time in it
 	}
 }
 

@@ -165,8 +165,8 @@ func computingServer(ctx context.Context) {
 	}))
 }
 
-// racingServer has a data race that takes effect in its twentieth request, if a goroutine can be offloaded. On one
-// thread no loop sees another's count change twice between two of its own ticks.
+// racingServer has a data race in its twentieth request. That ends only once a goroutine has seen another run at the
+// very same time, which no replay can repeat.
 func racingServer(ctx context.Context) {
 	serve(ctx, Listen(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		order, laps := priced.Add(1), uint64(0)

@@ -1,0 +1,59 @@
+# Offload
+
+A recorded process has one thread, so two handlers that compute delay each other by their whole length. The [messages level](messages-level.md) ends the delay, but
+such a service is then almost never exact.
+
+## The options
+
+| Option | Result |
+|---|---|
+| Offload any goroutine between two gates | Chosen. Images, the replay driver, `state` and `debug` need no change. |
+| Offload only known library functions | Not built. It misses a service's own code, and is safe from races only if it copies its inputs. |
+| Full parallelism, logging the order of synchronisation | A prototype kept 71% of etcd's capacity before it logged preemption, allocation or marking. |
+
+A prototype on 0.5 added 2.5 to 3.9 ms at p99 to a mix of handlers where one thread added 14 to 1,562. What follows is where the product differs from it.
+
+## Ticks and gates are fields of the goroutine
+
+Only package runtime may reach the goroutine without a call.
+
+| Option | Why not |
+|---|---|
+| A call for each tick | It makes a tight loop spill its registers. |
+| An exported function of the runtime, to be inlined | A package would have to import the runtime, and the go command gives the compiler only the imports that it has seen. |
+| A segment prefix, for a word of each thread | The instruction grows by a byte. |
+| **Change `name(RIP)` to `offset(R14)` after linking** | Chosen; the two have one length. The prototype found the name in the symbol table, and so could not strip. Now the variable's value marks it, and holds the offset. |
+
+One word serves as both the gate and the test for quiet code: a preemption check arms it, and any gate clears it. So a gate is one comparison, with no store.
+
+## Which entries have gates
+
+All do, except in a short list of files. `TestEveryEntryToTheRuntimeIsGated` follows the compiled runtime from each entry, as a stretch would run it.
+With the prototype's list as a start, it found `cheaprand64`, `findObject`, `bootstrapRand`, `cputicks`, `SetTraceback` and some of reflect's helpers ungated. No conformance program had shown any of them.
+It does not follow calls through function values, and it sees shared memory only by name or through the goroutine's M.
+
+A wrong guess: a stretch has no M, so the fault from using one could be the gate. But the nil has been loaded by then, and the instruction faults again.
+
+## The serial thread never waits
+
+The prototype spun until a recalled stretch stopped, which a long call into assembly or a crowded host makes long. Now:
+
+- A collection, or anything that stops the world, parks its goroutine until the slots are free.
+- A checkpoint has the driver stop offloading, and is taken at the first question with no stretch under way.
+- A new itab waits in a list until then.
+
+So a recall needs no event of its own: the check at which a stretch stopped is in its Wakeup.
+
+A fault in a stretch becomes a call of `sigpanic`, which is a gate, and the write barrier takes its own slow path. The prototype saved 344 bytes of registers in every goroutine for those two.
+
+## Reruns
+
+The model does not know a stretch's length until it has run. So its end is two Wakeups. Live they come together. A rerun sends the first at once, reads how many checks were made,
+and sends the second when those have had the recorded mean time. Running each stretch on the serial thread would have made a process that used three cores queue.
+
+## Data races
+
+A peer stores what an offloading process sends, so no other segment needs its replay. That left out replies to outside clients, output, and bodies above TLS. So the log has those too, from a segment's first stretch on.
+The parts of a body become events then. As records that answer nothing, they would have come between an answer and the count of checks that follows it.
+
+An order from the monitor names a binary, and is reckoned apart from the operator's. As one more order, it would have turned a service that was `off` on again.
