@@ -25,6 +25,7 @@ type computingBench struct {
 	phase    time.Duration
 	scrutiny string
 	puts     float64
+	offload  bool
 }
 
 // A workload starts one build of a service, and returns it with what sends it traffic for one phase.
@@ -40,9 +41,12 @@ func computingBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figure
 	flags.DurationVar(&b.phase, "phase", 10*time.Second, "the length of each of the two phases: as the load begins, and as it goes on")
 	flags.StringVar(&b.scrutiny, "scrutiny", "100", "how much the desk computes for each RPC, in units of about 50 µs")
 	flags.Float64Var(&b.puts, "puts", 0, "how many puts a second etcd is sent; 0 for half of what its stock build takes")
+	flags.BoolVar(&b.offload, "offload", true, "the config's setting of that name")
 	return func(ctx context.Context, r *rig, f *figures) error {
 		b.rig = r
-		for _, s := range []workload{{"half a core", b.desk(100)}, {"two cores", b.desk(400)}, {"etcd", b.etcd(f)}} {
+		for _, s := range []workload{
+			{"a fifth of a core", b.desk(40)}, {"half a core", b.desk(100)}, {"two cores", b.desk(400)}, {"four cores", b.desk(800)}, {"etcd", b.etcd(f)},
+		} {
 			for i := 0; i < *runs && strings.Contains(s.name, *only); i++ {
 				log.Printf("%s: run %d of %d", s.name, i+1, *runs)
 				if err := b.compare(ctx, f, s); err != nil {
@@ -100,7 +104,7 @@ func (b *computingBench) measure(ctx context.Context, s workload, recorded bool)
 
 func (b *computingBench) desk(rate int) func(context.Context, bool) (*loneDesk, func() (traffic, error), error) {
 	return func(ctx context.Context, recorded bool) (*loneDesk, func() (traffic, error), error) {
-		d, err := b.startDesk(ctx, recorded, nil, "-scrutiny", b.scrutiny)
+		d, err := b.startDesk(ctx, recorded, object{"offload": b.offload}, "-scrutiny", b.scrutiny)
 		if err == nil {
 			_, err = d.call(ctx, time.Second, 10)
 		}
@@ -142,7 +146,7 @@ func (b *computingBench) startEtcd(ctx context.Context, recorded bool) (*loneDes
 			"name": "etcd-" + n, "host": "us-1", "record": recorded, "command": []string{binary, n, filepath.Join(data, n), ip},
 		})
 	}
-	d, failed := b.startHost(ctx, ip+":7000", nil, members...)
+	d, failed := b.startHost(ctx, ip+":7000", object{"offload": b.offload}, members...)
 	return d, errors.Join(err, failed)
 }
 

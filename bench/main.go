@@ -5,6 +5,7 @@
 //	go run ./bench checkpoints  how long they stop a service, by the size of its heap
 //	go run ./bench outgrow      a service that is given more than one core can do, and then less
 //	go run ./bench computing    what recording adds to handlers that compute, and to etcd at half its capacity
+//	go run ./bench capacity     the share of its throughput that an HTTP or gRPC service keeps, flat out
 //	go run ./bench fleet        three clusters at several sizes, beside a stock fleet
 //	go run ./bench faults       the share of windows that seal and replay exactly, while things fail
 //	go run ./bench replay       a window's replay, against what it cost live
@@ -44,6 +45,7 @@ import (
 type benchmark func(*flag.FlagSet) func(context.Context, *rig, *figures) error
 
 var benchmarks = map[string]benchmark{
+	"capacity":     capacityBenchmark,
 	"checkpoints":  checkpointsBenchmark,
 	"computing":    computingBenchmark,
 	"faults":       faultsBenchmark,
