@@ -197,7 +197,7 @@ func TestModulesAnywhere(t *testing.T) {
 		"lib/go.mod":      "module example.com/lib\n\ngo 1.26\n",
 		"lib/lib.go": `package lib
 
-func Ticks() int32 {
+func Ticks() int64 {
 	defer func() { _repriseFuel = 0 }()
 	_repriseFuel = 100
 	for range 7 {

@@ -130,4 +130,5 @@ var questions = map[abi.Op]string{
 	abi.OpPreempt: "a preemption", abi.OpWatch: "the start of polling", abi.OpUnwatch: "the end of polling",
 	abi.OpInstruction: "a question to the processor", abi.OpExit: "an exit", abi.OpSend: "a message sent",
 	abi.OpDeliver: "a message delivered", abi.OpGuess: "a guess about a held request", abi.OpTag: "the making of a tag",
+	abi.OpBody: "a part of a message's body",
 }

@@ -129,7 +129,7 @@ func tickPlaces(f *ast.File, recursive map[*ast.BlockStmt]bool, standard bool) [
 		}
 	}
 	for _, decl := range f.Decls {
-		if fn, ok := decl.(*ast.FuncDecl); ok && forbidsCalls(f, fn) {
+		if fn, ok := decl.(*ast.FuncDecl); ok && (forbidsCalls(f, fn) || standard && isSortingPass(f, fn)) {
 			continue
 		}
 		labels := map[string]bool{}
@@ -203,6 +203,13 @@ func isLeaf(loop ast.Node) bool {
 		}
 	}
 	return true
+}
+
+// isSortingPass reports whether fn is one of the steps of slices.Sort that make a single pass, and call only cmp.Less.
+// They are treated as leaf loops are, and the recursion that calls them has ticks.
+func isSortingPass(f *ast.File, fn *ast.FuncDecl) bool {
+	passes := []string{"insertionSortOrdered", "partitionOrdered", "partitionEqualOrdered", "partialInsertionSortOrdered"}
+	return f.Name.Name == "slices" && slices.Contains(passes, fn.Name.Name)
 }
 
 // isClearing reports whether a loop has the shape of one that the compiler turns into a single

@@ -194,7 +194,7 @@ func (d *Driver) expect(e entry) {
 // receive takes one record from the process. Any record confirms the events that came before it.
 func (d *Driver) receive(r *abi.Record) error {
 	switch {
-	case r.Op == abi.OpBody:
+	case r.IsShownPart():
 		return d.receivePart(r)
 	case r.Flags&abi.Mismatch != 0:
 		return d.receiveMismatch(r)

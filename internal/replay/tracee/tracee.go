@@ -128,7 +128,7 @@ func (p *Process) restore(ctx context.Context, pages *format.ImageReader) (abi.R
 	asked := false
 	p.Queue(&abi.Record{Op: abi.OpAsk})
 	err := p.Exchange(ctx, func() bool { return asked }, func(r *abi.Record) error {
-		if r.Kind != 0 || r.Op == abi.OpBody {
+		if r.Kind != 0 || r.IsShownPart() {
 			return early(r)
 		}
 		question, asked = *r, true

@@ -11,6 +11,9 @@ package abi
 // start of a stretch, until an answer has the flag Dry.
 const Offloaded Flags = 1 << 28
 
+// IsShownPart reports whether a record from a tape is a part of a body, and not the question about one.
+func (r *Record) IsShownPart() bool { return r.Op == OpBody && r.Flags&Kept == 0 }
+
 // ShowsBytes reports whether r is of a kind whose bytes the process makes.
 func (r *Record) ShowsBytes() bool {
 	return r.Kind == Write || r.Kind == Output || r.Kind == Send || r.Kind == Deliver || r.Kind == Part

@@ -246,6 +246,8 @@ func repriseDrain() {
 	})
 }
 
+func repriseCatchInStretch()
+
 // repriseStretchFaults handles a signal that the processor raised in a stretch. It runs on a driver's goroutine.
 // As sighandler does, it has gp call sigpanic, which is a gate. Any other signal is raised again on the serial thread.
 func repriseStretchFaults(gp *g, info *siginfo, context unsafe.Pointer) {

@@ -3,6 +3,7 @@
 package runtime
 
 import (
+	"internal/chacha8rand"
 	"internal/runtime/atomic"
 	_ "unsafe" // for linkname
 )
@@ -22,7 +23,12 @@ type repriseStream struct {
 	derived uint64 // ids
 	tags    uint64 // hints for the tags in headers
 	timers  uint64 // ids of timers; on a system stack, the id that the timer which is firing gives to a goroutine
+
+	many *chacha8rand.State // gives the numbers after repriseFewDraws
 }
+
+// After repriseFewDraws numbers, a stream seeds a generator of Go's own kind, which costs a third as much for each.
+const repriseFewDraws = 64
 
 var repriseStreams struct {
 	key    [2]uint64
@@ -126,7 +132,7 @@ func repriseHandle(event uint64, origin int64) {
 }
 
 // repriseRand is the source of math/rand's own functions. A process that has spread is in a hole, which no rerun
-// reads, so it uses Go's generator, at a third of the cost.
+// reads, so it uses its thread's generator.
 //
 //go:linkname repriseRand
 func repriseRand() uint64 {
@@ -135,7 +141,19 @@ func repriseRand() uint64 {
 	}
 	s := &getg().repriseStream
 	s.drawn++
-	return repriseHash(s.id, s.drawn)
+	if s.drawn < repriseFewDraws {
+		return repriseHash(s.id, s.drawn)
+	}
+	if s.many == nil {
+		s.many = new(chacha8rand.State)
+		s.many.Init64([4]uint64{repriseHash(s.id, s.drawn), repriseHash(s.id, s.drawn+1), repriseHash(s.id, s.drawn+2), repriseHash(s.id, s.drawn+3)})
+	}
+	for {
+		if x, ok := s.many.Next(); ok {
+			return x
+		}
+		s.many.Refill()
+	}
 }
 
 // repriseSeed is the runtime's rand for a goroutine that has a stream. Maps, package maphash and the names of temporary files use it.
