@@ -38,7 +38,7 @@ func (d *driver) logNotes(c *port.Call) {
 	if waiting == 0 {
 		return
 	}
-	mayEnd := !d.outgrown && d.fallback.ordered == abi.Automatic && !d.checkpoints.never // with a checkpoint, at any question
+	mayEnd := !d.outgrown && d.fallback.ordered <= abi.Serial && !d.checkpoints.never // with a checkpoint, at any question
 	if waiting < noteBatch && !mayEnd && c.Op != abi.OpWait && c.Op != abi.OpPreempt && c.Op != abi.OpExit {
 		return
 	}
