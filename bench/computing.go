@@ -17,6 +17,8 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"reprise.dev/reprise/test/harness"
 )
 
 // A computingBench holds services that need much of a core, or more than one, to the promise of 2 ms.
@@ -137,7 +139,7 @@ func (b *computingBench) startEtcd(ctx context.Context, recorded bool) (*loneDes
 	}
 	data, err := os.MkdirTemp(b.dir, "etcd-")
 	if _, missing := os.Stat(binary); missing != nil {
-		err = errors.Join(err, buildEach(ctx, []string{".", builder, "build", "-o", binary, "./bench/etcd"}))
+		err = errors.Join(err, harness.Build(ctx, []string{".", builder, "build", "-o", binary, "./bench/etcd"}))
 	}
 	ip := loopback()
 	var members []object

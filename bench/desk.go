@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"time"
+
+	"reprise.dev/reprise/test/harness"
 )
 
 // A loneDesk is a fleet of one desk, with a real agent and three recorders.
@@ -71,7 +73,7 @@ func awaitListener(ctx context.Context, address string) error {
 		if err == nil {
 			return conn.Close()
 		}
-		if time.Now().After(end) || sleepUntil(ctx, time.Now().Add(100*time.Millisecond)) != nil {
+		if time.Now().After(end) || harness.SleepUntil(ctx, time.Now().Add(100*time.Millisecond)) != nil {
 			return fmt.Errorf("the desk never listened: %w", err)
 		}
 	}

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"reprise.dev/reprise/test/harness"
 )
 
 // settle is how long after the last fault has ended a window may still be open.
@@ -84,7 +86,7 @@ func (b *faultsBench) live(ctx context.Context, f *figures, start time.Time) err
 	group.Go(func() error {
 		defer b.undoing.Wait()
 		for _, s := range strikes {
-			if err := sleepUntil(ctx, start.Add(s.at)); err != nil {
+			if err := harness.SleepUntil(ctx, start.Add(s.at)); err != nil {
 				return err
 			}
 			if err := b.strike(ctx, s); err != nil {
@@ -106,7 +108,7 @@ func (b *faultsBench) live(ctx context.Context, f *figures, start time.Time) err
 func (b *faultsBench) strike(ctx context.Context, s strike) error {
 	undo := func(restore func()) {
 		b.undoing.Go(func() {
-			_ = sleepUntil(ctx, time.Now().Add(s.length)) // if interrupted, restore at once
+			_ = harness.SleepUntil(ctx, time.Now().Add(s.length)) // if interrupted, restore at once
 			restore()
 		})
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/devcluster/topology"
+	"reprise.dev/reprise/test/harness"
 )
 
 const (
@@ -125,7 +126,7 @@ func (b *fleetBench) plainFleet(ctx context.Context, f *figures, processes int, 
 	}
 	pids := as.helpers
 	for _, p := range t.Processes {
-		cmd := command(ctx, p.Command[0], p.Command[1:]...)
+		cmd := harness.Command(ctx, p.Command[0], p.Command[1:]...)
 		cmd.Env = append(os.Environ(), as.env...)
 		if err := cmd.Start(); err != nil {
 			return 0, err
@@ -262,17 +263,17 @@ func (b *fleetBench) offline(ctx context.Context, f *figures, fl *fleet, start t
 	f.add(prefix+"checkpoints, B/message", t.CheckpointBytes/messages)
 	f.add(prefix+"all three, B/message", (t.LogBytes+t.PayloadBytes+t.CheckpointBytes)/messages).AtMost = storageBudget
 	f.add(prefix+"window, MB", size/1e6)
-	f.add(prefix+"pull, s", pull.wall.Seconds())
-	f.add(prefix+"check, s", check.wall.Seconds())
-	f.add(prefix+"first state late in an epoch, s", state.wall.Seconds())
-	f.add(prefix+"replay, s", replay.wall.Seconds())
-	f.add(prefix+"replay CPU / live", replay.cpu.Seconds()/liveCPU).AtMost = 0.25
+	f.add(prefix+"pull, s", pull.Wall.Seconds())
+	f.add(prefix+"check, s", check.Wall.Seconds())
+	f.add(prefix+"first state late in an epoch, s", state.Wall.Seconds())
+	f.add(prefix+"replay, s", replay.Wall.Seconds())
+	f.add(prefix+"replay CPU / live", replay.CPU.Seconds()/liveCPU).AtMost = 0.25
 	return nil
 }
 
 // firstState asks for the state of a process at its last delivery before a time. Just before an
 // epoch ends, that is the longest wait that the epoch's length can cause.
-func (b *fleetBench) firstState(ctx context.Context, window, process string, before time.Time) (result, error) {
+func (b *fleetBench) firstState(ctx context.Context, window, process string, before time.Time) (harness.Result, error) {
 	events, res, err := askList[struct {
 		ID   string
 		Time time.Time

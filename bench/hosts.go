@@ -87,7 +87,7 @@ func (b *hostsBench) run(ctx context.Context, f *figures, hosts int) error {
 	if err != nil {
 		return err
 	}
-	f.add(prefix+"pull, s", pull.wall.Seconds())
+	f.add(prefix+"pull, s", pull.Wall.Seconds())
 	fl.down()
 	_, err = fl.replay(ctx, window, services)
 	return err

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/devcluster/topology"
+	"reprise.dev/reprise/test/harness"
 )
 
 // injected has a fault of every kind. Each is completed with a process's name and a length.
@@ -46,7 +47,7 @@ func (f *fleet) inject(ctx context.Context, seed uint64, every time.Duration, un
 			log.Printf("injected %s", fault)
 			applied++
 		}
-		if err := sleepUntil(ctx, time.Now().Add(upTo(random, every))); err != nil {
+		if err := harness.SleepUntil(ctx, time.Now().Add(upTo(random, every))); err != nil {
 			return applied, err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/test/harness"
 )
 
 // A scenario is what else goes on while one hop is timed. Checkpoints always do.
@@ -145,9 +146,9 @@ func (f *fleet) strikeRecorders(ctx context.Context, until time.Time) error {
 		}
 		signal(n, syscall.SIGKILL)
 		signal(n+1, syscall.SIGSTOP)
-		_ = sleepUntil(ctx, time.Now().Add(frozen)) // it must be woken regardless
+		_ = harness.SleepUntil(ctx, time.Now().Add(frozen)) // it must be woken regardless
 		signal(n+1, syscall.SIGCONT)
-		if err := sleepUntil(ctx, time.Now().Add(rest)); err != nil {
+		if err := harness.SleepUntil(ctx, time.Now().Add(rest)); err != nil {
 			return err
 		}
 	}

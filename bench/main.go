@@ -1,5 +1,6 @@
 // Command bench measures Reprise on Larkspur. Run it from the repository's root:
 //
+//	go run ./bench production   the main job, on the production profile: what is recorded, at what cost, and the engineer's waits
 //	go run ./bench service      one service, recorded and replayed, beside stock Go
 //	go run ./bench latency      what recording adds to one hop, beside hogs, fsync, large heaps and failing recorders
 //	go run ./bench checkpoints  how long they stop a service, by the size of its heap
@@ -54,6 +55,7 @@ var benchmarks = map[string]benchmark{
 	"latency":      latencyBenchmark,
 	"outgrow":      outgrowBenchmark,
 	"overload":     overloadBenchmark,
+	"production":   productionBenchmark,
 	"programs":     programsBenchmark,
 	"replay":       replayBenchmark,
 	"scale-record": scaleRecordBenchmark,

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"reprise.dev/reprise/test/harness"
 )
 
 // meter adds what each kind of node on this machine uses until a time. Nodes may come and go; one
@@ -37,7 +39,7 @@ func (f *fleet) meter(ctx context.Context, figs *figures, prefix string, until t
 		if time.Now().After(until) {
 			break
 		}
-		err = sleepUntil(ctx, time.Now().Add(min(5*time.Second, time.Until(until))))
+		err = harness.SleepUntil(ctx, time.Now().Add(min(5*time.Second, time.Until(until))))
 	}
 	if err != nil {
 		return err

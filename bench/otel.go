@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+
+	"reprise.dev/reprise/test/harness"
 )
 
 // tracedFleet runs stock Go with OpenTelemetry sampling every call. It returns the CPU for each
@@ -15,7 +17,7 @@ func (b *fleetBench) tracedFleet(ctx context.Context, f *figures, processes int,
 	alive, stop := context.WithCancel(ctx)
 	defer stop()
 	var printed bytes.Buffer
-	sink := command(alive, b.traced, "sink", address)
+	sink := harness.Command(alive, b.traced, "sink", address)
 	sink.Stdout = &printed
 	if err := sink.Start(); err != nil {
 		return 0, err

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/window"
+	"reprise.dev/reprise/test/harness"
 )
 
 // overloadBenchmark delays a message by 1 µs in a fleet that has one core, and counts what comes out
@@ -62,7 +63,7 @@ func (r *rig) recordOnOneCore(ctx context.Context, f *figures, processes int, sh
 		return err
 	}
 	for _, s := range services {
-		if _, err := execute(command(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", core, fmt.Sprint(s.Pid))); err != nil {
+		if _, err := harness.Execute(harness.Command(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", core, fmt.Sprint(s.Pid))); err != nil {
 			return err
 		}
 	}

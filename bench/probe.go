@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/test/harness"
 )
 
 // clockTick is the unit of CPU time in /proc.
@@ -144,7 +145,7 @@ func sampleEvery(ctx context.Context, period time.Duration, sample func() (float
 	done := make(chan error, 1)
 	var samples []float64
 	go func() {
-		for next := time.Now().Add(period); sleepUntil(ctx, next) == nil; next = next.Add(period) {
+		for next := time.Now().Add(period); harness.SleepUntil(ctx, next) == nil; next = next.Add(period) {
 			value, err := sample()
 			if err != nil {
 				done <- err

@@ -125,16 +125,16 @@ func (b *replayBench) measure(ctx context.Context, f *figures, live liveCost) er
 	if err != nil {
 		return err
 	}
-	log.Printf("replayed in %v", res.wall)
+	log.Printf("replayed in %v", res.Wall)
 	f.add("messages", whole.Deliveries)
-	f.add("replay, s", res.wall.Seconds())
-	f.add("replay, messages/s", whole.Deliveries/res.wall.Seconds()).AtLeast = 216e6 / 300
-	f.add("replay CPU, us/message", res.cpu.Seconds()*1e6/whole.Deliveries)
+	f.add("replay, s", res.Wall.Seconds())
+	f.add("replay, messages/s", whole.Deliveries/res.Wall.Seconds()).AtLeast = 216e6 / 300
+	f.add("replay CPU, us/message", res.CPU.Seconds()*1e6/whole.Deliveries)
 	if whole.Turns > 0 { // earlier versions do not say
 		f.add("of which the services' own code", whole.ServiceSeconds*1e6/whole.Deliveries)
 		f.add("turns/message", whole.Turns/whole.Deliveries)
 	}
-	f.add("replay CPU / live", res.cpu.Seconds()/live.CPUSeconds).AtMost = 0.25
+	f.add("replay CPU / live", res.CPU.Seconds()/live.CPUSeconds).AtMost = 0.25
 	if memory != nil {
 		f.add("replay memory / live", slices.Max(memory)/live.MB).AtMost = 1.5
 	}
@@ -150,7 +150,7 @@ func (b *replayBench) measure(ctx context.Context, f *figures, live liveCost) er
 		if err != nil {
 			return err
 		}
-		slowest, merge = max(slowest, part.wall), append(merge, verdict)
+		slowest, merge = max(slowest, part.Wall), append(merge, verdict)
 	}
 	var merged replayed
 	if _, err := b.ask(ctx, &merged, merge...); err != nil {
@@ -159,7 +159,7 @@ func (b *replayBench) measure(ctx context.Context, f *figures, live liveCost) er
 	if !slices.Equal(merged.Processes, whole.Processes) {
 		return errors.New("the merged parts do not say what the whole replay said")
 	}
-	f.add("the whole's time / the slowest part's", res.wall.Seconds()/slowest.Seconds()).AtLeast = 0.75 * float64(b.parts)
+	f.add("the whole's time / the slowest part's", res.Wall.Seconds()/slowest.Seconds()).AtLeast = 0.75 * float64(b.parts)
 	return nil
 }
 

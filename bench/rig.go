@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,11 +9,11 @@ import (
 	"log"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
-	"syscall"
 	"time"
+
+	"reprise.dev/reprise/examples/production/profile"
+	"reprise.dev/reprise/test/harness"
 )
 
 const larkspurSource = "examples/larkspur"
@@ -47,7 +46,7 @@ func (r *rig) build(ctx context.Context) error {
 	if _, err := os.Stat(larkspurSource); err != nil {
 		return errors.New("run this from the repository's root, or give it -programs")
 	}
-	err := buildEach(ctx,
+	err := harness.Build(ctx,
 		[]string{larkspurSource, "go", "build", "-o", r.dir, "./cmd/..."},
 		[]string{larkspurSource + "/otel", "go", "build", "-o", r.traced, "."})
 	return errors.Join(err, r.buildReprise(ctx, "."))
@@ -55,22 +54,14 @@ func (r *rig) build(ctx context.Context) error {
 
 // buildReprise builds the version whose source is in a folder, and with that today's Larkspur.
 func (r *rig) buildReprise(ctx context.Context, source string) error {
-	return buildEach(ctx,
+	err := harness.Build(ctx,
 		[]string{source, "go", "build", "-o", r.reprise, "./cmd/reprise"},
 		[]string{larkspurSource, r.reprise, "build", "-o", r.recorded[0], "./cmd/larkspur"},
 		[]string{larkspurSource, r.reprise, "build", "-o", r.recorded[1], "-ldflags", "-X main.version=v2", "./cmd/larkspur"})
-}
-
-// buildEach takes steps in turn. Each is a folder, and then a command to run there.
-func buildEach(ctx context.Context, steps ...[]string) error {
-	for _, step := range steps {
-		cmd := command(ctx, step[1], step[2:]...)
-		cmd.Dir, cmd.Env = step[0], append(os.Environ(), "CGO_ENABLED=0")
-		if _, err := execute(cmd); err != nil {
-			return err
-		}
+	if err != nil {
+		return err
 	}
-	return nil
+	return profile.Programs(r.dir).Build(ctx, ".")
 }
 
 // programsBenchmark measures nothing. It leaves every program in a folder, this one included, for
@@ -84,7 +75,7 @@ func programsBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures
 				return err
 			}
 		}
-		if err := buildEach(ctx, []string{".", "go", "build", "-o", filepath.Join(r.dir, "bench"), "./bench"}); err != nil {
+		if err := harness.Build(ctx, []string{".", "go", "build", "-o", filepath.Join(r.dir, "bench"), "./bench"}); err != nil {
 			return err
 		}
 		programs, err := os.ReadDir(r.dir)
@@ -108,52 +99,20 @@ func (r *rig) remove(path string) {
 	}
 }
 
-// command is a program that is asked to stop when ctx ends, so that it can clean up.
-func command(ctx context.Context, program string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, program, args...)
-	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	cmd.WaitDelay = time.Minute
-	return cmd
-}
-
-// A result is what a command printed, and what it and its children cost.
-type result struct {
-	stdout    []byte
-	wall, cpu time.Duration
-	memory    float64 // the most bytes that any one of them held
-}
-
-func execute(cmd *exec.Cmd) (result, error) {
-	var stdout, stderr bytes.Buffer
-	cmd.Stdout, cmd.Stderr = &stdout, &stderr
-	start := time.Now()
-	if err := cmd.Run(); err != nil {
-		said := strings.TrimSpace(stdout.String() + "\n" + stderr.String())
-		const most = 2000
-		if len(said) > most {
-			said = said[:most/2] + " ... " + said[len(said)-most/2:]
-		}
-		return result{}, fmt.Errorf("%s %s: %w: %s", filepath.Base(cmd.Path), cmd.Args[1], err, said)
-	}
-	state := cmd.ProcessState
-	return result{stdout.Bytes(), time.Since(start), state.UserTime() + state.SystemTime(), 1024 * float64(state.SysUsage().(*syscall.Rusage).Maxrss)}, nil
-}
-
 // ask runs a command of Reprise's, and decodes its JSON into answer unless that is nil.
-func (r *rig) ask(ctx context.Context, answer any, args ...string) (result, error) {
-	res, err := execute(command(ctx, r.reprise, append(args, "--json")...))
+func (r *rig) ask(ctx context.Context, answer any, args ...string) (harness.Result, error) {
+	res, err := harness.Execute(harness.Command(ctx, r.reprise, append(args, "--json")...))
 	if err == nil && answer != nil {
-		err = json.Unmarshal(res.stdout, answer)
+		err = json.Unmarshal(res.Stdout, answer)
 	}
 	return res, err
 }
 
 // askList runs a command of Reprise's that prints a list.
-func askList[T any](ctx context.Context, r *rig, args ...string) (list []T, res result, err error) {
+func askList[T any](ctx context.Context, r *rig, args ...string) (list []T, res harness.Result, err error) {
 	res, err = r.ask(ctx, nil, args...)
-	for line := range bytes.Lines(res.stdout) {
-		list = append(list, *new(T))
-		err = errors.Join(err, json.Unmarshal(line, &list[len(list)-1]))
+	if err == nil {
+		list, err = harness.List[T](res.Stdout)
 	}
 	return list, res, err
 }
@@ -180,9 +139,9 @@ type latency struct{ P50, P99, P999, Max float64 }
 
 // load sends fresh traffic. It fails if any answer is wrong, or if there were no answers.
 func (r *rig) load(ctx context.Context, length time.Duration, args ...string) (t traffic, err error) {
-	res, err := execute(command(ctx, r.loader, append(args, "-for", length.String())...))
+	res, err := harness.Execute(harness.Command(ctx, r.loader, append(args, "-for", length.String())...))
 	if err == nil {
-		err = json.Unmarshal(res.stdout, &t)
+		err = json.Unmarshal(res.Stdout, &t)
 	}
 	if err == nil && t.Errors == t.Requests {
 		err = fmt.Errorf("none of %d requests was answered", t.Requests)
@@ -193,14 +152,4 @@ func (r *rig) load(ctx context.Context, length time.Duration, args ...string) (t
 // loopback is an address that nothing else on the machine is likely to be using.
 func loopback() string {
 	return fmt.Sprintf("127.%d.%d.1", 32+rand.IntN(64), rand.IntN(256))
-}
-
-// sleepUntil returns early, with an error, if ctx ends.
-func sleepUntil(ctx context.Context, t time.Time) error {
-	select {
-	case <-time.After(time.Until(t)):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/test/harness"
 )
 
 // A spread is one machine's view of a run on many. They are all given the same flags but for -me,
@@ -87,12 +88,12 @@ func (b *scaleRecord) start(ctx context.Context) error {
 	for _, program := range []*string{&b.reprise, &b.recorded[0], &b.recorded[1]} {
 		*program = filepath.Join(programs, filepath.Base(*program))
 	}
-	res, err := execute(command(ctx, b.generator, "-processes", strconv.Itoa(b.processes), "-bin", b.home, "-simulate=false",
+	res, err := harness.Execute(harness.Command(ctx, b.generator, "-processes", strconv.Itoa(b.processes), "-bin", b.home, "-simulate=false",
 		"-hosts", strconv.Itoa(b.hosts), "-machines", b.machines, "-recorders", b.recorders, "-onlookers", b.customers))
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(os.WriteFile(b.topology(), res.stdout, 0o600), b.install(b.recorded[0])); err != nil {
+	if err := errors.Join(os.WriteFile(b.topology(), res.Stdout, 0o600), b.install(b.recorded[0])); err != nil {
 		return err
 	}
 	_, err = b.ask(ctx, nil, "up", b.topology(), "--dir", b.standin(), "--machine", b.machine, "--keys", b.keys)
@@ -112,7 +113,7 @@ func (b *scaleRecord) live(ctx context.Context, f *figures) error {
 	region := slices.Index(strings.Split(b.customers, ","), b.machine) + 1
 	during := func(from time.Time, part func() error) {
 		parts.Go(func() error {
-			if err := sleepUntil(ctx, from); err != nil {
+			if err := harness.SleepUntil(ctx, from); err != nil {
 				return err
 			}
 			return part()
@@ -176,7 +177,7 @@ func (b *scaleRecord) restart(ctx context.Context) (count int, err error) {
 		if next.After(b.to()) {
 			return count, nil
 		}
-		if err := sleepUntil(ctx, next); err != nil {
+		if err := harness.SleepUntil(ctx, next); err != nil {
 			return count, err
 		}
 		services, err := b.nodes(ctx, "service")
@@ -224,7 +225,7 @@ func (b *scaleRecord) watchSeal(ctx context.Context) error {
 		} else {
 			b.account.Lags = append(b.account.Lags, [2]float64{time.Since(b.from).Seconds(), lag})
 		}
-		if err := sleepUntil(ctx, next); err != nil {
+		if err := harness.SleepUntil(ctx, next); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"reprise.dev/reprise/test/harness"
 )
 
 // scaleReplayBenchmark pulls, checks and replays one part of the window that scale-record made.
@@ -34,7 +36,7 @@ func scaleReplayBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figu
 			{&t, []string{"check", window}},
 			{nil, []string{"replay", window, "--part", *part, "--logs", logs, "--verdict", filepath.Join(s.out, name+".verdict")}},
 		} {
-			var res result
+			var res harness.Result
 			memory, err := memoryDuring(ctx, func() (err error) {
 				res, err = r.ask(ctx, step.answer, step.args...)
 				return err
@@ -42,9 +44,9 @@ func scaleReplayBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figu
 			if failures = errors.Join(failures, err); err != nil {
 				continue // a window that fails its check may still show something by its replay
 			}
-			log.Printf("%s took %v", step.args[0], res.wall)
-			f.add(step.args[0]+", s", res.wall.Seconds())
-			f.add(step.args[0]+", CPU s", res.cpu.Seconds())
+			log.Printf("%s took %v", step.args[0], res.Wall)
+			f.add(step.args[0]+", s", res.Wall.Seconds())
+			f.add(step.args[0]+", CPU s", res.CPU.Seconds())
 			f.add(step.args[0]+", memory, MB", memory)
 		}
 		f.add("pulled, MB", pulled.Bytes/1e6)

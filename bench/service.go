@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"reprise.dev/reprise/test/harness"
 )
 
 // A serviceBench measures one desk, called over gRPC from outside.
@@ -62,7 +64,7 @@ func (b *serviceBench) round(ctx context.Context, f *figures, window string) err
 		return err
 	}
 
-	replayCPU := microsEach(replay.cpu, live.calls)
+	replayCPU := microsEach(replay.CPU, live.calls)
 	f.add("stock, all cores: CPU, us/RPC", allCores.cpu)
 	f.add("stock, one thread: CPU, us/RPC", oneThread.cpu)
 	f.add("recorded: CPU, us/RPC", live.cpu)
@@ -98,7 +100,7 @@ func (b *serviceBench) serve(ctx context.Context, env, window string) (s serving
 		args = slices.Concat([]string{b.reprise, "record", "-o", window, "--pid-file", pidFile, "--checkpoint-every", b.epoch.String(), "--", b.recorded[0]}, args[1:])
 	}
 	alive, stop := context.WithCancel(ctx)
-	cmd := command(alive, args[0], args[1:]...)
+	cmd := harness.Command(alive, args[0], args[1:]...)
 	cmd.Env, cmd.Stderr = append(os.Environ(), env), os.Stderr
 	if err := cmd.Start(); err != nil {
 		stop()

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"reprise.dev/reprise/test/harness"
 )
 
 // arrivalsPerProcess is the load, in arrivals a second, that makes 75 messages a second for each process.
@@ -40,11 +42,11 @@ func (r *rig) newFleet(ctx context.Context, binary string, processes int, option
 	}
 	f := &fleet{rig: r, home: home, processes: processes}
 	options = append(options, "-processes", strconv.Itoa(processes), "-bin", home, "-base", loopback())
-	res, err := execute(command(ctx, r.generator, options...))
+	res, err := harness.Execute(harness.Command(ctx, r.generator, options...))
 	if err != nil {
 		return nil, err
 	}
-	if err := os.WriteFile(f.topology(), res.stdout, 0o600); err != nil {
+	if err := os.WriteFile(f.topology(), res.Stdout, 0o600); err != nil {
 		return nil, err
 	}
 	return f, f.install(binary)
@@ -97,7 +99,7 @@ func (f *fleet) warmUntilEpoch(ctx context.Context, epoch time.Duration, share f
 		return time.Time{}, err
 	}
 	start := time.Unix(0, (time.Now().UnixNano()/int64(epoch)+1)*int64(epoch))
-	return start, sleepUntil(ctx, start)
+	return start, harness.SleepUntil(ctx, start)
 }
 
 // sealLag is how far the seal is behind the present, in seconds, as an engineer who asks sees it.
@@ -110,7 +112,7 @@ func (f *fleet) sealLag(ctx context.Context) (float64, error) {
 }
 
 // pull fetches a window, and returns its size in bytes too.
-func (f *fleet) pull(ctx context.Context, from, to time.Time, wait time.Duration, window string, more ...string) (result, float64, error) {
+func (f *fleet) pull(ctx context.Context, from, to time.Time, wait time.Duration, window string, more ...string) (harness.Result, float64, error) {
 	var pulled struct{ Bytes float64 }
 	res, err := f.ask(ctx, &pulled, append([]string{"pull", "--config", f.config(), "-o", window, "--wait", wait.String(),
 		"--from", from.Format(time.RFC3339Nano), "--to", to.Format(time.RFC3339Nano)}, more...)...)
@@ -118,7 +120,7 @@ func (f *fleet) pull(ctx context.Context, from, to time.Time, wait time.Duration
 }
 
 // replay replays a window, and checks from outside that what it prints is what was printed live.
-func (f *fleet) replay(ctx context.Context, window string, services []node) (result, error) {
+func (f *fleet) replay(ctx context.Context, window string, services []node) (harness.Result, error) {
 	logs := window + ".logs"
 	defer f.remove(logs)
 	res, err := f.ask(ctx, nil, "replay", window, "--logs", logs)

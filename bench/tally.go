@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -21,8 +22,7 @@ const stretch = 10 // seconds
 func (t tally) add(process, path string) error {
 	text, err := os.ReadFile(path)
 	for line := range bytes.Lines(text) {
-		stamp, _, _ := bytes.Cut(bytes.TrimPrefix(line, []byte("time=")), []byte(" "))
-		at, err := time.Parse(time.RFC3339, string(stamp))
+		at, err := timeOfLine(string(line))
 		if err != nil {
 			return fmt.Errorf("%s has a line with no time: %q", path, line)
 		}
@@ -63,4 +63,10 @@ func (t tally) compare(replayed tally, from, to time.Time) (lines uint64, differ
 		}
 	}
 	return lines, differences
+}
+
+// timeOfLine is the time that a line of Larkspur's log bears.
+func timeOfLine(line string) (time.Time, error) {
+	stamp, _, _ := strings.Cut(strings.TrimPrefix(line, "time="), " ")
+	return time.Parse(time.RFC3339, stamp)
 }

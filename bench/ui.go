@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/test/browser"
+	"reprise.dev/reprise/test/harness"
 )
 
 // frame is the time between two frames at 60 a second, in ms, with room for the timer's own jitter.
@@ -78,7 +79,7 @@ func (b *uiBench) open(ctx context.Context, f *figures) (err error) {
 	page := browser.Open(ctx, func(failure error) { err = failure })
 	defer page.Close()
 	began := time.Now()
-	url, stop, serveErr := browser.Serve(command(ctx, b.reprise, "ui", "--json", b.window))
+	url, stop, serveErr := browser.Serve(harness.Command(ctx, b.reprise, "ui", "--json", b.window))
 	if serveErr != nil {
 		return serveErr
 	}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/window"
+	"reprise.dev/reprise/test/harness"
 )
 
 // A waitBench records a window, and times what an engineer then asks of it.
@@ -115,7 +116,7 @@ func (b *waitBench) pullOnce(ctx context.Context) error {
 	return err
 }
 
-func (b *waitBench) pullWindow(ctx context.Context) (result, float64, error) {
+func (b *waitBench) pullWindow(ctx context.Context) (harness.Result, float64, error) {
 	var share []string
 	if b.part != "" {
 		share = []string{"--part", b.part}
@@ -151,7 +152,7 @@ func (b *waitBench) record(ctx context.Context, length time.Duration, share floa
 	b.to = time.Now()
 	b.figures.add("unanswered requests", float64(b.seen.Errors))
 	// The questions are about the past, so the wait for its seal is no part of them.
-	return sleepUntil(ctx, b.to.Add(2*stragglers))
+	return harness.SleepUntil(ctx, b.to.Add(2*stragglers))
 }
 
 // A story is a shipment that two orders were sent for.
@@ -192,15 +193,15 @@ func (b *waitBench) timeCold(ctx context.Context) error {
 				return err
 			}
 			name := strings.Join(append([]string{"cold history"}, how...), " ")
-			b.figures.add(name+", s", res.wall.Seconds()).AtMost = 120
-			b.figures.add(name+", CPU s", res.cpu.Seconds())
-			log.Printf("%s of %s took %v", name, s.Shipment, res.wall)
+			b.figures.add(name+", s", res.Wall.Seconds()).AtMost = 120
+			b.figures.add(name+", CPU s", res.CPU.Seconds())
+			log.Printf("%s of %s took %v", name, s.Shipment, res.Wall)
 		}
 	}
 	return nil
 }
 
-func (b *waitBench) history(ctx context.Context, text string, around time.Time, dir string, how ...string) ([]said, result, error) {
+func (b *waitBench) history(ctx context.Context, text string, around time.Time, dir string, how ...string) ([]said, harness.Result, error) {
 	var history struct{ Events []said }
 	res, err := b.ask(ctx, &history, append([]string{"history", text, "--around", around.Format(time.RFC3339Nano), "-o", dir, "--config", b.config()}, how...)...)
 	if err == nil || !strings.Contains(err.Error(), "unknown command") {
@@ -215,7 +216,7 @@ func (b *waitBench) history(ctx context.Context, text string, around time.Time, 
 		return nil, pull, err
 	}
 	events, find, err := askList[said](ctx, b.rig, "find", dir, text)
-	return events, result{wall: pull.wall + find.wall, cpu: pull.cpu + find.cpu}, err
+	return events, harness.Result{Wall: pull.Wall + find.Wall, CPU: pull.CPU + find.CPU}, err
 }
 
 // outputs returns the lines that were printed among some events, each after its process's name.
@@ -273,9 +274,9 @@ func (b *waitBench) timeCheck(ctx context.Context) error {
 			b.figures.add("messages, millions", t.Deliveries/1e6)
 			b.figures.add("events, millions", t.Events/1e6)
 		}
-		b.figures.add("check, s", res.wall.Seconds()).AtMost = 60
-		b.figures.add("check, CPU ns/event", res.cpu.Seconds()*1e9/t.Events)
-		b.figures.add("check, peak MB", res.memory/1e6)
+		b.figures.add("check, s", res.Wall.Seconds()).AtMost = 60
+		b.figures.add("check, CPU ns/event", res.CPU.Seconds()*1e9/t.Events)
+		b.figures.add("check, peak MB", res.Memory/1e6)
 	}
 	return nil
 }

@@ -39,11 +39,11 @@ func (b *waitBench) timePull(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		log.Printf("pulled in %v", res.wall)
+		log.Printf("pulled in %v", res.Wall)
 		b.figures.add("window, MB", size/1e6)
-		b.figures.add("pull, s", res.wall.Seconds())
-		b.figures.add("pull, CPU s", res.cpu.Seconds())
-		b.figures.add("pull, peak MB", res.memory/1e6)
+		b.figures.add("pull, s", res.Wall.Seconds())
+		b.figures.add("pull, CPU s", res.CPU.Seconds())
+		b.figures.add("pull, peak MB", res.Memory/1e6)
 		b.figures.add("the disk, MB/s", written/1e6/plain.Seconds())
 		b.figures.add("pull / the disk", size/synced.Seconds()/(written/plain.Seconds())).AtLeast = 0.8
 	}
@@ -97,8 +97,8 @@ func (b *waitBench) timeThinPull(ctx context.Context) error {
 		if _, err := b.ask(ctx, nil, "check", dir); err != nil {
 			return err
 		}
-		b.figures.add(fmt.Sprintf("pull at %v Mbit/s, s", b.linkMbit), res.wall.Seconds())
-		b.figures.add("pull / the link", pulled.Bytes/link.rate/res.wall.Seconds()).AtLeast = 0.8
+		b.figures.add(fmt.Sprintf("pull at %v Mbit/s, s", b.linkMbit), res.Wall.Seconds())
+		b.figures.add("pull / the link", pulled.Bytes/link.rate/res.Wall.Seconds()).AtLeast = 0.8
 		if err := os.RemoveAll(dir); err != nil {
 			return err
 		}

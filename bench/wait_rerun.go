@@ -68,7 +68,7 @@ func (b *waitBench) rerun(ctx context.Context, event, derived string) error {
 	if err != nil {
 		return err
 	}
-	log.Printf("rerun in %v", rerun.wall)
+	log.Printf("rerun in %v", rerun.Wall)
 	var diff struct {
 		parting
 		Replies struct {
@@ -87,10 +87,10 @@ func (b *waitBench) rerun(ctx context.Context, event, derived string) error {
 	if r := diff.Replies; len(r.Gone)*20 > len(r.Changed)+r.Retimed {
 		return fmt.Errorf("%d replies are gone, and only %d others differ: the fleet did not carry on", len(r.Gone), len(r.Changed)+r.Retimed)
 	}
-	b.figures.add("rerun, s", rerun.wall.Seconds())
-	b.figures.add("rerun, CPU s", rerun.cpu.Seconds())
-	b.figures.add("diff, s", compare.wall.Seconds())
-	b.figures.add("rerun and diff, s", (rerun.wall + compare.wall).Seconds()).AtMost = 120
+	b.figures.add("rerun, s", rerun.Wall.Seconds())
+	b.figures.add("rerun, CPU s", rerun.CPU.Seconds())
+	b.figures.add("diff, s", compare.Wall.Seconds())
+	b.figures.add("rerun and diff, s", (rerun.Wall + compare.Wall).Seconds()).AtMost = 120
 	b.figures.add("processes that the change reached", float64(len(outcome.Departures)))
 	b.figures.add("doubts left unanswered", float64(len(outcome.Unanswered)))
 	if outcome.Writes > 0 { // earlier versions do not say

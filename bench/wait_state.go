@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"reprise.dev/reprise/test/harness"
 )
 
 // A stop is what "reprise state" and "reprise step" say of an event.
@@ -35,10 +37,10 @@ func (b *waitBench) timeState(ctx context.Context) error {
 			return err
 		}
 		if i == 0 {
-			b.figures.add("state, first in its epoch, s", res.wall.Seconds())
+			b.figures.add("state, first in its epoch, s", res.Wall.Seconds())
 			continue
 		}
-		if looks = append(looks, res.wall.Seconds()); i <= b.runs {
+		if looks = append(looks, res.Wall.Seconds()); i <= b.runs {
 			there, home, err := b.stroll(ctx, at)
 			if err != nil {
 				return err
@@ -59,7 +61,7 @@ func (b *waitBench) timeState(ctx context.Context) error {
 // event must have the same state both ways, and the first the state that it had when asked directly.
 func (b *waitBench) stroll(ctx context.Context, start stop) (forward, back []float64, err error) {
 	const steps = 10
-	cmd := command(ctx, b.reprise, "step", b.window, start.Event.ID, "--json")
+	cmd := harness.Command(ctx, b.reprise, "step", b.window, start.Event.ID, "--json")
 	in, inErr := cmd.StdinPipe()
 	out, outErr := cmd.StdoutPipe()
 	if err := errors.Join(inErr, outErr, cmd.Start()); err != nil {

@@ -62,7 +62,7 @@ func (b *waitBench) timeWhy(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		took = append(took, res.wall.Seconds())
+		took = append(took, res.Wall.Seconds())
 		relations[there.Relation]++
 	}
 	b.figures.add("why, median, s", median(took))

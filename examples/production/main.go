@@ -12,20 +12,14 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"reprise.dev/reprise/examples/production/profile"
-	"reprise.dev/reprise/test/harness"
 )
 
 type options struct {
 	profile.Options
+	profile.Run
 	programs, build string
-	length          time.Duration
-	faults          bool
-	seed            uint64
 }
 
 func main() {
@@ -35,9 +29,9 @@ func main() {
 	flag.StringVar(&o.Dir, "dir", "bin/fleet", "a new `folder` for the fleet's logs and data")
 	flag.StringVar(&o.programs, "bin", "bin", "the `folder` that holds reprise, of any release; the services are built into it")
 	flag.StringVar(&o.build, "build", "v1", "which build of the services to run: v1, fixed or stock")
-	flag.DurationVar(&o.length, "for", profile.Cycle, "how long to send load")
-	flag.BoolVar(&o.faults, "faults", true, "deal crashes, deploys, lost recorders, lost hosts and cuts")
-	flag.Uint64Var(&o.seed, "seed", 1, "chooses the faults' victims, and the bursts")
+	flag.DurationVar(&o.Length, "for", profile.Cycle, "how long to send load")
+	flag.BoolVar(&o.Faults, "faults", true, "deal crashes, deploys, lost recorders, lost hosts and cuts")
+	flag.Uint64Var(&o.Seed, "seed", 1, "chooses the shipments, the bursts and the faults' victims")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -71,29 +65,17 @@ func run(ctx context.Context, o options) error {
 			return err
 		}
 	}
-	log.Printf("the fleet is up: %s/reprise and %[1]s/load run inside its network; sending load for %v", o.Dir, o.length)
-	if err := drive(ctx, f, o); err != nil {
+	log.Printf("the fleet is up: %s/reprise and %[1]s/load run inside its network; sending load for %v", o.Dir, o.Length)
+	seen, err := f.Drive(ctx, o.Run)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(f.Dir, "report.json"), seen.Customers, 0o644); err != nil {
 		return err
 	}
 	log.Printf("the load has ended, and %s/report.json lists its double bookings; interrupt this to stop the fleet", o.Dir)
 	<-ctx.Done()
 	return nil
-}
-
-func drive(ctx context.Context, f *profile.Fleet, o options) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return f.Bursts(ctx, o.seed, o.length) })
-	if o.faults {
-		group.Go(func() error { return f.Faults(ctx, o.seed, o.length) })
-	}
-	group.Go(func() error {
-		report, err := harness.Execute(f.Load(ctx, "-for", o.length.String()))
-		if err != nil {
-			return err
-		}
-		return os.WriteFile(filepath.Join(f.Dir, "report.json"), report.Stdout, 0o644)
-	})
-	return group.Wait()
 }
 
 // quote writes words for a shell.

@@ -3,11 +3,13 @@
 package fleet
 
 import (
+	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"reprise.dev/reprise/test/harness"
 )
 
 // binaries is the folder of programs that TestMain builds.
@@ -40,7 +42,7 @@ func TestMain(m *testing.M) {
 func build() error {
 	const root, larkspur = "../..", "../../examples/larkspur"
 	reprise := program("reprise")
-	for _, step := range [][]string{
+	return harness.Build(context.Background(), [][]string{
 		{root, "go", "build", "-trimpath", "-o", reprise, "./cmd/reprise"},
 		{root, "go", "build", "-o", program("demo"), "./examples/demo"},
 		{root + "/tools/s3", "go", "build", "-o", binaries + "/", "github.com/versity/versitygw/cmd/versitygw"},
@@ -56,12 +58,5 @@ func build() error {
 		{".", reprise, "build", "-o", program("eventloop"), "./eventloop"},
 		{".", reprise, "build", "-o", program("sharedport"), "./sharedport"},
 		{"../conformance/programs", reprise, "build", "-o", program("voter"), "./voter"},
-	} {
-		cmd := exec.Command(step[1], step[2:]...)
-		cmd.Dir, cmd.Env = step[0], append(os.Environ(), "CGO_ENABLED=0")
-		if out, err := cmd.CombinedOutput(); err != nil {
-			return fmt.Errorf("%v: %w\n%s", step[1:], err, out)
-		}
-	}
-	return nil
+	}...)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +20,10 @@ const (
 	meanHandler = 15 * time.Millisecond
 )
 
-// Bursts sends bursts of batch work to the processes that compute, for some time. The same seed gives the same bursts.
-func (f *Fleet) Bursts(ctx context.Context, seed uint64, length time.Duration) error {
+// bursts sends bursts of batch work to the processes that compute, for some time, and returns the load's report
+// on each. The same seed gives the same bursts.
+func (f *Fleet) bursts(ctx context.Context, seed uint64, length time.Duration) (reports [][]byte, err error) {
+	var mu sync.Mutex
 	random, start := rand.New(rand.NewPCG(seed, 0)), time.Now()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, p := range f.layout.Processes {
@@ -37,13 +40,17 @@ func (f *Fleet) Bursts(ctx context.Context, seed uint64, length time.Duration) e
 				if err := harness.SleepUntil(ctx, start.Add(at)); err != nil {
 					return err
 				}
-				_, err := harness.Execute(f.Load(ctx, "-desk", p.listensAt(), "-customer", "batch",
+				report, err := harness.Execute(f.Load(ctx, "-desk", p.listensAt(), "-customer", "batch",
 					"-rate", fmt.Sprint(cores/meanHandler.Seconds()), "-for", burstLength.String()))
 				if err != nil {
 					return err
 				}
+				mu.Lock()
+				reports = append(reports, report.Stdout)
+				mu.Unlock()
 			}
 		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	return reports, err
 }

@@ -38,8 +38,8 @@ func (f *Fleet) Losses() []Loss {
 	return slices.Clone(f.losses)
 }
 
-// Faults deals the profile's faults for some time, and returns once the last has ended. The same seed gives the same faults.
-func (f *Fleet) Faults(ctx context.Context, seed uint64, length time.Duration) error {
+// faults deals the profile's faults for some time, and returns once the last has ended. The same seed gives the same faults.
+func (f *Fleet) faults(ctx context.Context, seed uint64, length time.Duration) error {
 	loseHostEvery := Cycle
 	if length >= longWindow {
 		loseHostEvery = longWindow

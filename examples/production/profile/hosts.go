@@ -108,7 +108,7 @@ func (f *Fleet) startHost(ctx context.Context, h *host) (err error) {
 	}
 	if f.Build != Stock {
 		agent := &Node{Name: "agent-" + name, Kind: Agent, Host: name, machine: h.machine}
-		if err := f.startReprise(ctx, agent, "--host", name, "--cluster", Clusters[cluster], "--host-dir", hostDir, "--wall-skew="+h.ClockOffset); err != nil {
+		if err := f.startReprise(ctx, agent, "--host", name, "--cluster", Clusters[cluster], "--host-dir", hostDir, "--wall-skew="+h.ClockOffset.String()); err != nil {
 			return err
 		}
 	}
@@ -117,7 +117,7 @@ func (f *Fleet) startHost(ctx context.Context, h *host) (err error) {
 		if p.Host != h.Name {
 			continue
 		}
-		f.run(&Node{Name: p.Name, Kind: Service, Host: name, machine: h.machine, command: p.Command, env: f.environment(p, cluster)})
+		f.run(&Node{Name: p.Name, Kind: Service, Host: name, ClockOffset: h.ClockOffset, machine: h.machine, command: p.Command, env: f.environment(p, cluster)})
 		port := netip.MustParseAddrPort(strings.TrimPrefix(p.listensAt(), "tls://")).Port()
 		group.Go(func() error { return f.await(ctx, p.Name, func() bool { return h.machine.listensOn(port) }) })
 	}

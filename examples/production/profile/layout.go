@@ -29,8 +29,8 @@ type layout struct {
 // A host is a place for services. When its machine vanishes, another takes the place, under a new name.
 type host struct {
 	Name        string
-	Address     netip.Addr `yaml:"machine"`
-	ClockOffset string     `yaml:"clock_offset"`
+	Address     netip.Addr    `yaml:"machine"`
+	ClockOffset time.Duration `yaml:"clock_offset"`
 
 	machine  *machine
 	replaced int // how many times

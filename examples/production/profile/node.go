@@ -33,6 +33,8 @@ type Node struct {
 	Name string
 	Kind Kind
 	Host string
+	// ClockOffset is how far a recorded service's wall clock is ahead.
+	ClockOffset time.Duration
 	// Stdout and Stderr are paths. All the lives of a name append to them, on whichever machine.
 	Stdout, Stderr string
 
