@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"reprise.dev/reprise/examples/production/profile"
@@ -74,9 +75,15 @@ func (b *productionBench) run(ctx context.Context) error {
 	b.compare(stock, recorded)
 
 	from, stored := time.Now(), b.onDisk(profile.Recorder)
-	if _, err := b.fleet.Drive(ctx, b.storm); err != nil {
+	seen, err := b.fleet.Drive(ctx, b.storm)
+	if err != nil {
 		return err
 	}
+	var customers traffic
+	if err := json.Unmarshal(seen.Customers, &customers); err != nil {
+		return err
+	}
+	b.figures.add("unanswered under faults, %", 100*float64(customers.Errors)/float64(customers.Requests))
 	run := span{from, from.Add(b.storm.Length)}
 	if err := b.awaitVerdict(ctx, run); err != nil {
 		return err
@@ -196,7 +203,7 @@ func (b *productionBench) onDisk(kind profile.Kind) (size float64) {
 				return nil
 			}
 			if info, err := e.Info(); err == nil {
-				size += float64(info.Size())
+				size += 512 * float64(info.Sys().(*syscall.Stat_t).Blocks)
 			}
 			return nil
 		})

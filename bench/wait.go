@@ -182,32 +182,25 @@ func (b *waitBench) timeCold(ctx context.Context) error {
 		}
 		blur := b.epoch / 4
 		around, dir := s.First.Sent.Add(rand.N(2*blur)-blur), filepath.Join(b.home, "cold")
-		for _, how := range [][]string{nil, {"--quick"}} {
-			events, res, err := b.history(ctx, s.Shipment, around, dir, how...)
-			if errors.Is(err, errors.ErrUnsupported) {
-				continue
-			} else if err != nil {
-				return err
-			}
-			if err := errors.Join(b.told(s.Shipment, outputs(events)), os.RemoveAll(dir)); err != nil {
-				return err
-			}
-			name := strings.Join(append([]string{"cold history"}, how...), " ")
-			b.figures.add(name+", s", res.Wall.Seconds()).AtMost = 120
-			b.figures.add(name+", CPU s", res.CPU.Seconds())
-			log.Printf("%s of %s took %v", name, s.Shipment, res.Wall)
+		events, res, err := b.history(ctx, s.Shipment, around, dir)
+		if err != nil {
+			return err
 		}
+		if err := errors.Join(b.told(s.Shipment, outputs(events)), os.RemoveAll(dir)); err != nil {
+			return err
+		}
+		b.figures.add("cold history, s", res.Wall.Seconds()).AtMost = 120
+		b.figures.add("cold history, CPU s", res.CPU.Seconds())
+		log.Printf("the cold history of %s took %v", s.Shipment, res.Wall)
 	}
 	return nil
 }
 
-func (b *waitBench) history(ctx context.Context, text string, around time.Time, dir string, how ...string) ([]said, harness.Result, error) {
+func (b *waitBench) history(ctx context.Context, text string, around time.Time, dir string) ([]said, harness.Result, error) {
 	var history struct{ Events []said }
-	res, err := b.ask(ctx, &history, append([]string{"history", text, "--around", around.Format(time.RFC3339Nano), "-o", dir, "--config", b.config()}, how...)...)
+	res, err := b.ask(ctx, &history, "history", text, "--around", around.Format(time.RFC3339Nano), "-o", dir, "--config", b.config())
 	if err == nil || !strings.Contains(err.Error(), "unknown command") {
 		return history.Events, res, err
-	} else if how != nil {
-		return nil, res, errors.ErrUnsupported
 	}
 	// A version without that command pulls what is sure to hold it, and searches all of that.
 	reach := b.epoch/4 + 2*stragglers
