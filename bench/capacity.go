@@ -16,6 +16,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"reprise.dev/reprise/test/harness"
 )
 
 // A capacityBench calls a service with empty handlers as fast as it answers.
@@ -67,7 +69,7 @@ func (b *capacityBench) measure(ctx context.Context, recorded bool, dial dialer)
 		binary, builder = binary+"-recorded", b.reprise
 	}
 	if _, missing := os.Stat(binary); missing != nil {
-		if err := buildEach(ctx, []string{".", builder, "build", "-o", binary, "./bench/echo"}); err != nil {
+		if err := harness.Build(ctx, []string{".", builder, "build", "-o", binary, "./bench/echo"}); err != nil {
 			return 0, 0, err
 		}
 	}

@@ -1,0 +1,79 @@
+# The production profile, and the mark to beat
+
+Every figure up to 0.5 was taken on plain Larkspur: light services that call each other directly, keep their state in memory, and run on hosts that never vanish.
+The stand-in's hosts also share a network stack and a folder of listeners, and its long links exist only inside the shim. So the benchmarks could not show what fails in production, and stock Go could not run on the same links.
+[The profile](../examples/production/README.md) is the workload that can.
+
+## How to make machines
+
+| Option | For | Against |
+|---|---|---|
+| Add proxies and stores to a topology for `reprise up` | No root, and no new launcher | Hosts share listeners and addresses. A killed host closes its connections. The launcher is part of the release under test, so 0.5 could not lose a host. |
+| One `reprise up --machine` in each network namespace | Separate stacks | Still no stock fleet, and the links delay only recorded traffic, not the database's |
+| **Start agents and recorders directly, each machine in its own namespaces** | Runs any release, or none, on one network | It needs root, and a small supervisor of its own |
+
+Only the last was built. A locked thread holds each machine's namespaces, and its process 1 waits on a pipe, so a launcher that is killed leaves no process, interface or tmpfs.
+The kernel here has no netem, so the long links are TUN devices with a queue in the launcher. A cut drops packets, and TCP's own backoff follows.
+
+## The mark
+
+```sh
+go run ./bench programs -from ../reprise-0.5 -o bin/old
+go run ./bench programs -o bin/new
+taskset -c 0-15 bin/new/bench production -programs bin/old -cores 0-7 \
+  -processes 60 -hosts 12 -checkpoint-every 10s -calm 10s -for 90s -stories 1 -seed 1
+```
+
+Three rounds, with seeds 1, 11 and 21, on an idle AMD EPYC virtual machine of 32 cores (0.2% stolen at most).
+To save time the two releases did not take turns: they ran at once, on 16 cores each, and swapped halves each round.
+70e3666 is 0.6 in the making. It has the payload cache and lazy windows, and does not have offload, scratch stores, or uploads from the cache after a loss.
+
+| | 0.5 (c1c52a2) | 70e3666 |
+|---|---|---|
+| Time that can be pulled, % | 8.4, 0, 15.5 | 100, 100, 100 |
+| Process-seconds exact, % | 7.9, 0, 15.1 | 79.7, 80.7, 75.3 |
+| at the messages level | none | 19.4, 19.0, 18.1 |
+| missing | 92.1, 100, 85.0 | 0.92, 0.35, 6.6 |
+| Missing before a host's loss, s | 17, all 25, 14 | 0.65, 0.59, 1.2 |
+| Of about 1,900 sampled requests, whole, % | 6.5, 0, 12.8 | 98.5, 99.3, 93.8 |
+| Added at p50, ms (stock: 15 to 22) | 6.6, 14.2, 9.0 | 5.2, 7.0, 6.6 |
+| Added at p99, ms (stock: 333 to 435) | 102, 169, 160 | 28, 3.8, 78 |
+| Added at p99 of the worst burst, ms (stock: 60 to 77) | no burst, 1,377, 1,096 | no burst, 104, 310 |
+| Services' CPU added, ms a request (stock: 28 to 33) | -0.4, 1.3, 2.4 | -1.2, -1.2, 0.0 |
+| Agents' CPU, ms a request | 2.6, 2.5, 2.5 | 5.0, 4.9, 4.6 |
+| Recorders' CPU, ms a request | 3.6, 3.3, 3.2 | 7.1, 6.4, 5.9 |
+| Unanswered under faults, % | 2.2, 6.8, 5.1 | 2.1, 6.9, 2.4 |
+| Recorders' disks, all copies, kB a process-second | 210, 210, 194 | 260, 248, 248 |
+| Agents' disks at the end, MB a process | 0.8, 0.8, 0.9 | 19, 19, 19 |
+| Log, B a message | 48, none, 45 | 71, 71, 73 |
+| Payloads, B a message | 427, none, 408 | 492, 500, 511 |
+| Checkpoints, B a message | 623, none, 384 | 334, 311, 278 |
+| Replay's CPU, µs a message | 1,080, none, 874 | 193, 196, 213 |
+| Cold history, s | 24, refused, 30 | 21, 20, 22 |
+| First state, s | 9.6, refused, 10.6 | 1.6, 1.4, 5.0 |
+| Rerun and its outcome, s | 24, refused, 36 | 26, 25, 40 |
+| Reruns that show the true cure | 0 of 2 | 0 of 3, each `inconclusive` |
+| Answers that the logs contradict | 0 | 0 |
+
+## Reading it
+
+- Agents and recorders cost nearly twice the CPU that they did in 0.5. That was not profiled.
+- Replay is not five times faster. The processes that compute are a fifth of the fleet, as is the time at the messages level, which is not replayed. The same helps the waits and the checkpoints.
+- 0.5's bytes a message come from the few seconds that it could pull.
+- Epochs of 10 s make checkpoints costlier than the default would, and holes shorter. One host in 12 is lost in 90 s, which is far more than in production.
+- What a lost host costs others depends on where in an epoch it goes, which the seed does not fix. Expect `missing` to vary.
+- Ten seconds hold about 2,000 requests, so p99 is rough. It is also mostly the database's distance.
+- 0.5 gives no verdict, so the benchmark searches its rerun. That showed neither the alarm nor the rival's refusal, which counts as no cure, and not as a wrong answer.
+
+## What it found
+
+On its first run, a history that widened its window listed 11 events twice, a millisecond apart. That is fixed.
+
+## Traps, and what is left
+
+- Below 16 processes, Larkspur has one pricing process for all three regions. On a starved machine, a recorded fleet of 15 stopped answering quotes for the rest of its run, while its desks went on serving. It looked like a storm of retries; stock Go was not tried that long.
+- A request counts as whole if a replay prints its line at every hop. Only the few stories get a real `history`.
+- Stories are the best-recorded double bookings, so the waits are each release's best case.
+- nginx never chooses among replicas, and the stores and proxies never fail.
+- The profile runs on one machine. `bench wait` and `bench scale-wait` therefore stay, for real ones, and `bench faults` for the published schedule.
+- `trace`, `explain` and a rerun on the fixed build are not timed yet. They belong in `investigate`, in `bench/production_waits.go`.
