@@ -47,7 +47,7 @@ func Open(cfg *config.Config) (*Catalog, error) {
 }
 
 func open(fleet *client.Fleet, settings config.Recording) (*Catalog, error) {
-	c := &Catalog{fleet: fleet, settings: settings}
+	c := &Catalog{fleet: fleet, caches: caches.New(fleet), settings: settings}
 	for i := 0; settings.Archive != "" && i < len(fleet.Clusters); i++ {
 		a, err := archive.Open(settings.Archive, fleet.Clusters[i])
 		if err != nil {

@@ -17,7 +17,7 @@ func (c *Catalog) Frames() window.FrameSource { return c.frames(new(scanner)) }
 // frames is Frames, less the hosts that have failed a scanner.
 func (c *Catalog) frames(sc *scanner) window.FrameSource {
 	return func(ctx context.Context, p *format.Process, runs []format.Run) [][]byte {
-		if c.caches == nil || sc.failure(p) != "" {
+		if sc.failure(p) != "" {
 			return nil
 		}
 		chunks, _ := c.caches.Frames(ctx, p, runs) // what a cache cannot give is regenerated
