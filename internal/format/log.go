@@ -59,11 +59,13 @@ const tokenSize = 16
 
 // A LogWriter makes one log chunk. The zero LogWriter is empty and ready.
 type LogWriter struct {
-	shapes  []shape
-	index   map[shape]uint64
-	models  map[ProcessID]*model
-	counter counter
-	size    int
+	shapes   []shape
+	index    map[shape]uint64
+	models   map[ProcessID]*model
+	counter  counter
+	size     int
+	tokens   int
+	payloads int // their bytes
 }
 
 // Append adds the next record of a process. It keeps nothing that r points to.
@@ -79,6 +81,7 @@ func (w *LogWriter) Append(process ProcessID, r *abi.Record) {
 	// A record's shape comes first, but is known only once the rest has been coded.
 	first, context := len(m.tokens), m.shapeContext()
 	m.tokens = append(m.tokens, token{})
+	payloads := len(m.payloads.b)
 	s := m.write(r)
 	i, known := w.index[s]
 	if !known {
@@ -86,11 +89,19 @@ func (w *LogWriter) Append(process ProcessID, r *abi.Record) {
 		w.index[s], w.shapes = i, append(w.shapes, s)
 	}
 	m.tokens[first] = w.counter.note(context, i)
+	w.tokens += len(m.tokens) - first
+	w.payloads += len(m.payloads.b) - payloads
 	w.size += tokenSize*(len(m.tokens)-first) + len(r.Data) + len(r.Body)
 }
 
 // Size is about how much memory the records take.
 func (w *LogWriter) Size() int { return w.size }
+
+// tokensPerByte is about how many numbers a stored byte holds.
+const tokensPerByte = 4
+
+// StoredSize estimates the size of the chunk. It takes payloads not to compress, as most of them are ciphertext.
+func (w *LogWriter) StoredSize() int { return w.tokens/tokensPerByte + w.payloads }
 
 // Finish returns the chunk, or nil if there are no records, and leaves w empty.
 func (w *LogWriter) Finish() []byte {

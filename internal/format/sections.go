@@ -16,6 +16,7 @@ var sections = []section{
 	{6, (*coder).callers},
 	{10, (*coder).frames},
 	{14, (*coder).offloads},
+	{15, (*coder).leadingLogs},
 }
 
 type section struct {

@@ -61,8 +61,9 @@ type Summary struct {
 	// recorders' time, in µs, or behind if it is negative.
 	ClockError int64
 
-	Log     Hash     // the chunk that holds every run here; zero if there are none
-	Reports []Report // in order of process id
+	LeadingLogs []LeadingLog
+	Log         Hash     // the chunk that holds every other run here; zero if there are none
+	Reports     []Report // in order of process id
 }
 
 // The causes of the holes that a host's clock makes.
@@ -188,10 +189,7 @@ type Image struct {
 
 // Chunks returns the name of every chunk that s refers to. A name may come more than once.
 func (s *Summary) Chunks() []Hash {
-	var names []Hash
-	if !s.Log.IsZero() {
-		names = append(names, s.Log)
-	}
+	names := s.Logs()
 	for _, r := range s.Reports {
 		for _, image := range r.Images {
 			names = append(append(names, image.Pieces...), image.Binary...)

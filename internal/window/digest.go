@@ -94,7 +94,7 @@ func (d *Digest) addReport(s *format.Summary, r *format.Report) {
 	}
 	for _, run := range r.Runs {
 		share := func(n uint64) uint64 { return n*(done+events(run))/max(total, 1) - n*done/max(total, 1) }
-		stored := storedRun{Run: run, heard: make([]Heard, len(run.Heard)), chunk: s.Log, tagBytes: share(r.TagBytes), taggedWrites: share(r.TaggedWrites)}
+		stored := storedRun{Run: run, heard: make([]Heard, len(run.Heard)), chunk: s.LogOf(r.ID), tagBytes: share(r.TagBytes), taggedWrites: share(r.TaggedWrites)}
 		for i, heard := range run.Heard {
 			stored.heard[i] = Heard{Sender: heard.Sender, Highest: heard.Highest}
 			if heard.LastNeeded != 0 && run.From <= d.to {

@@ -167,7 +167,7 @@ func (f *fleet) stored(s *service) error {
 // compare checks the chunks that one summary names, and notes the events and images in them.
 func (f *fleet) compare(s *service, summary *format.Summary, events, images map[uint64]bool) error {
 	if !summary.Log.IsZero() {
-		chunk, err := f.us.Get(f.t.Context(), summary.Log)
+		chunk, err := f.us.Get(f.t.Context(), summary.LogOf(s.ID))
 		if err != nil {
 			return err
 		}

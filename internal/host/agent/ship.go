@@ -157,7 +157,7 @@ func (a *agent) sendSummaries(ctx context.Context, batch []*spool.Entry) (int, e
 		if s != nil && s.Since <= distrusted {
 			lost = format.ClockAhead
 		}
-		if s != nil && missing[s.Log] {
+		if s != nil && slices.ContainsFunc(s.Logs(), func(log format.Hash) bool { return missing[log] }) {
 			lost = lostChunk
 		} else if s != nil && s.Time > distrusted {
 			s.Lost, lost = cmp.Or(s.Lost, lost), ""

@@ -29,7 +29,7 @@ type flush struct {
 	marks map[format.ProcessID]mark
 	views map[format.ProcessID]view
 
-	log  format.LogWriter
+	log  splitLog
 	runs map[format.ProcessID][]format.Run
 
 	pressed bool                        // see isPressed
@@ -61,6 +61,7 @@ func (f *flush) run(ctx context.Context) error {
 		if err := f.settle(id); err != nil {
 			return err
 		}
+		f.log.endProcess(id)
 		f.endFrames(id)
 	}
 	if err := f.images.work(ctx, f.marks); err != nil {
@@ -243,11 +244,8 @@ func (f *flush) noteDeath(m *mark) error {
 
 // commit hands the sink what has been read, in a summary that has only its promise so far.
 func (f *flush) commit(ctx context.Context, s *format.Summary) error {
-	if chunk := f.log.Finish(); chunk != nil {
-		var err error
-		if s.Log, err = f.sink.Put(ctx, chunk); err != nil {
-			return err
-		}
+	if err := f.log.store(ctx, f.sink, s); err != nil {
+		return err
 	}
 	for _, id := range slices.Sorted(maps.Keys(f.marks)) {
 		if m := f.marks[id]; !m.past(s.Since) && (m.Next > 0 || m.Gap != nil) || len(f.runs[id]) > 0 {

@@ -161,11 +161,12 @@ func (h *host) files() []string {
 func (h *host) stored() map[format.ProcessID][]abi.Record {
 	h.t.Helper()
 	all := map[format.ProcessID][]abi.Record{}
+	var names []format.Hash
 	for _, s := range h.summaries {
-		if s.Log.IsZero() {
-			continue
-		}
-		log, err := format.ParseLog(h.chunks[s.Log])
+		names = append(names, s.Logs()...)
+	}
+	for _, name := range names {
+		log, err := format.ParseLog(h.chunks[name])
 		ok(h.t, err)
 		for _, id := range log.Processes() {
 			reader := log.Records(id)
