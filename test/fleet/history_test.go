@@ -13,11 +13,16 @@ import (
 // A mention is what history and find must agree on.
 type mention struct {
 	ID, Process, Kind, Peer, Method, Body string
-	Linking                               bool
+	Linking, Reply, Unlinked              bool
+	Time                                  time.Time
 	SentAt                                string `json:"sent_at"`
 	DeliveredAt                           string `json:"delivered_at"`
 	RepliedAt                             string `json:"replied_at"`
 	RequestedAt                           string `json:"requested_at"`
+}
+
+func (m mention) isPending() bool {
+	return m.Unlinked || m.DeliveredAt != "" && !m.Reply && m.RepliedAt == ""
 }
 
 type history struct {
@@ -27,8 +32,12 @@ type history struct {
 	Replayed  int `json:"replayed_processes"`
 }
 
-func byID(mentions []mention) []mention {
-	mentions = slices.DeleteFunc(slices.Clone(mentions), func(m mention) bool { return m.Linking })
+// comparable returns the mentions that hold the text within the whole window's time. It leaves out their stamps, which each window corrects for itself.
+func (s story) comparable(mentions []mention) []mention {
+	mentions = slices.DeleteFunc(slices.Clone(mentions), func(m mention) bool { return m.Linking || m.Time.After(s.whole.To.Add(-blur)) })
+	for i := range mentions {
+		mentions[i].Time = time.Time{}
+	}
 	slices.SortStableFunc(mentions, func(a, b mention) int { return strings.Compare(a.ID, b.ID) })
 	return mentions
 }
@@ -42,29 +51,30 @@ type story struct {
 	mentions []mention // in the stored order
 }
 
+// newStory stages a story, all of whose calls end well within a window.
 func (f *fleet) newStory() story {
-	race := f.collide()
-	s := story{fleet: f, shipment: race.Shipment}
-	f.eventually("the shipment's story has ended", func() bool {
-		s.whole = f.pull(span{From: race.First.Sent.Add(-epoch), To: time.Now().Add(epoch)})
-		answer := f.ok("find", s.whole.path, s.shipment)
-		times := list[message](f, answer)
-		s.mentions, s.during = list[mention](f, answer), span{From: times[0].Time, To: times[len(times)-1].Time}
-		return s.whole.To.Sub(s.during.To) > epoch/2
+	s := story{fleet: f}
+	f.eventually("a shipment's story has ended", func() bool {
+		race := f.collide()
+		s.shipment, s.whole = race.Shipment, f.pull(span{From: race.First.Sent.Add(-blur), To: time.Now().Add(epoch)})
+		s.mentions = list[mention](f, f.ok("find", s.whole.path, s.shipment))
+		s.during = span{From: s.mentions[0].Time, To: s.mentions[len(s.mentions)-1].Time}
+		return s.whole.To.Sub(s.during.To) > 2*blur && !slices.ContainsFunc(s.mentions, mention.isPending)
 	})
 	return s
 }
 
-// isTold asks for the story's history, which must list just what find does.
-func (s story) isTold(folder string) history {
+// isTold asks for the story's history, which must list just what find does. Flags override the usual ones.
+func (s story) isTold(folder string, flags ...string) history {
 	s.Helper()
-	around, reach := s.during.From.Format(time.RFC3339Nano), (s.during.To.Sub(s.during.From) + epoch/2).String()
+	around, gap := s.during.From.Format(time.RFC3339Nano), (s.during.To.Sub(s.during.From) + blur).String()
+	flags = append([]string{"--around", around, "--gap", gap}, flags...)
 	var h history
 	s.eventually("no host lags", func() bool {
-		h = one[history](s.fleet, s.ok("history", s.shipment, "--around", around, "--gap", "1h", "--within", reach, "-o", s.path(folder)))
+		h = one[history](s.fleet, s.ok(append([]string{"history", s.shipment, "-o", s.path(folder)}, flags...)...))
 		return !slices.ContainsFunc(h.Missing, func(l lack) bool { return !l.From.After(s.whole.To) && !l.To.Before(s.whole.From) })
 	})
-	if got, want := byID(h.Events), byID(s.mentions); !slices.Equal(got, want) {
+	if got, want := s.comparable(h.Events), s.comparable(s.mentions); !slices.Equal(got, want) {
 		s.Fatalf("the history in %s is\n%+v\nand find has\n%+v", folder, got, want)
 	}
 	return h
@@ -85,9 +95,21 @@ func (s story) hasTheSameState(folder, event string) {
 	}
 }
 
+// damageCache rewrites each file of frames in an agent's cache.
+func (f *fleet) damageCache(agent node, damage func(frames []byte) []byte) {
+	paths, err := filepath.Glob(filepath.Join(agent.DataDir, "cache", "*.frames"))
+	if err != nil || len(paths) == 0 {
+		f.Fatalf("%s has no cache: %v", agent.Name, err)
+	}
+	for _, path := range paths {
+		f.must(os.WriteFile(path, damage([]byte(f.read(path))), 0o600))
+	}
+}
+
 func TestAHistoryFetchesOnlyItsStoryWhateverBecomesOfTheCaches(t *testing.T) {
 	t.Parallel()
 	f := larkspur(t, 24, "outgrow_after: 0s", "search_when_busy: true")
+	f.pull(next(2 * blur)) // so that a window can begin before the story
 	var s story
 	var h history
 	f.eventually("every host has scanned a story's time", func() bool {
@@ -106,6 +128,8 @@ func TestAHistoryFetchesOnlyItsStoryWhateverBecomesOfTheCaches(t *testing.T) {
 		}
 	}
 
+	s.isTold("from-afar", "--around", s.during.To.Add(epoch).Format(time.RFC3339Nano))
+
 	// Other commands fetch what they need.
 	from := s.during.From.Format(time.RFC3339Nano)
 	elsewhere := list[message](f, f.ok("events", s.whole.path, "--process", bystanders[0].Name, "--kind", "checkpoint", "--to", from))
@@ -119,21 +143,26 @@ func TestAHistoryFetchesOnlyItsStoryWhateverBecomesOfTheCaches(t *testing.T) {
 	if why := one[struct{ Relation string }](f, f.ok("why", f.path("lazy"), other, last)); why.Relation == "after" {
 		t.Errorf("%s is after %s", other, last)
 	}
-	if found := list[mention](f, f.ok("find", f.path("lazy"), s.shipment)); !slices.Equal(byID(found), byID(s.mentions)) {
+	if found := list[mention](f, f.ok("find", f.path("lazy"), s.shipment)); !slices.Equal(s.comparable(found), s.comparable(s.mentions)) {
 		t.Errorf("find in the lazy window has %+v", found)
 	}
 	f.ok("rerun", f.path("lazy"), "--delay", sent.ID+"=20ms", "--for", "200ms", "-o", f.path("rerun"))
 	f.ok("diff", f.path("lazy"), f.path("rerun"))
 
 	// One cache has bits flipped, one is cut short, and one is deleted.
-	agents, caches := f.nodes("agent-"), &cachedWindow{fleet: f}
-	caches.damage(agents[0], "*", flipBits)
-	caches.damage(agents[1], "*.frames", func(file *os.File, size int64) error { return file.Truncate(size / 4) })
+	agents := f.nodes("agent-")
+	f.damageCache(agents[0], func(frames []byte) []byte {
+		for at := 0; at < len(frames); at += len(frames)/50 + 1 {
+			frames[at] ^= 4
+		}
+		return frames
+	})
+	f.damageCache(agents[1], func(frames []byte) []byte { return frames[:len(frames)/4] })
 	f.must(os.Rename(filepath.Join(agents[2].DataDir, "cache"), f.path("deleted")))
 	named := func(h history, agent node) bool {
 		return slices.ContainsFunc(h.Unscanned, func(line string) bool { return strings.HasPrefix(line, agent.Host+": ") })
 	}
-	if h := s.isTold("damaged"); !named(h, agents[2]) {
+	if h := s.isTold("damaged", "--gap", "1h", "--within", (s.during.To.Sub(s.during.From) + blur).String()); !named(h, agents[2]) {
 		t.Errorf("%s has lost its cache, and these are named: %q", agents[2].Host, h.Unscanned)
 	}
 	s.hasTheSameState("damaged", first)

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/store/client"
 )
@@ -64,7 +63,7 @@ func Serve(from io.Reader, to io.Writer) error {
 	for i := range queues {
 		queues[i] = make(chan *caches.Piece, 4)
 		defer close(queues[i])
-		working.Go(func() { work(request.Text, queues[i], out) })
+		working.Go(func() { work(&request, queues[i], out) })
 	}
 	assigned := map[format.ProcessID]chan *caches.Piece{}
 	for {
@@ -82,11 +81,11 @@ func Serve(from io.Reader, to io.Writer) error {
 }
 
 // work scans all the frames of some processes. If a reply cannot be written the agent has gone, and the pieces end too.
-func work(text string, pieces <-chan *caches.Piece, out *gob.Encoder) {
+func work(request *caches.Request, pieces <-chan *caches.Piece, out *gob.Encoder) {
 	scans := map[format.ProcessID]*scan{}
 	for piece := range pieces {
 		if scans[piece.Process] == nil {
-			scans[piece.Process] = &scan{text: text, process: piece.Process}
+			scans[piece.Process] = &scan{request: request, process: piece.Process}
 		}
 		reply := caches.Reply{Work: len(piece.Body)}
 		scans[piece.Process].add(piece, &reply)
@@ -101,12 +100,12 @@ func work(text string, pieces <-chan *caches.Piece, out *gob.Encoder) {
 
 // A scan searches one process. It starts afresh wherever its frames are not consecutive.
 type scan struct {
-	text    string
+	request *caches.Request
 	process format.ProcessID
 
-	search *inspect.CachedSearch // nil between stretches
-	firsts []uint64              // the first event of each frame in the stretch
-	hits   []int                 // and how many hits it has had
+	search search   // nil between stretches
+	firsts []uint64 // the first event of each frame in the stretch
+	hits   []int    // and how many hits it has had
 	next   uint64
 }
 
@@ -122,7 +121,7 @@ func (s *scan) add(piece *caches.Piece, reply *caches.Reply) {
 		return
 	}
 	if s.search == nil {
-		s.search = inspect.NewCachedSearch(s.text, s.process, frame.First)
+		s.search = newSearch(s.request, s.process, frame.First)
 		s.firsts, s.hits = nil, nil
 	}
 	s.firsts, s.hits = append(s.firsts, frame.First), append(s.hits, 0)

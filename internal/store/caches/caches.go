@@ -36,6 +36,8 @@ type Query struct {
 	Text     string
 	From, To int64 // stamps as recorded, inclusive; every run that overlaps them is scanned whole
 	Hosts    []Host
+	// Plain finds only the text as it is, within one event. That is many times quicker, and tells when to look in full.
+	Plain bool
 }
 
 // A Hit is an event whose bytes hold the text. It says which segment to replay; the replay has the last word.

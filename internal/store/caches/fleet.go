@@ -82,7 +82,7 @@ func (f *Fleet) Search(ctx context.Context, q Query, each func(Hit)) (*Coverage,
 	searches.SetLimit(hostsAtOnce)
 	for _, host := range q.Hosts {
 		searches.Go(func() error {
-			if err := f.call(ctx, host, Request{Text: q.Text, From: q.From, To: q.To}, take); err != nil {
+			if err := f.call(ctx, host, Request{Text: q.Text, Plain: q.Plain, From: q.From, To: q.To}, take); err != nil {
 				mu.Lock()
 				defer mu.Unlock()
 				coverage.Failed[host] = err.Error()

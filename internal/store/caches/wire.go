@@ -12,6 +12,7 @@ type Request struct {
 
 	Text     string
 	From, To int64
+	Plain    bool
 }
 
 // Wanted names the frame of the run that begins at an event.

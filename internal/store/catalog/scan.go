@@ -29,15 +29,16 @@ type scan struct {
 	hits []caches.Hit
 }
 
-// scan asks every host that was a member from one time through another.
-func (sc *scanner) scan(ctx context.Context, from, to int64) (*scan, error) {
-	s := &scan{Coverage: &caches.Coverage{From: from, To: to}}
+// scan asks every host that was a member from one time through another. Plain is as in a caches.Query.
+func (sc *scanner) scan(ctx context.Context, from, to int64, plain bool) (*scan, error) {
+	s := &scan{Coverage: &caches.Coverage{From: from, To: to, Scanned: map[format.ProcessID]caches.Ranges{}}}
 	hosts := sc.hosts(from, to)
 	if sc.source == nil || len(hosts) == 0 || from > to {
 		return s, nil
 	}
+	q := caches.Query{Text: sc.text, From: from, To: to, Hosts: hosts, Plain: plain}
 	var err error
-	s.Coverage, err = sc.source.Search(ctx, caches.Query{Text: sc.text, From: from, To: to, Hosts: hosts}, func(h caches.Hit) { s.hits = append(s.hits, h) })
+	s.Coverage, err = sc.source.Search(ctx, q, func(h caches.Hit) { s.hits = append(s.hits, h) })
 	if err != nil {
 		return nil, err
 	}
@@ -77,33 +78,30 @@ type segmentID struct {
 
 func idOf(s *window.Segment) segmentID { return segmentID{s.Process.ID, s.Checkpoint} }
 
-// suspects returns the planned segments that may hold the text, among those that holds chooses: the ones with a hit,
-// and the ones that were not scanned throughout.
-func (s *scan) suspects(m *window.Manifest, holds func(*window.Segment) bool) (hit, unscanned []*window.Segment) {
-	hits := map[format.ProcessID][]uint64{}
-	for _, h := range s.hits {
-		hits[h.Process] = append(hits[h.Process], h.Seq)
-	}
-	for _, p := range m.Processes {
-		for _, segment := range p.Segments {
-			switch {
-			case !holds(segment):
-			case !s.covers(segment):
-				unscanned = append(unscanned, segment)
-			case slices.ContainsFunc(hits[p.ID], func(seq uint64) bool { return segment.First <= seq && seq <= segment.Last }):
-				hit = append(hit, segment)
-			}
+// add joins another scan's hits and coverage to s's.
+func (s *scan) add(other *scan) {
+	s.hits = append(s.hits, other.hits...)
+	for id, ranges := range other.Scanned {
+		for _, r := range ranges {
+			s.Scanned[id] = s.Scanned[id].With(r)
 		}
 	}
-	return hit, unscanned
+}
+
+// segmentsHit returns the planned segments in which the text was found.
+func (s *scan) segmentsHit(planned map[format.ProcessID]*window.Process) map[*window.Segment]bool {
+	segments := map[*window.Segment]bool{}
+	for _, h := range s.hits {
+		if p := planned[h.Process]; p != nil {
+			segments[p.Segment(h.Seq)] = true
+		}
+	}
+	return segments
 }
 
 // unverified describes the hits between two times that a plan has no segment for.
-func (s *scan) unverified(m *window.Manifest, from, to int64) (list []string) {
-	planned, listed := map[format.ProcessID]*window.Process{}, map[format.ProcessID]bool{}
-	for _, p := range m.Processes {
-		planned[p.ID] = p
-	}
+func (s *scan) unverified(m *window.Manifest, planned map[format.ProcessID]*window.Process, from, to int64) (list []string) {
+	listed := map[format.ProcessID]bool{}
 	for _, h := range slices.SortedFunc(slices.Values(s.hits), func(a, b caches.Hit) int { return cmp.Compare(a.Time, b.Time) }) {
 		p := planned[h.Process]
 		if from <= h.Time && h.Time <= to && !listed[h.Process] && (p == nil || p.Segment(h.Seq) == nil) {
@@ -114,33 +112,14 @@ func (s *scan) unverified(m *window.Manifest, from, to int64) (list []string) {
 	return list
 }
 
-// covers reports whether all of a planned segment's events in the time that was asked for were scanned.
+// covers reports whether all of a planned segment's events from one time through another were scanned.
 // A Start and a Checkpoint have no bytes.
-func (s *scan) covers(segment *window.Segment) bool {
-	i := segment.Reaching(s.From)
-	if i == len(segment.Logs) {
-		return true
+func (s *scan) covers(segment *window.Segment, from, to int64) bool {
+	for i := segment.Reaching(from); i < len(segment.Logs) && segment.Logs[i].From <= to; i++ {
+		first, last := max(segment.Begins(segment, i), segment.Checkpoint+1), segment.Logs[i].Last
+		if first <= last && !s.Covers(segment.Process.ID, first, last) {
+			return false
+		}
 	}
-	first := max(segment.Begins(segment, i), segment.Checkpoint+1)
-	return first > segment.Last || s.Covers(segment.Process.ID, first, segment.Last)
-}
-
-// nearest returns the times of the first and the last of the hits around the one that is nearest to a time,
-// each of which is within a gap of the next. There must be some hits.
-func nearest(hits []caches.Hit, t, gap int64) (first, last int64) {
-	var times []int64
-	for _, h := range hits {
-		times = append(times, h.Time)
-	}
-	slices.Sort(times)
-	distance := func(x int64) int64 { return max(x-t, t-x) }
-	i := slices.Index(times, slices.MinFunc(times, func(a, b int64) int { return cmp.Compare(distance(a), distance(b)) }))
-	j := i
-	for i > 0 && times[i]-times[i-1] < gap {
-		i--
-	}
-	for j+1 < len(times) && times[j+1]-times[j] < gap {
-		j++
-	}
-	return times[i], times[j]
+	return true
 }

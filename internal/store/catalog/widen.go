@@ -19,10 +19,11 @@ type Widening struct {
 	Within, Gap time.Duration
 
 	scanner  *scanner
-	latest   *scan
+	plain    *scan // all that locate scanned
+	latest   *scan // the last full scan
 	suspects map[segmentID]bool
-	located  [2]int // how many epochs earlier and later the hosts' first hits need
-	doubles  bool   // the hosts found nothing, so a step costs little, and each is twice as long as the last
+	sides    [2]side
+	doubles  bool // the hosts found nothing, so a step costs little, and each is twice as long as the last
 
 	now  int64 // at the first pull, or a search for what is not there would chase the present
 	back int   // 1 if nothing ran in the first epoch, so that the one before goes with it
