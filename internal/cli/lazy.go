@@ -18,6 +18,7 @@ import (
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
+	"reprise.dev/reprise/internal/window/packs"
 )
 
 // A windowCommand runs on the window that is a command's first argument, and is given the other arguments.
@@ -127,14 +128,14 @@ func (a *app) rememberConfig(w *window.Window) error {
 	if err := errors.Join(err, w.MakeCache()); err != nil {
 		return err
 	}
-	return os.Symlink(folderIdentity(w)+path, w.Cache("config"))
+	return os.WriteFile(w.Cache("config"), []byte(folderIdentity(w)+path), 0o600)
 }
 
 // recalledConfig returns what rememberConfig noted, unless the window has been copied since:
 // a window from anyone must not choose the addresses to call, or the keys to use.
 func recalledConfig(w *window.Window) string {
-	noted, _ := os.Readlink(w.Cache("config")) // config.Load says what to do without one
-	if path, ok := strings.CutPrefix(noted, folderIdentity(w)); ok {
+	noted, _ := packs.ReadFile(filepath.Split(w.Cache("config"))) // config.Load says what to do without one
+	if path, ok := strings.CutPrefix(string(noted), folderIdentity(w)); ok {
 		return path
 	}
 	return ""

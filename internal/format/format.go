@@ -2,7 +2,7 @@
 // of its own.
 //
 // A host's recording is a series of summaries, each of which names the chunks that came with it.
-// A chunk is a log, which holds what all of a host's processes did since the last summary, or
+// A chunk is a log, which holds what some or all of a host's processes did since the last summary, or
 // a piece of an image or of a binary. A summary holds no payload and no memory, so it can be kept
 // in the clear, and is all that sealing needs.
 //
