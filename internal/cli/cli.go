@@ -95,7 +95,7 @@ func Main(args []string, stdout, stderr io.Writer) int {
 		began = err == nil
 		return err
 	}
-	cmd, err := root.ExecuteContextC(context.WithValue(ctx, appKey{}, a))
+	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitDone
 	}

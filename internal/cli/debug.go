@@ -25,7 +25,7 @@ long you take, and is checked against the recording as it goes. Its output appea
 Delve only goes forward. To go back, find the event with 'reprise step', and debug from there.
 With --listen, an editor attaches instead, over DAP; so can 'dlv connect'. See docs/debugging.md.`,
 		Args: cobra.ExactArgs(2),
-		RunE: atEvent(func(cmd *cobra.Command, in *inspect.Inspector, stepper *inspect.Stepper, state *inspect.State) error {
+		RunE: a.atEvent(func(cmd *cobra.Command, in *inspect.Inspector, stepper *inspect.Stepper, state *inspect.State) error {
 			target, err := stepper.Target(func(text []byte) { _, _ = a.stderr.Write(text) })
 			if err != nil {
 				return err

@@ -24,7 +24,7 @@ runs has. What differs only in times and durations is counted, and not listed.
 If the rerun had to guess, the first line says from where it cannot be trusted, and the output
 and replies are compared only up to there.`,
 		Args: cobra.ExactArgs(2),
-		RunE: withInspector(func(cmd *cobra.Command, first *inspect.Inspector, args []string) error {
+		RunE: a.withInspector(func(cmd *cobra.Command, first *inspect.Inspector, args []string) error {
 			second, err := a.openWhole(cmd.Context(), args[0])
 			if err != nil {
 				return err

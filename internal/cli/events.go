@@ -30,7 +30,7 @@ order_uncertain in JSON.
 
 What a process printed is not stored. To show it, the process is replayed.`,
 		Args: cobra.ExactArgs(1),
-		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+		RunE: a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			for _, name := range kinds {
 				kind, err := inspect.ParseKind(name)
 				if err != nil {

@@ -28,7 +28,7 @@ controls. For each cause it gives the race, its source lines, and the rerun that
 A delay that only postpones or hides the alarm is no cure. The exit code is 0 even if no cause is found.
 With no --about, it explains the first match, by the id that this shares with requests.`,
 		Args: cobra.ExactArgs(1),
-		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+		RunE: a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			return untilInterrupted(cmd, func(ctx context.Context) error { return a.explain(ctx, in, &f) })
 		}),
 	}

@@ -41,7 +41,7 @@ with --show, or for everything with --raw.`,
 			}
 			return nil
 		},
-		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+		RunE: a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			if !slices.Contains(export.Formats(), o.Format) {
 				return misuse("%q is not a format: the formats are %s", o.Format, formats)
 			}

@@ -25,7 +25,7 @@ A later part of a streamed body is listed at the write or read by which it passe
 beneath escapes, base64 and compression. Bytes that could not be shown to be plain are named on stderr.
 TEXT may also be one of the services' own trace ids, as OpenTelemetry writes them.`,
 		Args: cobra.ExactArgs(2),
-		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+		RunE: a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
 			if q.Text, q.Progress = args[0], a.replayProgress(); q.Text == "" {
 				return errNoText
 			}

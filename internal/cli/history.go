@@ -64,7 +64,7 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 					return a.printHistory(h, err)
 				})(cmd, args)
 			}
-			return withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+			return a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 				if around.IsZero() {
 					return a.printHistory(in.History(cmd.Context(), q))
 				}

@@ -25,9 +25,9 @@ import (
 type windowCommand = func(*cobra.Command, *inspect.Inspector, []string) error
 
 // withInspector runs a command on a whole window. It first fetches the rest of a lazy one.
-func withInspector(run windowCommand) func(*cobra.Command, []string) error {
+func (a *app) withInspector(run windowCommand) func(*cobra.Command, []string) error {
 	return withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
-		w, err := appOf(cmd).whole(cmd.Context(), in.Window)
+		w, err := a.whole(cmd.Context(), in.Window)
 		if err != nil {
 			return err
 		}
@@ -45,11 +45,6 @@ func withWindowAsItIs(run windowCommand) func(*cobra.Command, []string) error {
 		return run(cmd, inspect.New(w), args[1:])
 	}
 }
-
-// appKey is the key of the app in a command's context.
-type appKey struct{}
-
-func appOf(cmd *cobra.Command) *app { return cmd.Context().Value(appKey{}).(*app) }
 
 // openWhole opens a window, and fetches the rest of it if it is lazy.
 func (a *app) openWhole(ctx context.Context, dir string) (*window.Window, error) {

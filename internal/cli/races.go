@@ -18,7 +18,7 @@ followed from the first led to the sending of the second. So they could have com
 
 Most races are harmless. Those between unlike requests are listed first, and a rerun tells whether one mattered.`,
 		Args: cobra.ExactArgs(2),
-		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+		RunE: a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
 			if args[0] == "" {
 				return errNoText
 			}

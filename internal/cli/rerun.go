@@ -46,7 +46,7 @@ the outcome rests on a guess, such as a database's answer that the change may ha
 
 Without it, the first line says from where the rerun cannot be trusted, if it had to guess.`,
 		Args: cobra.ExactArgs(1),
-		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+		RunE: a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			return untilInterrupted(cmd, func(ctx context.Context) error { return a.rerun(ctx, in, &f) })
 		}),
 	}

@@ -29,7 +29,7 @@ Otherwise the first look at an epoch replays all of it, and later ones need only
 --print takes a Go expression, as Delve does: main.orders["a"].Total, or len(s.queue). Local variables
 are taken from the innermost frame that has them, in the running goroutine if possible.`,
 		Args: cobra.ExactArgs(2),
-		RunE: atEvent(func(cmd *cobra.Command, in *inspect.Inspector, stepper *inspect.Stepper, state *inspect.State) error {
+		RunE: a.atEvent(func(cmd *cobra.Command, in *inspect.Inspector, stepper *inspect.Stepper, state *inspect.State) error {
 			var report struct {
 				*inspect.State
 				Goroutines  []core.Goroutine `json:"goroutines"`
@@ -73,13 +73,13 @@ are taken from the innermost frame that has them, in the running goroutine if po
 }
 
 // atEvent runs a command on a process that is stopped at the event that follows the window's name.
-func atEvent(run func(*cobra.Command, *inspect.Inspector, *inspect.Stepper, *inspect.State) error) func(*cobra.Command, []string) error {
+func (a *app) atEvent(run func(*cobra.Command, *inspect.Inspector, *inspect.Stepper, *inspect.State) error) func(*cobra.Command, []string) error {
 	return withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
 		id, err := parseEventID(args[0])
 		if err != nil {
 			return err
 		}
-		w, err := appOf(cmd).holding(cmd.Context(), in.Window, id)
+		w, err := a.holding(cmd.Context(), in.Window, id)
 		if err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ so the services need pass no id along. EVENT may be any of the request's message
 
 A call that may be the request's, but is not shown to be, is named after the tree as uncertain.`,
 		Args: cobra.ExactArgs(2),
-		RunE: withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+		RunE: a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
 			id, err := parseEventID(args[0])
 			if err != nil {
 				return err
