@@ -158,6 +158,9 @@ func refused(err error) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "the span from %s to %s is %v, not sealed:\n  %s\n", showTime(r.From), showTime(r.To), r.State,
 		strings.Join(report.Reasons(8), "\n  "))
+	for _, err := range r.Unread {
+		fmt.Fprintf(&text, "  %v\n", err)
+	}
 	switch {
 	case r.State == seal.Open:
 		text.WriteString("Give it time with --wait 60s; `reprise status` shows who is behind. ")

@@ -53,6 +53,8 @@ type Refusal struct {
 	seal.Span
 	// Nearest is the sealed spans within it, and the closest on each side.
 	Nearest []seal.Span
+	// Unread says what failed in each archive that may hold what is lacking.
+	Unread []error
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("the span is %v, not sealed", r.State) }
@@ -230,6 +232,11 @@ func (c *Catalog) refuse(ctx context.Context, v *view, span seal.Span) error {
 		return err
 	}
 	r := &Refusal{Span: span}
+	for _, copied := range v.copies {
+		if copied.isRead() && copied.Failure != nil {
+			r.Unread = append(r.Unread, fmt.Errorf("the archive of cluster %s: %w", copied.Manifest.Cluster, copied.Failure))
+		}
+	}
 	for _, s := range around {
 		if s.State != seal.Sealed {
 			continue
