@@ -98,6 +98,7 @@ func (s *Sampler) pullAndReplay(ctx context.Context, p format.Process, from, to 
 	request := catalog.Request{
 		Span: func(int64) (int64, int64) { return from, to },
 		Only: seal.Selection{p.Name}, Partial: true, Wait: 10 * settling, Dir: filepath.Join(folder, "window"),
+		Waiting: func(seal.Span) {}, Fetched: func(int, int, int64) {},
 	}
 	if _, _, err := s.Catalog.Pull(ctx, request); err != nil {
 		return "", err
