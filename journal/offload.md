@@ -30,9 +30,14 @@ One word serves as both the gate and the test for quiet code: a preemption check
 
 All do, except in a short list of files. `TestEveryEntryToTheRuntimeIsGated` follows the compiled runtime from each entry, as a stretch would run it.
 With the prototype's list as a start, it found `cheaprand64`, `findObject`, `bootstrapRand`, `cputicks`, `SetTraceback` and some of reflect's helpers ungated. No conformance program had shown any of them.
-It does not follow calls through function values, and it sees shared memory only by name or through the goroutine's M.
+It sees shared memory only by name or through the goroutine's M.
 
-A wrong guess: a stretch has no M, so the fault from using one could be the gate. But the nil has been loaded by then, and the instruction faults again.
+**A return is an entry too.** The first test missed that, and so did the prototype. A goroutine that was offloaded in a deferred call returned into `gopanic` on its compute thread, and crashed the service: in 2 of 100 rounds of the soak.
+Now a gate follows each call that may run a service's code, and the test follows the code after every indirect call.
+
+A binary that is linked with `-checklinkname=0` may call any function of the runtime, so it never offloads.
+
+A wrong guess: if a stretch had no M, the fault from using one could be the gate. But the nil has been loaded by then, and the instruction faults again.
 
 ## The serial thread never waits
 
@@ -49,7 +54,7 @@ A fault in a stretch becomes a call of `sigpanic`, which is a gate, and the writ
 ## Reruns
 
 The model does not know a stretch's length until it has run. So its end is two Wakeups. Live they come together. A rerun sends the first at once, reads how many checks were made,
-and sends the second when those have had the recorded mean time. Running each stretch on the serial thread would have made a process that used three cores queue.
+and sends the second when those have had the recorded mean time. A stretch that took over eight times as long as that, and 20 ms more, is taken for a stall of the process. Running each stretch on the serial thread would have made a process that used three cores queue.
 
 ## Data races
 

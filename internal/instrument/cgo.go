@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -54,8 +55,13 @@ func (b Builder) cgoUsers(ctx context.Context, line, defaults commandLine) (user
 	return users, fallbacks
 }
 
+var uncheckedLinks = regexp.MustCompile(`^--?checklinkname=(?i:0|f|false)$`)
+
 // link runs the linker, and refuses its output if that needs the dynamic loader.
 func (t *toolRun) link() error {
+	if slices.ContainsFunc(t.args, uncheckedLinks.MatchString) {
+		t.args = slices.Insert(t.args, 1, "-X=runtime.repriseUncheckedLinks=true")
+	}
 	cmd := exec.Command(t.args[0], t.args[1:]...)
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 	if os.Getenv("GOROOT") != "" { // -trimpath empties it

@@ -19,7 +19,7 @@ var sharedWithStretches = regexp.MustCompile(`^(type:|go:|\$f|gclocals|internal/
 	inf modulesSlice cgoAlwaysFalse aixStaticDataBase`), "|") + `)$)`)
 
 // An offloaded goroutine must come to a gate before it touches what the serial thread uses. This follows the compiled
-// runtime from each entry, as a stretch would run it, and looks for an M, an atomic, a system call or a variable.
+// runtime from each entry and each return, as a stretch would run it, and looks for an M, an atomic, a system call or a variable.
 func TestEveryEntryToTheRuntimeIsGated(t *testing.T) {
 	for _, toolchain := range toolchains {
 		t.Run(toolchain, func(t *testing.T) {
@@ -35,6 +35,7 @@ func TestEveryEntryToTheRuntimeIsGated(t *testing.T) {
 			for _, name := range entries {
 				w.call([]string{name})
 			}
+			w.followReturns()
 			for _, finding := range w.findings {
 				t.Error(finding)
 			}
@@ -154,6 +155,22 @@ func (w *walk) call(chain []string) bool {
 		w.returns[name] = w.from(chain, 0, map[int]bool{})
 	}
 	return w.returns[name]
+}
+
+// These call function values that are the runtime's own, and so have no ticks; or they do so where nothing is offloaded.
+var callOnlyTheRuntime = regexp.MustCompile(`^(runtime\.(` + strings.Join(strings.Fields(`
+	\(\*(pageAlloc|scavengerState)\)\.\w+ cgocallback clone forEachSpecial gcDrain goroutineProfileWithLabelsSync\.func\d handoffp parsegodebug
+	printOneCgoTraceback repriseStockTimeNow rt0_go runSafePointFn sighandler`), "|") + `)$)`)
+
+// followReturns follows the code after each call that may have run a service's code, which may have been offloaded meanwhile.
+func (w *walk) followReturns() {
+	for _, name := range slices.Sorted(maps.Keys(w.functions)) {
+		for i, in := range w.functions[name] {
+			if in.op == "CALL" && (in.symbol == "" || in.symbol == "runtime.reflectcall") && !callOnlyTheRuntime.MatchString(name) {
+				w.from([]string{"a return at " + in.line, name}, i+1, map[int]bool{})
+			}
+		}
+	}
 }
 
 // from is call, beginning at an instruction.

@@ -3,6 +3,7 @@ package conformance
 import "testing"
 
 func TestTwoCallersWhoseHandlersComputeGetTwoCores(t *testing.T) {
+	skipIfOffloadIsForced(t, "the handlers then have their cores, and no reason to fall back")
 	t.Parallel()
 	stalls.build(t)
 	r := record(t, oneEpoch, "--outgrow-after=200ms")

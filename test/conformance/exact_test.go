@@ -135,6 +135,12 @@ func each(t *testing.T, match func(program) bool, test func(*testing.T, program)
 
 func offloadIsForced() bool { return strings.Contains(*recordFlags, alwaysOffload) }
 
+func skipIfOffloadIsForced(t *testing.T, why string) {
+	if offloadIsForced() {
+		t.Skip("offload is forced, and ", why)
+	}
+}
+
 // mustReplay is false of the program with a data race, if its goroutines may be offloaded.
 func (p program) mustReplay() bool { return p.name != "datarace" || !offloadIsForced() }
 

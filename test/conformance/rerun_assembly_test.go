@@ -9,6 +9,7 @@ import (
 )
 
 func TestRerunKeepsThePaceOfAGoroutineInAssembly(t *testing.T) {
+	skipIfOffloadIsForced(t, "the rerun then goes by the pace of stretches")
 	t.Parallel()
 	path := plain.shimmed.path(t)
 	r := record(t, pace{length: time.Hour, epoch: time.Hour})

@@ -31,6 +31,7 @@ func TestGarbageIsLeftOutOfCheckpoints(t *testing.T) {
 }
 
 func TestOneServiceMayKeepEveryPayload(t *testing.T) {
+	skipIfOffloadIsForced(t, "every payload is then kept")
 	t.Parallel()
 	plain.build(t)
 	r := record(t, usual)

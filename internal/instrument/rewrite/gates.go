@@ -30,6 +30,9 @@ var (
 		`mbitmap|error|signal_.*|cgo.*|sys_.*|fipsbypass|unsafe|checkptr|reprise_(offload.*|rand|sched))\.go$`)
 	ungatedEntries = []string{"KeepAlive"}
 
+	// A call of a variable may run a service's code, and so may a call of these functions, methods and fields.
+	callingBack = strings.Fields("reflectcall .Error .String .Run .run .fn .call .compute set_crosscall2")
+
 	// These get gates too. The compiler or assembly calls them, or an ungated entry does.
 	alsoGated = strings.Fields(`chanrecv1 chanrecv2 chansend1 closechan chanlen chancap selectnbsend selectnbrecv selectgo block newproc
 		deferproc deferprocat deferprocStack deferreturn deferrangefunc gopanic gorecover panicCheck1 panicCheck2 panicwrap sigpanic
@@ -102,7 +105,42 @@ func runtimeGates(f *ast.File, file string, linked map[string]bool) map[token.Po
 			inserts[fn.Body.Lbrace+1] = gate
 		}
 	}
+	for n := range ast.Preorder(f) {
+		var statements []ast.Stmt
+		switch n := n.(type) {
+		case *ast.BlockStmt:
+			statements = n.List
+		case *ast.CaseClause:
+			statements = n.Body
+		}
+		for _, s := range statements {
+			if mayCallBack(s) {
+				inserts[s.End()] = ";" + gate
+			}
+		}
+	}
 	return inserts
+}
+
+// mayCallBack reports whether a statement of the runtime may run a service's code, as for a deferred call or a finalizer.
+// That code may be offloaded, so its return is an entry too.
+func mayCallBack(s ast.Stmt) bool {
+	var call *ast.CallExpr
+	switch s := s.(type) {
+	case *ast.ExprStmt:
+		call, _ = s.X.(*ast.CallExpr)
+	case *ast.AssignStmt:
+		call, _ = s.Rhs[0].(*ast.CallExpr)
+	}
+	if call == nil {
+		return false
+	}
+	fun := ast.Unparen(call.Fun)
+	if pointer, ok := fun.(*ast.StarExpr); ok {
+		fun = pointer.X
+	}
+	name, ok := fun.(*ast.Ident)
+	return ok && name.Obj != nil && name.Obj.Kind == ast.Var || slices.Contains(callingBack, nameOf(fun))
 }
 
 func isExportedType(e ast.Expr) bool {

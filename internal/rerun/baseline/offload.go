@@ -18,6 +18,7 @@ type Stretch struct {
 	Limit    uint64 // as in abi.StretchRan
 	End      uint64 // the Poll that told of it
 	From, To int64
+	stalled  int64 // how much of that the process stood still for
 }
 
 type setting struct {
@@ -26,8 +27,9 @@ type setting struct {
 	value abi.Offload
 }
 
-func (o *Offloading) take(poll *abi.Record) {
+func (st *student) noteOffloading(poll *abi.Record) {
 	var limit uint64
+	o := &st.Offloading
 	for i := range poll.WakeupCount() {
 		switch step, slot, value := poll.Wakeup(i).OffloadStep(); step {
 		case abi.OffloadSet:
@@ -35,10 +37,24 @@ func (o *Offloading) take(poll *abi.Record) {
 		case abi.StretchRan:
 			limit = value
 		case abi.StretchRejoins:
-			o.stretches = append(o.stretches, Stretch{slot, limit, poll.Seq, poll.Time - int64(value), poll.Time})
+			s := Stretch{Slot: slot, Limit: limit, End: poll.Seq, From: poll.Time - int64(value), To: poll.Time}
+			if s.stalled = o.unexplained(s); s.stalled > 0 && poll.Op == abi.OpWait && poll.Time >= st.from {
+				st.Tempo.overslept(st.wait, s.To-s.stalled)
+			}
+			o.stretches = append(o.stretches, s)
 			limit = 0 // a rerun's own stretches have none here, since they ran at an earlier Poll
 		}
 	}
+}
+
+// unexplained is how much longer a stretch took than those before it would have, if that is so much that the process must have stood still.
+func (o *Offloading) unexplained(s Stretch) int64 {
+	const slower = 8
+	time, checks := o.Rate(s.To)
+	if expected := int64(s.Limit) * time / checks; s.Limit > 0 && len(o.stretches) > 0 && s.To-s.From > slower*expected+longestWaking {
+		return s.To - s.From - expected
+	}
+	return 0
 }
 
 // UnderWay returns the stretches that had begun by a time, and that end at an event or later.
@@ -68,7 +84,7 @@ func (o *Offloading) Rate(at int64) (time, checks int64) {
 	i := sort.Search(len(o.stretches), func(i int) bool { return o.stretches[i].To >= at })
 	for _, s := range o.stretches[max(i-near, 0):min(i+near, len(o.stretches))] {
 		if s.Limit > 0 {
-			time, checks = time+s.To-s.From, checks+int64(s.Limit)
+			time, checks = time+s.To-s.From-s.stalled, checks+int64(s.Limit)
 		}
 	}
 	if time == 0 {

@@ -169,7 +169,7 @@ func (st *student) read(r *abi.Record) {
 		}
 	case abi.Poll:
 		st.poll(r)
-		st.Offloading.take(r)
+		st.noteOffloading(r)
 	case abi.Send, abi.Deliver:
 		if r.Kind == abi.Deliver && r.Time >= st.change && r.Time <= st.until {
 			st.Deliveries = append(st.Deliveries, Delivery{PlaceOf(r, st.open[r.FD]), r.Seq, r.Peer, r.Time, crc32.ChecksumIEEE(r.Data), cmp.Or(r.Result, int64(r.Seq))})

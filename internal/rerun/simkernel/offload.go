@@ -70,7 +70,7 @@ func (p *process) addStretches(data []byte, q *Question, now int64) []byte {
 		switch {
 		case len(data) == 4*abi.MaxWakeups || p.stretchDue(slot, step, asked.Checks) > now:
 		case step == abi.StretchRejoins:
-			add(step.Wakeup(slot, uint64(now-s.From)))
+			add(step.Wakeup(slot, abi.RejoinValue(now-s.From, now-s.From)))
 			*s = baseline.Stretch{}
 		case s.Limit != 0:
 			add(step.Wakeup(slot, s.Limit))

@@ -45,8 +45,20 @@ type OffloadStep uint8
 const (
 	OffloadSet     OffloadStep = iota + 1 // the Offload from now on
 	StretchRan                            // the check at which the stretch stops, unless it has come to a gate
-	StretchRejoins                        // how long it took, in µs; its goroutine may go on
+	StretchRejoins                        // its goroutine may go on: the µs since it began, with ShortStretch as the lowest bit
 )
+
+// ShortStretch says that a stretch computed for less than ShortStretchTime, in µs. That is about what two changes of thread cost.
+const ShortStretch, ShortStretchTime = 1, 60
+
+// RejoinValue is the value of StretchRejoins, given in µs how long the goroutine was away, and for how long it computed.
+func RejoinValue(away, computed int64) uint64 {
+	value := uint64(min(away, MaxStretchValue)) &^ ShortStretch
+	if computed < ShortStretchTime {
+		value |= ShortStretch
+	}
+	return value
+}
 
 // Wakeup encodes the step. From the top, its bits are | step:2 slot:4 value:22 zero:4 |.
 func (s OffloadStep) Wakeup(slot int, value uint64) Wakeup {

@@ -23,7 +23,7 @@ type computeThread struct {
 	retired       uint64 // 1 once it must end
 	awaited       bool   // no Poll has told of its stretch yet
 	launched      int64  // these are monotonic times in ns
-	ended         int64
+	began, ended  int64
 	thread        kernel.Thread
 	signalStack   [port.SignalStackSize]byte
 }
@@ -48,7 +48,7 @@ func (d *driver) launch(c *port.Call) {
 	if !t.start() {
 		stretch.Limit = 0
 		stretch.Run()
-		t.ended = t.launched
+		t.began, t.ended = t.launched, t.launched
 		port.TheControl().Deadline = 1
 		return
 	}
@@ -61,7 +61,7 @@ func (d *driver) rejoin(slot int) {
 	t := &d.compute.each[slot]
 	d.compute.busy--
 	ring().Stretches++
-	ring().Offloaded += 1 + (t.ended-t.launched)/1000
+	ring().Offloaded += 1 + (t.ended-t.began)/1000
 }
 
 // start reports whether there is a thread that may be given a stretch.
@@ -93,6 +93,7 @@ func compute() {
 	kernel.Call3(kernel.SysSigaltstack, kernel.Addr(&signalStack), 0, 0)
 	kernel.SetSignalMask(^uint64(faults))
 	for t.awaitStretch(&d.clock) {
+		t.began = d.clock.nanos()
 		port.TheStretch(slot).Run()
 		t.ended = d.clock.nanos()
 		kernel.Swap(&t.state, computeAsked, computeIdle)
@@ -185,7 +186,7 @@ func (d *driver) tellOfStretches() {
 			limit++
 		}
 		p.push(abi.StretchRan.Wakeup(slot, limit))
-		p.push(abi.StretchRejoins.Wakeup(slot, uint64(t.ended-t.launched)/1000))
+		p.push(abi.StretchRejoins.Wakeup(slot, abi.RejoinValue(max(d.clock.mono-t.launched/1000, 0), (t.ended-t.began)/1000)))
 	}
 }
 

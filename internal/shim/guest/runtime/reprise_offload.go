@@ -17,7 +17,7 @@ import (
 // do meanwhile, and a tape runs it at the Poll that tells of its end. A stretch that must end sooner is recalled: it
 // stops at a preemption check, whose number is recorded.
 //
-// A stretch has no M. It may write only to its own goroutine, its own slot and the service's memory.
+// A stretch has no M of its own. It may write only to its own goroutine, its own slot and the service's memory.
 
 // A goroutine's repriseGate is 0, repriseArmed, or during a stretch the address of its port.Stretch. A gate sets it to 0.
 // So one that stays armed from one preemption check to the next has passed no gate.
@@ -45,6 +45,9 @@ type repriseSlot struct {
 	heap     repriseSlotHeap
 }
 
+// The linker sets repriseUncheckedLinks if it lets packages call any function of the runtime, even one with no gate.
+var repriseUncheckedLinks string
+
 var repriseOffload struct {
 	setting shim.Offload
 	latest  int64 // when the last stretch began
@@ -61,8 +64,6 @@ var repriseOffload struct {
 const (
 	// repriseQuiet is the fewest checks in a row with no gate that show a goroutine to be worth offloading.
 	repriseQuiet, repriseMaxBackoff = 4, 8
-	// repriseShortStretch is about the cost of two changes of thread, in µs.
-	repriseShortStretch = 60
 	// repriseWarm is for how long after a stretch goroutines are offloaded sooner, in ns.
 	repriseWarm = 10e9
 )
@@ -101,7 +102,7 @@ func repriseMayOffload(gp *g) bool {
 	case o.setting != shim.OffloadIfBusy || !repriseOnlyComputes(gp) || !repriseOthersWait(gp.m.p.ptr()):
 		return false
 	}
-	if o.inUse >= slots || o.drains > 0 || repriseGrowth.outgrown || o.inUse > 0 && repriseNewItabs != nil {
+	if repriseUncheckedLinks != "" || o.inUse >= slots || o.drains > 0 || repriseGrowth.outgrown || o.inUse > 0 && repriseNewItabs != nil {
 		return false
 	}
 	observed := traceEnabled() || prof.hz.Load() != 0 || goroutineProfile.active || debug.malloc
@@ -164,6 +165,7 @@ func repriseLaunch(gp *g) {
 	o.inUse++
 	o.keepsParts = true
 	o.latest, o.stretches[n].Awaits = repriseNow, uint32(shim.StretchRan)
+	gp.m = getg().m // some libraries read its fields by their offsets
 	gp.preempt, gp.stackguard0 = false, gp.stack.lo+stackGuard
 	gp.repriseGate = uintptr(unsafe.Pointer(port.TheStretch(n)))
 	repriseTellOfStretch(port.OpLaunch, n, shim.MaxStretchValue)
@@ -190,9 +192,9 @@ func repriseHeedOffload(w shim.Wakeup, woken *gList) {
 		gp := s.gp.ptr()
 		stretch.Awaits = 0
 		s.heap.markNew(gp)
-		if own := &gp.repriseOffloading; value >= repriseShortStretch {
+		if own := &gp.repriseOffloading; value&shim.ShortStretch == 0 {
 			own.backoff = max(own.backoff, 1) - 1
-		} else if !s.cutShort || value == 0 {
+		} else if !s.cutShort || stretch.Checks == 1 {
 			own.backoff = min(own.backoff+1, repriseMaxBackoff)
 		}
 		woken.push(gp)

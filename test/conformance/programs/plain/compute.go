@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"iter"
 	"math/rand/v2"
 	"net/http"
 	"reflect"
@@ -21,7 +22,7 @@ import (
 
 // computes has goroutines compute side by side in many ways, with no data race, while one stops the world.
 func computes(ctx context.Context) {
-	works := []func() any{sortNumbers, growTree, fillMap, compress, decodeJSON, switchTypes, fault, observe}
+	works := []func() any{sortNumbers, growTree, fillMap, compress, decodeJSON, switchTypes, fault, callBack, observe}
 	Repeat(ctx, func(int) {
 		results := make(chan any, 4)
 		Together(cap(results), func(int) { results <- works[rand.N(len(works))]() })
@@ -117,6 +118,7 @@ func switchTypes() any {
 func fault() (recovered any) {
 	defer func() {
 		recovered = recover()
+		runtime.KeepAlive(churn(100_000)) // so that it returns to the runtime from a stretch
 		Assert(recovered != nil, "there was no panic")
 	}()
 	var tree *treeNode
@@ -128,6 +130,23 @@ func fault() (recovered any) {
 		function()
 	}
 	return []int{}[churn(1)]
+}
+
+// callBack has the runtime call code that computes: finalizers, cleanups, a coroutine, and the deferred calls of Goexit.
+func callBack() any {
+	work := func() { runtime.KeepAlive(churn(20_000)) }
+	runtime.SetFinalizer(new(treeNode), func(*treeNode) { work() })
+	runtime.AddCleanup(new(treeNode), func(int) { work() }, 0)
+	Together(1, func(int) {
+		for range 2 {
+			defer work()
+		}
+		runtime.Goexit()
+	})
+	next, stop := iter.Pull(func(func(int) bool) { work() })
+	defer stop()
+	_, more := next()
+	return more
 }
 
 // observe looks at the other goroutines while they compute.
