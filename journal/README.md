@@ -40,6 +40,7 @@ Each bug has a page too, in [bugs/](bugs/).
 - [operations.md](operations.md): who tells the operator, and what a container changes.
 - [rights.md](rights.md): who may write, read and inject; the audit log; signed cuts.
 - [cut.md](cut.md): how a window is known to be whole.
+- [payload-cache.md](payload-cache.md): a cache of payloads on each host, searches there, and uploads when a host is lost.
 - [verdicts.md](verdicts.md): a verdict for each process, partial windows, and seals that are final.
 - [membership.md](membership.md): which hosts and peers a seal accounts for.
 - [wild-clocks.md](wild-clocks.md): a whole host that is far ahead of the fleet's time, or behind it.

@@ -32,7 +32,7 @@ spec:
           ports: [{name: metrics, containerPort: 7401}]
           livenessProbe: {httpGet: {path: /healthz, port: metrics}, failureThreshold: 6}
           readinessProbe: {httpGet: {path: /readyz, port: metrics}}
-          resources: {requests: {cpu: 500m, memory: 256Mi}}
+          resources: {requests: {cpu: 500m, memory: 256Mi}} # no CPU limit: a search of the payload cache would use it up
           volumeMounts:
             - {name: config, mountPath: /etc/reprise/config, readOnly: true}
             - {name: keys, mountPath: /etc/reprise/keys, readOnly: true}
@@ -41,5 +41,5 @@ spec:
       volumes:
         - {name: config, configMap: {name: reprise}}
         - {name: keys, hostPath: {path: /etc/reprise/keys, type: Directory}}
-        - {name: data, hostPath: {path: /var/lib/reprise-agent, type: DirectoryOrCreate}}
+        - {name: data, hostPath: {path: /var/lib/reprise-agent, type: DirectoryOrCreate}} # spool_size and cache_size, 12 GiB by default
         - {name: host, hostPath: {path: /dev/shm/reprise, type: DirectoryOrCreate}}

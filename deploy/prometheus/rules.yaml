@@ -45,6 +45,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} cannot ship, and will make holes once its spool is full."}
+      - alert: RepriseCacheIsMissing
+        expr: rate(reprise_agent_cache_missed_total[5m]) > rate(reprise_agent_cache_frames_total[5m]) / 10
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} leaves much out of its payload cache, so questions about it are slow."}
       - alert: RepriseCheckpointIsPutOff
         expr: reprise_process_checkpoint_put_off == 1
         for: 3m

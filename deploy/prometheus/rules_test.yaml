@@ -154,3 +154,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "No monitor can read the fleet, so the other alerts mean nothing."}
+  - interval: 1m
+    input_series:
+      - {series: 'reprise_agent_cache_frames_total{instance="a"}', values: 0+600x50}
+      - {series: 'reprise_agent_cache_missed_total{instance="a"}', values: 0+6x20 120+120x29}
+    alert_rule_test:
+      - {alertname: RepriseCacheIsMissing, eval_time: 20m}
+      - alertname: RepriseCacheIsMissing
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "a leaves much out of its payload cache, so questions about it are slow."}

@@ -54,7 +54,9 @@ was rolled back, and has no say in the roster until it has heard from both of it
 					var copying sync.WaitGroup
 					defer copying.Wait()
 					copying.Go(func() { catalog.Copy(ctx, cluster, place, o.Config.Recording, log) })
-					publisher.Run(ctx, fleet, cluster, place, o.Config.Recording, log)
+					uploads := &catalog.UploadRequester{Fleet: fleet, Settings: o.Config.Recording, Place: place, Log: log}
+					copying.Go(func() { uploads.Run(ctx) })
+					publisher.Run(ctx, fleet, cluster, place, o.Config.Recording, log, uploads.Suspect)
 				}
 				return a.followConfig(cmd.Context(), log, inTurn(o.Name), func(ctx context.Context, cfg *config.Config) error {
 					o.Config, o.Archived = cfg, nil

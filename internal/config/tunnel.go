@@ -6,12 +6,12 @@ import (
 	"fmt"
 )
 
-// ServingReaders turns an agent's AgentTLS into the config with which it answers in a tunnel. It admits only clients.
+// ServingReaders turns an agent's AgentTLS into the config with which it answers in a tunnel. It admits only clients and recorders.
 func ServingReaders(agent *tls.Config, revoked Revoked) *tls.Config {
 	c := agent.Clone()
 	c.ClientCAs, c.ClientAuth, c.SessionTicketsDisabled = c.RootCAs, tls.RequireAndVerifyClientCert, true
 	c.VerifyConnection = func(state tls.ConnectionState) error {
-		if caller := CallerOf(&state); caller.Role != RoleClient {
+		if caller := CallerOf(&state); caller.Role != RoleClient && caller.Role != RoleRecorder {
 			return fmt.Errorf("%q may not read a payload cache", caller.Name)
 		}
 		return revoked.Check(&state)

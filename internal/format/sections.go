@@ -15,6 +15,7 @@ var sections = []section{
 	{5, (*coder).clocks},
 	{6, (*coder).callers},
 	{10, (*coder).frames},
+	{11, (*coder).uploads},
 	{14, (*coder).offloads},
 	{15, (*coder).leadingLogs},
 }

@@ -64,6 +64,7 @@ type Summary struct {
 	LeadingLogs []LeadingLog
 	Log         Hash     // the chunk that holds every other run here; zero if there are none
 	Reports     []Report // in order of process id
+	Uploads     []Upload // of runs in earlier summaries
 }
 
 // The causes of the holes that a host's clock makes.
@@ -194,6 +195,9 @@ func (s *Summary) Chunks() []Hash {
 		for _, image := range r.Images {
 			names = append(append(names, image.Pieces...), image.Binary...)
 		}
+	}
+	for _, upload := range s.Uploads {
+		names = append(names, upload.Frame)
 	}
 	return names
 }

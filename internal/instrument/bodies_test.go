@@ -30,11 +30,16 @@ func TestSearchesSeeAllThatWasSaid(t *testing.T) {
 			t.Run("a reply that closes", s.replyThatCloses)
 			t.Run("reopened output", s.reopenedOutput)
 			t.Run("export", s.export)
+			t.Run("cached bytes", s.cacheHoldsWhatAReplayShows)
+			t.Run("cached search", s.cacheFindsWhatAReplayFinds)
 		})
 	}
 }
 
-type searches struct{ *inspect.Inspector }
+type searches struct {
+	*inspect.Inspector
+	cache *cached
+}
 
 func recordBodies(t *testing.T, toolchain string) searches {
 	dir := t.TempDir()
@@ -45,7 +50,8 @@ func recordBodies(t *testing.T, toolchain string) searches {
 	var stdout, stderr bytes.Buffer
 	cmd := exec.CommandContext(t.Context(), program)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
-	o := record.Options{Window: filepath.Join(dir, "window"), CheckpointEvery: time.Hour}
+	cache := new(cached)
+	o := record.Options{Window: filepath.Join(dir, "window"), CheckpointEvery: time.Hour, Cache: cache}
 	if result, err := record.Run(cmd, o); err != nil || result.ExitCode != 0 {
 		t.Fatalf("exit code %d, %v\n%s", result.ExitCode, err, &stderr)
 	}
@@ -53,7 +59,7 @@ func recordBodies(t *testing.T, toolchain string) searches {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return searches{inspect.New(w)}
+	return searches{inspect.New(w), cache}
 }
 
 func (s searches) find(t *testing.T, text string) (found []inspect.Message) {

@@ -48,6 +48,8 @@ type Options struct {
 
 	// PidFile is written once the command has started.
 	PidFile string
+
+	Cache collect.Cache // if not nil, it is given what a host's payload cache would be
 }
 
 // A Result is what came of recording a command.
@@ -99,13 +101,14 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 	}
 	dir, err := hostdir.Open(o.HostDir, hostdir.Config{
 		Name: local, Secret: rand.Uint64(), Epoch: o.CheckpointEvery, OutgrowAfter: o.OutgrowAfter, Mode: mode, Offload: o.Offload, RingSize: o.RingSize, Allocates: true,
+		Caches: o.Cache != nil,
 	})
 	if err != nil {
 		return result, err
 	}
 	defer func() { err = errors.Join(err, dir.Close()) }()
 	began := dir.Now()
-	collector, err := collect.New(dir, w, collect.Config{Host: local, Cluster: local, Joined: began, WriterWait: drainTime})
+	collector, err := collect.New(dir, w, collect.Config{Cache: o.Cache, Host: local, Cluster: local, Joined: began, WriterWait: drainTime})
 	if err != nil {
 		return result, err
 	}

@@ -41,7 +41,8 @@ type part struct {
 	from        int64 // none of them is earlier
 
 	run     *format.Run
-	segment *segment // nil if the run is in none
+	cached  *format.Run // the run as it was reported, if it needs payloads that its host could upload
+	segment *segment    // nil if the run is in none
 	missing *obstacle
 }
 
@@ -70,6 +71,7 @@ func (v *Verdict) gatherLogs() {
 	for _, h := range inOrder(v.hosts) {
 		own := map[format.ProcessID]*log{} // a host adds nothing to another's logs
 		for _, s := range h.summaries {
+			v.uploads.Add(s)
 			for i := range s.Reports {
 				r := &s.Reports[i]
 				if own[r.ID] == nil {
@@ -136,7 +138,7 @@ func (v *Verdict) divide(l *log) {
 			v.addMissing(l, next, run.First-1, now, run.From)
 		}
 		if run.Last >= next {
-			l.parts = append(l.parts, part{first: max(next, run.First), last: run.Last, from: run.From, run: run})
+			l.parts = append(l.parts, v.newPart(l, run, max(next, run.First)))
 			next, now = run.Last+1, run.To
 		}
 	}

@@ -45,6 +45,7 @@ type twin struct {
 	verdict        *seal.Verdict
 	only           seal.Selection
 	stored, imaged [][]bool // by process and event
+	uploaded       [][]bool
 }
 
 // marks returns a false for every event.
@@ -57,8 +58,13 @@ func (w *world) marks() [][]bool {
 }
 
 func (w *world) twin(v *seal.Verdict) twin {
-	t := twin{world: w, verdict: v, stored: w.marks(), imaged: w.marks()}
+	t := twin{world: w, verdict: v, stored: w.marks(), imaged: w.marks(), uploaded: w.marks()}
 	for _, s := range v.Summaries() {
+		for _, u := range s.Uploads {
+			for seq := u.First; seq <= u.Last; seq++ {
+				t.uploaded[u.Process][seq] = true
+			}
+		}
 		for _, r := range s.Reports {
 			for _, run := range r.Runs {
 				for seq := run.First; seq <= run.Last; seq++ {
@@ -110,7 +116,7 @@ func (t twin) replay(span seal.Span) error {
 			continue
 		}
 		follows := t.imaged[id][e.Seq] || replayed[id][e.Seq-1]
-		fed := e.Kind != abi.Read || e.Flags&abi.Kept != 0 || replayed[e.Peer][e.Sent]
+		fed := e.Kind != abi.Read || e.Flags&abi.Kept != 0 || t.uploaded[id][e.Seq] || replayed[e.Peer][e.Sent]
 		if replayed[id][e.Seq] = true; !follows || !fed {
 			return fmt.Errorf("%v: event %d of %s, at %d, cannot replay (follows: %v, fed: %v)", span, e.Seq, e.of.Name, e.Time, follows, fed)
 		}
@@ -130,6 +136,7 @@ type storm struct {
 	busy     bool       // processes fall back to the messages level now and then
 	inFlight map[*process][]message
 	asleep   map[any]int64 // until when a process is paused, an agent down, or a cluster silent
+	uploads  bool          // hosts upload what each verdict wants
 }
 
 const tick = second / 4
@@ -315,6 +322,9 @@ func (s *storm) blow(w weather, stormy, quiet int64) (*seal.Verdict, error) {
 			return nil, fmt.Errorf("more evidence unsealed something: %v became %v", before, sealed)
 		}
 		before = sealed
+		if s.uploads {
+			s.upload(v, s.now)
+		}
 
 		// A listing may lack anything. That must never seal more.
 		e.Summaries = slices.DeleteFunc(e.Summaries, func(*format.Summary) bool { return s.IntN(100) == 0 })

@@ -10,8 +10,8 @@
 //   - every segment with events around then can be replayed, and so can all that it needs;
 //   - none of those ran while a wrong clock could stamp an effect before its cause.
 //
-// A segment needs the segments whose writes it read without keeping them. If its image is not
-// stored it also needs the segment before it, which a replay then runs on from.
+// A segment needs the segments whose writes it read without keeping them, unless its host has uploaded them. If its
+// image is not stored it also needs the segment before it, which a replay then runs on from.
 //
 // Each obstacle names the processes that it costs, so the same evidence gives a verdict on any
 // selection of processes (Verdict.Only), and says what a window of unsealed time lacks (Verdict.Gaps).
@@ -142,11 +142,18 @@ type Verdict struct {
 	fenced         []Stretch // the time that a fenced host may yet account for
 	unread         obstacle  // of the events reported before the horizon, those that may be stamped latest
 	peers          peerIndex
+
+	evidence       Evidence
+	uploads        format.Uploads
+	assumesUploads bool // every run that has a frame counts as uploaded
 }
 
 // Judge weighs the evidence.
-func Judge(e Evidence) *Verdict {
+func Judge(e Evidence) *Verdict { return judge(e, false) }
+
+func judge(e Evidence, assumesUploads bool) *Verdict {
 	v := &Verdict{Began: never, horizon: e.Horizon, runUp: e.RunUp, firstRemoval: never, unread: obstacle{to: forever}}
+	v.evidence, v.uploads, v.assumesUploads = e, format.Uploads{}, assumesUploads
 	v.gatherHosts(e)
 	v.gatherLogs()
 	v.blockUnclosed()

@@ -50,6 +50,15 @@ type need struct {
 	runsOn bool // by has no image, and a replay runs on into it from the end of the other
 }
 
+// newSegment returns an unspoiled segment for a run, with no runs yet.
+func newSegment(l *log, r *format.Run, from int64) *segment {
+	s := &segment{log: l, checkpoint: r.Segment, epoch: r.Epoch, level: r.Level, from: from}
+	for g := range s.spoiled {
+		s.spoiled[g].since = never
+	}
+	return s
+}
+
 // findSegments groups a log's runs into segments.
 func (v *Verdict) findSegments(l *log) {
 	var s *segment
@@ -59,10 +68,7 @@ func (v *Verdict) findSegments(l *log) {
 			continue
 		}
 		if s == nil || s.checkpoint != p.run.Segment {
-			s = &segment{log: l, checkpoint: p.run.Segment, epoch: p.run.Epoch, level: p.run.Level, from: p.from}
-			for g := range s.spoiled {
-				s.spoiled[g].since = never
-			}
+			s = newSegment(l, p.run, p.from)
 			v.segments = append(v.segments, s)
 		}
 		r := run{p.run, p.run.To}

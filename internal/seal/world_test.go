@@ -26,6 +26,7 @@ type world struct {
 	unreachable string            // a cluster
 	history     []*event          // the truth, in order of time
 	stored      []*format.Summary // on a quorum
+	caches      bool              // each run has a frame
 }
 
 type host struct {
@@ -34,7 +35,8 @@ type host struct {
 	lost          string
 	spool         []*format.Summary
 	shipped       int64
-	repeats       bool // its next flush is a backlog
+	repeats       bool            // its next flush is a backlog
+	uploads       []format.Upload // for its next summary
 }
 
 type process struct {
@@ -210,10 +212,16 @@ func (w *world) read(p *process, m message) {
 // flush empties a host's rings into its spool, with a promise up to a time. If that is its last
 // promise, the summary only relieves a backlog.
 func (w *world) flush(h *host, through int64) {
-	s := &format.Summary{Host: h.name, Cluster: h.cluster, Since: h.promised, Time: through, Lost: h.lost}
+	s := &format.Summary{Host: h.name, Cluster: h.cluster, Since: h.promised, Time: through, Lost: h.lost, Uploads: h.uploads}
+	h.uploads = nil
 	for _, p := range w.processes {
 		if p.host != h || p.gone {
 			continue
+		}
+		for i := range p.runs {
+			if w.caches {
+				p.runs[i].Frame = format.Sum(fmt.Append(nil, p.ID, p.runs[i].First, w.now))
+			}
 		}
 		s.Reports = append(s.Reports, format.Report{
 			Process: p.Process, Runs: p.runs, Next: p.position.Next, Exited: p.dead, Gap: p.gap,

@@ -31,6 +31,8 @@ type inputs struct {
 	frame  format.Hash // as the store names it; zero if the host cached none
 	first  uint64      // the frame's first event
 	writes []writes
+	// uploaded says that the frame is on the recorders, and that the part cannot do without it. See keepUploaded.
+	uploaded bool
 }
 
 // writes spans those of one sender that a part read and did not keep.

@@ -17,7 +17,8 @@ type Digest struct {
 	outside   map[string]bool
 	clocks    clockEvidence
 	// needed has the last event by which a process wrote or read bytes that an epoch's replay must regenerate.
-	needed map[participant]uint64
+	needed  map[participant]uint64
+	uploads format.Uploads
 }
 
 // A participant is a process in an epoch.
@@ -52,7 +53,7 @@ type storedRun struct {
 func NewDigest(from, to int64) *Digest {
 	return &Digest{
 		from: from, to: to, processes: map[format.ProcessID]*history{},
-		hosts: map[string]bool{}, outside: map[string]bool{}, needed: map[participant]uint64{},
+		hosts: map[string]bool{}, outside: map[string]bool{}, needed: map[participant]uint64{}, uploads: format.Uploads{},
 	}
 }
 
@@ -65,6 +66,7 @@ func (d *Digest) Add(summaries []*format.Summary) {
 		if s.Since < d.to && s.Time >= d.from {
 			d.hosts[s.Host] = true
 		}
+		d.uploads.Add(s)
 		d.clocks.add(s, d.from, d.to)
 		for i := range s.Reports {
 			d.addReport(s, &s.Reports[i])
@@ -118,6 +120,11 @@ func (d *Digest) addReport(s *format.Summary, r *format.Report) {
 func (d *Digest) histories() []*history {
 	all := slices.SortedFunc(maps.Values(d.processes), func(a, b *history) int { return cmp.Compare(a.ID, b.ID) })
 	for _, h := range all {
+		for i := range h.runs {
+			if frame := d.uploads.Of(&h.Process, &h.runs[i].Run); !frame.IsZero() {
+				h.runs[i].inputs = inputs{frame: frame, uploaded: true}
+			}
+		}
 		slices.SortFunc(h.runs, func(a, b storedRun) int {
 			return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Last, a.Last), slices.Compare(a.chunk[:], b.chunk[:]))
 		})

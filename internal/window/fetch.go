@@ -72,6 +72,9 @@ func (w *Writer) fetch(ctx context.Context, m *Manifest, source Source) (int64, 
 	if err := w.choose(ctx, m); err != nil {
 		return 0, err
 	}
+	if err := w.keepUploaded(ctx, m, source); err != nil {
+		return 0, err
+	}
 	// The cut comes first. It decides which segments there are, and so which are in a share.
 	// It depends on the corrected stamps.
 	err := w.fetchNew(ctx, source, func(want func(*format.Hash, use)) {

@@ -78,7 +78,7 @@ func (w *Writer) fetchFrames(ctx context.Context, source FrameSource, segments [
 func (w *Writer) fetchFramesOf(ctx context.Context, source FrameSource, s *Segment) error {
 	var runs []format.Run
 	for _, part := range s.Logs {
-		if _, here := w.packs.Fetched(part.inputs.frame); !here && !part.inputs.frame.IsZero() {
+		if _, here := w.packs.Fetched(part.inputs.frame); !here && !part.inputs.frame.IsZero() && !part.inputs.uploaded {
 			runs = append(runs, format.Run{First: part.inputs.first, Frame: part.inputs.frame})
 		}
 	}
@@ -93,7 +93,7 @@ func (w *Writer) fetchFramesOf(ctx context.Context, source FrameSource, s *Segme
 		}
 	}
 	for i := range s.Logs {
-		if _, here := w.packs.Fetched(s.Logs[i].inputs.frame); here {
+		if _, here := w.packs.Fetched(s.Logs[i].inputs.frame); here && !s.Logs[i].inputs.uploaded {
 			s.Logs[i].Frame = s.Logs[i].inputs.frame
 		}
 	}

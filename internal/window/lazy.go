@@ -161,6 +161,7 @@ func (e *encoder) plan(p *Process) {
 		e.ints(s.limit)
 		for _, part := range s.Logs {
 			e.bool(part.rough)
+			e.bool(part.inputs.uploaded)
 			e.hash(part.inputs.frame)
 			e.uints(part.inputs.first, uint64(len(part.inputs.writes)))
 			for _, w := range part.inputs.writes {
@@ -196,6 +197,7 @@ func (d *decoder) plan(p *Process) (err error) {
 func (d *decoder) plannedPart(part *Part) {
 	part.Frame = format.Hash{} // it is for each Choice to fetch
 	part.rough = d.bool()
+	part.inputs.uploaded = d.bool()
 	part.inputs.frame, part.inputs.first = d.hash(), d.uint()
 	for range d.count(3) {
 		place := d.uint()

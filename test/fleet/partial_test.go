@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -146,6 +147,16 @@ func TestALostHostCostsOnlyThoseThatNeedIt(t *testing.T) {
 		t.Errorf("the history of %s is %+v", line.ID, story)
 	}
 	f.exits(3, "history", fmt.Sprint("never ", around), "--around", around, "--within", "1s", "-o", f.path("never"))
+
+	// The peer's host uploads what it read from the victim. After that, its cache is not needed.
+	f.eventually("the victim's peer is sealed throughout", func() bool { return slices.Equal(f.statesOf("near", s), []string{"sealed"}) })
+	f.must(os.Rename(filepath.Join(f.node("agent-kept").DataDir, "cache"), f.path("old-cache")))
+	mended := one[partialWindow](f, f.ok(s.pull(f.path("mended"), "--partial")...))
+	if lacks(mended.Missing, "near", s.From, s.To) || !lacks(mended.Missing, "victim", stopped, s.To) {
+		t.Errorf("after the upload, the window is %+v", mended)
+	}
+	t.Logf("before it, the peer had a gap: %v", lacks(all.Missing, "near", s.From, s.To))
+	f.matchesLive(f.path("mended"), mended, "near")
 }
 
 func TestQuestionsCrossAProcessAtTheMessagesLevel(t *testing.T) {

@@ -90,7 +90,7 @@ func (w *world) newRecorder(name string, c *cluster) *node {
 			},
 			Judge: catalog.Judge,
 			Serve: func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) {
-				publisher.Run(ctx, fleet, cluster, place, cfg.Recording, log)
+				publisher.Run(ctx, fleet, cluster, place, cfg.Recording, log, func(int64) {}) // its hosts have no caches
 			},
 		})
 	}

@@ -2,11 +2,17 @@ package agent
 
 import (
 	"context"
+	"encoding/json"
 	"path/filepath"
 	"time"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/cache"
+	"reprise.dev/reprise/internal/host/spool"
 	"reprise.dev/reprise/internal/metrics"
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/board"
+	"reprise.dev/reprise/internal/store/client"
 )
 
 // startCache writes the host's payload cache and serves its readers, until stop is called.
@@ -17,7 +23,7 @@ func (a *agent) startCache(ctx context.Context) (stop func()) {
 	write := func(ctx context.Context) {
 		a.cache.Run(ctx, func(err error) { a.troubles.note("caching payloads", err) })
 	}
-	return together(ctx, write, a.cache.Serve)
+	return together(ctx, write, a.cache.Serve, a.followPins)
 }
 
 // newCache returns nil if the cache is turned off, and in a simulation, which has no disk or tunnels for one.
@@ -28,8 +34,43 @@ func (a *agent) newCache() *cache.Cache {
 	return cache.New(cache.Options{
 		Dir: filepath.Join(a.Dir, "cache"), Host: a.Host, Cluster: a.cluster, Scanner: a.Scanner,
 		Size: int64(a.Config.CacheSize), Reserve: int64(a.Config.SpoolSize), KeepFor: a.Config.KeepFor,
-		Now: func() int64 { return a.clock.Now() },
+		Now: func() int64 { return a.clock.Now() }, Upload: a.upload,
 	})
+}
+
+// upload spools a cached frame, for the next summary to name. It leaves most of the spool to the logs.
+func (a *agent) upload(ctx context.Context, u format.Upload, body []byte) bool {
+	if _, unshipped := a.spool.Size(); unshipped+int64(len(body)) > int64(a.Config.SpoolSize)/4 {
+		return false
+	}
+	item, err := a.cluster.WrapEncrypted(body)
+	if err == nil {
+		err = a.spool.Add(ctx, spool.Logs, item)
+	}
+	if err != nil {
+		a.Log.Warn("cannot upload cached payloads", "error", err)
+		return false
+	}
+	a.sink.mu.Lock()
+	defer a.sink.mu.Unlock()
+	a.sink.uploads = append(a.sink.uploads, u)
+	return true
+}
+
+// followPins tells the cache what time is pinned, until ctx ends. While the recorders say nothing, the last word stands.
+func (a *agent) followPins(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed := a.board.Changed()
+		var pinned seal.Stretches
+		if json.Unmarshal(a.board.Read(board.Pinned)[a.Cluster], &pinned) == nil {
+			a.troubles.note("pinning cached payloads", a.cache.Pin(pinned))
+		}
+		select {
+		case <-changed:
+			client.Sleep(ctx, time.Second) // a large fleet's board changes often
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (a *agent) cacheFigures(sheet *metrics.Sheet) {

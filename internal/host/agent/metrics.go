@@ -12,9 +12,9 @@ import (
 
 // A tally is what an agent has seen in its summaries since it started.
 type tally struct {
-	events, lostImages int64
-	holes              map[string]int64 // by cause
-	levels             map[format.ProcessID]*levelTally
+	events, lostImages, uploads int64
+	holes                       map[string]int64 // by cause
+	levels                      map[format.ProcessID]*levelTally
 }
 
 func (t *tally) add(s *format.Summary) {
@@ -38,6 +38,7 @@ func (t *tally) add(s *format.Summary) {
 		}
 	}
 	t.levels = levels
+	t.uploads += int64(len(s.Uploads))
 }
 
 func (a *agent) figures(sheet *metrics.Sheet) {
@@ -60,6 +61,7 @@ func (a *agent) figures(sheet *metrics.Sheet) {
 	latest, seen := a.sink.latest, &a.sink.seen
 	sheet.Counter("agent_events", "Events collected.", seen.events)
 	sheet.Counter("agent_lost_checkpoints", "Checkpoints whose images were never stored.", seen.lostImages)
+	sheet.Counter("agent_cache_uploads", "Cached frames sent to the recorders, because a sender's log was missing.", seen.uploads)
 	for cause, n := range seen.holes {
 		sheet.Counter("agent_holes", "Holes that have ended, by cause.", n, "cause", cause)
 	}

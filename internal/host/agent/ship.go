@@ -252,8 +252,9 @@ func (a *agent) missing(ctx context.Context, ids []api.ID) (map[format.Hash]bool
 	return missing, err
 }
 
-// without marks as lost the images of s that need a missing chunk, and returns s.
+// without marks as lost the images of s that need a missing chunk, drops such uploads, and returns s.
 func without(s *format.Summary, missing map[format.Hash]bool) *format.Summary {
+	s.Uploads = slices.DeleteFunc(s.Uploads, func(u format.Upload) bool { return missing[u.Frame] })
 	for _, r := range s.Reports {
 		for i, image := range r.Images {
 			if slices.ContainsFunc(slices.Concat(image.Pieces, image.Binary), func(h format.Hash) bool { return missing[h] }) {

@@ -21,6 +21,8 @@ type sink struct {
 	mu     sync.Mutex
 	latest *format.Summary
 	seen   tally
+	// uploads are spooled, and in no summary yet. If they are lost, a recorder asks again.
+	uploads []format.Upload
 
 	run, serial uint64 // the last summary's Agent and Serial, whether or not it was committed
 	promised    int64  // and its Time
@@ -42,6 +44,7 @@ func (s *sink) Put(ctx context.Context, chunk []byte) (format.Hash, error) {
 
 func (s *sink) Commit(ctx context.Context, summary *format.Summary) error {
 	s.number(summary)
+	summary.Uploads = s.takeUploads()
 	if err := s.add(ctx, spool.Summaries, summaryItem(summary)); err != nil {
 		return err
 	}
@@ -50,6 +53,14 @@ func (s *sink) Commit(ctx context.Context, summary *format.Summary) error {
 	s.latest = summary
 	s.seen.add(summary)
 	return nil
+}
+
+func (s *sink) takeUploads() []format.Upload {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	uploads := s.uploads
+	s.uploads = nil
+	return uploads
 }
 
 // number gives a summary its Agent and Serial. Recorders take a later number with an earlier time for a

@@ -31,6 +31,8 @@ type Options struct {
 	Now     func() int64  // the fleet's time, or 0
 	// Scanner is the command line of a child process that runs cachescan.Serve.
 	Scanner []string
+	// Upload takes a frame that a recorder has asked for, and reports whether it can take more.
+	Upload func(ctx context.Context, u format.Upload, body []byte) bool
 }
 
 // A Cache may be used by any number of goroutines.

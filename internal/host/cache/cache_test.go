@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
@@ -24,6 +25,7 @@ import (
 	"reprise.dev/reprise/internal/host/cache"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/query/cachescan"
+	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/store/client"
@@ -225,6 +227,56 @@ func TestTheOldestFramesGoFirstEvenAfterARestart(t *testing.T) {
 	h.wantHeld("----y")
 	if files := must.Get(os.ReadDir(h.Dir)); len(files) != 2 {
 		t.Errorf("these files are left: %v", files)
+	}
+}
+
+func TestPinnedFramesOutlastTheOthersInUpToHalfOfTheCache(t *testing.T) {
+	h := newHost(t, 550_000)
+	must.Do(t, h.Pin(seal.Stretches{{From: minute, To: 3 * minute}}))
+	h.stop()
+	h.start(h.Options)
+	for range 8 {
+		h.add(noise(100_000))
+		h.held()
+	}
+	h.wantHeld("-yy--yyy")
+	h.now.Store(1000 * minute)
+	h.wantHeld("-yy-----")
+	must.Do(t, h.Pin(nil))
+	h.wantHeld("--------")
+}
+
+func TestARecorderMayAskForUploadsAndNothingElse(t *testing.T) {
+	h := newHost(t, 1<<30)
+	uploaded := make(chan format.Upload, 2)
+	o := h.Options
+	o.Upload = func(_ context.Context, u format.Upload, _ []byte) bool {
+		uploaded <- u
+		return true
+	}
+	h.stop()
+	h.start(o)
+	h.add(read("first"))
+	h.add(read("second"))
+	host, second := caches.HostOf(&h.process), format.Upload{Process: 7, First: 20, Last: 29, Frame: h.runs[1].Frame}
+	if h.reader.Upload(t.Context(), host, []format.Upload{{Process: 7, First: 10, Last: 19, Frame: h.runs[0].Frame}}) == nil {
+		t.Error("a client was not refused")
+	}
+	recorder := h.fleet.Dial(config.RoleRecorder)
+	asker := caches.New(recorder)
+	asker.Timeout = h.reader.Timeout
+	must.Do(t, asker.Upload(t.Context(), host, []format.Upload{{Process: 7, First: 1, Last: 99, Frame: second.Frame}}))
+	if got := <-uploaded; got != second {
+		t.Errorf("it uploaded %+v", got)
+	}
+
+	conn := must.Get(recorder.Cluster("us").DialHost(t.Context(), "h"))
+	defer conn.Close()
+	var reply caches.Reply
+	must.Do(t, gob.NewEncoder(conn).Encode(caches.Request{Process: 7, Frames: []caches.Wanted{{First: 20, Name: second.Frame}}}))
+	must.Do(t, gob.NewDecoder(conn).Decode(&reply))
+	if reply.Error == "" || reply.Frame != nil {
+		t.Errorf("a recorder that asked for a frame got %+v", reply)
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/caches"
 )
 
@@ -85,16 +86,21 @@ type files struct {
 	loaded         bool
 	next           uint64 // the next pair's number
 
-	mu    sync.Mutex // never held during I/O
-	pairs []*pair    // oldest first
+	mu     sync.Mutex // never held during I/O
+	pairs  []*pair    // oldest first
+	pinned seal.Stretches
 }
 
 func (f *files) path(number uint64, suffix string) string {
 	return filepath.Join(f.dir, fmt.Sprintf("%012d%s", number, suffix))
 }
 
-// load finds what earlier agents left.
-func (f *files) load() error {
+// open makes the folder. The first time, it finds what earlier agents left there.
+func (f *files) open() error {
+	if err := os.MkdirAll(f.dir, 0o700); err != nil || f.loaded {
+		return err
+	}
+	pinned := f.loadPins()
 	listed, err := os.ReadDir(f.dir)
 	if err != nil {
 		return err
@@ -118,7 +124,7 @@ func (f *files) load() error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.pairs, f.loaded = pairs, true
+	f.pairs, f.pinned, f.loaded = pairs, pinned, true
 	return nil
 }
 
@@ -136,13 +142,8 @@ func (f *files) readIndex(number uint64, visit func(*entry)) {
 
 // makeRoom deletes the pairs that ended before a time, and as many more as some new bytes need.
 func (f *files) makeRoom(needed, expired int64) error {
-	if err := os.MkdirAll(f.dir, 0o700); err != nil {
+	if err := f.open(); err != nil {
 		return err
-	}
-	if !f.loaded {
-		if err := f.load(); err != nil {
-			return err
-		}
 	}
 	var disk unix.Statfs_t
 	if err := unix.Statfs(f.dir, &disk); err != nil {
@@ -165,12 +166,25 @@ func (f *files) makeRoom(needed, expired int64) error {
 	return errors.Join(errs...)
 }
 
-// evict forgets the expired pairs, and then the oldest until the rest fit, and returns them.
+// evict forgets the expired pairs, and then the oldest until the rest fit, and returns them. The latest pinned
+// pairs are spared, up to half of what is allowed.
 func (f *files) evict(allowed, expired int64) (evicted []*pair) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	spared, forPins := map[*pair]bool{}, allowed/2
 	for _, p := range slices.Backward(f.pairs) {
-		if allowed -= p.size; allowed < 0 || p.to < expired {
+		if f.isPinned(p) && p.size <= forPins {
+			spared[p] = true
+			forPins -= p.size
+			allowed -= p.size
+		}
+	}
+	for _, p := range slices.Backward(f.pairs) {
+		if spared[p] {
+			continue
+		}
+		allowed -= p.size
+		if allowed < 0 || p.to < expired {
 			evicted = append(evicted, p)
 		}
 	}
@@ -268,13 +282,13 @@ func (f *files) read(e *located) ([]byte, error) {
 	return body, err
 }
 
-// extent returns the size of all the files, and the time of the oldest frame, or 0.
+// extent returns the size of all the files, and the time of the oldest frame that is not pinned, or 0.
 func (f *files) extent() (size, oldest int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, p := range f.pairs {
 		size += p.size
-		if p.to != 0 && (oldest == 0 || p.from < oldest) {
+		if p.to != 0 && !f.isPinned(p) && (oldest == 0 || p.from < oldest) {
 			oldest = p.from
 		}
 	}

@@ -1,13 +1,16 @@
 package cache
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/gob"
 	"errors"
 	"net"
 	"sync"
 	"time"
 
+	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/store/client"
@@ -59,7 +62,7 @@ func (r *reader) send(reply *caches.Reply) error {
 	return errors.Join(r.conn.SetWriteDeadline(time.Now().Add(readerTimeout)), r.out.Encode(reply))
 }
 
-func (c *Cache) answer(ctx context.Context, conn net.Conn) {
+func (c *Cache) answer(ctx context.Context, conn *tls.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	r := &reader{conn, gob.NewDecoder(conn), gob.NewEncoder(conn)}
@@ -69,10 +72,17 @@ func (c *Cache) answer(ctx context.Context, conn net.Conn) {
 	}
 	_ = c.write() // Run reports a failing disk, and earlier frames may be there
 	var err error
-	if request.Text != "" {
+	switch role := config.CallerOf(new(conn.ConnectionState())).Role; {
+	case role == config.RoleRecorder && request.Uploads != nil:
+		_ = r.send(&caches.Reply{Done: true}) // the summaries will show what came of it
+		c.upload(ctx, request.Uploads)
+		return
+	case role != config.RoleClient || request.Uploads != nil:
+		err = errors.New("only a client may read a payload cache, and only a recorder may ask for uploads")
+	case request.Text != "":
 		err = c.search(ctx, r, &request)
-	} else {
-		err = c.Frames(request.Process, request.Frames, func(body []byte) error { return r.send(&caches.Reply{Frame: body}) })
+	default:
+		err = c.frames(request.Process, request.Frames, func(body []byte) error { return r.send(&caches.Reply{Frame: body}) })
 	}
 	last := caches.Reply{Done: true}
 	if err != nil {
@@ -81,8 +91,31 @@ func (c *Cache) answer(ctx context.Context, conn net.Conn) {
 	_ = r.send(&last) // the reader may have given up
 }
 
-// Frames passes on some frames of a process in order, as they are stored. One that is not there is nil.
-func (c *Cache) Frames(id format.ProcessID, wanted []caches.Wanted, each func(body []byte) error) error {
+// upload hands on those of some frames that are here, until one is refused. The index says what each is a frame of.
+func (c *Cache) upload(ctx context.Context, uploads []format.Upload) {
+	wanted, processes := map[format.Hash]bool{}, map[format.ProcessID]uint64{} // with the first event that is wanted
+	for _, u := range uploads {
+		wanted[u.Frame] = true
+		processes[u.Process] = min(u.First, cmp.Or(processes[u.Process], u.First))
+	}
+	hasAny := func(p *pair) bool {
+		for id, first := range processes {
+			if p.events[id].Last >= first {
+				return true
+			}
+		}
+		return false
+	}
+	for _, e := range c.files.find(hasAny, func(e *entry) bool { return wanted[e.Name] && !e.Name.IsZero() }) {
+		body := c.read(&e)
+		if body != nil && !c.Upload(ctx, format.Upload{Process: e.Process, First: e.First, Last: e.Last, Frame: e.Name}, body) {
+			return
+		}
+	}
+}
+
+// frames passes on some frames of a process in order, as they are stored. One that is not there is nil.
+func (c *Cache) frames(id format.ProcessID, wanted []caches.Wanted, each func(body []byte) error) error {
 	events := caches.Range{First: ^uint64(0)}
 	for _, w := range wanted {
 		events = caches.Range{First: min(events.First, w.First), Last: max(events.Last, w.First)}

@@ -24,6 +24,7 @@ const (
 	Present   = "present/"   // then a cluster's name; its recorders post a heading and then roster.Present, one a line
 	Faults    = "faults/"    // then anything; an operator posts a fault.Bulletin
 	Receipts  = "receipts/"  // then a host's name; its agent posts a fault.Receipt
+	Pinned    = "pinned/"    // then a cluster's name; its recorders post the seal.Stretches that caches should keep, in JSON
 
 	Modes        = "modes/"         // then its Key; an operator posts a mode.Order
 	ModeReceipts = "mode-receipts/" // then a host's name; its agent posts a mode.Receipt

@@ -93,6 +93,14 @@ func (f *Fleet) Search(ctx context.Context, q Query, each func(Hit)) (*Coverage,
 	return coverage, searches.Wait()
 }
 
+// Upload asks a host to store some frames on its recorders. It takes a fleet that was dialled as a recorder.
+func (f *Fleet) Upload(ctx context.Context, host Host, uploads []format.Upload) error {
+	if err := f.call(ctx, host, Request{Uploads: uploads}, func(*call, *Reply) {}); err != nil {
+		return fmt.Errorf("host %s: %w", host.Name, err)
+	}
+	return nil
+}
+
 // A call is one request to one host.
 type call struct {
 	host    string
@@ -150,7 +158,7 @@ func (f *Fleet) attempt(ctx context.Context, host Host, request Request, take fu
 	if c.cluster == nil {
 		return fmt.Errorf("the config has no cluster named %q", host.Cluster)
 	}
-	if err := c.cluster.CanDecrypt(); err != nil {
+	if err := c.cluster.CanDecrypt(); err != nil && request.Uploads == nil {
 		return err
 	}
 	ctx, giveUp := context.WithCancelCause(ctx)

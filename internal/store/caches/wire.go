@@ -5,7 +5,7 @@ import "reprise.dev/reprise/internal/format"
 // A tunnel carries one Request, as gob, and then Replies until one is Done. The reader answers each
 // Reply that has a Header with a Key.
 
-// A Request asks a host for frames, or for a search.
+// A Request asks a host for frames, for a search, or for uploads.
 type Request struct {
 	Process format.ProcessID
 	Frames  []Wanted
@@ -13,6 +13,8 @@ type Request struct {
 	Text     string
 	From, To int64
 	Plain    bool
+
+	Uploads []format.Upload // only a recorder asks for these, and it may ask for nothing else
 }
 
 // Wanted names the frame of the run that begins at an event.

@@ -114,7 +114,7 @@ func (v *view) cannotRead(cluster string) bool {
 
 // lackingHosts returns how far each host is stored whose later summaries could change a span's state.
 // A host ships in order, so after its first promise beyond the span it can add only the fate of a
-// checkpoint, and no later than a run-up away.
+// checkpoint or an upload, and no later than a run-up away.
 func (v *view) lackingHosts(verdict *seal.Verdict, s seal.Span, runUp int64) map[string]int64 {
 	hosts, promised := map[string]int64{}, map[string]int64{}
 	for _, summary := range verdict.Summaries() {
@@ -123,12 +123,14 @@ func (v *view) lackingHosts(verdict *seal.Verdict, s seal.Span, runUp int64) map
 	// Nothing that another host says later can stand in for a cluster that cannot be read.
 	waits := slices.DeleteFunc(slices.Clone(s.Waits), func(w seal.Wait) bool { return w.Host == "" && v.cannotRead(w.Cluster) })
 	unnamed, unclosed := verdict.WantsLater(s.From, s.To), verdict.AwaitsClosure(s.From, s.To)
+	uploaders := verdict.MayUpload(s.From, s.To)
 	for _, m := range v.manifests {
 		for host, stored := range m.Stored {
 			awaited := unnamed || slices.ContainsFunc(waits, func(w seal.Wait) bool { return w.Host == host || w.Host == "" })
 			absent := slices.Contains(s.Absent, host)
 			closes := unclosed && promised[host] <= s.To+clockbounds.LongestClosure
-			if closes || awaited && promised[host] <= s.To+runUp || absent && promised[host] <= s.To {
+			uploads := uploaders[host] && promised[host] <= s.To+format.UploadWithin
+			if closes || uploads || awaited && promised[host] <= s.To+runUp || absent && promised[host] <= s.To {
 				hosts[host] = max(hosts[host], stored)
 			}
 		}

@@ -41,13 +41,18 @@ type publisher struct {
 	promised  map[string]int64 // and that Time in any case
 	clones    clones
 	ages      seal.Ages
+
+	suspect   func(since int64)
+	suspected map[string]int64 // by host, the last promise before a silence that has been reported
 }
 
 // Run takes a recorder's turns at publishing its cluster's manifests, until ctx ends. Place is
-// the recorder's place in the cluster. No turn waits for another cluster.
-func Run(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int, settings config.Recording, log *slog.Logger) {
+// the recorder's place in the cluster. No turn waits for another cluster. Suspect is told of each time from which
+// some events may be lost, and must not wait.
+func Run(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int, settings config.Recording, log *slog.Logger, suspect func(since int64)) {
 	p := &publisher{cluster: cluster, settings: settings, place: place, log: log, heard: map[string]time.Time{}}
 	p.farewells, p.promised = map[string]int64{}, map[string]int64{}
+	p.suspect, p.suspected = suspect, map[string]int64{}
 	p.ages = seal.Ages{Epoch: settings.CheckpointEvery.Microseconds(), RunUp: settings.RunUp().Microseconds()}
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -108,6 +113,9 @@ func (p *publisher) listen(ctx context.Context, summaries *client.Follower, whil
 				p.log.Warn("ignoring a summary", "id", format.Hash(e.ID), "error", err)
 				continue
 			}
+			if stored := p.manifest.Stored[s.Host]; s.Lost != "" && stored != 0 {
+				p.suspect(min(stored, s.Since))
+			}
 			p.heard[s.Host] = time.Now()
 			p.manifest.Stored[s.Host] = max(p.manifest.Stored[s.Host], s.Time)
 			p.manifest.NoteOverhang(s)
@@ -145,6 +153,7 @@ func (p *publisher) publish(ctx context.Context, offset *time.Duration) error {
 	}
 	p.turned = time.Now()
 	p.sightOthers(now, time.Now().Add(*offset).UnixMicro())
+	p.suspectSilentHosts(now)
 	p.noteChains()
 	p.noteRunUps(now)
 	if err := p.cluster.Put(ctx, client.Note(client.TopicManifests, now, p.manifest.Encode())); err != nil {

@@ -195,6 +195,9 @@ func (r *recorder) run(ctx context.Context, others []*client.Recorder) error {
 	tasks.Go(func() { r.keepRoster(ctx) })
 	tasks.Go(func() { r.sweep(ctx) })
 	tasks.Go(func() { r.judgeSeals(ctx) })
+	if r.Config.Network == nil { // a simulation has no caches
+		tasks.Go(func() { r.announcePins(ctx) })
+	}
 	tasks.Go(func() { r.announce(ctx) })
 	if r.member != nil {
 		tasks.Go(func() { r.member.Run(ctx) })
@@ -296,7 +299,7 @@ func (r *recorder) serve(ctx context.Context) error {
 			_ = refusals.Write(w, request, connect.NewError(connect.CodePermissionDenied, err.Error()))
 			return
 		}
-		if caller.Role == config.RoleRecorder && r.member != nil && !strings.HasPrefix(path, "/"+api.RecorderName) {
+		if caller.Role == config.RoleRecorder && r.member != nil && !strings.HasPrefix(path, "/"+api.RecorderName) && path != client.OpenTunnelPath {
 			r.member.ServeHTTP(w, request) // its streams have no limit of time
 			return
 		}

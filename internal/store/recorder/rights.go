@@ -44,8 +44,8 @@ func mayCall(role config.Role, path string) bool {
 		return role == config.RoleClient || role == config.RoleRecorder
 	case api.RecorderReportProcedure, client.OfferTunnelPath:
 		return role == config.RoleAgent
-	case client.OpenTunnelPath:
-		return role == config.RoleClient
+	case client.OpenTunnelPath: // through which a recorder can only ask for uploads
+		return role == config.RoleClient || role == config.RoleRecorder
 	}
 	return role == config.RoleRecorder
 }

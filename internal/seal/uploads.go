@@ -1,0 +1,90 @@
+package seal
+
+import (
+	"slices"
+
+	"reprise.dev/reprise/internal/format"
+)
+
+// A run whose frame has been uploaded needs no sender. That stops a lost log from spoiling its readers, and theirs.
+
+// A Wanted is some frames that a host should upload.
+type Wanted struct {
+	Cluster, Host string
+	Uploads       []format.Upload
+}
+
+// newPart returns a part for a run, from one of its events on.
+func (v *Verdict) newPart(l *log, run *format.Run, first uint64) part {
+	p := part{first: first, last: run.Last, from: run.From, run: run}
+	switch {
+	case !v.uploads.Of(&l.Process, run).IsZero():
+		p.run = run.AsKept()
+	case !run.Frame.IsZero() && run.NeedsPayloads():
+		p.cached = run
+		if v.assumesUploads {
+			p.run = run.AsKept()
+		}
+	}
+	return p
+}
+
+// WantedUploads lists the frames that would make exact the most of the time from through to, by host. They are those of
+// the runs that read a write which could not be regenerated even if every frame were uploaded.
+func (v *Verdict) WantedUploads(from, to int64) (wanted []Wanted) {
+	best, byHost := judge(v.evidence, true), map[string]*Wanted{}
+	for _, s := range best.segments {
+		l, last := s.log, s.runs[len(s.runs)-1]
+		if last.until < from {
+			continue
+		}
+		for _, p := range l.parts[l.find(s.runs[0].Last) : l.find(last.Last)+1] {
+			if p.cached == nil || p.from > to || p.from >= s.spoiled[awaited].since || !best.lacksWrites(l, p.cached) {
+				continue
+			}
+			if byHost[l.Host] == nil {
+				byHost[l.Host] = &Wanted{Cluster: l.Cluster, Host: l.Host}
+			}
+			w := byHost[l.Host]
+			w.Uploads = append(w.Uploads, format.Upload{Process: l.ID, First: p.cached.First, Last: p.cached.Last, Frame: p.cached.Frame})
+		}
+	}
+	for _, w := range inOrder(byHost) {
+		wanted = append(wanted, *w)
+	}
+	return wanted
+}
+
+// MayUpload returns the hosts whose later summaries could make some of a time exact, by an Upload.
+func (v *Verdict) MayUpload(from, to int64) map[string]bool {
+	hosts := map[string]bool{}
+	if v.Span(from, to).State == Sealed {
+		return hosts
+	}
+	for _, s := range v.segments {
+		l, since := s.log, s.spoiled[awaited].since
+		if since > to || hosts[l.Host] {
+			continue
+		}
+		if i := slices.IndexFunc(s.runs, func(r run) bool { return r.To >= since }); i >= 0 {
+			cached := l.parts[l.find(s.runs[i].Last)].cached
+			hosts[l.Host] = cached != nil && v.lacksWrites(l, cached)
+		}
+	}
+	return hosts
+}
+
+// lacksWrites reports whether a run needs a write that cannot be regenerated. A known sender's log from before
+// the horizon is assumed to be sound.
+func (v *Verdict) lacksWrites(l *log, r *format.Run) bool {
+	isSpoiled := func(s *segment) bool {
+		cause := s.spoiled[awaited].cause
+		return cause != nil && (!cause.earlier || cause.unknown)
+	}
+	alone := newSegment(l, r, r.From)
+	alone.runs = []run{{r, r.To}}
+	v.checkHeard(alone)
+	return isSpoiled(alone) || slices.ContainsFunc(alone.needs, func(n need) bool {
+		return isSpoiled(n.of) && n.unmetFrom(n.of.spoiled[awaited]) <= r.To
+	})
+}

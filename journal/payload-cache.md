@@ -1,0 +1,48 @@
+# A payload cache on each host
+
+## The problem
+
+The record keeps order, and regenerates payloads from their senders. So every question replayed the whole fleet: a history took 47 to 91 s at 300 processes.
+For the same reason a lost log spoiled its readers, and theirs, until the next checkpoint ([verdicts.md](verdicts.md)).
+
+## Costs
+
+Larkspur at 30 processes, whose messages are 1.8 kB: the cache takes 2.4 kB a message.
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What verifies a payload | The hash of the encrypted frame, in the run's summary | A read has no digest, and its write has 32 bits in another host's log. A digest for each read adds a seventh to the log. A hash of the plain frame lets recorders test guesses. |
+| How bytes reach the agent | A second ring in the same file, written *before* the event is committed | After the commit, the agent cannot tell a lost entry from a late one. In the log's ring, four times the traffic would make holes. |
+| That ring's memory | Blocks that are reused, lowest first | Allocating and punching, as the log's ring does, costs a page fault for each 4 kB. A fixed ring is too small for bursts or too large for 50 processes. |
+| A run that lost any entry | It has no frame | Partial frames need a second kind of coverage. |
+| How a client reaches a host | A tunnel at a recorder, with TLS from end to end | A port on each host. Plain relayed calls would show recorders the keys and the text. |
+| How a host scans without a read key | One age file key for five minutes, which the client opens and sends back | A key for each frame is 60,000 key exchanges for 20 minutes of a host of 50. The header names the host, or a host could have the client open any chunk. |
+| The matcher | The replay's own finder | A simpler one would differ on WebSocket frames, compressed parts and split text, and each difference is a silent miss. |
+| Where it runs | A child process, at `SCHED_IDLE` | An idle thread in the agent would hold up the agent's garbage collector, and so its rings. |
+| What was not covered | Hosts list the events that they scanned | A list of failures is wrong whenever something is lost unnoticed. |
+| Who starts an upload | A recorder, from a verdict | An agent knows nothing of other hosts' logs. A notice to all hosts grows with the square of the fleet, and misses lost images. |
+| Which frames | Those that still lack a write in a verdict that assumes every frame is uploaded | Every spoiled run is most of an epoch of the whole fleet. |
+| An upload in a window | It is merged into the log, as kept reads | Reruns, links and checks would each have to learn of frames. |
+
+## What uploads gain
+
+24 seeds of `internal/seal`'s harsh storm, of 100 s each (`TestUploadsSaveAsMuchAsKeepingEveryPayload`). Of 39,820 events, 69.8% are exact without uploads and 89.1% with them.
+In each seed that is as many as if every payload had been kept. It takes the frames of 383 runs in 14,382.
+
+## Wrong guesses
+
+- **`SCHED_IDLE` looked free.** On a machine with six runnable threads for each core, two searches of 12 processes took about half a minute. The client now gives up on a slow host, and `search_when_busy` exists for machines that are always full.
+- **The first choice of uploads took 39% of all runs.** Every segment is spoiled from a run-up after its checkpoint, and I took that future time for damage.
+- **I assumed that an unknown sender's log was before the horizon.** A process that is born and lost between two summaries is never named, and four seeds of 24 kept their damage.
+
+## What is left
+
+- **A process with no recent checkpoint** is not helped: its reads are kept already. What it costs the others is summaries, which are listed by time for all hosts, and needs an index by host.
+- **The simulation has no caches,** since it has no tunnels. Uploads are checked by the seal's storms and by one fleet.
+- **Suspicions are in a recorder's memory,** and are checked three times. If a wanted frame is gone, the readers of that run are not asked for theirs.
+- **A host that is cut off while its services run** has all its readers upload, until it is fenced. An agent gives uploads a quarter of its spool.
+- **Each fetch opens a tunnel,** which is about six round trips. One tunnel could serve many.
+- **A text that is all digits** needs the types in a gRPC service's binary, so only a replay searches those.
+- **A scan begins 2 s before its time.** It misses a text whose first bytes were read before that, and whose last bytes were read within it.
