@@ -112,6 +112,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	watching, stop := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { c.watch(watching) })
+	watcher.Go(func() { c.allowBursts(watching) })
 	defer watcher.Wait()
 	defer stop()
 	var flushed time.Time
@@ -130,6 +131,17 @@ func (c *Collector) Run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// allowBursts runs beside the flushes, since the one that takes a burst is long.
+func (c *Collector) allowBursts(ctx context.Context) {
+	for c.dir.AllowBursts() {
+		select {
+		case <-time.After(2 * glance):
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // filling reports whether some ring is a quarter full, and can be emptied.

@@ -82,7 +82,7 @@ func (c Config) withDefaults() Config {
 	c.Epoch = cmp.Or(c.Epoch, time.Minute)
 	c.Stagger = cmp.Or(c.Stagger, c.Epoch/20)
 	c.MaxAhead = cmp.Or(c.MaxAhead, fleettime.MaxAhead)
-	c.RingSize = cmp.Or(c.RingSize, 64<<20)
+	c.RingSize = cmp.Or(c.RingSize, defaultRingSize)
 	c.FirstPort, c.LastPort = cmp.Or(c.FirstPort, 61000), cmp.Or(c.LastPort, 65535) // above the kernel's own range
 	if c.Monotonic == nil {
 		c.Monotonic = fleettime.Monotonic
@@ -111,6 +111,7 @@ type Dir struct {
 	allocator *allocator // or nil
 
 	monotonic func() int64
+	ringSize  uint64
 
 	listed   []os.DirEntry // the listeners folder
 	listedAt time.Time     // its time of change then
@@ -129,10 +130,11 @@ func Open(path string, c Config) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Dir{path: path, boot: boot, monotonic: c.Monotonic, folders: map[string]folder{}, opened: map[string]fs.FileInfo{}}
+	d := &Dir{path: path, boot: boot, monotonic: c.Monotonic, ringSize: c.RingSize, folders: map[string]folder{}, opened: map[string]fs.FileInfo{}}
 	if err := d.open(c); err != nil {
 		return nil, errors.Join(fmt.Errorf("host folder %s: %w", path, err), d.Close())
 	}
+	d.AllowBursts()
 	return d, nil
 }
 
@@ -222,6 +224,7 @@ func configure(h *abi.Host, c Config) {
 	atomic.StoreInt64(&h.Spread, c.Spread.Microseconds())
 	atomic.StoreInt64(&h.OutgrowAfter, c.OutgrowAfter.Microseconds())
 	atomic.StoreUint64(&h.RingSize, c.RingSize)
+	atomic.StoreUint64(&h.BurstSize, c.burstSize())
 	atomic.StoreUint64(&h.Mode, uint64(c.Mode))
 	atomic.StoreUint64(&h.Offload, uint64(c.Offload))
 	atomic.StoreUint64(&h.FirstPort, c.FirstPort)

@@ -118,8 +118,9 @@ func (r *Ring) RaiseFloor(t int64) {
 
 // A State is a ring's header at one moment.
 type State struct {
-	Head, Tail, Size uint64
-	Floor            int64
+	Head, Tail uint64
+	Size       uint64 // without any room for bursts
+	Floor      int64
 
 	// Gap is set if events were being lost. The Hole that ends it may be before Head already.
 	Gap *format.Hole
@@ -148,7 +149,7 @@ func (r *Ring) State() (s State) {
 		if since := atomic.LoadInt64(&h.LostSince); since != 0 {
 			s.Gap = &format.Hole{First: atomic.LoadUint64(&h.LostFrom), From: since, Cause: text(h.LostCause[:])}
 		}
-		s.Tail, s.Size, s.Floor = atomic.LoadUint64(&h.Tail), r.size, atomic.LoadInt64(&h.Floor)
+		s.Tail, s.Size, s.Floor = atomic.LoadUint64(&h.Tail), min(r.size, r.dir.ringSize), atomic.LoadInt64(&h.Floor)
 		// Commit has room for only the low bits of the head, which is never far beyond the tail.
 		s.Head = s.Tail + (atomic.LoadUint64(&h.Commit)>>abi.TurnBits-s.Tail)<<abi.TurnBits>>abi.TurnBits
 		s.Making = atomic.LoadUint64(&h.Making) // after the head, since it is set before the commit

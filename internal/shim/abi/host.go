@@ -150,6 +150,11 @@ type Host struct {
 
 	// Offload says when a process whose Mode is Automatic offloads its goroutines.
 	Offload uint64
+
+	// BurstSize, if it is above RingSize, is the size that a ring may be given. A process may fill more than RingSize
+	// of it only while CLOCK_MONOTONIC is below BurstUntil, in µs. A running agent with memory to spare keeps that ahead.
+	BurstSize  uint64
+	BurstUntil int64
 }
 
 // NetworkFile stands for the network namespace of whoever looks at it.

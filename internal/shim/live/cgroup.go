@@ -145,7 +145,7 @@ func (l *log) setAllowance(memory kernel.Budget) {
 	l.allowance = uint64(max(memory.Limit/ownShare, 2*abi.RingBlock))
 }
 
-func (l *log) limited() bool { return l.allowance < l.size }
+func (l *log) limited() bool { return l.allowance < l.usual() }
 
 // mayTakeBlock reports whether the next block of the ring can be used, and counts it if it will be
 // charged to the process. It asks the agent for more in good time, and does not wait for the answer.

@@ -102,7 +102,7 @@ func (d *driver) keepCheckpoints(c *port.Call, idleUntil int64) {
 	}
 	d.compute.resume()
 	k.retry = now + min(host().Epoch/4, 1e6)
-	if d.cannotBeExact() || d.log.lost && d.log.free() < d.log.size/2 {
+	if d.cannotBeExact() || d.log.lost && d.log.free() < d.log.usual()/2 {
 		return
 	}
 	switch began, size := d.clock.nanos(), d.resident(); {
@@ -165,7 +165,7 @@ func (d *driver) forkable(size int64) bool {
 // hasRoomFor reports whether the host folder can take an image and still leave the ring its room.
 func (d *driver) hasRoomFor(size int64) bool {
 	whole, free := d.folderSpace()
-	return whole == 0 || free >= size+int64(d.log.size)
+	return whole == 0 || free >= size+int64(d.log.usual())
 }
 
 // folderSpace returns the size of the host folder's file system and its free bytes, or zeros if it has no known limit.

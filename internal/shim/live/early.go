@@ -27,7 +27,7 @@ func (d *driver) mapPrivatePages() bool {
 		return false
 	}
 	host().Epoch, host().OutgrowAfter = 60_000_000, 3_000_000 // the defaults
-	d.log.size = 0
+	d.log.size, d.log.burst = 0, 0
 	d.log.label(ring(), &d.setup)
 	return true
 }

@@ -95,7 +95,7 @@ func (d *driver) keepFallback(now int64) {
 		if l.messages && now >= d.checkpoints.due {
 			d.commitFallback()
 		}
-	case f.unseen || f.ordered > abi.MessagesOnly || now < f.retry || now <= ring().Wary || l.free() < l.size/2:
+	case f.unseen || f.ordered > abi.MessagesOnly || now < f.retry || now <= ring().Wary || l.free() < l.usual()/2:
 	case d.cannotBeExact():
 		f.retry = now + interval
 		d.commitFallback()

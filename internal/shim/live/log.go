@@ -13,6 +13,8 @@ type log struct {
 	features  abi.Features // asking the processor traps to the hypervisor
 	clockID   uint64
 	size      uint64
+	burst     uint64 // how much of size is only for bursts
+	mono      int64  // the monotonic clock at the last commit
 	head      uint64
 	last      uint64 // where the last record that commit appended begins
 	allocated uint64 // positions below this have memory behind them
@@ -51,7 +53,7 @@ func (l *log) create(folder int64, setup *port.Setup) bool {
 	if !l.chooseID() {
 		return false
 	}
-	l.size, l.features = host().RingSize, port.Features()
+	l.size, l.features = host().RingSize+l.burst, port.Features()
 	name := l.name(".")
 	if l.fd = name.Open(folder, kernel.OReadWrite|kernel.OCreate); l.fd < 0 {
 		return false
@@ -129,10 +131,10 @@ func (l *log) allocate(offset, size uintptr) bool {
 	return result == 0 || result == -kernel.EOPNOTSUPP
 }
 
-// free is how many bytes may be written before the agent takes any.
+// free is how many bytes may be written before the agent takes any, apart from a burst.
 func (l *log) free() uint64 {
-	end := kernel.Load(&ring().Tail)&^(abi.RingBlock-1) + l.size
-	return min(end-min(end, l.head), l.size)
+	end := kernel.Load(&ring().Tail)&^(abi.RingBlock-1) + l.usual()
+	return min(end-min(end, l.head), l.usual())
 }
 
 // room makes sure that size bytes can be written at the head.
@@ -140,7 +142,7 @@ func (l *log) room(size uint64) bool {
 	if l.head+size <= l.allocated {
 		return true
 	}
-	if size > l.free() {
+	if size > l.free() && !l.mayBurst(size) {
 		return false
 	}
 	for l.allocated < l.head+size {
@@ -164,6 +166,7 @@ func (l *log) prefault(size uint64) {
 func (l *log) commit(r *abi.Record, data, body []byte, c *clock) {
 	const pause = 5000 // µs
 	size, now := uint64(abi.MaxOverhead+len(data)+len(body)), c.fleet()
+	l.mono = c.mono
 	if !l.lost && !l.room(size) {
 		var cause kernel.Text
 		cause.Add("the ring overflowed")

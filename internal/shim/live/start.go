@@ -74,6 +74,7 @@ func (d *driver) openClaim() bool {
 }
 
 func (d *driver) createRing() bool {
+	d.log.burst = d.burstRoom()
 	created := d.log.create(d.folder, &d.setup)
 	d.log.fd = d.keep(d.log.fd)
 	if created {

@@ -226,3 +226,10 @@ func midway(ctx context.Context, do func()) {
 		}
 	})
 }
+
+// largeFile reads more than a ring of the default size holds.
+func largeFile(context.Context) {
+	file := Must(os.Create("large"))
+	Check(file.Truncate(80 << 20))
+	fmt.Println("done", Must(io.CopyBuffer(struct{ io.Writer }{io.Discard}, struct{ io.Reader }{file}, make([]byte, 1<<20))))
+}

@@ -40,6 +40,7 @@ func main() {
 		"tuning":     tuning,
 
 		"files":      files,
+		"largefile":  largeFile,
 		"attributes": attributes,
 		"wal":        writeAheadLog,
 		"blocking":   blockingCalls,

@@ -1,0 +1,40 @@
+package hostdir
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	defaultRingSize = 64 << 20
+	// burstSize is what a ring may hold in a burst. An operator who has chosen a smaller ring than the default has none.
+	burstSize = 512 << 20
+	// burstLease is how long bursts stay allowed after the agent has stopped.
+	burstLease = 10 * time.Second
+)
+
+func (c *Config) burstSize() uint64 {
+	if c.RingSize < defaultRingSize || !c.Allocates {
+		return 0
+	}
+	return burstSize
+}
+
+// AllowBursts lets rings grow past their usual size for a while, if the folder and the machine have plenty of memory.
+// Otherwise it stops them. An agent calls it several times a second, unless it reports that the host has no bursts.
+func (d *Dir) AllowBursts() (hasBursts bool) {
+	const plenty = 2 * burstSize
+	if atomic.LoadUint64(&d.host.BurstSize) == 0 {
+		return false
+	}
+	var until int64
+	var fs unix.Statfs_t
+	hasRoom := unix.Statfs(d.path, &fs) == nil && (fs.Blocks == 0 || int64(fs.Bavail)*fs.Bsize >= plenty)
+	if _, available := machineMemory("/"); hasRoom && available >= plenty+machineReserve {
+		until = d.monotonic() + burstLease.Microseconds()
+	}
+	atomic.StoreInt64(&d.host.BurstUntil, until)
+	return true
+}
