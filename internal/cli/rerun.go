@@ -25,7 +25,7 @@ import (
 // rerunFlags are those of reprise rerun.
 type rerunFlags struct {
 	delays, drops, fails   []string
-	dir, faults            string
+	dir, faults, scratch   string
 	follow                 time.Duration
 	symptom, about, expect string
 }
@@ -56,6 +56,7 @@ Without it, the first line says from where the rerun cannot be trusted, if it ha
 	cmd.Flags().StringVarP(&f.dir, "output", "o", "", "write the new window in this `folder`")
 	cmd.Flags().DurationVar(&f.follow, "for", 0, "follow the change for this long (default: to the window's end)")
 	cmd.Flags().StringVar(&f.faults, "faults", "", "apply the faults in this `file`, as if at the window's start")
+	scratchFlag(cmd, &f.scratch)
 	cmd.Flags().StringVar(&f.symptom, "symptom", "", "give a verdict on the lines of output and the messages that match this `regexp`")
 	cmd.Flags().StringVar(&f.about, "about", "", "count only the symptoms of one story: those that hold this `text`, or answer a request that does")
 	cmd.Flags().StringVar(&f.expect, "expect", "", "exit 1 on any other `verdict`")
@@ -99,6 +100,11 @@ func (a *app) rerun(ctx context.Context, in *inspect.Inspector, f *rerunFlags) e
 	if err != nil {
 		return err
 	}
+	stores, err := openScratch(f.scratch)
+	if err != nil {
+		return err
+	}
+	defer stores.Close()
 	a.label(in.Manifest)
 	debug.SetGCPercent(50) // the processes need the memory
 	say := a.progress()
@@ -106,9 +112,9 @@ func (a *app) rerun(ctx context.Context, in *inspect.Inspector, f *rerunFlags) e
 		say("%s: %d%% of %v", run, 100*done/max(total, 1), showLength(total))
 	}
 	if predicate.Symptom != nil {
-		return a.giveVerdict(ctx, &verdict.Rerunner{Window: in, Output: f.dir, For: f.follow, Progress: progress}, change, predicate, verdict.Verdict(f.expect))
+		return a.giveVerdict(ctx, &verdict.Rerunner{Window: in, Output: f.dir, For: f.follow, Scratch: stores, Progress: progress}, change, predicate, verdict.Verdict(f.expect))
 	}
-	report, err := rerun.Run(ctx, in.Window, change, f.dir, rerun.Options{For: f.follow, Progress: func(done, total int64) { progress("rerunning", done, total) }})
+	report, err := rerun.Run(ctx, in.Window, change, f.dir, rerun.Options{For: f.follow, Scratch: stores, Progress: func(done, total int64) { progress("rerunning", done, total) }})
 	if err != nil {
 		return err
 	}
@@ -203,6 +209,7 @@ func addLosses(change *rerun.Change, in *inspect.Inspector, events []string, kin
 
 func (a *app) printRerun(r *rerun.Report, from, to string) {
 	fmt.Fprintf(a.stdout, "%s is a rerun, not what happened: %s.\n", to, r.Derived)
+	a.printScratch(r.Scratch)
 	if r.FirstDifference == nil {
 		fmt.Fprintln(a.stdout, "Nothing differs.")
 		return

@@ -48,6 +48,8 @@ type Options struct {
 	Parts func(s *window.Segment, of *abi.Record, part []byte) error
 	// Notes adds the parts that are marked abi.NotesOf.
 	Notes bool
+	// Keys says that Parts also hears those that are marked abi.KeysOf.
+	Keys bool
 	// Logs, if set, is a folder for the regenerated NAME.out and NAME.err. They cover the window
 	// from its From to its To and leave out the run-up, which may have gaps; so each file is one
 	// unbroken stretch of what that name's lives wrote.
@@ -123,7 +125,7 @@ func Judge(ctx context.Context, w *window.Window, o Options) (*Verdict, error) {
 			begin := func(segment *window.Segment) *outcome {
 				mu.Lock()
 				defer mu.Unlock()
-				outcomes[segment] = &outcome{observer: o.Observe, parts: o.Parts, notes: o.Notes, logging: logs != nil}
+				outcomes[segment] = &outcome{observer: o.Observe, parts: o.Parts, keys: o.Keys, notes: o.Notes, logging: logs != nil}
 				return outcomes[segment]
 			}
 			exact, stored := divideByLevel(goals)

@@ -128,6 +128,7 @@ type outcome struct {
 	observer Observer
 	parts    func(s *window.Segment, of *abi.Record, part []byte) error
 	notes    bool
+	keys     bool
 	logging  bool
 
 	Counts

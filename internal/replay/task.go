@@ -241,6 +241,7 @@ func (l *task) queue(s *step, next *abi.Record) {
 func (l *task) observe() {
 	l.process.Observer = driver.Observer{Followed: l.land}
 	if l.parts != nil {
+		l.process.Observer.Keys = l.keys
 		l.process.Observer.Part = func(of *abi.Record, part []byte) error { return l.parts(l.segment, of, part) }
 	}
 	if l.stop != nil {

@@ -17,6 +17,7 @@ import (
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/scratch"
 	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/window"
 )
@@ -25,6 +26,7 @@ import (
 type Options struct {
 	For      time.Duration           // how long to follow the change; by default, to the window's end
 	Progress func(done, total int64) // in µs of the run; may be nil
+	Scratch  *scratch.Set            // the stores that real copies stand in for; may be nil
 }
 
 // A Report is what came of a rerun.
@@ -65,11 +67,16 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 		return nil, err
 	}
 	var overload *baseline.Overload
+	var copies scratch.Copies
 	if !change.isNone() {
 		overload = baseline.LongestOverload(lives, change.At, until)
 		if err := cmp.Or(findLastPauses(ctx, w, lives, until), learnPaths(ctx, w, lives), learnRequests(ctx, w, lives, until), learnTranscripts(ctx, w, lives)); err != nil {
 			return nil, err
 		}
+		if copies, err = startCopies(ctx, o.Scratch, w, change, until); err != nil {
+			return nil, err
+		}
+		defer copies.Close()
 	}
 	stage, err := replay.NewStage(w)
 	if err != nil {
@@ -99,7 +106,7 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	}
 	fork := &fork{at: change.At, draft: writer.Scratch()}
 	defer os.RemoveAll(fork.draft)
-	outcome, err := simulate(ctx, w, actors, change, absent.ids(w, change.At, until), until, fork, o.Progress)
+	outcome, err := simulate(ctx, w, actors, copies, change, absent.ids(w, change.At, until), until, fork, o.Progress)
 	if err != nil {
 		return nil, err
 	}
@@ -194,7 +201,7 @@ func study(ctx context.Context, w *window.Window, change Change, absent absentee
 }
 
 // simulate brings the actors to the change, takes the fork, and follows the change until a time.
-func simulate(ctx context.Context, w *window.Window, actors []*actor, change Change, absent []format.ProcessID, until int64, f *fork, tell func(done, total int64)) (*simkernel.Outcome, error) {
+func simulate(ctx context.Context, w *window.Window, actors []*actor, copies scratch.Copies, change Change, absent []format.ProcessID, until int64, f *fork, tell func(done, total int64)) (*simkernel.Outcome, error) {
 	var lives []*baseline.Life
 	var cast []simkernel.Actor
 	start := change.At
@@ -227,9 +234,11 @@ func simulate(ctx context.Context, w *window.Window, actors []*actor, change Cha
 		return nil, err
 	}
 	f.take(ctx, actors, simulation.InFlight())
+	copies.Serve(simulation)
 	crew = hire(actors)
 	outcome, err := simulation.Run(ctx, until, crew.play, progress)
-	if crew.dismiss(); err != nil {
+	crew.dismiss()
+	if err := cmp.Or(err, copies.Err()); err != nil {
 		return nil, err
 	}
 	return outcome, parallel.Each(ctx, actors, func(a *actor) error { return cmp.Or(a.finish(), a.log.flush()) })

@@ -123,6 +123,7 @@ func soak() plan {
 		promises("known-faults", "-tags knownfaults -run Known"),
 		{"planted-in-simulation", "go test -timeout 0 -count 1 -tags planted -run Planted ./test/simulation"},
 		promises("planted-in-promises", "-tags planted -run Planted"),
+		{"store-races", "go test -timeout 0 -count 1 -v ./test/verdicts -run AgreeWithLive -truth ."},
 		{"known-issues", "go run ./test/known"},
 	}}}
 }

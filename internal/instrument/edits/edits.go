@@ -27,7 +27,7 @@ type Edit struct {
 }
 
 // All returns every edit.
-func All() []Edit { return slices.Concat(Runtime, Random, Notes, TLS, Stray, HTTP, GRPC) }
+func All() []Edit { return slices.Concat(Runtime, Random, Notes, TLS, Stray, HTTP, GRPC, Preamble) }
 
 // before puts code on the line of its anchor, just ahead of it.
 func before(file, anchor, code, why string) Edit {

@@ -17,6 +17,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/rerun"
+	"reprise.dev/reprise/internal/rerun/scratch"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -74,6 +75,8 @@ type Rerunner struct {
 	Output string
 	// For is how long to follow a change; by default, to the window's end.
 	For time.Duration
+	// Scratch, if set, gives every run its own copies of some stores.
+	Scratch *scratch.Set
 	// Progress, if set, is told how far one of the runs has come, in µs.
 	Progress func(run string, done, total int64)
 
@@ -147,7 +150,7 @@ func (r *Rerunner) observeRecording(ctx context.Context, change int64, p Predica
 
 // try makes one rerun, and finds the symptom in it.
 func (r *Rerunner) try(ctx context.Context, name string, change rerun.Change, dir string) (*rerun.Report, *run, error) {
-	options := rerun.Options{For: r.For}
+	options := rerun.Options{For: r.For, Scratch: r.Scratch}
 	if r.Progress != nil {
 		options.Progress = func(done, total int64) { r.Progress(name, done, total) }
 	}

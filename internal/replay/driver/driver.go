@@ -32,6 +32,8 @@ type Event struct {
 type Observer struct {
 	// Followed is called once for each queued event. Shown is set only for one with abi.Show.
 	Followed func(seq uint64, shown []byte) error
+	// Keys says that Part is also given the parts that are marked abi.KeysOf.
+	Keys bool
 	// Part is given the rest of a message's body, for events with abi.ShowParts. The record's Data is the method.
 	Part func(of *abi.Record, part []byte) error
 	// Question is given the question of an event with AskFirst.
@@ -244,6 +246,9 @@ func (d *Driver) receivePart(r *abi.Record) error {
 	of := *r
 	part, rest, _ := abi.NextPiece(r.Data)
 	of.Data, _, _ = abi.NextPiece(rest)
+	if r.Seq == abi.KeysOf && !d.Observer.Keys {
+		return nil
+	}
 	return d.Observer.Part(&of, part)
 }
 

@@ -228,6 +228,8 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 		if s.sendRecorded(r); s.peer != nil && s.recorded.TagsEndAfter(r.Seq) {
 			p.post(s.peer, endOfTags(r.Time))
 		}
+	case s.talk.hasCopy() && (r.Kind == abi.Write || r.Kind == abi.Read):
+		s.talk.followWithCopy(r, q)
 	case r.Kind == abi.Write:
 		if x := p.Asks[r.Seq]; x != nil && s.talk != nil && s.talk.with != nil {
 			server := s.talk.with

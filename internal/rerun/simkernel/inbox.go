@@ -89,6 +89,9 @@ func (s *socket) expected(r *abi.Record) *frame {
 
 // lacks reports whether a recorded read is of a write that has not come.
 func (s *socket) lacks(r *abi.Record) bool {
+	if s.talk.hasCopy() {
+		return s.expected(r) == nil
+	}
 	if s.recorded.ReadAfterTags(r) {
 		return s.peer.owner.left
 	}

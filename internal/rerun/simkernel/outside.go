@@ -25,6 +25,7 @@ type outsider struct {
 	openings  []*baseline.Opening
 	taken     map[*baseline.Opening]bool
 	store
+	copied
 	proxy *proxy // if it is one
 }
 
@@ -54,6 +55,7 @@ type talk struct {
 	counted          int
 
 	requests []*request // to a server, in step or not
+	line     Line       // to the copy that answers for the server, or nil
 	flight   *flight    // the request that a proxy, or the model in a client's place, has made on it
 	wire
 	strayed int64 // when it was first sent something other than in the recording, or at another time; or 0
@@ -117,7 +119,7 @@ func (t *talk) heard(recordedAt int64) {
 	p := t.socket.owner
 	t.doubtUntagged()
 	if seq, now := p.seq, p.last.Time; t.with != nil {
-		if t.proxied || t.channel != nil {
+		if t.proxied || t.channel != nil || t.hasCopy() {
 			return
 		}
 		t.noteRead(seq, now, recordedAt)
@@ -171,6 +173,10 @@ func (t *talk) excusePings() bool {
 func (t *talk) resume(seq uint64) {
 	t.reached = seq - min(seq, 1)
 	t.randoms = slices.DeleteFunc(t.randoms, func(in baseline.Input) bool { return in.Seq < seq })
+	if t.hasCopy() {
+		t.leaveCopy(seq)
+		return
+	}
 	if t.resumeWired(seq) {
 		return
 	}
@@ -289,6 +295,8 @@ func (t *talk) say(b []byte, write *abi.Record) {
 	t.said++
 	t.noteStraying(same, now)
 	switch {
+	case t.hasCopy():
+		t.sayToCopy(b, *write)
 	case t.sayInFrames(b, write):
 	case t.flight != nil:
 		t.flight.hear(b, now)
@@ -392,6 +400,10 @@ func (t *talk) choose(same func(*abi.Record) bool, size int, now int64) *baselin
 // hangUp notes that the process has closed the connection.
 func (t *talk) hangUp() {
 	p, x := t.socket.owner, t.script.Exchanges
+	if t.hasCopy() {
+		t.hangUpOnCopy()
+		return
+	}
 	if t.flight != nil {
 		t.flight.hearEnd()
 	}
@@ -470,6 +482,8 @@ func (s *socket) callOutside(now int64) bool {
 		}
 	}
 	server.talks = append(server.talks, s.talk)
-	s.talk.begin(now)
+	if !s.talk.attach(nil) {
+		s.talk.begin(now)
+	}
 	return true
 }

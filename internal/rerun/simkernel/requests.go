@@ -165,10 +165,13 @@ func (t *talk) noteRead(seq uint64, now, recordedAt int64) {
 
 // remedy says what would settle a guess at the server's answer.
 func (o *outsider) remedy() string {
+	if o.noCopy != "" {
+		return "apply the change live to a test copy; --scratch cannot help, since " + o.noCopy
+	}
 	if o.Protocol == stores.Unknown {
 		return fmt.Sprintf("record the program at %s too, or apply the change live", o.address)
 	}
-	return fmt.Sprintf("only a real %v can answer that: apply the change live to a test copy", o.Protocol)
+	return fmt.Sprintf("rerun with --scratch FILE, listing %s, so that a real copy of %v answers", o.address, o.Protocol)
 }
 
 // doubtAnswers lists, for each process, the first recorded answers that may not hold. One store may have several addresses,
@@ -176,14 +179,14 @@ func (o *outsider) remedy() string {
 func (w *World) doubtAnswers() {
 	type kind struct {
 		stores.Protocol
-		alone string // the address of a server of datagrams, such as a resolver
+		alone string // the address of a server of datagrams, such as a resolver, or of a copy that is reached by TLS
 	}
 	var kinds []kind
 	groups := map[kind][]*outsider{}
 	for _, address := range slices.Sorted(maps.Keys(w.outside)) {
 		o := w.outside[address]
 		k := kind{Protocol: o.Protocol}
-		if o.openings[0].Type == abi.Datagrams {
+		if o.openings[0].Type == abi.Datagrams || o.copy != nil && o.Protocol == stores.Unknown {
 			k.alone = address
 		}
 		if groups[k] = append(groups[k], o); len(groups[k]) == 1 {

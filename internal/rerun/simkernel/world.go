@@ -97,6 +97,8 @@ type Outcome struct {
 	Waves      int64       `json:"waves"`
 
 	Holds []Hold `json:"-"`
+	// Scratch lists the stores that were offered a copy.
+	Scratch []ScratchUse `json:"scratch,omitempty"`
 	// Premises are what no recording can show, and every verdict on this run takes for granted.
 	Premises []string `json:"premises,omitempty"`
 	// Guesses are the decisive doubts of each life, in no order.

@@ -109,6 +109,9 @@ const (
 	// These have no event's number. They are what a connection's reads and writes hide, whether or not it is also in a message.
 	Decrypted   = 1 << 61 // the plain bytes of a TLS record
 	HeaderField = 1 << 60 // a name or a value in a compressed header of HTTP/2
+
+	// KeysOf marks the preamble.Keys of a connection to a store. They are never logged or searched, and only a rerun asks for them.
+	KeysOf = 1 << 59
 )
 
 // PartTraits describe the body that a part is of.

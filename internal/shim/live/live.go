@@ -117,6 +117,7 @@ func Answer(c *port.Call) {
 	switch {
 	case d.forked:
 		d.answerChild(c)
+	case c.Op == abi.OpBody && c.Message().Seq == abi.KeysOf:
 	case c.Op == abi.OpBody && c.Flags&abi.Kept == 0:
 		d.cachePart(c)
 		d.recordPart(c)

@@ -1,0 +1,180 @@
+package scratch
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/rerun/simkernel"
+)
+
+// An exchange is one request in a rerun. This file decides when it is answered, and with what.
+type exchange struct {
+	call
+	client   *client
+	twin     *step         // or nil
+	punctual bool          // it was sent when its twin was
+	inOrder  bool          // every write to its subjects so far was made as in the recording
+	doubted  *engine.Doubt // about its subjects, as it reached the server
+	due      int64         // when its answer is read, unless it has to wait
+}
+
+// ask has the copy answer a request. One that has a twin takes as long as that did, but for waits for locks, which the copy decides.
+func (cl *client) ask(r *engine.Request, twin *step) {
+	c := cl.copy
+	x := &exchange{call: call{Request: r}, client: cl, twin: twin, punctual: twin != nil && distance(r.Sent, twin.Sent) <= c.run.Tolerance}
+	x.begin, x.done = x.reach, x.finish
+	usual := c.plan.usualLatency(r)
+	point, rank := r.Sent+usual/2, lastRank
+	x.due = r.Sent + usual
+	switch {
+	case x.punctual:
+		point, rank, x.clock = twin.point, twin.rank, twin.StoreClock
+		if !twin.waited {
+			x.due = twin.Finished
+		}
+		c.at(twin.doneAt, lastRank, func() { c.wake(cl.line, &x.call) })
+	case twin != nil && !twin.waited:
+		point, x.due = r.Sent+twin.point-twin.Sent, r.Sent+twin.Finished-twin.Sent
+	}
+	if point < cl.point || point == cl.point && cl.left {
+		rank = lastRank
+	}
+	c.used[twin], cl.point = true, max(point, r.Sent, cl.point)
+	if r.IsAboutData() {
+		cl.twin = twin
+	}
+	c.at(cl.point, rank, func() {
+		if r.Unsupported != "" {
+			cl.reply(simkernel.Reply{At: c.now, Guess: fmt.Sprintf("%s got no answer: it %s", r.Text, r.Unsupported)})
+		} else {
+			c.submit(cl.line, &x.call)
+		}
+	})
+}
+
+// reach notes that the request reaches the server.
+func (x *exchange) reach() engine.Likeness {
+	c := x.client.copy
+	x.doubted = x.doubt()
+	if x.twin == nil {
+		c.note(x.Request, x.Request)
+		return engine.Likeness{}
+	}
+	x.inOrder = c.version(x.Subjects) == x.twin.version
+	c.note(x.Request, x.twin.Request)
+	return engine.Likeness{Twin: x.twin.Request, InOrder: x.inOrder}
+}
+
+// doubt returns the gravest doubt about the request's subjects, or nil.
+func (x *exchange) doubt() (gravest *engine.Doubt) {
+	c := x.client.copy
+	for _, subject := range x.Subjects {
+		for _, d := range []*engine.Doubt{c.plan.failed[subject], c.plan.image.Doubt(subject, c.now), c.spoiled[subject]} {
+			if d != nil && !d.Constant {
+				return d
+			}
+			if !c.defined[subject] {
+				gravest = cmp.Or(gravest, d)
+			}
+		}
+	}
+	return gravest
+}
+
+// judge reports whether the recorded answer stands, and says why the answer is a guess if it is one.
+func (x *exchange) judge(a engine.Answer) (stands bool, guess *engine.Doubt) {
+	twin, doubt := x.twin, x.doubted
+	if later := x.doubt(); later != nil && !later.Constant { // it may have waited
+		doubt = later
+	}
+	if doubt == nil && a.Guess != "" && (twin == nil || !twin.matches || !x.punctual) {
+		return false, &engine.Doubt{Why: a.Guess}
+	}
+	switch {
+	case x.Omitted && x.punctual:
+		return true, nil
+	case x.Omitted:
+		return twin != nil, &engine.Doubt{Why: "its transaction began before the window", Remedy: engine.EarlierWindow}
+	case twin == nil || twin.Unanswered:
+	case x.Statement == engine.LoginStatement && x.client.left: // the copy asks for no password
+	case len(x.Subjects) == 0 && !twin.matches: // it asks about the server itself, or logs in
+		return true, nil
+	case doubt != nil && x.inOrder && (x.punctual || doubt.Constant):
+		return true, nil
+	case bytes.Equal(a.Bytes, twin.answer), x.punctual && x.client.copy.plan.image.Same(twin.Request, a.Bytes):
+		return true, doubt
+	}
+	return false, doubt
+}
+
+// finish delivers the server's answer, or the recorded one if that says the same.
+func (x *exchange) finish(a engine.Answer) {
+	cl, c, twin := x.client, x.client.copy, x.twin
+	reply := simkernel.Reply{At: x.due, Bytes: a.Bytes, End: a.End}
+	onTime := x.punctual && distance(c.now, twin.doneAt) <= c.run.Tolerance
+	if onTime {
+		reply.At = twin.Finished
+	}
+	if reply.At <= c.now {
+		reply.At = c.now + max(c.plan.travel[x.Conn.Process], 1)
+	}
+
+	stands, guess := x.judge(a)
+	unseen := cl.deliver == nil || twin != nil && twin.Answered < c.run.Change
+	if unseen && !stands && !twin.Unanswered { // its process has gone on with the recorded answer
+		stands, guess = true, mismatch(twin.Request)
+		x.spoil(x.Subjects, guess)
+	}
+	if guess != nil {
+		x.spoil(x.Changes, guess)
+		reply.Guess, reply.Remedy = fmt.Sprintf("the answer to %s cannot be known: %s", x.Text, guess.Why), guess.Remedy
+	}
+	switch {
+	case cl.deliver == nil:
+	case stands && !cl.left && (onTime || unseen):
+		cl.replyAsRecorded(twin, reply)
+	case stands:
+		reply.Bytes = twin.Answer
+		cl.reply(reply)
+	default:
+		cl.reply(reply)
+	}
+}
+
+func (x *exchange) spoil(subjects []string, doubt *engine.Doubt) {
+	c := x.client.copy
+	for _, subject := range subjects {
+		c.spoiled[subject] = cmp.Or(c.spoiled[subject], doubt)
+		delete(c.defined, subject)
+	}
+}
+
+// reply delivers bytes that the log does not have.
+func (cl *client) reply(r simkernel.Reply) {
+	r.Bytes, cl.held = slices.Concat(cl.held, r.Bytes), nil
+	if len(r.Bytes) > 0 && !cl.strayed && !cl.resumed.seek(cl.lastRead) {
+		r.Guess = "an answer differs from the recorded one in the middle of a TLS record"
+	}
+	cl.strayed = cl.strayed || len(r.Bytes) > 0
+	r.Bytes = cl.accepted.seal(cl.resumed.seal(r.Bytes))
+	cl.deliver(r)
+}
+
+// replyAsRecorded delivers the recorded reads of an answer, which keep the process in step.
+func (cl *client) replyAsRecorded(twin *step, r simkernel.Reply) {
+	r.Bytes = twin.Answer
+	if cl.strayed {
+		cl.reply(r)
+		return
+	}
+	r.At, r.Bytes, r.AsRecorded = cl.copy.now+1, nil, true
+	cl.held = append(cl.held, twin.Answer...)
+	for i, read := range twin.Reads {
+		cl.held, cl.lastRead = cl.held[min(len(read.Plain), len(cl.held)):], &twin.Reads[i]
+		r.Recorded = append(r.Recorded, read.Input)
+	}
+	cl.deliver(r)
+}

@@ -1,0 +1,197 @@
+// Package engine is what package scratch needs of a kind of store. Times are in µs of the fleet's time, unless they are called clocks.
+package engine
+
+import (
+	"context"
+	"slices"
+
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/stores"
+	"reprise.dev/reprise/internal/shim/preamble"
+	"reprise.dev/reprise/internal/window"
+)
+
+// An Engine restores one store from its backup.
+type Engine interface {
+	Protocol() stores.Protocol
+	// CutRequest returns the size of the request that b begins with, or 0 if b holds only part of it.
+	CutRequest(b []byte) int
+	// CutAnswer returns the size of the answer to a request that b begins with, and reports whether b holds all of it.
+	CutAnswer(request, b []byte) (size int, whole bool)
+	// NeedsWholeWindow reports whether the backup is of a time before the window, so that every recorded write must be made again.
+	NeedsWholeWindow() bool
+	// Restore returns the store as it was at some time up to latest. It fills in the Meaning of each recorded request.
+	Restore(ctx context.Context, recording *Recording, latest int64) (Image, error)
+}
+
+// An Image is a restored store, which never changes. It is safe for concurrent use.
+type Image interface {
+	State() *State
+	// Doubt says why the image may not hold what the real store held of a subject at a time, or returns nil.
+	Doubt(subject string, at int64) *Doubt
+	// Decoder returns a function that fills in the Meaning of a connection's next requests, in order.
+	Decoder(c *Conn, past []*Request) func(*Request)
+	// Same reports whether an answer says what a recorded request's did.
+	Same(recorded *Request, answer []byte) bool
+	// Start runs a server on a copy of the image.
+	Start(ctx context.Context) (Server, error)
+	Close()
+}
+
+// A State says what an Image is of.
+type State struct {
+	At       int64    // it holds the transactions that had ended by then
+	Offset   int64    // the store's clock, less the fleet's time
+	Premises []string // what no check can show, and a verdict takes for granted
+}
+
+// A Doubt is why the answers about a subject cannot be trusted.
+type Doubt struct {
+	Why, Remedy string
+	// Constant says that only the subject's first value is unknown. Its recorded answers hold while its writes keep their order.
+	Constant bool
+}
+
+// EarlierWindow is the remedy for what began before the logs.
+const EarlierWindow = "pull a window that begins earlier"
+
+// A Server is a running copy, whose clock stands still until it is set.
+type Server interface {
+	SetClock(clock int64) error
+	// Open returns a session in the state that a connection had after some requests.
+	Open(c *Conn, past []*Request) Session
+	Close()
+}
+
+// A Session is one connection to a Server. It has one request at a time.
+type Session interface {
+	// Send makes a request. It returns when that is answered, or waits for another session or for the clock.
+	Send(r *Request, like Likeness) (Answer, error)
+	// Poll does the same for a request that was waiting. With wake, the server first looks at its clock.
+	Poll(wake bool) (Answer, error)
+	// Close returns once the session's locks are free.
+	Close() error
+}
+
+// A Likeness says which recorded request a request stands for, so that a server can generate the same values for it.
+type Likeness struct {
+	Twin    *Request // or nil
+	InOrder bool     // every write to its subjects so far was made as in the recording
+}
+
+// An Answer is what has come of a request.
+type Answer struct {
+	Wait Wait
+	// Alarm, of a request that waits, is the next clock at which it may time out or end its sleep; or 0.
+	Alarm int64
+	Bytes []byte
+	End   bool   // the server then closed the connection
+	Guess string // why the real store may have answered otherwise, or ""
+}
+
+// A Wait is what a request is waiting for.
+type Wait int
+
+// The waits.
+const (
+	Answered Wait = iota
+	ForLock       // or for its timeout; the request goes on even if its client leaves
+	ForClock
+	ForData // or for its timeout; the request ends if its client leaves
+)
+
+// A Recording is what a window has of one store.
+type Recording struct {
+	Conns    []*Conn
+	Requests []*Request // in order of sending
+	// From is when the logs of all its processes have begun, and Until when the last request may have been sent.
+	From, Until int64
+	// Memory returns that of a connection's process at its checkpoint, and Prepared finds a statement there.
+	Memory   func(*Conn) stores.Memory
+	Prepared func(c *Conn, name string) (sql string, ok bool)
+}
+
+// ClockOffset is the clock of the store's first client, less the fleet's time.
+func (r *Recording) ClockOffset() int64 { return r.Requests[0].ClientClock - r.Requests[0].Sent }
+
+// IsEncrypted reports whether any connection uses TLS.
+func (r *Recording) IsEncrypted() bool {
+	return slices.ContainsFunc(r.Conns, func(c *Conn) bool { return c.Keys != nil })
+}
+
+// A Conn is a connection to a store.
+type Conn struct {
+	Process *window.Process
+	Opening *baseline.Opening // nil if a rerun made it
+	// Preamble has the messages that set up the connection before its process's checkpoint, if the shim kept them.
+	Preamble []byte
+	// Prelude is what came before its first request: the handshake of TLS, or the answer to a request from before the checkpoint.
+	Prelude []*baseline.Exchange
+	// Keys are those of its TLS at its first request, or nil.
+	Keys     *preamble.Keys
+	Requests []*Request
+}
+
+// IsOlderThanLog reports whether the connection was made before its process's checkpoint.
+func (c *Conn) IsOlderThanLog() bool { return c.Opening != nil && c.Opening.Opened == 0 }
+
+// A Request is what a client sends before it waits for an answer.
+type Request struct {
+	Conn        *Conn
+	Bytes       []byte
+	Sent        int64
+	ClientClock int64
+	Meaning
+
+	// The rest is set only in a recorded request.
+	Index  int    // among its connection's
+	Seq    uint64 // of the write that completed it
+	Answer []byte
+	// Unanswered says that the log or the connection ended first. Answered and Finished are then that time.
+	Unanswered         bool
+	Answered, Finished int64  // when the first and the last bytes of the answer were read
+	Reads              []Read // those whose last byte is in the answer
+}
+
+// A Read is a recorded one, with what it brought once any TLS is undone.
+type Read struct {
+	baseline.Input
+	Plain   []byte
+	Records uint64 // the sequence number of the next TLS record
+	Partial bool   // some of that record has been read
+}
+
+// A Meaning is what a request does.
+type Meaning struct {
+	Text      string   // for people
+	Statement string   // the same in requests that differ only in their values
+	Values    []string // its parameters; of a commit, those of its transaction
+	// Subjects are the tables or keys on which its answer may depend, and Changes those that it may lock or change.
+	Subjects, Changes []string
+	// Defines are those whose whole value it sets.
+	Defines []string
+
+	Login      bool // it is a step of logging in, which a copy does not repeat
+	Ends       bool // it ends a transaction that an earlier request began
+	Repeatable bool // making it twice does no harm
+	Late       bool // it takes effect just before its answer, as a commit does once it is on disk
+	Restored   bool // the image holds its effect already
+	Omitted    bool // it is part of a transaction that began before the log, so a copy cannot make it
+	// StoreClock, if not 0, is what the store's clock read as it began.
+	StoreClock int64
+	// Unsupported says why a copy cannot stand in for the store from this request on, or is "".
+	Unsupported string
+
+	Detail any // the engine's own
+}
+
+// IsAboutData reports whether the request reads or writes anything that the store holds.
+func (m *Meaning) IsAboutData() bool { return len(m.Subjects)+len(m.Changes) > 0 }
+
+// LoginStatement is the Statement of the request that lets a client in.
+const LoginStatement = "login"
+
+// Unsupported is the error for a recording that no copy can stand in for. The rerun then uses the recorded answers.
+type Unsupported string
+
+func (u Unsupported) Error() string { return string(u) }

@@ -1,0 +1,37 @@
+package scratch
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestMistakesInTheFileAreReportedByLine(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(dir+"/dump.sql", nil, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	const good = "- {address: 'localhost:5432', kind: postgres, dump: dump.sql}\n"
+	for entry, want := range map[string]string{
+		"- {address: '[::1]:6379', kind: redis}":                                           "",
+		"- {address: '10.0.0.1:5432', kind: postgres, base_backup: ., wal_archive: .}":     "",
+		"- {address: 'db:5432', kind: redis}":                                              "want the IP address and port",
+		"- {address: '127.0.0.1:5432', kind: redis}":                                       "listed twice",
+		"- {address: '10.0.0.1:1', kind: mysql}":                                           "want postgres or redis",
+		"- {address: '10.0.0.1:1', kind: postgres}":                                        "needs either",
+		"- {address: '10.0.0.1:1', kind: postgres, base_backup: .}":                        "needs either",
+		"- {address: '10.0.0.1:1', kind: postgres, dump: missing}":                         "no such file",
+		"- {address: '10.0.0.1:1', kind: postgres, dump: dump.sql}":                        "the same backup",
+		"- {address: '10.0.0.1:1', kind: postgres, base_backup: dump.sql, wal_archive: .}": "is not a folder",
+		"- {address: '10.0.0.1:1', kind: redis, wal_archive: .}":                           "only for kind postgres",
+		"- {address: '10.0.0.1:1', kind: redis, url: 'redis://live'}":                      "url",
+	} {
+		if err := os.WriteFile(dir+"/stores.yaml", []byte("stores:\n"+good+entry), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		_, err := Load(dir + "/stores.yaml")
+		if (err == nil) != (want == "") || err != nil && (!strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), "stores.yaml:3")) {
+			t.Errorf("%s gives %v; want %q, at line 3", entry, err, want)
+		}
+	}
+}

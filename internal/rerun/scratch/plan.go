@@ -1,0 +1,153 @@
+package scratch
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/rerun/stores"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A plan is a restored store, and an order of the recorded requests that gives the recorded answers. Reruns only read it.
+type plan struct {
+	window      format.Hash
+	from, until int64 // it serves the reruns that lie between these
+	unsupported engine.Unsupported
+
+	recording *engine.Recording
+	image     engine.Image
+	requests  []*engine.Request // those whose effect the image lacks
+	steps     map[*engine.Request]*step
+	failed    map[string]*engine.Doubt // by subject: those about which the copy gave another answer
+
+	travel    map[*window.Process]int64 // half of its quickest round trip
+	latencies map[string][]int64        // by statement, sorted, without waits for locks; "" has all
+	twins     map[twinKey][]*step       // in order of sending
+}
+
+// A twinKey is the same for a recorded request and one that stands for it in a rerun.
+type twinKey struct {
+	process          format.ProcessID
+	statement, shape string
+}
+
+func keyOf(protocol stores.Protocol, r *engine.Request) twinKey {
+	return twinKey{r.Conn.Process.ID, r.Statement, protocol.Shape(r.Bytes, r.ClientClock)}
+}
+
+// The search for an order ends after so many rehearsals in all, or so many in a row that are no better.
+const mostRehearsals, mostInVain = 24, 4
+
+// rehearse finds the order that gives the fewest wrong answers, and notes the subjects of those.
+func (p *plan) rehearse(ctx context.Context) error {
+	p.travel = map[*window.Process]int64{}
+	for _, r := range p.recording.Requests {
+		if r.Unsupported != "" && !r.Restored {
+			return engine.Unsupported(fmt.Sprintf("%s, at %v, %s", r.Text, r.Conn.Process.Event(r.Seq), r.Unsupported))
+		}
+		if !r.Restored {
+			p.requests = append(p.requests, r)
+		}
+		if half := (r.Answered - r.Sent) / 2; len(r.Answer) > 0 {
+			p.travel[r.Conn.Process] = min(half, cmp.Or(p.travel[r.Conn.Process], half))
+		}
+	}
+	var fewest []*step
+	search, inVain := newSearch(p), 0
+	for range mostRehearsals {
+		steps, err := p.rehearseOnce(ctx, search.after)
+		if err != nil {
+			return err
+		}
+		var wrong []*step
+		for _, r := range p.requests {
+			if steps[r].isWrong() && len(r.Subjects) > 0 {
+				wrong = append(wrong, steps[r])
+			}
+		}
+		inVain++
+		if p.steps == nil || len(wrong) < len(fewest) {
+			p.steps, fewest, inVain = steps, wrong, 0
+		}
+		if inVain == mostInVain || !search.revise(steps, wrong) {
+			break
+		}
+	}
+	p.noteFailures(fewest)
+	return nil
+}
+
+func (p *plan) noteFailures(wrong []*step) {
+	p.failed = map[string]*engine.Doubt{}
+	for _, s := range wrong {
+		doubt := mismatch(s.Request)
+		if s.remark != "" {
+			doubt.Why += " (" + s.remark + ")"
+		}
+		if known := p.doubtOf(s); known != nil && known.Constant {
+			doubt = known
+		} else if known != nil {
+			doubt.Why, doubt.Remedy = doubt.Why+", and "+known.Why, known.Remedy
+		}
+		for _, subject := range s.Subjects {
+			p.failed[subject] = cmp.Or(p.failed[subject], doubt)
+		}
+	}
+}
+
+// doubtOf returns what the image knows to be uncertain about a recorded request's answer, or nil.
+func (p *plan) doubtOf(s *step) *engine.Doubt {
+	for _, subject := range s.Subjects {
+		if doubt := p.image.Doubt(subject, s.Finished); doubt != nil && (!doubt.Constant || slices.Contains(s.undefined, subject)) {
+			return doubt
+		}
+	}
+	return nil
+}
+
+func mismatch(r *engine.Request) *engine.Doubt {
+	return &engine.Doubt{
+		Why:    fmt.Sprintf("the scratch copy does not give the recorded answer to %s, at %v", r.Text, r.Conn.Process.Event(r.Seq)),
+		Remedy: "check that the backup is of this store and this time, and record every program that writes to it",
+	}
+}
+
+// index fills in the plan's twins and latencies.
+func (p *plan) index(protocol stores.Protocol) {
+	p.twins, p.latencies = map[twinKey][]*step{}, map[string][]int64{}
+	for _, r := range p.recording.Requests {
+		s := p.steps[r]
+		if s != nil {
+			key := keyOf(protocol, r)
+			p.twins[key] = append(p.twins[key], s)
+		}
+		if len(r.Answer) > 0 && !r.Login && (s == nil || !s.waited) {
+			p.latencies[r.Statement] = append(p.latencies[r.Statement], r.Finished-r.Sent)
+			p.latencies[""] = append(p.latencies[""], r.Finished-r.Sent)
+		}
+	}
+	for _, c := range p.recording.Conns {
+		if n := slices.IndexFunc(c.Requests, func(r *engine.Request) bool { return !r.Login }); n > 0 {
+			p.latencies[engine.LoginStatement] = append(p.latencies[engine.LoginStatement], c.Requests[n-1].Finished-c.Requests[0].Sent)
+		}
+	}
+	for _, samples := range p.latencies {
+		slices.Sort(samples)
+	}
+}
+
+// usualLatency is how long the store takes to answer a request that does not wait.
+func (p *plan) usualLatency(r *engine.Request) int64 {
+	const quickest = 100 // µs
+	least := max(2*p.travel[r.Conn.Process], quickest)
+	for _, statement := range []string{r.Statement, ""} {
+		if samples := p.latencies[statement]; len(samples) > 0 {
+			return max(samples[(len(samples)-1)/2], least)
+		}
+	}
+	return least
+}

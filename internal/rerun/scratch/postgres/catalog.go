@@ -1,0 +1,163 @@
+package postgres
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"reprise.dev/reprise/internal/rerun/stores"
+)
+
+// The subjects that are not tables.
+const (
+	advisoryLocks = "advisory locks"
+	theClock      = "the clock"
+)
+
+// A catalog is what the restored databases say of their tables, views and functions. Names are in lower case and without
+// their schemas, so that two things of one name count as one. The zero catalog knows nothing.
+type catalog struct {
+	tables   map[string]string   // the root of each table's partitions; sequences are here too
+	files    map[string]string   // the table of each DATABASE/FILENODE
+	unlogged []string            // tables
+	uses     map[string][]string // the words that define each view, function or policy
+	fires    map[string][]string // what else a write to each table involves: triggers, rules and foreign keys
+	// The database with the most tables, and their owner.
+	database, owner string
+	databases       []string
+
+	effects sync.Map // of statements, by their words
+}
+
+const (
+	listDatabases = `select datname from pg_database where datallowconn and not datistemplate order by 1`
+	listTables    = `select lower(c.relname), lower(r.relname), d.oid || '/' || pg_relation_filenode(c.oid), c.relpersistence, pg_get_userbyid(c.relowner)
+		from pg_class c join pg_class r on r.oid = coalesce(pg_partition_root(c.oid), c.oid), pg_database d
+		where c.oid >= 16384 and c.relkind in ('r', 'p', 'm', 'f', 'S') and d.datname = current_database() order by c.oid`
+	listDefinitions = `select 'uses', lower(relname), pg_get_viewdef(oid) from pg_class where oid >= 16384 and relkind = 'v'
+		union all select 'uses', lower(proname), coalesce(nullif(prosrc, ''), pg_get_functiondef(oid)) from pg_proc where oid >= 16384 and prokind in ('f', 'p')
+		union all select 'uses', lower(tablename), concat(qual, ' ', with_check) from pg_policies
+		union all select 'uses', lower(relname), inhrelid::regclass::text from pg_inherits join pg_class on oid = inhparent and relkind = 'r'
+		union all select 'fires', lower(relname), tgfoid::regproc::text from pg_trigger join pg_class c on c.oid = tgrelid and not tgisinternal
+		union all select 'fires', lower(relname), tgconstrrelid::regclass::text from pg_trigger join pg_class c on c.oid = tgrelid and tgconstrrelid <> 0
+		union all select 'fires', lower(tablename), definition from pg_rules where schemaname <> 'pg_catalog'`
+)
+
+func readCatalog(s *server) (*catalog, error) {
+	c := &catalog{tables: map[string]string{}, files: map[string]string{}, uses: map[string][]string{}, fires: map[string][]string{}}
+	databases, err := s.query("template1", listDatabases)
+	if err != nil {
+		return nil, err
+	}
+	most := 0
+	for _, database := range databases {
+		tables, err := s.query(database[0], listTables)
+		if err != nil {
+			return nil, err
+		}
+		c.databases = append(c.databases, database[0])
+		if len(tables) > most {
+			most, c.database, c.owner = len(tables), database[0], tables[0][4]
+		}
+		for _, t := range tables {
+			c.tables[t[0]], c.files[t[2]] = t[1], t[1]
+			if t[3] == "u" {
+				c.unlogged = append(c.unlogged, t[1])
+			}
+		}
+		definitions, err := s.query(database[0], listDefinitions)
+		if err != nil {
+			return nil, err
+		}
+		for _, d := range definitions {
+			list := map[string]map[string][]string{"uses": c.uses, "fires": c.fires}[d[0]]
+			list[d[1]] = union(list[d[1]], slices.Concat(stores.Words(d[2])...))
+		}
+	}
+	return c, nil
+}
+
+func (c *catalog) allTables() []string { return union(slices.Collect(maps.Values(c.tables)), nil) }
+
+// tablesOf returns those that a commit in the WAL may have written. One that shows no write may have made them all long before.
+func (c *catalog) tablesOf(commit *commit) (tables []string) {
+	if commit.drops || len(commit.files) == 0 {
+		return c.allTables()
+	}
+	for _, file := range commit.files {
+		if table, ok := c.files[file]; ok {
+			tables = append(tables, table)
+		}
+	}
+	return union(tables, nil)
+}
+
+// An effect is what a statement may do, with the views, functions and triggers that it involves.
+type effect struct {
+	subjects    []string
+	writes      bool // or takes a lock
+	calls       bool // some function
+	sleeps      bool
+	sessionLock int // 1 if it takes an advisory lock that outlasts its transaction, and -1 if it frees one
+}
+
+var (
+	writingWord  = regexp.MustCompile(`^(insert|update|delete|merge|truncate|copy|lock|share|create|alter|drop|refresh|nextval|setval|pg_.*advisory.*)$`)
+	sessionLock  = regexp.MustCompile(`^pg_(try_)?advisory_lock`)
+	sqlName      = regexp.MustCompile(`^[a-z_]\w*$`)
+	notAFunction = regexp.MustCompile(`^(count|sum|min|max|avg|coalesce|exists|in|any|and|or|not|from|where|on|as|select|now)$`)
+)
+
+func (c *catalog) effectOf(words []string) *effect {
+	key := strings.Join(words, " ")
+	if known, ok := c.effects.Load(key); ok {
+		return known.(*effect)
+	}
+	e, seen, readsClock := new(effect), map[string]bool{}, false
+	for i, word := range words {
+		// A table that the catalog lacks is a subject too, so that the check shows that it is missing.
+		called := i+1 < len(words) && words[i+1] == "("
+		e.calls = e.calls || called && sqlName.MatchString(word) && !notAFunction.MatchString(word)
+		if i > 0 && sqlName.MatchString(word) && (words[i-1] == "into" || i == 1 && words[0] == "update" || !called && (words[i-1] == "from" || words[i-1] == "join")) {
+			e.subjects = append(e.subjects, word)
+		}
+	}
+	var visit func(words []string)
+	visit = func(words []string) {
+		e.writes = e.writes || slices.ContainsFunc(words, writingWord.MatchString)
+		for _, word := range words {
+			if seen[word] {
+				continue
+			}
+			seen[word], readsClock = true, readsClock || stores.ReadsClock(word)
+			switch root, isTable := c.tables[word]; {
+			case isTable:
+				e.subjects = append(e.subjects, root)
+			case word == "execute": // a statement that is made at run time, or was prepared in SQL
+				e.subjects, e.writes = append(e.subjects, c.allTables()...), true
+			case strings.HasPrefix(word, "pg_sleep"):
+				e.sleeps = true
+			case strings.HasPrefix(word, "pg_") && strings.Contains(word, "advisory"):
+				e.subjects = append(e.subjects, advisoryLocks)
+				if sessionLock.MatchString(word) {
+					e.sessionLock = 1
+				} else if strings.Contains(word, "unlock") {
+					e.sessionLock = -1
+				}
+			}
+			visit(c.uses[word])
+			if e.writes {
+				visit(c.fires[word])
+			}
+		}
+	}
+	visit(words)
+	if len(e.subjects) == 0 && (readsClock || e.sleeps) {
+		e.subjects = []string{theClock}
+	}
+	e.subjects = union(e.subjects, nil)
+	c.effects.Store(key, e)
+	return e
+}

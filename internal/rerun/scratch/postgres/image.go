@@ -1,0 +1,128 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/rerun/scratch/jail"
+)
+
+// An image is a data folder that was shut down cleanly. It is an engine.Image.
+type image struct {
+	installation
+	recording *engine.Recording
+	state     engine.State
+	fromWAL   bool // it is no dump
+	catalog   *catalog
+	doubts    map[string]datedDoubt // by subject
+}
+
+// A datedDoubt holds from a time on.
+type datedDoubt struct {
+	*engine.Doubt
+	from int64
+}
+
+// Restore is for engine.Engine.
+func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, latest int64) (_ engine.Image, err error) {
+	m := &image{recording: recording, fromWAL: e.Dump == "", catalog: new(catalog), doubts: map[string]datedDoubt{}}
+	var version []byte
+	if e.BaseBackup != "" {
+		if version, err = os.ReadFile(e.BaseBackup + "/PG_VERSION"); err != nil {
+			return nil, fmt.Errorf("base_backup must be a folder that pg_basebackup made in the plain format; unpack a tar file first: %w", err)
+		}
+	}
+	if m.bindir, err = e.findBindir(strings.TrimSpace(string(version))); err != nil {
+		return nil, err
+	}
+	if m.jail, err = jail.New(ctx, jail.Installation(m.bindir)); err != nil {
+		return nil, err
+	}
+	if err := m.restore(ctx, e, latest); err != nil {
+		m.Close()
+		return nil, err
+	}
+	return m, nil
+}
+
+func (m *image) restore(ctx context.Context, e *Engine, latest int64) (err error) {
+	// The requests are decoded twice: now for their logins and transactions, and again once the catalog is known.
+	m.decodeRecording()
+	var s *server
+	var log *wal
+	if e.Dump != "" {
+		s, err = m.loadDump(ctx, e.Dump)
+	} else {
+		s, log, err = m.recover(ctx, e, latest)
+	}
+	if err != nil {
+		return err
+	}
+	if m.catalog, err = readCatalog(s); err != nil {
+		return err
+	}
+	if len(m.catalog.tables) == 0 {
+		return errors.New(strings.TrimSuffix("the backup has no tables: "+m.jail.LastLines(outputOf("psql")), ": "))
+	}
+	m.decodeRecording()
+	all := transactions(m.recording)
+	m.markRestored(all, latest)
+	if m.fromWAL {
+		m.doubtUnexplained(log, all)
+	} else {
+		m.findSkew()
+	}
+	if slices.ContainsFunc(m.recording.Conns, func(c *engine.Conn) bool { return c.IsOlderThanLog() && c.Preamble == nil && len(c.Requests) > 0 }) {
+		m.state.Premises = append(m.state.Premises, "the connections from before the window, whose settings were not kept, had no isolation level or timeout of their own")
+	}
+	m.findStoreClocks(all)
+	return errors.Join(m.pinGeneratedValues(s), s.stop(syscall.SIGINT))
+}
+
+func (m *image) State() *engine.State { return &m.state }
+
+func (m *image) Close() { m.jail.Close() }
+
+// doubt notes that some subjects are uncertain from a time on.
+func (m *image) doubt(subjects []string, from int64, d *engine.Doubt) {
+	for _, subject := range subjects {
+		if old, ok := m.doubts[subject]; !ok || from < old.from {
+			m.doubts[subject] = datedDoubt{d, from}
+		}
+	}
+}
+
+func (m *image) Doubt(subject string, at int64) *engine.Doubt {
+	if d := m.doubts[subject]; d.from <= at {
+		return d.Doubt
+	}
+	return nil
+}
+
+func (m *image) Start(ctx context.Context) (engine.Server, error) {
+	dir, err := m.jail.Fork(ctx, imageDir)
+	if err != nil {
+		return nil, err
+	}
+	clock, err := m.jail.NewClock(dir)
+	if err != nil {
+		return nil, err
+	}
+	err = clock.Set(m.state.At + m.state.Offset)
+	var s *server
+	if err == nil {
+		s, err = m.start(ctx, dir)
+	}
+	if err != nil {
+		clock.Close()
+		return nil, err
+	}
+	s.clock = clock
+	return s, nil
+}

@@ -1,0 +1,117 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"time"
+
+	"reprise.dev/reprise/internal/rerun/scratch/jail"
+	"reprise.dev/reprise/internal/window"
+)
+
+var (
+	labelStart     = regexp.MustCompile(`START WAL LOCATION: (\w+/\w+) \(file (\w{24})\)`)
+	segmentName    = regexp.MustCompile(`^[0-9A-F]{24}$`)
+	checkpointTime = regexp.MustCompile(`Time of latest checkpoint: +(.*)`)
+)
+
+// recover restores the base backup, replays its WAL up to some time no later than latest, and returns the server.
+func (m *image) recover(ctx context.Context, e *Engine, latest int64) (*server, *wal, error) {
+	log, err := m.importBackup(ctx, e)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := log.readCommits(ctx); err != nil {
+		return nil, nil, err
+	}
+	all := transactions(m.recording)
+	m.state.Offset = log.align(all, m.recording.ClockOffset(), latest)
+	if err := m.refuseLateBackup(ctx, latest); err != nil {
+		return nil, nil, err
+	}
+	if lacking := log.firstLacking(all, m.state.Offset); lacking != nil {
+		latest = min(latest, lacking.last().Sent)
+		m.state.Premises = append(m.state.Premises,
+			fmt.Sprintf("no unrecorded program wrote to the store after its WAL archive ends, which is before %s", window.Time(lacking.last().Sent).Format(time.TimeOnly)))
+	}
+	m.state.At = quietTime(all, m.recording.From, latest)
+	const longestTransaction = 10_000_000 // µs
+	if err := log.readTables(ctx, m.state.At-longestTransaction+m.state.Offset, m.recording.Until+m.state.Offset); err != nil {
+		return nil, nil, err
+	}
+
+	// A server in single-user mode recovers, and then makes a superuser without our knowing the name of one.
+	recovery := []string{"restore_command=false", "recovery_target_timeline=current", "recovery_target_action=promote", "default_transaction_read_only=off"}
+	if next := log.firstAfter(m.state.At + m.state.Offset); next != nil {
+		recovery = append(recovery, "recovery_target_lsn="+next.lsn, "recovery_target_inclusive=off")
+	}
+	const script = jail.Home + "/role.sql"
+	err = errors.Join(m.trustEveryone(), m.jail.Write(imageDir+"/recovery.signal", strings.NewReader("")),
+		m.jail.Write(script, strings.NewReader("create role "+superuser+" superuser login\n")))
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := m.run(ctx, script, "postgres", append(append([]string{"--single"}, serverArgs(imageDir, recovery...)...), "template1")...); err != nil {
+		return nil, nil, fmt.Errorf("the base backup cannot be recovered to the time of the change: %w", err)
+	}
+	s, err := m.start(ctx, imageDir)
+	return s, log, err
+}
+
+// importBackup copies the base backup into the jail, with the archived WAL that follows it.
+func (m *image) importBackup(ctx context.Context, e *Engine) (*wal, error) {
+	label, _ := os.ReadFile(e.BaseBackup + "/backup_label") // the match fails without it
+	start := labelStart.FindStringSubmatch(string(label))
+	if start == nil {
+		return nil, fmt.Errorf("%s has no backup_label that can be read, so it is not a base backup; make one with pg_basebackup", e.BaseBackup)
+	}
+	if spaces, _ := os.ReadDir(e.BaseBackup + "/pg_tblspc"); len(spaces) > 0 {
+		return nil, errors.New("the base backup has tablespaces, which are outside its folder; use a dump")
+	}
+	if err := errors.Join(m.jail.Import(ctx, e.BaseBackup, imageDir), m.jail.Mkdir(walDir)); err != nil {
+		return nil, err
+	}
+	for _, name := range []string{"standby.signal", "postmaster.pid"} {
+		_ = m.jail.Root.Remove(imageDir + "/" + name) // most backups have neither
+	}
+	if _, err := m.jail.Root.Stat(imageDir + "/postgresql.conf"); err != nil { // Debian keeps it in /etc
+		m.state.Premises = append(m.state.Premises, "the server's postgresql.conf, which is not in the base backup, sets no isolation level and no timeout")
+		if err := m.jail.Write(imageDir+"/postgresql.conf", strings.NewReader("max_connections = 1000\n")); err != nil {
+			return nil, err
+		}
+	}
+	archived, err := os.ReadDir(e.WALArchive)
+	if err != nil {
+		return nil, err
+	}
+	first := start[2]
+	for _, file := range archived {
+		if name := strings.TrimSuffix(file.Name(), ".partial"); segmentName.MatchString(name) && name[:8] == first[:8] && name >= first {
+			if err := m.jail.Import(ctx, e.WALArchive+"/"+file.Name(), walDir+"/"+name); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return &wal{installation: m.installation, start: start[1], firstSegment: first}, nil
+}
+
+// refuseLateBackup fails if the backup began after the change. Recovery could not undo what it holds.
+func (m *image) refuseLateBackup(ctx context.Context, change int64) error {
+	if err := m.run(ctx, "", "pg_controldata", "/"+imageDir); err != nil {
+		return err
+	}
+	output, err := m.jail.Root.ReadFile(outputOf("pg_controldata"))
+	match := checkpointTime.FindSubmatch(output)
+	if match == nil {
+		return errors.Join(errors.New("pg_controldata does not give the time of the backup"), err)
+	}
+	began, err := time.Parse(time.ANSIC, string(match[1]))
+	if err == nil && began.UnixMicro() > change+m.state.Offset {
+		return fmt.Errorf("the base backup is of %s, which is after the change; use an older one", began.Format(time.RFC3339))
+	}
+	return err
+}

@@ -1,0 +1,212 @@
+package postgres
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/window"
+)
+
+// clockError is how far a commit's time in the WAL may lie outside the recorded request that made it, in µs.
+const clockError = 300
+
+// A transaction is the recorded requests from one idle moment of a connection to the next.
+type transaction struct {
+	requests []*engine.Request
+	open     bool // it had not ended when the log did
+	headless bool // it began before the log did
+}
+
+func (t *transaction) last() *engine.Request { return t.requests[len(t.requests)-1] }
+
+func (t *transaction) changes() (subjects []string) {
+	for _, r := range t.requests {
+		subjects = union(subjects, r.Changes)
+	}
+	return subjects
+}
+
+// mayCommit reports whether the WAL may have a commit for t.
+func (t *transaction) mayCommit() bool {
+	return !t.open && slices.ContainsFunc(t.requests, func(r *engine.Request) bool { return detailOf(r).mayWrite })
+}
+
+var rowsWritten = regexp.MustCompile(`^(INSERT \d+|UPDATE|DELETE|MERGE) [1-9]`)
+
+// wrote reports whether it must have one.
+func (t *transaction) wrote() (wrote bool) {
+	for _, r := range t.requests {
+		for _, m := range split(r.Answer) {
+			if m.Kind == 'E' || m.Kind == 'C' && bytes.HasPrefix(m.Body, []byte("ROLLBACK")) {
+				return false
+			}
+			wrote = wrote || m.Kind == 'C' && rowsWritten.Match(m.Body)
+		}
+	}
+	return wrote && !t.open && !t.last().Unanswered
+}
+
+// leavesOpen reports whether a transaction is open after a recorded request.
+func leavesOpen(r *engine.Request) bool {
+	if n := len(r.Answer); n >= 6 && string(r.Answer[n-6:n-1]) == "Z\x00\x00\x00\x05" {
+		return r.Answer[n-1] != 'I'
+	}
+	return detailOf(r).leavesOpen
+}
+
+// transactions returns those of a recording, in the order in which they were ended.
+func transactions(recording *engine.Recording) (all []*transaction) {
+	for _, c := range recording.Conns {
+		t := new(transaction)
+		for i, r := range c.Requests {
+			if !t.open {
+				t = &transaction{headless: i == 0 && c.IsOlderThanLog() && (r.Ends || detailOf(r).unnamedUnknown || leavesOpen(r) && !detailOf(r).leavesOpen)}
+				all = append(all, t)
+			}
+			t.requests, t.open = append(t.requests, r), leavesOpen(r)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b *transaction) int { return cmp.Compare(a.last().Sent, b.last().Sent) })
+	return all
+}
+
+// A span is some time at which the store had better not be restored.
+type span struct {
+	from, to int64
+	subjects []string
+	what     string
+}
+
+// busySpans returns the times when a commit is in flight, or a session holds an advisory lock, which no backup has.
+func busySpans(all []*transaction) (spans []span) {
+	locked := map[*engine.Conn]int{} // the place of each one's open span
+	for _, t := range all {
+		last := t.last()
+		if t.headless {
+			spans = append(spans, span{0, last.Finished + clockError, t.changes(), "a transaction from before the window was open"})
+		} else if t.mayCommit() {
+			spans = append(spans, span{last.Sent - clockError, last.Finished + clockError, t.changes(), "a commit was in flight"})
+		}
+		for _, r := range t.requests {
+			at, holds := locked[r.Conn]
+			if lock := detailOf(r).sessionLock; lock > 0 && !holds {
+				locked[r.Conn] = len(spans)
+				spans = append(spans, span{r.Sent, cmp.Or(r.Conn.Opening.ClosedAt, 1<<62), []string{advisoryLocks}, "a session may have held an advisory lock"})
+			} else if lock < 0 && holds {
+				spans[at].to = r.Finished + 1
+				delete(locked, r.Conn)
+			}
+		}
+	}
+	return spans
+}
+
+// quietTime returns the last time between two at which nothing is busy, or else the later of the two.
+func quietTime(all []*transaction, earliest, latest int64) int64 {
+	spans, at := busySpans(all), latest
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(b.to, a.to) })
+	for _, s := range spans {
+		if s.to >= at && s.from > earliest {
+			at = min(at, s.from-1)
+		}
+	}
+	return at
+}
+
+// markRestored marks the requests whose transactions had ended by the time of the image, and doubts what was busy then.
+func (m *image) markRestored(all []*transaction, latest int64) {
+	for _, t := range all {
+		ended := t.last().Finished
+		if t.open {
+			ended = cmp.Or(t.last().Conn.Opening.ClosedAt, latest)
+		}
+		for _, r := range t.requests {
+			r.Restored = ended < m.state.At || t.headless && ended < latest
+			if t.headless {
+				r.Omitted, r.Repeatable, r.Unsupported = true, false, ""
+			}
+		}
+	}
+	for _, s := range busySpans(all) {
+		if m.fromWAL && s.from <= m.state.At && m.state.At <= s.to || !m.fromWAL && s.from == 0 {
+			m.doubt(s.subjects, 0, &engine.Doubt{Why: s.what + " at the time to which the copy was restored", Remedy: engine.EarlierWindow})
+		}
+	}
+	markLockWaits(all)
+}
+
+// markLockWaits finds the statements that commit by themselves and seem to have waited for a transaction. They reached
+// the server early, unlike one whose time went on writing its commit to disk.
+func markLockWaits(all []*transaction) {
+	const noticeable = 2000 // µs
+	for i, t := range all {
+		r := t.last()
+		for _, later := range all[i+1:] {
+			end := later.last()
+			if !r.Late || r.Ends || end.Sent >= r.Answered {
+				break
+			}
+			holds := func(other *engine.Request) bool {
+				return other != end && other.Sent < r.Sent+noticeable && intersects(other.Changes, r.Subjects) &&
+					(len(other.Values) == 0 || len(r.Values) == 0 || intersects(other.Values, r.Values))
+			}
+			if end.Sent > r.Sent+noticeable && slices.ContainsFunc(later.requests, holds) {
+				r.Late = false
+			}
+		}
+	}
+}
+
+// doubtUnexplained doubts the tables that a commit in the WAL wrote, if the image lacks that commit and no recorded transaction made it.
+func (m *image) doubtUnexplained(log *wal, all []*transaction) {
+	m.doubt(m.catalog.unlogged, 0, &engine.Doubt{Why: "a base backup does not hold unlogged tables", Remedy: "use a dump"})
+	pending := slices.DeleteFunc(slices.Clone(all), func(t *transaction) bool { return !t.mayCommit() || t.headless })
+	headless := slices.DeleteFunc(slices.Clone(all), func(t *transaction) bool { return !t.headless })
+	var flying []*transaction
+	for _, c := range slices.SortedStableFunc(slices.Values(log.commits), func(a, b *commit) int { return cmp.Compare(a.clock, b.clock) }) {
+		at := c.clock - m.state.Offset
+		if at <= m.state.At || at > m.recording.Until {
+			continue
+		}
+		for len(pending) > 0 && pending[0].last().Sent-clockError <= at {
+			flying, pending = append(flying, pending[0]), pending[1:]
+		}
+		flying = slices.DeleteFunc(flying, func(t *transaction) bool { return t.last().Finished+clockError < at })
+		slices.SortStableFunc(flying, func(a, b *transaction) int { return cmp.Compare(a.last().Finished, b.last().Finished) })
+		tables := m.catalog.tablesOf(c)
+		if len(tables) == 0 {
+			continue
+		}
+		explains := func(t *transaction) bool {
+			return len(c.files) == 0 || len(union(t.changes(), tables)) == len(t.changes())
+		}
+		if i := slices.IndexFunc(flying, explains); i >= 0 {
+			flying = slices.Delete(flying, i, i+1)
+			continue
+		}
+		if slices.ContainsFunc(headless, func(t *transaction) bool { return t.last().Sent-clockError <= at && at <= t.last().Finished+clockError }) {
+			m.doubt(tables, 0, &engine.Doubt{Why: "a transaction from before the window wrote to " + strings.Join(tables, ", "), Remedy: engine.EarlierWindow})
+			continue
+		}
+		m.doubt(tables, at-clockError, &engine.Doubt{
+			Why:    fmt.Sprintf("the WAL shows that an unrecorded program wrote to %s at %s", strings.Join(tables, ", "), window.Time(at).Format("15:04:05.000")),
+			Remedy: "record that program too, or end the rerun before then with --for",
+		})
+	}
+}
+
+func intersects(a, b []string) bool {
+	return slices.ContainsFunc(a, func(s string) bool { return slices.Contains(b, s) })
+}
+
+// union returns a new sorted list.
+func union(a, b []string) []string {
+	all := slices.Concat(a, b)
+	slices.Sort(all)
+	return slices.Compact(all)
+}

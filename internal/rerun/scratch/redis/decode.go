@@ -1,0 +1,165 @@
+package redis
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/rerun/stores"
+)
+
+// everyKey is the subject of the commands that list or remove all keys. Every write changes it.
+const everyKey = "every key"
+
+// A decoder follows the state of one connection through its commands.
+type decoder struct {
+	image              *image
+	protocol, database string
+	queuing            bool           // between MULTI and EXEC
+	transaction        engine.Meaning // the sum of the watched keys and the queued commands
+}
+
+// A detail is the Detail of a request.
+type detail struct {
+	args     []string
+	keys     []string
+	database string
+	queued   bool
+}
+
+func detailOf(r *engine.Request) *detail { return r.Detail.(*detail) }
+
+func (m *image) newDecoder(c *engine.Conn, past []*engine.Request) *decoder {
+	d := &decoder{image: m, protocol: "2", database: "0"}
+	if c.IsOlderThanLog() && c.Preamble == nil { // its shim did not keep its HELLO, so go by how it was told of missing keys
+		isVersion2 := func(r *engine.Request) bool { return r.Conn.Process == c.Process && string(r.Answer) == "$-1\r\n" }
+		if !slices.ContainsFunc(m.recording.Requests, isVersion2) {
+			d.protocol = "3"
+		}
+	}
+	for rest := c.Preamble; len(rest) > 0; {
+		size := cmp.Or(new(Engine).CutRequest(rest), len(rest))
+		d.decode(&engine.Request{Bytes: rest[:size]})
+		rest = rest[size:]
+	}
+	for _, r := range past {
+		d.decode(&engine.Request{Bytes: r.Bytes})
+	}
+	return d
+}
+
+// Decoder is for engine.Image.
+func (m *image) Decoder(c *engine.Conn, past []*engine.Request) func(*engine.Request) {
+	return m.newDecoder(c, past).decode
+}
+
+func subjectOf(database, key string) string {
+	if database == "0" {
+		return "key " + strconv.Quote(key)
+	}
+	return "key " + strconv.Quote(key) + " of database " + database
+}
+
+var (
+	unsupported = []string{"subscribe", "psubscribe", "ssubscribe", "monitor", "flushall", "flushdb", "swapdb", "move", "wait", "fcall", "fcall_ro"}
+	listing     = []string{"keys", "scan", "dbsize", "randomkey"}
+)
+
+func (d *decoder) decode(r *engine.Request) {
+	args := arguments(r.Bytes)
+	detail := &detail{args: args, database: d.database}
+	r.Meaning = engine.Meaning{Detail: detail}
+	if len(args) == 0 {
+		r.Text, r.Unsupported = "a request", "is not a command of Redis"
+		return
+	}
+	name := args[0]
+	r.Statement, r.Text = name, stores.Quote(strings.Join(args, " "))
+	command, err := d.image.describe(args)
+	detail.keys = command.keys
+	for _, key := range command.keys {
+		r.Subjects = append(r.Subjects, subjectOf(d.database, key))
+	}
+	if command.writes {
+		r.Changes = append(slices.Clone(r.Subjects), everyKey)
+	}
+	switch {
+	case err != nil:
+		r.Unsupported = "cannot be decoded: " + err.Error()
+	case slices.Contains(unsupported, name), name == "client" && hasOption(args[:min(len(args), 2)], "tracking", "reply", "pause"):
+		r.Unsupported = "is a command that a scratch copy does not take"
+	case name == "auth", name == "hello":
+		r.Text = stores.Quote(name) // without the password
+		if name == "hello" && len(args) > 1 {
+			d.protocol = args[1]
+		}
+	case name == "select" && len(args) == 2:
+		d.database = args[1]
+	case name == "time":
+		r.Subjects = []string{"the clock"}
+	case slices.Contains(listing, name), isScript(name) && len(command.keys) == 0:
+		r.Subjects = []string{everyKey}
+	case name == "mset", name == "setex", name == "psetex", name == "set" && len(args) > 2 && !hasOption(args[3:], "nx", "xx", "get", "keepttl", "ifeq"):
+		r.Defines, r.Subjects = r.Subjects, nil
+	case name == "del", name == "unlink", name == "getdel", name == "getset":
+		r.Defines = r.Subjects
+	}
+	r.Values, r.Repeatable = command.keys, !command.writes && !command.blocks && len(r.Subjects) > 0 && name != "watch"
+	d.followTransaction(r, name)
+}
+
+// followTransaction moves the effects of queued commands to their EXEC.
+func (d *decoder) followTransaction(r *engine.Request, name string) {
+	t := &d.transaction
+	switch {
+	case name == "multi":
+		d.queuing = true
+	case name == "exec":
+		r.Subjects, r.Changes, r.Defines, r.Values, r.Ends = t.Subjects, t.Changes, t.Defines, t.Values, true
+		r.Text = stores.Quote("exec, on " + strings.Join(slices.Compact(slices.Clone(t.Values)), " "))
+		fallthrough
+	case name == "discard", name == "unwatch" && !d.queuing:
+		d.queuing, *t = false, engine.Meaning{}
+	case name == "watch", d.queuing:
+		t.Subjects, t.Changes = slices.Concat(t.Subjects, r.Subjects), slices.Concat(t.Changes, r.Changes)
+		t.Defines, t.Values = slices.Concat(t.Defines, r.Defines), slices.Concat(t.Values, r.Values)
+		r.Subjects, r.Changes, r.Defines, r.Repeatable, detailOf(r).queued = nil, nil, nil, false, d.queuing
+	}
+}
+
+func isScript(name string) bool { return strings.HasPrefix(name, "eval") }
+
+// A description is what the server says of a command.
+type description struct {
+	keys           []string
+	writes, blocks bool
+}
+
+// describe asks the image's own server, so that every command of the installed release is understood.
+func (m *image) describe(args []string) (description, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	request := strings.Join(args, "\x00")
+	if known, ok := m.descriptions[request]; ok {
+		return known, nil
+	}
+	flags, known := m.flags[args[0]]
+	if !known {
+		info, err := m.reference.admin.call("command", "info", args[0])
+		if err != nil {
+			return description{}, err
+		}
+		if len(info.Items) == 1 && len(info.Items[0].Items) > 2 {
+			flags = texts(info.Items[0].Items[2])
+		}
+		m.flags[args[0]] = flags
+	}
+	keys, err := m.reference.admin.call(append([]string{"command", "getkeys"}, args...)...) // the answer is an error if it has none
+	d := description{texts(keys), slices.Contains(flags, "write") || isScript(args[0]), slices.Contains(flags, "blocking")}
+	if err == nil {
+		m.descriptions[request] = d
+	}
+	return d, err
+}

@@ -1,0 +1,193 @@
+package redis
+
+import (
+	"context"
+	"crypto/sha1"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/rerun/scratch/jail"
+)
+
+const imageDir = jail.Home + "/image"
+
+const (
+	snapshotPremise  = "no unrecorded program, and nothing between the snapshot and the window's first checkpoint, changed a key without a recorded answer showing it"
+	firstReadPremise = "no key expired, or was changed by an unrecorded program, without a recorded command or answer showing it"
+	scriptPremise    = "scripts touch only the keys that they are given"
+)
+
+// An image is a folder with a snapshot. It is an engine.Image.
+type image struct {
+	jail      *jail.Jail
+	program   string
+	recording *engine.Recording
+	state     engine.State
+	scripts   []string        // that the server had cached
+	unloaded  map[string]bool // the digests of those that it had not
+	known     map[string]bool // with no snapshot, the subjects whose first value the recording shows; otherwise nil
+
+	mu           sync.Mutex
+	reference    *server // is asked about commands, and holds no data that a rerun sees
+	flags        map[string][]string
+	descriptions map[string]description
+}
+
+// Restore is for engine.Engine.
+func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, _ int64) (engine.Image, error) {
+	program, err := exec.LookPath(filepath.Join(e.Bindir, "redis-server"))
+	if err != nil {
+		return nil, fmt.Errorf("%w; install Redis, or give its folder as bindir", err)
+	}
+	// The program goes by its name, so only its folder is resolved.
+	target, targetErr := filepath.EvalSymlinks(program)
+	bindir, err := filepath.EvalSymlinks(filepath.Dir(program))
+	if err := errors.Join(err, targetErr); err != nil {
+		return nil, err
+	}
+	m := &image{
+		program: bindir + "/redis-server", recording: recording, flags: map[string][]string{}, descriptions: map[string]description{},
+		state: engine.State{At: min(recording.From, recording.Requests[0].Sent), Offset: recording.ClockOffset()},
+	}
+	if m.jail, err = jail.New(ctx, append(jail.Installation(filepath.Dir(target)), bindir)); err != nil {
+		return nil, err
+	}
+	if err := m.restore(ctx, e.Snapshot); err != nil {
+		m.Close()
+		return nil, err
+	}
+	return m, nil
+}
+
+func (m *image) restore(ctx context.Context, snapshot string) (err error) {
+	const referenceDir = jail.Home + "/reference"
+	if err := errors.Join(m.jail.Mkdir(imageDir), m.jail.Mkdir(referenceDir)); err != nil {
+		return err
+	}
+	// It serves every later rerun, so it must not end with this one.
+	if m.reference, err = m.start(context.WithoutCancel(ctx), referenceDir); err != nil {
+		return err
+	}
+	for _, c := range m.recording.Conns {
+		d := m.newDecoder(c, nil)
+		for _, r := range c.Requests {
+			d.decode(r)
+		}
+	}
+	m.findScripts()
+	if snapshot != "" {
+		m.state.Premises = append(m.state.Premises, snapshotPremise)
+		return m.jail.Import(ctx, snapshot, imageDir+"/dump.rdb")
+	}
+	m.state.Premises = append(m.state.Premises, firstReadPremise)
+	for _, command := range append(m.seedFromFirstReads(), []string{"save"}) {
+		if _, err := m.reference.admin.call(command...); err != nil {
+			return err
+		}
+	}
+	return m.jail.Root.Rename(referenceDir+"/dump.rdb", imageDir+"/dump.rdb")
+}
+
+// findScripts finds the source of each script that was called by its digest before the recording shows it loaded. A snapshot has none.
+func (m *image) findScripts() {
+	m.unloaded = map[string]bool{}
+	seen := map[string]bool{}
+	for _, r := range m.recording.Requests {
+		args := detailOf(r).args
+		if len(args) < 3 || !isScript(args[0]) {
+			continue
+		}
+		if len(seen) == 0 {
+			m.state.Premises = append(m.state.Premises, scriptPremise)
+		}
+		digest := strings.ToLower(args[1])
+		switch {
+		case !strings.HasPrefix(args[0], "evalsha"):
+			digest = digestOf([]byte(args[1]))
+		case seen[digest]:
+		case strings.HasPrefix(string(r.Answer), "-NOSCRIPT"):
+			m.unloaded[digest] = true
+		default:
+			if source := m.recording.Memory(r.Conn).FindString("redis.", func(s []byte) bool { return digestOf(s) == digest }); source != nil {
+				m.scripts = append(m.scripts, string(source))
+			}
+		}
+		seen[digest] = true
+	}
+}
+
+func digestOf(script []byte) string {
+	sum := sha1.Sum(script)
+	return hex.EncodeToString(sum[:])
+}
+
+// isUnloaded reports whether a request calls a script that the real server is known not to have had.
+func (m *image) isUnloaded(r *engine.Request) bool {
+	args := detailOf(r).args
+	return len(args) > 1 && m.unloaded[strings.ToLower(args[1])]
+}
+
+func (m *image) State() *engine.State { return &m.state }
+
+func (m *image) Close() {
+	if m.reference != nil {
+		m.reference.admin.conn.Close()
+		m.reference.clock.Close()
+	}
+	m.jail.Close()
+}
+
+func (m *image) Doubt(subject string, _ int64) *engine.Doubt {
+	if m.known == nil || m.known[subject] || !strings.Contains(subject, "key") {
+		return nil
+	}
+	return &engine.Doubt{Why: "the recording does not show the first value of " + subject, Remedy: "give a snapshot of Redis in the --scratch file", Constant: true}
+}
+
+func (m *image) Start(ctx context.Context) (engine.Server, error) {
+	dir, err := m.jail.Fork(ctx, imageDir)
+	if err != nil {
+		return nil, err
+	}
+	s, err := m.start(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, script := range m.scripts {
+		if _, err := s.admin.call("script", "load", script); err != nil {
+			s.Close()
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+var unordered = map[string]int{"smembers": 1, "sinter": 1, "sunion": 1, "sdiff": 1, "keys": 1, "hkeys": 1, "hvals": 1, "hgetall": 2}
+
+// Same is for engine.Image. Two servers list a set in different orders, and their clocks differ a little.
+func (m *image) Same(recorded *engine.Request, answer []byte) bool {
+	was, is, name := parse(recorded.Answer), parse(answer), recorded.Statement
+	switch {
+	case was.Kind != is.Kind:
+		return false
+	case unordered[name] > 0 && !was.IsError():
+		sorted := func(v value) [][]string {
+			return slices.SortedFunc(slices.Chunk(texts(v), unordered[name]), slices.Compare)
+		}
+		return slices.EqualFunc(sorted(was), sorted(is), slices.Equal)
+	case name == "pttl" && !was.IsError():
+		const tolerance = 5                    // ms
+		a, _ := strconv.Atoi(string(was.Text)) // both are integers
+		b, _ := strconv.Atoi(string(is.Text))
+		return a == b || min(a, b) > 0 && max(a-b, b-a) <= tolerance
+	}
+	return equal(was, is)
+}

@@ -1,0 +1,170 @@
+// Package scratch lets a rerun query real copies of PostgreSQL and Redis.
+//
+// A store is restored once, to an IMAGE of some time before the change. The recorded requests from then on are REHEARSED on a
+// copy of that image, to find when each took effect, and to check that the copy gives the recorded answers. Every rerun
+// then gets a COPY of its own, which follows that plan up to the change, and from there answers what the rerun asks.
+// An answer about a table or a key that failed the check is a guess.
+package scratch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"reprise.dev/reprise/internal/parallel"
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/rerun/simkernel"
+	"reprise.dev/reprise/internal/rerun/stores"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A Set is the stores of one file. Any number of reruns of one window may use it, at once or in turn. A nil Set has no stores.
+type Set struct{ stores []*store }
+
+type store struct {
+	address string // where the services reached it; it is never dialled
+	engine  engine.Engine
+
+	mu       sync.Mutex
+	earliest int64 // see Expect; or 0
+	plans    []*plan
+}
+
+// A Run is what a Set needs to know of a rerun. Times are in µs.
+type Run struct {
+	Window        *window.Window
+	Change, Until int64
+	// Tolerance is how far a request may be from its recorded time, and still keep its recorded place among the others.
+	Tolerance int64
+	// LearnRequests fills in the Said of some lives, and Memory reads a checkpoint.
+	LearnRequests func(ctx context.Context, w *window.Window, lives []*baseline.Life, until int64) error
+	Memory        func(*window.Window, *window.Segment) stores.Memory
+}
+
+// Expect says that no change will be earlier than a time, so that one restore serves every rerun.
+func (s *Set) Expect(earliestChange int64) {
+	for _, store := range s.all() {
+		store.mu.Lock()
+		store.earliest = earliestChange
+		store.mu.Unlock()
+	}
+}
+
+func (s *Set) all() []*store {
+	if s == nil {
+		return nil
+	}
+	return s.stores
+}
+
+// Close ends the servers, and frees the images.
+func (s *Set) Close() {
+	for _, store := range s.all() {
+		for _, p := range store.plans {
+			if p.image != nil {
+				p.image.Close()
+			}
+		}
+	}
+}
+
+// Copies are those of one rerun.
+type Copies []*Copy
+
+// Start returns a copy of each store. The caller must close them.
+func (s *Set) Start(ctx context.Context, run Run) (Copies, error) {
+	var copies Copies
+	for _, store := range s.all() {
+		copies = append(copies, &Copy{store: store, run: run})
+	}
+	err := parallel.Each(ctx, copies, func(c *Copy) error { return c.store.explain(c.start(ctx)) })
+	if err != nil {
+		copies.Close()
+		return nil, err
+	}
+	return copies, nil
+}
+
+// Serve brings the copies to the change, and has them answer a world whose run-up is over.
+func (copies Copies) Serve(w *simkernel.World) {
+	for _, c := range copies {
+		if c.plan.unsupported != "" {
+			w.DoWithoutCopy(c.store.address, c.plan.unsupported.Error())
+		} else {
+			w.UseCopy(c.store.address, c, c.plan.image.State().Premises)
+		}
+	}
+}
+
+// Err is the first failure of a copy's server, which ends the rerun.
+func (copies Copies) Err() error {
+	for _, c := range copies {
+		if c.runner != nil && c.err != nil {
+			return c.store.explain(c.err)
+		}
+	}
+	return nil
+}
+
+// Close ends the copies' servers.
+func (copies Copies) Close() {
+	for _, c := range copies {
+		if c.runner != nil {
+			c.server.Close()
+		}
+		for _, session := range c.accepted {
+			session.stop()
+		}
+	}
+}
+
+func (s *store) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("the scratch copy of %s: %w", s.address, err)
+}
+
+// slack is how much more than a rerun needs is prepared, in µs, once a store has had to be restored twice.
+const slack = 5_000_000
+
+// planFor returns a plan that covers a run, and makes one if there is none.
+func (s *store) planFor(ctx context.Context, run Run) (*plan, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.plans {
+		if p.window == run.Window.Hash && p.from <= run.Change && run.Until <= p.until {
+			return p, nil
+		}
+	}
+	p := &plan{window: run.Window.Hash, from: run.Change, until: run.Until}
+	if s.earliest != 0 {
+		p.from, p.until = min(p.from, s.earliest), p.until+slack
+	} else if len(s.plans) > 0 {
+		p.from, p.until = min(p.from, max(p.from-slack, run.Window.From)), p.until+slack
+	}
+	if err := s.prepare(ctx, run, p); err != nil && !errors.As(err, &p.unsupported) {
+		return nil, err
+	}
+	s.plans = append(s.plans, p)
+	return p, nil
+}
+
+func (s *store) prepare(ctx context.Context, run Run, p *plan) (err error) {
+	if p.recording, err = s.transcribe(ctx, run, p.from, p.until); err != nil {
+		return err
+	}
+	if p.image, err = s.engine.Restore(ctx, p.recording, p.from); err != nil {
+		return err
+	}
+	p.from = p.image.State().At
+	if err = p.rehearse(ctx); err != nil {
+		p.image.Close()
+		p.image = nil
+		return err
+	}
+	p.index(s.engine.Protocol())
+	return nil
+}

@@ -1,0 +1,206 @@
+package scratch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"reprise.dev/reprise/internal/parallel"
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/rerun/stores"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// lookBack is how long before a change the requests are read, in µs, so that the transactions which are open then are seen whole.
+const lookBack = 5_000_000
+
+// transcribe returns what a window has of the store, from some time before a change on.
+func (s *store) transcribe(ctx context.Context, run Run, change, until int64) (*engine.Recording, error) {
+	w, from := run.Window, change-lookBack
+	if s.engine.NeedsWholeWindow() {
+		from = 0
+	}
+	lives := exactLives(w, from, until)
+	if err := baseline.Study(w, lives, change, until); err != nil {
+		return nil, err
+	}
+	recording := &engine.Recording{Until: until}
+	var clients []*baseline.Life
+	others := map[string]bool{}
+	for _, l := range lives {
+		for _, o := range l.Openings {
+			if !o.Outside() || !o.Dialled() || o.Refused || o.Type != abi.Stream {
+				continue
+			}
+			if address := baseline.Address(o.Remote); address != s.address {
+				others[address] = true
+				continue
+			}
+			clients, recording.Conns = append(clients, l), append(recording.Conns, &engine.Conn{Process: l.Process, Opening: o})
+			if began := l.Segments[0].From; began <= change {
+				recording.From = max(recording.From, began)
+			}
+		}
+	}
+	if len(clients) == 0 {
+		return nil, engine.Unsupported(fmt.Sprintf("no recorded process is connected to %s; the outside servers are [%s]", s.address, strings.Join(slices.Sorted(maps.Keys(others)), " ")))
+	}
+	clients = slices.Compact(clients)
+	if err := run.LearnRequests(ctx, w, clients, until); err != nil {
+		return nil, err
+	}
+	offerMemory(recording, run, clients)
+	if err := errors.Join(learnPreambles(ctx, recording, run, clients), learnKeys(ctx, w, recording.Conns)); err != nil {
+		return nil, err
+	}
+	for _, c := range recording.Conns {
+		if err := s.cutRequests(c, until); err != nil {
+			return nil, err
+		}
+		recording.Requests = append(recording.Requests, c.Requests...)
+	}
+	if len(recording.Requests) == 0 {
+		return nil, engine.Unsupported("the window has no request to it")
+	}
+	slices.SortStableFunc(recording.Requests, func(a, b *engine.Request) int { return cmp.Compare(a.Sent, b.Sent) })
+	return recording, nil
+}
+
+// exactLives returns every unbroken series of exact segments between two times. A process with a gap has several.
+func exactLives(w *window.Window, from, until int64) (lives []*baseline.Life) {
+	for _, p := range w.Processes {
+		var last *window.Segment
+		for _, s := range p.Segments {
+			if !s.IsExact() || s.From > until || s.Next != nil && s.Next.From <= from {
+				continue
+			}
+			if last == nil || last.Next != s {
+				lives = append(lives, &baseline.Life{Process: p})
+			}
+			l := lives[len(lives)-1]
+			l.Segments, last = append(l.Segments, s), s
+		}
+	}
+	return lives
+}
+
+func offerMemory(recording *engine.Recording, run Run, clients []*baseline.Life) {
+	statements := map[*baseline.Life]func() map[string]stores.Statement{}
+	for _, l := range clients {
+		statements[l] = sync.OnceValue(func() map[string]stores.Statement { return run.Memory(run.Window, l.Segments[0]).Statements() })
+	}
+	recording.Memory = func(c *engine.Conn) stores.Memory { return run.Memory(run.Window, c.Opening.Life.Segments[0]) }
+	recording.Prepared = func(c *engine.Conn, name string) (string, bool) {
+		s, ok := statements[c.Opening.Life]()[name]
+		return s.SQL, ok
+	}
+}
+
+// learnPreambles reads from each checkpoint how its connections were set up.
+func learnPreambles(ctx context.Context, recording *engine.Recording, run Run, clients []*baseline.Life) error {
+	older := map[*baseline.Life][]*engine.Conn{}
+	for _, c := range recording.Conns {
+		if c.IsOlderThanLog() {
+			older[c.Opening.Life] = append(older[c.Opening.Life], c)
+		}
+	}
+	return parallel.Each(ctx, clients, func(l *baseline.Life) error {
+		if len(older[l]) > 0 {
+			preambles := run.Memory(run.Window, l.Segments[0]).Preambles()
+			for _, c := range older[l] {
+				c.Preamble = preambles[c.Opening.FD]
+			}
+		}
+		return nil
+	})
+}
+
+// cutRequests fills in a connection's requests, with their answers.
+func (s *store) cutRequests(c *engine.Conn, until int64) error {
+	o := c.Opening
+	if len(c.Prelude) == 0 && len(o.Exchanges) > 0 && len(o.Exchanges[0].Asks) == 0 {
+		c.Prelude = o.Exchanges[:1]
+	}
+	var written []byte
+	var reads []engine.Read
+	session := resumeTLS(c.Keys)
+	for _, x := range o.Exchanges[len(c.Prelude):] {
+		if x.Asks[0].Time > until {
+			break
+		}
+		for _, write := range x.Asks {
+			written = append(written, session.openWrite(write.Seq, o.Life.Said[write.Seq])...)
+			for _, b := range cutAll(s.engine, &written) {
+				c.Requests = append(c.Requests, &engine.Request{Conn: c, Index: len(c.Requests), Seq: write.Seq, Bytes: b, Sent: write.Time, ClientClock: write.Mono + write.Wall})
+			}
+		}
+		for _, in := range x.Answers {
+			if in.Result > 0 {
+				reads = append(reads, session.openRead(in))
+			}
+		}
+	}
+	if session.failed() || c.Keys == nil && isEncrypted(c) && len(reads) > 0 {
+		return engine.Unsupported(fmt.Sprintf("a connection of %s cannot be decrypted; that needs TLS 1.3, and a service built by this release", c.Process.Name))
+	}
+	return s.cutAnswers(c, reads, until)
+}
+
+// cutAnswers shares out what a connection read among its requests.
+func (s *store) cutAnswers(c *engine.Conn, reads []engine.Read, until int64) error {
+	o := c.Opening
+	var heard []byte
+	for _, read := range reads {
+		heard = append(heard, read.Plain...)
+	}
+	end := cmp.Or(o.ClosedAt, until)
+	if o.Life.Ends {
+		end = min(end, o.Life.LastAt)
+	}
+	taken, whole := 0, true // how much of reads[0] earlier answers have taken
+	for _, r := range c.Requests {
+		size := 0
+		if whole {
+			size, whole = s.engine.CutAnswer(r.Bytes, heard)
+		}
+		if !whole {
+			r.Unanswered, r.Answered, r.Finished = true, max(end, r.Sent)+1, max(end, r.Sent)+1
+			continue
+		}
+		r.Answer, heard = heard[:size:size], heard[size:]
+		r.Answered, r.Finished = r.Sent+1, r.Sent+1
+		if size == 0 {
+			continue
+		}
+		r.Answered = max(r.Answered, reads[0].Time)
+		for taken += size; taken > 0; reads = reads[1:] {
+			r.Finished = max(r.Finished, reads[0].Time)
+			if taken < len(reads[0].Plain) {
+				break
+			}
+			r.Reads, taken = append(r.Reads, reads[0]), taken-len(reads[0].Plain)
+		}
+	}
+	switch {
+	case whole && len(heard) > 0:
+		return engine.Unsupported(fmt.Sprintf("%v read something that is not %v's answer to a request, such as a notification", c.Process.Event(reads[0].Seq), s.engine.Protocol()))
+	case !whole && o.EndedAt != 0 && o.EndedAt <= until:
+		return engine.Unsupported(fmt.Sprintf("a connection of %s broke during a request", c.Process.Name))
+	}
+	return nil
+}
+
+// cutAll takes the whole requests off the front of some bytes.
+func cutAll(e engine.Engine, b *[]byte) (requests [][]byte) {
+	for size := e.CutRequest(*b); size > 0; size = e.CutRequest(*b) {
+		requests, *b = append(requests, (*b)[:size:size]), (*b)[size:]
+	}
+	return requests
+}

@@ -1,0 +1,180 @@
+package simkernel
+
+import (
+	"slices"
+	"strings"
+
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A Copy is a real server that answers in an outside server's place. Even a process that is in step is answered by it, and
+// leaves its log if the answer is not the recorded one. The world calls it only from errands, and so in order of time.
+type Copy interface {
+	// Attach returns the line of a recorded connection, or of a new one if the opening is nil.
+	Attach(p *window.Process, o *baseline.Opening, deliver func(Reply)) Line
+	// CatchUp brings it to the change, once the recorded connections are attached.
+	CatchUp()
+	// Next is when it next has something to do, or math.MaxInt64.
+	Next() int64
+	// Advance does all that is due by a time. It reports false if the server has failed.
+	Advance(now int64) bool
+}
+
+// A Line is one connection to a Copy.
+type Line interface {
+	// Follow takes a write that is made in step, and Write one that is not.
+	Follow(seq uint64)
+	Write(b []byte, write *abi.Record)
+	// Leave says that the process leaves its log at an event.
+	Leave(seq uint64, now int64)
+	Close(now int64)
+}
+
+// A Reply is what a Copy sends.
+type Reply struct {
+	At    int64
+	Bytes []byte
+	// AsRecorded says that the log has this reply, in the reads that are Recorded.
+	AsRecorded bool
+	Recorded   []baseline.Input
+	End        bool
+	// Guess says why the real server may have answered otherwise, or is "".
+	Guess, Remedy string
+}
+
+// copied is an outsider's part in this file.
+type copied struct {
+	copy   Copy
+	wakeAt int64  // the time of the earliest errand that advances it
+	noCopy string // why the copy that was offered cannot be used
+}
+
+// UseCopy has a copy answer for the server at an address. It must be called between RunUp and Run.
+func (w *World) UseCopy(address string, c Copy, premises []string) {
+	o := w.outside[address]
+	if o == nil {
+		return
+	}
+	o.copy, o.wakeAt = c, never
+	for _, t := range o.talks {
+		t.attach(t.script)
+	}
+	for _, premise := range premises {
+		w.presume(premise)
+	}
+	w.outcome.Scratch = append(w.outcome.Scratch, ScratchUse{Address: address, Used: true})
+	c.CatchUp()
+	w.awaitCopy(o)
+}
+
+// DoWithoutCopy says why the server at an address gives its recorded answers, though a copy was offered.
+func (w *World) DoWithoutCopy(address, why string) {
+	w.outcome.Scratch = append(w.outcome.Scratch, ScratchUse{Address: address, Why: why})
+	if o := w.outside[address]; o != nil {
+		o.noCopy = why
+	}
+}
+
+// A ScratchUse says whether a rerun used the copy of a store.
+type ScratchUse struct {
+	Address string `json:"address"`
+	Used    bool   `json:"used"`
+	Why     string `json:"why,omitempty"` // not
+}
+
+// awaitCopy adds the errand for the next thing that a copy has to do.
+func (w *World) awaitCopy(o *outsider) {
+	at := o.copy.Next()
+	if at >= o.wakeAt {
+		return
+	}
+	o.wakeAt = at
+	// It comes after the processes' errands of the same time.
+	w.add(errand{time: at, process: len(w.processes) - 1, seq: never, do: func() {
+		if o.wakeAt != at {
+			return
+		}
+		o.wakeAt = never
+		if !o.copy.Advance(at) {
+			w.until = at
+		}
+		w.awaitCopy(o)
+	}})
+}
+
+// attach gives the talk a line, if its server has a copy.
+func (t *talk) attach(recorded *baseline.Opening) bool {
+	if t.with.copy != nil {
+		t.line = t.with.copy.Attach(t.socket.owner.Process, recorded, t.takeReply)
+	}
+	return t.line != nil
+}
+
+func (t *talk) hasCopy() bool { return t != nil && t.line != nil }
+
+// tellCopy does something on the line, in its turn.
+func (t *talk) tellCopy(now int64, do func()) {
+	p := t.socket.owner
+	p.errand(now, func() {
+		do()
+		p.world.awaitCopy(t.with)
+	})
+}
+
+func (t *talk) sayToCopy(b []byte, write abi.Record) {
+	b = slices.Clone(b)
+	t.tellCopy(write.Time, func() { t.line.Write(b, &write) })
+}
+
+func (t *talk) leaveCopy(seq uint64) {
+	now := t.socket.owner.departure.Time.UnixMicro()
+	t.tellCopy(now, func() { t.line.Leave(seq, now) })
+}
+
+func (t *talk) hangUpOnCopy() {
+	now := t.socket.owner.last.Time
+	t.tellCopy(now, func() { t.line.Close(now) })
+}
+
+// followWithCopy applies a recorded read or write.
+func (t *talk) followWithCopy(r *abi.Record, q *Question) {
+	if seq := r.Seq; r.Kind == abi.Write {
+		t.tellCopy(r.Time, func() { t.line.Follow(seq) })
+	} else {
+		t.socket.take(t.socket.expected(r), int(r.Result), peeks(q))
+	}
+}
+
+func (t *talk) takeReply(r Reply) {
+	s, p := t.socket, t.socket.owner
+	for i := range r.Recorded {
+		if in := &r.Recorded[i]; in.Seq >= p.Resumes {
+			s.receive(s.replayed(in, max(in.Time, r.At)))
+		}
+	}
+	if len(r.Bytes) > 0 {
+		s.receive(&frame{at: r.At, bytes: r.Bytes, epoch: -1})
+	}
+	if r.End {
+		s.receive(&frame{at: r.At, end: true, recorded: r.AsRecorded})
+	}
+	if r.Guess != "" && !s.closed {
+		t.noteGuess(r)
+	}
+	// The reply may come of another process's request, such as a commit that frees a lock.
+	p.world.floor = min(p.world.floor, p.world.agenda[p.index].due)
+}
+
+// noteGuess lists a process's first guess at a copy's answer, and its first in the story.
+func (t *talk) noteGuess(r Reply) {
+	p := t.socket.owner
+	if slices.ContainsFunc(p.doubts, func(d *Doubt) bool {
+		return d.Decisive && d.Peer == t.with.address && (strings.Contains(d.Why, p.world.Story) || !strings.Contains(r.Guess, p.world.Story))
+	}) {
+		return
+	}
+	d := p.doubt(p.seq, t.with.address, r.Guess)
+	d.Time, d.Remedy = window.Time(r.At), r.Remedy
+}

@@ -1,0 +1,95 @@
+package preamble
+
+func length(b []byte) int { return int(b[0])<<24 | int(b[1])<<16 | int(b[2])<<8 | int(b[3]) }
+
+func isStartup(b []byte) bool { return len(b) > 8 && length(b) == len(b) && b[4] == 0 && b[5] == 3 }
+
+// Hear takes the plain bytes of a read. It keeps the number of the backend, by which a statement is cancelled, but not its secret key.
+func (n *Note) Hear(b []byte) {
+	if !n.loggingIn.Load() || !n.busy.CompareAndSwap(false, true) {
+		return
+	}
+	for ; len(b) >= 9 && n.loggingIn.Load(); b = b[1:] {
+		if string(b[:4]) == "K\x00\x00\x00" {
+			n.kept = append(append(n.kept, "K\x00\x00\x00\x08"...), b[5:9]...)
+			n.loggingIn.Store(false)
+		}
+	}
+	n.busy.Store(false)
+}
+
+func (n *Note) seePostgres(b []byte) {
+	skipped := min(n.skip, len(b))
+	n.skip, b = n.skip-skipped, b[skipped:]
+	for len(b) > 0 {
+		if len(b) < 5 || length(b[1:]) < 4 {
+			n.Abandon()
+			return
+		}
+		size := 1 + length(b[1:])
+		if size > len(b) {
+			if n.skip = size - len(b); b[0] == 'P' {
+				n.Abandon()
+			}
+			return
+		}
+		n.seeMessage(b[:size])
+		b = b[size:]
+	}
+}
+
+func (n *Note) seeMessage(m []byte) {
+	if m[0] != 'p' && n.loggingIn.Load() {
+		n.loggingIn.Store(false)
+	}
+	switch kind, body := m[0], m[5:]; {
+	case len(body) < 2:
+	case kind == 'P' && body[0] != 0:
+		n.forget('P', nameOf(m))
+		n.kept = append(n.kept, m...)
+	case kind == 'C' && body[0] == 'S':
+		n.forget('P', upTo(body[1:], "\x00"))
+	case kind != 'Q':
+	case hasPrefixFold(body, "discard all"):
+		n.kept = n.kept[:length(n.kept)]
+	case len(nameOf(m)) > 0:
+		n.forget('Q', nameOf(m))
+		n.kept = append(n.kept, m...)
+	}
+}
+
+// nameOf returns the statement that a Parse prepares, or the setting that a Query changes for the whole session.
+func nameOf(m []byte) []byte {
+	body := m[5:]
+	if m[0] == 'P' {
+		return upTo(body, "\x00")
+	}
+	for len(body) > 0 && body[0] <= ' ' {
+		body = body[1:]
+	}
+	if hasPrefixFold(body, "set local ") || hasPrefixFold(body, "set transaction ") || hasPrefixFold(body, "set constraints ") {
+		return nil
+	}
+	for _, verb := range [...]string{"set session ", "set ", "reset ", "select set_config('"} {
+		if hasPrefixFold(body, verb) {
+			return upTo(body[len(verb):], " =;'\x00")
+		}
+	}
+	return nil
+}
+
+// forget removes the kept message of a kind and a name, if there is one.
+func (n *Note) forget(kind byte, name []byte) {
+	for at := length(n.kept); at < len(n.kept); {
+		end := at + 1 + length(n.kept[at+1:])
+		if m := n.kept[at:end]; m[0] == kind && (kind == 'Q' && equalFold(nameOf(m), name) || isParseOf(m, name)) {
+			n.kept = append(n.kept[:at], n.kept[end:]...)
+			return
+		}
+		at = end
+	}
+}
+
+func isParseOf(m, name []byte) bool {
+	return m[0] == 'P' && len(m) > 5+len(name) && m[5+len(name)] == 0 && string(m[5:][:len(name)]) == string(name)
+}

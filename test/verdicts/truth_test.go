@@ -1,0 +1,84 @@
+package verdicts
+
+import (
+	"flag"
+	"fmt"
+	"regexp"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+var truth = flag.String("truth", "", "compare reruns on scratch copies with the same delays applied live, for the races that match this `regexp`")
+
+var storeRaces = []string{
+	"/insert", "/tls", "/pq", "/pq-tls", "/trigger", "/function", "/lease", "/isolation", "/deadlock", "/timeout", "/cancel", "/queue",
+	"/count", "/script", "/watch", "/expiry", "/blocking",
+}
+
+// Each race is recorded going wrong and going well, amid other traffic. It is then given a delay that should turn its outcome, and one that should not.
+func TestScratchRerunsAgreeWithLiveDelays(t *testing.T) {
+	if *truth == "" {
+		t.Skip("this is part of make soak; run it with -truth .")
+	}
+	f := newStoreFleet(t, time.Second)
+	var pairs []*pair
+	for _, path := range storeRaces {
+		if regexp.MustCompile(*truth).MatchString(path) {
+			pairs = append(pairs, &pair{path: path, wrong: true}, &pair{path: path})
+		}
+	}
+	stop := f.background(func(n int) {
+		f.call("POST", desk+n%2, fmt.Sprintf("%s?key=other-%d&who=first", pairs[n%len(pairs)].path, n))
+	})
+	defer stop()
+	f.warmUp(pairs)
+	began := time.Now()
+	time.Sleep(2 * f.pause) // so that the transactions which are open at the first checkpoint are over
+	f.stagePairs(pairs)
+	window := f.pullPairs(began, pairs)
+
+	type trial struct {
+		*pair
+		late    [2]time.Duration
+		verdict string // live
+	}
+	var trials []*trial
+	var live sync.WaitGroup
+	for _, p := range pairs {
+		turn := f.reverse(p)
+		for _, late := range [][2]time.Duration{turn, {turn[0] / 20, turn[1] / 20}} {
+			c := &trial{pair: p, late: late}
+			trials = append(trials, c)
+			live.Go(func() {
+				_, wrong := f.race(p.path, p.second.Time.Sub(p.first.Time), late)
+				c.verdict = map[[2]bool]string{{true, false}: "cured", {true, true}: "persists", {false, true}: "caused", {}: "absent"}[[2]bool{p.wrong, wrong}]
+			})
+		}
+	}
+	live.Wait()
+	stop()
+	f.ok("down", "--dir", "fleet")
+
+	counts := map[string]int{}
+	var times []time.Duration
+	for i, c := range trials {
+		o, took := f.rerun(window, []string{"wal", "dump"}[(i+i/2+i/4)%2], c.pair, c.late)
+		times = append(times, took)
+		switch o.Verdict {
+		case c.verdict:
+			counts["agree"]++
+		case "inconclusive":
+			counts["inconclusive"]++
+		default:
+			counts["false"]++
+			t.Errorf("%s, late by %v, is %s live and %s in a rerun", c.path, c.late, c.verdict, o.Verdict)
+		}
+	}
+	slices.Sort(times)
+	t.Logf("of %d reruns: %v; the median took %v, and the longest %v", len(trials), counts, times[len(times)/2], times[len(times)-1])
+	if 10*counts["agree"] < 9*len(trials) {
+		t.Error("fewer than 9 in 10 agree")
+	}
+}
