@@ -74,6 +74,7 @@ On its first run, a history that widened its window listed 11 events twice, a mi
 - Below 16 processes, Larkspur has one pricing process for all three regions. On a starved machine, a recorded fleet of 15 stopped answering quotes for the rest of its run, while its desks went on serving. It looked like a storm of retries; stock Go was not tried that long.
 - A request counts as whole if a replay prints its line at every hop. Only the few stories get a real `history`.
 - Stories are the best-recorded double bookings, so the waits are each release's best case.
+- The handlers do a fixed amount of work, which was not calibrated. In one recorded run on a busy machine, they took about 1.6 times their nominal CPU.
 - nginx never chooses among replicas, and the stores and proxies never fail.
 - The profile runs on one machine. `bench wait` and `bench scale-wait` therefore stay, for real ones, and `bench faults` for the published schedule.
 - `trace`, `explain` and a rerun on the fixed build are not timed yet. They belong in `investigate`, in `bench/production_waits.go`.
