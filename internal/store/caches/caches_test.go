@@ -8,16 +8,16 @@ import (
 	"reprise.dev/reprise/internal/format"
 )
 
-func TestGapsAreWhatWasNotScanned(t *testing.T) {
-	p := format.Process{ID: 7, Host: "h"}
-	var runs []format.Run
-	for i := range uint64(6) {
-		runs = append(runs, format.Run{Segment: 1, First: 10 * i, Last: 10*i + 9, From: int64(100 * i), To: int64(100*i + 99)})
+func TestRangesJoinOnlyWhereTheyTouch(t *testing.T) {
+	var got Ranges
+	for _, r := range []Range{{20, 35}, {50, 59}, {10, 19}, {37, 40}, {39, 52}} {
+		got = got.With(r)
 	}
-	c := Coverage{From: 100, To: 450, Failed: map[Host]string{{Name: "h"}: "silent"}}
-	c.Scanned = map[format.ProcessID]Ranges{7: Ranges{}.With(Range{20, 35}).With(Range{10, 19})}
-	got := c.Gaps([]*format.Summary{{Reports: []format.Report{{Process: p, Runs: runs}}}})
-	if diff := cmp.Diff([]Gap{{p, 1, Range{30, 49}, 300, 499, "silent"}}, got); diff != "" {
+	if diff := cmp.Diff(Ranges{{10, 35}, {37, 59}}, got); diff != "" {
 		t.Error(diff)
+	}
+	c := Coverage{Scanned: map[format.ProcessID]Ranges{7: got}}
+	if !c.Covers(7, 10, 35) || c.Covers(7, 35, 37) || c.Covers(8, 10, 10) {
+		t.Error("it must cover just what was scanned")
 	}
 }

@@ -325,6 +325,8 @@ func (r *recorder) serve(ctx context.Context) error {
 
 // listen passes the calls that come to a port to a handler, until ctx ends.
 func (r *recorder) listen(ctx context.Context, listener net.Listener, calls http.Handler) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // if the listener fails, nothing else ends the tunnels
 	server := &http.Server{
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       withConn,
