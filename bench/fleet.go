@@ -49,10 +49,9 @@ func fleetBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) e
 	flags.IntVar(&b.epochs, "epochs", 1, "how many whole epochs are measured; checkpoints share most of their bytes, so sizes need several")
 	flags.BoolVar(&b.compare, "stock", true, "run stock and OpenTelemetry fleets too, on all cores and on one thread a process")
 	for name, usage := range map[string]string{
-		"hosts":         "how many hosts",
-		"large-heaps":   "how many processes have a large heap",
-		"heap":          "the size of a large heap, in MB",
-		"keep-payloads": "a pattern for the services that are recorded with every payload",
+		"hosts":       "how many hosts",
+		"large-heaps": "how many processes have a large heap",
+		"heap":        "the size of a large heap, in MB",
 	} {
 		flags.Func(name, usage, func(value string) error {
 			b.options = append(b.options, "-"+name, value)

@@ -41,6 +41,6 @@ Both are built, and each service chooses: one that is started with `REPRISE_KEEP
 | First `state` of a booking process, at an epoch's end, s | 8.8, 6.4, 7.1 | 7.4, 5.3, 5.7 | 4.3, 2.6, 3.3 |
 
 Keeping everything halves a replay, for eleven times the payloads and more than twice the agents' CPU. For 216 million messages that would be 170 GB of payloads against 16 (an extrapolation).
-**Order only stays the default.** The other is a setting and not a loser, so no commit removes it.
+**Order only stays the default.** The other was a setting until 0.6, when [the payload cache](payload-cache.md) replaced it. Commit ffde2f5b has both.
 
 We expected `state` in a service that keeps all to be almost free, since it needs no other process. It is not: the first `state` replays its whole epoch, so as to remember every process's inputs, and does not yet take that short cut.

@@ -369,7 +369,7 @@ func TestARerunPassesOverLostTags(t *testing.T) {
 	p := named("tcp")
 	p.from.build(t)
 	r := record(t, pace{length: time.Second, epoch: time.Hour}) // a checkpoint's descriptors would still know the tags
-	r.env = append(r.env, abi.EnvKeep+"=1")
+	r.keepEveryPayload()
 	p.launch(r.stage, "")
 	r.wait(0)
 	lose := func(_ *window.Segment, e *abi.Record) {

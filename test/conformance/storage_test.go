@@ -6,8 +6,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-
-	"reprise.dev/reprise/internal/shim/abi"
 )
 
 func TestGarbageIsLeftOutOfCheckpoints(t *testing.T) {
@@ -30,20 +28,25 @@ func TestGarbageIsLeftOutOfCheckpoints(t *testing.T) {
 	}
 }
 
-func TestOneServiceMayKeepEveryPayload(t *testing.T) {
-	skipIfOffloadIsForced(t, "every payload is then kept")
+// keepEveryPayload lists the host as fenced, so that whatever its processes send is kept by the reader.
+func (r *recording) keepEveryPayload() {
+	page := r.hostPage()
+	page.Fenced[0] = page.ID
+}
+
+func TestPayloadsFromAFencedHostAreKept(t *testing.T) {
 	t.Parallel()
 	plain.build(t)
 	r := record(t, usual)
+	r.keepEveryPayload()
 	r.start("client", plain.shimmed.path(t), "tcp", "client")
-	r.env = append(r.env, abi.EnvKeep+"=1")
 	r.start("server", plain.shimmed.path(t), "tcp", "server")
 	r.wait(0)
 	w := r.finish()
 	r.replays(w, "server", "client")
 	for _, p := range w.Processes {
-		if got := regenerates(t, w, p); got != (p.Name == "client") {
-			t.Errorf("%s needs its peer's replay: %v", p.Name, got)
+		if regenerates(t, w, p) {
+			t.Errorf("%s needs its peer's replay", p.Name)
 		}
 	}
 }

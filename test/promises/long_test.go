@@ -29,12 +29,11 @@ func TestStormOnLargeHeaps(t *testing.T) {
 	f.auditAll(f.awaitWhole(), w, c)
 }
 
-// Here Reprise injects faults of its own besides. Two witnesses keep all their payloads, and one
-// is too large to fork in time, so that its checkpoints are put off.
+// Here Reprise injects faults of its own besides. The payload caches hold only seconds, and one
+// witness is too large to fork in time, so that its checkpoints are put off.
 func TestStormWithOtherSettings(t *testing.T) {
 	onlyIfLong(t, "its replays are slow")
-	keeps := func() object { return object{"REPRISE_KEEP_PAYLOADS": "1"} }
-	f := up(t, recorded, object{"us-1a": keeps(), "ap-1a": keeps()}, "eu-1b")
+	f := up(t, recorded, object{"cache_size": "1MiB"}, "eu-1b")
 	c, w := f.load(recorded), f.watch()
 	storm{fleet: f, client: c, injects: true}.blow()
 	f.auditAll(f.awaitWhole(), w, c)

@@ -35,11 +35,6 @@ const (
 	EnvHost    = "REPRISE_HOST"    // the host folder; without it the service runs as stock Go
 	EnvProcess = "REPRISE_PROCESS" // the process's name; by default, that of its binary
 	EnvService = "REPRISE_SERVICE" // the service's name; by default, that of its binary
-	// If this is not empty, every payload that the process reads is kept, and it replays without waiting for any
-	// other. Set for all of 60 processes, it halved the time of a replay. It is off because payloads then took
-	// about 790 bytes a message against 74, and agents over twice the CPU. Set it for a service that is often
-	// replayed by itself. See journal/payloads.md.
-	EnvKeep = "REPRISE_KEEP_PAYLOADS"
 )
 
 // These say how a service's checkpoints are taken.

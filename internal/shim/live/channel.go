@@ -273,7 +273,7 @@ func (d *driver) awaitTags(deadline int64) bool {
 func (d *driver) hear(r *abi.Record, from *tag.Sender, t *tag.Tag) {
 	r.Kind, r.Peer, r.Sent = abi.Read, from.Process, t.Seq
 	r.Flags |= abi.Tagged
-	if epoch := d.epoch(); epoch == 0 || epoch != t.Epoch || d.setup.Keep != 0 || fenced(from.Host) {
+	if epoch := d.epoch(); epoch == 0 || epoch != t.Epoch || fenced(from.Host) {
 		r.Flags |= abi.Kept
 	}
 	d.follow(from, t)

@@ -12,7 +12,7 @@ func (d *driver) inherit(given uintptr) uintptr {
 		return given
 	}
 	return d.extend(given, []variable{
-		{abi.EnvHost, kernel.Addr(&d.path)}, {abi.EnvProcess, d.setup.Name}, {abi.EnvService, d.setup.Service}, {abi.EnvKeep, d.setup.Keep},
+		{abi.EnvHost, kernel.Addr(&d.path)}, {abi.EnvProcess, d.setup.Name}, {abi.EnvService, d.setup.Service},
 	})
 }
 

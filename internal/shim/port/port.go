@@ -127,7 +127,6 @@ type Setup struct {
 	Program uintptr // a C string: the last part of the path by which the process was started
 
 	Host, Name, Service, Pause, Fork uintptr // C strings
-	Keep                             uintptr // a C string, or 0 if only the payloads that a replay needs are kept
 	Memory                           uintptr // an abi.Memory
 	Remaps                           uintptr // a count of the calls that have mapped, unmapped or emptied any of it
 	Inexact                          uintptr // a word that is not 0 while an image would not describe that memory

@@ -27,9 +27,6 @@ func main() {
 	flag.BoolVar(&o.Simulate, "simulate", true, "simulate long links and skewed clocks")
 	flag.IntVar(&o.LargeHeaps, "large-heaps", 0, "how many processes have a large heap")
 	flag.IntVar(&o.HeapMB, "heap", 256, "the size of a large heap, in `megabytes`")
-	// This sets REPRISE_KEEP_PAYLOADS, which halves the time of a replay if every service has it. It is off
-	// because payloads then take eleven times the space. Use it to measure that trade. See journal/payloads.md.
-	flag.StringVar(&o.KeepPayloads, "keep-payloads", "", "record every payload that the services which match this `pattern` read")
 	flag.Parse()
 	if err := run(o); err != nil {
 		fmt.Fprintln(os.Stderr, "larkspur-topology:", err)

@@ -51,7 +51,6 @@ type Options struct {
 	Simulate        bool       // whether to simulate long links and skewed clocks
 	LargeHeaps      int        // how many desks keep HeapMB of past rulings
 	HeapMB          int
-	KeepPayloads    string // a pattern for the services that are recorded with every payload
 }
 
 // An instance is a process whose command is still being put together.
@@ -148,11 +147,6 @@ func Generate(o Options) (*Topology, error) {
 	for _, p := range f.all {
 		command := append([]string{binary, p.role, "-name", p.name, "-listen", p.address}, p.flags...)
 		process := Process{Name: p.name, Service: p.service, Host: p.host, Command: command}
-		if keep, err := filepath.Match(o.KeepPayloads, p.service); err != nil {
-			return nil, err
-		} else if keep {
-			process.Env = map[string]string{"REPRISE_KEEP_PAYLOADS": "1"}
-		}
 		t.Processes = append(t.Processes, process)
 	}
 	return t, nil

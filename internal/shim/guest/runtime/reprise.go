@@ -66,7 +66,6 @@ func repriseOpen() {
 		ChildWrites:  uintptr(unsafe.Pointer(&repriseChildWrites)),
 		StrayWord:    uintptr(unsafe.Pointer(&repriseStray)),
 		StrayFile:    uintptr(unsafe.Pointer(&repriseStrayFile)),
-		Keep:         repriseEnv(shim.EnvKeep),
 		Memory:       uintptr(unsafe.Pointer(&repriseMemory)),
 		Clock:        vdsoClockgettimeSym,
 		TLS:          uintptr(unsafe.Pointer(&m0.tls)) + 8,
@@ -110,7 +109,7 @@ func repriseEnv(name string) uintptr {
 func repriseBegin() {
 	kept := envs[:0]
 	for _, e := range envs {
-		if name, _, _ := stringslite.Cut(e, "="); name != shim.EnvHost && name != shim.EnvProcess && name != shim.EnvService && name != shim.EnvKeep {
+		if name, _, _ := stringslite.Cut(e, "="); name != shim.EnvHost && name != shim.EnvProcess && name != shim.EnvService {
 			kept = append(kept, e)
 		}
 	}
