@@ -46,11 +46,11 @@ func faultCommand(a *app) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return a.withController(func(c *inject.Controller) error {
-				orders, failed, err := c.List(cmd.Context())
+				orders, findings, err := c.List(cmd.Context())
 				if err != nil {
 					return err
 				}
-				return a.printFaults(orders, &inject.Reach{Failed: failed})
+				return a.printFaults(orders, &inject.Reach{Findings: findings})
 			})
 		},
 	}, &cobra.Command{
@@ -100,10 +100,6 @@ func (a *app) judgeReach(orders []fault.Order, reach *inject.Reach) error {
 		} else if reach.Senders[o.ID] == 0 {
 			fmt.Fprintf(a.stderr, "Fault %x (%v) names no process as its sender that is running on those hosts which confirmed it; a peer that is not recorded is named outside.\n", o.ID, o.Fault)
 		}
-		if hosts := reach.Untagged[o.ID]; len(hosts) > 0 {
-			fmt.Fprintf(a.stderr, "Fault %x (%v) may spare some connections: on %s, a process that it names has a listener or a connection that gets no tags. "+
-				"Any peer there is taken for outside, which a fault with from: outside reaches.\n", o.ID, o.Fault, strings.Join(hosts, ", "))
-		}
 	}
 	return nil
 }
@@ -115,7 +111,7 @@ type faultReport struct {
 	Applied   time.Time `json:"applied"`
 	Expires   time.Time `json:"expires"`
 	Unreached []string  `json:"unreached,omitempty"`
-	Failed    string    `json:"failed,omitempty"` // why it spares some of the traffic that it names
+	fault.Finding
 }
 
 func (a *app) printFaults(orders []fault.Order, reach *inject.Reach) error {
@@ -124,10 +120,13 @@ func (a *app) printFaults(orders []fault.Order, reach *inject.Reach) error {
 	}
 	return printList(a, "ID\tEXPIRES\tFAULT", orders, func(o fault.Order) (string, any) {
 		r := faultReport{ID: fmt.Sprintf("%x", o.ID), Kind: o.Kind, Fault: o.String(), Applied: window.Time(o.Applied), Expires: window.Time(o.Expires())}
-		r.Unreached, r.Failed = reach.Unreached, reach.Failed[o.ID]
+		r.Unreached, r.Finding = reach.Unreached, reach.Findings[o.ID]
 		line := fmt.Sprintf("%s\t%s\t%s", r.ID, showTime(o.Expires()), r.Fault)
 		if r.Failed != "" {
-			line += "; FAILED, since it spares some connections: " + r.Failed
+			line += "; FAILED, since it spares some connections: " + printable(r.Failed)
+		}
+		if r.Unknown != "" {
+			line += "; whether it reaches all that it names is UNKNOWN: " + printable(r.Unknown)
 		}
 		return line, r
 	})

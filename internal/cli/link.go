@@ -1,12 +1,17 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/devcluster"
+	"reprise.dev/reprise/internal/host/hostdir"
 )
 
 func linkCommand(a *app) *cobra.Command {
@@ -32,16 +37,10 @@ recorded services and for Reprise's own traffic; the command line sits in the fi
 			if err != nil {
 				return err
 			}
+			nodes, err := dir.Nodes()
 			for _, l := range links {
 				_, l.Cut = links.Between(l.From, l.To, time.Now())
-				switch {
-				case a.json:
-					err = a.printJSON(l)
-				case l.Cut:
-					_, err = fmt.Fprintf(a.stdout, "%s -> %s  cut\n", l.From, l.To)
-				default:
-					_, err = fmt.Fprintf(a.stdout, "%s -> %s  %v\n", l.From, l.To, l.Delay)
-				}
+				err = errors.Join(err, a.printLink(l, nodes))
 			}
 			return err
 		},
@@ -51,4 +50,29 @@ recorded services and for Reprise's own traffic; the command line sits in the fi
 	cmd.Flags().BoolVar(&change.OneWay, "one-way", false, "change only the way from A to B")
 	cmd.Flags().DurationVar(&change.For, "for", 0, "heal the cut after this long")
 	return dirFlag(cmd, &dir)
+}
+
+func (a *app) printLink(l config.Link, nodes []devcluster.Node) error {
+	report := struct {
+		config.Link
+		Spares []string `json:"spares,omitempty"` // the receivers whose input it cannot hold
+	}{Link: l}
+	for _, n := range nodes {
+		if n.Kind == devcluster.Agent && n.Cluster == l.To && (l.Cut || l.Delay > 0) {
+			report.Spares = append(report.Spares, hostdir.UnheldProcesses(n.HostDir)...)
+		}
+	}
+	slices.Sort(report.Spares)
+	if a.json {
+		return a.printJSON(report)
+	}
+	state := l.Delay.String()
+	if l.Cut {
+		state = "cut"
+	}
+	if len(report.Spares) > 0 {
+		state += ", but NOT for the sockets that block, or that are polled in a way that cannot be held, of " + printable(strings.Join(report.Spares, ", "))
+	}
+	_, err := fmt.Fprintf(a.stdout, "%s -> %s  %s\n", l.From, l.To, state)
+	return err
 }

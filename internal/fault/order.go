@@ -86,24 +86,54 @@ type Receipt struct {
 	Aimed map[uint64]int `json:"aimed,omitempty"`
 	// Senders has how many of them each order names as a sender.
 	Senders  map[uint64]int `json:"senders,omitempty"`
-	Untagged []uint64       `json:"untagged,omitempty"` // orders that name a sender, and a process with a listener that gets no tags
 	NoRoom   []uint64       `json:"no_room,omitempty"`  // orders that are heard of and not in force
 	Disabled bool           `json:"disabled,omitempty"` // the host's config does not allow faults
-	// Streams are there whether or not any fault is, so that a command can refuse one before it has any effect.
-	Streams []Stream `json:"streams,omitempty"`
+	// Flows are there whether or not any fault is, so that a command can refuse one before it has any effect.
+	Flows     []Flow `json:"streams,omitempty"`
+	MoreFlows bool   `json:"more_flows,omitempty"` // there were too many to list
+	// Findings has the worst that the host has found of each order since it began.
+	Findings map[uint64]Finding `json:"findings,omitempty"`
 }
 
-// A Stream says that a process has lately had bytes without tags, on connections to or from a listener's address.
-type Stream struct {
+// A Flow is recent traffic of one process whose other end no tag named.
+type Flow struct {
 	Name     string `json:"name"`
 	Service  string `json:"service"`
 	Cluster  string `json:"cluster"`
-	Listener string `json:"listener"`
+	Form     Form   `json:"form,omitempty"`
+	Listener string `json:"listener"`           // the server's address, if this end knows it
 	Network  string `json:"network,omitempty"`  // for a loopback address, whose it is
-	Dialled  bool   `json:"dialled,omitempty"`  // the process is the client
+	Dialled  bool   `json:"dialled,omitempty"`  // the process is the client, or sent the datagrams
 	Unlisted bool   `json:"unlisted,omitempty"` // as in abi.Ring
-	Unheld   bool   `json:"unheld,omitempty"`   // likewise; a Stream that says so has no Listener
-	Headed   bool   `json:"headed,omitempty"`   // it carries RPCs, and this end uses the tags in their headers
-	// Openings are digests of the first bytes of its connections, in each direction. NAT and TCP proxies leave those as they are.
-	Openings []uint32 `json:"openings,omitempty"`
+	Unheld   bool   `json:"unheld,omitempty"`   // likewise; a Flow that says so has no Listener
+	Headed   bool   `json:"headed,omitempty"`   // its streams carry RPCs, and this end uses the tags in their headers
+	NotHTTP  bool   `json:"not_http,omitempty"` // its streams began with neither HTTP nor TLS
+	Brief    bool   `json:"brief,omitempty"`    // it all passed within a moment, as while a port was being opened
+	// Digests are of what NAT and proxies leave unchanged: the first bytes of each stream in each direction,
+	// each datagram, or each request's method. They are the lowest, if there are many.
+	Digests []uint32 `json:"digests,omitempty"`
+}
+
+// A Form is the sort of traffic in a Flow.
+type Form string
+
+// The forms.
+const (
+	Streams   Form = ""
+	Datagrams Form = "datagrams"
+	Calls     Form = "calls" // of HTTP or gRPC
+)
+
+// A Finding says why a fault does not reach all the traffic that it names, or may not. It is zero if the fault does.
+type Finding struct {
+	Failed  string `json:"failed,omitempty"`
+	Unknown string `json:"unknown,omitempty"`
+}
+
+// Or returns the worse of two findings, and f if they are equally bad.
+func (f Finding) Or(other Finding) Finding {
+	if f.Failed == "" && other.Failed != "" {
+		return other
+	}
+	return cmp.Or(f, other)
 }

@@ -17,6 +17,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/fault"
+	"reprise.dev/reprise/internal/fault/coverage"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/board"
@@ -51,13 +52,12 @@ func (c *Controller) Close() { c.fleet.Close() }
 // A Reach is how far a bulletin was seen to go.
 type Reach struct {
 	Hosts     int
-	Unreached []string            // hosts, and clusters whose hosts could not be listed; they may hear later
-	Disabled  []string            // hosts whose config does not allow faults
-	Aimed     map[uint64]int      // how many processes each order names
-	Senders   map[uint64]int      // and how many it names as a sender
-	Untagged  map[uint64][]string // the hosts on which an order may spare connections, since they have no tags to name their sender
-	Failed    map[uint64]string   // as List has them, for the orders that were cleared
-	noRoom    []uint64            // orders that some host has heard of, and not put in force
+	Unreached []string                 // hosts, and clusters whose hosts could not be listed; they may hear later
+	Disabled  []string                 // hosts whose config does not allow faults
+	Aimed     map[uint64]int           // how many processes each order names
+	Senders   map[uint64]int           // and how many it names as a sender
+	Findings  map[uint64]fault.Finding // of the orders that were applied or cleared
+	noRoom    []uint64                 // orders that some host has heard of, and not put in force
 }
 
 // Apply puts faults in force, and waits until every host that can be reached has them.
@@ -69,16 +69,17 @@ func (c *Controller) Apply(ctx context.Context, faults []fault.Fault) ([]fault.O
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := checkSpared(faults, receipts); err != nil {
-		return nil, nil, err
-	}
 	if n := len(current.Plan(nil, now)); n+len(faults) > abi.MaxRules {
 		return nil, nil, fmt.Errorf("%d faults are in force, and there is room for %d in all; wait, or run 'reprise fault clear'", n, abi.MaxRules)
 	}
 	var b fault.Bulletin
-	expires := now
+	expires, survey, findings := now, coverage.Read(receipts), map[uint64]fault.Finding{}
 	for _, f := range faults {
 		o := fault.Order{Fault: f, ID: 1<<28 + rand.Uint64N(15<<28), Applied: now} // eight hex digits
+		findings[o.ID] = survey.Predict(f)
+		if why := findings[o.ID].Failed; why != "" {
+			return nil, nil, fmt.Errorf("no fault was applied, since %q would spare some connections: %s", f, why)
+		}
 		b.Orders, expires = append(b.Orders, o), max(expires, o.Expires())
 	}
 	id := b.Orders[0].ID
@@ -89,7 +90,11 @@ func (c *Controller) Apply(ctx context.Context, faults []fault.Fault) ([]fault.O
 	if err == nil && slices.ContainsFunc(b.Orders, func(o fault.Order) bool { return slices.Contains(reach.noRoom, o.ID) }) {
 		return nil, nil, c.withdraw(ctx, b.Orders, now, expires+linger.Microseconds())
 	}
-	return b.Orders, reach, err
+	if err != nil {
+		return nil, nil, err
+	}
+	reach.Findings = findings
+	return b.Orders, reach, nil
 }
 
 // withdraw takes back orders for which some host had no room, as when commands run together, and returns the error to report.
@@ -106,16 +111,17 @@ func (c *Controller) withdraw(ctx context.Context, orders []fault.Order, now, ex
 	return errors.Join(fmt.Errorf("other faults were applied meanwhile, and there is room for %d in all, so these have been withdrawn; wait, or run 'reprise fault clear'", abi.MaxRules), err)
 }
 
-// List returns the faults that are in force, or are yet to begin. With them comes, by id, why any has been found
-// to spare some of the traffic that it names.
-func (c *Controller) List(ctx context.Context) ([]fault.Order, map[uint64]string, error) {
+// List returns the faults that are in force, are yet to begin, or have failed and just expired.
+// With them comes, by id, what the hosts have found of each.
+func (c *Controller) List(ctx context.Context) ([]fault.Order, map[uint64]fault.Finding, error) {
 	now, b, receipts, err := c.look(ctx)
-	orders := unexpired(b, now)
-	return orders, failedOrders(orders, receipts), err
+	orders, findings := listed(b, receipts, now)
+	return orders, findings, err
 }
 
-func unexpired(b fault.Bulletin, now int64) []fault.Order {
-	return slices.DeleteFunc(b.Orders, func(o fault.Order) bool { return o.Expires() <= now })
+func listed(b fault.Bulletin, receipts map[string][]byte, now int64) ([]fault.Order, map[uint64]fault.Finding) {
+	findings := coverage.Read(receipts).Findings()
+	return slices.DeleteFunc(b.Orders, func(o fault.Order) bool { return o.Expires() <= now && findings[o.ID].Failed == "" }), findings
 }
 
 // Clear ends every fault, and returns those that it knew of. It works even if faults are off.
@@ -129,8 +135,8 @@ func (c *Controller) Clear(ctx context.Context) ([]fault.Order, *Reach, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	orders := unexpired(b, now)
-	reach.Failed = failedOrders(orders, receipts)
+	orders, findings := listed(b, receipts, now)
+	reach.Findings = findings
 	return orders, reach, nil
 }
 
@@ -183,7 +189,7 @@ func members(ctx context.Context, cluster *client.Cluster) []string {
 }
 
 func tally(hosts []string, receipts map[string][]byte, heard func(fault.Receipt) bool) *Reach {
-	reach := &Reach{Aimed: map[uint64]int{}, Senders: map[uint64]int{}, Untagged: map[uint64][]string{}}
+	reach := &Reach{Aimed: map[uint64]int{}, Senders: map[uint64]int{}}
 	for _, host := range hosts {
 		var r fault.Receipt
 		switch {
@@ -196,9 +202,6 @@ func tally(hosts []string, receipts map[string][]byte, heard func(fault.Receipt)
 			for id, n := range r.Aimed {
 				reach.Aimed[id] += n
 				reach.Senders[id] += r.Senders[id]
-			}
-			for _, id := range r.Untagged {
-				reach.Untagged[id] = append(reach.Untagged[id], host)
 			}
 			reach.noRoom = append(reach.noRoom, r.NoRoom...)
 		}

@@ -3,8 +3,10 @@ package fleet
 import (
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 // relay passes on what comes to one address to another, from a port of its own, as SNAT does. Tags do not pass.
@@ -29,6 +31,35 @@ func (f *fleet) relay(network, from, to string) {
 	}()
 }
 
+// relayDatagrams is relay for UDP.
+func (f *fleet) relayDatagrams(from, to string) {
+	front, err := net.ListenPacket("udp", from)
+	f.must(err)
+	f.Cleanup(func() { _ = front.Close() })
+	pass := func(b []byte, client net.Addr) {
+		server, err := net.Dial("udp", to)
+		if err != nil {
+			return
+		}
+		defer server.Close()
+		_ = server.SetDeadline(time.Now().Add(time.Second)) // the client sees any failure as a loss
+		_, _ = server.Write(b)
+		if n, err := server.Read(b[:cap(b)]); err == nil {
+			_, _ = front.WriteTo(b[:n], client)
+		}
+	}
+	go func() {
+		for {
+			b := make([]byte, 1000)
+			n, client, err := front.ReadFrom(b)
+			if err != nil {
+				return
+			}
+			go pass(b[:n], client)
+		}
+	}()
+}
+
 func TestAFaultThatSparesAUnixStreamIsRefused(t *testing.T) {
 	t.Parallel()
 	f, ip := &fleet{T: t, dir: t.ArtifactDir()}, loopback()+".1"
@@ -47,4 +78,69 @@ func TestAFaultThatSparesAUnixStreamIsRefused(t *testing.T) {
 	r.sees("carol is answered", r.hear("carol"), func(t testimony) bool { return len(t.calls(succeeded)) > 0 })
 	r.ok("fault", "apply", r.faultFile("{kind: partition, between: [carol, server], for: 1h}"))
 	r.sees("carol is cut off", r.hear("carol"), func(t testimony) bool { return len(t.calls("timeout")) > 0 })
+}
+
+func TestAPartitionHoldsBodiesAndForwardedRequests(t *testing.T) {
+	t.Parallel()
+	f, ip := &fleet{T: t, dir: t.ArtifactDir()}, loopback()+".1"
+	f.relay("tcp", ip+":8001", ip+":7001")
+	r := f.route(ip, map[string]string{
+		"direct": "http://$IP:7001", "forwarded": "http://$IP:7001?$IP:8000", "body": "body://$IP:8001", "body2": "body2://$IP:8001",
+	}, spy)
+	from := time.Now()
+	for _, fault := range []string{"{kind: partition, from: ann, to: server, for: 1h}", "{kind: partition, from: server, to: ann, for: 1h}"} {
+		r.ok("fault", "apply", r.faultFile(fault))
+		var heard func() testimony
+		for range 2 { // the first lets what was on its way arrive
+			heard = r.hear("ann")
+			r.sees("the partition is in force", heard, func(t testimony) bool { return len(t.calls(timedOut).where("over", "direct")) >= 2 })
+		}
+		r.succeeds("bob")
+		if passed := heard().calls(succeeded); len(passed) > 0 {
+			t.Errorf("%d calls passed %s, such as %v", len(passed), fault, passed[0])
+		}
+		r.ok("fault", "clear")
+		r.succeeds("ann")
+	}
+	r.ok("replay", r.pull(since(from)).path)
+}
+
+// A coverage is what a fault's listing says of the traffic that it spares.
+type coverage struct{ Failed, Unknown string }
+
+func TestAFaultOnTrafficWithNoTagsIsRefusedOrFailsOrIsUnknown(t *testing.T) {
+	t.Parallel()
+	f, ip := &fleet{T: t, dir: t.ArtifactDir()}, loopback()+".1"
+	f.relayDatagrams(ip+":8007", ip+":7007")
+	f.relay("tcp", ip+":8003", ip+":7003")
+	r := f.route(ip, map[string]string{"datagrams": "udp://$IP:8007", "stripped": "http://$IP:8000"}, spy,
+		`{name: dan, host: us-2, command: [$ROUTES, call, dan, "named=http://example.test?$IP:8000"]}`,
+		`{name: eve, host: us-2, command: [$ROUTES, call, eve, "lines=tcp://$IP:7003"]}`)
+	for _, fault := range []string{"{kind: delay, from: ann, to: server, by: 1us}", "{kind: duplicate, from: server, to: ann}", "{kind: error, from: dan, to: server}"} {
+		r.eventually(fault+" is refused", func() bool {
+			defer r.ok("fault", "clear")
+			a := r.run("fault", "apply", r.faultFile(fault))
+			return a.code != 0 && strings.Contains(a.stderr, "would spare some connections")
+		})
+	}
+
+	from := time.Now()
+	applied := list[coverage](f, r.ok("fault", "apply", r.faultFile(
+		"{kind: error, from: ann, to: server, for: 1h}", "{kind: error, from: eve, to: server, for: 1h}",
+		"{kind: drop, from: pinger, to: server, for: 1h}", "{kind: partition, from: talker, to: server, for: 1h}")))
+	if !strings.Contains(applied[0].Unknown, ip+":8000") || slices.ContainsFunc(applied[1:], func(c coverage) bool { return c != coverage{} }) {
+		t.Errorf("only the fault on calls whose tags a proxy removes is in doubt, but apply says %+v", applied)
+	}
+	r.startBeside("ann", "pinger", "call", "pinger", "late=udp://"+ip+":8007")
+	r.startBeside("ann", "talker", "call", "talker", "late=tcp://"+ip+":8003")
+	r.eventually("the faults that the new senders pass have failed", func() bool {
+		listed := list[coverage](f, r.ok("fault", "list"))
+		return listed[0].Unknown != "" && listed[1] == coverage{} && strings.Contains(listed[2].Failed, "pinger") && strings.Contains(listed[3].Failed, "talker")
+	})
+	r.succeeds("ann") // so the server has looked for input since
+	r.succeeds("ann")
+	events := r.ok("events", r.pull(since(from)).path, "--kind", "fault", "--process", "server").stdout
+	if strings.Count(events, "failure of") != 2 || !strings.Contains(events, "failure of drop") || !strings.Contains(events, "failure of partition") {
+		t.Errorf("the window does not tell of the two failures: %s", events)
+	}
 }

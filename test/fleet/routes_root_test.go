@@ -3,7 +3,6 @@
 package fleet
 
 import (
-	"os"
 	"strings"
 	"testing"
 
@@ -67,14 +66,6 @@ func TestAFaultThatSparesATranslatedStreamIsRefused(t *testing.T) {
 			})
 		})
 	}
-}
-
-// startBeside runs the program routes as a recorded process, on the host of another.
-func (f *fleet) startBeside(other, name string, args ...string) {
-	cmd := f.command(append([]string{program("routes")}, args...)...)
-	cmd.Env = append(os.Environ(), "REPRISE_HOST="+f.node(other).HostDir, "REPRISE_PROCESS="+name)
-	f.must(cmd.Start())
-	f.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
 }
 
 func TestARerunCrossesTranslatedAddresses(t *testing.T) {

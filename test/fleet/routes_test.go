@@ -46,6 +46,14 @@ processes:
 	return r
 }
 
+// startBeside runs the program routes as a recorded process, on the host of another.
+func (f *fleet) startBeside(other, name string, args ...string) {
+	cmd := f.command(append([]string{program("routes")}, args...)...)
+	cmd.Env = append(os.Environ(), "REPRISE_HOST="+f.node(other).HostDir, "REPRISE_PROCESS="+name)
+	f.must(cmd.Start())
+	f.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+}
+
 // hear returns a function that gives what a process has printed from now on.
 func (f *fleet) hear(process string) func() testimony {
 	path := f.node(process).Stdout

@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"clockbounds", "connlimit", "quantity", "query/protocols"},
 	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "parallel"},
 	{"shim", "format", "fault", "mode", "config"},
-	{"pairing", "store/roster"},
+	{"pairing", "store/roster", "fault/coverage"},
 	{"store/api"},
 	{"store/pack"},
 	{"instrument", "host/hostdir", "store/disk", "host/spool", "window"},

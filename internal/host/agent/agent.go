@@ -216,7 +216,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 			a.Ready()
 		}
 	})
-	var untagged func(collect.Untagged, uint32, uint32)
+	var untagged func(collect.Untagged, uint32, collect.Sighting)
 	if a.Config.Faults {
 		untagged = a.streams.note
 	}

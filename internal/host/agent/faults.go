@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"slices"
 	"time"
 
 	"reprise.dev/reprise/internal/fault"
@@ -22,8 +21,9 @@ type planner struct {
 	aimed    map[uint64]int
 	senders  map[uint64]int
 	receipt  []byte
-	repeatAt time.Time // when a receipt that has Streams is posted again
-	untagged []uint64
+	repeatAt time.Time // when a receipt that has Flows or Findings is posted again
+	flows    []fault.Flow
+	findings map[uint64]fault.Finding
 	// confirmAt is when other machines will know the listeners that were new as a fault that names senders began.
 	confirmAt time.Time
 }
@@ -35,8 +35,7 @@ func (a *agent) spreadFaults(ctx context.Context, dir *hostdir.Dir) {
 	p := &planner{agent: a, dir: dir, receipt: []byte("{}")}
 	for tick := time.Tick(time.Second); ctx.Err() == nil; {
 		changed := a.board.Changed()
-		streams := a.streams.list(a.Cluster)
-		if receipt := p.turn(streams); !bytes.Equal(receipt, p.receipt) || len(streams) > 0 && time.Now().After(p.repeatAt) {
+		if receipt := p.turn(); !bytes.Equal(receipt, p.receipt) || len(p.flows)+len(p.findings) > 0 && time.Now().After(p.repeatAt) {
 			p.receipt, p.repeatAt = receipt, time.Now().Add(lifetime/3)
 			now := a.clock.Now()
 			notice := &api.Notice{Key: board.Receipts + a.Host, Value: receipt, Posted: now, Expires: now + lifetime.Microseconds()}
@@ -45,17 +44,22 @@ func (a *agent) spreadFaults(ctx context.Context, dir *hostdir.Dir) {
 		select {
 		case <-changed:
 		case <-tick:
+			p.review()
 		case <-ctx.Done():
 		}
 	}
 }
 
 // turn brings the plan up to date, and returns the receipt for it.
-func (p *planner) turn(streams []fault.Stream) []byte {
+func (p *planner) turn() []byte {
 	bulletin := fault.Gather(p.board.Read(board.Faults))
 	now := p.dir.Now()
 	rules := bulletin.Plan(p.dir.Plan(), now)
-	receipt := fault.Receipt{Cleared: bulletin.Cleared, Aimed: map[uint64]int{}, Senders: map[uint64]int{}, NoRoom: bulletin.Unplanned(rules, now), Streams: streams}
+	receipt := fault.Receipt{
+		Cleared: bulletin.Cleared, Aimed: map[uint64]int{}, Senders: map[uint64]int{}, NoRoom: bulletin.Unplanned(rules, now),
+		Flows: p.flows, MoreFlows: p.streams.overflowed(), Findings: p.findings,
+	}
+	rules = p.markFailures(rules, bulletin.Orders, now)
 	if !p.Config.Faults {
 		rules, receipt.Disabled = nil, len(rules) > 0
 	}
@@ -64,7 +68,7 @@ func (p *planner) turn(streams []fault.Stream) []byte {
 	namesSender := false // a new order does
 	for _, o := range bulletin.Orders {
 		n, counted := p.aimed[o.ID]
-		senders, untagged := p.senders[o.ID], slices.Contains(p.untagged, o.ID)
+		senders := p.senders[o.ID]
 		if rule := o.Rule(o.ID, o.Applied); !counted {
 			namesSender = namesSender || faultmatch.NamesSender(&rule)
 			if parties == nil {
@@ -77,15 +81,11 @@ func (p *planner) turn(streams []fault.Stream) []byte {
 				if faultmatch.Sends(&rule, &parties[i].Party) {
 					senders++
 				}
-				untagged = untagged || parties[i].unlisted && faultmatch.NeedsTags(&rule, &parties[i].Party)
 			}
 		}
 		receipt.Aimed[o.ID], receipt.Senders[o.ID] = n, senders
-		if untagged {
-			receipt.Untagged = append(receipt.Untagged, o.ID)
-		}
 	}
-	p.aimed, p.senders, p.untagged = receipt.Aimed, receipt.Senders, receipt.Untagged
+	p.aimed, p.senders = receipt.Aimed, receipt.Senders
 	p.troubles.note("injecting faults", p.dir.SetPlan(rules))
 	if namesSender {
 		p.awaitNewListeners()
@@ -108,8 +108,8 @@ func (p *planner) awaitNewListeners() {
 // A party is a living process, as faults know it.
 type party struct {
 	faultmatch.Party
-	unlisted bool  // it has a listener that gets no tags
-	listened int64 // as in abi.Ring
+	listened int64  // as in abi.Ring
+	spared   uint64 // likewise
 }
 
 // parties lists the host's living processes. One that cannot be read is the collector's to report.
@@ -119,7 +119,7 @@ func (p *planner) parties() (parties []party) {
 		if ring, err := p.dir.OpenRing(id); err == nil {
 			if ring.Alive() {
 				names := faultmatch.Party{Name: abi.NameOf(ring.Name), Service: abi.NameOf(ring.Service), Cluster: abi.NameOf(p.Cluster)}
-				parties = append(parties, party{names, ring.Unlisted(), ring.Listened()})
+				parties = append(parties, party{names, ring.Listened(), ring.Spared()})
 			}
 			_ = ring.Close()
 		}

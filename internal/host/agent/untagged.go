@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -14,74 +15,110 @@ import (
 )
 
 const (
-	untaggedLife = 10 * time.Second // how long a stream without tags is reported after the collector last told of it
+	untaggedLife = 10 * time.Second // how long traffic without tags is reported after the collector last told of it
+	briefFlow    = 2_000_000        // µs; calls and datagrams that all passed within less are Brief
 
 	// These keep a receipt within the size of a notice.
-	mostUntagged = 128
-	mostOpenings = 4096 // in all the streams together
+	mostFlows   = 256
+	mostDigests = 4096 // in all the flows together
 )
 
-// recentUntagged is the streams without tags that the host's processes have used lately.
+// always spans every sighting.
+var always = collect.Sighting{From: math.MinInt64, To: math.MaxInt64}
+
+// recentUntagged is the traffic without tags that the host's processes have had lately.
 type recentUntagged struct {
-	mu   sync.Mutex
-	seen map[collect.Untagged]*recentStream
+	mu       sync.Mutex
+	seen     map[collect.Untagged]*recentFlow
+	overflow time.Time // when a flow was last left out
 }
 
-type recentStream struct {
-	at       time.Time
-	openings map[uint32]time.Time // as in a fault.Stream
+type recentFlow struct {
+	recent
+	digests map[uint32]recent
 }
 
-// note is told of one connection, with the digests of the first bytes from its client and from its server, or 0.
-func (r *recentUntagged) note(u collect.Untagged, fromClient, fromServer uint32) {
+type recent struct {
+	collect.Sighting
+	told time.Time
+}
+
+func (r recent) with(s collect.Sighting) recent { return recent{r.With(s), time.Now()} }
+func (r recent) stale() bool                    { return time.Since(r.told) > untaggedLife }
+func (r recent) meets(s collect.Sighting) bool  { return r.From < s.To && s.From <= r.To }
+
+// note is told of some traffic, with one of a fault.Flow's Digests, or 0.
+func (r *recentUntagged) note(u collect.Untagged, digest uint32, seen collect.Sighting) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.seen == nil {
-		r.seen = map[collect.Untagged]*recentStream{}
+		r.seen = map[collect.Untagged]*recentFlow{}
 	}
-	s := r.seen[u]
-	if s == nil && len(r.seen) >= mostUntagged {
+	f := r.seen[u]
+	if f == nil && len(r.seen) >= mostFlows {
+		r.overflow = time.Now()
 		return
 	}
-	if s == nil {
-		s = &recentStream{openings: map[uint32]time.Time{}}
-		r.seen[u] = s
+	if f == nil {
+		f = &recentFlow{digests: map[uint32]recent{}}
+		r.seen[u] = f
 	}
-	s.at = time.Now()
-	// The lowest bit tells the two directions apart.
-	for direction, digest := range [...]uint32{fromClient, fromServer} {
-		if digest != 0 {
-			s.openings[digest&^1|uint32(direction)] = s.at
-		}
+	f.recent = f.with(seen)
+	if digest != 0 {
+		f.digests[digest] = f.digests[digest].with(seen)
 	}
 }
 
-// list returns a receipt's Streams, always in the same order.
-func (r *recentUntagged) list(cluster string) (streams []fault.Stream) {
+// overflowed reports whether list lacks some flows.
+func (r *recentUntagged) overflowed() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.DeleteFunc(r.seen, func(_ collect.Untagged, s *recentStream) bool { return time.Since(s.at) > untaggedLife })
+	return time.Since(r.overflow) <= untaggedLife
+}
+
+// list returns the flows that had traffic during some time, always in the same order.
+func (r *recentUntagged) list(cluster string, during collect.Sighting) (flows []fault.Flow) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.seen, func(_ collect.Untagged, f *recentFlow) bool { return f.stale() })
 	if len(r.seen) == 0 {
 		return nil
 	}
-	boot, err := hostdir.BootID()
-	for u, recent := range r.seen {
-		s := fault.Stream{Name: u.Name, Service: u.Service, Cluster: cluster, Listener: u.Path, Dialled: u.Dialled, Unlisted: u.Unlisted, Unheld: u.Unheld, Headed: u.Headed}
+	boot, _ := hostdir.BootID() // without it, the loopback addresses of two machines may be taken for one
+	for u, seen := range r.seen {
+		if !seen.meets(during) {
+			continue
+		}
+		f := fault.Flow{
+			Name: u.Name, Service: u.Service, Cluster: cluster, Form: u.Form, Listener: u.Path, Dialled: u.Dialled,
+			Unlisted: u.Unlisted, Unheld: u.Unheld, Headed: u.Headed, NotHTTP: u.NotHTTP,
+			Brief: u.Form != fault.Streams && seen.To-seen.From < briefFlow, Digests: seen.lowest(mostDigests/len(r.seen), during),
+		}
 		if u.Listener.IsValid() {
-			s.Listener = u.Listener.String()
+			f.Listener = u.Listener.String()
 		}
 		if u.Listener.Addr().IsLoopback() {
-			if err != nil {
-				continue
-			}
-			s.Network = fmt.Sprint(boot, " ", u.Network)
+			f.Network = fmt.Sprint(boot, " ", u.Network)
 		}
-		// Both ends keep the lowest digests, and so tend to keep the same ones.
-		maps.DeleteFunc(recent.openings, func(_ uint32, at time.Time) bool { return time.Since(at) > untaggedLife })
-		s.Openings = slices.Sorted(maps.Keys(recent.openings))
-		s.Openings = s.Openings[:min(len(s.Openings), mostOpenings/len(r.seen))]
-		streams = append(streams, s)
+		flows = append(flows, f)
 	}
-	slices.SortFunc(streams, func(a, b fault.Stream) int { return cmp.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
-	return streams
+	slices.SortFunc(flows, func(a, b fault.Flow) int {
+		a.Digests, b.Digests = nil, nil
+		return cmp.Compare(fmt.Sprint(a), fmt.Sprint(b))
+	})
+	return flows
+}
+
+// lowest forgets all but so many digests, and returns those that were seen during some time. Both ends keep
+// the lowest, and so tend to keep the same ones.
+func (f *recentFlow) lowest(most int, during collect.Sighting) (digests []uint32) {
+	maps.DeleteFunc(f.digests, func(_ uint32, r recent) bool { return r.stale() })
+	for i, digest := range slices.Sorted(maps.Keys(f.digests)) {
+		if i >= most {
+			delete(f.digests, digest)
+		} else if f.digests[digest].meets(during) {
+			digests = append(digests, digest)
+		}
+	}
+	return digests
 }

@@ -54,9 +54,8 @@ type Config struct {
 	// Clocks, if not nil, returns the exchanges for a summary's Clocks, and Monotonic then reads the host's clock.
 	Clocks    func() clockbounds.Report
 	Monotonic func() int64
-	// Untagged, if not nil, is told of the streams without tags that each summary covers, or that are still open.
-	// With each come the digests of the first bytes from its client and from its server, or 0.
-	Untagged func(u Untagged, fromClient, fromServer uint32)
+	// Untagged, if not nil, is told of the traffic without tags that each summary covers, once for each of its digests.
+	Untagged func(u Untagged, digest uint32, seen Sighting)
 	// Addresses, if not nil, returns those of the machine.
 	Addresses func() []netip.Addr
 	// Cache, if not nil, is given a frame for each run.

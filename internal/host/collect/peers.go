@@ -58,7 +58,7 @@ type traffic struct {
 	paths     map[string]bool         // the named Unix sockets with which bytes were exchanged without tags
 	datagrams map[netip.AddrPort]bool // the peers that were dialled on a socket which may not be a stream
 	used      map[hostdir.Connection]bool
-	untagged  map[untaggedKey]bool
+	untagged  map[untaggedKey]Sighting
 }
 
 type peerKey struct {
@@ -97,6 +97,7 @@ func (f *flush) setSocket(id format.ProcessID, fd int32, s socket) {
 // noteTraffic is told of each record of a process.
 func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 	id, tagged := m.Process.ID, r.Flags&abi.Tagged != 0
+	f.noteUntaggedMessage(id, r)
 	switch {
 	case r.BeginsSegment():
 		f.noteDescriptors(id, r.Descriptors())

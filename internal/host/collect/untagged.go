@@ -1,37 +1,54 @@
 package collect
 
 import (
+	"bytes"
 	"net/netip"
 
+	"reprise.dev/reprise/internal/fault"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// Untagged says that a process has had bytes without tags, on a stream to or from a listener's address.
-// A report of a Unix stream, or that the process is Unheld, has no Listener.
+// Untagged describes traffic of a process whose other end no tag named. See fault.Flow.
 type Untagged struct {
 	Name, Service string
+	Form          fault.Form
 	Listener      netip.AddrPort
 	Path          string // the Unix socket that it dialled
-	Dialled       bool   // the process is the client
+	Dialled       bool
 	Network       uint64 // as in abi.Ring
-	Unlisted      bool   // likewise
-	Unheld        bool   // likewise
-	Headed        bool   // the stream carries RPCs, and this end uses the tags in their headers
+	Unlisted      bool
+	Unheld        bool
+	Headed        bool
+	NotHTTP       bool
+}
+
+// A Sighting is when some of that traffic passed, in the fleet's time.
+type Sighting struct{ From, To int64 }
+
+// With returns the sighting that spans both. The zero Sighting is none.
+func (s Sighting) With(other Sighting) Sighting {
+	if s == (Sighting{}) {
+		return other
+	}
+	return Sighting{min(s.From, other.From), max(s.To, other.To)}
 }
 
 // An opening is what is known of how an untagged stream began.
 type opening struct {
 	carrier     bool
+	notHTTP     bool
 	wrote, read uint32 // the digests of the first write and the first read, or 0
 }
 
 type untaggedKey struct {
-	process  format.ProcessID
-	listener netip.AddrPort
-	path     string
-	dialled  bool
-	opening
+	process          format.ProcessID
+	form             fault.Form
+	listener         netip.AddrPort
+	path             string
+	dialled          bool
+	carrier, notHTTP bool
+	digest           uint32 // or 0
 }
 
 // noteUntagged is told of bytes whose sender or receiver is not known. A stream that has had tags knows its peer's name.
@@ -47,52 +64,143 @@ func (f *flush) noteUntagged(id format.ProcessID, r *abi.Record, s socket) {
 	} else if r.Kind == abi.Read && began.read == 0 {
 		payload, _, _ := abi.NextPiece(r.Data)
 		began.read = abi.Checksum(payload)
+		began.notHTTP = s.opened != 0 && !mayBeginHTTP(payload)
 	}
 	if !s.untagged || began != s.began {
 		s.untagged, s.began = true, began
 		f.setSocket(id, r.FD, s)
-		f.addUntagged(id, s)
+		f.addStream(id, s, r.Time)
 	}
 }
 
-func (f *flush) addUntagged(id format.ProcessID, s socket) {
-	key := untaggedKey{id, s.local, s.path, s.remote.Port() != 0 || s.path != "", s.began}
+// mayBeginHTTP reports whether the first bytes from a client or a server may be those of HTTP/1, HTTP/2 or TLS.
+func mayBeginHTTP(b []byte) bool {
+	const tlsHandshake, settingsFrame = "\x16", 4
+	for _, start := range [...]string{tlsHandshake, "HTTP/", "GET ", "POST ", "PUT "} {
+		if bytes.HasPrefix(b, []byte(start)) {
+			return true
+		}
+	}
+	return bytes.Contains(b, []byte(" HTTP/")) || len(b) > 3 && b[0] == 0 && b[3] == settingsFrame
+}
+
+// keyOfStream returns the key of a stream's traffic, less any digest.
+func keyOfStream(id format.ProcessID, s socket, form fault.Form) untaggedKey {
+	key := untaggedKey{process: id, form: form, listener: s.local, path: s.path, dialled: s.remote.Port() != 0 || s.path != ""}
 	if key.dialled {
 		key.listener = s.remote
 	}
-	if f.traffic.untagged == nil {
-		f.traffic.untagged = map[untaggedKey]bool{}
+	return key
+}
+
+func (f *flush) addStream(id format.ProcessID, s socket, at int64) {
+	key := keyOfStream(id, s, fault.Streams)
+	key.carrier, key.notHTTP = s.began.carrier, s.began.notHTTP || s.began.read == 0 // until then nothing has arrived, or been answered
+	if !key.listener.IsValid() && s.remote.IsValid() {
+		return
 	}
-	if (key.listener.IsValid() || !s.remote.IsValid()) && len(f.traffic.untagged) < mostConnections {
-		f.traffic.untagged[key] = true
+	fromClient, fromServer := s.began.read, s.began.wrote
+	if key.dialled {
+		fromClient, fromServer = fromServer, fromClient
+	}
+	// The lowest bit tells the two directions apart.
+	for direction, digest := range [...]uint32{fromClient, fromServer} {
+		if digest != 0 {
+			f.addUntagged(key, digest&^1|uint32(direction), at)
+		}
 	}
 }
 
-func (f *flush) tellUntagged() {
-	for id, ring := range f.rings {
-		for _, s := range f.socketsOf(id).byFD {
-			if s.untagged && !s.tagged {
-				f.addUntagged(id, s)
-			}
-		}
-		if m, known := f.marks[id]; known && !m.Exited && ring.Unheld() {
-			f.config.Untagged(Untagged{Name: m.Process.Name, Service: m.Process.Service, Unheld: true}, 0, 0)
+// noteUntaggedMessage is told of every record, and notes the calls and datagrams whose other end is not known.
+func (f *flush) noteUntaggedMessage(id format.ProcessID, r *abi.Record) {
+	if f.config.Untagged == nil || r.Peer != 0 {
+		return
+	}
+	switch {
+	case r.Kind == abi.Deliver, r.Kind == abi.Send && r.Flags&(abi.Headed|abi.Reply) == 0:
+		f.noteCall(id, r, f.socketsOf(id).byFD[r.FD])
+	case (r.Kind == abi.Read || r.Kind == abi.Write) && r.Conn == 0 && r.Result > 0:
+		f.noteDatagram(id, r, f.socketsOf(id).byFD[r.FD])
+	}
+}
+
+// noteCall is told of a request with no tag, or of a reply that came with none. Its request may have lost its own in a proxy.
+func (f *flush) noteCall(id format.ProcessID, r *abi.Record, s socket) {
+	if s.tagged {
+		return
+	}
+	key, reply := keyOfStream(id, s, fault.Calls), r.Flags&abi.Reply != 0
+	key.dialled = r.Kind == abi.Send || reply
+	var method uint32
+	if !reply {
+		method = abi.Checksum(r.Data)
+	}
+	f.addUntagged(key, method, r.Time)
+}
+
+func (f *flush) noteDatagram(id format.ProcessID, r *abi.Record, s socket) {
+	const short = 16 // bytes; strangers often send equal datagrams that are shorter
+	if s.stream {
+		return
+	}
+	key := untaggedKey{process: id, form: fault.Datagrams, listener: s.remote, dialled: true}
+	digest, source := r.Digest, s.local
+	if r.Kind == abi.Read {
+		payload, rest, _ := abi.NextPiece(r.Data)
+		key.listener, key.dialled = s.local, false
+		digest, source = abi.Checksum(payload), firstAddress(rest)
+		if s.remote.IsValid() { // it is connected to a server
+			key.listener, source = s.remote, s.remote
 		}
 	}
-	for key := range f.traffic.untagged {
+	if r.Result >= short {
+		f.addUntagged(key, digest, r.Time)
+		return
+	}
+	// One with a tag went straight to a recorded process, so it counts only along with its source port.
+	f.addUntagged(key, (digest+uint32(source.Port()))|1<<31, r.Time)
+	if r.Flags&abi.Tagged == 0 {
+		f.addUntagged(key, digest&^(1<<31), r.Time) // it is lower, and so is listed first
+	}
+}
+
+// addUntagged leaves out the digest once there are too many, and never the flow.
+func (f *flush) addUntagged(key untaggedKey, digest uint32, at int64) {
+	if f.traffic.untagged == nil {
+		f.traffic.untagged = map[untaggedKey]Sighting{}
+	}
+	if len(f.traffic.untagged) < mostConnections {
+		key.digest = digest
+	}
+	f.traffic.untagged[key] = f.traffic.untagged[key].With(Sighting{at, at})
+}
+
+// tellUntagged passes on what the flush has noted. A stream counts for as long as it is open.
+func (f *flush) tellUntagged() {
+	for id, ring := range f.rings {
+		m, known := f.marks[id]
+		if !known || m.Exited {
+			continue
+		}
+		for _, s := range f.socketsOf(id).byFD {
+			if s.untagged && !s.tagged {
+				f.addStream(id, s, f.now)
+			}
+		}
+		if ring.Unheld() {
+			f.config.Untagged(Untagged{Name: m.Process.Name, Service: m.Process.Service, Unheld: true}, 0, Sighting{f.now, f.now})
+		}
+	}
+	for key, seen := range f.traffic.untagged {
 		m, ring := f.marks[key.process], f.rings[key.process]
-		if ring == nil || m.Exited {
+		if ring == nil {
 			continue
 		}
 		u := Untagged{
-			Name: m.Process.Name, Service: m.Process.Service, Listener: key.listener, Path: key.path, Dialled: key.dialled,
-			Network: f.views[key.process].Network, Unlisted: ring.Unlisted(),
+			Name: m.Process.Name, Service: m.Process.Service, Form: key.form, Listener: key.listener, Path: key.path, Dialled: key.dialled,
+			Network: f.views[key.process].Network, Unlisted: ring.Unlisted(), NotHTTP: key.notHTTP && !key.carrier,
 			Headed: key.carrier && ring.MakesHeaders() && !(key.dialled && format.IsPublic(key.listener.Addr())),
 		}
-		if key.dialled {
-			f.config.Untagged(u, key.wrote, key.read)
-		} else {
-			f.config.Untagged(u, key.read, key.wrote)
-		}
+		f.config.Untagged(u, key.digest, seen)
 	}
 }

@@ -310,6 +310,12 @@ func (r *Ring) Unheld() (is bool) {
 	return is
 }
 
+// Spared is as in abi.Ring.
+func (r *Ring) Spared() (rule uint64) {
+	r.touch(func(h *abi.Ring) { rule = h.Spared })
+	return rule
+}
+
 // Listened is as in abi.Ring.
 func (r *Ring) Listened() (at int64) {
 	r.touch(func(h *abi.Ring) { at = h.Listened })

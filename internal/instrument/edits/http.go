@@ -37,8 +37,8 @@ var http1Server = []Edit{
 	{File: httpServer, Old: "idleTimeout(); d > 0 {\n\t\t\tc.rwc.SetReadDeadline(time.Now().Add(d))",
 		New: "idleTimeout(); d > 0 {\n\t\t\tc.repriseIdleBy = time.Now().Add(d); c.rwc.SetReadDeadline(c.repriseIdleBy)",
 		Why: "keep the deadline that the connection has while its request is held"},
-	after(httpTransfer, "n, err = b.src.Read(p)", "; b.reprise.Show(p[:n])",
-		"show the request's body"),
+	after(httpTransfer, "n, err = b.src.Read(p)", "; n, err = b.reprise.Pass(p, n, err)",
+		"show the request's body, and let a partition hold it"),
 	before(httpTransfer, "switch rr := b.hdr.(type) {", "b.reprise.ShowTrailer(hdr); ",
 		"show the request's trailer"),
 	before(httpServer, "writeStatusLine(w.conn.bufw, w.req.ProtoAtLeast(1, 1), code, w.statusBuf[:])\n\tcw.header.WriteSubset",
@@ -138,7 +138,7 @@ func http2(release, server, client, writers, prefix, noBody, call string) []Edit
 			"rw.rws.reprise = sc.reprise.HTTP2(RepriseServer, rw.rws.stream.id, req.Method, req.URL); "+
 				"rw.rws.stream.reprise = rw.rws.reprise; "+
 				"rw.rws.reprise.ServerTimeouts(rw, sc.hs.ReadTimeout"+call+", sc.hs.WriteTimeout"+call+"); "+
-				"repriseRequest := rw.rws.reprise.DeliverRequest(req.URL, req.Host, req.Header); "+
+				"repriseRequest := rw.rws.reprise.DeliverRequest(rw.rws.stream.ctx, req.URL, req.Host, req.Header); "+
 				"if b, ok := req.Body.(*"+prefix+"requestBody); ok && rw.rws.reprise.Refusal() != nil { b.needsContinue = false }; "+
 				"req.Body = repriseRequest.TeeBody(req.Body); ",
 			"deliver the request, and do not ask for the body of one that is lost"),
@@ -188,7 +188,7 @@ func http2(release, server, client, writers, prefix, noBody, call string) []Edit
 			"show the fields of headers"),
 		before(client, "err = cs.encodeAndWriteHeaders(req)",
 			"cs.reprise = cc.reprise.HTTP2(RepriseClient, cs.ID, req.Method, req.URL); "+
-				"cs.repriseSent = cs.reprise.SendRequest(req.URL, req.Host, req.Header, req.ContentLength); ",
+				"cs.repriseSent = cs.reprise.SendRequest(req.URL, req.Host, req.Header, req.ContentLength, cs.reqBodyContentLength == 0 || req.GetBody != nil); ",
 			"send the request"),
 		before(client, "hdrs := cc.hbuf.Bytes()", `if tag := cs.reprise.Tag(); tag != "" { cc.henc.WriteField(hpack.HeaderField{Name: RepriseTagField, Value: tag, Sensitive: true}) }; `,
 			"tag the request"),

@@ -113,7 +113,7 @@ func (p *process) try(r *abi.Record) *abi.Rule {
 	_, isFile := d.(*handle)
 	from := cmp.Or(p.world.parties[cmp.Or(r.Peer, p.closed[r.Conn])], &faultmatch.Party{})
 	switch {
-	case r.Kind == abi.Deliver, r.Kind == abi.Syscall && r.Opens():
+	case r.Kind == abi.Deliver, r.Kind == abi.Syscall && r.OnlyAsks():
 		if r.Flags&abi.Headed != 0 {
 			sender := *from
 			sender.ByHeader, from = true, &sender

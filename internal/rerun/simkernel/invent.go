@@ -215,7 +215,7 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 		r.Kind, r.Result = abi.Exit, int64(q.Args[0])
 	case abi.OpSend, abi.OpDeliver:
 		r.Kind, r.Data, r.Peer, r.Conn = abi.Send, q.Input(0), q.Peer, q.Conn
-		if q.Opens() {
+		if q.OnlyAsks() {
 			r.Kind = abi.Syscall
 		} else if q.Op == abi.OpDeliver {
 			r.Kind = abi.Deliver

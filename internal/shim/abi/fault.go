@@ -21,6 +21,7 @@ type Rule struct {
 
 	Kind   FaultKind
 	Mutual bool  // From and To may change places
+	Failed bool  // the agent has found that it spared some traffic to this host
 	By     int64 // how long a delay, a pause or a slow sync lasts, or how far a clock is stepped
 	Errno  int64 // of a disk fault that is not slow
 
@@ -72,8 +73,14 @@ func SplitVerdict(result int64) (code, left int64) { return result % 1000, resul
 // any message has come, so the process asks OpDeliver for this first. The answer is a Fault or a Syscall, never a Deliver.
 const OpeningPlace = 1<<32 - 2
 
-// Opens reports whether r is about the OpeningPlace of a stream.
-func (r *Record) Opens() bool { return r.Op == OpDeliver && uint32(r.Stream) == OpeningPlace }
+// BodyPlace is the place of the later bytes of an HTTP message whose header named its sender. The process asks OpDeliver
+// for this as it reads them, since a partition cannot hold a connection that may carry others' messages too.
+const BodyPlace = 1<<32 - 3
+
+// OnlyAsks reports whether r is an OpDeliver that delivers no message, and only lets a fault fire.
+func (r *Record) OnlyAsks() bool {
+	return r.Op == OpDeliver && (uint32(r.Stream) == OpeningPlace || uint32(r.Stream) == BodyPlace)
+}
 
 // A Name is a short text that holds no pointer.
 type Name struct {

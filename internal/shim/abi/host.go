@@ -279,6 +279,8 @@ type Ring struct {
 
 	// Stretches counts the times that a goroutine has been offloaded, and Offloaded is how long those took, in µs.
 	Stretches, Offloaded int64
+	// Spared is the ID of the latest Rule that picked some input which could not be held.
+	Spared uint64
 }
 
 // Exact reports whether the process is recorded so that it replays, and is not in a hole.

@@ -98,16 +98,20 @@ func NamesSender(r *abi.Rule) bool {
 	return r.Kind == abi.Partition || r.From.Size > 0 && string(r.From.Text()) != Outside || r.Mutual
 }
 
-// NeedsTags reports whether a rule may spare some of a party's traffic, for lack of the tags that name its sender.
-func NeedsTags(r *abi.Rule, p *Party) bool {
-	namesSender := r.Kind == abi.Partition && r.From.Size == 0 || !matches(&r.From, []byte(Outside))
-	return namesSender && (targets(r, p) || names(&r.From, p))
+// NeedsTagsOf reports whether a rule may have to know that a party is the sender.
+func NeedsTagsOf(r *abi.Rule, p *Party) bool {
+	return NamesSender(r) && (names(&r.From, p) || r.Mutual && targets(r, p))
 }
 
 // HoldsInput reports whether a rule may have to keep bytes from a party that are no RPC's.
 func HoldsInput(r *abi.Rule, p *Party) bool {
+	return Concerns(r, p) && (ActsOnBytes(r, Frame) || ActsOnBytes(r, Datagram))
+}
+
+// ActsOnBytes reports whether a rule can fire on a form that has no method.
+func ActsOnBytes(r *abi.Rule, form Form) bool {
 	var sender Party
-	return Concerns(r, p) && r.Method.Size == 0 && (applies(r, Frame, &sender) || applies(r, Datagram, &sender))
+	return r.Method.Size == 0 && applies(r, form, &sender)
 }
 
 // Spares reports whether a rule covers what one party sends to another, but only if tags name the sender.

@@ -39,6 +39,7 @@ type trial struct {
 	matches uint64
 	phase   phase
 	began   int64
+	failure phase // lasting from when it is known to have failed, until that is an event
 }
 
 // The phases of a fault that changes the process itself.
@@ -87,6 +88,9 @@ func (j *Judge) Load(rules []abi.Rule) {
 				j.cases[j.count].phase = over
 			}
 			j.count++
+		}
+		if rules[i].Failed {
+			j.Fail(rules[i].ID)
 		}
 	}
 }
@@ -138,6 +142,7 @@ const (
 	Frame   // one write, on a stream that carries no RPCs
 	Carried // the same on a stream that does, where it is no message
 	Opening // of a call with a stream of requests
+	Body    // more of an HTTP message that has been delivered
 )
 
 // FormOf is the form of what a question about a delivery or a read would bring.
@@ -149,8 +154,10 @@ func FormOf(question *abi.Record, datagram bool) Form {
 		return Carried
 	case question.Op != abi.OpDeliver:
 		return Frame
-	case question.Opens():
+	case uint32(question.Stream) == abi.OpeningPlace:
 		return Opening
+	case uint32(question.Stream) == abi.BodyPlace:
+		return Body
 	case flags&abi.Opening != 0:
 		return FirstItem
 	case flags&abi.Reply != 0:
@@ -179,8 +186,11 @@ func (j *Judge) Arrival(now int64, form Form, from *Party, method []byte) (fired
 }
 
 func applies(r *abi.Rule, form Form, from *Party) bool {
-	if form == Opening {
+	switch form {
+	case Opening:
 		return r.Kind == abi.Error
+	case Body:
+		return r.Kind == abi.Partition && from.ByHeader
 	}
 	switch r.Kind {
 	case abi.Delay:
@@ -271,11 +281,14 @@ func (t *trial) due() int64 {
 	return never
 }
 
-// NextNotice is when Notice may next have something to tell.
+// NextNotice is when Notice or Failure may next have something to tell.
 func (j *Judge) NextNotice() int64 {
 	next := int64(never)
 	for i := range j.count {
 		next = min(next, j.cases[i].due())
+		if j.cases[i].failure == lasting {
+			next = min(next, j.cases[i].Start)
+		}
 	}
 	return next
 }

@@ -259,6 +259,7 @@ func (d *driver) readDatagram(x *exchange, s *socket) {
 		r.Result = -kernel.EAGAIN
 		return
 	}
+	isCopy := s.copies == 1
 	d.keepCopy(x, s)
 	if d.run(x); r.Result < 0 {
 		return
@@ -268,6 +269,9 @@ func (d *driver) readDatagram(x *exchange, s *socket) {
 	if p.tag == 0 || int64(len(payload)) != min(p.size, int64(x.shape.Room)) || string(payload) != string(t.peeked[:len(payload)]) {
 		if r.Result > 0 {
 			r.Kind, r.Flags = abi.Read, r.Flags|abi.Kept
+		}
+		if r.Result > 0 && isCopy {
+			r.Peer = s.copiesFrom
 		}
 		if r.Result > 0 && p.unlinked {
 			r.Flags |= abi.Unlinked
@@ -286,7 +290,7 @@ func (d *driver) readDatagram(x *exchange, s *socket) {
 		known, id := t.routeOf(&p.source)
 		*known = route{address: id, process: a.from.Process, ports: uint64(a.from.Port), local: p.source.local() || a.from.Host == host().ID, until: d.clock.mono + life}
 	}
-	// The first reading of a duplicated datagram takes its tag, so the second is kept, as if from outside.
+	// The first reading of a duplicated datagram takes its tag, so the second is kept, and names no write.
 	if flagsOf(x)&kernel.MsgPeek == 0 {
 		s.inbound().consume(p.tag)
 	}

@@ -165,7 +165,7 @@ func worthLogging(r *abi.Record, traits port.Traits) bool {
 		return traits&port.Takes == 0
 	case abi.Syscall:
 		if r.Op >= abi.OpClock {
-			return r.Opens() // package rpc needs its number
+			return r.OnlyAsks() // package rpc needs its number
 		}
 		return r.Result != -kernel.EAGAIN || traits&port.WaitsOnFD == 0
 	}

@@ -112,10 +112,14 @@ func (d *driver) fire(x *exchange, rule *abi.Rule, result int64, ends bool, meth
 	d.faults.crash = rule.Kind == abi.Crash
 }
 
-// faultWait answers a look for input with a crash, a pause or a step of the clock, if one is due.
+// faultWait answers a look for input with a crash, a pause, a step of the clock or the failure of a fault, if one is due.
 func (d *driver) faultWait(x *exchange) bool {
 	if d.faults.Idle() || d.poller.count > 0 {
 		return false
+	}
+	if note := d.faults.Failure(d.faults.note[:]); note != nil {
+		x.record.Kind, x.note = abi.Fault, spanOf(note)
+		return true
 	}
 	rule, ends := d.faults.Notice(d.clock.fleet())
 	if rule != nil {
@@ -172,7 +176,7 @@ func (d *driver) faultRead(x *exchange, s *socket) bool {
 		d.holdUntil(s, s.judged)
 		return true
 	}
-	if d.faults.Idle() || !s.watched() && !s.loop.mayMute() || s.copies > 0 || s.batch.left > 0 || flagsOf(x)&kernel.MsgPeek != 0 {
+	if d.faults.Idle() || s.copies > 0 || s.batch.left > 0 || flagsOf(x)&kernel.MsgPeek != 0 {
 		return false
 	}
 	hello, arrived, ok := d.nextArrival(s)
@@ -188,6 +192,11 @@ func (d *driver) faultRead(x *exchange, s *socket) bool {
 	if rule == nil {
 		return false
 	}
+	if !s.watched() && !s.loop.mayMute() && rule.Kind != abi.Crash {
+		d.faults.Fail(rule.ID)
+		ring().Spared = rule.ID
+		return false
+	}
 	d.fire(x, rule, -kernel.EAGAIN, false, nil)
 	s.describe(r)
 	r.Peer = hello.Process
@@ -200,7 +209,7 @@ func (d *driver) faultRead(x *exchange, s *socket) bool {
 		s.judged = arrived + hold + hold/900 + 120
 		wake = s.judged
 	case rule.Kind == abi.Duplicate:
-		s.copies = 2
+		s.copies, s.copiesFrom = 2, hello.Process
 	case rule.Kind == abi.Pause:
 		s.judged = now
 	case rule.Kind == abi.Crash:

@@ -264,7 +264,7 @@ func (d *driver) ask(x *exchange) {
 func (d *driver) message(x *exchange) {
 	r := &x.record
 	r.Kind = abi.Send
-	if r.Opens() {
+	if r.OnlyAsks() {
 		r.Kind = abi.Syscall
 	} else if r.Op == abi.OpDeliver {
 		r.Kind = abi.Deliver

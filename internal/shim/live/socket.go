@@ -86,9 +86,10 @@ type socket struct {
 	held    bool  // it is in sockets.held
 	heldTil int64 // in the fleet's time
 
-	judged int64 // if not 0, a fault has fired on the next arrival, which may be read at this time
-	batch  batch
-	copies uint8 // how many more times a duplicated datagram is to be read
+	judged     int64 // if not 0, a fault has fired on the next arrival, which may be read at this time
+	batch      batch
+	copies     uint8  // how many more times a duplicated datagram is to be read
+	copiesFrom uint64 // and its sender
 }
 
 type socketKind uint8

@@ -56,11 +56,13 @@ func (s *Socket) http(side Side, id uint32, method string, u *url.URL) *Stream {
 	return s.GRPC(side, httpStream|id, cmp.Or(method, "GET")+" "+cmp.Or(u.EscapedPath(), "/"))
 }
 
-// SendRequest is Send for a request, whose body has a length if that is above 0.
-func (s *Stream) SendRequest(u *url.URL, host string, header map[string][]string, length int64) Message {
+// SendRequest is Send for a request, whose body has a length if that is above 0. It is complete if any body is in memory.
+func (s *Stream) SendRequest(u *url.URL, host string, header map[string][]string, length int64, complete bool) Message {
 	if s == nil {
 		return Message{}
 	}
+	s.tags.lasting = !complete || length > shortBody
+	s.tags.private = s.socket.untagged.Load() && isPrivate(u.Hostname()) && (host == "" || host == u.Host)
 	head := s.requestHead(u, host, header)
 	defer heads.Put(head)
 	m := withBody(s.Send(*head), header)
@@ -71,7 +73,7 @@ func (s *Stream) SendRequest(u *url.URL, host string, header map[string][]string
 }
 
 // DeliverRequest is Deliver for a request. The server must then heed Refusal and Repeat.
-func (s *Stream) DeliverRequest(u *url.URL, host string, header map[string][]string) Message {
+func (s *Stream) DeliverRequest(ctx context.Context, u *url.URL, host string, header map[string][]string) Message {
 	s.Received(TakeTag(header))
 	if s == nil {
 		return Message{}
@@ -80,6 +82,7 @@ func (s *Stream) DeliverRequest(u *url.URL, host string, header map[string][]str
 	defer heads.Put(head)
 	var m Message
 	m, s.refusal = s.deliver(context.Background(), 0, *head) // only a client gives up
+	s.expectBody(ctx)
 	return withBody(m, header)
 }
 
@@ -88,6 +91,7 @@ func (s *Stream) SendReply(status int, header map[string][]string, complete bool
 	if s == nil {
 		return Message{}
 	}
+	s.tags.lasting = !complete
 	head := newHead(strconv.Itoa(status), "", header)
 	defer heads.Put(head)
 	m := withBody(s.Send(*head), header)
@@ -106,6 +110,8 @@ func (s *Stream) DeliverReply(ctx context.Context, status int, header map[string
 	head := newHead(strconv.Itoa(status), "", header)
 	defer heads.Put(head)
 	m, err := s.Deliver(ctx, *head)
+	s.replyBy.Store(&never) // that timeout is only for the head
+	s.expectBody(ctx)
 	return withBody(m, header), err
 }
 

@@ -13,6 +13,8 @@ import (
 // errTimeout is what a client gets in place of a reply that is held beyond its ReplyTimeout.
 var errTimeout = errors.New("reprise: timeout awaiting a held reply")
 
+var never = time.Unix(1<<40, 0)
+
 // Timeout returns the library's own error if err says that the ReplyTimeout has passed, and otherwise err.
 func Timeout(err, own error) error {
 	if errors.Is(err, errTimeout) {

@@ -101,14 +101,19 @@ type tee struct {
 
 type teeCloser struct {
 	tee
-	io.Closer
+	closer io.Closer
+}
+
+func (t *teeCloser) Close() error {
+	if b := &t.message.stream.body; b.ctx != nil {
+		b.closed.Trip()
+	}
+	return t.closer.Close()
 }
 
 func (t *tee) Read(p []byte) (int, error) {
 	n, err := t.body.Read(p)
-	if 0 < n && n <= len(p) {
-		t.message.Show(p[:n])
-	}
+	n, err = t.message.Pass(p, n, err)
 	t.message.End(err)
 	return n, err
 }

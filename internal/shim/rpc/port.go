@@ -37,6 +37,9 @@ func excusePings(fd uintptr) bool
 //go:linkname runtimeGuess runtime.repriseGuess
 func runtimeGuess(abi.Guess)
 
+//go:linkname nanotime runtime.nanotime
+func nanotime() int64 // unlike time.Now, this is no event
+
 //go:linkname goAside runtime.repriseGoAside
 func goAside(f func())
 

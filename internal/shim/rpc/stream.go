@@ -47,6 +47,7 @@ type Stream struct {
 	host     Host
 	behind   behind
 	queue    queue
+	body     incoming
 }
 
 // GRPC begins the gRPC call that has an HTTP/2 stream id.

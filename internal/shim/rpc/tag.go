@@ -2,6 +2,8 @@ package rpc
 
 import (
 	"encoding/base64"
+	"net/netip"
+	"strings"
 	"sync"
 
 	"reprise.dev/reprise/internal/shim/abi"
@@ -22,6 +24,7 @@ const (
 type tags struct {
 	once      sync.Once
 	lasting   bool
+	private   bool   // a forward proxy is asked for a private destination
 	own, peer []byte // of the messages that leave, and of those that arrive
 	status    []byte // a gRPC status has its own, since a proxy may make one up after the replies
 }
@@ -72,7 +75,7 @@ func (s *Stream) ownTag() []byte {
 // newTag asks the port for a tag, unless it is clear that there will be none.
 func (s *Stream) newTag(flags abi.Flags) []byte {
 	socket, request := s.socket, s.tags.peer
-	if socket.untagged.Load() || s.side == Client && socket.peer != 0 || s.side == Server && request == nil {
+	if socket.untagged.Load() && !s.tags.private || s.side == Client && socket.peer != 0 || s.side == Server && request == nil {
 		return nil
 	}
 	room, q := new([tag.MaxHeaderSize]byte), port.Call{Op: abi.OpTag, Flags: flags}
@@ -140,10 +143,18 @@ func TakeTag(header map[string][]string) string {
 	return values[len(values)-1]
 }
 
-// Tunnel says that the socket leads to a forward proxy. The destination may then be public, so no tag is sent.
+// Tunnel says that the socket leads to a forward proxy. The destination may then be public, so a tag is sent only if isPrivate says otherwise.
 func (s *Socket) Tunnel() {
 	if s != nil {
 		s.untagged.Store(true)
 		_ = s.raw.Control(func(fd uintptr) { isTunnel(fd, true) }) // a closed socket needs no mark
 	}
+}
+
+// isPrivate reports whether a URL's host is an address that the internet does not route, or a name that is reserved for private use.
+func isPrivate(host string) bool {
+	if ip, err := netip.ParseAddr(host); err == nil {
+		return ip.IsLoopback() || ip.IsPrivate()
+	}
+	return host == "localhost" || strings.HasSuffix(host, ".local") || strings.HasSuffix(host, ".internal")
 }

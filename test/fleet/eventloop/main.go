@@ -15,7 +15,7 @@ import (
 func main() {
 	role, address := os.Args[1], netip.MustParseAddrPort(os.Args[2])
 	switch role {
-	case "level":
+	case "level", "twosets":
 		serve(address, syscall.EPOLLIN)
 	case "exclusive":
 		serve(address, syscall.EPOLLIN|1<<28)
@@ -49,8 +49,11 @@ func serve(address netip.AddrPort, interest uint32) {
 	listener := must(syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_NONBLOCK, 0))
 	check(syscall.Bind(listener, &syscall.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}))
 	check(syscall.Listen(listener, 16))
-	epoll := must(syscall.EpollCreate1(0))
+	epoll, second := must(syscall.EpollCreate1(0)), must(syscall.EpollCreate1(0))
 	watch := func(fd int) {
+		if os.Args[1] == "twosets" {
+			check(syscall.EpollCtl(second, syscall.EPOLL_CTL_ADD, fd, &syscall.EpollEvent{Events: interest}))
+		}
 		check(syscall.EpollCtl(epoll, syscall.EPOLL_CTL_ADD, fd, &syscall.EpollEvent{Events: interest, Fd: int32(fd)}))
 	}
 	watch(listener)

@@ -1,9 +1,9 @@
 // Routes makes HTTP and gRPC calls by several routes, and says what it saw. Each message has a text that no other has.
 //
 //	routes serve IP                          HTTP/1 and HTTP/2 at port 7001, gRPC at 7002, lines of text at 7003, x/net's HTTP/2 at 7004,
-//	                                         and lines of text at the Unix socket @IP:7006
-//	routes call NAME ROUTE=PROTOCOL://HOST   PROTOCOL is http, http2, grpc, stream, body, tcp or unix
-//	routes proxy ADDRESS TARGET              an HTTP proxy that prints the tags that it passes on
+//	                                         lines of text at the Unix socket @IP:7006, and datagrams at 7007
+//	routes call NAME ROUTE=PROTOCOL://HOST   PROTOCOL is http, http2, grpc, stream, body, body2, tcp, unix or udp
+//	routes proxy ADDRESS TARGET              an HTTP proxy that prints the tags that it passes on; it removes those for the path /stripped
 package main
 
 import (
@@ -78,20 +78,37 @@ func serve(ip string) {
 	go serveLines(must(net.Listen("tcp", ip+":7003")))
 	go serveWithoutHooks(must(net.Listen("tcp", ip+":7004")))
 	go serveLines(must(net.Listen("unix", "@"+ip+":7006")))
+	go serveDatagrams(must(net.ListenPacket("udp", ip+":7007")))
 	var tried sync.Map
 	server := http.Server{Addr: ip + ":7001", Protocols: protocols(true, true), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/endless" {
+			answerEachLine(w, r)
+			return
+		}
 		request, _ := io.ReadAll(r.Body) // a short one shows in the answer
 		look(r.Header, r.Trailer)
-		for r.URL.Path == "/endless" && http.NewResponseController(w).Flush() == nil && r.Context().Err() == nil {
-			fmt.Fprintln(w, answer(""))
-			time.Sleep(100 * time.Millisecond)
-		}
 		if _, again := tried.LoadOrStore(string(request), true); !again && strings.HasPrefix(r.URL.Path, "/retried") {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 		fmt.Fprint(w, answer(string(request)))
 	})}
 	log.Fatal(server.ListenAndServe())
+}
+
+func answerEachLine(w http.ResponseWriter, r *http.Request) {
+	c := http.NewResponseController(w)
+	_ = c.EnableFullDuplex() // the client hears nothing if this fails
+	for lines := bufio.NewScanner(r.Body); c.Flush() == nil && lines.Scan(); {
+		fmt.Fprintln(w, answer(lines.Text()))
+	}
+}
+
+func serveDatagrams(c net.PacketConn) {
+	for b := make([]byte, 1000); ; {
+		if n, from, err := c.ReadFrom(b); err == nil {
+			_, _ = c.WriteTo([]byte(answer(strings.TrimSpace(string(b[:n])))+"\n"), from) // the client sees a loss
+		}
+	}
 }
 
 // serveWithoutHooks serves HTTP/2 as package h2c does.
@@ -140,7 +157,12 @@ func proxy(address, target string) {
 		fmt.Printf("msg=passed host=%s request=%s reply=%s\n", reply.Request.Host, reply.Request.Header.Get("Reprise-Tag"), reply.Header.Get("Reprise-Tag"))
 		return nil
 	}
-	log.Fatal(http.ListenAndServe(address, p))
+	log.Fatal(http.ListenAndServe(address, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/stripped" {
+			r.Header.Del("Reprise-Tag")
+		}
+		p.ServeHTTP(w, r)
+	})))
 }
 
 // An asker makes one call.
@@ -148,7 +170,8 @@ type asker func(ctx context.Context, request string) error
 
 func call(caller, route string, to *url.URL) {
 	ask := map[string]func(route string, to *url.URL) asker{
-		"http": overHTTP, "http2": overHTTP, "grpc": overGRPC, "stream": overStream, "body": overBody, "tcp": overSocket, "unix": overSocket,
+		"http": overHTTP, "http2": overHTTP, "grpc": overGRPC, "stream": overStream, "body": overBody, "body2": overBody,
+		"udp": overSocket, "tcp": overSocket, "unix": overSocket,
 	}[to.Scheme](route, to)
 	for n := 1; ; n++ {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
@@ -231,20 +254,25 @@ func overStream(_ string, to *url.URL) asker {
 	}
 }
 
-// overBody asks nothing, and takes the next line of one reply that has no end.
+// overBody asks by the next line of one request that has no end, and waits for the next line of its reply however long that takes.
 func overBody(_ string, to *url.URL) asker {
-	var lines *bufio.Reader
-	return func(context.Context, string) error {
-		if lines == nil {
-			reply, err := http.Get("http://" + to.Host + "/endless") //nolint:bodyclose // it is read for ever
+	transport := &http.Transport{Protocols: protocols(to.Scheme == "body", to.Scheme == "body2")}
+	var questions *io.PipeWriter
+	var answers *bufio.Reader
+	return func(_ context.Context, request string) error {
+		if answers == nil {
+			var body *io.PipeReader
+			body, questions = io.Pipe()
+			reply, err := transport.RoundTrip(must(http.NewRequest(http.MethodPut, "http://"+to.Host+"/endless", body))) //nolint:bodyclose // it is read for ever
 			if err != nil {
 				return err
 			}
-			lines = bufio.NewReader(reply.Body)
+			answers = bufio.NewReader(reply.Body)
 		}
-		_, err := lines.ReadString('\n')
+		fmt.Fprintln(questions, request)
+		_, err := answers.ReadString('\n')
 		if err != nil {
-			lines = nil
+			answers = nil
 		}
 		return err
 	}

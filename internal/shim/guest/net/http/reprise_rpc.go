@@ -60,7 +60,7 @@ func (w *response) repriseDeliver(h Handler) Handler {
 	}
 	w.reprise.ServerTimeouts(w, read, w.conn.server.WriteTimeout)
 	w.reprise.HostedBy((*repriseHost)(w.conn))
-	request := w.reprise.DeliverRequest(w.req.URL, w.req.Host, w.req.Header)
+	request := w.reprise.DeliverRequest(w.req.Context(), w.req.URL, w.req.Host, w.req.Header)
 	if refusal := w.reprise.Refusal(); refusal != nil && refusal != rpc.ErrRefused {
 		w.canWriteContinue.Store(false) // the server never asks for the body of a request that it lacks
 	}
@@ -105,7 +105,7 @@ func (h *repriseHost) Forget(bool) (context.Context, func(time.Duration) bool) {
 // repriseSend notes an HTTP/1 request.
 func (pc *persistConn) repriseSend(req *transportRequest) {
 	req.reprise = pc.reprise.HTTP1(rpc.Client, req.Method, req.URL)
-	req.repriseSent = req.reprise.SendRequest(req.URL, req.Host, req.Header, req.ContentLength)
+	req.repriseSent = req.reprise.SendRequest(req.URL, req.Host, req.Header, req.ContentLength, req.outgoingLength() == 0 || req.GetBody != nil)
 }
 
 // repriseRequest returns a request that has its tag, and shows its body as it is written. It is a copy, since

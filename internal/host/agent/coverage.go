@@ -1,0 +1,50 @@
+package agent
+
+import (
+	"slices"
+	"sync"
+
+	"reprise.dev/reprise/internal/fault"
+	"reprise.dev/reprise/internal/fault/coverage"
+	"reprise.dev/reprise/internal/host/collect"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/store/board"
+)
+
+// review lists the host's flows afresh, and finds what each order has spared of its processes' input.
+// A finding lasts as long as its order is on the board.
+func (p *planner) review() {
+	p.flows = p.streams.list(p.Cluster, always)
+	survey := sync.OnceValue(func() *coverage.Survey { return coverage.Read(p.board.Read(board.Receipts)) })
+	parties := sync.OnceValue(p.parties)
+	findings := map[uint64]fault.Finding{}
+	for _, o := range fault.Gather(p.board.Read(board.Faults)).Orders {
+		rule, found := o.Rule(o.ID, o.Applied), p.findings[o.ID]
+		if flows := p.streams.list(p.Cluster, collect.Sighting{From: rule.Start, To: rule.Until}); len(flows) > 0 {
+			found = found.Or(survey().Judge(o.Fault, flows))
+		}
+		if i := slices.IndexFunc(parties(), func(p party) bool { return p.spared == o.ID }); i >= 0 {
+			found = found.Or(coverage.Unheld(string(parties()[i].Name.Text())))
+		}
+		if slices.ContainsFunc(p.dir.Plan(), func(r abi.Rule) bool { return r.ID == o.ID && r.Failed }) {
+			found = found.Or(fault.Finding{Failed: "the agent of " + p.Host + " found that before it restarted"})
+		}
+		if found != (fault.Finding{}) {
+			findings[o.ID] = found
+		}
+	}
+	p.findings = findings
+}
+
+// markFailures has the processes record which rules have failed. One that has expired meanwhile is added for that alone.
+func (p *planner) markFailures(rules []abi.Rule, orders []fault.Order, now int64) []abi.Rule {
+	for _, o := range orders {
+		if p.findings[o.ID].Failed != "" && o.Expires() <= now && len(rules) < abi.MaxRules {
+			rules = append(rules, o.Rule(o.ID, o.Applied))
+		}
+	}
+	for i := range rules {
+		rules[i].Failed = rules[i].Failed || p.findings[rules[i].ID].Failed != ""
+	}
+	return rules
+}

@@ -1,0 +1,31 @@
+package hostdir
+
+import (
+	"encoding/binary"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// UnheldProcesses returns the names of a host folder's processes whose rings say Unheld. It is for others than the folder's agent.
+func UnheldProcesses(folder string) (names []string) {
+	entries, _ := os.ReadDir(filepath.Join(folder, "processes")) // a host that has not begun has none
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != ".ring" {
+			continue
+		}
+		file, err := os.Open(filepath.Join(folder, "processes", entry.Name()))
+		if err != nil { // its process has ended
+			continue
+		}
+		var ring abi.Ring
+		if binary.Read(file, binary.LittleEndian, &ring) == nil && ring.Unheld != 0 {
+			names = append(names, unix.ByteSliceToString(ring.Name[:]))
+		}
+		_ = file.Close()
+	}
+	return names
+}

@@ -1,0 +1,25 @@
+package faultmatch
+
+// Fail notes that a rule has spared some of the traffic that it names.
+func (j *Judge) Fail(rule uint64) {
+	for i := range j.count {
+		if t := &j.cases[i]; t.ID == rule && t.failure == waiting {
+			t.failure = lasting
+		}
+	}
+}
+
+// Failure writes into b the Data of the Fault that tells of a failed rule, and returns it. It does so once for
+// each such rule, and otherwise returns nil. It is asked whenever the process looks for input.
+func (j *Judge) Failure(b []byte) []byte {
+	for i := range j.count {
+		if t := &j.cases[i]; t.failure == lasting {
+			t.failure = over
+			n := copy(b, "failure of ")
+			n += copy(b[n:], t.Text.Text())
+			n += copy(b[n:], ": it has spared some traffic to this host")
+			return b[:n]
+		}
+	}
+	return nil
+}
