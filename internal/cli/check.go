@@ -65,7 +65,7 @@ func (a *app) printCheck(r *check.Report) {
 	}
 	if len(r.Hosts) > 0 { // a window of 0.2 does not say
 		line("hosts", "%s", showSome(r.Hosts))
-		line("outside", "%s", showSome(r.Outside))
+		line("outside", "%s", showSome(r.Named))
 	}
 	if len(r.Unclosed) > 0 {
 		line("open end", "its last inputs may have come from later writes on %s", showSome(r.Unclosed))

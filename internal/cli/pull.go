@@ -136,7 +136,7 @@ func (a *app) printPulled(r catalog.Request, m *window.Manifest, size int64) err
 	}
 	fmt.Fprintf(a.stdout, "%s: a %v window from %s to %s, of %s, in %s\n",
 		r.Dir, state, showTime(m.From), showTime(m.To), showCount(len(m.Processes), "process", "processes"), showBytes(size))
-	fmt.Fprintf(a.stdout, "Hosts covered: %s. Outside peers: %s.\n", showSome(m.Hosts), showSome(m.Outside))
+	fmt.Fprintf(a.stdout, "Hosts covered: %s. Outside peers: %s.\n", showSome(m.Hosts), showSome(m.NamedOutside()))
 	if m.InPart() {
 		fmt.Fprintf(a.stdout, "This is part %v alone: %d of its %d epochs.\n", m.Held, len(m.Share(m.Held)), len(m.Epochs()))
 	}

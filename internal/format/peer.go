@@ -27,6 +27,8 @@ type Peer struct {
 type Connection struct {
 	ClientPort uint16 // 0 stands for all those whose port is not known, or that were too many to list
 	Read       bool   // this end read from it, and did not only write
+	// Opening is a digest of the first bytes from its client, which NAT and TCP proxies leave as they are; or 0.
+	Opening uint32
 }
 
 // notPublic has the ranges that networks use privately, besides those of netip.Addr.IsPrivate.
@@ -77,15 +79,18 @@ func (c *coder) membership(s *Summary) {
 		list(c, &p.Connections, func(conn *Connection) {
 			set(c, &conn.ClientPort, uint16(c.uint(uint64(conn.ClientPort))))
 			c.bool(&conn.Read)
+			set(c, &conn.Opening, uint32(c.uint(uint64(conn.Opening))))
 		})
 	}
 }
 
-// callers codes each run's Callers.
+// callers codes each run's Callers and Answerers.
 func (c *coder) callers(s *Summary) {
+	sender := func(id *ProcessID) { set(c, id, ProcessID(c.uint(uint64(*id)))) }
 	for _, report := range s.Reports {
 		for i := range report.Runs {
-			list(c, &report.Runs[i].Callers, func(id *ProcessID) { set(c, id, ProcessID(c.uint(uint64(*id)))) })
+			list(c, &report.Runs[i].Callers, sender)
+			list(c, &report.Runs[i].Answerers, sender)
 		}
 	}
 }

@@ -46,9 +46,13 @@ func (p *Position) Add(runs []Run, r *abi.Record) ([]Run, error) {
 	if r.Kind == abi.Read && r.Flags&abi.Tagged != 0 {
 		last.hear(r)
 	}
-	if r.Kind == abi.Deliver && r.Flags&(abi.Headed|abi.Tagged|abi.Reply) == abi.Headed {
-		if i, found := slices.BinarySearch(last.Callers, ProcessID(r.Peer)); !found {
-			last.Callers = slices.Insert(last.Callers, i, ProcessID(r.Peer))
+	if r.Kind == abi.Deliver && r.Flags&(abi.Headed|abi.Tagged) == abi.Headed {
+		senders := &last.Callers
+		if r.Flags&abi.Reply != 0 {
+			senders = &last.Answerers
+		}
+		if i, found := slices.BinarySearch(*senders, ProcessID(r.Peer)); !found {
+			*senders = slices.Insert(*senders, i, ProcessID(r.Peer))
 		}
 	}
 	p.Next, p.Time, p.Exited = r.Seq+1, r.Time, r.Kind == abi.Exit

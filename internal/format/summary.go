@@ -152,9 +152,8 @@ type Run struct {
 	Hole  *Hole   // set if the run begins with a hole
 	Heard []Heard // in order of sender
 
-	// Callers are the senders of the requests that it knew only by their headers, in order. Replies do not count, since a
-	// proxy's cache may hold one from a process that ended long ago.
-	Callers []ProcessID
+	// Callers and Answerers are the senders of the requests, and of the replies, that it knew only by their headers. Each is in order.
+	Callers, Answerers []ProcessID
 
 	// Frame names the chunk in the host's payload cache that holds the run's bytes, as the recorders would name it.
 	// It is zero if the run has no such bytes, or if any were not cached. Chunks does not list it.

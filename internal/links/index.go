@@ -21,6 +21,7 @@ type segmentTable struct {
 	links    []window.Link          // in order of Seq
 	bySender func() []window.Link   // the same, in order of Peer and Sent
 	pairs    map[uint64]window.Pair // by Conn
+	doubted  []uint64               // the datagrams whose other end may be recorded, in order
 }
 
 func (t *Table) tableOf(s *window.Segment) *segmentTable {
@@ -28,7 +29,13 @@ func (t *Table) tableOf(s *window.Segment) *segmentTable {
 		c, _ := t.window.Contents(s)
 		table := &segmentTable{Contents: c, pairs: map[uint64]window.Pair{}}
 		for i := range c.Logs {
-			table.links = slices.AppendSeq(table.links, c.Logs[i].Links())
+			for l := range c.Logs[i].LinksAndDoubts() {
+				if l.Peer == 0 {
+					table.doubted = append(table.doubted, l.Seq)
+				} else {
+					table.links = append(table.links, l)
+				}
+			}
 		}
 		for _, pair := range c.Pairs {
 			table.pairs[pair.Conn] = pair
@@ -38,7 +45,7 @@ func (t *Table) tableOf(s *window.Segment) *segmentTable {
 				return compareCause(a, eventID{b.Peer, b.Sent})
 			})
 		})
-		return table, len(table.links) + len(c.Pairs) + 8*len(c.Logs)
+		return table, len(table.links) + len(table.doubted) + len(c.Pairs) + 8*len(c.Logs)
 	})
 }
 

@@ -21,7 +21,35 @@ func (t *Table) Peer(s *window.Segment, r *abi.Record) (id format.ProcessID, rec
 		return all[0].Process, true
 	}
 	id = t.socketPeer(s, r)
-	return id, id != 0 || r.Flags&abi.Tagged != 0 || t.Pair(s, r).Conn != 0
+	if id == 0 && t.isDoubtedDatagram(s, r) {
+		return cmp.Or(t.Deliveries(s, r)...).Process, true
+	}
+	return id, id != 0 || r.Flags&(abi.Tagged|abi.Unlinked) != 0 || t.Pair(s, r).Conn != 0 || t.mayBeLacking(s, r)
+}
+
+func (t *Table) isDoubtedDatagram(s *window.Segment, r *abi.Record) bool {
+	if r.Conn != 0 || !t.window.Corrected() {
+		return false
+	}
+	_, doubted := slices.BinarySearch(t.tableOf(s).doubted, r.Seq)
+	return doubted
+}
+
+// mayBeLacking reports whether an event's other end may be in a log that was not paired with its own.
+func (t *Table) mayBeLacking(s *window.Segment, r *abi.Record) bool {
+	const dns = 53
+	w := t.window
+	if t.pairsAll || w.Peers == nil {
+		return false
+	}
+	socket := t.socketOf(s, r)
+	peer := socket.endpoint()
+	if w.Peers.MayBeRecorded(s.Process.Host, peer, socket.clientPort()) {
+		return true
+	}
+	// The summaries cannot follow a datagram through a translator.
+	isDatagram := r.Conn == 0 && (r.Kind == abi.Read || r.Kind == abi.Write)
+	return isDatagram && peer.Port != dns && !format.IsPublic(socket.remote.Addr()) && w.PeerName(peer, r.Time) == ""
 }
 
 // Pair returns the other end of an event's connection or datagram, if that was found without a tag.

@@ -56,6 +56,14 @@ type end struct {
 	refused        bool        // some write found no room, or too little
 	unseenWrites   bool        // the log does not say when some bytes were written
 	samples        [2][]sample // of what the client sent, and of what the server sent
+
+	// These are for doubts.go.
+	probes      [3]sample
+	probed      bool // it has one from after the window's start
+	sends       int  // of RPC messages
+	shifted     bool // a proxy has put bytes before its client's
+	doubted     bool
+	unexplained int // how many of its untagged datagrams no recorded process may have read
 }
 
 // A transfer is told of each read or write, with the offset of its first byte.
@@ -86,16 +94,21 @@ func (p *process) survey(begun *beginnings) {
 		}
 		payload, rest, _ := abi.NextPiece(r.Data)
 		if e.untagged = true; e.conn != 0 {
+			e.shifted = e.shifted || offset == 0 && hasProxyPreamble(payload)
 			e.sample(!e.dialled, sample{offset, uint32(len(payload)), abi.Checksum(payload)})
 		} else if r.Kind == abi.Read {
 			source, _, _ := abi.NextPiece(rest)
 			p.datagrams = append(p.datagrams, datagram{
-				stamp: stampOf(r), at: instantOf(r), source: cmp.Or(parseAddress(source), e.remote), size: r.Result, digest: abi.Checksum(payload),
+				stamp: stampOf(r), at: instantOf(r), source: cmp.Or(ParseAddress(source), e.remote), size: r.Result, digest: abi.Checksum(payload),
 			})
 		}
 	}, func(e *end, r *abi.Record, offset uint64) {
 		if r.Peer == 0 && e.conn != 0 {
-			e.sample(e.dialled, sample{offset, uint32(r.Result), r.Digest})
+			s := sample{offset, uint32(r.Result), r.Digest}
+			e.sample(e.dialled, s)
+			e.noteProbe(r, s, begun.start)
+		} else if e.conn == 0 && r.Flags&abi.Tagged == 0 {
+			e.unexplained++
 		}
 	})
 	for r := range p.Records {
@@ -139,7 +152,11 @@ func (t *tracker) add(fd int32, conn uint64, opened stamp, at instant) *end {
 func (t *tracker) take(r *abi.Record) {
 	t.resumed = t.resumed || r.Seq != t.last.seq+1
 	switch r.Kind {
-	case abi.Checkpoint:
+	case abi.Send:
+		if e := t.open[r.FD]; e != nil {
+			e.sends++
+		}
+	case abi.Checkpoint, abi.Fallback:
 		if t.resumed {
 			t.inherit(r)
 		}
@@ -162,7 +179,7 @@ func (t *tracker) inherit(checkpoint *abi.Record) {
 		e.closed = t.last
 	}
 	clear(t.open)
-	for data := checkpoint.Data; ; {
+	for data := checkpoint.Descriptors(); ; {
 		d, local, remote, rest, ok := abi.NextDescriptor(data)
 		if !ok {
 			return
@@ -174,7 +191,7 @@ func (t *tracker) inherit(checkpoint *abi.Record) {
 		if e == nil {
 			e = t.add(d.FD, d.Conn, stampOf(checkpoint), instantOf(checkpoint))
 			e.inherited, e.dialled, e.receivedBefore = true, d.Traits&abi.IsDialled != 0, d.Received
-			e.local, e.remote = parseAddress(local), parseAddress(remote)
+			e.local, e.remote = ParseAddress(local), ParseAddress(remote)
 		}
 		t.open[d.FD], e.closed = e, never
 		e.sent, e.received, e.counted = d.Sent, d.Received, e.counted && d.Traits&abi.IsCounted != 0
@@ -254,11 +271,11 @@ func (t *tracker) move(e *end, r *abi.Record) {
 
 func returnedAddress(r *abi.Record) netip.AddrPort {
 	address, _, _ := abi.NextPiece(r.Data)
-	return parseAddress(address)
+	return ParseAddress(address)
 }
 
-// parseAddress returns the zero value for any but an internet address.
-func parseAddress(raw []byte) netip.AddrPort {
+// ParseAddress returns the zero value for any but an internet address.
+func ParseAddress(raw []byte) netip.AddrPort {
 	switch {
 	case len(raw) >= 8 && raw[0] == familyInet:
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(raw[4:])), binary.BigEndian.Uint16(raw[2:]))

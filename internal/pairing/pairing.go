@@ -62,6 +62,7 @@ type Raise struct {
 
 // A Link says that the last byte of the read Seq came from event Sent of process Peer. It overrides any tag.
 // Or it says that the delivery Seq, which had a tag in its header, is of that send.
+// With no Peer it says only that the datagram Seq, read or written, may have a recorded process at its other end.
 type Link struct{ Seq, Peer, Sent uint64 }
 
 // A Pair names the other end of a connection that lacked tags.
@@ -78,6 +79,7 @@ type process struct {
 	begins    stamp // its first event
 	ends      []*end
 	datagrams []datagram // those that it read with no tag
+	doubted   []uint64   // the datagrams that get a Link with no Peer, unless they have a better one
 	spliced   bool       // it moved bytes to descriptors that its log does not name
 	timeline  timeline
 	crossings crossings
@@ -112,7 +114,13 @@ func Find(logs []Log, start, cut int64) []Findings {
 	linkDatagrams(all)
 	linkHeaders(all)
 	restamp(all, clockNodes(all), begun)
-	noteEnds(all, connections)
+	paired := map[*end]bool{}
+	for _, c := range connections {
+		paired[c.ends[0]], paired[c.ends[1]] = !c.refuted, !c.refuted
+	}
+	doubtEnds(all, paired)
+	doubtDatagrams(all)
+	noteEnds(all, paired)
 
 	found := make(map[*process]*Findings, len(all))
 	findings := make([]Findings, len(all))
@@ -130,6 +138,7 @@ func Find(logs []Log, start, cut int64) []Findings {
 				findings[i].Links = append(findings[i].Links, Link{e.seq, e.from.process, e.sent})
 			}
 		}
+		findings[i].addDoubts(p)
 	}
 	for _, c := range connections {
 		for i, e := range c.ends {

@@ -6,7 +6,7 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// Remotes says of each address with which a process had traffic whether all of that was with the other
+// Remotes says of each address with which a process had traffic whether all of that may have been with the other
 // logs' processes. As in a summary, an address has the port 0 unless it was dialled.
 type Remotes map[netip.AddrPort]bool
 
@@ -26,30 +26,31 @@ func (all Remotes) take(r *abi.Record, t *tracker) {
 	case r.Kind != abi.Syscall && r.Kind != abi.Read, r.Result < 0:
 	case r.Op == sysAccept, r.Op == sysAccept4 && r.Conn == 0, r.Op == sysGetpeername && t.open[r.FD] == nil:
 		all.doubt(returnedAddress(r))
-	case (r.Op == sysRecvfrom || r.Op == sysRecvmsg) && r.Flags&abi.Tagged == 0:
+	case (r.Op == sysRecvfrom || r.Op == sysRecvmsg) && r.Flags&abi.Tagged == 0 && (r.Kind != abi.Read || t.open[r.FD] == nil):
 		_, rest, _ := abi.NextPiece(r.Data)
 		source, _, _ := abi.NextPiece(rest)
-		all[withoutPort(parseAddress(source))] = false
+		all[withoutPort(ParseAddress(source))] = false
 	}
 }
 
-// noteEnds adds each end to its process's remotes.
-func noteEnds(all []*process, connections []*connection) {
-	paired := map[*end]bool{}
-	for _, c := range connections {
-		paired[c.ends[0]], paired[c.ends[1]] = !c.refuted, !c.refuted
+// note takes in some traffic, and whether that may be a recorded process's.
+func (all Remotes) note(a netip.AddrPort, recorded bool) {
+	if before, seen := all[a]; before || !seen {
+		all[a] = recorded
 	}
+}
+
+// noteEnds adds each end to its process's remotes. The datagrams that were read have been added already.
+func noteEnds(all []*process, paired map[*end]bool) {
 	for _, p := range all {
 		for _, e := range p.ends {
-			remote := e.remote
-			if !e.dialled {
-				remote = withoutPort(remote)
-			}
-			switch recorded, seen := p.remotes[remote]; {
+			switch {
 			case e.conn == 0:
-				p.remotes.doubt(e.remote)
-			case recorded || !seen:
-				p.remotes[remote] = paired[e]
+				p.remotes.note(e.remote, e.unexplained == 0)
+			case e.dialled:
+				p.remotes.note(e.remote, paired[e] || e.doubted)
+			default:
+				p.remotes.note(withoutPort(e.remote), paired[e] || e.doubted)
 			}
 		}
 	}

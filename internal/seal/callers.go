@@ -2,7 +2,7 @@ package seal
 
 import "reprise.dev/reprise/internal/format"
 
-// checkCallers finds the runs that served a process of this fleet for which no enrolled host accounts. A request's
+// checkCallers finds the runs that heard from a process of this fleet for which no enrolled host accounts. A message's
 // header proves that there is one, even behind a proxy that has been named as an outside peer.
 func (v *Verdict) checkCallers(s *segment) {
 	for _, run := range s.runs {
@@ -11,11 +11,18 @@ func (v *Verdict) checkCallers(s *segment) {
 				v.block(run.From, run.To, o)
 			}
 		}
+		for _, id := range run.Answerers {
+			// A proxy's cache may hold the reply of a process that ended long ago. Until a host has been removed, that is
+			// the only way in which its sender can be neither reported nor awaited.
+			if o, blocked := v.judgeCaller(id, run); blocked && run.To > v.firstRemoval {
+				v.block(run.From, run.To, o)
+			}
+		}
 	}
 }
 
 func (v *Verdict) judgeCaller(id format.ProcessID, run run) (o obstacle, blocked bool) {
-	o = obstacle{state: Partial, reach: reachNobody, cause: "a process that no enrolled host reports called through a proxy or NAT", wait: Wait{Host: UnknownHost}}
+	o = obstacle{state: Partial, reach: reachNobody, cause: "a process that no enrolled host reports sent a message through a proxy or NAT", wait: Wait{Host: UnknownHost}}
 	switch caller := v.sender(id, v.recall(run)); {
 	case caller != nil:
 		o.wait.Host = caller.Host

@@ -188,16 +188,17 @@ func (s Stretches) covers(from, to int64) bool {
 	return slices.ContainsFunc(s, func(in Stretch) bool { return in.From <= from && to <= in.To })
 }
 
-// isRecorded reports whether each connection that was read from has a recorded process at its other end. A write
-// may not have been read yet, so for those it is enough that the address has led to a recorded process.
-func (x *peerIndex) isRecorded(h *host, p *format.Peer, owners []*host) bool {
-	paired := func(c format.Connection) bool {
-		if p.Port != 0 {
-			return x.accepted[clientEnd{h, c.ClientPort}] || !c.Read && x.served[p.Endpoint()]
-		}
-		return slices.ContainsFunc(owners, func(client *host) bool { return x.dialled[clientEnd{client, c.ClientPort}] })
+// isPaired reports whether a connection has a recorded process at its other end. A write may not have been read yet,
+// so if this end has not read, it is enough that the address has led to a recorded process.
+func (x *peerIndex) isPaired(h *host, p *format.Peer, owners []*host, c format.Connection) bool {
+	if p.Port != 0 {
+		return x.accepted[clientEnd{h, c.ClientPort}] || !c.Read && x.served[p.Endpoint()]
 	}
-	return len(p.Connections) > 0 && !slices.ContainsFunc(p.Connections, func(c format.Connection) bool { return !paired(c) })
+	return slices.ContainsFunc(owners, func(client *host) bool { return x.dialled[clientEnd{client, c.ClientPort}] })
+}
+
+func (x *peerIndex) isRecorded(h *host, p *format.Peer, owners []*host) bool {
+	return len(p.Connections) > 0 && !slices.ContainsFunc(p.Connections, func(c format.Connection) bool { return !x.isPaired(h, p, owners, c) })
 }
 
 func (x *peerIndex) classify(h *host, s *format.Summary, p *format.Peer) PeerState {

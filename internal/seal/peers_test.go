@@ -222,3 +222,25 @@ func TestAWriteThatIsHoursAheadBlocksOnlyASpoolOfAnEarlierBoot(t *testing.T) {
 		f.want(t, hour+10, hour+20, want)
 	}
 }
+
+func TestAWindowIsToldWhichPeersMayBeRecorded(t *testing.T) {
+	f := newFleet("a", "b")
+	f.join("silent", 1, "10.0.0.3", 0)
+	f.name(t, "balancer", "10.96.0.0/16", 100)
+	opened := func(port uint16, digest uint32) format.Connection {
+		return format.Connection{ClientPort: port, Read: true, Opening: digest}
+	}
+	f.talk("a", []string{"10.0.0.1"},
+		format.Peer{Address: "10.0.0.2", Port: 53, Connections: read(40000)},
+		format.Peer{Address: "10.96.0.1", Port: 80, Connections: []format.Connection{opened(40001, 7)}})
+	f.talk("b", []string{"10.0.0.2"},
+		format.Peer{Address: "10.0.0.1", Connections: read(40000)},
+		format.Peer{Address: "10.96.0.2", Connections: []format.Connection{opened(500, 7), opened(501, 8)}},
+		format.Peer{Address: "10.0.0.3", Connections: read(40000)},
+		format.Peer{Address: "10.0.0.4", Connections: read(40000)})
+	table := f.judge(0).PeerTable(0, 60*second)
+	want := "map[a:map[10.0.0.2:53:[40000] 10.96.0.1:80:[40001]] b:map[10.0.0.1:[40000] 10.96.0.2:[500]]] map[10.0.0.3:true 10.0.0.4:true] map[10.96.0.2:true]"
+	if got := fmt.Sprint(table.Recorded, table.Unknown, table.Outside); got != want {
+		t.Errorf("the recorded, unknown and outside peers are\n%s, and not\n%s", got, want)
+	}
+}

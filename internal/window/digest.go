@@ -106,7 +106,7 @@ func (d *Digest) addReport(s *format.Summary, r *format.Report) {
 			}
 		}
 		stored.inputs = inputsOf(&run)
-		stored.Heard, stored.Callers = nil, nil
+		stored.Heard, stored.Callers, stored.Answerers = nil, nil, nil
 		h.runs, done = append(h.runs, stored), done+events(run)
 	}
 	for _, image := range r.Images {

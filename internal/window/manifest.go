@@ -43,6 +43,8 @@ type Manifest struct {
 	// with which those exchanged bytes between From and To. Windows of 0.2 have neither.
 	Hosts   []string `json:"hosts,omitempty"`
 	Outside []string `json:"outside_peers,omitempty"`
+	// Peers is nil in a window that was not pulled, or that 0.5 pulled.
+	Peers *format.PeerTable `json:"peers,omitempty"`
 
 	Clocks Clocks `json:"clocks,omitzero"`
 

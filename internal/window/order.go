@@ -37,6 +37,7 @@ func (m *Manifest) eachAhead(f func(*format.Hash, use)) {
 // order corrects the stamps that no tag ordered. It comes before the cut, and needs the logs that eachOrdered names.
 func (m *Manifest) order(chunk func(format.Hash) ([]byte, error)) {
 	if !m.needsOrder() {
+		m.dropPairedPeers(nil)
 		return
 	}
 	found := m.find(chunk, m.isOrdered)
@@ -102,27 +103,6 @@ func (m *Manifest) find(chunk func(format.Hash) ([]byte, error), chosen func(*Se
 	return found
 }
 
-// dropPairedPeers takes out of Outside the addresses whose every connection has its other end in the window.
-// The summaries list them because some of their bytes had no tags.
-func (m *Manifest) dropPairedPeers(findings map[format.ProcessID]pairing.Findings) {
-	if m.Partial() || m.InPart() { // the summaries may list peers of logs that were not read
-		return
-	}
-	recorded := map[string]bool{}
-	for _, found := range findings {
-		for address, paired := range found.Remotes {
-			text := address.String()
-			if address.Port() == 0 {
-				text = address.Addr().String()
-			}
-			if before, seen := recorded[text]; before || !seen {
-				recorded[text] = paired
-			}
-		}
-	}
-	m.Outside = slices.DeleteFunc(slices.Clone(m.Outside), func(peer string) bool { return recorded[peer] })
-}
-
 // adopt divides findings among p's parts, and corrects the times that the tables give.
 func (p *Process) adopt(found pairing.Findings) {
 	// applying returns the raises that apply to some events.
@@ -180,6 +160,13 @@ func (p *Part) HasLinks() bool { return len(p.links) > 0 }
 
 // Links yields the part's links, in order.
 func (p *Part) Links() iter.Seq[Link] {
+	return func(yield func(Link) bool) {
+		p.LinksAndDoubts()(func(l Link) bool { return l.Peer == 0 || yield(l) })
+	}
+}
+
+// LinksAndDoubts also yields those with no Peer.
+func (p *Part) LinksAndDoubts() iter.Seq[Link] {
 	return func(yield func(Link) bool) {
 		for links := (linkReader{rest: decoder{b: p.links}}); links.next() && links.last.Seq <= p.Last && yield(links.last); {
 		}

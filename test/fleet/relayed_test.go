@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -142,5 +143,46 @@ func TestAFaultOnTrafficWithNoTagsIsRefusedOrFailsOrIsUnknown(t *testing.T) {
 	events := r.ok("events", r.pull(since(from)).path, "--kind", "fault", "--process", "server").stdout
 	if strings.Count(events, "failure of") != 2 || !strings.Contains(events, "failure of drop") || !strings.Contains(events, "failure of partition") {
 		t.Errorf("the window does not tell of the two failures: %s", events)
+	}
+}
+
+// Every connection has the same request, and every datagram the same bytes, so no two ends can be paired.
+func TestARecordedPeerBehindARelayIsNotOutside(t *testing.T) {
+	t.Parallel()
+	f, ip := &fleet{T: t, dir: t.ArtifactDir()}, loopback()+".1"
+	f.relay("tcp", ip+":8000", ip+":7000")
+	f.relayDatagrams(ip+":8000", ip+":7000")
+	f.start(fmt.Sprintf(`
+clusters: [{name: us, recorders: 1}]
+hosts: [{name: us-1, cluster: us}, {name: us-2, cluster: us}]
+processes:
+  - {name: server, host: us-1, command: [%[1]s, server, "%[2]s:7000", a]}
+  - {name: client, host: us-2, command: [%[1]s, manual, "%[2]s:8000"]}
+  - {name: pinger, host: us-2, command: [%[1]s, pinger, "%[2]s:8000"]}
+  - {name: store, host: us-1, record: false, command: [%[1]s, server, "%[2]s:7001", store]}
+  - {name: user, host: us-2, command: [%[1]s, client, "%[2]s:7001"]}
+`, program("sharedport"), ip))
+	f.awaitAnswers("a")
+	f.eventually("the store answers", func() bool { return slices.Contains(f.words("user"), "200store") })
+	f.ok("peers", "add", "db", ip+":7001")
+	from := time.Now()
+	f.outcomes("client")
+	s := since(from)
+	peersOf := func(w, process string) (peers []string) {
+		for _, m := range list[linked](f, f.ok("events", w, "--kind", "deliver", "--process", process)) {
+			peers = append(peers, m.Peer)
+		}
+		return slices.Compact(slices.Sorted(slices.Values(peers)))
+	}
+	whole := f.pull(s).path
+	for process, want := range map[string]string{"server": "unknown", "client": "unknown", "pinger": "unknown", "user": "db"} {
+		if got := peersOf(whole, process); !slices.Equal(got, []string{want}) {
+			t.Errorf("the peers of %s are %q, and not %s", process, got, want)
+		}
+	}
+	alone := f.path("alone")
+	f.ok("pull", "--from", s.From.Format(time.RFC3339Nano), "--to", s.To.Format(time.RFC3339Nano), "--process", "server", "-o", alone)
+	if got := peersOf(alone, "server"); !slices.Equal(got, []string{"unknown"}) {
+		t.Errorf("in a window of the server alone, its peers are %q", got)
 	}
 }

@@ -31,25 +31,26 @@ func mergePeer(peers map[peerKey]format.Peer, key peerKey, p format.Peer) {
 	peers[key] = p
 }
 
-// notePort is told of untagged bytes on the connection with a client's port.
-func (f *flush) notePort(key peerKey, port uint16, read bool) {
+// notePort is told of untagged bytes on a connection.
+func (f *flush) notePort(key peerKey, c format.Connection) {
 	if key.public {
 		return
 	}
 	t := &f.traffic
 	if t.ports == nil {
-		t.ports = map[peerKey]map[uint16]bool{}
+		t.ports = map[peerKey]map[uint16]format.Connection{}
 	}
 	if t.ports[key] == nil {
-		t.ports[key] = map[uint16]bool{}
+		t.ports[key] = map[uint16]format.Connection{}
 	}
 	ports := t.ports[key]
-	if _, listed := ports[port]; !listed && t.portCount >= mostConnections {
-		port = 0
+	if _, listed := ports[c.ClientPort]; !listed && t.portCount >= mostConnections {
+		c.ClientPort, c.Opening = 0, 0
 	} else if !listed {
 		t.portCount++
 	}
-	ports[port] = ports[port] || read
+	c.Read = c.Read || ports[c.ClientPort].Read
+	ports[c.ClientPort] = c
 }
 
 // shorten merges the public or the private peers into ever wider ranges, until few enough are left. No address is dropped.
@@ -90,7 +91,7 @@ func (f *flush) listPeers() (list []format.Peer) {
 		p.Address, p.Port, p.Public = format.Endpoint{Prefix: key.prefix}.String(), uint64(key.port), key.public
 		if ports := f.traffic.ports[key]; !merged {
 			for _, port := range slices.Sorted(maps.Keys(ports)) {
-				p.Connections = append(p.Connections, format.Connection{ClientPort: port, Read: ports[port]})
+				p.Connections = append(p.Connections, ports[port])
 			}
 		}
 		list = append(list, p)

@@ -53,7 +53,7 @@ type socket struct {
 type traffic struct {
 	changed   map[format.ProcessID]*sockets // copies, so that a flush that fails changes nothing
 	peers     map[peerKey]format.Peer
-	ports     map[peerKey]map[uint16]bool // the client ports of untagged traffic, and whether each was read from
+	ports     map[peerKey]map[uint16]format.Connection // those with untagged traffic, by client port
 	portCount int
 	paths     map[string]bool         // the named Unix sockets with which bytes were exchanged without tags
 	datagrams map[netip.AddrPort]bool // the peers that were dialled on a socket which may not be a stream
@@ -144,16 +144,16 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 			delete(f.changeSockets(id).byFD, int32(r.Result))
 		}
 	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG:
+		if r.Result > 0 {
+			s = f.noteUntagged(id, r, s)
+		}
 		if r.Result > 0 && s.remote.IsValid() {
 			f.notePeer(keyOf(s.remote), format.Peer{From: r.Time, To: r.Time, Outside: true})
-			f.notePort(keyOf(s.remote), s.portOfClient(), false)
+			f.notePort(keyOf(s.remote), format.Connection{ClientPort: s.portOfClient(), Opening: s.opening()})
 			if s.stream {
 				f.noteConnection(id, s, s.otherEnd())
 			}
 			f.noteDatagrams(s)
-		}
-		if r.Result > 0 {
-			f.noteUntagged(id, r, s)
 		}
 		f.notePath(s, r)
 	case unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG:
@@ -181,14 +181,14 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 	}
 	f.noteConnection(m.Process.ID, s, sender)
 	if r.Peer == 0 {
-		f.noteUntagged(m.Process.ID, r, s)
+		s = f.noteUntagged(m.Process.ID, r, s)
 	}
 	read := format.Peer{From: r.Time, To: r.Time, Answered: true, Outside: true}
 	if remote.IsValid() {
 		read.Outside = r.Peer == 0 // or else only this read's tag is missing
 		f.notePeer(keyOf(remote), read)
 		if read.Outside {
-			f.notePort(keyOf(remote), port, true)
+			f.notePort(keyOf(remote), format.Connection{ClientPort: port, Read: true, Opening: s.opening()})
 		}
 		f.noteDatagrams(s)
 	} else if r.Kind == abi.Read && !known.whole { // it may be any socket that was open when the last collector stopped

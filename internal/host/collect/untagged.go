@@ -52,10 +52,11 @@ type untaggedKey struct {
 }
 
 // noteUntagged is told of bytes whose sender or receiver is not known. A stream that has had tags knows its peer's name.
-func (f *flush) noteUntagged(id format.ProcessID, r *abi.Record, s socket) {
+// It returns the socket as it now is.
+func (f *flush) noteUntagged(id format.ProcessID, r *abi.Record, s socket) socket {
 	isStream := s.stream && s.remote.IsValid() || r.Conn != 0 && !s.remote.IsValid() && !s.local.IsValid() // of TCP, or Unix
-	if f.config.Untagged == nil || !isStream || s.tagged {
-		return
+	if !isStream || s.tagged {
+		return s
 	}
 	began := s.began
 	began.carrier = r.Flags&abi.Carrier != 0 // it ends when the connection is hijacked
@@ -71,6 +72,18 @@ func (f *flush) noteUntagged(id format.ProcessID, r *abi.Record, s socket) {
 		f.setSocket(id, r.FD, s)
 		f.addStream(id, s, r.Time)
 	}
+	return s
+}
+
+// opening is the Opening of a format.Connection. A client of RPCs has none, since its messages name it, and all begin alike on HTTP/2.
+func (s socket) opening() uint32 {
+	switch {
+	case s.remote.Port() == 0:
+		return s.began.read
+	case s.began.carrier:
+		return 0
+	}
+	return s.began.wrote
 }
 
 // mayBeginHTTP reports whether the first bytes from a client or a server may be those of HTTP/1, HTTP/2 or TLS.
@@ -96,7 +109,7 @@ func keyOfStream(id format.ProcessID, s socket, form fault.Form) untaggedKey {
 func (f *flush) addStream(id format.ProcessID, s socket, at int64) {
 	key := keyOfStream(id, s, fault.Streams)
 	key.carrier, key.notHTTP = s.began.carrier, s.began.notHTTP || s.began.read == 0 // until then nothing has arrived, or been answered
-	if !key.listener.IsValid() && s.remote.IsValid() {
+	if f.config.Untagged == nil || !key.listener.IsValid() && s.remote.IsValid() {
 		return
 	}
 	fromClient, fromServer := s.began.read, s.began.wrote

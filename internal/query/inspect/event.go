@@ -20,7 +20,7 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// Outside is the name of every peer that is not recorded.
+// Outside is the name of every peer that is not recorded, unless the operator has named it.
 const Outside = "outside"
 
 // An Event is a record as an engineer sees it.
@@ -42,6 +42,9 @@ type Event struct {
 	Reply  bool    `json:"reply,omitempty"`
 	Bytes  int64   `json:"bytes,omitempty"`
 	FD     int32   `json:"descriptor,omitempty"` // for a read or a write
+	// Outside says that the Peer is not recorded. Such a peer, and one that is unknown, has an address if the log holds that.
+	Outside     bool   `json:"outside,omitempty"`
+	PeerAddress string `json:"peer_address,omitempty"`
 	// Tag, for what came from a recorded peer with no tag, is "lost" if a tag had named that peer, and otherwise "none".
 	Tag string `json:"tag,omitempty"`
 
@@ -145,15 +148,18 @@ func (in *Inspector) Describe(s *window.Segment, r *abi.Record) Event {
 	}
 	switch r.Kind {
 	case abi.Send, abi.Deliver:
-		e.Peer, e.Method, e.Reply = in.peer(s, r), new(string(r.Data)), r.Flags&abi.Reply != 0
+		in.namePeer(&e)
+		e.Method, e.Reply = new(string(r.Data)), r.Flags&abi.Reply != 0
 	case abi.Write, abi.Read:
-		e.Peer, e.Method, e.Bytes, e.FD = in.peer(s, r), new(""), r.Result, r.FD
+		in.namePeer(&e)
+		e.Method, e.Bytes, e.FD = new(""), r.Result, r.FD
 	case abi.Output:
 		e.Bytes = r.Result
 	case abi.Fault:
 		detail, method, _ := strings.Cut(string(r.Data), "\n")
 		if e.Detail = detail; r.Op == abi.OpDeliver || r.Conn != 0 || r.Peer != 0 {
-			e.Peer, e.Reply = in.peer(s, r), r.Flags&abi.Reply != 0
+			in.namePeer(&e)
+			e.Reply = r.Flags&abi.Reply != 0
 		}
 		if e.Peer != "" || method != "" {
 			e.Method = &method
@@ -172,7 +178,7 @@ func (in *Inspector) Describe(s *window.Segment, r *abi.Record) Event {
 			e.Detail = fmt.Sprintf("the write of event %d returned", r.Sent)
 		}
 	}
-	if (r.Kind == abi.Read || r.Kind == abi.Deliver) && r.Flags&(abi.Tagged|abi.Headed) == 0 && e.Peer != Outside {
+	if (r.Kind == abi.Read || r.Kind == abi.Deliver) && r.Flags&(abi.Tagged|abi.Headed) == 0 && !e.Outside {
 		e.Tag = "lost"
 		if r.Peer == 0 {
 			e.Tag = "none"

@@ -78,17 +78,17 @@ func (in *Inspector) otherEnd(e *Event) (l Links) {
 	if in.holds(idOf(other)) {
 		*at, l.LinkedBy = new(in.Process(other.Process).Event(other.Seq)), other.Evidence
 	}
-	l.Unlinked = *at == nil && e.Peer != Outside
+	l.Unlinked = *at == nil && !e.Outside
 	return l
 }
 
 // namePeerOfPart gives a later part of a body the peer of its message, whose header may name one beyond the socket's.
 func (in *Inspector) namePeerOfPart(part *Message) {
-	if part.Peer != Outside {
+	if !part.Outside && part.Peer != "unknown" {
 		return
 	}
 	if head, err := in.Event(*part.BegunAt); err == nil { // damage is for the replay to report
-		part.Peer = head.Peer
+		part.Peer, part.Outside, part.PeerAddress = head.Peer, head.Outside, head.PeerAddress
 	}
 }
 

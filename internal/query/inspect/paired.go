@@ -1,6 +1,8 @@
 package inspect
 
 import (
+	"cmp"
+
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -15,16 +17,24 @@ func (in *Inspector) writeOf(s *window.Segment, r *abi.Record) (write causal.ID,
 
 func idOf(l links.Link) causal.ID { return causal.ID{Process: uint64(l.Process), Seq: l.Seq} }
 
-// peer names the other end of a message or a socket. One that the window neither holds nor lists goes by its id.
-func (in *Inspector) peer(s *window.Segment, r *abi.Record) string {
+// namePeer names the other end of an event's message or socket. A process that the window neither holds nor lists goes by its id.
+func (in *Inspector) namePeer(e *Event) {
+	s, r := e.Segment, &e.Record
 	id, recorded := in.links.Peer(s, r)
-	switch p := in.Process(id); {
-	case !recorded:
-		return Outside
-	case p != nil:
-		return p.Name
-	case id == 0:
-		return "unknown"
+	if p := in.Process(id); p != nil {
+		e.Peer = p.Name
+		return
 	}
-	return in.NameOfMissing(id)
+	if id != 0 {
+		e.Peer = in.NameOfMissing(id)
+		return
+	}
+	address := in.links.Remote(s, r)
+	if address.Prefix.IsValid() {
+		e.PeerAddress = address.String()
+	}
+	e.Peer, e.Outside = "unknown", !recorded
+	if e.Outside {
+		e.Peer = cmp.Or(in.PeerName(address, r.Time), Outside)
+	}
 }

@@ -124,7 +124,7 @@ func LeavesOutClients(history []Message) bool {
 			return true
 		case m.Kind == Deliver:
 			heard[p] = true
-		case m.Kind == Send && m.Peer == Outside && heard[p]:
+		case m.Kind == Send && m.Outside && heard[p]:
 			answered[p] = true
 		}
 	}
@@ -184,7 +184,7 @@ func rivals(earlier []*Message, m *Message, nearestOnly bool) (found []*Message)
 func (l *logs) causes(first, second *Message, before []Message) (bool, error) {
 	if second.SentAt == nil { // then a word to the outside between the two is taken to be its cause
 		return slices.ContainsFunc(before, func(m Message) bool {
-			return m.Kind == Send && m.Peer == Outside && m.ID.Life == first.ID.Life && m.ID.Seq > first.ID.Seq
+			return m.Kind == Send && m.Outside && m.ID.Life == first.ID.Life && m.ID.Seq > first.ID.Seq
 		}), nil
 	}
 	sent, err := l.in.Event(*second.SentAt)

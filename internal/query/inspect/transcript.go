@@ -125,7 +125,7 @@ func (t *transcriber) line(u *utterance) (l *Line, err error) {
 	if l.Kind != Send && l.Kind != Deliver {
 		return l, err
 	}
-	if l.Kind == Send && l.Peer != Outside {
+	if l.Kind == Send && !l.Outside {
 		l.Flow = mix(uint64(u.segment.Process.ID), r.Seq)
 	} else if send, linked := t.in.links.Sender(u.segment, r); linked {
 		l.Flow = mix(uint64(send.Process), send.Seq)

@@ -26,6 +26,7 @@ type survey struct {
 	lacks   []string
 	gaps    []seal.Gap
 	only    seal.Selection
+	peers   *format.PeerTable
 	chunks  map[string][]format.Hash // those that each cluster's summaries name
 
 	// These are set once every page is accepted.
@@ -63,6 +64,7 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 			s.earlier = earlierClosure(v, verdict, page)
 		}
 		s.lacks = verdict.Lacks(s.Span)
+		s.peers = verdict.PeerTable(from, end).Add(s.peers)
 
 		summaries, before := verdict.Summaries(), added
 		added = make(map[*format.Summary]bool, len(summaries))
@@ -109,6 +111,6 @@ func (s *survey) planEarlier() *window.Manifest {
 func (s *survey) plan(c seal.Closure) *window.Manifest {
 	return s.digest.Plan(window.Span{
 		From: s.From, To: s.To, Sealed: true, Absent: s.lacks, Missing: reportGaps(s.gaps),
-		Only: s.only, Chosen: s.only.Has, Holds: c.Holds, Through: c.Through,
+		Only: s.only, Chosen: s.only.Has, Holds: c.Holds, Through: c.Through, Peers: s.peers,
 	})
 }

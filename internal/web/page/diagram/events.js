@@ -57,7 +57,7 @@ const around = ({x, y}) => [{x, y: y - 18}, {x, y: y + 18}, {x: x - 4, y: y - 18
 
 // arrowOf returns the message that ends at a delivery, or that leaves the record at a send.
 function arrowOf(d, e) {
-  const {colours, scene} = d, outside = e.peer === 'outside', stub = Math.min(e.row.height * 0.7, 22);
+  const {colours, scene} = d, outside = e.outside, stub = Math.min(e.row.height * 0.7, 22);
   let from = d.byId.get(e.sent_at), to = e;
   if (outside && e.kind === 'deliver') from = {...e, x: e.x - stub * 0.7, y: e.y - stub};
   else if (outside && e.kind === 'send') [from, to] = [e, {...e, x: e.x + stub * 0.7, y: e.y - stub}];

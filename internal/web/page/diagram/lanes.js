@@ -40,6 +40,6 @@ export function lanesOf(events, outline) {
 // leadsOf names the processes that print, or that face the outside. A history is mostly about them,
 // so messages to and from the others are drawn lighter.
 export function leadsOf(events) {
-  const leads = new Set(events.filter(e => e.alarm || e.kind === 'output' || e.peer === 'outside').map(e => e.process));
+  const leads = new Set(events.filter(e => e.alarm || e.kind === 'output' || e.outside).map(e => e.process));
   return leads.size > 1 ? leads : undefined;
 }

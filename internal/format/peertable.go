@@ -1,0 +1,58 @@
+package format
+
+import (
+	"maps"
+	"slices"
+)
+
+// A PeerTable is what the whole fleet's summaries say of the peers that no tag named, over some time.
+// A window keeps one, since it may lack the logs that would show this.
+type PeerTable struct {
+	Names PeerNames `json:"names,omitempty"`
+	// Unknown has the addresses that are neither public, nor named, nor those of a host that has reported on that time.
+	Unknown map[Endpoint]bool `json:"unknown,omitempty"`
+	// Recorded has, by host and then by peer, the client ports of the connections whose other end
+	// seems to be a recorded process's. The ports are in order.
+	Recorded map[string]map[Endpoint][]uint16 `json:"recorded,omitempty"`
+	// Outside has the addresses that had any other traffic.
+	Outside map[Endpoint]bool `json:"-"`
+}
+
+// NewPeerTable returns a table with no peers.
+func NewPeerTable(names PeerNames) *PeerTable {
+	return &PeerTable{Names: names, Unknown: map[Endpoint]bool{}, Recorded: map[string]map[Endpoint][]uint16{}, Outside: map[Endpoint]bool{}}
+}
+
+// AddRecorded adds a connection to Recorded.
+func (t *PeerTable) AddRecorded(host string, peer Endpoint, clientPort uint16) {
+	if t.Recorded[host] == nil {
+		t.Recorded[host] = map[Endpoint][]uint16{}
+	}
+	ports := t.Recorded[host][peer]
+	if i, found := slices.BinarySearch(ports, clientPort); !found {
+		t.Recorded[host][peer] = slices.Insert(ports, i, clientPort)
+	}
+}
+
+// MayBeRecorded reports whether a connection is in Recorded, or its peer is Unknown.
+func (t *PeerTable) MayBeRecorded(host string, peer Endpoint, clientPort uint16) bool {
+	_, recorded := slices.BinarySearch(t.Recorded[host][peer], clientPort)
+	return recorded || t.Unknown[peer]
+}
+
+// Add takes in the table of an earlier time, which may be nil, and returns t.
+func (t *PeerTable) Add(earlier *PeerTable) *PeerTable {
+	if earlier == nil {
+		return t
+	}
+	maps.Copy(t.Unknown, earlier.Unknown)
+	maps.Copy(t.Outside, earlier.Outside)
+	for host, peers := range earlier.Recorded {
+		for peer, ports := range peers {
+			for _, port := range ports {
+				t.AddRecorded(host, peer, port)
+			}
+		}
+	}
+	return t
+}

@@ -1,0 +1,227 @@
+package pairing
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+
+	"reprise.dev/reprise/internal/parallel"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// An end that could not be paired may still lead to a recorded process, through SNAT or a TCP proxy. It is doubted
+// if it shares some bytes with any other such end. That orders nothing, and only keeps its peer from being called outside.
+//
+// Each end offers a few of its writes as probes. A reader sums the bytes at each probe's place, however its reads divide them.
+
+// mostRivals is how many ends with the same probe are compared by their times. Beyond that, they are all doubted.
+const mostRivals = 256
+
+// noteProbe is told of each write whose reader is not known. Every log holds the window's start, so the probes are
+// the first write and those on both sides of that time.
+func (e *end) noteProbe(r *abi.Record, s sample, start int64) {
+	switch {
+	case r.Flags&abi.Carrier != 0 && e.sends == 0: // all HTTP/2 connections begin alike
+	case e.probes[0] == (sample{}):
+		e.probes[0], e.probed = s, r.Time >= start
+	case r.Time < start:
+		e.probes[1] = s
+	case !e.probed:
+		e.probes[2], e.probed = s, true
+	}
+}
+
+// hasProxyPreamble reports whether a connection begins with the PROXY protocol, which moves all its client's bytes.
+func hasProxyPreamble(b []byte) bool {
+	return bytes.HasPrefix(b, []byte("PROXY ")) || bytes.HasPrefix(b, []byte("\r\n\r\n\x00\r\nQUIT\n"))
+}
+
+// doubtEnds marks the unpaired ends that share bytes with one of another process.
+func doubtEnds(all []*process, paired map[*end]bool) {
+	for _, fromClient := range []bool{true, false} {
+		writers := map[sample][]*end{}
+		for _, p := range all {
+			for _, e := range p.ends {
+				// Servers of one kind often begin alike, so theirs count only where the client's cannot.
+				if paired[e] || e.dialled != fromClient || !fromClient && e.untagged && !e.shifted {
+					continue
+				}
+				for _, probe := range e.probes {
+					if probe != (sample{}) {
+						writers[probe] = append(writers[probe], e)
+					}
+				}
+			}
+		}
+		isReader := func(e *end) bool { return e.conn != 0 && e.untagged && !paired[e] && e.dialled != fromClient }
+		for probe, readers := range findReaders(all, writers, isReader) {
+			doubtThose(readers, writers[probe])
+			doubtThose(writers[probe], readers)
+		}
+	}
+}
+
+func doubtThose(ends, others []*end) {
+	for _, e := range ends {
+		e.doubted = e.doubted || len(others) > mostRivals || slices.ContainsFunc(others, e.mayMeet)
+	}
+}
+
+// mayMeet reports whether the times of a client's end and a server's allow them to be one connection.
+func (e *end) mayMeet(other *end) bool {
+	client, server := e, other
+	if !e.dialled {
+		client, server = other, e
+	}
+	tooEarly := !client.inherited && server.process.wasLongBefore(server.openedAt, client.process, client.openedAt)
+	return client.process != server.process && overlap(client, server) && !tooEarly
+}
+
+// findReaders returns the ends that have read each probe.
+func findReaders(all []*process, probes map[sample][]*end, isReader func(*end) bool) map[sample][]*end {
+	var places []sample
+	for probe := range probes {
+		places = append(places, sample{offset: probe.offset, size: probe.size})
+	}
+	slices.SortFunc(places, func(a, b sample) int { return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.size, b.size)) })
+	places = slices.Compact(places)
+	found := make([]map[*end]*summer, len(all))
+	parallel.For(len(all), func(i int) {
+		if len(places) == 0 || !slices.ContainsFunc(all[i].ends, isReader) {
+			return
+		}
+		found[i] = map[*end]*summer{}
+		all[i].revisit(func(e *end, r *abi.Record, offset uint64) {
+			payload, _, _ := abi.NextPiece(r.Data)
+			if !isReader(e) || r.Flags&abi.Peeked != 0 {
+				return
+			}
+			if found[i][e] == nil {
+				found[i][e] = new(summer)
+			}
+			found[i][e].take(payload, offset, places, probes)
+		}, nil)
+	})
+	readers := map[sample][]*end{}
+	for _, summers := range found {
+		for e, s := range summers {
+			for _, probe := range s.matched {
+				readers[probe] = append(readers[probe], e)
+			}
+		}
+	}
+	return readers
+}
+
+// A summer sums one stream's bytes at the places of the probes.
+type summer struct {
+	begun   []*partialSum
+	matched []sample
+}
+
+// A partialSum is the digest of the bytes from where some places all begin, up to an offset.
+type partialSum struct {
+	abi.Digest
+	reached uint64
+	places  []sample // those that end later, shortest first
+}
+
+func (s *summer) take(payload []byte, offset uint64, places []sample, probes map[sample][]*end) {
+	end := offset + uint64(len(payload))
+	from := func(offset uint64) int {
+		return sort.Search(len(places), func(i int) bool { return places[i].offset >= offset })
+	}
+	for i := from(offset); i < len(places) && places[i].offset < end; {
+		next := from(places[i].offset + 1)
+		s.begun, i = append(s.begun, &partialSum{reached: places[i].offset, places: places[i:next]}), next
+	}
+	for _, sum := range s.begun {
+		for len(sum.places) > 0 && offset <= sum.reached && sum.reached < end {
+			place := sum.places[0]
+			upTo := min(end, place.offset+uint64(place.size))
+			sum.Add(payload[sum.reached-offset : upTo-offset])
+			sum.reached = upTo
+			if upTo < place.offset+uint64(place.size) {
+				break
+			}
+			soFar := sum.Digest
+			place.digest, sum.places = soFar.Sum(), sum.places[1:]
+			if probes[place] != nil {
+				s.matched = append(s.matched, place)
+			}
+		}
+	}
+	s.begun = slices.DeleteFunc(s.begun, func(sum *partialSum) bool { return len(sum.places) == 0 || sum.reached < end })
+}
+
+// doubtDatagrams notes the untagged datagrams, read or written, that equal one at the opposite end in another process.
+func doubtDatagrams(all []*process) {
+	type contents struct {
+		size   int64
+		digest uint32
+	}
+	// Two processes are enough to find one that is not the asker.
+	add := func(holders map[contents][2]*process, c contents, p *process) {
+		if two := holders[c]; two[0] != p {
+			holders[c] = [2]*process{p, two[0]}
+		}
+	}
+	hasOther := func(two [2]*process, p *process) bool { return two[1] != nil || two[0] != nil && two[0] != p }
+	readers, writers := map[contents][2]*process{}, map[contents][2]*process{}
+	for _, p := range all {
+		for _, d := range p.datagrams {
+			add(readers, contents{d.size, d.digest}, p)
+		}
+	}
+	written := make([]map[contents]bool, len(all))
+	parallel.For(len(all), func(i int) {
+		p := all[i]
+		if len(readers) == 0 || !slices.ContainsFunc(p.ends, func(e *end) bool { return e.conn == 0 && e.sent > 0 }) {
+			return
+		}
+		written[i] = map[contents]bool{}
+		p.revisit(nil, func(e *end, r *abi.Record, _ uint64) {
+			c := contents{r.Result, r.Digest}
+			if e.conn != 0 || !hasOther(readers[c], p) {
+				return
+			}
+			if r.Flags&abi.Tagged == 0 {
+				p.doubted = append(p.doubted, r.Seq)
+				e.unexplained--
+			}
+			// A reader on the same machine has the tag, and so an equal datagram with none is another's.
+			written[i][c] = written[i][c] || r.Peer == 0
+		})
+	})
+	for i, p := range all {
+		for c, readerUnknown := range written[i] {
+			if readerUnknown {
+				add(writers, c, p)
+			}
+		}
+	}
+	for _, p := range all {
+		for _, d := range p.datagrams {
+			doubted := hasOther(writers[contents{d.size, d.digest}], p)
+			if doubted {
+				p.doubted = append(p.doubted, d.seq)
+			}
+			p.remotes.note(d.source, doubted)
+			p.remotes.note(withoutPort(d.source), doubted)
+		}
+	}
+}
+
+func (f *Findings) addDoubts(p *process) {
+	for _, seq := range p.doubted {
+		f.Links = append(f.Links, Link{Seq: seq})
+	}
+	slices.SortStableFunc(f.Links, func(a, b Link) int { return cmp.Compare(a.Seq, b.Seq) })
+	f.Links = slices.CompactFunc(f.Links, func(a, b Link) bool { return a.Seq == b.Seq && (a.Peer == 0 || b.Peer == 0) })
+	for _, e := range p.ends {
+		if e.doubted {
+			f.Pairs = append(f.Pairs, Pair{Conn: e.firstConn, ClientConn: e.firstConn, First: e.opened.seq, Last: e.closed.seq})
+		}
+	}
+}

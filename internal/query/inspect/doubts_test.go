@@ -1,0 +1,93 @@
+package inspect_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/window"
+)
+
+func (w stored) wantPeers(want string, all ...occurrence) {
+	w.t.Helper()
+	for _, o := range all {
+		if e := w.event(o); e.Peer != want {
+			w.t.Errorf("the peer of %v is %q, and not %q", e.ID, e.Peer, want)
+		}
+	}
+}
+
+const relayAddress = "10.0.0.9:80"
+
+func TestARecordedPeerBehindARelayIsNotOutside(t *testing.T) {
+	for name, c := range map[string]struct{ written, read []string }{
+		"short":    {[]string{"hi"}, []string{"hi"}},
+		"joined":   {[]string{"hi", "there"}, []string{"hithere"}},
+		"divided":  {[]string{longText}, []string{longText[:3], longText[3:]}},
+		"preamble": {[]string{"hi"}, []string{"PROXY TCP4 10.0.0.1 10.0.0.9 1 80\r\nhi"}},
+		"silent":   {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newSkewed(t)
+			client, server := f.start("client", 0), f.start("server", 0)
+			var relayed []occurrence
+			for i := range 2 { // so that neither connection is the only one with its bytes
+				c1, c2 := client.dial(fmt.Sprint("10.0.0.1:4000", i), relayAddress), server.accept(serverAddress, fmt.Sprint("10.0.0.9:5000", i))
+				for _, text := range c.written {
+					relayed = append(relayed, c1.write(text))
+				}
+				for _, text := range c.read {
+					relayed = append(relayed, c2.read(text))
+				}
+				relayed = append(relayed, c2.write("ok"), c1.read("ok"))
+			}
+			database, stranger := client.dial("10.0.0.1:41000", "10.0.0.8:5432"), server.accept(serverAddress, "10.0.0.9:51000")
+			others := []occurrence{database.write("query"), stranger.read("probe"), stranger.write("fine"), database.read("fine")}
+			w := f.whole()
+			w.wantPeers("unknown", relayed...)
+			w.wantPeers(inspect.Outside, others...)
+		})
+	}
+}
+
+func TestARecordedPeersUntaggedDatagramsAreNotOutside(t *testing.T) {
+	f := newSkewed(t)
+	client, server := f.start("client", 0).bind(clientAddress), f.start("server", 0).bind(serverAddress)
+	relayed := []occurrence{client.write("ping"), client.write("ping"), server.read("ping", sockaddr(relayAddress))}
+	sent, read := client.write(longText), server.read(longText, sockaddr(clientAddress))
+	others := []occurrence{client.write("metric"), server.read("probe", sockaddr(relayAddress))}
+	w := f.whole()
+	w.wantPeers("unknown", relayed...)
+	w.wantPeers("server", sent)
+	w.wantPeers("client", read)
+	w.wantPeers(inspect.Outside, others...)
+}
+
+func TestAPartialWindowNamesItsPeersByTheFleetsSummaries(t *testing.T) {
+	f := newSkewed(t)
+	p := f.start("client", 0)
+	query, lacking := p.dial("10.0.0.1:41000", "10.0.0.8:5432").write("query"), p.dial("10.0.0.1:41001", "10.0.0.2:80").write("hi")
+	silent, stranger := p.accept(clientAddress, "10.0.0.3:50000").read("hi"), p.accept(clientAddress, "10.0.0.2:50000").read("probe")
+
+	at := func(address string) format.Endpoint { return must.Get(format.ParseEndpoint(address)) }
+	peers := format.NewPeerTable(format.PeerNames{{Name: "db", Address: at("10.0.0.8")}})
+	peers.AddRecorded("client", at("10.0.0.2:80"), 41001)
+	peers.Unknown[at("10.0.0.3")], peers.Outside[at("10.0.0.8:5432")], peers.Outside[at("10.0.0.2")] = true, true, true
+	f.Now = f.now + 10*second
+	m := window.Plan(f.Summaries(), window.Span{From: f.from, To: f.Now, Absent: []string{"elsewhere"}, Peers: peers})
+	m.Outside = []string{"10.0.0.2", "10.0.0.2:80", "10.0.0.3", "10.0.0.8:5432"} // as the summaries of untagged traffic have it
+	w := stored{inspect.New(f.Finish(m)), t}
+
+	w.wantPeers("db", query)
+	w.wantPeers("unknown", lacking, silent)
+	w.wantPeers(inspect.Outside, stranger)
+	if e := w.event(query); !e.Outside || e.PeerAddress != "10.0.0.8:5432" {
+		t.Errorf("the query is %+v", e)
+	}
+	if got := w.NamedOutside(); !slices.Equal(got, []string{"10.0.0.2", "db (10.0.0.8:5432)"}) {
+		t.Errorf("the outside peers are %q", got)
+	}
+}

@@ -1,0 +1,52 @@
+package seal
+
+import (
+	"slices"
+	"sort"
+
+	"reprise.dev/reprise/internal/format"
+)
+
+// PeerTable says which peers a window from one time through another may call outside. It doubts more than a seal does,
+// since a doubt costs only a label here: equal first bytes count, and so does the silence of the peer's host.
+func (v *Verdict) PeerTable(from, to int64) *format.PeerTable {
+	type opening struct {
+		digest  uint32
+		dialled bool
+	}
+	openings := map[opening]bool{}
+	v.eachPeer(func(_ *host, _ *format.Summary, p *format.Peer) {
+		for _, c := range p.Connections {
+			openings[opening{c.Opening, p.Port != 0}] = c.Opening != 0
+		}
+	})
+	x, table := &v.peers, format.NewPeerTable(v.peers.names)
+	v.eachPeer(func(h *host, s *format.Summary, p *format.Peer) {
+		if p.From > to || p.To < from-v.runUp || !p.Prefix().IsValid() {
+			return
+		}
+		address, owners, unpaired := p.Endpoint(), x.hostsAt(h, p), len(p.Connections) == 0
+		for _, c := range p.Connections {
+			if x.isPaired(h, p, owners, c) || openings[opening{c.Opening, p.Port == 0}] {
+				table.AddRecorded(h.name, address, c.ClientPort)
+			} else {
+				unpaired = true
+			}
+		}
+		silent := func(owner *host) bool { return owner != h && !owner.reportsOn(p.From) }
+		switch {
+		case !unpaired:
+		case x.classify(h, s, p) == PeerUnknown, p.To >= from && x.names.Lookup(address, p.To) == "" && slices.ContainsFunc(owners, silent):
+			table.Unknown[address] = true
+		default:
+			table.Outside[address] = true
+		}
+	})
+	return table
+}
+
+// reportsOn reports whether one of a host's summaries covers an instant.
+func (h *host) reportsOn(t int64) bool {
+	i := sort.Search(len(h.summaries), func(i int) bool { return h.summaries[i].Time >= t })
+	return i < len(h.summaries) && h.summaries[i].Since <= t
+}
