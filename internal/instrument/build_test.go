@@ -246,7 +246,7 @@ func TestBuildForADebugger(t *testing.T) {
 func TestRefusals(t *testing.T) {
 	proc := filepath.Join(strings.TrimSpace(run(t, ".", "go", "env", "GOROOT")), "src/runtime/proc.go")
 	files := map[string]string{
-		"go.mod":  goMod + "require google.golang.org/grpc v1.0.0\nreplace google.golang.org/grpc => ./grpc\n",
+		"go.mod":  goMod,
 		"main.go": hello,
 
 		"c/c.go":    "package main\n\nimport \"C\"\n\nfunc inC() {}\n",
@@ -261,10 +261,6 @@ func TestRefusals(t *testing.T) {
 
 		// The go command allows this directive anywhere, and purego uses it to call C without cgo.
 		"loader/main.go": "package main\n\n//go:cgo_import_dynamic _ _ \"libc.so.6\"\n\nfunc main() {}\n",
-
-		"old/main.go":      "package main\n\nimport _ \"google.golang.org/grpc\"\n\nfunc main() {}\n",
-		"grpc/go.mod":      "module google.golang.org/grpc\n",
-		"grpc/rpc_util.go": "package grpc\n",
 
 		"patched.json": fmt.Sprintf(`{"Replace": {%q: "main.go"}}`, proc),
 	}
@@ -287,7 +283,6 @@ func TestRefusals(t *testing.T) {
 		{env: "CGO_ENABLED=1", args: "./plugin", want: "is used by plugin"},
 		{env: "CGO_ENABLED=1", args: "-tags netcgo ./net", want: "is used by net"},
 		{env: "CGO_ENABLED=0", args: "./loader", want: "needs the dynamic loader, for libc.so.6"},
-		{args: "./old", want: "this version of google.golang.org/grpc is not supported"},
 		{args: "-overlay=patched.json", want: "build with an unpatched release"},
 	} {
 		t.Run(c.env+c.args, func(t *testing.T) {

@@ -20,17 +20,29 @@ import (
 
 var rewriteGolden = goflag.Bool("rewrite", false, "rewrite testdata/rpcs.txt")
 
+var grpcVersions = goflag.String("grpc", "", "versions of grpc-go, with commas between, for TestRPCHooks to try in place of its own")
+
+type versions struct{ toolchain, grpc, xnet string }
+
 // The program calls itself, so one log holds both ends of every message. testdata/rpcs.txt has
 // what it prints, and then its messages as a replay shows them.
 func TestRPCHooks(t *testing.T) {
-	for _, c := range []struct{ toolchain, grpc string }{
-		{toolchains[0], "v1.85.0"},
-		{toolchains[0], "v1.81.1"},
-		{toolchains[1], "v1.85.0"},
-	} {
+	cases := []versions{
+		{toolchains[0], "v1.85.0", "v0.64.0"},
+		{toolchains[0], "v1.68.2", "v0.33.0"},
+		{toolchains[0], "v1.56.3", "v0.17.0"},
+		{toolchains[1], "v1.85.0", "v0.60.0"},
+	}
+	if *grpcVersions != "" {
+		cases = nil
+		for grpc := range strings.SplitSeq(*grpcVersions, ",") {
+			cases = append(cases, versions{toolchains[0], grpc, "v0.60.0"})
+		}
+	}
+	for _, c := range cases {
 		t.Run(c.toolchain+"-"+c.grpc, func(t *testing.T) {
 			t.Parallel()
-			dir := buildRPCs(t, c.toolchain, c.grpc)
+			dir := buildRPCs(t, c)
 			t.Run("a server does not act on a held request", func(t *testing.T) { playScenes(t, dir, "unseen") })
 			t.Run("a lost request gets no 100 Continue", func(t *testing.T) { playScenes(t, dir, "continues") })
 
@@ -59,19 +71,27 @@ func TestRPCHooks(t *testing.T) {
 }
 
 // buildRPCs builds testdata/programs/rpcs with testdata/hold.go, and returns the folder that it is in.
-func buildRPCs(t *testing.T, toolchain, grpc string) string {
-	dir, env := t.TempDir(), "GOTOOLCHAIN="+toolchain
+func buildRPCs(t *testing.T, v versions) string {
+	dir, env := t.TempDir(), "GOTOOLCHAIN="+v.toolchain
 	if err := os.CopyFS(dir, os.DirFS("testdata/programs")); err != nil {
 		t.Fatal(err)
 	}
-	run(t, dir, "go", "get", "google.golang.org/grpc@"+grpc, "./rpcs")
+	if err := writeFile(filepath.Join(dir, "go.mod"), []byte("module programs\n\ngo 1.26.0\n")); err != nil {
+		t.Fatal(err)
+	}
+	run(t, dir, "go", "get", "google.golang.org/grpc@"+v.grpc, "golang.org/x/net@"+v.xnet)
+	run(t, dir, "go", "get", "./rpcs")
 	goroot := strings.TrimSpace(run(t, dir, "env", env, "go", "env", "GOROOT"))
 	hold, _ := filepath.Abs("testdata/hold.go")
 	overlay := fmt.Sprintf(`{"Replace": {%q: %q}}`, filepath.Join(goroot, "src", addedPrefix, "rpc/hold.go"), hold)
 	if err := writeFile(filepath.Join(dir, "hold.json"), []byte(overlay)); err != nil {
 		t.Fatal(err)
 	}
-	if out, err := goWithShim(t, dir, []string{env}, "build", "-overlay=hold.json", "-o=program", "./rpcs"); err != nil {
+	tags := "-tags="
+	if v.grpc < "v1.61" {
+		tags += "oldgrpc"
+	}
+	if out, err := goWithShim(t, dir, []string{env}, "build", "-overlay=hold.json", "-o=program", tags, "./rpcs"); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return dir
@@ -169,4 +189,18 @@ func gist(m *message) string {
 		_, body, _ = strings.Cut(body, "\n\n")
 	}
 	return fmt.Sprintf("%q in %d bytes", strings.Join(strings.Fields(first+" "+body), " "), len(body))
+}
+
+func TestALibraryThatTheHooksDoNotFitIsBuiltWithoutThem(t *testing.T) {
+	t.Parallel()
+	dir := tree(t, map[string]string{
+		"go.mod":           goMod + "require google.golang.org/grpc v1.0.0\nreplace google.golang.org/grpc => ./grpc\n",
+		"main.go":          "package main\n\nimport _ \"google.golang.org/grpc\"\n\nfunc main() {}\n",
+		"grpc/go.mod":      "module google.golang.org/grpc\n",
+		"grpc/rpc_util.go": "package grpc\n",
+	})
+	out, err := goWithShim(t, dir, nil, "build", "-o", os.DevNull)
+	if err != nil || !strings.Contains(out, "gRPC calls show only as reads and writes") {
+		t.Errorf("%v\n%s", err, out)
+	}
 }

@@ -11,7 +11,6 @@ import (
 	"maps"
 	"os"
 	"os/exec"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -28,7 +27,7 @@ const (
 	envOverlay = "REPRISE_BUILD_OVERLAY"
 )
 
-//go:embed tool.go locals.go
+//go:embed tool.go locals.go modules.go
 var toolSource embed.FS
 
 // RunTool stands between the go command and one of its tools, whose command line is args.
@@ -81,8 +80,7 @@ func printVersion(args []string) error {
 		return err
 	}
 	maps.DeleteFunc(files, func(name string, _ []byte) bool { return isStandard(name) })
-	files["edits"] = fmt.Append(nil, slices.DeleteFunc(edits.All(), func(e edits.Edit) bool { return isStandard(e.File) }))
-	for _, source := range []embed.FS{toolSource, rewrite.Source} {
+	for _, source := range []embed.FS{toolSource, rewrite.Source, edits.LibrarySource} {
 		names, _ := fs.Glob(source, "*")
 		for _, name := range names {
 			if files[name], err = source.ReadFile(name); err != nil {
@@ -231,37 +229,6 @@ func (t *toolRun) compileAsUsual(driver bool) {
 		firstFile := slices.IndexFunc(t.args, func(arg string) bool { return filepath.Ext(arg) == ".go" })
 		t.args = slices.Insert(t.args, firstFile, "-d=checkptr=0")
 	}
-}
-
-// hookModule returns the files of a module's package that edits change, and those that join it.
-func hookModule(pkg string, files fileSet) (changed, guests fileSet, err error) {
-	changed = fileSet{}
-	for _, e := range edits.All() {
-		if path.Dir(e.File) != pkg {
-			continue
-		}
-		err := fmt.Errorf("%s is missing", e.File)
-		for name, src := range files {
-			if filepath.Base(name) != path.Base(e.File) {
-				continue
-			}
-			if edited, ok := changed[name]; ok {
-				src = edited
-			}
-			if src, err = e.Apply(src); err == nil {
-				changed[name] = src
-			}
-		}
-		if err != nil && !e.Optional {
-			return nil, nil, fmt.Errorf("this version of %s is not supported; use %s: %w", pkg, edits.GRPCVersions, err)
-		}
-	}
-	if len(changed) == 0 { // only edits can call a guest
-		return changed, fileSet{}, nil
-	}
-	guests, err = shimFiles()
-	maps.DeleteFunc(guests, func(name string, _ []byte) bool { return path.Dir(name) != pkg })
-	return changed, guests, err
 }
 
 func (t *toolRun) assemble() error {

@@ -196,12 +196,12 @@ func TestATagIsSmallAndCannotBeForged(t *testing.T) {
 			t.Errorf("the reply to the tag %q has one", forged)
 		}
 	}
-	unhooked := http.Transport{Protocols: new(http.Protocols)}
-	unhooked.Protocols.SetUnencryptedHTTP2(true)
+	toXNet := http.Transport{Protocols: new(http.Protocols)}
+	toXNet.Protocols.SetUnencryptedHTTP2(true)
 	request, err := http.NewRequest(http.MethodGet, "http://"+ip+":7004", nil)
 	r.must(err)
 	request.Header.Set("Reprise-Tag", seen["request"])
-	reply, err := unhooked.RoundTrip(request)
+	reply, err := toXNet.RoundTrip(request)
 	r.must(err)
 	r.must(reply.Body.Close())
 

@@ -19,15 +19,12 @@ type Edit struct {
 	New  string // has as many lines as Old, so that line numbers hold
 	Only string // if set, the one release of Go that this is for, such as "go1.27"
 
-	// Optional says that a module which lacks the file or the anchor is built without the edit.
-	Optional bool
-
 	// AtEnd says that Old opens a top-level declaration and stays as it is. New goes just before the closing brace.
 	AtEnd bool
 }
 
-// All returns every edit.
-func All() []Edit { return slices.Concat(Runtime, Random, Notes, TLS, Stray, HTTP, GRPC, Preamble) }
+// All returns every edit of the standard library. See Libraries for the others.
+func All() []Edit { return slices.Concat(Runtime, Random, Notes, TLS, Stray, HTTP, Preamble) }
 
 // before puts code on the line of its anchor, just ahead of it.
 func before(file, anchor, code, why string) Edit {

@@ -9,8 +9,7 @@ var HTTP = slices.Concat(
 	http2("go1.26", "net/http/h2_bundle.go", "net/http/h2_bundle.go", "net/http/h2_bundle.go", "http2", "http2noBody", ""),
 	http2("go1.27", "net/http/internal/http2/server.go", "net/http/internal/http2/transport.go", "net/http/internal/http2/write.go", "", "NoBody", "()"),
 	http2Faults,
-	plainBytes,
-	otherServers,
+	fieldHooks("vendor/"),
 )
 
 const (
@@ -85,36 +84,38 @@ var http1Client = []Edit{
 		Why: "deliver the reply"},
 }
 
-const (
-	hpackDecoder = "vendor/golang.org/x/net/http2/hpack/hpack.go"
-	hpackEncoder = "vendor/golang.org/x/net/http2/hpack/encode.go"
-)
-
-// plainBytes let a search see what header compression hides. Package rpc sets the hooks, for carriers of RPCs only.
-var plainBytes = []Edit{
-	field(hpackEncoder, "Encoder", "RepriseShow func(outgoing bool, name, value string)"),
-	after(hpackEncoder, "WriteField(f HeaderField) error {", "if e.RepriseShow != nil { e.RepriseShow(true, f.Name, f.Value) }",
-		"show a field that is about to be compressed"),
-	field(hpackDecoder, "Decoder", "RepriseShow func(outgoing bool, name, value string)"),
-	after(hpackDecoder, "callEmit(hf HeaderField) error {", "if d.RepriseShow != nil { d.RepriseShow(false, hf.Name, hf.Value) }",
-		"show a field that has been decompressed"),
-	before(hpackDecoder, "if wantStr {",
-		"if !wantStr && d.RepriseShow != nil { name, _ := d.decodeString(undecodedName); value, _ := d.decodeString(undecodedValue); d.RepriseShow(false, name, value) }; ",
-		"show a field that is skipped, since the header is refused"),
+// fieldHooks let a search see what header compression hides, in the copy of x/net that is under a root.
+func fieldHooks(root string) []Edit {
+	hpackEncoder, hpackDecoder := root+"golang.org/x/net/http2/hpack/encode.go", root+"golang.org/x/net/http2/hpack/hpack.go"
+	return []Edit{
+		field(hpackEncoder, "Encoder", "RepriseShow func(outgoing bool, name, value string)"),
+		after(hpackEncoder, "WriteField(f HeaderField) error {", "if e.RepriseShow != nil { e.RepriseShow(true, f.Name, f.Value) }",
+			"show a field that is about to be compressed"),
+		field(hpackDecoder, "Decoder", "RepriseShow func(outgoing bool, name, value string)"),
+		after(hpackDecoder, "callEmit(hf HeaderField) error {", "if d.RepriseShow != nil { d.RepriseShow(false, hf.Name, hf.Value) }",
+			"show a field that has been decompressed"),
+		before(hpackDecoder, "if wantStr {",
+			"if !wantStr && d.RepriseShow != nil { name, _ := d.decodeString(undecodedName); value, _ := d.decodeString(undecodedValue); d.RepriseShow(false, name, value) }; ",
+			"show a field that is skipped, since the header is refused"),
+	}
 }
 
-// otherServers have no hooks, but their handlers must not see a tag. From Go 1.27 on, x/net may use net/http's server instead.
-var otherServers = []Edit{
-	{File: "golang.org/x/net/http2/server.go", Old: "handler(rw, req)\n\tdidPanic = false", Optional: true,
-		New: "http.RepriseTakeTag(req.Header); handler(rw, req)\n\tdidPanic = false", Why: "remove the tag"},
+// xnetHooks are those of golang.org/x/net/http2, from which net/http's HTTP/2 was generated.
+func xnetHooks(Source) (edits []Edit, omitted []string) {
+	const server, client, writers = "golang.org/x/net/http2/server.go", "golang.org/x/net/http2/transport.go", "golang.org/x/net/http2/write.go"
+	edits = http2("", server, client, writers, "", "noBody", "")
+	edits = append(edits, Edit{File: server, Old: "handler(rw, req)\n\tdidPanic = false",
+		New: "http.RepriseHandler(rw.rws.reprise, http.HandlerFunc(handler)).ServeHTTP(rw, req)\n\tdidPanic = false",
+		Why: "let a fault stand in for the handler"})
+	return append(edits, fieldHooks("")...), nil
 }
 
 // http2Faults find, in each release, the last place where an HTTP/2 request's handler is a Handler.
 var http2Faults = []Edit{
 	{File: "net/http/h2_bundle.go", Old: "handler(rw, req)\n\tdidPanic = false", Only: "go1.26",
-		New: "repriseHandler(rw.rws.reprise, HandlerFunc(handler)).ServeHTTP(rw, req)\n\tdidPanic = false",
+		New: "RepriseHandler(rw.rws.reprise, HandlerFunc(handler)).ServeHTTP(rw, req)\n\tdidPanic = false",
 		Why: "let a fault stand in for the handler"},
-	{File: "net/http/http2.go", Old: "h.h.ServeHTTP(", New: "repriseHandler(w.Reprise(), h.h).ServeHTTP(", Only: "go1.27",
+	{File: "net/http/http2.go", Old: "h.h.ServeHTTP(", New: "RepriseHandler(w.Reprise(), h.h).ServeHTTP(", Only: "go1.27",
 		Why: "let a fault stand in for the handler"},
 }
 
@@ -135,13 +136,14 @@ func http2(release, server, client, writers, prefix, noBody, call string) []Edit
 		before(server, "fr.MaxHeaderListSize = sc.maxHeaderListSize()", "fr.ReadMetaHeaders.RepriseShow = sc.reprise.FieldHook(); ",
 			"show the fields that come"),
 		before(server, "handler(rw, req)\n\tdidPanic = false",
-			"rw.rws.reprise = sc.reprise.HTTP2(RepriseServer, rw.rws.stream.id, req.Method, req.URL); "+
+			"if req.ProtoMajor == 1 { rw.rws.reprise = RepriseUpgraded(rw.rws.stream.ctx) } else { "+
+				"rw.rws.reprise = sc.reprise.HTTP2(RepriseServer, rw.rws.stream.id, req.Method, req.URL); "+
 				"rw.rws.stream.reprise = rw.rws.reprise; "+
 				"rw.rws.reprise.ServerTimeouts(rw, sc.hs.ReadTimeout"+call+", sc.hs.WriteTimeout"+call+"); "+
 				"repriseRequest := rw.rws.reprise.DeliverRequest(rw.rws.stream.ctx, req.URL, req.Host, req.Header); "+
 				"if b, ok := req.Body.(*"+prefix+"requestBody); ok && rw.rws.reprise.Refusal() != nil { b.needsContinue = false }; "+
-				"req.Body = repriseRequest.TeeBody(req.Body); ",
-			"deliver the request, and do not ask for the body of one that is lost"),
+				"req.Body = repriseRequest.TeeBody(req.Body) }; ",
+			"deliver the request unless HTTP/1 has, and do not ask for the body of one that is lost"),
 		before(server, "sc.hpackEncoder = hpack.NewEncoder(",
 			"sc.reprise.ServeHTTP2("+idleTimeout+", sc.onIdleTimer, func() { sc.sendServeMsg((*"+prefix+"serverConn).repriseMakeRoom) }, "+
 				"func() bool { return "+prefix+"h1ServerKeepAlivesDisabled(sc.hs) }, "+
@@ -175,10 +177,10 @@ func http2(release, server, client, writers, prefix, noBody, call string) []Edit
 		field(server, prefix+"stream", "reprise *RepriseStream"),
 		after(server, "copyTrailersToHandlerRequest() {", "st.reprise.Delivered().ShowTrailer(st.trailer);",
 			"show the request's trailer"),
-		after(server, "hasNonemptyTrailers := rws.hasNonemptyTrailers()", "; if rws.handlerDone { rws.repriseSent.Show(p); rws.repriseSent.End(io.EOF) }",
-			"end the reply's body"),
-		after(server, "if rws.handlerDone && hasNonemptyTrailers {", "for _, name := range rws.trailers { rws.repriseSent.ShowTrailer(map[string][]string{name: rws.handlerHeader[name]}) };",
-			"show the reply's trailer"),
+		before(server, "endStream := rws.handlerDone && !hasNonemptyTrailers",
+			"if rws.handlerDone { rws.repriseSent.Show(p); rws.repriseSent.End(io.EOF); "+
+				"for _, name := range rws.trailers { rws.repriseSent.ShowTrailer(map[string][]string{name: rws.handlerHeader[name]}) } }; ",
+			"end the reply's body, and show its trailer"),
 
 		field(client, prefix+"ClientConn", "reprise *RepriseSocket"),
 		field(client, prefix+"clientStream", "reprise *RepriseStream; repriseSent RepriseMessage"),
@@ -190,7 +192,8 @@ func http2(release, server, client, writers, prefix, noBody, call string) []Edit
 			"cs.reprise = cc.reprise.HTTP2(RepriseClient, cs.ID, req.Method, req.URL); "+
 				"cs.repriseSent = cs.reprise.SendRequest(req.URL, req.Host, req.Header, req.ContentLength, cs.reqBodyContentLength == 0 || req.GetBody != nil); ",
 			"send the request"),
-		before(client, "hdrs := cc.hbuf.Bytes()", `if tag := cs.reprise.Tag(); tag != "" { cc.henc.WriteField(hpack.HeaderField{Name: RepriseTagField, Value: tag, Sensitive: true}) }; `,
+		before(client, "err = cc.writeHeaders(cs.ID, endStream,",
+			`if tag := cs.reprise.Tag(); tag != "" { cc.henc.WriteField(hpack.HeaderField{Name: RepriseTagField, Value: tag, Sensitive: true}); hdrs = cc.hbuf.Bytes() }; `,
 			"tag the request"),
 		{File: client, Old: "body := cs.reqBody\n\tsentEnd", New: "body := cs.repriseSent.Tee(cs.reqBody)\n\tsentEnd",
 			Why: "show the request's body"},

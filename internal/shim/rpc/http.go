@@ -173,3 +173,16 @@ func newHead(first, host string, header map[string][]string) *[]byte {
 	*head = append(appendFields(b, header), '\n')
 	return head
 }
+
+type upgradeKey struct{}
+
+// WithUpgrade returns the context of an HTTP/1 request that asks to be answered in HTTP/2.
+func (s *Stream) WithUpgrade(ctx context.Context) context.Context {
+	return context.WithValue(ctx, upgradeKey{}, s)
+}
+
+// Upgraded returns the stream of such a request, or nil.
+func Upgraded(ctx context.Context) *Stream {
+	s, _ := ctx.Value(upgradeKey{}).(*Stream)
+	return s
+}

@@ -76,7 +76,7 @@ func protocols(one, two bool) *http.Protocols {
 func serve(ip string) {
 	go serveGRPC(must(net.Listen("tcp", ip+":7002")))
 	go serveLines(must(net.Listen("tcp", ip+":7003")))
-	go serveWithoutHooks(must(net.Listen("tcp", ip+":7004")))
+	go serveWithXNet(must(net.Listen("tcp", ip+":7004")))
 	go serveLines(must(net.Listen("unix", "@"+ip+":7006")))
 	go serveDatagrams(must(net.ListenPacket("udp", ip+":7007")))
 	var tried sync.Map
@@ -111,8 +111,8 @@ func serveDatagrams(c net.PacketConn) {
 	}
 }
 
-// serveWithoutHooks serves HTTP/2 as package h2c does.
-func serveWithoutHooks(l net.Listener) {
+// serveWithXNet serves HTTP/2 as package h2c does.
+func serveWithXNet(l net.Listener) {
 	handler := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { look(r.Header) })
 	for {
 		go new(http2.Server).ServeConn(must(l.Accept()), &http2.ServeConnOpts{Handler: handler}) //nolint:staticcheck // services still use it

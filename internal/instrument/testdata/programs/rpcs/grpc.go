@@ -38,7 +38,7 @@ func callGRPC(ctx context.Context, secure pair) {
 		service.ServiceName = kind
 		server.RegisterService(&service, nil)
 		go func() { check(server.Serve(wrappingListener{listener})) }()
-		conn := must(grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(clientKeys), grpc.WithContextDialer(dial)))
+		conn := must(grpc.Dial(listener.Addr().String(), grpc.WithTransportCredentials(clientKeys), grpc.WithContextDialer(dial)))
 
 		call := func(request string, options ...grpc.CallOption) {
 			var reply text

@@ -10,13 +10,17 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/h2c"
 )
 
 // A pair is the TLS settings of a server and of a client that trusts it.
 type pair struct{ server, client *tls.Config }
 
 func callHTTP(ctx context.Context) (secure pair) {
-	for _, kind := range []string{"h1", "h1s", "h2", "h2c"} {
+	for _, name := range []string{"h1", "h1s", "h2", "h2c", "xh2", "xh2c"} {
+		kind, xnet := strings.CutPrefix(name, "x")
 		var protocols http.Protocols
 		protocols.SetHTTP1(kind[1] == '1')
 		protocols.SetHTTP2(kind == "h2")
@@ -27,20 +31,27 @@ func callHTTP(ctx context.Context) (secure pair) {
 		if kind != "h1" { // a bare socket takes the shortcut for copied bodies
 			server.Listener = wrappingListener{server.Listener}
 		}
+		if xnet {
+			serveWithXNet(server.Config, kind)
+		}
 		if kind == "h1s" || kind == "h2" {
 			server.StartTLS()
 		} else {
 			server.Start()
 		}
-		transport := server.Client().Transport.(*http.Transport)
-		transport.Protocols = &protocols
-		transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) }
-		if kind == "h2" {
-			secure = pair{server.TLS.Clone(), transport.TLSClientConfig.Clone()}
+		standard := server.Client().Transport.(*http.Transport)
+		standard.Protocols = &protocols
+		standard.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) }
+		if name == "h2" {
+			secure = pair{server.TLS.Clone(), standard.TLSClientConfig.Clone()}
+		}
+		var transport http.RoundTripper = standard
+		if xnet {
+			transport = xnetTransport(standard.TLSClientConfig)
 		}
 
 		do := func(method, path string, body io.Reader, header ...string) *http.Response {
-			req := must(http.NewRequestWithContext(ctx, method, server.URL+"/"+kind+path, body))
+			req := must(http.NewRequestWithContext(ctx, method, server.URL+"/"+name+path, body))
 			for i := 0; i < len(header); i += 2 {
 				req.Header.Set(header[i], header[i+1])
 			}
@@ -56,8 +67,8 @@ func callHTTP(ctx context.Context) (secure pair) {
 		report(do("POST", "/echo", strings.NewReader("awaited"), "Expect", "100-continue"))
 		report(do("PUT", "/copy", io.MultiReader(strings.NewReader(long("chunked")))))
 		report(do("HEAD", "/echo", nil))
-		callLate(ctx, kind, func(ctx context.Context, request string) error {
-			res, err := transport.RoundTrip(must(http.NewRequestWithContext(ctx, "GET", server.URL+"/"+kind+"/empty?"+request, nil)))
+		callLate(ctx, name, func(ctx context.Context, request string) error {
+			res, err := transport.RoundTrip(must(http.NewRequestWithContext(ctx, "GET", server.URL+"/"+name+"/empty?"+request, nil)))
 			if err != nil {
 				return err
 			}
@@ -69,6 +80,9 @@ func callHTTP(ctx context.Context) (secure pair) {
 			must(io.WriteString(socket, "upgraded\n"))
 			fmt.Print(must(bufio.NewReader(socket).ReadString('\n')))
 			check(socket.Close())
+		}
+		if name == "xh2c" {
+			upgradeToH2C(ctx, server.URL+"/xh2c/echo")
 		}
 		server.Close()
 	}
@@ -94,5 +108,39 @@ func serveHTTP(w http.ResponseWriter, r *http.Request) {
 		check(err)
 		must(io.WriteString(socket, strings.ToUpper(must(lines.ReadString('\n')))))
 		check(socket.Close())
+	}
+}
+
+func serveWithXNet(server *http.Server, kind string) {
+	if kind == "h2" {
+		check(http2.ConfigureServer(server, nil))
+	} else {
+		server.Protocols, server.Handler = nil, h2c.NewHandler(server.Handler, new(http2.Server))
+	}
+}
+
+func xnetTransport(secure *tls.Config) *http2.Transport {
+	if secure != nil {
+		return &http2.Transport{TLSClientConfig: secure}
+	}
+	return &http2.Transport{AllowHTTP: true, DialTLSContext: func(ctx context.Context, _, address string, _ *tls.Config) (net.Conn, error) {
+		return dial(ctx, address)
+	}}
+}
+
+// upgradeToH2C makes a request in HTTP/1, and reads its reply in HTTP/2.
+func upgradeToH2C(ctx context.Context, url string) {
+	req := must(http.NewRequestWithContext(ctx, "POST", url, strings.NewReader("upgrading")))
+	req.Header = http.Header{"Connection": {"Upgrade, HTTP2-Settings"}, "Upgrade": {"h2c"}, "Http2-Settings": {"AAMAAABk"}}
+	socket := must(new(http.Transport).RoundTrip(req)).Body.(io.ReadWriteCloser)
+	defer socket.Close()
+	must(io.WriteString(socket, http2.ClientPreface))
+	frames := http2.NewFramer(socket, socket)
+	check(frames.WriteSettings())
+	for {
+		if data, ok := must(frames.ReadFrame()).(*http2.DataFrame); ok {
+			fmt.Println("upgraded:", string(data.Data()))
+			return
+		}
 	}
 }

@@ -111,7 +111,7 @@ type gRPCScene struct {
 
 func newGRPCScene() *gRPCScene {
 	s := new(gRPCScene)
-	s.server = grpc.NewServer(grpc.WaitForHandlers(true), grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
+	s.server = grpc.NewServer(waitForHandlers, grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
 		if info.FullMethodName != "/s/Ping" {
 			if limit := s.limit.Load(); limit > 0 {
 				ctx, _ = context.WithTimeout(ctx, time.Duration(limit)) // it ends with the call
@@ -144,7 +144,7 @@ func newGRPCScene() *gRPCScene {
 	}, nil)
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go s.server.Serve(noting{listener, &s.closed})
-	s.conn = must(grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials())))
+	s.conn = must(grpc.Dial(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials())))
 	s.ping()
 	return s
 }

@@ -10,8 +10,8 @@ import (
 	"reprise.dev/reprise/internal/shim/rpc"
 )
 
-// repriseHandler returns h, unless a fault has fired on the request that s has just delivered.
-func repriseHandler(s *rpc.Stream, h Handler) Handler {
+// RepriseHandler returns h, unless a fault has fired on the request that s has just delivered.
+func RepriseHandler(s *rpc.Stream, h Handler) Handler {
 	switch refusal := s.Refusal(); {
 	case refusal == rpc.ErrRefused:
 		return HandlerFunc(func(w ResponseWriter, _ *Request) { Error(w, refusal.Error(), StatusServiceUnavailable) })

@@ -12,7 +12,7 @@ import (
 	"reprise.dev/reprise/internal/shim/rpc"
 )
 
-// These are exported for the hooks in grpc-go, which can import only what grpc-go does.
+// These are exported for the hooks in grpc-go and x/net, which can import only what those do.
 type (
 	RepriseSocket  = rpc.Socket
 	RepriseStream  = rpc.Stream
@@ -37,6 +37,9 @@ const RepriseTagField = rpc.TagField
 
 // RepriseTakeTag is rpc.TakeTag.
 func RepriseTakeTag(header map[string][]string) string { return rpc.TakeTag(header) }
+
+// RepriseUpgraded is rpc.Upgraded.
+func RepriseUpgraded(ctx context.Context) *RepriseStream { return rpc.Upgraded(ctx) }
 
 // RepriseTimeout is rpc.Timeout.
 func RepriseTimeout(err, own error) error { return rpc.Timeout(err, own) }
@@ -71,7 +74,10 @@ func (w *response) repriseDeliver(h Handler) Handler {
 	if b, ok := any(w.reqBody).(*body); ok && b != nil {
 		b.reprise = request
 	}
-	return repriseHandler(w.reprise, h)
+	if hasToken(w.req.Header.get("Upgrade"), "h2c") {
+		w.req.ctx = w.reprise.WithUpgrade(w.req.ctx)
+	}
+	return RepriseHandler(w.reprise, h)
 }
 
 // A repriseHost is an HTTP/1 server's connection, as a hold sees it.

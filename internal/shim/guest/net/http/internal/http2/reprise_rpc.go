@@ -3,6 +3,7 @@
 package http2
 
 import (
+	"context"
 	"net"
 
 	"reprise.dev/reprise/internal/shim/rpc"
@@ -32,6 +33,9 @@ const RepriseTagField = rpc.TagField
 
 // RepriseTakeTag is rpc.TakeTag.
 func RepriseTakeTag(header map[string][]string) string { return rpc.TakeTag(header) }
+
+// RepriseUpgraded is rpc.Upgraded.
+func RepriseUpgraded(ctx context.Context) *RepriseStream { return rpc.Upgraded(ctx) }
 
 // RepriseTimeout is rpc.Timeout.
 func RepriseTimeout(err, own error) error { return rpc.Timeout(err, own) }

@@ -1,0 +1,7 @@
+//go:build oldgrpc
+
+package main
+
+import "google.golang.org/grpc"
+
+var waitForHandlers grpc.EmptyServerOption
