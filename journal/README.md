@@ -23,6 +23,8 @@ Each bug has a page too, in [bugs/](bugs/).
 ## A fleet
 
 - [agreeing-on-tags.md](agreeing-on-tags.md): how two processes agree to use tags, with no round trip.
+- [fault-coverage.md](fault-coverage.md): whether a fault reaches all the traffic that it names.
+- [library-hooks.md](library-hooks.md): hooks in many versions of grpc-go and x/net.
 - [links.md](links.md): one table of links, and a tag in a header that crosses NAT and proxies.
 - [clock.md](clock.md): order, cuts and happened-before, without vector clocks.
 - [clock-bounds.md](clock-bounds.md): ordering what passed outside the record by measured clocks, and closing a cut without them.

@@ -47,11 +47,7 @@ Through NAT or a TCP proxy, neither end can tell a recorded peer from an outside
 
 This is a refusal, and identifies nobody. The next step is for agents to give a confirmed pair to both processes, so that the fault can fire.
 
-### Datagrams
-
-The branch `faults-datagrams` has each process report the lowest 32 fingerprints of what it sent, and of what it read without tags. A fingerprint is of the bytes and the source port, or from 16 bytes of the bytes alone. A match refuses a fault in that direction, if its kind acts on datagrams.
-It refused rightly through a UDP relay. But in `TestEachFaultTakesEffectAtTheMessagesLevel` it refused a partition of Larkspur that passes without it, because some of a booking's datagrams had reached a ledger without tags in the last 10 s. Why they had none was not found; a restart or a backlog is likely.
-So it is left out. Next: forget a source's fingerprints once a tagged datagram comes from it, and count none from just after a bind.
+[Datagrams, calls with no header and later failures](fault-coverage.md) are judged in the same way.
 
 The earlier test of this issue removed the listener's directory entries from under a running client, and passed with no fix. It now sends through a relay.
 
@@ -63,7 +59,18 @@ Over 18 routes, through nginx, HAProxy, DNAT and SNAT, one run of each compared 
 ## Traps, and what is left
 
 - `Headed` without `Tagged` means that a record's `Peer` is beyond the socket. `Accept` must not give that to the socket, whose next message may be another's.
-- The seal hears of a header's sender only for requests, [and not for replies](bugs/N-caller-behind-a-named-proxy.md).
-- A partition holds an HTTP message's head, and not the rest of a body that is under way. The socket would have to know whose body it carries, and on HTTP/2 that is several senders'.
 - `pairing` holds every tagged send and delivery in memory, as it does [untagged ones](bugs/N-pairing-holds-every-message.md).
 - Payloads through a proxy are still stored, and the UDP tags are still there.
+
+## Small logs on any network
+
+This is a design; none of it is built or measured.
+
+1. **Hold.** The agent already sees each untagged read's payload, and the payload cache keeps it on the host. It would ship the log without the payloads of reads that may be confirmed, and list those reads as owed. Time with an owed read is not sealed.
+2. **Claim.** With each summary, the sender's agent posts, for each untagged connection, its client address and port, its epoch, the range of offsets written, and a keyed 64-bit hash of those bytes. For a message with a header it posts the tag's number and the hash of the body. The sender's payloads are not in its ring today, so the shim must hash them as it writes; `Record.Digest` has only 32 bits, and no key.
+3. **Confirm.** The receiver's agent asks the recorders for claims by identity, and hashes its own bytes. A match with an exact sender in the same epoch becomes an entry of `Heard`. After 5 s anything else is uploaded, as the cache's frames are when a sender's log is lost. So a lost claim costs only space.
+4. **Replay.** A read that names a connection and an offset is filled from the sender's writes. One through an HTTP proxy needs the positions of the body within the reads, which only the hooks know, and not under TLS.
+
+Steps 1 and 3 are the cache's rescue with the default reversed, so build on that. Do DNAT first: its identity is the client's address, and it needs no positions.
+Then run both on Larkspur with the companion ports blocked, and compare bytes stored, packets, seal lag and the cost of a pull. Pairing took 22 µs a message against 6 with tags in 0.5, so it must become a sweep first: merge the logs by time, keep each connection's writes only until they are read, and emit links and raises for whatever is `MaxSkew` behind.
+The UDP tags also carry the stand-in's links, and the names by which faults fire on raw streams. Both need the agents to hand confirmed names to the receiver before the tags can go.

@@ -32,11 +32,12 @@ func (d *datagram) key() datagramKey { return datagramKey{d.source.Port(), d.siz
 // linkDatagrams links each untagged datagram that was written just once from its source port, and that its reader
 // read just once. Equal datagrams cannot be told apart, since any of them may have been lost.
 func linkDatagrams(all []*process) {
-	wanted, ports := map[datagramKey]bool{}, map[uint16]bool{}
+	wanted, ports := map[datagramKey]int{}, map[uint16]bool{} // the first counts the reads
 	for _, p := range all {
 		for _, d := range p.datagrams {
 			if d.source.IsValid() {
-				wanted[d.key()], ports[d.source.Port()] = true, true
+				wanted[d.key()]++
+				ports[d.source.Port()] = true
 			}
 		}
 	}
@@ -50,7 +51,7 @@ func linkDatagrams(all []*process) {
 			if e.inherited {
 				d.since = e.opened.time
 			}
-			if e.conn == 0 && wanted[d.key()] {
+			if e.conn == 0 && wanted[d.key()] > 0 {
 				written[i] = append(written[i], d)
 			}
 		})
@@ -84,8 +85,10 @@ func linkDatagrams(all []*process) {
 				continue
 			}
 			e := edge{stamp: d.stamp, from: &o.process.node, sent: o.seq, sentAt: o.time, kind: probable}
-			// An equal datagram may have been written just before its writer's log begins.
-			if (sameAddress || isWildcard && o.peer == p.Process) && (o.since == 0 || d.time > o.since+MaxSkew) {
+			// An equal datagram may have been written just before its writer's log begins. If only one of the two was read,
+			// and after both were written, then no process can tell which was lost.
+			sole := o.since == 0 || d.time > o.since+MaxSkew || wanted[d.key()] == 1 && o.process.wasMeasuredBefore(o.at, p, d.at)
+			if (sameAddress || isWildcard && o.peer == p.Process) && sole {
 				e.kind, e.match = linked, new(match)
 			}
 			if e.kind == linked && !p.sharesKernel(o.process) || !p.wasLongBefore(d.at, o.process, o.at) {

@@ -67,11 +67,24 @@ const longBefore = 250_000
 // wasLongBefore reports whether an event of p was over longBefore before one of q: by their monotonic clocks
 // if those can be compared, and otherwise by both their stamps and their wall clocks.
 func (p *process) wasLongBefore(a instant, q *process, b instant) bool {
-	switch first, second := p.timeline.Scale, q.timeline.Scale; {
-	case p.sharesKernel(q):
-		return b.mono-a.mono > longBefore
-	case first != nil && second != nil:
-		return second.Time(b.mono)-first.Time(a.mono) > longBefore
+	if gap, measured := p.timeUntil(a, q, b); measured {
+		return gap > longBefore
 	}
 	return b.stamp-a.stamp > longBefore && b.wall-a.wall > longBefore
+}
+
+// wasMeasuredBefore reports whether an instant of p's precedes one of q's by one clock, or by two that were measured.
+func (p *process) wasMeasuredBefore(a instant, q *process, b instant) bool {
+	gap, measured := p.timeUntil(a, q, b)
+	return measured && gap >= 0
+}
+
+func (p *process) timeUntil(a instant, q *process, b instant) (micros int64, measured bool) {
+	switch first, second := p.timeline.Scale, q.timeline.Scale; {
+	case p.sharesKernel(q):
+		return b.mono - a.mono, true
+	case first != nil && second != nil:
+		return second.Time(b.mono) - first.Time(a.mono), true
+	}
+	return 0, false
 }

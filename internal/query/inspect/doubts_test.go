@@ -8,6 +8,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -90,4 +91,21 @@ func TestAPartialWindowNamesItsPeersByTheFleetsSummaries(t *testing.T) {
 	if got := w.NamedOutside(); !slices.Equal(got, []string{"10.0.0.2", "db (10.0.0.8:5432)"}) {
 		t.Errorf("the outside peers are %q", got)
 	}
+}
+
+func TestADatagramIsLinkedAtTheStartOfItsWritersLogIfClocksShowItsOrder(t *testing.T) {
+	data := make([]byte, abi.MaxDescriptor)
+	data = data[:abi.PutDescriptor(data, &abi.Descriptor{FD: 5, Type: abi.Datagrams}, sockaddr(clientAddress), nil)]
+	f := newMeasured(t)
+	c := socket{f.start("client", 0, abi.Record{Stream: 1, Data: data}), 5, 0}
+	s := f.start("server", 0, abi.Record{Stream: 2}).bind(serverAddress)
+	early := s.read("beat", sockaddr(clientAddress))
+	f.now += second / 10
+	c.write("beat")
+	write := c.write("once")
+	f.now += second / 10
+	read := s.read("once", sockaddr(clientAddress))
+	w := f.whole()
+	w.wantNoLink(early)
+	w.wantLink(write, read)
 }
