@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -93,6 +94,8 @@ func TestADialKeepsItsTagsThroughTrouble(t *testing.T) {
 	us.eventually("the server is gone", func() bool { return !listening() || us.node("server").Starts > server.Starts })
 	eu.signal(syscall.SIGUSR1, hasty)
 	us.eventually("the server is back", listening)
+	received := us.datagramsReceived()
+	us.eventually("the caller greets the new server", func() bool { return us.datagramsReceived() != received })
 	us.ip("rule del " + mute)
 	says("hasty", "heard", 1)
 
@@ -130,4 +133,12 @@ func (f *fleet) sockets(state, filter string) int {
 	out, err := f.command("ss", "-Htn", "state", state, filter).Output()
 	f.must(err)
 	return strings.Count(string(out), "\n")
+}
+
+// datagramsReceived is the machine's count of the UDP datagrams that its programs have read. Only tags use UDP here.
+func (f *fleet) datagramsReceived() string {
+	f.Helper()
+	out, err := f.command("cat", "/proc/net/snmp").Output()
+	f.must(err)
+	return regexp.MustCompile(`Udp: \d+`).FindString(string(out))
 }

@@ -80,7 +80,7 @@ func TestASummaryListsTheAddressesAndClientPortsOfItsProcesses(t *testing.T) {
 		for _, p := range s.Peers {
 			got += fmt.Sprint(" ", p.Endpoint(), p.Connections)
 		}
-		if want := "true [10.0.0.1 10.0.0.2] 10.0.0.1 [{40000 true}] 10.96.0.1:80 [{40000 false}]"; got != want {
+		if want := "true [10.0.0.1 10.0.0.2] 10.0.0.1 [{40000 true 0}] 10.96.0.1:80 [{40000 false 0}]"; got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
 		h.restart(h.last())

@@ -48,6 +48,9 @@ func (d *driver) connect(x *exchange, s *socket) {
 	if !s.dialled {
 		d.stopCounting(s)
 	}
+	if s.dialling && s.distant && !s.toSharers {
+		d.addResend(s)
+	}
 	s.describe(r)
 	d.clock.read()
 }

@@ -8,12 +8,14 @@ import (
 // When a link is cut, TCP sends its bytes again, so their tags must be sent again too. A stream to
 // another machine keeps each tag until TCP has had its bytes acknowledged. While TCP is retransmitting,
 // those tags are repeated much more often than it tries, so that they usually arrive first.
+// So is the Hello of a dial that has had no answer, since the listener may have restarted, and may write as soon as it accepts.
 
 const (
-	resendAfter = 100_000 // µs; half of TCP's shortest timeout
-	resendEvery = 10_000
-	maxUnacked  = 256 // tags that one stream keeps
-	maxResent   = 256 // in one round, which bounds how long that takes
+	resendAfter  = 100_000 // µs; half of TCP's shortest timeout
+	resendEvery  = 10_000
+	regreetEvery = 250_000 // µs; a quarter of the time between the first two SYNs
+	maxUnacked   = 256     // tags that one stream keeps
+	maxResent    = 256     // in one round, which bounds how long that takes
 )
 
 // resends lists the streams that have tags to keep.
@@ -26,13 +28,18 @@ type resends struct {
 
 // keepTag keeps the tag of a write that has been made.
 func (d *driver) keepTag(s *socket, t *tag.Tag) {
-	r, flows := &d.resends, theFlows()
+	flows := theFlows()
 	if s.unacked.queued >= maxUnacked {
 		s.dropAcked()
 	}
 	if s.unacked.queued < maxUnacked {
 		flows.insert(&s.unacked, s.unacked.last, &arrival{Tag: *t})
 	}
+	d.addResend(s)
+}
+
+func (d *driver) addResend(s *socket) {
+	r := &d.resends
 	if r.count == 0 {
 		r.due = d.clock.mono + resendAfter
 	}
@@ -86,7 +93,11 @@ func (d *driver) resend() {
 		if budget--; s.unacked.first != 0 {
 			s.dropAcked()
 		}
-		if s.unacked.first == 0 || !s.tagged {
+		if s.dialling && s.tagged && d.clock.mono >= max(s.lookAfter, s.dialledAt+regreetEvery) {
+			s.lookAfter = d.clock.mono + regreetEvery
+			d.tell(s, &tag.Message{Kind: tag.Open})
+		}
+		if s.unacked.first == 0 && !s.dialling || !s.tagged {
 			r.count--
 			s.resending, r.sockets[r.next] = false, r.sockets[r.count]
 			continue
