@@ -45,6 +45,17 @@ func TestRPCHooks(t *testing.T) {
 			dir := buildRPCs(t, c)
 			t.Run("a server does not act on a held request", func(t *testing.T) { playScenes(t, dir, "unseen") })
 			t.Run("a lost request gets no 100 Continue", func(t *testing.T) { playScenes(t, dir, "continues") })
+			t.Run("a request that upgrades to h2c is delivered once, and answered", func(t *testing.T) {
+				var served []string
+				for _, m := range playScenes(t, dir, "upgrade") {
+					if m.Kind != abi.Write && (m.Kind == abi.Send) == (m.Flags&abi.Reply != 0) {
+						served = append(served, fmt.Sprint(int32(m.Stream), " ", gist(m)))
+					}
+				}
+				if want := []string{`0 "POST /echo upgrading" in 9 bytes`, `1 "200 UPGRADING" in 9 bytes`}; !slices.Equal(served, want) {
+					t.Errorf("the server's messages are %q, and not %q", served, want)
+				}
+			})
 
 			var got bytes.Buffer
 			cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "program"))
@@ -98,7 +109,7 @@ func buildRPCs(t *testing.T, v versions) string {
 }
 
 // playScenes records and replays some of the scenes in unseen.go.
-func playScenes(t *testing.T, dir, scenes string) {
+func playScenes(t *testing.T, dir, scenes string) []*message {
 	var out bytes.Buffer
 	cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "program"), scenes)
 	cmd.Stdout, cmd.Stderr = &out, &out
@@ -106,7 +117,7 @@ func playScenes(t *testing.T, dir, scenes string) {
 	if result, err := record.Run(cmd, o); err != nil || result.ExitCode != 0 {
 		t.Fatalf("exit code %d, %v\n%s", result.ExitCode, err, &out)
 	}
-	replayMessages(t, o.Window)
+	return replayMessages(t, o.Window)
 }
 
 // A message is a Send or a Deliver, or a Write on a connection that carries no RPCs.
@@ -170,6 +181,7 @@ func transcribe(t *testing.T, messages []*message) string {
 	for _, m := range messages {
 		line := fmt.Sprintf("%s #%d: %s, %s\n", m.method, int32(m.Stream), gist(m), fates[keyOf(m)])
 		switch {
+		case m.Kind == abi.Write && strings.HasPrefix(m.body[1:], "\x03"): // x/net's client makes its TLS handshake before it has a connection to mark
 		case m.Kind == abi.Write:
 			raw += fmt.Sprintf("raw %q\n", m.body)
 		case m.Kind == abi.Send && m.Flags&abi.Reply == 0:

@@ -184,5 +184,8 @@ func (s *Stream) WithUpgrade(ctx context.Context) context.Context {
 // Upgraded returns the stream of such a request, or nil.
 func Upgraded(ctx context.Context) *Stream {
 	s, _ := ctx.Value(upgradeKey{}).(*Stream)
+	if s != nil {
+		s.sent++ // the client has taken "101 Switching Protocols" for the first reply
+	}
 	return s
 }

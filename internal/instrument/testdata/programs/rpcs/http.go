@@ -81,9 +81,6 @@ func callHTTP(ctx context.Context) (secure pair) {
 			fmt.Print(must(bufio.NewReader(socket).ReadString('\n')))
 			check(socket.Close())
 		}
-		if name == "xh2c" {
-			upgradeToH2C(ctx, server.URL+"/xh2c/echo")
-		}
 		server.Close()
 	}
 	return secure
@@ -129,8 +126,9 @@ func xnetTransport(secure *tls.Config) *http2.Transport {
 }
 
 // upgradeToH2C makes a request in HTTP/1, and reads its reply in HTTP/2.
-func upgradeToH2C(ctx context.Context, url string) {
-	req := must(http.NewRequestWithContext(ctx, "POST", url, strings.NewReader("upgrading")))
+func upgradeToH2C() {
+	server := httptest.NewServer(h2c.NewHandler(http.HandlerFunc(serveHTTP), new(http2.Server)))
+	req := must(http.NewRequest("POST", server.URL+"/echo", strings.NewReader("upgrading")))
 	req.Header = http.Header{"Connection": {"Upgrade, HTTP2-Settings"}, "Upgrade": {"h2c"}, "Http2-Settings": {"AAMAAABk"}}
 	socket := must(new(http.Transport).RoundTrip(req)).Body.(io.ReadWriteCloser)
 	defer socket.Close()
