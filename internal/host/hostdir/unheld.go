@@ -1,9 +1,10 @@
 package hostdir
 
 import (
-	"encoding/binary"
+	"io"
 	"os"
 	"path/filepath"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -22,7 +23,8 @@ func UnheldProcesses(folder string) (names []string) {
 			continue
 		}
 		var ring abi.Ring
-		if binary.Read(file, binary.LittleEndian, &ring) == nil && ring.Unheld != 0 {
+		_, err = io.ReadFull(file, unsafe.Slice((*byte)(unsafe.Pointer(&ring)), unsafe.Sizeof(ring)))
+		if err == nil && ring.Unheld != 0 {
 			names = append(names, unix.ByteSliceToString(ring.Name[:]))
 		}
 		_ = file.Close()

@@ -30,6 +30,11 @@ func grpcHooks(src Source) (edits []Edit, omitted []string) {
 		edits = append(edits, before(grpcServer, "oldCancel := s.cancel", "s.repriseTimer = timer; ",
 			"let a hold move the call's deadline"))
 	}
+	const atEOF = "if err == io.EOF || err == io.ErrUnexpectedEOF {\n\t\t\t\t"
+	if src.has(grpcServer, atEOF) { // in the oldest
+		edits = append(edits, after(grpcServer, atEOF, "t.repriseHungUp.Store(true);",
+			"know that the client ended the connection"))
+	}
 	return edits, []string{grpcTransport + otherStreams, grpcTransport + otherBuffers}
 }
 

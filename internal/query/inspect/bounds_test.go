@@ -159,7 +159,7 @@ func TestEqualContentsGiveOrderAndNoLink(t *testing.T) {
 		w.wantNoLink(ends[1])
 	}
 	w.wantStrangers(first, firstRead, "unknown")
-	w.wantStrangers(datagram, received, inspect.Outside)
+	w.wantStrangers(datagram, received, "unknown")
 }
 
 // An outside client goes on where a recorded one, which called an outside server, fell silent.
@@ -184,7 +184,7 @@ func TestADatagramFromEveryAddressIsLinkedByItsHosts(t *testing.T) {
 	other, strangers := c.write(longText+"!"), s.read(longText+"!", sockaddr("10.9.9.9:7946"))
 	w := f.whole()
 	w.wantLink(write, read)
-	w.wantStrangers(other, strangers, inspect.Outside)
+	w.wantStrangers(other, strangers, "unknown")
 }
 
 // The reader rises past the cut, before the bystander takes the checkpoint at which its log in the next window begins.

@@ -341,8 +341,12 @@ func TestDoubtfulEndsAreNotPaired(t *testing.T) {
 	s.write("pong")
 
 	w := f.whole()
-	for _, read := range reads {
-		if w.wantNoLink(read); w.event(read).Peer != inspect.Outside {
+	for i, read := range reads {
+		want := "unknown"
+		if i == 2 { // no recorded client sent those bytes
+			want = inspect.Outside
+		}
+		if w.wantNoLink(read); w.event(read).Peer != want {
 			t.Errorf("event %d is said to be from %s", read.Seq, w.event(read).Peer)
 		}
 	}

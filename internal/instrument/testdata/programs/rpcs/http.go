@@ -74,7 +74,9 @@ func callHTTP(ctx context.Context) (secure pair) {
 			}
 			return res.Body.Close()
 		}, "never")
-		report(do("GET", "/empty", nil, "Connection", "close"))
+		if name != "xh2c" { // an old x/net never sends this
+			report(do("GET", "/empty", nil, "Connection", "close"))
+		}
 		if kind == "h1" {
 			socket := do("GET", "/upgrade", nil, "Connection", "Upgrade", "Upgrade", "lines").Body.(io.ReadWriteCloser)
 			must(io.WriteString(socket, "upgraded\n"))
