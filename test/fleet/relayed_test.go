@@ -134,8 +134,10 @@ func TestAFaultOnTrafficWithNoTagsIsRefusedOrFailsOrIsUnknown(t *testing.T) {
 	}
 	r.startBeside("ann", "pinger", "call", "pinger", "late=udp://"+ip+":8007")
 	r.startBeside("ann", "talker", "call", "talker", "late=tcp://"+ip+":8003")
+	var listed []coverage
+	defer func() { t.Logf("the faults were last listed as %+v", listed) }()
 	r.eventually("the faults that the new senders pass have failed", func() bool {
-		listed := list[coverage](f, r.ok("fault", "list"))
+		listed = list[coverage](f, r.ok("fault", "list"))
 		return listed[0].Unknown != "" && listed[1] == coverage{} && strings.Contains(listed[2].Failed, "pinger") && strings.Contains(listed[3].Failed, "talker")
 	})
 	r.succeeds("ann") // so the server has looked for input since

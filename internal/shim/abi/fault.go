@@ -73,6 +73,9 @@ func SplitVerdict(result int64) (code, left int64) { return result % 1000, resul
 // any message has come, so the process asks OpDeliver for this first. The answer is a Fault or a Syscall, never a Deliver.
 const OpeningPlace = 1<<32 - 2
 
+// Opens reports whether r is about the OpeningPlace of a stream.
+func (r *Record) Opens() bool { return r.Op == OpDeliver && uint32(r.Stream) == OpeningPlace }
+
 // BodyPlace is the place of the later bytes of an HTTP message whose header named its sender. The process asks OpDeliver
 // for this as it reads them, since a partition cannot hold a connection that may carry others' messages too.
 const BodyPlace = 1<<32 - 3

@@ -154,7 +154,7 @@ func FormOf(question *abi.Record, datagram bool) Form {
 		return Carried
 	case question.Op != abi.OpDeliver:
 		return Frame
-	case uint32(question.Stream) == abi.OpeningPlace:
+	case question.Opens():
 		return Opening
 	case uint32(question.Stream) == abi.BodyPlace:
 		return Body
