@@ -22,7 +22,8 @@ A few datagrams also come untagged while a port opens, so calls and datagrams th
 
 ## Who judges
 
-The command judges before it posts. After that each agent judges its own processes' input once a second, against the others' receipts, which every board already holds.
+The command judges before it posts. After that each agent judges its own processes' input once a second, against the flows of the senders that faults name.
+A wrong guess: that agents hear each other's receipts. They do not, since that would cost the square of the fleet. The senders' flows have a notice of their own, which costs that only while a fault names many hosts that have untagged traffic; it was not measured.
 Times are thus needed only in the receiver's agent. With them in the receipts, every host that has a database would post one each second.
 A failed fault stays in force, since equal bytes by chance must not end a fault that works.
 

@@ -13,6 +13,7 @@ type datagram struct {
 	stamp
 	at     instant
 	source netip.AddrPort
+	toPort uint16 // or 0, if the log does not say
 	size   int64
 	digest uint32
 	peer   uint64 // of a write, if its tag had somewhere to go
@@ -47,7 +48,7 @@ func linkDatagrams(all []*process) {
 			return
 		}
 		all[i].revisit(nil, func(e *end, r *abi.Record, _ uint64) {
-			d := datagram{stamp: stampOf(r), at: instantOf(r), source: e.local, size: r.Result, digest: r.Digest, peer: r.Peer}
+			d := datagram{stamp: stampOf(r), at: instantOf(r), source: e.local, toPort: e.remote.Port(), size: r.Result, digest: r.Digest, peer: r.Peer}
 			if e.inherited {
 				d.since = e.opened.time
 			}
@@ -81,7 +82,9 @@ func linkDatagrams(all []*process) {
 			isWildcard := o.source.Addr().IsUnspecified()
 			sameAddress := o.source.Addr() == ip || isWildcard && (ip.IsLoopback() || addresses[hostAddress{o.process.Host, ip}])
 			sameAddress = sameAddress && (!ip.IsLoopback() || o.process.Host == p.Host || o.process.sharesKernel(p))
-			if o.process == p || o.time-d.time > MaxSkew || !sameAddress && d.size < minSampleSize {
+			// A relay may have taken the port of a socket that has closed.
+			elsewhere := o.toPort != 0 && d.toPort != 0 && o.toPort != d.toPort
+			if o.process == p || o.time-d.time > MaxSkew || (!sameAddress || elsewhere) && d.size < minSampleSize {
 				continue
 			}
 			e := edge{stamp: d.stamp, from: &o.process.node, sent: o.seq, sentAt: o.time, kind: probable}

@@ -99,7 +99,8 @@ func (p *process) survey(begun *beginnings) {
 		} else if r.Kind == abi.Read {
 			source, _, _ := abi.NextPiece(rest)
 			p.datagrams = append(p.datagrams, datagram{
-				stamp: stampOf(r), at: instantOf(r), source: cmp.Or(ParseAddress(source), e.remote), size: r.Result, digest: abi.Checksum(payload),
+				stamp: stampOf(r), at: instantOf(r), source: cmp.Or(ParseAddress(source), e.remote), toPort: e.local.Port(),
+				size: r.Result, digest: abi.Checksum(payload),
 			})
 		}
 	}, func(e *end, r *abi.Record, offset uint64) {

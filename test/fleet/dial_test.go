@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -133,12 +132,4 @@ func (f *fleet) sockets(state, filter string) int {
 	out, err := f.command("ss", "-Htn", "state", state, filter).Output()
 	f.must(err)
 	return strings.Count(string(out), "\n")
-}
-
-// datagramsReceived is the machine's count of the UDP datagrams that its programs have read. Only tags use UDP here.
-func (f *fleet) datagramsReceived() string {
-	f.Helper()
-	out, err := f.command("cat", "/proc/net/snmp").Output()
-	f.must(err)
-	return regexp.MustCompile(`Udp: \d+`).FindString(string(out))
 }

@@ -61,6 +61,20 @@ func Read(receipts map[string][]byte) *Survey {
 	return s
 }
 
+// OfSenders returns the flows that other hosts need in order to judge some orders. Every host hears of each change to these,
+// so they have few digests, and streams of RPCs count only by their Calls.
+func OfSenders(flows []fault.Flow, orders []fault.Order) (needed []fault.Flow) {
+	const mostDigests = 16
+	for _, f := range flows {
+		namesIt := func(o fault.Order) bool { return faultmatch.NeedsTagsOf(new(o.Rule(0, 0)), partyOf(&f)) }
+		if !f.Headed && slices.ContainsFunc(orders, namesIt) {
+			f.Digests = f.Digests[:min(len(f.Digests), mostDigests)]
+			needed = append(needed, f)
+		}
+	}
+	return needed
+}
+
 // Findings returns what the hosts have found of each order since it began.
 func (s *Survey) Findings() map[uint64]fault.Finding { return s.findings }
 

@@ -1,24 +1,31 @@
 package agent
 
 import (
+	"bytes"
+	"context"
+	"encoding/json"
 	"slices"
 	"sync"
+	"time"
 
 	"reprise.dev/reprise/internal/fault"
 	"reprise.dev/reprise/internal/fault/coverage"
 	"reprise.dev/reprise/internal/host/collect"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/board"
 )
 
 // review lists the host's flows afresh, and finds what each order has spared of its processes' input.
 // A finding lasts as long as its order is on the board.
-func (p *planner) review() {
+func (p *planner) review(ctx context.Context) {
 	p.flows = p.streams.list(p.Cluster, always)
-	survey := sync.OnceValue(func() *coverage.Survey { return coverage.Read(p.board.Read(board.Receipts)) })
+	survey := sync.OnceValue(func() *coverage.Survey { return coverage.Read(p.board.Read(board.Senders)) })
 	parties := sync.OnceValue(p.parties)
 	findings := map[uint64]fault.Finding{}
-	for _, o := range fault.Gather(p.board.Read(board.Faults)).Orders {
+	orders := fault.Gather(p.board.Read(board.Faults)).Orders
+	p.postSenders(ctx, orders)
+	for _, o := range orders {
 		rule, found := o.Rule(o.ID, o.Applied), p.findings[o.ID]
 		if flows := p.streams.list(p.Cluster, collect.Sighting{From: rule.Start, To: rule.Until}); len(flows) > 0 {
 			found = found.Or(survey().Judge(o.Fault, flows))
@@ -34,6 +41,19 @@ func (p *planner) review() {
 		}
 	}
 	p.findings = findings
+}
+
+// postSenders tells the other agents of the flows that they need in order to judge some orders.
+func (p *planner) postSenders(ctx context.Context, orders []fault.Order) {
+	flows := coverage.OfSenders(p.flows, orders)
+	encoded, _ := json.Marshal(fault.Receipt{Flows: flows, MoreFlows: p.streams.overflowed()}) // it holds nothing that can fail
+	if len(flows) == 0 || bytes.Equal(encoded, p.sendersPosted) && time.Since(p.sendersAt) < untaggedLife/3 {
+		return
+	}
+	p.sendersPosted, p.sendersAt = encoded, time.Now()
+	now := p.clock.Now()
+	notice := &api.Notice{Key: board.Senders + p.Host, Value: encoded, Posted: now, Expires: now + untaggedLife.Microseconds()}
+	go func() { _ = p.cluster.Post(ctx, notice) }() // it is repeated
 }
 
 // markFailures has the processes record which rules have failed. One that has expired meanwhile is added for that alone.

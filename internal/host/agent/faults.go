@@ -26,6 +26,9 @@ type planner struct {
 	findings map[uint64]fault.Finding
 	// confirmAt is when other machines will know the listeners that were new as a fault that names senders began.
 	confirmAt time.Time
+
+	sendersPosted []byte // the latest notice under board.Senders
+	sendersAt     time.Time
 }
 
 // spreadFaults keeps the host's plan up to date until ctx ends. Receipts go out by themselves,
@@ -44,7 +47,7 @@ func (a *agent) spreadFaults(ctx context.Context, dir *hostdir.Dir) {
 		select {
 		case <-changed:
 		case <-tick:
-			p.review()
+			p.review(ctx)
 		case <-ctx.Done():
 		}
 	}

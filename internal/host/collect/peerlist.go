@@ -49,7 +49,8 @@ func (f *flush) notePort(key peerKey, c format.Connection) {
 	} else if !listed {
 		t.portCount++
 	}
-	c.Read = c.Read || ports[c.ClientPort].Read
+	before := ports[c.ClientPort]
+	c.Read, c.Opening = c.Read || before.Read, cmp.Or(c.Opening, before.Opening)
 	ports[c.ClientPort] = c
 }
 

@@ -3,6 +3,7 @@ package inspect_test
 import (
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
@@ -108,4 +109,12 @@ func TestADatagramIsLinkedAtTheStartOfItsWritersLogIfClocksShowItsOrder(t *testi
 	w := f.whole()
 	w.wantNoLink(early)
 	w.wantLink(write, read)
+}
+
+func TestAShortDatagramIsNotLinkedToOneThatWentToAnotherPort(t *testing.T) {
+	f := newSkewed(t)
+	client, server := f.start("client", 0), f.start("server", 0)
+	client.bind(clientAddress).learn(syscall.SYS_GETPEERNAME, "10.0.0.9:9999").write("ping")
+	read := server.bind(serverAddress).read("ping", sockaddr(clientAddress))
+	f.whole().wantNoLink(read)
 }

@@ -25,6 +25,7 @@ const (
 	Faults    = "faults/"    // then anything; an operator posts a fault.Bulletin
 	Receipts  = "receipts/"  // then a host's name; its agent posts a fault.Receipt
 	Pinned    = "pinned/"    // then a cluster's name; its recorders post the seal.Stretches that caches should keep, in JSON
+	Senders   = "senders/"   // then a host's name; its agent posts, for the others, a fault.Receipt with the flows of faults' senders
 
 	Modes        = "modes/"         // then its Key; an operator posts a mode.Order
 	ModeReceipts = "mode-receipts/" // then a host's name; its agent posts a mode.Receipt

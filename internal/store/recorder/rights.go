@@ -79,7 +79,8 @@ func (r *recorder) mayStore(caller config.Caller, it *api.Item) bool {
 func mayPost(caller config.Caller, key string) bool {
 	switch caller.Role {
 	case config.RoleAgent:
-		return key == board.Listeners+caller.Host || key == board.Receipts+caller.Host || key == board.ModeReceipts+caller.Host
+		return key == board.Listeners+caller.Host || key == board.Receipts+caller.Host || key == board.ModeReceipts+caller.Host ||
+			key == board.Senders+caller.Host
 	case config.RoleRecorder:
 		return strings.HasPrefix(key, board.Fenced)
 	case config.RoleInjector:
