@@ -98,6 +98,7 @@ func propose(all []*process) (candidates []*connection) {
 			doubtful := c.local.Addr().IsLoopback() && c.process.Host != s.process.Host
 			switch {
 			case doubtful && !c.process.sharesKernel(s.process):
+			case c.remote != s.local && c.local.Addr().IsLoopback(): // a relay has the same address, and may have taken the same port
 			case c.remote == s.local && !doubtful:
 				add(c, s, sameAddresses)
 			default:

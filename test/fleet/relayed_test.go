@@ -187,4 +187,8 @@ processes:
 	if got := peersOf(alone, "server"); !slices.Equal(got, []string{"unknown"}) {
 		t.Errorf("in a window of the server alone, its peers are %q", got)
 	}
+	f.eventually("a fault on the server's datagrams, of one byte each, is refused", func() bool {
+		defer f.ok("fault", "clear")
+		return strings.Contains(f.run("fault", "apply", f.faultFile("{kind: drop, from: server, to: pinger}")).stderr, "would spare some connections")
+	})
 }

@@ -118,3 +118,13 @@ func TestAShortDatagramIsNotLinkedToOneThatWentToAnotherPort(t *testing.T) {
 	read := server.bind(serverAddress).read("ping", sockaddr(clientAddress))
 	f.whole().wantNoLink(read)
 }
+
+func TestARelayThatTakesAClientsPortIsNotThatClient(t *testing.T) {
+	f := newSkewed(t)
+	client, server := f.start("client", 0, abi.Record{Stream: 7}), f.start("server", 0, abi.Record{Stream: 7})
+	client.dial("127.0.0.1:40000", "127.0.0.1:8000").write("ping")
+	read := server.accept("127.0.0.1:7000", "127.0.0.1:40000").read("ping")
+	w := f.whole()
+	w.wantNoLink(read)
+	w.wantPeers("unknown", read)
+}
