@@ -166,7 +166,9 @@ const spy = `{name: spy, host: us-1, record: false, command: [$ROUTES, proxy, "$
 func TestATagIsSmallAndCannotBeForged(t *testing.T) {
 	t.Parallel()
 	ip := loopback() + ".1"
-	r := (&fleet{T: t, dir: t.ArtifactDir()}).route(ip, map[string]string{"spied": "http://$IP:8000", "forwarded": "http://example.test?$IP:8000"}, spy)
+	r := (&fleet{T: t, dir: t.ArtifactDir()}).route(ip, map[string]string{"spied": "http://$IP:8000"}, spy,
+		`{name: dan, host: us-2, command: [$ROUTES, call, dan, "forwarded=http://example.test?$IP:8000"]}`)
+	r.sees("dan is answered", r.hear("dan"), func(t testimony) bool { return len(t.calls(succeeded)) > 0 })
 	r.linksTruly([]string{"spied"})
 	passed := testimonyOf(r.read(r.node("spy").Stdout))
 	if tagged := passed.where("host", "example").where("request", "."); len(tagged) > 0 {

@@ -9,7 +9,6 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/query/check"
-	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
