@@ -74,3 +74,4 @@ This is a design; none of it is built or measured.
 Steps 1 and 3 are the cache's rescue with the default reversed, so build on that. Do DNAT first: its identity is the client's address, and it needs no positions.
 Then run both on Larkspur with the companion ports blocked, and compare bytes stored, packets, seal lag and the cost of a pull. Pairing took 22 µs a message against 6 with tags in 0.5, so it must become a sweep first: merge the logs by time, keep each connection's writes only until they are read, and emit links and raises for whatever is `MaxSkew` behind.
 The UDP tags also carry the stand-in's links, and the names by which faults fire on raw streams. Both need the agents to hand confirmed names to the receiver before the tags can go.
+The wait at a first UDP `bind` is one condition in `letNewsSpread`. Without it, early datagrams are paired or `unknown`, and no longer `outside`; but `TestFleetSpreadOverMachines` demands that they have tags, so it stays.

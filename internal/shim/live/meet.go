@@ -40,18 +40,18 @@ func (d *driver) list(s *socket, fixed bool) {
 	d.announce(s)
 	s.public = fixed && a.internet() && (a.wildcard() || !a.local())
 	if s.public && last.Companion != uint64(d.channel.port) {
-		d.letNewsSpread()
+		d.letNewsSpread(s)
 	}
 }
 
 // letNewsSpread keeps a new port shut until other machines know of its entry, if a client that got in sooner would matter.
-// Its traffic is paired afterwards, but a fault must know a sender at once.
+// Its connection is paired afterwards, but equal datagrams cannot be, and a fault must know a sender at once.
 // Only a process that is still starting can afford to wait.
-func (d *driver) letNewsSpread() {
+func (d *driver) letNewsSpread(s *socket) {
 	const starting, step = 5_000_000, 100_000 // in µs
 	ring().Listened = d.clock.fleet()
 	d.heedPlan() // the agent sets a plan and then reads Listened, so one of us sees the other
-	if d.clock.mono-d.born < starting && d.planNamesSenders() {
+	if d.clock.mono-d.born < starting && (s.kind == datagram || d.planNamesSenders()) {
 		for left := host().Spread; left > 0; left -= step {
 			kernel.Sleep(step)
 		}
