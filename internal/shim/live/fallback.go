@@ -172,25 +172,29 @@ func worthLogging(r *abi.Record, traits port.Traits) bool {
 	return true
 }
 
-// recordPart answers OpBody. A serial process keeps nothing, since a replay shows the part again.
-func (d *driver) recordPart(c *port.Call) abi.Record {
-	if c.Flags&abi.Kept == 0 && (!d.log.messages || d.log.lost) {
-		return abi.Record{}
+// notePart takes an OpBody that needs no answer. A serial process keeps nothing, since a replay shows the part again.
+func (d *driver) notePart(c *port.Call) {
+	if d.log.messages && !d.log.lost {
+		d.clock.read()
+		d.recordPart(c, new(abi.Record))
 	}
+}
+
+// answerPart answers one that has the flag Kept; see abi.Offloaded.
+func (d *driver) answerPart(x *exchange) {
+	x.record.Flags |= abi.Offloaded
+	if !d.compute.used {
+		x.record.Flags |= abi.Dry
+	}
+	x.recorded = true
+	d.recordPart(x.call, &x.record)
+}
+
+func (d *driver) recordPart(c *port.Call, r *abi.Record) {
 	m := c.Message()
 	n := abi.PutPiece(d.data[:], c.Body())
 	n += abi.PutPiece(d.data[n:], c.Method())
-	r := abi.Record{
-		Kind: abi.Part, Op: abi.OpBody, Flags: c.Flags, Offset: m.Seq, Result: c.Result,
-		FD: int32(c.Args[0]), Stream: uint64(c.Args[1]), Peer: m.Peer, Conn: m.Conn,
-	}
-	if c.Flags&abi.Kept != 0 {
-		r.Flags |= abi.Offloaded
-		if !d.compute.used {
-			r.Flags |= abi.Dry
-		}
-	}
-	d.clock.read()
-	d.commit(&r, d.data[:n])
-	return r
+	r.Kind, r.Op, r.Flags, r.Offset, r.Result = abi.Part, abi.OpBody, r.Flags|c.Flags, m.Seq, c.Result
+	r.FD, r.Stream, r.Peer, r.Conn = int32(c.Args[0]), uint64(c.Args[1]), m.Peer, m.Conn
+	d.commit(r, d.data[:n])
 }

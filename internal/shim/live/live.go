@@ -120,7 +120,7 @@ func Answer(c *port.Call) {
 	case c.Op == abi.OpBody && c.Message().Seq == abi.KeysOf:
 	case c.Op == abi.OpBody && c.Flags&abi.Kept == 0:
 		d.cachePart(c)
-		d.recordPart(c)
+		d.notePart(c)
 	case c.Op >= port.OpOpen:
 		d.takeNote(c)
 	default:
@@ -240,7 +240,7 @@ func (d *driver) ask(x *exchange) {
 		d.message(x)
 	case abi.OpBody:
 		d.cachePart(c)
-		x.record, x.recorded = d.recordPart(c), true
+		d.answerPart(x)
 	case abi.OpTag:
 		d.makeTag(x)
 	case abi.OpExit:
