@@ -24,6 +24,7 @@ import (
 
 // rerunFlags are those of reprise rerun.
 type rerunFlags struct {
+	builds                 []string
 	delays, drops, fails   []string
 	dir, faults, scratch   string
 	follow                 time.Duration
@@ -33,8 +34,8 @@ type rerunFlags struct {
 func rerunCommand(a *app) *cobra.Command {
 	var f rerunFlags
 	cmd := &cobra.Command{
-		Use:   "rerun WINDOW (--delay EVENT=DURATION | --drop EVENT | --fail EVENT | --faults FILE)... [--symptom REGEXP] -o NEW",
-		Short: "Run a window again with a message late or lost, or with faults, and keep what happens as a new window",
+		Use:   "rerun WINDOW (--delay EVENT=DURATION | --drop EVENT | --fail EVENT | --faults FILE | --binary SERVICE=PATH)... [--symptom REGEXP] -o NEW",
+		Short: "Run a window again with a message late or lost, with faults, or on another build, and keep what happens as a new window",
 		Long: `Rerun runs the real processes again under a simulated kernel and network. Each follows its
 log until the change reaches it, and from there really does whatever it then would: timeouts
 fire, retries go out, connections open. Files go to a scratch layer.
@@ -53,6 +54,7 @@ Without it, the first line says from where the rerun cannot be trusted, if it ha
 	cmd.Flags().StringArrayVar(&f.delays, "delay", nil, "make a timer late, or a message, given its send or its delivery, as `EVENT=1s`")
 	cmd.Flags().StringArrayVar(&f.drops, "drop", nil, "lose the HTTP or gRPC message of this `event`")
 	cmd.Flags().StringArrayVar(&f.fails, "fail", nil, "fail the HTTP or gRPC call at this `event`, as an error fault does")
+	cmd.Flags().StringArrayVar(&f.builds, "binary", nil, "restart a service on another build as the window begins, as `SERVICE=PATH`")
 	cmd.Flags().StringVarP(&f.dir, "output", "o", "", "write the new window in this `folder`")
 	cmd.Flags().DurationVar(&f.follow, "for", 0, "follow the change for this long (default: to the window's end)")
 	cmd.Flags().StringVar(&f.faults, "faults", "", "apply the faults in this `file`, as if at the window's start")
@@ -60,7 +62,7 @@ Without it, the first line says from where the rerun cannot be trusted, if it ha
 	cmd.Flags().StringVar(&f.symptom, "symptom", "", "give a verdict on the lines of output and the messages that match this `regexp`")
 	cmd.Flags().StringVar(&f.about, "about", "", "count only the symptoms of one story: those that hold this `text`, or answer a request that does")
 	cmd.Flags().StringVar(&f.expect, "expect", "", "exit 1 on any other `verdict`")
-	cmd.MarkFlagsOneRequired("delay", "drop", "fail", "faults")
+	cmd.MarkFlagsOneRequired("delay", "drop", "fail", "faults", "binary")
 	cmd.MarkFlagsOneRequired("output")
 	return cmd
 }
@@ -92,7 +94,7 @@ func (a *app) rerun(ctx context.Context, in *inspect.Inspector, f *rerunFlags) e
 	}
 	change, err := delaying(in, f.delays)
 	if err == nil {
-		err = cmp.Or(addLosses(&change, in, f.drops, abi.Drop), addLosses(&change, in, f.fails, abi.Error))
+		err = cmp.Or(addLosses(&change, in, f.drops, abi.Drop), addLosses(&change, in, f.fails, abi.Error), addBuilds(&change, in, f.builds))
 	}
 	if err == nil && f.faults != "" {
 		err = addFaults(&change, in, f.faults)
@@ -187,6 +189,20 @@ func delaying(in *inspect.Inspector, flags []string) (rerun.Change, error) {
 		change.AddDelay(e.Segment.Process, &e.Record, by)
 	}
 	return change, nil
+}
+
+// addBuilds reads the values of --binary.
+func addBuilds(change *rerun.Change, in *inspect.Inspector, flags []string) error {
+	for _, flag := range flags {
+		service, path, _ := strings.Cut(flag, "=")
+		if service == "" || path == "" {
+			return misuse("--binary %s: want a service and a path, as in booking=./bin/fixed", flag)
+		}
+		if err := change.AddBuild(in.Window, rerun.Build{Service: service, Path: path}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // addLosses reads the values of --drop or --fail.

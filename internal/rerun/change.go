@@ -18,6 +18,7 @@ import (
 type Change struct {
 	Delays []simkernel.Delay
 	Faults []abi.Rule
+	Builds []Build
 	At     int64  // when the first of it takes effect
 	Label  string // in words, for the derived window
 
@@ -84,7 +85,7 @@ func (c *Change) describe(at int64, part string) {
 
 // isNone reports whether c leaves every process in step, so that the model answers nothing.
 func (c *Change) isNone() bool {
-	return len(c.Faults) == 0 && len(c.Departures) == 0 && !slices.ContainsFunc(c.Delays, simkernel.Delay.Acts)
+	return len(c.Faults)+len(c.Builds) == 0 && len(c.Departures) == 0 && !slices.ContainsFunc(c.Delays, simkernel.Delay.Acts)
 }
 
 // ModelError is about how far a rerun moves a message whatever the change.

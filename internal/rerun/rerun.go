@@ -104,6 +104,12 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 		defer a.close()
 		actors = append(actors, a)
 	}
+	deployed, err := deploy(ctx, w, lives, change.Builds, writer)
+	defer deployed.close()
+	if err != nil {
+		return nil, err
+	}
+	actors = append(actors, deployed.actors...)
 	fork := &fork{at: change.At, draft: writer.Scratch()}
 	defer os.RemoveAll(fork.draft)
 	outcome, err := simulate(ctx, w, actors, copies, change, absent.ids(w, change.At, until), until, fork, o.Progress)
@@ -115,7 +121,7 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 	if err != nil {
 		return nil, err
 	}
-	if err := absent.leaveOut(ctx, w, m, writer, change.At); err != nil {
+	if err := cmp.Or(absent.leaveOut(ctx, w, m, writer, change.At), deployed.addTo(ctx, m, writer)); err != nil {
 		return nil, err
 	}
 	m.Derived = fmt.Sprintf("%s, in window %.12s", change.Label, w.Hash)
@@ -225,7 +231,7 @@ func simulate(ctx context.Context, w *window.Window, actors []*actor, copies scr
 	simulation := simkernel.New(lives, cast, change.Delays)
 	simulation.Options = simkernel.Options{
 		Alternative: change.Alternative, Departures: change.Departures, Absent: absent, Story: change.Story,
-		Tolerance: change.tolerance().Microseconds(), Prepared: preparedStatements(w),
+		Tolerance: change.tolerance().Microseconds(), Prepared: preparedStatements(w), LocalFile: localFile,
 	}
 	simulation.Inject(change.Faults, w.Processes)
 	crew := hire(actors)

@@ -24,6 +24,9 @@ func (e *experiment) controls() []control {
 		change: e.placebo(), shows: len(e.recorded.symptoms) > 0,
 		remedy: "rerun another occurrence, in which the race was less close or the hosts less busy",
 	}}
+	if len(e.change.Builds) > 0 {
+		all[0].remedy = "pull a window that begins earlier, so that the restarted service has learned what the incident needs"
+	}
 	shows := len(e.changed.symptoms) > 0
 	for _, sign := range []time.Duration{-1, 1} {
 		if change, differs := e.nudged(sign); differs {
@@ -49,6 +52,10 @@ func (e *experiment) placebo() rerun.Change {
 	c := rerun.Change{At: e.change.At, Label: "no change", Delays: slices.Clone(e.change.Delays), Departures: map[format.ProcessID]int64{}}
 	for i := range c.Delays {
 		c.Delays[i].By, c.Delays[i].Instead, c.Label = time.Microsecond, 0, "a delay of only 1µs"
+	}
+	for _, b := range e.change.Builds { // the rest of the change then stages the incident, and only the build is on trial
+		c.Delays, c.Faults = e.change.Delays, e.change.Faults
+		c.Builds, c.Label = append(c.Builds, rerun.Build{Service: b.Service}), "the old build, restarted in the same way"
 	}
 	for _, d := range e.report.Departures {
 		c.Departures[d.Life] = d.Time.UnixMicro()

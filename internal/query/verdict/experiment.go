@@ -95,7 +95,7 @@ func (e *experiment) reaches(g simkernel.Guess, processes map[string]bool, by in
 	since := map[string]int64{g.Process: g.Time.UnixMicro()}
 	grew := true
 	spread := func(from, to format.ProcessID, begins, ends int64) {
-		a, b := e.recorded.in.Process(from), e.recorded.in.Process(to)
+		a, b := cmp.Or(e.recorded.in.Process(from), e.changed.in.Process(from)), cmp.Or(e.recorded.in.Process(to), e.changed.in.Process(to))
 		if a == nil || b == nil {
 			return
 		}

@@ -187,7 +187,7 @@ func (s *silence) objection() *objection {
 			}
 		}
 	}
-	return cmp.Or(s.endsTooSoon(), s.doubt(processes, bound), s.unfinished(), s.alarmGone(), missed, s.ambiguity(), s.undecoded())
+	return cmp.Or(s.endsTooSoon(), s.doubt(processes, bound), s.unfinished(), s.unserved(), s.alarmGone(), missed, s.ambiguity(), s.undecoded())
 }
 
 func (s *silence) endsTooSoon() *objection {
@@ -275,7 +275,7 @@ func (s *silence) alarmGone() *objection {
 	}
 	for _, p := range s.recorded.in.Processes {
 		at, ended := s.is.ended[p.ID]
-		if _, endedLive := s.was.ended[p.ID]; ended && !endedLive && at <= s.horizon && s.ledToAlarm(func(a *step) bool { return a.process == p }) {
+		if _, endedLive := s.was.ended[p.ID]; ended && !endedLive && !s.change.Restarts(p) && at <= s.horizon && s.ledToAlarm(func(a *step) bool { return a.process == p }) {
 			return &objection{why: fmt.Sprintf("The alarm never ran: %s, which led to it, ends in the rerun before it could", p.Name), remedy: "use a change that spares that process"}
 		}
 	}

@@ -27,12 +27,12 @@ func verdict(action uint32) unix.SockFilter {
 // It must also allow the exec that follows it, and no later one. That call has a sixth
 // argument which the kernel ignores, and the filter wants the random ticket there. Exec
 // clears the registers, so the program never learns it.
-func filter(allowed []uint32, ticket uint64) []unix.SockFilter {
+func filter(s Spec, ticket uint64) []unix.SockFilter {
 	allow, kill := verdict(unix.SECCOMP_RET_ALLOW), verdict(unix.SECCOMP_RET_KILL_PROCESS)
 
 	// The same numbers mean other calls at the 32-bit door.
 	rules := []unix.SockFilter{load(atArch), jump(unix.BPF_JEQ, unix.AUDIT_ARCH_X86_64, 1, 0), kill, load(atNumber)}
-	for _, number := range allowed {
+	for _, number := range s.Syscalls {
 		unless := func(argument uint32, test uint16, k uint32) {
 			rules = append(rules, jump(unix.BPF_JEQ, number, 0, 4), load(atArguments+argument*8), jump(test, k, 0, 1), kill, allow)
 		}
@@ -44,6 +44,9 @@ func filter(allowed []uint32, ticket uint64) []unix.SockFilter {
 		default:
 			rules = append(rules, jump(unix.BPF_JEQ, number, 0, 1), allow)
 		}
+	}
+	if s.Starting {
+		rules = append(rules, jump(unix.BPF_JEQ, unix.SYS_EXECVEAT, 1, 0), verdict(unix.SECCOMP_RET_ERRNO|uint32(unix.ENOSYS)))
 	}
 	return append(rules,
 		jump(unix.BPF_JEQ, unix.SYS_EXECVEAT, 0, 5),

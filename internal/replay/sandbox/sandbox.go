@@ -23,10 +23,13 @@ import (
 // A Spec says what to start, and what it may do.
 type Spec struct {
 	Program  *os.File // a static executable
-	Env      string   // its whole environment: one NAME=VALUE
+	Args     []string // by default, only a name
+	Env      []string // its whole environment
 	Channel  int      // our descriptor that it inherits; it has no other
 	As       int      // the number by which it knows Channel; at least 3
 	Syscalls []uint32 // any other system call kills it with SIGSYS
+	// Starting has any other system call fail instead, without being made, so that a Go runtime can start.
+	Starting bool
 }
 
 // Start starts the program and returns its pid. The caller must wait for it. It is killed
@@ -102,10 +105,20 @@ func prepare(s Spec, program int, pins *runtime.Pinner) []call {
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // never fails
 	ticket := binary.LittleEndian.Uint64(random[:])
-	rules := filter(s.Syscalls, ticket)
+	rules := filter(s, ticket)
 	pins.Pin(&rules[0])
 
 	text := func(s string) uintptr { return pinned(pins, &append([]byte(s), 0)[0]) }
+	texts := func(all []string) uintptr {
+		list := make([]uintptr, len(all)+1)
+		for i, s := range all {
+			list[i] = text(s)
+		}
+		return pinned(pins, &list[0])
+	}
+	if s.Args == nil {
+		s.Args = []string{"reprise-sandbox"}
+	}
 	zeros := pinned(pins, new([4]uint64)) // a default action, an empty mask, a zero limit, an empty path
 	as := uintptr(s.As)
 
@@ -134,7 +147,7 @@ func prepare(s Spec, program int, pins *runtime.Pinner) []call {
 		},
 		call{
 			unix.SYS_EXECVEAT, uintptr(program), zeros,
-			pinned(pins, &[2]uintptr{text("reprise-sandbox")}), pinned(pins, &[2]uintptr{text(s.Env)}),
+			texts(s.Args), texts(s.Env),
 			unix.AT_EMPTY_PATH, uintptr(ticket),
 		},
 	)

@@ -69,7 +69,7 @@ func confine(t testing.TB, path string) (pid int, channel *os.File) {
 		t.Fatal(err)
 	}
 	defer unix.Close(pair[1])
-	pid, err = Start(Spec{Program: f, Env: "A=b", Channel: pair[1], As: abi.TapeFD, Syscalls: abi.TapeSyscalls[:]})
+	pid, err = Start(Spec{Program: f, Env: []string{"A=b"}, Channel: pair[1], As: abi.TapeFD, Syscalls: abi.TapeSyscalls[:]})
 	if err != nil {
 		t.Fatal(err)
 	}

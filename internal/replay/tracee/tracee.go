@@ -61,7 +61,7 @@ func Start(ctx context.Context, b *Binary, image io.Reader) (*Process, abi.Recor
 	if err := CheckFeatures(p.header.Features); err != nil {
 		return nil, abi.Record{}, err
 	}
-	if err := p.spawn(b); err != nil {
+	if err := p.spawn(b, sandbox.Spec{}); err != nil {
 		return nil, abi.Record{}, err
 	}
 	question, err := p.restore(ctx, pages)
@@ -85,7 +85,7 @@ func unfit(err error) error {
 	return err
 }
 
-func (p *Process) spawn(b *Binary) error {
+func (p *Process) spawn(b *Binary, spec sandbox.Spec) error {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("making a tape: %w; raise the limit on open files (ulimit -n)", err)
@@ -94,9 +94,9 @@ func (p *Process) spawn(b *Binary) error {
 	p.tape = pair[0]
 	err = unix.SetsockoptTimeval(p.tape, unix.SOL_SOCKET, unix.SO_RCVTIMEO, new(unix.NsecToTimeval(int64(tick))))
 	if err == nil {
-		p.pid, err = sandbox.Start(sandbox.Spec{
-			Program: b.file, Env: abi.EnvTape + "=1", Channel: pair[1], As: abi.TapeFD, Syscalls: abi.TapeSyscalls[:],
-		})
+		spec.Program, spec.Channel, spec.As, spec.Syscalls = b.file, pair[1], abi.TapeFD, abi.TapeSyscalls[:]
+		spec.Env = append([]string{abi.EnvTape + "=1"}, spec.Env...)
+		p.pid, err = sandbox.Start(spec)
 	}
 	if err != nil {
 		_ = unix.Close(p.tape)

@@ -88,3 +88,8 @@ func vanishes(s *window.Segment, before int64) bool {
 	p := s.Process
 	return p.Vanished != 0 && p.Vanished < before && s == p.Segments[len(p.Segments)-1]
 }
+
+// Replace has a studied life, which has only begun, go at the pace of the one that it replaces.
+func (l *Life) Replace(old *Life) {
+	l.Replaces, l.Tempo, l.durations, l.immediate, l.PathsKnown = old, old.Tempo, old.durations, old.immediate, true
+}

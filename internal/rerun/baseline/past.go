@@ -19,6 +19,8 @@ import (
 type Life struct {
 	Process  *window.Process
 	Segments []*window.Segment
+	// Replaces is the life that a rerun kills, to start this one on another build. This one's log then has only its start.
+	Replaces *Life
 
 	Openings []*Opening // in the order that they were opened
 	Writes   map[uint64]*Write

@@ -280,6 +280,7 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 	}
 	name := p.pathOf(q, 0, 0)
 	p.noteUse(name)
+	p.loadLocalFile(q, name)
 	if p.disk.files[name] == nil && (p.disk.files[path.Dir(name)].known() || p.disk.movedAbove(name).known()) {
 		p.fileAt(name).gone = true
 	}

@@ -354,7 +354,10 @@ func (p *process) syscall(q *Question, r *abi.Record, d descriptor) []byte {
 // recall answers as the kernel answered the same question in the recording. That serves for
 // questions about the machine, and not for calls that make or change something.
 func (p *process) recall(q *Question, r *abi.Record) {
-	recorded, ok := p.Answer(q.Op, q.Digest, r.Time)
+	if p.Replaces != nil && p.answerAfresh(q, r) {
+		return
+	}
+	recorded, ok := cmp.Or(p.Replaces, p.Life).Answer(q.Op, q.Digest, r.Time)
 	switch q.Op {
 	case unix.SYS_CLONE, unix.SYS_PIPE2, unix.SYS_SOCKETPAIR, unix.SYS_EVENTFD2, unix.SYS_EPOLL_CREATE1, unix.SYS_INOTIFY_INIT1,
 		unix.SYS_TIMERFD_CREATE, unix.SYS_MEMFD_CREATE, unix.SYS_PIDFD_OPEN, unix.SYS_DUP, unix.SYS_DUP2, unix.SYS_DUP3, unix.SYS_OPENAT2:

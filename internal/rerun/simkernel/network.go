@@ -446,6 +446,9 @@ func (s *socket) listen() {
 	n := &s.owner.world.network
 	s.kind = abi.Listening
 	n.list(s)
+	if s.owner.Replaces != nil {
+		s.takeOverClients()
+	}
 	for _, o := range s.owner.Openings {
 		if recorded := n.sockets[o]; o.Type == abi.Listening && recorded != s && recorded.descriptors == 0 &&
 			recorded.successor == nil && baseline.Address(o.Local) == baseline.Address(s.local) {

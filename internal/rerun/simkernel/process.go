@@ -66,6 +66,7 @@ type process struct {
 	offloading
 	deliveries
 	restart
+	deploy
 }
 
 // A descriptor is a *socket, which devices are too, or a *handle.
@@ -89,6 +90,9 @@ func newProcess(w *World, index int, life *baseline.Life, actor Actor) *process 
 		if d.Process == life.Process.ID && d.Acts() {
 			p.delays = append(p.delays, d)
 		}
+	}
+	if life.Replaces != nil {
+		p.before.killFor(p)
 	}
 	w.latest[life.Process.Name] = p
 	w.agenda[index].due = life.Segments[0].From
@@ -208,8 +212,11 @@ func (p *process) step() error {
 
 // mustLeaveAt is when a proxy or a control run takes the process off its log, or never. One with a delay to come leaves there.
 func (p *process) mustLeaveAt() int64 {
-	if p.rewired {
+	if p.rewired || p.Replaces != nil {
 		return 0
+	}
+	if p.replacement != nil && p.world.changed {
+		return p.replacement.Segments[0].From
 	}
 	if at, ok := p.world.Departures[p.Process.ID]; ok && p.world.changed && len(p.delays) == 0 {
 		return at
@@ -299,6 +306,7 @@ func (p *process) mourn() {
 	for _, d := range p.delays {
 		p.list(p.seq, "the change", fmt.Sprintf("%v was not delayed, since the rerun has no such delivery", p.Process.Event(d.Seq))).unanswered = true
 	}
+	p.listLocalFiles()
 	for _, h := range p.holds {
 		if short := time.Duration(p.timeOf(h.Fault)-p.world.until)*time.Microsecond + h.By; short > 0 {
 			d := p.doubt(h.Fault, "the change", fmt.Sprintf("the rerun ends %v before the delayed message %v arrives", short.Round(time.Millisecond), p.Process.Event(h.Seq)))
@@ -313,7 +321,7 @@ func (p *process) mourn() {
 	if p.left && p.Tempo.InAssembly(p.departure.Time.UnixMicro(), p.last.Time) {
 		p.doubt(p.leftAt, "its speed", "live it spent long in assembly, which takes no time in a rerun unless the goroutine was there before the change reached it")
 	}
-	if p.dead && p.left && (!p.Ends || p.outlivedRestart) && !p.omitted {
+	if p.dead && p.left && (!p.Ends || p.outlivedRestart) && !p.omitted && p.replacement == nil {
 		p.cannotAnswer("its supervisor", "the process ended, and the recording holds no restart of it from then on")
 	}
 }

@@ -58,7 +58,7 @@ func (w *World) transcribe(o *outsider) {
 		if w.Prepared == nil {
 			return stores.Statement{}, false
 		}
-		return w.Prepared(w.processes[process].Life, name)
+		return w.Prepared(cmp.Or(w.processes[process].Replaces, w.processes[process].Life), name)
 	}
 	for _, a := range o.asks {
 		if b := a.by.Said[a.Seq]; b != nil {

@@ -34,6 +34,9 @@ func (p *process) succeed(now int64) {
 		return r.Kind == abi.Signal && slices.Contains([]unix.Signal{unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT}, unix.Signal(r.Result))
 	})
 	switch {
+	case p.Replaces != nil && !before.dead:
+		p.awaited, before.successor = before, p
+	case p.Replaces != nil:
 	case before.dead || !before.left || !before.Ends || before.LastAt > now || before.killedAsRecorded():
 		p.inheritDisk()
 	case stopped && before.successor == nil:
@@ -54,6 +57,9 @@ func (p *process) releaseSuccessor() {
 		return
 	}
 	start := p.last.Time + next.Segments[0].From - p.LastAt
+	if next.Replaces != nil {
+		start = p.last.Time + 1
+	}
 	p.turnEnd.errands = append(p.turnEnd.errands, errand{p.last.Time, next.index, 0, func() {
 		next.awaited = nil
 		next.inheritDisk()
@@ -68,6 +74,9 @@ func (p *process) releaseSuccessor() {
 // read in the recording. That is true only where the live run did not go on to write other things; otherwise the file is lost.
 func (p *process) inheritDisk() {
 	before, disk := p.before, p.disk
+	if p.Replaces != nil { // it has this machine's files
+		return
+	}
 	if disk.stale = before.leavesOtherFiles(); !disk.stale || !before.dead {
 		return
 	}
@@ -142,7 +151,10 @@ func (p *process) endsRun(q *Question, now int64) bool {
 // instruct answers for the processor, to a process that left its log as it started. Its packages ask in a fixed order.
 func (p *process) instruct(q *Question, r *abi.Record) {
 	i := slices.IndexFunc(p.Instructions, func(r abi.Record) bool { return r.Seq >= p.leftAt && r.Seq > p.instructed })
-	if i < 0 {
+	if p.Replaces != nil {
+		p.instructAfresh(q, r)
+		return
+	} else if i < 0 {
 		p.recall(q, r)
 		return
 	}

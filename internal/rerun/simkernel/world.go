@@ -15,6 +15,7 @@ package simkernel
 
 import (
 	"cmp"
+	"io/fs"
 	"math"
 	"slices"
 	"time"
@@ -132,6 +133,8 @@ type Options struct {
 	Tolerance int64
 	// Story is a value whose guesses are of most interest; see stores.Server.
 	Story string
+	// LocalFile returns a file of this machine, for a process that starts on another build.
+	LocalFile func(name string) (fs.FileInfo, []byte, error)
 	// Prepared returns a statement that a life prepared before its checkpoint. It may be nil.
 	Prepared func(life *baseline.Life, name string) (stores.Statement, bool)
 }

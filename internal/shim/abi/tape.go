@@ -131,3 +131,7 @@ const (
 
 	Encoded = Gzip | Deflate | Zstd | OtherEncoding | Enveloped | Base64
 )
+
+// EnvBoot is set beside EnvTape for a process that starts afresh. Before any package's init, it sends a Start whose Data is
+// an Image with no pages, and then follows the tape. A binary of 0.5 or earlier ignores it, and waits for an image.
+const EnvBoot = "REPRISE_BOOT"

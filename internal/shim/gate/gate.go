@@ -58,6 +58,14 @@ func Follow(tidy func()) {
 	kernel.Exit(abi.NoMemory)
 }
 
+// Boot starts the tape driver with no image. The process goes on as itself.
+func Boot(setup *port.Setup) {
+	if !open(port.Tape) {
+		kernel.Exit(abi.NoMemory)
+	}
+	Ask(&port.Call{Op: port.OpBoot, Args: [6]uintptr{kernel.Addr(setup)}})
+}
+
 func open(driver uint64) bool {
 	if !kernel.MapZeros(abi.DriverBase, port.Size) {
 		return false

@@ -287,30 +287,7 @@ func (d *driver) message(x *exchange) {
 	}
 }
 
-// instruction answers for the processor, showing only the features of the baseline.
 func (d *driver) instruction(x *exchange) {
-	var a, b, c, e uint32
-	switch leaf, subleaf := uint32(x.call.Args[1]), uint32(x.call.Args[2]); x.call.Args[0] {
-	case port.XGETBV:
-		a = kernel.XGETBV() & 7 // x87, SSE and AVX
-	case port.RDTSC:
-		ticks := kernel.Ticks()
-		a, e = uint32(ticks), uint32(ticks>>32)
-	case port.CPUID:
-		a, b, c, e = kernel.CPUID(leaf, subleaf)
-		// ERMS and FSRM only say that an old instruction is fast, so they are safe anywhere.
-		const hypervisor, erms, fsrm, lahf, lzcnt = 1 << 31, 1 << 9, 1 << 4, 1 << 0, 1 << 5
-		switch {
-		case leaf == 1:
-			c &= uint32(abi.Baseline&(1<<32-1)) | hypervisor
-		case leaf == 7 && subleaf == 0:
-			a, b, c, e = 0, b&(uint32(abi.Baseline>>32)|erms), 0, e&fsrm
-		case leaf == 7, leaf == 0xd && subleaf > 0:
-			a, b, c, e = 0, 0, 0, 0
-		case leaf == 0x80000001:
-			c &= lahf | lzcnt
-		}
-	}
-	registers := [4]uint32{a, b, c, e}
+	registers := port.Instruction(x.call.Args[0], uint32(x.call.Args[1]), uint32(x.call.Args[2]))
 	x.pieces = spanOf(d.pieces[:abi.PutPiece(d.pieces[:], kernel.BytesOf(&registers))])
 }

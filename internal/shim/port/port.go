@@ -86,6 +86,9 @@ const (
 	OpRecall // every Stretch should end soon
 )
 
+// OpBoot is OpOpen for the tape driver, if there is no image. Its argument is a Setup.
+const OpBoot abi.Op = 2100
+
 // Waiting is the argument of OpWait and OpPreempt that tells how many goroutines want the one
 // thread, the asker included; or 0 if the process must keep to it. It is not recorded.
 //

@@ -12,11 +12,13 @@ const maxRecord = abi.MaxOverhead + abi.MaxData
 
 type driver struct {
 	memory     uintptr // the process's abi.Memory
-	derailed   bool    // an answer did not fit, so those after it are ignored
-	showParts  bool    // the last answer asked for the parts of bodies
-	last       uint64  // the Seq of that answer
-	start, end int     // the unread part of in
-	held       int     // the unsent part of out
+	booting    bool    // the runtime is starting, and the driver answers it
+	setup      port.Setup
+	derailed   bool   // an answer did not fit, so those after it are ignored
+	showParts  bool   // the last answer asked for the parts of bodies
+	last       uint64 // the Seq of that answer
+	start, end int    // the unread part of in
+	held       int    // the unsent part of out
 	in, out    [2 * maxRecord]byte
 	scratch    [abi.MaxData]byte
 }
@@ -24,6 +26,10 @@ type driver struct {
 // Answer follows the tape until it answers c.
 func Answer(c *port.Call) {
 	d := kernel.At[driver](port.State)
+	if d.booting || c.Op == port.OpBoot {
+		d.boot(c)
+		return
+	}
 	if c.Op == port.OpOpen {
 		tidy := *kernel.At[func()](c.Args[0])
 		c, d.memory = restore()

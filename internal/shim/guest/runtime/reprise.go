@@ -54,7 +54,8 @@ func repriseOpen() {
 		}
 		return
 	}
-	if repriseEnv(shim.EnvTape) != 0 {
+	taped := repriseEnv(shim.EnvTape) != 0
+	if taped && repriseEnv(shim.EnvBoot) == 0 {
 		gate.Follow(repriseRestoreMappings)
 	}
 	setup := port.Setup{
@@ -71,6 +72,11 @@ func repriseOpen() {
 		TLS:          uintptr(unsafe.Pointer(&m0.tls)) + 8,
 		FaultHandler: abi.FuncPCABI0(sigtramp),
 	}
+	if taped {
+		gate.Boot(&setup)
+		repriseTurnOn()
+		return
+	}
 	if setup.Host == 0 {
 		gate.Succeed(repriseEnv(shim.EnvParent))
 		return
@@ -86,12 +92,17 @@ func repriseOpen() {
 	if setup.Service == 0 {
 		setup.Service = setup.Program
 	}
-	if repriseOn = gate.Record(&setup); repriseOn {
-		repriseAlone, repriseSmallOblets = true, true
-		repriseMapMemory()
-		repriseReadClock()
+	if gate.Record(&setup) {
+		repriseTurnOn()
 	}
 	repriseStray = setup.Stray
+}
+
+func repriseTurnOn() {
+	repriseOn = true
+	repriseAlone, repriseSmallOblets = true, true
+	repriseMapMemory()
+	repriseReadClock()
 }
 
 // repriseEnv is the address of a variable's value, or 0 if it is missing or empty.
@@ -109,7 +120,8 @@ func repriseEnv(name string) uintptr {
 func repriseBegin() {
 	kept := envs[:0]
 	for _, e := range envs {
-		if name, _, _ := stringslite.Cut(e, "="); name != shim.EnvHost && name != shim.EnvProcess && name != shim.EnvService {
+		if name, _, _ := stringslite.Cut(e, "="); name != shim.EnvHost && name != shim.EnvProcess && name != shim.EnvService &&
+			name != shim.EnvTape && name != shim.EnvBoot {
 			kept = append(kept, e)
 		}
 	}

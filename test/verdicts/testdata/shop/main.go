@@ -29,7 +29,13 @@ const (
 	period   = 5 * time.Second // of the sweeps
 )
 
+// build is "fixed" in one that has neither the double booking nor the double charge, and "broken" in one that cannot start.
+var build string
+
 func main() {
+	if build == "broken" {
+		log.Fatal("this build is broken")
+	}
 	map[string]func(){"desk": desk, "till": till, "ledger": ledger}[os.Args[1]]()
 	log.Fatal(http.ListenAndServe(os.Args[2], nil))
 }
@@ -70,12 +76,18 @@ func (c *counter) add(key string, more int) int {
 func desk() {
 	ctx := context.Background()
 	var seats, quiet, audited counter
+	var locks sync.Map
 	note := func(string, string) {}
 	// book takes functions that count a seat's bookings, and that add one and count them again.
 	book := func(path string, look, take func(seat string) int) {
 		handle(path, func(r *http.Request) string {
 			seat := r.FormValue("seat")
 			note(seat, r.FormValue("who"))
+			if build == "fixed" {
+				lock, _ := locks.LoadOrStore(seat, new(sync.Mutex))
+				lock.(*sync.Mutex).Lock()
+				defer lock.(*sync.Mutex).Unlock()
+			}
 			if look(seat) > 0 {
 				return "refused"
 			}
@@ -174,6 +186,9 @@ func till() {
 func ledger() {
 	var charges, seats counter
 	handle("/charge", func(r *http.Request) string {
+		if build == "fixed" && charges.add(r.FormValue("order"), 0) > 0 {
+			return "charge 1"
+		}
 		n := charges.add(r.FormValue("order"), 1)
 		if n > 1 {
 			fmt.Println("DOUBLE CHARGE of", r.FormValue("order"))

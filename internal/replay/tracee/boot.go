@@ -1,0 +1,33 @@
+package tracee
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+
+	"reprise.dev/reprise/internal/replay/sandbox"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// Boot starts a binary afresh in a sandbox, and writes its image from before any package's init, as a checkpoint of a process.
+// It returns the features that the process may use.
+func Boot(ctx context.Context, b *Binary, args, env []string, process, checkpoint uint64, image io.Writer) (abi.Features, error) {
+	p := &Process{Patience: DefaultPatience, moved: true}
+	if err := p.spawn(b, sandbox.Spec{Args: args, Env: append([]string{abi.EnvBoot + "=1"}, env...), Starting: true}); err != nil {
+		return 0, err
+	}
+	defer p.Close()
+	asked := false
+	p.Queue(&abi.Record{Op: abi.OpAsk})
+	err := p.Exchange(ctx, func() bool { return asked }, func(r *abi.Record) (err error) {
+		if asked = r.Kind != abi.Start; !asked {
+			_, err = binary.Decode(r.Data, binary.LittleEndian, &p.header)
+		}
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	p.header.Process = process
+	return p.header.Features, p.WriteImage(image, checkpoint)
+}

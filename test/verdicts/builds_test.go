@@ -1,0 +1,64 @@
+package verdicts
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+)
+
+// expectOfBuild reruns with a service on another build, and checks the verdict, and that its reason has some words.
+func (f *fleet) expectOfBuild(window, service, build, symptom, about, verdict, words string, flags ...string) {
+	f.Helper()
+	o := list[outcome](f, append([]string{"rerun", window, "--binary", service + "=" + binaries + "/" + build, "--symptom", symptom, "--about", about, "-o", "deployed"}, flags...)...)[0]
+	f.Logf("%s on %s: %s. %s", service, build, o.Verdict, o.Reason)
+	if o.Verdict != verdict || !strings.Contains(o.Reason, words) {
+		f.Errorf("%s on %s gives %+v; want %s, and %q", service, build, o, verdict, words)
+	}
+	f.ok("check", "deployed")
+	f.ok("replay", "deployed")
+}
+
+func TestOnlyTheFixedBuildCures(t *testing.T) {
+	f := newFleet(t)
+	f.add("desk", desk, nil)
+	f.add("till", till, map[string]string{"LEDGER": "http://" + f.at(ledger)})
+	f.add("ledger", ledger, nil)
+	f.up(desk, till, ledger)
+	keptAlive := func(seat string) {
+		reply, err := http.Get("http://" + f.at(desk) + "/audit?seat=" + seat)
+		f.must(err)
+		_, _ = io.Copy(io.Discard, reply.Body)
+		f.must(reply.Body.Close())
+	}
+	defer f.background(func(n int) { f.call("POST", till, fmt.Sprint("/pay?order=other-", n)) })()
+	keptAlive("none")
+	f.call("POST", ledger, "/reserve?seat=taken")
+	time.Sleep(3 * time.Second) // so that the window lacks the processes' starts
+
+	var seat, order string
+	window := f.recordCalmly(time.Second, func() {
+		time.Sleep(time.Second) // for the restart
+		seat = f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: near}, true)
+		keptAlive(seat)
+		order = f.pay("slow", tooLate, true)
+		f.call("POST", till, "/reserve?seat=taken&who=bob")
+	})
+	f.expectOfBuild(window, "desk", "fixed", doubleBooking, seat, "cured", "")
+	f.ok("diff", window, "deployed")
+	f.expectOfBuild(window, "desk", "shop", doubleBooking, seat, "persists", "")
+	f.expectOfBuild(window, "ledger", "fixed", doubleCharge, order, "cured", "")
+	f.expectOfBuild(window, "till", "fixed", doubleCharge, order, "persists", "")
+
+	// Any restart forgets who took the seat, and a build that cannot start serves nobody.
+	f.expectOfBuild(window, "ledger", "fixed", "bob lost", "taken", "inconclusive", "the old build")
+	f.expectOfBuild(window, "desk", "broken", doubleBooking, seat, "inconclusive", "")
+
+	for build, words := range map[string]string{"desk=" + binaries + "/reprise": "not made by", "dusk=x": "it has desk, ledger, till", "desk": "want a service", "desk=x": "no such file"} {
+		if _, stderr, code := f.run("rerun", window, "--binary", build, "-o", "never"); code == 0 || !strings.Contains(stderr, words) {
+			t.Errorf("--binary %s exits %d: %s", build, code, stderr)
+		}
+	}
+}
