@@ -15,7 +15,7 @@ In a real overbooking, the engineer found the cause only by knowing it. `races` 
 Only later is tried. In a race of two, one that comes earlier is the other coming later. The exception is a timeout, where the other is a timer. So a timer can now be delayed:
 the runtime takes a fault for the answer to `OpTimer`, and sets the timer again. Holding the process's clock would have needed no hook, but it delays all its timers alike, and so changes no race between two of them.
 
-The first delay outlasts the story, which undoes any race. Three others follow only if nothing cures, since a long delay may meet a timeout. Requests come before timers and replies, as the more useful answer.
+The first delay outlasts the story's other work, which undoes any race with it. Others follow only if nothing is confirmed, since a long delay may meet a timeout. Requests come before timers and replies, as the more useful answer.
 A request that passes three services cures at each of them, so only the last is kept. That is the process in which the race is decided.
 
 A probe is a verdict with no controls, and ends a second after the symptom would have shown. So a postponed or hidden alarm is refused by the same code as in `rerun`. Only the final delay gets controls and the whole window.

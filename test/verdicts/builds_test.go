@@ -56,7 +56,7 @@ func TestOnlyTheFixedBuildCures(t *testing.T) {
 	f.expectOfBuild(window, "ledger", "fixed", "bob lost", "taken", "inconclusive", "the old build")
 	f.expectOfBuild(window, "desk", "broken", doubleBooking, seat, "inconclusive", "")
 
-	for build, words := range map[string]string{"desk=" + binaries + "/reprise": "not made by", "dusk=x": "it has desk, ledger, till", "desk": "want a service", "desk=x": "no such file"} {
+	for build, words := range map[string]string{"desk=/bin/sh": "not made by", "dusk=x": "it has desk, ledger, till", "desk": "want a service", "desk=x": "no such file"} {
 		if _, stderr, code := f.run("rerun", window, "--binary", build, "-o", "never"); code == 0 || !strings.Contains(stderr, words) {
 			t.Errorf("--binary %s exits %d: %s", build, code, stderr)
 		}

@@ -79,3 +79,29 @@ func TestExplainFindsARaceAndATimeout(t *testing.T) {
 		f.ok("replay", "lost")
 	}
 }
+
+// The queue's write comes long after its request has been answered, and is no message.
+func TestPuttingTheDamageAfterTheAuditIsNoCure(t *testing.T) {
+	const stale = "STALE PRICE"
+	f := newFleet(t)
+	f.add("desk", desk, nil)
+	f.up(desk)
+	var raced, alone string
+	window := f.recordCalmly(2*aftermath, func() {
+		raced, alone = fresh("seat"), fresh("seat")
+		f.call("POST", desk, "/queue?seat="+raced)
+		f.call("POST", desk, "/queue?seat="+alone)
+		time.Sleep(near)
+		f.call("POST", desk, "/price?seat="+raced)
+		time.Sleep(far)
+		f.call("POST", desk, "/verify?seat="+raced)
+		f.call("POST", desk, "/verify?seat="+alone)
+	})
+	f.expect(window, f.delivery(window, "desk", "/queue?seat="+raced), "1700ms", stale, raced, "inconclusive", "later too")
+	if c := f.provenCause(window, stale, "--about", raced); c.Message != f.delivery(window, "desk", "/price?seat="+raced).ID {
+		t.Errorf("the cause is %+v", c)
+	}
+	if x := f.explain(window, stale, "--about", alone); len(x.Causes) > 0 {
+		t.Errorf("no timing cures a write that is always wrong, yet: %+v", x)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/verdict"
 	"reprise.dev/reprise/internal/rerun"
+	"reprise.dev/reprise/internal/window"
 )
 
 // A Source is the line of a service's own code that made an event.
@@ -29,10 +31,13 @@ func (e *explainer) describe(ctx context.Context, c *cure, cause *Cause) (err er
 	cause.Summary = fmt.Sprintf("The symptom goes if %s (%v) at least %v later.", inWords(&c.Event), c.ID, c.least)
 	// A delivery or a timer has none of the service's code on its stack, so what the process does next stands for it.
 	var shown []*inspect.Event
-	if i := slices.IndexFunc(steps, func(s verdict.Step) bool { return s.Start == c.Start && s.ID.Seq > c.ID.Seq }); i >= 0 {
+	if i := slices.IndexFunc(steps, func(s verdict.Step) bool { return s.Starts[0] == c.Starts[0] && s.ID.Seq > c.ID.Seq }); i >= 0 {
 		shown = append(shown, &steps[i].Event)
 	}
-	if rival := rivalOf(c, steps); rival != nil {
+	rival, err := e.rivalOf(ctx, c)
+	if err != nil {
+		return err
+	} else if rival != nil {
 		cause.Rival, shown = &rival.ID, append(shown, &rival.Event)
 		cause.Summary += fmt.Sprintf(" That puts it after %s (%v), which in the recording it beat by %v.", inWords(&rival.Event), rival.ID, rival.Time.Sub(c.Time).Round(100*time.Microsecond))
 	}
@@ -40,17 +45,27 @@ func (e *explainer) describe(ctx context.Context, c *cure, cause *Cause) (err er
 	return err
 }
 
-// rivalOf returns the last event of another request that a cure's least delay passes, or nil. It prefers one in the same service.
-func rivalOf(c *cure, steps []verdict.Step) (rival *verdict.Step) {
+// rivalOf returns the last event that a cure's least delay passes, or nil. It prefers one in the same service.
+// The event must keep its time in the last rerun; one that moves or goes comes of the delayed message.
+func (e *explainer) rivalOf(ctx context.Context, c *cure) (rival *verdict.Step, err error) {
+	cured, err := window.Open(e.Output)
+	if err != nil {
+		return nil, err
+	}
+	end, slack := c.Time.Add(c.least+rerun.ModelError), max(c.least/4, rerun.ModelError)
+	again, err := inspect.New(cured).Slice(ctx, cured.Processes, c.Record.Time, end.Add(slack).UnixMicro(), math.MaxInt32)
 	local := func(s *verdict.Step) bool { return s.Segment.Process.Service == c.Segment.Process.Service }
-	for i := range steps {
-		s := &steps[i]
-		passed := s.Time.After(c.Time) && s.Time.Sub(c.Time) <= c.least+rerun.ModelError
-		if passed && s.Kind != inspect.Output && s.Root != c.Root && (rival == nil || local(s) || !local(rival)) {
+	for i := range e.story.Steps {
+		s := &e.story.Steps[i]
+		stays := func(m inspect.Message) bool {
+			return inWords(&m.Event) == inWords(&s.Event) && m.Time.Sub(s.Time).Abs() <= slack
+		}
+		passed := s.Time.After(c.Time) && !s.Time.After(end) && s.Kind != inspect.Output && (isTimer(c.Step) || !slices.Contains(s.Starts, c.Starts[0]))
+		if passed && (rival == nil || local(s) || !local(rival)) && slices.ContainsFunc(again, stays) {
 			rival = s
 		}
 	}
-	return rival
+	return rival, err
 }
 
 func inWords(e *inspect.Event) string {

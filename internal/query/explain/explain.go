@@ -5,7 +5,6 @@
 package explain
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/verdict"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/rerun/simkernel"
@@ -25,7 +25,7 @@ type Explanation struct {
 	Symptom format.EventID `json:"symptom"` // the first match
 	Text    string         `json:"text"`
 	About   string         `json:"about"` // as it was given or found
-	// Causes are the best first: those that are confirmed, and of those the closest race.
+	// Causes are the closest race first. Unconfirmed ones are listed only if none is confirmed.
 	Causes []Cause `json:"causes"`
 	// Conclusion says what was tried, and what could not be told.
 	Conclusion string `json:"conclusion"`
@@ -64,46 +64,63 @@ func Explain(ctx context.Context, r *verdict.Rerunner, p verdict.Predicate, prog
 	first, last := story.Symptoms[0], story.Symptoms[len(story.Symptoms)-1]
 	const processesPerCore = 8 // that a rerun keeps busy
 	s := &search{
-		probe: e.probe, symptomAt: first.Time, room: time.UnixMicro(r.Window.To).Sub(last.Time),
+		probe: e.probe, confirm: e.confirm,
+		symptomAt: first.Time, workEnd: e.workEnd(), storyEnd: story.End, room: time.UnixMicro(r.Window.To).Sub(last.Time),
 		workers: max(1, min(8, runtime.GOMAXPROCS(0)/(1+len(r.Window.Processes)/processesPerCore))),
 	}
-	cures, err := s.run(ctx, story.Steps)
+	causes, err := s.run(ctx, story.Steps)
 	if err != nil {
 		return nil, err
 	}
-	x := &Explanation{Symptom: first.ID, Text: story.Text, About: story.About, Causes: []Cause{}}
-	for _, c := range cures {
-		cause, err := e.confirm(ctx, c)
-		if err != nil {
-			return nil, err
-		} else if cause != nil {
-			x.Causes = append(x.Causes, *cause)
-		}
-	}
-	unconfirmed := func(c Cause) int { return map[bool]int{false: 1}[c.Confirmed] }
-	slices.SortStableFunc(x.Causes, func(a, b Cause) int { return cmp.Compare(unconfirmed(a), unconfirmed(b)) })
-	x.Conclusion, x.Reruns = s.conclude(len(x.Causes)), e.reruns.Load()
-	return x, nil
+	return &Explanation{Symptom: first.ID, Text: story.Text, About: story.About, Causes: causes, Conclusion: s.conclude(len(causes)), Reruns: e.reruns.Load()}, nil
 }
 
-func (e *explainer) change(s *verdict.Step, by time.Duration) rerun.Change {
-	change := rerun.Change{At: e.Window.To}
-	change.AddDelay(s.Segment.Process, &s.Record, by)
-	return change
+// workEnd is the time of the last step that is not part of the alarm's work, or zero.
+func (e *explainer) workEnd() time.Time {
+	for _, s := range slices.Backward(e.story.Steps) {
+		if !slices.Contains(s.Starts, e.story.Alarm.ID) {
+			return s.Time
+		}
+	}
+	return time.Time{}
+}
+
+// auditDelay is how late an audit must be to stay clear of the work that a delay moves. It is 0 if it need not move, or there is none.
+func (e *explainer) auditDelay(s *verdict.Step, by time.Duration) time.Duration {
+	clearance := e.story.Alarm.Time.Sub(e.workEnd())
+	if !e.story.IsAudit || clearance < 0 || slices.Contains(s.Starts, e.story.Alarm.ID) {
+		return 0
+	}
+	return max(0, by-clearance/2).Round(time.Millisecond)
+}
+
+// change delays a step and the audit, and returns rerun's flags for that too.
+func (e *explainer) change(s *verdict.Step, by, auditBy time.Duration) (change rerun.Change, flags []string) {
+	change.At = e.Window.To
+	add := func(event *inspect.Event, by time.Duration) {
+		change.AddDelay(event.Segment.Process, &event.Record, by)
+		flags = append(flags, "--delay", fmt.Sprint(event.ID, "=", by))
+	}
+	if add(&s.Event, by); auditBy > 0 {
+		add(&e.story.Alarm, auditBy)
+	}
+	return change, flags
 }
 
 // probe follows a delay only until the symptom would have shown, unless its verdict needs more.
 func (e *explainer) probe(ctx context.Context, s *verdict.Step, by time.Duration) (*verdict.Outcome, error) {
 	const aftermath = time.Second
-	follow := e.story.Symptoms[len(e.story.Symptoms)-1].Time.Sub(s.Time) + by + aftermath
+	auditBy := e.auditDelay(s, by)
+	change, _ := e.change(s, by, auditBy)
+	follow := e.story.Symptoms[len(e.story.Symptoms)-1].Time.Sub(s.Time) + by + auditBy + aftermath
 	e.tell(e.reruns.Add(1))
-	o, err := e.Probe(ctx, e.change(s, by), follow)
+	o, err := e.Probe(ctx, change, follow)
 	if errors.Is(err, simkernel.ErrFixedTimers) {
 		return &verdict.Outcome{Verdict: verdict.Inconclusive, Reason: err.Error() + "."}, nil
 	}
 	if err == nil && o.Verdict == verdict.Inconclusive && o.Guess == nil && o.To.UnixMicro() < e.Window.To {
 		e.tell(e.reruns.Add(1))
-		return e.Probe(ctx, e.change(s, by), 0)
+		return e.Probe(ctx, change, 0)
 	}
 	return o, err
 }
@@ -111,16 +128,18 @@ func (e *explainer) probe(ctx context.Context, s *verdict.Step, by time.Duration
 // confirm gives a cure a whole verdict: with controls, and to the window's end. It returns nil if the symptom then shows after all.
 func (e *explainer) confirm(ctx context.Context, c *cure) (*Cause, error) {
 	var cause *Cause
-	for _, by := range slices.Compact([]time.Duration{c.safeDelay(), c.found}) {
-		o, err := e.Run(ctx, e.change(c.Step, by), e.story.Predicate)
+	safe := c.safeDelay()
+	for _, delays := range slices.Compact([][2]time.Duration{{safe, 0}, {safe, e.auditDelay(c.Step, safe)}, {c.found, e.auditDelay(c.Step, c.found)}}) {
+		change, flags := e.change(c.Step, delays[0], delays[1])
+		o, err := e.Run(ctx, change, e.story.Predicate)
 		if err != nil {
 			return nil, err
 		}
 		e.tell(e.reruns.Add(int64(1 + len(o.Controls))))
-		if len(o.Symptom.Rerun) > 0 {
+		if cause = nil; len(o.Symptom.Rerun) > 0 || o.Hidden {
 			continue
 		}
-		cause = &Cause{Message: c.ID, Threshold: c.least, RerunFlags: []string{"--delay", fmt.Sprint(c.ID, "=", by)}, Confirmed: o.Confirmed, Reason: o.Reason}
+		cause = &Cause{Message: c.ID, Threshold: c.least, RerunFlags: flags, Confirmed: o.Confirmed, Reason: o.Reason}
 		if o.Confirmed {
 			break
 		}

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/verdict"
 	"reprise.dev/reprise/internal/rerun"
@@ -25,9 +24,13 @@ const (
 
 // A search decides which delays to try. Its results do not depend on the number of workers.
 type search struct {
-	probe     func(context.Context, *verdict.Step, time.Duration) (*verdict.Outcome, error)
+	probe func(context.Context, *verdict.Step, time.Duration) (*verdict.Outcome, error)
+	// confirm gives a cure a whole verdict, and returns nil if that shows it to be none.
+	confirm   func(context.Context, *cure) (*Cause, error)
 	workers   int
 	symptomAt time.Time
+	workEnd   time.Time // of the story's work before the symptom, apart from the alarm's own
+	storyEnd  time.Time
 	room      time.Duration // from the last symptom to the window's end
 
 	suspects, untried int
@@ -49,25 +52,56 @@ type cure struct {
 }
 
 func isTimer(s *verdict.Step) bool   { return s.Record.Kind == abi.Timer }
-func isRequest(s *verdict.Step) bool { return s.Kind == inspect.Deliver && s.ID == s.Start }
-func isReply(s *verdict.Step) bool   { return s.Kind == inspect.Deliver && s.ID != s.Start }
+func isRequest(s *verdict.Step) bool { return s.Kind == inspect.Deliver && s.ID == s.Starts[0] }
+func isReply(s *verdict.Step) bool   { return s.Kind == inspect.Deliver && s.ID != s.Starts[0] }
 
-// run returns the cures, the closest race first. It tries requests before timers and replies, and stops at the first round that has a cure.
-func (s *search) run(ctx context.Context, steps []verdict.Step) ([]*cure, error) {
+// run returns the causes, the best first. It tries requests before timers and replies, and stops at the first round that has a confirmed one.
+func (s *search) run(ctx context.Context, steps []verdict.Step) ([]Cause, error) {
+	causes := []Cause{}
 	requests := s.choose(steps, isRequest)
 	others := s.choose(steps, func(step *verdict.Step) bool { return isTimer(step) || isReply(step) })
-	// A delay that outlasts the story undoes any race. But it may outlast a timeout too, or end inside another race.
-	for _, share := range []float64{1.1, 0.5, 2.5, 0.15} {
+	// A delay that outlasts the other work undoes any race with it. But it may outlast a timeout too, or end inside another race.
+	for _, r := range []reach{{s.workEnd, 1.1}, {s.symptomAt, 1.1}, {s.storyEnd, 1.1}, {s.workEnd, 0.5}, {s.symptomAt, 0.5}, {s.storyEnd, 2.5}, {s.symptomAt, 0.15}} {
 		for _, suspects := range [][]*verdict.Step{requests, others} {
-			cures, err := s.round(ctx, suspects, share)
+			cures, err := s.round(ctx, suspects, r)
 			if err != nil {
 				return nil, err
-			} else if len(cures) > 0 {
-				return s.narrow(ctx, innermost(cures))
+			}
+			found, err := s.prove(ctx, innermost(cures))
+			if err != nil {
+				return nil, err
+			}
+			for _, c := range found {
+				causes = append(slices.DeleteFunc(causes, func(old Cause) bool { return old.Message == c.Message }), c)
+			}
+			if slices.ContainsFunc(causes, func(c Cause) bool { return c.Confirmed }) {
+				return slices.DeleteFunc(causes, func(c Cause) bool { return !c.Confirmed }), nil
 			}
 		}
 	}
-	return nil, nil
+	return causes, nil
+}
+
+// prove returns the causes among some cures, the closest race first.
+func (s *search) prove(ctx context.Context, cures []*cure) (causes []Cause, err error) {
+	if cures, err = s.narrow(ctx, cures); err != nil {
+		return nil, err
+	}
+	for _, c := range cures {
+		cause, err := s.confirm(ctx, c)
+		if err != nil {
+			return nil, err
+		} else if cause != nil {
+			causes = append(causes, *cause)
+		}
+	}
+	return causes, nil
+}
+
+// A reach sets a delay as a share of the time from its event to an instant.
+type reach struct {
+	to    time.Time
+	share float64
 }
 
 // choose returns the steps of one kind; if there are too many, the last.
@@ -91,12 +125,12 @@ func each[T any](ctx context.Context, workers int, all []T, do func(context.Cont
 	return g.Wait()
 }
 
-// round delays each suspect by a share of its time before the symptom, as far as the window has room.
-func (s *search) round(ctx context.Context, suspects []*verdict.Step, share float64) (cures []*cure, err error) {
+// round delays each suspect once, as far as the window has room.
+func (s *search) round(ctx context.Context, suspects []*verdict.Step, r reach) (cures []*cure, err error) {
 	var trials []*trial
 	for _, step := range suspects {
-		by := min(time.Duration(share*float64(s.symptomAt.Sub(step.Time)+2*leastDelay)), s.room*9/10).Truncate(time.Millisecond)
-		if by >= leastDelay && !slices.ContainsFunc(s.trials, func(t *trial) bool { return t.Step == step && t.by == by }) {
+		by := min(time.Duration(r.share*float64(r.to.Sub(step.Time)+2*leastDelay)), s.room*9/10).Truncate(time.Millisecond)
+		if by >= leastDelay && r.to.After(step.Time) && !slices.ContainsFunc(s.trials, func(t *trial) bool { return t.Step == step && (t.by-by).Abs() < by/20 }) {
 			trials = append(trials, &trial{Step: step, by: by})
 		}
 	}
@@ -116,12 +150,12 @@ func (s *search) round(ctx context.Context, suspects []*verdict.Step, share floa
 	return cures, nil
 }
 
-// innermost keeps, of each outside request's cures, the last in time. The earlier ones cure only by making that one late.
+// innermost leaves out each cure whose work led to a later one. It cures only by making that one late.
 func innermost(cures []*cure) (kept []*cure) {
-	seen := map[format.EventID]bool{}
 	for _, c := range slices.Backward(cures) {
-		if !seen[c.Root] && len(kept) < mostCauses {
-			seen[c.Root], kept = true, append(kept, c)
+		follows := func(later *cure) bool { return slices.Contains(later.Starts, c.Starts[0]) }
+		if !slices.ContainsFunc(kept, follows) && len(kept) < mostCauses {
+			kept = append(kept, c)
 		}
 	}
 	return kept
@@ -160,7 +194,7 @@ func (s *search) conclude(causes int) string {
 	if s.untried > 0 {
 		tried += fmt.Sprintf(" (%d earlier ones were not tried)", s.untried)
 	}
-	cramped := slices.ContainsFunc(s.trials, func(t *trial) bool { return s.symptomAt.Sub(t.Time) > s.room*9/10 })
+	cramped := slices.ContainsFunc(s.trials, func(t *trial) bool { return s.workEnd.Sub(t.Time) > s.room*9/10 })
 	switch {
 	case causes > 0:
 		return "The symptom depends on timing."

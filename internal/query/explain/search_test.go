@@ -19,18 +19,26 @@ const (
 	firstAtGateway, first, secondAtGateway, second, timeout = 1, 10, 400, 410, 800
 )
 
-// searched runs a search in which judge gives each delay its verdict.
-func searched(t *testing.T, room time.Duration, judge func(event uint64, by time.Duration) verdict.Verdict) ([]*cure, string) {
+// searched runs a search in which judge gives each delay its verdict, and the cure by one event is not confirmed.
+func searched(t *testing.T, room time.Duration, hides uint64, judge func(event uint64, by time.Duration) verdict.Verdict) ([]*cure, string) {
 	var steps []verdict.Step
 	for _, s := range [][2]uint64{{firstAtGateway, firstAtGateway}, {first, firstAtGateway}, {secondAtGateway, secondAtGateway}, {second, secondAtGateway}, {timeout, firstAtGateway}} {
 		id := format.EventID{Seq: s[0]}
-		steps = append(steps, verdict.Step{Event: inspect.Event{ID: id, Kind: inspect.Deliver, Time: time.UnixMilli(int64(s[0]))}, Start: id, Root: format.EventID{Seq: s[1]}})
+		steps = append(steps, verdict.Step{Event: inspect.Event{ID: id, Kind: inspect.Deliver, Time: time.UnixMilli(int64(s[0]))}, Starts: []format.EventID{id, {Seq: s[1]}}})
 	}
 	steps[4].Kind, steps[4].Record.Kind = "timer", abi.Timer
-	s := &search{workers: 2, symptomAt: time.UnixMilli(1000), room: room, probe: func(_ context.Context, s *verdict.Step, by time.Duration) (*verdict.Outcome, error) {
+	s := &search{workers: 2, symptomAt: time.UnixMilli(1000), workEnd: time.UnixMilli(1000), room: room, probe: func(_ context.Context, s *verdict.Step, by time.Duration) (*verdict.Outcome, error) {
 		return &verdict.Outcome{Verdict: judge(s.ID.Seq, by), Reason: "Its reason."}, nil
 	}}
-	cures, err := s.run(t.Context(), steps)
+	var cures []*cure
+	s.confirm = func(_ context.Context, c *cure) (*Cause, error) {
+		if c.ID.Seq == hides {
+			return nil, nil
+		}
+		cures = append(cures, c)
+		return &Cause{Message: c.ID, Confirmed: true}, nil
+	}
+	_, err := s.run(t.Context(), steps)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,7 +54,7 @@ func curedIf(cured bool) verdict.Verdict {
 
 func TestTheClosestRaceComesFirstAtItsInnermostMessage(t *testing.T) {
 	least := map[uint64]time.Duration{firstAtGateway: 990 * ms, first: 990 * ms, secondAtGateway: 190 * ms, second: 190 * ms, timeout: time.Hour}
-	cures, _ := searched(t, time.Minute, func(event uint64, by time.Duration) verdict.Verdict { return curedIf(by >= least[event]) })
+	cures, _ := searched(t, time.Minute, 0, func(event uint64, by time.Duration) verdict.Verdict { return curedIf(by >= least[event]) })
 	if len(cures) != 2 || cures[0].ID.Seq != second || cures[1].ID.Seq != first {
 		t.Fatalf("the cures are %+v", cures)
 	}
@@ -60,7 +68,7 @@ func TestATimerOrAShortDelayIsFoundIfNoLongDelayOfARequestCures(t *testing.T) {
 		timeout: func(by time.Duration) bool { return by > 100*ms },
 		second:  func(by time.Duration) bool { return by > 20*ms && by < 150*ms },
 	} {
-		found, _ := searched(t, time.Minute, func(event uint64, by time.Duration) verdict.Verdict { return curedIf(event == want && cures(by)) })
+		found, _ := searched(t, time.Minute, 0, func(event uint64, by time.Duration) verdict.Verdict { return curedIf(event == want && cures(by)) })
 		if len(found) != 1 || found[0].ID.Seq != want || !cures(found[0].safeDelay()) {
 			t.Errorf("the cures are %+v, and not event %d", found, want)
 		}
@@ -78,9 +86,18 @@ func TestTimingIsRuledOutOnlyIfEveryDelayWasConclusive(t *testing.T) {
 		{100 * ms, verdict.Persists, "ends only 100ms after"},
 		{0, verdict.Persists, "not ruled out"},
 	} {
-		cures, said := searched(t, c.room, func(uint64, time.Duration) verdict.Verdict { return c.verdict })
+		cures, said := searched(t, c.room, 0, func(uint64, time.Duration) verdict.Verdict { return c.verdict })
 		if len(cures) > 0 || !strings.Contains(said, c.words) {
 			t.Errorf("%+v: %s", c, said)
 		}
+	}
+}
+
+func TestTheSearchGoesOnAfterADelayThatOnlyHidesTheSymptom(t *testing.T) {
+	cures, _ := searched(t, time.Minute, second, func(event uint64, by time.Duration) verdict.Verdict {
+		return curedIf(event == second || event == first && by < 600*ms)
+	})
+	if len(cures) != 1 || cures[0].ID.Seq != first {
+		t.Errorf("the cures are %+v", cures)
 	}
 }

@@ -1,12 +1,15 @@
 package verdict
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/rerun"
+	"reprise.dev/reprise/internal/rerun/simkernel"
+	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -16,6 +19,8 @@ type control struct {
 	shows  bool
 	remedy string
 	guess  *window.Doubt // that it tests
+
+	testsAudit bool
 }
 
 // controls returns the runs that must agree with a verdict.
@@ -32,6 +37,9 @@ func (e *experiment) controls() []control {
 		if change, differs := e.nudged(sign); differs {
 			all = append(all, control{change: change, shows: shows, remedy: "use a delay that is clearly longer or shorter"})
 		}
+	}
+	if len(e.audits) > 0 {
+		all = append(all, control{change: e.withLateAudits(), shows: shows, testsAudit: true, remedy: "use a delay that prevents the damage, and does not just put it after the check"})
 	}
 	if e.report.Varies {
 		c := control{change: e.change, shows: shows, remedy: "record the client or the proxy too, or apply the change live"}
@@ -60,6 +68,18 @@ func (e *experiment) placebo() rerun.Change {
 	for _, d := range e.report.Departures {
 		c.Departures[d.Life] = d.Time.UnixMicro()
 	}
+	return c
+}
+
+// withLateAudits is the change, with the audits that raised the symptom as late as it makes anything.
+func (e *experiment) withLateAudits() rerun.Change {
+	c := e.change
+	c.Delays = slices.Clone(c.Delays)
+	by := slices.MaxFunc(c.Delays, func(a, b simkernel.Delay) int { return cmp.Compare(a.By, b.By) }).By
+	for _, audit := range e.audits {
+		c.AddDelay(audit.process, &abi.Record{Kind: abi.Deliver, Seq: audit.seq, Time: audit.time}, by)
+	}
+	c.Label = fmt.Sprintf("the same change, if the check that raised it comes %v later too", by)
 	return c
 }
 

@@ -21,6 +21,7 @@ type experiment struct {
 	report            *rerun.Report
 	recorded, changed *run
 	was, is           *timeline
+	audits            []*step // see noteAudit
 }
 
 // apparent is the verdict, if nothing stands in its way.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strings"
 
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/rerun"
@@ -168,6 +167,7 @@ func (s *silence) objection() *objection {
 	var missed *objection
 	for _, a := range s.alarms {
 		done, o := s.findCheck(a)
+		s.noteAudit(a)
 		check, missed = max(check, done), cmp.Or(missed, o)
 	}
 	// A request that hung for want of a recorded answer is best explained by that.
@@ -318,84 +318,4 @@ func (s *silence) ambiguity() *objection {
 		why:    fmt.Sprintf("No match of the symptom holds %q, so it is not known whether one such as %s belongs to the story", s.About, quote(example)),
 		remedy: "leave out --about, or give it text that the symptom has",
 	}
-}
-
-// findCheck returns when the check that raised the alarm has run, in the rerun, on the finished story. It objects if it never does.
-func (s *silence) findCheck(a alarm) (done int64, missed *objection) {
-	if len(a.starts) == 0 {
-		return 0, nil
-	}
-	switch root := a.starts[len(a.starts)-1]; {
-	case root.kind == timer:
-		return s.findTimer(a, root)
-	case root.call != nil && root.call.serves && s.isAudit(root.call):
-		for _, c := range s.is.calls {
-			like := c.method == root.call.method && c.request.process.Name == root.process.Name && s.changed.requests[c.request.id()] == s.recorded.requests[root.id()]
-			if like && c.serves && c.request.time >= s.settled && c.answered != never {
-				return c.answered, nil
-			}
-		}
-		return 0, &objection{
-			why:    fmt.Sprintf("The alarm never ran on the finished story: %s raised it (%v), and the rerun has no such request after the delayed one is over", root.call.method, root.id()),
-			remedy: "use a shorter delay, or pull a window that has that request again",
-		}
-	}
-	return 0, nil
-}
-
-// isAudit reports whether a recorded request from the outside only looked at what had become of the delayed one, as against racing with it.
-func (s *silence) isAudit(c *call) bool {
-	reads := strings.HasPrefix(c.method, "GET ") || strings.HasPrefix(c.method, "HEAD ")
-	inStory := s.recorded.story[c.request.id()] != 0
-	for d := range s.delayed {
-		if d.method == c.method && d.request.process.Service == c.request.process.Service {
-			return false
-		}
-	}
-	return c.request.time > min(s.settled-s.late, s.settledLive) && (reads || s.About != "" && !inStory)
-}
-
-// findTimer is findCheck for an alarm that came of a background timer. A log does not say which timer fired. So the check is known by
-// what it did, and by its place in a regular series.
-func (s *silence) findTimer(a alarm, root *step) (done int64, missed *objection) {
-	carried := len(a.starts) > 1 // it only passed the story on, and does that only if there is something to pass
-	first := func(t *step) string {
-		if len(t.effects) == 0 || t.effects[0] == nil {
-			return fmt.Sprint(len(t.effects) > 0)
-		}
-		return t.effects[0].method
-	}
-	asks := len(root.effects) > 0 && a.Record.Time > root.time && s.was.at(root.process, a.Record.Seq).cause != root
-	like := func(t *step) bool { return carried || t.timers >= root.timers && (!asks || first(t) == first(root)) }
-	took := a.Record.Time - root.time
-	regular := carried || isRegular(s.was.background(root.process.Name, like), root)
-	for _, t := range s.is.background(root.process.Name, like) {
-		same := max(t.time-root.time, root.time-t.time) <= rerun.ModelError.Microseconds()
-		// The delayed message may itself have set the timer.
-		shifted := max(t.time-root.time-s.late, root.time+s.late-t.time) <= rerun.ModelError.Microseconds()
-		finished := !slices.ContainsFunc(t.effects, func(c *call) bool { return c != nil && c.answered == never })
-		if t.time >= s.settled && (same || shifted || regular && t.time > root.time) && finished && t.time+took < s.end {
-			return t.time + took + rerun.ModelError.Microseconds(), nil
-		}
-	}
-	return 0, &objection{
-		why:    fmt.Sprintf("The alarm never ran on the finished story: a timer in %s raised it (%v), and is not known to fire again after the delayed message is dealt with", root.process.Name, root.id()),
-		remedy: longerWindow,
-	}
-}
-
-// isRegular reports whether one of some timers is as far from its neighbours as they usually are from each other.
-func isRegular(timers []*step, one *step) bool {
-	var gaps, beside []int64
-	for i := 1; i < len(timers); i++ {
-		gap := timers[i].time - timers[i-1].time
-		if gaps = append(gaps, gap); timers[i-1].time <= one.time && one.time-timers[i].time < gap/2 {
-			beside = append(beside, gap)
-		}
-	}
-	slices.Sort(gaps)
-	return len(beside) > 0 && !slices.ContainsFunc(beside, func(gap int64) bool {
-		usual := gaps[len(gaps)/2]
-		return max(gap-usual, usual-gap) > usual/10+rerun.ModelError.Microseconds()
-	})
 }

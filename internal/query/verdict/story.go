@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
@@ -20,13 +21,18 @@ type Story struct {
 	Text     string // of the first
 	// Steps are the messages, timers and lines of output that may have led to the first symptom, in order of time.
 	Steps []Step
+	// End is the time of the story's last event, which may follow the symptom.
+	End time.Time
+	// Alarm is the request from the outside, or the timer, whose work raised the symptom. IsAudit says that it only looked.
+	Alarm   inspect.Event
+	IsAudit bool
 }
 
 // A Step is one event of a story.
 type Step struct {
 	inspect.Event
-	// Start is the request or timer that began this work in its process. Root began it in the fleet.
-	Start, Root format.EventID
+	// Starts are the requests and timers that led to it, from that of its own process back to the one from the outside.
+	Starts []format.EventID
 }
 
 // Story finds the symptom in the recording, and what led up to it. With no About, it picks out the story of the first match.
@@ -47,22 +53,31 @@ func (r *Rerunner) Story(ctx context.Context, p Predicate) (*Story, error) {
 	for _, s := range recorded.symptoms {
 		story.Symptoms = append(story.Symptoms, s.Event)
 	}
-	roots, err := recorded.involved(p.About == "")
+	chains, err := recorded.involved(p.About == "")
 	if err != nil {
 		return nil, err
 	}
 	for _, s := range recorded.timeline.between(r.Window.From, story.Symptoms[0].Record.Time) {
-		root := roots[s.owner()]
-		if root == nil {
+		if chains[s.owner()] == nil {
 			continue
 		}
 		e, err := r.Window.Event(s.id())
 		if err != nil {
 			return nil, err
 		}
-		story.Steps = append(story.Steps, Step{e, s.owner().id(), root.id()})
+		step := Step{Event: e}
+		for _, start := range chains[s.owner()] {
+			step.Starts = append(step.Starts, start.id())
+		}
+		story.Steps = append(story.Steps, step)
 	}
-	return story, nil
+	first := story.Symptoms[0]
+	story.End = time.UnixMicro(slices.Max(append(slices.Collect(maps.Values(recorded.story)), first.Record.Time)))
+	chain := chains[recorded.timeline.at(first.Segment.Process, first.Record.Seq).owner()]
+	root := chain[len(chain)-1]
+	story.IsAudit = root.call != nil && root.call.serves && recorded.onlyLooks(root.call, p.About)
+	story.Alarm, err = r.Window.Event(root.id())
+	return story, err
 }
 
 // subjectOf returns the word of a symptom that best names its story, or "". That is an id which requests hold too. Of several,
@@ -110,25 +125,26 @@ func (t *timeline) between(from, to int64) (all []*step) {
 	return all
 }
 
-// involved returns the requests and timers whose work holds the story's text or led to the first symptom, each with its root.
+// involved returns the requests and timers whose work holds the story's text or led to the first symptom, each with those that led to it.
 // If no text names the story, a rival may be any request that was being served beside one of those.
-func (r *run) involved(nameless bool) (map[*step]*step, error) {
+func (r *run) involved(nameless bool) (map[*step][]*step, error) {
 	t, first := r.timeline, r.symptoms[0]
-	roots := map[*step]*step{}
+	chains := map[*step][]*step{}
 	add := func(s *step) error {
-		if roots[s.owner()] != nil {
+		if chains[s.owner()] != nil {
 			return nil
 		}
 		starts, err := t.trace(s)
-		for _, start := range starts {
-			roots[start], roots[s.owner()] = starts[len(starts)-1], starts[len(starts)-1]
+		starts = slices.Compact(append([]*step{s.owner()}, starts...))
+		for i, start := range starts {
+			chains[start] = starts[i:]
 		}
 		return err
 	}
 	if err := add(t.at(first.Segment.Process, first.Record.Seq)); err != nil {
 		return nil, err
 	}
-	alarm := slices.Collect(maps.Keys(roots))
+	alarm := slices.Collect(maps.Keys(chains))
 	for _, s := range t.between(r.from, first.Record.Time) {
 		overlaps := func(a *step) bool {
 			return a.call != nil && s.call != nil && s.call.serves && s.process.Service == a.process.Service && s.time <= a.call.ended && a.time <= s.call.ended
@@ -139,5 +155,5 @@ func (r *run) involved(nameless bool) (map[*step]*step, error) {
 			}
 		}
 	}
-	return roots, nil
+	return chains, nil
 }

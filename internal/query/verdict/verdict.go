@@ -56,9 +56,11 @@ type Outcome struct {
 	Confirmed bool   `json:"confirmed"`
 	Reason    string `json:"reason"`
 	// Guess is the one that makes the verdict inconclusive, if one does.
-	Guess    *window.Doubt `json:"guess,omitempty"`
-	Symptom  Matches       `json:"symptom"`
-	Controls []Control     `json:"controls"`
+	Guess *window.Doubt `json:"guess,omitempty"`
+	// Hidden says that the symptom is gone only because the check that raises it came too soon.
+	Hidden   bool      `json:"hidden,omitempty"`
+	Symptom  Matches   `json:"symptom"`
+	Controls []Control `json:"controls"`
 	*rerun.Report
 }
 
@@ -199,9 +201,12 @@ func (r *Rerunner) runControls(ctx context.Context, e *experiment, o *Outcome) (
 		}
 		agrees := (len(seen.symptoms) > 0) == c.shows
 		o.Controls = append(o.Controls, Control{c.change.Label, len(seen.symptoms), agrees})
-		if agrees {
+		if agrees && len(report.Missed) > 0 && !c.shows {
+			return &objection{why: "A control could not be made, since its rerun lacks a message that it delays: " + c.change.Label}, nil
+		} else if agrees {
 			continue
 		}
+		o.Hidden = c.testsAudit
 		found := map[bool]string{true: "goes", false: "appears"}[c.shows]
 		disagreement := &objection{why: fmt.Sprintf("The controls disagree: the symptom %s with %s", found, c.change.Label), remedy: c.remedy, guess: c.guess}
 		if d := report.UntrustedFrom; d != nil && c.guess == nil {
