@@ -58,7 +58,9 @@ func program(t testing.TB, text string, code ...[]byte) string {
 	return path
 }
 
-func confine(t testing.TB, path string) (pid int, channel *os.File) {
+func confine(t testing.TB, path string) (pid int, channel *os.File) { return confineAs(t, path, false) }
+
+func confineAs(t testing.TB, path string, starting bool) (pid int, channel *os.File) {
 	f, err := os.Open(path)
 	if err != nil {
 		t.Fatal(err)
@@ -69,7 +71,7 @@ func confine(t testing.TB, path string) (pid int, channel *os.File) {
 		t.Fatal(err)
 	}
 	defer unix.Close(pair[1])
-	pid, err = Start(Spec{Program: f, Env: []string{"A=b"}, Channel: pair[1], As: abi.TapeFD, Syscalls: abi.TapeSyscalls[:]})
+	pid, err = Start(Spec{Program: f, Env: []string{"A=b"}, Channel: pair[1], As: abi.TapeFD, Syscalls: abi.TapeSyscalls[:], Starting: starting})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -115,6 +117,16 @@ func TestHostileProgramsAreKilled(t *testing.T) {
 		if err := os.Remove(target); err != nil && strings.HasPrefix(name, "open") {
 			t.Errorf("%s: unconfined, it made no file: %v", name, err)
 		}
+	}
+}
+
+func TestAStartingProgramOutlivesACallThatIsNotMade(t *testing.T) {
+	target := filepath.Join(t.TempDir(), "target")
+	pid, channel := confineAs(t, program(t, target, sys(unix.SYS_OPENAT, unix.AT_FDCWD, textAt, unix.O_CREAT|unix.O_WRONLY, 0o600)), true)
+	defer channel.Close()
+	status := wait(t, pid)
+	if _, err := os.Stat(target); err == nil || status != 0 {
+		t.Errorf("it ended with status %#x, and of its file: %v", status, err)
 	}
 }
 
