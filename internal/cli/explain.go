@@ -34,6 +34,7 @@ With no --about, it explains the first match, by the id that this shares with re
 	}
 	cmd.Flags().StringVar(&f.symptom, "symptom", "", "explain the lines of output and the messages that match this `regexp`")
 	cmd.Flags().StringVar(&f.about, "about", "", "count only the symptoms of one story: those that hold this `text`, or answer a request that does")
+	scratchFlag(cmd, &f.scratch)
 	cmd.MarkFlagsOneRequired("symptom")
 	return cmd
 }
@@ -57,6 +58,11 @@ func (a *app) explain(ctx context.Context, in *inspect.Inspector, f *rerunFlags)
 	if err != nil {
 		return err
 	}
+	stores, err := openScratch(f.scratch)
+	if err != nil {
+		return err
+	}
+	defer stores.Close()
 	dir, err := os.MkdirTemp("", "reprise-explain-")
 	if err != nil {
 		return err
@@ -65,7 +71,7 @@ func (a *app) explain(ctx context.Context, in *inspect.Inspector, f *rerunFlags)
 	a.label(in.Manifest)
 	var saying sync.Mutex
 	say := a.progress()
-	x, err := explain.Explain(ctx, &verdict.Rerunner{Window: in, Output: filepath.Join(dir, "rerun")}, predicate, func(reruns int64) {
+	x, err := explain.Explain(ctx, &verdict.Rerunner{Window: in, Output: filepath.Join(dir, "rerun"), Scratch: stores}, predicate, func(reruns int64) {
 		saying.Lock()
 		defer saying.Unlock()
 		say("searching: rerun %d", reruns)

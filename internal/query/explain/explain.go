@@ -60,6 +60,9 @@ func Explain(ctx context.Context, r *verdict.Rerunner, p verdict.Predicate, prog
 	if err != nil {
 		return nil, err
 	}
+	if r.Scratch != nil && len(story.Steps) > 0 {
+		r.Scratch.Expect(story.Steps[0].Record.Time)
+	}
 	e := &explainer{Rerunner: r, story: story, tell: progress}
 	first, last := story.Symptoms[0], story.Symptoms[len(story.Symptoms)-1]
 	const processesPerCore = 8 // that a rerun keeps busy

@@ -182,7 +182,7 @@ func (l *logReader) message(r *abi.Record, kind inspect.Kind) {
 	case c == nil:
 		return
 	case !reply && held && kind == inspect.Deliver:
-		c.request = s
+		c.request, c.method = s, string(r.Data) // a delay does not name the method
 	case reply && kind == inspect.Send:
 		if start := s.start(); start.kind == timer && c.answered == never {
 			start.call = c

@@ -100,3 +100,12 @@ func TestAnAuditIsKnownByItsRecordedTime(t *testing.T) {
 		t.Errorf("the objection is %q", why)
 	}
 }
+
+// The read came before its data, and now comes after.
+func TestAReadThatIsItselfDelayedHasRun(t *testing.T) {
+	const read = "GET /seat"
+	was := []entry{{10, abi.Deliver, 5, read}, {11, abi.Output, 1, "DOUBLE BOOKING\n"}, {12, abi.Send, 5, read}}
+	if why := objectionTo(t, was, []entry{{110, abi.Deliver, 5, read}, {112, abi.Send, 5, read}}); why != "" {
+		t.Errorf("the objection is %q", why)
+	}
+}
