@@ -25,7 +25,6 @@ type message struct {
 type outcome struct {
 	FirstDifference     *string `json:"first_difference"`
 	Assumed, Unanswered []struct{ Process, Peer, Why string }
-	Overload            *struct{ Process string }
 	path                string
 }
 
@@ -109,7 +108,7 @@ func TestRerun(t *testing.T) {
 		return m.Kind == "send" && m.Method == "/larkspur.Booking/Announce" && m.Peer == miss.Rival.DecidedBy && !m.Reply
 	})
 	margin := time.Duration(miss.MarginMS * float64(time.Millisecond))
-	late := fmt.Sprintf("--delay=%s=%v", notice.ID, margin+blur)
+	late := fmt.Sprintf("--delay=%s=%v", notice.ID, margin+100*time.Millisecond)
 	changed := f.rerun(w.path, late)
 	run := func(name string, test func(f *fleet)) {
 		t.Run(name, func(t *testing.T) { test(&fleet{T: t, dir: f.dir}) })
@@ -319,33 +318,43 @@ func (f *fleet) inputsAt(path, process, event string) (inputs []message) {
 	return inputs
 }
 
+// killsAndACut records Larkspur under load through those faults, and stops it.
+func killsAndACut(t *testing.T) (f *fleet, w window, began, amid time.Time) {
+	f = larkspur(t, 12)
+	finish := f.load()
+	time.Sleep(epoch)
+	began = time.Now()
+	time.Sleep(time.Second)
+	f.ok("link", "cut", "us", "eu", "--for", "2s", "--dir", f.path("fleet"))
+	f.restart(syscall.SIGKILL, f.node("pricing-us-1"), f.node("gateway-ap-1"))
+	amid = time.Now() // as a rule the link is still cut, with bytes held behind it
+	f.restart(syscall.SIGTERM, f.node("ledger-ap-1"), f.node("booking-eu-1"))
+	time.Sleep(2 * epoch)
+	w = f.pull(since(began))
+	finish(true)
+	f.down()
+	return f, w, began, amid
+}
+
+// isStarved reports whether the machine held up one of a window's processes for three quarters of a second. It changes nothing, so only the recording decides.
+func (f *fleet) isStarved(w window) bool {
+	stalled := one[struct {
+		MostStalled time.Duration `json:"most_stalled_ns"`
+	}](f, f.ok("rerun", w.path, "--faults", f.faultFile(`{kind: drop, to: "*", probability: 0}`), "-o", f.path("unchanged"))).MostStalled
+	f.Logf("a process stood still for %v of one second", stalled)
+	return stalled >= 750*time.Millisecond
+}
+
 // Lives that begin and end, and connections that break and are made again, are the most that a
 // recording asks of the simulated network.
 func TestRerunAcrossKillsAndACut(t *testing.T) {
 	t.Parallel()
-	for range 3 {
-		if larkspur(t, 12).rerunsAcrossKillsAndACut() {
-			return
-		}
+	// In an overload, which requests time out is chance. One recording is judged: the first that has none, or else the third.
+	f, w, began, amid := killsAndACut(t)
+	for spare := 2; spare > 0 && f.isStarved(w); spare-- {
+		f.must(os.RemoveAll(f.path("fleet")))
+		f, w, began, amid = killsAndACut(t)
 	}
-	t.Error("the machine overloaded every recording, and each rerun lost deliveries")
-}
-
-// rerunsAcrossKillsAndACut reports false if the machine has spoilt the recording. In an overload, which requests time out is chance.
-func (f *fleet) rerunsAcrossKillsAndACut() (staged bool) {
-	t := f.T
-	finish := f.load()
-	time.Sleep(epoch)
-	began := time.Now()
-	time.Sleep(time.Second)
-	f.ok("link", "cut", "us", "eu", "--for", "2s", "--dir", f.path("fleet"))
-	f.restart(syscall.SIGKILL, f.node("pricing-us-1"), f.node("gateway-ap-1"))
-	amid := time.Now() // as a rule the link is still cut, with bytes held behind it
-	f.restart(syscall.SIGTERM, f.node("ledger-ap-1"), f.node("booking-eu-1"))
-	time.Sleep(2 * epoch)
-	w := f.pull(since(began))
-	finish(true)
-	f.down()
 
 	all := list[message](f, f.ok("events", w.path, "--kind", "deliver", "--process", "booking-us-1"))
 	early := all[slices.IndexFunc(all, func(m message) bool { return m.Time.After(began) })]
@@ -355,9 +364,7 @@ func (f *fleet) rerunsAcrossKillsAndACut() (staged bool) {
 	}
 	o := f.rerun(w.path, "--delay="+early.ID+"=20ms")
 	changed := one[replayed](f, f.ok("replay", o.path))
-	lost := changed.Deliveries < original.Deliveries*8/10
-	staged = !lost || o.Overload == nil
-	if len(changed.Processes) != len(original.Processes) || lost && staged {
+	if len(changed.Processes) != len(original.Processes) || changed.Deliveries < original.Deliveries*8/10 {
 		t.Errorf("%d lives made %d deliveries, and in the rerun %d made %d: %+v",
 			len(original.Processes), original.Deliveries, len(changed.Processes), changed.Deliveries, o.Unanswered)
 	}
@@ -369,7 +376,6 @@ func (f *fleet) rerunsAcrossKillsAndACut() (staged bool) {
 		t.Errorf("no delay amid the faults changed the digests:\n%s", diff)
 	}
 	f.replayExcerpts(f.rerun(w.path, "--delay="+late.ID+"=20ms", "--for=3s"))
-	return staged
 }
 
 // A process that is stopped nine tenths of the time is one that has a tenth of a core, on any machine.

@@ -51,6 +51,7 @@ type fleet struct {
 	*testing.T
 	dir, host string
 	processes []map[string]any
+	traffic   func(n int) // if set, one of the other requests that recordCalmly makes meanwhile
 }
 
 func newFleet(t *testing.T) *fleet {

@@ -77,10 +77,11 @@ func TestADelayCrossesAProxyBothWays(t *testing.T) {
 			charge := f.delivery(window, "ledger", "order="+order)
 			retried := f.expect(window, charge, tooLate, doubleCharge, order, "caused", "")
 			waited := f.expect(window, charge, "100ms", doubleCharge, order, "absent", "")
-			for dir, least := range map[string]time.Duration{retried: patience, waited: 100 * time.Millisecond} {
+			asked := f.delivery(window, "till", "order="+order)
+			for dir, least := range map[string]time.Time{retried: asked.Time.Add(patience), waited: charge.Time.Add(100 * time.Millisecond)} {
 				paid := list[event](f, "find", dir, "paid "+order)
-				if len(paid) != 1 || paid[0].Time.Sub(f.delivery(window, "till", "order="+order).Time) < least {
-					t.Errorf("the till was not kept waiting for %v: %+v", least, paid)
+				if len(paid) != 1 || paid[0].Time.Before(least) {
+					t.Errorf("the till was not kept waiting until %v: %+v", least, paid)
 				}
 				others := func(dir string) int { return len(list[event](f, "find", dir, "order=")) }
 				if was, is := others(window), others(dir); is < was-20 || is > was+20 {

@@ -13,8 +13,7 @@ func (f *fleet) recordCalmly(more time.Duration, stage func(), flags ...string) 
 	f.must(os.WriteFile(f.dir+"/nothing.yaml", []byte(`faults: [{kind: drop, to: "*", probability: 0}]`), 0o644))
 	f.eventually("a recording has no long stall", func() bool {
 		began := time.Now()
-		stage()
-		window = f.pull(fmt.Sprint("window-", began.UnixMilli()), began, time.Now().Add(more), flags...)
+		window = f.pull(fmt.Sprint("window-", began.UnixMilli()), began, f.amidTraffic(stage, more), flags...)
 		stalled := list[struct {
 			MostStalled time.Duration `json:"most_stalled_ns"`
 		}](f, "rerun", window, "--faults", "nothing.yaml", "-o", "unchanged")[0].MostStalled
@@ -22,4 +21,18 @@ func (f *fleet) recordCalmly(more time.Duration, stage func(), flags ...string) 
 		return stalled < near
 	})
 	return window
+}
+
+// amidTraffic stages a situation, and returns when its window is to end. The traffic is over by then: of a request
+// that the end cuts short, a rerun may ask a store something that the window has no answer to.
+func (f *fleet) amidTraffic(stage func(), more time.Duration) time.Time {
+	if f.traffic == nil {
+		stage()
+		return time.Now().Add(more)
+	}
+	stop := f.background(f.traffic)
+	stage()
+	time.Sleep(more)
+	stop()
+	return time.Now().Add(near)
 }

@@ -188,8 +188,10 @@ func TestStoresAreTrustedOnlyWhereNoWriteHasChangedSides(t *testing.T) {
 	f.add("desk-2", otherDesk, env)
 	f.up(desk, otherDesk)
 	paths := []string{"/memory", "/postgres", "/redis"}
-	defer f.background(func(n int) { f.call("POST", desk+n%2, fmt.Sprintf("%s?seat=other-%d&who=someone", paths[n%3], n)) })()
-	time.Sleep(4 * time.Second) // so that the windows begin after the statements were prepared
+	f.traffic = func(n int) {
+		f.call("POST", desk+n%2, fmt.Sprintf("%s?seat=%s&who=someone", paths[n%3], fresh("other")))
+	}
+	f.amidTraffic(func() {}, 4*time.Second) // so that the windows begin after the statements were prepared
 
 	f.expectEveryVerdict(f.record("/memory", [2]int{desk, desk}))
 	for path, read := range map[string]string{"/postgres": "select count(*) from bookings", "/redis": "exists"} {
