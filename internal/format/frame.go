@@ -62,8 +62,11 @@ func (f *Frame) Each(visit func(*abi.Record) error) error {
 }
 
 // Encode returns the frame as a chunk.
-func (f *Frame) Encode() []byte {
-	chunk := make([]byte, 0, 2+frameHeader+s2.MaxEncodedLen(len(f.Records)))
+func (f *Frame) Encode() []byte { return f.EncodeInto(nil) }
+
+// EncodeInto is Encode, and overwrites a buffer if that is large enough.
+func (f *Frame) EncodeInto(buffer []byte) []byte {
+	chunk := slices.Grow(buffer[:0], 2+frameHeader+s2.MaxEncodedLen(len(f.Records)))
 	chunk = append(chunk, Version2, frameLetter)
 	for _, n := range []uint64{uint64(f.Process), f.First, f.Last} {
 		chunk = binary.LittleEndian.AppendUint64(chunk, n)

@@ -18,6 +18,8 @@ const (
 	keyLife = 5 * time.Minute
 	// maxQueued bounds the frames that wait for the disk, in bytes. More are dropped.
 	maxQueued = 32 << 20
+	// maxBuffer bounds the memory that is kept between frames.
+	maxBuffer = 4 << 20
 )
 
 // Options describe a cache.
@@ -44,6 +46,7 @@ type Cache struct {
 
 	mu     sync.Mutex
 	cipher *client.FrameCipher
+	buffer []byte // for the next frame, until it is encrypted
 	queue  []queued
 	queued int // bytes
 	counts Counts
@@ -75,7 +78,7 @@ func (c *Cache) Add(frame *format.Frame, from, to int64) format.Hash {
 	q := queued{entry: entry{Process: frame.Process, First: frame.First, Last: frame.Last, From: from, To: to}}
 	if len(frame.Records) > 0 {
 		var err error
-		if q.body, err = c.encrypt(frame.Encode()); err != nil {
+		if q.body, err = c.encrypt(frame); err != nil {
 			c.Miss(frame, from, to)
 			return format.Hash{}
 		}
@@ -92,7 +95,7 @@ func (c *Cache) Miss(frame *format.Frame, from, to int64) {
 	c.enqueue(queued{entry: entry{Process: frame.Process, First: frame.First, Last: frame.Last, From: from, To: to, Missed: true}})
 }
 
-func (c *Cache) encrypt(plain []byte) (body []byte, err error) {
+func (c *Cache) encrypt(frame *format.Frame) (body []byte, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.cipher == nil {
@@ -102,6 +105,10 @@ func (c *Cache) encrypt(plain []byte) (body []byte, err error) {
 		}
 		c.cipher = cipher
 		time.AfterFunc(keyLife, c.forgetKey)
+	}
+	plain := frame.EncodeInto(c.buffer)
+	if cap(plain) <= maxBuffer {
+		c.buffer = plain
 	}
 	return c.cipher.Encrypt(plain)
 }
