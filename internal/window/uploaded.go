@@ -13,8 +13,12 @@ import (
 // keepUploaded gives each part whose frame was uploaded a log of its own, in which every read has its payload.
 // So nothing that reads a window needs to know of uploads.
 func (w *Writer) keepUploaded(ctx context.Context, m *Manifest, source Source) error {
+	segments := m.segments()
+	if m.earlier != nil { // it may yet take the place of m
+		segments = append(segments, m.earlier.segments()...)
+	}
 	var parts []*Part
-	for _, s := range m.segments() {
+	for _, s := range segments {
 		for i := range s.Logs {
 			if s.Logs[i].inputs.uploaded {
 				parts = append(parts, &s.Logs[i])
