@@ -352,7 +352,6 @@ func TestRerunAcrossKillsAndACut(t *testing.T) {
 	// In an overload, which requests time out is chance. One recording is judged: the first that has none, or else the third.
 	f, w, began, amid := killsAndACut(t)
 	for spare := 2; spare > 0 && f.isStarved(w); spare-- {
-		f.must(os.RemoveAll(f.path("fleet")))
 		f, w, began, amid = killsAndACut(t)
 	}
 
