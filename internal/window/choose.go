@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"reprise.dev/reprise/internal/format"
 )
 
@@ -52,12 +54,22 @@ func inputsOf(run *format.Run) (in inputs) {
 }
 
 // choose reduces m to its Choice, and fetches the frames.
-func (w *Writer) choose(ctx context.Context, m *Manifest) error {
+func (w *Writer) choose(ctx context.Context, m *Manifest, source Source) (err error) {
 	all := m.segments()
-	held, err := w.closure(ctx, m, slices.DeleteFunc(slices.Clone(all), func(s *Segment) bool {
-		return m.choice.Segments != nil && !m.choice.Segments(s)
-	}))
-	if err != nil {
+	chosen := all
+	fetching, stopped := errgroup.WithContext(ctx)
+	if m.choice.Segments != nil {
+		chosen = slices.DeleteFunc(m.segments(), func(s *Segment) bool { return !m.choice.Segments(s) })
+		// Round trips are most of a small window's time, so its chunks come all at once, beside the frames.
+		needed := contentsOf(chosen)
+		fetching.Go(func() error { return w.fetchNew(stopped, source, needed.eachName) })
+	}
+	var held map[*Segment]bool
+	fetching.Go(func() (err error) {
+		held, err = w.closure(stopped, m, chosen)
+		return err
+	})
+	if err := fetching.Wait(); err != nil {
 		return err
 	}
 	if len(held) < len(all) {
@@ -81,6 +93,21 @@ func (w *Writer) choose(ctx context.Context, m *Manifest) error {
 func (m *Manifest) segments() (all []*Segment) {
 	for _, p := range m.Processes {
 		all = append(all, p.Segments...)
+	}
+	return all
+}
+
+// contentsOf returns a copy of all that some planned segments name, with their binaries and closing checkpoints.
+func contentsOf(segments []*Segment) (all Contents) {
+	for _, s := range segments {
+		p := s.Process
+		all.Image = append(append(all.Image, p.Executable...), s.Image...)
+		all.Logs = append(all.Logs, s.Logs...)
+		if s.Next != nil {
+			all.Image, all.Logs = append(all.Image, s.Next.Image...), append(all.Logs, s.Next.Logs[0])
+		} else if s == p.Segments[len(p.Segments)-1] {
+			all.Logs = append(all.Logs, p.ahead...)
+		}
 	}
 	return all
 }

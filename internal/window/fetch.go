@@ -69,7 +69,7 @@ func clearRemains(scratch string) (err error) {
 
 func (w *Writer) fetch(ctx context.Context, m *Manifest, source Source) (int64, error) {
 	m.link()
-	if err := w.choose(ctx, m); err != nil {
+	if err := w.choose(ctx, m, source); err != nil {
 		return 0, err
 	}
 	if err := w.keepUploaded(ctx, m, source); err != nil {

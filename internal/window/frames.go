@@ -60,7 +60,7 @@ func (c *Cursor) readFrame(name format.Hash) (reads []cachedRead) {
 }
 
 // segmentsAtOnce is how many segments' frames are asked for at a time.
-const segmentsAtOnce = 32
+const segmentsAtOnce = 64
 
 // fetchFrames gives a Frame to each part of some planned segments that has unkept reads, if the source has one.
 func (w *Writer) fetchFrames(ctx context.Context, source FrameSource, segments []*Segment) error {

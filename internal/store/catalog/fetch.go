@@ -19,8 +19,9 @@ const (
 	// fetchPatience is how long a chunk is asked for, beyond the request's own wait, while its
 	// recorders do not answer. One that is restarting is back well within it.
 	fetchPatience = 15 * time.Second
-	// batchChunks is how many chunks are asked for in one call.
-	batchChunks = 64
+	// A batch is the chunks that are asked for in one call. A call returns only so many bytes, and a batch's calls
+	// follow each other, so a short queue is cut into smaller batches.
+	smallestBatch, largestBatch = 4, 64
 	// singly is how many of a batch are asked for at once, when they must be asked for one by one.
 	singly = 16
 
@@ -76,8 +77,9 @@ func (f *fetcher) fetch(ctx context.Context, names []format.Hash, put func([]for
 	f.of.Add(int64(len(names)))
 	g, ctx := errgroup.WithContext(ctx)
 	for i, queue := range queues {
+		size := min(max(len(queue)/(mostBatches/2), smallestBatch), largestBatch)
 		g.Go(func() error {
-			return paced(ctx, g, slices.Collect(slices.Chunk(queue, batchChunks)), func(batch []format.Hash) (slowest time.Duration, err error) {
+			return paced(ctx, g, slices.Collect(slices.Chunk(queue, size)), func(batch []format.Hash) (slowest time.Duration, err error) {
 				for len(batch) > 0 && err == nil {
 					began := time.Now()
 					var chunks [][]byte

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/caches"
 )
 
@@ -41,15 +42,16 @@ func (c *Catalog) locate(ctx context.Context, w *Widening) error {
 	around, gap := min(w.Around, w.now), w.Gap.Microseconds()
 	earliest, latest := max(w.Around-w.Within.Microseconds(), v.began), min(w.Around+w.Within.Microseconds(), w.now)
 	from, to, epoch := c.epochs(around, 0, 0)
-	if w.plain, err = w.scanner.outwards(ctx, c.withRunUp(from), min(to, w.now), earliest, latest); err != nil {
+	margin := gap + restamped.Microseconds()
+	start := seal.Stretch{From: min(c.withRunUp(from), max(around-2*margin, earliest)), To: max(min(to, w.now), min(around+2*margin, latest))}
+	if w.plain, err = w.scanner.outwards(ctx, start, seal.Stretch{From: earliest, To: latest}, around, margin); err != nil {
 		return err
 	}
 	if len(w.plain.hits) == 0 {
 		w.doubles = len(w.plain.Scanned) > 0
 		return nil
 	}
-	first, last := nearest(w.plain.hits, around, gap)
-	margin := gap + restamped.Microseconds()
+	first, last := nearest(w.plain.hits, around, margin)
 	_, _, firstEpoch := c.epochs(max(first-margin, earliest), 0, 0)
 	lastEpoch := min(last+margin, latest) / c.settings.CheckpointEvery.Microseconds() // some process may have begun it
 	earlier, later := int(max(epoch-firstEpoch, 0)), int(max(lastEpoch-epoch, 0))
@@ -63,29 +65,44 @@ func (c *Catalog) locate(ctx context.Context, w *Widening) error {
 	return nil
 }
 
-// outwards scans for the plain text from one time through another, and then ever further on both sides, until it has a hit.
-func (sc *scanner) outwards(ctx context.Context, from, to, earliest, latest int64) (*scan, error) {
-	all, err := sc.scan(ctx, from, to, true)
+// outwards scans some time for the plain text, and then ever more, within a limit. It stops once the hits
+// that are nearest to a time have a margin with none on each side.
+func (sc *scanner) outwards(ctx context.Context, done, limit seal.Stretch, around, margin int64) (*scan, error) {
+	all, err := sc.scan(ctx, done.From, done.To, true)
 	if err != nil {
 		return nil, err
 	}
-	for step := max(to-from, time.Second.Microseconds()); len(all.hits) == 0 && (from > earliest || to < latest); step *= 2 {
-		var scans [2]*scan
+	for step := max(done.To-done.From, margin); ; step *= 2 {
+		first, last := done.From, done.To
+		if len(all.hits) > 0 {
+			first, last = nearest(all.hits, around, margin)
+		}
+		var more []seal.Stretch
+		if done.From > max(first-margin, limit.From) {
+			more = append(more, seal.Stretch{From: max(done.From-step, limit.From), To: done.From - 1})
+		}
+		if done.To < min(last+margin, limit.To) {
+			more = append(more, seal.Stretch{From: done.To + 1, To: min(done.To+step, limit.To)})
+		}
+		if len(more) == 0 {
+			return all, nil
+		}
+		scans := make([]*scan, len(more))
 		var both errgroup.Group
-		for i, times := range [2][2]int64{{max(from-step, earliest), from - 1}, {to + 1, min(to+step, latest)}} {
+		for i, s := range more {
 			both.Go(func() (err error) {
-				scans[i], err = sc.scan(ctx, times[0], times[1], true)
+				scans[i], err = sc.scan(ctx, s.From, s.To, true)
 				return err
 			})
 		}
 		if err := both.Wait(); err != nil {
 			return nil, err
 		}
-		all.add(scans[0])
-		all.add(scans[1])
-		from, to = from-step, to+step
+		for _, s := range scans {
+			all.add(s)
+			done = seal.Stretch{From: min(done.From, s.From), To: max(done.To, s.To)}
+		}
 	}
-	return all, nil
 }
 
 // step returns how many epochs a side has after some steps, and opens its edge at the first.

@@ -41,9 +41,10 @@ type Request struct {
 	// Fetched is told, from any goroutine, how many chunks have come, of how many, and their size.
 	Fetched func(chunks, of int, bytes int64)
 
-	needsProcess bool          // a span in which nothing ran is then errIdle, and not an empty window
-	outOfTime    bool          // the Wait is over
-	endPatience  time.Duration // replaces the constant, if it is set
+	needsProcess  bool          // a span in which nothing ran is then errIdle, and not an empty window
+	reportsNoSeal bool          // so none need be stored, for which a recorder would judge the whole fleet's time again
+	outOfTime     bool          // the Wait is over
+	endPatience   time.Duration // replaces the constant, if it is set
 }
 
 var errIdle = errors.New("no process was being recorded then; `reprise windows` shows what there is")
@@ -198,7 +199,7 @@ func (c *Catalog) await(ctx context.Context, r Request) (*view, *survey, error) 
 			s.wanting = &s.Span
 		case r.accepts(s.Span):
 			// A window holds its own evidence, so it is not withheld from a fleet that cannot store its seal.
-			if len(r.Only) == 0 {
+			if len(r.Only) == 0 && !r.reportsNoSeal {
 				c.storeSeals(ctx, v, []seal.Span{s.Span})
 			}
 			return v, s, nil

@@ -69,7 +69,7 @@ func (c *Catalog) planAndScan(ctx context.Context, w *Widening, r Request) (*win
 	from, to := r.Span(w.now)
 	// A host that is silent is waited for only until Wait after the span's end.
 	r.Wait = max(r.Wait-time.Duration(w.now-to)*time.Microsecond, 0)
-	r.needsProcess = true
+	r.needsProcess, r.reportsNoSeal = true, true
 
 	from, to = max(c.withRunUp(from), w.sides[0].edge, w.scanner.view.began), min(to, w.sides[1].edge)
 	before := w.latest

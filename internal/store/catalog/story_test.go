@@ -1,0 +1,90 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/store/caches"
+	"reprise.dev/reprise/internal/window"
+)
+
+// fakeCaches have some hits, and cover some events of a past's process.
+type fakeCaches struct {
+	caches.Source
+	hits    []caches.Hit
+	covered caches.Ranges
+
+	mu   sync.Mutex
+	full []caches.Query
+}
+
+func (f *fakeCaches) Search(_ context.Context, q caches.Query, each func(caches.Hit)) (*caches.Coverage, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !q.Plain {
+		f.full = append(f.full, q)
+	}
+	for _, h := range f.hits {
+		if q.From <= h.Time && h.Time <= q.To {
+			each(h)
+		}
+	}
+	return &caches.Coverage{From: q.From, To: q.To, Scanned: map[format.ProcessID]caches.Ranges{1: slices.Clone(f.covered)}}, nil
+}
+
+// hitAt is a hit in the first half hour, in which the process has a hundred events a minute.
+func (p past) hitAt(minutes float64) caches.Hit {
+	return caches.Hit{Process: 1, Seq: 1 + uint64(100*minutes), Time: p.at(minutes)}
+}
+
+// suspects takes the first step of a search, and returns the minutes whose segments are to be replayed.
+func (p past) suspects(t *testing.T, around float64, hosts *fakeCaches) (scanned *Scanned, minutes []int) {
+	p.caches = hosts
+	w := &Widening{Around: p.at(around), Text: "id", Within: 10 * time.Minute, Gap: 5 * time.Second}
+	must.Do(t, p.locate(t.Context(), w))
+	var m *window.Manifest
+	holds := must.Get(p.widen(w, p.step(w, 0, 0), p.step(w, 1, 0), func(r Request) (_ *window.Manifest, err error) {
+		m, _, err = p.planAndScan(t.Context(), w, r)
+		return m, err
+	}))
+	scanned = w.choose(m, holds, nil)
+	for _, s := range m.Processes[0].Segments {
+		if w.suspects[idOf(s)] {
+			minutes = append(minutes, int(s.Checkpoint/100))
+		}
+	}
+	return scanned, minutes
+}
+
+func TestASearchSuspectsItsHitsAndWhatWasNotScanned(t *testing.T) {
+	p := newPast(t)
+	everything := caches.Ranges{{Last: 1 << 40}}
+
+	far := &fakeCaches{hits: []caches.Hit{p.hitAt(12.5)}, covered: everything}
+	scanned, minutes := p.suspects(t, 5.5, far)
+	if !slices.Contains(minutes, 12) || minutes[0] < 11 || len(scanned.Unscanned) > 0 {
+		t.Errorf("for a hit in minute 12, the suspects are %v, and %q are unscanned", minutes, scanned.Unscanned)
+	}
+	if q := far.full[0]; len(far.full) != 1 || q.From > p.at(12.5)-5e6 || q.To < p.at(12.5)+5e6 || q.To-q.From > 12e6 {
+		t.Errorf("the full scans are %+v", far.full)
+	}
+
+	// A nearer story may be in what the host has lost.
+	holed := &fakeCaches{hits: far.hits, covered: caches.Ranges{{Last: 740}, {First: 751, Last: 1 << 40}}}
+	if scanned, minutes = p.suspects(t, 5.5, holed); !slices.Contains(minutes, 7) || slices.Contains(minutes, 9) || len(scanned.Unscanned) != 1 {
+		t.Errorf("with a frame of minute 7 lost, the suspects are %v, and %q are unscanned", minutes, scanned.Unscanned)
+	}
+
+	long := &fakeCaches{covered: everything}
+	for at := 5.5; at < 9; at += 0.05 {
+		long.hits = append(long.hits, p.hitAt(at))
+	}
+	if p.suspects(t, 5.5, long); long.full[0].To < p.at(9) {
+		t.Errorf("a story that goes on until %d is scanned until %d", p.at(9), long.full[0].To)
+	}
+}
