@@ -58,9 +58,6 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 					}
 					hunt.Reach = a.widening(cmd.Context(), c, wider)
 					h, err := inspect.Trace(cmd.Context(), q, hunt)
-					if err == nil && len(h.Events) == 0 && lacksOf(h).Partial() {
-						return notFoundInPart(h)
-					}
 					return a.printHistory(h, err)
 				})(cmd, args)
 			}
@@ -111,7 +108,7 @@ func lacksOf(h *inspect.History) *window.Manifest {
 // notFoundInPart is the refusal of a search that found nothing, and could not look everywhere.
 func notFoundInPart(h *inspect.History) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "nothing that is sealed from %s to %s holds %q, but it may be in what is not.\n", showTime(h.From.UnixMicro()), showTime(h.To.UnixMicro()), h.Text)
+	fmt.Fprintf(&text, "nothing that could be searched from %s to %s holds %q, but it may be in what could not.\n", showTime(h.From.UnixMicro()), showTime(h.To.UnixMicro()), h.Text)
 	printLacks(&text, lacksOf(h))
 	return &exit{code: exitUnsealed, err: errors.New(strings.TrimSpace(text.String())), report: h}
 }
@@ -119,6 +116,9 @@ func notFoundInPart(h *inspect.History) error {
 func (a *app) printHistory(h *inspect.History, err error) error {
 	if err != nil {
 		return err
+	}
+	if len(h.Events) == 0 && lacksOf(h).Partial() {
+		return notFoundInPart(h)
 	}
 	if a.label(lacksOf(h)); a.json {
 		return a.printJSON(h)
