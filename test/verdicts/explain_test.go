@@ -98,4 +98,10 @@ func TestPuttingTheDamageAfterTheAuditIsNoCure(t *testing.T) {
 		f.call("POST", desk, "/verify?seat="+alone)
 	})
 	f.expect(window, f.delivery(window, "desk", "/queue?seat="+raced), "1700ms", stale, raced, "inconclusive", "later too")
+	if c := f.provenCause(window, stale, "--about", raced); c.Message != f.delivery(window, "desk", "/price?seat="+raced).ID {
+		t.Errorf("the cause is %+v", c)
+	}
+	if x := f.explain(window, stale, "--about", alone); len(x.Causes) > 0 {
+		t.Errorf("no timing cures a write that is always wrong, yet: %+v", x)
+	}
 }
