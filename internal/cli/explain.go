@@ -82,16 +82,19 @@ func (a *app) explain(ctx context.Context, in *inspect.Inspector, f *rerunFlags)
 	if a.json {
 		return a.printJSON(x)
 	}
-	a.printCauses(x, in.Dir(), f.symptom)
+	a.printCauses(x, in.Dir(), f)
 	return nil
 }
 
-func (a *app) printCauses(x *explain.Explanation, window, symptom string) {
+func (a *app) printCauses(x *explain.Explanation, window string, f *rerunFlags) {
 	quoted := func(text string) string { return "'" + strings.ReplaceAll(printable(text), "'", `'\''`) + "'" }
 	fmt.Fprintf(a.stdout, "%v: %.200s\n%s\n", x.Symptom, printable(x.Text), printable(x.Conclusion))
-	predicate := "--symptom " + quoted(symptom)
+	predicate := "--symptom " + quoted(f.symptom)
 	if x.About != "" {
 		predicate += " --about " + quoted(x.About)
+	}
+	if f.scratch != "" {
+		predicate += " --scratch " + quoted(f.scratch)
 	}
 	for i, c := range x.Causes {
 		fmt.Fprintf(a.stdout, "\n%d. %s\n", i+1, printable(c.Summary))

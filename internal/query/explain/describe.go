@@ -27,25 +27,33 @@ type Source struct {
 
 // describe fills in a cause's summary, rival and sources.
 func (e *explainer) describe(ctx context.Context, c *cure, cause *Cause) (err error) {
-	steps := e.story.Steps
 	cause.Summary = fmt.Sprintf("The symptom goes if %s (%v) at least %v later.", inWords(&c.Event), c.ID, c.least)
-	// A delivery or a timer has none of the service's code on its stack, so what the process does next stands for it.
-	var shown []*inspect.Event
-	if i := slices.IndexFunc(steps, func(s verdict.Step) bool { return s.Starts[0] == c.Starts[0] && s.ID.Seq > c.ID.Seq }); i >= 0 {
-		shown = append(shown, &steps[i].Event)
-	}
+	shown := [][]*inspect.Event{e.actionsFrom(c.Step)}
 	rival, err := e.rivalOf(ctx, c)
 	if err != nil {
 		return err
 	} else if rival != nil {
-		cause.Rival, shown = &rival.ID, append(shown, &rival.Event)
+		cause.Rival, shown = &rival.ID, append(shown, e.actionsFrom(rival))
 		cause.Summary += fmt.Sprintf(" That puts it after %s (%v), which in the recording it beat by %v.", inWords(&rival.Event), rival.ID, rival.Time.Sub(c.Time).Round(100*time.Microsecond))
 	}
-	cause.Sources, err = e.sources(ctx, append(shown, &e.story.Symptoms[0]))
+	cause.Sources, err = e.sources(ctx, append(shown, []*inspect.Event{&e.story.Symptoms[0]}))
 	return err
 }
 
-// rivalOf returns the last event that a cure's least delay passes, or nil. It prefers one in the same service.
+// actionsFrom returns the first few sends and outputs of a step's work, from that step on. A delivery or a timer has
+// none of the service's code on its stack, and nor has a pool's ping.
+func (e *explainer) actionsFrom(from *verdict.Step) (actions []*inspect.Event) {
+	const few = 3
+	for i, s := range e.story.Steps {
+		acts := s.Kind == inspect.Send || s.Kind == inspect.Output
+		if acts && s.Starts[0] == from.Starts[0] && s.ID.Seq >= from.ID.Seq && len(actions) < few {
+			actions = append(actions, &e.story.Steps[i].Event)
+		}
+	}
+	return actions
+}
+
+// rivalOf returns the first event that a cure's least delay passes and a shorter one does not; or else the last that it passes, or nil. It prefers one in the same service.
 // The event must keep its time in the last rerun; one that moves or goes comes of the delayed message.
 func (e *explainer) rivalOf(ctx context.Context, c *cure) (rival *verdict.Step, err error) {
 	cured, err := window.Open(e.Output)
@@ -61,7 +69,8 @@ func (e *explainer) rivalOf(ctx context.Context, c *cure) (rival *verdict.Step, 
 			return inWords(&m.Event) == inWords(&s.Event) && m.Time.Sub(s.Time).Abs() <= slack
 		}
 		passed := s.Time.After(c.Time) && !s.Time.After(end) && s.Kind != inspect.Output && (isTimer(c.Step) || !slices.Contains(s.Starts, c.Starts[0]))
-		if passed && (rival == nil || local(s) || !local(rival)) && slices.ContainsFunc(again, stays) {
+		settled := rival != nil && local(rival) && rival.Kind == inspect.Send && rival.Time.After(c.Time.Add(c.tooShort-rerun.ModelError))
+		if passed && !settled && (rival == nil || local(s) || !local(rival)) && slices.ContainsFunc(again, stays) {
 			rival = s
 		}
 	}
@@ -88,24 +97,27 @@ func inWords(e *inspect.Event) string {
 	return fmt.Sprintf("%s gets %s from %s", e.Process, what, e.Peer)
 }
 
-// sources returns the source lines of those events that have one.
-func (e *explainer) sources(ctx context.Context, events []*inspect.Event) ([]Source, error) {
+// sources returns the source line of the first event in each group that has one.
+func (e *explainer) sources(ctx context.Context, groups [][]*inspect.Event) ([]Source, error) {
 	stepper, err := e.Window.NewStepper()
 	if err != nil {
 		return nil, err
 	}
 	defer stepper.Close()
 	all := []Source{}
-	for _, event := range events {
-		if !event.Segment.IsExact() || slices.ContainsFunc(all, func(s Source) bool { return s.Event == event.ID }) {
-			continue
-		}
-		stack, err := stackAt(ctx, stepper, event.ID)
-		if err != nil && !errors.Is(err, core.ErrStripped) {
-			return nil, err
-		}
-		if i := slices.IndexFunc(stack, isOwn); i >= 0 {
-			all = append(all, Source{event.ID, inWords(event), stack[i]})
+	for _, events := range groups {
+		for _, event := range events {
+			if !event.Segment.IsExact() || slices.ContainsFunc(all, func(s Source) bool { return s.Event == event.ID }) {
+				continue
+			}
+			stack, err := stackAt(ctx, stepper, event.ID)
+			if err != nil && !errors.Is(err, core.ErrStripped) {
+				return nil, err
+			}
+			if i := slices.IndexFunc(stack, isOwn); i >= 0 {
+				all = append(all, Source{event.ID, inWords(event), stack[i]})
+				break
+			}
 		}
 	}
 	return all, nil

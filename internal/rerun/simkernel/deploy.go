@@ -137,6 +137,7 @@ func (p *process) loadLocalFile(q *Question, name string) {
 		f.folder, f.size = true, 0
 	default:
 		f.learn(held)
+		f.touched = false
 		if q.Op == unix.SYS_OPENAT && (q.Args[2]&unix.O_ACCMODE == unix.O_WRONLY || q.Args[2]&unix.O_TRUNC != 0) {
 			return
 		}

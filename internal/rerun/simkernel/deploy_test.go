@@ -1,0 +1,35 @@
+package simkernel
+
+import (
+	"io/fs"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+func TestNewBuildsShareALocalFileUnlessItIsNewerThanTheWindow(t *testing.T) {
+	for modified, guess := range map[time.Time]bool{time.Unix(-1, 0): false, time.Unix(1, 0): true} {
+		lives := []*baseline.Life{lifeOf("a", "h"), lifeOf("b", "h"), lifeOf("a", "h"), lifeOf("b", "h")}
+		lives[2].Replaces, lives[3].Replaces = lives[0], lives[1]
+		w, ps := changed(lives...)
+		w.LocalFile = func(string) (fs.FileInfo, []byte, error) {
+			info, err := fstest.MapFS{"config": {ModTime: modified}}.Stat("config")
+			return info, []byte("port: 1"), err
+		}
+		for _, p := range ps[2:] {
+			p.leave(0, "")
+			fd := p.model(0, onPath(unix.SYS_OPENAT, toRead, "/srv/config")).Result
+			if got, _, _ := abi.NextPiece(p.model(0, question(unix.SYS_READ, fd, "room for all")).Data); string(got) != "port: 1" {
+				t.Errorf("it reads %q", got)
+			}
+		}
+		if guesses := w.conclude().Guesses; (len(guesses) > 0) != guess {
+			t.Errorf("with a file of %v, the guesses are %+v", modified, guesses)
+		}
+	}
+}
