@@ -54,7 +54,7 @@ Many pages in `bugs/` still name tests that went with their features.
 | YAML | The decoder was read, and nine odd fault files were given to `rerun` | Nothing. |
 | Upgrade | Four recorders, then three agents, then three services went from 0.5 to 8459898, one every 5 s, under 100 calls a second at most, on one machine | No gap: 62 s across it were sealed, and replayed exactly. |
 
-The fixes for the split line and for the second occurrence were seen to work on those recordings, and have no test of their own.
+The fixes for the split line and for the second occurrence were seen to work on those recordings, and have since been given tests in `internal/query/verdict`.
 
 ## Late changes to the promises' checker
 

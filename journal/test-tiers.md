@@ -43,3 +43,6 @@ while the model, as in 0.5, says it of any over 2 ms. The test was timing the ma
 20 ms late would leave the next one inside the window; that is the likely cause, and the recording was not kept. The window now ends by the sweeps' own phase.
 
 Each of three runs with fifteen fleets at once had a new failure of this kind, with 30 to 55% of the time stolen. The fleets and the promises now have a stage each. **That plan has not yet had a whole run.**
+
+**The verdicts' tests, again.** Their margins of 10 to 100 ms became 400 ms and more. That was not enough at a load of 180, where a process stood still for most of a second, and the right verdict is `inconclusive`.
+So each recording's stalls are measured before anything is judged, and it is staged again if they reach that margin. One test needed seven stagings. The tour's "assembly" was [the garbage collector](bugs/N-rerun-takes-the-collector-for-assembly.md), and its early return is gone.

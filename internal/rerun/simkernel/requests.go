@@ -234,7 +234,7 @@ func (w *World) checkServers(group []*outsider) {
 			r.unanswered.Why += ": " + r.String()
 		}
 		if r.Twin != nil && r.Sent-r.Twin.Sent > w.Tolerance {
-			w.presume("a late request to an outside server changed nothing but its answer, and no unrecorded program changed that meanwhile")
+			w.presume("a late request to an outside server changed nothing but its answer, and neither an unrecorded program nor the server's clock changed that meanwhile")
 		}
 	}
 	if all.Presumed {

@@ -266,6 +266,9 @@ func (c *comparison) doubt(call *Call, i int) string {
 				return fmt.Sprintf("%s got its recorded answer, though %s %s", o.text, w.text, why)
 			}
 		}
+		if c.mayHaveExpired(twin, seen[1]) {
+			return fmt.Sprintf("%s got its recorded answer later, though its key is older than the window and may expire", o.text)
+		}
 		if moved && len(twin.call.Reads) > 0 && c.changedUnseen(twin, seen[1]) {
 			return fmt.Sprintf("%s got its recorded answer at another time, though something that is not recorded changed that answer at about then", o.text)
 		}
