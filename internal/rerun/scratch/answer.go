@@ -18,6 +18,7 @@ type exchange struct {
 	punctual bool          // it was sent when its twin was
 	inOrder  bool          // every write to its subjects so far was made as in the recording
 	doubted  *engine.Doubt // about its subjects, as it reached the server
+	overlap  *engine.Doubt // see findOverlap
 	due      int64         // when its answer is read, unless it has to wait
 }
 
@@ -46,6 +47,9 @@ func (cl *client) ask(r *engine.Request, twin *step) {
 	if r.IsAboutData() {
 		cl.twin = twin
 	}
+	if r.Racy {
+		c.racing = append(c.racing, x)
+	}
 	c.at(cl.point, rank, func() {
 		if r.Unsupported != "" {
 			cl.reply(simkernel.Reply{At: c.now, Guess: fmt.Sprintf("%s got no answer: it %s", r.Text, r.Unsupported)})
@@ -58,7 +62,7 @@ func (cl *client) ask(r *engine.Request, twin *step) {
 // reach notes that the request reaches the server.
 func (x *exchange) reach() engine.Likeness {
 	c := x.client.copy
-	x.doubted = x.doubt()
+	x.doubted, x.overlap = x.doubt(), x.findOverlap()
 	if x.twin == nil {
 		c.note(x.Request, x.Request)
 		return engine.Likeness{}
@@ -66,6 +70,20 @@ func (x *exchange) reach() engine.Likeness {
 	x.inOrder = c.version(x.Subjects) == x.twin.version
 	c.note(x.Request, x.twin.Request)
 	return engine.Likeness{Twin: x.twin.Request, InOrder: x.inOrder}
+}
+
+// findOverlap doubts a write that the change has put in the middle of a racy request about the same values. A copy makes
+// that request in one instant, and the real store may have let it read before this write and commit after it.
+func (x *exchange) findOverlap() *engine.Doubt {
+	c := x.client.copy
+	c.racing = slices.DeleteFunc(c.racing, func(other *exchange) bool { return other == x })
+	for _, other := range c.racing {
+		begun := other.Sent+c.plan.travel[other.Conn.Process] < c.now
+		if begun && other.client != x.client && !(x.punctual && other.punctual) && bearsOn(x.Request, other.Request) && sharedValues(x.Request, other.Request) > 0 {
+			return &engine.Doubt{Why: fmt.Sprintf("it now overlaps %s, which may have read before it and committed after it", other.Text)}
+		}
+	}
+	return nil
 }
 
 // doubt returns the gravest doubt about the request's subjects, or nil.
@@ -89,6 +107,9 @@ func (x *exchange) judge(a engine.Answer) (stands bool, guess *engine.Doubt) {
 	twin, doubt := x.twin, x.doubted
 	if later := x.doubt(); later != nil && !later.Constant { // it may have waited
 		doubt = later
+	}
+	if x.overlap != nil {
+		return false, x.overlap
 	}
 	if doubt == nil && a.Guess != "" && (twin == nil || !twin.matches || !x.punctual) {
 		return false, &engine.Doubt{Why: a.Guess}

@@ -21,6 +21,7 @@ type Copy struct {
 	clients map[*engine.Conn]*client // of the recorded connections
 	used    map[*step]bool
 	history
+	racing   []*exchange // the racy requests that are on their way
 	accepted []*acceptedTLS
 	spoiled  map[string]*engine.Doubt // those that a guess has been written to
 }
@@ -159,6 +160,10 @@ func (cl *client) Leave(seq uint64, now int64) {
 		cl.resumed = nil
 	}
 	cl.reply(simkernel.Reply{At: now})
+	if n := len(cl.conn.Requests); o.EndedAt > now && (n == 0 || len(cl.conn.Requests[n-1].Answer) > 0) {
+		ends := simkernel.Reply{At: o.EndedAt, End: true, Guess: "it closed an idle connection when it did in the recording"}
+		cl.copy.at(o.EndedAt-1, lastRank, func() { cl.reply(ends) })
+	}
 }
 
 // Write takes bytes that the log does not have.

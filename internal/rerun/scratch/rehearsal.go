@@ -166,7 +166,7 @@ func (r *rehearsal) bringForward(s *step, enough func() bool) {
 	// A request that is about no data may yet free a lock, as one that cancels another does.
 	candidates := slices.DeleteFunc(slices.Clone(r.flying), func(other *step) bool { return other.IsAboutData() && !bearsOn(other.Request, s.Request) })
 	slices.SortStableFunc(candidates, func(a, b *step) int {
-		return cmp.Or(sharedValues(b, s)-sharedValues(a, s), cmp.Compare(a.Answered, b.Answered))
+		return cmp.Or(sharedValues(b.Request, s.Request)-sharedValues(a.Request, s.Request), cmp.Compare(a.Answered, b.Answered))
 	})
 	for _, other := range candidates {
 		if !enough() && other.Conn != s.Conn {
@@ -188,7 +188,7 @@ func bearsOn(write, read *engine.Request) bool {
 }
 
 // sharedValues counts the parameters that two requests have in common. Those that touch one row usually have some.
-func sharedValues(a, b *step) (n int) {
+func sharedValues(a, b *engine.Request) (n int) {
 	for _, v := range a.Values {
 		if slices.Contains(b.Values, v) {
 			n++

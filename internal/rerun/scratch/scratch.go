@@ -145,15 +145,19 @@ func (s *store) planFor(ctx context.Context, run Run) (*plan, error) {
 	} else if len(s.plans) > 0 {
 		p.from, p.until = min(p.from, max(p.from-slack, run.Window.From)), p.until+slack
 	}
-	if err := s.prepare(ctx, run, p); err != nil && !errors.As(err, &p.unsupported) {
+	err := s.prepare(ctx, run, p, s.engine.NeedsWholeWindow())
+	if errors.Is(err, engine.ErrNeedsWholeWindow) {
+		err = s.prepare(ctx, run, p, true)
+	}
+	if err != nil && !errors.As(err, &p.unsupported) {
 		return nil, err
 	}
 	s.plans = append(s.plans, p)
 	return p, nil
 }
 
-func (s *store) prepare(ctx context.Context, run Run, p *plan) (err error) {
-	if p.recording, err = s.transcribe(ctx, run, p.from, p.until); err != nil {
+func (s *store) prepare(ctx context.Context, run Run, p *plan, whole bool) (err error) {
+	if p.recording, err = s.transcribe(ctx, run, p.from, p.until, whole); err != nil {
 		return err
 	}
 	if p.image, err = s.engine.Restore(ctx, p.recording, p.from); err != nil {

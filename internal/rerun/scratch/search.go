@@ -60,7 +60,7 @@ func (s *search) sortByAnswers(wrong []*step) map[*step]bool {
 	for i, w := range wrong {
 		best := -1
 		for _, other := range near(i) {
-			if shared := sharedValues(w, other); other != w && other.Statement == w.Statement && shared > best && s.plan.image.Same(w.Request, other.answer) {
+			if shared := sharedValues(w.Request, other.Request); other != w && other.Statement == w.Statement && shared > best && s.plan.image.Same(w.Request, other.answer) {
 				belongs[w], best = other.rank, shared
 			}
 		}
@@ -87,7 +87,9 @@ func (s *search) rivals(steps map[*engine.Request]*step, w *step) (all []*step) 
 		}
 	}
 	distance := func(a *step) int { return max(a.rank-w.rank, w.rank-a.rank) }
-	slices.SortStableFunc(all, func(a, b *step) int { return cmp.Or(sharedValues(b, w)-sharedValues(a, w), distance(a)-distance(b)) })
+	slices.SortStableFunc(all, func(a, b *step) int {
+		return cmp.Or(sharedValues(b.Request, w.Request)-sharedValues(a.Request, w.Request), distance(a)-distance(b))
+	})
 	return all
 }
 

@@ -22,16 +22,16 @@ import (
 const lookBack = 5_000_000
 
 // transcribe returns what a window has of the store, from some time before a change on.
-func (s *store) transcribe(ctx context.Context, run Run, change, until int64) (*engine.Recording, error) {
+func (s *store) transcribe(ctx context.Context, run Run, change, until int64, whole bool) (*engine.Recording, error) {
 	w, from := run.Window, change-lookBack
-	if s.engine.NeedsWholeWindow() {
+	if whole {
 		from = 0
 	}
 	lives := exactLives(w, from, until)
 	if err := baseline.Study(w, lives, change, until); err != nil {
 		return nil, err
 	}
-	recording := &engine.Recording{Until: until}
+	recording := &engine.Recording{Until: until, Whole: whole}
 	var clients []*baseline.Life
 	others := map[string]bool{}
 	for _, l := range lives {

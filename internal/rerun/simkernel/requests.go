@@ -169,7 +169,7 @@ func (o *outsider) remedy() string {
 		return "apply the change live to a test copy; --scratch cannot help, since " + o.noCopy
 	}
 	if o.Protocol == stores.Unknown {
-		return fmt.Sprintf("record the program at %s too, or apply the change live", o.address)
+		return fmt.Sprintf("record the program at %s too, or apply the change live; if it is PostgreSQL or Redis behind TLS, rerun with --scratch FILE", o.address)
 	}
 	return fmt.Sprintf("rerun with --scratch FILE, listing %s, so that a real copy of %v answers", o.address, o.Protocol)
 }

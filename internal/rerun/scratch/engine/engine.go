@@ -3,6 +3,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"reprise.dev/reprise/internal/rerun/baseline"
@@ -106,6 +107,7 @@ type Recording struct {
 	Requests []*Request // in order of sending
 	// From is when the logs of all its processes have begun, and Until when the last request may have been sent.
 	From, Until int64
+	Whole       bool // it begins with the window
 	// Memory returns that of a connection's process at its checkpoint, and Prepared finds a statement there.
 	Memory   func(*Conn) stores.Memory
 	Prepared func(c *Conn, name string) (sql string, ok bool)
@@ -175,6 +177,7 @@ type Meaning struct {
 	Ends       bool // it ends a transaction that an earlier request began
 	Repeatable bool // making it twice does no harm
 	Late       bool // it takes effect just before its answer, as a commit does once it is on disk
+	Racy       bool // it reads, writes and commits with no lock, so another request may come between those
 	Restored   bool // the image holds its effect already
 	Omitted    bool // it is part of a transaction that began before the log, so a copy cannot make it
 	// StoreClock, if not 0, is what the store's clock read as it began.
@@ -190,6 +193,9 @@ func (m *Meaning) IsAboutData() bool { return len(m.Subjects)+len(m.Changes) > 0
 
 // LoginStatement is the Statement of the request that lets a client in.
 const LoginStatement = "login"
+
+// ErrNeedsWholeWindow is how Restore asks for a recording that is Whole.
+var ErrNeedsWholeWindow = errors.New("the backup lacks writes from earlier in the window")
 
 // Unsupported is the error for a recording that no copy can stand in for. The rerun then uses the recorded answers.
 type Unsupported string

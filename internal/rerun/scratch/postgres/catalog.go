@@ -99,6 +99,7 @@ type effect struct {
 	subjects    []string
 	writes      bool // or takes a lock
 	calls       bool // some function
+	racy        bool // see engine.Meaning
 	sleeps      bool
 	sessionLock int // 1 if it takes an advisory lock that outlasts its transaction, and -1 if it frees one
 }
@@ -124,6 +125,7 @@ func (c *catalog) effectOf(words []string) *effect {
 			e.subjects = append(e.subjects, word)
 		}
 	}
+	var fired []string
 	var visit func(words []string)
 	visit = func(words []string) {
 		e.writes = e.writes || slices.ContainsFunc(words, writingWord.MatchString)
@@ -148,12 +150,16 @@ func (c *catalog) effectOf(words []string) *effect {
 				}
 			}
 			visit(c.uses[word])
-			if e.writes {
-				visit(c.fires[word])
-			}
+			fired = append(fired, c.fires[word]...)
 		}
 	}
 	visit(words)
+	for e.writes && len(fired) > 0 {
+		next := fired
+		fired = nil
+		visit(next)
+	}
+	e.racy = e.writes && seen["select"] && seen["from"] && !seen["for"] && !seen["lock"]
 	if len(e.subjects) == 0 && (readsClock || e.sleeps) {
 		e.subjects = []string{theClock}
 	}

@@ -99,6 +99,7 @@ func (d *decoder) decode(r *engine.Request) {
 		r.Subjects, r.Changes, r.Values = d.transaction.Subjects, d.transaction.Changes, d.transaction.Values
 	}
 	r.Late = !detail.leavesOpen && len(r.Changes) > 0 && !detail.sleeps && detail.sessionLock <= 0
+	r.Racy = r.Racy && r.Late && !slices.Contains(r.Subjects, advisoryLocks)
 	if !detail.leavesOpen {
 		d.transaction = engine.Meaning{}
 	}
@@ -222,6 +223,7 @@ func (d *decoder) execute(r *engine.Request, parse *pgproto3.Parse, values []str
 				r.Changes = union(r.Changes, effect.subjects)
 			}
 			detail.mayWrite, detail.sleeps = detail.mayWrite || effect.writes || effect.calls && d.image.catalog.tables == nil, detail.sleeps || effect.sleeps
+			r.Racy = r.Racy || effect.racy
 			detail.sessionLock = cmp.Or(effect.sessionLock, detail.sessionLock)
 			r.Values = append(r.Values, literals(words)...)
 		}

@@ -22,7 +22,7 @@ const (
 	scriptFile = jail.Home + "/dump.sql"
 )
 
-const dumpPremise = "between the dump and the window's first checkpoint, nothing changed a row that the rerun reads and the recording does not"
+const dumpPremise = "the dump lacks no change to a row, and no setting of the server, that matters only in the rerun"
 
 // loadDump makes a new cluster, and returns its server with the dump loaded.
 func (m *image) loadDump(ctx context.Context, dump string) (*server, error) {

@@ -75,6 +75,7 @@ func (m *image) restore(ctx context.Context, e *Engine, latest int64) (err error
 	m.markRestored(all, latest)
 	if m.fromWAL {
 		m.doubtUnexplained(log, all)
+		m.doubtUnlogged(log, all)
 	} else {
 		m.findSkew()
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/scratch/jail"
 	"reprise.dev/reprise/internal/window"
 )
@@ -30,13 +31,21 @@ func (m *image) recover(ctx context.Context, e *Engine, latest int64) (*server, 
 	}
 	all := transactions(m.recording)
 	m.state.Offset = log.align(all, m.recording.ClockOffset(), latest)
-	if err := m.refuseLateBackup(ctx, latest); err != nil {
+	began, err := m.backupTime(ctx)
+	if err != nil {
 		return nil, nil, err
 	}
+	if began.UnixMicro() > latest+m.state.Offset {
+		return nil, nil, fmt.Errorf("the base backup is of %s, which is after the change; use an older one", began.Format(time.RFC3339))
+	}
+	log.begun = began.Add(time.Second).UnixMicro()
 	if lacking := log.firstLacking(all, m.state.Offset); lacking != nil {
+		if !m.recording.Whole && lacking.last().Sent < latest {
+			return nil, nil, engine.ErrNeedsWholeWindow
+		}
 		latest = min(latest, lacking.last().Sent)
 		m.state.Premises = append(m.state.Premises,
-			fmt.Sprintf("no unrecorded program wrote to the store after its WAL archive ends, which is before %s", window.Time(lacking.last().Sent).Format(time.TimeOnly)))
+			fmt.Sprintf("the window has every write to the store since its WAL archive ends, which is before %s", window.Time(lacking.last().Sent).Format(time.TimeOnly)))
 	}
 	m.state.At = quietTime(all, m.recording.From, latest)
 	const longestTransaction = 10_000_000 // µs
@@ -99,19 +108,15 @@ func (m *image) importBackup(ctx context.Context, e *Engine) (*wal, error) {
 	return &wal{installation: m.installation, start: start[1], firstSegment: first}, nil
 }
 
-// refuseLateBackup fails if the backup began after the change. Recovery could not undo what it holds.
-func (m *image) refuseLateBackup(ctx context.Context, change int64) error {
+// backupTime returns the second in which the backup began.
+func (m *image) backupTime(ctx context.Context) (time.Time, error) {
 	if err := m.run(ctx, "", "pg_controldata", "/"+imageDir); err != nil {
-		return err
+		return time.Time{}, err
 	}
 	output, err := m.jail.Root.ReadFile(outputOf("pg_controldata"))
 	match := checkpointTime.FindSubmatch(output)
 	if match == nil {
-		return errors.Join(errors.New("pg_controldata does not give the time of the backup"), err)
+		return time.Time{}, errors.Join(errors.New("pg_controldata does not give the time of the backup"), err)
 	}
-	began, err := time.Parse(time.ANSIC, string(match[1]))
-	if err == nil && began.UnixMicro() > change+m.state.Offset {
-		return fmt.Errorf("the base backup is of %s, which is after the change; use an older one", began.Format(time.RFC3339))
-	}
-	return err
+	return time.Parse(time.ANSIC, string(match[1]))
 }

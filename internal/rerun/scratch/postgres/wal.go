@@ -18,6 +18,7 @@ const walDir = imageDir + "/pg_wal"
 type wal struct {
 	installation
 	start, firstSegment string
+	begun               int64     // a clock from which it has every commit
 	commits             []*commit // in the log's order, which is nearly that of their clocks
 }
 
@@ -132,15 +133,20 @@ func (w *wal) firstLacking(all []*transaction, offset int64) *transaction {
 	return nil
 }
 
+// clocks returns those of the commits, sorted.
+func (w *wal) clocks() (all []int64) {
+	for _, c := range w.commits {
+		all = append(all, c.clock)
+	}
+	slices.Sort(all)
+	return all
+}
+
 // align returns the server's clock less the fleet's time. That is the offset which puts a commit of the log inside the most
 // recorded commits, of those around a time. Of several such offsets it is the nearest to the expected one.
 func (w *wal) align(all []*transaction, expected, around int64) int64 {
 	const sample = 200
-	var clocks []int64
-	for _, c := range w.commits {
-		clocks = append(clocks, c.clock)
-	}
-	slices.Sort(clocks)
+	clocks := w.clocks()
 	if len(clocks) == 0 {
 		return expected
 	}
@@ -178,7 +184,9 @@ func (w *wal) align(all []*transaction, expected, around int64) int64 {
 			best, bestFits = offset, fits
 		}
 	}
-	if bestFits == 1 && len(written) > 1 { // any one commit fits at some offset
+	// A few commits fit at some offset by chance.
+	covered := slices.DeleteFunc(slices.Clone(written), func(t *transaction) bool { return t.last().Sent+best > clocks[len(clocks)-1] })
+	if bestFits == 1 && len(written) > 1 || 4*int(bestFits) < len(covered) {
 		return expected
 	}
 	return best

@@ -20,8 +20,8 @@ import (
 const imageDir = jail.Home + "/image"
 
 const (
-	snapshotPremise  = "no unrecorded program, and nothing between the snapshot and the window's first checkpoint, changed a key without a recorded answer showing it"
-	firstReadPremise = "no key expired, or was changed by an unrecorded program, without a recorded command or answer showing it"
+	snapshotPremise  = "the snapshot lacks no change to a key that matters only in the rerun"
+	firstReadPremise = "no key had an unrecorded write or expiry that matters only in the rerun"
 	scriptPremise    = "scripts touch only the keys that they are given"
 )
 

@@ -1,0 +1,67 @@
+package postgres
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/window"
+)
+
+// This file compares the WAL's commits with the recorded ones.
+
+// doubtUnlogged doubts the tables of a recorded transaction that the image should hold, if the WAL has no commit at about its time.
+func (m *image) doubtUnlogged(log *wal, all []*transaction) {
+	clocks := log.clocks()
+	for _, t := range all {
+		r := t.last()
+		from, to := r.Sent+m.state.Offset-clockTolerance, r.Finished+m.state.Offset+clockTolerance
+		i, _ := slices.BinarySearch(clocks, from)
+		if r.Restored && from > log.begun && (i == len(clocks) || clocks[i] > to) && t.wrote() {
+			m.doubt(t.changes(), 0, &engine.Doubt{
+				Why:    fmt.Sprintf("the WAL has no commit for %s, at %v", r.Text, r.Conn.Process.Event(r.Seq)),
+				Remedy: "check that the backup is of this store, and that the store's clock was within 2 s of its clients'",
+			})
+		}
+	}
+}
+
+// doubtUnexplained doubts the tables that a commit in the WAL wrote, if the image lacks that commit and no recorded transaction made it.
+func (m *image) doubtUnexplained(log *wal, all []*transaction) {
+	m.doubt(m.catalog.unlogged, 0, &engine.Doubt{Why: "a base backup does not hold unlogged tables", Remedy: "use a dump"})
+	pending := slices.DeleteFunc(slices.Clone(all), func(t *transaction) bool { return !t.mayCommit() || t.headless })
+	headless := slices.DeleteFunc(slices.Clone(all), func(t *transaction) bool { return !t.headless })
+	var flying []*transaction
+	for _, c := range slices.SortedStableFunc(slices.Values(log.commits), func(a, b *commit) int { return cmp.Compare(a.clock, b.clock) }) {
+		at := c.clock - m.state.Offset
+		if at <= m.state.At || at > m.recording.Until {
+			continue
+		}
+		for len(pending) > 0 && pending[0].last().Sent-clockError <= at {
+			flying, pending = append(flying, pending[0]), pending[1:]
+		}
+		flying = slices.DeleteFunc(flying, func(t *transaction) bool { return t.last().Finished+clockError < at })
+		slices.SortStableFunc(flying, func(a, b *transaction) int { return cmp.Compare(a.last().Finished, b.last().Finished) })
+		tables := m.catalog.tablesOf(c)
+		if len(tables) == 0 {
+			continue
+		}
+		explains := func(t *transaction) bool {
+			return len(c.files) == 0 || len(union(t.changes(), tables)) == len(t.changes())
+		}
+		if i := slices.IndexFunc(flying, explains); i >= 0 {
+			flying = slices.Delete(flying, i, i+1)
+			continue
+		}
+		if slices.ContainsFunc(headless, func(t *transaction) bool { return t.last().Sent-clockError <= at && at <= t.last().Finished+clockError }) {
+			m.doubt(tables, 0, &engine.Doubt{Why: "a transaction from before the window wrote to " + strings.Join(tables, ", "), Remedy: engine.EarlierWindow})
+			continue
+		}
+		m.doubt(tables, at-clockError, &engine.Doubt{
+			Why:    fmt.Sprintf("the WAL shows that an unrecorded program wrote to %s at %s", strings.Join(tables, ", "), window.Time(at).Format("15:04:05.000")),
+			Remedy: "record that program too, or end the rerun before then with --for",
+		})
+	}
+}
