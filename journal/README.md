@@ -65,6 +65,7 @@ Each bug has a page too, in [bugs/](bugs/).
 - [rerun-verdicts.md](rerun-verdicts.md): which guesses matter, why silence is no cure, and when a database's recorded answer holds.
 - [explain.md](explain.md): which delays to try, and how to rank those that cure.
 - [rerun-builds.md](rerun-builds.md): starting a build that was never recorded, inside a rerun.
+- [scratch-stores.md](scratch-stores.md): real copies of PostgreSQL and Redis in a rerun: the sandbox, the clock, and the order of requests.
 - [rerun-proxies.md](rerun-proxies.md): carrying a rerun's messages across proxies and NAT.
 - [rerun-speed.md](rerun-speed.md): a simulation on all cores that gives the same bytes on one.
 - [rerun-measures.md](rerun-measures.md): how often a delay of 1 µs removes an incident, and whether restarts invent one.

@@ -1,0 +1,97 @@
+package scratch
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/rerun/simkernel"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A counter is a store of one number. It is its own image, server and session.
+type counter struct{ n *int }
+
+func (counter) State() *engine.State                                          { return new(engine.State) }
+func (counter) Doubt(string, int64) *engine.Doubt                             { return nil }
+func (counter) Decoder(*engine.Conn, []*engine.Request) func(*engine.Request) { return nil }
+func (counter) Same(r *engine.Request, answer []byte) bool                    { return bytes.Equal(r.Answer, answer) }
+func (counter) Start(context.Context) (engine.Server, error)                  { return counter{new(int)}, nil }
+func (counter) SetClock(int64) error                                          { return nil }
+func (c counter) Open(*engine.Conn, []*engine.Request) engine.Session         { return counterSession(c) }
+func (counter) Close()                                                        {}
+
+type counterSession counter
+
+func (counterSession) Poll(bool) (engine.Answer, error) { panic("nothing waits") }
+func (counterSession) Close() error                     { return nil }
+
+func (s counterSession) Send(r *engine.Request, _ engine.Likeness) (engine.Answer, error) {
+	*s.n += len(r.Changes)
+	return engine.Answer{Bytes: fmt.Append(nil, *s.n)}, nil
+}
+
+// request returns "get" or "incr", on a connection of its own.
+func request(verb string, sent, answered int64, answer int) *engine.Request {
+	c := &engine.Conn{Process: new(window.Process), Opening: &baseline.Opening{Life: new(baseline.Life)}}
+	r := &engine.Request{Conn: c, Sent: sent, Answered: answered, Finished: answered, Answer: fmt.Append(nil, answer)}
+	r.Text, r.Statement, r.Subjects, r.Values, r.Repeatable = verb, verb, []string{"n"}, []string{"n"}, verb == "get"
+	if verb == "incr" {
+		r.Changes = r.Subjects
+	}
+	c.Requests = []*engine.Request{r}
+	return r
+}
+
+func rehearsed(t *testing.T, requests ...*engine.Request) *plan {
+	p := &plan{image: counter{}, recording: &engine.Recording{Requests: requests}}
+	for _, r := range requests {
+		r.Conn.Process = requests[0].Conn.Process
+		p.recording.Conns = append(p.recording.Conns, r.Conn)
+	}
+	if err := p.rehearse(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func TestARehearsalFindsTheOrderOfOverlappingRequests(t *testing.T) {
+	for name, requests := range map[string][]*engine.Request{
+		"a read saw a later write":        {request("get", 10, 90, 1), request("incr", 50, 60, 1)},
+		"a read missed an earlier write":  {request("incr", 10, 90, 1), request("get", 50, 60, 0)},
+		"three writes took another order": {request("incr", 10, 90, 2), request("incr", 20, 91, 3), request("incr", 30, 92, 1), request("get", 95, 99, 3)},
+	} {
+		if p := rehearsed(t, requests...); len(p.failed) > 0 {
+			t.Errorf("%s: %s", name, p.failed["n"].Why)
+		}
+	}
+}
+
+func TestAnAnswerThatNoOrderGivesIsNamed(t *testing.T) {
+	p := rehearsed(t, request("incr", 10, 20, 1), request("get", 50, 60, 0))
+	if doubt := p.failed["n"]; doubt == nil || !strings.Contains(doubt.Why, "recorded answer to get") {
+		t.Errorf("the doubt is %v", doubt)
+	}
+}
+
+func TestAWriteInsideAStatementThatTakesNoLockIsAGuess(t *testing.T) {
+	for secondSent, want := range map[int64]bool{1200: true, 9000: false} {
+		p := rehearsed(t, request("incr", 10, 20, 1))
+		p.latencies = map[string][]int64{"": {2000}}
+		c := &Copy{plan: p, runner: &runner{server: counter{new(int)}}, history: newHistory(), used: map[*step]bool{}, spoiled: map[string]*engine.Doubt{}}
+		guessed := false
+		for _, sent := range []int64{1000, secondSent} {
+			r := request("incr", sent, 0, 0)
+			r.Racy = true
+			c.advance(sent)
+			c.Attach(r.Conn.Process, nil, func(r simkernel.Reply) { guessed = guessed || r.Guess != "" }).(*client).ask(r, nil)
+		}
+		if c.advance(20_000); guessed != want {
+			t.Errorf("with the second sent at %d, guessed is %v", secondSent, guessed)
+		}
+	}
+}
