@@ -48,7 +48,7 @@ TLS keys go another way, since a connection may open and close between two check
 
 ## Results
 
-RESULTS
+`go test ./test/verdicts -run AgreeWithLive -truth . -v` compares reruns of 17 races with the same delays applied live.
 
 ## What is next
 

@@ -4,10 +4,13 @@ import (
 	"flag"
 	"fmt"
 	"regexp"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 var truth = flag.String("truth", "", "compare reruns on scratch copies with the same delays applied live, for the races that match this `regexp`")
@@ -43,17 +46,21 @@ func TestScratchRerunsAgreeWithLiveDelays(t *testing.T) {
 		*pair
 		late    [2]time.Duration
 		verdict string // live
+		rerun   outcome
+		took    time.Duration
 	}
 	var trials []*trial
 	var live sync.WaitGroup
-	for _, p := range pairs {
-		turn := f.reverse(p)
-		for _, late := range [][2]time.Duration{turn, {turn[0] / 20, turn[1] / 20}} {
+	for _, fraction := range []time.Duration{1, 20} {
+		for _, p := range pairs {
+			turn := f.reverse(p)
+			late := [2]time.Duration{turn[0] / fraction, turn[1] / fraction}
 			c := &trial{pair: p, late: late}
 			trials = append(trials, c)
 			live.Go(func() {
 				_, wrong := f.race(p.path, p.second.Time.Sub(p.first.Time), late)
 				c.verdict = map[[2]bool]string{{true, false}: "cured", {true, true}: "persists", {false, true}: "caused", {}: "absent"}[[2]bool{p.wrong, wrong}]
+				t.Logf("live, %s of %s, late by %v: %s", p.path, p.key, late, c.verdict)
 			})
 		}
 	}
@@ -61,19 +68,28 @@ func TestScratchRerunsAgreeWithLiveDelays(t *testing.T) {
 	stop()
 	f.ok("down", "--dir", "fleet")
 
+	var reruns errgroup.Group
+	reruns.SetLimit(runtime.NumCPU()/2 + 1)
+	for i, c := range trials {
+		reruns.Go(func() error {
+			c.rerun, c.took = f.rerun(window, []string{"wal", "dump"}[(i+i/2)%2], c.pair, c.late)
+			return nil
+		})
+	}
+	f.must(reruns.Wait())
+
 	counts := map[string]int{}
 	var times []time.Duration
-	for i, c := range trials {
-		o, took := f.rerun(window, []string{"wal", "dump"}[(i+i/2+i/4)%2], c.pair, c.late)
-		times = append(times, took)
-		switch o.Verdict {
+	for _, c := range trials {
+		times = append(times, c.took)
+		switch c.rerun.Verdict {
 		case c.verdict:
 			counts["agree"]++
 		case "inconclusive":
 			counts["inconclusive"]++
 		default:
 			counts["false"]++
-			t.Errorf("%s, late by %v, is %s live and %s in a rerun", c.path, c.late, c.verdict, o.Verdict)
+			t.Errorf("%s, late by %v, is %s live and %s in a rerun", c.path, c.late, c.verdict, c.rerun.Verdict)
 		}
 	}
 	slices.Sort(times)

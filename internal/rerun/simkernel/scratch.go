@@ -60,6 +60,9 @@ func (w *World) UseCopy(address string, c Copy, premises []string) {
 	o.copy, o.wakeAt = c, never
 	for _, t := range o.talks {
 		t.attach(t.script)
+		// What the run-up listed was about the order of the recorded answers, which the copy has checked.
+		p := t.socket.owner
+		p.doubts = slices.DeleteFunc(p.doubts, func(d *Doubt) bool { return d.Peer == address && !d.Decisive })
 	}
 	for _, premise := range premises {
 		w.presume(premise)

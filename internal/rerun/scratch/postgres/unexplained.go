@@ -12,12 +12,33 @@ import (
 
 // This file compares the WAL's commits with the recorded ones.
 
+// margin is how far outside its last request a transaction's commit is looked for. One that surely has a commit may look
+// as far as two hosts' clocks can be misjudged, since taking another's commit would leave its own unexplained.
+func (t *transaction) margin() int64 {
+	const betweenHosts = 20_000 // µs
+	if t.wrote() {
+		return betweenHosts
+	}
+	return clockError
+}
+
+func (t *transaction) earliestCommit() int64 { return t.last().Sent - t.margin() }
+
+// latestCommit allows for a request that was still on its way when its client gave up.
+func (t *transaction) latestCommit() int64 {
+	const longestTrip = 500_000 // µs
+	if t.last().Unanswered {
+		return t.last().Finished + longestTrip
+	}
+	return t.last().Finished + t.margin()
+}
+
 // doubtUnlogged doubts the tables of a recorded transaction that the image should hold, if the WAL has no commit at about its time.
 func (m *image) doubtUnlogged(log *wal, all []*transaction) {
 	clocks := log.clocks()
 	for _, t := range all {
 		r := t.last()
-		from, to := r.Sent+m.state.Offset-clockTolerance, r.Finished+m.state.Offset+clockTolerance
+		from, to := t.earliestCommit()+m.state.Offset, t.latestCommit()+m.state.Offset
 		i, _ := slices.BinarySearch(clocks, from)
 		if r.Restored && from > log.begun && (i == len(clocks) || clocks[i] > to) && t.wrote() {
 			m.doubt(t.changes(), 0, &engine.Doubt{
@@ -31,7 +52,8 @@ func (m *image) doubtUnlogged(log *wal, all []*transaction) {
 // doubtUnexplained doubts the tables that a commit in the WAL wrote, if the image lacks that commit and no recorded transaction made it.
 func (m *image) doubtUnexplained(log *wal, all []*transaction) {
 	m.doubt(m.catalog.unlogged, 0, &engine.Doubt{Why: "a base backup does not hold unlogged tables", Remedy: "use a dump"})
-	pending := slices.DeleteFunc(slices.Clone(all), func(t *transaction) bool { return !t.mayCommit() || t.headless })
+	pending := slices.DeleteFunc(slices.Clone(all), func(t *transaction) bool { return !t.mayCommit() || t.headless || t.last().Restored })
+	slices.SortStableFunc(pending, func(a, b *transaction) int { return cmp.Compare(a.earliestCommit(), b.earliestCommit()) })
 	headless := slices.DeleteFunc(slices.Clone(all), func(t *transaction) bool { return !t.headless })
 	var flying []*transaction
 	for _, c := range slices.SortedStableFunc(slices.Values(log.commits), func(a, b *commit) int { return cmp.Compare(a.clock, b.clock) }) {
@@ -39,11 +61,11 @@ func (m *image) doubtUnexplained(log *wal, all []*transaction) {
 		if at <= m.state.At || at > m.recording.Until {
 			continue
 		}
-		for len(pending) > 0 && pending[0].last().Sent-clockError <= at {
+		for len(pending) > 0 && pending[0].earliestCommit() <= at {
 			flying, pending = append(flying, pending[0]), pending[1:]
 		}
-		flying = slices.DeleteFunc(flying, func(t *transaction) bool { return t.last().Finished+clockError < at })
-		slices.SortStableFunc(flying, func(a, b *transaction) int { return cmp.Compare(a.last().Finished, b.last().Finished) })
+		flying = slices.DeleteFunc(flying, func(t *transaction) bool { return t.latestCommit() < at })
+		slices.SortStableFunc(flying, func(a, b *transaction) int { return cmp.Compare(a.latestCommit(), b.latestCommit()) })
 		tables := m.catalog.tablesOf(c)
 		if len(tables) == 0 {
 			continue
