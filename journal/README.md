@@ -59,6 +59,7 @@ Each bug has a page too, in [bugs/](bugs/).
 - [stopping.md](stopping.md): reaching any event quickly, going back, and Delve.
 - [export.md](export.md): spans that claim no more than is known.
 - [trace.md](trace.md): the runtime notes handovers between goroutines, and rules decide offline whose work an event is.
+- [protocols.md](protocols.md): the traffic of stores and queues is decoded offline, from any request on.
 - [search-coverage.md](search-coverage.md): a search names whatever it cannot show to be plain.
 - [reading-files.md](reading-files.md): reading YAML and flags so that no value is dropped or changed.
 - [rerun.md](rerun.md): what answers a process once its log is no longer true.

@@ -25,8 +25,9 @@ func historyCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "history (TEXT --around T -o W | WINDOW TEXT [--around T])",
 		Short: "Tell what became of something, given its id and roughly when",
-		Long: `History lists the messages and outputs that hold TEXT, with the other ends of those messages and
-their requests and replies, in the order of "reprise events". It comes from a verified replay.
+		Long: `History lists the messages and outputs that hold TEXT, with all other messages of the requests
+that those belong to, in the order of "reprise events". It then shows each request as "reprise trace" does.
+It comes from a verified replay.
 
 With -o it begins with no window. The hosts search their payload caches, outwards from T. Only the
 processes in which they find TEXT are fetched and replayed, with any that a host could not search.
@@ -58,15 +59,17 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 					}
 					hunt.Reach = a.widening(cmd.Context(), c, wider)
 					h, err := inspect.Trace(cmd.Context(), q, hunt)
-					return a.printHistory(h, err)
+					return a.tellHistory(cmd.Context(), h, err)
 				})(cmd, args)
 			}
 			return a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 				if around.IsZero() {
-					return a.printHistory(in.History(cmd.Context(), q))
+					h, err := in.History(cmd.Context(), q)
+					return a.tellHistory(cmd.Context(), h, err)
 				}
 				hunt.Reach = in.Around(hunt.Around)
-				return a.printHistory(inspect.Trace(cmd.Context(), q, hunt))
+				h, err := inspect.Trace(cmd.Context(), q, hunt)
+				return a.tellHistory(cmd.Context(), h, err)
 			})(cmd, args)
 		},
 	}
@@ -113,7 +116,11 @@ func notFoundInPart(h *inspect.History) error {
 	return &exit{code: exitUnsealed, err: errors.New(strings.TrimSpace(text.String())), report: h}
 }
 
-func (a *app) printHistory(h *inspect.History, err error) error {
+func (a *app) tellHistory(ctx context.Context, h *inspect.History, err error) error {
+	if err != nil {
+		return err
+	}
+	traced, err := a.traceHistory(ctx, h)
 	if err != nil {
 		return err
 	}
@@ -121,7 +128,7 @@ func (a *app) printHistory(h *inspect.History, err error) error {
 		return notFoundInPart(h)
 	}
 	if a.label(lacksOf(h)); a.json {
-		return a.printJSON(h)
+		return a.printJSON(traced)
 	}
 	out := bufio.NewWriter(a.stdout)
 	holding := 0
@@ -133,6 +140,7 @@ func (a *app) printHistory(h *inspect.History, err error) error {
 			holding++
 		}
 	}
+	printTraces(out, traced.Traces)
 	searched := "All from %s to %s was searched, and %s verified by replay.\n"
 	if !lacksOf(h).Complete() {
 		searched = "What the window has from %s to %s was searched, and %s verified by replay. It is partial.\n"

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/trace"
+	"reprise.dev/reprise/internal/window"
 )
 
 func traceCommand(a *app) *cobra.Command {
@@ -23,18 +25,25 @@ so the services need pass no id along. EVENT may be any of the request's message
 
 A call that may be the request's, but is not shown to be, is named after the tree as uncertain.`,
 		Args: cobra.ExactArgs(2),
-		RunE: a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+		RunE: withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
 			id, err := parseEventID(args[0])
 			if err != nil {
 				return err
 			}
-			a.label(in.Manifest)
-			tracer := trace.New(in)
-			tracer.Progress = a.replayProgress()
-			t, err := tracer.Trace(cmd.Context(), id)
+			w, err := a.holding(cmd.Context(), in.Window, id)
 			if err != nil {
 				return err
 			}
+			var t *trace.Trace
+			_, err = a.withTracer(cmd.Context(), in.Window, w, func(trace.Need) bool { return true }, func(tracer *trace.Tracer) (err error) {
+				t, err = tracer.Trace(cmd.Context(), id)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			gaps := slices.DeleteFunc(slices.Clone(in.Missing), func(g window.Gap) bool { return g.Cause == window.NotFetched && !a.offline })
+			a.label(&window.Manifest{Derived: in.Derived, Absent: in.Absent, Missing: gaps})
 			if a.json {
 				return a.printJSON(t)
 			}
@@ -107,6 +116,9 @@ func describeSpan(s *trace.Span) string {
 		peer = s.Peer
 	} else if s.Protocol != "" {
 		peer = string(s.Protocol) + " " + peer
+	}
+	if s.Kind == trace.Consumer && s.Answer != "" {
+		return s.Process + " gets " + oneLine(s.Answer, 140)
 	}
 	if s.Method == "PREPARE" {
 		what = "prepare " + what

@@ -19,10 +19,10 @@ const internal = "reprise.dev/reprise/internal/"
 // A part is a folder of internal/, with everything below it that is not a part itself.
 // It may import only the parts of earlier layers.
 var layers = [][]string{
-	{"clockbounds", "connlimit", "quantity", "query/protocols"},
+	{"clockbounds", "connlimit", "quantity"},
 	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "parallel"},
-	{"shim", "format", "fault", "mode", "config"},
 	{"pairing", "store/roster", "fault/coverage"},
+	{"shim", "query/protocols", "format", "fault", "mode", "config"},
 	{"store/api"},
 	{"store/pack"},
 	{"instrument", "host/hostdir", "store/disk", "host/spool", "window"},
@@ -61,7 +61,7 @@ func eachImport(t *testing.T, folder string, visit func(file, imported string)) 
 		if err == nil && e.Name() == "testdata" {
 			return fs.SkipDir
 		}
-		if err != nil || path.Ext(file) != ".go" {
+		if err != nil || e.IsDir() || path.Ext(file) != ".go" {
 			return err
 		}
 		parsed, err := parser.ParseFile(token.NewFileSet(), path.Join("../..", folder, file), nil, parser.ImportsOnly)

@@ -97,8 +97,9 @@ func (f *fleet) checkTraces(dir string, requests []string) map[string]int {
 	j := &traceJudge{f, f.truth(), map[string]string{}, map[string][]format.EventID{}, map[string]int{}}
 	f.must(in.Transcribe(f.Context(), inspect.Transcript{}, func(l *inspect.Line) error {
 		if l.Kind == inspect.Send || l.Kind == inspect.Deliver {
-			name := callName.FindString(*l.Body)
-			j.names[l.ID.String()], j.events[name] = name, append(j.events[name], l.ID)
+			for _, name := range callName.FindAllString(*l.Body, -1) {
+				j.names[l.ID.String()], j.events[name] = name, append(j.events[name], l.ID)
+			}
 		}
 		return nil
 	}))
@@ -115,7 +116,7 @@ func (f *fleet) checkTraces(dir string, requests []string) map[string]int {
 		} else if !strings.Contains(missing, "may be left out") {
 			f.Errorf("the trace of %s (%s, %s) lacks %v; it says %v and %v", request, t.Spans[0].ID, t.Spans[0].Method, lacking, t.Missing, t.Uncertain)
 		}
-		if last := t.Spans[len(t.Spans)-1]; last.ID == last.Events[0].String() && !slices.ContainsFunc(t.Spans, func(s trace.Span) bool { return s.Shared }) {
+		if last := t.Spans[len(t.Spans)-1]; last.Protocol == "" && !slices.ContainsFunc(t.Spans, func(s trace.Span) bool { return s.Shared }) {
 			again, err := tracer.Trace(f.Context(), last.Events[0])
 			f.must(err)
 			if again.Spans[0].ID != t.Spans[0].ID {
@@ -132,7 +133,12 @@ func (f *fleet) checkTraces(dir string, requests []string) map[string]int {
 
 // compare reports whatever a trace has that is not its own, and returns what it lacks.
 func (j *traceJudge) compare(t *trace.Trace, lacksTimers bool) (lacking []string) {
-	nameOf := func(s trace.Span) string { return cmp.Or(callName.FindString(s.Statement), j.names[s.ID]) }
+	nameOf := func(s trace.Span) string {
+		if s.Protocol != "" {
+			return callName.FindString(cmp.Or(s.Statement, s.Answer))
+		}
+		return j.names[s.ID]
+	}
 	for _, s := range t.Spans {
 		j.methods[s.Method]++
 		j.methods[""]++

@@ -18,11 +18,12 @@ type Library struct {
 var Libraries = []Library{
 	{Module: "google.golang.org/grpc", Known: "v1.56 to v1.85", Loss: "gRPC calls", Hooks: grpcHooks},
 	{Module: "golang.org/x/net", Known: "v0.17 to v0.64", Loss: "requests that its http2 package carries", Hooks: xnetHooks},
+	{Module: "github.com/nats-io/nats.go", Known: "v1.56", Loss: "its messages", Hooks: natsHooks},
 }
 
 // LibrarySource is the code that chooses their edits.
 //
-//go:embed edits.go library.go grpc.go http.go
+//go:embed edits.go library.go grpc.go http.go nats.go
 var LibrarySource embed.FS
 
 // A Source returns a library's file, named as in an Edit; or nil if it has none.

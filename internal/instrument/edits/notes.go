@@ -34,7 +34,7 @@ var Notes = []Edit{
 	before(selects, "typedmemclr(c.elemtype, qp)", ifRecorded("repriseNoteTake(c, cas.elem)"), "or leaves it"),
 	after(channels, "func send(c *hchan, sg *sudog, ep unsafe.Pointer, unlockf func(), skip int) {", ifRecorded("repriseNoteSend(c, sg)"),
 		"or goes to a waiting receiver"),
-	after(channels, "func recv(c *hchan, sg *sudog, ep unsafe.Pointer, unlockf func(), skip int) {", ifRecorded("repriseNoteReceive(c, sg, ep)"),
+	after(channels, "func recv(c *hchan, sg *sudog, ep unsafe.Pointer, unlockf func(), skip int) {", ifRecorded("repriseNoteRecv(c, sg, ep)"),
 		"or comes from a waiting sender"),
 
 	before("runtime/sema.go", "readyWithTime(s, 4)\n\t\ts = next", ifRecorded("repriseNoteWake(s.g)"), "a sync.Cond wakes its waiters"),

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 
-	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/window"
@@ -27,8 +26,9 @@ type event struct {
 	uncertain  bool // it may be stamped before one of its causes
 	peer       string
 	reply      bool
-	item       bool
 	flow, call uint64
+	fd         int32
+	stream     uint64
 	part       int // tells apart the later parts of bodies that share an event
 	size       int // of what it said, in bytes
 	detail     string
@@ -54,10 +54,6 @@ func (s status) String() string {
 		return strconv.Itoa(s.http)
 	}
 	return s.grpc
-}
-
-func (e *event) stamp() causal.Stamp {
-	return causal.Stamp{ID: causal.ID{Process: uint64(e.segment.Process.ID), Seq: e.id.Seq}, Time: e.time.UnixMicro()}
 }
 
 // title names an event in a viewer.
@@ -114,7 +110,7 @@ func (p *policy) unmatched() (names []string) {
 func (p *policy) event(l *inspect.Line, wanted bool) *event {
 	e := &event{
 		wanted: wanted, id: l.ID, segment: l.Segment, kind: l.Kind, time: l.Time, wall: l.Wall, uncertain: l.OrderUncertain,
-		peer: l.Peer, reply: l.Reply, item: l.Item, flow: l.Flow, call: l.Call, size: l.Size,
+		peer: l.Peer, reply: l.Reply, flow: l.Flow, call: l.Call, size: l.Size, fd: l.Record.FD, stream: l.Record.Stream >> 32,
 		detail: p.detail(l), method: p.method(l), status: statusOf(l),
 	}
 	if l.Kind == inspect.More {

@@ -47,6 +47,7 @@ type encoder interface {
 type source struct {
 	window, caveat string // the caveat is empty if the window is all that happened
 	about          string
+	forest         *forest // for OTLP
 }
 
 var formats = map[string]func(io.Writer, source) encoder{"otlp": newOTLP, "parquet": newParquet, "perfetto": newPerfetto}
@@ -68,11 +69,17 @@ func Write(ctx context.Context, w io.Writer, in *inspect.Inspector, o Options) (
 		}
 		report.Unsearched = coverage.List()
 	}
+	var forest *forest
+	if o.Format == "otlp" {
+		if forest, err = newForest(ctx, in, o, holds); err != nil {
+			return report, err
+		}
+	}
 	out := bufio.NewWriterSize(w, 1<<20)
-	encoder := formats[o.Format](out, source{window: in.Hash.String(), caveat: caveat(in, o.Raw), about: o.About})
+	encoder := formats[o.Format](out, source{window: in.Hash.String(), caveat: caveat(in, o.Raw), about: o.About, forest: forest})
 	policy := newPolicy(o.Show, o.Raw)
 	err = in.Transcribe(ctx, o.Transcript, func(l *inspect.Line) error {
-		e := policy.event(l, holds(&l.Event) && hasPlace(o, l.Kind))
+		e := policy.event(l, holds(&l.Event) && hasPlace(o, l.Kind) || l.Kind != inspect.More && forest.holds(l.ID))
 		if e.wanted {
 			report.Events++
 		}

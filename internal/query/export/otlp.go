@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 
-	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -25,35 +24,20 @@ const (
 // spansAtOnce is how many of a process's spans share one description of it.
 const spansAtOnce = 64
 
-// A tracer turns events into OTLP spans. An RPC is two spans, its client's and beneath that
-// its server's, each from the request to the first reply. Any other message is two instants.
-//
-// A recording does not say which handler made which call, and the tracer does not guess. Spans are
-// joined only by the services' own trace context, or by being about the same text.
+var spanKinds = map[trace.Kind]int{trace.Server: serverSpan, trace.Client: clientSpan, trace.Producer: producerSpan, trace.Consumer: consumerSpan}
+
+// A tracer writes the spans of requests' traces as OTLP. Any other event is an instant.
 type tracer struct {
 	source
 	requests requestWriter
 	spans    map[*window.Process][]span
-	open     map[opening]*event // requests whose replies have not come
-	strays   []*event           // those that have no other half in their own segment
-
-	senders  map[string]bool // the ids of the spans that a delivery may hang beneath
-	children []child
+	calls    map[callSide]*branch // the latest of each, for the later parts of its bodies
 }
 
-// A child is the span of a delivery. It hangs beneath its sender's if that is exported too, which is known only at the end.
-type child struct {
-	span
+type callSide struct {
 	process *window.Process
-	sender  string
-}
-
-// An opening is one side of a call, within a segment or, if that is nil, a process.
-type opening struct {
-	process *window.Process
-	segment *window.Segment
-	call    uint64
-	kind    int
+	fd      int32
+	stream  uint64
 }
 
 type span struct {
@@ -98,69 +82,43 @@ func attributes(pairs ...string) (all []attribute) {
 func newOTLP(w io.Writer, from source) encoder {
 	return &tracer{
 		source: from, requests: requestWriter{source: from, out: w, limit: maxRequest},
-		spans: map[*window.Process][]span{}, open: map[opening]*event{}, senders: map[string]bool{},
+		spans: map[*window.Process][]span{}, calls: map[callSide]*branch{},
 	}
-}
-
-func kindOf(e *event) int {
-	sent := e.kind == inspect.Send
-	switch {
-	case !sent && e.kind != inspect.Deliver:
-		return internalSpan
-	case e.call != 0 && !e.item && sent == e.reply:
-		return serverSpan
-	case e.call != 0 && !e.item:
-		return clientSpan
-	case sent:
-		return producerSpan
-	}
-	return consumerSpan
 }
 
 func (t *tracer) add(e *event) error {
-	kind := kindOf(e)
-	if kind == serverSpan || kind == clientSpan {
-		t.pair(e, e.segment, func(e *event) { t.strays = append(t.strays, e) })
-	} else {
-		t.span(e, nil)
+	side, branches := callSide{e.segment.Process, e.fd, e.stream}, t.forest.messages[e.id]
+	switch {
+	case !e.wanted:
+	case e.kind == inspect.More:
+		t.instant(e, t.calls[side])
+	case len(branches) == 0:
+		t.instant(e, t.forest.marks[e.id])
+	default:
+		t.calls[side] = branches[0]
+		for _, b := range branches {
+			b.add(e)
+		}
 	}
 	return t.requests.err
 }
 
-// pair joins a reply to the request before it.
-func (t *tracer) pair(e *event, within *window.Segment, stray func(*event)) {
-	key := opening{e.segment.Process, within, e.call, kindOf(e)}
-	request, open := t.open[key]
+// add keeps a span's first event, and its first reply or else its status. Segments come in no order.
+func (b *branch) add(e *event) {
+	isReply := e.kind == inspect.Send && b.kind == trace.Server || e.kind == inspect.Deliver && b.kind == trace.Client
 	switch {
-	case e.reply && open:
-		delete(t.open, key)
-		t.span(request, e)
-	case e.reply:
-		stray(e)
-	default:
-		t.open[key] = e
-		if open { // an outside peer's descriptor has been used again
-			stray(request)
-		}
+	case !isReply && (b.first == nil || e.id.Seq < b.first.id.Seq):
+		b.first = e
+	case isReply && (b.reply == nil || e.status.grpc != "" || b.reply.status.grpc == "" && e.id.Seq < b.reply.id.Seq):
+		b.reply = e
 	}
 }
 
 func (t *tracer) finish(report *Report) error {
-	alone := func(e *event) { t.span(e, nil) }
-	strays := slices.AppendSeq(t.strays, maps.Values(t.open))
-	clear(t.open)
-	slices.SortFunc(strays, func(a, b *event) int { return causal.Compare(a.stamp(), b.stamp()) })
-	for _, e := range strays {
-		t.pair(e, nil, alone)
-	}
-	for _, e := range t.open {
-		alone(e)
-	}
-	for _, c := range t.children {
-		if t.senders[c.sender] {
-			c.ParentID = c.sender
+	for _, b := range t.forest.branches {
+		if b.first != nil || b.reply != nil {
+			t.span(b)
 		}
-		t.keep(c.process, c.span)
 	}
 	for p := range t.spans {
 		t.flush(p)
@@ -170,42 +128,58 @@ func (t *tracer) finish(report *Report) error {
 	return err
 }
 
-// span makes one of an event, and of its reply if that is not nil.
-func (t *tracer) span(first, reply *event) {
-	if !first.wanted && (reply == nil || !reply.wanted) {
-		return
+func (t *tracer) span(b *branch) {
+	e := cmp.Or(b.first, b.reply)
+	s := span{
+		TraceID: t.traceID(b), SpanID: t.id(16, b.id), ParentID: t.nearestID(b.parent),
+		Name: cmp.Or(b.verb, e.method, e.title()), Kind: spanKinds[b.kind], Start: b.from.UnixNano(), End: b.to.UnixNano(),
 	}
-	s := span{Name: first.title(), Kind: kindOf(first), Start: first.time.UnixNano(), End: first.time.UnixNano()}
-	s.Attributes = attributes("peer.service", first.peer)
-	s.describe("reprise.", first)
-	switch {
-	case reply != nil:
-		s.Name = first.method
-		s.End = reply.time.UnixNano()
-		s.describe("reprise.reply.", reply)
-	case s.Kind == serverSpan, s.Kind == clientSpan:
+	if s.ParentID == "" && e.trace == s.TraceID {
+		s.ParentID = e.parent
+	}
+	system := "db.system.name"
+	if b.kind != trace.Client {
+		system = "messaging.system"
+	}
+	s.Attributes = attributes("peer.service", e.peer, system, b.protocol)
+	if b.first != nil {
+		s.describe("reprise.", b.first)
+	}
+	if b.reply != nil {
+		s.describe("reprise.reply.", b.reply)
+	}
+	if b.failed && b.protocol != "" {
+		s.Status.Code = statusError
+	}
+	if b.unanswered || b.first == nil {
 		s.Attributes = append(s.Attributes, attributes("reprise.unpaired", "what was exported holds no request or reply to go with this")...)
 	}
+	t.keep(e.segment.Process, s)
+}
 
-	// Both ends of a message derive the same ids from its flow.
-	shared := fmt.Sprint(first.flow)
-	if first.flow == 0 {
-		shared = fmt.Sprint(first.id, first.kind, first.part)
+// instant writes an event that is no span's message, beneath a span if that is not nil.
+func (t *tracer) instant(e *event, parent *branch) {
+	s := span{
+		TraceID: t.id(32, cmp.Or(t.about, e.id.String())), SpanID: t.id(16, e.id, e.kind, e.part), ParentID: t.nearestID(parent),
+		Name: e.title(), Kind: internalSpan, Start: e.time.UnixNano(), End: e.time.UnixNano(), Attributes: attributes("peer.service", e.peer),
 	}
-	s.TraceID = cmp.Or(first.trace, t.id(32, cmp.Or(t.about, shared)))
-	s.ParentID = first.parent
-	s.SpanID = t.id(16, shared, s.Kind)
-	if first.flow != 0 && first.kind == inspect.Deliver {
-		sender := map[int]int{serverSpan: clientSpan, clientSpan: serverSpan, consumerSpan: producerSpan}[s.Kind]
-		// One write may arrive in several reads, and each is a span of its own.
-		s.SpanID = t.id(16, shared, s.Kind, first.id)
-		t.children = append(t.children, child{s, first.segment.Process, t.id(16, shared, sender)})
-		return
+	if parent != nil {
+		s.TraceID = t.traceID(parent)
 	}
-	if first.flow != 0 {
-		t.senders[s.SpanID] = true
+	s.describe("reprise.", e)
+	t.keep(e.segment.Process, s)
+}
+
+func (t *tracer) traceID(b *branch) string { return cmp.Or(b.traceID, t.id(32, b.root)) }
+
+// nearestID returns the id of a span or of its nearest ancestor that is exported, or "" if there is none.
+func (t *tracer) nearestID(b *branch) string {
+	for ; b != nil; b = b.parent {
+		if b.first != nil || b.reply != nil {
+			return t.id(16, b.id)
+		}
 	}
-	t.keep(first.segment.Process, s)
+	return ""
 }
 
 // describe adds one of the span's events to it.

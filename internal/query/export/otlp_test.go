@@ -7,12 +7,13 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/window"
 )
 
-func traced(events ...*event) (file string, report Report) {
+func traced(traces []*trace.Trace, events ...*event) (file string, report Report) {
 	var out strings.Builder
-	tracer := newOTLP(&out, source{})
+	tracer := newOTLP(&out, source{forest: forestOf(traces)})
 	segment := &window.Segment{Process: new(window.Process)}
 	for i, e := range events {
 		e.wanted, e.segment, e.id = true, segment, format.EventID{Seq: uint64(i)}
@@ -31,7 +32,7 @@ func TestEveryRequestFitsACollector(t *testing.T) {
 	for range 100 {
 		events = append(events, &event{kind: inspect.Send, body: strings.Repeat("x", 500_000)})
 	}
-	file, report := traced(events...)
+	file, report := traced(nil, events...)
 	for line := range strings.Lines(file) {
 		if len(line) > 20<<20 {
 			t.Errorf("a request has %d bytes", len(line))
@@ -49,13 +50,14 @@ func TestEveryRequestFitsACollector(t *testing.T) {
 }
 
 func TestAnEmptyExportIsOneRequest(t *testing.T) {
-	if file, _ := traced(); file != `{"resourceSpans":[]}`+"\n" {
+	if file, _ := traced(nil); file != `{"resourceSpans":[]}`+"\n" {
 		t.Errorf("got %q", file)
 	}
 }
 
 func TestAReplyKeepsItsMarkOfUncertainOrder(t *testing.T) {
-	file, _ := traced(&event{kind: inspect.Send, call: 1}, &event{kind: inspect.Deliver, call: 1, reply: true, uncertain: true})
+	call := trace.Span{Kind: trace.Client, Events: []format.EventID{{Seq: 0}, {Seq: 1}}}
+	file, _ := traced([]*trace.Trace{{Spans: []trace.Span{call}}}, &event{kind: inspect.Send, call: 1}, &event{kind: inspect.Deliver, call: 1, reply: true, uncertain: true})
 	if spans := spansOf(file); len(spans) != 1 || !has(spans[0], "reprise.reply.order") || has(spans[0], "reprise.order") {
 		t.Errorf("got %s", file)
 	}

@@ -190,3 +190,18 @@ func (in *Inspector) Describe(s *window.Segment, r *abi.Record) Event {
 func signalName(n int64) string {
 	return cmp.Or(unix.SignalName(unix.Signal(n)), fmt.Sprint("signal ", n))
 }
+
+// LinkingMessages returns some events as a History lists those that do not hold its text.
+func (in *Inspector) LinkingMessages(ids []format.EventID) (messages []Message, err error) {
+	for _, id := range ids {
+		e, err := in.Event(id)
+		if err == nil {
+			err = in.MarkOrder(&e)
+		}
+		if err != nil {
+			return nil, err
+		}
+		messages = append(messages, Message{Event: e, Linking: true})
+	}
+	return messages, in.addLinks(messages)
+}

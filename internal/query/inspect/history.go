@@ -33,6 +33,8 @@ type History struct {
 	// Unfinished names those that are of a process in it, or of a peer of one of its messages.
 	Missing []window.Gap `json:"missing,omitempty"`
 	Events  []Message    `json:"events"` // in the stored order
+
+	Window *window.Window `json:"-"` // that has them
 }
 
 // History searches all that q chooses.
@@ -162,24 +164,20 @@ func (t *trail) history() (*History, error) {
 	}
 	// Two steps lead from a request's send to its reply's.
 	for step, from := 0, 0; step < 2; step++ {
-		next := len(all)
-		for _, m := range all[from:next] {
+		var ids []format.EventID
+		for _, m := range all[from:] {
 			for _, id := range []*format.EventID{m.SentAt, m.DeliveredAt, m.RepliedAt, m.RequestedAt, m.BegunAt} {
 				if id != nil && !held[*id] {
-					e, err := in.Event(*id)
-					if err == nil {
-						err = in.MarkOrder(&e)
-					}
-					if err != nil {
-						return nil, err
-					}
-					all, held[*id] = append(all, Message{Event: e, Linking: true}), true
+					ids, held[*id] = append(ids, *id), true
 				}
 			}
 		}
-		if from = next; err == nil {
-			err = in.addLinks(all[from:])
+		linking, err := in.LinkingMessages(ids)
+		if err != nil {
+			return nil, err
 		}
+		from = len(all)
+		all = append(all, linking...)
 	}
 	slices.SortFunc(all, func(a, b Message) int { return causal.Compare(a.Stamp(), b.Stamp()) })
 	gaps := in.Gaps(t.from, t.to)
@@ -194,7 +192,7 @@ func (t *trail) history() (*History, error) {
 		replayed[last.Process] = true
 	}
 	return &History{
-		Text: t.Text, From: window.Time(t.from), To: window.Time(t.to), Derived: in.Derived, Absent: in.Absent,
+		Window: in.Window, Text: t.Text, From: window.Time(t.from), To: window.Time(t.to), Derived: in.Derived, Absent: in.Absent,
 		Unscanned: t.hosts.Unscanned, Replayed: len(replayed),
 		Missing: gaps, Unfinished: append(brokenBy(gaps, all), t.hosts.Unverified...), Unsearched: t.tally.coverage().List(), Events: append([]Message{}, all...),
 	}, err

@@ -25,8 +25,6 @@ type Line struct {
 	Flow uint64
 	// Call is shared by all the messages of one RPC. With an outside peer, it may be used again later.
 	Call uint64
-	// Item says that the message is a later one of a stream, and not its call's request or reply.
-	Item bool
 	// Size is the length of what the event said, before any decoding of protobuf.
 	Size int
 }
@@ -131,8 +129,8 @@ func (t *transcriber) line(u *utterance) (l *Line, err error) {
 		l.Flow = mix(uint64(send.Process), send.Seq)
 	}
 	if r.Kind == abi.Send || r.Kind == abi.Deliver {
-		e, place := t.in.endOf(u.segment, r), uint32(r.Stream)
-		l.Call, l.Item = mix(e.conn, e.stream>>32), place != 0 && place != math.MaxUint32
+		e := t.in.endOf(u.segment, r)
+		l.Call = mix(e.conn, e.stream>>32)
 	}
 	return l, err
 }

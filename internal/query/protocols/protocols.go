@@ -7,6 +7,10 @@ package protocols
 import (
 	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // A Protocol is what a connection speaks. The values are OpenTelemetry's names for those systems.
@@ -14,15 +18,19 @@ type Protocol string
 
 // The protocols.
 const (
-	Postgres Protocol = "postgresql"
-	Redis    Protocol = "redis"
+	Postgres  Protocol = "postgresql"
+	Redis     Protocol = "redis"
+	MySQL     Protocol = "mysql"
+	Memcached Protocol = "memcached"
+	MongoDB   Protocol = "mongodb"
+	NATS      Protocol = "nats"
 )
 
 // An Operation is one statement or command, with its answer.
 type Operation struct {
 	Protocol Protocol
 	Verb     string // from a fixed list, so it holds no data: "SELECT", "HGET"
-	Target   string // the table, if it is known
+	Target   string // the table, collection or subject, if it is known
 	Request  string // in words, cut short at maxText
 
 	Answer   string // in words, cut short at maxText
@@ -30,8 +38,21 @@ type Operation struct {
 	Failed   bool
 	Answered bool
 
+	// Record is what the operation puts in a queue or, if it has no Writes, what it takes from one. It is zero for any other.
+	Record Record
+
 	// Writes and Reads are the events that carried the request and its answer, in order.
 	Writes, Reads []uint64
+}
+
+// A Record stands for the contents of a message in a queue. It is equal at the producer and at the consumer.
+type Record struct {
+	Key  uint64 // an abi.RecordKey
+	hash xxh3.Uint128
+}
+
+func newRecord(subject string, payload []byte) Record {
+	return Record{abi.RecordKey(subject, payload), xxh3.Hash128Seed(payload, xxh3.HashString(subject))}
 }
 
 // Name is the operation's method, such as "SELECT bookings".
@@ -163,6 +184,11 @@ func (s *Session) Wrote(event uint64, b []byte) Decoded {
 
 // Read decodes the bytes of a read.
 func (s *Session) Read(event uint64, b []byte) Decoded {
+	if s.decoder == nil && isFromNATS(b) {
+		s.decoder = new(nats)
+	} else if s.decoder == nil && isFromRedis(b) {
+		s.decoder = new(redis)
+	}
 	return s.feed(&s.read, decoder.answer, event, b)
 }
 
@@ -172,6 +198,14 @@ func (s *Session) recognize(b []byte) decoder {
 		return new(redis)
 	case beginsPostgres(b):
 		return newPostgres(s.Prepared)
+	case beginsMySQL(b):
+		return &mysql{statements: map[uint32]*mysqlStatement{}}
+	case beginsMongo(b):
+		return &mongo{pending: map[int32]*Operation{}}
+	case beginsMemcached(b):
+		return new(memcached)
+	case beginsNATS(b):
+		return new(nats)
 	}
 	return nil
 }

@@ -108,6 +108,11 @@ func TestNamesOfStatements(t *testing.T) {
 func FuzzSession(f *testing.F) {
 	f.Add(encode(&pgproto3.Parse{Name: "s", Query: "select $1", ParameterOIDs: []uint32{pgtype.Int4OID}})+execute+synced, encode(seatRows)+executed, execute)
 	f.Add("*1\r\n$4\r\nping\r\n", "|1\r\n+a\r\n+b\r\n*2\r\n:1\r\n$1\r\nx\r\n", "*0\r\n")
+	f.Add("PUB a 1\r\nx\r\n", "HMSG a 1 12 13\r\nNATS/1.0\r\n\r\nx\r\n", "PING\r\n")
+	f.Add("gets a\r\n", "VALUE a 0 1\r\nx\r\nEND\r\n", "set a 0 0 1\r\nx\r\n")
+	f.Add("\x09\x00\x00\x00\x16select ?", "\x01\x00\x00\x01\x01\x01\x00\x00\x02\x01\x02\x00\x00\x03\x01x", "\x0a\x00\x00\x00\x17\x00\x00\x00\x00\x00\x01\x00\x00\x00")
+	const mongoMessage = "\x21\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\xdd\x07\x00\x00\x00\x00\x00\x00\x00\x0c\x00\x00\x00\x10n\x00\x01\x00\x00\x00\x00"
+	f.Add(mongoMessage, mongoMessage, mongoMessage)
 	f.Fuzz(func(_ *testing.T, first, answer, second string) {
 		converse(new(Session), ">"+first, "<"+answer, ">"+second, "<"+answer)
 	})

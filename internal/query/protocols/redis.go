@@ -1,6 +1,7 @@
 package protocols
 
 import (
+	"bytes"
 	"regexp"
 	"strings"
 )
@@ -8,6 +9,11 @@ import (
 var redisCommandStart = regexp.MustCompile(`^\*[1-9]\d{0,6}\r\n\$\d\d?\r\n[A-Za-z][A-Za-z._]+\r\n`)
 
 func beginsRedis(b []byte) bool { return redisCommandStart.Match(b[:min(len(b), 64)]) }
+
+var redisListStart = regexp.MustCompile(`^[*>%][1-9]\r\n[$*]\d+\r\n`)
+
+// isFromRedis reports whether a read begins with what a subscriber, or a client that waits for records, may be sent.
+func isFromRedis(b []byte) bool { return redisListStart.Match(b[:min(len(b), 64)]) }
 
 // redis pairs commands with their answers, which come in the same order.
 type redis struct {
@@ -38,6 +44,9 @@ func (r *redis) request(b []byte, m *message) int {
 		}
 		line = arg.spell(append(line, ' '))
 	}
+	if (name == "PUBLISH" || name == "LPUSH" || name == "RPUSH") && len(v.Items) == 3 {
+		o.Record = newRecord(string(v.Items[1].Text), v.Items[2].Text)
+	}
 	m.asks(o, line)
 	if strings.HasSuffix(name, "SUBSCRIBE") { // its confirmations are pushes
 		o.Answered = true
@@ -62,6 +71,9 @@ func (r *redis) answer(b []byte, m *message) int {
 	switch {
 	case v.Kind == '>', len(r.pending) == 0 && len(v.Items) > 0 && redisPushes[string(v.Items[0].Text)]:
 		o = &Operation{Protocol: Redis, Verb: "PUSH"}
+		if n := len(v.Items); n >= 3 && bytes.HasSuffix(v.Items[0].Text, []byte("message")) {
+			o.Verb, o.Record = "MSG", newRecord(string(v.Items[n-2].Text), v.Items[n-1].Text)
+		}
 	case len(r.pending) > 0:
 		o, r.pending = r.pending[0], r.pending[1:]
 		if len(r.early) == mostEarly {
@@ -71,12 +83,54 @@ func (r *redis) answer(b []byte, m *message) int {
 		}
 	case len(r.early) > 0:
 		o = shiftAnswers(r.early)
-	default:
+	default: // its command was before the session, and may have waited for records
+		takeRedisRecords(otherVerb, v, m)
 		return size
 	}
 	m.answers(o, v.spell(nil))
 	o.Answered, o.Failed, o.Outcome = true, v.IsError(), o.Answer
+	addRedisRecords(o, v, m)
 	return size
+}
+
+// addRedisRecords notes the record that a command has added to a stream, or those that it has waited for and taken.
+func addRedisRecords(o *Operation, answer RESP, m *message) {
+	switch words := strings.SplitN(o.Request, " ", 3); {
+	case o.Verb == "XADD" && answer.Kind == '$' && len(words) == 3:
+		o.Record = newRecord(words[1], answer.Text)
+	case o.WaitsForRecords():
+		takeRedisRecords("MSG", answer, m)
+	}
+}
+
+// WaitsForRecords reports whether the operation asks a queue for more.
+func (o *Operation) WaitsForRecords() bool {
+	return o.Verb == "BLPOP" || o.Verb == "BRPOP" || o.Verb == "XREAD" || o.Verb == "XREADGROUP"
+}
+
+// takeRedisRecords adds an operation for each record in an answer: a list's name and an element, or streams and their entries.
+func takeRedisRecords(verb string, answer RESP, m *message) {
+	take := func(key, identity, shown RESP) {
+		text := shown.spell(append(key.spell([]byte("MSG ")), ' '))
+		m.answers(&Operation{Protocol: Redis, Verb: verb, Answer: extend("", text), Answered: true, Record: newRecord(string(key.Text), identity.Text)}, nil)
+	}
+	pairs := answer.Items
+	if len(pairs) > 0 && pairs[0].Kind == '*' {
+		pairs = nil
+		for _, pair := range answer.Items {
+			pairs = append(pairs, pair.Items...)
+		}
+	}
+	for i := 1; i < len(pairs); i += 2 {
+		if pairs[i].Kind == '$' && len(pairs) == 2 {
+			take(pairs[0], pairs[1], pairs[1])
+		}
+		for _, entry := range pairs[i].Items {
+			if len(entry.Items) >= 2 {
+				take(pairs[i-1], entry.Items[0], entry)
+			}
+		}
+	}
 }
 
 // shiftAnswers gives each operation the answer of the next. It returns the last, which then has none.

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/protocols"
 	"reprise.dev/reprise/internal/query/work"
 	"reprise.dev/reprise/internal/window"
 )
@@ -30,10 +31,27 @@ func (trace *Trace) lacks(span, why string) {
 // addCaveats says what the trace cannot show of one span.
 func (t *Tracer) addCaveats(trace *Trace, n *node, s *Span, hasChildren bool) {
 	l, from, to := n.life, n.first().Time, n.end()
-	_, peerIsRecorded := t.links.Peer(n.segment(), &n.first().Record)
+	peer, peerIsRecorded := t.links.Peer(n.segment(), &n.first().Record)
+	if replier := n.last().Peer; peer == 0 && replier != 0 { // beyond a proxy
+		peer, peerIsRecorded = format.ProcessID(replier), true
+	}
+	if peer != 0 && !hasChildren && !n.handles() || peer != 0 && s.Parent == nil {
+		const transit = 1e6 // µs
+		t.need(peer, from-transit, to+transit, true)
+	}
 	switch {
+	case s.Parent == nil && len(n.parents) > 0:
+		trace.lacks(s.ID, fmt.Sprintf("the chain is too long for one trace, and comes from %s", n.parents[0].id()))
 	case n.isHeadless():
 		trace.lacks(s.ID, fmt.Sprintf("%s began before what the window has of %s", s.Method, s.Process))
+	case n.handles() && s.Parent == nil && n.record() != (protocols.Record{}):
+		trace.lacks(s.ID, "the window does not show who produced this record")
+	case !n.handles() && n.record() != (protocols.Record{}):
+		_, doubted := t.consumersOf(n)
+		trace.doubts(s.ID, "these took an equal record, which others produced too", doubted)
+		if !hasChildren {
+			trace.lacks(s.ID, fmt.Sprintf("no recorded process is seen to take the record of %s", s.ID))
+		}
 	case n.handles() && s.Parent == nil && peerIsRecorded:
 		trace.lacks(s.ID, fmt.Sprintf("the window lacks the send by %s, and whatever led to it", s.Peer))
 	case !n.handles() && !hasChildren && peerIsRecorded:
@@ -58,17 +76,22 @@ func (t *Tracer) addCaveats(trace *Trace, n *node, s *Span, hasChildren bool) {
 		if work.Doubt(doubt) == work.Certain {
 			calls = n.unownedMeanwhile()
 		}
-		const most = 8
-		var events []format.EventID
-		for _, call := range calls[:min(len(calls), most)] {
-			events = append(events, l.process.Event(call.first().Seq))
-		}
-		if len(calls) > most {
-			why += fmt.Sprintf(" (the first %d of %d)", most, len(calls))
-		}
-		if len(calls) > 0 {
-			trace.Uncertain = append(trace.Uncertain, Caveat{s.ID, why, slices.Compact(events)})
-		}
+		trace.doubts(s.ID, why, calls)
+	}
+}
+
+// doubts adds some spans, if any, to what is uncertain.
+func (trace *Trace) doubts(span, why string, nodes []*node) {
+	const most = 8
+	var events []format.EventID
+	for _, n := range nodes[:min(len(nodes), most)] {
+		events = append(events, n.life.process.Event(n.first().Seq))
+	}
+	if len(nodes) > most {
+		why += fmt.Sprintf(" (the first %d of %d)", most, len(nodes))
+	}
+	if len(nodes) > 0 {
+		trace.Uncertain = append(trace.Uncertain, Caveat{span, why, slices.Compact(events)})
 	}
 }
 

@@ -140,7 +140,12 @@ func (g *grouper) addOperations(fd int32, p inspect.Passage) {
 	for _, o := range p.Operations {
 		if !g.operations[o] {
 			g.operations[o], g.decoded[p.Wire] = true, true
-			g.newNode(Client, fd).operation = o
+			if o.Protocol != protocols.NATS {
+				g.newNode(Client, fd).operation = o
+			} else if o.Record != (protocols.Record{}) {
+				n := g.newNode(Producer, fd)
+				n.operation, n.identity = o, recordIdentity|uint64(len(g.nodes))
+			}
 		}
 	}
 }

@@ -32,6 +32,8 @@ type node struct {
 	kind   Kind
 	events []*step // its sends and deliveries
 	marks  []*step
+	// identity is the number that package work knows it by: that of its first event, or see recordIdentity.
+	identity uint64
 
 	requests  int // of an RPC: how many have passed, or 0 if the first was before the life
 	answered  bool
@@ -66,8 +68,13 @@ func (t *Tracer) newLife(segments []*window.Segment) *life {
 		for _, e := range slices.Concat(n.events, n.marks) {
 			l.nodesOf[e.Seq] = append(l.nodesOf[e.Seq], n)
 		}
+		if n.identity == 0 {
+			n.identity = n.first().Seq
+		} else {
+			l.nodesOf[n.identity] = []*node{n}
+		}
 	}
-	l.work = work.Follow(func(yield func(abi.Note) bool) { t.eachNote(segments, yield) }, l.role)
+	l.work = work.Follow(l.withRecords(func(yield func(abi.Note) bool) { t.eachNote(segments, yield) }), l.role)
 	l.adoptCalls()
 	l.adoptMarks()
 	return l
@@ -90,16 +97,33 @@ func (t *Tracer) eachNote(segments []*window.Segment, yield func(abi.Note) bool)
 func (l *life) role(seq uint64) work.Event {
 	e, n := l.events[seq], cmp.Or(l.nodesOf[seq]...)
 	switch {
+	case seq == recordIdentity:
+		return work.Event{Handles: true, Unlogged: true}
+	case seq&recordIdentity != 0:
+		return work.Event{Handles: n.handles(), Calls: !n.handles(), Request: work.Request(seq), Unlogged: true}
 	case e == nil:
 		return work.Event{}
+	case n != nil && n.operation != nil && e.Kind == abi.Read:
+		return l.roleOfRead(seq)
 	case n == nil:
 		return work.Event{Timer: e.Kind == abi.Timer, Handles: e.Opens()}
 	case !n.handles():
-		return work.Event{Calls: e == n.first()}
+		return work.Event{Calls: e == n.first(), Consumes: n.operation != nil && n.operation.WaitsForRecords()}
 	case e.Kind == abi.Send:
 		return work.Event{Answers: e == n.last(), Request: work.Request(n.first().Seq)}
 	}
 	return work.Event{Handles: !n.answered || n.kind == Server, Request: work.Request(n.first().Seq), Awaited: n.kind == Server}
+}
+
+// roleOfRead is role for a read from a store. Its goroutine handles any record that it brought; of several, it is not known which when.
+func (l *life) roleOfRead(seq uint64) work.Event {
+	taken := slices.DeleteFunc(slices.Clone(l.nodesOf[seq]), func(n *node) bool {
+		return !n.handles() || n.identity&recordIdentity != 0 || n.record() == (protocols.Record{})
+	})
+	if len(taken) == 1 && l.request(work.Request(taken[0].identity)) == taken[0] {
+		return work.Event{Consumes: true, Request: work.Request(taken[0].identity)}
+	}
+	return work.Event{Consumes: len(taken) > 0}
 }
 
 func (l *life) request(r work.Request) *node {
@@ -116,7 +140,7 @@ func (l *life) adoptCalls() {
 			byTraceID[n.traceID] = append(byTraceID[n.traceID], n)
 			continue
 		}
-		causes, _ := l.work.Causes(n.first().Seq)
+		causes, _ := l.work.Causes(n.identity)
 		if same := byTraceID[n.traceID]; n.traceID != "" && len(same) == 1 && (!same[0].answered || same[0].last().Seq > n.last().Seq) {
 			causes = []work.Cause{{Request: work.Request(same[0].first().Seq)}}
 		}

@@ -7,8 +7,10 @@ import (
 	"slices"
 	"syscall"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/protocols"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -19,18 +21,35 @@ import (
 type Tracer struct {
 	// Progress, if set, is told how far each replay has got.
 	Progress func(done, total uint64)
+	// Needs has the times of processes that the traces have had a use for. A lazy window can fetch them.
+	Needs map[Need]bool
 
 	in     *inspect.Inspector
 	links  *links.Table
 	logs   map[*window.Segment]*segmentLog
 	lives  map[*window.Segment]*life
 	wanted map[*window.Segment]bool // by the traces since the last load
+
+	outward map[*window.Segment]bool     // whether each calls an outside server
+	records map[protocols.Record][]*node // of all the lives; nil until needed
+}
+
+// A Need is some time of a process, or of any if that is 0.
+type Need struct {
+	Process  format.ProcessID
+	From, To int64
+	Certain  bool // a trace is known to go on there
+}
+
+// Covers reports whether a segment is needed.
+func (n Need) Covers(s *window.Segment) bool {
+	return (n.Process == 0 || n.Process == s.Process.ID) && s.To >= n.From && s.From <= n.To
 }
 
 // New returns a Tracer.
 func New(in *inspect.Inspector) *Tracer {
 	return &Tracer{
-		in: in, links: links.New(in.Window),
+		Needs: map[Need]bool{}, in: in, links: links.New(in.Window), outward: map[*window.Segment]bool{},
 		logs: map[*window.Segment]*segmentLog{}, lives: map[*window.Segment]*life{}, wanted: map[*window.Segment]bool{},
 	}
 }
@@ -117,6 +136,7 @@ func (t *Tracer) load(ctx context.Context) error {
 		return err
 	}
 	maps.Copy(t.logs, fresh)
+	t.records = nil
 	for s := range fresh {
 		for _, sibling := range s.Process.Segments {
 			delete(t.lives, sibling)
@@ -126,12 +146,21 @@ func (t *Tracer) load(ctx context.Context) error {
 }
 
 // want asks for a process's segments between two times.
-func (t *Tracer) want(p *window.Process, from, to int64) {
+func (t *Tracer) want(p *window.Process, from, to int64, certain bool) {
+	need := t.need(p.ID, from, to, certain)
 	for _, s := range p.Segments {
-		if s.To >= from && s.From <= to && t.logs[s] == nil {
+		if need.Covers(s) && t.logs[s] == nil {
 			t.wanted[s] = true
 		}
 	}
+}
+
+func (t *Tracer) need(p format.ProcessID, from, to int64, certain bool) Need {
+	need := Need{p, from, to, certain}
+	if t.in.IsLazy() {
+		t.Needs[need] = true
+	}
+	return need
 }
 
 // lifeAt returns the life that holds a segment. If that has not been replayed, it asks for it and returns nil.

@@ -43,6 +43,7 @@ type Span struct {
 	Events []format.EventID `json:"events"`
 
 	Protocol  protocols.Protocol `json:"protocol,omitempty"`
+	Verb      string             `json:"-"` // see protocols.Operation
 	Statement string             `json:"statement,omitempty"`
 	Answer    string             `json:"answer,omitempty"`
 	Outcome   string             `json:"outcome,omitempty"` // a status, or the gist of the answer
@@ -113,14 +114,14 @@ func (t *Tracer) Trace(ctx context.Context, id format.EventID) (*Trace, error) {
 // Traces returns the requests that some events belong to, once each, earliest first.
 func (t *Tracer) Traces(ctx context.Context, events []format.EventID) ([]*Trace, error) {
 	for {
-		var traces []*Trace
-		roots := map[*node]bool{}
+		traces := []*Trace{}
+		roots, lineages := map[*node]bool{}, map[*node]lineage{}
 		for _, id := range events {
 			s, err := t.in.Locate(id)
 			if err != nil {
 				return nil, err
 			}
-			if root := t.rootOf(t.nodeAt(s, id.Seq)); root != nil && !roots[root] {
+			if root := t.rootOf(t.nodeAt(s, id.Seq), lineages); root != nil && !roots[root] {
 				roots[root] = true
 				traces = append(traces, t.tree(root))
 			}

@@ -9,6 +9,7 @@ import (
 
 	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/protocols"
 	"reprise.dev/reprise/internal/query/work"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -19,7 +20,7 @@ const (
 	// set is not known to be pending, so it is given less.
 	reach, timerReach = 60e6, 5e6
 	// Messages may go to and fro without end.
-	maxDepth, maxSpans = 256, 20_000
+	maxDepth, maxSpans = 255, 20_000
 )
 
 // nodeAt returns the span that holds an event, or nil if there is none or more must be replayed first.
@@ -31,7 +32,7 @@ func (t *Tracer) nodeAt(s *window.Segment, seq uint64) *node {
 	if n := cmp.Or(l.nodesOf[seq]...); n != nil {
 		return n
 	}
-	t.want(s.Process, s.From-reach, s.From)
+	t.want(s.Process, s.From-reach, s.From, false)
 	// A search lists a later part of a body at the read or the write that carried it.
 	c := t.in.RecordsFrom(s, seq)
 	if !c.Next() || c.Record.Flags&abi.Carrier == 0 {
@@ -71,8 +72,11 @@ func (t *Tracer) parent(n *node) *node {
 	}
 	first := n.first()
 	if !n.handles() || n.isHeadless() {
-		t.want(n.life.process, first.Time-reach, first.Time)
+		t.want(n.life.process, first.Time-reach, first.Time, n.isHeadless())
 		return nil
+	}
+	if n.record() != (protocols.Record{}) {
+		return t.producerOf(n)
 	}
 	if link, ok := t.links.Sender(n.segment(), &first.Record); ok {
 		if sender := t.linked(link); sender != nil && !sender.handles() {
@@ -87,15 +91,27 @@ func (n *node) isHeadless() bool {
 	return (n.kind == Server || n.kind == Client) && n.first().Flags&abi.Reply != 0
 }
 
-func (t *Tracer) rootOf(n *node) *node {
-	for depth := 0; n != nil && depth < maxDepth/2; depth++ {
-		parent := t.parent(n)
-		if parent == nil {
-			break
-		}
-		n = parent
+// A lineage is a span's place in its tree.
+type lineage struct {
+	root  *node
+	depth int
+}
+
+// rootOf returns the root of a span's tree. A chain of more than maxDepth is cut into several trees.
+func (t *Tracer) rootOf(n *node, known map[*node]lineage) *node {
+	var path []*node
+	above := n
+	for ; above != nil && known[above].root == nil; above = t.parent(above) {
+		known[above] = lineage{root: above}
+		path = append(path, above)
 	}
-	return n
+	for _, below := range slices.Backward(path) {
+		if parent := known[above]; above != nil && parent.depth < maxDepth {
+			known[below] = lineage{parent.root, parent.depth + 1}
+		}
+		above = below
+	}
+	return known[n].root
 }
 
 func (t *Tracer) children(n *node) (children []*node) {
@@ -104,6 +120,10 @@ func (t *Tracer) children(n *node) (children []*node) {
 	}
 	if n.isHeadless() {
 		return nil
+	}
+	if n.record() != (protocols.Record{}) {
+		children, _ = t.consumersOf(n)
+		return children
 	}
 	for _, link := range t.links.Deliveries(n.segment(), &n.first().Record) {
 		if child := t.linked(link); child != nil && child.handles() {
@@ -160,7 +180,7 @@ func (t *Tracer) tree(root *node) *Trace {
 		if n.isUnanswered() || n.life.work.Unfinished[work.Request(n.first().Seq)] {
 			ahead = reach
 		}
-		t.want(n.life.process, n.end(), n.end()+ahead)
+		t.want(n.life.process, n.end(), n.end()+ahead, n.isUnanswered() && n.closed == 0)
 
 		s := t.span(n)
 		s.Parent, s.Depth = parent, depth
@@ -213,7 +233,7 @@ func (t *Tracer) span(n *node) Span {
 		}
 	}
 	if o := n.operation; o != nil {
-		s.Method, s.Protocol, s.Failed = o.Name(), o.Protocol, o.Failed
+		s.Method, s.Verb, s.Protocol, s.Failed = o.Name(), o.Verb, o.Protocol, o.Failed
 		s.Statement, s.Answer, s.Outcome = inspect.Readable(o.Request), inspect.Readable(o.Answer), inspect.Readable(o.Outcome)
 	}
 	return s

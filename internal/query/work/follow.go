@@ -115,19 +115,21 @@ func (f *follower) follow(n abi.Note) {
 }
 
 func (f *follower) attribute(g *goroutine, seq uint64) {
-	f.lastEvent = seq
 	e := f.event(seq)
+	if !e.Unlogged {
+		f.lastEvent = seq
+	}
 	switch {
 	case e.Timer:
-		f.timer, f.events[seq] = seq, claim{}
+		f.timer, f.events[seq] = seq, deed{}
 		return
-	case e.Handles:
+	case e.Handles, e.Consumes && f.isOver(g.Request, f.now):
 		*g = goroutine{id: g.id, handler: true, claim: claim{Cause: Cause{Request: e.Request}}}
 	case e.Calls && g.batch != nil:
 		g.batch.calls++
-		g.batch.lastCall = seq
+		g.batch.lastCall = f.now
 	}
-	f.events[seq], g.acted = g.claim, true
+	f.events[seq], g.acted = deed{g.claim, f.now}, true
 }
 
 func (f *follower) start(parent *goroutine, id uint64) {
@@ -154,8 +156,11 @@ func (f *follower) start(parent *goroutine, id uint64) {
 
 // credit counts a timer as the work of the goroutine that it set going.
 func (f *follower) credit(t *firing, g *goroutine) {
+	if !g.isCertain() {
+		g.origin = t.event
+	}
 	if t.event != 0 {
-		f.events[t.event] = g.claim
+		f.events[t.event] = deed{g.claim, f.now}
 	}
 }
 
@@ -182,7 +187,7 @@ func (g *goroutine) wokenBy(c claim) {
 // signal notes that a goroutine has sent on a channel or closed it, which may be how it gives a member of a batch its result.
 func (f *follower) signal(g *goroutine, c *channel) {
 	if g.acted = true; g.batch != nil {
-		g.batch.answered[c.madeFor] = f.lastEvent
+		g.batch.answered[c.madeFor] = f.now
 	}
 }
 

@@ -93,7 +93,7 @@ const maxMembers = 1024
 
 // newBatch returns a batch of the jobs that a goroutine held, and the one that it has just taken, if any.
 func newBatch(held, taken claim) *batch {
-	b := &batch{last: taken.Request, answered: map[Request]uint64{}}
+	b := &batch{last: taken.Request, answered: map[Request]position{}}
 	for _, c := range []claim{held, taken} {
 		if c.batch != nil {
 			b.members = append(b.members, c.batch.members...)

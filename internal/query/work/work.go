@@ -23,6 +23,9 @@ type Event struct {
 	Awaited bool // the request that it hands over is owed an answer
 	Calls   bool // it is the first event of a call or a message that leaves
 	Timer   bool
+	// Consumes says that it hands its goroutine a record from a queue as Request, unless the goroutine is within a request.
+	Consumes bool
+	Unlogged bool // its number is not that of an event in the log
 }
 
 // A Doubt is why an event may or may not have been done for a request.
@@ -44,7 +47,7 @@ type Cause struct {
 
 // An Attribution is the result for one process.
 type Attribution struct {
-	events map[uint64]claim
+	events map[uint64]deed
 	// Expiries has the timers that ran a function, as a context's deadline does.
 	Expiries map[uint64]bool
 	// Unfinished has the requests for which a goroutine or a channel still holds work when the notes end.
@@ -59,17 +62,20 @@ func (a *Attribution) Causes(event uint64) (causes []Cause, noted bool) {
 	c, noted := a.events[event]
 	switch {
 	case c.batch != nil:
-		return c.batch.causes(event), noted
+		return c.batch.causes(c.at), noted
 	case c.Request != 0:
 		return []Cause{c.Cause}, noted
 	}
 	return nil, noted
 }
 
+// Timer returns the timer that an event of background work came of, or 0.
+func (a *Attribution) Timer(event uint64) uint64 { return a.events[event].origin }
+
 // Follow attributes the events of some notes, which are consecutive.
 func Follow(notes iter.Seq[abi.Note], event func(seq uint64) Event) *Attribution {
 	f := &follower{
-		Attribution: &Attribution{events: map[uint64]claim{}, Expiries: map[uint64]bool{}, Unfinished: map[Request]bool{}},
+		Attribution: &Attribution{events: map[uint64]deed{}, Expiries: map[uint64]bool{}, Unfinished: map[Request]bool{}},
 		usage:       survey(notes, event), event: event,
 		goroutines: map[uint64]*goroutine{}, channels: map[uint64]*channel{}, armed: map[uint64]claim{},
 	}
@@ -91,23 +97,30 @@ func Follow(notes iter.Seq[abi.Note], event func(seq uint64) Event) *Attribution
 // A claim says whom a goroutine is working for.
 type claim struct {
 	Cause
-	batch *batch // if set, the Cause is empty
-	late  bool   // it has passed through a timer since its request was answered
+	batch  *batch // if set, the Cause is empty
+	origin uint64 // of background work: the event of the timer that began it, if any
+	late   bool   // it has passed through a timer since its request was answered
 }
 
 func (c claim) isCertain() bool { return c.batch != nil || c.Request != 0 && c.Doubt == Certain }
+
+// A deed is an event, with the claim that its goroutine had then.
+type deed struct {
+	claim
+	at position
+}
 
 // A batch is the jobs that a goroutine took before it acted on any.
 type batch struct {
 	members  []Cause
 	last     Request // the member whose job set it off, unless a timer did
 	calls    int
-	lastCall uint64
-	answered map[Request]uint64 // the latest event when each member was given a result
+	lastCall position
+	answered map[Request]position // when each member was given a result
 }
 
 // causes counts an event as a member's only if it cannot have been for the others alone.
-func (b *batch) causes(event uint64) (all []Cause) {
+func (b *batch) causes(event position) (all []Cause) {
 	for _, m := range b.members {
 		served := m.Request == b.last || b.answered[m.Request] >= max(event, b.lastCall)
 		if undivided := len(b.members) == 1 || b.calls == 1 && event == b.lastCall; !served || !undivided {

@@ -1,5 +1,7 @@
 package abi
 
+import "unsafe"
+
 // A Note says how work passed between goroutines. It is no event: an exact process makes none live, and a tape
 // returns them for ShowNotes. A process at the messages level logs them. Either way they come in batches, as parts
 // that are marked NotesOf, and in the order in which they happened. See journal/trace.md.
@@ -29,6 +31,11 @@ const (
 	NoteArm                         // it set the timer at address Object, which calls a function
 	NoteFire                        // it began to run the timer at address Object, which is a ticker if Other is 1
 	NoteLost                        // some notes before this one were dropped
+
+	// A queue's client library says these. Object is a RecordKey.
+	NotePublish  // the goroutine gave the library a record to send
+	NoteReceive  // it took a record from the connection, and keeps it at address Other
+	NoteDispatch // it is about to hand the service the record at address Other
 
 	noteKinds
 )
@@ -123,4 +130,13 @@ func (r *Record) IsNoted() bool {
 		return true
 	}
 	return r.Op == OpSend || r.Op == OpDeliver
+}
+
+// RecordKey tells a queue's record from most others, at a bounded cost.
+func RecordKey(subject string, payload []byte) uint64 {
+	const most = 1 << 10
+	var sum Digest
+	sum.Add(unsafe.Slice(unsafe.StringData(subject), len(subject)))
+	sum.Add(payload[:min(len(payload), most)])
+	return uint64(len(payload))<<32 | uint64(sum.Sum())
 }

@@ -72,8 +72,8 @@ func repriseNoteSend(c *hchan, receiver *sudog) {
 	repriseNoteChannel(shim.NoteHandoff, receiver.g, c, repriseID(getg()), repriseSiteOf(receiver.g, c, receiver.elem.get()))
 }
 
-// repriseNoteReceive is for a receive that finds a sender waiting. That one's value takes the freed slot, if there are slots.
-func repriseNoteReceive(c *hchan, sender *sudog, into unsafe.Pointer) {
+// repriseNoteRecv is for a receive that finds a sender waiting. That one's value takes the freed slot, if there are slots.
+func repriseNoteRecv(c *hchan, sender *sudog, into unsafe.Pointer) {
 	if c.dataqsiz == 0 {
 		repriseNoteChannel(shim.NoteHandoff, getg(), c, repriseID(sender.g), repriseSiteOf(getg(), c, into))
 		return
@@ -98,4 +98,27 @@ func repriseNoteArm(t *timer) {
 
 func repriseNoteFire(t *timer) {
 	notes.Add(shim.NoteFire, repriseID(getg()), uint64(uintptr(unsafe.Pointer(t))), uint64(min(t.period, 1)), 0)
+}
+
+// The rest are for the hooks in queues' client libraries, and may be called in any process.
+
+//go:linkname repriseNotePublish
+func repriseNotePublish(subject string, payload []byte) {
+	if repriseOn {
+		notes.Add(shim.NotePublish, getg().goid, shim.RecordKey(subject, payload), 0, 0)
+	}
+}
+
+//go:linkname repriseNoteReceive
+func repriseNoteReceive(subject string, payload []byte, address uintptr) {
+	if repriseOn {
+		notes.Add(shim.NoteReceive, getg().goid, shim.RecordKey(subject, payload), uint64(address), 0)
+	}
+}
+
+//go:linkname repriseNoteDispatch
+func repriseNoteDispatch(address uintptr) {
+	if repriseOn {
+		notes.Add(shim.NoteDispatch, getg().goid, 0, uint64(address), 0)
+	}
 }

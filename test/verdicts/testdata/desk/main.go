@@ -97,6 +97,9 @@ var ways = map[string]func(request, key string){"nothing": func(string, string) 
 func main() {
 	if address := os.Getenv("SERVE_GRPC"); address != "" {
 		serveGRPC(address)
+		if os.Getenv("NATS") != "" {
+			consume()
+		}
 	}
 	backend = must(grpc.NewClient("passthrough:"+os.Getenv("GRPC"), grpc.WithTransportCredentials(insecure.NewCredentials())))
 	http.HandleFunc("/busy", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })

@@ -1,0 +1,161 @@
+package protocols
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
+	"go.mongodb.org/mongo-driver/v2/x/mongo/driver/wiremessage"
+)
+
+const (
+	mongoHeader = 16
+	mongoQuery  = wiremessage.OpCode(2004) // now only for the first hello
+)
+
+func beginsMongo(b []byte) bool {
+	m, size := nextMongo(b)
+	return size > 0 && m.answers == 0 && len(m.documents) > 0
+}
+
+var mongoCommands = setOf(`abortTransaction aggregate authenticate buildInfo bulkWrite commitTransaction count create createIndexes delete distinct drop
+	dropDatabase dropIndexes endSessions find findAndModify getMore hello insert isMaster killCursors listCollections listDatabases listIndexes ping
+	saslContinue saslStart update`)
+
+// The documents of these hold credentials.
+var mongoSecrets = setOf("authenticate createUser hello isMaster saslContinue saslStart updateUser")
+
+// mongo pairs commands with their answers by the ids in their headers.
+type mongo struct{ pending map[int32]*Operation }
+
+type mongoMessage struct {
+	id, answers int32
+	documents   []bsoncore.Document // the command or the answer first; none if it is compressed
+	oneWay      bool
+}
+
+func nextMongo(b []byte) (m mongoMessage, size int) {
+	if len(b) < mongoHeader {
+		return m, 0
+	}
+	if size = int(binary.LittleEndian.Uint32(b)); size < mongoHeader+4 || size > maxMessage {
+		return m, malformed
+	}
+	if size > len(b) {
+		return m, 0
+	}
+	_, id, answers, code, body, ok := wiremessage.ReadHeader(b[:size])
+	m.id, m.answers = id, answers
+	const queryNumbers, replyNumbers = 8, 20
+	switch code {
+	case wiremessage.OpMsg:
+		ok = m.readSections(body)
+	case mongoQuery:
+		_, body, _ = bsoncore.ReadKey(body[4:])
+		_, ok = m.readDocument(body[min(queryNumbers, len(body)):])
+	case wiremessage.OpReply:
+		_, ok = m.readDocument(body[min(replyNumbers, len(body)):])
+	case wiremessage.OpCompressed:
+	default:
+		ok = false
+	}
+	if !ok {
+		return m, malformed
+	}
+	return m, size
+}
+
+func (m *mongoMessage) readDocument(b []byte) (rest []byte, ok bool) {
+	document, rest, ok := bsoncore.ReadDocument(b)
+	m.documents = append(m.documents, document)
+	return rest, ok && document.Validate() == nil
+}
+
+func (m *mongoMessage) readSections(b []byte) bool {
+	flags, b, ok := wiremessage.ReadMsgFlags(b)
+	if m.oneWay = flags&wiremessage.MoreToCome != 0; flags&wiremessage.ChecksumPresent != 0 {
+		b = b[:max(0, len(b)-4)]
+	}
+	for ok && len(b) > 0 {
+		if wiremessage.SectionType(b[0]) == wiremessage.SingleDocument {
+			b, ok = m.readDocument(b[1:])
+			continue
+		}
+		var section []byte // a length, a name, and documents
+		if section, b, ok = bsoncore.ReadDocument(b[1:]); ok {
+			_, section, ok = bsoncore.ReadKey(section[4:])
+		}
+		for ok && len(section) > 0 {
+			section, ok = m.readDocument(section)
+		}
+	}
+	return ok
+}
+
+// spell returns the documents as JSON. One that is malformed within is left out.
+func (m *mongoMessage) spell(o *Operation) (text []byte) {
+	if mongoSecrets[o.Verb] || mongoSecrets[o.Target] {
+		return nil
+	}
+	for i, document := range m.documents {
+		if i > 0 {
+			text = append(text, ' ')
+		}
+		json, _ := bson.MarshalExtJSON(bson.Raw(document), false, false)
+		text = append(text, json...)
+	}
+	return text
+}
+
+func (c *mongo) request(b []byte, m *message) int {
+	next, size := nextMongo(b)
+	if size <= 0 {
+		return size
+	}
+	if len(c.pending) > maxPending {
+		return malformed
+	}
+	o := &Operation{Protocol: MongoDB, Verb: otherVerb, Answered: next.oneWay}
+	if len(next.documents) > 0 {
+		if command, err := next.documents[0].IndexErr(0); err == nil && mongoCommands[command.Key()] {
+			o.Verb = command.Key()
+			o.Target, _ = command.Value().StringValueOK()
+		} else if err == nil {
+			o.Target = command.Key()
+		}
+	}
+	if m.asks(o, next.spell(o)); !next.oneWay {
+		c.pending[next.id] = o
+	}
+	return size
+}
+
+func (c *mongo) answer(b []byte, m *message) int {
+	next, size := nextMongo(b)
+	o := c.pending[next.answers]
+	if size <= 0 || o == nil { // a monitor is sent further answers
+		return size
+	}
+	delete(c.pending, next.answers)
+	m.answers(o, next.spell(o))
+	if o.Answered = true; len(next.documents) == 0 {
+		return size
+	}
+	answer := next.documents[0]
+	if n, ok := answer.Lookup("n").AsInt64OK(); ok {
+		o.Outcome = countRows(fmt.Sprint(n))
+	}
+	for _, name := range []string{"firstBatch", "nextBatch"} {
+		if batch, ok := answer.Lookup("cursor", name).ArrayOK(); ok {
+			rows, _ := batch.Values()
+			o.Outcome = countRows(fmt.Sprint(len(rows)))
+		}
+	}
+	for _, path := range [][]string{{"errmsg"}, {"writeErrors", "0", "errmsg"}} {
+		if text, ok := answer.Lookup(path...).StringValueOK(); ok {
+			o.Failed, o.Outcome = true, extend("", []byte(text))
+		}
+	}
+	return size
+}

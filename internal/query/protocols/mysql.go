@@ -1,0 +1,174 @@
+package protocols
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"strconv"
+)
+
+// MySQL's commands. The drivers' parsers are not exported.
+const (
+	mysqlQuit     = 0x01
+	mysqlQuery    = 0x03
+	mysqlPing     = 0x0e
+	mysqlPrepare  = 0x16
+	mysqlExecute  = 0x17
+	mysqlLongData = 0x18
+	mysqlClose    = 0x19
+)
+
+// The first bytes of a server's packets.
+const mysqlOK, mysqlEOF, mysqlError = 0x00, 0xfe, 0xff
+
+// nextMySQL returns the packet that b begins with.
+func nextMySQL(b []byte) (number byte, payload []byte, size int) {
+	const continued = 1<<24 - 1
+	if len(b) < 4 {
+		return 0, nil, 0
+	}
+	switch length := int(binary.LittleEndian.Uint32(b) & continued); {
+	case length == continued:
+		return 0, nil, malformed
+	case len(b) < 4+length:
+		return 0, nil, 0
+	default:
+		return b[3], b[4 : 4+length], 4 + length
+	}
+}
+
+// beginsMySQL reports whether a write is one command with a statement.
+func beginsMySQL(b []byte) bool {
+	number, payload, size := nextMySQL(b)
+	if size != len(b) || number != 0 || len(payload) < 2 {
+		return false
+	}
+	if payload[0] == mysqlExecute {
+		return len(payload) >= 10 && string(payload[6:10]) == "\x01\x00\x00\x00"
+	}
+	verb, _ := nameSQL(string(payload[1:]))
+	return (payload[0] == mysqlQuery || payload[0] == mysqlPrepare) && sqlVerbs[verb]
+}
+
+// mysql follows a connection that has one command under way at a time. It begins after the handshake.
+type mysql struct {
+	statements map[uint32]*mysqlStatement
+	current    *Operation // that awaits more of its answer, or nil
+	command    byte
+	statement  *mysqlStatement // that it prepares or executes
+
+	columnsLeft int // of a result, whose descriptions are yet to come
+	columns     []mysqlColumn
+	rows        int
+	sawEOF      bool // the one that may follow the descriptions
+}
+
+type mysqlStatement struct {
+	sql        string
+	parameters int
+	columns    []mysqlColumn
+	types      []byte // two for each parameter, as last sent
+}
+
+func (c *mysql) request(b []byte, m *message) int {
+	number, payload, size := nextMySQL(b)
+	if size <= 0 {
+		return size
+	}
+	if number != 0 || len(payload) == 0 {
+		return malformed
+	}
+	o, r := &Operation{Protocol: MySQL, Verb: otherVerb}, &mysqlReader{payload[1:]}
+	var line []byte
+	s := new(mysqlStatement)
+	switch payload[0] {
+	case mysqlQuery:
+		o.Verb, o.Target = nameSQL(string(r.rest))
+		line = r.rest
+	case mysqlPrepare:
+		o.Verb, line = "PREPARE", r.rest
+		s.sql = string(line)
+	case mysqlExecute:
+		id := uint32(r.number(4))
+		if s = c.statements[id]; s == nil {
+			s = &mysqlStatement{sql: fmt.Sprint("execute ", id)}
+		}
+		o.Verb, o.Target = nameSQL(s.sql)
+		line = s.spell(r)
+	case mysqlClose:
+		delete(c.statements, uint32(r.number(4)))
+		o.Verb, o.Answered, line = "DEALLOCATE", true, []byte("deallocate")
+	case mysqlLongData: // its parameter is left out of the execution, so the others cannot be placed
+		if s := c.statements[uint32(r.number(4))]; s != nil {
+			s.parameters = 0
+		}
+		o.Answered = true
+	case mysqlQuit:
+		o.Verb, o.Answered = "DISCONNECT", true
+	case mysqlPing:
+		o.Verb, line = "PING", []byte("ping")
+	}
+	if m.asks(o, line); !o.Answered {
+		*c = mysql{statements: c.statements, current: o, command: payload[0], statement: s}
+	}
+	return size
+}
+
+func (c *mysql) answer(b []byte, m *message) int {
+	_, payload, size := nextMySQL(b)
+	if size <= 0 {
+		return size
+	}
+	if c.current == nil || len(payload) == 0 {
+		return malformed
+	}
+	m.answers(c.current, c.follow(payload))
+	return size
+}
+
+// follow takes a server's packet, and returns it in words.
+func (c *mysql) follow(payload []byte) []byte {
+	const eofSize = 5 // an OK that takes its place is longer
+	o, r := c.current, &mysqlReader{payload[1:]}
+	switch {
+	case payload[0] == mysqlError:
+		code := r.number(2)
+		o.Failed = true
+		return c.end(fmt.Sprintf("ERROR %d %s: %s", code, r.take(6), r.rest))
+	case c.command == mysqlPrepare && !o.Answered:
+		id, _, parameters := r.number(4), r.number(2), r.number(2)
+		c.statement.parameters = int(parameters)
+		c.statements[uint32(id)], o.Answered = c.statement, true
+	case c.command == mysqlPrepare && payload[0] == mysqlEOF:
+	case c.command == mysqlPrepare: // its parameters are described, and then its columns
+		c.columns = append(c.columns, readMySQLColumn(payload))
+		c.statement.columns = c.columns[min(c.statement.parameters, len(c.columns)):]
+	case c.columnsLeft > 0:
+		c.columnsLeft--
+		c.columns = append(c.columns, readMySQLColumn(payload))
+	case c.columns == nil && payload[0] == mysqlOK && tableFollows[o.Verb] == "":
+		return c.end("OK")
+	case c.columns == nil && payload[0] == mysqlOK:
+		return c.end(countRows(strconv.FormatUint(r.length(), 10)))
+	case c.columns == nil:
+		r.rest = payload
+		if c.columnsLeft = int(uint16(r.length())); string(r.rest) == "\x00" { // MariaDB does not describe them again
+			c.columns, c.columnsLeft = append([]mysqlColumn{}, c.statement.columns...), 0
+		}
+	case payload[0] == mysqlEOF && len(payload) == eofSize && !c.sawEOF:
+		c.sawEOF = true
+	case payload[0] == mysqlEOF:
+		return c.end(countRows(strconv.Itoa(c.rows)))
+	default:
+		c.rows++
+		return bytes.TrimPrefix(spellMySQLRow(c.columns, payload, c.command == mysqlExecute), []byte(" "))
+	}
+	return nil
+}
+
+// end ends a result. Another may follow.
+func (c *mysql) end(outcome string) []byte {
+	c.current.Answered, c.current.Outcome = true, extend("", []byte(outcome))
+	c.columns, c.rows, c.sawEOF = nil, 0, false
+	return []byte(outcome)
+}

@@ -1,0 +1,133 @@
+package protocols
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+)
+
+// A mysqlReader takes the fields of a packet in turn. Past the end, they are empty or zero.
+type mysqlReader struct{ rest []byte }
+
+func (r *mysqlReader) take(n uint64) []byte {
+	taken := r.rest[:min(n, uint64(len(r.rest)))]
+	r.rest = r.rest[len(taken):]
+	return taken
+}
+
+// number takes a little-endian number of some bytes.
+func (r *mysqlReader) number(size uint64) (n uint64) {
+	for i, b := range r.take(size) {
+		n |= uint64(b) << (8 * i)
+	}
+	return n
+}
+
+// length takes a number whose first byte may give its size.
+func (r *mysqlReader) length() uint64 {
+	switch first := r.number(1); first {
+	case 0xfc:
+		return r.number(2)
+	case 0xfd:
+		return r.number(3)
+	case 0xfe:
+		return r.number(8)
+	default:
+		return first
+	}
+}
+
+func (r *mysqlReader) text() []byte { return r.take(r.length()) }
+
+// MySQL's types whose binary form is not text.
+const (
+	mysqlTiny, mysqlShort, mysqlLong, mysqlFloat, mysqlDouble = 1, 2, 3, 4, 5
+	mysqlTimestamp, mysqlLongLong, mysqlInt24                 = 7, 8, 9
+	mysqlDate, mysqlTime, mysqlDateTime, mysqlYear            = 10, 11, 12, 13
+)
+
+var mysqlIntegerSizes = map[byte]uint64{mysqlTiny: 1, mysqlShort: 2, mysqlYear: 2, mysqlLong: 4, mysqlInt24: 4, mysqlLongLong: 8}
+
+// appendBinary takes a value in binary form, and appends it as text.
+func (r *mysqlReader) appendBinary(line []byte, kind byte, unsigned bool) []byte {
+	switch size := mysqlIntegerSizes[kind]; {
+	case size > 0 && unsigned:
+		return fmt.Append(line, r.number(size))
+	case size > 0:
+		return fmt.Append(line, int64(r.number(size))<<(64-8*size)>>(64-8*size))
+	case kind == mysqlFloat:
+		return fmt.Append(line, math.Float32frombits(uint32(r.number(4))))
+	case kind == mysqlDouble:
+		return fmt.Append(line, math.Float64frombits(r.number(8)))
+	case kind == mysqlTimestamp, kind == mysqlDate, kind == mysqlDateTime:
+		t := mysqlReader{r.text()}
+		return fmt.Appendf(line, "%04d-%02d-%02d %02d:%02d:%02d.%06d", t.number(2), t.number(1), t.number(1), t.number(1), t.number(1), t.number(1), t.number(4))
+	case kind == mysqlTime:
+		t := mysqlReader{r.text()}
+		return fmt.Appendf(line, "%s%02d:%02d:%02d.%06d", "-"[:t.number(1)&1], 24*t.number(4)+t.number(1), t.number(1), t.number(1), t.number(4))
+	}
+	return append(line, r.text()...)
+}
+
+func hasBit(bits []byte, i int) bool { return i/8 < len(bits) && bits[i/8]>>(i%8)&1 != 0 }
+
+// spell returns the statement with the parameters of an execution, which r has after the statement's id.
+func (s *mysqlStatement) spell(r *mysqlReader) []byte {
+	const flagsAndCount = 5
+	line := []byte(s.sql)
+	r.take(flagsAndCount)
+	nulls := r.take(uint64(s.parameters+7) / 8)
+	if r.number(1) == 1 {
+		s.types = bytes.Clone(r.take(2 * uint64(s.parameters)))
+	}
+	if s.parameters == 0 || len(s.types) != 2*s.parameters {
+		return line
+	}
+	line = append(line, " --"...)
+	for i := range s.parameters {
+		if line = fmt.Appendf(line, " ?%d=", i+1); hasBit(nulls, i) {
+			line = append(line, "NULL"...)
+		} else {
+			line = r.appendBinary(line, s.types[2*i], s.types[2*i+1] != 0)
+		}
+	}
+	return line
+}
+
+type mysqlColumn struct {
+	name     string
+	kind     byte
+	unsigned bool
+}
+
+func readMySQLColumn(payload []byte) mysqlColumn {
+	const namesBefore, kindFromEnd, unsignedFlag = 4, 6, 0x20
+	r := mysqlReader{payload}
+	for range namesBefore {
+		r.text()
+	}
+	end := mysqlReader{payload[max(0, len(payload)-kindFromEnd):]} // MariaDB may put more between
+	return mysqlColumn{string(r.text()), byte(end.number(1)), end.number(2)&unsignedFlag != 0}
+}
+
+func spellMySQLRow(columns []mysqlColumn, payload []byte, isBinary bool) (line []byte) {
+	const textNull, firstNullBit = 0xfb, 10
+	r := mysqlReader{payload}
+	var nulls []byte
+	if isBinary {
+		nulls = r.take(uint64(len(columns)+firstNullBit+7) / 8)
+	}
+	for i, column := range columns {
+		switch line = fmt.Appendf(line, " %s=", column.name); {
+		case hasBit(nulls, firstNullBit+i):
+			line = append(line, "NULL"...)
+		case isBinary:
+			line = r.appendBinary(line, column.kind, column.unsigned)
+		case bytes.HasPrefix(r.rest, []byte{textNull}):
+			line, r.rest = append(line, "NULL"...), r.rest[1:]
+		default:
+			line = append(line, r.text()...)
+		}
+	}
+	return line
+}

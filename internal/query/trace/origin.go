@@ -1,0 +1,35 @@
+package trace
+
+import (
+	"cmp"
+	"context"
+
+	"reprise.dev/reprise/internal/query/work"
+	"reprise.dev/reprise/internal/window"
+)
+
+// LoadAll replays the whole window.
+func (t *Tracer) LoadAll(ctx context.Context) error {
+	for _, p := range t.in.Processes {
+		for _, s := range p.Segments {
+			t.wanted[s] = true
+		}
+	}
+	return t.load(ctx)
+}
+
+// Origin returns the delivery or the background timer that a send, an output or a timer came of, in the same process.
+// It reports false if that is not certain. The segment must have been loaded.
+func (t *Tracer) Origin(s *window.Segment, seq uint64) (origin uint64, ok bool) {
+	l := t.lifeAt(s)
+	if n := cmp.Or(l.nodesOf[seq]...); n != nil && n.handles() {
+		return n.first().Seq, n.first().Seq < seq
+	} else if n != nil && len(n.parents) > 0 {
+		return t.parent(n).first().Seq, true
+	}
+	if causes, _ := l.work.Causes(seq); len(causes) == 1 && causes[0].Doubt == work.Certain {
+		return l.request(causes[0].Request).first().Seq, true
+	}
+	origin = l.work.Timer(seq)
+	return origin, origin != 0 && origin < seq
+}
