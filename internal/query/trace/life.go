@@ -147,7 +147,7 @@ func (l *life) adoptCalls() {
 		for _, c := range causes {
 			l.request(c.Request).adopt(n, c.Doubt)
 		}
-		if len(n.parents) == 0 {
+		if len(n.parents) == 0 && (n.operation == nil || !n.operation.WaitsForRecords()) {
 			l.unowned = append(l.unowned, n)
 		}
 	}

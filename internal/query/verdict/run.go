@@ -8,6 +8,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/diff"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/trace"
 )
 
 // A run is what a predicate finds in one window.
@@ -24,7 +25,8 @@ type run struct {
 	storyCalls    map[channel]*storyRequest // those of them whose channels no other RPC has taken
 
 	coverage inspect.Coverage
-	timeline *timeline // once it has been read
+	tracer   func() (*trace.Tracer, error) // replays the window; nil if it cannot be
+	timeline *timeline                     // once it has been read
 }
 
 // An output is one of a process's descriptors.
@@ -50,6 +52,10 @@ func observe(ctx context.Context, in *inspect.Inspector, p Predicate, from int64
 	r := newRun(in, from)
 	if original != nil {
 		r.inherit(original)
+	}
+	r.tracer = func() (*trace.Tracer, error) {
+		t := trace.New(in)
+		return t, t.LoadAll(ctx)
 	}
 	said, err := diff.Hear(ctx, in, in.Window, inspect.Search{From: from, To: in.To, WholeBodies: true, Covered: &r.coverage})
 	for i := range said {

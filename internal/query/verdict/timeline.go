@@ -10,6 +10,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -18,8 +19,8 @@ const never = math.MaxInt64
 
 // A timeline is a window's messages, timers and calls, as its logs have them.
 //
-// A log does not say which goroutine made an event. But a process runs one at a time, and each until it blocks, so
-// an event is taken to come of the last input before it. That is used only to find what must finish, and never to excuse a guess.
+// An event comes of the request or the timer that its trace names. Where that is not certain, as in a binary of 0.5,
+// it is taken to come of the last input before it. That is used only to find what must finish, and never to excuse a guess.
 type timeline struct {
 	in    *inspect.Inspector
 	steps map[format.ProcessID][]*step // in order
@@ -61,8 +62,14 @@ func (r *run) readTimeline() (_ *timeline, err error) {
 		return r.timeline, nil
 	}
 	t := &timeline{in: r.in, steps: map[format.ProcessID][]*step{}, ended: map[format.ProcessID]int64{}, flows: map[[2]format.ProcessID]bool{}}
+	var tracer *trace.Tracer
+	if r.tracer != nil {
+		if tracer, err = r.tracer(); err != nil {
+			return nil, err
+		}
+	}
 	for _, p := range r.in.Processes {
-		reader := &logReader{timeline: t, process: p, open: map[callKey]*call{}, dialled: map[int32]bool{}, lastWrite: map[int32]*step{}}
+		reader := &logReader{timeline: t, tracer: tracer, process: p, open: map[callKey]*call{}, dialled: map[int32]bool{}, lastWrite: map[int32]*step{}}
 		for _, s := range p.Segments {
 			c := r.in.Records(s)
 			for c.Next() {
@@ -86,6 +93,7 @@ type callKey struct {
 // A logReader adds one process's log to a timeline.
 type logReader struct {
 	*timeline
+	tracer    *trace.Tracer // may be nil
 	process   *window.Process
 	open      map[callKey]*call
 	dialled   map[int32]bool
@@ -111,6 +119,7 @@ func (l *logReader) read(r *abi.Record) {
 		l.fired = nil
 	case kind == timer:
 		l.input = l.add(r, kind, nil)
+		l.input.call = l.servedBy(r)
 		l.fired = append(l.fired, l.input)
 		for _, s := range l.fired {
 			s.timers = len(l.fired)
@@ -120,12 +129,43 @@ func (l *logReader) read(r *abi.Record) {
 	case kind == inspect.Send, kind == inspect.Deliver:
 		l.bytes(r, kind)
 	case kind == inspect.Output, kind == inspect.Fault:
-		l.add(r, kind, l.cause())
+		l.add(r, kind, l.cause(r))
 	}
 }
 
-// cause is the input that the next event comes of. Once a request has been answered, a timer that fired with it is likelier.
-func (l *logReader) cause() *step {
+// cause is the input that an event comes of.
+func (l *logReader) cause(r *abi.Record) *step {
+	input := l.lastInput()
+	if l.tracer == nil {
+		return input
+	}
+	seq, known := l.tracer.Origin(l.process.Segment(r.Seq), r.Seq)
+	origin := l.at(l.process, seq)
+	if !known || origin == nil || input == nil {
+		return input
+	}
+	// Background work may have gone on to wait for a message that is no request.
+	start := input.start()
+	if start == origin.start() || origin.kind == timer && start.kind == inspect.Deliver && start.call == nil {
+		return input
+	}
+	return origin
+}
+
+// servedBy returns the request whose work a timer is, or nil.
+func (l *logReader) servedBy(r *abi.Record) *call {
+	if l.tracer == nil {
+		return nil
+	}
+	seq, known := l.tracer.Origin(l.process.Segment(r.Seq), r.Seq)
+	if origin := l.at(l.process, seq); known && origin != nil && origin.call != nil && origin.call.serves {
+		return origin.call
+	}
+	return nil
+}
+
+// lastInput is the likeliest cause of the next event, by the log alone. Once a request has been answered, a timer that fired with it is likelier.
+func (l *logReader) lastInput() *step {
 	if in := l.input; in != nil && in.call != nil && in.call.serves && in.call.answered != never && len(l.fired) > 0 {
 		return l.fired[len(l.fired)-1]
 	}
@@ -163,7 +203,7 @@ func (l *logReader) message(r *abi.Record, kind inspect.Kind) {
 	}
 	s := l.add(r, kind, nil)
 	if kind == inspect.Send {
-		s.cause = l.cause()
+		s.cause = l.cause(r)
 	} else if kind == inspect.Deliver {
 		l.input = s
 	}
@@ -199,10 +239,10 @@ func (l *logReader) bytes(r *abi.Record, kind inspect.Kind) {
 	s := l.add(r, kind, nil)
 	switch {
 	case kind == inspect.Send && l.dialled[r.FD] && r.Flags&abi.Tagged == 0:
-		s.cause, l.lastWrite[r.FD] = l.cause(), s
+		s.cause, l.lastWrite[r.FD] = l.cause(r), s
 		s.start().effects = append(s.start().effects, nil)
 	case kind == inspect.Send:
-		s.cause = l.cause()
+		s.cause = l.cause(r)
 	default:
 		if l.input = s; l.dialled[r.FD] && r.Peer == 0 {
 			s.cause = l.lastWrite[r.FD]
