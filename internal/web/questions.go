@@ -11,6 +11,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/diff"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/window"
 )
@@ -62,6 +63,7 @@ func (s *Server) questions() map[string]http.Handler {
 		"event":     about(s, (*asking).event),
 		"neighbour": about(s, (*asking).neighbour),
 		"cones":     about(s, (*asking).cones),
+		"trace":     about(s, (*asking).trace),
 		"why":       about(s, (*asking).why),
 		"state":     about(s, (*asking).state),
 		"stacks":    about(s, (*asking).stacks),
@@ -159,6 +161,14 @@ func (a *asking) history(ctx context.Context) (history, error) {
 		}
 		h.Events, err = a.in.WithMarks(h.Events)
 		return h, err
+	})
+}
+
+func (a *asking) trace(ctx context.Context) (*trace.Trace, error) {
+	return once(ctx, a.jobs, a.meter, a.in.key("trace", a.Event.String()), func(ctx context.Context, m *meter) (*trace.Trace, error) {
+		tracer := trace.New(a.in.Inspector)
+		tracer.Progress = m.of("Replaying, to follow the request")
+		return tracer.Trace(ctx, a.Event)
 	})
 }
 

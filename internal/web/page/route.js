@@ -4,7 +4,7 @@
 //   w, delay the window, as NAME.HASH.FROM-TO, and the reruns of it that lead to the one in sight
 //   q, near  the text that was searched for, and the time to search outwards from, if not all
 //   e, b     the chosen event, and a second one to relate it to
-//   inside   set while looking inside the process; print is an expression to show there
+//   inside   1 while looking inside the process, or "request" for its trace; print is an expression to show there
 //   clock    "wall" for the hosts' own clocks
 //   t        the stretch of time in sight, in µs, as from-to
 //   open     the services whose processes each have a lane

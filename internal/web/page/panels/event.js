@@ -7,13 +7,14 @@ import {direction, indented, length, timeOfDay, toEvent} from '../words.js';
 import {line} from './findings.js';
 import {insidePanel} from './inside.js';
 import {button, load} from './notice.js';
+import {waterfall} from './waterfall.js';
 
 const shortestDelay = 0.001, longestDelay = 864e5; // ms
 const links = {sent_at: 'Its send', delivered_at: 'Its delivery', replied_at: 'The reply', requested_at: 'The request', begun_at: 'Its start'};
 
 export function eventPanel(e, r, signal, {step, races = []}) {
   const skew = e.wall - e.t, message = e.kind === 'send' || e.kind === 'deliver';
-  const tab = (name, inside) => h('a', {href: here({inside}), ariaCurrent: String(Boolean(r.inside) === Boolean(inside))}, name);
+  const tab = (name, inside) => h('a', {href: here({inside}), ariaCurrent: String((r.inside ?? null) === inside)}, name);
   return [
     h('section.chosen',
       h('.actions', h(`span.chip.${e.alarm ?? ''}`, e.kind), h('span.soft.grow', e.process),
@@ -30,8 +31,8 @@ export function eventPanel(e, r, signal, {step, races = []}) {
       e.order_uncertain && h('p.soft', 'It follows on something from outside the record, so a cause of it may be drawn later.'),
       e.unconfirmed && h('p.complaint', 'Its process was killed or stopped just then, so this may never have been written.'),
       h('.actions', Object.entries(links).map(([link, name]) => e[link] && button(name, here({e: e[link]}), 'small')))),
-    h('nav.tabs', tab('What it said', null), tab('Inside the process', 1)),
-    r.inside ? insidePanel(e, r, signal) : [
+    h('nav.tabs', tab('What it said', null), tab('Its request', 'request'), tab('Inside the process', '1')),
+    r.inside === 'request' ? waterfall(e, r, signal) : r.inside ? insidePanel(e, r, signal) : [
       h('section', bodyOf(e, r, signal), r.q && e.metadata?.includes(r.q) && h('pre.body', marked(e.metadata, r.q)),
         e.decoded && [h('p.soft', `Decoded from ${e.encodings.join(', ')}:`), h('pre.body', marked(e.decoded, r.q))]),
       message && (e.kind === 'deliver' || e.delivered_at) && delayForm(e, races),
