@@ -134,7 +134,7 @@ func (t *tracer) span(b *branch) {
 		TraceID: t.traceID(b), SpanID: t.id(16, b.id), ParentID: t.nearestID(b.parent),
 		Name: cmp.Or(b.verb, e.method, e.title()), Kind: spanKinds[b.kind], Start: b.from.UnixNano(), End: b.to.UnixNano(),
 	}
-	if s.ParentID == "" && e.trace == s.TraceID {
+	if e.trace == s.TraceID && (s.ParentID == "" || b.parent.traceID != b.traceID) {
 		s.ParentID = e.parent
 	}
 	system := "db.system.name"

@@ -62,6 +62,7 @@ func forestOf(traces []*trace.Trace) *forest {
 			}
 			if byID[s.ID] = b; s.Parent != nil {
 				b.parent = byID[*s.Parent]
+				b.traceID = cmp.Or(s.TraceID, b.parent.traceID)
 			}
 			f.branches = append(f.branches, b)
 			for _, m := range s.Marks {

@@ -21,6 +21,7 @@ type grouper struct {
 	early      map[callKey][]*step // the faults and the opening of a call whose request is yet to be delivered
 	unanswered map[int32][]*node   // by descriptor; some may have been answered since
 	exchanges  map[*inspect.Wire]*node
+	consumed   map[int32]bool // the descriptors that have brought work
 	decoded    map[*inspect.Wire]bool
 	operations map[*protocols.Operation]bool
 }
@@ -35,7 +36,7 @@ type callKey struct {
 func newGrouper(t *Tracer, l *life) *grouper {
 	return &grouper{
 		life: l, tracer: t, wires: t.in.NewWires(l.segments[0]),
-		calls: map[callKey]*node{}, early: map[callKey][]*step{}, unanswered: map[int32][]*node{},
+		calls: map[callKey]*node{}, early: map[callKey][]*step{}, unanswered: map[int32][]*node{}, consumed: map[int32]bool{},
 		exchanges: map[*inspect.Wire]*node{}, decoded: map[*inspect.Wire]bool{}, operations: map[*protocols.Operation]bool{},
 	}
 }
@@ -63,7 +64,10 @@ func (g *grouper) add(s *window.Segment, e *step) {
 		}
 	case e.Op == abi.OpSend || e.Op == abi.OpDeliver:
 		g.addMessage(e)
+	case e.EndsInput() && g.consumed[e.FD]:
+		g.hangUps[e.Seq] = true
 	case e.Op == syscall.SYS_CLOSE:
+		delete(g.consumed, e.FD)
 		for _, n := range g.unanswered[e.FD] {
 			n.closed = e.Time
 		}
@@ -161,6 +165,7 @@ func (g *grouper) addBytes(s *window.Segment, e *step, wire *inspect.Wire) {
 	case e.Kind == abi.Read:
 		n = g.newNode(Consumer, e.FD)
 		n.answered = !wire.Accepted && e.Conn != 0 // it is itself an answer, and begins no work
+		g.consumed[e.FD] = !n.answered
 	case !isCall:
 		n = g.newNode(Producer, e.FD)
 	case n == nil || n.answered:

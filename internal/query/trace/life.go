@@ -23,7 +23,8 @@ type life struct {
 	nodesOf  map[uint64][]*node // by event; one write may carry several statements
 	work     *work.Attribution
 	hasNotes bool
-	unowned  []*node // the calls that are no request's
+	hangUps  map[uint64]bool // the reads that found the end of a stream of messages
+	unowned  []*node         // the calls that are no request's
 }
 
 // A node is a span within its process.
@@ -53,7 +54,7 @@ func (n *node) last() *step  { return n.events[len(n.events)-1] }
 func (n *node) handles() bool { return n.kind == Server || n.kind == Consumer }
 
 func (t *Tracer) newLife(segments []*window.Segment) *life {
-	l := &life{process: segments[0].Process, segments: segments, events: map[uint64]*step{}, nodesOf: map[uint64][]*node{}}
+	l := &life{process: segments[0].Process, segments: segments, events: map[uint64]*step{}, nodesOf: map[uint64][]*node{}, hangUps: map[uint64]bool{}}
 	g := newGrouper(t, l)
 	for _, s := range segments {
 		log := t.logs[s]
@@ -106,7 +107,7 @@ func (l *life) role(seq uint64) work.Event {
 	case n != nil && n.operation != nil && e.Kind == abi.Read:
 		return l.roleOfRead(seq)
 	case n == nil:
-		return work.Event{Timer: e.Kind == abi.Timer, Handles: e.Opens()}
+		return work.Event{Timer: e.Kind == abi.Timer, Handles: e.Opens(), Consumes: l.hangUps[seq]}
 	case !n.handles():
 		return work.Event{Calls: e == n.first(), Consumes: n.operation != nil && n.operation.WaitsForRecords()}
 	case e.Kind == abi.Send:

@@ -54,7 +54,7 @@ type Span struct {
 	Shared bool   `json:"shared,omitempty"`
 	Marks  []Mark `json:"marks,omitempty"`
 
-	Depth int `json:"-"`
+	TraceID string `json:"-"` // in its own traceparent, if any
 }
 
 // A Mark is a timer, an output or a fault within a span.

@@ -183,8 +183,7 @@ func (t *Tracer) tree(root *node) *Trace {
 		t.want(n.life.process, n.end(), n.end()+ahead, n.isUnanswered() && n.closed == 0)
 
 		s := t.span(n)
-		s.Parent, s.Depth = parent, depth
-		trace.TraceID = cmp.Or(trace.TraceID, n.traceID)
+		s.Parent = parent
 		trace.Spans = append(trace.Spans, s)
 		children := t.children(n)
 		t.addCaveats(trace, n, &s, len(children) > 0)
@@ -193,7 +192,18 @@ func (t *Tracer) tree(root *node) *Trace {
 		}
 	}
 	visit(root, nil, 0)
+	trace.TraceID = cmp.Or(root.traceID, onlyTraceID(trace.Spans))
 	return trace
+}
+
+// onlyTraceID returns the one trace id that some spans have, as when the first service has begun a trace. Otherwise it returns "".
+func onlyTraceID(spans []Span) (id string) {
+	for _, s := range spans {
+		if id = cmp.Or(id, s.TraceID); s.TraceID != "" && s.TraceID != id {
+			return ""
+		}
+	}
+	return id
 }
 
 func (n *node) isUnanswered() bool { return !n.answered && (n.kind == Server || n.kind == Client) }
@@ -210,7 +220,7 @@ func (n *node) id() string {
 func (t *Tracer) span(n *node) Span {
 	p, first := n.life.process, t.in.Describe(n.segment(), &n.first().Record)
 	s := Span{
-		ID: n.id(), Kind: n.kind, Process: p.Name, Peer: first.Peer, Method: *first.Method,
+		ID: n.id(), Kind: n.kind, TraceID: n.traceID, Process: p.Name, Peer: first.Peer, Method: *first.Method,
 		From: first.Time, To: window.Time(n.until()), Unanswered: n.isUnanswered(), Shared: len(n.parents) > 1,
 	}
 	for _, e := range slices.SortedFunc(slices.Values(slices.Concat(n.events, n.marks)), func(a, b *step) int { return cmp.Compare(a.Seq, b.Seq) }) {

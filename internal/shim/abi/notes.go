@@ -129,7 +129,13 @@ func (r *Record) IsNoted() bool {
 	case Timer, Output:
 		return true
 	}
-	return r.Op == OpSend || r.Op == OpDeliver
+	return r.Op == OpSend || r.Op == OpDeliver || r.EndsInput()
+}
+
+// EndsInput reports whether r is a read that finds the end of a file, or of a stream that carries no RPCs.
+func (r *Record) EndsInput() bool {
+	const read, connectionReset = 0, -104
+	return r.Kind == Syscall && r.Op == read && r.Flags&Carrier == 0 && (r.Result == 0 || r.Result == connectionReset)
 }
 
 // RecordKey tells a queue's record from most others, at a bounded cost.
