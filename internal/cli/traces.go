@@ -35,9 +35,11 @@ func (a *app) withTracer(ctx context.Context, lazy, w *window.Window, fetches fu
 		grows := false
 		for _, p := range plan.Processes {
 			for _, s := range p.Segments {
-				_, lacking := w.Locate(p.Event(s.Last))
-				needed := lacking != nil && !chosen[segmentID(s)] && isNeeded(s, tracer.Needs, fetches)
-				if grows = grows || needed; needed || lacking == nil {
+				_, err := w.Locate(p.Event(min(s.Checkpoint+1, s.Last)))
+				held := err == nil || chosen[segmentID(s)]
+				needed := !held && isNeeded(s, tracer.Needs, fetches)
+				grows = grows || needed
+				if held || needed {
 					chosen[segmentID(s)] = true
 					name = fmt.Appendln(name, segmentID(s))
 				}
@@ -93,6 +95,14 @@ func (a *app) traceHistory(ctx context.Context, h *inspect.History) (*tracedHist
 	})
 	if err != nil {
 		return nil, err
+	}
+	for i := 0; in.Window != h.Window && i < len(h.Events); i++ { // each window corrects its stamps for itself
+		m := &h.Events[i]
+		e, err := in.Event(m.ID)
+		if err != nil {
+			return nil, err
+		}
+		m.Time, m.Record.Time = e.Time, e.Record.Time
 	}
 	var others []format.EventID
 	spans := map[format.EventID]*trace.Span{}
