@@ -18,6 +18,7 @@ It reads both the bytes and the decoded text. Reading only the text would let bi
 ## Joining in the middle
 
 - A client that pipelines may have commands under way at a checkpoint. Their answers would go to the next commands. In Redis that shows as one answer too many, and the earlier answers are then moved. `trace` sees the correction; a `find` may already have listed a read with the wrong method.
+- A PostgreSQL statement may have been prepared days ago. Looking for it in the checkpoint served only pgx, and found none at the messages level, which has no image: a search there missed 120 of 240 inserts. So the connection now keeps each statement with its description, and shows it whenever it is executed. The messages level logs it once in a segment.
 - MariaDB leaves out a result's columns if it has described them before. The first run against the real server showed that.
 
 ## Queues

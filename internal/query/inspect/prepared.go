@@ -1,7 +1,6 @@
 package inspect
 
 import (
-	"slices"
 	"sync"
 
 	"reprise.dev/reprise/internal/rerun"
@@ -9,26 +8,13 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// preparedStatement finds a statement that a process had prepared before a segment began. It looks in the segment's
-// checkpoint or, at the messages level, in the nearest one on each side.
+// preparedStatement finds a statement that a process had prepared before a segment began, in the segment's checkpoint.
+// That is needed only for a binary of 0.5 or earlier, which shows no abi.StatementOf.
 func (in *Inspector) preparedStatement(s *window.Segment, name string) (sql string, description []byte, ok bool) {
-	at := slices.Index(s.Process.Segments, s)
-	if in == nil || in.Window == nil || at < 0 { // a host is searching its cache
+	if in == nil || !s.IsExact() { // a host that searches its cache has no Inspector
 		return "", nil, false
 	}
-	before := slices.Clone(s.Process.Segments[:at+1])
-	slices.Reverse(before)
-	for _, side := range [][]*window.Segment{before, s.Process.Segments[at:]} {
-		i := slices.IndexFunc(side, (*window.Segment).IsExact)
-		if i < 0 {
-			continue
-		}
-		scan, _ := in.statements.LoadOrStore(side[i], sync.OnceValue(func() map[string]stores.Statement {
-			return rerun.MemoryAt(in.Window, side[i]).Statements()
-		}))
-		if found, ok := scan.(func() map[string]stores.Statement)()[name]; ok {
-			return found.SQL, found.Description, true
-		}
-	}
-	return "", nil, false
+	scan, _ := in.statements.LoadOrStore(s, sync.OnceValue(func() map[string]stores.Statement { return rerun.MemoryAt(in.Window, s).Statements() }))
+	found, ok := scan.(func() map[string]stores.Statement)()[name]
+	return found.SQL, found.Description, ok
 }

@@ -64,7 +64,7 @@ func strayBytes(r *abi.Record, said []byte) []byte {
 }
 
 // isPlain reports whether a part is of no message, but is the plain form of a connection's bytes.
-func isPlain(of *abi.Record) bool { return of.Seq&(abi.Decrypted|abi.HeaderField) != 0 }
+func isPlain(of *abi.Record) bool { return of.Seq&(abi.Decrypted|abi.HeaderField|abi.StatementOf) != 0 }
 
 // part is told of each part. A plain one counts as a read or a write at the latest event.
 func (f *finder) part(s *window.Segment, of *abi.Record, part []byte) error {
@@ -73,6 +73,9 @@ func (f *finder) part(s *window.Segment, of *abi.Record, part []byte) error {
 		return search.part(of, part)
 	}
 	search.decrypted(of, part)
+	if of.Seq == abi.StatementOf {
+		return nil
+	}
 	r, in := abi.Record{Kind: abi.Read, Flags: abi.Carrier, FD: of.FD, Conn: of.Conn, Seq: search.last.Seq, Time: search.last.Time}, decrypted
 	if abi.PartTraits(of.Result)&abi.Outgoing != 0 {
 		r.Kind = abi.Write

@@ -103,6 +103,9 @@ func (c *Wire) decode(r *abi.Record, plain []byte) Passage {
 
 // Part takes the next part. If that is what a raw read has been decrypted to, it returns that read.
 func (w *Wires) Part(of *abi.Record, part []byte) (read *abi.Record, p Passage) {
+	if of.Seq == abi.StatementOf {
+		w.wire(of.FD).session.Recall(part)
+	}
 	if of.Seq != abi.Decrypted {
 		return nil, p
 	}

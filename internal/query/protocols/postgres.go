@@ -247,3 +247,25 @@ func (p *postgres) answer(b []byte, m *message) int {
 	}
 	return size
 }
+
+// Recall tells the session of a PostgreSQL statement that may have been prepared before it began: a Parse, and the messages that described it.
+func (s *Session) Recall(messages []byte) {
+	parse, _ := nextPostgres(messages)
+	name, _, _ := bytes.Cut(parse.Body, []byte{0})
+	if s.recalled == nil {
+		s.recalled = map[string][]byte{}
+	}
+	s.recalled[string(name)] = bytes.Clone(messages)
+}
+
+// earlier is Prepared, for the statements that have been recalled too.
+func (s *Session) earlier(name string) (sql string, description []byte, ok bool) {
+	var parse pgproto3.Parse
+	if m, size := nextPostgres(s.recalled[name]); size > 0 && parse.Decode(m.Body) == nil {
+		return parse.Query, s.recalled[name][size:], true
+	}
+	if s.Prepared == nil {
+		return "", nil, false
+	}
+	return s.Prepared(name)
+}

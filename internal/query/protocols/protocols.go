@@ -166,6 +166,7 @@ type Session struct {
 
 	decoder       decoder
 	written, read direction
+	recalled      map[string][]byte // by name
 }
 
 // A direction holds the start of a message, and the events that brought it.
@@ -197,7 +198,7 @@ func (s *Session) recognize(b []byte) decoder {
 	case beginsRedis(b):
 		return new(redis)
 	case beginsPostgres(b):
-		return newPostgres(s.Prepared)
+		return newPostgres(s.earlier)
 	case beginsMySQL(b):
 		return &mysql{statements: map[uint32]*mysqlStatement{}}
 	case beginsMongo(b):

@@ -88,7 +88,7 @@ func (l *segmentLog) part(of *abi.Record, part []byte) {
 	switch {
 	case of.Seq == abi.NotesOf:
 		l.notes = append(l.notes, bytes.Clone(part))
-	case of.Seq == abi.Decrypted, of.Seq&abi.TraceOf != 0:
+	case of.Seq == abi.Decrypted, of.Seq == abi.StatementOf, of.Seq&abi.TraceOf != 0:
 		l.add(of, part)
 	}
 }

@@ -220,7 +220,7 @@ func (n *node) id() string {
 func (t *Tracer) span(n *node) Span {
 	p, first := n.life.process, t.in.Describe(n.segment(), &n.first().Record)
 	s := Span{
-		ID: n.id(), Kind: n.kind, TraceID: n.traceID, Process: p.Name, Peer: first.Peer, Method: *first.Method,
+		ID: n.id(), Kind: n.kind, TraceID: n.traceID, Process: p.Name, Peer: first.Peer, Address: first.PeerAddress, Method: *first.Method,
 		From: first.Time, To: window.Time(n.until()), Unanswered: n.isUnanswered(), Shared: len(n.parents) > 1,
 	}
 	for _, e := range slices.SortedFunc(slices.Values(slices.Concat(n.events, n.marks)), func(a, b *step) int { return cmp.Compare(a.Seq, b.Seq) }) {

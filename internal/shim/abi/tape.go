@@ -112,6 +112,10 @@ const (
 
 	// KeysOf marks the preamble.Keys of a connection to a store. They are never logged or searched, and only a rerun asks for them.
 	KeysOf = 1 << 59
+
+	// StatementOf marks the Parse and the description of a PostgreSQL statement that is about to be executed. Stream is a digest
+	// of it. Each is logged once in a segment at the messages level, and is otherwise only shown by a replay.
+	StatementOf = 1 << 57
 )
 
 // PartTraits describe the body that a part is of.

@@ -120,6 +120,7 @@ func (d *driver) commitFallback() {
 		return
 	}
 	r := d.beginSegment(abi.Fallback)
+	clear(d.statements[:])
 	d.commit(&r, data)
 }
 

@@ -47,6 +47,7 @@ type driver struct {
 	log          log
 	cache        cacheWriter
 	fallback     fallback
+	statements   loggedStatements
 	noteCredit   noteCredit
 	directWrites directWrites
 	checkpoints  checkpoints
@@ -118,6 +119,8 @@ func Answer(c *port.Call) {
 	case d.forked:
 		d.answerChild(c)
 	case c.Op == abi.OpBody && c.Message().Seq == abi.KeysOf:
+	case c.Op == abi.OpBody && c.Message().Seq == abi.StatementOf:
+		d.recordStatement(c)
 	case c.Op == abi.OpBody && c.Flags&abi.Kept == 0:
 		d.cachePart(c)
 		d.notePart(c)

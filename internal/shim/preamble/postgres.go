@@ -6,6 +6,7 @@ func isStartup(b []byte) bool { return len(b) > 8 && length(b) == len(b) && b[4]
 
 // Hear takes the plain bytes of a read. It keeps the number of the backend, by which a statement is cancelled, but not its secret key.
 func (n *Note) Hear(b []byte) {
+	n.statements.hear(b)
 	if !n.loggingIn.Load() || !n.busy.CompareAndSwap(false, true) {
 		return
 	}
@@ -39,6 +40,7 @@ func (n *Note) seePostgres(b []byte) {
 }
 
 func (n *Note) seeMessage(m []byte) {
+	n.statements.see(n.FD(), m)
 	if m[0] != 'p' && n.loggingIn.Load() {
 		n.loggingIn.Store(false)
 	}

@@ -24,6 +24,8 @@ type Note struct {
 	loggingIn atomic.Bool
 	redis     bool
 	skip      int // how much of the last message is still to be written
+
+	statements statements
 }
 
 // New returns the Note of a connection whose first write is b, or nil if it speaks neither protocol.

@@ -6,11 +6,17 @@ import (
 	"sync/atomic"
 	_ "unsafe" // for linkname
 
+	"reprise.dev/reprise/internal/shim/port"
 	"reprise.dev/reprise/internal/shim/preamble"
 )
 
 //go:linkname repriseKeepsPreambles runtime.repriseOn
 var repriseKeepsPreambles bool
+
+//go:linkname repriseShow runtime.repriseShow
+func repriseShow(m port.Message, method string, part []byte)
+
+func init() { preamble.Show = repriseShow }
 
 // reprisePreamble is a field of every netFD.
 type reprisePreamble struct {

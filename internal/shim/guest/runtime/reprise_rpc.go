@@ -65,7 +65,7 @@ func repriseShow(m port.Message, method string, part []byte) {
 	switch {
 	case !repriseAlone:
 		repriseAskInTurn(&m.Call)
-	case repriseOffload.keepsParts && m.Seq != shim.KeysOf:
+	case repriseOffload.keepsParts && m.Seq != shim.KeysOf && m.Seq != shim.StatementOf:
 		m.Flags |= shim.Kept
 		repriseAsk(&m.Call)
 		repriseOffload.keepsParts = m.Flags&shim.Dry == 0
