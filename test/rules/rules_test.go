@@ -21,8 +21,8 @@ const internal = "reprise.dev/reprise/internal/"
 var layers = [][]string{
 	{"clockbounds", "connlimit", "quantity"},
 	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "parallel"},
-	{"pairing", "store/roster", "fault/coverage"},
 	{"shim", "query/protocols", "format", "fault", "mode", "config"},
+	{"pairing", "store/roster", "fault/coverage"},
 	{"store/api"},
 	{"store/pack"},
 	{"instrument", "host/hostdir", "store/disk", "host/spool", "window"},
