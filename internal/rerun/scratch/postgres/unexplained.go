@@ -40,7 +40,7 @@ func (m *image) doubtUnlogged(log *wal, all []*transaction) {
 		r := t.last()
 		from, to := t.earliestCommit()+m.state.Offset, t.latestCommit()+m.state.Offset
 		i, _ := slices.BinarySearch(clocks, from)
-		if r.Restored && from > log.begun && (i == len(clocks) || clocks[i] > to) && t.wrote() {
+		if r.Restored && r.Sent+m.state.Offset > log.begun && (i == len(clocks) || clocks[i] > to) && t.wrote() {
 			m.doubt(t.changes(), 0, &engine.Doubt{
 				Why:    fmt.Sprintf("the WAL has no commit for %s, at %v", r.Text, r.Conn.Process.Event(r.Seq)),
 				Remedy: "check that the backup is of this store, and that the store's clock was within 2 s of its clients'",
