@@ -91,12 +91,13 @@ func (x *exchange) doubt() (gravest *engine.Doubt) {
 	c := x.client.copy
 	for _, subject := range x.Subjects {
 		for _, d := range []*engine.Doubt{c.plan.failed[subject], c.plan.image.Doubt(subject, c.now), c.spoiled[subject]} {
-			if d != nil && !d.Constant {
+			if d == nil || d.Initial && c.defined[subject] {
+				continue
+			}
+			if !d.Constant {
 				return d
 			}
-			if !c.defined[subject] {
-				gravest = cmp.Or(gravest, d)
-			}
+			gravest = cmp.Or(gravest, d)
 		}
 	}
 	return gravest

@@ -102,7 +102,7 @@ func (p *plan) noteFailures(wrong []*step) {
 // doubtOf returns what the image knows to be uncertain about a recorded request's answer, or nil.
 func (p *plan) doubtOf(s *step) *engine.Doubt {
 	for _, subject := range s.Subjects {
-		if doubt := p.image.Doubt(subject, s.Finished); doubt != nil && (!doubt.Constant || slices.Contains(s.undefined, subject)) {
+		if doubt := p.image.Doubt(subject, s.Finished); doubt != nil && (!doubt.Initial || slices.Contains(s.undefined, subject)) {
 			return doubt
 		}
 	}

@@ -51,6 +51,8 @@ type Doubt struct {
 	Why, Remedy string
 	// Constant says that only the subject's first value is unknown. Its recorded answers hold while its writes keep their order.
 	Constant bool
+	// Initial says that the doubt ends once a run has set the subject's whole value.
+	Initial bool
 }
 
 // EarlierWindow is the remedy for what began before the logs.

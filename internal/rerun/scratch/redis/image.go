@@ -31,9 +31,11 @@ type image struct {
 	program   string
 	recording *engine.Recording
 	state     engine.State
-	scripts   []string        // that the server had cached
-	unloaded  map[string]bool // the digests of those that it had not
-	known     map[string]bool // with no snapshot, the subjects whose first value the recording shows; otherwise nil
+	scripts   []string          // that the server had cached
+	sources   map[string]string // of every script that is known, by digest
+	unloaded  map[string]bool   // the digests of those that it had not
+	known     map[string]bool   // with no snapshot, the subjects whose first value the recording shows; otherwise nil
+	mayExpire map[string]int64  // with no snapshot, those that may have an unknown time to live, and when each was last used
 
 	mu           sync.Mutex
 	reference    *server // is asked about commands, and holds no data that a rerun sees
@@ -98,7 +100,7 @@ func (m *image) restore(ctx context.Context, snapshot string) (err error) {
 
 // findScripts finds the source of each script that was called by its digest before the recording shows it loaded. A snapshot has none.
 func (m *image) findScripts() {
-	m.unloaded = map[string]bool{}
+	m.unloaded, m.sources = map[string]bool{}, map[string]string{}
 	seen := map[string]bool{}
 	for _, r := range m.recording.Requests {
 		args := detailOf(r).args
@@ -112,12 +114,13 @@ func (m *image) findScripts() {
 		switch {
 		case !strings.HasPrefix(args[0], "evalsha"):
 			digest = digestOf([]byte(args[1]))
+			m.sources[digest] = args[1]
 		case seen[digest]:
 		case strings.HasPrefix(string(r.Answer), "-NOSCRIPT"):
 			m.unloaded[digest] = true
 		default:
 			if source := m.recording.Memory(r.Conn).FindString("redis.", func(s []byte) bool { return digestOf(s) == digest }); source != nil {
-				m.scripts = append(m.scripts, string(source))
+				m.scripts, m.sources[digest] = append(m.scripts, string(source)), string(source)
 			}
 		}
 		seen[digest] = true
@@ -145,11 +148,15 @@ func (m *image) Close() {
 	m.jail.Close()
 }
 
-func (m *image) Doubt(subject string, _ int64) *engine.Doubt {
+func (m *image) Doubt(subject string, at int64) *engine.Doubt {
+	const remedy = "give a snapshot of Redis in the --scratch file"
+	if seen, ok := m.mayExpire[subject]; ok && at > seen {
+		return &engine.Doubt{Why: subject + " is older than the window, and may have expired since the recording last used it", Remedy: remedy, Initial: true}
+	}
 	if m.known == nil || m.known[subject] || !strings.Contains(subject, "key") {
 		return nil
 	}
-	return &engine.Doubt{Why: "the recording does not show the first value of " + subject, Remedy: "give a snapshot of Redis in the --scratch file", Constant: true}
+	return &engine.Doubt{Why: "the recording does not show the first value of " + subject, Remedy: remedy, Constant: true, Initial: true}
 }
 
 func (m *image) Start(ctx context.Context) (engine.Server, error) {

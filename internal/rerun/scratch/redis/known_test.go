@@ -5,9 +5,9 @@ package redis
 import "testing"
 
 // The key may have been given a time to live before the window.
-func TestKnownIssueAKeyIsNotTakenToOutliveItsLastRecordedRead(t *testing.T) {
+func TestKnownIssueACounterFromBeforeTheWindowMayExpire(t *testing.T) {
 	const minute = 60e6
-	if m, _ := seeded("get k", "$1\r\nv"); m.Doubt(subjectOf("0", "k"), minute) == nil {
-		t.Error("a minute after its only read, the key is still taken to hold that value")
+	if m, _ := seeded("incr k", ":5"); m.Doubt(subjectOf("0", "k"), minute) == nil {
+		t.Error("a minute after its only use, the key is still taken to hold that value")
 	}
 }

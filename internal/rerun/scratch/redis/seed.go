@@ -32,6 +32,7 @@ func outcomes(r *engine.Request) (all []outcome) {
 // The rehearsal then checks those values against every later answer.
 func (m *image) seedFromFirstReads() (commands [][]string) {
 	m.known = map[string]bool{}
+	absent := map[string]bool{}
 	settled := map[string]bool{} // its first value is known, or has been overwritten
 	for _, r := range m.recording.Requests {
 		for _, o := range outcomes(r) {
@@ -42,12 +43,14 @@ func (m *image) seedFromFirstReads() (commands [][]string) {
 				}
 				seed, shown := firstValue(o.args, i, o.answer)
 				m.known[subject], settled[subject] = shown, shown || len(r.Changes) > 0
+				absent[subject] = shown && len(seed) <= 1
 				if shown && len(seed) > 1 {
 					commands = append(commands, []string{"select", o.database}, slices.Insert(seed, 1, key))
 				}
 			}
 		}
 	}
+	m.findMayExpire(absent)
 	return commands
 }
 

@@ -47,3 +47,18 @@ func TestAKeyStartsAsItWasFirstRead(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyFromBeforeTheWindowMayExpireAfterItsLastUse(t *testing.T) {
+	const minute = 60e6
+	for exchange, doubted := range map[[2]string]bool{
+		{"get k", "$1\r\nv"}:         true,
+		{"set k v nx px 900", "$-1"}: true,
+		{"get k", "$-1"}:             false,
+		{"set k v nx px 900", "+OK"}: false,
+	} {
+		m, _ := seeded(exchange[:]...)
+		if d := m.Doubt(subjectOf("0", "k"), minute); (d != nil && !d.Constant) != doubted {
+			t.Errorf("a minute after %q, the doubt is %v", exchange, d)
+		}
+	}
+}
