@@ -18,7 +18,18 @@ the runtime takes a fault for the answer to `OpTimer`, and sets the timer again.
 The first delay outlasts the story's other work, which undoes any race with it. Others follow only if nothing is confirmed, since a long delay may meet a timeout. Requests come before timers and replies, as the more useful answer.
 A request that passes three services cures at each of them, so only the last is kept. That is the process in which the race is decided.
 
+A long story is cut to the events nearest the outside. Keeping the latest was tried first: on Larkspur that left out both orders, and after 279 reruns it said, falsely, that no timing cures the symptom.
+
 A probe is a verdict with no controls, and ends a second after the symptom would have shown. So a postponed or hidden alarm is refused by the same code as in `rerun`. Only the final delay gets controls and the whole window.
+
+## What was seen
+
+Each is one run, on five shared cores of a busy machine.
+
+| Window | First cause | Time |
+|---|---|---|
+| Larkspur: 12 processes, 5 s at 8 arrivals a second | The rival's `Book`, 88 ms later, after the other region's `Announce` | 37 s |
+| Two replicas that check and insert in PostgreSQL, with a scratch copy | The second request, 513 ms later | 15 s, with the restore |
 
 ## What is next
 

@@ -25,3 +25,5 @@ A build that serves nothing has no symptom either. So each of the story's reques
 
 - The order that caused the incident is not forced. New connections move a request by a round trip, which can undo a close race; the control then says so.
 - The restart is always at the window's start, and is a kill. A service that restarts within the window is refused.
+- On Larkspur under load, a restart of `booking` runs and replays exactly, but its verdict is `inconclusive`. Reconnecting makes a reply late, so a customer's next request waits on its TLS connection, which is a guess.
+- A new connection with TLS to an outside server cannot be made, with a scratch copy or without.

@@ -63,4 +63,4 @@ Within half an hour of the first version, two reviewers staged 13 false verdicts
 | A server that writes a file, or calls back | Those are guesses while its request is late |
 | A line in two writes, with a line of stderr between | Lines are joined by descriptor |
 
-The lesson is that a list of statements that are known to be safe would fail better than a scope that is widened case by case. A scratch copy ends the class.
+The lesson is that independence needs evidence, where the first version needed evidence of a link. [That is now so](bugs/N-rerun-trusts-a-view.md). A scratch copy ends the class.

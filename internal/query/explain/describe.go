@@ -139,13 +139,13 @@ func stackAt(ctx context.Context, stepper *inspect.Stepper, id format.EventID) (
 	return goroutines[0].Stack, nil
 }
 
-// isOwn reports whether a frame is neither of the standard library, nor of the shim, nor of a module that the service depends on.
+// isOwn reports whether a frame is neither generated, nor of the standard library, nor of the shim, nor of a module that the service depends on.
 func isOwn(f core.Frame) bool {
 	folder, name := path.Split(f.Function)
 	name, _, _ = strings.Cut(name, ".")
 	pkg := folder + name
 	first, _, _ := strings.Cut(pkg, "/")
 	standard := !strings.Contains(first, ".") && (strings.HasSuffix(path.Dir(f.File), "/src/"+pkg) || path.Dir(f.File) == pkg) || pkg == "runtime"
-	return !standard && !strings.Contains(f.File, "@v") && !strings.Contains(f.File, "/vendor/") &&
+	return !standard && !strings.Contains(f.File, "@v") && !strings.Contains(f.File, "/vendor/") && !strings.HasSuffix(f.File, ".pb.go") &&
 		!strings.HasPrefix(pkg, "reprise.dev/reprise/") && !strings.HasPrefix(pkg, "google.golang.org/grpc") && path.Ext(f.File) == ".go"
 }

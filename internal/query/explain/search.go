@@ -104,7 +104,7 @@ type reach struct {
 	share float64
 }
 
-// choose returns the steps of one kind; if there are too many, the last.
+// choose returns the steps of one kind; if there are too many, those nearest to a request from the outside.
 func (s *search) choose(steps []verdict.Step, wanted func(*verdict.Step) bool) (chosen []*verdict.Step) {
 	for i := range steps {
 		if wanted(&steps[i]) {
@@ -113,7 +113,10 @@ func (s *search) choose(steps []verdict.Step, wanted func(*verdict.Step) bool) (
 	}
 	extra := max(0, len(chosen)-mostSuspects/2)
 	s.suspects, s.untried = s.suspects+len(chosen)-extra, s.untried+extra
-	return chosen[extra:]
+	slices.SortStableFunc(chosen, func(a, b *verdict.Step) int { return cmp.Compare(len(a.Starts), len(b.Starts)) })
+	chosen = chosen[:len(chosen)-extra]
+	slices.SortStableFunc(chosen, func(a, b *verdict.Step) int { return a.Time.Compare(b.Time) })
+	return chosen
 }
 
 func each[T any](ctx context.Context, workers int, all []T, do func(context.Context, T) error) error {
@@ -191,9 +194,6 @@ func (c *cure) safeDelay() time.Duration {
 func (s *search) conclude(causes int) string {
 	open := slices.DeleteFunc(slices.Clone(s.trials), func(t *trial) bool { return t.outcome.Verdict != verdict.Inconclusive })
 	tried := fmt.Sprintf("%d delays of the messages and timers that led up to it", len(s.trials))
-	if s.untried > 0 {
-		tried += fmt.Sprintf(" (%d earlier ones were not tried)", s.untried)
-	}
 	cramped := slices.ContainsFunc(s.trials, func(t *trial) bool { return s.workEnd.Sub(t.Time) > s.room*9/10 })
 	switch {
 	case causes > 0:
@@ -205,6 +205,8 @@ func (s *search) conclude(causes int) string {
 		example := open[max(0, slices.IndexFunc(open, func(t *trial) bool { return t.outcome.Guess != nil }))]
 		return fmt.Sprintf("No cause was found, and timing is not ruled out: of %s, %d were inconclusive. One was --delay %v=%v. %s",
 			tried, len(open), example.ID, example.by, example.outcome.Reason)
+	case s.untried > 0:
+		return fmt.Sprintf("No cause was found, and timing is not ruled out: the symptom persists with %s, and %d more of those were not tried.", tried, s.untried)
 	case cramped || len(s.trials) == 0:
 		return fmt.Sprintf("No cause was found, and timing is not ruled out: the window ends only %v after the symptom, which limits the delays. Pull one that ends later.", s.room.Round(time.Millisecond))
 	}

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -99,5 +100,18 @@ func TestTheSearchGoesOnAfterADelayThatOnlyHidesTheSymptom(t *testing.T) {
 	})
 	if len(cures) != 1 || cures[0].ID.Seq != first {
 		t.Errorf("the cures are %+v", cures)
+	}
+}
+
+// The race is decided at the first request, and many calls follow from that.
+func TestALongStoryKeepsItsOutermostRequestsAndRulesNothingOut(t *testing.T) {
+	steps := make([]verdict.Step, 2*mostSuspects)
+	for i := range steps {
+		id := format.EventID{Seq: uint64(i)}
+		steps[i] = verdict.Step{Event: inspect.Event{ID: id, Kind: inspect.Deliver}, Starts: slices.Compact([]format.EventID{id, {}})}
+	}
+	s := &search{room: time.Minute, trials: []*trial{{Step: &steps[0], outcome: &verdict.Outcome{Verdict: verdict.Persists}}}}
+	if chosen := s.choose(steps, isRequest); chosen[0] != &steps[0] || !strings.Contains(s.conclude(0), "not tried") {
+		t.Errorf("it begins with %v, and concludes: %s", chosen[0].ID, s.conclude(0))
 	}
 }

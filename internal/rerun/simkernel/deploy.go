@@ -101,6 +101,13 @@ func (p *process) answerAfresh(q *Question, r *abi.Record) bool {
 		r.Result = failure(unix.EPERM) // the model has no limits, and package syscall then leaves them alone
 	case unix.SYS_FCNTL:
 		return q.FD <= 2 && (q.Args[1] == unix.F_GETFL || q.Args[1] == unix.F_GETFD)
+	case unix.SYS_READLINKAT:
+		if joinPath("", q.Input(0)) != "/proc/self/exe" {
+			return false
+		}
+		name := []byte("/" + p.Process.Service)
+		name = name[:min(int64(len(name)), int64(q.Args[3]))]
+		r.Result, r.Data = int64(len(name)), pieces(name)
 	case unix.SYS_UNAME:
 		names := make([]byte, 6*nameSize)
 		for i, name := range []string{"Linux", p.Process.Host, "6.1.0", "", "x86_64"} {
