@@ -7,14 +7,37 @@ For the same reason a lost log spoiled its readers, and theirs, until the next c
 
 ## Costs
 
-Larkspur at 30 processes, whose messages are 1.8 kB: the cache takes 2.4 kB a message.
+Larkspur at 30 processes and full load, with 30 s epochs, at 7ebcbbb. Each run measured 30 s, or about 66,000 messages of 1.8 kB. There were two runs of each, in turn, on six cores of a machine
+with three or four runnable threads for each core, so the CPU figures, from `/proc`, are rough.
+
+| For each message | Order alone | The cache | All payloads on the recorders |
+|---|---|---|---|
+| Logs and payloads, B on each of three recorders | 103, 104 | 105, 105 | 795, 790 |
+| Summaries, B | 3.1, 3.1 | 3.5, 3.4 | 2.8, 2.9 |
+| On the host's disk, B (from a third run) | 0 | 2,422 | 0 |
+| Agents' CPU, µs | 75, 88 | 104, 110 | 124, 118 |
+| Services' CPU, µs | 407, 430 | 441, 432 | 421, 381 |
+
+The cache is chosen. Storing all payloads takes 7.6 times the logs and more CPU, and a search would still need a replay, to see through TLS. The services' CPU differs by no more than the noise. Added latency was not measured.
+
+**It misses its targets of 20 µs and 1.2 kB:** it takes 22 to 30 µs of the agent, and 2.4 kB. The estimate had not counted the bodies that are sent. These variants were tried on a sixth of the third run's frames:
+
+| Frames hold | s2: B, µs | zstd at its fastest: B, µs |
+|---|---|---|
+| Everything (chosen, with s2) | 2,399, 13 | 1,737, 37 |
+| No HTTP/2 header fields, of which there are 21 a message | 2,229, 8 | 1,618, 30 |
+| No bodies that are sent to recorded peers | 1,376, 5 | 1,030, 17 |
+| Reads alone | 1,082, 4 | 800, 13 |
+
+Leaving out sent bodies would nearly meet the target. But a search would then miss a request that was sent and never delivered, which is often the incident.
+The buffer for compression is now reused; that gain was not measured. A full scan of those frames took 79 µs a message, over half of it in `decode.Scanner`.
 
 ## Choices
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | What verifies a payload | The hash of the encrypted frame, in the run's summary | A read has no digest, and its write has 32 bits in another host's log. A digest for each read adds a seventh to the log. A hash of the plain frame lets recorders test guesses. |
-| How bytes reach the agent | A second ring in the same file, written *before* the event is committed | After the commit, the agent cannot tell a lost entry from a late one. In the log's ring, four times the traffic would make holes. |
+| How bytes reach the agent | A second ring in the same file, written *before* the event is committed | After the commit, the agent cannot tell a lost entry from a late one. In the log's ring, several times the traffic would make holes. |
 | That ring's memory | Blocks that are reused, lowest first | Allocating and punching, as the log's ring does, costs a page fault for each 4 kB. A fixed ring is too small for bursts or too large for 50 processes. |
 | A run that lost any entry | It has no frame | Partial frames need a second kind of coverage. |
 | How a client reaches a host | A tunnel at a recorder, with TLS from end to end | A port on each host. Plain relayed calls would show recorders the keys and the text. |
@@ -33,7 +56,7 @@ In each seed that is as many as if every payload had been kept. It takes the fra
 
 ## Wrong guesses
 
-- **`SCHED_IDLE` looked free.** On a machine with six runnable threads for each core, two searches of 12 processes took about half a minute. The client now gives up on a slow host, and `search_when_busy` exists for machines that are always full.
+- **`SCHED_IDLE` looked free.** On a machine with six runnable threads for each core, a search of 12 processes waited many seconds for the CPU. The client now gives up on a slow host, and `search_when_busy` exists for machines that are always full.
 - **The first choice of uploads took 39% of all runs.** Every segment is spoiled from a run-up after its checkpoint, and I took that future time for damage.
 - **I assumed that an unknown sender's log was before the horizon.** A process that is born and lost between two summaries is never named, and four seeds of 24 kept their damage.
 
