@@ -39,10 +39,12 @@ Where these do not decide, the call is listed as uncertain, and is in no tree.
 ## What was seen
 
 `TestTracesEqualTheServicesOwnLogs` makes 1,000 requests from eight clients, on three keys. Each passes its work in two of 13 ways, and no call holds its request's id. Half begin in a process at the messages level. There is a checkpoint every 2 s.
-All 1,000 traces, of about 8,900 spans, equalled what the services printed. One of the 13 ways is a list under a `sync.Cond`; the test demands only that its calls go to no other request. The test's program and the rules have one author, so a pattern that neither foresaw is untested.
+All 1,000 traces, of about 8,900 spans, equalled what the services printed. One of the 13 ways is a list under a `sync.Cond`; the test demands only that its calls go to no other request. The test's program and the rules have one author, and a second author's program soon found [three false attributions](bugs/N-trace-misjudges-channels.md). Expect more.
 
 ## Traps
 
+- `query/verdict` asks `Tracer.Origin`, and keeps the rule of the latest input only where that is not certain.
+- The live cost of the hooks has not been measured.
 - `logNotes` must not run between a write's record and its system call, since that record is amended in place.
 - Notes are lost between an exact segment's last answer and a fallback. That is at most one goroutine's turn.
 - A trace holds the plain bytes of the raw connections in the segments that it replays, so that a statement may cross a checkpoint.

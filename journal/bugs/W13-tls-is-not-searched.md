@@ -7,4 +7,4 @@ Only net/http and gRPC set the hook that shows a TLS session's plain bytes. So a
 Every `tls.Conn` now sets it before its handshake. `inspect.Wires` gives outgoing plain bytes to the next write, and incoming ones to the latest read. It drops ciphertext only while TLS's framing holds, so a connection that goes back to plain text is still searched.
 x/net's HTTP/2 still shows as reads and writes, and its compressed headers are named as not searched.
 
-`TestASearchSeesThroughTLS` failed before the fix.
+`TestASearchSeesThroughTLS` covers it.

@@ -18,6 +18,7 @@ var doubts = [...]string{
 	work.Certain:  "these calls were made meanwhile, for no request that is known; they are background work, or were handed over through shared memory",
 	work.Outlives: "it started a goroutine or a timer that goes on without it, and that made these calls",
 	work.Woken:    "it woke a goroutine that takes its work from shared memory, and that then made these calls",
+	work.Polled:   "a goroutine that runs on a ticker took its job, and then made these calls",
 	work.Batched:  "its job was held with others by a goroutine that then made these calls",
 }
 

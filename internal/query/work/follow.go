@@ -31,6 +31,9 @@ type goroutine struct {
 	acted   bool // since it took that
 	backlog backlog
 
+	called   bool     // it has made a call
+	tickSite abi.Site // where it waits for a ticker between jobs, or 0
+
 	firing firing // of a thread's own goroutine
 }
 
@@ -52,6 +55,9 @@ type channel struct {
 type value struct {
 	claim
 	timer *firing // if one sent it
+
+	fromWorker bool // its sender had a job, and may be offering itself for the next
+	afterCall  bool // its sender had made a call, and may be leaving its connection for others
 }
 
 func (f *follower) goroutine(id uint64) *goroutine {
@@ -129,7 +135,12 @@ func (f *follower) attribute(g *goroutine, seq uint64) {
 		g.batch.calls++
 		g.batch.lastCall = f.now
 	}
-	f.events[seq], g.acted = deed{g.claim, f.now}, true
+	d := deed{g.claim, f.now}
+	if g.polls() {
+		d.Doubt = Polled
+	}
+	f.events[seq] = d
+	g.acted, g.called = true, g.called || e.Calls
 }
 
 func (f *follower) start(parent *goroutine, id uint64) {
@@ -195,7 +206,7 @@ func (f *follower) put(g *goroutine, c *channel) value {
 	if abi.IsScheduler(g.id) {
 		return value{timer: new(g.firing)}
 	}
-	v := value{claim: g.claim}
+	v := value{claim: g.claim, fromWorker: g.job != nil, afterCall: g.called}
 	if f.signal(g, c); f.isRelay(g) {
 		v.claim = g.backlog.next()
 	}

@@ -18,7 +18,7 @@ func (f *follower) take(g *goroutine, c *channel, v value, site abi.Site) {
 	switch atLoop := f.isAtLoop(g, c, site); {
 	case g.handler:
 	case v.timer != nil:
-		f.tick(g, v.timer, atLoop)
+		f.tick(g, v.timer, site, atLoop)
 	case isToken && atLoop && g.home.isCertain():
 		g.claim = g.home
 	case isToken && (atLoop || c.maker != g.id && (!g.isCertain() || g.lasting && f.workers[g.id] == nil)):
@@ -26,6 +26,11 @@ func (f *follower) take(g *goroutine, c *channel, v value, site abi.Site) {
 	case isToken:
 	case atLoop || f.isJob(g, c, v, site):
 		f.begin(g, v.claim, &job{c.id, site}, atLoop)
+	case g.job == nil && g.acted && v.Request != g.Request && c.maker != g.id && !f.isLent(g, c, v, site):
+		// It may be a job all the same, for a worker that began with its parent's.
+		if v.Request != 0 || f.isOver(g.Request, f.now) {
+			g.Doubt = Outlives
+		}
 	}
 	if v.timer != nil {
 		f.credit(v.timer, g)
@@ -45,12 +50,10 @@ func (f *follower) isJob(g *goroutine, c *channel, v value, site abi.Site) bool 
 	const mostResults = 2 // of one call: its value, and the end of its stream
 	takes := f.takes[taker{g.id, c.id}]
 	switch {
-	case f.usage.channels[c.id].isResource():
+	case f.isLent(g, c, v, site):
 		return false
 	case !g.isCertain():
 		return c.maker != g.id || takes > mostResults
-	case f.loans[f.now]:
-		return false
 	case g.lasting:
 		return c.maker != g.id || takes > mostResults && v.isCertain()
 	case c.maker == g.id, !v.isCertain() && g.job != nil:
@@ -60,11 +63,24 @@ func (f *follower) isJob(g *goroutine, c *channel, v value, site abi.Site) bool 
 	case v.Request == g.Request:
 		return c.madeFor != g.Request
 	}
-	return c.putFor[g.Request] || takes > 1 && v.isCertain() && !g.home.isCertain()
+	return c.putFor[g.Request] || v.isCertain() && (!v.fromWorker || takes > 1 && !g.home.isCertain())
+}
+
+// isLent reports whether a value is something to work with. A pool that is tried without waiting may be given few of those back.
+func (f *follower) isLent(g *goroutine, c *channel, v value, site abi.Site) bool {
+	use := f.usage.channels[c.id]
+	if use.isResource() || f.loans[f.now] {
+		return true
+	}
+	leftOver := v.afterCall && f.isOver(v.Request, f.now) && f.takes[taker{g.id, c.id}] == 1
+	return site&abi.Impatient != 0 && (2*use.loans >= use.takes || leftOver)
 }
 
 // begin gives a goroutine a job. One that would not have waited for it, and has done nothing about the last, is collecting a batch.
 func (f *follower) begin(g *goroutine, c claim, j *job, atLoop bool) {
+	if f.sites[takerAt{taker{g.id, j.channel}, g.tickSite.PC()}] { // it waits for jobs and ticks together
+		g.tickSite = 0
+	}
 	if f.isRelay(g) {
 		g.backlog.add(c)
 	}
@@ -75,8 +91,13 @@ func (f *follower) begin(g *goroutine, c claim, j *job, atLoop bool) {
 }
 
 // tick follows a receive from a timer.
-func (f *follower) tick(g *goroutine, t *firing, atLoop bool) {
+func (f *follower) tick(g *goroutine, t *firing, site abi.Site, atLoop bool) {
+	if t.isTicker && !atLoop && (g.job == nil || g.acted) {
+		g.tickSite = site
+	}
 	switch {
+	case !atLoop && g.polls():
+		g.claim = claim{}
 	case atLoop && g.home.isCertain():
 		g.claim = g.home
 	case atLoop && !g.acted && g.isCertain():
@@ -86,6 +107,11 @@ func (f *follower) tick(g *goroutine, t *firing, atLoop bool) {
 	case g.lasting, t.isTicker && g.job == nil && f.isOver(g.Request, f.now):
 		g.Doubt = Outlives
 	}
+}
+
+// polls reports whether a goroutine took its job within the loop of a ticker.
+func (g *goroutine) polls() bool {
+	return g.job != nil && g.tickSite != 0 && g.tickSite.PC() != g.job.site.PC() && g.tickSite.Depth() <= g.job.site.Depth()
 }
 
 // maxMembers bounds a batch. The oldest are forgotten.

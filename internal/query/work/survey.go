@@ -117,8 +117,8 @@ func survey(notes iter.Seq[abi.Note], event func(uint64) Event) *usage {
 		c.takes++
 		c.handlersTake = c.handlersTake || handlers[n.Goroutine]
 		u.takes[t]++
+		held[t] = now
 		if made[n.Object].by != n.Goroutine {
-			held[t] = now
 			u.sites[takerAt{t, n.Site.PC()}] = true
 			if u.workers[n.Goroutine] == nil {
 				u.workers[n.Goroutine] = new(rhythm)

@@ -37,6 +37,7 @@ const (
 	Outlives       // the request started a goroutine or a timer that goes on without it, and may serve others
 	Woken          // the request woke the goroutine, and gave it nothing; the work was in shared memory
 	Batched        // the goroutine held several requests' jobs
+	Polled         // the goroutine runs on a ticker, and may have work of its own beside the jobs that it finds
 )
 
 // A Cause is a request that an event was done for, or may have been.

@@ -155,3 +155,48 @@ func TestLostNotesEndEveryClaim(t *testing.T) {
 		s.calls(1)
 	})
 }
+
+func TestAWorkerThatStartsOnDemandTakesOneMoreJob(t *testing.T) {
+	play(t, func(s *script) {
+		s.note(abi.NoteStart, 1, 0, child)
+		s.calls(child, surely(1))
+		s.answers(1)
+		s.pass(2, child, jobs, loop|abi.Impatient)
+		s.calls(child, surely(2))
+		s.note(abi.NoteExit, child, 0, 0)
+
+		s.note(abi.NoteStart, 3, 0, worker)
+		s.calls(worker, surely(3))
+		s.answers(3)
+		s.pass(other, worker, jobs, loop|abi.Impatient) // a job of background work
+		s.calls(worker, Cause{3, Outlives})
+		s.note(abi.NoteExit, worker, 0, 0)
+	})
+}
+
+func TestATickersLoopDoesNotWorkForTheLastJobThatItDrained(t *testing.T) {
+	play(t, func(s *script) {
+		tick := func() {
+			s.note(abi.NoteFire, scheduler, 7, 1)
+			s.pass(scheduler, worker, another, beside|abi.Valueless)
+		}
+		tick()
+		s.pass(1, worker, jobs, loop)
+		s.note(abi.NoteStart, worker, 0, child)
+		s.calls(child, surely(1))
+		s.note(abi.NoteExit, child, 0, 0)
+		s.calls(worker, Cause{1, Polled})
+		tick()
+		s.calls(worker)
+	})
+}
+
+func TestBackgroundWorkBorrowsAConnectionThatARequestLeft(t *testing.T) {
+	play(t, func(s *script) {
+		s.pass(1, worker, another, loop|abi.Impatient)
+		s.calls(worker)
+		s.note(abi.NotePut, worker, another, 0)
+		s.pass(2, other, another, loop|abi.Impatient) // it fails, and is not given back
+		s.calls(other)
+	})
+}
