@@ -61,6 +61,9 @@ func (d *driver) measureLoad(x *exchange, began int64) {
 		waiting = 0
 	default:
 		g.Late(int64(uint32(args[port.Late])))
+		if x.record.Kind == abi.Poll {
+			g.Overslept(d.clock.mono, int64(x.record.Offset))
+		}
 		g.Alive(int64(args[port.Late] >> port.AliveShift))
 		if x.call.Op == abi.OpWait && waiting == 1 {
 			g.Idle(d.clock.mono - began)

@@ -22,6 +22,9 @@ const (
 	// A late request adds lateCost to the debt. Each read pays off 1, and so does each lateLapse.
 	lateCost, lateForgiven, lateLapse = 100, 4, 100_000
 
+	// For stallShadow after the host has kept the thread from running, the debt stays too low to leave for.
+	stallShadow, debtInShadow = 250_000, 2 * lateCost
+
 	// These are in percent of a core.
 	leastLoad = 8  // below this, late requests do not count
 	busyLoad  = 60 // for a slow queue
@@ -82,6 +85,7 @@ type Gauge struct {
 	// These are for one thread.
 	recent              sample // decays with time
 	debt                int64
+	shadowEnds          int64
 	slow, full, stuck   sample // each since the last period that did not show it
 	alive, aliveInQueue int64  // goroutines now; and as the thread became busy, with those of connections since
 
@@ -133,6 +137,13 @@ func (g *Gauge) Read(bytes int64) {
 // Late notes requests that have waited for over 2 ms behind goroutines that compute.
 func (g *Gauge) Late(requests int64) { g.debt = min(g.debt+lateCost*requests, 2*lateCost*lateForgiven) }
 
+// Overslept notes how long after its deadline a wait has ended, at a time. An idle thread shows a stall in no other way.
+func (g *Gauge) Overslept(now, by int64) {
+	if by >= period {
+		g.shadowEnds = now + stallShadow
+	}
+}
+
 // Alive notes how many goroutines there are. Requests that wait for one worker show only there.
 func (g *Gauge) Alive(goroutines int64) { g.alive = goroutines }
 
@@ -180,6 +191,12 @@ func (g *Gauge) judgeQueue(p sample, patience int64) Reason {
 	g.recent.decay(p.elapsed)
 	g.recent.add(p)
 	g.debt = max(g.debt-(g.looked/lateLapse-(g.looked-p.elapsed)/lateLapse), 0)
+	if p.starved() && p.elapsed-p.idle-p.cpu > maxWait {
+		g.shadowEnds = g.looked + stallShadow
+	}
+	if g.looked < g.shadowEnds {
+		g.debt = min(g.debt, debtInShadow)
+	}
 
 	if !p.queues(shortQueue) {
 		g.aliveInQueue = g.alive

@@ -103,6 +103,12 @@ func TestAProcessStaysWhenMoreThreadsWouldNotHelp(t *testing.T) {
 		"late only because it is starved": {
 			{lasts: second, cpu: 15, idle: 40, waiting: 2, reads: 50, late: 50},
 		},
+		"late in one stall of its host": {
+			{lasts: 5 * second, cpu: 40, idle: 60, waiting: 1, reads: 100}, {lasts: 60 * ms, cpu: 20, waiting: 2, reads: 100, late: 1000},
+		},
+		"late in the backlog after that": {
+			{lasts: 5 * second, cpu: 40, idle: 60, waiting: 1, reads: 100}, {lasts: 100 * ms, waiting: 1}, {lasts: 40 * ms, cpu: 99, waiting: 6, reads: 300, late: 2000},
+		},
 		"a burst of connections": {{lasts: 2500 * ms, cpu: 99, waiting: 4, reads: 4000, piling: 3000, dialling: 1000}, lasting(light, second)},
 	} {
 		p := newProcess()
@@ -182,5 +188,17 @@ func TestGoroutinesFromBeforeAQueueAreNotPartOfIt(t *testing.T) {
 	p.run(load{lasts: 10 * second, cpu: 99, waiting: 1, reads: 1000, piling: 100})
 	if p.run(load{lasts: 60 * second, cpu: 99, waiting: 2, reads: 1000}); p.changes > 0 {
 		t.Errorf("it took all cores, since %s", p.left)
+	}
+}
+
+func TestTheBacklogOfAStallWhileIdleIsForgiven(t *testing.T) {
+	for overslept, leaves := range map[int64]bool{0: true, 100 * ms: false} {
+		p := newProcess()
+		p.run(load{lasts: 5 * second, cpu: 40, idle: 60, waiting: 1, reads: 100})
+		p.Overslept(p.now, overslept)
+		p.run(load{lasts: 60 * ms, cpu: 99, waiting: 6, reads: 300, late: 2000})
+		if p.run(light); p.changes > 0 != leaves {
+			t.Errorf("after a wait that ended %d ms late, the verdict was %q", overslept/ms, p.left)
+		}
 	}
 }
