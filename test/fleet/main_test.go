@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -59,4 +60,13 @@ func build() error {
 		{".", reprise, "build", "-o", program("sharedport"), "./sharedport"},
 		{"../conformance/programs", reprise, "build", "-o", program("voter"), "./voter"},
 	}...)
+}
+
+func (f *fleet) build(dir, name string) string {
+	cmd := exec.Command(program("reprise"), "build", "-o", f.path(name), "./"+name)
+	cmd.Dir = dir
+	if out, err := cmd.CombinedOutput(); err != nil {
+		f.Fatalf("%v\n%s", err, out)
+	}
+	return f.path(name)
 }

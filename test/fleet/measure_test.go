@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -22,15 +21,6 @@ import (
 // journal/rerun-measures.md has the results.
 
 var tries = flag.Int("tries", 100, "how many reruns each measure makes")
-
-func (f *fleet) build(dir, name string) string {
-	cmd := exec.Command(program("reprise"), "build", "-o", f.path(name), "./"+name)
-	cmd.Dir = dir
-	if out, err := cmd.CombinedOutput(); err != nil {
-		f.Fatalf("%v\n%s", err, out)
-	}
-	return f.path(name)
-}
 
 // A trial is one rerun.
 type trial struct {
