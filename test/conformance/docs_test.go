@@ -55,7 +55,7 @@ func TestEveryProgramIsRun(t *testing.T) {
 	used["abrupt"], used["ports"], used["copies"], used["grpcpings"] = true, true, true, true
 	used["reexec"], used["daemon"], used["successor"], used["closer"] = true, true, true, true
 	used["offline"], used["alone"], used["racing"] = true, true, true
-	used["searcher"], used["ledger"] = true, true
+	used["searcher"], used["ledger"], used["largefile"] = true, true, true
 	for _, p := range programs {
 		used[p.name] = true
 	}
