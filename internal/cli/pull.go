@@ -90,8 +90,8 @@ Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
 	flags.StringSliceVar((*[]string)(&r.Only), "process", nil, "fetch only the processes whose names match `GLOB`; repeat for more")
 	// This is off for the same reason. Use it when the span is refused and will not be sealed. See journal/verdicts.md.
 	flags.BoolVar(&r.Partial, "partial", false, "fetch what there is of a span that is not sealed as a whole")
-	// With this each segment replays alone, so a replay holds one process a core, and a first state is quick. It is off because
-	// the window is several times larger. Use it if the fleet does not fit in this machine's memory. See journal/lazy-windows.md.
+	// With this each segment replays alone, so a replay holds one process a core and takes 30% less CPU. It is off because
+	// the window grows by 2.5 kB a message. Use it if the fleet does not fit in this machine's memory. See journal/lazy-windows.md.
 	flags.BoolVar(&r.Reads, "reads", false, "also fetch the reads that hosts have cached, so that each process replays alone")
 	flags.StringVarP(&r.Dir, "output", "o", "", "the `folder` to write it to")
 	flags.Var(&r.Part, "part", "fetch only the epochs of part `I/N`")
