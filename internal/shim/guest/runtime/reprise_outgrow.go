@@ -262,8 +262,6 @@ func repriseMayLeave(system bool) {
 	mexit(false)
 }
 
-var reprisePortLock mutex
-
 // repriseAskInTurn is repriseAsk for a process that has spread. The caller's stack stays where it is.
 //
 //go:nosplit
@@ -273,21 +271,21 @@ func repriseAskInTurn(c *port.Call) {
 			gate.Ask(c)
 			return
 		}
-		lock(&reprisePortLock)
+		repriseLockPort()
 		repriseLendInTurn(c)
 		if gate.Ask(c); repriseIsChild() {
 			return // the lock is its parent's
 		}
 		for !c.MayPark && c.Kind == shim.Pending && c.Result == port.AskAgain {
-			unlock(&reprisePortLock)
+			repriseUnlockPort()
 			usleep(20)
-			lock(&reprisePortLock)
+			repriseLockPort()
 			gate.Ask(c)
 		}
 		if c.Wall != 0 { // some questions have no answer
 			repriseWall = c.Wall * 1000
 		}
-		unlock(&reprisePortLock)
+		repriseUnlockPort()
 		if mp := getg().m; mp.signalPending.Swap(0) != 0 {
 			mp.preemptGen.Add(1) // the signal may have been ignored, so have it sent again
 		}
