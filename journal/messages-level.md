@@ -44,9 +44,15 @@ The promise of 2 ms asks for leaving at the first late request. A fleet of light
 
 The switch no longer waits for a collection to end, and needs no descriptor, so it cannot fail.
 
-## What was not measured, and what is left
+## Capacity, and what is left
 
-The level's latency and capacity, and the time that the switch takes, have no valid figures: the machine's load was 100 to 500, and the stock build's own p99 was 1.3 s. So "under 2 ms" is a goal, not a result.
+`go run ./bench capacity -runs 1 -for 3s`, three times on a quiet 32-core AMD EPYC virtual machine, gave an empty handler four cores. With the runtime's mutex as the driver's lock, HTTP kept 34, 34 and 33% of stock throughput, and gRPC 29, 27 and 29%, with no hole.
+**The target is 90%.** In a profile of HTTP, the driver took 16% of the CPU time, and futexes as much again.
 
-The driver's lock is still held across a tag's `sendto` and `recvmmsg`, `FIONREAD`, `accept`, `connect`, `close`, datagrams, raw system calls, and every read while a fault is in force. Measure on a quiet machine before choosing which goes next.
+The lock now spins for some tens of µs before it sleeps. Under `reprise record --messages` on a crowded machine, two turns each, that raised HTTP from 21,000 and 26,000 calls a second to 35,000 and 42,000, where one run of stock Go served 89,000.
+The benchmark has not been run since. A request still takes about ten turns in one driver, whose state moves between cores at each. So the target probably needs the ring for each P that was rejected above.
+
+The level's latency, and the time that the switch takes, have no valid figures. So "under 2 ms" is a goal, not a result.
+
+The driver's lock is still held across a tag's `sendto` and `recvmmsg`, `FIONREAD`, `accept`, `connect`, `close`, datagrams, raw system calls, and every read while a fault is in force.
 A process that an operator has turned `off` still goes through the shim, and sends tags.

@@ -62,3 +62,29 @@ A peer stores what an offloading process sends, so no other segment needs its re
 The parts of a body become events then. As records that answer nothing, they would have come between an answer and the count of checks that follows it.
 
 An order from the monitor names a binary, and is reckoned apart from the operator's. As one more order, it would have turned a service that was `off` on again.
+
+## What it costs
+
+`go run ./bench computing -only core -runs 1 -phase 3s`, three times on a 32-core AMD EPYC virtual machine that had under 0.3% of its CPU stolen. Each call of the desk computes for nominally 5 ms.
+Every run was exact throughout, and no call failed. The longest delay was not measured.
+
+| Load | Stock p99, ms | Added at p99, ms: the first 3 s | the next 3 s |
+|---|---|---|---|
+| A fifth of a core | 10.1 to 12.1 | **2.3, 4.1, 2.5** | **3.5, 3.0**, 1.1 |
+| Half a core | 11.9 to 15.4 | -0.2, **2.9**, 0.8 | 1.6, -0.8, -0.8 |
+| Two cores | 14.4 to 18.0 | 0.5, -1.0, -3.6 | -4.2, -3.1, -2.1 |
+| Four cores | 16.6 to 21.1 | -3.6, -2.9, -7.0 | -2.8, -5.1, -1.3 |
+
+**The lightest load misses the 2 ms.** Its p99 is of only 120 calls, and it was not profiled; nor is it known why stock Go is the slower under more load.
+An earlier set had two runs with half of the CPU stolen. At four cores they added 13 to 1,617 ms, and stayed exact, since a starved process does not leave for late requests.
+
+Two changes came with this, and were not measured apart. A goroutine that has drawn 64 random numbers goes on with ChaCha8, and the passes of `slices.Sort` have no ticks.
+
+## Why it is off, and what is next
+
+A missing gate can crash a service, and one was found late. The soak's 1,000 rounds and the whole of Go's own tests have yet to be run to their end with `--offload=always`, and the fleets with `offload: true`.
+
+- With offload forced, one rerun of a gRPC server on a crowded machine served a fifth of the live number of calls. One mean rate for all stretches is the likely cause.
+- A segment that diverges ends `reprise replay`, as any does. It could go on, and vouch for the others.
+- `sync.Pool` is a gate, so `fmt` keeps a goroutine on the serial thread.
+- A process returns from the messages level only under 40% of a core, though with offload it could carry more.

@@ -52,7 +52,8 @@ type Recording struct {
 	KeepFor         time.Duration `yaml:"keep_for"`         // how long a window is kept, unless it is pinned
 	KeepSize        Size          `yaml:"keep_size"`        // the most of its disk that each recorder fills; 0 for all of it
 	PinLimit        time.Duration `yaml:"pin_limit"`        // how much time all pins together may keep; 0 for no limit
-	// Offload lets goroutines that compute use other cores while their process stays exact. It is off because a data race
+	// Offload lets goroutines that compute use other cores while their process stays exact. Handlers that took four cores
+	// then stayed exact, and added nothing at p99. It is off because it has not been through the long tests, and a data race
 	// can then make a segment diverge. Turn it on if services whose handlers compute fall back. See journal/offload.md.
 	Offload bool `yaml:"offload,omitempty"`
 	// With an Archive, windows outlive their cluster and keep_for. It is off because it needs a bucket. Set it if

@@ -118,7 +118,7 @@ func soak() plan {
 	return plan{{{
 		simulation(fmt.Sprintf("-count 1 -first %d -seeds 3000 -astray 1000 -changing 300", seed)),
 		conformance("racy-programs", "-run TestSoak -rounds 1000"),
-		conformance("offloaded-programs", "-run 'TestSoak|TestExact|TestOutgrowing' -rounds 1000 -record=--offload=always"),
+		conformance("offloaded-programs", "-run 'TestSoak|TestExact|TestOutgrowing' -rounds 1000 -timeout 0 -record=--offload=always"),
 		promises("storms", fmt.Sprintf("-run Storm -long 10m -seed %d", seed)),
 		promises("known-faults", "-tags knownfaults -run Known"),
 		{"planted-in-simulation", "go test -timeout 0 -count 1 -tags planted -run Planted ./test/simulation"},
