@@ -48,7 +48,20 @@ TLS keys go another way, since a connection may open and close between two check
 
 ## Results
 
-`go test ./test/verdicts -run AgreeWithLive -truth . -v` compares reruns of 17 races with the same delays applied live.
+`go test ./test/verdicts -run AgreeWithLive -truth . -v` compares reruns of 17 races with the same delays applied live. **It has not been run to its end:** on five cores of a machine with a load of about 100, a verdict took 1 to 3 minutes.
+
+| Reruns, amid other traffic | Right | Inconclusive | False |
+|---|---|---|---|
+| 9 of that test's 68, against the live outcome | 7 | 2 | 0 |
+| 16 of 8 races, against the outcome that they are built to have | 13 | 3 | 0 |
+
+Of the first two, one used an idle TLS connection. The other came of a `BLPOP` that hid its key's first value, which is fixed. In the other three, the verdict took a handler's sleep for a background timer.
+With no other traffic, a verdict with three controls and both stores took 5.5 to 7.2 s at a load of about 60, restoring included. Requests are made one at a time, so a loaded machine slows a rerun far more than its share of the cores suggests.
+
+In one window of the production profile, with 18 processes, all 919 recorded answers of PostgreSQL and three Redis servers were matched at the first rehearsal. A recorded commit was taken for an unrecorded one, until commits were looked for 20 ms outside their requests, and for 500 ms after a client gave up; the two were not tried apart.
+The verdict was `inconclusive` all the same, for a connection between two services that the rerun could not carry.
+
+Following one statement costs a service about 0.3 µs (`BenchmarkStatement` in `shim/preamble`, on the same loaded machine).
 
 ## What is next
 
@@ -56,4 +69,6 @@ TLS keys go another way, since a connection may open and close between two check
 - Processes at the messages level have their requests in the log, but count as unrecorded writers.
 - A statement that commits by itself runs in one instant. Two `INSERT ... WHERE NOT EXISTS` that both succeeded cannot be rehearsed, and are `inconclusive`. Sending the `Sync` later than the rest would fix that.
 - Each run repeats the requests from the restored time to the change, which with a dump or Redis is from the window's start.
+- A TLS connection that is idle in the recording shows no keys. The note on the heap could point to them, with the number of the next record kept at each read.
+- Not yet tried: dumps in the custom format, gzipped or from `pg_dumpall`; `COPY`; Redis behind TLS; any release but PostgreSQL 15 and Redis 7.0; a store of a gigabyte; `--binary` with `--scratch`.
 - Notifications and subscriptions; a client that verifies the certificate of a new connection; TLS 1.2; tablespaces.

@@ -172,7 +172,7 @@ func (f *storeFleet) pullPairs(began time.Time, pairs []*pair) (window string) {
 // reverse returns the delays that turn a pair's outcome: of the second until the first is done, or of the first until just before the second.
 func (f *storeFleet) reverse(p *pair) [2]time.Duration {
 	if p.wrong {
-		return [2]time.Duration{1: p.took}
+		return [2]time.Duration{1: max(p.took, f.pause*3/2)} // a lease outlasts its request
 	}
 	return [2]time.Duration{p.second.Time.Sub(p.first.Time) - f.pause/2}
 }

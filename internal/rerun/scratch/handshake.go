@@ -39,8 +39,10 @@ func (cl *client) decrypt(b []byte, now int64) []byte {
 	switch {
 	case cl.resumed.failed():
 		reply.Guess = "the change reached its process in the middle of a TLS handshake"
+	case cl.accepted != nil && cl.conn.IsOlderThanLog():
+		reply.Guess, reply.Remedy = "a TLS connection that is idle in the recording was used, and its keys are not known", "try another delay, or a longer rerun"
 	case cl.accepted != nil && cl.accepted.err != nil:
-		reply.Guess = "a TLS connection that the recording does not use was refused, as it is by a client that verifies the server's certificate"
+		reply.Guess = "a new TLS connection failed, as it does if its client verifies the server's certificate"
 		reply.Remedy = "try a delay that needs no new connection, or apply the change live"
 	}
 	cl.deliver(reply)

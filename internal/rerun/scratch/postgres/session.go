@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -168,8 +167,5 @@ func (s *session) Close() error {
 	}
 	s.conn.Close()
 	s.server.unsettle(s.backend)
-	for !s.server.jail.Exited(s.backend) && s.ctx.Err() == nil {
-		time.Sleep(50 * time.Microsecond)
-	}
-	return s.ctx.Err()
+	return until(s.ctx, func() bool { return s.server.jail.Exited(s.backend) })
 }

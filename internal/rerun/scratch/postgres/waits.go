@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -91,10 +92,18 @@ func (s *session) signal(number syscall.Signal) error {
 	if err := errors.Join(j.Signal(s.ctx, s.backend, number), s.freeze(false)); err != nil {
 		return err
 	}
-	for !j.Asleep(s.backend) && !j.Exited(s.backend) && s.ctx.Err() == nil {
-		time.Sleep(20 * time.Microsecond)
+	return until(s.ctx, func() bool { return j.Asleep(s.backend) || j.Exited(s.backend) })
+}
+
+// until polls for a condition, less and less often, so as to leave the processor to the server that it waits for.
+func until(ctx context.Context, holds func() bool) error {
+	for pause := 50 * time.Microsecond; ctx.Err() == nil; pause = min(2*pause, 4*time.Millisecond) {
+		time.Sleep(pause)
+		if holds() {
+			return nil
+		}
 	}
-	return s.ctx.Err()
+	return ctx.Err()
 }
 
 // outcome waits until the backend answers, or waits for something itself.

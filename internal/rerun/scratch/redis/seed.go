@@ -34,11 +34,11 @@ func (m *image) seedFromFirstReads() (commands [][]string) {
 	m.known = map[string]bool{}
 	absent := map[string]bool{}
 	settled := map[string]bool{} // its first value is known, or has been overwritten
-	for _, r := range m.recording.Requests {
+	for at, r := range m.recording.Requests {
 		for _, o := range outcomes(r) {
 			for i, key := range o.keys {
 				subject := subjectOf(o.database, key)
-				if settled[subject] {
+				if settled[subject] || isServedLater(r, subject, m.recording.Requests[at+1:]) {
 					continue
 				}
 				seed, shown := firstValue(o.args, i, o.answer)
@@ -52,6 +52,19 @@ func (m *image) seedFromFirstReads() (commands [][]string) {
 	}
 	m.findMayExpire(absent)
 	return commands
+}
+
+// isServedLater reports whether a blocking pop may have waited for one of the requests that follow it. It then shows nothing of its key.
+func isServedLater(r *engine.Request, subject string, later []*engine.Request) bool {
+	for _, other := range later {
+		if other.Sent >= r.Answered || r.Statement != "blpop" && r.Statement != "brpop" {
+			break
+		}
+		if slices.Contains(other.Changes, subject) && (other.Statement == "lpush" || other.Statement == "rpush") {
+			return true
+		}
+	}
+	return false
 }
 
 // firstValue reports whether an answer shows all that a command's i-th key held before it. It returns the command that

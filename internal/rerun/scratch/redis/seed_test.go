@@ -18,6 +18,9 @@ func seeded(exchanges ...string) (*image, string) {
 		if args[0] != "get" && args[0] != "exists" {
 			r.Changes = []string{subjectOf("0", "k")}
 		}
+		if args[0] == "blpop" {
+			r.Answered = 1 // after the others were sent
+		}
 		m.recording.Requests = append(m.recording.Requests, r)
 	}
 	return m, fmt.Sprint(m.seedFromFirstReads())
@@ -36,6 +39,7 @@ func TestAKeyStartsAsItWasFirstRead(t *testing.T) {
 		{[]string{"set k v nx", "+OK"}, "[]", true},
 		{[]string{"set k v nx", "$-1"}, "[]", false},
 		{[]string{"set k v", "+OK", "get k", "$1\r\nv"}, "[]", false},
+		{[]string{"blpop k 1", "*2\r\n$1\r\nk\r\n$1\r\nv", "rpush k v", ":1"}, "[]", true},
 		{[]string{"rpush k v", ":3"}, "[]", false},
 	} {
 		m, seed := seeded(c.exchanges...)

@@ -1,0 +1,36 @@
+package scratch
+
+import (
+	"bytes"
+	"crypto/tls"
+	"io"
+	"net"
+	"testing"
+)
+
+// A loop is a client's connection to a session that echoes its data.
+type loop struct {
+	net.Conn
+	server  *acceptedTLS
+	replies bytes.Buffer
+}
+
+func (l *loop) Read(b []byte) (int, error) { return l.replies.Read(b) }
+
+func (l *loop) Write(b []byte) (int, error) {
+	l.replies.Write(l.server.seal(l.server.open(b)))
+	return len(b), nil
+}
+
+func TestANewSessionWorksUnlessItsClientVerifiesTheCertificate(t *testing.T) {
+	for _, verifies := range []bool{false, true} {
+		l := &loop{server: acceptTLS()}
+		client := tls.Client(l, &tls.Config{ServerName: "store", InsecureSkipVerify: !verifies})
+		_, err := client.Write([]byte("ping"))
+		echo, _ := io.ReadAll(io.LimitReader(client, 4)) // the comparison tells
+		if (string(echo) != "ping") != verifies || (l.server.err != nil) != verifies {
+			t.Errorf("verifying %v: the client has %q, %v, and the server %v", verifies, echo, err, l.server.err)
+		}
+		l.server.stop()
+	}
+}
