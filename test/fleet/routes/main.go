@@ -259,14 +259,16 @@ func overBody(_ string, to *url.URL) asker {
 	transport := &http.Transport{Protocols: protocols(to.Scheme == "body", to.Scheme == "body2")}
 	var questions *io.PipeWriter
 	var answers *bufio.Reader
-	return func(_ context.Context, request string) error {
+	return func(ctx context.Context, request string) error {
 		if answers == nil {
 			var body *io.PipeReader
 			body, questions = io.Pipe()
+			keep := context.AfterFunc(ctx, func() { body.Close() }) // HTTP/1 reports a broken connection only once the body has ended
 			reply, err := transport.RoundTrip(must(http.NewRequest(http.MethodPut, "http://"+to.Host+"/endless", body))) //nolint:bodyclose // it is read for ever
 			if err != nil {
 				return err
 			}
+			keep()
 			answers = bufio.NewReader(reply.Body)
 		}
 		fmt.Fprintln(questions, request)
