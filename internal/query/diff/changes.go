@@ -39,7 +39,7 @@ func changes(was, is []inspect.Message) Changes {
 	pairs, was, is := pair(was, is)
 	was, is = cancel(was, is, exact)
 	c := Changes{Changed: []Answer{}}
-	c.Gone, c.New = cancel(was, is, func(m *inspect.Message) string { return m.Process + "\n" + timeless(m) })
+	c.Gone, c.New = cancel(was, is, timelessKey)
 	c.Retimed = len(was) - len(c.Gone)
 
 	pairs = slices.DeleteFunc(pairs, func(a Answer) bool { return exact(&a.Was) == exact(&a.Is) })
@@ -54,6 +54,31 @@ func changes(was, is []inspect.Message) Changes {
 	slices.SortStableFunc(c.Changed, func(a, b Answer) int { return cmp.Compare(a.alike, b.alike) })
 	return c
 }
+
+// outputChanges is changes for the lines up to a time. A line is neither gone nor new if the other run prints it just after that.
+func outputChanges(was, is []inspect.Message, until int64) Changes {
+	divide := func(all []inspect.Message) (before, after []inspect.Message) {
+		for _, m := range all {
+			if m.Record.Time <= until {
+				before = append(before, m)
+			} else {
+				after = append(after, m)
+			}
+		}
+		return before, after
+	}
+	was, wasLater := divide(was)
+	is, isLater := divide(is)
+	wasLater, isLater = cancel(wasLater, isLater, timelessKey)
+	c := changes(was, is)
+	listed := len(c.Gone) + len(c.New)
+	c.Gone, _ = cancel(c.Gone, isLater, timelessKey)
+	_, c.New = cancel(wasLater, c.New, timelessKey)
+	c.Retimed += listed - len(c.Gone) - len(c.New)
+	return c
+}
+
+func timelessKey(m *inspect.Message) string { return m.Process + "\n" + timeless(m) }
 
 // pair takes from the two lists the replies to the same requests. An outside client's connection
 // keeps its number in a rerun, and so each request its place.

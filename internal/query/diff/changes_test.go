@@ -77,3 +77,17 @@ func TestSendsWhoseTagsNeverArrivedAreComparedInBothRuns(t *testing.T) {
 		t.Errorf("gone: %q, and new: %q", bodies(c.Gone), bodies(c.New))
 	}
 }
+
+func TestALineThatCrossesTheFirstGuessIsNeitherGoneNorNew(t *testing.T) {
+	timed := func(lines ...string) []inspect.Message {
+		all := said(lines...)
+		for i := range all {
+			all[i].Record.Time = int64(i)
+		}
+		return all
+	}
+	c := outputChanges(timed("a: late", "a: gone", "a: early", "a: unseen"), timed("a: early", "a: new", "a: late", "a: guessed"), 1)
+	if !slices.Equal(bodies(c.Gone), []string{"gone"}) || !slices.Equal(bodies(c.New), []string{"new"}) {
+		t.Errorf("gone %q, new %q", bodies(c.Gone), bodies(c.New))
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/pairing"
 	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/rerun"
@@ -66,8 +67,10 @@ func Compare(ctx context.Context, a, b *inspect.Inspector, all bool, progress fu
 	}
 	r.Output, r.Replies = changes(nil, nil), changes(nil, nil)
 	r.UntrustedFrom = rerun.FirstGuess(a.Manifest, b.Manifest)
+	trusted := to
 	if r.UntrustedFrom != nil && !all {
-		to = min(to, r.UntrustedFrom.Time.UnixMicro())
+		trusted = min(to, r.UntrustedFrom.Time.UnixMicro())
+		to = min(to, trusted+pairing.MaxSkew) // see outputChanges
 	}
 	if len(r.Spread) == 0 {
 		return r, nil
@@ -90,12 +93,12 @@ func Compare(ctx context.Context, a, b *inspect.Inspector, all bool, progress fu
 		for _, m := range said {
 			if m.Kind == inspect.Output {
 				output[i] = append(output[i], m)
-			} else {
+			} else if m.Record.Time <= trusted {
 				replies[i] = append(replies[i], m)
 			}
 		}
 	}
-	r.Output, r.Replies = changes(output[0], output[1]), changes(toOutside(replies[0], replies[1]), toOutside(replies[1], replies[0]))
+	r.Output, r.Replies = outputChanges(output[0], output[1], trusted), changes(toOutside(replies[0], replies[1]), toOutside(replies[1], replies[0]))
 	return r, r.Replies.link(a, b)
 }
 
