@@ -56,5 +56,5 @@ In the model in `clockbounds_test.go` (three clusters 20 to 50 ms apart), a caus
   A recorder answers 12 calls a second for each agent, in place of one; that was not measured. A seal that is kept incrementally should keep the graph too.
 - `shim/tag/relay.go` and the estimates in `shim/live/lost.go` still order what agents from before 0.6 record. Delete them with the UDP tags.
 - The simulation excuses an absent event near a cut if anything soon after it is stamped beyond the cut, and checks that such events are in the next window for only one cut of each seed. Only its seeds from 9,000,000 have exchanges.
-- `TestKnownFaultFirewall` failed in both of its runs here: `why` said `unknown` of one pair that recorded messages joined. In the window that was kept, no untagged datagram from another machine was linked. By reading, that is pairing's rule against linking one within 5 s of the start of its writer's log, which the watermarks could now narrow. No order was wrong.
+- `TestKnownFaultFirewall` failed in both of its runs here: `why` said `unknown` of one pair that recorded messages joined. Pairing linked no datagram within 5 s of the start of its writer's log, and that test's epochs are 3 s. It now does so if the measured clocks put the only read after the write, and the test then passed, in one run with seed 1.
 - Tagged messages bound the offsets too, and more tightly than calls to a recorder do. They are not used.

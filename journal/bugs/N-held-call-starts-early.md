@@ -16,6 +16,7 @@ State: partly fixed
 A tap runs in the connection's reader, before the message has been read, so holding it would hold every call on the connection. Holding the others means reading the first message ahead of grpc-go, and a stream of requests may never send one.
 HTTP/1 does not hear of a hang-up until the body has been read, so it cannot tell how late to make it.
 Left to try: judge every gRPC call as it opens, in its own goroutine, before the stats handler. A rerun's delay names a delivery, and would have to move there too.
+That would be `Stream.Open` at the top of `handleStream`, for calls with one request, which costs an event a call. `AddDelay` and the baseline's `Deliveries` would name that event. A tap would still need its context rewired, differently in each release.
 
 **Test.** `TestKnownIssueATapRunsBeforeItsHeldRequest` in `internal/instrument`. `TestRPCHooks` there shows that both are owned up to. `TestALateCancellationEndsWithItsFault` in `internal/shim/rpc` shows that the third is fixed.
 

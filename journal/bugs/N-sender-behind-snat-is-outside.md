@@ -1,6 +1,6 @@
 # N-sender-behind-snat-is-outside: a recorded sender behind SNAT or a TCP proxy can be shown as outside
 
-State: fixed
+State: partly fixed
 
 **How it shows.** On a connection that is not HTTP or gRPC, or has no header, the server's reads have the peer `outside`, although a recorded process wrote them. Their bytes are stored, so replay is exact.
 **Cause.** The two ends share no address. `pairing` then joins them by a read or write of at least 16 bytes that one client's end and one server's end alone have, and calls the peer `unknown`. Short messages give no such sample, nor do connections that all carry the same bytes.
@@ -9,4 +9,4 @@ For windows that lack the other log, a summary has a digest of each connection's
 **Rejected.** Probing a server's first write always: two servers of one kind begin alike, so outside clients of a recorded one would be `unknown`. Calling every private peer `unknown` in a partial window: `history` would lose `outside` for its own client.
 **Limits.** An outside probe that sends the same bytes as an unpaired recorded client is `unknown`. A proxy that changes the bytes, as one that ends TLS does, is itself the peer. So is a translator whose recorded client is not in the window, if that client's host was silent or its first write was not read as one.
 `peers` lists a translator's own address as `outside`.
-**Test.** `TestARecordedPeerBehindARelayIsNotOutside` in `internal/query/inspect` and in `test/fleet`; `TestARecordedPeersUntaggedDatagramsAreNotOutside` in the first.
+**Test.** `TestARecordedPeerBehindARelayIsNotOutside` in `internal/query/inspect` and in `test/fleet`; `TestARecordedPeersUntaggedDatagramsAreNotOutside` in the first. Open: `TestKnownIssueAPartialWindowMissesASilentClientBehindARelay` in `internal/seal`.
