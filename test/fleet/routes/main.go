@@ -263,7 +263,7 @@ func overBody(_ string, to *url.URL) asker {
 		if answers == nil {
 			var body *io.PipeReader
 			body, questions = io.Pipe()
-			keep := context.AfterFunc(ctx, func() { body.Close() }) // HTTP/1 reports a broken connection only once the body has ended
+			keep := context.AfterFunc(ctx, func() { body.Close() })                                                      // HTTP/1 reports a broken connection only once the body has ended
 			reply, err := transport.RoundTrip(must(http.NewRequest(http.MethodPut, "http://"+to.Host+"/endless", body))) //nolint:bodyclose // it is read for ever
 			if err != nil {
 				return err
