@@ -61,6 +61,8 @@ and sends the second when those have had the recorded mean time. A stretch that 
 A peer stores what an offloading process sends, so no other segment needs its replay. That left out replies to outside clients, output, and bodies above TLS. So the log has those too, from a segment's first stretch on.
 The parts of a body become events then. As records that answer nothing, they would have come between an answer and the count of checks that follows it.
 
+A mistake: at first every replay with an observer went on past such a divergence. `state` has an observer too, so it showed a raced variable with no warning.
+
 An order from the monitor names a binary, and is reckoned apart from the operator's. As one more order, it would have turned a service that was `off` on again.
 
 ## What it costs

@@ -270,7 +270,7 @@ func (t *attempt) startSuccessor(l *task) error {
 func (t *attempt) fail(l *task, err error) {
 	l.close()
 	offloaded := l.failedAfterOffloading(err)
-	if offloaded && t.pastRaces {
+	if offloaded && t.pastRaces && l.segment != t.options.examined {
 		if err = l.readRest(); err == nil {
 			err = t.startSuccessor(l)
 		}

@@ -124,7 +124,7 @@ func (p *Player) regenerate(ctx context.Context, t *seeker, event uint64) error 
 		return nil
 	}
 	o := p.session.options
-	o.Observe, o.Remember = gather, true
+	o.Observe, o.Remember, o.examined = gather, true, segment
 	o.Only = func(s *window.Segment) bool { return s == segment || !w.Cached && s.Epoch == segment.Epoch }
 	_, err := Run(ctx, w, o)
 	if d, diverged := errors.AsType[*Divergence](err); diverged {

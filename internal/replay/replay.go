@@ -62,6 +62,8 @@ type Options struct {
 	Epochs   int           // how many to run at once; by default, one of a large fleet and several of a small one
 	Memory   uint64        // how many bytes to use at most; by default, what the machine has free
 	Patience time.Duration // how long a process may spin; by default, tracee.DefaultPatience
+
+	examined *window.Segment // its memory is to be shown, so even an Observer cannot go on past its divergence
 }
 
 // Run replays a window. A replay that leaves the recording returns the earliest *Divergence;

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"reprise.dev/reprise/internal/format"
 	engine "reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -117,6 +118,7 @@ func TestADataRaceCostsOnlyTheMemoryOfItsOwnSegment(t *testing.T) {
 	w := r.finish()
 
 	var diverged struct {
+		Event     format.EventID
 		Process   string
 		Offloaded bool
 	}
@@ -124,6 +126,8 @@ func TestADataRaceCostsOnlyTheMemoryOfItsOwnSegment(t *testing.T) {
 	if diverged.Process != "server" || !diverged.Offloaded {
 		t.Errorf("the divergence is %+v", diverged)
 	}
+	before := process(w, "server").Event(diverged.Event.Seq - 1)
+	reprise(t, "state", w.Dir(), before.String(), "--print", "main.unguarded").expect(t, 0, diverged.Event.String())
 	client := process(w, "client")
 	if _, err := engine.Run(t.Context(), w, engine.Options{Only: func(s *window.Segment) bool { return s.Process == client }}); err != nil {
 		t.Errorf("the client does not replay: %v", err)
