@@ -31,7 +31,7 @@ export function eventPanel(e, r, signal, {step, races = []}) {
       e.order_uncertain && h('p.soft', 'It follows on something from outside the record, so a cause of it may be drawn later.'),
       e.unconfirmed && h('p.complaint', 'Its process was killed or stopped just then, so this may never have been written.'),
       h('.actions', Object.entries(links).map(([link, name]) => e[link] && button(name, here({e: e[link]}), 'small')))),
-    h('nav.tabs', tab('What it said', null), tab('Its request', 'request'), tab('Inside the process', '1')),
+    h('nav.tabs', tab('What it said', null), tab('Trace', 'request'), tab('Inside the process', '1')),
     r.inside === 'request' ? waterfall(e, r, signal) : r.inside ? insidePanel(e, r, signal) : [
       h('section', bodyOf(e, r, signal), r.q && e.metadata?.includes(r.q) && h('pre.body', marked(e.metadata, r.q)),
         e.decoded && [h('p.soft', `Decoded from ${e.encodings.join(', ')}:`), h('pre.body', marked(e.decoded, r.q))]),

@@ -29,11 +29,11 @@ function rows(spans, chosen) {
     const tone = s.failed || s.unanswered ? 'error' : s.protocol ? 'partial' : handles ? 'past' : '';
     const current = s.events.includes(chosen) || marks.some(m => m.id === chosen);
     const title = [s.statement ?? s.method, s.outcome, s.unanswered && 'no reply', s.shared && 'shared with other requests'].filter(Boolean).join('\n');
-    return h(`a.span.${tone}`, {href: here({e: s.events[0]}), title, ariaCurrent: String(current)},
-      h('.words', {style: {paddingLeft: `${8 * Math.min(depth, 12)}px`}},
+    return h(`a.request-span.${tone}`, {href: here({e: s.events[0]}), title, ariaCurrent: String(current)},
+      h('.span-words', {style: {paddingLeft: `${8 * Math.min(depth, 12)}px`}},
         h('span.grow', h('b', shortMethod(s.method) || 'bytes'), ' ', h('span.soft', handles ? `in ${s.process}` : `to ${peer}`)),
         h('time', length(took))),
-      h('.track', h('.bar', {style: {left: share(micros(s.from) - start), width: share(took)}}),
-        marks.filter(m => m.kind === 'timer').map(m => h('.timer', {style: {left: share(micros(m.time) - start)}}))));
+      h('.span-track', h('.span-bar', {style: {left: share(micros(s.from) - start), width: share(took)}}),
+        marks.filter(m => m.kind === 'timer').map(m => h('.span-timer', {style: {left: share(micros(m.time) - start)}}))));
   });
 }
