@@ -27,6 +27,7 @@ var (
 	built   = flag.String("witnesses", "", "the folder of a recorded and a stock witness (default: build them)")
 	atOnce  = flag.Int("audits", 0, "audit this many windows of a fleet at once (default: one, and more in a long run)")
 	keep    = flag.String("keep", "", "put the fleets in this folder, and leave those that fail")
+	set     = flag.String("set", "{}", "a JSON object of settings to add to every topology")
 )
 
 // The witness, as reprise build and go build make it.
