@@ -190,4 +190,62 @@ At 11032bf all eight were inconclusive, on the same recording. [The known issue]
 ### Not checked, and next
 
 The scenarios across machines, far clocks, outgrowing, retention, keys and divergence were not run. Nor were `peers`, address translation, or a fall to the messages level under real overload; the tests gave orders for it.
-No storm of this check ran after 2f53357, so the last changes to 0.6 were not checked here. The storms were 30 s long, and all their hosts read one clock, so measured clocks were not tested. Next, run `TestKnownFault...` with partial windows and proxies, and move the plainer program into `TestNoVerdictIsFalse`.
+No storm of this check ran after 2f53357. The storms were 30 s long, and all their hosts read one clock, so measured clocks were not tested. Next, run `TestKnownFault...` with partial windows and proxies, and move the plainer program into `TestNoVerdictIsFalse`.
+
+## Caches, offload, traces and scratch copies
+
+A model that wrote none of that code checked it through the command line, from cd9540a2 to cebf42ce. All nodes ran on eight cores of one machine, whose load was 90 to 520, so no time was judged.
+
+**The problem.** A witness makes each call from its handler, and prints a line for each message. So it cannot mislead a trace, and a search that saw only output would find all its processes.
+Two more programs were written, with scripts to drive them. They are not in the repository, so these checks do not repeat by themselves.
+
+- **A depot** forwards a job along a route. Each hop hands it over in one of 16 ways, such as pools, timers, tokens and lists. It sends it by HTTP, HTTP/2 over TLS, gzip or raw TCP, or in two writes that split its id. Half of the hops print nothing.
+  Six ran on four hosts in one cluster, with `offload` and `search_when_busy` on. The truth is the routes, the client's answers and the live lines.
+- **A bank** runs the statements in each request against PostgreSQL, through lib/pq, and Redis. Each of ten races ran live twice, with and without a delay of 1.5 s. The second run is the truth for a rerun of the first.
+  The truth was `cured` in all ten, so a false `cured` could not have shown.
+
+| Check | Size | Result |
+|---|---|---|
+| Cold histories, with one host at the messages level for 12 s of 30 | 50 | All whole |
+| The same six histories: undisturbed, with an agent paused, with caches bit-flipped or truncated, after all agents were killed, and with caches deleted | 30 | The same events each time. The caches then filled again, and seven new histories were whole. |
+| An id only in gzip, in base64, in JSON escapes, at the end of 5 to 6 MB, in two writes 4 s apart, or every 4 s for 28 s. Each was sought from two times. | 16 | All that `find` has in the whole window. Neither found an id in a gzip body that took 4 s to arrive, and `history` named that body as unsearched. |
+| An agent froze, and its service ran 4 s longer. Then one reader's agent was killed, one was paused, the third's cache was damaged, and a recorder was killed. | 465 calls, 30 histories | Only the lost host was missing. The five other processes replayed to their live lines. A plain `pull` was refused. |
+| Handlers that compute, while agents and recorders were killed and paused, and then all frozen for 10 s | 746 calls, 24 histories | No call failed or was wrong. All was sealed and exact. Threads beside the main one had about a quarter of each service's user time. |
+| The agents' and recorders' data folders were searched for ids and padding | 7 folders | Nothing. The rings on tmpfs hold them in the clear. |
+| `check`, `replay`, `find`, `events`, `history` and `export` on one lazy window or its copy | | Each fetched, refused, or listed what it lacked |
+| Traces | 160 | 26 were wrong with no mark. On the same recordings at cebf42ce none was: 126 were whole, and 34 lacked a hop and had a caveat. |
+| Verdicts with `--scratch` | 10 | Two were false. At cebf42ce seven were true and three inconclusive. |
+| Verdicts without it | 10 | Three were false. At cebf42ce one was, and nine were inconclusive. |
+| `explain --scratch`, `--drop` and `--fail` | One each | The two true causes, a timeout, and a call that failed at once |
+
+### What it found
+
+| Finding | State |
+|---|---|
+| After a host was lost, `pull` gave a window that `check` called damaged. It lacked payloads that had been uploaded. | Fixed |
+| With workers that start on demand, a trace had other requests' calls, and theirs lacked them. | Fixed |
+| A ticker that had drained a channel went on working for its last job, in that job's trace. | Fixed |
+| A goroutine with no known request took a connection from a channel, and its call went to the connection's last user. | Fixed. [Other uses of channels can still mislead](bugs/N-trace-and-shared-memory.md). |
+| A Redis key got its expiry before the window. A late read still hit, and `persists` was confirmed. | Fixed for reads. [Some is left](bugs/N-scratch-misses-an-unseen-change.md). |
+| So it was for a view over `now()`, with no scratch copy. | [Open](bugs/N-rerun-trusts-a-view.md) |
+| `history` found nothing in a lazy window with `--offline`, and exited 0. | Fixed |
+| The command that `explain` printed lacked `--scratch`, and so was inconclusive. | Fixed |
+
+The fixes of traces were checked only on the recordings that showed the bugs.
+
+**A wrong guess.** The search on hosts seemed the likeliest to lose an event, and lost none in 157 histories. The false stories all came from rules that infer: whose job a value is, and what a store would have said.
+
+### The storms
+
+Each ran once, with the short storm of the usual run. *Searches* means `search_when_busy: true`.
+
+| Commit | Seed | Settings | Tests | Windows | Lines | Result |
+|---|---|---|---|---|---|---|
+| cd9540a2 | 9101 | Offload, searches | `TestLostHost` | | | Failed with the damaged window, and was stopped |
+| 314fe8f8, with its fix | 9101 | Offload, searches | `TestLostHost`, `TestLostAgent`, `TestStorm`, `TestHarshStorm`, `TestStormAtTheMessagesLevel` | 44 | 113,135 | Passed |
+| fa419728 | 9202 | Searches | `TestLostHost`, `TestLostCluster`, `TestHarshStorm`, `TestInjectedFaultsReproduce`, `TestQuestions` | 31 | 66,422 | Passed |
+
+### Not checked, and next
+
+These were not tried: a fall to the messages level under real overload, a data race under offload, a full cache, pins, the rights to search, and the production profile. Nor were faults on traffic with no tags, `peers`, `rerun --binary`, or traces through gRPC and proxies.
+Next, give the witnesses the depot's handovers and quiet hops, and audit a sample of traces in every storm. Give the bank races whose truth is `persists`.

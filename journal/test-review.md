@@ -62,3 +62,17 @@ A reading of them found two checks that are looser than before. `checkState` acc
 `checkFindings` excuses lines by the history's own gaps, which it does not compare with the sealed window, so an empty history that was refused can pass.
 Both have since been tightened: `windows` must bear out a refusal in the run-up, and a history's gaps count only if the window has some.
 The simulation now pulls the next window for each event that `mayHaveRisenPast` excused (`verifyDeferred`). Without the allowance for a clock's jump, seed 9000050 fails: an event 104 ms before the cut is in the next window. So that stays.
+
+## The changes after 54463bd
+
+A model that wrote none of them read every hunk that removes or alters a line of a test, from 54463bd to c361196f. It did not run those tests, or read their successors in new files.
+
+| Test | Was weaker by | Now |
+|---|---|---|
+| `TestRerunAcrossKillsAndACut` | It recorded again after its check had failed, if that rerun reported an overload. | Restored. A recording is chosen by its stalls, and judged once. |
+| `TestRerun` | It delayed a near miss by 500 ms over its margin, and not 100. | Restored |
+| `TestADelayCrossesAProxyBothWays` | It counted a recorded hop towards a delay of 100 ms. | Restored |
+| `assumedBesidesStalls` | It allows "missed a stall" with no stall in sight. | Still so |
+| The races in `test/verdicts` | Their margins are up to ten times wider, and they wait ten minutes, not three. So a rerun that is wrong by tens of milliseconds gets the same verdicts. | Still so |
+
+Two tests went with their features: `history --quick`, and a service that keeps every payload.
