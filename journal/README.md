@@ -65,6 +65,7 @@ Each bug has a page too, in [bugs/](bugs/).
 - [rerun.md](rerun.md): what answers a process once its log is no longer true.
 - [rerun-verdicts.md](rerun-verdicts.md): which guesses matter, why silence is no cure, and when a database's recorded answer holds.
 - [explain.md](explain.md): which delays to try, and how to rank those that cure.
+- [ground-truth.md](ground-truth.md): reruns, causes and fixes, compared with the same delays applied live.
 - [rerun-builds.md](rerun-builds.md): starting a build that was never recorded, inside a rerun.
 - [scratch-stores.md](scratch-stores.md): real copies of PostgreSQL and Redis in a rerun: the sandbox, the clock, and the order of requests.
 - [rerun-proxies.md](rerun-proxies.md): carrying a rerun's messages across proxies and NAT.
