@@ -244,6 +244,7 @@ Each ran once, with the short storm of the usual run. *Searches* means `search_w
 | cd9540a2 | 9101 | Offload, searches | `TestLostHost` | | | Failed with the damaged window, and was stopped |
 | 314fe8f8, with its fix | 9101 | Offload, searches | `TestLostHost`, `TestLostAgent`, `TestStorm`, `TestHarshStorm`, `TestStormAtTheMessagesLevel` | 44 | 113,135 | Passed |
 | fa419728 | 9202 | Searches | `TestLostHost`, `TestLostCluster`, `TestHarshStorm`, `TestInjectedFaultsReproduce`, `TestQuestions` | 31 | 66,422 | Passed |
+| cebf42ce | 9303 | Defaults | `TestLostHost`, `TestStorm`, `TestHarshStorm` | 29 | 72,173 | Passed |
 
 ### Not checked, and next
 
