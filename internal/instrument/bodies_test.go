@@ -3,6 +3,8 @@ package instrument
 import (
 	"bytes"
 	"cmp"
+	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,8 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/export"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/record"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/window"
@@ -164,14 +168,39 @@ func (s searches) reopenedOutput(t *testing.T) {
 	}
 }
 
+// countWithRequests counts some events, and the other messages of their requests.
+func (s searches) countWithRequests(t *testing.T, found []inspect.Message) int {
+	events := map[format.EventID]bool{}
+	for _, m := range found {
+		events[m.ID] = true
+	}
+	traces, err := trace.New(s.Inspector).Traces(t.Context(), slices.Collect(maps.Keys(events)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, request := range traces {
+		for _, span := range request.Spans {
+			for _, id := range span.Events {
+				if !slices.ContainsFunc(span.Marks, func(m trace.Mark) bool { return m.ID == id }) {
+					events[id] = true
+				}
+			}
+		}
+	}
+	return len(events)
+}
+
 func (s searches) export(t *testing.T) {
 	for _, text := range []string{"grpc-bytes", "typed-bytes", "silent-metadata", "grpc-metadata", "h2-streamed", "read-in-halves"} {
-		var file bytes.Buffer
-		report, err := export.Write(t.Context(), &file, s.Inspector, export.Options{Format: "otlp", About: text, Show: []string{"id"}})
-		events := report.Events
 		found := s.find(t, text)
-		if err != nil || events != len(found) || events == 0 {
-			t.Errorf("%s is found in %d events, and exported in %d: %v", text, len(found), events, err)
+		report, err := export.Write(t.Context(), io.Discard, s.Inspector, export.Options{Format: "parquet", About: text})
+		if err != nil || report.Events != len(found) || len(found) == 0 {
+			t.Errorf("%s is found in %d events, and exported in %d: %v", text, len(found), report.Events, err)
+		}
+		var file bytes.Buffer
+		report, err = export.Write(t.Context(), &file, s.Inspector, export.Options{Format: "otlp", About: text, Show: []string{"id"}})
+		if want := s.countWithRequests(t, found); err != nil || report.Events != want {
+			t.Errorf("the requests that hold %s have %d events, and OTLP has %d: %v", text, want, report.Events, err)
 		}
 		for _, m := range found {
 			if !strings.Contains(file.String(), m.ID.String()) {
