@@ -46,3 +46,16 @@ Each of three runs with fifteen fleets at once had a new failure of this kind, w
 
 **The verdicts' tests, again.** Their margins of 10 to 100 ms became 400 ms and more. That was not enough at a load of 180, where a process stood still for most of a second, and the right verdict is `inconclusive`.
 So each recording's stalls are measured before anything is judged, and it is staged again if they reach that margin. One test needed seven stagings. The tour's "assembly" was [the garbage collector](bugs/N-rerun-takes-the-collector-for-assembly.md), and its early return is gone.
+
+## Failures of the whole suite, and their causes
+
+| Test | Cause |
+|---|---|
+| `TestRerunCarriesOn/raft` | A rerun gave a file that was open at the checkpoint a new inode, so bbolt's new mapping got no writes. |
+| `TestARerunCrossesRealProxies` | A reply near the end of the rerun's time was taken for the proxy's own. |
+| The page's tour | The collector's slices were taken for time in assembly. |
+| `TestADialKeepsItsTagsThroughTrouble` | A dial did not repeat its Hello. |
+| `TestStorm` | Probably a stall of the host that was taken for handlers that compute. The fix has a unit test; the failure was not reproduced in a fleet. |
+| Four tests of the promises, in one minute | A script had confined every process of the machine to two cores. Stock services then had a p99 of 2.6 s, and recorded ones timed out at 8 s. |
+| `TestLinksAndFaultsCrossTranslatedAddresses` | Its sender also called by a public address, with no tag, and such a fault is now refused. Another caller takes that route, and the test demands the refusal. |
+| `TestSearchesSeeAllThatWasSaid` | OTLP now has whole requests. The test counts those, and takes the count of matches from Parquet. |

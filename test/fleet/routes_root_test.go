@@ -29,14 +29,14 @@ func translated(t *testing.T) *fleet {
 
 func TestLinksAndFaultsCrossTranslatedAddresses(t *testing.T) {
 	t.Parallel()
-	routes := map[string]string{"public": "http://198.51.100.1:8000"}
+	routes := map[string]string{}
 	var private []string
 	for name, ip := range map[string]string{"dnat": "10.96.0.1", "snat": "10.96.0.2"} {
 		for protocol, port := range map[string]string{"http": "7001", "http2": "7001", "grpc": "7002", "stream": "7002"} {
 			routes[name+protocol], private = protocol+"://"+ip+":"+port, append(private, name+protocol)
 		}
 	}
-	r := translated(t).route("10.99.0.1", routes, spy)
+	r := translated(t).route("10.99.0.1", routes, spy, `{name: carol, host: us-2, command: [$ROUTES, call, carol, "public=http://198.51.100.1:8000"]}`)
 	r.ok("peers", "add", "balancer", "10.96.0.2") // the summaries cannot pair its connections
 	r.linksTruly(private)
 	passed := testimonyOf(r.read(r.node("spy").Stdout))
@@ -44,6 +44,11 @@ func TestLinksAndFaultsCrossTranslatedAddresses(t *testing.T) {
 		t.Errorf("a public address must get requests with no tag, and got %v", passed[:min(3, len(passed))])
 	}
 	r.faultsKnowTheSender(private)
+	r.eventually("a fault on calls by the public address is refused", func() bool {
+		defer r.ok("fault", "clear")
+		a := r.run("fault", "apply", r.faultFile("{kind: error, from: carol, to: server}"))
+		return a.code != 0 && strings.Contains(a.stderr, "would spare some connections")
+	})
 }
 
 // No header names the sender of a line of text, so a fault that needs that is refused, or says that it has failed.
