@@ -76,3 +76,16 @@ A model that wrote none of them read every hunk that removes or alters a line of
 | The races in `test/verdicts` | Their margins are up to ten times wider, and they wait ten minutes, not three. So a rerun that is wrong by tens of milliseconds gets the same verdicts. | Still so |
 
 Two tests went with their features: `history --quick`, and a service that keeps every payload.
+
+## Three tests that the new behaviour outdated
+
+These were read by someone who had not changed them.
+
+| Test | Judgement |
+|---|---|
+| `TestLinksAndFaultsCrossTranslatedAddresses` | The first change was weaker: the public route need not succeed, and no caller used both kinds of route. Both demands are back, with the check for leaked tags. |
+| `TestSearchesSeeAllThatWasSaid` | About as strict. It counts a request's events by `trace`, so a trace that holds too much would pass here. |
+| `TestAWindowThatIsPlannedByPagesIsTheSame` | As strict, but its fixture has no peers, so merging their tables across pages is untested. |
+
+That reading also found that `verifyDeferred` accepts a gap at any time of the next window; that the scratch stores' test relies on margins of 500 ms with no check for stalls;
+and that `TestRerunAcrossKillsAndACut` has a narrower workload than before, since it discards up to two starved recordings. None of these has been changed.

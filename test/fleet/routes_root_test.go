@@ -36,12 +36,16 @@ func TestLinksAndFaultsCrossTranslatedAddresses(t *testing.T) {
 			routes[name+protocol], private = protocol+"://"+ip+":"+port, append(private, name+protocol)
 		}
 	}
-	r := translated(t).route("10.99.0.1", routes, spy, `{name: carol, host: us-2, command: [$ROUTES, call, carol, "public=http://198.51.100.1:8000"]}`)
+	r := translated(t).route("10.99.0.1", routes, spy, `{name: carol, host: us-2, command: [$ROUTES, call, carol, "private=http://10.96.0.1:7001", "public=http://198.51.100.1:8000"]}`)
+	r.sees("carol is answered", r.hear("carol"), func(t testimony) bool { return t.calls(succeeded).overEach([]string{"private", "public"}) })
 	r.ok("peers", "add", "balancer", "10.96.0.2") // the summaries cannot pair its connections
 	r.linksTruly(private)
 	passed := testimonyOf(r.read(r.node("spy").Stdout))
 	if len(passed) == 0 || len(passed.where("request", "."))+len(passed.where("reply", ".")) > 0 {
 		t.Errorf("a public address must get requests with no tag, and got %v", passed[:min(3, len(passed))])
+	}
+	if leaks := testimonyOf(r.read(r.node("carol").Stdout)).where("msg", "leak"); len(leaks) > 0 {
+		t.Errorf("carol saw a tag: %v", leaks[0])
 	}
 	r.faultsKnowTheSender(private)
 	r.eventually("a fault on calls by the public address is refused", func() bool {
