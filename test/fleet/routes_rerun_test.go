@@ -36,7 +36,7 @@ func (r routed) rerunsTruly(carried bool) {
 			}
 			dir, err := os.MkdirTemp(r.dir, "rerun-")
 			r.must(err)
-			got := one[struct{ Verdict, Reason string }](r.fleet, r.ok("rerun", w.path, "--delay", fmt.Sprint(all[i].ID, "=", delay), "--symptom", symptom, "--for", "2s", "-o", dir))
+			got := one[struct{ Verdict, Reason string }](r.fleet, r.ok("rerun", w.path, "--delay", fmt.Sprint(all[i].ID, "=", delay), "--symptom", symptom, "-o", dir))
 			if r.Log(route, delay, got); got.Verdict != want {
 				r.Errorf("by %s, a delay of %v gives %+v, not %s", route, delay, got, want)
 			}

@@ -80,13 +80,16 @@ func (f *fleet) checkLabel(w window, o outcome, mayLack bool) {
 	}
 }
 
-// checkRepeated wants a command to repeat all that the pull said was missing. A rerun has gaps of its own.
+// checkRepeated wants a command to repeat all that the pull said was missing. A rerun may have more gaps, of its own.
 func (f *fleet) checkRepeated(w window, o outcome) {
 	said := one[struct {
 		Missing gaps
 		Derived string
 	}](f.T, o)
-	if said.Derived == "" && !slices.EqualFunc(said.Missing, w.Missing, gap.equal) {
+	if said.Derived != "" {
+		said.Missing = slices.DeleteFunc(said.Missing, func(g gap) bool { return !slices.ContainsFunc(w.Missing, g.equal) })
+	}
+	if !slices.EqualFunc(said.Missing, w.Missing, gap.equal) {
 		f.Errorf("PASSED OFF: %v lacks %v, and yet %v", w, w.Missing, o)
 	}
 }
@@ -168,12 +171,12 @@ func (f *fleet) sealedFor(witness string, among []span, dice *rand.Rand) (span, 
 }
 
 // watchPartial pulls what there is of the very newest time, and of single witnesses, all through the
-// faults. That is when most is still on its way. A short run takes only two such windows.
+// faults. That is when most is still on its way.
 func (f *fleet) watchPartial(w *watch) *watch {
 	var pulled []window
 	dice, stopOthers := f.dice("watch partial"), w.stop
 	stop := background(func(stopped <-chan struct{}) {
-		for (*long > 0 || len(pulled) < 2) && sleep(epoch+upTo(dice, max(epoch, *long/10)), stopped) {
+		for sleep(epoch+upTo(dice, max(epoch, *long/10)), stopped) {
 			end := now().Add(-upTo(dice, epoch)).Truncate(time.Microsecond)
 			s := span{From: end.Add(-epoch), To: end}
 			if s.From.Before(f.began) {

@@ -32,7 +32,7 @@ func ask[T any](t *testing.T, r reprise, args ...string) (all []T) {
 	cmd := r.command(append(args, "--json")...)
 	cmd.Stderr = &stderr
 	stdout, err := cmd.Output()
-	if err != nil && strings.Contains(stderr.String(), "processor lacks") {
+	if err != nil && isTrueOfThisProcessor(t, stderr.String()) {
 		t.Skip("this processor is older than the one that recorded:", &stderr)
 	}
 	if err != nil {
