@@ -1,4 +1,4 @@
-//go:build knownfaults
+//go:build root
 
 package promises
 

@@ -115,7 +115,7 @@ func full() plan {
 		},
 		onOwnCores(allowedCores(), loadedFleets, root),
 		{
-			{promises("promises", "-skip "+named(storm))},
+			{promises("promises", root+" -skip "+named(storm))},
 			{verdicts, {"demo", "make -s demo ARGS=-page=false"}},
 		},
 		{{larkspur, fleets("large-fleet", root+" -run "+named(large)), promises("storm", "-run "+named(storm))}},
