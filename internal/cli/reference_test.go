@@ -46,7 +46,7 @@ func reference(root *cobra.Command) string {
 			if c.Hidden {
 				continue
 			}
-			if !c.HasSubCommands() {
+			if !c.HasSubCommands() || strings.HasPrefix(c.Short, "List") { // other groups only print their help
 				name := strings.TrimPrefix(c.CommandPath(), "reprise ")
 				fmt.Fprintf(&page, "| [`%s`](#%s) | %s |\n", name, strings.ReplaceAll(name, " ", "-"), c.Short)
 				fmt.Fprintf(&sections, "\n## %s\n\n%s.\n\n```\n%s %s\n", name, c.Short, parent.CommandPath(), c.Use)
