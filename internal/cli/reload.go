@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"reflect"
+	"sync/atomic"
 	"time"
 
 	"reprise.dev/reprise/internal/config"
@@ -38,6 +39,7 @@ type reloadPolicy struct {
 // needsRestart reports whether a node must start again to take up a config.
 func (p reloadPolicy) needsRestart(cfg, old *config.Config) bool {
 	concerning := *cfg
+	concerning.RevokedSince = old.RevokedSince
 	if !p.storage {
 		concerning.KeepFor, concerning.KeepSize, concerning.PinLimit, concerning.Archive = old.KeepFor, old.KeepSize, old.PinLimit, old.Archive
 	}
@@ -114,6 +116,7 @@ func (a *app) followConfig(ctx context.Context, log *slog.Logger, policy reloadP
 	cfg, err := config.Load(a.config)
 	for err == nil && ctx.Err() == nil {
 		life, stop := context.WithCancelCause(ctx)
+		cfg.RevokedSince = new(atomic.Pointer[config.Revoked])
 		changed := make(chan *config.Config, 1)
 		policy.credentials = policy.credentials.In(cfg.Keys) // before body reads them, so that no renewal is missed
 		go func(old *config.Config, policy reloadPolicy) {
@@ -137,7 +140,8 @@ func (a *app) awaitChange(ctx context.Context, log *slog.Logger, old *config.Con
 		delay = policy.delay(old)
 	}
 	unchanged, complaint := time.Now(), ""
-	var settled []byte // the file, when it was last found to change nothing
+	var settled []byte  // the file, when it was last found to change nothing
+	var previous []byte // the file at the last poll
 	for poll := time.Tick(reloadPoll); ; {
 		select {
 		case <-poll:
@@ -150,8 +154,16 @@ func (a *app) awaitChange(ctx context.Context, log *slog.Logger, old *config.Con
 			continue
 		}
 		cfg, err := config.Load(a.config)
-		if settled = nil; err == nil {
-			err = policy.admit(ctx, cfg, old)
+		// A file that is half written may load. Only one that stays the same for the whole wait is taken up.
+		after, _ := os.ReadFile(a.config)
+		if !bytes.Equal(text, previous) || !bytes.Equal(text, after) {
+			unchanged = time.Now().Add(-reloadPoll / 2)
+		}
+		settled, previous = nil, after
+		if err == nil {
+			if err = policy.admit(ctx, cfg, old); err != nil {
+				old.AlsoRevoke(cfg.Revoked)
+			}
 		}
 		if err != nil && err.Error() != complaint {
 			complaint = err.Error()
@@ -161,7 +173,7 @@ func (a *app) awaitChange(ctx context.Context, log *slog.Logger, old *config.Con
 			if unchanged = time.Now(); err == nil {
 				settled = text
 			}
-		} else if time.Since(unchanged) > reloadPoll+delay { // and so it is not a file half written
+		} else if time.Since(unchanged) > reloadPoll+delay {
 			return cfg
 		}
 	}

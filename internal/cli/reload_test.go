@@ -3,8 +3,11 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -142,5 +145,51 @@ func TestARecorderSkipsOnlyAnotherClustersLists(t *testing.T) {
 	must.Eventually(t, "taking up the other cluster's list", func() error { return afterMissingTwoChanges(1) })
 	if afterMissingTwoChanges(0) == nil {
 		t.Error("it skipped a list of its own cluster")
+	}
+}
+
+func TestARefusedRenewalBlocksNoRevocation(t *testing.T) {
+	t.Parallel()
+	f := recordertest.NewSmall(t, "us")
+	f.Config.RevokedSince = new(atomic.Pointer[config.Revoked])
+	f.StartAll()
+	caller := f.Dial(config.RoleAgent).Cluster("us")
+	must.Get(caller.Now(t.Context()))
+
+	policy := reloadPolicy{credentials: config.Credentials{Role: config.RoleRecorder}.In(f.Config.Keys)}
+	configtest.NewAuthority(t).Issue(f.Config.Keys, config.RoleRecorder, time.Now().Add(time.Hour))
+	next := must.Get(config.Load(f.Path))
+	next.Revoked = config.Revoked{"agent:host"}
+	must.Do(t, next.Save(f.Path))
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	if (&app{config: f.Path}).awaitChange(ctx, slog.New(slog.NewTextHandler(stopOnWrite(stop), nil)), f.Config, policy) != nil {
+		t.Fatal("a certificate of another authority is taken up")
+	}
+	if _, err := caller.Now(t.Context()); !strings.Contains(fmt.Sprint(err), "revoked") {
+		t.Errorf("a call by the revoked host ends with %v", err)
+	}
+}
+
+// Each poll asks whether the recorders accept a list. The file is changed at the first few of those.
+func TestAConfigIsTakenUpOnlyOnceItHasStoppedChanging(t *testing.T) {
+	t.Parallel()
+	const writes = 4
+	f := recordertest.NewSmall(t, "us")
+	f.StartAll()
+	old, next := must.Get(config.Load(f.Path)), must.Get(config.Load(f.Path))
+	old.Clusters[0].Recorders[0].Name = "us-9"
+	writeMore := func(cfg *config.Config) (*client.Fleet, error) {
+		if n := len(next.Revoked); n < writes {
+			next.Revoked = append(next.Revoked, fmt.Sprint("client:user", n))
+			must.Do(t, next.Save(f.Path))
+		}
+		return dialAsClient(cfg)
+	}
+	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer stop()
+	got := (&app{config: f.Path}).awaitChange(ctx, slog.New(slog.DiscardHandler), old, reloadPolicy{dial: writeMore})
+	if got == nil || len(got.Revoked) != writes {
+		t.Errorf("it took up %+v", got)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.yaml.in/yaml/v4"
@@ -30,7 +31,8 @@ type Config struct {
 	Faults bool `yaml:"faults"`               // whether live faults may be injected
 	Keys   Keys `yaml:"keys" text:"verbatim"` // in the file, relative to the file
 
-	Revoked Revoked `yaml:"revoked,omitempty"` // certificates that are no longer accepted
+	Revoked      Revoked                  `yaml:"revoked,omitempty"` // certificates that are no longer accepted
+	RevokedSince *atomic.Pointer[Revoked] `yaml:"-"`                 // set by a node that follows its config; see AlsoRevoke
 
 	// Tags name a cluster by its place in this list, so new ones go at the end.
 	Clusters []Cluster `yaml:"clusters"`

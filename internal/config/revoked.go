@@ -88,3 +88,26 @@ var secondEntry = regexp.MustCompile(`(?i)(^|[\s"'-])(agent|recorder|client|inje
 func isHolder(name string) bool {
 	return name != "" && !secondEntry.MatchString(name) && !strings.ContainsAny(name, ",;*?") && !strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) })
 }
+
+// AlsoRevoke has a running node refuse those that a later config revokes, though it cannot take up the rest of that.
+func (c *Config) AlsoRevoke(later Revoked) {
+	if c.RevokedSince == nil {
+		return
+	}
+	if slices.Equal(later, c.Revoked) {
+		c.RevokedSince.Store(nil)
+	} else {
+		c.RevokedSince.Store(&later)
+	}
+}
+
+// CheckPeer fails if a connection's peer is revoked, by the config or by AlsoRevoke.
+func (c *Config) CheckPeer(state *tls.ConnectionState) error {
+	if err := c.Revoked.Check(state); err != nil || c.RevokedSince == nil {
+		return err
+	}
+	if later := c.RevokedSince.Load(); later != nil {
+		return later.Check(state)
+	}
+	return nil
+}

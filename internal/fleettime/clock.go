@@ -62,6 +62,9 @@ type Clock struct {
 
 	simulated bool
 
+	steering   sync.Mutex // held from reading the offset to setting it
+	resumption resumption
+
 	mu        sync.Mutex
 	histories []history
 	exchanges []clockbounds.Exchange // those that have not been handed on
@@ -128,11 +131,14 @@ func (c *Clock) Run(ctx context.Context) {
 	_, err := os.Stat(c.File + guessSuffix)
 	savedGuess := err == nil
 	for began := time.Now(); sleep(ctx, steerEvery); {
+		c.steering.Lock()
+		now := c.observeWall()
 		v, offset, guess := c.view(), c.Offset(), c.Guessed()
 		switch {
 		case offset == 0:
 			offset = v.begin(saved, time.Since(began))
 			guess = offset != 0 && c.Alike > 0 && (offset != saved || savedGuess)
+		case now < c.resumption.holdUntil:
 		case guess && v.correction(offset) != 0:
 			offset = v.correction(offset)
 		default:
@@ -144,6 +150,7 @@ func (c *Clock) Run(ctx context.Context) {
 		}
 		c.set(offset)
 		c.guess.Store(guess)
+		c.steering.Unlock()
 		if offset != 0 && guess != savedGuess && c.saveGuess(guess) == nil {
 			savedGuess = guess
 		}

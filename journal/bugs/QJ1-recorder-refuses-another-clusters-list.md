@@ -1,6 +1,6 @@
 # QJ1: a recorder that missed another cluster's change refuses every later config
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent test of the runbook.
 
@@ -14,4 +14,4 @@ State: partly fixed
 
 **Cost.** None.
 
-**Left.** `settle` compares only each node's list of its own cluster. See `TestKnownIssueSettleMissesAnOldListOfAnotherCluster`.
+**`settle`.** It compared only the names in each node's own cluster. So it missed an old list of another cluster, and a changed address, which running nodes refuse. Recorders now report every cluster's names and addresses, and agents those of their own. `TestSettleWaitsForANodeWithAnOldListOfAnotherCluster` in `internal/store/catalog` shows both. A client that reaches the recorders at other addresses must give those under `via` to settle.

@@ -126,14 +126,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	a.cache = a.newCache()
 	defer o.Metrics.Show(a.figures)()
 
-	clock := fleettime.Config{WallSkew: o.WallSkew, File: filepath.Join(o.Dir, "clock"), Monotonic: o.Monotonic}
-	if clock.Name, clock.Kernel = o.Host, o.Kernel; o.Monotonic == nil {
-		clock.Kernel = hostdir.KernelClock(o.Config.Keys)
-	}
-	for _, r := range a.cluster.Recorders {
-		clock.Sources = append(clock.Sources, r.ReadClock)
-	}
-	a.clock = fleettime.New(clock)
+	a.clock = a.newClock()
 	a.board = board.New(a.clock.Now)
 	defer a.startCache(ctx)()
 
@@ -148,6 +141,17 @@ func Run(ctx context.Context, o Options) (err error) {
 		return a.record(ctx, joined)
 	}
 	return nil
+}
+
+func (a *agent) newClock() *fleettime.Clock {
+	clock := fleettime.Config{WallSkew: a.WallSkew, File: filepath.Join(a.Dir, "clock"), Monotonic: a.Monotonic}
+	if clock.Name, clock.Kernel = a.Host, a.Kernel; a.Monotonic == nil {
+		clock.Kernel = hostdir.KernelClock(a.Config.Keys)
+	}
+	for _, r := range a.cluster.Recorders {
+		clock.Sources = append(clock.Sources, func(ctx context.Context) (fleettime.Reading, error) { return r.CompareClock(ctx, a.clock.Now()) })
+	}
+	return fleettime.New(clock)
 }
 
 // together starts tasks, which run until stop is called, even if ctx ends first.

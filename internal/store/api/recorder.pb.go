@@ -1474,6 +1474,7 @@ func (x *AdmitResponse) GetMembers() []string {
 type ClockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stores        bool                   `protobuf:"varint,1,opt,name=stores,proto3" json:"stores,omitempty"` // the caller is an agent that stores the answer's exchanges
+	Now           int64                  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`       // the fleet's time by an agent's clock, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1513,6 +1514,13 @@ func (x *ClockRequest) GetStores() bool {
 		return x.Stores
 	}
 	return false
+}
+
+func (x *ClockRequest) GetNow() int64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
 }
 
 type ClockResponse struct {
@@ -2041,6 +2049,7 @@ type AgentHealth struct {
 	UnshippedBytes int64                  `protobuf:"varint,4,opt,name=unshipped_bytes,json=unshippedBytes,proto3" json:"unshipped_bytes,omitempty"` // not yet on a quorum
 	Problem        string                 `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
 	Recorders      []string               `protobuf:"bytes,6,rep,name=recorders,proto3" json:"recorders,omitempty"` // those that it ships to
+	Listed         []string               `protobuf:"bytes,7,rep,name=listed,proto3" json:"listed,omitempty"`       // the same, each with its address; releases up to 0.6 leave it empty
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2117,6 +2126,13 @@ func (x *AgentHealth) GetRecorders() []string {
 	return nil
 }
 
+func (x *AgentHealth) GetListed() []string {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
 type HealthRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2169,6 +2185,7 @@ type HealthResponse struct {
 	// By peer, retiring ones too: a time such that all that the peer held then is here, or is wanted.
 	Followed      map[string]int64 `protobuf:"bytes,10,rep,name=followed,proto3" json:"followed,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	EtcdNonce     string           `protobuf:"bytes,11,opt,name=etcd_nonce,json=etcdNonce,proto3" json:"etcd_nonce,omitempty"` // its part of the token with which an etcd is founded
+	Listed        []string         `protobuf:"bytes,12,rep,name=listed,proto3" json:"listed,omitempty"`                        // every cluster's recorders, each with its address; releases up to 0.6 leave it empty
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2278,6 +2295,13 @@ func (x *HealthResponse) GetEtcdNonce() string {
 		return x.EtcdNonce
 	}
 	return ""
+}
+
+func (x *HealthResponse) GetListed() []string {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
 }
 
 type RosterRequest_PeerName struct {
@@ -2491,9 +2515,10 @@ const file_recorder_proto_rawDesc = "" +
 	"\fAdmitRequest\x12\x1a\n" +
 	"\brecorder\x18\x01 \x01(\tR\brecorder\")\n" +
 	"\rAdmitResponse\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\tR\amembers\"&\n" +
+	"\amembers\x18\x01 \x03(\tR\amembers\"8\n" +
 	"\fClockRequest\x12\x16\n" +
-	"\x06stores\x18\x01 \x01(\bR\x06stores\"\xdd\x01\n" +
+	"\x06stores\x18\x01 \x01(\bR\x06stores\x12\x10\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\"\xdd\x01\n" +
 	"\rClockResponse\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\x03R\x05fleet\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12\x14\n" +
@@ -2526,7 +2551,7 @@ const file_recorder_proto_rawDesc = "" +
 	"\anotices\x18\x03 \x03(\v2\x1b.reprise.recorder.v1.NoticeR\anotices\"G\n" +
 	"\rReportRequest\x126\n" +
 	"\x05agent\x18\x01 \x01(\v2 .reprise.recorder.v1.AgentHealthR\x05agent\"\x10\n" +
-	"\x0eReportResponse\"\xb7\x01\n" +
+	"\x0eReportResponse\"\xcf\x01\n" +
 	"\vAgentHealth\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
@@ -2534,8 +2559,9 @@ const file_recorder_proto_rawDesc = "" +
 	"spoolBytes\x12'\n" +
 	"\x0funshipped_bytes\x18\x04 \x01(\x03R\x0eunshippedBytes\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x1c\n" +
-	"\trecorders\x18\x06 \x03(\tR\trecorders\"\x0f\n" +
-	"\rHealthRequest\"\xfe\x03\n" +
+	"\trecorders\x18\x06 \x03(\tR\trecorders\x12\x16\n" +
+	"\x06listed\x18\a \x03(\tR\x06listed\"\x0f\n" +
+	"\rHealthRequest\"\x96\x04\n" +
 	"\x0eHealthResponse\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\tR\x04disk\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12!\n" +
@@ -2549,7 +2575,8 @@ const file_recorder_proto_rawDesc = "" +
 	"\bfollowed\x18\n" +
 	" \x03(\v21.reprise.recorder.v1.HealthResponse.FollowedEntryR\bfollowed\x12\x1d\n" +
 	"\n" +
-	"etcd_nonce\x18\v \x01(\tR\tetcdNonce\x1a;\n" +
+	"etcd_nonce\x18\v \x01(\tR\tetcdNonce\x12\x16\n" +
+	"\x06listed\x18\f \x03(\tR\x06listed\x1a;\n" +
 	"\rFollowedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01*\x85\x01\n" +

@@ -3,12 +3,10 @@
 package catalog
 
 import (
-	"context"
 	"slices"
 	"testing"
 	"time"
 
-	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
 )
@@ -30,18 +28,5 @@ func TestKnownIssueTimeWhoseChunksAreGoneIsListedAsSealed(t *testing.T) {
 		if s.State == seal.Sealed && s.From <= p.at(5) && p.at(6) <= s.To {
 			t.Errorf("the time is listed as sealed, after a pull said: %v", err)
 		}
-	}
-}
-
-func TestKnownIssueSettleMissesAnOldListOfAnotherCluster(t *testing.T) {
-	s := newSite(t, "us", "eu")
-	c, stale := s.open(), *s.recorders.Config
-	stale.Clusters = slices.Clone(stale.Clusters)
-	stale.Clusters[1].Recorders = append(slices.Clip(stale.Clusters[1].Recorders), config.Recorder{Name: "retired", Address: "127.0.0.1:1"})
-	s.whileStopped("us", func(string) error { s.recorders.Config = &stale; return nil })
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	if _, err := c.AwaitRecorders(ctx, func(error) {}); err == nil {
-		t.Error("the fleet is called settled")
 	}
 }

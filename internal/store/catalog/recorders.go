@@ -33,7 +33,7 @@ func (c *Catalog) AwaitRecorders(ctx context.Context, waiting func(why error)) (
 	}
 	for _, cluster := range c.fleet.Clusters {
 		var agreed int64
-		if err := await(func() (err error) { agreed, err = agree(ctx, cluster); return err }); err != nil {
+		if err := await(func() (err error) { agreed, err = agree(ctx, cluster, c.fleet.Listed()); return err }); err != nil {
 			return retired, err
 		}
 		sources := cluster.Names()
@@ -51,14 +51,17 @@ func (c *Catalog) AwaitRecorders(ctx context.Context, waiting func(why error)) (
 	return retired, nil
 }
 
-// agree returns a time by which a cluster's recorders and hosts had all taken up the config.
-func agree(ctx context.Context, cluster *client.Cluster) (int64, error) {
+// agree returns a time by which a cluster's recorders and hosts had all taken up the config. Listed is the whole fleet's.
+func agree(ctx context.Context, cluster *client.Cluster, listed []string) (int64, error) {
 	reports := map[string]*api.AgentHealth{}
 	for _, h := range cluster.Health(ctx) {
 		if h.HealthResponse == nil {
 			return 0, fmt.Errorf("recorder %s does not answer", h.Recorder)
 		} else if !slices.Equal(h.Recorders, cluster.Names()) {
 			return 0, fmt.Errorf("recorder %s runs with the recorders %v; give it this config", h.Recorder, h.Recorders)
+		}
+		if err := checkListed(h.Listed, listed); err != nil {
+			return 0, fmt.Errorf("recorder %s %w", h.Recorder, err)
 		}
 		for _, agent := range h.Agents {
 			if agent.Time >= reports[agent.Host].GetTime() {
@@ -74,8 +77,23 @@ func agree(ctx context.Context, cluster *client.Cluster) (int64, error) {
 		if m.Until == 0 && !slices.Equal(reports[m.Host].GetRecorders(), cluster.Names()) {
 			return 0, fmt.Errorf("host %s has not said that it ships to %v; give it this config", m.Host, cluster.Names())
 		}
+		if err := checkListed(reports[m.Host].GetListed(), cluster.Listed()); m.Until == 0 && err != nil {
+			return 0, fmt.Errorf("host %s %w", m.Host, err)
+		}
 	}
 	return cluster.Now(ctx)
+}
+
+// checkListed fails if a node runs with other recorders or addresses than the config's. A node of 0.6 reports none.
+func checkListed(running, wanted []string) error {
+	only := func(in, notIn []string) []string {
+		return slices.DeleteFunc(slices.Clone(in), func(r string) bool { return slices.Contains(notIn, r) })
+	}
+	extra, lacking := only(running, wanted), only(wanted, running)
+	if len(running) == 0 || len(extra)+len(lacking) == 0 {
+		return nil
+	}
+	return fmt.Errorf("runs with the recorders %q where this config has %q; give it this config, and restart it if an address has changed", extra, lacking)
 }
 
 // answers reports whether a recorder does, given long enough to start again.

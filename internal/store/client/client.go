@@ -51,7 +51,7 @@ type Cluster struct {
 	Recorders []*Recorder
 	Retiring  []*Recorder // no call of the Cluster's goes to these
 	keys      *keyring
-	revoked   config.Revoked
+	config    *config.Config
 	usual     atomic.Int64 // about how long an answer from one recorder has been taking, in ns
 }
 
@@ -63,7 +63,8 @@ type Recorder struct {
 	inFlight atomic.Int64
 	calls    chan struct{} // if not nil, it bounds the calls that ask has under way
 	forAgent bool
-	loopback bool // it is called at a loopback address
+	loopback bool   // it is called at a loopback address
+	listed   string // its address in the config, which is the same for every caller
 
 	// These are for tunnels, which have connections of their own.
 	address  string
@@ -115,14 +116,14 @@ func dialAs(cfg *config.Config, role config.Role, tlsConfig *tls.Config, from st
 	if err != nil {
 		return nil, err
 	}
-	tlsConfig.VerifyConnection = func(c tls.ConnectionState) error { return cfg.Revoked.Check(&c) }
+	tlsConfig.VerifyConnection = func(c tls.ConnectionState) error { return cfg.CheckPeer(&c) }
 	f := &Fleet{transport: newTransport(tlsConfig)}
 	caller := &http.Client{Transport: cmp.Or[http.RoundTripper](cfg.Network, f.transport)}
 	dial := func(cluster string, listed []config.Recorder) (recorders []*Recorder) {
 		for _, r := range listed {
 			envelope.Cluster, envelope.Recorder = cluster, r.Name
 			transport := connecthttp.NewTransport(addressed{caller, envelope}, "https://"+r.AddressFrom(from), Options()...)
-			recorder := &Recorder{Name: r.Name, RecorderClient: api.NewRecorderClient(connect.NewClient(transport))}
+			recorder := &Recorder{Name: r.Name, listed: r.Address, RecorderClient: api.NewRecorderClient(connect.NewClient(transport))}
 			recorder.forAgent, recorder.loopback = role == config.RoleAgent, isLoopback(r.AddressFrom(from))
 			recorder.address, recorder.envelope, recorder.secure = r.AddressFrom(from), envelope, tlsConfig
 			if role == config.RoleAgent {
@@ -137,7 +138,7 @@ func dialAs(cfg *config.Config, role config.Role, tlsConfig *tls.Config, from st
 		for _, r := range cluster.Recorders {
 			envelope.Members = append(envelope.Members, r.Name)
 		}
-		f.Clusters = append(f.Clusters, &Cluster{Name: cluster.Name, Recorders: dial(cluster.Name, cluster.Recorders), Retiring: dial(cluster.Name, cluster.Retiring), keys: keys, revoked: cfg.Revoked})
+		f.Clusters = append(f.Clusters, &Cluster{Name: cluster.Name, Recorders: dial(cluster.Name, cluster.Recorders), Retiring: dial(cluster.Name, cluster.Retiring), keys: keys, config: cfg})
 	}
 	return f, nil
 }
@@ -184,6 +185,22 @@ func (c *Cluster) Names() (names []string) {
 		names = append(names, r.Name)
 	}
 	return names
+}
+
+// Listed is Names, with each recorder's address.
+func (c *Cluster) Listed() (listed []string) {
+	for _, r := range c.Recorders {
+		listed = append(listed, r.Name+" at "+r.listed)
+	}
+	return listed
+}
+
+// Listed joins the lists of every cluster.
+func (f *Fleet) Listed() (listed []string) {
+	for _, c := range f.Clusters {
+		listed = append(listed, c.Listed()...)
+	}
+	return listed
 }
 
 // Quorum is how many distinct disks must hold an item for it to be saved.

@@ -195,7 +195,12 @@ func (c *Cluster) Health(ctx context.Context) []Health {
 
 // ReadClock reads the recorder's clocks. It is a fleettime.Source.
 func (r *Recorder) ReadClock(ctx context.Context) (fleettime.Reading, error) {
-	answer, err := r.Clock(ctx, &api.ClockRequest{Stores: r.forAgent})
+	return r.CompareClock(ctx, 0)
+}
+
+// CompareClock is ReadClock for an agent, which also says what it takes the fleet's time to be.
+func (r *Recorder) CompareClock(ctx context.Context, now int64) (fleettime.Reading, error) {
+	answer, err := r.Clock(ctx, &api.ClockRequest{Stores: r.forAgent, Now: now})
 	if err != nil {
 		return fleettime.Reading{}, err
 	}
@@ -240,7 +245,7 @@ func (r *Recorder) WatchBoard(ctx context.Context, post func(...*api.Notice)) {
 
 // Report tells every recorder that it can reach how an agent is doing, and whom it ships to.
 func (c *Cluster) Report(ctx context.Context, agent *api.AgentHealth) error {
-	agent.Recorders = c.Names()
+	agent.Recorders, agent.Listed = c.Names(), c.Listed()
 	_, err := gather(ctx, c, func(ctx context.Context, r *Recorder) (*api.ReportResponse, error) {
 		return r.Report(ctx, &api.ReportRequest{Agent: agent})
 	})

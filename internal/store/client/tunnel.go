@@ -85,7 +85,7 @@ func (c *Cluster) AwaitReader(ctx context.Context, r *Recorder) (*tls.Conn, erro
 	if _, err := t.reader.Peek(1); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}
-	return tls.Server(t, config.ServingReaders(r.secure, c.revoked)), nil
+	return tls.Server(t, config.ServingReaders(r.secure, c.config)), nil
 }
 
 // DialHost opens a tunnel to a host's agent, through whichever recorder is the first to make one. The recorder
@@ -135,7 +135,7 @@ func (c *Cluster) dialHostVia(ctx context.Context, r *Recorder, host string) (ne
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(t, config.CallingHost(r.secure, c.revoked, host))
+	conn := tls.Client(t, config.CallingHost(r.secure, c.config, host))
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = t.Close() // the handshake's error says more
 		return nil, err

@@ -177,7 +177,11 @@ func (r *recorder) Feed(ctx context.Context, request *api.FeedRequest) (*api.Fee
 }
 
 func (r *recorder) Clock(ctx context.Context, request *api.ClockRequest) (*api.ClockResponse, error) {
-	return api.NewClockResponse(r.clock.Read(request.Stores && callerOf(ctx).Role == config.RoleAgent)), nil
+	fromAgent := callerOf(ctx).Role == config.RoleAgent
+	if fromAgent && request.Now != 0 {
+		r.clock.HearHost(request.Now)
+	}
+	return api.NewClockResponse(r.clock.Read(request.Stores && fromAgent)), nil
 }
 
 func (r *recorder) Post(ctx context.Context, request *api.PostRequest) (*api.PostResponse, error) {
@@ -261,7 +265,7 @@ func (r *recorder) Health(context.Context, *api.HealthRequest) (*api.HealthRespo
 	health := &api.HealthResponse{
 		Disk: r.disk.ID(), Current: r.current(),
 		StoredBytes: r.disk.Bytes(), RepairedItems: r.repaired.Load(), DamagedItems: r.disk.Damaged(),
-		Recorders: r.cluster.Names(), Followed: followed,
+		Recorders: r.cluster.Names(), Listed: r.fleet.Listed(), Followed: followed,
 	}
 	if _, err := r.kv(); err != nil {
 		health.Problem = err.Error()

@@ -297,7 +297,7 @@ func (r *recorder) serve(ctx context.Context) error {
 		caller := config.CallerOf(request.TLS)
 		countConn(request.Context(), caller)
 		path := request.URL.Path
-		if err := r.Config.Revoked.Check(request.TLS); err != nil {
+		if err := r.Config.CheckPeer(request.TLS); err != nil {
 			w.Header().Set("Connection", "close")
 			_ = refusals.Write(w, request, connect.NewError(connect.CodePermissionDenied, err.Error()))
 			return
