@@ -3,7 +3,6 @@
 package catalog
 
 import (
-	"slices"
 	"testing"
 	"time"
 
