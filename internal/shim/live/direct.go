@@ -168,7 +168,7 @@ func (d *driver) writeDirectly(x *exchange, s *socket, size uintptr, tagged, sur
 func (d *driver) collectWrite(x *exchange, w *directWrite) {
 	s, result := socketAt(w.socket), x.record.Result
 	d.directWrites.streams--
-	if w.tag.Size != 0 && w.sure && leavesStreamOpen(result, uintptr(w.size)) {
+	if w.tag.Size != 0 && w.sure && s.leftOpenBy(result, uintptr(w.size)) {
 		s.disownedEnd = s.sent + uint64(w.size)
 		d.disownDirect()
 	} else {

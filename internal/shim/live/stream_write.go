@@ -87,7 +87,7 @@ func (d *driver) writeTagged(x *exchange, s *socket, size uintptr, sure bool) {
 		r.Offset = uint64(size)
 	}
 	switch {
-	case sure && leavesStreamOpen(result, size):
+	case sure && s.leftOpenBy(result, size):
 		s.disownedEnd = s.sent + uint64(size)
 		d.disown(x, result)
 	case s.sent < s.disownedEnd && result > 0:

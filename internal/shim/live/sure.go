@@ -70,13 +70,14 @@ func (d *driver) defaultLowWater() int64 {
 	return w.bytes
 }
 
-// leavesStreamOpen reports whether a write has fallen short, and other bytes may take the place of the rest.
-func leavesStreamOpen(result int64, size uintptr) bool {
+// leftOpenBy reports whether a write has fallen short, and other bytes may take the place of the rest.
+// None can after a reset, which is what cuts short a write to a peer that has closed.
+func (s *socket) leftOpenBy(result int64, size uintptr) bool {
 	switch -result {
 	case kernel.EAGAIN, kernel.ENOMEM, kernel.ENOBUFS, kernel.EFAULT:
 		return true
 	}
-	return result >= 0 && result < int64(size)
+	return result >= 0 && result < int64(size) && kernel.Poll(int64(s.fd), 0, 0)&kernel.PollHup == 0
 }
 
 // disown is settle for a write that a reader may name wrongly. A hole begins with that write, so no
