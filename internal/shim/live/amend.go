@@ -95,6 +95,7 @@ func (d *driver) finishWrite(x *exchange, size uintptr, result int64) int64 {
 		return result
 	}
 	b, done := x.shape.Gather(st.Payload[:size]), max(result, 0)
+	lowWater := liftLowWater(x.record.FD)
 	for goOn := result > 0 || result == -kernel.EAGAIN; goOn && done < int64(size); goOn = result > 0 {
 		kernel.Poll(int64(x.record.FD), kernel.PollOut, patience)
 		if done > 0 {
@@ -104,6 +105,7 @@ func (d *driver) finishWrite(x *exchange, size uintptr, result int64) int64 {
 		result = st.Run()
 		done += max(result, 0)
 	}
+	restoreLowWater(x.record.FD, lowWater)
 	switch {
 	case readerIsGone(result):
 		return int64(size)
@@ -111,6 +113,23 @@ func (d *driver) finishWrite(x *exchange, size uintptr, result int64) int64 {
 		return done
 	}
 	return result
+}
+
+// liftLowWater lets a TCP socket fill its buffer, whatever limit it or the host has on unsent bytes.
+// It returns the socket's own setting, or a negative number if there is nothing to restore.
+func liftLowWater(fd int32) int64 {
+	const unlimited = -1
+	setting := kernel.Option(int64(fd), kernel.SolTCP, kernel.TCPNotSentLowWater)
+	if setting >= 0 {
+		kernel.SetOption(int64(fd), kernel.SolTCP, kernel.TCPNotSentLowWater, unlimited)
+	}
+	return setting
+}
+
+func restoreLowWater(fd int32, setting int64) {
+	if setting >= 0 {
+		kernel.SetOption(int64(fd), kernel.SolTCP, kernel.TCPNotSentLowWater, int32(setting))
+	}
 }
 
 // readerIsGone reports whether a write has failed for that. If its record stands, the write counts as made just before

@@ -5,5 +5,5 @@ package live
 import "testing"
 
 func TestKnownIssueAPauseInATCPWriteThatCannotBeCutMakesAHole(t *testing.T) {
-	newRecordingBench(t).fillASmallWindow(true)
+	newRecordingBench(t).fillASmallWindow(func(s *socket) { s.polled = true })
 }

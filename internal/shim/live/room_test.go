@@ -88,7 +88,7 @@ func TestAskingWhetherASocketIsFullSendsNoPacket(t *testing.T) {
 }
 
 // fillASmallWindow writes to a TCP peer that never reads, each time during a pause, until the socket is full.
-func (b bench) fillASmallWindow(ownEpoll bool) {
+func (b bench) fillASmallWindow(prepare func(*socket)) {
 	config := net.ListenConfig{Control: func(_, _ string, c syscall.RawConn) error {
 		return c.Control(func(fd uintptr) {
 			must.Do(b.t, syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 1))
@@ -101,9 +101,15 @@ func (b bench) fillASmallWindow(ownEpoll bool) {
 	must.Do(b.t, conn.SetWriteBuffer(200_000))
 	must.Do(b.t, must.Get(conn.SyscallConn()).Control(func(fd uintptr) {
 		s := b.adopt(int32(fd))
-		s.watchers, s.polled = 1, ownEpoll
+		s.watchers = 1
+		prepare(s)
+		lowWater := func() int64 { return kernel.Option(int64(fd), kernel.SolTCP, kernel.TCPNotSentLowWater) }
+		before := lowWater()
 		for payload := make([]byte, port.MaxPayload); b.writeDuringAPause(int(fd), payload) > 0; {
 			continue
+		}
+		if after := lowWater(); after != before {
+			b.t.Errorf("its limit on unsent bytes went from %d to %d", before, after)
 		}
 	}))
 	if b.log.lost {
@@ -112,5 +118,11 @@ func (b bench) fillASmallWindow(ownEpoll bool) {
 }
 
 func TestFillingASmallWindowDuringPausesMakesNoHole(t *testing.T) {
-	newRecordingBench(t).fillASmallWindow(false)
+	newRecordingBench(t).fillASmallWindow(func(*socket) {})
+}
+
+func TestReachingALimitOnUnsentBytesDuringPausesMakesNoHole(t *testing.T) {
+	newRecordingBench(t).fillASmallWindow(func(s *socket) {
+		kernel.SetOption(int64(s.fd), kernel.SolTCP, kernel.TCPNotSentLowWater, 16<<10)
+	})
 }
