@@ -71,13 +71,24 @@ func (w *watchdog) remove() {
 // beforeCall comes before each system call of the service. A new seccomp filter may forbid the timer's calls,
 // even the one that deletes it, and a new action for one of its signals could end the process.
 func (w *watchdog) beforeCall(c *port.Call) {
-	const sysSeccomp, setSeccomp, setFilter, sigTrap = 317, 22, 1, 5
+	const sysSeccomp, setSeccomp, setFilter, filterMode, sigTrap = 317, 22, 1, 2, 5
+	var mustEnd bool
 	switch {
-	case c.Op == sysSeccomp && c.Args[0] == setFilter, c.Op == kernel.SysPrctl && c.Args[0] == setSeccomp,
-		c.Op == kernel.SysSigaction && (c.Args[0] == port.WatchdogSignal || c.Args[0] == sigTrap) && c.Args[1] != 0:
+	case c.Op == sysSeccomp && c.Args[0] == setFilter:
+		mustEnd = !allowsTimers(filterAt(c.Args[2]))
+	case c.Op == kernel.SysPrctl && c.Args[0] == setSeccomp:
+		mustEnd = c.Args[1] != filterMode || !allowsTimers(filterAt(c.Args[2]))
+	case c.Op == kernel.SysSigaction:
+		mustEnd = (c.Args[0] == port.WatchdogSignal || c.Args[0] == sigTrap) && c.Args[1] != 0
+	}
+	if mustEnd {
 		w.remove()
 		w.off, port.TheControl().Stuck.Trap = true, 0
 	}
+}
+
+func allowsTimers(f seccompFilter) bool {
+	return f.allows(sysTimerCreate) && f.allows(sysTimerSettime) && f.allows(sysTimerDelete) && f.allows(sysGettid)
 }
 
 // suspend answers OpSuspend. No replay could find the instruction, and no image holds the registers.

@@ -33,6 +33,12 @@ func (p *probe) usable(addr, size uintptr, write bool) bool {
 	return ok
 }
 
+// Readable reports whether a driver may read size bytes at an address.
+func Readable(addr, size uintptr) bool {
+	p := probe{memory: new(abi.Memory)}
+	return p.usable(addr, size, false)
+}
+
 func (p *probe) holds(extent int, addr, size uintptr) bool {
 	e := &p.memory[extent]
 	return e.Start <= uint64(addr) && uint64(addr) < e.End && uint64(size) <= e.End-uint64(addr)
