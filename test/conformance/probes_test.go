@@ -50,6 +50,13 @@ func TestFileCallsAreTheKernels(t *testing.T) {
 	)
 }
 
+func TestAWriteThatAResetCutsShortMakesNoHole(t *testing.T) {
+	tryProbes(t, probe{name: "reset-in-a-write"},
+		probe{name: "reset-in-a-write-outgrown", fallback: "outgrew", flags: []string{"--outgrow-after=-500ms"}})
+}
+
+func TestTheRuntimeCountsItsIdleTime(t *testing.T) { tryProbes(t, probe{name: "idle-time"}) }
+
 // On a busy machine the agent may take the first record before it is amended, which makes a hole.
 // So only what the service is told is judged here, and that what remains replays.
 func TestFailedOutputIsReported(t *testing.T) {
@@ -175,6 +182,7 @@ func TestLockedGoroutinesHaveTheirOwnThreads(t *testing.T) {
 
 func TestALoopInAssemblyLetsOtherGoroutinesRun(t *testing.T) {
 	tryProbes(t, probe{name: "assembly-spin", fallback: "assembly", dump: "it saw the store", env: "GOMAXPROCS=4"},
+		probe{name: "assembly-spin-untraceable", anyHoles: true, dump: "it saw the store", env: "GOMAXPROCS=4"},
 		probe{name: "assembly-calls", fallback: "assembly", env: "GOMAXPROCS=4"},
 		probe{name: "assembly-spinners", fallback: "assembly", env: "GOMAXPROCS=4"})
 }

@@ -23,6 +23,11 @@ func init() {
 	probes["bad-pointers"] = badPointers
 	probes["past-the-heap"] = pastTheHeap
 	probes["copies"] = copies
+	probes["reset-in-a-write"] = resetInAWrite
+	probes["reset-in-a-write-outgrown"] = func() {
+		awaitAllCores()
+		resetInAWrite()
+	}
 	probes["full-output"] = fullOutput
 	probes["short-output"] = shortOutput
 	probes["clocks"] = clocks
@@ -101,6 +106,15 @@ func pastTheHeap() {
 		refused = refused || errno == unix.EFAULT
 	}
 	say(refused)
+}
+
+// resetInAWrite writes to a peer that has closed. Its first segment brings a reset, which cuts the write short.
+func resetInAWrite() {
+	l := Must(net.Listen("tcp", "127.0.0.1:0"))
+	client := Must(net.Dial("tcp", l.Addr().String()))
+	Check(Must(l.Accept()).Close())
+	_, err := client.Write(make([]byte, 16*megabyte))
+	say(err != nil)
 }
 
 // copies has the kernel move bytes from a file to another, to a pipe, and to a connection with itself.

@@ -21,11 +21,15 @@ func init() {
 	probes["assembly-vector-work"] = func() { say(mixVector(1 << 28)) }
 	probes["assembly-after-calls"] = assemblyAfterCalls
 	probes["assembly-spin-filtered"] = func() {
-		killForTimerDelete()
+		killFor(syscall.SYS_TIMER_DELETE)
+		assemblySpin()
+	}
+	probes["assembly-spin-untraceable"] = func() {
+		killFor(syscall.SYS_PTRACE)
 		assemblySpin()
 	}
 	probes["filtered-action"] = func() {
-		killForTimerDelete()
+		killFor(syscall.SYS_TIMER_DELETE)
 		var action [4]uintptr
 		_, _, errno := syscall.RawSyscall6(syscall.SYS_RT_SIGACTION, uintptr(syscall.SIGFPE), uintptr(unsafe.Pointer(&action)), 0, 8, 0, 0)
 		say(errno, mix(1<<28))
@@ -82,11 +86,11 @@ func growStack(i, depth int) byte {
 	return frame[0]
 }
 
-// killForTimerDelete installs a seccomp filter on every thread.
-func killForTimerDelete() {
+// killFor installs a seccomp filter against one system call, on every thread.
+func killFor(call uint32) {
 	const load, ifEqual, answer, kill, allow = 0x20, 0x15, 6, 0x80000000, 0x7fff0000
 	const noNewPrivileges, sysSeccomp, setFilter, allThreads = 38, 317, 1, 1
-	filter := []syscall.SockFilter{{Code: load}, {Code: ifEqual, Jf: 1, K: syscall.SYS_TIMER_DELETE}, {Code: answer, K: kill}, {Code: answer, K: allow}}
+	filter := []syscall.SockFilter{{Code: load}, {Code: ifEqual, Jf: 1, K: call}, {Code: answer, K: kill}, {Code: answer, K: allow}}
 	program := syscall.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
 	_, _, first := syscall.AllThreadsSyscall(syscall.SYS_PRCTL, noNewPrivileges, 1, 0)
 	_, _, second := syscall.RawSyscall(sysSeccomp, setFilter, allThreads, uintptr(unsafe.Pointer(&program)))
