@@ -51,6 +51,13 @@ func TestRPCHooks(t *testing.T) {
 			t.Run("a tag breaks no signature", func(t *testing.T) { playScenes(t, dir, "signatures") })
 			t.Run("a tag pushes no head over a limit", func(t *testing.T) { playScenes(t, dir, "limits") })
 			t.Run("no tag enters a tunnel", func(t *testing.T) { playScenes(t, dir, "tunnels") })
+			t.Run("a wrapper sees no tag on its way to a recorded neighbour", func(t *testing.T) {
+				messages := playScenes(t, dir, "wrappers")
+				unnamed := func(m *message) bool { return m.Kind == abi.Deliver && m.Peer == 0 }
+				if len(messages) != 4 || slices.ContainsFunc(messages, unnamed) {
+					t.Errorf("of %d sends and deliveries, a delivery may have no sender", len(messages))
+				}
+			})
 			t.Run("no tag is sent with recording off", func(t *testing.T) { playUntagged(t, dir, hostdir.Config{Mode: abi.Off}) })
 			t.Run("no tag is sent to a peer that is listed", func(t *testing.T) {
 				playUntagged(t, dir, hostdir.Config{NoHeaderTo: []format.Endpoint{{Prefix: netip.MustParsePrefix("127.0.0.0/8")}}})

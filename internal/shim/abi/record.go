@@ -211,6 +211,7 @@ const (
 // OpTag asks for the tag that goes in the header of an RPC message; see tag.Header. Its arguments are the descriptor, a
 // hint, room for the tag, and for a Reply the size of the request's tag, which is in that room. The hint is the record's Stream.
 // It follows from the asking goroutine, so a rerun can give the same tag again. With Opening, many messages will share the tag.
+// A fifth argument of 1 says that a wrapper of the service's will see the head as it is written.
 // The Result is its size, or 0 for none, or NeverTagged.
 const OpTag Op = 1100
 

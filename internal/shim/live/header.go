@@ -22,6 +22,8 @@ func (d *driver) makeTag(x *exchange) {
 		return
 	case s.tagged && s.peer.Process != 0 && (s.dialled || s.inbound().known): // each end knows the other already
 		return
+	case args[4] != 0 && s.awaitsNeighbour() && !d.planNamesSenders():
+		return
 	case reply && !h.Verify(kernel.Bytes(args[2], min(args[3], tag.MaxHeaderSize)), host().Secret, false):
 		return
 	}
@@ -37,6 +39,12 @@ func (d *driver) makeTag(x *exchange) {
 	if !s.tagged { // or else its write is counted
 		ring().TaggedWrites++
 	}
+}
+
+// awaitsNeighbour reports whether s has greeted a recorded listener over loopback, which has only yet to answer.
+// No proxy is between them, so the tags beside the connection will link its messages.
+func (s *socket) awaitsNeighbour() bool {
+	return s.dialled && s.tagged && !s.distant && !s.toSharers && !s.unlinked && s.target.internet() && s.target.local()
 }
 
 // planNamesSenders reports whether a fault that is in force, or yet to begin, depends on who sent a message.

@@ -21,6 +21,7 @@ type Socket struct {
 	fd       uintptr // as it was at first
 	used     bool    // the service had made an exchange of its own on it before Carry
 	secure   bool    // it was under TLS by then
+	wrapped  bool    // what is written to it passes through code of the service's first
 	requests uint32  // how many HTTP/1 requests it has carried
 
 	untagged atomic.Bool // no tag may be sent in a header
@@ -54,9 +55,14 @@ func Carry(c net.Conn) *Socket {
 // CarryDialled is Carry for a client's socket. An exchange that a dialler has made on it may have opened a tunnel, as SOCKS does.
 func CarryDialled(c net.Conn) *Socket {
 	s := Carry(c)
-	if s != nil && s.used {
+	if s == nil {
+		return nil
+	}
+	if s.used {
 		s.Tunnel()
 	}
+	pkg := reflect.Indirect(reflect.ValueOf(c)).Type().PkgPath()
+	s.wrapped = pkg != "net" && pkg != "crypto/tls"
 	return s
 }
 

@@ -105,6 +105,9 @@ func (s *Stream) newTag(flags abi.Flags, head Head, limit uint64) (made []byte, 
 	if s.side == Server {
 		q.Flags, q.Args[3] = flags|abi.Reply, uintptr(copy(room[:], s.tags.peer))
 	}
+	if s.socket.wrapped {
+		q.Args[4] = 1
+	}
 	var size int64
 	_ = s.socket.raw.Control(func(fd uintptr) { // nothing can be sent on a closed socket
 		q.Args[0] = fd

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"strconv"
 	"strings"
@@ -79,6 +80,30 @@ func bodyOf(body string, _ *http.Response, err error) string { return must(body,
 func untagged() {
 	tag := bodyOf(fetch(new(http.Transport), "http://"+listenByHand(echoTag), nil))
 	require(tag == "", "a server that refuses unknown headers was sent the tag %s", tag)
+}
+
+// An inspected connection refuses to write a tag.
+type inspected struct{ net.Conn }
+
+func (c inspected) Write(p []byte) (int, error) {
+	require(!bytes.Contains(p, []byte("Reprise-Tag")), "a wrapper saw %q", p)
+	return c.Conn.Write(p)
+}
+
+func wrappers() {
+	server := httptest.NewServer(http.HandlerFunc(sayWhetherTagged))
+	dial := func(_ context.Context, network, address string) (net.Conn, error) {
+		return inspected{must(net.Dial(network, address))}, nil
+	}
+	bodyOf(fetch(&http.Transport{DialContext: dial}, server.URL, nil))
+}
+
+// signedForThePublic passes on a request whose signature lists its tag, through a forward proxy.
+func signedForThePublic() {
+	echo := "http://" + listenByHand(echoTag)
+	listed := http.Header{"Reprise-Tag": {bodyOf(fetch(new(http.Transport), echo, nil))}, "Signed-Headers": {"reprise-tag"}}
+	tag := bodyOf(fetch(&http.Transport{Proxy: http.ProxyURL(must(url.Parse(echo)))}, "http://partner.example.com", listed))
+	require(tag == "", "a public host was sent the tag %s", tag)
 }
 
 // callByHand makes an HTTP/2 request with some more fields, as a proxy would, and returns those of the first header that answers.
