@@ -38,6 +38,14 @@ func TestAProcessWithALimitIsRecordedByAnAgentThatCannotAllocate(t *testing.T) {
 	r.replays(r.finish(), "grow")
 }
 
+func TestAProcessWithALimitDoesNotWaitForItsAgentAsItStarts(t *testing.T) {
+	t.Parallel()
+	stalls.build(t)
+	r, _ := recordWithLimit(t, stalls.shimmed, 256<<20, 0)
+	defer r.stopAgent()()
+	r.wantNoSleepAtStart(r.in("limited"), "grow")
+}
+
 // A page is charged to whoever allocates it. While the agent is stopped, that can only be the process.
 func TestAProcessAllocatesOnlyASmallShareOfItsMemoryLimit(t *testing.T) {
 	t.Parallel()

@@ -35,6 +35,14 @@ func startInCgroup(t *testing.T, usage int64) (*recording, func(usage, cache int
 }
 
 func startWithLimit(t *testing.T, program binary, name string, limit, usage int64, env ...string) (*recording, func(usage, cache int64)) {
+	r, set := recordWithLimit(t, program, limit, usage, env...)
+	r.start(name, r.in("limited"), name)
+	r.awaitLines(name, 1)
+	return r, set
+}
+
+// recordWithLimit leaves the caller to start the program, by the script "limited".
+func recordWithLimit(t *testing.T, program binary, limit, usage int64, env ...string) (*recording, func(usage, cache int64)) {
 	r := record(t, pace{length: time.Hour, epoch: usual.epoch / 2})
 	must(t, os.MkdirAll(r.in("cgroup/memory"), 0o700))
 	write := func(text string, names ...string) {
@@ -56,8 +64,6 @@ exec unshare --mount sh -c 'mount --bind ../cgroup /sys/fs/cgroup && exec "$@"' 
 	// A file that we wrote may still be open in another test's fork, and could not then be run.
 	run(t, command(t, "install", r.in("limited.txt"), r.in("limited"))).expect(t, 0)
 	r.env = append(append(r.env, env...), "PROGRAM="+program.path(t))
-	r.start(name, r.in("limited"), name)
-	r.awaitLines(name, 1)
 	return r, set
 }
 

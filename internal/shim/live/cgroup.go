@@ -31,12 +31,11 @@ type budget struct {
 	largest   int64 // if not 0, the size at which a fork and the process together would come near the limit
 }
 
-// openBudget comes before the first event, so that a burst of input at start-up finds room in the ring.
+// openBudget comes well before the first event, so that a burst of input at start-up finds room in the ring.
 func (d *driver) openBudget() {
-	const timeout = 100 // ms
 	d.budget.mayAsk = kernel.Survives(kernel.SysSocket, kernel.SysConnect, kernel.SysSendmsg)
 	if d.log.setAllowance(d.memoryBudget(0)); d.log.limited() {
-		d.allocateRing(timeout)
+		d.allocateRing()
 	}
 }
 
@@ -128,8 +127,8 @@ func (d *driver) allocateStart(file, size int64) bool {
 	return d.askAgent(file, &a, agentTimeout)
 }
 
-// allocateRing asks for the blocks that come next, as far as the agent has released them.
-func (d *driver) allocateRing(timeout int64) {
+// allocateRing asks for the blocks that come next, as far as the agent has released them. It does not wait for the answer.
+func (d *driver) allocateRing() {
 	l := &d.log
 	from := max(l.allocated, kernel.Load(&ring().Allocated))
 	a := abi.Allocation{Ring: min(l.allocated+ringLead, l.head+l.free())}
@@ -137,7 +136,7 @@ func (d *driver) allocateRing(timeout int64) {
 		a.Add(abi.RingHeader+at%l.size, abi.RingBlock)
 	}
 	if a.Count > 0 {
-		d.askAgent(l.fd, &a, timeout)
+		d.askAgent(l.fd, &a, 0)
 	}
 }
 
@@ -152,7 +151,7 @@ func (l *log) limited() bool { return l.allowance < l.usual() }
 func (l *log) mayTakeBlock(d *driver) bool {
 	allocated := kernel.Load(&ring().Allocated)
 	if l.limited() && allocated < l.allocated+ringLead*3/4 {
-		d.allocateRing(0)
+		d.allocateRing()
 	}
 	if l.allocated < allocated {
 		return true

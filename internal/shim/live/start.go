@@ -48,6 +48,9 @@ func (d *driver) open(setup *port.Setup) int64 {
 	case !d.early.waiting && !d.createRing():
 		why = "no ring can be made there"
 	default:
+		if !d.early.waiting {
+			d.openBudget() // the agent allocates while the binary is hashed
+		}
 		d.nameBinary()
 		d.prints.mayTry = kernel.Survives(sysPwritev2)
 		d.checkpoints.open(setup)
@@ -55,8 +58,6 @@ func (d *driver) open(setup *port.Setup) int64 {
 		d.keepTracker()
 		if d.early.waiting {
 			setup.Stray = d.claimEarly()
-		} else {
-			d.openBudget()
 		}
 		d.watchdog.open()
 		d.clock.read()
