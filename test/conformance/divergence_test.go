@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"reprise.dev/reprise/internal/shim/abi"
@@ -116,27 +117,29 @@ func TestAChangedReadIsCaught(t *testing.T) {
 	}
 }
 
-// fromTwoSends drops the segments before the first that has two sends. A stall can leave one with none.
-func fromTwoSends(t *testing.T, w *window.Window) *window.Window {
-	var sends []uint64
+// sendsAfresh reports whether motto's first segment sends a message that it has made itself, which it does after a close.
+func sendsAfresh(t *testing.T, w *window.Window) bool {
+	closed := false
 	for r := range events(t, w, w.Processes[0]) {
-		if r.Kind == abi.Write {
-			sends = append(sends, r.Seq)
+		closed = closed || r.Op == syscall.SYS_CLOSE
+		if closed && r.Kind == abi.Write {
+			return r.Seq <= w.Processes[0].Segments[0].Last
 		}
 	}
-	first := slices.IndexFunc(w.Processes[0].Segments, func(s *window.Segment) bool {
-		i, _ := slices.BinarySearch(sends, s.Checkpoint)
-		return i+1 < len(sends) && sends[i+1] <= s.Last
-	})
-	if first < 0 {
-		t.Fatal("no segment has two sends")
-	}
-	return rewritten(t, w, func(m *window.Manifest) { m.Processes[0].Segments = m.Processes[0].Segments[first:] })
+	t.Fatal("nothing was sent")
+	return false
 }
 
 func TestChangedMemoryIsCaughtAtTheSend(t *testing.T) {
 	t.Parallel()
-	w := fromTwoSends(t, midRun(t, motto, ""))
+	w := midRun(t, motto, "")
+	for !sendsAfresh(t, w) { // a stall has left this segment no send that must change, so its end may catch the change
+		d := diverges(t, w, flip(t, w, "same order"))
+		if d.Memory == nil && d.Event != following(t, w, 0, abi.Write)[0] || d.Memory != nil && !strings.Contains(d.Memory.Words[0].Region, "main.words") {
+			t.Errorf("want a divergence at the first send or in main.words, got %+v", d)
+		}
+		w = rewritten(t, w, func(m *window.Manifest) { m.Processes[0].Segments = m.Processes[0].Segments[1:] })
+	}
 	d := diverges(t, w, flip(t, w, "same order"))
 	if !strings.Contains(d.Replayed, "Same order") || !strings.Contains(d.Recorded, "write") {
 		t.Errorf("want the changed words beside the recorded write, got %+v", d)

@@ -277,7 +277,8 @@ func TestSIGKILLAtAnyInstant(t *testing.T) {
 func killAndReplay(t *testing.T, p program, within time.Duration) {
 	p.from.build(t)
 	r := record(t, pace{length: time.Hour, epoch: 100 * time.Millisecond})
-	stolen := stolenTicks(t)
+	read(t, p.from.shimmed.path(t)) // so that no process waits for the disk to supply it
+	stolen := stolenTime(t)
 	p.launch(r.stage, "")
 	roles := p.roles()
 	rand.Shuffle(len(roles), func(i, j int) { roles[i], roles[j] = roles[j], roles[i] })
@@ -290,11 +291,7 @@ func killAndReplay(t *testing.T, p program, within time.Duration) {
 		_ = r.processes[role].Process.Kill() // it may have missed its peer, and gone
 		ran, waited := scheduled(t, r.processes[role].Process.Pid)
 		_ = r.processes[role].Wait()
-		// Nothing says how long the hypervisor or the disk kept one process waiting. Then only its time on a core is known.
-		if stolenTicks(t) > stolen || r.processes[role].ProcessState.SysUsage().(*syscall.Rusage).Majflt > 0 {
-			waited = slept - ran
-		}
-		lived = max(lived, slept-waited)
+		lived = max(lived, slept-waited-min(stolenTime(t)-stolen, max(slept-waited-ran, 0)))
 	}
 	again := map[string]replayed{}
 	w := r.finishIfBegun()
@@ -315,12 +312,13 @@ func killAndReplay(t *testing.T, p program, within time.Duration) {
 	}
 }
 
-// stolenTicks counts the time for which a hypervisor has kept the machine's cores from running.
-func stolenTicks(t *testing.T) (ticks int64) {
-	const stealField = 8
+// stolenTime is the time for which a hypervisor has kept the machine's cores from running.
+func stolenTime(t *testing.T) time.Duration {
+	const stealField, tick = 8, 10 * time.Millisecond
+	var ticks int64
 	_, err := fmt.Sscan(strings.Fields(read(t, "/proc/stat"))[stealField], &ticks)
 	must(t, err)
-	return ticks
+	return time.Duration(ticks) * tick
 }
 
 // scheduled waits for a child to die. It says for how long it ran, and for how long it was ready to and could not.

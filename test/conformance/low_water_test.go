@@ -40,6 +40,7 @@ func TestALostCorrectionCannotJoinTwoWritesOnOneMachine(t *testing.T) {
 	t.Parallel()
 	t.Run("nothing foretold it", func(t *testing.T) { stageBigWriteTo(t, "bigwrite", 4096, 0).wantHole() })
 	t.Run("the window is small", func(t *testing.T) { stageBigWriteTo(t, "uncutwrite", 1, 0).wantForetold() })
+	t.Run("the window is small, and the write is plain", func(t *testing.T) { stageBigWriteTo(t, "bigwrite", 1, 0).wantTrueTags() })
 	t.Run("the log shows it", func(t *testing.T) {
 		c := stageBigWriteTo(t, "lowwater", 4096, 0)
 		first, w := c.cut(), c.drain()
@@ -64,6 +65,47 @@ func (c bigWrite) wantHole() {
 // A small window makes small segments, and the kernel then counts more overhead than bytes.
 func TestAWriteToASmallWindowMakesNoHole(t *testing.T) {
 	stageBigWrite(t, "uncutwrite", 1).wantForetold()
+}
+
+func TestAPlainWriteToASmallWindowMakesNoHole(t *testing.T) {
+	stageBigWrite(t, "bigwrite", 1).wantTrueTags()
+}
+
+// wantTrueTags is wantForetold for a write that the driver may cut itself. Each tag that is not
+// marked unsure must have the size that its write took.
+func (c bigWrite) wantTrueTags() {
+	must(c.t, os.WriteFile(c.in("work/write"), nil, 0o600))
+	tags := []tag.Message{c.nextWrite()}
+	c.until("the client to wait for room", func() bool { return c.state("client") == 'S' })
+	w := c.drain()
+	must(c.t, c.channel.SetDeadline(time.Time{}))
+	raw, err := c.channel.SyscallConn()
+	must(c.t, err)
+	must(c.t, raw.Control(func(fd uintptr) {
+		for b := make([]byte, tag.MaxMessage); ; {
+			n, err := unix.Read(int(fd), b)
+			if err != nil {
+				return // the client has ended, so no more will come
+			}
+			if m, ok := parseBigWrite(b[:n]); ok {
+				tags = append(tags, m)
+			}
+		}
+	}))
+	took := map[uint64]uint64{}
+	for r := range events(c.t, w, w.Processes[0]) {
+		if r.Kind == abi.Write {
+			took[r.Seq] = uint64(r.Result)
+		}
+	}
+	if len(w.Holes) > 0 || took[tags[0].Tag.Seq] >= 190_000 {
+		c.t.Errorf("the first write took %d bytes, and the holes are %v", took[tags[0].Tag.Seq], w.Holes)
+	}
+	for _, m := range tags {
+		if m.Flags&tag.Unsure == 0 && m.Tag.Size != took[m.Tag.Seq] {
+			c.t.Errorf("the tag is %+v, and its write took %d bytes", m, took[m.Tag.Seq])
+		}
+	}
 }
 
 // The reader takes nothing until the first hole has ended. The rest of the bytes are then sent by other writes.
@@ -143,10 +185,15 @@ func (c bigWrite) nextWrite() tag.Message {
 	for b := make([]byte, tag.MaxMessage); ; {
 		n, err := c.channel.Read(b)
 		must(c.t, err)
-		if m := (tag.Message{}); m.Parse(b[:n]) && m.Kind == tag.Write && m.Tag.Offset > 0 {
+		if m, ok := parseBigWrite(b[:n]); ok {
 			return m
 		}
 	}
+}
+
+func parseBigWrite(b []byte) (m tag.Message, ok bool) {
+	ok = m.Parse(b) && m.Kind == tag.Write && m.Tag.Offset > 0
+	return m, ok
 }
 
 // cut lets the write go ahead, waits for its correction, and returns its first tag.
