@@ -8,3 +8,18 @@ import "testing"
 func TestKnownIssueALoopInAssemblyLetsOthersRunUnderAFilter(t *testing.T) {
 	tryProbes(t, probe{name: "assembly-spin-filtered", anyHoles: true, dump: "it saw the store", env: "GOMAXPROCS=4"})
 }
+
+// O21-mapped-file-changes-unseen: the store sets no time, and nothing reports it.
+func TestKnownIssueAnUnseenStoreToAMappedFileDiverges(t *testing.T) {
+	tryWithoutFanotify(t, probe{name: "mapped-opened-in-memory", anyHoles: true})
+}
+
+// N-raw-call-holds-the-thread: its goroutine cannot be parked.
+func TestKnownIssueABlockingRawSyscallHoldsUpEveryGoroutine(t *testing.T) {
+	tryProbes(t, probe{name: "raw-wait", anyHoles: true, env: "GOMAXPROCS=4"})
+}
+
+// O34-long-copy-holds-the-thread: memmove has no preemption checks.
+func TestKnownIssueALongCopyHoldsUpEveryGoroutine(t *testing.T) {
+	tryProbes(t, probe{name: "long-copy", anyHoles: true, env: "GOMAXPROCS=4"})
+}

@@ -1,0 +1,141 @@
+//go:build knownissues && root
+
+package conformance
+
+import (
+	encoding "encoding/binary"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// N-waiting-output-is-stamped-late: a worker makes the write, and the record follows it.
+func TestKnownIssueALineThatWaitsForATerminalIsStampedLate(t *testing.T) {
+	stalls.build(t)
+	r := record(t, oneEpoch)
+	lock, err := os.Create(r.in("work/lock"))
+	must(t, err)
+	must(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
+	screen, terminal := openTerminal(t)
+	defer terminal.Close()
+	service := command(t, stalls.shimmed.path(t), "heldprint")
+	service.Dir, service.Env, service.Stdout = r.in("work"), append(r.env, abi.EnvProcess+"=heldprint"), terminal
+	must(t, service.Start())
+	r.processes["heldprint"] = service
+	_, err = io.CopyN(io.Discard, screen, 1)
+	must(t, err)
+	must(t, os.WriteFile(r.in("work/next"), nil, 0o600))
+	waiter := fmt.Sprintf("-> FLOCK  ADVISORY  WRITE %d ", service.Process.Pid)
+	r.waitUntil("its thread is held", func() bool { return strings.Contains(read(t, "/proc/locks"), waiter) })
+	_, err = io.CopyN(io.Discard, screen, 200_000-1)
+	must(t, err)
+	shown := time.Now()
+	time.Sleep(50 * time.Millisecond) // more than the fleet's time can differ from this clock
+	must(t, unix.Flock(int(lock.Fd()), unix.LOCK_UN))
+	r.wait(0)
+	w := r.finish()
+	for event := range events(t, w, w.Processes[0]) {
+		if late := time.UnixMicro(event.Time).Sub(shown); event.Kind == abi.Output && late > 0 {
+			t.Errorf("the line is stamped %v after all of it was read", late)
+		}
+	}
+}
+
+// O62-limited-ring-fills-early: only the agent can allocate the rest of the ring.
+func TestKnownIssueALimitedServiceHasLittleRingWhileItsAgentIsAway(t *testing.T) {
+	stalls.build(t)
+	r, _ := startWithLimit(t, stalls.shimmed, "input", 256<<20, 0)
+	r.awaitCheckpoints(1)
+	resume := r.stopAgent()
+	must(t, os.WriteFile(r.in("work/next"), nil, 0o600))
+	r.awaitText("input", "done")
+	resume()
+	r.end("input", syscall.SIGTERM)
+	if holes := r.finish().Holes; len(holes) > 0 {
+		t.Errorf("16 MiB of input to a ring of 64 MiB made the holes %v", holes)
+	}
+}
+
+// O35-child-holds-the-thread: the parent's one thread waits for the exec.
+func TestKnownIssueAChildsSlowExecHoldsUpEveryGoroutine(t *testing.T) {
+	bothWays(t, "slowchild", 0, func(s *stage) func() {
+		s.env = append(s.env, "GOMAXPROCS=4")
+		run(t, command(t, "install", "/bin/true", s.in("work/child"))).expect(t, 0)
+		child, err := os.Open(s.in("work/child"))
+		must(t, err)
+		lease := func(command, argument int) int {
+			result, err := unix.FcntlInt(child.Fd(), command, argument)
+			must(t, err)
+			return result
+		}
+		lease(unix.F_SETLEASE, unix.F_WRLCK)
+		return func() {
+			defer child.Close()
+			defer lease(unix.F_SETLEASE, unix.F_UNLCK)
+			s.waitUntil("the exec waits for the file", func() bool { return lease(unix.F_GETLEASE, 0) != unix.F_WRLCK })
+			must(t, os.WriteFile(s.in("work/next"), nil, 0o600))
+			if !s.anotherGoroutineRuns() {
+				t.Errorf("no other goroutine of %s ran while its child was starting", s.processes["slowchild"].Path)
+			}
+		}
+	}).finish()
+}
+
+// N-offload-misses-a-quiet-race: a replay runs each stretch at its end, and compares only events and checkpoints.
+func TestKnownIssueARaceThatChangesNoEventIsUnnoticed(t *testing.T) {
+	stalls.build(t)
+	r := record(t, pace{length: time.Hour, epoch: 10_000 * time.Hour}, alwaysOffload)
+	r.env = append(r.env, "GOMAXPROCS=4")
+	r.start("quietrace", stalls.shimmed.path(t), "quietrace")
+	r.awaitText("quietrace", "\n")
+	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", r.processes["quietrace"].Process.Pid))
+	must(t, err)
+	defer memory.Close()
+	var live uint64
+	must(t, encoding.Read(io.NewSectionReader(memory, int64(r.printedNumber("quietrace")), 8), encoding.LittleEndian, &live))
+	must(t, os.WriteFile(r.in("work/next"), nil, 0o600))
+	r.wait(0)
+	w := r.finish()
+	p := w.Processes[0]
+	state := command(t, repriseTool.path(t), "state", w.Dir(), p.Event(p.Segments[0].Last).String(), "--print", "main.total")
+	if shown := run(t, state); status(state) == 0 && !strings.Contains(shown.stdout, fmt.Sprint(live)) {
+		t.Errorf("the live process had %d, and state shows %v", live, shown)
+	}
+}
+
+// O30-checkpoint-on-a-crowded-host: the thread is kept from its core for a turn, within the checkpoint's fork.
+func TestKnownIssueACheckpointThatLosesItsCoreStopsAServiceForOver2ms(t *testing.T) {
+	plain.build(t)
+	ring := record(t, oneEpoch).traceStart(plain.shimmed.path(t), "timers", func(call *unix.PtraceRegs) {
+		if call.Orig_rax == unix.SYS_CLONE {
+			time.Sleep(3 * time.Millisecond)
+		}
+	})
+	if longest := ring.Stalls[abi.ByCheckpoint].Longest; longest > abi.MaxStall {
+		t.Errorf("every goroutine was stopped for %v", time.Duration(longest))
+	}
+}
+
+// N-recording-overloads-a-busy-fleet: a host that the stock build keeps 90% busy has a tenth to spare.
+func TestKnownIssueRecordingTakesMoreCPUThanABusyHostHasSpare(t *testing.T) {
+	var stages []*stage
+	bothWays(t, "pingpong", 0, func(s *stage) func() {
+		s.env, stages = append(s.env, "GOMAXPROCS=1"), append(stages, s)
+		return func() {}
+	}).finish()
+	used := func(s *stage) time.Duration {
+		state := s.processes["pingpong"].ProcessState
+		return state.UserTime() + state.SystemTime()
+	}
+	if stock, recorded := used(stages[0]), used(stages[1]); recorded > stock*11/10 {
+		t.Errorf("the same messages took %v of CPU, and %v in stock Go", recorded, stock)
+	}
+}
