@@ -85,7 +85,7 @@ Two changes came with this, and were not measured apart. A goroutine that has dr
 ## Why it is off, and what is next
 
 A missing gate can crash a service, and one was found late. Since that fix, 484 rounds of the soak have passed with offload forced, and so have 432 of Go's own tests, of packages such as sync, context and reflect.
-The soak's 1,000 rounds and the whole of Go's own tests have yet to be run to their end with `--offload=always`, and the fleets with `offload: true`.
+The soak's 1,000 rounds and the whole of Go's own tests [have since been run](bugs/O40-offload-was-not-soaked.md) with `--offload=always`. The fleets have yet to be, with `offload: true`.
 
 - With offload forced, one rerun of a gRPC server on a crowded machine served a fifth of the live number of calls. One mean rate for all stretches is the likely cause.
 - A segment that diverges ends `reprise replay`, as any does. It could go on, and vouch for the others.

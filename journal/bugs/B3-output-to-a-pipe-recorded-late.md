@@ -11,4 +11,4 @@ Where the kernel has no such write (FIFOs, and pipes on older kernels), the driv
 **Test.** `TestWhatAReaderGotOfALongLineIsRecorded` in `test/conformance`.
 **Cost.** Two events for each time that a line waits for its reader, where there were two in all. A line that fits needs no worker now. Output of over 1 MiB is one system call for each MiB, so another writer's bytes can come between them.
 
-**Left.** A narrower case remains, with no test yet. The [known issues](../../README.md#with-no-test-yet) describe it.
+**Left.** [Output that waits for a terminal](N-waiting-output-is-stamped-late.md). That page also has the later fix for FIFOs.

@@ -8,7 +8,8 @@ State: partly fixed
 and in assembly outside the runtime, the handler saves the registers and the goroutine yields from a spare stack (`guest/runtime/reprise_assembly.go`). A loop that makes a system call or reads the time-stamp counter is nearly always in the port, so there the handler has the stub trap on its way back. The goroutine then takes turns of one kernel tick with the others, in a hole that ends at the first checkpoint after it has left the assembly.
 Its own stack is not moved or unwound meanwhile; the collector scans all of it, and the registers, conservatively. A tick at each backward jump was rejected, since assembly declares no pointers and may have no stack to spare. Outgrowing needs the world stopped, which this goroutine prevents.
 A goroutine counts as waiting if at most one general register has changed from one signal to the next, or if it is in a stub. Any other is given 10 s. The standard library's assembly waits for nothing, and is never interrupted.
-**Tried.** There is no watchdog once the service installs a seccomp filter, or sets the action of SIGFPE or SIGTRAP by a raw call; nor if a filter or `RLIMIT_SIGPENDING` allows it no timer. Leaving the timer to repeat under a new filter was undone: it could then not be deleted safely, and that killed a service.
+The driver reads each seccomp filter that the service installs, and keeps the watchdog if that is sure to allow the timer's calls (`live/bpf.go`, and the probe `assembly-spin-untraceable`).
+**Tried.** There is no watchdog once the service installs a filter that may forbid those calls, or sets the action of SIGFPE or SIGTRAP by a raw call; nor if a filter or `RLIMIT_SIGPENDING` allows it no timer. Leaving the timer to repeat under a new filter was undone: it could then not be deleted safely, and that killed a service.
 A goroutine that is waiting in assembly as the process gives back its cores keeps the world from stopping, as it would a collection in stock Go. That was seen under a drill of `--outgrow-after`, and no fix has been written: Go cannot call off a stop that has begun.
 **Test.** `TestALoopInAssemblyLetsOtherGoroutinesRun`, `TestALongComputationInAssemblyIsExact` and `TestTheWatchdogSparesCodeThatDoesNotWait` in `test/conformance`. `TestKnownIssueALoopInAssemblyLetsOthersRunUnderAFilter` there shows what is left.
 **Cost.** The other goroutines wait for 0.2 to 0.25 s of CPU time before the first turn, or 10 s, so this ends the hang and does not keep to 2 ms. One call into a module's assembly makes a hole, even if it would have ended, if it takes 10 s; or 0.25 s with only one register changing, as in a pass over gigabytes of zeros.

@@ -31,3 +31,6 @@ State: fixed
 
 **Weaker, by a second reader.** Under stolen time, `TestSIGKILLAtAnyInstant` no longer notices a process that sleeps before its first checkpoint. `TestChangedMemoryIsCaughtAtTheSend` passes over segments with one send.
 Two cases of a small TCP window now use a write that the driver cannot shorten, so none covers a plain write there. No test has a spool of 0.1 whose chunk was already shipped.
+
+**Three of those are restored.** `TestSIGKILLAtAnyInstant` subtracts only as much time as was stolen, and nothing for page faults. `TestAProcessDoesNotSleepBeforeItsFirstCheckpoint` traces the system calls, and so holds on any machine.
+`TestChangedMemoryIsCaughtAtTheSend` demands a divergence in every segment that it passes, and at the send in the first that makes a message of its own. Both cases of a small window have a twin with the plain write, which demands no hole, and that every sure tag agrees with the log.

@@ -14,6 +14,8 @@ State: partly fixed
 - Sending a refused request again with no tag: the server would see a request that the service never made.
 - Tagging only once a reply has shown a recorded server: that server would have to tag its replies to the public.
 
-**Test.** `TestRPCHooks` ("no tag is sent to a peer that is listed") in `internal/instrument`. What is left is `TestKnownIssueAStrictPeerRefusesTheTag`.
+A service's own wrapper of a `net.Conn` sees the header too, which failed `TestRetryRequestsOnError` of net/http. A wrapped connection now has none if it leads over loopback to a recorded listener, unless a fault names senders. Elsewhere the wrapper still sees it: leaving it out would cost every client that counts its bytes the links through proxies.
 
-**Cost.** Calls through a listed peer have no links.
+**Test.** `TestRPCHooks` ("no tag is sent to a peer that is listed", "a wrapper sees no tag on its way to a recorded neighbour") in `internal/instrument`. What is left is `TestKnownIssueAStrictPeerRefusesTheTag`.
+
+**Cost.** Calls through a listed peer have no links. If a firewall drops tags on loopback, a wrapped connection's first call is paired afterwards.

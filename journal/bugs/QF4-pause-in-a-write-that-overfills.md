@@ -7,9 +7,10 @@ State: partly fixed
 **Cause.** A call is recorded first with its expected result. During a pause the agent takes that record, so that time can be sealed, and it can then not be amended. The driver waited a second for room to make the record true. Writes to Unix sockets, and all untagged ones on all cores, asked for more than fitted. Output to a full blocking pipe waited with no limit.
 **Fix.** The driver waits a millisecond at most for room. If the record is still wrong, it is withdrawn: the process falls back to the messages level, logs `OpWithdrawn`, and records the call again as it went. The first record stays marked `unconfirmed`, and the next checkpoint makes the process exact. That covers pipes, output, datagrams, files and every call that is not a write.
 A write to a connection is not withdrawn, since decoders and pairing would count its bytes twice. It asks for what will fit instead (`shim/live/room.go`), at every level and with or without a tag. For a Unix stream that is the kernel's own arithmetic, so no write is shorter than in stock Go. A full socket is answered with `EAGAIN` and no write.
-**Rejected.** Keeping the rest of the write in the driver would lose it at an exit, after the service was told that it had left. If the agent did not take the record, one paused process would stop all sealing.
-**Tests.** `TestFillingAUnixSocketDuringPausesMakesNoHole` and `TestFillingASmallWindowDuringPausesMakesNoHole` in `internal/shim/live`; `TestAPauseInACallThatIsRefusedMakesNoHole` in `test/conformance`.
+A limit on unsent bytes (`TCP_NOTSENT_LOWAT`, or its sysctl) is lifted while such a write is finished, and then restored.
+**Rejected.** A larger send buffer would do the same for the other cases, but `SO_SNDBUF` is capped by `wmem_max`, and ends the kernel's own tuning. Keeping the rest of the write in the driver would lose it at an exit, after the service was told that it had left. If the agent did not take the record, one paused process would stop all sealing.
+**Tests.** `TestFillingAUnixSocketDuringPausesMakesNoHole`, `TestFillingASmallWindowDuringPausesMakesNoHole` and `TestReachingALimitOnUnsentBytesDuringPausesMakesNoHole` in `internal/shim/live`; `TestAPauseInACallThatIsRefusedMakesNoHole` in `test/conformance`.
 Two older tests need the kernel to cut a write to a small window, which the driver now forestalls. Their program puts the socket in its own epoll set, so that the kernel still does; their demands are the same.
 **Cost.** One `getsockopt` more for each untagged write on all cores; it was not measured. The log has one new operation, which an older reader shows as an unknown call.
 
-**Left.** A TCP write that the driver may not shorten, by `sendmsg` or under the service's own epoll, still makes a hole if it overfills during a pause. So does one that the kernel cuts for another reason, such as `TCP_NOTSENT_LOWAT`. Neither stalls. `TestKnownIssueAPauseInATCPWriteThatCannotBeCutMakesAHole` shows it.
+**Left.** A TCP write that the driver may not shorten, by `sendmsg` or under the service's own epoll, still makes a hole if it overfills during a pause. So does one that the kernel cuts for lack of memory. Neither stalls. `TestKnownIssueAPauseInATCPWriteThatCannotBeCutMakesAHole` shows it.

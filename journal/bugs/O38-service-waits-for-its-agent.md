@@ -1,0 +1,13 @@
+# O38: a service waits for a frozen agent
+
+State: partly fixed
+
+**Found by** a review of the journal.
+**How it showed.** With a memory limit and a stopped agent, a service slept for 0.1 s before its first checkpoint.
+**Cause.** It waited for the first 4 MB of its ring.
+**Fix.** It asks for them before it hashes its binary, and does not wait (`shim/live/cgroup.go`).
+**Test.** `TestAProcessWithALimitDoesNotWaitForItsAgentAsItStarts` in `test/conformance`.
+**Cost.** A service that reads over a fortieth of its limit before a slow agent has answered makes a hole.
+
+**Left.** Two waits were kept, since each prevents a loss. A service that exits before its first image is complete waits up to 2 s for it, and with a memory limit that image needs the agent; a container's end would kill the writer.
+A service that cannot be recorded, and can leave no note, waits about 1 s at most for the agent to see it; otherwise time could be sealed without it. `TestKnownIssueAnExitWaitsForTheFirstImage` in `internal/shim/live` shows the first.
