@@ -109,7 +109,7 @@ func (w *world) newHost(name string, c *cluster) *host {
 	h.run = func(l *life) error {
 		return agent.Run(l.ctx, agent.Options{
 			Config: l.config(), Host: name, Cluster: c.name, Dir: h.dir(), HostDir: h.folder(l.boot), WallSkew: h.skew, Log: l.log(),
-			FS: l.fs, Monotonic: h.clock(l.boot), Kernel: h.kernel(l.boot),
+			FS: l.fs, Monotonic: h.clock(l.boot), Kernel: h.kernel(l.boot), Hardware: name,
 			Ready: func() { w.locked(func() { h.opened = l.boot + 1 }) },
 		})
 	}

@@ -60,6 +60,7 @@ type Options struct {
 	FS        vfs.FS
 	Monotonic func() int64
 	Kernel    uint64 // identifies that clock
+	Hardware  string // and the machine
 }
 
 type agent struct {

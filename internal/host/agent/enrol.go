@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -29,7 +28,8 @@ func (a *agent) enrol(ctx context.Context) (joined int64, ok bool) {
 	}
 	last := a.sink.last()
 	if last != nil && !last.Farewell && last.Incarnation == a.incarnation {
-		return 0, true // only an enrolled incarnation makes a summary
+		a.noteIncarnations() // an earlier release may have noted no hardware
+		return 0, true       // only an enrolled incarnation makes a summary
 	}
 	var r roster.Roster
 	if !a.retry(ctx, func(ctx context.Context) (err error) {
@@ -113,7 +113,7 @@ const mostPredecessors = 64
 func (a *agent) incarnationsFile() string { return filepath.Join(a.Dir, "incarnations") }
 
 // findPredecessors sets the predecessors, and adds this incarnation to the file BEFORE it can be on the roster.
-// A data folder that was copied from another machine, or from an agent that still runs, names none.
+// A data folder that may have been copied from another machine, or from an agent that still runs, names none.
 // An incarnation of this very kernel needs no file: its agent's lock shows whether it runs, and its services' claims
 // keep them missing for as long as they do.
 func (a *agent) findPredecessors(r roster.Roster) {
@@ -124,7 +124,7 @@ func (a *agent) findPredecessors(r roster.Roster) {
 	}
 	noted, rest, _ := strings.Cut(string(text), "\n")
 	var earlier []uint64
-	if last := a.sink.last(); last != nil { // 0.5 kept no file
+	if last := a.sink.last(); last != nil { // the file may not have been written in that boot
 		earlier = append(earlier, last.Incarnation)
 	}
 	for field := range strings.FieldsSeq(rest) {
@@ -132,7 +132,7 @@ func (a *agent) findPredecessors(r roster.Roster) {
 			earlier = append(earlier, id)
 		}
 	}
-	if readHardware(os.DirFS("/sys")).differs(strings.Fields(noted)) {
+	if a.hardware().differs(strings.Fields(noted)) {
 		earlier = nil
 	}
 	for _, in := range r.IncarnationsOf(a.Host) {
@@ -146,7 +146,7 @@ func (a *agent) findPredecessors(r roster.Roster) {
 }
 
 func (a *agent) noteIncarnations() {
-	text := strings.Join(readHardware(os.DirFS("/sys")), " ") + "\n"
+	text := strings.Join(a.hardware(), " ") + "\n"
 	for _, id := range append(slices.Clip(a.predecessors), a.incarnation) {
 		text += fmt.Sprintln(id)
 	}

@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"net"
 	"net/netip"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -29,9 +30,16 @@ func readHardware(sys fs.FS) (h hardware) {
 	return h
 }
 
-// differs reports whether two readings are known to be of different machines.
+// differs reports whether two readings may be of different machines, as they may if either is empty.
 func (h hardware) differs(other hardware) bool {
-	return len(h) > 0 && len(other) > 0 && !slices.ContainsFunc(h, func(id string) bool { return slices.Contains(other, id) })
+	return !slices.ContainsFunc(h, func(id string) bool { return slices.Contains(other, id) })
+}
+
+func (a *agent) hardware() hardware {
+	if a.Hardware != "" {
+		return hardware{a.Hardware}
+	}
+	return readHardware(os.DirFS("/sys"))
 }
 
 // balancerInterface is where kube-proxy in IPVS mode puts every Service address, on every node.

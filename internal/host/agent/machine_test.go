@@ -21,3 +21,14 @@ func TestHardwareIsToldApartWithoutTheFirmwaresIdentity(t *testing.T) {
 		t.Error("a machine with one more card could not end its own earlier boot")
 	}
 }
+
+func TestMachinesWithNoReadableHardwareAreNotAlike(t *testing.T) {
+	container := func(address string) hardware {
+		return readHardware(fstest.MapFS{"class/net/eth0/address": {Data: []byte(address)}})
+	}
+	for _, other := range []string{"02:00:00:00:00:01", "02:00:00:00:00:02"} {
+		if !container("02:00:00:00:00:01").differs(container(other)) {
+			t.Error("a copy of a disk would end the original's boot")
+		}
+	}
+}

@@ -64,24 +64,56 @@ func (f *fleet) wantIncarnations(want int) {
 	}
 }
 
+// enrolEarlierBoot enrols an incarnation that has another kernel's number.
+func (f *fleet) enrolEarlierBoot(id uint64) {
+	must.Eventually(f.t, "enrolling", func() error {
+		_, err := f.us.Apply(f.t.Context(), roster.Applicant{Host: "web", Incarnation: id})
+		return err
+	})
+}
+
+func (n *node) bootsFile() string { return filepath.Join(n.dir, "incarnations") }
+
+func (n *node) notedHardware() string {
+	hardware, _, _ := strings.Cut(string(must.Get(os.ReadFile(n.bootsFile()))), "\n")
+	if hardware == "" {
+		n.t.Skip("nothing identifies this machine's hardware")
+	}
+	return hardware
+}
+
+func TestADiskThatNamesNoHardwareEndsNoEarlierBoot(t *testing.T) {
+	f := start(t, "us")
+	agent := f.agent("web", "us")
+	f.enrolEarlierBoot(7)
+	must.Do(t, os.WriteFile(agent.kill().bootsFile(), []byte("\n7\n"), 0o600))
+	must.Do(t, os.RemoveAll(agent.hostDir))
+	agent.start().awaitReady()
+	f.wantIncarnations(2)
+}
+
+func TestAnUpgradedAgentNotesItsHardwareBeforeTheNextBoot(t *testing.T) {
+	f := start(t, "us")
+	agent := f.agent("web", "us")
+	hardware := agent.notedHardware()
+	f.awaitPromise(0)
+	must.Do(t, os.Remove(agent.kill().bootsFile()))
+	if noted, err := os.ReadFile(agent.start().awaitReady().bootsFile()); !strings.HasPrefix(string(noted), hardware) {
+		t.Errorf("it has noted %q: %v", noted, err)
+	}
+}
+
 func TestAMachineThatRestartsEndsItsEarlierIncarnation(t *testing.T) {
 	f := start(t, "us")
 	agent := f.agent("web", "us")
-	// This stands for an earlier boot, which has another kernel's number.
-	enrol := func(id uint64) {
-		must.Eventually(t, "enrolling", func() error {
-			_, err := f.us.Apply(t.Context(), roster.Applicant{Host: "web", Incarnation: id})
-			return err
-		})
-	}
-	enrol(7)
-	must.Do(t, os.WriteFile(filepath.Join(agent.kill().dir, "incarnations"), []byte("\n7\n"), 0o600))
+	f.enrolEarlierBoot(7)
+	must.Do(t, os.WriteFile(agent.kill().bootsFile(), []byte(agent.notedHardware()+"\n7\n"), 0o600))
 	must.Do(t, os.RemoveAll(agent.hostDir))
 	agent.start().awaitReady()
 	f.wantIncarnations(1)
 
 	// With no data folder, only the incarnation of this kernel is known to have ended.
-	enrol(9)
+	f.enrolEarlierBoot(9)
 	must.Do(t, errors.Join(os.RemoveAll(agent.kill().hostDir), os.RemoveAll(agent.dir)))
 	agent.start().awaitReady()
 	f.wantIncarnations(2)
