@@ -22,9 +22,10 @@ func TestASuccessorIsAHoleHoweverItIsStarted(t *testing.T) {
 	renamed := filepath.Join(t.TempDir(), "version-2")
 	run(t, command(t, "install", plain.shimmed.path(t), renamed)).expect(t, 0)
 	for name, script := range map[string]string{
-		"through a shell":     `exec "$0" "$@"`,
-		"under another name":  `exec ` + renamed + ` "$@"`,
-		"with no environment": `/usr/bin/env -i SUCCESSOR=1 "$0" "$@" &`,
+		"through a shell":       `exec "$0" "$@"`,
+		"under another name":    `exec ` + renamed + ` "$@"`,
+		"with its limits reset": `exec /usr/bin/prlimit --locks=unlimited --rss=unlimited "$0" "$@"`,
+		"with no environment":   `/usr/bin/env -i SUCCESSOR=1 "$0" "$@" &`,
 	} {
 		t.Run(name, func(t *testing.T) { handOver(t, "THROUGH_SHELL="+script) })
 	}

@@ -43,7 +43,7 @@ const (
 const CheckPatience = 1_000_000
 
 // EnvParent tells a child the key and its parent's id, as 16 hex digits each. It is for a child that may
-// have been built by 0.2, and for a parent that could store no Ancestry.
+// have been built by 0.2 or have its limits reset, and for a parent that could store no Ancestry.
 const EnvParent = "REPRISE_PARENT"
 
 // A ClaimKey names the claims of one host's processes.

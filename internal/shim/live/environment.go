@@ -17,8 +17,8 @@ func (d *driver) inherit(given uintptr) uintptr {
 }
 
 // childEnvironment returns the environment for a child's execve, with abi.EnvParent where that is needed.
-func (d *driver) childEnvironment(program, given uintptr) uintptr {
-	if !d.begun || host().Successors == 0 || d.ancestry && !d.isOwnProgram(program) {
+func (d *driver) childEnvironment(program, arguments, given uintptr) uintptr {
+	if !d.begun || host().Successors == 0 || d.ancestry && !d.isOwnProgram(program) && !d.namesOwnProgram(arguments) {
 		return given
 	}
 	var t kernel.Text
@@ -36,6 +36,29 @@ func (d *driver) isOwnProgram(path uintptr) bool {
 	}
 	name := string(baseName(kernel.CString(path))) == string(kernel.CString(d.setup.Program))
 	return name || own.Dev == other.Dev && own.Inode == other.Inode
+}
+
+// namesOwnProgram reports whether a child's arguments hold the name of this program as a word, or at the end of a
+// path. The child may then be a wrapper such as su, which resets the limits before it runs that program.
+func (d *driver) namesOwnProgram(arguments uintptr) bool {
+	own := kernel.CString(d.setup.Program)
+	for i := uintptr(0); entryOf(arguments, i) != 0; i++ {
+		text, start := kernel.CString(entryOf(arguments, i)), 0
+		for end := 0; end <= len(text); end++ {
+			if end < len(text) && !endsWord(text[end]) {
+				continue
+			}
+			if string(baseName(text[start:end])) == string(own) {
+				return true
+			}
+			start = end + 1
+		}
+	}
+	return false
+}
+
+func endsWord(c byte) bool {
+	return c <= ' ' || c == '"' || c == '\'' || c == ';' || c == '&' || c == '(' || c == ')'
 }
 
 func baseName(path []byte) []byte {

@@ -137,7 +137,7 @@ func (d *driver) answerChild(c *port.Call) {
 	case c.Flags&abi.Collect != 0: // it has none of its parent's jobs
 	case c.Op == kernel.SysExecve:
 		call := *c
-		call.Args[2] = d.childEnvironment(c.Args[0], c.Args[2])
+		call.Args[2] = d.childEnvironment(c.Args[0], c.Args[1], c.Args[2])
 		c.Result = passOn(&call)
 	default:
 		c.Result = passOn(c)
