@@ -35,8 +35,9 @@ Start services once the agent is ready, with REPRISE_HOST set to the host folder
 either may be stopped or killed without the other. On SIGTERM the agent ships what it has.
 
 A process that is given the host folder and cannot be recorded makes the host's time a hole, whoever
-runs it. On a host with users who are not trusted, name those who are in --service-users. List every
-user that a service runs as, root included: the others' unrecorded processes are left out of sealed time.`,
+runs it. On a host with users who are not trusted, name those who are in --service-users. A process then
+counts only if it is one of theirs, or may use the host folder, as root and the folder's group may. Any other
+is outside the record, so list every user that a service runs as.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ids, err := serviceUsers(users)
@@ -61,9 +62,9 @@ user that a service runs as, root included: the others' unrecorded processes are
 	cmd.Flags().StringVar(&o.Cluster, "cluster", "", "the `name` of its cluster in the config")
 	cmd.Flags().StringVar(&o.HostDir, "host-dir", "", "the `folder` that it shares with its services, best on tmpfs")
 	// With this list, a stranger on the host cannot make a hole. It is off because an unrecorded service that runs
-	// as a user who is not listed is left out of sealed time. Set it on a host with users who are not trusted.
+	// as a user who is not listed, and has no rights on the folder, is left out of sealed time. Set it on a shared host.
 	// Neither its gain nor its cost was measured. See journal/bugs/N-any-user-can-prevent-seals.md.
-	cmd.Flags().StringSliceVar(&users, "service-users", nil, "the only `users`, by name or id, whose unrecorded processes make a hole (default all)")
+	cmd.Flags().StringSliceVar(&users, "service-users", nil, "the `users`, by name or id, whose processes make a hole if they may not use the host folder (default all)")
 	// This gives a fleet on one machine the delays and cuts of long links. It is off because it only slows a real
 	// fleet, and has no gain to measure there. The stand-in sets it. See journal/standin.md.
 	cmd.Flags().StringVar(&o.Links, "links", "", "`file` of simulated links between clusters (for the stand-in)")

@@ -63,7 +63,7 @@ type Config struct {
 	// Successors makes an orphan of a recorded process's descendant that was built for recording, once its ancestor has ended.
 	Successors bool
 
-	// ServiceUsers, if not nil, are the only users whose processes can be orphans. See SeesEveryProcess.
+	// ServiceUsers, if not nil, are the only users whose processes can be orphans with no right to make a ring. See SeesEveryProcess.
 	ServiceUsers []uint32
 
 	// Allocates has the folder grant each abi.Allocation while it is open.

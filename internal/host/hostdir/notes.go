@@ -65,7 +65,7 @@ func (d *Dir) readNotes() error {
 		}
 		c.descended = true
 	}
-	if time.Since(c.checkedAt) >= abi.CheckPatience*time.Microsecond/2 { // a claim may have come and gone
+	if c.mayHaveMissedClaims() {
 		if err := d.readNotesElsewhere(); err != nil {
 			return err
 		}
@@ -160,10 +160,12 @@ func (d *Dir) readDescendantsNotes() error {
 // Those files are their users' own, and so stay; the page has a hash of how they last stood.
 func (d *Dir) readNotesElsewhere() error {
 	c := &d.claims
+	c.unwatched, c.checkedAt = false, time.Now()
 	entries, err := os.ReadDir(abi.NotesFolder)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return nil
 	} else if err != nil {
+		c.unwatched = true
 		return err
 	}
 	var sum uint64

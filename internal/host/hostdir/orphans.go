@@ -56,14 +56,16 @@ type claims struct {
 	successors abi.ClaimKey // or 0
 	descended  bool         // the notes of descendants have been read
 	users      []uint32     // as in Config.ServiceUsers
+	rings      folder       // where processes make theirs
 	note       *os.File     // abi.UnrecordedFile
 	touched    *os.File     // abi.TouchedFile
 
 	mu        sync.Mutex
-	checks    int64 // the length of the agent's own locks
-	checkedAt time.Time
-	owed      bool // a note was in a file that has been replaced
-	prevented bool // a foreignLock was seen, and a process that it left with no claim may still run
+	checks    int64     // the length of the agent's own locks
+	checkedAt time.Time // when the last look for claims began
+	unwatched bool      // a claim may have come and gone between two looks, since abi.NotesFolder was last listed
+	owed      bool      // a note was in a file that has been replaced
+	prevented bool      // a foreignLock was seen, and a process that it left with no claim may still run
 
 	contacts   *os.File // an abi.ContactSocket, or nil
 	contactBit uint64   // stands for that in an abi.ContactNote
@@ -99,7 +101,7 @@ func (d *Dir) openClaims(c Config) error {
 	if c.Successors {
 		d.claims.successors = abi.ClaimKey(HostID(fmt.Sprint(c.Secret, " ", c.Name, " ", resolved)))
 	}
-	d.claims.users = c.ServiceUsers
+	d.claims.users, d.claims.rings = c.ServiceUsers, d.folders[processesFolder]
 	d.claims.strays = map[int64]*stray{}
 	d.openContacts()
 	d.claims.connections = map[abi.ConnectionHash]*connectionClaim{}
@@ -220,72 +222,85 @@ func (d *Dir) CheckClaims(scope Scope) error {
 	c := &d.claims
 	c.mu.Lock() // which also keeps a ring from being removed between the two steps below
 	defer c.mu.Unlock()
-	began := time.Now()
 	if err := d.readNotes(); err != nil {
 		return err
 	}
 	if err := d.checkStrays(scope == Unrecorded); err != nil {
 		return err
 	}
-	orphans, err := d.ringless(scope)
+	found, err := d.lookForClaims(scope)
 	if err != nil {
 		return err
 	}
-	successors, err := d.takenOver()
-	if err != nil {
-		return err
-	}
-	if orphans = append(orphans, successors...); len(orphans) > 0 {
-		if err := d.readNotesElsewhere(); err != nil { // or its note would make a second hole later
-			return err
-		}
-		if err := d.sightOrphan(scope, slices.Max(orphans)); err != nil {
+	if found != nil {
+		err := d.readNotesElsewhere() // or its note would make a second hole later
+		d.sight(found.pid, found.user)
+		if err != nil {
 			return err
 		}
 	}
-	if c.prevented = c.prevented || slices.Contains(orphans, foreignLock); c.prevented && len(orphans) == 0 {
-		if err := d.sightUnclaimed(); err != nil {
-			return err
-		}
-	}
-	c.checkedAt = began
 	return c.checked()
 }
 
-// sightUnclaimed looks in /proc for an unrecorded process that could not take its claim. It has stored its
-// label before trying, so once none is found and no lock is in the way, there is none.
-func (d *Dir) sightUnclaimed() error {
-	found, err := d.labelledOrphans(Unrecorded)
-	if err != nil && d.claims.users != nil { // otherwise /proc may well hide some processes
-		return err
+// An orphan is what a sighting says of one.
+type orphan struct{ pid, user int64 }
+
+// lookForClaims returns an orphan that is running, or nil.
+func (d *Dir) lookForClaims(scope Scope) (*orphan, error) {
+	c, began := &d.claims, time.Now()
+	tags, err := d.ringless(scope)
+	successors, successorsErr := d.takenOver()
+	if err := errors.Join(err, successorsErr); err != nil {
+		return nil, err
 	}
-	if d.claims.prevented = len(found) > 0; d.claims.prevented {
-		d.sight(int64(found[0].pid), int64(found[0].user))
+	var found *orphan
+	if tags = append(tags, successors...); len(tags) > 0 {
+		c.prevented = c.prevented || slices.Contains(tags, foreignLock)
+		found, err = d.holderOf(scope, tags)
+	} else if c.prevented {
+		found, err = d.unclaimed()
 	}
-	return nil
+	if err == nil {
+		c.unwatched, c.checkedAt = c.mayHaveMissedClaims(), began
+	}
+	return found, err
 }
 
-// sightOrphan makes a sighting of a claim that has no ring, unless only strangers have such claims.
-func (d *Dir) sightOrphan(scope Scope, tag int64) error {
-	c := &d.claims
+// mayHaveMissedClaims reports whether a process may have given up waiting for a check, and left a note elsewhere.
+func (c *claims) mayHaveMissedClaims() bool {
+	return c.unwatched || time.Since(c.checkedAt) >= abi.CheckPatience*time.Microsecond/2
+}
+
+// unclaimed looks in /proc for an unrecorded process that could not take its claim. It has stored its
+// label before trying, so once none is found and no lock is in the way, there is none.
+func (d *Dir) unclaimed() (*orphan, error) {
+	p, err := d.findOrphan(Unrecorded, nil)
+	if err != nil && d.claims.users != nil { // otherwise /proc may well hide some processes
+		return nil, err
+	}
+	if d.claims.prevented = p.pid != 0; !d.claims.prevented {
+		return nil, nil
+	}
+	return &orphan{int64(p.pid), int64(p.user)}, nil
+}
+
+// holderOf returns the holder of one of some claims that have no ring, or nil if they are all strangers'.
+func (d *Dir) holderOf(scope Scope, tags []int64) (*orphan, error) {
+	c, tag := &d.claims, slices.Max(tags)
 	if c.users != nil || tag != c.namedTag {
-		found, err := d.labelledOrphans(scope)
-		if c.users != nil && (err != nil || len(found) == 0) {
-			return err
+		p, err := d.findOrphan(scope, tags)
+		if c.users != nil && (err != nil || p.pid == 0) {
+			return nil, err
 		}
-		c.namedTag, c.named = tag, claimant{}
-		for _, p := range found {
-			if p.Tag() == tag || c.users != nil && c.named.pid == 0 {
-				c.named = p
-			}
+		if p.unlabelled || c.users == nil && !slices.Contains(tags, p.Tag()) {
+			p = claimant{}
 		}
+		c.namedTag, c.named = tag, p
 	}
-	if c.named.pid != 0 {
-		d.sight(int64(c.named.pid), int64(c.named.user))
-		return nil
+	if c.named.pid == 0 {
+		return &orphan{c.pidOf(tag), unknownUser}, nil
 	}
-	d.sightByLock(tag)
-	return nil
+	return &orphan{int64(c.named.pid), int64(c.named.user)}, nil
 }
 
 // sightByLock makes a sighting of a process of which only its locks are known.
@@ -330,13 +345,16 @@ func (d *Dir) takenOver() ([]int64, error) {
 		return nil, nil
 	}
 	tags, err := c.tags(nil, c.successors, 0, abi.ClaimTags)
-	if len(tags) == 0 || c.users != nil { // sightOrphan then goes by the labels
+	if len(tags) == 0 {
 		return tags, err
 	}
 	rings, _, _ := d.List() // in doubt a parent has ended
-	return slices.DeleteFunc(tags, func(tag int64) bool {
-		return slices.ContainsFunc(rings, func(id format.ProcessID) bool { return abi.ClaimTag(uint64(id)) == tag && d.holdsRing(id) })
-	}), err
+	return slices.DeleteFunc(tags, func(tag int64) bool { return d.lives(tag, rings) }), err
+}
+
+// lives reports whether the process with a tag has one of some rings, and is running.
+func (d *Dir) lives(tag int64, rings []format.ProcessID) bool {
+	return slices.ContainsFunc(rings, func(id format.ProcessID) bool { return abi.ClaimTag(uint64(id)) == tag && d.holdsRing(id) })
 }
 
 // holdsRing reports whether a process has the lock on its ring. Unlike its claim, no other user can take that.

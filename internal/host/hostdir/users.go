@@ -13,24 +13,37 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// Anyone can take a claim, and a lock does not say who did. Where Config.ServiceUsers is set, a claim is
-// therefore only a reason to look in /proc for a process of one of those users with an abi.Label.
+// Anyone can take a claim, and a lock does not say who did. Where Config.ServiceUsers is set, a claim is therefore
+// only a reason to look in /proc for a process with an abi.Label, of one of those users or with the right to make a
+// ring. That right is enough to make a hole in any case.
 
-// A claimant is a running process that has a label.
+// A claimant is a running process that has a label, or can store none.
 type claimant struct {
 	abi.Label
-	pid  int
-	user uint32 // the real one, which a setuid binary does not change
+	unlabelled bool // its operator has set the limit that would hold the label, so any claim may be its own
+	pid        int
+	user       uint32   // the real one, which a setuid binary does not change
+	groups     []uint64 // the real one, and the supplementary ones
 }
 
 // trusts reports whether a user may run services.
 func (c *claims) trusts(user uint32) bool { return c.users == nil || slices.Contains(c.users, user) }
 
-// claimants lists the labelled processes of the users who may run services.
+// mayWrite reports whether a process may add files to a folder.
+func (p claimant) mayWrite(folder *unix.Stat_t) bool {
+	return p.user == 0 || p.user == folder.Uid || folder.Mode&unix.S_IWGRP != 0 && slices.Contains(p.groups, uint64(folder.Gid))
+}
+
+// claimants lists those that may be services.
 func (c *claims) claimants() (found []claimant, err error) {
+	var rings unix.Stat_t
+	if err := unix.Fstat(int(c.rings.Fd()), &rings); err != nil {
+		return nil, os.NewSyscallError("fstat", err)
+	}
 	entries, err := os.ReadDir("/proc")
 	for _, e := range entries {
 		pid, _ := strconv.Atoi(e.Name()) // 0 for what is not a process
@@ -38,7 +51,7 @@ func (c *claims) claimants() (found []claimant, err error) {
 		if !errors.Is(readErr, fs.ErrNotExist) && !errors.Is(readErr, unix.ESRCH) {
 			err = errors.Join(err, readErr)
 		}
-		if ok && c.trusts(p.user) {
+		if ok && (c.trusts(p.user) || p.mayWrite(&rings)) {
 			found = append(found, p)
 		}
 	}
@@ -47,18 +60,19 @@ func (c *claims) claimants() (found []claimant, err error) {
 
 func readClaimant(pid int) (p claimant, ok bool, err error) {
 	limits, err := procLine(pid, "limits", "Max resident set")
-	if len(limits) == 0 || limits[0] < abi.LimitBase {
+	if len(limits) == 0 {
 		return p, false, err
 	}
 	status, err := os.ReadFile(filepath.Join("/proc", strconv.Itoa(pid), "status"))
-	users, pids := numbersAfter(status, "Uid:"), numbersAfter(status, "NSpid:")
+	users, groups, pids := numbersAfter(status, "Uid:"), numbersAfter(status, "Gid:"), numbersAfter(status, "NSpid:")
 	zombie := bytes.Contains(status, []byte("\nState:\tZ")) && slices.Equal(numbersAfter(status, "Threads:"), []uint64{1})
-	if len(users) == 0 || zombie {
+	if len(users) == 0 || len(groups) == 0 || zombie {
 		return p, false, err
 	}
 	pids = append([]uint64{uint64(pid)}, pids...)
-	label, ok := abi.ParseLabel(limits[0], pids[len(pids)-1])
-	return claimant{Label: label, pid: pid, user: uint32(users[0])}, ok, nil
+	label, labelled := abi.ParseLabel(limits[0], pids[len(pids)-1])
+	groups = append(groups[:1], numbersAfter(status, "Groups:")...)
+	return claimant{Label: label, unlabelled: !labelled, pid: pid, user: uint32(users[0]), groups: groups}, true, nil
 }
 
 func procLine(pid int, file, prefix string) ([]uint64, error) {
@@ -80,20 +94,39 @@ func numbersAfter(text []byte, prefix string) (numbers []uint64) {
 	return numbers
 }
 
-// labelledOrphans returns the claimants that have no ring, or that have taken over from an ancestor.
-func (d *Dir) labelledOrphans(scope Scope) ([]claimant, error) {
+// isOrphan reports whether a label is that of a process which has no ring, or has taken over from an ancestor.
+func (d *Dir) isOrphan(label abi.Label, scope Scope, rings []format.ProcessID) bool {
+	c := &d.claims
+	if c.successors != 0 && label.Under(c.successors) {
+		return !d.lives(label.Tag(), rings)
+	}
+	hasRing := slices.ContainsFunc(rings, func(id format.ProcessID) bool { return abi.ClaimTag(uint64(id)) == label.Tag() })
+	return !hasRing && slices.ContainsFunc(slices.Concat(c.keys[:scope+1]...), label.Under)
+}
+
+// findOrphan returns the claimant that is likeliest to be an orphan, given the tags of the orphans' locks. Its pid is
+// 0 if there is none. A listed user's label counts even with no lock, which a stranger may have prevented.
+func (d *Dir) findOrphan(scope Scope, tags []int64) (found claimant, _ error) {
 	c := &d.claims
 	all, err := c.claimants()
 	if err != nil {
-		return nil, err
+		return found, err
 	}
-	hasRing, err := d.ringTags()
-	return slices.DeleteFunc(slices.Clone(all), func(p claimant) bool {
-		if c.successors != 0 && p.Under(c.successors) {
-			return slices.ContainsFunc(all, func(q claimant) bool { return q.Tag() == p.Tag() && q.Under(c.keys[ThisHost][0]) })
+	rings, _, err := d.List() // after the labels, since a ring has its name before its process has one
+	for _, p := range all {
+		switch {
+		case p.unlabelled:
+			if found.pid == 0 && c.users != nil && len(tags) > 0 {
+				found = p
+			}
+		case !d.isOrphan(p.Label, scope, rings):
+		case slices.Contains(tags, p.Tag()):
+			return p, err
+		case c.trusts(p.user):
+			found = p
 		}
-		return hasRing[p.Tag()] || !slices.ContainsFunc(slices.Concat(c.keys[:scope+1]...), p.Under)
-	}), err
+	}
+	return found, err
 }
 
 // believed reports whether a claim is that of a user who may run services. In doubt it is.
@@ -102,15 +135,18 @@ func (c *claims) believed(tag int64) bool {
 		return true
 	}
 	all, err := c.claimants()
-	return err != nil || slices.ContainsFunc(all, func(p claimant) bool { return p.Tag() == tag })
+	return err != nil || slices.ContainsFunc(all, func(p claimant) bool { return p.unlabelled || p.Tag() == tag })
 }
 
 // unrecordedTags returns the tags of the claimants that were given a host folder and could not use it. Only
-// such a process has an abi.Ancestry whose tag is one more than its label's.
+// such a process has an abi.Ancestry whose tag is one more than its label's. It fails if it cannot know them all.
 func (c *claims) unrecordedTags() (map[int64]bool, error) {
 	all, err := c.claimants()
 	tags := map[int64]bool{}
 	for _, p := range all {
+		if p.unlabelled {
+			return nil, fmt.Errorf("process %d has no label", p.pid)
+		}
 		if limits, _ := procLine(p.pid, "limits", "Max file locks"); len(limits) > 0 { // or else it has ended
 			if _, next, ok := abi.ParseAncestry(limits[0]); ok && int64(next) == abi.ClaimTag(uint64(p.Tag()+1)) {
 				tags[p.Tag()] = true
