@@ -1,15 +1,9 @@
 package hostdir
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"slices"
-	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -128,66 +122,4 @@ func hasPage(f *os.File) (bool, error) {
 	}
 	_, err := unix.Seek(int(f.Fd()), 0, unix.SEEK_DATA)
 	return err == nil && stat.Blocks > 0, nil
-}
-
-// readDescendantsNotes makes a sighting if a process ended while no agent ran, and a descendant of it began meanwhile.
-func (d *Dir) readDescendantsNotes() error {
-	c := &d.claims
-	entries, _ := os.ReadDir(abi.NotesFolder) // readNotesElsewhere reports a failure
-	entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return !strings.HasPrefix(e.Name(), abi.NotePrefix) })
-	if c.successors == 0 || len(entries) == 0 {
-		return nil
-	}
-	rings, _, err := d.List()
-	for _, id := range rings {
-		prefix := fmt.Sprintf("%s%016x.", abi.NotePrefix, uint64(c.successors.Descended(uint64(id))))
-		for _, e := range entries {
-			var stat unix.Stat_t
-			path := filepath.Join(abi.NotesFolder, e.Name())
-			if !strings.HasPrefix(e.Name(), prefix) || unix.Lstat(path, &stat) != nil || !c.trusts(stat.Uid) {
-				continue
-			}
-			if !d.holdsRing(id) {
-				d.sight(stat.Size, int64(stat.Uid))
-			}
-			_ = os.Remove(path) // another user's note stays, and counts again after the agent's next absence
-		}
-	}
-	return err
-}
-
-// readNotesElsewhere looks in abi.NotesFolder.
-// Those files are their users' own, and so stay; the page has a hash of how they last stood.
-func (d *Dir) readNotesElsewhere() error {
-	c := &d.claims
-	c.unwatched, c.checkedAt = false, time.Now()
-	entries, err := os.ReadDir(abi.NotesFolder)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
-		return nil
-	} else if err != nil {
-		c.unwatched = true
-		return err
-	}
-	var sum uint64
-	var latest unix.Stat_t
-	var prefixes []string
-	for _, key := range c.keys[Unrecorded] {
-		prefixes = append(prefixes, fmt.Sprintf("%s%016x.", abi.NotePrefix, uint64(key)))
-	}
-	for _, e := range entries {
-		var stat unix.Stat_t
-		ours := slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(e.Name(), prefix) })
-		if !ours || unix.Lstat(filepath.Join(abi.NotesFolder, e.Name()), &stat) != nil || !c.trusts(stat.Uid) {
-			continue
-		}
-		sum += abi.Mix(abi.Mix(stat.Ino, uint64(stat.Ctim.Nano())), uint64(stat.Size))
-		if cmp.Less(latest.Ctim.Nano(), stat.Ctim.Nano()) {
-			latest = stat
-		}
-	}
-	if sum != 0 && sum != atomic.LoadUint64(&d.host.Notes) {
-		d.sight(latest.Size, int64(latest.Uid))
-		atomic.StoreUint64(&d.host.Notes, sum)
-	}
-	return nil
 }

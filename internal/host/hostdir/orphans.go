@@ -63,9 +63,10 @@ type claims struct {
 	mu        sync.Mutex
 	checks    int64     // the length of the agent's own locks
 	checkedAt time.Time // when the last look for claims began
-	unwatched bool      // a claim may have come and gone between two looks, since abi.NotesFolder was last listed
-	owed      bool      // a note was in a file that has been replaced
-	prevented bool      // a foreignLock was seen, and a process that it left with no claim may still run
+	lookTook  time.Duration
+	unwatched bool // a claim may have come and gone between two looks, since abi.NotesFolder was last listed
+	owed      bool // a note was in a file that has been replaced
+	prevented bool // a foreignLock was seen, and a process that it left with no claim may still run
 
 	contacts   *os.File // an abi.ContactSocket, or nil
 	contactBit uint64   // stands for that in an abi.ContactNote
@@ -261,7 +262,7 @@ func (d *Dir) lookForClaims(scope Scope) (*orphan, error) {
 		found, err = d.unclaimed()
 	}
 	if err == nil {
-		c.unwatched, c.checkedAt = c.mayHaveMissedClaims(), began
+		c.unwatched, c.checkedAt, c.lookTook = c.mayHaveMissedClaims(), began, time.Since(began)
 	}
 	return found, err
 }

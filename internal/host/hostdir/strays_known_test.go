@@ -4,8 +4,6 @@ package hostdir
 
 import (
 	"encoding/binary"
-	"fmt"
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -35,21 +33,5 @@ func TestKnownIssueAFloodHidesAServiceWithNoAgent(t *testing.T) {
 			t.Errorf("the service was missed; flood is %v", flood)
 		}
 		must.Do(t, d.Close())
-	}
-}
-
-// See journal/bugs/N-crowded-shm-slows-an-agent.md.
-func TestKnownIssueAnAgentListsEveryNameInDevShm(t *testing.T) {
-	const names = 2000
-	path := filepath.Join(t.TempDir(), "host")
-	d := must.Get(Open(path, Config{Name: path, ServiceUsers: []uint32{uint32(os.Getuid()) + 1}}))
-	defer d.Close()
-	for i := range names {
-		name := fmt.Sprintf("%s/crowd-%d-%d", abi.NotesFolder, os.Getpid(), i)
-		must.Do(t, os.Symlink("junk", name))
-		t.Cleanup(func() { must.Do(t, os.Remove(name)) })
-	}
-	if n := testing.AllocsPerRun(2, func() { must.Do(t, d.readNotesElsewhere()) }); n >= names {
-		t.Errorf("each look makes %v allocations beside %d names of a stranger's", n, names)
 	}
 }
