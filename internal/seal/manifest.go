@@ -138,7 +138,7 @@ func (m Manifest) Merge(other Manifest) Manifest {
 
 // dropForgotten deletes the promises of the hosts that the roster has forgotten.
 func (m Manifest) dropForgotten() {
-	if m.Roster.Horizon == 0 {
+	if m.Roster.IsWhole() {
 		return
 	}
 	known := map[string]bool{}
@@ -148,7 +148,7 @@ func (m Manifest) dropForgotten() {
 	for _, in := range m.Roster.Incarnations {
 		known[roster.Key(in.Host, in.ID)] = true
 	}
-	forgotten := func(key string, t int64) bool { return !known[key] && t < m.Roster.Horizon }
+	forgotten := func(key string, t int64) bool { return !known[key] && m.Roster.HasForgotten(t+1) }
 	maps.DeleteFunc(m.Stored, forgotten)
 	maps.DeleteFunc(m.Chains, forgotten)
 	maps.DeleteFunc(m.Overhangs, func(key string, s Stretch) bool { return forgotten(key, s.To) })

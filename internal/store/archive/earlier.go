@@ -8,8 +8,8 @@ import (
 	"reprise.dev/reprise/internal/seal"
 )
 
-// ManifestKnowing returns the manifest of the last mark, up to a turn, whose roster has forgotten nothing from a time on.
-// A roster forgets only what an earlier mark holds, and its horizon never falls, so the marks are searched by halves.
+// ManifestKnowing returns the manifest of the last mark, up to a turn, whose roster has forgotten nothing of an instant.
+// A roster forgets only what an earlier mark holds, and does so for good, so the marks are searched by halves.
 func (a *Archive) ManifestKnowing(ctx context.Context, t, lastTurn int64) (seal.Manifest, error) {
 	var found seal.Manifest
 	for low, high := int64(1), lastTurn; low <= high; {
@@ -20,7 +20,7 @@ func (a *Archive) ManifestKnowing(ctx context.Context, t, lastTurn int64) (seal.
 			return seal.Manifest{}, err
 		case mark.Turn == 0:
 			low = middle + 1
-		case mark.Manifest.Roster.Horizon < t:
+		case !mark.Manifest.Roster.HasForgotten(t):
 			found, low = mark.Manifest, middle+1
 		default:
 			high = mark.Turn - 1

@@ -80,17 +80,17 @@ func (c *Catalog) closeArchives() {
 
 // A view is what the clusters had published at one moment.
 type view struct {
-	taken     time.Time       // by this machine's clock
-	now       int64           // the fleet's time
-	began     int64           // when the first host joined, or now
-	manifests []seal.Manifest // by cluster
-	failures  []error         // by cluster: why it could not be read
-	copies    []Copied        // by cluster
-	sealed    seal.Stretches  // what was found sealed before
-	lagging   string          // a cluster that failed to store a seal; the same command does not wait for that again
-	expired   seal.Stretches  // what some cluster no longer keeps, which includes what follows
-	deleted   seal.Stretches  // expired, but for the horizons
-	horizons  []int64         // by cluster: its hosts up to this time are not all known
+	taken     time.Time        // by this machine's clock
+	now       int64            // the fleet's time
+	began     int64            // when the first host joined, or now
+	manifests []seal.Manifest  // by cluster
+	failures  []error          // by cluster: why it could not be read
+	copies    []Copied         // by cluster
+	sealed    seal.Stretches   // what was found sealed before
+	lagging   string           // a cluster that failed to store a seal; the same command does not wait for that again
+	expired   seal.Stretches   // what some cluster no longer keeps, which includes what follows
+	deleted   seal.Stretches   // expired, but for what is only forgotten
+	forgotten []seal.Stretches // by cluster: the time whose hosts are not all known
 	// unlisted has the time that may need a cluster which was taken out of the config, by its name.
 	unlisted        map[string]seal.Stretch
 	acceptsUnlisted bool // that time is judged without the cluster, and does not count as expired
@@ -149,10 +149,10 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	v.now, v.sealed = slices.Max(nows), seal.Stretches{}.With(slices.Concat(sealed...)...)
 	for i, cluster := range c.fleet.Clusters {
 		v.noteExpired(i, cluster.Name, kept[i])
-		v.horizons = append(v.horizons, seal.Sight(v.manifests, cluster.Name).Horizon)
+		v.forgotten = append(v.forgotten, forgottenBy(seal.Sight(v.manifests, cluster.Name).Roster))
 	}
 	v.deleted = v.expired
-	v.noteHorizons()
+	v.noteForgotten()
 	for _, m := range v.manifests {
 		v.now = max(v.now, m.Roster.Through)
 		v.sealed = v.sealed.Without(m.Disproved())

@@ -57,7 +57,7 @@ func (v *view) checkKept(from, to int64) error {
 			window.Time(v.unlisted[name].From).Format(time.RFC3339Nano), window.Time(v.unlisted[name].To).Format(time.RFC3339Nano), name)
 	}
 	for i, copied := range v.copies {
-		if copied.Failure != nil && from <= max(copied.horizon-1, v.horizons[i]) {
+		if copied.Failure != nil && (from < copied.horizon || len(v.forgotten[i].Within(from, to)) > 0) {
 			return fmt.Errorf("the recorders of cluster %s no longer keep that time, and %w: %w", v.manifests[i].Cluster, errUnread, copied.Failure)
 		}
 	}

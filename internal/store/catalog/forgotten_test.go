@@ -37,6 +37,13 @@ func TestTimeBeforeARostersHorizonIsRefused(t *testing.T) {
 }
 
 func TestTheArchiveKnowsTheHostsThatARosterHasForgotten(t *testing.T) {
+	t.Run("before its horizon", func(t *testing.T) { recallFromTheArchive(t, roster.Roster.Forget) })
+	t.Run("after a pin", func(t *testing.T) {
+		recallFromTheArchive(t, func(r roster.Roster, before int64) roster.Roster { return r.ForgetWithin(roster.Gap{To: before}) })
+	})
+}
+
+func recallFromTheArchive(t *testing.T, forget func(r roster.Roster, before int64) roster.Roster) {
 	const began, hour = 1_700_000_000_000_000, 60 * minute
 	f, ctx := recordertest.NewSmall(t, "us"), t.Context()
 	f.StartAll()
@@ -53,7 +60,7 @@ func TestTheArchiveKnowsTheHostsThatARosterHasForgotten(t *testing.T) {
 	const days = 9
 	for day := range int64(days) {
 		host, at := fmt.Sprint("h", day), began+(1+24*day)*hour
-		live.Roster = live.Roster.Join(host, at).Remove(host, at+hour, false).Close(at + 20*hour).Forget(at - 40*hour)
+		live.Roster = forget(live.Roster.Join(host, at).Remove(host, at+hour, false).Close(at+20*hour), at-40*hour)
 		must.Get(copier.Turn(ctx, must.Get(copier.Mark(ctx))))
 	}
 	if len(live.Roster.Members) != 3 {

@@ -60,7 +60,7 @@ func (c *Catalog) catchUp(ctx context.Context, v *view) {
 		if m, err := manifests.Latest(ctx, cluster); err != nil {
 			v.unsure[i] = true
 		} else {
-			m.Roster.Horizon = v.manifests[i].Roster.Horizon // so that merging drops no host that was recalled
+			m.Roster.Horizon, m.Roster.Gaps = v.manifests[i].Roster.Horizon, nil // so that merging drops no host that was recalled
 			v.manifests[i] = v.manifests[i].Merge(m)
 		}
 	})

@@ -14,7 +14,7 @@ import (
 // largeRoster is the encoded size from which a roster forgets hosts: some hundreds of them.
 const largeRoster = 256 << 10
 
-// forgetHosts has a large roster drop the hosts that left before every window that is kept, given the horizon
+// forgetHosts has a large roster drop the hosts that no kept window needs, given the horizon
 // of retention. An archive keeps every window, so where there has been one, only what its marks hold is dropped.
 func (r *recorder) forgetHosts(ctx context.Context, kept retention.Kept, published seal.Manifest) error {
 	known := r.lastManifest().Roster
@@ -22,11 +22,7 @@ func (r *recorder) forgetHosts(ctx context.Context, kept retention.Kept, publish
 		_, err := r.awaitChange(ctx, func(ro roster.Roster) roster.Roster { return ro })
 		return err
 	}
-	firstNeeded := func(pins []retention.Pin) int64 {
-		first := firstKept(kept.Horizon, pins)
-		return first - r.marginFrom(published, first)
-	}
-	if len(known.Encode()) < largeRoster || known.Forget(firstNeeded(kept.Pins)).Horizon == known.Horizon {
+	if len(known.Encode()) < largeRoster || forget(known, r.needless(kept.Horizon, kept.Pins, published)).Height() == known.Height() {
 		return nil
 	}
 	var copied retention.Archived
@@ -40,24 +36,37 @@ func (r *recorder) forgetHosts(ctx context.Context, kept retention.Kept, publish
 	if err != nil {
 		return err
 	}
-	before := firstNeeded(pins)
+	needless := r.needless(kept.Horizon, pins, published)
 	_, err = r.awaitChange(ctx, func(ro roster.Roster) roster.Roster {
 		if ro.Archived {
-			return ro.Forget(min(before, copied.Through))
+			return forget(ro, needless.Within(0, copied.Through))
 		}
-		return ro.Forget(before)
+		return forget(ro, needless)
 	})
 	return err
 }
 
-// firstKept returns the earliest instant that can still be pulled.
-func firstKept(horizon int64, pins []retention.Pin) int64 {
+// needless returns the time from 0 on whose hosts matter to no window that can still be pulled.
+func (r *recorder) needless(horizon int64, pins []retention.Pin, published seal.Manifest) seal.Stretches {
+	var pinned seal.Stretches
 	for _, p := range pins {
-		if p.State != retention.Removed {
-			horizon = min(horizon, p.From)
+		if margin := r.marginFrom(published, p.From); p.State != retention.Removed {
+			pinned = append(pinned, seal.Stretch{From: p.From - margin + 1, To: min(p.To, horizon) + margin})
 		}
 	}
-	return horizon
+	return pinned.With().Around(0, horizon-r.marginFrom(published, horizon))
+}
+
+// forget has a roster drop what only some needless time would need.
+func forget(r roster.Roster, needless seal.Stretches) roster.Roster {
+	for _, s := range needless {
+		if s.From <= 0 {
+			r = r.Forget(s.To)
+		} else {
+			r = r.ForgetWithin(roster.Gap(s))
+		}
+	}
+	return r
 }
 
 // lastManifest returns the last manifest on this disk, or an empty one.

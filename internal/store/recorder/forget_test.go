@@ -87,3 +87,41 @@ func TestARosterThatHasHadAnArchiveForgetsNoHost(t *testing.T) {
 		t.Errorf("the roster has %d members, and a horizon of %d", len(r.Members), r.Horizon)
 	}
 }
+
+func TestALargeRosterForgetsTheHostsThatCameAndWentAfterAPin(t *testing.T) {
+	t.Parallel()
+	f := recordertest.NewSmall(t, "us")
+	f.Config.CutEvery = 5 * time.Millisecond
+	f.StartAll()
+	c, now := f.DialInsider().Cluster("us"), time.Now().UnixMicro()
+	r := roster.Roster{Through: now}
+	add := func(host string, since, left int64) {
+		r.Members = append(r.Members, roster.Member{Host: host, Since: now - since*day, Until: now - left*day})
+		r.Removals = append(r.Removals, roster.Removal{Host: host, After: now - left*day, Left: true})
+	}
+	add("pinned", 41, 39)
+	add("pinned later", 21, 19)
+	add("kept", 11, 1)
+	for i := range int64(500) {
+		add(fmt.Sprint(strings.Repeat("x", 240), i), 30-i%2*15, 29-i%2*15)
+	}
+	for name, age := range map[string]int64{"p": 40 * day, "q": 20 * day} {
+		must.Eventually(t, "the pin", func() error { return retention.Add(t.Context(), c, name, now-age, now-age+1) })
+	}
+	must.Eventually(t, "the roster", func() error { _, err := c.Amend(t.Context(), r); return err })
+	must.Do(t, f.Dial(config.RoleRecorder).Cluster("us").Put(t.Context(), client.Note(client.TopicManifests, now, seal.Manifest{Cluster: "us", Roster: r}.Encode())))
+	must.Eventually(t, "moving the horizon", func() error { _, err := retention.Advance(t.Context(), c, now-10*day); return err })
+
+	must.Eventually(t, "forgetting", func() (err error) {
+		if r, err = c.Roster(t.Context(), 0); err == nil && len(r.Members) > 3 {
+			err = fmt.Errorf("the roster has %d members", len(r.Members))
+		}
+		return err
+	})
+	if !r.Knows("pinned") || !r.Knows("pinned later") || !r.Knows("kept") || r.HasForgotten(now-40*day) || r.HasForgotten(now-20*day) || !r.HasForgotten(now-30*day) {
+		t.Errorf("the roster is %.1000s", r.Encode())
+	}
+	if r.Lost(roster.Membership{Host: strings.Repeat("x", 240) + "0", Since: now - 30*day}) {
+		t.Error("an agent that remembers a forgotten host would bring it back")
+	}
+}

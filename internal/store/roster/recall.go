@@ -38,10 +38,10 @@ func (r Roster) Awaited() (awaited []Membership) {
 // may be beyond the horizon, is not lost.
 func (r Roster) Lost(m Membership) bool {
 	if m.Since == 0 {
-		return r.Horizon == 0 && !r.Knows(m.Host)
+		return r.IsWhole() && !r.Knows(m.Host)
 	}
 	latest, _ := r.Latest(m.Host)
-	return m.Since > max(latest.Since, r.Horizon) && m.Since > r.lastRemoval(m.Host) && !r.Awaits(m.Host)
+	return m.Since > latest.Since && !r.HasForgotten(m.Since) && m.Since > r.lastRemoval(m.Host) && !r.Awaits(m.Host)
 }
 
 // mostDepartures bounds the hosts in an Outline that have left or were removed.
@@ -49,7 +49,7 @@ const mostDepartures = 256
 
 // Outline returns as much of r as agents need for Awaited and Lost. It takes a host that left long ago to be lost.
 func (r Roster) Outline() Roster {
-	outline := Roster{Horizon: r.Horizon}
+	outline := Roster{Horizon: r.Horizon, Gaps: r.Gaps}
 	var departed []Member
 	for _, m := range r.latestMembers() {
 		if m = (Member{Host: m.Host, Since: m.Since}); r.Awaits(m.Host) {

@@ -33,7 +33,8 @@ type Roster struct {
 
 	// Horizon, if not 0, says that hosts which left before this time may have been dropped; see Forget.
 	Horizon int64 `json:"horizon,omitempty"`
-	Dropped int64 `json:"dropped,omitempty"` // what that has taken from Height
+	Gaps    []Gap `json:"gaps,omitempty"`    // later times of which the same holds, in order
+	Dropped int64 `json:"dropped,omitempty"` // what those have taken from Height
 	// Archived says that a recorder has had an archive in its config. A host may then be dropped only once that has it.
 	Archived bool `json:"archived,omitempty"`
 }
@@ -101,7 +102,7 @@ func (r Roster) Fence(host string, after int64) Roster {
 // Merge returns all that either roster knows. But for Forget a roster only grows, so copies can be merged
 // in any order, and a store that lost its latest state is mended by merging in a newer copy.
 func (r Roster) Merge(other Roster) Roster {
-	r, other = r.following(other), other.following(r)
+	r, other = r.following(other).followingGaps(other), other.following(r).followingGaps(r)
 	members := slices.Concat(r.Members, other.Members)
 	slices.SortFunc(members, func(a, b Member) int {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Since, b.Since), cmp.Compare(b.Until, a.Until),
@@ -116,7 +117,7 @@ func (r Roster) Merge(other Roster) Roster {
 	members = slices.CompactFunc(members, same)
 	return Roster{
 		Through: max(r.Through, other.Through), Members: members, Horizon: max(r.Horizon, other.Horizon), Dropped: max(r.Dropped, other.Dropped),
-		Archived:     r.Archived || other.Archived,
+		Archived: r.Archived || other.Archived, Gaps: mergeGaps(r.Gaps, other.Gaps, max(r.Horizon, other.Horizon)),
 		Incarnations: mergeIncarnations(r.Incarnations, other.Incarnations), Removals: mergeRemovals(r.Removals, other.Removals),
 		Declarations: mergeDeclarations(r.Declarations, other.Declarations), Addresses: mergeAddresses(r.Addresses, other.Addresses),
 		PeerNames: mergePeerNames(r.PeerNames, other.PeerNames),
