@@ -37,11 +37,11 @@ func (m *Manifest) NamedOutside() (peers []string) {
 // dropPairedPeers takes out of Outside the addresses whose every connection may have a recorded process at its other end.
 // The summaries list them because some of their bytes had no tags.
 func (m *Manifest) dropPairedPeers(findings map[format.ProcessID]pairing.Findings) {
+	m.Outside = slices.DeleteFunc(slices.Clone(m.Outside), func(peer string) bool {
+		address, _ := format.ParseEndpoint(peer) // a summary's peers are valid
+		return m.Peers != nil && m.Peers.Outside != nil && !m.Peers.Outside[address] && !(m.PairsAll() && m.Peers.Unknown[address])
+	})
 	if !m.PairsAll() { // the summaries may list peers of logs that were not read
-		m.Outside = slices.DeleteFunc(slices.Clone(m.Outside), func(peer string) bool {
-			address, _ := format.ParseEndpoint(peer) // a summary's peers are valid
-			return m.Peers != nil && m.Peers.Outside != nil && !m.Peers.Outside[address]
-		})
 		return
 	}
 	recorded := map[string]bool{}
