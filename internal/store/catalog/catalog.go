@@ -87,6 +87,7 @@ type view struct {
 	failures  []error          // by cluster: why it could not be read
 	copies    []Copied         // by cluster
 	sealed    seal.Stretches   // what was found sealed before
+	pages     []sealPages      // by cluster
 	lagging   string           // a cluster that failed to store a seal; the same command does not wait for that again
 	expired   seal.Stretches   // what some cluster no longer keeps, which includes what follows
 	deleted   seal.Stretches   // expired, but for what is only forgotten
@@ -115,6 +116,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	v := &view{taken: time.Now(), manifests: make([]seal.Manifest, n), failures: make([]error, n), copies: make([]Copied, n)}
 	nows, sealed, kept := make([]int64, n), make([]seal.Stretches, n), make([]retention.Kept, n)
 	live := make([]seal.Manifest, n)
+	v.pages = make([]sealPages, n)
 	v.held, v.doubted, v.unsure = make([]seal.Stretches, n), make([]seal.Stretches, n), make([]bool, n)
 	c.eachCluster(func(i int, cluster *client.Cluster) {
 		reach, cancel := context.WithTimeout(ctx, reachTimeout)
@@ -123,7 +125,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		wg.Go(func() { nows[i], _ = cluster.Now(reach) }) // any one cluster's will do
 		var unread error                                  // without its seals, time that was sealed would be called open
 		var seals sync.WaitGroup
-		seals.Go(func() { sealed[i], v.held[i], unread = readSeals(reach, cluster) })
+		seals.Go(func() { sealed[i], v.held[i], v.pages[i], unread = readSeals(reach, cluster) })
 		wg.Go(func() { kept[i], _ = retention.Read(reach, cluster) }) // failing that, what has expired shows as awaited
 		copied := c.consult(ctx, i)
 		v.manifests[i], v.failures[i] = manifests.Latest(reach, cluster)

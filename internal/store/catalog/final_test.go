@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -140,4 +141,37 @@ func TestDestroyedTimeIsLostAndTheOtherClusterKeepsItsOwn(t *testing.T) {
 			t.Errorf("of process %s: %+v", name, span)
 		}
 	}
+}
+
+func TestEverySealOfAManyTimesBrokenRecordingIsStored(t *testing.T) {
+	const spans, step = 2500, 10_000
+	p := newPair(t)
+	since := p.began + minute
+	var summaries []client.Item
+	for i := range int64(2 * spans) {
+		s := format.Summary{Host: "us-1", Cluster: "us", Since: since + i*step, Time: since + (i+1)*step}
+		if i%2 == 1 {
+			s.Unrecorded = "a process could not record"
+		}
+		summaries = append(summaries, client.Note(client.TopicSummaries, s.Time, s.Encode()))
+	}
+	idle := format.Summary{Host: "eu-1", Cluster: "eu", Since: since, Time: since + 2*spans*step}
+	for name, items := range map[string][]client.Item{"us": summaries, "eu": {client.Note(client.TopicSummaries, idle.Time, idle.Encode())}} {
+		for some := range slices.Chunk(items, 1000) {
+			must.Do(t, p.recorders.DialInsider().Cluster(name).Put(t.Context(), some...))
+		}
+		storeManifest(t, p.recorders.Dial(config.RoleRecorder).Cluster(name), idle.Time, seal.Manifest{
+			Cluster: name, Stored: map[string]int64{name + "-1": idle.Time}, Roster: roster.Roster{}.Join(name+"-1", p.began).Close(idle.Time),
+		})
+	}
+	allSealed := func() error {
+		all, err := p.Spans(t.Context(), time.Hour)
+		if n := len(slices.DeleteFunc(all, func(s seal.Span) bool { return s.State != seal.Sealed })); n != spans {
+			return errors.Join(fmt.Errorf("%d spans are sealed", n), err)
+		}
+		return nil
+	}
+	must.Eventually(t, "storing the seals", allSealed)
+	p.recorders.Stop(p.recorder(0))
+	must.Eventually(t, "reading them from the other cluster", allSealed)
 }

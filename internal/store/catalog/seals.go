@@ -1,11 +1,8 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,8 +17,6 @@ import (
 // client asks one to judge the same time, and then reads what is stored.
 
 const (
-	// maxSeals bounds the stretches that a stored seal lists. Older ones are judged afresh.
-	maxSeals = 1024
 	// recorderPage is the most time that a recorder judges at once. It has less memory to spare than a client.
 	recorderPage = 2 * time.Minute
 	// leastSealTimeout is how long a client waits for a seal to be stored, if it judged the time quickly itself.
@@ -79,11 +74,10 @@ func (v *view) newlySealed(spans []seal.Span) seal.Stretches {
 func (c *Catalog) putSeals(ctx context.Context, v *view, turn int64) error {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
-	latest := v.sealed[max(0, len(v.sealed)-maxSeals):]
 	failures := make([]error, len(c.fleet.Clusters))
 	c.eachCluster(func(i int, cluster *client.Cluster) {
 		if v.failures[i] == nil {
-			failures[i] = cluster.Put(ctx, client.Note(client.TopicSealed, turn, encodeSeals(latest, v.held[i])))
+			failures[i] = v.putSealsIn(ctx, i, cluster, turn)
 		}
 	})
 	return errors.Join(failures...)
@@ -157,51 +151,4 @@ func (c *Catalog) unstored(ctx context.Context, v *view, times seal.Stretches) (
 		}
 	}
 	return rest, lagging
-}
-
-// A storedSeal is sealed time, as one cluster stores it.
-type storedSeal struct {
-	seal.Stretch
-	// Relayed says that the seal rests on another cluster's word or on the archive, and not on this cluster's disks.
-	Relayed bool `json:"relayed,omitempty"`
-}
-
-// encodeSeals returns the stored form of some sealed time, for a cluster whose disks are known to hold part of it.
-func encodeSeals(sealed, held seal.Stretches) []byte {
-	var all []storedSeal
-	relayed := sealed.Without(held)
-	for _, s := range sealed.Without(relayed) {
-		all = append(all, storedSeal{Stretch: s})
-	}
-	for _, s := range relayed {
-		all = append(all, storedSeal{Stretch: s, Relayed: true})
-	}
-	slices.SortFunc(all, func(a, b storedSeal) int { return cmp.Compare(a.From, b.From) })
-	text, _ := json.Marshal(all[max(0, len(all)-2*maxSeals):]) // integers always encode
-	return text
-}
-
-// storedSeals returns the time that a cluster has seals of.
-func storedSeals(ctx context.Context, cluster *client.Cluster) (seal.Stretches, error) {
-	sealed, _, err := readSeals(ctx, cluster)
-	return sealed, err
-}
-
-// readSeals is storedSeals, and also returns the part whose seals were not relayed.
-func readSeals(ctx context.Context, cluster *client.Cluster) (sealed, held seal.Stretches, _ error) {
-	const racing = 8 // recorders that store at once do not know of each other's finds
-	listing, err := cluster.Last(ctx, client.TopicSealed, math.MaxInt64, racing)
-	for _, e := range listing.Entries {
-		var all []storedSeal
-		if json.Unmarshal(e.Summary, &all) != nil {
-			continue
-		}
-		for _, s := range all {
-			sealed = append(sealed, s.Stretch)
-			if !s.Relayed {
-				held = append(held, s.Stretch)
-			}
-		}
-	}
-	return sealed.With(), held.With(), err
 }
