@@ -23,3 +23,11 @@ func TestKnownIssueAPodThatAsksFromAFixedPortIsUnknown(t *testing.T) {
 	n.ask(100, 7946)
 	n.wantAt(t, 100, seal.Sealed)
 }
+
+// QH3 in journal/bugs. The recorded server's answer is lost, and a server that has not enrolled gives the same.
+func TestKnownIssueAStrangersDatagramStandsInForALostOne(t *testing.T) {
+	n := newNetwork()
+	addSocket(n.a[100], 40000, questionDigest, datagramFrom(stranger, 53, answerDigest))
+	addSocket(n.b[100], 5353, answerDigest, datagramFrom("10.244.0.5", 40000, questionDigest))
+	n.wantAt(t, 100, seal.Partial)
+}

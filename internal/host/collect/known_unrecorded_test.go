@@ -3,7 +3,11 @@
 package collect_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/host/hostdir/hostdirtest"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -18,5 +22,32 @@ func TestKnownIssueAnUnrecordedProcessComesAndGoesWhileTheAgentIsDown(t *testing
 	h.restart(last)
 	if h.flush(); h.promised(during) {
 		t.Error("the host promised time in which an unrecorded service ran")
+	}
+}
+
+// O12 in journal/bugs.
+func TestKnownIssueAProcessWhoseRingIsDeletedUnseenIsLeftOut(t *testing.T) {
+	h := newHost(t)
+	last := h.flush()
+	p := h.start("job")
+	during := h.instant()
+	p.Kill()
+	rings, err := filepath.Glob(filepath.Join(h.dir.Path(), "processes", "*.ring"))
+	ok(t, err)
+	ok(t, os.Remove(rings[0]))
+	h.restart(last)
+	if h.flush(); h.promised(during) {
+		t.Error("the host promised time in which a service ran whose ring is gone")
+	}
+}
+
+// O15 in journal/bugs.
+func TestKnownIssueAPeerThatOnlyReceivesDatagramsIsNotListed(t *testing.T) {
+	h := newHost(t)
+	p := h.start("client")
+	p.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_GETSOCKNAME, FD: 3, Data: pieces("0.0.0.0:40000")})
+	p.Add(abi.Record{Kind: abi.Write, Op: unix.SYS_SENDTO, FD: 3, Result: 20, Digest: 7})
+	if len(h.flush().Peers) == 0 {
+		t.Error("the summary has no peer for an untagged datagram")
 	}
 }
