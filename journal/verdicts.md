@@ -67,7 +67,7 @@ The simulation's operator pulls partial windows, and windows of one process, dur
 ## What is left
 
 - **An index of summaries by host.** It would lift that bound, and let retention keep one host's old logs alone.
-- **Seals of single processes are not stored.** They follow from evidence that is on a quorum, so they never turn broken, but they show as open while a cluster that they need is out of reach. Nor are more than 1,024 spans stored.
+- **Seals of single processes are not stored.** They follow from evidence that is on a quorum, so they never turn broken, but they show as open while a cluster that they need is out of reach.
 - **A cluster that cannot be read** holds back any wildcard, since no other cluster knows its processes' names.
 - **A chunk that is destroyed unnoticed fails a partial pull** as it does a whole one. The verdict goes by summaries, and could instead be made again without that chunk.
 - **`--process` holds a needed sender to the end of its segment,** and so whatever that needs. In a dense fleet that is nearly everything.

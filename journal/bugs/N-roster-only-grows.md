@@ -1,10 +1,11 @@
 # N: a cluster's roster only grows
 
-State: partly fixed
+State: fixed
 
 **Fix in 0.6.** A roster drops every host and boot that ended before the kept time, with no tombstone and whatever its addresses. With an archive it drops what a mark holds, and a reader of earlier time takes the hosts from the marks ([membership.md](../membership.md)).
-**Left.** An old pin holds the horizon back. Next: have `Forget` keep only the entries that overlap a pin, and list those stretches beside the horizon.
-**Test.** `TestARosterForgetsAHostThatLeft` and `TestARosterForgetsEarlierBoots` in `internal/store/roster`; `TestTheArchiveKnowsTheHostsThatARosterHasForgotten` in `internal/store/catalog`; open: `TestKnownIssueARosterForgetsNothingAfterItsOldestPin` in `internal/store/roster`.
+**Fix in 0.7.** An old pin held the horizon back, so no later host was dropped. A roster now also drops what began and ended within the expired time after a pin, and lists that time as its gaps. Moving the horizon past the pins was rejected, since 0.6 would then refuse them as expired.
+**Cost of that.** One more field in a roster of over 256 KiB. A recorder of 0.6 drops it, and may merge those hosts back in.
+**Test.** `TestARosterForgetsAHostThatLeft` and `TestARosterForgetsEarlierBoots` in `internal/store/roster`; `TestTheArchiveKnowsTheHostsThatARosterHasForgotten` in `internal/store/catalog`; `TestALargeRosterForgetsTheHostsThatCameAndWentAfterAPin` in `internal/store/recorder`; `TestForgettingBetweenPinsChangesNoOtherVerdict` in `internal/seal`, which passed 1,000 seeds.
 
 ## Up to 0.5
 

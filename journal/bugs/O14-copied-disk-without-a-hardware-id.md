@@ -1,6 +1,6 @@
 # O14: a copied disk ends the original's boot if the hardware's id cannot be read
 
-State: partly fixed
+State: fixed
 
 **Found by** reading [D4](D4-two-hosts-with-one-name.md).
 
@@ -8,11 +8,9 @@ State: partly fixed
 
 **Cause.** Machines were told apart only by the firmware's id, which only root may read.
 
-**Fix.** An agent that cannot read that id uses the addresses of the machine's network cards.
-Requiring `hosts remove` after every crash of such a machine was rejected: each power cut would leave the fleet partial until an operator came.
+**Fix.** An agent that cannot read that id uses the addresses of the machine's network cards. It ends an earlier boot only if the data folder notes one of those that it reads now. With nothing to compare, both boots are awaited.
+A virtual interface's address does not count, since containers on two machines often have the same. An agent notes the hardware at every start, so one that was upgraded has done so before its machine restarts.
 
-**What is left.** An agent that sees neither, as in a container with a network of its own and no root, still takes the copy for a restart.
+**Test.** `TestADiskThatNamesNoHardwareEndsNoEarlierBoot`, `TestMachinesWithNoReadableHardwareAreNotAlike` and `TestAnUpgradedAgentNotesItsHardwareBeforeTheNextBoot` in `internal/host/agent`.
 
-**Test.** `TestHardwareIsToldApartWithoutTheFirmwaresIdentity` in `internal/host/agent`; open: `TestKnownIssueMachinesWithNoReadableHardwareAreAlike`.
-
-**Cost.** A machine without a readable id that crashes, and comes back with none of its cards' addresses, needs `hosts remove`.
+**Cost.** An agent that sees neither, as in a container with a network of its own and no root, needs `hosts remove` after its machine has crashed. So does one that comes back with none of its cards' addresses. The units in `deploy` use the host's network.

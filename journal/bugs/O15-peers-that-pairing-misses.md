@@ -14,6 +14,6 @@ State: partly fixed
 The summaries are then those of one translated connection whose first write was read in two parts. A digest of a fixed number of first bytes would tell them apart, but the agent does not have the bytes of a write.
 An untagged datagram's record also lacks its destination unless the socket is connected, so a peer that only receives such datagrams is not listed.
 
-**Test.** `TestKnownIssueAnUnrecordedClientOfTheSamePortAndTimeHidesAPeer` in `internal/seal`.
+**Test.** `TestKnownIssueAnUnrecordedClientOfTheSamePortAndTimeHidesAPeer` in `internal/seal`; `TestKnownIssueAPeerThatOnlyReceivesDatagramsIsNotListed` in `internal/host/collect`.
 
 **Cost.** As for J4.

@@ -18,8 +18,8 @@ A reply is recorded if its bytes were written by a socket that had just read suc
 
 **What is left.** Equal bytes prove too little if every datagram is under 16 bytes, or the client's port is below 32,768 or is the server's, as in gossip. A reader that was paused finds no write, and a server that is busy with very many clients may not list it.
 Such an address stays unknown until it is named or given to its host. A whole fix needs both addresses in the record of each write.
-A stranger is missed if it sends the very bytes that a recorded socket sent in the same exchange, and those are lost.
+A stranger is missed if it sends the very bytes that a recorded socket sent in the same exchange, and those are lost. Translation hides where a datagram came from, so the logs are then those of a run with no stranger and no loss. Only undoing this fix would refuse both. Operators would then name their pods' whole range, which hides every stranger in it.
 
-**Test.** `TestUnconnectedSocketsThatTalkToEachOtherAreSealed` in `internal/host/collect`; `TestUnconnectedSocketsAccountOnlyForWhatTheyWrote` and `TestKnownIssueAPodThatAsksFromAFixedPortIsUnknown` in `internal/seal`.
+**Test.** `TestUnconnectedSocketsThatTalkToEachOtherAreSealed` in `internal/host/collect`; `TestUnconnectedSocketsAccountOnlyForWhatTheyWrote`, `TestKnownIssueAStrangersDatagramStandsInForALostOne` and `TestKnownIssueAPodThatAsksFromAFixedPortIsUnknown` in `internal/seal`.
 
 **Cost.** Section 20 of a summary: up to 1.3 kB for each such socket and about 20 bytes for each source, before compression (reasoned). As for section 17, upgrade recorders and clients before the agents.
