@@ -81,7 +81,7 @@ func TestWhatMayHaveComeOfAMovedRequestIsAGuess(t *testing.T) {
 }
 
 func TestAReplicaSharesItsPrimarysData(t *testing.T) {
-	write := outsideCall{"10.0.0.1:6379", "*2\r\n$4\r\nINCR\r\n$1\r\na\r\n", 10, 100}
+	write := outsideCall{"10.0.0.1:6379", "*3\r\n$3\r\nSET\r\n$1\r\na\r\n$1\r\n1\r\n", 10, 100}
 	for key, guess := range map[string]bool{"a": true, "b": false} {
 		read := outsideCall{"10.0.0.2:6379", "*2\r\n$3\r\nGET\r\n$1\r\n" + key + "\r\n", 50, 50}
 		if got := guessedAfter("now comes after it", opening(3, abi.Device), write, read); got != guess {

@@ -222,6 +222,9 @@ func (w *World) checkServers(group []*outsider) {
 				if r.Conn, r.Address, r.Answer = len(talks), o.address, r.answer(); r.mixed {
 					r.Twin = nil
 				}
+				if r.Twin != nil {
+					r.StalledBetween = p.Tempo.Stalled(min(r.Sent, r.Twin.Sent), max(r.Sent, r.Twin.Sent))
+				}
 				requests, rerun = append(requests, r), append(rerun, &r.Call)
 			}
 			talks = append(talks, t)

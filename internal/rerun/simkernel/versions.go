@@ -30,9 +30,18 @@ func (p *process) doubtVersion(name string, recorded *abi.Record, now int64) {
 		return
 	}
 	before, after := &all[next-1], &all[next]
-	if longUnseen(before.Time, now, after.Time) && !p.foundAlike(before, after) && !p.mayHaveChanged(name, before, after) {
+	if isUnseen(name, before.Time, now, after.Time) && !p.foundAlike(before, after) && !p.mayHaveChanged(name, before, after) {
 		p.assume(name, changedBetween)
 	}
+}
+
+// isUnseen reports whether a time is too far from two looks at a name for either to say how it was then.
+func isUnseen(name string, before, now, after int64) bool {
+	near := int64(modelError)
+	if ofTheKernel(name) { // its counters differ at every look, and change gradually
+		near = max(min(longWait, (after-before)/4), near)
+	}
+	return min(now-before, after-now) > near
 }
 
 // foundAlike reports whether two recorded answers to one call on a name found the same.

@@ -47,12 +47,8 @@ type comparison struct {
 	end       int64 // when the last recorded call was sent
 }
 
-// farShift is how far a request must move, in µs, for what no recording shows to make it a guess: a time to live, a timeout, a
-// clock that a view or a function reads, or the start of a stall. The model moves bystanders by less, and that is left to a verdict's premise.
-const farShift = 100_000
-
 // Check returns each process's first guess among the answers to a rerun's calls, from the time of the change on. Two calls that overlap,
-// and have moved by no more than the tolerance, against each other or against the recording, are taken to be in their recorded order.
+// are sent in their recorded order, and have moved by no more than the tolerance, are taken to take effect in their recorded order.
 func (s *Server) Check(rerun []*Call, change, tolerance int64) (guesses []Guess) {
 	s.decode(rerun)
 	c := &comparison{Server: s, tolerance: tolerance, twins: map[*op]*op{}, byShape: map[string][]*Call{}, lifetimes: map[string][]*op{}, health: healthOf(s.Recorded)}
@@ -164,7 +160,7 @@ func (c *comparison) doubtHealth(call *Call) string {
 	if twin != nil && !c.moved(call.Sent-twin.Sent, 0) {
 		return ""
 	}
-	if why := c.health.Doubt(cmp.Or(twin, call).sample, call.Sent); why != "" {
+	if why := c.health.doubt(cmp.Or(twin, call).sample, call.Sent, c.isDisplaced(call)); why != "" {
 		return fmt.Sprintf("%s got its usual answer, though %s", call.title(), why)
 	}
 	return ""
@@ -172,6 +168,7 @@ func (c *comparison) doubtHealth(call *Call) string {
 
 // doubtPatience is doubt for a call in a transaction that has been open for longer than the server is known to allow.
 func (c *comparison) doubtPatience(call *Call) string {
+	const shortestTimeout = 100_000 // µs; with less, any stall of a client would end its session
 	for _, o := range slices.Concat(call.ops, call.commits) {
 		twin := c.twins[o]
 		if c.Protocol != Postgres || twin == nil || !o.in.explicit {
@@ -181,7 +178,8 @@ func (c *comparison) doubtPatience(call *Call) string {
 		if o.call != call {
 			recorded = cmp.Or(twin.in.end, recorded)
 		}
-		if call.Sent-o.in.begin.Sent >= recorded.Sent-twin.in.begin.Sent+farShift {
+		was, is := recorded.Sent-twin.in.begin.Sent, call.Sent-o.in.begin.Sent
+		if is >= shortestTimeout && c.exceedsError(is-was, call.StalledBetween+o.in.begin.StalledBetween) {
 			return fmt.Sprintf("the transaction of %s is open for longer than in the recording, and the server may have a timeout for that", o.text)
 		}
 	}
@@ -197,7 +195,7 @@ func (c *comparison) doubtTime(o *op, shift int64) string {
 		return fmt.Sprintf("%s depends on the time, and got its recorded answer at another time", o.text)
 	case len(twin.call.Reads) > 0 && c.changedUnseen(twin, sent):
 		return fmt.Sprintf("%s got its recorded answer at another time, though something that is not recorded changed that answer at about then", o.text)
-	case distance(sent, twin.call.Sent) < farShift, c.Protocol == Unknown && !c.mayFollowUp(twin.call), c.sameUntil(twin, sent):
+	case !c.isDisplaced(o.call), c.Protocol == Unknown && !c.mayFollowUp(twin.call), c.sameUntil(twin, sent):
 	case c.mayHaveExpired(twin, sent):
 		return fmt.Sprintf("%s got its recorded answer at another time, though the window does not set its key's time to live, so that may expire", o.text)
 	case o.verb == notUnderstood, o.writesClock && o.returns, c.mayBeTimedView(twin), c.Protocol.holdsClock(twin.call, lifetime(twin.call)) && o.writes:
@@ -240,7 +238,8 @@ func (c *comparison) conflict(o *op, seen [2]span, shift int64, w *write) string
 	if moved && changesSides(w.held, seen) && w.twin != nil && c.Protocol == Postgres && !o.scope.overlaps(w.scope) && (mayNotSerialize(o, w.op) || mayNotSerialize(twin, w.twin)) {
 		return BySchema
 	}
-	if crosses := moved && changesSides(when, seen) || reversed(when, seen) && o.scope.overlaps(w.scope); !crosses {
+	swapped := reversed(when, seen) || beginReversed(when, [2]span{lifetime(twin.call), lifetime(o.call)}) && changesSides(when, seen)
+	if crosses := moved && changesSides(when, seen) || swapped && o.scope.overlaps(w.scope); !crosses {
 		if before {
 			return c.alteration(w, twin, moved)
 		}
@@ -276,7 +275,7 @@ func (c *comparison) alteration(w *write, o *op, movedApart bool) string {
 	}
 	retimed := w.writesClock && c.moved(w.shift, 0)
 	// A default, or a trigger, may store the time though the statement does not.
-	stamped := o.readsClock && movedApart || distance(w.shift, 0) >= farShift && (c.Protocol.holdsClock(o.call, w.held[0]) || o.measuresDefaultOf(w.op))
+	stamped := o.readsClock && movedApart || c.isLateOrEarly(w) && (c.Protocol.holdsClock(o.call, w.held[0]) || o.measuresDefaultOf(w.op))
 	if !retimed && !stamped && len(w.swapped) == 0 {
 		return ""
 	}

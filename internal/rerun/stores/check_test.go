@@ -27,6 +27,14 @@ func request(text string) []byte {
 	return b
 }
 
+// ofRedis returns an answer if a request is a Redis command, and otherwise "".
+func ofRedis(request, answer string) string {
+	if request[0] >= 'a' {
+		return ""
+	}
+	return answer
+}
+
 // An asking is a request, and when each run makes it, in ms. Each process has one connection.
 type asking struct {
 	process int
@@ -118,7 +126,7 @@ func TestARequestThatPassesAWriteIsAGuessIfThatMayTouchIt(t *testing.T) {
 		{"GET a", "FLUSHALL", true},
 		{"TTL a", "SET b 1", true},
 	} {
-		found := guesses(asking{0, c.passes, 10, 30, ""}, asking{1, c.write, 20, 20, ""})
+		found := guesses(asking{0, c.passes, 10, 30, ofRedis(c.passes, "_\r\n")}, asking{1, c.write, 20, 20, ""})
 		if (len(found) > 0) != c.guess {
 			t.Errorf("%s passes %s: %+v", c.passes, c.write, found)
 		}

@@ -95,7 +95,7 @@ var redisAdders = setOf("hincrby hmset hset hsetnx incrby sadd zadd")
 // mayOutliveKey reports whether what a late write adds may now survive an unseen expiry, which took it away before a recorded command.
 // That command then found nothing, or else another write had made the key again.
 func (c *comparison) mayOutliveKey(w *write, o *op) bool {
-	if w.twin == nil || !redisAdders[w.statement] || w.shift < farShift || !o.scope.overlaps(w.scope) || !c.hasUnknownLifetime(w.twin, w.call.Sent) {
+	if w.twin == nil || !redisAdders[w.statement] || w.shift < 0 || !c.isLateOrEarly(w) || !o.scope.overlaps(w.scope) || !c.hasUnknownLifetime(w.twin, w.call.Sent) {
 		return false
 	}
 	return o.findsNothing || o.in.explicit || o.verb != commands || holdsNull(o.call.Answer) ||

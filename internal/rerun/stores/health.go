@@ -62,19 +62,25 @@ func HealthOf(samples []*Sample) Health {
 
 // Doubt says why a request that is new, or has moved, may not be answered as soon as usual, or as its twin was. It returns "" if it is. The twin may be nil.
 func (h Health) Doubt(twin *Sample, sent int64) string {
-	sign, wasSlow, isFar := h.unwellAt(sent), twin != nil && (twin.unwell || twin.slow), twin == nil || distance(sent, twin.Sent) >= farShift
+	return h.doubt(twin, sent, twin == nil || distance(sent, twin.Sent) >= farShift)
+}
+
+// doubt is Doubt for a caller that knows whether the request is new, or has moved by more than the model's own error.
+func (h Health) doubt(twin *Sample, sent int64, displaced bool) string {
+	sign, wasSlow := h.unwellAt(sent, displaced), twin != nil && (twin.unwell || twin.slow)
 	switch {
-	case isFar && twin != nil && twin.unwell:
+	case displaced && wasSlow:
 		return "the server was slow to answer it in the recording, or failed to, and it is now made at another time"
-	case sign != nil && (isFar || sign.unwell && !wasSlow):
+	case sign != nil && (displaced || sign.unwell && !wasSlow):
 		return fmt.Sprintf("at about that time the server was slow to answer %s, or failed to", sign.Text)
 	}
 	return ""
 }
 
 // unwellAt returns a sample which shows that the server may not have been well at a time, or nil.
-// Between one that went well and one that did not, the server's condition is known only close to the first.
-func (h Health) unwellAt(time int64) *Sample {
+// Between one that went well and one that did not, the server's condition is known only close to the first,
+// and only for a request that has not been displaced.
+func (h Health) unwellAt(time int64, displaced bool) *Sample {
 	next := sort.Search(len(h), func(i int) bool { return h[i].Sent >= time })
 	if next > 0 && (h[next-1].unwell || h[next-1].slow) && time < h[next-1].Ended {
 		return h[next-1]
@@ -85,7 +91,7 @@ func (h Health) unwellAt(time int64) *Sample {
 		switch recovered := s.Answered && !s.Troubled && s.Ended <= time; {
 		case s.unwell && !recovered:
 			return s
-		case distance(s.Sent, time) < farShift:
+		case distance(s.Sent, time) < farShift && (!displaced || s.Sent >= time):
 			return nil
 		}
 	}

@@ -94,7 +94,7 @@ func TestARecordedAnswerHoldsOnlyIfItIsShownTo(t *testing.T) {
 		"those that read committed":          {pay("begin isolation level read committed"), ""},
 		"a transaction that idles":           {[]asking{{0, "begin", 1, 1, inTransaction}, {0, first, 2, 2, inTransaction}, {0, "commit", 5, 900, idle}}, "timeout"},
 		"a function, much later":             {[]asking{{0, "select is_open(1)", 10, 900, "t"}}, "depend on the time"},
-		"a function, a little later":         {[]asking{{0, "select is_open(1)", 10, 30, "t"}}, ""},
+		"a function, a little later":         {[]asking{{0, "select is_open(1)", 10, 11, "t"}}, ""},
 		"a view that may read the clock":     {[]asking{{1, first, 1, 1, ""}, {0, "select s from fresh where k = 1", 10, 900, "x"}}, "depend on the time"},
 		"settings, read after a log's write": {[]asking{{1, first, 1, 1, ""}, {0, "select v from conf", 10, 900, "x"}}, ""},
 		"a default time":                     {[]asking{{1, first, 1, 500, ""}, {0, "select at from log where k = 1", 900, 900, "2027-01-15 09:00:00.001+01"}}, "another time"},
@@ -152,7 +152,7 @@ func TestAnAnswerAboutAnotherTimeIsAGuess(t *testing.T) {
 		{"GET order:1800000501", "GET order:1800000502", 10, "another request"},
 		{"ZADD seen 1800000000010 x", "ZADD seen 1800000000030 x", 30, ""},
 	} {
-		s, rerun := stage(asking{0, c.was, 10, c.sent, ""})
+		s, rerun := stage(asking{0, c.was, 10, c.sent, ofRedis(c.was, one)})
 		rerun[0].Request = request(c.is)
 		expect(t, c.is, s.Check(rerun, 0, 2*ms), c.words)
 	}
@@ -176,7 +176,7 @@ func TestARequestThatMovesIntoAStallOrOutOfOneIsAGuess(t *testing.T) {
 	for _, c := range []struct {
 		quick, slow int64 // when each is sent in the rerun
 		words       string
-	}{{30, 700, ""}, {650, 700, "slow to answer"}, {1500, 700, "slow to answer"}, {2500, 700, ""}, {10, 2500, "another time"}} {
+	}{{11, 700, ""}, {30, 700, "slow to answer"}, {650, 700, "slow to answer"}, {1500, 700, "slow to answer"}, {2500, 700, ""}, {10, 2500, "another time"}} {
 		s, rerun := stage(asking{0, "INCR a", 10, c.quick, one}, asking{1, "INCR b", 700, c.slow, one})
 		s.Recorded[1].Reads[0].Time += 1000 * ms
 		rerun[1].Reads[0].Time += 1000 * ms

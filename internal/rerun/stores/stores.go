@@ -32,6 +32,8 @@ type Call struct {
 	Abandoned int64
 	// Stalled is for how long its own process stood still while it waited for the answer.
 	Stalled int64
+	// StalledBetween, in a rerun, is for how long its own process stood still between its twin's time and its own.
+	StalledBetween int64
 
 	ops      []*op
 	commits  []*op   // those of the transaction that it commits

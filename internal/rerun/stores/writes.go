@@ -135,6 +135,26 @@ func (c *comparison) moved(a, b int64) bool {
 	return distance(a, b) > c.tolerance && max(distance(a, 0), distance(b, 0)) > c.tolerance
 }
 
+// farShift is a move that is never put down to the model, in µs.
+const farShift = 100_000
+
+// exceedsError reports whether a move is more than the model's own error. That includes the stalls of the sender that the move spans,
+// since an error of a few µs puts a request on the other side of one.
+func (c *comparison) exceedsError(move, stalled int64) bool {
+	return move >= farShift || move-stalled > c.tolerance
+}
+
+// isDisplaced reports whether a call of the rerun is new, or has been moved by the change. It may then meet what no recording shows:
+// a time to live, a timeout, a clock that a view or a function reads, or the start of a stall.
+func (c *comparison) isDisplaced(call *Call) bool {
+	return call.Twin == nil || c.exceedsError(distance(call.Sent, call.Twin.Sent), call.StalledBetween)
+}
+
+// isLateOrEarly is isDisplaced for a write, with its commit.
+func (c *comparison) isLateOrEarly(w *write) bool {
+	return distance(w.shift, 0) >= farShift || slices.ContainsFunc([]*Call{w.call, w.in.end}, func(call *Call) bool { return call != nil && c.isDisplaced(call) })
+}
+
 // findSwaps lists the disturbed writes, and those that each has changed places with.
 func (c *comparison) findSwaps() {
 	for _, w := range c.all {
@@ -145,7 +165,8 @@ func (c *comparison) findSwaps() {
 			continue
 		}
 		for _, other := range c.all {
-			swapped := reversed(other.held, w.held) || c.moved(w.shift, other.shift) && changesSides(other.held, w.held)
+			swapped := reversed(other.held, w.held) || c.moved(w.shift, other.shift) && changesSides(other.held, w.held) ||
+				beginReversed(other.held, w.held) && w.scope.overlaps(other.scope)
 			// The order of a table's writes shows in its ids, its times and the order of its rows. Keys of Redis have no order.
 			if swapped && other.shift != never && (c.Protocol == Postgres || w.scope.overlaps(other.scope)) {
 				w.swapped = append(w.swapped, other)
@@ -162,6 +183,11 @@ func changesSides(a, b [2]span) bool {
 
 // reversed reports whether it surely is.
 func reversed(a, b [2]span) bool { return a[0].side(b[0])*a[1].side(b[1]) < 0 }
+
+// beginReversed reports whether a begins before b in one run, and after it in the other.
+func beginReversed(a, b [2]span) bool {
+	return cmp.Compare(a[0].from, b[0].from)*cmp.Compare(a[1].from, b[1].from) < 0
+}
 
 // writesIn returns the recording's writes that may have taken effect in a span.
 func (c *comparison) writesIn(s span) (found []*write) {
