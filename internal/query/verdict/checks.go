@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 
@@ -19,7 +20,7 @@ func (s *silence) findCheck(a alarm) (done int64, missed *objection) {
 	switch root := a.starts[len(a.starts)-1]; {
 	case root.kind == timer:
 		return s.findTimer(a, root)
-	case root.call != nil && root.call.serves && s.isAudit(root.call):
+	case root.call != nil && root.call.serves && (s.isAudit(root.call) || s.mayBeAudit(root.call)):
 		for _, c := range s.is.calls {
 			like := c.method == root.call.method && c.request.process.Name == root.process.Name && s.changed.requests[c.request.id()] == s.recorded.requests[root.id()]
 			if like && c.serves && c.request.time >= s.settled && c.answered != never {
@@ -28,7 +29,7 @@ func (s *silence) findCheck(a alarm) (done int64, missed *objection) {
 		}
 		return 0, &objection{
 			why:    fmt.Sprintf("The alarm never ran on the finished story: %s raised it (%v), and the rerun has no such request after the delayed one is over", root.call.method, root.id()),
-			remedy: "use a shorter delay, or pull a window that has that request again",
+			remedy: "use a shorter delay, delay that request too, or pull a window that has it again",
 		}
 	}
 	return 0, nil
@@ -42,6 +43,36 @@ func (s *silence) isAudit(c *call) bool {
 		}
 	}
 	return c.request.time > min(s.settled-s.late, s.settledLive) && s.recorded.onlyLooks(c, s.About)
+}
+
+// mayBeAudit reports whether a recorded request from the outside began after the change's calls had ended, and nothing shows it to be their rival.
+// A log does not say whether a request changed anything, so its name proves nothing.
+func (s *silence) mayBeAudit(c *call) bool {
+	isRival := func(held heldCall) bool {
+		return held.until >= c.request.time || held.method == c.method && held.service == c.request.process.Service
+	}
+	earlier := slices.DeleteFunc(slices.Clone(s.held), func(held heldCall) bool { return held.from > c.request.time })
+	return len(earlier) > 0 && !slices.ContainsFunc(earlier, isRival) && !s.recorded.beginsStory(c)
+}
+
+// A heldCall is one that the change holds up, with its recorded times. For a timer or a plain message it has no method.
+type heldCall struct {
+	service, method string
+	from, until     int64
+}
+
+// noteHeld adds an event that was held at a time, and the calls that wait for it, whose answers are late by some µs.
+func (s *silence) noteHeld(at int64, waiting []*call, late int64) {
+	s.held = append(s.held, heldCall{from: at, until: at})
+	for _, c := range waiting {
+		s.held = append(s.held, heldCall{c.request.process.Service, c.method, min(at, c.request.time), c.answered - late})
+	}
+}
+
+// beginsStory reports whether a request is the first event that holds the story's text, so that it has nothing of the story to look at.
+func (r *run) beginsStory(c *call) bool {
+	at, holds := r.story[c.request.id()]
+	return holds && at == slices.Min(slices.Collect(maps.Values(r.story)))
 }
 
 // findTimer is findCheck for an alarm that came of a background timer. A log does not say which timer fired. So the check is known by
@@ -112,7 +143,10 @@ func (s *silence) noteAudit(a alarm) {
 		held := s.was.at(s.recorded.in.Process(h.Process), h.Seq)
 		return h.Time < root.time && (held == nil || held.call == nil || held.call.method != root.call.method && held.call.answered < root.time)
 	}
-	if root.call != nil && root.call.serves && s.recorded.onlyLooks(root.call, s.About) && slices.ContainsFunc(s.report.Holds, follows) && !slices.Contains(s.audits, root) {
+	if root.call == nil || !root.call.serves || slices.Contains(s.audits, root) {
+		return
+	}
+	if (s.recorded.onlyLooks(root.call, s.About) || s.mayBeAudit(root.call)) && slices.ContainsFunc(s.report.Holds, follows) {
 		s.audits = append(s.audits, root)
 	}
 }

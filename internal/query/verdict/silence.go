@@ -23,6 +23,7 @@ type silence struct {
 	released    int64          // when the last delayed message arrives
 	delayed     map[*call]bool // in the rerun: the calls that a delayed message is part of, or holds up
 	lost        map[*call]bool // and those of which the change has dropped or failed a message
+	held        []heldCall
 	alarms      []alarm        // in the recording
 	settled     int64          // when the story's delayed part is over
 	settledLive int64          // and when the delayed calls were in the recording, or never
@@ -106,6 +107,7 @@ func (s *silence) findDelayed() error {
 		if calls, err = s.was.waitingFor(s.was.at(s.recorded.in.Process(h.Process), h.Seq)); err != nil {
 			return err
 		}
+		s.noteHeld(h.Time, calls, 0)
 		for _, c := range calls {
 			s.settledLive = max(s.settledLive, c.answered)
 		}
@@ -131,9 +133,15 @@ func (s *silence) findDelayed() error {
 	}
 	for _, steps := range s.is.steps {
 		for _, fired := range steps {
-			if fired.kind == inspect.Fault && fired.time >= s.change.At && fired.time <= storyOver {
-				s.released = max(s.released, fired.time+longest)
+			if fired.kind != inspect.Fault || fired.time < s.change.At || fired.time > storyOver {
+				continue
 			}
+			s.released = max(s.released, fired.time+longest)
+			calls, err := s.is.waitingFor(fired)
+			if err != nil {
+				return err
+			}
+			s.noteHeld(fired.time, calls, longest)
 		}
 	}
 	return nil

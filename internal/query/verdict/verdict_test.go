@@ -27,6 +27,10 @@ type entry struct {
 
 // scripted returns the run of a log, and the events of its entries.
 func scripted(t *testing.T, entries []entry) (*run, []inspect.Event) {
+	return scriptedFor(t, alarmed, entries)
+}
+
+func scriptedFor(t *testing.T, p Predicate, entries []entry) (*run, []inspect.Event) {
 	b := windowtest.New(t)
 	desk := b.Start("desk", 1)
 	began := b.Now
@@ -44,19 +48,22 @@ func scripted(t *testing.T, entries []entry) (*run, []inspect.Event) {
 	var events []inspect.Event
 	for i := range records {
 		events = append(events, in.Describe(in.Processes[0].Segments[0], &records[i]))
-		r.hear(&inspect.Message{Event: events[i], Body: &entries[i].text}, alarmed)
+		r.hear(&inspect.Message{Event: events[i], Body: &entries[i].text}, p)
 	}
 	return r, events
 }
 
 // objectionTo returns why a rerun with no symptom is not a cure, or "". The change has delayed the first entry by 100 ms.
-func objectionTo(t *testing.T, was, is []entry) string {
-	recorded, events := scripted(t, was)
-	changed, _ := scripted(t, append([]entry{{was[0].at, abi.Fault, was[0].fd, "delay 100ms\n" + was[0].text}}, is...))
+func objectionTo(t *testing.T, was, is []entry) string { return objectionAbout(t, "", was, is) }
+
+func objectionAbout(t *testing.T, about string, was, is []entry) string {
+	p := Predicate{alarmed.Symptom, about}
+	recorded, events := scriptedFor(t, p, was)
+	changed, _ := scriptedFor(t, p, append([]entry{{was[0].at, abi.Fault, was[0].fd, "delay 100ms\n" + was[0].text}}, is...))
 	change := rerun.Change{At: never}
 	change.AddDelay(events[0].Segment.Process, &events[0].Record, 100*time.Millisecond)
 	outcome := &simkernel.Outcome{Holds: []simkernel.Hold{{Delay: change.Delays[0], Fault: events[0].ID.Seq}}}
-	e := &experiment{Predicate: alarmed, change: change, recorded: recorded, changed: changed, report: &rerun.Report{FirstDifference: new(format.EventID), Outcome: outcome}}
+	e := &experiment{Predicate: p, change: change, recorded: recorded, changed: changed, report: &rerun.Report{FirstDifference: new(format.EventID), Outcome: outcome}}
 	o, err := e.objection(Cured)
 	if err != nil {
 		t.Fatal(err)
