@@ -68,7 +68,7 @@ func learnTranscripts(ctx context.Context, w *window.Window, lives []*baseline.L
 			})
 		},
 		Parts: func(s *window.Segment, of *abi.Record, part []byte) error {
-			if of.Seq != abi.HeaderField || abi.PartTraits(of.Result)&abi.Outgoing == 0 {
+			if of.Seq != abi.HeaderField {
 				return nil
 			}
 			held := byFD[descriptor{s.Process, of.FD}]
@@ -76,14 +76,21 @@ func learnTranscripts(ctx context.Context, w *window.Window, lives []*baseline.L
 			if at < 0 {
 				return nil
 			}
-			return add(s, held[at].Conn, func(t *baseline.Transcript) { t.Fields = append(t.Fields, string(part)) })
+			return add(s, held[at].Conn, func(t *baseline.Transcript) {
+				if abi.PartTraits(of.Result)&abi.Outgoing != 0 {
+					t.Fields = append(t.Fields, string(part))
+				} else {
+					t.FieldsRead = append(t.FieldsRead, string(part))
+				}
+			})
 		},
 	})
 	for _, o := range wanted {
 		for _, s := range o.Life.Segments {
 			if more := pieces[piece{s, o.Conn}]; more != nil {
 				t := o.Transcript
-				t.Read, t.Written, t.Fields = append(t.Read, more.Read...), append(t.Written, more.Written...), append(t.Fields, more.Fields...)
+				t.Read, t.Written = append(t.Read, more.Read...), append(t.Written, more.Written...)
+				t.Fields, t.FieldsRead = append(t.Fields, more.Fields...), append(t.FieldsRead, more.FieldsRead...)
 			}
 		}
 	}

@@ -114,3 +114,24 @@ func TestAProxysChoiceOfReplicaIsAGuess(t *testing.T) {
 	f.expect(window, charge, tooLate, "attempt=1", order, "caused", "")
 	f.expect(window, charge, "100ms", doubleCharge, order, "absent", "")
 }
+
+// The recording has one request at a time and no error, so it would be the same if the proxy had a limit, or tried again.
+func TestAProxysHeadersAreKeptAndItsQueueAndRetriesAreNotPresumed(t *testing.T) {
+	f := newFleet(t)
+	f.nginx(proxy, fmt.Sprintf("server { listen HOST:%d; location / { proxy_pass http://HOST:%d; add_header Region north; } }", proxy, ledger))
+	f.add("till", till, map[string]string{"LEDGER": "http://" + f.at(proxy)})
+	f.add("ledger", ledger, nil)
+	f.up(till, ledger)
+	var seat string
+	window := f.recordCalmly(aftermath, func() {
+		seat = fresh("seat")
+		for _, who := range []string{"alice", "bob"} {
+			f.call("POST", till, "/reserve?seat="+seat+"&who="+who)
+		}
+	})
+	alice, bob := f.delivery(window, "ledger", "who=alice"), f.delivery(window, "ledger", "who=bob")
+	overtaken := (bob.Time.Sub(alice.Time) + time.Second).String()
+	f.expect(window, alice, overtaken, "alice lost", seat, "inconclusive", "queue")
+	f.expect(window, alice, overtaken, "alice is in the north", seat, "persists", "")
+	f.ok("rerun", window, "--fail", alice.ID, "--symptom", "bob won", "--about", seat, "--expect", "inconclusive", "-o", "failed")
+}

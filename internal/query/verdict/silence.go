@@ -24,10 +24,10 @@ type silence struct {
 	delayed     map[*call]bool // in the rerun: the calls that a delayed message is part of, or holds up
 	lost        map[*call]bool // and those of which the change has dropped or failed a message
 	held        []heldCall
-	alarms      []alarm        // in the recording
-	settled     int64          // when the story's delayed part is over
-	settledLive int64          // and when the delayed calls were in the recording, or never
-	horizon     int64          // when the symptom would have shown, were it only late
+	alarms      []alarm // in the recording
+	settled     int64   // when the story's delayed part is over
+	settledLive int64   // and when the delayed calls were in the recording, or never
+	horizon     int64   // when the symptom would have shown, were it only late
 }
 
 // An alarm is an occurrence of the symptom, and the requests and timers that led to it, the nearest first.

@@ -55,7 +55,7 @@ type Life struct {
 	PathsKnown bool
 	// Supplied has the bytes of the writes that it reads from processes which are not rerun, where its log does not keep them.
 	Supplied map[links.Link][]byte
-	// Said has the bytes of its writes to outside servers, by event. Only a replay can tell them.
+	// Said has the bytes of its writes to outside servers and to proxies, by event. Only a replay can tell them.
 	Said map[uint64][]byte
 	// LastFault is the last event that is an injected fault, or 0.
 	LastFault uint64

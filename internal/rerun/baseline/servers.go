@@ -7,12 +7,16 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// WritesToServers returns the events, in order, at which the life wrote to a connection that it had made to the outside.
-// It leaves out those of requests that begin well after a time.
+// WritesToServers returns the events, in order, at which the life wrote to a connection that it had made to the outside, or that a
+// proxy had made to it. It leaves out those of requests that begin well after a time.
 func (l *Life) WritesToServers(until int64) (events []uint64) {
+	proxied := map[*Opening]bool{}
+	for _, o := range l.Openings {
+		proxied[o] = o.HTTP1 && slices.ContainsFunc(o.Requests, func(r Request) bool { return r.Sender.Process != 0 })
+	}
 	for _, x := range l.Asks {
 		for _, ask := range x.Asks {
-			if x.Opening.Dialled() && x.Asks[0].Time <= until+margin {
+			if (x.Opening.Dialled() || proxied[x.Opening]) && x.Asks[0].Time <= until+margin {
 				events = append(events, ask.Seq)
 			}
 		}
@@ -33,6 +37,7 @@ func (x *Exchange) Heard() (b []byte) {
 type Transcript struct {
 	Read, Written []Chunk
 	Fields        []string // the names and values of the headers that were written, in plain
+	FieldsRead    []string // and of those that were read
 }
 
 // A Chunk is one read or write.

@@ -104,20 +104,20 @@ func IsWholeReply(b []byte, method string) bool {
 func endsByClosing(r *http.Response) bool { return r.ContentLength < 0 && r.TransferEncoding == nil }
 
 // RelayedPart returns what a proxy gives its client for the bytes of a reply from an offset on, as AsRelayed does for a whole one.
-// It returns nil until the head is whole, and for an interim reply.
-func RelayedPart(reply []byte, from int) []byte {
+// It returns nil until the head is whole, and for an interim reply. The head passes through rewrite.
+func RelayedPart(reply []byte, from int, rewrite func(head *Message) *Message) []byte {
 	r, size := head(reply, http.MethodGet)
 	if size == 0 || r.StatusCode < http.StatusOK {
 		return nil
 	}
 	var b bytes.Buffer
 	if from == 0 {
-		r.Header.Del("Connection")
+		passed := rewrite(&Message{Status: r.Status, Version: r.Proto, Header: r.Header}).AsRelayed()
 		if r.ContentLength < 0 {
-			r.Header.Set("Transfer-Encoding", "chunked")
+			passed.Header.Set("Transfer-Encoding", "chunked")
 		}
-		fmt.Fprintf(&b, "HTTP/1.1 %s\r\n", r.Status)
-		_ = r.Header.Write(&b) // a Buffer does not fail
+		fmt.Fprintf(&b, "HTTP/1.1 %s\r\n", passed.Status)
+		_ = passed.Header.Write(&b) // a Buffer does not fail
 		b.WriteString("\r\n")
 	}
 	if part := reply[max(from, size):]; endsByClosing(r) && len(part) > 0 {

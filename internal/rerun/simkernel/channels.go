@@ -18,8 +18,6 @@ import (
 
 // A channel is one such connection.
 type channel struct {
-	underWay []*streamEnd // the calls that the model has passed on through it, and some that have ended
-
 	talk    *talk
 	proxy   *proxy
 	decoder httpwire.Decoder // of what the process writes
@@ -60,12 +58,24 @@ func (t *talk) recordedChannel() *channel {
 		c := newChannel(t, nil)
 		in, out := httpwire.Decoder{}, httpwire.Decoder{Headers: httpwire.Headers{Old: c.decoder.Old, Shown: append([]string{}, transcript.Fields...)}}
 		c.read, c.written = decodeChunks(&in, transcript.Read), decodeChunks(&out, transcript.Written)
+		c.learnOldFields(transcript)
 		t.script.Transcript, t.decoded = nil, nil
 		if !in.Broken && !out.Broken {
 			t.script.Transcript, t.decoded = transcript, c
 		}
 	}
 	return t.decoded
+}
+
+// learnOldFields fills in the headers that the proxy compressed against others from before the log, if the process was seen to decode them all.
+func (c *channel) learnOldFields(transcript *baseline.Transcript) {
+	if !slices.ContainsFunc(c.read, func(f timedFrame) bool { return f.Unknown > 0 }) {
+		return
+	}
+	in := httpwire.Decoder{Headers: httpwire.Headers{Old: map[int]hpack.HeaderField{}, Shown: append([]string{}, transcript.FieldsRead...)}}
+	if frames := decodeChunks(&in, transcript.Read); !in.Broken {
+		c.read = frames
+	}
 }
 
 // of returns the frames of one stream that are passed on.

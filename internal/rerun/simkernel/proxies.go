@@ -19,19 +19,19 @@ import (
 
 // A proxy is an outside server that has passed on requests of recorded processes to others.
 type proxy struct {
-	server     *outsider
-	hops       []*hop // in order of time
-	byAsk      map[*baseline.Exchange]*hop
-	byShape    map[string][]*hop
-	byRoute    map[string][]*hop
-	streams    // the calls over HTTP/2
-	members    []*process
-	upstream   []*talk        // its recorded connections to the servers
-	patience   int64          // the longest that it is taken to wait for a reply, in µs
-	waited     int64          // and the longest that it did
-	mostAtOnce map[string]int // by server, the requests that it has had under way
-	wired      bool           // the model is passing its messages
-	diverted   bool           // it has been sent a request that the recording lacks
+	server   *outsider
+	hops     []*hop // in order of time
+	byAsk    map[*baseline.Exchange]*hop
+	byShape  map[string][]*hop
+	byRoute  map[string][]*hop
+	streams  // the calls over HTTP/2
+	members  []*process
+	upstream []*talk           // its recorded connections to the servers
+	patience int64             // the longest that it is taken to wait for a reply, in µs
+	waited   int64             // and the longest that it did
+	queues   map[string]*queue // by server
+	wired    bool              // the model is passing its messages
+	diverted bool              // it has been sent a request that the recording lacks
 }
 
 // longestPatience is Envoy's default timeout, in µs. Those of nginx and most others are longer.
@@ -43,6 +43,7 @@ type hop struct {
 	client  *baseline.Exchange // the request's writes, and the reads of the reply
 	server  *baseline.Exchange // the request's reads
 	reply   *baseline.Exchange // the reply's writes, or nil
+	back    *httpwire.Rewrite  // of the reply, if both its forms are known
 	place   *baseline.Place
 	retried bool // the proxy passed the request on again, or answered before the server had
 	used    bool
@@ -59,6 +60,8 @@ type wire struct {
 	unsent  []byte  // as much of a request as the client has written
 	awaited *flight // the request that the client is waiting on, if it has been passed on
 	askedAt int64   // when it was made; 0 once it is answered
+	repeats bool    // it is a recorded one
+	ticket  ticket
 }
 
 // isWired reports whether the talk is with a proxy. It may be nil.
@@ -125,6 +128,7 @@ func newHop(client, server *talk, r *baseline.Request) *hop {
 		far.RepliedAt = h.reply.Asks[0].Time
 	}
 	h.retried = baseline.AnsweredByProxy(near, far)
+	h.learnReply()
 	return h
 }
 
@@ -358,6 +362,8 @@ func (h *hop) takeOver(w *World, x *proxy, now int64) {
 	case !waits || client.closed || x.byAsk[h.client] != h:
 	case f != nil && !h.retried:
 		f.client, f.like, client.talk.awaited, client.talk.askedAt = client.talk, h, f, h.sentAt()
+		client.talk.repeats = true
+		x.queueFor(h.server.Opening).occupy(&client.talk.ticket)
 	default:
 		if !replied {
 			client.owner.doubt(client.owner.seq, x.server.address, byItself).Remedy = proxyRemedy

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"reprise.dev/reprise/internal/rerun/baseline"
@@ -76,16 +75,18 @@ func (t *talk) relayRequest(m *httpwire.Message, b []byte, write *abi.Record) {
 		picks = append(picks, pick{h.server.Opening, h.sentAt()})
 	}
 	to := t.pickReplica(pick{like.server.Opening, like.sentAt()}, picks, write)
-	at := now + max(like.server.Answers[0].Time-like.sentAt(), 1)
-	f := p.world.launch(to, passed.Bytes(), place, at)
-	if t.askedAt = now; f == nil {
-		t.relayReply(nil, like, at)
-		return
-	}
-	f.socket.remote = like.server.Opening.Remote
-	f.client, f.like, t.awaited = t, like, f
-	isElsewhere := func(other *talk) bool { return other.awaited == nil || other.awaited.socket.owner != f.socket.owner }
-	x.noteLoad(f.socket.owner, len(slices.DeleteFunc(slices.Clone(t.with.talks), isElsewhere)))
+	t.ticket.release(now)
+	t.askedAt, t.repeats = now, twin != nil
+	x.queueFor(to).admit(&t.ticket, t, write, func(now int64) {
+		at := now + max(like.server.Answers[0].Time-like.sentAt(), 1)
+		f := p.world.launch(to, passed.Bytes(), place, at)
+		if f == nil {
+			t.relayReply(nil, like, at)
+			return
+		}
+		f.socket.remote = like.server.Opening.Remote
+		f.client, f.like, t.awaited = t, like, f
+	})
 }
 
 // nearestHop returns the hop that was sent nearest to a time, of those that pass a test if there is one. It returns nil if there is none.
@@ -183,15 +184,15 @@ func (w *World) replicas(server *baseline.Opening, route []pick) (others []*base
 func (t *talk) relayReply(reply *httpwire.Message, like *hop, now int64) {
 	s := t.socket
 	t.doubtLongWait(t.askedAt, now)
+	t.ticket.release(now)
 	if t.awaited, t.askedAt = nil, 0; s.closed {
 		return
 	}
 	if reply == nil {
 		reply = &httpwire.Message{Status: "502 Bad Gateway", Header: http.Header{}}
 		t.guessAtProxy("a server gave it no reply, and it was taken to answer 502, and not to try another", now)
-	}
-	if strings.HasPrefix(reply.Status, "5") {
-		s.owner.world.presume("no proxy tries a request again that its server has failed")
+	} else {
+		reply = t.rewriteReply(reply, like, now)
 	}
 	t.relayBytes(reply.AsRelayed().Bytes(), like, now)
 }
@@ -225,7 +226,7 @@ func (f *flight) relayPart(soFar []byte, now int64) {
 		}
 		return
 	}
-	if part := httpwire.RelayedPart(soFar, f.passed); part != nil {
+	if part := f.nextPart(soFar, now); part != nil {
 		t.doubtLongWait(t.askedAt, now)
 		t.relayBytes(part, like, now)
 		f.passed, t.askedAt = len(soFar), 0
@@ -238,46 +239,20 @@ func (f *flight) relayRest(whole bool, now int64) {
 	if !whole && !t.socket.closed {
 		t.guessAtProxy("a server broke off a reply, and it was taken to leave its client waiting", now)
 	}
-	t.relayBytes(append(httpwire.RelayedPart(f.reply, f.passed), httpwire.RelayedEnd(f.reply)...), f.like, now)
+	t.relayBytes(append(f.nextPart(f.reply, now), httpwire.RelayedEnd(f.reply)...), f.like, now)
 	t.awaited = nil
+	t.ticket.release(now)
+}
+
+// nextPart returns what the client is yet to get of as much of a reply as has been written.
+func (f *flight) nextPart(soFar []byte, now int64) []byte {
+	return httpwire.RelayedPart(soFar, f.passed, func(head *httpwire.Message) *httpwire.Message { return f.client.rewriteReply(head, f.like, now) })
 }
 
 func (t *talk) guessAtProxy(why string, at int64) {
 	p := t.socket.owner
 	d := p.doubt(p.seq, t.with.address, why)
 	d.Time, d.Remedy = cmp.Or(d.Time, window.Time(at)), proxyRemedy
-}
-
-const queuePremise = "no proxy queues requests, since it has no limit on how many it passes on at once"
-
-// noteLoad states that premise if a proxy has some requests under way at a server, which is more than it ever had there in the recording.
-func (x *proxy) noteLoad(server *process, requests int) {
-	if x.mostAtOnce == nil {
-		x.measureLoad()
-	}
-	if requests > max(x.mostAtOnce[server.Process.Name], 1) {
-		server.world.presume(queuePremise)
-	}
-}
-
-func (x *proxy) measureLoad() {
-	x.mostAtOnce = map[string]int{}
-	ends := map[string][]int64{} // of the requests under way at each server
-	note := func(server *baseline.Opening, from, to int64) {
-		name := server.Life.Process.Name
-		ends[name] = append(slices.DeleteFunc(ends[name], func(end int64) bool { return end <= from }), to)
-		x.mostAtOnce[name] = max(x.mostAtOnce[name], len(ends[name]))
-	}
-	for _, h := range slices.SortedStableFunc(slices.Values(x.hops), func(a, b *hop) int { return cmp.Compare(a.server.Answers[0].Time, b.server.Answers[0].Time) }) {
-		if h.reply != nil {
-			note(h.server.Opening, h.server.Answers[0].Time, h.reply.Asks[0].Time)
-		}
-	}
-	for _, c := range slices.SortedStableFunc(slices.Values(x.calls), func(a, b *relayedCall) int { return cmp.Compare(a.passed.time, b.passed.time) }) {
-		if replied := of(c.server.written, c.server.id); len(replied) > 0 {
-			note(c.server.talk.script, c.passed.time, replied[0].time)
-		}
-	}
 }
 
 // doubtLongWait lists a request that the proxy may have given up on by a time.
@@ -308,6 +283,7 @@ func (t *talk) hangUpOnProxy() {
 			p.world.wake(f.socket.owner)
 		}
 		t.awaited, t.askedAt = nil, 0
+		t.ticket.release(now)
 	})
 }
 

@@ -172,16 +172,6 @@ func TestAProxyPassesOnAStreamedReplyAsItDidInTheRecording(t *testing.T) {
 	}
 }
 
-func TestMoreRequestsAtOnceThanAProxyEverPassedAreAPremise(t *testing.T) {
-	w, ps := changed(lifeOf("a", "h"))
-	for requests := range 3 {
-		new(proxy).noteLoad(ps[0], requests)
-		if slices.Contains(w.outcome.Premises, queuePremise) != (requests > 1) {
-			t.Errorf("with %d requests, the premises are %q", requests, w.outcome.Premises)
-		}
-	}
-}
-
 func TestAClientOfManyCallsThatHangsUpBeforeItsReplyIsAGuess(t *testing.T) {
 	for _, replied := range []bool{true, false} {
 		o := opening(3, abi.Stream)

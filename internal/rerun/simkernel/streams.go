@@ -28,10 +28,11 @@ type streams struct {
 	channels map[*baseline.Opening]*channel // the recorded ones, on both sides
 	ordered  []*channel
 	pool     map[string]*channel // those that the model has made, by the server's name and address
+	failures map[string]bool     // by a server's status, whether the recording has it passed on
 }
 
 func newStreams() streams {
-	return streams{byTag: map[string]*relayedCall{}, channels: map[*baseline.Opening]*channel{}, pool: map[string]*channel{}}
+	return streams{byTag: map[string]*relayedCall{}, channels: map[*baseline.Opening]*channel{}, pool: map[string]*channel{}, failures: map[string]bool{}}
 }
 
 // A streamID is a stream of a recorded connection.
@@ -61,6 +62,12 @@ type streamEnd struct {
 	bytes   int        // that its process has written
 	over    bool       // its process has ended its direction
 	reset   bool       // or the whole stream
+
+	// These are of the client's side.
+	like   *relayedCall
+	isNew  bool // it is not that call itself
+	ticket ticket
+	queued []*httpwire.Frame // while the call waits for its turn
 }
 
 // addStream notes a linked delivery, and reports false unless both sides are plain HTTP/2.
@@ -124,7 +131,8 @@ func (x *proxy) settleStreams() {
 func (c *channel) open(f *httpwire.Frame, write *abi.Record) {
 	x, method := c.proxy, f.Field(":path")
 	like := x.byTag[f.Field("reprise-tag")]
-	if like == nil || like.used || like.sent.Field(":path") != method {
+	isNew := like == nil || like.used || like.sent.Field(":path") != method
+	if isNew {
 		like, x.diverted = x.nearestCall(method, write.Time), true
 	} else {
 		like.used = true
@@ -147,9 +155,16 @@ func (c *channel) open(f *httpwire.Frame, write *abi.Record) {
 			route = append(route, other.pick())
 		}
 	}
-	end := &streamEnd{streamID: streamID{c, f.Stream}, latency: like.forth(), askedAt: write.Time}
+	end := &streamEnd{streamID: streamID{c, f.Stream}, latency: like.forth(), askedAt: write.Time, like: like, isNew: isNew}
 	c.ends[f.Stream] = end
-	x.connectEnd(end, c.talk.pickReplica(like.pick(), route, write), like, write.Time+end.latency)
+	to := c.talk.pickReplica(like.pick(), route, write)
+	x.queueFor(to).admit(&end.ticket, c.talk, write, func(now int64) {
+		x.connectEnd(end, to, like, now+end.latency)
+		for _, queued := range end.queued {
+			end.pass(queued, now)
+		}
+		end.queued = nil
+	})
 	end.pass(like.rewrite(f), write.Time)
 }
 
@@ -202,11 +217,9 @@ func (x *proxy) serverEnd(server *baseline.Opening, at int64) *streamEnd {
 func (x *proxy) connectEnd(end *streamEnd, server *baseline.Opening, like *relayedCall, at int64) {
 	if end.peer = x.serverEnd(server, at); end.peer != nil {
 		end.peer.peer, end.peer.latency = end, like.back
-		c := end.peer.channel
-		c.underWay = append(slices.DeleteFunc(c.underWay, func(e *streamEnd) bool { return e.over }), end.peer)
-		x.noteLoad(c.talk.socket.owner, len(c.underWay))
 		return
 	}
+	end.ticket.release(at)
 	d := end.guess(end.talk.socket.owner.seq, "it could not reach a server, and was taken to fail the call, and not to try another")
 	d.Time = cmp.Or(d.Time, window.Time(at))
 	end.send(httpwire.Reset(http2.ErrCodeInternal).Bytes(end.id), at)
@@ -216,10 +229,23 @@ func (x *proxy) connectEnd(end *streamEnd, server *baseline.Opening, like *relay
 func (e *streamEnd) pass(f *httpwire.Frame, now int64) {
 	const window = 60 << 10 // about the least that flow control allows
 	peer, resets := e.peer, f.Type == http2.FrameRSTStream
+	if e.ticket.pass != nil && !resets {
+		e.queued = append(e.queued, new(*f))
+		return
+	}
+	if resets {
+		defer e.ticket.release(now)
+	}
+	if peer != nil && (resets || f.Ends) {
+		defer peer.ticket.release(now)
+	}
 	finished := e.over && (peer == nil || peer.over)
 	e.over, e.reset, e.bytes = e.over || f.Ends || resets, e.reset || resets, e.bytes+len(f.Data)
 	if peer == nil || peer.reset || finished {
 		return
+	}
+	if peer.like != nil && f.Type == http2.FrameHeaders {
+		f = peer.rewriteReply(f, now)
 	}
 	if client := e; resets || peer.askedAt != 0 {
 		if peer.askedAt != 0 {
@@ -287,7 +313,7 @@ func (c *relayedCall) takeOver(x *proxy, now int64) {
 	c.used = true
 	heard, read := of(c.client.begun(), c.client.id), of(c.server.begun(), c.server.id)
 	ends := func(f timedFrame) bool { return f.Ends || f.Type == http2.FrameRSTStream }
-	end := &streamEnd{streamID: c.client, latency: c.forth(), reset: slices.ContainsFunc(heard, ends) && len(read) > 0}
+	end := &streamEnd{streamID: c.client, latency: c.forth(), like: c, reset: slices.ContainsFunc(heard, ends) && len(read) > 0}
 	if len(heard) == 0 {
 		end.askedAt = c.sent.time
 	}
@@ -311,6 +337,9 @@ func (c *relayedCall) takeOver(x *proxy, now int64) {
 	}
 	if end.over = slices.ContainsFunc(written, ends); end.peer != nil {
 		end.peer.over = slices.ContainsFunc(replied, ends)
+	}
+	if end.peer != nil && !end.peer.over && !end.reset && !slices.ContainsFunc(written, func(f timedFrame) bool { return f.Type == http2.FrameRSTStream }) {
+		x.queueFor(c.server.talk.script).occupy(&end.ticket)
 	}
 }
 

@@ -125,7 +125,7 @@ type Departure struct {
 // Options are set before a world runs.
 type Options struct {
 	// Alternative reverses the model's choices where the recording allows either: whether an outside client waits for
-	// its connection or opens another, and which replica a proxy picks.
+	// its connection or opens another, which replica a proxy picks, and whether it queues requests.
 	Alternative bool
 	// Departures makes processes leave their logs at these times, if they have not by then. A control run uses it to see what the model does by itself.
 	Departures map[format.ProcessID]int64

@@ -180,6 +180,9 @@ func till() {
 		reply := must(http.Get(os.Getenv("LEDGER") + "/reserve?" + r.URL.RawQuery))
 		said := strings.TrimSpace(string(must(io.ReadAll(reply.Body))))
 		fmt.Println(r.FormValue("who"), said, r.FormValue("seat"))
+		if region := reply.Header.Get("Region"); region != "" {
+			fmt.Println(r.FormValue("seat"), "of", r.FormValue("who"), "is in the", region)
+		}
 		return said
 	})
 }
