@@ -22,12 +22,13 @@ type Life struct {
 	// Replaces is the life that a rerun kills, to start this one on another build. This one's log then has only its start.
 	Replaces *Life
 
-	Openings []*Opening // in the order that they were opened
-	Writes   map[uint64]*Write
-	Asks     map[uint64]*Exchange // by the write that begins each
-	Jobs     []Job
-	Troubles []*Trouble
-	Headers  Headers
+	Openings  []*Opening // in the order that they were opened
+	Writes    map[uint64]*Write
+	Asks      map[uint64]*Exchange // by the write that begins each
+	Jobs      []Job
+	Troubles  []*Trouble
+	SlowCalls []*SlowCall
+	Headers   Headers
 	// Fates are the events that do not depend on what the process does: signals, checkpoints,
 	// and being killed.
 	Fates []abi.Record

@@ -27,5 +27,5 @@ func (p *process) duration(q *Question) int64 {
 	if !blocks {
 		return 0
 	}
-	return p.Duration(q.Op)
+	return max(p.Duration(q.Op), p.slowness(q, p.last.Time))
 }

@@ -56,8 +56,9 @@ type process struct {
 
 	burst baseline.Burst // its latest, recorded or not
 
-	stalledToTheEnd bool  // that has been listed
-	missedStall     int64 // the end of the last that has been listed as missed
+	stalledToTheEnd bool                 // that has been listed
+	missedStall     int64                // the end of the last that has been listed as missed
+	slowCallsMade   []*baseline.SlowCall // see slowness
 
 	descriptors map[int32]descriptor
 	sockets     []*socket // among the descriptors, in a fixed order

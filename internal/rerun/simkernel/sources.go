@@ -35,6 +35,7 @@ func (p *process) answer(q *Question, r *abi.Record) []byte {
 	}
 	if r.Result >= 0 {
 		p.doubtTroubles(q, d, r.Time)
+		p.doubtSlowDisk(q, r.Time)
 	}
 	return payload
 }

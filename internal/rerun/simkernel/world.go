@@ -150,14 +150,15 @@ type World struct {
 	processes []*process
 	schedule
 	Options
-	delays   []Delay
-	parties  map[uint64]*faultmatch.Party // by process; 0 is the outside
-	network  network
-	outside  map[string]*outsider
-	dials    map[string][]*baseline.Opening // the recorded connects to an outside address, in order of time, if any failed
-	latest   map[string]*process            // the last life of each name
-	troubles map[string][]*baseline.Trouble // by host
-	outcome  Outcome
+	delays    []Delay
+	parties   map[uint64]*faultmatch.Party // by process; 0 is the outside
+	network   network
+	outside   map[string]*outsider
+	dials     map[string][]*baseline.Opening  // the recorded connects to an outside address, in order of time, if any failed
+	latest    map[string]*process             // the last life of each name
+	troubles  map[string][]*baseline.Trouble  // by host
+	slowCalls map[string][]*baseline.SlowCall // and so are these
+	outcome   Outcome
 
 	launched uint64 // how many connections the model has made from the outside
 }
@@ -171,7 +172,9 @@ func New(lives []*baseline.Life, actors []Actor, delays []Delay) *World {
 		outcome: Outcome{Departures: []Departure{}, Assumed: []*Doubt{}, Unanswered: []*Doubt{}},
 	}
 	w.agenda, w.troubles = make([]slot, len(lives)), map[string][]*baseline.Trouble{}
+	w.slowCalls = map[string][]*baseline.SlowCall{}
 	for i, life := range lives {
+		w.slowCalls[life.Process.Host] = append(w.slowCalls[life.Process.Host], life.SlowCalls...)
 		w.troubles[life.Process.Host] = append(w.troubles[life.Process.Host], life.Troubles...)
 		w.processes = append(w.processes, newProcess(w, i, life, actors[i]))
 	}
