@@ -54,9 +54,7 @@ func endOfTags(at int64) *frame {
 
 // receive queues a frame. On a stream it cannot arrive before those ahead of it.
 func (s *socket) receive(f *frame) {
-	const every = 16 // frames, since counting is slow
-	counts := len(s.inbox)%every == every-1 || len(f.bytes) > usualFrame
-	if s.kind == abi.Stream && f.process != 0 && !f.recorded && counts && s.unread() > s.room() {
+	if s.kind == abi.Stream && f.process != 0 && !f.recorded && s.overfills(len(f.bytes)) {
 		s.owner.assume("a connection", tookEveryWrite)
 	}
 	if s.closed {

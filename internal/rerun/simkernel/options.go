@@ -25,6 +25,15 @@ func (s *socket) setOption(q *Question) {
 	if o == (option{unix.SOL_IPV6, unix.IPV6_V6ONLY}) {
 		s.v6Only = new(!slices.Equal(value, int32Bytes(0)))
 	}
+	if o.level == unix.SOL_SOCKET && len(value) == 4 {
+		const largest = 208 << 10 // that Linux grants by default
+		switch size := min(int(binary.LittleEndian.Uint32(value)), largest); o.name {
+		case unix.SO_SNDBUF:
+			s.sendBuffer = size
+		case unix.SO_RCVBUF:
+			s.receiveBuffer = size
+		}
+	}
 	if !s.owner.left {
 		return
 	}

@@ -1,6 +1,7 @@
 package simkernel
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -44,20 +45,22 @@ type socket struct {
 	backlog           []call
 	successor         *socket // a listener that the rerun made, in place of this recorded one
 
-	inbox   []*frame
-	told    bool   // the process has been woken for the inbox or backlog, and has not emptied it
-	shown   *frame // the last that had come at a short peek, so that only a later one is news
-	paused  bool   // the next frame waits its turn
-	stuck   bool   // a write may be waiting for room, which it lacked in the recording or seemed to lack since
-	wrote   uint64
-	heard   uint64
-	part    int   // how much of write heard has been read
-	begun   int   // how many writes it has begun to read since the change
-	abrupt  bool  // closing resets the connection
-	broken  bool  // the process has been told of a reset
-	resetAt int64 // if not 0, when the reset comes that answers a write to a peer which has closed
-	shut    bool
-	closed  bool
+	inbox                     []*frame
+	told                      bool   // the process has been woken for the inbox or backlog, and has not emptied it
+	shown                     *frame // the last that had come at a short peek, so that only a later one is news
+	paused                    bool   // the next frame waits its turn
+	stuck                     bool   // a write may be waiting for room, which it lacked in the recording or seemed to lack since
+	wrote                     uint64
+	heard                     uint64
+	part                      int   // how much of write heard has been read
+	begun                     int   // how many writes it has begun to read since the change
+	abrupt                    bool  // closing resets the connection
+	broken                    bool  // the process has been told of a reset
+	resetAt                   int64 // if not 0, when the reset comes that answers a write to a peer which has closed
+	sendBuffer, receiveBuffer int   // as the process set them, or 0
+	mostUnread                int   // unread is no more than this
+	shut                      bool
+	closed                    bool
 }
 
 // A call is a connection that waits to be accepted.
@@ -77,10 +80,21 @@ func (s *socket) create(q *Question) *socket {
 
 func (s *socket) outside() bool { return s.talk != nil }
 
-const tookEveryWrite = "it was taken to have room for more unread bytes than Linux gives by default, so no write waited"
+const tookEveryWrite = "it was taken to have room for more unread bytes than Linux gives, so no write waited"
 
-// room is about how many unread bytes Linux holds by default before a write waits.
+// room is about how many unread bytes Linux holds before a write waits.
 func (s *socket) room() int {
+	const firstWindow = 64 << 10 // TCP's; it grows only while its reader reads
+	switch {
+	case s.peer != nil && s.peer.sendBuffer > 0 && s.family == unix.AF_UNIX:
+		return s.peer.sendBuffer
+	case s.peer != nil && s.peer.sendBuffer > 0:
+		return s.peer.sendBuffer + cmp.Or(s.receiveBuffer, firstWindow)
+	}
+	return s.defaultRoom()
+}
+
+func (s *socket) defaultRoom() int {
 	switch {
 	case s.family == unix.AF_UNIX:
 		return 208 << 10
@@ -101,6 +115,14 @@ func (s *socket) unread() (n int) {
 		}
 	}
 	return n
+}
+
+// overfills reports whether some more bytes from the rerun would not fit. It counts the inbox only if they may not.
+func (s *socket) overfills(more int) bool {
+	if s.mostUnread += more; s.mostUnread > s.room() {
+		s.mostUnread = s.unread() + more
+	}
+	return s.mostUnread > max(s.room(), more)
 }
 
 // resume hands the socket over to the model, as its process leaves its log at an event.
@@ -301,7 +323,7 @@ func (s *socket) mostWritten(op abi.Op) int {
 	if s.family != unix.AF_UNIX && (op == unix.SYS_WRITE || op == unix.SYS_WRITEV) {
 		return usualFrame
 	}
-	return s.room()
+	return s.defaultRoom()
 }
 
 func (s *socket) write(q *Question, r *abi.Record) {
