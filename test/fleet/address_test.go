@@ -54,7 +54,17 @@ func TestAnAddressWithNoHostReachesARecordedProcess(t *testing.T) {
 func (f *fleet) assumedBesidesStalls(w window, o outcome) (others []string) {
 	const stall = 100 * time.Millisecond
 	stalled, last := map[string]bool{}, map[string]time.Time{}
+	// A stall of a fraction of a millisecond can change the order of two messages. A rerun must then say which it means.
+	const hitch = 250 * time.Microsecond
+	type moment struct {
+		process string
+		at      int64
+	}
+	resumed := map[moment]bool{}
 	for _, e := range list[message](f, f.ok("events", w.path, "--all", "--no-text")) {
+		if previous, ok := last[e.Process]; ok && e.Time.Sub(previous) >= hitch {
+			resumed[moment{e.Process, e.Time.UnixMicro()}] = true
+		}
 		if previous, ok := last[e.Process]; ok && e.Time.Sub(previous) >= stall {
 			stalled[e.Process] = true
 		}
@@ -67,8 +77,8 @@ func (f *fleet) assumedBesidesStalls(w window, o outcome) (others []string) {
 	}
 	for _, a := range o.Assumed {
 		copied := a.Peer == "its host" && stalled[a.Process] || a.Peer == "the network" && len(stalled) > 0
-		// A stall of a few milliseconds is enough for these, and the times of events cannot tell that from a wait.
-		crossed := a.Peer == "its host" && (strings.Contains(a.Why, "on the other side of a stall") || strings.Contains(a.Why, "missed a stall"))
+		crossed := a.Peer == "its host" && resumed[moment{a.Process, a.StallEnded.UnixMicro()}] &&
+			(strings.Contains(a.Why, "on the other side of a stall") || strings.Contains(a.Why, "missed a stall"))
 		if !copied && !crossed {
 			others = append(others, a.Why)
 		}

@@ -24,8 +24,11 @@ type message struct {
 
 type outcome struct {
 	FirstDifference     *string `json:"first_difference"`
-	Assumed, Unanswered []struct{ Process, Peer, Why string }
-	path                string
+	Assumed, Unanswered []struct {
+		Process, Peer, Why string
+		StallEnded         time.Time `json:"stall_ended"`
+	}
+	path string
 }
 
 // rerun reruns a window, and insists that the result is a sound window which says what it is.

@@ -73,3 +73,17 @@ func TestABurstOfOtherStepsThatMissesItsStallIsAssumed(t *testing.T) {
 		}
 	}
 }
+
+func TestAStallThatIsMissedOrCrossedIsNamed(t *testing.T) {
+	p, woke, resumed := stalledOnce(t)
+	p.noteMissedStall()
+	p.moved(woke.Time, resumed.Time)
+	if len(p.doubts) != 2 {
+		t.Fatalf("it has %d doubts", len(p.doubts))
+	}
+	for _, d := range p.doubts {
+		if d.StallEnded.UnixMicro() != resumed.Time {
+			t.Errorf("%q names the stall that ended at %v", d.Why, d.StallEnded)
+		}
+	}
+}

@@ -210,7 +210,8 @@ func (p *process) moved(recorded, now int64) bool {
 		return false
 	}
 	if to-from-p.Tempo.Stalled(from, to) <= modelError {
-		p.approximate("its host", "a message was sent or read on the other side of a stall than in the recording, which a rerun can do whatever the change")
+		stall, _ := p.Tempo.NextStall(from)
+		p.approximateStall(stall.To, "a message was sent or read on the other side of a stall than in the recording, which a rerun can do whatever the change")
 	}
 	return true
 }

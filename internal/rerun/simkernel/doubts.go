@@ -3,6 +3,7 @@ package simkernel
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -12,6 +13,8 @@ import (
 // A Doubt is a guess or an unanswered question, as it is being counted.
 type Doubt struct {
 	window.Doubt
+	// StallEnded is when a recorded stall ended, if the doubt's first occurrence is about one.
+	StallEnded time.Time `json:"stall_ended,omitzero"`
 
 	time       int64
 	unanswered bool
@@ -33,6 +36,13 @@ func (p *process) assume(peer, why string) { p.doubt(p.seq, peer, why) }
 
 // approximate notes that the next event's timing, or a like detail, is taken from the recording. Control runs show whether such details matter.
 func (p *process) approximate(peer, why string) { p.list(p.seq, peer, why) }
+
+// approximateStall is approximate for the recorded stall that ended at a time.
+func (p *process) approximateStall(ended int64, why string) {
+	if d := p.list(p.seq, "its host", why); d.Count == 1 {
+		d.StallEnded = window.Time(ended)
+	}
+}
 
 func (p *process) cannotAnswer(peer, why string) { p.doubt(p.seq, peer, why).unanswered = true }
 

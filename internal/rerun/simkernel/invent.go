@@ -51,7 +51,7 @@ func (p *process) dueFor(q *Question) int64 {
 func (p *process) noteMissedStall() {
 	if until := p.Tempo.LastHitch(p.burst); until-p.last.Time > lead && until != p.missedStall {
 		p.missedStall = until
-		p.approximate("its host", "it missed a stall that it had in the recording, so a close race may go the other way whatever the change")
+		p.approximateStall(until, "it missed a stall that it had in the recording, so a close race may go the other way whatever the change")
 	}
 }
 
