@@ -74,6 +74,9 @@ func Run(ctx context.Context, w *window.Window, change Change, dir string, o Opt
 		if err := cmp.Or(findLastPauses(ctx, w, lives, until), learnPaths(ctx, w, lives), learnRequests(ctx, w, lives, until), learnTranscripts(ctx, w, lives)); err != nil {
 			return nil, err
 		}
+		if err := cmp.Or(findSpared(ctx, w, lives, change.Faults, until), findDivergences(ctx, w, lives)); err != nil {
+			return nil, err
+		}
 		if copies, err = startCopies(ctx, o.Scratch, w, change, until); err != nil {
 			return nil, err
 		}

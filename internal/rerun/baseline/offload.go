@@ -1,6 +1,7 @@
 package baseline
 
 import (
+	"slices"
 	"sort"
 
 	"reprise.dev/reprise/internal/shim/abi"
@@ -65,6 +66,11 @@ func (o *Offloading) UnderWay(at int64, seq uint64) (found []Stretch) {
 		}
 	}
 	return found
+}
+
+// EndsBetween reports whether a stretch ended from one event until before another.
+func (o *Offloading) EndsBetween(from, until uint64) bool {
+	return slices.ContainsFunc(o.stretches, func(s Stretch) bool { return from <= s.End && s.End < until })
 }
 
 // Resumed is the setting that comes back soon after a time and an event, if a checkpoint had offloading stopped then.

@@ -58,6 +58,10 @@ type Life struct {
 	Supplied map[links.Link][]byte
 	// Said has the bytes of its writes to outside servers and to proxies, by event. Only a replay can tell them.
 	Said map[uint64][]byte
+	// Spared is the first recorded input that a fault of the rerun cannot reach for want of a tag, or nil.
+	Spared *Spared
+	// Diverges is where a replay of the segment that it resumes in leaves the recording, after a goroutine was offloaded. Otherwise it is 0.
+	Diverges uint64
 	// LastFault is the last event that is an injected fault, or 0.
 	LastFault uint64
 	// Clears are the answers to OpCleared that told of a new clearing.
@@ -83,6 +87,12 @@ type Life struct {
 	fileChanges  map[abi.FileID][]Change
 	nameChanges  []Change
 	lastChangeBy map[uint32]uint64 // the last event of each call on a path among those, by its digest
+}
+
+// A Spared is an input that a fault passes over.
+type Spared struct {
+	Fault, Seq uint64
+	Time       int64
 }
 
 // A Delivery is that of an RPC message.

@@ -51,8 +51,14 @@ func (w *World) Inject(rules []abi.Rule, processes []*window.Process) {
 	}
 }
 
-// doubtSpared lists the faults that are aimed at a process which is not rerun, and so cannot fire there.
+// doubtSpared lists the faults that are aimed at a process which is not rerun, and so cannot fire there, or at traffic with no tags.
 func (w *World) doubtSpared(rules []abi.Rule, processes []*window.Process) {
+	for _, p := range w.processes {
+		if s := p.Spared; s != nil {
+			d := p.doubt(s.Seq, "the change", fmt.Sprintf("fault %d spared an input that may have come from a process which it names, since no tag says who sent that", s.Fault))
+			d.Time, d.Remedy = window.Time(s.Time), "add "+faultmatch.Outside+" to the fault's senders"
+		}
+	}
 	for _, spared := range processes {
 		for _, rule := range rules {
 			if !slices.Contains(w.Absent, spared.ID) || !faultmatch.Concerns(&rule, PartyOf(spared)) {

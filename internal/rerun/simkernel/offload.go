@@ -2,6 +2,7 @@ package simkernel
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -88,4 +89,12 @@ func (p *process) addStretches(data []byte, q *Question, now int64) []byte {
 func keepPart(q *Question, r *abi.Record) {
 	r.Kind, r.Flags = abi.Part, r.Flags|abi.Kept|abi.Offloaded|abi.Dry
 	r.Result, r.Peer, r.Conn, r.Data = q.Result, q.Peer, q.Conn, pieces(q.Input(0), q.Input(1))
+}
+
+// doubtMemory lists a process that may have begun the rerun with other memory than it had live.
+func (p *process) doubtMemory() {
+	if p.left && p.Diverges != 0 {
+		d := p.doubt(p.leftAt, "its memory", fmt.Sprintf("it had offloaded a goroutine, and its replay diverges at %v, so a data race may have left it other memory than it had live", p.Process.Event(p.Diverges)))
+		d.Time, d.Remedy = p.departure.Time, "fix the data race, or record with no offload"
+	}
 }

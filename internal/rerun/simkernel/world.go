@@ -195,6 +195,7 @@ func (w *World) conclude() *Outcome {
 	w.doubtAliases()
 	w.doubtMadeNames()
 	for _, p := range w.processes {
+		p.doubtMemory()
 		p.doubtSharedFiles()
 		p.doubtMissingFiles()
 		p.doubtSharedFolders()

@@ -176,7 +176,7 @@ func FormOf(question *abi.Record, datagram bool) Form {
 func (j *Judge) Arrival(now int64, form Form, from *Party, method []byte) (fired *abi.Rule) {
 	for i := range j.count {
 		t := &j.cases[i]
-		if !t.inForce(now) || !applies(&t.Rule, form, from) || !joins(&t.Rule, from, &j.Self) || !calls(&t.Method, method) {
+		if !t.inForce(now) || !Covers(&t.Rule, form, from, &j.Self, method) {
 			continue
 		}
 		if j.fires(t) && fired == nil {
