@@ -9,6 +9,8 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	engine "reprise.dev/reprise/internal/replay"
+	reruns "reprise.dev/reprise/internal/rerun"
+	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -128,6 +130,7 @@ func TestADataRaceCostsOnlyTheMemoryOfItsOwnSegment(t *testing.T) {
 	}
 	before := process(w, "server").Event(diverged.Event.Seq - 1)
 	reprise(t, "state", w.Dir(), before.String(), "--print", "main.unguarded").expect(t, 0, diverged.Event.String())
+	expectDoubtedMemory(t, w, before.Seq)
 	client := process(w, "client")
 	if _, err := engine.Run(t.Context(), w, engine.Options{Only: func(s *window.Segment) bool { return s.Process == client }}); err != nil {
 		t.Errorf("the client does not replay: %v", err)
@@ -144,5 +147,28 @@ func TestADataRaceCostsOnlyTheMemoryOfItsOwnSegment(t *testing.T) {
 		if n := strings.Count(replies, strings.TrimSpace(line)); n < 2 {
 			t.Fatalf("a search shows %q %d times, and not as a send and as a delivery:\n%.2000s", line, n, replies)
 		}
+	}
+}
+
+// expectDoubtedMemory has the model answer the server from just after an event that precedes its divergence.
+func expectDoubtedMemory(t *testing.T, w *window.Window, before uint64) {
+	t.Helper()
+	server, at := process(w, "server"), int64(0)
+	for r := range events(t, w, server) {
+		if r.Seq < before {
+			at = r.Time
+		}
+	}
+	first := server.Segment(before).First
+	if !slices.ContainsFunc(stretchEnds(t, w, "server"), func(end uint64) bool { return first <= end && end+2 < before }) {
+		return // a checkpoint came just before the race
+	}
+	change := reruns.Change{At: at, Label: "no change", Departures: map[format.ProcessID]int64{server.ID: at}}
+	report, err := reruns.Run(t.Context(), w, change, t.TempDir(), reruns.Options{For: time.Millisecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.ContainsFunc(report.Guesses, func(g simkernel.Guess) bool { return strings.Contains(g.Why, "data race") }) {
+		t.Errorf("a rerun from before the divergence guesses only %+v", report.Guesses)
 	}
 }

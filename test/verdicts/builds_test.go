@@ -24,7 +24,7 @@ func (f *fleet) expectOfBuild(window, service, build, symptom, about, verdict, w
 
 // manifest returns the file of a window that names all the rest by their hashes.
 func (f *fleet) manifest(window string) string {
-	b, err := os.ReadFile(f.dir + "/" + window + "/window.json")
+	b, err := os.ReadFile(f.dir + "/" + window + "/manifest.json")
 	f.must(err)
 	return string(b)
 }

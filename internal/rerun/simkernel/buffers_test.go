@@ -11,6 +11,7 @@ func overfilled(t *testing.T, buffer, writes int) bool {
 	t.Helper()
 	w, ps := changed(lifeOf("client", "h1"), lifeOf("server", "h2", listening("10.0.0.2:80")))
 	p := ps[0]
+	p.Process.ID = 1
 	p.leave(0, "")
 	fd := int64(p.dialled(0, "10.0.0.2:80").fd)
 	if buffer != 0 {
