@@ -215,3 +215,18 @@ func (w stored) asRerun() stored {
 	derived := windowtest.Rewrite(w.t, w.Dir(), windowtest.Edit{Manifest: func(m *window.Manifest) { m.Derived = "nothing changed" }})
 	return stored{inspect.New(windowtest.Open(w.t, derived)), w.t}
 }
+
+func TestARerunsWindowDoesNotCallAnUntaggedDatagramsPeerOutside(t *testing.T) {
+	f := newSkewed(t)
+	client, server := f.start("client", 0).bind(clientAddress), f.start("server", 0).bind(serverAddress)
+	sent, read := client.write(longText), server.read(longText, sockaddr(clientAddress))
+	f.whole().asRerun().wantPeers("unknown", sent, read)
+}
+
+func TestARerunsWindowDoesNotCallAnUnheadedRequestsPeerOutside(t *testing.T) {
+	f := newSkewed(t)
+	c, s := f.start("client", 0).dial(clientAddress, relayAddress), f.start("server", 0).accept(serverAddress, "10.0.0.9:50000")
+	sent := c.do(abi.Record{Kind: abi.Send, FD: c.fd, Conn: c.conn, Data: []byte("GET /page")})
+	taken := s.do(abi.Record{Kind: abi.Deliver, FD: s.fd, Conn: s.conn, Data: []byte("GET /page")})
+	f.whole().asRerun().wantPeers("unknown", sent, taken)
+}

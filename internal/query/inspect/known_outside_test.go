@@ -16,11 +16,3 @@ func TestKnownIssueALargeHeadWithARewrittenPathIsOutside(t *testing.T) {
 	taken := s.do(abi.Record{Kind: abi.Deliver, FD: s.fd, Conn: s.conn, Data: []byte("GET /page")})
 	f.whole().wantPeers("unknown", sent, taken)
 }
-
-// See journal/bugs/N-rerun-shows-a-recorded-peer-as-outside.md.
-func TestKnownIssueARerunsUntaggedDatagramIsOutside(t *testing.T) {
-	f := newSkewed(t)
-	client, server := f.start("client", 0).bind(clientAddress), f.start("server", 0).bind(serverAddress)
-	sent, read := client.write(longText), server.read(longText, sockaddr(clientAddress))
-	f.whole().asRerun().wantPeers("unknown", sent, read)
-}

@@ -116,3 +116,15 @@ func TestADatagramIsNotDeliveredIfItIsTooLongOrFromAStranger(t *testing.T) {
 		t.Errorf("the client reads %d bytes", got)
 	}
 }
+
+func TestTheCopyOfADatagramNamesItsSender(t *testing.T) {
+	_, ps := changed(lifeOf("a", "h"))
+	p := ps[0]
+	p.leave(0, "")
+	s := &socket{owner: p, kind: abi.Datagrams, inbox: []*frame{{bytes: []byte("x"), process: 7, seq: 1}}}
+	read := question(unix.SYS_READ, p.add(s), "a buffer")
+	s.faultRead(read, &abi.Record{Time: ms}, &abi.Rule{Kind: abi.Duplicate})
+	if first, second := p.model(ms, read), p.model(ms, read); first.Peer != 7 || second.Peer != 7 || second.Flags&abi.Tagged != 0 {
+		t.Errorf("the reads are %+v and %+v", first, second)
+	}
+}

@@ -244,7 +244,7 @@ func (s *socket) faultRead(q *Question, r *abi.Record, rule *abi.Rule) bool {
 	case rule.Kind == abi.Delay:
 		f.held = f.at + faultmatch.Hold(rule, f.at)
 	case rule.Kind == abi.Duplicate:
-		s.inbox = slices.Insert(s.inbox, 1, &frame{at: f.at, bytes: f.bytes, sender: f.sender, epoch: -1, judged: true})
+		s.inbox = slices.Insert(s.inbox, 1, &frame{at: f.at, bytes: f.bytes, sender: f.sender, copyOf: f.process, epoch: -1, judged: true})
 	case rule.Kind == abi.Crash || rule.Kind == abi.Pause:
 	case s.kind == abi.Datagrams:
 		s.inbox = s.inbox[1:]

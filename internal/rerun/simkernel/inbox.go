@@ -29,8 +29,9 @@ type frame struct {
 	// process gets the chance to do so first, or a burst could break the protocol's manners.
 	turn bool
 
-	judged bool  // a fault has fired on it
-	held   int64 // and it cannot be read before this time
+	copyOf uint64 // the recorded process whose datagram a fault has duplicated, or 0
+	judged bool   // a fault has fired on it
+	held   int64  // and it cannot be read before this time
 
 	end    bool
 	result int64 // of the read that finds the end

@@ -268,6 +268,8 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 			r.Flags, r.Peer = r.Flags|abi.Unlinked, f.process
 		} else if f.process != 0 {
 			r.Flags, r.Peer, r.Sent, r.Offset = r.Flags|abi.Tagged, f.process, f.seq, uint64(offset)
+		} else if f.copyOf != 0 {
+			r.Flags, r.Peer = r.Flags|abi.Unlinked, f.copyOf
 		}
 		if s.kind == abi.Stream && peeks(q) {
 			r.Flags |= abi.Peeked
