@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/diff"
 	"reprise.dev/reprise/internal/query/inspect"
 )
@@ -31,8 +33,12 @@ and replies are compared only up to there.`,
 			}
 			a.label(first.Manifest)
 			a.label(second.Manifest)
-			report, err := diff.Compare(cmd.Context(), first, inspect.New(second), all, a.replayProgress())
+			other := inspect.New(second)
+			report, err := diff.Compare(cmd.Context(), first, other, all, a.replayProgress())
 			if err != nil {
+				return err
+			}
+			if err := untilInterrupted(cmd, func(ctx context.Context) error { return report.Control(ctx, first, other) }); err != nil {
 				return err
 			}
 			if a.json {
@@ -71,6 +77,9 @@ func (a *app) printDiff(r *diff.Report, most int) {
 	a.printSome("The change spread to "+showCount(len(lines), "more process:", "more processes:"), lines, most)
 	a.printChanges("Output", r.Output, most)
 	a.printChanges("Replies to clients, and other messages to the outside", r.Replies, most)
+	if r.Uncontrolled != "" {
+		fmt.Fprintf(a.stdout, "\nAny of this MAY BE NO EFFECT OF THE CHANGE, since a control with no change could not be run: %s\n", printable(r.Uncontrolled))
+	}
 	if len(r.Uncompared) > 0 {
 		a.printSome("Not compared, since a run lacks it:", r.Uncompared, most)
 	}
@@ -80,18 +89,27 @@ func (a *app) printChanges(title string, c diff.Changes, most int) {
 	gist := func(body string) string {
 		return fmt.Sprintf("%.180s", strings.Join(strings.Fields(printable(body)), " "))
 	}
+	notes := [2]map[format.EventID]string{{}, {}}
+	for side, ids := range [][]format.EventID{c.WithoutChange.Was, c.WithoutChange.Is} {
+		for _, id := range ids {
+			notes[side][id] = "  (also with no change)"
+		}
+	}
 	var lines []string
 	for i, list := range [][]inspect.Message{c.Gone, c.New} {
 		for _, m := range list {
-			lines = append(lines, fmt.Sprintf("%s %c %v  %s", m.Time.Format("15:04:05.000"), "-+"[i], m.ID, gist(*m.Body)))
+			lines = append(lines, fmt.Sprintf("%s %c %v  %s", m.Time.Format("15:04:05.000"), "-+"[i], m.ID, gist(*m.Body))+notes[i][m.ID])
 		}
 	}
 	slices.Sort(lines)
 	for _, r := range c.Changed {
 		lines = append(lines, fmt.Sprintf("%s to %s\n    - %v  ...%s\n    + %v  ...%s",
-			r.Is.Time.Format("15:04:05.000"), *r.Is.Method, r.Was.ID, gist(r.WasRest), r.Is.ID, gist(r.IsRest)))
+			r.Is.Time.Format("15:04:05.000"), *r.Is.Method+notes[0][r.Was.ID], r.Was.ID, gist(r.WasRest), r.Is.ID, gist(r.IsRest)))
 	}
 	title = fmt.Sprintf("%s: %d gone, %d new, %d changed, and %d that differ only in times.", title, len(c.Gone), len(c.New), len(c.Changed), c.Retimed)
+	if n := len(notes[0]) + len(notes[1]); n > 0 {
+		title += fmt.Sprintf(" Of those listed, %d MAY BE NO EFFECT OF THE CHANGE.", n)
+	}
 	a.printSome(title, lines, most)
 }
 

@@ -50,6 +50,9 @@ func (s *Server) diff(ctx context.Context, m *meter, r ref) (none comparison, er
 	}
 	return once(ctx, &s.jobs, m, is.key("diff"), func(ctx context.Context, m *meter) (comparison, error) {
 		report, err := diff.Compare(ctx, was.Inspector, is.Inspector, false, m.of("Replaying both runs, to compare what they said"))
+		if err == nil {
+			err = report.Control(ctx, was.Inspector, is.Inspector)
+		}
 		if err != nil {
 			return comparison{}, err
 		}

@@ -2,6 +2,7 @@ package verdicts
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -213,7 +214,14 @@ func TestWhatTheModelLosesByItselfIsNotCured(t *testing.T) {
 	f.up(desk)
 	window := f.recordCalmly(time.Second, func() { f.call("POST", desk, "/clock") })
 	reading := strings.TrimSpace(f.find(window, "the time is")[0].Body)
-	f.expect(window, f.delivery(window, "desk", "/clock"), "100ms", reading, "", "inconclusive", "The controls disagree")
+	late := f.expect(window, f.delivery(window, "desk", "/clock"), "100ms", reading, "", "inconclusive", "The controls disagree")
+	if said := f.ok("diff", window, late); !regexp.MustCompile(`- \S+  the time is .*also with no change`).MatchString(said) {
+		t.Errorf("diff puts the readings down to the delay:\n%s", said)
+	}
+	f.ok("rerun", window, "--fail", f.delivery(window, "desk", "/clock").ID, "-o", "failed")
+	if said := f.ok("diff", window, "failed"); !strings.Contains(said, "reading the clock\n") {
+		t.Errorf("diff does not put the lost lines down to the failure:\n%s", said)
+	}
 }
 
 func TestAProcessAtTheMessagesLevelIsAnOutsidePeer(t *testing.T) {

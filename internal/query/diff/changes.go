@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/query/inspect"
 )
@@ -18,6 +19,11 @@ type Changes struct {
 	New     []inspect.Message `json:"new"`     // said only in the second
 	Changed []Answer          `json:"changed"` // the most different first
 	Retimed int               `json:"retimed"`
+	// WithoutChange names those that a control with no change has too: the first run's that are gone or changed, and the second's that are new.
+	WithoutChange struct {
+		Was []format.EventID `json:"was,omitempty"`
+		Is  []format.EventID `json:"is,omitempty"`
+	} `json:"without_change,omitzero"`
 }
 
 // An Answer is the two replies to one request of a client.
@@ -128,16 +134,22 @@ func pair(was, is []inspect.Message) (pairs []Answer, onlyWas, onlyIs []inspect.
 	return pairs, onlyWas, onlyIs
 }
 
+// listed returns the messages of the first run, or of the second.
+func (c *Changes) listed(side int) []*inspect.Message {
+	var listed []*inspect.Message
+	for list, i := [2][]inspect.Message{c.Gone, c.New}[side], 0; i < len(list); i++ {
+		listed = append(listed, &list[i])
+	}
+	for i := range c.Changed {
+		listed = append(listed, [2]*inspect.Message{&c.Changed[i].Was, &c.Changed[i].Is}[side])
+	}
+	return listed
+}
+
 // link gives the messages that are listed their links. Most that were said are only counted.
 func (c *Changes) link(a, b *inspect.Inspector) error {
 	for side, in := range []*inspect.Inspector{a, b} {
-		var listed []*inspect.Message
-		for list, i := [2][]inspect.Message{c.Gone, c.New}[side], 0; i < len(list); i++ {
-			listed = append(listed, &list[i])
-		}
-		for i := range c.Changed {
-			listed = append(listed, [2]*inspect.Message{&c.Changed[i].Was, &c.Changed[i].Is}[side])
-		}
+		listed := c.listed(side)
 		events := make([]inspect.Event, len(listed))
 		for i, m := range listed {
 			events[i] = m.Event

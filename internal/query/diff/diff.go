@@ -32,6 +32,8 @@ type Report struct {
 	Replies       Changes       `json:"replies"` // and whatever else was sent to the outside
 	// Uncompared names what either run lacks after the two part. What the other says there is not listed.
 	Uncompared []string `json:"uncompared,omitempty"`
+	// Uncontrolled says why Control could not be run.
+	Uncontrolled string `json:"uncontrolled,omitempty"`
 }
 
 // A Parting is the first event of one process that differs. Either side may have none there.

@@ -66,6 +66,10 @@ export async function compareView(r, options) {
   const lateOnes = new Set(diff.late), {true: putOff = [], false: absent = []} = Object.groupBy(gone, e => lateOnes.has(e.id));
   const ended = outline.reruns.at(-1).ended, complete = !diff.untrusted_from && !diff.uncompared && !ended;
   const changes = (events, i) => some(events, 6, e => line(e, e.alarm ?? (i ? 'new' : ''), {href: addressOf(i, e)}));
+  const byModel = [gone, added].flatMap((events, i) => {
+    const ids = new Set([diff.output, diff.replies].flatMap(c => c.without_change?.[i ? 'is' : 'was'] ?? []));
+    return events.filter(e => ids.has(e.id));
+  });
   const nothing = () => h('p.soft', complete ? 'Nothing.' : 'Nothing in the part that was compared.');
   const heading = h('h2', !differences ? (complete ? 'The same was printed and answered' : 'The two runs could not be compared in full')
     : r.q ? 'The rerun went differently' : `${count(differences, 'difference')} in what was printed and answered`);
@@ -78,6 +82,8 @@ export async function compareView(r, options) {
       h('aside',
         h('section.verdict', untrusted(diff.untrusted_from), verdict(r.q ? runs : only, heading, {...windows[1], q: r.q}, signal),
           ended && h('p', `The rerun ends early, where ${ended}.`),
+          byModel.length > 0 && h('p', `${count(byModel.length, 'difference')} may be no effect of the delay, since a rerun with no change has the same.`),
+          diff.uncontrolled && h('p', `Any difference may be no effect of the delay, since a rerun with no change could not be made: ${diff.uncontrolled}.`),
           some(diff.uncompared ?? [], 3, what => h('p', h('b', 'Not compared: '), `${what}.`)), h('p.soft',
           r.q && `That is for ${r.q} alone. `,
           late && `${late.title} ${direction(late)} was held back from ${late.process} for ${by}. `,
