@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -20,13 +19,6 @@ func (f *fleet) expectOfBuild(window, service, build, symptom, about, verdict, w
 	}
 	f.ok("check", "deployed")
 	f.ok("replay", "deployed")
-}
-
-// manifest returns the file of a window that names all the rest by their hashes.
-func (f *fleet) manifest(window string) string {
-	b, err := os.ReadFile(f.dir + "/" + window + "/manifest.json")
-	f.must(err)
-	return string(b)
 }
 
 func TestOnlyTheFixedBuildCures(t *testing.T) {
@@ -57,8 +49,8 @@ func TestOnlyTheFixedBuildCures(t *testing.T) {
 	f.expectOfBuild(window, "desk", "fixed", doubleBooking, seat, "cured", "")
 	f.ok("diff", window, "deployed")
 	f.ok("rerun", window, "--binary", "desk="+binaries+"/fixed", "-o", "again")
-	if first, again := f.manifest("deployed"), f.manifest("again"); first != again {
-		t.Errorf("the same rerun gives other bytes:\n%s", f.ok("diff", "deployed", "again"))
+	if said := f.ok("diff", "deployed", "again"); !strings.Contains(said, "the same, event for event") {
+		t.Errorf("the same rerun goes otherwise:\n%s", said)
 	}
 	f.expectOfBuild(window, "desk", "shop", doubleBooking, seat, "persists", "")
 	f.expectOfBuild(window, "ledger", "fixed", doubleCharge, order, "cured", "")

@@ -89,7 +89,7 @@ func (p *process) instructAfresh(q *Question, r *abi.Record) {
 	ns := uint64(r.Mono * 1000)
 	registers := [4]uint32{uint32(ns), 0, 0, uint32(ns >> 32)}
 	if q.Args[0] != port.RDTSC {
-		registers = port.Instruction(uintptr(q.Args[0]), uint32(q.Args[1]), uint32(q.Args[2]))
+		registers = port.InstructionOnAnyCore(uintptr(q.Args[0]), uint32(q.Args[1]), uint32(q.Args[2]))
 	}
 	b, _ := binary.Append(nil, binary.LittleEndian, registers) // an array has a fixed size
 	r.Data = pieces(b)

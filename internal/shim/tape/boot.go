@@ -15,7 +15,7 @@ func (d *driver) boot(c *port.Call) {
 	case port.OpBoot:
 		d.setup, d.booting = *kernel.At[port.Setup](c.Args[0]), true
 	case abi.OpInstruction:
-		*kernel.At[[4]uint32](c.Args[3]) = port.Instruction(c.Args[0], uint32(c.Args[1]), uint32(c.Args[2]))
+		*kernel.At[[4]uint32](c.Args[3]) = port.InstructionOnAnyCore(c.Args[0], uint32(c.Args[1]), uint32(c.Args[2]))
 	case port.OpBegin:
 		setup := &d.setup
 		header := abi.Image{

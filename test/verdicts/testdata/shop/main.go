@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"strconv"
@@ -36,6 +37,9 @@ var build string
 func main() {
 	if build == "broken" {
 		log.Fatal("this build is broken")
+	}
+	if build == "fixed" {
+		fmt.Println("this instance is", rand.Uint64())
 	}
 	map[string]func(){"desk": desk, "till": till, "ledger": ledger, "clerk": clerk}[os.Args[1]]()
 	log.Fatal(http.ListenAndServe(os.Args[2], nil))
