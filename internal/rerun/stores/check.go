@@ -73,6 +73,10 @@ func (s *Server) Check(rerun []*Call, change, tolerance int64) (guesses []Guess)
 	for _, call := range rerun {
 		reads := c.readsOf(call)
 		for i, read := range reads {
+			// An answer that may not hold may also have come sooner, and its client may have acted on the wait.
+			if i == 0 && call.Seq != 0 && call.Sent >= change && read.Time-call.Sent >= leastTimeout {
+				read.Seq = call.Seq
+			}
 			if read.Time < change || settled(kind{call.Process, true, false}, read.Seq) {
 				continue
 			}

@@ -15,6 +15,9 @@ import (
 // From farShift on, it shows that only of its own time.
 const stall = 500_000
 
+// leastTimeout is the shortest time for which a client is taken to wait, in µs.
+const leastTimeout = 20_000
+
 var httpTrouble = regexp.MustCompile(`^HTTP/1\.[01] (5\d\d|429|408)`)
 
 // A Sample is a recorded request that had nothing to wait for but its server. Times are in µs.
@@ -35,7 +38,7 @@ type Health []*Sample
 
 // HealthOf judges each sample against the quickest like it from another time.
 func HealthOf(samples []*Sample) Health {
-	const leastTimeout = 20_000 // µs; a last message, after which the client hangs up at once, needs no answer
+	// A last message, after which the client hangs up at once, needs no answer.
 	samples = slices.DeleteFunc(samples, func(s *Sample) bool { return !s.Answered && s.took() < leastTimeout })
 	slices.SortStableFunc(samples, func(a, b *Sample) int { return cmp.Compare(a.took(), b.took()) })
 	var quickest *Sample

@@ -1,6 +1,9 @@
 package stores
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestAShortMoveMayPassWhatNoRecordingShows(t *testing.T) {
 	const insert = "insert into log (k, s) values (1, 'x')"
@@ -56,5 +59,43 @@ func TestOverlappingRequestsThatAreSentTheOtherWayRoundAreAGuess(t *testing.T) {
 			call.Reads[0].RecordedAt += 5 * ms
 		}
 		expect(t, name, s.Check(rerun, 0, 2*ms), c.words)
+	}
+}
+
+func TestTheEndOfASessionFromBeforeTheLogMayFreeALock(t *testing.T) {
+	for name, c := range map[string]struct {
+		busy  bool
+		ends  int64
+		words string
+	}{
+		"it is late":                {false, 50, "the end of a session"},
+		"it is gone":                {false, gone, "the end of a session"},
+		"a busy one's is late":      {true, 50, "the end of a session"},
+		"it is on time":             {false, 10, ""},
+		"a pool keeps one it needs": {true, gone, ""},
+	} {
+		askings := []asking{{1, "select pg_try_advisory_lock(1)", 20, 20, idle}}
+		if c.busy {
+			askings = append(askings, asking{0, "select 1", 1, 1, idle})
+		}
+		s, rerun := stage(append(askings, asking{0, "end", 10, c.ends, ""})...)
+		for _, call := range slices.Concat(s.Recorded[len(askings):], rerun[len(askings):]) {
+			call.Request, call.Reads = postgresBytes('X', ""), nil
+		}
+		expect(t, name, s.Check(rerun, 0, 2*ms), c.words)
+	}
+}
+
+// Its client times out, and says so, before it reads the answer.
+func TestTheWaitForADoubtfulAnswerIsPartOfTheGuess(t *testing.T) {
+	const update = "update a set n = 1 where k = 1"
+	s, rerun := stage(asking{0, "begin", 1, 1, inTransaction}, asking{0, update, 2, 2, inTransaction}, asking{0, "commit", 500, 500, idle}, asking{1, update, 100, 700, refused})
+	waits := rerun[3]
+	waits.Seq, waits.Reads[0].Seq = 10, 90
+	for _, at := range []*int64{&s.Recorded[3].Reads[0].Time, &waits.Reads[0].Time, &waits.Reads[0].RecordedAt} {
+		*at += 200 * ms
+	}
+	if found := s.Check(rerun, 0, 2*ms); !slices.ContainsFunc(found, func(g Guess) bool { return g.Process == 1 && g.Seq == waits.Seq }) {
+		t.Errorf("no guess dates from the request: %+v", found)
 	}
 }

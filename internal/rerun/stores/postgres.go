@@ -85,6 +85,7 @@ type postgresSession struct {
 	server   *Server
 	prepared map[string]*pgproto3.Parse
 	open     *transaction // or nil
+	isWhole  bool         // the log has it from its login on
 }
 
 func (s *postgresSession) decode(c *Call) (ops []*op, ok bool) {
@@ -121,7 +122,7 @@ func (s *postgresSession) setUp(process int, preamble []byte) {
 	for _, m := range messages {
 		s.follow(&Call{Process: process}, m)
 	}
-	s.open, s.history = nil, 0
+	s.open, s.history, s.isWhole = nil, 0, false
 }
 
 // follow takes one message of a request.
@@ -131,7 +132,7 @@ func (s *postgresSession) follow(c *Call, m protocols.PostgresMessage) []*op {
 		var startup pgproto3.StartupMessage
 		if startup.Decode(m.Body) == nil {
 			delete(startup.Parameters, "application_name")
-			s.login = fmt.Sprint(startup.Parameters)
+			s.login, s.isWhole = fmt.Sprint(startup.Parameters), true
 		}
 	case 'P':
 		parse := new(pgproto3.Parse)
@@ -143,7 +144,9 @@ func (s *postgresSession) follow(c *Call, m protocols.PostgresMessage) []*op {
 	case 'B':
 		return s.bind(c, m.Body)
 	case 'X': // which frees the locks that its transaction holds, or that a function has taken
-		if s.open != nil || s.settings[""] != "" {
+		// One may have been taken before the log. But if only one run ends a connection that is in use, that is a pool's doing.
+		older := !s.isWhole && (s.history == 0 || c.inBothRuns)
+		if s.open != nil || s.settings[""] != "" || older {
 			end := opaque(c)
 			end.text = "the end of a session"
 			return []*op{end}

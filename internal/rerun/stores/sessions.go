@@ -81,6 +81,9 @@ func (s *Server) decode(rerun []*Call) {
 			continue
 		}
 		c.Answer = c.Twin.Answer
+		if c.Twin.Conn == c.Conn {
+			c.inBothRuns, c.Twin.inBothRuns = true, true
+		}
 		if c.Twin.Conn != c.Conn && s.Preamble != nil {
 			preambles[c.Conn], preambles[c.Twin.Conn] = s.Preamble(c.Conn), s.Preamble(c.Twin.Conn)
 		}

@@ -35,10 +35,11 @@ type Call struct {
 	// StalledBetween, in a rerun, is for how long its own process stood still between its twin's time and its own.
 	StalledBetween int64
 
-	ops      []*op
-	commits  []*op   // those of the transaction that it commits
-	sample   *Sample // or nil
-	troubled bool    // its answer is an error that tells of the server's own condition
+	inBothRuns bool // on the same connection
+	ops        []*op
+	commits    []*op   // those of the transaction that it commits
+	sample     *Sample // or nil
+	troubled   bool    // its answer is an error that tells of the server's own condition
 }
 
 // String puts a call in words, once it has been checked.
