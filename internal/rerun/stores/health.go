@@ -70,7 +70,7 @@ func (h Health) Doubt(twin *Sample, sent int64) string {
 
 // doubt is Doubt for a caller that knows whether the request is new, or has moved by more than the model's own error.
 func (h Health) doubt(twin *Sample, sent int64, displaced bool) string {
-	sign, wasSlow := h.unwellAt(sent, displaced), twin != nil && (twin.unwell || twin.slow)
+	sign, wasSlow := h.unwellAt(sent), twin != nil && (twin.unwell || twin.slow)
 	switch {
 	case displaced && wasSlow:
 		return "the server was slow to answer it in the recording, or failed to, and it is now made at another time"
@@ -81,9 +81,8 @@ func (h Health) doubt(twin *Sample, sent int64, displaced bool) string {
 }
 
 // unwellAt returns a sample which shows that the server may not have been well at a time, or nil.
-// Between one that went well and one that did not, the server's condition is known only close to the first,
-// and only for a request that has not been displaced.
-func (h Health) unwellAt(time int64, displaced bool) *Sample {
+// Between one that went well and one that did not, the server's condition is known only close to the first.
+func (h Health) unwellAt(time int64) *Sample {
 	next := sort.Search(len(h), func(i int) bool { return h[i].Sent >= time })
 	if next > 0 && (h[next-1].unwell || h[next-1].slow) && time < h[next-1].Ended {
 		return h[next-1]
@@ -94,7 +93,7 @@ func (h Health) unwellAt(time int64, displaced bool) *Sample {
 		switch recovered := s.Answered && !s.Troubled && s.Ended <= time; {
 		case s.unwell && !recovered:
 			return s
-		case distance(s.Sent, time) < farShift && (!displaced || s.Sent >= time):
+		case distance(s.Sent, time) < farShift:
 			return nil
 		}
 	}

@@ -176,7 +176,7 @@ func TestARequestThatMovesIntoAStallOrOutOfOneIsAGuess(t *testing.T) {
 	for _, c := range []struct {
 		quick, slow int64 // when each is sent in the rerun
 		words       string
-	}{{11, 700, ""}, {30, 700, "slow to answer"}, {650, 700, "slow to answer"}, {1500, 700, "slow to answer"}, {2500, 700, ""}, {10, 2500, "another time"}} {
+	}{{30, 700, ""}, {650, 700, "slow to answer"}, {1500, 700, "slow to answer"}, {2500, 700, ""}, {10, 2500, "another time"}} {
 		s, rerun := stage(asking{0, "INCR a", 10, c.quick, one}, asking{1, "INCR b", 700, c.slow, one})
 		s.Recorded[1].Reads[0].Time += 1000 * ms
 		rerun[1].Reads[0].Time += 1000 * ms
