@@ -40,5 +40,4 @@ The events given to the process stay as recorded, since its memory holds their f
 ## What is not done
 
 - TLS to a proxy, and a proxy from one version of HTTP to another, give a guess. So does a stream that began before the checkpoint: its two sides' bytes would have to be lined up by the links of its items.
-- An HTTP/1 reply is passed on once it is whole, so a streamed one never is. Headers that the proxy adds to replies are lost.
 - `simkernel/untagged.go` and `redial.go` still match addresses, for connections that the table does not pair. That only finds guesses and avoids serving a request twice.

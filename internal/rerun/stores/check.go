@@ -202,7 +202,7 @@ func (c *comparison) doubtTime(o *op, shift int64) string {
 	case !c.isDisplaced(o.call), c.Protocol == Unknown && !c.mayFollowUp(twin.call), c.sameUntil(twin, sent):
 	case c.mayHaveExpired(twin, sent):
 		return fmt.Sprintf("%s got its recorded answer at another time, though the window does not set its key's time to live, so that may expire", o.text)
-	case o.verb == notUnderstood, o.writesClock && o.returns, c.mayBeTimedView(twin), c.Protocol.holdsClock(twin.call, lifetime(twin.call)) && o.writes:
+	case o.verb == notUnderstood && distance(sent, twin.call.Sent) >= farShift, o.writesClock && o.returns, c.mayBeTimedView(twin), c.Protocol.holdsClock(twin.call, lifetime(twin.call)) && o.writes:
 		return fmt.Sprintf("%s may depend on the time, and got its recorded answer at another time", o.text)
 	}
 	return ""

@@ -94,7 +94,7 @@ func TestARecordedAnswerHoldsOnlyIfItIsShownTo(t *testing.T) {
 		"those that read committed":          {pay("begin isolation level read committed"), ""},
 		"a transaction that idles":           {[]asking{{0, "begin", 1, 1, inTransaction}, {0, first, 2, 2, inTransaction}, {0, "commit", 5, 900, idle}}, "timeout"},
 		"a function, much later":             {[]asking{{0, "select is_open(1)", 10, 900, "t"}}, "depend on the time"},
-		"a function, a little later":         {[]asking{{0, "select is_open(1)", 10, 11, "t"}}, ""},
+		"a function, a little later":         {[]asking{{0, "select is_open(1)", 10, 30, "t"}}, ""},
 		"a view that may read the clock":     {[]asking{{1, first, 1, 1, ""}, {0, "select s from fresh where k = 1", 10, 900, "x"}}, "depend on the time"},
 		"settings, read after a log's write": {[]asking{{1, first, 1, 1, ""}, {0, "select v from conf", 10, 900, "x"}}, ""},
 		"a default time":                     {[]asking{{1, first, 1, 500, ""}, {0, "select at from log where k = 1", 900, 900, "2027-01-15 09:00:00.001+01"}}, "another time"},

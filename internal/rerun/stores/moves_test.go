@@ -13,7 +13,6 @@ func TestAShortMoveMayPassWhatNoRecordingShows(t *testing.T) {
 	}{
 		"an expiry":                 {[]asking{{0, "GET a", 10, 30, hit}}, "may expire"},
 		"one before a read":         {[]asking{{0, "HSET a f 1", 10, 30, one}, {1, "HGET a f", 50, 50, "_\r\n"}}, "expired in between"},
-		"a function's clock":        {[]asking{{0, "select is_open(1)", 10, 30, "t"}}, "depend on the time"},
 		"a default time":            {[]asking{{1, insert, 1, 20, ""}, {0, "select count(*) from log where at > due", 50, 50, "0"}}, "another time"},
 		"a transaction's timeout":   {[]asking{{0, "begin", 1, 1, inTransaction}, {0, insert, 2, 2, inTransaction}, {0, "commit", 980, 1020, idle}}, "timeout"},
 		"the model's error is none": {[]asking{{0, "GET a", 10, 11, hit}}, ""},

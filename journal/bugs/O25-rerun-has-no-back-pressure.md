@@ -1,0 +1,11 @@
+# O25: a write that would have waited for room can go unlisted
+
+State: partly fixed
+
+**Who found it.** A review of the journal.
+**How it showed.** In a unit test, a socket with a buffer of 8 kB took 128 kB that nobody read.
+**Cause.** Only every sixteenth write was looked at, and against Linux's largest default.
+**Fix.** Every write is looked at, against the sizes that the log shows being set.
+**What is left.** A size that was set before the checkpoint or on a listener, TCP's own tuning, and an outside reader are not known, so 4 MB is assumed. A limit of 200 kB was rejected on paper: the model writes a large reply in no time, so every one would be a guess. That needs writes that really wait, which was not attempted.
+**Test.** `TestAWriteThatOverfillsItsBufferIsAGuess`. Open: `TestKnownIssueAMegabyteThatNobodyReadsIsAGuess`.
+**Cost.** An addition for each write.
