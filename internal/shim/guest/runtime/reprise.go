@@ -73,7 +73,6 @@ func repriseOpen() {
 		FaultHandler: abi.FuncPCABI0(sigtramp),
 	}
 	if taped {
-		copy(startupRand, gostringnocopy((*byte)(unsafe.Pointer(repriseEnv(shim.EnvBoot)))))
 		gate.Boot(&setup)
 		repriseTurnOn()
 		return
