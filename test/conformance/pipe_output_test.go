@@ -3,9 +3,12 @@ package conformance
 import (
 	"io"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -45,11 +48,7 @@ func TestWhatAReaderGotOfALongLineIsRecorded(t *testing.T) {
 				r := record(t, unhurried)
 				reader, writer := open(r)
 				defer reader.Close()
-				service := command(t, stalls.shimmed.path(t), "longline")
-				service.Dir, service.Env, service.Stdout = r.in("work"), append(r.env, abi.EnvProcess+"=longline"), writer
-				must(t, service.Start())
-				must(t, writer.Close())
-				r.processes["longline"] = service
+				service := r.startLongLine(writer)
 				first := make([]byte, c.read)
 				_, err := io.ReadFull(reader, first)
 				must(t, err)
@@ -71,5 +70,45 @@ func TestWhatAReaderGotOfALongLineIsRecorded(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// startLongLine takes over the pipe's writer.
+func (r *recording) startLongLine(writer *os.File) *exec.Cmd {
+	service := command(r.t, stalls.shimmed.path(r.t), "longline")
+	service.Dir, service.Env, service.Stdout = r.in("work"), append(r.env, abi.EnvProcess+"=longline"), writer
+	must(r.t, service.Start())
+	must(r.t, writer.Close())
+	r.processes["longline"] = service
+	return service
+}
+
+func TestAnExitBeforeAnyOfALongLineHasLeftIsExact(t *testing.T) {
+	t.Parallel()
+	stalls.build(t)
+	for name, signal := range map[string]syscall.Signal{"exit": 0, "SIGTERM": syscall.SIGTERM} {
+		t.Run(name, func(t *testing.T) {
+			r := record(t, unhurried)
+			reader, writer := outputs["pipe"](r)
+			defer reader.Close()
+			size, err := unix.FcntlInt(writer.Fd(), unix.F_GETPIPE_SZ, 0)
+			must(t, err)
+			_, err = writer.Write(make([]byte, size))
+			must(t, err)
+			service := r.startLongLine(writer)
+			r.waitUntil("the line waits", func() bool {
+				ring := r.ringOf(service.Process.Pid)
+				return ring != nil && ring.Printing > 0
+			})
+			if signal != 0 {
+				must(t, service.Process.Signal(signal))
+			} else {
+				must(t, os.WriteFile(r.in("work/next"), nil, 0o600))
+			}
+			r.wait(-int(signal))
+			if again := replay(t, r.finish().Dir())[0]; again.stdout != "" || again.Unconfirmed.Text != "" {
+				t.Errorf("the replay prints %d bytes, and marks %d as unconfirmed", len(again.stdout), len(again.Unconfirmed.Text))
+			}
+		})
 	}
 }

@@ -144,25 +144,29 @@ func (d *driver) announcePipePrint(x *exchange, n int64, from uint64) {
 }
 
 // abandonPipePrints comes before an exit, which does not wait for readers. It records the part of each write that has left.
-// The records' Op tells a replay that the process went on to ask for its exit.
 func (d *driver) abandonPipePrints() {
 	for n := range int64(d.workers.count) {
 		state := &d.workers.state[n]
-		if state.pipe.done == 0 && !state.pipe.byWorker {
-			continue
+		if state.pipe.done > 0 || state.pipe.byWorker {
+			d.recordAbandonedPrint(n)
 		}
-		r := abi.Record{Kind: abi.Output, Op: abi.OpExit, Flags: abi.Kept, FD: state.pipe.poll.fd}
-		printed := workerAt(n).stage.Payload[:state.pipe.done]
-		if state.pipe.byWorker {
-			r.Flags, printed = r.Flags|abi.Unmade|abi.Concurrent, printed[:state.pipe.size]
-		}
-		r.Result, r.Digest, r.Offset = int64(len(printed)), abi.Checksum(printed), uint64(d.files[r.FD].standard)
-		d.notePrintRecorded(n)
-		d.commit(&r, printed)
-		if state.print.turn != 0 {
+		if state.pipe.size > 0 && state.print.turn != 0 {
 			d.endPrint(n)
 		}
 	}
+}
+
+// recordAbandonedPrint records what job n may have written. The record's Op tells a replay that the process went on to ask for its exit.
+func (d *driver) recordAbandonedPrint(n int64) {
+	p := &d.workers.state[n].pipe
+	r := abi.Record{Kind: abi.Output, Op: abi.OpExit, Flags: abi.Kept, FD: p.poll.fd}
+	printed := workerAt(n).stage.Payload[:p.done]
+	if p.byWorker {
+		r.Flags, printed = r.Flags|abi.Unmade|abi.Concurrent, printed[:p.size]
+	}
+	r.Result, r.Digest, r.Offset = int64(len(printed)), abi.Checksum(printed), uint64(d.files[r.FD].standard)
+	d.notePrintRecorded(n)
+	d.commit(&r, printed)
 }
 
 // notePipeClosed keeps the rest of a write from going to whatever next has its descriptor's number.
