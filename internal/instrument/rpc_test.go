@@ -19,6 +19,7 @@ import (
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
+	"reprise.dev/reprise/internal/window/windowtest"
 )
 
 var rewriteGolden = goflag.Bool("rewrite", false, "rewrite testdata/rpcs.txt")
@@ -58,6 +59,7 @@ func TestRPCHooks(t *testing.T) {
 					t.Errorf("of %d sends and deliveries, a delivery may have no sender", len(messages))
 				}
 			})
+			t.Run("a refused header does not swell the log", func(t *testing.T) { playSwollenHeader(t, dir) })
 			t.Run("no tag is sent with recording off", func(t *testing.T) { playUntagged(t, dir, hostdir.Config{Mode: abi.Off}) })
 			t.Run("no tag is sent to a peer that is listed", func(t *testing.T) {
 				playUntagged(t, dir, hostdir.Config{NoHeaderTo: []format.Endpoint{{Prefix: netip.MustParsePrefix("127.0.0.0/8")}}})
@@ -135,6 +137,24 @@ func playScenes(t *testing.T, dir, scenes string) []*message {
 		t.Fatalf("exit code %d, %v\n%s", result.ExitCode, err, &out)
 	}
 	return replayMessages(t, o.Window)
+}
+
+// playSwollenHeader sends each server 16 kB that decode to 13 MB, at the level which logs every field.
+func playSwollenHeader(t *testing.T, dir string) {
+	cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "program"), "swollen")
+	o := record.Options{Window: filepath.Join(dir, "swollen"), CheckpointEvery: time.Hour, Messages: true}
+	if result, err := record.Run(cmd, o); err != nil || result.ExitCode != 0 {
+		t.Fatalf("exit code %d, %v", result.ExitCode, err)
+	}
+	w, logged := windowtest.Open(t, o.Window), 0
+	for _, s := range w.Processes[0].Segments {
+		for c := w.Records(s); c.Next(); {
+			logged += len(c.Record.Data) + len(c.Record.Body)
+		}
+	}
+	if logged < 48_000 || logged > 1<<20 || len(w.Holes) > 0 {
+		t.Errorf("the log holds %d bytes, and the holes are %v", logged, w.Holes)
+	}
 }
 
 // playUntagged calls a server that refuses the tag, on a host with some settings.

@@ -93,11 +93,11 @@ func fieldHooks(root string) []Edit {
 		field(hpackEncoder, "Encoder", "RepriseShow func(outgoing bool, name, value string)"),
 		after(hpackEncoder, "WriteField(f HeaderField) error {", "if e.RepriseShow != nil { e.RepriseShow(true, f.Name, f.Value) }",
 			"show a field that is about to be compressed"),
-		field(hpackDecoder, "Decoder", "RepriseShow func(outgoing bool, name, value string)"),
-		after(hpackDecoder, "callEmit(hf HeaderField) error {", "if d.RepriseShow != nil { d.RepriseShow(false, hf.Name, hf.Value) }",
+		field(hpackDecoder, "Decoder", "RepriseShow func(refused bool, name, value string)"),
+		after(hpackDecoder, "callEmit(hf HeaderField) error {", "if d.RepriseShow != nil { d.RepriseShow(!d.emitEnabled, hf.Name, hf.Value) }",
 			"show a field that has been decompressed"),
 		before(hpackDecoder, "if wantStr {",
-			"if !wantStr && d.RepriseShow != nil { name, _ := d.decodeString(undecodedName); value, _ := d.decodeString(undecodedValue); d.RepriseShow(false, name, value) }; ",
+			"if !wantStr && d.RepriseShow != nil { name, _ := d.decodeString(undecodedName); value, _ := d.decodeString(undecodedValue); d.RepriseShow(true, name, value) }; ",
 			"show a field that is skipped, since the header is refused"),
 	}
 }
@@ -147,7 +147,7 @@ func http2(release, server, client, writers, prefix, noBody, call string) []Edit
 			"mark the socket"),
 		after(server, "sc.hpackEncoder = hpack.NewEncoder(&sc.headerWriteBuf)", "; sc.hpackEncoder.RepriseShow = sc.reprise.FieldHook()",
 			"show the fields that are sent"),
-		before(server, "fr.MaxHeaderListSize = sc.maxHeaderListSize()", "fr.ReadMetaHeaders.RepriseShow = sc.reprise.FieldHook(); ",
+		before(server, "fr.MaxHeaderListSize = sc.maxHeaderListSize()", "fr.ReadMetaHeaders.RepriseShow = sc.reprise.DecoderHook(); ",
 			"show the fields that come"),
 		before(server, "handler(rw, req)\n\tdidPanic = false",
 			"if req.ProtoMajor == 1 { rw.rws.reprise = RepriseUpgraded(rw.rws.stream.ctx) } else { "+
@@ -203,7 +203,7 @@ func http2(release, server, client, writers, prefix, noBody, call string) []Edit
 		field(client, prefix+"clientStream", "reprise *RepriseStream; repriseSent RepriseMessage"),
 		after(client, "cc := &"+prefix+"ClientConn{", "reprise: RepriseCarryDialled(c),",
 			"mark the socket"),
-		after(client, "cc.henc = hpack.NewEncoder(&cc.hbuf)", "; cc.henc.RepriseShow, cc.fr.ReadMetaHeaders.RepriseShow = cc.reprise.FieldHook(), cc.reprise.FieldHook()",
+		after(client, "cc.henc = hpack.NewEncoder(&cc.hbuf)", "; cc.henc.RepriseShow, cc.fr.ReadMetaHeaders.RepriseShow = cc.reprise.FieldHook(), cc.reprise.DecoderHook()",
 			"show the fields of headers"),
 		before(client, "err = cs.encodeAndWriteHeaders(req)",
 			"cs.reprise = cc.reprise.HTTP2(RepriseClient, cs.ID, req.Method, req.URL); "+

@@ -36,12 +36,38 @@ func (s *Socket) ShowField(outgoing bool, name, value string) {
 	}
 }
 
-// FieldHook is ShowField for package hpack, or nil if there is no socket.
+// FieldHook is ShowField for an encoder of package hpack, or nil if there is no socket.
 func (s *Socket) FieldHook() func(outgoing bool, name, value string) {
 	if s == nil {
 		return nil
 	}
 	return s.ShowField
+}
+
+// DecoderHook is FieldHook for a decoder, which says whether it has refused the header already. No limit applies from then
+// on, and each byte can repeat kilobytes from the decoder's table. So each text of that table is shown only once more.
+func (s *Socket) DecoderHook() func(refused bool, name, value string) {
+	if s == nil {
+		return nil
+	}
+	const mostRemembered = 1024 // texts; a table of the usual size has 256 at most
+	var shown map[*byte]bool
+	return func(refused bool, name, value string) {
+		if !refused {
+			shown = nil
+			s.ShowField(false, name, value)
+			return
+		}
+		if shown == nil || len(shown) > mostRemembered {
+			shown = map[*byte]bool{}
+		}
+		for _, text := range [...]string{name, value} {
+			if at := unsafe.StringData(text); !shown[at] {
+				shown[at] = true
+				s.showPlain(abi.HeaderField, false, unsafe.Slice(at, len(text)))
+			}
+		}
+	}
 }
 
 func (s *Socket) showPlain(mark uint64, outgoing bool, b []byte) {

@@ -296,6 +296,24 @@ func limits() {
 	}
 }
 
+// swollenHeader repeats a field until its header is far over the server's limit. Each copy is one byte on the wire.
+func swollenHeader() {
+	var block bytes.Buffer
+	encoder, field := hpack.NewEncoder(&block), hpack.HeaderField{Name: "a", Value: strings.Repeat("x", 900)}
+	for range 15_000 {
+		check(encoder.WriteField(field))
+	}
+	for _, address := range http2Servers(16 << 10) {
+		c := must(net.Dial("tcp", address))
+		must(io.WriteString(c, http2.ClientPreface))
+		framer := http2.NewFramer(c, c)
+		check(framer.WriteSettings())
+		check(framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: true}))
+		check(c.(*net.TCPConn).CloseWrite())
+		io.Copy(io.Discard, c)
+	}
+}
+
 func hideSocket(c net.Conn) net.Conn {
 	near, far := net.Pipe()
 	go relay(far, c)
