@@ -10,7 +10,7 @@ Each single-file program under `GOROOT/test`, and each test of 38 standard packa
 The first row's 16 differences were known beforehand: most are tests that insist on `sendfile` or `splice`, or that profile loops inside `runtime/pprof`.
 
 The runtime's tests call its internals, which a service cannot import. The five that diverged were stopped by the sandbox as they made a system call behind the port, and the replay said so with exit 4.
-Most of the 16 that misbehaved inject debugger calls, signal one thread, or spin inside the runtime, where there are no preemption checks. Three read the scheduler's metrics, and find no idle time or no pause. Those were not looked into.
+Most of the 16 that misbehaved inject debugger calls, signal one thread, or spin inside the runtime, where there are no preemption checks. Three read the scheduler's metrics, and find no idle time or no pause. [None of them shows a bug](bugs/O48-tests-of-the-runtime.md).
 
 ## Run again for 0.5
 
