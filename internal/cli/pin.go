@@ -68,7 +68,7 @@ func pinRemoveCommand(a *app) *cobra.Command {
 // printChangedPins follows a change that has been made, whether or not every other pin can be seen.
 func (a *app) printChangedPins(cmd *cobra.Command, c *catalog.Catalog) error {
 	err := a.printPins(cmd, c)
-	if errors.Is(err, retention.ErrUnsure) || errors.Is(err, catalog.ErrPinLost) {
+	if errors.Is(err, retention.ErrUnsure) || errors.Is(err, catalog.ErrPinLost) || errors.Is(err, catalog.ErrPinLacking) {
 		fmt.Fprintln(cmd.ErrOrStderr(), "reprise: that is done, but", err)
 		return nil
 	}

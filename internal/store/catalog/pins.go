@@ -95,16 +95,23 @@ func (c *Catalog) SealPinned(ctx context.Context, from, to int64) error {
 // ErrPinLost says that some of a pinned window has been destroyed.
 var ErrPinLost = errors.New("'reprise pull --partial' fetches the rest of it")
 
+// ErrPinLacking says that some of a pinned window has expired in a cluster that did not have the pin in time.
+var ErrPinLacking = errors.New("is not held in every cluster")
+
 // NoteLosses moves from each pin's Clusters to its Lost those that have lost some of its sealed time. A cluster that
 // is rebuilt copies the others' pins, and not their data. The error is an ErrPinLost if there is any such cluster.
 func (c *Catalog) NoteLosses(ctx context.Context, pins []Pin) (losses error) {
+	lacking := func(p Pin) bool { return len(p.Clusters) < len(c.fleet.Clusters) }
 	for i := range pins {
 		p := &pins[i]
 		v, err := c.lookFor(ctx, between(p.From, p.To))
 		if err != nil {
 			return err
 		}
-		if len(v.allDoubted()) == 0 {
+		if err := v.checkKept(p.From, p.To); err != nil && lacking(*p) {
+			losses = errors.Join(losses, fmt.Errorf("the pin %q %w, and %w", p.Name, ErrPinLacking, err))
+		}
+		if len(v.allDoubted()) == 0 && !slices.ContainsFunc(pins[i+1:], lacking) {
 			break
 		}
 		span, err := c.withLosses(ctx, v, seal.Span{From: p.From, To: p.To})

@@ -12,8 +12,7 @@ import (
 const adoptTimeout = 4 * time.Second
 
 // adoptPins copies the other clusters' pins that this one has never heard of. Those were made before it
-// was added, and may reach into its time. It reports whether it found any, and is called at each sweep
-// until the cluster first deletes anything.
+// was added, or after the backup from which it was restored. It reports whether it found any.
 func (s *sweeper) adoptPins(ctx context.Context, ours retention.Kept) (adopted bool) {
 	if !ours.Sure {
 		return false // it may have heard of a pin's removal
@@ -25,15 +24,25 @@ func (s *sweeper) adoptPins(ctx context.Context, ours retention.Kept) (adopted b
 		reach, cancel := context.WithTimeout(ctx, adoptTimeout)
 		theirs, _ := retention.Read(reach, other) // with an error, there are no pins
 		cancel()
+		if theirs.Sure {
+			s.pinsRead[other.Name] = true
+		}
 		for _, p := range theirs.Pins {
 			if p.State != retention.Held || slices.ContainsFunc(ours.Pins, func(o retention.Pin) bool { return o.Key() == p.Key() }) {
 				continue
 			}
 			adopted, ours.Pins = true, append(ours.Pins, p)
 			if err := retention.Adopt(ctx, s.cluster, p); err != nil && ctx.Err() == nil {
+				delete(s.pinsRead, other.Name)
 				s.Log.Warn("cannot copy another cluster's pin; repeat 'reprise pin add'", "pin", p.Name, "error", err)
 			}
 		}
 	}
 	return adopted
+}
+
+// awaitsPins reports whether the horizon must stay, since some cluster's pins have not been read since this recorder
+// started, perhaps from a backup. A cluster may never answer, so the wait ends when deletion is overdue or the disk is full.
+func (s *sweeper) awaitsPins() bool {
+	return len(s.pinsRead) < len(s.fleet.Clusters)-1 && time.Since(s.listening).Microseconds() < s.grace && s.disk.Writable() == nil
 }

@@ -1,12 +1,17 @@
 package recorder_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/store/retention"
 )
@@ -25,6 +30,59 @@ func TestANewClusterHoldsThePinsThatWereMadeBeforeIt(t *testing.T) {
 		k, err := retention.Read(t.Context(), fleet.Cluster("eu"))
 		if want := (retention.Pin{Name: "launch", From: tomorrow, To: tomorrow + 1, State: retention.Held, Turn: 2}); len(k.Pins) != 1 || k.Pins[0] != want {
 			return fmt.Errorf("it has %+v: %v", k.Pins, err)
+		}
+		return nil
+	})
+}
+
+// So it is with a cluster that was restored from a backup which is older than the pins.
+func TestAClusterThatHasDeletedSomethingStillAdoptsPins(t *testing.T) {
+	t.Parallel()
+	f := recordertest.NewSmall(t, "us", "eu")
+	f.Config.CutEvery, f.Config.KeepFor = often, 100*24*time.Hour
+	f.StartAll()
+	fleet, horizon := f.DialInsider(), time.Now().UnixMicro()-day
+	us, eu := fleet.Cluster("us"), fleet.Cluster("eu")
+	must.Eventually(t, "moving the horizon", func() error { _, err := retention.Advance(t.Context(), eu, horizon); return err })
+	must.Eventually(t, "pinning", func() error { return retention.Add(t.Context(), us, "half", horizon-1, horizon+1) })
+	must.Do(t, retention.Add(t.Context(), us, "whole", horizon+1, horizon+2))
+	must.Eventually(t, "both pins in the other cluster", func() error {
+		k, err := retention.Read(t.Context(), eu)
+		if len(k.Pins) != 2 || k.Pins[0].State != retention.Asked || k.Pins[1].State != retention.Held {
+			return fmt.Errorf("it has %+v: %v", k.Pins, err)
+		}
+		return nil
+	})
+}
+
+func TestARecorderThatHasJustStartedAwaitsTheOtherClustersPins(t *testing.T) {
+	t.Parallel()
+	f := recordertest.NewSmall(t, "us", "eu")
+	f.Config.CutEvery, f.Config.KeepFor = often, 24*time.Hour
+	now := time.Now().UnixMicro()
+	var sweeps atomic.Int64
+	f.Archived = func(context.Context, *client.Cluster, config.Recording) (retention.Archived, error) {
+		sweeps.Add(1)
+		return retention.Archived{Through: now, Sure: map[string]int64{"host": now}}, nil
+	}
+	f.Start("eu-1")
+	eu, at := f.DialInsider().Cluster("eu"), now-5*day
+	old := client.Note(client.TopicSummaries, at, (&format.Summary{Host: "host", Since: at - 1, Time: at}).Encode())
+	must.Eventually(t, "storing", func() error { return eu.Put(t.Context(), old) })
+	sweeps.Store(0)
+	must.Eventually(t, "a whole sweep", func() error {
+		if n := sweeps.Load(); n < 3 {
+			return fmt.Errorf("%d have begun", n)
+		}
+		return nil
+	})
+	if k := must.Get(retention.Read(t.Context(), eu)); k.Horizon > at {
+		t.Fatal("time was given up while another cluster might have pinned it")
+	}
+	f.Start("us-1")
+	must.Eventually(t, "expiry", func() error {
+		if _, err := eu.Get(t.Context(), old.ID); !errors.Is(err, client.ErrAbsent) {
+			return fmt.Errorf("reading the summary gives %v", err)
 		}
 		return nil
 	})

@@ -43,6 +43,8 @@ type sweeper struct {
 	spared  map[uint64]bool  // by pack: it would be due sooner, but for an item that was asked after lately
 	archive archiveProgress
 
+	pinsRead map[string]bool // the other clusters whose pins have been read since the start
+
 	pins    []retention.Pin
 	margins map[retention.Key]int64 // each pin's own, since it may be of a time with longer epochs
 	silent  silentStreams
@@ -61,7 +63,7 @@ type checkpoint struct {
 }
 
 func (r *recorder) sweep(ctx context.Context) {
-	s := &sweeper{recorder: r, due: map[uint64]int64{}, spared: map[uint64]bool{}, silent: silentStreams{}, margin: r.pinMargin()}
+	s := &sweeper{recorder: r, due: map[uint64]int64{}, spared: map[uint64]bool{}, pinsRead: map[string]bool{}, silent: silentStreams{}, margin: r.pinMargin()}
 	s.grace = (r.Config.KeepFor.Microseconds() + s.margin) / overdueShare
 	for failing := false; client.Sleep(ctx, cutsPerSweep*r.Config.CutEvery); r.disk.Age() {
 		err := errors.Join(s.turn(ctx), r.disk.DrainOverflow())
@@ -89,7 +91,7 @@ func (s *sweeper) turn(ctx context.Context) error {
 	if err != nil || behind && !kept.Sure {
 		return err
 	}
-	if kept.Horizon == 0 && s.adoptPins(ctx, kept) {
+	if s.adoptPins(ctx, kept) {
 		return nil // the next turn begins with the new pins
 	}
 	published, err := s.lastRound()
@@ -103,7 +105,7 @@ func (s *sweeper) turn(ctx context.Context) error {
 		return err
 	}
 	horizon := max(kept.Horizon, min(now-s.Config.KeepFor.Microseconds(), s.archive.through()))
-	if behind {
+	if behind || s.awaitsPins() {
 		horizon = kept.Horizon
 	}
 	s.margin = s.marginFrom(published, horizon)

@@ -153,19 +153,25 @@ func AddSince(ctx context.Context, c *client.Cluster, first int64, name string, 
 	case i < 0 && len(standing) > 0:
 		return fmt.Errorf("the pin %q is for another window; remove it, or choose another name", name)
 	case i < 0 || standing[i].State != Held:
-		return add(ctx, c, first, p)
+		if err = p.add(ctx, c, first); errors.Is(err, errTooLate) {
+			err = errors.Join(err, p.become(ctx, c, Removed))
+		}
+		return err
 	}
 	return nil
 }
 
 // Adopt adds another cluster's pin to one that has never had that pin. Its items are those
-// that a first Add would write, so it cannot undo a removal that races with it.
+// that a first Add would write, so it cannot undo a removal that races with it. If some of its time has
+// expired, it stays Asked, and so keeps the rest.
 func Adopt(ctx context.Context, c *client.Cluster, p Pin) error {
 	p.Turn = 0
-	return add(ctx, c, 0, p)
+	return p.add(ctx, c, 0)
 }
 
-func add(ctx context.Context, c *client.Cluster, first int64, p Pin) error {
+var errTooLate = errors.New("it is too late")
+
+func (p *Pin) add(ctx context.Context, c *client.Cluster, first int64) error {
 	if err := p.become(ctx, c, Asked); errors.Is(err, client.ErrRefused) {
 		_ = p.become(ctx, c, Removed) // in case some recorder took it; the others refuse this too
 		return err
@@ -178,7 +184,7 @@ func add(ctx context.Context, c *client.Cluster, first int64, p Pin) error {
 		return fmt.Errorf("the pin is stored but not confirmed, so add it again: %w", err)
 	}
 	if first <= p.To && max(p.From, first) < k.Horizon {
-		return errors.Join(fmt.Errorf("it is too late: cluster %s no longer keeps that time", c.Name), p.become(ctx, c, Removed))
+		return fmt.Errorf("%w: cluster %s no longer keeps that time", errTooLate, c.Name)
 	}
 	return p.become(ctx, c, Held)
 }
