@@ -39,7 +39,7 @@ func Copy(ctx context.Context, cluster *client.Cluster, place int, settings conf
 	defer a.Close()
 	expiredIn := func(ctx context.Context, cluster *client.Cluster) (seal.Stretches, error) {
 		kept, err := retention.Read(ctx, cluster)
-		return expired(kept, 1), err
+		return kept.Expired(1), err
 	}
 	(&archive.Copier{Archive: a, Place: place, Every: cutsPerCopy * settings.CutEvery, Log: log, Latest: manifests.Latest, Expired: expiredIn}).Run(ctx)
 }

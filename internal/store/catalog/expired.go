@@ -22,26 +22,12 @@ func (v *view) firstHost(cluster string) int64 {
 	return first
 }
 
-// expired returns the instants that a cluster's recorders no longer keep, from its first on.
-func expired(k retention.Kept, first int64) seal.Stretches {
-	if k.Horizon <= first {
-		return nil
-	}
-	var pinned seal.Stretches
-	for _, p := range k.Pins {
-		if p.State == retention.Held {
-			pinned = pinned.With(seal.Stretch{From: p.From, To: p.To})
-		}
-	}
-	return pinned.Around(first, k.Horizon-1)
-}
-
 // noteExpired adds to the view the time that neither a cluster's recorders nor its archive hold.
 func (v *view) noteExpired(i int, cluster string, kept retention.Kept) {
 	copied := &v.copies[i]
 	copied.horizon = kept.Horizon
 	archived := copied.Gaps.Around(1, copied.Through)
-	v.expired = v.expired.With(expired(kept, v.firstHost(cluster)).Without(archived)...)
+	v.expired = v.expired.With(kept.Expired(v.firstHost(cluster)).Without(archived)...)
 }
 
 var errUnread = errors.New("its archive cannot be read")

@@ -31,7 +31,7 @@ func (c *Catalog) noteDoubts(v *view, i int, kept retention.Kept) {
 		fleetsFirst = min(fleetsFirst, v.firstHost(m.Cluster))
 	}
 	hadNoHost := seal.Stretch{From: fleetsFirst, To: min(v.firstHost(cluster)-1, v.now)}
-	doubted := v.sealed.Without(v.held[i].Within(v.founded[i], v.now).With(hadNoHost).With(expired(kept, 1)...)).Within(1, v.now)
+	doubted := v.sealed.Without(v.held[i].Within(v.founded[i], v.now).With(hadNoHost).With(kept.Expired(1)...)).Within(1, v.now)
 	if copied := &v.copies[i]; len(doubted) > 0 && copied.Through > 0 {
 		// Time may need the summaries of the epochs around it.
 		margin := (2*c.settings.CheckpointEvery + nearAhead).Microseconds()

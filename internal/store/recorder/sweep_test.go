@@ -122,6 +122,22 @@ func TestWhatHasExpiredGoesUnlessItIsPinnedOrNeeded(t *testing.T) {
 	p.awaitOnly(0, 1, 2, 3, 6, 7)
 }
 
+func TestAPinCanBeNarrowedAfterItsTimeHasExpired(t *testing.T) {
+	p := newPast(t, often)
+	pin := func(name string, from, to int64) error {
+		return retention.Add(t.Context(), p.c, name, p.now-from*day, p.now-to*day)
+	}
+	must.Eventually(t, "pinning", func() error { return pin("wide", 8, 6) })
+	p.restart(84*time.Hour, 0)
+	p.awaitOnly(0, 1, 2, 3, 6, 7, 8)
+	must.Do(t, pin("narrow", 7, 7))
+	if pin("earlier", 9, 7) == nil || pin("later", 7, 5) == nil {
+		t.Error("time was pinned after it had gone")
+	}
+	must.Get(retention.Remove(t.Context(), p.c, "wide"))
+	p.awaitOnly(0, 1, 2, 3, 7)
+}
+
 // The last day to expire shows that the sweeps have run.
 func TestNothingGoesWithinKeepForWhenRoomIsShort(t *testing.T) {
 	p := newPast(t, often)

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
 )
 
@@ -83,6 +84,20 @@ type Kept struct {
 	Horizon int64 // windows that begin at or after this are kept; 0 until any has expired
 	Pins    []Pin // by name; those that were removed are included
 	Sure    bool  // nothing that was ever on a quorum is missing from the above
+}
+
+// Expired returns the instants that the cluster no longer keeps, from its first on.
+func (k Kept) Expired(first int64) seal.Stretches {
+	if k.Horizon <= first {
+		return nil
+	}
+	var pinned seal.Stretches
+	for _, p := range k.Pins {
+		if p.State == Held {
+			pinned = pinned.With(seal.Stretch{From: p.From, To: p.To})
+		}
+	}
+	return pinned.Around(first, k.Horizon-1)
 }
 
 // Archived is how much of a cluster is in its archive, as the archive's latest marks say.
@@ -183,7 +198,7 @@ func (p *Pin) add(ctx context.Context, c *client.Cluster, first int64) error {
 	if err != nil {
 		return fmt.Errorf("the pin is stored but not confirmed, so add it again: %w", err)
 	}
-	if first <= p.To && max(p.From, first) < k.Horizon {
+	if len(k.Expired(first).Within(p.From, p.To)) > 0 {
 		return fmt.Errorf("%w: cluster %s no longer keeps that time", errTooLate, c.Name)
 	}
 	return p.become(ctx, c, Held)
