@@ -15,6 +15,7 @@ type silentStreams map[string]silence // by the key of a seal.Stream
 
 type silence struct {
 	from  int64 // the checkpoints in the stream's summaries from this time on are kept
+	last  int64 // the time of its last summary, which tells readers what processes it ran
 	until int64 // in the fleet's time; a host that has caught up may take a run-up to name those chunks again
 }
 
@@ -28,6 +29,9 @@ func (ss silentStreams) update(published seal.Manifest, horizon, now int64, marg
 			if !known {
 				s.from, changed = heard-margin(heard), true
 			}
+			if s.last != stream.Stored {
+				s.last, changed = stream.Stored, true
+			}
 			s.until = now + margin(now)
 			ss[stream.Key] = s
 		}
@@ -39,6 +43,14 @@ func (ss silentStreams) update(published seal.Manifest, horizon, now int64, marg
 		}
 	}
 	return changed
+}
+
+// endsWith reports whether a summary is the last of a silent stream.
+func (ss silentStreams) endsWith(summary *format.Summary) bool {
+	return slices.ContainsFunc(seal.StreamsOf(summary), func(key string) bool {
+		s, silent := ss[key]
+		return silent && summary.Time == s.last
+	})
 }
 
 // keeps returns those of a summary's chunks that its silent host may name again.

@@ -55,3 +55,21 @@ func stageSilentHosts(t *testing.T) (p *past, remove func()) {
 		publish(p.now + 1)
 	}
 }
+
+// It says which processes the host ran. Each recorder deletes the one before it, so each has swept.
+func TestASilentHostsLastSummaryIsKept(t *testing.T) {
+	t.Parallel()
+	p, remove := stageSilentHosts(t)
+	const last, lastButOne = 2, 3
+	stored := p.now - 5*day + time.Minute.Microseconds()
+	for i, at := range map[int]int64{last: stored, lastButOne: stored - 1} {
+		s := &format.Summary{Host: "cut-off", Since: at - 1, Time: at}
+		p.days[i] = []client.Item{client.Note(client.TopicSummaries, at, s.Encode())}
+		must.Do(t, p.c.Put(t.Context(), p.days[i]...))
+		awaitWhole(t, p.c, p.days[i])
+	}
+	p.restart(time.Hour, 0)
+	p.awaitOnly(cutOffHost, last)
+	remove()
+	p.awaitOnly()
+}

@@ -285,6 +285,9 @@ func (s *sweeper) notePinned(id api.ID, summary *format.Summary) {
 	for _, name := range s.silent.keeps(summary) {
 		s.pinned[name], s.pinned[id] = true, true // after a restart, only the summary says what to keep
 	}
+	if s.silent.endsWith(summary) {
+		s.pinned[id] = true
+	}
 	if pinned {
 		for _, id := range append(client.IDs(summary.Chunks()), id) {
 			s.pinned[id] = true
