@@ -210,7 +210,14 @@ func (d *Disk) catchUpIndex() error {
 func (d *Disk) enterPack(number uint64, offset int64) error {
 	b := d.index.NewIndexedBatch()
 	defer b.Close()
-	size, skipped, err := d.packs.Recover(number, offset, func(it *api.Item, p pack.Place) error { return enter(b, it.Label, p) })
+	end := offset
+	size, skipped, err := d.packs.Recover(number, offset, func(it *api.Item, p pack.Place) error {
+		if p.Offset > end { // a writer that is killed tears only the end of its pack
+			d.damaged.Add(1)
+		}
+		end = p.End()
+		return enter(b, it.Label, p)
+	})
 	if err != nil {
 		return err
 	}
