@@ -3,6 +3,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync/atomic"
@@ -25,6 +26,22 @@ type look struct {
 	at     time.Time
 	status *catalog.Status
 	spans  []seal.Span
+	copied map[string]int64 // by cluster: how far its archive is known to go
+}
+
+// noteCopied is given the previous look, or nil. An archive that is unread or empty stays where it was last seen,
+// or at the time of the first look, so that its lag grows from there.
+func (l *look) noteCopied(previous *look) {
+	l.copied = map[string]int64{}
+	for _, c := range l.status.Clusters {
+		switch cluster := c.Manifest.Cluster; {
+		case c.Copied == nil:
+		case previous == nil:
+			l.copied[cluster] = cmp.Or(c.Copied.Through, l.status.Now)
+		default:
+			l.copied[cluster] = cmp.Or(c.Copied.Through, previous.copied[cluster])
+		}
+	}
 }
 
 // Run looks at intervals until ctx ends.
@@ -47,6 +64,7 @@ func Run(ctx context.Context, c *catalog.Catalog, every time.Duration, page *met
 			l.spans, err = c.Spans(ctx, recent)
 		}
 		if l.at = time.Now(); err == nil {
+			l.noteCopied(latest.Load())
 			latest.Store(&l)
 		} else if !failing && ctx.Err() == nil {
 			log.Warn("cannot read the fleet; still trying", "error", err)
@@ -95,6 +113,9 @@ func (l *look) figures(sheet *metrics.Sheet) {
 	for _, c := range l.status.Clusters {
 		clusterFigures(sheet, now, c)
 	}
+	for cluster, through := range l.copied {
+		sheet.Gauge("archive_lag_seconds", "How far the archive is behind the present.", seconds(now-through), "cluster", cluster)
+	}
 }
 
 // copies counts the recorders that have everything. One that is current has lost nothing, but it may have
@@ -118,9 +139,6 @@ func clusterFigures(sheet *metrics.Sheet, now int64, c catalog.ClusterStatus) {
 	cluster := c.Manifest.Cluster
 	sheet.Gauge("copies", "Recorders that answer, and lack nothing.", float64(copies(now, c.Recorders)), "cluster", cluster)
 	sheet.Gauge("copies_wanted", "Recorders in the config.", float64(len(c.Recorders)), "cluster", cluster)
-	if c.Copied != nil {
-		sheet.Gauge("archive_lag_seconds", "How far the archive is behind the present.", seconds(now-c.Copied.Through), "cluster", cluster)
-	}
 	for _, m := range c.Manifest.Roster.Members {
 		if latest, _ := c.Manifest.Roster.Latest(m.Host); latest == m && c.Manifest.Removal(m).After == 0 {
 			labels := []string{"cluster", cluster, "host", m.Host}

@@ -3,10 +3,13 @@ package monitor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -71,4 +74,34 @@ func TestAMonitorIsReadyOnlyOnceItsFirstLookHasEnded(t *testing.T) {
 	}
 	must.Do(t, errors.Join(first.Close(), hung.Close(), warnings.Close()))
 	must.Eventually(t, "readiness", ready)
+}
+
+func TestAnArchiveThatCannotBeReadIsLateOnlySinceItWasLastRead(t *testing.T) {
+	f := recordertest.NewSmall(t, "us")
+	f.Config.Archive = "file://" + t.TempDir()
+	f.StartAll()
+	f.AwaitReady()
+	c, page := must.Get(catalog.Open(f.Config)), must.Get(metrics.Listen("127.0.0.1:0"))
+	defer c.Close()
+	defer page.Close()
+	must.Do(t, os.RemoveAll(strings.TrimPrefix(f.Config.Archive, "file://")))
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { Run(ctx, c, 100*time.Millisecond, page, slog.New(slog.DiscardHandler)) })
+
+	var lag float64
+	must.Eventually(t, "a lag that grows", func() error {
+		response := must.Get(http.Get("http://" + page.Address() + "/metrics"))
+		defer response.Body.Close()
+		_, rest, _ := strings.Cut(string(must.Get(io.ReadAll(response.Body))), `reprise_archive_lag_seconds{cluster="us"}`)
+		if _, err := fmt.Sscan(rest, &lag); lag <= 0 {
+			return fmt.Errorf("it is %v: %v", lag, err)
+		}
+		return nil
+	})
+	if lag > (24 * time.Hour).Seconds() {
+		t.Errorf("the archive of a new fleet is %.0f s late", lag)
+	}
 }

@@ -56,7 +56,9 @@ func (c *Catalog) Status(ctx context.Context) (*Status, error) {
 		defer cancel()
 		c.eachCluster(func(i int, cluster *client.Cluster) { health[i] = cluster.Health(reach) })
 	}()
+	c.patience = reachTimeout // the archive's state is part of the answer
 	v, err := c.look(ctx)
+	c.patience = 0
 	if <-checked; err != nil {
 		return nil, err
 	}
