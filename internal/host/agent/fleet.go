@@ -28,14 +28,6 @@ func (a *agent) fenced() (hosts []string) {
 	return hosts
 }
 
-func (a *agent) watchBoard(ctx context.Context) {
-	var watchers sync.WaitGroup
-	for _, r := range a.cluster.Recorders {
-		watchers.Go(func() { r.WatchBoard(ctx, a.board.Post) })
-	}
-	watchers.Wait()
-}
-
 // tendPage brings up to date all that the host's services are told. Whatever else the fleet has
 // to tell them comes the same way: as a notice on the board, copied to the page here.
 func (a *agent) tendPage(dir *hostdir.Dir) {
