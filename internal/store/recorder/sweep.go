@@ -285,9 +285,6 @@ func (s *sweeper) notePinned(id api.ID, summary *format.Summary) {
 	for _, name := range s.silent.keeps(summary) {
 		s.pinned[name], s.pinned[id] = true, true // after a restart, only the summary says what to keep
 	}
-	if s.silent.endsWith(summary) {
-		s.pinned[id] = true
-	}
 	if pinned {
 		for _, id := range append(client.IDs(summary.Chunks()), id) {
 			s.pinned[id] = true
@@ -360,6 +357,9 @@ func (s *sweeper) neededUntil(r disk.Resident, written int64) (int64, error) {
 			return 0, err
 		}
 		if s.notePinned(api.ID(l.Id), summary); s.pinned[api.ID(l.Id)] { // it came after this turn's marking
+			return forever, nil
+		}
+		if s.silent.endsWith(summary) {
 			return forever, nil
 		}
 		_, to := summary.Extent()
