@@ -160,6 +160,9 @@ func (v *Verdict) blockGaps(h *host, summaries []*format.Summary, since int64) (
 					Hole:    format.Hole{From: covered + 1, To: s.Since, Cause: loss.Lost, Code: loss.LostCode},
 				}}
 			}
+			if o.state == Open {
+				v.noteSkip(h, s, covered+1)
+			}
 			if o.disorders() { // even a partial window would hold its events, out of order
 				v.block(covered+1, s.Since, o)
 			}

@@ -142,6 +142,7 @@ type Verdict struct {
 	selection      Selection
 	places         map[place]*residents
 	awaited        Stretches // the time that some host or cluster is yet to account for
+	skips          []Skip
 	unclosed       []Stretch // the time that awaits a watermark
 	fenced         []Stretch // the time that a fenced host may yet account for
 	unread         obstacle  // of the events reported before the horizon, those that may be stamped latest

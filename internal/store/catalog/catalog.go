@@ -101,6 +101,7 @@ type view struct {
 	doubted     []seal.Stretches // by cluster: the sealed time of which it may have lost its part
 	unsure      []bool           // by cluster: the recorders that answered may lack something that the others have
 	leaps       seal.Stretches   // some cluster has no cuts of this time, as after an outage or a restore
+	skipped     seal.Stretches   // some verdict lacked summaries of this time that will never come
 	unwitnessed seal.Stretches   // only an archive could know the hosts of this time
 
 	// only has the processes that verdicts are about. Thorough says that a verdict is wanted on each process,

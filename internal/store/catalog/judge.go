@@ -65,6 +65,7 @@ func (c *Catalog) judgeBack(ctx context.Context, v *view, from, to, back int64) 
 			lacking[host] = true
 		}
 		if !earlier && !later || v.unreachable() && !v.thorough {
+			v.skipped = v.skipped.With(timesOf(v.lostSkips(verdict))...)
 			return verdict, nil
 		}
 		if earlier {

@@ -130,7 +130,7 @@ func namedHosts(s seal.Span, cluster string, seen seal.Sighting) []string {
 
 // withLosses returns a span as lost, if any of it is.
 func (c *Catalog) withLosses(ctx context.Context, v *view, s seal.Span) (seal.Span, error) {
-	for _, doubted := range v.allDoubted().Within(s.From, s.To) {
+	for _, doubted := range v.allDoubted().With(v.skipped...).Within(s.From, s.To) {
 		spans, err := c.judgeSpans(ctx, v, doubted.From, doubted.To)
 		if err != nil {
 			return s, err

@@ -89,7 +89,7 @@ func (c *Catalog) judgeSpans(ctx context.Context, v *view, from, to int64) ([]se
 		}
 		fresh := near.Without(doubted)
 		for _, s := range fresh {
-			spans = append(spans, verdict.Spans(s.From, s.To)...)
+			spans = append(spans, v.spansOf(verdict, s.From, s.To)...)
 		}
 		for _, s := range near.Without(fresh) {
 			for _, again := range verdict.Spans(s.From, s.To) {
