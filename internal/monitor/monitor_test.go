@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	_ "gocloud.dev/blob/fileblob"
+
 	"reprise.dev/reprise/internal/metrics"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/store/api"

@@ -57,15 +57,18 @@ func TestAClusterThatHasDeletedSomethingStillAdoptsPins(t *testing.T) {
 
 func TestARecorderThatHasJustStartedAwaitsTheOtherClustersPins(t *testing.T) {
 	t.Parallel()
-	f := recordertest.NewSmall(t, "us", "eu")
+	f := recordertest.NewSmall(t, "us", "eu", "ap")
 	f.Config.CutEvery, f.Config.KeepFor = often, 24*time.Hour
 	now := time.Now().UnixMicro()
 	var sweeps atomic.Int64
-	f.Archived = func(context.Context, *client.Cluster, config.Recording) (retention.Archived, error) {
-		sweeps.Add(1)
+	f.Archived = func(_ context.Context, c *client.Cluster, _ config.Recording) (retention.Archived, error) {
+		if c.Name == "eu" {
+			sweeps.Add(1)
+		}
 		return retention.Archived{Through: now, Sure: map[string]int64{"host": now}}, nil
 	}
 	f.Start("eu-1")
+	f.Start("ap-1") // the fleet's time needs a majority
 	eu, at := f.DialInsider().Cluster("eu"), now-5*day
 	old := client.Note(client.TopicSummaries, at, (&format.Summary{Host: "host", Since: at - 1, Time: at}).Encode())
 	must.Eventually(t, "storing", func() error { return eu.Put(t.Context(), old) })
