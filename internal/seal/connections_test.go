@@ -180,3 +180,42 @@ func TestAnUnknownPeerDoesNotWithdrawAStoredSeal(t *testing.T) {
 	n.wantAt(t, 120, seal.Sealed)
 	n.wantAt(t, 121, seal.Partial)
 }
+
+// keep gives a connection that was opened in second 110 traffic for 20 s, at either end or both. A port of 0 leaves that end out.
+func (n *network) keep(dialledFrom, acceptedFrom uint16, acceptedLater int64) {
+	for at := int64(110); at < 130; at++ {
+		dialled, accepted := stream(110, at), stream(110+acceptedLater, 0)
+		dialled.ClientPort, accepted.ClientPort = dialledFrom, acceptedFrom
+		if dialledFrom != 0 {
+			n.dial(at, service, dialled)
+		}
+		if acceptedFrom != 0 && at >= 110+acceptedLater {
+			n.accept(at, accepted)
+		}
+	}
+}
+
+func TestAKeptConnectionAccountsOnlyForOneThatWasOpenedAndKeptWithIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		traffic func(*network)
+		at      int64
+		want    seal.State
+	}{
+		"its port was replaced":       {func(n *network) { n.keep(41000, 50000, 0) }, 125, seal.Sealed},
+		"a short call soon after":     {func(n *network) { n.keep(0, 50000, 0); n.dial(112, service, stream(112, 112)) }, 112, seal.Partial},
+		"a kept call just before":     {func(n *network) { n.keep(41000, 50000, 2) }, 125, seal.Partial},
+		"two kept calls, and one end": {func(n *network) { n.keep(41000, 50000, 0); n.keep(41002, 0, 0) }, 125, seal.Partial},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork()
+			for at := int64(100); at < 135; at++ {
+				short := stream(at, at)
+				short.ClientPort = uint16(45000 + at)
+				n.dial(at, service, short)
+				n.accept(at, short)
+			}
+			c.traffic(n)
+			n.wantAt(t, c.at, c.want)
+		})
+	}
+}

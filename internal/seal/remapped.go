@@ -13,6 +13,7 @@ import (
 type unexplained struct {
 	active, opened Stretches
 	lasting        []*end // those that are not short connections
+	kept           []*end // the host's dialled ends that are not
 }
 
 func (x *connections) findUnexplained() {
@@ -40,6 +41,13 @@ func (x *connections) findUnexplained() {
 			}
 		}
 	}
+	for key, ends := range x.dialled {
+		for _, d := range ends {
+			if u := x.unexplained[key.host]; u != nil && d.isKept() {
+				u.kept = append(u.kept, d)
+			}
+		}
+	}
 	for _, u := range x.unexplained {
 		u.active, u.opened = u.active.With(), u.opened.With()
 	}
@@ -53,9 +61,35 @@ func (x *connections) mayHaveAnotherPort(c call) bool {
 		return false
 	}
 	heldPort := func(a *end) bool { return len(a.active.touching(c.other.To-skew-x.reach, c.other.To)) > 0 }
-	lasted := func(a *end) bool { return c.mayReach(a) && len(a.active.touching(c.other.From, c.other.To)) > 0 }
 	together := c.protocol != format.ProtocolStream || len(u.opened.touching(c.opened-usualSkew, c.openBy+usualSkew)) > 0
-	return together && slices.ContainsFunc(x.accepted[clientPort{c.host, c.port}], heldPort) || slices.ContainsFunc(u.lasting, lasted)
+	return together && slices.ContainsFunc(x.accepted[clientPort{c.host, c.port}], heldPort) || u.hasLastingEnd(c)
+}
+
+// isKept reports whether a dialled end has lasted as long as it must, if an accepted end of the same connection is lasting.
+func (d *end) isKept() bool { return d.active[len(d.active)-1].To > d.opened+skew }
+
+// hasLastingEnd reports whether lasting ends were opened with a kept call: one for it, and one for each
+// other unpaired connection to its address that they might be.
+func (u *unexplained) hasLastingEnd(c call) bool {
+	if !c.isKept() {
+		return false
+	}
+	var ends []*end
+	for _, a := range u.lasting {
+		if c.mayReach(a) && c.opensWith(a) {
+			ends = append(ends, a)
+		}
+	}
+	if !slices.ContainsFunc(ends, func(a *end) bool { return len(a.active.touching(c.other.From, c.other.To)) > 0 }) {
+		return false
+	}
+	rivals := 0
+	for _, d := range u.kept {
+		if d != c.end && d.peer == c.peer && !d.paired && slices.ContainsFunc(ends, d.opensWith) {
+			rivals++
+		}
+	}
+	return len(ends) > rivals
 }
 
 // usualSkew is how far the stamps of a connection's two ends differ in a healthy fleet, in µs.
