@@ -38,6 +38,7 @@ type end struct {
 	opening  uint32    // likewise
 	active   Stretches // when it may have had traffic
 	answered bool      // it has read
+	dialler  *end      // of an accepted end, if that was traced to a pod which has ended
 	paired   bool      // some of its traffic has an accepted end
 }
 
@@ -192,7 +193,7 @@ func (d *end) mayReach(a *end) bool {
 		return false
 	case a.openBy != 0 && a.openBy+skew < d.opened:
 		return false
-	case d.openBy == 0 || a.opened <= d.openBy+skew:
+	case a.dialler == d || d.openBy == 0 || a.opened <= d.openBy+skew:
 		return true
 	}
 	// Only a reply bounds how long a connection waited to be accepted. Without one, a late end must have

@@ -25,11 +25,12 @@ func (x *peerIndex) findFormerClients(h *host, p *format.Peer) {
 			continue
 		}
 		owned := Stretch{From: p.From - x.reach, To: recent[len(recent)-1].To}
-		if slices.ContainsFunc(p.Connections, func(c format.Connection) bool { return !x.wasDialled(accepted(c), client, owned) }) {
+		if slices.ContainsFunc(p.Connections, func(c format.Connection) bool { return x.diallerOf(accepted(c), client, owned) == nil }) {
 			continue
 		}
 		x.late[p] = true
 		for _, c := range p.Connections {
+			accepted(c).dialler = x.diallerOf(accepted(c), client, owned)
 			if key := (clientPort{client, c.ClientPort}); !slices.Contains(x.accepted[key], accepted(c)) {
 				x.accepted[key] = append(x.accepted[key], accepted(c))
 			}
@@ -37,16 +38,18 @@ func (x *peerIndex) findFormerClients(h *host, p *format.Peer) {
 	}
 }
 
-// wasDialled reports whether an accepted end is that of a connection which a host used at an earlier time. Either the
-// two were opened together, or the host's was never answered and is not known to have led anywhere else.
-func (x *peerIndex) wasDialled(a *end, client *host, when Stretch) bool {
+// diallerOf returns the dialled end of an accepted one, if a host used that at an earlier time, or else nil. Either the
+// two were opened or in use together, or the host's was never answered and is not known to have led anywhere else.
+func (x *peerIndex) diallerOf(a *end, client *host, when Stretch) *end {
 	key := clientPort{client, a.port}
-	return slices.ContainsFunc(x.dialled[key], func(d *end) bool {
+	i := slices.IndexFunc(x.dialled[key], func(d *end) bool {
 		switch {
 		case d.protocol != a.protocol || len(d.active.touching(when.From, when.To)) == 0:
 			return false
 		case d.opensWith(a):
 			return true
+		case a.protocol == format.ProtocolDatagram && a.port >= leastChosenPort && len(a.active.touching(max(when.From, d.opened-skew), when.To)) > 0:
+			return true // a server's socket was not opened for this client, but had read from it
 		case d.answered || a.openBy != 0 && a.openBy+skew < d.opened || x.names.Lookup(d.peer, when.To) != "":
 			return false
 		}
@@ -57,4 +60,8 @@ func (x *peerIndex) wasDialled(a *end, client *host, when Stretch) bool {
 			return other != a && d.mayReach(other) && len(other.active.touching(max(when.From, d.opened-skew), when.To)) > 0
 		})
 	})
+	if i < 0 {
+		return nil
+	}
+	return x.dialled[key][i]
 }

@@ -52,3 +52,32 @@ func TestAnEndedPodIsRecordedOnlyForWhatItDialled(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEndedPodsDatagramsAndFirstCallAreRecorded(t *testing.T) {
+	const pod = "10.244.0.5"
+	for name, traffic := range map[string]func(*network){
+		"datagrams": func(n *network) {
+			answered := stream(100, 100)
+			answered.Protocol = format.ProtocolDatagram
+			n.dial(100, service, answered)
+			addPeer(n.b[100], pod, 0, datagram)
+			addPeer(n.b[114], pod, 0, datagram)
+		},
+		"a first call, which has no opening": func(n *network) { n.callPausedServer(pod, 114) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork()
+			n.a[100].Addresses = append(n.a[100].Addresses, pod)
+			traffic(n)
+			n.want(t, 2, 600*second, seal.Sealed)
+		})
+	}
+}
+
+// callPausedServer makes an RPC in second 100, which is never answered, and is accepted from an address later.
+func (n *network) callPausedServer(from string, accepted int64) {
+	call := stream(100, 0)
+	call.Read = false
+	n.dial(100, service, call)
+	addPeer(n.b[accepted], from, 0, stream(accepted, 0))
+}

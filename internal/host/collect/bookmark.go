@@ -54,7 +54,8 @@ type mark struct {
 	Passed uint64       // the first event after those that were
 
 	// Sockets has its untagged sockets, for a collector that has not seen them opened; see saveSockets.
-	Sockets []byte `json:",omitempty"`
+	Sockets     []byte `json:",omitempty"`
+	SocketTimes []byte `json:",omitempty"` // in the same order
 	// Remotes has the addresses of those that Sockets lacks, which are public unless an older agent saved them.
 	Remotes []netip.Prefix `json:",omitempty"`
 	// Addresses are those that its sockets have had, the latest last.

@@ -119,9 +119,16 @@ type savedSocket struct {
 	HasLocal, HasRemote, Stream       bool
 }
 
-// saveSockets sets a mark's Sockets and Remotes.
+// savedTimes has the times of a savedSocket, by which a seal pairs its two ends.
+type savedTimes struct {
+	Opened, OpenBy int64
+	Answered       bool
+}
+
+// saveSockets sets a mark's Sockets, SocketTimes and Remotes.
 func (m *mark) saveSockets(all *sockets) {
 	var saved []savedSocket
+	var began []savedTimes
 	remotes := map[peerKey]format.Peer{}
 	for fd, s := range all.byFD {
 		switch {
@@ -129,6 +136,7 @@ func (m *mark) saveSockets(all *sockets) {
 		case s.remote.IsValid() && format.IsPublic(s.remote.Addr()):
 			remotes[keyOf(netip.AddrPortFrom(s.remote.Addr(), 0))] = format.Peer{}
 		default:
+			began = append(began, savedTimes{s.times.opened, s.times.openBy, s.times.answered})
 			saved = append(saved, savedSocket{
 				FD: fd, Local: s.local.Addr().As16(), Remote: s.remote.Addr().As16(),
 				LocalPort: s.local.Port(), RemotePort: s.remote.Port(), ClientPort: s.clientPort,
@@ -141,7 +149,8 @@ func (m *mark) saveSockets(all *sockets) {
 			remotes[peerKey{prefix: prefix, public: format.IsPublic(prefix.Addr())}] = format.Peer{}
 		}
 	}
-	m.Sockets, _ = binary.Append(nil, binary.LittleEndian, saved) // they are of a fixed size
+	m.Sockets, _ = binary.Append(nil, binary.LittleEndian, saved)     // they are of a fixed size
+	m.SocketTimes, _ = binary.Append(nil, binary.LittleEndian, began) // as are those
 	m.Remotes = nil
 	for _, key := range sortedKeys(shorten(shorten(remotes, true, mostRemotes), false, mostRemotes)) {
 		m.Remotes = append(m.Remotes, key.prefix)
@@ -160,9 +169,13 @@ func (c *Collector) recallSockets() {
 		saved := make([]savedSocket, len(m.Sockets)/binary.Size(savedSocket{}))
 		_, _ = binary.Decode(m.Sockets, binary.LittleEndian, saved) // there are enough bytes
 		all := &sockets{byFD: map[int32]socket{}}
-		for _, s := range saved {
+		began := make([]savedTimes, len(m.SocketTimes)/binary.Size(savedTimes{}))
+		_, _ = binary.Decode(m.SocketTimes, binary.LittleEndian, began) // likewise
+		for i, s := range saved {
 			var known times
-			if s.HasRemote {
+			if i < len(began) {
+				known = times{opened: began[i].Opened, openBy: began[i].OpenBy, answered: began[i].Answered}
+			} else if s.HasRemote { // an older agent saved it
 				known.openBy = m.Time
 			}
 			all.byFD[s.FD] = socket{

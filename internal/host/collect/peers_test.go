@@ -229,3 +229,18 @@ func TestUnconnectedSocketsThatTalkToEachOtherAreSealed(t *testing.T) {
 	client.Add(read)
 	h.wantSealedHoles(h.drain().Time + 1)
 }
+
+func TestARestartedAgentKnowsWhenAConnectionWasOpened(t *testing.T) {
+	h := newHost(t)
+	p, read := h.start("a"), abi.Record{Kind: abi.Read, Op: unix.SYS_READ, FD: 4, Result: 1}
+	p.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_ACCEPT4, FD: 3, Result: 4, Data: pieces("10.0.0.1:40000")})
+	p.Add(read)
+	last := h.drain()
+	i := slices.IndexFunc(h.summaries, func(s *format.Summary) bool { return len(s.Peers) > 0 })
+	before := h.summaries[i].Peers[0].Connections[0]
+	h.restart(last)
+	p.Add(read)
+	if after := h.flush().Peers[0].Connections[0]; after.Opened != before.Opened || after.OpenBy != before.OpenBy {
+		t.Errorf("it was %+v, and is %+v", before, after)
+	}
+}
