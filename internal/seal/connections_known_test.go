@@ -5,6 +5,7 @@ package seal_test
 import (
 	"testing"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
 )
 
@@ -30,4 +31,52 @@ func TestKnownIssueAStrangersDatagramStandsInForALostOne(t *testing.T) {
 	addSocket(n.a[100], 40000, questionDigest, datagramFrom(stranger, 53, answerDigest))
 	addSocket(n.b[100], 5353, answerDigest, datagramFrom("10.244.0.5", 40000, questionDigest))
 	n.wantAt(t, 100, seal.Partial)
+}
+
+// QM7 in journal/bugs. The client subscribes in second 100, and the server goes on sending.
+func TestKnownIssueAUDPSubscriptionMakesItsServerUnknown(t *testing.T) {
+	n := newNetwork()
+	n.accept(100, datagram)
+	for at := int64(100); at <= 400; at++ {
+		push := stream(100, at)
+		push.Protocol = format.ProtocolDatagram
+		n.dial(at, service, push)
+	}
+	n.wantAt(t, 400, seal.Sealed)
+}
+
+// QM8 in journal/bugs.
+func TestKnownIssueALoneCallToAPausedServerMakesItUnknown(t *testing.T) {
+	n := newNetwork()
+	n.callPausedServer("10.0.0.1", 108)
+	n.wantAt(t, 100, seal.Sealed)
+}
+
+// QM9 in journal/bugs. In second 112 a port is replaced by one that another socket uses soon after.
+func TestKnownIssueAReplacedUDPPortMakesItsServerUnknown(t *testing.T) {
+	n := newNetwork()
+	ask := func(at int64, from, seen uint16) {
+		call, read := stream(at, at), datagram
+		call.Protocol, call.ClientPort, read.ClientPort = format.ProtocolDatagram, from, seen
+		n.dial(at, service, call)
+		n.accept(at, read)
+	}
+	ask(100, 40000, 40000)
+	ask(112, 40000, 50000)
+	ask(114, 50000, 50000)
+	n.wantAt(t, 112, seal.Sealed)
+}
+
+// QM10 in journal/bugs. In second 112 a backend that has not enrolled answers, while an unrecorded client calls a recorded one.
+func TestKnownIssueAnUnrecordedClientPassesForAReplacedPort(t *testing.T) {
+	n, unrecorded := newNetwork(), datagram
+	unrecorded.ClientPort = 50000
+	for _, at := range []int64{100, 112} {
+		call := stream(at, at)
+		call.Protocol = format.ProtocolDatagram
+		n.dial(at, service, call)
+	}
+	n.accept(100, datagram)
+	n.accept(112, unrecorded)
+	n.wantAt(t, 112, seal.Partial)
 }

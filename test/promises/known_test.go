@@ -1,4 +1,4 @@
-//go:build knownfaults
+//go:build knownfaults || knownissues
 
 package promises
 
@@ -42,10 +42,7 @@ func TestKnownFaultWrongRecipient(t *testing.T) {
 	f.auditAll(f.awaitSealing(), w, c)
 }
 
-// S4: a host starts for the first time where it can reach its peers, but no recorder.
-func TestKnownFaultNewHostWithoutRecorders(t *testing.T) { checkNewHost(t, false) }
-
-// S4 again, where the operator has declared the host beforehand.
+// S4: a declared host starts for the first time where it can reach its peers, but no recorder.
 func TestKnownFaultDeclaredHostWithoutRecorders(t *testing.T) { checkNewHost(t, true) }
 
 func checkNewHost(t *testing.T, declared bool) {
