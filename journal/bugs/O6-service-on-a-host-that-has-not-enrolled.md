@@ -16,4 +16,5 @@ State: open
 | Take the time back when the host enrols, as 0.5 did | The seal was false until then, and it is no longer final. |
 | Tell the fleet of the host beforehand | That is `hosts add`, which closes the gap for the hosts that it names. |
 
-**Test.** `TestKnownIssueAServiceAtANamedAddressIsLeftOutUntilItsHostEnrols` in `internal/seal`.
+**Test.** `TestKnownIssueAServiceAtANamedAddressIsLeftOutUntilItsHostEnrols` in `internal/seal`, and `TestKnownIssueANewHostWithoutRecordersIsLeftOut` in `test/promises`.
+In the second the hosts share a machine, so their agents notice the service at its first call. Its earlier lines are in no gap, and each later gap names the host that it called.

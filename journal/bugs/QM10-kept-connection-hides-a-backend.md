@@ -1,0 +1,18 @@
+# QM10: an unrecorded program's kept connection hides a backend that has not enrolled
+
+State: partly fixed
+
+**Found by** an independent test of peers behind address translation.
+
+**How it showed.** A Service had one recorded backend and one on a machine that had not enrolled. An unrecorded program on the client's node opened a kept connection every 6 s. Twenty seconds were sealed, with 97 answers from that machine.
+
+**Cause.** A translator may replace a client's port, so an accepted end that nothing explains can account for a call ([J4](J4-busy-host-hides-a-peer.md)). A lasting one accounted for every call that was opened within 5 s of it, however short.
+
+**Fix.** It accounts only for a connection that has lasted too, and between whose dialling and first answer it was accepted. Each such connection to one address needs an end of its own.
+
+**What is left.** A call is still taken for one whose port was replaced if an unrecorded client of its host reaches a recorded server just then, and both last or the call's port had lately led to a recorded process. For TCP that is within 10 ms of its dialling or before its first answer, and for UDP within 5 s.
+The summaries are then those of a replaced port. Refusing those was tried for J4, and left sound time unsealed on any busy node.
+
+**Test.** `TestAKeptConnectionAccountsOnlyForOneThatWasOpenedAndKeptWithIt` in `internal/seal`; open: `TestKnownIssueAnUnrecordedClientPassesForAReplacedPort`.
+
+**Cost.** A kept connection with a replaced port is an unknown peer if its opening was not recorded, as in a hole.
