@@ -52,7 +52,7 @@ func TestKnownIssueALoneCallToAPausedServerMakesItUnknown(t *testing.T) {
 	n.wantAt(t, 100, seal.Sealed)
 }
 
-// QM9 in journal/bugs. In second 112 a port is replaced by one that another socket uses soon after.
+// QM9 in journal/bugs. In second 112 a port is replaced.
 func TestKnownIssueAReplacedUDPPortMakesItsServerUnknown(t *testing.T) {
 	n := newNetwork()
 	ask := func(at int64, from, seen uint16) {
@@ -63,20 +63,16 @@ func TestKnownIssueAReplacedUDPPortMakesItsServerUnknown(t *testing.T) {
 	}
 	ask(100, 40000, 40000)
 	ask(112, 40000, 50000)
-	ask(114, 50000, 50000)
 	n.wantAt(t, 112, seal.Sealed)
 }
 
 // QM10 in journal/bugs. In second 112 a backend that has not enrolled answers, while an unrecorded client calls a recorded one.
 func TestKnownIssueAnUnrecordedClientPassesForAReplacedPort(t *testing.T) {
-	n, unrecorded := newNetwork(), datagram
+	n, unrecorded := newNetwork(), stream(112, 0)
 	unrecorded.ClientPort = 50000
-	for _, at := range []int64{100, 112} {
-		call := stream(at, at)
-		call.Protocol = format.ProtocolDatagram
-		n.dial(at, service, call)
-	}
-	n.accept(100, datagram)
+	n.dial(100, service, stream(100, 100))
+	n.accept(100, stream(100, 0))
+	n.dial(112, service, stream(112, 112))
 	n.accept(112, unrecorded)
 	n.wantAt(t, 112, seal.Partial)
 }

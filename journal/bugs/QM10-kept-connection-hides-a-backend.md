@@ -10,7 +10,7 @@ State: partly fixed
 
 **Fix.** It accounts only for a connection that has lasted too, and between whose dialling and first answer it was accepted. Each such connection to one address needs an end of its own.
 
-**What is left.** A call is still taken for one whose port was replaced if an unrecorded client of its host reaches a recorded server just then, and both last or the call's port had lately led to a recorded process. For TCP that is within 10 ms of its dialling or before its first answer, and for UDP within 5 s.
+**What is left.** A call is still taken for one whose port was replaced if an unrecorded client of its host reaches a recorded server just then, and both last or the call's port had lately led to a recorded process. That is between 10 ms before its dialling and 10 ms after its first answer; or for UDP, to an address that also serves TCP, within 5 s.
 The summaries are then those of a replaced port. Refusing those was tried for J4, and left sound time unsealed on any busy node.
 
 **Test.** `TestAKeptConnectionAccountsOnlyForOneThatWasOpenedAndKeptWithIt` in `internal/seal`; open: `TestKnownIssueAnUnrecordedClientPassesForAReplacedPort`.
