@@ -9,6 +9,7 @@ import (
 	"gocloud.dev/blob"
 	"gocloud.dev/gcerrors"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
 )
 
@@ -93,7 +94,7 @@ func (c *Copier) resume(ctx context.Context, live seal.Manifest, last Mark) (Mar
 }
 
 // salvage has a withdrawn mark vouch again for the expired time, which cannot be copied again. What precedes
-// the first minute of summaries that is left is a gap.
+// the first summaries that are left is a gap.
 func (c *Copier) salvage(ctx context.Context, m *Mark) error {
 	kept, err := c.firstKept(ctx, *m)
 	if err != nil || kept <= firstJoined(m.Manifest) {
@@ -107,10 +108,37 @@ func (c *Copier) salvage(ctx context.Context, m *Mark) error {
 	for _, object := range earliest {
 		var number int64
 		if _, err := fmt.Sscanf(object.Key, summariesFolder+"/%d/", &number); err == nil {
-			left = min(left, number*minute)
+			if left, err = c.firstWhole(ctx, m.Manifest, number*minute); err != nil {
+				return err
+			}
 		}
 	}
 	m.Through = min(m.claimed, kept-1)
 	m.Gaps = m.Gaps.With(seal.Stretch{From: firstJoined(m.Manifest) + 1, To: min(left-1, m.Through)})
 	return nil
+}
+
+// firstWhole returns the instant from which every host's summaries are left, given the start of the oldest minute.
+// A minute has many objects, and a rule that deletes by age may have taken only the first of them.
+func (c *Copier) firstWhole(ctx context.Context, m seal.Manifest, start int64) (int64, error) {
+	items, err := c.Summaries(ctx, start, start+minute-1)
+	if Lacks(err) || err == nil && len(items) == 0 {
+		return start + minute, nil
+	}
+	since := map[string]int64{}
+	for _, it := range items {
+		s, err := format.ParseSummary(it.Summary)
+		if err != nil {
+			return 0, err
+		}
+		if first, seen := since[s.Host]; !seen || s.Since < first {
+			since[s.Host] = s.Since
+		}
+	}
+	for _, member := range m.Roster.Members {
+		if first := since[member.Host]; member.Since+1 < first && (member.Until == 0 || member.Until >= first) {
+			start = max(start, first+1)
+		}
+	}
+	return start, err
 }

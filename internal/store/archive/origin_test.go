@@ -76,3 +76,20 @@ func TestExpiredTimeThatTheBucketLosesIsAGap(t *testing.T) {
 		t.Errorf("it is copied through %d but for %v, and not through %d but for %v", mark.Through, mark.Gaps, began+4*minute, want)
 	}
 }
+
+func TestWhatIsDeletedOfTheOldestMinuteIsAGapToo(t *testing.T) {
+	const third = minute / 3
+	h := newHistory(t)
+	h.advance(minute + third)
+	early := h.keys("")
+	h.advance(third)
+	h.advance(2 * minute)
+	h.expired = seal.Stretches{{From: 1, To: began + 3*minute}}
+	for _, key := range early {
+		must.Do(t, h.copier.bucket.Delete(t.Context(), key))
+	}
+	must.Get(h.copier.Turn(t.Context(), must.Get(h.copier.Mark(t.Context()))))
+	if gaps, want := must.Get(h.reader.Mark(t.Context())).Gaps, (seal.Stretches{{From: began + 1, To: began + minute + third}}); !slices.Equal(gaps, want) {
+		t.Errorf("the gaps are %v, and not %v", gaps, want)
+	}
+}
