@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -13,10 +14,15 @@ import (
 )
 
 const (
-	// sealTimeout bounds the judging of one stretch. What it has stored by then stands.
+	// sealTimeout bounds the judging of one piece. What it has stored by then stands.
 	sealTimeout = 10 * time.Minute
 	// maxWaitingSeals bounds the separate stretches that wait to be judged. More are refused.
 	maxWaitingSeals = 64
+	// A long stretch is judged in pieces of sealPiece µs, or in mostPieces longer ones.
+	sealPiece  = int64(10 * time.Minute / time.Microsecond)
+	mostPieces = 64
+	// mostBatches is how many batches take turns. Further requests wait together in the next.
+	mostBatches = 4
 )
 
 // A sealQueue holds the time that callers have asked to have judged. One stretch is judged at a time,
@@ -31,6 +37,7 @@ type sealQueue struct {
 
 type sealBatch struct {
 	times seal.Stretches
+	left  []seal.Stretch // the pieces of that time that have yet to be judged
 	done  chan struct{}
 	err   error
 }
@@ -78,20 +85,44 @@ func (r *recorder) Seal(ctx context.Context, request *api.SealRequest) (*api.Sea
 	return &api.SealResponse{}, nil
 }
 
-// judgeSeals judges what is asked for, until ctx ends.
+// pieces cuts up the long stretches of some time.
+func pieces(times seal.Stretches) (all []seal.Stretch) {
+	for _, s := range times {
+		s.From = max(s.From, 0) // so that no length overflows
+		for length := max(sealPiece, (s.To-s.From)/mostPieces); s.To > s.From && s.To-s.From > length; s.From += length {
+			all = append(all, seal.Stretch{From: s.From, To: s.From + length - 1})
+		}
+		all = append(all, s)
+	}
+	return all
+}
+
+// judgeSeals judges what is asked for, until ctx ends. Batches take turns, a piece each, so that
+// hours of old time do not hold up the seals of new time.
 func (r *recorder) judgeSeals(ctx context.Context) {
-	for {
-		select {
-		case <-r.seals.asked:
-		case <-ctx.Done():
-			return
+	var batches []*sealBatch
+	for ctx.Err() == nil {
+		if len(batches) == 0 || len(batches) < mostBatches && len(r.seals.asked) > 0 {
+			select {
+			case <-r.seals.asked:
+			case <-ctx.Done():
+				return
+			}
+			batch := r.seals.take()
+			batch.left, batches = pieces(batch.times), append(batches, batch)
 		}
-		batch := r.seals.take()
-		for _, s := range batch.times {
+		batch := batches[0]
+		batches = batches[1:]
+		if len(batch.left) > 0 {
 			limited, cancel := context.WithTimeout(ctx, sealTimeout)
-			batch.err = errors.Join(batch.err, r.Judge(limited, r.fleet, r.Config.Recording, s.From, s.To))
+			batch.err = cmp.Or(batch.err, r.Judge(limited, r.fleet, r.Config.Recording, batch.left[0].From, batch.left[0].To))
 			cancel()
+			batch.left = batch.left[1:]
 		}
-		close(batch.done)
+		if len(batch.left) > 0 {
+			batches = append(batches, batch)
+		} else {
+			close(batch.done)
+		}
 	}
 }
