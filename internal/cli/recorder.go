@@ -49,12 +49,15 @@ func recorderCommand(a *app) *cobra.Command {
 All of a new cluster's recorders must be up together once. After that a majority is enough. To
 replace a disk, start the recorder on an empty folder: it fetches everything from its peers.
 
-Give it a --run-dir. A recorder that starts without its note there cannot tell whether its disk
-was rolled back, and has no say in the roster until it has heard from both of its peers.`,
+In a container, give it a --run-dir. A recorder that starts without its note there cannot tell whether
+its disk was rolled back, and has no say in the roster until it has heard from both of its peers.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return n.run(a, "recorder", o.Name, func(log *slog.Logger, ready func()) error {
 				o.Dir, o.WallSkew, o.Log, o.Metrics = n.dir, n.wallSkew, log, n.page
+				if o.RunDir == "" {
+					o.RunDir = recorder.DefaultRunDir("/dev/shm", o.Dir)
+				}
 				o.Judge = catalog.Judge
 				o.VMClock, o.Note = recorder.VMClock, new(recorder.Note)
 				o.Serve = func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) {
@@ -80,11 +83,7 @@ was rolled back, and has no say in the roster until it has heard from both of it
 	}
 	n.addFlags(cmd)
 	cmd.Flags().StringVar(&o.Name, "name", "", "the recorder's `name` in the config")
-	// With this, a recorder that has restarted votes at once, so sealing goes on while one of its peers is down.
-	// It is off because only the operator knows a folder that is in memory, and a note that is rolled back with
-	// the disk would allow a false seal. Set it on every real recorder. The sealed time that it gains was not
-	// measured. See journal/hardening.md.
-	cmd.Flags().StringVar(&o.RunDir, "run-dir", "", "a `folder` on tmpfs that outlasts the recorder, and is never restored from a copy")
+	cmd.Flags().StringVar(&o.RunDir, "run-dir", "", "a `folder` on tmpfs that outlasts the recorder, and is never restored from a copy (default one in /dev/shm)")
 	cobra.CheckErr(cmd.MarkFlagRequired("name"))
 	return cmd
 }
