@@ -3,7 +3,7 @@
 //	identity    random; made when the folder is empty, so an emptied disk is a new disk
 //	owner       the fleet and the cluster whose data this is
 //	recorders   the cluster's, when this one last caught up with them
-//	overflow    audit entries that came while the disk was full
+//	overflow    audit entries and orders that came while the disk was full
 //	packs/      the items, which are the only truth
 //	index/      a Pebble database that finds them, and that can be built again from the packs
 //

@@ -87,6 +87,9 @@ func (d *Disk) PutOrOverflow(it *api.Item) error {
 	o := &d.overflow
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if slices.ContainsFunc(o.labels, func(l *api.Label) bool { return bytes.Equal(l.Id, it.Label.Id) }) {
+		return nil
+	}
 	if o.file == nil || o.size+int64(len(entry)) > overflowSize {
 		return refusal
 	}
@@ -98,6 +101,13 @@ func (d *Disk) PutOrOverflow(it *api.Item) error {
 	}
 	o.size, o.labels = o.size+int64(len(entry)), append(o.labels, it.Label)
 	return nil
+}
+
+// OverflowIsLow reports whether the disk is full, and over half of the overflow is used.
+func (d *Disk) OverflowIsLow() bool {
+	d.overflow.mu.Lock()
+	defer d.overflow.mu.Unlock()
+	return d.overflow.size > overflowSize/2 && d.Writable() != nil
 }
 
 // ListOverflow adds what is in the overflow to the last page of a listing by time.

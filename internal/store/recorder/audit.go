@@ -33,6 +33,7 @@ type pulls struct {
 	mu     sync.Mutex
 	logged map[audit.Deed]*loggedPull
 	repaid map[string]time.Time // by client: when it will have its whole burst again
+	short  time.Time            // since when the disk has been short of room for entries, or zero
 }
 
 // mayState reports whether a client may have one more purpose logged, and if so counts that.
@@ -45,10 +46,23 @@ func (p *pulls) mayState(client string, now time.Time) bool {
 	return true
 }
 
+// merged returns how long an entry stands for all of its client's pulls, or 0 if there is room to log each.
+// That is as long as the shortage has lasted, so a client adds about 20 entries in a year.
+func (p *pulls) merged(short bool, now time.Time) time.Duration {
+	if !short {
+		p.short = time.Time{}
+		return 0
+	}
+	if p.short.IsZero() {
+		p.short = now
+	}
+	return max(audit.Again, now.Sub(p.short).Round(time.Minute))
+}
+
 type loggedPull struct {
-	at   time.Time
-	done chan struct{}
-	err  error
+	until time.Time
+	done  chan struct{}
+	err   error
 }
 
 // auditRead logs that a client is reading data. One disk's word is enough, since a window must
@@ -58,14 +72,19 @@ func (r *recorder) auditRead(ctx context.Context, action audit.Action, purpose s
 		return nil
 	}
 	deed := deedOf(ctx, action, fmt.Sprintf("%.200s", cmp.Or(purpose, "no purpose was given")))
+	short := r.disk.OverflowIsLow()
 	r.pulls.mu.Lock()
-	maps.DeleteFunc(r.pulls.logged, func(_ audit.Deed, p *loggedPull) bool { return time.Since(p.at) > audit.Again })
-	if r.pulls.logged[deed] == nil && !r.pulls.mayState(deed.Who, time.Now()) {
+	now := time.Now()
+	merged := r.pulls.merged(short, now)
+	maps.DeleteFunc(r.pulls.logged, func(_ audit.Deed, p *loggedPull) bool { return now.After(p.until) })
+	if merged > 0 {
+		deed.Detail = ""
+	} else if r.pulls.logged[deed] == nil && !r.pulls.mayState(deed.Who, now) {
 		deed.Detail = unstatedPurpose
 	}
 	p, begun := r.pulls.logged[deed]
 	if !begun {
-		p = &loggedPull{at: time.Now(), done: make(chan struct{})}
+		p = &loggedPull{until: now.Add(max(audit.Again, merged)), done: make(chan struct{})}
 		r.pulls.logged[deed] = p
 	}
 	r.pulls.mu.Unlock()
@@ -75,7 +94,11 @@ func (r *recorder) auditRead(ctx context.Context, action audit.Action, purpose s
 		return p.err
 	}
 	defer close(p.done)
-	if p.err = r.logHere(ctx, deed); p.err != nil {
+	entry := deed
+	if merged > 0 {
+		entry.Detail = fmt.Sprintf("all pulls for the next %v, since the disk is full", merged)
+	}
+	if p.err = r.logHere(ctx, entry); p.err != nil {
 		r.pulls.mu.Lock()
 		defer r.pulls.mu.Unlock()
 		delete(r.pulls.logged, deed)

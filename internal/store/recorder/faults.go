@@ -66,17 +66,23 @@ func (r *recorder) storeNotice(n *api.Notice) error {
 	if err != nil {
 		return err
 	}
-	return r.disk.PutVital(item)
+	// Other notices may be large, and must leave room for the entries of pulls.
+	if err := r.disk.PutVital(item); err == nil || n.Key != board.Cleared && r.disk.OverflowIsLow() {
+		return err
+	}
+	return r.disk.PutOrOverflow(item)
 }
 
 // restoreFaults posts the stored notices that may not have expired.
 func (r *recorder) restoreFaults() error {
-	request := &api.ListRequest{Topic: client.TopicFaults, From: r.clock.Wall() - clockSlack.Microseconds(), To: math.MaxInt64}
+	all := &api.ListRequest{Topic: client.TopicFaults, From: r.clock.Wall() - clockSlack.Microseconds(), To: math.MaxInt64}
+	request := proto.CloneOf(all)
 	for more := true; more; {
 		page, err := r.disk.List(request)
 		if err != nil {
 			return err
 		}
+		r.disk.ListOverflow(all, page)
 		for _, l := range page.Labels {
 			n := new(api.Notice)
 			if r.cluster.Verify(&api.Item{Label: l}) == nil && proto.Unmarshal(l.Summary, n) == nil {

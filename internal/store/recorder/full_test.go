@@ -1,7 +1,14 @@
 package recorder_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -9,7 +16,9 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/audit"
+	"reprise.dev/reprise/internal/store/board"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
 )
@@ -50,4 +59,49 @@ func TestAPullIsServedAndLoggedWhenEveryDiskIsFull(t *testing.T) {
 	f.StopAll()
 	f.StartAll()
 	must.Eventually(t, "the entry after a restart", logged)
+}
+
+func TestPullsAreServedWhenTheReserveForTheirEntriesIsNearlyUsed(t *testing.T) {
+	t.Parallel()
+	f, full := recordertest.NewSmall(t, "us"), new(atomic.Bool)
+	f.FS = map[string]vfs.FS{"us-1": brimmingFS{vfs.Default, full}}
+	f.StartAll()
+	item, c := put(t, f.DialInsider().Cluster("us"), 0, 1)[0], f.Dial(config.RoleClient).Cluster("us")
+	full.Store(true)
+	must.Get(c.Get(t.Context(), item.ID))
+	f.StopAll()
+
+	const reserve, entriesLeft = 4 << 20, 12
+	path := filepath.Join(f.Dir("us-1"), "overflow")
+	entry := must.Get(os.ReadFile(path))
+	entry = entry[:8+binary.BigEndian.Uint32(entry)]
+	must.Do(t, os.WriteFile(path, bytes.Repeat(entry, reserve/len(entry)-entriesLeft), 0o600))
+	full.Store(false)
+	f.StartAll()
+	full.Store(true)
+	c = f.Dial(config.RoleClient).Cluster("us")
+	for i := range 3 * entriesLeft {
+		if _, err := c.Get(client.WithPurpose(t.Context(), fmt.Sprint("window ", i)), item.ID); err != nil {
+			t.Fatalf("pull %d: %v", i, err)
+		}
+	}
+	if !bytes.Contains(must.Get(os.ReadFile(path)), []byte("pulls for the next")) {
+		t.Error("those pulls have no entry")
+	}
+}
+
+func TestFaultsThatAreClearedOnAFullDiskStayClearedAfterARestart(t *testing.T) {
+	t.Parallel()
+	f, full := recordertest.NewSmall(t, "us"), new(atomic.Bool)
+	f.FS = map[string]vfs.FS{"us-1": brimmingFS{vfs.Default, full}}
+	f.StartAll()
+	full.Store(true)
+	must.Do(t, f.Dial(config.RoleInjector).Cluster("us").Post(t.Context(), &api.Notice{Key: board.Cleared, Value: []byte(`{"cleared": 5}`), Posted: 5, Expires: math.MaxInt64}))
+	f.StopAll()
+	full.Store(false)
+	f.StartAll()
+	notices := must.Get(f.Dial(config.RoleInjector).Cluster("us").Notices(t.Context()))
+	if !slices.ContainsFunc(notices, func(n *api.Notice) bool { return n.Key == board.Cleared }) {
+		t.Errorf("the notices are %v", notices)
+	}
 }
