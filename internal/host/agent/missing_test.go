@@ -113,6 +113,35 @@ func TestASpoolOfTheFirstReleaseIsShippedWhole(t *testing.T) {
 	}
 }
 
+// The spool keeps its last pack though all of it was shipped, and a restarted agent sends that again.
+func TestASpoolThatTheFirstReleaseHadShippedBlocksAndSpoilsNothing(t *testing.T) {
+	t.Parallel()
+	f, dir := recordertest.NewSmall(t, "us"), t.TempDir()
+	f.StartAll()
+	a, reader := openAgent(t, f, dir), f.DialInsider().Cluster("us")
+	log := client.Item{ID: api.ID{1}, Body: []byte("named by its plain bytes")}
+	summary := summaryItem(&format.Summary{Host: "host", Cluster: "us", Since: 1, Time: 2, Log: log.ID, Reports: []format.Report{{Process: format.Process{Legacy: true}}}})
+	must.Do(t, reader.Put(t.Context(), log, summary))
+	must.Do(t, a.sink.add(t.Context(), spool.Logs, log))
+	must.Do(t, a.sink.add(t.Context(), spool.Summaries, summary))
+	must.Do(t, a.spool.Close())
+
+	a = openAgent(t, f, dir)
+	defer a.spool.Close()
+	shipAll(t, a, spool.Pieces, a.sendPieces)
+	shipAll(t, a, spool.Summaries, a.sendSummaries)
+	stored := must.Get(reader.List(t.Context(), client.TopicSummaries, 0, 2)).Entries
+	if _, unshipped := a.spool.Size(); unshipped > 0 || len(stored) == 0 {
+		t.Errorf("%d bytes are left to ship, and %d summaries are stored", unshipped, len(stored))
+	}
+	for _, e := range stored {
+		s := must.Get(format.ParseSummary(e.Summary))
+		if body := must.Get(reader.Get(t.Context(), s.Log)); string(body) != string(log.Body) || s.Lost != "" || !s.Reports[0].Legacy {
+			t.Errorf("the summary %+v has the log %q", s, body)
+		}
+	}
+}
+
 func TestAfterAFarewellNothingElseIsSentAgain(t *testing.T) {
 	t.Parallel()
 	f, dir := recordertest.NewSmall(t, "us"), t.TempDir()

@@ -3,6 +3,7 @@ package recorder_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,6 +52,52 @@ func TestAHostCannotMakeRecordersDoubtTheirListings(t *testing.T) {
 			awaitCurrent(c.Recorders[:1], false) // it looks for the chunk
 			if !must.Get(c.Recorders[0].List(t.Context(), &api.ListRequest{Topic: "t"})).Current {
 				t.Error("it is no longer sure of its listings")
+			}
+		})
+	}
+}
+
+// Here the chunk is given up within seconds, so the listings are watched until then, and the lie is told
+// again until each recorder has been seen both looking for a chunk and sure of its listings.
+func TestAHostCannotMakeTheTwoRecordersThatAreLeftDoubtTheirListings(t *testing.T) {
+	for name, lie := range map[string]func(*testing.T, *client.Cluster, api.ID){
+		"by asking": func(t *testing.T, c *client.Cluster, never api.ID) {
+			for _, r := range c.Recorders[:2] {
+				must.Get(r.Has(t.Context(), &api.HasRequest{Ids: [][]byte{never[:]}, Saved: true}))
+			}
+		},
+		"in a summary": func(t *testing.T, c *client.Cluster, never api.ID) {
+			now := time.Now().UnixMicro()
+			s := &format.Summary{Host: "host", Cluster: "us", Since: now - 1, Time: now, Log: never}
+			must.Do(t, c.Put(t.Context(), client.Note(client.TopicSummaries, now, s.Encode())))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := recordertest.New(t, "us")
+			f.Config.CutEvery = often
+			f.StartAll()
+			c, host := f.DialInsider().Cluster("us"), f.Dial(config.RoleAgent).Cluster("us")
+			looking := func(r *client.Recorder) bool { return !must.Get(r.Health(t.Context(), &api.HealthRequest{})).Current }
+			must.Eventually(t, "catching up", func() error {
+				if slices.ContainsFunc(c.Recorders, looking) {
+					return errors.New("some recorder is not current")
+				}
+				return nil
+			})
+			f.Stop("us-3")
+			for _, r := range c.Recorders[:2] {
+				must.Eventually(t, "a listing while the chunk is looked for", func() error {
+					lie(t, host, api.ID{1})
+					before := looking(r)
+					if !must.Get(r.List(t.Context(), &api.ListRequest{Topic: "t"})).Current {
+						t.Fatalf("%s is no longer sure of its listings", r.Name)
+					}
+					if !before || !looking(r) {
+						return errors.New("it was not looking")
+					}
+					return nil
+				})
 			}
 		})
 	}
