@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -104,6 +105,8 @@ type view struct {
 	skipped     seal.Stretches   // some verdict lacked summaries of this time that will never come
 	unwitnessed seal.Stretches   // only an archive could know the hosts of this time
 
+	destroyed map[format.Hash]bool // the chunks that are known to have no copy left
+
 	// only has the processes that verdicts are about. Thorough says that a verdict is wanted on each process,
 	// even while the time cannot be sealed as a whole.
 	only     seal.Selection
@@ -119,6 +122,8 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	live := make([]seal.Manifest, n)
 	v.pages = make([]sealPages, n)
 	v.held, v.doubted, v.unsure = make([]seal.Stretches, n), make([]seal.Stretches, n), make([]bool, n)
+	lost := make([]client.Listing, n)
+	v.destroyed = map[format.Hash]bool{}
 	c.eachCluster(func(i int, cluster *client.Cluster) {
 		reach, cancel := context.WithTimeout(ctx, reachTimeout)
 		defer cancel()
@@ -127,7 +132,8 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		var unread error                                  // without its seals, time that was sealed would be called open
 		var seals sync.WaitGroup
 		seals.Go(func() { sealed[i], v.held[i], v.pages[i], unread = readSeals(reach, cluster) })
-		wg.Go(func() { kept[i], _ = retention.Read(reach, cluster) }) // failing that, what has expired shows as awaited
+		wg.Go(func() { kept[i], _ = retention.Read(reach, cluster) })                          // failing that, what has expired shows as awaited
+		wg.Go(func() { lost[i], _ = cluster.List(reach, client.TopicLost, 0, math.MaxInt64) }) // recorders that are down take back no seal
 		copied := c.consult(ctx, i)
 		v.manifests[i], v.failures[i] = manifests.Latest(reach, cluster)
 		if seals.Wait(); v.failures[i] == nil && unread != nil {
@@ -176,6 +182,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	for i := range v.manifests {
 		v.unsure[i] = !kept[i].Sure
 		c.noteDoubts(v, i, kept[i])
+		c.noteDestroyed(v, i, lost[i].Entries)
 	}
 	return v, nil
 }

@@ -1,13 +1,18 @@
 package catalog
 
 import (
+	"context"
 	"slices"
+	"strings"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/client"
 )
 
 // A verdict goes by summaries, and so knows nothing of a chunk that has lost all its copies. A pull that finds
-// such chunks judges its time again, as if their hosts had reported them lost.
+// such chunks judges its time again, as if their hosts had reported them lost. Recorders find them too, as they
+// sweep and scrub, and a listing of spans goes by what they have found.
 
 // chunkDestroyed is the cause of the holes that follow.
 const chunkDestroyed = "every copy of a chunk has been lost, on the recorders and in any archive"
@@ -36,4 +41,43 @@ func withoutChunks(s *format.Summary, lost map[format.Hash]bool) *format.Summary
 		}
 	}
 	return s
+}
+
+// noteDestroyed takes the chunks that a cluster's recorders list as lost, and puts the sealed time that may need
+// them in doubt. With an archive, those count only if it lacks them too, which it shows by a gap.
+func (c *Catalog) noteDestroyed(v *view, i int, lost []client.Entry) {
+	var latest int64
+	for _, chunk := range lost {
+		if c.archives == nil || len(v.copies[i].Gaps.Within(chunk.Time, chunk.Time)) > 0 {
+			v.destroyed[chunk.ID], latest = true, max(latest, chunk.Time)
+		}
+	}
+	if latest > 0 {
+		runUp := max(c.settings.RunUp().Microseconds(), v.manifests[i].LongestRunUp(latest))
+		v.doubted[i] = v.doubted[i].With(v.sealed.Within(1, latest+runUp)...)
+	}
+}
+
+// glanceAtWhatIsLeft is glance, without the chunks that the recorders list as lost. A pull finds those for itself.
+func (c *Catalog) glanceAtWhatIsLeft(ctx context.Context, v *view, from, to int64) (*seal.Verdict, error) {
+	if len(c.destroyed) == 0 {
+		defer func(none map[format.Hash]bool) { c.destroyed = none }(c.destroyed)
+		c.destroyed = v.destroyed
+	}
+	return c.glance(ctx, v, from, to)
+}
+
+// lacksAChunk reports whether a span has a hole because a chunk was destroyed.
+func lacksAChunk(s seal.Span) bool {
+	return slices.ContainsFunc(s.Holes, func(h seal.Hole) bool { return strings.Contains(h.Cause, chunkDestroyed) })
+}
+
+// hasLostNoChunk reports whether the recorders can be asked, and know of no destroyed chunk that some time needs.
+func (c *Catalog) hasLostNoChunk(ctx context.Context, from, to int64) bool {
+	v, err := c.look(ctx)
+	if err != nil || len(v.destroyed) == 0 {
+		return err == nil
+	}
+	spans, err := c.judgeSpans(ctx, v, from, to)
+	return err == nil && !slices.ContainsFunc(spans, lacksAChunk)
 }

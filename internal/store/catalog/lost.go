@@ -71,6 +71,9 @@ func (v *view) reconsider(verdict *seal.Verdict, s seal.Span) seal.Span {
 	if s.State == seal.Sealed {
 		return s
 	}
+	if lacksAChunk(s) {
+		return seal.Span{From: s.From, To: s.To, State: seal.Lost, Holes: s.Holes}
+	}
 	allRead := !slices.Contains(v.unsure, true) && !slices.ContainsFunc(v.failures, func(err error) bool { return err != nil })
 	report := seal.Span{From: s.From, To: s.To}
 	var blamed, suspected []seal.Hole

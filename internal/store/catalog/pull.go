@@ -151,7 +151,7 @@ func (c *Catalog) mayReplace(ctx context.Context, dir string, m *window.Manifest
 		return err
 	}
 	again, _, err := c.plan(ctx, Request{Span: between(old.From, old.To), AcceptAbsent: old.Absent, Only: old.Only, Partial: len(old.Missing) > 0, outOfTime: true})
-	if err == nil && again.Covers(old) {
+	if err == nil && again.Covers(old) && c.hasLostNoChunk(ctx, old.From, old.To) {
 		return nil
 	}
 	return cmp.Or(ctx.Err(), fmt.Errorf("%s holds a window from %s to %s that these recorders cannot give again, and which may be the only copy: choose another folder, or remove that one",

@@ -83,7 +83,7 @@ func (c *Catalog) judgeSpans(ctx context.Context, v *view, from, to int64) ([]se
 				rest = rest[1:]
 			}
 		}
-		verdict, err := c.glance(ctx, v, from, near[len(near)-1].To)
+		verdict, err := c.glanceAtWhatIsLeft(ctx, v, from, near[len(near)-1].To)
 		if err != nil {
 			return nil, err
 		}

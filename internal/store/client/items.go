@@ -48,6 +48,7 @@ const (
 	TopicSeals     = "seals"     // the time that a client of 0.1 said was sealed; nobody writes or believes these
 	TopicFaults    = "faults"    // the notices of faults that a recorder has heard, by their expiry
 	TopicAudit     = "audit"     // the pulls and faults that a recorder has served
+	TopicLost      = "lost"      // the chunks that have no copy left, by the latest time that needs each; these are listed, and not stored
 	TopicContents  = "contents"  // what an object of the archive holds; these are only there
 	TopicMarks     = "marks"     // how much is copied; these are only in the archive
 )

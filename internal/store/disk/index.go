@@ -25,6 +25,7 @@ const (
 	extent    = 'e' // pack: how much of it has been entered
 	wanted    = 'w' // id: nothing; an item that this disk should hold, and does not
 	reported  = 'r' // id: nothing; the same, for a chunk that is known to exist only by a host's word
+	lost      = 'l' // id: nothing; a chunk that a summary names, and that no recorder had when it was given up
 	needed    = 'n' // id: the latest time of anything that needs it
 	charged   = 'c' // id: its size, and the host whose quota it counts against
 	peer      = 'p' // name: the cursor in that peer's feed up to which all is held or wanted

@@ -52,6 +52,9 @@ func (d *Disk) want(kind byte, id api.ID) error {
 
 // GiveUp notes that a wanted item is nowhere to be had.
 func (d *Disk) GiveUp(id api.ID) error {
+	if err := d.noteLost(id); err != nil {
+		return d.check(err)
+	}
 	return d.check(errors.Join(d.index.Delete(idKey(wanted, id), pebble.NoSync), d.index.Delete(idKey(reported, id), pebble.NoSync)))
 }
 

@@ -139,6 +139,9 @@ func (r *recorder) List(_ context.Context, request *api.ListRequest) (*api.ListR
 	if request.Topic == topicPendingPins {
 		return r.listPendingPins(), nil
 	}
+	if request.Topic == client.TopicLost {
+		return r.listLost(request.After)
+	}
 	current, damaged := r.listsAll(), r.disk.Damaged()
 	if request.Topic == client.TopicRosters {
 		current = r.memory.isWhole()

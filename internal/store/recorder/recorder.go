@@ -59,6 +59,8 @@ type Options struct {
 	Judge func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
 	// Archived is nil with no archive. It returns how much of the cluster is in it. Nothing else is deleted.
 	Archived func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (retention.Archived, error)
+	// SweepEvery, if not 0, replaces the usual time between sweeps.
+	SweepEvery time.Duration
 
 	// Only a simulation sets these, in place of the machine's disk, its monotonic clock in µs, its
 	// port, and etcd. Listen passes calls to a handler until ctx ends.

@@ -65,7 +65,7 @@ type checkpoint struct {
 func (r *recorder) sweep(ctx context.Context) {
 	s := &sweeper{recorder: r, due: map[uint64]int64{}, spared: map[uint64]bool{}, pinsRead: map[string]bool{}, silent: silentStreams{}, margin: r.pinMargin()}
 	s.grace = (r.Config.KeepFor.Microseconds() + s.margin) / overdueShare
-	for failing := false; client.Sleep(ctx, cutsPerSweep*r.Config.CutEvery); r.disk.Age() {
+	for failing := false; client.Sleep(ctx, cmp.Or(r.SweepEvery, cutsPerSweep*r.Config.CutEvery)); r.disk.Age() {
 		err := errors.Join(s.turn(ctx), r.disk.DrainOverflow())
 		if err != nil && !failing && ctx.Err() == nil {
 			r.Log.Warn("cannot delete what has expired; still trying", "error", err)
@@ -123,6 +123,9 @@ func (s *sweeper) turn(ctx context.Context) error {
 		}
 	}
 	if err := s.mark(kept.Horizon); err != nil {
+		return err
+	}
+	if err := s.forgetLost(s.expiry(kept.Horizon)); err != nil {
 		return err
 	}
 	sizes, open, err := s.disk.Packs()

@@ -34,6 +34,9 @@ type Fleet struct {
 	// These are given to each recorder as it starts; see recorder.Options.
 	Judge    func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
 	Archived func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (retention.Archived, error)
+	// SweepEvery, if not 0, spaces the sweeps. With the default cut_every there are otherwise none, so that a test
+	// whose summaries name chunks that it never stored gets the same answers however slowly it runs.
+	SweepEvery time.Duration
 
 	t       testing.TB
 	running map[string]*node
@@ -122,10 +125,14 @@ func (f *Fleet) Start(name string) {
 	n := &node{stop, make(chan struct{}), make(chan struct{})}
 	f.running[name] = n
 	monotonic, fsys := f.Monotonic[name], f.FS[name]
+	sweepEvery := f.SweepEvery
+	if sweepEvery == 0 && f.Config.CutEvery == config.DefaultRecording().CutEvery {
+		sweepEvery = 24 * time.Hour
+	}
 	go func() {
 		defer close(n.done)
 		log := slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("recorder", name)
-		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log, Monotonic: monotonic, FS: fsys, Judge: f.Judge, Archived: f.Archived}
+		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log, Monotonic: monotonic, FS: fsys, Judge: f.Judge, Archived: f.Archived, SweepEvery: sweepEvery}
 		ready := sync.OnceFunc(func() { close(n.ready) })
 		o.VMClock, o.Serve = f.Dir(name+".vmclock"), func(context.Context, *client.Fleet, *client.Cluster, int) { ready() }
 		if err := recorder.Run(ctx, o); err != nil {
