@@ -1,9 +1,11 @@
 # K21: a recorder that is restored with its memory can forget a host
 
-State: fixed
+State: partly fixed
 
 **Fix in 0.6.** A rolled-back quorum holds the bytes of a legal run, so no design can tell. A host that it has forgotten is not enrolled: its traffic is that of an unknown peer or an unknown sender, and that time is refused ([membership.md](../membership.md)). Its agent enrols again within a second of reaching a recorder. Other hosts no longer put it back, which unsealed time.
 **Test.** `TestAServiceOnAHostThatIsNotEnrolledIsRefusedOnceItHasTraffic` in `internal/seal`.
+
+**Left (O10).** With no `/dev/vmclock0`, a forgotten host whose services are silent and whose agent is away is still left out, if no other agent remembers it. A signed receipt of its join would not help, since only that absent agent would hold it. See `TestKnownIssueARecorderRestoredWithItsMemoryVouchesForAnOldRoster`.
 
 ## Up to 0.5
 

@@ -19,4 +19,6 @@ The first version of this fix also made a gap of the oldest minute that was left
 
 **Cost.** One more listing for each reading of the mark, made at the same time as the first, and three one-byte reads a turn. Marks have three new fields, which 0.6 ignores. A mark of 0.6 is taken on trust, and the next begins a series.
 
-**Left.** A narrower case remains, with no test yet. The [known issues](../../README.md#with-no-test-yet) describe it.
+**The oldest minute.** Its first objects may be gone while its last are left, and all of it was then called copied. The gap now reaches each host's first summary that is left: `TestWhatIsDeletedOfTheOldestMinuteIsAGapToo`.
+
+**Left.** [A single old object](O3-scrub-skips-pinned-time.md) that is deleted.

@@ -16,4 +16,4 @@ State: fixed
 
 **Cost.** A new fleet cannot be told from a rebuilt one. While its bucket is away, a pull that begins before its first host is refused as open, unless it is `--partial`. A listing or a pull that reaches such time waits up to 24 s for a bucket that hangs.
 
-**Left.** A narrower case remains, with no test yet. The [known issues](../../README.md#with-no-test-yet) describe it.
+**Left.** [A restored fleet](N-restored-fleet-has-no-witness.md) whose bucket is down.

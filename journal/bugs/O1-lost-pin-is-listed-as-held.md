@@ -15,3 +15,5 @@ State: partly fixed
 **Cost.** `pin add` takes as long as listing its time, up to 30 s.
 
 **Left.** The data is still lost, as `TestKnownIssueAPinIsLostWithItsCluster` shows. Copying pinned time to another cluster was not built: readers would need a second kind of archive, and data would leave its region by default.
+
+Refusing a pin when there is no archive was also rejected. A pin then still guards against expiry, which is the likelier loss, and that is the default setting. No code was written for either.

@@ -15,3 +15,5 @@ State: partly fixed
 **Cost.** 17 minutes of a dead host's checkpoints stay until `hosts remove`.
 
 **Left.** A host that was removed, and returns after `keep_for`, still reports its spooled checkpoints as lost: `TestKnownIssueTheBinaryOfARemovedHostsSpoolExpires`.
+
+Two designs were weighed for that, and neither was built. Keeping a removed host's checkpoints leaves no way to free a dead host's, since removal is the statement that it will not return. Keeping them on the host needs a second spool of every binary and base in use. Only that would also cover a host that is cut off just after it was told that another host's copy of a binary is stored.

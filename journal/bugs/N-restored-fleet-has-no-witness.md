@@ -1,0 +1,13 @@
+# N: a restored fleet seals without a host that nobody remembers
+
+State: open
+
+**Found by** a review of the fixes for restored recorders.
+
+**How it showed.** All recorders of a one-cluster fleet are restored from a backup that is older than a host. That host's agent is away, no other agent has heard of it, and there is no archive or its bucket is down. Time is sealed without the host.
+
+**Cause.** Every node that can be reached holds just what it would if the host had never joined, and the recorders had merely been off.
+
+**Tried.** No rule can tell those two runs apart. Keeping all time open after any outage of the recorders, until the bucket answers or an operator confirms, would break the promises that sealing resumes by itself and never waits for the bucket. Run `hosts add` for the newer hosts after a restore.
+
+**Test.** `TestKnownIssueARestoredFleetSealsWithoutAHostThatNobodyRemembers` in `internal/store/catalog`.
