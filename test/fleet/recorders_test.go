@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -11,30 +12,43 @@ import (
 	"go.yaml.in/yaml/v4"
 )
 
-// changeRecorders edits the first cluster in the config that every node reads.
-func (f *fleet) changeRecorders(change func(recorders []any) (staying, retiring []any)) {
+// changeConfig edits the config that every node reads.
+func (f *fleet) changeConfig(change func(config map[string]any)) {
 	var config map[string]any
 	f.must(yaml.Unmarshal([]byte(f.read(f.path("fleet/config.yaml"))), &config))
-	cluster := config["clusters"].([]any)[0].(map[string]any)
-	cluster["recorders"], cluster["retiring"] = change(cluster["recorders"].([]any))
+	change(config)
 	text, err := yaml.Marshal(config)
 	f.must(err)
 	f.must(os.WriteFile(f.path("fleet/config.yaml"), text, 0o600))
 }
 
+// changeRecorders edits its first cluster.
+func (f *fleet) changeRecorders(change func(recorders []any) (staying, retiring []any)) {
+	f.changeConfig(func(config map[string]any) {
+		cluster := config["clusters"].([]any)[0].(map[string]any)
+		cluster["recorders"], cluster["retiring"] = change(cluster["recorders"].([]any))
+	})
+}
+
 // addRecorder adds one to the first cluster, and starts it.
-func (f *fleet) addRecorder(name string) {
+func (f *fleet) addRecorder(name string) *exec.Cmd {
 	f.changeRecorders(func(old []any) (_, _ []any) {
 		return append(old, map[string]any{"name": name, "address": loopback() + ".1:17400"}), nil
 	})
 	f.exits(1, "settle", "--wait", "2s")
-	log, err := os.Create(f.path(name + ".log"))
+	cmd := f.startRecorder(name)
+	f.settle()
+	return cmd
+}
+
+func (f *fleet) startRecorder(name string) *exec.Cmd {
+	log, err := os.OpenFile(f.path(name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	f.must(err)
 	cmd := f.command(program("reprise"), "recorder", "--config", f.path("fleet/config.yaml"), "--name", name, "--data-dir", f.path(name))
 	cmd.Stderr = log
 	f.must(cmd.Start())
 	f.Cleanup(func() { _, _, _ = cmd.Process.Kill(), cmd.Wait(), log.Close() })
-	f.settle()
+	return cmd
 }
 
 func (f *fleet) retireFirstRecorder() retired {

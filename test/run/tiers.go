@@ -134,6 +134,7 @@ func soak() plan {
 		conformance("offloaded-programs", "-run 'TestSoak|TestExact|TestOutgrowing' -rounds 1000 -timeout 0 -record=--offload=always"),
 		promises("long-promises", fmt.Sprintf("-long 10m -seed %d", seed)),
 		promises("crowded-promises", fmt.Sprintf("-parallel $((CORES / 6 + 1)) -seed %d", seed)),
+		fleets("runbook", "-run TestTheRunbook -runbook"),
 		promises("known-faults", "-tags knownfaults -run Known"),
 		{"planted-in-simulation", "go test -timeout 0 -count 1 -tags planted -run Planted ./test/simulation"},
 		promises("planted-in-promises", "-tags planted -run Planted"),
