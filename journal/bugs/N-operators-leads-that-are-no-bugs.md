@@ -1,6 +1,6 @@
-# N: four leads on the operator's tools
+# N: four leads on the operator's tools that were no bugs, or were fixed already
 
-State: not a bug
+State: fixed
 
 **Found by** an independent test of the operator's tools.
 
