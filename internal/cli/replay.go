@@ -70,7 +70,7 @@ func saving(file string, judge func() (*replay.Verdict, error)) (*replay.Verdict
 	if file == "" {
 		return judge()
 	}
-	f, err := os.Create(file)
+	f, err := os.OpenFile(file, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o640) // another user of the group may merge it
 	if err != nil {
 		return nil, err
 	}

@@ -78,7 +78,7 @@ func (l *logs) path(name, suffix string) string {
 }
 
 func writeFile(path string, how int, b []byte) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|how, 0o644)
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|how, 0o600)
 	if err != nil {
 		return err
 	}
