@@ -1,0 +1,13 @@
+# O56: a neighbour or a flood can cost checkpoints, tags and connections
+
+State: open
+
+**Found by** a review of the limits that the documents admitted.
+
+**How it shows.** A service can take the name of a neighbour's file first, or occupy the agent's eight allocators. A flood of a service's UDP port drops tags, and one through an agent's own gateway displaces its new connections to a recorder.
+
+**Cause.** Services share their folders and one queue. A flood cannot be told from honest traffic before it has been read.
+
+**Why it is open.** A queue for each user needs the agent to accept every connection, and to close those that it refuses. A caller can make such a close wait for ever, with a lingering socket, so that would trade a bounded pool for unbounded threads. A socket and a folder for each user avoid that, but change the layout that services already built rely on. Either way the neighbour could break the same time with [a hole of its own](O49-any-local-user-can-make-a-hole.md). Only a firewall stops a flood. These designs were only reasoned about; none was built.
+
+**Test.** `TestKnownIssueIdleCallersHoldUpANeighboursAllocation` in `internal/host/hostdir`; `TestKnownIssueAFloodThroughOneGatewayDisplacesANewConnection` in `internal/connlimit`.
