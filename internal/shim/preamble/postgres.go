@@ -4,6 +4,11 @@ func length(b []byte) int { return int(b[0])<<24 | int(b[1])<<16 | int(b[2])<<8 
 
 func isStartup(b []byte) bool { return len(b) > 8 && length(b) == len(b) && b[4] == 0 && b[5] == 3 }
 
+// isCancel reports whether b asks to cancel a statement. Nothing is kept of that, but a rerun needs the keys of its TLS.
+func isCancel(b []byte) bool {
+	return len(b) > 8 && length(b) == len(b) && length(b[4:]) == 1234<<16|5678
+}
+
 // Hear takes the plain bytes of a read. It keeps the number of the backend, by which a statement is cancelled, but not its secret key.
 func (n *Note) Hear(b []byte) {
 	n.statements.hear(b)

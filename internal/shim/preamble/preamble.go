@@ -31,7 +31,7 @@ type Note struct {
 // New returns the Note of a connection whose first write is b, or nil if it speaks neither protocol.
 func New(fd int, b []byte) *Note {
 	redis := len(b) > 8 && b[0] == '*' && string(b[2:5]) == "\r\n$"
-	if !redis && !isStartup(b) {
+	if !redis && !isStartup(b) && !isCancel(b) {
 		return nil
 	}
 	n := &Note{fd: int64(fd), redis: redis}

@@ -51,6 +51,7 @@ func TestWhatIsKept(t *testing.T) {
 			[]string{startup, query("SET a = 1"), query("set b to 2"), query("set session A=3"), query("set local b = 4")},
 			startup + query("set b to 2") + query("set session A=3"),
 		},
+		"nothing of a cancel":           {[]string{"\x00\x00\x00\x10\x04\xd2\x16\x2epid!SECR"}, ""},
 		"nothing after DISCARD ALL":     {[]string{startup, parse("a", "1"), query("DISCARD ALL")}, startup},
 		"nothing inside a long message": {[]string{startup, long[:25], long[25:] + parse("a", "1")}, startup + parse("a", "1")},
 		"Redis's protocol and database": {
