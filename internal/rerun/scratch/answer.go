@@ -18,7 +18,7 @@ type exchange struct {
 	punctual bool          // it was sent when its twin was
 	inOrder  bool          // every write to its subjects so far was made as in the recording
 	doubted  *engine.Doubt // about its subjects, as it reached the server
-	overlap  *engine.Doubt // see findOverlap and findStall
+	overlap  *engine.Doubt // see contention.go
 	due      int64         // when its answer is read, unless it has to wait
 }
 
@@ -47,6 +47,10 @@ func (cl *client) ask(r *engine.Request, twin *step) {
 	if r.IsAboutData() {
 		cl.twin = twin
 	}
+	if cl.last == nil {
+		c.active = append(c.active, cl)
+	}
+	cl.last = x
 	if r.Racy || x.holdsLocks() {
 		c.racing = append(c.racing, x)
 	}
@@ -62,7 +66,11 @@ func (cl *client) ask(r *engine.Request, twin *step) {
 // reach notes that the request reaches the server.
 func (x *exchange) reach() engine.Likeness {
 	c := x.client.copy
-	x.doubted, x.overlap = x.doubt(), cmp.Or(x.findOverlap(), x.findStall())
+	x.doubted, x.overlap = x.doubt(), cmp.Or(x.findOverlap(), x.findStall(), x.findInterrupted(), x.findQueue())
+	x.client.inTransaction = x.LeavesOpen
+	if x.FreesAll {
+		x.client.freeOlderLocks()
+	}
 	if !x.punctual || x.twin.Conn != x.Conn {
 		x.stir()
 	}
@@ -72,6 +80,11 @@ func (x *exchange) reach() engine.Likeness {
 	}
 	x.inOrder = c.version(x.Subjects) == x.twin.version
 	c.note(x.Request, x.twin.Request)
+	if x.doubted != nil && len(x.Lifetimes) > 0 {
+		for _, subject := range x.Subjects {
+			c.expiries[subject] = append(c.expiries[subject], x)
+		}
+	}
 	return engine.Likeness{Twin: x.twin.Request, InOrder: x.inOrder}
 }
 
@@ -90,47 +103,6 @@ func (x *exchange) isUnmoved() bool {
 
 func (x *exchange) isAboutStirred() bool {
 	return slices.ContainsFunc(x.Subjects, func(subject string) bool { return x.client.copy.stirred[subject] })
-}
-
-// A request is slow, or has moved, from noticeable on. From lengthy on, it may touch any number of rows. Both are in µs.
-const noticeable, lengthy = 20_000, 100_000
-
-// holdsLocks reports whether the request is a slow statement that commits by itself.
-func (x *exchange) holdsLocks() bool { return x.Late && !x.Ends && x.due-x.Sent >= noticeable }
-
-// mayWaitFor reports whether a request that now comes in the middle of such a statement may need one of its locks.
-func (x *exchange) mayWaitFor(other *exchange) bool {
-	if x.twin != nil && other.twin != nil && overlap(x.twin.Request, other.twin.Request) && distance(x.Sent-x.twin.Sent, other.Sent-other.twin.Sent) < noticeable {
-		return false // the recording shows how the two meet
-	}
-	return other.holdsLocks() && (other.due-other.Sent >= lengthy || len(x.Values) == 0 || len(other.Values) == 0 || sharedValues(x.Request, other.Request) > 0)
-}
-
-// findOverlap doubts a write that the change has put in the middle of a request which a copy makes in one instant, at its end.
-// The real store may have let that request read before this write and commit after it, or have made this write wait for its locks.
-func (x *exchange) findOverlap() *engine.Doubt {
-	c := x.client.copy
-	c.racing = slices.DeleteFunc(c.racing, func(other *exchange) bool { return other == x })
-	for _, other := range c.racing {
-		begun := other.Sent+c.plan.travel[other.Conn.Process] < c.now
-		switch {
-		case !begun || other.client == x.client || x.punctual && other.punctual || !bearsOn(x.Request, other.Request):
-		case x.mayWaitFor(other):
-			return &engine.Doubt{Why: fmt.Sprintf("it now overlaps %s, which is slow and may hold a lock that it needs", other.Text)}
-		case other.Racy && sharedValues(x.Request, other.Request) > 0:
-			return &engine.Doubt{Why: fmt.Sprintf("it now overlaps %s, which may have read before it and committed after it", other.Text)}
-		}
-	}
-	return nil
-}
-
-// findStall doubts a request that has moved into a time in which the real store stood still, or out of one. A copy never does that.
-func (x *exchange) findStall() *engine.Doubt {
-	why := x.client.copy.plan.health.Doubt(cmp.Or(x.twin, new(step)).sample, x.Sent)
-	if x.punctual || why == "" {
-		return nil
-	}
-	return &engine.Doubt{Why: why}
 }
 
 // doubt returns the gravest doubt about the request's subjects, or nil.
@@ -153,17 +125,34 @@ func (x *exchange) doubt() (gravest *engine.Doubt) {
 // isRetimed reports whether time may have changed the answer, though the writes have kept their order: the request asks about
 // another time than its twin, or something has moved and the copy no longer answers as it did in the rehearsal, as after an expiry.
 func (x *exchange) isRetimed(a engine.Answer) bool {
-	c, rehearsed := x.client.copy, *x.twin.Request
-	rehearsed.Answer = x.twin.answer
-	if distance(x.Sent, x.twin.Sent) >= noticeable && !x.Stores && !bytes.Equal(x.Bytes, x.twin.Bytes) {
+	c, rehearsed := x.client.copy, x.twin.rehearsed()
+	if x.hasMoved() && (x.Timed || !bytes.Equal(x.Asks, x.twin.Asks)) || x.crossesExpiry() {
 		return true
 	}
-	return x.isAboutStirred() && !bytes.Equal(a.Bytes, rehearsed.Answer) && !c.plan.image.Same(&rehearsed, a.Bytes)
+	return x.isAboutStirred() && !bytes.Equal(a.Bytes, rehearsed.Answer) && !c.plan.image.Same(rehearsed, a.Bytes)
+}
+
+// crossesExpiry reports whether the request may be on another side of an expiry than its twin, or asks how far it is from one that has moved.
+func (x *exchange) crossesExpiry() bool {
+	for _, subject := range x.Subjects {
+		for _, setter := range x.client.copy.expiries[subject] {
+			was, is := x.twin.Sent-setter.twin.Sent, x.Sent-setter.Sent
+			if distance(was, is) <= x.client.copy.run.Tolerance {
+				continue
+			}
+			isOnSameSide := func(recorded, lifetime int64) bool { return was < recorded == (is < lifetime) }
+			isUnknown := x.Timed || slices.Contains(setter.Lifetimes, 0)
+			if isUnknown && distance(was, is) >= noticeable || !slices.EqualFunc(setter.twin.Lifetimes, setter.Lifetimes, isOnSameSide) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // judge reports whether the recorded answer stands, and says why the answer is a guess if it is one.
 func (x *exchange) judge(a engine.Answer) (stands bool, guess *engine.Doubt) {
-	twin, doubt := x.twin, x.doubted
+	twin, doubt, image := x.twin, x.doubted, x.client.copy.plan.image
 	if later := x.doubt(); later != nil && !later.Constant { // it may have waited
 		doubt = later
 	}
@@ -186,12 +175,21 @@ func (x *exchange) judge(a engine.Answer) (stands bool, guess *engine.Doubt) {
 		return true, mismatch(twin.Request)
 	case doubt != nil && x.inOrder && (x.punctual || doubt.Constant) && !x.isRetimed(a):
 		return true, nil
-	case bytes.Equal(a.Bytes, twin.answer), x.punctual && x.client.copy.plan.image.Same(twin.Request, a.Bytes):
+	case bytes.Equal(a.Bytes, twin.answer):
+		return true, doubt
+	case !x.inOrder && image.Reordered(twin.rehearsed(), a.Bytes): // the order of the writes may decide that of the answer
+		if image.Reordered(twin.Request, twin.answer) {
+			return false, cmp.Or(doubt, &engine.Doubt{Why: "the copy lists it in another order than the real store", Remedy: engine.ApplyLive})
+		}
+	case x.punctual && image.Same(twin.Request, a.Bytes), x.inOrder && image.Reordered(twin.Request, a.Bytes):
 		return true, doubt
 	case x.isUnmoved():
 		return false, mismatch(twin.Request)
 	}
-	return false, doubt
+	if doubt == nil && a.Guess != "" {
+		return false, &engine.Doubt{Why: a.Guess}
+	}
+	return false, cmp.Or(doubt, image.DoubtAnswer(x.Request, a.Bytes))
 }
 
 // finish delivers the server's answer, or the recorded one if that says the same.
@@ -201,11 +199,15 @@ func (x *exchange) finish(a engine.Answer) {
 	onTime := x.punctual && distance(c.now, twin.doneAt) <= c.run.Tolerance
 	if onTime {
 		reply.At = twin.Finished
+	} else if x.wait == engine.ForLock {
+		answered, doubt := x.afterLock(a)
+		reply.At, x.overlap = answered, cmp.Or(x.overlap, doubt)
 	}
 	if reply.At <= c.now {
 		reply.At = c.now + max(c.plan.travel[x.Conn.Process], 1)
 	}
 
+	x.overlap = cmp.Or(x.overlap, x.findOlderLock(reply.At))
 	stands, guess := x.judge(a)
 	unseen := cl.deliver == nil || twin != nil && twin.Answered < c.run.Change
 	if unseen && !stands && !twin.Unanswered { // its process has gone on with the recorded answer

@@ -22,6 +22,8 @@ type Copy struct {
 	used    map[*step]bool
 	history
 	racing   []*exchange // the requests on their way that a copy makes in one instant, and the real store does not
+	active   []*client   // those that have made a request, and are not closed
+	holders  []*client   // those that may still have locks from before the log
 	accepted []*acceptedTLS
 	stirred  map[string]bool          // the subjects of the requests that are new or have moved
 	spoiled  map[string]*engine.Doubt // those that a guess has been written to
@@ -42,6 +44,9 @@ type client struct {
 	strayed bool   // it has been sent bytes that the log does not have
 	unsent  []byte // the beginning of a request
 	decode  func(*engine.Request)
+
+	last          *exchange // its last request, or nil
+	inTransaction bool
 
 	prelude   []*baseline.Exchange // what is left of it
 	handshake []uint64             // the recorded writes that would end its TLS handshake, if its process left in the middle
@@ -70,6 +75,9 @@ func (c *Copy) start(ctx context.Context) (err error) {
 			}
 		}
 		c.clients[conn] = cl
+		if len(conn.MayHold) > 0 && (conn.Frees == 0 || conn.Frees >= c.plan.from) {
+			c.holders = append(c.holders, cl)
+		}
 	}
 	return nil
 }
@@ -182,7 +190,12 @@ func (cl *client) Write(b []byte, write *abi.Record) {
 
 // Close takes the end of the connection.
 func (cl *client) Close(now int64) {
-	cl.copy.at(max(now, cl.point), lastRank, func() { cl.copy.hangUp(cl.line) })
+	c := cl.copy
+	c.at(max(now, cl.point), lastRank, func() {
+		c.active = slices.DeleteFunc(c.active, func(other *client) bool { return other == cl })
+		cl.freeOlderLocks()
+		c.hangUp(cl.line)
+	})
 }
 
 // findTwin returns the recorded request that r stands for, or nil.

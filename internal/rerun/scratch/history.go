@@ -8,11 +8,14 @@ import (
 
 // A history is what one run has written to each subject so far.
 type history struct {
-	digests map[string]uint64 // of the writes, in their order
-	defined map[string]bool   // one of them has set its whole value
+	digests  map[string]uint64      // of the writes, in their order
+	defined  map[string]bool        // one of them has set its whole value
+	expiries map[string][]*exchange // those of a rerun that gave a time to live to a subject which the copy may lack
 }
 
-func newHistory() history { return history{map[string]uint64{}, map[string]bool{}} }
+func newHistory() history {
+	return history{map[string]uint64{}, map[string]bool{}, map[string][]*exchange{}}
+}
 
 var historySeed = maphash.MakeSeed()
 

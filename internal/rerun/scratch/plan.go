@@ -121,7 +121,10 @@ func mismatch(r *engine.Request) *engine.Doubt {
 		Remedy: "check that the backup is of this store and this time, and record every program that writes to it",
 	}
 	if r.Random {
-		doubt.Why, doubt.Remedy = doubt.Why+", which may hold a value that the store picks at random", "apply the change live"
+		doubt.Why, doubt.Remedy = doubt.Why+", which may hold a value that the store picks itself, at random, by its clock or from a sequence", engine.ApplyLive
+	}
+	if r.Interrupted {
+		doubt.Why, doubt.Remedy = doubt.Why+", which was interrupted as it ran or waited for something that the copy lacks", engine.ApplyLive
 	}
 	return doubt
 }

@@ -33,13 +33,22 @@ func (c command) sentAt(ms int64) *engine.Request {
 	return r
 }
 
+// followsMulti reports whether the command goes on the connection of the one before it.
+func (c command) followsMulti() bool { return c.answer == "+QUEUED" || c.text == "exec" }
+
 // rerunOnRedis returns the answers and the guesses of a rerun on a real copy. The window begins at 100 ms, and the run-up is not rerun.
 func rerunOnRedis(t *testing.T, snapshot string, commands []command) (answers, guesses string) {
 	p := &plan{recording: &engine.Recording{From: 1, WindowFrom: 100_000, Until: 60e6}}
 	recorded := map[command]*engine.Request{}
-	for _, c := range commands {
+	for i, c := range commands {
 		r := c.sentAt(c.was)
-		recorded[c], p.recording.Requests, p.recording.Conns = r, append(p.recording.Requests, r), append(p.recording.Conns, r.Conn)
+		if c.followsMulti() {
+			r.Conn = recorded[commands[i-1]].Conn
+			r.Index, r.Conn.Requests = len(r.Conn.Requests), append(r.Conn.Requests, r)
+		} else {
+			p.recording.Conns = append(p.recording.Conns, r.Conn)
+		}
+		recorded[c], p.recording.Requests = r, append(p.recording.Requests, r)
 	}
 	var err error
 	if p.image, err = (&redis.Engine{Snapshot: snapshot}).Restore(t.Context(), p.recording, p.recording.WindowFrom); err != nil {
@@ -54,10 +63,13 @@ func rerunOnRedis(t *testing.T, snapshot string, commands []command) (answers, g
 	p.index(stores.Redis)
 	store := copyOf(p)
 	store.server, store.offset = server, p.image.State().Offset
+	var cl *client
 	for _, c := range slices.SortedFunc(slices.Values(commands), func(a, b command) int { return int(a.is - b.is) }) {
 		if r := c.sentAt(c.is); r.Sent >= p.recording.WindowFrom {
 			store.advance(r.Sent)
-			cl := store.Attach(r.Conn.Process, nil, func(r simkernel.Reply) { answers, guesses = answers+string(r.Bytes), guesses+r.Guess }).(*client)
+			if !c.followsMulti() {
+				cl = store.Attach(r.Conn.Process, nil, func(r simkernel.Reply) { answers, guesses = answers+string(r.Bytes), guesses+r.Guess }).(*client)
+			}
 			cl.decode(r)
 			cl.ask(r, p.steps[recorded[c]])
 		}
@@ -93,6 +105,17 @@ func TestACopyOfRedisGivesTheRealAnswerOrAGuess(t *testing.T) {
 		"an older key that vanishes":            {"", []command{{"hlen k", ":5", 300, 3000}, sweep}, "", "may have expired"},
 		"a read about a later time":             {"", []command{{"zadd k 1 a", ":1", 200, 200}, {"zcount k 0 NOW", ":1", 300, 3000}}, "", "first value"},
 		"a write of a later time":               {"", []command{{"zadd k NOW a", ":0", 200, 3000}}, ":0", ""},
+
+		"a read before a late renewal":       {"", append(hold, command{"hget k who", "$3\r\nann", 300, 3000}, command{"expire k 9", ":1", 1000, 3500}, command{"hlen k", ":1", 4000, 4000}), "", "\"hget k who\" cannot be known: the recording does not show the first value"},
+		"a late expiry":                      {"", []command{{"expire k 1", ":1", 200, 700}, {"hget k who", "$3\r\nann", 950, 950}, {"hget k who", "$-1", 1450, 1450}}, "", "first value"},
+		"a late script that reads the time":  {"", []command{{"eval return(redis.call('zcount',KEYS[1],0,redis.call('time')[1])) 1 k", ":0", 200, 1500}, {"zcard k", ":1", 2000, 2000}}, "", "first value"},
+		"a late question about its lifetime": {"", []command{{"ttl k", ":5", 200, 1500}, {"hlen k", ":1", 2000, 2000}}, "", "first value"},
+		"fields that vanish":                 {"", []command{{"hmget k a", "*1\r\n$1\r\nx", 200, 1500}, {"hmget k a", "*1\r\n$-1", 2000, 2000}}, "", "may have expired"},
+		"a key that is set again":            {"", []command{{"get k", "$1\r\nx", 200, 1500}, {"set k y ex 60", "+OK", 2000, 2000}}, "", "may have expired"},
+		"a key that is read again":           {"", []command{{"get k", "$1\r\nx", 200, 1500}, {"strlen k", ":1", 2000, 2000}}, "$1 x :1", ""},
+		"a queued read about a later time":   {"", []command{{"zadd k 1 a", ":1", 200, 200}, {"multi", "+OK", 300, 3000}, {"zcount k 0 NOW", "+QUEUED", 301, 3001}, {"exec", "*1\r\n:1", 302, 3002}}, "", "first value"},
+		"a queued lifetime":                  {snapshot, []command{{"pexpire k 900", ":1", 200, 200}, {"multi", "+OK", 298, 398}, {"pttl k", "+QUEUED", 299, 399}, {"exec", "*1\r\n:799", 300, 400}}, ":1 +OK +QUEUED *1 :700", ""},
+		"a script's id of a stream":          {snapshot, []command{{"eval return(redis.call('xadd',KEYS[1],'*','a','b')) 1 s", "$15\r\n1700000000201-0", 200, 200}, {"xlen s", ":1", 300, 400}}, "$15 1700000000201-0 :1", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			answers, guesses := rerunOnRedis(t, c.snapshot, c.commands)

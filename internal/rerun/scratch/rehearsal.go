@@ -51,6 +51,13 @@ type step struct {
 
 func (s *step) isWrong() bool { return !s.Unanswered && !s.Omitted && (s.stuck || !s.matches) }
 
+// rehearsed returns the request with the copy's answer in place of the recorded one.
+func (s *step) rehearsed() *engine.Request {
+	r := *s.Request
+	r.Answer = s.answer
+	return &r
+}
+
 func (p *plan) rehearseOnce(ctx context.Context, after constraints) (map[*engine.Request]*step, error) {
 	server, err := p.image.Start(ctx)
 	if err != nil {

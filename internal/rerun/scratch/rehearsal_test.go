@@ -21,6 +21,8 @@ func (counter) State() *engine.State                                          { 
 func (counter) Doubt(string, int64) *engine.Doubt                             { return nil }
 func (counter) Decoder(*engine.Conn, []*engine.Request) func(*engine.Request) { return nil }
 func (counter) Same(r *engine.Request, answer []byte) bool                    { return bytes.Equal(r.Answer, answer) }
+func (counter) Reordered(*engine.Request, []byte) bool                        { return false }
+func (counter) DoubtAnswer(*engine.Request, []byte) *engine.Doubt             { return nil }
 func (counter) Start(context.Context) (engine.Server, error)                  { return counter{new(int)}, nil }
 func (counter) SetClock(int64) error                                          { return nil }
 func (c counter) Open(*engine.Conn, []*engine.Request) engine.Session         { return counterSession(c) }

@@ -34,6 +34,10 @@ type Image interface {
 	Decoder(c *Conn, past []*Request) func(*Request)
 	// Same reports whether an answer says what a recorded request's did.
 	Same(recorded *Request, answer []byte) bool
+	// Reordered reports whether an answer lists what a recorded request's did, but in another order.
+	Reordered(recorded *Request, answer []byte) bool
+	// DoubtAnswer says why the real store may not give an answer of the copy's that is not a recorded one, or returns nil.
+	DoubtAnswer(r *Request, answer []byte) *Doubt
 	// Start runs a server on a copy of the image.
 	Start(ctx context.Context) (Server, error)
 	Close()
@@ -44,6 +48,8 @@ type State struct {
 	At       int64    // it holds the transactions that had ended by then
 	Offset   int64    // the store's clock, less the fleet's time
 	Premises []string // what no check can show, and a verdict takes for granted
+	// Pool, if not 0, says that a pooler is in front of the store, and is the most transactions that it was seen to serve at once.
+	Pool int
 }
 
 // A Doubt is why the answers about a subject cannot be trusted.
@@ -55,8 +61,11 @@ type Doubt struct {
 	Initial bool
 }
 
-// EarlierWindow is the remedy for what began before the logs.
-const EarlierWindow = "pull a window that begins earlier"
+// The remedies for what began before the logs, and for what no copy can show.
+const (
+	EarlierWindow = "pull a window that begins earlier"
+	ApplyLive     = "apply the change live"
+)
 
 // A Server is a running copy, whose clock stands still until it is set.
 type Server interface {
@@ -87,10 +96,11 @@ type Likeness struct {
 type Answer struct {
 	Wait Wait
 	// Alarm is the next clock at which a request that waits may time out or end its sleep, or an idle session may time out; or 0.
-	Alarm int64
-	Bytes []byte
-	End   bool   // the server then closed the connection
-	Guess string // why the real store may have answered otherwise, or ""
+	Alarm  int64
+	Bytes  []byte
+	Failed bool   // it is an error, so the request did not do all its work
+	End    bool   // the server then closed the connection
+	Guess  string // why the real store may have answered otherwise, or ""
 }
 
 // A Wait is what a request is waiting for.
@@ -136,6 +146,9 @@ type Conn struct {
 	// Keys are those of its TLS at its first request, or nil.
 	Keys     *preamble.Keys
 	Requests []*Request
+	// MayHold are the subjects on which it may have locks from before the log, which a copy lacks, and Frees is when it gave those up, or 0.
+	MayHold []string
+	Frees   int64
 }
 
 // IsOlderThanLog reports whether the connection was made before its process's checkpoint.
@@ -176,17 +189,26 @@ type Meaning struct {
 	Subjects, Changes []string
 	// Defines are those whose whole value it sets.
 	Defines []string
+	// Asks is what its answer is to: its bytes, or those of the commands that it commits, but not those that only store their values.
+	Asks []byte
+	// Lifetimes are the times to live that it gives its Changes, in µs from its sending. One that is not known is 0.
+	Lifetimes []int64
 
-	Login      bool // it is a step of logging in, which a copy does not repeat
-	Fixed      bool // its answer depends only on which server is asked, as its version does
-	Ends       bool // it ends a transaction that an earlier request began
-	Repeatable bool // making it twice does no harm
-	Late       bool // it takes effect just before its answer, as a commit does once it is on disk
-	Racy       bool // it reads, writes and commits with no lock, so another request may come between those
-	Stores     bool // its answer does not depend on the times among its values, which it only stores
-	Random     bool // its answer may have something that the store picks at random
-	Restored   bool // the image holds its effect already
-	Omitted    bool // it is part of a transaction that began before the log, so a copy cannot make it
+	Login       bool // it is a step of logging in, which a copy does not repeat
+	Fixed       bool // its answer depends only on which server is asked, as its version does
+	Ends        bool // it ends a transaction that an earlier request began
+	LeavesOpen  bool // going by its words, a transaction is open after it
+	Cancels     bool // it cancels the statement of another connection
+	Claims      bool // it asks for a lock that outlasts transactions
+	FreesAll    bool // it frees every such lock of its connection
+	Repeatable  bool // making it twice does no harm
+	Late        bool // it takes effect just before its answer, as a commit does once it is on disk
+	Racy        bool // it reads, writes and commits with no lock, so another request may come between those
+	Timed       bool // its answer may depend on the store's clock
+	Random      bool // its answer may have something that the store picks, and a copy cannot pick again
+	Interrupted bool // the real store gave it up, at a cancel or a timeout
+	Restored    bool // the image holds its effect already
+	Omitted     bool // it is part of a transaction that began before the log, so a copy cannot make it
 	// StoreClock, if not 0, is what the store's clock read as it began.
 	StoreClock int64
 	// Unsupported says why a copy cannot stand in for the store from this request on, or is "".

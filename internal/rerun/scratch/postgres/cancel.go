@@ -57,9 +57,9 @@ func (s *session) cancelAnother(number uint32) (engine.Answer, error) {
 	for _, other := range s.server.sessions {
 		switch {
 		case other.wait == engine.Answered:
-		case other.number == number:
+		case other.number == number, other.liveNumber == number:
 			return engine.Answer{End: true}, other.signal(syscall.SIGINT)
-		case other.number == 0:
+		case other.number == 0 && other.liveNumber == 0:
 			a.Guess = "it may have cancelled a statement that was waiting"
 		}
 	}

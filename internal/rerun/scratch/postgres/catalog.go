@@ -19,11 +19,13 @@ const (
 // A catalog is what the restored databases say of their tables, views and functions. Names are in lower case and without
 // their schemas, so that two things of one name count as one. The zero catalog knows nothing.
 type catalog struct {
-	tables   map[string]string   // the root of each table's partitions; sequences are here too
-	files    map[string]string   // the table of each DATABASE/FILENODE
-	unlogged []string            // tables
-	uses     map[string][]string // the words that define each view, function or policy
-	fires    map[string][]string // what else a write to each table involves: triggers, rules and foreign keys
+	tables    map[string]string   // the root of each table's partitions; sequences are here too
+	files     map[string]string   // the table of each DATABASE/FILENODE
+	unlogged  []string            // tables
+	uses      map[string][]string // the words that define each view, function or policy
+	fires     map[string][]string // what else a write to each table involves: triggers, rules and foreign keys
+	texts     map[string]bool     // the columns that sort by the server's locale
+	collating []string            // the views and functions that sort or compare those
 	// The database with the most tables, and their owner.
 	database, owner string
 	databases       []string
@@ -47,7 +49,7 @@ const (
 )
 
 func readCatalog(s *server) (*catalog, error) {
-	c := &catalog{tables: map[string]string{}, files: map[string]string{}, uses: map[string][]string{}, fires: map[string][]string{}}
+	c := &catalog{tables: map[string]string{}, files: map[string]string{}, uses: map[string][]string{}, fires: map[string][]string{}, texts: map[string]bool{}}
 	databases, err := s.query("template1", listDatabases)
 	if err != nil {
 		return nil, err
@@ -68,13 +70,24 @@ func readCatalog(s *server) (*catalog, error) {
 				c.unlogged = append(c.unlogged, t[1])
 			}
 		}
+		columns, err := s.query(database[0], listTextColumns)
+		if err != nil {
+			return nil, err
+		}
+		for _, column := range columns {
+			c.texts[column[0]] = true
+		}
 		definitions, err := s.query(database[0], listDefinitions)
 		if err != nil {
 			return nil, err
 		}
 		for _, d := range definitions {
 			list := map[string]map[string][]string{"uses": c.uses, "fires": c.fires}[d[0]]
-			list[d[1]] = union(list[d[1]], slices.Concat(stores.Words(d[2])...))
+			words := slices.Concat(stores.Words(d[2])...)
+			list[d[1]] = union(list[d[1]], words)
+			if c.collates(words, true) {
+				c.collating = append(c.collating, d[1])
+			}
 		}
 	}
 	return c, nil

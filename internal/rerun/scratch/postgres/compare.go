@@ -25,6 +25,15 @@ func (m *image) Same(recorded *engine.Request, answer []byte) bool {
 		slices.SortFunc(was, byValues)
 		slices.SortFunc(is, byValues)
 	}
+	return m.sameRows(was, is)
+}
+
+// Reordered is for engine.Image.
+func (m *image) Reordered(recorded *engine.Request, answer []byte) bool {
+	return m.Same(recorded, answer) && !m.sameRows(rowsIn(recorded.Answer), rowsIn(answer))
+}
+
+func (m *image) sameRows(was, is [][][]byte) bool {
 	return slices.EqualFunc(was, is, func(a, b [][]byte) bool { return slices.EqualFunc(a, b, m.sameValue) })
 }
 

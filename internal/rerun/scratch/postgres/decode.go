@@ -13,11 +13,13 @@ import (
 	"reprise.dev/reprise/internal/rerun/stores"
 )
 
-const cancelStatement = "cancel"
+const (
+	cancelStatement = "cancel"
+	queryCanceled   = "57014" // the error of a cancel, and of statement_timeout
+)
 
 // A detail is the Detail of a request.
 type detail struct {
-	leavesOpen     bool // going by its words, a transaction is open after it
 	mayWrite       bool // until the catalog is read, any function may
 	sleeps         bool
 	sessionLock    int  // see effect
@@ -73,6 +75,9 @@ func (m *image) decodeRecording() {
 			d.decode(r)
 			r.Late = r.Late && (r.Ends || errorIn(r.Answer) == nil)
 			r.Random = slices.Contains(detailOf(r).words, "random") || slices.Contains(detailOf(r).words, "insert") && randomUUID.Match(r.Answer)
+			if e := errorIn(r.Answer); e != nil {
+				r.Interrupted = e.Code == queryCanceled
+			}
 		}
 	}
 }
@@ -89,22 +94,24 @@ func databaseOf(startup map[string]string) string {
 
 func (d *decoder) decode(r *engine.Request) {
 	detail := new(detail)
-	r.Meaning = engine.Meaning{Detail: detail, Repeatable: true, Fixed: true}
+	r.Meaning = engine.Meaning{Detail: detail, Repeatable: true, Fixed: true, Asks: r.Bytes}
 	for _, m := range split(r.Bytes) {
 		if err := d.follow(r, m); err != nil {
 			r.Unsupported = "cannot be decoded: " + err.Error()
 		}
 	}
 	r.Text, r.Repeatable = stores.Quote(cmp.Or(r.Text, r.Statement)), r.Repeatable && len(r.Subjects) > 0
-	detail.leavesOpen = d.open || d.copying
+	r.LeavesOpen = d.open || d.copying
 	d.transaction.Subjects, d.transaction.Changes = union(d.transaction.Subjects, r.Subjects), union(d.transaction.Changes, r.Changes)
 	d.transaction.Values = union(d.transaction.Values, r.Values)
 	if r.Ends {
 		r.Subjects, r.Changes, r.Values = d.transaction.Subjects, d.transaction.Changes, d.transaction.Values
 	}
-	r.Late = !detail.leavesOpen && len(r.Changes) > 0 && !detail.sleeps && detail.sessionLock <= 0
+	r.Late = !r.LeavesOpen && len(r.Changes) > 0 && !detail.sleeps && detail.sessionLock <= 0
 	r.Racy = r.Racy && r.Late && !slices.Contains(r.Subjects, advisoryLocks)
-	if !detail.leavesOpen {
+	r.Claims = detail.sessionLock > 0
+	r.FreesAll = slices.Contains(detail.words, "pg_advisory_unlock_all") || slices.Equal(detail.words, []string{"discard", "all"})
+	if !r.LeavesOpen {
 		d.transaction = engine.Meaning{}
 	}
 }
@@ -148,7 +155,7 @@ func (d *decoder) follow(r *engine.Request, m message) (err error) {
 func (d *decoder) followOpening(r *engine.Request, m message) error {
 	switch {
 	case opensWith(m, cancelRequest):
-		r.Statement = cancelStatement
+		r.Statement, r.Cancels = cancelStatement, true
 	case opensWith(m, sslRequest), opensWith(m, gssRequest):
 		r.Login, r.Statement = true, "encrypt"
 	default:

@@ -28,6 +28,7 @@ type generator struct {
 	sequence                            string
 	random                              bool
 	pinned                              bool // a recorded statement returned its value
+	shared                              bool // another column has the same sequence
 }
 
 type columnID struct{ database, table, number string }
@@ -174,11 +175,14 @@ func (p *pinner) prepare(database string, generators []*generator) error {
 		fmt.Fprintf(&sql, "%s insert into reprise.pins values %s;", makeLookup, strings.Join(values, ", "))
 	}
 	for _, g := range generators {
-		shared := slices.ContainsFunc(generators, func(other *generator) bool { return other != g && other.sequence == g.sequence })
+		g.shared = slices.ContainsFunc(generators, func(other *generator) bool { return other != g && other.sequence == g.sequence })
+		if g.random && slices.ContainsFunc(p.draws(g), func(d draw) bool { return d.first == 0 }) {
+			p.markRandom(g)
+		}
 		if g.random && g.pinned {
 			fmt.Fprintf(&sql, "create sequence %s start %s; select nextval('%[1]s');", g.sequence, unpinned)
 			fmt.Fprintf(&sql, "alter table %s alter %s set default coalesce(reprise.pinned('%s')::%s, (%s)::%[4]s);", g.table, quoteName(g.column), g.sequence, g.typeName, g.expression)
-		} else if !g.random && !shared {
+		} else if !g.random {
 			if err := p.rewind(database, g); err != nil {
 				return err
 			}

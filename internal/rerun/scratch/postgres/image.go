@@ -22,6 +22,8 @@ type image struct {
 	dumped    engine.Dating // if it is one
 	catalog   *catalog
 	doubts    map[string]datedDoubt // by subject
+	estimates []estimate
+	lacking   []*engine.Request // of a dump, the requests of the transactions that began before the log and ended before the change
 }
 
 // A datedDoubt holds from a time on.
@@ -87,6 +89,8 @@ func (m *image) restore(ctx context.Context, e *Engine, latest int64) (err error
 		m.state.Premises = append(m.state.Premises, "the connections from before the window, whose settings were not kept, had no isolation level or timeout of their own")
 	}
 	m.findStoreClocks(all)
+	m.findOlderLocks()
+	m.findPool(all)
 	return errors.Join(m.pinGeneratedValues(s), s.stop(syscall.SIGINT))
 }
 

@@ -56,25 +56,33 @@ func (p *pinner) draws(g *generator) (all []draw) {
 	return all
 }
 
-// rewind sets a sequence to where it was at the time of the image. The WAL has it up to 32 ahead.
+// logged is how many values the WAL takes from a sequence beyond the one that is drawn.
+const logged = 32
+
+// rewind sets a sequence to where it was at the time of the image. The WAL has it ahead, even by a draw that the image lacks.
+// If no recorded INSERT returned a value, where it was is an estimate.
 func (p *pinner) rewind(database string, g *generator) error {
-	const logged = 32
 	draws := p.draws(g)
 	if !g.pinned && !p.server.fromWAL {
 		return nil
 	}
-	rows, err := p.server.query(database, fmt.Sprintf("select max(%s), pg_sequence_last_value(%s) from %s", quoteName(g.column), quoteText(g.sequence), g.table))
+	rows, err := p.server.query(database, fmt.Sprintf("select (select max(%s) from %s), last_value, is_called and log_cnt = 0 from %s", quoteName(g.column), g.table, g.sequence))
 	if err != nil {
 		return err
 	}
 	highest, _ := strconv.ParseInt(rows[0][0], 10, 64) // NULL is 0
 	last, _ := strconv.ParseInt(rows[0][1], 10, 64)
-	next := highest + 1
+	next, mayBeAhead := highest+1, rows[0][2] == "t" && last != highest
 	switch {
-	case g.pinned:
+	case g.pinned && !g.shared:
 		next = pinUnreturned(g, draws, highest)
-	case highest == 0 || last < highest || last > highest+logged:
+	case !mayBeAhead || !p.server.fromWAL:
 		return nil
+	case g.shared || last < highest || last > next+logged:
+		p.estimate(g, draws, last+1)
+		return nil
+	default:
+		p.estimate(g, draws, next)
 	}
 	_, err = p.server.query(database, fmt.Sprintf("select setval(%s, %d, false)", quoteText(g.sequence), next))
 	return err

@@ -19,7 +19,8 @@ type session struct {
 	startup map[string]string
 	parsed  map[string]bool // the statements that its backend has been given
 	copying bool
-	number  uint32 // of its backend, as its client knows it; or 0 if that is not known
+	// Its client knows its backend by the live one's number if it got the recorded greeting, or else by the copy's. Either may be 0.
+	liveNumber, number uint32
 
 	waiting
 	ended []byte // the error with which the server closed it
@@ -31,7 +32,7 @@ func (s *server) Open(c *engine.Conn, past []*engine.Request) engine.Session { r
 func (s *server) open(c *engine.Conn, past []*engine.Request) *session {
 	opened := &session{server: s, before: s.newDecoder(c, past), parsed: map[string]bool{}}
 	opened.startup, s.sessions = opened.before.startup, append(s.sessions, opened)
-	opened.number = opened.before.liveBackend()
+	opened.liveNumber = opened.before.liveBackend()
 	return opened
 }
 
@@ -156,6 +157,7 @@ func (s *session) answer(b []byte) engine.Answer {
 	s.busy = false
 	a := engine.Answer{Bytes: b}
 	if e := errorIn(b); e != nil {
+		a.Failed = true
 		if a.End = e.SeverityUnlocalized == "FATAL"; a.End {
 			s.ended = b
 		}

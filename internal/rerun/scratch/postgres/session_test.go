@@ -106,3 +106,21 @@ func TestSequencesAreSubjectsAndRowSecurityIsADoubt(t *testing.T) {
 		t.Error("a table is not doubted exactly if it has row security")
 	}
 }
+
+func TestAnIDFromASequenceThatTheWALHasAheadIsAGuess(t *testing.T) {
+	b := newBench(t, "create table tickets (id serial, label text); select setval('tickets_id_seq', 133);")
+	s := b.server.(*server)
+	s.fromWAL = true
+	b.must(s.pinGeneratedValues(s))
+	b.send("insert into tickets (label) values ('134')", engine.Likeness{})
+	for sql, want := range map[string]bool{
+		"select 'ticket ' || id from tickets":   true,
+		"select * from tickets":                 true,
+		"select label from tickets order by id": false,
+		"select count(id) from tickets":         false,
+	} {
+		if doubt := b.image.DoubtAnswer(b.request(sql), b.send(sql, engine.Likeness{}).Bytes); doubt != nil != want {
+			t.Errorf("the doubt about %s is %v", sql, doubt)
+		}
+	}
+}

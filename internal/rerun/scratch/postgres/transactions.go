@@ -53,7 +53,7 @@ func leavesOpen(r *engine.Request) bool {
 	if n := len(r.Answer); n >= 6 && string(r.Answer[n-6:n-1]) == "Z\x00\x00\x00\x05" {
 		return r.Answer[n-1] != 'I'
 	}
-	return detailOf(r).leavesOpen
+	return r.LeavesOpen
 }
 
 // transactions returns those of a recording, in the order in which they were ended.
@@ -62,7 +62,7 @@ func transactions(recording *engine.Recording) (all []*transaction) {
 		t := new(transaction)
 		for i, r := range c.Requests {
 			if !t.open {
-				t = &transaction{headless: i == 0 && c.IsOlderThanLog() && (r.Ends || detailOf(r).unnamedUnknown || leavesOpen(r) && !detailOf(r).leavesOpen)}
+				t = &transaction{headless: i == 0 && c.IsOlderThanLog() && (r.Ends || detailOf(r).unnamedUnknown || leavesOpen(r) && !r.LeavesOpen)}
 				all = append(all, t)
 			}
 			t.requests, t.open = append(t.requests, r), leavesOpen(r)
@@ -77,6 +77,7 @@ type span struct {
 	from, to int64
 	subjects []string
 	what     string
+	ended    *transaction // if it is that of a transaction from before the log, and the log has its end
 }
 
 // busySpans returns the times when a commit is in flight, or a session holds an advisory lock, which no backup has.
@@ -85,15 +86,19 @@ func busySpans(all []*transaction) (spans []span) {
 	for _, t := range all {
 		last := t.last()
 		if t.headless {
-			spans = append(spans, span{0, last.Finished + clockError, t.changes(), "a transaction from before the window was open"})
+			s := span{to: last.Finished + clockError, subjects: t.changes(), what: "a transaction from before the window was open"}
+			if !t.open {
+				s.ended = t
+			}
+			spans = append(spans, s)
 		} else if t.mayCommit() {
-			spans = append(spans, span{last.Sent - clockError, last.Finished + clockError, t.changes(), "a commit was in flight"})
+			spans = append(spans, span{last.Sent - clockError, last.Finished + clockError, t.changes(), "a commit was in flight", nil})
 		}
 		for _, r := range t.requests {
 			at, holds := locked[r.Conn]
 			if lock := detailOf(r).sessionLock; lock > 0 && !holds {
 				locked[r.Conn] = len(spans)
-				spans = append(spans, span{r.Sent, cmp.Or(r.Conn.Opening.ClosedAt, 1<<62), []string{advisoryLocks}, "a session may have held an advisory lock"})
+				spans = append(spans, span{r.Sent, cmp.Or(r.Conn.Opening.ClosedAt, 1<<62), []string{advisoryLocks}, "a session may have held an advisory lock", nil})
 			} else if lock < 0 && holds {
 				spans[at].to = r.Finished + 1
 				delete(locked, r.Conn)
@@ -132,6 +137,8 @@ func (m *image) markRestored(all []*transaction, latest int64) {
 	for _, s := range busySpans(all) {
 		switch {
 		case s.to < m.state.At:
+		case !m.fromWAL && s.from == 0 && s.to < latest && s.ended != nil: // every answer after the change checks what it wrote
+			m.lacking = append(m.lacking, s.ended.requests...)
 		case m.fromWAL && s.from <= m.state.At, s.from == 0:
 			m.doubt(s.subjects, 0, &engine.Doubt{Why: s.what + " at the time to which the copy was restored", Remedy: engine.EarlierWindow})
 		case !m.fromWAL && s.from <= m.dumped.Until:
@@ -153,14 +160,18 @@ func markLockWaits(all []*transaction) {
 				break
 			}
 			holds := func(other *engine.Request) bool {
-				return other != end && other.Sent < r.Sent+noticeable && intersects(other.Changes, r.Subjects) &&
-					(len(other.Values) == 0 || len(r.Values) == 0 || intersects(other.Values, r.Values))
+				return other != end && other.Sent < r.Sent+noticeable && intersects(other.Changes, r.Subjects) && mayShareRow(other, r)
 			}
 			if end.Sent > r.Sent+noticeable && slices.ContainsFunc(later.requests, holds) {
 				r.Late = false
 			}
 		}
 	}
+}
+
+// mayShareRow goes by the requests' values.
+func mayShareRow(a, b *engine.Request) bool {
+	return len(a.Values) == 0 || len(b.Values) == 0 || intersects(a.Values, b.Values)
 }
 
 func intersects(a, b []string) bool {

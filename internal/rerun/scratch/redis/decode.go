@@ -31,6 +31,7 @@ type detail struct {
 	database string
 	queued   bool
 	blocks   bool
+	writes   bool
 }
 
 func detailOf(r *engine.Request) *detail { return r.Detail.(*detail) }
@@ -72,6 +73,7 @@ var (
 	listing     = []string{"keys", "scan", "dbsize", "randomkey"}
 	counting    = []string{"incr", "decr", "incrby", "decrby"}
 	storing     = []string{"set", "setnx", "getset", "hset", "hsetnx", "hmset", "lpush", "rpush", "xadd", "zadd", "expireat", "pexpireat"}
+	timed       = []string{"time", "ttl", "pttl", "httl", "hpttl", "expiretime", "pexpiretime", "xadd", "xpending", "xclaim", "xautoclaim", "xinfo", "object"}
 	random      = []string{"spop", "srandmember", "hrandfield", "zrandmember", "randomkey"}
 )
 
@@ -86,7 +88,7 @@ func (d *decoder) decode(r *engine.Request) {
 	name := args[0]
 	r.Statement, r.Text = name, stores.Quote(strings.Join(args, " "))
 	command, err := d.image.describe(args)
-	detail.keys, detail.blocks = command.keys, command.blocks
+	detail.keys, detail.blocks, detail.writes = command.keys, command.blocks, command.writes
 	for _, key := range command.keys {
 		r.Subjects = append(r.Subjects, subjectOf(d.database, key))
 	}
@@ -118,7 +120,11 @@ func (d *decoder) decode(r *engine.Request) {
 		r.Subjects = append(r.Subjects, everyKey)
 	}
 	d.addExistence(r)
-	r.Stores, r.Random = slices.Contains(storing, name) && !hasOption(args, "gt", "lt", "ch"), slices.Contains(random, name)
+	if !slices.Contains(storing, name) || hasOption(args, "gt", "lt", "ch") {
+		r.Asks = r.Bytes
+	}
+	r.Timed, r.Lifetimes = d.image.calls(args, timed), d.image.lifetimes(args, r.ClientClock)
+	r.Random = d.image.calls(args, random) || r.Timed
 	r.Fixed = slices.Contains(aboutServer, name)
 	r.Values, r.Repeatable = command.keys, !command.writes && !command.blocks && len(r.Subjects) > 0 && name != "watch"
 	d.followTransaction(r, name)
@@ -145,6 +151,7 @@ func (d *decoder) followTransaction(r *engine.Request, name string) {
 		d.queuing = true
 	case name == "exec":
 		r.Subjects, r.Changes, r.Defines, r.Values, r.Ends = t.Subjects, t.Changes, t.Defines, t.Values, true
+		r.Asks, r.Lifetimes, r.Timed, r.Random = t.Asks, t.Lifetimes, t.Timed, t.Random
 		r.Text = stores.Quote("exec, on " + strings.Join(slices.Compact(slices.Clone(t.Values)), " "))
 		fallthrough
 	case name == "discard", name == "unwatch" && !d.queuing:
@@ -152,6 +159,8 @@ func (d *decoder) followTransaction(r *engine.Request, name string) {
 	case name == "watch", d.queuing:
 		t.Subjects, t.Changes = slices.Concat(t.Subjects, r.Subjects), slices.Concat(t.Changes, r.Changes)
 		t.Defines, t.Values = slices.Concat(t.Defines, r.Defines), slices.Concat(t.Values, r.Values)
+		t.Asks, t.Lifetimes = append(t.Asks, r.Asks...), append(t.Lifetimes, r.Lifetimes...)
+		t.Timed, t.Random = t.Timed || r.Timed, t.Random || r.Random
 		r.Subjects, r.Changes, r.Defines, r.Repeatable, detailOf(r).queued = nil, nil, nil, false, d.queuing
 	}
 }

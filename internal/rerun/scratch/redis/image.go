@@ -35,8 +35,8 @@ type image struct {
 	unloaded   map[string]bool       // the digests of those that it had not
 	undeclared string                // a call of one that may touch keys which it is not given, or ""
 	known      map[string]bool       // with no snapshot, the subjects whose first value the recording shows; otherwise nil
-	mayExpire  map[string]int64      // with no snapshot, those that may have an unknown time to live, and when each was last used
-	vanishes   map[string][][2]int64 // of those whose first value is not known, the spans in which each may have expired
+	mayExpire  map[string]int64      // with no snapshot, those that may have an unknown time to live, and until when the recording covers each
+	vanishes   map[string][][2]int64 // the spans before that in which each may have expired
 	counters   map[string]bool       // with no snapshot, those that were 0 or did not exist; see existenceOf
 	maybeSaved map[string]bool       // with one, those with a write that it may or may not hold
 
@@ -122,14 +122,14 @@ func (m *image) decodeRecording() {
 // streamClock returns the clock of which the server made the id of a stream's new entry, or 0.
 func streamClock(r *engine.Request) int64 {
 	const mostSkew = 2_000_000 // µs
-	if r.Statement != "xadd" && r.Statement != "exec" {
+	if r.Statement != "xadd" && r.Statement != "exec" && !isScript(r.Statement) {
 		return 0
 	}
 	for _, o := range outcomes(r) {
-		if o.args[0] != "xadd" || !slices.Contains(o.args, "*") {
+		text, _, isID := strings.Cut(string(o.answer.Text), "-")
+		if adds := o.args[0] == "xadd" && slices.Contains(o.args, "*") || isScript(o.args[0]) && r.Timed; !adds || !isID {
 			continue
 		}
-		text, _, _ := strings.Cut(string(o.answer.Text), "-")
 		ms, _ := strconv.ParseInt(text, 10, 64) // 0 is far from any clock
 		if clock := ms * 1000; max(clock-r.ClientClock, r.ClientClock-clock) < mostSkew {
 			return clock
@@ -197,7 +197,11 @@ func (m *image) Doubt(subject string, at int64) *engine.Doubt {
 		return &engine.Doubt{Why: subject + " is older than the window, and may have expired since the recording last used it", Remedy: remedy, Initial: true}
 	}
 	if slices.ContainsFunc(m.vanishes[subject], func(span [2]int64) bool { return span[0] < at && at < span[1] }) {
-		return &engine.Doubt{Why: subject + " may have expired by then, since its next recorded read finds nothing", Remedy: remedy, Initial: true}
+		why := subject + " may have expired by then, since its next recorded use does not show that it exists"
+		if !m.known[subject] {
+			why += ", and its first value is not known"
+		}
+		return &engine.Doubt{Why: why, Remedy: remedy, Initial: true}
 	}
 	if counter, ok := strings.CutPrefix(subject, existenceOf); ok {
 		return &engine.Doubt{Why: "the recording does not show whether " + counter + " was 0 or did not exist", Remedy: remedy, Constant: true, Initial: true}
@@ -224,26 +228,4 @@ func (m *image) Start(ctx context.Context) (engine.Server, error) {
 		}
 	}
 	return s, nil
-}
-
-var unordered = map[string]int{"smembers": 1, "sinter": 1, "sunion": 1, "sdiff": 1, "keys": 1, "hkeys": 1, "hvals": 1, "hgetall": 2}
-
-// Same is for engine.Image. Two servers list a set in different orders, and their clocks differ a little.
-func (m *image) Same(recorded *engine.Request, answer []byte) bool {
-	was, is, name := parse(recorded.Answer), parse(answer), recorded.Statement
-	switch {
-	case was.Kind != is.Kind:
-		return false
-	case unordered[name] > 0 && !was.IsError():
-		sorted := func(v value) [][]string {
-			return slices.SortedFunc(slices.Chunk(texts(v), unordered[name]), slices.Compare)
-		}
-		return slices.EqualFunc(sorted(was), sorted(is), slices.Equal)
-	case name == "pttl" && !was.IsError():
-		const tolerance = 5                    // ms
-		a, _ := strconv.Atoi(string(was.Text)) // both are integers
-		b, _ := strconv.Atoi(string(is.Text))
-		return a == b || min(a, b) > 0 && max(a-b, b-a) <= tolerance
-	}
-	return equal(was, is)
 }

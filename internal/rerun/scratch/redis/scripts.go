@@ -20,6 +20,7 @@ func (m *image) sourceOf(args []string) string {
 var (
 	// scriptCall matches a use of redis.call, with the command, its first argument and what follows that, if they are written plainly.
 	scriptCall  = regexp.MustCompile(`redis\.p?call(?:\(\s*['"](\w+)['"]\s*(?:,\s*(KEYS\[\w+\]|\w+)\s*)?([,)]))?`)
+	quotedWord  = regexp.MustCompile(`['"](\w+)['"]`)
 	keyVariable = regexp.MustCompile(`local\s+(\w+)\s*=\s*KEYS\[\w+\]\s*(\.\.)?`)
 	severalKeys = regexp.MustCompile(`(?i)^(del|unlink|exists|touch|m[gs]et.*|rename.*|copy|sort|.*(move|store|poplpush|union|inter|diff|merge))$`)
 )
@@ -35,4 +36,12 @@ func (m *image) declaresKeys(args []string) bool {
 		isGiven := strings.HasPrefix(key, "KEYS[") || variables[key]
 		return !strings.EqualFold(command, "time") && (!isGiven || hasMore && severalKeys.MatchString(command))
 	})
+}
+
+// calls reports whether a command is one of some, or runs a script that may call one.
+func (m *image) calls(args, commands []string) bool {
+	if !isScript(args[0]) {
+		return slices.Contains(commands, args[0])
+	}
+	return slices.ContainsFunc(quotedWord.FindAllStringSubmatch(m.sourceOf(args), -1), func(word []string) bool { return hasOption(word[1:], commands...) })
 }

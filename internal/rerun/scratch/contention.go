@@ -1,0 +1,148 @@
+package scratch
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
+)
+
+// This file doubts the requests that the real store may have made wait, or have interleaved, where a copy does not.
+
+// A request is slow, or has moved, from noticeable on. From lengthy on, it may touch any number of rows. Both are in µs.
+const noticeable, lengthy = 20_000, 100_000
+
+func (x *exchange) isSlow() bool { return x.due-x.Sent >= noticeable }
+
+// holdsLocks reports whether the request is a slow write, which takes its locks one by one.
+func (x *exchange) holdsLocks() bool {
+	return (x.Late || x.LeavesOpen && len(x.Changes) > 0) && !x.Ends && x.isSlow()
+}
+
+// mayWaitFor reports whether a request that now comes in the middle of such a statement may need one of its locks.
+func (x *exchange) mayWaitFor(other *exchange) bool {
+	if x.twin != nil && other.twin != nil && overlap(x.twin.Request, other.twin.Request) && distance(x.Sent-x.twin.Sent, other.Sent-other.twin.Sent) < noticeable {
+		return false // the recording shows how the two meet
+	}
+	return other.holdsLocks() && (other.due-other.Sent >= lengthy || len(x.Values) == 0 || len(other.Values) == 0 || sharedValues(x.Request, other.Request) > 0)
+}
+
+// findOverlap doubts a write that the change has put in the middle of a request which a copy makes in one instant.
+// The real store may have let that request read before this write and commit after it, or have made this write wait for its locks.
+func (x *exchange) findOverlap() *engine.Doubt {
+	c := x.client.copy
+	c.racing = slices.DeleteFunc(c.racing, func(other *exchange) bool { return other == x && x.Late || other.due < c.now })
+	for _, other := range c.racing {
+		begun := other.Sent+c.plan.travel[other.Conn.Process] < c.now
+		switch {
+		case !begun || other.client == x.client || x.punctual && other.punctual || !bearsOn(x.Request, other.Request):
+		case x.mayWaitFor(other):
+			return &engine.Doubt{Why: fmt.Sprintf("it now overlaps %s, which is slow and may hold a lock that it needs", other.Text)}
+		case other.Racy && sharedValues(x.Request, other.Request) > 0:
+			return &engine.Doubt{Why: fmt.Sprintf("it now overlaps %s, which may have read before it and committed after it", other.Text)}
+		}
+	}
+	return nil
+}
+
+// findStall doubts a request that has moved into a time in which the real store stood still, or out of one. A copy never does that.
+func (x *exchange) findStall() *engine.Doubt {
+	why := x.client.copy.plan.health.Doubt(cmp.Or(x.twin, new(step)).sample, x.Sent)
+	if x.punctual || why == "" {
+		return nil
+	}
+	return &engine.Doubt{Why: why}
+}
+
+// hasMoved reports whether the request is new, or is made noticeably far from its recorded time.
+func (x *exchange) hasMoved() bool {
+	return x.twin == nil || distance(x.Sent, x.twin.Sent) >= noticeable
+}
+
+// findInterrupted doubts a cancel that comes in the middle of a slow statement. A copy can cancel only one that waits.
+func (x *exchange) findInterrupted() *engine.Doubt {
+	if !x.Cancels {
+		return nil
+	}
+	c := x.client.copy
+	for _, cl := range c.active {
+		other := cl.last
+		isRunning := other.IsAboutData() && other.isSlow() && other.wait == engine.Answered && c.now < other.due
+		if isRunning && other.Conn.Process.ID == x.Conn.Process.ID && (!x.punctual || !other.punctual) {
+			return &engine.Doubt{Why: fmt.Sprintf("it may have interrupted %s, which a copy runs in one instant", other.Text), Remedy: engine.ApplyLive}
+		}
+	}
+	return nil
+}
+
+// findQueue doubts a request that needs more of a pooler's backends than the recording shows it to have.
+func (x *exchange) findQueue() *engine.Doubt {
+	c := x.client.copy
+	pool, busy, moved := c.plan.image.State().Pool, 0, x.hasMoved()
+	if pool == 0 || x.client.inTransaction || x.Login || x.Cancels || x.Statement == "" {
+		return nil
+	}
+	for _, cl := range c.active {
+		isWaiting := len(cl.queue) > 0
+		if cl != x.client && (cl.inTransaction || isWaiting || cl.last.IsAboutData() && cl.last.due-c.now >= noticeable) {
+			busy, moved = busy+1, moved || cl.last.hasMoved() || cl.isOverdue()
+		}
+	}
+	if busy < pool || !moved {
+		return nil
+	}
+	return &engine.Doubt{
+		Why:    fmt.Sprintf("it may have queued in a connection pooler, which the recording does not show to serve %d transactions at once", busy+1),
+		Remedy: engine.ApplyLive,
+	}
+}
+
+// isOverdue reports whether the client's next recorded request, or its close, is noticeably late.
+func (cl *client) isOverdue() bool {
+	twin := cl.last.twin
+	next := closedAt(twin.Conn)
+	if later := twin.Conn.Requests[twin.Index+1:]; len(later) > 0 {
+		next = later[0].Sent
+	}
+	return next < cl.copy.now-noticeable
+}
+
+// findOlderLock doubts an answer at some time, if a connection may hold a lock from before the log that the request needs.
+// The recording rules that out if it shows the same request answered while that connection still had its locks.
+func (x *exchange) findOlderLock(answered int64) *engine.Doubt {
+	c, like := x.client.copy, x.twin
+	if like == nil && x.Claims {
+		isLike := func(r *engine.Request) bool { return r.Statement == x.Statement && slices.Equal(r.Values, x.Values) }
+		if i := slices.IndexFunc(c.plan.requests, isLike); i >= 0 {
+			like = c.plan.steps[c.plan.requests[i]]
+		}
+	}
+	for _, holder := range c.holders {
+		frees := holder.conn.Frees
+		hasCrossed := frees != 0 && (like == nil && frees < answered-noticeable || like != nil && frees < like.Answered && (x.hasMoved() || frees < c.now-c.run.Tolerance))
+		needs := slices.ContainsFunc(x.Subjects, func(subject string) bool { return slices.Contains(holder.conn.MayHold, subject) })
+		if holder != x.client && needs && (hasCrossed || like == nil && x.Claims) {
+			return &engine.Doubt{Why: fmt.Sprintf("a connection of %s may still hold a lock from before the window", holder.conn.Process.Name), Remedy: engine.ApplyLive}
+		}
+	}
+	return nil
+}
+
+// freeOlderLocks notes that the client no longer has any lock from before the log.
+func (cl *client) freeOlderLocks() {
+	cl.copy.holders = slices.DeleteFunc(cl.copy.holders, func(other *client) bool { return other == cl })
+}
+
+// afterLock returns when a request whose wait for a lock has just ended is answered. Unless it failed, all its work is still to do.
+// That is sure of a read, which locks its tables first. A slow write may have done any part of its work before it came to the locked row.
+func (x *exchange) afterLock(a engine.Answer) (answered int64, doubt *engine.Doubt) {
+	c := x.client.copy
+	if a.Failed {
+		return c.now, nil
+	}
+	if len(x.Changes) > 0 && x.due-x.Sent >= lengthy {
+		doubt = &engine.Doubt{Why: "it is slow and now waits for a lock, and how much of its work comes after the wait is not known", Remedy: engine.ApplyLive}
+	}
+	return c.now + x.due - x.Sent - c.plan.travel[x.Conn.Process], doubt
+}

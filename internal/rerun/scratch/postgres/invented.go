@@ -1,0 +1,100 @@
+package postgres
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/rerun/stores"
+)
+
+// This file finds the answers that show a value which the copy made up, or may lack a row.
+
+// An estimate is the ids that a copy gives a column, where the real store may have given others.
+type estimate struct {
+	*generator
+	from, to int64
+	checked  []string // the statements whose recorded answers show such ids, so that the rehearsal checks them
+}
+
+// DoubtAnswer is for engine.Image.
+func (m *image) DoubtAnswer(r *engine.Request, answer []byte) *engine.Doubt {
+	for _, e := range m.estimates {
+		if e.isShownBy(r, answer) && !slices.Contains(e.checked, r.Statement) {
+			return &engine.Doubt{
+				Why:    fmt.Sprintf("it may show a new %s of %s, and neither the WAL nor a recorded answer says exactly where that sequence was", e.column, e.table),
+				Remedy: engine.ApplyLive,
+			}
+		}
+	}
+	for _, write := range m.lacking {
+		if intersects(write.Changes, r.Subjects) && mayShareRow(write, r) {
+			return &engine.Doubt{Why: "the dump lacks " + write.Text + ", whose transaction began before the window", Remedy: engine.EarlierWindow}
+		}
+	}
+	return m.doubtLocale(r, answer)
+}
+
+// estimate notes that a column's ids from some value on may not be the real ones.
+func (p *pinner) estimate(g *generator, draws []draw, from int64) {
+	e := estimate{generator: g, from: from, to: from + logged} // a rerun may draw more than the recording
+	for _, d := range draws {
+		e.to += 2 * d.count
+	}
+	for _, r := range p.server.recording.Requests {
+		if !r.Restored && e.isShownBy(r, r.Answer) {
+			e.checked = union(e.checked, []string{r.Statement})
+		}
+	}
+	if len(draws) > 0 {
+		p.markRandom(g)
+	}
+	p.server.estimates = append(p.server.estimates, e)
+}
+
+// markRandom marks the recorded requests that may show a value of a column which the copy cannot generate again.
+func (p *pinner) markRandom(g *generator) {
+	for _, r := range p.server.recording.Requests {
+		r.Random = r.Random || g.mayBeShownBy(r)
+	}
+}
+
+var digits = regexp.MustCompile(`\d+`)
+
+func (e *estimate) isShownBy(r *engine.Request, answer []byte) bool {
+	if !e.mayBeShownBy(r) {
+		return false
+	}
+	holds := func(n int64) bool { return e.from <= n && n <= e.to }
+	for _, row := range rowsIn(answer) {
+		for i, value := range row {
+			text := timestamp.ReplaceAllString(string(value), "")
+			if formatOf(detailOf(r).formats, i) == 1 && holds(integerIn(value, true)) ||
+				slices.ContainsFunc(digits.FindAllString(text, -1), func(number string) bool { return holds(integerIn([]byte(number), false)) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayBeShownBy reports whether a request may return the generator's column. One that names the table does only if it
+// also names the column, other than to sort by it, or asks for whole rows.
+func (g *generator) mayBeShownBy(r *engine.Request) bool {
+	d, table := detailOf(r), strings.Join(slices.Concat(stores.Words(g.table)...), "")
+	if !slices.Contains(r.Subjects, table) || r.Ends && d.statements == 1 {
+		return false
+	}
+	sorting := false
+	for i, word := range d.words[min(1, len(d.words)):] {
+		before := d.words[i]
+		sorting = word == "order" || sorting && word != ")"
+		isWholeRow := word == "*" && before != "(" || strings.Contains(word, "json")
+		if isWholeRow || word == strings.ToLower(g.column) && !sorting {
+			return true
+		}
+	}
+	return d.statements > 1 || !slices.Contains(d.words, table)
+}

@@ -1,0 +1,48 @@
+package postgres
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
+)
+
+// A copy that is made from a dump has the C locale, and the real store may have any.
+
+const listTextColumns = `select lower(attname) from pg_attribute where attrelid >= 16384 and attcollation = 100` // the default one
+
+// doubtLocale doubts an answer that may depend on the locale, if that is not known.
+func (m *image) doubtLocale(r *engine.Request, answer []byte) *engine.Doubt {
+	words, rows := detailOf(r).words, rowsIn(answer)
+	if m.fromWAL {
+		return nil
+	}
+	isNotASCII := func(text string) bool { return utf8.ValidString(text) && utf8.RuneCountInString(text) < len(text) }
+	foldsCase := intersects(words, []string{"lower", "upper", "initcap", "ilike"}) &&
+		(slices.ContainsFunc(r.Values, isNotASCII) || slices.ContainsFunc(slices.Concat(rows...), func(value []byte) bool { return isNotASCII(string(value)) }))
+	if !foldsCase && !m.catalog.collates(words, len(rows) > 1) && !intersects(words, m.catalog.collating) {
+		return nil
+	}
+	return &engine.Doubt{Why: "it sorts or compares text, and a dump does not give the server's locale", Remedy: "use a base backup"}
+}
+
+// collates reports whether a statement may sort or compare a column of text. A plain ORDER BY matters only if it returns several rows.
+func (c *catalog) collates(words []string, several bool) bool {
+	isText := func(i int) bool { return 0 <= i && i < len(words) && c.texts[words[i]] }
+	for i, word := range words {
+		switch {
+		case word == "order" && (several || intersects(words[i:], []string{"limit", "fetch", "offset", ")"}) || slices.Contains(words, "distinct")):
+			for j := i; j < len(words) && !slices.Contains([]string{"limit", "for", "returning", "from", "where"}, words[j]); j++ {
+				if isText(j) {
+					return true
+				}
+			}
+		case (word == "min" || word == "max") && isText(i+2):
+			return true
+		case (word == "between" || strings.TrimSuffix(word, "=") == "<" || strings.TrimSuffix(word, "=") == ">") && (isText(i-1) || isText(i+1)):
+			return true
+		}
+	}
+	return false
+}
