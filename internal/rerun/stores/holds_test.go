@@ -100,6 +100,7 @@ func TestARecordedAnswerHoldsOnlyIfItIsShownTo(t *testing.T) {
 		"a default time":                     {[]asking{{1, first, 1, 500, ""}, {0, "select at from log where k = 1", 900, 900, "2027-01-15 09:00:00.001+01"}}, "another time"},
 		"one that is compared":               {[]asking{{1, first, 1, 500, ""}, {0, "select at > closes from log join lots using (k)", 900, 900, "f"}}, "another time"},
 		"one that is measured":               {[]asking{{1, first, 1, 500, ""}, {0, "select count(*) from log where date_trunc('second', at) = due", 900, 900, "0"}}, "another time"},
+		"a time that a trigger stores":       {[]asking{{1, "update log set state = 'done' where k = 1", 1, 500, ""}, {0, "select at > due from log where k = 1", 900, 900, "f"}}, "another time"},
 		"a default that is no time":          {[]asking{{1, first, 1, 500, ""}, {0, "select state from log where k = 1 and tries < 3", 900, 900, "new"}}, ""},
 		"a swap within the tolerance":        {[]asking{{0, "INCR a", 10, 12, one}, {1, "INCR a", 11, 11, ":2\r\n"}}, "it"},
 

@@ -45,8 +45,8 @@ func measuredNames(tokens []token) (names []string) {
 	return names
 }
 
-// measuresDefaultOf reports whether a statement may use as a time a column that a write left to its default, which may be now().
+// measuresDefaultOf reports whether a statement may use as a time a column that a write left to its default or to a trigger, which may store now().
 func (o *op) measuresDefaultOf(w *op) bool {
-	return (w.addsRows() || w.verb == notUnderstood) && o.scope.overlaps(w.scope) &&
+	return (w.addsRows() || w.verb == updates || w.verb == notUnderstood) && o.scope.overlaps(w.scope) &&
 		slices.ContainsFunc(o.measured, func(name string) bool { return !slices.Contains(w.given, name) })
 }
