@@ -98,7 +98,18 @@ func (x *exchange) stir() {
 
 // isUnmoved reports whether nothing that is known to bear on the request differs from the recording.
 func (x *exchange) isUnmoved() bool {
-	return x.inOrder && !x.client.stirred && x.wait == engine.Answered && !x.twin.waited && !x.isAboutStirred()
+	return x.inOrder && !x.client.stirred && x.wait == engine.Answered && !x.twin.waited && !x.isAboutStirred() && !x.hasCrossedClose()
+}
+
+// hasCrossedClose reports whether the request has changed places with the end of a connection that may have locked its subjects.
+func (x *exchange) hasCrossedClose() bool {
+	for conn, cl := range x.client.copy.clients {
+		wasClosed := closedAt(conn) < x.twin.point
+		if wasClosed != cl.closing && slices.ContainsFunc(conn.Requests, func(r *engine.Request) bool { return bearsOn(r, x.Request) }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (x *exchange) isAboutStirred() bool {

@@ -140,6 +140,9 @@ func TestACopyOfPostgresGivesTheRealAnswerOrAGuess(t *testing.T) {
 	needs.Programs(t)
 	const add, get, try, pooler = "update stock set n = n + 1", "select n from stock", "select pg_try_advisory_lock(1)", 1 << 29
 	const ann, bob = "insert into bids (who) values ('ann')", "insert into bids (who) values ('Bob')"
+	const heavy = "select count(*) from stock, generate_series(1, 3000) a, generate_series(1, 3000) b"
+	// again shows that a statement is always slow, so that no stall explains its time.
+	again := func(sql, answer string) statement { return statement{2, sql, answer, 3000, 3000, 300} }
 	// hold is a transaction from 200 to 900 ms.
 	hold := func(sql, tag string, others ...statement) []statement {
 		return append([]statement{{1, "begin", "BEGIN", 200, 200, 0}, {1, sql, tag, 210, 210, 0}, {1, "commit", "COMMIT", 900, 900, 0}}, others...)
@@ -151,9 +154,11 @@ func TestACopyOfPostgresGivesTheRealAnswerOrAGuess(t *testing.T) {
 	}{
 		"a cancel after a recorded login": {0, hold(add, "UPDATE 1", statement{2, "login", "", 950, 100, 0}, statement{2, add, "UPDATE 1", 1000, 300, 0}, statement{3, "cancel 2", "", 2000, 500, 0}), "57014@500", ""},
 		"a cancel of a slow statement":    {0, []statement{{1, get, "1,SELECT 1", 100, 800, 300}, {2, "cancel 1", "", 900, 900, 0}}, "", "may have interrupted"},
-		"a cancel of one that waits":      {0, hold("lock stock", "LOCK TABLE", statement{2, get, "1,SELECT 1", 1000, 300, 300}, statement{3, "cancel 2", "", 2000, 700, 0}), "57014@700", ""},
-		"work after a wait":               {0, hold("lock stock", "LOCK TABLE", statement{2, get, "1,SELECT 1", 1500, 300, 300}), "1@1200", ""},
-		"a slow write that waits":         {0, hold(add, "UPDATE 1", statement{2, add, "UPDATE 1", 1500, 300, 300}), "", "how much of its work"},
+		"a cancel of one that waits":      {0, hold("lock stock", "LOCK TABLE", statement{2, get, "1,SELECT 1", 1000, 300, 300}, statement{3, "cancel 2", "", 2000, 700, 0}, again(get, "1,SELECT 1")), "57014@700 1@3300", ""},
+		"a stall":                         {0, []statement{{1, get, "1,SELECT 1", 60, 60, 0}, {1, "select count(*) from stock", "1,SELECT 1", 100, 2000, 600}}, "", "slow to answer"},
+		"a query that is slow itself":     {0, []statement{{1, get, "1,SELECT 1", 60, 60, 0}, {1, heavy, "9000000,SELECT 1", 100, 2000, 600}}, "1@60 9000000@2600", ""},
+		"work after a wait":               {0, hold("lock stock", "LOCK TABLE", statement{2, get, "1,SELECT 1", 1500, 300, 300}, again(get, "1,SELECT 1")), "1@1200 1@3300", ""},
+		"a slow write that waits":         {0, hold("update stock set n = 5", "UPDATE 1", statement{2, add, "UPDATE 1", 1500, 300, 300}, again(add, "UPDATE 1")), "", "how much of its work"},
 		"a slow write of a transaction": {0, []statement{
 			{1, "begin", "BEGIN", 100, 900, 0}, {1, add, "UPDATE 1", 110, 910, 300}, {1, "commit", "COMMIT", 500, 1300, 0}, {2, add, "UPDATE 1", 1000, 1000, 0},
 		}, "", "may hold a lock"},
@@ -163,7 +168,8 @@ func TestACopyOfPostgresGivesTheRealAnswerOrAGuess(t *testing.T) {
 		"an unreturned default": {0, []statement{{1, ann, "INSERT 0 1", 100, 300, 0}, {2, "select u from bids", "f00d,SELECT 1", 200, 200, 0}}, "", "at random"},
 
 		"a lock before an older connection's close": {0, []statement{{1, "close", "", 100, 900, 0}, {2, try, "t,SELECT 1", 500, 500, 0}}, "", "lock from before the window"},
-		"a lock after it": {0, []statement{{1, "close", "", 100, 300, 0}, {2, try, "t,SELECT 1", 500, 500, 0}}, "t@500", ""},
+		"a lock that a late close frees":            {0, []statement{{1, "login", "", 60, 60, 0}, {1, try, "t,SELECT 1", 70, 70, 0}, {1, "close", "", 100, 900, 0}, {2, try, "t,SELECT 1", 500, 500, 0}}, "t@70 f@500", ""},
+		"a lock after it":                           {0, []statement{{1, "close", "", 100, 300, 0}, {2, try, "t,SELECT 1", 500, 500, 0}}, "t@500", ""},
 		"a row of an older transaction": {0, []statement{
 			{1, ann + " -- in a transaction", "INSERT 0 1", 10, 10, 0}, {1, "commit", "COMMIT", 20, 20, 0},
 			{1, "select count(*) from bids where who = 'ann'", "0,SELECT 1", 100, 300, 0}, {2, ann, "INSERT 0 1", 200, 200, 0},

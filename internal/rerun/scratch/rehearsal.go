@@ -37,6 +37,7 @@ type step struct {
 	lastVersion uint64 // and when its answer was read
 	answer      []byte // the copy's
 	doneAt      int64  // when the copy gave that, or 0
+	work        int64  // see engine.Answer
 	waited      bool
 	matches     bool
 	stuck       bool // it was still waiting when its answer was due
@@ -127,6 +128,7 @@ func (r *rehearsal) try(s *step) {
 	}
 	c.done = func(a engine.Answer) {
 		s.answer, s.remark, s.doneAt, s.waited = a.Bytes, a.Guess, r.now, c.wait != engine.Answered
+		s.work = a.Work
 		s.matches = !s.Unanswered && r.plan.image.Same(s.Request, a.Bytes)
 	}
 	s.call, s.doneAt, s.waited = c, 0, true

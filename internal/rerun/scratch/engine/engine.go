@@ -100,6 +100,7 @@ type Answer struct {
 	Bytes  []byte
 	Failed bool   // it is an error, so the request did not do all its work
 	End    bool   // the server then closed the connection
+	Work   int64  // the processor time that the copy spent on it, in µs, if it was slow in the recording; otherwise 0
 	Guess  string // why the real store may have answered otherwise, or ""
 }
 

@@ -97,6 +97,13 @@ func (j *Jail) Asleep(p Process) bool {
 	return !signalPending.Match(j.status(p)) && sleeps.Match(j.status(p))
 }
 
+// ProcessorTime is for how long a process has run, without its waits for a core. It is 0 if the kernel does not say.
+func (j *Jail) ProcessorTime(p Process) (ran time.Duration) {
+	b, _ := j.Root.ReadFile(fmt.Sprintf("proc/%d/schedstat", p)) // the scan then fails
+	_, _ = fmt.Sscan(string(b), &ran)                            // and leaves 0
+	return ran
+}
+
 // Exited reports whether a process has ended.
 func (j *Jail) Exited(p Process) bool {
 	status := j.status(p)
