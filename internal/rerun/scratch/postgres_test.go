@@ -37,7 +37,11 @@ func wire(messages ...pgproto3.Message) (b []byte) {
 
 var startup = &pgproto3.StartupMessage{ProtocolVersion: 3 << 16, Parameters: map[string]string{"user": "shop"}}
 
-// exchange returns the statement's bytes, and those of its answer. Connection 0 would have some backend.
+func (s statement) key(backend uint32) pgproto3.Message {
+	return &pgproto3.BackendKeyData{ProcessID: backend + uint32(s.conn), SecretKey: []byte("abcd")}
+}
+
+// exchange returns the statement's bytes, and those of its answer. The connections' backends are numbered from some value.
 func (s statement) exchange(backend uint32, status byte) (request, answer []byte) {
 	var other uint32
 	if _, err := fmt.Sscanf(s.sql, "cancel %d", &other); err == nil {
@@ -45,7 +49,7 @@ func (s statement) exchange(backend uint32, status byte) (request, answer []byte
 	}
 	ready := &pgproto3.ReadyForQuery{TxStatus: status}
 	if s.sql == "login" {
-		return wire(startup), wire(&pgproto3.BackendKeyData{ProcessID: backend + uint32(s.conn), SecretKey: []byte("abcd")}, ready)
+		return wire(startup), wire(&pgproto3.ParameterStatus{Name: "TimeZone", Value: "Asia/Tokyo"}, s.key(backend), ready)
 	}
 	parts := strings.Split(s.answer, ",")
 	for _, row := range parts[:len(parts)-1] {
@@ -62,8 +66,7 @@ func recordingOf(statements []statement, backend uint32) (*engine.Recording, map
 		if s.conn > len(recording.Conns) {
 			c := &engine.Conn{Process: process, Opening: &baseline.Opening{Life: new(baseline.Life), Opened: 1}}
 			if s.sql != "login" {
-				login, greeting := statement{conn: s.conn, sql: "login"}.exchange(backend, 'I')
-				c.Opening.Opened, c.Preamble = 0, slices.Concat(login, greeting[:len(greeting)-6])
+				c.Opening.Opened, c.Preamble = 0, wire(startup, s.key(backend))
 			}
 			recording.Conns = append(recording.Conns, c)
 		}
@@ -163,9 +166,10 @@ func TestACopyOfPostgresGivesTheRealAnswerOrAGuess(t *testing.T) {
 			{1, "begin", "BEGIN", 100, 900, 0}, {1, add, "UPDATE 1", 110, 910, 300}, {1, "commit", "COMMIT", 500, 1300, 0}, {2, add, "UPDATE 1", 1000, 1000, 0},
 		}, "", "may hold a lock"},
 
-		"rows with no order":    {0, []statement{{1, ann, "INSERT 0 1", 100, 300, 0}, {2, bob, "INSERT 0 1", 200, 200, 0}, {3, "select who from bids", "ann,Bob,SELECT 2", 900, 900, 0}}, "Bob@900 ann@900", ""},
-		"rows in text's order":  {0, []statement{{1, ann, "INSERT 0 1", 100, 100, 0}, {2, "select who from bids order by who", "ann,SELECT 1", 200, 400, 0}, {1, bob, "INSERT 0 1", 300, 300, 0}}, "", "locale"},
-		"an unreturned default": {0, []statement{{1, ann, "INSERT 0 1", 100, 300, 0}, {2, "select u from bids", "f00d,SELECT 1", 200, 200, 0}}, "", "at random"},
+		"rows with no order":     {0, []statement{{1, ann, "INSERT 0 1", 100, 300, 0}, {2, bob, "INSERT 0 1", 200, 200, 0}, {3, "select who from bids", "ann,Bob,SELECT 2", 900, 900, 0}}, "Bob@900 ann@900", ""},
+		"rows in text's order":   {0, []statement{{1, ann, "INSERT 0 1", 100, 100, 0}, {2, "select who from bids order by who", "ann,SELECT 1", 200, 400, 0}, {1, bob, "INSERT 0 1", 300, 300, 0}}, "", "locale"},
+		"the server's time zone": {0, []statement{{1, "login", "", 60, 60, 0}, {1, "select extract(timezone from now())", "32400,SELECT 1", 100, 300, 0}}, "32400@300", ""},
+		"an unreturned default":  {0, []statement{{1, ann, "INSERT 0 1", 100, 300, 0}, {2, "select u from bids", "f00d,SELECT 1", 200, 200, 0}}, "", "at random"},
 
 		"a lock before an older connection's close": {0, []statement{{1, "close", "", 100, 900, 0}, {2, try, "t,SELECT 1", 500, 500, 0}}, "", "lock from before the window"},
 		"a lock that a late close frees":            {0, []statement{{1, "login", "", 60, 60, 0}, {1, try, "t,SELECT 1", 70, 70, 0}, {1, "close", "", 100, 900, 0}, {2, try, "t,SELECT 1", 500, 500, 0}}, "t@70 f@500", ""},

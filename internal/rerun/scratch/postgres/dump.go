@@ -40,7 +40,7 @@ func (m *image) loadDump(ctx context.Context, dump string, latest int64) (_ *ser
 	}
 	// A dump does not say how many connections the server allowed.
 	limit := fmt.Sprintln("max_connections =", 100+2*min(len(m.recording.Conns), 1000))
-	if err := m.jail.Write(imageDir+"/postgresql.auto.conf", strings.NewReader(limit)); err != nil {
+	if err := m.jail.Write(imageDir+"/postgresql.auto.conf", strings.NewReader(limit+m.timeZoneSetting())); err != nil {
 		return nil, err
 	}
 	s, err := m.start(ctx, imageDir)

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -45,4 +46,26 @@ func (c *catalog) collates(words []string, several bool) bool {
 		}
 	}
 	return false
+}
+
+// timeZoneSetting is for a backup that lacks the server's configuration. It gives the zone that a recorded login was told,
+// unless that login chose it, or else UTC.
+func (m *image) timeZoneSetting() string {
+	zone := "UTC"
+	for _, r := range m.recording.Requests {
+		if !r.Login {
+			continue
+		}
+		for _, message := range split(r.Answer) {
+			value, isZone := strings.CutPrefix(string(message.Body), "TimeZone\x00")
+			if message.Kind == 'S' && isZone && !setsTimeZone(m.startupOf(r.Conn)) {
+				zone = strings.TrimSuffix(value, "\x00")
+			}
+		}
+	}
+	return "timezone = '" + quoteSetting.Replace(zone) + "'\n"
+}
+
+func setsTimeZone(startup map[string]string) bool {
+	return strings.Contains(strings.ToLower(fmt.Sprint(startup)), "timezone") // as a parameter, or among its options
 }

@@ -92,7 +92,7 @@ func (m *image) importBackup(ctx context.Context, e *Engine) (*wal, error) {
 	}
 	if _, err := m.jail.Root.Stat(imageDir + "/postgresql.conf"); err != nil { // Debian keeps it in /etc
 		m.state.Premises = append(m.state.Premises, "the server's postgresql.conf, which is not in the base backup, sets no isolation level and no timeout")
-		if err := m.jail.Write(imageDir+"/postgresql.conf", strings.NewReader("max_connections = 1000\n")); err != nil {
+		if err := m.jail.Write(imageDir+"/postgresql.conf", strings.NewReader("max_connections = 1000\n"+m.timeZoneSetting())); err != nil {
 			return nil, err
 		}
 	}
