@@ -6,5 +6,7 @@ State: partly fixed
 **Cause.** Only PostgreSQL's WAL lists every write. Otherwise the recorded answers are the only check of a copy.
 **Fix.** With no snapshot, a key from before the window is a guess after its last recorded use, if the recording only reads it, or sets an expiry on a key that begins with the same word.
 **Tried.** On paper: trusting a subject only up to its last recorded read. The delayed request of a cure nearly always comes after that, so no cure would get a verdict.
+Built and run: doubting every older key after its last use. A plain race of `GET` and `SET` on an existing key then had no verdict, and unrecorded writes were still missed, so it was not kept.
+A dump also lacks `postgresql.conf`, and some lack `ALTER DATABASE SET`. With a `lock_timeout` on the database `postgres`, `pg_dumpall` gave a false `absent`, and `pg_dumpall -c` the right verdict. Doubting every new wait for a lock would leave a dump no race that locks decide; that was not built.
 **What is left.** Unrecorded writes, and the expiry of a key that is updated in place with no such sign. The verdict states the premise. A base backup with its WAL ends it for PostgreSQL, and a snapshot gives Redis's expiries. Redis's append-only file could serve as its WAL.
-**Test.** `TestAKeyFromBeforeTheWindowMayExpireAfterItsLastUse` and `TestKnownIssueACounterFromBeforeTheWindowMayExpire` in `internal/rerun/scratch/redis`
+**Test.** `TestAKeyFromBeforeTheWindowMayExpireAfterItsLastUse` and `TestKnownIssueACounterFromBeforeTheWindowMayExpire` in `internal/rerun/scratch/redis`, and `TestKnownIssueADumpLacksTheServersTimeouts`
