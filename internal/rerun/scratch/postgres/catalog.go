@@ -24,7 +24,7 @@ type catalog struct {
 	unlogged  []string            // tables
 	uses      map[string][]string // the words that define each view, function or policy
 	fires     map[string][]string // what else a write to each table involves: triggers, rules and foreign keys
-	texts     map[string]bool     // the columns that sort by the server's locale
+	texts     map[string][]string // the tables and views of each column that sorts by the server's locale
 	collating []string            // the views and functions that sort or compare those
 	// The database with the most tables, and their owner.
 	database, owner string
@@ -49,7 +49,7 @@ const (
 )
 
 func readCatalog(s *server) (*catalog, error) {
-	c := &catalog{tables: map[string]string{}, files: map[string]string{}, uses: map[string][]string{}, fires: map[string][]string{}, texts: map[string]bool{}}
+	c := &catalog{tables: map[string]string{}, files: map[string]string{}, uses: map[string][]string{}, fires: map[string][]string{}, texts: map[string][]string{}}
 	databases, err := s.query("template1", listDatabases)
 	if err != nil {
 		return nil, err
@@ -75,7 +75,7 @@ func readCatalog(s *server) (*catalog, error) {
 			return nil, err
 		}
 		for _, column := range columns {
-			c.texts[column[0]] = true
+			c.texts[column[0]] = append(c.texts[column[0]], column[1])
 		}
 		definitions, err := s.query(database[0], listDefinitions)
 		if err != nil {

@@ -11,7 +11,8 @@ import (
 
 // A copy that is made from a dump has the C locale, and the real store may have any.
 
-const listTextColumns = `select lower(attname) from pg_attribute where attrelid >= 16384 and attcollation = 100` // the default one
+const listTextColumns = `select lower(attname), lower(relname) from pg_attribute join pg_class on oid = attrelid
+	where attrelid >= 16384 and attcollation = 100` // the default one
 
 // doubtLocale doubts an answer that may depend on the locale, if that is not known.
 func (m *image) doubtLocale(r *engine.Request, answer []byte) *engine.Doubt {
@@ -30,7 +31,7 @@ func (m *image) doubtLocale(r *engine.Request, answer []byte) *engine.Doubt {
 
 // collates reports whether a statement may sort or compare a column of text. A plain ORDER BY matters only if it returns several rows.
 func (c *catalog) collates(words []string, several bool) bool {
-	isText := func(i int) bool { return 0 <= i && i < len(words) && c.texts[words[i]] }
+	isText := func(i int) bool { return 0 <= i && i < len(words) && intersects(c.texts[words[i]], words) }
 	for i, word := range words {
 		switch {
 		case word == "order" && (several || intersects(words[i:], []string{"limit", "fetch", "offset", ")"}) || slices.Contains(words, "distinct")):

@@ -124,3 +124,18 @@ func TestAnIDFromASequenceThatTheWALHasAheadIsAGuess(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAStatementAboutTextDependsOnADumpsLocale(t *testing.T) {
+	b := newBench(t, `create table sessions (id text); create table items (id int); create view first as select min(id) from sessions;`)
+	for sql, want := range map[string]bool{
+		"select id from sessions order by id limit 1":   true,
+		"select count(*) from sessions where id >= 'm'": true,
+		"select * from first":                           true,
+		"select count(*) from sessions where id = 'm'":  false,
+		"select id from items order by id limit 1":      false,
+	} {
+		if doubt := b.image.DoubtAnswer(b.request(sql), b.send(sql, engine.Likeness{}).Bytes); doubt != nil != want {
+			t.Errorf("the doubt about %s is %v", sql, doubt)
+		}
+	}
+}
