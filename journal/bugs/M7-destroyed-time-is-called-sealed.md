@@ -14,6 +14,4 @@ State: fixed
 
 **Test.** `TestSealedTimeThatRecordersComeBackWithoutIsLost` in `internal/store/catalog`.
 
-**Cost.** Lost time is judged at each listing, as broken time is. A stored seal has a new field, which 0.6 ignores. Seals that 0.6 relayed to restored recorders are still believed.
-
-**Left.** A narrower case remains, with no test yet. The [known issues](../../README.md#with-no-test-yet) describe it.
+**Cost.** Lost time is judged at each listing, as broken time is. A stored seal has a new field, which 0.6 ignores. 0.6 did not say which seals it relayed, so its time is judged again at each listing, unless the archive vouches for it: `TestASealThatAnEarlierReleaseRelayedIsJudgedAgain`.

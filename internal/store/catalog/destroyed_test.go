@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
@@ -49,4 +50,18 @@ func TestTimeWhoseChunksAreGoneIsListedAsLost(t *testing.T) {
 	must.Do(t, p.recorders.DialInsider().Cluster("us").Put(t.Context(), client.Item{ID: client.ID{1}, Body: []byte("piece")}, client.Item{ID: client.ID{2}, Body: []byte("binary")}))
 	awaitState(seal.Sealed)
 	must.Eventually(t, "leave to replace the window", replace)
+}
+
+func TestASealThatAnEarlierReleaseRelayedIsJudgedAgain(t *testing.T) {
+	s := newSite(t, "us", "eu")
+	s.record("eu", "eu-host", 0, 10)
+	s.record("eu", "eu-host", 20, 30) // its recorders were restored from a backup of minute 10
+	s.record("us", "us-host", 0, 30)
+	relayed := client.Note(client.TopicSealed, s.at(30), must.Get(json.Marshal(seal.Stretches{{From: s.at(1), To: s.at(28)}})))
+	for _, cluster := range s.recorders.Dial(config.RoleRecorder).Clusters {
+		must.Do(t, cluster.Put(t.Context(), relayed))
+	}
+	s.expect(s.open(), 14, 15, seal.Lost)
+	s.expect(s.open(), 4, 5, seal.Sealed)
+	s.expect(s.open(), 24, 25, seal.Sealed)
 }

@@ -26,8 +26,9 @@ const (
 // A storedSeal is sealed time, as one cluster stores it.
 type storedSeal struct {
 	seal.Stretch
-	// Relayed says that the seal rests on another cluster's word or on the archive, and not on this cluster's disks.
-	Relayed bool `json:"relayed,omitempty"`
+	// Held says that the seal rests on this cluster's disks. Any other was relayed from another cluster or the archive,
+	// or stored by a release up to 0.6, which did not say.
+	Held bool `json:"held,omitempty"`
 	// Page, if not 0, is the date of a page. The stretch is then empty.
 	Page int64 `json:"page,omitempty"`
 }
@@ -62,10 +63,10 @@ func encodeSeals(sealed, held seal.Stretches, pages []int64) []byte {
 	}
 	relayed := sealed.Without(held)
 	for _, s := range sealed.Without(relayed) {
-		all = append(all, storedSeal{Stretch: s})
+		all = append(all, storedSeal{Stretch: s, Held: true})
 	}
 	for _, s := range relayed {
-		all = append(all, storedSeal{Stretch: s, Relayed: true})
+		all = append(all, storedSeal{Stretch: s})
 	}
 	slices.SortStableFunc(all, func(a, b storedSeal) int { return cmp.Compare(a.From, b.From) })
 	text, _ := json.Marshal(all) // integers always encode
@@ -81,7 +82,7 @@ func decodeSeals(notes []client.Entry) (sealed, held seal.Stretches, pages []int
 		}
 		for _, s := range all {
 			sealed = append(sealed, s.Stretch)
-			if !s.Relayed {
+			if s.Held {
 				held = append(held, s.Stretch)
 			}
 			if s.Page != 0 {
