@@ -48,6 +48,9 @@ func withoutChunks(s *format.Summary, lost map[format.Hash]bool) *format.Summary
 func (c *Catalog) noteDestroyed(v *view, i int, lost []client.Entry) {
 	var latest int64
 	for _, chunk := range lost {
+		if len(chunk.Disks) < c.fleet.Clusters[i].Quorum() { // one may have asked its peers while the chunk moved between them
+			continue
+		}
 		if c.archives == nil || len(v.copies[i].Gaps.Within(chunk.Time, chunk.Time)) > 0 {
 			v.destroyed[chunk.ID], latest = true, max(latest, chunk.Time)
 		}
