@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 func historyCommand(a *app) *cobra.Command {
 	var (
 		q      inspect.Search
-		hunt   inspect.Hunt
+		hunt   = inspect.Hunt{SpareEvents: inspect.SpareEvents}
 		r      = catalog.Request{Wait: usualWait}
 		around time.Time
 	)
@@ -30,9 +31,9 @@ func historyCommand(a *app) *cobra.Command {
 that those belong to, in the order of "reprise events". It then shows each request as "reprise trace" does.
 It comes from a verified replay.
 
-With -o it begins with no window. The hosts search their payload caches, outwards from T. Only the
+With -o it begins with no window. The hosts search their payload caches, as far as --within from T. Only the
 processes in which they find TEXT are fetched and replayed, with any that a host could not search.
-The search widens until TEXT has been absent for --gap at both ends. W is left as a lazy window: it
+W is left as a lazy window, from --gap before the first hit to --gap after the last: it
 holds those processes, and other commands fetch more into it when they need to.
 Given a window, it widens within that.
 
@@ -40,7 +41,8 @@ Time that is not sealed as a whole is pulled as with "reprise pull --partial". T
 what the window lacks, and says if that is of a process in the story. If nothing is found, and
 something is lacking, it exits 3.
 
-It says just what stretch it searched. It cannot know that TEXT does not appear again long after.`,
+Beyond a silence of --gap, what no cache holds is replayed only if that is little. Otherwise the
+answer names the time that was not searched.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			q.Text, q.Progress, q.Remember, hunt.Around = args[len(args)-1], a.replayProgress(), true, around.UnixMicro()
@@ -54,7 +56,7 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 				return misuse("give either a window, or --around and a folder to pull into with -o")
 			case cold:
 				return a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
-					wider := &catalog.Widening{Request: a.telling(r), Around: hunt.Around, Within: hunt.Within, Gap: hunt.Gap}
+					wider := &catalog.Widening{Request: a.telling(r), Around: hunt.Around, Within: hunt.Within, Gap: hunt.Gap, SpareEvents: hunt.SpareEvents}
 					if !q.Decoded { // hosts do not know the types of messages
 						wider.Text = q.Text
 					}
@@ -77,7 +79,7 @@ It says just what stretch it searched. It cannot know that TEXT does not appear 
 	flags := cmd.Flags()
 	flags.Var((*instant)(&around), "around", "roughly when it happened")
 	flags.DurationVar(&hunt.Within, "within", 10*time.Minute, "how far from that to look, at most")
-	flags.DurationVar(&hunt.Gap, "gap", 5*time.Second, "how long TEXT must be absent, at each end, for the search to stop")
+	flags.DurationVar(&hunt.Gap, "gap", 5*time.Second, "how long TEXT must be absent, at each end of the time that is fetched and replayed")
 	decodedFlag(cmd, &q.Decoded)
 	flags.StringSlice("accept-absent", nil, "")
 	_ = flags.MarkDeprecated("accept-absent", "a history does without any host that is absent, and says so") // the flag exists
@@ -96,7 +98,7 @@ func (a *app) widening(ctx context.Context, c *catalog.Catalog, wider *catalog.W
 		if err != nil {
 			return inspect.Stretch{}, err
 		}
-		hosts := &inspect.HostSearch{From: scanned.From, To: scanned.To, Unscanned: scanned.Unscanned, Unverified: scanned.Unverified}
+		hosts := &inspect.HostSearch{From: scanned.From, To: scanned.To, Unscanned: scanned.Unscanned, Unfinished: slices.Concat(scanned.Unverified, scanned.Unswept)}
 		for _, o := range scanned.Opaque {
 			hosts.Opaque = append(hosts.Opaque, inspect.Opaque(o))
 		}

@@ -150,7 +150,7 @@ func (a *asking) history(ctx context.Context) (history, error) {
 		if a.Near == 0 {
 			h.History, err = a.in.History(ctx, q)
 		} else {
-			h.History, err = inspect.Trace(ctx, q, inspect.Hunt{Reach: a.in.Around(a.Near), Around: a.Near, Within: huntWithin, Gap: huntGap})
+			h.History, err = inspect.Trace(ctx, q, inspect.Hunt{Reach: a.in.Around(a.Near), Around: a.Near, Within: huntWithin, Gap: huntGap, SpareEvents: inspect.SpareEvents})
 		}
 		if err != nil {
 			return h, err

@@ -287,3 +287,15 @@ func (p *Process) Segment(seq uint64) *Segment {
 	}
 	return p.Segments[i]
 }
+
+// CountEvents counts those of the segments that overlap some time.
+func (m *Manifest) CountEvents(from, to int64) (count uint64) {
+	for _, p := range m.Processes {
+		for _, s := range p.Segments {
+			if s.From <= to && s.To >= from {
+				count += s.Last + 1 - s.First
+			}
+		}
+	}
+	return count
+}

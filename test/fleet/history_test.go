@@ -114,7 +114,7 @@ func TestAHistoryFetchesOnlyItsStoryWhateverBecomesOfTheCaches(t *testing.T) {
 	var h history
 	f.eventually("every host has scanned a story's time", func() bool {
 		s = f.newStory()
-		h = s.isTold("lazy")
+		h = s.isTold("lazy", "--within", (s.during.To.Sub(s.during.From) + 2*blur).String()) // a frame of an earlier try may be lost
 		return len(h.Unscanned) == 0
 	})
 	bystanders := slices.DeleteFunc(f.services(), func(n node) bool { return s.hasProcess(n.Name) })

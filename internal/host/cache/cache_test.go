@@ -330,3 +330,16 @@ func TestAScanDoesNotCoverWhatMayCompleteAText(t *testing.T) {
 		t.Error("the read that completes the text is covered, and is no hit")
 	}
 }
+
+func TestAHitSaysWhenItsTextBegan(t *testing.T) {
+	h := newHost(t, 1<<30)
+	h.add(read("cut ord"))
+	h.add()
+	h.add(read("er%2D42 "))
+	var hits []caches.Hit
+	q := caches.Query{Text: "order-42", To: 4 * minute, Hosts: []hostid.ID{h.process.HostID()}}
+	must.Get(h.reader.Search(t.Context(), q, func(hit caches.Hit) { hits = append(hits, hit) }))
+	if len(hits) != 1 || hits[0].Seq != 30 || hits[0].Began != minute {
+		t.Errorf("the hits are %+v", hits)
+	}
+}

@@ -44,6 +44,8 @@ type utterance struct {
 	linking bool          // it was kept as a reply, and not for its text
 	// untyped says that it was found as a protocols.Value, and withdrawn that a better decoding has since ruled that out.
 	untyped, withdrawn bool
+
+	textBegan int64 // as a caches.Hit's Began
 }
 
 func (u *utterance) stamp() causal.Stamp { return stamp(u.segment, &u.record) }

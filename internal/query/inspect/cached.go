@@ -25,7 +25,9 @@ var errNeedsSchema = errors.New("only a replay can search protobuf messages for 
 func NewCachedSearch(text string, id format.ProcessID, first uint64) *CachedSearch {
 	s := &window.Segment{Process: &window.Process{Process: format.Process{ID: id}}, First: first, Last: math.MaxUint64}
 	var noWindow *Inspector
-	return &CachedSearch{noWindow.newFinder(Search{Text: text, tally: new(tally)}, map[*window.Segment]bool{s: true}, nil), s}
+	f := noWindow.newFinder(Search{Text: text, tally: new(tally)}, map[*window.Segment]bool{s: true}, nil)
+	f.searches[s].edges.sources = map[channel][]source{}
+	return &CachedSearch{f, s}
 }
 
 // Add searches the next frame. A hit may come a little after its frame, once its message is complete.
@@ -74,7 +76,7 @@ func (c *CachedSearch) hits() (hits []caches.Hit) {
 	for _, found := range c.finder.found {
 		for _, u := range append(found.carriers, found) {
 			r := &u.record
-			hits = append(hits, caches.Hit{Process: c.segment.Process.ID, Seq: r.Seq, Time: r.Time, Peer: format.ProcessID(r.Peer)})
+			hits = append(hits, caches.Hit{Process: c.segment.Process.ID, Seq: r.Seq, Time: r.Time, Began: u.textBegan, Peer: format.ProcessID(r.Peer)})
 		}
 	}
 	c.finder.found = nil

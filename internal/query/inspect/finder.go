@@ -157,7 +157,7 @@ func (f *finder) hear(search *segmentSearch, u *utterance) error {
 		return err
 	}
 	if !found && completes(before, u.said, f.text) {
-		found, u.before = true, before
+		found, u.before, u.textBegan = true, before, search.edges.since(u)
 	}
 	if !found && unframed != nil {
 		u, found = unframed, true
@@ -167,6 +167,9 @@ func (f *finder) hear(search *segmentSearch, u *utterance) error {
 		if found, reason = f.reveal(u, stream, words, edge, typed); !found {
 			f.account(search, u, stream, reason)
 			found = f.revealAcross(edge, u)
+			if found {
+				u.textBegan = search.edges.since(u)
+			}
 		}
 	}
 	if u.decoded.Excerpt != nil && f.q.tally != nil {

@@ -230,6 +230,36 @@ type edges struct {
 	last map[channel][]byte
 	// heads are the latest messages. Few have later parts, so the edges of older ones are dropped.
 	heads []channel
+	// sources has the events that brought each channel's last bytes. It is nil but in a host's search.
+	sources map[channel][]source
+}
+
+// A source is an event that added so many bytes to a channel.
+type source struct {
+	time int64
+	size int
+}
+
+// noteSource adds an utterance to its channel's sources, and keeps those of the last so many bytes before it.
+func (e *edges) noteSource(c channel, u *utterance, reach int) {
+	if e.sources == nil || len(u.said) == 0 {
+		return
+	}
+	all := e.sources[c]
+	first := len(all)
+	for ; first > 0 && reach > 0; first-- {
+		reach -= all[first-1].size
+	}
+	e.sources[c] = append(slices.Delete(all, 0, first), source{u.record.Time, len(u.said)})
+}
+
+// since returns the earliest time at which a text that ends in the latest utterance can have begun, or 0 if that is not kept.
+func (e *edges) since(u *utterance) int64 {
+	c, _ := u.channel()
+	if len(e.sources[c]) == 0 {
+		return 0
+	}
+	return e.sources[c][0].time
 }
 
 // extend adds an utterance to its channel, and returns the channel's last bytes before that.
@@ -240,6 +270,7 @@ func (e *edges) extend(u *utterance, reach int) (before []byte, seen bool) {
 		return nil, true
 	}
 	before, seen = e.last[c]
+	e.noteSource(c, u, reach)
 	all := slices.Concat(before, u.said[max(0, len(u.said)-reach):])
 	e.last[c] = all[max(0, len(all)-reach):]
 	switch {
@@ -250,6 +281,7 @@ func (e *edges) extend(u *utterance, reach int) (before []byte, seen bool) {
 	}
 	if len(e.heads) > maxHeads {
 		delete(e.last, e.heads[0])
+		delete(e.sources, e.heads[0])
 		e.heads = e.heads[1:]
 	}
 	return before, seen

@@ -215,7 +215,7 @@ func (t *trail) history() (*History, error) {
 	return &History{
 		Window: in.Window, Text: t.Text, From: window.Time(t.from), To: window.Time(t.to), Derived: in.Derived, Absent: in.Absent,
 		Unscanned: t.hosts.Unscanned, Replayed: len(replayed),
-		Missing: gaps, Unfinished: append(brokenBy(gaps, all), t.hosts.Unverified...), Unsearched: t.tally.coverage().List(), Events: append([]Message{}, all...),
+		Missing: gaps, Unfinished: append(brokenBy(gaps, all), t.hosts.Unfinished...), Unsearched: t.tally.coverage().List(), Events: append([]Message{}, all...),
 	}, err
 }
 

@@ -154,3 +154,18 @@ func TestAWidenedHistoryHasEachEventOnceAtItsFinalTime(t *testing.T) {
 		t.Errorf("its %d events are not the %d that find has, at their times", len(h.Events), len(want))
 	}
 }
+
+func TestAHistoryGoesOnPastASilenceOrSaysWhereItStopped(t *testing.T) {
+	in, line := relay(t)
+	q := Search{Text: line[len(line)-16:]}
+	around := found(t, in, q.Text)[0].Record.Time
+	hunt := Hunt{Reach: in.Around(around), Around: around, Within: time.Hour, Gap: time.Microsecond}
+	h, err := Trace(t.Context(), q, hunt)
+	if err != nil || !strings.Contains(strings.Join(h.Unfinished, "\n"), "was not searched beyond") {
+		t.Errorf("with nothing to spare, it says %q: %v", h.Unfinished, err)
+	}
+	hunt.SpareEvents = SpareEvents
+	if h, err = Trace(t.Context(), q, hunt); err != nil || h.From.UnixMicro() != in.From || h.To.UnixMicro() != in.To {
+		t.Errorf("it searched only %v to %v: %v", h.From, h.To, err)
+	}
+}

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,7 +22,7 @@ type Stretch struct {
 type HostSearch struct {
 	From, To   int64    // as in a History, once the stretch has been searched too
 	Unscanned  []string // likewise
-	Unverified []string // for its Unfinished: the hits in what cannot be replayed
+	Unfinished []string // likewise: the hits in what cannot be replayed, and what was not scanned beyond the stretch
 	Opaque     []Opaque
 }
 
@@ -31,6 +32,9 @@ type Opaque struct {
 	First  format.EventID
 	Count  int
 }
+
+// SpareEvents is the usual value of a Hunt's field. It bounds the replay that a silence can cost.
+const SpareEvents = 5_000_000
 
 // A Hunt says how to look for a history, outwards from the epoch that it is likeliest to be in.
 type Hunt struct {
@@ -43,6 +47,9 @@ type Hunt struct {
 	// Gap is how long the text must have been absent at each end for the history to be over. So much is
 	// searched on each side of Around in any case.
 	Gap time.Duration
+	// SpareEvents is how many events a window may have Within for all of them to be searched, whatever the Gap.
+	// If it has more, the history says where it stopped. Hosts search all of that time in any case.
+	SpareEvents uint64
 	// Searched, if set, is told of each widening.
 	Searched func(from, to int64, found int)
 }
@@ -78,14 +85,20 @@ func Trace(ctx context.Context, q Search, h Hunt) (*History, error) {
 
 		// Of the ends that may hide more, the nearer is widened.
 		distance, quiet := [2]int64{h.Around - t.from, t.to - h.Around}, t.quiet()
+		hasMore := [2]bool{t.from > max(t.in.From, t.From), t.to < min(t.in.To, until(t.To))}
 		var unfinished []string
 		side = -1
 		for s, name := range [2]string{"earlier", "later"} {
 			if ended[s] == "" && distance[s] >= h.Within.Microseconds() {
 				ended[s] = "that is as far as was asked"
 			}
+			isQuiet := quiet[s] >= h.Gap.Microseconds()
+			isOver := isQuiet && distance[s] >= h.Gap.Microseconds()
 			switch {
-			case quiet[s] >= h.Gap.Microseconds() && (distance[s] >= h.Gap.Microseconds() || ended[s] != ""):
+			case isQuiet && ended[s] != "", isOver && t.hosts.To != 0, isOver && !hasMore[s]:
+			case isOver && t.in.CountEvents(h.Around-h.Within.Microseconds(), h.Around+h.Within.Microseconds()) > h.SpareEvents:
+				unfinished = append(unfinished, fmt.Sprintf("%s: the window is large, and was not searched beyond %s, when the text had been absent for %v",
+					name, window.Time([2]int64{t.from, t.to}[s]).Format(time.RFC3339Nano), h.Gap))
 			case ended[s] != "":
 				unfinished = append(unfinished, name+": "+ended[s])
 			case side < 0 || distance[s] < distance[side]:

@@ -169,12 +169,21 @@ func (s *seams) add(segment *window.Segment, search *segmentSearch) {
 // joinEncoded returns the utterances that are now known to complete an encoded form of the text.
 func (s *seams) joinEncoded(f *finder) (found []*utterance) {
 	s.firsts = slices.DeleteFunc(s.firsts, func(u *utterance) bool {
-		edges, searched := s.edges[causal.ID{Process: uint64(u.segment.Process.ID), Seq: u.segment.First - 1}]
+		p := f.in.Process(u.segment.Process.ID)
 		c, _ := u.channel()
-		if f.revealAcross(edges[c], u) {
-			found = append(found, u)
+		var before []byte
+		for first := u.segment.First; first > u.head && p != nil && len(before) < f.scanner.Reach(); first = p.Segment(first - 1).First {
+			edges, searched := s.edges[causal.ID{Process: uint64(p.ID), Seq: first - 1}]
+			if !searched || p.Segment(first-1) == nil {
+				return false
+			}
+			before = slices.Concat(edges[c], before)
+			if len(edges[c]) > 0 && f.revealAcross(before, u) {
+				found = append(found, u)
+				break
+			}
 		}
-		return searched || u.segment.First == 0
+		return true
 	})
 	return found
 }

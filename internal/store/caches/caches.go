@@ -41,4 +41,6 @@ type Hit struct {
 	Seq     uint64
 	Time    int64            // as recorded
 	Peer    format.ProcessID // 0 if the event names none
+	// Began, unless it is 0, says that the text came in pieces, and is no later than the first.
+	Began int64
 }

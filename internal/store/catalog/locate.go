@@ -46,7 +46,7 @@ func (c *Catalog) locate(ctx context.Context, w *Widening) error {
 	if w.Text == "" {
 		w.scanner.source = nil
 	}
-	around, gap := min(w.Around, w.now), w.Gap.Microseconds()
+	around, margin := min(w.Around, w.now), w.margin()
 	earliest, latest := max(w.Around-w.Within.Microseconds(), v.began), min(w.Around+w.Within.Microseconds(), w.now)
 	w.limitTo(v, around)
 	if w.sides[0].beyond != nil {
@@ -55,10 +55,10 @@ func (c *Catalog) locate(ctx context.Context, w *Widening) error {
 	if w.sides[1].beyond != nil {
 		latest = min(latest, w.sides[1].limit)
 	}
-	from, to, epoch := c.epochs(around, 0, 0)
-	margin := gap + restamped.Microseconds()
+	w.limit = seal.Stretch{From: earliest, To: latest}
+	from, to, _ := c.epochs(around, 0, 0)
 	start := seal.Stretch{From: min(c.withRunUp(from), max(around-2*margin, earliest)), To: max(min(to, w.now), min(around+2*margin, latest))}
-	plain, err := w.scanner.outwards(ctx, start, seal.Stretch{From: earliest, To: latest}, around, margin)
+	plain, err := w.scanner.outwards(ctx, start, w.limit, around, margin)
 	if err != nil {
 		return err
 	}
@@ -69,19 +69,27 @@ func (c *Catalog) locate(ctx context.Context, w *Widening) error {
 	first, last := nearest(plain.hits, around, margin)
 	// The text may be nearer, on either side, in a form that only a full scan finds.
 	distance := max(first-around, around-last, margin)
-	first, last = min(first, around-distance+margin), max(last, around+distance-margin)
-	_, _, firstEpoch := c.epochs(max(first-margin, earliest), 0, 0)
-	lastEpoch := min(last+margin, latest) / c.settings.CheckpointEvery.Microseconds() // some process may have begun it
-	earlier, later := int(max(epoch-firstEpoch, 0)), int(max(lastEpoch-epoch, 0))
-	from, to, _ = c.epochs(around, earlier, later)
-	for _, h := range plain.hits {
-		if c.withRunUp(from) <= h.Time && h.Time <= to {
-			first, last = min(first, h.Time), max(last, h.Time)
-		}
-	}
-	w.sides[0].epochs, w.sides[0].edge = earlier, first-margin
-	w.sides[1].epochs, w.sides[1].edge = later, last+margin
+	c.reach(w, min(first, around-distance+margin), max(last, around+distance-margin))
 	return nil
+}
+
+// margin is how far the full scan goes beyond a hit, in µs.
+func (w *Widening) margin() int64 { return (w.Gap + restamped).Microseconds() }
+
+// reach widens the sides, before their first step, to hold Around and two more times with their margins.
+func (c *Catalog) reach(w *Widening, first, last int64) {
+	around := min(w.Around, w.now)
+	from, to := min(first, around)-w.margin(), max(last, around)+w.margin()
+	earlier, later := &w.sides[0], &w.sides[1]
+	if earlier.edge != openEdges[0] {
+		from, to = min(from, earlier.edge), max(to, later.edge)
+	}
+	_, _, epoch := c.epochs(around, 0, 0)
+	_, _, firstEpoch := c.epochs(max(from, w.limit.From), 0, 0)
+	lastEpoch := min(to, w.limit.To) / c.settings.CheckpointEvery.Microseconds() // some process may have begun it
+	earlier.epochs, earlier.edge = int(max(epoch-firstEpoch, 0)), from
+	later.epochs, later.edge = int(max(lastEpoch-epoch, 0)), to
+	w.doubles = false
 }
 
 // limitTo keeps the sides within the stretch of kept time that holds an instant, such as a pin.

@@ -10,6 +10,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostid"
+	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/window"
 )
@@ -89,12 +90,17 @@ func (s *scan) add(other *scan) {
 	}
 }
 
-// segmentsHit returns the planned segments in which the text was found.
-func (s *scan) segmentsHit(planned map[format.ProcessID]*window.Process) map[*window.Segment]bool {
+// segmentsHit returns the planned segments in which the text was found, or some piece of it.
+func segmentsHit(hits []caches.Hit, planned map[format.ProcessID]*window.Process) map[*window.Segment]bool {
 	segments := map[*window.Segment]bool{}
-	for _, h := range s.hits {
+	for _, h := range hits {
 		if p := planned[h.Process]; p != nil {
 			segments[p.Segment(h.Seq)] = true
+			for _, s := range p.Segments {
+				if h.Began != 0 && s.To >= h.Began && s.First <= h.Seq {
+					segments[s] = true
+				}
+			}
 		}
 	}
 	return segments
@@ -113,14 +119,14 @@ func (s *scan) unverified(m *window.Manifest, planned map[format.ProcessID]*wind
 	return list
 }
 
-// covers reports whether all of a planned segment's events from one time through another were scanned.
+// uncovered returns the times of those parts of a planned segment's log, from one time through another, that were not all scanned.
 // A Start and a Checkpoint have no bytes.
-func (s *scan) covers(segment *window.Segment, from, to int64) bool {
+func (s *scan) uncovered(segment *window.Segment, from, to int64) (times []seal.Stretch) {
 	for i := segment.Reaching(from); i < len(segment.Logs) && segment.Logs[i].From <= to; i++ {
 		first, last := max(segment.Begins(segment, i), segment.Checkpoint+1), segment.Logs[i].Last
 		if first <= last && !s.Covers(segment.Process.ID, first, last) {
-			return false
+			times = append(times, seal.Stretch{From: segment.Logs[i].From, To: segment.Logs[i].To})
 		}
 	}
-	return true
+	return times
 }

@@ -22,6 +22,8 @@ type Scanned struct {
 	Unscanned []string
 	// Unverified describes the hits of that time in events that are not sealed, one for each process.
 	Unverified []string
+	// Unswept describes what was neither scanned nor replayed, outside that time and within the Widening's.
+	Unswept []string
 	// Opaque is what the hosts could not see into, in the other segments.
 	Opaque []Opaque
 }
@@ -34,13 +36,16 @@ type Opaque struct {
 }
 
 // Widen has the hosts search some epochs, and pulls a lazy window of the segments there that may hold the text.
-// At first those epochs reach from Around to the nearest hits. They then grow by so many steps earlier and later.
+// At first those epochs reach from Around to every hit. They then grow by so many steps earlier and later.
 func (c *Catalog) Widen(ctx context.Context, w *Widening, earlier, later int) (*Scanned, error) {
 	if err := c.mayPullInto(w.Dir); err != nil {
 		return nil, err
 	}
 	if w.scanner == nil {
 		if err := c.locate(ctx, w); err != nil {
+			return nil, err
+		}
+		if err := c.sweep(ctx, w); err != nil {
 			return nil, err
 		}
 	}
@@ -109,6 +114,7 @@ func (w *Widening) choose(m *window.Manifest, holds func(*window.Segment) bool, 
 		Unscanned: w.addSuspects(planned, holds),
 	}
 	scanned.Unverified = w.latest.unverified(m, planned, scanned.From, scanned.To)
+	scanned.Unswept = w.unswept(scanned.From, scanned.To)
 	onlyScanned := func(s *window.Segment) bool {
 		return holds(s) && !chosen(s) && s.From <= scanned.To && s.To >= scanned.From
 	}
@@ -128,8 +134,9 @@ func (w *Widening) choose(m *window.Manifest, holds func(*window.Segment) bool, 
 // addSuspects adds the segments with a hit, and those that their hosts did not scan throughout. It names those hosts.
 func (w *Widening) addSuspects(planned map[format.ProcessID]*window.Process, holds func(*window.Segment) bool) []string {
 	full := w.latest
-	hit, hosts := full.segmentsHit(planned), map[string]bool{}
-	isCovered := func(s *window.Segment) bool { return full.covers(s, full.From, full.To) }
+	// The sweep began earlier, and so has the texts that began before the latest scan did.
+	hit, hosts := segmentsHit(slices.Concat(full.hits, w.swept.hits), planned), map[string]bool{}
+	isCovered := func(s *window.Segment) bool { return len(full.uncovered(s, full.From, full.To)) == 0 }
 	for _, p := range planned {
 		for i, s := range p.Segments {
 			if !holds(s) || !hit[s] && isCovered(s) {

@@ -51,6 +51,10 @@ func (p past) suspects(t *testing.T, around float64, hosts *fakeCaches) (scanned
 	p.caches = hosts
 	w := &Widening{Around: p.at(around), Text: "id", Within: 10 * time.Minute, Gap: 5 * time.Second}
 	must.Do(t, p.locate(t.Context(), w))
+	return p.firstStep(t, w)
+}
+
+func (p past) firstStep(t *testing.T, w *Widening) (scanned *Scanned, minutes []int) {
 	var m *window.Manifest
 	holds := must.Get(p.widen(w, p.step(w, 0, 0), p.step(w, 1, 0), func(r Request) (_ *window.Manifest, err error) {
 		m, _, err = p.planAndScan(t.Context(), w, r)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -15,9 +16,13 @@ type Widening struct {
 	Around  int64
 	// Text is what the hosts are to search for. If it is empty they are not asked, and every segment is a suspect.
 	Text string
-	// Within is how far from Around to look, and Gap is how long the text must be absent at each end of its story.
+	// Within is how far from Around to look, and Gap is how long the text must be absent at each end of the window.
 	Within, Gap time.Duration
+	// SpareEvents is how many events that time may have for what the hosts cannot scan beyond the Gap to be replayed.
+	SpareEvents uint64
 
+	limit    seal.Stretch // the kept time that is Within
+	swept    sweep
 	scanner  *scanner
 	latest   *scan // the last full scan
 	suspects map[segmentID]bool
