@@ -25,6 +25,7 @@ Looking for the plain text in each frame costs 12 µs. (One core of a loaded mac
 
 So there are two passes. A plain scan goes outwards from the user's time until the nearest hits have a gap on both sides. The full scan then covers only those hits and their gaps, which is about 12 s, and that is the stretch that the answer claims.
 If a replay finds the text near an edge, or the plain scan finds nothing, whole epochs are scanned in full.
+That hid late retries, so [a full scan of all the time asked about](bugs/O22-history-stops-at-a-silence.md) was added later.
 
 - The full scan is always one query, since a text may begin in one run and end in the next.
 - Between the user's time and the hits, whatever no host could scan is replayed. Skipping it would be cheaper, but would pass over a nearer story.
