@@ -30,9 +30,10 @@ func (f *fleet) stageHandovers() {
 	defer publisher.Close()
 	fmt.Fprint(publisher, "CONNECT {}\r\nPUB bridged 14\r\ncall-bridge-1.\r\n")
 	await("FINISHED call-bridge-1.")
-	for _, way := range []string{"later", "again", "armed", "asleep", "several", "retried", "retry", "lookalike"} {
+	for _, way := range []string{"later", "again", "armed", "asleep", "several", "retried", "retry", "lookalike", "registered", "pending", "stopped", "cancels"} {
 		request(way, 1)
 	}
+	await("FINISHED call-registered-1.")
 	for _, way := range []string{"transaction", "backlog", "oneway", "dispatcher"} {
 		request(way, 1)
 		request(way, 2)
@@ -41,6 +42,8 @@ func (f *fleet) stageHandovers() {
 	flight.Go(func() { request("lead", 1) })
 	await("MADE call-lead-1.")
 	flight.Go(func() { request("follow", 1) })
+	flight.Go(func() { request("locked", 1) })
+	flight.Go(func() { request("locked", 2) })
 	request("followed", 1)
 	await("FINISHED call-later-1.")
 	f.call("GET", 7000, "/open")
@@ -85,6 +88,12 @@ func TestATraceHasItsWorkOrSaysWhereItStopped(t *testing.T) {
 		{request: "call-backlog-2.", has: consumed("call-backlog-2.", 0)},
 		{request: "call-transaction-2.", doubts: consumed("call-transaction-2.", 0), hasNot: consumed("call-transaction-1.", 0)},
 		{request: "call-follow-1.", doubts: made("call-lead-1.")[0]},
+		{request: "call-locked-1.", doubts: made("call-lead-1.")[0]},
+		{request: "call-locked-2.", doubts: made("call-lead-1.")[0]},
+		{request: "call-registered-1.", has: made("call-registered-1.")[0]},
+		{request: "call-cancels-1.", hasNot: made("call-registered-1.")[0]},
+		{request: "call-pending-1.", missing: "a context.AfterFunc has yet to run"},
+		{request: "call-stopped-1."},
 		{request: "call-again-1.", hasNot: made("call-twice-1.")[0], missing: "no recorded process is seen to take"},
 		{request: "call-bridge-1.", has: made("call-bridge-1.")[0], missing: "does not show who produced"},
 		{request: "call-lookalike-1.", has: made("call-lookalike-1.")[0], missing: "is not decoded"},

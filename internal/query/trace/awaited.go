@@ -21,12 +21,12 @@ func (l *life) adoptAwaited() {
 			if w.Joined || w.For != 0 && len(calls) == 0 && slices.ContainsFunc(l.request(w.For).children, (*node).isUndecoded) {
 				n.awaited = append(n.awaited, undecoded[firstAfter(undecoded, w.After):firstAfter(undecoded, w.Until)]...)
 			}
-			if !w.Joined && slices.ContainsFunc(calls, func(call *node) bool { return n.inherits(call, w.Until) }) {
+			if !w.Joined && !w.Locked && slices.ContainsFunc(calls, func(call *node) bool { return n.inherits(call, w.Until) }) {
 				continue
 			}
 			for _, call := range calls {
 				n.awaited = append(n.awaited, call)
-				if call.first().Seq > w.After && (w.Joined || call.identity == w.LastCall) && call.outlastsItsRequest() {
+				if !w.Locked && call.first().Seq > w.After && (w.Joined || call.identity == w.LastCall) && call.outlastsItsRequest() {
 					disputed = append(disputed, call)
 				}
 			}

@@ -15,9 +15,10 @@ import (
 
 // states puts in words the work that a process has at the end of a life.
 var states = map[work.State]string{
-	work.Running: "a goroutine is still at work for",
-	work.Queued:  "no goroutine has yet taken up the work of",
-	work.Armed:   "a timer is still set for",
+	work.Running:    "a goroutine is still at work for",
+	work.Queued:     "no goroutine has yet taken up the work of",
+	work.Armed:      "a timer is still set for",
+	work.Registered: "a context.AfterFunc has yet to run for",
 }
 
 // followUp asks for more of a span's process for as long as its work goes on, and says so if that outlasts the life.

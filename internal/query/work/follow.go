@@ -22,10 +22,11 @@ type follower struct {
 	notesWaits bool // the binary is later than 0.6
 }
 
-// An armedTimer is one that will call a function.
+// An armedTimer is one that will call a function, or a context.AfterFunc.
 type armedTimer struct {
 	claim
-	function uint32
+	function  uint32
+	ofContext bool
 }
 
 type goroutine struct {
@@ -49,7 +50,9 @@ type goroutine struct {
 	lastCall uint64   // the first event of its latest call, or 0
 	tickSite abi.Site // where it waits for a ticker between jobs, or 0
 
-	firing firing // of a thread's own goroutine
+	firing    firing   // of a thread's own goroutine
+	startsFor *claim   // if its next child is a context.AfterFunc's
+	lock      lockWait // the latest
 }
 
 // A firing is the timer that a thread is running.
@@ -130,18 +133,15 @@ func (f *follower) follow(n abi.Note) {
 	case abi.NoteWake:
 		f.wake(g, f.goroutine(n.Other))
 	case abi.NoteArm:
-		f.armed[n.Object] = armedTimer{g.claim, n.Site.PC()}
+		f.armed[n.Object] = armedTimer{g.claim, n.Site.PC(), n.Site&abi.OfContext != 0}
 	case abi.NoteStop:
 		delete(f.armed, n.Object)
 	case abi.NoteFire:
-		g.firing, f.timer = firing{f.timer, f.armed[n.Object].claim, n.Other == 1}, 0
-		delete(f.armed, n.Object)
+		f.fire(g, n)
 	case abi.NoteWait:
 		g.wait, f.notesWaits = wait{abi.Waiting(n.Object), n.Site}, true
 	case abi.NoteRelease:
-		waiter := f.goroutine(n.Other)
-		waiter.wait = wait{}
-		f.waited(waiter, g.actor(), waiter.seen, n.Object == 0)
+		f.release(g, f.goroutine(n.Other), n)
 	case abi.NoteLost:
 		f.Losses = append(f.Losses, f.lastEvent)
 		f.eachPending(func(c claim, p Pending) { f.leave(c, Pending{Lost, p.Function}) })
@@ -152,6 +152,20 @@ func (f *follower) follow(n abi.Note) {
 		}
 	}
 	g.seen = f.lastEvent
+}
+
+// fire follows a timer or a context.AfterFunc that begins to run.
+func (f *follower) fire(g *goroutine, n abi.Note) {
+	armed, known := f.armed[n.Object]
+	delete(f.armed, n.Object)
+	switch {
+	case n.Site&abi.OfContext == 0:
+		g.firing, f.timer = firing{f.timer, armed.claim, n.Other == 1}, 0
+	case !known: // any earlier request may have set it
+		g.startsFor = new(doubtful(g.requests(), Woken))
+	case len(armed.requests()) > 0:
+		g.startsFor = &armed.claim
+	}
 }
 
 func (f *follower) attribute(g *goroutine, seq uint64) {
@@ -197,7 +211,8 @@ func (f *follower) start(parent *goroutine, id uint64, function uint32) {
 	f.settle(parent)
 	child := &goroutine{id: id, claim: parent.claim, function: function, seen: f.lastEvent}
 	parent.acted = true
-	if abi.IsScheduler(parent.id) {
+	switch {
+	case abi.IsScheduler(parent.id):
 		child.claim = parent.firing.setFor
 		if child.late { // it may set itself again for ever
 			child.Doubt = Outlives
@@ -205,7 +220,9 @@ func (f *follower) start(parent *goroutine, id uint64, function uint32) {
 		child.late = f.isOver(child.Request, f.now)
 		f.credit(&parent.firing, child)
 		f.Expiries[parent.firing.event] = true
-	} else if f.isRelay(parent) {
+	case parent.startsFor != nil:
+		child.claim, parent.startsFor = *parent.startsFor, nil
+	case f.isRelay(parent):
 		child.claim = parent.backlog.next()
 	}
 	exit, exits := f.exits[id]
@@ -242,7 +259,7 @@ func (f *follower) wake(waker, g *goroutine) {
 	} else if !g.handler && (g.lasting || !g.isCertain()) {
 		g.wokenBy(waker.claim)
 	} else {
-		f.waited(g, waker.actor(), g.seen, false)
+		f.waited(g, waker.actor(), Wait{After: g.seen})
 	}
 }
 

@@ -20,7 +20,7 @@ const mostResults = 2
 func (f *follower) take(g *goroutine, c *channel, v value, site abi.Site) {
 	isToken := site&abi.Valueless != 0
 	if c.maker == g.id && c.madeFor == g.Request {
-		f.waited(g, v.sender, c.madeAfter, false)
+		f.waited(g, v.sender, Wait{After: c.madeAfter})
 	}
 	switch atLoop := f.isAtLoop(g, c, site); {
 	case g.handler: // one that serves a stream may act on other requests' values, and stays its own request's all the same

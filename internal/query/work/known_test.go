@@ -25,14 +25,3 @@ func TestKnownIssueAConsumerWaitsOnASecondListWithinAJob(t *testing.T) {
 		s.calls(worker, surely(20))
 	})
 }
-
-func TestKnownIssueAFunctionThatAwaitsACancellationIsUnseen(t *testing.T) {
-	play(t, func(s *script) {
-		s.note(abi.NoteMake, 1, another, 0) // context.AfterFunc leaves no other note than that of the context's Done channel
-		s.answers(1)
-		s.note(abi.NoteClose, 2, another, 0)
-		s.note(abi.NoteStart, 2, 0, child)
-		s.calls(child, surely(1))
-		s.note(abi.NoteExit, child, 0, 0)
-	})
-}

@@ -18,11 +18,12 @@ type State uint8
 
 // The states.
 const (
-	Running State = iota // a goroutine has it
-	Queued               // it waits for a goroutine to take it
-	Armed                // a timer will begin it
-	Lost                 // it was in one of those states when notes were dropped
-	Unknown              // it is a goroutine's or a timer's, and a binary of 0.6 does not say if that is idle or stopped
+	Running    State = iota // a goroutine has it
+	Queued                  // it waits for a goroutine to take it
+	Armed                   // a timer will begin it
+	Registered              // the end of a context will begin it
+	Lost                    // it was in one of those states when notes were dropped
+	Unknown                 // it is a goroutine's or a timer's, and a binary of 0.6 does not say if that is idle or stopped
 )
 
 // A wait is how a goroutine is waiting for input. It is zero for one that is running, asleep or blocked in any other way.
@@ -61,9 +62,12 @@ func (f *follower) eachPending(yield func(claim, Pending)) {
 		}
 	}
 	for _, t := range f.armed {
-		if t.function == 0 {
+		switch {
+		case t.function == 0:
 			yield(t.claim, Pending{State: Unknown})
-		} else {
+		case t.ofContext:
+			yield(t.claim, Pending{Registered, t.function})
+		default:
 			yield(t.claim, Pending{Armed, t.function})
 		}
 	}

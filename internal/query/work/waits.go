@@ -1,6 +1,10 @@
 package work
 
-import "slices"
+import (
+	"slices"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
 
 // A Wait is a time in which a request waited for a goroutine that was not working for it. That may have made
 // a call on the request's behalf, as the leader of a singleflight does.
@@ -9,6 +13,7 @@ type Wait struct {
 	For          Request // whom that goroutine was working for, or 0
 	LastCall     uint64  // the first event of that goroutine's latest call, or 0
 	Joined       bool    // it was for a sync.WaitGroup, and so for no pooled connection
+	Locked       bool    // it was for a mutex
 }
 
 // An actor is a goroutine as it was when it sent a value, or ended another's wait.
@@ -22,16 +27,45 @@ func (g *goroutine) actor() actor { return actor{g.claim, g.lastCall} }
 // afterCall reports whether a value's sender had made a call, and so may be leaving its connection for others.
 func (v value) afterCall() bool { return v.sender.lastCall != 0 && v.sender.Doubt != Outlives }
 
-// waited notes that a goroutine's wait, which began after some event, has been ended.
-func (f *follower) waited(g *goroutine, by actor, after uint64, joined bool) {
+// A lockWait is a goroutine's wait for a mutex.
+type lockWait struct {
+	address uint64
+	holders []holder // the first few that held it meanwhile, or that those had waited for
+}
+
+type holder struct {
+	actor
+	until uint64 // the last event before it unlocked
+}
+
+// release follows a NoteRelease. A mutex passes from each waiter to the next, who has waited for the earlier holders too.
+func (f *follower) release(g, waiter *goroutine, n abi.Note) {
+	const mostHolders = 16
+	waiter.wait = wait{}
+	if n.Site&abi.OfLock == 0 {
+		f.waited(waiter, g.actor(), Wait{After: waiter.seen, Joined: n.Object == 0})
+		return
+	}
+	var holders []holder
+	if g.lock.address == n.Object {
+		holders = slices.DeleteFunc(slices.Clone(g.lock.holders), func(h holder) bool { return h.until < waiter.seen })
+	}
+	waiter.lock = lockWait{n.Object, append(holders[:min(len(holders), mostHolders)], holder{g.actor(), f.lastEvent})}
+	for _, h := range waiter.lock.holders {
+		f.waited(waiter, h.actor, Wait{After: waiter.seen, Locked: true})
+	}
+}
+
+// waited notes that a goroutine's wait has been ended.
+func (f *follower) waited(g *goroutine, by actor, w Wait) {
 	if g.Request == 0 || g.Doubt != Certain || slices.Contains(by.requests(), g.Request) {
 		return
 	}
-	w := Wait{After: after, Until: max(after, f.lastEvent), LastCall: by.lastCall, Joined: joined}
+	w.Until, w.LastCall = max(w.After, f.lastEvent), by.lastCall
 	if by.Doubt == Certain {
 		w.For = by.Request
 	}
-	if w.For != 0 || w.LastCall != 0 || joined {
+	if w.For != 0 || w.LastCall != 0 || w.Joined {
 		f.Waits[g.Request] = append(f.Waits[g.Request], w)
 	}
 }

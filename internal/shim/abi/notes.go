@@ -40,7 +40,7 @@ const (
 	// Binaries of 0.6 have none of these, and no Site in a NoteStart, a NotePut or a NoteArm.
 	NoteStop    // the goroutine stopped the timer at address Object
 	NoteWait    // it began to wait for input, in the Waiting way that Object names; for channels, at a Site
-	NoteRelease // it ended goroutine Other's wait by closing channel Object, or by a sync.WaitGroup if that is 0
+	NoteRelease // it ended goroutine Other's wait by closing channel Object, or by a sync.WaitGroup if that is 0; but see OfLock
 	noteKinds
 )
 
@@ -70,6 +70,9 @@ type Site uint64
 const (
 	Impatient Site = 1 << 60 // the receive would not have waited, or would have ended with a timer
 	Valueless Site = 1 << 61 // the value was discarded, or is too small to describe any work
+	OfLock    Site = 1 << 62 // in a NoteRelease: its Object is the address of a mutex's semaphore
+	// OfContext, in a NoteArm or a NoteFire, says that its Object is a context.AfterFunc. The goroutine that fires one starts its function next.
+	OfContext Site = 1 << 63
 
 	DepthShift = 32
 	MaxDepth   = 1<<28 - 1

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -16,9 +17,11 @@ import (
 // These ways are each used once, in an order that the test stages.
 
 var (
-	opened = make(chan struct{}) // until it is closed, the back end takes up no record and answers no /held
-	flight sync.WaitGroup
-	oneWay = sync.OnceValue(func() net.Conn { return must(net.Dial("tcp", os.Getenv("ONE_WAY"))) })
+	opened              = make(chan struct{}) // until it is closed, the back end takes up no record and answers no /held
+	flight              sync.WaitGroup
+	guard               sync.Mutex
+	session, endSession = context.WithCancel(background)
+	oneWay              = sync.OnceValue(func() net.Conn { return must(net.Dial("tcp", os.Getenv("ONE_WAY"))) })
 )
 
 func finishWith(request string) {
@@ -83,12 +86,27 @@ func init() {
 	ways["lead"] = func(request, _ string) {
 		flight.Add(1)
 		defer flight.Done()
+		guard.Lock()
+		defer guard.Unlock()
 		get(background, client, os.Getenv("BACK"), "/held", name(request))
 	}
 	ways["follow"] = func(string, string) { flight.Wait() }
+	ways["locked"] = func(string, string) {
+		guard.Lock()
+		defer guard.Unlock()
+	}
 	ways["followed"] = func(string, string) {
-		for stacks := make([]byte, 1<<20); !bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("[sync.WaitGroup.Wait")); {
-			time.Sleep(20 * time.Millisecond)
-		}
+		awaitGoroutines(1, "[sync.WaitGroup.Wait")
+		awaitGoroutines(2, "[sync.Mutex.Lock")
+	}
+	ways["registered"] = func(request, _ string) { context.AfterFunc(session, func() { finishWith(request) }) }
+	ways["cancels"] = func(string, string) { endSession() }
+	ways["pending"] = func(request, _ string) { context.AfterFunc(background, func() { finishWith(request) }) }
+	ways["stopped"] = func(request, _ string) { context.AfterFunc(background, func() { finishWith(request) })() }
+}
+
+func awaitGoroutines(count int, state string) {
+	for stacks := make([]byte, 1<<20); bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte(state)) < count; {
+		time.Sleep(20 * time.Millisecond)
 	}
 }
