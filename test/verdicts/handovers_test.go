@@ -33,7 +33,12 @@ func (f *fleet) stageHandovers() {
 	for _, way := range []string{"later", "again", "armed", "asleep", "several", "retried", "retry", "lookalike", "registered", "pending", "stopped", "cancels"} {
 		request(way, 1)
 	}
-	await("FINISHED call-registered-1.")
+	for _, way := range []string{"trip", "seat", "sorted", "script", "pull"} {
+		request(way, 1)
+	}
+	for _, line := range []string{"FINISHED call-registered-1.", "SEATED", "POPPED", "PULLED"} {
+		await(line)
+	}
 	for _, way := range []string{"transaction", "backlog", "oneway", "dispatcher"} {
 		request(way, 1)
 		request(way, 2)
@@ -76,6 +81,7 @@ func TestATraceHasItsWorkOrSaysWhereItStopped(t *testing.T) {
 	}
 	made := func(request string) []string { return j.truth[[2]string{"MADE", request}] }
 	consumed := func(request string, record int) string { return made(made(request)[record])[0] }
+	seated := made(made("call-trip-1.")[0])[1]
 	for _, c := range []struct {
 		request, has, doubts, hasNot, missing string
 	}{
@@ -94,6 +100,12 @@ func TestATraceHasItsWorkOrSaysWhereItStopped(t *testing.T) {
 		{request: "call-cancels-1.", hasNot: made("call-registered-1.")[0]},
 		{request: "call-pending-1.", missing: "a context.AfterFunc has yet to run"},
 		{request: "call-stopped-1."},
+		{request: "call-trip-1.", has: consumed("call-trip-1.", 0), doubts: seated},
+		{request: "call-seat-1.", hasNot: seated},
+		{request: "call-sorted-1.", missing: "if the ZADD that front sent at "},
+		{request: consumed("call-sorted-1.", 0), missing: "from a sorted set"},
+		{request: "call-script-1.", missing: "if the EVAL that front sent at "},
+		{request: "call-pull-1.", hasNot: consumed("call-pull-1.", 0)},
 		{request: "call-again-1.", hasNot: made("call-twice-1.")[0], missing: "no recorded process is seen to take"},
 		{request: "call-bridge-1.", has: made("call-bridge-1.")[0], missing: "does not show who produced"},
 		{request: "call-lookalike-1.", has: made("call-lookalike-1.")[0], missing: "is not decoded"},

@@ -50,6 +50,11 @@ func nextNATS(b []byte) (words []string, headers, payload []byte, size int) {
 	return words, rest[:lengths[1]], rest[lengths[1]:lengths[0]], size + lengths[0] + 2
 }
 
+// PullsRecords reports whether the operation asks JetStream for a consumer's next records.
+func (o *Operation) PullsRecords() bool {
+	return o.Verb == "PUB" && strings.HasPrefix(o.Target, "$JS.") && strings.Contains(o.Target, ".API.CONSUMER.MSG.NEXT.")
+}
+
 // natsRecord returns the operation of a message that is published or delivered, and that in words.
 func natsRecord(verb, subject string, headers, payload []byte) (*Operation, []byte) {
 	o := &Operation{Protocol: NATS, Verb: verb, Target: subject, Answered: true}

@@ -25,7 +25,9 @@ const (
 	ForServer                       // nobody: the server acts on it
 )
 
+func queueOf(name string) uint64 { return xxh3.HashString(name) }
+
 func newRecord(kind RecordKind, subject string, payload []byte) Record {
-	queue := xxh3.HashString(subject)
+	queue := queueOf(subject)
 	return Record{abi.RecordKey(subject, payload), queue, kind, xxh3.Hash128Seed(payload, queue)}
 }

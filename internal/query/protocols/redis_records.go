@@ -1,6 +1,11 @@
 package protocols
 
-import "regexp"
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
 
 // A redisCommand is an operation, with what is needed to tell the records that it puts or takes.
 type redisCommand struct {
@@ -10,9 +15,11 @@ type redisCommand struct {
 }
 
 var (
-	redisWaits = setOf("BLPOP BRPOP BLMPOP BLMOVE BRPOPLPUSH XREAD XREADGROUP XCLAIM XAUTOCLAIM")
-	redisTries = setOf("LPOP RPOP LMPOP LMOVE RPOPLPUSH")
-	entryID    = regexp.MustCompile(`^\d+-\d+$`)
+	redisWaits   = setOf("BLPOP BRPOP BLMPOP BLMOVE BRPOPLPUSH XREAD XREADGROUP XCLAIM XAUTOCLAIM")
+	redisTries   = setOf("LPOP RPOP LMPOP LMOVE RPOPLPUSH")
+	redisScripts = setOf("EVAL EVALSHA FCALL")
+	sortedTakes  = setOf("ZPOPMIN ZPOPMAX ZMPOP BZPOPMIN BZPOPMAX BZMPOP ZRANGE ZREVRANGE ZRANGEBYSCORE ZREVRANGEBYSCORE")
+	entryID      = regexp.MustCompile(`^\d+-\d+$`)
 )
 
 // WaitsForRecords reports whether the operation is a consumer's request for more.
@@ -21,12 +28,47 @@ func (o *Operation) WaitsForRecords() bool { return redisWaits[o.Verb] }
 // TriesForRecords reports whether the operation takes from a queue without waiting, as not only consumers do.
 func (o *Operation) TriesForRecords() bool { return redisTries[o.Verb] }
 
+// MayPutUnseen reports whether the operation may have put a record in a queue that is made of a script or a sorted set.
+func (o *Operation) MayPutUnseen() bool {
+	return redisScripts[o.Verb] && !strings.HasPrefix(o.Outcome, "NOSCRIPT") || o.Verb == "ZADD" && !o.Failed
+}
+
+// MayTakeUnseen reports whether it may have taken one from such a queue.
+func (o *Operation) MayTakeUnseen() bool {
+	return (redisScripts[o.Verb] || sortedTakes[o.Verb]) && !o.Failed
+}
+
+// askedQueues returns the keys of a command that waits or tries for records. It must have some arguments.
+func askedQueues(verb string, args []RESP) (queues []uint64) {
+	keys := args[:1]
+	switch verb {
+	case "BLPOP", "BRPOP": // a timeout follows them
+		keys = args[:len(args)-1]
+	case "BLMPOP":
+		args = args[min(1, len(args)-1):]
+		fallthrough
+	case "LMPOP":
+		count, _ := strconv.ParseUint(string(args[0].Text), 10, 31) // the server refuses a bad one
+		keys = args[1:min(1+int(count), len(args))]
+	case "XREAD", "XREADGROUP": // an id for each follows them
+		keys = args[1+slices.IndexFunc(args, func(arg RESP) bool { return strings.EqualFold(string(arg.Text), "streams") }):]
+		keys = keys[:len(keys)/2]
+	}
+	for _, key := range keys {
+		queues = append(queues, queueOf(string(key.Text)))
+	}
+	return queues
+}
+
 func newRedisCommand(o *Operation, args []RESP) *redisCommand {
 	c := &redisCommand{Operation: o}
 	if len(args) == 0 {
 		return c
 	}
 	c.key = string(args[0].Text)
+	if o.WaitsForRecords() || o.TriesForRecords() {
+		o.Asked = askedQueues(o.Verb, args)
+	}
 	for i, arg := range args[1:] {
 		switch o.Verb {
 		case "PUBLISH", "SPUBLISH":

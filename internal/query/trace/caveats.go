@@ -76,6 +76,8 @@ func (b *builder) addCaveats(n *node, s *Span, deliveries []*node) {
 		b.lacks(s.ID, fmt.Sprintf("the window lacks the send by %s, and whatever led to it", s.Peer))
 	case undelivered && peerIsRecorded && (peer != 0 || n.operation == nil):
 		b.lacks(s.ID, fmt.Sprintf("the window has no delivery of %s to %s", s.ID, s.Peer))
+	case n.operation != nil && n.operation.MayPutUnseen():
+		b.lacks(s.ID, fmt.Sprintf("if the %s that %s sent at %s put a record in a queue, its consumers are not followed", n.operation.Verb, s.Process, showTime(n.first().Time)))
 	case n.isUndecoded():
 		b.lacks(s.ID, fmt.Sprintf("what %s sent to %s is not decoded; if that is a queue, its consumers are not followed", s.Process, cmp.Or(s.Address, s.Peer)))
 	}
@@ -92,6 +94,9 @@ func (b *builder) addCaveats(n *node, s *Span, deliveries []*node) {
 // addCaveatsOfUnowned says why a call that is no request's may have been made for one all the same.
 func (b *builder) addCaveatsOfUnowned(n *node, s *Span) {
 	b.doubts(s.ID, "it may have been made for these requests", n.mayServe, mostLinked)
+	if read := n.life.events[n.life.work.Fetch(n.identity)]; read != nil {
+		b.lacks(s.ID, fmt.Sprintf("%s may be for a record that %s took at %s by a script or from a sorted set; its producer is not followed", s.ID, s.Process, showTime(read.Time)))
+	}
 	if start := n.life.segments[0]; start.First > 0 && start.Process.Segment(start.First-1) != nil {
 		b.lacks(s.ID, fmt.Sprintf("%s is searched for the request of %s only from %s", s.Process, s.ID, showTime(start.From)))
 	}

@@ -124,7 +124,7 @@ func (l *life) role(seq uint64) work.Event {
 		return work.Event{Timer: e.Kind == abi.Timer, Handles: e.Opens(), Consumes: l.hangUps[seq]}
 	case !n.handles():
 		waits, tries := l.asksForRecords(seq)
-		return work.Event{Calls: e == n.first(), Consumes: waits || tries, Tries: tries}
+		return work.Event{Calls: e == n.first(), Consumes: waits || tries, Tries: tries, Asked: l.askedAt(seq)}
 	case e.Kind == abi.Send:
 		return work.Event{Answers: e == n.last(), Request: work.Request(n.first().Seq)}
 	}
@@ -137,10 +137,20 @@ func (l *life) asksForRecords(seq uint64) (waits, tries bool) {
 	return o != nil && o.WaitsForRecords(), o != nil && o.TriesForRecords()
 }
 
+func (l *life) askedAt(seq uint64) (queues []uint64) {
+	for _, n := range l.nodesOf[seq] {
+		if n.operation != nil {
+			queues = append(queues, n.operation.Asked...)
+		}
+	}
+	return queues
+}
+
 // roleOfRead is role for a read from a store. Its goroutine handles any record that it completed; of several, it is not known which when.
 func (l *life) roleOfRead(seq uint64) (e work.Event) {
 	for _, n := range l.nodesOf[seq] {
 		e.Tries = e.Tries || n.operation != nil && n.operation.TriesForRecords()
+		e.Fetches = e.Fetches || n.operation != nil && n.operation.MayTakeUnseen()
 		if n.identity&takenIdentity != 0 && n.last().Seq == seq {
 			e.Consumes, e.Records = true, append(e.Records, work.Request(n.identity))
 			e.Queue = n.record().Queue
@@ -171,9 +181,13 @@ func (l *life) adoptCalls() {
 			causes = []work.Cause{{Request: work.Request(same[0].first().Seq)}}
 		}
 		for _, c := range causes {
-			l.request(c.Request).adopt(n, c.Doubt)
+			request := l.request(c.Request)
+			if request.takes() && n.operation != nil && n.operation.PullsRecords() { // its consumer has finished with that record
+				continue
+			}
+			request.adopt(n, c.Doubt)
 		}
-		if len(n.parents) == 0 && (n.operation == nil || !n.operation.WaitsForRecords()) {
+		if len(n.parents) == 0 && (n.operation == nil || !n.operation.WaitsForRecords() && !n.operation.PullsRecords()) {
 			l.unowned = append(l.unowned, n)
 		}
 	}

@@ -48,6 +48,7 @@ type goroutine struct {
 	seen     uint64 // the last event before its last note
 
 	lastCall uint64   // the first event of its latest call, or 0
+	fetch    uint64   // the latest event that Fetches, or 0
 	tickSite abi.Site // where it waits for a ticker between jobs, or 0
 
 	firing    firing   // of a thread's own goroutine
@@ -193,7 +194,10 @@ func (f *follower) attribute(g *goroutine, seq uint64) {
 		g.batch.calls++
 		g.batch.lastCall = f.now
 	}
-	d := deed{claim: g.claim, at: f.now}
+	d := deed{claim: g.claim, at: f.now, fetch: g.fetch}
+	if e.Fetches {
+		g.fetch = seq
+	}
 	if e.Calls {
 		d.handed = g.handed
 	}
@@ -209,7 +213,7 @@ func (f *follower) attribute(g *goroutine, seq uint64) {
 
 func (f *follower) start(parent *goroutine, id uint64, function uint32) {
 	f.settle(parent)
-	child := &goroutine{id: id, claim: parent.claim, function: function, seen: f.lastEvent}
+	child := &goroutine{id: id, claim: parent.claim, function: function, seen: f.lastEvent, fetch: parent.fetch}
 	parent.acted = true
 	switch {
 	case abi.IsScheduler(parent.id):

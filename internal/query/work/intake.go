@@ -13,6 +13,22 @@ type intake struct {
 	awaits bool      // it asks for a record within other work, and never gets one
 	took   bool      // it has had a record
 	hoards bool      // it has acted on the records of several reads at once
+	// open has the last records of each queue that it has not asked since. It may have taken the later ones for the earlier.
+	open []taking
+}
+
+// A taking is the records that one read took from a queue.
+type taking struct {
+	queue   uint64
+	records []Request
+}
+
+// enclosing returns the records of other queues that the goroutine may still be working for.
+func (in *intake) enclosing() (all []Request) {
+	for _, t := range in.open[:max(0, len(in.open)-1)] {
+		all = append(all, t.records...)
+	}
+	return slices.DeleteFunc(all, func(r Request) bool { return slices.Contains(in.held, r) })
 }
 
 // records returns those that an event hands over.
@@ -46,6 +62,7 @@ func (f *follower) consume(g *goroutine, e Event) {
 		in.own = g.requests()
 	}
 	in.tries = e.Tries && !isStep
+	f.reopen(in, e)
 	*g = goroutine{id: g.id, handler: true, intake: *in, claim: claim{Cause: Cause{Request: e.Request}}}
 	if len(e.Records) > 0 {
 		g.claim = doubtful(e.Records, Batched)
@@ -54,6 +71,26 @@ func (f *follower) consume(g *goroutine, e Event) {
 		in.held = append(in.held, records...)
 		in.held = in.held[max(0, len(in.held)-max(maxMembers, len(records))):]
 		in.events, in.queue, in.took = nil, e.Queue, true
+	}
+}
+
+// reopen ends the records that an event shows to be finished, and adds those that it hands over.
+func (f *follower) reopen(in *intake, e Event) {
+	const mostOpen = 8 // beside the first, which may be the job
+	records := e.records()
+	// A queue that was asked within the job that now ends, and never again, served that job, as a list for its reply does.
+	if job := slices.IndexFunc(in.open, func(t taking) bool { return slices.Contains(e.Asked, t.queue) }); job >= 0 {
+		rest := slices.DeleteFunc(in.open[job:], func(t taking) bool { return f.asks[t.queue] == 1 })
+		in.open = in.open[:job+len(rest)]
+	}
+	in.open = slices.DeleteFunc(in.open, func(t taking) bool {
+		return slices.Contains(e.Asked, t.queue) || len(records) > 0 && (t.queue == e.Queue || f.siblings[[2]uint64{t.queue, e.Queue}])
+	})
+	if len(in.open) > mostOpen {
+		in.open = slices.Delete(in.open, 1, 2)
+	}
+	if len(records) > 0 {
+		in.open = append(in.open, taking{e.Queue, records})
 	}
 }
 
@@ -74,10 +111,10 @@ func (f *follower) settle(g *goroutine) {
 	if len(in.own)+len(in.held) == 0 {
 		return
 	}
-	claimed := len(g.requests())
-	if len(in.own)+len(in.held) > claimed {
+	claimed, enclosing := len(g.requests()), in.enclosing()
+	if len(in.own)+len(enclosing)+len(in.held) > claimed {
 		in.hoards = in.hoards || len(in.held) > max(claimed, 1)
-		g.claim = doubtful(slices.Concat(in.own, in.held), Batched)
+		g.claim = doubtful(slices.Concat(in.own, enclosing, in.held), Batched)
 		for _, seq := range in.events {
 			f.events[seq] = deed{claim: g.claim, at: f.events[seq].at}
 		}

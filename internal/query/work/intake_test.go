@@ -9,7 +9,7 @@ import (
 
 // pops has a goroutine ask a queue for a record, and get it unless that is 0.
 func (s *script) pops(goroutine uint64, record Request, queue uint64, tries bool) {
-	s.event(goroutine, Event{Calls: true, Consumes: true, Tries: tries})
+	s.event(goroutine, Event{Calls: true, Consumes: true, Tries: tries, Asked: []uint64{queue}})
 	s.event(goroutine, Event{Consumes: record != 0, Request: record, Queue: queue, Tries: tries})
 	s.notes = append(s.notes, abi.Note{Kind: abi.NotePut, Goroutine: goroutine, Object: results, Site: abi.Valueless}) // its pool's token
 }
@@ -112,4 +112,39 @@ func TestAPoolsTokenDoesNotEndARequestsWork(t *testing.T) {
 			t.Errorf("%s, and nothing is unfinished", name)
 		}
 	}
+}
+
+// The notes of a worker that takes a seat for each job equal those of one that serves two lists in turn.
+func TestARecordOfASecondListMayBeForTheJobInHand(t *testing.T) {
+	for _, tries := range []bool{false, true} {
+		play(t, func(s *script) {
+			s.pops(worker, 20, jobs, tries)
+			s.calls(worker, surely(20))
+			s.pops(worker, 21, another, tries)
+			s.calls(worker, Cause{20, Batched}, Cause{21, Batched})
+		})
+	}
+}
+
+func TestListsThatAreAskedInTurnWhenEmptyHaveJobsOfTheirOwn(t *testing.T) {
+	play(t, func(s *script) {
+		for i, queue := range []uint64{jobs, another, jobs} {
+			s.pops(worker, Request(20+i), queue, false)
+			s.calls(worker, surely(Request(20+i)))
+		}
+		for _, queue := range []uint64{another, jobs, another} {
+			s.pops(worker, 0, queue, false)
+		}
+	})
+}
+
+func TestAListForOneJobsReplyEndsWithThatJob(t *testing.T) {
+	play(t, func(s *script) {
+		s.awaits(worker, 20)
+		s.calls(worker, surely(20))
+		s.pops(worker, 21, another, false)
+		s.calls(worker, Cause{20, Batched}, Cause{21, Batched})
+		s.awaits(worker, 22)
+		s.calls(worker, surely(22))
+	})
 }

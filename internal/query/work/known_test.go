@@ -16,12 +16,3 @@ func TestKnownIssueAShortLivedDrainerWorksForItsParent(t *testing.T) {
 		s.note(abi.NoteExit, child, 0, 0)
 	})
 }
-
-func TestKnownIssueAConsumerWaitsOnASecondListWithinAJob(t *testing.T) {
-	play(t, func(s *script) {
-		s.awaits(worker, 20)
-		s.calls(worker, surely(20))
-		s.pops(worker, 21, another, false) // a seat for that job
-		s.calls(worker, surely(20))
-	})
-}

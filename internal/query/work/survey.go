@@ -36,6 +36,10 @@ type usage struct {
 	sites    map[takerAt]bool
 	loans    map[position]bool // the takes whose goroutine next puts a value back
 
+	// siblings has each pair of queues of which a goroutine asked the second straight after the first gave it nothing.
+	// The second then has jobs of its own.
+	siblings    map[[2]uint64]bool
+	asks        map[uint64]int     // by queue
 	recordReads map[uint64]int     // by goroutine, how many events handed it records from a queue
 	workers     map[uint64]*rhythm // the goroutines that take from a channel that another made
 }
@@ -72,13 +76,14 @@ func survey(notes iter.Seq[abi.Note], event func(uint64) Event) *usage {
 	u := &usage{
 		exits: map[uint64]position{}, answers: map[Request]position{}, awaited: map[Request]bool{}, channels: map[channelID]*channelUsage{},
 		takes: map[taker]int{}, sites: map[takerAt]bool{}, loans: map[position]bool{}, workers: map[uint64]*rhythm{},
-		recordReads: map[uint64]int{},
+		recordReads: map[uint64]int{}, siblings: map[[2]uint64]bool{}, asks: map[uint64]int{},
 	}
 	type making struct {
 		at position
 		by uint64
 	}
 	made, handlers, held := map[uint64]making{}, map[uint64]bool{}, map[taker]position{}
+	asked := map[uint64][]uint64{} // by goroutine, until it gets a record or makes another call
 	var now position
 	put := func(t taker) {
 		u.workers[t.goroutine].send(t.channel)
@@ -93,7 +98,9 @@ func survey(notes iter.Seq[abi.Note], event func(uint64) Event) *usage {
 		t := taker{n.Goroutine, channelID{n.Object, made[n.Object].at}}
 		switch n.Kind {
 		case abi.NoteEvent:
-			if e := event(n.Object); e.Handles {
+			e := event(n.Object)
+			u.noteAsking(asked, n.Goroutine, e)
+			if e.Handles {
 				handlers[n.Goroutine], u.awaited[e.Request] = true, e.Awaited
 			} else if e.Answers {
 				u.answers[e.Request] = now
@@ -131,6 +138,22 @@ func survey(notes iter.Seq[abi.Note], event func(uint64) Event) *usage {
 		}
 	}
 	return u
+}
+
+func (u *usage) noteAsking(asked map[uint64][]uint64, goroutine uint64, e Event) {
+	if !e.Calls && len(e.records()) == 0 {
+		return
+	}
+	for _, next := range e.Asked {
+		u.asks[next]++
+		for _, empty := range asked[goroutine] {
+			u.siblings[[2]uint64{empty, next}] = true
+		}
+	}
+	delete(asked, goroutine)
+	if len(e.Asked) > 0 {
+		asked[goroutine] = e.Asked
+	}
 }
 
 // isOver reports whether a request has been answered by some position. One that is owed no answer is over at once.

@@ -27,6 +27,8 @@ type Event struct {
 	Consumes bool
 	Records  []Request // in place of Request, if it hands over several
 	Queue    uint64    // stands for the name of the queue that gave them
+	Asked    []uint64  // the queues that it asks for records
+	Fetches  bool      // it may hand over records that the caller cannot tell from other data
 	// Tries says that it does not wait for a record, and so may be a step of other work. It then Consumes only for a
 	// goroutine that has no work, or that got its work in this way or from this queue.
 	Tries    bool
@@ -83,6 +85,9 @@ func (a *Attribution) Causes(event uint64) (causes []Cause, noted bool) {
 
 // Timer returns the timer that an event of background work came of, or 0.
 func (a *Attribution) Timer(event uint64) uint64 { return a.events[event].origin }
+
+// Fetch returns the latest event that Fetches, of an event's goroutine or of those that started it, or 0.
+func (a *Attribution) Fetch(event uint64) uint64 { return a.events[event].fetch }
 
 // Follow attributes the events of some notes, which are consecutive.
 func Follow(notes iter.Seq[abi.Note], event func(seq uint64) Event) *Attribution {
@@ -147,6 +152,7 @@ type deed struct {
 	claim
 	at     position
 	handed Request // see goroutine
+	fetch  uint64  // likewise
 }
 
 // A batch is the jobs that a goroutine took before it acted on any.

@@ -40,10 +40,28 @@ func subscribe() {
 		check(bus().Publish(m.Subject, m.Data))
 		finishWith(string(m.Data))
 	}))
+	must(bus().Subscribe("pulled", func(m *nats.Msg) {
+		check(bus().Publish("$JS.API.CONSUMER.MSG.NEXT.orders.desk", []byte(name(string(m.Data)))))
+		check(bus().FlushTimeout(time.Hour))
+		fmt.Println("PULLED")
+	}))
 	check(bus().FlushTimeout(time.Hour))
 	store := redis.NewClient(&redis.Options{Addr: os.Getenv("REDIS"), ReadTimeout: -1})
 	go func() {
 		finishWith(must(store.BLPop(background, 0, "once").Result())[1])
+	}()
+	go func() {
+		ask(name(must(store.BZPopMin(background, 0, "sorted").Result()).Member.(string)))
+		fmt.Println("POPPED")
+	}()
+	go func() {
+		for {
+			job := must(store.BLPop(background, 0, "trips").Result())[1]
+			ask(name(job))
+			check(store.BLPop(background, 0, "seats").Err())
+			ask(name(job))
+			fmt.Println("SEATED")
+		}
 	}()
 	go func() {
 		<-opened
@@ -73,6 +91,15 @@ func init() {
 		}))
 	}
 	ways["several"] = func(request, _ string) { check(cache().RPush(background, "moved", name(request), name(request)).Err()) }
+	ways["trip"] = func(request, _ string) { check(cache().RPush(background, "trips", name(request)).Err()) }
+	ways["seat"] = func(request, _ string) { check(cache().RPush(background, "seats", name(request)).Err()) }
+	ways["sorted"] = func(request, _ string) {
+		check(cache().ZAdd(background, "sorted", redis.Z{Member: name(request)}).Err())
+	}
+	ways["script"] = func(request, _ string) {
+		check(cache().Eval(background, "return redis.call('rpush', KEYS[1], ARGV[1])", []string{"scripted"}, name(request)).Err())
+	}
+	ways["pull"] = func(request, _ string) { check(bus().Publish("pulled", []byte(name(request)))) }
 	ways["again"] = func(_, key string) { check(cache().RPush(background, "once", key).Err()) }
 	ways["backlog"] = func(request, _ string) { check(bus().Publish("backlog", []byte(name(request)))) }
 	ways["oneway"] = func(request, _ string) { must(fmt.Fprintln(oneWay(), name(request))) }
