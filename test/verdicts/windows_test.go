@@ -60,15 +60,17 @@ func TestWholeLazyAndCachelessWindowsGiveTheSameAnswers(t *testing.T) {
 	f.stageOrders(dice, orders)
 	f.pull("silence", time.Now(), time.Now().Add(12*gap), "--partial")
 	f.stageOrders(dice, orders) // their late retries
+	f.call("GET", 7001, "/finish")
+	f.call("GET", 7002, "/finish")
 	to := time.Now().Add(time.Second)
-	f.pull("whole", from, to, "--partial")
+	_, in := f.newTraceJudge(f.pull("whole", from, to, "--partial"))
 
 	truth := map[string][]string{}
 	for _, order := range orders {
 		found := list[mention](f, "find", "whole", order)
 		truth[order] = holding(found)
 		deliveries := slices.DeleteFunc(found, func(m mention) bool { return m.Kind != "deliver" })
-		if _, in := f.newTraceJudge("whole"); len(deliveries) != 2 && !hasHoles(in) {
+		if len(deliveries) != 2 && !hasHoles(in) {
 			t.Errorf("%s was requested twice, and find has %v", order, deliveries)
 		}
 	}
@@ -84,7 +86,7 @@ func TestWholeLazyAndCachelessWindowsGiveTheSameAnswers(t *testing.T) {
 			Unfinished []string
 		}](f, append([]string{"history", "--around", around, "--gap", gap.String()}, where...)...)[0]
 		isHole := func(l lack) bool { return l.Level == "missing" && l.From.Before(to) && l.To.After(from) }
-		whole = !slices.ContainsFunc(h.Missing, isHole) && !strings.Contains(fmt.Sprint(h.Unfinished), "could scan")
+		whole = !hasHoles(in) && !slices.ContainsFunc(h.Missing, isHole) && !strings.Contains(fmt.Sprint(h.Unfinished), "could scan")
 		if got := holding(h.Events); !whole {
 			t.Logf("history %v lacks %v, and says %q", where, h.Missing, h.Unfinished)
 		} else if !slices.Equal(got, truth[order]) {
