@@ -2,12 +2,14 @@ package decode
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"regexp"
-	"strconv"
+	"slices"
 	"strings"
+
+	"github.com/klauspost/compress/s2"
 )
 
 // This file finds a text in bytes that a program has printed as numbers.
@@ -52,71 +54,74 @@ func (s *scan) searchLists(text []byte) {
 	}
 }
 
-// A listedMagic is how a list of compressed bytes begins.
-type listedMagic struct {
-	start     []byte
-	separator string
-	base      int // for strconv
-}
-
-var listedMagics = func() (all []listedMagic) {
-	for _, c := range compressions {
-		for _, magic := range c.magics {
-			for _, form := range listForms {
-				base := 0
-				if strings.HasPrefix(form[0], "%02") {
-					base = 16
-				}
-				all = append(all, listedMagic{asList([]byte(magic), form), form[1], base})
+// examineLists examines the lists of numbers that may be compressed bytes.
+func (s *scan) examineLists(text []byte) {
+	hasLetter := func(b byte) bool { return b>>4 > 9 || b&0xf > 9 }
+	for _, base := range []int{10, 16} {
+		var data []byte
+		for rest := text; len(rest) > 0 && !s.done(); {
+			data, rest = nextList(data[:0], rest, base)
+			if len(data) >= minOpaque && (base == 10 || slices.ContainsFunc(data, hasLetter)) {
+				s.examineListed(data)
 			}
-		}
-	}
-	return all
-}()
-
-// beginsListedMagic is indexed by two bytes of text, so that one pass finds them all.
-var beginsListedMagic = func() (begins [1 << 16]bool) {
-	for _, m := range listedMagics {
-		begins[binary.LittleEndian.Uint16(m.start)] = true
-	}
-	return begins
-}()
-
-// examineCompressedLists examines the lists of numbers that begin as compressed bytes do.
-func (s *scan) examineCompressedLists(text []byte) {
-	for i := 0; i+1 < len(text); i++ {
-		if !beginsListedMagic[binary.LittleEndian.Uint16(text[i:])] || i > 0 && hexDigits[text[i-1]] {
-			continue
-		}
-		for _, m := range listedMagics {
-			if !bytes.HasPrefix(text[i:], m.start) {
-				continue
-			}
-			data, size := m.read(text[i:])
-			if len(data) >= minOpaque {
-				s.layer("a list of bytes", data)
-			}
-			i += size
-			break
 		}
 	}
 }
 
-// read returns the bytes of the list that a text begins with, and the list's length.
-func (m listedMagic) read(text []byte) (data []byte, size int) {
-	for start := 0; ; start = size + len(m.separator) {
-		end := start
+// nextList appends the bytes of the first list in a text, and returns what follows that. It may be empty.
+func nextList(data, text []byte, base int) (list, rest []byte) {
+	for len(text) > 0 && !hexDigits[text[0]] {
+		text = text[1:]
+	}
+	for {
+		end := 0
 		for end < len(text) && (hexDigits[text[end]] || text[end] == 'x') {
 			end++
 		}
-		n, err := strconv.ParseUint(string(text[start:end]), m.base, 8)
-		if err != nil {
-			return data, size
+		value, ok := listedByte(text[:end], base)
+		if !ok {
+			return data, text[end:]
 		}
-		data, size = append(data, byte(n)), end
-		if !bytes.HasPrefix(text[end:], []byte(m.separator)) {
-			return data, size
+		data = append(data, value)
+		text = bytes.TrimLeft(bytes.TrimPrefix(text[end:], []byte(",")), " \t\r\n")
+	}
+}
+
+// listedByte reads a number of up to three decimal digits, or one of two hexadecimal ones or with the prefix 0x.
+func listedByte(number []byte, base int) (value byte, ok bool) {
+	digits, prefixed := bytes.CutPrefix(number, []byte("0x"))
+	if len(digits) == 0 || len(digits) > 3 || base == 10 && prefixed || base == 16 && !prefixed && len(digits) != 2 {
+		return 0, false
+	}
+	n := 0
+	for _, c := range digits { // strconv would allocate an error for nearly every word
+		digit := strings.IndexByte("0123456789abcdef"[:base], c|0x20)
+		if digit < 0 {
+			return 0, false
 		}
+		n = n*base + digit
+	}
+	return byte(n), n <= math.MaxUint8
+}
+
+// examineListed is for the bytes of a list. Most lists are of plain numbers, so one is opaque only if it is too long for an id,
+// and jumps about as compressed bytes do.
+func (s *scan) examineListed(data []byte) {
+	const name, longestID = "a list of bytes", 64
+	if compressionOf(data) != nil {
+		s.layer(name, data)
+		return
+	}
+	s.undone = append(s.undone, name)
+	s.decompressUnmarked(data)
+	s.undone = s.undone[:len(s.undone)-1]
+	jumps := 0 // between the two halves of the range; half of all random bytes make one
+	for i := 1; i < len(data); i++ {
+		jumps += int(data[i]^data[i-1]) >> 7
+	}
+	size, err := s2.DecodedLen(data)
+	if len(data) > longestID && !isText(data) && (4*jumps > len(data) || err == nil && size > maxUnmarked && jumps > 1) {
+		s.mark(Binary)
 	}
 }
 

@@ -66,6 +66,8 @@ const (
 	maxDepth   = 32       // of layers and nested messages
 	// minOpaque is the length below which a binary field is taken for numbers. No compressed text is so short.
 	minOpaque = 8
+	// maxByChance is the length above which compressed bytes do not parse as protobuf with no opaque field.
+	maxByChance = 128
 )
 
 // A scan is the state of one call of Scan.
@@ -96,7 +98,12 @@ func (s *scan) examine(data []byte) {
 	switch {
 	case isText(data):
 		s.examineText(data)
-	case s.decompress(data), s.examineProtobuf(data), s.examineEnvelopes(data):
+	case s.decompress(data):
+	case s.examineProtobuf(data):
+		if len(data) >= minOpaque && len(data) <= maxByChance {
+			s.decompressUnmarked(data)
+		}
+	case s.examineEnvelopes(data):
 	default:
 		s.mark(Binary)
 		s.decompressWithin(data)

@@ -38,7 +38,7 @@ func (s *scan) examineText(text []byte) {
 	s.examineRuns(text)
 	s.searchForm(text)
 	s.searchLists(text)
-	s.examineCompressedLists(text)
+	s.examineLists(text)
 	s.searchQuotedPrintable(text)
 	outer, plain := s.undone, text
 	defer func() { s.undone = outer }()
