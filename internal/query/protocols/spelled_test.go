@@ -1,6 +1,8 @@
 package protocols
 
 import (
+	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -120,6 +122,26 @@ func TestAMessageWithValuesThatAreNotSpelledIsNotWhole(t *testing.T) {
 	} {
 		if last(steps...).Whole {
 			t.Error(name)
+		}
+	}
+}
+
+func TestATimeIsFoundAsANumberOrAsHTTPWritesIt(t *testing.T) {
+	at := time.Date(2031, 5, 6, 7, 8, 9, 120e6, time.UTC)
+	for name, step := range map[string]string{
+		"PostgreSQL": boundAs(pgtype.TimestamptzOID, must(pgtype.NewMap().Encode(pgtype.TimestamptzOID, pgtype.BinaryFormatCode, at, nil))),
+		"no type":    boundAs(0, must(pgtype.NewMap().Encode(pgtype.TimestamptzOID, pgtype.BinaryFormatCode, at, nil))),
+		"MongoDB":    mongoCommand(bson.D{{Key: "find", Value: "t"}, {Key: "at", Value: at}}),
+	} {
+		for sought, want := range map[time.Time]bool{at: true, at.Add(time.Second): false} {
+			for _, text := range []any{sought.Unix(), sought.UnixMilli(), sought.UnixMicro(), sought.UnixNano(), fmt.Sprint(sought.Unix(), ".12"), sought.Format(http.TimeFormat)} {
+				if finds(fmt.Sprint(text), step) != want {
+					t.Errorf("%s: that %v is found is not %v", name, text, want)
+				}
+			}
+		}
+		if finds(fmt.Sprint(at.UnixMilli()+1), step) {
+			t.Errorf("%s: the next millisecond is found", name)
 		}
 	}
 }

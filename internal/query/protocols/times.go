@@ -4,12 +4,30 @@ import (
 	"encoding/binary"
 	"fmt"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 )
 
 // timeText matches a time, with the end of a date, a clock, a fraction and an offset as its groups. Only the clock is needed.
 var timeText = regexp.MustCompile(`^(?:((?:\d{0,4}-)?\d{0,2}-?\d\d)[ T])?(\d\d?(?::\d{0,2}){0,2})(\.\d*)?(?: ?(Z|UTC|[+-]\d\d(?::?\d\d)?)(?: [A-Z\d+-]{3,5})?)?$`)
+
+// unixText matches a Unix time between 2001 and 2096, in seconds, with a fraction or the digits of a smaller unit.
+var unixText = regexp.MustCompile(`^([1-3]\d{9})(?:\.(\d{1,9})|((?:\d{3}){0,3}))$`)
+
+// asRFC3339 rewrites a Unix time, or one whose month is a word. It returns any other text as it is.
+func asRFC3339(text string) string {
+	if groups := unixText.FindStringSubmatch(text); groups != nil {
+		seconds, _ := strconv.ParseInt(groups[1], 10, 64) // the pattern has checked the digits
+		return strings.TrimSuffix(time.Unix(seconds, 0).UTC().Format("2006-01-02T15:04:05.")+groups[2]+groups[3], ".") + "Z"
+	}
+	for _, layout := range []string{time.RFC1123Z, "Mon, 02 Jan 2006 15:04:05 GMT", "Mon, 02 Jan 2006 15:04:05 UTC", "Mon Jan _2 15:04:05 UTC 2006", "02/Jan/2006:15:04:05 -0700"} {
+		if t, err := time.Parse(layout, text); err == nil {
+			return t.UTC().Format(time.RFC3339Nano)
+		}
+	}
+	return text
+}
 
 // timePattern matches a time as the decoders write it: in UTC, with a T or a space, and with any number of trailing zeros.
 // It is nil if the text is no time.

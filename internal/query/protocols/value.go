@@ -48,7 +48,7 @@ func IsNumber(text string) bool { return numberText.MatchString(text) }
 
 // NewValue returns nil for a text that no store carries in binary.
 func NewValue(text string) *Value {
-	v, hasExponent := &Value{text: []byte(text), instant: timePattern(text)}, exponentText.MatchString(text)
+	v, hasExponent := &Value{text: []byte(text), instant: timePattern(asRFC3339(text))}, exponentText.MatchString(text)
 	if !valueText.MatchString(text) && v.instant == nil && !hasExponent {
 		return nil
 	}
