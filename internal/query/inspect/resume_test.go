@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -241,5 +242,33 @@ func TestAHostLeavesTheMiddleOfACompressedStreamToAReplay(t *testing.T) {
 	s.part(head, 0, "\x02\x00\x00\xff\xff")
 	if _, left := s.scan(t, s.b.Window(), later, "ORDER-9"); !slices.Contains(left.Unsure, caches.Range{First: later, Last: later}) {
 		t.Errorf("it is unsure of %v, and not of %d", left.Unsure, later)
+	}
+}
+
+func TestATranscriptGivesCommandsInFlightAtACheckpointTheirAnswers(t *testing.T) {
+	s := newStoreScript(t)
+	s.write("*2\r\n$3\r\nget\r\n$1\r\na\r\n")
+	s.checkpoint()
+	s.write("*2\r\n$4\r\nlpop\r\n$1\r\nb\r\n")
+	got, popped := s.read("+seat 1\r\n"), s.read("+seat 2\r\n")
+	in, seams, methods := New(s.b.Window()), new(wireSeams), map[uint64]string{}
+	for _, segment := range in.Processes[0].Segments {
+		wires := seams.newWires(in, segment)
+		for _, r := range s.records(in.Window, segment) {
+			wires.Event(&r, []byte(s.said[r.Seq]))
+		}
+	}
+	lines := &transcriber{in: in, to: math.MaxInt64, revised: seams.revisions(), each: func(l *Line) error {
+		methods[l.Record.Seq] = l.Verbs
+		return nil
+	}}
+	for _, segment := range in.Processes[0].Segments {
+		for _, r := range s.records(in.Window, segment) {
+			noError(t, lines.observe(segment, &r, []byte(s.said[r.Seq])))
+		}
+		noError(t, lines.assembler(segment).finish())
+	}
+	if methods[got] != "GET" || methods[popped] != "LPOP" {
+		t.Errorf("the methods are %v", methods)
 	}
 }

@@ -56,12 +56,13 @@ func (in *Inspector) Transcribe(ctx context.Context, q Transcript, each func(*Li
 	if q.To != 0 {
 		t.to = q.To
 	}
-	_, err = replay.Run(ctx, in.Window, replay.Options{
-		Only: func(s *window.Segment) bool {
-			return s.From <= t.to && s.To >= t.from && slices.Contains(processes, s.Process)
-		},
-		Observe: t.observe, Parts: t.part, Progress: q.Progress,
-	})
+	chosen := func(s *window.Segment) bool {
+		return s.From <= t.to && s.To >= t.from && slices.Contains(processes, s.Process)
+	}
+	if t.revised, err = in.decodeSeams(ctx, chosen, q.Progress); err != nil {
+		return err
+	}
+	_, err = replay.Run(ctx, in.Window, replay.Options{Only: chosen, Observe: t.observe, Parts: t.part, Progress: q.Progress})
 	for _, a := range t.assemblers.Range {
 		err = cmp.Or(err, a.(*assembler).finish())
 	}
@@ -72,6 +73,7 @@ type transcriber struct {
 	in         *Inspector
 	from, to   int64
 	assemblers sync.Map // by segment
+	revised    revisions
 
 	mu   sync.Mutex
 	each func(*Line) error
@@ -117,6 +119,7 @@ func (t *transcriber) pass(u *utterance) error {
 func (t *transcriber) line(u *utterance) (l *Line, err error) {
 	l, r := new(Line), &u.record
 	l.Size = len(u.said)
+	t.revised.apply(u)
 	if l.Message, err = t.in.utter(u); u.part {
 		l.Kind = More
 	}
