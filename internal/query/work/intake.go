@@ -78,10 +78,9 @@ func (f *follower) consume(g *goroutine, e Event) {
 func (f *follower) reopen(in *intake, e Event) {
 	const mostOpen = 8 // beside the first, which may be the job
 	records := e.records()
-	// A queue that was asked within the job that now ends, and never again, served that job, as a list for its reply does.
-	if job := slices.IndexFunc(in.open, func(t taking) bool { return slices.Contains(e.Asked, t.queue) }); job >= 0 {
-		rest := slices.DeleteFunc(in.open[job:], func(t taking) bool { return f.asks[t.queue] == 1 })
-		in.open = in.open[:job+len(rest)]
+	// Once a loop has come round, a queue that was asked only that once is no part of it. It held a backlog, or one job's reply.
+	if slices.ContainsFunc(in.open, func(t taking) bool { return slices.Contains(e.Asked, t.queue) }) {
+		in.open = slices.DeleteFunc(in.open, func(t taking) bool { return f.asks[t.queue].count == 1 && f.asks[t.queue].last < f.now })
 	}
 	in.open = slices.DeleteFunc(in.open, func(t taking) bool {
 		return slices.Contains(e.Asked, t.queue) || len(records) > 0 && (t.queue == e.Queue || f.siblings[[2]uint64{t.queue, e.Queue}])

@@ -16,3 +16,14 @@ func TestKnownIssueAShortLivedDrainerWorksForItsParent(t *testing.T) {
 		s.note(abi.NoteExit, child, 0, 0)
 	})
 }
+
+func TestKnownIssueAWorkersOnlyJobTakesTwiceFromASecondList(t *testing.T) {
+	play(t, func(s *script) {
+		s.awaits(worker, 20)
+		s.calls(worker, surely(20))
+		for seat := Request(21); seat <= 22; seat++ {
+			s.pops(worker, seat, another, false)
+			s.calls(worker, Cause{20, Batched}, Cause{seat, Batched})
+		}
+	})
+}

@@ -39,9 +39,15 @@ type usage struct {
 	// siblings has each pair of queues of which a goroutine asked the second straight after the first gave it nothing.
 	// The second then has jobs of its own.
 	siblings    map[[2]uint64]bool
-	asks        map[uint64]int     // by queue
+	asks        map[uint64]asking  // by queue
 	recordReads map[uint64]int     // by goroutine, how many events handed it records from a queue
 	workers     map[uint64]*rhythm // the goroutines that take from a channel that another made
+}
+
+// An asking is how often a queue is asked for records, and when last.
+type asking struct {
+	count int
+	last  position
 }
 
 // A rhythm is how a worker's takes and sends alternate.
@@ -76,7 +82,7 @@ func survey(notes iter.Seq[abi.Note], event func(uint64) Event) *usage {
 	u := &usage{
 		exits: map[uint64]position{}, answers: map[Request]position{}, awaited: map[Request]bool{}, channels: map[channelID]*channelUsage{},
 		takes: map[taker]int{}, sites: map[takerAt]bool{}, loans: map[position]bool{}, workers: map[uint64]*rhythm{},
-		recordReads: map[uint64]int{}, siblings: map[[2]uint64]bool{}, asks: map[uint64]int{},
+		recordReads: map[uint64]int{}, siblings: map[[2]uint64]bool{}, asks: map[uint64]asking{},
 	}
 	type making struct {
 		at position
@@ -99,7 +105,7 @@ func survey(notes iter.Seq[abi.Note], event func(uint64) Event) *usage {
 		switch n.Kind {
 		case abi.NoteEvent:
 			e := event(n.Object)
-			u.noteAsking(asked, n.Goroutine, e)
+			u.noteAsking(asked, n.Goroutine, e, now)
 			if e.Handles {
 				handlers[n.Goroutine], u.awaited[e.Request] = true, e.Awaited
 			} else if e.Answers {
@@ -140,12 +146,12 @@ func survey(notes iter.Seq[abi.Note], event func(uint64) Event) *usage {
 	return u
 }
 
-func (u *usage) noteAsking(asked map[uint64][]uint64, goroutine uint64, e Event) {
+func (u *usage) noteAsking(asked map[uint64][]uint64, goroutine uint64, e Event, now position) {
 	if !e.Calls && len(e.records()) == 0 {
 		return
 	}
 	for _, next := range e.Asked {
-		u.asks[next]++
+		u.asks[next] = asking{u.asks[next].count + 1, now}
 		for _, empty := range asked[goroutine] {
 			u.siblings[[2]uint64{empty, next}] = true
 		}
