@@ -2,6 +2,8 @@ package debug
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
 
 	"github.com/go-delve/delve/service"
 	"github.com/go-delve/delve/service/api"
@@ -9,52 +11,28 @@ import (
 	"reprise.dev/reprise/internal/query/core"
 )
 
-// checked shows no value of a variable that the compiler has kept only some parts of. Delve would fill in the rest.
-type checked struct{ service.Client }
+// A checker finds the variables that the compiler has kept only some parts of, whose other parts Delve would fill in.
+// It asks the server on a connection of its own.
+type checker struct{ client service.Client }
 
 const partlyKnown = "only some parts of it are known, most likely because the compiler no longer needed the rest"
 
-func (c checked) isWhole(v *api.Variable) bool {
-	if core.PiecesCover(v.LocationExpr, -1) { // it is not in pieces
+func (c checker) isWhole(location, typeName string) bool {
+	if core.PiecesCover(location, -1) { // it is not in pieces
 		return true
 	}
-	t, err := c.TypeInfo(v.Type)
-	return err == nil && core.PiecesCover(v.LocationExpr, t.Size)
+	t, err := c.client.TypeInfo(typeName)
+	return err == nil && core.PiecesCover(location, t.Size)
 }
 
-func (c checked) hide(all []api.Variable) []api.Variable {
-	for i, v := range all {
-		if v.Unreadable == "" && !c.isWhole(&v) {
-			all[i] = api.Variable{Name: v.Name, Type: v.Type, Flags: v.Flags, Unreadable: partlyKnown}
+var inOtherFrame = regexp.MustCompile(`runtime\.frame\(\d+\)\.\w+`)
+
+// checkExpression returns an error if an expression uses such a variable.
+func (c checker) checkExpression(scope api.EvalScope, expression string) error {
+	for _, name := range slices.Concat(core.VariablesIn(expression), inOtherFrame.FindAllString(expression, -1)) {
+		if v, err := c.client.EvalVariable(scope, name, api.LoadConfig{}); err == nil && !c.isWhole(v.LocationExpr, v.Type) {
+			return fmt.Errorf("%s cannot be read here: %s", name, partlyKnown)
 		}
 	}
-	return all
-}
-
-func (c checked) EvalVariable(scope api.EvalScope, expression string, limits api.LoadConfig) (*api.Variable, error) {
-	for _, name := range core.VariablesIn(expression) {
-		if v, err := c.Client.EvalVariable(scope, name, api.LoadConfig{}); err == nil && !c.isWhole(v) {
-			return nil, fmt.Errorf("%s cannot be read here: %s", name, partlyKnown)
-		}
-	}
-	return c.Client.EvalVariable(scope, expression, limits)
-}
-
-func (c checked) ListLocalVariables(scope api.EvalScope, limits api.LoadConfig) ([]api.Variable, error) {
-	all, err := c.Client.ListLocalVariables(scope, limits)
-	return c.hide(all), err
-}
-
-func (c checked) ListFunctionArgs(scope api.EvalScope, limits api.LoadConfig) ([]api.Variable, error) {
-	all, err := c.Client.ListFunctionArgs(scope, limits)
-	return c.hide(all), err
-}
-
-func (c checked) Stacktrace(goroutine int64, depth, skip int, options api.StacktraceOptions, limits *api.LoadConfig) ([]api.Stackframe, error) {
-	frames, err := c.Client.Stacktrace(goroutine, depth, skip, options, limits)
-	for _, f := range frames {
-		c.hide(f.Arguments)
-		c.hide(f.Locals)
-	}
-	return frames, err
+	return nil
 }

@@ -36,7 +36,7 @@ func Terminal(ctx context.Context, t Target) error {
 		return err
 	}
 	settings, _ := config.LoadConfig() // the user's own aliases and source paths; the defaults will do
-	_, err = terminal.New(leaving{checked{s.client}, s.stop}, settings, false).Run()
+	_, err = terminal.New(leaving{s.client, s.stop}, settings, false).Run()
 	return errors.Join(s.end(), err)
 }
 

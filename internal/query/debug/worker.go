@@ -10,7 +10,9 @@ import (
 	"strings"
 
 	"github.com/go-delve/delve/service"
+	"github.com/go-delve/delve/service/api"
 	"github.com/go-delve/delve/service/debugger"
+	"github.com/go-delve/delve/service/rpc2"
 	"github.com/go-delve/delve/service/rpccommon"
 
 	"reprise.dev/reprise/internal/replay/sandbox"
@@ -82,36 +84,42 @@ func (s *server) relay(client net.Conn) {
 		return
 	}
 	defer conn.Close()
+	own, err := s.dial()
+	if err != nil {
+		return
+	}
+	defer own.Close()
+	requests, replies := bufio.NewReader(client), bufio.NewReader(conn)
+	chosen := make(chan protocolRelay, 1)
 	go func() {
-		_ = s.forward(conn, client) // either end may leave at any time
-		_ = conn.CloseWrite()
+		defer func() { _ = conn.CloseWrite() }() // either end may leave at any time
+		defer close(chosen)
+		if first, err := requests.Peek(1); err == nil {
+			r := s.relayFor(first[0], checker{rpc2.NewClientFromConn(own)})
+			chosen <- r
+			_ = r.forward(conn, requests)
+		}
 	}()
-	_, _ = io.Copy(client, conn)
+	if _, err := replies.Peek(1); err != nil { // the server may end before the client has spoken
+		return
+	}
+	if r := <-chosen; r != nil {
+		_ = r.answer(client, replies)
+	}
 }
 
-// forward passes on a client's requests, and lets the server create the file that one for a core dump names.
-func (s *server) forward(conn io.Writer, client io.Reader) error {
-	requests := bufio.NewReader(client)
-	if first, err := requests.Peek(1); err != nil || first[0] == 'C' { // DAP's Content-Length; it has no dumps
-		_, err = io.Copy(conn, requests)
-		return err
+// A protocolRelay passes on a client's requests and the server's answers, each until its reader or its writer fails.
+type protocolRelay interface {
+	forward(server io.Writer, client io.Reader) error
+	answer(client io.Writer, server io.Reader) error
+}
+
+// relayFor tells a client's protocol by its first byte.
+func (s *server) relayFor(first byte, c checker) protocolRelay {
+	if first == 'C' { // DAP's Content-Length
+		return &dapRelay{checker: c, frames: map[int]api.EvalScope{}, locals: map[int]api.EvalScope{}}
 	}
-	for decoder := json.NewDecoder(requests); ; {
-		var text json.RawMessage
-		if err := decoder.Decode(&text); err != nil {
-			return err
-		}
-		var request struct {
-			Method string
-			Params [1]struct{ Destination string }
-		}
-		if json.Unmarshal(text, &request) == nil && request.Method == "RPCServer.DumpStart" {
-			s.AllowCreate(request.Params[0].Destination)
-		}
-		if _, err := conn.Write(text); err != nil {
-			return err
-		}
-	}
+	return &rpcRelay{checker: c, allowCreate: s.AllowCreate}
 }
 
 // serve is the worker's side. It runs until it is killed.
