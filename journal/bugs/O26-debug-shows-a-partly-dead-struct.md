@@ -5,7 +5,7 @@ State: partly fixed
 **Found by** a reading of the limits that the documents admit.
 **How it showed.** A confirmed hold was `Confirmed: false`.
 **Cause.** Delve fills the pieces that the compiler has dropped with zeros. Only `state` checked for that.
-**Fix.** The terminal's `print`, `locals`, `args` and `stack -full` make the same check.
-**Limit.** An editor talks to Delve's server itself, and DAP's answers have no locations to check. The arguments that are printed at a stop are not checked either.
-**Test.** `TestStateShowsNoValueThatItDoesNotKnow` in `internal/cli`. Open: `TestKnownIssueDelvesServerShowsAPartlyDeadStruct`.
+**Fix.** The relay to Delve's server makes the same check for every client, on a connection of its own. DAP's answers have no locations, so it follows which frame each is about.
+**What is left.** Delve formats a logpoint's message itself, and has resumed the process before the relay sees it, so nothing can be checked. That needs a change in Delve.
+**Test.** `TestStateShowsNoValueThatItDoesNotKnow` and `TestDebugShowsNoPartlyDeadStructAtAStopOrToAnEditor` in `internal/cli`. Open: `TestKnownIssueALogpointShowsAPartlyDeadStruct`.
 **Cost.** The known fields of such a variable are hidden too.

@@ -13,5 +13,8 @@ A goroutine that is still waiting or at work when the window ends is listed for 
 
 **Cost.** The trace that pushed such a seat says that the work for it cannot be told from other work.
 
-**What is left.** A consumer of one list that makes a call for its job, and then waits for a seat from another list, is taken to begin a new job. So is one that gets both with `LPOP`. Its notes equal those of a worker that serves two lists in turn, whose traces would all get caveats. Next: note the stack's depth at a write, as at a receive.
-`TestKnownIssueAConsumerWaitsOnASecondListWithinAJob` is expected to fail.
+**A second list.** A consumer of one list that made a call for its job, and then took a seat from another list, was taken to begin a new job. Its notes equal those of a worker that serves two lists in turn, and both may take at one depth of the stack. So a record now stays in doubt until its list is asked again, and the calls meanwhile are uncertain for both. A list that is asked straight after the first was empty has jobs of its own.
+`TestARecordOfASecondListMayBeForTheJobInHand` and `TestATraceHasItsWorkOrSaysWhereItStopped` show it. The first replaces a test that demanded certainty, which the notes cannot give. The cost is that such a worker's calls before the seat are uncertain too, since the last seat could be the job.
+
+**What is left.** A list that is asked only once is dropped when another is asked twice, so a worker's only job loses what follows its second seat. Without that rule, a consumer that read a backlog once had all its later jobs in doubt, and an existing test failed.
+`TestKnownIssueAWorkersOnlyJobTakesTwiceFromASecondList` is expected to fail.
