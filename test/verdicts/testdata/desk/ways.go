@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -29,7 +30,7 @@ var (
 	semaphore   = make(chan struct{}, 3)
 	flights     singleflight.Group
 	startLazily sync.Once
-	unfinished  sync.WaitGroup
+	unfinished  atomic.Int64
 )
 
 func viaPool(request, _ string) { submit(pool, request) }
@@ -197,16 +198,21 @@ func init() {
 		child.Wait()
 	}
 	ways["afterwards"] = func(request, _ string) {
-		unfinished.Go(func() {
+		unfinished.Add(2)
+		go func() {
+			defer unfinished.Add(-1)
 			sleep(request)
 			ask(name(request))
-		})
-		unfinished.Add(1)
+		}()
 		fmt.Println("SLEPT", request, "timer")
 		time.AfterFunc(3*time.Millisecond, func() {
-			defer unfinished.Done()
+			defer unfinished.Add(-1)
 			ask(name(request))
 		})
 	}
-	ways["finish"] = func(string, string) { unfinished.Wait() }
+	ways["finish"] = func(string, string) {
+		for unfinished.Load() > 0 { // after a wait on a sync.WaitGroup, the last calls could be taken for this request's
+			time.Sleep(time.Millisecond)
+		}
+	}
 }
