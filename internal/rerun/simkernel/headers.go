@@ -10,7 +10,7 @@ import (
 const rerunSecret = 0
 
 // makeTag answers OpTag. A message gets the tag that it had in the recording, so that its bytes are the recorded ones.
-// One that is new gets a tag of the usual size, if it goes to a peer that is played from the recording.
+// One that is new gets a tag of the usual size, if it goes to a peer that is played from the recording, and had no other tags.
 func (p *process) makeTag(q *Question, r *abi.Record) {
 	if p.tagsGiven == nil {
 		p.tagsGiven = map[uint64]bool{}
@@ -23,7 +23,8 @@ func (p *process) makeTag(q *Question, r *abi.Record) {
 	}
 	var h tag.Header
 	reply := q.Flags&abi.Reply != 0
-	if s, ok := p.descriptors[q.FD].(*socket); !ok || s.peer != nil || !h.Parse(p.Headers.Latest[reply]) {
+	s, ok := p.descriptors[q.FD].(*socket)
+	if !ok || s.peer != nil || s.talk != nil && s.talk.script.Traits&abi.IsTagged != 0 || !h.Parse(p.Headers.Latest[reply]) {
 		return
 	}
 	h.Number += 1<<30 + uint32(r.Seq) // far from the recorded ones

@@ -10,6 +10,7 @@ import (
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/httpwire"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/tag"
 )
 
 func TestACallToAnInexactPeerIsTheSameIfOnlyItsTimeoutIsMicrosecondsOff(t *testing.T) {
@@ -30,6 +31,23 @@ func TestACallToAnInexactPeerIsTheSameIfOnlyItsTimeoutIsMicrosecondsOff(t *testi
 		s.peerClosed, s.talk = false, &talk{socket: s, script: o, with: new(outsider)}
 		if s.talk.say(call(c[0], c[1]), &abi.Record{Time: 10 * ms}); ps[0].hasGuess("something else") != guess {
 			t.Errorf("for %v, the guess is not %v", c, guess)
+		}
+	}
+}
+
+func TestAMessageGetsNoHeaderOnAConnectionThatHadTagsOfItsOwn(t *testing.T) {
+	for _, tagged := range []bool{false, true} {
+		o := outsideConnection("10.0.0.1:80")
+		_, ps := changed(lifeOf("a", "h", o))
+		p, latest := ps[0], make([]byte, tag.MaxHeaderSize)
+		header := tag.Header{Process: 1, Number: 1}
+		p.Headers.Latest = map[bool][]byte{false: latest[:header.Put(latest, rerunSecret, false)]}
+		p.leave(0, "")
+		if tagged {
+			o.Traits |= abi.IsTagged
+		}
+		if r := p.model(ms, question(abi.OpTag, 3, "")); (r.Result > 0) == tagged {
+			t.Errorf("if tagged is %v, its header has %d bytes", tagged, r.Result)
 		}
 	}
 }
