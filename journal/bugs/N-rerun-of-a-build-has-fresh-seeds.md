@@ -6,5 +6,5 @@ State: partly fixed
 **Cause.** The new process took its seeds from the kernel, and CPUID told it which core it was on.
 **Fix.** The core's ids are 0. The seeds are still fresh.
 **What is left.** The first image still differs, probably in the addresses at which the kernel put the stack and the vDSO. Turning that randomization off would weaken the sandbox, and was not tried.
-**Test.** `TestOnlyTheFixedBuildCures`. Open: `TestKnownIssueTwoRerunsOfABuildHaveTheSameImages`.
+**Test.** Open: `TestKnownIssueTwoRerunsOfABuildHaveTheSameImages`.
 **Cost.** None.
