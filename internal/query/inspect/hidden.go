@@ -141,6 +141,8 @@ func (f *finder) reveal(u *utterance, stream *rawStream, words protocols.Decoded
 		}
 		result := f.scanner.Scan(words.Text)
 		if result.Excerpt == nil {
+			// A short binary value passes for an id in base64, and may be protobuf.
+			result.Protobuf = result.Protobuf || words.Protocol == protocols.MongoDB && bytes.Contains(words.Text, []byte(`"subType":"00"`))
 			return false, reasonOf(result, f.decoded)
 		}
 		u.operations, u.decoded = words, result

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
+	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -270,5 +271,27 @@ func TestATranscriptGivesCommandsInFlightAtACheckpointTheirAnswers(t *testing.T)
 	}
 	if methods[got] != "GET" || methods[popped] != "LPOP" {
 		t.Errorf("the methods are %v", methods)
+	}
+}
+
+func TestASearchForANumberNamesAStoresShortBinaryValue(t *testing.T) {
+	const protobuf = "\x08\x87\xad\x4b" // 1234567
+	document, err := bson.Marshal(bson.D{{Key: "insert", Value: "holds"}, {Key: "hold", Value: []byte(protobuf)}})
+	noError(t, err)
+	header, _ := binary.Append(nil, binary.LittleEndian, []int32{int32(21 + len(document)), 1, 0, 2013, 0}) // the size is fixed
+	for store, request := range map[string]string{
+		"MongoDB": string(header) + "\x00" + string(document),
+		"PostgreSQL": postgres(&pgproto3.Parse{Query: "insert into holds values ($1)", ParameterOIDs: []uint32{pgtype.ByteaOID}},
+			&pgproto3.Bind{ParameterFormatCodes: []int16{1}, Parameters: [][]byte{[]byte(protobuf)}}, &pgproto3.Execute{}, &pgproto3.Sync{}),
+	} {
+		s := newStoreScript(t)
+		s.write(request)
+		w := s.b.Window()
+		if found, coverage := s.find(t, w, w.Processes[0].Segments, "1234567"); len(found)+len(coverage) == 0 {
+			t.Errorf("%s: the number is neither found nor named", store)
+		}
+		if _, coverage := s.find(t, w, w.Processes[0].Segments, "ORDER-9"); len(coverage) > 0 && store == "MongoDB" {
+			t.Errorf("a search for text names %q", coverage.List())
+		}
 	}
 }
