@@ -43,11 +43,37 @@ func TestFileCallsAreTheKernels(t *testing.T) {
 		probe{name: "direct"},
 		probe{name: "bad-pointers", fallback: "bad pointer"},
 		probe{name: "past-the-heap", fallback: "bad pointer"},
+		probe{name: "freed-pointer", fallback: "bad pointer", env: "GODEBUG=efence=1"},
 		probe{name: "copies"},
 		probe{name: "clocks"},
 		probe{name: "nosplit"},
 		probe{name: "second-result"},
 	)
+}
+
+func TestABadPointerGetsEFAULTOnAnOldKernel(t *testing.T) {
+	tryWithoutPopulate(t, probe{name: "bad-pointers", fallback: "bad pointer"})
+}
+
+func TestAMappedBufferIsUsableOnAnOldKernel(t *testing.T) {
+	tryWithoutPopulate(t, probe{name: "direct"})
+}
+
+// tryWithoutPopulate answers MADV_POPULATE_READ and MADV_POPULATE_WRITE as Linux did before 5.14.
+func tryWithoutPopulate(t *testing.T, p probe) {
+	t.Parallel()
+	probes.build(t)
+	const load, ifEqual, thirdArgument = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, 32
+	filterChildren(t, []unix.SockFilter{
+		{Code: load},
+		{Code: ifEqual, K: unix.SYS_MADVISE, Jf: 4},
+		{Code: load, K: thirdArgument},
+		{Code: ifEqual, K: unix.MADV_POPULATE_READ, Jt: 1},
+		{Code: ifEqual, K: unix.MADV_POPULATE_WRITE, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EINVAL)},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
+	})
+	p.try(t, probes.stock.path(t), probes.shimmed.path(t))
 }
 
 func TestAWriteThatAResetCutsShortMakesNoHole(t *testing.T) {

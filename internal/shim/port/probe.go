@@ -13,9 +13,13 @@ type probe struct {
 }
 
 // Mapped returns a live process's abi.Memory, less the ends of the heap, which are only reserved.
+// It leaves out the whole heap once some of that has been unmapped.
 func Mapped(at uintptr) abi.Memory {
 	memory := *kernel.At[abi.Memory](at)
 	memory[abi.Heap] = TheControl().HeapMapped
+	if TheControl().HeapHasGaps {
+		memory[abi.Heap] = abi.Span{}
+	}
 	return memory
 }
 
@@ -27,8 +31,8 @@ func (p *probe) usable(addr, size uintptr, write bool) bool {
 	if !write && addr >= TextStart && addr+size > addr && uint64(addr+size) <= p.memory[abi.Data].Start {
 		return true
 	}
-	// Linux before 5.14 refuses this advice for any address, and then only nil is known to be bad.
-	ok := addr >= abi.PageSize && (populate(addr, size, write) || !populate(TextStart, 1, false))
+	// Linux before 5.14 refuses this advice for any address.
+	ok := addr >= abi.PageSize && (populate(addr, size, write) || !populate(TextStart, 1, false) && touch(addr, size, write))
 	p.failed = p.failed || !ok
 	return ok
 }
@@ -51,6 +55,22 @@ func populate(addr, size uintptr, write bool) bool {
 		advice = kernel.MadvPopulateWrite
 	}
 	return kernel.Call3(kernel.SysMadvise, addr&^(abi.PageSize-1), size+addr%abi.PageSize, advice) == 0
+}
+
+// touch is populate with one call for each page. A futex operation reads the page's first word, or adds 0 to it atomically.
+func touch(addr, size uintptr, write bool) bool {
+	const compareAndRequeue, wakeAndOperate = 128 | 4, 128 | 5
+	const addZero = 1 << 28
+	op, operand := uintptr(compareAndRequeue), uintptr(0)
+	if write {
+		op, operand = wakeAndOperate, addZero
+	}
+	for page := addr &^ (abi.PageSize - 1); page < addr+size; page += abi.PageSize {
+		if kernel.Call(kernel.SysFutex, page, op, 0, 0, page, operand) == -kernel.EFAULT {
+			return false
+		}
+	}
+	return addr+size > addr
 }
 
 // textSize is the size of the C string at an address, with its zero. It stops looking at maxBuffer.

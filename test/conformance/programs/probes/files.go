@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime/debug"
 	"slices"
 	"syscall"
 	"unsafe"
@@ -22,6 +23,7 @@ func init() {
 	probes["direct"] = direct
 	probes["bad-pointers"] = badPointers
 	probes["past-the-heap"] = pastTheHeap
+	probes["freed-pointer"] = freedPointer
 	probes["copies"] = copies
 	probes["reset-in-a-write"] = resetInAWrite
 	probes["reset-in-a-write-outgrown"] = func() {
@@ -106,6 +108,17 @@ func pastTheHeap() {
 		refused = refused || errno == unix.EFAULT
 	}
 	say(refused)
+}
+
+// freedPointer writes from a large object that has been freed. GODEBUG=efence=1 unmaps that, as Arena.Free does its chunks.
+func freedPointer() {
+	fd := Must(unix.Open("data", unix.O_RDWR|unix.O_CREAT, 0o600))
+	kept = make([]byte, megabyte)
+	at := uintptr(unsafe.Pointer(&kept[0]))
+	kept = nil
+	debug.FreeOSMemory()
+	_, _, errno := unix.Syscall(unix.SYS_WRITE, uintptr(fd), at, 1)
+	say(errno)
 }
 
 // resetInAWrite writes to a peer that has closed. Its first segment brings a reset, which cuts the write short.
