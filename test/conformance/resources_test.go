@@ -115,6 +115,19 @@ func TestTheHeapKeepsNearItsLimit(t *testing.T) {
 	}
 }
 
+// Stock Go's heap peaks at about 130% of what is live.
+func TestAHeapThatIsOverItsLimitHoldsLittleGarbage(t *testing.T) {
+	t.Parallel()
+	stalls.build(t)
+	r := record(t, oneEpoch)
+	r.start("overlimit", stalls.shimmed.path(t), "overlimit")
+	r.wait(0)
+	r.finish()
+	if peak := r.printedNumber("overlimit"); peak > 135 {
+		t.Errorf("the heap reached %d%% of what is live", peak)
+	}
+}
+
 // With a whole core that takes 0.2 s of queueing, and with less, 4 s.
 func TestAFixedPoolOutgrowsItsCore(t *testing.T) {
 	t.Parallel()

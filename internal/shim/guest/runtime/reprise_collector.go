@@ -84,7 +84,7 @@ func repriseFarOverGoal() bool {
 		return false
 	}
 	goal := gcController.heapGoal()
-	return gcController.heapLive.Load() > goal+goal/4
+	return gcController.heapLive.Load() > goal+goal/16
 }
 
 // repriseLeastAssist is the least marking that a goroutine in debt does, in bytes.

@@ -48,6 +48,7 @@ var programs = map[string]func(){
 	"files":        manyFiles,
 	"goroutines":   manyGoroutines,
 	"limit":        withinLimit,
+	"overlimit":    overLimit,
 	"grow":         grow,
 	"flood":        flood,
 	"input":        readALot,

@@ -139,6 +139,40 @@ func withinLimit() {
 	runtime.KeepAlive(cache)
 }
 
+// overLimit keeps replacing the objects of a live heap that is above its memory limit, until Go's limiter has been on
+// for some cycles. It prints the heap's peak, in percent of what is live.
+func overLimit() {
+	type object struct {
+		_ *object
+		_ [1000]byte
+	}
+	var live [32][1024]*object
+	for i := range len(live) * len(live[0]) {
+		live[i%len(live)][i/len(live)] = new(object)
+	}
+	runtime.GC()
+	var before runtime.MemStats
+	runtime.ReadMemStats(&before)
+	debug.SetMemoryLimit(24 << 20)
+	var limited, largest atomic.Uint64
+	Together(len(live), func(id int) {
+		samples := []metrics.Sample{{Name: "/gc/limiter/last-enabled:gc-cycle"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/memory/classes/heap/objects:bytes"}}
+		for i := 0; ; i++ {
+			live[id][i%len(live[id])] = new(object)
+			if i%64 != 0 {
+				continue
+			}
+			metrics.Read(samples)
+			limited.CompareAndSwap(0, samples[0].Value.Uint64())
+			largest.Store(max(largest.Load(), samples[2].Value.Uint64()))
+			if cycles := samples[1].Value.Uint64(); cycles >= 500 || limited.Load() != 0 && cycles >= limited.Load()+8 {
+				return
+			}
+		}
+	})
+	fmt.Println(100 * largest.Load() / before.HeapAlloc)
+}
+
 // fixedPool has workers whose queue is never empty, so they never block. They answer over a connection
 // until the process has more than one core.
 func fixedPool() {
