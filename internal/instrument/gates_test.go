@@ -25,6 +25,7 @@ func TestEveryEntryToTheRuntimeIsGated(t *testing.T) {
 		t.Run(toolchain, func(t *testing.T) {
 			t.Parallel()
 			dir, env := tree(t, map[string]string{"go.mod": goMod}), "GOTOOLCHAIN="+toolchain
+			run(t, dir, "env", env, "go", "version") // the first use of a toolchain says that it is downloading
 			archive, err := goWithShim(t, dir, []string{env, "CGO_ENABLED=0"}, "list", "-export", "-f={{.Export}}", "runtime")
 			if err != nil {
 				t.Fatalf("%v\n%s", err, archive)
