@@ -131,7 +131,7 @@ func (d *driver) writeDatagram(x *exchange, s *socket) {
 }
 
 // takeDatagramTag acts on an authentic message about a datagram, and reports whether it was new.
-func (d *driver) takeDatagramTag(m *tag.Message, f *flow) bool {
+func (d *driver) takeDatagramTag(m *tag.Message, f *flow, origin origin) bool {
 	const maxQueued = 1 << 14
 	t := theFlows()
 	switch from := t.senderOf(m.Hello.Process); {
@@ -151,21 +151,28 @@ func (d *driver) takeDatagramTag(m *tag.Message, f *flow) bool {
 		if from.datagram = m.Tag.Seq; f.queued >= maxQueued {
 			t.remove(&f.queue, 0)
 		}
-		t.insert(&f.queue, f.last, &arrival{Tag: m.Tag, from: m.Hello.Sender})
+		t.insert(&f.queue, f.last, &arrival{Tag: m.Tag, from: m.Hello.Sender, origin: origin})
 	}
 	return true
 }
 
 // match returns the number of a datagram's tag, or 0. Of equal datagrams it takes the first, but passes
-// over those that were probably lost.
-func (f *flow) match(sum uint64) (found int32) {
-	t := theFlows()
+// over those that were probably lost. It takes one from another origin only if there is none from the datagram's.
+func (f *flow) match(sum uint64, from origin) (found int32) {
+	t, foreign := theFlows(), int32(0)
 	for n := f.first; n != 0; n = t.arrivals[n].next {
-		if a := &t.arrivals[n]; a.Sum == sum {
-			if found = n; a.missed == 0 {
-				break
-			}
+		switch a := &t.arrivals[n]; {
+		case a.Sum != sum:
+		case a.origin == from && a.missed == 0:
+			return n
+		case a.origin == from:
+			found = n
+		case foreign == 0 || t.arrivals[foreign].missed != 0:
+			foreign = n
 		}
+	}
+	if found == 0 {
+		return foreign
 	}
 	return found
 }
@@ -203,6 +210,7 @@ func (f *flow) markMissed(now int64, reusesPort bool) {
 type peeked struct {
 	present  bool
 	unlinked bool // it has no tag, though earlier ones from its source had
+	foreign  bool // its tag came from another IP address, and does not name the datagram's
 	size     int64
 	source   address
 	tag      int32 // its number among the arrivals, or 0
@@ -232,6 +240,7 @@ func (d *driver) peekDatagram(s *socket) (p peeked) {
 		}
 		known.missed, p.unlinked = p.tag == 0, p.tag == 0
 	}
+	p.foreign = p.tag != 0 && t.arrivals[p.tag].Sum == sum && t.arrivals[p.tag].origin != originOf(&p.source)
 	return p
 }
 
@@ -276,7 +285,7 @@ func (d *driver) readDatagram(x *exchange, s *socket) {
 		return
 	}
 	a := &t.arrivals[p.tag]
-	if r.Result > 0 && (d.doubted(s, a) || d.wentElsewhere(s, a)) {
+	if r.Result > 0 && !d.namesWrite(s, &p) {
 		r.Kind, r.Flags = abi.Read, r.Flags|abi.Kept|abi.Unlinked
 	} else if d.hear(r, &a.from, &a.Tag); r.Result > int64(len(payload)) {
 		r.Flags |= abi.Kept

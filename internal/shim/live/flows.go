@@ -61,11 +61,13 @@ type queue struct {
 type arrival struct {
 	tag.Tag
 	from    tag.Sender
+	origin  origin // of a datagram's tag
 	next    int32
 	drops   uint32 // the channel's, when it came
 	sumBits uint8  // if not 0, Sum has only so many of its lowest bits
 	unsure  bool   // a write's Size may yet be corrected
 	passed  bool   // a later message of its flow could not be decoded
+	rivaled bool   // another process's tag fitted the same datagram, so either may have been consumed for it
 	missed  int64  // when a datagram socket was first found empty after this came, or 0
 }
 

@@ -108,7 +108,7 @@ func (d *driver) mayBeUncorrected(s *socket, a *arrival, head []byte) bool {
 // a loss they are in doubt until the socket is next empty. With SO_REUSEPORT, any may have gone to another socket.
 func (d *driver) doubted(s *socket, found *arrival) bool {
 	t, f := theFlows(), s.inbound()
-	bit := uint64(1) << (found.Sum % 64)
+	bit := found.doubtBit()
 	f.backlog = f.backlog || f.queued > 1
 	lost := f.queued > 1 && (f.doubts&bit != 0 || s.reusesPort || d.dropsAt(s) != f.drops)
 	if lost || t.arrivals[f.first].missed != 0 {

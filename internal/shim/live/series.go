@@ -53,7 +53,7 @@ func (d *driver) takeDatagramMessage(m *tag.Message, f *flow, source *address) w
 	if m.Kind == tag.Datagram && source.loopback() && source.port() == m.Hello.Port {
 		t.receiving[source.port()] = series{peer: m.Hello.Sender, flow: m.Flow, last: m.Tag}
 	}
-	return wasteOf(d.takeDatagramTag(m, f))
+	return wasteOf(d.takeDatagramTag(m, f, originOf(source)))
 }
 
 // takeShortDatagram is takeMessage for a datagram's short message. Only the sender can use its port while
@@ -66,7 +66,7 @@ func (d *driver) takeShortDatagram(b []byte, source *address) waste {
 	if t, ok := s.context(s.peer.Process).ParseDatagram(b, s.last); ok && s.flow != 0 {
 		s.last = t
 		d.noteLead(t.Time)
-		return wasteOf(d.takeDatagramTag(&tag.Message{Kind: tag.Datagram, Hello: tag.Hello{Sender: s.peer}, Tag: t}, theFlows().find(s.flow)))
+		return wasteOf(d.takeDatagramTag(&tag.Message{Kind: tag.Datagram, Hello: tag.Hello{Sender: s.peer}, Tag: t}, theFlows().find(s.flow), thisMachine))
 	}
 	s.flow = 0
 	d.channel.losses.undecoded++

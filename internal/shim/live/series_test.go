@@ -29,7 +29,7 @@ func TestDatagramsOverLoopbackHaveShortTagsAndRecoverFromALoss(t *testing.T) {
 			b.awaitMessage() // the Resync
 			b.receiveTags()
 		}
-		got := &theFlows().arrivals[f.match(m.Tag.Sum)]
+		got := &theFlows().arrivals[f.match(m.Tag.Sum, thisMachine)]
 		if taken := got.Tag == m.Tag && got.from == m.Hello.Sender; size <= 16 != want.short || taken != want.taken {
 			t.Errorf("datagram %d had a tag of %d bytes, and the reader has %+v", i, size, got)
 		}

@@ -186,11 +186,11 @@ func (a *address) sum() uint64 {
 // match is flow.match for a datagram that has come to s from a source.
 func (s *socket) match(sum uint64, source *address) int32 {
 	if s.reusesPort {
-		if found := s.inbound().match(sum ^ source.sum()); found != 0 {
+		if found := s.inbound().match(sum^source.sum(), originOf(source)); found != 0 {
 			return found
 		}
 	}
-	return s.inbound().match(sum)
+	return s.inbound().match(sum, originOf(source))
 }
 
 // wentElsewhere reports whether a tag came so long before its datagram that its own may have gone to another sharer,
