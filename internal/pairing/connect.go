@@ -26,15 +26,15 @@ type match struct {
 type evidence uint8
 
 const (
-	sameNumber    evidence = iota // a tag told the server the client's number
-	sameAddresses                 // both ends have the same two addresses
-	sameClient                    // only the server's address was translated
-	sameContents                  // they alone have some bytes at some offset
+	sameNumber     evidence = iota // a tag told the server the client's number
+	sameAddresses                  // both ends have the same two addresses
+	sameClient                     // only the server's address was translated
+	sameClientLate                 // they have one client's address, and the server accepted long after the client had closed
+	sameContents                   // they alone have some bytes at some offset
 )
 
-// connect returns the connections whose ends are beyond doubt.
-func connect(all []*process) []*connection {
-	candidates := propose(all)
+// connect returns the candidates whose ends are beyond doubt.
+func connect(all []*process, candidates []*connection) []*connection {
 	compare(all, candidates)
 	candidates = slices.DeleteFunc(candidates, func(c *connection) bool { return !c.plausible() })
 	best, rivals := map[*end]evidence{}, map[*end]int{}
@@ -68,6 +68,9 @@ func propose(all []*process) (candidates []*connection) {
 	}
 	proposed, numbered := map[[2]*end]bool{}, map[*end]bool{}
 	add := func(client, server *end, why evidence) {
+		if why != sameNumber && acceptedLate(client, server) {
+			why = max(why, sameClientLate)
+		}
 		// Strangers can send equal bytes, and a port can be used again. Only the strongest evidence outweighs two clocks.
 		outweighs := why == sameNumber || why == sameAddresses && !server.inherited && !server.process.sharesKernel(client.process)
 		if !outweighs && clocksRefute(client, server) {
@@ -163,11 +166,15 @@ func soleHolders(ends []*end, direction int) map[sample]*end {
 	return holders
 }
 
-// overlap reports whether two ends can have been open at once, or the server's accepted soon after.
+// overlap reports whether two ends can have been open at once, counting the server's time in its listener's backlog.
 func overlap(client, server *end) bool {
+	mayHaveWaited := client.received == 0 && !server.inherited && server.queuedAfter-MaxSkew <= client.closed.time
 	return (client.inherited || client.opened.time-MaxSkew <= server.opened.time) &&
-		client.opened.time-MaxSkew <= server.closed.time && server.opened.time-MaxSkew <= client.closed.time
+		client.opened.time-MaxSkew <= server.closed.time && (!acceptedLate(client, server) || mayHaveWaited)
 }
+
+// acceptedLate reports whether, by their stamps, the server's end began after the client's was closed.
+func acceptedLate(client, server *end) bool { return server.opened.time-MaxSkew > client.closed.time }
 
 // plausible reports whether the bytes bear out the other evidence.
 func (c *connection) plausible() bool {

@@ -11,7 +11,7 @@ import (
 )
 
 // An end that could not be paired may still lead to a recorded process, through SNAT or a TCP proxy. It is doubted
-// if it shares some bytes with any other such end. That orders nothing, and only keeps its peer from being called outside.
+// if it shares some bytes with any other such end. That keeps its peer from being called outside.
 //
 // Each end offers a few of its writes as probes. A reader sums the bytes at each probe's place, however its reads divide them.
 
@@ -37,18 +37,16 @@ func hasProxyPreamble(b []byte) bool {
 	return bytes.HasPrefix(b, []byte("PROXY ")) || bytes.HasPrefix(b, []byte("\r\n\r\n\x00\r\nQUIT\n"))
 }
 
-// doubtEnds marks the unpaired ends that share bytes with one of another process.
-func doubtEnds(all []*process, paired map[*end]bool) {
+// doubtEnds marks the unpaired ends that share bytes with another. It returns those that alone have some bytes, as
+// candidates. Samples have missed these if the reads divided or joined the writes.
+func doubtEnds(all []*process, paired map[*end]bool) (candidates []*connection) {
+	alone := map[*end][]*end{} // by client
 	for _, fromClient := range []bool{true, false} {
 		writers := map[sample][]*end{}
 		for _, p := range all {
 			for _, e := range p.ends {
-				// Servers of one kind often begin alike, so theirs count only where the client's cannot.
-				if paired[e] || e.dialled != fromClient || !fromClient && e.untagged && !e.shifted {
-					continue
-				}
 				for _, probe := range e.probes {
-					if probe != (sample{}) {
+					if probe != (sample{}) && !paired[e] && e.dialled == fromClient {
 						writers[probe] = append(writers[probe], e)
 					}
 				}
@@ -56,10 +54,46 @@ func doubtEnds(all []*process, paired map[*end]bool) {
 		}
 		isReader := func(e *end) bool { return e.conn != 0 && e.untagged && !paired[e] && e.dialled != fromClient }
 		for probe, readers := range findReaders(all, writers, isReader) {
-			doubtThose(readers, writers[probe])
-			doubtThose(writers[probe], readers)
+			client, server := clientAndServer(readers[0], writers[probe][0])
+			if len(readers) == 1 && len(writers[probe]) == 1 && probe.size >= minSampleSize && !slices.Contains(alone[client], server) {
+				alone[client] = append(alone[client], server)
+			}
+			// Servers of one kind often begin alike, so theirs count only where the client's cannot.
+			telling := slices.DeleteFunc(writers[probe], func(e *end) bool { return !e.dialled && e.untagged && !e.shifted })
+			doubtThose(readers, telling)
+			doubtThose(telling, readers)
 		}
 	}
+	for _, p := range all {
+		for _, client := range p.ends {
+			if servers := alone[client]; len(servers) == 1 && overlap(client, servers[0]) && !clocksRefute(client, servers[0]) {
+				candidates = append(candidates, &connection{ends: [2]*end{client, servers[0]}, evidence: sameContents})
+			}
+		}
+	}
+	return candidates
+}
+
+// doubtUnanswered marks the unpaired ends whose recorded server may never have read them, so that no log has their bytes.
+func doubtUnanswered(all []*process, paired map[*end]bool) {
+	for _, p := range all {
+		for _, e := range p.ends {
+			e.doubted = !paired[e] && (e.doubted || e.dialled && e.conn != 0 && e.awaitsRecordedServer())
+		}
+	}
+}
+
+// awaitsRecordedServer reports whether an end has had no answer from an address that may lead to a recorded process.
+func (e *end) awaitsRecordedServer() bool {
+	wroteUntagged := e.probes[0] != sample{} || len(e.samples[0]) > 0 || e.unexplained > 0
+	return wroteUntagged && e.firstRead == 0 && e.process.Served != nil && e.process.Served(e.remote, e.local.Port())
+}
+
+func clientAndServer(a, b *end) (client, server *end) {
+	if a.dialled {
+		return a, b
+	}
+	return b, a
 }
 
 func doubtThose(ends, others []*end) {
@@ -70,12 +104,17 @@ func doubtThose(ends, others []*end) {
 
 // mayMeet reports whether the times of a client's end and a server's allow them to be one connection.
 func (e *end) mayMeet(other *end) bool {
-	client, server := e, other
-	if !e.dialled {
-		client, server = other, e
+	client, server := clientAndServer(e, other)
+	if client.process == server.process { // a process that calls itself writes first, and a relay reads first
+		return client.opened.seq <= server.opened.seq && !server.readBefore(client) && !client.readBefore(server) && overlap(client, server)
 	}
 	tooEarly := !client.inherited && server.process.wasLongBefore(server.openedAt, client.process, client.openedAt)
-	return client.process != server.process && overlap(client, server) && !tooEarly
+	return overlap(client, server) && !tooEarly
+}
+
+// readBefore reports whether e read bytes that another end of its own process had yet to write.
+func (e *end) readBefore(writer *end) bool {
+	return e.firstRead != 0 && e.receivedBefore >= writer.sentBefore && (writer.firstWrite == 0 || e.firstRead < writer.firstWrite)
 }
 
 // findReaders returns the ends that have read each probe.
@@ -153,64 +192,6 @@ func (s *summer) take(payload []byte, offset uint64, places []sample, probes map
 		}
 	}
 	s.begun = slices.DeleteFunc(s.begun, func(sum *partialSum) bool { return len(sum.places) == 0 || sum.reached < end })
-}
-
-// doubtDatagrams notes the untagged datagrams, read or written, that equal one at the opposite end in another process.
-func doubtDatagrams(all []*process) {
-	type contents struct {
-		size   int64
-		digest uint32
-	}
-	// Two processes are enough to find one that is not the asker.
-	add := func(holders map[contents][2]*process, c contents, p *process) {
-		if two := holders[c]; two[0] != p {
-			holders[c] = [2]*process{p, two[0]}
-		}
-	}
-	hasOther := func(two [2]*process, p *process) bool { return two[1] != nil || two[0] != nil && two[0] != p }
-	readers, writers := map[contents][2]*process{}, map[contents][2]*process{}
-	for _, p := range all {
-		for _, d := range p.datagrams {
-			add(readers, contents{d.size, d.digest}, p)
-		}
-	}
-	written := make([]map[contents]bool, len(all))
-	parallel.For(len(all), func(i int) {
-		p := all[i]
-		if len(readers) == 0 || !slices.ContainsFunc(p.ends, func(e *end) bool { return e.conn == 0 && e.sent > 0 }) {
-			return
-		}
-		written[i] = map[contents]bool{}
-		p.revisit(nil, func(e *end, r *abi.Record, _ uint64) {
-			c := contents{r.Result, r.Digest}
-			if e.conn != 0 || !hasOther(readers[c], p) {
-				return
-			}
-			if r.Flags&abi.Tagged == 0 {
-				p.doubted = append(p.doubted, r.Seq)
-				e.unexplained--
-			}
-			// A reader on the same machine has the tag, and so an equal datagram with none is another's.
-			written[i][c] = written[i][c] || r.Peer == 0
-		})
-	})
-	for i, p := range all {
-		for c, readerUnknown := range written[i] {
-			if readerUnknown {
-				add(writers, c, p)
-			}
-		}
-	}
-	for _, p := range all {
-		for _, d := range p.datagrams {
-			doubted := hasOther(writers[contents{d.size, d.digest}], p)
-			if doubted {
-				p.doubted = append(p.doubted, d.seq)
-			}
-			p.remotes.note(d.source, doubted)
-			p.remotes.note(withoutPort(d.source), doubted)
-		}
-	}
 }
 
 func (f *Findings) addDoubts(p *process) {

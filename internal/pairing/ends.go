@@ -45,6 +45,9 @@ type end struct {
 	opened, closed stamp
 	openedAt       instant
 	firstReadAt    *instant // of its first bytes
+	firstRead      uint64   // that event, or 0
+	firstWrite     uint64   // likewise
+	queuedAfter    int64    // when its listener's backlog was last found empty before the accept, or 0
 	hungUp         stamp    // the first shutdown, close or exit
 	failed         stamp    // the first call that found the stream ended or broken
 	toldOfHangUp   bool     // that call's result is one that the peer's hang-up gives
@@ -52,6 +55,7 @@ type end struct {
 	counted        bool        // sent and received count from the start of the connection
 	sent, received uint64      // in bytes
 	receivedBefore uint64      // by the time of opened
+	sentBefore     uint64      // likewise
 	untagged       bool        // some read had no tag
 	kept           bool        // some read had a tag, and kept its payload
 	refused        bool        // some write found no room, or too little
@@ -75,6 +79,7 @@ type tracker struct {
 	ends        []*end
 	open        map[int32]*end
 	byConn      map[uint64]*end
+	emptied     map[int32]int64 // when each listener last had no connection to accept
 	last        stamp
 	lastAt      instant
 	resumed     bool // events were skipped, so the next checkpoint says what is open
@@ -82,7 +87,7 @@ type tracker struct {
 }
 
 func newTracker(read, wrote transfer) *tracker {
-	return &tracker{open: map[int32]*end{}, byConn: map[uint64]*end{}, resumed: true, read: read, wrote: wrote}
+	return &tracker{open: map[int32]*end{}, byConn: map[uint64]*end{}, emptied: map[int32]int64{}, resumed: true, read: read, wrote: wrote}
 }
 
 // survey reads the whole log for the first time.
@@ -194,7 +199,7 @@ func (t *tracker) inherit(checkpoint *abi.Record) {
 		if e == nil {
 			e = t.add(d.FD, d.Conn, stampOf(checkpoint), instantOf(checkpoint))
 			e.inherited, e.dialled, e.receivedBefore = true, d.Traits&abi.IsDialled != 0, d.Received
-			e.local, e.remote = ParseAddress(local), ParseAddress(remote)
+			e.local, e.remote, e.sentBefore = ParseAddress(local), ParseAddress(remote), d.Sent
 		}
 		t.open[d.FD], e.closed = e, never
 		e.sent, e.received, e.counted = d.Sent, d.Received, e.counted && d.Traits&abi.IsCounted != 0
@@ -210,7 +215,10 @@ func (t *tracker) call(r *abi.Record) {
 	case r.Op == sysConnect && done && r.Conn != 0 && (r.Result == 0 || r.Result == -einprogress):
 		t.add(r.FD, r.Conn, t.last, t.lastAt).dialled = true
 	case r.Op == sysAccept4 && done && r.Conn != 0 && r.Result >= 0:
-		t.add(int32(r.Result), r.Conn, stampOf(r), instantOf(r)).remote = returnedAddress(r)
+		e = t.add(int32(r.Result), r.Conn, stampOf(r), instantOf(r))
+		e.remote, e.queuedAfter = returnedAddress(r), t.emptied[r.FD]
+	case r.Op == sysAccept4 && done && r.Result == -eagain:
+		t.emptied[r.FD] = r.Time
 	case r.Op == sysGetsockname && done && r.Result == 0:
 		if e == nil {
 			e = t.add(r.FD, 0, stampOf(r), instantOf(r))
@@ -249,6 +257,9 @@ func (t *tracker) numbered(e *end, r *abi.Record) *end {
 func (t *tracker) move(e *end, r *abi.Record) {
 	reads := r.Op == sysRead || r.Op == sysReadv || r.Op == sysRecvfrom || r.Op == sysRecvmsg
 	writes := r.Op == sysWrite || r.Op == sysWritev || r.Op == sysSendto || r.Op == sysSendmsg || r.Op == sysSendfile
+	if writes {
+		e.firstWrite = cmp.Or(e.firstWrite, r.Seq)
+	}
 	switch {
 	case writes && r.Result == -eagain:
 		e.refused = true
@@ -257,7 +268,7 @@ func (t *tracker) move(e *end, r *abi.Record) {
 		e.unseenWrites = e.unseenWrites || writes
 	case r.Result > 0 && reads:
 		if e.firstReadAt == nil {
-			e.firstReadAt = new(instantOf(r))
+			e.firstReadAt, e.firstRead = new(instantOf(r)), r.Seq
 		}
 		t.read(e, r, e.received)
 		if r.Flags&abi.Peeked == 0 {

@@ -17,6 +17,7 @@ package pairing
 import (
 	"cmp"
 	"iter"
+	"net/netip"
 	"slices"
 
 	"reprise.dev/reprise/internal/parallel"
@@ -37,7 +38,9 @@ type Log struct {
 	// Absent, if set, reports whether a peer may be on a host that the window lacks. Causes pass through
 	// such a peer as they do through an outside one.
 	Absent func(peer uint64) bool
-	// Records yields them in order, and is called up to nine times. It may skip events up to a checkpoint.
+	// Served, if set, reports whether the fleet's summaries allow that a recorded process serves what was dialled from a port.
+	Served func(address netip.AddrPort, clientPort uint16) bool
+	// Records yields them in order, and is called once for each pass. It may skip events up to a checkpoint.
 	Records iter.Seq[*abi.Record]
 }
 
@@ -88,6 +91,14 @@ type process struct {
 	unheaded  unheaded
 }
 
+func pairedEnds(connections []*connection) map[*end]bool {
+	paired := map[*end]bool{}
+	for _, c := range connections {
+		paired[c.ends[0]], paired[c.ends[1]] = !c.refuted, !c.refuted
+	}
+	return paired
+}
+
 // Find returns the Findings for each log. The logs may begin before the window's start, and run past the cut.
 func Find(logs []Log, start, cut int64) []Findings {
 	all := make([]*process, len(logs))
@@ -108,18 +119,19 @@ func Find(logs []Log, start, cut int64) []Findings {
 		begun.first[p.Process] = p.begins
 	}
 	parallel.For(len(all), func(i int) { all[i].survey(begun) })
-	connections := connect(all)
+	connections := connect(all, propose(all))
+	connections = append(connections, connect(all, doubtEnds(all, pairedEnds(connections)))...)
 	for _, c := range connections {
 		c.addEdges(cut)
 	}
 	linkDatagrams(all)
 	linkHeaders(all)
 	restamp(all, clockNodes(all), begun)
-	paired := map[*end]bool{}
-	for _, c := range connections {
-		paired[c.ends[0]], paired[c.ends[1]] = !c.refuted, !c.refuted
+	paired := pairedEnds(connections)
+	if slices.ContainsFunc(connections, func(c *connection) bool { return c.refuted }) {
+		doubtEnds(all, paired)
 	}
-	doubtEnds(all, paired)
+	doubtUnanswered(all, paired)
 	doubtDatagrams(all)
 	doubtUnheaded(all)
 	noteEnds(all, paired)

@@ -22,7 +22,7 @@ import (
 const orderCacheBytes = 512 << 20
 
 func (m *Manifest) needsOrder() bool {
-	return !m.Ordered && m.Derived == "" && len(cmp.Or(m.earlier, m).Processes) > 1
+	return !m.Ordered && m.Derived == "" && len(cmp.Or(m.earlier, m).Processes) > 0 // even one may call itself
 }
 
 // eachAhead calls f for the chunks that only order needs.
@@ -79,7 +79,7 @@ func (m *Manifest) find(chunk func(format.Hash) ([]byte, error), chosen func(*Se
 	for i, p := range processes {
 		last := p.Segments[len(p.Segments)-1]
 		whole := p.Vanished == 0 && !m.isOnAbsentHost(p) && chosen(last)
-		logs[i] = pairing.Log{Process: uint64(p.ID), Host: p.Host, Clock: m.clockOn(p.Host), Whole: whole, Absent: absent, Records: func(yield func(*abi.Record) bool) {
+		logs[i] = pairing.Log{Process: uint64(p.ID), Host: p.Host, Clock: m.clockOn(p.Host), Whole: whole, Absent: absent, Served: m.servedFrom(p.Host), Records: func(yield func(*abi.Record) bool) {
 			for _, s := range p.Segments {
 				if !chosen(s) {
 					continue

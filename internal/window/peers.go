@@ -2,6 +2,7 @@ package window
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
@@ -20,6 +21,13 @@ func (m *Manifest) PeerName(address format.Endpoint, at int64) string {
 	name := m.Peers.Names.Lookup(address, at)
 	blank(&name)
 	return name
+}
+
+// servedFrom returns a pairing.Log's Served for the processes of a host.
+func (m *Manifest) servedFrom(host string) func(netip.AddrPort, uint16) bool {
+	return func(address netip.AddrPort, clientPort uint16) bool {
+		return m.Peers != nil && address.IsValid() && m.Peers.MayBeRecorded(host, format.EndpointAt(address), clientPort)
+	}
 }
 
 // NamedOutside is Outside for people to read, with each name before its address.
