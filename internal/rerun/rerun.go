@@ -238,6 +238,7 @@ func simulate(ctx context.Context, w *window.Window, actors []*actor, copies scr
 		Tolerance: change.tolerance().Microseconds(), Prepared: preparedStatements(w), Preamble: preambles(w), LocalFile: localFile,
 	}
 	simulation.Inject(change.Faults, w.Processes)
+	simulation.DoubtUnnamed(change.Faults, w)
 	crew := hire(actors)
 	err = simulation.RunUp(ctx, change.At, crew.play)
 	if crew.dismiss(); err != nil {
