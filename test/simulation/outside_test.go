@@ -198,7 +198,8 @@ func (o *operator) verifyHalves(s seal.Stretch) error {
 	return nil
 }
 
-// verifyDeferred demands that each event which a window left to the next one is there, or in a gap that it lists.
+// verifyDeferred demands that each event which a window left to the next one is there, or in a gap that it lists at
+// a time to which the event may have risen.
 func (o *operator) verifyDeferred() error {
 	for _, cut := range slices.Sorted(maps.Keys(o.deferred)) {
 		to := min(cut+epoch.Microseconds(), o.sealed[len(o.sealed)-1].To)
@@ -227,7 +228,7 @@ func (o *operator) verifyDeferred() error {
 		}
 		for _, e := range lacking {
 			isListed := func(g window.Gap) bool { return g.Level == format.LevelMissing && g.Of(e.who) }
-			if !slices.ContainsFunc(next.Missing, isListed) && !o.mayHaveRisenPast(to, o.processes[e.who.ID], e.seq) {
+			if !slices.ContainsFunc(next.Gaps(cut+1, o.latestStamp(o.processes[e.who.ID], e.seq)), isListed) && !o.mayHaveRisenPast(to, o.processes[e.who.ID], e.seq) {
 				return fmt.Errorf("event %d of %s is neither in the window that ends at %s nor in the next", e.seq, e.who.Name, o.show(cut))
 			}
 		}
@@ -244,23 +245,33 @@ type deferredEvent struct {
 	seq uint64
 }
 
-// mayHaveRisenPast reports whether an event may rightly be left to the next window: something that happened before
-// it, or within the error of the measured clocks, is stamped after the cut.
+// mayHaveRisenPast reports whether an event may rightly be left to the next window.
 func (w *world) mayHaveRisenPast(cut int64, p *process, seq uint64) bool {
+	return w.latestStamp(p, seq) > cut
+}
+
+// latestStamp returns how far an event may rightly rise, or 0: just past what other processes did before it, or
+// within the error of the measured clocks.
+func (w *world) latestStamp(p *process, seq uint64) (latest int64) {
 	measuredError := int64(50_000)
 	if w.nudge != nil { // near a clock's jump, the estimate may be off by all of it
 		measuredError += w.nudge.by.Microseconds()
 	}
 	own, known := p.truths[seq]
 	if !w.measured() || !known {
-		return false
+		return 0
 	}
-	return slices.ContainsFunc(slices.Collect(maps.Keys(w.processes)), func(id format.ProcessID) bool {
-		other := w.processes[id]
+	for _, other := range w.processes {
 		when := int64(0) // a checkpoint has no truth, and is taken to be as early as the event before it
-		return other != p && slices.ContainsFunc(other.Logged, func(r abi.Record) bool {
+		for _, r := range other.Logged {
 			when = max(when, other.truths[r.Seq].when)
-			return when != 0 && r.Time+100 > cut && when < own.when+measuredError
-		})
-	})
+			if other == p || when >= own.when+measuredError {
+				break
+			}
+			if when != 0 {
+				latest = max(latest, r.Time+100)
+			}
+		}
+	}
+	return latest
 }
