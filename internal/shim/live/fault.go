@@ -29,9 +29,13 @@ func (d *driver) awaitPlans() {
 	if bell := d.keep(kernel.Open(d.folder, "bell", kernel.ONonblock)); bell >= 0 {
 		d.poller.add(bell, kernel.EpollEvent{Events: kernel.PollIn | kernel.EpollEdge, Source: fromAgent})
 	}
+	d.loadCounts()
+}
+
+func (d *driver) loadCounts() {
 	if fd := d.openCounts(0); fd >= 0 {
 		if kernel.Own(fd) {
-			kernel.Read(fd, kernel.BytesOf(&f.earlier))
+			kernel.Read(fd, kernel.BytesOf(&d.faults.earlier))
 		}
 		kernel.Close(fd)
 	}
