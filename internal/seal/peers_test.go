@@ -239,7 +239,7 @@ func TestAWindowIsToldWhichPeersMayBeRecorded(t *testing.T) {
 		format.Peer{Address: "10.0.0.3", Connections: read(40000)},
 		format.Peer{Address: "10.0.0.4", Connections: read(40000)})
 	table := f.judge(0).PeerTable(0, 60*second)
-	want := "map[a:map[10.0.0.2:53:[40000] 10.96.0.1:80:[40001]] b:map[10.0.0.1:[40000] 10.96.0.2:[500]]] map[10.0.0.3:true 10.0.0.4:true] map[10.96.0.2:true]"
+	want := "map[a:map[10.0.0.2:53:[40000] 10.96.0.1:80:[40001]] b:map[10.0.0.1:[40000] 10.96.0.2:[500 501]]] map[10.0.0.3:true 10.0.0.4:true] map[10.96.0.2:true]"
 	if got := fmt.Sprint(table.Recorded, table.Unknown, table.Outside); got != want {
 		t.Errorf("the recorded, unknown and outside peers are\n%s, and not\n%s", got, want)
 	}

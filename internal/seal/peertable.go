@@ -42,9 +42,21 @@ func (v *Verdict) PeerTable(from, to int64) *format.PeerTable {
 			table.Unknown[address] = true
 		default:
 			table.Outside[address] = true
+			if p.To >= from && v.mayRelayASilentHost(h, p) {
+				for _, c := range p.Connections {
+					table.AddRecorded(h.Name, address, c.ClientPort)
+				}
+			}
 		}
 	})
 	return table
+}
+
+// mayRelayASilentHost reports whether what h accepted from a peer may have been dialled on a host that has not said what it dialled.
+func (v *Verdict) mayRelayASilentHost(h *host, p *format.Peer) bool {
+	return p.Port == 0 && !p.Public && !p.Prefix().Addr().IsLoopback() && slices.ContainsFunc(v.hosts, func(other *host) bool {
+		return other != h && !other.reportsOn(p.From) && !other.offRoster().covers(p.From, p.To)
+	})
 }
 
 // reportsOn reports whether one of a host's summaries covers an instant.
