@@ -36,5 +36,4 @@ It asks at most once in 5 ms, by the time of the last event, so a body that come
 
 - The form is assumed to survive: a program that turns datagrams into calls, or a broker, is an outside peer, and what it sends is its own.
 - A message that left before its sender heard of the fault has a tag with no names, and passes.
-- A rerun's `--faults` makes no such report.
 - To fire, and not only to fail, agents would give a matched pair's names to the receiver. That needs [confirmed links](links.md#small-logs-on-any-network).

@@ -7,5 +7,6 @@ State: partly fixed
 **Cause.** Such a head gets no tag, and an HTTP proxy changes the bytes, so nothing showed a recorded peer.
 **Fix.** A request with no tag is `unknown`, with its replies, if another process has the opposite end of one with the same method within 5 s. So is a reply with no tag to a request that had one. Linking by method and time was rejected as a guess.
 **Limit.** The proxy must keep the path, and the window must hold both ends.
+Pairing cannot do better: a rewritten path leaves the same logs as a call to an outside server beside an outside client's request. The send would have to record that its tag was left out for its size.
 **Test.** `TestAMessageWithNoTagBehindAProxyIsNotOutside` in `internal/query/inspect`. Open: `TestKnownIssueALargeHeadWithARewrittenPathIsOutside`.
 **Cost.** A pull that has such messages reads its logs up to twice more. An outside client's request of the same method and time is `unknown` too.

@@ -10,6 +10,7 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
+// The time before the window is not sealed, so the pull cannot look back.
 // See journal/bugs/O11-send-whose-delivery-is-before-the-start.md.
 func TestKnownIssueAWindowHoldsASendThatWasDeliveredBeforeItsStart(t *testing.T) {
 	f := newMeasured(t)
