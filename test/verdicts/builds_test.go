@@ -48,6 +48,10 @@ func TestOnlyTheFixedBuildCures(t *testing.T) {
 	})
 	f.expectOfBuild(window, "desk", "fixed", doubleBooking, seat, "cured", "")
 	f.ok("diff", window, "deployed")
+	f.ok("rerun", window, "--binary", "desk="+binaries+"/fixed", "-o", "again")
+	if said := f.ok("diff", "deployed", "again"); !strings.Contains(said, "the same, event for event") {
+		t.Errorf("the same rerun goes otherwise:\n%s", said)
+	}
 	f.expectOfBuild(window, "desk", "shop", doubleBooking, seat, "persists", "")
 	f.expectOfBuild(window, "ledger", "fixed", doubleCharge, order, "cured", "")
 	f.expectOfBuild(window, "till", "fixed", doubleCharge, order, "persists", "")

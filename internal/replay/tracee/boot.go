@@ -3,6 +3,7 @@ package tracee
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 
 	"reprise.dev/reprise/internal/replay/sandbox"
@@ -13,7 +14,7 @@ import (
 // It returns the features that the process may use.
 func Boot(ctx context.Context, b *Binary, args, env []string, process, checkpoint uint64, image io.Writer) (abi.Features, error) {
 	p := &Process{Patience: DefaultPatience, moved: true}
-	if err := p.spawn(b, sandbox.Spec{Args: args, Env: append([]string{abi.EnvBoot + "=1"}, env...), Starting: true}); err != nil {
+	if err := p.spawn(b, sandbox.Spec{Args: args, Env: append([]string{fmt.Sprintf("%s=%016x", abi.EnvBoot, process)}, env...), Starting: true}); err != nil {
 		return 0, err
 	}
 	defer p.Close()

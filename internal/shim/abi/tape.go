@@ -138,4 +138,5 @@ const (
 
 // EnvBoot is set beside EnvTape for a process that starts afresh. Before any package's init, it sends a Start whose Data is
 // an Image with no pages, and then follows the tape. A binary of 0.5 or earlier ignores it, and waits for an image.
+// Its value, of 16 characters, takes the place of the kernel's random bytes, so that the same rerun has the same seeds.
 const EnvBoot = "REPRISE_BOOT"

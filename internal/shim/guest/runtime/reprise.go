@@ -73,6 +73,7 @@ func repriseOpen() {
 		FaultHandler: abi.FuncPCABI0(sigtramp),
 	}
 	if taped {
+		copy(startupRand, gostringnocopy((*byte)(unsafe.Pointer(repriseEnv(shim.EnvBoot)))))
 		gate.Boot(&setup)
 		repriseTurnOn()
 		return
