@@ -1,6 +1,6 @@
 # A request whose context.AfterFunc was still to fire looked finished
 
-State: partly fixed
+State: fixed
 
 An independent test of the archive found it. A request set a hold to be released by `context.WithTimeout` and `context.AfterFunc`, after the window's end. Its trace had nothing missing.
 
@@ -12,5 +12,5 @@ An independent test of the archive found it. A request set a hold to be released
 
 **Cost.** A request that never cancels a context has "a timer is still set" until the deadline, though nothing may wait for it.
 
-**What is left.** The runtime does not note `context.AfterFunc` itself. If the context has no deadline that the request set, the pending function is not listed, and its work goes to whoever ends the context. Next: note the registration as the setting of a timer.
-`TestKnownIssueAFunctionThatAwaitsACancellationIsUnseen` is expected to fail.
+**With no deadline.** The runtime did not note `context.AfterFunc` itself, so the pending function was not listed, and its work went to whoever ended the context. It is now noted as a timer is: set, stopped and fired. One that was set before the replay began is uncertain for whoever ends the context.
+`TestATraceHasItsWorkOrSaysWhereItStopped` and `TestAFunctionThatAwaitsACancellationIsItsRequests` show it. It costs two notes for each, and needs a rebuild.

@@ -2,6 +2,7 @@ package edits
 
 const (
 	channels = "runtime/chan.go"
+	contexts = "context/context.go"
 	selects  = "runtime/select.go"
 	timers   = "runtime/time.go"
 )
@@ -39,7 +40,7 @@ var Notes = []Edit{
 
 	before("runtime/sema.go", "readyWithTime(s, 4)\n\t\ts = next", ifRecorded("repriseNoteWake(s.g)"), "a sync.Cond wakes its waiters"),
 	before("runtime/sema.go", "readyWithTime(s, 4)\n\t\t\treturn", ifRecorded("repriseNoteWake(s.g)"), "or one of them"),
-	before("runtime/sema.go", "readyWithTime(s, 5+skipframes)", ifRecorded("repriseNoteSemaphore(s.g)"), "a sync.WaitGroup releases a waiter"),
+	before("runtime/sema.go", "readyWithTime(s, 5+skipframes)", ifRecorded("repriseNoteSemaphore(addr, s.g)"), "a sync.WaitGroup or a mutex releases a waiter"),
 	before(channels, "goready(gp, 3)", ifRecorded("repriseNoteRelease(c, gp)"), "or the closing of a channel does"),
 	before(proc, "mp.waitlock = lock", ifRecorded("repriseNoteWait(gp, reason)"), "a goroutine waits for input"),
 	before(timers, "goready(arg.(*g), 0)", ifRecorded("repriseNoteWake(arg.(*g))"), "a sleep ends"),
@@ -48,4 +49,8 @@ var Notes = []Edit{
 	before(timers, "return t.reset(when, period)", ifRecorded("repriseNoteArm(&t.timer, t.timer.arg)"), "or set again"),
 	before(timers, "return t.stop()", ifRecorded("repriseNoteStop(&t.timer)"), "or stopped"),
 	before(timers, "delay := now - t.when", ifRecorded("repriseNoteFire(t)"), "or fires"),
+
+	before(contexts, "a.cancelCtx.propagateCancel(ctx, a)", "repriseNoteAfterFunc(a.repriseAddress(), f);", "a function is to run when a context ends"),
+	before(contexts, "stopped = true", "repriseNoteAfterFuncEnd(a.repriseAddress(), false);", "that is called off"),
+	before(contexts, "go a.f()", "repriseNoteAfterFuncEnd(a.repriseAddress(), true);", "or it runs"),
 }

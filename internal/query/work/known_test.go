@@ -27,24 +27,3 @@ func TestKnownIssueAWorkersOnlyJobTakesTwiceFromASecondList(t *testing.T) {
 		}
 	})
 }
-
-func TestKnownIssueAFunctionThatAwaitsACancellationIsUnseen(t *testing.T) {
-	play(t, func(s *script) {
-		s.note(abi.NoteMake, 1, another, 0) // context.AfterFunc leaves no other note than that of the context's Done channel
-		s.answers(1)
-		s.note(abi.NoteClose, 2, another, 0)
-		s.note(abi.NoteStart, 2, 0, child)
-		s.calls(child, surely(1))
-		s.note(abi.NoteExit, child, 0, 0)
-	})
-}
-
-func TestKnownIssueAWaitForAMutexIsUnseen(t *testing.T) {
-	a := play(t, func(s *script) {
-		s.calls(1, surely(1)) // under a mutex that request 2 waits for, which leaves no note
-		s.answers(2)
-	})
-	if len(a.Waits[2]) == 0 {
-		t.Error("request 2 is not seen to wait")
-	}
-}

@@ -2,7 +2,18 @@
 
 package context
 
-import "time"
+import (
+	"time"
+	"unsafe"
+)
+
+//go:linkname repriseNoteAfterFunc runtime.repriseNoteAfterFunc
+func repriseNoteAfterFunc(address uintptr, f func())
+
+//go:linkname repriseNoteAfterFuncEnd runtime.repriseNoteAfterFuncEnd
+func repriseNoteAfterFuncEnd(address uintptr, runs bool)
+
+func (a *afterFuncCtx) repriseAddress() uintptr { return uintptr(unsafe.Pointer(a)) }
 
 // RepriseSuspend stops the clock of a context that WithTimeout made. If deep is set, it also stops those of the contexts
 // that derive from ctx, which WithCancel may then have made. Resume moves their deadlines, and starts the clocks again.

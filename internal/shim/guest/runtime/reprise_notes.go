@@ -100,9 +100,12 @@ func repriseNoteExit(gp *g) { notes.Add(shim.NoteExit, gp.goid, 0, 0, 0) }
 
 func repriseNoteWake(gp *g) { notes.Add(shim.NoteWake, repriseID(getg()), 0, gp.goid, 0) }
 
-func repriseNoteSemaphore(waiter *g) {
-	if waiter.waitreason == waitReasonSyncWaitGroupWait {
+func repriseNoteSemaphore(semaphore *uint32, waiter *g) {
+	switch waiter.waitreason {
+	case waitReasonSyncWaitGroupWait:
 		repriseNoteRelease(nil, waiter)
+	case waitReasonSyncMutexLock, waitReasonSyncRWMutexRLock, waitReasonSyncRWMutexLock:
+		notes.Add(shim.NoteRelease, repriseID(getg()), uint64(uintptr(unsafe.Pointer(semaphore))), waiter.goid, shim.OfLock)
 	}
 }
 
@@ -127,10 +130,11 @@ func repriseNoteWait(gp *g, reason waitReason) {
 
 func repriseNoteArm(t *timer, arg any) {
 	if f, ok := arg.(func()); ok && f != nil {
-		pc := **(**uintptr)(unsafe.Pointer(&f))
-		notes.Add(shim.NoteArm, repriseID(getg()), uint64(uintptr(unsafe.Pointer(t))), 0, shim.Site(uint32(pc)))
+		notes.Add(shim.NoteArm, repriseID(getg()), uint64(uintptr(unsafe.Pointer(t))), 0, repriseFunction(f))
 	}
 }
+
+func repriseFunction(f func()) shim.Site { return shim.Site(uint32(**(**uintptr)(unsafe.Pointer(&f)))) }
 
 func repriseNoteStop(t *timer) {
 	if !t.isChan {
@@ -142,7 +146,23 @@ func repriseNoteFire(t *timer) {
 	notes.Add(shim.NoteFire, repriseID(getg()), uint64(uintptr(unsafe.Pointer(t))), uint64(min(t.period, 1)), 0)
 }
 
-// The rest are for the hooks in queues' client libraries, and may be called in any process.
+// The rest are for the hooks in package context and in queues' client libraries, and may be called in any process.
+
+//go:linkname repriseNoteAfterFunc
+func repriseNoteAfterFunc(address uintptr, f func()) {
+	if repriseOn && f != nil {
+		notes.Add(shim.NoteArm, getg().goid, uint64(address), 0, repriseFunction(f)|shim.OfContext)
+	}
+}
+
+//go:linkname repriseNoteAfterFuncEnd
+func repriseNoteAfterFuncEnd(address uintptr, runs bool) {
+	if repriseOn && runs {
+		notes.Add(shim.NoteFire, getg().goid, uint64(address), 0, shim.OfContext)
+	} else if repriseOn {
+		notes.Add(shim.NoteStop, getg().goid, uint64(address), 0, 0)
+	}
+}
 
 //go:linkname repriseNotePublish
 func repriseNotePublish(subject string, payload []byte) {
