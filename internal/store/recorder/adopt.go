@@ -2,7 +2,6 @@ package recorder
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"reprise.dev/reprise/internal/store/retention"
@@ -11,12 +10,14 @@ import (
 // adoptTimeout bounds the wait for one other cluster's pins. The next sweep asks again.
 const adoptTimeout = 4 * time.Second
 
-// adoptPins copies the other clusters' pins that this one has never heard of. Those were made before it
-// was added, or after the backup from which it was restored. It reports whether it found any.
+// adoptPins copies the other clusters' pins that this one has missed. Those were made before it
+// was added, or after the backup from which it was restored. It reports whether it stored any: a full disk
+// must go on deleting, or it would never have room for them.
 func (s *sweeper) adoptPins(ctx context.Context, ours retention.Kept) (adopted bool) {
 	if !ours.Sure {
 		return false // it may have heard of a pin's removal
 	}
+	tried := map[retention.Key]bool{}
 	for _, other := range s.fleet.Clusters {
 		if other == s.cluster {
 			continue
@@ -28,11 +29,13 @@ func (s *sweeper) adoptPins(ctx context.Context, ours retention.Kept) (adopted b
 			s.pinsRead[other.Name] = true
 		}
 		for _, p := range theirs.Pins {
-			if p.State != retention.Held || slices.ContainsFunc(ours.Pins, func(o retention.Pin) bool { return o.Key() == p.Key() }) {
+			if !ours.Missed(p) || tried[p.Key()] {
 				continue
 			}
-			adopted, ours.Pins = true, append(ours.Pins, p)
-			if err := retention.Adopt(ctx, s.cluster, p); err != nil && ctx.Err() == nil {
+			tried[p.Key()] = true
+			if err := retention.Adopt(ctx, s.cluster, ours, p); err == nil {
+				adopted = true
+			} else if ctx.Err() == nil {
 				delete(s.pinsRead, other.Name)
 				s.Log.Warn("cannot copy another cluster's pin; repeat 'reprise pin add'", "pin", p.Name, "error", err)
 			}

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
@@ -48,7 +50,9 @@ func TestAClusterThatHasDeletedSomethingStillAdoptsPins(t *testing.T) {
 	must.Do(t, retention.Add(t.Context(), us, "whole", horizon+1, horizon+2))
 	must.Eventually(t, "both pins in the other cluster", func() error {
 		k, err := retention.Read(t.Context(), eu)
-		if len(k.Pins) != 2 || k.Pins[0].State != retention.Asked || k.Pins[1].State != retention.Held {
+		rest := retention.Key{Name: "half", From: horizon, To: horizon + 1}
+		if len(k.Pins) != 3 || k.Pins[0].State != retention.Asked || k.Pins[2].State != retention.Held ||
+			k.Pins[1].Key() != rest || k.Pins[1].State != retention.Held {
 			return fmt.Errorf("it has %+v: %v", k.Pins, err)
 		}
 		return nil
@@ -89,4 +93,60 @@ func TestARecorderThatHasJustStartedAwaitsTheOtherClustersPins(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAPinThatAFullClusterCannotStoreDoesNotStopItsSweeps(t *testing.T) {
+	t.Parallel()
+	f, full := recordertest.NewSmall(t, "us", "eu"), new(atomic.Bool)
+	f.Config.CutEvery, f.FS = often, map[string]vfs.FS{"eu-1": brimmingFS{vfs.Default, full}}
+	var sweeps atomic.Int64
+	f.Archived = func(_ context.Context, c *client.Cluster, _ config.Recording) (retention.Archived, error) {
+		if c.Name == "eu" {
+			sweeps.Add(1)
+		}
+		return retention.Archived{}, nil
+	}
+	awaitSweeps := func() {
+		sweeps.Store(0)
+		must.Eventually(t, "a whole sweep", func() error {
+			if n := sweeps.Load(); n < 3 {
+				return fmt.Errorf("%d have begun", n)
+			}
+			return nil
+		})
+	}
+	f.StartAll()
+	awaitSweeps()
+	full.Store(true)
+	fleet, now := f.DialInsider(), time.Now().UnixMicro()
+	must.Eventually(t, "pinning", func() error { return retention.Add(t.Context(), fleet.Cluster("us"), "incident", now-1, now) })
+	awaitSweeps()
+	full.Store(false)
+	awaitHeld(t, fleet.Cluster("eu"))
+}
+
+// awaitHeld waits until a cluster holds its only pin.
+func awaitHeld(t *testing.T, c *client.Cluster) {
+	t.Helper()
+	must.Eventually(t, "the pin in "+c.Name, func() error {
+		if k, err := retention.Read(t.Context(), c); len(k.Pins) != 1 || k.Pins[0].State != retention.Held {
+			return fmt.Errorf("it has %+v: %v", k.Pins, err)
+		}
+		return nil
+	})
+}
+
+func TestAClusterAdoptsAPinThatWasAddedAgainAfterItsBackup(t *testing.T) {
+	t.Parallel()
+	f := recordertest.NewSmall(t, "us", "eu")
+	f.Config.CutEvery = often
+	f.StartAll()
+	fleet, now := f.DialInsider(), time.Now().UnixMicro()
+	us, eu := fleet.Cluster("us"), fleet.Cluster("eu")
+	must.Eventually(t, "pinning", func() error { return retention.Add(t.Context(), us, "incident", now-1, now) })
+	awaitHeld(t, eu)
+	must.Get(retention.Remove(t.Context(), eu, "incident"))
+	must.Get(retention.Remove(t.Context(), us, "incident"))
+	must.Do(t, retention.Add(t.Context(), us, "incident", now-1, now))
+	awaitHeld(t, eu)
 }

@@ -176,12 +176,37 @@ func AddSince(ctx context.Context, c *client.Cluster, first int64, name string, 
 	return nil
 }
 
-// Adopt adds another cluster's pin to one that has never had that pin. Its items are those
-// that a first Add would write, so it cannot undo a removal that races with it. If some of its time has
-// expired, it stays Asked, and so keeps the rest.
-func Adopt(ctx context.Context, c *client.Cluster, p Pin) error {
-	p.Turn = 0
-	return p.add(ctx, c, 0)
+// Missed reports whether another cluster holds a pin that was added, or added again, without this one.
+func (k Kept) Missed(theirs Pin) bool {
+	ours := k.pin(theirs.Key())
+	const turnsToAdd = 2
+	return theirs.State == Held && (ours == Pin{} || ours.State == Removed && theirs.Turn-ours.Turn >= turnsToAdd)
+}
+
+// pin returns the zero Pin for one that the cluster has never had.
+func (k Kept) pin(key Key) Pin {
+	if i := slices.IndexFunc(k.Pins, func(p Pin) bool { return p.Key() == key }); i >= 0 {
+		return k.Pins[i]
+	}
+	return Pin{}
+}
+
+// Adopt adds a pin that a cluster has Missed. Its items are those that an Add would write, so it cannot undo a
+// removal that races with it. If its start has expired, it stays Asked, and the rest is held under the same name.
+func Adopt(ctx context.Context, c *client.Cluster, ours Kept, p Pin) error {
+	p.Turn = ours.pin(p.Key()).Turn
+	rest := p
+	err := p.add(ctx, c, 0)
+	if !errors.Is(err, errTooLate) {
+		return err
+	}
+	// The Asked pin was stored before this reading, so it has kept all from this horizon on.
+	k, unread := readSure(ctx, c)
+	if rest.From = k.Horizon; unread != nil || rest.From > rest.To || k.pin(p.Key()).State != Asked {
+		return errors.Join(err, unread)
+	}
+	rest.Turn = k.lastTurn(p.Name)
+	return errors.Join(err, rest.become(ctx, c, Held))
 }
 
 var errTooLate = errors.New("it is too late")
