@@ -16,6 +16,7 @@ import (
 	"reprise.dev/reprise/internal/fault"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/board"
+	"reprise.dev/reprise/internal/store/client"
 )
 
 // Recorders that are all restored from a backup post orders that have since been undone. So an agent stores the
@@ -33,6 +34,7 @@ func (a *agent) watchBoard(ctx context.Context) {
 	if err != nil {
 		a.Log.Warn("cannot read the stored orders; going by the recorders' alone", "error", err)
 	}
+	earlier = a.dropPostdated(ctx, earlier)
 	orders := board.New(a.clock.Now)
 	orders.Post(earlier...)
 	changed := orders.Changed()
@@ -47,6 +49,25 @@ func (a *agent) watchBoard(ctx context.Context) {
 	}
 	a.storeOrders(ctx, orders, changed)
 	watchers.Wait()
+}
+
+// dropPostdated forgets the stored orders that are dated after the recorders' present. They are from before the
+// fleet's time was set back, and would outrank every new order. It waits until a recorder has told the time.
+func (a *agent) dropPostdated(ctx context.Context, stored []*api.Notice) []*api.Notice {
+	const lookEvery, slack = 10 * time.Millisecond, 5 * time.Second
+	for len(stored) > 0 && a.clock.Heard() == 0 {
+		if !client.Sleep(ctx, lookEvery) {
+			return stored
+		}
+	}
+	count, latest := len(stored), a.clock.Heard()+slack.Microseconds()
+	stored = slices.DeleteFunc(stored, func(n *api.Notice) bool { return n.Posted > latest })
+	if len(stored) < count {
+		if err := a.writeOrders(stored); err != nil {
+			a.Log.Warn("cannot delete the stored orders from before the fleet's time was set back", "error", err)
+		}
+	}
+	return stored
 }
 
 // storeOrders writes the orders each time that they change, until ctx ends.

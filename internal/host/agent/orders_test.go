@@ -25,11 +25,14 @@ type undone struct {
 	auto mode.Order
 }
 
-func restoreOldOrders(t *testing.T) undone {
+func restoreOldOrders(t *testing.T) undone { return restoreBefore(t, time.Microsecond) }
+
+// restoreBefore dates the orders that the backup lacks some time after the one that it has.
+func restoreBefore(t *testing.T, later time.Duration) undone {
 	f := start(t, "us")
 	now := time.Now().UnixMicro()
 	off := mode.Order{Service: mode.Any, Host: mode.Any, Mode: mode.Mode(abi.Off), Given: now}
-	u := undone{f, f.agent("web", "us"), mode.Order{Service: mode.Any, Host: mode.Any, Given: now + 1}}
+	u := undone{f, f.agent("web", "us"), mode.Order{Service: mode.Any, Host: mode.Any, Given: now + later.Microseconds()}}
 	post := func(role config.Role, key string, value any, at int64) {
 		notice := &api.Notice{Key: key, Value: must.Get(json.Marshal(value)), Posted: at, Expires: now + time.Hour.Microseconds()}
 		for _, r := range f.Dial(role).Cluster("us").Recorders {
@@ -88,4 +91,20 @@ func TestAnAgentRemembersOrdersThatRestoredRecordersLack(t *testing.T) {
 	u := restoreOldOrders(t)
 	u.web.start()
 	must.Eventually(t, "the receipts after the restore", func() error { return u.obeys("web") })
+}
+
+// So it is when a fleet whose time was ahead is founded again.
+func TestAnAgentForgetsOrdersThatAreDatedAheadOfItsFleet(t *testing.T) {
+	u := restoreBefore(t, 6*time.Hour)
+	u.web.start()
+	must.Eventually(t, "receipts for the recorders' orders alone", func() error {
+		var faults fault.Receipt
+		var modes mode.Receipt
+		_ = u.receipt(board.Receipts+"web", &faults) // a host that knows of no fault need post none
+		err := u.receipt(board.ModeReceipts+"web", &modes)
+		if given := modes[u.auto.Key()].Given; faults.Cleared != 0 || given == 0 || given == u.auto.Given {
+			return fmt.Errorf("the host has faults cleared through %d and the modes %v: %v", faults.Cleared, modes, err)
+		}
+		return nil
+	})
 }
