@@ -23,3 +23,18 @@ func TestKnownIssueABlockingRawSyscallHoldsUpEveryGoroutine(t *testing.T) {
 func TestKnownIssueALongCopyHoldsUpEveryGoroutine(t *testing.T) {
 	tryProbes(t, probe{name: "long-copy", anyHoles: true, env: "GOMAXPROCS=4"})
 }
+
+// O44-freed-arena-kills-the-service: the drivers trust every pointer into the heap.
+func TestKnownIssueAPointerIntoAFreedArenaKillsTheService(t *testing.T) {
+	tryProbes(t, probe{name: "freed-pointer", fallback: "bad pointer", env: "GODEBUG=efence=1"})
+}
+
+// QT3-own-filter-kills-the-service: the driver opens files in /proc.
+func TestKnownIssueAServiceThatForbidsItselfOpenIsKilled(t *testing.T) {
+	tryProbes(t, probe{name: "forbid-open", anyHoles: true})
+}
+
+// QT4-shared-stdout-holds-a-service: another writer fills the pipe between the driver's poll and its write.
+func TestKnownIssueAServiceThatReadsItsSharedStdoutHangs(t *testing.T) {
+	tryProbes(t, probe{name: "shared-stdout", anyHoles: true})
+}

@@ -43,7 +43,6 @@ func TestFileCallsAreTheKernels(t *testing.T) {
 		probe{name: "direct"},
 		probe{name: "bad-pointers", fallback: "bad pointer"},
 		probe{name: "past-the-heap", fallback: "bad pointer"},
-		probe{name: "freed-pointer", fallback: "bad pointer", env: "GODEBUG=efence=1"},
 		probe{name: "copies"},
 		probe{name: "clocks"},
 		probe{name: "nosplit"},

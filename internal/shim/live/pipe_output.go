@@ -192,11 +192,6 @@ func (p *pipePrint) writeAtOnce(b []byte, mayTry bool) int64 {
 	if p.estimated = result == -kernel.EOPNOTSUPP || result == -kernel.ENOSYS || result == -kernel.EPERM; !p.estimated {
 		return result
 	}
-	if own := reopenPipe(fd); own >= 0 {
-		p.estimated, result = false, kernel.Call3(kernel.SysWrite, uintptr(own), kernel.Base(b), uintptr(len(b)))
-		kernel.Close(own)
-		return result
-	}
 	done := int64(0)
 	for result = -kernel.EAGAIN; done < int64(len(b)) && kernel.Poll(int64(fd), kernel.PollOut, 0) != 0; done += result {
 		result = kernel.Call3(kernel.SysWrite, fd, kernel.Base(b[done:]), uintptr(min(int64(len(b))-done, sureRoom(fd))))
@@ -208,18 +203,6 @@ func (p *pipePrint) writeAtOnce(b []byte, mayTry bool) int64 {
 		return done
 	}
 	return result
-}
-
-// reopenPipe returns a descriptor of fd's pipe that does not block. It fails if the process may not open that pipe.
-func reopenPipe(fd uintptr) int64 {
-	flags := kernel.Call3(kernel.SysFcntl, fd, kernel.FGetFlags, 0)
-	if pipeSize(fd) <= 0 || flags&(kernel.OWriteOnly|kernel.OReadWrite) == 0 || flags&kernel.ODirect != 0 {
-		return -kernel.EINVAL
-	}
-	var link kernel.Text
-	link.Add("/proc/thread-self/fd/")
-	link.AddDecimal(uint64(fd))
-	return kernel.Call3(kernel.SysOpen, link.C(), kernel.OWriteOnly|kernel.ONonblock|kernel.OCloexec, 0)
 }
 
 // sureRoom is how many bytes a pipe that is ready takes without waiting. A pipe's pages are half full

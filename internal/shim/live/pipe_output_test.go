@@ -2,30 +2,27 @@ package live
 
 import (
 	"path/filepath"
-	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"reprise.dev/reprise/internal/must"
-	"reprise.dev/reprise/internal/shim/kernel"
 )
 
-// A write that is only estimated is left to a worker after a second, and is then recorded after it was made.
-func TestOutputToAFullFIFOIsTriedWithoutBlocking(t *testing.T) {
+// Closing any descriptor of a file releases the process's locks on it.
+func TestOutputToAFIFOKeepsTheServicesLock(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "fifo")
-	must.Do(t, syscall.Mkfifo(path, 0o600))
-	fd := must.Get(syscall.Open(path, syscall.O_RDWR|syscall.O_CLOEXEC, 0))
-	t.Cleanup(func() { must.Do(t, syscall.Close(fd)) })
-	line := []byte("the last line\n")
-	must.Get(syscall.Write(fd, make([]byte, int(pipeSize(uintptr(fd)))-len(line))))
+	must.Do(t, unix.Mkfifo(path, 0o600))
+	fd := must.Get(unix.Open(path, unix.O_RDWR|unix.O_CLOEXEC, 0))
+	t.Cleanup(func() { must.Do(t, unix.Close(fd)) })
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	must.Do(t, unix.FcntlFlock(uintptr(fd), unix.F_SETLK, &lock))
 
 	var p pipePrint
 	p.poll.fd = int32(fd)
-	for _, want := range []int64{int64(len(line)), -kernel.EAGAIN} {
-		if got := p.writeAtOnce(line, true); got != want || p.estimated {
-			t.Errorf("a try returned %d, not %d, and estimated is %v", got, want, p.estimated)
-		}
-	}
-	if kernel.Call3(kernel.SysFcntl, uintptr(fd), kernel.FGetFlags, 0)&kernel.ONonblock != 0 {
-		t.Error("the service's descriptor no longer blocks")
+	wrote := p.writeAtOnce(make([]byte, 5000), true)
+	must.Do(t, unix.FcntlFlock(uintptr(fd), unix.F_OFD_GETLK, &lock))
+	if wrote != 5000 || lock.Type != unix.F_WRLCK {
+		t.Errorf("%d bytes were written, and the lock is %+v", wrote, lock)
 	}
 }

@@ -176,8 +176,7 @@ type Control struct {
 
 	Child uint64 // not 0 while a child is running in this memory, which is its parent's or a copy of that
 
-	HeapMapped  abi.Span // outside this, the heap is only reserved; a restore does not set it
-	HeapHasGaps bool     // some of HeapMapped has been unmapped again, as a freed arena is
+	HeapMapped abi.Span // outside this, the heap is only reserved; a restore does not set it
 
 	// Stuck is where the watchdog's signals have found the process since its last poll: the goroutine, and its
 	// place among the ticks. For is how long it has been in assembly or in a stub there, Waited how much of that

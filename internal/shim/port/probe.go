@@ -13,13 +13,9 @@ type probe struct {
 }
 
 // Mapped returns a live process's abi.Memory, less the ends of the heap, which are only reserved.
-// It leaves out the whole heap once some of that has been unmapped.
 func Mapped(at uintptr) abi.Memory {
 	memory := *kernel.At[abi.Memory](at)
 	memory[abi.Heap] = TheControl().HeapMapped
-	if TheControl().HeapHasGaps {
-		memory[abi.Heap] = abi.Span{}
-	}
 	return memory
 }
 

@@ -67,13 +67,6 @@ func repriseMmap(hint unsafe.Pointer, size uintptr, prot, flags, fd int32, offse
 	return p, errno
 }
 
-// repriseForbid is told that the runtime makes part of its heap fault, so the driver can no longer trust pointers into it.
-func repriseForbid() {
-	if repriseOn {
-		port.TheControl().HeapHasGaps = true
-	}
-}
-
 // repriseFaulted is told of each fault that becomes a panic. An image does not say which pages of the
 // runtime's memory are only reserved, or have been freed as an arena, so a replay would not fault there.
 func repriseFaulted(gp *g) {

@@ -6,9 +6,11 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"runtime/debug"
 	"slices"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +26,8 @@ func init() {
 	probes["bad-pointers"] = badPointers
 	probes["past-the-heap"] = pastTheHeap
 	probes["freed-pointer"] = freedPointer
+	probes["forbid-open"] = forbidOpen
+	probes["shared-stdout"] = sharedStdout
 	probes["copies"] = copies
 	probes["reset-in-a-write"] = resetInAWrite
 	probes["reset-in-a-write-outgrown"] = func() {
@@ -119,6 +123,32 @@ func freedPointer() {
 	debug.FreeOSMemory()
 	_, _, errno := unix.Syscall(unix.SYS_WRITE, uintptr(fd), at, 1)
 	say(errno)
+}
+
+// sharedStdout reads its own stdout, to which a child prints too. The child kills it if it has not ended in 20 s.
+func sharedStdout() {
+	var ends [2]int
+	Assert(unix.Pipe2(ends[:], unix.O_CLOEXEC) == nil && unix.SetNonblock(ends[0], true) == nil && unix.Dup2(ends[1], 1) == nil, "no pipe")
+	go func() { Must(io.Copy(io.Discard, struct{ io.Reader }{os.NewFile(uintptr(ends[0]), "stdout")})) }()
+	child := exec.Command("/bin/sh", "-c", "timeout 20 yes; kill -9 $PPID")
+	child.Stdout = os.Stdout
+	Assert(child.Start() == nil, "no child")
+	for range 4000 {
+		say("a line")
+		time.Sleep(time.Millisecond)
+	}
+	Assert(child.Process.Kill() == nil, "the child has ended")
+}
+
+// forbidOpen pauses under a filter of its own, and opens nothing meanwhile.
+func forbidOpen() {
+	Assert(os.WriteFile("pausing", nil, 0o600) == nil, "no file")
+	killFor(unix.SYS_OPENAT)
+	Assert(os.Rename("pausing", "paused") == nil, "no pause")
+	for unix.Access("paused", unix.F_OK) == nil {
+		time.Sleep(5 * time.Millisecond)
+	}
+	say("alive")
 }
 
 // resetInAWrite writes to a peer that has closed. Its first segment brings a reset, which cuts the write short.
