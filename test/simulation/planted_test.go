@@ -17,11 +17,11 @@ type bug struct {
 
 var planted = map[string]bug{
 	"a recorder never syncs": {"", []edit{
-		{"store/disk/disk.go", "\tif err := d.packs.Sync(); err != nil {\n\t\treturn err\n\t}\n\tif err := batch.Commit", "\tif err := batch.Commit"},
+		{"store/disk/disk.go", "\tif err := d.packs.Sync(); err != nil {\n\t\treturn err\n\t}\n\tif err := d.commitCharged", "\tif err := d.commitCharged"},
 	}},
 	"a recorder acks 20 ms before it syncs": {"", []edit{
-		{"store/disk/disk.go", "\tif err := d.packs.Sync(); err != nil {\n\t\treturn err\n\t}\n\tif err := batch.Commit",
-			"\ttime.AfterFunc(20*time.Millisecond, func() { d.writing.Lock(); defer d.writing.Unlock(); _ = d.packs.Sync() })\n\tif err := batch.Commit"},
+		{"store/disk/disk.go", "\tif err := d.packs.Sync(); err != nil {\n\t\treturn err\n\t}\n\tif err := d.commitCharged",
+			"\ttime.AfterFunc(20*time.Millisecond, func() { d.writing.Lock(); defer d.writing.Unlock(); _ = d.packs.Sync() })\n\tif err := d.commitCharged"},
 	}},
 	"one disk is a quorum": {"", []edit{
 		{"store/client/client.go", "return len(c.Recorders)/2 + 1", "return 1"},
@@ -33,7 +33,7 @@ var planted = map[string]bug{
 		{"host/collect/bookmark.go", "\t\t\tc.saved.Promised = max(c.saved.Promised, last.Time+1)\n", "\t\t\tc.saved.Promised, c.saved.Lost = last.Time, \"\"\n"},
 	}},
 	"a host records before it is on the roster": {"false seal", []edit{
-		{"host/agent/fleet.go", "\tif a.sink.latest != nil {\n", "\tif a.sink.latest == nil {\n\t\treturn a.clock.Now(), true\n\t}\n\tif a.sink.latest != nil {\n"},
+		{"host/agent/enrol.go", "\tvar r roster.Roster\n", "\tif last == nil {\n\t\treturn a.clock.Now(), true\n\t}\n\tvar r roster.Roster\n"},
 	}},
 	"a host that was never heard from is missing from the roster": {"false seal", []edit{
 		{"seal/host.go", "\t\t\tif seen.IsFenced() && member.Until == 0 {\n", "\t\t\tif m.Stored[member.Host] == 0 {\n\t\t\t\tcontinue\n\t\t\t}\n\t\t\tif seen.IsFenced() && member.Until == 0 {\n"},
@@ -68,9 +68,9 @@ var planted = map[string]bug{
 		{"host/agent/ship.go", "census.Complete ||", "census.Answered >= a.cluster.Quorum() ||"},
 	}},
 	"a host that has only just joined has a past": {"nothing was destroyed", []edit{
-		{"host/agent/fleet.go", "return hostdir.MarkUnused(a.HostDir)\n\t\t}", "return hostdir.MarkUnused(a.HostDir)\n} else if err == nil { forgotten = true }"},
-		{"host/agent/fleet.go", "\tvar since int64\n", "\tvar since int64\n\tvar forgotten bool\n"},
-		{"host/agent/fleet.go", "if !hostdir.Unused(a.HostDir) {", "if forgotten {"},
+		{"host/agent/enrol.go", "return a.markIfNew(r)", "forgotten = slices.ContainsFunc(r.Members, a.joinedAs)\nreturn a.markIfNew(r)"},
+		{"host/agent/enrol.go", "\tvar r roster.Roster\n", "\tvar r roster.Roster\n\tvar forgotten bool\n"},
+		{"host/agent/enrol.go", "last == nil && hostdir.Unused(a.HostDir):", "last == nil && !forgotten:"},
 	}},
 }
 
