@@ -121,6 +121,9 @@ func TestAHistoryFetchesOnlyItsStoryWhateverBecomesOfTheCaches(t *testing.T) {
 	if len(bystanders) == 0 || h.Replayed != len(f.services())-len(bystanders) {
 		t.Fatalf("%d processes were replayed, though %d of %d are not in the story", h.Replayed, len(bystanders), len(f.services()))
 	}
+	if wide := s.isTold("wide"); len(wide.Unscanned) == 0 && wide.Replayed != h.Replayed {
+		t.Errorf("by default %d processes were replayed, and not the story's %d", wide.Replayed, h.Replayed)
+	}
 	for _, command := range []string{"check", "replay"} {
 		missing := one[struct{ Missing []lack }](f, f.ok(command, f.path("lazy"))).Missing
 		if !slices.ContainsFunc(missing, func(l lack) bool { return l.Process == bystanders[0].Name }) {

@@ -53,3 +53,18 @@ func TestAClaimThatComesAndGoesDuringALookForNotesIsSeen(t *testing.T) {
 		t.Error("the claim was missed")
 	}
 }
+
+func TestAnAgentKeepsNoStrangersNameFromDevShm(t *testing.T) {
+	const names = 2000
+	path := filepath.Join(t.TempDir(), "host")
+	d := must.Get(Open(path, Config{Name: path, ServiceUsers: []uint32{uint32(os.Getuid()) + 1}}))
+	defer d.Close()
+	for i := range names {
+		name := fmt.Sprintf("%s/crowd-%d-%d", abi.NotesFolder, os.Getpid(), i)
+		must.Do(t, os.Symlink("junk", name))
+		t.Cleanup(func() { must.Do(t, os.Remove(name)) })
+	}
+	if n := testing.AllocsPerRun(2, func() { must.Do(t, d.readNotesElsewhere()) }); n >= names {
+		t.Errorf("each look makes %v allocations beside %d names of a stranger's", n, names)
+	}
+}
