@@ -20,6 +20,7 @@ type exchange struct {
 	doubted  *engine.Doubt // about its subjects, as it reached the server
 	overlap  *engine.Doubt // see contention.go
 	due      int64         // when its answer is read, unless it has to wait
+	answered int64         // and when it is in the end, or 0 until the copy has given it
 }
 
 // ask has the copy answer a request. One that has a twin takes as long as that did, but for waits for locks, which the copy decides.
@@ -66,7 +67,7 @@ func (cl *client) ask(r *engine.Request, twin *step) {
 // reach notes that the request reaches the server.
 func (x *exchange) reach() engine.Likeness {
 	c := x.client.copy
-	x.doubted, x.overlap = x.doubt(), cmp.Or(x.findOverlap(), x.findStall(), x.findInterrupted(), x.findQueue())
+	x.doubted, x.overlap = x.doubt(), cmp.Or(x.findOverlap(), x.findReader(), x.findStall(), x.findInterrupted(), x.findQueue())
 	x.client.inTransaction = x.LeavesOpen
 	if x.FreesAll {
 		x.client.freeOlderLocks()
@@ -187,13 +188,13 @@ func (x *exchange) judge(a engine.Answer) (stands bool, guess *engine.Doubt) {
 	case doubt != nil && x.inOrder && (x.punctual || doubt.Constant) && !x.isRetimed(a):
 		return true, nil
 	case bytes.Equal(a.Bytes, twin.answer):
-		return true, doubt
+		return true, cmp.Or(doubt, x.doubtUnchanged(a))
 	case !x.inOrder && image.Reordered(twin.rehearsed(), a.Bytes): // the order of the writes may decide that of the answer
 		if image.Reordered(twin.Request, twin.answer) {
 			return false, cmp.Or(doubt, &engine.Doubt{Why: "the copy lists it in another order than the real store", Remedy: engine.ApplyLive})
 		}
 	case x.punctual && image.Same(twin.Request, a.Bytes), x.inOrder && image.Reordered(twin.Request, a.Bytes):
-		return true, doubt
+		return true, cmp.Or(doubt, x.doubtUnchanged(a))
 	case x.isUnmoved():
 		return false, mismatch(twin.Request)
 	}
@@ -201,6 +202,14 @@ func (x *exchange) judge(a engine.Answer) (stands bool, guess *engine.Doubt) {
 		return false, &engine.Doubt{Why: a.Guess}
 	}
 	return false, cmp.Or(doubt, image.DoubtAnswer(x.Request, a.Bytes))
+}
+
+// doubtUnchanged is for an answer that is as it was. After other writes, the recording does not vouch for that.
+func (x *exchange) doubtUnchanged(a engine.Answer) *engine.Doubt {
+	if x.inOrder {
+		return nil
+	}
+	return x.client.copy.plan.image.DoubtAnswer(x.Request, a.Bytes)
 }
 
 // finish delivers the server's answer, or the recorded one if that says the same.
@@ -218,7 +227,7 @@ func (x *exchange) finish(a engine.Answer) {
 		reply.At = c.now + max(c.plan.travel[x.Conn.Process], 1)
 	}
 
-	x.overlap = cmp.Or(x.overlap, x.findOlderLock(reply.At))
+	x.answered, x.overlap = reply.At, cmp.Or(x.overlap, x.findOlderLock(reply.At), x.findOtherWork(a))
 	stands, guess := x.judge(a)
 	unseen := cl.deliver == nil || twin != nil && twin.Answered < c.run.Change
 	if unseen && !stands && !twin.Unanswered { // its process has gone on with the recorded answer

@@ -22,10 +22,43 @@ func (x *exchange) holdsLocks() bool {
 
 // mayWaitFor reports whether a request that now comes in the middle of such a statement may need one of its locks.
 func (x *exchange) mayWaitFor(other *exchange) bool {
-	if x.twin != nil && other.twin != nil && overlap(x.twin.Request, other.twin.Request) && distance(x.Sent-x.twin.Sent, other.Sent-other.twin.Sent) < noticeable {
-		return false // the recording shows how the two meet
+	return !x.meetsAsRecorded(other) && other.holdsLocks() &&
+		(other.due-other.Sent >= lengthy || len(x.Values) == 0 || len(other.Values) == 0 || sharedValues(x.Request, other.Request) > 0)
+}
+
+// meetsAsRecorded reports whether the recording shows how two requests overlap.
+func (x *exchange) meetsAsRecorded(other *exchange) bool {
+	return x.twin != nil && other.twin != nil && overlap(x.twin.Request, other.twin.Request) && distance(x.Sent-x.twin.Sent, other.Sent-other.twin.Sent) < noticeable
+}
+
+// findReader doubts a request for a whole table that now comes in the middle of a slow read of it, which on a copy has ended.
+func (x *exchange) findReader() *engine.Doubt {
+	if !x.Excludes {
+		return nil
 	}
-	return other.holdsLocks() && (other.due-other.Sent >= lengthy || len(x.Values) == 0 || len(other.Values) == 0 || sharedValues(x.Request, other.Request) > 0)
+	c := x.client.copy
+	for _, cl := range c.active {
+		other := cl.last
+		shares := slices.ContainsFunc(x.Subjects, func(subject string) bool { return slices.Contains(other.Subjects, subject) })
+		if cl != x.client && shares && other.isSlow() && c.now < max(other.due, other.answered) && (!x.punctual || !other.punctual) && !x.meetsAsRecorded(other) {
+			return other.mayHoldLock()
+		}
+	}
+	return nil
+}
+
+func (x *exchange) mayHoldLock() *engine.Doubt {
+	return &engine.Doubt{Why: fmt.Sprintf("it now overlaps %s, which is slow and may hold a lock that it needs", x.Text)}
+}
+
+// findOtherWork doubts a request whose time is taken from the recording, though the copy shows that other rows have changed its cost.
+func (x *exchange) findOtherWork(a engine.Answer) *engine.Doubt {
+	rehearsed := cmp.Or(x.twin, new(step)).work
+	isHarder, isEasier := a.Work > 2*max(rehearsed, x.due-x.Sent)+lengthy, rehearsed > 2*a.Work+lengthy && !a.Failed
+	if x.inOrder || !x.IsAboutData() || !isHarder && !isEasier {
+		return nil
+	}
+	return &engine.Doubt{Why: "it now takes much more or less work than in the recording, so its time is not known", Remedy: engine.ApplyLive}
 }
 
 // findOverlap doubts a write that the change has put in the middle of a request which a copy makes in one instant.
@@ -38,7 +71,7 @@ func (x *exchange) findOverlap() *engine.Doubt {
 		switch {
 		case !begun || other.client == x.client || x.punctual && other.punctual || !bearsOn(x.Request, other.Request):
 		case x.mayWaitFor(other):
-			return &engine.Doubt{Why: fmt.Sprintf("it now overlaps %s, which is slow and may hold a lock that it needs", other.Text)}
+			return other.mayHoldLock()
 		case other.Racy && sharedValues(x.Request, other.Request) > 0:
 			return &engine.Doubt{Why: fmt.Sprintf("it now overlaps %s, which may have read before it and committed after it", other.Text)}
 		}
@@ -144,5 +177,9 @@ func (x *exchange) afterLock(a engine.Answer) (answered int64, doubt *engine.Dou
 	if len(x.Changes) > 0 && x.due-x.Sent >= lengthy {
 		doubt = &engine.Doubt{Why: "it is slow and now waits for a lock, and how much of its work comes after the wait is not known", Remedy: engine.ApplyLive}
 	}
-	return c.now + x.due - x.Sent - c.plan.travel[x.Conn.Process], doubt
+	answered = c.now + x.due - x.Sent - c.plan.travel[x.Conn.Process]
+	if a.Limit > 0 && answered-x.Sent >= a.Limit {
+		doubt = &engine.Doubt{Why: "its wait for a lock and its work may together outlast its statement_timeout", Remedy: engine.ApplyLive}
+	}
+	return answered, doubt
 }

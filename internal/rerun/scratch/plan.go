@@ -166,10 +166,6 @@ func (p *plan) judgeHealth() {
 		if s.waited || !r.IsAboutData() || !s.matches && (!r.Unanswered || o.ClosedAt == 0) {
 			continue
 		}
-		const slowerServer = 4                       // how many times as long as the copy the real store may need for the same work
-		if slowerServer*s.work > r.Answered-r.Sent { // it is slow by itself, and so says nothing of the store
-			continue
-		}
 		s.sample = &stores.Sample{Text: r.Text, Statement: r.Statement, Sent: r.Sent, Ended: r.Answered, Stalled: o.Life.Tempo.Stalled(r.Sent, r.Answered), Answered: !r.Unanswered}
 		samples = append(samples, s.sample)
 	}

@@ -146,6 +146,10 @@ func TestACopyOfPostgresGivesTheRealAnswerOrAGuess(t *testing.T) {
 	const heavy = "select count(*) from stock, generate_series(1, 3000) a, generate_series(1, 3000) b"
 	// again shows that a statement is always slow, so that no stall explains its time.
 	again := func(sql, answer string) statement { return statement{2, sql, answer, 3000, 3000, 300} }
+	const scan = "select count(*) from stock, generate_series(1, n * 3000) a, generate_series(1, n * 3000) b"
+	timeout := func(ms int) statement {
+		return statement{2, fmt.Sprint("set statement_timeout = ", ms), "SET", 950, 100, 0}
+	}
 	// hold is a transaction from 200 to 900 ms.
 	hold := func(sql, tag string, others ...statement) []statement {
 		return append([]statement{{1, "begin", "BEGIN", 200, 200, 0}, {1, sql, tag, 210, 210, 0}, {1, "commit", "COMMIT", 900, 900, 0}}, others...)
@@ -159,12 +163,28 @@ func TestACopyOfPostgresGivesTheRealAnswerOrAGuess(t *testing.T) {
 		"a cancel of a slow statement":    {0, []statement{{1, get, "1,SELECT 1", 100, 800, 300}, {2, "cancel 1", "", 900, 900, 0}}, "", "may have interrupted"},
 		"a cancel of one that waits":      {0, hold("lock stock", "LOCK TABLE", statement{2, get, "1,SELECT 1", 1000, 300, 300}, statement{3, "cancel 2", "", 2000, 700, 0}, again(get, "1,SELECT 1")), "57014@700 1@3300", ""},
 		"a stall":                         {0, []statement{{1, get, "1,SELECT 1", 60, 60, 0}, {1, "select count(*) from stock", "1,SELECT 1", 100, 2000, 600}}, "", "slow to answer"},
-		"a query that is slow itself":     {0, []statement{{1, get, "1,SELECT 1", 60, 60, 0}, {1, heavy, "9000000,SELECT 1", 100, 2000, 600}}, "1@60 9000000@2600", ""},
+		"a query that is slow itself":     {0, []statement{{1, get, "1,SELECT 1", 60, 60, 0}, {1, heavy, "9000000,SELECT 1", 100, 2000, 600}}, "", "slow to answer"},
 		"work after a wait":               {0, hold("lock stock", "LOCK TABLE", statement{2, get, "1,SELECT 1", 1500, 300, 300}, again(get, "1,SELECT 1")), "1@1200 1@3300", ""},
 		"a slow write that waits":         {0, hold("update stock set n = 5", "UPDATE 1", statement{2, add, "UPDATE 1", 1500, 300, 300}, again(add, "UPDATE 1")), "", "how much of its work"},
 		"a slow write of a transaction": {0, []statement{
 			{1, "begin", "BEGIN", 100, 900, 0}, {1, add, "UPDATE 1", 110, 910, 300}, {1, "commit", "COMMIT", 500, 1300, 0}, {2, add, "UPDATE 1", 1000, 1000, 0},
 		}, "", "may hold a lock"},
+
+		"work that outlasts a timeout":  {0, hold("lock stock", "LOCK TABLE", timeout(800), statement{2, get, "1,SELECT 1", 1500, 300, 300}, again(get, "1,SELECT 1")), "", "statement_timeout"},
+		"work within a timeout":         {0, hold("lock stock", "LOCK TABLE", timeout(2000), statement{2, get, "1,SELECT 1", 1500, 300, 300}, again(get, "1,SELECT 1")), "1@1200 1@3300", ""},
+		"a table's lock in a slow read": {0, hold("lock stock", "LOCK TABLE", statement{2, get, "1,SELECT 1", 1500, 100, 300}, again(get, "1,SELECT 1")), "", "may hold a lock"},
+		"a row's lock in a slow read":   {0, hold(add, "UPDATE 1", statement{2, get, "2,SELECT 1", 1500, 100, 300}, again(get, "2,SELECT 1")), "1@400 2@3300", ""},
+		"a slow query of an emptied table": {0, []statement{
+			{1, scan, "9000000,SELECT 1", 100, 100, 600}, {1, scan, "9000000,SELECT 1", 1000, 3000, 600}, {2, "update stock set n = 0", "UPDATE 1", 2000, 2000, 0},
+		}, "", "much more or less work"},
+		"a quick query of a filled table": {0, []statement{
+			{1, "update stock set n = 0", "UPDATE 1", 100, 100, 0}, {1, scan, "0,SELECT 1", 1000, 3000, 0}, {2, add, "UPDATE 1", 2000, 2000, 0},
+		}, "", "much more or less work"},
+		"a date in an unknown zone": {0, []statement{{1, "select to_timestamp(n * 72000)::date from stock", "1970-01-01,SELECT 1", 100, 300, 0}, {2, add, "UPDATE 1", 200, 200, 0}}, "", "time zone"},
+		"an unchanged answer that lacks an older transaction's row": {0, []statement{
+			{1, ann + " -- in a transaction", "INSERT 0 1", 10, 10, 0}, {1, "commit", "COMMIT", 20, 20, 0},
+			{1, "select count(*) from bids, stock where who = 'ann' and n > 1", "0,SELECT 1", 100, 300, 0}, {2, add, "UPDATE 1", 200, 200, 0},
+		}, "", "before the window"},
 
 		"rows with no order":     {0, []statement{{1, ann, "INSERT 0 1", 100, 300, 0}, {2, bob, "INSERT 0 1", 200, 200, 0}, {3, "select who from bids", "ann,Bob,SELECT 2", 900, 900, 0}}, "Bob@900 ann@900", ""},
 		"rows in text's order":   {0, []statement{{1, ann, "INSERT 0 1", 100, 100, 0}, {2, "select who from bids order by who", "ann,SELECT 1", 200, 400, 0}, {1, bob, "INSERT 0 1", 300, 300, 0}}, "", "locale"},

@@ -36,7 +36,7 @@ type Image interface {
 	Same(recorded *Request, answer []byte) bool
 	// Reordered reports whether an answer lists what a recorded request's did, but in another order.
 	Reordered(recorded *Request, answer []byte) bool
-	// DoubtAnswer says why the real store may not give an answer of the copy's that is not a recorded one, or returns nil.
+	// DoubtAnswer says why the real store may not give an answer of the copy's that the recording does not vouch for, or returns nil.
 	DoubtAnswer(r *Request, answer []byte) *Doubt
 	// Start runs a server on a copy of the image.
 	Start(ctx context.Context) (Server, error)
@@ -100,7 +100,8 @@ type Answer struct {
 	Bytes  []byte
 	Failed bool   // it is an error, so the request did not do all its work
 	End    bool   // the server then closed the connection
-	Work   int64  // the processor time that the copy spent on it, in µs, if it was slow in the recording; otherwise 0
+	Work   int64  // the processor time that the copy spent on it, in µs, or 0 if that is not known
+	Limit  int64  // for how long the store may let it run and wait, or 0
 	Guess  string // why the real store may have answered otherwise, or ""
 }
 
@@ -202,6 +203,7 @@ type Meaning struct {
 	Cancels     bool // it cancels the statement of another connection
 	Claims      bool // it asks for a lock that outlasts transactions
 	FreesAll    bool // it frees every such lock of its connection
+	Excludes    bool // it may lock whole tables, and so wait for their readers
 	Repeatable  bool // making it twice does no harm
 	Late        bool // it takes effect just before its answer, as a commit does once it is on disk
 	Racy        bool // it reads, writes and commits with no lock, so another request may come between those

@@ -112,6 +112,7 @@ func (c *catalog) tablesOf(commit *commit) (tables []string) {
 type effect struct {
 	subjects    []string
 	writes      bool // or takes a lock
+	excludes    bool // see engine.Meaning
 	calls       bool // some function
 	racy        bool // see engine.Meaning
 	sleeps      bool
@@ -120,6 +121,7 @@ type effect struct {
 
 var (
 	writingWord      = regexp.MustCompile(`^(insert|update|delete|merge|truncate|copy|lock|share|create|alter|drop|refresh|nextval|setval|pg_.*advisory.*)$`)
+	excludingWord    = regexp.MustCompile(`^(lock|truncate|alter|drop|refresh|reindex|cluster|vacuum)$`)
 	sequenceFunction = regexp.MustCompile(`^(nextval|setval|currval|lastval)$`)
 	sessionLock      = regexp.MustCompile(`^pg_(try_)?advisory_lock`)
 	sqlName          = regexp.MustCompile(`^[a-z_]\w*$`)
@@ -144,6 +146,7 @@ func (c *catalog) effectOf(words []string) *effect {
 	var visit func(words []string)
 	visit = func(words []string) {
 		e.writes = e.writes || slices.ContainsFunc(words, writingWord.MatchString)
+		e.excludes = e.excludes || slices.ContainsFunc(words, excludingWord.MatchString)
 		for i, word := range words {
 			if sequenceFunction.MatchString(word) {
 				e.subjects = append(e.subjects, c.sequenceIn(words[i:])...)

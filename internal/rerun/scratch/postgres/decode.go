@@ -234,7 +234,7 @@ func (d *decoder) execute(r *engine.Request, parse *pgproto3.Parse, values []str
 				r.Changes = union(r.Changes, effect.subjects)
 			}
 			detail.mayWrite, detail.sleeps = detail.mayWrite || effect.writes || effect.calls && d.image.catalog.tables == nil, detail.sleeps || effect.sleeps
-			r.Racy = r.Racy || effect.racy
+			r.Racy, r.Excludes = r.Racy || effect.racy, r.Excludes || effect.excludes
 			detail.sessionLock = cmp.Or(effect.sessionLock, detail.sessionLock)
 			r.Values = append(r.Values, literals(words)...)
 		}

@@ -23,6 +23,7 @@ type image struct {
 	catalog   *catalog
 	doubts    map[string]datedDoubt // by subject
 	estimates []estimate
+	lacksZone bool              // neither the backup nor the recording gives the server's time zone
 	lacking   []*engine.Request // of a dump, the requests of the transactions that began before the log and ended before the change
 }
 

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -17,35 +18,37 @@ type estimate struct {
 	*generator
 	from, to int64
 	checked  []string // the statements whose recorded answers show such ids, so that the rehearsal checks them
+	listed   bool     // one of those selects the column itself
+	drawn    bool     // the recording inserts such a row
 }
 
 // DoubtAnswer is for engine.Image.
 func (m *image) DoubtAnswer(r *engine.Request, answer []byte) *engine.Doubt {
 	for _, e := range m.estimates {
-		if e.isShownBy(r, answer) && !slices.Contains(e.checked, r.Statement) {
+		if e.isShownBy(r, answer) && !slices.Contains(e.checked, r.Statement) || !e.listed && e.mayDecide(r, m.catalog) {
 			return &engine.Doubt{
-				Why:    fmt.Sprintf("it may show a new %s of %s, and neither the WAL nor a recorded answer says exactly where that sequence was", e.column, e.table),
+				Why:    fmt.Sprintf("it may show or compare a new %s of %s, and neither the WAL nor a recorded answer says exactly where that sequence was", e.column, e.table),
 				Remedy: engine.ApplyLive,
 			}
 		}
 	}
 	for _, write := range m.lacking {
-		if intersects(write.Changes, r.Subjects) && mayShareRow(write, r) {
+		if intersects(write.Changes, r.Subjects) && (mayShareRow(write, r) || r.Repeatable && len(r.Subjects) > 1) { // a join reaches rows by other values
 			return &engine.Doubt{Why: "the dump lacks " + write.Text + ", whose transaction began before the window", Remedy: engine.EarlierWindow}
 		}
 	}
-	return m.doubtLocale(r, answer)
+	return cmp.Or(m.doubtLocale(r, answer), m.doubtZone(r))
 }
 
 // estimate notes that a column's ids from some value on may not be the real ones.
 func (p *pinner) estimate(g *generator, draws []draw, from int64) {
-	e := estimate{generator: g, from: from, to: from + logged} // a rerun may draw more than the recording
+	e := estimate{generator: g, from: from, to: from + logged, drawn: len(draws) > 0} // a rerun may draw more than the recording
 	for _, d := range draws {
 		e.to += 2 * d.count
 	}
 	for _, r := range p.server.recording.Requests {
 		if !r.Restored && e.isShownBy(r, r.Answer) {
-			e.checked = union(e.checked, []string{r.Statement})
+			e.checked, e.listed = union(e.checked, []string{r.Statement}), e.listed || g.isSelectedBy(detailOf(r).words)
 		}
 	}
 	if len(draws) > 0 {
@@ -80,10 +83,41 @@ func (e *estimate) isShownBy(r *engine.Request, answer []byte) bool {
 	return false
 }
 
+var inequality = regexp.MustCompile(`^([<>]=?|between)$`)
+
+// mayDecide reports whether a request may compare the ids with a bound, as a poll does with its cursor.
+// A table that is empty may have had any ids before, so a view or a function of it counts too.
+func (e *estimate) mayDecide(r *engine.Request, c *catalog) bool {
+	words, column, wasEmpty := detailOf(r).words, strings.ToLower(e.column), e.from == 1
+	if !e.drawn && !wasEmpty || !slices.Contains(r.Subjects, e.subject()) {
+		return false
+	}
+	for i, word := range words {
+		if inequality.MatchString(word) && slices.Contains(words[max(i-1, 0):min(i+2, len(words))], column) || wasEmpty && slices.Contains(c.uses[word], column) {
+			return true
+		}
+	}
+	return false
+}
+
+// isSelectedBy reports whether a statement has the column, or whole rows, in its first list and outside any call.
+func (g *generator) isSelectedBy(words []string) bool {
+	for i := 1; i < slices.Index(words, "from"); i++ {
+		if (words[i] == "*" || words[i] == strings.ToLower(g.column)) && words[i-1] != "(" {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *generator) subject() string {
+	return strings.Join(slices.Concat(stores.Words(g.table)...), "")
+}
+
 // mayBeShownBy reports whether a request may return the generator's column. One that names the table does only if it
 // also names the column, other than to sort by it, or asks for whole rows.
 func (g *generator) mayBeShownBy(r *engine.Request) bool {
-	d, table := detailOf(r), strings.Join(slices.Concat(stores.Words(g.table)...), "")
+	d, table := detailOf(r), g.subject()
 	if !slices.Contains(r.Subjects, table) || r.Ends && d.statements == 1 {
 		return false
 	}

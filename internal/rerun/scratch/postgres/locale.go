@@ -1,7 +1,9 @@
 package postgres
 
 import (
+	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -52,7 +54,7 @@ func (c *catalog) collates(words []string, several bool) bool {
 // timeZoneSetting is for a backup that lacks the server's configuration. It gives the zone that a recorded login was told,
 // unless that login chose it, or else UTC.
 func (m *image) timeZoneSetting() string {
-	zone := "UTC"
+	zone := ""
 	for _, r := range m.recording.Requests {
 		if !r.Login {
 			continue
@@ -64,8 +66,20 @@ func (m *image) timeZoneSetting() string {
 			}
 		}
 	}
-	return "timezone = '" + quoteSetting.Replace(zone) + "'\n"
+	m.lacksZone = zone == ""
+	return "timezone = '" + quoteSetting.Replace(cmp.Or(zone, "UTC")) + "'\n"
 }
+
+// doubtZone doubts the answer to a statement that takes a date or a time of day from an instant, if the zone is not known.
+func (m *image) doubtZone(r *engine.Request) *engine.Doubt {
+	if !m.lacksZone || !usesZone.MatchString(r.Statement) || setsTimeZone(m.startupOf(r.Conn)) {
+		return nil
+	}
+	return &engine.Doubt{Why: "it may depend on the server's time zone, which neither the backup nor a recorded login gives", Remedy: "use a base backup that has postgresql.conf"}
+}
+
+var usesZone = regexp.MustCompile(`(?i)(::\s*|\bas\s+)(date|time|timestamp)\b|\b(date|date_trunc|to_char)\s*\(|\b(current_date|localtime|localtimestamp)\b|` +
+	`\b(extract|date_part)\s*\(\s*'?(hour|day|dow|doy|iso|week|month|quarter|year|timezone)`)
 
 func setsTimeZone(startup map[string]string) bool {
 	return strings.Contains(strings.ToLower(fmt.Sprint(startup)), "timezone") // as a parameter, or among its options

@@ -108,26 +108,15 @@ func (s *session) Send(r *engine.Request, like engine.Likeness) (engine.Answer, 
 	if err != nil {
 		return engine.Answer{}, err
 	}
-	work := s.measureWork(like.Twin)
+	s.ranBefore = s.server.jail.ProcessorTime(s.backend)
 	s.post(r.Bytes)
 	s.began, s.busy = s.server.clock.Now, true
 	answer, err := s.outcome()
-	answer.Work = work()
 	if err == nil && answer.Wait == engine.Answered && !answer.End && !s.copying && detailOf(r).statements > 0 && strings.Contains(strings.ToLower(r.Statement+string(r.Bytes)), "_timeout") {
 		err = s.learnTimeouts()
 		answer.Alarm = min(answer.Alarm, s.nextAlarm())
 	}
 	return answer, errors.Join(err, unpin())
-}
-
-// measureWork returns a function that gives the Work of a request from now on. The recorded request may be nil.
-func (s *session) measureWork(recorded *engine.Request) func() int64 {
-	const slow = 50_000 // µs
-	if recorded == nil || recorded.Answered-recorded.Sent < slow {
-		return func() int64 { return 0 }
-	}
-	before := s.server.jail.ProcessorTime(s.backend)
-	return func() int64 { return (s.server.jail.ProcessorTime(s.backend) - before).Microseconds() }
 }
 
 // prepareEarlier gives the backend the statements that a request uses, and that were prepared before the session was opened.

@@ -125,6 +125,25 @@ func TestAnIDFromASequenceThatTheWALHasAheadIsAGuess(t *testing.T) {
 	}
 }
 
+func TestAComparisonWithTheIDsOfAnEmptiedTableIsAGuess(t *testing.T) {
+	b := newBench(t, `create table jobs (id serial, n int); select setval('jobs_id_seq', 33);
+		create view fresh as select n from jobs where id > 5;`)
+	s := b.server.(*server)
+	s.fromWAL = true
+	b.must(s.pinGeneratedValues(s))
+	b.send("insert into jobs (n) values (0)", engine.Likeness{})
+	for sql, want := range map[string]bool{
+		"select count(*) from jobs where id > 5":      true,
+		"select count(*) from jobs j where 5 <= j.id": true,
+		"select count(*) from fresh":                  true,
+		"select count(id) from jobs where n > 5":      false,
+	} {
+		if doubt := b.image.DoubtAnswer(b.request(sql), b.send(sql, engine.Likeness{}).Bytes); doubt != nil != want {
+			t.Errorf("the doubt about %s is %v", sql, doubt)
+		}
+	}
+}
+
 func TestOnlyAStatementAboutTextDependsOnADumpsLocale(t *testing.T) {
 	b := newBench(t, `create table sessions (id text); create table items (id int); create view first as select min(id) from sessions;`)
 	for sql, want := range map[string]bool{

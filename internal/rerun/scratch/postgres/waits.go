@@ -24,6 +24,9 @@ type waiting struct {
 	blocked  int64    // its wait for those backends
 	alarm    int64
 	timeouts []int64 // every value that its timeout settings have had, in µs
+	limit    int64   // the least that its statement_timeout has had, or 0
+
+	ranBefore time.Duration // its backend's processor time as the statement began
 
 	busy         bool // a statement is under way
 	endsWhenIdle bool // it has an idle_session_timeout
@@ -32,8 +35,12 @@ type waiting struct {
 // learnTimeouts reads the settings that can end a wait. SHOW takes no snapshot, so a transaction is not changed by it.
 func (s *session) learnTimeouts() error {
 	rows, err := s.query("show deadlock_timeout; show lock_timeout; show statement_timeout; show idle_in_transaction_session_timeout")
-	for _, row := range rows {
+	const statementTimeout = 2 // its row
+	for i, row := range rows {
 		timeout, _ := time.ParseDuration(strings.TrimSuffix(row[0], "in")) // a number of days is as good as none
+		if timeout > 0 && i == statementTimeout {
+			s.limit = min(timeout.Microseconds(), cmp.Or(s.limit, timeout.Microseconds()))
+		}
 		if timeout > 0 && !slices.Contains(s.timeouts, timeout.Microseconds()) {
 			s.timeouts = append(s.timeouts, timeout.Microseconds())
 		}
@@ -137,7 +144,9 @@ func (s *session) outcome() (engine.Answer, error) {
 	for patience := 500 * time.Microsecond; ; patience = min(2*patience, 20*time.Millisecond) {
 		b, err := s.await(patience)
 		if b != nil || err != nil {
-			return s.answer(b), err
+			a := s.answer(b)
+			a.Work, a.Limit = max(s.server.jail.ProcessorTime(s.backend)-s.ranBefore, 0).Microseconds(), s.limit
+			return a, err
 		}
 		if err := s.findWait(); err != nil {
 			return engine.Answer{}, err
