@@ -2,12 +2,26 @@
 
 package verdict
 
-import "testing"
+import (
+	"slices"
+	"testing"
+
+	"reprise.dev/reprise/internal/shim/abi"
+)
 
 // N-verdict-cures-by-outrunning-the-audit
 func TestKnownIssueAnAuditThatAloneHoldsTheStorysTextMustRunAgain(t *testing.T) {
 	was, is := overtaking("POST /book/seat-3", "POST /tally/hall-7", 20)
 	if objectionAbout(t, "hall-7", was, is) == "" {
 		t.Error("a booking that only comes after the tally is taken for a cure")
+	}
+}
+
+// QS9-rival-writer-is-taken-for-an-audit
+func TestKnownIssueALaterRivalThatWritesIsNoAudit(t *testing.T) {
+	was, is := overtaking("POST /book/hall-7", "POST /vip/hall-7", 20)
+	write := entry{30, abi.Send, 7, "*2\r\n$4\r\ndecr\r\n$6\r\nhall-7\r\n"}
+	if why := objectionAbout(t, "hall-7", slices.Insert(was, 3, write), slices.Insert(is, 1, write)); why != "" {
+		t.Error(why)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"reprise.dev/reprise/internal/rerun/stores"
 )
 
-// This file finds the answers that show a value which the copy made up, or may lack a row.
+// This file finds the answers that show a value which the copy made up.
 
 // An estimate is the ids that a copy gives a column, where the real store may have given others.
 type estimate struct {
@@ -32,12 +32,7 @@ func (m *image) DoubtAnswer(r *engine.Request, answer []byte) *engine.Doubt {
 			}
 		}
 	}
-	for _, write := range m.lacking {
-		if intersects(write.Changes, r.Subjects) && (mayShareRow(write, r) || r.Repeatable && len(r.Subjects) > 1) { // a join reaches rows by other values
-			return &engine.Doubt{Why: "the dump lacks " + write.Text + ", whose transaction began before the window", Remedy: engine.EarlierWindow}
-		}
-	}
-	return cmp.Or(m.doubtLocale(r, answer), m.doubtZone(r))
+	return cmp.Or(m.doubtLacking(r), m.doubtLocale(r, answer), m.doubtZone(r))
 }
 
 // estimate notes that a column's ids from some value on may not be the real ones.
