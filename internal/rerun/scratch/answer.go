@@ -201,12 +201,19 @@ func (x *exchange) judge(a engine.Answer) (stands bool, guess *engine.Doubt) {
 	if doubt == nil && a.Guess != "" {
 		return false, &engine.Doubt{Why: a.Guess}
 	}
-	return false, cmp.Or(doubt, image.DoubtAnswer(x.Request, a.Bytes))
+	return false, cmp.Or(doubt, x.doubtAnswer(a))
 }
 
 // doubtUnchanged is for an answer that is as it was. After other writes, the recording does not vouch for that.
 func (x *exchange) doubtUnchanged(a engine.Answer) *engine.Doubt {
 	if x.inOrder {
+		return nil
+	}
+	return x.doubtAnswer(a)
+}
+
+func (x *exchange) doubtAnswer(a engine.Answer) *engine.Doubt {
+	if a.Forced {
 		return nil
 	}
 	return x.client.copy.plan.image.DoubtAnswer(x.Request, a.Bytes)

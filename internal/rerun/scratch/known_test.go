@@ -44,12 +44,3 @@ func TestKnownIssueATimeWithNoZoneIsAGuess(t *testing.T) {
 		t.Error("midnight is taken to be that of UTC, though nothing gives the server's zone")
 	}
 }
-
-// QS11-only-member-is-called-random
-func TestKnownIssueASetsOnlyMemberIsNoGuess(t *testing.T) {
-	needs.Programs(t)
-	_, guesses := rerunOnRedis(t, "", []command{{"del s", ":0", 150, 150}, {"spop s", "$-1", 200, 400}, {"sadd s a", ":1", 300, 300}})
-	if guesses != "" {
-		t.Error(guesses)
-	}
-}

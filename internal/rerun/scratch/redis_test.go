@@ -97,6 +97,7 @@ func TestACopyOfRedisGivesTheRealAnswerOrAGuess(t *testing.T) {
 		"a script of the run-up": {snapshot, []command{{"eval return(7) 0", ":7", 10, 10}, {"evalsha bc70ae583496ef68242126e5f723b4224435af02 0", ":7", 200, 400}}, ":7", ""},
 		"a stream's id":          {snapshot, []command{{"xadd s * a b", "$15\r\n1700000000201-0", 200, 200}, {"xlen s", ":1", 300, 400}}, "$15 1700000000201-0 :1", ""},
 		"a random member":        {snapshot, []command{{"sadd s a b", ":2", 200, 200}, {"spop s", "$1\r\nc", 300, 400}}, "", "at random"},
+		"the only member":        {"", []command{{"del s", ":0", 150, 150}, {"spop s", "$-1", 200, 400}, {"sadd s a", ":1", 300, 300}}, ":0 :1 $1 a", ""},
 
 		"a read before a counter's first count": {"", []command{{"incr k", ":1", 200, 400}, {"get k", "$1\r\n1", 300, 300}}, "", "was 0 or did not exist"},
 		"a read after it":                       {"", []command{{"incr k", ":1", 200, 500}, {"incr k", ":2", 300, 300}, {"get k", "$1\r\n2", 400, 400}}, ":1 $1 1 :2", ""},

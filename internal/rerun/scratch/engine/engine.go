@@ -99,6 +99,7 @@ type Answer struct {
 	Alarm  int64
 	Bytes  []byte
 	Failed bool   // it is an error, so the request did not do all its work
+	Forced bool   // the request asks for a random member, and there was only one
 	End    bool   // the server then closed the connection
 	Work   int64  // the processor time that the copy spent on it, in µs, or 0 if that is not known
 	Limit  int64  // for how long the store may let it run and wait, or 0

@@ -155,12 +155,18 @@ func (s *session) Send(r *engine.Request, _ engine.Likeness) (engine.Answer, err
 			return engine.Answer{}, err
 		}
 	}
-	request := r.Bytes
+	request, forced := r.Bytes, false
 	switch args := arguments(request); {
 	case args[0] == "auth", args[0] == "quit":
 		return engine.Answer{Bytes: []byte("+OK\r\n"), End: args[0] == "quit"}, nil
 	case args[0] == "hello" && len(args) > 2:
 		request = encode(args[:2]...)
+	case (args[0] == "spop" || args[0] == "srandmember") && len(args) > 1 && !detailOf(r).queued:
+		size, err := s.call("scard", args[1])
+		if err != nil {
+			return engine.Answer{}, err
+		}
+		forced = string(size.Text) == "1"
 	}
 	if _, err := s.conn.Write(request); err != nil {
 		return engine.Answer{}, err
@@ -173,6 +179,7 @@ func (s *session) Send(r *engine.Request, _ engine.Likeness) (engine.Answer, err
 		s.alarm = s.server.clock.Now + (timeout + time.Millisecond).Microseconds()
 	}
 	answer, err := s.Poll(false)
+	answer.Forced = forced
 	if strings.HasPrefix(string(answer.Bytes), "-NOSCRIPT") && !s.server.isUnloaded(r) || strings.HasPrefix(string(answer.Bytes), "-ERR unknown command") {
 		answer.Guess = "the copy says: " + string(parse(answer.Bytes).Text)
 	}
