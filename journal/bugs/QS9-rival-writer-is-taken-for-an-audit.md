@@ -1,0 +1,13 @@
+# QS9: a rival writer is taken for an audit
+
+State: open
+
+**Found by** an independent test of the fixes to reruns and scratch copies.
+
+**How it showed.** Two methods ran the same `UPDATE` for the last seat, 0.3 s apart. Delaying the first cures the symptom live. The verdict is inconclusive, "The alarm never ran on the finished story", two of its remedies mislead, and `explain` finds no cause.
+
+**Cause.** Since [the fix for audits](N-verdict-cures-by-outrunning-the-audit.md), `mayBeAudit` takes any later request of another method for one.
+
+**Why it is open.** No change was tried. A write to the store does not tell the two apart, since an audit may store its result, and undoing that fix would bring back false cures.
+
+**Test.** `TestKnownIssueALaterRivalThatWritesIsNoAudit`.
