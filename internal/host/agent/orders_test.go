@@ -33,15 +33,6 @@ func restoreBefore(t *testing.T, later time.Duration) undone {
 	now := time.Now().UnixMicro()
 	off := mode.Order{Service: mode.Any, Host: mode.Any, Mode: mode.Mode(abi.Off), Given: now}
 	u := undone{f, f.agent("web", "us"), mode.Order{Service: mode.Any, Host: mode.Any, Given: now + later.Microseconds()}}
-	post := func(role config.Role, key string, value any, at int64) {
-		notice := &api.Notice{Key: key, Value: must.Get(json.Marshal(value)), Posted: at, Expires: now + time.Hour.Microseconds()}
-		for _, r := range f.Dial(role).Cluster("us").Recorders {
-			must.Eventually(t, "posting", func() error {
-				_, err := r.Post(t.Context(), &api.PostRequest{Notices: []*api.Notice{notice}})
-				return err
-			})
-		}
-	}
 	whileStopped := func(change func(dir string)) {
 		for _, r := range f.recorders {
 			r.awaitReady()
@@ -53,16 +44,26 @@ func restoreBefore(t *testing.T, later time.Duration) undone {
 			r.start()
 		}
 	}
-	post(config.RoleClient, board.Modes+off.Key(), off, off.Given)
+	u.post(config.RoleClient, board.Modes+off.Key(), off, off.Given)
 	whileStopped(func(dir string) { must.Do(t, os.CopyFS(dir+".backup", os.DirFS(dir))) })
-	post(config.RoleClient, board.Modes+u.auto.Key(), u.auto, u.auto.Given)
-	post(config.RoleInjector, board.Cleared, fault.Bulletin{Cleared: u.auto.Given}, u.auto.Given)
+	u.post(config.RoleClient, board.Modes+u.auto.Key(), u.auto, u.auto.Given)
+	u.post(config.RoleInjector, board.Cleared, fault.Bulletin{Cleared: u.auto.Given}, u.auto.Given)
 	must.Eventually(t, "the receipts", func() error { return u.obeys("web") })
 	u.web.signal(syscall.SIGTERM)
 	must.Do(t, u.web.cmd.Wait())
 	u.web.cmd = nil
 	whileStopped(func(dir string) { must.Do(t, errors.Join(os.RemoveAll(dir), os.Rename(dir+".backup", dir))) })
 	return u
+}
+
+func (u undone) post(role config.Role, key string, value any, at int64) {
+	notice := &api.Notice{Key: key, Value: must.Get(json.Marshal(value)), Posted: at, Expires: time.Now().Add(time.Hour).UnixMicro()}
+	for _, r := range u.Dial(role).Cluster("us").Recorders {
+		must.Eventually(u.t, "posting", func() error {
+			_, err := r.Post(u.t.Context(), &api.PostRequest{Notices: []*api.Notice{notice}})
+			return err
+		})
+	}
 }
 
 // receipt decodes a notice on the first recorder's board.

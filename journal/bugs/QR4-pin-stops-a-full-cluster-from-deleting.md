@@ -1,10 +1,10 @@
-# QR1: a pin stops a full cluster from deleting
+# QR4: a pin stops a full cluster from deleting
 
 State: fixed
 
-**Found by** an independent test of the fixes to pins and retention.
+**Found by** an independent test of the fixes to pins and retention, as a lead. The test below confirmed it.
 
-**How it showed.** One cluster's disks were full, so only the other stored a new pin. The full one never deleted again, and nothing sealed.
+**How it showed.** One cluster's disks were full, so only the other stored a new pin. The full one never finished another sweep, so it could delete nothing.
 
 **Cause.** Since the fix of [QO1](QO1-restored-cluster-forgets-a-pin.md), every sweep copies the other clusters' pins. A sweep that found one ended there, even if it could not store it.
 

@@ -1,0 +1,17 @@
+# QR1: a stored order outranks a later one
+
+State: partly fixed
+
+**Found by** an independent test of the fixes to stored orders.
+
+**How it showed.** A fleet whose time was 60 s ahead was given `mode set off`, and founded again. `mode set auto` then exited 0, and recording stayed off.
+
+**Cause.** Since the fix of [QO3](QO3-restore-revives-a-cleared-fault.md), agents store orders. The later of two orders stands, and the old ones were dated in the new fleet's future.
+
+**Fix.** An agent that starts deletes the stored orders that are dated over 5 s after the time that its recorders tell.
+
+**Test.** `TestAnAgentForgetsOrdersThatAreDatedAheadOfItsFleet` in `internal/host/agent`.
+
+**Cost.** An agent with stored orders watches the board only once a recorder has told it the time.
+
+**Left.** An agent that runs throughout, or starts only once the time has caught up, keeps the old order over one that was given in between: `TestKnownIssueAnOrderOutranksOneGivenAfterTimeWasSetBack`. To a host that starts late, the new order looks like one from a backup. Telling them apart needs orders to name their fleet's founding, which has not been tried. Undoing the fix of QO3 would be worse, since cleared faults would fire again.
