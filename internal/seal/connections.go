@@ -39,6 +39,7 @@ type end struct {
 	active   Stretches // when it may have had traffic
 	answered bool      // it has read
 	dialler  *end      // of an accepted end, if that was traced to a pod which has ended
+	owners   []*host   // the enrolled hosts that had its peer's address
 	paired   bool      // some of its traffic has an accepted end
 }
 
@@ -63,17 +64,17 @@ func newConnections(reach int64) connections {
 	}
 }
 
-// add notes the connections of a host's peer. Clients are the hosts that may have dialled them.
-func (x *connections) add(h *host, p *format.Peer, clients []*host) {
-	address, byPort := p.Endpoint(), x.dialled
+// add notes the connections of a host's peer. Owners are the hosts that had its address.
+func (x *connections) add(h *host, p *format.Peer, owners []*host) {
+	address, byPort, clients := p.Endpoint(), x.dialled, []*host{h}
 	if p.Port == 0 {
-		byPort = x.accepted
+		byPort, clients = x.accepted, owners
 	}
 	for _, c := range p.Connections {
 		id := endID{h, address, c.ClientPort, c.Protocol, c.Opened}
 		e, known := x.ends[id]
 		if !known {
-			e = &end{endID: id}
+			e = &end{endID: id, owners: owners}
 			x.ends[id] = e
 		}
 		e.openBy, e.opening, e.answered = max(e.openBy, c.OpenBy), cmp.Or(e.opening, c.Opening), e.answered || c.Read

@@ -90,13 +90,7 @@ func (v *Verdict) indexPeers(manifests []Manifest) {
 	for _, h := range v.hosts {
 		x.addAddresses(h)
 	}
-	v.eachPeer(func(h *host, _ *format.Summary, p *format.Peer) {
-		clients := []*host{h}
-		if p.Port == 0 {
-			clients = x.hostsAt(h, p)
-		}
-		x.add(h, p, clients)
-	})
+	v.eachPeer(func(h *host, _ *format.Summary, p *format.Peer) { x.add(h, p, x.hostsAt(h, p)) })
 	x.finish()
 	x.traced = v.traceDatagrams()
 	v.eachPeer(func(h *host, _ *format.Summary, p *format.Peer) { x.findFormerClients(h, p) })

@@ -14,6 +14,7 @@ type unexplained struct {
 	active, opened Stretches
 	lasting        []*end // those that are not short connections
 	kept           []*end // the host's dialled ends that are not
+	matchings      map[contest]*matching
 }
 
 func (x *connections) findUnexplained() {
@@ -32,7 +33,7 @@ func (x *connections) findUnexplained() {
 				continue
 			}
 			if x.unexplained[key.host] == nil {
-				x.unexplained[key.host] = new(unexplained)
+				x.unexplained[key.host] = &unexplained{matchings: map[contest]*matching{}}
 			}
 			u := x.unexplained[key.host]
 			u.active, u.opened = append(u.active, a.active...), append(u.opened, Stretch{From: a.opened, To: a.opened})
@@ -63,33 +64,6 @@ func (x *connections) mayHaveAnotherPort(c call) bool {
 	heldPort := func(a *end) bool { return len(a.active.touching(c.other.To-skew-x.reach, c.other.To)) > 0 }
 	together := c.protocol != format.ProtocolStream || len(u.opened.touching(c.opened-usualSkew, c.openBy+usualSkew)) > 0
 	return together && slices.ContainsFunc(x.accepted[clientPort{c.host, c.port}], heldPort) || u.hasLastingEnd(c)
-}
-
-// isKept reports whether a dialled end has lasted as long as it must, if an accepted end of the same connection is lasting.
-func (d *end) isKept() bool { return d.active[len(d.active)-1].To > d.opened+skew }
-
-// hasLastingEnd reports whether lasting ends were opened with a kept call: one for it, and one for each
-// other unpaired connection to its address that they might be.
-func (u *unexplained) hasLastingEnd(c call) bool {
-	if !c.isKept() {
-		return false
-	}
-	var ends []*end
-	for _, a := range u.lasting {
-		if c.mayReach(a) && c.opensWith(a) {
-			ends = append(ends, a)
-		}
-	}
-	if !slices.ContainsFunc(ends, func(a *end) bool { return len(a.active.touching(c.other.From, c.other.To)) > 0 }) {
-		return false
-	}
-	rivals := 0
-	for _, d := range u.kept {
-		if d != c.end && d.peer == c.peer && !d.paired && slices.ContainsFunc(ends, d.opensWith) {
-			rivals++
-		}
-	}
-	return len(ends) > rivals
 }
 
 // usualSkew is how far the stamps of a connection's two ends differ in a healthy fleet, in µs.
