@@ -31,6 +31,11 @@ func TestASuccessorIsAHoleHoweverItIsStarted(t *testing.T) {
 	}
 }
 
+func TestASuccessorClaimsItsParentAndNotAnEarlierAncestor(t *testing.T) {
+	t.Parallel()
+	handOver(t, fmt.Sprintf("%s=%016x%016x", abi.EnvParent, uint64(abi.PathKey([]byte(t.TempDir()))), 1))
+}
+
 // closedHost returns a folder that an agent has made and left, and that no service trusts.
 func closedHost(t *testing.T, parent string) string {
 	path := filepath.Join(parent, "host")

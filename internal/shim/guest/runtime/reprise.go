@@ -122,7 +122,7 @@ func repriseBegin() {
 	kept := envs[:0]
 	for _, e := range envs {
 		if name, _, _ := stringslite.Cut(e, "="); name != shim.EnvHost && name != shim.EnvProcess && name != shim.EnvService &&
-			name != shim.EnvTape && name != shim.EnvBoot {
+			name != shim.EnvTape && name != shim.EnvBoot && name != shim.EnvParent {
 			kept = append(kept, e)
 		}
 	}
