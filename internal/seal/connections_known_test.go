@@ -76,3 +76,9 @@ func TestKnownIssueAnUnrecordedClientPassesForAReplacedPort(t *testing.T) {
 	n.accept(112, unrecorded)
 	n.wantAt(t, 112, seal.Partial)
 }
+
+// QP4 in journal/bugs. The one accepted end is that of the call to the second Service, whose port was replaced.
+func TestKnownIssueACallToAnotherServiceHidesABackend(t *testing.T) {
+	dialled := map[string]ends{service: {kept(41000, 0, 0, 0)}, "10.96.0.6": {kept(42000, 0, 0, 0), kept(42002, 900, 900, 0)}}
+	keeping(dialled, ends{kept(50000, 0, 0, 0), kept(42002, 900, 900, 0)}).wantAt(t, 125, seal.Partial)
+}

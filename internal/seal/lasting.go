@@ -45,10 +45,10 @@ func (u *unexplained) hasLastingEnd(c call) bool {
 }
 
 // mayHold reports whether a dialled end competes for an accepted one. A connection to the server's own address
-// must have the same first bytes, since it may as well lead to a program that is not recorded.
+// does too, unless its first bytes differ, as when it leads to a database there.
 func (k contest) mayHold(d, a *end) bool {
 	if d.peer != k.peer {
-		return d.opening != 0 && d.opening == a.opening && slices.Contains(d.owners, a.host) && d.mayReach(a) && d.opensWith(a)
+		return (d.opening == 0 || d.opening == a.opening) && slices.Contains(d.owners, a.host) && d.mayReach(a) && d.opensWith(a)
 	}
 	return k.undated == (d.opened == 0) && d.mayReach(a) && (k.undated || a.opened == 0 || d.opensWith(a))
 }

@@ -15,4 +15,4 @@ The summaries are then those of a replaced port. Refusing those was tried for J4
 
 **Test.** `TestAKeptConnectionAccountsOnlyForOneThatWasOpenedAndKeptWithIt` in `internal/seal`; open: `TestKnownIssueAnUnrecordedClientPassesForAReplacedPort`.
 
-**Cost.** A kept connection with a replaced port is an unknown peer if its opening was not recorded, as in a hole.
+**Cost.** At first it left sound time unsealed: see [QP2](QP2-pool-behind-masquerade-stops-sealing.md) and [QP5](QP5-upgraded-agent-stops-sealing.md).
