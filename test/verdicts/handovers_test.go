@@ -97,7 +97,7 @@ func TestATraceHasItsWorkOrSaysWhereItStopped(t *testing.T) {
 		{request: "call-locked-1.", doubts: made("call-lead-1.")[0]},
 		{request: "call-locked-2.", doubts: made("call-lead-1.")[0]},
 		{request: "call-registered-1.", has: made("call-registered-1.")[0]},
-		{request: "call-cancels-1.", hasNot: made("call-registered-1.")[0]},
+		{request: "call-cancels-1.", doubts: made("call-registered-1.")[0], hasNot: made("call-registered-1.")[0]},
 		{request: "call-pending-1.", missing: "a context.AfterFunc has yet to run"},
 		{request: "call-stopped-1."},
 		{request: "call-trip-1.", has: consumed("call-trip-1.", 0), doubts: seated},

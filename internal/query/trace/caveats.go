@@ -17,11 +17,12 @@ const withoutNotes = "its build does not say which goroutine did what; build it 
 
 // doubts puts in words why some calls may be a request's.
 var doubts = [...]string{
-	work.Outlives: "it started a goroutine or a timer that goes on without it, and that made these calls",
-	work.Woken:    "it woke a goroutine that takes its work from shared memory, and that then made these calls",
-	work.Polled:   "a goroutine that runs on a ticker took its job, and then made these calls",
-	work.Batched:  "its job was held with others by a goroutine that then made these calls",
-	work.Handed:   "it sent a value, which may have been a job, to a goroutine that then made these calls",
+	work.Outlives:  "it started a goroutine or a timer that goes on without it, and that made these calls",
+	work.Woken:     "it woke a goroutine that takes its work from shared memory, and that then made these calls",
+	work.Polled:    "a goroutine that runs on a ticker took its job, and then made these calls",
+	work.Batched:   "its job was held with others by a goroutine that then made these calls",
+	work.Cancelled: "it set a context.AfterFunc or ended its context, and that function made these calls",
+	work.Handed:    "it sent a value, which may have been a job, to a goroutine that then made these calls",
 }
 
 // A caveat names at most so many spans: of those that a request has some link to, and of those that it has none to.

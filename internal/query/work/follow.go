@@ -53,7 +53,7 @@ type goroutine struct {
 
 	firing    firing   // of a thread's own goroutine
 	startsFor *claim   // if its next child is a context.AfterFunc's
-	lock      lockWait // the latest
+	holders   []holder // of the mutexes that it last waited for, and those that they had waited for
 }
 
 // A firing is the timer that a thread is running.
@@ -163,9 +163,11 @@ func (f *follower) fire(g *goroutine, n abi.Note) {
 	case n.Site&abi.OfContext == 0:
 		g.firing, f.timer = firing{f.timer, armed.claim, n.Other == 1}, 0
 	case !known: // any earlier request may have set it
-		g.startsFor = new(doubtful(g.requests(), Woken))
-	case len(armed.requests()) > 0:
-		g.startsFor = &armed.claim
+		g.startsFor = afterFuncClaim(doubtful(g.requests(), Woken), claim{})
+	case len(armed.requests()) > 0 && armed.cancellation == nil:
+		g.startsFor = afterFuncClaim(armed.claim, g.claim)
+	default: // it is no request's, or may set itself again for ever
+		g.startsFor = afterFuncClaim(g.claim, armed.claim)
 	}
 }
 
@@ -200,6 +202,8 @@ func (f *follower) attribute(g *goroutine, seq uint64) {
 	}
 	if e.Calls {
 		d.handed = g.handed
+	} else {
+		d.cancellation = nil
 	}
 	if g.polls() {
 		d.Doubt = Polled

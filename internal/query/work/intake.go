@@ -21,6 +21,7 @@ type intake struct {
 type taking struct {
 	queue   uint64
 	records []Request
+	at      position
 }
 
 // enclosing returns the records of other queues that the goroutine may still be working for.
@@ -78,9 +79,9 @@ func (f *follower) consume(g *goroutine, e Event) {
 func (f *follower) reopen(in *intake, e Event) {
 	const mostOpen = 8 // beside the first, which may be the job
 	records := e.records()
-	// Once a loop has come round, a queue that was asked only that once is no part of it. It held a backlog, or one job's reply.
-	if slices.ContainsFunc(in.open, func(t taking) bool { return slices.Contains(e.Asked, t.queue) }) {
-		in.open = slices.DeleteFunc(in.open, func(t taking) bool { return f.asks[t.queue].count == 1 && f.asks[t.queue].last < f.now })
+	if i := slices.IndexFunc(in.open, func(t taking) bool { return slices.Contains(e.Asked, t.queue) }); i >= 0 {
+		round := in.open[i]
+		in.open = slices.DeleteFunc(in.open, func(t taking) bool { return f.endsWith(t.queue, round) })
 	}
 	in.open = slices.DeleteFunc(in.open, func(t taking) bool {
 		return slices.Contains(e.Asked, t.queue) || len(records) > 0 && (t.queue == e.Queue || f.siblings[[2]uint64{t.queue, e.Queue}])
@@ -89,8 +90,15 @@ func (f *follower) reopen(in *intake, e Event) {
 		in.open = slices.Delete(in.open, 1, 2)
 	}
 	if len(records) > 0 {
-		in.open = append(in.open, taking{e.Queue, records})
+		in.open = append(in.open, taking{e.Queue, records, f.now})
 	}
+}
+
+// endsWith reports whether a queue is no part of a loop that has just come round, and so held a backlog or one job's reply.
+// It is never asked again, and was asked only once, or only within this round of a loop that goes on.
+func (f *follower) endsWith(queue uint64, round taking) bool {
+	asks := f.asks[queue]
+	return asks.last < f.now && (asks.count == 1 || asks.first > round.at && f.asks[round.queue].last > f.now)
 }
 
 // takeForJob gives records to a worker that has a job from a channel. The first are a step of that job; later ones may be work of their own.

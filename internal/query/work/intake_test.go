@@ -148,3 +148,29 @@ func TestAListForOneJobsReplyEndsWithThatJob(t *testing.T) {
 		s.calls(worker, surely(22))
 	})
 }
+
+func TestAReplyThatIsPolledForEndsWithItsJob(t *testing.T) {
+	play(t, func(s *script) {
+		s.awaits(worker, 20)
+		s.calls(worker, surely(20))
+		s.pops(worker, 0, another, false)
+		s.pops(worker, 21, another, false)
+		s.calls(worker, Cause{20, Batched}, Cause{21, Batched})
+		for job := Request(22); job <= 23; job++ {
+			s.awaits(worker, job)
+			s.calls(worker, surely(job))
+		}
+	})
+}
+
+func TestAListThatWasIdleStillHasTheJobInHand(t *testing.T) {
+	play(t, func(s *script) {
+		s.pops(worker, 0, jobs, false)
+		s.awaits(worker, 20)
+		s.calls(worker, surely(20))
+		for seat := Request(21); seat <= 23; seat++ {
+			s.pops(worker, seat, another, false)
+			s.calls(worker, Cause{20, Batched}, Cause{seat, Batched})
+		}
+	})
+}

@@ -94,7 +94,7 @@ func (f *follower) isIdle(g *goroutine) bool {
 
 // leave counts some work as unfinished.
 func (f *follower) leave(c claim, p Pending) {
-	for _, r := range c.requests() {
+	for _, r := range slices.Concat(c.requests(), c.cancellation.requests()) {
 		if !slices.Contains(f.Unfinished[r], p) {
 			f.Unfinished[r] = append(f.Unfinished[r], p)
 		}

@@ -57,10 +57,10 @@ func TestAFunctionThatAwaitsACancellationIsItsRequests(t *testing.T) {
 			s.notes = append(s.notes, abi.Note{Kind: abi.NoteArm, Goroutine: 1 + 2*r, Object: jobs + r, Site: loop | abi.OfContext})
 		}
 		s.answers(1)
-		for address, want := range map[uint64]Cause{jobs: surely(1), another: {2, Woken}} { // the second was set before the notes
+		for address, want := range map[uint64][]Cause{jobs: {surely(1), {2, Cancelled}}, another: {{2, Woken}}} { // the second predates the notes
 			s.notes = append(s.notes, abi.Note{Kind: abi.NoteFire, Goroutine: 2, Object: address, Site: abi.OfContext})
 			s.note(abi.NoteStart, 2, 0, address)
-			s.calls(address, want)
+			s.calls(address, want...)
 			s.note(abi.NoteExit, address, 0, 0)
 		}
 		s.note(abi.NoteStart, 2, 0, child)

@@ -1,6 +1,7 @@
 package work
 
 import (
+	"cmp"
 	"iter"
 
 	"reprise.dev/reprise/internal/shim/abi"
@@ -44,10 +45,10 @@ type usage struct {
 	workers     map[uint64]*rhythm // the goroutines that take from a channel that another made
 }
 
-// An asking is how often a queue is asked for records, and when last.
+// An asking is how often a queue is asked for records, and when first and last.
 type asking struct {
-	count int
-	last  position
+	count       int
+	first, last position
 }
 
 // A rhythm is how a worker's takes and sends alternate.
@@ -151,7 +152,7 @@ func (u *usage) noteAsking(asked map[uint64][]uint64, goroutine uint64, e Event,
 		return
 	}
 	for _, next := range e.Asked {
-		u.asks[next] = asking{u.asks[next].count + 1, now}
+		u.asks[next] = asking{u.asks[next].count + 1, cmp.Or(u.asks[next].first, now), now}
 		for _, empty := range asked[goroutine] {
 			u.siblings[[2]uint64{empty, next}] = true
 		}

@@ -27,18 +27,13 @@ func (g *goroutine) actor() actor { return actor{g.claim, g.lastCall} }
 // afterCall reports whether a value's sender had made a call, and so may be leaving its connection for others.
 func (v value) afterCall() bool { return v.sender.lastCall != 0 && v.sender.Doubt != Outlives }
 
-// A lockWait is a goroutine's wait for a mutex.
-type lockWait struct {
-	address uint64
-	holders []holder // the first few that held it meanwhile, or that those had waited for
-}
-
+// A holder had a mutex while a goroutine waited for it.
 type holder struct {
 	actor
 	until uint64 // the last event before it unlocked
 }
 
-// release follows a NoteRelease. A mutex passes from each waiter to the next, who has waited for the earlier holders too.
+// release follows a NoteRelease. Whoever waits for a mutex also waits for those that keep its holder from this or any other.
 func (f *follower) release(g, waiter *goroutine, n abi.Note) {
 	const mostHolders = 16
 	waiter.wait = wait{}
@@ -46,14 +41,12 @@ func (f *follower) release(g, waiter *goroutine, n abi.Note) {
 		f.waited(waiter, g.actor(), Wait{After: waiter.seen, Joined: n.Object == 0})
 		return
 	}
-	var holders []holder
-	if g.lock.address == n.Object {
-		holders = slices.DeleteFunc(slices.Clone(g.lock.holders), func(h holder) bool { return h.until < waiter.seen })
-	}
-	waiter.lock = lockWait{n.Object, append(holders[:min(len(holders), mostHolders)], holder{g.actor(), f.lastEvent})}
-	for _, h := range waiter.lock.holders {
+	holders := slices.DeleteFunc(slices.Clone(g.holders), func(h holder) bool { return h.until < waiter.seen })
+	holders = append(holders[:min(len(holders), mostHolders)], holder{g.actor(), f.lastEvent})
+	for _, h := range holders {
 		f.waited(waiter, h.actor, Wait{After: waiter.seen, Locked: true})
 	}
+	waiter.holders = slices.Concat(holders, waiter.holders[:min(len(waiter.holders), mostHolders)])
 }
 
 // waited notes that a goroutine's wait has been ended.

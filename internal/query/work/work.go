@@ -40,12 +40,13 @@ type Doubt uint8
 
 // The doubts.
 const (
-	Certain  Doubt = iota
-	Outlives       // the request started a goroutine or a timer that goes on without it, and may serve others
-	Woken          // the request woke the goroutine, and gave it nothing; the work was in shared memory
-	Batched        // the goroutine held several requests' jobs
-	Polled         // the goroutine runs on a ticker, and may have work of its own beside the jobs that it finds
-	Handed         // the request sent the goroutine a value that may be a job, a result or a connection
+	Certain   Doubt = iota
+	Outlives        // the request started a goroutine or a timer that goes on without it, and may serve others
+	Woken           // the request woke the goroutine, and gave it nothing; the work was in shared memory
+	Batched         // the goroutine held several requests' jobs
+	Polled          // the goroutine runs on a ticker, and may have work of its own beside the jobs that it finds
+	Handed          // the request sent the goroutine a value that may be a job, a result or a connection
+	Cancelled       // the request set a context.AfterFunc and another ended the context, or the reverse
 )
 
 // A Cause is a request that an event was done for, or may have been.
@@ -80,6 +81,9 @@ func (a *Attribution) Causes(event uint64) (causes []Cause, noted bool) {
 	if c.handed != 0 {
 		causes = append(causes, Cause{c.handed, Handed})
 	}
+	for _, r := range c.cancellation.requests() {
+		causes = append(causes, Cause{r, Cancelled})
+	}
 	return causes, noted
 }
 
@@ -112,6 +116,8 @@ type claim struct {
 	batch  *batch // if set, the Cause is empty
 	origin uint64 // of background work: the event of the timer that began it, if any
 	late   bool   // it has passed through a timer since its request was answered
+
+	cancellation *cancellation // if it has passed through a context.AfterFunc
 }
 
 func (c claim) isCertain() bool {
