@@ -114,6 +114,12 @@ func (s *scan) examineListed(data []byte) {
 	}
 	s.undone = append(s.undone, name)
 	s.decompressUnmarked(data)
+	for i := range data { // what comes before a list can pass for its first bytes, as the end of "payload" does
+		if compressionOf(data[i:]) != nil {
+			s.decompress(data[i:])
+			break
+		}
+	}
 	s.undone = s.undone[:len(s.undone)-1]
 	jumps := 0 // between the two halves of the range; half of all random bytes make one
 	for i := 1; i < len(data); i++ {

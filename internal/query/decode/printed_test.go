@@ -74,3 +74,15 @@ func TestCompressedBytesThatParseAsProtobufAreSearched(t *testing.T) {
 		t.Errorf("it gives %+v", result)
 	}
 }
+
+func TestAWordBeforeAListDoesNotHideItsCompressedBytes(t *testing.T) {
+	var packed bytes.Buffer
+	z := gzip.NewWriter(&packed)
+	fmt.Fprint(z, strings.Repeat("cancel ORDER-17, ", 20))
+	_ = z.Close() // a buffer takes anything
+	for _, before := range []string{"payload", "received", "12:30:45"} {
+		if result := NewScanner("ORDER-17").Scan(fmt.Appendf(nil, "%s % x", before, packed.Bytes())); result.Excerpt == nil {
+			t.Errorf("it is not found after %q", before)
+		}
+	}
+}
