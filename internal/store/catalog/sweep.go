@@ -19,7 +19,8 @@ import (
 type sweep struct {
 	hits      []caches.Hit
 	unscanned []unscanned
-	failure   error // why it is not known what there was to scan
+	gaps      []window.Gap // in which events are missing
+	failure   error        // why it is not known what there was to scan
 }
 
 // An unscanned is some time of a process that its host did not scan.
@@ -41,6 +42,8 @@ func (c *Catalog) sweep(ctx context.Context, w *Widening) error {
 			w.swept.failure = err
 		}
 	}
+	// Every host is awaited for the last few seconds.
+	w.swept.gaps = slices.DeleteFunc(m.Gaps(m.From, w.now-usualLag.Microseconds()), func(g window.Gap) bool { return g.Level != format.LevelMissing })
 	full, err := w.scanner.scan(ctx, c.withRunUp(w.limit.From), w.limit.To, false)
 	if err != nil {
 		return err
@@ -70,10 +73,9 @@ func (c *Catalog) sweep(ctx context.Context, w *Widening) error {
 }
 
 // canReplay reports whether a whole plan may be fetched in place of a scan. A gap would be of no use to the search, and could
-// keep its window from being rerun. Every host is awaited for the last few seconds.
+// keep its window from being rerun.
 func (w *Widening) canReplay(m *window.Manifest) bool {
-	isMissing := func(g window.Gap) bool { return g.Level == format.LevelMissing }
-	return m.CountEvents(m.From, m.To) <= w.SpareEvents && !slices.ContainsFunc(m.Gaps(m.From, w.now-usualLag.Microseconds()), isMissing)
+	return m.CountEvents(m.From, m.To) <= w.SpareEvents && len(w.swept.gaps) == 0
 }
 
 // lacks returns what a scan did not cover of a plan, within some time.
@@ -98,6 +100,10 @@ func (w *Widening) unswept(from, to int64) (list []string) {
 		}
 		if w.swept.failure != nil {
 			list = append(list, fmt.Sprintf("%s: it is not known whether the hosts scanned all of that time: %v", side, w.swept.failure))
+		}
+		gaps := slices.DeleteFunc(slices.Clone(w.swept.gaps), func(g window.Gap) bool { return !g.Overlaps(beyond.From, beyond.To) })
+		if len(gaps) > 0 {
+			list = append(list, fmt.Sprintf("%s: the record lacks %v (gap 1 of %d)", side, gaps[0], len(gaps)))
 		}
 		first, last := beyond.To, beyond.From
 		for _, u := range w.swept.unscanned {

@@ -72,3 +72,11 @@ func TestAnEncodedTextThatBeganLongBeforeItsEndIsReplayed(t *testing.T) {
 		t.Errorf("the suspects are %v", minutes)
 	}
 }
+
+func TestAGapBeyondASilenceIsNamed(t *testing.T) {
+	p := newPast(t)
+	scanned, _ := p.swept(t, 85.5, 1e6, &fakeCaches{hits: []caches.Hit{p.hitAt(85.5)}, covered: caches.Ranges{{Last: 1 << 40}}})
+	if len(scanned.Unswept) != 1 || !strings.HasPrefix(scanned.Unswept[0], "later: the record lacks ") {
+		t.Errorf("minute 90 is lost, and it says %q", scanned.Unswept)
+	}
+}
