@@ -1,0 +1,9 @@
+# QU3: an outside spooler is shown as `unknown`
+
+State: open
+
+**Found by** an independent test of the fixes to searches and links.
+**How it showed.** An unrecorded server took a line, gave no answer, and passed it on 15 s later to an idle recorded listener. Both peers were `unknown`, and `outside_peers` lacked it.
+**Cause.** The fix of [QM1](QM1-paused-server-calls-its-client-outside.md) lets a connection have waited since the backlog was last found empty. For an idle listener that is long ago.
+**Tried.** Nothing, for lack of time. A fix needs evidence that the listener was not paused. Undoing QM1 is worse: it calls a recorded peer `outside`.
+**Test.** `TestKnownIssueAnIdleListenerMayMeetAClientThatClosedLongBefore`
