@@ -89,3 +89,18 @@ These were read by someone who had not changed them.
 
 That reading also found that `verifyDeferred` accepts a gap at any time of the next window; that the scratch stores' test relies on margins of 500 ms with no check for stalls;
 and that `TestRerunAcrossKillsAndACut` has a narrower workload than before, since it discards up to two starved recordings. None of these has been changed.
+
+## The changes from 02d60657 to a8143009
+
+A model that wrote none of them read every hunk that removes or alters a line of a test. It ran nothing.
+
+| Test | Was weaker by | Now |
+|---|---|---|
+| The known issues of a lost chunk and of encoded text | Their successors showed only the part that was fixed. | Restored, as known issues |
+| The known issue of a crowded `/dev/shm` | Its successor measured an inner function. | Restored, as an ordinary test |
+| `TestAHistoryFetchesOnlyItsStory…` | It narrowed `--within`. | The default is checked too. |
+| `TestAMachineThatRestartsEndsItsEarlierIncarnation` | It skips on a machine with no hardware id. | Still so |
+| The known issue of a second Redis list | It demands a doubt, and no longer certainty. | Accepted: the recording cannot decide. |
+| `TestAFirstBindDoesNotWait`, `TestTryingAQueueIsAStepOfOtherWork` | The first lost its bound of 1.5 s, and the second its case of one queue. | Still so |
+
+Of the admitted tests, that reader found O69, O70, O74 to O77 and O79 restored. O72 has a race with margins of 10 ms, though starved recordings are still made again. O71 and O80 are half done, and O68, O73 and O78 are not.

@@ -101,3 +101,17 @@ The same, after the later fixes. HTTP lost about four points, perhaps to one mor
 | 12c6c5d | As starved, two more did. Also, [etcd was never founded](bugs/N-slow-recorders-never-found-etcd.md), and [a history stopped early](bugs/N-history-stops-at-an-overdue-process.md). |
 | 6e9ea8c | Two tests staged too little. One still demanded that `step` refuse the messages level, which was E14. |
 | 49e9e83 | [A request at the edge of a log](bugs/N-request-at-a-logs-edge-spoils-a-verdict.md). |
+
+**One run of a8143009 failed,** on 22 cores beside other work, in one new probe. Its replay [died of reading a freed page](bugs/O44-freed-arena-kills-the-service.md), so the fix that it tested was undone.
+
+**The soak had rotted.** Parts of it were run on 02d60657.
+
+| Test | Outcome |
+|---|---|
+| `TestScratchRerunsAgreeWithLiveDelays` | All 34 reruns from a dump were inconclusive, for a transaction from before the window. After a first fix 67 of 68 agreed. It was not run again after the later ones. |
+| `TestNoVerdictIsFalse` | No verdict was `absent`, since a `grpc-timeout` differed by microseconds. That is fixed. |
+| `TestKnownFaultNewHostWithoutRecorders` | It shows O6, and is now `TestKnownIssueANewHostWithoutRecordersIsLeftOut`. |
+| Four bugs planted in the simulation | They quoted code that was gone. They were brought up to date, but none has been seen to be caught since: one ran for six minutes on two cores and was not. |
+| `TestClassicBugs`, six other known faults and eight slow scenarios | They passed. |
+
+`make production` with 30 processes, 10 s epochs and a quarter of the compute ran to its end on that commit: of 13,066 requests under faults, 191 failed and none got a wrong answer.
