@@ -3,14 +3,22 @@ MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path '*/testd
 
 export CGO_ENABLED := 0
 
-.PHONY: build demo production check test soak lint bench measure-reruns clean
+.PHONY: build install release demo production check test soak lint bench measure-reruns clean
 
 build: ## one static binary, bin/reprise
 	go build -trimpath -o bin/reprise ./cmd/reprise
 
+PREFIX ?= /usr/local
+install: build ## copy it to PREFIX/bin
+	install -D bin/reprise $(DESTDIR)$(PREFIX)/bin/reprise
+
+release: ## an archive, a Debian package, a container image and the Helm chart, in bin/release; VERSION names them
+	go -C deploy/release run . -source $(CURDIR) -o $(abspath $(or $(OUT),bin/release)) $(if $(VERSION),-version $(VERSION))
+
 demo: build ## from a double booking to its cause, in three clusters on this machine; pass flags in ARGS
 	go -C examples/larkspur build -o ../../bin/ ./cmd/larkspur-load ./cmd/larkspur-topology
 	cd examples/larkspur && ../../bin/reprise build -o ../../bin/larkspur ./cmd/larkspur
+	cd examples/larkspur && ../../bin/reprise build -ldflags "-X main.version=fixed" -o ../../bin/larkspur-fixed ./cmd/larkspur
 	go build -o bin/demo ./examples/demo
 	bin/demo $(ARGS)
 

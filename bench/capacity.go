@@ -7,8 +7,6 @@ import (
 	"io"
 	"log"
 	"net/http"
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -16,8 +14,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
-
-	"reprise.dev/reprise/test/harness"
 )
 
 // A capacityBench calls a service with empty handlers as fast as it answers.
@@ -64,21 +60,10 @@ func (b *capacityBench) compare(ctx context.Context, f *figures, protocol string
 
 // measure also returns the share of the time in which at least messages were recorded.
 func (b *capacityBench) measure(ctx context.Context, recorded bool, dial dialer) (perSecond, logged float64, err error) {
-	binary, builder, ip := filepath.Join(b.dir, "echo"), "go", loopback()
-	if recorded {
-		binary, builder = binary+"-recorded", b.reprise
-	}
-	if _, missing := os.Stat(binary); missing != nil {
-		if err := harness.Build(ctx, []string{".", builder, "build", "-o", binary, "./bench/echo"}); err != nil {
-			return 0, 0, err
-		}
-	}
-	d, err := b.startHost(ctx, ip+":7000", nil, object{
-		"name": "echo", "host": "us-1", "record": recorded, "env": object{"GOMAXPROCS": b.cores}, "command": []string{binary, ip + ":7000", ip + ":7001"},
-	})
+	d, err := b.startEchoOn(ctx, b.cores, recorded)
 	defer d.stop()
 	if err == nil {
-		_, err = b.flatOut(ctx, ip, dial, b.warmUp)
+		_, err = flatOut(ctx, d.ip(), dial, b.callers, b.warmUp)
 	}
 	if err != nil {
 		return 0, 0, err
@@ -89,7 +74,7 @@ func (b *capacityBench) measure(ctx context.Context, recorded bool, dial dialer)
 		}
 		return 0, nil
 	})
-	perSecond, err = b.flatOut(ctx, ip, dial, b.length)
+	perSecond, err = flatOut(ctx, d.ip(), dial, b.callers, b.length)
 	samples, failed := finish()
 	for _, sample := range samples {
 		logged += sample
@@ -97,11 +82,11 @@ func (b *capacityBench) measure(ctx context.Context, recorded bool, dial dialer)
 	return perSecond, logged / float64(len(samples)), errors.Join(err, failed)
 }
 
-func (b *capacityBench) flatOut(ctx context.Context, ip string, dial dialer, length time.Duration) (perSecond float64, err error) {
+func flatOut(ctx context.Context, ip string, dial dialer, connections int, length time.Duration) (perSecond float64, err error) {
 	var served atomic.Int64
 	var callers errgroup.Group
 	end := time.Now().Add(length)
-	for range b.callers {
+	for range connections {
 		callers.Go(func() error {
 			call, hangUp, err := dial(ctx, ip)
 			if err != nil {

@@ -24,7 +24,7 @@ type hostsBench struct {
 
 func hostsBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) error {
 	var b hostsBench
-	sizes := flags.String("hosts", "10,100", "the fleets' sizes; each host takes about 70 MB and 4% of a core, so for 1,000 see scale-record -hosts")
+	sizes := flags.String("hosts", "10,100", "the fleets' sizes; each host takes about 70 MB and 4% of a core, so for 1,000 see production -team")
 	runs := flags.Int("runs", 1, "how many times to run each")
 	flags.DurationVar(&b.length, "for", 70*time.Second, "how long to measure; the seal costs most to find just after an epoch of 60 s has ended")
 	flags.Float64Var(&b.share, "load", 0.1, "the `share` of 75 messages a second to send for each process")

@@ -25,7 +25,7 @@ var injected = []string{
 // inject applies those in turn until a time, each to a service drawn at random, and counts them.
 // They are no part of the published schedule.
 func (f *fleet) inject(ctx context.Context, seed uint64, every time.Duration, until time.Time) (applied int, err error) {
-	t, err := topology.Load(f.topology(), f.machine)
+	t, err := topology.Load(f.topology(), "")
 	if err != nil {
 		return 0, err
 	}

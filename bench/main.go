@@ -1,21 +1,28 @@
 // Command bench measures Reprise on Larkspur. Run it from the repository's root:
 //
 //	go run ./bench production   the main job, on the production profile: what is recorded, at what cost, and the engineer's waits
+//	go run ./bench production-audit
+//	                            its questions alone, of a fleet that is kept up, as on many computers; see docs/full-scale.md
 //	go run ./bench service      one service, recorded and replayed, beside stock Go
 //	go run ./bench latency      what recording adds to one hop, beside hogs, fsync, large heaps and failing recorders
 //	go run ./bench checkpoints  how long they stop a service, by the size of its heap
 //	go run ./bench outgrow      a service that is given more than one core can do, and then less
 //	go run ./bench computing    what recording adds to handlers that compute, and to etcd at half its capacity
 //	go run ./bench capacity     the share of its throughput that an HTTP or gRPC service keeps, flat out
+//	go run ./bench call         the CPU time of an HTTP call between two exact processes
+//	go run ./bench one-core     what recording adds on a host of one core, with a large heap and a small neighbour
+//	go run ./bench shedding     a host of one core that can serve its load only if it records less
 //	go run ./bench fleet        three clusters at several sizes, beside a stock fleet
 //	go run ./bench faults       the share of windows that seal and replay exactly, while things fail
 //	go run ./bench replay       a window's replay, against what it cost live
+//	go run ./bench cost         the CPU of agents and recorders on the production profile, idle and busy
+//	go run ./bench message-cost the same for each message of plain Larkspur, and the whole beside OpenTelemetry
 //	go run ./bench hosts        how the seal's lag and the cost of recording grow with the number of hosts
+//	go run ./bench groups       how much a cluster can store, by its groups of recorders; the hosts are synthetic
+//	go run ./bench status       the recorders' CPU and the wait for `status`, under 1,000 synthetic hosts
 //	go run ./bench wait         how long an engineer waits for a history, a pull, a check and the rest
 //	go run ./bench overload     what a rerun of a fleet with too few cores changes by itself
 //	go run ./bench ui           the page of `reprise ui` on a window of 2,400 processes, in Chromium
-//	go run ./bench scale-record, scale-replay, scale-wait, scale-report
-//	                            the whole fleet on real machines; docs/full-scale.md says how
 //	go run ./bench programs     build everything into a folder, for another machine
 //
 // Each builds what it needs, prints progress to stderr, and prints its figures last. A missed
@@ -46,25 +53,30 @@ import (
 type benchmark func(*flag.FlagSet) func(context.Context, *rig, *figures) error
 
 var benchmarks = map[string]benchmark{
-	"capacity":     capacityBenchmark,
-	"checkpoints":  checkpointsBenchmark,
-	"computing":    computingBenchmark,
-	"faults":       faultsBenchmark,
-	"fleet":        fleetBenchmark,
-	"hosts":        hostsBenchmark,
-	"latency":      latencyBenchmark,
-	"outgrow":      outgrowBenchmark,
-	"overload":     overloadBenchmark,
-	"production":   productionBenchmark,
-	"programs":     programsBenchmark,
-	"replay":       replayBenchmark,
-	"scale-record": scaleRecordBenchmark,
-	"scale-replay": scaleReplayBenchmark,
-	"scale-report": scaleReportBenchmark,
-	"scale-wait":   scaleWaitBenchmark,
-	"service":      serviceBenchmark,
-	"ui":           uiBenchmark,
-	"wait":         waitBenchmark,
+	"alone":            aloneBenchmark,
+	"call":             callBenchmark,
+	"capacity":         capacityBenchmark,
+	"checkpoints":      checkpointsBenchmark,
+	"computing":        computingBenchmark,
+	"cost":             costBenchmark,
+	"faults":           faultsBenchmark,
+	"fleet":            fleetBenchmark,
+	"groups":           groupsBenchmark,
+	"hosts":            hostsBenchmark,
+	"latency":          latencyBenchmark,
+	"message-cost":     messageCostBenchmark,
+	"one-core":         oneCoreBenchmark,
+	"outgrow":          outgrowBenchmark,
+	"overload":         overloadBenchmark,
+	"production":       productionBenchmark,
+	"production-audit": auditBenchmark,
+	"programs":         programsBenchmark,
+	"replay":           replayBenchmark,
+	"service":          serviceBenchmark,
+	"shedding":         sheddingBenchmark,
+	"status":           statusBenchmark,
+	"ui":               uiBenchmark,
+	"wait":             waitBenchmark,
 }
 
 func main() {

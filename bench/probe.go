@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
-	"io"
 	"os"
 	"strconv"
 	"strings"
@@ -13,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/test/harness"
 )
 
@@ -91,7 +90,7 @@ func ringOf(pid int) (ring abi.Ring, err error) {
 	return ring, err
 }
 
-func readRing(pid int, offset int64, into any) error {
+func readRing[T any](pid int, offset int64, into *T) error {
 	proc, err := procfs.NewProc(pid)
 	if err != nil {
 		return err
@@ -104,14 +103,20 @@ func readRing(pid int, offset int64, into any) error {
 		if !strings.HasSuffix(m.Pathname, ".ring") {
 			continue
 		}
-		file, err := os.Open(m.Pathname)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		return binary.Read(io.NewSectionReader(file, offset, abi.RingHeader), binary.LittleEndian, into)
+		return readMemory(m.Pathname, offset, into)
 	}
 	return fmt.Errorf("process %d is not being recorded", pid)
+}
+
+// readMemory reads a value as it lies in memory. Package binary would leave out the padding between its fields.
+func readMemory[T any](path string, offset int64, into *T) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.ReadAt(kernel.BytesOf(into), offset)
+	return err
 }
 
 // shimMemory is what a recorded process holds for its driver, in MB: all that is resident outside

@@ -1,184 +1,69 @@
 package main
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"io/fs"
-	"log"
-	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
-
-	"reprise.dev/reprise/examples/production/profile"
-	"reprise.dev/reprise/test/harness"
 )
 
-// A verdict is a line of "reprise windows".
-type verdict struct {
-	span
-	State  string
-	Absent []string
-}
-
-func (b *productionBench) verdicts(ctx context.Context, within span) ([]verdict, error) {
-	res, err := b.ask(ctx, nil, "windows")
+// addLevels adds how much of the run some windows hold, and returns what they lack.
+func (a *audit) addLevels(windows []auditedWindow) (lacking gaps, err error) {
+	truth, err := a.readLogs(span{To: time.Now()})
 	if err != nil {
 		return nil, err
 	}
-	all, err := harness.List[verdict](res.Stdout)
-	for i := range all {
-		all[i].span = all[i].intersect(within)
-	}
-	return slices.DeleteFunc(all, func(v verdict) bool { return v.length() == 0 }), err
-}
-
-// awaitVerdict returns once none of the run is open, or after the time that it has to settle.
-func (b *productionBench) awaitVerdict(ctx context.Context, run span) error {
-	for deadline := time.Now().Add(settle); time.Now().Before(deadline); time.Sleep(time.Second / 2) {
-		all, err := b.verdicts(ctx, run)
-		if err != nil || !slices.ContainsFunc(all, func(v verdict) bool { return v.State == "open" }) {
-			return err
+	slices.SortFunc(windows, func(v, w auditedWindow) int { return v.From.Compare(w.From) })
+	var sum totals
+	var pulled, checked, verified, cpu time.Duration
+	var deliveriesReplayed int
+	unpulled := a.Run
+	for _, w := range windows {
+		lacking = slices.Concat(lacking, w.Lacking, gaps{{span: span{unpulled.From, w.From}, Level: missingLevel}})
+		unpulled.From = w.To.Add(time.Microsecond)
+		pulled += w.intersect(a.Run).length()
+		if w.Totals.Deliveries > 0 {
+			checked += w.length()
+			sum.add(w.Totals)
+		}
+		if w.Printed != nil {
+			verified, cpu, deliveriesReplayed = verified+w.intersect(a.Run).length(), cpu+w.CPU, deliveriesReplayed+w.Totals.Deliveries
+		}
+		if err := truth.mark(w.Printed); err != nil {
+			a.wrongAnswer("%w", err)
 		}
 	}
-	return nil
-}
-
-// A pull is a window to ask for.
-type pull struct {
-	span
-	more    []string // flags
-	lacking gaps     // what is known beforehand
-}
-
-// planPulls returns the pulls that get the most of a run. A release with no --partial gets the time that is
-// sealed, and the time that lacks only whole hosts.
-func (b *productionBench) planPulls(ctx context.Context, run span) (pulls []pull, err error) {
-	add := func(p pull) {
-		for whole := p.span; whole.length() > 0; whole.From = whole.From.Add(b.window) {
-			p.span = span{whole.From, whole.From.Add(b.window - time.Microsecond)}.intersect(whole)
-			pulls = append(pulls, p)
-		}
-	}
-	if b.fleet.Has(ctx, "pull", "--partial") {
-		add(pull{span: run, more: []string{"--partial"}})
-		return pulls, nil
-	}
-	all, err := b.verdicts(ctx, run)
-	for _, v := range all {
-		if v.State != "sealed" && v.State != "partial" {
-			continue
-		}
-		p := pull{span: v.span}
-		for _, host := range v.Absent {
-			p.more, p.lacking = append(p.more, "--accept-absent", host), append(p.lacking, gap{span: v.span, Host: host, Level: missingLevel})
-		}
-		add(p)
-	}
-	return pulls, err
-}
-
-// replayAll pulls, checks and replays all that there is of a run, and returns what it lacks.
-func (b *productionBench) replayAll(ctx context.Context, run span, truth *liveLogs) (lacking gaps, err error) {
-	pulls, err := b.planPulls(ctx, run)
-	if err != nil {
-		return nil, err
-	}
-	var sum windowTotals
-	unpulled := run
-	for i, p := range pulls {
-		window := filepath.Join(b.fleet.Dir, fmt.Sprint("window-", i))
-		r, err := b.replayOne(ctx, p, window, truth)
-		b.rig.remove(window)
-		switch {
-		case ctx.Err() != nil:
-			return nil, ctx.Err()
-		case outcome(err) == "unsealed":
-			log.Print(err)
-			continue
-		case err != nil:
-			b.wrongAnswer("%w", err)
-			continue
-		}
-		lacking = slices.Concat(lacking, r.lacking, gaps{{span: span{unpulled.From, p.From}, Level: missingLevel}})
-		unpulled.From = p.To
-		sum.add(r)
-	}
-	b.figures.add("time that can be pulled, %", 100*sum.length.Seconds()/run.length().Seconds()).AtLeast = 99.99
+	a.figures.add("time that can be pulled, %", 100*pulled.Seconds()/a.Run.length().Seconds()).AtLeast = 99.99
+	a.figures.add("time that was replayed, %", 100*verified.Seconds()/a.Run.length().Seconds()).AtLeast = 99.99
 	if messages := float64(sum.Deliveries); messages > 0 {
-		b.figures.add("log, B a message", sum.LogBytes/messages)
-		b.figures.add("payloads, B a message", sum.PayloadBytes/messages)
-		b.figures.add("checkpoints, B a message", sum.CheckpointBytes/messages)
-		b.figures.add("replay's CPU, µs a message", microsEach(sum.cpu, sum.Deliveries))
+		a.figures.add("messages a second", messages/checked.Seconds())
+		a.figures.add("log, B a message", sum.LogBytes/messages)
+		a.figures.add("payloads, B a message", sum.PayloadBytes/messages)
+		a.figures.add("checkpoints, B a message", sum.CheckpointBytes/messages)
 	}
-	return append(lacking, gap{span: unpulled, Level: missingLevel}), nil
+	if deliveriesReplayed > 0 {
+		a.figures.add("replay's CPU, µs a message", microsEach(cpu, deliveriesReplayed))
+	}
+	lacking = append(lacking, gap{span: unpulled, Level: missingLevel})
+	a.addProcessSeconds(lacking)
+	a.addHistories(truth)
+	return lacking, nil
 }
 
-// windowTotals are what some windows held, and what their replay cost.
-type windowTotals struct {
-	totals
-	length, cpu time.Duration
-	lacking     gaps
+func (t *totals) add(more totals) {
+	t.Deliveries += more.Deliveries
+	t.LogBytes += more.LogBytes
+	t.PayloadBytes += more.PayloadBytes
+	t.CheckpointBytes += more.CheckpointBytes
 }
 
-func (r *windowTotals) add(more windowTotals) {
-	r.Deliveries += more.Deliveries
-	r.LogBytes += more.LogBytes
-	r.PayloadBytes += more.PayloadBytes
-	r.CheckpointBytes += more.CheckpointBytes
-	r.length += more.length
-	r.cpu += more.cpu
-}
-
-func (b *productionBench) replayOne(ctx context.Context, p pull, window string, truth *liveLogs) (r windowTotals, err error) {
-	var pulled struct{ Missing gaps }
-	if _, err := b.ask(ctx, &pulled, slices.Concat([]string{"pull", "-o", window}, p.flags(), p.more)...); err != nil {
-		return r, err
-	}
-	if _, err := b.ask(ctx, &r.totals, "check", window); err != nil {
-		return r, err
-	}
-	logs := window + ".logs"
-	replay, err := b.ask(ctx, nil, "replay", window, "--logs", logs)
-	if err != nil {
-		return r, err
-	}
-	r.length, r.cpu, r.lacking = p.length(), replay.CPU, slices.Concat(p.lacking, pulled.Missing)
-	for name, live := range truth.byProcess {
-		output, outputErr := readIfThere(filepath.Join(logs, name+".out"))
-		unconfirmed, unconfirmedErr := readIfThere(filepath.Join(logs, name+".unconfirmed"))
-		if err := errors.Join(outputErr, unconfirmedErr); err != nil {
-			return r, err
-		}
-		for _, l := range live { // a process that was killed as it printed has that line quoted apart
-			l.replayed = l.replayed || strings.Contains(unconfirmed, strconv.Quote(l.text))
-		}
-		if err := matchReplay(live, output, p.span, r.lacking); err != nil {
-			b.wrongAnswer("%s of %s: %w", name, window, err)
-		}
-	}
-	return r, nil
-}
-
-func readIfThere(path string) (string, error) {
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return "", nil
-	}
-	return string(text), err
-}
-
-// addLevels adds the share of the time that processes ran for which the windows have them at each level.
-func (b *productionBench) addLevels(run span, lacking gaps) {
+// addProcessSeconds adds the share of the time that processes ran for which the windows have them at each level.
+func (a *audit) addProcessSeconds(lacking gaps) {
 	lostAt := map[string]time.Time{}
-	for _, loss := range b.fleet.Losses() {
+	for _, loss := range a.Losses {
 		lostAt[loss.Host] = loss.At
 	}
 	var lived, missing, inexact, longestTail time.Duration
-	for _, n := range b.fleet.Nodes(profile.Service) {
+	for _, n := range a.Services {
 		absent, degraded := lacking.of(n, missingLevel), lacking.of(n, missingLevel, messagesLevel)
 		if at, lost := lostAt[n.Host]; lost {
 			if i := slices.IndexFunc(absent, func(s span) bool { return s.widened(blur).holds(at) }); i >= 0 {
@@ -186,21 +71,45 @@ func (b *productionBench) addLevels(run span, lacking gaps) {
 			}
 			continue
 		}
-		for _, life := range n.Lives() {
+		for _, life := range n.Lives {
 			if life.To.IsZero() {
-				life.To = run.To
+				life.To = a.Run.To
 			}
-			ran := span(life).intersect(run)
+			ran := span(life).intersect(a.Run)
 			lived += ran.length()
 			missing += absent.lengthWithin(ran)
 			inexact += degraded.lengthWithin(ran)
 		}
 	}
 	share := func(d time.Duration) float64 { return 100 * d.Seconds() / lived.Seconds() }
-	b.figures.add("process-seconds exact, %", share(lived-inexact)).AtLeast = 99
-	b.figures.add("process-seconds at messages, %", share(inexact-missing))
-	b.figures.add("process-seconds missing, %", share(missing)).AtMost = 0.1
+	a.figures.add("process-seconds exact, %", share(lived-inexact)).AtLeast = 99
+	a.figures.add("process-seconds at messages, %", share(inexact-missing))
+	a.figures.add("process-seconds missing, %", share(missing)).AtMost = 0.1
 	if len(lostAt) > 0 {
-		b.figures.add("missing before a host's loss, s", longestTail.Seconds()).AtMost = 2
+		a.figures.add("missing before a host's loss, s", longestTail.Seconds()).AtMost = 2
 	}
+}
+
+// sampled lists the run's shipments that were logged at every hop, in order.
+func (a *audit) sampled(truth *liveLogs) (ids []string) {
+	inside := a.Run.widened(-blur)
+	for id, lines := range truth.byShipment {
+		if strings.HasSuffix(id, "0") && inside.holds(lines[0].at) && inside.holds(lines[len(lines)-1].at) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// addHistories adds the share of the sampled shipments of which every line, at every hop, was replayed.
+func (a *audit) addHistories(truth *liveLogs) {
+	sampled, whole := a.sampled(truth), 0.0
+	for _, id := range sampled {
+		if !slices.ContainsFunc(truth.byShipment[id], func(l *liveLine) bool { return !l.replayed }) {
+			whole++
+		}
+	}
+	a.figures.add("sampled requests", float64(len(sampled)))
+	a.figures.add("with their whole history, %", 100*whole/float64(max(len(sampled), 1))).AtLeast = 99
 }

@@ -3,8 +3,6 @@ package main
 import (
 	"slices"
 	"time"
-
-	"reprise.dev/reprise/examples/production/profile"
 )
 
 // A span is a stretch of time.
@@ -25,6 +23,20 @@ func (s span) intersect(other span) span {
 		s.To = other.To
 	}
 	return s
+}
+
+// divide cuts s into windows of at most some length. One of an epoch or more ends a little after a round of checkpoints,
+// so that the next has a short run-up, and its pull need not look back into the epoch before.
+func (s span) divide(length, epoch time.Duration) (windows []span) {
+	round := epoch / 6
+	for s.length() > length {
+		next := s.From.Add(length)
+		if length >= epoch {
+			next = next.Add(-time.Duration(next.Add(-round).UnixNano()) % epoch)
+		}
+		windows, s.From = append(windows, span{s.From, next.Add(-time.Microsecond)}), next
+	}
+	return append(windows, s)
 }
 
 func (s span) flags() []string {
@@ -49,7 +61,7 @@ type gap struct {
 type gaps []gap
 
 // of returns the times at which a node is at one of some levels, in order and with no overlaps.
-func (all gaps) of(n *profile.Node, levels ...level) (merged spans) {
+func (all gaps) of(n *instance, levels ...level) (merged spans) {
 	var found []span
 	for _, g := range all {
 		if (g.Host == "" || g.Host == n.Host) && (g.Process == "" || g.Process == n.Name) && slices.Contains(levels, g.Level) {

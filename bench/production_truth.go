@@ -1,12 +1,18 @@
 package main
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"reprise.dev/reprise/examples/production/profile"
 )
@@ -17,7 +23,8 @@ const blur = 500 * time.Millisecond
 
 // A liveLine is one line that a service printed live.
 type liveLine struct {
-	node     *profile.Node
+	node     *instance
+	number   int       // in its process's log, from 0
 	text     string    // with its newline
 	at       time.Time // by this machine's clock
 	replayed bool      // whether the replay of some window printed it too
@@ -31,38 +38,70 @@ type liveLogs struct {
 
 var shipmentID = regexp.MustCompile(`SHP-[0-9A-F]{6}-\d{8}`)
 
-// readLogs takes the nodes of each name in the order in which they ran.
-func readLogs(services []*profile.Node) (*liveLogs, error) {
-	named := map[string][]*profile.Node{}
-	for _, n := range services {
+func (a *audit) logOf(n *instance) string { return filepath.Join(a.Logs, n.Name+".out") }
+
+func (a *audit) servicesByName() map[string][]*instance {
+	named := map[string][]*instance{}
+	for _, n := range a.Services {
 		named[n.Name] = append(named[n.Name], n)
 	}
+	return named
+}
+
+// fetchLogs brings the logs that are on the team's other computers.
+func (a *audit) fetchLogs(ctx context.Context) error {
+	if a.Team == nil {
+		return nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(16)
+	for _, nodes := range a.servicesByName() {
+		group.Go(func() error { return profile.FetchLog(ctx, a.Team[nodes[0].Member], a.logOf(nodes[0])) })
+	}
+	return group.Wait()
+}
+
+// readLogs returns the lines that were printed in some time.
+func (a *audit) readLogs(within span) (*liveLogs, error) {
 	logs := &liveLogs{map[string][]*liveLine{}, map[string][]*liveLine{}}
-	for name, nodes := range named {
-		output, err := os.ReadFile(nodes[0].Stdout)
+	for name, nodes := range a.servicesByName() {
+		lines, err := readLog(a.logOf(nodes[0]), nodes, within)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%s: %w", name, err)
 		}
-		for text := range strings.Lines(string(output)) {
-			at, err := timeOfLine(text)
-			if err != nil {
-				return nil, fmt.Errorf("%s: %w", name, err)
-			}
-			at = at.Add(-nodes[0].ClockOffset)
-			if len(nodes) > 1 && at.After(nodes[1].Lives()[0].From.Add(-blur)) {
-				nodes = nodes[1:]
-			}
-			line := &liveLine{node: nodes[0], text: text, at: at}
-			logs.byProcess[name] = append(logs.byProcess[name], line)
-			if id := shipmentID.FindString(text); id != "" {
+		logs.byProcess[name] = lines
+		for _, line := range lines {
+			if id := shipmentID.FindString(line.text); id != "" {
 				logs.byShipment[id] = append(logs.byShipment[id], line)
 			}
 		}
 	}
 	for _, lines := range logs.byShipment {
-		slices.SortStableFunc(lines, func(a, b *liveLine) int { return a.at.Compare(b.at) })
+		slices.SortStableFunc(lines, func(l, m *liveLine) int { return l.at.Compare(m.at) })
 	}
 	return logs, nil
+}
+
+// readLog takes the nodes of one name, in the order in which they ran.
+func readLog(path string, nodes []*instance, within span) (lines []*liveLine, err error) {
+	output, err := os.ReadFile(path)
+	number := 0
+	for text := range bytes.Lines(output) {
+		stamp, _, _ := bytes.Cut(bytes.TrimPrefix(text, []byte("time=")), []byte(" "))
+		var at time.Time
+		if err := at.UnmarshalText(stamp); err != nil {
+			return nil, err
+		}
+		at = at.Add(-nodes[0].ClockOffset)
+		if len(nodes) > 1 && at.After(nodes[1].Lives[0].From.Add(-blur)) {
+			nodes = nodes[1:]
+		}
+		if within.holds(at) {
+			lines = append(lines, &liveLine{node: nodes[0], number: number, text: string(text), at: at})
+		}
+		number++
+	}
+	return lines, err
 }
 
 // claimed reports whether a window that covers some time, but for its gaps, must have the line.
@@ -91,19 +130,39 @@ func matchReplay(live []*liveLine, replayed string, covered span, lacking gaps) 
 	return nil
 }
 
-// addHistories adds the share of the sampled shipments of which every line, at every hop, was replayed.
-func (b *productionBench) addHistories(run span, truth *liveLogs) {
-	var sampled, whole float64
-	inside := run.widened(-blur)
-	for id, lines := range truth.byShipment {
-		if !strings.HasSuffix(id, "0") || !inside.holds(lines[0].at) || !inside.holds(lines[len(lines)-1].at) {
-			continue
+// lineRanges are some lines of each process, as the numbers of the first and the last in each run of them.
+type lineRanges map[string][][2]int
+
+// marked returns the lines that were replayed.
+func (logs *liveLogs) marked() lineRanges {
+	all := lineRanges{}
+	for name, lines := range logs.byProcess {
+		var ranges [][2]int
+		for _, l := range lines {
+			switch last := len(ranges) - 1; {
+			case !l.replayed:
+			case last >= 0 && ranges[last][1] == l.number-1:
+				ranges[last][1] = l.number
+			default:
+				ranges = append(ranges, [2]int{l.number, l.number})
+			}
 		}
-		sampled++
-		if !slices.ContainsFunc(lines, func(l *liveLine) bool { return !l.replayed }) {
-			whole++
+		all[name] = ranges
+	}
+	return all
+}
+
+// mark notes the lines that one window replayed, in logs that were read from their start. No line is in two windows.
+func (logs *liveLogs) mark(printed lineRanges) (err error) {
+	for name, ranges := range printed {
+		for _, r := range ranges {
+			for _, l := range logs.byProcess[name][r[0] : r[1]+1] {
+				if l.replayed {
+					err = errors.Join(err, fmt.Errorf("two windows have %s print %q", name, l.text))
+				}
+				l.replayed = true
+			}
 		}
 	}
-	b.figures.add("sampled requests", sampled)
-	b.figures.add("with their whole history, %", 100*whole/max(sampled, 1)).AtLeast = 99
+	return err
 }

@@ -3,9 +3,13 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log"
+	"math/rand/v2"
+	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -69,77 +73,190 @@ type history struct {
 	Events  []historyEvent
 }
 
-// timeWaits asks about some double bookings as an engineer would, with nothing pulled.
-func (b *productionBench) timeWaits(ctx context.Context, run span, truth *liveLogs, lacking gaps) error {
-	all := incidents(run, truth, lacking)
-	if len(all) < b.stories {
-		return fmt.Errorf("there were only %d double bookings; record for longer", len(all))
+// choose returns the live lines of the requests and the double bookings to ask about.
+func (a *audit) choose(lacking gaps) (requests [][]*liveLine, doubleBookings []incident, err error) {
+	truth, err := a.readLogs(span{To: time.Now()})
+	if err != nil {
+		return nil, nil, err
 	}
-	count := map[string]float64{}
-	for i, in := range all[:b.stories] {
-		window := filepath.Join(b.fleet.Dir, fmt.Sprint("story-", i))
-		if err := b.investigate(ctx, in, window, count); ctx.Err() != nil {
+	sampled, all := a.sampled(truth), incidents(a.Run, truth, lacking)
+	if len(sampled) < a.histories || len(all) < a.stories {
+		return nil, nil, fmt.Errorf("there were only %d sampled requests and %d double bookings; record for longer", len(sampled), len(all))
+	}
+	for _, i := range rand.New(rand.NewPCG(a.seed, 0)).Perm(len(sampled))[:a.histories] {
+		requests = append(requests, truth.byShipment[sampled[i]])
+	}
+	return requests, all[:a.stories], nil
+}
+
+// timeWaits asks about some requests and double bookings as an engineer would, with nothing pulled.
+func (a *audit) timeWaits(ctx context.Context, lacking gaps) error {
+	requests, doubleBookings, err := a.choose(lacking)
+	if err != nil {
+		return err
+	}
+	debug.FreeOSMemory() // a large fleet's logs take gigabytes
+	for i, lines := range requests {
+		window := filepath.Join(a.rig.dir, fmt.Sprint("request-", i))
+		if _, err := a.timeHistory(ctx, "history of a random request", lines, window); ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
-			log.Printf("no answer on %s: %v", in.shipment, err)
-			if o := outcome(err); o == "diverged" || o == "damaged" {
-				b.wrongAnswer("%s: %w", in.shipment, err)
-			}
+			a.noAnswer(shipmentID.FindString(lines[0].text), err)
 		}
-		b.rig.remove(window)
-		b.rig.remove(window + ".rerun")
+		a.rig.remove(window)
 	}
-	for _, name := range []string{"histories given", "states given", "reruns made", "reruns that show the cure"} {
-		b.figures.add(fmt.Sprintf("%s, of %d", name, b.stories), count[name])
+	count := map[string]float64{}
+	for i, in := range doubleBookings {
+		window := filepath.Join(a.rig.dir, fmt.Sprint("story-", i))
+		if err := a.investigate(ctx, in, window, count); ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
+			a.noAnswer(in.shipment, err)
+		}
+		a.rig.remove(window)
+		a.rig.remove(window + ".rerun")
+	}
+	for _, name := range []string{"histories given", "states given", "scoped reruns that show the cure", "reruns that show the cure", "explanations that name the race"} {
+		a.figures.add(fmt.Sprintf("%s, of %d", name, a.stories), count[name])
 	}
 	return nil
 }
 
-func (b *productionBench) investigate(ctx context.Context, in incident, window string, count map[string]float64) error {
-	// The engineer knows the time only to a quarter of an epoch.
-	around := in.lines[0].at.Add(-b.fleet.CheckpointEvery / 4).Format(time.RFC3339Nano)
-	log.Printf("asking about %s, around %s", in.shipment, around)
-	var h history
-	res, err := b.ask(ctx, &h, "history", in.shipment, "--around", around, "-o", window)
+// noAnswer takes the error that ended an investigation. A command may refuse time that is not sealed, and must not fail in any other way.
+func (a *audit) noAnswer(subject string, err error) {
+	log.Printf("no answer on %s: %v", subject, err)
+	_, exited := errors.AsType[*exec.ExitError](err)
+	switch o := outcome(err); {
+	case o == "diverged" || o == "damaged":
+		a.wrongAnswer("%s: %w", subject, err)
+	case exited && o != "unsealed":
+		a.fail(fmt.Errorf("%s: %w", subject, err))
+	}
+}
+
+// timeHistory times and checks the history of the shipment that some live lines are about.
+func (a *audit) timeHistory(ctx context.Context, figure string, lines []*liveLine, window string) (h history, err error) {
+	shipment, around := shipmentID.FindString(lines[0].text), lines[0].at.Add(-cmp.Or(a.offBy, a.Epoch/4)).Format(time.RFC3339Nano)
+	log.Printf("asking about %s, around %s", shipment, around)
+	var res harness.Result
+	memory, err := memoryDuring(ctx, func() (err error) {
+		res, err = a.ask(ctx, &h, "history", shipment, "--around", around, "-o", window)
+		return err
+	})
+	if err != nil {
+		return h, err
+	}
+	a.figures.add(figure+", s", res.Wall.Seconds()).AtMost = 10
+	a.figures.add(figure+", memory, MB", memory).AtMost = 2000
+	if err := h.check(lines); err != nil {
+		a.wrongAnswer("the history of %s %w", shipment, err)
+	}
+	return h, nil
+}
+
+func (a *audit) investigate(ctx context.Context, in incident, window string, count map[string]float64) error {
+	h, err := a.timeHistory(ctx, "history", in.lines, window)
 	if err != nil {
 		return err
 	}
 	count["histories given"]++
-	b.figures.add("history, s", res.Wall.Seconds()).AtMost = 10
-	if err := h.check(in.lines); err != nil {
-		b.wrongAnswer("the history of %s %w", in.shipment, err)
-	}
 	alarm := slices.IndexFunc(h.Events, func(e historyEvent) bool { return e.Text == in.alarm.text })
 	if alarm < 0 {
 		return fmt.Errorf("its history does not reach %q", symptom)
 	}
 
 	var state struct{ Value string }
-	if res, err = b.ask(ctx, &state, "state", window, h.Events[alarm].ID, "--print", "e.Shipment"); err != nil {
+	res, err := a.ask(ctx, &state, "state", window, h.Events[alarm].ID, "--print", "e.Shipment")
+	if err != nil {
 		return err
 	}
 	count["states given"]++
-	b.figures.add("first state, s", res.Wall.Seconds()).AtMost = 2
+	a.figures.add("first state, s", res.Wall.Seconds()).AtMost = 2
 	if state.Value != strconv.Quote(in.shipment) {
-		b.wrongAnswer("at %s the ledger's entry is for %s, and state says %s", h.Events[alarm].ID, in.shipment, state.Value)
+		a.wrongAnswer("at %s the ledger's entry is for %s, and state says %s", h.Events[alarm].ID, in.shipment, state.Value)
+	}
+
+	if a.Engineer.Has(ctx, "trace", "EVENT") {
+		var t trace
+		if res, err = a.ask(ctx, &t, "trace", window, h.Events[alarm].ID); err != nil {
+			return err
+		}
+		a.figures.add("trace, s", res.Wall.Seconds())
+		if err := t.check(in, h); err != nil {
+			a.wrongAnswer("the trace of %s %w", h.Events[alarm].ID, err)
+		}
 	}
 
 	delay, err := h.cure(in.alarm)
 	if err != nil {
 		return err
 	}
-	verdict, took, err := b.rerun(ctx, window, in.shipment, delay)
+	if !a.Engineer.Has(ctx, "rerun", "--traffic") {
+		return a.timeRerun(ctx, "rerun", count, window, in.shipment, delay)
+	}
+	if err := a.timeRerun(ctx, "scoped rerun", count, window, in.shipment, delay, "--traffic", "story"); err != nil {
+		return err
+	}
+	if err := a.timeExplain(ctx, count, window, in.shipment); err != nil {
+		return err
+	}
+	if a.Team != nil {
+		return nil // a fleet that needs several computers is too large to rerun whole on one
+	}
+	return a.timeRerun(ctx, "rerun", count, window, in.shipment, delay, "--traffic", "all")
+}
+
+// timeRerun times one kind of rerun, with a delay that must cure a double booking.
+func (a *audit) timeRerun(ctx context.Context, kind string, count map[string]float64, window, shipment, delay string, flags ...string) error {
+	verdict, took, err := a.rerun(ctx, window, shipment, delay, flags)
 	if err != nil {
 		return err
 	}
-	count["reruns made"]++
-	b.figures.add("rerun, s", took.Seconds()).AtMost = 10
+	if f := a.figures.add(kind+", s", took.Seconds()); !slices.Contains(flags, "all") {
+		f.AtMost = 10
+	}
 	switch verdict {
 	case "cured":
-		count["reruns that show the cure"]++
+		count[kind+"s that show the cure"]++
 	case "inconclusive":
 	default:
-		b.wrongAnswer("--delay %s cures %s, and the rerun's outcome is: %s", delay, in.shipment, verdict)
+		a.wrongAnswer("--delay %s cures %s, and the %s's outcome is: %s", delay, shipment, kind, verdict)
+	}
+	return nil
+}
+
+// An explanation is what "reprise explain" prints.
+type explanation struct {
+	Conclusion string
+	Causes     []struct{ Summary, Message string }
+}
+
+// timeExplain times the search for the cause, before its confirmation.
+func (a *audit) timeExplain(ctx context.Context, count map[string]float64, window, shipment string) error {
+	var x explanation
+	res, err := a.ask(ctx, &x, "explain", window, "--symptom", symptom, "--about", shipment, "--scratch", a.Engineer.Scratch, "--traffic", "story")
+	if err != nil {
+		return err
+	}
+	log.Printf("explain: %+v", x)
+	a.figures.add("explain before its confirmation, s", res.Wall.Seconds()).AtMost = 90
+	if err := x.check(); err != nil {
+		a.wrongAnswer("the explanation of %s %w", shipment, err)
+	} else if len(x.Causes) > 0 && strings.Contains(x.Causes[0].Summary, "the same row of bookings") {
+		count["explanations that name the race"]++
+	}
+	return nil
+}
+
+// check holds an explanation against the bug. Both orders are decided before any service behind booking is called.
+func (x explanation) check() error {
+	if strings.HasPrefix(x.Conclusion, "No change of timing") {
+		return errors.New("rules out timing")
+	}
+	for _, c := range x.Causes {
+		if !strings.HasPrefix(c.Message, "booking-") && !strings.HasPrefix(c.Message, "gateway-") {
+			return fmt.Errorf("blames %s, which comes after the race", c.Message)
+		}
 	}
 	return nil
 }
@@ -185,10 +302,37 @@ func (h history) check(live []*liveLine) error {
 	return nil
 }
 
+// A trace is what "reprise trace" prints.
+type trace struct {
+	Spans   []struct{ Process string }
+	Missing []struct{}
+}
+
+// check holds the trace of an incident's alarm against its checked history. Every hop of an order names its shipment.
+func (t trace) check(in incident, h history) error {
+	reached := false
+	for _, s := range t.Spans {
+		reached = reached || s.Process == rivalOf(in.alarm)
+		if !slices.ContainsFunc(h.Events, func(e historyEvent) bool { return e.Process == s.Process }) {
+			return fmt.Errorf("reaches %s, which never saw the shipment", s.Process)
+		}
+	}
+	if !reached && len(t.Missing) == 0 {
+		return fmt.Errorf("lacks %s, which took the order", rivalOf(in.alarm))
+	}
+	return nil
+}
+
+// rivalOf names the booking process whose order the ledger saw second.
+func rivalOf(alarm *liveLine) string {
+	_, rival, _ := strings.Cut(strings.TrimSpace(alarm.text), " from=")
+	return rival
+}
+
 // cure returns a value for --delay that must cure the double booking: the order that the ledger saw second
 // reaches its booking process only after the other order was booked, and so finds its row.
 func (h history) cure(alarm *liveLine) (string, error) {
-	_, rival, _ := strings.Cut(strings.TrimSpace(alarm.text), " from=")
+	rival := rivalOf(alarm)
 	orders := slices.DeleteFunc(slices.Clone(h.Events), func(e historyEvent) bool {
 		return e.Process != rival || e.Kind != "deliver" || e.Method != "/larkspur.Booking/Book"
 	})
@@ -204,21 +348,21 @@ func (h history) cure(alarm *liveLine) (string, error) {
 }
 
 // rerun returns the verdict on a delay. With a release that gives none, the engineer searches the new window for the symptom.
-func (b *productionBench) rerun(ctx context.Context, window, shipment, delay string) (verdict string, took time.Duration, err error) {
+func (a *audit) rerun(ctx context.Context, window, shipment, delay string, flags []string) (verdict string, took time.Duration, err error) {
 	args := []string{"rerun", window, "--delay", delay, "--for", (longestDelay + 2*time.Second).String(), "-o", window + ".rerun"}
-	if b.fleet.Has(ctx, "rerun", "--symptom") {
+	if a.Engineer.Has(ctx, "rerun", "--symptom") {
 		args = append(args, "--symptom", symptom, "--about", shipment)
 	}
-	if b.fleet.Has(ctx, "rerun", "--scratch") {
-		args = append(args, "--scratch", b.fleet.Scratch())
+	if a.Engineer.Has(ctx, "rerun", "--scratch") {
+		args = append(args, "--scratch", a.Engineer.Scratch)
 	}
 	var answer struct{ Verdict, Reason string }
-	rerun, err := b.ask(ctx, &answer, args...)
+	rerun, err := a.ask(ctx, &answer, append(args, flags...)...)
 	if err != nil || answer.Verdict != "" {
 		log.Printf("--delay %s: %s: %s", delay, answer.Verdict, answer.Reason)
 		return answer.Verdict, rerun.Wall, err
 	}
-	find, err := b.ask(ctx, nil, "find", window+".rerun", shipment)
+	find, err := a.ask(ctx, nil, "find", window+".rerun", shipment)
 	if err != nil {
 		return "", 0, err
 	}

@@ -23,7 +23,6 @@ type fleet struct {
 	*rig
 	home      string
 	processes int
-	machine   string // which one this is, if the fleet is spread over several
 }
 
 // A node is a line of "reprise ps".

@@ -35,9 +35,6 @@ type waitBench struct {
 	seen     traffic
 	from, to time.Time
 	window   string
-	part     string // of the window, to pull
-	// told is given the lines of output in a shipment's history, to hold against what was printed live.
-	told func(shipment string, lines []string) error
 }
 
 // A waitRow is a question that is timed. Those that are live need the recorders.
@@ -75,7 +72,7 @@ func waitBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) er
 	b.declare(flags)
 	flags.Float64Var(&b.linkMbit, "link", 100, "the speed of a thin link to pull over, in Mbit/s")
 	return func(ctx context.Context, r *rig, f *figures) (err error) {
-		b.figures, b.told = f, b.toldAll
+		b.figures = f
 		if b.window != "" {
 			var w struct { // as every version has it
 				From, To  int64
@@ -117,11 +114,7 @@ func (b *waitBench) pullOnce(ctx context.Context) error {
 }
 
 func (b *waitBench) pullWindow(ctx context.Context) (harness.Result, float64, error) {
-	var share []string
-	if b.part != "" {
-		share = []string{"--part", b.part}
-	}
-	return b.pull(ctx, b.from, b.to, time.Minute, b.window, share...)
+	return b.pull(ctx, b.from, b.to, time.Minute, b.window)
 }
 
 func (b *waitBench) timeRows(ctx context.Context, live bool) error {
@@ -238,7 +231,8 @@ func printed(services []node, pattern *regexp.Regexp) (lines []string, err error
 	return lines, nil
 }
 
-func (b *waitBench) toldAll(shipment string, told []string) error {
+// told holds the lines of output in a shipment's history against what was printed live.
+func (b *waitBench) told(shipment string, told []string) error {
 	live, err := printed(b.services, regexp.MustCompile(regexp.QuoteMeta(shipment)))
 	return cmp.Or(err, sameStory(shipment, told, live))
 }

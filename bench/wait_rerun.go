@@ -51,14 +51,14 @@ func (b *waitBench) timeRerun(ctx context.Context) error {
 	return os.RemoveAll(derived)
 }
 
-// A parting is the start of the answers of "reprise rerun" and "reprise diff".
-type parting struct {
+// A firstDifference is the field that is common to the JSON of "reprise rerun" and "reprise diff".
+type firstDifference struct {
 	FirstDifference string `json:"first_difference"`
 }
 
 func (b *waitBench) rerun(ctx context.Context, event, derived string) error {
 	var outcome struct {
-		parting
+		firstDifference
 		Departures, Unanswered []json.RawMessage
 		Writes, Overtaken      float64
 	}
@@ -70,7 +70,7 @@ func (b *waitBench) rerun(ctx context.Context, event, derived string) error {
 	}
 	log.Printf("rerun in %v", rerun.Wall)
 	var diff struct {
-		parting
+		firstDifference
 		Replies struct {
 			Gone, Changed []json.RawMessage
 			Retimed       int

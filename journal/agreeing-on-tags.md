@@ -53,7 +53,7 @@ On one machine a tag is lost when the reader's queue overflows. The reader then 
 
 ## What it does not handle
 
-- A tag is sent again while TCP retransmits its bytes, every 10 ms, or if it is the latest when its reader asks. One that is lost alone, or that the bytes overtake as a link heals, leaves its read unlinked. Unless a later tag has come, only an estimate of
+- A tag is sent again while TCP retransmits its bytes, at [100 tags a second for each process](bugs/N-repeated-tags-flood-a-link.md), or if it is the latest when its reader asks. One that is lost alone, or that the bytes overtake as a link heals, leaves its read unlinked. Unless a later tag has come, only an estimate of
   the writer's clock orders such a read after its write. A rerun takes those bytes to be the next in the stream. It cannot place them if no tag came between the last checkpoint and the change:
   it may then stop with an error, or, if the two ends' checkpoints are far apart, repeat them.
 - An inherited listener is not listed, nor is a fifth process that shares a port. Address translation makes the two ends name a connection differently. Both count as outside.

@@ -37,11 +37,11 @@ virtual machine that ran nothing else, alternating with the commit before it.
 | `pull`, `check` and `replay`, s | 5.0, 0.3, 12.9 | 3.0, 0.3, 16.3 | 4.0, 0.3, 13.1 | |
 | Replay's CPU, over live | 0.84 | 1.00 | 0.84 | at most 0.25: **missed** |
 
-A run of 10 s has ten requests beyond its p99.9, so that row is noisy. The rest of this page is from the commits around it, and [performance](../docs/performance.md) has the figures since.
+A run of 10 s has ten requests beyond its p99.9, so that row is noisy. The rest of this page is from the commits around it, and [performance](measurements-0.1.md) has the figures since.
 
 ## Where to dig first
 
-1. **The share of 20-minute windows.** One of three was lost to a ring that overflowed while its agent was paused ([performance](../docs/performance.md)). A
+1. **The share of 20-minute windows.** One of three was lost to a ring that overflowed while its agent was paused ([performance](measurements-0.1.md)). A
    record takes about 50 bytes in the ring and 2 in a chunk, so a denser or larger ring would ride out much more. The burst itself came of a bug in the stand-in's links, since fixed; the hour needs running again.
 1. **Large heaps.** A fork stops a 256 MB process for 20 to 28 ms, and that breaks the one promise that is always meant to hold. A checkpoint's child
    already is a whole copy of the process with a tape driver in it. If it lived on and followed the ring, it could write every later image, and the
@@ -128,4 +128,4 @@ One epoch of 30 s, with 25 s of load. A request is about 20 messages. The 1,200 
 
 **Do not read 0.62x as free.** Each stock process has 32 cores and little to do, and one service above spent nearly twice as much that way as on one thread.
 A recorded process gives that up. Agents and recorders add about 60% to the recorded services' CPU at 120 processes, and
-nine recorders use about half a core however light the load. [A stock fleet held to one thread](../docs/performance.md#beside-opentelemetry) is much cheaper.
+nine recorders use about half a core however light the load. [A stock fleet held to one thread](measurements-0.1.md#beside-opentelemetry) is much cheaper.

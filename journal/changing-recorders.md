@@ -38,3 +38,6 @@ A restarting etcd member is admitted afresh, and etcd refuses it unless it names
 machine with a load average of 300 to 550, the four steps settled in 12, 28, 40 and 26 s; 15 s of the third is waiting for the dead one. No request went unanswered, and all 115 s replayed exactly as one window.
 
 Its logs showed etcd timing out on the removal of a member, and succeeding later. `settle` had not been waiting for that, and could have let the name leave the config first. It now does.
+
+Later it was run 15 times, in two series side by side at a low CPU priority, one of them on three cores. It passed 13 times. The other two failed within the same minute, while a whole CI run had priority over them.
+A fifth of their requests went unanswered, a process left the exact level in one and a host shed recording in the other, and `pull` rightly refused both spans. So the test needs its services to get CPU. No race in changing recorders was seen.

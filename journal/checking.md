@@ -250,3 +250,147 @@ Each ran once, with the short storm of the usual run. *Searches* means `search_w
 
 These were not tried: a fall to the messages level under real overload, a data race under offload, a full cache, pins, the rights to search, and the production profile. Nor were faults on traffic with no tags, `peers`, `rerun --binary`, or traces through gRPC and proxies.
 Next, give the witnesses the depot's handovers and quiet hops, and audit a sample of traces in every storm. Give the bank races whose truth is `persists`.
+
+## Groups, mappings, library-only builds and scoped reruns
+
+A model that wrote none of that code checked it through the command line. All nodes ran on one machine of 32 cores, with a load of about 200 at the start, so no time was judged.
+
+**The problem.** Witnesses map no file and have no C code. So three more programs were used, with scripts. They are not in the repository, and do not repeat by themselves.
+
+- **Probes** ran as a stock build and under `record`, and their output and exit codes were compared. 23 use mappings: as buffers of system calls, with locks, advice, aliases, `mremap`, blocked signals, 40,000 views and no free descriptor.
+  About 20 ran in a library-only build, with C threads that call Go, `fork`, C's signal handlers, `setuid`, and descriptors that C code closes or replaces.
+- **A relay** passes a job along three of five processes. Each computes, prints two lines, and may store the job in a mapped file. The truth is the client's answers, the live lines and those files. It also books seats, by a read, a pause and a write.
+- **A gRPC pair** prints the times of each call, tap, handler and answer.
+
+| Check | Commits | Size | Result |
+|---|---|---|---|
+| Probes of mappings | 27554922, 77ab6aec | 23 | All as stock. At the later commit all replayed to their live output: 14 exactly, and 9 with a listed fallback. One probe had by then lost its `futex` and its `vmsplice`, which is refused as a hole. |
+| A group was added under load while a recorder and every agent were killed. One of its disks was emptied. It was paused, killed and drained. | 27554922, 813470e4 | 2,698 calls, 15,762 lines, 23 histories | All time was sealed and whole. A config that lacked the group was refused all time after the move, also once the group was gone. |
+| Two groups, small logs, nginx, two library-only processes and two mapped files. Agents and recorders were killed and all frozen; services were killed and paused; two agents' disks were emptied. | 27554922, 77ab6aec, 813470e4 | 12,971 calls, 73,967 lines, 78 histories | No line or confirmed store was lost, and every history was whole. Calls failed only while a service was being restarted. Offload was measured, and seen, only in the last run. |
+| A delay of 700 ms on two of three gRPC methods, in an exact and a library-only server | 27554922 | 231 calls | Taps and handlers were 700 to 721 ms late. The third method took at most 27 ms. |
+| 16 delays and advances of four races whose outcomes follow from their pauses, with all traffic, by default and scoped | 27554922 | 44 verdicts | 31 true, 13 inconclusive, none false. Only two of the true ones were scoped. |
+| `explain` on three of those races | 27554922 | | Two true causes, and none for a race of three, which no one delay cures |
+| Default reports of those, with marked secrets in paths, queries, headers, bodies and lines | 27554922 | 3 | No secret. With `--raw`, one report had 12. |
+| `alerts`, and the landing box's request | 27554922; 77ab6aec | 3 each | As documented |
+
+### What it found
+
+| Finding | State |
+|---|---|
+| A library-only service died if its C code first closed every inherited descriptor. | Fixed at 813470e4: it runs on, in a hole. |
+| C code and its children saw `REPRISE_HOST`. | Fixed at 813470e4 |
+| A request that a scoped rerun held back made a needless guess, so two plain verdicts were inconclusive. | Fixed: the same recording gives `cured` and `caused` at 813470e4. |
+| If C code puts a file at the descriptor of a connection to an outside peer, with `dup2`, Go's next write fails with `ENOTSOCK`. It came with the quick path. | Open at 7d333847 |
+| Two lines were in both of two windows that meet, the second of them partial. | [Fixed](bugs/N-two-windows-disagree-on-a-cut.md). On the same recording, a client of 77ab6aec doubles them and one of 7d333847 does not. |
+
+**A wrong guess.** Mappings seemed the likeliest to harm a service, and no probe of them differed from stock Go. Both harms came from descriptors that C code changes unseen.
+
+**The checker's own mistake.** The relay's first run with nginx took a 502 for an answer, and so complained of such calls and of one history. That run's answers were not judged again.
+
+### The storms
+
+Each ran once, with two groups in every cluster and `search_when_busy`. Only one of the four hosts shipped to a second group.
+
+| Commit | Seed | Tests | Result |
+|---|---|---|---|
+| 27554922, with small logs | 9404 | `TestStorm`, `TestHarshStorm`, `TestStormAtTheMessagesLevel` | Passed, with 28 windows and 78,782 lines |
+| 77ab6aec | 9505 | `TestLostHost`, `TestInjectedFaultsReproduce`, `TestStormAtTheMessagesLevel` | Passed, with 19 windows and 42,847 lines |
+| 77ab6aec | 9505 | `TestHarshStorm` | Failed, with the two doubled lines |
+| 7d333847, with that fix | 9505 | `TestStorm`, `TestHarshStorm` | Passed, with 20 windows and 61,262 lines |
+
+### Not checked, and next
+
+These were not tried: Kubernetes, arm64, other Go releases, Kafka, NAT, a data race under offload, the archive with groups, and the incremental sealing of a large fleet.
+Nor were scoped reruns through stores or proxies, `rerun --binary`, reports of gRPC or SQL, or the page in a browser. Next, move the probes of descriptors into `test/conformance`, and make one witness library-only.
+
+## The production profile, NAT, shedding and other builds
+
+A model that wrote none of Reprise checked it through the command line, on one machine of 32 cores. Its load was up to 600, so no time was judged. The last commit that was run is cf582b0c.
+
+### The production profile
+
+`bench production` dealt its usual faults, and compared answers with the services' logs. None was wrong.
+
+| Commit, seed | Processes, time | Sampled requests with a whole history | Also |
+|---|---|---|---|
+| f1dbddb4, 8102 | 24, 120 s | 100% of 857 | 13 histories, and an inconclusive rerun. It was stopped during `explain`. |
+| 0b681415, 8117 | 18, 100 s | 98.2% of 501 | With a client of 20a5ddb9: 12 histories; of five delays, one was `cured` and four inconclusive. One `explain` found no cause and ruled none out; the other was stopped. |
+| cf582b0c, 8130 | 18, 100 s | Not compared | 8 histories. A delay that cannot cure gave `persists`, and was inconclusive when scoped. |
+| cf582b0c, 8138 | 18, 100 s | 98.8% of 504 | 3 histories |
+
+Two runs so missed the target of 99%. In 8117 and 8130, `rerun --binary` with `--scratch` said `persists` of a build with the bug and `cured` of the fixed one.
+Their default exports held no shipment's id or Redis key in the clear, and their reports no order's id.
+
+A fifth run (94517815, seed 8125) had everything on one shared core, recorders too. Stock Go left 30% of requests unanswered. The recorded fleet shed its recording within seconds, and still left 82%.
+The holes were listed, and two histories in them exited 3. Its replays were not compared with the logs.
+
+### The witnesses
+
+| Test | Commits and seeds | Result |
+|---|---|---|
+| `TestStorm` | f1dbddb4, 8101; cf582b0c, 8136 | Passed: 57,823 lines |
+| `TestStormAtTheMessagesLevel` | 0b681415, 8113; cf582b0c, 8132 | Passed: 59,857 lines |
+| `TestHarshStormAtEveryLevel` | 0b681415, 8114 (multipath); 8c76c005, 8124; cf582b0c, 8133 | Passed: 110,965 lines |
+| `TestKnownFaultStormThroughNAT` | 15677955, 8112; 0b681415, 8116 (multipath, small logs); cf582b0c, 8131 (multipath) | Passed: 54,506 lines, 43 histories |
+| `TestASealedWindowMeetsAPartialOne` | 0b681415, 8115 | Passed: 12 cuts |
+| `TestNoVerdictOnABuildIsFalse` | 15677955, 8111 | Passed: 18 true, and 12 inconclusive for builds that hang or exit |
+| `TestNoVerdictIsFalse` | 8110; cf582b0c, 8134 | Failed twice, as below. Then 18 were true, 46 inconclusive and none false. |
+| `TestADataRaceSpoilsNoOtherProcess` | 8105; c9269aee, 8118; cf582b0c, 8135 | Failed, and passed after the fix |
+| `TestSheddingRecording` | 8108, 8119; 20a5ddb9, 8121; 8c76c005, 8122 | Failed twice. That version is now a known issue's test. It passes with `REPRISE_PAUSE_MS`. |
+| `TestLostAgent`, `TestLostCluster`, with `-long` | 20a5ddb9, 8121 | **Failed:** a rerun was refused. All else was right. |
+| `TestOutgrowingACore` | f1dbddb4, 8107 (stopped); 8c76c005, 8123 | **Failed:** in one round of each, the witness stayed on one core for a minute. It was probably starved, and such a process stays. In 8123, its 134,440 lines and ten histories across the messages level were right. |
+| Eighteen other scenarios, of keys, the audit log, divergence and lost nodes | 20a5ddb9, 8120 and 8121 | Passed |
+
+Three small programs were also compared with stock Go: bulk transfers over multipath TCP, descriptors that C code replaces, and tight loops.
+They behaved alike, but that the stock build's first dial, which raced the listener's start, fell back to plain TCP. The two without C code replayed exactly.
+
+### What it found
+
+| Finding | State |
+|---|---|
+| One process's data race under offload stopped the replay of all the others. | Fixed. A window that needs the racer as a sender still exits 4. |
+| A scoped rerun failed if its run-up had a datagram from a process that was left out. | Fixed |
+| An agent that restarted while recording was shed stayed so 105 s longer than its peers. | Fixed |
+| Four services with no agent made every agent of the machine list 270 locks ten times a second. Starved agents then sealed almost nothing for three minutes. | Changed in 5a392e72, and not staged again |
+| A service that forks returns late from shedding. | [Open](bugs/N-garbage-delays-the-return-from-shedding.md) |
+| After one process's long epoch, a rerun takes the epochs that were not pulled for a hole. | Open |
+| `history` listed one of the six messages of a request that took 14 s and crossed a checkpoint. It said that the reply was missing. A pulled window has all six. | Open |
+| Once C code has put a file at a connection's descriptor, Go's write to it is listed as a send. | Open |
+| Once, in a harsh storm, `history` exited 3 and would not widen, since the window that it had just written "may be the only copy". | Open; not investigated |
+
+### The checker's own mistakes
+
+- The first storm through NAT did not name the translated addresses, so its time was in hundreds of spans. Naming them afterwards sealed it all, which checked P99.
+- The first test of `--binary` shared its window with races at inexact stores, so every verdict was inconclusive.
+- `TestNoVerdictIsFalse` ran its races in a map's order, and no verdict can be `absent` if an inexact store's races follow. The exact store now comes last.
+- Handlers that only compute do not make a host shed recording, since recording then takes too little of its cores.
+
+### Not checked
+
+Kubernetes, the archive, retention, upgrades, arm64, a browser, and more than one real machine. Nor was a congested link, so the bound on repeated tags met only random loss.
+The list of promises no longer counts a check of an earlier release, so more of them are "not checked".
+
+## Upgrades, the archive and retention
+
+A model that wrote none of Reprise checked d7faa3b2 through the command line, on one machine. Each host had its own network namespace, and the bucket was a mock of S3.
+A relay passes each job along three processes, over HTTP and TCP, and each adds a random token. The truth is the client's answers and the live lines. The relay and its scripts are not in the repository.
+The load was light, at 12 to 20 jobs a second. Windows overlap, so a count of lines counts some twice.
+
+| Check | Size | Result |
+|---|---|---|
+| A fleet of 0.5, with two clusters and an archive, was upgraded in the order of the release notes. Nodes were killed, paused and cut off between the steps. | Seed 7101: 26 faults, 2,651 calls, 13 histories | All time was sealed, and replayed to its live lines and answers. A window and a pin of 0.5 still worked. 78 calls failed; services were killed and restarted too. |
+| One cluster's recorders were destroyed, and then started empty. Then all recorders were stopped. | 3 pulls of 17,944 lines, 6 histories | The archive gave all of it. With no archive in the config, that time was `lost`, and `pull` would not replace a window of it. |
+| A third of each of five kinds of object in the archive had a bit flipped, or was deleted. | 10 pulls | Eight were refused. The two with damaged marks were whole. |
+| `keep_for: 2m` and a pin, for an hour. A host joined and left, and a recorder was added and another retired. | Seed 7202: 247 faults, of which 21 emptied a recorder; 98 windows, 534,849 lines, 67 histories | None was wrong, and the pin always replayed whole. Time first expired after 31 to 34 minutes, and recorders then stayed near 90 MB. |
+| A delay of 8 s, with every agent and recorder killed; a faulty file; a host that forbids faults; an agent's folders deleted after SIGTERM | One each | As promised |
+
+### What it found
+
+| Finding | State |
+|---|---|
+| Freeze the bucket for 15 s, destroy one cluster's recorders, thaw the bucket, and start them empty. `windows` goes on calling the uncopied time sealed, and `status` shows the archive past it with no gap. `pull` refuses it as open, and offers the same time as the nearest that is sealed. Both of two runs did so. | Open. By reading: `noteLosses` trusts the archive's latest mark, which the rebuilt cluster moves on. |
+| `history` in the middle of a pin of 20 s exits 1 once the time around it has expired, even with `--within 9s`. | Open |
+| In a mixed fleet, handlers that 0.5 built see the header `Reprise-Tag`. No rebuilt one did. | It ends with the upgrade. |
+| `peers` listed a recorded host as outside, from a time when 0.5's agents ran and hosts were being cut off. No window called its messages outside. | Not investigated |
+
+**A wrong guess.** The mixed fleet seemed the likeliest to lose data, and it lost none. Both open findings are at the edge of what is kept.

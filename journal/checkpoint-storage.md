@@ -1,7 +1,7 @@
 # Storing checkpoints
 
 **Aim:** 30 GB for 20 minutes of 2,400 processes. That is 139 B a message, of which the log and payloads take about 100. So a checkpoint may take about 170 kB.
-**Before:** 1,030 kB. **Now:** 137 kB on average over 20 minutes. [The figures](../docs/performance.md#what-is-stored-and-what-agents-cost) have the whole.
+**Before:** 1,030 kB. **Now:** 137 kB on average over 20 minutes. [The figures](measurements-0.1.md#what-is-stored-and-what-agents-cost) have the whole.
 
 ## What an image was
 

@@ -51,9 +51,9 @@ In the model in `clockbounds_test.go` (three clusters 20 to 50 ms apart), a caus
 ## What is left
 
 - Two assumptions. An absent host's stamps, and those after a host's last exchange ever, are taken to be at most 5 s behind. And 2 minutes of later logs close a cut.
-- A clock that jumps is misplaced between two of its exchanges, or for as long as it is cut off. The estimate for such a time depends on the exchanges just after it, so two pulls at that moment could differ by an event at the cut.
+- A clock that jumps is misplaced between two of its exchanges, or for as long as it is cut off. The estimate for such a time depends on [its next exchange, and no later one](bugs/N-two-windows-disagree-on-a-cut.md).
 - Cost at scale. `BenchmarkLargeFleet` has 999 hosts and 20 s of exchanges. By its CPU profile, on a starved machine, the graph takes 0.6 s and the seal's proof 0.3 s, both in every `Judge`; a pull adds 0.3 s for the estimate and 2.3 s for the watermarks, on one core.
-  A recorder answers 12 calls a second for each agent, in place of one; that was not measured. A seal that is kept incrementally should keep the graph too.
+  The exchanges have since been [made fewer and cheaper](large-fleets.md).
 - `shim/tag/relay.go` and the estimates in `shim/live/lost.go` still order what agents from before 0.6 record. Delete them with the UDP tags.
 - The simulation excuses an absent event near a cut if anything soon after it is stamped beyond the cut, and checks that such events are in the next window for only one cut of each seed. Only its seeds from 9,000,000 have exchanges.
 - `TestKnownFaultFirewall` failed in both of its runs here: `why` said `unknown` of one pair that recorded messages joined. Pairing linked no datagram within 5 s of the start of its writer's log, and that test's epochs are 3 s. It now does so if the measured clocks put the only read after the write, and the test then passed, in one run with seed 1.

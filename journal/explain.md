@@ -31,6 +31,8 @@ Each is one run, on five shared cores of a busy machine.
 | Larkspur: 12 processes, 5 s at 8 arrivals a second | The rival's `Book`, 88 ms later, after the other region's `Announce` | 37 s |
 | Two replicas that check and insert in PostgreSQL, with a scratch copy | The second request, 513 ms later | 15 s, with the restore |
 
-## What is next
+## Two reads of one row
 
-Each probe repeats the run-up and the study, and runs every process with all its traffic. Starting from the fork's images, and admitting only the story's requests, would make it cheap in a large fleet.
+The search needs no model of what is shared, but its answer reads better with one. If the delayed request and another each read a row or a key of the story, got the same answer, and then wrote it, the summary says so first, with the lines of the read and the write (`rows.go`).
+
+In a large fleet the probes are [scoped reruns](scoped-reruns.md).

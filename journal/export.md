@@ -37,7 +37,7 @@ Encoders get an `event`, which one function fills in, so a field that is added t
 an HTTP verb (any token), the tail of a `traceparent` of a later version, a gRPC status's text, the keys on the way to a value, and a rerun's label, which may name a file.
 A write that begins in mid-line can turn `pin_of_order=` into `order=`, so writes are joined into lines, and the first pair of a line whose start was not seen is dropped.
 
-OTLP's JSON is written here, and not by OpenTelemetry's `pdata`: the spans are streamed, and the test sends them to a real Jaeger. Requests are cut at 20 MB and not lower, so
+OTLP's JSON was written by hand at first, and is [now `pdata`'s](cold-read.md#libraries). The spans are streamed, and the test sends them to a real Jaeger. Requests are cut at 20 MB and not lower, so
 that every file which a collector took from 0.5 is still one request.
 
 ## Not done

@@ -57,11 +57,11 @@ The cost is up to a seventh more cycles, by arithmetic. It did not show in the C
 
 ## What is left
 
-[docs/performance.md](../docs/performance.md) has the figures for each scenario.
+[measurements-0.1.md](measurements-0.1.md) has the figures for each scenario.
 
 - **Large heaps, on the final code.** On quiet machines that ran one benchmark (da0f411, and again at 2aae30a), 256 MB added at most 0.6 ms at p99.9, and 1 GB 0.3 to 1.1, but for one run at 2.1. With four benchmarks at once on one machine, c974cfd
   added up to 2.6 and 4.5. No checkpoint stopped it for 2 ms, and few slices did. We guessed that the four were sharing the memory's bandwidth, but 1 GB by itself then added 2.6 and 10, with 4% of its CPU stolen.
-  Both were fresh machines, so page faults (below) are the next suspect. A regression was another, but [by turns with the earlier shim](../docs/performance.md#added-latency) each missed about as often, 3 and 4 times in 15, and only with 4% or more stolen.
+  Both were fresh machines, so page faults (below) are the next suspect. A regression was another, but [by turns with the earlier shim](measurements-0.1.md#added-latency) each missed about as often, 3 and 4 times in 15, and only with 4% or more stolen.
 - **Page faults**, we believe. Most remaining gaps are about 1 ms, fall outside any cycle, and are in whichever goroutine is allocating. These machines are slow to supply a page that the guest has never
   touched: filling 1 GB took 20 s on a fresh one. Stock Go pays the same, but on other cores.
 - **Allocating tens of megabytes at once** still holds the thread for 3 ms, and for up to 14 on another machine. The cause was not found; the allocator's own giving back of memory is the suspect.

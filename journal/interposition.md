@@ -17,7 +17,7 @@ The first five rows come from experiments made before the design was chosen (Go 
 | A proxy, or RPC interceptors alone | Sees messages only. OpenTelemetry, which does just that, costs 19% more CPU and cannot replay |
 | An ordinary binary on a one-thread runtime, logging raw system calls | Exact; 127-141 µs of CPU an RPC against 155-172 for stock Go on one thread; fork pause 0.3-0.9 ms; 74 B of log an RPC |
 
-We took the last, and changed three things about it. `docs/performance.md` has the figures of what was built.
+We took the last, and changed three things about it. [measurements-0.1.md](measurements-0.1.md) has the figures of what was built.
 
 **The driver has its own stack, and never writes Go's memory.** In the experiment the logging code ran on the runtime's stack and the
 kernel wrote straight into Go's buffers. Exactness then rests on the log having caught every byte that the kernel wrote, and on the two

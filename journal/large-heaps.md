@@ -85,7 +85,7 @@ none counted at over 1.52 ms, and the latest was 5 s late. A heap of that size t
 
 ## What is left
 
-- The stall is by the wall clock. In a fleet, the longest of many is about 1 ms on a host with idle cores and up to 36 on a crowded one ([the figures](../docs/performance.md#checkpoints)), against a median of 0.2. We take that to be
+- The stall is by the wall clock. In a fleet, the longest of many is about 1 ms on a host with idle cores and up to 36 on a crowded one ([the figures](measurements-0.1.md#checkpoints)), against a median of 0.2. We take that to be
   waiting for a core while a whole host tidies and copies within a twentieth of an epoch, but have not shown it.
 - A mirror is as large as the process. Under a cgroup's limit [the agent allocates it](bugs/N-checkpoint-exceeds-cgroup.md), so none is made while the agent is away.
 - A kill in the few ms between a catch and the naming of its image loses that checkpoint, which a fork's child would have survived. The segment before runs on.

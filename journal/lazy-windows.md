@@ -15,7 +15,7 @@ The price is that a lazy window's corrected stamps are those of a partial window
 
 ## What is fetched
 
-The unit is the segment. A suspect is one with a hit, or one that its host did not scan from end to end. Its two neighbours are searched too, since a text or a call may lie across a checkpoint.
+The unit is the segment. A suspect is one with a hit, or one that its host did not scan from end to end. A neighbour is searched too if the story comes near it, since a text or a call may lie across a checkpoint.
 Of the segment after those, the window holds only the checkpoint, against which memory is verified.
 
 ## What the hosts scan
@@ -94,9 +94,11 @@ On the production profile under faults, four histories had the same events as `f
 
 ## What is left
 
+[history-speed.md](history-speed.md) has the later work on the wait.
+
 - **The plan still grows with the fleet.** Summaries are listed by time, so every host's are read and judged, from two epochs before the user's time through the story. It needs an index by host, and clock bounds that do without the other hosts.
-- **The replay's search decodes whole segments,** though the answer claims only the stretch that was scanned in full. Limiting it to that stretch is the next gain.
-- **`rerun`, `explain`, `find` and `events` fetch the whole window,** with no frames. A rerun of one story could fetch each process when it is first called.
+- **The replay's search decodes whole segments,** though the answer claims only the stretch that was scanned in full.
+- **`find` and `events` fetch the whole window,** with no frames. So does a rerun that is not [scoped](scoped-reruns.md).
 - **An id of digits alone** leaves every process that uses gRPC to a replay, since hosts have no types for protobuf.
 - **A busy host is searched by replay,** with its senders, since a scan gets only idle time by default. On one saturated machine that is most of the fleet.
 - **Frames could be cut to their reads** once they are verified, which would shrink a window with `--reads`.

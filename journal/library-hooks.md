@@ -28,6 +28,6 @@ The go command compiles a library's packages separately, and their hooks call ea
 ## Traps
 
 - A guest is compiled at its library's language version, which is go1.17 for the oldest. Its build constraint raises that; an edit cannot, and must not say `any`.
-- A later version in which every anchor fits, and a field that a guest uses is gone, fails to compile instead of falling back.
+- A later version may have every anchor, and lack a field that a guest uses. Only the compiler can tell, so [the build is tried again](library-only.md#choosing-the-build) without those hooks.
 - h2c's `Upgrade` hands one request to two servers. It is delivered once, in HTTP/1, and its reply is sent on that same stream.
 - A gRPC client and a Connect server have different messages, so their calls are unlinked. Linking them needs the HTTP side to cut its bodies into gRPC messages.

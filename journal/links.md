@@ -60,18 +60,4 @@ Over 18 routes, through nginx, HAProxy, DNAT and SNAT, one run of each compared 
 
 - `Headed` without `Tagged` means that a record's `Peer` is beyond the socket. `Accept` must not give that to the socket, whose next message may be another's.
 - `pairing` holds every tagged send and delivery in memory, as it does [untagged ones](bugs/N-pairing-holds-every-message.md).
-- Payloads through a proxy are still stored, and the UDP tags are still there.
-
-## Small logs on any network
-
-This is a design; none of it is built or measured.
-
-1. **Hold.** The agent already sees each untagged read's payload, and the payload cache keeps it on the host. It would ship the log without the payloads of reads that may be confirmed, and list those reads as owed. Time with an owed read is not sealed.
-2. **Claim.** With each summary, the sender's agent posts, for each untagged connection, its client address and port, its epoch, the range of offsets written, and a keyed 64-bit hash of those bytes. For a message with a header it posts the tag's number and the hash of the body. The sender's payloads are not in its ring today, so the shim must hash them as it writes; `Record.Digest` has only 32 bits, and no key.
-3. **Confirm.** The receiver's agent asks the recorders for claims by identity, and hashes its own bytes. A match with an exact sender in the same epoch becomes an entry of `Heard`. After 5 s anything else is uploaded, as the cache's frames are when a sender's log is lost. So a lost claim costs only space.
-4. **Replay.** A read that names a connection and an offset is filled from the sender's writes. One through an HTTP proxy needs the positions of the body within the reads, which only the hooks know, and not under TLS.
-
-Steps 1 and 3 are the cache's rescue with the default reversed, so build on that. Do DNAT first: its identity is the client's address, and it needs no positions.
-Then run both on Larkspur with the companion ports blocked, and compare bytes stored, packets, seal lag and the cost of a pull. Pairing took 22 µs a message against 6 with tags in 0.5, so it must become a sweep first: merge the logs by time, keep each connection's writes only until they are read, and emit links and raises for whatever is `MaxSkew` behind.
-The UDP tags also carry the stand-in's links, and the names by which faults fire on raw streams. Both need the agents to hand confirmed names to the receiver before the tags can go.
-The wait at a first UDP `bind` is one condition in `letNewsSpread`. Without it, early datagrams are paired or `unknown`, and no longer `outside`; but `TestFleetSpreadOverMachines` demands that they have tags, so it stays.
+- Payloads through a proxy are stored unless `small_logs` is set, and [the UDP tags stay](small-logs.md#the-udp-tags-stay).

@@ -65,10 +65,27 @@ A mistake: at first every replay with an observer went on past such a divergence
 
 An order from the monitor names a binary, and is reckoned apart from the operator's. As one more order, it would have turned a service that was `off` on again.
 
+[Nor may an answer rest on raced memory](bugs/N-answers-from-raced-memory.md).
+
+## When a process begins to offload
+
+A serial segment replays even with data races, so offload must earn its risk.
+
+| Option | Result |
+|---|---|
+| Any goroutine that has computed for 1.2 ms while another waits | The first rule. Start-up and background work meet it, so the racy conformance program would have diverged with no request to protect. |
+| The driver decides, from CPU time | It knows of stalls. But a rerun that changes the load would keep the recorded decision. |
+| **The runtime decides, from slices** | Chosen; see `overload.Need`. Computing must pass 5% of a core by 20 ms, and a request must have shared the thread with it. |
+
+A stall only drains that bucket, and the backlog after one is under 20 ms for a light load and a stall of up to 0.4 s. A step to four cores begins to offload after about 21 ms.
+Its queue would also have sent the process to the messages level, so the first stretch forgives the requests that were late until then.
+
+Of the conformance suite's programs, only `computing` and `prometheus` were seen to offload under this rule.
+
 ## What it costs
 
 `go run ./bench computing -only core -runs 1 -phase 3s`, three times on a 32-core AMD EPYC virtual machine that had under 0.3% of its CPU stolen. Each call of the desk computes for nominally 5 ms.
-Every run was exact throughout, and no call failed. The longest delay was not measured.
+No call failed. The benchmark [misread the share of time that was exact](live-path.md#method), here and below. The longest delay was not measured.
 
 | Load | Stock p99, ms | Added at p99, ms: the first 3 s | the next 3 s |
 |---|---|---|---|
@@ -78,16 +95,29 @@ Every run was exact throughout, and no call failed. The longest delay was not me
 | Four cores | 16.6 to 21.1 | -3.6, -2.9, -7.0 | -2.8, -5.1, -1.3 |
 
 **The lightest load misses the 2 ms.** Its p99 is of only 120 calls, and it was not profiled; nor is it known why stock Go is the slower under more load.
-An earlier set had two runs with half of the CPU stolen. At four cores they added 13 to 1,617 ms, and stayed exact, since a starved process does not leave for late requests.
+An earlier set had two runs with half of the CPU stolen. At four cores they added 13 to 1,617 ms.
 
-Two changes came with this, and were not measured apart. A goroutine that has drawn 64 random numbers goes on with ChaCha8, and the passes of `slices.Sort` have no ticks.
+With the rule for when to begin, and `-phase 2s`, three runs on a like machine with 5 to 15% stolen had no call that failed.
 
-## Why it is off, and what is next
+| Load | Added at p99, ms: the first 2 s | the next 2 s | Longest call, ms |
+|---|---|---|---|
+| A fifth of a core | 1.8, **19.8**, 1.3 | -0.2, 1.5, -4.4 | 33 |
+| Four cores | -9.4, -3.0, -7.6 | -6.7, -18.4, -6.6 | 34 |
+
+Two changes came with offload, and were not measured apart. A goroutine that has drawn 64 random numbers goes on with ChaCha8, and the passes of `slices.Sort` have no ticks.
+
+## Evidence, and what is next
+
+A missing gate can crash a service, and one was found late. Since that fix the soak's 1,000 rounds have passed with offload forced, with memory compared, at a load average of 90 to 230 on 32 cores.
+Of 3,630 of Go's own tests, with offload forced, 3,627 replayed exactly and two had holes. They showed that [the change after linking broke FIPS mode](bugs/N-fips-check-fails.md). `test/ken/chan.go` diverged, and was reported; it has a data race on `randx`.
 
 A missing gate can crash a service, and one was found late. Since that fix, 484 rounds of the soak have passed with offload forced, and so have 432 of Go's own tests, of packages such as sync, context and reflect.
 The soak's 1,000 rounds and the whole of Go's own tests [have since been run](bugs/O40-offload-was-not-soaked.md) with `--offload=always`. The fleets have yet to be, with `offload: true`.
+**A long handler with no queue misses its 5%.** In three runs of `bench alone` there, sorting was 11, 7 and 8% slower, and a tight loop 131, 67 and 29%. Its other handlers ranged from 46% faster to 31% slower, so that machine was too noisy to judge them.
+In a profile of those handlers, preemption checks take 6% of the CPU time, half of it in reading the time-stamp counter. Each tick also costs a load, a store and a taken branch.
+A tank of 256 ticks would save three quarters of the first. It was not tried, since a goroutine whose ticks suddenly slow down would then overrun its slice four times as far.
 
-- With offload forced, one rerun of a gRPC server on a crowded machine served a fifth of the live number of calls. One mean rate for all stretches is the likely cause.
 - A segment that diverges ends `reprise replay`, as any does. It could go on, and vouch for the others.
+- A process that maps a file does not offload.
 - `sync.Pool` is a gate, so `fmt` keeps a goroutine on the serial thread.
 - A process returns from the messages level only under 40% of a core, though with offload it could carry more.

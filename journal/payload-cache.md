@@ -66,6 +66,5 @@ In each seed that is as many as if every payload had been kept. It takes the fra
 - **The simulation has no caches,** since it has no tunnels. Uploads are checked by the seal's storms and by one fleet.
 - **Suspicions are in a recorder's memory,** and are checked three times. If a wanted frame is gone, the readers of that run are not asked for theirs.
 - **A host that is cut off while its services run** has all its readers upload, until it is fenced. An agent gives uploads a quarter of its spool.
-- **Each fetch opens a tunnel,** which is about six round trips. One tunnel could serve many.
 - **A text that is all digits** needs the types in a gRPC service's binary, so only a replay searches those.
 - **A scan begins 2 s before its time.** It [misses](bugs/N-a-scan-misses-text-that-began-before-it.md) a text whose first bytes were read before that, and whose last bytes were read within it.

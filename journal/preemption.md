@@ -44,6 +44,25 @@ about 60 on 32 cores), which is why it is the best and not the mean. The last co
 So a server's usual work pays 5 to 20%, and a bare arithmetic loop in the service's own code pays about 2 ns a turn, which is most of
 its time. Such a loop cannot be let off: by syntax, `for i := range n` may run for a minute.
 
+## Tight loops count in a register
+
+That cost is a load and a store of the fuel in every turn, and a reading of the time-stamp counter in every 64th. An innermost loop that calls nothing now has a local counter,
+and makes a check after 64 turns and then after every 512. The check returns the next count, so it shrinks with the goroutine's fuel limit.
+A loop that copies, allocates, sends or has a label keeps the usual tick.
+
+These loops were instrumented by hand, with a clock reading for the check and 1,024 turns between checks. Times are in µs, the best of 150, twice, on a busy machine.
+
+| Loop | Stock | Fuel in memory | A local counter |
+|---|---|---|---|
+| Edit distance | 371, 332 | 404, 440 | 335, 367 |
+| Xorshift | 184, 212 | 264, 256 | 190, 206 |
+| A linear congruence | 134, 132 | 177, 173 | 136, 135 |
+| A sum of squares | 43, 44 | 110, 101 | 70, 69 |
+
+The last has so little in a turn that even one more branch shows. Only unrolling would hide that.
+
+It has two costs. A debugger that stops in such a loop lists `_repriseTurns` among the locals. And a rerun charges a fixed time for each check, so it simulates a second of such a loop more slowly, as it does for all other code.
+
 ## A wrong guess: that 64 ticks are always soon
 
 The timer was read once in 64 ticks. But assembly has no ticks, so a loop that hashes 256 KB each turn went 3 ms between checks, ten

@@ -65,6 +65,66 @@ To save time the two releases did not take turns: they ran at once, on 16 cores 
 - Ten seconds hold about 2,000 requests, so p99 is rough. It is also mostly the database's distance.
 - 0.5 gives no verdict, so the benchmark searches its rerun. That showed neither the alarm nor the rival's refusal, which counts as no cure, and not as a wrong answer.
 
+## At 240 processes
+
+`bench production -processes 240 -hosts 48 -compute 0.25 -checkpoint-every 20s -calm 20s -for 90s -stories 1`, with seeds 1, 11 and 21, taking turns with c1c52a2 on one quiet machine of 32 cores. The newer commit is 333659c.
+Only one run of each finished within the 400 s allowed. Three more gave their recording figures first. A dash is a figure that was not reached.
+
+| | c1c52a2 | 333659c |
+|---|---|---|
+| Process-seconds exact, % | 47.9, 35.0, 3.8 | -, 98.4, 98.1 |
+| Requests with their whole history, % | 47.3, 33.7, 2.9 | -, 99.7, 99.97 |
+| Missing before a host's loss, s | 7.3, 21.4, 22.3 | -, 1.4, 0.7 |
+| Added at p50, ms | 4.1, 1.4, 2.6 | 15.3, 2.9, 2.4 |
+| Added at p99, ms | 113, 44, 106 | 299, 109, 102 |
+| Added at p99 of the worst burst, ms | 1,604, 1,387, 2,609 | 115, 28, 464 |
+| Agents' CPU, ms a request | 3.2, 2.7, 2.7 | 5.6, 5.0, 4.6 |
+| Recorders' CPU, ms a request | 2.3, 1.9, 2.0 | 4.0, 3.6, 3.2 |
+| Log, B a message | 42, 42, 42 | -, 58, 57 |
+| Cold history, s | 47, 54, refused | -, 30, 26 |
+| First state, s | 2.3, 20.2, refused | -, 1.7, 2.2 |
+
+The first run of 333659c ended because the load generator counted four wrong answers. No rerun of it finished: one failed for [a chunk that its plan lacked](lazy-windows.md), and one passed 92 s.
+
+## The release, by turns with 0.5
+
+The same size, seeds and machine, with `-for 70s -stories 0 -histories 2`. Each run was stopped at 260 s. That cut short the first of c1c52a2, and **all three of cf582b0 before their first history ended**.
+A dash is a figure that was not reached, or not kept.
+
+| | c1c52a2 | cf582b0 |
+|---|---|---|
+| Process-seconds exact, % | -, 48.6, 8.8 | 100, 100, 100 |
+| Requests with their whole history, % | -, 48.7, 8.8 | 99.6, 99.9, 99.9 |
+| Missing before a host's loss, s | -, 22.1, 25 | 1.55, 0.85, 1.46 |
+| Added at p50, ms | 1.5, -, - | 1.3, -6.7, 2.1 |
+| Added at p99, ms | 106, -, - | 0.03, -97, 12 |
+| Added at p99 of the worst burst, ms | 2,260, -, - | -69, -96, 7.5 |
+| Unanswered under faults, % | 0.68, 2.98, 0.48 | 0.67, 2.98, 0.48 |
+| Agents' CPU, ms a request | 2.6, 2.9, 2.7 | 2.3, 2.3, 2.1 |
+| Recorders' CPU, ms a request | 1.9, 2.1, 1.9 | 1.0, 1.0, 1.0 |
+| Recorders' disks, kB a process-second | 169, 171, 176 | 216, 207, 216 |
+| Agents' disks at the end, MB a process | 0.9, 0.8, 0.8 | 20, 20, 21 |
+| Log, B a message | -, 41, 41 | 59, 60, 58 |
+| Replay's CPU, µs a message | -, 344, 365 | 302, 294, 302 |
+| Cold history, s | -, refused, 35 | -, -, - |
+
+No run had a wrong answer. The latencies rest on 20 s each, and the second run's stock fleet had twice the usual p50, so the negative ones show no gain.
+
+## With too few cores
+
+Those four answers were not kept, so the same fleet and seed were run for 80 s on fewer cores, stock and recorded by turns (f760321; `examples/production` under `taskset`). Agents and recorders share those cores.
+
+| Unanswered, % of 69,000 requests | 18 cores | 15 | 12 |
+|---|---|---|---|
+| Stock | 0.8 | 0.8 | 38 |
+| Recorded | 80 | 75 | 83 |
+
+No run had a wrong answer. Nor did a stock fleet of 30 under 265 kills, or a recorded one under 69.
+Twice nginx logged that a backend cancelled a stream whose reply it had begun to pass on. grpc-go reports the reset that follows as `Internal`, which the generator counts as wrong. That is the likeliest cause, and it is not proved. The generator's error now quotes an example.
+
+The table is the worse finding: recording can push a fleet that has little CPU to spare into a storm of retries. Its 48 agents and 9 recorders take about seven cores, going by the figures above.
+No process turned its recording down when its host had no CPU left. Hosts now [shed it](shedding.md).
+
 ## What it found
 
 On its first run, a history that widened its window listed 11 events twice, a millisecond apart. That is fixed.
@@ -76,5 +136,4 @@ On its first run, a history that widened its window listed 11 events twice, a mi
 - Stories are the best-recorded double bookings, so the waits are each release's best case.
 - The handlers do a fixed amount of work, which was not calibrated. In one recorded run on a busy machine, they took about 1.6 times their nominal CPU.
 - nginx never chooses among replicas, and the stores and proxies never fail.
-- The profile runs on one machine. `bench wait` and `bench scale-wait` therefore stay, for real ones, and `bench faults` for the published schedule.
-- `trace`, `explain` and a rerun on the fixed build are not timed yet. They belong in `investigate`, in `bench/production_waits.go`.
+- A rerun on the fixed build is not timed yet. It belongs in `investigate`, in `bench/production_waits.go`.

@@ -9,7 +9,7 @@
 
 `protocols.Session` recognizes a protocol at the first write that begins a request, and starts again after anything that does not parse.
 PostgreSQL uses pgx's `pgproto3` and `pgtype`, and MongoDB its driver's `wiremessage` and `bson`. The usual clients of Redis, MySQL, memcached and NATS export no parser, so those are written here.
-Each is tested against its real server. MongoDB's test runs only where `mongod` is on the path, since Debian has none. Kafka is not done; neither Debian nor conda-forge has a server to test it against.
+Each is tested against its real server. MongoDB's test runs only where `mongod` is on the path, since Debian has none. Kafka uses franz-go's `kmsg`. Neither Debian nor conda-forge has its server, so it is tested against that library's `kfake`, with three versions of the protocol and each compression. Its records are not linked: a client batches them in another goroutine, so that needs hooks like those of nats.go.
 
 ## What a search reads
 

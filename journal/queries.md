@@ -1,7 +1,7 @@
 # Asking questions of billions of events
 
 A full window has 3.7 billion events, and decoding one takes about 170 ns. So anything that reads them all takes half a minute on 32 cores, and
-anything that must answer in a second may not. [docs/performance.md](../docs/performance.md#the-engineers-wait) has the results; this is why they are as they are.
+anything that must answer in a second may not. [measurements-0.1.md](measurements-0.1.md#the-engineers-wait) has the results; this is why they are as they are.
 
 ## why
 

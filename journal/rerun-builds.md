@@ -21,9 +21,21 @@ Outside clients' later connections move to the new listener with their scripts, 
 
 A build that serves nothing has no symptom either. So each of the story's requests from the outside must be answered in the rerun.
 
+## Keeping the race
+
+On Miniflux two inserts race within 0.1 ms, and the old build lost the incident in the restart.
+
+| Tried | Old build | A build that only reads twice | The fix |
+|---|---|---|---|
+| Nothing | Lost the race | Not run | `inconclusive` |
+| A write waits for as many reads as came before it | Kept it | **`cured`, falsely:** its rival's first read freed the write, and the second saw it | `cured` |
+| **Chosen:** a write waits for its rival's write (`scratch/order.go`) | Kept it | `persists` | `cured` |
+
+The first row was also marred by [requests that were made twice](bugs/N-deploy-makes-a-request-twice.md).
+A fix that takes a lock keeps the rival from its write, so the wait has an end, and after one wait in vain there are no more.
+
 ## What is not done
 
-- The order that caused the incident is not forced. New connections move a request by a round trip, which can undo a close race; the control then says so.
+- Only a race of two reads and then two writes, in a scratch copy, is forced. For others, a cure needs the story's requests to reach the new build no further apart than brought the symptom about.
 - The restart is always at the window's start, and is a kill. A service that restarts within the window is refused.
-- On Larkspur under load, a restart of `booking` runs and replays exactly, but its verdict is `inconclusive`. Reconnecting makes a reply late, so a customer's next request waits on its TLS connection, which is a guess.
-- A new connection with TLS to an outside server cannot be made, with a scratch copy or without.
+- An outside client of gRPC or HTTP/2 cannot dial the new process. `channels.go` has most of what that needs.

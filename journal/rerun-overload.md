@@ -49,7 +49,7 @@ Each cell is the median of three changes, before → after.
 So the median reply is now on time, and an overload is still somewhat too mild. What is left is mostly scatter: a queue adds up the model's small errors, and which requests
 time out is then chance. The price is that a calm fleet's replies, which were 0.1 ms early, are 0.3 late. A thin race can go either way there too, as it could before.
 
-Those windows chose the design, so they flatter it. [On new ones](../docs/performance.md#a-rerun), recorded afterwards, the gain is smaller: in the worst, 849 replies came that never had, against 1,460 before.
+Those windows chose the design, so they flatter it. [On new ones](measurements-0.1.md#a-rerun), recorded afterwards, the gain is smaller: in the worst, 849 replies came that never had, against 1,460 before.
 
 ## What to do about the scatter
 

@@ -11,7 +11,7 @@ all events in order of time, on one core. The wait had four parts, and only one 
 4. `diff`, which replayed both windows whole, and so the run-up twice more.
 
 Unless it says otherwise, a figure is from one run on a quiet virtual machine of 8 cores, with Larkspur at full load, a change 29 s into an
-epoch of 30, and so every process checkpointing during the 10 s. [The totals](../docs/performance.md#a-rerun) were taken three times, but for the largest.
+epoch of 30, and so every process checkpointing during the 10 s. [The totals](measurements-0.1.md#a-rerun) were taken three times, but for the largest.
 
 ## Following the change: waves
 

@@ -30,10 +30,10 @@ So the rule is about what must finish. The alarm is traced back to its root by t
 | Root | Needed in the rerun |
 |---|---|
 | A request of the story | Every story request is answered, or is made again and answered |
-| An audit: a GET, or a request without the story's text, that began after the delayed one had ended | The same request again, after the delayed one is over |
+| A request of another kind, that began after the delayed one had ended | The same request again, after the delayed one is over |
 | A background timer | One like it after that. A log does not say which timer fired, so it must be at the same time, shifted by the delay, or part of a regular series |
 
-A GET that truly races with the delayed request, and only just follows it, is taken for an audit, and gets `inconclusive`. Recording each timer's identity would make the last row exact.
+A request that truly races with the delayed request, and only just follows it, is taken for an audit, and gets `inconclusive`. Recording each timer's identity would make the last row exact.
 
 ## Stores
 
@@ -44,11 +44,6 @@ Package `rerun/stores` compares the two runs' requests after the rerun. It needs
 - pgx prepares a statement once, usually before the checkpoint, so the log has only its name. That name ends in the SHA-256 of the SQL, and the two lie side by side in the heap. The SQL is found there, and the hash proves it. No change to the recording was needed.
 - The first test with PostgreSQL got `inconclusive` for a race in memory. The delay made two requests overlap, and the pool then made requests that the recording lacked. Logins, pings, BEGIN, ROLLBACK and preparing now have fixed answers (`fixed.go`), and that test gets all four verdicts.
 - A time in a request differs in every rerun, so times near the sender's clock are masked before requests are matched.
-
-## What is next
-
-`verdict.Rerunner.Run(ctx, change, predicate)` is the whole interface, and keeps what it found in the recording between calls. It is slow: every run repeats the run-up, the study and a search of all messages, and controls run one after another.
-A scratch store belongs at `talk.ask`, in place of `choose`; `Server.Check` is then needed only for servers that have none.
 
 ## What two reviews found
 
@@ -80,3 +75,28 @@ Three things cannot be shown from a recording at all: a time to live from before
 
 The simulated kernel got the same shape. One function delivers its answers, and lists a guess unless the call is in a list of those that are modelled in full.
 That list is by kind of call. The recorded bytes of files and outside peers are still checked where they are looked up, since what makes them hold differs for each.
+## Audits, a second time
+
+A list of names told an audit from a rival, and `POST /tally` defeated it. No recording can tell them apart, so it is now an experiment (`audits.go`).
+
+| Control | Sound for a request that only looks | For a true rival |
+|---|---|---|
+| Delay it as much as the change | Yes | Restages the race, so the verdict is `inconclusive` |
+| Make it again afterwards | Yes | Finds nothing, so the cure stands |
+
+The second is used for a request that overlapped the delayed one or has its method, and the first otherwise, since an audit may also forget what it has seen. A wrong choice costs only a verdict: demanding the same punctuation too lost 2 of 3 true cures on Larkspur.
+The shim's `duplicate` fault could not serve: its second run follows at once, and its reply goes nowhere. So the model dials as the client, which needs HTTP/1.
+For other clients, a like request needs no control if the delayed one now says other words, such as a refusal. It has then met the other's effect.
+
+## Evidence, a second time
+
+The rule is now one (`stores/evidence.go`). An answer that has moved, or that a write has passed, holds if the recording repeats it on the far side, or if it is about data that the recording maintains and passed only other rows of its table.
+
+| Option | Why not, or why |
+|---|---|
+| Only the first half, which is sound but for a value that changes and changes back | No lookup by a fresh key, and no insert, is ever repeated. Any delayed request that touches a store would be `inconclusive`. |
+| Read the schema while recording | The agent has no login, and a query on the service's connection would change what it sees. |
+| The rule for every request | Another story's read passes the delayed request's log entry in any busy fleet, so the race in memory of `test/verdicts` lost its verdicts. |
+| **Chosen:** two grades | A guess with a sign against it counts for anyone. One that only lacks evidence counts for the story, the delayed request and any that raises the symptom. |
+
+What it costs: a story's read that passes a write to another table, or a late read of a table that nobody writes and nobody reads again, now needs `--scratch`.

@@ -1,6 +1,6 @@
 # The whole fleet, and a thousand hosts
 
-Nothing above 1,200 lightly loaded processes had been recorded, and nothing above 120 on real machines. [The results](../docs/full-scale.md) are a page of their own;
+Nothing above 1,200 lightly loaded processes had been recorded, and nothing above 120 on real machines. [The results](full-scale-0.1.md) are a page of their own;
 this one says what broke on the way. Unless it says otherwise, a figure is from virtual machines of 8 cores in three sites, 40 to 90 ms apart each way.
 
 ## Finding it cheaply

@@ -70,5 +70,5 @@ Following one statement costs a service about 0.3 µs (`BenchmarkStatement` in `
 - A statement that commits by itself runs in one instant. Two `INSERT ... WHERE NOT EXISTS` that both succeeded cannot be rehearsed, and are `inconclusive`. Sending the `Sync` later than the rest would fix that.
 - Each run repeats the requests from the restored time to the change, which with a dump or Redis is from the window's start.
 - A TLS connection that is idle in the recording shows no keys. The note on the heap could point to them, with the number of the next record kept at each read.
-- Not yet tried: `COPY`; Redis behind TLS; any release but PostgreSQL 15 and Redis 7.0; a store of a gigabyte; `--binary` with `--scratch`.
+- Not yet tried: `COPY`; Redis behind TLS; any release but PostgreSQL 15 and Redis 7.0; a store of a gigabyte.
 - Notifications and subscriptions; a client that verifies the certificate of a new connection; TLS 1.2; tablespaces.

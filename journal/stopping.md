@@ -25,7 +25,7 @@ When they outgrow 256 MB, those far from the present event are thinned first.
 
 A process cannot both show a message's body and stop short of it. So a scout runs a little ahead, and the process that is looked at starts from the scout's last mark.
 
-[Performance](../docs/performance.md) has the figures.
+[Performance](measurements-0.1.md) has the figures.
 
 ## Delve
 

@@ -104,3 +104,47 @@ A model that wrote none of them read every hunk that removes or alters a line of
 | `TestAFirstBindDoesNotWait`, `TestTryingAQueueIsAStepOfOtherWork` | The first lost its bound of 1.5 s, and the second its case of one queue. | Still so |
 
 Of the admitted tests, that reader found O69, O70, O74 to O77 and O79 restored. O72 has a race with margins of 10 ms, though starved recordings are still made again. O71 and O80 are half done, and O68, O73 and O78 are not.
+## The changes from f760321a to 77ab6aec
+
+A model that wrote none of them read the diff of every test file that was changed or removed up to 27554922, and skimmed those up to 77ab6aec. It ran none of those tests.
+Of the successors in new files it checked only a few lines of three. The later 42bf58ca and 49d32dce were read too.
+
+| Test | Was weaker by | Now |
+|---|---|---|
+| `TestAGroupOfRecordersIsAddedUnderLoad` | It was deleted, so no test added a group of real processes. | Restored |
+| `TestExact` | It skipped its demand that payloads are left out whenever a process had offloaded. | Restored, by recording with offload off. So it no longer has the default settings. |
+| Three tests of outgrowing a core | They turned offload off, and so lacked the default settings. | `TestTwoCallersWhoseHandlersComputeGetTwoCores` has them again. |
+| `TestStoresAreTrustedOnlyWhereNoWriteHasChangedSides` | Its race in PostgreSQL has no other traffic, since that traffic now makes guesses. | Still so |
+| `TestAScratchCopyDecidesARaceInAStore` | It discards recordings with stalls, before any verdict. | Still so |
+| `wantReadsOfWrites` | It skips a process's reads of its own writes, and compares them with nothing. | Still so |
+| `TestRefusals` | Nothing demands that a build with cgo off names cgo. | Still so |
+| The fleets, verdicts and promises | They build without `-level=exact`, so a broken edit of the runtime fails them late and obscurely. | Still so |
+
+These were reversed on purpose, and now demand a more cautious answer: five mappings on tmpfs that were exact, four answers of stores and callbacks that were trusted, and a raw stranger that was `outside`.
+A burst of 200 callers, which had to stay on one core, must now leave it. The other changes are as strict or stricter.
+
+## The changes from 89bf684b to 263fad9e
+
+A model that wrote none of them read the diff of every test file that was changed or removed. It compared only the words of four commits of renames, and only the complaints of the helpers that left `classics_test.go`. It ran none of these tests.
+
+| Test | Change | Judgement |
+|---|---|---|
+| `matchesLive`, in `test/fleet` | It accepted a line from any time before the window, unless that was run-up. | Weaker. It now allows 500 ms, where it used to allow none. |
+| `TestWhatIsLeftOfALoadedFleetReplays` | It has no cache, and stages up to five losses until one costs another process. | As strict: every loss is judged, and only the staging is repeated. It no longer covers a pull that races the caches' uploads. |
+| The sockets program's `options` | It asks for plain TCP. | As strict, since stock Go failed too. No program in `test/conformance` dials with multipath TCP. |
+| Four planted bugs in `test/simulation` | They quote the code as it is now. | The same bugs, which must give the same complaints. |
+| `TestAFloodThatShowsOnlyBrieflyInTheRunQueueIsSwamping` | Its limit went from 51 to 121 ms, and it then became a known issue's test. | Withdrawn with the rule that it tested. Both were new since 89bf684b. |
+| `TestTagsAreRepeatedAtABoundedRate` | It drops packets by their TTL, and not by a filter. | As strict: it still demands that TCP retransmits, and has the same bounds. |
+| `TestASlowListingOfNotesCausesNoOther` | Its listing lasts twice the longest gap, and not four times. | It still exceeds that gap. It and its neighbour replace a known issue's test. |
+| Two tests of peers in `inspect` | A call with no header is `unknown` while a host is absent. | More cautious, and the old answer is still demanded where no log is lost. |
+| `TestWithoutAQuorumOnlyFaultsAreRefused` | It ignores the recorder's own notice of pins. | As strict. |
+| The recorder's tests | They keep data for 200 years. | As strict, since a sweep was never their subject. |
+| `TestTicks`, `TestModulesAnywhere` | They tell two kinds of tick apart. | Stricter. |
+| `compute`, in the stalls program | Each step does more, since such loops became faster. | No limit changed. Whether its time is as before was not measured. |
+| `TestReferenceIsCurrent` | The page has no flags. | Narrower: a change to a flag's help fails no test of that page. |
+| `TestTallyFindsAnyChangedLine` | It went with its code. | The tests of `matchReplay` cover its successor. |
+
+The other changes add checks, or follow new signatures and selectors.
+The checker's changes to its own tests are in [its journal](checking.md#the-checkers-own-mistakes), and are not reviewed here.
+
+A second reader found `TestNoVerdictIsFalse` as strict as before: it has the same races and truths, and adds scoped reruns. Its stores now come in one order, where a map gave several.

@@ -16,7 +16,7 @@ asked of the whole window, since most causes pass through messages that a histor
 **We expected one race, and found more than twenty** (21 to 25 in the runs that we counted), nearly all between the replies to parallel
 calls. So they are ranked: unlike requests, like requests, replies, and the earliest of each. That is a guess about what matters, and the page
 says only that a rerun will tell. It put the guilty race first in every picture that we looked at. Rerunning every race and ranking by
-outcome would be no guess, but it is twenty reruns before the first answer. It was not built.
+outcome would be no guess, but it is twenty reruns before the first answer. *Find the cause* now does that, on request.
 
 A gap longer than a round trip is seldom called a race in a busy fleet, since some unrelated message joins the two. Any message can still be delayed by hand.
 

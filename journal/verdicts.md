@@ -56,7 +56,12 @@ A client reported a seal whether or not a recorder had stored it. It now reads t
 | Trust an earlier stored seal for the part that is not read | The age of the checkpoint is then unknown, so time could be sealed beyond what is kept. It also fails in a fleet that is never sealed as a whole. |
 | **Publish a longer run-up** | Chosen. Manifests already carried run-ups, for changes to `checkpoint_every`, and verdicts and retention already followed them. |
 
-It is not free for the others. While such a process lives, `status` and `windows` read every host's summaries since its checkpoint, and recorders and pins keep that much more of all hosts. So the run-up times the number of hosts is bounded.
+At first `status` and `windows` then read every host's summaries since that checkpoint, so the run-up times the number of hosts had to be bounded.
+
+Such a process keeps every payload from the end of its own epoch on. So its segment is now judged apart, on its own host's summaries and, if it needs any sender, on the fleet's of that one epoch (`seal/origin.go`). The verdict on recent time takes that result.
+One verdict on evidence with a gap in it would have been simpler to call, but a gap means a loss to a dozen rules: a process that ended within it would have looked abandoned. Only disorder can reach the segment from within the gap, so manifests now list that.
+
+Recorders and pins still keep that much more of all hosts.
 A window, though, holds only what it needs of the old epoch: at most 4 of the other process's 30 segments in the unit test.
 
 ## How it is checked
@@ -68,6 +73,8 @@ The simulation's operator pulls partial windows, and windows of one process, dur
 
 - **An index of summaries by host.** It would lift that bound, and let retention keep one host's old logs alone.
 - **Seals of single processes are not stored.** They follow from evidence that is on a quorum, so they never turn broken, but they show as open while a cluster that they need is out of reach.
+- **Retention could keep an overdue process's host alone,** with the one epoch of the others. And each distinct epoch in which such a process needs senders costs a verdict about three minutes of every host's summaries.
+- **Seals of single processes are not stored.** They follow from evidence that is on a quorum, so they never turn broken, but they show as open while a cluster that they need is out of reach. Nor are more than 1,024 spans stored.
 - **A cluster that cannot be read** holds back any wildcard, since no other cluster knows its processes' names.
 - **A chunk that is destroyed unnoticed fails a partial pull** as it does a whole one. The verdict goes by summaries, and could instead be made again without that chunk.
 - **`--process` holds a needed sender to the end of its segment,** and so whatever that needs. In a dense fleet that is nearly everything.

@@ -2,7 +2,7 @@
 
 **Aim:** a window of 2,400 processes and 20 epochs opens in well under a second, can be had a few epochs at a time, and is pulled at 80% of what
 the link or the disk allows, by a command that can be interrupted.
-**Result:** it opens in 30 ms. A pull reaches 84% of a 1 Gbit/s link, and only 13% of a disk that takes 2.4 GB/s. [The whole fleet's window](../docs/full-scale.md#the-wait) came at 74 to 86% of its link.
+**Result:** it opens in 30 ms. A pull reaches 84% of a 1 Gbit/s link, and only 13% of a disk that takes 2.4 GB/s. [The whole fleet's window](full-scale-0.1.md#the-wait) came at 74 to 86% of its link.
 
 ## The problem
 

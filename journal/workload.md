@@ -2,7 +2,7 @@
 
 Every figure that Reprise publishes comes from Larkspur, so a workload that flatters the recorder would make them all false.
 This page says what was chosen to keep that from happening. Measurements here are from a shared, busy 32-core machine;
-the results themselves are in `docs/performance.md`.
+the results themselves are in [measurements-0.1.md](measurements-0.1.md).
 
 ## The race
 

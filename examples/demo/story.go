@@ -20,6 +20,7 @@ const (
 	original = "incident"
 	changed  = "what-if"
 	logs     = "logs"
+	fixed    = "fixed"
 )
 
 const (
@@ -86,6 +87,8 @@ func (s *story) tell(ctx context.Context) error {
 		{"Find the shipment", s.find},
 		{"Ask why", s.why},
 		{"Rerun it with one message late", s.rerun},
+		{"Let Reprise find the race", s.explain},
+		{"Try the fix", s.tryFix},
 	} {
 		say("== %d. %s ==", i+1, chapter.title)
 		if err := chapter.tell(ctx); err != nil {
@@ -140,7 +143,7 @@ func (s *story) stopFleet(ctx context.Context) error {
 
 func (s *story) getPaged(ctx context.Context) error {
 	say("Customers come and go, until two of them are both promised the same shipment. Nothing forces this; it is a real race.")
-	if err := s.save(ctx, "customers.json", "larkspur-load", "-until-race", "-for", "90s"); err != nil {
+	if err := s.save(ctx, "customers.json", "larkspur-load", "-rate", "8", "-contested", "0.8", "-until-race", "-for", "90s"); err != nil {
 		return err
 	}
 	var report struct {

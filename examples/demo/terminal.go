@@ -68,7 +68,7 @@ func (t *terminal) run(ctx context.Context, command ...string) (stdout []byte, e
 	cmd := t.command(ctx, command...)
 	cmd.Stderr = &stderr
 	if stdout, err = cmd.Output(); err != nil {
-		return nil, fmt.Errorf("%s: %w\n%s", strings.Join(command, " "), err, stderr.Bytes())
+		return stdout, fmt.Errorf("%s: %w\n%s", strings.Join(command, " "), err, stderr.Bytes())
 	}
 	return stdout, nil
 }
@@ -83,6 +83,18 @@ func (t *terminal) show(ctx context.Context, some trim, args ...string) error {
 	}
 	return err
 }
+
+// capture is show for an answer in sentences. It wraps long lines, and returns the answer even if the command fails.
+func (t *terminal) capture(ctx context.Context, args ...string) (answer string, err error) {
+	err = t.show(ctx, func(lines []string) []string {
+		answer = strings.Join(lines, "\n")
+		gist, _, _ := strings.Cut(answer, "\nThe first difference is")
+		return strings.Split(longLine.ReplaceAllString(gist, "$1\n   "), "\n")
+	}, args...)
+	return answer, err
+}
+
+var longLine = regexp.MustCompile(`(.{130,}?) `)
 
 func display(lines ...string) {
 	for _, line := range lines {

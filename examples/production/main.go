@@ -61,7 +61,7 @@ func run(ctx context.Context, o options) error {
 	}
 	defer f.Stop()
 	for name, args := range map[string][]string{"reprise": f.Reprise(ctx).Args, "load": f.Load(ctx).Args} {
-		script := fmt.Sprintf("#!/bin/sh\nREPRISE_CONFIG=%s exec %s \"$@\"\n", quote(f.Config()), quote(args...))
+		script := fmt.Sprintf("#!/bin/sh\nREPRISE_CONFIG=%s exec %s \"$@\"\n", quote(f.Config), quote(args...))
 		if err := os.WriteFile(filepath.Join(f.Dir, name), []byte(script), 0o755); err != nil {
 			return err
 		}

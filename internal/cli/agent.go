@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"strconv"
@@ -20,6 +19,7 @@ import (
 	"reprise.dev/reprise/internal/host/agent"
 	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/threads"
 )
 
 func agentCommand(a *app) *cobra.Command {
@@ -45,16 +45,7 @@ is outside the record, so list every user that a service runs as.`,
 				return fmt.Errorf("--service-users: %w", err)
 			}
 			o.ServiceUsers = ids
-			beModest(cmd.Context())
-			return n.run(a, "host", o.Host, func(log *slog.Logger, ready func()) error {
-				o.Dir, o.WallSkew, o.Log, o.Ready, o.Metrics = n.dir, n.wallSkew, log, ready, n.page
-				dial := func(cfg *config.Config) (*client.Fleet, error) { return client.DialAgent(cfg, o.Host, o.Cluster) }
-				policy := reloadPolicy{dial: dial, cluster: o.Cluster, credentials: config.Credentials{Role: config.RoleAgent, Host: o.Host}}
-				return a.followConfig(cmd.Context(), log, policy, func(ctx context.Context, cfg *config.Config) error {
-					o.Config, o.Scanner = cfg, scanner(cfg.SearchWhenBusy)
-					return runAgent(ctx, o)
-				})
-			})
+			return a.serveHost(cmd.Context(), &n, o, runAgent)
 		},
 	}
 	n.addFlags(cmd)
@@ -72,6 +63,20 @@ is outside the record, so list every user that a service runs as.`,
 		cobra.CheckErr(cmd.MarkFlagRequired(flag))
 	}
 	return cmd
+}
+
+// serveHost completes an agent's options, and calls run with each config in turn.
+func (a *app) serveHost(ctx context.Context, n *node, o agent.Options, run func(context.Context, agent.Options) error) error {
+	limitRuntime(ctx)
+	return n.run(a, "host", o.Host, func(log *slog.Logger, ready func()) error {
+		o.Dir, o.WallSkew, o.Log, o.Ready, o.Metrics = n.dir, n.wallSkew, log, ready, n.page
+		dial := func(cfg *config.Config) (*client.Fleet, error) { return client.DialAgent(cfg, o.Host, o.Cluster) }
+		policy := reloadPolicy{dial: dial, cluster: o.Cluster, host: o.Host, credentials: config.Credentials{Role: config.RoleAgent, Host: o.Host}}
+		return a.followConfig(ctx, log, policy, func(ctx context.Context, cfg *config.Config) error {
+			o.Config, o.Scanner = cfg, scanner(cfg.SearchWhenBusy)
+			return run(ctx, o)
+		})
+	})
 }
 
 // runAgent runs an agent, unless its recorders show at once that its keys are wrong. They are asked
@@ -130,12 +135,9 @@ func serviceUsers(names []string) (ids []uint32, err error) {
 	return ids, hostdir.SeesEveryProcess()
 }
 
-// beModest suits the runtime to a guest on the services' host, unless the operator has chosen.
-func beModest(ctx context.Context) {
-	// One core is for logs and one for images. More would be spent in looking for work.
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
-	}
+// limitRuntime suits the runtime to a guest on the services' host, unless the operator has chosen.
+func limitRuntime(ctx context.Context) {
+	go threads.Scale(ctx, 2) // one for logs, and one for images
 	// An agent's heap is nearly all buffers with no pointers in them, so collecting often is cheap.
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(50)

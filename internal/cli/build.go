@@ -18,8 +18,10 @@ func buildCommand(a *app) *cobra.Command {
 		Long: `Build takes the flags and packages of go build, and adds the shim to the binary. The service's
 source and go.mod are not touched. Without REPRISE_HOST, the binary runs as stock Go on all cores.
 
-It needs Go 1.26 or 1.27, for linux/amd64. It refuses -race, programs that need the dynamic loader, and packages
-that use cgo unless CGO_ENABLED is 0.`,
+Exact recording needs Go 1.26 or 1.27, linux/amd64 and a static binary. A program that uses cgo or the dynamic loader,
+or is built with another Go from 1.24 on or for linux/arm64, gets a library-only build, and build says so. That is recorded
+at the messages level. With -level=exact such a build fails instead, and with -level=messages every program gets one.
+It refuses -race.`,
 		Example:               "  reprise build -o bin/ ./cmd/...",
 		DisableFlagParsing:    true,
 		DisableFlagsInUseLine: true,

@@ -41,7 +41,8 @@ With --listen, an editor attaches instead, over DAP; so can 'dlv connect'. See d
 				return err
 			}
 			a.label(in.Manifest)
-			if printMessage(a.stderr, state.Event, ""); state.Doubt != "" {
+			printMessage(a.stderr, state.Event, "")
+			if state.Doubt != "" {
 				fmt.Fprintln(a.stderr, state.Doubt)
 			}
 			if listen != "" {

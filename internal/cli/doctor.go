@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/doctor"
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 func doctorCommand(a *app) *cobra.Command {
@@ -28,6 +31,7 @@ do the work. It changes nothing, and exits with 1 if anything would not work.`,
 			} else if host != "" {
 				return misuse("--host needs the config, which names the keys: pass --config FILE or set REPRISE_CONFIG")
 			}
+			hostDir = cmp.Or(hostDir, os.Getenv(abi.EnvHost), "/dev/shm/reprise")
 			findings = append(doctor.ReadHost(hostDir).Examine(settings), findings...)
 			for _, path := range binaries {
 				findings = append(findings, doctor.Binary(path)...)
@@ -35,7 +39,7 @@ do the work. It changes nothing, and exits with 1 if anything would not work.`,
 			return a.printFindings(findings)
 		},
 	}
-	cmd.Flags().StringVar(&hostDir, "host-dir", "/dev/shm/reprise", "the `folder` that the agent will share with its services")
+	cmd.Flags().StringVar(&hostDir, "host-dir", "", "the `folder` that the agent shares with its services (default $REPRISE_HOST, or /dev/shm/reprise)")
 	cmd.Flags().StringVar(&host, "host", "", "try the keys of the agent of the host with this `name`, and not a client's")
 	return cmd
 }

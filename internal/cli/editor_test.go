@@ -24,7 +24,7 @@ type editor struct {
 
 // attachAt stops a window's process where it prints a text.
 func attachAt(t *testing.T, w, text string) *editor {
-	cmd := replaytest.Relay(t).Command("debug", w, converse(t, "", "find", w, text)[0].ID, "--listen", "127.0.0.1:0", "--json")
+	cmd := replaytest.Relay(t).Command("debug", w, commandLoop(t, "", "find", w, text)[0].ID, "--listen", "127.0.0.1:0", "--json")
 	out := must.Get(cmd.StdoutPipe())
 	must.Do(t, cmd.Start())
 	t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
@@ -58,7 +58,7 @@ func TestDebugShowsNoPartlyDeadStructAtAStopOrToAnEditor(t *testing.T) {
 	const hidden = "only some parts"
 	w := recordSplit(t)
 	commands := "break after fmt.Fprintln\non after print runtime.frame(2).h\non after print runtime.frame(2).h.confirmed\ncontinue"
-	if said := debugAt(t, w, converse(t, "", "find", w, "look")[0].ID, commands); strings.Count(said, hidden) != 2 {
+	if said := debugAt(t, w, commandLoop(t, "", "find", w, "look")[0].ID, commands); strings.Count(said, hidden) != 2 {
 		t.Errorf("of a hold that was confirmed, debug says: %s", said)
 	}
 

@@ -1,14 +1,16 @@
 package cli
 
 import (
-	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/query/inspect"
 )
 
@@ -48,18 +50,14 @@ What an exact process printed is usually not in its log. To show it, the process
 			q.Progress = a.replayProgress()
 			a.label(in.Manifest)
 
-			out := bufio.NewWriter(a.stdout)
-			lines := json.NewEncoder(out)
 			var note orderNote
 			defer note.print(a)
-			err = in.Events(cmd.Context(), q, func(e inspect.Event) error {
-				if note.see(&e); a.json {
-					return lines.Encode(e)
+			return in.EventBatches(cmd.Context(), q, func(batch []inspect.Event) error {
+				for i := range batch {
+					note.see(&batch[i])
 				}
-				_, err := fmt.Fprintln(out, showEvent(e))
-				return err
+				return a.printEvents(batch)
 			})
-			return cmp.Or(err, out.Flush())
 		}),
 	}
 	flags := cmd.Flags()
@@ -75,4 +73,28 @@ What an exact process printed is usually not in its log. To show it, the process
 	flags.BoolVar(&q.NoText, "no-text", false, "leave out what was printed, and so replay nothing")
 	cmd.MarkFlagsMutuallyExclusive("kind", "all")
 	return cmd
+}
+
+// printEvents formats some events on all cores, and prints them in order.
+func (a *app) printEvents(events []inspect.Event) error {
+	const partLength, usualLine = 256, 320
+	parts := slices.Collect(slices.Chunk(events, partLength))
+	texts, errs := make([]bytes.Buffer, len(parts)), make([]error, len(parts))
+	parallel.For(len(parts), func(i int) {
+		texts[i].Grow(len(parts[i]) * usualLine)
+		lines := json.NewEncoder(&texts[i])
+		for j := 0; j < len(parts[i]) && errs[i] == nil; j++ {
+			if a.json {
+				errs[i] = lines.Encode(&parts[i][j])
+			} else {
+				fmt.Fprintln(&texts[i], showEvent(parts[i][j]))
+			}
+		}
+	})
+	for i := range texts {
+		if _, err := texts[i].WriteTo(a.stdout); err != nil || errs[i] != nil {
+			return cmp.Or(err, errs[i])
+		}
+	}
+	return nil
 }

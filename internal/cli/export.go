@@ -3,8 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
+	"io"
 	"slices"
 	"strings"
 
@@ -17,8 +16,7 @@ import (
 func exportCommand(a *app) *cobra.Command {
 	var (
 		o     export.Options
-		file  string
-		force bool
+		file  outputFile
 		times rangeReader
 	)
 	formats := strings.Join(export.Formats(), ", ")
@@ -45,64 +43,62 @@ with --show, or for everything with --raw.`,
 			if !slices.Contains(export.Formats(), o.Format) {
 				return misuse("%q is not a format: the formats are %s", o.Format, formats)
 			}
-			if info, err := os.Lstat(file); err == nil && !info.Mode().IsRegular() { // the rename would put a file in a device's place
-				return misuse("%s is a folder, a link or a device: name a file to write", file)
-			} else if err == nil && info.Size() > 0 && !force {
-				return misuse("%s exists: name another file, or replace it with --force", file)
-			}
 			var err error
 			if o.From, o.To, err = times(in.Manifest); err != nil {
 				return err
 			}
-			if err := in.Verify(cmd.Context()); err != nil {
-				return err
-			}
 			ctx, stop := untilHangUp(cmd.Context())
 			defer stop()
-			a.label(in.Manifest)
-			draft, err := os.CreateTemp(filepath.Dir(file), ".export-")
-			if err != nil {
-				return fmt.Errorf("cannot write %s: %w", file, errors.Unwrap(err))
-			}
-			defer os.Remove(draft.Name())
-			o.Progress = a.replayProgress()
-			report, err := export.Write(ctx, draft, in, o)
-			if err = errors.Join(err, draft.Close()); err == nil {
-				err = os.Rename(draft.Name(), file)
-			}
+			var report export.Report
+			err = file.write(func(w io.Writer) (err error) {
+				if err := in.Verify(ctx); err != nil {
+					return err
+				}
+				a.label(in.Manifest)
+				o.Progress = a.replayProgress()
+				report, err = export.Write(ctx, w, in, o)
+				return err
+			})
 			if err != nil {
 				return err
 			}
-			return a.printExported(file, o.Format, report)
+			return a.printExported(file.path, o.Format, report)
 		}),
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.Format, "format", "", "one of "+formats)
-	flags.StringVarP(&file, "output", "o", "", "the `file` to write")
+	file.addFlags(cmd)
 	flags.StringVar(&o.About, "about", "", "only what holds this `text`, or is in the trace with this id")
 	processFlag(cmd, &o.Processes)
 	times = a.timeFlags(cmd)
-	// This is off so that no file is lost by mistake; use it to repeat an export. It has no gain to measure, and
-	// no journal entry.
-	flags.BoolVar(&force, "force", false, "replace the file if it exists")
-	// These two put the services' data in the file. They are off because that data may hold secrets. Use --show
-	// for a file that others will read, and --raw for one that stays with the window. See journal/export.md.
-	flags.StringSliceVar(&o.Show, "show", nil, "copy the values of the fields, headers and parameters with these `names`; url.path is a request's path")
-	flags.BoolVar(&o.Raw, "raw", false, "copy every path, header, body and line of output, secrets included")
+	disclosureFlags(cmd, &o)
 	flags.StringSlice("mask", nil, "refused, with the upgrade step")
 	flags.Bool("no-bodies", false, "the default")
 	cobra.CheckErr(errors.Join(flags.MarkHidden("mask"), flags.MarkHidden("no-bodies")))
 	cmd.MarkFlagsMutuallyExclusive("no-bodies", "raw")
-	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("format"), cmd.MarkFlagRequired("output")))
+	cobra.CheckErr(cmd.MarkFlagRequired("format"))
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(export.Formats(), cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
 }
 
-func (a *app) printExported(file, format string, report export.Report) error {
-	printUnsearched(a.stderr, report.Unsearched)
-	for _, name := range report.Unmatched {
+// disclosureFlags declares --show and --raw.
+func disclosureFlags(cmd *cobra.Command, o *export.Options) {
+	flags := cmd.Flags()
+	// These two put the services' data in the file. They are off because that data may hold secrets. Use --show
+	// for a file that others will read, and --raw for one that stays with the window. See journal/export.md.
+	flags.StringSliceVar(&o.Show, "show", nil, "copy the values of the fields, headers and parameters with these `names`; url.path is a request's path")
+	flags.BoolVar(&o.Raw, "raw", false, "copy every path, header, body and line of output, secrets included")
+}
+
+func (a *app) printUnmatched(names []string) {
+	for _, name := range names {
 		fmt.Fprintf(a.stderr, "--show %q matched nothing: no exported message that could be parsed has a string, number or boolean of that name.\n", name)
 	}
+}
+
+func (a *app) printExported(file, format string, report export.Report) error {
+	printUnsearched(a.stderr, report.Unsearched)
+	a.printUnmatched(report.Unmatched)
 	if report.Requests > 1 {
 		fmt.Fprintf(a.stderr, "The file has %d OTLP requests, one on each line. Send each to the collector by itself.\n", report.Requests)
 	}

@@ -37,7 +37,7 @@ func faultCommand(a *app) *cobra.Command {
 				if err := a.printFaults(orders, reach); err != nil {
 					return err
 				}
-				return a.judgeReach(orders, reach)
+				return a.checkFaultReach(orders, reach)
 			})
 		},
 	}, &cobra.Command{
@@ -63,7 +63,7 @@ func faultCommand(a *app) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return errors.Join(a.printFaults(orders, reach), a.judgeReach(nil, reach))
+				return errors.Join(a.printFaults(orders, reach), a.checkFaultReach(nil, reach))
 			})
 		},
 	})
@@ -83,8 +83,8 @@ func (a *app) withController(run func(*inject.Controller) error) error {
 	return run(c)
 }
 
-// judgeReach says where a change of plan did not take, and fails if that was everywhere.
-func (a *app) judgeReach(orders []fault.Order, reach *inject.Reach) error {
+// checkFaultReach says where a change of plan did not take, and fails if that was everywhere.
+func (a *app) checkFaultReach(orders []fault.Order, reach *inject.Reach) error {
 	if len(reach.Unreached) > 0 {
 		fmt.Fprintf(a.stderr, "Not confirmed by %s, which may yet hear of it. Whatever is in force there expires by itself.\n", strings.Join(reach.Unreached, ", "))
 	}

@@ -26,7 +26,8 @@ beneath escapes, base64 and compression. Bytes that could not be shown to be pla
 TEXT may also be one of the services' own trace ids, as OpenTelemetry writes them.`,
 		Args: cobra.ExactArgs(2),
 		RunE: a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
-			if q.Text, q.Progress = args[0], a.replayProgress(); q.Text == "" {
+			q.Text, q.Progress = args[0], a.replayProgress()
+			if q.Text == "" {
 				return errNoText
 			}
 			a.label(in.Manifest)
@@ -41,7 +42,8 @@ TEXT may also be one of the services' own trace ids, as OpenTelemetry writes the
 			coverage, err := in.Find(cmd.Context(), q, func(some []inspect.Message) error {
 				for _, m := range some {
 					note.see(&m.Event)
-					if found++; !a.json {
+					found++
+					if !a.json {
 						printMessage(out, m, q.Text)
 					} else if err := lines.Encode(m); err != nil {
 						return err

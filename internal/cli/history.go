@@ -6,13 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"reprise.dev/reprise/internal/query/fleetsearch"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/scope"
+	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
 )
@@ -46,6 +48,7 @@ answer names the time that was not searched.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			q.Text, q.Progress, q.Remember, hunt.Around = args[len(args)-1], a.replayProgress(), true, around.UnixMicro()
+			tracing := a.tracing().Sharing(&q)
 			hunt.Searched = func(from, to int64, found int) {
 				fmt.Fprintf(a.stderr, "searched %s to %s: %d events\n", showTime(from), showTime(to), found)
 			}
@@ -62,17 +65,17 @@ answer names the time that was not searched.`,
 					}
 					hunt.Reach = a.widening(cmd.Context(), c, wider)
 					h, err := inspect.Trace(cmd.Context(), q, hunt)
-					return a.tellHistory(cmd.Context(), h, err)
+					return a.tellHistory(cmd.Context(), tracing, h, err)
 				})(cmd, args)
 			}
 			return a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 				if around.IsZero() {
 					h, err := in.History(cmd.Context(), q)
-					return a.tellHistory(cmd.Context(), h, err)
+					return a.tellHistory(cmd.Context(), tracing, h, err)
 				}
 				hunt.Reach = in.Around(hunt.Around)
 				h, err := inspect.Trace(cmd.Context(), q, hunt)
-				return a.tellHistory(cmd.Context(), h, err)
+				return a.tellHistory(cmd.Context(), tracing, h, err)
 			})(cmd, args)
 		},
 	}
@@ -90,19 +93,11 @@ answer names the time that was not searched.`,
 // widening is a Hunt's Reach into the recording.
 func (a *app) widening(ctx context.Context, c *catalog.Catalog, wider *catalog.Widening) func(earlier, later int) (inspect.Stretch, error) {
 	return func(earlier, later int) (inspect.Stretch, error) {
-		scanned, err := c.Widen(ctx, wider, earlier, later)
+		stretch, err := fleetsearch.Widen(ctx, c, wider, earlier, later)
 		if err != nil {
-			return inspect.Stretch{}, refused(err)
+			return stretch, refused(err)
 		}
-		w, err := window.Open(wider.Dir)
-		if err != nil {
-			return inspect.Stretch{}, err
-		}
-		hosts := &inspect.HostSearch{From: scanned.From, To: scanned.To, Unscanned: scanned.Unscanned, Unfinished: slices.Concat(scanned.Unverified, scanned.Unswept)}
-		for _, o := range scanned.Opaque {
-			hosts.Opaque = append(hosts.Opaque, inspect.Opaque(o))
-		}
-		return inspect.Stretch{In: inspect.New(w), Holds: scanned.Suspects, Hosts: hosts}, a.rememberConfig(w)
+		return stretch, a.rememberConfig(stretch.In.Window)
 	}
 }
 
@@ -120,16 +115,21 @@ func notFoundInPart(h *inspect.History) error {
 	return &exit{code: exitUnsealed, err: errors.New(strings.TrimSpace(text.String())), report: h}
 }
 
-func (a *app) tellHistory(ctx context.Context, h *inspect.History, err error) error {
+func (a *app) tellHistory(ctx context.Context, tracing trace.Fetcher, h *inspect.History, err error) error {
 	if err != nil {
 		return err
 	}
-	traced, err := a.traceHistory(ctx, h)
+	traced, err := tracing.Story(ctx, h)
 	if err != nil {
 		return err
 	}
 	if len(h.Events) == 0 && lacksOf(h).Partial() {
 		return notFoundInPart(h)
+	}
+	if h.Window.IsLazy() && !a.offline {
+		if err := scope.ExtentOf(h.Text, h.Events, traced.Traces).NoteIn(h.Window); err != nil {
+			return err
+		}
 	}
 	if a.label(lacksOf(h)); a.json {
 		return a.printJSON(traced)

@@ -9,8 +9,8 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// mostGaps is how many of a window's gaps are shown in text. Its JSON has them all.
-const mostGaps = 8
+// maxGaps is how many of a window's gaps are shown in text. Its JSON has them all.
+const maxGaps = 8
 
 // printLacks says what a window lacks, if anything.
 func printLacks(out io.Writer, m *window.Manifest) {
@@ -34,8 +34,8 @@ func printLacks(out io.Writer, m *window.Manifest) {
 			lines = append(lines, g.String())
 		}
 	}
-	if more := len(lines) - mostGaps; more > 0 {
-		lines = append(lines[:mostGaps], fmt.Sprintf("and %d more, which its manifest.json lists", more))
+	if more := len(lines) - maxGaps; more > 0 {
+		lines = append(lines[:maxGaps], fmt.Sprintf("and %d more, which its manifest.json lists", more))
 	}
 	if len(unchosen) > 0 {
 		slices.Sort(unchosen)

@@ -54,7 +54,7 @@ that start later. One with --binary, as the monitor gives, is undone only by ano
 			if err != nil {
 				return err
 			}
-			return errors.Join(a.printModes(mode.Orders{o}, reach), a.judgeModeReach(reach))
+			return errors.Join(a.printModes(mode.Orders{o}, reach), a.checkModeReach(reach))
 		}),
 	}
 	cmd.Flags().StringVar(&o.Service, "service", mode.Any, "only the processes whose service or own name matches this `glob`")
@@ -78,8 +78,8 @@ func (a *app) withSwitch(run func(*cobra.Command, *inject.Switch) error) func(*c
 	}
 }
 
-// judgeModeReach fails unless the order is known to have reached every process that it names, and some.
-func (a *app) judgeModeReach(reach *inject.ModeReach) error {
+// checkModeReach fails unless the order is known to have reached every process that it names, and some.
+func (a *app) checkModeReach(reach *inject.ModeReach) error {
 	switch {
 	case len(reach.Unreached) > 0:
 		return fmt.Errorf("the order stands, but %s did not confirm it; a host that is cut off takes it up once it is back", strings.Join(reach.Unreached, ", "))

@@ -45,6 +45,14 @@ func (n *node) log(a *app) *slog.Logger {
 	return slog.New(slog.NewTextHandler(a.stderr, &slog.HandlerOptions{Level: n.level}))
 }
 
+// listen opens the page of metrics, if one was asked for.
+func (n *node) listen() (err error) {
+	if n.metrics != "" {
+		n.page, err = metrics.Listen(n.metrics)
+	}
+	return err
+}
+
 // run gives body a log, and a way to say that it is ready. The file that says so holds the
 // address of its metrics.
 func (n *node) run(a *app, kind, name string, body func(log *slog.Logger, ready func()) error) (err error) {
@@ -53,12 +61,10 @@ func (n *node) run(a *app, kind, name string, body func(log *slog.Logger, ready 
 		return err
 	}
 	defer os.Remove(readyFile)
-	if n.metrics != "" {
-		if n.page, err = metrics.Listen(n.metrics); err != nil {
-			return err
-		}
-		defer n.page.Close()
+	if err := n.listen(); err != nil {
+		return err
 	}
+	defer n.page.Close()
 	return body(log, func() {
 		if err := keepPrivate(n.dir); err != nil {
 			log.Error("other users may be able to read or lock the data folder; make it private", "error", err)

@@ -102,7 +102,7 @@ Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
 	return cmd
 }
 
-// telling has a pull say how it is getting on.
+// telling makes a pull report its progress.
 func (a *app) telling(r catalog.Request) catalog.Request {
 	say := a.progress()
 	r.Waiting = func(s seal.Span) { say("%s", printable(strings.Join(catalog.Report(s).Reasons(1), "; "))) }

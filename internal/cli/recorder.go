@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -14,24 +15,25 @@ import (
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/publisher"
 	"reprise.dev/reprise/internal/store/recorder"
+	"reprise.dev/reprise/internal/threads"
 )
 
 // reloadGap is about as long as a recorder takes to start again, so that a cluster keeps its quorum.
 const reloadGap = 4 * time.Second
 
-// inTurn has a recorder take up a new config after those that come before it in its cluster.
+// inTurn has a recorder take up a new config after those that come before it in its group.
 func inTurn(name string) func(*config.Config) time.Duration {
 	return func(cfg *config.Config) time.Duration {
-		_, cluster, err := cfg.Recorder(name)
+		_, group, _, err := cfg.Recorder(name)
 		if err != nil {
 			return 0
 		}
-		return reloadGap * time.Duration(max(0, slices.IndexFunc(cluster.Recorders, func(r config.Recorder) bool { return r.Name == name })))
+		return reloadGap * time.Duration(max(0, slices.IndexFunc(group.Recorders, func(r config.Recorder) bool { return r.Name == name })))
 	}
 }
 
 func dialAsRecorder(cfg *config.Config, name string) (*client.Fleet, error) {
-	_, cluster, err := cfg.Recorder(name)
+	_, _, cluster, err := cfg.Recorder(name)
 	if err != nil {
 		return nil, err
 	}
@@ -53,6 +55,7 @@ In a container, give it a --run-dir. A recorder that starts without its note the
 its disk was rolled back, and has no say in the roster until it has heard from both of its peers.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			go threads.Scale(cmd.Context(), math.MaxInt)
 			return n.run(a, "recorder", o.Name, func(log *slog.Logger, ready func()) error {
 				o.Dir, o.WallSkew, o.Log, o.Metrics = n.dir, n.wallSkew, log, n.page
 				if o.RunDir == "" {
@@ -67,6 +70,8 @@ its disk was rolled back, and has no say in the roster until it has heard from b
 					copying.Go(func() { catalog.Copy(ctx, cluster, place, o.Config.Recording, log) })
 					uploads := &catalog.UploadRequester{Fleet: fleet, Settings: o.Config.Recording, Place: place, Log: log}
 					copying.Go(func() { uploads.Run(ctx) })
+					sealer := &catalog.Sealer{Fleet: fleet, Settings: o.Config.Recording, Name: o.Name, Hosts: catalog.LargeFleet, Log: log}
+					copying.Go(func() { sealer.Run(ctx) })
 					publisher.Run(ctx, fleet, cluster, place, o.Config.Recording, log, uploads.Suspect)
 				}
 				dial := func(cfg *config.Config) (*client.Fleet, error) { return dialAsRecorder(cfg, o.Name) }
@@ -83,6 +88,7 @@ its disk was rolled back, and has no say in the roster until it has heard from b
 	}
 	n.addFlags(cmd)
 	cmd.Flags().StringVar(&o.Name, "name", "", "the recorder's `name` in the config")
+	cmd.Flags().StringVar(&o.Address, "listen", "", "the `address` to listen at (default: its address in the config)")
 	cmd.Flags().StringVar(&o.RunDir, "run-dir", "", "a `folder` on tmpfs that outlasts the recorder, and is never restored from a copy (default one in /dev/shm)")
 	cobra.CheckErr(cmd.MarkFlagRequired("name"))
 	return cmd

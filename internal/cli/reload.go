@@ -32,6 +32,8 @@ type reloadPolicy struct {
 	recorder string
 	// storage says that the node goes by keep_for, keep_size, pin_limit and archive.
 	storage bool
+	// host is set for an agent, which goes by only the group that it ships to.
+	host string
 	// credentials are those that the node runs with.
 	credentials config.Credentials
 }
@@ -40,6 +42,9 @@ type reloadPolicy struct {
 func (p reloadPolicy) needsRestart(cfg, old *config.Config) bool {
 	concerning := *cfg
 	concerning.RevokedSince = old.RevokedSince
+	if p.host != "" && reflect.DeepEqual(cfg.ClustersFor(p.cluster, p.host), old.ClustersFor(p.cluster, p.host)) {
+		concerning.Clusters = old.Clusters
+	}
 	if !p.storage {
 		concerning.KeepFor, concerning.KeepSize, concerning.PinLimit, concerning.Archive = old.KeepFor, old.KeepSize, old.PinLimit, old.Archive
 	}
@@ -71,7 +76,7 @@ func (p reloadPolicy) admit(ctx context.Context, cfg, old *config.Config) error 
 }
 
 func (p reloadPolicy) skipsOwnList(cfg, old *config.Config) bool {
-	_, before, err := old.Recorder(p.recorder)
+	_, _, before, err := old.Recorder(p.recorder)
 	if err != nil { // it is no recorder
 		return false
 	}
@@ -125,7 +130,8 @@ func (a *app) followConfig(ctx context.Context, log *slog.Logger, policy reloadP
 		}(cfg, policy)
 		err = body(life, cfg)
 		stop(nil)
-		if cfg = <-changed; cfg == nil {
+		cfg = <-changed
+		if cfg == nil {
 			break
 		}
 		log.Info("the config or the certificates have changed; starting again with them")
@@ -170,8 +176,9 @@ func (a *app) awaitChange(ctx context.Context, log *slog.Logger, old *config.Con
 			log.Error("carrying on with the config as it was", "error", err)
 		}
 		if err != nil || !policy.needsRestart(cfg, old) {
-			if unchanged = time.Now(); err == nil {
-				settled = text
+			unchanged = time.Now()
+			if err == nil {
+				settled, old = text, cfg
 			}
 		} else if time.Since(unchanged) > reloadPoll+delay {
 			return cfg

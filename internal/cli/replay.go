@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -64,7 +65,7 @@ func (a *app) judge(ctx context.Context, dir string, o replay.Options) (*replay.
 	return replay.Judge(ctx, w, o)
 }
 
-// saving leaves a verdict in a file, if one is named. If none is come to, it leaves no file, so
+// saving leaves a verdict in a file, if one is named. If no verdict is reached, it leaves no file, so
 // that an earlier run's cannot be taken for this one's.
 func saving(file string, judge func() (*replay.Verdict, error)) (*replay.Verdict, error) {
 	if file == "" {
@@ -91,18 +92,21 @@ func mergeCommand(a *app) *cobra.Command {
 		Short: "Give the verdict on a window that was replayed in parts",
 		Long: `Merge reads the files that "reprise replay --part I/N --verdict FILE" wrote, and answers as a replay
 of the whole window would have, exit code included. It needs no window. It refuses the files if a
-part is missing, is given twice, or is of another window.`,
+part is missing, is given twice, or is of another window. A file may hold several verdicts.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, files []string) error {
-			verdicts := make([]*replay.Verdict, len(files))
-			for i, file := range files {
+			var verdicts []*replay.Verdict
+			for _, file := range files {
 				text, err := os.ReadFile(file)
 				if err != nil {
 					return err
 				}
-				verdicts[i] = new(replay.Verdict)
-				if err := json.Unmarshal(text, verdicts[i]); err != nil {
-					return fmt.Errorf("%s is not a verdict; replay its part again: %w", file, err)
+				for each, more := json.NewDecoder(bytes.NewReader(text)), true; more; more = each.More() {
+					verdict := new(replay.Verdict)
+					if err := each.Decode(verdict); err != nil {
+						return fmt.Errorf("%s is not a verdict; replay its part again: %w", file, err)
+					}
+					verdicts = append(verdicts, verdict)
 				}
 			}
 			report, err := replay.Merge(verdicts)

@@ -54,7 +54,8 @@ are taken from the innermost frame that has them, in the running goroutine if po
 				report.Values = append(report.Values, value)
 				report.Value = &report.Values[0]
 			}
-			if a.label(in.Manifest); a.json {
+			a.label(in.Manifest)
+			if a.json {
 				return a.printJSON(report)
 			}
 			a.printState(report.State)

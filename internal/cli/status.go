@@ -73,6 +73,7 @@ type archiveGap struct {
 
 type recorderReport struct {
 	Name        string `json:"name"`
+	Group       string `json:"group"`
 	State       string `json:"state"` // up, catching up or unreachable
 	StoredBytes int64  `json:"stored_bytes"`
 	Problem     string `json:"problem,omitempty"`
@@ -80,6 +81,7 @@ type recorderReport struct {
 
 type hostReport struct {
 	Name           string    `json:"name"`
+	Group          string    `json:"group,omitempty"` // the one that its agent last reported to
 	StoredThrough  time.Time `json:"stored_through"`
 	Fenced         bool      `json:"fenced"`
 	UnshippedBytes int64     `json:"unshipped_bytes"`
@@ -99,12 +101,12 @@ func reportStatus(s *catalog.Status, peers []seal.Peer) statusReport {
 		if c.Failure != nil {
 			cluster.Problem = c.Failure.Error()
 		}
-		agents := map[string]*api.AgentHealth{}
+		agents, groups := map[string]*api.AgentHealth{}, map[string]string{}
 		for _, h := range c.Recorders {
 			cluster.Recorders = append(cluster.Recorders, reportRecorder(h))
 			for _, agent := range h.GetAgents() {
 				if agent.Time >= agents[agent.Host].GetTime() {
-					agents[agent.Host] = agent
+					agents[agent.Host], groups[agent.Host] = agent, h.Group
 				}
 			}
 		}
@@ -112,7 +114,7 @@ func reportStatus(s *catalog.Status, peers []seal.Peer) statusReport {
 			if latest, _ := c.Manifest.Roster.Latest(m.Host); latest == m && c.Manifest.Removal(m).After == 0 {
 				r.Hosts = append(r.Hosts, m.Host)
 				cluster.Hosts = append(cluster.Hosts, hostReport{
-					Name: m.Host, StoredThrough: window.Time(c.Manifest.Heard(m)), Fenced: m.Until != 0,
+					Name: m.Host, Group: groups[m.Host], StoredThrough: window.Time(c.Manifest.Heard(m)), Fenced: m.Until != 0,
 					UnshippedBytes: agents[m.Host].GetUnshippedBytes(), Problem: agents[m.Host].GetProblem(),
 				})
 			}
@@ -171,7 +173,7 @@ func (r *archiveReport) showGaps() string {
 }
 
 func reportRecorder(h client.Health) recorderReport {
-	r := recorderReport{Name: h.Recorder, State: "up", StoredBytes: h.GetStoredBytes(), Problem: h.GetProblem()}
+	r := recorderReport{Name: h.Recorder, Group: h.Group, State: "up", StoredBytes: h.GetStoredBytes(), Problem: h.GetProblem()}
 	if h.HealthResponse == nil {
 		r.State = "unreachable"
 	} else if !h.Current {
@@ -205,13 +207,15 @@ func (a *app) printStatus(s *catalog.Status, report statusReport) error {
 	}
 	for _, c := range report.Clusters {
 		up, stored, lag, slowest := 0, int64(0), int64(0), "-"
+		byGroup := map[string]int64{} // the most that any of its recorders has stored
 		for _, r := range c.Recorders {
 			if r.State == "up" {
 				up++
 			} else {
 				r.Problem = cmp.Or(r.Problem, r.State)
 			}
-			stored = max(stored, r.StoredBytes)
+			stored += max(r.StoredBytes-byGroup[r.Group], 0)
+			byGroup[r.Group] = max(byGroup[r.Group], r.StoredBytes)
 			problem("recorder "+r.Name, r.Problem)
 		}
 		for _, h := range c.Hosts {

@@ -49,7 +49,7 @@ An event has the same state whichever way it is reached. With --json, each answe
 			if err := w.begin(cmd.Context(), args); err != nil {
 				return err
 			}
-			return w.converse(cmd.Context(), cmd.InOrStdin())
+			return w.commandLoop(cmd.Context(), cmd.InOrStdin())
 		}),
 	}
 	// This stops at what a process read from the kernel too. It is off because those events bury the messages; use
@@ -58,7 +58,7 @@ An event has the same state whichever way it is reached. With --json, each answe
 	return cmd
 }
 
-// A walk is one conversation with the step command.
+// A walk is one interactive session of the step command.
 type walk struct {
 	*app
 	given   *window.Window
@@ -83,7 +83,7 @@ func (w *walk) begin(ctx context.Context, args []string) error {
 	return cmp.Or(scan.Err, errors.New("the window has no events"))
 }
 
-func (w *walk) converse(ctx context.Context, input io.Reader) error {
+func (w *walk) commandLoop(ctx context.Context, input io.Reader) error {
 	// Reading apart lets an interrupt end the wait for a line.
 	lines := make(chan string)
 	go func() {
@@ -216,7 +216,8 @@ func (w *walk) move(ctx context.Context, to format.EventID) error {
 	if err != nil {
 		return err
 	}
-	if w.at = state.Event.Event; w.json {
+	w.at = state.Event.Event
+	if w.json {
 		return w.printJSON(state)
 	}
 	w.printState(state)

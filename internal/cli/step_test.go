@@ -25,7 +25,7 @@ type reply struct {
 	Goroutines                   []struct{ State string }
 }
 
-func converse(t *testing.T, input string, args ...string) (replies []reply) {
+func commandLoop(t *testing.T, input string, args ...string) (replies []reply) {
 	t.Helper()
 	var stdout, stderr bytes.Buffer
 	root := (&app{stdout: &stdout, stderr: &stderr}).root()
@@ -48,19 +48,19 @@ func TestFromTextToStateAndAlongAMessage(t *testing.T) {
 	w := replaytest.Relay(t)
 	_, line, _ := strings.Cut(w.Live(t, "b.out"), "tiny 2 ")
 	line, _, _ = strings.Cut(line, "\n")
-	found := converse(t, "", "find", w.Dir(), line[len(line)-16:])
+	found := commandLoop(t, "", "find", w.Dir(), line[len(line)-16:])
 	if len(found) < 3 || found[0].Body != "tiny 2 "+line+"\n" || found[1].Kind != "send" {
 		t.Fatalf("found %+v", found)
 	}
 	printed, sent, delivered := found[0].ID, found[1].ID, found[2].ID
 
-	state := converse(t, "", "state", w.Dir(), printed, "--print", `main.seen["tiny"]`)[0]
+	state := commandLoop(t, "", "state", w.Dir(), printed, "--print", `main.seen["tiny"]`)[0]
 	if state.Value != "2" || len(state.Goroutines) == 0 || state.Digest == "" {
 		t.Errorf("the state is %+v", state)
 	}
 
 	script := []string{"follow", "follow", "go " + printed, "next", "", "back 2", `print main.seen["tiny"]`, "follow", "go nowhere"}
-	r := converse(t, strings.Join(script, "\n"), "step", w.Dir(), sent)
+	r := commandLoop(t, strings.Join(script, "\n"), "step", w.Dir(), sent)
 	switch {
 	case len(r) != 1+len(script):
 		t.Fatalf("got %d replies: %+v", len(r), r)
@@ -103,7 +103,7 @@ func TestStepPassesThroughTheMessagesLevel(t *testing.T) {
 	}
 	m := window.Plan(b.Summaries(), window.Span{From: from, To: b.Now})
 	m.Processes[0].Segments[0].Level, m.Processes[0].Segments[0].Image = format.LevelMessages, nil
-	r := converse(t, "Next\nprint x\nBack", "step", b.Finish(m).Dir(), ids[0])
+	r := commandLoop(t, "Next\nprint x\nBack", "step", b.Finish(m).Dir(), ids[0])
 	if len(r) != 4 || r[1].Event.ID != ids[1] || r[1].Event.Body != "two" || r[1].Digest != "" || !strings.Contains(r[2].Error, "messages") || r[3].Event.ID != ids[0] {
 		t.Errorf("got %+v", r)
 	}

@@ -35,7 +35,7 @@ A call that may be the request's, but is not shown to be, is named after the tre
 				return err
 			}
 			var t *trace.Trace
-			_, err = a.withTracer(cmd.Context(), in.Window, w, func(trace.Need) bool { return true }, func(tracer *trace.Tracer) (err error) {
+			_, err = a.tracing().Ask(cmd.Context(), in.Window, w, func(trace.Need) bool { return true }, func(tracer *trace.Tracer) (err error) {
 				t, err = tracer.Trace(cmd.Context(), id)
 				return err
 			})

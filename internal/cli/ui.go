@@ -1,15 +1,22 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/url"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/query/export"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/report"
+	"reprise.dev/reprise/internal/rerun/scratch"
 	"reprise.dev/reprise/internal/web"
 )
 
@@ -26,7 +33,8 @@ It runs until Ctrl-C. From another machine, reach it with ssh -L.
 
 With a config, the page also shows the fleet's recording, and can pull windows from it.`,
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if o.Windows = args; a.config != "" {
+			o.Windows = args
+			if a.config != "" {
 				if o.Config, err = config.Load(a.config); err != nil {
 					return err
 				}
@@ -40,6 +48,8 @@ With a config, the page also shows the fleet's recording, and can pull windows f
 				}
 				o.Windows[i] = w.Dir()
 			}
+			o.Scratch = func() (*scratch.Set, error) { return openScratch(o.ScratchFile) }
+			o.Commands = pageCommands{*a, o.ScratchFile}
 			server, err := web.Listen(o)
 			if err != nil {
 				return err
@@ -62,5 +72,30 @@ With a config, the page also shows the fleet's recording, and can pull windows f
 	cmd.Flags().IntVar(&o.Port, "port", 0, "listen on this `port` of 127.0.0.1 (default: any that is free)")
 	cmd.Flags().StringVar(&find, "find", "", "open at the history of this `text`")
 	cmd.Flags().StringVar(&o.Keep, "keep", "", "keep the windows that are pulled or rerun in this `folder` (default: they are removed at the end)")
+	scratchFlag(cmd, &o.ScratchFile)
 	return cmd
+}
+
+// pageCommands implements web.Commands. Each call has its own copy of the app, whose progress goes to the page.
+type pageCommands struct {
+	app
+	scratch string
+}
+
+func (c pageCommands) Explain(ctx context.Context, in *inspect.Inspector, symptom, about string, progress io.Writer) (*web.Explained, error) {
+	c.stdout, c.stderr = progress, progress
+	var r report.Report
+	err := c.addCauses(ctx, &r, in, &reportFlags{rerunFlags: rerunFlags{symptom: symptom, about: about, scratch: c.scratch}})
+	return &web.Explained{Explanation: r.Explanation, Pattern: symptom, Proofs: r.Proofs}, err
+}
+
+func (c pageCommands) Report(ctx context.Context, in *inspect.Inspector, x *web.Explained, about string, show []string, progress io.Writer) (string, error) {
+	c.stdout, c.stderr = progress, progress
+	r := &report.Report{Explanation: x.Explanation, Symptom: x.Pattern, Proofs: x.Proofs}
+	if err := c.addStory(ctx, r, in, &reportFlags{rerunFlags: rerunFlags{about: about}, shown: export.Options{Show: show}}); err != nil {
+		return "", err
+	}
+	var html strings.Builder
+	err := r.Write(&html)
+	return html.String(), err
 }

@@ -51,7 +51,8 @@ if the hosts' measured clocks prove that none did, and is otherwise unknown.`,
 			if err != nil {
 				return err
 			}
-			if a.label(in.Manifest); a.json {
+			a.label(in.Manifest)
+			if a.json {
 				return a.printJSON(x)
 			}
 			a.printWhy(ids[0], ids[1], x)

@@ -16,6 +16,9 @@ import (
 	"encoding/binary"
 	"hash/fnv"
 	"slices"
+	"sync"
+
+	"reprise.dev/reprise/internal/parallel"
 )
 
 // An ID names one node's monotonic clock during one boot.
@@ -97,6 +100,9 @@ func NewGraph(exchanges []Exchange) *Graph {
 	for _, v := range g.vertex {
 		g.vertices = max(g.vertices, v+1)
 	}
+	var adding sync.WaitGroup
+	defer adding.Wait()
+	adding.Go(func() { g.addPivots(exchanges) })
 	byEnds := map[[2]int]*link{}
 	for _, e := range exchanges {
 		g.lastHeard[e.Asker] = max(g.lastHeard[e.Asker], e.At)
@@ -111,14 +117,14 @@ func NewGraph(exchanges []Exchange) *Graph {
 		byEnds[ends].exchanges = append(byEnds[ends].exchanges, e)
 	}
 	slices.SortFunc(g.links, func(a, b *link) int { return cmp.Or(cmp.Compare(a.asker, b.asker), cmp.Compare(a.peer, b.peer)) })
-	for _, l := range g.links {
+	parallel.For(len(g.links), func(i int) {
+		l := g.links[i]
 		slices.SortFunc(l.exchanges, func(a, b Exchange) int {
 			return cmp.Or(cmp.Compare(a.Asked, b.Asked), cmp.Compare(a.Read, b.Read), cmp.Compare(a.At, b.At))
 		})
 		l.exchanges = slices.Compact(l.exchanges)
-	}
+	})
 	g.addEdges()
-	g.addPivots(exchanges)
 	return g
 }
 

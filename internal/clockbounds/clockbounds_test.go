@@ -219,6 +219,32 @@ func TestAnEstimateDependsOnNoLaterExchange(t *testing.T) {
 	}
 }
 
+// A closed cut has the first exchange after it, and may have no later one.
+func TestAnEstimateNearAJumpDependsOnlyOnTheNextExchange(t *testing.T) {
+	for _, silence := range []int64{0, 7 * second} {
+		jumper := &node{origin: 1, jumpAt: began + 6*second + 100_000, jump: 1_300_000}
+		var all []clockbounds.Exchange
+		for at := int64(began); at < began+lasts; at += 250_000 {
+			all = append(all, clockbounds.Exchange{Asker: 3, Peer: 2, Asked: at, Read: at + 100, Answered: at + 200, At: at + 200})
+			if at < jumper.jumpAt || at >= jumper.jumpAt+silence {
+				all = append(all, clockbounds.Exchange{Asker: 1, Peer: 2, Asked: jumper.read(at), Read: at + 100, Answered: jumper.read(at + 200), At: at + 200})
+			}
+		}
+		whole := clockbounds.NewGraph(all).Estimate().Scale(1)
+		for i, last := range all {
+			if last.Asker != 1 || last.At < began+2*second {
+				continue
+			}
+			early := clockbounds.NewGraph(all[:i+1]).Estimate().Scale(1)
+			for reading := int64(second); reading < last.Asked; reading += 10_000 {
+				if apart := whole.Time(reading) - early.Time(reading); max(apart, -apart) > 1 {
+					t.Fatalf("with the exchanges of the first %d µs, reading %d is placed %d µs from where it is with all", last.At-began, reading, apart)
+				}
+			}
+		}
+	}
+}
+
 func TestWatermarksHoldWhateverTheClocksDo(t *testing.T) {
 	for seed := range uint64(12) {
 		f := newFleet(seed, 0.2)

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"sort"
+
+	"reprise.dev/reprise/internal/parallel"
 )
 
 const (
@@ -14,8 +16,8 @@ const (
 	// fitOver is how much time's exchanges one solution uses. They end knotEvery before it, so the estimate
 	// for an instant depends on nothing later, and every window that holds that instant has the same one.
 	fitOver = 4_000_000
-	// mostDrift is the fastest that two clocks are taken to part. It is twice the kernel's limit on slewing.
-	mostDrift = 1e-3
+	// maxDrift is the fastest that two clocks are taken to part. It is twice the kernel's limit on slewing.
+	maxDrift = 1e-3
 
 	unbounded = math.MaxInt64 / 4 // with room to add
 )
@@ -82,31 +84,46 @@ func (e *Estimate) Resolution(ids []ID, from, to int64) (most int64) {
 // Estimate solves the clocks' offsets at every knot that has exchanges.
 func (g *Graph) Estimate() *Estimate {
 	e := &Estimate{Graph: g, scales: make([]Scale, g.vertices), widths: make([]map[int64]int64, g.vertices)}
-	byTime, knots := make([][]Exchange, len(g.links)), map[int64]bool{}
-	for i, l := range g.links {
-		byTime[i] = slices.Clone(l.exchanges)
-		sort.SliceStable(byTime[i], func(a, b int) bool { return byTime[i][a].At < byTime[i][b].At })
-		for _, x := range l.exchanges {
-			first := (x.At + 2*knotEvery - 1) / knotEvery * knotEvery
-			knots[first], knots[first+knotEvery], knots[first+2*knotEvery] = true, true, true
+	byTime, firsts := make([][]Exchange, len(g.links)), make([][]int64, len(g.links))
+	parallel.For(len(g.links), func(i int) {
+		byTime[i] = g.links[i].exchanges
+		if order := func(a, b Exchange) int { return cmp.Compare(a.At, b.At) }; !slices.IsSortedFunc(byTime[i], order) {
+			byTime[i] = slices.SortedStableFunc(slices.Values(byTime[i]), order)
+		}
+		for _, x := range byTime[i] {
+			firsts[i] = append(firsts[i], (x.At+2*knotEvery-1)/knotEvery*knotEvery)
+		}
+	})
+	hasKnot := map[int64]bool{}
+	for _, list := range firsts {
+		for _, first := range slices.Compact(list) {
+			hasKnot[first], hasKnot[first+knotEvery], hasKnot[first+2*knotEvery] = true, true, true
 		}
 	}
-	for _, at := range slices.Sorted(maps.Keys(knots)) {
-		var bounds []bound
-		for i, l := range g.links {
-			upTo := func(t int64) int { return sort.Search(len(byTime[i]), func(j int) bool { return byTime[i][j].At > t }) }
-			if b, ok := fit(byTime[i][upTo(at-knotEvery-fitOver):upTo(at-knotEvery)], at); ok {
-				b.asker, b.peer = l.asker, l.peer
-				bounds = append(bounds, b)
-			}
+	knots := slices.Sorted(maps.Keys(hasKnot))
+	solutions := make([][]solution, len(knots))
+	parallel.For(len(knots), func(i int) { solutions[i] = solve(g.boundsAt(knots[i], byTime), g.vertices) })
+	parallel.For(g.vertices, func(v int) {
+		for i, at := range knots {
+			e.add(v, at, solutions[i][v])
 		}
-		for v, s := range solve(bounds, g.vertices) {
-			e.add(v, at, s)
-		}
-	}
+	})
 	e.extendBack()
 	e.followJumps()
 	return e
+}
+
+// boundsAt returns the bounds at a knot, given each link's exchanges in order of At.
+func (g *Graph) boundsAt(at int64, byTime [][]Exchange) []bound {
+	bounds := make([]bound, 0, len(g.links))
+	for i, l := range g.links {
+		upTo := func(t int64) int { return sort.Search(len(byTime[i]), func(j int) bool { return byTime[i][j].At > t }) }
+		if b, ok := fit(byTime[i][upTo(at-knotEvery-fitOver):upTo(at-knotEvery)], at); ok {
+			b.asker, b.peer = l.asker, l.peer
+			bounds = append(bounds, b)
+		}
+	}
+	return bounds
 }
 
 // extendBack gives each clock knots for the moments before its first solution, at a fixed offset from a peer's.
@@ -178,7 +195,7 @@ func fit(exchanges []Exchange, at int64) (bound, bool) {
 	if 2*width(steady) >= fastest {
 		return steady, true
 	}
-	low, high := -mostDrift, mostDrift
+	low, high := -maxDrift, maxDrift
 	for high-low > 1e-7 { // the width is concave in the drift
 		if a, b := (2*low+high)/3, (low+2*high)/3; width(under(a)) < width(under(b)) {
 			low = a

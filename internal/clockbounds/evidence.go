@@ -87,5 +87,5 @@ func (e *Evidence) Changes(last int64) (looser, stricter []int64) {
 	return slices.Compact(looser), slices.Compact(stricter)
 }
 
-// Graph returns that of all the exchanges.
+// Graph returns the graph of all the exchanges.
 func (e *Evidence) Graph() *Graph { return NewGraph(e.exchanges) }

@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 )
 
-// A clock that jumps, races or stands still has no solution until its exchanges have been steady for fitOver. Its
-// last few knots before that were solved from earlier exchanges, and may be wrong. So between those knots and
-// the next good one, each of its own exchanges gives a knot, by the scale of the recorder that answered.
+// A clock that jumps, races, stands still or is cut off has no solution for a while, and its last few knots before that
+// may be wrong. For that time each of its own exchanges gives a knot, by the scale of the recorder that answered.
+//
+// The time of a reading depends on no exchange after that clock's next one. A closed cut has that exchange, so a window
+// that ends at a jump places its events as one that begins there does.
 
-// staleKnots is for how long knots go on being solved after a link's last exchange.
-const staleKnots = 3 * knotEvery
+// minJump is how far outside an exchange's bounds a solved knot must be to be given up.
+const minJump = 10_000
 
 // isJump reports whether a clock gained or lost far more between two knots than any drift explains.
 func isJump(a, b knot) bool {
@@ -19,50 +22,86 @@ func isJump(a, b knot) bool {
 		return false
 	}
 	gain := float64((b.time - b.reading) - (a.time - a.reading))
-	return math.Abs(gain) > 10*mostDrift*float64(b.time-a.time)
+	return math.Abs(gain) > 10*maxDrift*float64(b.time-a.time)
 }
 
-// followJumps gives such knots to every clock that jumped.
+// A sample is what one exchange says of the clock that asked it.
+type sample struct {
+	reading   int64
+	low, high int64 // the bounds on that reading's time
+	steady    bool  // the solved knots agree
+}
+
+// followJumps gives such knots to every clock that needs them.
 func (e *Estimate) followJumps() {
 	followed := slices.Clone(e.scales)
-	for v := range e.scales {
-		knots := e.scales[v].knots
-		for i := 1; i < len(knots); i++ {
-			a, b := knots[i-1], knots[i]
-			if isJump(a, b) {
-				followed[v].replace(a.time-staleKnots, b.time, e.exchangeKnots(v, a.time-staleKnots, b.time))
-			}
+	var samples []sample
+	for i, l := range e.links { // which are in order of their askers
+		samples = e.appendSamples(samples, l)
+		if i+1 < len(e.links) && e.links[i+1].asker == l.asker {
+			continue
 		}
+		if slices.ContainsFunc(samples, func(s sample) bool { return !s.steady }) {
+			slices.SortFunc(samples, func(a, b sample) int { return cmp.Or(cmp.Compare(a.reading, b.reading), cmp.Compare(a.low, b.low)) })
+			followed[l.asker] = e.scales[l.asker].following(samples)
+		}
+		samples = samples[:0]
 	}
 	e.scales = followed
 }
 
-// exchangeKnots returns a knot for each exchange that a vertex asked between two times, in order of reading.
-func (e *Estimate) exchangeKnots(v int, from, to int64) (knots []knot) {
-	for _, l := range e.links {
-		if l.asker != v || len(e.scales[l.peer].knots) == 0 {
+// appendSamples adds a sample for each of a link's exchanges at which the peer's clock is solved.
+func (e *Estimate) appendSamples(samples []sample, l *link) []sample {
+	own, peer := &e.scales[l.asker], &e.scales[l.peer]
+	for _, x := range l.exchanges {
+		half := (x.Answered - x.Asked) / 2
+		reading := x.Asked + half
+		if len(own.knots) == 0 || reading <= own.knots[0].reading || !peer.isSolvedAt(x.Read) {
 			continue
 		}
-		for _, x := range l.exchanges {
-			if t := e.scales[l.peer].Time(x.Read); from < t && t < to {
-				knots = append(knots, knot{x.Asked + (x.Answered-x.Asked)/2, t})
-			}
-		}
+		read, solved := peer.Time(x.Read), own.Time(reading)
+		agrees := max(solved-read, read-solved) < half+minJump
+		samples = append(samples, sample{reading, read - half, read + half, agrees && own.isSolvedAt(reading)})
 	}
-	slices.SortFunc(knots, func(a, b knot) int { return cmp.Or(cmp.Compare(a.reading, b.reading), cmp.Compare(a.time, b.time)) })
-	return knots
+	return samples
 }
 
-// replace puts some knots in place of those between two times. It leaves out any that would make a field fall.
-func (s *Scale) replace(from, to int64, between []knot) {
-	before := slices.DeleteFunc(slices.Clone(s.knots), func(k knot) bool { return k.time > from })
-	after := slices.DeleteFunc(slices.Clone(s.knots), func(k knot) bool { return k.time < to })
-	for _, k := range between {
-		if n := len(before); k.reading < after[0].reading && (n == 0 || k.reading > before[n-1].reading && k.time > before[n-1].time) {
-			before = append(before, k)
+// isSolvedAt reports whether a reading lies between two consecutive solutions.
+func (s *Scale) isSolvedAt(reading int64) bool {
+	i := sort.Search(len(s.knots), func(i int) bool { return s.knots[i].reading > reading })
+	return i > 0 && i < len(s.knots) && s.knots[i].time-s.knots[i-1].time == knotEvery
+}
+
+// following returns s with only those knots that lie between two steady samples, and a knot at each other sample.
+func (s *Scale) following(samples []sample) Scale {
+	out, solved := Scale{[]knot{s.knots[0]}}, s.knots[1:]
+	last := sample{reading: s.knots[0].reading, steady: true}
+	for _, next := range samples {
+		n := sort.Search(len(solved), func(i int) bool { return solved[i].reading > next.reading })
+		switch {
+		case last.steady && next.steady:
+			out.extend(solved[:n]...)
+		case next.steady:
+			out.extend(knot{next.reading, s.Time(next.reading)})
+		case last.steady:
+			out.extend(knot{last.reading, s.Time(last.reading)})
 		}
+		if !next.steady { // the offset changes no more than it must
+			out.extend(knot{next.reading, min(max(out.Time(next.reading), next.low), next.high)})
+		}
+		last, solved = next, solved[n:]
 	}
-	if len(between) > 0 {
-		s.knots = append(before, after...)
+	if last.steady {
+		out.extend(solved...)
+	}
+	return out
+}
+
+// extend appends knots. It leaves out any that would make a field fall.
+func (s *Scale) extend(knots ...knot) {
+	for _, k := range knots {
+		if last := s.knots[len(s.knots)-1]; k.reading > last.reading && k.time > last.time {
+			s.knots = append(s.knots, k)
+		}
 	}
 }

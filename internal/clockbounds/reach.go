@@ -46,38 +46,64 @@ func fastest(messages []message) (kept []message) {
 	return kept
 }
 
-// reach returns each vertex's first reading that is proved to follow a pivot, or its last that is proved to precede it.
-// Two equal readings of one clock may be in either order, so a chain passes only from a reading to a greater one.
-// It passes only through recorders, since they call each other, and the hosts are many.
-func (g *Graph) reach(at pivot, forwards bool) []int64 {
+// reached has each vertex's first reading that is proved to follow a pivot, or its last that is proved to precede it.
+type reached struct {
+	graph    *Graph
+	forwards bool
+	none     int64   // the reading of a vertex that no chain joins to the pivot
+	readings []int64 // those of the recorders and of the pivot's vertex; a host's is none
+}
+
+// reach finds the chains from a pivot, or to it. Two equal readings of one clock may be in either order, so a chain passes
+// only from a reading to a greater one. It passes only through recorders, since they call each other, and the hosts are many.
+func (g *Graph) reach(at pivot, forwards bool) reached {
 	edges, none := g.into, int64(Always)
 	if forwards {
 		edges, none = g.edges, Never
 	}
 	readings := slices.Repeat([]int64{none}, len(edges))
 	readings[at.vertex] = at.reading
-	// follow passes along the edges of a vertex that lead to recorders, or those that lead to hosts.
-	follow := func(v int, toRecorders bool) (improved []int) {
+	for queue := []int{at.vertex}; len(queue) > 0; {
+		v := queue[0]
+		queue = queue[1:]
 		for _, e := range edges[v] {
 			next := e.from + e.to - v
-			if g.isRecorder[next] != toRecorders {
+			if !g.isRecorder[next] {
 				continue
 			}
-			if reading, better := e.pass(readings[v], readings[next], forwards); better {
-				readings[next], improved = reading, append(improved, next)
+			reading, better := e.pass(readings[v], readings[next], forwards)
+			if better {
+				readings[next] = reading
+			}
+			if better && !slices.Contains(queue, next) {
+				queue = append(queue, next)
 			}
 		}
-		return improved
 	}
-	for queue := []int{at.vertex}; len(queue) > 0; {
-		queue = append(queue[1:], follow(queue[0], true)...)
+	return reached{g, forwards, none, readings}
+}
+
+// of returns a clock's reading. That of a host is one step from a recorder's, and is found only when it is asked for.
+func (r reached) of(id ID) int64 {
+	v, known := r.graph.vertex[id]
+	if !known {
+		return r.none
 	}
-	for v, is := range g.isRecorder {
-		if (is || v == at.vertex) && readings[v] != none {
-			follow(v, false)
+	best, edges := r.readings[v], r.graph.edges[v]
+	if r.forwards {
+		edges = r.graph.into[v]
+	}
+	for i := 0; !r.graph.isRecorder[v] && i < len(edges); i++ {
+		e := &edges[i]
+		from := r.readings[e.from+e.to-v]
+		if from == r.none {
+			continue
+		}
+		if reading, better := e.pass(from, best, r.forwards); better {
+			best = reading
 		}
 	}
-	return readings
+	return best
 }
 
 // pass returns the reading at e's other end that a reading at one end leads to, or follows from, and whether that is better than a known one.

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"reprise.dev/reprise/internal/hostid"
+	"reprise.dev/reprise/internal/parallel"
 )
 
 // A Watermark says that every event stamped at or before Before happened before every event stamped after After.
@@ -97,11 +98,12 @@ func (g *Graph) Prover(hosts []Host) *Prover {
 
 // Watermarks returns those that bear on the stamps from one time through another.
 func (p *Prover) Watermarks(from, to int64) Watermarks {
-	var all Watermarks
 	lists := p.pivots()
-	for _, pivots := range lists {
+	found := make([]Watermarks, len(lists))
+	parallel.For(len(lists), func(list int) {
+		pivots := lists[list]
 		reaches := func(t int64) int {
-			return sort.Search(len(pivots), func(i int) bool { w, _ := p.around(pivots[i]); return w.Before >= t })
+			return sort.Search(len(pivots), func(i int) bool { return p.follows(pivots[i], t) })
 		}
 		// The first pivot to follow the end closes it. Of the others, a few in each pivotEvery are enough.
 		first, last, stride := reaches(from)-pivotsFor/pivotEvery, reaches(to), int64(len(lists)+1)/2
@@ -110,11 +112,11 @@ func (p *Prover) Watermarks(from, to int64) Watermarks {
 				continue
 			}
 			if w, _ := p.around(pivots[i]); w.After != Never {
-				all = append(all, w)
+				found[list] = append(found[list], w)
 			}
 		}
-	}
-	all = append(all, p.extremes()...)
+	})
+	all := append(slices.Concat(found...), p.extremes()...)
 	slices.SortFunc(all, func(a, b Watermark) int {
 		return cmp.Or(cmp.Compare(a.After, b.After), cmp.Compare(b.Before, a.Before))
 	})
@@ -141,8 +143,8 @@ func (p *Prover) extremes() Watermarks {
 	return Watermarks{first, last}
 }
 
-// Outwaited returns the latest cut whose watermark is no longer awaited, because of LongestClosure.
-func (p *Prover) Outwaited() int64 {
+// LatestTimedOut returns the latest cut whose watermark is no longer awaited, because of LongestClosure.
+func (p *Prover) LatestTimedOut() int64 {
 	promised := int64(Never)
 	for _, h := range p.hosts {
 		if !h.Ended {
@@ -158,20 +160,22 @@ func (p *Prover) Closed() int64 {
 	if closed == Never {
 		return closed
 	}
-	for _, pivots := range p.pivots() {
-		i := sort.Search(len(pivots), func(i int) bool { w, _ := p.around(pivots[i]); return w.After == Never })
+	lists := p.pivots()
+	latest := slices.Repeat([]int64{closed}, len(lists)+1)
+	parallel.For(len(lists), func(list int) {
+		pivots := lists[list]
+		i := sort.Search(len(pivots), func(i int) bool { return p.isBeyondSomeLog(pivots[i]) })
 		if i > 0 {
 			w, _ := p.around(pivots[i-1])
-			closed = max(closed, w.Before)
+			latest[list] = w.Before
 		}
-	}
-	return closed
+	})
+	return slices.Max(latest)
 }
 
 // Awaited returns the hosts for want of whose summaries no watermark reaches a time. If some pivot is known to
 // follow that time, they are those whose logs stop before the pivot. If not, they are those that have made no exchange since.
 func (p *Prover) Awaited(t int64) []hostid.ID {
-	var unlogged, silent []hostid.ID
 	hostsAround := func(at pivot, lacking func(Watermark) bool) (hosts []hostid.ID) {
 		_, each := p.around(at)
 		for i, w := range each {
@@ -181,19 +185,18 @@ func (p *Prover) Awaited(t int64) []hostid.ID {
 		}
 		return hosts
 	}
-	keepFewer := func(kept *[]hostid.ID, hosts []hostid.ID) {
-		if *kept == nil || len(hosts) < len(*kept) {
-			*kept = hosts
-		}
-	}
-	for _, pivots := range p.pivots() {
-		i := sort.Search(len(pivots), func(i int) bool { w, _ := p.around(pivots[i]); return w.Before >= t })
+	lists := p.pivots()
+	unloggedAt, silentAt := make([]*[]hostid.ID, len(lists)), make([]*[]hostid.ID, len(lists))
+	parallel.For(len(lists), func(list int) {
+		pivots := lists[list]
+		i := sort.Search(len(pivots), func(i int) bool { return p.follows(pivots[i], t) })
 		if i < len(pivots) {
-			keepFewer(&unlogged, hostsAround(pivots[i], func(w Watermark) bool { return w.After == Never }))
+			unloggedAt[list] = new(hostsAround(pivots[i], func(w Watermark) bool { return w.After == Never }))
 		} else if i > 0 {
-			keepFewer(&silent, hostsAround(pivots[i-1], func(w Watermark) bool { return w.Before < t }))
+			silentAt[list] = new(hostsAround(pivots[i-1], func(w Watermark) bool { return w.Before < t }))
 		}
-	}
+	})
+	unlogged, silent := fewest(unloggedAt), fewest(silentAt)
 	if unlogged != nil {
 		return slices.Compact(unlogged)
 	}
@@ -210,19 +213,43 @@ func (p *Prover) Awaited(t int64) []hostid.ID {
 	return running
 }
 
+// fewest returns the first of the shortest lists. An empty one gives way to any that follows it.
+func fewest(lists []*[]hostid.ID) (kept []hostid.ID) {
+	for _, hosts := range lists {
+		if hosts != nil && (kept == nil || len(*hosts) < len(kept)) {
+			kept = *hosts
+		}
+	}
+	return kept
+}
+
+// follows reports whether a pivot's watermark reaches a time. Like isBeyondSomeLog, it stops at the first host that decides.
+func (p *Prover) follows(at pivot, t int64) bool {
+	past := p.graph.reach(at, false)
+	return !slices.ContainsFunc(p.hosts, func(h *hostStamps) bool { return p.before(at, h, past) < t })
+}
+
+// isBeyondSomeLog reports whether the After of a pivot's watermark is Never.
+func (p *Prover) isBeyondSomeLog(at pivot) bool {
+	future := p.graph.reach(at, true)
+	return slices.ContainsFunc(p.hosts, func(h *hostStamps) bool { return h.stampedAfter(future.of(h.ID)) == Never })
+}
+
+// before returns the Before of a pivot's watermark for one host.
+func (p *Prover) before(at pivot, h *hostStamps, past reached) int64 {
+	before := h.stampedBefore(past.of(h.ID))
+	if h.Absent || h.Ended && at.at >= p.graph.lastHeard[h.ID] {
+		return max(before, at.at-LongestTail)
+	}
+	return before
+}
+
 // around returns the watermark of a pivot for all hosts, and for each.
 func (p *Prover) around(at pivot) (Watermark, []Watermark) {
 	past, future := p.graph.reach(at, false), p.graph.reach(at, true)
 	all, each := Watermark{Never, Always}, make([]Watermark, len(p.hosts))
 	for i, h := range p.hosts {
-		last, first := int64(Always), int64(Never)
-		if v, known := p.graph.vertex[h.ID]; known {
-			last, first = past[v], future[v]
-		}
-		each[i] = Watermark{h.stampedBefore(last), h.stampedAfter(first)}
-		if h.Absent || h.Ended && at.at >= p.graph.lastHeard[h.ID] {
-			each[i].Before = max(each[i].Before, at.at-LongestTail)
-		}
+		each[i] = Watermark{p.before(at, h, past), h.stampedAfter(future.of(h.ID))}
 		all = Watermark{min(all.Before, each[i].Before), max(all.After, each[i].After)}
 	}
 	return all, each

@@ -53,10 +53,8 @@ type Recording struct {
 	KeepFor         time.Duration `yaml:"keep_for"`         // how long a window is kept, unless it is pinned
 	KeepSize        Size          `yaml:"keep_size"`        // the most of its disk that each recorder fills; 0 for all of it
 	PinLimit        time.Duration `yaml:"pin_limit"`        // how much time all pins together may keep; 0 for no limit
-	// Offload lets goroutines that compute use other cores while their process stays exact. Handlers that took four cores
-	// then stayed exact, and added nothing at p99. It is off because it has not been through the long tests, and a data race
-	// can then make a segment diverge. Turn it on if services whose handlers compute fall back. See journal/offload.md.
-	Offload bool `yaml:"offload,omitempty"`
+	// Offload lets goroutines that compute use other cores while their process stays exact. See journal/offload.md.
+	Offload bool `yaml:"offload"`
 	// With an Archive, windows outlive their cluster and keep_for. It is off because it needs a bucket. Set it if
 	// windows must survive the loss of a site. See journal/archive.md.
 	Archive        string    `yaml:"archive,omitempty"` // the URL of an S3 bucket that everything is copied to
@@ -70,6 +68,11 @@ type Recording struct {
 	// NoHeaderTo lists the peers that are sent no Reprise-Tag. It is empty because calls through them then have no
 	// links. List a server that refuses headers which it does not know. See journal/bugs/O37-strict-peer-refuses-the-tag.md.
 	NoHeaderTo []format.Endpoint `yaml:"no_header_to,omitempty"`
+
+	// SmallLogs leaves out of the logs the bodies of HTTP and gRPC messages that pass NAT or a proxy. It is off because
+	// it delays each flush by about half of cut_every, a rerun must first replay its window, and it has not been through the storms.
+	// Set it where those payloads fill the recorders. See journal/small-logs.md for what it gains.
+	SmallLogs bool `yaml:"small_logs,omitempty"`
 
 	RemoveAfter time.Duration `yaml:"remove_after,omitempty"` // ignored; configs of 0.5 have it
 }
@@ -88,6 +91,8 @@ type Cluster struct {
 	Retiring []Recorder `yaml:"retiring,omitempty"`
 	// Etcd lists the client URLs of the operator's etcd. Without it, the recorders embed one.
 	Etcd []string `yaml:"etcd,omitempty"`
+	// Groups are more recorders, over which the hosts are sharded. Those above also keep the roster.
+	Groups []Group `yaml:"groups,omitempty"`
 }
 
 // A Recorder is where to find one. Addresses are HOST:PORT.
@@ -105,6 +110,7 @@ func DefaultRecording() Recording {
 		CutEvery:        time.Second,
 		FenceAfter:      2 * time.Minute,
 		OutgrowAfter:    500 * time.Millisecond,
+		Offload:         true,
 		RingSize:        64 * MiB,
 		SpoolSize:       4 * GiB,
 		CacheSize:       8 * GiB,
@@ -151,17 +157,18 @@ func (c *Config) Cluster(name string) (cluster *Cluster, place int, err error) {
 	return &c.Clusters[i], i, nil
 }
 
-// Recorder finds a recorder by name, retiring or not, and the cluster that it serves.
-func (c *Config) Recorder(name string) (*Recorder, *Cluster, error) {
+// Recorder finds a recorder by name, retiring or not, with its group and the cluster that it serves.
+func (c *Config) Recorder(name string) (*Recorder, Group, *Cluster, error) {
 	for i := range c.Clusters {
-		cl := &c.Clusters[i]
-		for _, r := range slices.Concat(cl.Recorders, cl.Retiring) {
-			if r.Name == name {
-				return &r, cl, nil
+		for _, g := range c.Clusters[i].AllGroups() {
+			for _, r := range slices.Concat(g.Recorders, g.Retiring) {
+				if r.Name == name {
+					return &r, g, &c.Clusters[i], nil
+				}
 			}
 		}
 	}
-	return nil, nil, fmt.Errorf("the config has no recorder named %q", name)
+	return nil, Group{}, nil, fmt.Errorf("the config has no recorder named %q", name)
 }
 
 // KeepsClusters fails unless each cluster of an older config has its place in this one.
@@ -184,16 +191,8 @@ func (c *Config) Follows(old *Config) error {
 		return err
 	}
 	for i, before := range old.Clusters {
-		changed := map[string]bool{}
-		for _, r := range slices.Concat(before.Recorders, c.Clusters[i].Recorders) {
-			if key := r.Name + " at " + r.Address; changed[key] {
-				delete(changed, key)
-			} else {
-				changed[key] = true
-			}
-		}
-		if len(changed) > 1 {
-			return fmt.Errorf("cluster %s: add or retire one recorder at a time, and run 'reprise settle' after each", before.Name)
+		if err := c.Clusters[i].follows(&before); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -258,21 +257,16 @@ func (c *Config) check(p yamlfile.Place) {
 		clusters.Declare(p.At("clusters", i, "name"), cl.Name)
 	}
 	owners := map[string]string{}
-	for i, cl := range c.Clusters {
-		if len(cl.Recorders) == 0 {
-			p.At("clusters", i).Errorf("cluster %q has no recorders", cl.Name)
+	checkGroup := func(p yamlfile.Place, kind string, g Group) {
+		if len(g.Recorders) == 0 {
+			p.Errorf("%s %q has no recorders", kind, g.Name)
 		}
-		for j, endpoint := range cl.Etcd {
-			if !isEtcdEndpoint(endpoint) {
-				p.At("clusters", i, "etcd", j).Errorf("%q is not a URL such as https://HOST:2379", endpoint)
-			}
-		}
-		for j, r := range slices.Concat(cl.Recorders, cl.Retiring) {
+		for j, r := range slices.Concat(g.Recorders, g.Retiring) {
 			list := "recorders"
-			if j >= len(cl.Recorders) {
-				list, j = "retiring", j-len(cl.Recorders)
+			if j >= len(g.Recorders) {
+				list, j = "retiring", j-len(g.Recorders)
 			}
-			p := p.At("clusters", i, list, j)
+			p := p.At(list, j)
 			recorders.Declare(p.At("name"), r.Name)
 			if !isHostPort(r.Address) {
 				p.At("address").Errorf("recorder %q needs its address as HOST:PORT, not %q", r.Name, r.Address)
@@ -286,6 +280,23 @@ func (c *Config) check(p yamlfile.Place) {
 					p.At("via", from).Errorf("%q is not HOST:PORT", via)
 				}
 			}
+		}
+	}
+	groups := yamlfile.Names{Kind: "group"}
+	for i, cl := range c.Clusters {
+		checkGroup(p.At("clusters", i), "cluster", cl.AllGroups()[0])
+		for j, endpoint := range cl.Etcd {
+			if !isEtcdEndpoint(endpoint) {
+				p.At("clusters", i, "etcd", j).Errorf("%q is not a URL such as https://HOST:2379", endpoint)
+			}
+		}
+		for j, g := range cl.Groups {
+			at := p.At("clusters", i, "groups", j)
+			groups.Declare(at.At("name"), g.Name)
+			if _, _, err := c.Cluster(g.Name); err == nil {
+				at.At("name").Errorf("%q is the name of a cluster; give the group one of its own", g.Name)
+			}
+			checkGroup(at, "group", g)
 		}
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"reflect"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -45,7 +47,7 @@ func TestSavedConfigLoadsTheSame(t *testing.T) {
 	if c.CheckpointEvery != 5*time.Second || c.RingSize != 8<<20 || c.CompanionPorts.First != 61000 {
 		t.Errorf("settings and defaults: %+v", c.Recording)
 	}
-	r, _, err := c.Recorder("us-1")
+	r, _, _, err := c.Recorder("us-1")
 	if err != nil || r.AddressFrom("eu") != "gateway:7400" || r.AddressFrom("us") != "10.0.0.1:7400" {
 		t.Errorf("recorder %+v, %v", r, err)
 	}
@@ -217,4 +219,42 @@ func TestRevocationsThatYAMLJoinsAreRefused(t *testing.T) {
 		}
 	}
 	must.Get(load(t, sample+`revoked: ["client:Ada Lovelace", agent:build-agent]`))
+}
+
+func TestAGroupMayComeAtAnyTimeAndGoOnceItIsDrained(t *testing.T) {
+	with := func(groups ...Group) *Config {
+		return &Config{Clusters: []Cluster{{Name: "us", Recorders: []Recorder{{Name: "a"}}, Groups: groups}}}
+	}
+	group := Group{Name: "g", Recorders: []Recorder{{Name: "b"}, {Name: "c"}, {Name: "d"}}}
+	draining, shrunk := group, group
+	draining.Draining, shrunk.Recorders = true, group.Recorders[:1]
+	for name, c := range map[string]struct {
+		old, next *Config
+		follows   bool
+	}{
+		"added":              {with(), with(group), true},
+		"taken out":          {with(group), with(), false},
+		"drained first":      {with(draining), with(), true},
+		"two recorders gone": {with(group), with(shrunk), false},
+	} {
+		if err := c.next.Follows(c.old); (err == nil) != c.follows {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestANewGroupConcernsOnlyItsShareOfTheHosts(t *testing.T) {
+	old := &Config{Clusters: []Cluster{{Name: "us", Groups: []Group{{Name: "b"}, {Name: "c"}}}, {Name: "eu"}}}
+	next := &Config{Clusters: []Cluster{{Name: "us", Groups: []Group{{Name: "b"}, {Name: "c"}, {Name: "d"}}}, {Name: "eu"}}}
+	concerned := map[string]int{}
+	for i := range 1000 {
+		for _, cluster := range []string{"us", "eu"} {
+			if host := strconv.Itoa(i); !reflect.DeepEqual(old.ClustersFor(cluster, host), next.ClustersFor(cluster, host)) {
+				concerned[cluster]++
+			}
+		}
+	}
+	if concerned["us"] < 200 || concerned["us"] > 300 || concerned["eu"] > 0 {
+		t.Errorf("of 1,000 hosts in each cluster, these start again: %v", concerned)
+	}
 }

@@ -19,8 +19,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"filippo.io/age"
 )
 
 // Generate makes the folder, which must be absent or empty, with a new fleet's keys. Besides
@@ -33,21 +31,10 @@ func (k Keys) Generate(hosts ...string) error { return k.GenerateFor(nil, hosts.
 // GenerateFor is Generate, with certificates in some people's own names as well: NAME.client.crt,
 // NAME.injector.crt and their keys.
 func (k Keys) GenerateFor(people []string, hosts ...string) error {
-	identity, err := age.GenerateX25519Identity()
+	files, err := NewBundle(people, hosts...)
 	if err != nil {
 		return err
 	}
-	files := map[string][]byte{}
-	files[identityFile] = fmt.Appendln(nil, identity)
-	files[recipientFile] = fmt.Appendln(nil, identity.Recipient())
-	files[fleetKeyFile] = randomKey()
-	files[hashKeyFile] = randomKey()
-	certificates, err := newCertificates(people, append([]string{ServerName, "localhost", "127.0.0.1", "::1"}, hosts...), fingerprintURIs(files))
-	if err != nil {
-		return err
-	}
-	maps.Copy(files, certificates)
-
 	dir := filepath.Clean(string(k))
 	if err := os.MkdirAll(filepath.Dir(dir), 0o755); err != nil {
 		return err

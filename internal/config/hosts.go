@@ -3,6 +3,7 @@ package config
 import (
 	"crypto"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -74,14 +75,16 @@ func (k Keys) AgentTLS(host string) (*tls.Config, error) {
 	return k.clientTLS(cert)
 }
 
-// newHost returns a new certificate for a host, then the issuer's, and then the host's key.
-func (k Keys) newHost(host string) ([]byte, error) {
+func (k Keys) newHost(host string) ([]byte, error) { return k.issue(template(Agent(host))) }
+
+// issue returns a new certificate for a host, then the issuer's, and then the host's key.
+func (k Keys) issue(certificate *x509.Certificate) ([]byte, error) {
 	pair, err := tls.LoadX509KeyPair(k.path(issuerFile), k.path(issuerFile))
 	if err != nil {
 		return nil, err
 	}
 	issuer := holder{pair.Leaf, pair.PrivateKey.(crypto.Signer)}
-	agent, err := issuer.sign(template(Agent(host)))
+	agent, err := issuer.sign(certificate)
 	if err != nil {
 		return nil, err
 	}

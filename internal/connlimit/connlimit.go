@@ -50,7 +50,7 @@ func sourceOf(peer net.Addr) netip.Prefix {
 	return source
 }
 
-// New returns a listener that keeps at most so many anonymous connections.
+// New returns a listener that keeps at most the given number of anonymous connections.
 func New(l net.Listener, anonymous int) *Listener {
 	return &Listener{Listener: l, anonymous: anonymous, groups: map[string]*group{}}
 }

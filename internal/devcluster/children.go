@@ -33,8 +33,8 @@ type family struct {
 	say      func(format string, args ...any)
 }
 
-// tend reaps the children that have exited, and starts those that are due.
-func (f *family) tend() {
+// reconcile reaps the children that have exited, and starts those that are due.
+func (f *family) reconcile() {
 	f.reap()
 	now := time.Now()
 	for _, c := range f.children {

@@ -134,7 +134,8 @@ func rings(hostDir string) []string {
 
 // isHeld reports whether a ring's process still waits for its first image, and so has run none of its own code.
 func isHeld(ring string, header *abi.Ring) bool {
-	return header.Magic == abi.RingMagic && (header.Checkpoints == 0 || exists(strings.TrimSuffix(ring, ".ring")+".1.part"))
+	takesImages := header.Signal != abi.UnknownEnd // a library-only build takes none
+	return header.Magic == abi.RingMagic && takesImages && (header.Checkpoints == 0 || exists(strings.TrimSuffix(ring, ".ring")+".1.part"))
 }
 
 // recordedGroups lists the process groups that have a ring in a host folder, and are under way.

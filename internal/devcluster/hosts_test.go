@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -13,22 +14,22 @@ import (
 func TestAMirrorIsMovedByItsPages(t *testing.T) {
 	from, to := t.TempDir(), t.TempDir()
 	pages := map[int64]string{0: "head", abi.MirrorStride + abi.PageSize: "data", 4 * abi.MirrorStride: "heap"}
-	mirror := must(os.Create(filepath.Join(from, "image")))
+	mirror := must.Get(os.Create(filepath.Join(from, "image")))
 	for at, text := range pages {
-		must(mirror.WriteAt([]byte(text), at))
+		must.Get(mirror.WriteAt([]byte(text), at))
 	}
 	check(mirror.Truncate(5 * abi.MirrorStride))
 	check(mirror.Close())
 
 	check(moveFolder(from, to))
-	moved := must(os.Open(filepath.Join(to, "image")))
+	moved := must.Get(os.Open(filepath.Join(to, "image")))
 	defer moved.Close()
-	if size := must(moved.Stat()).Size(); size != 5*abi.MirrorStride {
+	if size := must.Get(moved.Stat()).Size(); size != 5*abi.MirrorStride {
 		t.Errorf("its size is %d", size)
 	}
 	for at, text := range pages {
 		got := make([]byte, len(text))
-		if must(moved.ReadAt(got, at)); string(got) != text {
+		if must.Get(moved.ReadAt(got, at)); string(got) != text {
 			t.Errorf("at %#x it holds %q", at, got)
 		}
 	}
@@ -51,7 +52,7 @@ func TestAServiceIsNotReadyUntilItsFirstImageIsWritten(t *testing.T) {
 	name := filepath.Join(dir, "processes", "00000000000000aa")
 	ready := func(checkpoints int64) bool {
 		ring := abi.Ring{Magic: abi.RingMagic, Pid: uint64(os.Getpid()), Vitals: abi.Vitals{Checkpoints: checkpoints}}
-		check(os.WriteFile(name+".ring", must(binary.Append(nil, binary.NativeEndian, &ring)), 0o600))
+		check(os.WriteFile(name+".ring", must.Get(binary.Append(nil, binary.NativeEndian, &ring)), 0o600))
 		return len(recordedGroups(dir)) == 1
 	}
 	beforeFork := ready(0)

@@ -4,6 +4,8 @@ import (
 	"os/exec"
 	"strconv"
 	"testing"
+
+	"reprise.dev/reprise/internal/must"
 )
 
 func TestAStandInStopsWhenItsOwnerIsKilled(t *testing.T) {
@@ -17,7 +19,7 @@ func TestAStandInStopsWhenItsOwnerIsKilled(t *testing.T) {
 	}
 	check(owner.Process.Kill())
 	_ = owner.Wait() // it reports the signal
-	for _, n := range must(d.Nodes()) {
+	for _, n := range must.Get(d.Nodes()) {
 		eventually(t, n.Name+" ends", func() bool { return gone(n.Pid) })
 	}
 }

@@ -168,8 +168,8 @@ func (d Dir) layOut(p *plan, t *topology.Topology, o Options) *config.Config {
 	}
 
 	for _, cl := range t.Clusters {
-		cluster := config.Cluster{Name: cl.Name}
-		for i := range cl.Recorders {
+		var recorders []config.Recorder
+		for i := range cl.Groups * cl.Recorders {
 			name, machine := cl.Recorder(i)
 			r := config.Recorder{Name: name, Address: nextAddress(machine)}
 			for _, from := range t.Clusters {
@@ -184,7 +184,7 @@ func (d Dir) layOut(p *plan, t *topology.Topology, o Options) *config.Config {
 					p.Relays = append(p.Relays, route{r.Via[from.Name], r.Address, from.Name, cl.Name})
 				}
 			}
-			cluster.Recorders = append(cluster.Recorders, r)
+			recorders = append(recorders, r)
 			if machine == o.Machine {
 				n := d.node(name, Recorder, cl.Name, name)
 				p.Jobs = append(p.Jobs, job{Node: n, Command: []string{
@@ -192,6 +192,10 @@ func (d Dir) layOut(p *plan, t *topology.Topology, o Options) *config.Config {
 					"--run-dir", filepath.Join(p.HostsIn, "_recorders"), "--wall-skew=" + cl.ClockOffset.String(), anyPort,
 				}})
 			}
+		}
+		cluster := config.Cluster{Name: cl.Name, Recorders: recorders[:cl.Recorders]}
+		for i := 1; i < cl.Groups; i++ {
+			cluster.Groups = append(cluster.Groups, config.Group{Name: cl.Group(i), Recorders: recorders[i*cl.Recorders:][:cl.Recorders]})
 		}
 		c.Clusters = append(c.Clusters, cluster)
 	}

@@ -22,10 +22,10 @@ import (
 )
 
 const (
-	startPatience  = time.Minute      // with no further node becoming ready
-	spreadPatience = 5 * time.Minute  // the same, when other machines must start too
-	sealPatience   = 20 * time.Second // for the last cut
-	mostFailures   = 5                // of a node that has never been ready
+	startTimeout       = time.Minute      // with no further node becoming ready
+	remoteStartTimeout = 5 * time.Minute  // the same, when other machines must start too
+	sealTimeout        = 20 * time.Second // for the last cut
+	maxFailures        = 5                // of a node that has never been ready
 )
 
 // stopGrace is how long each kind has between SIGTERM and SIGKILL.
@@ -78,15 +78,15 @@ func (d Dir) Supervise(ctx context.Context, awaitSeal AwaitSeal, log io.Writer) 
 		return err
 	}
 	if err = s.start(ctx); err == nil {
-		s.tendUntil(ctx, func() bool { return !exists(d.path(lockFile)) })
+		s.superviseUntil(ctx, func() bool { return !exists(d.path(lockFile)) })
 	}
 	return errors.Join(err, s.stop())
 }
 
-// tendUntil keeps the nodes running until done is true, and reports whether it became so.
-func (s *supervisor) tendUntil(ctx context.Context, done func() bool) bool {
+// superviseUntil keeps the nodes running until done is true, and reports whether it became so.
+func (s *supervisor) superviseUntil(ctx context.Context, done func() bool) bool {
 	for {
-		s.tend()
+		s.reconcile()
 		s.publish()
 		if done() {
 			return true
@@ -138,15 +138,16 @@ func (s *supervisor) startKind(ctx context.Context, kind Kind) error {
 			}
 		}
 	}
-	patience := startPatience
+	timeout := startTimeout
 	if s.plan.Spread {
-		patience = spreadPatience
+		timeout = remoteStartTimeout
 	}
-	failing := func(c *child) bool { return c.failures >= mostFailures }
+	failing := func(c *child) bool { return c.failures >= maxFailures }
 	progressed, said := time.Now(), time.Now()
-	s.tendUntil(ctx, func() bool {
+	s.superviseUntil(ctx, func() bool {
 		before := len(waiting)
-		if waiting = dropReady(waiting); len(waiting) < before {
+		waiting = dropReady(waiting)
+		if len(waiting) < before {
 			progressed = time.Now()
 		}
 		if len(waiting) > 0 && time.Since(said) > 5*time.Second {
@@ -156,7 +157,7 @@ func (s *supervisor) startKind(ctx context.Context, kind Kind) error {
 				return true
 			}
 		}
-		return len(waiting) == 0 || time.Since(progressed) > patience || slices.ContainsFunc(waiting, failing)
+		return len(waiting) == 0 || time.Since(progressed) > timeout || slices.ContainsFunc(waiting, failing)
 	})
 	switch i := slices.IndexFunc(waiting, failing); {
 	case len(waiting) == 0:
@@ -168,11 +169,11 @@ func (s *supervisor) startKind(ctx context.Context, kind Kind) error {
 	case kind == Service:
 		return fmt.Errorf("not recording: %s; build with 'reprise build', or set 'record: false'", names(waiting))
 	default:
-		return fmt.Errorf("not ready after %v: %s; %s ends:\n%s", patience, names(waiting), waiting[0].Stderr, tail(waiting[0].Stderr))
+		return fmt.Errorf("not ready after %v: %s; %s ends:\n%s", timeout, names(waiting), waiting[0].Stderr, tail(waiting[0].Stderr))
 	}
 }
 
-// isStock reports whether a process runs a Go program that has never heard of a host folder.
+// isStock reports whether a process runs a Go program that was built without the shim.
 // Anything else may yet start one that has.
 func isStock(pid int) bool {
 	program, _ := os.ReadFile(fmt.Sprintf("/proc/%d/exe", pid)) // nothing is no Go program
@@ -239,7 +240,7 @@ func (s *supervisor) stopKind(kind Kind) {
 	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
 		signalAll(children, signal)
 		grace, cancel := context.WithTimeout(context.Background(), stopGrace[kind])
-		if !s.tendUntil(grace, stopped) {
+		if !s.superviseUntil(grace, stopped) {
 			s.say("still running after %v: %s", stopGrace[kind], names(children))
 		}
 		cancel()
@@ -251,11 +252,11 @@ func (s *supervisor) lastCut() error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), sealPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), sealTimeout)
 	defer cancel()
 	result := make(chan error, 1)
 	go func() { result <- s.awaitSeal(ctx, c) }()
-	s.tendUntil(context.Background(), func() bool { return len(result) > 0 })
+	s.superviseUntil(context.Background(), func() bool { return len(result) > 0 })
 	return <-result
 }
 

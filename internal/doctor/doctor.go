@@ -16,8 +16,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/instrument"
+	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/live"
 	"reprise.dev/reprise/internal/store/client"
 )
 
@@ -49,18 +52,22 @@ func expect(fine bool, level Level, subject, found, fix string) Finding {
 
 // A Host is what matters of a machine, as this user in this container sees it.
 type Host struct {
-	Kernel      [2]int
-	Tracks      bool // a process may track its own writes
-	Seccomp     bool
-	MemfdNoexec int
-	PtraceScope int
-	Files       uint64 // the hard limit on open ones
-	Ephemeral   [2]int // the ports that outgoing connections take
+	Kernel           [2]int
+	Tracks           bool     // a process may track its own writes
+	WhyNotRecordable string   // why a service would decline to record, if it would
+	Refused          []string // the system calls that recording or replay needs, and that fail here
+	Seccomp          bool
+	MemfdNoexec      int
+	PtraceScope      int
+	Files            uint64 // the hard limit on open ones
+	Ephemeral        [2]int // the ports that outgoing connections take
 
 	Folder   string // the host folder, or the nearest above it that exists
 	InMemory bool
 	Free     uint64
-	Writable bool
+	Writable bool // by an agent, or by a service
+	Agent    bool // an agent has it open
+	Wanted   bool // a service that was started here would be told to record to it
 }
 
 // ReadHost looks at this machine. What cannot be read is left zero.
@@ -77,6 +84,7 @@ func ReadHost(hostDir string) (h Host) {
 	h.Seccomp = err == nil
 	var tracker kernel.Tracker // its two descriptors last as long as the command
 	h.Tracks = tracker.Open()
+	h.WhyNotRecordable, h.Refused = live.WhyNotRecordable(), refusedCalls()
 	var files unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files)
 	h.Files = files.Max
@@ -86,7 +94,8 @@ func ReadHost(hostDir string) (h Host) {
 		h.Folder = filepath.Dir(h.Folder)
 	}
 	h.InMemory, h.Free = disk.Type == unix.TMPFS_MAGIC, disk.Bavail*uint64(disk.Bsize)
-	h.Writable = unix.Access(h.Folder, unix.W_OK) == nil
+	h.Writable = unix.Access(h.Folder, unix.W_OK) == nil || unix.Access(filepath.Join(hostDir, "processes"), unix.W_OK) == nil
+	h.Agent, h.Wanted = hostdir.HasAgent(hostDir), os.Getenv(abi.EnvHost) != ""
 	return h
 }
 
@@ -102,14 +111,24 @@ func (h Host) Examine(r config.Recording) []Finding {
 	const roomy, manyFiles = 1 << 30, 16384
 	companions := r.CompanionPorts
 	apart := h.Ephemeral[1] < int(companions.First) || h.Ephemeral[0] > int(companions.Last)
+	noAgent := Warning // the host may be being checked before its agent is started
+	if h.Wanted {
+		noAgent = Failure
+	}
 	return []Finding{
 		expect(slices.Compare(h.Kernel[:], []int{5, 11}) >= 0, Failure, "kernel", fmt.Sprintf("Linux %d.%d", h.Kernel[0], h.Kernel[1]),
 			"Use Linux 5.11 or later."),
+		expect(h.WhyNotRecordable == "", Failure, "limits", yesNo(h.WhyNotRecordable == "", "they allow recording", "a service would not be recorded: "+h.WhyNotRecordable),
+			"Lift that limit in the service's unit or container. Until then it runs as stock Go."),
+		h.evaluateCalls(recordingCalls, Failure, "recording", "Until then a service runs, but is not recorded."),
+		h.evaluateCalls(replayCalls, Warning, "replay", "This host can still record."),
 		expect(h.Tracks, Warning, "large heaps", yesNo(h.Tracks, "a process may track its writes", "a process may not track its writes"),
 			"Without userfaultfd (Linux 6.7; most containers' seccomp profiles forbid it), a process that is too large to fork in 2 ms is not "+
 				"checkpointed. Allow that call, or accept a longer pause with REPRISE_PAUSE_MS."),
 		expect(h.Writable, Failure, "host folder", h.Folder+yesNo(h.Writable, " can be written", " cannot be written"),
 			"Run the agent as its owner, and services as users in its group."),
+		expect(h.Agent, noAgent, "agent", yesNo(h.Agent, "one has the host folder", "none has the host folder, or it has yet to enrol"),
+			"Start 'reprise agent' with that --host-dir; its log says what it waits for. Until then services run, but are not recorded."),
 		expect(h.InMemory, Warning, "host folder", yesNo(h.InMemory, "it is in memory", "it is on a disk"),
 			"Put it on tmpfs. Otherwise services wait for the disk, and their memory is written there in the clear."),
 		expect(h.Free >= roomy, Warning, "host folder", fmt.Sprintf("it has %d MB free", h.Free>>20),
@@ -134,10 +153,13 @@ func Binary(path string) []Finding {
 	info, err := buildinfo.Read(bytes.NewReader(program))
 	f, notELF := elf.NewFile(bytes.NewReader(program))
 	switch {
-	case err != nil, notELF != nil, f.Machine != elf.EM_X86_64:
-		return []Finding{{Failure, path, "it is not a Go program for Linux on amd64", "It can only be an outside peer. If it is a script, examine the program that it starts."}}
+	case err != nil, notELF != nil, f.Machine != elf.EM_X86_64 && f.Machine != elf.EM_AARCH64:
+		return []Finding{{Failure, path, "it is not a Go program for Linux on amd64 or arm64", "It can only be an outside peer. If it is a script, examine the program that it starts."}}
 	case instrument.IsStock(program):
 		return []Finding{{Failure, path, "it was built by " + info.GoVersion + " without the shim", "Build it with 'reprise build' in place of 'go build'."}}
+	case instrument.IsLibraryOnly(f):
+		return []Finding{{Warning, path, "it has a library-only build, by " + info.GoVersion,
+			"It is recorded at the messages level, and cannot be replayed. 'reprise build' says why it has that build."}}
 	}
 	symbols := f.Section(".debug_info") != nil
 	return []Finding{
@@ -164,9 +186,9 @@ func Fleet(ctx context.Context, cfg *config.Config, host string) (findings []Fin
 	if err := fleet.Clusters[0].CanDecrypt(); err != nil && host == "" {
 		findings = append(findings, Finding{Warning, "keys", err.Error(), "Copy it here to pull windows. A monitor does without."})
 	}
-	for _, cluster := range fleet.Clusters {
+	for _, cluster := range fleet.Groups() {
 		n := len(cluster.Recorders)
-		findings = append(findings, expect(n >= 3, Warning, "cluster "+cluster.Name, fmt.Sprint("recorders: ", n),
+		findings = append(findings, expect(n >= 3, Warning, cluster.Title(), fmt.Sprint("recorders: ", n),
 			"Give it three, on separate machines, so that one may be lost."))
 		for _, r := range cluster.Recorders {
 			call, cancel := context.WithTimeout(ctx, 3*time.Second)

@@ -1,5 +1,5 @@
 // Package fault says what a fault is: how a file writes one, and which rule it comes to. The same
-// fault can be injected into a live fleet or be the change in a rerun. Package judge, beneath
+// fault can be injected into a live fleet or be the change in a rerun. Package faultmatch, beneath
 // the shim, matches the rules for both.
 package fault
 
@@ -101,7 +101,8 @@ func (f *Fault) Rule(id uint64, applied int64) abi.Rule {
 			r.Until += travel.Microseconds()
 		}
 	case abi.Disk:
-		if r.Errno = errnos[f.errno()]; f.By != 0 {
+		r.Errno = errnos[f.errno()]
+		if f.By != 0 {
 			r.Method = abi.NameOf("sync")
 		} else if f.Method == "" {
 			r.Method = abi.NameOf("write,sync")

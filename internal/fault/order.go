@@ -26,6 +26,25 @@ type Bulletin struct {
 	Cleared int64   `json:"cleared,omitempty"` // whatever was applied up to this time is over
 	// Withdrawn are orders that their command took back, since some host had no room for them.
 	Withdrawn []uint64 `json:"withdrawn,omitempty"`
+	// Senders may have messages on their way whose tags lack the names that the orders need.
+	Senders []Sender `json:"senders,omitempty"`
+}
+
+// A Sender is a process that sends tags in headers.
+type Sender struct {
+	Process uint64 `json:"p"`
+	Name    string `json:"n"`
+	Service string `json:"s"`
+	Cluster string `json:"c"`
+}
+
+// SenderTable returns the entries of abi.SendersFile.
+func (b *Bulletin) SenderTable() (table []abi.Sender) {
+	for _, s := range b.Senders {
+		table = append(table, abi.Sender{Process: s.Process, Name: abi.NameOf(s.Name), Service: abi.NameOf(s.Service), Cluster: abi.NameOf(s.Cluster)})
+	}
+	slices.SortFunc(table, func(a, b abi.Sender) int { return cmp.Compare(a.Process, b.Process) })
+	return slices.Compact(table)
 }
 
 // Gather merges encoded bulletins, and leaves out what has been cleared or cannot be read.
@@ -34,7 +53,7 @@ func Gather(encoded map[string][]byte) (all Bulletin) {
 		var b Bulletin
 		if json.Unmarshal(encoded[key], &b) == nil {
 			all.Orders, all.Cleared = append(all.Orders, b.Orders...), max(all.Cleared, b.Cleared)
-			all.Withdrawn = append(all.Withdrawn, b.Withdrawn...)
+			all.Withdrawn, all.Senders = append(all.Withdrawn, b.Withdrawn...), append(all.Senders, b.Senders...)
 		}
 	}
 	all.Orders = slices.DeleteFunc(all.Orders, func(o Order) bool { return o.Applied <= all.Cleared || slices.Contains(all.Withdrawn, o.ID) })
@@ -91,6 +110,8 @@ type Receipt struct {
 	// Flows are there whether or not any fault is, so that a command can refuse one before it has any effect.
 	Flows     []Flow `json:"streams,omitempty"`
 	MoreFlows bool   `json:"more_flows,omitempty"` // there were too many to list
+	// StaleFlows says that the host tells most changes to its Flows only to its own recorders.
+	StaleFlows bool `json:"stale_flows,omitempty"`
 	// Findings has the worst that the host has found of each order since it began.
 	Findings map[uint64]Finding `json:"findings,omitempty"`
 }
@@ -109,6 +130,7 @@ type Flow struct {
 	Headed   bool   `json:"headed,omitempty"`   // its streams carry RPCs, and this end uses the tags in their headers
 	NotHTTP  bool   `json:"not_http,omitempty"` // its streams began with neither HTTP nor TLS
 	Brief    bool   `json:"brief,omitempty"`    // it all passed within a moment, as while a port was being opened
+	Process  uint64 `json:"process,omitempty"`  // its id, if it is Headed
 	// Digests are of what NAT and proxies leave unchanged: the first bytes of each stream in each direction,
 	// each datagram, or each request's method. They are the lowest, if there are many.
 	Digests []uint32 `json:"digests,omitempty"`
@@ -122,6 +144,10 @@ const (
 	Streams   Form = ""
 	Datagrams Form = "datagrams"
 	Calls     Form = "calls" // of HTTP or gRPC
+
+	// These are of a library-only build, whose C code no fault reaches. Nothing more is known of them.
+	SocketsInC Form = "connections in C code"
+	FilesInC   Form = "files in C code"
 )
 
 // A Finding says why a fault does not reach all the traffic that it names, or may not. It is zero if the fault does.

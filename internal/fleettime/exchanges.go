@@ -8,15 +8,17 @@ import (
 )
 
 const (
-	// exchangeEvery is how often a node reads each recorder that has another monotonic clock. An event's
+	// exchangeEvery is how often a node reads a recorder that has another monotonic clock. An event's
 	// proved interval is a few times this wide.
 	exchangeEvery = 250 * time.Millisecond
 	// burst is how many calls it then makes in a row. Only the fastest is logged, since the first finds both ends idle.
 	burst = 3
+	// longLink is a round trip, in µs, beside which that gains too little.
+	longLink = 20_000
 	// An agent keeps this many exchanges for its next summary, which is over ten minutes' worth.
-	mostKept = 1 << 14
+	maxKept = 1 << 14
 	// A recorder keeps this many for the next agent that calls, which is a few seconds' worth.
-	mostForwarded = 128
+	maxForwarded = 128
 )
 
 // A Reading is a recorder's answer to one call.
@@ -80,9 +82,9 @@ func (c *Clock) keep(now int64, exchanges ...clockbounds.Exchange) {
 	if now == 0 {
 		return
 	}
-	most := mostKept
+	most := maxKept
 	if c.Recorder {
-		most = mostForwarded
+		most = maxForwarded
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

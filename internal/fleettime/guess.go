@@ -10,8 +10,7 @@ func near(offsets []int64, offset int64) []int64 {
 	return slices.DeleteFunc(offsets, func(other int64) bool { return distance(other, offset) > MaxAhead.Microseconds() })
 }
 
-// decisive reports whether so many wall clocks that agree are believed: a majority of all, or more than
-// one cluster has.
+// decisive reports whether this number of agreeing wall clocks is enough to trust: a majority of all, or more than one cluster has.
 func (v view) decisive(agreeing int) bool { return 2*agreeing > v.peers+1 || agreeing > v.alike }
 
 // withoutGuesses returns v as if the recorders that have only guessed the time did not know it.
@@ -25,39 +24,39 @@ func (v view) withoutGuesses() view {
 	return v
 }
 
-// rival returns the median of the largest group of wall clocks that agree with each other and not with
+// competingOffset returns the median of the largest group of wall clocks that agree with each other and not with
 // an offset, and the size of that group. Those before the last cut cannot be the fleet's time.
-func (v view) rival(offset int64) (rival int64, agreeing int) {
+func (v view) competingOffset(offset int64) (competingOffset int64, agreeing int) {
 	walls := slices.DeleteFunc(v.walls(), func(wall int64) bool { return wall < v.least || distance(wall, offset) <= MaxAhead.Microseconds() })
 	for _, wall := range walls {
 		if group := near(slices.Clone(walls), wall); len(group) > agreeing {
-			rival, agreeing = median(group), len(group)
+			competingOffset, agreeing = median(group), len(group)
 		}
 	}
-	return rival, agreeing
+	return competingOffset, agreeing
 }
 
-// contestable reports whether the wall clocks could outvote an offset, once all of them are heard.
-func (v view) contestable(offset int64) bool {
-	_, agreeing := v.rival(offset)
+// mayBeOutvoted reports whether the wall clocks could outvote an offset, once all of them are heard.
+func (v view) mayBeOutvoted(offset int64) bool {
+	_, agreeing := v.competingOffset(offset)
 	return !v.decisive(len(near(v.walls(), offset))) && v.decisive(agreeing+v.peers-len(v.heard))
 }
 
 // weighGuess chooses the first offset of a recorder that hears only guesses, or 0 if it must hear more.
 func (v view) weighGuess(saved int64) int64 {
 	guess := median(v.fleets())
-	rival, agreeing := v.rival(guess)
+	competingOffset, agreeing := v.competingOffset(guess)
 	if v.decisive(agreeing) && agreeing > len(near(v.walls(), guess)) {
-		if known := near(append(v.fleets(), saved), rival); len(known) > 0 {
+		if known := near(append(v.fleets(), saved), competingOffset); len(known) > 0 {
 			return median(known)
 		}
-		return rival
+		return competingOffset
 	}
 	// A guess may be the last cut, and so far from the wall clocks of the cluster that made it.
 	sameClocks := slices.ContainsFunc(v.heard, func(s sample) bool {
 		return s.Fleet != 0 && distance(s.Fleet, guess) <= leap && min(distance(v.wall, s.Wall), distance(v.wall, guess)) <= MaxAhead.Microseconds()
 	})
-	if sameClocks || !v.contestable(guess) {
+	if sameClocks || !v.mayBeOutvoted(guess) {
 		return guess
 	}
 	return 0

@@ -110,8 +110,8 @@ func (v view) walls() []int64 {
 	return offsets
 }
 
-// belie reports whether a majority of all that are asked have an offset below this one.
-func (v view) belie(offset int64) bool {
+// majorityBelow reports whether a majority of all that are asked have an offset below this one.
+func (v view) majorityBelow(offset int64) bool {
 	return 2*len(slices.DeleteFunc(v.fleets(), func(fleet int64) bool { return fleet >= offset })) > v.peers
 }
 
@@ -120,7 +120,7 @@ func (v view) confirm(offset int64) bool {
 	return 2*len(slices.DeleteFunc(v.fleets(), func(fleet int64) bool { return fleet <= offset })) > v.peers
 }
 
-// hearsMajority reports whether a recorder and those that it hears are a majority of all.
+// hearsMajority reports whether a recorder and the peers that answer it are a majority of all recorders.
 func (v view) hearsMajority() bool { return 2*(len(v.heard)+1) > v.peers+1 }
 
 // outvoted reports whether a recorder should give up its offset for one far from it, which most of the
@@ -148,7 +148,7 @@ func (v view) disputed(median int64) bool {
 // or the recorders that are not heard could outvote it.
 func (v view) firstWallAfterCut() int64 {
 	walls := slices.DeleteFunc(v.walls(), func(wall int64) bool { return wall < v.least || wall-v.least > longestGuess })
-	if v.least == 0 || len(walls) == 0 || v.contestable(slices.Min(walls)) {
+	if v.least == 0 || len(walls) == 0 || v.mayBeOutvoted(slices.Min(walls)) {
 		return 0
 	}
 	return slices.Min(walls)
@@ -218,7 +218,7 @@ func (v view) steer(offset, elapsed int64) int64 {
 	if agreed-offset > MaxAhead.Microseconds() && !trusted {
 		return offset
 	}
-	if agreed-offset > leap || !v.votes && v.belie(offset-MaxAhead.Microseconds()) {
+	if agreed-offset > leap || !v.votes && v.majorityBelow(offset-MaxAhead.Microseconds()) {
 		return agreed
 	}
 	change := toward(agreed, slewPPM)

@@ -7,7 +7,7 @@ import (
 )
 
 // clocks codes a summary's Clocks. An exchange names its two clocks only if no earlier one of the summary has both,
-// and its numbers are less those of the last exchange between them.
+// and its numbers are deltas from those of the last exchange between them.
 func (c *coder) clocks(s *Summary) {
 	r := &s.Clocks
 	c.uints(&r.Kernel)

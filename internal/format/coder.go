@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"reflect"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -116,10 +117,13 @@ func (c *coder) hash(p *Hash) {
 	}
 }
 
-// list codes a count and then each element. It grows the list only as elements arrive, so a
-// false count costs nothing, and fails at the coder's limit, since a few zeros decode to a large struct.
+// list codes a count and then each element. It reserves no more than the coder's limit, so a
+// false count costs little, and fails at that limit, since a few zeros decode to a large struct.
 func list[T any](c *coder, p *[]T, each func(*T)) {
 	n, size := c.uint(uint64(len(*p))), int(reflect.TypeFor[T]().Size())
+	if room := (cmp.Or(c.limit, maxLists) - c.memory) / size; c.reading && !c.failed && room > 0 {
+		*p = slices.Grow(*p, int(min(n, uint64(min(room, len(c.b))))))
+	}
 	for i := uint64(0); i < n && !c.failed; i++ {
 		c.memory += size
 		if c.reading && c.memory > cmp.Or(c.limit, maxLists) {

@@ -17,6 +17,12 @@ type token struct {
 type counter struct {
 	contexts
 	counts [][classes]uint32
+	code   code // only the slots of the classes that were counted are valid
+}
+
+func (t *counter) reset() {
+	clear(t.table)
+	t.all, t.counts = t.all[:0], t.counts[:0]
 }
 
 // note counts a number, and returns it as a token.
@@ -24,11 +30,15 @@ func (t *counter) note(c context, v uint64) token {
 	if field(c) == noiseField {
 		return token{value: v, low: uint8(c >> 8)}
 	}
-	if t.table == nil || t.find(c).place == 0 {
+	var place int32
+	if t.table != nil {
+		place = t.find(c).place
+	}
+	if place == 0 {
 		t.add(c)
 		t.counts = append(t.counts, [classes]uint32{})
+		place = int32(len(t.all))
 	}
-	place := t.find(c).place
 	class, low := c.split(v)
 	t.counts[place-1][class]++
 	return token{v, place, uint8(class), uint8(low)}
@@ -37,9 +47,10 @@ func (t *counter) note(c context, v uint64) token {
 // A code is the slot of each class in each of a counter's contexts.
 type code [][classes]struct{ start, size uint16 }
 
-// close returns the censuses to store, and the code that a reader will make of them.
-func (t *counter) close() (all []census, k code) {
-	k = make(code, len(t.all))
+// close returns the histograms to store, and the code that a reader will make of them.
+func (t *counter) close() (all []histogram, k code) {
+	t.code = slices.Grow(t.code[:0], len(t.all))[:len(t.all)]
+	k = t.code
 	var before context
 	var slots []slot
 	for _, c := range slices.Sorted(slices.Values(t.all)) {
@@ -50,7 +61,7 @@ func (t *counter) close() (all []census, k code) {
 				steps = append(append(steps, make([]byte, class-len(steps))...), byte(bits.Len64(uint64(n)*uint64(n))))
 			}
 		}
-		all, before = append(all, census{context: uint64(c - before), steps: steps}), c
+		all, before = append(all, histogram{context: uint64(c - before), steps: steps}), c
 		slots = c.appendSlots(slots[:0], steps)
 		for _, s := range slots {
 			k[i][s.class].start, k[i][s.class].size = s.start, s.size

@@ -3,6 +3,7 @@ package format
 import (
 	"fmt"
 	"net/netip"
+	"strings"
 )
 
 // An Endpoint is an IP address with or without a port, or a range of addresses.
@@ -64,10 +65,22 @@ type PeerName struct {
 	Until   int64    `json:"until,omitempty"` // if not 0, it was withdrawn, and applies only through this time
 }
 
+// ServicePrefix begins the names that are given to a platform's services, for as long as each has its address.
+const ServicePrefix = "service/"
+
+// replaces chooses between two names that an address has at some time. An operator's later name corrects an earlier one.
+// A later service has only been given an earlier one's address.
+func (n *PeerName) replaces(other *PeerName) bool {
+	if strings.HasPrefix(n.Name, ServicePrefix) && strings.HasPrefix(other.Name, ServicePrefix) && n.Until != other.Until {
+		return other.Until == 0 || n.Until != 0 && n.Until < other.Until
+	}
+	return other.Added < n.Added
+}
+
 // PeerNames is a list of such statements.
 type PeerNames []PeerName
 
-// Lookup returns the name that a peer had at a time, or "". The narrowest statement counts, and of equal ones the latest.
+// Lookup returns the name that a peer had at a time, or "". The narrowest statement counts.
 func (names PeerNames) Lookup(peer Endpoint, at int64) string {
 	var best *PeerName
 	for i := range names {
@@ -75,7 +88,7 @@ func (names PeerNames) Lookup(peer Endpoint, at int64) string {
 		if !n.Address.Covers(peer) || n.Until != 0 && n.Until < at {
 			continue
 		}
-		if best == nil || best.Address.Covers(n.Address) && (best.Address != n.Address || best.Added < n.Added) {
+		if best == nil || best.Address.Covers(n.Address) && (best.Address != n.Address || n.replaces(best)) {
 			best = n
 		}
 	}

@@ -43,7 +43,8 @@ func (x *contexts) find(c context) *entry {
 
 // add gives the next number to a context that is new.
 func (x *contexts) add(c context) {
-	if x.all = append(x.all, c); 4*len(x.all) <= len(x.table) {
+	x.all = append(x.all, c)
+	if 4*len(x.all) <= len(x.table) {
 		*x.find(c) = entry{c, int32(len(x.all))}
 		return
 	}
@@ -98,18 +99,18 @@ type slot struct {
 	high        uint8 // the class's numbers, shifted right by low
 }
 
-// A census is how common each class is in one context. It is stored, so it is rough: 0 is never,
+// A histogram is how common each class is in one context. It is stored, so it is rough: 0 is never,
 // and each step up from 1 is half an octave more often.
-type census struct {
+type histogram struct {
 	context uint64 // less that of the one before
 	steps   []byte
 }
 
-func (c census) valid() bool {
+func (c histogram) valid() bool {
 	return len(c.steps) > 0 && len(c.steps) <= classes && slices.Max(c.steps)-1 < 64
 }
 
-// appendSlots turns a census into odds, the likeliest first. It works in integers, so that every
+// appendSlots turns a histogram into odds, the likeliest first. It works in integers, so that every
 // machine gets the same.
 func (c context) appendSlots(all []slot, steps []byte) []slot {
 	weight := func(s slot) uint64 { step := steps[s.class]; return uint64(5+2*(step&1)) << (step / 2) }

@@ -169,7 +169,8 @@ func openLayer(names []Hash, fetch func(Hash) ([]byte, error), depth int) (*laye
 	if n := uint64(len(names)); len(r.last.image) != binary.Size(abi.Image{}) || r.last.others > n || r.last.below != n-r.last.others {
 		return nil, malformed("image: it is cut short")
 	}
-	if r.others, names = names[:r.last.others], names[r.last.others:]; len(names) > 0 {
+	r.others, names = names[:r.last.others], names[r.last.others:]
+	if len(names) > 0 {
 		r.below, err = openLayer(names, fetch, depth+1)
 	}
 	return r, err
@@ -188,7 +189,8 @@ func (r *layerReader) unpack(name Hash) (*sheet, error) {
 	if c.b, err = decompress(c.b); err != nil {
 		return nil, malformed("image: %v", err)
 	}
-	if c.sheet(s); c.failed || len(c.b) != 0 {
+	c.sheet(s)
+	if c.failed || len(c.b) != 0 {
 		return nil, malformed("image: a chunk's parts do not add up to its length")
 	}
 	return s, nil

@@ -28,9 +28,9 @@ const (
 )
 
 type directory struct {
-	shapes   []shape
-	censuses []census
-	shares   []share
+	shapes     []shape
+	histograms []histogram
+	shares     []share
 }
 
 // A share is one process's part of a chunk.
@@ -42,9 +42,9 @@ type share struct {
 
 func (c *coder) directory(d *directory) {
 	list(c, &d.shapes, func(s *shape) { c.uints((*uint64)(s)) })
-	list(c, &d.censuses, func(s *census) { c.uints(&s.context) })
-	for i := range d.censuses {
-		d.censuses[i].steps = c.bytes(d.censuses[i].steps)
+	list(c, &d.histograms, func(s *histogram) { c.uints(&s.context) })
+	for i := range d.histograms {
+		d.histograms[i].steps = c.bytes(d.histograms[i].steps)
 	}
 	list(c, &d.shares, func(s *share) {
 		c.uints((*uint64)(&s.process), &s.tokens, &s.lengths[dataPart], &s.lengths[payloadPart], &s.lengths[numbersPart])
@@ -59,25 +59,24 @@ const tokenSize = 16
 
 // A LogWriter makes one log chunk. The zero LogWriter is empty and ready.
 type LogWriter struct {
-	shapes   []shape
-	index    map[shape]uint64
-	models   map[ProcessID]*model
-	counter  counter
-	size     int
-	tokens   int
-	payloads int // their bytes
+	*workspace // nil while it is empty
+	shapes     []shape
+	latest     *model // that of the last record's process
+	process    ProcessID
+	size       int
+	tokens     int
+	payloads   int // their bytes
 }
 
 // Append adds the next record of a process. It keeps nothing that r points to.
 func (w *LogWriter) Append(process ProcessID, r *abi.Record) {
-	if w.models == nil {
-		w.models, w.index = map[ProcessID]*model{}, map[shape]uint64{}
+	if w.workspace == nil {
+		w.workspace = workspaces.Get().(*workspace)
 	}
-	m := w.models[process]
-	if m == nil {
-		m = &model{counter: &w.counter}
-		w.models[process] = m
+	if w.latest == nil || process != w.process {
+		w.latest, w.process = w.modelOf(process), process
 	}
+	m := w.latest
 	// A record's shape comes first, but is known only once the rest has been coded.
 	first, context := len(m.tokens), m.shapeContext()
 	m.tokens = append(m.tokens, token{})
@@ -108,31 +107,38 @@ func (w *LogWriter) Finish() []byte {
 	if w.size == 0 {
 		return nil
 	}
-	censuses, code := w.counter.close()
-	d := directory{shapes: w.shapes, censuses: censuses}
-	var joined [parts][]byte
+	histograms, code := w.counter.close()
+	d := directory{shapes: w.shapes, histograms: histograms}
+	joined := &w.joined
 	for _, id := range slices.Sorted(maps.Keys(w.models)) {
 		m := w.models[id]
 		s := share{process: id, tokens: uint64(len(m.tokens))}
-		for i, b := range [parts][]byte{m.data.b, m.payloads.b, code.appendTokens(nil, m.tokens)} {
+		for i, b := range [...][]byte{dataPart: m.data.b, payloadPart: m.payloads.b} {
 			s.lengths[i], joined[i] = uint64(len(b)), append(joined[i], b...)
 		}
+		before := len(joined[numbersPart])
+		joined[numbersPart] = code.appendTokens(joined[numbersPart], m.tokens)
+		s.lengths[numbersPart] = uint64(len(joined[numbersPart]) - before)
 		d.shares = append(d.shares, s)
 	}
 	var dir coder
 	dir.directory(&d)
-	chunk := coder{b: []byte{Version2, logLetter}}
+	chunk := coder{b: append(w.chunk[:0], Version2, logLetter)}
 	for i, part := range [][]byte{dir.b, joined[dataPart], joined[payloadPart]} {
+		w.packed = w.packed[:0]
 		if len(part) > 0 && i == 1+payloadPart {
-			part = quickEncoder().EncodeAll(part, nil)
+			w.packed = quickEncoder().EncodeAll(part, w.packed)
 		} else if len(part) > 0 {
-			part = compress(nil, part)
+			w.packed = compress(w.packed, part)
 		}
-		chunk.bytes(part)
+		chunk.bytes(w.packed)
 	}
 	chunk.bytes(joined[numbersPart])
+	w.chunk = chunk.b
+	finished := slices.Clone(chunk.b)
+	w.release()
 	*w = LogWriter{}
-	return chunk.b
+	return finished
 }
 
 // A Log is a log chunk, ready to read. It never changes, so goroutines may share it.
@@ -189,7 +195,7 @@ func ParseLog(chunk []byte) (*Log, error) {
 	c := coder{b: all[0], reading: true}
 	c.directory(&d)
 	var ok bool
-	if l.odds, ok = newOdds(d.censuses); !ok || c.failed {
+	if l.odds, ok = newOdds(d.histograms); !ok || c.failed {
 		return nil, malformed("log: its directory cannot be read")
 	}
 	l.shapes, l.size = d.shapes, l.size+l.odds.size()

@@ -2,8 +2,8 @@ package format
 
 import "slices"
 
-// A LeadingLog is a log chunk that holds the runs of some of a summary's processes: those up to Through, by id,
-// that no earlier one holds. A busy host has several, so that a process's log can be fetched without most of its neighbours'.
+// A LeadingLog is one of a summary's log chunks other than the last. It holds the events of the processes with ids up to Through
+// that no earlier chunk holds. A busy host has several, so that one process's log can be fetched without most others.
 type LeadingLog struct {
 	Through ProcessID
 	Log     Hash

@@ -30,7 +30,23 @@ func StoredBytes(r *abi.Record) []byte {
 	return r.Body
 }
 
-// ShownPart returns a stored Part as a tape would have, after the event with some number. The record's Data is the method.
+// HeaderFields returns the names and values of HTTP/2 header fields that a shown part holds.
+func HeaderFields(of *abi.Record, part []byte) (fields [][]byte) {
+	if of.Seq == abi.HeaderField {
+		return [][]byte{part}
+	}
+	for of.Seq == abi.HeaderFields && len(part) > 0 {
+		var field []byte
+		field, part, _ = abi.NextPiece(part)
+		if len(field) > 0 {
+			fields = append(fields, field)
+		}
+	}
+	return fields
+}
+
+// ShownPart converts a stored Part to the form in which a replayed process reports it. after is the number of
+// the event that precedes it. The returned record's Data is the method.
 func ShownPart(r *abi.Record, after uint64) (of abi.Record, part []byte) {
 	of = *r
 	of.Kind, of.Seq, of.Sent, of.Offset = 0, r.Offset, after, 0

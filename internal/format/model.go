@@ -132,9 +132,9 @@ func (m *model) uint(f field, hint uint32, v uint64) uint64 {
 
 func (m *model) int(f field, hint uint32, v int64) int64 { return unzigzag(m.uint(f, hint, zigzag(v))) }
 
-// surprise reports whether a field differs from its prediction. The writer notes it in the shape,
+// mispredicted reports whether a field differs from its prediction. The writer notes it in the shape,
 // where the reader finds it.
-func (m *model) surprise(f field, differs bool) bool {
+func (m *model) mispredicted(f field, differs bool) bool {
 	bit := shape(1) << (40 + f)
 	if differs && !m.reading {
 		m.shape |= bit
@@ -144,7 +144,7 @@ func (m *model) surprise(f field, differs bool) bool {
 
 // near codes a number that is nearly always as predicted.
 func (m *model) near(f field, v, predicted int64) int64 {
-	if !m.surprise(f, v != predicted) {
+	if !m.mispredicted(f, v != predicted) {
 		return predicted
 	}
 	return predicted + m.int(f, 0, v-predicted)
@@ -163,7 +163,7 @@ func (m *model) code(r *abi.Record) {
 		m.next = m.near(seqField, int64(r.Seq), m.next)
 	}
 	var grain int // as a shift
-	if m.surprise(grainField, (r.Mono|m.mono)%abi.ClockGrain == 0) {
+	if m.mispredicted(grainField, (r.Mono|m.mono)%abi.ClockGrain == 0) {
 		grain = bits.TrailingZeros(abi.ClockGrain)
 	}
 	m.mono += int64(m.uint(monoField, m.monoHint(kind), uint64((r.Mono-m.mono)>>grain))) << grain
@@ -175,7 +175,7 @@ func (m *model) code(r *abi.Record) {
 	}
 	r.Seq, r.Mono, r.Time, r.Wall = uint64(m.next), m.mono, m.mono+m.lead, m.wall
 	m.next++
-	if m.surprise(highFlagsField, r.Flags>>16 != 0) {
+	if m.mispredicted(highFlagsField, r.Flags>>16 != 0) {
 		r.Flags |= abi.Flags(m.data.uint(uint64(r.Flags>>16))) << 16
 	}
 
@@ -191,7 +191,7 @@ func (m *model) code(r *abi.Record) {
 		m.poll(r, rest)
 	}
 	numbers := uint64(rest.FD) | uint64(rest.Digest) | uint64(rest.Result) | rest.Peer | rest.Conn | rest.Sent | rest.Stream
-	if m.surprise(otherField, numbers != 0 || len(rest.Data) != 0) {
+	if m.mispredicted(otherField, numbers != 0 || len(rest.Data) != 0) {
 		m.other(r, rest)
 	}
 
@@ -247,8 +247,9 @@ func (m *model) message(r *abi.Record, rest *leftovers) (step uint32) {
 	s := m.socket(step, r, rest)
 	stream := s.stream>>32 + uint64(m.int(streamField, step, int64(int32(r.Stream>>32-s.stream>>32))))
 	s.stream = stream<<32 | uint64(uint32(m.int(placeField, 0, int64(int32(r.Stream)))))
-	if m.surprise(methodField, !bytes.Equal(r.Data, s.method)) {
-		if s.method = m.data.bytes(r.Data); !m.reading {
+	if m.mispredicted(methodField, !bytes.Equal(r.Data, s.method)) {
+		s.method = m.data.bytes(r.Data)
+		if !m.reading {
 			s.method = bytes.Clone(r.Data)
 		}
 	}
@@ -263,7 +264,7 @@ func (m *model) message(r *abi.Record, rest *leftovers) (step uint32) {
 // poll codes a list of wakeups. That brings their sockets to the front, for the reads that follow.
 func (m *model) poll(r *abi.Record, rest *leftovers) {
 	const size = 4
-	if m.surprise(methodField, len(r.Data)%size != 0 || r.Offloads()) { // those wakeups name no socket
+	if m.mispredicted(methodField, len(r.Data)%size != 0 || r.Offloads()) { // those wakeups name no socket
 		r.Data, rest.Data = m.data.bytes(r.Data), nil
 		return
 	}
@@ -288,7 +289,7 @@ func (m *model) poll(r *abi.Record, rest *leftovers) {
 // socket codes a record's descriptor and who is at its other end.
 func (m *model) socket(step uint32, r *abi.Record, rest *leftovers) *socket {
 	s := m.use(step<<8|m.step&0x1f, r.FD)
-	if m.surprise(peerField, r.Peer != s.peer || r.Conn != s.conn) {
+	if m.mispredicted(peerField, r.Peer != s.peer || r.Conn != s.conn) {
 		s.peer, s.conn = m.data.word(r.Peer), m.data.word(r.Conn)
 	}
 	r.FD, r.Peer, r.Conn = s.fd, s.peer, s.conn
@@ -302,11 +303,13 @@ func (m *model) use(hint uint32, fd int32) (s *socket) {
 	if !m.reading {
 		place = uint64(1 + slices.IndexFunc(m.recent, func(s *socket) bool { return s.fd == fd }))
 	}
-	if place = m.uint(recencyField, hint, place); place != 0 && place <= uint64(len(m.recent)) {
+	place = m.uint(recencyField, hint, place)
+	if place != 0 && place <= uint64(len(m.recent)) {
 		s = m.recent[place-1]
 	} else {
 		fd = int32(m.uint(fdField, 0, uint64(uint32(fd))))
-		if s = m.sockets[fd]; s == nil {
+		s = m.sockets[fd]
+		if s == nil {
 			if m.sockets == nil {
 				m.sockets = map[int32]*socket{}
 			}

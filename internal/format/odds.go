@@ -17,17 +17,18 @@ type guide struct {
 
 const guideBits = 6
 
-// newOdds reports false if the censuses are not ones that a counter could have made.
-func newOdds(all []census) (*odds, bool) {
+// newOdds reports false if the histograms are not ones that a counter could have made.
+func newOdds(all []histogram) (*odds, bool) {
 	o := &odds{guides: make([]guide, len(all))}
 	var c context
-	for i, census := range all {
-		if c += context(census.context); !census.valid() || i > 0 && c <= o.all[i-1] {
+	for i, histogram := range all {
+		c += context(histogram.context)
+		if !histogram.valid() || i > 0 && c <= o.all[i-1] {
 			return nil, false
 		}
 		g := &o.guides[i]
 		o.add(c)
-		g.first, o.slots = uint32(len(o.slots)), c.appendSlots(o.slots, census.steps)
+		g.first, o.slots = uint32(len(o.slots)), c.appendSlots(o.slots, histogram.steps)
 		for n, s := range o.slots[g.first:] {
 			const step = 1 << (precision - guideBits)
 			for top := (s.start + step - 1) / step; top*step < s.start+s.size; top++ {

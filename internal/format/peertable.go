@@ -14,13 +14,18 @@ type PeerTable struct {
 	// Recorded has, by host and then by peer, the client ports of the connections whose other end
 	// seems to be a recorded process's. The ports are in order.
 	Recorded map[string]map[Endpoint][]uint16 `json:"recorded,omitempty"`
+	// Untraced has the hosts whose processes dialled a private address, sent no tag of either sort, and were matched with no
+	// recorded server. Through SNAT or a TCP proxy, such a connection may be any that seems to come from outside.
+	Untraced map[string]bool `json:"untraced,omitempty"`
 	// Outside has the addresses that had any other traffic.
 	Outside map[Endpoint]bool `json:"-"`
 }
 
 // NewPeerTable returns a table with no peers.
 func NewPeerTable(names PeerNames) *PeerTable {
-	return &PeerTable{Names: names, Unknown: map[Endpoint]bool{}, Recorded: map[string]map[Endpoint][]uint16{}, Outside: map[Endpoint]bool{}}
+	return &PeerTable{
+		Names: names, Unknown: map[Endpoint]bool{}, Recorded: map[string]map[Endpoint][]uint16{}, Untraced: map[string]bool{}, Outside: map[Endpoint]bool{},
+	}
 }
 
 // AddRecorded adds a connection to Recorded.
@@ -46,6 +51,7 @@ func (t *PeerTable) Add(earlier *PeerTable) *PeerTable {
 		return t
 	}
 	maps.Copy(t.Unknown, earlier.Unknown)
+	maps.Copy(t.Untraced, earlier.Untraced)
 	maps.Copy(t.Outside, earlier.Outside)
 	for host, peers := range earlier.Recorded {
 		for peer, ports := range peers {

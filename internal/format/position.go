@@ -85,20 +85,33 @@ func (p *Position) Admits(r *abi.Record) error {
 }
 
 func (run *Run) hear(r *abi.Record) {
-	i, found := slices.BinarySearchFunc(run.Heard, ProcessID(r.Peer), func(h Heard, id ProcessID) int {
-		return cmp.Compare(h.Sender, id)
-	})
-	if !found {
-		run.Heard = slices.Insert(run.Heard, i, Heard{Sender: ProcessID(r.Peer)})
-	}
-	h := &run.Heard[i]
+	h := run.heardFrom(ProcessID(r.Peer))
 	h.Highest = max(h.Highest, r.Sent)
 	if r.Flags&abi.Kept == 0 {
-		if h.LastNeeded == 0 || r.Sent < h.FirstNeeded {
-			h.FirstNeeded = r.Sent
-		}
-		h.LastNeeded = max(h.LastNeeded, r.Sent)
+		h.need(r.Sent)
 	}
+}
+
+// NeedInserts notes that one of the run's reads has been spliced.
+func (run *Run) NeedInserts(inserts []Insert) {
+	for _, in := range inserts {
+		run.heardFrom(in.Sender).need(in.Seq)
+	}
+}
+
+func (run *Run) heardFrom(sender ProcessID) *Heard {
+	i, found := slices.BinarySearchFunc(run.Heard, sender, func(h Heard, id ProcessID) int { return cmp.Compare(h.Sender, id) })
+	if !found {
+		run.Heard = slices.Insert(run.Heard, i, Heard{Sender: sender})
+	}
+	return &run.Heard[i]
+}
+
+func (h *Heard) need(seq uint64) {
+	if h.LastNeeded == 0 || seq < h.FirstNeeded {
+		h.FirstNeeded = seq
+	}
+	h.LastNeeded = max(h.LastNeeded, seq)
 }
 
 // IsAnswer reports whether a replay gives an event to the process, as the answer to a question.

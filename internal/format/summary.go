@@ -63,6 +63,8 @@ type Summary struct {
 	ListsAddresses bool
 	// Unrecorded, if not empty, says that a process which was told to record here ran unrecorded after Since, and why.
 	Unrecorded string
+	// Missing lists the programs that the platform ran here after Since, and that should have been recorded.
+	Missing []MissingProcess
 
 	// Clocks relates the host's monotonic clock to the recorders'.
 	Clocks clockbounds.Report
@@ -178,7 +180,7 @@ type Run struct {
 // Heard is what a run read from one recorded sender, by the numbers of the sender's writes.
 type Heard struct {
 	Sender  ProcessID
-	Highest uint64
+	Highest uint64 // 0 if it was named only by the Inserts of spliced reads, which give no order
 
 	// The lowest and highest write whose payload was not kept, which a replay must regenerate.
 	// Both are 0 if all were kept, since event 0 is never a write.

@@ -49,7 +49,7 @@ func annexOf(frames []byte) []byte {
 // many, so a bound on each alone would not stop a host from filling them with small ones.
 const summaryExpansion = 128
 
-// summaryLimit bounds the text of a summary that is stored in so many bytes, and also its lists.
+// summaryLimit bounds a summary's decoded size, and also its lists, given its stored size in bytes.
 func summaryLimit(stored int) int { return min(maxLists, 64<<10+summaryExpansion*stored) }
 
 // ParseSummary decodes what Summary.Encode wrote.
@@ -81,12 +81,28 @@ func ParseSummary(b []byte) (*Summary, error) {
 	if c.failed || len(c.b) != 0 {
 		return nil, malformed("summary")
 	}
-	if c.b = annex; len(annex) > 0 {
-		if c.clocksAndEnds(s); c.failed {
+	c.b = annex
+	if len(annex) > 0 {
+		c.clocksAndEnds(s)
+		if c.failed {
 			return nil, malformed("summary: its annex")
 		}
 	}
 	return s, nil
+}
+
+// HostOfSummary returns the Host of a stored summary, or "" if the bytes are not one. It decodes nothing else.
+func HostOfSummary(b []byte) (host string) {
+	if len(b) < 2 || b[1] != summaryLetter {
+		return ""
+	}
+	text, err := decompress(b[2:])
+	if err != nil {
+		return ""
+	}
+	c := coder{b: text, reading: true, limit: summaryLimit(len(b))}
+	c.strings(&host)
+	return host
 }
 
 func (c *coder) summary(s *Summary) {

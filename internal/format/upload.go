@@ -13,7 +13,7 @@ type Upload struct {
 // UploadWithin is how long after its run a frame may be uploaded, in µs. Nobody looks further for an Upload.
 const UploadWithin = 10 * 60_000_000
 
-// Uploads indexes those of some summaries.
+// Uploads indexes the uploads that some summaries report.
 type Uploads map[uploader][]Upload
 
 // A host can speak only for its own processes.

@@ -13,7 +13,7 @@ import (
 
 // readBoard returns the time and the board of the first cluster that answers.
 func readBoard(ctx context.Context, fleet *client.Fleet) (now int64, seen *board.Board, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	ctx, cancel := context.WithTimeout(ctx, 2*replyTimeout)
 	defer cancel()
 	type sight struct {
 		now     int64
@@ -24,7 +24,8 @@ func readBoard(ctx context.Context, fleet *client.Fleet) (now int64, seen *board
 	for _, cluster := range fleet.Clusters {
 		go func() {
 			var s sight
-			if s.notices, s.err = cluster.Notices(ctx); s.err == nil {
+			s.notices, s.err = cluster.Notices(ctx)
+			if s.err == nil {
 				s.now, s.err = cluster.Now(ctx)
 			}
 			sights <- s
@@ -45,7 +46,7 @@ func readBoard(ctx context.Context, fleet *client.Fleet) (now int64, seen *board
 // satisfied or time runs out. Its last look includes the fenced hosts: they are not awaited, but their services may be running.
 // It returns each cluster's failure to take the notice, and those whose hosts it could not list.
 func broadcast(ctx context.Context, fleet *client.Fleet, notice *api.Notice, now int64, confirmed func(hosts []string, receipts *board.Board) bool) (failures []error, unlisted []string) {
-	waiting, stop := context.WithTimeout(ctx, patience)
+	waiting, stop := context.WithTimeout(ctx, replyTimeout)
 	defer stop()
 
 	receipts := board.New(func() int64 { return now })

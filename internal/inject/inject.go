@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	// patience is how long a cluster has to answer, and then a host to send its receipt.
-	patience = 5 * time.Second
+	// replyTimeout is how long a cluster has to answer, and then a host to send its receipt.
+	replyTimeout = 5 * time.Second
 	// linger is how long a bulletin outlives its last fault, so that a brief one is still heard of.
 	linger = 10 * time.Second
 )
@@ -65,7 +65,7 @@ func (c *Controller) Apply(ctx context.Context, faults []fault.Fault) ([]fault.O
 	if !c.enabled {
 		return nil, nil, errors.New("fault injection is off; to allow it, set faults: true in the config here and on the hosts")
 	}
-	now, current, receipts, err := c.look(ctx)
+	now, current, receipts, err := c.lookWithFlows(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -83,6 +83,7 @@ func (c *Controller) Apply(ctx context.Context, faults []fault.Fault) ([]fault.O
 		b.Orders, expires = append(b.Orders, o), max(expires, o.Expires())
 	}
 	id := b.Orders[0].ID
+	b.Senders = survey.HeadedSenders(faults)
 	reach, err := c.spread(ctx, fmt.Sprintf("%s%x", board.Faults, id), b, now, expires+linger.Microseconds(), func(r fault.Receipt) bool {
 		_, heard := r.Aimed[id]
 		return heard

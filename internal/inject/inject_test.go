@@ -68,7 +68,7 @@ func TestAFencedHostIsUnreached(t *testing.T) {
 		c := Controller{fleet: &client.Fleet{Clusters: []*client.Cluster{{Recorders: []*client.Recorder{only}}}}}
 		began := time.Now()
 		reach, err := c.spread(t.Context(), board.Cleared, fault.Bulletin{}, 0, 0, func(fault.Receipt) bool { return true })
-		if err != nil || !slices.Equal(reach.Unreached, []string{"fenced"}) || time.Since(began) >= patience {
+		if err != nil || !slices.Equal(reach.Unreached, []string{"fenced"}) || time.Since(began) >= replyTimeout {
 			t.Errorf("after %v, the reach is %+v: %v", time.Since(began), reach, err)
 		}
 	})

@@ -55,7 +55,8 @@ func (s *Switch) Set(ctx context.Context, o *mode.Order) (*ModeReach, error) {
 	if err != nil {
 		return nil, err
 	}
-	if o.Given = now; len(earlier) > 0 {
+	o.Given = now
+	if len(earlier) > 0 {
 		o.Given = max(now, earlier[len(earlier)-1].Given+1)
 	}
 	encoded, err := json.Marshal(o)

@@ -4,13 +4,14 @@
 // The standard library is changed through an overlay, since the go command must see the new
 // packages and imports. All else is changed on its way to the compiler and the assembler, by
 // way of -toolexec, since an overlay cannot reach the module cache.
+//
+// A program that cannot take all of that gets a smaller plan: a library without its hooks, or
+// a library-only build, which has no edits of the runtime and no rewritten code.
 package instrument
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"debug/buildinfo"
-	"debug/elf"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,8 +24,11 @@ import (
 	"strings"
 )
 
-// releases are the releases of Go that the edits are known to fit.
+// releases are the releases of Go that the runtime's edits are known to fit.
 var releases = []string{"go1.26", "go1.27"}
+
+// oldestRelease is the first that can have a library-only build.
+const oldestRelease = "go1.24"
 
 // A Builder runs the go command with the shim in place.
 type Builder struct {
@@ -46,36 +50,16 @@ func (b Builder) run(ctx context.Context, verb string, args []string) error {
 	if err := errors.Join(env.check(), line.check(defaults)); err != nil {
 		return err
 	}
-	if env.CGO != "0" {
-		if err := b.checkCgo(ctx, line, defaults); err != nil {
-			return err
-		}
-	}
-
 	theirs, err := readOverlay(line.dir, line.value("overlay", defaults))
 	if err != nil {
 		return err
 	}
-	root, overlay, err := prepareGoroot(env, theirs)
-	if err != nil {
-		return err
+	j := job{Builder: b, verb: verb, line: line, env: env, theirs: theirs, packages: b.list(ctx, line)}
+	if reason := cmp.Or(line.needsLibraryOnly(defaults), env.needsLibraryOnly()); reason != "" {
+		j.obstacles = []obstacle{{Reason: reason}}
 	}
-	flags := []string{verb, "-overlay=" + overlay, "-toolexec=" + quote(b.Tool)}
-	prepare := func() *exec.Cmd {
-		cmd := b.command(ctx, line.dir, filepath.Join(env.GOROOT, "bin", "go"), append(flags, line.without("overlay")...)...)
-		cmd.Env = append(cmd.Env, "GOROOT="+root, "GOTOOLCHAIN=local", "CGO_ENABLED=0",
-			envMirror+"="+root, envGoroot+"="+env.GOROOT, envOverlay+"="+overlay)
-		cmd.Stdout, cmd.Stderr = b.Stdout, b.Stderr
-		return cmd
-	}
-	if err := runWithHooksThatFit(prepare); err != nil {
-		if users, _ := b.cgoUsers(ctx, line, defaults); len(users) > 0 {
-			return fmt.Errorf("go %s failed with cgo off. Cgo cannot be recorded, and is used by %s; "+
-				"if the errors above come from that, use a pure Go package instead", verb, strings.Join(users, ", "))
-		}
-		return fmt.Errorf("go %s: %w", verb, err)
-	}
-	return nil
+	j.obstacles = append(j.obstacles, cgoObstacles(j.packages, line.tags(defaults))...)
+	return j.run(ctx)
 }
 
 func (b Builder) command(ctx context.Context, dir, name string, args ...string) *exec.Cmd {
@@ -87,11 +71,10 @@ func (b Builder) command(ctx context.Context, dir, name string, args ...string) 
 // A goEnv describes the toolchain that the go command chooses for the service.
 type goEnv struct {
 	GOROOT, GOVERSION, GOOS, GOARCH, GOAMD64, GOFLAGS string
-	CGO                                               string `json:"CGO_ENABLED"`
 }
 
 func (b Builder) goEnv(ctx context.Context, dir string) (env goEnv, err error) {
-	cmd := b.command(ctx, dir, "go", "env", "-json", "GOROOT", "GOVERSION", "GOOS", "GOARCH", "GOAMD64", "GOFLAGS", "CGO_ENABLED")
+	cmd := b.command(ctx, dir, "go", "env", "-json", "GOROOT", "GOVERSION", "GOOS", "GOARCH", "GOAMD64", "GOFLAGS")
 	cmd.Stderr = b.Stderr
 	out, err := cmd.Output()
 	if err != nil {
@@ -108,14 +91,25 @@ func (e goEnv) release() string {
 
 func (e goEnv) check() error {
 	switch {
-	case !slices.Contains(releases, e.release()):
-		return fmt.Errorf("%s is not supported; build with %s (GOTOOLCHAIN chooses)", e.GOVERSION, strings.Join(releases, " or "))
-	case e.GOOS != "linux" || e.GOARCH != "amd64":
-		return fmt.Errorf("%s/%s is not supported; build with GOOS=linux GOARCH=amd64", e.GOOS, e.GOARCH)
-	case e.GOAMD64 == "v4":
-		return errors.New("GOAMD64=v4 is not supported, since AVX-512 is hidden so that a recording replays on any server; use v3")
+	case version.Compare(e.release(), oldestRelease) < 0:
+		return fmt.Errorf("%s is not supported; build with %s or later (GOTOOLCHAIN chooses)", e.GOVERSION, oldestRelease)
+	case e.GOOS != "linux" || e.GOARCH != "amd64" && e.GOARCH != "arm64":
+		return fmt.Errorf("%s/%s is not supported; build for linux/amd64 or linux/arm64", e.GOOS, e.GOARCH)
 	}
 	return nil
+}
+
+// needsLibraryOnly returns a reason if the toolchain or the target rules out an exact build.
+func (e goEnv) needsLibraryOnly() string {
+	switch {
+	case e.GOARCH != "amd64":
+		return "exact recording needs amd64, and this is for " + e.GOARCH
+	case !slices.Contains(releases, e.release()):
+		return fmt.Sprintf("exact recording needs %s, and this is %s", strings.Join(releases, " or "), e.GOVERSION)
+	case e.GOAMD64 == "v4":
+		return "GOAMD64=v4 needs AVX-512, which is hidden so that a recording replays on any server"
+	}
+	return ""
 }
 
 // quote joins words as the go command splits them, which knows quotes but no escapes.
@@ -137,23 +131,4 @@ func writeFile(name string, data []byte) error {
 		return err
 	}
 	return os.WriteFile(name, data, 0o666)
-}
-
-// IsStock reports whether an executable is a Go program that was built without the shim.
-func IsStock(program []byte) bool {
-	f, notELF := elf.NewFile(bytes.NewReader(program))
-	if _, err := buildinfo.Read(bytes.NewReader(program)); err != nil || notELF != nil {
-		return false
-	}
-	functions, err := functionTable(f) // any other string might be a stock program's own
-	return err == nil && !bytes.Contains(functions, []byte("runtime.repriseAsk"))
-}
-
-// functionTable returns the section in which even a stripped program names its functions, or nil.
-func functionTable(f *elf.File) ([]byte, error) {
-	table := f.Section(".gopclntab")
-	if table == nil {
-		return nil, nil
-	}
-	return table.Data()
 }

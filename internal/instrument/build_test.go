@@ -50,7 +50,7 @@ func goWithShim(t *testing.T, dir string, env []string, verb string, args ...str
 func buildAndRun(t *testing.T, dir string, env []string, flags ...string) string {
 	t.Helper()
 	program := filepath.Join(t.TempDir(), "program")
-	if out, err := goWithShim(t, dir, env, "build", append(flags, "-o", program, ".")...); err != nil {
+	if out, err := goWithShim(t, dir, env, "build", append(flags, "-level=exact", "-o", program, ".")...); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return run(t, dir, program)
@@ -193,16 +193,22 @@ func TestOnlyWhatChangedIsRebuilt(t *testing.T) {
 func TestModulesAnywhere(t *testing.T) {
 	files := map[string]string{
 		"service/go.mod":  goMod + "require example.com/lib v1.0.0\n",
-		"service/main.go": "package main\n\nimport \"example.com/lib\"\n\nfunc main() { print(lib.Ticks()) }\n",
+		"service/main.go": "package main\n\nimport \"example.com/lib\"\n\nfunc main() { usual, tight := lib.Ticks(); print(usual, \" \", tight) }\n",
 		"lib/go.mod":      "module example.com/lib\n\ngo 1.26\n",
 		"lib/lib.go": `package lib
 
-func Ticks() int64 {
+func nothing() {}
+
+func Ticks() (usual, tight int64) {
 	defer func() { _repriseFuel = 0 }()
 	_repriseFuel = 100
 	for range 7 {
+		nothing()
 	}
-	return 100 - _repriseFuel
+	for range 5 {
+		tight = _repriseFirstTurns - _repriseTurns
+	}
+	return 100 - _repriseFuel, tight
 }
 `,
 	}
@@ -216,8 +222,8 @@ func Ticks() int64 {
 			t.Parallel()
 			dir := filepath.Join(tree(t, files), "service")
 			run(t, dir, "sh", "-c", setup)
-			if got := buildAndRun(t, dir, nil); got != "7" {
-				t.Errorf("a loop of 7 ticked %s times", got)
+			if got := buildAndRun(t, dir, nil); got != "7 5" {
+				t.Errorf("a loop of 7 and a tight loop of 5 ticked %q times", got)
 			}
 		})
 	}
@@ -243,46 +249,28 @@ func TestBuildForADebugger(t *testing.T) {
 	}
 }
 
-func TestRefusals(t *testing.T) {
-	proc := filepath.Join(strings.TrimSpace(run(t, ".", "go", "env", "GOROOT")), "src/runtime/proc.go")
-	files := map[string]string{
-		"go.mod":  goMod,
-		"main.go": hello,
-
-		"c/c.go":    "package main\n\nimport \"C\"\n\nfunc inC() {}\n",
-		"c/main.go": "package main\n\nfunc main() { inC() }\n",
-
-		"optional/c.go":    "package main\n\nimport \"C\"\n",
-		"optional/main.go": hello,
-
-		"boring/main.go": "package main\n\nimport _ \"crypto/boring\"\n\nfunc main() {}\n",
-		"plugin/main.go": "package main\n\nimport _ \"plugin\"\n\nfunc main() {}\n",
-		"net/main.go":    "package main\n\nimport _ \"net\"\n\nfunc main() {}\n",
-
-		// The go command allows this directive anywhere, and purego uses it to call C without cgo.
-		"loader/main.go": "package main\n\n//go:cgo_import_dynamic _ _ \"libc.so.6\"\n\nfunc main() {}\n",
-
-		"patched.json": fmt.Sprintf(`{"Replace": {%q: "main.go"}}`, proc),
+func TestAProgramInFIPSModePassesItsIntegrityCheck(t *testing.T) {
+	t.Parallel()
+	dir := tree(t, map[string]string{"go.mod": goMod, "main.go": "//go:debug fips140=on\n" + strings.Replace(hello, "\n", "\nimport _ \"crypto/sha256\"", 1)})
+	if got := buildAndRun(t, dir, nil); got != "hello" {
+		t.Errorf("got %q", got)
 	}
+}
+
+func TestRefusals(t *testing.T) {
+	files := map[string]string{"go.mod": goMod, "main.go": hello, "patched.json": replacing(t, "syscall/syscall_linux.go", "main.go")}
 	for _, c := range []struct{ env, args, want string }{
 		{args: "-race", want: "-race is not supported"},
 		{args: "--msan=true", want: "-msan is not supported"},
 		{args: "-tags x -asan", want: "-asan is not supported"},
 		{env: "GOFLAGS=-race", want: "-race is not supported"},
-		{args: "-buildmode pie", want: "-buildmode=pie is not supported"},
+		{args: "-buildmode c-shared", want: "-buildmode=c-shared is not supported"},
 		{args: "-compiler=gccgo", want: "-compiler=gccgo is not supported"},
 		{args: "-toolexec=time", want: "-toolexec is not supported"},
+		{args: "-level=some", want: "-level=some is not a level"},
+		{args: "-level exact -buildmode=pie", want: "service cannot be recorded exactly, because -buildmode=pie"},
 		{env: "GOOS=darwin", want: "darwin/amd64 is not supported"},
-		{env: "GOARCH=arm64", want: "linux/arm64 is not supported"},
-		{env: "GOAMD64=v4", want: "GOAMD64=v4 is not supported"},
-		{args: "./c", want: "Cgo cannot be recorded, and is used by service/c"},
-		{env: "CGO_ENABLED=1", args: "./c", want: "cgo cannot be recorded, and is used by service/c"},
-		{args: "./optional", want: "Cgo cannot be recorded, and is used by service/optional"},
-		{env: "CGO_ENABLED=0", args: "./c", want: "Cgo cannot be recorded, and is used by service/c"},
-		{env: "GOEXPERIMENT=boringcrypto CGO_ENABLED=1", args: "./boring", want: "is used by crypto/internal/boring"},
-		{env: "CGO_ENABLED=1", args: "./plugin", want: "is used by plugin"},
-		{env: "CGO_ENABLED=1", args: "-tags netcgo ./net", want: "is used by net"},
-		{env: "CGO_ENABLED=0", args: "./loader", want: "needs the dynamic loader, for libc.so.6"},
+		{env: "GOARCH=riscv64", want: "linux/riscv64 is not supported"},
 		{args: "-overlay=patched.json", want: "build with an unpatched release"},
 	} {
 		t.Run(c.env+c.args, func(t *testing.T) {
@@ -294,11 +282,11 @@ func TestRefusals(t *testing.T) {
 			}
 		})
 	}
-	for version, ok := range map[string]bool{"go1.25.9": false, "go1.26.1 X:nogreenteagc": true, "go1.27rc1": true, "go1.28.0": false} {
-		if err := (goEnv{GOVERSION: version, GOOS: "linux", GOARCH: "amd64"}).check(); (err == nil) != ok {
-			t.Errorf("%s: got %v", version, err)
-		}
-	}
+}
+
+// replacing returns an overlay that puts a file in the place of one of the standard library.
+func replacing(t *testing.T, standard, by string) string {
+	return fmt.Sprintf(`{"Replace": {%q: %q}}`, filepath.Join(strings.TrimSpace(run(t, ".", "go", "env", "GOROOT")), "src", standard), by)
 }
 
 func TestTheBuildSaysWhatLosesTheCLibrary(t *testing.T) {
@@ -315,7 +303,7 @@ func TestTheBuildSaysWhatLosesTheCLibrary(t *testing.T) {
 
 // Guests compile only inside their hosts, so an ordinary go vet never sees them.
 func TestGuestsAreVetted(t *testing.T) {
-	files, err := shimFiles()
+	files, err := shimFiles(plan{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -325,27 +313,20 @@ func TestGuestsAreVetted(t *testing.T) {
 			packages[path.Dir(name)] = true
 		}
 	}
-	for _, toolchain := range toolchains {
-		t.Run(toolchain, func(t *testing.T) {
+	for _, c := range [][2]string{{toolchains[0], levelExact}, {toolchains[1], levelExact}, {toolchains[1], levelMessages}} {
+		toolchain, level := c[0], c[1]
+		t.Run(toolchain+"-"+level, func(t *testing.T) {
 			t.Parallel()
 			// The runtime makes pointers out of numbers, and Go vets it without that check too.
-			args := slices.Concat([]string{"-unsafeptr=false"}, slices.Sorted(maps.Keys(packages)))
+			args := slices.Concat([]string{"-unsafeptr=false", "-level=" + level}, slices.Sorted(maps.Keys(packages)))
 			if toolchain == "local" {
 				args = slices.DeleteFunc(args, func(p string) bool { return p == "net/http/internal/http2" })
 			}
 			dir := tree(t, map[string]string{"go.mod": goMod})
-			if out, err := goWithShim(t, dir, []string{"GOTOOLCHAIN=" + toolchain}, "vet", args...); err != nil {
+			if out, err := goWithShim(t, dir, []string{"GOTOOLCHAIN=" + toolchain}, "vet", args...); err != nil || strings.Contains(out, "without hooks") {
 				t.Errorf("%v\n%s", err, out)
 			}
 		})
-	}
-}
-
-func TestAProgramInFIPSModePassesItsIntegrityCheck(t *testing.T) {
-	t.Parallel()
-	dir := tree(t, map[string]string{"go.mod": goMod, "main.go": "//go:debug fips140=on\n" + strings.Replace(hello, "\n", "\nimport _ \"crypto/sha256\"", 1)})
-	if got := buildAndRun(t, dir, nil); got != "hello" {
-		t.Errorf("got %q", got)
 	}
 }
 

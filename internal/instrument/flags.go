@@ -3,13 +3,14 @@ package instrument
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 )
 
-// valueFlags are the flags of go build whose value may be the next argument.
-var valueFlags = strings.Fields(`C o p asmflags buildmode compiler covermode coverpkg gccgoflags gcflags
+// valueFlags are the flags of go build, and ours, whose value may be the next argument.
+var valueFlags = strings.Fields(`level C o p asmflags buildmode compiler covermode coverpkg gccgoflags gcflags
 	installsuffix ldflags mod modfile overlay pgo pkgdir tags toolexec
 	debug-actiongraph debug-runtime-trace debug-trace`)
 
@@ -17,6 +18,7 @@ var valueFlags = strings.Fields(`C o p asmflags buildmode compiler covermode cov
 // cannot do: it must be told of every flag, and the go command gains some with each release.
 type commandLine struct {
 	dir      string // from -C
+	level    string // from -level, which go build does not have
 	flags    []flag
 	packages []string
 }
@@ -35,9 +37,12 @@ func parseCommandLine(args []string) (line commandLine) {
 		} else if !joined {
 			value = "true"
 		}
-		if name == "C" {
+		switch name {
+		case "C":
 			line.dir = value
-		} else {
+		case "level":
+			line.level = value
+		default:
 			line.flags = append(line.flags, flag{name, value, args[:n]})
 		}
 		args = args[n:]
@@ -56,7 +61,7 @@ func (l commandLine) value(name string, defaults commandLine) (value string) {
 	return value
 }
 
-// without returns the arguments, less -C and the named flags.
+// without returns the arguments, less -C, -level and the named flags.
 func (l commandLine) without(names ...string) (args []string) {
 	for _, f := range l.flags {
 		if !slices.Contains(names, f.name) {
@@ -73,8 +78,11 @@ func (l commandLine) check(defaults commandLine) error {
 			return fmt.Errorf("-%s is not supported, since it links in code that cannot be recorded; use go build for that binary", name)
 		}
 	}
-	if mode := l.value("buildmode", defaults); mode != "" && mode != "exe" && mode != "default" {
-		return fmt.Errorf("-buildmode=%s is not supported, since a checkpoint needs fixed addresses; use -buildmode=exe", mode)
+	if mode := l.value("buildmode", defaults); !slices.Contains([]string{"", "default", "exe", "pie"}, mode) {
+		return fmt.Errorf("-buildmode=%s is not supported, since only a whole Go program can be recorded; use exe or pie", mode)
+	}
+	if l.level != "" && l.level != levelExact && l.level != levelMessages {
+		return fmt.Errorf("-level=%s is not a level; use %s or %s", l.level, levelExact, levelMessages)
 	}
 	if compiler := l.value("compiler", defaults); compiler != "" && compiler != "gc" {
 		return fmt.Errorf("-compiler=%s is not supported; use gc", compiler)
@@ -83,4 +91,26 @@ func (l commandLine) check(defaults commandLine) error {
 		return errors.New("-toolexec is not supported, since reprise build uses it itself; leave it out")
 	}
 	return nil
+}
+
+// The values of -level.
+const levelExact, levelMessages = "exact", "messages"
+
+var externalLinker = regexp.MustCompile(`-linkmode[=\s'"]+external`)
+
+// needsLibraryOnly returns a reason if the flags rule out an exact build.
+func (l commandLine) needsLibraryOnly(defaults commandLine) string {
+	switch {
+	case l.level == levelMessages:
+		return "-level=messages asks for one"
+	case l.value("buildmode", defaults) == "pie":
+		return "-buildmode=pie gives it no fixed addresses, which a checkpoint needs"
+	case externalLinker.MatchString(l.value("ldflags", defaults)):
+		return "-linkmode=external links in the C library"
+	}
+	return ""
+}
+
+func (l commandLine) tags(defaults commandLine) []string {
+	return strings.Fields(strings.ReplaceAll(l.value("tags", defaults), ",", " "))
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"reprise.dev/reprise/internal/instrument/edits"
@@ -48,27 +49,23 @@ func readOverlay(dir, name string) (map[string]string, error) {
 
 // prepareGoroot returns the GOROOT to build with, and the overlay that puts the shim into it.
 // Both are kept in the user's cache folder, are named by their contents and never change.
-func prepareGoroot(env goEnv, theirs map[string]string) (root, overlayFile string, err error) {
+func prepareGoroot(env goEnv, files fileSet, userOverlay map[string]string) (root, overlayFile string, err error) {
 	cache, err := os.UserCacheDir()
 	if err != nil {
 		return "", "", err
 	}
 	cache = filepath.Join(cache, "reprise", "build")
-	files, err := standardFiles(env, theirs)
-	if err != nil {
-		return "", "", err
-	}
 	root, err = mirror(cache, env.GOROOT, files)
 	if err != nil {
 		return "", "", err
 	}
 
 	key := maps.Clone(files)
-	key["the rest"] = fmt.Append(nil, root, theirs)
+	key["the rest"] = fmt.Append(nil, root, userOverlay)
 	dir := filepath.Join(cache, "overlay-"+key.hash())
 	return root, filepath.Join(dir, "overlay.json"), createOnce(dir, func(draft string) error {
 		o := overlay{Replace: map[string]string{}}
-		for from, to := range theirs {
+		for from, to := range userOverlay {
 			if rest, ok := strings.CutPrefix(from, env.GOROOT+"/"); ok {
 				from = filepath.Join(root, rest)
 			}
@@ -88,40 +85,33 @@ func prepareGoroot(env goEnv, theirs map[string]string) (root, overlayFile strin
 	})
 }
 
-// standardFiles returns the files of the standard library that are added or edited.
-func standardFiles(env goEnv, theirs map[string]string) (fileSet, error) {
-	files, err := shimFiles()
-	if err != nil {
-		return nil, err
+// standardFiles returns the files of the standard library that are edited. It fails if an edit does not fit.
+func standardFiles(env goEnv, p plan, userOverlay map[string]string) (fileSet, error) {
+	all := edits.Exact()
+	if p.LibraryOnly {
+		all = edits.LibraryOnly()
 	}
-	maps.DeleteFunc(files, func(name string, _ []byte) bool { return !isStandard(name) })
-	for _, e := range edits.All() {
-		if !isStandard(e.File) || e.Only != "" && e.Only != env.release() {
-			continue
-		}
-		if files[e.File] == nil {
-			name := filepath.Join(env.GOROOT, "src", e.File)
-			files[e.File], err = os.ReadFile(cmp.Or(theirs[name], name))
-		}
-		if err == nil {
-			files[e.File], err = e.Apply(files[e.File])
-		}
-		if err != nil {
-			return nil, fmt.Errorf("this copy of %s is not supported; build with an unpatched release, or a newer reprise: %w", env.GOVERSION, err)
-		}
+	if p.hooks(standardHooks) {
+		all = append(all, edits.Hooks()...)
 	}
-	return files, nil
+	all = slices.DeleteFunc(all, func(e edits.Edit) bool { return !e.Include(env.release()) })
+	return applyAll(all, func(file string) []byte {
+		name := filepath.Join(env.GOROOT, "src", file)
+		src, _ := os.ReadFile(cmp.Or(userOverlay[name], name)) // an edit fails on a file that is missing
+		return src
+	})
 }
 
-// mirror returns a GOROOT made of links to the real one, plus an empty folder for each package
+// mirror returns a GOROOT made of links to the real one, plus a folder for each package
 // that the shim adds. An overlay alone will not do: it may not touch a toolchain that lives in
 // the module cache, and the assembler is run in a package's folder, which must therefore exist.
+// Before Go 1.26 it must also hold a Go file, though that may be one which is ignored.
 func mirror(cache, goroot string, files fileSet) (string, error) {
 	// The path is in Go's cache keys, so it must not depend on what the shim's files hold.
 	folders := fileSet{}
 	for name := range files {
 		if strings.HasPrefix(name, addedPrefix) {
-			folders[path.Join("src", path.Dir(name))] = nil
+			folders[path.Join("src", path.Dir(name), "_placeholder.go")] = nil
 		}
 	}
 	links := fileSet{}
@@ -139,7 +129,7 @@ func mirror(cache, goroot string, files fileSet) (string, error) {
 	root := filepath.Join(cache, "goroot-"+folders.hash()[:8]+links.hash())
 	return root, createOnce(root, func(draft string) error {
 		for name := range folders {
-			if err := os.MkdirAll(filepath.Join(draft, name), 0o777); err != nil {
+			if err := writeFile(filepath.Join(draft, name), nil); err != nil {
 				return err
 			}
 		}

@@ -16,12 +16,13 @@ import (
 //
 // A library's packages are compiled one at a time, and their hooks call each other. So each tries the edits of them
 // all, on the module's folder, and they come to the same decision.
-func hookModule(pkg string, files fileSet) (changed, guests fileSet, err error) {
+func (t *toolRun) hookModule(pkg string, files fileSet) (changed, guests fileSet, err error) {
 	changed, guests = fileSet{}, fileSet{}
-	library, known := libraryOf(pkg)
-	if !known || len(files) == 0 || slices.Contains(unfitModules(), library.Module) {
+	i := slices.IndexFunc(edits.Libraries, func(l edits.Library) bool { return strings.HasPrefix(pkg+"/", l.Module+"/") })
+	if i < 0 || len(files) == 0 || !t.hooks(edits.Libraries[i].Module) {
 		return changed, guests, nil
 	}
+	library := edits.Libraries[i]
 	inputs := map[string]string{}
 	for name := range files {
 		inputs[path.Join(pkg, filepath.Base(name))] = name
@@ -47,7 +48,7 @@ func hookModule(pkg string, files fileSet) (changed, guests fileSet, err error) 
 
 	edited, err := applyAll(all, source)
 	if err != nil {
-		_, err = fmt.Fprintln(os.Stderr, withoutHooks(library, err.Error()))
+		_, err = fmt.Fprintln(os.Stderr, "reprise:", withoutHooks(library.Module, err.Error()))
 		return changed, guests, err
 	}
 	for file, src := range edited {
@@ -55,23 +56,19 @@ func hookModule(pkg string, files fileSet) (changed, guests fileSet, err error) 
 			changed[name] = src
 		}
 	}
-	guests, err = shimFiles()
+	t.hooked = library.Module
+	guests, err = shimFiles(t.plan)
 	maps.DeleteFunc(guests, func(name string, _ []byte) bool { return path.Dir(name) != pkg || slices.Contains(omitted, name) })
 	return changed, guests, err
 }
 
-// libraryOf returns the library that a package is part of.
-func libraryOf(pkg string) (edits.Library, bool) {
-	for _, library := range edits.Libraries {
-		if strings.HasPrefix(pkg+"/", library.Module+"/") {
-			return library, true
-		}
+// withoutHooks says what is missing if a module, or the standard library, is built without its hooks.
+func withoutHooks(module, cause string) string {
+	library := edits.Library{Module: "Go", Known: oldestRelease + " to " + releases[len(releases)-1], Loss: "HTTP and gRPC calls, which TLS hides,"}
+	if i := slices.IndexFunc(edits.Libraries, func(l edits.Library) bool { return l.Module == module }); i >= 0 {
+		library = edits.Libraries[i]
 	}
-	return edits.Library{}, false
-}
-
-func withoutHooks(library edits.Library, cause string) string {
-	return fmt.Sprintf("reprise: this version of %s is built without hooks, which are known to fit %s. It is recorded and replayed, but %s "+
+	return fmt.Sprintf("this version of %s is built without hooks, which are known to fit %s. It is recorded as usual, but %s "+
 		"show only as reads and writes, no fault can pick one, and their handlers may see a Reprise-Tag header. The cause: %s",
 		library.Module, library.Known, library.Loss, cause)
 }

@@ -23,12 +23,25 @@ const (
 // A fileSet is the contents of files, by their paths.
 type fileSet map[string][]byte
 
-// shimFiles returns the files that the shim adds, each under its package's import path.
-func shimFiles() (fileSet, error) {
-	// Guests are kept out of ordinary builds by a tag. Swapping it for one that always holds
-	// leaves the service's own tags alone.
-	guestTag := regexp.MustCompile(`(?m)^(//go:build .*)\breprise\b`)
+// Guests are kept out of ordinary builds by a tag. Swapping it for one that always holds leaves the service's own tags alone.
+var (
+	guestTag       = regexp.MustCompile(`(?m)^(//go:build .*)\breprise\b`)
+	libraryOnlyTag = regexp.MustCompile(`(?m)^(//go:build .*)\brepriselibrary\b`)
+)
 
+// hookedPackage matches the standard packages whose guests are the same in both kinds of build. Those of net itself need no hooks.
+var hookedPackage = regexp.MustCompile(`^(context|crypto/tls|net/.*)$`)
+
+// admits reports whether the tag "reprise" holds for a guest file.
+func (p plan) admits(file string) bool {
+	if !isStandard(file) || hookedPackage.MatchString(path.Dir(file)) || file == "net/reprise_preamble.go" {
+		return p.hooks(standardHooks)
+	}
+	return !p.LibraryOnly || path.Dir(file) == "net"
+}
+
+// shimFiles returns the files that the shim adds, each under its package's import path.
+func shimFiles(p plan) (fileSet, error) {
 	files := fileSet{}
 	err := fs.WalkDir(shim.Source, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil {
@@ -47,7 +60,13 @@ func shimFiles() (fileSet, error) {
 			target = addedPrefix + name
 		}
 		src = bytes.ReplaceAll(src, []byte(shimPrefix), []byte(addedPrefix))
-		files[target] = guestTag.ReplaceAll(src, []byte("${1}gc"))
+		if p.admits(target) {
+			src = guestTag.ReplaceAll(src, []byte("${1}gc"))
+		}
+		if p.LibraryOnly {
+			src = libraryOnlyTag.ReplaceAll(src, []byte("${1}gc"))
+		}
+		files[target] = src
 		return err
 	})
 	return files, err

@@ -12,7 +12,7 @@ import (
 	"reprise.dev/reprise/internal/record"
 )
 
-// Each tick here takes longer than a slice. With a full tank the hog would make 64 in a turn,
+// Each tick here takes longer than a slice. With the most fuel the hog would make 64 in a turn,
 // on any machine; a slow or busy one only makes its turns shorter.
 func TestSlowTicksGetASmallTank(t *testing.T) {
 	t.Parallel()

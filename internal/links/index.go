@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"syscall"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -187,7 +187,7 @@ func (t *Table) indexSends(at part) index {
 	early := map[int32][]abi.Record{}
 	x, c := index{}, at.records(t.window)
 	for r := &c.Record; c.Next(); {
-		if len(early) > 0 && (r.Conn != 0 || r.Op == syscall.SYS_CLOSE) {
+		if len(early) > 0 && (r.Conn != 0 || r.Op == kernel.SysClose) {
 			for _, send := range early[r.FD] {
 				send.Conn = r.Conn
 				x.add(t.messageOf(at.segment, &send), &send, "")

@@ -41,19 +41,20 @@ type Link struct {
 
 // A Table has the links of one window. It is safe for concurrent use, and the memory that it keeps is bounded.
 type Table struct {
-	window    *window.Window
-	pairsAll  bool // as the window says
-	tables    cache[*window.Segment, *segmentTable]
-	sockets   cache[*window.Segment, *sockets]
-	indexes   cache[indexID, index]
-	audiences func() []audience
-	ends      sync.Map // for a process and a connection, the other end that had to be looked for
+	window         *window.Window
+	pairsAll       bool // as the window says
+	tables         cache[*window.Segment, *segmentTable]
+	sockets        cache[*window.Segment, *sockets]
+	indexes        cache[indexID, index]
+	readersByEpoch func() []epochReaders
+	unseenClients  func() []period
+	ends           sync.Map // for a process and a connection, the other end that had to be looked for
 }
 
 // New returns a window's Table. It reads nothing until it is asked.
 func New(w *window.Window) *Table {
 	t := &Table{window: w, pairsAll: w.PairsAll()}
-	t.audiences = sync.OnceValue(t.listAudiences)
+	t.readersByEpoch, t.unseenClients = sync.OnceValue(t.listEpochReaders), sync.OnceValue(t.listUnseenClients)
 	return t
 }
 

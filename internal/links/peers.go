@@ -38,24 +38,6 @@ func (t *Table) isDoubted(s *window.Segment, r *abi.Record) bool {
 	return doubted
 }
 
-// mayBeLacking reports whether an event's other end may be in a log that was not paired with its own.
-// So it may in any run-up, since each log begins at a checkpoint of its own.
-func (t *Table) mayBeLacking(s *window.Segment, r *abi.Record) bool {
-	const dns = 53
-	w := t.window
-	if t.pairsAll && r.Time >= w.From || w.Peers == nil {
-		return false
-	}
-	socket := t.socketOf(s, r)
-	peer := socket.endpoint()
-	if w.Peers.MayBeRecorded(s.Process.Host, peer, socket.clientPort()) {
-		return true
-	}
-	// The summaries cannot follow a datagram through a translator.
-	isDatagram := r.Conn == 0 && (r.Kind == abi.Read || r.Kind == abi.Write)
-	return isDatagram && peer.Port != dns && !format.IsPublic(socket.remote.Addr()) && w.PeerName(peer, r.Time) == ""
-}
-
 // Pair returns the other end of an event's connection or datagram, if that was found without a tag.
 func (t *Table) Pair(s *window.Segment, r *abi.Record) window.Pair {
 	switch {
@@ -141,15 +123,15 @@ func (t *Table) findEnd(client *window.Process, r *abi.Record) format.ProcessID 
 	return cmp.Or(readers...)
 }
 
-// An audience says who heard from whom in one epoch.
-type audience struct {
+// An epochReaders lists the processes that received from each sender in one epoch.
+type epochReaders struct {
 	from, to int64
 	readers  func() map[format.ProcessID][]format.ProcessID // by sender
 }
 
-func (t *Table) listAudiences() (all []audience) {
+func (t *Table) listEpochReaders() (all []epochReaders) {
 	for _, e := range t.window.Epochs() {
-		a := audience{readers: sync.OnceValue(func() map[format.ProcessID][]format.ProcessID {
+		a := epochReaders{readers: sync.OnceValue(func() map[format.ProcessID][]format.ProcessID {
 			senders := make([]map[format.ProcessID]bool, len(e.Segments))
 			parallel.For(len(e.Segments), func(i int) { senders[i] = t.sendersTo(e.Segments[i]) })
 			readers := map[format.ProcessID][]format.ProcessID{}
@@ -182,7 +164,7 @@ func (t *Table) sendersTo(s *window.Segment) map[format.ProcessID]bool {
 
 // readers returns the processes that may have heard from a sender soon after some time.
 func (t *Table) readers(sender format.ProcessID, after int64) (readers []format.ProcessID) {
-	for _, a := range t.audiences() {
+	for _, a := range t.readersByEpoch() {
 		if a.to >= after && a.from <= after+Reach {
 			readers = append(readers, a.readers()[sender]...)
 		}

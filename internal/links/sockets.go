@@ -5,11 +5,11 @@ import (
 	"net/netip"
 	"sort"
 	"sync"
-	"syscall"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/pairing"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -48,6 +48,14 @@ func (s socket) endpoint() format.Endpoint {
 	return format.EndpointAt(s.remote)
 }
 
+// listedAs is the socket's peer in a format.PeerTable. One whose address the log lacks is listed as 0.0.0.0.
+func (s socket) listedAs() format.Endpoint {
+	if !s.remote.IsValid() {
+		return format.EndpointAt(netip.AddrPortFrom(netip.IPv4Unspecified(), 0))
+	}
+	return s.endpoint()
+}
+
 func (s socket) clientPort() uint16 {
 	if s.accepted {
 		return s.remote.Port()
@@ -55,7 +63,7 @@ func (s socket) clientPort() uint16 {
 	return s.local.Port()
 }
 
-// sockets are those of one segment. Its log is read only as far as it has been asked about.
+// sockets lists the sockets of one segment. Its log is read only as far as it has been asked about.
 type sockets struct {
 	mu     sync.Mutex
 	parts  int // how many have been read
@@ -122,16 +130,16 @@ func (all *sockets) take(r *abi.Record) {
 			s.writers = append(s.writers, writer{r.Seq, peer})
 		}
 	case r.Kind != abi.Syscall:
-	case r.Op == syscall.SYS_CONNECT:
+	case r.Op == kernel.SysConnect:
 		all.add(r.FD, r.Conn, &socket{since: r.Seq})
 	case r.Result < 0:
-	case r.Op == syscall.SYS_SOCKET:
+	case r.Op == kernel.SysSocket:
 		all.add(int32(r.Result), 0, &socket{since: r.Seq})
-	case r.Op == syscall.SYS_ACCEPT4:
+	case r.Op == kernel.SysAccept4:
 		all.add(int32(r.Result), r.Conn, &socket{since: r.Seq, remote: firstAddress(r.Data), accepted: true})
-	case r.Op == syscall.SYS_GETSOCKNAME:
+	case r.Op == kernel.SysGetsockname:
 		all.at(r.FD, r.Seq).local = firstAddress(r.Data)
-	case r.Op == syscall.SYS_GETPEERNAME:
+	case r.Op == kernel.SysGetpeername:
 		all.at(r.FD, r.Seq).remote = firstAddress(r.Data)
 	}
 }

@@ -63,7 +63,8 @@ func Run(ctx context.Context, c *catalog.Catalog, every time.Duration, page *met
 		if l.status, err = c.Status(ctx); err == nil {
 			l.spans, err = c.Spans(ctx, recent)
 		}
-		if l.at = time.Now(); err == nil {
+		l.at = time.Now()
+		if err == nil {
 			l.noteCopied(latest.Load())
 			latest.Store(&l)
 		} else if !failing && ctx.Err() == nil {
@@ -135,10 +136,25 @@ func copies(now int64, recorders []client.Health) (n int) {
 	return n
 }
 
+// weakestGroup returns the recorders of the group that lacks the most copies. Each group's are listed together.
+func weakestGroup(now int64, all []client.Health) (weakest []client.Health) {
+	for len(all) > 0 {
+		n := 1
+		for n < len(all) && all[n].Group == all[0].Group {
+			n++
+		}
+		if weakest == nil || n-copies(now, all[:n]) > len(weakest)-copies(now, weakest) {
+			weakest = all[:n]
+		}
+		all = all[n:]
+	}
+	return weakest
+}
+
 func clusterFigures(sheet *metrics.Sheet, now int64, c catalog.ClusterStatus) {
-	cluster := c.Manifest.Cluster
-	sheet.Gauge("copies", "Recorders that answer, and lack nothing.", float64(copies(now, c.Recorders)), "cluster", cluster)
-	sheet.Gauge("copies_wanted", "Recorders in the config.", float64(len(c.Recorders)), "cluster", cluster)
+	cluster, weakest := c.Manifest.Cluster, weakestGroup(now, c.Recorders)
+	sheet.Gauge("copies", "Recorders that answer, and lack nothing.", float64(copies(now, weakest)), "cluster", cluster)
+	sheet.Gauge("copies_wanted", "Recorders in the config.", float64(len(weakest)), "cluster", cluster)
 	for _, m := range c.Manifest.Roster.Members {
 		if latest, _ := c.Manifest.Roster.Latest(m.Host); latest == m && c.Manifest.Removal(m).After == 0 {
 			labels := []string{"cluster", cluster, "host", m.Host}

@@ -106,7 +106,7 @@ type hostAddress struct {
 	ip   netip.Addr
 }
 
-// localAddresses returns those that each host's sockets are seen to have.
+// localAddresses returns the local addresses of each host's sockets.
 func localAddresses(all []*process) map[hostAddress]bool {
 	addresses := map[hostAddress]bool{}
 	for _, p := range all {

@@ -1,6 +1,7 @@
 package pairing
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -20,6 +21,9 @@ const (
 	eintr, eagain, epipe, econnreset, einprogress = 4, 11, 32, 104, 115
 	familyInet, familyInet6                       = 2, 10
 )
+
+// tlsData begins a TLS record of application data.
+var tlsData = []byte{23, 3, 3}
 
 // A stamp is an event of a known process. The zero stamp is none.
 type stamp struct {
@@ -60,6 +64,8 @@ type end struct {
 	kept           bool        // some read had a tag, and kept its payload
 	refused        bool        // some write found no room, or too little
 	unseenWrites   bool        // the log does not say when some bytes were written
+	encrypted      bool        // it read a TLS record
+	caller         uint64      // the process that the header of its last request named
 	samples        [2][]sample // of what the client sent, and of what the server sent
 
 	// These are for doubts.go.
@@ -101,6 +107,7 @@ func (p *process) survey(begun *beginnings) {
 		payload, rest, _ := abi.NextPiece(r.Data)
 		if e.untagged = true; e.conn != 0 {
 			e.shifted = e.shifted || offset == 0 && hasProxyPreamble(payload)
+			e.encrypted = e.encrypted || bytes.HasPrefix(payload, tlsData)
 			e.sample(!e.dialled, sample{offset, uint32(len(payload)), abi.Checksum(payload)})
 		} else if r.Kind == abi.Read {
 			source, _, _ := abi.NextPiece(rest)
@@ -113,21 +120,27 @@ func (p *process) survey(begun *beginnings) {
 		if r.Peer == 0 && e.conn != 0 {
 			s := sample{offset, uint32(r.Result), r.Digest}
 			e.sample(e.dialled, s)
-			e.noteProbe(r, s, begun.start)
+			e.noteProbe(r, s, begun.Time)
 		} else if e.conn == 0 && r.Flags&abi.Tagged == 0 {
 			e.unexplained++
 		}
 	})
 	for r := range p.Records {
 		t.take(r)
-		p.crossings.take(r, &p.Log, begun)
+		for by := range paths {
+			p.crossings[by].take(r, by, &p.Log, begun)
+		}
 		p.remotes.take(r, t)
 		p.headed.take(r)
 		p.takeUnheaded(r, t)
 		p.spliced = p.spliced || r.Op == sysSplice
 	}
-	p.crossings.packLeaves(len(p.crossings.leaves))
-	p.ends, p.crossings.leaves = t.ends, nil
+	for by := range paths {
+		p.crossings[by].packLeaves(len(p.crossings[by].leaves))
+		p.crossings[by].leaves = nil
+	}
+	p.ends = t.ends
+	p.headed.sortSends()
 	for _, e := range p.ends {
 		e.process = p
 	}
@@ -163,6 +176,10 @@ func (t *tracker) take(r *abi.Record) {
 	case abi.Send:
 		if e := t.open[r.FD]; e != nil {
 			e.sends++
+		}
+	case abi.Deliver:
+		if e := t.open[r.FD]; e != nil && r.Flags&(abi.Headed|abi.Reply) == abi.Headed {
+			e.caller = r.Peer
 		}
 	case abi.Checkpoint, abi.Fallback:
 		if t.resumed {

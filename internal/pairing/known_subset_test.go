@@ -18,7 +18,7 @@ func TestKnownIssueAProcessHasOtherStampsWithoutItsPeer(t *testing.T) {
 		abi.Record{Kind: abi.Write, Op: sysWrite, Seq: 2, Time: 6000, FD: 3, Conn: 1, Result: 1})
 	server := logOf(2, abi.Record{Kind: abi.Syscall, Op: sysAccept4, Seq: 1, Time: 3, Result: 4, Conn: 1},
 		abi.Record{Kind: abi.Read, Seq: 2, Time: 4, FD: 4, Conn: 1, Result: 1})
-	whole, lazy := Find([]Log{server, client}, 0, second)[0].Raises, Find([]Log{server}, 0, second)[0].Raises
+	whole, lazy := Find([]Log{server, client}, Start{}, second)[0].Raises, Find([]Log{server}, Start{}, second)[0].Raises
 	if !slices.Equal(whole, lazy) {
 		t.Errorf("its stamps rise by %v in the whole window, and by %v in a lazy one", whole, lazy)
 	}

@@ -23,7 +23,7 @@ func TestPairingHoldsLittleForATaggedMessage(t *testing.T) {
 		}
 		most = max(most, live()-before)
 	}
-	Find([]Log{{Process: 1, Records: client}, {Process: 2, Records: server}}, 0, 1000)
+	Find([]Log{{Process: 1, Records: client}, {Process: 2, Records: server}}, StartAt(0), 1000)
 	if most > 8*messages {
 		t.Errorf("it holds %d bytes for each message", most/messages)
 	}
@@ -71,7 +71,7 @@ func TestPairingHoldsLittleForAnOutsideMessage(t *testing.T) {
 	early := func(yield func(*abi.Record) bool) {
 		_ = yield(&checkpoint) && yield(&abi.Record{Kind: abi.Read, Seq: 2, Time: 2, Mono: 100, FD: 4, Conn: 2, Result: 1})
 	}
-	found := Find([]Log{{Process: 1, Records: busy}, {Process: 2, Records: early}}, 0, second)
+	found := Find([]Log{{Process: 1, Records: busy}, {Process: 2, Records: early}}, StartAt(0), second)
 	if most > 8*messages || len(found[1].Raises) != 1 {
 		t.Errorf("it holds %d bytes for each message, and raises %v", most/messages, found[1].Raises)
 	}

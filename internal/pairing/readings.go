@@ -59,11 +59,11 @@ func (c *crossings) packLeaves(n int) {
 }
 
 // mergedLeaves yields the leaves of some processes, in the order of their shared clock.
-func mergedLeaves(all []*process) iter.Seq[*readingCursor] {
+func mergedLeaves(all []*process, by path) iter.Seq[*readingCursor] {
 	return func(yield func(*readingCursor) bool) {
 		var cursors readingCursors
 		for _, p := range all {
-			for _, run := range p.crossings.runs {
+			for _, run := range p.crossings[by].runs {
 				if c := (&readingCursor{unread: run.encoded, from: &p.node}); c.next() {
 					heap.Push(&cursors, c)
 				}

@@ -40,6 +40,22 @@ func (all Remotes) note(a netip.AddrPort, recorded bool) {
 	}
 }
 
+// doubtUnaccepted marks the unpaired ends that read nothing from an address which DNAT has led to a recorded server.
+// A server that was stopping may never have accepted them.
+func doubtUnaccepted(all []*process, connections []*connection, paired map[*end]bool) {
+	served := map[netip.AddrPort]bool{}
+	for _, c := range connections {
+		if dialled := c.ends[0].remote; c.evidence == sameClient && !c.refuted && dialled.IsValid() && dialled != c.ends[1].local {
+			served[dialled] = true
+		}
+	}
+	for _, p := range all {
+		for _, e := range p.ends {
+			e.doubted = e.doubted || e.conn != 0 && e.dialled && e.received == 0 && !paired[e] && served[e.remote]
+		}
+	}
+}
+
 // noteEnds adds each end to its process's remotes. The datagrams that were read have been added already.
 func noteEnds(all []*process, paired map[*end]bool) {
 	for _, p := range all {

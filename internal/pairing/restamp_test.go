@@ -40,12 +40,12 @@ func TestAnEventStampedAfterAPauseDoesNotRaiseWhatHappenedMeanwhile(t *testing.T
 	other := logOf(2, 1, second, signalled(4*second, 4*second))
 	for _, event := range []func(time, mono int64) *abi.Record{printed, signalled} {
 		paused := logOf(1, 1, second, event(6*second, 2*second), printed(7*second, 7*second))
-		if found := Find([]Log{paused, other}, 0, 10*second); len(found[1].Raises) > 0 {
+		if found := Find([]Log{paused, other}, StartAt(0), 10*second); len(found[1].Raises) > 0 {
 			t.Errorf("an event during the pause is raised: %v", found[1].Raises)
 		}
 	}
 	stepped := logOf(1, 1, second, printed(6*second, 2*second), signalled(6*second+8, 2*second+8))
-	if got := raisedTo(Find([]Log{stepped, other}, 0, 10*second)[1], 2); got <= 6*second {
+	if got := raisedTo(Find([]Log{stepped, other}, StartAt(0), 10*second)[1], 2); got <= 6*second {
 		t.Errorf("the host's clock was stepped with no pause, and a later event is raised only to %d", got)
 	}
 }
@@ -58,7 +58,7 @@ func TestARaisePassesThroughAProcessWhoseLogBeginsLater(t *testing.T) {
 		logOf(2, 1, second, signalled(at+100, at+100), &abi.Record{Kind: abi.Write, Flags: abi.Tagged, Conn: 7, Peer: 3, Time: at + 200, Mono: at + 200}),
 		logOf(3, 50, at+900),
 		logOf(4, 1, second, &abi.Record{Kind: abi.Read, Flags: abi.Tagged, Conn: 8, Peer: 3, Sent: 40, Time: at + 500, Mono: at + 500}),
-	}, 10*second, 20*second)
+	}, StartAt(10*second), 20*second)
 	cause := raisedTo(found[1], 3)
 	if checkpoint, read := raisedTo(found[2], 50), raisedTo(found[3], 2); cause <= raised || checkpoint <= cause || read <= cause {
 		t.Errorf("the write is at %d, its reader's checkpoint at %d, and the read that follows from it at %d", cause, checkpoint, read)
@@ -73,7 +73,7 @@ func TestAStampThatATagLiftedIsNotTakenForAPause(t *testing.T) {
 			&abi.Record{Kind: abi.Read, Flags: abi.Tagged, Conn: 7, Peer: 3, Sent: 40, Time: lifted, Mono: at},
 			&abi.Record{Kind: abi.Write, Conn: 8, Result: 1, Time: lifted + 1, Mono: at + 300}),
 		logOf(2, 1, second, &abi.Record{Kind: abi.Read, Conn: 9, Result: 1, Time: at + 200, Mono: at + 200}),
-	}, 0, 10*second)
+	}, StartAt(0), 10*second)
 	if got := raisedTo(found[1], 2); got <= lifted {
 		t.Errorf("the read is at %d, and its effect is raised to %d", lifted, got)
 	}
@@ -91,7 +91,7 @@ func TestAWriterThatIsHeldUpDoesNotLookPaused(t *testing.T) {
 	for _, l := range logs {
 		slices.Collect(l.Records)[0].Offset = abi.StampsFollowReadings
 	}
-	if got := raisedTo(Find(logs, 0, 10*second)[1], 2); got <= lifted {
+	if got := raisedTo(Find(logs, StartAt(0), 10*second)[1], 2); got <= lifted {
 		t.Errorf("the read is at %d, and its effect is raised to %d", lifted, got)
 	}
 }
@@ -110,7 +110,7 @@ func exact(logs ...Log) []Findings {
 	for _, l := range logs {
 		slices.Collect(l.Records)[0].Offset = abi.StampsFollowReadings
 	}
-	return Find(logs, 10*second, 20*second)
+	return Find(logs, StartAt(10*second), 20*second)
 }
 
 // A raise passes through the late log of 3 to 4. That prints, and 5 hears of it with an earlier stamp than the read's.

@@ -48,7 +48,9 @@ func (p *process) identifyClock(r *abi.Record) {
 		p.timeline.Clock = p.Clock(r.Stream)
 	}
 	p.clock = p.timeline.number()
-	p.crossings.timeline, p.crossings.pausesGain = p.timeline, r.Offset != abi.StampsFollowReadings
+	for by := range paths {
+		p.crossings[by] = crossings{timeline: p.timeline, pausesGain: r.Offset != abi.StampsFollowReadings}
+	}
 }
 
 func (p *process) sharesKernel(q *process) bool {

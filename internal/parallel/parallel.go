@@ -35,7 +35,8 @@ func Each[T any](ctx context.Context, items []T, f func(T) error) error {
 		if at := failed.Load(); at != 0 && at <= int64(i) || ctx.Err() != nil {
 			return
 		}
-		if errs[i] = f(items[i]); errs[i] != nil {
+		errs[i] = f(items[i])
+		if errs[i] != nil {
 			failed.Store(int64(i) + 1)
 		}
 	})

@@ -1,8 +1,10 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -30,7 +32,8 @@ func (s *scan) join(other *scan) {
 	}
 }
 
-// groupsOf returns the groups in order of host, since a host's processes share their chunks.
+// groupsOf returns the groups in order of host, since a host's processes share their chunks. If there are only a few
+// for each core, the longest come first instead, since the last to end decides the wait.
 func groupsOf(scans []*scan) (groups [][]goal) {
 	places := map[*scan]int{}
 	for _, s := range scans {
@@ -42,7 +45,18 @@ func groupsOf(scans []*scan) (groups [][]goal) {
 		groups[place] = append(groups[place], s.goal)
 	}
 	slices.SortStableFunc(groups, func(a, b []goal) int { return strings.Compare(a[0].segment.Process.Host, b[0].segment.Process.Host) })
+	const fewPerCore = 8
+	if len(groups) <= fewPerCore*runtime.GOMAXPROCS(0) {
+		slices.SortStableFunc(groups, func(a, b []goal) int { return cmp.Compare(eventsOf(b), eventsOf(a)) })
+	}
 	return groups
+}
+
+func eventsOf(goals []goal) (events uint64) {
+	for _, g := range goals {
+		events += g.through + 1 - g.segment.First
+	}
+	return events
 }
 
 // run does a job, with one group to a core at a time. If the replay leaves the recording, the error is the
@@ -61,6 +75,8 @@ func (s *session) run(ctx context.Context, j job) error {
 		}
 		running.Go(func() error {
 			defer s.groups.Release(1)
+			s.running.Add(1)
+			defer s.running.Add(-1)
 			err := s.runGroup(stopped, j, goals)
 			d, diverged := errors.AsType[*Divergence](err)
 			if !diverged {

@@ -89,8 +89,8 @@ func (o *outbox) rest(writer *task) (parked bool) {
 	return o.resting != nil
 }
 
-// rouse ends the writer's rest without waking it, and reports whether it was resting.
-func (o *outbox) rouse() (was bool) {
+// endRest ends the writer's rest without waking it, and reports whether it was resting.
+func (o *outbox) endRest() (was bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	was, o.resting = o.resting != nil, nil

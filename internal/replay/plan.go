@@ -20,6 +20,9 @@ type goal struct {
 	// wanted holds, in order, the number of the write that each unkept read of it names. So a
 	// write's bytes are held for just as long as some reader has yet to take them.
 	wanted []uint64
+	// outflows is the same, for the event that each insert of a spliced read names.
+	outflows    []uint64
+	hasOutflows bool
 
 	receipts []receipt // those of its writes, in order
 
@@ -55,7 +58,9 @@ func plan(ctx context.Context, w *window.Window, asked []goal) ([][]goal, error)
 				}
 				s.join(sender)
 				sender.wanted = append(sender.wanted, n.writes...)
-				if sender.through = max(sender.through, slices.Max(n.writes)); !sender.queued && sender.next <= sender.through {
+				sender.outflows = append(sender.outflows, n.outflows...)
+				sender.hasOutflows = len(sender.outflows) > 0
+				if sender.through = max(sender.through, slices.Max(append(n.writes, n.outflows...))); !sender.queued && sender.next <= sender.through {
 					sender.queued, behind = true, append(behind, sender)
 				}
 			}
@@ -76,6 +81,7 @@ func plan(ctx context.Context, w *window.Window, asked []goal) ([][]goal, error)
 	}
 	parallel.For(len(all), func(i int) {
 		slices.Sort(all[i].wanted)
+		slices.Sort(all[i].outflows)
 		slices.SortFunc(all[i].receipts, func(a, b receipt) int { return cmp.Compare(a.write, b.write) })
 	})
 	return groupsOf(all), ctx.Err()
@@ -95,8 +101,9 @@ type scan struct {
 
 // A need is writes of one segment, once for each read.
 type need struct {
-	from   *window.Segment
-	writes []uint64
+	from     *window.Segment
+	writes   []uint64
+	outflows []uint64 // once for each insert
 }
 
 func (s *scan) read(w *window.Window) error {
@@ -104,9 +111,23 @@ func (s *scan) read(w *window.Window) error {
 		s.records, s.issued = w.Records(s.segment), map[*window.Segment][]receipt{}
 	}
 	needs := map[*window.Segment]*need{}
+	needOf := func(from *window.Segment) *need {
+		n := needs[from]
+		if n == nil {
+			n = &need{from: from}
+			needs[from], s.needs = n, append(s.needs, n)
+		}
+		return n
+	}
 	for s.next <= s.through && s.records.Next() {
 		r := &s.records.Record
 		if s.next = r.Seq + 1; !needsWrite(r) {
+			continue
+		}
+		if r.Flags&abi.Spliced != 0 {
+			if err := s.needInserts(w, r, needOf); err != nil {
+				return err
+			}
 			continue
 		}
 		from := writer(w, r)
@@ -121,11 +142,7 @@ func (s *scan) read(w *window.Window) error {
 		} else if !from.IsExact() {
 			return missingSend(s.segment, r, "which is at the messages level")
 		}
-		n := needs[from]
-		if n == nil {
-			n = &need{from: from}
-			needs[from], s.needs = n, append(s.needs, n)
-		}
+		n := needOf(from)
 		n.writes = append(n.writes, r.Sent)
 	}
 	err := s.records.Err()

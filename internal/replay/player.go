@@ -40,6 +40,9 @@ type Moment struct {
 	// Doubt, if set, is why the segment was not verified to its end. Every event so far has
 	// matched, but memory can differ from the live process's for a while before that shows.
 	Doubt *Divergence
+	// Offloaded says that goroutines have run on several cores since the checkpoint. A data race may then have given
+	// the live process other values for a time, though the replay matches all that was recorded.
+	Offloaded bool
 
 	Process *tracee.Process
 	Binary  *tracee.Binary
@@ -58,6 +61,9 @@ func (p *Player) Seek(ctx context.Context, event format.EventID) (*Moment, error
 	if err != nil {
 		return nil, err
 	}
+	if d := t.doubt; d != nil && d.Offloaded && event.Seq > t.serialThrough {
+		return nil, racedMemory(segment, t.serialThrough, d)
+	}
 	moment, err := t.seek(ctx, int(event.Seq-segment.First))
 	if err != nil {
 		t.close()
@@ -67,7 +73,7 @@ func (p *Player) Seek(ctx context.Context, event format.EventID) (*Moment, error
 }
 
 // Follow takes the process from the latest Moment to the end of its recording, checking it as Run
-// does. It never loses patience, so a debugger may hold the process for as long as it likes.
+// does. It has no timeout, so a debugger may hold the process for as long as it likes.
 func (p *Player) Follow(ctx context.Context, output func(text []byte)) error {
 	for t := p.seekers[0]; ; {
 		if t.stops != nil {
@@ -96,7 +102,10 @@ func (p *Player) seeker(ctx context.Context, segment *window.Segment, event uint
 		if t != nil {
 			t.close()
 		}
-		t = newSeeker(p.session.Stage, segment)
+		var err error
+		if t, err = newSeeker(p.session.Stage, segment); err != nil {
+			return nil, err
+		}
 		if err := p.regenerate(ctx, t, event); err != nil {
 			return nil, err
 		}
@@ -134,6 +143,10 @@ func (p *Player) regenerate(ctx context.Context, t *seeker, event uint64) error 
 	}
 	if t.known > segment.Last || ctx.Err() != nil {
 		return ctx.Err()
+	}
+	if t.doubt != nil && t.doubt.Offloaded { // so all that may be shown is known
+		t.stops = err
+		return nil
 	}
 
 	// The way to a divergence is open, since that is where one most wants to look. And an event

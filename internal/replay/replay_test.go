@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"debug/elf"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -280,9 +279,11 @@ func TestAProcessThatDiesOrSpinsDivergesAtOneEvent(t *testing.T) {
 	} {
 		var events []format.EventID
 		for _, observer := range []Observer{nil, func(*window.Segment, *abi.Record, []byte) error { return nil }} {
-			s, err := newSession(w, Options{Patience: 300 * time.Millisecond})
+			s, err := newSession(w, Options{HangTimeout: 300 * time.Millisecond})
 			must(t, err)
-			s.binaries[fmt.Sprint(first.Process.Executable)] = patched(t, w, "main.stamp", code)
+			binary := patched(t, w, "main.stamp", code)
+			_, err = s.binaries.load(first.Process, func() (*tracee.Binary, error) { return binary, nil })
+			must(t, err)
 			err = s.run(t.Context(), job{
 				goals: []goal{{segment: first, through: first.Last}, {segment: first.Next, through: first.Next.Last}},
 				begin: func(l *task) { l.observer = observer }, end: s.verify,

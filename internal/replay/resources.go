@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// leastMemory is what the smallest Go process grows to. Its image may be far smaller, since
+	// minMemory is what the smallest Go process grows to. Its image may be far smaller, since
 	// that leaves out garbage.
-	leastMemory = 6 << 20
+	minMemory = 6 << 20
 	// laneMemory is a task's decoded log and buffers, and its process's page tables and socket.
 	laneMemory = 2 << 20
 	// logMemory bounds the unpacked logs that no task is reading. It holds an epoch of a host or two.
@@ -32,7 +32,7 @@ func footprint(w *window.Window, s *window.Segment) uint64 {
 	if s.Next != nil {
 		size = max(size, w.ImageSize(s.Next))
 	}
-	return max(size+size/4, leastMemory) + laneMemory
+	return max(size+size/4, minMemory) + laneMemory
 }
 
 // afford returns the memory that some goals need to run together, or refuses them.
@@ -86,7 +86,7 @@ func (s *session) breadth(epochs [][]goal) (int, error) {
 	}
 	if s.options.Only != nil { // what those need may be the whole of their epochs
 		for _, e := range s.window.Share(s.options.Part) {
-			most = max(most, uint64(len(e.Segments))*(leastMemory+laneMemory))
+			most = max(most, uint64(len(e.Segments))*(minMemory+laneMemory))
 		}
 	}
 	cores := runtime.GOMAXPROCS(0)

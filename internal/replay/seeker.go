@@ -41,6 +41,8 @@ type seeker struct {
 	known  uint64
 	doubt  *Divergence // as in a Moment
 
+	serialThrough uint64 // see SerialThrough
+
 	script    []line
 	snapshots []snapshot // in order
 
@@ -73,8 +75,9 @@ func (r *runner) close() {
 	*r = runner{}
 }
 
-func newSeeker(stage *Stage, segment *window.Segment) *seeker {
-	return &seeker{stage: stage, segment: segment, records: stage.window.Records(segment), known: segment.First}
+func newSeeker(stage *Stage, segment *window.Segment) (*seeker, error) {
+	serial, err := SerialThrough(stage.window, segment)
+	return &seeker{stage: stage, segment: segment, records: stage.window.Records(segment), known: segment.First, serialThrough: serial}, err
 }
 
 func (t *seeker) close() {
@@ -105,7 +108,10 @@ func (t *seeker) seek(ctx context.Context, at int) (*Moment, error) {
 	if err := t.play(ctx, &t.current, at, batch, false); err != nil {
 		return nil, err
 	}
-	moment := &Moment{Segment: t.segment, Record: event.Record, Doubt: t.doubt, Process: t.current.Process}
+	moment := &Moment{Segment: t.segment, Record: event.Record, Offloaded: event.Seq > t.serialThrough, Process: t.current.Process}
+	if t.doubt != nil && !t.doubt.Offloaded { // a data race leaves the serial events in no doubt
+		moment.Doubt = t.doubt
+	}
 	if moment.Diverges = at == ahead || t.diverged != nil && t.diverged.Event.Seq == event.Seq; !moment.Diverges {
 		moment.Bytes = event.bytes
 	}
@@ -194,7 +200,7 @@ func (t *seeker) follow(ctx context.Context, output func(text []byte)) error {
 	if err := t.read(t.length()); err != nil {
 		return err
 	}
-	t.current.Patience = math.MaxInt64
+	t.current.HangTimeout = math.MaxInt64
 	for t.current.at < t.length() {
 		// Stopping after each output lets it appear before any breakpoint that follows.
 		to := t.current.at + 1
@@ -222,7 +228,7 @@ func (t *seeker) play(ctx context.Context, r *runner, to, size int, show bool) e
 		if err := t.feed(ctx, r, min(r.at+size, to), show); err != nil {
 			return err
 		}
-		if now := time.Now(); now.After(due) && r.at < to {
+		if now := time.Now(); now.After(due) && r.at < to && t.script[r.at].Op != abi.OpPages {
 			if err := t.snapshot(r, to); err != nil {
 				return err
 			}
@@ -272,10 +278,10 @@ func (t *seeker) snapshot(r *runner, focus int) error {
 	i, _ := slices.BinarySearchFunc(t.snapshots, r.at, func(m snapshot, at int) int { return m.at - at })
 	t.snapshots = slices.Insert(t.snapshots, i, snapshot{r.at, image.Bytes()})
 	for len(t.snapshots) > max(2, snapshotBytes/image.Len()) {
-		least, leastUse, before := 0, math.Inf(1), 0
+		least, minUse, before := 0, math.Inf(1), 0
 		for i, m := range t.snapshots {
-			if use := float64(m.at-before) / (1 + math.Abs(float64(m.at-focus))); use < leastUse {
-				least, leastUse = i, use
+			if use := float64(m.at-before) / (1 + math.Abs(float64(m.at-focus))); use < minUse {
+				least, minUse = i, use
 			}
 			before = m.at
 		}
@@ -302,7 +308,7 @@ func (t *seeker) restore(ctx context.Context, r *runner, at int) (err error) {
 	if m.image == nil {
 		r.Driver, err = t.stage.Restore(ctx, t.segment)
 	} else {
-		r.Driver, err = t.stage.start(ctx, t.segment.Process, bytes.NewReader(m.image))
+		r.Driver, err = t.stage.Start(ctx, t.segment.Process, bytes.NewReader(m.image))
 	}
 	return err
 }

@@ -8,7 +8,6 @@ import (
 	"io"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,10 +28,11 @@ type session struct {
 	limit       uint64 // on memory
 	memory      *semaphore.Weighted
 	groups      *semaphore.Weighted // bounds those that are running
+	running     atomic.Int64        // and counts them
 	pool        *pool.Pool
 	survivors   survivors
 	smallWrites *smallWrites
-	patience    time.Duration
+	hangTimeout time.Duration
 	examining   chan struct{} // holds a token for each process whose memory is being read
 	total       uint64        // events to replay
 	turns       atomic.Int64
@@ -49,7 +49,7 @@ func newSession(w *window.Window, o Options) (*session, error) {
 	}
 	s := &session{
 		Stage: stage, options: o, limit: o.Memory, pool: pool.New(runtime.GOMAXPROCS(0), 0), smallWrites: new(smallWrites),
-		patience: cmp.Or(o.Patience, tracee.DefaultPatience), examining: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		hangTimeout: cmp.Or(o.HangTimeout, tracee.DefaultHangTimeout), examining: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	if s.limit == 0 {
 		s.limit = sandbox.FreeMemory()
@@ -70,8 +70,7 @@ func (s *session) Close() {
 // It is safe for concurrent use.
 type Stage struct {
 	window   *window.Window
-	mu       sync.Mutex
-	binaries map[string]*tracee.Binary
+	binaries binaries
 }
 
 // NewStage refuses a window that this machine's processor cannot replay.
@@ -82,7 +81,7 @@ func NewStage(w *window.Window) (*Stage, error) {
 			features |= p.Features
 		}
 	}
-	return &Stage{window: w, binaries: map[string]*tracee.Binary{}}, tracee.CheckFeatures(features)
+	return &Stage{window: w}, tracee.CheckFeatures(features)
 }
 
 // Restore returns a segment's process as it was at its checkpoint.
@@ -90,7 +89,7 @@ func (s *Stage) Restore(ctx context.Context, segment *window.Segment) (*driver.D
 	if !segment.IsExact() {
 		return nil, noMemory(s.window, segment, segment.First)
 	}
-	p, err := s.start(ctx, segment.Process, s.window.Image(segment))
+	p, err := s.Start(ctx, segment.Process, s.window.Image(segment))
 	if err == nil && !p.Began(uint64(segment.Process.ID), segment.Checkpoint) {
 		p.Close()
 		p, err = nil, fmt.Errorf("%w: it has the image of another", tracee.ErrUnfit)
@@ -101,9 +100,13 @@ func (s *Stage) Restore(ctx context.Context, segment *window.Segment) (*driver.D
 	return p, err
 }
 
-// start makes a process from any image of it.
-func (s *Stage) start(ctx context.Context, process *window.Process, image io.Reader) (*driver.Driver, error) {
-	b, err := s.Binary(process)
+// Start makes a process from any image of it.
+func (s *Stage) Start(ctx context.Context, process *window.Process, image io.Reader) (*driver.Driver, error) {
+	loaded := &s.binaries
+	if c := cacheOf(ctx); c != nil {
+		loaded = &c.binaries
+	}
+	b, err := loaded.of(s.window, process)
 	if err != nil {
 		return nil, err
 	}
@@ -130,22 +133,8 @@ func (s *Stage) record(p *window.Process, seq uint64) (*abi.Record, error) {
 
 // Binary returns a process's executable, which stays the stage's to close.
 func (s *Stage) Binary(p *window.Process) (*tracee.Binary, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	key := fmt.Sprint(p.Executable)
-	if s.binaries[key] == nil {
-		b, err := tracee.Load(s.window.Executable(p))
-		if err != nil {
-			return nil, err
-		}
-		s.binaries[key] = b
-	}
-	return s.binaries[key], nil
+	return s.binaries.of(s.window, p)
 }
 
 // Close frees the binaries. The processes are the caller's to close.
-func (s *Stage) Close() {
-	for _, b := range s.binaries {
-		b.Close()
-	}
-}
+func (s *Stage) Close() { s.binaries.close() }

@@ -38,11 +38,11 @@ func divideByLevel(goals []goal) (exact, stored []goal) {
 	return exact, stored
 }
 
-// readStored takes a segment at the messages level to its outcome, with the bytes that its log holds.
+// readStored fills in the outcome of a segment at the messages level from its log, which holds every payload.
 func (s *session) readStored(ctx context.Context, segment *window.Segment, o *outcome) error {
 	c := s.window.Records(segment)
 	for c.Next() && ctx.Err() == nil {
-		if err := o.hearStored(s.window, segment, &c.Record); err != nil {
+		if err := o.observeStored(s.window, segment, &c.Record); err != nil {
 			return err
 		}
 	}
@@ -52,12 +52,12 @@ func (s *session) readStored(ctx context.Context, segment *window.Segment, o *ou
 	return errors.Join(c.Err(), ctx.Err())
 }
 
-// hearStored accounts for an event whose bytes are in its record.
-func (o *outcome) hearStored(w *window.Window, segment *window.Segment, r *abi.Record) error {
+// observeStored accounts for an event whose bytes are in its record.
+func (o *outcome) observeStored(w *window.Window, segment *window.Segment, r *abi.Record) error {
 	o.Stored++
 	if r.Kind == abi.Part {
 		o.Events++
-		return o.hearPart(segment, r)
+		return o.observePart(segment, r)
 	}
 	bytes, ok := storedBytes(r)
 	if !ok {
@@ -70,7 +70,7 @@ func (o *outcome) hearStored(w *window.Window, segment *window.Segment, r *abi.R
 	return o.note(w, segment, r, bytes)
 }
 
-// storedBytes returns what an Observer is to hear with a record, and whether that agrees with the record.
+// storedBytes returns the bytes that an Observer gets with a record, and whether that agrees with the record.
 func storedBytes(r *abi.Record) (bytes []byte, ok bool) {
 	switch {
 	case format.IsLastPrint(r):
@@ -83,8 +83,8 @@ func storedBytes(r *abi.Record) (bytes []byte, ok bool) {
 	return r.Body, true
 }
 
-// hearPart hands on a stored part of a message as a tape would have returned it.
-func (o *outcome) hearPart(segment *window.Segment, r *abi.Record) error {
+// observePart hands on a stored part of a message as a tape would have returned it.
+func (o *outcome) observePart(segment *window.Segment, r *abi.Record) error {
 	if o.parts == nil || r.Offset == abi.NotesOf && !o.notes {
 		return nil
 	}

@@ -3,6 +3,7 @@ package rerun
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,15 +15,18 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// absentees are the processes that a rerun cannot run, since they are missing or at the messages level for some of its time.
+// ErrAbsent is the error for a change in a process that a rerun cannot run.
+var ErrAbsent = errors.New("cannot be rerun")
+
+// omittedProcesses are the processes that a rerun cannot run, since they are missing or at the messages level for some of its time, or have raced.
 // They are outside peers to it, and the derived window has none of their events after the change.
-type absentees []*window.Process
+type omittedProcesses []*window.Process
 
 // notRerun is the cause of their gaps in the derived window.
 const notRerun = "it was not rerun, since it is not recorded exactly"
 
 // refuse fails if the change is to a message of theirs.
-func (all absentees) refuse(w *window.Window, change Change, until int64) error {
+func (all omittedProcesses) refuse(w *window.Window, change Change, until int64) error {
 	for _, d := range change.Delays {
 		p := w.Process(d.Process)
 		if !slices.Contains(all, p) {
@@ -30,16 +34,19 @@ func (all absentees) refuse(w *window.Window, change Change, until int64) error 
 		}
 		advice := "delay a message to another process"
 		gaps := slices.DeleteFunc(w.Gaps(change.At, until), func(g window.Gap) bool { return !g.Of(p.Process) })
+		if !slices.Contains(baseline.Absent(w, change.At, until), p) {
+			return fmt.Errorf("%s %w, since it probably has a data race: `reprise replay` shows where it diverges; %s", p.Name, ErrAbsent, advice)
+		}
 		if len(gaps) > 0 && gaps[0].From.UnixMicro() > d.Time {
 			advice = fmt.Sprintf("end the rerun within %v, with --for", gaps[0].From.Sub(window.Time(change.At)))
 		}
-		return fmt.Errorf("%s cannot be rerun, since it is not recorded exactly for all of that time; %s", p.Name, advice)
+		return fmt.Errorf("%s %w, since it is not recorded exactly for all of that time; %s", p.Name, ErrAbsent, advice)
 	}
 	return nil
 }
 
 // ids returns theirs, and a 0 if the window may lack other processes altogether.
-func (all absentees) ids(w *window.Window, from, until int64) (ids []format.ProcessID) {
+func (all omittedProcesses) ids(w *window.Window, from, until int64) (ids []format.ProcessID) {
 	for _, p := range all {
 		ids = append(ids, p.ID)
 	}
@@ -59,15 +66,24 @@ func absentNames(w *window.Window) map[format.ProcessID]string {
 	return names
 }
 
-// supply replays their exact segments, for the bytes that their peers read then and did not keep.
-func (all absentees) supply(ctx context.Context, w *window.Window, lives []*baseline.Life, until int64) error {
+// supply replays their exact segments, and those from before each life begins, for the bytes that their peers read and did not keep.
+func (all omittedProcesses) supply(ctx context.Context, w *window.Window, lives []*baseline.Life, until int64) error {
 	var stops []*replay.Stop
 	tagged := func(r *abi.Record) bool { return r.Flags&abi.Tagged != 0 && r.Time <= until }
+	var unplayed []*window.Segment
 	for _, p := range all {
-		for _, s := range p.Segments {
-			if s.IsExact() && s.From <= until && slices.ContainsFunc(lives, func(l *baseline.Life) bool { return l.Segments[0].Epoch <= s.Epoch }) {
-				stops = append(stops, &replay.Stop{Segment: s, Through: s.Last, Asks: never, Keeps: tagged})
+		unplayed = append(unplayed, p.Segments...)
+	}
+	for _, l := range lives {
+		unplayed = append(unplayed, l.Process.Segments[:slices.Index(l.Process.Segments, l.Segments[0])]...)
+	}
+	for _, s := range unplayed {
+		if s.IsExact() && s.From <= until && slices.ContainsFunc(lives, func(l *baseline.Life) bool { return l.Segments[0].Epoch <= s.Epoch }) {
+			through, err := replay.SerialThrough(w, s) // peers keep what follows
+			if err != nil {
+				return err
 			}
+			stops = append(stops, &replay.Stop{Segment: s, Through: through, Asks: never, Keeps: tagged})
 		}
 	}
 	if len(stops) == 0 {
@@ -89,7 +105,7 @@ func (all absentees) supply(ctx context.Context, w *window.Window, lives []*base
 }
 
 // leaveOut ends their logs at the change in a derived window's manifest, and lists what follows as missing.
-func (all absentees) leaveOut(ctx context.Context, w *window.Window, m *window.Manifest, writer *window.Writer, change int64) error {
+func (all omittedProcesses) leaveOut(ctx context.Context, w *window.Window, m *window.Manifest, writer *window.Writer, change int64) error {
 	for _, derived := range m.Processes {
 		p := w.Process(derived.ID)
 		if !slices.Contains(all, p) {

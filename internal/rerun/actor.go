@@ -41,6 +41,7 @@ type actor struct {
 	asking         bool   // the question is what the process now asks
 	owed           []owed // in order
 	offered        []driver.Event
+	fields         shownFields
 }
 
 // owed is a write that the process has yet to show, and where its bytes are wanted.
@@ -50,8 +51,8 @@ type owed struct {
 }
 
 const (
-	// foresight is how many events are decoded at a time. A decoder that is used at every turn is cold at every turn.
-	foresight = 64
+	// decodeAhead is how many events are decoded at a time. A decoder that is used at every turn is cold at every turn.
+	decodeAhead = 64
 	// maxQueued bounds the answers that wait for a process.
 	maxQueued = 32 << 10
 )
@@ -61,7 +62,7 @@ func (a *actor) Peek(n int) (*abi.Record, error) {
 		return &a.ahead[a.next+n], nil
 	}
 	a.ahead, a.next = slices.Delete(a.ahead, 0, a.next), 0
-	for len(a.ahead) < n+foresight {
+	for len(a.ahead) < n+decodeAhead {
 		switch {
 		case a.cursor != nil && a.cursor.Next():
 			a.ahead = append(a.ahead, a.cursor.Record)
@@ -83,6 +84,13 @@ func (a *actor) Epoch() int64 { return a.log.epoch() }
 func (a *actor) ReadAt(b []byte, address int64) (int, error) { return a.process.ReadAt(b, address) }
 
 func (a *actor) Mirrors() (abi.Mirrors, error) { return a.process.Mirrors() }
+
+func (a *actor) Mapped() (tracee.Mapped, error) {
+	if _, err := a.Offer(nil, 0); err != nil {
+		return tracee.Mapped{}, err
+	}
+	return a.process.Mapped()
+}
 
 func (a *actor) Follow(payload []byte, checks uint64, written *[]byte) error {
 	r := &a.ahead[a.next]
@@ -124,7 +132,7 @@ func (a *actor) answer(r *abi.Record, payload []byte, checks uint64, written *[]
 	}
 	e := driver.Event{Record: r, Payload: payload, Checks: checks}
 	if a.left {
-		e.Flags = a.pacing(r)
+		e.Flags = a.pacing(r) | a.fields.flags()
 	}
 	if written != nil {
 		e.Flags |= abi.Show
@@ -179,7 +187,7 @@ func (a *actor) Offer(events []abi.Record, checks uint64) (taken int, err error)
 	}
 	a.offered = a.offered[:0]
 	for i := range events {
-		a.offered = append(a.offered, driver.Event{Record: &events[i], Checks: checks, Flags: a.pacing(&events[i])})
+		a.offered = append(a.offered, driver.Event{Record: &events[i], Checks: checks, Flags: a.pacing(&events[i]) | a.fields.flags()})
 	}
 	a.pin()
 	taken, question, err := a.process.Offer(a.ctx, a.offered)
@@ -187,6 +195,7 @@ func (a *actor) Offer(events []abi.Record, checks uint64) (taken int, err error)
 		return 0, a.explain(err)
 	}
 	a.question, a.asking = newQuestion(*question), true
+	a.question.Fields = a.fields
 	for i := range taken {
 		if err := a.log.append(&events[i]); err != nil {
 			return 0, err
@@ -197,7 +206,8 @@ func (a *actor) Offer(events []abi.Record, checks uint64) (taken int, err error)
 
 // drive gives the actor its process.
 func (a *actor) drive(p *driver.Driver) {
-	a.process = p
+	a.process, a.fields = p, newShownFields(a.life)
+	p.Observer.Part = a.fields.hear
 	p.Observer.Followed = func(seq uint64, shown []byte) error {
 		if len(a.owed) > 0 && a.owed[0].seq == seq {
 			*a.owed[0].to = bytes.Clone(shown)
@@ -237,21 +247,25 @@ func (a *actor) explain(err error) error {
 var imageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // image stores the process's memory as the checkpoint numbered seq.
-func (a *actor) image(ctx context.Context, seq uint64, to *window.Writer) ([]format.Hash, error) {
+func (a *actor) image(seq uint64, put func([]byte) (format.Hash, error)) ([]format.Hash, error) {
 	if _, err := a.Question(); err != nil {
 		return nil, err
 	}
+	return storeImage(a.process, seq, put)
+}
+
+func storeImage(p *driver.Driver, seq uint64, put func([]byte) (format.Hash, error)) ([]format.Hash, error) {
 	image := imageBuffers.Get().(*bytes.Buffer)
 	defer imageBuffers.Put(image)
 	image.Reset()
-	if err := a.process.WriteImage(image, seq); err != nil {
+	if err := p.WriteImage(image, seq); err != nil {
 		return nil, err
 	}
-	return format.CutImage(image, func(chunk []byte) (format.Hash, error) { return to.Put(ctx, chunk) })
+	return format.CutImage(image, put)
 }
 
 func (a *actor) Checkpoint(r *abi.Record) error {
-	pieces, err := a.image(a.ctx, r.Seq, a.log.writer)
+	pieces, err := a.image(r.Seq, func(chunk []byte) (format.Hash, error) { return a.log.writer.Put(a.ctx, chunk) })
 	if err == nil {
 		err = a.log.begin(max(r.Result, a.log.epoch()), r.Seq, pieces)
 	}

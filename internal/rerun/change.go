@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/quantity"
 	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -16,18 +17,30 @@ import (
 
 // A Change is what a rerun does differently.
 type Change struct {
-	Delays []simkernel.Delay
-	Faults []abi.Rule
-	Builds []Build
-	At     int64  // when the first of it takes effect
-	Label  string // in words, for the derived window
+	Delays   []simkernel.Delay
+	Advances []simkernel.Advance
+	Faults   []abi.Rule
+	Builds   []Build
+	Hosts    string // lines of /etc/hosts, for the processes of Builds
+	At       int64  // when the first of it takes effect
+	Label    string // in words, for the derived window
 
 	// Story is a value, such as an order's id. If it is set, the first guess about that is listed, besides the first of all.
 	Story string
 
+	// Scope, if set, has the only requests that are admitted. The window must be a Selection.
+	Scope simkernel.Scope
+	// LacksClients says that the selection leaves out replicas of the stores' clients.
+	LacksClients bool
+
 	// These make a control run; see simkernel.Options.
 	Alternative bool
 	Departures  map[format.ProcessID]int64
+	Repeats     []simkernel.Repeat
+	Stagger     map[format.EventID]int64
+	Expire      bool // see scratch.Run
+
+	unnamed map[links.Socket]bool // where Faults cannot tell a recorded sender from an outside one
 }
 
 // ParseDelay reads EVENT=DURATION.
@@ -71,6 +84,38 @@ func (c *Change) AddLoss(p *window.Process, delivery *abi.Record, kind abi.Fault
 	return nil
 }
 
+// AddAdvance makes one of a process's deliveries early. It must follow any AddDelay and AddLoss.
+func (c *Change) AddAdvance(p *window.Process, delivery *abi.Record, by time.Duration) error {
+	a := simkernel.Advance{Process: p.ID, Record: *delivery, By: by}
+	a.Data = nil
+	same := func(other simkernel.Advance) bool { return other.Process == a.Process && other.Seq == a.Seq }
+	if c.indexOf(p, delivery) >= 0 || slices.ContainsFunc(c.Advances, same) {
+		return fmt.Errorf("%v is changed twice", p.Event(a.Seq))
+	}
+	c.Advances = append(c.Advances, a)
+	c.describe(a.At(), fmt.Sprintf("%v advanced by %v", p.Event(a.Seq), by))
+	return nil
+}
+
+// In returns a change of single events as it is in another window of the same recording, which may stamp them otherwise.
+func (c *Change) In(w *window.Window) (Change, error) {
+	moved := *c
+	moved.Delays, moved.At = slices.Clone(c.Delays), w.To
+	for i := range moved.Delays {
+		d := &moved.Delays[i]
+		p := w.Process(d.Process)
+		if p == nil || p.Segment(d.Seq) == nil {
+			return moved, fmt.Errorf("the window lacks event %d of %s, which is to be changed", d.Seq, w.NameOfMissing(d.Process))
+		}
+		cursor := w.RecordsFrom(p.Segment(d.Seq), d.Seq)
+		if !cursor.Next() {
+			return moved, cursor.Err()
+		}
+		d.Time, moved.At = cursor.Record.Time, min(moved.At, cursor.Record.Time)
+	}
+	return moved, nil
+}
+
 func (c *Change) indexOf(p *window.Process, event *abi.Record) int {
 	return slices.IndexFunc(c.Delays, func(d simkernel.Delay) bool { return d.Process == p.ID && d.Seq == event.Seq })
 }
@@ -85,7 +130,7 @@ func (c *Change) describe(at int64, part string) {
 
 // isNone reports whether c leaves every process in step, so that the model answers nothing.
 func (c *Change) isNone() bool {
-	return len(c.Faults)+len(c.Builds) == 0 && len(c.Departures) == 0 && !slices.ContainsFunc(c.Delays, simkernel.Delay.Acts)
+	return len(c.Faults)+len(c.Builds)+len(c.Advances) == 0 && len(c.Departures) == 0 && !slices.ContainsFunc(c.Delays, simkernel.Delay.Acts)
 }
 
 // ModelError is about how far a rerun moves a message whatever the change.
@@ -100,6 +145,9 @@ func (c *Change) tolerance() time.Duration {
 		if d.By >= negligible {
 			tolerance = min(tolerance, d.By/2)
 		}
+	}
+	for _, a := range c.Advances {
+		tolerance = min(tolerance, max(a.By, negligible)/2)
 	}
 	for _, f := range c.Faults {
 		if by := time.Duration(f.By) * time.Microsecond; by >= negligible {

@@ -90,7 +90,7 @@ func (l *log) adopt() error {
 	s.Logs = contents.Logs[:n:n]
 	c := l.from.Read(recorded, contents.Logs[n:], contents.Begins(recorded, n))
 	for seq := contents.Begins(recorded, n); seq <= s.Last && c.Next(); seq++ {
-		l.encode(&c.Record)
+		l.encode(new(standAlone(l.from, c)))
 	}
 	return c.Err()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -12,8 +13,9 @@ import (
 )
 
 // learnTranscripts replays the lives that speak HTTP/2 through a proxy, for the bytes and the plain headers of those connections.
+// It also learns the plain requests of outside clients that use TLS.
 func learnTranscripts(ctx context.Context, w *window.Window, lives []*baseline.Life) error {
-	wanted := baseline.MayBeRelayed(lives)
+	wanted := slices.Concat(baseline.MayBeRelayed(lives), baseline.TLSClients(lives))
 	if len(wanted) == 0 {
 		return nil
 	}
@@ -52,7 +54,7 @@ func learnTranscripts(ctx context.Context, w *window.Window, lives []*baseline.L
 		}
 		return nil
 	}
-	_, err := replay.Run(ctx, w, replay.Options{
+	err := replay.Observe(ctx, w, replay.Options{
 		Only: func(s *window.Segment) bool { return segments[s] },
 		Observe: func(s *window.Segment, r *abi.Record, said []byte) error {
 			if r.Kind != abi.Read && r.Kind != abi.Write || r.Flags&abi.Peeked != 0 {
@@ -68,19 +70,24 @@ func learnTranscripts(ctx context.Context, w *window.Window, lives []*baseline.L
 			})
 		},
 		Parts: func(s *window.Segment, of *abi.Record, part []byte) error {
-			if of.Seq != abi.HeaderField {
+			outgoing := abi.PartTraits(of.Result)&abi.Outgoing != 0
+			isField, isRequest := of.Seq&abi.HeaderField != 0, of.Seq == abi.Decrypted && !outgoing
+			if !isField && !isRequest {
 				return nil
 			}
 			held := byFD[descriptor{s.Process, of.FD}]
 			at := slices.IndexFunc(held, func(o *baseline.Opening) bool { return o.Opened <= of.Sent && of.Sent < o.Closed })
-			if at < 0 {
+			if at < 0 || isRequest && !held[at].HTTP1 {
 				return nil
 			}
 			return add(s, held[at].Conn, func(t *baseline.Transcript) {
-				if abi.PartTraits(of.Result)&abi.Outgoing != 0 {
-					t.Fields = append(t.Fields, string(part))
-				} else {
-					t.FieldsRead = append(t.FieldsRead, string(part))
+				switch {
+				case !isField:
+					t.Decrypted = append(t.Decrypted, baseline.Chunk{Seq: of.Sent, Bytes: slices.Clone(part)})
+				case outgoing:
+					t.Fields = append(t.Fields, fieldsOf(of, part)...)
+				default:
+					t.FieldsRead = append(t.FieldsRead, fieldsOf(of, part)...)
 				}
 			})
 		},
@@ -91,8 +98,43 @@ func learnTranscripts(ctx context.Context, w *window.Window, lives []*baseline.L
 				t := o.Transcript
 				t.Read, t.Written = append(t.Read, more.Read...), append(t.Written, more.Written...)
 				t.Fields, t.FieldsRead = append(t.Fields, more.Fields...), append(t.FieldsRead, more.FieldsRead...)
+				t.Decrypted = append(t.Decrypted, more.Decrypted...)
 			}
 		}
 	}
 	return err
+}
+
+// shownFields is simkernel.Question.Fields. It has an entry for each descriptor whose header table is older than the log.
+type shownFields map[int32][]string
+
+func newShownFields(l *baseline.Life) shownFields {
+	fields := shownFields{}
+	for _, o := range l.Openings {
+		if o.Transcript != nil && !o.HTTP1 && o.Opened == 0 {
+			fields[o.FD] = nil
+		}
+	}
+	return fields
+}
+
+func (f shownFields) flags() abi.Flags {
+	if len(f) == 0 {
+		return 0
+	}
+	return abi.ShowParts
+}
+
+func (f shownFields) hear(of *abi.Record, part []byte) error {
+	if _, wanted := f[of.FD]; wanted && of.Seq&abi.HeaderField != 0 && abi.PartTraits(of.Result)&abi.Outgoing != 0 {
+		f[of.FD] = append(f[of.FD], fieldsOf(of, part)...)
+	}
+	return nil
+}
+
+func fieldsOf(of *abi.Record, part []byte) (fields []string) {
+	for _, field := range format.HeaderFields(of, part) {
+		fields = append(fields, string(field))
+	}
+	return fields
 }

@@ -11,21 +11,21 @@ import (
 func (v *Verdict) checkCallers(s *segment) {
 	for _, run := range s.runs {
 		for _, id := range run.Callers {
-			if o, blocked := v.judgeCaller(id, run); blocked {
+			if o, blocked := v.evaluateCaller(id, run); blocked {
 				v.block(run.From, run.To, o)
 			}
 		}
 		for _, id := range run.Answerers {
 			// A proxy's cache may hold the reply of a process that ended long ago. Until a host has been removed, that is
 			// the only way in which its sender can be neither reported nor awaited.
-			if o, blocked := v.judgeCaller(id, run); blocked && run.To > v.firstRemoval {
+			if o, blocked := v.evaluateCaller(id, run); blocked && run.To > v.firstRemoval {
 				v.block(run.From, run.To, o)
 			}
 		}
 	}
 }
 
-func (v *Verdict) judgeCaller(id format.ProcessID, run run) (o obstacle, blocked bool) {
+func (v *Verdict) evaluateCaller(id format.ProcessID, run run) (o obstacle, blocked bool) {
 	o = obstacle{state: Partial, reach: reachNobody, cause: "a process that no enrolled host reports sent a message through a proxy or NAT", wait: Wait{Host: UnknownHost}}
 	switch caller := v.sender(id, math.MaxUint64, v.recall(run)); {
 	case caller != nil:

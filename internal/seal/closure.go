@@ -1,6 +1,7 @@
 package seal
 
 import (
+	"cmp"
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
@@ -58,18 +59,18 @@ func (v *Verdict) Closure(from, to int64) Closure {
 		if _, known := held[id]; known {
 			return
 		}
-		held[id] = min(to, s.spoiled[awaited].since-1)
+		held[id] = min(to, s.invalidFrom[awaited].since-1)
 		if s.epoch >= recent {
 			oldest = min(oldest, s.epoch)
 		}
-		for _, n := range s.needs {
+		for _, n := range cmp.Or(s.origin, s).needs {
 			if n.since <= held[id] {
 				hold(n.of)
 			}
 		}
 	}
 	sound := func(s *segment) bool {
-		return s.from <= to && s.spoiled[awaited].since > max(from, s.from) && v.selection.Has(s.log.Name)
+		return s.from <= to && s.invalidFrom[awaited].since > max(from, s.from) && v.selection.Has(s.log.Name)
 	}
 
 	for _, s := range v.segments {
@@ -89,4 +90,23 @@ func (v *Verdict) Closure(from, to int64) Closure {
 		}
 	}
 	return held
+}
+
+// OriginSummaries returns the summaries from before the horizon that tell of the segments in a closure.
+func (v *Verdict) OriginSummaries(c Closure) (all []*format.Summary) {
+	held := func(r format.Report) bool {
+		return slices.ContainsFunc(r.Runs, func(run format.Run) bool { return c.Holds(r.ID, max(run.Segment, 1)) }) ||
+			slices.ContainsFunc(r.Images, func(image format.Image) bool { return c.Holds(r.ID, image.Seq) })
+	}
+	for _, origin := range inOrder(v.evidence.Origins) {
+		if origin == nil {
+			continue
+		}
+		for _, s := range origin.Summaries() {
+			if s.Time < v.horizon && (slices.ContainsFunc(s.Reports, held) || len(s.Uploads)+len(s.Clocks.Exchanges) > 0) {
+				all = append(all, s)
+			}
+		}
+	}
+	return all
 }

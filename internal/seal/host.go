@@ -25,10 +25,14 @@ type host struct {
 func (v *Verdict) gatherHosts(e Evidence) {
 	hosts, stored := map[hostid.ID]*host{}, map[hostid.ID]int64{}
 	rosters := map[string]roster.Roster{}
+	if len(e.Unread) > 0 {
+		v.unreadable = e.Unread[0]
+	}
 	for _, m := range e.Manifests {
 		seen := Sight(e.Manifests, m.Cluster)
 		v.blockCluster(m, seen)
 		v.blockSplits(m)
+		v.noted = v.noted.With(m.Disorder...)
 		if m.Roster.Through == 0 {
 			v.unreadable = m.Cluster
 		}
@@ -107,7 +111,7 @@ func (v *Verdict) blockCluster(m Manifest, seen Sighting) {
 	v.block(m.Roster.Through+1, awaited, obstacle{state: Open, wait: Wait{Cluster: m.Cluster, For: "its manifest"}})
 }
 
-// A fencedCluster is one whose roster is not known after a time.
+// A fencedCluster is a cluster whose roster is not known after a time.
 type fencedCluster struct {
 	name  string
 	after int64

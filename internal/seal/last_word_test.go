@@ -102,7 +102,7 @@ func TestDisorderMayEndAfterItsHostsLastReport(t *testing.T) {
 		} else {
 			f.say("b", 1, 100, reader)
 		}
-		f.NoteOverhang(f.summaries[0])
+		f.NoteOverhang(f.summaries[0], seal.Overhang(f.summaries[0]))
 		f.Manifest = seal.Manifest{Cluster: "us"}.Merge(f.Manifest)
 		switch end {
 		case "a restart":

@@ -32,8 +32,12 @@ type Manifest struct {
 	// Overhangs has an entry, by roster.Key, for each incarnation that has reported disorder beyond its
 	// promise: the Time of the last summary that did, and the latest instant that any of them spoils.
 	Overhangs map[string]Stretch `json:"overhangs,omitempty"`
+	// Disorder has all the time in which any summary said that events may be stamped before their causes.
+	Disorder Stretches `json:"disorder,omitempty"`
 	// RunUps has each bound on a run-up that the cluster's config has given, in µs, and the latest cut at which it did.
 	RunUps map[int64]int64 `json:"run_ups,omitempty"`
+	// Groups spans, for each group of recorders but the main one, the Times of the summaries that it has stored.
+	Groups map[string]Stretch `json:"groups,omitempty"`
 	// Others holds what this cluster last saw of each other one. It matters if one falls silent, or forgets.
 	Others map[string]Sighting `json:"others,omitempty"`
 }
@@ -112,8 +116,11 @@ func Sight(manifests []Manifest, cluster string) (s Sighting) {
 func (m Manifest) Merge(other Manifest) Manifest {
 	stored, chains, others := map[string]int64{}, map[string]int64{}, map[string]Sighting{}
 	both := []Manifest{m, other}
-	m.Overhangs, m.RunUps = nil, nil
+	m.Overhangs, m.RunUps, m.Groups = nil, nil, nil
 	for _, from := range both {
+		for group, held := range from.Groups {
+			m.NoteGroup(group, held)
+		}
 		for runUp, through := range from.RunUps {
 			m.addRunUp(runUp, through)
 		}
@@ -132,6 +139,7 @@ func (m Manifest) Merge(other Manifest) Manifest {
 	}
 	m.Roster, m.Stored, m.Others = m.Roster.Merge(other.Roster), stored, others
 	m.Chains, m.Splits, m.Leaps = chains, m.Splits.With(other.Splits...), m.Leaps.With(other.Leaps...)
+	m.NoteDisorder(other.Disorder...)
 	m.dropForgotten()
 	return m
 }
@@ -164,6 +172,17 @@ func (m Manifest) Settled() int64 {
 		}
 	}
 	return t
+}
+
+// NoteGroup records that a group has stored summaries of some Times.
+func (m *Manifest) NoteGroup(group string, held Stretch) {
+	if m.Groups == nil {
+		m.Groups = map[string]Stretch{}
+	}
+	if old, known := m.Groups[group]; known {
+		held = Stretch{From: min(old.From, held.From), To: max(old.To, held.To)}
+	}
+	m.Groups[group] = held
 }
 
 // NoteRunUp records the bound on a run-up that is in force at the cut.

@@ -29,7 +29,7 @@ func (l *log) atMessagesLevel() []format.Hole {
 			} else if next.run != nil { // the level lasts until that begins
 				to = max(to, next.from-1)
 			}
-			times = append(times, format.Hole{First: p.first, Last: p.last, From: p.from, To: min(to, s.spoiled[awaited].since-1), Cause: cmp.Or(s.lostStart, p.run.Cause)})
+			times = append(times, format.Hole{First: p.first, Last: p.last, From: p.from, To: min(to, s.invalidFrom[awaited].since-1), Cause: cmp.Or(s.lostStart, p.run.Cause)})
 		}
 	}
 	for _, r := range l.reports {

@@ -9,8 +9,15 @@ import (
 // time has passed, but may restart or leave first. A verdict on that time then has no cause to read the
 // host's last summaries, so the manifest gives it one.
 
-// NoteOverhang adds to Overhangs if a summary says that events after its promise may be out of order.
-func (m *Manifest) NoteOverhang(s *format.Summary) {
+// NoteOverhang adds a summary's Overhang to Overhangs.
+func (m *Manifest) NoteOverhang(s *format.Summary, overhang Stretch) {
+	if overhang != (Stretch{}) {
+		m.addOverhang(roster.Key(s.Host, s.Incarnation), overhang)
+	}
+}
+
+// Overhang returns the time after a summary's promise in which it says that events may be out of order, or the zero value.
+func Overhang(s *format.Summary) Stretch {
 	var latest int64
 	for _, u := range s.Unfollowed {
 		latest = max(latest, min(u.Stamp, u.From+longestUnfollowed))
@@ -23,8 +30,9 @@ func (m *Manifest) NoteOverhang(s *format.Summary) {
 		}
 	}
 	if latest > s.Time { // the limit is on how far back one host can make readers look
-		m.addOverhang(roster.Key(s.Host, s.Incarnation), Stretch{From: s.Time, To: min(latest, s.Time+2*longestUnfollowed)})
+		return Stretch{From: s.Time, To: min(latest, s.Time+2*longestUnfollowed)}
 	}
+	return Stretch{}
 }
 
 func (m *Manifest) addOverhang(key string, s Stretch) {

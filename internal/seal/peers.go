@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/store/roster"
 )
 
@@ -107,11 +108,15 @@ func (v *Verdict) indexPeers(manifests []Manifest) {
 // eachPeer visits the peers that had untagged traffic.
 func (v *Verdict) eachPeer(visit func(*host, *format.Summary, *format.Peer)) {
 	for _, h := range v.hosts {
-		for _, s := range h.summaries {
-			for i := range s.Peers {
-				if s.Peers[i].Outside {
-					visit(h, s, &s.Peers[i])
-				}
+		h.eachPeer(visit)
+	}
+}
+
+func (h *host) eachPeer(visit func(*host, *format.Summary, *format.Peer)) {
+	for _, s := range h.summaries {
+		for i := range s.Peers {
+			if s.Peers[i].Outside {
+				visit(h, s, &s.Peers[i])
 			}
 		}
 	}
@@ -225,9 +230,23 @@ func (x *peerIndex) classify(h *host, s *format.Summary, p *format.Peer) PeerSta
 }
 
 // blockUnknownPeers blocks the time of each unknown peer's traffic.
-func (v *Verdict) blockUnknownPeers(manifests []Manifest) {
-	v.indexPeers(manifests)
-	v.eachPeer(func(h *host, s *format.Summary, p *format.Peer) {
+func (v *Verdict) blockUnknownPeers() {
+	hosts := v.hosts
+	hasAny := make([]bool, len(hosts))
+	parallel.For(len(hosts), func(i int) {
+		hosts[i].eachPeer(func(h *host, s *format.Summary, p *format.Peer) {
+			hasAny[i] = hasAny[i] || v.peers.classify(h, s, p) == PeerUnknown
+		})
+	})
+	for i, h := range hosts {
+		if hasAny[i] {
+			v.blockUnknownPeersOf(h)
+		}
+	}
+}
+
+func (v *Verdict) blockUnknownPeersOf(h *host) {
+	h.eachPeer(func(h *host, s *format.Summary, p *format.Peer) {
 		if v.peers.classify(h, s, p) != PeerUnknown {
 			return
 		}

@@ -259,3 +259,19 @@ func TestAWithdrawalEndsTheCopiesOfANameInClustersThatAreGone(t *testing.T) {
 	f.name(t, "db", "10.0.0.9", 550)
 	f.want(t, 500, 600, seal.Sealed)
 }
+
+func TestAWindowIsToldWhichHostsDialledAnUnknownServer(t *testing.T) {
+	f := newFleet("matched", "divided", "calls", "server")
+	dial := func(host, address string, opening uint32) {
+		f.talk(host, []string{address}, format.Peer{Address: "10.96.0.1", Port: 80, Connections: []format.Connection{{ClientPort: 40000, Read: true, Opening: opening}}})
+	}
+	dial("matched", "10.0.0.1", 7)
+	dial("divided", "10.0.0.2", 8) // its first write was not read as one
+	dial("calls", "10.0.0.3", 0)   // its messages have headers
+	f.talk("server", []string{"10.0.0.4"}, format.Peer{Address: "10.96.0.2", Connections: []format.Connection{
+		{ClientPort: 500, Read: true, Opening: 7}, {ClientPort: 501, Read: true, Opening: 9},
+	}})
+	if got := fmt.Sprint(f.judge(0).PeerTable(0, 60*second).Untraced); got != "map[divided:true]" {
+		t.Errorf("the hosts are %s", got)
+	}
+}

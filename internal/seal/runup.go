@@ -10,9 +10,8 @@ import (
 // A cluster that has such a process publishes a longer run-up in its manifest, which every verdict and every
 // recorder's retention then goes by.
 
-// runUpBudget bounds a longer run-up times the number of hosts, as a multiple of the usual run-up. A verdict
-// on such a process reads every host's summaries since its checkpoint.
-const runUpBudget = 256
+// longestRunUp bounds that, as a multiple of the usual run-up. A replay must run through all of it.
+const longestRunUp = 64
 
 // Ages follows how long ago each process of a cluster took the checkpoint from which it would be replayed.
 type Ages struct {
@@ -49,13 +48,10 @@ func (a *Ages) Add(s *format.Summary) {
 	}
 }
 
-// Wanted returns the run-up that keeps every process exact, as far as a fleet of so many hosts can afford. It is the
+// Wanted returns the run-up that keeps every process exact, up to the limit. It is the
 // usual one doubled, and doubles again while a quarter of it is left, so that other clusters learn of it in time.
-func (a *Ages) Wanted(now int64, hosts int) int64 {
-	longest := a.RunUp
-	for n := 2 * max(hosts, 4); n <= runUpBudget; n *= 2 {
-		longest *= 2
-	}
+func (a *Ages) Wanted(now int64) int64 {
+	longest := longestRunUp * a.RunUp
 	maps.DeleteFunc(a.processes, func(_ format.ProcessID, age Stretch) bool { return now-age.To > a.RunUp }) // its host is gone
 	wanted := a.RunUp
 	for _, age := range inOrder(a.processes) {

@@ -8,9 +8,10 @@ import (
 )
 
 // overdue runs two processes that talk to each other for five run-ups. The large one takes its first checkpoint and
-// no other, or takes others whose images are all lost. It returns the evidence, with the run-up that is then published.
-func overdue(losesImages bool, hosts int) (*world, seal.Evidence) {
-	w, ages := new(world), seal.Ages{Epoch: epoch, RunUp: runUp}
+// no other, or takes others whose images are all lost. It returns the evidence, with the run-up that is then published,
+// as a multiple of a usual one.
+func overdue(losesImages bool, usual int64) (*world, seal.Evidence) {
+	w, ages := new(world), seal.Ages{Epoch: epoch, RunUp: usual}
 	a, b := w.join("a", "us"), w.join("b", "us")
 	large, small := w.start("large", a), w.start("small", b)
 	for _, p := range w.processes {
@@ -37,7 +38,7 @@ func overdue(losesImages bool, hosts int) (*world, seal.Evidence) {
 			ages.Add(w.stored[added])
 		}
 		w.publish("us")
-		w.manifests[0].NoteRunUp(ages.Wanted(w.now, hosts))
+		w.manifests[0].NoteRunUp(max(runUp, ages.Wanted(w.now)))
 	}
 	e := w.evidence(0)
 	e.RunUp = w.manifests[0].LongestRunUp(4 * runUp)
@@ -46,7 +47,7 @@ func overdue(losesImages bool, hosts int) (*world, seal.Evidence) {
 
 func TestAProcessWithNoRecentCheckpointStaysExact(t *testing.T) {
 	for _, losesImages := range []bool{false, true} {
-		w, e := overdue(losesImages, 2)
+		w, e := overdue(losesImages, runUp)
 		v := seal.Judge(e)
 		span := v.Span(4*runUp+second, 4*runUp+5*second)
 		if err := w.twin(v).replay(span); span.State != seal.Sealed || err != nil {
@@ -66,7 +67,7 @@ func TestAProcessWithNoRecentCheckpointStaysExact(t *testing.T) {
 }
 
 func TestBeyondTheLongestRunUpOnlyThatProcessIsMissing(t *testing.T) {
-	w, e := overdue(false, 1000)
+	w, e := overdue(false, runUp/64)
 	v := seal.Judge(e)
 	from, to := 4*runUp+second, 4*runUp+5*second
 	gaps := v.Gaps(from, to)
@@ -86,7 +87,7 @@ func TestTheUsualRunUpReturnsWithACheckpoint(t *testing.T) {
 	report := func(at int64, r format.Report) int64 {
 		r.ID = 1
 		ages.Add(&format.Summary{Time: at, Reports: []format.Report{r}})
-		return ages.Wanted(at, 1)
+		return ages.Wanted(at)
 	}
 	old := format.Report{Runs: []format.Run{{Segment: 1}}}
 	fresh := format.Report{Runs: []format.Run{{Segment: 9, Epoch: 20}}, Images: []format.Image{{Seq: 9}}}

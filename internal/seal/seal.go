@@ -24,6 +24,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"reprise.dev/reprise/internal/format"
 )
@@ -33,9 +34,15 @@ type Evidence struct {
 	// Manifests holds every cluster's latest manifest. One with nothing but its Cluster
 	// stands for a cluster that could not be read.
 	Manifests []Manifest
+	// Unread names the groups of recorders, other than main ones, whose summaries could not be read.
+	Unread []string
 	// Summaries are those from Horizon on, in any order. Any that no manifest vouches for is ignored.
 	Summaries []*format.Summary
 	Horizon   int64
+	// Origins has a verdict on the past of some Overdue processes.
+	Origins map[format.ProcessID]*Verdict
+	// Carry, if not nil, is what an earlier verdict settled. The verdict then holds only for later time, and gives no Closure.
+	Carry *Carry
 	// RunUp bounds how long before an instant the replay of that instant may have to start.
 	RunUp int64
 	// Sealed is the time whose seals are stored. No doubt about who else was running withdraws them.
@@ -130,7 +137,7 @@ type Verdict struct {
 
 	horizon, runUp int64
 	firstRemoval   int64  // no host was removed before this time
-	unreadable     string // a cluster that could not be read, if there is any
+	unreadable     string // a cluster or a group that could not be read, if there is any
 	fencedClusters []fencedCluster
 	hosts          []*host                     // in order
 	logs           []*log                      // by process
@@ -146,6 +153,7 @@ type Verdict struct {
 	unclosed       []Stretch // the time that awaits a watermark
 	fenced         []Stretch // the time that a fenced host may yet account for
 	unread         obstacle  // of the events reported before the horizon, those that may be stamped latest
+	noted          Stretches // the Disorder of all manifests
 	peers          peerIndex
 
 	evidence       Evidence
@@ -160,13 +168,20 @@ func judge(e Evidence, assumesUploads bool) *Verdict {
 	v := &Verdict{Began: never, horizon: e.Horizon, runUp: e.RunUp, firstRemoval: never, unread: obstacle{to: forever}}
 	v.evidence, v.uploads, v.assumesUploads = e, format.Uploads{}, assumesUploads
 	v.gatherHosts(e)
+	// These three read the hosts' summaries, and write nothing in common.
+	var indexing sync.WaitGroup
+	var closer *closer
+	indexing.Go(func() { closer = v.newCloser() })
+	indexing.Go(func() { v.indexPeers(e.Manifests) })
 	v.gatherLogs()
-	v.blockUnclosed()
+	indexing.Wait()
+	closer.blockUnclosed()
 	v.blockOverhangs(e.Manifests)
 	v.blockUnfollowed()
-	v.blockUnknownPeers(e.Manifests)
+	v.blockUnknownPeers()
 	v.blockUnrecorded()
-	v.spoil()
+	v.blockMissingPrograms()
+	v.invalidate()
 	v.blockMessages()
 	v.excuseUnenrolled()
 	v.gatherPlaces(e.Manifests)

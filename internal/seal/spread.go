@@ -20,57 +20,57 @@ const (
 	lost          // it needs something that is lost
 )
 
-// A spoilage is the time from which a segment is of some grade, and the cause at the root of that.
-type spoilage struct {
+// An invalidation is the time from which a segment is of some grade, and the cause at the root of that.
+type invalidation struct {
 	since int64
 	cause *obstacle
 }
 
-// spoil notes that a segment is of at least some grade from some time on.
-func (s *segment) spoil(worst grade, since int64, o obstacle) {
+// invalidate notes that a segment is of at least some grade from some time on.
+func (s *segment) invalidate(worst grade, since int64, o obstacle) {
 	for g := doubted; g <= worst; g++ {
-		if since < s.spoiled[g].since {
-			s.spoiled[g] = spoilage{since, &o}
+		if since < s.invalidFrom[g].since {
+			s.invalidFrom[g] = invalidation{since, &o}
 		}
 	}
 }
 
-// spread passes spoilage on, earliest first. It never travels back in time, which is what stops
+// spread passes invalidation on, earliest first. It never travels back in time, which is what stops
 // the coarseness of runs from spoiling all of the past, run by run.
 func (v *Verdict) spread(g grade) {
 	var q queue
 	for _, s := range v.segments {
-		if s.spoiled[g].since != never {
-			heap.Push(&q, queued{s, s.spoiled[g].since})
+		if s.invalidFrom[g].since != never {
+			heap.Push(&q, queued{s, s.invalidFrom[g].since})
 		}
 	}
 	for len(q) > 0 {
 		next := heap.Pop(&q).(queued)
-		from := next.spoiled[g]
+		from := next.invalidFrom[g]
 		if from.since != next.since {
 			continue
 		}
 		for _, n := range next.neededBy {
-			if max(n.since, from.since) >= n.by.spoiled[g].since || !n.sure && g == lost {
+			if max(n.since, from.since) >= n.by.invalidFrom[g].since || !n.sure && g == lost {
 				continue
 			}
-			if since := n.unmetFrom(from); since < n.by.spoiled[g].since {
-				n.by.spoiled[g] = spoilage{since, from.cause}
+			if since := n.unmetFrom(from); since < n.by.invalidFrom[g].since {
+				n.by.invalidFrom[g] = invalidation{since, from.cause}
 				heap.Push(&q, queued{n.by, since})
 			}
 		}
 	}
 }
 
-// unmetFrom returns when a need stops being met, given the spoilage of the segment that is needed. A reader is
+// unmetFrom returns when a need stops being met, given the invalidation of the segment that is needed. A reader is
 // unharmed until it reads a write that may be in the spoiled part.
-func (n need) unmetFrom(spoiled spoilage) int64 {
-	earliest := max(n.since, spoiled.since)
-	if n.runsOn || spoiled.cause.aged {
+func (n need) unmetFrom(invalidFrom invalidation) int64 {
+	earliest := max(n.since, invalidFrom.since)
+	if n.runsOn || invalidFrom.cause.aged {
 		return earliest
 	}
 	sent := n.of.runs
-	i := slices.IndexFunc(sent, func(r run) bool { return r.To >= spoiled.since })
+	i := slices.IndexFunc(sent, func(r run) bool { return r.To >= invalidFrom.since })
 	if i < 0 {
 		return never
 	}
@@ -102,13 +102,13 @@ func (s *segment) stretches(since int64) (stretches []format.Hole) {
 	return stretches
 }
 
-// blockSpoiled blocks the time for which a segment ran and is spoiled, each instant by its worst grade.
-func (v *Verdict) blockSpoiled(s *segment) {
+// blockInvalid blocks the time for which a segment ran and is spoiled, each instant by its worst grade.
+func (v *Verdict) blockInvalid(s *segment) {
 	until := int64(never)
 	for _, g := range []grade{lost, awaited, doubted} {
-		stretches := s.stretches(s.spoiled[g].since)
+		stretches := s.stretches(s.invalidFrom[g].since)
 		for _, h := range stretches {
-			o := s.explain(g, *s.spoiled[g].cause, h)
+			o := s.explain(g, *s.invalidFrom[g].cause, h)
 			if o.state == Broken && o.unknown && v.unreadable != "" { // that cluster's summaries may name the sender
 				o = obstacle{state: Open, unknown: true, unasked: true, wait: Wait{Cluster: v.unreadable, For: "its manifest"}}
 			}
@@ -136,7 +136,7 @@ func (v *Verdict) blockUnlessAbsent(l *log, from, to int64, o obstacle) {
 	}
 }
 
-// explain turns the root cause of a segment's spoilage into an obstacle of the segment's own.
+// explain turns the root cause of a segment's invalidation into an obstacle of the segment's own.
 func (s *segment) explain(g grade, root obstacle, extent format.Hole) obstacle {
 	owner := root.hole.Process
 	if g < lost {

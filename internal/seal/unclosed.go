@@ -9,8 +9,7 @@ import (
 // A window needs the logs of just after its end, which may hold writes that were read before it. So an instant is
 // sealed only once a watermark proves that those are stored. A pull then finds the same watermark, or a better one.
 
-// blockUnclosed blocks the time that every host has promised, and that no watermark closes.
-func (v *Verdict) blockUnclosed() {
+func (v *Verdict) newCloser() *closer {
 	var evidence clockbounds.Evidence
 	hosts, through := v.hosts, int64(never)
 	for _, h := range hosts {
@@ -22,8 +21,13 @@ func (v *Verdict) blockUnclosed() {
 		}
 	}
 	looser, stricter := evidence.Changes(through)
-	c, from := &closer{v, hosts, &evidence, evidence.Graph(), stricter}, int64(forever)
-	for _, to := range withReturns(looser, hosts) {
+	return &closer{v, hosts, &evidence, evidence.Graph(), looser, stricter}
+}
+
+// blockUnclosed blocks the time that every host has promised, and that no watermark closes.
+func (c *closer) blockUnclosed() {
+	from := int64(forever)
+	for _, to := range withReturns(c.looser, c.hosts) {
 		c.block(Stretch{From: from, To: to})
 		from = to + 1
 	}
@@ -52,7 +56,8 @@ type closer struct {
 	hosts    []*host
 	evidence *clockbounds.Evidence
 	graph    *clockbounds.Graph
-	stricter []int64 // as Evidence.Changes gives them
+
+	looser, stricter []int64 // as Evidence.Changes gives them
 }
 
 // block does so for a time within which no clock ceases to be awaited. What only a host that is gone could close is partial.
@@ -68,7 +73,7 @@ func (c *closer) block(time Stretch) {
 			clocks = append(clocks, c.evidence.Hosts(h.ID, time.To, absent[h])...)
 		}
 		prover := c.graph.Prover(clocks)
-		closed := max(prover.Closed(), prover.Outwaited())
+		closed := max(prover.Closed(), prover.LatestTimedOut())
 		if closed >= time.To {
 			return
 		}

@@ -41,7 +41,7 @@ func (v *Verdict) WantedUploads(from, to int64) (wanted []Wanted) {
 			continue
 		}
 		for _, p := range l.parts[l.find(s.runs[0].Last) : l.find(last.Last)+1] {
-			if p.cached == nil || p.from > to || p.from >= s.spoiled[awaited].since || !best.lacksWrites(l, p.cached) {
+			if p.cached == nil || p.from > to || p.from >= s.invalidFrom[awaited].since || !best.lacksWrites(l, p.cached) {
 				continue
 			}
 			if byHost[l.host.ID] == nil {
@@ -64,7 +64,7 @@ func (v *Verdict) MayUpload(from, to int64) map[hostid.ID]bool {
 		return hosts
 	}
 	for _, s := range v.segments {
-		l, since := s.log, s.spoiled[awaited].since
+		l, since := s.log, s.invalidFrom[awaited].since
 		if since > to || hosts[l.host.ID] {
 			continue
 		}
@@ -80,13 +80,13 @@ func (v *Verdict) MayUpload(from, to int64) map[hostid.ID]bool {
 // the horizon is assumed to be sound.
 func (v *Verdict) lacksWrites(l *log, r *format.Run) bool {
 	isSpoiled := func(s *segment) bool {
-		cause := s.spoiled[awaited].cause
+		cause := s.invalidFrom[awaited].cause
 		return cause != nil && (!cause.earlier || cause.unknown)
 	}
 	alone := newSegment(l, r, r.From)
 	alone.runs = []run{{r, r.To}}
 	v.checkHeard(alone)
 	return isSpoiled(alone) || slices.ContainsFunc(alone.needs, func(n need) bool {
-		return isSpoiled(n.of) && n.unmetFrom(n.of.spoiled[awaited]) <= r.To
+		return isSpoiled(n.of) && n.unmetFrom(n.of.invalidFrom[awaited]) <= r.To
 	})
 }

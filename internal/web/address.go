@@ -17,7 +17,7 @@ var addressForm = regexp.MustCompile(`^(.*)\.([0-9a-f]{12})\.(\d+)-(\d+)$`)
 
 func shortHash(w *window.Window) string { return w.Hash.String()[:12] }
 
-func (v *volume) address() string {
+func (v *openWindow) address() string {
 	return fmt.Sprintf("%s.%s.%d-%d", v.name, shortHash(v.Window), v.From, v.To)
 }
 
@@ -35,36 +35,36 @@ func (a *absentWindow) Error() string {
 }
 
 // lookUp returns the window that an address names. A bare name will do for a window that was given on the command line.
-func (s *Server) lookUp(address string) (*volume, error) {
+func (s *Server) lookUp(address string) (*openWindow, error) {
 	parts := addressForm.FindStringSubmatch(address)
 	if parts == nil {
-		if v := s.shelf.given(address); v != nil {
+		if v := s.windowRegistry.given(address); v != nil {
 			return v, nil
 		}
 		return nil, &absentWindow{Name: address}
 	}
 	name, hash := parts[1], parts[2]
-	for _, v := range s.shelf.list() {
+	for _, v := range s.windowRegistry.list() {
 		if shortHash(v.Window) == hash {
 			return v, nil
 		}
 	}
-	for _, dir := range s.shelf.kept() {
+	for _, dir := range s.windowRegistry.kept() {
 		if w, err := window.Open(dir); err == nil && shortHash(w) == hash {
-			return s.shelf.add(w, false), nil
+			return s.windowRegistry.add(w, false), nil
 		}
 	}
 	absent := &absentWindow{Name: name, Pullable: s.fleet != nil}
 	absent.From, _ = strconv.ParseInt(parts[3], 10, 64) // a number out of range gives a span that a pull refuses
 	absent.To, _ = strconv.ParseInt(parts[4], 10, 64)
-	if v := s.shelf.given(name); v != nil {
+	if v := s.windowRegistry.given(name); v != nil {
 		absent.Namesake = v.address()
 	}
 	return nil, absent
 }
 
 // given returns the window of that name from the command line, or nil.
-func (s *shelf) given(name string) *volume {
+func (s *windowRegistry) given(name string) *openWindow {
 	for _, v := range s.list() {
 		if v.wasGiven && v.name == name {
 			return v
@@ -74,7 +74,7 @@ func (s *shelf) given(name string) *volume {
 }
 
 // kept lists the folders of the windows that this server or an earlier one has pulled.
-func (s *shelf) kept() (dirs []string) {
+func (s *windowRegistry) kept() (dirs []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	entries, _ := os.ReadDir(s.folder) // there is no folder until something has been pulled

@@ -101,7 +101,7 @@ func check(ok bool) error {
 func TestThePageTakesWhatPeopleType(t *testing.T) {
 	w, page := replaytest.Relay(t), open(t)
 	page.Go(serve(t, w.Dir()).URL(url.Values{"q": {"grpc-b"}, "near": {"abc"}}))
-	page.Click(".event", "deliver")
+	page.Click(".event.deliver", "")
 	for _, delay := range []string{"0.0000001", "1e21", "-1"} {
 		page.Click("form.actions input", "", chromedp.ClickCount(3))
 		page.Type(delay + "\r")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -24,8 +25,10 @@ type line struct {
 }
 
 type progress struct {
-	Doing string  `json:"doing"`
-	Share float64 `json:"share"` // from 0 to 1; 0 if it is not known
+	Doing  string  `json:"doing"`
+	Share  float64 `json:"share"` // from 0 to 1; 0 if it is not known
+	Detail string  `json:"detail,omitempty"`
+	Note   string  `json:"note,omitempty"`
 }
 
 // A meter holds the latest progress of some work.
@@ -34,7 +37,21 @@ type meter struct{ atomic.Pointer[progress] }
 // of returns a function that an engine can report to.
 func (m *meter) of(doing string) func(done, total uint64) {
 	m.Store(&progress{Doing: doing})
-	return func(done, total uint64) { m.Store(&progress{doing, float64(done) / float64(max(total, 1))}) }
+	return func(done, total uint64) {
+		m.Store(&progress{Doing: doing, Share: float64(done) / float64(max(total, 1))})
+	}
+}
+
+// Write takes a line of a command's progress. A sentence, which ends in a full stop, stays in sight while counts come and go.
+func (m *meter) Write(line []byte) (int, error) {
+	p, text := *m.Load(), strings.TrimSpace(string(line))
+	if strings.HasSuffix(text, ".") {
+		p.Note = text
+	} else {
+		p.Detail = text
+	}
+	m.Store(&p)
+	return len(line), nil
 }
 
 const (
@@ -52,13 +69,13 @@ func call[Q, A any](answer func(context.Context, *meter, Q) (A, error)) http.Han
 			lines = json.NewEncoder(w)
 		)
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxQuestion)).Decode(&q); err != nil {
-			_ = lines.Encode(line{Failure: explain(fmt.Errorf("this address is not one that the page makes: %w", err))})
+			_ = lines.Encode(line{Failure: classify(fmt.Errorf("this address is not one that the page makes: %w", err))})
 			return
 		}
 		last := make(chan line)
 		go func() {
 			if a, err := answer(r.Context(), &m, q); err != nil {
-				last <- line{Failure: explain(err)}
+				last <- line{Failure: classify(err)}
 			} else {
 				last <- line{Answer: a}
 			}
@@ -85,7 +102,7 @@ type failure struct {
 	Detail  any    `json:"detail,omitempty"`
 }
 
-func explain(err error) *failure {
+func classify(err error) *failure {
 	f := &failure{Kind: "error", Message: err.Error()}
 	if d, ok := errors.AsType[*replay.Divergence](err); ok {
 		f.Kind, f.Detail = "diverged", d

@@ -8,7 +8,7 @@ import (
 )
 
 // stand takes the window's one stepper to the event, and holds it there while look runs.
-func stand[A any](ctx context.Context, a *asking, look func(*volume) (A, error)) (none A, err error) {
+func stand[A any](ctx context.Context, a *asking, look func(*openWindow) (A, error)) (none A, err error) {
 	a.of("Replaying up to this event")
 	v := a.in
 	v.stepping.Lock()
@@ -31,7 +31,7 @@ func stand[A any](ctx context.Context, a *asking, look func(*volume) (A, error))
 
 // inside is stand, for a look at the process's memory.
 func inside[A any](ctx context.Context, a *asking, look func(*core.Core) (A, error)) (A, error) {
-	return stand(ctx, a, func(v *volume) (none A, err error) {
+	return stand(ctx, a, func(v *openWindow) (none A, err error) {
 		c, err := v.stepper.Core()
 		if err != nil {
 			return none, err
@@ -41,7 +41,7 @@ func inside[A any](ctx context.Context, a *asking, look func(*core.Core) (A, err
 }
 
 func (a *asking) state(ctx context.Context) (*inspect.State, error) {
-	return stand(ctx, a, func(v *volume) (*inspect.State, error) { return v.at, nil })
+	return stand(ctx, a, func(v *openWindow) (*inspect.State, error) { return v.at, nil })
 }
 
 func (a *asking) stacks(ctx context.Context) ([]core.Goroutine, error) {

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// patience is how long a job goes on with nobody waiting for it, so that a reload loses nothing.
-	patience = 2 * time.Second
+	// idleJobTimeout is how long a job goes on with nobody waiting for it, so that a reload loses nothing.
+	idleJobTimeout = 2 * time.Second
 	// maxAnswers bounds the answers that are remembered.
 	maxAnswers = 64
 )
@@ -73,7 +73,7 @@ func (js *jobs) join(key string, work func(context.Context, *meter) (any, error)
 }
 
 func (js *jobs) leave(key string, j *job) {
-	time.AfterFunc(patience, func() {
+	time.AfterFunc(idleJobTimeout, func() {
 		js.mu.Lock()
 		defer js.mu.Unlock()
 		if j.waiting--; j.waiting == 0 && !j.finished() {

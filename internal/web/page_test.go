@@ -13,6 +13,7 @@ import (
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/query/diff"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/query/verdict"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -54,7 +55,7 @@ func (s staged) show(view url.Values, answers map[string]any) {
 
 func (s staged) history(events ...inspect.Message) history {
 	h := &inspect.History{From: window.Time(s.window.From), To: window.Time(s.window.To), Events: append([]inspect.Message{}, events...)}
-	return history{h, inspect.Races{Races: []inspect.Race{}}}
+	return history{&trace.Story{History: h}, inspect.Races{Races: []inspect.Race{}}}
 }
 
 // report has the two runs part at the alarm, and say the same.

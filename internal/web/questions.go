@@ -3,25 +3,21 @@ package web
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
-	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/window"
 )
 
 const (
-	// mostEvents is as many as a diagram shows one by one.
-	mostEvents = 5000
+	// maxEvents is as many as a diagram shows one by one.
+	maxEvents = 5000
 	// coneReach bounds how far from an event its past and future are followed.
 	coneReach = 5 * time.Second
-	// A search from a time goes no further than the first of these, and ends when the text has been absent for the second.
-	huntWithin, huntGap = 10 * time.Minute, 10 * time.Second
 )
 
 // A question is about one window. Each sort uses the fields that it needs. Times are in µs.
@@ -43,31 +39,35 @@ type question struct {
 type asking struct {
 	question
 	*meter
-	in   *volume
-	jobs *jobs
+	in    *openWindow
+	jobs  *jobs
+	fleet *fleet // or nil
 }
 
 // questions lists all that the page can ask.
 func (s *Server) questions() map[string]http.Handler {
 	return map[string]http.Handler{
-		"shelf":     call(s.listShelf),
+		"shelf":     call(s.listRegistry),
 		"recording": call(s.recording),
 		"pull":      call(s.pull),
+		"start":     call(s.start),
+		"explain":   call(s.explain),
+		"report":    call(s.report),
 		"diff":      call(s.diff),
 		"verdict":   call(s.verdict),
-		"outline":   about(s, (*asking).outline),
+		"outline":   aboutStory(s, (*asking).outline),
 		"tile":      about(s, (*asking).tile),
 		"slice":     about(s, (*asking).slice),
-		"history":   about(s, (*asking).history),
-		"event":     about(s, (*asking).event),
+		"history":   aboutStory(s, (*asking).history),
+		"event":     aboutStory(s, (*asking).event),
 		"neighbour": about(s, (*asking).neighbour),
 		"cones":     about(s, (*asking).cones),
 		"trace":     about(s, (*asking).trace),
 		"why":       about(s, (*asking).why),
-		"state":     about(s, (*asking).state),
-		"stacks":    about(s, (*asking).stacks),
-		"locals":    about(s, (*asking).locals),
-		"print":     about(s, (*asking).print),
+		"state":     aboutStory(s, (*asking).state),
+		"stacks":    aboutStory(s, (*asking).stacks),
+		"locals":    aboutStory(s, (*asking).locals),
+		"print":     aboutStory(s, (*asking).print),
 	}
 }
 
@@ -77,19 +77,34 @@ func about[A any](s *Server, answer func(*asking, context.Context) (A, error)) h
 		if err != nil {
 			return none, err
 		}
-		return answer(&asking{question: q, meter: m, in: v, jobs: &s.jobs}, ctx)
+		return answer(&asking{question: q, meter: m, in: v, jobs: &s.jobs, fleet: s.fleet}, ctx)
 	})
 }
 
-type shelfAnswer struct {
+// aboutStory is about, for a question that a lazy window can answer by itself if it is of its own text or events.
+func aboutStory[A any](s *Server, answer func(*asking, context.Context) (A, error)) http.Handler {
+	return call(func(ctx context.Context, m *meter, q question) (none A, err error) {
+		v, err := s.lookUp(q.Window)
+		if err == nil && (len(q.Delays) > 0 || !v.holds(q.Event) && (q.Event.Life != "" || v.storyOf(q.Text) == nil)) {
+			v, err = s.resolve(ctx, m, q.ref)
+		}
+		if err != nil {
+			return none, err
+		}
+		return answer(&asking{question: q, meter: m, in: v, jobs: &s.jobs, fleet: s.fleet}, ctx)
+	})
+}
+
+type registryAnswer struct {
 	Windows []string          `json:"windows"`
 	Given   map[string]string `json:"given"` // the addresses of those from the command line, by name
 	Live    bool              `json:"live"`
+	Scratch string            `json:"scratch"` // the file of scratch stores, if any
 }
 
-func (s *Server) listShelf(context.Context, *meter, struct{}) (shelfAnswer, error) {
-	a := shelfAnswer{Windows: []string{}, Given: map[string]string{}, Live: s.fleet != nil}
-	for _, v := range s.shelf.list() {
+func (s *Server) listRegistry(context.Context, *meter, struct{}) (registryAnswer, error) {
+	a := registryAnswer{Windows: []string{}, Given: map[string]string{}, Live: s.fleet != nil, Scratch: s.windowRegistry.scratchFile}
+	for _, v := range s.windowRegistry.list() {
 		a.Windows = append(a.Windows, v.address())
 		if v.wasGiven {
 			a.Given[v.name] = v.address()
@@ -122,7 +137,13 @@ type life struct {
 
 func (a *asking) outline(context.Context) (outline, error) {
 	w := a.in
-	o := outline{Dir: w.Dir(), From: w.From, To: w.To, Derived: w.Derived, Reruns: w.reports, Absent: w.Absent, Missing: w.Missing, Holes: w.Holes}
+	o := outline{Dir: w.Dir(), From: w.From, To: w.To, Derived: w.Derived, Reruns: w.reports, Absent: w.Absent, Holes: w.Holes}
+	// What a lazy window has not fetched is no loss: any question that needs it fetches it.
+	for _, gap := range w.Missing {
+		if gap.Cause != window.NotFetched {
+			o.Missing = append(o.Missing, gap)
+		}
+	}
 	for _, p := range w.Processes {
 		o.Processes = append(o.Processes, life{p.Name, p.Service, p.Cluster, p.Host, p.Segments[0].From, p.Segments[len(p.Segments)-1].To})
 	}
@@ -135,41 +156,7 @@ func (a *asking) tile(ctx context.Context) (*inspect.Tile, error) {
 
 func (a *asking) slice(ctx context.Context) ([]inspect.Message, error) {
 	chosen := slices.DeleteFunc(slices.Clone(a.in.Processes), func(p *window.Process) bool { return !slices.Contains(a.Processes, p.Name) })
-	return a.in.Slice(ctx, chosen, a.From, a.To, mostEvents)
-}
-
-type history struct {
-	*inspect.History
-	inspect.Races
-}
-
-// history searches the whole window, or if it is told roughly when, outwards from there.
-func (a *asking) history(ctx context.Context) (history, error) {
-	return once(ctx, a.jobs, a.meter, a.in.key("history", a.Text, fmt.Sprint(a.Near)), func(ctx context.Context, m *meter) (h history, err error) {
-		q := inspect.Search{Text: a.Text, Most: mostEvents, Remember: true, Progress: m.of("Replaying, to read every message")}
-		if a.Near == 0 {
-			h.History, err = a.in.History(ctx, q)
-		} else {
-			h.History, err = inspect.Trace(ctx, q, inspect.Hunt{Reach: a.in.Around(a.Near), Around: a.Near, Within: huntWithin, Gap: huntGap, SpareEvents: inspect.SpareEvents})
-		}
-		if err != nil {
-			return h, err
-		}
-		m.of("Looking for races")
-		if h.Races, err = a.in.Races(h.Events); err != nil {
-			return h, err
-		}
-		h.Events, err = a.in.WithMarks(h.Events)
-		return h, err
-	})
-}
-
-func (a *asking) trace(ctx context.Context) (*trace.Trace, error) {
-	return once(ctx, a.jobs, a.meter, a.in.key("trace", a.Event.String()), func(ctx context.Context, m *meter) (*trace.Trace, error) {
-		tracer := trace.New(a.in.Inspector)
-		tracer.Progress = m.of("Replaying, to follow the request")
-		return tracer.Trace(ctx, a.Event)
-	})
+	return a.in.Slice(ctx, chosen, a.From, a.To, maxEvents)
 }
 
 func (a *asking) event(context.Context) (m inspect.Message, err error) {

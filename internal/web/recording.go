@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"reprise.dev/reprise/internal/alerts"
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/fault"
 	"reprise.dev/reprise/internal/inject"
@@ -23,8 +24,8 @@ import (
 const (
 	// pullWait is how long a span that is still open is waited for.
 	pullWait = 15 * time.Second
-	// mostReasons is how many of each sort a span lists.
-	mostReasons = 8
+	// maxReasons is how many of each sort a span lists.
+	maxReasons = 8
 )
 
 var errNoFleet = errors.New("no fleet is in sight; start `reprise ui` with --config to see its recording")
@@ -67,11 +68,12 @@ func (f *fleet) inForce(ctx context.Context) ([]fault.Order, error) {
 }
 
 type recording struct {
-	Now      int64       `json:"now"`
-	Spans    []span      `json:"spans"`
-	Clusters []cluster   `json:"clusters"`
-	Faults   []injection `json:"faults"`
-	Doubt    string      `json:"doubt,omitempty"` // why some faults may not be listed
+	Now      int64          `json:"now"`
+	Spans    []span         `json:"spans"`
+	Clusters []cluster      `json:"clusters"`
+	Alerts   []alerts.Alert `json:"alerts"`
+	Faults   []injection    `json:"faults"`
+	Doubt    string         `json:"doubt,omitempty"` // why some faults may not be listed
 }
 
 // A cluster's spans are the fleet's, each with only the reasons that lie in that cluster.
@@ -96,7 +98,7 @@ type injection struct {
 
 func describe(s seal.Span) span {
 	r := catalog.Report(s)
-	reasons := r.Reasons(mostReasons)
+	reasons := r.Reasons(maxReasons)
 	r.Holes, r.WaitingFor = nil, nil // there may be thousands
 	return span{r, reasons}
 }
@@ -141,10 +143,19 @@ func (s *Server) recording(ctx context.Context, m *meter, q struct{ Seconds int6
 		shown.Spans = describeAll(seal.Join(own))
 		r.Clusters = append(r.Clusters, shown)
 	}
+	r.Alerts = f.alerts(ctx)
 	if r.Faults, err = f.injections(ctx, last); err != nil {
 		r.Doubt = err.Error()
 	}
 	return r, nil
+}
+
+// alerts lists those that are pinned. They are a convenience, so a cluster that cannot be read is no error.
+func (f *fleet) alerts(ctx context.Context) []alerts.Alert {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	pins, _ := f.catalog.Pins(ctx)
+	return alerts.Of(pins)
 }
 
 func anyRecorderAnswers(status *catalog.Status) bool {
@@ -203,6 +214,16 @@ type pullQuestion struct {
 	Partial  bool // take what there is of a span that is not sealed
 }
 
+// request is one that fetches into a folder, and reports to a meter.
+func request(dir string, m *meter) catalog.Request {
+	tell := m.of("Fetching the window")
+	return catalog.Request{
+		Dir: dir, Wait: pullWait,
+		Waiting: func(s seal.Span) { m.of("Not sealed yet: " + strings.Join(catalog.Report(s).Reasons(1), "; ")) },
+		Fetched: func(chunks, of int, _ int64) { tell(uint64(chunks), uint64(of)) },
+	}
+}
+
 // pull fetches a window, and returns its address.
 func (s *Server) pull(ctx context.Context, m *meter, q pullQuestion) (string, error) {
 	if s.fleet == nil {
@@ -216,21 +237,18 @@ func (s *Server) pull(ctx context.Context, m *meter, q pullQuestion) (string, er
 		return "", err
 	}
 	defer c.Close()
-	dir, err := s.shelf.place(pulledPrefix)
+	dir, err := s.windowRegistry.place(pulledPrefix)
 	if err != nil {
 		return "", err
 	}
-	tell := m.of("Fetching the window")
-	if _, _, err = c.Pull(ctx, catalog.Request{
-		Span: func(int64) (int64, int64) { return q.From, q.To }, Wait: pullWait, Partial: q.Partial, Dir: dir,
-		Waiting: func(s seal.Span) { m.of("Not sealed yet: " + strings.Join(catalog.Report(s).Reasons(1), "; ")) },
-		Fetched: func(chunks, of int, _ int64) { tell(uint64(chunks), uint64(of)) },
-	}); err != nil {
+	r := request(dir, m)
+	r.Span, r.Partial = func(int64) (int64, int64) { return q.From, q.To }, q.Partial
+	if _, _, err = c.Pull(ctx, r); err != nil {
 		return "", errors.Join(err, os.RemoveAll(dir))
 	}
 	w, err := window.Open(dir)
 	if err != nil {
 		return "", err
 	}
-	return s.shelf.add(w, false).address(), nil
+	return s.windowRegistry.add(w, false).address(), nil
 }

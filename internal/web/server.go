@@ -25,6 +25,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/connlimit"
+	"reprise.dev/reprise/internal/rerun/scratch"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -40,28 +41,33 @@ type Options struct {
 	Config  *config.Config // the fleet whose recording to show, or nil
 	Keep    string         // where pulls and reruns go; if empty, they are removed at the end
 	Port    int
+	// Scratch opens the scratch stores of one rerun or search. It may be nil, or return nil.
+	Scratch     func() (*scratch.Set, error)
+	ScratchFile string // that names them, for the commands that the page shows
+	Commands    Commands
 }
 
 // A Server serves the page.
 type Server struct {
-	listener net.Listener
-	token    string
-	shelf    *shelf
-	fleet    *fleet // nil without a config
-	jobs     jobs
-	calls    sync.WaitGroup
+	commands       Commands
+	listener       net.Listener
+	token          string
+	windowRegistry *windowRegistry
+	fleet          *fleet // nil without a config
+	jobs           jobs
+	calls          sync.WaitGroup
 }
 
 // Listen opens the windows and the port. The caller must go on to Serve.
 func Listen(o Options) (*Server, error) {
-	s := &Server{token: rand.Text(), shelf: &shelf{folder: o.Keep}}
+	s := &Server{token: rand.Text(), commands: o.Commands, windowRegistry: &windowRegistry{folder: o.Keep, scratch: o.Scratch, scratchFile: o.ScratchFile}}
 	var err error
 	for _, dir := range o.Windows {
 		var w *window.Window
 		if w, err = window.Open(dir); err != nil {
 			break
 		}
-		s.shelf.add(w, true)
+		s.windowRegistry.add(w, true)
 	}
 	if err == nil && o.Config != nil {
 		s.fleet, err = openFleet(o.Config)
@@ -111,7 +117,7 @@ func (s *Server) close() error {
 	if s.fleet != nil {
 		s.fleet.close()
 	}
-	return s.shelf.close()
+	return s.windowRegistry.close()
 }
 
 // guard turns away whatever another site has made a browser ask. Any port will do, for tunnels.

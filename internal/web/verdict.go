@@ -8,9 +8,10 @@ import (
 	"regexp"
 
 	"reprise.dev/reprise/internal/query/verdict"
+	"reprise.dev/reprise/internal/rerun"
 )
 
-// A verdictQuestion is about the last delay of a rerun, and a line that a story has in either run.
+// A verdictQuestion asks whether a rerun's last delay cures or causes a symptom.
 type verdictQuestion struct {
 	ref
 	Symptom string `json:"symptom"` // plain text
@@ -32,12 +33,17 @@ func (s *Server) verdict(ctx context.Context, m *meter, q verdictQuestion) (*ver
 		return nil, err
 	}
 	return once(ctx, &s.jobs, m, from.key("verdict", delay, q.Symptom, q.About), func(ctx context.Context, _ *meter) (*verdict.Outcome, error) {
-		dir, err := os.MkdirTemp(s.shelf.folder, ".verdict-")
+		dir, err := s.windowRegistry.place(".experiment")
 		if err != nil {
 			return nil, err
 		}
 		defer os.RemoveAll(dir)
-		r := verdict.Rerunner{Window: from.Inspector, Output: filepath.Join(dir, "rerun"), For: followed}
+		stores, err := s.windowRegistry.openScratch()
+		if err != nil {
+			return nil, err
+		}
+		defer stores.Close()
+		r := &verdict.Rerunner{Window: from.Inspector, Output: filepath.Join(dir, "rerun"), For: followed, Scratch: stores, Memo: &rerun.Memo{Dir: dir}}
 		return r.Run(ctx, change, verdict.Predicate{Symptom: regexp.MustCompile(regexp.QuoteMeta(q.Symptom)), About: q.About})
 	})
 }

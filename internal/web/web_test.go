@@ -3,6 +3,7 @@ package web
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -164,13 +165,13 @@ func TestAJobOutlastsAReloadButNotALeaving(t *testing.T) {
 			}
 		}
 		_, _ = ask("left", time.Second)
-		if time.Sleep(2 * patience); cancelled.Load() != 1 {
+		if time.Sleep(2 * idleJobTimeout); cancelled.Load() != 1 {
 			t.Error("work went on that nobody wanted")
 		}
 		if got, err := ask("left", time.Hour); got != "left" {
 			t.Errorf("asked again: %q, %v", got, err)
 		}
-		time.Sleep(2 * patience)
+		time.Sleep(2 * idleJobTimeout)
 		js.close()
 	})
 }
@@ -184,5 +185,30 @@ func TestTheListMarksAnUncertainOrder(t *testing.T) {
 	})`)
 	if got != "false,true" {
 		t.Errorf("the marks are %s", got)
+	}
+}
+
+// A symptom that held a time or a value would be missing from any rerun, and so any delay would seem to cure it.
+func TestASymptomHoldsNothingThatARerunMayChange(t *testing.T) {
+	page := open(t)
+	page.Go(serve(t, holed(t)).URL(nil))
+	for line, want := range map[string][2]string{
+		`[19:38:47] [ERROR] scrub: case-00122 has lost part 1`:                        {"has lost part", "error"},
+		`[19:38:47] [DEBUG] writing case-00122: rpc error: code = InvalidArgument`:    {"InvalidArgument", ""},
+		`1799437111650123|ERROR|WRONG_REFUND|case-00120|asked=scarf|got=hat`:          {"WRONG_REFUND", "error"},
+		`E0108 19:37:31.123456   4711 callback.go] ignoring the result of job j-17`:   {"ignoring the result of job", "error"},
+		`<3>Jan  8 19:37:14 archive[99]: two writers on case-00123.csv (week, day)`:   {"two writers on", "error"},
+		`mailer 2027/01/08 19:36:42.789123 job.go:52: no welcome mail for u7: failed`: {"no welcome mail for", ""},
+		`10.0.0.1:5185 - - [08/Jan/2027:19:37:44 +0000] "POST /p/7 HTTP/1.1" 502 0`:   {`HTTP/1.1" 502`, "error"},
+		`{"level":"warn","msg":"the lock expired after 1.2s","key":"k"}`:              {"the lock expired after", "warning"},
+		`time=2027-01-08T19:37:44Z level=ERROR msg="DOUBLE BOOKING" seat=4`:           {"DOUBLE BOOKING", "error"},
+	} {
+		got := browser.Eval[[2]string](page, fmt.Sprintf(`import('/words.js').then(({toEvent}) => {
+			const time = '2027-01-08T00:00:00Z', e = toEvent({id: 'a.0.1', kind: 'output', time, wall_time: time, text: %q});
+			return [e.title, e.alarm ?? ''];
+		})`, line))
+		if got != want {
+			t.Errorf("the symptom and level of %s are %q, want %q", line, got, want)
+		}
 	}
 }

@@ -9,13 +9,34 @@ import (
 
 // A corrected stamp can take an event across either end of a window. Every window must then agree on which
 // side it is: the one that ends before it, the one that begins after its recorded stamp, and their parts.
+//
+// A window of only some processes cannot always know. It then keeps the event, so two windows that meet may
+// both list an event, and one of them always does.
 
 // endReach is how far from an end of a window, in µs, an event can affect what crosses that end.
 const endReach = 2 * pairing.MaxSkew
 
-// LookBack gives m a second plan of the same span, which also holds the segments of the pairing.MaxSkew before it.
-// That plan replaces m's if it has other events rise into the window. Otherwise the window is unchanged.
-func (m *Manifest) LookBack(earlier *Manifest) { m.earlier = earlier }
+// LookBack gives m a second plan of the same span, which also holds the segments from some time on: pairing.MaxSkew before
+// it, or as near to that as can be had. It is nil if m has those. That plan replaces m's if it has other events rise into
+// the window, or may have.
+func (m *Manifest) LookBack(earlier *Manifest, since int64) {
+	start := pairing.StartAt(m.From).LookingBack(since)
+	if earlier == nil {
+		m.start = start
+		return
+	}
+	m.earlier, earlier.start = earlier, start
+	isOver := func(s *Segment) bool { return s.To < m.From-m.Clocks.Overtaken }
+	mayEnter := len(slices.DeleteFunc(earlier.segments(), isOver)) > len(slices.DeleteFunc(m.segments(), isOver))
+	if start.Doubted > m.From || mayEnter && m.lacksLogsAtStart() {
+		m.useEarlier()
+	}
+}
+
+func (m *Manifest) useEarlier() {
+	m.Processes, m.Holes, m.TagBytes, m.TaggedWrites = m.earlier.Processes, m.earlier.Holes, m.earlier.TagBytes, m.earlier.TaggedWrites
+	m.Missing, m.Clocks, m.start, m.earlier = m.earlier.Missing, m.earlier.Clocks, m.earlier.start, nil
+}
 
 func (m *Manifest) isNearStart(s *Segment) bool { return s.From <= m.From+endReach }
 
@@ -39,10 +60,10 @@ func (m *Manifest) eachOrdered(f func(*format.Hash, use)) {
 	}
 }
 
-// disagreesAtStart reports whether the earlier plan has other events rise into the window than were found without it.
+// disagreesAtStart reports whether the earlier plan has other events rise into the window, or through it, than were found without it.
 func (m *Manifest) disagreesAtStart(found map[format.ProcessID]pairing.Findings, chunk func(format.Hash) ([]byte, error)) bool {
 	for id, f := range m.earlier.find(chunk, m.isNearStart) {
-		if f.Enters != found[id].Enters {
+		if f.Enters != found[id].Enters || f.Passes != found[id].Passes {
 			return true
 		}
 	}
@@ -57,5 +78,15 @@ func (p *Process) adoptEnds(found pairing.Findings, cut int64) {
 
 // IsRunUp reports whether a process's event, with the stamp that a Cursor gives it, is before the window's start.
 func (m *Manifest) IsRunUp(p *Process, seq uint64, time int64) bool {
-	return time < m.From && (p.Enters == 0 || seq < p.Enters)
+	if time >= m.From || p.Enters != 0 && seq >= p.Enters {
+		return false
+	}
+	return time < m.From-m.Clocks.Overtaken || !m.lacksLogsAtStart()
+}
+
+// lacksLogsAtStart reports whether a process that was left out may have raised an event past the window's start.
+// A log that was lost has raised none, since no window has it.
+func (m *Manifest) lacksLogsAtStart() bool {
+	near := func(g Gap) bool { return g.Cause == NotChosen && g.Overlaps(m.From, m.From+pairing.MaxSkew) }
+	return slices.ContainsFunc(m.Missing, near)
 }

@@ -27,6 +27,8 @@ type Clocks struct {
 	ClosedByWatermark bool `json:"closed,omitempty"`
 	// Unclosed lists the hosts whose logs after the cut were lacking, which only a partial pull allows.
 	Unclosed []string `json:"unclosed,omitempty"`
+	// Overtaken is how long before the window's start an event may be stamped, in µs, and yet follow one that is stamped after it.
+	Overtaken int64 `json:"overtaken,omitempty"`
 	// Watermarks are by the window's own stamps. There are none if some host is unmeasured.
 	Watermarks Watermarks `json:"watermarks,omitzero"`
 }
@@ -47,7 +49,7 @@ type Clock struct {
 	Kernel  uint64 // 0 if the log does not say
 }
 
-// ProcessClocks returns the clock of each process. Damage is left for those who read the logs to report.
+// ProcessClocks returns the clock of each process. Damage is left for the readers of the logs to report.
 func (w *Window) ProcessClocks() []Clock {
 	clocks := make([]Clock, len(w.Processes))
 	parallel.For(len(clocks), func(i int) {
@@ -146,10 +148,11 @@ func (c *clockEvidence) measure(m *Manifest) {
 	estimate, prover := graph.Estimate(), graph.Prover(hosts)
 	m.Clocks.Shared, m.Clocks.Resolution = sharedKernels(graph, hosts), estimate.Resolution(ids, m.From, m.To)
 	m.scales = estimate.Scales()
+	m.Clocks.Overtaken = min(m.From-c.Overtaken(estimate, m.From), pairing.MaxSkew)
 
 	watermarks := prover.Watermarks(first, m.To)
 	switch m.end.Through = watermarks.Latest(m.To); {
-	case m.end.Through-m.To > clockbounds.LongestClosure && (m.end.Through != clockbounds.Never || prover.Outwaited() >= m.To):
+	case m.end.Through-m.To > clockbounds.LongestClosure && (m.end.Through != clockbounds.Never || prover.LatestTimedOut() >= m.To):
 		m.end.Through = m.To + clockbounds.LongestClosure
 	case m.end.Through == clockbounds.Never:
 		m.end.Awaited = prover.Awaited(m.To)

@@ -43,15 +43,23 @@ type Heard struct {
 // Add extends p by its next record.
 func (p *Part) Add(r *abi.Record) {
 	p.Last, p.To = r.Seq, r.Time
-	if p.Tally.Add(r); r.Kind != abi.Read || r.Flags&abi.Tagged == 0 {
-		return
+	p.Tally.Add(r)
+	if r.Kind == abi.Read && r.Flags&abi.Tagged != 0 {
+		p.hear(format.ProcessID(r.Peer), r.Sent)
+	} else if r.Flags&abi.Spliced != 0 {
+		splice, _ := format.SpliceOf(r)
+		for _, in := range splice.Inserts {
+			p.hear(in.Sender, 0)
+		}
 	}
-	sender := format.ProcessID(r.Peer)
+}
+
+func (p *Part) hear(sender format.ProcessID, write uint64) {
 	i, found := slices.BinarySearchFunc(p.Heard, sender, func(h Heard, id format.ProcessID) int { return cmp.Compare(h.Sender, id) })
 	if !found {
 		p.Heard = slices.Insert(p.Heard, i, Heard{Sender: sender})
 	}
-	p.Heard[i].Highest = max(p.Heard[i].Highest, r.Sent)
+	p.Heard[i].Highest = max(p.Heard[i].Highest, write)
 }
 
 // Begins returns the number of the first event in part i of a segment's Logs.

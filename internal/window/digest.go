@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
 )
 
 // A Digest is what planning needs of a span's summaries, which is little more than the window's tables.
@@ -63,6 +64,8 @@ func (d *Digest) Add(summaries []*format.Summary) {
 	for _, peer := range format.OutsidePeers(summaries, d.from, d.to) {
 		d.outside[peer] = true
 	}
+	var histories []*history
+	reports := map[*history][]reportIn{}
 	for _, s := range summaries {
 		if s.Since < d.to && s.Time >= d.from {
 			d.hosts[s.Host] = true
@@ -70,21 +73,46 @@ func (d *Digest) Add(summaries []*format.Summary) {
 		d.uploads.Add(s)
 		d.clocks.add(s, d.from, d.to)
 		for i := range s.Reports {
-			d.addReport(s, &s.Reports[i])
+			h := d.historyOf(s, &s.Reports[i])
+			if reports[h] == nil {
+				histories = append(histories, h)
+			}
+			reports[h] = append(reports[h], reportIn{&s.Reports[i], s})
+		}
+	}
+	needed := make([]map[participant]uint64, len(histories))
+	parallel.For(len(histories), func(i int) {
+		h := histories[i]
+		needed[i], h.runs = map[participant]uint64{}, slices.Grow(h.runs, len(reports[h])*17/16) // most have one run
+		for _, r := range reports[h] {
+			h.add(r.summary, r.Report, d.to, needed[i])
+		}
+	})
+	for _, some := range needed {
+		for p, last := range some {
+			d.needed[p] = max(d.needed[p], last)
 		}
 	}
 }
 
-func (d *Digest) addReport(s *format.Summary, r *format.Report) {
-	h, known := d.processes[r.ID]
-	if !known {
-		h = &history{Process: r.Process, images: map[uint64]format.Image{}, quiet: map[uint64]int64{}}
-		d.processes[r.ID] = h
+type reportIn struct {
+	*format.Report
+	summary *format.Summary
+}
+
+func (d *Digest) historyOf(s *format.Summary, r *format.Report) *history {
+	if d.processes[r.ID] == nil {
+		d.processes[r.ID] = &history{Process: r.Process, images: map[uint64]format.Image{}, quiet: map[uint64]int64{}, heard: s.Time - 1, hosted: s.Since}
 	}
-	if !known || cmp.Or(cmp.Compare(r.Next, h.latest.Next), cmp.Compare(s.Time, h.heard)) > 0 {
+	return d.processes[r.ID]
+}
+
+// add takes in a report. It adds to needed, which is as in a Digest, what the runs up to a time need.
+func (h *history) add(s *format.Summary, r *format.Report, to int64, needed map[participant]uint64) {
+	if cmp.Or(cmp.Compare(r.Next, h.latest.Next), cmp.Compare(s.Time, h.heard)) > 0 {
 		h.latest, h.heard = format.Report{Next: r.Next, Exited: r.Exited, Gap: r.Gap}, s.Time
 	}
-	if !known || r.HostID() != h.HostID() && d.isNearerEnd(s.Since, h.hosted) { // its machine may be renamed
+	if r.HostID() != h.HostID() && isNearerEnd(s.Since, h.hosted, to) { // its machine may be renamed
 		h.Host, h.Cluster, h.hosted = r.Host, r.Cluster, s.Since
 	}
 	// A later agent ships the summaries in a spool of 0.1 again, in a layout that cannot say this.
@@ -105,10 +133,10 @@ func (d *Digest) addReport(s *format.Summary, r *format.Report) {
 		stored := storedRun{Run: run, heard: make([]Heard, len(run.Heard)), chunk: s.LogOf(r.ID), tagBytes: share(r.TagBytes), taggedWrites: share(r.TaggedWrites)}
 		for i, heard := range run.Heard {
 			stored.heard[i] = Heard{Sender: heard.Sender, Highest: heard.Highest}
-			if heard.LastNeeded != 0 && run.From <= d.to {
+			if heard.LastNeeded != 0 && run.From <= to {
 				reader, writer := participant{r.ID, run.Epoch}, participant{heard.Sender, run.Epoch}
-				d.needed[reader] = max(d.needed[reader], run.Last)
-				d.needed[writer] = max(d.needed[writer], heard.LastNeeded)
+				needed[reader] = max(needed[reader], run.Last)
+				needed[writer] = max(needed[writer], heard.LastNeeded)
 			}
 		}
 		stored.inputs = inputsOf(&run)
@@ -123,9 +151,9 @@ func (d *Digest) addReport(s *format.Summary, r *format.Report) {
 }
 
 // isNearerEnd reports whether one time is nearer to the window's end than another. Any time before the end is nearer than all after it.
-func (d *Digest) isNearerEnd(t, other int64) bool {
-	if other < d.to {
-		return other < t && t < d.to
+func isNearerEnd(t, other, end int64) bool {
+	if other < end {
+		return other < t && t < end
 	}
 	return t < other
 }
@@ -133,7 +161,8 @@ func (d *Digest) isNearerEnd(t, other int64) bool {
 // histories returns those of all processes, in order.
 func (d *Digest) histories() []*history {
 	all := slices.SortedFunc(maps.Values(d.processes), func(a, b *history) int { return cmp.Compare(a.ID, b.ID) })
-	for _, h := range all {
+	parallel.For(len(all), func(i int) {
+		h := all[i]
 		for i := range h.runs {
 			if frame := d.uploads.Of(&h.Process, &h.runs[i].Run); !frame.IsZero() {
 				h.runs[i].inputs = inputs{frame: frame, uploaded: true}
@@ -142,6 +171,6 @@ func (d *Digest) histories() []*history {
 		slices.SortFunc(h.runs, func(a, b storedRun) int {
 			return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Last, a.Last), slices.Compare(a.chunk[:], b.chunk[:]))
 		})
-	}
+	})
 	return all
 }

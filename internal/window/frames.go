@@ -2,6 +2,7 @@ package window
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -82,19 +83,31 @@ func (w *Writer) fetchFramesOf(ctx context.Context, source FrameSource, s *Segme
 			runs = append(runs, format.Run{First: part.inputs.first, Frame: part.inputs.frame})
 		}
 	}
-	if len(runs) > 0 {
-		for i, chunk := range source(ctx, &s.Process.Process, runs) {
-			if chunk == nil {
-				continue
-			}
-			if err := w.packs.PutFetched([]format.Hash{runs[i].Frame}, [][]byte{chunk}); err != nil {
-				return err
-			}
-		}
+	// One connection carries about 20 MB/s over a long link, and an event takes about 100 bytes of a frame.
+	const eventsPerRequest, maxRequests = 60_000, 4
+	requests := int(min((s.Last-s.First)/eventsPerRequest+1, maxRequests))
+	var fetching errgroup.Group
+	for runs := range slices.Chunk(runs, len(runs)/requests+1) {
+		fetching.Go(func() error { return w.putFrames(runs, source(ctx, &s.Process.Process, runs)) })
+	}
+	if err := fetching.Wait(); err != nil {
+		return err
 	}
 	for i := range s.Logs {
 		if _, here := w.packs.Fetched(s.Logs[i].inputs.frame); here && !s.Logs[i].inputs.uploaded {
 			s.Logs[i].Frame = s.Logs[i].inputs.frame
+		}
+	}
+	return nil
+}
+
+func (w *Writer) putFrames(runs []format.Run, chunks [][]byte) error {
+	for i, chunk := range chunks {
+		if chunk == nil {
+			continue
+		}
+		if err := w.packs.PutFetched([]format.Hash{runs[i].Frame}, [][]byte{chunk}); err != nil {
+			return err
 		}
 	}
 	return nil

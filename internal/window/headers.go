@@ -59,7 +59,7 @@ func mayBeDoubted(r *abi.Record) bool {
 func (m *Manifest) addDoubts(linked [][]Link, chunks *cache) {
 	found := m.find(chunks.chunk, func(*Segment) bool { return true })
 	for i, p := range m.Processes {
-		for _, l := range found[p.ID].Links {
+		for _, l := range found[p.ID].Links() {
 			linked[i] = append(linked[i], Link{Seq: l.Seq})
 		}
 		slices.SortStableFunc(linked[i], func(a, b Link) int { return cmp.Compare(a.Seq, b.Seq) })

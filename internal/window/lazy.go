@@ -14,6 +14,7 @@ import (
 
 	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
 )
 
 // A lazy window is a partial window that also holds the plan of the whole one: every segment, with its chunks as the
@@ -123,9 +124,9 @@ func (w *Writer) storePlan(m *Manifest) (pieces []format.Hash, err error) {
 	e.bytes(text)
 	e.bytes(m.encodeList())
 	e.bytes(m.scales.Encode())
-	for _, p := range m.Processes {
-		e.plan(p)
-	}
+	plans := make([]encoder, len(m.Processes))
+	parallel.For(len(plans), func(i int) { plans[i].plan(m.Processes[i]) })
+	e = slices.Concat(append([]encoder{e}, plans...)...)
 	for piece := range slices.Chunk(e, planPiece) {
 		h, err := w.packs.Put(piece)
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/pairing"
 )
 
 // legacyVersion is that of the windows of Reprise 0.1, all of whose processes are Legacy.
@@ -75,6 +76,8 @@ type Manifest struct {
 	earlier *Manifest // see LookBack
 	end     End
 	scales  *clockbounds.Scales
+	before  *Manifest     // see Follow
+	start   pairing.Start // zero unless it has looked back
 	choice  Choice
 }
 
@@ -102,7 +105,7 @@ type Process struct {
 	// have been idle: its host was lost, say. It is the last time at which the log is all that it did.
 	Vanished int64 `json:"vanished,omitempty"`
 
-	// Enters is set only in a part, whose stamps are not corrected. It is the first event that was stamped before
+	// Enters is set only where the stamps do not show it, as in a part. It is the first event that was stamped before
 	// the window's start, and that the whole window stamps within it.
 	Enters uint64 `json:"enters,omitempty"`
 
@@ -131,11 +134,11 @@ type Segment struct {
 	// Checkpoint is then the number of the Fallback event, and the segment is read and never replayed.
 	Level format.Level
 
-	// Contents are for one who writes a window. Opening one leaves them empty: see Window.Contents.
+	// Contents are set only while a window is written. Opening one leaves them empty: see Window.Contents.
 	Contents
 	table format.Hash // the chunk that lists them; zero if they are in another share
 
-	// For one who plans a window:
+	// Used only while a window is planned:
 	limit int64  // if not 0, the events after this time are to be trimmed, since they cannot be replayed
 	cause string // why it is at the messages level
 }
@@ -271,9 +274,9 @@ func (p *Process) PlannedChunks(yield func(format.Hash) bool) {
 	Contents{Image: p.Executable, Logs: p.ahead}.eachName(each)
 	for _, s := range p.Segments {
 		s.eachName(each)
-		for _, part := range s.Logs {
-			if part.inputs.uploaded {
-				each(&part.inputs.frame, forFrame)
+		for i := range s.Logs {
+			if in := &s.Logs[i].inputs; in.uploaded {
+				each(&in.frame, forFrame)
 			}
 		}
 	}

@@ -44,7 +44,7 @@ func (w *Window) RecordsFrom(s *Segment, seq uint64) *Cursor {
 	return c
 }
 
-// Read is RecordsFrom for one who has the Contents. It reads some of their Logs, the first of
+// Read is RecordsFrom for a caller that has the Contents. It reads some of their Logs, the first of
 // which holds seq.
 func (w *Window) Read(s *Segment, parts []Part, seq uint64) *Cursor {
 	return &Cursor{logs: &w.logs, segment: s, parts: parts, next: max(seq, s.First), untags: true}
@@ -102,7 +102,7 @@ func (c *Cursor) Err() error { return c.err }
 // same chunks, at different times. A Log takes two bytes a record, and its payloads uncompressed.
 const cacheBytes = 2 << 30
 
-// CacheLogs lowers that bound, for one who reads all the logs at the same pace.
+// CacheLogs lowers that bound, for a caller that reads all the logs at the same pace.
 func (w *Window) CacheLogs(bytes int) {
 	w.logs.mu.Lock()
 	defer w.logs.mu.Unlock()

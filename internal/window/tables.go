@@ -8,13 +8,13 @@ import (
 	"reprise.dev/reprise/internal/format"
 )
 
-// Two kinds of chunk are a window's own. Numbers are varints, most of them less the one before.
+// This file encodes the two kinds of chunk that index a window. Numbers are varints, and most are delta-encoded.
 //
 //	the list of segments   | version | 'O' | for each process, a count, and for each segment its
 //	                         first, checkpoint, last, epoch, from, to, and the hash of its table |
 //	                       | only if any is not exact, the level of each segment |
 //	a segment's table      | version | 'T' | the image's hashes | the senders' ids | and for each
-//	                         part its hash, last, to, tally, and who it heard, by place in the ids |
+//	                         part its hash, last, to, tally, and its senders, as indexes into the ids |
 //	                       | only if it has any, each part's raises and links, and the pairs (order.go) |
 //	                       | only if it has any, and then after those, each part's frame |
 const (

@@ -50,6 +50,7 @@ func (w *Writer) keepUploaded(ctx context.Context, m *Manifest, source Source) e
 		if err != nil {
 			return damagedChunk(part.inputs.frame, err)
 		}
+		part.Heard = slices.DeleteFunc(slices.Clone(part.Heard), func(h Heard) bool { return h.Highest == 0 }) // no read is spliced now
 		part.Chunk = format.Sum(slices.Concat(part.Chunk[:], part.inputs.frame[:]))
 		return w.packs.PutFetched([]format.Hash{part.Chunk}, [][]byte{merged})
 	})
@@ -84,7 +85,10 @@ func withPayloads(logChunk, frameChunk []byte) ([]byte, error) {
 				return nil, fmt.Errorf("it lacks the payload of event %d", r.Seq)
 			}
 			_, rest, _ := abi.NextPiece(r.Data)
-			kept.Flags |= abi.Kept
+			if r.Flags&abi.Spliced != 0 {
+				rest = nil
+			}
+			kept.Flags = r.Flags&^abi.Spliced | abi.Kept
 			kept.Data = slices.Concat(payloads[r.Seq], rest)
 		}
 		merged.Append(frame.Process, &kept)

@@ -45,13 +45,17 @@ type Window struct {
 	processes map[format.ProcessID]*Process
 	lives     map[string][]*Process
 	logs      cache
+
+	overlay    overlay
+	unsplicing sync.Mutex
+	unspliced  *Window
 }
 
 // Open reads the manifest of the window in dir, which must hold all its epochs. Chunks are read,
 // and checked, as they are needed.
 func Open(dir string) (*Window, error) { return OpenShare(dir, Share{}) }
 
-// OpenShare is Open for one who needs only a share of the epochs.
+// OpenShare is Open for a caller that needs only a share of the epochs.
 func OpenShare(dir string, want Share) (*Window, error) {
 	w, err := OpenAny(dir)
 	if err == nil && w.InPart() && w.Held != want {
@@ -60,7 +64,7 @@ func OpenShare(dir string, want Share) (*Window, error) {
 	return w, err
 }
 
-// OpenAny is Open for one who will make do with the Share that is there, and say so.
+// OpenAny is Open, but also accepts a window of which only a Share was pulled. Callers must tell the user so.
 func OpenAny(dir string) (*Window, error) {
 	if !slices.ContainsFunc(names, func(name string) bool { _, err := os.Stat(filepath.Join(dir, name)); return err == nil }) {
 		return nil, fmt.Errorf("%s is not a window; `reprise pull` and `reprise record` make one", dir)
@@ -159,7 +163,12 @@ func (w *Window) Cache(name string) string {
 func (w *Window) Process(id format.ProcessID) *Process { return w.processes[id] }
 
 // Chunk returns the stored bytes of a chunk.
-func (w *Window) Chunk(h format.Hash) ([]byte, error) { return w.packs.Get(h) }
+func (w *Window) Chunk(h format.Hash) ([]byte, error) {
+	if chunk, ok := w.overlay.chunks.Load(h); ok {
+		return chunk.([]byte), nil
+	}
+	return w.packs.Get(h)
+}
 
 // Where returns the file that holds a chunk, and its place there.
 func (w *Window) Where(h format.Hash) (path string, offset, size int64, err error) {
@@ -167,7 +176,11 @@ func (w *Window) Where(h format.Hash) (path string, offset, size int64, err erro
 }
 
 // Has reports whether the window lists a chunk.
-func (w *Window) Has(h format.Hash) bool { _, err := w.packs.Find(h); return err == nil }
+func (w *Window) Has(h format.Hash) bool {
+	_, overlaid := w.overlay.chunks.Load(h)
+	_, err := w.packs.Find(h)
+	return overlaid || err == nil
+}
 
 // Contents reads a segment's table, which takes some tens of µs. The result is the caller's own.
 // In a Share, the Logs of another's segment end early.
@@ -180,6 +193,9 @@ func (w *Window) Contents(s *Segment) (Contents, error) {
 		return Contents{}, err
 	}
 	c, err := parseTable(s, chunk)
+	if parts, ok := w.overlay.parts.Load(s); ok {
+		c.Logs = slices.Clone(parts.([]Part))
+	}
 	switch {
 	case err != nil:
 		return c, damagedChunk(s.table, err)

@@ -3,7 +3,17 @@
 State: partly fixed
 
 **Since 0.6** taking all cores costs no hole, and the rules are those of [the messages level](../messages-level.md). `TestAProcessLeavesItsThreadWhenItsOwnWorkQueues` in `internal/shim/overload` has the rare late replies that never got more cores.
-`TestKnownIssueShortRequestsQueueBeforeTheSwitch` there shows what is left. The rest of this page is about 0.5 and earlier, whose tests of the gauge went with it.
+`TestKnownIssueShortRequestsQueueBeforeTheSwitch` there shows what is left: a queue of short requests waits for `outgrow_after`. The rest of this page is about 0.5 and earlier, whose tests of the gauge went with it.
+
+**A gRPC flood waits for `outgrow_after` too.** In a trace, its run queue peaked at 229 within 60 ms and then stood at about 22, with the backlog in its connections. `TestKnownIssueAFloodShowsOnlyBrieflyInTheRunQueue` has that trace.
+
+| The flood rule | Added at p99 by a step to half of capacity, ms | Verdict |
+|---|---|---|
+| Two periods with a queue of 80 | 233, 265 | [Deleted](N-backlog-taken-for-overload.md), since a storm lost its seal |
+| That, or such a queue still growing 31 ms after the last idle moment, with the thread busy at 100 ms (23045769) | 47, 51, 336 | Not proved harmless to the burst after a heal |
+| Such a queue alone (53bef9fa) | 21, 31 | Three fleet tests lost their seals, to the burst after a healed link or a pause |
+
+For its first tens of milliseconds a flood is just like such a burst. Input whose tag is over 500 ms old now counts as the backlog of a partition.
 
 **How it showed.** Traffic queued without limit for a process that had called `LockOSThread` or `mmap`, had under eight callers or a fixed pool of workers, or got under 85% of a core. Handlers of 5 and 25 ms that used 0.45 of a core had a p99 of 163 ms, against 10.
 **Cause.** The first two kept the process on one thread for good. The others each lacked one of the three signs that `shim/strain` wanted, none of which measured how long a request waits.

@@ -2,7 +2,9 @@
 
 State: fixed
 
-**The fix of 0.6.** The service always has the real mapping, so it can read nothing stale. The copy lies at a fixed distance below it, in the memory that checkpoints hold, and a replay shows the service a second copy in the real one's place
+Since this page was written, [paging](../file-mappings.md) has replaced the copy, and stores on tmpfs are no longer missed.
+
+**The first fix of 0.6.** The service always has the real mapping, so it can read nothing stale. The copy lies at a fixed distance below it, in the memory that checkpoints hold, and a replay shows the service a second copy in the real one's place
 (`guest/runtime/reprise_mirrors.go`, `port/view.go`). Putting the real mapping at the copy's address was rejected: the copier and the fork would each have had to read those pages from elsewhere. So was making no copy, which leaves bbolt and etcd inexact.
 A write that becomes a job shows in the real mapping before a replay would show it, and bbolt reads its first two pages while they are written. So those pages show the copy until the call returns (`live/mirrors.go`).
 The leases, the inotify watches and the tracking of given descriptors went. A store by another process that ignores the lock, and that nothing reports, now makes the replay diverge; before, it made the service wrong.

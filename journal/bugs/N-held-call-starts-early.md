@@ -1,6 +1,6 @@
 # N: a delay holds a request, and not all that comes with it
 
-State: partly fixed
+State: fixed
 
 **How it showed.** Found by a review of the fix for [late gRPC requests](N-late-grpc-request-skips-its-handler.md), against stock builds behind a proxy that was 4 s slow. No rerun listed the first two as assumed.
 
@@ -10,17 +10,17 @@ State: partly fixed
 
 **Cause.** The hold is where a message is handed over, since a fault is judged by the message. grpc-go begins a call on its header, before that. The hooks are told how long to hold, and not when the fault ends.
 
-**Fix.** A rerun lists the first two as assumed, when they happen. Timeouts on the call's context [stop during the hold](N-late-grpc-request-skips-its-handler.md), and a cancellation is let go when the fault is cleared or expires: the fault's event now says how long it has left.
+**Fix.** A gRPC server that has a tap or a stats handler, or is about to start a streaming handler, first asks the port about the call's head (`abi.HeadPlace`). Delays are decided there, and the first request is marked so that they do not count it again.
+The question does not block, so the connection's reader can ask it. If the call is held, the tap runs later, in the call's own goroutine. The transport has by then wired its reads and writes to a context, so it is given one that ends with the tap's.
+`rerun --delay` moves a delay from such a request back to its head.
 
-**Tried.** Stopping those timeouts is as far as the early start could be undone. The rest was only thought through.
-A tap runs in the connection's reader, before the message has been read, so holding it would hold every call on the connection. Holding the others means reading the first message ahead of grpc-go, and a stream of requests may never send one.
-HTTP/1 does not hear of a hang-up until the body has been read, so it cannot tell how late to make it.
-Left to try: judge every gRPC call as it opens, in its own goroutine, before the stats handler. A rerun's delay names a delivery, and would have to move there too.
-That would be `Stream.Open` at the top of `handleStream`, for calls with one request, which costs an event a call. `AddDelay` and the baseline's `Deliveries` would name that event. A tap would still need its context rewired, differently in each release.
+An HTTP handler whose caller gave up during the hold gets a context that ends as late as the request was. The server's own base context still ends it at once. On HTTP/1 the hook reads ahead of the body, or it would not see the hang-up.
 
-**Test.** `TestKnownIssueATapRunsBeforeItsHeldRequest` in `internal/instrument`. `TestRPCHooks` there shows that both are owned up to. `TestALateCancellationEndsWithItsFault` in `internal/shim/rpc` shows that the third is fixed.
+A cancellation is let go when the fault is cleared or expires: the fault's event says how long it has left.
 
-**Cost.** A rerun that delays a stream's first request, or a call to a server with a tap or a stats handler, such as OpenTelemetry's, lists one more assumption. Reasoned.
+**Tried.** At first both were only listed as assumed, and timeouts on the call's context [stopped during the hold](N-late-grpc-request-skips-its-handler.md). That remains for a hold that begins after the head: a partition that starts between the two, or a stream's late first item.
+Judging every kind of fault at the head would need the method's kind, which the transport does not know when it runs the tap.
 
-**Checked.** Reruns with a delay of 4 s listed the cancellation on HTTP/1 and HTTP/2, and the tap. A unary call to a server with no tap listed neither.
-Under a live delay of 4 s that lasted for 4 s, a caller cancelled after 1.5 s, and the handler heard of it 1.5 s after the fault had expired.
+**Test.** `TestRPCHooks` in `internal/instrument`, with the scenes `early` and `tapped`, on three releases of grpc-go. `TestACallsHeadAndItsRequestCountAsOneMessage` in `internal/fault`, and `TestALateCancellationEndsWithItsFault` in `internal/shim/rpc`.
+
+**Cost.** One more event for each such gRPC call; not measured. A plain unary call has none.

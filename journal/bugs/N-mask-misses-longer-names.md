@@ -7,4 +7,4 @@ State: fixed
 **Fix.** Capitals and digits divide words too. A path counts as a label, and only the label itself is kept. Single quotes, backquotes and list items continue a value.
 **Test.** `TestASecretNeverGetsOut` and `TestAValueOfSeveralLinesIsHiddenWhenEachIsWrittenAlone` in `internal/query/export/mask`
 **Cost.** Reasoned: more is hidden, such as the other fields of a JSON log line whose `path` holds a masked name.
-**Checked.** Of about 70 fresh forms, [several more got out](N-mask-misses-printed-bytes.md), which is fixed. What still gets out is in [the documented limits](../../docs/export.md#masking).
+**Checked.** Of about 70 fresh forms, [several more got out](N-mask-misses-printed-bytes.md), which is fixed. The mask has since been [replaced by a list of the fields to keep](../export.md#what-leaves-the-machine).

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**How it showed.** About one run in twenty of [F17](F17-rerun-fails-first-write-after-close.md)'s shipper lost every line after a delay of 1 µs, and listed its collector as unanswered. 0.3.0 does the same with that window.
+**How it showed.** About one run in twenty of [F17](F17-write-after-close.md)'s shipper lost every line after a delay of 1 µs, and listed its collector as unanswered. 0.3.0 does the same with that window.
 **Cause.** The collector had closed the connection just before its checkpoint, so the shipper's end had no other end in the logs, and was taken for one to an outside server that never closes.
 **Fix.** If the tags name a simulated process that lacks the connection, and a recorded write on it failed, the first write is lost and later ones fail.
 **Test.** `TestAWriteFailsIfThePeerClosedBeforeItsCheckpoint` in `internal/rerun/simkernel`

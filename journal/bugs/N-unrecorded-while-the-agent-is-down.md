@@ -12,3 +12,5 @@ With `--service-users`, a lock does not say whose it is, so a process leaves a n
 **Test.** `TestASuccessorThatComesAndGoesWhileTheAgentIsDownIsAHole`, `TestAServiceThatLeavesNoRingWhileTheAgentIsDownIsAHole` and `TestAServiceThatCannotReachTheFolderWhileTheAgentIsDownIsAHole`, `TestARecordedProcessLeavesANoteForAnUnrecordedCaller` and `TestARecordedProcessLeavesANoteOnlyForAListedUsersSuccessor` in `test/conformance`; for what is left, `TestKnownIssueAnUnrecordedProcessComesAndGoesWhileTheAgentIsDown` in `internal/host/collect`
 **Cost.** Reasoned: an agent's absence is a hole if a service starts a helper that was built for recording, and ends, within it. Under an agent of 0.4, such a helper always leaves a note, one for each ancestor. And a file with no contents stays in `/dev/shm` for each such user, until the machine restarts. The host folder has a new file, `touched`, and its page two more words; a folder of 0.2 is taken over as it is. A process that reads from outside peers makes one more `fcntl` in each millisecond in which it does, or five while its agent is down.
 **Checked.** `TestAServiceThatCannotReachTheFolderWhileTheAgentIsDownIsAHole` fails on 0.2.0 in both its parts. With a full host folder and 70 unrecorded jobs while the agent was down, sealing resumed 12 times of 12. That `fcntl` took 4 to 8 µs on a machine with 700 such locks (measured).
+**Weighed again.** A summary could say when its agent was not watching, and a peer at that host's address would then be `unknown`. But a client behind SNAT with a changed port is such a peer too, so every restart of an agent would unseal time in an ordinary fleet.
+The seal's own claim holds without it: the window names its processes, and stores every byte that they read from this one. It was not built.

@@ -23,7 +23,7 @@ func TestEveryThreadChangesItsIdentityOnAllCores(t *testing.T) {
 
 func TestAChildNeedsNothingOfItsParentsOtherThreads(t *testing.T) {
 	held := onAllCores("cores-held-children")
-	held.prepare = func(r *recording) { r.setHostWord(unsafe.Offsetof(abi.Host{}.Links), time.Hour.Microseconds()) }
+	held.prepare = func(r *recording) { r.setInPage(unsafe.Offsetof(abi.Host{}.Links), uint64(time.Hour.Microseconds())) }
 	tryProbes(t, held, onAllCores("cores-children"), probe{name: "raw-fork", fallback: "not modelled"})
 }
 

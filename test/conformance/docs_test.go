@@ -54,8 +54,9 @@ func TestEveryProgramIsRun(t *testing.T) {
 	used := map[string]bool{motto.name: true, "cores": true, "largeheap": true, "garbage": true, "printer": true}
 	used["abrupt"], used["ports"], used["copies"], used["grpcpings"] = true, true, true, true
 	used["reexec"], used["daemon"], used["successor"], used["closer"] = true, true, true, true
-	used["offline"], used["alone"], used["racing"], used["grpchttp"] = true, true, true, true
-	used["searcher"], used["ledger"], used["largefile"] = true, true, true
+	used["searcher"], used["ledger"], used["roster"], used["largefile"] = true, true, true, true
+	used["offline"], used["servedrace"], used["racing"], used["hiddenrace"] = true, true, true, true
+	used["grpchttp"] = true
 	for _, p := range programs {
 		used[p.name] = true
 	}

@@ -63,6 +63,8 @@ var programs = []program{
 	{name: "blocking", from: plain},
 	{name: "stdio", from: plain},
 	{name: "mmap", from: plain},
+	{name: "sharedmap", from: plain},
+	{name: "largemap", from: plain},
 	{name: "dupmap", from: plain},
 	{name: "discards", from: plain},
 	{name: "exec", from: plain},
@@ -113,7 +115,6 @@ var programs = []program{
 	{name: "lastwrite", from: borrowed, needs: startPostgres},
 	{name: "redis", from: borrowed, needs: startRedis},
 
-	{name: "sharedmap", from: plain, cause: "mapping"},
 	{name: "unmodelled", from: plain, cause: "system call sched_rr_get_interval is not modelled"},
 }
 
@@ -168,20 +169,20 @@ func (p program) launch(s *stage, stock string) {
 }
 
 // record runs a program to its end.
-func (p program) record(t *testing.T, pace pace, stock string) (*recording, *window.Window) {
+func (p program) record(t *testing.T, pace pace, stock string, flags ...string) (*recording, *window.Window) {
 	t.Helper()
 	p.from.build(t)
-	r := record(t, pace)
+	r := record(t, pace, flags...)
 	p.launch(r.stage, stock)
 	r.wait(p.status)
 	return r, r.finish()
 }
 
 // recordCheckpoints is record at the usual pace, and for longer if a checkpoint is put off.
-func (p program) recordCheckpoints(t *testing.T, stock string) (*recording, *window.Window) {
+func (p program) recordCheckpoints(t *testing.T, stock string, flags ...string) (*recording, *window.Window) {
 	t.Helper()
 	p.from.build(t)
-	r := record(t, usual)
+	r := record(t, usual, flags...)
 	r.runUntilCheckpoints(func() { p.launch(r.stage, stock) }, stock)
 	r.wait(p.status)
 	return r, r.finish()
@@ -199,7 +200,11 @@ func regenerates(t *testing.T, w *window.Window, p *window.Process) bool {
 
 func TestExact(t *testing.T) {
 	each(t, func(p program) bool { return p.cause == "" }, func(t *testing.T, p program) {
-		r, w := p.recordCheckpoints(t, "")
+		serial := []string{"--offload=never"} // so that payloads are left out; the other tests have the default
+		if offloadIsForced() {
+			serial = nil
+		}
+		r, w := p.recordCheckpoints(t, "", serial...)
 		r.replays(w, p.roles()...)
 		r.replaysFromMidRun(w, p.roles()...)
 		for _, process := range w.Processes {

@@ -123,6 +123,42 @@ func TestAPeerOfAProcessAtTheMessagesLevelStaysExact(t *testing.T) {
 	})
 }
 
+// An outside peer's streams take the driver's quick path. The programs check every byte that they get.
+func TestTheMessagesLevelLogsEveryByteOfAnOutsidePeer(t *testing.T) {
+	served := []string{"http1", "grpc", "tcp", "bulk", "halfclose", "reset"}
+	each(t, func(p program) bool { return slices.Contains(served, p.name) }, func(t *testing.T, p program) {
+		p.from.build(t)
+		r := record(t, usual, "--messages")
+		r.env = append(r.env, "GOMAXPROCS=4")
+		p.launch(r.stage, "client")
+		r.wait(0)
+		w := r.finish()
+		r.hasAllOutput(w, abi.OrderedMessages)
+		reprise(t, "check", w.Dir()).expect(t, 0)
+
+		sent, received := map[uint64]uint64{}, map[uint64]uint64{}
+		for e := range events(t, w, process(w, "server")) {
+			switch {
+			case e.Kind == abi.Write:
+				sent[e.Conn] += uint64(e.Result)
+			case e.Kind == abi.Read && e.Flags&abi.Peeked == 0:
+				received[e.Conn] += uint64(len(format.StoredBytes(e)))
+			case e.Kind == abi.Deliver && e.FD >= 0 && received[e.Conn] == 0:
+				t.Fatalf("nothing has been read from the connection of %+v", e)
+			case e.Kind == abi.Fallback:
+				for d, _, _, rest, ok := abi.NextDescriptor(e.Descriptors()); ok; d, _, _, rest, ok = abi.NextDescriptor(rest) {
+					if d.Traits&abi.IsCounted != 0 && (d.Sent != sent[d.Conn] || d.Received != received[d.Conn]) {
+						t.Fatalf("event %d lists %+v, and the log has %d bytes sent and %d received", e.Seq, d, sent[d.Conn], received[d.Conn])
+					}
+				}
+			}
+		}
+		if len(sent)+len(received) == 0 {
+			t.Error("the log has no bytes")
+		}
+	})
+}
+
 // wantReadsOfWrites requires that some reads name writes of a process at the messages level, and that each has the bytes that it names.
 func wantReadsOfWrites(t *testing.T, w *window.Window, reader, writer *window.Process) {
 	t.Helper()
@@ -134,7 +170,7 @@ func wantReadsOfWrites(t *testing.T, w *window.Window, reader, writer *window.Pr
 	}
 	linked := 0
 	for r := range events(t, w, reader) {
-		if r.Kind != abi.Read || r.Flags&abi.Tagged == 0 {
+		if r.Kind != abi.Read || r.Flags&abi.Tagged == 0 || r.Peer == uint64(reader.ID) {
 			continue
 		}
 		payload, _, _ := abi.NextPiece(r.Data)

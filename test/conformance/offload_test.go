@@ -63,16 +63,27 @@ func TestOffloadedGoroutinesReplay(t *testing.T) {
 	})
 }
 
-func TestAGoroutineThatComputesAloneStaysSerial(t *testing.T) {
+func TestComputingThatDelaysNoRequestStaysSerial(t *testing.T) {
 	t.Parallel()
 	plain.build(t)
-	r := record(t, pace{length: time.Hour, epoch: 10_000 * time.Hour}, "--offload=busy")
-	r.env = append(r.env, "GOMAXPROCS=4", "GOGC=off")
-	r.start("alone", plain.shimmed.path(t), "alone")
+	r := record(t, usual, "--offload=busy")
+	r.env = append(r.env, "GOMAXPROCS=4")
+	named("datarace").launch(r.stage, "")
 	r.wait(0)
-	if ends := stretchEnds(t, r.finish(), "alone"); len(ends) > 0 {
+	if ends := stretchEnds(t, r.finish(), "datarace"); len(ends) > 0 {
 		t.Errorf("it was offloaded before events %v", ends)
 	}
+}
+
+func TestHandlersThatRaceReplayWithOffloadOff(t *testing.T) {
+	skipIfOffloadIsForced(t, "the race then takes effect")
+	t.Parallel()
+	plain.build(t)
+	r := record(t, usual, "--offload=never")
+	r.env = append(r.env, "GOMAXPROCS=4")
+	program{name: "servedrace", from: plain}.launch(r.stage, "")
+	r.wait(0)
+	replay(t, r.finish().Dir())
 }
 
 func TestHandlersThatComputeAreOffloadedAndCanBeExamined(t *testing.T) {
@@ -93,7 +104,7 @@ func TestHandlersThatComputeAreOffloadedAndCanBeExamined(t *testing.T) {
 
 	// A state is that on entering the port, so at the end of a stretch its goroutine has yet to run it.
 	at := server.Event(ends[len(ends)/2]).String()
-	reprise(t, "state", w.Dir(), at, "--print", "main.priced.v").expect(t, 0, "main.priced.v")
+	reprise(t, "state", w.Dir(), at, "--print", "main.priced.v").expect(t, 0, "main.priced.v", "It is unknown whether")
 	step := command(t, repriseTool.path(t), "step", w.Dir(), at)
 	step.Stdin = strings.NewReader("next\nback\nprint main.priced.v\n")
 	run(t, step).expect(t, 0)
@@ -109,6 +120,17 @@ func TestHandlersThatComputeAreOffloadedAndCanBeExamined(t *testing.T) {
 	} else if !strings.Contains(fmt.Sprint(d.Assumed), "offloaded") {
 		t.Errorf("the rerun does not say how it timed the stretches: %v", d.Assumed)
 	}
+
+	for _, r := range deliveries(t, w, "server") {
+		serial, err := engine.SerialThrough(w, server.Segment(r.Seq))
+		must(t, err)
+		if r.Seq > serial+1 {
+			reprise(t, "rerun", w.Dir(), fmt.Sprintf("--delay=%v=1ms", server.Event(r.Seq)), "--for=10ms", "--json", "-o", t.TempDir()).
+				expect(t, 0, "no data race had changed the memory of server")
+			return
+		}
+	}
+	t.Error("no request came to a segment that had offloaded")
 }
 
 func TestADataRaceCostsOnlyTheMemoryOfItsOwnSegment(t *testing.T) {
@@ -124,13 +146,16 @@ func TestADataRaceCostsOnlyTheMemoryOfItsOwnSegment(t *testing.T) {
 		Process   string
 		Offloaded bool
 	}
-	reprise(t, "replay", w.Dir(), "--json").expect(t, 4, "data race").decode(t, &diverged)
+	logs := t.TempDir()
+	reprise(t, "replay", w.Dir(), "--json", "--logs", logs).expect(t, 4, "data race").decode(t, &diverged)
+	if replayed, live := read(t, logs+"/client.out"), read(t, r.in("client.out")); replayed != live {
+		t.Errorf("the replay gave %d of the client's %d bytes of output", len(replayed), len(live))
+	}
 	if diverged.Process != "server" || !diverged.Offloaded {
 		t.Errorf("the divergence is %+v", diverged)
 	}
-	before := process(w, "server").Event(diverged.Event.Seq - 1)
-	reprise(t, "state", w.Dir(), before.String(), "--print", "main.unguarded").expect(t, 0, diverged.Event.String())
-	expectDoubtedMemory(t, w, before.Seq)
+	wantNoAnswerFromRacedMemory(t, w, diverged.Event)
+	expectDoubtedMemory(t, w, diverged.Event.Seq-1)
 	client := process(w, "client")
 	if _, err := engine.Run(t.Context(), w, engine.Options{Only: func(s *window.Segment) bool { return s.Process == client }}); err != nil {
 		t.Errorf("the client does not replay: %v", err)
@@ -170,5 +195,28 @@ func expectDoubtedMemory(t *testing.T, w *window.Window, before uint64) {
 	}
 	if !slices.ContainsFunc(report.Guesses, func(g simkernel.Guess) bool { return strings.Contains(g.Why, "data race") }) {
 		t.Errorf("a rerun from before the divergence guesses only %+v", report.Guesses)
+	}
+}
+
+func wantNoAnswerFromRacedMemory(t *testing.T, w *window.Window, divergence format.EventID) {
+	t.Helper()
+	server := process(w, "server")
+	segment := server.Segment(divergence.Seq - 1)
+	serial, err := engine.SerialThrough(w, segment)
+	if err != nil {
+		t.Fatal(err)
+	}
+	reprise(t, "state", w.Dir(), server.Event(serial).String(), "--json").expect(t, 0, `"as_live":"proved"`)
+	reprise(t, "state", w.Dir(), server.Event(divergence.Seq-1).String(), "--print", "main.unguarded").expect(t, 4, "is unknown after "+server.Event(serial).String())
+
+	var outcome struct{ Verdict, Reason string }
+	client := process(w, "client")
+	delay := func(p *window.Process) string {
+		return fmt.Sprintf("--delay=%v=200ms", p.Event(deliveries(t, w, p.Name)[0].Seq))
+	}
+	reprise(t, "rerun", w.Dir(), delay(server), "-o", t.TempDir()).expect(t, 1, "data race")
+	reprise(t, "rerun", w.Dir(), delay(client), "--symptom", "priced 30", "--json", "-o", t.TempDir()).expect(t, 0).decode(t, &outcome)
+	if outcome.Verdict != "inconclusive" {
+		t.Errorf("a verdict rests on the process that raced: %+v", outcome)
 	}
 }

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -11,13 +12,14 @@ import (
 	"unsafe"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // Whether a process outgrows its core depends on the machine, so these are drilled: each takes all
 // cores and gives them back several times, in the midst of its work. It must stay sane, its
 // output must all be there, and what it does on one core must replay.
 func TestOutgrowingAndRecordingAgain(t *testing.T) {
-	drilled := []string{"mutexes", "timers", "spins", "collector", "wal", "exec", "crowd", "http2", "grpc", "lockosthread", "mmap", "bbolt"}
+	drilled := []string{"mutexes", "timers", "spins", "collector", "wal", "exec", "crowd", "http2", "grpc", "lockosthread", "mmap", "sharedmap", "bbolt"}
 	each(t, func(p program) bool { return slices.Contains(drilled, p.name) }, func(t *testing.T, p program) {
 		p.from.build(t)
 		r := record(t, pace{length: time.Hour, epoch: usual.epoch / 2}, "--outgrow-after=-50ms")
@@ -29,9 +31,7 @@ func TestOutgrowingAndRecordingAgain(t *testing.T) {
 		for range 2 {
 			r.awaitChanges(4, func(ring *abi.Ring) int64 { return ring.Checkpoints })
 		}
-		for _, c := range r.processes {
-			_, _ = c.Process.Kill(), c.Wait() // it may have missed its peer, and gone
-		}
+		r.killAll()
 
 		w := r.finish()
 		wantFallback(t, w, "outgrew one core", false)
@@ -43,6 +43,12 @@ func TestOutgrowingAndRecordingAgain(t *testing.T) {
 	})
 }
 
+func (r *recording) killAll() {
+	for _, c := range r.processes {
+		_, _ = c.Process.Kill(), c.Wait() // it may have missed its peer, and gone
+	}
+}
+
 func butLastLine(text string) string {
 	return text[:strings.LastIndex(strings.TrimSuffix(text, "\n"), "\n")+1]
 }
@@ -52,12 +58,16 @@ func (r *recording) awaitChanges(n int, word func(*abi.Ring) int64) {
 	r.t.Helper()
 	for name, c := range r.processes {
 		var last int64
+		var state string
 		for start, changes := time.Now(), 0; changes <= n; time.Sleep(5 * time.Millisecond) {
-			if ring := r.ringOf(c.Process.Pid); ring != nil && word(ring) != last {
-				last, changes = word(ring), changes+1
+			if ring := r.ringOf(c.Process.Pid); ring != nil {
+				state = fmt.Sprintf("exact %v, %d spreads, %+v", ring.Exact(), ring.Spreads, ring.Vitals)
+				if word(ring) != last {
+					last, changes = word(ring), changes+1
+				}
 			}
 			if said := read(r.t, r.in(name+".err")); said != "" || time.Since(start) > patience {
-				r.t.Fatalf("%s stopped after %d changes of %d:\n%.3000s", name, changes, n, said)
+				r.t.Fatalf("%s stopped after %d changes of %d (%s):\n%.3000s", name, changes, n, state, said)
 			}
 		}
 	}
@@ -80,13 +90,13 @@ func (r *recording) ringOf(pid int) *abi.Ring {
 }
 
 // endDrill turns the setting off, as an agent with a new config would.
-func (r *recording) endDrill() { r.setHostWord(unsafe.Offsetof(abi.Host{}.OutgrowAfter), 0) }
+func (r *recording) endDrill() { r.setInPage(unsafe.Offsetof(abi.Host{}.OutgrowAfter), 0) }
 
-// setHostWord changes the word at an offset in the host's page.
-func (r *recording) setHostWord(offset uintptr, value int64) {
+// setInPage changes a word of the host's page.
+func (r *recording) setInPage(offset uintptr, value uint64) {
 	page, err := os.OpenFile(filepath.Join(r.host, "host"), os.O_WRONLY, 0)
 	must(r.t, err)
 	defer page.Close()
-	_, err = page.WriteAt(unsafe.Slice((*byte)(unsafe.Pointer(&value)), 8), int64(offset))
+	_, err = page.WriteAt(kernel.BytesOf(&value), int64(offset))
 	must(r.t, err)
 }

@@ -29,7 +29,6 @@ type probe struct {
 	lasting  bool     // that stretch lasts to its end
 	env      string   // one more variable
 	anyHoles bool     // it may or may not have holes, and such stretches
-	unseen   bool     // another process changes its memory, and Reprise may not notice until a replay diverges
 	flags    []string // for reprise record
 	dump     string   // something that it must write to standard error
 
@@ -100,19 +99,19 @@ func TestMappingsAreTheKernels(t *testing.T) {
 		probe{name: "freed-pages", env: "GODEBUG=efence=1"},
 		probe{name: "mapped-file"},
 		probe{name: "mapped-unlocked", fallback: "mapping", lasting: true},
-		probe{name: "mapped-appended", fallback: "mapping"},
+		probe{name: "mapped-appended"},
 		probe{name: "mapped-locked-pages"},
 		probe{name: "shared-removed"},
-		probe{name: "mapped-closed", fallback: "mapping"},
-		probe{name: "mapped-punched", fallback: "mapping", lasting: true},
+		probe{name: "mapped-closed"},
+		probe{name: "mapped-punched"},
 	)
 }
 
-func TestACopyBehavesAsAMappingOfItsFile(t *testing.T) {
+func TestAMappingShowsItsFile(t *testing.T) {
 	tryProbes(t,
 		probe{name: "mapped-past-end", fallback: "past the end"},
 		probe{name: "mapped-shrunk", fallback: "past the end"},
-		probe{name: "mapped-reverted", fallback: "mapping", lasting: true},
+		probe{name: "mapped-reverted"},
 		probe{name: "mapped-unmappable", fallback: "mapping"},
 		probe{name: "mapped-growing"},
 		probe{name: "mapped-private"},
@@ -126,10 +125,10 @@ func TestAMappingShowsStoresThatIgnoreTheLock(t *testing.T) {
 	all := []probe{
 		{name: "mapped-stored", fallback: "mapping", lasting: true},
 		{name: "mapped-unpolled", fallback: "mapping", lasting: true},
-		{name: "mapped-stored-in-memory", unseen: true},
-		{name: "mapped-stored-beside-an-open", unseen: true},
-		{name: "mapped-opened-in-memory", unseen: true},
-		{name: "mapped-inherited-in-memory", unseen: true},
+		{name: "mapped-stored-in-memory", fallback: "mapping"},
+		{name: "mapped-stored-beside-an-open", fallback: "mapping"},
+		{name: "mapped-opened-in-memory", fallback: "mapping"},
+		{name: "mapped-inherited-in-memory", fallback: "mapping"},
 		{name: "mapped-read-in-memory"},
 		{name: "mapped-inherited-outgrown", fallback: "outgrew", flags: []string{"--outgrow-after=-500ms"}},
 	}
@@ -145,13 +144,32 @@ func hasDisk() bool {
 }
 
 func TestADatabaseOnTmpfsIsExact(t *testing.T) {
-	tryProbes(t, probe{name: "mapped-alone-in-memory"}, probe{name: "mapped-twice-in-memory"},
-		probe{name: "mapped-reopened-in-memory"}, probe{name: "mapped-copied-in-memory", fallback: "fcntl"}) // it asks for the owner
+	tryProbes(t, probe{name: "mapped-alone-in-memory"}, probe{name: "mapped-reopened-in-memory"})
 }
 
-func TestSharingTheDescriptorOfAMappedFileChangesNothing(t *testing.T) {
-	tryProbes(t, probe{name: "mapped-sent-in-memory"}, probe{name: "mapped-given-in-memory"},
-		probe{name: "mapped-duplicate-in-memory"}, probe{name: "mapped-handed-down-in-memory"})
+// Nothing reports another process's store to these files.
+func TestAMappedFileThatOthersCouldStoreToUnseenIsNotExact(t *testing.T) {
+	tryProbes(t,
+		probe{name: "mapped-sent-in-memory", fallback: "was given", lasting: true},
+		probe{name: "mapped-given-in-memory", fallback: "may be open", lasting: true},
+		probe{name: "mapped-duplicate-in-memory", fallback: "may be open", lasting: true},
+		probe{name: "mapped-handed-down-in-memory", fallback: "may be open", lasting: true},
+		probe{name: "mapped-twice-in-memory", fallback: "may be open", lasting: true},
+		probe{name: "mapped-copied-in-memory", fallback: "fcntl"}, // it sets the owner first
+		probe{name: "writable-held", fallback: "may be open"},
+		probe{name: "writable-opened", fallback: "another process opened"},
+		probe{name: "writable-inherited", fallback: "was given", lasting: true},
+	)
+}
+
+func TestAWritableMappingIsExact(t *testing.T) {
+	tryProbes(t, probe{name: "writable-alone"}, probe{name: "writable-sent-whole"}, probe{name: "writable-grown"},
+		probe{name: "writable-onto-itself", fallback: "could not be followed"},
+		probe{name: "writable-replaced", fallback: "cannot be followed"})
+}
+
+func TestAWritableMappingIsWatchedWhereFanotifyIsForbidden(t *testing.T) {
+	tryWithoutFanotify(t, probe{name: "writable-opened", fallback: "another process opened"})
 }
 
 func TestADatabaseOnTmpfsIsExactWhereFanotifyIsForbidden(t *testing.T) {
@@ -159,7 +177,7 @@ func TestADatabaseOnTmpfsIsExactWhereFanotifyIsForbidden(t *testing.T) {
 }
 
 func TestAMappingOnTmpfsShowsStoresWhereFanotifyIsForbidden(t *testing.T) {
-	tryWithoutFanotify(t, probe{name: "mapped-opened-in-memory", unseen: true})
+	tryWithoutFanotify(t, probe{name: "mapped-opened-in-memory", fallback: "mapping"})
 }
 
 func TestAMappingShowsAWriterWhereFanotifyIsForbidden(t *testing.T) {
@@ -167,7 +185,7 @@ func TestAMappingShowsAWriterWhereFanotifyIsForbidden(t *testing.T) {
 }
 
 func TestAMappingOnTmpfsShowsAnEarlierWriterWhereFanotifyIsForbidden(t *testing.T) {
-	tryWithoutFanotify(t, probe{name: "mapped-stored-beside-an-open", unseen: true})
+	tryWithoutFanotify(t, probe{name: "mapped-stored-beside-an-open", fallback: "mapping"})
 }
 
 func tryWithoutFanotify(t *testing.T, p probe) {
@@ -304,13 +322,6 @@ func (p probe) run(t *testing.T, env []string, path string, ready func() bool) s
 func (p probe) judge(r *recording, w *window.Window, printed string) {
 	t := r.t
 	t.Helper()
-	if p.unseen && len(w.Missing) == 0 {
-		reprise(t, "replay", w.Dir()).expect(t, 4)
-		return
-	}
-	if p.unseen {
-		p.fallback = "mapping"
-	}
 	if p.hole == "" && !p.anyHoles {
 		if again := replayAtAnyLevel(t, w.Dir()); len(again) != 1 || again[0].stdout != printed {
 			t.Errorf("it printed\n%s\nand its replay\n%v", printed, again)

@@ -51,7 +51,10 @@ func (s *stage) in(name string) string { return filepath.Join(s.dir, name) }
 
 // start runs a program as the process of that name, with its output in NAME.out and NAME.err.
 func (s *stage) start(name, path string, args ...string) {
-	c := command(s.t, path, append([]string{"-for", s.pace.length.String()}, args...)...)
+	s.startCommand(name, command(s.t, path, append([]string{"-for", s.pace.length.String()}, args...)...))
+}
+
+func (s *stage) startCommand(name string, c *exec.Cmd) {
 	c.Dir, c.Env = s.in("work"), append(slices.Clip(s.env), abi.EnvProcess+"="+name)
 	c.Stdin = strings.NewReader("a line on standard input\n")
 	stdout, err := os.Create(s.in(name + ".out"))

@@ -38,25 +38,31 @@ func (c *lineClient) ask(line string) string {
 
 // Live, the first life stores six names and is killed. In the rerun the fourth request is held until after that.
 func TestRerunGivesTheNextLifeTheDatabaseAsTheLastOneLeftIt(t *testing.T) {
+	for _, program := range []string{"ledger", "roster"} {
+		t.Run(program, func(t *testing.T) { rerunAcrossARestart(t, program) })
+	}
+}
+
+func rerunAcrossARestart(t *testing.T, program string) {
 	t.Parallel()
 	path := borrowed.shimmed.path(t)
 	r := record(t, pace{length: time.Hour, epoch: time.Hour})
 	began := time.Now()
-	client := r.serve(path, "ledger")
+	client := r.serve(path, program)
 	for _, name := range strings.Fields("a b c d e f") {
 		client.ask(name)
 	}
-	must(t, r.processes["ledger"].Process.Kill())
+	must(t, r.processes[program].Process.Kill())
 	r.wait(-9)
-	must(t, os.Remove(r.in("ledger.out")))
-	client = r.serve(path, "ledger")
+	must(t, os.Remove(r.in(program+".out")))
+	client = r.serve(path, program)
 	// A rerun ends with the window, and gives each sync a time from the recording, which may be that of a slower one.
 	time.Sleep(time.Second + 2*time.Since(began))
 	must(t, client.conn.Close())
 	r.wait(0)
 	w := r.finish()
 
-	d := rerun(t, w, process(w, "ledger").Event(deliveries(t, w, "ledger")[3].Seq), time.Hour)
+	d := rerun(t, w, process(w, program).Event(deliveries(t, w, program)[3].Seq), time.Hour)
 	if got := d.processes[len(d.processes)-1].stdout; !strings.HasSuffix(got, "found true [a b c]\n") {
 		t.Errorf("the next life printed %q: %s\n%+v", got, d.window.Derived, d.Unanswered)
 	}

@@ -132,7 +132,7 @@ func TestAHeapThatIsOverItsLimitHoldsLittleGarbage(t *testing.T) {
 func TestAFixedPoolOutgrowsItsCore(t *testing.T) {
 	t.Parallel()
 	stalls.build(t)
-	r := record(t, oneEpoch, "--outgrow-after=200ms")
+	r := record(t, oneEpoch, "--outgrow-after=200ms", "--offload=never")
 	r.env = append(r.env, "GOMAXPROCS=2")
 	r.start("pool", stalls.shimmed.path(t), "pool")
 	r.wait(0)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -57,19 +58,31 @@ func (b binary) path(t *testing.T) string {
 	return path
 }
 
-func built(by binary, name, dir string) binary {
+// built builds the command in a folder. Each setting is a flag, or a variable of the environment.
+func built(by binary, name, dir string, settings ...string) binary {
 	return sync.OnceValues(func() (string, error) {
 		tool, err := by()
 		if err != nil {
 			return "", err
 		}
 		path := filepath.Join(binaries, name)
-		build := exec.Command(tool, "build", "-o", path, ".")
+		build := exec.Command(tool, "build", "-o", path)
 		build.Dir, build.Env = dir, append(os.Environ(), "CGO_ENABLED=0")
 		if strings.HasPrefix(dir, "programs") {
 			build.Env = append(build.Env, programsEnv...)
 		}
-		if out, err := build.CombinedOutput(); err != nil {
+		for _, setting := range settings {
+			if strings.HasPrefix(setting, "-") {
+				build.Args = append(build.Args, setting)
+			} else {
+				build.Env = append(build.Env, setting)
+			}
+		}
+		out, err := build.CombinedOutput()
+		if err == nil && bytes.Contains(out, []byte("without hooks")) {
+			err = errors.New("it lacks hooks")
+		}
+		if err != nil {
 			return "", fmt.Errorf("building %s: %w\n%s", name, err, out)
 		}
 		return path, nil
@@ -81,7 +94,7 @@ type collection struct{ stock, shimmed binary }
 
 func collect(name string) *collection {
 	dir := filepath.Join("programs", name)
-	return &collection{stock: built(goTool, name+".stock", dir), shimmed: built(repriseTool, name, dir)}
+	return &collection{stock: built(goTool, name+".stock", dir), shimmed: built(repriseTool, name, dir, "-level=exact")}
 }
 
 // build is called before a recording begins, whose patience is not meant for the compiler.

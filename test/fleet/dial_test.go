@@ -3,11 +3,8 @@
 package fleet
 
 import (
-	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -28,25 +25,8 @@ processes:
 // Each caller here dials through a different kind of trouble. Only the one whose tags a firewall drops should lose them.
 func TestADialKeepsItsTagsThroughTrouble(t *testing.T) {
 	t.Parallel()
-	dir := t.ArtifactDir()
-	us, _ := network(t, filepath.Join(dir, "us"))
-	eu, pid := network(t, filepath.Join(dir, "eu"))
-	us.ip(fmt.Sprint("link add eth0 type veth peer name eth0 netns ", pid), "addr add 10.99.0.1/24 dev eth0", "addr add 10.99.0.11/24 dev eth0", "link set eth0 up")
-	eu.ip("addr add 10.99.0.2/24 dev eth0", "link set eth0 up")
-	us.ok("keys", us.path("keys"))
-	us.must(os.WriteFile(us.path("topology.yaml"), []byte(strings.ReplaceAll(callersAfar, "$PEER", program("peer"))), 0o644))
-	var starting sync.WaitGroup
-	for address, m := range map[string]*fleet{"10.99.0.1": us, "10.99.0.2": eu} {
-		t.Cleanup(m.down)
-		starting.Go(func() {
-			if a := m.run("up", us.path("topology.yaml"), "--dir", m.path("fleet"), "--machine", address, "--keys", us.path("keys")); a.code != 0 {
-				t.Error(a)
-			}
-		})
-	}
-	if starting.Wait(); t.Failed() {
-		return
-	}
+	us, eu := linkedMachines(t, "10.99.0.11")
+	upOnBoth(t, us, eu, callersAfar)
 
 	// The server has an address of its own, so that the agents and recorders are never cut off.
 	const (

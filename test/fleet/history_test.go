@@ -19,11 +19,14 @@ type mention struct {
 	DeliveredAt                           string `json:"delivered_at"`
 	RepliedAt                             string `json:"replied_at"`
 	RequestedAt                           string `json:"requested_at"`
+	BegunAt                               string `json:"begun_at"`
 }
 
 func (m mention) isPending() bool {
 	return m.Unlinked || m.DeliveredAt != "" && !m.Reply && m.RepliedAt == ""
 }
+
+func (m mention) isPart() bool { return m.BegunAt != "" }
 
 type history struct {
 	Events    []mention
@@ -33,9 +36,16 @@ type history struct {
 }
 
 // comparable returns the mentions that hold the text within the whole window's time. It leaves out their stamps, which each window corrects for itself.
+// Those also decide whether a body is listed at its head or by its parts, so a true part stands for the story's whole message.
 func (s story) comparable(mentions []mention) []mention {
 	mentions = slices.DeleteFunc(slices.Clone(mentions), func(m mention) bool { return m.Linking || m.Time.After(s.whole.To.Add(-blur)) })
-	for i := range mentions {
+	for i, m := range mentions {
+		isItsMessage := func(whole mention) bool {
+			return whole.ID == m.BegunAt && strings.Contains(whole.Body, strings.TrimPrefix(m.Body, "..."))
+		}
+		if at := slices.IndexFunc(s.mentions, isItsMessage); at >= 0 {
+			mentions[i] = s.mentions[at]
+		}
 		mentions[i].Time = time.Time{}
 	}
 	slices.SortStableFunc(mentions, func(a, b mention) int { return strings.Compare(a.ID, b.ID) })
@@ -51,7 +61,7 @@ type story struct {
 	mentions []mention // in the stored order
 }
 
-// newStory stages a story, all of whose calls end well within a window.
+// newStory stages a story, all of whose calls end well within a window, which lists each of their messages whole.
 func (f *fleet) newStory() story {
 	s := story{fleet: f}
 	f.eventually("a shipment's story has ended", func() bool {
@@ -59,7 +69,7 @@ func (f *fleet) newStory() story {
 		s.shipment, s.whole = race.Shipment, f.pull(span{From: race.First.Sent.Add(-blur), To: time.Now().Add(epoch)})
 		s.mentions = list[mention](f, f.ok("find", s.whole.path, s.shipment))
 		s.during = span{From: s.mentions[0].Time, To: s.mentions[len(s.mentions)-1].Time}
-		return s.whole.To.Sub(s.during.To) > 2*blur && !slices.ContainsFunc(s.mentions, mention.isPending)
+		return s.whole.To.Sub(s.during.To) > 2*blur && !slices.ContainsFunc(s.mentions, mention.isPending) && !slices.ContainsFunc(s.mentions, mention.isPart)
 	})
 	return s
 }

@@ -29,8 +29,11 @@ var (
 
 // witnessed starts two witnesses, and waits until all is well between them.
 func witnessed(t *testing.T) *fleet {
-	f := &fleet{T: t, dir: t.ArtifactDir()}
-	f.start(strings.NewReplacer("$WITNESS", program("witness"), "$IP", loopback()+".1").Replace(witnesses))
+	return witnessedBy(&fleet{T: t, dir: t.ArtifactDir()}, program("witness"))
+}
+
+func witnessedBy(f *fleet, witness string) *fleet {
+	f.start(strings.NewReplacer("$WITNESS", witness, "$IP", loopback()+".1").Replace(witnesses))
 	f.sees("every call succeeds", f.listen(), allIsWell)
 	return f
 }

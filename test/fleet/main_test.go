@@ -62,8 +62,9 @@ func build() error {
 	}...)
 }
 
-func (f *fleet) build(dir, name string) string {
-	cmd := exec.Command(program("reprise"), "build", "-o", f.path(name), "./"+name)
+func (f *fleet) build(dir, name string, flags ...string) string {
+	cmd := exec.Command(program("reprise"), "build", "-o", f.path(name))
+	cmd.Args = append(append(cmd.Args, flags...), "./"+name)
 	cmd.Dir = dir
 	if out, err := cmd.CombinedOutput(); err != nil {
 		f.Fatalf("%v\n%s", err, out)

@@ -95,6 +95,22 @@ func TestEachFaultTakesEffectAtTheMessagesLevel(t *testing.T) {
 	t.Parallel()
 	f := witnessed(t)
 	f.ok("mode", "set", "messages")
+	f.showsEachFaultAtTheMessagesLevel()
+}
+
+func TestALibraryOnlyBuildObeysTheOffSwitchAndEachFault(t *testing.T) {
+	t.Parallel()
+	f := &fleet{T: t, dir: t.ArtifactDir()}
+	witnessedBy(f, f.build(".", "witness", "-level=messages"))
+	f.ok("mode", "set", "off")
+	f.awaitLevel("ledger-1", "missing")
+	f.awaitLevel("booking-1", "missing")
+	f.sees("every call succeeds", f.listen(), allIsWell)
+	f.ok("mode", "set", "auto")
+	f.showsEachFaultAtTheMessagesLevel()
+}
+
+func (f *fleet) showsEachFaultAtTheMessagesLevel() {
 	f.awaitLevel("ledger-1", "messages")
 	f.awaitLevel("booking-1", "messages")
 	from := time.Now()
@@ -111,7 +127,7 @@ func TestEachFaultTakesEffectAtTheMessagesLevel(t *testing.T) {
 	fired := list[firing](f, f.ok("events", w.path, "--kind", "fault"))
 	for _, effect := range effects {
 		if !slices.ContainsFunc(fired, func(e firing) bool { return strings.HasPrefix(e.Detail, effect.event+" (fault ") }) {
-			t.Errorf("the window shows no firing of %s", effect.name)
+			f.Errorf("the window shows no firing of %s", effect.name)
 		}
 	}
 }

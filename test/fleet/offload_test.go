@@ -10,9 +10,9 @@ func TestTheMonitorKeepsABinaryWithADataRaceSerial(t *testing.T) {
 	t.Parallel()
 	f := &fleet{T: t, dir: t.ArtifactDir()}
 	f.start(fmt.Sprintf(`{
-		checkpoint_every: 2s, offload: true, outgrow_after: 0s,
+		checkpoint_every: 2s, outgrow_after: 0s,
 		clusters: [{name: us, recorders: 1}], hosts: [{name: us-1, cluster: us}],
-		processes: [{name: racer, host: us-1, command: [%q, -for, 1h, datarace], env: {GOMAXPROCS: "3"}}]}`, f.build("../conformance/programs", "plain")))
+		processes: [{name: racer, host: us-1, command: [%q, -for, 1h, servedrace], env: {GOMAXPROCS: "3"}}]}`, f.build("../conformance/programs", "plain")))
 	f.awaitMetric("racer", `process_offloaded_seconds_total\{process="racer"\} (0\.|[1-9])`)
 	f.background(program("reprise"), "monitor", "--config", f.path("fleet/config.yaml"), "--metrics", loopback()+".1:7403", "--every", "1s")
 	f.eventually("the binary is ordered to stay serial", func() bool {

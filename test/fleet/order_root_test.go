@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"runtime"
 	"strings"
 	"sync"
@@ -33,26 +32,9 @@ processes:
 
 // startTwoClocks starts twoClocks, on machines that each have a network and a monotonic clock of their own.
 func startTwoClocks(t *testing.T) (us, eu *fleet) {
-	dir := t.ArtifactDir()
-	us, _ = network(t, filepath.Join(dir, "us"))
-	eu, pid := network(t, filepath.Join(dir, "eu"))
+	us, eu = linkedMachines(t)
 	eu.within = append(eu.within, "unshare", "--time", "--monotonic", "1000", "--fork")
-	us.ip(fmt.Sprint("link add eth0 type veth peer name eth0 netns ", pid), "addr add 10.99.0.1/24 dev eth0", "link set eth0 up")
-	eu.ip("addr add 10.99.0.2/24 dev eth0", "link set eth0 up")
-	us.ok("keys", us.path("keys"))
-	us.must(os.WriteFile(us.path("topology.yaml"), []byte(strings.ReplaceAll(twoClocks, "$PEER", program("peer"))), 0o644))
-	var starting sync.WaitGroup
-	for address, m := range map[string]*fleet{"10.99.0.1": us, "10.99.0.2": eu} {
-		t.Cleanup(m.down)
-		starting.Go(func() {
-			if a := m.run("up", us.path("topology.yaml"), "--dir", m.path("fleet"), "--machine", address, "--keys", us.path("keys")); a.code != 0 {
-				t.Error(a)
-			}
-		})
-	}
-	if starting.Wait(); t.Failed() {
-		t.FailNow()
-	}
+	upOnBoth(t, us, eu, twoClocks)
 	for _, m := range []*fleet{us, eu} {
 		m.eventually("the server listens", func() bool { return m.sockets("listening", "sport = :7001") == 1 })
 	}

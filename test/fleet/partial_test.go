@@ -57,6 +57,10 @@ func (f *fleet) statesOf(glob string, s span) (states []string) {
 // Lines may be passed over, and the first and last may be far from the window's ends, only where a gap is listed.
 func (f *fleet) matchesLive(path string, w partialWindow, names ...string) {
 	f.Helper()
+	type output struct {
+		message
+		RunUp bool `json:"run_up"`
+	}
 	f.ok("check", path)
 	if repeated := one[partialWindow](f, f.ok("replay", path, "--logs", path+".logs")).Missing; !slices.Equal(repeated, w.Missing) {
 		f.Errorf("pull lacks %+v, and replay %+v", w.Missing, repeated)
@@ -65,9 +69,12 @@ func (f *fleet) matchesLive(path string, w partialWindow, names ...string) {
 		live := slices.Collect(strings.Lines(f.read(f.node(name).Stdout)))
 		var replayed string
 		last, at := -1, w.From
-		for _, e := range list[message](f, f.ok("events", path, "--kind", "output", "--process", name)) {
-			if e.Time.Before(w.From) {
+		for _, e := range list[output](f, f.ok("events", path, "--kind", "output", "--process", name)) {
+			if e.RunUp && e.Time.Before(w.From) { // a window of some processes keeps what the others may have raised past its start
 				continue
+			}
+			if e.Time.Before(w.From.Add(-blur)) {
+				f.Fatalf("%s is not run-up, at %v in a window from %v", e.ID, e.Time, w.From)
 			}
 			i := slices.Index(live, e.Text)
 			skips := last >= 0 && i != last+1 || last < 0 && i > 0 && e.Time.Sub(at) > w.To.Sub(w.From)/2

@@ -33,7 +33,7 @@ func startProduction(t *testing.T) production {
 	})
 	f.must(err)
 	t.Cleanup(machines.Stop)
-	f.within = machines.Within()
+	f.within = machines.Within
 	return production{f, machines}
 }
 

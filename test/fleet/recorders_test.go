@@ -12,6 +12,11 @@ import (
 	"go.yaml.in/yaml/v4"
 )
 
+// changeCluster edits the first cluster in the config that every node reads.
+func (f *fleet) changeCluster(change func(cluster map[string]any)) {
+	f.changeConfig(func(config map[string]any) { change(config["clusters"].([]any)[0].(map[string]any)) })
+}
+
 // changeConfig edits the config that every node reads.
 func (f *fleet) changeConfig(change func(config map[string]any)) {
 	var config map[string]any

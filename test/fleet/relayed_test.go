@@ -177,9 +177,16 @@ processes:
 		return slices.Compact(slices.Sorted(slices.Values(peers)))
 	}
 	whole := f.pull(s).path
+	rerun := f.path("rerun")
+	faults := f.faultFile("{kind: drop, from: pinger, to: server}", "{kind: duplicate, to: pinger}", "{kind: delay, to: user, by: 1ms}")
+	if report := f.ok("rerun", whole, "--faults", faults, "-o", rerun).stdout; !strings.Contains(report, "spared input") {
+		t.Errorf("the rerun does not say that the drop spared the pinger's datagrams: %s", report)
+	}
 	for process, want := range map[string]string{"server": "unknown", "client": "unknown", "pinger": "unknown", "user": "db"} {
-		if got := peersOf(whole, process); !slices.Equal(got, []string{want}) {
-			t.Errorf("the peers of %s are %q, and not %s", process, got, want)
+		for _, w := range []string{whole, rerun} {
+			if got := peersOf(w, process); !slices.Equal(got, []string{want}) {
+				t.Errorf("in %s, the peers of %s are %q, and not %s", w, process, got, want)
+			}
 		}
 	}
 	alone := f.path("alone")

@@ -31,7 +31,7 @@ func (f *fleet) route(ip string, routes map[string]string, others ...string) rou
 		args = append(args, fmt.Sprintf("%q", name+"="+to))
 	}
 	slices.Sort(args)
-	f.start(strings.NewReplacer("$ROUTES", program("routes"), "$ARGS", strings.Join(args, ", "), "$IP", ip).Replace(strings.ReplaceAll(`checkpoint_every: 4s
+	f.start(strings.NewReplacer("$ROUTES", program("routes"), "$ARGS", strings.Join(args, ", "), "$IP", ip).Replace(strings.ReplaceAll(f.routedWith+`checkpoint_every: 4s
 outgrow_after: 0s
 clusters: [{name: us, recorders: 1}]
 hosts: [{name: us-1, cluster: us}, {name: us-2, cluster: us, clock_offset: 100ms}]
@@ -220,6 +220,34 @@ func TestATagIsSmallAndCannotBeForged(t *testing.T) {
 		t.Errorf("the server saw a tag: %v", leaks[0])
 	}
 	r.faultsKnowTheSender([]string{"spied"})
+}
+
+// A proxy that retries, or has a long queue, passes on a request that was tagged before any fault.
+func TestAFaultFiresOnAMessageThatWasTaggedBeforeIt(t *testing.T) {
+	t.Parallel()
+	ip := loopback() + ".1"
+	r := (&fleet{T: t, dir: t.ArtifactDir()}).route(ip, map[string]string{"spied": "http://$IP:8000"}, spy)
+	early := testimonyOf(r.read(r.node("spy").Stdout)).where("host", ip).where("reply", ".")[0]["request"]
+	fault := r.faultFile("{kind: error, from: [ann, bob], to: server, method: PUT, for: 1h}")
+	r.eventually("the fault fails the early request", func() bool {
+		defer r.ok("fault", "clear")
+		r.ok("fault", "apply", fault)
+		request, err := http.NewRequest(http.MethodPut, "http://"+ip+":7001/spied", nil)
+		r.must(err)
+		request.Header.Set("Reprise-Tag", early)
+		request.Close = true
+		reply, err := new(http.Transport).RoundTrip(request)
+		r.must(err)
+		r.must(reply.Body.Close())
+		if reply.StatusCode == http.StatusServiceUnavailable {
+			return true
+		}
+		// The fleet is so new that the sender's agent had yet to tell of its calls.
+		r.eventually("the fault owns up to sparing it", func() bool {
+			return strings.Contains(list[coverage](r.fleet, r.ok("fault", "list"))[0].Unknown, "had not heard of the fault")
+		})
+		return false
+	})
 }
 
 const nginxConfig = `daemon off; master_process off; pid $DIR/nginx.pid; error_log stderr;

@@ -23,15 +23,24 @@ processes:
   - {name: datagrams, host: eu-1, command: [$PEER, await, datagrams, "udp://10.99.0.11:7001"]}
 `
 
-// startTwoMachines starts twoMachines, and waits until the callers' host has heard of the server.
-func startTwoMachines(t *testing.T) (us, eu *fleet) {
+// linkedMachines returns two network namespaces with a link between them. us has 10.99.0.1 and the other addresses, and eu has 10.99.0.2.
+func linkedMachines(t *testing.T, otherAddresses ...string) (us, eu *fleet) {
 	dir := t.ArtifactDir()
 	us, _ = network(t, filepath.Join(dir, "us"))
 	eu, pid := network(t, filepath.Join(dir, "eu"))
-	us.ip(fmt.Sprint("link add eth0 type veth peer name eth0 netns ", pid), "addr add 10.99.0.1/24 dev eth0", "addr add 10.99.0.11/24 dev eth0", "link set eth0 up")
+	commands := []string{fmt.Sprint("link add eth0 type veth peer name eth0 netns ", pid), "addr add 10.99.0.1/24 dev eth0"}
+	for _, address := range otherAddresses {
+		commands = append(commands, "addr add "+address+"/24 dev eth0")
+	}
+	us.ip(append(commands, "link set eth0 up")...)
 	eu.ip("addr add 10.99.0.2/24 dev eth0", "link set eth0 up")
+	return us, eu
+}
+
+// upOnBoth starts a topology on linkedMachines.
+func upOnBoth(t *testing.T, us, eu *fleet, topology string) {
 	us.ok("keys", us.path("keys"))
-	us.must(os.WriteFile(us.path("topology.yaml"), []byte(strings.ReplaceAll(twoMachines, "$PEER", program("peer"))), 0o644))
+	us.must(os.WriteFile(us.path("topology.yaml"), []byte(strings.ReplaceAll(topology, "$PEER", program("peer"))), 0o644))
 	var starting sync.WaitGroup
 	for address, m := range map[string]*fleet{"10.99.0.1": us, "10.99.0.2": eu} {
 		t.Cleanup(m.down)
@@ -44,6 +53,12 @@ func startTwoMachines(t *testing.T) (us, eu *fleet) {
 	if starting.Wait(); t.Failed() {
 		t.FailNow()
 	}
+}
+
+// startTwoMachines starts twoMachines, and waits until the callers' host has heard of the server.
+func startTwoMachines(t *testing.T) (us, eu *fleet) {
+	us, eu = linkedMachines(t, "10.99.0.11")
+	upOnBoth(t, us, eu, twoMachines)
 	us.eventually("the server listens", func() bool { return us.sockets("listening", "sport = :7001") == 1 })
 	eu.eventually("the callers' host has heard of it", func() bool {
 		entries, _ := filepath.Glob(eu.node("web").HostDir + "/listeners/*p-*-7001") // the pattern is good

@@ -3,6 +3,7 @@ package needs
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -13,4 +14,13 @@ func Programs(t testing.TB) {
 	if os.Getenv("REPRISE_TEST_FULL") == "" {
 		t.Skip("it needs the programs that .ci/run installs; set REPRISE_TEST_FULL=1 to run it")
 	}
+}
+
+// OlderGo returns the folder of the go command for each older release that .ci/run has installed, such as "go1.24".
+func OlderGo() map[string]string {
+	folders := map[string]string{}
+	for _, prefix := range filepath.SplitList(os.Getenv("REPRISE_TEST_OLDER_GO")) {
+		folders[filepath.Base(prefix)] = filepath.Join(prefix, "bin")
+	}
+	return folders
 }

@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-var elsewhere = flag.String("fleet", "", "a file that describes witnesses on other machines; see docs/real-machines.md")
+var elsewhere = flag.String("fleet", "", "a file that describes witnesses on other machines; see journal/real-machines.md")
 
 // Someone else has started these witnesses, and deals their faults while the load lasts.
 func TestFleetElsewhere(t *testing.T) {

@@ -1,13 +1,9 @@
 package promises
 
 import (
-	"fmt"
-	"net/http"
 	"os"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,31 +40,14 @@ func TestStormWithOtherSettings(t *testing.T) {
 func TestOutgrowingACore(t *testing.T) {
 	onlyIfLong(t, "it keeps several cores busy")
 	const victim = "us-2a"
-	f := up(t, recorded, nil, victim)
+	f := up(t, recorded, object{"offload": false}, victim)
 	c, w := f.load(recorded), f.watch()
 	time.Sleep(epoch)
 	pid := f.node(victim).Pid
-	web := &http.Client{Timeout: time.Minute, Transport: &http.Transport{MaxIdleConnsPerHost: 32}}
-	var sent atomic.Int64
 	var spans []span
 	for range 3 {
-		f.note("overwork", victim)
 		began := now()
-		stop := background(func(stopped <-chan struct{}) {
-			var clients sync.WaitGroup
-			for range 32 {
-				clients.Go(func() {
-					for sleep(50*time.Millisecond, stopped) {
-						request := fact.Message{ID: fmt.Sprint("toil-", sent.Add(1)), Rounds: 10_000, Route: []fact.Hop{{Witness: f.address(victim)}}}
-						if _, err := post(web, request); err != nil {
-							t.Errorf("HARM: %v", err)
-							return
-						}
-					}
-				})
-			}
-			clients.Wait()
-		})
+		stop := f.overwork(victim, 32, 50*time.Millisecond, fact.Message{Rounds: 10_000})
 		outgrew := func(s span) bool {
 			return s.To.After(began) && slices.ContainsFunc(s.Missing, func(g gap) bool { return g.Process == victim && strings.Contains(g.Cause, "outgrew") })
 		}
@@ -81,12 +60,14 @@ func TestOutgrowingACore(t *testing.T) {
 		stop()
 		spans = f.awaitSealing()
 	}
-	f.count("answers checked", int(sent.Load()))
 	if n := f.node(victim); n.Pid != pid {
 		complaints, _ := os.ReadFile(n.Stderr)
 		t.Errorf("HARM: %s died: %.1500s", victim, complaints)
 	}
 	f.auditAll(spans, w, c)
+	for _, s := range unsealed(spans) {
+		f.checkHistories(c, s, 5)
+	}
 }
 
 // A pinned window outlives all around it, and what has expired is refused.

@@ -28,6 +28,8 @@ var (
 	atOnce  = flag.Int("audits", 0, "audit this many windows of a fleet at once (default: one, and more in a long run)")
 	keep    = flag.String("keep", "", "put the fleets in this folder; those that fail are left there")
 	set     = flag.String("set", "{}", "a JSON object of settings to add to every topology")
+
+	multipath = flag.Bool("multipath", false, "have the witnesses dial with multipath TCP")
 )
 
 // The witness, as reprise build and go build make it.

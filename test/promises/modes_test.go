@@ -32,10 +32,14 @@ func TestHarshStormAtEveryLevel(t *testing.T) {
 	onlyIfLong(t, "the other storms have each of its faults but one")
 	f := up(t, recorded, object{"ring_size": "2MiB", "fence_after": "5s"})
 	c, w := f.load(recorded, f.withProxies()...), f.watchPartial(f.watch())
+	checkHistories := f.watchHistories(c)
 	time.Sleep(epoch)
 	storm{fleet: f, client: c, harsh: true, modes: []string{"messages", "auto", "off"}}.blow()
 	f.order("auto", "*")
-	f.auditAll(f.awaitSealing(), w, c)
+	spans := f.awaitSealing()
+	w.stop()
+	checkHistories()
+	f.auditAll(spans, w, c)
 }
 
 // order sets the mode of some witnesses, and repeats that until every host has confirmed it.

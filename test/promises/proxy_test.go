@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"net/netip"
 	"net/url"
+	"strings"
 
 	"reprise.dev/promises/fact"
 )
@@ -15,11 +16,19 @@ import (
 // viaProxy is HTTP through a reverse proxy that is not recorded.
 const viaProxy = "proxy"
 
+// translatedSubnets holds the second byte of the address that a protocol such as "snat grpc" dials.
+var translatedSubnets = map[string]byte{"dnat": 98, "snat": 97}
+
 // hop is the way to a witness by a protocol.
 func (f *fleet) hop(witness, via string) fact.Hop {
 	address := f.address(witness)
 	if via == viaProxy {
 		return fact.Hop{Witness: netip.AddrPortFrom(address.Addr(), address.Port()+10), Via: "http"}
+	}
+	if translation, protocol, ok := strings.Cut(via, " "); ok {
+		ip := address.Addr().As4()
+		ip[1] = translatedSubnets[translation]
+		return fact.Hop{Witness: netip.AddrPortFrom(netip.AddrFrom4(ip), address.Port()), Via: protocol}
 	}
 	return fact.Hop{Witness: address, Via: via}
 }

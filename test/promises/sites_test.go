@@ -127,7 +127,7 @@ func onSites(t *testing.T, scenario func(*sites)) {
 	if !*isolated {
 		only := "^" + strings.ReplaceAll(t.Name(), "/", "$/^") + "$"
 		again := exec.Command(os.Args[0], "-isolated", "-test.v", "-test.run", only, "-seed", fmt.Sprint(*seed), "-long", long.String(),
-			"-reprise", *reprise, "-witnesses", filepath.Dir(recordedWitness), "-keep", *keep)
+			"-reprise", *reprise, "-witnesses", filepath.Dir(recordedWitness), "-keep", *keep, "-set", *set, "-multipath="+fmt.Sprint(*multipath))
 		again.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 		out, err := again.CombinedOutput()
 		for line := range strings.Lines(string(out)) {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -20,6 +21,8 @@ type storm struct {
 	injects bool
 	// modes are those of `reprise mode set` that are dealt.
 	modes []string
+	// links replaces the faults of `reprise link`, where the network is the kernel's.
+	links deck
 }
 
 // A deck is faults by name. Each is handed its victim, and the time that it may last.
@@ -76,6 +79,7 @@ func (f *fleet) awaitRecorders(cluster string) {
 			Recorders []struct{ State string }
 		}
 	}
+	all := f.nodes(func(n node) bool { return n.Kind == "recorder" && n.Cluster == cluster })
 	time.Sleep(1500 * time.Millisecond) // for one that was killed to be missed
 	var o outcome
 	if !within(3*time.Minute, func() bool {
@@ -83,13 +87,13 @@ func (f *fleet) awaitRecorders(cluster string) {
 		if o = f.ask("status"); o.code == 0 {
 			for _, c := range one[status](f.T, o).Clusters {
 				for _, r := range c.Recorders {
-					if c.Name == cluster && r.State == "up" {
+					if strings.HasPrefix(c.Name, cluster) && r.State == "up" { // a group is named for its cluster
 						up++
 					}
 				}
 			}
 		}
-		return up == 3
+		return up == len(all)
 	}) {
 		f.Errorf("NO HEALING: the recorders of %s do not catch up: %v", cluster, o)
 	}
@@ -167,6 +171,9 @@ func (s storm) recorderFaults() deck {
 }
 
 func (s storm) networkFaults(longestCut time.Duration) deck {
+	if s.links != nil {
+		return s.links
+	}
 	other := func(dice *rand.Rand, n node) string {
 		return clusters[(slices.Index(clusters, n.Cluster)+1+dice.IntN(2))%3]
 	}

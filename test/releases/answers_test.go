@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/google/go-cmp/cmp"
+
+	"reprise.dev/reprise/internal/must"
 )
 
 // A reprise is the path of one release's binary.
@@ -132,13 +134,6 @@ func (k kept) expect(t *testing.T, r reprise, window string) {
 func read(t *testing.T, path ...string) string {
 	t.Helper()
 	b, err := os.ReadFile(filepath.Join(path...))
-	must(t, err)
+	must.Do(t, err)
 	return string(b)
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"reprise.dev/reprise/internal/must"
 )
 
 // s3Account is the S3 server's only account, for it and for everything that calls it.
@@ -72,9 +74,9 @@ func TestKeepAnArchive(t *testing.T) {
 		})
 	})
 	for _, name := range []string{"data", "log", "config.yaml"} {
-		must(t, os.RemoveAll(filepath.Join(dir, name)))
+		must.Do(t, os.RemoveAll(filepath.Join(dir, name)))
 	}
-	must(t, compress(dir, filepath.Join(folder, "archive.tar.zst")))
+	must.Do(t, compress(dir, filepath.Join(folder, "archive.tar.zst")))
 }
 
 var buildS3Server = sync.OnceValues(func() (string, error) {
@@ -87,12 +89,12 @@ var buildS3Server = sync.OnceValues(func() (string, error) {
 // serveBucket runs a real S3 server on dir/s3 until the test ends, and returns the setting that names its bucket.
 func serveBucket(t *testing.T, dir string) string {
 	program, err := buildS3Server()
-	must(t, err)
-	must(t, os.MkdirAll(filepath.Join(dir, "s3", "recordings"), 0o755))
+	must.Do(t, err)
+	must.Do(t, os.MkdirAll(filepath.Join(dir, "s3", "recordings"), 0o755))
 	address := freeAddress(t)
 	server := exec.Command(program, "--port", address, "--quiet", "posix", filepath.Join(dir, "s3"))
 	server.Env, server.SysProcAttr = s3Account, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(t, server.Start())
+	must.Do(t, server.Start())
 	t.Cleanup(func() { _, _ = server.Process.Kill(), server.Wait() })
 	await(t, "the S3 server listens", func() bool {
 		c, err := net.Dial("tcp", address)

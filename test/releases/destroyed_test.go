@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/disk"
@@ -47,20 +48,20 @@ func TestAChunkWithNoCopyCostsOnlyWhatNeedsIt(t *testing.T) {
 // destroyLastLog deletes from a recorder's disk the last log that was shipped before a time.
 func destroyLastLog(t *testing.T, dir string, before time.Time) {
 	d, err := disk.Open(vfs.Default, dir, slog.New(slog.DiscardHandler))
-	must(t, err)
+	must.Do(t, err)
 	defer d.Close()
 	listed, err := d.List(&api.ListRequest{Topic: client.TopicSummaries, To: before.UnixMicro(), Last: 1})
-	must(t, err)
+	must.Do(t, err)
 	summary, err := format.ParseSummary(listed.Labels[0].Summary)
-	must(t, err)
+	must.Do(t, err)
 	packs, _, err := d.Packs()
-	must(t, err)
+	must.Do(t, err)
 	for number := range packs {
 		residents, err := d.Residents(number)
-		must(t, err)
+		must.Do(t, err)
 		for _, r := range residents {
 			if format.Hash(r.Label.Id) == summary.Log {
-				must(t, d.Drop(number, []*api.Label{r.Label}))
+				must.Do(t, d.Drop(number, []*api.Label{r.Label}))
 				return
 			}
 		}

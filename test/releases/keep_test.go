@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+
+	"reprise.dev/reprise/internal/must"
 )
 
 var keep = flag.String("keep", "", "a release's binary, with which to make that release's folder in testdata")
@@ -34,18 +36,18 @@ func TestKeepARelease(t *testing.T) {
 	}
 	// Paths get into the processes' memory, so they must say nothing of this machine.
 	dir, err := os.MkdirTemp("/tmp", "shop")
-	must(t, err)
+	must.Do(t, err)
 	defer os.RemoveAll(dir)
 	path := func(name string) string { return filepath.Join(dir, name) }
 	r := reprise(path("reprise"))
-	must(t, os.WriteFile(string(r), []byte(read(t, *keep)), 0o755))
+	must.Do(t, os.WriteFile(string(r), []byte(read(t, *keep)), 0o755))
 	for name, text := range map[string]string{"main.go": read(t, "testdata/shop/main.go"), "go.mod": "module shop\n\ngo 1.24\n", "topology.yaml": topology, "faults.yaml": faults} {
-		must(t, os.WriteFile(path(name), []byte(text), 0o644))
+		must.Do(t, os.WriteFile(path(name), []byte(text), 0o644))
 	}
 	// Most of what is kept is this binary, so it is made as small as it can be.
 	build := exec.Command(string(r), "build", "-trimpath", "-tags=nethttpomithttp2", "-gcflags=all=-l", "-ldflags=-s -w", "-o", "shop", ".")
 	build.Dir, build.Env, build.Stderr = dir, append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
-	must(t, build.Run())
+	must.Do(t, build.Run())
 
 	config := "--config=" + path("fleet/config.yaml")
 	ask[any](t, r, "up", path("topology.yaml"), "--dir", path("fleet"))
@@ -66,21 +68,21 @@ func TestKeepARelease(t *testing.T) {
 		}
 	}
 	out := r.folder(t)
-	must(t, os.MkdirAll(out, 0o755))
+	must.Do(t, os.MkdirAll(out, 0o755))
 	text, err := json.MarshalIndent(k, "", " ")
-	must(t, err)
-	must(t, os.WriteFile(filepath.Join(out, "answers.json"), text, 0o644))
-	must(t, os.Mkdir(path("recorder"), 0o755))
-	must(t, os.Rename(path("fleet/keys"), path("recorder/keys")))
-	must(t, os.Rename(path("fleet/data/"+recorderName), path("recorder/data")))
-	must(t, compress(path("window"), filepath.Join(out, "window.tar.zst")))
-	must(t, compress(path("recorder"), filepath.Join(out, "recorder.tar.zst")))
+	must.Do(t, err)
+	must.Do(t, os.WriteFile(filepath.Join(out, "answers.json"), text, 0o644))
+	must.Do(t, os.Mkdir(path("recorder"), 0o755))
+	must.Do(t, os.Rename(path("fleet/keys"), path("recorder/keys")))
+	must.Do(t, os.Rename(path("fleet/data/"+recorderName), path("recorder/data")))
+	must.Do(t, compress(path("window"), filepath.Join(out, "window.tar.zst")))
+	must.Do(t, compress(path("recorder"), filepath.Join(out, "recorder.tar.zst")))
 }
 
 // folder returns the release's folder in testdata.
 func (r reprise) folder(t *testing.T) string {
 	version, err := r.command("--version").Output()
-	must(t, err)
+	must.Do(t, err)
 	return filepath.Join("testdata", strings.TrimSuffix(strings.Fields(string(version))[2], "-dev"))
 }
 

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+
+	"reprise.dev/reprise/internal/must"
 )
 
 const recorderName = "recorder-us-1"
@@ -80,14 +82,14 @@ func TestARecordersDataGivesTheWindowThatItsReleaseGave(t *testing.T) {
 }
 
 func readKept(t *testing.T, folder string) (k kept) {
-	must(t, json.Unmarshal([]byte(read(t, folder, "answers.json")), &k))
+	must.Do(t, json.Unmarshal([]byte(read(t, folder, "answers.json")), &k))
 	return k
 }
 
 // freeAddress returns an unused port at a loopback address of this process's own.
 func freeAddress(t *testing.T) string {
 	free, err := net.Listen("tcp", fmt.Sprintf("127.15.%d.%d:0", os.Getpid()/250%256, 1+os.Getpid()%250))
-	must(t, err)
+	must.Do(t, err)
 	defer free.Close()
 	return free.Addr().String()
 }
@@ -96,7 +98,7 @@ func freeAddress(t *testing.T) string {
 func writeConfig(t *testing.T, dir, more string) string {
 	path := filepath.Join(dir, "config.yaml")
 	settings := "checkpoint_every: 3s\nkeys: keys\nclusters: [{name: us, recorders: [{name: %s, address: %q}]}]\n%s\n"
-	must(t, os.WriteFile(path, fmt.Appendf(nil, settings, recorderName, freeAddress(t), more), 0o644))
+	must.Do(t, os.WriteFile(path, fmt.Appendf(nil, settings, recorderName, freeAddress(t), more), 0o644))
 	return "--config=" + path
 }
 
@@ -113,15 +115,15 @@ func await(t *testing.T, what string, holds func() bool) {
 // Its clock starts at a given time, so the test does not depend on how long ago the release was.
 func startRecorder(t *testing.T, r reprise, dir, config string, now time.Time) {
 	ready := filepath.Join(dir, "data", "ready")
-	must(t, errors.Join(os.RemoveAll(ready), os.RemoveAll(filepath.Join(dir, "data", "clock"))))
+	must.Do(t, errors.Join(os.RemoveAll(ready), os.RemoveAll(filepath.Join(dir, "data", "clock"))))
 
 	log, err := os.Create(filepath.Join(dir, "log"))
-	must(t, err)
+	must.Do(t, err)
 	defer log.Close()
 	recorder := r.command("recorder", config, "--name", recorderName, "--data-dir", filepath.Join(dir, "data"),
 		"--run-dir", t.TempDir(), "--wall-skew", time.Until(now).String())
 	recorder.Stderr, recorder.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(t, recorder.Start())
+	must.Do(t, recorder.Start())
 	t.Cleanup(func() {
 		_, _ = recorder.Process.Kill(), recorder.Wait()
 		if t.Failed() {
@@ -137,24 +139,24 @@ func startRecorder(t *testing.T, r reprise, dir, config string, now time.Time) {
 // extract unpacks a tar file into a new folder.
 func extract(t *testing.T, path string) string {
 	file, err := os.Open(path)
-	must(t, err)
+	must.Do(t, err)
 	defer file.Close()
 	decompressor, err := zstd.NewReader(file)
-	must(t, err)
+	must.Do(t, err)
 	defer decompressor.Close()
 	dir := filepath.Join(t.TempDir(), "kept")
-	must(t, os.Mkdir(dir, 0o700))
+	must.Do(t, os.Mkdir(dir, 0o700))
 	for archive := tar.NewReader(decompressor); ; {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
 			return dir
 		}
-		must(t, err)
+		must.Do(t, err)
 		if header.Typeflag == tar.TypeDir {
-			must(t, os.Mkdir(filepath.Join(dir, header.Name), 0o700))
+			must.Do(t, os.Mkdir(filepath.Join(dir, header.Name), 0o700))
 			continue
 		}
 		content, err := io.ReadAll(archive)
-		must(t, errors.Join(err, os.WriteFile(filepath.Join(dir, header.Name), content, 0o600)))
+		must.Do(t, errors.Join(err, os.WriteFile(filepath.Join(dir, header.Name), content, 0o600)))
 	}
 }

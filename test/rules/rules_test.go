@@ -19,39 +19,40 @@ const internal = "reprise.dev/reprise/internal/"
 // A part is a folder of internal/, with everything below it that is not a part itself.
 // It may import only the parts of earlier layers.
 var layers = [][]string{
-	{"hostid"},
-	{"clockbounds", "connlimit", "quantity"},
-	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "parallel"},
-	{"shim", "query/protocols", "format", "fault", "mode"},
-	{"config", "pairing", "store/roster", "fault/coverage"},
+	{"hostid", "beat", "parallel", "connlimit", "quantity"},
+	{"clockbounds"},
+	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "threads"},
+	{"shim", "query/protocols", "format", "fault", "mode", "host/shed"},
+	{"config", "pairing", "splice", "store/roster", "fault/coverage"},
 	{"store/api"},
-	{"store/pack"},
+	{"store/pack", "store/framed"},
 	{"instrument", "host/hostdir", "store/disk", "host/spool", "window"},
 	{"links"},
 	{"host/collect", "store/client", "store/roster/etcd", "seal", "query/check"},
 	{"store/board", "store/caches", "store/manifests", "store/retention", "store/archive", "store/audit"},
 	{"record", "host/cache", "store/recorder", "store/publisher", "store/catalog", "replay"},
-	{"host/agent", "inject", "monitor", "doctor", "rerun"},
+	{"host/agent", "alerts", "inject", "monitor", "doctor", "rerun"},
 	{"query/work", "query/core", "query/schema", "query/decode"},
-	{"query/debug"},
+	{"query/debug", "platform/kube"},
 	{"query/inspect", "devcluster"},
-	{"query/trace"},
+	{"query/trace", "query/fleetsearch"},
 	{"query/cachescan", "query/export", "query/diff"},
 	{"query/verdict"},
+	{"query/scope"},
 	{"query/explain"},
-	{"web"},
+	{"web", "query/report"},
 	{"cli"},
 }
 
 // A window replays with every node stopped, so the two sides know nothing of each other.
 var (
-	recording = []string{"host/cache", "host/hostdir", "host/collect", "record", "host/agent", "store/recorder", "store/publisher", "store/catalog", "store/archive", "inject", "monitor", "doctor", "devcluster"}
-	replaying = []string{"links", "query/check", "replay", "rerun", "query/inspect", "query/export", "query/diff", "query/verdict", "query/explain"}
+	recording = []string{"host/cache", "host/hostdir", "host/collect", "record", "host/agent", "store/recorder", "store/publisher", "store/catalog", "store/archive", "inject", "monitor", "doctor", "devcluster", "platform/kube"}
+	replaying = []string{"links", "query/check", "replay", "rerun", "query/inspect", "query/export", "query/diff", "query/verdict", "query/scope", "query/explain"}
 )
 
 // Pure packages decide, and leave acting to their callers.
 var (
-	pure   = []string{"causal", "clockbounds", "format", "pairing", "seal", "fault"}
+	pure   = []string{"causal", "clockbounds", "format", "pairing", "seal", "fault", "host/shed"}
 	acting = []string{"os", "os/exec", "net", "net/http", "syscall", "math/rand", "math/rand/v2", "golang.org/x/sys/unix"}
 )
 

@@ -50,8 +50,10 @@ func conformance(name, flags string) step {
 
 var (
 	// The example's own tests demand that a steady load meets no timeout, so no compiler may share their cores.
-	larkspur = step{"larkspur", "go -C examples/larkspur test -timeout 30m"}
-	releases = step{"releases", "go test -timeout 30m -count 1 ./test/releases"}
+	larkspur   = step{"larkspur", "go -C examples/larkspur test -timeout 30m"}
+	releases   = step{"releases", "go test -timeout 30m -count 1 ./test/releases"}
+	kubernetes = step{"kubernetes", `if [ "$(id -u)" != 0 ]; then echo "not run: it needs root"; exit; fi
+go -C test/kubernetes test -timeout 30m -count 1 -v -tags root`}
 	verdicts = step{"verdicts", "go test -timeout 30m -count 1 -parallel $((CORES / 16 + 1)) ./test/verdicts"}
 )
 
@@ -120,6 +122,7 @@ func full() plan {
 		},
 		{{larkspur, fleets("large-fleet", root+" -run "+named(large)), promises("storm", "-run "+named(storm))}},
 		{{{"known-issues", "go run ./test/known"}}},
+		{{kubernetes}},
 	}
 }
 
@@ -132,6 +135,7 @@ func soak() plan {
 		simulation(fmt.Sprintf("-count 1 -first %d -seeds 3000 -astray 1000 -changing 300", seed)),
 		conformance("racy-programs", "-run TestSoak -rounds 1000"),
 		conformance("offloaded-programs", "-run 'TestSoak|TestExact|TestOutgrowing' -rounds 1000 -timeout 0 -record=--offload=always"),
+		conformance("library-only-programs", "-run 'TestLibraryOnlyPrograms|OnARM64' -library-only -arm64"),
 		promises("long-promises", fmt.Sprintf("-long 10m -seed %d", seed)),
 		promises("crowded-promises", fmt.Sprintf("-parallel $((CORES / 6 + 1)) -seed %d", seed)),
 		fleets("runbook", "-run TestTheRunbook -runbook"),
@@ -139,7 +143,9 @@ func soak() plan {
 		{"planted-in-simulation", "go test -timeout 0 -count 1 -tags planted -run Planted ./test/simulation"},
 		promises("planted-in-promises", "-tags planted -run Planted"),
 		{"store-races", "go test -timeout 0 -count 1 -v ./test/verdicts -run AgreeWithLive -truth ."},
-		{"classic-bugs", "go test -timeout 0 -count 1 -v -tags measure ./test/verdicts -run ClassicBugs"},
+		{"scoped-reruns", "go test -timeout 0 -count 1 -v ./test/verdicts -run InALargeFleet -large"},
+		{"paused-rerun", "go test -timeout 0 -count 1 -v ./test/verdicts -run LongPaused -large"},
+		{"ground-truth", "go test -timeout 0 -count 1 -v -tags measure -parallel 3 ./test/verdicts -run 'ClassicBugs|HeldBackBugs|PageOnOtherSystems'"},
 	}}}
 }
 

@@ -54,6 +54,9 @@ func TestTheFleetChanges(t *testing.T) {
 
 // changeOf returns a seed's change, or nil.
 func changeOf(seed uint64) *change {
+	if seed >= firstSharded {
+		return &groupChanges[seed%uint64(len(groupChanges))]
+	}
 	if seed < firstChange || seed >= firstOutside {
 		return nil
 	}

@@ -34,7 +34,7 @@ var mildFaults = []fault{
 	{"pause a recorder", at(anyRecorder, pause)},
 	{"cut a recorder's power", at(anyRecorder, (*node).cutPower)},
 	{"cut the power of all of a cluster's recorders", at(anyRecorder, func(n *node, dice dice, until time.Time) {
-		n.cluster.blackOut(dice, func() time.Time { return until.Add(-dice.upTo(time.Until(until) + 1)) })
+		n.group().blackOut(dice, func() time.Time { return until.Add(-dice.upTo(time.Until(until) + 1)) })
 	})},
 	{"empty a recorder's disk", at(unluckyRecorder, empty)},
 	{"roll a recorder's disk back", at(unluckyRecorder, rollBack)},
@@ -141,8 +141,8 @@ func at(choose func(*world, dice) *node, harm func(*node, dice, time.Time)) func
 // while: a majority says that the chunks are not there, and yet they are not lost.
 func hideChunks(w *world, dice dice, until time.Time) string {
 	host := anyHost(w, dice)
-	emptied := host.cluster.unlucky
-	others := slices.DeleteFunc(slices.Clone(host.cluster.recorders), func(r *node) bool { return r == emptied })
+	emptied := host.group().unlucky
+	others := slices.DeleteFunc(slices.Clone(host.group().recorders), func(r *node) bool { return r == emptied })
 	if !host.running() {
 		return "none"
 	}
@@ -159,10 +159,10 @@ func hideChunks(w *world, dice dice, until time.Time) string {
 func anyHost(w *world, dice dice) *node { return pick(dice, w.hosts...).node }
 
 func anyRecorder(w *world, dice dice) *node {
-	return pick(dice, pick(dice, w.clusters...).recorders...)
+	return pick(dice, pick(dice, w.groups...).recorders...)
 }
 
-func unluckyRecorder(w *world, dice dice) *node { return pick(dice, w.clusters...).unlucky }
+func unluckyRecorder(w *world, dice dice) *node { return pick(dice, w.groups...).unlucky }
 
 func kill(n *node, dice dice, until time.Time) { n.kill(dice, 100, until) }
 
@@ -228,7 +228,7 @@ func flipBit(disk *vfs.MemFS, path string, dice dice) error {
 }
 
 // blackOut cuts the power of every recorder at one instant. Their etcd may not survive it.
-func (c *cluster) blackOut(dice dice, until func() time.Time) {
+func (c *group) blackOut(dice dice, until func() time.Time) {
 	for _, r := range c.recorders {
 		r.cutPower(dice, until())
 	}

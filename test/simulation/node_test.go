@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,8 +37,9 @@ type node struct {
 	skew  time.Duration // of its wall clock
 	drift int64         // of its monotonic clock, in parts per million
 
-	keys        config.Keys // if not the fleet's
-	retired     bool        // its program is not started again
+	keys        config.Keys      // if not the fleet's
+	listed      []config.Cluster // likewise
+	retired     bool             // its program is not started again
 	boot        int
 	disk        *vfs.MemFS
 	life        *life // the latest
@@ -90,6 +92,12 @@ func (w *world) newRecorder(name string, c *cluster) *node {
 			},
 			Judge: catalog.Judge,
 			Serve: func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) {
+				var sealing sync.WaitGroup
+				defer sealing.Wait()
+				if w.sharded() && w.seed%2 == 0 { // as in a large fleet
+					sealer := &catalog.Sealer{Fleet: fleet, Settings: cfg.Recording, Name: name, Log: log}
+					sealing.Go(func() { sealer.Run(ctx) })
+				}
 				publisher.Run(ctx, fleet, cluster, place, cfg.Recording, log, func(int64) {}) // its hosts have no caches
 			},
 		})
@@ -177,6 +185,11 @@ func (n *node) newLife() *life {
 func (l *life) config() *config.Config {
 	c := l.world.config
 	c.Network, c.Keys = l, cmp.Or(l.keys, c.Keys)
+	l.world.locked(func() {
+		if l.listed != nil {
+			c.Clusters = l.listed
+		}
+	})
 	return &c
 }
 

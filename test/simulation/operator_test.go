@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
@@ -17,6 +18,8 @@ import (
 type operator struct {
 	*world
 	catalog *catalog.Catalog
+	life    *life
+	listed  []config.Cluster // as the catalog has them
 	dice    dice
 	picks   dice           // for partial windows
 	sealed  seal.Stretches // all that it was ever told is sealed
@@ -28,12 +31,12 @@ type operator struct {
 func (w *world) operate() error {
 	var l *life
 	w.locked(func() { l = w.operator.newLife() })
-	c, err := catalog.Open(l.config())
+	o := &operator{world: w, life: l, dice: w.dice("operator"), picks: w.dice("partial windows")}
+	err := o.followConfig()
 	if err != nil {
 		return err
 	}
-	defer c.Close()
-	o := &operator{world: w, catalog: c, dice: w.dice("operator"), picks: w.dice("partial windows")}
+	defer func() { o.catalog.Close() }()
 	// Some runs lose all but one copy in mid-storm, straight after a verdict, before anything is mended.
 	until, sudden := w.calm(), o.dice.chance(0.25)
 	if sudden {
@@ -52,11 +55,17 @@ func (w *world) operate() error {
 	}
 	o.leaveOneCopy()
 	sleep(o.ctx, time.Until(w.calm()))
+	if err := o.followConfig(); err != nil {
+		return err
+	}
 	return o.pullAll()
 }
 
 // look asks for the state of all time so far. It returns nothing if the fleet does not answer.
 func (o *operator) look() ([]seal.Span, error) {
+	if err := o.followConfig(); err != nil {
+		return nil, err
+	}
 	spans, _ := o.catalog.Spans(o.ctx, time.Hour)
 	line := ""
 	for _, s := range spans {
@@ -165,14 +174,14 @@ func (o *operator) settled(spans []seal.Span) error {
 }
 
 // leaveOneCopy does the worst that a seal must outlast. Every host is lost for good, every recorder
-// loses its power, and one in each cluster its disk.
+// loses its power, and one in each group its disk.
 func (o *operator) leaveOneCopy() {
 	o.locked(func() {
 		o.tell("FAULT leaves one copy")
 		for _, h := range o.hosts {
 			h.cutPower(o.dice, time.Now().Add(24*time.Hour))
 		}
-		for _, c := range o.clusters {
+		for _, c := range o.groups {
 			c.blackOut(o.dice, time.Now)
 			empty(c.unlucky, o.dice, time.Now())
 		}

@@ -22,8 +22,9 @@ import (
 // peer. In the odd ones a host goes far astray too, and in half of the rest a little. The nodes of earlier seeds log no exchanges, as those of 0.5 do not.
 const firstOutside = 9_000_000
 
-// These seeds once took back a seal (13 and 19), or raised stamps by seconds around a clock that jumped or stood still.
-var keptOutside = []int{firstOutside + 13, firstOutside + 19, firstOutside + 50, firstOutside + 74, firstOutside + 135, 9200063, 9200105}
+// These seeds once took back a seal (13 and 19), put an event in neither or both of two windows that meet (34, 50 and 102),
+// or raised stamps by seconds around a clock that jumped or stood still.
+var keptOutside = []int{firstOutside + 13, firstOutside + 19, firstOutside + 34, firstOutside + 102, firstOutside + 50, firstOutside + 74, firstOutside + 135, 9200063, 9200105}
 
 func TestCausesPassThroughTheOutside(t *testing.T) {
 	all := slices.Clone(keptOutside)
@@ -217,13 +218,13 @@ func (o *operator) verifyDeferred() error {
 		lacking := o.deferred[cut]
 		scan := inspect.Scan{Window: next, Processes: next.Processes}
 		for segment, r := range scan.Records(0, next.To) {
-			i := slices.IndexFunc(lacking, func(e deferredEvent) bool { return e.who.ID == segment.Process.ID && e.seq == r.Seq })
-			if i < 0 {
+			isThis := func(e deferredEvent) bool { return e.who.ID == segment.Process.ID && e.seq == r.Seq }
+			if !slices.ContainsFunc(lacking, isThis) {
 				continue
 			}
-			lacking = slices.Delete(lacking, i, i+1)
+			lacking = slices.DeleteFunc(lacking, isThis) // two windows may have had this cut
 			if next.IsRunUp(segment.Process, r.Seq, r.Time) {
-				o.locked(func() { o.tell("event %d of %s %s", r.Seq, segment.Process.Name, onlyInTheRunUp) })
+				return fmt.Errorf("event %d of %s is after the window that ends at %s, and in the run-up of the next", r.Seq, segment.Process.Name, o.show(cut))
 			}
 		}
 		for _, e := range lacking {
@@ -236,8 +237,6 @@ func (o *operator) verifyDeferred() error {
 	}
 	return nil
 }
-
-const onlyInTheRunUp = "is after one window, and in the run-up of the next"
 
 // A deferredEvent was stamped within a window live, and is not in it.
 type deferredEvent struct {

@@ -92,7 +92,7 @@ var plantedInClocks = map[string]bug{
 		{"seal/segment.go", "\t\t\t\tv.checkOrder(s, disorder)\n", ""},
 	}},
 	"a clock never steps back": {"not resumed", []edit{
-		{"fleettime/steer.go", "!v.votes && v.belie(", "false && v.belie("},
+		{"fleettime/steer.go", "!v.votes && v.majorityBelow(", "false && v.majorityBelow("},
 	}},
 }
 

@@ -35,6 +35,7 @@ var (
 	astray   = flag.Int("astray", 32, "how many seeds TestAHostGoesAstray runs")
 	changing = flag.Int("changing", 36, "how many seeds TestTheFleetChanges runs")
 	outside  = flag.Int("outside", 32, "how many seeds TestCausesPassThroughTheOutside runs")
+	sharded  = flag.Int("sharded", 24, "how many seeds TestHostsAreShardedOverGroups runs")
 	jobs     = flag.Int("jobs", runtime.NumCPU(), "how many seeds run at once")
 	seed     = flag.Int("seed", 0, "the seed whose story TestStory tells")
 )
@@ -66,7 +67,7 @@ func TestSeeds(t *testing.T) {
 	runSeeds(t, all)
 }
 
-func runSeeds(t *testing.T, all []int) {
+func runSeeds(t *testing.T, all []int) map[string]int {
 	counts := map[string]int{}
 	runEach(t.Context(), build(t), all, func(seed int, output string, err error) {
 		if err != nil {
@@ -83,6 +84,7 @@ func runSeeds(t *testing.T, all []int) {
 	if counts["events verified"] == 0 {
 		t.Error("no event was verified")
 	}
+	return counts
 }
 
 // A seed tells one story, to the microsecond.

@@ -43,6 +43,7 @@ type world struct {
 	deferred map[int64][]deferredEvent // by the end of the window that left them out
 
 	clusters []*cluster
+	groups   []*group // of all clusters, the main ones first
 	hosts    []*host
 	nodes    map[string]*node
 	operator *node
@@ -64,13 +65,16 @@ type world struct {
 	counts       map[string]int // how often each thing of note has happened
 }
 
-// A cluster is three recorders, and their etcd.
-type cluster struct {
+// A cluster is its main group.
+type cluster struct{ group }
+
+// A group is three recorders.
+type group struct {
 	name      string
 	recorders []*node
 	// Only this recorder's disk is ever harmed, so whatever was on two disks is left on one.
 	unlucky *node
-	etcd    register
+	etcd    register // only a main group uses it
 }
 
 func newWorld(ctx context.Context, t *testing.T, seed uint64, keys config.Keys) *world {
@@ -96,13 +100,8 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, keys config.Keys) 
 		clusters = max(clusters, w.change.clusters)
 	}
 	for _, name := range []string{"us", "eu", "ap"}[:clusters] {
-		c, listed := &cluster{name: name}, config.Cluster{Name: name}
-		for i := range 3 {
-			r := w.newRecorder(fmt.Sprint(name, "-r", i+1), c)
-			c.recorders = append(c.recorders, r)
-			listed.Recorders = append(listed.Recorders, config.Recorder{Name: r.name, Address: r.name + ":1"})
-		}
-		c.unlucky = pick(dice, c.recorders...)
+		c := &cluster{group: group{name: name}}
+		listed := config.Cluster{Name: name, Recorders: w.addGroup(&c.group, c, dice)}
 		w.clusters, w.config.Clusters = append(w.clusters, c), append(w.config.Clusters, listed)
 	}
 	for i := range max(clusters, pick(dice, 2, 3)) {
@@ -124,13 +123,26 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, keys config.Keys) 
 		w.goSlightlyAstray()
 	}
 	w.operator = w.newNode("operator", w.clusters[0], config.RoleClient)
+	if w.sharded() {
+		w.planGroups()
+	}
 	return w
+}
+
+// addGroup gives a group its recorders, and returns them as a config lists them.
+func (w *world) addGroup(g *group, c *cluster, dice dice) (listed []config.Recorder) {
+	for i := range 3 {
+		r := w.newRecorder(fmt.Sprint(g.name, "-r", i+1), c)
+		g.recorders, listed = append(g.recorders, r), append(listed, config.Recorder{Name: r.name, Address: r.name + ":1"})
+	}
+	g.unlucky, w.groups = pick(dice, g.recorders...), append(w.groups, g)
+	return listed
 }
 
 // start sets every node going, until the world ends.
 func (w *world) start() {
-	for _, c := range w.clusters {
-		for _, r := range c.recorders {
+	for _, g := range w.groups {
+		for _, r := range g.recorders {
 			w.tasks.Go(r.supervise)
 		}
 	}
@@ -171,7 +183,12 @@ func (w *world) tell(format string, args ...any) {
 
 // Write takes the nodes' logs into the story.
 func (w *world) Write(line []byte) (int, error) {
-	w.locked(func() { w.tell("    %s", line) })
+	w.locked(func() {
+		w.tell("    %s", line)
+		if strings.Contains(string(line), "moving to another group") {
+			w.counts["hosts moved to another group"]++
+		}
+	})
 	return len(line), nil
 }
 

@@ -23,7 +23,7 @@ func (f *fleet) expectOfBuild(window, service, build, symptom, about, verdict, w
 
 func TestOnlyTheFixedBuildCures(t *testing.T) {
 	f := newFleet(t)
-	f.add("desk", desk, nil)
+	f.add("desk", desk, map[string]string{"SECURE": f.at(secureDesk)})
 	f.add("till", till, map[string]string{"LEDGER": "http://" + f.at(ledger)})
 	f.add("ledger", ledger, nil)
 	f.up(desk, till, ledger)
@@ -41,13 +41,17 @@ func TestOnlyTheFixedBuildCures(t *testing.T) {
 	var seat, order string
 	window := f.recordCalmly(time.Second, func() {
 		time.Sleep(time.Second) // for the restart
-		seat = f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: near}, true)
+		seat = f.stage(race{path: "/memory", ports: [2]int{desk, secureDesk}, gap: near}, true)
+		keptAlive("none")
 		keptAlive(seat)
 		order = f.pay("slow", tooLate, true)
 		f.call("POST", till, "/reserve?seat=taken&who=bob")
 	})
 	f.expectOfBuild(window, "desk", "fixed", doubleBooking, seat, "cured", "")
 	f.ok("diff", window, "deployed")
+	if audits := f.find("deployed", "/audit?seat="+seat); len(audits) != 1 {
+		t.Errorf("one request on a connection from before the restart is made as %+v", audits)
+	}
 	f.ok("rerun", window, "--binary", "desk="+binaries+"/fixed", "-o", "again")
 	if said := f.ok("diff", "deployed", "again"); !strings.Contains(said, "the same, event for event") {
 		t.Errorf("the same rerun goes otherwise:\n%s", said)
@@ -58,7 +62,12 @@ func TestOnlyTheFixedBuildCures(t *testing.T) {
 
 	// Any restart forgets who took the seat, and a build that cannot start serves nobody.
 	f.expectOfBuild(window, "ledger", "fixed", "bob lost", "taken", "inconclusive", "the old build")
-	f.expectOfBuild(window, "desk", "broken", doubleBooking, seat, "inconclusive", "")
+	f.expectOfBuild(window, "desk", "broken", doubleBooking, seat, "inconclusive", "--resolve")
+	f.expectOfBuild(window, "desk", "broken", doubleBooking, seat, "inconclusive", "", "--resolve", "db.invalid=10.0.0.5")
+	if len(f.find("deployed", "finds [10.0.0.5]")) == 0 {
+		t.Error("the new build does not find the address of --resolve")
+	}
+	f.expectOfBuild(window, "ledger", "broken", doubleCharge, order, "inconclusive", "", "--resolve", "db.invalid=10.0.0.5")
 
 	for build, words := range map[string]string{"desk=/bin/sh": "not made by", "dusk=x": "it has desk, ledger, till", "desk": "want a service", "desk=x": "no such file"} {
 		if _, stderr, code := f.run("rerun", window, "--binary", build, "-o", "never"); code == 0 || !strings.Contains(stderr, words) {

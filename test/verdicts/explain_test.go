@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -86,18 +87,26 @@ func TestPuttingTheDamageAfterTheAuditIsNoCure(t *testing.T) {
 	f := newFleet(t)
 	f.add("desk", desk, nil)
 	f.up(desk)
-	var raced, alone string
+	var raced, alone, overlapped string
 	window := f.recordCalmly(2*aftermath, func() {
 		raced, alone = fresh("seat"), fresh("seat")
 		f.call("POST", desk, "/queue?seat="+raced)
 		f.call("POST", desk, "/queue?seat="+alone)
 		time.Sleep(near)
 		f.call("POST", desk, "/price?seat="+raced)
+		overlapped = fresh("seat")
+		var lingering sync.WaitGroup
+		lingering.Go(func() { f.call("POST", desk, "/linger?seat="+overlapped) })
+		f.eventually("the old price is set", func() bool { return f.printed("lingering over " + overlapped) })
+		f.call("POST", desk, "/tally?seat="+overlapped)
 		time.Sleep(far)
-		f.call("POST", desk, "/verify?seat="+raced)
-		f.call("POST", desk, "/verify?seat="+alone)
+		lingering.Wait()
+		f.call("POST", desk, "/tally?seat="+raced)
+		f.call("POST", desk, "/tally?seat="+alone)
 	})
 	f.expect(window, f.delivery(window, "desk", "/queue?seat="+raced), "1700ms", stale, raced, "inconclusive", "later too")
+	// This audit came before the harmful request was answered, as a rival does.
+	f.expect(window, f.delivery(window, "desk", "/linger?seat="+overlapped), "1700ms", stale, overlapped, "inconclusive", "raised it")
 	if c := f.provenCause(window, stale, "--about", raced); c.Message != f.delivery(window, "desk", "/price?seat="+raced).ID {
 		t.Errorf("the cause is %+v", c)
 	}

@@ -2,6 +2,8 @@ package verdicts
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -51,12 +53,17 @@ func TestMain(m *testing.M) {
 type fleet struct {
 	*testing.T
 	dir, host string
+	epoch     string // if not the usual
 	processes []map[string]any
 	traffic   func(n int) // if set, one of the other requests that recordCalmly makes meanwhile
 }
 
 func newFleet(t *testing.T) *fleet {
 	t.Parallel()
+	return newSerialFleet(t)
+}
+
+func newSerialFleet(t *testing.T) *fleet {
 	dir := t.TempDir()
 	keep.OnFailure(t, dir)
 	return &fleet{T: t, dir: dir, host: fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))}
@@ -126,7 +133,7 @@ func (f *fleet) add(name string, port int, env map[string]string) {
 
 func (f *fleet) up(ports ...int) {
 	topology, err := json.Marshal(map[string]any{
-		"checkpoint_every": "2s", "outgrow_after": "0s", "processes": f.processes,
+		"checkpoint_every": cmp.Or(f.epoch, "2s"), "outgrow_after": "0s", "search_when_busy": true, "processes": f.processes,
 		"clusters": []any{map[string]any{"name": "us", "recorders": 3}}, "hosts": []any{map[string]any{"name": "us-1", "cluster": "us"}},
 	})
 	f.must(err)
@@ -159,11 +166,15 @@ func (f *fleet) pull(name string, from, to time.Time, flags ...string) string {
 	return name
 }
 
-var client = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+var client = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+
+// secureDesk is the one port that has TLS.
+const secureDesk = 7443
 
 // call makes a request on a connection of its own.
 func (f *fleet) call(method string, port int, target string) {
-	request, err := http.NewRequest(method, "http://"+f.at(port)+target, nil)
+	scheme := map[bool]string{false: "http://", true: "https://"}[port == secureDesk]
+	request, err := http.NewRequest(method, scheme+f.at(port)+target, nil)
 	if err == nil {
 		var reply *http.Response
 		if reply, err = client.Do(request); err == nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,17 +12,27 @@ import (
 
 func TestAScratchCopyDecidesARaceInAStore(t *testing.T) {
 	f := newStoreFleet(t, time.Second)
-	pairs := []*pair{{path: "/insert", wrong: true}, {path: "/pq-tls", wrong: true}, {path: "/timeout", wrong: true}, {path: "/script", wrong: true}}
-	f.warmUp(pairs)
-	began := time.Now()
-	f.stagePairs(pairs)
+	var pairs []*pair
+	for _, path := range []string{"/insert", "/pq-tls", "/timeout", "/script", "/guarded"} {
+		pairs = append(pairs, &pair{path: path, wrong: true})
+	}
+	disturbed := &pair{path: "/trigger", wrong: true}
+	var window string
+	f.eventually("a recording holds every race, with room to spare", func() bool {
+		f.warmUp(pairs)
+		began := time.Now()
+		time.Sleep(near / 4) // as in recordCalmly
+		f.stagePairs(pairs)
 
-	// An unrecorded program writes after this race, and before its delayed request. No recorded answer shows that.
-	disturbed, disturbedFrom := &pair{path: "/trigger", wrong: true}, time.Now()
-	f.stagePairs([]*pair{disturbed})
-	f.client("psql", "-d", "races", "-c", "delete from totals")
-	disturbed.took = time.Since(disturbedFrom) + f.pause/2
-	window := f.pullPairs(began, append(pairs, disturbed))
+		// An unrecorded program writes after this race, and before its delayed request. No recorded answer shows that.
+		disturbedFrom := time.Now()
+		f.stagePairs([]*pair{disturbed})
+		f.client("psql", "-d", "races", "-c", "delete from totals")
+		disturbed.took = time.Since(disturbedFrom) + f.pause/2
+		all := append(pairs, disturbed)
+		window = f.pullPairs(began, all)
+		return f.isCalm(window) && !slices.ContainsFunc(all, f.isClose)
+	})
 	f.ok("down", "--dir", "fleet")
 
 	dump, err := os.ReadFile(f.live + "/dump.sql")
@@ -38,6 +49,7 @@ func TestAScratchCopyDecidesARaceInAStore(t *testing.T) {
 		{pairs[1], "dump", "cured", ""},
 		{pairs[2], "wal", "cured", ""},
 		{pairs[3], "wal", "cured", ""},
+		{pairs[4], "wal", "inconclusive", "have expired"},
 		{disturbed, "wal", "inconclusive", "an unrecorded program wrote to totals"},
 		{pairs[0], "other", "inconclusive", `does not give the recorded answer to "select count(*) from bookings`},
 	} {
@@ -48,6 +60,11 @@ func TestAScratchCopyDecidesARaceInAStore(t *testing.T) {
 	if after := f.fingerprint(); after != before {
 		t.Errorf("the reruns changed a backup or a live store, from\n%s\nto\n%s", before, after)
 	}
+}
+
+// isClose reports whether a stall has put a pair's second request near to either end of the first's pause, as the window has them.
+func (f *storeFleet) isClose(p *pair) bool {
+	return (p.second.Time.Sub(p.first.Time) - f.gap(p)).Abs() > f.pause/4
 }
 
 // fingerprint describes the backups, and what the live stores hold.

@@ -22,7 +22,7 @@ var buildStores = sync.OnceValues(func() ([]byte, error) {
 	return cmd.CombinedOutput()
 })
 
-// A storeFleet is two replicas of the program in testdata/stores, with a live PostgreSQL and Redis, and their backups.
+// A storeFleet is some replicas of the program in testdata/stores, with a live PostgreSQL and Redis, and their backups.
 type storeFleet struct {
 	*fleet
 	pause     time.Duration // the program's
@@ -31,6 +31,10 @@ type storeFleet struct {
 }
 
 func newStoreFleet(t *testing.T, pause time.Duration) *storeFleet {
+	return newStoreFleetOf(t, pause, 2)
+}
+
+func newStoreFleetOf(t *testing.T, pause time.Duration, replicas int) *storeFleet {
 	needs.Programs(t)
 	f := &storeFleet{fleet: newFleet(t), pause: pause}
 	if out, err := buildStores(); err != nil {
@@ -44,13 +48,13 @@ func newStoreFleet(t *testing.T, pause time.Duration) *storeFleet {
 		text := fmt.Sprintf("stores:\n- {address: %q, kind: postgres, %s}\n- {address: %q, kind: redis, %s}\n", f.at(5432), files[0], f.at(6379), files[1])
 		f.must(os.WriteFile(f.scratchFile(name), []byte(text), 0o644))
 	}
-	for i := range 2 {
+	for i := range replicas {
 		f.processes = append(f.processes, map[string]any{
 			"name": fmt.Sprint("desk-", i+1), "service": "desk", "host": "us-1", "command": []string{binaries + "/stores", "serve", f.at(desk + i)},
 			"env": map[string]string{"PAUSE": pause.String(), "POSTGRES": "postgres://app:secret@" + f.at(5432) + "/races?sslmode=disable", "REDIS": f.at(6379)},
 		})
 	}
-	f.up(desk, otherDesk)
+	f.up(desk, otherDesk, desk+replicas-1)
 	return f
 }
 
@@ -83,7 +87,7 @@ func (f *storeFleet) startPostgres() {
 	f.must(os.WriteFile(f.live+"/data/pg_hba.conf", []byte(access), 0o600))
 	schema, err := os.ReadFile("testdata/stores/schema.sql")
 	f.must(cmp.Or(err, os.WriteFile(f.live+"/schema.sql", schema, 0o644)))
-	f.serve(f.live, f.bin+"/postgres", "-D", "data", "-h", f.host, "-k", f.live, "-F", "-N", "400", "--ssl=on", "--archive_mode=on", "--archive_command=cp %p ../partial && mv ../partial ../archive/%f")
+	f.serve(f.live, f.bin+"/postgres", "-D", "data", "-h", f.host, "-k", f.live, "-F", "-N", "800", "--ssl=on", "--archive_mode=on", "--archive_command=cp %p ../partial && mv ../partial ../archive/%f")
 	f.eventually("PostgreSQL is ready", func() bool { return exec.Command(f.bin+"/pg_isready", "-h", f.live).Run() == nil })
 	f.client("psql", "-d", "postgres", "-v", "ON_ERROR_STOP=1", "-f", "schema.sql")
 	f.client("pg_basebackup", "-D", "base", "-c", "fast", "-X", "none", "--no-sync")
@@ -106,7 +110,10 @@ func (f *storeFleet) race(path string, gap time.Duration, late [2]time.Duration)
 	key = fmt.Sprintf("key-%05d", f.keys.Add(1))
 	var both sync.WaitGroup
 	for i, who := range []string{"first", "second"} {
-		time.Sleep(gap * time.Duration(i))
+		if i > 0 {
+			f.eventually("the first request has begun", func() bool { return f.printed("serving " + key) })
+			time.Sleep(gap)
+		}
 		both.Go(func() {
 			f.call("POST", desk+i, fmt.Sprintf("%s?key=%s&who=%s-%s&late=%v", path, key, who, key, late[i]))
 		})
@@ -154,7 +161,7 @@ func (f *storeFleet) warmUp(pairs []*pair) {
 // pullPairs returns a window from a time on, with room for each pair to be delayed until it had ended, and finds their deliveries.
 func (f *storeFleet) pullPairs(began time.Time, pairs []*pair) (window string) {
 	longest := slices.MaxFunc(pairs, func(a, b *pair) int { return cmp.Compare(a.took, b.took) }).took
-	window = f.pull("window", began, time.Now().Add(2*longest+f.pause))
+	window = f.pull(fmt.Sprint("window-", began.UnixMilli()), began, time.Now().Add(2*longest+f.pause))
 	f.archive()
 	deliveries := map[string]event{}
 	for _, e := range list[event](f.fleet, "find", window, "&who=") {

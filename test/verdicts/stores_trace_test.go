@@ -49,6 +49,8 @@ func TestTracesCrossAProxyAndNameTheOperationsOfStores(t *testing.T) {
 	f.pull("before", time.Now(), time.Now().Add(4*time.Second), "--partial")
 	from := time.Now()
 	requests := f.load("client", 300, ways...)
+	f.call("GET", 7001, "/twin?id=first")
+	f.must(exec.Command("redis-cli", "-h", f.host, "lpush", "listed", "twin").Run())
 	f.call("GET", 7001, "/consumed")
 	f.pull("w", from, time.Now().Add(time.Second), "--partial")
 
@@ -57,6 +59,13 @@ func TestTracesCrossAProxyAndNameTheOperationsOfStores(t *testing.T) {
 		if methods[method] < len(requests)/4 {
 			t.Errorf("%d spans are of %s: %v", methods[method], method, methods)
 		}
+	}
+
+	// Either of the equal records may be the unrecorded client's.
+	twin := list[operation](f, "find", "w", "/twin?id=first")[0]
+	traced := list[trace.Trace](f, "trace", "w", twin.ID)[0]
+	if slices.ContainsFunc(traced.Spans, func(s trace.Span) bool { return s.Kind == trace.Consumer }) || len(traced.Uncertain) == 0 {
+		t.Errorf("one of two equal records is linked: %+v", traced)
 	}
 
 	// The number is sent and returned in binary, on the connections with TLS and without.

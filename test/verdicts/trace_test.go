@@ -188,6 +188,7 @@ func TestTracesEqualTheServicesOwnLogs(t *testing.T) {
 	from := time.Now()
 	requests := f.load("client", 1000,
 		"pool", "list", "dispatcher", "batch", "grpc", "http2", "ticking", "lazy", "retry", "timeout", "children", "flight", "afterwards")
+	requests = append(requests, f.load("drainer", 30, "drainer")...)
 	f.pull("w", from, time.Now().Add(time.Second), "--partial")
 	f.checkTraces("w", requests)
 }

@@ -77,7 +77,9 @@ type incident struct {
 func (f *fleet) record(path string, ports [2]int) (i incident) {
 	var all sync.WaitGroup
 	i.window = f.recordCalmly(aftermath, func() {
+		paid := f.count("paying for seat-")
 		all.Go(func() { i.miss = f.stage(race{path: path, ports: ports, gap: far}, false) })
+		f.eventually("the near miss is under way", func() bool { return f.count("paying for seat-") > paid })
 		time.Sleep(near / 2)
 		i.double = f.stage(race{path: path, ports: ports, gap: near}, true)
 		all.Wait()
@@ -104,7 +106,12 @@ func TestARaceInMemoryGetsEveryVerdict(t *testing.T) {
 	f.up(desk)
 	i := f.record("/memory", [2]int{desk, desk})
 	f.expectEveryVerdict(i)
-	f.expect(i.window, i.second, cure, doubleBooking, "", "cured", "")
+	cured := f.expect(i.window, i.second, cure, doubleBooking, "", "cured", "")
+	if said := f.ok("diff", i.window, cured); !strings.HasPrefix(said, doubleBooking+" of * 1 → 0\n") {
+		t.Errorf("diff does not begin with the symptom's count:\n%s", said)
+	}
+	// The rival that raised the symptom is made again, and finds nothing.
+	f.expect(i.window, f.delivery(i.window, "desk", "first-"+i.double), "2s", doubleBooking, i.double, "cured", "")
 
 	// The second booking would still be made, after the window.
 	late := f.expect(i.window, i.second, "1m", doubleBooking, i.double, "inconclusive", "ends too soon")
@@ -190,20 +197,25 @@ func TestStoresAreTrustedOnlyWhereNoWriteHasChangedSides(t *testing.T) {
 	f.up(desk, otherDesk)
 	paths := []string{"/memory", "/postgres", "/redis"}
 	f.traffic = func(n int) {
-		f.call("POST", desk+n%2, fmt.Sprintf("%s?seat=%s&who=someone", paths[n%3], fresh("other")))
+		f.call("POST", desk+n%2, fmt.Sprintf("%s?seat=%s&who=someone", paths[n%3], fresh("else"))) // it reads the same price as a seat does
 	}
 	f.amidTraffic(func() {}, 4*time.Second) // so that the windows begin after the statements were prepared
 
 	f.expectEveryVerdict(f.record("/memory", [2]int{desk, desk}))
-	for path, read := range map[string]string{"/postgres": "select count(*) from bookings", "/redis": "exists"} {
+	for _, c := range [][2]string{{"/redis", "exists"}, {"/postgres", "select count(*) from bookings"}} {
+		path, read := c[0], c[1]
 		i := f.record(path, [2]int{desk, otherDesk})
 		guessed := f.expect(i.window, i.second, cure, doubleBooking, i.double, "inconclusive", read)
 		f.expect(i.window, i.firstOfMiss, i.missedBy, doubleBooking, i.miss, "inconclusive", i.miss)
-		f.expect(i.window, i.second, "1us", doubleBooking, i.double, "persists", "")
-		f.expect(i.window, i.firstOfMiss, "20ms", doubleBooking, i.miss, "absent", "")
 		if first, _, _ := strings.Cut(f.ok("diff", i.window, guessed), "\n"); !strings.Contains(first, "CANNOT BE TRUSTED") || !strings.Contains(first, i.double) {
 			t.Errorf("diff does not begin with the guess: %s", first)
 		}
+		if path == "/postgres" { // a read that passes another's visit is a guess, since a trigger may link the two tables
+			f.traffic = nil
+			i = f.record(path, [2]int{desk, otherDesk})
+		}
+		f.expect(i.window, i.second, "1us", doubleBooking, i.double, "persists", "")
+		f.expect(i.window, i.firstOfMiss, "20ms", doubleBooking, i.miss, "absent", "")
 	}
 }
 

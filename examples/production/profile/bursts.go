@@ -31,6 +31,9 @@ func (f *Fleet) bursts(ctx context.Context, seed uint64, length time.Duration) (
 			continue
 		}
 		random := rand.New(rand.NewPCG(seed, random.Uint64()))
+		if !f.owns(p.listener().Addr()) {
+			continue
+		}
 		group.Go(func() error {
 			for period := time.Duration(0); ; period += burstEvery {
 				at, cores := period+time.Duration(random.Int64N(int64(burstEvery))), f.Compute*(1+3*random.Float64())

@@ -19,18 +19,21 @@ type Run struct {
 
 // Reports are what larkspur-load printed in a run, as JSON.
 type Reports struct {
-	Customers []byte
+	Customers []byte // nil on a member that has none
 	Bursts    [][]byte
 }
 
 // Drive returns once a run's requests and faults have all ended. It fails if a customer got a wrong answer.
 func (f *Fleet) Drive(ctx context.Context, run Run) (seen Reports, err error) {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		report, err := harness.Execute(f.Load(ctx, "-for", run.Length.String(), "-seed", fmt.Sprint(run.Seed)))
-		seen.Customers = report.Stdout
-		return err
-	})
+	var group errgroup.Group
+	group.Go(func() error { return harness.SleepUntil(ctx, time.Now().Add(run.Length)) }) // other members' customers may be the only ones
+	if share := f.layout.shareOfCustomers(f.Team.Me); share > 0 {
+		group.Go(func() error {
+			report, err := harness.Execute(f.Load(ctx, "-for", run.Length.String(), "-share", fmt.Sprint(share), "-seed", fmt.Sprint(run.Seed+uint64(f.Team.Me)<<32)))
+			seen.Customers = report.Stdout
+			return err
+		})
+	}
 	group.Go(func() (err error) {
 		seen.Bursts, err = f.bursts(ctx, run.Seed, run.Length)
 		return err

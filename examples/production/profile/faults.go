@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -39,6 +40,7 @@ func (f *Fleet) Losses() []Loss {
 }
 
 // faults deals the profile's faults for some time, and returns once the last has ended. The same seed gives the same faults.
+// Every member of a team deals all of them, and each takes effect on the member that has its victim.
 func (f *Fleet) faults(ctx context.Context, seed uint64, length time.Duration) error {
 	loseHostEvery := Cycle
 	if length >= longWindow {
@@ -124,11 +126,13 @@ func (f *Fleet) Deploy(ctx context.Context, service string, b Build) error {
 
 // LoseRecorder kills one of the recorders, if there are any. It comes back with an empty disk.
 func (f *Fleet) LoseRecorder(pick int) {
-	recorders := f.Nodes(Recorder)
-	if len(recorders) == 0 {
+	recorders, own := f.recorders(), f.Nodes(Recorder)
+	slices.SortFunc(recorders, func(a, b recorder) int { return strings.Compare(a.name, b.name) })
+	i := slices.IndexFunc(own, func(n *Node) bool { return n.Name == recorders[pick%len(recorders)].name })
+	if i < 0 {
 		return
 	}
-	n := recorders[pick%len(recorders)]
+	n := own[i]
 	f.Log("%s is lost, with its disk", n.Name)
 	n.mu.Lock()
 	n.afterExit = func() error { return os.RemoveAll(f.path("data", n.Name)) }
@@ -152,6 +156,9 @@ func (f *Fleet) LoseHost(ctx context.Context, name string) error {
 		return fmt.Errorf("the fleet has no host %q", name)
 	}
 	h := f.layout.Hosts[i]
+	if !f.owns(h.Address) {
+		return nil
+	}
 	name = h.currentName()
 	f.Log("host %s vanishes", name)
 	// Its processes stop first, so that they do not run on while the link goes. They die last, so that no peer is told.

@@ -23,7 +23,8 @@ type layout struct {
 	Hosts     []*host
 	Processes []*process
 
-	proxied map[netip.AddrPort]bool // the listeners behind a proxy, and whether each speaks gRPC
+	placement `yaml:"-"`
+	proxied   map[netip.AddrPort]bool // the listeners behind a proxy, and whether each speaks gRPC
 }
 
 // A host is a place for services. When its machine vanishes, another takes the place, under a new name.
@@ -51,6 +52,10 @@ type process struct {
 }
 
 func (p *process) listensAt() string { return p.Command[slices.Index(p.Command, "-listen")+1] }
+
+func (p *process) listener() netip.AddrPort {
+	return netip.MustParseAddrPort(strings.TrimPrefix(p.listensAt(), "tls://"))
+}
 
 // A route is how one process reaches another.
 type route int
@@ -80,6 +85,9 @@ func (f *Fleet) layOut(ctx context.Context) error {
 		return err
 	}
 	if err := yaml.Unmarshal(generated.Stdout, &f.layout); err != nil {
+		return err
+	}
+	if err := f.place(); err != nil {
 		return err
 	}
 	f.layout.chooseComputing()
@@ -126,7 +134,7 @@ func (l *layout) via(r route, callee string, grpc bool) string {
 		address = virtual(address, snatOffset)
 	case r == throughProxy:
 		l.proxied[listener] = grpc
-		address = addressIn(clusterOf(address), proxyByte) // no two processes have one port, so it names the callee
+		address = memberAddress(clusterOf(address), proxyNet, l.owners[address]) // no two processes have one port, so it names the callee
 	}
 	return strings.TrimSuffix(callee, plain) + netip.AddrPortFrom(address, listener.Port()).String()
 }

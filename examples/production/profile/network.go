@@ -10,15 +10,21 @@ import (
 // Clusters are the fleet's three regions.
 var Clusters = [...]string{"us", "eu", "ap"}
 
-// Cluster c, from 0, has the addresses 10.(c+1).0.0/16. Its hosts begin at 10.(c+1).1.1, and its other machines
+// Cluster c, from 0, has the addresses 10.(c+1).0.0/16. Its hosts begin at 10.(c+1).1.1, and its stores and recorders
 // are in 10.(c+1).0.0/24, at these last bytes.
 const (
-	routerByte   = 1
-	proxyByte    = 2
 	cacheByte    = 3
 	databaseByte = 4 // only in the first cluster
-	engineerByte = 5 // likewise
 	recorderByte = 11
+)
+
+// A subnet is the third byte of the addresses of a kind of machine that every member of the team has.
+type subnet byte
+
+const (
+	engineerNet subnet = 252 + iota // only in the first cluster
+	proxyNet
+	routerNet
 )
 
 // Adding one of these to the second byte of a host's address gives a virtual address of that host.
@@ -27,10 +33,7 @@ const (
 	snatOffset = 32 // the host's router does, and changes the caller's address and port too, as a balancer would
 )
 
-const (
-	customersAddress = "198.51.100.1" // it is public, and next to every cluster
-	mtu              = 9000
-)
+const mtu = 9000
 
 const (
 	hostRules = `table ip profile { chain output { type nat hook output priority -100;
@@ -43,6 +46,21 @@ const (
 
 func addressIn(cluster, last int) netip.Addr {
 	return netip.AddrFrom4([4]byte{10, byte(cluster + 1), 0, byte(last)})
+}
+
+func memberAddress(cluster int, kind subnet, member int) netip.Addr {
+	return netip.AddrFrom4([4]byte{10, byte(cluster + 1), byte(kind), byte(member + 1)})
+}
+
+func rangeOf(cluster int, kind subnet) netip.Prefix {
+	return netip.PrefixFrom(memberAddress(cluster, kind, 0), 24).Masked()
+}
+
+// allCustomers are public addresses, and are next to every cluster.
+var allCustomers = netip.PrefixFrom(customersOf(0), 24).Masked()
+
+func customersOf(member int) netip.Addr {
+	return netip.AddrFrom4([4]byte{198, 51, 100, byte(member + 1)})
 }
 
 // hostAddress is that of the fleet's host number i. Hosts are dealt to the clusters in turn.
@@ -59,7 +77,14 @@ func virtual(a netip.Addr, offset byte) netip.Addr {
 	return netip.AddrFrom4(b)
 }
 
-// A network is a router for each cluster, and the long links between them. It reaches nothing else.
+// actual is the address for which one in a cluster stands, if it is virtual.
+func actual(a netip.Addr) netip.Addr {
+	b := a.As4()
+	b[1] %= dnatOffset
+	return netip.AddrFrom4(b)
+}
+
+// A network is a member's router for each cluster, and the links between all routers. It reaches nothing else.
 type network struct {
 	routers [len(Clusters)]*machine
 	wan     wan
@@ -75,15 +100,9 @@ func (n *network) route(cluster int, router *machine) error {
 	if err != nil {
 		return err
 	}
-	own := addressIn(cluster, routerByte)
+	own := memberAddress(cluster, routerNet, n.wan.team.Me)
 	commands := []string{"link set lo up", fmt.Sprintf("addr add %v/32 dev lo", own), fmt.Sprintf("link set wan mtu %d txqueuelen 10000 up", mtu)}
-	for other := range Clusters {
-		for _, offset := range []byte{0, snatOffset} {
-			if other != cluster {
-				commands = append(commands, fmt.Sprintf("route add %v/16 dev wan", virtual(addressIn(other, 0), offset)))
-			}
-		}
-	}
+	commands = append(commands, "route add 10.0.0.0/8 dev wan", fmt.Sprintf("route add %v dev wan", allCustomers))
 	return errors.Join(router.ip(commands...),
 		router.configure("nft -f -", fmt.Sprintf(routerRules, virtual(addressIn(cluster, 0), snatOffset), own)))
 }
@@ -93,16 +112,18 @@ func cable(a netip.Addr) string { return fmt.Sprintf("to%x", a.As4()) }
 
 // plug links a machine to a cluster's router, by which it then reaches a range of addresses.
 func (n *network) plug(m *machine, a netip.Addr, cluster int, reaches string) error {
-	device := fmt.Sprint("eth", cluster)
+	device, router := fmt.Sprint("eth", cluster), memberAddress(cluster, routerNet, n.wan.team.Me)
 	err := n.routers[cluster].ip(
 		fmt.Sprintf("link add name %s mtu %d type veth peer name %s mtu %[2]d netns %[4]d", cable(a), mtu, device, m.thread),
+		fmt.Sprintf("addr add %v/32 dev %s", router, cable(a)), // with arp_ignore, only a link's own address is answered for
 		fmt.Sprintf("link set %s up", cable(a)),
+		fmt.Sprintf("route replace throw %v/32 metric 1", a), // once it is unplugged, it is not sought on the wan
 		fmt.Sprintf("route add %v/32 dev %s", a, cable(a)))
 	if err != nil {
 		return err
 	}
 	return m.ip("link set lo up", fmt.Sprintf("addr add %v/32 dev %s", a, device), fmt.Sprintf("link set %s up", device),
-		fmt.Sprintf("route add %s via %v dev %s onlink", reaches, addressIn(cluster, routerByte), device))
+		fmt.Sprintf("route add %s via %v dev %s onlink", reaches, router, device))
 }
 
 // unplug cuts a machine off, so that its peers get no word of what becomes of its connections.

@@ -1,4 +1,4 @@
-// Package profile runs Larkspur as it would run in production, on one machine.
+// Package profile runs Larkspur as it would run in production, on one computer or on a Team of them.
 //
 // Every host, recorder, proxy and store is a machine of its own: a set of namespaces, linked to its cluster's
 // router. Nodes are started as the runbook says, and not by "reprise up", so any release can be run, or none.
@@ -39,9 +39,13 @@ type Options struct {
 	Programs        Programs
 	Build           Build // with Stock, there are no agents and no recorders
 	Processes       int
-	Hosts           int // if 0, one for five processes
+	Hosts           int   // if 0, one for five processes
+	Groups          int   // of three recorders, in each cluster; if 0, one
+	Team            *Team // if nil, this computer runs it all
+	Servers         int   // how many of the team's members have the caches and the recorders
 	CheckpointEvery time.Duration
 	Compute         float64 // scales the handlers' work; at 1, each process that computes averages 0.2 of a core
+	SmallLogs       bool    // as in the config
 	Log             func(format string, args ...any)
 }
 
@@ -49,13 +53,16 @@ type Options struct {
 func (o *Options) AddFlags(flags *flag.FlagSet) {
 	flags.IntVar(&o.Processes, "processes", 30, "the fleet's size, from 12 to 2400")
 	flags.IntVar(&o.Hosts, "hosts", 0, "how many hosts (default: one for five processes)")
+	flags.IntVar(&o.Groups, "groups", 1, "how many groups of three recorders each cluster has")
 	flags.DurationVar(&o.CheckpointEvery, "checkpoint-every", time.Minute, "the length of an epoch")
+	flags.BoolVar(&o.SmallLogs, "small-logs", false, "set small_logs in the fleet's config")
 	flags.Float64Var(&o.Compute, "compute", 1, "scales the work of the handlers that compute: at 1, a fifth of the processes average 0.2 of a core, with bursts of up to 4")
 }
 
-// A Fleet is a running profile.
+// A Fleet is this computer's part of a running profile.
 type Fleet struct {
 	Options
+	Engineer
 	layout              layout
 	network             network
 	engineer, customers *machine
@@ -73,6 +80,9 @@ func Start(ctx context.Context, o Options) (f *Fleet, err error) {
 	if os.Geteuid() != 0 {
 		return nil, errors.New("the production profile needs root, to make its machines and their network")
 	}
+	if o.Groups < 0 || o.Groups > maxGroups {
+		return nil, fmt.Errorf("a cluster has from 1 to %d groups of recorders, not %d", maxGroups, o.Groups)
+	}
 	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
 		return nil, err
 	}
@@ -83,17 +93,25 @@ func Start(ctx context.Context, o Options) (f *Fleet, err error) {
 		return nil, fmt.Errorf("the fleet needs a new folder: %w", err)
 	}
 	o.Hosts = cmp.Or(o.Hosts, max(len(Clusters), o.Processes/5))
+	o.Groups, o.Team = cmp.Or(o.Groups, 1), cmp.Or(o.Team, new(Team))
 	f = &Fleet{Options: o}
+	f.Engineer = Engineer{Program: o.Programs.Reprise(), Config: f.path("config.yaml"), Scratch: f.path("scratch.yaml")}
+	f.Team.logs.Store(new(f.path("logs")))
 	if err := errors.Join(os.Mkdir(f.path("logs"), 0o755), os.Mkdir(f.path("data"), 0o755), f.install(o.Build)); err != nil {
 		return nil, err
 	}
-	for _, step := range []func(context.Context) error{f.layOut, f.startNetwork, f.startServers, f.namePeers, f.startHosts} {
+	for _, step := range []func(context.Context) error{f.layOut, f.startNetwork, f.startServers, f.awaitTeam, f.namePeers, f.startHosts, f.awaitTeam} {
 		if err := step(ctx); err != nil {
 			f.Stop()
 			return nil, err
 		}
 	}
 	return f, nil
+}
+
+func (f *Fleet) awaitTeam(ctx context.Context) error {
+	_, err := Gather(ctx, f.Team, true)
+	return err
 }
 
 // Stop powers every machine off at once.
@@ -104,30 +122,11 @@ func (f *Fleet) Stop() {
 		f.supervisors.Go(m.powerOff)
 	}
 	f.supervisors.Wait()
-	for _, tunnel := range f.network.wan.tunnels {
-		tunnel.Close()
-	}
+	f.network.wan.close()
 }
 
 func (f *Fleet) path(parts ...string) string {
 	return filepath.Join(f.Dir, filepath.Join(parts...))
-}
-
-// Config is the path of the fleet's config.
-func (f *Fleet) Config() string { return f.path("config.yaml") }
-
-// Scratch is the path of the file that describes the fleet's stores to a rerun.
-func (f *Fleet) Scratch() string { return f.path("scratch.yaml") }
-
-// Within is the start of a command that runs the rest on the engineer's machine, which is in the first cluster.
-func (f *Fleet) Within() []string { return f.engineer.within() }
-
-// Reprise is a command of Reprise's, on the engineer's machine.
-func (f *Fleet) Reprise(ctx context.Context, args ...string) *exec.Cmd {
-	args = slices.Concat(f.Within(), []string{f.Programs.Reprise()}, args)
-	cmd := harness.Command(ctx, args[0], args[1:]...)
-	cmd.Env = append(os.Environ(), "REPRISE_CONFIG="+f.Config())
-	return cmd
 }
 
 // Load is larkspur-load with some more flags, on the customers' machine.
@@ -186,6 +185,7 @@ func (f *Fleet) await(ctx context.Context, name string, ready func() bool) error
 }
 
 func (f *Fleet) startNetwork(context.Context) (err error) {
+	f.network.wan.team, f.network.wan.owners = f.Team, f.layout.owners
 	for _, link := range f.layout.Links {
 		a, b := slices.Index(Clusters[:], link.Between[0]), slices.Index(Clusters[:], link.Between[1])
 		f.network.wan.delay[a][b], f.network.wan.delay[b][a] = link.Delay, link.Delay
@@ -201,27 +201,32 @@ func (f *Fleet) startNetwork(context.Context) (err error) {
 		if err := f.network.route(cluster, router); err != nil {
 			return err
 		}
-		if err := f.network.plug(f.customers, netip.MustParseAddr(customersAddress), cluster, addressIn(cluster, 0).String()+"/16"); err != nil {
+		if err := f.network.plug(f.customers, customersOf(f.Team.Me), cluster, addressIn(cluster, 0).String()+"/16"); err != nil {
 			return err
 		}
 	}
-	for cluster := range Clusters {
-		go f.network.wan.carry(cluster)
+	if err := f.network.wan.start(); err != nil {
+		return err
 	}
 	if f.engineer, err = f.addMachine(); err != nil {
 		return err
 	}
-	return f.network.plug(f.engineer, addressIn(0, engineerByte), 0, "default")
+	f.Within = f.engineer.within()
+	return f.network.plug(f.engineer, memberAddress(0, engineerNet, f.Team.Me), 0, "default")
 }
 
 // startServers starts all that the hosts rely on.
 func (f *Fleet) startServers(ctx context.Context) error {
 	f.Log("starting the proxies, the stores and any recorders")
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return f.startDatabase(ctx) })
+	if f.owns(database.Addr()) {
+		group.Go(func() error { return f.startDatabase(ctx) })
+	}
 	group.Go(func() error { return f.startRecorders(ctx) })
 	for cluster := range Clusters {
-		group.Go(func() error { return f.startCache(ctx, cluster) })
+		if f.owns(cacheOf(cluster).Addr()) {
+			group.Go(func() error { return f.startCache(ctx, cluster) })
+		}
 		group.Go(func() error { return f.startProxy(ctx, cluster) })
 	}
 	return group.Wait()

@@ -66,7 +66,7 @@ func (f *Fleet) startDatabase(ctx context.Context) error {
 	for cluster := range Clusters {
 		stores = fmt.Appendf(stores, "  - {address: %q, kind: redis}\n", cacheOf(cluster))
 	}
-	return os.WriteFile(f.Scratch(), stores, 0o644)
+	return os.WriteFile(f.Scratch, stores, 0o644)
 }
 
 func (f *Fleet) postgresTool(ctx context.Context, name string, args ...string) error {
@@ -98,7 +98,7 @@ http {
 func (f *Fleet) startProxy(ctx context.Context, cluster int) error {
 	var servers strings.Builder
 	for listener, grpc := range f.layout.proxied {
-		if clusterOf(listener.Addr()) != cluster {
+		if clusterOf(listener.Addr()) != cluster || !f.owns(listener.Addr()) {
 			continue
 		}
 		fmt.Fprintf(&servers, upstream, listener.Port(), listener)
@@ -108,12 +108,16 @@ func (f *Fleet) startProxy(ctx context.Context, cluster int) error {
 			fmt.Fprintf(&servers, httpServer, listener.Port())
 		}
 	}
+	if servers.Len() == 0 {
+		return nil
+	}
+	workers := 1 + int(float64(f.Processes)*f.layout.shareOfCustomers(f.Team.Me))/600
 	name := "nginx-" + Clusters[cluster]
 	config := f.path(name + ".conf")
-	if err := os.WriteFile(config, fmt.Appendf(nil, proxyConfig, 1+f.Processes/600, &servers), 0o644); err != nil {
+	if err := os.WriteFile(config, fmt.Appendf(nil, proxyConfig, workers, &servers), 0o644); err != nil {
 		return err
 	}
-	return f.startOutside(ctx, name, netip.AddrPortFrom(addressIn(cluster, proxyByte), 6000), "nginx", "-c", config)
+	return f.startOutside(ctx, name, netip.AddrPortFrom(memberAddress(cluster, proxyNet, f.Team.Me), 6000), "nginx", "-c", config)
 }
 
 // startOutside runs a server that is not recorded, on a machine of its own, and returns once it listens.

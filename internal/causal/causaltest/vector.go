@@ -19,7 +19,7 @@ func NewVectors() *Vectors {
 	return &Vectors{clocks: map[causal.ID]map[uint64]uint64{}, latest: map[uint64]causal.ID{}}
 }
 
-// Add notes the next event of a process, and the events that it hears, which were added earlier.
+// Add notes the next event of a process, and the sends that it receives, which were added earlier.
 func (v *Vectors) Add(e causal.ID, hears ...causal.ID) {
 	clock := map[uint64]uint64{}
 	if previous, ok := v.latest[e.Process]; ok {

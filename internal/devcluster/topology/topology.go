@@ -33,7 +33,8 @@ type Topology struct {
 // A Cluster is a region: its hosts and recorders reach each other without delay.
 type Cluster struct {
 	Name        string        `yaml:"name"`
-	Recorders   int           `yaml:"recorders"`
+	Recorders   int           `yaml:"recorders"` // in each group
+	Groups      int           `yaml:"groups"`
 	ClockOffset time.Duration `yaml:"clock_offset"` // of its recorders' wall clocks
 	Machines    []string      `yaml:"machines"`     // its recorders are dealt out among these
 }
@@ -83,10 +84,13 @@ func (c Cluster) Recorder(i int) (name, machine string) {
 	return fmt.Sprintf("recorder-%s-%d", c.Name, i+1), machine
 }
 
+// Group names the cluster's group number i. The main one is number 0.
+func (c Cluster) Group(i int) string { return fmt.Sprintf("%s-group-%d", c.Name, i+1) }
+
 // Ports counts those that the fleet needs: for each recorder, one for callers in each cluster.
 func (t *Topology) Ports() (n int) {
 	for _, c := range t.Clusters {
-		n += c.Recorders * len(t.Clusters)
+		n += c.Groups * c.Recorders * len(t.Clusters)
 	}
 	return n
 }
@@ -151,7 +155,7 @@ func (c *checker) checkMachines() {
 }
 
 func (c *checker) checkClusters() {
-	const mostRecorders = 9
+	const maxRecorders, maxGroups = 9, 64
 	if n := len(c.Clusters); n == 0 || n > abi.MaxClusters {
 		c.file.At("clusters").Errorf("a fleet needs from 1 to %d clusters", abi.MaxClusters)
 	}
@@ -161,8 +165,15 @@ func (c *checker) checkClusters() {
 		if !at.Has("recorders") {
 			cl.Recorders = 3
 		}
-		if cl.Recorders < 1 || cl.Recorders > mostRecorders {
-			at.At("recorders").Errorf("a cluster needs from 1 to %d recorders", mostRecorders)
+		if !at.Has("groups") {
+			cl.Groups = 1
+		}
+		if cl.Groups < 1 || cl.Groups > maxGroups {
+			at.At("groups").Errorf("a cluster needs from 1 to %d groups of recorders", maxGroups)
+			continue
+		}
+		if cl.Recorders < 1 || cl.Recorders > maxRecorders {
+			at.At("recorders").Errorf("a cluster needs from 1 to %d recorders", maxRecorders)
 			continue
 		}
 		if len(c.Machines) > 0 && len(cl.Machines) == 0 {
@@ -171,7 +182,7 @@ func (c *checker) checkClusters() {
 		for j, m := range cl.Machines {
 			c.machines.Refer(at.At("machines", j), m)
 		}
-		for j := range cl.Recorders {
+		for j := range cl.Groups * cl.Recorders {
 			name, _ := cl.Recorder(j)
 			c.taken[name] = true
 		}

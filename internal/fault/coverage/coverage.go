@@ -64,15 +64,48 @@ func Read(receipts map[string][]byte) *Survey {
 // OfSenders returns the flows that other hosts need in order to judge some orders. Every host hears of each change to these,
 // so they have few digests, and streams of RPCs count only by their Calls.
 func OfSenders(flows []fault.Flow, orders []fault.Order) (needed []fault.Flow) {
-	const mostDigests = 16
+	const maxDigests = 16
 	for _, f := range flows {
 		namesIt := func(o fault.Order) bool { return faultmatch.NeedsTagsOf(new(o.Rule(0, 0)), partyOf(&f)) }
 		if !f.Headed && slices.ContainsFunc(orders, namesIt) {
-			f.Digests = f.Digests[:min(len(f.Digests), mostDigests)]
+			f.Digests = f.Digests[:min(len(f.Digests), maxDigests)]
 			needed = append(needed, f)
 		}
 	}
 	return needed
+}
+
+// HeadedSenders returns the processes that have lately sent tags in headers, if some of the faults name senders.
+// It leaves out as many as would not fit in a notice, and keeps those first that the faults name.
+func (s *Survey) HeadedSenders(faults []fault.Fault) (senders []fault.Sender) {
+	const overhead = 50 // bytes of JSON for each
+	var rules []abi.Rule
+	for _, f := range faults {
+		if rule := f.Rule(0, 0); faultmatch.NamesSender(&rule) {
+			rules = append(rules, rule)
+		}
+	}
+	room, listed := maxSenderBytes, map[uint64]bool{0: true}
+	for _, onlyNamed := range []bool{true, false} {
+		for i := range s.flows {
+			f := &s.flows[i]
+			size := overhead + len(f.Name) + len(f.Service) + len(f.Cluster)
+			wanted := func(r abi.Rule) bool { return !onlyNamed || faultmatch.NeedsTagsOf(&r, partyOf(f)) }
+			if !listed[f.Process] && size <= room && slices.ContainsFunc(rules, wanted) {
+				listed[f.Process], room = true, room-size
+				senders = append(senders, fault.Sender{Process: f.Process, Name: f.Name, Service: f.Service, Cluster: f.Cluster})
+			}
+		}
+	}
+	return senders
+}
+
+// maxSenderBytes leaves room in a notice for the orders.
+const maxSenderBytes = 192 << 10
+
+// Unnamed is the finding for a fault that may have spared a message, since the receiver could not name the process that had tagged it.
+func Unnamed(process string) fault.Finding {
+	return fault.Finding{Unknown: fmt.Sprintf("%q got a message from a recorded process that had not heard of the fault, and whose name it could not find; the fault spared that", process)}
 }
 
 // Findings returns what the hosts have found of each order since it began.
@@ -93,7 +126,10 @@ func (s *Survey) Judge(f fault.Fault, receivers []fault.Flow) (found fault.Findi
 		switch {
 		case to.Unheld && faultmatch.HoldsInput(&rule, party):
 			return Unheld(to.Name)
-		case to.Unheld || !faultmatch.Concerns(&rule, party):
+		case to.Form == fault.SocketsInC && faultmatch.HoldsInput(&rule, party),
+			to.Form == fault.FilesInC && rule.Kind == abi.Disk && faultmatch.Concerns(&rule, party):
+			return fault.Finding{Failed: fmt.Sprintf("%q uses %s, which no fault can reach; aim the fault at other processes", to.Name, to.Form)}
+		case to.Unheld || to.Form == fault.SocketsInC || to.Form == fault.FilesInC || !faultmatch.Concerns(&rule, party):
 			continue
 		}
 		spared := func(from *fault.Flow) bool { return spares(&rule, from, to) }
@@ -123,7 +159,7 @@ func Unheld(process string) fault.Finding {
 // unidentifiedSenders returns the flows, of the processes that a rule names as senders, that have no tags of either sort.
 func (s *Survey) unidentifiedSenders(rule *abi.Rule) (senders []*fault.Flow) {
 	for i := range s.flows {
-		if f := &s.flows[i]; !f.Unheld && !f.Headed && faultmatch.NeedsTagsOf(rule, partyOf(f)) {
+		if f := &s.flows[i]; !f.Unheld && !f.Headed && f.Form != fault.FilesInC && faultmatch.NeedsTagsOf(rule, partyOf(f)) {
 			senders = append(senders, f)
 		}
 	}

@@ -32,6 +32,8 @@ func TestOnlyAFaultThatSparesARecordedSenderIsRefused(t *testing.T) {
 			fault.Flow{Name: "rpc", Cluster: "eu", Listener: "10.0.0.2:82", Unlisted: true, Headed: true, Digests: []uint32{10}},
 			fault.Flow{Name: "blocking", Cluster: "sa", Unheld: true},
 			fault.Flow{Name: "sharer", Cluster: "eu", Listener: "10.0.0.2:81"},
+			fault.Flow{Name: "sqlite", Cluster: "af", Form: fault.FilesInC},
+			fault.Flow{Name: "kafka", Cluster: "af", Form: fault.SocketsInC},
 			fault.Flow{Name: "scraped", Cluster: "eu", Listener: "10.0.0.2:9090", Unlisted: true},
 			fault.Flow{Name: "scraped", Cluster: "eu", Listener: "127.0.0.1:90", Network: "eu-1", Unlisted: true},
 		),
@@ -56,6 +58,11 @@ func TestOnlyAFaultThatSparesARecordedSenderIsRefused(t *testing.T) {
 		{fault.Fault{Kind: "partition", Between: []fault.Globs{"sa", "ap"}}, true},
 		{fault.Fault{Kind: "delay", To: "blocking", Method: "Commit"}, false},
 		{fault.Fault{Kind: "crash", Process: "blocking"}, false},
+		{fault.Fault{Kind: "disk", Process: "sqlite"}, true},
+		{fault.Fault{Kind: "delay", To: "sqlite"}, false},
+		{fault.Fault{Kind: "disk", Process: "kafka"}, false},
+		{fault.Fault{Kind: "delay", To: "kafka"}, true},
+		{fault.Fault{Kind: "delay", To: "kafka", Method: "Commit"}, false},
 		{fault.Fault{Kind: "crash", Process: "inherited"}, false},
 	} {
 		if found := Read(receipts).Predict(c.Fault); (found.Failed != "") != c.refused {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"reprise.dev/reprise/internal/beat"
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/format"
@@ -47,6 +48,8 @@ type Options struct {
 	Scanner       []string // as in cache.Options
 	HostDir       string
 	ServiceUsers  []uint32 // as in a hostdir.Config
+	PrivateDir    string   // as a hostdir.Config's Private
+	Platform      Platform // or nil
 	Log           *slog.Logger
 	Metrics       *metrics.Page
 	// Ready, if not nil, is called once the host's services can be recorded.
@@ -65,14 +68,17 @@ type Options struct {
 
 type agent struct {
 	Options
-	cluster  *client.Cluster
-	clock    *fleettime.Clock
-	board    *board.Board
-	spool    *spool.Spool
-	sink     *sink
-	renamed  renaming
-	cache    *cache.Cache // nil if there is none
-	troubles troubles
+	fleet      *client.Fleet
+	cluster    *client.Cluster // the group that it ships to
+	clock      *fleettime.Clock
+	board      *board.Board
+	spool      *spool.Spool // that group's
+	shippers   []*shipper   // one for each spool, oldest first
+	sink       *sink
+	renamed    renaming
+	cache      *cache.Cache // nil if there is none
+	failureLog failureLog
+	shedding   shedTally
 
 	incarnation  uint64   // as in a summary
 	predecessors []uint64 // as in a roster.Applicant, until a join succeeds
@@ -83,15 +89,28 @@ type agent struct {
 
 	inherited  int64         // the last promise of an earlier boot, until it has been compared with the fleet's time
 	distrusted int64         // that promise, if it was far ahead
-	lost       string        // a loss that the next summary to be shipped must own up to
+	lost       string        // the reason for a loss of data, to be set on the next summary that is shipped
 	doubting   time.Time     // since when a majority has lacked a chunk that was shipped
 	chunksLost chan struct{} // tells the collector that what it stored before cannot be relied on
 
-	spoolDamaged atomic.Bool // some chunk may have left the spool without being shipped
+	oldSpools    atomic.Int32 // how many of other groups are left
+	spoolDamaged atomic.Bool  // some chunk may have left the spool without being shipped
 }
 
 // Run runs an agent until ctx ends or its disk fails.
-func Run(ctx context.Context, o Options) (err error) {
+func Run(ctx context.Context, o Options) error {
+	for {
+		life, move := context.WithCancelCause(ctx)
+		err := runOnce(life, o, move)
+		move(nil)
+		if err != nil || ctx.Err() != nil || !errors.Is(context.Cause(life), errMoving) {
+			return err
+		}
+	}
+}
+
+// runOnce runs an agent that ships to one group.
+func runOnce(ctx context.Context, o Options, move context.CancelCauseFunc) (err error) {
 	if _, _, err := o.Config.Cluster(o.Cluster); err != nil {
 		return err
 	}
@@ -101,7 +120,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	defer fleet.Close()
 	o.FS = cmp.Or(o.FS, vfs.Default)
-	a := &agent{Options: o, cluster: fleet.Cluster(o.Cluster), troubles: troubles{log: o.Log}, chunksLost: make(chan struct{}, 1), opened: make(chan struct{})}
+	a := &agent{Options: o, fleet: fleet, failureLog: failureLog{log: o.Log}, chunksLost: make(chan struct{}, 1), opened: make(chan struct{})}
 	if err := pack.MakeFolder(a.FS, o.Dir); err != nil {
 		return err
 	}
@@ -113,7 +132,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	if a.incarnation, err = hostdir.Incarnation(o.HostDir); err != nil {
 		return err
 	}
-	if err := a.openSpool(); err != nil {
+	if err := a.openSpool(ctx); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, a.spool.Close()) }()
@@ -134,9 +153,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	// These outlast ctx, to see the last flush off. None of them waits for the roster.
 	defer together(ctx,
 		a.clock.Run, a.watchBoard, a.report,
-		func(ctx context.Context) { a.ship(ctx, spool.Logs, "shipping logs", a.sendLogs) },
-		func(ctx context.Context) { a.ship(ctx, spool.Pieces, "shipping checkpoints", a.sendPieces) },
-		func(ctx context.Context) { a.ship(ctx, spool.Summaries, "shipping summaries", a.sendSummaries) },
+		a.shipAll, func(ctx context.Context) { a.awaitMove(ctx, move) },
 	)()
 	if joined, ok := a.enrol(ctx); ok {
 		return a.record(ctx, joined)
@@ -168,16 +185,16 @@ func together(ctx context.Context, tasks ...func(context.Context)) (stop func())
 	}
 }
 
-func (a *agent) openSpool() error {
+func (a *agent) openSpool(ctx context.Context) error {
 	hashKey, err := a.Config.Keys.HashKey()
 	if err != nil {
 		return err
 	}
-	s, latest, err := spool.Open(a.FS, filepath.Join(a.Dir, "spool"), int64(a.Config.SpoolSize))
+	latest, err := a.openSpools(ctx)
 	if err != nil {
 		return err
 	}
-	a.spool, a.sink = s, &sink{spool: s, cluster: a.cluster, hashKey: hashKey, seen: tally{holes: map[string]int64{}}}
+	a.sink = &sink{spool: a.spool, cluster: a.cluster, hashKey: hashKey, seen: tally{holes: map[string]int64{}}}
 	if a.lost = a.owed(); latest == nil {
 		return nil
 	}
@@ -207,14 +224,16 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 		return err
 	}
 	defer dir.Close()
-	a.tendPage(dir)
+	a.updatePage(dir)
 	close(a.opened)
 	defer together(ctx,
 		a.stayOnRoster,
-		func(ctx context.Context) { every(ctx, config.LinksPoll, func() { a.tendPage(dir) }) },
+		func(ctx context.Context) { every(ctx, config.LinksPoll, func() { a.updatePage(dir) }) },
 		func(ctx context.Context) { a.spreadListeners(ctx, dir) },
 		func(ctx context.Context) { a.spreadFaults(ctx, dir) },
 		func(ctx context.Context) { a.passOnModes(ctx, dir) },
+		func(ctx context.Context) { a.shedUnderOverload(ctx, dir) },
+		func(ctx context.Context) { a.updateTenants(ctx, dir) },
 	)()
 
 	ready := sync.OnceFunc(func() {
@@ -235,7 +254,8 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 		c, err := collect.New(dir, a.sink, collect.Config{
 			Host: a.Host, Cluster: a.Cluster, Incarnation: a.incarnation,
 			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard,
-			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.ownAddresses, Cache: frames,
+			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.ownAddresses, Cache: frames, Splicer: a.newSplicer(),
+			Inventory: a.inventory(dir),
 		})
 		if err != nil {
 			return err
@@ -262,7 +282,7 @@ func (a *agent) collect(ctx context.Context, c *collect.Collector) error {
 	}()
 	for running.Err() == nil {
 		// A run that lasts a while without an error has put the last one behind it.
-		mended := time.AfterFunc(3*a.Config.CutEvery, func() { a.troubles.note("collecting", nil) })
+		mended := time.AfterFunc(3*a.Config.CutEvery, func() { a.failureLog.note("collecting", nil) })
 		err := c.Run(running)
 		mended.Stop()
 		if errors.Is(err, hostdir.ErrDeleted) {
@@ -271,10 +291,10 @@ func (a *agent) collect(ctx context.Context, c *collect.Collector) error {
 		if errors.Is(err, pack.ErrSync) {
 			return fmt.Errorf("%w; start the agent again, on another disk if this recurs", err)
 		}
-		a.troubles.note("collecting", err)
+		a.failureLog.note("collecting", err)
 		client.Pause(running)
 	}
-	if ctx.Err() == nil || errors.Is(context.Cause(ctx), config.ErrReloading) {
+	if cause := context.Cause(ctx); ctx.Err() == nil || errors.Is(cause, config.ErrReloading) || errors.Is(cause, errMoving) {
 		return nil // the next collector takes over at once
 	}
 
@@ -285,7 +305,7 @@ func (a *agent) collect(ctx context.Context, c *collect.Collector) error {
 		err = c.Farewell(ctx)
 	}
 	if err := errors.Join(err, a.spool.AwaitEmpty(ctx)); err != nil {
-		_, unshipped := a.spool.Size()
+		_, unshipped := a.spoolSize()
 		a.Log.Warn("stopping with work left for the next start", "unshipped_bytes", unshipped, "error", err)
 	}
 	return nil
@@ -308,7 +328,7 @@ func (a *agent) openHostDir() (*hostdir.Dir, error) {
 		Name: a.Host, Secret: secret, Cluster: uint64(place), Clusters: clusters, ClockOffset: a.clock.Offset(),
 		Epoch: a.Config.CheckpointEvery, Stagger: a.Config.Stagger(), MaxAhead: fleettime.MaxAhead,
 		RingSize: uint64(a.Config.RingSize), Spread: timeToSpread(a.Config), OutgrowAfter: a.Config.OutgrowAfter, Offload: offloadSetting(a.Config),
-		Monotonic: a.Monotonic, Successors: true, ServiceUsers: a.ServiceUsers, Caches: a.cache != nil,
+		Monotonic: a.Monotonic, Successors: true, ServiceUsers: a.ServiceUsers, Caches: a.cache != nil, Private: a.PrivateDir,
 		Allocates: a.Monotonic == nil, // a simulation has no services, and cannot wait on a real socket
 		FirstPort: uint64(a.Config.CompanionPorts.First), LastPort: uint64(a.Config.CompanionPorts.Last), NoHeaderTo: a.Config.NoHeaderTo,
 	})
@@ -316,12 +336,7 @@ func (a *agent) openHostDir() (*hostdir.Dir, error) {
 
 // every calls f at intervals until ctx ends.
 func every(ctx context.Context, interval time.Duration, f func()) {
-	for tick := time.Tick(interval); ; {
-		select {
-		case <-tick:
-			f()
-		case <-ctx.Done():
-			return
-		}
+	for beat.Next(ctx, interval) {
+		f()
 	}
 }

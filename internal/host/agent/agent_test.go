@@ -87,7 +87,7 @@ func start(t *testing.T, clusters ...string) *fleet {
 			f.recorders = append(f.recorders, f.node(r.Name, "recorder", "--name", r.Name).start())
 		}
 	}
-	f.us = f.DialInsider().Cluster("us")
+	f.us = f.DialPrivileged().Cluster("us")
 	return f
 }
 

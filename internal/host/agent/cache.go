@@ -8,9 +8,11 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/cache"
+	"reprise.dev/reprise/internal/host/collect"
 	"reprise.dev/reprise/internal/host/spool"
 	"reprise.dev/reprise/internal/metrics"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/splice"
 	"reprise.dev/reprise/internal/store/board"
 	"reprise.dev/reprise/internal/store/client"
 )
@@ -21,7 +23,7 @@ func (a *agent) startCache(ctx context.Context) (stop func()) {
 		return func() {}
 	}
 	write := func(ctx context.Context) {
-		a.cache.Run(ctx, func(err error) { a.troubles.note("caching payloads", err) })
+		a.cache.Run(ctx, func(err error) { a.failureLog.note("caching payloads", err) })
 	}
 	return together(ctx, write, a.cache.Serve, a.followPins)
 }
@@ -36,6 +38,14 @@ func (a *agent) newCache() *cache.Cache {
 		Size: int64(a.Config.CacheSize), Reserve: int64(a.Config.SpoolSize), KeepFor: a.Config.KeepFor,
 		Now: func() int64 { return a.clock.Now() }, Upload: a.upload,
 	})
+}
+
+// newSplicer returns nil unless the config asks for small logs.
+func (a *agent) newSplicer() *collect.Splicer {
+	if !a.Config.SmallLogs || a.cache == nil {
+		return nil
+	}
+	return &collect.Splicer{Signer: splice.NewSigner(a.sink.hashKey), Confirm: a.cluster.Confirm}
 }
 
 // upload spools a cached frame, for the next summary to name. It leaves most of the spool to the logs.
@@ -63,7 +73,7 @@ func (a *agent) followPins(ctx context.Context) {
 		changed := a.board.Changed()
 		var pinned seal.Stretches
 		if json.Unmarshal(a.board.Read(board.Pinned)[a.Cluster], &pinned) == nil {
-			a.troubles.note("pinning cached payloads", a.cache.Pin(pinned))
+			a.failureLog.note("pinning cached payloads", a.cache.Pin(pinned))
 		}
 		select {
 		case <-changed:

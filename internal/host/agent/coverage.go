@@ -12,6 +12,7 @@ import (
 	"reprise.dev/reprise/internal/fault/coverage"
 	"reprise.dev/reprise/internal/host/collect"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/faultmatch"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/board"
 )
@@ -33,6 +34,12 @@ func (p *planner) review(ctx context.Context) {
 		if i := slices.IndexFunc(parties(), func(p party) bool { return p.spared == o.ID }); i >= 0 {
 			found = found.Or(coverage.Unheld(string(parties()[i].Name.Text())))
 		}
+		missedName := func(p party) bool {
+			return rule.Start <= p.unnamed && p.unnamed < rule.Until && faultmatch.NamesSender(&rule) && faultmatch.Concerns(&rule, &p.Party)
+		}
+		if i := slices.IndexFunc(parties(), missedName); i >= 0 {
+			found = found.Or(coverage.Unnamed(string(parties()[i].Name.Text())))
+		}
 		if slices.ContainsFunc(p.dir.Plan(), func(r abi.Rule) bool { return r.ID == o.ID && r.Failed }) {
 			found = found.Or(fault.Finding{Failed: "the agent of " + p.Host + " found that before it restarted"})
 		}
@@ -47,12 +54,12 @@ func (p *planner) review(ctx context.Context) {
 func (p *planner) postSenders(ctx context.Context, orders []fault.Order) {
 	flows := coverage.OfSenders(p.flows, orders)
 	encoded, _ := json.Marshal(fault.Receipt{Flows: flows, MoreFlows: p.streams.overflowed()}) // it holds nothing that can fail
-	if len(flows) == 0 || bytes.Equal(encoded, p.sendersPosted) && time.Since(p.sendersAt) < untaggedLife/3 {
+	if len(flows) == 0 || bytes.Equal(encoded, p.sendersPosted) && time.Since(p.sendersAt) < untaggedTTL/3 {
 		return
 	}
 	p.sendersPosted, p.sendersAt = encoded, time.Now()
 	now := p.clock.Now()
-	notice := &api.Notice{Key: board.Senders + p.Host, Value: encoded, Posted: now, Expires: now + untaggedLife.Microseconds()}
+	notice := &api.Notice{Key: board.Senders + p.Host, Value: encoded, Posted: now, Expires: now + untaggedTTL.Microseconds()}
 	go func() { _ = p.cluster.Post(ctx, notice) }() // it is repeated
 }
 

@@ -68,7 +68,7 @@ func (a *agent) enrol(ctx context.Context) (joined int64, ok bool) {
 func (a *agent) retry(ctx context.Context, step func(context.Context) error) bool {
 	for ; ctx.Err() == nil; client.Pause(ctx) {
 		err := step(ctx)
-		a.troubles.note("joining the roster", err)
+		a.failureLog.note("joining the roster", err)
 		if err == nil {
 			return true
 		}
@@ -107,8 +107,8 @@ func (a *agent) join(ctx context.Context, farewell int64) (roster.Roster, error)
 // A machine that restarts without a farewell ends its earlier incarnations by naming them as it enrols. The file
 // "incarnations" has the machine's identity on its first line, and then those that may still be on the roster.
 
-// mostPredecessors bounds that list, for a machine that keeps restarting while it is cut off.
-const mostPredecessors = 64
+// maxPredecessors bounds that list, for a machine that keeps restarting while it is cut off.
+const maxPredecessors = 64
 
 func (a *agent) incarnationsFile() string { return filepath.Join(a.Dir, "incarnations") }
 
@@ -141,7 +141,7 @@ func (a *agent) findPredecessors(r roster.Roster) {
 		}
 	}
 	earlier = slices.DeleteFunc(earlier, func(id uint64) bool { return id == a.incarnation || hostdir.IncarnationRuns(id) })
-	a.predecessors = earlier[:min(len(earlier), mostPredecessors)]
+	a.predecessors = earlier[:min(len(earlier), maxPredecessors)]
 	a.noteIncarnations()
 }
 

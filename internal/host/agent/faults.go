@@ -3,14 +3,12 @@ package agent
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"time"
 
 	"reprise.dev/reprise/internal/fault"
 	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/faultmatch"
-	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/board"
 )
 
@@ -20,8 +18,6 @@ type planner struct {
 	dir      *hostdir.Dir
 	aimed    map[uint64]int
 	senders  map[uint64]int
-	receipt  []byte
-	repeatAt time.Time // when a receipt that has Flows or Findings is posted again
 	flows    []fault.Flow
 	findings map[uint64]fault.Finding
 	// confirmAt is when other machines will know the listeners that were new as a fault that names senders began.
@@ -34,15 +30,17 @@ type planner struct {
 // spreadFaults keeps the host's plan up to date until ctx ends. Receipts go out by themselves,
 // so that a recorder which hangs cannot hold up the clearing of a fault.
 func (a *agent) spreadFaults(ctx context.Context, dir *hostdir.Dir) {
-	const lifetime = time.Minute // of a receipt
-	p := &planner{agent: a, dir: dir, receipt: []byte("{}")}
+	p := &planner{agent: a, dir: dir}
+	receipts := newReceiptPoster(a.Host)
 	for tick := time.Tick(time.Second); ctx.Err() == nil; {
 		changed := a.board.Changed()
-		if receipt := p.turn(); !bytes.Equal(receipt, p.receipt) || len(p.flows)+len(p.findings) > 0 && time.Now().After(p.repeatAt) {
-			p.receipt, p.repeatAt = receipt, time.Now().Add(lifetime/3)
-			now := a.clock.Now()
-			notice := &api.Notice{Key: board.Receipts + a.Host, Value: receipt, Posted: now, Expires: now + lifetime.Microseconds()}
-			time.AfterFunc(time.Until(p.confirmAt), func() { _ = a.cluster.Post(ctx, notice) }) // failing that, the command says that it did not reach us
+		hosts := bytes.Count(a.board.Read(board.Present)[a.Cluster], []byte("\n"))
+		if notices := receipts.next(p.turn(), hosts, a.clock.Now()); len(notices) > 0 {
+			time.AfterFunc(time.Until(p.confirmAt), func() {
+				for _, n := range notices { // one at a time, since a recorder of 0.5 refuses the second
+					_ = a.cluster.Post(ctx, n) // failing that, the command says that it did not reach us
+				}
+			})
 		}
 		select {
 		case <-changed:
@@ -54,7 +52,7 @@ func (a *agent) spreadFaults(ctx context.Context, dir *hostdir.Dir) {
 }
 
 // turn brings the plan up to date, and returns the receipt for it.
-func (p *planner) turn() []byte {
+func (p *planner) turn() fault.Receipt {
 	bulletin := fault.Gather(p.board.Read(board.Faults))
 	now := p.dir.Now()
 	rules := bulletin.Plan(p.dir.Plan(), now)
@@ -89,12 +87,14 @@ func (p *planner) turn() []byte {
 		receipt.Aimed[o.ID], receipt.Senders[o.ID] = n, senders
 	}
 	p.aimed, p.senders = receipt.Aimed, receipt.Senders
-	p.troubles.note("injecting faults", p.dir.SetPlan(rules))
+	if namesSender && p.Config.Faults {
+		p.failureLog.note("naming the senders of faults", p.dir.SetSenders(bulletin.SenderTable()))
+	}
+	p.failureLog.note("injecting faults", p.dir.SetPlan(rules))
 	if namesSender {
 		p.awaitNewListeners()
 	}
-	encoded, _ := json.Marshal(receipt) // it holds nothing that can fail
-	return encoded
+	return receipt
 }
 
 // awaitNewListeners puts off the receipts until other machines have heard of every listener here. Before that,
@@ -113,6 +113,7 @@ type party struct {
 	faultmatch.Party
 	listened int64  // as in abi.Ring
 	spared   uint64 // likewise
+	unnamed  int64  // likewise
 }
 
 // parties lists the host's living processes. One that cannot be read is the collector's to report.
@@ -122,7 +123,7 @@ func (p *planner) parties() (parties []party) {
 		if ring, err := p.dir.OpenRing(id); err == nil {
 			if ring.Alive() {
 				names := faultmatch.Party{Name: abi.NameOf(ring.Name), Service: abi.NameOf(ring.Service), Cluster: abi.NameOf(p.Cluster)}
-				parties = append(parties, party{names, ring.Listened(), ring.Spared()})
+				parties = append(parties, party{names, ring.Listened(), ring.Spared(), ring.Unnamed()})
 			}
 			_ = ring.Close()
 		}

@@ -28,9 +28,9 @@ func (a *agent) fenced() (hosts []string) {
 	return hosts
 }
 
-// tendPage brings up to date all that the host's services are told. Whatever else the fleet has
+// updatePage brings up to date all that the host's services are told. Whatever else the fleet has
 // to tell them comes the same way: as a notice on the board, copied to the page here.
-func (a *agent) tendPage(dir *hostdir.Dir) {
+func (a *agent) updatePage(dir *hostdir.Dir) {
 	dir.SetClockOffset(a.clock.Offset())
 	a.pageClock.Store(&pageClock{now: dir.Now(), setBack: dir.SetBack()})
 	dir.SetWallSkew(a.WallSkew)
@@ -42,7 +42,7 @@ func (a *agent) tendPage(dir *hostdir.Dir) {
 
 	if a.Links != "" {
 		links, err := config.ReadLinks(a.Links)
-		if a.troubles.note("reading the links", err); err == nil {
+		if a.failureLog.note("reading the links", err); err == nil {
 			for cluster, link := range links.Into(a.Config, a.Cluster, time.Now()) {
 				dir.SetLink(cluster, link)
 			}
@@ -53,14 +53,14 @@ func (a *agent) tendPage(dir *hostdir.Dir) {
 // report tells the recorders how the agent is doing, for 'reprise status' to show.
 func (a *agent) report(ctx context.Context) {
 	every(ctx, reportEvery, func() {
-		a.troubles.note("taking checkpoints", putOff(a.sink.last()))
-		health := &api.AgentHealth{Host: a.Host, Time: a.clock.Now(), Problem: a.troubles.String()}
-		health.SpoolBytes, health.UnshippedBytes = a.spool.Size()
+		a.failureLog.note("taking checkpoints", putOff(a.sink.last()))
+		health := &api.AgentHealth{Host: a.Host, Time: a.clock.Now(), Problem: a.failureLog.String()}
+		health.SpoolBytes, health.UnshippedBytes = a.spoolSize()
 		_ = a.cluster.Report(ctx, health) // shipping complains of recorders that cannot be reached
 	})
 }
 
-// putOff tells of the processes whose checkpoints are overdue in a summary, if there is one.
+// putOff returns an error that names the processes whose checkpoints are overdue in a summary, which may be nil.
 func putOff(s *format.Summary) error {
 	if s == nil {
 		return nil
@@ -72,16 +72,16 @@ func putOff(s *format.Summary) error {
 	return fmt.Errorf("put off by %d of its processes, whose inputs are being kept; by %s because %v", len(late), late[0].Name, late[0].Vitals.Delayed)
 }
 
-// troubles is what is going wrong at present. Each is logged as it begins and as it ends, and
+// failureLog is what is going wrong at present. Each is logged as it begins and as it ends, and
 // not at every try between.
-type troubles struct {
+type failureLog struct {
 	log *slog.Logger
 	mu  sync.Mutex
 	now map[string]error
 }
 
 // note records how the latest try at some work went.
-func (t *troubles) note(work string, err error) {
+func (t *failureLog) note(work string, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch failing := t.now[work] != nil; {
@@ -99,7 +99,7 @@ func (t *troubles) note(work string, err error) {
 	}
 }
 
-func (t *troubles) String() string {
+func (t *failureLog) String() string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var lines []string

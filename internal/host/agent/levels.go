@@ -21,8 +21,8 @@ type levelAndCause struct {
 	cause string
 }
 
-// mostCauses bounds the series of one process.
-const mostCauses = 32
+// maxCauses bounds the series of one process.
+const maxCauses = 32
 
 // add takes the process's report in a summary that promises some time.
 func (t *levelTally) add(r *format.Report, promised int64) {
@@ -46,7 +46,7 @@ func (t *levelTally) enter(at int64, level format.Level, cause string) {
 	next := levelAndCause{level, cause}
 	if t.through != 0 {
 		t.micros[t.now.level] += max(at-t.through, 0)
-		if next != t.now && (len(t.changes) < mostCauses || t.changes[next] > 0) {
+		if next != t.now && (len(t.changes) < maxCauses || t.changes[next] > 0) {
 			t.changes[next]++
 		}
 	}

@@ -75,7 +75,7 @@ func (a *agent) spreadListeners(ctx context.Context, dir *hostdir.Dir) {
 	d := &directory{agent: a, dir: dir, fleet: dir.Fleet(), started: time.Now(), ours: listeners{}, seen: map[string]time.Time{}}
 	every(ctx, listenersPoll, func() {
 		if err := d.turn(ctx); ctx.Err() == nil {
-			a.troubles.note("spreading listeners", err)
+			a.failureLog.note("spreading listeners", err)
 		}
 	})
 }
@@ -83,10 +83,6 @@ func (a *agent) spreadListeners(ctx context.Context, dir *hostdir.Dir) {
 // turn does nothing while nothing has changed, since a whole turn opens a file for every listener
 // of the fleet.
 func (d *directory) turn(ctx context.Context) error {
-	machine, err := machineAddresses()
-	if err != nil {
-		return err
-	}
 	recheck := !time.Now().Before(d.recheck)
 	present, err := d.dir.Listeners(func(name string) bool {
 		_, foreign := d.foreign[name]
@@ -112,6 +108,10 @@ func (d *directory) turn(ctx context.Context) error {
 		if present, err = d.dir.Listeners(reachable); err != nil {
 			return err
 		}
+	}
+	machine, err := machineAddresses()
+	if err != nil {
+		return err
 	}
 	if err := d.wholeTurn(ctx, machine, present, local, notices); err != nil {
 		return err

@@ -42,16 +42,17 @@ func (t *tally) add(s *format.Summary) {
 }
 
 func (a *agent) figures(sheet *metrics.Sheet) {
-	size, unshipped := a.spool.Size()
+	size, unshipped := a.spoolSize()
 	sheet.Gauge("agent_spool_bytes", "What the spool holds.", float64(size))
 	sheet.Gauge("agent_spool_limit_bytes", "What it may hold. Beyond that rings fill, and make holes.", float64(a.Config.SpoolSize))
 	sheet.Gauge("agent_unshipped_bytes", "What is not yet on a quorum of recorders.", float64(unshipped))
+	a.shedding.figures(sheet)
 	if a.cache != nil {
 		a.cacheFigures(sheet)
 	}
-	a.troubles.mu.Lock()
-	failing := slices.Collect(maps.Keys(a.troubles.now))
-	a.troubles.mu.Unlock()
+	a.failureLog.mu.Lock()
+	failing := slices.Collect(maps.Keys(a.failureLog.now))
+	a.failureLog.mu.Unlock()
 	for _, work := range failing {
 		sheet.Flag("agent_failing", "Work that failed at its last try. The log says why.", true, "work", work)
 	}

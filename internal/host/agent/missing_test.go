@@ -26,7 +26,7 @@ func TestAChunkIsNotGivenUpWhileARecorderThatMayHoldItIsDown(t *testing.T) {
 	f := recordertest.New(t, "us")
 	f.Start("us-2")
 	f.Start("us-3")
-	a, ids := &agent{cluster: f.Dial(config.RoleAgent).Cluster("us")}, []api.ID{{1}}
+	a, ids := &shipper{agent: new(agent), cluster: f.Dial(config.RoleAgent).Cluster("us")}, []api.ID{{1}}
 	anHourLater := func(done func(lost int, err error) bool) func() error {
 		return func() error {
 			a.doubting = time.Now().Add(-time.Hour)
@@ -50,7 +50,7 @@ func TestAChunkIsNotGivenUpWhileARecorderThatMayHoldItIsDown(t *testing.T) {
 func TestAnExpiredChunkIsGivenUpWhileOneRecorderIsDown(t *testing.T) {
 	t.Parallel()
 	f := recordertest.Start(t, "us")
-	a := &agent{cluster: f.Dial(config.RoleAgent).Cluster("us")}
+	a := &shipper{agent: new(agent), cluster: f.Dial(config.RoleAgent).Cluster("us")}
 	f.Stop("us-3")
 	must.Eventually(t, "giving it up", func() error {
 		if lost, err := a.missing(t.Context(), []api.ID{{1}}); len(lost) != 1 {
@@ -67,16 +67,17 @@ func TestAnExpiredChunkIsGivenUpWhileOneRecorderIsDown(t *testing.T) {
 }
 
 // openAgent opens the spool in a folder as a starting agent does. It ships only when the test says.
-func openAgent(t *testing.T, f *recordertest.Fleet, dir string) *agent {
+func openAgent(t *testing.T, f *recordertest.Fleet, dir string) *shipper {
 	o := Options{Config: f.Config, Host: "host", Cluster: "us", Dir: dir, FS: vfs.Default, Log: slog.New(slog.DiscardHandler)}
-	a := &agent{Options: o, cluster: f.Dial(config.RoleAgent).Cluster("us"), clock: fleettime.New(fleettime.Config{}), opened: make(chan struct{})}
-	must.Do(t, a.openSpool())
+	a := &agent{Options: o, fleet: f.Dial(config.RoleAgent), clock: fleettime.New(fleettime.Config{}), opened: make(chan struct{})}
+	a.cluster = a.fleet.Cluster("us")
+	must.Do(t, a.openSpool(t.Context()))
 	a.pageClock.Store(new(pageClock))
 	close(a.opened)
-	return a
+	return a.shippers[0]
 }
 
-func shipAll(t *testing.T, a *agent, lane spool.Lane, send func(context.Context, []*spool.Entry) (int, error)) {
+func shipAll(t *testing.T, a *shipper, lane spool.Lane, send func(context.Context, []*spool.Entry) (int, error)) {
 	batch := a.spool.Queued(lane)
 	must.Do(t, a.spool.Shipped(batch[:must.Get(send(t.Context(), batch))]))
 }
@@ -101,7 +102,7 @@ func TestASpoolOfTheFirstReleaseIsShippedWhole(t *testing.T) {
 	defer a.spool.Close()
 	shipAll(t, a, spool.Summaries, a.sendSummaries)
 
-	reader := f.DialInsider().Cluster("us")
+	reader := f.DialPrivileged().Cluster("us")
 	var stored []string
 	for _, e := range must.Get(reader.List(t.Context(), client.TopicSummaries, 0, 2)).Entries {
 		for _, name := range must.Get(format.ParseSummary(e.Summary)).Chunks() {
@@ -118,7 +119,7 @@ func TestASpoolThatTheFirstReleaseHadShippedBlocksAndSpoilsNothing(t *testing.T)
 	t.Parallel()
 	f, dir := recordertest.NewSmall(t, "us"), t.TempDir()
 	f.StartAll()
-	a, reader := openAgent(t, f, dir), f.DialInsider().Cluster("us")
+	a, reader := openAgent(t, f, dir), f.DialPrivileged().Cluster("us")
 	log := client.Item{ID: api.ID{1}, Body: []byte("named by its plain bytes")}
 	summary := summaryItem(&format.Summary{Host: "host", Cluster: "us", Since: 1, Time: 2, Log: log.ID, Reports: []format.Report{{Process: format.Process{Legacy: true}}}})
 	must.Do(t, reader.Put(t.Context(), log, summary))

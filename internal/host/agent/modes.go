@@ -26,7 +26,7 @@ func (a *agent) passOnModes(ctx context.Context, dir *hostdir.Dir) {
 		var again <-chan time.Time
 		if orders := mode.Gather(a.board.Read(board.Modes)); len(orders) > 0 {
 			receipt, err := a.applyModes(dir, orders)
-			a.troubles.note("passing on modes", err)
+			a.failureLog.note("passing on modes", err)
 			encoded, _ := json.Marshal(receipt) // it holds nothing that can fail
 			if err == nil && !bytes.Equal(encoded, posted) {
 				now := a.clock.Now()
@@ -64,7 +64,7 @@ func (a *agent) applyModes(dir *hostdir.Dir, orders mode.Orders) (mode.Receipt, 
 		if o, named := orders.For(a.Host, ring.Service, ring.Name, ring.Binary); named && ring.Alive() {
 			effect := receipt[o.Key()]
 			effect.Processes++
-			if !ring.Obeys() {
+			if !ring.SupportsModes() {
 				effect.Old++
 			}
 			receipt[o.Key()] = effect

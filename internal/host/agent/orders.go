@@ -84,7 +84,7 @@ func (a *agent) storeOrders(ctx context.Context, orders *board.Board, changed <-
 		}
 		changed, retry = orders.Changed(), nil
 		err := a.writeOrders(orders.News(&api.WatchRequest{}).Notices)
-		if a.troubles.note("storing orders", err); err != nil {
+		if a.failureLog.note("storing orders", err); err != nil {
 			retry = time.After(reportEvery)
 		}
 	}

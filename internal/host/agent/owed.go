@@ -11,7 +11,7 @@ import (
 	"reprise.dev/reprise/internal/store/pack"
 )
 
-// A summary that is dropped leaves a gap, which the next one to be shipped owns up to. The agent may
+// A summary that is dropped leaves a gap, which the next one to be shipped reports. The agent may
 // be killed between the two, so the cause is kept in a file. Without it the gap would be open for ever.
 
 func (a *agent) owedFile() string { return filepath.Join(a.Dir, "owed") }

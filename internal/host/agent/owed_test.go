@@ -22,18 +22,18 @@ func TestALossIsOwnedUpToByTheNextAgent(t *testing.T) {
 	// Each agent lives to ship one summary. The first's log is nowhere, so that summary is dropped.
 	for i, log := range []format.Hash{{1}, {}, {}} {
 		o := Options{Config: f.Config, Host: "host", Cluster: "us", Dir: dir, FS: vfs.Default, Log: slog.New(slog.DiscardHandler)}
-		a := &agent{Options: o, cluster: fleet.Cluster("us"), clock: fleettime.New(fleettime.Config{}), opened: make(chan struct{})}
+		a := &agent{Options: o, fleet: fleet, clock: fleettime.New(fleettime.Config{}), opened: make(chan struct{})}
 		a.pageClock.Store(new(pageClock))
 		close(a.opened)
-		must.Do(t, a.openSpool())
+		must.Do(t, a.openSpool(t.Context()))
 		must.Do(t, a.sink.Commit(t.Context(), &format.Summary{Host: "host", Cluster: "us", Since: int64(i + 1), Time: int64(i + 2), Log: log}))
 		batch := must.Get(a.spool.Next(t.Context(), spool.Summaries, batchItems))
-		must.Do(t, a.spool.Shipped(batch[:must.Get(a.sendSummaries(t.Context(), batch[len(batch)-1:]))]))
+		must.Do(t, a.spool.Shipped(batch[:must.Get(a.shippers[0].sendSummaries(t.Context(), batch[len(batch)-1:]))]))
 		must.Do(t, a.spool.Close())
 	}
 
 	lost := map[int64]string{}
-	for _, e := range must.Get(f.DialInsider().Cluster("us").List(t.Context(), client.TopicSummaries, 0, math.MaxInt64)).Entries {
+	for _, e := range must.Get(f.DialPrivileged().Cluster("us").List(t.Context(), client.TopicSummaries, 0, math.MaxInt64)).Entries {
 		s := must.Get(format.ParseSummary(e.Summary))
 		lost[s.Since] = s.Lost
 	}

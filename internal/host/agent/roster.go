@@ -14,7 +14,8 @@ import (
 	"reprise.dev/reprise/internal/store/roster"
 )
 
-// rejoinEvery is how often a host makes sure that it is on the roster, unprompted.
+// rejoinEvery is how often a host makes sure that it is on the roster, unprompted. Each join costs a whole roster,
+// so a cluster with more hosts than this has seconds makes only one a second between them.
 const rejoinEvery = time.Minute
 
 // ownAddresses lists the machine's addresses.
@@ -23,8 +24,12 @@ func (a *agent) ownAddresses() []netip.Addr {
 		return nil
 	}
 	machine, err := machineAddresses()
-	a.troubles.note("listing the machine's addresses", err)
-	return withoutBalanced(machine)
+	a.failureLog.note("listing the machine's addresses", err)
+	machine = withoutBalanced(machine)
+	if a.Platform != nil {
+		return slices.Concat(a.Platform.Addresses(), machine)
+	}
+	return machine
 }
 
 // addresses lists the first few of them, for the roster.
@@ -64,13 +69,13 @@ func (a *agent) stayOnRoster(ctx context.Context) {
 		if listed && slices.ContainsFunc(present, func(key string) bool { return key != own && hostOf(key) == a.Host }) {
 			twin = errors.New("another machine is enrolled under this name; give each its own --host, or if the other is dead, run `reprise hosts remove`")
 		}
-		a.troubles.note("keeping the host's name unique", twin)
-		if time.Since(joined) < rejoinEvery && (listed || notice == "") && outline == handled {
+		a.failureLog.note("keeping the host's name unique", twin)
+		if time.Since(joined) < max(rejoinEvery, time.Duration(len(present))*time.Second) && (listed || notice == "") && outline == handled {
 			return
 		}
 		r, err := a.join(ctx, 0)
 		if ctx.Err() == nil {
-			a.troubles.note("joining the roster", err)
+			a.failureLog.note("joining the roster", err)
 		}
 		if err == nil {
 			joined = time.Now()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"reprise.dev/reprise/internal/fleettime"
@@ -30,9 +31,43 @@ const batchItems = 256
 // have been damaged in the spool, and never shipped.
 const lastCopyWait = 45 * time.Second
 
+// A shipper carries one of the agent's spools to the group of recorders that it belongs to.
+type shipper struct {
+	*agent
+	path    string
+	spool   *spool.Spool
+	cluster *client.Cluster
+	saved   atomic.Pointer[savedChunks] // the latest batch
+}
+
+// savedChunks are some that a quorum has just synced. Asking after them again so soon would prove no more.
+type savedChunks struct {
+	ids  []api.ID
+	sent time.Time
+}
+
+// unconfirmed returns the given chunks that were not saved within the last cut.
+func (a *shipper) unconfirmed(ids []api.ID) []api.ID {
+	saved := a.saved.Load()
+	if saved == nil || time.Since(saved.sent) > a.Config.CutEvery {
+		return ids
+	}
+	return slices.DeleteFunc(ids, func(id api.ID) bool { return slices.Contains(saved.ids, id) })
+}
+
+func (a *shipper) shipLogs(ctx context.Context) { a.ship(ctx, spool.Logs, "shipping logs", a.sendLogs) }
+
+func (a *shipper) shipPieces(ctx context.Context) {
+	a.ship(ctx, spool.Pieces, "shipping checkpoints", a.sendPieces)
+}
+
+func (a *shipper) shipSummaries(ctx context.Context) {
+	a.ship(ctx, spool.Summaries, "shipping summaries", a.sendSummaries)
+}
+
 // ship empties one lane of the spool, batch by batch, until ctx ends. It never gives up on one.
 // A call to send returns how many of the entries it has dealt with.
-func (a *agent) ship(ctx context.Context, lane spool.Lane, what string, send func(context.Context, []*spool.Entry) (int, error)) {
+func (a *shipper) ship(ctx context.Context, lane spool.Lane, what string, send func(context.Context, []*spool.Entry) (int, error)) {
 	for {
 		batch, err := a.spool.Next(ctx, lane, batchItems)
 		sent := 0
@@ -45,7 +80,7 @@ func (a *agent) ship(ctx context.Context, lane spool.Lane, what string, send fun
 		if ctx.Err() != nil {
 			return
 		}
-		if a.troubles.note(what, err); err != nil {
+		if a.failureLog.note(what, err); err != nil {
 			client.Pause(ctx)
 		}
 	}
@@ -53,7 +88,7 @@ func (a *agent) ship(ctx context.Context, lane spool.Lane, what string, send fun
 
 // sendLogs stores chunks on a quorum. One that is damaged is passed over: the summary that names
 // it finds that out for itself.
-func (a *agent) sendLogs(ctx context.Context, batch []*spool.Entry) (int, error) {
+func (a *shipper) sendLogs(ctx context.Context, batch []*spool.Entry) (int, error) {
 	var items []*api.Item
 	for _, e := range batch {
 		it, err := a.spool.Read(e)
@@ -74,11 +109,19 @@ func (a *agent) sendLogs(ctx context.Context, batch []*spool.Entry) (int, error)
 	if len(items) == 0 {
 		return len(batch), nil
 	}
-	return len(batch), a.cluster.PutWrapped(ctx, items...)
+	saved := &savedChunks{sent: time.Now()}
+	if err := a.cluster.PutWrapped(ctx, items...); err != nil {
+		return 0, err
+	}
+	for _, it := range items {
+		saved.ids = append(saved.ids, api.ID(it.Label.Id))
+	}
+	a.saved.Store(saved)
+	return len(batch), nil
 }
 
 // sendPieces asks before it sends, since other hosts run the same binaries.
-func (a *agent) sendPieces(ctx context.Context, batch []*spool.Entry) (int, error) {
+func (a *shipper) sendPieces(ctx context.Context, batch []*spool.Entry) (int, error) {
 	ids := make([]api.ID, len(batch))
 	for i, e := range batch {
 		ids[i] = e.ID
@@ -99,7 +142,7 @@ func (a *agent) sendPieces(ctx context.Context, batch []*spool.Entry) (int, erro
 
 // sendSummaries stores summaries in order, each only once every chunk that it names is seen on a
 // quorum. So a host's latest summary on a quorum vouches for all that the host said before it.
-func (a *agent) sendSummaries(ctx context.Context, batch []*spool.Entry) (int, error) {
+func (a *shipper) sendSummaries(ctx context.Context, batch []*spool.Entry) (int, error) {
 	distrusted, err := a.checkClock(ctx)
 	if err != nil {
 		return 0, err
@@ -130,7 +173,7 @@ func (a *agent) sendSummaries(ctx context.Context, batch []*spool.Entry) (int, e
 		}
 		summaries, named = append(summaries, s), append(named, ids...)
 	}
-	missing, err := a.missing(ctx, named)
+	missing, err := a.missing(ctx, a.unconfirmed(named))
 	if err != nil {
 		return 0, err
 	}
@@ -197,7 +240,7 @@ func (a *agent) checkClock(ctx context.Context) (distrusted int64, err error) {
 }
 
 // readSummary returns nil for a summary that is damaged.
-func (a *agent) readSummary(e *spool.Entry) (*format.Summary, error) {
+func (a *shipper) readSummary(e *spool.Entry) (*format.Summary, error) {
 	it, err := a.spool.Read(e)
 	if errors.Is(err, pack.ErrDamaged) {
 		a.Log.Error("a summary in the spool is damaged", "error", err)
@@ -214,7 +257,7 @@ func (a *agent) readSummary(e *spool.Entry) (*format.Summary, error) {
 // A majority's word is enough to give a chunk up only if they know that they have lost nothing; it has then expired.
 // Otherwise one may have been emptied, and the other copy be on the recorder that is silent. So that one is
 // waited for, if only on an empty disk. The wait has a limit only if the spool was damaged, which explains the loss.
-func (a *agent) missing(ctx context.Context, ids []api.ID) (map[format.Hash]bool, error) {
+func (a *shipper) missing(ctx context.Context, ids []api.ID) (map[format.Hash]bool, error) {
 	short := func(copies int) bool { return copies < a.cluster.Quorum() }
 	if copies, err := a.cluster.Copies(ctx, ids); err != nil || !slices.ContainsFunc(copies, short) {
 		if err == nil {

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -15,15 +14,15 @@ import (
 )
 
 const (
-	untaggedLife = 10 * time.Second // how long traffic without tags is reported after the collector last told of it
-	briefFlow    = 2_000_000        // µs; calls and datagrams that all passed within less are Brief
+	untaggedTTL   = 10 * time.Second // how long traffic without tags is reported after the collector last told of it
+	briefFlowSpan = 2_000_000        // µs; calls and datagrams that all passed within less are Brief
 
-	// These keep a receipt within the size of a notice.
+	// These limits keep the host's report of its flows small enough for the recorders' notice board.
 	mostFlows   = 256
 	mostDigests = 4096 // in all the flows together
 )
 
-// always spans every sighting.
+// always is the time range that includes all traffic.
 var always = collect.Sighting{From: math.MinInt64, To: math.MaxInt64}
 
 // recentUntagged is the traffic without tags that the host's processes have had lately.
@@ -44,7 +43,7 @@ type recent struct {
 }
 
 func (r recent) with(s collect.Sighting) recent { return recent{r.With(s), time.Now()} }
-func (r recent) stale() bool                    { return time.Since(r.told) > untaggedLife }
+func (r recent) stale() bool                    { return time.Since(r.told) > untaggedTTL }
 func (r recent) meets(s collect.Sighting) bool  { return r.From < s.To && s.From <= r.To }
 
 // note is told of some traffic, with one of a fault.Flow's Digests, or 0.
@@ -73,7 +72,7 @@ func (r *recentUntagged) note(u collect.Untagged, digest uint32, seen collect.Si
 func (r *recentUntagged) overflowed() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return time.Since(r.overflow) <= untaggedLife
+	return time.Since(r.overflow) <= untaggedTTL
 }
 
 // list returns the flows that had traffic during some time, always in the same order.
@@ -85,14 +84,15 @@ func (r *recentUntagged) list(cluster string, during collect.Sighting) (flows []
 		return nil
 	}
 	boot, _ := hostdir.BootID() // without it, the loopback addresses of two machines may be taken for one
+	byText := map[string][]fault.Flow{}
 	for u, seen := range r.seen {
 		if !seen.meets(during) {
 			continue
 		}
 		f := fault.Flow{
 			Name: u.Name, Service: u.Service, Cluster: cluster, Form: u.Form, Listener: u.Path, Dialled: u.Dialled,
-			Unlisted: u.Unlisted, Unheld: u.Unheld, Headed: u.Headed, NotHTTP: u.NotHTTP,
-			Brief: u.Form != fault.Streams && seen.To-seen.From < briefFlow, Digests: seen.lowest(mostDigests/len(r.seen), during),
+			Unlisted: u.Unlisted, Unheld: u.Unheld, Headed: u.Headed, NotHTTP: u.NotHTTP, Process: uint64(u.Process),
+			Brief: u.Form != fault.Streams && seen.To-seen.From < briefFlowSpan,
 		}
 		if u.Listener.IsValid() {
 			f.Listener = u.Listener.String()
@@ -100,16 +100,17 @@ func (r *recentUntagged) list(cluster string, during collect.Sighting) (flows []
 		if u.Listener.Addr().IsLoopback() {
 			f.Network = fmt.Sprint(boot, " ", u.Network)
 		}
-		flows = append(flows, f)
+		text := fmt.Sprint(f)
+		f.Digests = seen.lowest(mostDigests/len(r.seen), during)
+		byText[text] = append(byText[text], f)
 	}
-	slices.SortFunc(flows, func(a, b fault.Flow) int {
-		a.Digests, b.Digests = nil, nil
-		return cmp.Compare(fmt.Sprint(a), fmt.Sprint(b))
-	})
+	for _, key := range slices.Sorted(maps.Keys(byText)) {
+		flows = append(flows, byText[key]...)
+	}
 	return flows
 }
 
-// lowest forgets all but so many digests, and returns those that were seen during some time. Both ends keep
+// lowest keeps only the numerically lowest digests, and returns those seen in a time range. Both ends of a flow keep
 // the lowest, and so tend to keep the same ones.
 func (f *recentFlow) lowest(most int, during collect.Sighting) (digests []uint32) {
 	maps.DeleteFunc(f.digests, func(_ uint32, r recent) bool { return r.stale() })

@@ -110,7 +110,7 @@ func (c *Cache) encrypt(frame *format.Frame) (body []byte, err error) {
 	if cap(plain) <= maxBuffer {
 		c.buffer = plain
 	}
-	return c.cipher.Encrypt(plain)
+	return c.cipher.Encrypt(newBody(client.EncryptedSize(len(plain))), plain)
 }
 
 func (c *Cache) forgetKey() {
@@ -169,6 +169,9 @@ func (c *Cache) write() error {
 	err := c.files.makeRoom(int64(size), c.Now()-c.KeepFor.Microseconds())
 	if err == nil {
 		err = c.files.append(batch)
+	}
+	for _, q := range batch {
+		freeBody(q.body)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

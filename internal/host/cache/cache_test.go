@@ -290,8 +290,8 @@ func TestOnlyAClientReadsACacheAndNoHostGetsAnothersKey(t *testing.T) {
 		}
 	}
 	engineer := h.fleet.Dial(config.RoleClient).Cluster("us")
-	own := must.Get(must.Get(other.Cluster("us").NewFrameCipher("other")).Encrypt(nil))
-	frame := must.Get(must.Get(h.Cluster.NewFrameCipher("h")).Encrypt(nil))
+	own := must.Get(must.Get(other.Cluster("us").NewFrameCipher("other")).Encrypt(nil, nil))
+	frame := must.Get(must.Get(h.Cluster.NewFrameCipher("h")).Encrypt(nil, nil))
 	must.Get(engineer.FrameKey("other", own))
 	for what, header := range map[string][]byte{
 		"another host's frame":   frame,
@@ -341,5 +341,30 @@ func TestAHitSaysWhenItsTextBegan(t *testing.T) {
 	must.Get(h.reader.Search(t.Context(), q, func(hit caches.Hit) { hits = append(hits, hit) }))
 	if len(hits) != 1 || hits[0].Seq != 30 || hits[0].Began != minute {
 		t.Errorf("the hits are %+v", hits)
+	}
+}
+
+func TestATunnelCarriesSeveralSearchesAndAsksForAKeyOnce(t *testing.T) {
+	h := newHost(t, 1<<30)
+	h.add(read("order-42"))
+	engineer := h.fleet.Dial(config.RoleClient).Cluster("us")
+	conn := must.Get(engineer.DialHost(t.Context(), "h"))
+	defer conn.Close()
+	out, in := gob.NewEncoder(conn), gob.NewDecoder(conn)
+	keys, hits := 0, 0
+	for range 3 {
+		must.Do(t, out.Encode(caches.Request{Text: "order-42", To: 1000 * minute}))
+		for done := false; !done; {
+			var r caches.Reply
+			must.Do(t, in.Decode(&r))
+			if r.Header != nil {
+				keys++
+				must.Do(t, out.Encode(caches.Request{Bytes: must.Get(engineer.FrameKey("h", r.Header))}))
+			}
+			hits, done = hits+len(r.Hits), r.Done
+		}
+	}
+	if keys != 1 || hits != 3 {
+		t.Errorf("three searches asked for %d keys, and had %d hits", keys, hits)
 	}
 }

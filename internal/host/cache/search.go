@@ -8,14 +8,10 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
-	"time"
 
 	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/store/client"
 )
-
-// margin is scanned on each side of a search's time, in µs, for the text and the bodies that straddle its ends.
-const margin = 2_000_000
 
 // search scans in a child process. That keeps the decoding of bytes that anyone may have sent away from the
 // recording, and lets the kernel give the scan only idle time without ever holding up the agent.
@@ -23,9 +19,6 @@ func (c *Cache) search(ctx context.Context, r *reader, request *caches.Request) 
 	if len(c.Scanner) == 0 {
 		return errors.New("this agent cannot search")
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	keys := r.keys(ctx, stop)
 	select {
 	case c.scans <- struct{}{}:
 		defer func() { <-c.scans }()
@@ -36,6 +29,8 @@ func (c *Cache) search(ctx context.Context, r *reader, request *caches.Request) 
 	c.counts.Searches++
 	c.mu.Unlock()
 
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	scanner := exec.CommandContext(ctx, c.Scanner[0], c.Scanner[1:]...)
 	in, inErr := scanner.StdinPipe()
 	out, outErr := scanner.StdoutPipe()
@@ -48,7 +43,7 @@ func (c *Cache) search(ctx context.Context, r *reader, request *caches.Request) 
 	fed := make(chan error, 1)
 	go func() {
 		defer in.Close()
-		fed <- c.feed(gob.NewEncoder(in), r, keys, request)
+		fed <- c.feed(ctx, gob.NewEncoder(in), r, request)
 	}()
 	err := relay(gob.NewDecoder(out), r)
 	if err != nil {
@@ -60,27 +55,6 @@ func (c *Cache) search(ctx context.Context, r *reader, request *caches.Request) 
 		return fmt.Errorf("its scan failed: %w", err)
 	}
 	return nil
-}
-
-// keys returns the keys that the reader sends. It calls gone once the reader has hung up, so that the scan ends too.
-func (r *reader) keys(ctx context.Context, gone func()) <-chan []byte {
-	keys := make(chan []byte)
-	go func() {
-		defer close(keys)
-		defer gone()
-		for r.conn.SetReadDeadline(time.Time{}) == nil {
-			var key caches.Key
-			if r.in.Decode(&key) != nil {
-				return
-			}
-			select {
-			case keys <- key.Bytes:
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
-	return keys
 }
 
 // relay passes on a scanner's replies.
@@ -99,24 +73,21 @@ func relay(from *gob.Decoder, to *reader) error {
 }
 
 // feed sends a scanner the request, and then each frame of its time with the key that the reader gives for it.
-func (c *Cache) feed(scanner *gob.Encoder, r *reader, keys <-chan []byte, request *caches.Request) error {
+func (c *Cache) feed(ctx context.Context, scanner *gob.Encoder, r *reader, request *caches.Request) error {
 	if err := scanner.Encode(request); err != nil {
 		return err
 	}
-	overlaps := func(from, to int64) bool { return from-margin <= request.To && to+margin >= request.From }
-	known := map[string][]byte{} // keys, by header
-	for _, e := range c.files.find(func(p *pair) bool { return overlaps(p.from, p.to) }, func(e *entry) bool { return overlaps(e.From, e.To) }) {
+	overlaps := func(from, to int64) bool { return from-caches.Margin <= request.To && to+caches.Margin >= request.From }
+	wanted := func(e *entry) bool { return overlaps(e.From, e.To) }
+	for _, e := range c.files.find(func(p *pair) bool { return overlaps(p.from, p.to) }, wanted) {
 		piece := caches.Piece{Process: e.Process, Range: caches.Range{First: e.First, Last: e.Last}, Lost: e.Missed}
 		if !e.Name.IsZero() {
 			piece.Body = c.read(&e) // a frame that cannot be read has no header, and so no key
-			header, err := client.FrameHeader(piece.Body)
-			if _, asked := known[string(header)]; err == nil && !asked {
-				if err := r.send(&caches.Reply{Header: header}); err != nil {
+			if header, err := client.FrameHeader(piece.Body); err == nil {
+				if piece.Key, err = r.key(ctx, header); err != nil {
 					return err
 				}
-				known[string(header)] = <-keys
 			}
-			piece.Key = known[string(header)]
 			piece.Lost = piece.Key == nil
 		}
 		if err := scanner.Encode(&piece); err != nil {

@@ -39,7 +39,7 @@ func (c *Cache) Serve(ctx context.Context) {
 				}
 				places <- struct{}{}
 				serving.Go(func() {
-					c.answer(ctx, conn)
+					c.answer(ctx, conn, func() bool { return len(places) > readersAtOnce/2 })
 					<-places
 				})
 			}
@@ -49,46 +49,95 @@ func (c *Cache) Serve(ctx context.Context) {
 
 // A reader is the other end of a tunnel.
 type reader struct {
-	conn net.Conn
-	in   *gob.Decoder
-	out  *gob.Encoder
+	conn     net.Conn
+	out      *gob.Encoder
+	requests chan *caches.Request
+	keys     map[string][]byte // those that it has sent, by header
 }
 
-func (r *reader) receive(message any) error {
-	return errors.Join(r.conn.SetReadDeadline(time.Now().Add(readerTimeout)), r.in.Decode(message))
+// receive passes on what the reader sends, until it hangs up.
+func (r *reader) receive(ctx context.Context) {
+	for in := gob.NewDecoder(r.conn); ; {
+		request := new(caches.Request)
+		if in.Decode(request) != nil {
+			return
+		}
+		select {
+		case r.requests <- request:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *reader) next(ctx context.Context, timeout time.Duration) (*caches.Request, error) {
+	select {
+	case request := <-r.requests:
+		return request, nil
+	case <-time.After(timeout):
+		return nil, errors.New("the reader fell silent")
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// key asks the reader for the key of some frames, once. It is nil if the reader refuses.
+func (r *reader) key(ctx context.Context, header []byte) ([]byte, error) {
+	if key, asked := r.keys[string(header)]; asked {
+		return key, nil
+	}
+	if err := r.send(&caches.Reply{Header: header}); err != nil {
+		return nil, err
+	}
+	answer, err := r.next(ctx, readerTimeout)
+	if err != nil {
+		return nil, err
+	}
+	r.keys[string(header)] = answer.Bytes
+	return answer.Bytes, nil
 }
 
 func (r *reader) send(reply *caches.Reply) error {
 	return errors.Join(r.conn.SetWriteDeadline(time.Now().Add(readerTimeout)), r.out.Encode(reply))
 }
 
-func (c *Cache) answer(ctx context.Context, conn *tls.Conn) {
+// answer serves the requests that come through one tunnel. It does not wait for another while other readers may need its place.
+func (c *Cache) answer(ctx context.Context, conn *tls.Conn, crowded func() bool) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	r := &reader{conn, gob.NewDecoder(conn), gob.NewEncoder(conn)}
-	var request caches.Request
-	if r.receive(&request) != nil {
-		return
+	connected, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	r := &reader{conn, gob.NewEncoder(conn), make(chan *caches.Request), map[string][]byte{}}
+	go func() {
+		r.receive(connected)
+		hangUp()
+	}()
+	for timeout := readerTimeout; ; timeout = 2 * caches.KeepIdle {
+		request, err := r.next(connected, timeout)
+		if err != nil {
+			return
+		}
+		_ = c.write() // Run reports a failing disk, and earlier frames may be there
+		switch role := config.CallerOf(new(conn.ConnectionState())).Role; {
+		case role == config.RoleRecorder && request.Uploads != nil:
+			_ = r.send(&caches.Reply{Done: true}) // the summaries will show what came of it
+			c.upload(ctx, request.Uploads)
+			return
+		case role != config.RoleClient || request.Uploads != nil:
+			err = errors.New("only a client may read a payload cache, and only a recorder may ask for uploads")
+		case request.Text != "":
+			err = c.search(connected, r, request)
+		default:
+			err = c.frames(request.Process, request.Frames, func(body []byte) error { return r.send(&caches.Reply{Frame: body}) })
+		}
+		last := caches.Reply{Done: true, StaysOpen: err == nil && !crowded()}
+		if err != nil {
+			last.Error = err.Error()
+		}
+		if r.send(&last) != nil || !last.StaysOpen {
+			return
+		}
 	}
-	_ = c.write() // Run reports a failing disk, and earlier frames may be there
-	var err error
-	switch role := config.CallerOf(new(conn.ConnectionState())).Role; {
-	case role == config.RoleRecorder && request.Uploads != nil:
-		_ = r.send(&caches.Reply{Done: true}) // the summaries will show what came of it
-		c.upload(ctx, request.Uploads)
-		return
-	case role != config.RoleClient || request.Uploads != nil:
-		err = errors.New("only a client may read a payload cache, and only a recorder may ask for uploads")
-	case request.Text != "":
-		err = c.search(ctx, r, &request)
-	default:
-		err = c.frames(request.Process, request.Frames, func(body []byte) error { return r.send(&caches.Reply{Frame: body}) })
-	}
-	last := caches.Reply{Done: true}
-	if err != nil {
-		last.Error = err.Error()
-	}
-	_ = r.send(&last) // the reader may have given up
 }
 
 // upload hands on those of some frames that are here, until one is refused. The index says what each is a frame of.

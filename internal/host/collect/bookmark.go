@@ -169,7 +169,7 @@ func (c *Collector) passOverProvisional() error {
 	return nil
 }
 
-// aheadOf reports whether b tells of a commit that a sink with this last summary has forgotten.
+// aheadOf reports whether b records a commit that a sink with this last summary has lost.
 func (b *bookmark) aheadOf(last *format.Summary) bool {
 	if last == nil || !b.Flushed {
 		return b.Flushed

@@ -18,11 +18,11 @@ import (
 
 var errUnconfirmed = errors.New("the host's clock has moved a long way, or its agent was away; waiting for a recorder to confirm the time")
 
-// readClock comes after the rings have been looked at, and so speaks for all that is in view.
+// readClock is called after the rings have been looked at, and so speaks for all that is in view.
 func (f *flush) readClock() error {
 	f.now = f.dir.Now()
 	f.latest = max(f.now, f.time) + f.dir.MaxAhead()*abi.LongestWait/2
-	if err := f.believe(f.now); err != nil || f.config.Heard == nil {
+	if err := f.checkClockJump(f.now); err != nil || f.config.Heard == nil {
 		return err
 	}
 	f.heard = f.config.Heard()
@@ -42,9 +42,9 @@ func (f *flush) readClock() error {
 	return nil
 }
 
-// believe fails if a reading of the host's clock is far beyond the last, and no recorder has borne it
-// out. From here a jump looks like an agent that was away, and records wait in their rings for both.
-func (c *Collector) believe(now int64) error {
+// checkClockJump fails if a reading of the host's clock is far beyond the last, and no recorder has confirmed
+// the new time. A jump cannot be told from a long stop of the agent, so in both cases records wait in their rings.
+func (c *Collector) checkClockJump(now int64) error {
 	if c.config.Heard != nil && now-hostdir.FarStep-c.config.Every.Microseconds() > max(c.saved.Clock, c.saved.Promised, c.config.Heard()) {
 		return errUnconfirmed
 	}

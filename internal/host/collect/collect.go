@@ -24,6 +24,7 @@ import (
 	"sync"
 	"time"
 
+	"reprise.dev/reprise/internal/beat"
 	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/hostdir"
@@ -58,13 +59,19 @@ type Config struct {
 	Untagged func(u Untagged, digest uint32, seen Sighting)
 	// Addresses, if not nil, returns those of the machine.
 	Addresses func() []netip.Addr
+	// Inventory, if not nil, is called for each summary.
+	Inventory func() Inventory
 	// Cache, if not nil, is given a frame for each run.
 	Cache Cache
+	// Splicer may be nil. It needs a Cache.
+	Splicer *Splicer
 }
 
 const (
-	// glance is how often rings are checked for filling. That reads no records.
-	glance = 100 * time.Millisecond
+	// fillCheckInterval is how often rings are checked for filling. That reads no records.
+	fillCheckInterval = 100 * time.Millisecond
+	// tidyEvery is how often abandoned files are looked for.
+	tidyEvery = time.Minute
 	// maxLog bounds a log chunk before compression, and with it the collector's memory.
 	maxLog = format.MaxLogSize / 4
 )
@@ -84,7 +91,11 @@ type Collector struct {
 	framer framer
 	remote map[format.ProcessID]*sockets // as of the last commit
 
-	leaving, left bool // a farewell is wanted, and has been committed
+	listed time.Time // what ListChanged last said
+	tidied time.Time
+
+	repeatsNothing bool // the last flush was this collector's, and succeeded
+	leaving, left  bool // a farewell is wanted, and has been committed
 }
 
 // New returns a collector that carries on where the last one in this folder left off. The folder's
@@ -106,19 +117,18 @@ func New(dir *hostdir.Dir, sink Sink, config Config) (*Collector, error) {
 
 // Run flushes until ctx ends, and returns nil then. After any other error it may be called again.
 func (c *Collector) Run(ctx context.Context) error {
-	ticker := time.NewTicker(min(glance, c.config.Every))
-	defer ticker.Stop()
+	period := min(fillCheckInterval, c.config.Every)
 	watching, stop := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { c.watch(watching) })
 	watcher.Go(func() { c.allowBursts(watching) })
 	defer watcher.Wait()
 	defer stop()
-	var flushed time.Time
+	var next time.Time
 	for ctx.Err() == nil {
 		due, err := c.filling()
-		if err == nil && (due || time.Since(flushed) >= c.config.Every) {
-			flushed = time.Now()
+		if err == nil && (due || !time.Now().Before(next)) {
+			next = time.Now().Add(c.untilNextFlush())
 			err = c.Flush(ctx)
 		}
 		if err != nil && ctx.Err() == nil {
@@ -126,7 +136,8 @@ func (c *Collector) Run(ctx context.Context) error {
 		}
 		select {
 		case <-ctx.Done():
-		case <-ticker.C:
+		case <-beat.After(period):
+		case <-c.alarm(next):
 		}
 	}
 	return nil
@@ -135,9 +146,7 @@ func (c *Collector) Run(ctx context.Context) error {
 // allowBursts runs beside the flushes, since the one that takes a burst is long.
 func (c *Collector) allowBursts(ctx context.Context) {
 	for c.dir.AllowBursts() {
-		select {
-		case <-time.After(2 * glance):
-		case <-ctx.Done():
+		if !beat.Next(ctx, 2*fillCheckInterval) {
 			return
 		}
 	}
@@ -147,16 +156,23 @@ func (c *Collector) allowBursts(ctx context.Context) {
 func (c *Collector) filling() (bool, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := c.openRings(); err != nil {
-		return false, err
+	if changed := c.dir.ListChanged(); !changed.Equal(c.listed) { // a flush lists the rings in any case
+		if err := c.openRings(); err != nil {
+			return false, err
+		}
+		c.listed = changed
 	}
+	return c.someRingFills(), nil
+}
+
+func (c *Collector) someRingFills() bool {
 	for id, ring := range c.rings {
 		m, s := c.saved.Marks[id], ring.State()
 		if !m.Damaged && !m.Exited && (s.Head-s.Tail > s.Size/4 || c.config.Cache != nil && ring.CacheBacklog() > abi.CacheSize/4) {
-			return true, nil
+			return true
 		}
 	}
-	return false, nil
+	return false
 }
 
 // openRings opens the rings of the processes that have been born since it last ran.
@@ -218,7 +234,9 @@ func (c *Collector) Flush(ctx context.Context) error {
 	if err := f.readTime(); err != nil {
 		return err
 	}
-	return f.run(ctx)
+	err := f.run(ctx)
+	c.repeatsNothing = err == nil
+	return err
 }
 
 // Drain flushes, and goes on until the fate of every checkpoint taken before it is committed.
@@ -234,7 +252,7 @@ func (c *Collector) Drain(ctx context.Context) (through int64, err error) {
 			return through, nil
 		}
 		if !c.storing() {
-			waited += glance
+			waited += fillCheckInterval
 		}
 		if limit := c.config.WriterWait; limit != 0 && waited > limit {
 			return through, fmt.Errorf("a checkpoint's image was still being written after %v", limit)
@@ -242,7 +260,7 @@ func (c *Collector) Drain(ctx context.Context) (through int64, err error) {
 		select {
 		case <-ctx.Done():
 			return through, ctx.Err()
-		case <-time.After(glance):
+		case <-time.After(fillCheckInterval):
 		}
 		if err := c.Flush(ctx); err != nil {
 			return through, err
@@ -285,9 +303,11 @@ func (c *Collector) free() error {
 
 	// A process that is born during a listing may show its image there, but not its ring. So the
 	// rings are listed afterwards.
-	_, checkpoints, err := c.dir.List()
-	rings, _, laterErr := c.dir.List()
-	if err := errors.Join(err, laterErr); err != nil {
+	rings, checkpoints, err := c.dir.List()
+	if err == nil && len(checkpoints) > 0 {
+		rings, _, err = c.dir.List()
+	}
+	if err != nil {
 		return err
 	}
 	for _, cp := range checkpoints {
@@ -296,7 +316,9 @@ func (c *Collector) free() error {
 			errs = append(errs, c.dir.RemoveImage(cp))
 		}
 	}
-	if len(rings) == len(c.rings) { // or else a newcomer may need one of the binaries
+	if len(rings) == len(c.rings) && time.Since(c.tidied) >= tidyEvery { // a newcomer may need one of the binaries
+		c.tidied = time.Now()
+		c.framer.shrink()
 		errs = append(errs, c.dir.Tidy(binaries))
 	}
 	return errors.Join(errs...)

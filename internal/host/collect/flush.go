@@ -10,6 +10,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // A flush is the work towards one promise. It changes the collector only as it commits, so one
@@ -30,10 +31,11 @@ type flush struct {
 	views map[format.ProcessID]view
 
 	log  splitLog
+	held heldLog
 	runs map[format.ProcessID][]format.Run
 
-	pressed bool                        // see isPressed
-	cached  map[format.ProcessID]uint64 // how far each cache's ring has been read
+	underPressure bool                        // see isUnderPressure
+	cached        map[format.ProcessID]uint64 // how far each cache's ring has been read
 
 	traffic traffic
 	clocks  readings
@@ -73,7 +75,7 @@ func (f *flush) run(ctx context.Context) error {
 
 // look raises the floors, and notes how far each ring must be read to keep the promise.
 func (f *flush) look() error {
-	if err := f.believe(f.time); err != nil {
+	if err := f.checkClockJump(f.time); err != nil {
 		return err
 	}
 	f.beginDraining()
@@ -94,7 +96,7 @@ func (f *flush) look() error {
 			f.marks[id] = mark{Process: ring.Process}
 		}
 	}
-	f.pressed, f.cached = f.isPressed(), map[format.ProcessID]uint64{}
+	f.underPressure, f.cached = f.isUnderPressure(), map[format.ProcessID]uint64{}
 	return f.readClock()
 }
 
@@ -115,7 +117,7 @@ func (f *flush) read(id format.ProcessID) (full bool) {
 	var refused, err error
 	making, withdrawn := f.views[id].Making, f.views[id].Withdrawn
 	m.At, err = ring.Read(m.At, f.views[id].Head, f.buffer, func(r *abi.Record) bool {
-		switch full = f.log.Size() >= f.maxLog || f.traffic.portCount >= mostConnections; {
+		switch full = f.log.Size()+f.held.size >= f.maxLog || f.traffic.portCount >= maxConnections; {
 		case full || m.Exited:
 			return false
 		case r.Seq > maxSeq:
@@ -142,7 +144,7 @@ func (f *flush) read(id format.ProcessID) (full bool) {
 // mayBeUnmade reports whether a record that was written before its call says more than the process's death would bring about.
 func mayBeUnmade(r *abi.Record) bool {
 	succeeds := r.Result >= 0 || r.Result == -int64(syscall.EINPROGRESS)
-	return r.Kind != abi.Pending && succeeds && r.Op != syscall.SYS_CLOSE && r.Op != syscall.SYS_SHUTDOWN
+	return r.Kind != abi.Pending && succeeds && r.Op != kernel.SysClose && r.Op != kernel.SysShutdown
 }
 
 func (f *flush) add(m *mark, r *abi.Record) (err error) {
@@ -150,7 +152,7 @@ func (f *flush) add(m *mark, r *abi.Record) (err error) {
 	if f.runs[id], err = m.Add(f.runs[id], r); err != nil {
 		return err
 	}
-	f.log.Append(id, r)
+	f.append(id, r)
 	f.framer.add(f.runs[id], r)
 	f.noteTraffic(m, r)
 	f.noteReading(m, r)
@@ -234,6 +236,8 @@ func (f *flush) settle(id format.ProcessID) error {
 	end.Kind, end.Seq, end.Result = abi.Exit, m.Next, -int64(syscall.SIGKILL)
 	if v.Signal != 0 && v.Signal <= lastSignal {
 		end.Result = -int64(v.Signal)
+	} else if v.Signal == abi.UnknownEnd {
+		end.Flags |= abi.LibraryOnly
 	}
 	return f.add(&m, &end)
 }
@@ -251,6 +255,7 @@ func (f *flush) noteDeath(m *mark) error {
 
 // commit hands the sink what has been read, in a summary that has only its promise so far.
 func (f *flush) commit(ctx context.Context, s *format.Summary) error {
+	f.spliceHeld(ctx, s.Time > s.Since && !f.leaving)
 	if err := f.log.store(ctx, f.sink, s); err != nil {
 		return err
 	}
@@ -264,6 +269,7 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 	}
 	s.Peers, s.Addresses, s.ListsAddresses = f.listPeers(), f.listAddresses(), true
 	s.Datagrams = f.listUnconnected()
+	f.reportInventory(s)
 	f.reportClocks(s)
 	f.coverUnknownStamps(s)
 	s.Unconfirmed, s.Unfollowed = f.doubted != 0, f.unfollowed

@@ -1,8 +1,6 @@
 package collect
 
 import (
-	"syscall"
-
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -27,6 +25,7 @@ const maxFrame = abi.CacheSize
 // they begin the next frame, or make one with no events.
 type framer struct {
 	cache   Cache // nil while there is no process, or it has no such ring
+	cached  func(frame *format.Frame, epoch int64)
 	entries hostdir.CacheReader
 	skip    bool // the flush has no time for frames
 
@@ -44,12 +43,13 @@ func (f *flush) beginFrames(id format.ProcessID) {
 		return
 	}
 	v := f.views[id]
-	k.cache, k.skip = f.config.Cache, f.pressed || v.Head-v.Tail > v.Size/4
+	k.cache, k.skip = f.config.Cache, f.underPressure || v.Head-v.Tail > v.Size/4
+	k.cached = f.noteCached
 	k.begin(id, m.Next, m.Time)
 }
 
-// isPressed reports whether some log's ring is so full that a slower flush could make a hole.
-func (f *flush) isPressed() bool {
+// isUnderPressure reports whether some log's ring is so full that a slower flush could make a hole.
+func (f *flush) isUnderPressure() bool {
 	for id, v := range f.views {
 		if m := f.marks[id]; v.alive && !m.Damaged && v.Head-v.Tail > v.Size/2 {
 			return true
@@ -68,6 +68,10 @@ func (f *flush) endFrames(id format.ProcessID) {
 	k.end(f.runs[id])
 	f.cached[id] = k.entries.Position
 	k.cache = nil
+}
+
+// shrink gives back the memory that a burst took.
+func (k *framer) shrink() {
 	if cap(k.frame.Records) > maxFrame/4 {
 		k.frame.Records = nil
 	}
@@ -94,6 +98,9 @@ func (k *framer) end(runs []format.Run) {
 	} else {
 		k.cache.Miss(&k.frame, run.From, run.To)
 	}
+	if !run.Frame.IsZero() {
+		k.cached(&k.frame, run.Epoch)
+	}
 }
 
 // add is told of each event, once it is in the last of the runs.
@@ -116,7 +123,7 @@ func (k *framer) add(runs []format.Run, r *abi.Record) {
 		k.addEntry(r)
 	case r.Kind == abi.Read, r.Kind == abi.Output, format.IsBlockingRead(r):
 		k.append(r, r.Data, nil)
-	case r.Kind == abi.Write, r.Op == syscall.SYS_CLOSE: // a search places the parts of bodies by these
+	case r.Kind == abi.Write, r.Op == kernel.SysClose: // a search places the parts of bodies by these
 		k.append(r, nil, nil)
 	}
 }

@@ -14,9 +14,9 @@ import (
 	"reprise.dev/reprise/internal/host/hostdir"
 )
 
-// patience is how long a flush waits for images. Small ones then go in the summary that has their
+// imageTimeout is how long a flush waits for images. Small ones then go in the summary that has their
 // Checkpoint, and a large one does not hold up the promise.
-const patience = 200 * time.Millisecond
+const imageTimeout = 200 * time.Millisecond
 
 // A job is a checkpoint whose fate is to be found out.
 type job struct {
@@ -41,9 +41,9 @@ type imager struct {
 	ctx  context.Context // outlasts any one flush, as its work may
 	stop context.CancelFunc
 
-	rounds  sync.WaitGroup
-	running chan error // not nil until the last round of work has been heard from
-	keeper  *keeper    // only a round touches this
+	rounds     sync.WaitGroup
+	running    chan error  // not nil until the last round of work has been heard from
+	imageStore *imageStore // only a round touches this
 
 	mu    sync.Mutex
 	fates map[hostdir.Checkpoint]format.Image
@@ -51,7 +51,7 @@ type imager struct {
 
 func newImager(dir *hostdir.Dir, sink Sink) *imager {
 	i := &imager{sink: sink, fates: map[hostdir.Checkpoint]format.Image{}}
-	i.keeper = newKeeper(dir, i.put)
+	i.imageStore = newImageStore(dir, i.put)
 	i.ctx, i.stop = context.WithCancel(context.Background())
 	return i
 }
@@ -75,7 +75,7 @@ func (i *imager) work(ctx context.Context, marks map[format.ProcessID]mark) erro
 		processes[id] = m.Process.Binary
 	}
 	i.rounds.Go(func() {
-		i.keeper.keepOnly(processes)
+		i.imageStore.keepOnly(processes)
 		running <- i.round(pending)
 	})
 	select {
@@ -84,7 +84,7 @@ func (i *imager) work(ctx context.Context, marks map[format.ProcessID]mark) erro
 		return err
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-time.After(patience):
+	case <-time.After(imageTimeout):
 		return nil
 	}
 }
@@ -100,7 +100,7 @@ func (i *imager) round(pending []job) error {
 		if _, known := i.fate(j.Checkpoint); known {
 			continue
 		}
-		image, err := i.keeper.store(j)
+		image, err := i.imageStore.store(j)
 		switch {
 		case errors.Is(err, hostdir.ErrImagePending):
 			continue

@@ -10,13 +10,19 @@ import (
 	"reprise.dev/reprise/internal/host/hostdir"
 )
 
-// A keeper stores images, each as what it adds to those that it has stored before. All that it
-// knows is in memory: the next collector's begins afresh, and relies on nothing that this one stored.
-type keeper struct {
+// An imageStore stores checkpoint images, each as a delta against earlier ones. Its state is only in
+// memory, so after a restart of the collector no delta refers to an image from before it.
+type imageStore struct {
 	dir      *hostdir.Dir
 	put      format.Put
-	programs map[string]*program // by the name of the binary
+	programs map[programKey]*program
 	lineages map[format.ProcessID]*format.Lineage
+}
+
+// A programKey names a binary. Another tenant's file of that name could be anything.
+type programKey struct {
+	tenant hostdir.Tenant
+	binary string
 }
 
 // A program is what is stored once for all the processes of one binary.
@@ -27,21 +33,22 @@ type program struct {
 	seen   time.Time // when a process last ran it
 }
 
-// programLinger is how long a binary that nothing runs is remembered, in case it is started again.
+// programTTL is how long a binary that nothing runs is remembered, in case it is started again.
 // Recorders delete what no summary has named for long enough, so it must not be for ever.
-const programLinger = time.Minute
+const programTTL = time.Minute
 
-func newKeeper(dir *hostdir.Dir, put format.Put) *keeper {
-	return &keeper{dir: dir, put: put, programs: map[string]*program{}, lineages: map[format.ProcessID]*format.Lineage{}}
+func newImageStore(dir *hostdir.Dir, put format.Put) *imageStore {
+	return &imageStore{dir: dir, put: put, programs: map[programKey]*program{}, lineages: map[format.ProcessID]*format.Lineage{}}
 }
 
-func (k *keeper) store(j job) (format.Image, error) {
+func (k *imageStore) store(j job) (format.Image, error) {
 	openImage := func() (io.ReadCloser, error) { return k.dir.OpenImage(j.Checkpoint) }
 	user, _, err := k.dir.Users(j.Process)
 	if err != nil {
 		return format.Image{}, err
 	}
-	p := k.programs[j.binary]
+	key := programKey{k.dir.TenantOf(j.Process), j.binary}
+	p := k.programs[key]
 	if p == nil || p.user != user {
 		// An image is whole only once its binary has been copied, so it is opened first.
 		root, err := cut(openImage, format.CutRoot, k.put)
@@ -56,7 +63,7 @@ func (k *keeper) store(j job) (format.Image, error) {
 			return format.Image{}, errors.New("its binary is empty")
 		}
 		p = &program{binary: binary, root: root, user: user, seen: time.Now()}
-		k.programs[j.binary] = p
+		k.programs[key] = p
 	}
 	if k.lineages[j.Process] == nil {
 		k.lineages[j.Process] = &format.Lineage{Root: p.root}
@@ -65,7 +72,7 @@ func (k *keeper) store(j job) (format.Image, error) {
 	return format.Image{Seq: j.Seq, Pieces: pieces, Binary: p.binary}, err
 }
 
-// cut has a file cut into chunks and stored.
+// cut splits a file into chunks, and stores them.
 func cut[T any](open func() (io.ReadCloser, error), cutter func(io.Reader, format.Put) (T, error), put format.Put) (stored T, err error) {
 	f, err := open()
 	if err != nil {
@@ -76,16 +83,16 @@ func cut[T any](open func() (io.ReadCloser, error), cutter func(io.Reader, forma
 }
 
 // keepOnly forgets all but some processes, which are given with their binaries.
-func (k *keeper) keepOnly(processes map[format.ProcessID]string) {
+func (k *imageStore) keepOnly(processes map[format.ProcessID]string) {
 	maps.DeleteFunc(k.lineages, func(id format.ProcessID, _ *format.Lineage) bool {
 		_, kept := processes[id]
 		return !kept
 	})
 	now := time.Now()
-	for _, binary := range processes {
-		if p := k.programs[binary]; p != nil {
+	for id, binary := range processes {
+		if p := k.programs[programKey{k.dir.TenantOf(id), binary}]; p != nil {
 			p.seen = now
 		}
 	}
-	maps.DeleteFunc(k.programs, func(_ string, p *program) bool { return now.Sub(p.seen) > programLinger })
+	maps.DeleteFunc(k.programs, func(_ programKey, p *program) bool { return now.Sub(p.seen) > programTTL })
 }

@@ -7,8 +7,8 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"time"
 
+	"reprise.dev/reprise/internal/beat"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/hostdir"
 )
@@ -19,15 +19,8 @@ import (
 // watch checks for unrecorded processes until ctx ends, so that one which comes and goes between two
 // flushes is seen too. It does not wait for the sink, as a flush may.
 func (c *Collector) watch(ctx context.Context) {
-	ticker := time.NewTicker(glance)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			_ = c.dir.CheckClaims(hostdir.Unrecorded) // the next flush checks too, and reports the error
-		}
+	for beat.Next(ctx, fillCheckInterval) {
+		_ = c.dir.CheckClaims(hostdir.Unrecorded) // the next flush checks too, and reports the error
 	}
 }
 

@@ -62,8 +62,8 @@ func sortedKeys(peers map[peerKey]format.Peer) []peerKey {
 
 // listPeers returns a summary's Peers.
 func (f *flush) listPeers() (list []format.Peer) {
-	merged := countPeers(f.traffic.peers, false) > mostPrivatePeers
-	peers := shorten(shorten(f.traffic.peers, true, mostPeers), false, mostPrivatePeers)
+	merged := countPeers(f.traffic.peers, false) > maxPrivatePeers
+	peers := shorten(shorten(f.traffic.peers, true, maxPeers), false, maxPrivatePeers)
 	for _, key := range sortedKeys(peers) {
 		p := peers[key]
 		p.Address, p.Port, p.Public = format.Endpoint{Prefix: key.prefix}.String(), uint64(key.port), key.public
@@ -77,10 +77,10 @@ func (f *flush) listPeers() (list []format.Peer) {
 	return list
 }
 
-// noteAddress is told of the local address of one of a process's sockets.
+// noteAddress is called for the local address of one of a process's sockets.
 func (m *mark) noteAddress(ip netip.Addr) {
 	if ip.IsGlobalUnicast() && !slices.Contains(m.Addresses, ip) {
-		m.Addresses = slices.Concat(m.Addresses[max(0, len(m.Addresses)+1-mostOwn):], []netip.Addr{ip})
+		m.Addresses = slices.Concat(m.Addresses[max(0, len(m.Addresses)+1-maxOwn):], []netip.Addr{ip})
 	}
 }
 
@@ -152,7 +152,7 @@ func (m *mark) saveSockets(all *sockets) {
 	m.Sockets, _ = binary.Append(nil, binary.LittleEndian, saved)     // they are of a fixed size
 	m.SocketTimes, _ = binary.Append(nil, binary.LittleEndian, began) // as are those
 	m.Remotes = nil
-	for _, key := range sortedKeys(shorten(shorten(remotes, true, mostRemotes), false, mostRemotes)) {
+	for _, key := range sortedKeys(shorten(shorten(remotes, true, maxRemotes), false, maxRemotes)) {
 		m.Remotes = append(m.Remotes, key.prefix)
 	}
 }

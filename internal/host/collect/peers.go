@@ -12,19 +12,20 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // A summary lists the addresses with which its processes had traffic. A read or a write names only a
 // descriptor, so the collector follows each process's sockets through its log.
 
 const (
-	mostPeers        = 1024    // public ones in a summary; beyond this, addresses are merged into ranges
-	mostPrivatePeers = 1 << 14 // likewise. A range is an unknown peer unless it is named, so this is above any fleet's size.
-	mostConnections  = 1 << 15 // in a summary; a flush that has more commits a backlog
-	mostRemotes      = 64      // in a mark; beyond this, addresses are merged into ranges
-	mostOwn          = 16      // addresses of one process
-	mostSockets      = 1 << 20
-	mostUsed         = 1 << 16 // connections that one summary compares with the claims of strays
+	maxPeers        = 1024    // public ones in a summary; beyond this, addresses are merged into ranges
+	maxPrivatePeers = 1 << 14 // likewise. A range is an unknown peer unless it is named, so this is above any fleet's size.
+	maxConnections  = 1 << 15 // in a summary; a flush that has more commits a backlog
+	maxRemotes      = 64      // in a mark; beyond this, addresses are merged into ranges
+	maxOwn          = 16      // addresses of one process
+	maxSockets      = 1 << 20
+	maxUsed         = 1 << 16 // connections that one summary compares with the claims of strays
 )
 
 // sockets is what is known of one process's sockets that have a remote end.
@@ -90,12 +91,12 @@ func (f *flush) changeSockets(id format.ProcessID) *sockets {
 }
 
 func (f *flush) setSocket(id format.ProcessID, fd int32, s socket) {
-	if all := f.changeSockets(id); len(all.byFD) < mostSockets {
+	if all := f.changeSockets(id); len(all.byFD) < maxSockets {
 		all.byFD[fd] = s
 	}
 }
 
-// noteTraffic is told of each record of a process.
+// noteTraffic is called for each record of a process.
 func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 	id, tagged := m.Process.ID, r.Flags&abi.Tagged != 0
 	f.noteUntaggedMessage(id, r)
@@ -110,9 +111,9 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 	known := f.socketsOf(id)
 	s, open := known.byFD[r.FD]
 	switch r.Op {
-	case unix.SYS_CONNECT:
+	case kernel.SysConnect:
 		f.setSocket(id, r.FD, socket{dialling: r.Conn != 0 || r.Result == -int64(unix.EINPROGRESS), times: times{opened: r.Time, waited: r.Time}})
-	case unix.SYS_ACCEPT, unix.SYS_ACCEPT4:
+	case kernel.SysAccept, kernel.SysAccept4:
 		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() {
 			port := remote.Port()
 			remote = netip.AddrPortFrom(remote.Addr(), 0)
@@ -121,7 +122,7 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 			})
 			f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
 		}
-	case unix.SYS_GETPEERNAME: // package net asks this of every connection that it has dialled
+	case kernel.SysGetpeername: // package net asks this of every connection that it has dialled
 		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() && !s.remote.IsValid() {
 			s.times.openBy = r.Time
 			f.setSocket(id, r.FD, socket{remote: remote, stream: s.dialling, local: s.local, opened: r.Mono / abi.TranslatedTick, times: s.times})
@@ -131,7 +132,7 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 		} else if path := firstPath(r.Data); r.Result >= 0 && path != "" {
 			f.setSocket(id, r.FD, socket{path: path})
 		}
-	case unix.SYS_GETSOCKNAME: // and this of every socket
+	case kernel.SysGetsockname: // and this of every socket
 		if local := firstAddress(r.Data); r.Result >= 0 && local.IsValid() && local != s.local {
 			s.local = local
 			m.noteAddress(local.Addr())
@@ -140,15 +141,15 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 				f.noteConnection(id, s, s.otherEnd())
 			}
 		}
-	case unix.SYS_CLOSE:
+	case kernel.SysClose:
 		if open && r.Flags&abi.Collect == 0 {
 			delete(f.changeSockets(id).byFD, r.FD)
 		}
-	case unix.SYS_SOCKET, unix.SYS_OPENAT: // the descriptor's last close may have been another call
+	case kernel.SysSocket, kernel.SysOpenat: // the descriptor's last close may have been another call
 		if _, stale := known.byFD[int32(r.Result)]; stale {
 			delete(f.changeSockets(id).byFD, int32(r.Result))
 		}
-	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG:
+	case kernel.SysWrite, kernel.SysWritev, kernel.SysSendto, kernel.SysSendmsg:
 		if r.Result > 0 {
 			s = f.noteUntagged(id, r, s)
 		}
@@ -161,7 +162,7 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 			f.noteDatagrams(s)
 		}
 		f.notePath(s, r)
-	case unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG:
+	case kernel.SysRead, kernel.SysReadv, kernel.SysRecvfrom, kernel.SysRecvmsg:
 		if !tagged {
 			f.noteRead(m, r, known)
 			f.notePath(s, r)
@@ -179,7 +180,7 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 		return
 	}
 	remote, sender, port := s.remote, s.otherEnd(), s.portOfClient()
-	if !remote.IsValid() && (r.Op == unix.SYS_RECVFROM || r.Op == unix.SYS_RECVMSG) {
+	if !remote.IsValid() && (r.Op == kernel.SysRecvfrom || r.Op == kernel.SysRecvmsg) {
 		_, rest, _ := abi.NextPiece(r.Data)
 		sender = firstAddress(rest)
 		remote, port = netip.AddrPortFrom(sender.Addr(), 0), sender.Port()
@@ -219,7 +220,7 @@ func (s socket) portOfClient() uint16 {
 
 // noteConnection notes untagged traffic by both its ends, which a stray of any network namespace may have claimed.
 func (f *flush) noteConnection(id format.ProcessID, s socket, other netip.AddrPort) {
-	if !s.local.IsValid() || !other.IsValid() || len(f.traffic.used) >= mostUsed {
+	if !s.local.IsValid() || !other.IsValid() || len(f.traffic.used) >= maxUsed {
 		return
 	}
 	if f.traffic.used == nil {
@@ -230,7 +231,7 @@ func (f *flush) noteConnection(id format.ProcessID, s socket, other netip.AddrPo
 	}] = true
 }
 
-// noteDatagrams is told of untagged bytes on a socket.
+// noteDatagrams is called for untagged bytes on a socket.
 func (f *flush) noteDatagrams(s socket) {
 	if s.stream || s.remote.Port() == 0 {
 		return
@@ -241,9 +242,9 @@ func (f *flush) noteDatagrams(s socket) {
 	f.traffic.datagrams[s.remote] = true
 }
 
-// notePath is told of each untagged read and write.
+// notePath is called for each untagged read and write.
 func (f *flush) notePath(s socket, r *abi.Record) {
-	if s.path == "" || r.Result <= 0 || len(f.traffic.paths) >= mostPeers {
+	if s.path == "" || r.Result <= 0 || len(f.traffic.paths) >= maxPeers {
 		return
 	}
 	if f.traffic.paths == nil {

@@ -22,7 +22,7 @@ type finishedLog struct {
 	chunk   []byte
 }
 
-// Size is that of all the chunks together, as a LogWriter counts it.
+// Size is the total size of the chunks, as a LogWriter counts it.
 func (l *splitLog) Size() int { return l.finishedSize + l.LogWriter.Size() }
 
 // endProcess ends the chunk after a process, if it is large enough.

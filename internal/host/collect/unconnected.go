@@ -6,10 +6,9 @@ import (
 	"net/netip"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // This file samples the datagrams of sockets that are not connected. Writer and reader both keep the lowest digests,
@@ -48,7 +47,7 @@ func (f *flush) noteUnconnected(process format.ProcessID, s socket, at int64) *u
 
 // sampleWrite is told of every record.
 func (f *flush) sampleWrite(id format.ProcessID, r *abi.Record) {
-	if r.Kind != abi.Write || r.Op != unix.SYS_SENDTO && r.Op != unix.SYS_SENDMSG || r.Conn != 0 || r.Peer != 0 || r.Result < leastDistinct {
+	if r.Kind != abi.Write || r.Op != kernel.SysSendto && r.Op != kernel.SysSendmsg || r.Conn != 0 || r.Peer != 0 || r.Result < leastDistinct {
 		return
 	}
 	s := f.socketsOf(id).byFD[r.FD]

@@ -8,8 +8,8 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// mostUnfollowed bounds the list in a summary. One busy sender is enough to mark the time.
-const mostUnfollowed = 32
+// maxUnfollowed bounds the list in a summary. One busy sender is enough to mark the time.
+const maxUnfollowed = 32
 
 // noteUnfollowed notes the far write in a process's ring, if it is new. It must come before m.Wary is updated.
 func (f *flush) noteUnfollowed(m *mark, v view) {
@@ -29,7 +29,7 @@ func (f *flush) noteUnfollowed(m *mark, v view) {
 		}
 	}
 	// The furthest is dropped, or a few forged tags could fill the list for years.
-	if f.unfollowed = append(f.unfollowed, next); len(f.unfollowed) > mostUnfollowed {
+	if f.unfollowed = append(f.unfollowed, next); len(f.unfollowed) > maxUnfollowed {
 		furthest := slices.MaxFunc(f.unfollowed, func(a, b format.Unfollowed) int { return cmp.Compare(a.Stamp, b.Stamp) })
 		i := slices.Index(f.unfollowed, furthest)
 		f.unfollowed = slices.Delete(f.unfollowed, i, i+1)

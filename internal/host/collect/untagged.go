@@ -21,6 +21,7 @@ type Untagged struct {
 	Unheld        bool
 	Headed        bool
 	NotHTTP       bool
+	Process       format.ProcessID // if it is Headed
 }
 
 // A Sighting is when some of that traffic passed, in the fleet's time.
@@ -51,7 +52,7 @@ type untaggedKey struct {
 	digest           uint32 // or 0
 }
 
-// noteUntagged is told of bytes whose sender or receiver is not known. A stream that has had tags knows its peer's name.
+// noteUntagged is called for bytes whose sender or receiver is not known. A stream that has had tags knows its peer's name.
 // It returns the socket as it now is.
 func (f *flush) noteUntagged(id format.ProcessID, r *abi.Record, s socket) socket {
 	isStream := s.stream && s.remote.IsValid() || r.Conn != 0 && !s.remote.IsValid() && !s.local.IsValid() // of TCP, or Unix
@@ -124,7 +125,7 @@ func (f *flush) addStream(id format.ProcessID, s socket, at int64) {
 	}
 }
 
-// noteUntaggedMessage is told of every record, and notes the calls and datagrams whose other end is not known.
+// noteUntaggedMessage is called for every record, and notes the calls and datagrams whose other end is not known.
 func (f *flush) noteUntaggedMessage(id format.ProcessID, r *abi.Record) {
 	if f.config.Untagged == nil || r.Peer != 0 {
 		return
@@ -137,7 +138,7 @@ func (f *flush) noteUntaggedMessage(id format.ProcessID, r *abi.Record) {
 	}
 }
 
-// noteCall is told of a message with no tag. That may have been lost in a proxy, or left out of a large head.
+// noteCall is called for a message with no tag. That may have been lost in a proxy, or left out of a large head.
 func (f *flush) noteCall(id format.ProcessID, r *abi.Record, s socket) {
 	if s.tagged {
 		return
@@ -181,7 +182,7 @@ func (f *flush) addUntagged(key untaggedKey, digest uint32, at int64) {
 	if f.traffic.untagged == nil {
 		f.traffic.untagged = map[untaggedKey]Sighting{}
 	}
-	if len(f.traffic.untagged) < mostConnections {
+	if len(f.traffic.untagged) < maxConnections {
 		key.digest = digest
 	}
 	f.traffic.untagged[key] = f.traffic.untagged[key].With(Sighting{at, at})
@@ -204,6 +205,10 @@ func (f *flush) tellUntagged() {
 				f.config.Untagged(Untagged{Name: m.Process.Name, Service: m.Process.Service, Form: fault.Calls, Dialled: dialled}, 0, Sighting{f.now, f.now})
 			}
 		}
+		for _, u := range trafficInC(ring.InC()) {
+			u.Name, u.Service = m.Process.Name, m.Process.Service
+			f.config.Untagged(u, 0, Sighting{f.now, f.now})
+		}
 		if ring.Unheld() {
 			f.config.Untagged(Untagged{Name: m.Process.Name, Service: m.Process.Service, Unheld: true}, 0, Sighting{f.now, f.now})
 		}
@@ -218,6 +223,20 @@ func (f *flush) tellUntagged() {
 			Network: f.views[key.process].Network, Unlisted: ring.Unlisted(), NotHTTP: key.notHTTP && !key.carrier,
 			Headed: key.carrier && ring.MakesHeaders() && !(key.dialled && format.IsPublic(key.listener.Addr())),
 		}
+		if u.Headed {
+			u.Process = key.process
+		}
 		f.config.Untagged(u, key.digest, seen)
 	}
+}
+
+// trafficInC stands for what a process's C code may be doing. It may be a client or a server.
+func trafficInC(kinds abi.Unseen) (all []Untagged) {
+	if kinds&abi.UnseenFiles != 0 {
+		all = append(all, Untagged{Form: fault.FilesInC})
+	}
+	if kinds&abi.UnseenSockets != 0 {
+		all = append(all, Untagged{Form: fault.SocketsInC}, Untagged{Form: fault.SocketsInC, Dialled: true})
+	}
+	return all
 }

@@ -123,7 +123,7 @@ func hasEnded(process string, pid, pidfd int) bool {
 
 // A ledger has the files for which the agent has allocated on behalf of some account.
 type ledger struct {
-	path     string // of the host folder
+	places   places
 	ringSize int64
 
 	mu     sync.Mutex
@@ -132,9 +132,9 @@ type ledger struct {
 	files  map[uint64]*charge // by inode
 }
 
-// leastCharge is what the smallest file counts for. Each takes an inotify watch, from a limit
+// minCharge is what the smallest file counts for. Each takes an inotify watch, from a limit
 // that the agent shares with every process of its user.
-const leastCharge = 256 << 10
+const minCharge = 256 << 10
 
 // A charge lasts until its file is gone, and not only until that is unlinked.
 type charge struct {
@@ -186,7 +186,7 @@ func (l *ledger) fits(size int64, accounts []account) bool {
 		held := int64(0)
 		for _, c := range l.files {
 			if slices.Contains(c.accounts, a.name) {
-				held += max(c.bytes+c.pending, leastCharge)
+				held += max(c.bytes+c.pending, minCharge)
 			}
 		}
 		return !a.allows(held, size, l.ringSize)
@@ -233,14 +233,18 @@ func (l *ledger) dropDeleted() {
 // A charge with no watch ends when its file has no name.
 func (l *ledger) measure() {
 	held := map[uint64]int64{}
-	for _, folder := range []string{processesFolder, binariesFolder} {
-		entries, err := os.ReadDir(filepath.Join(l.path, folder))
+	folders, err := l.places.paths()
+	if err != nil {
+		return
+	}
+	for _, folder := range folders {
+		entries, err := os.ReadDir(folder)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return
 		}
 		for _, e := range entries {
 			var stat unix.Stat_t
-			if unix.Lstat(filepath.Join(l.path, folder, e.Name()), &stat) == nil {
+			if unix.Lstat(filepath.Join(folder, e.Name()), &stat) == nil {
 				held[stat.Ino] = 512 * stat.Blocks
 			}
 		}

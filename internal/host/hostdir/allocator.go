@@ -33,7 +33,7 @@ const (
 // the folder, the machine's memory or the agent's own limit, or exceed its caller's account.
 type allocator struct {
 	listener *net.UnixListener
-	path     string // of the host folder
+	places   places
 	root     string // where /proc and /sys are
 	ledger   ledger
 
@@ -60,8 +60,8 @@ func startAllocator(path string, c Config) (*allocator, error) {
 	if err := os.Chmod(file, 0o660); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	a := &allocator{listener: listener, path: path, root: cmp.Or(c.root, "/")}
-	a.ledger = ledger{path: path, ringSize: int64(c.RingSize), events: -1, files: map[uint64]*charge{}}
+	a := &allocator{listener: listener, places: places{host: path, private: c.Private}, root: cmp.Or(c.root, "/")}
+	a.ledger = ledger{places: a.places, ringSize: int64(c.RingSize), events: -1, files: map[uint64]*charge{}}
 	for range allocatorWorkers {
 		go a.serve()
 	}
@@ -180,9 +180,10 @@ func (a *allocator) inFolder(fd int) bool {
 		if err != nil {
 			return false
 		}
-		for _, folder := range []string{processesFolder, binariesFolder} {
+		folders, _ := a.places.paths() // a file in one that is not listed is refused
+		for _, folder := range folders {
 			var named, sent unix.Stat_t
-			if unix.Lstat(filepath.Join(a.path, folder, filepath.Base(link)), &named) == nil && unix.Fstat(fd, &sent) == nil &&
+			if unix.Lstat(filepath.Join(folder, filepath.Base(link)), &named) == nil && unix.Fstat(fd, &sent) == nil &&
 				named.Dev == sent.Dev && named.Ino == sent.Ino {
 				return sent.Mode&unix.S_IFMT == unix.S_IFREG && sent.Mode&(unix.S_ISUID|unix.S_ISGID) == 0
 			}

@@ -13,8 +13,8 @@ import (
 // moved. So the bookmark has two files, each with space reserved. The spare is overwritten in place,
 // and then the two exchange names. Each holds the boot id, a newline, the contents and a zero byte.
 
-// leastReserved is room for some hundreds of processes.
-const leastReserved = 128 << 10
+// minReserved is room for some hundreds of processes.
+const minReserved = 128 << 10
 
 // Bookmark returns what SetBookmark last stored, or nil. It is not synced, and no more are the
 // rings that it describes, so it is not believed after the machine has restarted.
@@ -49,7 +49,7 @@ func (d *Dir) writeBookmark(contents []byte) error {
 		if name == spareFile {
 			_, err = f.Write(contents)
 		}
-		_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, int64(max(leastReserved, 2*len(contents)))) // it is tried again next time
+		_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, int64(max(minReserved, 2*len(contents)))) // it is tried again next time
 		if err := errors.Join(err, f.Close()); err != nil {
 			return err
 		}

@@ -32,9 +32,25 @@ func (d *Dir) AllowBursts() (hasBursts bool) {
 	var until int64
 	var fs unix.Statfs_t
 	hasRoom := unix.Statfs(d.path, &fs) == nil && (fs.Blocks == 0 || int64(fs.Bavail)*fs.Bsize >= plenty)
-	if _, available := machineMemory("/"); hasRoom && available >= plenty+machineReserve {
+	if hasRoom && d.memory.read(int64(fs.Bavail)*fs.Bsize) >= plenty+machineReserve {
 		until = d.monotonic() + burstLease.Microseconds()
 	}
 	atomic.StoreInt64(&d.host.BurstUntil, until)
 	return true
+}
+
+// A memoryReading is what the machine lately had available. That costs far more to read than the folder's free space.
+type memoryReading struct {
+	at              time.Time
+	room, available int64
+}
+
+// read reads it afresh if it is old, or if the folder's free space has fallen much, or is unknown.
+func (m *memoryReading) read(room int64) int64 {
+	const life, muchFallen = 2 * time.Second, 16 << 20
+	if room == 0 || m.room-room >= muchFallen || time.Since(m.at) >= life {
+		_, m.available = machineMemory("/")
+		m.at, m.room = time.Now(), room
+	}
+	return m.available
 }

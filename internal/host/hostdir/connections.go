@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -29,9 +30,11 @@ type connectionClaim struct {
 }
 
 const (
-	// mostConnectionLocks bounds those that one check lists, and mostConnectionClaims the copies.
-	mostConnectionLocks  = 1 << 12
-	mostConnectionClaims = 1 << 16
+	// maxConnectionLocks bounds those that one check lists, and maxConnectionClaims the copies.
+	maxConnectionLocks  = 1 << 12
+	maxConnectionClaims = 1 << 16
+	// Listings that outlast the time between checks would leave none for flushes. After one, only flushes list for three times as long.
+	slowListing, restAfterSlowListing = 100 * time.Millisecond, 3
 )
 
 // copyConnectionClaims is given the tags under abi.ConnectedKey.
@@ -39,7 +42,11 @@ func (c *claims) copyConnectionClaims(tags []int64) error {
 	if len(tags) == 0 {
 		return nil
 	}
+	began := time.Now()
 	offsets, err := c.connectionLocks(nil, abi.ConnectionLocks, abi.ConnectionLocksEnd)
+	if took := time.Since(began); took > slowListing {
+		c.connectionsRest = time.Now().Add(restAfterSlowListing * took)
+	}
 	unrecorded := sync.OnceValues(c.unrecordedTags)
 	for _, offset := range offsets {
 		hash := abi.ConnectionAt(offset)
@@ -57,7 +64,7 @@ func (c *claims) copyConnectionClaims(tags []int64) error {
 			found, err := unrecorded()
 			return err != nil || found[tag] // in doubt it is believed
 		})
-		if i >= 0 && len(c.connections) < mostConnectionClaims {
+		if i >= 0 && len(c.connections) < maxConnectionClaims {
 			c.connections[hash] = &connectionClaim{tag: tags[i], pid: c.pidOf(tags[i])}
 		}
 	}
@@ -66,7 +73,7 @@ func (c *claims) copyConnectionClaims(tags []int64) error {
 
 // connectionLocks appends the offsets of the locks from first up to end.
 func (c *claims) connectionLocks(found []int64, first, end int64) ([]int64, error) {
-	if first >= end || len(found) >= mostConnectionLocks {
+	if first >= end || len(found) >= maxConnectionLocks {
 		return found, nil
 	}
 	lock, err := findLock(c.file, first, end-first)
@@ -85,7 +92,7 @@ func (d *Dir) CheckConnections(used map[Connection]bool) (bool, error) {
 	c := &d.claims
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if _, err := d.anyStrays(); err != nil || len(c.connections) == 0 {
+	if _, err := d.anyStrays(true); err != nil || len(c.connections) == 0 {
 		return false, err
 	}
 	found := c.matchConnections(used, d.host.Network)

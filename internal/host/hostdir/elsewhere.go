@@ -1,8 +1,7 @@
 package hostdir
 
 import (
-	"bytes"
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,7 +11,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -26,37 +24,19 @@ const lookEvery = 100 * time.Millisecond
 
 func notePrefix(key abi.ClaimKey) string { return fmt.Sprintf("%s%016x.", abi.NotePrefix, uint64(key)) }
 
-// eachName visits a folder's names until visit fails. It allocates nothing for a name, which is valid only during its visit.
-func eachName(folder string, visit func(name []byte) error) error {
-	f, err := os.Open(folder)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	const lengthAt, nameAt = unsafe.Offsetof(unix.Dirent{}.Reclen), unsafe.Offsetof(unix.Dirent{}.Name)
-	buffer := make([]byte, 32<<10)
-	for {
-		n, err := unix.Getdents(int(f.Fd()), buffer)
-		if errors.Is(err, unix.EINTR) {
-			continue
-		} else if n <= 0 {
-			return os.NewSyscallError("getdents", err)
-		}
-		for entries := buffer[:n]; len(entries) > 0; {
-			length := binary.NativeEndian.Uint16(entries[lengthAt:])
-			name, _, _ := bytes.Cut(entries[nameAt:length], []byte{0})
-			if err := visit(name); err != nil {
-				return err
-			}
-			entries = entries[length:]
-		}
-	}
+// eachNameUntilError is eachName for a visit that can fail.
+func eachNameUntilError(folder string, visit func(name []byte) error) (failure error) {
+	err := eachName(folder, func(name []byte, _ uint8) bool {
+		failure = visit(name)
+		return failure == nil
+	})
+	return cmp.Or(failure, err)
 }
 
 // eachNote visits the files in a folder whose names have any of some prefixes. It goes on looking for claims
 // meanwhile, since a listing that left them unwatched would have to be followed by another.
 func (d *Dir) eachNote(folder string, prefixes []string, visit func(path string, stat *unix.Stat_t)) error {
-	err := eachName(folder, func(name []byte) error {
+	err := eachNameUntilError(folder, func(name []byte) error {
 		if slices.ContainsFunc(prefixes, func(p string) bool { return len(name) >= len(p) && string(name[:len(p)]) == p }) {
 			var stat unix.Stat_t
 			if path := filepath.Join(folder, string(name)); unix.Lstat(path, &stat) == nil {

@@ -38,23 +38,45 @@ func (c Checkpoint) file(suffix string) string {
 	return fmt.Sprintf("%v.%d%s", c.Process, c.Seq, suffix)
 }
 
+// A processFile is a ring, or the file of a checkpoint.
+type processFile struct {
+	Checkpoint
+	ring   bool
+	tenant Tenant
+}
+
+func parseProcessFile(t Tenant, name string) (f processFile, ok bool) {
+	suffix := filepath.Ext(name)
+	process, number, _ := strings.Cut(strings.TrimSuffix(name, suffix), ".")
+	if f.Process.UnmarshalText([]byte(process)) != nil {
+		return f, false
+	}
+	seq, err := strconv.ParseUint(number, 10, 64)
+	f.tenant, f.Seq, f.ring = t, seq, name == f.Process.String()+ringSuffix
+	return f, f.ring || err == nil && (suffix == partSuffix || suffix == imageSuffix)
+}
+
 // List returns the processes that have a ring, in order, and the checkpoints that have a file.
 func (d *Dir) List() (rings []format.ProcessID, checkpoints []Checkpoint, err error) {
-	names, err := d.folders[processesFolder].list()
-	for _, name := range names {
-		suffix := filepath.Ext(name)
-		process, number, _ := strings.Cut(strings.TrimSuffix(name, suffix), ".")
-		var id format.ProcessID
-		if id.UnmarshalText([]byte(process)) != nil {
-			continue
-		}
-		if name == id.String()+ringSuffix {
-			rings = append(rings, id)
-		} else if seq, err := strconv.ParseUint(number, 10, 64); err == nil && (suffix == partSuffix || suffix == imageSuffix) {
-			checkpoints = append(checkpoints, Checkpoint{Process: id, Seq: seq})
+	files, err := d.listProcesses()
+	for _, f := range files {
+		if f.ring {
+			rings = append(rings, f.Process)
+		} else {
+			checkpoints = append(checkpoints, f.Checkpoint)
 		}
 	}
+	slices.Sort(rings)
 	return rings, checkpoints, cmp.Or(d.intact(), err)
+}
+
+// ListChanged returns a time that nearly always changes when the answer of List does, and is far cheaper to get.
+func (d *Dir) ListChanged() time.Time {
+	info, err := d.folders[processesFolder].Stat()
+	if err != nil || d.places.private != "" {
+		return time.Now()
+	}
+	return info.ModTime()
 }
 
 var (
@@ -91,8 +113,7 @@ func (d *Dir) OpenImage(c Checkpoint) (io.ReadCloser, error) {
 
 // RemoveImage deletes whatever there is of a checkpoint's image.
 func (d *Dir) RemoveImage(c Checkpoint) error {
-	processes := d.folders[processesFolder]
-	return errors.Join(processes.remove(c.file(partSuffix)), processes.remove(c.file(imageSuffix)))
+	return errors.Join(d.removeOf(c.Process, c.file(partSuffix)), d.removeOf(c.Process, c.file(imageSuffix)))
 }
 
 // OpenBinary opens the executable that a process's ring names. It is there once one of its images is.
@@ -107,7 +128,7 @@ var errForeign = errors.New("belongs to another user than its process's, or is a
 
 // openFor opens a file that a process is to have made. Any service could have taken the name first.
 func (d *Dir) openFor(id format.ProcessID, folder, name string) (*os.File, error) {
-	f, err := d.folders[folder].open(name, os.O_RDONLY)
+	f, err := d.openOf(id, folder, name, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +146,7 @@ func (d *Dir) openFor(id format.ProcessID, folder, name string) (*os.File, error
 // Users returns the user that a process began as, and the one that it now writes its images as. If
 // its ring is gone, both are the agent's.
 func (d *Dir) Users(id format.ProcessID) (first, latest uint32, err error) {
-	ring, err := d.folders[processesFolder].open(id.String()+ringSuffix, os.O_RDONLY)
+	ring, err := d.openOf(id, processesFolder, id.String()+ringSuffix, os.O_RDONLY)
 	if err != nil {
 		return uint32(os.Geteuid()), uint32(os.Geteuid()), ignoreMissing(err)
 	}
@@ -148,23 +169,26 @@ const abandoned = 10 * time.Minute
 // Tidy deletes old binaries that are not in use, the counts of faults that must be over, and the
 // files that someone died while making.
 func (d *Dir) Tidy(inUse []string) error {
-	var errs []error
-	for _, name := range []string{processesFolder, binariesFolder, countsFolder} {
-		folder := d.folders[name]
-		files, err := folder.list()
-		errs = append(errs, err)
-		for _, file := range files {
-			kept := abandoned
-			if name == countsFolder {
-				kept = fault.Longest
-			} else if isName(file) && (name != binariesFolder || slices.Contains(inUse, file)) {
-				continue
-			}
-			var stat unix.Stat_t
-			if unix.Fstatat(int(folder.Fd()), file, &stat, unix.AT_SYMLINK_NOFOLLOW) == nil && time.Since(time.Unix(stat.Mtim.Unix())) > kept {
-				errs = append(errs, folder.remove(file))
-			}
+	unfinished := func(file string) bool { return !isName(file) }
+	unused := func(file string) bool { return !isName(file) || !slices.Contains(inUse, file) }
+	tenants, err := d.places.tenants()
+	err = errors.Join(err, d.folders[countsFolder].removeOld(fault.Longest, func(string) bool { return true }))
+	for _, t := range tenants {
+		err = errors.Join(err,
+			ignoreMissing(d.inFolder(t, processesFolder, func(f folder) error { return f.removeOld(abandoned, unfinished) })),
+			ignoreMissing(d.inFolder(t, binariesFolder, func(f folder) error { return f.removeOld(abandoned, unused) })))
+	}
+	return err
+}
+
+// removeOld deletes the chosen files that have not changed for some time.
+func (f folder) removeOld(age time.Duration, chosen func(string) bool) error {
+	files, err := f.list()
+	for _, file := range files {
+		var stat unix.Stat_t
+		if chosen(file) && unix.Fstatat(int(f.Fd()), file, &stat, unix.AT_SYMLINK_NOFOLLOW) == nil && time.Since(time.Unix(stat.Mtim.Unix())) > age {
+			err = errors.Join(err, f.remove(file))
 		}
 	}
-	return errors.Join(errs...)
+	return err
 }

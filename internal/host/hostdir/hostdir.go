@@ -66,6 +66,9 @@ type Config struct {
 	// ServiceUsers, if not nil, are the only users whose processes can be orphans with no right to make a ring. See SeesEveryProcess.
 	ServiceUsers []uint32
 
+	// Private, if not "", is the folder that holds each Tenant's. It must be on the host folder's file system.
+	Private string
+
 	// Allocates has the folder grant each abi.Allocation while it is open.
 	Allocates bool
 
@@ -110,11 +113,14 @@ type Dir struct {
 	folders map[string]folder
 	opened  map[string]fs.FileInfo // the page and the folders, for intact
 	claims  claims
+	places  places
+	tenancy tenancy
 
 	allocator *allocator // or nil
 
 	monotonic func() int64
 	ringSize  uint64
+	memory    memoryReading // for AllowBursts
 
 	listed   []os.DirEntry // the listeners folder
 	listedAt time.Time     // its time of change then
@@ -134,6 +140,7 @@ func Open(path string, c Config) (*Dir, error) {
 		return nil, err
 	}
 	d := &Dir{path: path, boot: boot, monotonic: c.Monotonic, ringSize: c.RingSize, folders: map[string]folder{}, opened: map[string]fs.FileInfo{}}
+	d.places, d.tenancy.rings.Last = places{host: path, private: c.Private}, map[Tenant]time.Time{}
 	if err := d.open(c); err != nil {
 		return nil, errors.Join(fmt.Errorf("host folder %s: %w", path, err), d.Close())
 	}
@@ -167,7 +174,7 @@ func (d *Dir) open(c Config) (err error) {
 			return err
 		}
 	}
-	if err := errors.Join(d.hangBell(), d.openClaims(c)); err != nil {
+	if err := errors.Join(d.hangBell(), d.openClaims(c), d.openPrivate()); err != nil {
 		return err
 	}
 	if c.Allocates {
@@ -298,7 +305,7 @@ func (d *Dir) Now() int64 { return d.monotonic() + d.ClockOffset() }
 // that is the wall clock.
 func (d *Dir) ClockOffset() int64 { return atomic.LoadInt64(&d.host.ClockOffset) }
 
-// FarStep is how far a host's clock may step, in µs, with no more said. It is well within
+// FarStep is the largest clock correction, in µs, that is not treated as a jump. It is well within
 // abi.LongestWait, up to which a process that hears a tag from the future sees to order by itself.
 const FarStep = 10_000_000
 

@@ -76,3 +76,18 @@ func IncarnationRuns(id uint64) bool {
 	lock, err := findLock(f, incarnationLock(id), 1)
 	return lock != nil || err != nil
 }
+
+// HasAgent reports whether an agent has the folder at path open. It needs no rights on the folder.
+func HasAgent(path string) bool {
+	keys, _, err := unrecordedKeys(path)
+	if err != nil {
+		return false
+	}
+	f, err := eventFile()
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	lock, _ := findLock(f, keys[0].Watch(), 1) // it is nil after an error
+	return lock != nil
+}

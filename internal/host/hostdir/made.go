@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // Made reports whether the write that a State showed as Making is known to have been made: either
@@ -64,7 +65,7 @@ func (r *Ring) LastPrints(others iter.Seq[*Ring]) (prints []abi.Record, ok bool)
 		if w.Size == 0 {
 			return nil, false
 		}
-		output := abi.Record{Kind: abi.Output, Op: unix.SYS_WRITE, Flags: abi.Kept, FD: int32(i + 1), Data: findWrite(since, head, w)}
+		output := abi.Record{Kind: abi.Output, Op: kernel.SysWrite, Flags: abi.Kept, FD: int32(i + 1), Data: findWrite(since, head, w)}
 		if output.Data == nil || r.sharesSince(&file, others) {
 			output.Flags, output.Data, output.Sent = abi.Kept|abi.Unmade, head, w.Size
 		}

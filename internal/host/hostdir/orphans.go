@@ -77,8 +77,9 @@ type claims struct {
 	flushBegun bool             // a flush has checked since the strays were last aged
 	strays     map[int64]*stray // by tag: those that have sent to that, or have had traffic with this host
 
-	connections    map[abi.ConnectionHash]*connectionClaim
-	connectionsDue bool // a flush has checked since those were last aged
+	connections     map[abi.ConnectionHash]*connectionClaim
+	connectionsRest time.Time // see slowListing
+	connectionsDue  bool      // a flush has checked since those were last aged
 
 	// The orphan that was last looked for in /proc, so that a lasting one is looked for just once.
 	namedTag int64
@@ -177,9 +178,11 @@ func (c *claims) checked() error {
 	c.checks = c.checks%(abi.ClaimTags-1) + 1
 	for _, key := range c.keys[Unrecorded] {
 		held := unix.Flock_t{Type: unix.F_RDLCK, Start: key.Watch(), Len: c.checks}
-		rest := unix.Flock_t{Type: unix.F_UNLCK, Start: key.Watch() + c.checks, Len: abi.ClaimTags - c.checks} // once the length wraps around
-		fd := c.file.Fd()
-		err := errors.Join(unix.FcntlFlock(fd, unix.F_OFD_SETLK, &held), unix.FcntlFlock(fd, unix.F_OFD_SETLK, &rest))
+		err := unix.FcntlFlock(c.file.Fd(), unix.F_OFD_SETLK, &held)
+		if c.checks == 1 { // the length may have wrapped around
+			rest := unix.Flock_t{Type: unix.F_UNLCK, Start: key.Watch() + 1, Len: abi.ClaimTags - 1}
+			err = errors.Join(err, unix.FcntlFlock(c.file.Fd(), unix.F_OFD_SETLK, &rest))
+		}
 		if err != nil && !errors.Is(err, unix.EAGAIN) { // a stranger's write lock must not stop the agent
 			return err
 		}
@@ -269,7 +272,7 @@ func (d *Dir) lookForClaims(scope Scope) (*orphan, error) {
 
 // mayHaveMissedClaims reports whether a process may have given up waiting for a check, and left a note elsewhere.
 func (c *claims) mayHaveMissedClaims() bool {
-	return c.unwatched || time.Since(c.checkedAt) >= abi.CheckPatience*time.Microsecond/2
+	return c.unwatched || time.Since(c.checkedAt) >= abi.CheckTimeout*time.Microsecond/2
 }
 
 // unclaimed looks in /proc for an unrecorded process that could not take its claim. It has stored its
@@ -360,7 +363,7 @@ func (d *Dir) lives(tag int64, rings []format.ProcessID) bool {
 
 // holdsRing reports whether a process has the lock on its ring. Unlike its claim, no other user can take that.
 func (d *Dir) holdsRing(id format.ProcessID) bool {
-	f, err := d.folders[processesFolder].open(id.String()+ringSuffix, os.O_RDONLY)
+	f, err := d.openOf(id, processesFolder, id.String()+ringSuffix, os.O_RDONLY)
 	if err != nil {
 		return false
 	}

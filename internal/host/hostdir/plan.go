@@ -1,6 +1,7 @@
 package hostdir
 
 import (
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"os"
@@ -36,20 +37,26 @@ func (d *Dir) SetPlan(rules []abi.Rule) error {
 	return d.WakeServices()
 }
 
+// SetSenders replaces abi.SendersFile. It must come before the SetPlan of the faults that need it.
+func (d *Dir) SetSenders(inOrder []abi.Sender) error {
+	contents, _ := binary.Append(binary.LittleEndian.AppendUint64(nil, uint64(len(inOrder))), binary.LittleEndian, inOrder) // they are of a fixed size
+	return replace(d.file(abi.SendersFile), contents)
+}
+
 // Order sets the mode of a process, and reports whether that is a change. One that sleeps must then be woken.
 func (r *Ring) Order(mode abi.Mode) (changed bool) {
 	r.touch(func(h *abi.Ring) { changed = atomic.SwapUint64(&h.Ordered, uint64(mode)) != uint64(mode) })
 	return changed
 }
 
-// Obeys reports false if the process is known to have been built before there were modes.
-func (r *Ring) Obeys() bool {
+// SupportsModes reports false if the process is known to have been built before there were modes.
+func (r *Ring) SupportsModes() bool {
 	old := false
 	r.touch(func(h *abi.Ring) { old = atomic.LoadInt64(&h.Checkpoints) > 0 && atomic.LoadUint64(&h.Latest) == 0 })
 	return !old
 }
 
-// WakeServices has those that sleep look at their plan and their mode.
+// WakeServices wakes the idle services, so that they read their fault plan and their mode.
 func (d *Dir) WakeServices() error {
 	// Every service watches the pipe for a new byte, and none takes it, so one write wakes them all.
 	bell, err := unix.Open(d.file(bellFile), unix.O_RDWR|unix.O_NONBLOCK|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)

@@ -42,7 +42,7 @@ type Ring struct {
 func (d *Dir) OpenRing(id format.ProcessID) (*Ring, error) {
 	r := &Ring{Process: format.Process{ID: id, Name: "unknown"}, dir: d}
 	var err error
-	r.file, err = d.folders[processesFolder].open(id.String()+ringSuffix, os.O_RDWR)
+	r.file, err = d.openOf(id, processesFolder, id.String()+ringSuffix, os.O_RDWR)
 	// Its owner can bring these about, and must not keep the agent from the other rings.
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, errNotPlain) || errors.Is(err, unix.EWOULDBLOCK) || errors.Is(err, unix.ETXTBSY) {
 		r.damage = errors.New("the agent may not open its ring, and it must be restarted")
@@ -297,7 +297,7 @@ func (r *Ring) Close() error {
 func (r *Ring) Remove() error {
 	r.dir.claims.mu.Lock()
 	defer r.dir.claims.mu.Unlock()
-	return errors.Join(r.Close(), r.dir.folders[processesFolder].remove(r.ID.String()+ringSuffix))
+	return errors.Join(r.Close(), r.dir.removeOf(r.ID, r.ID.String()+ringSuffix))
 }
 
 // Unlisted reports whether the process has a listener that gets no tags, or a connection whose tags get no answer.
@@ -306,10 +306,22 @@ func (r *Ring) Unlisted() (is bool) {
 	return is
 }
 
+// InC is as in abi.Ring.
+func (r *Ring) InC() (kinds abi.Unseen) {
+	r.touch(func(h *abi.Ring) { kinds = h.InC })
+	return kinds
+}
+
 // Unheld is as in abi.Ring.
 func (r *Ring) Unheld() (is bool) {
 	r.touch(func(h *abi.Ring) { is = h.Unheld != 0 })
 	return is
+}
+
+// Unnamed is as in abi.Ring.
+func (r *Ring) Unnamed() (time int64) {
+	r.touch(func(h *abi.Ring) { time = h.Unnamed })
+	return time
 }
 
 // Spared is as in abi.Ring.

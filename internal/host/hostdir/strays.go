@@ -1,11 +1,11 @@
 package hostdir
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"net"
@@ -13,7 +13,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -159,22 +158,17 @@ func (d *Dir) readContactNotes() bool {
 
 // listContactNotes names the notes in a folder. If that is too crowded, it names the slots of the users who may run services instead.
 func (c *claims) listContactNotes(folder string) (names []string, crowded bool, err error) {
-	f, err := os.Open(folder)
-	if err != nil {
-		return nil, false, err
-	}
-	defer f.Close()
-	entries, err := f.ReadDir(mostEntries)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, false, err
-	}
-	for _, e := range entries {
-		if strings.HasPrefix(e.Name(), c.notePrefix) && e.Type() == fs.ModeSymlink {
-			names = append(names, e.Name())
+	prefix, entries := []byte(c.notePrefix), 0
+	err = eachName(folder, func(name []byte, kind uint8) bool {
+		if kind == unix.DT_LNK && bytes.HasPrefix(name, prefix) {
+			names = append(names, string(name))
 		}
-	}
-	if len(entries) < mostEntries && len(names) <= mostNotes {
-		return names, false, nil
+		entries++
+		crowded = entries >= mostEntries || len(names) > mostNotes
+		return !crowded
+	})
+	if err != nil || !crowded {
+		return names, false, err
 	}
 	names = nil
 	for _, user := range c.users {
@@ -273,7 +267,8 @@ func (d *Dir) RecallStrays(tags []int64) {
 }
 
 // anyStrays brings the strays up to date, and reports whether the agent's network namespace has or lately had one. It seldom does.
-func (d *Dir) anyStrays() (bool, error) {
+// Copying their claims on connections takes two searches for each, so a flush does that only once.
+func (d *Dir) anyStrays(withConnections bool) (bool, error) {
 	c, key := &d.claims, abi.StrayKey(d.host.Network)
 	d.readContacts()
 	live, err := c.tags(nil, key, 0, abi.ClaimTags)
@@ -284,8 +279,10 @@ func (d *Dir) anyStrays() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if err := c.copyConnectionClaims(connected); err != nil {
-		return false, err
+	if withConnections {
+		if err := c.copyConnectionClaims(connected); err != nil {
+			return false, err
+		}
 	}
 	for tag, s := range c.strays {
 		s.ended = !slices.Contains(live, tag) && !slices.Contains(connected, tag)
@@ -298,7 +295,7 @@ func (d *Dir) anyStrays() (bool, error) {
 func (d *Dir) checkStrays(frequent bool) error {
 	c := &d.claims
 	c.flushBegun, c.connectionsDue = c.flushBegun || !frequent, c.connectionsDue || !frequent
-	if some, err := d.anyStrays(); !some || frequent && c.contacts != nil && !c.contacted {
+	if some, err := d.anyStrays(frequent && !time.Now().Before(c.connectionsRest)); !some || frequent && c.contacts != nil && !c.contacted {
 		return err
 	}
 	c.contacted = false
@@ -336,7 +333,7 @@ func (d *Dir) CheckDialled(addresses []Dialled, paths []string) (bool, error) {
 	c := &d.claims
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if some, err := d.anyStrays(); !some {
+	if some, err := d.anyStrays(false); !some {
 		return false, err
 	}
 	var names []string

@@ -11,7 +11,7 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// UnheldProcesses returns the names of a host folder's processes whose rings say Unheld. It is for others than the folder's agent.
+// UnheldProcesses returns the names of a host folder's processes that have input which cannot be held. It is for others than the folder's agent.
 func UnheldProcesses(folder string) (names []string) {
 	entries, _ := os.ReadDir(filepath.Join(folder, "processes")) // a host that has not begun has none
 	for _, entry := range entries {
@@ -24,7 +24,7 @@ func UnheldProcesses(folder string) (names []string) {
 		}
 		var ring abi.Ring
 		_, err = io.ReadFull(file, unsafe.Slice((*byte)(unsafe.Pointer(&ring)), unsafe.Sizeof(ring)))
-		if err == nil && ring.Unheld != 0 {
+		if err == nil && (ring.Unheld != 0 || ring.InC&abi.UnseenSockets != 0) {
 			names = append(names, unix.ByteSliceToString(ring.Name[:]))
 		}
 		_ = file.Close()

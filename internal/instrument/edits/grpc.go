@@ -30,6 +30,12 @@ func grpcHooks(src Source) (edits []Edit, omitted []string) {
 		edits = append(edits, before(grpcServer, "oldCancel := s.cancel", "s.repriseTimer = timer; ",
 			"let a hold move the call's deadline"))
 	}
+	const statsInReader = "for _, sh := range t.stats {\n\t\ts.ctx = sh.TagRPC("
+	if src.has(grpcServer, statsInReader) { // before v1.60
+		const why = "put off the stats handlers of a call that is held"
+		edits = append(edits, before(grpcServer, statsInReader, "if t.stats != nil { s.repriseWhenDue(func() error { ", why),
+			after(grpcServer, "sh.HandleRPC(s.ctx, inHeader)\n\t}", "; return nil }) }", why))
+	}
 	const atEOF = "if err == io.EOF || err == io.ErrUnexpectedEOF {\n\t\t\t\t"
 	if src.has(grpcServer, atEOF) { // in the oldest
 		edits = append(edits, after(grpcServer, atEOF, "t.repriseHungUp.Store(true);",
@@ -40,7 +46,7 @@ func grpcHooks(src Source) (edits []Edit, omitted []string) {
 
 const (
 	grpcClientFields = "repriseStatus *status.Status"
-	grpcServerFields = "repriseItems, repriseReplies bool; repriseCopy []byte; repriseContext context.Context; repriseTimer interface{}"
+	grpcServerFields = "repriseItems, repriseReplies bool; repriseCopy []byte; repriseContext context.Context; repriseTimer interface{}; repriseHead repriseHead"
 )
 
 // grpcSplitStreams are for versions in which a client's stream and a server's have types of their own.
@@ -98,7 +104,7 @@ func grpcCommon(src Source) []Edit {
 		field(grpcTransport+"transport.go", "Stream", "reprise *repriseStream; repriseHeaded bool"),
 
 		field(grpcTransport+"controlbuf.go", "loopyWriter", "reprise *repriseSocket"),
-		before(grpcTransport+"controlbuf.go", "if err := l.hEnc.WriteField(f); err != nil {", "l.reprise.ShowField(true, f.Name, f.Value); ",
+		before(grpcTransport+"controlbuf.go", "l.hBuf.Reset()", "repriseShowFields(l.reprise, true, hf); ",
 			"show a header as it is compressed, so that a rerun can pass it through a proxy"),
 		before(grpcClient, src.either(grpcClient, "if err := t.loopy.run();", "\tt.loopy.run()"), "t.loopy.reprise = t.reprise; ",
 			"give the writer the socket"),
@@ -114,7 +120,7 @@ func grpcCommon(src Source) []Edit {
 			"mark the socket before the TLS handshake"),
 		after(grpcClient, "t := &http2Client{", "reprise: reprise.Secured(conn),",
 			"keep the socket"),
-		after(grpcClient, "operateHeaders(frame *http2.MetaHeadersFrame) {", "for _, f := range frame.Fields { t.reprise.ShowField(false, f.Name, f.Value) }",
+		after(grpcClient, "operateHeaders(frame *http2.MetaHeadersFrame) {", "repriseShowFields(t.reprise, false, frame.Fields)",
 			"show a header, which may be of no call"),
 		field(grpcTransport+"transport.go", "CallHdr", "RepriseItems bool"),
 		after(grpcStream, "Host:           cc.authority,", "RepriseItems: desc.ClientStreams,",
@@ -135,10 +141,16 @@ func grpcCommon(src Source) []Edit {
 			"mark the socket before the TLS handshake"),
 		after(grpcServer, "t := &http2Server{", "reprise: reprise.Secured(conn),",
 			"keep the socket"),
-		before(grpcServer, "streamID := frame.Header().StreamID", "for _, f := range frame.Fields { t.reprise.ShowField(false, f.Name, f.Value) }; repriseTag, repriseSigned := t.framer.repriseTakeTag(frame); ",
+		before(grpcServer, "streamID := frame.Header().StreamID", "repriseShowFields(t.reprise, false, frame.Fields); repriseTag, repriseSigned := t.framer.repriseTakeTag(frame); ",
 			"show a header, which may be refused, and take its tag"),
-		after(grpcServer, "t.activeStreams[streamID] = s", "; s.reprise = t.reprise.GRPC(repriseServer, s.id, s.method); s.reprise.Received(repriseTag, repriseSigned); s.repriseBegin(frame.Fields)",
+		before(grpcServer, "if t.inTapHandle != nil {", "s.reprise = t.reprise.GRPC(repriseServer, s.id, s.method); s.reprise.Received(repriseTag, repriseSigned); ",
+			"make a call's hooks"),
+		{File: grpcServer, Old: "err = t.inTapHandle(", New: "err = s.repriseTap(t.inTapHandle, ",
+			Why: "put off the tap of a call that is held"},
+		after(grpcServer, "t.activeStreams[streamID] = s", "; s.repriseBegin(frame.Fields)",
 			"begin a call"),
+		{File: grpcCalls, Old: "s.handleStream(st, stream", New: "if !s.repriseArrives(stream) { return }; s.handleStream(st, stream",
+			Why: "hold a call before the server's own code runs for it"},
 		before(grpcServer, "if !s.isHeaderSent() {", "s.repriseSendReply(hdr, data); ",
 			"send a reply"),
 		before(grpcServer, src.either(grpcServer, writeHeader+"switch", writeHeader+"return status."), "s.repriseOpenReply(s.header); ",

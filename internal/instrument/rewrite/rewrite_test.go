@@ -7,19 +7,21 @@ import (
 	"testing"
 )
 
-// In these cases a § marks each place that must get a tick.
+// In these cases a § marks each place that must get a tick. A tight loop lies between « and », and its tick is a ¶.
 func TestTicks(t *testing.T) {
 	for _, c := range []struct {
 		name, standard, src string
 	}{
-		{name: "spin", src: `func f() { for {§}; for !flag.Load() {§} }`},
-		{name: "every loop of a service", src: `func f() { for i := range n {§ for j := 0; j < i; j++ {§ s += j } } }`},
-		{name: "loop in an initializer", src: `var x = func() { for {§} }`},
+		{name: "spin", src: `func f() { «for {¶}»; for !flag.Load() {§} }`},
+		{name: "every loop of a service", src: `func f() { for i := range n {§ «for j := 0; j < i; j++ {¶ s += j }» } }`},
+		{name: "loop in an initializer", src: `var x = func() { «for {¶}» }`},
+		{name: "tight loop that begins a body", src: `func f() { for {§«for range n {¶}»} }`},
+		{name: "leaf whose turns may be slow", src: `func f() { for range n {§ copy(a, b) }; for {§ c <- 1 } }`},
 		{name: "labelled loop", src: "func f() { out: for {§ continue out } }"},
 		{name: "backward goto", src: "func f() { goto on; on: if x { §goto on } }"},
 		{name: "label of another function", src: "func f() { a: goto b; b: }\nfunc g() { goto a; a: }"},
 		{name: "clearing", src: `func f() { for i := range a.s { a.s[i] = T{} }; for k := range m { delete(m, k) } }`},
-		{name: "filling", src: `func f() { for i := range s {§ s[i] = g() }; for k := range m {§ delete(n, k) } }`},
+		{name: "filling", src: `func f() { for i := range s {§ s[i] = g() }; «for k := range m {¶ delete(n, k) }» }`},
 		{name: "fibonacci", src: `func fib(n int) int {§ return fib(n-1) + fib(n-2) }`},
 		{name: "generic", src: `func f[T any]() {§ f[T](); f[T]() }`},
 		{name: "mutual", src: "func a() { b() }\nfunc b() { c() }\nfunc c() {§ a(); a() }\nfunc d() { a(); a() }"},
@@ -34,26 +36,26 @@ func TestTicks(t *testing.T) {
 		{name: "through another package", src: "func search() {§ other.Call(search); other.Call(search) }"},
 		{name: "through a table", src: "var table = []func(){func() {§ table[0](); table[0]() }}"},
 		{name: "calls that cannot come back", src: "import \"math\"\ntype T int\nfunc g() {}\nfunc f() { g(); g(); h(T(len([]byte(s))), math.Abs(1), math.Abs(2)) }"},
-		{name: "nosplit", src: "//go:nosplit\nfunc f() { for {} }\nfunc g() { for {§} }"},
+		{name: "nosplit", src: "//go:nosplit\nfunc f() { for {} }\nfunc g() { «for {¶}» }"},
 		{name: "detached directive", src: "//go:norace\n\n// f spins.\nfunc f() { for {} }"},
-		{name: "newer syntax", src: `func (T) M[P any]() { for {§} }`},
+		{name: "newer syntax", src: `func (T) M[P any]() { «for {¶}» }`},
 		{name: "one pass", standard: "bytes", src: `func f() { for _, b := range s { n += int(b) }; for i := 0; i < len(s); i++ { n++ } }`},
-		{name: "more than one pass", standard: "bytes", src: `func f() { for range s {§ for range s {} }; for range s {§ g() }; for x {§} }`},
+		{name: "more than one pass", standard: "bytes", src: `func f() { for range s {§ for range s {} }; for range s {§ g() }; «for x {¶}» }`},
 		{name: "runtime", standard: "runtime", src: `func f() { for {} }`},
 		{name: "beneath the runtime", standard: "internal/runtime/maps", src: `func f() { for {} }`},
 		{name: "pinned", standard: "sync/atomic", src: `func f() { for {} }`},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			marked := "package p\n" + c.src
-			src := []byte(strings.ReplaceAll(marked, "§", ""))
+			src := []byte(strings.NewReplacer("§", "", "«", "", "¶", "", "»", "").Replace(marked))
 			changed, declarations := Ticks(Package{c.standard, c.standard != "", map[string][]byte{"p.go": src}})
 			if got, ok := changed["p.go"]; ok {
 				src = got
 			}
-			if got := strings.ReplaceAll(string(src), tick, "§"); got != marked {
-				t.Errorf("got\n%s\nwant\n%s", got, marked)
+			if want := strings.NewReplacer("§", tick, "«", beforeTightLoop, "¶", tightTick, "»", afterTightLoop).Replace(marked); string(src) != want {
+				t.Errorf("got\n%s\nwant\n%s", src, want)
 			}
-			if want := strings.Contains(marked, "§"); (declarations != nil) != want {
+			if want := strings.ContainsAny(marked, "§¶"); (declarations != nil) != want {
 				t.Errorf("declarations: %q; want any: %v", declarations, want)
 			}
 		})

@@ -2,7 +2,7 @@ package rpc
 
 // A test adds this file to package rpc, where it stands in for a fault. A request or reply that
 // says "slow" is held for a moment, and a reply that says "NEVER" for good. One that says "gated" is held until letGo,
-// or lost until then if it says "gated/lost".
+// or lost until then if it says "gated/lost". The head of a gRPC call is held likewise if its method says "Gated".
 
 import (
 	"bytes"
@@ -37,7 +37,7 @@ var gate struct {
 var guesses [abi.EarlyStart + 1]atomic.Bool
 
 func guessed(name string) bool {
-	return guesses[map[string]abi.Guess{"PromptCancel": abi.PromptCancel, "EarlyStart": abi.EarlyStart}[name]].Swap(false)
+	return guesses[map[string]abi.Guess{"LateCancel": abi.LateCancel, "EarlyStart": abi.EarlyStart}[name]].Swap(false)
 }
 
 func init() {
@@ -53,7 +53,7 @@ func init() {
 		case m.Op != abi.OpDeliver || m.Flags&abi.Collect != 0:
 		case bytes.Contains(bytes.ToLower(body), []byte("slow")):
 			m.Kind, m.Result = abi.Fault, int64(10*time.Millisecond)
-		case bytes.Contains(body, []byte("gated")):
+		case bytes.Contains(body, []byte("gated")), uint32(m.Args[1]) == abi.HeadPlace && bytes.Contains([]byte(method), []byte("Gated")):
 			m.Kind, m.Seq, m.Result = abi.Fault, gated.Add(1), int64(time.Hour)
 			if bytes.Contains(body, []byte("gated/lost")) {
 				m.Result = abi.Lost - int64(time.Hour)

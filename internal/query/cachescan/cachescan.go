@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -25,6 +26,8 @@ const (
 	maxWorkers = 4
 	// maxHits bounds those that are reported of one run. One is enough to have its segment replayed.
 	maxHits = 64
+	// replyEvery spares a reader of a thousand hosts a packet for each frame.
+	replyEvery = 100 * time.Millisecond
 )
 
 // Yield has the kernel run this process only on cores that are otherwise idle, and kill it first if memory runs out.
@@ -84,15 +87,19 @@ func Serve(from io.Reader, to io.Writer) error {
 // work scans all the frames of some processes. If a reply cannot be written the agent has gone, and the pieces end too.
 func work(request *caches.Request, pieces <-chan *caches.Piece, out *gob.Encoder) {
 	scans := map[format.ProcessID]*scan{}
+	var reply caches.Reply
+	var replied time.Time
 	for piece := range pieces {
 		if scans[piece.Process] == nil {
 			scans[piece.Process] = &scan{request: request, process: piece.Process}
 		}
-		reply := caches.Reply{Work: len(piece.Body)}
+		reply.Work += max(len(piece.Body), caches.MinWork)
 		scans[piece.Process].add(piece, &reply)
-		_ = out.Encode(&reply)
+		if time.Since(replied) >= replyEvery {
+			_ = out.Encode(&reply)
+			reply, replied = caches.Reply{}, time.Now()
+		}
 	}
-	var reply caches.Reply
 	for _, s := range scans {
 		s.finish(&reply)
 	}

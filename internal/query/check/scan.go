@@ -4,11 +4,11 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"syscall"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -135,7 +135,10 @@ func checkImage(w *window.Window, s *window.Segment) error {
 // hasPayload reports whether a read holds the bytes that it took. Only the calls that take flags
 // can report a datagram as longer than that.
 func hasPayload(r *abi.Record) bool {
+	if _, spliced := format.SpliceOf(r); spliced { // a replay checks the rest
+		return true
+	}
 	payload, _, ok := abi.NextPiece(r.Data)
-	truncates := r.Op == syscall.SYS_RECVFROM || r.Op == syscall.SYS_RECVMSG
+	truncates := r.Op == kernel.SysRecvfrom || r.Op == kernel.SysRecvmsg
 	return ok && r.Flags&abi.Kept != 0 && (int64(len(payload)) == r.Result || truncates && int64(len(payload)) < r.Result)
 }

@@ -39,7 +39,7 @@ func survive(err *error) {
 	}
 }
 
-// A Goroutine is one that had not ended.
+// A Goroutine is a goroutine that had not ended.
 type Goroutine struct {
 	ID      int64   `json:"id"`
 	State   string  `json:"state"`             // "running" for the one that caused the event, if any did
@@ -187,7 +187,7 @@ func lacksElement(err error) bool {
 	return strings.Contains(err.Error(), "key not found") || strings.Contains(err.Error(), "index out of bounds")
 }
 
-var errUnreadable = errors.New("it cannot be read here, most likely because the compiler no longer needed it")
+var errUnreadable = errors.New("it cannot be read here, most likely because the compiler no longer needed it, or it is in an untouched page of a mapped file")
 
 func evaluate(scope *proc.EvalScope, expression string) (Value, error) {
 	v, err := scope.EvalExpression(expression, limits)

@@ -18,7 +18,7 @@ type Variable struct {
 	Parts []Variable `json:"parts,omitempty"`
 }
 
-var glance = proc.LoadConfig{FollowPointers: true, MaxVariableRecurse: 2, MaxStringLen: 200, MaxArrayValues: 16, MaxStructFields: 32}
+var previewConfig = proc.LoadConfig{FollowPointers: true, MaxVariableRecurse: 2, MaxStringLen: 200, MaxArrayValues: 16, MaxStructFields: 32}
 
 func (r *reader) Locals(goroutine int64, frame int) (variables []Variable, err error) {
 	defer survive(&err)
@@ -35,11 +35,11 @@ func (r *reader) Locals(goroutine int64, frame int) (variables []Variable, err e
 		return nil, fmt.Errorf("goroutine %d has no frame %d at this event", goroutine, frame)
 	}
 	scope := proc.FrameToScope(r.target, r.target.Memory(), g, 0, frames[frame:]...)
-	arguments, err := scope.FunctionArguments(glance)
+	arguments, err := scope.FunctionArguments(previewConfig)
 	if err != nil {
 		return nil, err
 	}
-	locals, err := scope.LocalVariables(glance)
+	locals, err := scope.LocalVariables(previewConfig)
 	variables = []Variable{}
 	for _, v := range slices.Concat(arguments, locals) {
 		if v.Unreadable == nil && isWhole(v) && v.Flags&(proc.VariableReturnArgument|proc.VariableShadowed) == 0 && !strings.HasPrefix(v.Name, "~") {

@@ -12,7 +12,7 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// Input may expand to FreeBytes, and by MaxRatio beyond that.
+// These guard against decompression bombs: n bytes of input may give at most FreeBytes + MaxRatio*n of output.
 const MaxRatio, FreeBytes = 256, 1 << 20
 
 // maxDecoded bounds one body.
@@ -74,14 +74,15 @@ func (d *Body) run(encoding abi.PartTraits) (err error) {
 			d.output <- buffer[:n]
 			<-d.resume
 		}
-		if total += n; total > min(maxDecoded, FreeBytes+MaxRatio*d.taken) {
+		total += n
+		if total > min(maxDecoded, FreeBytes+MaxRatio*d.taken) {
 			return io.ErrShortBuffer
 		}
 	}
 	return err
 }
 
-// members reads gzip members for as long as another is at hand. A gzip.Reader would wait for one for ever.
+// members reads gzip members until the buffered input runs out. A gzip.Reader would wait for one for ever.
 type members struct {
 	z      *gzip.Reader
 	source *bufio.Reader
@@ -117,7 +118,7 @@ func (d *Body) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// Feed passes on all that can be decoded with one more part. It returns the first error of each.
+// Feed adds one part of the body, and passes the newly decoded bytes to the callback. It returns the callback's first error.
 func (d *Body) Feed(part []byte, each func([]byte) error) (err error) {
 	d.input <- part
 	for plain := range d.output {
@@ -132,7 +133,7 @@ func (d *Body) Feed(part []byte, each func([]byte) error) (err error) {
 	return err
 }
 
-// Stop reports whether the input ended within a block.
+// Stop ends the decoder's goroutine, and reports whether the input ended in the middle of a compressed block.
 func (d *Body) Stop() (cut bool) {
 	cut = d.envelopes != nil && d.envelopes.inflating
 	close(d.input)
@@ -143,7 +144,7 @@ func (d *Body) Stop() (cut bool) {
 	return cut || d.frames != nil && d.frames.left > 0
 }
 
-// zstdFrames passes on zstd frames (RFC 8878) for as long as another is at hand. A zstd.Decoder would wait for one for ever.
+// zstdFrames passes on zstd frames (RFC 8878) until the buffered input runs out. A zstd.Decoder would wait for one for ever.
 type zstdFrames struct {
 	source *bufio.Reader
 	d      *Body

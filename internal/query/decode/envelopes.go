@@ -58,7 +58,8 @@ func (e *envelopes) Read(p []byte) (n int, err error) {
 		}
 	}
 	if n, err = e.message.Read(p); errors.Is(err, io.EOF) {
-		if e.endMessage(); e.payload.N == 0 {
+		e.endMessage()
+		if e.payload.N == 0 {
 			return n, nil
 		}
 	}

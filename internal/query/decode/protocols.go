@@ -13,7 +13,8 @@ func HasHTTP2Header(b []byte) (has bool) {
 	for len(b) >= headerLength && b[3] <= lastType {
 		length := int(b[0])<<16 | int(b[1])<<8 | int(b[2])
 		has = has || b[3] == headers && length > 0 && b[4]&^headersFlags == 0 && b[8]%2 == 1
-		if b = b[headerLength:]; len(b) == 0 || len(b) == length {
+		b = b[headerLength:]
+		if len(b) == 0 || len(b) == length {
 			return has
 		}
 		b = b[min(length, len(b)):]

@@ -58,7 +58,8 @@ func (w *WebSocket) Unframe(b []byte) (plain []byte) {
 		}
 		n := min(w.left, uint64(len(b)))
 		plain = w.payload(plain, b[:n])
-		if b, w.left = b[n:], w.left-n; w.left == 0 {
+		b, w.left = b[n:], w.left-n
+		if w.left == 0 {
 			plain = w.endFrame(plain)
 		}
 	}
@@ -67,7 +68,7 @@ func (w *WebSocket) Unframe(b []byte) (plain []byte) {
 	return plain
 }
 
-// headerLength is that of the current frame, as far as its first bytes tell.
+// headerLength is the length of the current frame's header, as far as its first bytes tell.
 func (w *WebSocket) headerLength() int {
 	n := 2
 	if len(w.header) < n {
@@ -89,13 +90,15 @@ func (w *WebSocket) headerLength() int {
 func (w *WebSocket) beginFrame() bool {
 	h := w.header
 	opcode, masked := h[0]&opcodeBits, h[1]&maskedBit != 0
-	switch w.left = uint64(h[1] & lengthBits); w.left {
+	w.left = uint64(h[1] & lengthBits)
+	switch w.left {
 	case 126:
 		w.left = uint64(binary.BigEndian.Uint16(h[2:]))
 	case 127:
 		w.left = binary.BigEndian.Uint64(h[2:])
 	}
-	if w.key, w.at = [4]byte{}, 0; masked {
+	w.key, w.at = [4]byte{}, 0
+	if masked {
 		w.key = [4]byte(h[len(h)-len(w.key):])
 	}
 	switch {
@@ -114,7 +117,8 @@ func (w *WebSocket) beginFrame() bool {
 	default:
 		w.inMessage, w.compressed = true, h[0]&compressedBit != 0
 	}
-	if w.masked = masked; masked || w.compressed {
+	w.masked = masked
+	if masked || w.compressed {
 		w.run++
 	}
 	return true
@@ -138,7 +142,8 @@ func (w *WebSocket) payload(plain, b []byte) []byte {
 
 func (w *WebSocket) endFrame(plain []byte) []byte {
 	first := w.header[0]
-	if w.header = w.header[:0]; first&finalBit == 0 || first&controlBit != 0 {
+	w.header = w.header[:0]
+	if first&finalBit == 0 || first&controlBit != 0 {
 		return plain
 	}
 	if w.compressed {
@@ -172,7 +177,8 @@ func (w *WebSocket) inflate(plain []byte) []byte {
 	n, err := all.ReadFrom(io.LimitReader(z, int64(most)))
 	w.spent += int(n)
 	plain = all.Bytes()
-	if w.history = append(w.history, plain[len(plain)-min(int(n), windowSize):]...); len(w.history) > 2*windowSize {
+	w.history = append(w.history, plain[len(plain)-min(int(n), windowSize):]...)
+	if len(w.history) > 2*windowSize {
 		w.history = bytes.Clone(w.history[len(w.history)-windowSize:])
 	}
 	if err != nil || int(n) == most || len(w.deflated) == maxMessage {

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/core"
 	"reprise.dev/reprise/internal/query/inspect"
@@ -28,6 +30,15 @@ type Source struct {
 // describe fills in a cause's summary, rival and sources.
 func (e *explainer) describe(ctx context.Context, c *cure, cause *Cause) (err error) {
 	cause.Summary = fmt.Sprintf("The symptom goes if %s (%v) at least %v later.", inWords(&c.Event), c.ID, c.least)
+	if len(cause.RerunFlags) > 2 {
+		cause.Summary += fmt.Sprintf(" The request that reports it (%v) is delayed too, so that it still comes after that work.", e.story.Alarm.ID)
+	}
+	alarm := []*inspect.Event{&e.story.Symptoms[0]}
+	if own, rival := staleReads(e.story, c.Step); own != nil {
+		cause.Summary, cause.Rival = own.inWords(rival)+" "+cause.Summary, &rival.write.ID
+		cause.Sources, err = e.sources(ctx, [][]*inspect.Event{{&own.read.Event}, {&rival.write.Event}, alarm})
+		return err
+	}
 	shown := [][]*inspect.Event{e.actionsFrom(c.Step)}
 	rival, err := e.rivalOf(ctx, c)
 	if err != nil {
@@ -36,7 +47,7 @@ func (e *explainer) describe(ctx context.Context, c *cure, cause *Cause) (err er
 		cause.Rival, shown = &rival.ID, append(shown, e.actionsFrom(rival))
 		cause.Summary += fmt.Sprintf(" That puts it after %s (%v), which in the recording it beat by %v.", inWords(&rival.Event), rival.ID, rival.Time.Sub(c.Time).Round(100*time.Microsecond))
 	}
-	cause.Sources, err = e.sources(ctx, append(shown, []*inspect.Event{&e.story.Symptoms[0]}))
+	cause.Sources, err = e.sources(ctx, append(shown, alarm))
 	return err
 }
 
@@ -53,7 +64,7 @@ func (e *explainer) actionsFrom(from *verdict.Step) (actions []*inspect.Event) {
 	return actions
 }
 
-// rivalOf returns the first event that a cure's least delay passes and a shorter one does not; or else the last that it passes, or nil. It prefers one in the same service.
+// rivalOf returns the first event that a cure's least delay passes and a shorter one does not; or else the last that it passes, unless half that delay does too; or nil. It prefers one in the same service.
 // The event must keep its time in the last rerun; one that moves or goes comes of the delayed message.
 func (e *explainer) rivalOf(ctx context.Context, c *cure) (rival *verdict.Step, err error) {
 	cured, err := window.Open(e.Output)
@@ -68,10 +79,15 @@ func (e *explainer) rivalOf(ctx context.Context, c *cure) (rival *verdict.Step, 
 		stays := func(m inspect.Message) bool {
 			return inWords(&m.Event) == inWords(&s.Event) && m.Time.Sub(s.Time).Abs() <= slack
 		}
-		passed := s.Time.After(c.Time) && !s.Time.After(end) && s.Kind != inspect.Output && (isTimer(c.Step) || !slices.Contains(s.Starts, c.Starts[0]))
+		passed := s.Time.After(c.Time.Add(c.tooShort/2)) && !s.Time.After(end) && s.Kind != inspect.Output && (isTimer(c.Step) || !slices.Contains(s.Starts, c.Starts[0]))
 		settled := rival != nil && local(rival) && rival.Kind == inspect.Send && rival.Time.After(c.Time.Add(c.tooShort-rerun.ModelError))
 		if passed && !settled && (rival == nil || local(s) || !local(rival)) && slices.ContainsFunc(again, stays) {
 			rival = s
+		}
+	}
+	if rival != nil && rival.Reply && rival.Kind == inspect.Send { // its request says more, if the delay passes that too
+		if i := slices.IndexFunc(e.story.Steps, func(s verdict.Step) bool { return s.ID == rival.Starts[0] && s.Time.After(c.Time) }); i >= 0 {
+			rival = &e.story.Steps[i]
 		}
 	}
 	return rival, err
@@ -86,9 +102,14 @@ func inWords(e *inspect.Event) string {
 		return fmt.Sprintf("a %s fires in %s", e.Kind, e.Process)
 	}
 	what := *e.Method
-	if what == "" {
+	switch {
+	case e.Protocol != "" && e.Kind == inspect.Send:
+		return fmt.Sprintf("%s sends %s to %s", e.Process, what, e.Protocol)
+	case e.Protocol != "":
+		return fmt.Sprintf("%s hears from %s about %s", e.Process, e.Protocol, what)
+	case what == "":
 		what = "a message"
-	} else if e.Reply {
+	case e.Reply:
 		what = "the reply to " + what
 	}
 	if e.Kind == inspect.Send {
@@ -99,28 +120,48 @@ func inWords(e *inspect.Event) string {
 
 // sources returns the source line of the first event in each group that has one.
 func (e *explainer) sources(ctx context.Context, groups [][]*inspect.Event) ([]Source, error) {
+	found := make([]*Source, len(groups))
+	workers := 1
+	if e.Scoped { // its processes replay by themselves, so there is memory for all at once
+		workers = len(groups)
+	}
+	var running errgroup.Group
+	running.SetLimit(workers)
+	for i, events := range groups {
+		running.Go(func() (err error) {
+			found[i], err = e.firstSource(ctx, events)
+			return err
+		})
+	}
+	err, all := running.Wait(), []Source{}
+	for _, s := range found {
+		if s != nil && !slices.ContainsFunc(all, func(other Source) bool { return other.Event == s.Event }) {
+			all = append(all, *s)
+		}
+	}
+	return all, err
+}
+
+// firstSource returns nil if no event has one.
+func (e *explainer) firstSource(ctx context.Context, events []*inspect.Event) (*Source, error) {
 	stepper, err := e.Window.NewStepper()
 	if err != nil {
 		return nil, err
 	}
 	defer stepper.Close()
-	all := []Source{}
-	for _, events := range groups {
-		for _, event := range events {
-			if !event.Segment.IsExact() || slices.ContainsFunc(all, func(s Source) bool { return s.Event == event.ID }) {
-				continue
-			}
-			stack, err := stackAt(ctx, stepper, event.ID)
-			if err != nil && !errors.Is(err, core.ErrStripped) {
-				return nil, err
-			}
-			if i := slices.IndexFunc(stack, isOwn); i >= 0 {
-				all = append(all, Source{event.ID, inWords(event), stack[i]})
-				break
-			}
+	for _, event := range events {
+		if !event.Segment.IsExact() {
+			continue
+		}
+		stack, err := stackAt(ctx, stepper, event.ID)
+		if err != nil && !errors.Is(err, core.ErrStripped) {
+			return nil, err
+		}
+		if i := slices.IndexFunc(stack, isOwn); i >= 0 {
+			return &Source{event.ID, inWords(event), stack[i]}, nil
 		}
 	}
-	return all, nil
+	return nil, nil
 }
 
 // stackAt returns the stack of the goroutine that made an event, or nil if none did.

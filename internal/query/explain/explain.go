@@ -36,6 +36,8 @@ type Explanation struct {
 	Untried      int   `json:"untried"`
 	Inconclusive int   `json:"inconclusive"`
 	Reruns       int64 `json:"reruns"`
+
+	explainer *explainer
 }
 
 // A Cause is an event whose timing decides the symptom.
@@ -50,18 +52,42 @@ type Cause struct {
 	RerunFlags []string        `json:"rerun_flags"`
 	Confirmed  bool            `json:"confirmed"`
 	Reason     string          `json:"reason"` // of the verdict
+	Trials     []Trial         `json:"trials"` // the shortest delay first
+
+	cure *cure
+	// inScope says that it cures the story by itself.
+	inScope bool
 }
+
+// A Trial is one delay of a cause's event that the search tried, with no controls.
+type Trial struct {
+	By      time.Duration   `json:"by_ns"`
+	Verdict verdict.Verdict `json:"verdict"`
+}
+
+func (c Cause) stands() bool { return c.Confirmed || c.inScope }
 
 // An explainer has one search's state.
 type explainer struct {
-	*verdict.Rerunner
-	story  *verdict.Story
-	reruns atomic.Int64
-	tell   func(reruns int64)
+	*verdict.Rerunner // whose window the story is of
+	story             *verdict.Story
+	until             int64 // when the longest rerun ends
+	probeWith         func(ctx context.Context, change rerun.Change, follow time.Duration) (*verdict.Outcome, error)
+	judge             func(context.Context, rerun.Change) (*verdict.Outcome, error)
+	reruns            atomic.Int64
+	tell              func(reruns int64)
 }
 
 // Explain searches the window of a Rerunner, whose Output it overwrites. It tells progress how many reruns it has made, from any goroutine.
 func Explain(ctx context.Context, r *verdict.Rerunner, p verdict.Predicate, progress func(reruns int64)) (*Explanation, error) {
+	e, err := newExplainer(ctx, r, p, progress)
+	if err != nil {
+		return nil, err
+	}
+	return e.search(ctx)
+}
+
+func newExplainer(ctx context.Context, r *verdict.Rerunner, p verdict.Predicate, progress func(reruns int64)) (*explainer, error) {
 	story, err := r.Story(ctx, p)
 	if err != nil {
 		return nil, err
@@ -69,27 +95,38 @@ func Explain(ctx context.Context, r *verdict.Rerunner, p verdict.Predicate, prog
 	if r.Scratch != nil && len(story.Steps) > 0 {
 		r.Scratch.Expect(story.Steps[0].Record.Time)
 	}
-	e := &explainer{Rerunner: r, story: story, tell: progress}
-	first, last := story.Symptoms[0], story.Symptoms[len(story.Symptoms)-1]
-	const processesPerCore = 8 // that a rerun keeps busy
-	s := &search{
-		probe: e.probe, confirm: e.confirm, rivals: story.Rivals, untried: story.MoreRivals,
-		symptomAt: first.Time, workEnd: e.workEnd(), storyEnd: story.End, room: time.UnixMicro(r.Window.To).Sub(last.Time),
-		workers: max(1, min(8, runtime.GOMAXPROCS(0)/(1+len(r.Window.Processes)/processesPerCore))),
+	judge := func(ctx context.Context, change rerun.Change) (*verdict.Outcome, error) {
+		return r.Run(ctx, change, story.Predicate)
 	}
-	causes, err := s.run(ctx, story.Steps)
+	return &explainer{Rerunner: r, story: story, until: r.Window.To, probeWith: r.Probe, judge: judge, tell: progress}, nil
+}
+
+func (e *explainer) search(ctx context.Context) (*Explanation, error) {
+	first, last := e.story.Symptoms[0], e.story.Symptoms[len(e.story.Symptoms)-1]
+	processesPerCore := 8 // that a rerun keeps busy
+	if e.Scoped {
+		processesPerCore = 32
+	}
+	s := &search{
+		probe: e.probe, confirm: e.confirm, rivals: e.story.Rivals, untried: e.story.MoreRivals,
+		symptomAt: first.Time, workEnd: e.workEnd(), storyEnd: e.story.End, room: time.UnixMicro(e.until).Sub(last.Time),
+		workers: max(1, min(8, runtime.GOMAXPROCS(0)/(1+len(e.Window.Processes)/processesPerCore))),
+	}
+	causes, err := s.run(ctx, e.story.Steps)
 	if err != nil {
 		return nil, err
 	}
 	confirmed := 0
-	if len(causes) > 0 && causes[0].Confirmed {
+	if len(causes) > 0 && causes[0].stands() {
 		confirmed = len(causes)
 	}
-	conclusion := s.conclude(confirmed)
-	return &Explanation{
-		Symptom: first.ID, Text: story.Text, About: story.About, Causes: causes, Conclusion: conclusion, RuledOut: strings.HasPrefix(conclusion, ruledOut),
-		Untried: s.untried, Inconclusive: len(s.with(verdict.Inconclusive)), Reruns: e.reruns.Load(),
-	}, nil
+	x := e.explanation(causes, s.conclude(confirmed))
+	x.RuledOut, x.Untried, x.Inconclusive = strings.HasPrefix(x.Conclusion, ruledOut), s.untried, len(s.with(verdict.Inconclusive))
+	return x, nil
+}
+
+func (e *explainer) explanation(causes []Cause, conclusion string) *Explanation {
+	return &Explanation{Symptom: e.story.Symptoms[0].ID, Text: e.story.Text, About: e.story.About, Causes: causes, Conclusion: conclusion, Reruns: e.reruns.Load(), explainer: e}
 }
 
 // workEnd is the time of the last step that is not part of the alarm's work, or zero.
@@ -124,31 +161,42 @@ func (e *explainer) change(s *verdict.Step, by, auditBy time.Duration) (change r
 	return change, flags
 }
 
+// afterSymptom is how long a probe goes on after the symptom would have shown.
+const afterSymptom = time.Second
+
 // probe follows a delay only until the symptom would have shown, unless its verdict needs more.
 func (e *explainer) probe(ctx context.Context, s *verdict.Step, by time.Duration) (*verdict.Outcome, error) {
-	const aftermath = time.Second
 	auditBy := e.auditDelay(s, by)
 	change, _ := e.change(s, by, auditBy)
-	follow := e.story.Symptoms[len(e.story.Symptoms)-1].Time.Sub(s.Time) + by + auditBy + aftermath
+	follow := e.story.Symptoms[len(e.story.Symptoms)-1].Time.Sub(s.Time) + by + auditBy + afterSymptom
 	e.tell(e.reruns.Add(1))
-	o, err := e.Probe(ctx, change, follow)
-	if errors.Is(err, simkernel.ErrFixedTimers) {
+	o, err := e.probeWith(ctx, change, follow)
+	if errors.Is(err, simkernel.ErrFixedTimers) || errors.Is(err, rerun.ErrAbsent) {
 		return &verdict.Outcome{Verdict: verdict.Inconclusive, Reason: err.Error() + "."}, nil
 	}
-	if err == nil && o.Verdict == verdict.Inconclusive && o.Guess == nil && o.To.UnixMicro() < e.Window.To {
+	if err == nil && o.Verdict == verdict.Inconclusive && o.Guess == nil && o.To.UnixMicro() < e.until {
 		e.tell(e.reruns.Add(1))
-		return e.Probe(ctx, change, 0)
+		return e.probeWith(ctx, change, 0)
 	}
 	return o, err
 }
 
-// confirm gives a cure a whole verdict: with controls, and to the window's end. It returns nil if the symptom then shows after all.
+// confirm is confirmCure, and also describes the cause.
 func (e *explainer) confirm(ctx context.Context, c *cure) (*Cause, error) {
+	cause, err := e.confirmCure(ctx, c)
+	if cause == nil {
+		return nil, err
+	}
+	return cause, e.describe(ctx, c, cause)
+}
+
+// confirmCure gives a cure a whole verdict: with controls, and to the end. It returns nil if the symptom then shows after all.
+func (e *explainer) confirmCure(ctx context.Context, c *cure) (*Cause, error) {
 	var cause *Cause
 	safe := c.safeDelay()
 	for _, delays := range slices.Compact([][2]time.Duration{{safe, 0}, {safe, e.auditDelay(c.Step, safe)}, {c.found, e.auditDelay(c.Step, c.found)}}) {
 		change, flags := e.change(c.Step, delays[0], delays[1])
-		o, err := e.Run(ctx, change, e.story.Predicate)
+		o, err := e.judge(ctx, change)
 		if err != nil {
 			return nil, err
 		}
@@ -156,13 +204,11 @@ func (e *explainer) confirm(ctx context.Context, c *cure) (*Cause, error) {
 		if cause = nil; len(o.Symptom.Rerun) > 0 || o.Hidden {
 			continue
 		}
-		cause = &Cause{Message: c.ID, Threshold: c.least, RerunFlags: flags, Confirmed: o.Confirmed, Reason: o.Reason}
-		if o.Confirmed {
+		cause = &Cause{Message: c.ID, Threshold: c.least, RerunFlags: flags, Confirmed: o.Confirmed, Reason: o.Reason, cure: c}
+		cause.inScope = o.Verdict == verdict.Cured && o.HeldBack != nil
+		if cause.stands() {
 			break
 		}
 	}
-	if cause == nil {
-		return nil, nil
-	}
-	return cause, e.describe(ctx, c, cause)
+	return cause, nil
 }

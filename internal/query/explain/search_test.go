@@ -59,7 +59,7 @@ func TestTheClosestRaceComesFirstAtItsInnermostMessage(t *testing.T) {
 	if len(cures) != 2 || cures[0].ID.Seq != second || cures[1].ID.Seq != first {
 		t.Fatalf("the cures are %+v", cures)
 	}
-	if c := cures[0]; c.least < 190*ms || c.least > 200*ms || c.safeDelay() < c.least+leastDelay {
+	if c := cures[0]; c.least < 190*ms || c.least > 200*ms || c.safeDelay() < c.least+minDelay {
 		t.Errorf("the threshold is %v, and the delay to confirm %v", c.least, c.safeDelay())
 	}
 }
@@ -105,7 +105,7 @@ func TestTheSearchGoesOnAfterADelayThatOnlyHidesTheSymptom(t *testing.T) {
 
 // The race is decided at the first request, and many calls follow from that.
 func TestALongStoryKeepsItsOutermostRequestsAndRulesNothingOut(t *testing.T) {
-	steps := make([]verdict.Step, 2*mostSuspects)
+	steps := make([]verdict.Step, 2*maxSuspects)
 	for i := range steps {
 		id := format.EventID{Seq: uint64(i)}
 		steps[i] = verdict.Step{Event: inspect.Event{ID: id, Kind: inspect.Deliver}, Starts: slices.Compact([]format.EventID{id, {}})}
@@ -135,5 +135,24 @@ func TestACureThatIsNotConfirmedRulesNothingOut(t *testing.T) {
 	_, said := searched(t, time.Minute, timeout, func(event uint64, _ time.Duration) verdict.Verdict { return curedIf(event == timeout) })
 	if !strings.Contains(said, "timing is not ruled out") {
 		t.Error(said)
+	}
+}
+
+// Each of two requests makes ten calls, and one of the first's decides the race.
+func TestALongStoryIsSearchedOnlyBelowTheRequestsThatCure(t *testing.T) {
+	for callerCures, most := range map[bool]int{true: 12, false: 22} {
+		steps := make([]verdict.Step, 22)
+		for i := range steps {
+			id := format.EventID{Seq: uint64(i)}
+			steps[i] = verdict.Step{Event: inspect.Event{ID: id, Kind: inspect.Deliver, Time: time.UnixMilli(int64(i))}, Starts: slices.Compact([]format.EventID{id, {Seq: id.Seq % 2}})}
+		}
+		s := &search{workers: 2, workEnd: time.UnixMilli(1000), room: time.Minute}
+		s.probe = func(_ context.Context, s *verdict.Step, _ time.Duration) (*verdict.Outcome, error) {
+			return &verdict.Outcome{Verdict: curedIf(s.ID.Seq == 4 || s.ID.Seq == 0 && callerCures)}, nil
+		}
+		s.confirm = func(_ context.Context, c *cure) (*Cause, error) { return &Cause{Message: c.ID, Confirmed: true}, nil }
+		if causes, err := s.run(t.Context(), steps); len(causes) != 1 || causes[0].Message.Seq != 4 || len(s.trials) > most {
+			t.Errorf("after %d trials the causes are %+v: %v", len(s.trials), causes, err)
+		}
 	}
 }

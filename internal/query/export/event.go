@@ -11,6 +11,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -83,10 +84,12 @@ type policy struct {
 	matched map[string]bool
 	outputs outputLines
 	parts   map[*window.Segment]int // how many later parts of bodies each has had
+
+	grpcMethods map[string]bool
 }
 
 func newPolicy(show []string, raw bool) *policy {
-	p := &policy{raw: raw, matched: map[string]bool{}, outputs: outputLines{}, parts: map[*window.Segment]int{}}
+	p := &policy{raw: raw, matched: map[string]bool{}, outputs: outputLines{}, parts: map[*window.Segment]int{}, grpcMethods: map[string]bool{}}
 	for _, name := range show {
 		name = strings.TrimSpace(name)
 		if _, repeated := p.matched[name]; !repeated {
@@ -117,7 +120,7 @@ func (p *policy) event(l *inspect.Line, wanted bool) *event {
 		p.parts[l.Segment]++
 		e.part = p.parts[l.Segment]
 	}
-	e.trace, e.parent = parseTraceparent(l.Traceparent)
+	e.trace, e.parent = trace.ParseTraceparent(l.Traceparent)
 	if len(p.show) > 0 {
 		e.fields = p.fields(l, wanted)
 	}
@@ -139,9 +142,8 @@ func (p *policy) detail(l *inspect.Line) string {
 }
 
 var (
-	grpcMethod  = regexp.MustCompile(`^/[A-Za-z_][\w.]*/[A-Za-z_]\w*$`)
-	httpVerb    = regexp.MustCompile(`^(GET|HEAD|POST|PUT|PATCH|DELETE|CONNECT|OPTIONS|TRACE|QUERY|PROPFIND|PROPPATCH|MKCOL|COPY|MOVE|LOCK|UNLOCK)$`)
-	traceparent = regexp.MustCompile(`^([0-9a-f]{2})-([0-9a-f]{32})-([0-9a-f]{16})-[0-9a-f]{2}(-.*)?$`)
+	grpcMethod = regexp.MustCompile(`^/[A-Za-z_][\w.]*/[A-Za-z_]\w*$`)
+	httpVerb   = regexp.MustCompile(`^(GET|HEAD|POST|PUT|PATCH|DELETE|CONNECT|OPTIONS|TRACE|QUERY|PROPFIND|PROPPATCH|MKCOL|COPY|MOVE|LOCK|UNLOCK)$`)
 )
 
 func (p *policy) method(l *inspect.Line) string {
@@ -151,7 +153,7 @@ func (p *policy) method(l *inspect.Line) string {
 	verb, _, isHTTP := strings.Cut(*l.Method, " ")
 	_, showsPaths := p.matched[pathField]
 	switch {
-	case p.raw, grpcMethod.MatchString(*l.Method):
+	case p.raw, p.isGRPCMethod(*l.Method):
 		return *l.Method
 	case l.Protocol != "":
 		return l.Verbs
@@ -161,6 +163,19 @@ func (p *policy) method(l *inspect.Line) string {
 		return *l.Method
 	}
 	return verb
+}
+
+// isGRPCMethod remembers some of its answers, since a match takes microseconds, and all cores wait for it.
+func (p *policy) isGRPCMethod(method string) bool {
+	const maxRemembered = 1024
+	if p.grpcMethods[method] {
+		return true
+	}
+	is := grpcMethod.MatchString(method)
+	if is && len(p.grpcMethods) < maxRemembered {
+		p.grpcMethods[method] = true
+	}
+	return is
 }
 
 // fields returns the values of the fields that were asked for. Its keys are the names as they were
@@ -224,17 +239,4 @@ func statusOf(l *inspect.Line) status {
 		}
 	}
 	return status{grpc: codes.Unknown.String()}
-}
-
-// parseTraceparent returns the ids in a W3C traceparent. Both are empty unless it is valid.
-func parseTraceparent(text string) (trace, parent string) {
-	parts := traceparent.FindStringSubmatch(text)
-	if parts == nil {
-		return "", ""
-	}
-	version, trace, parent, extension := parts[1], parts[2], parts[3], parts[4]
-	if version == "ff" || version == "00" && extension != "" || strings.Trim(trace, "0") == "" || strings.Trim(parent, "0") == "" {
-		return "", ""
-	}
-	return trace, parent
 }

@@ -14,7 +14,10 @@ import (
 	"slices"
 	"strings"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/trace"
+	"reprise.dev/reprise/internal/replay"
 )
 
 // Options say what to export.
@@ -61,7 +64,9 @@ func Write(ctx context.Context, w io.Writer, in *inspect.Inspector, o Options) (
 	if formats[o.Format] == nil {
 		return report, fmt.Errorf("%q is not a format: the formats are %s", o.Format, strings.Join(Formats(), ", "))
 	}
+	o.NoProtobuf, o.NoFlows = !o.Raw && len(o.Show) == 0, o.Format == "otlp"
 	holds := func(*inspect.Event) bool { return true }
+	tracer := trace.New(in)
 	if o.About != "" {
 		var coverage inspect.Coverage
 		if holds, coverage, err = about(ctx, in, &o); err != nil {
@@ -69,14 +74,19 @@ func Write(ctx context.Context, w io.Writer, in *inspect.Inspector, o Options) (
 		}
 		report.Unsearched = coverage.List()
 	}
-	var forest *forest
-	if o.Format == "otlp" {
-		if forest, err = newForest(ctx, in, o, holds); err != nil {
-			return report, err
-		}
-	}
+	forest := new(forest)
 	out := bufio.NewWriterSize(w, 1<<20)
 	encoder := formats[o.Format](out, source{window: in.Hash.String(), caveat: caveat(in, o.Raw), about: o.About, forest: forest})
+	switch {
+	case o.Format != "otlp":
+	case o.About != "": // the traces say which other messages are wanted
+		if err := forest.traceHolding(ctx, tracer, o, holds); err != nil {
+			return report, err
+		}
+	default:
+		o.Replay = func(ctx context.Context, _ *inspect.Inspector, o replay.Options) error { return tracer.Load(ctx, o) }
+		encoder = &tracingFirst{encoder: encoder, trace: func(ids []format.EventID) error { return forest.trace(ctx, tracer, ids) }}
+	}
 	policy := newPolicy(o.Show, o.Raw)
 	err = in.Transcribe(ctx, o.Transcript, func(l *inspect.Line) error {
 		e := policy.event(l, holds(&l.Event) && hasPlace(o, l.Kind) || l.Kind != inspect.More && forest.holds(l.ID))

@@ -2,35 +2,36 @@ package export
 
 import (
 	"cmp"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/window"
 )
 
-// The kinds of span.
-const (
-	internalSpan = iota + 1
-	serverSpan
-	clientSpan
-	producerSpan
-	consumerSpan
-)
-
 // spansAtOnce is how many of a process's spans share one description of it.
 const spansAtOnce = 64
 
-var spanKinds = map[trace.Kind]int{trace.Server: serverSpan, trace.Client: clientSpan, trace.Producer: producerSpan, trace.Consumer: consumerSpan}
+var spanKinds = map[trace.Kind]ptrace.SpanKind{
+	trace.Server: ptrace.SpanKindServer, trace.Client: ptrace.SpanKindClient,
+	trace.Producer: ptrace.SpanKindProducer, trace.Consumer: ptrace.SpanKindConsumer,
+}
 
 // A tracer writes the spans of requests' traces as OTLP. Any other event is an instant.
 type tracer struct {
 	source
 	requests requestWriter
-	spans    map[*window.Process][]span
+	spans    map[*window.Process][]ptrace.Span
 	calls    map[callSide]*branch // the latest of each, for the later parts of its bodies
 }
 
@@ -40,49 +41,46 @@ type callSide struct {
 	stream  uint64
 }
 
-type span struct {
-	TraceID    string      `json:"traceId"`
-	SpanID     string      `json:"spanId"`
-	ParentID   string      `json:"parentSpanId,omitempty"`
-	Name       string      `json:"name"`
-	Kind       int         `json:"kind"`
-	Start      int64       `json:"startTimeUnixNano,string"`
-	End        int64       `json:"endTimeUnixNano,string"`
-	Attributes []attribute `json:"attributes"`
-	Status     spanStatus  `json:"status,omitzero"`
-}
-
-const statusError = 2
-
-type spanStatus struct {
-	Code    int    `json:"code"`
-	Message string `json:"message"`
-}
-
-type attribute struct {
-	Key   string `json:"key"`
-	Value value  `json:"value"`
-}
-
-type value struct {
-	Text   string `json:"stringValue,omitempty"`
-	Number int    `json:"intValue,omitempty,string"`
-}
-
-// attributes takes keys and values in turn, and leaves out those that are empty.
-func attributes(pairs ...string) (all []attribute) {
+// putAttributes takes keys and values in turn, and leaves out the values that are empty.
+func putAttributes(to pcommon.Map, pairs ...string) {
 	for pair := range slices.Chunk(pairs, 2) {
 		if pair[1] != "" {
-			all = append(all, attribute{pair[0], value{Text: pair[1]}})
+			to.PutStr(pair[0], validUTF8(pair[1]))
 		}
 	}
-	return all
+}
+
+// validUTF8 replaces the bytes that JSON cannot hold, which pdata would write as they are.
+func validUTF8(text string) string { return strings.ToValidUTF8(text, "\ufffd") }
+
+// spanIDs are in hexadecimal. A root's parent is "".
+type spanIDs struct{ trace, span, parent string }
+
+func newSpan(ids spanIDs, name string, kind ptrace.SpanKind, from, to time.Time) ptrace.Span {
+	s := ptrace.NewSpan()
+	s.SetTraceID(pcommon.TraceID(decodeID(ids.trace, 16)))
+	s.SetSpanID(pcommon.SpanID(decodeID(ids.span, 8)))
+	s.SetParentSpanID(pcommon.SpanID(decodeID(ids.parent, 8)))
+	s.SetName(validUTF8(name))
+	s.SetKind(kind)
+	s.SetStartTimestamp(pcommon.NewTimestampFromTime(from))
+	s.SetEndTimestamp(pcommon.NewTimestampFromTime(to))
+	return s
+}
+
+// decodeID returns zeros, which mean no id, unless the text is size bytes in hexadecimal.
+func decodeID(text string, size int) []byte {
+	id, err := hex.DecodeString(text)
+	if err != nil || len(id) != size {
+		return make([]byte, size)
+	}
+	return id
 }
 
 func newOTLP(w io.Writer, from source) encoder {
 	return &tracer{
 		source: from, requests: requestWriter{source: from, out: w, limit: maxRequest},
-		spans: map[*window.Process][]span{}, calls: map[callSide]*branch{},
+		spans: map[*window.Process][]ptrace.Span{}, calls: map[callSide]*branch{},
 	}
 }
 
@@ -115,11 +113,7 @@ func (b *branch) add(e *event) {
 }
 
 func (t *tracer) finish(report *Report) error {
-	for _, b := range t.forest.branches {
-		if b.first != nil || b.reply != nil {
-			t.span(b)
-		}
-	}
+	t.writeBranches()
 	for p := range t.spans {
 		t.flush(p)
 	}
@@ -128,45 +122,72 @@ func (t *tracer) finish(report *Report) error {
 	return err
 }
 
-func (t *tracer) span(b *branch) {
+// writeBranches encodes the spans of the traces on all cores, a bounded number at a time.
+func (t *tracer) writeBranches() {
+	byProcess := map[*window.Process][]*branch{}
+	for _, b := range t.forest.branches {
+		if b.first != nil || b.reply != nil {
+			byProcess[b.process()] = append(byProcess[b.process()], b)
+		}
+	}
+	var lists [][]*branch
+	for _, branches := range byProcess {
+		lists = slices.AppendSeq(lists, slices.Chunk(branches, spansAtOnce))
+	}
+	const listsAtOnce = 256
+	for lists := range slices.Chunk(lists, listsAtOnce) {
+		elements, errs := make([][]string, len(lists)), make([]error, len(lists))
+		parallel.For(len(lists), func(i int) {
+			spans := make([]ptrace.Span, len(lists[i]))
+			for j, b := range lists[i] {
+				spans[j] = t.span(b)
+			}
+			elements[i], errs[i] = t.requests.elements(lists[i][0].process(), spans)
+		})
+		for i := range elements {
+			t.requests.appendAll(elements[i], errs[i])
+		}
+	}
+}
+
+func (b *branch) process() *window.Process { return cmp.Or(b.first, b.reply).segment.Process }
+
+func (t *tracer) span(b *branch) ptrace.Span {
 	e := cmp.Or(b.first, b.reply)
-	s := span{
-		TraceID: t.traceID(b), SpanID: t.id(16, b.id), ParentID: t.nearestID(b.parent),
-		Name: cmp.Or(b.verb, e.method, e.title()), Kind: spanKinds[b.kind], Start: b.from.UnixNano(), End: b.to.UnixNano(),
+	ids := spanIDs{trace: t.traceID(b), span: t.id(16, b.id), parent: t.nearestID(b.parent)}
+	if e.trace == ids.trace && (ids.parent == "" || b.parent.traceID != b.traceID) {
+		ids.parent = e.parent
 	}
-	if e.trace == s.TraceID && (s.ParentID == "" || b.parent.traceID != b.traceID) {
-		s.ParentID = e.parent
-	}
+	s := newSpan(ids, cmp.Or(b.verb, e.method, e.title()), spanKinds[b.kind], b.from, b.to)
 	system := "db.system.name"
 	if b.kind != trace.Client {
 		system = "messaging.system"
 	}
-	s.Attributes = attributes("peer.service", e.peer, system, b.protocol)
+	putAttributes(s.Attributes(), "peer.service", e.peer, system, b.protocol)
 	if b.first != nil {
-		s.describe("reprise.", b.first)
+		describe(s, "reprise.", b.first)
 	}
 	if b.reply != nil {
-		s.describe("reprise.reply.", b.reply)
+		describe(s, "reprise.reply.", b.reply)
 	}
 	if b.failed && b.protocol != "" {
-		s.Status.Code = statusError
+		s.Status().SetCode(ptrace.StatusCodeError)
 	}
 	if b.unanswered || b.first == nil {
-		s.Attributes = append(s.Attributes, attributes("reprise.unpaired", "what was exported holds no request or reply to go with this")...)
+		putAttributes(s.Attributes(), "reprise.unpaired", "what was exported holds no request or reply to go with this")
 	}
-	t.keep(e.segment.Process, s)
+	return s
 }
 
 // instant writes an event that is no span's message, beneath a span if that is not nil.
 func (t *tracer) instant(e *event, parent *branch) {
-	s := span{
-		TraceID: t.id(32, cmp.Or(t.about, e.id.String())), SpanID: t.id(16, e.id, e.kind, e.part), ParentID: t.nearestID(parent),
-		Name: e.title(), Kind: internalSpan, Start: e.time.UnixNano(), End: e.time.UnixNano(), Attributes: attributes("peer.service", e.peer),
-	}
+	ids := spanIDs{trace: t.id(32, cmp.Or(t.about, e.id.String())), span: t.id(16, e.id, e.kind, e.part), parent: t.nearestID(parent)}
 	if parent != nil {
-		s.TraceID = t.traceID(parent)
+		ids.trace = t.traceID(parent)
 	}
-	s.describe("reprise.", e)
+	s := newSpan(ids, e.title(), ptrace.SpanKindInternal, e.time, e.time)
+	putAttributes(s.Attributes(), "peer.service", e.peer)
+	describe(s, "reprise.", e)
 	t.keep(e.segment.Process, s)
 }
 
@@ -182,17 +203,18 @@ func (t *tracer) nearestID(b *branch) string {
 	return ""
 }
 
-// describe adds one of the span's events to it.
-func (s *span) describe(prefix string, e *event) {
-	s.Attributes = append(s.Attributes, attributes(
+// describe adds one of a span's events to it.
+func describe(s ptrace.Span, prefix string, e *event) {
+	putAttributes(s.Attributes(),
 		prefix+"event", e.id.String(), prefix+"detail", e.detail, prefix+"order", e.order(), prefix+"bytes", e.sizeText(),
 		prefix+"fields", e.fields, prefix+"body", e.body, prefix+"metadata", e.metadata, "rpc.response.status_code", e.status.grpc,
-	)...)
+	)
 	if e.status.http != 0 {
-		s.Attributes = append(s.Attributes, attribute{"http.response.status_code", value{Number: e.status.http}})
+		s.Attributes().PutInt("http.response.status_code", int64(e.status.http))
 	}
-	if e.status.isError(s.Kind) {
-		s.Status = spanStatus{Code: statusError, Message: e.status.String()}
+	if e.status.isError(s.Kind()) {
+		s.Status().SetCode(ptrace.StatusCodeError)
+		s.Status().SetMessage(validUTF8(e.status.String()))
 	}
 }
 
@@ -200,15 +222,15 @@ func (s *span) describe(prefix string, e *event) {
 var serverErrors = []string{"Unknown", "DeadlineExceeded", "Unimplemented", "Internal", "Unavailable", "DataLoss"}
 
 // isError reports whether a status makes a span of some kind an error. A 4xx and the other gRPC codes are only the client's.
-func (s status) isError(kind int) bool {
+func (s status) isError(kind ptrace.SpanKind) bool {
 	if s.grpc == "" {
-		return s.http >= 500 || s.http >= 400 && kind == clientSpan
+		return s.http >= 500 || s.http >= 400 && kind == ptrace.SpanKindClient
 	}
-	isServer := kind == serverSpan || kind == producerSpan // which sends the status of a stream
+	isServer := kind == ptrace.SpanKindServer || kind == ptrace.SpanKindProducer // which sends the status of a stream
 	return s.grpc != "OK" && (!isServer || slices.Contains(serverErrors, s.grpc))
 }
 
-func (t *tracer) keep(p *window.Process, s span) {
+func (t *tracer) keep(p *window.Process, s ptrace.Span) {
 	t.spans[p] = append(t.spans[p], s)
 	if len(t.spans[p]) == spansAtOnce {
 		t.flush(p)

@@ -2,10 +2,11 @@ package export
 
 import (
 	"cmp"
-	"encoding/json"
 	"io"
-	"slices"
 	"strings"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"reprise.dev/reprise/internal/window"
 )
@@ -27,28 +28,50 @@ type requestWriter struct {
 const requestStart, requestEnd = `{"resourceSpans":[`, "]}\n"
 
 // add writes some spans of one process.
-func (w *requestWriter) add(p *window.Process, spans []span) {
-	type object = map[string]any
-	text, err := json.Marshal(object{
-		"resource": object{"attributes": attributes(
-			"service.name", cmp.Or(p.Service, p.Name), "service.instance.id", p.Name, "host.name", p.Host,
-			"reprise.cluster", p.Cluster, "reprise.window", w.window, "reprise.caveat", w.caveat,
-		)},
-		"scopeSpans": []object{{"scope": object{"name": "reprise"}, "spans": spans}},
-	})
-	tooLarge := len(requestStart)+len(text)+len(requestEnd) > w.limit
+func (w *requestWriter) add(p *window.Process, spans []ptrace.Span) {
+	w.appendAll(w.elements(p, spans))
+}
+
+// elements returns some spans of one process as elements of a request's list, each of which fits in a request.
+// It is safe for concurrent use.
+func (w *requestWriter) elements(p *window.Process, spans []ptrace.Span) ([]string, error) {
+	text, err := w.marshal(p, spans)
 	switch {
 	case err != nil:
-		w.err = cmp.Or(w.err, err)
-	case tooLarge && len(spans) > 1:
-		w.add(p, spans[:len(spans)/2])
-		w.add(p, spans[len(spans)/2:])
-	case tooLarge:
-		spans[0].shorten()
-		w.add(p, spans)
-	default:
-		w.append(string(text))
+		return nil, err
+	case len(requestStart)+len(text)+len(requestEnd) <= w.limit:
+		return []string{text}, nil
+	case len(spans) == 1:
+		shorten(spans[0])
+		return w.elements(p, spans)
 	}
+	first, err := w.elements(p, spans[:len(spans)/2])
+	rest, restErr := w.elements(p, spans[len(spans)/2:])
+	return append(first, rest...), cmp.Or(err, restErr)
+}
+
+func (w *requestWriter) appendAll(elements []string, err error) {
+	w.err = cmp.Or(w.err, err)
+	for _, text := range elements {
+		w.append(text)
+	}
+}
+
+// marshal returns one element of a request's list. A request is written an element at a time, so that it need not be held in memory.
+func (w *requestWriter) marshal(p *window.Process, spans []ptrace.Span) (string, error) {
+	request := ptrace.NewTraces()
+	resource := request.ResourceSpans().AppendEmpty()
+	putAttributes(resource.Resource().Attributes(),
+		"service.name", cmp.Or(p.Service, p.Name), "service.instance.id", p.Name, "host.name", p.Host,
+		"reprise.cluster", p.Cluster, "reprise.window", w.window, "reprise.caveat", w.caveat,
+	)
+	scope := resource.ScopeSpans().AppendEmpty()
+	scope.Scope().SetName("reprise")
+	for _, s := range spans {
+		s.CopyTo(scope.Spans().AppendEmpty())
+	}
+	text, err := new(ptrace.JSONMarshaler).MarshalTraces(request)
+	return strings.TrimSuffix(strings.TrimPrefix(string(text), requestStart), "]}"), err
 }
 
 func (w *requestWriter) append(resourceSpans string) {
@@ -92,16 +115,14 @@ func (w *requestWriter) write(text string) {
 }
 
 // shorten halves the longest attribute of a span that does not fit in a request by itself, and says so in the span.
-func (s *span) shorten() {
-	longest := &s.Attributes[0].Value
-	for i := range s.Attributes {
-		if value := &s.Attributes[i].Value; len(value.Text) > len(longest.Text) {
+func shorten(s ptrace.Span) {
+	longest := pcommon.NewValueEmpty()
+	for _, value := range s.Attributes().All() {
+		if len(value.Str()) > len(longest.Str()) {
 			longest = value
 		}
 	}
-	longest.Text = strings.ToValidUTF8(longest.Text[:len(longest.Text)/2], "")
-	mark := attributes("reprise.truncated", "the span was too large for a collector")[0]
-	if !slices.Contains(s.Attributes, mark) {
-		s.Attributes = append(s.Attributes, mark)
-	}
+	text := longest.Str()
+	longest.SetStr(strings.ToValidUTF8(text[:len(text)/2], ""))
+	s.Attributes().PutStr("reprise.truncated", "the span was too large for a collector")
 }

@@ -4,12 +4,39 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/window"
 )
+
+// A span is read with these types, and not with the library that wrote it.
+type span struct {
+	TraceID, SpanID string
+	ParentID        string `json:"parentSpanId"`
+	Name            string
+	Kind            int
+	Start           uint64 `json:"startTimeUnixNano,string"`
+	End             uint64 `json:"endTimeUnixNano,string"`
+	Attributes      []attribute
+	Status          struct {
+		Code    int
+		Message string
+	}
+}
+
+type attribute struct {
+	Key   string
+	Value struct {
+		Text   string `json:"stringValue"`
+		Number int    `json:"intValue,string"`
+	}
+}
+
+// These are OTLP's numbers.
+const consumerSpan, statusError = 5, 2
 
 func traced(traces []*trace.Trace, events ...*event) (file string, report Report) {
 	var out strings.Builder
@@ -49,6 +76,13 @@ func TestEveryRequestFitsACollector(t *testing.T) {
 	}
 }
 
+func TestBytesThatAreNotTextLeaveTheJSONValid(t *testing.T) {
+	file, _ := traced(nil, &event{kind: inspect.Send, method: "GET /\xff", body: "\xfe\x00\"<"})
+	if !utf8.ValidString(file) || len(spansOf(file)) != 1 {
+		t.Errorf("got %q", file)
+	}
+}
+
 func TestAnEmptyExportIsOneRequest(t *testing.T) {
 	if file, _ := traced(nil); file != `{"resourceSpans":[]}`+"\n" {
 		t.Errorf("got %q", file)
@@ -60,5 +94,15 @@ func TestAReplyKeepsItsMarkOfUncertainOrder(t *testing.T) {
 	file, _ := traced([]*trace.Trace{{Spans: []trace.Span{call}}}, &event{kind: inspect.Send, call: 1}, &event{kind: inspect.Deliver, call: 1, reply: true, uncertain: true})
 	if spans := spansOf(file); len(spans) != 1 || !has(spans[0], "reprise.reply.order") || has(spans[0], "reprise.order") {
 		t.Errorf("got %s", file)
+	}
+}
+
+func BenchmarkOTLP(b *testing.B) {
+	events := make([]*event, 10_000)
+	for i := range events {
+		events[i] = &event{kind: inspect.Send, peer: "ledger", body: strings.Repeat("x", 200)}
+	}
+	for b.Loop() {
+		traced(nil, events...)
 	}
 }

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"io"
 
 	"github.com/parquet-go/parquet-go"
@@ -33,28 +34,43 @@ type row struct {
 	Fields    string `parquet:"fields,optional"`
 }
 
-type table struct{ *parquet.GenericWriter[row] }
+type table struct {
+	*parquet.GenericWriter[row]
+	rows []row // not yet written
+}
+
+// rowsAtOnce spreads the cost that each write has for each column.
+const rowsAtOnce = 256
 
 func newParquet(w io.Writer, from source) encoder {
-	return table{parquet.NewGenericWriter[row](w,
+	return &table{GenericWriter: parquet.NewGenericWriter[row](w,
 		parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(1<<17),
 		parquet.KeyValueMetadata("reprise.window", from.window), parquet.KeyValueMetadata("reprise.caveat", from.caveat),
 	)}
 }
 
-func (t table) add(e *event) error {
+func (t *table) add(e *event) error {
 	if !e.wanted {
 		return nil
 	}
 	p := e.segment.Process
-	_, err := t.Write([]row{{
+	t.rows = append(t.rows, row{
 		ID: e.id.String(), Time: e.time.UnixMicro(), WallTime: e.wall.UnixMicro(), ProcessID: uint64(p.ID), Number: e.id.Seq,
 		Cluster: p.Cluster, Host: p.Host, Service: p.Service, Process: p.Name,
 		Kind: string(e.kind), Peer: e.peer, Method: e.method, Reply: e.reply, Uncertain: e.uncertain,
 		Flow: e.flow, Call: e.call, TraceID: e.trace, Detail: e.detail, Body: e.body, Metadata: e.metadata,
 		Status: e.status.String(), Bytes: int64(e.size), Fields: e.fields,
-	}})
+	})
+	if len(t.rows) < rowsAtOnce {
+		return nil
+	}
+	return t.writeRows()
+}
+
+func (t *table) writeRows() error {
+	_, err := t.Write(t.rows)
+	t.rows = t.rows[:0]
 	return err
 }
 
-func (t table) finish(*Report) error { return t.Close() }
+func (t *table) finish(*Report) error { return cmp.Or(t.writeRows(), t.Close()) }

@@ -31,8 +31,43 @@ type forest struct {
 	marks    map[format.EventID]*branch
 }
 
-// newForest traces the messages and outputs that an export chooses.
-func newForest(ctx context.Context, in *inspect.Inspector, o Options, holds func(*inspect.Event) bool) (*forest, error) {
+// tracingFirst keeps the events from an encoder until the replay has ended, and their requests can be traced.
+type tracingFirst struct {
+	encoder
+	trace  func([]format.EventID) error
+	events []*event
+}
+
+func (t *tracingFirst) add(e *event) error {
+	if e.wanted || e.kind == inspect.Output {
+		t.events = append(t.events, e)
+	}
+	return nil
+}
+
+func (t *tracingFirst) finish(report *Report) error {
+	inOrder := slices.DeleteFunc(slices.Clone(t.events), func(e *event) bool { return e.kind == inspect.More })
+	slices.SortFunc(inOrder, func(a, b *event) int {
+		return cmp.Or(a.time.Compare(b.time), cmp.Compare(a.segment.Process.ID, b.segment.Process.ID), cmp.Compare(a.id.Seq, b.id.Seq))
+	})
+	ids := make([]format.EventID, len(inOrder))
+	for i, e := range inOrder {
+		ids[i] = e.id
+	}
+	if err := t.trace(ids); err != nil {
+		return err
+	}
+	for _, e := range t.events {
+		if err := t.encoder.add(e); err != nil {
+			return err
+		}
+	}
+	return t.encoder.finish(report)
+}
+
+// traceHolding traces the messages and outputs that hold an export's text.
+func (f *forest) traceHolding(ctx context.Context, tracer *trace.Tracer, o Options, holds func(*inspect.Event) bool) error {
+	in := tracer.Inspector()
 	var chosen []format.EventID
 	q := inspect.Query{
 		Kinds:     []inspect.Kind{inspect.Send, inspect.Deliver, inspect.Output},
@@ -45,10 +80,16 @@ func newForest(ctx context.Context, in *inspect.Inspector, o Options, holds func
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	traces, err := trace.New(in).Traces(ctx, chosen)
-	return forestOf(traces), err
+	return f.trace(ctx, tracer, chosen)
+}
+
+// trace makes f the traces of some events.
+func (f *forest) trace(ctx context.Context, tracer *trace.Tracer, events []format.EventID) error {
+	traces, err := tracer.Traces(ctx, events)
+	*f = *forestOf(traces)
+	return err
 }
 
 func forestOf(traces []*trace.Trace) *forest {
@@ -79,4 +120,4 @@ func forestOf(traces []*trace.Trace) *forest {
 }
 
 // holds reports whether an event is a message of any of the traces.
-func (f *forest) holds(id format.EventID) bool { return f != nil && f.messages[id] != nil }
+func (f *forest) holds(id format.EventID) bool { return f.messages[id] != nil }

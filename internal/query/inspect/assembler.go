@@ -3,17 +3,17 @@ package inspect
 import (
 	"cmp"
 	"slices"
-	"syscall"
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/query/decode"
 	"reprise.dev/reprise/internal/query/protocols"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/window"
 )
 
-// An utterance is an event, and what it said.
-type utterance struct {
+// An eventContent is an event, and what it said.
+type eventContent struct {
 	segment *window.Segment
 	record  abi.Record
 	head    uint64 // for an RPC message or a part of one: the number of its Send or Deliver, or 0 for a part that opens a call
@@ -28,16 +28,16 @@ type utterance struct {
 
 	// through, if not 0, is a later event until which a whole body was still being sent or delivered.
 	through uint64
-	began   int64        // by the assembler's clock
-	parts   []*utterance // of a message that is still open
-	merged  bool         // it is a part that has been given back to its message
-	later   []laterPart  // of a whole body: the parts that it was given
+	began   int64           // by the assembler's clock
+	parts   []*eventContent // of a message that is still open
+	merged  bool            // it is a part that has been given back to its message
+	later   []laterPart     // of a whole body: the parts that it was given
 
 	// noInput says, of a part that was sent, that its process took nothing in between the head and the part.
 	noInput bool
 
 	// carriers, of a whole body that has the text that was sought in a later part, are all its parts that have it.
-	carriers []*utterance
+	carriers []*eventContent
 
 	before  []byte        // the start of the text that was sought, if that was in earlier events
 	decoded decode.Result // where the text was, if that was beneath an encoding
@@ -48,27 +48,27 @@ type utterance struct {
 	textBegan int64 // as a caches.Hit's Began
 }
 
-func (u *utterance) stamp() causal.Stamp { return stamp(u.segment, &u.record) }
+func (u *eventContent) stamp() causal.Stamp { return stamp(u.segment, &u.record) }
 
-type utteranceID struct {
+type contentID struct {
 	causal.ID
 	head, stream uint64
 }
 
-func (u *utterance) id() utteranceID { return utteranceID{u.stamp().ID, u.head, u.record.Stream} }
+func (u *eventContent) id() contentID { return contentID{u.stamp().ID, u.head, u.record.Stream} }
 
-func (u *utterance) clone() *utterance {
+func (u *eventContent) clone() *eventContent {
 	c := *u
 	c.said, c.metadata, c.parts, c.later = slices.Clone(u.said), slices.Clone(u.metadata), nil, nil
 	return &c
 }
 
 const (
-	// maxBody bounds one utterance. A longer body goes on in another.
+	// maxBody bounds one eventContent. A longer body goes on in another.
 	maxBody = 4 << 20
-	// patience is how long an utterance can be added to, in µs of the assembler's clock.
-	patience = 250_000
-	// These bound the utterances of one segment that can be added to.
+	// assemblyTimeout is how long an eventContent can be added to, in µs of the assembler's clock.
+	assemblyTimeout = 250_000
+	// These bound the eventContents of one segment that can be added to.
 	maxOpen, maxOpenBytes = 4096, 4 * maxBody
 )
 
@@ -77,24 +77,24 @@ const (
 // Only the head of an RPC message is an event. A part stays with it if nothing has happened since that
 // the part could depend on. Any other part belongs to the socket's next write if it is being sent, and to
 // the socket's latest read if it is being delivered. So it is placed after its causes and before its
-// effects, however long its stream has been open. A body that ends within patience is no stream, though,
+// effects, however long its stream has been open. A body that ends within assemblyTimeout is no stream, though,
 // and neither is what comes in that time of one with a fixed length: those stay whole, and say when they ended.
 // A search takes them apart again where that would put a text out of order; see carriers.go.
 type assembler struct {
 	segment *window.Segment
 	tally   *tally
-	emit    func(*utterance) error // the utterance is valid only during the call
+	emit    func(*eventContent) error // the eventContent is valid only during the call
 
-	open       []*utterance // in order
+	open       []*eventContent // in order
 	openBytes  int
-	spare      []*utterance
-	latest     map[uint64]*utterance   // of those that are open or unwritten, by head
-	heads      map[uint64]*utterance   // the messages that are open
-	unwritten  map[int32][]*utterance  // parts that wait for a write, by descriptor
-	reads      map[int32]abi.Record    // the latest of each carrier
-	decoders   map[uint64]*decode.Body // by head
-	unreadable map[uint64]bool         // compressed bodies that are not being decoded, by head
-	openings   map[opener]*utterance   // metadata that may yet prove to go with a message
+	spare      []*eventContent
+	latest     map[uint64]*eventContent  // of those that are open or unwritten, by head
+	heads      map[uint64]*eventContent  // the messages that are open
+	unwritten  map[int32][]*eventContent // parts that wait for a write, by descriptor
+	reads      map[int32]abi.Record      // the latest of each carrier
+	decoders   map[uint64]*decode.Body   // by head
+	unreadable map[uint64]bool           // compressed bodies that are not being decoded, by head
+	openings   map[opener]*eventContent  // metadata that may yet prove to go with a message
 	rawReads   map[int32]*rawRead
 	wires      *Wires
 
@@ -106,19 +106,19 @@ type assembler struct {
 	input   uint64 // the latest that may have brought something from another process
 }
 
-func (in *Inspector) newAssembler(s *window.Segment, tally *tally, emit func(*utterance) error) *assembler {
+func (in *Inspector) newAssembler(s *window.Segment, tally *tally, emit func(*eventContent) error) *assembler {
 	if s.Process.Legacy {
 		tally.add(recordedByLegacy, s.Process.Event(s.First), 1)
 	}
 	return &assembler{
 		segment: s, tally: tally, emit: emit, last: abi.Record{Seq: s.First, Time: s.From, Mono: s.From},
-		latest: map[uint64]*utterance{}, heads: map[uint64]*utterance{},
-		unwritten: map[int32][]*utterance{}, reads: map[int32]abi.Record{}, decoders: map[uint64]*decode.Body{},
-		unreadable: map[uint64]bool{}, openings: map[opener]*utterance{}, rawReads: map[int32]*rawRead{}, wires: in.NewWires(s),
+		latest: map[uint64]*eventContent{}, heads: map[uint64]*eventContent{},
+		unwritten: map[int32][]*eventContent{}, reads: map[int32]abi.Record{}, decoders: map[uint64]*decode.Body{},
+		unreadable: map[uint64]bool{}, openings: map[opener]*eventContent{}, rawReads: map[int32]*rawRead{}, wires: in.NewWires(s),
 	}
 }
 
-// observe is told of every event, and makes an utterance of each that is wanted.
+// observe is called for every event, and makes an eventContent of each that is wanted.
 func (a *assembler) observe(r *abi.Record, said []byte, wanted bool) error {
 	if gap := r.Time - a.last.Time; r.Op == abi.OpWait {
 		a.clock += gap
@@ -138,7 +138,7 @@ func (a *assembler) observe(r *abi.Record, said []byte, wanted bool) error {
 	switch {
 	case r.Kind == abi.Read && r.Flags&abi.Carrier != 0:
 		a.reads[r.FD] = a.last
-	case r.Kind == abi.Write, r.Op == syscall.SYS_CLOSE:
+	case r.Kind == abi.Write, r.Op == kernel.SysClose:
 		a.written(r.FD)
 	}
 	if isOfRPCs(r) {
@@ -146,7 +146,7 @@ func (a *assembler) observe(r *abi.Record, said []byte, wanted bool) error {
 	}
 	passage := a.wires.Event(r, said)
 	if said = passage.Plain; wanted {
-		u := a.newUtterance()
+		u := a.newEventContent()
 		u.record, u.said = *r, append(u.said, said...)
 		if passage.Wire != nil {
 			a.passed(u, passage)
@@ -168,13 +168,13 @@ func (a *assembler) observe(r *abi.Record, said []byte, wanted bool) error {
 	return a.release(r.Seq == a.segment.Last)
 }
 
-func (a *assembler) newUtterance() *utterance {
+func (a *assembler) newEventContent() *eventContent {
 	n := len(a.spare) - 1
 	if n < 0 {
-		return &utterance{segment: a.segment, began: a.clock}
+		return &eventContent{segment: a.segment, began: a.clock}
 	}
 	u := a.spare[n]
-	a.spare, *u = a.spare[:n], utterance{segment: a.segment, began: a.clock, said: u.said[:0]}
+	a.spare, *u = a.spare[:n], eventContent{segment: a.segment, began: a.clock, said: u.said[:0]}
 	return u
 }
 
@@ -189,7 +189,7 @@ func (a *assembler) written(fd int32) {
 	delete(a.unwritten, fd)
 }
 
-func (u *utterance) place(at *abi.Record) {
+func (u *eventContent) place(at *abi.Record) {
 	r := &u.record
 	r.Seq, r.Time, r.Mono, r.Wall = at.Seq, at.Time, at.Mono, at.Wall
 	if at.Conn == r.Conn && at.FD == r.FD {
@@ -197,7 +197,7 @@ func (u *utterance) place(at *abi.Record) {
 	}
 }
 
-// part is told of each part, after the events that come before it.
+// part is called for each part, after the events that come before it.
 func (a *assembler) part(of *abi.Record, part []byte) error {
 	head := of.Seq &^ (abi.TraceOf | abi.MetadataOf)
 	switch {
@@ -230,7 +230,7 @@ type opener struct {
 
 func openerOf(r *abi.Record) opener { return opener{callOf(r), r.Kind} }
 
-// opening adds the metadata that opens one direction of a gRPC call. It is a part by itself, unless a message follows within patience.
+// opening adds the metadata that opens one direction of a gRPC call. It is a part by itself, unless a message follows within assemblyTimeout.
 func (a *assembler) opening(of *abi.Record, lines []byte) {
 	u := a.home(0, of)
 	delete(a.latest, 0)
@@ -263,21 +263,21 @@ func (a *assembler) add(head uint64, of *abi.Record, part []byte) error {
 	return a.release(false)
 }
 
-// home returns the utterance that the next part of a message belongs to.
-func (a *assembler) home(head uint64, of *abi.Record) *utterance {
+// home returns the eventContent that the next part of a message belongs to.
+func (a *assembler) home(head uint64, of *abi.Record) *eventContent {
 	a.dropAssumedRead(of.FD)
 	traits := abi.PartTraits(of.Result)
 	read, hasRead := a.reads[of.FD]
 	hasRead = hasRead && (read.Conn == of.Conn || read.Conn == 0 || of.Conn == 0) // the descriptor may be another socket's by now
 	outgoing := traits&abi.Outgoing != 0
-	takesMore := func(u *utterance) bool {
+	takesMore := func(u *eventContent) bool {
 		if outgoing {
 			return u.record.Seq == 0 || !u.part && a.barrier <= head
 		}
 		return !hasRead || read.Seq <= u.record.Seq
 	}
-	newPart := func() *utterance {
-		u := a.newUtterance()
+	newPart := func() *eventContent {
+		u := a.newEventContent()
 		u.head, u.part, u.record = head, true, abi.Record{
 			Kind: abi.Deliver, Op: abi.OpDeliver, Flags: of.Flags & abi.Reply,
 			FD: of.FD, Peer: of.Peer, Conn: of.Conn, Stream: of.Stream, Data: slices.Clone(of.Data),
@@ -298,7 +298,7 @@ func (a *assembler) home(head uint64, of *abi.Record) *utterance {
 		case takesMore(u):
 			return u
 		case !u.part && traits&abi.Sized != 0:
-			if n := len(u.later); n == 0 || !takesMore(u.later[n-1].utterance) {
+			if n := len(u.later); n == 0 || !takesMore(u.later[n-1].eventContent) {
 				u.absorb(newPart())
 			}
 			u.through = a.last.Seq
@@ -316,14 +316,14 @@ func (a *assembler) home(head uint64, of *abi.Record) *utterance {
 	return u
 }
 
-// release emits the utterances that are complete. At the segment's end, that is all but the last event's.
+// release emits the eventContents that are complete. At the segment's end, that is all but the last event's.
 func (a *assembler) release(ending bool) error {
 	for len(a.open) > 0 {
 		u := a.open[0]
 		current := a.latest[u.head] == u || a.heads[u.head] == u
 		opens := u.part && a.openings[openerOf(&u.record)] == u
 		current = current || opens && !u.merged || a.awaitsPlainBytes(u)
-		waits := current && (u.record.Seq == a.last.Seq || !ending && a.clock-u.began <= patience)
+		waits := current && (u.record.Seq == a.last.Seq || !ending && a.clock-u.began <= assemblyTimeout)
 		if waits && len(a.open) <= maxOpen && a.openBytes <= maxOpenBytes {
 			break
 		}
@@ -334,7 +334,7 @@ func (a *assembler) release(ending bool) error {
 			delete(a.openings, openerOf(&u.record))
 		}
 		delete(a.heads, u.head)
-		if read := a.rawReads[u.record.FD]; read != nil && read.utterance == u {
+		if read := a.rawReads[u.record.FD]; read != nil && read.eventContent == u {
 			delete(a.rawReads, u.record.FD)
 		}
 		a.open[0], a.open, a.openBytes = nil, a.open[1:], a.openBytes-len(u.said)

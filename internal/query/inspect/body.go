@@ -71,6 +71,9 @@ func Readable(text string) string { return readable([]byte(text)) }
 
 // readable writes the bytes that are not UTF-8 as \xNN, which JSON would otherwise lose.
 func readable(b []byte) string {
+	if utf8.Valid(b) {
+		return string(b)
+	}
 	var text strings.Builder
 	for len(b) > 0 {
 		r, size := utf8.DecodeRune(b)

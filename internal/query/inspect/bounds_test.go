@@ -72,7 +72,7 @@ func TestAnEventThatRisesPastACutIsInTheNextWindow(t *testing.T) {
 			earlier := window.Plan(r.summaries, span)
 			span.Holds = func(id format.ProcessID, checkpoint uint64) bool { return id == client.ID || checkpoint > printed.Seq }
 			next := window.Plan(r.summaries, span)
-			next.LookBack(earlier)
+			next.LookBack(earlier, 0)
 			if a, b := lists(first, printed), lists(r.pull(next, window.Share{}), printed); a == b {
 				t.Errorf("the first window lists it: %v, and the next: %v", a, b)
 			}
@@ -208,8 +208,43 @@ func TestAnEventDoesNotRiseIntoAWindowForWantOfEarlierLogs(t *testing.T) {
 		return id != bystander.ID || checkpoint > earlierEvent.Seq
 	}
 	next := window.Plan(r.summaries, span)
-	next.LookBack(earlier)
+	next.LookBack(earlier, 0)
 	if a, b := lists(first, printed), lists(r.pull(next, window.Share{}), printed); a == b {
 		t.Errorf("the first window lists it: %v, and the next: %v", a, b)
+	}
+}
+
+// A window that has the relay sees that its message owed nothing to the leading host, and leaves the line before the cut.
+func TestAnAbsentProcessTakesNoEventPastTheCut(t *testing.T) {
+	f := newSkewed(t)
+	cause, effect := passThroughAnAbsentHost(f, [2]uint64{7, 7})
+	if !lists(f.through(cause.Time-1).Window, effect) {
+		t.Error("the window leaves a line to the next one, which may take it for run-up")
+	}
+}
+
+func TestAWindowOfOneProcessListsWhatAnotherMayHaveRaisedIntoIt(t *testing.T) {
+	f := newMeasured(t)
+	client, server := f.start("client", 10_000, abi.Record{Stream: 7}), f.start("server", 0, abi.Record{Stream: 8})
+	c, s := client.dial(clientAddress, serverAddress), server.accept(serverAddress, clientAddress)
+	f.now += 3 * second
+	earlier := server.print()
+	f.now += 20_000
+	cut := f.now + 5000
+	c.write("ping")
+	s.read("ping")
+	printed := server.print()
+	r := f.recording()
+	r.summaries = append(r.summaries, f.Measurements(f.now+10*second)...)
+
+	first := r.pull(window.Plan(r.summaries, window.Span{From: f.from, To: cut}), window.Share{})
+	next := r.pull(window.Plan(r.summaries, window.Span{
+		From: cut + 1, To: cut + second, Only: []string{"server"}, Chosen: func(name string) bool { return name == "server" },
+		Holds: func(id format.ProcessID, _ uint64) bool { return id == server.ID },
+	}), window.Share{})
+	for _, line := range []occurrence{earlier, printed} {
+		if a, b := lists(first, line), lists(next, line); a == b {
+			t.Errorf("the first window lists event %d: %v, and the next: %v", line.Seq, a, b)
+		}
 	}
 }

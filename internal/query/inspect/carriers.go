@@ -13,20 +13,20 @@ import (
 
 // A laterPart is a part that has been added to a whole body, with its offsets there.
 type laterPart struct {
-	*utterance
+	*eventContent
 	saidAt, metadataAt int
 }
 
 // absorb notes that what is added to a whole body from now on passed with a part.
-func (u *utterance) absorb(part *utterance) {
+func (u *eventContent) absorb(part *eventContent) {
 	part.merged, u.later = true, append(u.later, laterPart{part, len(u.said), len(u.metadata)})
 }
 
 // split takes a whole body apart again: its head, and then each later part. They share its bytes.
-func (u *utterance) split() (parts []utterance) {
+func (u *eventContent) split() (parts []eventContent) {
 	all := slices.Concat([]laterPart{{u, 0, 0}}, u.later, []laterPart{{nil, len(u.said), len(u.metadata)}})
 	for i, p := range all[:len(all)-1] {
-		part := utterance{segment: u.segment, record: p.record, head: u.head, part: p.part, noInput: p.noInput, trace: p.trace, before: p.before}
+		part := eventContent{segment: u.segment, record: p.record, head: u.head, part: p.part, noInput: p.noInput, trace: p.trace, before: p.before}
 		part.said, part.metadata = u.said[p.saidAt:all[i+1].saidAt], u.metadata[p.metadataAt:all[i+1].metadataAt]
 		parts = append(parts, part)
 	}
@@ -34,7 +34,7 @@ func (u *utterance) split() (parts []utterance) {
 }
 
 // partsWith returns the parts of a whole body in which a text ends, or nil if no later part is one.
-func (u *utterance) partsWith(text []byte) (parts []*utterance) {
+func (u *eventContent) partsWith(text []byte) (parts []*eventContent) {
 	if len(u.later) == 0 || len(text) == 0 {
 		return nil
 	}
@@ -55,7 +55,7 @@ func (u *utterance) partsWith(text []byte) (parts []*utterance) {
 }
 
 // textSpan returns the first event and the last at which the text that was sought passed.
-func (u *utterance) textSpan() (first, last causal.Stamp) {
+func (u *eventContent) textSpan() (first, last causal.Stamp) {
 	if len(u.carriers) == 0 {
 		return u.stamp(), u.stamp()
 	}
@@ -63,8 +63,8 @@ func (u *utterance) textSpan() (first, last causal.Stamp) {
 }
 
 // mayFollowOthers reports whether the text may have a cause in another process that the head lacks.
-func (u *utterance) mayFollowOthers() bool {
-	return slices.ContainsFunc(u.carriers, func(c *utterance) bool { return c.part && !c.noInput })
+func (u *eventContent) mayFollowOthers() bool {
+	return slices.ContainsFunc(u.carriers, func(c *eventContent) bool { return c.part && !c.noInput })
 }
 
 // earliest is the least start, and the least end, of some text spans. The zero value is that of none.
@@ -90,10 +90,10 @@ func (e earliest) overtakes(first, last causal.Stamp) bool {
 
 // inTextOrder replaces each whole body by its carriers if it would be listed before something whose text passed earlier, and may be its cause.
 // More may yet be found from the time next on. Carriers later than to are left out.
-func inTextOrder(found []*utterance, next, to int64) []*utterance {
-	for slices.ContainsFunc(found, func(u *utterance) bool { return u.carriers != nil }) {
-		slices.SortStableFunc(found, func(a, b *utterance) int { return causal.Compare(a.stamp(), b.stamp()) })
-		var listed []*utterance
+func inTextOrder(found []*eventContent, next, to int64) []*eventContent {
+	for slices.ContainsFunc(found, func(u *eventContent) bool { return u.carriers != nil }) {
+		slices.SortStableFunc(found, func(a, b *eventContent) int { return causal.Compare(a.stamp(), b.stamp()) })
+		var listed []*eventContent
 		split := false
 		inAll, inProcess := earliest{}, map[uint64]earliest{} // of those that follow
 		for _, u := range slices.Backward(found) {

@@ -75,9 +75,9 @@ func TestABodyThatAwaitsTheNextRoundStaysWhole(t *testing.T) {
 	s.add(abi.Record{Kind: abi.Timer}, "")
 	segment := s.b.Window().Processes[0].Segments[0]
 	for next, whole := range map[int64]bool{5: true, 15: false, 25: true} {
-		part := &utterance{segment: segment, record: abi.Record{Seq: 2, Time: 20}, part: true}
-		head := &utterance{segment: segment, record: abi.Record{Seq: 1, Time: 10}, carriers: []*utterance{part}}
-		if got := inTextOrder([]*utterance{head}, next, until(0)); len(got) != 1 || (got[0] == head) != whole {
+		part := &eventContent{segment: segment, record: abi.Record{Seq: 2, Time: 20}, part: true}
+		head := &eventContent{segment: segment, record: abi.Record{Seq: 1, Time: 10}, carriers: []*eventContent{part}}
+		if got := inTextOrder([]*eventContent{head}, next, until(0)); len(got) != 1 || (got[0] == head) != whole {
 			t.Errorf("with the next round at %d: whole should be %v", next, whole)
 		}
 	}
@@ -90,8 +90,8 @@ func TestABodyStaysWholeBesideWhatCannotHaveCausedIt(t *testing.T) {
 		s.add(abi.Record{Kind: abi.Timer}, "")
 		w := s.b.Window()
 		segment := w.Processes[0].Segments[0]
-		var body *utterance
-		a := New(w).newAssembler(segment, new(tally), func(u *utterance) error {
+		var body *eventContent
+		a := New(w).newAssembler(segment, new(tally), func(u *eventContent) error {
 			u.carriers = u.partsWith([]byte("item"))
 			body = u.clone()
 			return nil
@@ -107,8 +107,8 @@ func TestABodyStaysWholeBesideWhatCannotHaveCausedIt(t *testing.T) {
 			t.Fatal(err)
 		}
 		elsewhere := &window.Segment{Process: &window.Process{}}
-		other := &utterance{segment: elsewhere, record: abi.Record{Kind: abi.Output, Seq: 1, Time: 20}}
-		if got := inTextOrder([]*utterance{body, other}, until(0), until(0)); len(got) != 2 || slices.Contains(got, body) != whole {
+		other := &eventContent{segment: elsewhere, record: abi.Record{Kind: abi.Output, Seq: 1, Time: 20}}
+		if got := inTextOrder([]*eventContent{body, other}, until(0), until(0)); len(got) != 2 || slices.Contains(got, body) != whole {
 			t.Errorf("with a %v between the head and the body: whole should be %v", between, whole)
 		}
 	}

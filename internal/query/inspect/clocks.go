@@ -41,7 +41,7 @@ func (in *Inspector) uncertaintyIn(from, through int64) int64 {
 	if in.orderedByOneClock() {
 		return callAllowance
 	}
-	return min(in.Clocks.Watermarks.Width(max(from, in.firstStamp()), min(through, in.To))+leastHeld, clockbounds.Never)
+	return min(in.Clocks.Watermarks.Width(max(from, in.firstStamp()), min(through, in.To))+minHeld, clockbounds.Never)
 }
 
 // Lag returns how much later than an event its cause may be stamped, in µs, if what links them is not recorded.

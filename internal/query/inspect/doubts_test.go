@@ -69,24 +69,31 @@ func TestARecordedPeersUntaggedDatagramsAreNotOutside(t *testing.T) {
 	w.wantPeers(inspect.Outside, others...)
 }
 
+// A call with no header may be from a host that is absent. One from a process that was left out would be in the summaries.
 func TestAPartialWindowNamesItsPeersByTheFleetsSummaries(t *testing.T) {
+	testPeersOfAPartialWindow(t, nil, inspect.Outside)
+	testPeersOfAPartialWindow(t, []string{"elsewhere"}, "unknown")
+}
+
+func testPeersOfAPartialWindow(t *testing.T, absent []string, wantOfStranger string) {
 	f := newSkewed(t)
 	p := f.start("client", 0)
 	query, lacking := p.dial("10.0.0.1:41000", "10.0.0.8:5432").write("query"), p.dial("10.0.0.1:41001", "10.0.0.2:80").write("hi")
-	silent, stranger := p.accept(clientAddress, "10.0.0.3:50000").read("hi"), p.accept(clientAddress, "10.0.0.2:50000").read("probe")
+	silent, stranger := p.accept(clientAddress, "10.0.0.3:50000").read("hi"), p.accept(clientAddress, "10.0.0.2:50000").readCall()
 
 	at := func(address string) format.Endpoint { return must.Get(format.ParseEndpoint(address)) }
 	peers := format.NewPeerTable(format.PeerNames{{Name: "db", Address: at("10.0.0.8")}})
 	peers.AddRecorded("client", at("10.0.0.2:80"), 41001)
 	peers.Unknown[at("10.0.0.3")], peers.Outside[at("10.0.0.8:5432")], peers.Outside[at("10.0.0.2")] = true, true, true
 	f.Now = f.now + 10*second
-	m := window.Plan(f.Summaries(), window.Span{From: f.from, To: f.Now, Absent: []string{"elsewhere"}, Peers: peers})
+	m := window.Plan(f.Summaries(), window.Span{From: f.from, To: f.Now, Absent: absent, Peers: peers})
+	m.Missing = []window.Gap{window.NewGap(format.Process{Host: "quiet", Name: "p", ID: 99}, f.from, f.Now, format.LevelMissing, window.NotChosen)}
 	m.Outside = []string{"10.0.0.2", "10.0.0.2:80", "10.0.0.3", "10.0.0.8:5432"} // as the summaries of untagged traffic have it
 	w := stored{inspect.New(f.Finish(m)), t}
 
 	w.wantPeers("db", query)
 	w.wantPeers("unknown", lacking, silent)
-	w.wantPeers(inspect.Outside, stranger)
+	w.wantPeers(wantOfStranger, stranger)
 	if e := w.event(query); !e.Outside || e.PeerAddress != "10.0.0.8:5432" {
 		t.Errorf("the query is %+v", e)
 	}
@@ -171,17 +178,6 @@ func TestARunUpNamesItsPeersByTheFleetsSummaries(t *testing.T) {
 	w.wantPeers(inspect.Outside, append(late, stranger)...)
 }
 
-// The relay passes on the first connection from the port of the second.
-func TestARelayAtItsClientsAddressIsNotTakenForDNAT(t *testing.T) {
-	f := newSkewed(t)
-	client, server := f.start("client", 0), f.start("server", 0)
-	client.dial("10.0.0.1:40000", "10.0.0.1:8000").write("ping")
-	client.dial("10.0.0.1:40001", "10.0.0.1:8000").write("ping")
-	read := server.accept(serverAddress, "10.0.0.1:40001").read("ping")
-	server.accept(serverAddress, "10.0.0.1:40002").read("ping")
-	f.whole().wantNoLink(read)
-}
-
 func TestAMessageWithNoTagBehindAProxyIsNotOutside(t *testing.T) {
 	f := newSkewed(t)
 	client, server := f.start("client", 0), f.start("server", 0)
@@ -229,4 +225,86 @@ func TestARerunsWindowDoesNotCallAnUnheadedRequestsPeerOutside(t *testing.T) {
 	sent := c.do(abi.Record{Kind: abi.Send, FD: c.fd, Conn: c.conn, Data: []byte("GET /page")})
 	taken := s.do(abi.Record{Kind: abi.Deliver, FD: s.fd, Conn: s.conn, Data: []byte("GET /page")})
 	f.whole().asRerun().wantPeers("unknown", sent, taken)
+}
+
+// The relay passes on the first connection from the port of the second.
+func TestARelayAtItsClientsAddressIsNotTakenForDNAT(t *testing.T) {
+	for _, dialled := range []string{"10.0.0.1:8000", "10.96.0.1:80"} {
+		f := newSkewed(t)
+		client, server := f.start("client", 0), f.start("server", 0)
+		client.dial("10.0.0.1:40000", dialled).write("ping")
+		client.dial("10.0.0.1:40001", dialled).write("ping")
+		read := server.accept(serverAddress, "10.0.0.1:40001").read("ping")
+		server.accept(serverAddress, "10.0.0.1:40002").read("ping")
+		w := f.whole()
+		w.wantNoLink(read)
+		w.wantPeers("unknown", read)
+	}
+}
+
+func TestConnectionsThatBeginAlikeAreLinkedThroughDNAT(t *testing.T) {
+	f := newSkewed(t)
+	client, server := f.start("client", 0), f.start("server", 0)
+	// These two went to a server that the window lacks.
+	idle, busy := client.dial("10.0.0.1:50000", "10.96.0.1:80"), client.dial("10.0.0.1:50001", "10.96.0.1:80")
+	idle.write("hello")
+	busy.write("hello")
+	busy.write("other")
+	var writes, reads []occurrence
+	for _, address := range []string{"10.0.0.1:40000", "10.0.0.1:40001"} {
+		c, s := client.dial(address, "10.96.0.1:80"), server.accept(serverAddress, address)
+		writes, reads = append(writes, c.write("hello"), c.write("ping")), append(reads, s.read("hello"), s.read("ping"))
+	}
+	w := f.whole()
+	for i := range writes {
+		w.wantLink(writes[i], reads[i])
+	}
+}
+
+// readCall reads an HTTP request that has no tag.
+func (s socket) readCall() occurrence {
+	return s.do(abi.Record{Kind: abi.Read, Flags: abi.Kept | abi.Carrier, FD: s.fd, Conn: s.conn, Result: 3, Data: pieces([]byte("GET"))})
+}
+
+func TestAClientBehindARelayIsUnknownIfTheWindowLacksOneThatCouldBeIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		lacking                 format.Process
+		cause, want, wantOfCall string
+		beginsSeconds           int64
+	}{
+		"its host is silent":                {format.Process{Host: "silent"}, "no summary", "unknown", "unknown", 0},
+		"its host fell silent much later":   {format.Process{Host: "silent"}, "no summary", "balancer", "balancer", 30},
+		"it dialled an unknown server":      {format.Process{Host: "dials", Name: "p", ID: 99}, window.NotChosen, "unknown", "balancer", 0},
+		"each server that it used is known": {format.Process{Host: "quiet", Name: "p", ID: 99}, window.NotChosen, "balancer", "balancer", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newSkewed(t)
+			p := f.start("server", 0)
+			relayed, call := p.accept(serverAddress, "10.0.0.9:500").read("hi"), p.accept(serverAddress, "10.0.0.9:501").readCall()
+			public, query := p.accept(serverAddress, "203.0.113.1:500").read("hi"), p.dial("10.0.0.2:41000", "10.0.0.8:5432").write("query")
+
+			peers := format.NewPeerTable(format.PeerNames{{Name: "balancer", Address: must.Get(format.ParseEndpoint("10.0.0.9"))}})
+			peers.Untraced["dials"] = true
+			f.Now = f.now + 60*second
+			m := window.Plan(f.Summaries(), window.Span{From: f.from, To: f.Now, Peers: peers})
+			m.Missing = []window.Gap{window.NewGap(c.lacking, f.from+c.beginsSeconds*second, f.Now, format.LevelMissing, c.cause)}
+			w := stored{inspect.New(f.Finish(m)), t}
+			w.wantPeers(c.want, relayed)
+			w.wantPeers(c.wantOfCall, call)
+			w.wantPeers(inspect.Outside, public, query)
+		})
+	}
+}
+
+// The second connection went to a server that was stopping, which never accepted it.
+func TestAnUnansweredCallToARecordedServicesAddressIsNotOutside(t *testing.T) {
+	f := newSkewed(t)
+	client, server := f.start("client", 0), f.start("server", 0)
+	client.dial(clientAddress, "10.96.0.1:80").write("first")
+	server.accept(serverAddress, clientAddress).read("first")
+	unanswered, elsewhere := client.dial("10.0.0.1:40001", "10.96.0.1:80").write("second"), client.dial("10.0.0.1:40002", "10.96.0.2:80").write("metric")
+	answered := client.dial("10.0.0.1:40003", "10.96.0.1:80").read("from an unrecorded replica")
+	w := f.whole()
+	w.wantPeers("unknown", unanswered)
+	w.wantPeers(inspect.Outside, elsewhere, answered)
 }

@@ -36,7 +36,7 @@ type bodyFeeder struct {
 
 func newBodyFeeder(t *testing.T) *bodyFeeder {
 	f := &bodyFeeder{t: t}
-	f.assembler = new(Inspector).newAssembler(&window.Segment{Process: new(window.Process), Last: 1 << 40}, new(tally), func(u *utterance) error {
+	f.assembler = new(Inspector).newAssembler(&window.Segment{Process: new(window.Process), Last: 1 << 40}, new(tally), func(u *eventContent) error {
 		f.said.Write(u.said)
 		return nil
 	})
@@ -118,7 +118,7 @@ func TestTextInABlockingReadIsNamed(t *testing.T) {
 }
 
 func TestMetadataWithNoRequestIsFoundWhereItPassed(t *testing.T) {
-	for _, wait := range []int64{patience / 2, 2 * patience} {
+	for _, wait := range []int64{assemblyTimeout / 2, 2 * assemblyTimeout} {
 		s := newScript(t)
 		s.inMetadata = true
 		want := s.add(abi.Record{Kind: abi.Read, Flags: abi.Kept | abi.Carrier, FD: 5}, "")
@@ -128,7 +128,7 @@ func TestMetadataWithNoRequestIsFoundWhereItPassed(t *testing.T) {
 		s.part(request|abi.MetadataOf, 0, "id: item\n")
 		s.add(abi.Record{Kind: abi.Timer}, "")
 		wanted := []uint64{want, request}
-		if wait < patience {
+		if wait < assemblyTimeout {
 			wanted = wanted[1:]
 		}
 		if got := s.search(t, s.b.Window(), Search{Text: "item"}); !slices.Equal(got, wanted) {

@@ -53,7 +53,7 @@ type Event struct {
 	Verbs    string             `json:"-"`
 
 	Text   *string `json:"text,omitempty"`   // for an output: what a replay wrote
-	Detail string  `json:"detail,omitempty"` // for the other kinds: the gist, in words
+	Detail string  `json:"detail,omitempty"` // for the other kinds: a summary
 
 	Segment *window.Segment `json:"-"`
 	Record  abi.Record      `json:"-"`
@@ -143,7 +143,7 @@ func (in *Inspector) Event(id format.EventID) (Event, error) {
 func (in *Inspector) Describe(s *window.Segment, r *abi.Record) Event {
 	e := Event{
 		ID: s.Process.Event(r.Seq), Process: s.Process.Name, Kind: KindOf(r),
-		Time: window.Time(r.Time), Wall: window.Time(r.Mono + r.Wall), RunUp: r.Time < in.From,
+		Time: window.Time(r.Time), Wall: window.Time(r.Mono + r.Wall), RunUp: in.IsRunUp(s.Process, r.Seq, r.Time),
 		Unconfirmed: in.Window.Unconfirmed(s, r), Segment: s, Record: *r,
 	}
 	switch r.Kind {
@@ -172,8 +172,14 @@ func (in *Inspector) Describe(s *window.Segment, r *abi.Record) Event {
 		if e.Detail = fmt.Sprint("code ", r.Result); r.Result < 0 {
 			e.Detail = signalName(-r.Result)
 		}
+		if r.Flags&abi.LibraryOnly != 0 && r.Op != abi.OpExit {
+			e.Detail = "by a panic, a signal or C code"
+		}
 	case abi.Syscall:
 		e.Detail = fmt.Sprintf("call %d on descriptor %d returned %d", r.Op, r.FD, r.Result)
+		if r.Op == abi.OpPages {
+			e.Detail = fmt.Sprintf("touched %d bytes of a mapped file, from offset %d", r.Result, r.Offset)
+		}
 		if r.Op == abi.OpMade {
 			e.Detail = fmt.Sprintf("the write of event %d returned", r.Sent)
 		}

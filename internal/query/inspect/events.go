@@ -7,8 +7,10 @@ import (
 	"math"
 	"path"
 	"slices"
+	"sync"
 
 	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -29,6 +31,21 @@ func (q *Query) wants(k Kind) bool { return len(q.Kinds) == 0 || slices.Contains
 
 // Events calls each for the events that q chooses, in the stored order, until it returns an error.
 func (in *Inspector) Events(ctx context.Context, q Query, each func(Event) error) error {
+	return in.EventBatches(ctx, q, func(batch []Event) error {
+		for i := range batch {
+			if err := cmp.Or(each(batch[i]), ctx.Err()); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// A batch of events is described on all cores. The first are small, since their reader may soon have had enough.
+const smallestBatch, largestBatch = 64, 8192
+
+// EventBatches is Events for a reader that can use several cores. A batch is valid only during the call.
+func (in *Inspector) EventBatches(ctx context.Context, q Query, each func([]Event) error) error {
 	processes, err := in.Choose(q.Processes)
 	if err != nil {
 		return err
@@ -43,25 +60,62 @@ func (in *Inspector) Events(ctx context.Context, q Query, each func(Event) error
 	}
 	texts := map[causal.ID]regenerated{}
 	var seams wireSeams
-	for s, r := range scan.Records(q.From, until(q.To)) {
-		e := in.Describe(s, r)
-		if err := in.MarkOrder(&e); err != nil {
+	var finding sync.WaitGroup
+	defer finding.Wait()
+	var batch []Event
+	flush := func() error {
+		if len(batch) == 0 {
+			return nil
+		}
+		if len(batch) == largestBatch {
+			in.findUncertainAhead(&finding, batch[0].Record.Time, min(in.To, until(q.To)))
+		}
+		full := batch
+		batch = batch[:0]
+		if err := in.describeAll(ctx, full, texts); err != nil {
 			return err
 		}
-		for ; (e.Kind == Output || IsRaw(r)) && len(rounds) > 0 && rounds[0].first <= s.Epoch; rounds = rounds[1:] {
+		return each(full)
+	}
+	size := smallestBatch
+	for s, r := range scan.Records(q.From, until(q.To)) {
+		for ; (KindOf(r) == Output || IsRaw(r)) && len(rounds) > 0 && rounds[0].first <= s.Epoch; rounds = rounds[1:] {
+			if err := flush(); err != nil {
+				return err
+			}
 			if err := in.addTexts(ctx, texts, &seams, rounds[0], q); err != nil {
 				return err
 			}
 		}
-		if text, ok := texts[e.Stamp().ID]; ok {
-			text.addTo(&e)
-			delete(texts, e.Stamp().ID)
-		}
-		if err := cmp.Or(each(e), ctx.Err()); err != nil {
-			return err
+		batch = append(batch, Event{Segment: s, Record: *r})
+		if len(batch) == size {
+			if err := flush(); err != nil {
+				return err
+			}
+			size = min(2*size, largestBatch)
 		}
 	}
-	return scan.Err
+	return cmp.Or(flush(), scan.Err)
+}
+
+// describeAll completes some events that have only a Segment and a Record. It deletes the texts that it uses.
+func (in *Inspector) describeAll(ctx context.Context, events []Event, texts map[causal.ID]regenerated) error {
+	err := parallel.Each(ctx, slices.Collect(slices.Chunk(events, smallestBatch)), func(some []Event) error {
+		for i := range some {
+			some[i] = in.Describe(some[i].Segment, &some[i].Record)
+			if err := in.MarkOrder(&some[i]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	for i := range events {
+		if text, ok := texts[events[i].Stamp().ID]; ok {
+			text.addTo(&events[i])
+			delete(texts, events[i].Stamp().ID)
+		}
+	}
+	return err
 }
 
 // until returns the end of a query's times, of which zero means none.

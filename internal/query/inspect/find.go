@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -29,8 +30,19 @@ type Search struct {
 	// Remember keeps beside the window what makes a Stepper quick in the epochs that were searched.
 	Remember bool
 	Progress func(done, total uint64)
+	Replay   Replayer
 
 	tally *tally // nil if nobody asks what was covered
+}
+
+// A Replayer runs a replay for its observers, and may let another reader hear it too. A nil one just runs it.
+type Replayer func(context.Context, *Inspector, replay.Options) error
+
+func (r Replayer) run(ctx context.Context, in *Inspector, o replay.Options) error {
+	if r != nil {
+		return r(ctx, in, o)
+	}
+	return replay.Observe(ctx, in.Window, o)
 }
 
 // A Message is an event with what it said, and where that went.
@@ -66,16 +78,16 @@ func (in *Inspector) find(ctx context.Context, q Search, each func([]Message) er
 	if err != nil {
 		return err
 	}
-	var waiting []*utterance
+	var waiting []*eventContent
 	var seams seams
-	listed := map[utteranceID]bool{}
+	listed := map[contentID]bool{}
 	for _, r := range in.rounds(choose, q.Progress) {
 		q.Progress = r.progress
 		found, err := in.newFinder(q, r.segments, &seams).listen(ctx)
 		if err != nil {
 			return err
 		}
-		var ready, later []*utterance
+		var ready, later []*eventContent
 		for _, u := range inTextOrder(append(waiting, found...), r.next, until(q.To)) {
 			if u.record.Time >= r.next {
 				later = append(later, u)
@@ -99,7 +111,7 @@ func (in *Inspector) find(ctx context.Context, q Search, each func([]Message) er
 
 // messages puts what was found in order, with its links. An event that was found twice, as
 // in two pieces of a very long body, is listed once.
-func (in *Inspector) messages(found []*utterance) ([]Message, error) {
+func (in *Inspector) messages(found []*eventContent) ([]Message, error) {
 	messages, err := in.unlinked(found)
 	if err != nil {
 		return nil, err
@@ -107,20 +119,20 @@ func (in *Inspector) messages(found []*utterance) ([]Message, error) {
 	return messages, in.addLinks(messages)
 }
 
-func (in *Inspector) unlinked(found []*utterance) (messages []Message, err error) {
-	order := func(a, b *utterance) int {
+func (in *Inspector) unlinked(found []*eventContent) (messages []Message, err error) {
+	order := func(a, b *eventContent) int {
 		return cmp.Or(causal.Compare(a.stamp(), b.stamp()), cmp.Compare(a.head, b.head), cmp.Compare(a.record.Stream, b.record.Stream))
 	}
 	// Of two with one event, that which holds the text comes first.
-	rank := func(u *utterance) int {
+	rank := func(u *eventContent) int {
 		if u.linking {
 			return 1
 		}
 		return 0
 	}
-	slices.SortStableFunc(found, func(a, b *utterance) int { return cmp.Or(order(a, b), rank(a)-rank(b)) })
-	for _, u := range slices.CompactFunc(found, func(a, b *utterance) bool { return order(a, b) == 0 }) {
-		m, err := in.utter(u)
+	slices.SortStableFunc(found, func(a, b *eventContent) int { return cmp.Or(order(a, b), rank(a)-rank(b)) })
+	for _, u := range slices.CompactFunc(found, func(a, b *eventContent) bool { return order(a, b) == 0 }) {
+		m, err := in.describeContent(u)
 		if err != nil {
 			return nil, err
 		}
@@ -152,8 +164,8 @@ func speaks(r *abi.Record) bool {
 	return kind == Send || kind == Deliver || kind == Output
 }
 
-// utter describes an utterance, without the links that take a search of the logs.
-func (in *Inspector) utter(u *utterance) (Message, error) {
+// describeContent describes an eventContent, without the links that take a search of the logs.
+func (in *Inspector) describeContent(u *eventContent) (Message, error) {
 	said := u.said
 	if len(u.before) > 0 {
 		said = slices.Concat([]byte("..."), u.before, said)
@@ -163,7 +175,7 @@ func (in *Inspector) utter(u *utterance) (Message, error) {
 	}
 	if u.part {
 		m := Message{Event: in.Describe(u.segment, &u.record), Body: new(readable(said)), Metadata: readable(u.metadata), Part: true, askedAt: u.operations.AskedAt()}
-		namesOf(&u.operations).addTo(&m.Event)
+		namesOf(u.record.Kind, u.record.Seq, u.operations.Operations).addTo(&m.Event)
 		if p := u.segment.Process; u.head != 0 && p.Segment(u.head) != nil {
 			m.BegunAt = new(p.Event(u.head))
 			in.namePeerOfPart(&m)
@@ -171,7 +183,7 @@ func (in *Inspector) utter(u *utterance) (Message, error) {
 		return m, in.MarkOrder(&m.Event)
 	}
 	m, err := in.message(u.segment, &u.record, said)
-	namesOf(&u.operations).addTo(&m.Event)
+	namesOf(u.record.Kind, u.record.Seq, u.operations.Operations).addTo(&m.Event)
 	m.askedAt = u.operations.AskedAt()
 	if u.through != 0 {
 		m.EndedAt = new(u.segment.Process.Event(u.through))

@@ -23,10 +23,10 @@ func (in *Inspector) newFinder(q Search, segments map[*window.Segment]bool, seam
 		searches: map[*window.Segment]*segmentSearch{}, seams: seams, scanner: decode.NewScanner(q.Text),
 	}
 	for s := range segments {
-		search := &segmentSearch{asked: map[call]bool{}, bodies: map[uint64]*utterance{}, tails: tails{}, strayTails: map[strayChannel]tail{}}
+		search := &segmentSearch{asked: map[call]bool{}, bodies: map[uint64]*eventContent{}, tails: tails{}, strayTails: map[strayChannel]tail{}}
 		search.streams, search.lastStream = map[channel]*rawStream{}, map[channel]*rawStream{}
 		search.edges.last = map[channel][]byte{}
-		search.assembler = in.newAssembler(s, q.tally, func(u *utterance) error { return f.hear(search, u) })
+		search.assembler = in.newAssembler(s, q.tally, func(u *eventContent) error { return f.hear(search, u) })
 		if seams != nil { // a host's search has none
 			search.wires = seams.wires.newWires(in, s)
 		}
@@ -36,11 +36,11 @@ func (in *Inspector) newFinder(q Search, segments map[*window.Segment]bool, seam
 }
 
 // listen replays the segments, and returns what holds the text, in no order.
-func (f *finder) listen(ctx context.Context) ([]*utterance, error) {
+func (f *finder) listen(ctx context.Context) ([]*eventContent, error) {
 	if len(f.searches) == 0 {
 		return nil, nil
 	}
-	_, err := replay.Run(ctx, f.in.Window, replay.Options{
+	err := f.q.Replay.run(ctx, f.in, replay.Options{
 		Only:     func(s *window.Segment) bool { return f.searches[s] != nil },
 		Observe:  f.observe,
 		Parts:    f.part,
@@ -51,7 +51,7 @@ func (f *finder) listen(ctx context.Context) ([]*utterance, error) {
 }
 
 // finish returns what was found by a replay that has ended in err.
-func (f *finder) finish(err error) ([]*utterance, error) {
+func (f *finder) finish(err error) ([]*eventContent, error) {
 	for s, search := range f.searches {
 		err = cmp.Or(err, search.finish())
 		f.seams.add(s, search)
@@ -78,14 +78,14 @@ type finder struct {
 	seams    *seams
 
 	mu    sync.Mutex
-	found []*utterance
+	found []*eventContent
 }
 
 // A segmentSearch is a finder's state in one segment.
 type segmentSearch struct {
 	*assembler
-	asked    map[call]bool         // requests that were found, and await a reply
-	bodies   map[uint64]*utterance // for Search.WholeBodies, by their first events
+	asked    map[call]bool            // requests that were found, and await a reply
+	bodies   map[uint64]*eventContent // for Search.WholeBodies, by their first events
 	tails    tails
 	openings []opening
 
@@ -94,7 +94,7 @@ type segmentSearch struct {
 	lastStream map[channel]*rawStream // by descriptor and direction, so that a closed one's memory is freed
 
 	edges  edges
-	firsts []*utterance // the first of each channel that may have begun in an earlier segment
+	firsts []*eventContent // the first of each channel that may have begun in an earlier segment
 
 	// unsure has the events in which a search that had begun earlier might find the text. Only a host's search needs them.
 	unsure []uint64
@@ -124,8 +124,8 @@ func (f *finder) chooses(r *abi.Record) bool {
 	return r.Time >= f.q.From && r.Time <= until(f.q.To) && (f.q.Only == nil || f.q.Only(r))
 }
 
-// hear keeps an utterance if it holds the text, or the end of it.
-func (f *finder) hear(search *segmentSearch, u *utterance) error {
+// hear keeps an eventContent if it holds the text, or the end of it.
+func (f *finder) hear(search *segmentSearch, u *eventContent) error {
 	r := &u.record
 	before, continues := search.tails.extend(u, f.text)
 	if f.q.tally != nil && len(f.text) > 0 {
@@ -134,7 +134,7 @@ func (f *finder) hear(search *segmentSearch, u *utterance) error {
 		}
 	}
 	var stream *rawStream
-	var unframed *utterance
+	var unframed *eventContent
 	if len(f.text) > 0 {
 		stream = search.rawStream(u)
 	}
@@ -206,7 +206,7 @@ func (f *finder) hear(search *segmentSearch, u *utterance) error {
 }
 
 // hearLater keeps those parts of a whole body that hold the text and are in the range, where its head is not.
-func (f *finder) hearLater(u *utterance) error {
+func (f *finder) hearLater(u *eventContent) error {
 	if f.q.WholeBodies || u.record.Time >= f.q.From {
 		return nil
 	}
@@ -224,7 +224,7 @@ func (f *finder) hearLater(u *utterance) error {
 	return nil
 }
 
-func (f *finder) keep(u *utterance) error {
+func (f *finder) keep(u *eventContent) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.found = append(f.found, u); f.q.Most > 0 && len(f.found) > f.q.Most {
@@ -233,8 +233,8 @@ func (f *finder) keep(u *utterance) error {
 	return nil
 }
 
-// holds reports whether an utterance has the text as it is, and whether it was also searched as protobuf of a known type.
-func (f *finder) holds(u *utterance) (found, typed bool, err error) {
+// holds reports whether an eventContent has the text as it is, and whether it was also searched as protobuf of a known type.
+func (f *finder) holds(u *eventContent) (found, typed bool, err error) {
 	switch {
 	case u.operationsHold(f.text), bytes.Contains(u.said, f.text), bytes.Contains(u.metadata, f.text),
 		len(f.text) == traceIDLength && strings.Contains(u.trace, f.q.Text):

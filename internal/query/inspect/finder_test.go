@@ -66,11 +66,11 @@ func (s *script) search(t *testing.T, w *window.Window, q Search) (found []uint6
 				}
 			}
 		}
-		utterances, err := f.finish(err)
+		eventContents, err := f.finish(err)
 		if err != nil {
 			t.Fatal(err)
 		}
-		messages, err := in.unlinked(inTextOrder(utterances, math.MaxInt64, math.MaxInt64))
+		messages, err := in.unlinked(inTextOrder(eventContents, math.MaxInt64, math.MaxInt64))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -142,7 +142,7 @@ func TestAStreamIsSearchedWhereverItBegan(t *testing.T) {
 }
 
 func TestOnlyABodyThatEndsSoonIsOneMessage(t *testing.T) {
-	for _, wait := range []int64{patience / 2, 2 * patience} {
+	for _, wait := range []int64{assemblyTimeout / 2, 2 * assemblyTimeout} {
 		s := newScript(t)
 		head := s.add(abi.Record{Kind: abi.Deliver, FD: 5, Data: []byte("GET /feed")}, "head")
 		s.add(abi.Record{Kind: abi.Poll, Op: abi.OpWait, Time: s.b.Now + wait}, "")
@@ -150,7 +150,7 @@ func TestOnlyABodyThatEndsSoonIsOneMessage(t *testing.T) {
 		s.part(head, 0, "item")
 		s.part(head, abi.Ended, "")
 		s.add(abi.Record{Kind: abi.Timer}, "")
-		if wait < patience {
+		if wait < assemblyTimeout {
 			want = head
 		}
 		if got := s.search(t, s.b.Window(), Search{Text: "item"}); !slices.Equal(got, []uint64{want}) {

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"slices"
 	"sort"
-	"syscall"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -21,8 +21,8 @@ type heldCall struct {
 	beganMono    int64
 }
 
-// leastHeld is the shortest time for which a call counts as held, in µs. Every uncertainty has room for less.
-const leastHeld = 50_000
+// minHeld is the shortest time for which a call counts as held, in µs. Every uncertainty has room for less.
+const minHeld = 50_000
 
 // mayCause reports whether a call may have led to another process's return from the outside, though it is stamped
 // over some uncertainty later.
@@ -33,7 +33,7 @@ func (c *heldCall) mayCause(r *abi.Record, oneClock bool, uncertainty int64) boo
 	return oneClock && c.beganMono <= r.Mono || !oneClock && c.began <= r.Time+uncertainty
 }
 
-// heldCalls returns those that were in progress between two times.
+// heldCalls returns the held calls that were in progress between two times.
 func (in *Inspector) heldCalls(from, through int64) ([]heldCall, error) {
 	calls, errs := make([][]heldCall, len(in.Processes)), make([]error, len(in.Processes))
 	parallel.For(len(calls), func(i int) { calls[i], errs[i] = in.heldCallsOf(in.Processes[i], from, through) })
@@ -66,7 +66,7 @@ func (in *Inspector) heldCallsOf(p *window.Process, from, through int64) (calls 
 		var lastTime, lastMono int64
 		for r := &c.Record; lastTime <= through && c.Next(); lastTime, lastMono = r.Time, r.Mono {
 			isCall := r.Kind == abi.Syscall && r.Flags&abi.Collect == 0 || r.Kind == abi.Pending || maySendFirst(r)
-			if !isCall || lastMono == 0 || r.Mono-lastMono <= leastHeld || r.Time < from {
+			if !isCall || lastMono == 0 || r.Mono-lastMono <= minHeld || r.Time < from {
 				continue
 			}
 			if leaves, _ := format.Outside(r); leaves {
@@ -83,7 +83,7 @@ func (in *Inspector) heldCallsOf(p *window.Process, from, through int64) (calls 
 // maySendFirst reports whether an event is a write to a socket that the shim may have recorded only after making it.
 func maySendFirst(r *abi.Record) bool {
 	switch r.Op {
-	case syscall.SYS_WRITE, syscall.SYS_WRITEV, syscall.SYS_SENDTO, syscall.SYS_SENDMSG:
+	case kernel.SysWrite, kernel.SysWritev, kernel.SysSendto, kernel.SysSendmsg:
 		return r.Kind == abi.Write && r.Flags&abi.Tagged == 0
 	}
 	return false
@@ -97,10 +97,10 @@ func (in *Inspector) mayPrecedeUnrecordedCall(s *window.Segment, r *abi.Record) 
 	case r.Seq+3 < last.Last, r.Kind == abi.Exit, in.Derived != "":
 		return false
 	case r.Seq+1 < last.Last:
-		return last.To-r.Time > leastHeld && in.KilledAfter(last, r.Seq)
+		return last.To-r.Time > minHeld && in.KilledAfter(last, r.Seq)
 	case r.Seq == last.Last:
-		return in.To-r.Time > leastHeld
-	case last.To-r.Time <= leastHeld:
+		return in.To-r.Time > minHeld
+	case last.To-r.Time <= minHeld:
 		return false
 	}
 	end := in.RecordsFrom(last, last.Last)

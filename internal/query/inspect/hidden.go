@@ -43,7 +43,7 @@ func (r *eventRange) add(more eventRange) {
 }
 
 // rawStream returns nil for output, datagrams and RPC messages.
-func (s *segmentSearch) rawStream(u *utterance) *rawStream {
+func (s *segmentSearch) rawStream(u *eventContent) *rawStream {
 	c, ok := u.channel()
 	isTunnel := bytes.HasPrefix(u.record.Data, []byte("CONNECT ")) // that is how HTTP/2 carries WebSocket
 	if !ok || u.head == 0 && u.record.Conn == 0 || u.head != 0 && !isTunnel {
@@ -65,8 +65,8 @@ func (s *segmentSearch) rawStream(u *utterance) *rawStream {
 	return stream
 }
 
-// unframe reads an utterance as WebSocket frames. If the text then ends in their payloads, it returns an utterance of those.
-func (f *finder) unframe(stream *rawStream, u *utterance) *utterance {
+// unframe reads an eventContent as WebSocket frames. If the text then ends in their payloads, it returns an eventContent of those.
+func (f *finder) unframe(stream *rawStream, u *eventContent) *eventContent {
 	said := u.said
 	if u.head != 0 && !u.part {
 		_, said, _ = bytes.Cut(said, []byte("\n\n"))
@@ -118,9 +118,9 @@ func (stream *rawStream) finish(t *tally, p *window.Process) {
 	t.add(reason, p.Event(events.first), events.count)
 }
 
-// reveal looks beneath the encodings of an utterance that lacks the text as it is, and of its operations' words. If the text
-// is not there either, it returns why the utterance is not shown to be plain. Before is the last bytes on its channel. The stream may be nil.
-func (f *finder) reveal(u *utterance, stream *rawStream, words protocols.Decoded, before []byte, typed bool) (found bool, reason Reason) {
+// reveal looks beneath the encodings of an eventContent that lacks the text as it is, and of its operations' words. If the text
+// is not there either, it returns why the eventContent is not shown to be plain. Before is the last bytes on its channel. The stream may be nil.
+func (f *finder) reveal(u *eventContent, stream *rawStream, words protocols.Decoded, before []byte, typed bool) (found bool, reason Reason) {
 	found, reason = f.revealInBytes(u, typed)
 	switch {
 	case found || !IsRaw(&u.record) || len(u.said) == 0:
@@ -153,7 +153,7 @@ func (f *finder) reveal(u *utterance, stream *rawStream, words protocols.Decoded
 	return found, reason
 }
 
-func (f *finder) revealInBytes(u *utterance, typed bool) (found bool, reason Reason) {
+func (f *finder) revealInBytes(u *eventContent, typed bool) (found bool, reason Reason) {
 	var head []byte
 	body := u.said
 	if isHTTP(&u.record) && !u.part {
@@ -182,8 +182,8 @@ func (f *finder) revealInBytes(u *utterance, typed bool) (found bool, reason Rea
 	return false, reason
 }
 
-// account notes an utterance in which the text was not found. The stream is nil if it has none.
-func (f *finder) account(search *segmentSearch, u *utterance, stream *rawStream, reason Reason) {
+// account notes an eventContent in which the text was not found. The stream is nil if it has none.
+func (f *finder) account(search *segmentSearch, u *eventContent, stream *rawStream, reason Reason) {
 	const mostRevocable = heldOfSegment / heldOverhead
 	seq := u.record.Seq
 	beganEarlier := u.head != 0 && u.head < u.segment.First && (reason != covered || search.unreadable[u.head])
@@ -242,8 +242,8 @@ type source struct {
 	size int
 }
 
-// noteSource adds an utterance to its channel's sources, and keeps those of the last so many bytes before it.
-func (e *edges) noteSource(c channel, u *utterance, reach int) {
+// noteSource adds an eventContent to its channel's sources, and keeps those of the last so many bytes before it.
+func (e *edges) noteSource(c channel, u *eventContent, reach int) {
 	if e.sources == nil || len(u.said) == 0 {
 		return
 	}
@@ -255,8 +255,8 @@ func (e *edges) noteSource(c channel, u *utterance, reach int) {
 	e.sources[c] = append(slices.Delete(all, 0, first), source{u.record.Time, len(u.said)})
 }
 
-// since returns the earliest time at which a text that ends in the latest utterance can have begun, or 0 if that is not kept.
-func (e *edges) since(u *utterance) int64 {
+// since returns the earliest time at which a text that ends in the latest eventContent can have begun, or 0 if that is not kept.
+func (e *edges) since(u *eventContent) int64 {
 	c, _ := u.channel()
 	if len(e.sources[c]) == 0 {
 		return 0
@@ -264,8 +264,8 @@ func (e *edges) since(u *utterance) int64 {
 	return e.sources[c][0].time
 }
 
-// extend adds an utterance to its channel, and returns the channel's last bytes before that.
-func (e *edges) extend(u *utterance, reach int) (before []byte, seen bool) {
+// extend adds an eventContent to its channel, and returns the channel's last bytes before that.
+func (e *edges) extend(u *eventContent, reach int) (before []byte, seen bool) {
 	const maxHeads = 64
 	c, ok := u.channel()
 	if !ok || isGRPC(&u.record) && !u.part {
@@ -289,8 +289,8 @@ func (e *edges) extend(u *utterance, reach int) (before []byte, seen bool) {
 	return before, seen
 }
 
-// revealAcross reports whether an encoded form of the text begins in before and ends in an utterance.
-func (f *finder) revealAcross(before []byte, u *utterance) bool {
+// revealAcross reports whether an encoded form of the text begins in before and ends in an eventContent.
+func (f *finder) revealAcross(before []byte, u *eventContent) bool {
 	if len(before) == 0 {
 		return false
 	}

@@ -73,7 +73,7 @@ type trail struct {
 	Search
 	in       *Inspector
 	searched map[causal.ID]bool // segments, by their last events
-	found    []*utterance
+	found    []*eventContent
 	seams    seams
 	from, to int64
 	hosts    HostSearch // of the latest stretch
@@ -128,14 +128,14 @@ func (t *trail) extend(ctx context.Context, stretch Stretch) error {
 // moveFinds puts what has been found in the latest window, whose stamps may differ from an earlier one's.
 // It drops the finds of some segments, and those that the window lacks: a wider one may have a shorter run-up.
 func (t *trail) moveFinds(dropped map[*window.Segment]bool) error {
-	var kept []*utterance
+	var kept []*eventContent
 	for _, u := range t.found {
 		p := t.in.Process(u.segment.Process.ID)
 		if u.withdrawn || p == nil || p.Segment(u.record.Seq) == nil || dropped[p.Segment(u.record.Seq)] {
 			continue
 		}
-		u.carriers = slices.DeleteFunc(u.carriers, func(part *utterance) bool { return p.Segment(part.record.Seq) == nil })
-		for _, moved := range append([]*utterance{u}, u.carriers...) {
+		u.carriers = slices.DeleteFunc(u.carriers, func(part *eventContent) bool { return p.Segment(part.record.Seq) == nil })
+		for _, moved := range append([]*eventContent{u}, u.carriers...) {
 			if moved.segment.Process == p {
 				continue
 			}

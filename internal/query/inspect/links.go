@@ -28,6 +28,8 @@ type Links struct {
 
 	// LinkedBy is the evidence for SentAt or DeliveredAt.
 	LinkedBy links.Evidence `json:"linked_by,omitempty"`
+	// Via is the address that a caller dialled, if a proxy there passed the message on by another connection.
+	Via string `json:"via,omitempty"`
 	// Unlinked marks a message to or from a recorded process that has neither.
 	Unlinked bool `json:"unlinked,omitempty"`
 }
@@ -77,6 +79,11 @@ func (in *Inspector) otherEnd(e *Event) (l Links) {
 	}
 	if in.holds(idOf(other)) {
 		*at, l.LinkedBy = new(in.Process(other.Process).Event(other.Seq)), other.Evidence
+	}
+	if l.LinkedBy == links.ByHeader && in.links.Pair(e.Segment, &e.Record).Peer == 0 {
+		if dialled := in.links.Remote(e.Segment, &e.Record); dialled.Port != 0 {
+			l.Via = dialled.String()
+		}
 	}
 	l.Unlinked = *at == nil && !e.Outside
 	return l

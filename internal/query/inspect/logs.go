@@ -128,7 +128,9 @@ func (l *logs) Heard(spans []causal.Span) [][]causal.ID {
 			}
 			if at.Last <= spans[i].Last {
 				for _, h := range at.Heard {
-					highest[uint64(h.Sender)] = max(highest[uint64(h.Sender)], h.Highest)
+					if h.Highest != 0 {
+						highest[uint64(h.Sender)] = max(highest[uint64(h.Sender)], h.Highest)
+					}
 				}
 			} else if len(at.Heard) > 0 {
 				for _, s := range l.steps(at) {

@@ -8,32 +8,32 @@ import (
 
 // This file gives the reads and writes of stores and queues their operations, and those under TLS their plain bytes.
 
-// passed gives the utterance of a raw read or write what it carried. A read may yet be decrypted.
-func (a *assembler) passed(u *utterance, p Passage) {
+// passed gives the eventContent of a raw read or write what it carried. A read may yet be decrypted.
+func (a *assembler) passed(u *eventContent, p Passage) {
 	if u.setPassage(p); u.record.Kind == abi.Read {
-		a.rawReads[u.record.FD] = &rawRead{utterance: u, wire: p.Wire}
+		a.rawReads[u.record.FD] = &rawRead{eventContent: u, wire: p.Wire}
 	} else {
 		delete(a.rawReads, u.record.FD)
 	}
 }
 
-func (u *utterance) setPassage(p Passage) {
+func (u *eventContent) setPassage(p Passage) {
 	if u.operations, u.early = p.Decoded, nil; p.early {
 		u.early = p.Wire
 	}
 }
 
-// A rawRead is the latest read of a connection, while its utterance is open.
+// A rawRead is the latest read of a connection, while its eventContent is open.
 type rawRead struct {
-	*utterance
+	*eventContent
 	wire      *Wire
 	decrypted bool
 }
 
-// awaitsPlainBytes reports whether an utterance is of a read that may yet be decrypted.
-func (a *assembler) awaitsPlainBytes(u *utterance) bool {
+// awaitsPlainBytes reports whether an eventContent is of a read that may yet be decrypted.
+func (a *assembler) awaitsPlainBytes(u *eventContent) bool {
 	read := a.rawReads[u.record.FD]
-	return read != nil && read.utterance == u && (read.wire.secure || u.record.Seq == a.last.Seq)
+	return read != nil && read.eventContent == u && (read.wire.secure || u.record.Seq == a.last.Seq)
 }
 
 // decrypted adds the plain bytes of a TLS record to the read that brought it. A process with a backlog may
@@ -48,9 +48,9 @@ func (a *assembler) decrypted(of *abi.Record, part []byte) {
 	}
 	read := a.rawReads[r.FD]
 	if read == nil {
-		read = &rawRead{utterance: a.newUtterance(), wire: p.Wire}
+		read = &rawRead{eventContent: a.newEventContent(), wire: p.Wire}
 		read.record, read.part, a.rawReads[r.FD] = *r, p.Wire.readAssumed, read
-		a.open = append(a.open, read.utterance)
+		a.open = append(a.open, read.eventContent)
 	}
 	if read.decrypted {
 		read.operations.Add(p.Decoded)
@@ -72,8 +72,8 @@ func (a *assembler) dropAssumedRead(fd int32) {
 	}
 }
 
-// operationsHold reports whether an utterance's operations, in words, hold a text. If they do not, and its bytes do, those are shown instead.
-func (u *utterance) operationsHold(text []byte) bool {
+// operationsHold reports whether an eventContent's operations, in words, hold a text. If they do not, and its bytes do, those are shown instead.
+func (u *eventContent) operationsHold(text []byte) bool {
 	if bytes.Contains(u.operations.Text, text) {
 		return true
 	}

@@ -118,7 +118,7 @@ func (l *reading) process() uint64 {
 	return uint64(l.unread[0].Process.ID)
 }
 
-// fill decodes until it is some way ahead of now, or has so many records ready.
+// fill decodes until it is the given time ahead of now, or has the given number of records ready.
 func (l *reading) fill(now, ahead int64, most int) {
 	l.ready = append(l.room[:0], l.ready...)
 	for ; l.next != theEnd && l.next.Time-now <= ahead && len(l.ready) < most; l.step() {

@@ -83,10 +83,10 @@ func (s *storeScript) find(t *testing.T, w *window.Window, segments []*window.Se
 			}
 		}
 	}
-	utterances, err := f.finish(nil)
+	eventContents, err := f.finish(nil)
 	noError(t, err)
 	methods := map[uint64]string{}
-	for _, u := range utterances {
+	for _, u := range eventContents {
 		methods[u.record.Seq] = u.operations.Method()
 	}
 	return methods, q.tally.coverage()

@@ -14,9 +14,9 @@ import (
 
 // revisions has the operations of the reads and writes that their own segment names wrongly, or not at all. A transcript
 // cannot take a line back, so it finds them first, in a replay of their own.
-type revisions map[utteranceID]protocols.Decoded
+type revisions map[contentID]protocols.Decoded
 
-func (r revisions) apply(u *utterance) {
+func (r revisions) apply(u *eventContent) {
 	if d, ok := r[u.id()]; ok && IsRaw(&u.record) {
 		u.operations = d
 	}
@@ -27,7 +27,7 @@ func (s *wireSeams) revisions() revisions {
 	revised := revisions{}
 	s.join(func(segment *window.Segment, h *heldPassage, d protocols.Decoded) {
 		if first := (protocols.Decoded{Operations: h.operations}); first.Method() != d.Method() {
-			u := utterance{segment: segment, record: h.record, part: h.assumed}
+			u := eventContent{segment: segment, record: h.record, part: h.assumed}
 			revised[u.id()] = d
 		}
 	})

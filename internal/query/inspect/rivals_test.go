@@ -30,7 +30,7 @@ func TestAStoresAnswerFollowsItsRequest(t *testing.T) {
 		session.Wrote(1, []byte(c.request))
 		decoded := session.Read(2, []byte(c.read))
 		for _, decryptedLate := range []bool{false, true} {
-			m := must.Get(in.utter(&utterance{segment: in.Processes[0].Segments[0], record: read, operations: decoded, part: decryptedLate}))
+			m := must.Get(in.describeContent(&eventContent{segment: in.Processes[0].Segments[0], record: read, operations: decoded, part: decryptedLate}))
 			if m.askedAt != c.want {
 				t.Errorf("%s, decrypted late: %v: it was asked at %d, not %d", name, decryptedLate, m.askedAt, c.want)
 			}

@@ -24,7 +24,7 @@ type channel struct {
 }
 
 // channel reports false of a datagram.
-func (u *utterance) channel() (channel, bool) {
+func (u *eventContent) channel() (channel, bool) {
 	r := &u.record
 	if u.head != 0 {
 		return channel{id: u.head}, true
@@ -41,8 +41,8 @@ type tail struct {
 
 type tails map[channel]tail
 
-// extend adds an utterance to its channel, and returns the channel's tail before that.
-func (t tails) extend(u *utterance, text []byte) (before []byte, whole bool) {
+// extend adds an eventContent to its channel, and returns the channel's tail before that.
+func (t tails) extend(u *eventContent, text []byte) (before []byte, whole bool) {
 	c, ok := u.channel()
 	if !ok || len(text) < 2 {
 		return nil, false
@@ -90,9 +90,9 @@ func mayComplete(before, said, text []byte) bool {
 	return false
 }
 
-// An opening is an utterance that may complete text which began in an earlier segment.
+// An opening is an eventContent that may complete text which began in an earlier segment.
 type opening struct {
-	*utterance
+	*eventContent
 	earlier []byte // all that passed on its channel in its own segment
 }
 
@@ -103,16 +103,16 @@ type seams struct {
 
 	// These two are the same for the text in encoded form.
 	edges  map[causal.ID]map[channel][]byte
-	firsts []*utterance
+	firsts []*eventContent
 
 	wires    wireSeams
-	rawFinds map[utteranceID]*utterance // the reads and writes that have been found, which may yet be decoded better
+	rawFinds map[contentID]*eventContent // the reads and writes that have been found, which may yet be decoded better
 }
 
 // resumeWires searches again what sessions from earlier segments now decode.
 func (f *finder) resumeWires() (err error) {
 	if f.seams.rawFinds == nil {
-		f.seams.rawFinds = map[utteranceID]*utterance{}
+		f.seams.rawFinds = map[contentID]*eventContent{}
 	}
 	for _, u := range f.found {
 		if IsRaw(&u.record) {
@@ -120,7 +120,7 @@ func (f *finder) resumeWires() (err error) {
 		}
 	}
 	f.seams.wires.join(func(s *window.Segment, h *heldPassage, d protocols.Decoded) {
-		u := &utterance{segment: s, record: h.record, part: h.assumed, said: h.plain, operations: d}
+		u := &eventContent{segment: s, record: h.record, part: h.assumed, said: h.plain, operations: d}
 		found := u.operationsHold(f.text)
 		if known := f.seams.rawFinds[u.id()]; known != nil {
 			if known.operations.Operations = d.Operations; found && len(d.Text) > 0 {
@@ -145,12 +145,12 @@ func (f *finder) resumeWires() (err error) {
 			err = cmp.Or(err, f.keep(u))
 		}
 	})
-	f.found = slices.DeleteFunc(f.found, func(u *utterance) bool { return u.withdrawn })
+	f.found = slices.DeleteFunc(f.found, func(u *eventContent) bool { return u.withdrawn })
 	waiting := map[*window.Segment]bool{}
 	for _, w := range f.seams.wires.waiting {
 		waiting[w.Segment] = true
 	}
-	maps.DeleteFunc(f.seams.rawFinds, func(_ utteranceID, u *utterance) bool { return !waiting[u.segment] })
+	maps.DeleteFunc(f.seams.rawFinds, func(_ contentID, u *eventContent) bool { return !waiting[u.segment] })
 	return err
 }
 
@@ -166,9 +166,9 @@ func (s *seams) add(segment *window.Segment, search *segmentSearch) {
 	s.firsts = append(s.firsts, search.firsts...)
 }
 
-// joinEncoded returns the utterances that are now known to complete an encoded form of the text.
-func (s *seams) joinEncoded(f *finder) (found []*utterance) {
-	s.firsts = slices.DeleteFunc(s.firsts, func(u *utterance) bool {
+// joinEncoded returns the eventContents that are now known to complete an encoded form of the text.
+func (s *seams) joinEncoded(f *finder) (found []*eventContent) {
+	s.firsts = slices.DeleteFunc(s.firsts, func(u *eventContent) bool {
 		p := f.in.Process(u.segment.Process.ID)
 		c, _ := u.channel()
 		var before []byte
@@ -189,7 +189,7 @@ func (s *seams) joinEncoded(f *finder) (found []*utterance) {
 }
 
 // join returns the openings that are now known to complete the text.
-func (s *seams) join(in *Inspector, text []byte) (found []*utterance) {
+func (s *seams) join(in *Inspector, text []byte) (found []*eventContent) {
 	s.openings = slices.DeleteFunc(s.openings, func(o opening) bool {
 		p := in.Process(o.segment.Process.ID)
 		c, _ := o.channel()
@@ -202,7 +202,7 @@ func (s *seams) join(in *Inspector, text []byte) (found []*utterance) {
 			}
 			end, seen := ends[c]
 			if before = slices.Concat(end.bytes, before); completes(before, o.said, text) {
-				o.before, found = before, append(found, o.utterance)
+				o.before, found = before, append(found, o.eventContent)
 				break
 			}
 			if seen && !end.whole || !seen && o.head >= previous.First && o.head != 0 {

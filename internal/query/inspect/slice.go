@@ -42,12 +42,12 @@ func (in *Inspector) Slice(ctx context.Context, processes []*window.Process, fro
 	return slice, cmp.Or(scan.Err, ctx.Err())
 }
 
-// isMark reports whether an event is one that befalls a process.
+// isMark reports whether an event is one that happens to a process.
 func isMark(r *abi.Record) bool {
 	return r.Kind == abi.Fault || r.Kind == abi.Exit || r.Kind == abi.Start || r.Kind == abi.Signal
 }
 
-// WithMarks adds to a history what befell its processes meanwhile: faults, signals, exits and
+// WithMarks adds to a history what happened to its processes meanwhile: faults, signals, exits and
 // starts, and each timer that is the last thing to wake a process before it speaks in the history.
 func (in *Inspector) WithMarks(history []Message) ([]Message, error) {
 	if len(history) == 0 {

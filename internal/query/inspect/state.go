@@ -32,8 +32,30 @@ type State struct {
 	Digest format.Hash `json:"state_digest,omitzero"`
 	// NoState, if set, says why there is no memory to look at, and so no Digest.
 	NoState string `json:"no_state,omitempty"`
-	// Doubt, if set, says why the memory may not be what it was live.
-	Doubt string `json:"doubt,omitempty"`
+	// AsLive says whether the memory is known to be what it was live. If not, Doubt says why.
+	AsLive Certainty `json:"as_live"`
+	Doubt  string    `json:"doubt,omitempty"`
+}
+
+// A Certainty is what is known of a claim.
+type Certainty string
+
+// The certainties.
+const (
+	Proved   Certainty = "proved"
+	Unproved Certainty = "unknown"
+)
+
+// certaintyOf says whether a moment has the live process's memory, and why that is unknown if it is.
+func certaintyOf(m *replay.Moment) (Certainty, string) {
+	switch {
+	case m.Doubt != nil:
+		return Unproved, fmt.Sprintf("The replay of this epoch diverges at %v, so this memory may not be what it was live.", m.Doubt.Event)
+	case m.Offloaded:
+		return Unproved, "It is unknown whether the live process had these values. They are those of a replay that matches all that was recorded, " +
+			"but its goroutines ran on several cores, where a data race can pass unseen."
+	}
+	return Proved, ""
 }
 
 // NewStepper returns a Stepper that is nowhere yet. It must be closed.
@@ -57,9 +79,7 @@ func (st *Stepper) Go(ctx context.Context, id format.EventID) (*State, error) {
 	if state.Event, err = st.in.message(moment.Segment, &moment.Record, moment.Bytes); err != nil {
 		return nil, err
 	}
-	if d := moment.Doubt; d != nil {
-		state.Doubt = fmt.Sprintf("The replay of this epoch diverges at %v, so this memory may not be what it was live.", d.Event)
-	}
+	state.AsLive, state.Doubt = certaintyOf(moment)
 	if moment.Diverges {
 		state.Event.Body, state.Event.Text = nil, nil
 	}
@@ -119,7 +139,8 @@ func (st *Stepper) Target(output func(text []byte)) (t debug.Target, err error) 
 		defer process.Abandon()
 		return st.player.Follow(ctx, output)
 	}
-	t.Resume, err = core.Resume(process)
+	at, err := process.Registers()
+	t.Resume = at.PC
 	return t, err
 }
 

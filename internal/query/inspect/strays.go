@@ -66,7 +66,7 @@ func strayBytes(r *abi.Record, said []byte) []byte {
 // isPlain reports whether a part is of no message, but is the plain form of a connection's bytes.
 func isPlain(of *abi.Record) bool { return of.Seq&(abi.Decrypted|abi.HeaderField|abi.StatementOf) != 0 }
 
-// part is told of each part. A plain one counts as a read or a write at the latest event.
+// part is called for each part. A plain one counts as a read or a write at the latest event.
 func (f *finder) part(s *window.Segment, of *abi.Record, part []byte) error {
 	search := f.searches[s]
 	if !isPlain(of) {
@@ -76,14 +76,16 @@ func (f *finder) part(s *window.Segment, of *abi.Record, part []byte) error {
 	if of.Seq == abi.StatementOf {
 		return nil
 	}
-	r, in := abi.Record{Kind: abi.Read, Flags: abi.Carrier, FD: of.FD, Conn: of.Conn, Seq: search.last.Seq, Time: search.last.Time}, decrypted
+	r := abi.Record{Kind: abi.Read, Flags: abi.Carrier, FD: of.FD, Conn: of.Conn, Seq: search.last.Seq, Time: search.last.Time}
 	if abi.PartTraits(of.Result)&abi.Outgoing != 0 {
 		r.Kind = abi.Write
 	}
-	if of.Seq == abi.HeaderField {
-		in = headerFields
+	if of.Seq&abi.HeaderField == 0 {
+		f.scanCarried(s, &r, decrypted, part)
 	}
-	f.scanCarried(s, &r, in, part)
+	for _, field := range format.HeaderFields(of, part) {
+		f.scanCarried(s, &r, headerFields, field)
+	}
 	return nil
 }
 

@@ -6,13 +6,13 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"syscall"
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/query/protocols"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -23,7 +23,12 @@ type regenerated struct {
 	protocol      protocols.Protocol
 }
 
-func namesOf(d *protocols.Decoded) regenerated {
+// namesOf names an event's operations. Those of a read are known only when its segment has been replayed.
+func namesOf(kind abi.Kind, seq uint64, operations []*protocols.Operation) regenerated {
+	d := protocols.Decoded{Operations: operations}
+	if kind == abi.Read {
+		d.Revise(seq)
+	}
 	if len(d.Operations) == 0 {
 		return regenerated{}
 	}
@@ -64,6 +69,19 @@ func (in *Inspector) addTexts(ctx context.Context, texts map[causal.ID]regenerat
 		}
 		return nil
 	}
+	redisReads := map[causal.ID][]*protocols.Operation{}
+	name := func(s *window.Segment, r *abi.Record, p Passage) error {
+		switch {
+		case len(p.Operations) == 0 || !isWanted(r):
+			return nil
+		case r.Kind != abi.Read || p.Operations[0].Protocol != protocols.Redis:
+			return note(s, r, namesOf(r.Kind, r.Seq, p.Operations))
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		redisReads[stamp(s, r).ID] = p.Operations
+		return nil
+	}
 	_, err := replay.Run(ctx, in.Window, replay.Options{
 		Only:     func(s *window.Segment) bool { return wires[s] != nil },
 		Progress: r.progress,
@@ -71,17 +89,19 @@ func (in *Inspector) addTexts(ctx context.Context, texts map[causal.ID]regenerat
 			if r.Kind == abi.Output {
 				return note(s, r, regenerated{text: new(string(bytes))})
 			}
-			p := wires[s].Event(r, bytes)
-			return note(s, r, namesOf(&p.Decoded))
+			return name(s, r, wires[s].Event(r, bytes))
 		},
 		Parts: func(s *window.Segment, of *abi.Record, part []byte) error {
 			read, p := wires[s].Part(of, part)
-			return note(s, read, namesOf(&p.Decoded))
+			return name(s, read, p)
 		},
 	})
+	for id, operations := range redisReads {
+		texts[id] = namesOf(abi.Read, id.Seq, operations)
+	}
 	seams.join(func(s *window.Segment, h *heldPassage, d protocols.Decoded) {
 		if wires[s] != nil && isWanted(&h.record) {
-			texts[stamp(s, &h.record).ID] = namesOf(&d)
+			texts[stamp(s, &h.record).ID] = namesOf(h.record.Kind, h.record.Seq, d.Operations)
 		}
 	})
 	return err
@@ -100,8 +120,8 @@ func (in *Inspector) needsReplay(s *window.Segment, isWanted func(*abi.Record) b
 			for d, _, _, rest, ok := abi.NextDescriptor(r.Descriptors()); ok; d, _, _, rest, ok = abi.NextDescriptor(rest) {
 				dialled[d.FD] = d.Traits&abi.IsDialled != 0
 			}
-		case r.Op == syscall.SYS_CONNECT || r.Op == syscall.SYS_CLOSE:
-			dialled[r.FD] = r.Op == syscall.SYS_CONNECT
+		case r.Op == kernel.SysConnect || r.Op == kernel.SysClose:
+			dialled[r.FD] = r.Op == kernel.SysConnect
 		}
 	}
 	return false, c.Err()

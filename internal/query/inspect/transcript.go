@@ -33,13 +33,19 @@ type Line struct {
 func (l *Line) IsHTTP() bool { return isHTTP(&l.Record) }
 
 // IsStatus reports whether the line is the status that ends a gRPC call. Its body is then "CODE: TEXT".
-func (l *Line) IsStatus() bool { return isGRPC(&l.Record) && uint32(l.Record.Stream) == math.MaxUint32 }
+func (l *Line) IsStatus() bool { return isStatus(&l.Record) }
+
+func isStatus(r *abi.Record) bool { return isGRPC(r) && uint32(r.Stream) == math.MaxUint32 }
 
 // A Transcript chooses what to transcribe.
 type Transcript struct {
 	Processes []string // as in a Query
 	From, To  int64    // by default, the window's
 	Progress  func(done, total uint64)
+	Replay    Replayer
+	// NoProtobuf leaves empty the bodies of gRPC's messages, but for statuses. NoFlows leaves every Flow and Call 0.
+	// Those are most of what a transcript adds to the cost of its replay.
+	NoProtobuf, NoFlows bool
 }
 
 // Transcribe replays a window, and passes on every event of the usual kinds with what it said.
@@ -49,7 +55,7 @@ func (in *Inspector) Transcribe(ctx context.Context, q Transcript, each func(*Li
 	if err != nil {
 		return err
 	}
-	t := &transcriber{in: in, each: each, from: in.From, to: in.To}
+	t := &transcriber{in: in, each: each, noProtobuf: q.NoProtobuf, noFlows: q.NoFlows, from: in.From, to: in.To}
 	if q.From != 0 {
 		t.from = q.From
 	}
@@ -62,7 +68,7 @@ func (in *Inspector) Transcribe(ctx context.Context, q Transcript, each func(*Li
 	if t.revised, err = in.decodeSeams(ctx, chosen, q.Progress); err != nil {
 		return err
 	}
-	_, err = replay.Run(ctx, in.Window, replay.Options{Only: chosen, Observe: t.observe, Parts: t.part, Progress: q.Progress})
+	err = q.Replay.run(ctx, in, replay.Options{Only: chosen, Observe: t.observe, Parts: t.part, Progress: q.Progress})
 	for _, a := range t.assemblers.Range {
 		err = cmp.Or(err, a.(*assembler).finish())
 	}
@@ -72,6 +78,8 @@ func (in *Inspector) Transcribe(ctx context.Context, q Transcript, each func(*Li
 type transcriber struct {
 	in         *Inspector
 	from, to   int64
+	noProtobuf bool
+	noFlows    bool
 	assemblers sync.Map // by segment
 	revised    revisions
 
@@ -95,7 +103,7 @@ func (t *transcriber) part(s *window.Segment, of *abi.Record, part []byte) error
 	return t.assembler(s).part(of, part)
 }
 
-func (t *transcriber) pass(u *utterance) error {
+func (t *transcriber) pass(u *eventContent) error {
 	r := &u.record
 	if r.Time < t.from && len(u.later) > 0 { // the later parts of a whole body may be in the range
 		for _, part := range u.split()[1:] {
@@ -116,14 +124,18 @@ func (t *transcriber) pass(u *utterance) error {
 	return t.each(line)
 }
 
-func (t *transcriber) line(u *utterance) (l *Line, err error) {
+func (t *transcriber) line(u *eventContent) (l *Line, err error) {
 	l, r := new(Line), &u.record
 	l.Size = len(u.said)
 	t.revised.apply(u)
-	if l.Message, err = t.in.utter(u); u.part {
+	if t.noProtobuf && isGRPC(r) && !isStatus(r) {
+		bare := *u
+		bare.said, u = nil, &bare
+	}
+	if l.Message, err = t.in.describeContent(u); u.part {
 		l.Kind = More
 	}
-	if l.Kind != Send && l.Kind != Deliver {
+	if t.noFlows || l.Kind != Send && l.Kind != Deliver {
 		return l, err
 	}
 	if l.Kind == Send && !l.Outside {

@@ -42,16 +42,31 @@ func (in *Inspector) MarkOrder(e *Event) error {
 	if len(in.Processes) == 1 {
 		return nil
 	}
-	slice := e.Record.Time / uncertainSlice
+	spans, err := in.uncertainIn(e.Record.Time / uncertainSlice)
+	e.OrderUncertain = e.Record.Time < spans.until(e.Segment.Process.ID, e.Record.Seq)
+	return err
+}
+
+// uncertainIn returns the spans of the slice of time with some number.
+func (in *Inspector) uncertainIn(slice int64) (uncertainSpans, error) {
 	find, ok := in.uncertain.Load(slice)
 	if !ok {
 		find, _ = in.uncertain.LoadOrStore(slice, sync.OnceValues(func() (uncertainSpans, error) {
 			return in.findUncertain(slice*uncertainSlice, (slice+1)*uncertainSlice-1)
 		}))
 	}
-	spans, err := find.(func() (uncertainSpans, error))()
-	e.OrderUncertain = e.Record.Time < spans.until(e.Segment.Process.ID, e.Record.Seq)
-	return err
+	return find.(func() (uncertainSpans, error))()
+}
+
+// findUncertainAhead starts to find the spans of the few slices after a time, up to another.
+func (in *Inspector) findUncertainAhead(finding *sync.WaitGroup, after, through int64) {
+	const ahead = 3
+	now := after / uncertainSlice
+	for slice := now + 1; slice <= min(now+ahead, through/uncertainSlice) && len(in.Processes) > 1; slice++ {
+		if _, begun := in.uncertain.Load(slice); !begun {
+			finding.Go(func() { _, _ = in.uncertainIn(slice) }) // whoever needs it gets the same error
+		}
+	}
 }
 
 func (in *Inspector) findUncertain(from, through int64) (uncertainSpans, error) {

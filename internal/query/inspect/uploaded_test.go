@@ -34,7 +34,7 @@ func TestUploadedPayloadsAreInAWindowThatLooksBack(t *testing.T) {
 	earlier := window.Plan(r.summaries, span)
 	span.Holds = func(id format.ProcessID, checkpoint uint64) bool { return id != server.ID || checkpoint > printed.Seq }
 	m, dir := window.Plan(r.summaries, span), filepath.Join(t.TempDir(), "w")
-	m.LookBack(earlier)
+	m.LookBack(earlier, 0)
 	must.Get(window.Write(t.Context(), dir, m, windowtest.Source(func(name format.Hash) ([]byte, error) {
 		if name == upload.Frame {
 			return frame.Encode(), nil

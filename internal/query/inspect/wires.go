@@ -2,10 +2,10 @@ package inspect
 
 import (
 	"encoding/binary"
-	"syscall"
 
 	"reprise.dev/reprise/internal/query/protocols"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -84,9 +84,9 @@ func (w *Wires) Event(r *abi.Record, bytes []byte) Passage {
 	case isOfRPCs(r):
 		w.noteRPCs(r.FD)
 	case r.Kind != abi.Syscall:
-	case r.Op == syscall.SYS_CLOSE:
+	case r.Op == kernel.SysClose:
 		delete(w.open, r.FD)
-	case (r.Op == syscall.SYS_ACCEPT4 || r.Op == syscall.SYS_ACCEPT) && r.Result >= 0:
+	case (r.Op == kernel.SysAccept4 || r.Op == kernel.SysAccept) && r.Result >= 0:
 		w.open[int32(r.Result)] = &Wire{Accepted: true, session: new(protocols.Session)}
 	}
 	return Passage{Plain: bytes}
@@ -94,7 +94,7 @@ func (w *Wires) Event(r *abi.Record, bytes []byte) Passage {
 
 // isOfRPCs reports whether an event shows that its descriptor carries RPCs.
 func isOfRPCs(r *abi.Record) bool {
-	moves := r.Kind == abi.Read || r.Kind == abi.Write || r.Kind == abi.Syscall && r.Op == syscall.SYS_READ
+	moves := r.Kind == abi.Read || r.Kind == abi.Write || r.Kind == abi.Syscall && r.Op == kernel.SysRead
 	return moves && r.Flags&abi.Carrier != 0 || r.Op == abi.OpSend || r.Op == abi.OpDeliver
 }
 
@@ -146,7 +146,7 @@ func (w *Wires) assumeRead(fd int32, at *abi.Record) {
 	if c := w.wire(fd); !c.carriesRPCs && (c.lastRead == nil || c.readShown) {
 		c.readAssumed = true
 		c.lastRead = &abi.Record{
-			Kind: abi.Read, Op: syscall.SYS_READ, FD: fd, Conn: c.conn, Seq: at.Seq, Time: at.Time, Mono: at.Mono, Wall: at.Wall,
+			Kind: abi.Read, Op: kernel.SysRead, FD: fd, Conn: c.conn, Seq: at.Seq, Time: at.Time, Mono: at.Mono, Wall: at.Wall,
 			Stream: uint64(fd) + 1, // that tells it from the event itself, and from other descriptors' bytes
 		}
 	}

@@ -61,7 +61,8 @@ func (c *memcached) request(b []byte, m *message) int {
 	if data != nil {
 		line = append(append(line, ' '), data...)
 	}
-	if m.asks(o, line); !o.Answered {
+	m.asks(o, line)
+	if !o.Answered {
 		c.pending = append(c.pending, o)
 	}
 	return size

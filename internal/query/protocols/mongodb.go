@@ -46,7 +46,8 @@ func nextMongo(b []byte) (m mongoMessage, size int) {
 	if len(b) < mongoHeader {
 		return m, 0
 	}
-	if size = int(binary.LittleEndian.Uint32(b)); size < mongoHeader+4 || size > maxMessage {
+	size = int(binary.LittleEndian.Uint32(b))
+	if size < mongoHeader+4 || size > maxMessage {
 		return m, malformed
 	}
 	if size > len(b) {
@@ -117,7 +118,8 @@ func (m *mongoMessage) readDocument(b []byte) (rest []byte, ok bool) {
 
 func (m *mongoMessage) readSections(b []byte) bool {
 	flags, b, ok := wiremessage.ReadMsgFlags(b)
-	if m.oneWay = flags&wiremessage.MoreToCome != 0; flags&wiremessage.ChecksumPresent != 0 {
+	m.oneWay = flags&wiremessage.MoreToCome != 0
+	if flags&wiremessage.ChecksumPresent != 0 {
 		b = b[:max(0, len(b)-4)]
 	}
 	for ok && len(b) > 0 {
@@ -185,7 +187,8 @@ func (c *mongo) request(b []byte, m *message) int {
 			o.Target = command.Key()
 		}
 	}
-	if m.asks(o, next.spell(o, m.decoded)); !next.oneWay {
+	m.asks(o, next.spell(o, m.decoded))
+	if !next.oneWay {
 		c.pending[next.id] = o
 	}
 	return size
@@ -199,7 +202,8 @@ func (c *mongo) answer(b []byte, m *message) int {
 	}
 	delete(c.pending, next.answers)
 	m.answers(o, next.spell(o, m.decoded))
-	if o.Answered = true; len(next.documents) == 0 {
+	o.Answered = true
+	if len(next.documents) == 0 {
 		return size
 	}
 	answer := next.documents[0]

@@ -139,7 +139,8 @@ func (c *mysql) request(b []byte, m *message) int {
 		o.Verb, line = "PING", []byte("ping")
 	}
 	m.decoded.Whole = m.decoded.Whole && slices.Contains(mysqlUnderstood, payload[0])
-	if m.asks(o, line); !o.Answered {
+	m.asks(o, line)
+	if !o.Answered {
 		*c = mysql{statements: c.statements, current: o, command: payload[0], statement: s}
 	}
 	return size
@@ -200,7 +201,8 @@ func (c *mysql) follow(payload []byte, d *Decoded) []byte {
 		return c.endWithOK(r)
 	case c.columns == nil:
 		r.rest = payload
-		if c.columnsLeft = int(uint16(r.length())); string(r.rest) == "\x00" { // MariaDB does not describe them again
+		c.columnsLeft = int(uint16(r.length()))
+		if string(r.rest) == "\x00" { // MariaDB does not describe them again
 			c.columns, c.columnsLeft = append([]mysqlColumn{}, c.statement.columns...), 0
 		}
 	case payload[0] == mysqlEOF && len(payload) == eofSize && !c.sawEOF:

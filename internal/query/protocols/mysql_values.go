@@ -162,7 +162,8 @@ func spellMySQLRow(columns []mysqlColumn, payload []byte, isBinary bool) (line [
 		nulls = r.take(uint64(len(columns)+firstNullBit+7) / 8)
 	}
 	for i, column := range columns {
-		switch line = fmt.Appendf(line, " %s=", column.name); {
+		line = fmt.Appendf(line, " %s=", column.name)
+		switch {
 		case hasBit(nulls, firstNullBit+i):
 			line = append(line, "NULL"...)
 		case isBinary:

@@ -19,8 +19,9 @@ func isFromNATS(b []byte) bool { return natsMessageStart.Match(b[:min(len(b), 10
 // nats decodes NATS's client protocol. The client library's parser is not exported.
 type nats struct{ pings []*Operation }
 
-// nextNATS returns the words of the line that b begins with, and the headers and the payload that follow it.
-func nextNATS(b []byte) (words []string, headers, payload []byte, size int) {
+// NextNATS returns the words of the line that b begins with, and the headers and the payload that follow it.
+// Its size is 0 if b holds only part of that, and negative if b is not of this protocol.
+func NextNATS(b []byte) (words []string, headers, payload []byte, size int) {
 	line, rest, found := bytes.Cut(b, []byte("\r\n"))
 	if b[0] < '+' || b[0] > 'z' {
 		return nil, nil, nil, malformed
@@ -67,14 +68,15 @@ func natsRecord(verb, subject string, headers, payload []byte) (*Operation, []by
 		o.Puts = []Record{newRecord(Published, subject, payload)}
 	}
 	text := append([]byte(verb+" "+subject+" "), payload...)
-	if headers = bytes.TrimSpace(bytes.TrimPrefix(headers, []byte("NATS/1.0"))); len(headers) > 0 {
+	headers = bytes.TrimSpace(bytes.TrimPrefix(headers, []byte("NATS/1.0")))
+	if len(headers) > 0 {
 		text = append(append(text, " -- "...), headers...)
 	}
 	return o, text
 }
 
 func (n *nats) request(b []byte, m *message) int {
-	words, headers, payload, size := nextNATS(b)
+	words, headers, payload, size := NextNATS(b)
 	if size <= 0 {
 		return size
 	}
@@ -95,7 +97,7 @@ func (n *nats) request(b []byte, m *message) int {
 }
 
 func (n *nats) answer(b []byte, m *message) int {
-	words, headers, payload, size := nextNATS(b)
+	words, headers, payload, size := NextNATS(b)
 	if size <= 0 {
 		return size
 	}

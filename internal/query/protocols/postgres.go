@@ -32,7 +32,8 @@ func nextPostgres(b []byte) (m PostgresMessage, size int) {
 		start = 0
 	}
 	length := int(binary.BigEndian.Uint32(b[start:]))
-	switch size = start + length; {
+	size = start + length
+	switch {
 	case length < 4 || length > maxMessage:
 		return m, malformed
 	case size > len(b):
@@ -110,7 +111,8 @@ func (p *postgres) request(b []byte, m *message) int {
 		line = nil // the Bind repeats it, with its parameters
 	}
 	m.asks(p.current, line)
-	if e.operation = p.current; endings[e.kind] != "" || e.kind == oneByte {
+	e.operation = p.current
+	if endings[e.kind] != "" || e.kind == oneByte {
 		p.expected = append(p.expected, e)
 		e.operation.Answered = e.operation.Answered && e.kind != 'E' && e.kind != 'B'
 	}
@@ -150,7 +152,8 @@ func (p *postgres) follow(m PostgresMessage, e *expectation, d *Decoded) (line [
 	case 'D':
 		var describe pgproto3.Describe
 		err = describe.Decode(m.Body)
-		if e.statement = p.portal(describe.Name); describe.ObjectType == 'S' {
+		e.statement = p.portal(describe.Name)
+		if describe.ObjectType == 'S' {
 			e.statement = p.statement(describe.Name)
 		}
 	case 'E':
@@ -255,7 +258,8 @@ func (p *postgres) answer(b []byte, m *message) int {
 	}
 	for next.Kind == 'Z' && len(p.expected) > 1 && endings[p.expected[0].kind] != "Z" {
 		skipped := p.expected[0].operation
-		if m.answers(skipped, nil); !skipped.Failed {
+		m.answers(skipped, nil)
+		if !skipped.Failed {
 			skipped.Answered, skipped.Failed, skipped.Outcome = true, true, "skipped after an error"
 		}
 		p.expected = p.expected[1:]

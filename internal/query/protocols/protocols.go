@@ -22,6 +22,7 @@ const (
 	Memcached Protocol = "memcached"
 	MongoDB   Protocol = "mongodb"
 	NATS      Protocol = "nats"
+	Kafka     Protocol = "kafka"
 )
 
 // An Operation is one statement or command, with its answer.
@@ -32,7 +33,7 @@ type Operation struct {
 	Request  string // in words, cut short at maxText
 
 	Answer   string // in words, cut short at maxText
-	Outcome  string // the gist of the answer: "2 rows", or an error
+	Outcome  string // a summary of the answer: "2 rows", or an error
 	Failed   bool
 	Answered bool
 
@@ -46,6 +47,8 @@ type Operation struct {
 
 	// Writes and Reads are the events that carried the request and its answer, in order.
 	Writes, Reads []uint64
+
+	gaveAnswerTo *Operation // the one before it, once their answers have been moved; see shiftAnswers
 }
 
 // Name is the operation's method, such as "SELECT bookings".
@@ -122,6 +125,23 @@ func (d *Decoded) AskedAt() (earliest uint64) {
 		}
 	}
 	return earliest
+}
+
+// Revise corrects the operations of a read by what later reads of its session have shown.
+func (d *Decoded) Revise(read uint64) {
+	if len(d.Operations) == 0 || d.Operations[0].Protocol != Redis {
+		return
+	}
+	var answered []*Operation
+	for _, o := range slices.Backward(d.Operations) {
+		for ; o != nil && len(o.Reads) > 0 && o.Reads[len(o.Reads)-1] >= read && !slices.Contains(answered, o); o = o.gaveAnswerTo {
+			if slices.Contains(o.Reads, read) {
+				answered = append(answered, o)
+			}
+		}
+	}
+	slices.Reverse(answered)
+	d.Operations = answered
 }
 
 // Method names the operations, without repeats. It is empty if there are none.

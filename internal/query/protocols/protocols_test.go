@@ -86,6 +86,18 @@ func TestAnAnswerToACommandFromBeforeTheSession(t *testing.T) {
 		"GET | GET b | of b | [1] [4]", "GET | GET c | of c | [3] [5]")
 }
 
+func TestAReadIsRenamedOnceItsAnswerHasMoved(t *testing.T) {
+	s := new(Session)
+	s.Wrote(1, []byte("*2\r\n$3\r\nget\r\n$1\r\nb\r\n*2\r\n$3\r\ndel\r\n$1\r\nc\r\n"))
+	reads := []Decoded{s.Read(2, []byte("+of a\r\n")), s.Read(3, []byte("+of b\r\n")), s.Read(4, []byte(":1\r\n"))}
+	for i, want := range []string{"", "GET", "DEL"} {
+		reads[i].Revise(uint64(i + 2))
+		if got := reads[i].Method(); got != want {
+			t.Errorf("read %d answers %q, want %q", i+2, got, want)
+		}
+	}
+}
+
 func TestOtherProtocolsAreNotDecoded(t *testing.T) {
 	expect(t, converse(new(Session), ">GET / HTTP/1.1\r\n\r\n", ">\x16\x03\x01\x00\x05hello", ">Query\n", ">*not redis\r\n", "<+OK\r\n"))
 }
@@ -113,6 +125,8 @@ func FuzzSession(f *testing.F) {
 	f.Add("\x09\x00\x00\x00\x16select ?", "\x01\x00\x00\x01\x01\x01\x00\x00\x02\x01\x02\x00\x00\x03\x01x", "\x0a\x00\x00\x00\x17\x00\x00\x00\x00\x00\x01\x00\x00\x00")
 	const mongoMessage = "\x21\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\xdd\x07\x00\x00\x00\x00\x00\x00\x00\x0c\x00\x00\x00\x10n\x00\x01\x00\x00\x00\x00"
 	f.Add(mongoMessage, mongoMessage, mongoMessage)
+	request, answer := kafkaExchange(1, 0)
+	f.Add(request, answer, request)
 	f.Fuzz(func(_ *testing.T, first, answer, second string) {
 		converse(new(Session), ">"+first, "<"+answer, ">"+second, "<"+answer)
 	})

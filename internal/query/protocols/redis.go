@@ -57,7 +57,7 @@ func (r *redis) request(b []byte, m *message) int {
 var redisPushes = setOf("message pmessage smessage subscribe psubscribe ssubscribe unsubscribe punsubscribe sunsubscribe")
 
 func (r *redis) answer(b []byte, m *message) int {
-	const mostEarly = 4096
+	const maxEarly = 4096
 	v, size, err := ReadRESP(b)
 	if err != nil {
 		return malformed
@@ -74,7 +74,7 @@ func (r *redis) answer(b []byte, m *message) int {
 		}
 	case len(r.pending) > 0:
 		c, r.pending = r.pending[0], r.pending[1:]
-		if len(r.early) == mostEarly {
+		if len(r.early) == maxEarly {
 			r.early, r.settled = nil, true
 		} else if !r.settled {
 			r.early = append(r.early, c)
@@ -134,6 +134,7 @@ func shiftAnswers(all []*redisCommand) *redisCommand {
 		}
 		c.Answer, c.Outcome, c.Failed, c.Reads = next.Answer, next.Outcome, next.Failed, next.Reads
 		c.settlePuts()
+		next.gaveAnswerTo = c.Operation
 	}
 	return all[len(all)-1]
 }

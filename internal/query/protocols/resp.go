@@ -125,6 +125,14 @@ func respCount(kind byte, digits []byte) (int, error) {
 // IsError reports whether the value is a server's error.
 func (v RESP) IsError() bool { return v.Kind == '-' || v.Kind == '!' }
 
+// Texts returns the Text of each item.
+func (v RESP) Texts() (all []string) {
+	for _, item := range v.Items {
+		all = append(all, string(item.Text))
+	}
+	return all
+}
+
 // spell appends the value in words. Strings are not escaped, so that a search finds them.
 func (v RESP) spell(b []byte) []byte {
 	switch v.Kind {

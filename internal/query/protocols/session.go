@@ -93,6 +93,8 @@ func (s *Session) recognize(b []byte) decoder {
 		return new(memcached)
 	case beginsNATS(b):
 		return new(nats)
+	case beginsKafka(b):
+		return &kafka{pending: map[int32]kafkaCall{}}
 	}
 	return nil
 }

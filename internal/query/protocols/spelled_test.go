@@ -11,6 +11,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"reprise.dev/reprise/internal/must"
 )
 
 // finds reports whether a search would find a text in what any of the steps completed.
@@ -65,7 +67,7 @@ func boundAs(oid uint32, value []byte) string {
 }
 
 func mongoCommand(command bson.D) string {
-	document := string(must(bson.Marshal(command)))
+	document := string(must.Get(bson.Marshal(command)))
 	return ">" + little([]int32{int32(21 + len(document)), 1, 0, 2013, 0}) + "\x00" + document
 }
 
@@ -129,8 +131,8 @@ func TestAMessageWithValuesThatAreNotSpelledIsNotWhole(t *testing.T) {
 func TestATimeIsFoundAsANumberOrAsHTTPWritesIt(t *testing.T) {
 	at := time.Date(2031, 5, 6, 7, 8, 9, 120e6, time.UTC)
 	for name, step := range map[string]string{
-		"PostgreSQL": boundAs(pgtype.TimestamptzOID, must(pgtype.NewMap().Encode(pgtype.TimestamptzOID, pgtype.BinaryFormatCode, at, nil))),
-		"no type":    boundAs(0, must(pgtype.NewMap().Encode(pgtype.TimestamptzOID, pgtype.BinaryFormatCode, at, nil))),
+		"PostgreSQL": boundAs(pgtype.TimestamptzOID, must.Get(pgtype.NewMap().Encode(pgtype.TimestamptzOID, pgtype.BinaryFormatCode, at, nil))),
+		"no type":    boundAs(0, must.Get(pgtype.NewMap().Encode(pgtype.TimestamptzOID, pgtype.BinaryFormatCode, at, nil))),
 		"MongoDB":    mongoCommand(bson.D{{Key: "find", Value: "t"}, {Key: "at", Value: at}}),
 	} {
 		for sought, want := range map[time.Time]bool{at: true, at.Add(time.Second): false} {

@@ -15,6 +15,8 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"reprise.dev/reprise/internal/must"
 )
 
 // last feeds a new session some steps, as converse does, and returns what the last completed.
@@ -31,20 +33,22 @@ func last(steps ...string) (d Decoded) {
 }
 
 func inBinary(oid uint32, value any) []byte {
-	return must(pgtype.NewMap().Encode(oid, pgtype.BinaryFormatCode, value, nil))
+	return must.Get(pgtype.NewMap().Encode(oid, pgtype.BinaryFormatCode, value, nil))
 }
 
 func packet(number byte, payload string) string {
 	return string(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))|uint32(number)<<24)) + payload
 }
 
-func little(value any) string { return string(must(binary.Append(nil, binary.LittleEndian, value))) }
+func little(value any) string {
+	return string(must.Get(binary.Append(nil, binary.LittleEndian, value)))
+}
 
 const executeOne = "\x17\x01\x00\x00\x00\x00\x01\x00\x00\x00" // MySQL's statement 1
 
 func TestFloatsAreWrittenAsPeopleWriteThem(t *testing.T) {
 	bind := &pgproto3.Bind{ParameterFormatCodes: []int16{1}, Parameters: [][]byte{inBinary(pgtype.Float8OID, 1250000.75), inBinary(pgtype.Float4OID, float32(19.99))}}
-	document := string(must(bson.Marshal(bson.D{{Key: "insert", Value: "1E+06"}, {Key: "a", Value: -1250000.75}, {Key: "b", Value: 0.00001}})))
+	document := string(must.Get(bson.Marshal(bson.D{{Key: "insert", Value: "1E+06"}, {Key: "a", Value: -1250000.75}, {Key: "b", Value: 0.00001}})))
 	for want, write := range map[string]string{
 		"$1=1250000.75 $2=19.99":               encode(&pgproto3.Parse{Query: "select", ParameterOIDs: []uint32{pgtype.Float8OID, pgtype.Float4OID}}, bind) + synced,
 		"?1=1250000.75 ?2=19.99":               packet(0, executeOne+"\x00\x01\x05\x00\x04\x00"+little(1250000.75)+little(float32(19.99))),
@@ -155,12 +159,12 @@ func TestAFramerAgreesWithTheParser(t *testing.T) {
 }
 
 func TestMongoDBsCompressedCommandsAreDecoded(t *testing.T) {
-	body := append(make([]byte, 5), must(bson.Marshal(bson.D{{Key: "find", Value: "rooms"}, {Key: "id", Value: 4711}}))...)
+	body := append(make([]byte, 5), must.Get(bson.Marshal(bson.D{{Key: "find", Value: "rooms"}, {Key: "id", Value: 4711}}))...)
 	var zipped bytes.Buffer
 	z := zlib.NewWriter(&zipped)
-	must(z.Write(body))
-	must(0, z.Close())
-	for id, packed := range [][]byte{body, s2.EncodeSnappy(nil, body), zipped.Bytes(), must(zstd.NewWriter(nil)).EncodeAll(body, nil)} {
+	must.Get(z.Write(body))
+	must.Get(0, z.Close())
+	for id, packed := range [][]byte{body, s2.EncodeSnappy(nil, body), zipped.Bytes(), must.Get(zstd.NewWriter(nil)).EncodeAll(body, nil)} {
 		header := little([]int32{int32(25 + len(packed)), 1, 0, 2012, 2013, int32(len(body))}) + little(uint8(id))
 		if d := last(">" + header + string(packed)); d.Method() != "find rooms" || !d.Whole {
 			t.Errorf("with compressor %d, it is %+v", id, d)

@@ -68,7 +68,8 @@ func after(b []byte, text string) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for at := 0; ; {
 			i := bytes.Index(b[at:], []byte(text))
-			if at += i + len(text); i < 0 || !yield(at) {
+			at += i + len(text)
+			if i < 0 || !yield(at) {
 				return
 			}
 		}
@@ -92,7 +93,8 @@ func parse(b []byte) *descriptorpb.FileDescriptorProto {
 			break
 		}
 		proto.Merge(file, part)
-		if b, last = b[size:], number; strings.HasPrefix(file.GetSyntax(), "proto") {
+		b, last = b[size:], number
+		if strings.HasPrefix(file.GetSyntax(), "proto") {
 			break // only an edition could follow
 		}
 	}

@@ -23,6 +23,7 @@ var doubts = [...]string{
 	work.Batched:   "its job was held with others by a goroutine that then made these calls",
 	work.Cancelled: "it set a context.AfterFunc or ended its context, and that function made these calls",
 	work.Handed:    "it sent a value, which may have been a job, to a goroutine that then made these calls",
+	work.Foreign:   "one request's goroutine made these calls, and they carry what only another request had brought; the work may have passed through shared memory",
 }
 
 // A caveat names at most so many spans: of those that a request has some link to, and of those that it has none to.
@@ -113,7 +114,7 @@ func (b *builder) addCaveatsOfRequest(n *node, s *Span) {
 	case !l.hasNotes:
 		b.lacks(s.ID, fmt.Sprintf("the calls of %s are not followed: %s", s.Process, withoutNotes))
 	case !n.hasAllNotes() || slices.Contains(b.unfinished(n), work.Lost):
-		b.lacks(s.ID, fmt.Sprintf("some calls of %s may be left out: at the messages level, it could not log every handover between goroutines", s.Process))
+		b.lacks(s.ID, fmt.Sprintf("some calls of %s may be left out: at the messages level, or after a data race, not every handover between goroutines is known", s.Process))
 	case n.takes() && !n.isFollowed():
 		b.lacks(s.ID, fmt.Sprintf("what %s did for the record of %s, which it took at %s, cannot be told from its other work", s.Process, s.ID, showTime(from)))
 	}
@@ -166,6 +167,11 @@ func (n *node) hasAllNotes() bool {
 	last := n.last().Seq
 	for _, child := range n.children {
 		last = max(last, child.last().Seq)
+	}
+	for i, s := range n.life.segments[1:] { // the last notes before a fallback are in no replay and no log
+		if n.life.segments[i].IsExact() && !s.IsExact() && n.first().Seq < s.First && s.First <= last {
+			return false
+		}
 	}
 	_, firstIsNoted := n.life.work.Causes(n.first().Seq)
 	_, lastIsNoted := n.life.work.Causes(last)

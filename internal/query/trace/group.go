@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"syscall"
 
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/protocols"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -66,6 +66,9 @@ func (g *grouper) add(s *window.Segment, e *step) {
 		return
 	}
 	g.events[e.Seq] = e
+	if len(e.identifiers) > 0 {
+		g.messages = append(g.messages, e)
+	}
 	switch p := g.wires.Event(&e.Record, e.bytes); {
 	case p.Wire != nil:
 		if g.addOperations(e.FD, p); !g.wire(p.Wire).decoded {
@@ -80,7 +83,7 @@ func (g *grouper) add(s *window.Segment, e *step) {
 		g.addMessage(e)
 	case e.EndsInput() && g.consumed[e.FD]:
 		g.hangUps[e.Seq] = true
-	case e.Op == syscall.SYS_CLOSE:
+	case e.Op == kernel.SysClose:
 		delete(g.consumed, e.FD)
 		for _, n := range g.unanswered[e.FD] {
 			n.closed = e.Time
@@ -104,7 +107,7 @@ func (g *grouper) addPart(part *step) {
 	}
 	if e := g.events[part.Seq&^abi.TraceOf]; e != nil {
 		if n := g.calls[keysOf(e)[0]]; n != nil {
-			n.traceID = traceIDOf(part.bytes)
+			n.traceID, _ = ParseTraceparent(string(part.bytes))
 		}
 	}
 }
@@ -131,7 +134,7 @@ func (g *grouper) addMessage(e *step) {
 	keys, isReply := keysOf(e), e.Flags&abi.Reply != 0
 	byFD := keys[len(keys)-1]
 	n := cmp.Or(g.calls[keys[0]], g.calls[byFD])
-	begins := !isReply && (uint32(e.Stream) == 0 || e.Opens())
+	begins := !isReply && (uint32(e.Stream) == 0 || e.Opens() || e.IsHead() && e.Kind == abi.Fault)
 	switch {
 	case e.Kind == abi.Send || e.Kind == abi.Deliver:
 	case begins:

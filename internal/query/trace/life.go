@@ -3,7 +3,6 @@ package trace
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/protocols"
@@ -19,6 +18,7 @@ type life struct {
 	process  *window.Process
 	segments []*window.Segment
 	events   map[uint64]*step
+	messages []*step            // those that have identifiers, in order
 	nodes    []*node            // in order of their first events
 	nodesOf  map[uint64][]*node // by event; one write may carry several statements
 	work     *work.Attribution
@@ -85,6 +85,7 @@ func (t *Tracer) newLife(segments []*window.Segment) *life {
 	l.splitExchanges()
 	l.adoptCalls()
 	l.adoptAwaited()
+	l.doubtForeignCalls()
 	l.adoptMarks()
 	return l
 }
@@ -243,14 +244,4 @@ func (n *node) expiryAfter(call *node) *step {
 		}
 	}
 	return nil
-}
-
-// traceIDOf returns the trace id in a W3C traceparent, or "" if there is none.
-func traceIDOf(traceparent []byte) string {
-	const digits = 32
-	fields := strings.Split(string(traceparent), "-")
-	if len(fields) < 4 || len(fields[1]) != digits || strings.Trim(fields[1], "0") == "" || strings.Trim(fields[1], "0123456789abcdef") != "" {
-		return ""
-	}
-	return fields[1]
 }

@@ -6,14 +6,16 @@ import (
 	"debug/gosym"
 	"maps"
 	"slices"
-	"syscall"
+	"sync"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/links"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/protocols"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -72,25 +74,31 @@ type segmentLog struct {
 // A step is an event or, if it has no Kind, a part.
 type step struct {
 	abi.Record
-	bytes []byte
+	bytes       []byte
+	identifiers []identifier
 }
 
 // maxExcerpt bounds what is kept of an output, or of the status of a reply.
 const maxExcerpt = 1 << 10
 
 func (l *segmentLog) observe(r *abi.Record, said []byte) {
+	var ids []identifier
+	if inspect.IsRaw(r) || r.Kind == abi.Send || r.Kind == abi.Deliver {
+		ids = appendIdentifiers(nil, said)
+	}
 	switch {
 	case inspect.IsRaw(r):
 	case r.Kind == abi.Output:
 		said = said[:min(len(said), maxExcerpt)]
 	case hasStatus(r):
 		said, _, _ = bytes.Cut(said[:min(len(said), maxExcerpt)], []byte("\n"))
-	case r.IsNoted(), r.BeginsSegment(), r.Op == syscall.SYS_CLOSE, r.Op == syscall.SYS_ACCEPT, r.Op == syscall.SYS_ACCEPT4:
+	case r.IsNoted(), r.BeginsSegment(), r.Op == kernel.SysClose, r.Op == kernel.SysAccept, r.Op == kernel.SysAccept4:
 		said = nil
 	default:
 		return
 	}
 	l.add(r, said)
+	l.steps[len(l.steps)-1].identifiers = ids
 }
 
 func (l *segmentLog) part(of *abi.Record, part []byte) {
@@ -99,11 +107,24 @@ func (l *segmentLog) part(of *abi.Record, part []byte) {
 		l.notes = append(l.notes, bytes.Clone(part))
 	case of.Seq == abi.Decrypted, of.Seq == abi.StatementOf, of.Seq&abi.TraceOf != 0:
 		l.add(of, part)
+	default:
+		l.addBody(of.Seq, part)
+	}
+}
+
+// addBody gives a recent message the identifiers in a part of its body.
+func (l *segmentLog) addBody(head uint64, part []byte) {
+	const recent = 64 // steps
+	for i := len(l.steps) - 1; i >= max(0, len(l.steps)-recent); i-- {
+		if s := &l.steps[i]; s.Seq == head && s.Kind != 0 {
+			s.identifiers = appendIdentifiers(s.identifiers, part)
+			return
+		}
 	}
 }
 
 func (l *segmentLog) add(r *abi.Record, b []byte) {
-	s := step{*r, bytes.Clone(b)}
+	s := step{Record: *r, bytes: bytes.Clone(b)}
 	if s.Data, s.Body = nil, nil; r.Kind != abi.Read && r.Kind != abi.Write && r.Kind != abi.Output {
 		s.Data = bytes.Clone(r.Data)
 	}
@@ -112,50 +133,161 @@ func (l *segmentLog) add(r *abi.Record, b []byte) {
 
 // load replays the segments that are wanted.
 func (t *Tracer) load(ctx context.Context) error {
-	fresh, all := map[*window.Segment]*segmentLog{}, uint64(0)
+	// With cached reads a segment replays alone, so a few more are quickly added to those that are loaded.
+	whole := t.events(func(*window.Segment) bool { return true }) <= t.SmallWindow && (len(t.logs) == 0 || !t.in.Cached)
+	wanted := t.wanted
+	t.wanted = map[*window.Segment]bool{}
+	return t.Load(ctx, replay.Options{
+		Only:     func(s *window.Segment) bool { return t.logs[s] == nil && (wanted[s] || whole) },
+		Progress: t.Progress,
+	})
+}
+
+func (t *Tracer) segments(chosen func(*window.Segment) bool) (all []*window.Segment) {
 	for _, p := range t.in.Processes {
 		for _, s := range p.Segments {
-			all += s.Last - s.First
-		}
-	}
-	for _, p := range t.in.Processes {
-		for _, s := range p.Segments {
-			if t.logs[s] == nil && (t.wanted[s] || all <= t.SmallWindow) {
-				fresh[s] = new(segmentLog)
+			if chosen(s) {
+				all = append(all, s)
 			}
 		}
 	}
-	clear(t.wanted)
-	_, err := replay.Run(ctx, t.in.Window, replay.Options{
-		Only: func(s *window.Segment) bool { return fresh[s] != nil },
-		Observe: func(s *window.Segment, r *abi.Record, said []byte) error {
-			fresh[s].observe(r, said)
+	return all
+}
+
+func (t *Tracer) events(chosen func(*window.Segment) bool) (events uint64) {
+	for _, s := range t.segments(chosen) {
+		events += s.Last - s.First
+	}
+	return events
+}
+
+// maxShared bounds the events that are loaded in case a trace needs them. Each takes about 200 bytes.
+const maxShared = 6e6
+
+// share runs another reader's replay, which must have Only. If that is small, the tracer keeps what it needs of it.
+func (t *Tracer) share(ctx context.Context, o replay.Options) error {
+	if t.events(o.Only) <= maxShared {
+		return t.Load(ctx, o)
+	}
+	return replay.Observe(ctx, t.in.Window, o)
+}
+
+// Load replays the segments that o chooses. Its own observers, if any, hear all but the notes.
+func (t *Tracer) Load(ctx context.Context, o replay.Options) error {
+	fresh := map[*window.Segment]*segmentLog{}
+	for _, s := range t.segments(o.Only) {
+		fresh[s] = new(segmentLog)
+	}
+	both := o
+	both.Notes = true
+	both.Observe = func(s *window.Segment, r *abi.Record, said []byte) error {
+		fresh[s].observe(r, said)
+		if o.Observe == nil {
 			return nil
-		},
-		Parts: func(s *window.Segment, of *abi.Record, part []byte) error {
-			fresh[s].part(of, part)
+		}
+		return o.Observe(s, r, said)
+	}
+	both.Parts = func(s *window.Segment, of *abi.Record, part []byte) error {
+		fresh[s].part(of, part)
+		if o.Parts == nil || of.Seq == abi.NotesOf {
 			return nil
-		},
-		Notes: true, Progress: t.Progress,
-	})
-	if err != nil {
+		}
+		return o.Parts(s, of, part)
+	}
+	if err := replay.Observe(ctx, t.in.Window, both); err != nil {
 		return err
 	}
-	maps.Copy(t.logs, fresh)
+	t.add(fresh)
+	return nil
+}
+
+// add takes in some logs, and makes the lives that they are part of.
+func (t *Tracer) add(logs map[*window.Segment]*segmentLog) {
+	maps.Copy(t.logs, logs)
 	t.records = nil
-	for s := range fresh {
-		for _, sibling := range s.Process.Segments {
-			delete(t.lives, sibling)
+	var stretches [][]*window.Segment
+	begun := map[*window.Segment]bool{}
+	for s := range logs {
+		if stretch := t.loadedAround(s); !begun[stretch[0]] {
+			stretches, begun[stretch[0]] = append(stretches, stretch), true
 		}
 	}
-	return nil
+	lives := make([]*life, len(stretches))
+	parallel.For(len(lives), func(i int) { lives[i] = t.newLife(stretches[i]) })
+	for _, l := range lives {
+		for _, s := range l.segments {
+			t.lives[s] = l
+		}
+	}
+}
+
+// loadedAround returns the consecutive loaded segments of which one is a part.
+func (t *Tracer) loadedAround(s *window.Segment) []*window.Segment {
+	all := s.Process.Segments
+	first := slices.Index(all, s)
+	last := first
+	for first > 0 && t.logs[all[first-1]] != nil && all[first-1].Last+1 == all[first].First {
+		first--
+	}
+	for last+1 < len(all) && t.logs[all[last+1]] != nil && all[last].Last+1 == all[last+1].First {
+		last++
+	}
+	return all[first : last+1]
+}
+
+// Inspector returns that of the tracer's window.
+func (t *Tracer) Inspector() *inspect.Inspector { return t.in }
+
+// moveTo returns a Tracer of another window of the same recording, which need not replay the segments that t has loaded.
+// t may be nil, and must not be used again.
+func (t *Tracer) moveTo(in *inspect.Inspector) *Tracer {
+	moved := New(in)
+	if t == nil {
+		return moved
+	}
+	var mu sync.Mutex
+	loaded, kept := slices.Collect(maps.Keys(t.logs)), map[*window.Segment]*segmentLog{}
+	parallel.For(len(loaded), func(i int) {
+		old := loaded[i]
+		p := in.Process(old.Process.ID)
+		if p == nil {
+			return
+		}
+		s := p.Segment(old.Last)
+		if s != nil && s.First == old.First && s.Last == old.Last && t.logs[old].correct(in.Records(s)) {
+			mu.Lock()
+			defer mu.Unlock()
+			kept[s] = t.logs[old]
+		}
+	})
+	moved.add(kept)
+	return moved
+}
+
+// correct gives the events the stamps and the tags that another window has for them, and reports whether it could.
+func (l *segmentLog) correct(c *window.Cursor) bool {
+	more := c.Next()
+	for i := range l.steps {
+		s := &l.steps[i]
+		if s.Kind == 0 {
+			continue
+		}
+		for more && c.Record.Seq < s.Seq {
+			more = c.Next()
+		}
+		if !more {
+			return false
+		}
+		s.Time, s.Flags, s.Sent, s.Offset = c.Record.Time, c.Record.Flags, c.Record.Sent, c.Record.Offset
+	}
+	return true
 }
 
 // want asks for a process's segments between two times.
 func (t *Tracer) want(p *window.Process, from, to int64, certain bool) {
 	need := t.need(p.ID, from, to, certain)
 	for _, s := range p.Segments {
-		if need.Covers(s) && t.logs[s] == nil {
+		if need.Covers(s) && t.logs[s] == nil && s.Last > s.Checkpoint {
 			t.wanted[s] = true
 		}
 	}
@@ -174,21 +306,6 @@ func (t *Tracer) lifeAt(s *window.Segment) *life {
 	if t.logs[s] == nil {
 		t.wanted[s] = true
 		return nil
-	}
-	if t.lives[s] == nil {
-		all := s.Process.Segments
-		first := slices.Index(all, s)
-		last := first
-		for first > 0 && t.logs[all[first-1]] != nil && all[first-1].Last+1 == all[first].First {
-			first--
-		}
-		for last+1 < len(all) && t.logs[all[last+1]] != nil && all[last].Last+1 == all[last+1].First {
-			last++
-		}
-		l := t.newLife(all[first : last+1])
-		for _, s := range l.segments {
-			t.lives[s] = l
-		}
 	}
 	return t.lives[s]
 }

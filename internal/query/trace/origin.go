@@ -19,7 +19,7 @@ func (t *Tracer) LoadAll(ctx context.Context) error {
 	return t.load(ctx)
 }
 
-// Origin returns the delivery or the background timer that a send, an output or a timer came of, in the same process.
+// Origin returns the delivery or the background timer that caused a send, an output or a timer, in the same process.
 // It reports false if that is not certain. The segment must have been loaded.
 func (t *Tracer) Origin(s *window.Segment, seq uint64) (origin uint64, ok bool) {
 	l := t.lifeAt(s)

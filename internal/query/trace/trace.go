@@ -46,7 +46,7 @@ type Span struct {
 	Verb      string             `json:"-"` // see protocols.Operation
 	Statement string             `json:"statement,omitempty"`
 	Answer    string             `json:"answer,omitempty"`
-	Outcome   string             `json:"outcome,omitempty"` // a status, or the gist of the answer
+	Outcome   string             `json:"outcome,omitempty"` // a status, or a summary of the answer
 	Failed    bool               `json:"failed,omitempty"`
 	// Unanswered says that it has no reply. To is then when its caller gave up, if that is known.
 	Unanswered bool `json:"unanswered,omitempty"`

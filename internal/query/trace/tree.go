@@ -206,7 +206,7 @@ func onlyTraceID(spans []Span) (id string) {
 
 func (n *node) isUnanswered() bool { return !n.answered && (n.kind == Server || n.kind == Client) }
 
-// id is that of the span's first event, with a number after it if other spans begin there too.
+// id is the id of the span's first event, with a number after it if other spans begin there too.
 func (n *node) id() string {
 	id := n.life.process.Event(n.first().Seq).String()
 	if i := slices.Index(n.life.nodesOf[n.first().Seq], n); i > 0 {

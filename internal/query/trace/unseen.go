@@ -2,11 +2,11 @@ package trace
 
 import (
 	"slices"
-	"syscall"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -72,8 +72,8 @@ func (t *Tracer) serverPorts(s *window.Segment) map[uint16]bool {
 			for d, _, _, rest, ok := abi.NextDescriptor(r.Descriptors()); ok; d, _, _, rest, ok = abi.NextDescriptor(rest) {
 				dialled[d.FD] = d.Traits&abi.IsDialled != 0
 			}
-		case r.Op == syscall.SYS_CONNECT || r.Op == syscall.SYS_CLOSE:
-			dialled[r.FD] = r.Op == syscall.SYS_CONNECT
+		case r.Op == kernel.SysConnect || r.Op == kernel.SysClose:
+			dialled[r.FD] = r.Op == kernel.SysConnect
 		}
 	}
 	if c.Err() != nil { // so that it is replayed, which reports the damage

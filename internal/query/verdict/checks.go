@@ -3,11 +3,9 @@ package verdict
 import (
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 
 	"reprise.dev/reprise/internal/rerun"
-	"reprise.dev/reprise/internal/rerun/simkernel"
 )
 
 // A symptom is often raised by a later check, such as an audit or a sweep. A change that only moves the damage past that check is no cure.
@@ -35,14 +33,17 @@ func (s *silence) findCheck(a alarm) (done int64, missed *objection) {
 	return 0, nil
 }
 
-// isAudit reports whether a recorded request from the outside only looked at what had become of the delayed one, as against racing with it.
+// isAudit reports whether a recorded request from the outside is of another kind than the delayed one, and began after that had ended.
 func (s *silence) isAudit(c *call) bool {
+	if s.recorded.beginsStory(c) {
+		return false
+	}
 	for d := range s.delayed {
 		if d.method == c.method && d.request.process.Service == c.request.process.Service {
 			return false
 		}
 	}
-	return c.request.time > min(s.settled-s.late, s.settledLive) && s.recorded.onlyLooks(c, s.About)
+	return c.request.time > min(s.settled-s.late, s.settledLive)
 }
 
 // mayBeAudit reports whether a recorded request from the outside began after the change's calls had ended, and nothing shows it to be their rival.
@@ -122,33 +123,6 @@ func isRegular(timers []*step, one *step) bool {
 		usual := gaps[len(gaps)/2]
 		return max(gap-usual, usual-gap) > usual/10+rerun.ModelError.Microseconds()
 	})
-}
-
-// readingMethod matches the methods that are taken only to look.
-var readingMethod = regexp.MustCompile(`^(GET|HEAD) |/(?i:audit|check|verify|validate|reconcile|inspect|get|list|read|status|report)(s?$|[A-Z_/-])`)
-
-// onlyLooks reports whether a recorded request seems to take no part in a story.
-func (r *run) onlyLooks(c *call, about string) bool {
-	return readingMethod.MatchString(c.method) || about != "" && r.story[c.request.id()] == 0
-}
-
-// noteAudit has a control delay an alarm's audit too, if that followed a delayed event. The delayed work may go on after its calls have ended.
-func (s *silence) noteAudit(a alarm) {
-	if len(a.starts) == 0 {
-		return
-	}
-	root := a.starts[len(a.starts)-1]
-	// A request that overlapped the delayed call is its rival.
-	follows := func(h simkernel.Hold) bool {
-		held := s.was.at(s.recorded.in.Process(h.Process), h.Seq)
-		return h.Time < root.time && (held == nil || held.call == nil || held.call.method != root.call.method && held.call.answered < root.time)
-	}
-	if root.call == nil || !root.call.serves || slices.Contains(s.audits, root) {
-		return
-	}
-	if (s.recorded.onlyLooks(root.call, s.About) || s.mayBeAudit(root.call)) && slices.ContainsFunc(s.report.Holds, follows) {
-		s.audits = append(s.audits, root)
-	}
 }
 
 // storyOverBy returns when the story's work that preceded a recorded check is over in the rerun.

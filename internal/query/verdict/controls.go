@@ -1,15 +1,12 @@
 package verdict
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/rerun"
-	"reprise.dev/reprise/internal/rerun/simkernel"
-	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -21,6 +18,8 @@ type control struct {
 	guess  *window.Doubt // that it tests
 
 	testsAudit bool
+	// examine, if set, may object to a run that agrees about the symptom.
+	examine func(*run) *objection
 }
 
 // controls returns the runs that must agree with a verdict.
@@ -31,15 +30,25 @@ func (e *experiment) controls() []control {
 	}}
 	if len(e.change.Builds) > 0 {
 		all[0].remedy = "pull a window that begins earlier, so that the restarted service has learned what the incident needs"
+		all[0].examine = e.raceWidened
 	}
 	shows := len(e.changed.symptoms) > 0
+	if len(e.change.Builds) > 0 && shows != all[0].shows {
+		all = append(all, e.secondStarts(all[0])...)
+	}
 	for _, sign := range []time.Duration{-1, 1} {
 		if change, differs := e.nudged(sign); differs {
 			all = append(all, control{change: change, shows: shows, remedy: "use a delay that is clearly longer or shorter"})
 		}
 	}
-	if len(e.audits) > 0 {
-		all = append(all, control{change: e.withLateAudits(), shows: shows, testsAudit: true, remedy: "use a delay that prevents the damage, and does not just put it after the check"})
+	all = append(all, e.auditControls()...)
+	if len(e.expiries) > 0 {
+		c := control{change: e.change, shows: shows, remedy: e.expiries[0].Remedy, guess: e.expiries[0]}
+		c.change.Expire, c.change.Label = true, "the same change, if the keys from before the window have expired"
+		if len(e.expiries) > 1 {
+			c.examine = e.expiryMatters
+		}
+		all = append(all, c)
 	}
 	if e.report.Varies {
 		c := control{change: e.change, shows: shows, remedy: "record the client or the proxy too, or apply the change live"}
@@ -55,6 +64,15 @@ func (e *experiment) controls() []control {
 	return all
 }
 
+// expiryMatters objects if the story goes otherwise once several keys have expired. The control does not try each key alone.
+func (e *experiment) expiryMatters(control *run) *objection {
+	if control.storyWording == e.changed.storyWording {
+		return nil
+	}
+	d := e.expiries[0]
+	return &objection{why: "The outcome rests on a guess. " + Describe(d), remedy: d.Remedy, guess: d}
+}
+
 // placebo is a change that alters nothing, but has the model answer the same processes from the same times as the real one.
 func (e *experiment) placebo() rerun.Change {
 	c := rerun.Change{At: e.change.At, Label: "no change", Delays: slices.Clone(e.change.Delays), Departures: map[format.ProcessID]int64{}}
@@ -62,24 +80,12 @@ func (e *experiment) placebo() rerun.Change {
 		c.Delays[i].By, c.Delays[i].Instead, c.Label = time.Microsecond, 0, "a delay of only 1µs"
 	}
 	for _, b := range e.change.Builds { // the rest of the change then stages the incident, and only the build is on trial
-		c.Delays, c.Faults = e.change.Delays, e.change.Faults
+		c.Delays, c.Faults, c.Hosts = e.change.Delays, e.change.Faults, e.change.Hosts
 		c.Builds, c.Label = append(c.Builds, rerun.Build{Service: b.Service}), "the old build, restarted in the same way"
 	}
 	for _, d := range e.report.Departures {
 		c.Departures[d.Life] = d.Time.UnixMicro()
 	}
-	return c
-}
-
-// withLateAudits is the change, with the audits that raised the symptom as late as it makes anything.
-func (e *experiment) withLateAudits() rerun.Change {
-	c := e.change
-	c.Delays = slices.Clone(c.Delays)
-	by := slices.MaxFunc(c.Delays, func(a, b simkernel.Delay) int { return cmp.Compare(a.By, b.By) }).By
-	for _, audit := range e.audits {
-		c.AddDelay(audit.process, &abi.Record{Kind: abi.Deliver, Seq: audit.seq, Time: audit.time}, by)
-	}
-	c.Label = fmt.Sprintf("the same change, if the check that raised it comes %v later too", by)
 	return c
 }
 
@@ -96,11 +102,21 @@ func (e *experiment) nudged(sign time.Duration) (c rerun.Change, differs bool) {
 	for i := range c.Delays {
 		c.Delays[i].By = nudge(c.Delays[i].By)
 	}
+	c.Advances = slices.Clone(c.Advances)
+	for i := range c.Advances {
+		if sign < 0 { // a greater one may be before its send
+			c.Advances[i].By = nudge(c.Advances[i].By)
+		}
+	}
 	for i, f := range c.Faults {
 		if f.By > 0 {
 			c.Faults[i].By = nudge(time.Duration(f.By) * time.Microsecond).Microseconds()
 		}
 	}
-	c.Label = fmt.Sprintf("a delay that is %v %s", most, map[time.Duration]string{-1: "shorter", 1: "longer"}[sign])
+	what := "a delay"
+	if len(c.Delays)+len(c.Faults) == 0 {
+		what = "an advance"
+	}
+	c.Label = fmt.Sprintf("%s that is %v %s", what, most, map[time.Duration]string{-1: "shorter", 1: "longer"}[sign])
 	return c, most > 0
 }

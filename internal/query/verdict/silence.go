@@ -24,6 +24,7 @@ type silence struct {
 	delayed     map[*call]bool // in the rerun: the calls that a delayed message is part of, or holds up
 	lost        map[*call]bool // and those of which the change has dropped or failed a message
 	held        []heldCall
+	lateWork    []lateWork
 	alarms      []alarm // in the recording
 	settled     int64   // when the story's delayed part is over
 	settledLive int64   // and when the delayed calls were in the recording, or never
@@ -66,6 +67,7 @@ func (s *silence) ledToAlarm(test func(*step) bool) bool {
 
 func (e *experiment) newSilence(v Verdict) (s *silence, err error) {
 	s = &silence{experiment: e, cured: v == Cured, end: e.changed.in.To, released: e.change.At, delayed: map[*call]bool{}, lost: map[*call]bool{}}
+	e.audits, e.repeats = map[*step]int64{}, map[*step]int64{}
 	if err := s.findDelayed(); err != nil {
 		return nil, err
 	}
@@ -104,7 +106,11 @@ func (s *silence) findDelayed() error {
 		for _, c := range calls {
 			s.delayed[c] = true
 		}
-		if calls, err = s.was.waitingFor(s.was.at(s.recorded.in.Process(h.Process), h.Seq)); err != nil {
+		recorded := s.was.at(s.recorded.in.Process(h.Process), h.Seq)
+		if err := s.noteLateWork(s.recorded, recorded, h.By.Microseconds(), 0); err != nil {
+			return err
+		}
+		if calls, err = s.was.waitingFor(recorded); err != nil {
 			return err
 		}
 		s.noteHeld(h.Time, calls, 0)
@@ -142,6 +148,12 @@ func (s *silence) findDelayed() error {
 				return err
 			}
 			s.noteHeld(fired.time, calls, longest)
+			if s.About != "" && fired.call != nil && !s.inStory(fired.call) {
+				continue
+			}
+			if err := s.noteLateWork(s.changed, fired, longest, longest); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -175,7 +187,9 @@ func (s *silence) objection() *objection {
 	var missed *objection
 	for _, a := range s.alarms {
 		done, o := s.findCheck(a)
-		s.noteAudit(a)
+		for _, w := range s.lateWork {
+			s.noteAudit(a, w)
+		}
 		check, missed = max(check, done), cmp.Or(missed, o)
 	}
 	// A request that hung for want of a recorded answer is best explained by that.
@@ -195,7 +209,7 @@ func (s *silence) objection() *objection {
 			}
 		}
 	}
-	return cmp.Or(s.endsTooSoon(), s.doubt(processes, bound), s.unfinished(), s.unserved(), s.alarmGone(), missed, s.ambiguity(), s.undecoded())
+	return cmp.Or(s.endsTooSoon(), s.checkedEarly(), s.doubt(processes, bound), s.unfinished(), s.unserved(), s.alarmGone(), missed, s.ambiguity(), s.undecoded())
 }
 
 func (s *silence) endsTooSoon() *objection {
@@ -228,10 +242,8 @@ func (s *silence) unfinished() *objection {
 	}
 	excuses, repeated := map[likeness]int{}, map[likeness]int64{}
 	for _, c := range s.was.calls {
-		if c.request.time <= s.end && c.answered > s.end && (c.request.time >= s.change.At || s.recorded.story[c.request.id()] != 0) {
+		if c.request.time <= s.end && c.answered > s.end {
 			excuses[likenessOf(s.recorded, c)]++
-		} else if c.answered > s.end && c.request.time < s.change.At {
-			excuses[likeness{c.request.process.Name, c.method, "", c.serves}]++
 		}
 	}
 	for _, c := range s.is.calls {

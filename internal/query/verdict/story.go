@@ -29,7 +29,7 @@ type Story struct {
 	MoreRivals int
 	// End is the time of the story's last event, which may follow the symptom.
 	End time.Time
-	// Alarm is the request from the outside, or the timer, whose work raised the symptom. IsAudit says that it only looked.
+	// Alarm is the request from the outside, or the timer, whose work raised the symptom. IsAudit says that it is a request, which may only have looked.
 	Alarm   inspect.Event
 	IsAudit bool
 }
@@ -39,7 +39,12 @@ type Step struct {
 	inspect.Event
 	// Starts are the requests and timers that led to it, from that of its own process back to the one from the outside.
 	Starts []format.EventID
+	// Said is the statement or the answer, if the event has a Protocol.
+	Said string
 }
+
+// ErrNoSymptom is returned by Story.
+var ErrNoSymptom = errors.New("the window does not have the symptom, so there is nothing to explain")
 
 // Story finds the symptom in the recording, and what led up to it. With no About, it picks out the story of the first match.
 func (r *Rerunner) Story(ctx context.Context, p Predicate) (*Story, error) {
@@ -48,7 +53,7 @@ func (r *Rerunner) Story(ctx context.Context, p Predicate) (*Story, error) {
 	}
 	recorded := r.recorded
 	if len(recorded.symptoms) == 0 {
-		return nil, errors.New("the window does not have the symptom, so there is nothing to explain")
+		return nil, ErrNoSymptom
 	}
 	if p.About == "" {
 		if p.About = recorded.subjectOf(recorded.symptoms[0]); p.About != "" {
@@ -72,6 +77,9 @@ func (r *Rerunner) Story(ctx context.Context, p Predicate) (*Story, error) {
 			return nil, err
 		}
 		step := Step{Event: e}
+		if m := recorded.statements[e.ID]; m != nil {
+			step.Event, step.Said = m.Event, *m.Body
+		}
 		for _, start := range chains[s.owner()] {
 			step.Starts = append(step.Starts, start.id())
 		}
@@ -84,7 +92,7 @@ func (r *Rerunner) Story(ctx context.Context, p Predicate) (*Story, error) {
 	story.End = time.UnixMicro(slices.Max(append(slices.Collect(maps.Values(recorded.story)), first.Record.Time)))
 	chain := chains[recorded.timeline.at(first.Segment.Process, first.Record.Seq).owner()]
 	root := chain[len(chain)-1]
-	story.IsAudit = root.call != nil && root.call.serves && recorded.onlyLooks(root.call, p.About)
+	story.IsAudit = root.call != nil && root.call.serves
 	story.Alarm, err = r.Window.Event(root.id())
 	return story, err
 }
@@ -117,28 +125,32 @@ func (r *run) findRivals(story *Story, chains map[*step][]*step) error {
 	return nil
 }
 
-// subjectOf returns the word of a symptom that best names its story, or "". That is an id which requests hold too. Of several,
-// such as a seat and the two orders that took it, it is the one in the most requests, short of those that are in much of the traffic.
-func (r *run) subjectOf(s symptom) (subject string) {
+// subjectOf returns the word of a symptom that best names its story, or "". Of several ids, such as a seat and the two orders that took it, it is the one in the most requests.
+func (r *run) subjectOf(s symptom) string { return cmp.Or(r.namesIn(s)...) }
+
+// namesIn returns the ids in a symptom that requests hold too, the commonest first. It leaves out those that are in much of the traffic.
+func (r *run) namesIn(s symptom) (names []string) {
 	const longestStory = 64 // ends of requests
-	most := 0
+	holders := map[string]int{}
 	for _, candidate := range word.FindAllString(times.ReplaceAllString(s.text, ""), -1) {
 		candidate = strings.Trim(candidate, ".-")
-		if len(candidate) < 3 || !strings.ContainsAny(candidate, "0123456789") {
+		if len(candidate) < 3 || !strings.ContainsAny(candidate, "0123456789") || holders[candidate] > 0 {
 			continue
 		}
-		holders, isPart := 0, false // of a longer id, as order-1 is of order-10
+		isPart := false // of a longer id, as order-1 is of order-10
 		longer := regexp.MustCompile(regexp.QuoteMeta(candidate) + `\d`)
 		for _, said := range r.requests {
 			if strings.Contains(said, candidate) {
-				holders, isPart = holders+1, isPart || longer.MatchString(said)
+				holders[candidate]++
+				isPart = isPart || longer.MatchString(said)
 			}
 		}
-		if !isPart && holders > most && holders <= longestStory {
-			subject, most = candidate, holders
+		if n := holders[candidate]; !isPart && n > 0 && n <= longestStory {
+			names = append(names, candidate)
 		}
 	}
-	return subject
+	slices.SortStableFunc(names, func(a, b string) int { return holders[b] - holders[a] })
+	return names
 }
 
 // owner is the request or the background timer whose work a step is part of, within its process.

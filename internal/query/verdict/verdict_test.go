@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -36,7 +37,8 @@ func scriptedFor(t *testing.T, p Predicate, entries []entry) (*run, []inspect.Ev
 	began := b.Now
 	var records []abi.Record
 	for _, e := range entries {
-		r := abi.Record{Kind: e.kind, Op: abi.OpDeliver, FD: e.fd, Time: began + e.at*1000, Data: []byte(e.text)}
+		method, _, _ := strings.Cut(e.text, "?")
+		r := abi.Record{Kind: e.kind, Op: abi.OpDeliver, FD: e.fd, Time: began + e.at*1000, Data: []byte(method)}
 		if e.kind == abi.Send {
 			r.Op, r.Flags = abi.OpSend, abi.Reply
 		}
@@ -53,18 +55,22 @@ func scriptedFor(t *testing.T, p Predicate, entries []entry) (*run, []inspect.Ev
 	return r, events
 }
 
-// objectionTo returns why a rerun with no symptom is not a cure, or "". The change has delayed the first entry by 100 ms.
-func objectionTo(t *testing.T, was, is []entry) string { return objectionAbout(t, "", was, is) }
-
-func objectionAbout(t *testing.T, about string, was, is []entry) string {
+// delayed returns an experiment whose change has delayed the first entry by 100 ms.
+func delayed(t *testing.T, about string, was, is []entry) *experiment {
 	p := Predicate{alarmed.Symptom, about}
 	recorded, events := scriptedFor(t, p, was)
 	changed, _ := scriptedFor(t, p, append([]entry{{was[0].at, abi.Fault, was[0].fd, "delay 100ms\n" + was[0].text}}, is...))
 	change := rerun.Change{At: never}
 	change.AddDelay(events[0].Segment.Process, &events[0].Record, 100*time.Millisecond)
 	outcome := &simkernel.Outcome{Holds: []simkernel.Hold{{Delay: change.Delays[0], Fault: events[0].ID.Seq}}}
-	e := &experiment{Predicate: p, change: change, recorded: recorded, changed: changed, report: &rerun.Report{FirstDifference: new(format.EventID), Outcome: outcome}}
-	o, err := e.objection(Cured)
+	return &experiment{Predicate: p, change: change, recorded: recorded, changed: changed, report: &rerun.Report{FirstDifference: new(format.EventID), Outcome: outcome}}
+}
+
+// objectionTo returns why such a rerun, with no symptom, is not a cure, or "".
+func objectionTo(t *testing.T, was, is []entry) string { return objectionAbout(t, "", was, is) }
+
+func objectionAbout(t *testing.T, about string, was, is []entry) string {
+	o, err := delayed(t, about, was, is).objection(Cured)
 	if err != nil {
 		t.Fatal(err)
 	} else if o == nil {
@@ -155,5 +161,20 @@ func TestAJobFromAQueueDoesNotComeOfItsWorkersSleep(t *testing.T) {
 	l.bytes(&abi.Record{Seq: 2, FD: 3}, inspect.Deliver)
 	if start := l.input.start(); start.kind == timer {
 		t.Error("the job is traced to the timer")
+	}
+}
+
+// Neither request can be made again.
+func TestALikeRequestIsAnAuditUnlessTheDelayedOneMeetsItsEffect(t *testing.T) {
+	const rpc = "POST /rpc"
+	call := func(at int64, fd int32, says string) []entry {
+		return []entry{{at, abi.Deliver, fd, fmt.Sprint(rpc, "?op=", fd)}, {at + 1, abi.Output, 1, says}, {at + 2, abi.Send, fd, rpc}}
+	}
+	was := append(call(10, 5, "booked at 11\n"), call(30, 6, "DOUBLE BOOKING\n")...)
+	for says, controls := range map[string]int{"booked at 111\n": 1, "refused\n": 0} {
+		e := delayed(t, "", was, append(call(30, 6, "fine\n"), call(110, 5, says)...))
+		if _, err := e.objection(Cured); err != nil || len(e.auditControls()) != controls {
+			t.Errorf("the delayed request says %q, and the controls are %+v (%v)", says, e.auditControls(), err)
+		}
 	}
 }

@@ -112,6 +112,8 @@ func (f *follower) follow(n abi.Note) {
 	case abi.NoteStart:
 		f.start(g, n.Other, n.Site.PC())
 		f.notesWaits = f.notesWaits || n.Site != 0
+	case abi.NoteInherit:
+		f.inherit(g, f.events[n.Object].Request)
 	case abi.NoteExit:
 		delete(f.goroutines, g.id)
 	case abi.NoteMake:
@@ -178,7 +180,7 @@ func (f *follower) attribute(g *goroutine, seq uint64) {
 	}
 	switch {
 	case e.Timer:
-		f.timer, f.events[seq] = seq, deed{}
+		f.timer, f.events[seq] = seq, claimedEvent{}
 		return
 	case e.Handles:
 		*g = goroutine{id: g.id, handler: true, claim: claim{Cause: Cause{Request: e.Request}}}
@@ -196,7 +198,7 @@ func (f *follower) attribute(g *goroutine, seq uint64) {
 		g.batch.calls++
 		g.batch.lastCall = f.now
 	}
-	d := deed{claim: g.claim, at: f.now, fetch: g.fetch}
+	d := claimedEvent{claim: g.claim, at: f.now, fetch: g.fetch}
 	if e.Fetches {
 		g.fetch = seq
 	}
@@ -244,13 +246,25 @@ func (f *follower) start(parent *goroutine, id uint64, function uint32) {
 	f.goroutines[id] = child
 }
 
+// inherit gives a goroutine of a library-only build its ancestor's request. Its jobs cannot be seen, so if it is
+// still active once that request has been answered, all that it does may be for others.
+func (f *follower) inherit(g *goroutine, r Request) {
+	if g.handler || r == 0 {
+		return
+	}
+	g.Cause = Cause{Request: r}
+	if _, isAnswered := f.answers[r]; !isAnswered || f.isOver(r, f.lastEvents[g.id]) {
+		g.Doubt = Outlives
+	}
+}
+
 // credit counts a timer as the work of the goroutine that it set going.
 func (f *follower) credit(t *firing, g *goroutine) {
 	if !g.isCertain() {
 		g.origin = t.event
 	}
 	if t.event != 0 {
-		f.events[t.event] = deed{claim: g.claim, at: f.now}
+		f.events[t.event] = claimedEvent{claim: g.claim, at: f.now}
 	}
 }
 

@@ -123,7 +123,7 @@ func (f *follower) settle(g *goroutine) {
 		in.hoards = in.hoards || len(in.held) > max(claimed, 1)
 		g.claim = doubtful(slices.Concat(in.own, enclosing, in.held), Batched)
 		for _, seq := range in.events {
-			f.events[seq] = deed{claim: g.claim, at: f.events[seq].at}
+			f.events[seq] = claimedEvent{claim: g.claim, at: f.events[seq].at}
 		}
 	}
 	in.held, in.events = nil, nil

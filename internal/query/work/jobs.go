@@ -13,8 +13,8 @@ type job struct {
 	owners  []Request // whom it is for, once its worker has taken a record from a queue
 }
 
-// mostResults is how many values one call gives: its result, and the end of its stream.
-const mostResults = 2
+// maxResults is how many values one call gives: its result, and the end of its stream.
+const maxResults = 2
 
 // take follows a goroutine's receive.
 func (f *follower) take(g *goroutine, c *channel, v value, site abi.Site) {
@@ -24,7 +24,7 @@ func (f *follower) take(g *goroutine, c *channel, v value, site abi.Site) {
 	}
 	switch atLoop := f.isAtLoop(g, c, site); {
 	case g.handler: // one that serves a stream may act on other requests' values, and stays its own request's all the same
-		if !isToken && f.takes[taker{g.id, c.id}] > mostResults && !f.loans[f.now] && v.Request != g.Request {
+		if !isToken && f.takes[taker{g.id, c.id}] > maxResults && !f.loans[f.now] && v.Request != g.Request {
 			g.handed = v.Request
 		}
 	case v.timer != nil:
@@ -65,9 +65,9 @@ func (f *follower) isJob(g *goroutine, c *channel, v value, site abi.Site) bool 
 	case f.isLent(g, c, v, site):
 		return false
 	case !g.isCertain():
-		return c.maker != g.id || takes > mostResults || f.isFresh(v)
+		return c.maker != g.id || takes > maxResults || f.isFresh(v)
 	case g.lasting:
-		return c.maker != g.id || takes > mostResults && v.isCertain()
+		return c.maker != g.id || takes > maxResults && v.isCertain()
 	case c.maker == g.id, !v.isCertain() && g.job != nil:
 		return false
 	case g.job != nil: // what it needs for its job is taken further in, or before it has acted
@@ -157,7 +157,7 @@ func newBatch(held, taken claim) *batch {
 // isRelay reports whether a goroutine only passes jobs on, and keeps some meanwhile in a queue of its own.
 func (f *follower) isRelay(g *goroutine) bool {
 	r := f.workers[g.id]
-	return r != nil && r.hoards && r.drains && !r.calls
+	return r != nil && r.takesAhead && r.drains && !r.calls
 }
 
 // A backlog is the jobs that a relay has held since it last held none. Their order out of it is not known.

@@ -40,9 +40,10 @@ type usage struct {
 	// siblings has each pair of queues of which a goroutine asked the second straight after the first gave it nothing.
 	// The second then has jobs of its own.
 	siblings    map[[2]uint64]bool
-	asks        map[uint64]asking  // by queue
-	recordReads map[uint64]int     // by goroutine, how many events handed it records from a queue
-	workers     map[uint64]*rhythm // the goroutines that take from a channel that another made
+	asks        map[uint64]asking       // by queue
+	recordReads map[uint64]int          // by goroutine, how many events handed it records from a queue
+	lastEvents  map[uint64]position     // of the goroutines that have a NoteInherit
+	workers     map[uint64]*alternation // the goroutines that take from a channel that another made
 }
 
 // An asking is how often a queue is asked for records, and when first and last.
@@ -51,21 +52,21 @@ type asking struct {
 	first, last position
 }
 
-// A rhythm is how a worker's takes and sends alternate.
-type rhythm struct {
-	hoards bool // it has taken twice in a row
-	drains bool // it has sent twice in a row on one channel
-	calls  bool
+// An alternation is how a worker's takes and sends alternate.
+type alternation struct {
+	takesAhead bool // it has taken twice in a row
+	drains     bool // it has sent twice in a row on one channel
+	calls      bool
 
 	took   bool
 	sentOn channelID // since it last took
 }
 
-func (r *rhythm) take() {
-	r.hoards, r.took, r.sentOn = r.hoards || r.took, true, channelID{}
+func (r *alternation) take() {
+	r.takesAhead, r.took, r.sentOn = r.takesAhead || r.took, true, channelID{}
 }
 
-func (r *rhythm) send(c channelID) {
+func (r *alternation) send(c channelID) {
 	if r != nil {
 		r.drains, r.took, r.sentOn = r.drains || r.sentOn == c, false, c
 	}
@@ -82,7 +83,8 @@ func (c *channelUsage) isResource() bool { return c.handlersTake || 5*c.loans >=
 func survey(notes iter.Seq[abi.Note], event func(uint64) Event) *usage {
 	u := &usage{
 		exits: map[uint64]position{}, answers: map[Request]position{}, awaited: map[Request]bool{}, channels: map[channelID]*channelUsage{},
-		takes: map[taker]int{}, sites: map[takerAt]bool{}, loans: map[position]bool{}, workers: map[uint64]*rhythm{},
+		takes: map[taker]int{}, sites: map[takerAt]bool{}, loans: map[position]bool{}, workers: map[uint64]*alternation{},
+		lastEvents:  map[uint64]position{},
 		recordReads: map[uint64]int{}, siblings: map[[2]uint64]bool{}, asks: map[uint64]asking{},
 	}
 	type making struct {
@@ -116,6 +118,8 @@ func survey(notes iter.Seq[abi.Note], event func(uint64) Event) *usage {
 			} else if worker := u.workers[n.Goroutine]; worker != nil && e.Calls {
 				worker.calls = true
 			}
+		case abi.NoteInherit:
+			u.lastEvents[n.Goroutine] = now
 		case abi.NoteExit:
 			u.exits[n.Goroutine] = now
 		case abi.NoteMake:
@@ -139,7 +143,7 @@ func survey(notes iter.Seq[abi.Note], event func(uint64) Event) *usage {
 		if made[n.Object].by != n.Goroutine {
 			u.sites[takerAt{t, n.Site.PC()}] = true
 			if u.workers[n.Goroutine] == nil {
-				u.workers[n.Goroutine] = new(rhythm)
+				u.workers[n.Goroutine] = new(alternation)
 			}
 			u.workers[n.Goroutine].take()
 		}

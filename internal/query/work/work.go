@@ -47,6 +47,7 @@ const (
 	Polled          // the goroutine runs on a ticker, and may have work of its own beside the jobs that it finds
 	Handed          // the request sent the goroutine a value that may be a job, a result or a connection
 	Cancelled       // the request set a context.AfterFunc and another ended the context, or the reverse
+	Foreign         // the notes give it to one request, and what it carries to another; only package trace finds this
 )
 
 // A Cause is a request that an event was done for, or may have been.
@@ -57,7 +58,7 @@ type Cause struct {
 
 // An Attribution is the result for one process.
 type Attribution struct {
-	events map[uint64]deed
+	events map[uint64]claimedEvent
 	// Expiries has the timers that ran a function, as a context's deadline does.
 	Expiries map[uint64]bool
 	// Unfinished has the work of each request that is not seen to end.
@@ -97,7 +98,7 @@ func (a *Attribution) Fetch(event uint64) uint64 { return a.events[event].fetch 
 func Follow(notes iter.Seq[abi.Note], event func(seq uint64) Event) *Attribution {
 	f := &follower{
 		Attribution: &Attribution{
-			events: map[uint64]deed{}, Expiries: map[uint64]bool{}, Unfinished: map[Request][]Pending{}, Waits: map[Request][]Wait{},
+			events: map[uint64]claimedEvent{}, Expiries: map[uint64]bool{}, Unfinished: map[Request][]Pending{}, Waits: map[Request][]Wait{},
 		},
 		usage: survey(notes, event), event: event, hasCalled: map[Request]bool{},
 		goroutines: map[uint64]*goroutine{}, channels: map[uint64]*channel{}, armed: map[uint64]armedTimer{},
@@ -153,8 +154,8 @@ func doubtful(requests []Request, why Doubt) claim {
 	return claim{batch: b}
 }
 
-// A deed is an event, with the claim that its goroutine had then.
-type deed struct {
+// A claimedEvent is an event, with the claim that its goroutine had then.
+type claimedEvent struct {
 	claim
 	at     position
 	handed Request // see goroutine

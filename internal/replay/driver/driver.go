@@ -117,6 +117,9 @@ func (d *Driver) Queue(e Event) {
 		}
 		r.Flags, r.Body = r.Flags&^abi.Offloaded, nil
 	}
+	if r.Flags&abi.Spliced != 0 {
+		r.Flags, r.Data = r.Flags&^abi.Spliced, nil
+	}
 	if e.Payload != nil && r.Kind == abi.Read {
 		d.scratch = WithPayload(d.scratch, r.Data, e.Payload)
 		r.Data = d.scratch

@@ -1,8 +1,8 @@
 // Package inputs remembers the payloads that a replay has regenerated, so that any one process can
 // afterwards replay alone. They are kept inside the window's folder, being as secret as the rest of it.
 //
-// All of it can be made again. So a file that cannot be written is done without, and one that
-// fails its checksums is as good as absent. A file is the payloads of one segment's unkept reads,
+// All of it can be made again. So a file that cannot be written is skipped, and one that
+// fails its checksums is treated as absent. A file is the payloads of one segment's unkept reads,
 // end to end, as zstd frames; it gets its name only when it is whole.
 package inputs
 

@@ -105,6 +105,13 @@ func (w *Worker) Pin(pid int) {
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_SETAFFINITY, uintptr(pid), unsafe.Sizeof(set), uintptr(unsafe.Pointer(&set)))
 }
 
+// PinApart keeps a process to every core but the worker's, so that the two can run at once. It may fail, as Pin may.
+func (w *Worker) PinApart(pid int) {
+	set := w.pool.allowed
+	set.Clear(w.core)
+	_ = unix.SchedSetaffinity(pid, &set)
+}
+
 // Push queues tasks without waking anyone, and returns the length of the queue.
 func (w *Worker) Push(tasks ...Task) int {
 	w.lock()

@@ -70,15 +70,15 @@ var record = sync.OnceValue(func() error {
 			return err
 		}
 		w, err := window.Open(filepath.Join(folder, "window"))
-		if err != nil || !slices.ContainsFunc(w.Processes, func(p *window.Process) bool { return unkeptReads(w, p) < leastUnkeptReads }) {
+		if err != nil || !slices.ContainsFunc(w.Processes, func(p *window.Process) bool { return unkeptReads(w, p) < minUnkeptReads }) {
 			return err
 		}
 	}
 	return errors.New("recording: however long the epochs, too few reads are left to regenerate")
 })
 
-// leastUnkeptReads is how many each process has after its first segment.
-const leastUnkeptReads = 40
+// minUnkeptReads is how many each process has after its first segment.
+const minUnkeptReads = 40
 
 func unkeptReads(w *window.Window, p *window.Process) (n int) {
 	for _, s := range p.Segments[1:] {

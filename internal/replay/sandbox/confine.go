@@ -10,7 +10,10 @@ import (
 	"strconv"
 	"unsafe"
 
+	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // workerCalls are allowed to a Worker with any arguments. They act on the process itself or on descriptors
@@ -18,45 +21,43 @@ import (
 var workerCalls = []uint32{
 	unix.SYS_FUTEX, unix.SYS_READ, unix.SYS_WRITE, unix.SYS_PREAD64, unix.SYS_WRITEV, unix.SYS_LSEEK, unix.SYS_CLOSE, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_GETDENTS64,
 	unix.SYS_RECVMSG, unix.SYS_SENDMSG, unix.SYS_GETSOCKOPT, unix.SYS_GETSOCKNAME, unix.SYS_GETPEERNAME,
-	unix.SYS_EPOLL_CTL, unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_NANOSLEEP, unix.SYS_CLOCK_NANOSLEEP, unix.SYS_CLOCK_GETTIME, unix.SYS_RESTART_SYSCALL,
+	unix.SYS_EPOLL_CTL, kernel.SysEpollWait, unix.SYS_EPOLL_PWAIT, unix.SYS_NANOSLEEP, unix.SYS_CLOCK_NANOSLEEP, unix.SYS_CLOCK_GETTIME, unix.SYS_RESTART_SYSCALL,
 	unix.SYS_MUNMAP, unix.SYS_MPROTECT, unix.SYS_BRK, unix.SYS_GETRANDOM, unix.SYS_SCHED_YIELD, unix.SYS_SCHED_GETAFFINITY,
-	unix.SYS_RT_SIGACTION, unix.SYS_RT_SIGPROCMASK, unix.SYS_RT_SIGRETURN, unix.SYS_SIGALTSTACK, unix.SYS_ARCH_PRCTL, unix.SYS_SET_ROBUST_LIST, unix.SYS_RSEQ,
+	unix.SYS_RT_SIGACTION, unix.SYS_RT_SIGPROCMASK, unix.SYS_RT_SIGRETURN, unix.SYS_SIGALTSTACK, kernel.SysArchPrctl, unix.SYS_SET_ROBUST_LIST, unix.SYS_RSEQ,
 	unix.SYS_GETPID, unix.SYS_GETTID, unix.SYS_GETUID, unix.SYS_WAIT4, unix.SYS_EXIT, unix.SYS_EXIT_GROUP,
 }
 
 // workerFilter returns a Worker's seccomp program. Other calls fail, since Delve tries several that it can do without.
 func workerFilter(self, traces int) []unix.SockFilter {
 	const allow, ask, refuse = unix.SECCOMP_RET_ALLOW, unix.SECCOMP_RET_USER_NOTIF, unix.SECCOMP_RET_ERRNO | uint32(unix.EPERM)
-	rules := []unix.SockFilter{load(atArch), jump(unix.BPF_JEQ, unix.AUDIT_ARCH_X86_64, 1, 0), verdict(unix.SECCOMP_RET_KILL_PROCESS), load(atNumber)}
+	rules := []rule{onUnsafeMemoryCall(returns(refuse))}
 	always := func(number, action uint32) {
-		rules = append(rules, jump(unix.BPF_JEQ, number, 0, 1), verdict(action))
+		rules = append(rules, onCall(number, returns(action)))
 	}
-	when := func(number, argument uint32, test uint16, k, action uint32) {
-		rules = append(rules, jump(unix.BPF_JEQ, number, 0, 4), load(atArguments+argument*8), jump(test, k, 0, 1), verdict(action), load(atNumber))
+	when := func(number, argument uint32, test bpf.JumpTest, value, action uint32) {
+		rules = append(rules, onCall(number, onArgument(argument, test, value, returns(action))))
 	}
 	for _, number := range workerCalls {
 		always(number, allow)
 	}
 	always(unix.SYS_OPENAT, ask)
-	when(unix.SYS_MADVISE, 2, unix.BPF_JGE, unix.MADV_HWPOISON, refuse) // these two as in filter
-	when(unix.SYS_MMAP, 3, unix.BPF_JSET, unix.MAP_SHARED|unix.MAP_HUGETLB, refuse)
 	always(unix.SYS_MADVISE, allow)
 	always(unix.SYS_MMAP, allow)
-	when(unix.SYS_CLONE, 0, unix.BPF_JSET, unix.CLONE_THREAD, allow)
+	when(unix.SYS_CLONE, 0, bpf.JumpBitsSet, unix.CLONE_THREAD, allow)
 	always(unix.SYS_CLONE3, unix.SECCOMP_RET_ERRNO|uint32(unix.ENOSYS)) // a C library then uses clone
-	when(unix.SYS_TGKILL, 0, unix.BPF_JEQ, uint32(self), allow)
+	when(unix.SYS_TGKILL, 0, bpf.JumpEqual, uint32(self), allow)
 	for _, command := range []uint32{unix.F_GETFD, unix.F_SETFD, unix.F_GETFL, unix.F_SETFL, unix.F_DUPFD_CLOEXEC} { // F_SETOWN would signal others
-		when(unix.SYS_FCNTL, 1, unix.BPF_JEQ, command, allow)
+		when(unix.SYS_FCNTL, 1, bpf.JumpEqual, command, allow)
 	}
 	if traces > 0 {
 		// The traced process keeps its own filter, which a tracer that is filtered cannot suspend.
-		when(unix.SYS_PTRACE, 1, unix.BPF_JEQ, uint32(traces), allow)
+		when(unix.SYS_PTRACE, 1, bpf.JumpEqual, uint32(traces), allow)
 		for _, number := range []uint32{unix.SYS_PROCESS_VM_READV, unix.SYS_PROCESS_VM_WRITEV, unix.SYS_KILL, unix.SYS_TGKILL} {
-			when(number, 0, unix.BPF_JEQ, uint32(traces), allow)
+			when(number, 0, bpf.JumpEqual, uint32(traces), allow)
 		}
-		when(unix.SYS_KILL, 0, unix.BPF_JEQ, uint32(-traces), ask) // the worker is in that group too
+		when(unix.SYS_KILL, 0, bpf.JumpEqual, uint32(-traces), ask) // the worker is in that group too
 	}
-	return append(rules, verdict(refuse))
+	return assemble(append(rules, returns(refuse)))
 }
 
 // restrict puts every thread of this process under workerFilter, and sends the parent the descriptor

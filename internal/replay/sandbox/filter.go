@@ -1,26 +1,9 @@
 package sandbox
 
-import "golang.org/x/sys/unix"
-
-// Offsets in the kernel's seccomp_data.
-const (
-	atNumber    = 0
-	atArch      = 4
-	atArguments = 16
+import (
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
 )
-
-func load(at uint32) unix.SockFilter {
-	return unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: at}
-}
-
-// jump skips yes rules if the test holds of the loaded word, and no rules otherwise.
-func jump(test uint16, k uint32, yes, no uint8) unix.SockFilter {
-	return unix.SockFilter{Code: unix.BPF_JMP | test | unix.BPF_K, K: k, Jt: yes, Jf: no}
-}
-
-func verdict(action uint32) unix.SockFilter {
-	return unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: action}
-}
 
 // filter returns a seccomp program that allows the listed system calls and kills for any other.
 //
@@ -28,29 +11,17 @@ func verdict(action uint32) unix.SockFilter {
 // argument which the kernel ignores, and the filter wants the random ticket there. Exec
 // clears the registers, so the program never learns it.
 func filter(s Spec, ticket uint64) []unix.SockFilter {
-	allow, kill := verdict(unix.SECCOMP_RET_ALLOW), verdict(unix.SECCOMP_RET_KILL_PROCESS)
-
-	// The same numbers mean other calls at the 32-bit door.
-	rules := []unix.SockFilter{load(atArch), jump(unix.BPF_JEQ, unix.AUDIT_ARCH_X86_64, 1, 0), kill, load(atNumber)}
+	allow, kill := returns(unix.SECCOMP_RET_ALLOW), returns(unix.SECCOMP_RET_KILL_PROCESS)
+	rules := []rule{onUnsafeMemoryCall(kill)}
 	for _, number := range s.Syscalls {
-		unless := func(argument uint32, test uint16, k uint32) {
-			rules = append(rules, jump(unix.BPF_JEQ, number, 0, 4), load(atArguments+argument*8), jump(test, k, 0, 1), kill, allow)
-		}
-		switch number {
-		case unix.SYS_MADVISE: // under root, the advice from MADV_HWPOISON up takes pages away from the machine
-			unless(2, unix.BPF_JGE, unix.MADV_HWPOISON)
-		case unix.SYS_MMAP: // the guard would not see such memory
-			unless(3, unix.BPF_JSET, unix.MAP_SHARED|unix.MAP_HUGETLB)
-		default:
-			rules = append(rules, jump(unix.BPF_JEQ, number, 0, 1), allow)
-		}
+		rules = append(rules, onCall(number, allow))
 	}
+	const atTicket = atArguments + 5*8
+	withTicket := onWord(atTicket, bpf.JumpEqual, uint32(ticket), onWord(atTicket+4, bpf.JumpEqual, uint32(ticket>>32), allow))
+	rules = append(rules, onCall(unix.SYS_EXECVEAT, append(withTicket, kill...)))
+	otherwise := kill
 	if s.Starting {
-		rules = append(rules, jump(unix.BPF_JEQ, unix.SYS_EXECVEAT, 1, 0), verdict(unix.SECCOMP_RET_ERRNO|uint32(unix.ENOSYS)))
+		otherwise = returns(unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS))
 	}
-	return append(rules,
-		jump(unix.BPF_JEQ, unix.SYS_EXECVEAT, 0, 5),
-		load(atArguments+5*8), jump(unix.BPF_JEQ, uint32(ticket), 0, 3),
-		load(atArguments+5*8+4), jump(unix.BPF_JEQ, uint32(ticket>>32), 0, 1),
-		allow, kill)
+	return assemble(append(rules, otherwise))
 }

@@ -18,6 +18,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // A Spec says what to start, and what it may do.
@@ -35,6 +37,9 @@ type Spec struct {
 // Start starts the program and returns its pid. The caller must wait for it. It is killed
 // when the calling program ends, however that happens; or if memory runs out, and it holds most.
 func Start(s Spec) (pid int, err error) {
+	if errProcessor != nil {
+		return 0, errProcessor
+	}
 	done := make(chan struct{})
 	parent() <- func() {
 		pid, err = start(s)
@@ -62,10 +67,6 @@ var parent = sync.OnceValue(func() chan<- func() {
 // A call is a system call's number and arguments. The child replaces the number of a call
 // that fails with the negated errno.
 type call [7]uintptr
-
-// vfork makes a child that makes the calls in turn, the last of which must exec. It returns
-// the pid, or a negated errno, once the child has done so or has given up.
-func vfork(calls *call) int
 
 func start(s Spec) (int, error) {
 	// Out of the way of the descriptor that the child will overwrite.
@@ -136,7 +137,7 @@ func prepare(s Spec, program int, pins *runtime.Pinner) []call {
 		call{unix.SYS_SETPGID}, // an interrupt at the terminal is for us alone
 		call{unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, zeros, 0, 8},
 		call{unix.SYS_SETRLIMIT, unix.RLIMIT_CORE, zeros},
-		call{unix.SYS_DUP2, uintptr(s.Channel), as},
+		call{kernel.SysDup2, uintptr(s.Channel), as},
 		call{unix.SYS_FCNTL, as, unix.F_SETFD, 0},
 		call{unix.SYS_CLOSE_RANGE, 0, as - 1},
 		call{unix.SYS_CLOSE_RANGE, as + 1, 1<<32 - 1, unix.CLOSE_RANGE_CLOEXEC},

@@ -49,6 +49,9 @@ const (
 // StartWorker starts the work that was given to RunIfWorker under a name, and returns once it is confined.
 // It ends with the calling program, or if memory runs out, as a sandbox does.
 func StartWorker(name string, access Access) (*Worker, error) {
+	if errProcessor != nil {
+		return nil, errProcessor
+	}
 	channel, theirs, err := Pair()
 	if err != nil {
 		return nil, err

@@ -13,7 +13,7 @@ import (
 // Boot starts a binary afresh in a sandbox, and writes its image from before any package's init, as a checkpoint of a process.
 // It returns the features that the process may use.
 func Boot(ctx context.Context, b *Binary, args, env []string, process, checkpoint uint64, image io.Writer) (abi.Features, error) {
-	p := &Process{Patience: DefaultPatience, moved: true}
+	p := &Process{HangTimeout: DefaultHangTimeout, moved: true}
 	if err := p.spawn(b, sandbox.Spec{Args: args, Env: append([]string{fmt.Sprintf("%s=%016x", abi.EnvBoot, process)}, env...), Starting: true}); err != nil {
 		return 0, err
 	}

@@ -9,9 +9,6 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// cpuid returns what the instruction leaves in EBX and ECX, for subleaf 0.
-func cpuid(leaf uint32) (ebx, ecx uint32)
-
 // features is what this machine's processor has. Asking is slow under a hypervisor.
 var features = sync.OnceValue(func() abi.Features {
 	_, low := cpuid(1)

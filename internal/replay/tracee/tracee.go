@@ -23,8 +23,8 @@ import (
 
 // A Process is one replayed process.
 type Process struct {
-	// Patience is how long the process may run or sleep while it owes a word.
-	Patience time.Duration
+	// HangTimeout is how long the process may run or sleep before it responds.
+	HangTimeout time.Duration
 
 	pid    int
 	tape   int
@@ -41,13 +41,13 @@ type Process struct {
 	asleep     time.Duration
 }
 
-// DefaultPatience is far longer than any recorded process goes between two questions.
-const DefaultPatience = 20 * time.Second
+// DefaultHangTimeout is far longer than any recorded process goes between two questions.
+const DefaultHangTimeout = 20 * time.Second
 
 // Start makes a process from an image, and returns it with the question that it is asking.
 // If the image and the binary are at fault, the error wraps ErrUnfit.
 func Start(ctx context.Context, b *Binary, image io.Reader) (*Process, abi.Record, error) {
-	p := &Process{Patience: DefaultPatience, moved: true}
+	p := &Process{HangTimeout: DefaultHangTimeout, moved: true}
 	// The image goes on the tape as it is read. Were it cut short, the process would wait for ever.
 	pages, err := format.NewImageReader(io.TeeReader(image, &p.out))
 	if err != nil {

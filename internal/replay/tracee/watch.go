@@ -19,7 +19,7 @@ func (f *Failure) Error() string { return f.What }
 // tick is how often a process that owes a record is watched.
 const tick = 250 * time.Millisecond
 
-// watch fails once the tape has stood still for longer than Patience. Only the time that the
+// watch fails once the tape has stood still for longer than HangTimeout. Only the time that the
 // process spends computing or asleep counts, so a busy or suspended machine never makes a divergence.
 func (p *Process) watch() error {
 	if p.moved {
@@ -30,13 +30,13 @@ func (p *Process) watch() error {
 	if p.stillSince < 0 {
 		p.stillSince = used
 	}
-	if used-p.stillSince > p.Patience {
+	if used-p.stillSince > p.HangTimeout {
 		return &Failure{"the process spun, and never asked its next question"}
 	}
 	if p.sleeps() {
 		p.asleep += tick
 	}
-	if p.asleep > p.Patience {
+	if p.asleep > p.HangTimeout {
 		return &Failure{"the process slept, and never asked its next question"}
 	}
 	return nil

@@ -3,9 +3,8 @@ package baseline
 import (
 	"maps"
 
-	"golang.org/x/sys/unix"
-
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -27,17 +26,17 @@ func (st *student) readAhead(w *window.Window) error {
 		r := &c.Record
 		switch o := reading[r.FD]; {
 		case r.Kind != abi.Read && r.Kind != abi.Write && r.Kind != abi.Syscall && r.Kind != abi.Pending:
-		case r.Op == unix.SYS_CLOSE:
+		case r.Op == kernel.SysClose:
 			delete(reading, r.FD)
 			delete(files, r.FD)
-		case r.Op == unix.SYS_DUP || r.Op == unix.SYS_DUP2 || r.Op == unix.SYS_DUP3: // a descriptor may now be another file's
+		case r.Op == kernel.SysDup || r.Op == kernel.SysDup2 || r.Op == kernel.SysDup3: // a descriptor may now be another file's
 			return c.Err()
-		case IsWrite(r.Op) || r.Op == unix.SYS_FTRUNCATE: // later reads would show a change that the rerun has not made
+		case IsWrite(r.Op) || r.Op == kernel.SysFtruncate: // later reads would show a change that the rerun has not made
 			maps.DeleteFunc(reading, func(_ int32, o *Opening) bool { return o.File == files[r.FD] })
 		case r.Kind == abi.Pending || r.Result < 0:
 		case IsOpen(r.Op):
 			files[int32(r.Result)] = abi.FileID(r.Offset)
-		case o != nil && r.Op == unix.SYS_LSEEK:
+		case o != nil && r.Op == kernel.SysLseek:
 			o.position = r.Result
 		case o != nil && IsRead(r.Op):
 			o.readUnknown(r)

@@ -29,28 +29,28 @@ func (b *Burst) Pass(r *abi.Record) {
 	}
 }
 
-// A hitch is a long step at a known place in a burst.
-type hitch struct {
+// A longStep is a long step at a known place in a burst.
+type longStep struct {
 	woke, until int64
 	place       uint64
 }
 
-// noteHitch is told how long the step to r took.
-func (t *Tempo) noteHitch(r *abi.Record, took int64) {
+// noteLongStep is told how long the step to r took.
+func (t *Tempo) noteLongStep(r *abi.Record, took int64) {
 	const (
 		long = sameTime / 2
 		// Past these, the process is busy or computing, and a place says less than a time does.
 		steps, preemptions = 64, 4
 	)
 	if place := t.burst.place(r.Seq); took > long && place <= steps && t.burst.preemptions <= preemptions {
-		t.hitches = append(t.hitches, hitch{t.burst.woke, r.Time, place})
+		t.longSteps = append(t.longSteps, longStep{t.burst.woke, r.Time, place})
 	}
 }
 
 // HeldUntil is when an event came, if a long step led to its place in a recorded burst that began at about the same time. Otherwise it is 0.
 func (t *Tempo) HeldUntil(b Burst, seq uint64) (until int64) {
-	i := sort.Search(len(t.hitches), func(i int) bool { return t.hitches[i].woke >= b.woke-sameTime })
-	for _, h := range t.hitches[i:] {
+	i := sort.Search(len(t.longSteps), func(i int) bool { return t.longSteps[i].woke >= b.woke-sameTime })
+	for _, h := range t.longSteps[i:] {
 		if h.woke > b.woke+sameTime {
 			break
 		}
@@ -61,11 +61,11 @@ func (t *Tempo) HeldUntil(b Burst, seq uint64) (until int64) {
 	return until
 }
 
-// LastHitch is when the last long step ended, in a recorded burst that began at about the same time. It is 0 if there was none.
-func (t *Tempo) LastHitch(b Burst) int64 {
-	i := sort.Search(len(t.hitches), func(i int) bool { return t.hitches[i].woke > b.woke+sameTime })
-	if i == 0 || t.hitches[i-1].woke < b.woke-sameTime {
+// LastLongStep is when the last long step ended, in a recorded burst that began at about the same time. It is 0 if there was none.
+func (t *Tempo) LastLongStep(b Burst) int64 {
+	i := sort.Search(len(t.longSteps), func(i int) bool { return t.longSteps[i].woke > b.woke+sameTime })
+	if i == 0 || t.longSteps[i-1].woke < b.woke-sameTime {
 		return 0
 	}
-	return t.hitches[i-1].until
+	return t.longSteps[i-1].until
 }

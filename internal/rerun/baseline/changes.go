@@ -4,9 +4,8 @@ import (
 	"slices"
 	"sort"
 
-	"golang.org/x/sys/unix"
-
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // A Change is a call by which the live run changed a file or a name, at or after the start of a rerun.
@@ -21,7 +20,7 @@ type Change struct {
 
 // IsLink reports whether a call makes a name that is no new file or folder: a hard or a symbolic link, or a node such as a FIFO.
 func IsLink(op abi.Op) bool {
-	return slices.Contains([]abi.Op{unix.SYS_LINKAT, unix.SYS_SYMLINKAT, unix.SYS_MKNODAT, unix.SYS_LINK, unix.SYS_SYMLINK, unix.SYS_MKNOD}, op)
+	return slices.Contains([]abi.Op{kernel.SysLinkat, kernel.SysSymlinkat, kernel.SysMknodat, kernel.SysLink, kernel.SysSymlink, kernel.SysMknod}, op)
 }
 
 // noteChange keeps r if it may have changed a file or a name. The opening is that of its descriptor, if any.
@@ -31,27 +30,28 @@ func (st *student) noteChange(r *abi.Record, o *Opening) {
 	}
 	c, id := Change{Seq: r.Seq, Time: r.Time, Op: r.Op}, o.FileID()
 	switch r.Op {
-	case unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_RMDIR, unix.SYS_MKDIR, unix.SYS_MKDIRAT,
-		unix.SYS_LINKAT, unix.SYS_SYMLINKAT, unix.SYS_MKNODAT, unix.SYS_LINK, unix.SYS_SYMLINK, unix.SYS_MKNOD:
+	case kernel.SysRename, kernel.SysRenameat, kernel.SysRenameat2, kernel.SysUnlink, kernel.SysUnlinkat, kernel.SysRmdir, kernel.SysMkdir, kernel.SysMkdirat,
+		kernel.SysLinkat, kernel.SysSymlinkat, kernel.SysMknodat, kernel.SysLink, kernel.SysSymlink, kernel.SysMknod:
 		c.Digest, st.lastChangeBy[r.Digest] = r.Digest, r.Seq
 		st.nameChanges = append(st.nameChanges, c)
 		return
-	case unix.SYS_OPEN, unix.SYS_OPENAT:
+	case kernel.SysOpen, kernel.SysOpenat:
 		if r.Sent > 0 { // otherwise the file is empty, and the call may have made or truncated it
 			return
 		}
 		c.Digest, id = r.Digest, abi.FileID(r.Offset)
 		st.lastChangeBy[r.Digest] = r.Seq
-	case unix.SYS_WRITE, unix.SYS_WRITEV:
+	case kernel.SysWrite, kernel.SysWritev:
 		if o != nil {
 			c.Keeps = o.Size
 		}
-	case unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FTRUNCATE:
+	case kernel.SysPwrite, kernel.SysPwritev, kernel.SysFtruncate:
 	default:
 		return
 	}
 	if id != 0 {
 		st.fileChanges[id] = append(st.fileChanges[id], c)
+		st.noteUnannounced(id, c)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // A socket can have several descriptors, as after net.TCPConn.File or net.FileListener. They share one Opening.
@@ -35,13 +36,13 @@ func (o *Opening) WasRead() bool { return o.lastRead != 0 }
 
 // isDup reports whether a call duplicates its descriptor. Only the digest shows the command of fcntl.
 func isDup(r *abi.Record) bool {
-	if r.Op == unix.SYS_FCNTL {
+	if r.Op == kernel.SysFcntl {
 		return r.Digest == fcntlDigest(r.FD, unix.F_DUPFD_CLOEXEC) || r.Digest == fcntlDigest(r.FD, unix.F_DUPFD)
 	}
-	return r.Op == unix.SYS_DUP || r.Op == unix.SYS_DUP2 || r.Op == unix.SYS_DUP3
+	return r.Op == kernel.SysDup || r.Op == kernel.SysDup2 || r.Op == kernel.SysDup3
 }
 
-// fcntlDigest is that of a command whose argument is 0.
+// fcntlDigest is the digest of an fcntl command whose argument is 0.
 func fcntlDigest(fd int32, command uint64) uint32 {
 	var args [6 * 8]byte
 	binary.LittleEndian.PutUint64(args[:], uint64(fd))

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -33,7 +34,7 @@ func (c *course) join(lives []*Life) {
 
 	for _, o := range all {
 		if o.Outside() {
-			o.converse()
+			o.splitIntoExchanges()
 		} else {
 			if o.Peer != nil && o.Conn != 0 {
 				o.Life.readers[o.Conn] = append(o.Life.readers[o.Conn], o.Peer)
@@ -74,7 +75,7 @@ func (c *course) findStalls(o *Opening) {
 	for _, r := range o.receipts {
 		sender := c.lives[r.sender]
 		if w := sender.Writes[r.write]; w.From != nil && sender.Process.Cluster == o.Life.Process.Cluster {
-			o.Life.Tempo.overslept(r.wait, w.Time+quickest)
+			o.Life.Tempo.noteLateWakeup(r.wait, w.Time+quickest)
 		}
 	}
 }
@@ -91,10 +92,20 @@ func joinQuiet(all []*Opening) {
 	delete(byConn, 0)
 	delete(byAddress, "")
 	for _, o := range all {
-		if client := cmp.Or(byConn[o.Conn], byAddress[Address(o.Remote)]); client != nil && !o.Dialled() && o.Traits&abi.IsTagged != 0 {
+		client := byConn[o.Conn]
+		if namesake := byAddress[Address(o.Remote)]; client == nil && namesake != nil && o.mayComeFrom(namesake.Life) {
+			client = namesake
+		}
+		if client != nil && !o.Dialled() && o.Traits&abi.IsTagged != 0 {
 			pair(o, client)
 		}
 	}
+}
+
+// mayComeFrom reports whether no tag names another client than l. A machine gives one port to connections with different servers.
+func (o *Opening) mayComeFrom(l *Life) bool {
+	named := cmp.Or(format.ProcessID(o.Descriptor.Peer), cmp.Or(o.Correspondents...))
+	return named == 0 || named == l.Process.ID
 }
 
 func pair(a, b *Opening) {
@@ -116,8 +127,8 @@ func (o *Opening) Outside() bool {
 	return o.Type == abi.Stream && o.Peer == nil
 }
 
-// converse cuts a connection's writes and reads into exchanges.
-func (o *Opening) converse() {
+// splitIntoExchanges cuts a connection's writes and reads into exchanges.
+func (o *Opening) splitIntoExchanges() {
 	var x *Exchange
 	var peeked int64
 	for _, s := range o.steps {

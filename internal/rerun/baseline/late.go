@@ -10,7 +10,7 @@ import (
 // Hello is lost. A read that names its write shows that both ends had counted every byte before it. So if both
 // ends were opened in the logs, the earlier reads took the earlier writes' bytes, in order, as unlinked reads do.
 
-// noteLink is told of each read.
+// noteLink is called for each read.
 func (o *Opening) noteLink(r *abi.Record) {
 	if o.firstLinked == 0 && r.Kind == abi.Read && r.Flags&abi.Tagged != 0 {
 		o.firstLinked, o.firstNamed = r.Seq, r.Sent

@@ -5,12 +5,11 @@ import (
 	"slices"
 	"sort"
 
-	"golang.org/x/sys/unix"
-
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -32,7 +31,7 @@ type streamWrite struct{ seq, start, end uint64 }
 // A streamRead is where in the stream a read ended, and the write that the table gives for that byte.
 type streamRead struct{ end, write uint64 }
 
-// pairConnections finds those connections that both ends' counts of bytes bear out.
+// pairConnections finds those connections that both ends' counts of bytes confirm.
 func (c *course) pairConnections(w *window.Window, lives []*Life) error {
 	if !w.Corrected() {
 		return nil
@@ -81,14 +80,14 @@ func (c *course) readPairedEnds(w *window.Window, l *Life) (map[uint64]*pairedEn
 						*endOf(d.FD, d.Conn) = pairedEnd{counted: d.Traits&abi.IsCounted != 0, irregular: d.Heard != 0, sent: d.Sent, received: d.Received}
 					}
 				}
-			case r.Op == unix.SYS_CLOSE:
+			case r.Op == kernel.SysClose:
 				delete(byFD, r.FD)
 			case format.IsBlockingRead(r) && byFD[r.FD] != nil:
 				byFD[r.FD].irregular = true
 			case r.Conn == 0:
-			case r.Op == unix.SYS_CONNECT:
+			case r.Op == kernel.SysConnect:
 				endOf(r.FD, r.Conn).counted = true
-			case r.Op == unix.SYS_ACCEPT4:
+			case r.Op == kernel.SysAccept4:
 				endOf(int32(r.Result), r.Conn).counted = true
 			case r.Kind == abi.Read || r.Kind == abi.Write:
 				endOf(r.FD, r.Conn).take(c.links, s, r)
@@ -142,7 +141,7 @@ func (l *Life) AsLinked(r *abi.Record) *abi.Record {
 	linked.Conn, linked.Peer = pair.ClientConn, uint64(pair.Peer)
 	if r.Kind == abi.Read {
 		linked.Flags |= abi.Unlinked
-	} else if r.Op != unix.SYS_CONNECT {
+	} else if r.Op != kernel.SysConnect {
 		linked.Flags |= abi.Tagged
 	}
 	return &linked

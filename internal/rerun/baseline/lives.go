@@ -24,7 +24,7 @@ func Absent(w *window.Window, from, until int64) (absent []*window.Process) {
 }
 
 // Lives returns those that such a rerun must run. They begin with the epoch in which the earliest of them then is, since those
-// segments need nothing older. None may have a gap that the window does not list, for nothing says what became of its connections there.
+// segments need nothing older. None may have a hole that is not a listed gap, for nothing says what became of its connections there.
 func Lives(w *window.Window, from, until int64) (lives []*Life, err error) {
 	first, absent := firstEpoch(w, from), Absent(w, from, until)
 	for _, p := range w.Processes {
@@ -36,7 +36,7 @@ func Lives(w *window.Window, from, until int64) (lives []*Life, err error) {
 			if s.Epoch < first || s.From > until {
 				continue
 			}
-			if n := len(segments); !s.IsExact() || n > 0 && segments[n-1].Next != s && s.From <= from && w.Lacks(p, segments[n-1].To, s.From) {
+			if n := len(segments); !s.IsExact() || n > 0 && segments[n-1].Next != s && s.From <= from && isLeftOut(w, segments[n-1], s) {
 				segments = nil // it begins again after the gap
 			}
 			if n := len(segments); vanishes(s, from) || n > 0 && segments[n-1].Next != s {
@@ -55,6 +55,15 @@ func Lives(w *window.Window, from, until int64) (lives []*Life, err error) {
 		}
 	}
 	return lives, nil
+}
+
+// isLeftOut reports whether the window lists the events between two segments of a process as missing, or only has no need of them.
+// It holds an old epoch's segment for a peer that has taken no checkpoint since, and not the epochs that follow.
+func isLeftOut(w *window.Window, before, after *window.Segment) bool {
+	between := func(h window.Hole) bool {
+		return h.ID == after.Process.ID && h.Last > before.Last && h.First < after.First
+	}
+	return w.Lacks(after.Process, before.To, after.From) || after.Epoch > before.Epoch+1 && !slices.ContainsFunc(w.Holes, between)
 }
 
 // firstEpoch is the latest epoch that leaves out only segments which are over by a time, and

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
@@ -94,5 +95,31 @@ func TestNoRerunCrossesAHole(t *testing.T) {
 	w := b.Finish(window.Plan(b.Summaries(), window.Span{From: soon.Time, To: soon.Time}))
 	if _, err := Lives(w, soon.Time, math.MaxInt64); err == nil || !strings.Contains(err.Error(), "too soon after a hole") {
 		t.Errorf("a change in the epoch of the hole: %v", err)
+	}
+}
+
+// A window has the epoch of a paused process's last checkpoint, and leaves out the others' next epochs. That was once taken for a hole.
+func TestEpochsThatAWindowLeavesOutAreNoHole(t *testing.T) {
+	b := windowtest.New(t)
+	busy, paused := b.Start("busy", 1), b.Start("paused", 1)
+	busy.Write(paused, "before").Read()
+	var leftOut []uint64
+	for epoch := int64(2); epoch < 5; epoch++ {
+		leftOut = append(leftOut, busy.Checkpoint(epoch).Seq)
+		busy.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
+	}
+	latest := busy.Checkpoint(5)
+	change := busy.Write(paused, "after").Read()
+	holds := func(id format.ProcessID, checkpoint uint64) bool {
+		return id != busy.ID || !slices.Contains(leftOut, checkpoint)
+	}
+	w := b.Finish(window.Plan(b.Summaries(), window.Span{From: latest.Time, To: change.Time, Sealed: true, Holds: holds}))
+
+	lives, err := Lives(w, change.Time, w.To)
+	if err != nil || len(lives) != 2 {
+		t.Fatalf("it runs %d lives: %v", len(lives), err)
+	}
+	if a, b := lives[0].Segments[0].Epoch, lives[1].Segments[0].Epoch; a != 5 || b != 1 {
+		t.Errorf("the lives begin in epochs %d and %d, want 5 and 1", a, b)
 	}
 }

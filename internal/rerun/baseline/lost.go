@@ -9,7 +9,7 @@ import (
 // The two ends of a connection begin at checkpoints that were taken at different times. Tags say which bytes were
 // then in flight, or had been read already. Where tags were lost, the checkpoints' counts of bytes say it.
 
-// An earlyWrite is one that its reader may have read before its checkpoint.
+// An earlyWrite is a write that its reader may have read before its checkpoint.
 type earlyWrite struct{ seq, start, end uint64 }
 
 func (o *Opening) noteEarlyWrite(r *abi.Record) {

@@ -9,6 +9,8 @@ import (
 
 // Offloading is what a log says of the goroutines that computed on other threads.
 type Offloading struct {
+	Firsts []uint64 // the events that are marked abi.FirstOffloaded
+
 	stretches []Stretch // in the order of their ends
 	settings  []setting
 }
@@ -20,6 +22,15 @@ type Stretch struct {
 	End      uint64 // the Poll that told of it
 	From, To int64
 	stalled  int64 // how much of that the process stood still for
+	short    bool  // it computed for under abi.ShortStretchTime, and the rest was spent waiting for a thread
+}
+
+// computed bounds the time that its checks took.
+func (s Stretch) computed() int64 {
+	if s.short {
+		return min(s.To-s.From, abi.ShortStretchTime)
+	}
+	return s.To - s.From - s.stalled
 }
 
 type setting struct {
@@ -28,19 +39,22 @@ type setting struct {
 	value abi.Offload
 }
 
-func (st *student) noteOffloading(poll *abi.Record) {
+func (st *student) noteOffloading(r *abi.Record) {
 	var limit uint64
 	o := &st.Offloading
-	for i := range poll.WakeupCount() {
-		switch step, slot, value := poll.Wakeup(i).OffloadStep(); step {
+	if r.Flags&abi.FirstOffloaded != 0 && r.Time <= st.until {
+		o.Firsts = append(o.Firsts, r.Seq)
+	}
+	for i := range r.WakeupCount() {
+		switch step, slot, value := r.Wakeup(i).OffloadStep(); step {
 		case abi.OffloadSet:
-			o.settings = append(o.settings, setting{poll.Seq, poll.Time, abi.Offload(value)})
+			o.settings = append(o.settings, setting{r.Seq, r.Time, abi.Offload(value)})
 		case abi.StretchRan:
 			limit = value
 		case abi.StretchRejoins:
-			s := Stretch{Slot: slot, Limit: limit, End: poll.Seq, From: poll.Time - int64(value), To: poll.Time}
-			if s.stalled = o.unexplained(s); s.stalled > 0 && poll.Op == abi.OpWait && poll.Time >= st.from {
-				st.Tempo.overslept(st.wait, s.To-s.stalled)
+			s := Stretch{Slot: slot, Limit: limit, End: r.Seq, From: r.Time - int64(value), To: r.Time, short: value&abi.ShortStretch != 0}
+			if s.stalled = o.unexplained(s); s.stalled > 0 && r.Op == abi.OpWait && r.Time >= st.from {
+				st.Tempo.noteLateWakeup(st.wait, s.To-s.stalled)
 			}
 			o.stretches = append(o.stretches, s)
 			limit = 0 // a rerun's own stretches have none here, since they ran at an earlier Poll
@@ -90,7 +104,7 @@ func (o *Offloading) Rate(at int64) (time, checks int64) {
 	i := sort.Search(len(o.stretches), func(i int) bool { return o.stretches[i].To >= at })
 	for _, s := range o.stretches[max(i-near, 0):min(i+near, len(o.stretches))] {
 		if s.Limit > 0 {
-			time, checks = time+s.To-s.From-s.stalled, checks+int64(s.Limit)
+			time, checks = time+s.computed(), checks+int64(s.Limit)
 		}
 	}
 	if time == 0 {

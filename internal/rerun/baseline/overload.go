@@ -1,21 +1,24 @@
 package baseline
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"reprise.dev/reprise/internal/window"
 )
 
-// An Overload is some seconds in a row, for most of each of which a process was stalled.
+// An Overload is a run of consecutive seconds in each of which a recorded process was mostly stalled.
 //
-// A rerun holds it to the same tempo, so it falls about as far behind. But behind it is a queue, in
-// which the model's small errors add up. Which requests time out, and who wins a race, is then chance.
+// A rerun reproduces those stalls, so the process builds up about the same queue of requests. But the model's small
+// timing errors add up in that queue, so the rerun cannot predict which requests time out or win a race.
 type Overload struct {
 	Process string        `json:"process"` // the one that had the longest
 	From    time.Time     `json:"from"`
 	For     time.Duration `json:"for_ns"`
 	Others  int           `json:"others"` // how many more processes had one
+	// Began has the start of each process's first overload, in µs.
+	Began map[string]int64 `json:"-"`
 }
 
 func (o *Overload) String() string {
@@ -29,33 +32,35 @@ func (o *Overload) String() string {
 // These are in µs; journal/rerun-overload.md has the recordings that they come from.
 const (
 	second  = 1_000_000
-	starved = second * 3 / 4 // how much of each second
-	// longestWait is the longest stall that may be a wait for a core. The rest are pauses, which a rerun copies well.
+	starved = second * 3 / 4 // a second counts towards an overload if the process was stalled for this much of it
+	// longestWait is the longest stall that may be a wait for a core. Longer ones are pauses, which a rerun reproduces well.
 	longestWait = 2 * second
 )
 
-// LongestOverload returns that of studied lives which touches the stretch between two times, or nil.
+// LongestOverload returns the longest overload that overlaps the time between from and until, or nil.
+// The lives' logs must have been read already, so that each has its Tempo.
 func LongestOverload(lives []*Life, from, until int64) *Overload {
 	var longest Overload
-	overloaded := 0
+	firsts := map[string]int64{}
 	for _, l := range lives {
-		began, lasted := l.Tempo.overload(from, until)
+		first, began, lasted := l.Tempo.overload(from, until)
 		if lasted > 0 {
-			overloaded++
+			firsts[l.Process.Name] = cmp.Or(firsts[l.Process.Name], first)
 		}
 		if lasted > longest.For.Microseconds() {
 			longest = Overload{Process: l.Process.Name, From: window.Time(began), For: time.Duration(lasted) * time.Microsecond}
 		}
 	}
-	if overloaded == 0 {
+	if len(firsts) == 0 {
 		return nil
 	}
-	longest.Others = overloaded - 1
+	longest.Others, longest.Began = len(firsts)-1, firsts
 	return &longest
 }
 
-// overload is LongestOverload for one process. Its margins count, so that a short rerun in the midst of a long one is no way round.
-func (t *Tempo) overload(from, until int64) (began, lasted int64) {
+// overload is LongestOverload for one process, and also returns when its first overload began.
+// An overload's length includes its time outside from and until, so a short rerun does not hide a long overload.
+func (t *Tempo) overload(from, until int64) (first, began, lasted int64) {
 	var stalled []int64 // in each second
 	for _, s := range t.stalls {
 		for at := max(s.From, t.from); at < s.To && s.To-s.From <= longestWait; {
@@ -70,13 +75,13 @@ func (t *Tempo) overload(from, until int64) (began, lasted int64) {
 		if end += second; long < starved {
 			start = end
 		} else if end-start > lasted && end > from && start < until {
-			began, lasted = start, end-start
+			first, began, lasted = cmp.Or(first, start), start, end-start
 		}
 	}
-	return began, lasted
+	return first, began, lasted
 }
 
-// MostStalled returns the most of any one second for which one of some studied lives stood still.
+// MostStalled returns the most time for which any of the lives was stalled within one second.
 func MostStalled(lives []*Life) time.Duration {
 	var most int64
 	for _, l := range lives {

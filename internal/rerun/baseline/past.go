@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/rerun/sparse"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -58,6 +59,9 @@ type Life struct {
 	Supplied map[links.Link][]byte
 	// Said has the bytes of its writes to outside servers and to proxies, by event. Only a replay can tell them.
 	Said map[uint64][]byte
+	// LastStores has, for each file, the last event after the change that gave it pages to store to.
+	LastStores map[abi.FileID]uint64
+	mapped     map[abi.FileID]*mappedHistory
 	// Spared is the first recorded input that a fault of the rerun cannot reach for want of a tag, or nil.
 	Spared *Spared
 	// Diverges is where a replay of the segment that it resumes in leaves the recording, after a goroutine was offloaded. Otherwise it is 0.
@@ -95,12 +99,13 @@ type Spared struct {
 	Time       int64
 }
 
-// A Delivery is that of an RPC message.
+// A Delivery is the delivery of an RPC message.
 type Delivery struct {
 	Place
 	Seq, Peer uint64
 	Time      int64
 	Method    uint32 // a checksum
+	Digest    uint32 // of its bytes
 	Origin    int64  // what the random numbers of its handler follow from
 }
 
@@ -132,6 +137,10 @@ type Opening struct {
 	OpenedAt       int64
 	ClosedAt       int64  // or 0
 	Local, Remote  []byte // as the kernel lays them out
+
+	// Correspondents are the processes that have sent it something; 0 stands for an outside client. Cut is set if none of them runs.
+	Correspondents []format.ProcessID
+	Cut            bool
 
 	Copies []int32 // its other descriptors at the checkpoint
 	// Sharded is set if it accepted through several of those. They may then be separate listeners that share a port.
@@ -218,7 +227,7 @@ type Input struct {
 	Measured        int64 // the most that a peek before it returned
 }
 
-// A Write is one to a recorded peer. Those on a stream that are far from the change are not listed.
+// A Write is a write to a recorded peer. Those on a stream that are far from the change are not listed.
 type Write struct {
 	Time   int64
 	From   *Opening // nil, with no Time, if only its reading was near the change
@@ -315,7 +324,7 @@ func (o *Opening) OpenAt(time int64) bool {
 	return o.OpenedAt <= time && (o.ClosedAt == 0 || time < o.ClosedAt) && (!o.Life.Ends || time <= o.Life.LastAt)
 }
 
-// FileID is that of the file that o is open on, or 0 if o is nil.
+// FileID is the id of the file that o is open on, or 0 if o is nil.
 func (o *Opening) FileID() abi.FileID {
 	if o == nil {
 		return 0
@@ -346,7 +355,7 @@ func (l *Life) Duration(op abi.Op) int64 { return Median(l.durations[op]) }
 // MostlyBlocked reports whether at least half of the calls of a kind blocked.
 func (l *Life) MostlyBlocked(op abi.Op) bool { return len(l.durations[op]) >= l.immediate[op] }
 
-// Median is that of sorted values, or 0 if there are none.
+// Median returns the median of sorted values, or 0 if there are none.
 func Median(sorted []int64) int64 {
 	if len(sorted) == 0 {
 		return 0

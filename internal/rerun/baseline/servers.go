@@ -38,6 +38,7 @@ type Transcript struct {
 	Read, Written []Chunk
 	Fields        []string // the names and values of the headers that were written, in plain
 	FieldsRead    []string // and of those that were read
+	Decrypted     []Chunk  // of an outside client's TLS records; each has the number of the event before it
 }
 
 // A Chunk is one read or write.

@@ -10,11 +10,11 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -138,6 +138,8 @@ func (st *student) noteTiming(r *abi.Record) {
 func (st *student) read(r *abi.Record) {
 	st.noteTiming(r)
 	st.Headers.take(r)
+	st.noteOffloading(r)
+	st.notePeer(r)
 	if format.IsAnswer(r) {
 		st.toldAt = r.Time
 	}
@@ -169,18 +171,17 @@ func (st *student) read(r *abi.Record) {
 	case abi.Pending:
 		st.pending[r.Result] = *r
 		st.noteJob(r)
-		if r.Op == unix.SYS_READ && r.Flags&abi.Late == 0 {
+		if r.Op == kernel.SysRead && r.Flags&abi.Late == 0 {
 			st.opening(r).Blocks = true
 		}
-		if r.Op == unix.SYS_CLOSE {
+		if r.Op == kernel.SysClose {
 			st.syscall(r)
 		}
 	case abi.Poll:
 		st.poll(r)
-		st.noteOffloading(r)
 	case abi.Send, abi.Deliver:
 		if r.Kind == abi.Deliver && r.Time >= st.change && r.Time <= st.until {
-			st.Deliveries = append(st.Deliveries, Delivery{PlaceOf(r, st.open[r.FD]), r.Seq, r.Peer, r.Time, crc32.ChecksumIEEE(r.Data), cmp.Or(r.Result, int64(r.Seq))})
+			st.Deliveries = append(st.Deliveries, Delivery{PlaceOf(r, st.open[r.FD]), r.Seq, r.Peer, r.Time, crc32.ChecksumIEEE(r.Data), r.Digest, cmp.Or(r.Result, int64(r.Seq))})
 		}
 		const http1 = 1 << 31 // and even; see package rpc
 		if stream := r.Stream >> 32; r.FD >= 0 && (stream&http1 == 0 || stream%2 == 1) {
@@ -273,178 +274,4 @@ func (st *student) opening(r *abi.Record) *Opening {
 		return o
 	}
 	return st.add(r.FD, abi.Device, &abi.Record{Seq: st.closedAt[r.FD], Time: r.Time})
-}
-
-// IsOpen reports whether a call opens a file.
-func IsOpen(op abi.Op) bool { return op == unix.SYS_OPENAT || op == unix.SYS_OPEN }
-
-// IsRead reports whether a call reads a payload from a descriptor.
-func IsRead(op abi.Op) bool {
-	return slices.Contains([]abi.Op{unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG, unix.SYS_PREAD64, unix.SYS_PREADV}, op)
-}
-
-// IsWrite reports whether a call writes a payload to a descriptor.
-func IsWrite(op abi.Op) bool {
-	return slices.Contains([]abi.Op{unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_PWRITE64, unix.SYS_PWRITEV}, op)
-}
-
-// own copies a record. Its Data would otherwise keep a whole decoded chunk in memory.
-func own(r *abi.Record) abi.Record {
-	copied := *r
-	copied.Data = slices.Clone(r.Data)
-	return copied
-}
-
-func inputOf(r *abi.Record) Input {
-	in := Input{Record: own(r)}
-	in.Payload, in.Pieces, _ = abi.NextPiece(in.Data)
-	return in
-}
-
-// addressIn is the address that accept, getsockname or getpeername returned.
-func addressIn(pieces []byte) []byte {
-	address, rest, _ := abi.NextPiece(pieces)
-	if size, _, _ := abi.NextPiece(rest); len(size) == 4 {
-		return slices.Clone(address[:min(len(address), int(binary.LittleEndian.Uint32(size)))])
-	}
-	return nil
-}
-
-// Sender is the address that recvfrom or recvmsg said a datagram came from.
-func (in *Input) Sender() []byte {
-	address, _, _ := abi.NextPiece(in.Pieces)
-	return address
-}
-
-// Truncated reports whether the read is known to have left out the end of a packet or a datagram.
-func (in *Input) Truncated() bool {
-	var piece []byte
-	rest := in.Pieces
-	for range 4 { // the last of recvmsg's outputs is the control's length and the flags
-		piece, rest, _ = abi.NextPiece(rest)
-	}
-	return in.Result > int64(len(in.Payload)) || in.Op == unix.SYS_RECVMSG && len(piece) == 12 && piece[8]&unix.MSG_TRUNC != 0
-}
-
-// remark notes what else a call shows, besides what syscall makes of it.
-func (st *student) remark(r *abi.Record) {
-	o := st.open[r.FD]
-	st.noteChange(r, o)
-	st.noteTrouble(r, o)
-	st.noteCopy(r, o)
-	switch r.Op {
-	case unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FTRUNCATE:
-		if o != nil {
-			o.LastOverwrite = r.Seq
-		}
-	case unix.SYS_FLOCK, unix.SYS_FCNTL:
-		if o != nil && o.Type == abi.File {
-			o.Locks = append(o.Locks, own(r))
-		}
-	case unix.SYS_GETSOCKOPT: // after a connect, package net asks only for SO_ERROR
-		if errno, _, _ := abi.NextPiece(r.Data); o != nil && o.Refused && len(errno) == 4 {
-			o.DialErr = cmp.Or(o.DialErr, unix.Errno(binary.LittleEndian.Uint32(errno)))
-		}
-	case unix.SYS_GETRANDOM:
-		if r.Time >= st.change && r.Time <= st.until {
-			st.Randoms[r.Digest] = inputOf(r).Payload
-		}
-	}
-}
-
-func (st *student) syscall(r *abi.Record) {
-	st.remark(r)
-	switch ok := r.Result >= 0; {
-	case IsRead(r.Op):
-		if r.Kind == abi.Read && r.Flags&(abi.Tagged|abi.Peeked) == abi.Tagged && r.Offset == 0 && r.Time >= st.change && r.Time <= st.until {
-			o := st.opening(r)
-			o.Begun = append(o.Begun, r.Seq)
-		}
-		o := st.opening(r)
-		if r.Kind == abi.Read && r.Flags&abi.Peeked == 0 {
-			o.taken += uint64(r.Result)
-			o.lastRead = r.Seq
-		}
-		o.noteRefusal(r)
-		o.reads.note(r)
-		switch o.noteLink(r); {
-		case r.Flags&abi.Unlinked != 0:
-			o.unlinked = append(o.unlinked, r.Time)
-			o.read(r)
-			st.receivePaired(o, r)
-		case r.Kind == abi.Read && st.resent(r):
-			st.receive(o, r)
-		case r.Kind != abi.Read || !o.serves(r) || r.Time >= st.from && r.Time <= st.until:
-			o.read(r)
-		case r.Time < st.change: // it will never be played again
-			r.Data = nil
-			o.read(r)
-		}
-	case IsWrite(r.Op):
-		st.write(st.opening(r), r)
-	case r.Op == unix.SYS_SOCKET && ok:
-		st.add(int32(r.Result), abi.Datagrams, r) // until it is seen to connect or listen
-	case r.Op == unix.SYS_ACCEPT4 && ok:
-		listener := st.opening(r)
-		listener.noteAcceptor(r.FD)
-		o := st.add(int32(r.Result), abi.Stream, r)
-		o.Listener, o.Remote, o.Conn = listener, addressIn(r.Data), r.Conn
-		o.tag(r)
-	case r.Op == unix.SYS_CONNECT:
-		o := st.opening(r)
-		if o.Traits |= abi.IsDialled; r.Conn != 0 {
-			o.Type, o.Conn, o.DialSeq, o.Refused = abi.Stream, r.Conn, r.Seq, true
-		}
-		if o.DialDigest = r.Digest; r.Result < 0 && r.Result != -int64(unix.EINPROGRESS) {
-			o.DialErr = unix.Errno(-r.Result)
-		}
-	case r.Op == unix.SYS_LISTEN && ok:
-		st.opening(r).Type = abi.Listening
-	case r.Op == unix.SYS_GETSOCKNAME && ok:
-		st.opening(r).Local = addressIn(r.Data)
-	case r.Op == unix.SYS_GETPEERNAME && ok:
-		o := st.opening(r)
-		if o.Refused {
-			o.Connected = r.Time
-		}
-		o.Remote, o.Refused = addressIn(r.Data), false
-	case r.Op == unix.SYS_GETRANDOM:
-		if o := st.open[r.FD]; o != nil && o.Type == abi.Stream {
-			o.Randoms = append(o.Randoms, inputOf(r))
-		}
-	case r.Op == unix.SYS_CLOSE && r.Flags&abi.Collect != 0: // the descriptor was freed before the call blocked
-	case r.Op == unix.SYS_CLOSE:
-		o := st.opening(r)
-		if o.descriptors--; o.descriptors == 0 {
-			o.Closed, o.ClosedAt = r.Seq, r.Time
-		}
-		delete(st.open, r.FD)
-		st.closedAt[r.FD] = r.Seq
-	case r.Op == unix.SYS_LSEEK && ok:
-		st.opening(r).position = r.Result
-	case r.Op == unix.SYS_GETDENTS64:
-		o := st.opening(r)
-		o.Listings = append(o.Listings, own(r))
-	case r.Op == unix.SYS_FSTAT && ok:
-		if o := st.opening(r); o.Stat == nil {
-			o.Stat, _, _ = abi.NextPiece(own(r).Data)
-		}
-	case r.Op == abi.OpInstruction:
-		st.Instructions = append(st.Instructions, own(r))
-	case r.Op == abi.OpPings:
-		if o := st.opening(r); r.Result == 0 {
-			o.PingedOut = cmp.Or(o.PingedOut, o.lastRead, r.Seq)
-		}
-	case r.Op == abi.OpCleared:
-		if n := len(st.Clears); n == 0 || st.Clears[n-1].Result != r.Result {
-			st.Clears = append(st.Clears, own(r))
-		}
-	case r.Op < abi.OpClock:
-		if IsOpen(r.Op) && ok {
-			o := st.add(int32(r.Result), abi.File, r)
-			o.OpenDigest, o.File, o.Size = r.Digest, abi.FileID(r.Offset), int64(r.Sent)
-		}
-		q := question{r.Op, r.Digest}
-		st.answers[q] = append(st.answers[q], own(r))
-	}
 }

@@ -17,18 +17,18 @@ type Tempo struct {
 	stalls   []Stall  // in order
 	timeouts []Stall  // from the deadline of each wait that reached it, to the wait's end; in order
 
-	hitches []hitch // in order
-	burst   Burst   // the last
+	longSteps []longStep // in order
+	burst     Burst      // the last
 
 	slow      []slowSlice // in order
 	sinceSlow int64       // the time since the last of those, less the stalls
 }
 
-// A slowSlice is one that had few preemption checks.
+// A slowSlice is a time slice that had few preemption checks.
 type slowSlice struct {
 	Stall
-	gap        int64 // the time since the one before, less the stalls
-	collecting bool  // the garbage collector may be why
+	gap     int64 // the time since the one before, less the stalls
+	excused bool  // it is the collector's, or has as many checks as plain Go may make
 }
 
 // An effort is some steps, and the time that they took.
@@ -49,7 +49,7 @@ const (
 	sameTime    = 500     // a rerun's wait that is this near to a recorded one is taken for it
 )
 
-// Computing is how long a process is taken to compute for so many preemption checks.
+// Computing estimates how long a process computes for a number of preemption checks.
 func Computing(checks uint64) int64 { return int64(checks * SliceTime / SliceChecks) }
 
 // Pace is the time from one event to the next, at about a time.
@@ -105,7 +105,7 @@ func (t *Tempo) InAssembly(from, to int64) bool {
 	for _, s := range t.slow {
 		if s.From < from || s.To > to || s.gap > SliceTime {
 			run = 0
-		} else if !s.collecting {
+		} else if !s.excused {
 			run++
 		}
 		if run == many {
@@ -134,11 +134,13 @@ func (t *Tempo) step(since int64, r *abi.Record, until int64) {
 	}
 	const fewChecks = 64 // a goroutine that makes more than this puts more work between them
 	if r.Op == abi.OpPreempt && r.Checks <= fewChecks && took.time >= SliceTime/2 {
-		t.slow, t.sinceSlow = append(t.slow, slowSlice{Stall{since, r.Time}, t.sinceSlow, r.Flags&abi.Collecting != 0}), 0
+		const fewestInGo = 24 // sorting makes 90 checks in a slice, and 40 on a core that is shared
+		excused := r.Flags&abi.Collecting != 0 || SliceTime*int64(r.Checks) >= fewestInGo*took.time
+		t.slow, t.sinceSlow = append(t.slow, slowSlice{Stall{since, r.Time}, t.sinceSlow, excused}), 0
 	} else {
 		t.sinceSlow += min(r.Time-since, longestStep)
 	}
-	t.noteHitch(r, took.time)
+	t.noteLongStep(r, took.time)
 	if took.time > 2*longestStep {
 		t.stalls = append(t.stalls, Stall{r.Time - took.time + longestStep, r.Time})
 		took.time = longestStep
@@ -186,8 +188,8 @@ func (t *Tempo) overdue(wait Stall, deadline int64) {
 	t.stalls = append(t.stalls, Stall{max(wait.From, deadline-early), wait.To})
 }
 
-// overslept notes that a wait went on after some input had come.
-func (t *Tempo) overslept(wait Stall, came int64) {
+// noteLateWakeup notes that a wait went on after some input had come.
+func (t *Tempo) noteLateWakeup(wait Stall, came int64) {
 	if wait.From = max(wait.From, came); wait.To-wait.From > longestWaking {
 		t.stalls = append(t.stalls, wait)
 	}

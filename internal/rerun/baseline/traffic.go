@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // This file notes what the reads and writes of a log show of their openings.
@@ -75,7 +76,7 @@ func (o *Opening) read(r *abi.Record) {
 
 // advance returns where in a file a read began, and moves the position past it.
 func (o *Opening) advance(read *abi.Record) int64 {
-	if read.Op == unix.SYS_PREAD64 || read.Op == unix.SYS_PREADV {
+	if read.Op == kernel.SysPread || read.Op == kernel.SysPreadv {
 		return int64(read.Offset)
 	}
 	o.position += read.Result
@@ -94,7 +95,7 @@ func (o *Opening) learn(at int64, b []byte) {
 	o.fill(at, b)
 }
 
-// fill notes those of some bytes of a file that are not known yet.
+// fill notes the given bytes of a file, where they are not known yet.
 func (o *Opening) fill(at int64, b []byte) {
 	for len(b) > 0 {
 		known, gap := o.Known.Read(at, int64(len(b)))
@@ -121,7 +122,7 @@ func (st *student) write(o *Opening, r *abi.Record) {
 		if !o.settled && (r.Time <= st.until || !o.serves(r)) {
 			o.steps = append(o.steps, step{write: true, Input: Input{Record: *r}})
 		}
-	case r.Op == unix.SYS_WRITE || r.Op == unix.SYS_WRITEV:
+	case r.Op == kernel.SysWrite || r.Op == kernel.SysWritev:
 		o.position += r.Result
 		fallthrough
 	default:

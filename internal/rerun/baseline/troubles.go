@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // A Resource is something that the machine must provide for a call to succeed.
@@ -25,11 +26,11 @@ const (
 // ResourceOf returns what a call needs, given whether its descriptor is a file's.
 func ResourceOf(op abi.Op, fd int32, isFile bool) Resource {
 	switch op {
-	case unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_SYNC_FILE_RANGE, unix.SYS_FTRUNCATE, unix.SYS_FALLOCATE:
+	case kernel.SysFsync, kernel.SysFdatasync, kernel.SysSyncFileRange, kernel.SysFtruncate, kernel.SysFallocate:
 		return DiskWrites
-	case unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_RMDIR, unix.SYS_MKDIR, unix.SYS_MKDIRAT:
+	case kernel.SysRename, kernel.SysRenameat, kernel.SysRenameat2, kernel.SysUnlink, kernel.SysUnlinkat, kernel.SysRmdir, kernel.SysMkdir, kernel.SysMkdirat:
 		return Names
-	case unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_SOCKET, unix.SYS_ACCEPT4, unix.SYS_CONNECT, unix.SYS_PIPE2, unix.SYS_SOCKETPAIR:
+	case kernel.SysOpen, kernel.SysOpenat, kernel.SysSocket, kernel.SysAccept4, kernel.SysConnect, kernel.SysPipe2, kernel.SysSocketpair:
 		return Descriptors
 	}
 	switch {

@@ -12,7 +12,7 @@ import (
 // Preface begins a client's side of an HTTP/2 connection.
 const Preface = http2.ClientPreface
 
-// A Frame is one of HTTP/2, with a block of headers put together and decompressed.
+// A Frame is an HTTP/2 frame, with a block of headers put together and decompressed.
 type Frame struct {
 	Type   http2.FrameType
 	Stream uint32
@@ -42,6 +42,8 @@ type Decoder struct {
 	Headers
 	// Broken is set once the bytes are found not to be frames.
 	Broken bool
+	// Partial is how many of the first bytes end a frame that began before the log.
+	Partial int64
 
 	unread []byte
 	at     int64  // where those begin
@@ -53,6 +55,8 @@ func (d *Decoder) Feed(b []byte) (frames []Frame) {
 	// A frame of an unknown type is ignored. But text in another protocol reads as a huge one.
 	const headerSize, largestUnknown = 9, 1 << 14
 	d.unread = append(d.unread, b...)
+	skipped := min(max(d.Partial-d.at, 0), int64(len(d.unread)))
+	d.unread, d.at = d.unread[skipped:], d.at+skipped
 	if rest, ok := bytes.CutPrefix(d.unread, []byte(Preface)); ok {
 		d.unread, d.at = rest, d.at+int64(len(Preface))
 	}
@@ -104,7 +108,7 @@ func (d *Decoder) frame(h http2.FrameHeader, payload []byte) *Frame {
 	}
 	f, d.block = d.block, nil
 	var ok bool
-	f.Fields, f.Unknown, ok = d.decode(f.Data)
+	f.Fields, f.Unknown, ok = d.decodeWithHints(f.Data)
 	f.Data, d.Broken = nil, !ok
 	return f
 }
@@ -144,7 +148,7 @@ func Reset(code http2.ErrCode) *Frame {
 	return &Frame{Type: http2.FrameRSTStream, Data: binary.BigEndian.AppendUint32(nil, uint32(code))}
 }
 
-// Credit is a frame that lets its reader send so many more bytes.
+// Credit is a frame that lets its reader send n more bytes.
 func Credit(n int) *Frame {
 	return &Frame{Type: http2.FrameWindowUpdate, Data: binary.BigEndian.AppendUint32(nil, uint32(n))}
 }

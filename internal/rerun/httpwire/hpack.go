@@ -2,6 +2,7 @@ package httpwire
 
 import (
 	"encoding/binary"
+	"maps"
 	"regexp"
 	"strings"
 
@@ -17,6 +18,10 @@ type Headers struct {
 	Old map[int]hpack.HeaderField
 	// Shown are the names and values of the fields to come, in order and without the empty ones. It is nil if they are not known.
 	Shown []string
+	// Unshown counts the next blocks whose fields are not in Shown, since they were compressed before the log began.
+	Unshown int
+	// Hints are like Shown, but may lack any blocks at their start.
+	Hints []string
 
 	added []hpack.HeaderField
 }
@@ -81,9 +86,22 @@ func (r *blockReader) text() string {
 	return text
 }
 
+// decodeWithHints is decode, with the next Hints as the block's fields if they fit it.
+func (h *Headers) decodeWithHints(block []byte) (fields []hpack.HeaderField, unknown int, ok bool) {
+	if len(h.Hints) > 0 {
+		trial := Headers{Old: maps.Clone(h.Old), Shown: h.Hints, added: h.added}
+		if fields, _, ok = trial.decode(block); ok {
+			h.Old, h.Hints, h.added = trial.Old, trial.Shown, trial.added
+			return fields, 0, true
+		}
+	}
+	return h.decode(block)
+}
+
 // decode returns a block's fields, and how many more are not known. It reports false if the block is malformed, or disagrees with Shown.
 func (h *Headers) decode(block []byte) (fields []hpack.HeaderField, unknown int, ok bool) {
-	r := &blockReader{block, true}
+	r, shown := &blockReader{block, true}, h.Shown != nil && h.Unshown == 0
+	h.Unshown = max(h.Unshown-1, 0)
 	for len(r.rest) > 0 && r.ok {
 		first, bits := r.rest[0], 4
 		indexed, adds := first&0x80 != 0, first&0xc0 == 0x40
@@ -107,10 +125,10 @@ func (h *Headers) decode(block []byte) (fields []hpack.HeaderField, unknown int,
 		if !indexed {
 			f.Value = r.text()
 		}
-		if !known && h.Shown == nil && grpcTimeout.MatchString(f.Value) {
+		if !known && !shown && grpcTimeout.MatchString(f.Value) {
 			f.Name, known = "grpc-timeout", true
 		}
-		if h.Shown != nil {
+		if shown {
 			r.ok = r.ok && h.learn(&f, known, hasValue)
 			if old >= 0 && (!known || indexed) {
 				h.Old[old] = hpack.HeaderField{Name: f.Name, Value: f.Value, Sensitive: !indexed}

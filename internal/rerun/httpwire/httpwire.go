@@ -19,7 +19,7 @@ type Message struct {
 	Body           []byte
 }
 
-// Method returns that of a request.
+// Method returns a request's method.
 func Method(request []byte) string {
 	method, _, _ := bytes.Cut(request, []byte(" "))
 	return string(method)

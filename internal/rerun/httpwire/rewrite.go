@@ -2,6 +2,9 @@ package httpwire
 
 import (
 	"bytes"
+	"fmt"
+	"hash/crc32"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -36,14 +39,33 @@ func (r Rewrite) Apply(m *Message) (passed *Message, shown bool) {
 	return passed, shown
 }
 
-// AddsAlike reports whether the proxy set the same headers, to the same values, on two requests.
+// AddsAlike reports whether the proxy set the same headers, to the same values, on two requests. Their ids may differ.
 func (r Rewrite) AddsAlike(other Rewrite) bool {
 	for name, values := range r.Passed.Header {
-		if name != "Content-Length" && !slices.Equal(values, r.Sent.Header[name]) && !slices.Equal(values, other.Passed.Header[name]) {
+		if name != "Content-Length" && !r.addsID(name) && !slices.Equal(values, r.Sent.Header[name]) && !slices.Equal(values, other.Passed.Header[name]) {
 			return false
 		}
 	}
 	return true
+}
+
+var (
+	idHeader = regexp.MustCompile(`(?i)(request|correlation|unique)-?id$`)
+	randomID = regexp.MustCompile(`^[0-9a-f]{8}[0-9a-f-]{8,}$`)
+)
+
+// addsID reports whether a header is one in which the proxy gave the request a random id, as nginx and Envoy do.
+func (r Rewrite) addsID(name string) bool {
+	return idHeader.MatchString(name) && r.Sent.Header.Get(name) == "" && randomID.MatchString(r.Passed.Header.Get(name))
+}
+
+// RenewIDs gives a request that Apply returned ids of its own, in place of the example's. Each new request needs another number.
+func (r Rewrite) RenewIDs(passed *Message, number uint32) {
+	for name := range passed.Header {
+		if id := passed.Header.Get(name); r.addsID(name) && id == r.Passed.Header.Get(name) {
+			passed.Header.Set(name, fmt.Sprintf("%08x%s", crc32.Update(number, crc32.IEEETable, []byte(id)), id[8:]))
+		}
+	}
 }
 
 // AsRelayed returns a reply as a proxy gives it to a client whose connection it keeps open.

@@ -58,8 +58,8 @@ func (cl *client) ask(r *engine.Request, twin *step) {
 	c.at(cl.point, rank, func() {
 		if r.Unsupported != "" {
 			cl.reply(simkernel.Reply{At: c.now, Guess: fmt.Sprintf("%s got no answer: it %s", r.Text, r.Unsupported)})
-		} else {
-			c.submit(cl.line, &x.call)
+		} else if !c.order.admit(r, c.now, func() { c.submit(cl.line, &x.call) }) {
+			c.at(c.now+c.order.writeTimeout, lastRank, func() { c.order.giveUp(c.now) })
 		}
 	})
 }
@@ -67,6 +67,7 @@ func (cl *client) ask(r *engine.Request, twin *step) {
 // reach notes that the request reaches the server.
 func (x *exchange) reach() engine.Likeness {
 	c := x.client.copy
+	expired := x.expire()
 	x.doubted, x.overlap = x.doubt(), cmp.Or(x.findOverlap(), x.findReader(), x.findStall(), x.findInterrupted(), x.findQueue())
 	x.client.inTransaction = x.LeavesOpen
 	if x.FreesAll {
@@ -77,7 +78,7 @@ func (x *exchange) reach() engine.Likeness {
 	}
 	if x.twin == nil {
 		c.note(x.Request, x.Request)
-		return engine.Likeness{}
+		return engine.Likeness{Expired: expired}
 	}
 	x.inOrder = c.version(x.Subjects) == x.twin.version
 	c.note(x.Request, x.twin.Request)
@@ -86,7 +87,7 @@ func (x *exchange) reach() engine.Likeness {
 			c.expiries[subject] = append(c.expiries[subject], x)
 		}
 	}
-	return engine.Likeness{Twin: x.twin.Request, InOrder: x.inOrder}
+	return engine.Likeness{Twin: x.twin.Request, InOrder: x.inOrder, Expired: expired}
 }
 
 // stir notes that the request is not made or answered as in the recording, which may explain other answers on its connection or about its subjects.
@@ -106,7 +107,7 @@ func (x *exchange) isUnmoved() bool {
 func (x *exchange) hasCrossedClose() bool {
 	for conn, cl := range x.client.copy.clients {
 		wasClosed := closedAt(conn) < x.twin.point
-		if wasClosed != cl.closing && slices.ContainsFunc(conn.Requests, func(r *engine.Request) bool { return bearsOn(r, x.Request) }) {
+		if wasClosed != cl.closing && slices.ContainsFunc(conn.Requests, func(r *engine.Request) bool { return mayAffect(r, x.Request) }) {
 			return true
 		}
 	}
@@ -117,16 +118,32 @@ func (x *exchange) isAboutStirred() bool {
 	return slices.ContainsFunc(x.Subjects, func(subject string) bool { return x.client.copy.stirred[subject] })
 }
 
+// expire returns those of the request's subjects that this run lets expire now.
+func (x *exchange) expire() (subjects []string) {
+	c := x.client.copy
+	for _, subject := range x.Subjects {
+		d := cmp.Or(c.plan.image.Doubt(subject, c.now), c.allowForLeftOut(c.plan.failed[subject], x.Request, subject))
+		if c.run.Expire && d != nil && d.Expiry && !c.defined[subject] {
+			subjects, c.defined[subject] = append(subjects, subject), true
+		}
+	}
+	return subjects
+}
+
 // doubt returns the gravest doubt about the request's subjects, or nil.
 func (x *exchange) doubt() (gravest *engine.Doubt) {
 	c := x.client.copy
 	for _, subject := range x.Subjects {
 		for _, d := range []*engine.Doubt{c.plan.failed[subject], c.plan.image.Doubt(subject, c.now), c.spoiled[subject]} {
+			d = c.allowForLeftOut(d, x.Request, subject)
 			if d == nil || d.Initial && c.defined[subject] {
 				continue
 			}
-			if !d.Constant {
+			if !d.Constant && !d.Expiry {
 				return d
+			}
+			if gravest != nil && gravest.Expiry != d.Expiry { // neither the recorded answer nor a control settles both
+				return &engine.Doubt{Why: gravest.Why + ", and " + d.Why, Remedy: d.Remedy, Initial: true}
 			}
 			gravest = cmp.Or(gravest, d)
 		}
@@ -165,7 +182,7 @@ func (x *exchange) crossesExpiry() bool {
 // judge reports whether the recorded answer stands, and says why the answer is a guess if it is one.
 func (x *exchange) judge(a engine.Answer) (stands bool, guess *engine.Doubt) {
 	twin, doubt, image := x.twin, x.doubted, x.client.copy.plan.image
-	if later := x.doubt(); later != nil && !later.Constant { // it may have waited
+	if later := x.doubt(); later != nil && !later.Constant && (doubt == nil || !later.Expiry) { // it may have waited
 		doubt = later
 	}
 	if x.overlap != nil {
@@ -239,6 +256,7 @@ func (x *exchange) finish(a engine.Answer) {
 	unseen := cl.deliver == nil || twin != nil && twin.Answered < c.run.Change
 	if unseen && !stands && !twin.Unanswered { // its process has gone on with the recorded answer
 		stands, guess = true, mismatch(twin.Request)
+		guess.Unseen = !c.namesStory(twin.Request)
 		x.spoil(x.Subjects, guess)
 	}
 	switch {
@@ -264,6 +282,8 @@ func (x *exchange) finish(a engine.Answer) {
 func (x *exchange) noteGuess(reply *simkernel.Reply, guess *engine.Doubt) {
 	x.spoil(x.Changes, guess)
 	reply.Guess, reply.Remedy = fmt.Sprintf("the answer to %s cannot be known: %s", x.Text, guess.Why), guess.Remedy
+	reply.Asked, reply.Expiry, reply.Unseeded = x.Seq, guess.Expiry, guess.Initial
+	reply.Weak = x.client.copy.run.OnlyStory != "" && (guess.Unseen || guess.Initial)
 }
 
 // recheck doubts a recorded answer that has stood in for the copy's, if the writes that came while it was awaited are not the recorded ones.
@@ -279,7 +299,9 @@ func (x *exchange) recheck() {
 func (x *exchange) spoil(subjects []string, doubt *engine.Doubt) {
 	c := x.client.copy
 	for _, subject := range subjects {
-		c.spoiled[subject] = cmp.Or(c.spoiled[subject], doubt)
+		if earlier := c.spoiled[subject]; earlier == nil || earlier.Expiry {
+			c.spoiled[subject] = doubt
+		}
 		delete(c.defined, subject)
 	}
 }
@@ -291,7 +313,7 @@ func (cl *client) reply(r simkernel.Reply) {
 		r.Guess = "an answer differs from the recorded one in the middle of a TLS record"
 	}
 	cl.strayed = cl.strayed || len(r.Bytes) > 0
-	r.Bytes = cl.accepted.seal(cl.resumed.seal(r.Bytes))
+	r.Bytes = cl.accepted.Seal(cl.resumed.seal(r.Bytes))
 	cl.deliver(r)
 }
 

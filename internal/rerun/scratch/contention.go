@@ -69,7 +69,7 @@ func (x *exchange) findOverlap() *engine.Doubt {
 	for _, other := range c.racing {
 		begun := other.Sent+c.plan.travel[other.Conn.Process] < c.now
 		switch {
-		case !begun || other.client == x.client || x.punctual && other.punctual || !bearsOn(x.Request, other.Request):
+		case !begun || other.client == x.client || x.punctual && other.punctual || !mayAffect(x.Request, other.Request):
 		case x.mayWaitFor(other):
 			return other.mayHoldLock()
 		case other.Racy && sharedValues(x.Request, other.Request) > 0:

@@ -7,6 +7,7 @@ import (
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/simkernel"
+	"reprise.dev/reprise/internal/rerun/tlspipe"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -21,10 +22,11 @@ type Copy struct {
 	clients map[*engine.Conn]*client // of the recorded connections
 	used    map[*step]bool
 	history
+	order    order
 	racing   []*exchange // the requests on their way that a copy makes in one instant, and the real store does not
 	active   []*client   // those that have made a request, and are not closed
 	holders  []*client   // those that may still have locks from before the log
-	accepted []*acceptedTLS
+	accepted []*tlspipe.End
 	stirred  map[string]bool          // the subjects of the requests that are new or have moved
 	spoiled  map[string]*engine.Doubt // those that a guess has been written to
 }
@@ -52,7 +54,7 @@ type client struct {
 	handshake []uint64             // the recorded writes that would end its TLS handshake, if its process left in the middle
 	lastRead  *engine.Read         // the last recorded one that it has been given, or nil
 	resumed   *resumedTLS          // if the recorded connection has TLS
-	accepted  *acceptedTLS         // if the rerun has begun TLS on it
+	accepted  *tlspipe.End         // if the rerun has begun TLS on it
 }
 
 func (c *Copy) start(ctx context.Context) (err error) {
@@ -66,6 +68,7 @@ func (c *Copy) start(ctx context.Context) (err error) {
 	c.runner = &runner{server: server, offset: c.plan.image.State().Offset}
 	c.clients, c.used, c.history = map[*engine.Conn]*client{}, map[*step]bool{}, newHistory()
 	c.spoiled, c.stirred = map[string]*engine.Doubt{}, map[string]bool{}
+	c.order = newOrder(c.run.KeptInOrder, c.plan.inEffectOrder())
 	for _, conn := range c.plan.recording.Conns {
 		l := newLine(conn)
 		cl := &client{line: l, copy: c, next: len(l.past), prelude: conn.Prelude, resumed: resumeTLS(conn.Keys)}
@@ -94,7 +97,7 @@ func (c *Copy) Attach(p *window.Process, o *baseline.Opening, deliver func(simke
 			}
 		}
 	}
-	cl := &client{line: newLine(&engine.Conn{Process: p}), copy: c, deliver: deliver, left: true}
+	cl := &client{line: newLine(&engine.Conn{Process: p, OfNewBuild: c.run.Window.Process(p.ID) == nil}), copy: c, deliver: deliver, left: true}
 	cl.decode = c.plan.image.Decoder(cl.conn, nil)
 	return cl
 }
@@ -157,7 +160,7 @@ func (cl *client) Leave(seq uint64, now int64) {
 	for _, x := range o.Exchanges {
 		for _, write := range x.Asks {
 			if b := o.Life.Said[write.Seq]; write.Seq < seq {
-				cl.unsent, encrypted = append(cl.unsent, cl.resumed.openWrite(write.Seq, b)...), encrypted || isRecord(b)
+				cl.unsent, encrypted = append(cl.unsent, cl.resumed.openWrite(write.Seq, b)...), encrypted || baseline.IsTLSRecord(b)
 			} else if encrypted && write.Seq <= cl.resumed.handshakeEnd() {
 				cl.handshake = append(cl.handshake, write.Seq)
 			}
@@ -180,7 +183,7 @@ func (cl *client) Leave(seq uint64, now int64) {
 func (cl *client) Write(b []byte, write *abi.Record) {
 	cl.unsent = append(cl.unsent, cl.decrypt(b, write.Time)...)
 	for _, b := range cutAll(cl.copy.store.engine, &cl.unsent) {
-		r := &engine.Request{Conn: cl.conn, Bytes: b, Sent: write.Time, ClientClock: write.Mono + write.Wall}
+		r := &engine.Request{Conn: cl.conn, Bytes: b, Seq: write.Seq, Sent: write.Time, ClientClock: write.Mono + write.Wall}
 		cl.decode(r)
 		r.Omitted = cl.next < len(cl.conn.Requests) && cl.conn.Requests[cl.next].Omitted
 		cl.ask(r, cl.findTwin(r))

@@ -7,19 +7,21 @@ import (
 	"net"
 	"runtime"
 	"testing"
+
+	"reprise.dev/reprise/internal/rerun/tlspipe"
 )
 
 // A loop is a client's connection to a session that echoes its data.
 type loop struct {
 	net.Conn
-	server  *acceptedTLS
+	server  *tlspipe.End
 	replies bytes.Buffer
 }
 
 func (l *loop) Read(b []byte) (int, error) { return l.replies.Read(b) }
 
 func (l *loop) Write(b []byte) (int, error) {
-	l.replies.Write(l.server.seal(l.server.open(b)))
+	l.replies.Write(l.server.Seal(l.server.Open(b)))
 	return len(b), nil
 }
 
@@ -29,10 +31,10 @@ func TestANewSessionWorksUnlessItsClientVerifiesTheCertificate(t *testing.T) {
 		client := tls.Client(l, &tls.Config{ServerName: "store", InsecureSkipVerify: !verifies})
 		_, err := client.Write([]byte("ping"))
 		echo, _ := io.ReadAll(io.LimitReader(client, 4)) // the comparison tells
-		if (string(echo) != "ping") != verifies || (l.server.err != nil) != verifies {
-			t.Errorf("verifying %v: the client has %q, %v, and the server %v", verifies, echo, err, l.server.err)
+		if (string(echo) != "ping") != verifies || (l.server.Err != nil) != verifies {
+			t.Errorf("verifying %v: the client has %q, %v, and the server %v", verifies, echo, err, l.server.Err)
 		}
-		l.server.stop()
+		l.server.Close()
 	}
 }
 
@@ -51,5 +53,5 @@ func TestANewSessionMayBeUsedAndEndedOnAnyThread(t *testing.T) {
 	if echo, _ := io.ReadAll(io.LimitReader(client, 4)); string(echo) != "ping" { // the comparison tells
 		t.Errorf("the client has %q, %v", echo, err)
 	}
-	l.server.stop()
+	l.server.Close()
 }

@@ -94,7 +94,7 @@ func (r *rehearsal) send(s *step) {
 	}
 	r.flying = append(r.flying, s)
 	r.at(point, 0, func() { r.try(s) })
-	r.at(s.Answered-1, 1, func() { r.insist(s) })
+	r.at(s.Answered-1, 1, func() { r.forcePlacement(s) })
 	r.at(s.Finished-1, 2, func() { r.release(s) })
 	r.at(s.Finished-1, lastRank, func() { s.lastVersion = r.version(s.Subjects) })
 }
@@ -116,7 +116,7 @@ func (r *rehearsal) try(s *step) {
 		r.try(r.steps[first])
 	}
 	if s.Index > 0 {
-		r.insist(r.steps[s.Conn.Requests[s.Index-1]])
+		r.forcePlacement(r.steps[s.Conn.Requests[s.Index-1]])
 	}
 
 	c := &call{Request: s.Request, clock: s.StoreClock}
@@ -137,7 +137,7 @@ func (r *rehearsal) try(s *step) {
 		r.place(s)
 	}
 	for _, read := range slices.Clone(r.flying) {
-		if read.call != nil && bearsOn(s.Request, read.Request) {
+		if read.call != nil && mayAffect(s.Request, read.Request) {
 			r.try(read)
 		}
 	}
@@ -149,8 +149,8 @@ func (r *rehearsal) place(s *step) {
 	r.flying = slices.DeleteFunc(r.flying, func(other *step) bool { return other == s })
 }
 
-// insist places a request now, with the best answer that the writes in flight can give it. A nil one is in the image already.
-func (r *rehearsal) insist(s *step) {
+// forcePlacement places a request now, with the best answer that the writes in flight can give it. A nil one is in the image already.
+func (r *rehearsal) forcePlacement(s *step) {
 	if s == nil || s.rank != 0 || s.trying {
 		return
 	}
@@ -177,7 +177,7 @@ func (r *rehearsal) bringForward(s *step, enough func() bool) {
 		return
 	}
 	// A request that is about no data may yet free a lock, as one that cancels another does.
-	candidates := slices.DeleteFunc(slices.Clone(r.flying), func(other *step) bool { return other.IsAboutData() && !bearsOn(other.Request, s.Request) })
+	candidates := slices.DeleteFunc(slices.Clone(r.flying), func(other *step) bool { return other.IsAboutData() && !mayAffect(other.Request, s.Request) })
 	slices.SortStableFunc(candidates, func(a, b *step) int {
 		return cmp.Or(sharedValues(b.Request, s.Request)-sharedValues(a.Request, s.Request), cmp.Compare(a.Answered, b.Answered))
 	})
@@ -190,13 +190,13 @@ func (r *rehearsal) bringForward(s *step, enough func() bool) {
 
 func (r *rehearsal) close(c *engine.Conn) {
 	if n := len(c.Requests); n > 0 {
-		r.insist(r.steps[c.Requests[n-1]])
+		r.forcePlacement(r.steps[c.Requests[n-1]])
 	}
 	r.hangUp(r.lines[c])
 }
 
-// bearsOn reports whether one request may change the answer to another.
-func bearsOn(write, read *engine.Request) bool {
+// mayAffect reports whether one request may change the answer to another.
+func mayAffect(write, read *engine.Request) bool {
 	return slices.ContainsFunc(write.Changes, func(subject string) bool { return slices.Contains(read.Subjects, subject) })
 }
 

@@ -68,7 +68,7 @@ func (s *search) sortByAnswers(wrong []*step) map[*step]bool {
 	for i, w := range wrong {
 		for _, other := range near(i) {
 			misplaced := belongs[w] != 0 && belongs[w] < belongs[other] && w.rank > other.rank
-			if misplaced && overlap(w.Request, other.Request) && bearsOn(other.Request, w.Request) && s.add(swap{w.Request, other.Request}) {
+			if misplaced && overlap(w.Request, other.Request) && mayAffect(other.Request, w.Request) && s.add(swap{w.Request, other.Request}) {
 				sorted[w], sorted[other] = true, true
 			}
 		}
@@ -82,7 +82,7 @@ func (s *search) rivals(steps map[*engine.Request]*step, w *step) (all []*step) 
 		if r.Sent >= w.Answered {
 			break
 		}
-		if overlap(r, w.Request) && bearsOn(r, w.Request) {
+		if overlap(r, w.Request) && mayAffect(r, w.Request) {
 			all = append(all, steps[r])
 		}
 	}

@@ -25,21 +25,14 @@ import (
 
 // This file goes on with a recorded TLS 1.3 session in the server's place. Package tls cannot take up a session in the middle.
 
-// The first and the last type of a TLS record.
-const (
-	tlsChangeCipher = 20
-	tlsData         = 23
-)
-
-func isRecord(b []byte) bool {
-	return len(b) > 5 && tlsChangeCipher <= b[0] && b[0] <= tlsData && b[1] == 3
-}
+// tlsData is the type of a record of application data.
+const tlsData = 23
 
 // isEncrypted reports whether one of a recorded connection's first writes is TLS.
 func isEncrypted(c *engine.Conn) bool {
 	o := c.Opening
 	return slices.ContainsFunc(o.Exchanges[:min(len(o.Exchanges), 2)], func(x *baseline.Exchange) bool {
-		return len(x.Asks) > 0 && isRecord(o.Life.Said[x.Asks[0].Seq])
+		return len(x.Asks) > 0 && baseline.IsTLSRecord(o.Life.Said[x.Asks[0].Seq])
 	})
 }
 
@@ -57,7 +50,7 @@ func learnKeys(ctx context.Context, w *window.Window, conns []*engine.Conn) erro
 		return nil
 	}
 	var mu sync.Mutex
-	_, err := replay.Run(ctx, w, replay.Options{
+	err := replay.Observe(ctx, w, replay.Options{
 		Only: func(s *window.Segment) bool { return wanted[s] != nil },
 		Keys: true,
 		Parts: func(s *window.Segment, of *abi.Record, part []byte) error {

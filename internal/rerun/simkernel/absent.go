@@ -89,7 +89,7 @@ func (w *World) doubtAbsentPeers() {
 			return
 		}
 		peers = append(peers, p.Process.ID)
-		if p.followed(t.script.Closed) || !p.left || t.strayed != 0 {
+		if p.followed(t.script.Closed) || !p.leftLog || t.strayed != 0 {
 			return
 		}
 		if next := t.recordedWrite(t.said + 1); next != nil && next.Time+w.Tolerance < w.until && !t.isReplaced() {

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // Two paths may lead to one folder, through a symbolic link, a bind mount or the working folder. A log has no identity for the
@@ -18,7 +20,7 @@ const mayBeAlias = "it was taken to differ from %s, where only one of the two ru
 
 const mayBeLink = "a name that was missing in the recording was taken not to be a link to one that only the live run had removed"
 
-// A difference is a name that only one of the two runs changed.
+// A difference is a path that the live run or the rerun created or removed, and the other did not.
 type difference struct {
 	owner        *process
 	folder, base string
@@ -39,9 +41,9 @@ func (d *difference) isLiveAt(time int64) (is bool) {
 	return is
 }
 
-// differences returns p's, in order of their paths. It leaves out those inside a folder that is itself one.
+// differences returns p's differences, sorted by path. It leaves out those inside a folder that is itself a difference.
 func (p *process) differences() (all []difference) {
-	if !p.left || p.omitted {
+	if !p.leftLog || p.omitted {
 		return nil
 	}
 	byName := map[string]difference{}
@@ -68,7 +70,7 @@ func (p *process) differences() (all []difference) {
 // A folderOf is a path, as the lives of one process spell it.
 type folderOf struct{ process, path string }
 
-// folderInodes are those of the folders that were listed, which a listing gives as its entry ".".
+// folderInodes holds the inode number of each listed folder, taken from the listing's entry ".".
 type folderInodes map[folderOf]uint64
 
 func (inodes folderInodes) note(p *process) {
@@ -178,7 +180,7 @@ func (p *process) foldersApartFrom(folder string, differences []difference) map[
 
 // followsLink reports whether a call on a path follows a symbolic link at its end.
 func followsLink(q *Question) bool {
-	return q.Op == unix.SYS_OPENAT && q.Args[2]&unix.O_NOFOLLOW == 0 || q.Op == unix.SYS_NEWFSTATAT && q.Args[3]&unix.AT_SYMLINK_NOFOLLOW == 0
+	return q.Op == kernel.SysOpenat && q.Args[2]&unix.O_NOFOLLOW == 0 || q.Op == kernel.SysFstatat && q.Args[3]&unix.AT_SYMLINK_NOFOLLOW == 0
 }
 
 // doubtMissingNames lists a name that p began to find missing after only the live run had removed another. It may be a symbolic link to

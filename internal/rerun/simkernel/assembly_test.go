@@ -35,7 +35,7 @@ func hashingFor(t *testing.T, count int) (*process, abi.Record) {
 func TestAProcessWhoseLogEndsInAssemblyIsStoppedAtItsNextCheck(t *testing.T) {
 	p, last := hashing(t)
 	actor := new(fuelled)
-	p.actor, p.left = actor, false
+	p.actor, p.leftLog = actor, false
 	if err := p.follow(&last); err != nil || actor.checks != 1 {
 		t.Errorf("it runs on for %d checks: %v", actor.checks, err)
 	}
@@ -97,5 +97,19 @@ func TestASlowCollectionIsNotTakenForAssembly(t *testing.T) {
 		if ps[0].last.Time = b.Now; w.assumes("assembly") != assumed {
 			t.Errorf("the rerun assumes %v", w.outcome.Assumed)
 		}
+	}
+}
+
+func TestGoCodeOnASlowCoreIsNotTakenForAssembly(t *testing.T) {
+	b := windowtest.New(t)
+	log := b.Start("a", 1)
+	change := log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
+	for range 40 {
+		log.Add(abi.Record{Kind: abi.Poll, Op: abi.OpPreempt, Checks: 41, Time: b.Now + 310})
+	}
+	w, ps := studied(t, b, change)
+	ps[0].last.Time = b.Now
+	if w.assumes("assembly") {
+		t.Errorf("the rerun assumes %v", w.outcome.Assumed)
 	}
 }

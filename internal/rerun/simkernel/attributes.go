@@ -18,13 +18,13 @@ type attributes struct {
 // modify notes a change to what a file holds.
 func (p *process) modify(f *file) {
 	p.change(f)
-	f.modified, f.notAsLive = p.last.Mono+p.last.Wall, p.left
+	f.modified, f.notAsLive = p.last.Mono+p.last.Wall, p.leftLog
 }
 
 // modifyFolderOf notes that a name has come or gone.
 func (p *process) modifyFolderOf(name string) {
 	if f := p.disk.files[path.Dir(name)]; f != nil && !f.gone {
-		f.modified, f.notAsLive = p.last.Mono+p.last.Wall, p.left
+		f.modified, f.notAsLive = p.last.Mono+p.last.Wall, p.leftLog
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // A connection that was in a listener's backlog at a crash has no other end in the record, and neither has one that was
@@ -24,7 +25,7 @@ const clockError = 250_000
 // and was never accepted. Only the listeners that the change has reached count.
 func (s *socket) diedInBacklog(listeners []*socket, dialled int64) bool {
 	closedSoon := func(l *socket) bool {
-		return l.owner.left && l.recorded != nil && l.recorded.OpenAt(dialled) && !l.recorded.OpenAt(dialled+longestBacklog)
+		return l.owner.leftLog && l.recorded != nil && l.recorded.OpenAt(dialled) && !l.recorded.OpenAt(dialled+longestBacklog)
 	}
 	switch o := s.recorded; {
 	case !slices.ContainsFunc(listeners, closedSoon):
@@ -68,7 +69,7 @@ func (s *socket) keepsAddressAt(server *baseline.Life) bool {
 
 // reportsEnd reports whether a recorded answer tells the process that the other end of s has closed.
 func (s *socket) reportsEnd(r *abi.Record) bool {
-	if r.Op == unix.SYS_GETSOCKOPT {
+	if r.Op == kernel.SysGetsockopt {
 		return s.recorded != nil && s.recorded.Refused && s.recorded.DialErr == unix.ECONNRESET
 	}
 	return r.Result == failure(unix.ECONNRESET) || r.Result == failure(unix.EPIPE) || baseline.IsRead(r.Op) && r.Result == 0
@@ -81,7 +82,7 @@ func (s *socket) doubtRecordedEnd() {
 		return
 	}
 	seq, now := p.seq, p.last.Time
-	p.errand(now, func() {
+	p.deferredOp(now, func() {
 		var peers []*process
 		if s.talk != nil {
 			peers = s.talk.peers
@@ -91,7 +92,7 @@ func (s *socket) doubtRecordedEnd() {
 			}
 		}
 		for _, peer := range peers {
-			if peer.left && !peer.omitted && peer.departure.Time.UnixMicro() <= now && !(peer.dead && peer.killedAsRecorded()) {
+			if peer.leftLog && !peer.omitted && peer.departure.Time.UnixMicro() <= now && !(peer.dead && peer.killedAsRecorded()) {
 				p.doubt(seq, peer.Process.Name, "their connection ended as in the recording, whatever that process did in the rerun; it had no tags, or had not been accepted")
 			}
 		}

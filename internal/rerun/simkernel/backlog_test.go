@@ -18,7 +18,7 @@ func TestABacklogIsNotResetBesideAnOutsideClient(t *testing.T) {
 	_, ps := changed(lifeOf("client", "h", opening(3, abi.Stream)), server)
 	ps[1].leave(0, "")
 	ps[0].replays(t, connecting(3, "127.0.0.1:80"), abi.Record{Time: 600 * ms, Result: failure(unix.EINPROGRESS)})
-	if !ps[0].left {
+	if !ps[0].leftLog {
 		t.Error("the client keeps to its log, in which the crash reset its connection")
 	}
 }
@@ -55,10 +55,10 @@ func TestADialBeforeACuredCrashIsMadeAgainOrListed(t *testing.T) {
 			ps[1].leave(0, "")
 		}
 		ps[0].replays(t, connecting(3, at), abi.Record{Time: ms, Result: failure(unix.EINPROGRESS)})
-		if ps[0].left != c.again {
-			t.Errorf("%s: the client dials again: %v", c.name, ps[0].left)
+		if ps[0].leftLog != c.again {
+			t.Errorf("%s: the client dials again: %v", c.name, ps[0].leftLog)
 		}
-		if ps[0].left {
+		if ps[0].leftLog {
 			continue
 		}
 		if c.reachedLater {

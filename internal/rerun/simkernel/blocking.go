@@ -4,6 +4,8 @@ import (
 	"bytes"
 
 	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // duration is how long a call blocks, or 0 if it returns at once. Where the arguments decide
@@ -11,15 +13,15 @@ import (
 func (p *process) duration(q *Question) int64 {
 	var blocks bool
 	switch q.Op {
-	case unix.SYS_OPEN, unix.SYS_OPENAT:
+	case kernel.SysOpen, kernel.SysOpenat:
 		blocks = atForm(q).Args[2]&(unix.O_CREAT|unix.O_TRUNC) != 0
-	case unix.SYS_FCNTL:
+	case kernel.SysFcntl:
 		blocks = q.Args[1] == unix.F_SETLKW || q.Args[1] == unix.F_OFD_SETLKW
-	case unix.SYS_POLL:
+	case kernel.SysPoll:
 		blocks = int32(q.Args[2]) != 0
-	case unix.SYS_PPOLL:
+	case kernel.SysPpoll:
 		blocks = q.Args[2] == 0 || !bytes.Equal(q.Input(1), words(0, 0))
-	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT:
+	case kernel.SysEpollWait, kernel.SysEpollPwait:
 		blocks = int32(q.Args[3]) != 0
 	default:
 		blocks = p.MostlyBlocked(q.Op)

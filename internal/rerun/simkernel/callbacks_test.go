@@ -70,7 +70,8 @@ func TestWhatMayHaveComeOfAMovedRequestIsAGuess(t *testing.T) {
 		{"a later callback", 100, request(500, "/paid?id=order-7"), true},
 		{"a later file", 100, file(500, "order-7 is paid"), true},
 		{"the callback of a request that is gone", 0, request(500, "/paid?id=order-7"), true},
-		{"another story's request", 100, request(500, "/paid?id=order-8"), false},
+		{"a later callback that names nothing", 100, request(500, "/ping"), true},
+		{"an earlier request", 100, request(5, "/paid?id=order-7"), false},
 		{"the callback of a request that is on time", 11, request(500, "/paid?id=order-7"), false},
 	} {
 		call := outsideCall{"10.0.0.1:80", "POST /charge HTTP/1.1\r\nHost: shop\r\n\r\norder-7", 10, c.is}

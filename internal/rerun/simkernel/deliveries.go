@@ -15,11 +15,12 @@ import (
 
 // deliveries is how a process that has left its log knows a message for one that it got in the recording.
 type deliveries struct {
-	delays  []Delay // those of the change that it has yet to suffer
-	holds   []Hold  // and those that it has
-	byPlace map[baseline.Place]*baseline.Delivery
-	claimed map[uint64]bool          // recorded deliveries that have been made again
-	origins map[baseline.Place]int64 // of requests that a fault is holding
+	delays   []Delay  // those of the change that it has yet to suffer
+	holds    []Hold   // and those that it has
+	advanced []uint64 // the recorded deliveries that have come early
+	byPlace  map[baseline.Place]*baseline.Delivery
+	claimed  map[uint64]bool          // recorded deliveries that have been made again
+	origins  map[baseline.Place]int64 // of requests that a fault is holding
 
 	tagsGiven map[uint64]bool // the recorded answers to OpTag that have been given again
 
@@ -71,7 +72,9 @@ func (p *process) origin(r *abi.Record) int64 {
 	if best != nil && p.claimed[best.Seq] {
 		best = nil
 	}
-	if best == nil || distance(best) > near {
+	if p.world.Scope != nil {
+		best = p.twinOf(r).Delivery
+	} else if best == nil || distance(best) > near {
 		method := crc32.ChecksumIEEE(r.Data)
 		first := sort.Search(len(p.Deliveries), func(i int) bool { return p.Deliveries[i].Time >= r.Time-near })
 		for i := first; i < len(p.Deliveries) && p.Deliveries[i].Time <= r.Time+near; i++ {
@@ -111,15 +114,21 @@ func (p *process) delayAgain(q *Question, r *abi.Record) bool {
 	case q.Op == abi.OpDeliver && q.Flags&abi.Collect == 0:
 		delivery := *r
 		p.answer(q, &delivery)
-		recorded := p.deliveryAt(p.placeOf(&delivery), delivery.Data)
-		d, ok := p.takeDelay(func(d *Delay) bool { return recorded != nil && d.Seq == recorded.Seq })
+		request := delivery
+		if delivery.IsHead() {
+			request.Stream -= abi.HeadPlace
+		}
+		recorded := p.recordedAs(&request, delivery.IsHead())
+		d, ok := p.takeDelay(func(d *Delay) bool {
+			return recorded != nil && d.Seq == recorded.Seq && (d.Head != 0 || !delivery.IsHead())
+		})
 		if !ok {
 			return false
 		}
 		*r = delivery
 		d.replace(r)
-		p.errand(r.Time, func() {
-			if s == nil || s.twin != nil || s.peer != nil && s.peer.owner.left || delivery.Flags&abi.Reply != 0 {
+		p.deferredOp(r.Time, func() {
+			if s == nil || s.twin != nil || s.peer != nil && s.peer.owner.leftLog || delivery.Flags&abi.Reply != 0 {
 				p.list(delivery.Seq, "the change", fmt.Sprintf("a message was taken for %v, and delayed, since it had the same method and place on its connection", p.Process.Event(d.Seq)))
 			}
 		})

@@ -15,6 +15,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/shim/port"
 	"reprise.dev/reprise/internal/window"
 )
@@ -25,6 +26,29 @@ import (
 type deploy struct {
 	replacement *process // of the old life
 	localFiles  []string // those that the new one has read
+	listensAt   int64    // when it last opened a listener, or 0
+}
+
+// deploys reports whether the change restarts any process on a build. The new processes come last.
+func (w *World) deploys() bool { return w.processes[len(w.processes)-1].Replaces != nil }
+
+// isDeploying reports whether a deploy has yet to start a server at a time, or has only just done so.
+// The calls that it loses only stage the experiment, and its control loses them too.
+func (w *World) isDeploying(now int64) bool {
+	const underWay = 2_000_000 // µs
+	return slices.ContainsFunc(w.processes, func(p *process) bool { return p.Replaces != nil && (p.listensAt == 0 || now < p.listensAt+underWay) })
+}
+
+const lostInDeploy = "it was taken to lose the calls that were under way at the restart"
+
+// doubtFailedCall notes what a proxy does about a server that is gone.
+func (p *process) doubtFailedCall(seq uint64, proxy, why string, now int64) {
+	if p.world.isDeploying(now) {
+		p.list(seq, proxy, lostInDeploy)
+		return
+	}
+	d := p.doubt(seq, proxy, why)
+	d.Time, d.Remedy = cmp.Or(d.Time, window.Time(now)), proxyRemedy
 }
 
 // killFor has p killed as its replacement starts. The signals and the kill that p was yet to get are that one's.
@@ -45,7 +69,7 @@ func (p *process) killFor(next *process) {
 func (s *socket) noteRestart(address []byte, kind abi.DescriptorType, now int64) {
 	p := s.owner
 	if slices.ContainsFunc(s.candidates(address, kind), func(c *socket) bool { return c.owner.replacement != nil }) {
-		p.errand(now, func() { p.world.outcome.Refusals = append(p.world.outcome.Refusals, now) })
+		p.deferredOp(now, func() { p.world.outcome.Refusals = append(p.world.outcome.Refusals, now) })
 	}
 }
 
@@ -53,23 +77,25 @@ func (s *socket) noteRestart(address []byte, kind abi.DescriptorType, now int64)
 func (s *socket) takeOverClients() {
 	p, old := s.owner, s.owner.before
 	w := p.world
+	p.listensAt = p.last.Time
 	for _, o := range old.Openings {
 		c := w.network.sockets[o]
 		if c == nil || c.owner != old || c.talk == nil || o.Dialled() || c.talk.upstream || c.withdrawn || !s.wouldAccept(o) {
 			continue
 		}
-		if o.Opened != 0 && !old.followed(o.Opened) && !c.closed {
+		if o.Opened != 0 && !old.followed(o.Opened) && !c.closed && !o.IsDecrypted() {
 			c.owner = p
-			s.ring(call{max(o.OpenedAt, p.last.Time), c}, false)
+			s.addToBacklog(call{max(o.OpenedAt, p.last.Time), c}, false)
 			continue
 		}
 		for _, x := range o.Exchanges {
 			switch {
-			case !asks(x) || x.Answers[0].Time <= old.last.Time || x.Answers[0].Time > w.until:
+			case !bringsRequest(x) || x.Answers[0].Time <= old.last.Time || x.Answers[0].Time > w.until:
+			case o.FreeFrom != 0 && requestIn(x) == nil: // pings, or the end of a call that the restart has cut short
 			case c.talk.canRedial():
 				w.redial(x, p.last.Time)
 			default:
-				d := p.doubt(p.seq, "clients of "+baseline.Address(s.local), "a connection that is not plain HTTP/1 was closed by the restart, and its later requests were not made")
+				d := p.doubt(p.seq, "clients of "+baseline.Address(s.local), "a connection that is not HTTP/1 was closed by the restart, and its later requests were not made")
 				d.unanswered, d.Time, d.Remedy = true, window.Time(p.last.Time), "record that client too"
 			}
 		}
@@ -99,24 +125,24 @@ func (p *process) instructAfresh(q *Question, r *abi.Record) {
 func (p *process) answerAfresh(q *Question, r *abi.Record) bool {
 	const user, nameSize = 1000, 65
 	switch q.Op {
-	case unix.SYS_GETPID, unix.SYS_GETTID:
+	case kernel.SysGetpid, kernel.SysGettid:
 		r.Result = int64(p.Process.Pid)
-	case unix.SYS_GETPPID:
+	case kernel.SysGetppid:
 		r.Result = 1
-	case unix.SYS_GETUID, unix.SYS_GETEUID, unix.SYS_GETGID, unix.SYS_GETEGID:
+	case kernel.SysGetuid, kernel.SysGeteuid, kernel.SysGetgid, kernel.SysGetegid:
 		r.Result = user
-	case unix.SYS_GETRLIMIT, unix.SYS_SETRLIMIT, unix.SYS_PRLIMIT64:
+	case kernel.SysGetrlimit, kernel.SysSetrlimit, kernel.SysPrlimit64:
 		r.Result = failure(unix.EPERM) // the model has no limits, and package syscall then leaves them alone
-	case unix.SYS_FCNTL:
+	case kernel.SysFcntl:
 		return q.FD <= 2 && (q.Args[1] == unix.F_GETFL || q.Args[1] == unix.F_GETFD)
-	case unix.SYS_READLINKAT:
+	case kernel.SysReadlinkat:
 		if joinPath("", q.Input(0)) != "/proc/self/exe" {
 			return false
 		}
 		name := []byte("/" + p.Process.Service)
 		name = name[:min(int64(len(name)), int64(q.Args[3]))]
 		r.Result, r.Data = int64(len(name)), pieces(name)
-	case unix.SYS_UNAME:
+	case kernel.SysUname:
 		names := make([]byte, 6*nameSize)
 		for i, name := range []string{"Linux", p.Process.Host, "6.1.0", "", "x86_64"} {
 			copy(names[i*nameSize:][:nameSize-1], name)
@@ -134,7 +160,7 @@ func (p *process) loadLocalFile(q *Question, name string) {
 		return
 	}
 	f := p.fileAt(name)
-	if ofTheKernel(name) {
+	if ofTheKernel(name + "/") { // with no /proc at all, Prometheus's client and its like ask no more about it
 		if f.gone = true; strings.HasPrefix(name, "/dev/") {
 			p.cannotAnswer(name, "a new build has no devices")
 		}
@@ -142,6 +168,9 @@ func (p *process) loadLocalFile(q *Question, name string) {
 	}
 	info, held, err := p.world.LocalFile(name)
 	switch {
+	case name == "/etc/hosts" && p.world.Hosts != "":
+		f.learn([]byte(p.world.Hosts + "127.0.0.1 localhost\n"))
+		f.touched = false
 	case errors.Is(err, fs.ErrNotExist):
 		f.gone = true
 		p.loadLocalFile(q, path.Dir(name))
@@ -153,7 +182,7 @@ func (p *process) loadLocalFile(q *Question, name string) {
 	default:
 		f.learn(held)
 		f.touched = false
-		if q.Op == unix.SYS_OPENAT && (q.Args[2]&unix.O_ACCMODE == unix.O_WRONLY || q.Args[2]&unix.O_TRUNC != 0) {
+		if q.Op == kernel.SysOpenat && (q.Args[2]&unix.O_ACCMODE == unix.O_WRONLY || q.Args[2]&unix.O_TRUNC != 0) {
 			return
 		}
 		p.localFiles = append(p.localFiles, name)

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/faultmatch"
@@ -23,6 +24,7 @@ type faults struct {
 	closed   map[uint64]uint64     // the peers of connections that it has closed
 	slowed   map[int32][]*abi.Rule // for each descriptor, the syncs under way that are slow
 	crashed  bool
+	blind    blindSpots
 }
 
 // PartyOf is a process as faults are aimed at it.
@@ -31,7 +33,8 @@ func PartyOf(p *window.Process) *faultmatch.Party {
 }
 
 // Inject puts faults in force. They may name any of the window's processes as a sender.
-func (w *World) Inject(rules []abi.Rule, processes []*window.Process) {
+// On the unnamed sockets, a sender may be recorded though no record says so.
+func (w *World) Inject(rules []abi.Rule, processes []*window.Process, unnamed map[links.Socket]bool) {
 	w.parties = map[uint64]*faultmatch.Party{0: {Name: abi.NameOf(faultmatch.Outside)}}
 	for _, p := range processes {
 		w.parties[uint64(p.ID)] = PartyOf(p)
@@ -46,6 +49,7 @@ func (w *World) Inject(rules []abi.Rule, processes []*window.Process) {
 		}
 		if j.Load(rules); !j.Idle() {
 			p.faults = faults{judge: j, earlier: latest[p.Process.Name], closed: map[uint64]uint64{}, slowed: map[int32][]*abi.Rule{}}
+			p.blind = blindSpots{rules: rules, sockets: unnamed}
 			latest[p.Process.Name] = j
 		}
 	}
@@ -110,9 +114,9 @@ func (p *process) pausedUntil() int64 {
 	return p.judge.PausedUntil()
 }
 
-// sentenced makes a process that is in step leave its log if a fault has fired, and reports
+// divergeIfFaultFired makes a process that is in step leave its log if a fault has fired, and reports
 // whether one has. The fault is then the answer to the question that the process is asking.
-func (p *process) sentenced(now int64, rule *abi.Rule) bool {
+func (p *process) divergeIfFaultFired(now int64, rule *abi.Rule) bool {
 	if p.sentence = rule; rule != nil {
 		p.leave(now, "a fault fired: "+string(rule.Text.Text()))
 	}
@@ -125,7 +129,7 @@ func (p *process) noticed(now int64) bool {
 		return false
 	}
 	rule, _ := p.judge.Notice(now)
-	return p.sentenced(now, rule)
+	return p.divergeIfFaultFired(now, rule)
 }
 
 // try returns the fault that fires on an event, recorded or about to be, or nil.
@@ -144,9 +148,9 @@ func (p *process) try(r *abi.Record) *abi.Rule {
 		} else if s != nil && s.peer != nil {
 			from = p.world.parties[uint64(s.peer.owner.Process.ID)]
 		}
-		return p.judge.Arrival(r.Time, faultmatch.FormOf(r, false), from, r.Data)
+		return p.arrival(s, r.Time, faultmatch.FormOf(r, false), from, r.Data)
 	case r.Kind == abi.Read && r.Offset == 0 && s != nil:
-		return p.judge.Arrival(r.Time, faultmatch.FormOf(r, s.kind == abi.Datagrams), from, nil)
+		return p.arrival(s, r.Time, faultmatch.FormOf(r, s.kind == abi.Datagrams), from, nil)
 	case (r.Kind == abi.Syscall || r.Kind == abi.Pending) && r.FD != 1 && r.FD != 2 && isOnDisk(d, r.Op):
 		return p.judge.Disk(r.Time, r.Op)
 	}
@@ -202,7 +206,7 @@ func (p *process) fire(r *abi.Record, rule *abi.Rule, result int64, ends bool, m
 	r.Kind, r.Result, r.Data = abi.Fault, result, slices.Clone(faultmatch.Note(make([]byte, faultmatch.MaxNote), rule, ends, method))
 	if rule.Kind == abi.Crash {
 		p.crashed = true
-		p.fates = []abi.Record{{Kind: abi.Exit, Time: r.Time, Result: -int64(unix.SIGKILL)}}
+		p.pendingFaults = []abi.Record{{Kind: abi.Exit, Time: r.Time, Result: -int64(unix.SIGKILL)}}
 	}
 }
 

@@ -24,17 +24,20 @@ type disk struct {
 	listings map[string][]lookup     // of each folder, since the change
 	live     map[string][]liveChange // see liveNames
 	changed  bool                    // since the life left its log
-	mapped   bool                    // learnMappedFiles has looked
+	mapped   bool                    // learnMirrors has looked
 	stale    bool                    // an earlier life may have left other files than it did live
+
+	viewed            map[abi.FileID]*file // by the id that the life's mappings have for each
+	mappedPagesLoaded bool
 
 	madeInRerun  map[uint32]bool                // those of made that succeeded after the life left its log
 	firstUses    map[string]uint64              // see noteUse
 	liveOpenings map[string][]*baseline.Opening // by name, those that the live run made after the life left its log; see liveNames
 
-	sightings map[string]sighting // see noteAnswer
-	misses    map[string][]lookup
-	newNames  []newName         // in order of time
-	boundAt   map[string]uint64 // the last bind of a Unix socket to each name; the greatest number if the model made it
+	firstLookups map[string]firstLookup // see noteAnswer
+	misses       map[string][]lookup
+	newNames     []newName         // in order of time
+	boundAt      map[string]uint64 // the last bind of a Unix socket to each name; the greatest number if the model made it
 
 	firstMade  map[uint32]int64 // when each of madeInRerun first succeeded
 	firstBound map[string]int64 // and when the model first bound each name
@@ -51,6 +54,7 @@ type file struct {
 	folder  bool
 	socket  bool
 	attributes
+	mappedFile
 
 	id          abi.FileID
 	seen        *int64 // its size when it was last looked at, if it has been
@@ -75,13 +79,13 @@ func (p *process) fileAt(name string) *file {
 }
 
 func (p *process) change(f *file) {
-	f.touched, f.altered, p.disk.changed = true, f.altered || p.left, p.disk.changed || p.left
+	f.touched, f.altered, p.disk.changed = true, f.altered || p.leftLog, p.disk.changed || p.leftLog
 }
 
 // leavesOtherFiles reports whether a life's files may not be as they were live.
 func (p *process) leavesOtherFiles() bool {
 	wrote := func(o *baseline.Opening) bool { return o.Type == abi.File && o.Written }
-	return p.disk.stale || p.disk.changed || len(p.liveNames()) > 0 || p.left && slices.ContainsFunc(p.Openings, wrote)
+	return p.disk.stale || p.disk.changed || len(p.liveNames()) > 0 || p.leftLog && slices.ContainsFunc(p.Openings, wrote)
 }
 
 // ofTheKernel reports whether a path names something that the kernel makes up, and not a file that holds what was written to it.
@@ -92,6 +96,7 @@ func ofTheKernel(name string) bool {
 
 func (f *file) truncate(size int64) {
 	f.written.Truncate(size)
+	f.truncatePages(size)
 	f.size, f.under, f.overwritten, f.lost = size, min(f.under, size), size > 0, f.lost && size > 0
 }
 

@@ -55,7 +55,7 @@ func TestARestartedProcessFindsItsFilesInOneState(t *testing.T) {
 	}
 	w := New(lives, []Actor{nil, nil}, nil)
 	first, next := w.processes[0], w.processes[1]
-	first.left, next.left = true, true
+	first.leftLog, next.leftLog = true, true
 	ask := func(p *process, q Question) (r abi.Record) {
 		r.Op = q.Op
 		p.answer(&q, &r)

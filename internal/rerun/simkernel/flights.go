@@ -17,6 +17,7 @@ type flight struct {
 	over    bool
 	passed  int   // how much of the reply a proxy has passed on before its end
 	begunAt int64 // when its first bytes were written
+	encrypted
 
 	// For a request that came through a proxy: the client's connection, or nil if that is not to be told, and the recorded hop that it is like.
 	client *talk
@@ -38,7 +39,7 @@ func (w *World) connect(like *baseline.Opening, first []byte, at int64) *socket 
 	s := &socket{owner: listener.owner, kind: abi.Stream, family: listener.family, local: address, remote: like.Remote, conn: uint64(listener.owner.Salt) + w.launched}
 	s.talk = &talk{socket: s, script: &baseline.Opening{}}
 	s.inbox = []*frame{{at: at, bytes: first, epoch: -1}}
-	listener.ring(call{at, s}, false)
+	listener.addToBacklog(call{at, s}, false)
 	w.wake(s.owner)
 	return s
 }
@@ -53,11 +54,20 @@ func (w *World) launch(like *baseline.Opening, request []byte, place *baseline.P
 	return s.talk.flight
 }
 
-// wake lowers the floor for a process that an errand of another's has given something to do.
+// wake lowers the floor for a process that a deferred operation of another's has given something to do.
 func (w *World) wake(p *process) { w.floor = min(w.floor, w.agenda[p.index].due) }
 
 // hear takes a write of the server's.
 func (f *flight) hear(b []byte, now int64) {
+	if f.session == nil {
+		f.hearPlain(b, now)
+		return
+	}
+	b = slices.Clone(b)
+	f.socket.owner.deferredOp(now, func() { f.hearRecords(b, now) })
+}
+
+func (f *flight) hearPlain(b []byte, now int64) {
 	f.reply, f.begunAt = append(f.reply, b...), cmp.Or(f.begunAt, now)
 	switch soFar := f.reply; {
 	case f.over:
@@ -65,8 +75,8 @@ func (f *flight) hear(b []byte, now int64) {
 		reply, _ := httpwire.ParseReply(soFar, f.method, false)
 		f.finish(reply, now)
 		f.socket.receive(&frame{at: now + nearby, end: true})
-	default:
-		f.socket.owner.errand(now, func() { f.relayPart(soFar, now) })
+	case f.session == nil: // otherwise no proxy waits for it
+		f.socket.owner.deferredOp(now, func() { f.relayPart(soFar, now) })
 	}
 }
 
@@ -81,64 +91,14 @@ func (f *flight) hearEnd() {
 // finish takes the whole reply, or nil if there will be none.
 func (f *flight) finish(reply *httpwire.Message, now int64) {
 	f.over = true
-	f.socket.owner.errand(now, func() {
+	if f.session != nil { // no proxy waits for it
+		return
+	}
+	f.socket.owner.deferredOp(now, func() {
 		if f.passed > 0 {
 			f.relayRest(reply != nil, now)
 		} else if f.client != nil {
 			f.client.relayReply(reply, f.like, now)
-		}
-	})
-}
-
-// asks reports whether an outside client's turn brought any bytes.
-func asks(x *baseline.Exchange) bool { return len(x.Answers) > 0 && x.Answers[0].Result > 0 }
-
-// canRedial reports whether the talk is with a client whose remaining requests could each be made on another connection: plain HTTP/1.
-func (t *talk) canRedial() bool {
-	if t.redials == nil {
-		x := t.script.Exchanges[max(t.next-1, 0):]
-		broken := slices.IndexFunc(x, func(x *baseline.Exchange) bool {
-			_, whole := httpwire.ParseRequest(x.Heard())
-			return asks(x) && x.Answers[0].Time >= t.socket.owner.world.changedAt && !whole
-		})
-		t.redials = new(t.with == nil && t.script.HTTP1 && (broken < 0 || broken > 0 && broken == len(x)-1)) // the log may end within the last
-	}
-	return *t.redials
-}
-
-// requestIn returns the request that an outside client's turn delivered, or nil.
-func requestIn(x *baseline.Exchange) *baseline.Request {
-	all := x.Opening.Requests
-	i, _ := slices.BinarySearchFunc(all, x.Answers[0].Seq, func(r baseline.Request, seq uint64) int { return int(r.Seq) - int(seq) })
-	if i == len(all) {
-		return nil
-	}
-	return &all[i]
-}
-
-// redial has an outside client make a recorded request on a new connection, at its recorded time.
-func (w *World) redial(x *baseline.Exchange, now int64) {
-	var place *baseline.Place
-	if r := requestIn(x); r != nil {
-		place = &r.Place
-	}
-	p, at := w.network.sockets[x.Opening].owner, max(now, x.Answers[0].Time)
-	w.add(errand{at - lead, p.index, x.Answers[0].Seq, func() { w.launch(x.Opening, x.Heard(), place, at) }})
-}
-
-// stopWaiting makes, in an alternative run, a client send each of its remaining requests on time, whether or not the last has been answered.
-func (t *talk) stopWaiting() {
-	p, rest := t.socket.owner, t.script.Exchanges[t.next:]
-	if !p.world.Alternative || !slices.ContainsFunc(rest, asks) || !t.canRedial() {
-		return
-	}
-	now := p.last.Time
-	t.next = len(t.script.Exchanges)
-	p.errand(now, func() {
-		for _, x := range rest {
-			if asks(x) {
-				p.world.redial(x, now)
-			}
 		}
 	})
 }

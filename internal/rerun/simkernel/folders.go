@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // The scratch layer keeps names flat, so the errors that come of folders are worked out here. It lacks what other processes
@@ -49,14 +51,14 @@ func (p *process) refusal(q *Question, name string, creates, succeeded bool) uni
 	switch {
 	case (creates || f == nil) && p.lacksFolder(name, succeeded):
 		return unix.ENOENT
-	case q.Op == unix.SYS_RENAMEAT && f != nil:
+	case q.Op == kernel.SysRenameat && f != nil:
 		to := p.pathOf(q, 1, 2)
 		if p.lacksFolder(to, succeeded) {
 			return unix.ENOENT
 		} else if strings.HasPrefix(to, name+"/") {
 			return unix.EINVAL
 		}
-	case q.Op != unix.SYS_UNLINKAT:
+	case q.Op != kernel.SysUnlinkat:
 	case q.Args[2]&unix.AT_REMOVEDIR != 0:
 		if d.holds(name, differs) {
 			return unix.ENOTEMPTY

@@ -60,10 +60,10 @@ func TestAFolderThatHasBeenMadeTakesFilesAndKeepsItsLinks(t *testing.T) {
 		l.call(create.Op, abi.Record{FD: -1, Digest: toRead, Result: failure(unix.ENOENT)})
 		l.change(stat)
 	})
-	p.left = false
+	p.leftLog = false
 	p.changePath(onPath(unix.SYS_MKDIRAT, toChange, "jobs"), true)
 	p.changePath(onTwoPaths(unix.SYS_SYMLINKAT, "1", "jobs/link"), true)
-	p.left = true
+	p.leftLog = true
 	if made, found := p.model(now, create).Result, p.model(now, stat).Result; made < 0 || found < 0 {
 		t.Errorf("making the file gives %d, and looking for the link gives %d", made, found)
 	}

@@ -12,9 +12,10 @@ import (
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/faultmatch"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
-// follow makes a recorded event happen again, if the world still bears it out. If not, the
+// follow makes a recorded event happen again, if the simulation still agrees with it. If not, the
 // process leaves its log there.
 func (p *process) follow(recorded *abi.Record) error {
 	r := *p.AsLinked(recorded)
@@ -29,10 +30,10 @@ func (p *process) follow(recorded *abi.Record) error {
 		p.leave(r.Time, why)
 		return nil
 	}
-	if d, ok := p.takeDelay(func(d *Delay) bool { return d.Seq == r.Seq }); ok {
+	if d, ok := p.takeDelay(func(d *Delay) bool { return d.Seq == r.Seq || d.Head == r.Seq && r.IsHead() }); ok {
 		return p.delay(&r, d)
 	}
-	if p.sentenced(r.Time, p.try(&r)) {
+	if p.divergeIfFaultFired(r.Time, p.try(&r)) {
 		return nil
 	}
 
@@ -64,7 +65,7 @@ func (p *process) follow(recorded *abi.Record) error {
 // NeedsQuestion reports whether the model needs more of an event than its record holds.
 // Asking makes the process catch up, so the commonest events are spared.
 func NeedsQuestion(r *abi.Record) bool {
-	return (r.Kind == abi.Read || r.Kind == abi.Syscall) && r.Op != unix.SYS_READ && r.Op < abi.OpClock
+	return (r.Kind == abi.Read || r.Kind == abi.Syscall) && r.Op != kernel.SysRead && (r.Op < abi.OpClock || r.Op == abi.OpMapFile)
 }
 
 // ErrFixedTimers is returned for a delay of a timer in an old binary.
@@ -104,6 +105,10 @@ func (p *process) delay(delivery *abi.Record, d Delay) error {
 	}
 	if delivery.Kind == abi.Deliver && delivery.Flags&abi.Reply == 0 {
 		p.origin(delivery)
+	} else if delivery.IsHead() {
+		request := d.Record
+		request.Data = delivery.Data
+		p.origin(&request)
 	}
 	r := *delivery
 	d.replace(&r)
@@ -118,7 +123,7 @@ func (p *process) delay(delivery *abi.Record, d Delay) error {
 	return p.happen(&r, nil, baseline.SliceChecks)
 }
 
-// objection says why the world does not bear out a recorded event, if it does not.
+// objection says why the simulation contradicts a recorded event, if it does.
 func (p *process) objection(r *abi.Record, q *Question) string {
 	if r.Kind != abi.Read && r.Kind != abi.Syscall {
 		return ""
@@ -128,8 +133,8 @@ func (p *process) objection(r *abi.Record, q *Question) string {
 	case p.inheritedFile(q, p.foundBy(q, r)) != nil:
 		return "its last life had left a file otherwise"
 	case !ok:
-	case r.Op == unix.SYS_CONNECT:
-		return s.objectToDial(q.Input(0), r)
+	case r.Op == kernel.SysConnect:
+		return s.whyDialDiffers(q.Input(0), r)
 	case r.Kind == abi.Read:
 		if s.lacks(r) {
 			return "a message that it had read did not come"
@@ -140,11 +145,11 @@ func (p *process) objection(r *abi.Record, q *Question) string {
 	case baseline.IsRead(r.Op):
 		// The end of a stream has no tag, so it may be stamped before the close that caused it.
 		// It is trusted for as long as the peer is in step, or was killed.
-		if peer := s.peer; r.Result != failure(unix.EAGAIN) && peer != nil && peer.owner.left && !s.endedAsRecorded() {
+		if peer := s.peer; r.Result != failure(unix.EAGAIN) && peer != nil && peer.owner.leftLog && !s.endedAsRecorded() {
 			return "a connection that had ended did not"
 		}
-	case r.Op == unix.SYS_ACCEPT4 && r.Result >= 0:
-		if accepted := p.socketOpenedBy(r); accepted.withdrawn || accepted.peer != nil && accepted.peer.owner.left && !accepted.dialledAsRecorded {
+	case r.Op == kernel.SysAccept4 && r.Result >= 0:
+		if accepted := p.socketOpenedBy(r); accepted.withdrawn || accepted.peer != nil && accepted.peer.owner.leftLog && !accepted.dialledAsRecorded {
 			return "a connection that it had accepted did not come"
 		}
 	}
@@ -153,7 +158,7 @@ func (p *process) objection(r *abi.Record, q *Question) string {
 
 // foundBy is the regular file that a recorded open or stat found, or 0.
 func (p *process) foundBy(q *Question, r *abi.Record) abi.FileID {
-	if q != nil && atForm(q).Op == unix.SYS_NEWFSTATAT {
+	if q != nil && atForm(q).Op == kernel.SysFstatat {
 		return recordedFile(r)
 	}
 	return p.opened[r.Seq].FileID()
@@ -165,13 +170,14 @@ func (p *process) socketOpenedBy(r *abi.Record) *socket {
 
 // apply does to the model what a recorded event did to the kernel, and returns a Read's payload.
 func (p *process) apply(r *abi.Record, q *Question) []byte {
-	if r.Op == unix.SYS_CLOSE {
+	if r.Op == kernel.SysClose {
 		// A close that blocks has freed its descriptor already, and the number may be in use again when it ends.
 		if r.Flags&abi.Collect == 0 {
 			p.close(r.FD)
 		}
 		return nil
 	}
+	p.followMapping(r, q)
 	if r.Kind != abi.Read && r.Kind != abi.Write && r.Kind != abi.Syscall || r.Op >= abi.OpClock {
 		return nil
 	}
@@ -181,7 +187,7 @@ func (p *process) apply(r *abi.Record, q *Question) []byte {
 		p.noteUse(p.pathOf(atForm(q), 0, 0))
 	}
 	switch ok := r.Result >= 0; {
-	case r.Op == unix.SYS_SOCKET && ok:
+	case r.Op == kernel.SysSocket && ok:
 		s := p.socketOpenedBy(r)
 		s.create(q)
 		p.bind(int32(r.Result), s)
@@ -193,9 +199,9 @@ func (p *process) apply(r *abi.Record, q *Question) []byte {
 			p.bind(int32(r.Result), d)
 		}
 	case q != nil && p.changePath(atForm(q), ok):
-	case q != nil && ok && q.Op == unix.SYS_FCHMODAT:
+	case q != nil && ok && q.Op == kernel.SysFchmodat:
 		p.noteMode(q)
-	case q != nil && ok && atForm(q).Op == unix.SYS_NEWFSTATAT:
+	case q != nil && ok && atForm(q).Op == kernel.SysFstatat:
 		stat, _, _ := abi.NextPiece(r.Data)
 		f := p.identify(p.pathOf(atForm(q), 0, 0), identity(stat))
 		f.observe(stat)
@@ -213,10 +219,10 @@ func (p *process) apply(r *abi.Record, q *Question) []byte {
 }
 
 func duplicates(q *Question) bool {
-	if q.Op == unix.SYS_FCNTL {
+	if q.Op == kernel.SysFcntl {
 		return q.Args[1] == unix.F_DUPFD || q.Args[1] == unix.F_DUPFD_CLOEXEC
 	}
-	return q.Op == unix.SYS_DUP || q.Op == unix.SYS_DUP2 || q.Op == unix.SYS_DUP3
+	return q.Op == kernel.SysDup || q.Op == kernel.SysDup2 || q.Op == kernel.SysDup3
 }
 
 // follow applies a recorded event on a socket, and returns a Read's payload.
@@ -228,7 +234,7 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 		s.doubtRecordedEnd()
 	}
 	if r.Kind == abi.Write {
-		s.provokeReset(r.Time)
+		s.noteWriteToClosedPeer(r.Time)
 	}
 	switch {
 	case r.Kind == abi.Write && (r.Flags&abi.Tagged != 0 || s.recorded.WroteBeforeTags(r.Seq)) && !s.outside():
@@ -242,7 +248,7 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 			server := s.talk.with
 			if s.talk.proxied = server.proxy.carries(x); !s.talk.proxied {
 				s.talk.noteRecordedRequest(x)
-				p.errand(r.Time, func() { server.asked(x) })
+				p.deferredOp(r.Time, func() { server.asked(x) })
 			}
 		}
 	case s.outside() && r.Kind == abi.Read:
@@ -260,25 +266,25 @@ func (s *socket) follow(r *abi.Record, q *Question) []byte {
 			f.read = int(r.Offset) - f.offset
 			payload = s.take(f, int(r.Result), peeks(q))
 		}
-	case r.Op == unix.SYS_CONNECT:
+	case r.Op == kernel.SysConnect:
 		s.remote = slices.Clone(q.Input(0))
 		s.dialRecorded(r)
-	case r.Op == unix.SYS_SETSOCKOPT:
+	case r.Op == kernel.SysSetsockopt:
 		s.setOption(q)
-	case r.Op == unix.SYS_GETPEERNAME && r.Result == 0:
+	case r.Op == kernel.SysGetpeername && r.Result == 0:
 		s.connectAt = 0
-	case r.Op == unix.SYS_BIND && r.Result == 0:
+	case r.Op == kernel.SysBind && r.Result == 0:
 		if p.noteBind(q.Input(0)); s.local == nil {
 			s.local = slices.Clone(q.Input(0))
 		}
-	case r.Op == unix.SYS_LISTEN && r.Result == 0:
+	case r.Op == kernel.SysListen && r.Result == 0:
 		s.kind = abi.Listening
-	case r.Op == unix.SYS_ACCEPT4 && r.Result >= 0:
+	case r.Op == kernel.SysAccept4 && r.Result >= 0:
 		accepted := p.socketOpenedBy(r)
 		s.backlog = slices.DeleteFunc(s.backlog, func(c call) bool { return c.socket == accepted })
 		accepted.packets = s.packets
 		p.bind(int32(r.Result), accepted)
-	case r.Op == unix.SYS_SHUTDOWN && r.Result == 0 && q.Args[1] != unix.SHUT_RD:
+	case r.Op == kernel.SysShutdown && r.Result == 0 && q.Args[1] != unix.SHUT_RD:
 		s.shutdown(false)
 	}
 	return payload
@@ -289,9 +295,9 @@ func peeks(q *Question) bool { return q != nil && readFlags(q)&unix.MSG_PEEK != 
 
 func readFlags(q *Question) uint64 {
 	switch q.Op {
-	case unix.SYS_RECVFROM:
+	case kernel.SysRecvfrom:
 		return q.Args[3]
-	case unix.SYS_RECVMSG:
+	case kernel.SysRecvmsg:
 		return q.Args[2]
 	}
 	return 0

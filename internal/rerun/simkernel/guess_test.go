@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -24,7 +25,10 @@ type scripted struct {
 	question *Question
 	next     *abi.Record
 	mirrors  abi.Mirrors
+	mapped   tracee.Mapped
 }
+
+func (s *scripted) Mapped() (tracee.Mapped, error) { return s.mapped, nil }
 
 func (s *scripted) Mirrors() (abi.Mirrors, error) { return s.mirrors, nil }
 
@@ -171,7 +175,7 @@ func TestTheNextLifeFindsTheFilesOfTheRerun(t *testing.T) {
 	first.model(0, question(unix.SYS_WRITE, first.opens("count", unix.O_CREAT|unix.O_TRUNC), "7"))
 	first.pass(&abi.Record{Kind: abi.Exit})
 	next.succeed(0)
-	if next.replays(t, question(unix.SYS_OPENAT, unix.AT_FDCWD, "count"), abi.Record{Result: 3}); !next.left {
+	if next.replays(t, question(unix.SYS_OPENAT, unix.AT_FDCWD, "count"), abi.Record{Result: 3}); !next.leftLog {
 		t.Fatal("the next life goes on to read what it read live")
 	}
 	if got := next.reads(next.opens("count", 0)); got != "7" {
@@ -190,11 +194,11 @@ func TestARerunEndsWhereARestartWouldReadAFileThatCannotBeRebuilt(t *testing.T) 
 	first.pass(&abi.Record{Kind: abi.Exit})
 	next.succeed(0)
 	open := question(unix.SYS_OPENAT, unix.AT_FDCWD, "db", 0, unix.O_RDWR)
-	if next.replays(t, open, abi.Record{Result: 3}); !next.left {
+	if next.replays(t, open, abi.Record{Result: 3}); !next.leftLog {
 		t.Fatal("the next life goes on to read what it read live")
 	}
 	next.identify("db", 7) // as the recorded answer would
-	if err := next.invent(5 * ms); err != nil {
+	if err := next.simulateNext(5 * ms); err != nil {
 		t.Fatal(err)
 	}
 	w.collect(next)
@@ -238,8 +242,8 @@ func TestARecordedConnectHoldsOnlyWhileItsListenerIsAsRecorded(t *testing.T) {
 				ps[1].pass(&abi.Record{Kind: abi.Exit})
 			}
 			ps[0].replays(t, connecting(3, "127.0.0.1:80"), abi.Record{Time: ms, Result: failure(unix.EINPROGRESS)})
-			if ps[0].left != (refused != dead) {
-				t.Errorf("refused live: %v; the server is dead: %v; the client left its log: %v", refused, dead, ps[0].left)
+			if ps[0].leftLog != (refused != dead) {
+				t.Errorf("refused live: %v; the server is dead: %v; the client left its log: %v", refused, dead, ps[0].leftLog)
 			}
 		}
 	}
@@ -252,8 +256,8 @@ func TestAConnectionThatDiedInABacklogIsMadeAgainIfItsListenerLives(t *testing.T
 		_, ps := changed(lifeOf("client", "h", opening(3, abi.Stream)), server)
 		ps[1].leave(0, "")
 		ps[0].replays(t, connecting(3, "127.0.0.1:80"), abi.Record{Time: ms, Result: failure(unix.EINPROGRESS)})
-		if ps[0].left != crashed {
-			t.Errorf("the server crashed just after the dial: %v; the client left its log: %v", crashed, ps[0].left)
+		if ps[0].leftLog != crashed {
+			t.Errorf("the server crashed just after the dial: %v; the client left its log: %v", crashed, ps[0].leftLog)
 		}
 	}
 }
@@ -267,7 +271,7 @@ func TestAnUntaggedConnectionThatWasAcceptedIsNotMadeAgain(t *testing.T) {
 	_, ps := changed(lifeOf("client", "h", opening(3, abi.Stream)), server)
 	ps[1].leave(0, "")
 	ps[0].replays(t, connecting(3, "127.0.0.1:80"), abi.Record{Time: ms, Result: failure(unix.EINPROGRESS)})
-	if ps[0].left {
+	if ps[0].leftLog {
 		t.Error("the client dialled again")
 	}
 }
@@ -349,7 +353,7 @@ func TestWhatABrokerPassesOnBeforeItIsPublishedIsListed(t *testing.T) {
 		}
 		ps[1].replays(t, question(unix.SYS_READ, 3, ""), abi.Record{Kind: abi.Read, Time: 11 * ms, Result: 1})
 		if w.assumes("in the recording") != late {
-			t.Errorf("late: %v; assumed: %v", late, w.outcome.Assumed)
+			t.Errorf("late: %v; assumed: %+v", late, w.outcome.Guesses)
 		}
 	}
 }
@@ -415,8 +419,8 @@ func TestAPauseInTheLastSecondIsListed(t *testing.T) {
 	w, ps := changed(life)
 	ps[0].seq = life.Resumes
 	ps[0].leave(from, "")
-	ps[0].fates, ps[0].actor.(*scripted).question = nil, question(abi.OpClock, 0, "")
-	if err := ps[0].invent(from + 300*ms); err != nil || !w.assumes("paused") {
+	ps[0].pendingFaults, ps[0].actor.(*scripted).question = nil, question(abi.OpClock, 0, "")
+	if err := ps[0].simulateNext(from + 300*ms); err != nil || !w.assumes("paused") {
 		t.Errorf("it runs where it was silent live, and the rerun assumes %v: %v", w.outcome.Assumed, err)
 	}
 }

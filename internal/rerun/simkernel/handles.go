@@ -9,6 +9,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // This file answers the calls on an open file of the scratch layer.
@@ -43,7 +44,7 @@ func inheritFile(p *process, o *baseline.Opening) *handle {
 }
 
 func positioned(op abi.Op) bool {
-	return op == unix.SYS_PREAD64 || op == unix.SYS_PREADV || op == unix.SYS_PWRITE64 || op == unix.SYS_PWRITEV
+	return op == kernel.SysPread || op == kernel.SysPreadv || op == kernel.SysPwrite || op == kernel.SysPwritev
 }
 
 // follow applies a call that has succeeded, whoever answered it.
@@ -79,26 +80,26 @@ func (h *handle) follow(r *abi.Record, q *Question) {
 		if h.least = max(h.least, at+r.Result); h.size >= 0 {
 			h.size = max(h.size, at+r.Result)
 		}
-	case r.Op == unix.SYS_LSEEK:
-		if h.offset = r.Result; q.Args[2] == io.SeekEnd && !h.owner.left {
+	case r.Op == kernel.SysLseek:
+		if h.offset = r.Result; q.Args[2] == io.SeekEnd && !h.owner.leftLog {
 			h.observeSize(r.Result - int64(q.Args[1]))
 		}
-	case r.Op == unix.SYS_FTRUNCATE:
+	case r.Op == kernel.SysFtruncate:
 		h.truncate(int64(q.Args[1]))
 		h.owner.modify(h.file)
-	case r.Op == unix.SYS_FCHMOD:
+	case r.Op == kernel.SysFchmod:
 		h.permitted = new(uint32(q.Args[1]))
-	case r.Op == unix.SYS_FALLOCATE && q.Args[1] == 0 && h.size >= 0:
+	case r.Op == kernel.SysFallocate && q.Args[1] == 0 && h.size >= 0:
 		h.size = max(h.size, int64(q.Args[2]+q.Args[3]))
-	case r.Op == unix.SYS_FSTAT && !h.owner.left:
+	case r.Op == kernel.SysFstat && !h.owner.leftLog:
 		stat, _, _ := abi.NextPiece(r.Data)
 		h.statted = slices.Clone(stat)
 		h.observe(stat)
-	case r.Op == unix.SYS_GETDENTS64:
+	case r.Op == kernel.SysGetdents64:
 		if p := h.owner; h.listed == 0 && p.world.changed && !ofTheKernel(h.name) {
 			p.disk.listings[h.name] = append(p.disk.listings[h.name], lookup{seq: p.seq, time: p.last.Time, listing: h.recorded})
 		}
-		if h.listed++; !h.owner.left && h.owner.disk.stale && !h.owner.PathsKnown {
+		if h.listed++; !h.owner.leftLog && h.owner.disk.stale && !h.owner.PathsKnown {
 			h.owner.assume(h.name, "it was listed as in the recording, though the process had made other files")
 		}
 	}
@@ -116,9 +117,9 @@ func (h *handle) end() int64 {
 func (h *handle) answer(q *Question, r *abi.Record) bool {
 	p := h.owner
 	switch q.Op {
-	case unix.SYS_READ, unix.SYS_READV, unix.SYS_PREAD64, unix.SYS_PREADV:
+	case kernel.SysRead, kernel.SysReadv, kernel.SysPread, kernel.SysPreadv:
 		h.read(q, r)
-	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV:
+	case kernel.SysWrite, kernel.SysWritev, kernel.SysPwrite, kernel.SysPwritev:
 		if h.readOnly {
 			r.Result = failure(unix.EBADF)
 			break
@@ -128,29 +129,29 @@ func (h *handle) answer(q *Question, r *abi.Record) bool {
 			p.disk.mapped = false
 		}
 		h.wrote = true
-	case unix.SYS_LSEEK:
+	case kernel.SysLseek:
 		base := [...]int64{0, h.offset, h.end()}[min(q.Args[2], 2)]
 		if r.Result = base + int64(q.Args[1]); base < 0 {
 			p.cannotAnswer(h.name, "a seek to its end failed, since the recording never found that")
 			r.Result = failure(unix.EIO)
 		}
-	case unix.SYS_FSTAT:
+	case kernel.SysFstat:
 		recorded := h.statted
 		if recorded == nil && h.recorded != nil {
 			recorded = h.recorded.Stat
 		}
 		r.Data = pieces(h.stat(recorded, p))
-	case unix.SYS_GETDENTS64:
+	case kernel.SysGetdents64:
 		h.list(q, r)
-	case unix.SYS_FCNTL, unix.SYS_FLOCK:
+	case kernel.SysFcntl, kernel.SysFlock:
 		if isLock(q) {
 			h.lock(q, r)
 		} else if q.Args[1] == unix.F_GETFL {
 			r.Result = unix.O_RDWR
 		}
-	case unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_SYNC_FILE_RANGE, unix.SYS_FTRUNCATE, unix.SYS_FALLOCATE,
-		unix.SYS_FADVISE64, unix.SYS_READAHEAD, unix.SYS_FCHMOD:
-	case unix.SYS_FCHOWN:
+	case kernel.SysFsync, kernel.SysFdatasync, kernel.SysSyncFileRange, kernel.SysFtruncate, kernel.SysFallocate,
+		kernel.SysFadvise64, kernel.SysReadahead, kernel.SysFchmod:
+	case kernel.SysFchown:
 		p.assume(h.name, mayChangeAttribute)
 	default:
 		return false
@@ -159,13 +160,23 @@ func (h *handle) answer(q *Question, r *abi.Record) bool {
 	return true
 }
 
-func (h *handle) read(q *Question, r *abi.Record) {
-	at, room := h.offset, q.Result
+// position is where in the file a read begins.
+func (h *handle) position(q *Question) int64 {
 	if positioned(q.Op) {
-		at = int64(q.Args[3])
+		return int64(q.Args[3])
 	}
+	return h.offset
+}
+
+func (h *handle) read(q *Question, r *abi.Record) {
+	at, room := h.position(q), q.Result
 	h.borrowBytes(at)
 	b, gap := h.written.Read(at, room)
+	if size := h.readable(at, room); h.viewed && size > 0 && (h.size >= 0 || h.seen != nil) {
+		if paged := h.owner.readMapped(h.file, at, size); paged != nil {
+			b = paged
+		}
+	}
 	if end := h.end(); b == nil && (room == 0 || end >= 0 && at >= end) {
 		if room > 0 {
 			h.doubtEnd(at)

@@ -12,6 +12,7 @@ import (
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/sparse"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // unnamed is what a file is called until it is known by a name.
@@ -24,8 +25,8 @@ func newDisk() *disk {
 	return &disk{
 		files: map[string]*file{}, held: map[abi.FileID]*file{}, made: map[uint32]bool{}, missing: map[string][]lookup{}, listings: map[string][]lookup{},
 		madeInRerun: map[uint32]bool{}, firstUses: map[string]uint64{}, liveOpenings: map[string][]*baseline.Opening{},
-		sightings: map[string]sighting{}, misses: map[string][]lookup{}, boundAt: map[string]uint64{},
-		firstMade: map[uint32]int64{}, firstBound: map[string]int64{}, symlinks: map[string]bool{},
+		firstLookups: map[string]firstLookup{}, misses: map[string][]lookup{}, boundAt: map[string]uint64{},
+		firstMade: map[uint32]int64{}, firstBound: map[string]int64{}, symlinks: map[string]bool{}, viewed: map[abi.FileID]*file{},
 	}
 }
 
@@ -34,7 +35,7 @@ func (d *disk) all() iter.Seq[*file] {
 	return slices.Values(slices.AppendSeq(slices.Collect(maps.Values(d.files)), maps.Values(d.held)))
 }
 
-// identity is that of the regular file which a struct stat describes.
+// identity returns the id of the regular file that a struct stat describes.
 func identity(stat []byte) abi.FileID {
 	if len(stat) < statSize || binary.LittleEndian.Uint32(stat[modeAt:])&unix.S_IFMT != unix.S_IFREG {
 		return 0
@@ -48,7 +49,7 @@ func (p *process) identify(name string, id abi.FileID) *file {
 	if id == 0 || f.known() {
 		return f
 	}
-	if held := p.disk.held[id]; held != nil && held != f && (held.touched || held.inherited) && !ofTheKernel(name) {
+	if held := p.disk.held[id]; held != nil && held != f && (held.touched || held.inherited || held.viewed) && !ofTheKernel(name) {
 		if f.touched { // through another descriptor, at offsets that are not known
 			held.forget()
 			held.touched, held.overwritten = true, true
@@ -78,6 +79,7 @@ func (f *file) observeSize(size int64) {
 // forget leaves only the recording to say what f holds.
 func (f *file) forget() {
 	f.written, f.size, f.least, f.under, f.seen = sparse.Bytes{}, -1, 0, never, nil
+	f.lost, f.mappedFile = f.lost || f.origin != nil, mappedFile{viewed: f.viewed}
 }
 
 // A use is an event that reads a file, or locks it.
@@ -105,7 +107,7 @@ func (p *process) doubtSharedFiles() {
 	}
 	slices.SortFunc(used, func(a, b *file) int { return int(a.uses[0].seq) - int(b.uses[0].seq) })
 	for _, other := range p.world.processes {
-		if len(used) == 0 || !other.left || other.Process.Host != p.Process.Host || other.Process.Name == p.Process.Name {
+		if len(used) == 0 || !other.leftLog || other.Process.Host != p.Process.Host || other.Process.Name == p.Process.Name {
 			continue
 		}
 		for _, f := range used {
@@ -143,7 +145,7 @@ func (d *disk) withID(id abi.FileID) *file {
 
 func isLock(q *Question) bool {
 	locks := []uint64{unix.F_GETLK, unix.F_SETLK, unix.F_SETLKW, unix.F_OFD_GETLK, unix.F_OFD_SETLK, unix.F_OFD_SETLKW}
-	return q.Op == unix.SYS_FLOCK || q.Op == unix.SYS_FCNTL && slices.Contains(locks, q.Args[1])
+	return q.Op == kernel.SysFlock || q.Op == kernel.SysFcntl && slices.Contains(locks, q.Args[1])
 }
 
 const lockedAsRecorded = "a lock on it was granted or refused as in the recording, whoever held it in the rerun"
@@ -151,7 +153,7 @@ const lockedAsRecorded = "a lock on it was granted or refused as in the recordin
 // lock answers as the kernel answered the same question about the same opening, nearest in time. Who holds a lock is not
 // known: it may have been taken before the window, or by a process that is not recorded.
 func (h *handle) lock(q *Question, r *abi.Record) {
-	flock, asked := q.Op == unix.SYS_FLOCK, q.Input(0)
+	flock, asked := q.Op == kernel.SysFlock, q.Input(0)
 	if !flock && q.Args[1] != unix.F_SETLKW && q.Args[1] != unix.F_OFD_SETLKW {
 		r.Data = pieces(asked)
 	}

@@ -92,7 +92,7 @@ func (s *socket) lacks(r *abi.Record) bool {
 		return s.expected(r) == nil
 	}
 	if s.recorded.ReadAfterTags(r) {
-		return s.peer.owner.left
+		return s.peer.owner.leftLog
 	}
 	if s.unlinked(r) {
 		return s.lacksUnlinked(r)

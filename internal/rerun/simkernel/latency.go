@@ -50,7 +50,7 @@ func (s *socket) latencyTo(to *socket, sent int64) int64 {
 			trip.Latency = min(trip.Latency, other.Latency)
 		}
 	}
-	if all := known[there[1]]; s.owner.left && len(all) > 0 && trip.Latency-all[0] >= longWait {
+	if all := known[there[1]]; s.owner.leftLog && len(all) > 0 && trip.Latency-all[0] >= longWait {
 		s.owner.list(s.owner.last.Seq, "the network", "a message was held up for 0.1 s or more, as others then were in the recording; "+
 			"stalls and overload are only roughly copied, so timeouts and races may come out otherwise whatever the change")
 	}

@@ -44,7 +44,7 @@ func TestAStallSlowsOnlyWhatIsSentDuringIt(t *testing.T) {
 		{"on a long link", distant, 5000, 90},
 	} {
 		s := w.network.sockets[c.from]
-		s.owner.left, s.owner.doubts, s.owner.doubted = true, nil, map[doubtKey]*Doubt{}
+		s.owner.leftLog, s.owner.doubts, s.owner.doubted = true, nil, map[doubtKey]*Doubt{}
 		if got := s.latencyTo(s.peer, c.sent*ms); got != c.want*ms {
 			t.Errorf("%s: it takes %d µs, want %d ms", c.name, got, c.want)
 		}
@@ -116,7 +116,7 @@ func TestACloseAcrossClustersTakesAsLongAsItDidLive(t *testing.T) {
 			if s.peer.receive(s.owner.posted[0].frame); s.peer.isReset(300 * ms) {
 				t.Errorf("%s: the first write after the %s's close fails", c.name, closer)
 			}
-			if s.peer.provokeReset(300 * ms); s.peer.resetAt-300*ms != 2*c.want {
+			if s.peer.noteWriteToClosedPeer(300 * ms); s.peer.resetAt-300*ms != 2*c.want {
 				t.Errorf("%s: the %s's reset takes %d µs, want %d", c.name, closer, s.peer.resetAt-300*ms, 2*c.want)
 			}
 		}

@@ -13,6 +13,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // A name that only one run made may be reached by a path that does not show it: a symbolic link, a mount, or another process's
@@ -29,8 +30,8 @@ const (
 // changedAt is where a struct stat has the second in which its inode last changed.
 const changedAt = 104
 
-// A sighting is the first recorded answer that found a name.
-type sighting struct {
+// A firstLookup is the first recorded answer that found a name.
+type firstLookup struct {
 	seq  uint64
 	time int64 // in the recording
 	at   int64 // and in the rerun
@@ -40,7 +41,7 @@ type sighting struct {
 
 const unknownAge = math.MinInt64
 
-// A newName is one that only the rerun made.
+// A newName is a path that only the rerun created.
 type newName struct {
 	name string
 	time int64
@@ -50,20 +51,20 @@ type newName struct {
 func (p *process) noteAnswer(q *Question, recorded *abi.Record) {
 	const coarse = 10_000 // µs; misses that are closer than this count as one
 	name, d := p.pathOf(q, 0, 0), p.disk
-	_, seen := d.sightings[name]
+	_, seen := d.firstLookups[name]
 	switch misses := d.misses[name]; {
-	case ofTheKernel(name) || q.Op != unix.SYS_NEWFSTATAT && (q.Op != unix.SYS_OPENAT || q.Args[2]&unix.O_CREAT != 0):
+	case ofTheKernel(name) || q.Op != kernel.SysFstatat && (q.Op != kernel.SysOpenat || q.Args[2]&unix.O_CREAT != 0):
 	case recorded.Result >= 0 && !seen:
-		s := sighting{seq: p.seq, time: recorded.Time, at: p.last.Time, age: unknownAge, id: recordedFile(recorded)}
+		s := firstLookup{seq: p.seq, time: recorded.Time, at: p.last.Time, age: unknownAge, id: recordedFile(recorded)}
 		stat, _, _ := abi.NextPiece(recorded.Data)
-		if o := p.opened[recorded.Seq]; o != nil && q.Op == unix.SYS_OPENAT {
+		if o := p.opened[recorded.Seq]; o != nil && q.Op == kernel.SysOpenat {
 			stat = o.Stat
 		}
 		if len(stat) >= statSize {
 			// An injected fault steps the process's clock, and not the one that stamps files.
 			s.age = min(recorded.Mono+recorded.Wall, recorded.Time) - int64(binary.LittleEndian.Uint64(stat[changedAt:]))*1e6
 		}
-		d.sightings[name] = s
+		d.firstLookups[name] = s
 	case recorded.Result == failure(unix.ENOENT) && p.world.changed && (len(misses) == 0 || p.last.Time-misses[len(misses)-1].time >= coarse):
 		d.misses[name] = append(misses, lookup{seq: p.seq, time: p.last.Time, follows: followsLink(q)})
 	}
@@ -71,7 +72,7 @@ func (p *process) noteAnswer(q *Question, recorded *abi.Record) {
 
 // noteNewName keeps a name that a call has made, unless the live run made the same call.
 func (p *process) noteNewName(q *Question, name string) {
-	if p.left && !p.ChangesNameBy(q.Digest, p.leftAt) && !ofTheKernel(name) {
+	if p.leftLog && !p.ChangesNameBy(q.Digest, p.leftAt) && !ofTheKernel(name) {
 		p.disk.newNames = append(p.disk.newNames, newName{name, p.last.Time})
 	}
 }
@@ -91,7 +92,7 @@ func (p *process) noteBind(address []byte) {
 		return
 	}
 	p.modifyFolderOf(name)
-	if delete(p.disk.files, name); !p.left {
+	if delete(p.disk.files, name); !p.leftLog {
 		p.fileAt(name)
 		p.disk.boundAt[name] = p.seq
 		return
@@ -113,8 +114,9 @@ func boundName(o *baseline.Opening) string {
 	return socketName(o.Local)
 }
 
-// liveMakings says when the live run began to make names that the rerun did not. Each time is never if there is no such call.
-type liveMakings struct {
+// liveCreations says when the live run first created paths that the rerun did not.
+// A time is the constant never if there is no such call.
+type liveCreations struct {
 	any     int64
 	folder  int64 // one that may be a folder
 	old     int64 // one that may lead to older files: a symbolic link, or a folder that was moved
@@ -124,11 +126,11 @@ type liveMakings struct {
 }
 
 // add includes what p made only live.
-func (m *liveMakings) add(p *process) {
+func (m *liveCreations) add(p *process) {
 	newSources := p.renamesOfNewNames()
 	for _, c := range p.NameChanges(p.leftAt) {
 		op := atForm(&Question{Record: abi.Record{Op: c.Op}}).Op
-		if op == unix.SYS_UNLINKAT || p.disk.madeInRerun[c.Digest] {
+		if op == kernel.SysUnlinkat || p.disk.madeInRerun[c.Digest] {
 			continue
 		}
 		m.any, m.folder = min(m.any, c.Time), min(m.folder, c.Time)
@@ -158,8 +160,8 @@ func (p *process) renamesOfNewNames() map[uint64]bool {
 	return renames
 }
 
-// mayExplain reports whether what a sighting found may have been one of the makings, or under one.
-func (m *liveMakings) mayExplain(s sighting) bool {
+// mayExplain reports whether what a first lookup found may have been one of the created names, or under one.
+func (m *liveCreations) mayExplain(s firstLookup) bool {
 	const grain = 2_000_000 // µs; of the coarsest file system's times
 	switch {
 	case m.old <= s.time:
@@ -198,10 +200,10 @@ func (w *World) doubtMadeNames() {
 	}
 	for _, processes := range hosts {
 		var shifts []shift
-		live := &liveMakings{any: never, folder: never, old: never, step: wallClockStep(processes), files: map[abi.FileID]bool{}}
+		live := &liveCreations{any: never, folder: never, old: never, step: wallClockStep(processes), files: map[abi.FileID]bool{}}
 		var makers []*process
 		for _, p := range processes {
-			if p.left {
+			if p.leftLog {
 				live.add(p)
 				shifts = append(shifts, p.shifts()...)
 			}
@@ -222,7 +224,8 @@ func (w *World) doubtMadeNames() {
 	}
 }
 
-// modelledNames returns the names that p or an earlier life changes in either run, as true, and the folders above them, as false.
+// modelledNames returns the names that p or an earlier life changes in either run.
+// Each maps to true, and the folders above them map to false.
 func (p *process) modelledNames() map[string]bool {
 	names := map[string]bool{}
 	add := func(name string) {
@@ -250,17 +253,17 @@ func (p *process) modelledNames() map[string]bool {
 }
 
 // doubtSightings lists the names that p first found when the live run may just have made what they lead to.
-func (p *process) doubtSightings(live *liveMakings, modelled map[string]bool) {
+func (p *process) doubtSightings(live *liveCreations, modelled map[string]bool) {
 	seenBefore := func(name string) bool {
 		for life := p.before; life != nil; life = life.before {
-			if s, seen := life.disk.sightings[name]; seen && s.time < live.any {
+			if s, seen := life.disk.firstLookups[name]; seen && s.time < live.any {
 				return true
 			}
 		}
 		return false
 	}
 	var first []uint64
-	for name, s := range p.disk.sightings {
+	for name, s := range p.disk.firstLookups {
 		if _, own := modelled[name]; !own && !modelled[path.Dir(name)] && live.mayExplain(s) && !seenBefore(name) {
 			first = append(first, s.seq)
 		}

@@ -2,56 +2,15 @@ package simkernel
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/filemap"
 	"reprise.dev/reprise/internal/window/windowtest"
 )
-
-// A mapper is an actor whose memory holds a copy of a file.
-type mapper struct {
-	scripted
-	held string
-}
-
-func (m *mapper) ReadAt(b []byte, _ int64) (int, error) { return copy(b, m.held), nil }
-
-// The file was open at the checkpoint. Only the live run overwrites its start, and only the rerun its end, which the copy does not yet show.
-func TestTheNextLifeFindsAMappedFileAsTheRerunLeftIt(t *testing.T) {
-	b := windowtest.New(t)
-	log, entry := fileLog{b.Start("a", 1)}, make([]byte, abi.MaxDescriptor)
-	b.Now += 1e6
-	id := abi.FileIDOf(1, 7)
-	log.CheckpointWith(2, abi.Record{Data: entry[:abi.PutDescriptor(entry, &abi.Descriptor{FD: 3, Type: abi.File, Conn: 1, Peer: 7, Size: 7}, nil, nil)]})
-	change := log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
-	log.call(unix.SYS_PWRITE64, abi.Record{FD: 3, Result: 3})
-	log.Add(abi.Record{Kind: abi.Exit})
-	fileLog{b.Start("a", 2)}.readFile(id, "NEW old")
-	w, ps := studied(t, b, change)
-
-	actor := &mapper{held: "old old"}
-	actor.mirrors[0].FD, actor.mirrors[0].Start, actor.mirrors[0].FileSize = 3, abi.MappingsBase, 7
-	ps[0].actor = actor
-	ps[0].model(b.Now, question(unix.SYS_PWRITE64, 3, "own", 0, 0, 4))
-	if err := ps[0].learnMappedFiles(); err != nil {
-		t.Fatal(err)
-	}
-	ps[0].pass(&abi.Record{Kind: abi.Exit})
-	next := ps[1]
-	next.succeed(b.Now)
-	next.leave(b.Now, "")
-	open := onPath(unix.SYS_OPENAT, toRead, "raft.db")
-	if next.endsRun(open, b.Now) {
-		t.Fatalf("the rerun ends: %s", w.conclude().Unanswered[0].Why)
-	}
-	got, _, _ := abi.NextPiece(next.model(b.Now, question(unix.SYS_READ, next.model(b.Now, open).Result, "room for all")).Data)
-	if string(got) != "old own" {
-		t.Errorf("the next life reads %q", got)
-	}
-}
 
 func TestAFileKeepsItsInodeThroughCheckpoints(t *testing.T) {
 	_, ps := changed(lifeOf("a", "h"))
@@ -62,5 +21,36 @@ func TestAFileKeepsItsInodeThroughCheckpoints(t *testing.T) {
 			t.Errorf("its device and inode are %x", got)
 		}
 		o.Descriptor = *h.describe(3)
+	}
+}
+
+// After the change, the live run touches page 0, changes page 1 and then touches that, and never touches page 2.
+func TestARerunHasOnlyThePagesThatTheLiveRunTouchedUnchanged(t *testing.T) {
+	const id, page = 7, abi.PageSize
+	for offset, want := range map[uint64]string{0: "old", page: "", 2 * page: ""} {
+		b := windowtest.New(t)
+		log := fileLog{b.Start("a", 1)}
+		change := log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
+		log.call(abi.OpPages, abi.Record{Sent: id, Stream: page, Result: page, Data: pieces([]byte("old"))})
+		log.call(abi.OpEndChange, abi.Record{Sent: id, Offset: page + 10, Stream: 1})
+		log.call(abi.OpPages, abi.Record{Sent: id, Offset: page, Stream: page, Result: page, Data: pieces([]byte("new"))})
+		w, ps := studied(t, b, change)
+		p := ps[0]
+		p.actor = &scripted{mapped: tracee.Mapped{Views: []filemap.View{{File: id}}}}
+		p.leftAt = 0
+		if err := p.loadMappedPages(); err != nil {
+			t.Fatal(err)
+		}
+
+		q := &Question{Record: abi.Record{Op: abi.OpPages}, Args: [6]uint64{id, page, 5: offset}}
+		if ends := p.endsAtMapping(q, b.Now); ends != (want == "") {
+			t.Errorf("at offset %d, the rerun ends: %v", offset, ends)
+		} else if ends {
+			if why := w.conclude().Unanswered[0].Why; !strings.Contains(why, "a page that the recording does not hold") {
+				t.Errorf("it ends with %q", why)
+			}
+		} else if got, _, _ := abi.NextPiece(p.model(b.Now, q).Data); string(got) != want {
+			t.Errorf("the page holds %q", got)
+		}
 	}
 }

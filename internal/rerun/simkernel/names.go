@@ -12,6 +12,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // A recorded listing or lookup shows the names that the live run had made and removed by then. Where the paths of the
@@ -25,9 +26,9 @@ func IsPathCall(r *abi.Record) bool {
 // linkArgs says which of the paths of linkat, symlinkat or mknodat is the new name, and which argument is its folder.
 func linkArgs(q *Question) (i, folderArg int) {
 	switch q.Op {
-	case unix.SYS_MKNODAT:
+	case kernel.SysMknodat:
 		return 0, 0
-	case unix.SYS_SYMLINKAT:
+	case kernel.SysSymlinkat:
 		return 1, 1
 	}
 	return 1, 2
@@ -35,7 +36,7 @@ func linkArgs(q *Question) (i, folderArg int) {
 
 // noteMade notes that a call on a path has succeeded.
 func (p *process) noteMade(q *Question) {
-	if p.disk.made[q.Digest] = true; p.left {
+	if p.disk.made[q.Digest] = true; p.leftLog {
 		if !p.disk.madeInRerun[q.Digest] {
 			p.disk.firstMade[q.Digest] = p.last.Time
 		}
@@ -49,7 +50,7 @@ func (p *process) noteLink(q *Question) {
 	i, folderArg := linkArgs(q)
 	name := p.pathOf(q, i, folderArg)
 	p.noteNewName(q, name)
-	p.disk.symlinks[name] = q.Op == unix.SYS_SYMLINKAT
+	p.disk.symlinks[name] = q.Op == kernel.SysSymlinkat
 	delete(p.disk.files, name)
 	p.fileAt(name)
 }
@@ -75,7 +76,7 @@ type liveChange struct {
 
 // liveNames returns, by path, the changes that the live run made after p left its log, in order.
 func (p *process) liveNames() map[string][]liveChange {
-	if p.disk.live != nil || !p.left {
+	if p.disk.live != nil || !p.leftLog {
 		return p.disk.live
 	}
 	p.disk.live = map[string][]liveChange{}
@@ -83,8 +84,8 @@ func (p *process) liveNames() map[string][]liveChange {
 	for _, c := range p.PathCalls {
 		q := atForm(&Question{Record: c.Record, Args: c.Args, Inputs: c.Inputs})
 		pathOf := func(i, folderArg int) string { return joinPath(opened[int32(q.Args[folderArg])], q.Input(i)) }
-		emptyFolder := c.Op == unix.SYS_RMDIR || c.Op == unix.SYS_UNLINKAT && c.Args[2]&unix.AT_REMOVEDIR != 0
-		isNew := q.Op == unix.SYS_MKDIRAT || q.Op == unix.SYS_OPENAT
+		emptyFolder := c.Op == kernel.SysRmdir || c.Op == kernel.SysUnlinkat && c.Args[2]&unix.AT_REMOVEDIR != 0
+		isNew := q.Op == kernel.SysMkdirat || q.Op == kernel.SysOpenat
 		change := func(name string, before, after presence) {
 			if before == unknown {
 				before = state[name]
@@ -97,8 +98,8 @@ func (p *process) liveNames() map[string][]liveChange {
 			}
 		}
 		name, flags := pathOf(0, 0), q.Args[2]
-		renames := q.Op == unix.SYS_RENAMEAT || q.Op == unix.SYS_RENAMEAT2
-		if q.Op == unix.SYS_OPENAT && c.Result >= 0 {
+		renames := q.Op == kernel.SysRenameat || q.Op == kernel.SysRenameat2
+		if q.Op == kernel.SysOpenat && c.Result >= 0 {
 			opened[int32(c.Result)] = name
 			if o := p.opened[c.Seq]; o != nil && c.Seq >= p.leftAt {
 				p.disk.liveOpenings[name] = append(p.disk.liveOpenings[name], o)
@@ -116,12 +117,12 @@ func (p *process) liveNames() map[string][]liveChange {
 			change(name, present, absent)
 			change(pathOf(1, 2), unknown, present)
 			delete(newFolders, pathOf(1, 2))
-		case q.Op == unix.SYS_UNLINKAT:
+		case q.Op == kernel.SysUnlinkat:
 			change(name, present, absent)
-		case q.Op == unix.SYS_MKDIRAT, q.Op == unix.SYS_OPENAT && flags&unix.O_EXCL != 0:
+		case q.Op == kernel.SysMkdirat, q.Op == kernel.SysOpenat && flags&unix.O_EXCL != 0:
 			change(name, absent, present)
-			newFolders[name] = q.Op == unix.SYS_MKDIRAT && c.Seq >= p.leftAt
-		case q.Op == unix.SYS_OPENAT && flags&(unix.O_CREAT|unix.O_TRUNC) != 0 && c.Sent == 0 && (flags&unix.O_TRUNC != 0 || state[name] != present):
+			newFolders[name] = q.Op == kernel.SysMkdirat && c.Seq >= p.leftAt
+		case q.Op == kernel.SysOpenat && flags&(unix.O_CREAT|unix.O_TRUNC) != 0 && c.Sent == 0 && (flags&unix.O_TRUNC != 0 || state[name] != present):
 			change(name, unknown, present)
 		default:
 			state[name] = present
@@ -162,7 +163,7 @@ func (p *process) unchangedLive(name string, before uint64) bool {
 // made or removed that name. It reports false if that is not known, or the live run had done neither.
 func (p *process) undoLiveName(q *Question, name string, recorded abi.Record) (abi.Record, bool) {
 	c, changed := p.changedOnlyLive(name, recorded.Seq)
-	creates := q.Op == unix.SYS_MKDIRAT || q.Op == unix.SYS_OPENAT && q.Args[2]&unix.O_CREAT != 0
+	creates := q.Op == kernel.SysMkdirat || q.Op == kernel.SysOpenat && q.Args[2]&unix.O_CREAT != 0
 	switch {
 	case changed && c.before == absent && !creates:
 		return abi.Record{Result: failure(unix.ENOENT)}, true
@@ -259,7 +260,7 @@ func (f *file) entry() []byte {
 	return folderEntry(path.Base(f.name), unix.DT_UNKNOWN)
 }
 
-// recordedEntries returns those of a listing, and their names, or false if the recording did not read it to its end.
+// recordedEntries returns a listing's entries and their names, or false if the recording did not read it to its end.
 func recordedEntries(o *baseline.Opening) (entries [][]byte, names []string, ok bool) {
 	if o == nil {
 		return nil, nil, false
@@ -387,7 +388,7 @@ func (h *handle) list(q *Question, r *abi.Record) {
 func (p *process) doubtSharedFolders() {
 	for _, folder := range slices.Sorted(maps.Keys(p.disk.listings)) {
 		for _, other := range p.world.processes {
-			if !other.left || other.Process.Host != p.Process.Host || other.Process.Name == p.Process.Name || !other.changesNamesIn(folder) {
+			if !other.leftLog || other.Process.Host != p.Process.Host || other.Process.Name == p.Process.Name || !other.changesNamesIn(folder) {
 				continue
 			}
 			for _, l := range p.disk.listings[folder] {
@@ -452,7 +453,7 @@ func (d *disk) movedAbove(name string) *file {
 
 // noteUse keeps the first lookup of each name whose answer may depend on a change that only one run made.
 func (p *process) noteUse(name string) {
-	if _, seen := p.disk.firstUses[name]; !seen && (p.left || p.disk.stale) && !ofTheKernel(name) {
+	if _, seen := p.disk.firstUses[name]; !seen && (p.leftLog || p.disk.stale) && !ofTheKernel(name) {
 		p.disk.firstUses[name] = p.seq
 	}
 }

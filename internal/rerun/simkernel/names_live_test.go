@@ -79,10 +79,10 @@ func TestAListingLacksANameOfTheLiveRunOrSaysSo(t *testing.T) {
 func TestANameThatIsUsedAgainLiveIsNotListed(t *testing.T) {
 	makes := onPath(unix.SYS_MKDIRAT, toChange, "snapshots/new")
 	_, p, now := afterLiveChanges(t, false, listsNew, makes)
-	p.left = false
+	p.leftLog = false
 	p.changePath(makes, true)
 	p.changePath(onPath(unix.SYS_UNLINKAT, toRemove, "snapshots/new"), true)
-	if p.left = true; !slices.Equal(p.lists(now), []string{"old"}) {
+	if p.leftLog = true; !slices.Equal(p.lists(now), []string{"old"}) {
 		t.Errorf("the folder holds %v", p.lists(now))
 	}
 }
@@ -95,7 +95,7 @@ func TestTheNextLifeFindsNothingInAFolderOfTheLiveRun(t *testing.T) {
 		"which it wrote the file in":    {onPath(unix.SYS_MKDIRAT, toChange, "new"), onPath(unix.SYS_MKDIRAT, toChange+1, "new/deep"), writes},
 	} {
 		_, p, now := afterLiveChanges(t, true, func(l fileLog) { l.change(stat) }, changes...)
-		if p.replays(t, stat, abi.Record{}); !p.left || p.endsRun(stat, now) || p.model(now, stat).Result != failure(unix.ENOENT) {
+		if p.replays(t, stat, abi.Record{}); !p.leftLog || p.endsRun(stat, now) || p.model(now, stat).Result != failure(unix.ENOENT) {
 			t.Errorf("a folder %s: the next life finds the file, or the rerun ends", name)
 		}
 	}

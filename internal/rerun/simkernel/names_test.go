@@ -71,7 +71,7 @@ func TestAFolderHoldsTheNamesOfTheRerun(t *testing.T) {
 		if restarts {
 			ps[0].pass(&abi.Record{Kind: abi.Exit})
 			p.succeed(b.Now)
-			if p.replays(t, onPath(unix.SYS_OPENAT, toList, "snapshots"), abi.Record{Result: 3}); !p.left {
+			if p.replays(t, onPath(unix.SYS_OPENAT, toList, "snapshots"), abi.Record{Result: 3}); !p.leftLog {
 				t.Fatal("the next life goes on to list what it listed live")
 			}
 		}

@@ -93,7 +93,7 @@ func keepPart(q *Question, r *abi.Record) {
 
 // doubtMemory lists a process that may have begun the rerun with other memory than it had live.
 func (p *process) doubtMemory() {
-	if p.left && p.Diverges != 0 {
+	if p.leftLog && p.Diverges != 0 {
 		d := p.doubt(p.leftAt, "its memory", fmt.Sprintf("it had offloaded a goroutine, and its replay diverges at %v, so a data race may have left it other memory than it had live", p.Process.Event(p.Diverges)))
 		d.Time, d.Remedy = p.departure.Time, "fix the data race, or record with no offload"
 	}

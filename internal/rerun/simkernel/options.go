@@ -34,7 +34,7 @@ func (s *socket) setOption(q *Question) {
 			s.receiveBuffer = size
 		}
 	}
-	if !s.owner.left {
+	if !s.owner.leftLog {
 		return
 	}
 	if s.options == nil {
@@ -93,7 +93,7 @@ func (s *socket) optionValue(o option, room uint32) ([]byte, bool) {
 
 func (s *socket) typeOfSocket() int {
 	switch {
-	case s.mate != nil:
+	case s.otherEnd != nil:
 		return int(s.socketType)
 	case s.packets:
 		return unix.SOCK_SEQPACKET

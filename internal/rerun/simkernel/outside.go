@@ -59,6 +59,7 @@ type talk struct {
 	flight    *flight    // the request that a proxy, or the model in a client's place, has made on it
 	wire
 	replying
+	cutEnd
 	strayed int64 // when it was first sent something other than in the recording, or at another time; or 0
 	redials *bool // what canRedial has found
 
@@ -72,6 +73,10 @@ func (w *World) meetOutsiders() {
 				continue
 			}
 			s := w.network.sockets[o]
+			if o.Cut {
+				s.cutOff(cutEnd{leadsTo: o.Correspondents})
+				continue
+			}
 			s.talk = &talk{socket: s, script: o, randoms: slices.Clone(o.Randoms)}
 			if !o.Dialled() {
 				continue
@@ -110,7 +115,7 @@ func (o *outsider) asked(x *baseline.Exchange) {
 // lacks reports whether the outsider has yet to be sent something that it had been sent before a time in the recording.
 func (o *outsider) lacks(before int64) bool {
 	for ; len(o.asks) > 0 && o.asks[0].Time < before; o.asks = o.asks[1:] {
-		if a := o.asks[0]; a.by.left && a.Seq >= a.by.leftAt && !o.made[a.Record] {
+		if a := o.asks[0]; a.by.leftLog && a.Seq >= a.by.leftAt && !o.made[a.Record] {
 			return true
 		}
 	}
@@ -126,7 +131,7 @@ func (t *talk) heard(recordedAt int64) {
 			return
 		}
 		t.noteRead(seq, now, recordedAt)
-		p.errand(now, func() {
+		p.deferredOp(now, func() {
 			if !t.with.disturbed && t.with.lacks(min(now, recordedAt)) {
 				p.list(seq, t.with.address, "it said what it said in the recording, though it had not yet been sent all that it had been by then")
 			}
@@ -234,6 +239,7 @@ const maxBurst = 32 << 10
 // own schedule, unless it has had to wait.
 func (t *talk) answer(x *baseline.Exchange, askedAt, now int64) {
 	var burst int64
+	stagger := t.socket.owner.world.staggerOf(x)
 	for i := range x.Answers {
 		in := &x.Answers[i]
 		at := now + max(in.Time-askedAt, 1)
@@ -243,7 +249,7 @@ func (t *talk) answer(x *baseline.Exchange, askedAt, now int64) {
 		if t.with == nil && i == 0 && in.Result > 0 {
 			t.hold(in.Time, at)
 		}
-		f := t.socket.replayed(in, at)
+		f := t.socket.replayed(in, at+stagger)
 		f.turn = t.with == nil && (i == 0 || t.script.FreeFrom != 0 && burst >= maxBurst)
 		if f.turn {
 			burst = 0
@@ -253,13 +259,13 @@ func (t *talk) answer(x *baseline.Exchange, askedAt, now int64) {
 	}
 }
 
-// hold owns up to a client's request that was due at one time and is made at another, or never.
+// hold reports a client's request that was due at one time and is made at another, or never.
 // A client with a pool would have taken another connection. Ours has only the recorded one, which
 // was busy nearly always if it was the pool's favourite, so the model's own errors pile up there.
 func (t *talk) hold(due, made int64) {
 	p, why := t.socket.owner, ""
 	switch {
-	case due > p.world.until || made-due <= lead:
+	case due > p.world.until || made-due <= lead || t.bringsNothingAdmitted(due):
 		return
 	case made > p.world.until:
 		why = "a request still waited at the end for an earlier reply on its connection, so its own reply is gone; " + blameless
@@ -317,7 +323,7 @@ func (t *talk) say(b []byte, write *abi.Record) {
 	default:
 		arrival := t.arrival(write)
 		r, b := t.noteWrite(b, &arrival), slices.Clone(b)
-		t.socket.owner.errand(now, func() { t.ask(r, b, seq, arrival.Time) })
+		t.socket.owner.deferredOp(now, func() { t.ask(r, b, seq, arrival.Time) })
 	}
 }
 
@@ -428,7 +434,7 @@ func (t *talk) hangUp() {
 	}
 	more := slices.ContainsFunc(t.socket.inbox, func(f *frame) bool { return !f.end }) ||
 		t.next < len(x) && slices.ContainsFunc(x[t.next].Answers, func(in baseline.Input) bool { return in.Result > 0 })
-	if p.left && !p.dead && t.with == nil && more {
+	if p.leftLog && !p.dead && t.with == nil && more && !t.owesNothingAdmitted() {
 		p.cannotAnswer("clients of "+baseline.Address(t.socket.local), "a connection closed earlier than in the recording, and its later requests were not made")
 	}
 }

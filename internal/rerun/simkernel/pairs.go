@@ -8,14 +8,15 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // A pipe or a socket pair that a process makes after it has left its log has both ends in that process, since a rerun
 // starts no child and passes no descriptor. Its ends are devices, as in a recording: a read's record holds its bytes.
 
-// A pairEnd is what a socket has more if it is one end of such a pair.
+// A pairEnd holds the extra state of a socket that is one end of such a pair.
 type pairEnd struct {
-	mate       *socket
+	otherEnd   *socket
 	socketType uint64  // or 0 for a pipe
 	flags      uint64  // what F_GETFL gives
 	readers    []int64 // the jobs of the reads that are blocked on it
@@ -24,10 +25,10 @@ type pairEnd struct {
 // makePair answers pipe2 and socketpair.
 func (p *process) makePair(q *Question, r *abi.Record) {
 	a, b := &socket{owner: p, kind: abi.Device}, &socket{owner: p, kind: abi.Device}
-	a.mate, b.mate = b, a
+	a.otherEnd, b.otherEnd = b, a
 	a.flags, b.flags = unix.O_RDONLY, unix.O_WRONLY
 	for _, s := range []*socket{a, b} {
-		if q.Op == unix.SYS_SOCKETPAIR {
+		if q.Op == kernel.SysSocketpair {
 			s.family, s.socketType, s.flags = unix.AF_UNIX, q.Args[1]&0xf, unix.O_RDWR
 			s.packets = s.socketType != unix.SOCK_STREAM
 		}
@@ -38,10 +39,10 @@ func (p *process) makePair(q *Question, r *abi.Record) {
 
 // makesPair reports whether the model can answer a call of pipe2 or socketpair.
 func makesPair(q *Question) bool {
-	if q.Op == unix.SYS_SOCKETPAIR {
+	if q.Op == kernel.SysSocketpair {
 		return q.Args[0] == unix.AF_UNIX && slices.Contains([]uint64{unix.SOCK_STREAM, unix.SOCK_DGRAM, unix.SOCK_SEQPACKET}, q.Args[1]&0xf)
 	}
-	return q.Op == unix.SYS_PIPE2 && q.Args[1]&^(unix.O_CLOEXEC|unix.O_NONBLOCK) == 0
+	return q.Op == kernel.SysPipe2 && q.Args[1]&^(unix.O_CLOEXEC|unix.O_NONBLOCK) == 0
 }
 
 // answerAsPair is answer for one end of a pair. It reports false for a question that any socket answers alike, or none.
@@ -52,21 +53,21 @@ func (s *socket) answerAsPair(q *Question, r *abi.Record) bool {
 	case baseline.IsRead(q.Op):
 		return s.blockOnPair(q, r)
 	case baseline.IsWrite(q.Op):
-		s.writeToMate(q, r)
-	case q.Op == unix.SYS_FCNTL && q.Args[1] == unix.F_GETFL:
+		s.writeToOtherEnd(q, r)
+	case q.Op == kernel.SysFcntl && q.Args[1] == unix.F_GETFL:
 		r.Result = int64(s.flags)
-	case q.Op == unix.SYS_FCNTL && q.Args[1] == unix.F_SETFL:
+	case q.Op == kernel.SysFcntl && q.Args[1] == unix.F_SETFL:
 		s.flags = s.flags&^unix.O_NONBLOCK | q.Args[2]&unix.O_NONBLOCK
-	case q.Op == unix.SYS_FCNTL && (q.Args[1] == unix.F_GETPIPE_SZ || q.Args[1] == unix.F_SETPIPE_SZ):
+	case q.Op == kernel.SysFcntl && (q.Args[1] == unix.F_GETPIPE_SZ || q.Args[1] == unix.F_SETPIPE_SZ):
 		r.Result = max(int64(q.Args[2]), 64<<10)
-	case q.Op == unix.SYS_SHUTDOWN && s.socketType != 0:
+	case q.Op == kernel.SysShutdown && s.socketType != 0:
 		if q.Args[1] != unix.SHUT_RD {
 			s.shutdown(false)
 		}
 		if q.Args[1] != unix.SHUT_WR {
-			s.mate.shutdown(false)
+			s.otherEnd.shutdown(false)
 		}
-	case q.Op == unix.SYS_FSTAT:
+	case q.Op == kernel.SysFstat:
 		stat, mode := make([]byte, statSize), uint32(unix.S_IFSOCK|0o777)
 		if s.socketType == 0 {
 			mode = unix.S_IFIFO | 0o600
@@ -93,8 +94,8 @@ func (s *socket) blockOnPair(q *Question, r *abi.Record) bool {
 	return true
 }
 
-func (s *socket) writeToMate(q *Question, r *abi.Record) {
-	b, to := q.Input(0), s.mate
+func (s *socket) writeToOtherEnd(q *Question, r *abi.Record) {
+	b, to := q.Input(0), s.otherEnd
 	r.Result = int64(len(b))
 	switch n := len(to.inbox); {
 	case to.closed && s.socketType == unix.SOCK_DGRAM:
@@ -112,9 +113,9 @@ func (s *socket) writeToMate(q *Question, r *abi.Record) {
 	}
 }
 
-// shutMate tells the other end of a pair that s will write no more.
-func (s *socket) shutMate(closed bool) {
-	if to := s.mate; !to.closed && s.socketType != unix.SOCK_DGRAM {
+// shutOtherEnd tells the other end of a pair that s will write no more.
+func (s *socket) shutOtherEnd(closed bool) {
+	if to := s.otherEnd; !to.closed && s.socketType != unix.SOCK_DGRAM {
 		f := &frame{at: s.owner.last.Time, end: true}
 		if closed && len(s.inbox) > 0 && !s.inbox[0].end && s.socketType != 0 {
 			f.result = failure(unix.ECONNRESET)

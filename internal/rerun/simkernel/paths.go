@@ -8,6 +8,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // This file answers the calls that name a path of the scratch layer.
@@ -18,26 +19,26 @@ func atForm(q *Question) *Question {
 	const here = 1<<64 + unix.AT_FDCWD
 	op, args := q.Op, [6]uint64{here, q.Args[0], q.Args[1], q.Args[2]}
 	switch op {
-	case unix.SYS_OPEN:
-		op = unix.SYS_OPENAT
-	case unix.SYS_STAT:
-		op, args[3] = unix.SYS_NEWFSTATAT, 0
-	case unix.SYS_LSTAT:
-		op, args[3] = unix.SYS_NEWFSTATAT, unix.AT_SYMLINK_NOFOLLOW
-	case unix.SYS_UNLINK:
-		op, args[2] = unix.SYS_UNLINKAT, 0
-	case unix.SYS_RMDIR:
-		op, args[2] = unix.SYS_UNLINKAT, unix.AT_REMOVEDIR
-	case unix.SYS_MKDIR:
-		op = unix.SYS_MKDIRAT
-	case unix.SYS_RENAME:
-		op, args = unix.SYS_RENAMEAT, [6]uint64{here, q.Args[0], here, q.Args[1]}
-	case unix.SYS_LINK:
-		op, args = unix.SYS_LINKAT, [6]uint64{here, q.Args[0], here, q.Args[1]}
-	case unix.SYS_SYMLINK:
-		op, args = unix.SYS_SYMLINKAT, [6]uint64{q.Args[0], here, q.Args[1]}
-	case unix.SYS_MKNOD:
-		op = unix.SYS_MKNODAT
+	case kernel.SysOpen:
+		op = kernel.SysOpenat
+	case kernel.SysStat:
+		op, args[3] = kernel.SysFstatat, 0
+	case kernel.SysLstat:
+		op, args[3] = kernel.SysFstatat, unix.AT_SYMLINK_NOFOLLOW
+	case kernel.SysUnlink:
+		op, args[2] = kernel.SysUnlinkat, 0
+	case kernel.SysRmdir:
+		op, args[2] = kernel.SysUnlinkat, unix.AT_REMOVEDIR
+	case kernel.SysMkdir:
+		op = kernel.SysMkdirat
+	case kernel.SysRename:
+		op, args = kernel.SysRenameat, [6]uint64{here, q.Args[0], here, q.Args[1]}
+	case kernel.SysLink:
+		op, args = kernel.SysLinkat, [6]uint64{here, q.Args[0], here, q.Args[1]}
+	case kernel.SysSymlink:
+		op, args = kernel.SysSymlinkat, [6]uint64{q.Args[0], here, q.Args[1]}
+	case kernel.SysMknod:
+		op = kernel.SysMknodat
 	default:
 		return q
 	}
@@ -81,7 +82,7 @@ func (p *process) openFile(q *Question, recorded *baseline.Opening) *handle {
 		f.truncate(0)
 		p.modify(f)
 	}
-	if recorded.FileID() != 0 && !ofTheKernel(f.name) && (!p.left || !f.touched && f.size < 0) {
+	if recorded.FileID() != 0 && !ofTheKernel(f.name) && (!p.leftLog || !f.touched && f.size < 0) {
 		f.observeSize(recorded.Size)
 	}
 	return &handle{file: f, owner: p, recorded: recorded, appending: flags&unix.O_APPEND != 0, readOnly: flags&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC|unix.O_APPEND) == unix.O_RDONLY}
@@ -90,8 +91,8 @@ func (p *process) openFile(q *Question, recorded *baseline.Opening) *handle {
 // changePath applies a call that renames, removes or makes a name, and reports whether q is one.
 func (p *process) changePath(q *Question, succeeds bool) bool {
 	switch q.Op {
-	case unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINKAT, unix.SYS_MKDIRAT:
-	case unix.SYS_LINKAT, unix.SYS_SYMLINKAT, unix.SYS_MKNODAT:
+	case kernel.SysRenameat, kernel.SysRenameat2, kernel.SysUnlinkat, kernel.SysMkdirat:
+	case kernel.SysLinkat, kernel.SysSymlinkat, kernel.SysMknodat:
 		if succeeds {
 			p.noteLink(q)
 		}
@@ -104,11 +105,11 @@ func (p *process) changePath(q *Question, succeeds bool) bool {
 	}
 	p.noteMade(q)
 	f := p.fileAt(p.pathOf(q, 0, 0))
-	left := &file{name: f.name, gone: q.Op != unix.SYS_MKDIRAT, folder: q.Op == unix.SYS_MKDIRAT}
-	if p.disk.files[f.name] = left; q.Op == unix.SYS_RENAMEAT || q.Op == unix.SYS_RENAMEAT2 {
+	left := &file{name: f.name, gone: q.Op != kernel.SysMkdirat, folder: q.Op == kernel.SysMkdirat}
+	if p.disk.files[f.name] = left; q.Op == kernel.SysRenameat || q.Op == kernel.SysRenameat2 {
 		p.disk.move(f, p.pathOf(q, 1, 2))
 	}
-	if q.Op != unix.SYS_UNLINKAT {
+	if q.Op != kernel.SysUnlinkat {
 		p.noteNewName(q, f.name)
 	}
 	p.modifyFolderOf(left.name)
@@ -123,7 +124,7 @@ func (p *process) changePath(q *Question, succeeds bool) bool {
 
 func isPathCall(q *Question) bool {
 	switch q.Op {
-	case unix.SYS_OPENAT, unix.SYS_NEWFSTATAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINKAT, unix.SYS_MKDIRAT:
+	case kernel.SysOpenat, kernel.SysFstatat, kernel.SysRenameat, kernel.SysRenameat2, kernel.SysUnlinkat, kernel.SysMkdirat:
 		return true
 	}
 	return false
@@ -135,11 +136,11 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 		p.recall(q, r)
 		return p.changePath(atForm(q), r.Result == 0)
 	}
-	if q.Op == unix.SYS_FCHMODAT || q.Op == unix.SYS_FCHOWNAT {
+	if q.Op == kernel.SysFchmodat || q.Op == kernel.SysFchownat {
 		if !p.setAttribute(q, r) {
 			p.recall(q, r)
 		}
-		if q.Op == unix.SYS_FCHMODAT && r.Result == 0 {
+		if q.Op == kernel.SysFchmodat && r.Result == 0 {
 			p.noteMode(q)
 		}
 		return true
@@ -151,12 +152,13 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 	name := p.pathOf(q, 0, 0)
 	p.noteUse(name)
 	p.loadLocalFile(q, name)
+	p.supplyTimeZone(asked, q, name)
 	if p.disk.files[name] == nil && (p.disk.files[path.Dir(name)].known() || p.disk.movedAbove(name).known()) {
 		p.fileAt(name).gone = true
 	}
 	f := p.disk.files[name]
-	creates := q.Op == unix.SYS_MKDIRAT || q.Op == unix.SYS_OPENAT && q.Args[2]&unix.O_CREAT != 0
-	exclusive := q.Op == unix.SYS_MKDIRAT || creates && q.Args[2]&unix.O_EXCL != 0
+	creates := q.Op == kernel.SysMkdirat || q.Op == kernel.SysOpenat && q.Args[2]&unix.O_CREAT != 0
+	exclusive := q.Op == kernel.SysMkdirat || creates && q.Args[2]&unix.O_EXCL != 0
 	recorded, ok := p.Answer(asked, q.Digest, r.Time)
 	if ok {
 		recorded = p.withoutLiveChanges(q, name, recorded)
@@ -177,7 +179,7 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 		p.noteAnswer(q, &recorded)
 		p.doubtVersion(name, &recorded, r.Time)
 	case f != nil:
-		if q.Op == unix.SYS_UNLINKAT && f.id == 0 && !f.touched {
+		if q.Op == kernel.SysUnlinkat && f.id == 0 && !f.touched {
 			p.assume(name, "it was removed, though it may be a folder that holds something; the recording never tried")
 		}
 	case creates:
@@ -204,7 +206,7 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 
 	switch {
 	case p.changePath(q, r.Result == 0), r.Result < 0:
-	case q.Op == unix.SYS_OPENAT:
+	case q.Op == kernel.SysOpenat:
 		h := p.openFile(q, p.opened[recorded.Seq].IfOpenedBy(q.Digest))
 		if r.Result = p.add(h); h.id != 0 && h.size >= 0 {
 			r.Offset, r.Sent = uint64(h.id), uint64(h.size)

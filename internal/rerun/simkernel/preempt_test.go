@@ -3,6 +3,7 @@ package simkernel
 import (
 	"testing"
 
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window/windowtest"
@@ -14,6 +15,8 @@ type poller struct {
 	limit uint64 // as its last answer set it
 	polls []int64
 }
+
+func (*poller) Mapped() (tracee.Mapped, error) { return tracee.Mapped{}, nil }
 
 func (*poller) Rest() error { return nil }
 

@@ -2,6 +2,7 @@ package simkernel
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,44 +16,46 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// A process is one life, as the simulated kernel sees it.
+// A process is one life of a service instance, as the simulated kernel sees it. It begins in step: its calls are answered
+// from its recorded log. Once the change reaches it, it leaves its log, and the model answers them.
 type process struct {
 	*baseline.Life
 	world *World
 	actor Actor
 	index int
 
-	due   int64 // when it next does something
+	due   int64 // the simulated time of its next step, in µs
 	asked bool  // it is waiting for input, so new input brings due forward
 
 	seq  uint64     // of its next event
 	last abi.Record // its last one
 	dead bool
 
-	departure Departure
-	doubts    []*Doubt
-	doubted   map[doubtKey]*Doubt
-	guessed   int    // how many times one has been decisive
-	source    source // of the answer that is being worked out
-	times     []eventTime
-	proxies   []*proxy // that it calls, or is called through
-	rewired   bool     // one of those is being modelled
-	varies    bool     // see Outcome.Varies
+	departure  Departure
+	doubts     []*Doubt
+	weakDoubts []*Doubt
+	doubted    map[doubtKey]*Doubt
+	guessed    int    // how many times one has been decisive
+	source     source // of the answer that is being worked out
+	times      []eventTime
+	proxies    []*proxy // that it calls, or is called through
+	rewired    bool     // one of those is being modelled
+	varies     bool     // see Outcome.Varies
 	turnEnd
 
-	left       bool
-	pace       int64 // after leaving: the time from its last event to its next, unless it waits
-	sliceBegan int64 // its latest poll, recorded or not
-	lookedAt   int64 // after leaving: when it last looked for input
-	running    bool  // it has had an answer, and its next question is not yet known
-	leftAt     uint64
-	news       int64 // while in step: when the first input that its log lacks arrives
-	offset     int64 // after leaving: its monotonic clock, less the fleet's
-	fates      []abi.Record
-	clocks     [5]abi.Record // room for readClocks
-	jobs       []job
-	collecting []int64 // jobs that are done, and whose goroutines have yet to run
-	toldAt     int64   // its monotonic clock at the last answer
+	leftLog       bool  // it no longer follows its recorded log, and the model answers its calls
+	pace          int64 // after leaving: the time from its last event to its next, unless it waits
+	sliceBegan    int64 // its latest poll, recorded or not
+	lookedAt      int64 // after leaving: when it last looked for input
+	running       bool  // it has had an answer, and its next question is not yet known
+	leftAt        uint64
+	firstNewInput int64 // while in step: when the first input that its log lacks arrives
+	offset        int64 // after leaving: its monotonic clock, less the fleet's
+	pendingFaults []abi.Record
+	clocks        [5]abi.Record // room for readClocks
+	jobs          []job
+	collecting    []int64 // jobs that are done, and whose goroutines have yet to run
+	toldAt        int64   // its monotonic clock at the last answer
 
 	burst baseline.Burst // its latest, recorded or not
 
@@ -70,6 +73,7 @@ type process struct {
 	deliveries
 	restart
 	deploy
+	scoping
 }
 
 // A descriptor is a *socket, which devices are too, or a *handle.
@@ -84,7 +88,7 @@ const checkpointTick = 200_000
 
 func newProcess(w *World, index int, life *baseline.Life, actor Actor) *process {
 	p := &process{
-		Life: life, world: w, actor: actor, index: index, due: never, news: never, seq: life.Segments[0].First,
+		Life: life, world: w, actor: actor, index: index, due: never, firstNewInput: never, seq: life.Segments[0].First,
 		descriptors: map[int32]descriptor{}, opened: map[uint64]*baseline.Opening{}, doubted: map[doubtKey]*Doubt{},
 	}
 	p.recordedConns, p.unwithdrawn = map[uint64]uint64{}, map[string]bool{}
@@ -106,10 +110,10 @@ func newProcess(w *World, index int, life *baseline.Life, actor Actor) *process 
 func (p *process) plan() error {
 	due, asked := int64(never), false
 	switch {
-	case p.dead, p.left && p.awaited != nil:
-	case p.left && !p.world.changed:
+	case p.dead, p.leftLog && p.awaited != nil:
+	case p.leftLog && !p.world.changed:
 		return fmt.Errorf("the simulation cannot reproduce %v, which is before the change (%s); this is a bug in Reprise", p.departure.Event, p.departure.Why)
-	case p.left:
+	case p.leftLog:
 		if err := p.readClocks(); err != nil {
 			return err
 		}
@@ -117,7 +121,7 @@ func (p *process) plan() error {
 		if err != nil {
 			return err
 		}
-		if err := p.learnMappedFiles(); err != nil {
+		if err := errors.Join(p.learnMirrors(), p.loadMappedPages()); err != nil {
 			return err
 		}
 		due, asked = p.dueFor(q), q.Op == abi.OpWait
@@ -139,7 +143,7 @@ func (p *process) plan() error {
 		}
 		// A process that is yet to start, or about to be killed, hears nothing.
 		if asked = p.last.Kind > abi.Start && (answer == nil && !p.Ends || answer != nil && answer.Op == abi.OpWait); asked {
-			due = min(due, max(min(p.news, p.nextNotice(), p.mustLeaveAt()), p.last.Time))
+			due = min(due, max(min(p.firstNewInput, p.nextNotice(), p.mustLeaveAt()), p.last.Time))
 		}
 	}
 	p.due, p.asked = due, asked
@@ -165,10 +169,10 @@ func (p *process) afterStalls(q *Question, due int64) int64 {
 // notify tells the process of input that arrives at a time. Recorded input is what its log expects.
 func (p *process) notify(at int64, recorded bool) {
 	slot := &p.world.agenda[p.index]
-	if slot.held = false; !p.left && recorded {
+	if slot.held = false; !p.leftLog && recorded {
 		return
 	}
-	if p.news = min(p.news, at); p.asked && at < slot.due {
+	if p.firstNewInput = min(p.firstNewInput, at); p.asked && at < slot.due {
 		slot.due = max(at, p.last.Time)
 	}
 }
@@ -192,8 +196,8 @@ func (p *process) step() error {
 			return nil
 		}
 	}
-	if p.left {
-		return p.invent(now)
+	if p.leftLog {
+		return p.simulateNext(now)
 	}
 	r, err := p.actor.Peek(0)
 	if err != nil {
@@ -204,8 +208,8 @@ func (p *process) step() error {
 		p.leave(now, "its last life had not yet ended")
 	case looks && p.noticed(now):
 	case p.mustLeaveAt() <= now && (looks || format.IsAnswer(r)):
-		p.leave(now, "it is modelled from here on, for a control run or for a proxy that it uses")
-	case looks && p.news <= now:
+		p.leave(now, "it is modelled from here on, for a control run, a scope, or a proxy that it uses")
+	case looks && p.firstNewInput <= now:
 		p.leave(now, "something arrived that had not, or not then")
 	case r != nil && r.Time <= now: // or else a fault was due, and did not fire
 		return p.follow(r)
@@ -221,6 +225,9 @@ func (p *process) mustLeaveAt() int64 {
 	if p.replacement != nil && p.world.changed {
 		return p.replacement.Segments[0].From
 	}
+	if p.beginsScope() {
+		return p.world.changedAt
+	}
 	if at, ok := p.world.Departures[p.Process.ID]; ok && p.world.changed && len(p.delays) == 0 {
 		return at
 	}
@@ -229,20 +236,23 @@ func (p *process) mustLeaveAt() int64 {
 
 // leave ends the process's reliance on its log, and sets the model to where the log had come.
 func (p *process) leave(now int64, why string) {
-	p.left, p.leftAt, p.offset = true, p.seq, p.last.Mono-p.last.Time
+	p.leftLog, p.leftAt, p.offset = true, p.seq, p.last.Mono-p.last.Time
 	p.departure = Departure{p.Process.Name, p.Process.Event(p.seq), window.Time(now), why, p.Process.ID}
 
 	if p.LastFault >= p.seq {
 		p.assume("injected faults", "those that fired later in the recording were taken not to")
 	}
 	for i, r := range p.Fates {
+		if r.Kind == abi.Checkpoint && p.world.Scope != nil { // such a rerun is short, and its images would be most of its cost
+			continue
+		}
 		if r.Kind == abi.Checkpoint {
 			if r.Time += checkpointTick - r.Time%checkpointTick; i+1 < len(p.Fates) {
 				r.Time = min(r.Time, p.Fates[i+1].Time)
 			}
 		}
 		if r.Seq >= p.seq {
-			p.fates = append(p.fates, r)
+			p.pendingFaults = append(p.pendingFaults, r)
 		}
 	}
 	for _, j := range p.Jobs {
@@ -259,7 +269,7 @@ func (p *process) leave(now int64, why string) {
 	for _, s := range p.sockets {
 		s.resume(p.seq)
 	}
-	p.errand(now, func() {
+	p.deferredOp(now, func() {
 		p.world.network.withdraw(p, now)
 		p.world.network.withdrawDials(p)
 		p.world.rewire(p, now)
@@ -269,9 +279,26 @@ func (p *process) leave(now int64, why string) {
 	p.last.Time = max(p.last.Time, now-p.pace)
 }
 
+// leaveAtOnce is leave for a process that is running in step, and does nothing to any other. It must be called between waves.
+func (p *process) leaveAtOnce(now int64, why string) {
+	if p.leftLog || p.dead || p.last.Kind <= abi.Start || p.toldAt == 0 {
+		return
+	}
+	w, at := p.world, max(now, p.last.Time)
+	p.leave(at, why)
+	w.collect(p)
+	w.agenda[p.index] = slot{due: at}
+	w.wake(p)
+}
+
 func (p *process) happen(r *abi.Record, payload []byte, checks uint64) error {
 	if r.Kind == abi.Fault && r.Op == abi.OpDeliver && r.Result > 0 {
 		p.pushBack(r)
+	}
+	if r.Kind == abi.Exit && p.world.latest[p.Process.Name] != p {
+		if err := errors.Join(p.loadMappedPages(), p.takeStores(nil)); err != nil {
+			return err
+		}
 	}
 	p.pass(r)
 	return p.actor.Happen(r, payload, checks)
@@ -280,7 +307,7 @@ func (p *process) happen(r *abi.Record, payload []byte, checks uint64) error {
 // pass moves the process past an event.
 func (p *process) pass(r *abi.Record) {
 	p.seq, p.last, p.dead, p.running = r.Seq+1, *r, r.Kind == abi.Exit, true
-	if p.left {
+	if p.leftLog {
 		p.pace = p.Tempo.Pace(r.Time)
 	}
 	if r.Op == abi.OpSend || r.Op == abi.OpDeliver {
@@ -293,7 +320,7 @@ func (p *process) pass(r *abi.Record) {
 	if polls(r.Op) || p.sliceBegan == 0 {
 		p.sliceBegan = r.Time
 	}
-	if format.IsAnswer(r) || p.toldAt == 0 {
+	if format.IsAnswer(r) && r.Op != abi.OpPages || p.toldAt == 0 {
 		p.toldAt = r.Mono
 	}
 	if p.dead {
@@ -309,8 +336,8 @@ func (p *process) killedAsRecorded() bool {
 	return !p.crashed && len(p.Fates) > 0 && p.Fates[len(p.Fates)-1].Kind == abi.Exit && (!p.dead || p.last.Op != abi.OpExit)
 }
 
-// mourn says what was asked for and never came: a delay, a client's requests, or a life to follow this one.
-func (p *process) mourn() {
+// reportUnmetExpectations says what was asked for and never came: a delay, a client's requests, or a life to follow this one.
+func (p *process) reportUnmetExpectations() {
 	for _, d := range p.delays {
 		p.list(p.seq, "the change", fmt.Sprintf("%v was not delayed, since the rerun has no such delivery", p.Process.Event(d.Seq))).unanswered = true
 	}
@@ -322,14 +349,14 @@ func (p *process) mourn() {
 		}
 	}
 	for _, s := range p.sockets {
-		if p.left && s.talk != nil {
+		if p.leftLog && s.talk != nil {
 			s.talk.abandon()
 		}
 	}
-	if p.left && p.Tempo.InAssembly(p.departure.Time.UnixMicro(), p.last.Time) {
+	if p.leftLog && p.Tempo.InAssembly(p.departure.Time.UnixMicro(), p.last.Time) {
 		p.doubt(p.leftAt, "its speed", "live it spent long in assembly, which takes no time in a rerun unless the goroutine was there before the change reached it")
 	}
-	if p.dead && p.left && (!p.Ends || p.outlivedRestart) && !p.omitted && p.replacement == nil {
+	if p.dead && p.leftLog && (!p.Ends || p.outlivedRestart) && !p.omitted && p.replacement == nil {
 		p.cannotAnswer("its supervisor", "the process ended, and the recording holds no restart of it from then on")
 	}
 }

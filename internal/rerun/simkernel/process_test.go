@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window/windowtest"
@@ -14,6 +15,8 @@ type spinner struct {
 	Actor
 	times []int64
 }
+
+func (*spinner) Mapped() (tracee.Mapped, error) { return tracee.Mapped{}, nil }
 
 func (*spinner) Rest() error { return nil }
 

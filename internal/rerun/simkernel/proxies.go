@@ -9,7 +9,6 @@ import (
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/httpwire"
 	"reprise.dev/reprise/internal/rerun/stores"
-	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // An HTTP proxy between recorded processes is a wire. Each end's log has it as an outside peer, and the table of links joins
@@ -19,23 +18,23 @@ import (
 
 // A proxy is an outside server that has passed on requests of recorded processes to others.
 type proxy struct {
-	server   *outsider
-	hops     []*hop // in order of time
-	byAsk    map[*baseline.Exchange]*hop
-	byShape  map[string][]*hop
-	byRoute  map[string][]*hop
-	streams  // the calls over HTTP/2
-	members  []*process
-	upstream []*talk           // its recorded connections to the servers
-	patience int64             // the longest that it is taken to wait for a reply, in µs
-	waited   int64             // and the longest that it did
-	queues   map[string]*queue // by server
-	wired    bool              // the model is passing its messages
-	diverted bool              // it has been sent a request that the recording lacks
+	server       *outsider
+	hops         []*hop // in order of time
+	byAsk        map[*baseline.Exchange]*hop
+	byShape      map[string][]*hop
+	byRoute      map[string][]*hop
+	streams      // the calls over HTTP/2
+	members      []*process
+	upstream     []*talk           // its recorded connections to the servers
+	replyTimeout int64             // the longest that it is taken to wait for a reply, in µs
+	waited       int64             // and the longest that it did
+	queues       map[string]*queue // by server
+	wired        bool              // the model is passing its messages
+	diverted     bool              // it has been sent a request that the recording lacks
 }
 
-// longestPatience is Envoy's default timeout, in µs. Those of nginx and most others are longer.
-const longestPatience = 15_000_000
+// longestProxyTimeout is Envoy's default timeout, in µs. Those of nginx and most others are longer.
+const longestProxyTimeout = 15_000_000
 
 // A hop is one recorded request's way through a proxy.
 type hop struct {
@@ -162,7 +161,7 @@ func (w *World) findProxies() {
 
 func (o *outsider) asProxy() *proxy {
 	if o.proxy == nil {
-		o.proxy = &proxy{server: o, byAsk: map[*baseline.Exchange]*hop{}, byShape: map[string][]*hop{}, byRoute: map[string][]*hop{}, patience: longestPatience}
+		o.proxy = &proxy{server: o, byAsk: map[*baseline.Exchange]*hop{}, byShape: map[string][]*hop{}, byRoute: map[string][]*hop{}, replyTimeout: longestProxyTimeout}
 		o.proxy.streams = newStreams()
 	}
 	return o.proxy
@@ -197,7 +196,7 @@ func (x *proxy) settle() {
 		x.byShape[shape], x.byRoute[h.Sent.Route()] = append(x.byShape[shape], h), append(x.byRoute[h.Sent.Route()], h)
 		passed[c], o.used[h.client] = true, true
 		if h.retried && asks(h.client) {
-			x.patience = min(x.patience, h.client.Answers[0].Time-h.sentAt())
+			x.replyTimeout = min(x.replyTimeout, h.client.Answers[0].Time-h.sentAt())
 		} else if asks(h.client) {
 			x.waited = max(x.waited, h.client.Answers[0].Time-h.sentAt())
 		}
@@ -218,7 +217,7 @@ func (h *hop) sentAt() int64 { return h.client.Asks[len(h.client.Asks)-1].Time }
 
 // followed reports whether a process has made one of its recorded events.
 func (p *process) followed(seq uint64) bool {
-	if p.left {
+	if p.leftLog {
 		return seq < p.leftAt
 	}
 	return seq < p.seq
@@ -291,13 +290,7 @@ func (w *World) rewire(first *process, now int64) {
 	for _, x := range proxies {
 		for _, p := range x.members {
 			p.rewired = true
-			if !p.left && !p.dead && p.last.Kind > abi.Start && p.toldAt != 0 {
-				at := max(now, p.last.Time)
-				p.leave(at, "the change reached a process at the other side of a proxy")
-				w.collect(p)
-				w.agenda[p.index] = slot{due: at}
-				w.wake(p)
-			}
+			p.leaveAtOnce(now, "the change reached a process at the other side of a proxy")
 		}
 	}
 	for _, x := range proxies {

@@ -35,7 +35,7 @@ func TestAnUntaggedConnectionThatIsDialledAgainIsServedOnce(t *testing.T) {
 		if got := s.peer.latencyTo(s, 20*ms); got != ms {
 			t.Errorf("a reply takes %d µs, where the handshake took 2 ms", got)
 		}
-		if ps[2].replays(t, question(unix.SYS_ACCEPT4, 3, ""), abi.Record{Time: 13 * ms, Result: 4}); !ps[2].left {
+		if ps[2].replays(t, question(unix.SYS_ACCEPT4, 3, ""), abi.Record{Time: 13 * ms, Result: 4}); !ps[2].leftLog {
 			t.Error("the server accepts the recorded connection too")
 		}
 	}

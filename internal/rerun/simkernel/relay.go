@@ -33,7 +33,7 @@ func (t *talk) sayToProxy(b []byte, write *abi.Record) bool {
 	if m, whole := httpwire.ParseRequest(t.unsent); whole {
 		b, write := t.unsent, *write
 		t.unsent = nil
-		t.socket.owner.errand(write.Time, func() { t.relayRequest(m, b, &write) })
+		t.socket.owner.deferredOp(write.Time, func() { t.relayRequest(m, b, &write) })
 	}
 	return true
 }
@@ -69,7 +69,10 @@ func (t *talk) relayRequest(m *httpwire.Message, b []byte, write *abi.Record) {
 	if like.retried {
 		guess(byItself)
 	}
-	x.diverted = x.diverted || twin == nil
+	if twin == nil {
+		x.diverted = true
+		like.RenewIDs(passed, uint32(p.world.launched))
+	}
 	var picks []pick
 	for _, h := range x.byRoute[like.Sent.Route()] {
 		picks = append(picks, pick{h.server.Opening, h.sentAt()})
@@ -190,7 +193,7 @@ func (t *talk) relayReply(reply *httpwire.Message, like *hop, now int64) {
 	}
 	if reply == nil {
 		reply = &httpwire.Message{Status: "502 Bad Gateway", Header: http.Header{}}
-		t.guessAtProxy("a server gave it no reply, and it was taken to answer 502, and not to try another", now)
+		s.owner.doubtFailedCall(s.owner.seq, t.with.address, "a server gave it no reply, and it was taken to answer 502, and not to try another", now)
 	} else {
 		reply = t.rewriteReply(reply, like, now)
 	}
@@ -260,10 +263,10 @@ func (t *talk) doubtLongWait(askedAt, now int64) {
 	if askedAt == 0 {
 		return
 	}
-	p, patience := t.socket.owner, t.with.proxy.patience
-	if now-askedAt > patience {
-		d := p.doubt(p.last.Seq, t.with.address, fmt.Sprintf("it was taken to wait over %v for a reply, where it may have timed out or tried again", time.Duration(patience)*time.Microsecond))
-		d.Time, d.Remedy = cmp.Or(d.Time, window.Time(askedAt+patience)), proxyRemedy
+	p, replyTimeout := t.socket.owner, t.with.proxy.replyTimeout
+	if now-askedAt > replyTimeout {
+		d := p.doubt(p.last.Seq, t.with.address, fmt.Sprintf("it was taken to wait over %v for a reply, where it may have timed out or tried again", time.Duration(replyTimeout)*time.Microsecond))
+		d.Time, d.Remedy = cmp.Or(d.Time, window.Time(askedAt+replyTimeout)), proxyRemedy
 	} else if now-askedAt > t.with.proxy.waited+longWait/5 {
 		p.list(p.last.Seq, t.with.address, "it was taken to wait for a reply for longer than it ever had to in the recording, with no timeout of its own")
 		p.world.presume("no proxy has a timeout that is shorter than its client's wait")
@@ -273,10 +276,10 @@ func (t *talk) doubtLongWait(askedAt, now int64) {
 // hangUpOnProxy makes a proxy close its connection to the server, when the client that waits for the reply has closed its own.
 func (t *talk) hangUpOnProxy() {
 	p, now := t.socket.owner, t.socket.owner.last.Time
-	if t.with == nil || t.with.proxy == nil || !p.left {
+	if t.with == nil || t.with.proxy == nil || !p.leftLog {
 		return
 	}
-	p.errand(now, func() {
+	p.deferredOp(now, func() {
 		t.doubtLongWait(t.askedAt, now)
 		if f := t.awaited; f != nil && !f.over {
 			f.socket.receive(&frame{at: now + max(f.like.server.Answers[0].Time-f.like.sentAt(), 1), end: true})

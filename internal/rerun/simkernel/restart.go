@@ -9,6 +9,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -37,13 +38,13 @@ func (p *process) succeed(now int64) {
 	case p.Replaces != nil && !before.dead:
 		p.awaited, before.successor = before, p
 	case p.Replaces != nil:
-	case before.dead || !before.left || !before.Ends || before.LastAt > now || before.killedAsRecorded():
+	case before.dead || !before.leftLog || !before.Ends || before.LastAt > now || before.killedAsRecorded():
 		p.inheritDisk()
 	case stopped && before.successor == nil:
 		p.awaited, before.successor = before, p
 		p.approximate("its supervisor", "the restart was taken to wait for the last life, which had been told to stop and was slower to do so")
 	default:
-		p.omitted, p.dead, p.left, before.outlivedRestart = true, true, true, true
+		p.omitted, p.dead, p.leftLog, before.outlivedRestart = true, true, true, true
 		p.departure = Departure{p.Process.Name, p.Process.Event(p.seq), window.Time(now), "it was not restarted", p.Process.ID}
 		p.world.network.withdrawDials(p)
 		before.approximate("its supervisor", "a recorded restart was left out, with what outside clients asked of the next life, since this life had not ended")
@@ -60,10 +61,10 @@ func (p *process) releaseSuccessor() {
 	if next.Replaces != nil {
 		start = p.last.Time + 1
 	}
-	p.turnEnd.errands = append(p.turnEnd.errands, errand{p.last.Time, next.index, 0, func() {
+	p.turnEnd.deferredOps = append(p.turnEnd.deferredOps, deferredOp{p.last.Time, next.index, 0, func() {
 		next.awaited = nil
 		next.inheritDisk()
-		if next.left {
+		if next.leftLog {
 			next.last.Time = max(next.last.Time, start)
 			p.world.agenda[next.index] = slot{due: next.last.Time}
 		}
@@ -81,9 +82,17 @@ func (p *process) inheritDisk() {
 		return
 	}
 	overwritten := map[abi.FileID]bool{}
+	overwrite := func(id abi.FileID) {
+		overwritten[id], disk.held[id] = true, &file{name: unnamed, size: -1, under: never, id: id, inherited: true, lost: true}
+	}
 	for _, o := range before.Openings {
-		if o.File != 0 && before.left && o.LastOverwrite >= before.leftAt {
-			overwritten[o.File], disk.held[o.File] = true, &file{name: unnamed, size: -1, under: never, id: o.File, inherited: true, lost: true}
+		if o.File != 0 && before.leftLog && o.LastOverwrite >= before.leftAt {
+			overwrite(o.File)
+		}
+	}
+	for id, last := range before.LastStores {
+		if before.leftLog && last >= before.leftAt {
+			overwrite(id)
 		}
 	}
 	inherits := func(f *file) bool {
@@ -93,8 +102,12 @@ func (p *process) inheritDisk() {
 		return f.inherited
 	}
 	for name, f := range before.disk.files {
-		if inherits(f) {
-			disk.files[name] = f
+		if !inherits(f) {
+			continue
+		}
+		disk.files[name] = f
+		if f.origin != nil && before.disk.viewed[f.id] == f {
+			disk.held[f.id] = f
 		}
 	}
 	for id, f := range before.disk.held {
@@ -125,27 +138,36 @@ func (p *process) inheritedFile(q *Question, id abi.FileID) *file {
 // endsRun ends the rerun if q opens a lost file to read it, and reports whether it does. As recorded, the file would disagree with
 // what the other processes know of the last life; with the rerun's writes laid over it, it would be corrupt.
 func (p *process) endsRun(q *Question, now int64) bool {
-	stats := atForm(q).Op == unix.SYS_NEWFSTATAT
+	stats := atForm(q).Op == kernel.SysFstatat
 	if !baseline.IsOpen(q.Op) && !stats || !p.disk.stale {
 		return false
 	}
 	recorded, _ := p.Answer(q.Op, q.Digest, now)
 	f, flags := p.inheritedFile(q, p.opened[recorded.Seq].IfOpenedBy(q.Digest).FileID()), atForm(q).Args[2]
+	if f != nil && f.origin != nil && f.size >= 0 && !f.replaced { // it was mapped, so each page is known or not by itself
+		return false
+	}
 	if f == nil || !f.lost || stats && !f.replaced || !stats && (flags&unix.O_ACCMODE == unix.O_WRONLY || flags&unix.O_TRUNC != 0) {
 		return false
 	}
-	w, name := p.world, p.pathOf(atForm(q), 0, 0)
-	p.awaited = p // for ever
+	name := p.pathOf(atForm(q), 0, 0)
 	p.cannotAnswer(name, "the rerun ends where a restarted process opens this file, since the live run had overwritten or removed what it held, which is not recorded")
-	p.errand(now, func() {
+	p.endRun(now, fmt.Sprintf("%s restarts, and what it would find in %s is not known", p.Process.Name, name))
+	return true
+}
+
+// endRun ends the rerun at a question of p that cannot be answered.
+func (p *process) endRun(now int64, why string) {
+	w := p.world
+	p.awaited = p // for ever
+	p.deferredOp(now, func() {
 		if w.outcome.Ended == "" {
-			w.outcome.Ended, w.until = fmt.Sprintf("%s restarts, and what it would find in %s is not known", p.Process.Name, name), now
+			w.outcome.Ended, w.until = why, now
 			for _, other := range w.processes {
 				w.until = max(w.until, other.last.Time)
 			}
 		}
 	})
-	return true
 }
 
 // instruct answers for the processor, to a process that left its log as it started. Its packages ask in a fixed order.

@@ -8,6 +8,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // The recording shows a file as the live run left it at each moment. After a process has left its log, that
@@ -74,7 +75,7 @@ func (p *process) changedLiveBy(id abi.FileID, time int64) bool {
 // withoutLiveChanges takes the recorded answer to a call on a path, and returns one from before the live run changed that file.
 func (p *process) withoutLiveChanges(q *Question, name string, recorded abi.Record) abi.Record {
 	f, flags := p.disk.files[name], uint64(0)
-	if q.Op == unix.SYS_OPENAT {
+	if q.Op == kernel.SysOpenat {
 		flags = q.Args[2]
 	}
 	if f.known() || f != nil && f.gone || ofTheKernel(name) || flags&unix.O_TRUNC != 0 || flags&unix.O_EXCL != 0 && recorded.Result >= 0 {
@@ -165,7 +166,7 @@ func (p *process) noteLookup(q *Question, r *abi.Record) {
 // Which name a recorded call removed is known only if the rerun has made that call too.
 func (p *process) doubtMissingFiles() {
 	for _, other := range p.world.processes {
-		if !other.left || other.Process.Host != p.Process.Host || other.Process.Name == p.Process.Name {
+		if !other.leftLog || other.Process.Host != p.Process.Host || other.Process.Name == p.Process.Name {
 			continue
 		}
 		changes := other.NameChanges(other.leftAt)

@@ -9,8 +9,8 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// A Copy is a real server that answers in an outside server's place. Even a process that is in step is answered by it, and
-// leaves its log if the answer is not the recorded one. The world calls it only from errands, and so in order of time.
+// A Copy is a real server, or a model of one, that answers in an outside server's place. Even a process that is in step is answered by it, and
+// leaves its log if the answer is not the recorded one. The world calls it only from deferred operations, and so in order of time.
 type Copy interface {
 	// Attach returns the line of a recorded connection, or of a new one if the opening is nil.
 	Attach(p *window.Process, o *baseline.Opening, deliver func(Reply)) Line
@@ -34,6 +34,7 @@ type Line interface {
 
 // A Reply is what a Copy sends.
 type Reply struct {
+	Asked uint64 // the write that it answers, if it is a guess
 	At    int64
 	Bytes []byte
 	// AsRecorded says that the log has this reply, in the reads that are Recorded.
@@ -42,13 +43,23 @@ type Reply struct {
 	End        bool
 	// Guess says why the real server may have answered otherwise, or is "".
 	Guess, Remedy string
+	Expiry, Weak  bool // see Guess
+	Unseeded      bool // the only doubt is what a key held at first
 }
 
 // copied is an outsider's part in this file.
 type copied struct {
 	copy   Copy
-	wakeAt int64  // the time of the earliest errand that advances it
+	wakeAt int64  // the time of the earliest deferred operation that advances it
 	noCopy string // why the copy that was offered cannot be used
+}
+
+// UseScratch is UseCopy for a real server, which the outcome lists.
+func (w *World) UseScratch(address string, c Copy, premises []string) {
+	if w.outside[address] != nil {
+		w.outcome.Scratch = append(w.outcome.Scratch, ScratchUse{Address: address, Used: true})
+		w.UseCopy(address, c, premises)
+	}
 }
 
 // UseCopy has a copy answer for the server at an address. It must be called between RunUp and Run.
@@ -67,7 +78,6 @@ func (w *World) UseCopy(address string, c Copy, premises []string) {
 	for _, premise := range premises {
 		w.presume(premise)
 	}
-	w.outcome.Scratch = append(w.outcome.Scratch, ScratchUse{Address: address, Used: true})
 	c.CatchUp()
 	w.awaitCopy(o)
 }
@@ -87,15 +97,15 @@ type ScratchUse struct {
 	Why     string `json:"why,omitempty"` // not
 }
 
-// awaitCopy adds the errand for the next thing that a copy has to do.
+// awaitCopy adds the deferred operation for the next thing that a copy has to do.
 func (w *World) awaitCopy(o *outsider) {
 	at := o.copy.Next()
 	if at >= o.wakeAt {
 		return
 	}
 	o.wakeAt = at
-	// It comes after the processes' errands of the same time.
-	w.add(errand{time: at, process: len(w.processes) - 1, seq: never, do: func() {
+	// It comes after the processes' deferred operations of the same time.
+	w.add(deferredOp{time: at, process: len(w.processes) - 1, seq: never, do: func() {
 		if o.wakeAt != at {
 			return
 		}
@@ -120,7 +130,7 @@ func (t *talk) hasCopy() bool { return t != nil && t.line != nil }
 // tellCopy does something on the line, in its turn.
 func (t *talk) tellCopy(now int64, do func()) {
 	p := t.socket.owner
-	p.errand(now, func() {
+	p.deferredOp(now, func() {
 		do()
 		p.world.awaitCopy(t.with)
 	})
@@ -132,8 +142,10 @@ func (t *talk) sayToCopy(b []byte, write abi.Record, now int64) {
 }
 
 func (t *talk) leaveCopy(seq uint64) {
-	now := t.socket.owner.departure.Time.UnixMicro()
-	t.tellCopy(now, func() { t.line.Leave(seq, now) })
+	p := t.socket.owner
+	now := p.departure.Time.UnixMicro()
+	earliest := max(p.last.Time, now-p.Tempo.Pace(now)) // of the events that the model will answer
+	t.tellCopy(min(earliest, now), func() { t.line.Leave(seq, now) })
 }
 
 func (t *talk) hangUpOnCopy() {
@@ -173,6 +185,11 @@ func (t *talk) takeReply(r Reply) {
 // noteGuess lists a process's first guess at a copy's answer, and its first in the story.
 func (t *talk) noteGuess(r Reply) {
 	p := t.socket.owner
+	if r.Expiry || r.Weak || r.Unseeded && p.world.deploys() { // a deploy sends other stories' requests to other replicas, and so to other keys
+		d := p.doubtWeakly(r.Asked, t.with.address, r.Guess, r.Remedy)
+		d.Time, d.expiry = window.Time(r.At), r.Expiry
+		return
+	}
 	if slices.ContainsFunc(p.doubts, func(d *Doubt) bool {
 		return d.Decisive && d.Peer == t.with.address && (strings.Contains(d.Why, p.world.Story) || !strings.Contains(r.Guess, p.world.Story))
 	}) {

@@ -5,10 +5,9 @@ import (
 	"path"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 const mayBeShifted = "a name was taken not to lead to one that the rerun made earlier or later than the live run did"
@@ -32,7 +31,7 @@ func (p *process) shifts() (all []shift) {
 	for _, c := range p.NameChanges(p.leftAt) {
 		op := atForm(&Question{Record: abi.Record{Op: c.Op}}).Op
 		at, made := calls[c.Digest]
-		add(shift{live: c.Time, rerun: at, old: leadsToOld(op, newSources[c.Seq])}, made && op != unix.SYS_UNLINKAT)
+		add(shift{live: c.Time, rerun: at, old: leadsToOld(op, newSources[c.Seq])}, made && op != kernel.SysUnlinkat)
 		delete(calls, c.Digest)
 	}
 	for _, o := range p.Openings {
@@ -49,7 +48,7 @@ func (p *process) shifts() (all []shift) {
 
 // leadsToOld reports whether a call may make a name for older files: a symbolic link, or a rename of what is not new.
 func leadsToOld(op abi.Op, newSource bool) bool {
-	return op == unix.SYS_SYMLINKAT || (op == unix.SYS_RENAMEAT || op == unix.SYS_RENAMEAT2) && !newSource
+	return op == kernel.SysSymlinkat || (op == kernel.SysRenameat || op == kernel.SysRenameat2) && !newSource
 }
 
 // mayHaveMade reports whether an opening may have made its file, after p left its log.
@@ -57,19 +56,19 @@ func (p *process) mayHaveMade(o *baseline.Opening) bool {
 	return o.File != 0 && o.Size == 0 && o.Opened >= p.leftAt && o.Written
 }
 
-// explains reports whether what a sighting found may be the name, which the rerun had yet to make.
-func (s shift) explains(found sighting, step int64) bool {
+// explains reports whether what a first lookup found may be the name, which the rerun had yet to make.
+func (s shift) explains(found firstLookup, step int64) bool {
 	if found.at >= s.rerun || found.time < s.live || s.file != 0 && s.file != found.id {
 		return false
 	}
-	m := liveMakings{any: s.live, folder: s.live, old: never, step: step}
+	m := liveCreations{any: s.live, folder: s.live, old: never, step: step}
 	return s.old || s.file != 0 || m.mayExplain(found)
 }
 
 // doubtShifts lists p's first recorded answer that one of its host's shifts may have changed.
 func (p *process) doubtShifts(shifts []shift, step int64, modelled map[string]bool) {
 	var doubtful []uint64
-	for name, found := range p.disk.sightings {
+	for name, found := range p.disk.firstLookups {
 		_, own := modelled[name]
 		if !own && !modelled[path.Dir(name)] && slices.ContainsFunc(shifts, func(s shift) bool { return s.explains(found, step) }) {
 			doubtful = append(doubtful, found.seq)

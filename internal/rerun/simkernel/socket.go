@@ -9,6 +9,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // A socket is one end of a connection, a listener, a datagram socket or a device. Its buffers
@@ -98,7 +99,7 @@ func (s *socket) defaultRoom() int {
 	switch {
 	case s.family == unix.AF_UNIX:
 		return 208 << 10
-	case s.mate != nil:
+	case s.otherEnd != nil:
 		return 64 << 10
 	}
 	return 4 << 20
@@ -149,41 +150,41 @@ func (s *socket) name(r *abi.Record) {
 // answer fills in r if q is a question that a socket knows, and returns a Read's payload.
 func (s *socket) answer(q *Question, r *abi.Record) (payload []byte, ok bool) {
 	switch {
-	case s.mate != nil && s.answerAsPair(q, r):
+	case s.otherEnd != nil && s.answerAsPair(q, r):
 	case baseline.IsRead(q.Op):
 		return s.read(q, r), true
 	case baseline.IsWrite(q.Op):
 		s.write(q, r)
-	case s.kind == abi.Device && s.socketType == 0 && (s.mate == nil || q.Op != unix.SYS_FCNTL):
+	case s.kind == abi.Device && s.socketType == 0 && (s.otherEnd == nil || q.Op != kernel.SysFcntl):
 		return nil, false
-	case q.Op == unix.SYS_CONNECT:
+	case q.Op == kernel.SysConnect:
 		r.Result = s.dial(q, r.Time)
 		r.Conn = s.conn
-	case q.Op == unix.SYS_BIND:
+	case q.Op == kernel.SysBind:
 		s.bind(q, r)
-	case q.Op == unix.SYS_LISTEN:
+	case q.Op == kernel.SysListen:
 		s.listen()
-	case q.Op == unix.SYS_ACCEPT4:
+	case q.Op == kernel.SysAccept4:
 		s.accept(r)
-	case q.Op == unix.SYS_GETSOCKNAME:
+	case q.Op == kernel.SysGetsockname:
 		r.Data = s.addressPieces(s.local)
-	case q.Op == unix.SYS_GETPEERNAME && !s.isConnected():
+	case q.Op == kernel.SysGetpeername && !s.isConnected():
 		r.Result = failure(unix.ENOTCONN)
-	case q.Op == unix.SYS_GETPEERNAME:
+	case q.Op == kernel.SysGetpeername:
 		r.Data = s.addressPieces(s.remote)
-	case q.Op == unix.SYS_GETSOCKOPT:
+	case q.Op == kernel.SysGetsockopt:
 		return nil, s.getOption(q, r)
-	case q.Op == unix.SYS_SHUTDOWN:
+	case q.Op == kernel.SysShutdown:
 		if q.Args[1] != unix.SHUT_RD {
 			s.shutdown(false)
 		} else if !slices.ContainsFunc(s.inbox, func(f *frame) bool { return f.end }) {
 			s.owner.assume("the kernel", "a connection that was shut down for reading was taken to go on as before")
 		}
-	case q.Op == unix.SYS_FCNTL && q.Args[1] == unix.F_GETFL:
+	case q.Op == kernel.SysFcntl && q.Args[1] == unix.F_GETFL:
 		r.Result = unix.O_RDWR | unix.O_NONBLOCK
-	case q.Op == unix.SYS_SETSOCKOPT:
+	case q.Op == kernel.SysSetsockopt:
 		s.setOption(q)
-	case q.Op != unix.SYS_FCNTL:
+	case q.Op != kernel.SysFcntl:
 		return nil, false
 	}
 	return nil, true
@@ -223,7 +224,7 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 		p.cannotAnswer(baseline.Address(s.remote), f.doubt)
 		f.at, s.told, r.Result = never, false, failure(unix.EAGAIN)
 		return nil
-	case s.kind == abi.Device && s.mate == nil:
+	case s.kind == abi.Device && s.otherEnd == nil:
 		p.assume("a pipe or device", "it gave what it gave in the recording, at the same times")
 	case s.talk != nil:
 		s.talk.heard(f.recordedAt)
@@ -238,7 +239,7 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 		if r.Result, f.result = f.result, 0; s.kind == abi.Datagrams || s.packets && f.event != 0 && len(s.inbox) > 1 && !peeks(q) {
 			s.take(f, 0, false)
 		}
-		if r.Result == 0 && q.Op == unix.SYS_RECVMSG {
+		if r.Result == 0 && q.Op == kernel.SysRecvmsg {
 			r.Data = append(pieces(nil), s.senderPieces(q, &frame{end: true}, false)...)
 		}
 		return nil
@@ -254,7 +255,7 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 		s.talk.finishRequest(r.Time)
 	}
 	s.paused = len(s.inbox) > 0 && s.inbox[0] != f && s.inbox[0].turn
-	if s.mate != nil && len(s.inbox) > 0 {
+	if s.otherEnd != nil && len(s.inbox) > 0 {
 		s.endReads(1)
 	}
 	r.Result, r.Data = int64(len(payload)), pieces(payload)
@@ -263,7 +264,7 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 		r.Result = max(int64(len(f.bytes)), f.size)
 	}
 	if s.kind == abi.Datagrams || s.kind == abi.Stream && r.Result > 0 {
-		r.Kind, r.Conn = abi.Read, s.conn
+		r.Kind, r.Conn, r.Peer = abi.Read, s.conn, f.copyOf
 		if f.process != 0 && len(payload) > first {
 			r.Flags, r.Peer = r.Flags|abi.Unlinked, f.process
 		} else if f.process != 0 {
@@ -284,7 +285,7 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 	if len(r.Data) == abi.PieceOverhead {
 		r.Data = nil
 	}
-	if q.Op == unix.SYS_READ && s.kind == abi.Stream && s.firstInput() > r.Time {
+	if q.Op == kernel.SysRead && s.kind == abi.Stream && s.firstInput() > r.Time {
 		r.Flags, s.told = r.Flags|abi.Dry, false
 	}
 	if s.kind == abi.Stream && !peeks(q) && r.Result < q.Result { // the caller may take it to be empty, and wait
@@ -296,11 +297,11 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 // senderPieces is the outputs of recvfrom and recvmsg besides the payload.
 func (s *socket) senderPieces(q *Question, f *frame, truncated bool) []byte {
 	switch q.Op {
-	case unix.SYS_RECVFROM:
+	case kernel.SysRecvfrom:
 		if q.Args[4] != 0 && q.Args[5] != 0 {
 			return pieces(f.sender, int32Bytes(len(f.sender)))
 		}
-	case unix.SYS_RECVMSG:
+	case kernel.SysRecvmsg:
 		var header [48]byte                                      // a msghdr, as far as the room for control messages
 		_, _ = s.owner.actor.ReadAt(header[:], int64(q.Args[1])) // if it cannot be read there is no room
 		sender := f.sender[:min(len(f.sender), int(binary.LittleEndian.Uint32(header[8:])))]
@@ -319,10 +320,10 @@ func (s *socket) senderPieces(q *Question, f *frame, truncated bool) []byte {
 // usualFrame is the most that a write takes, if the live driver might have made it shorter.
 const usualFrame = 64 << 10
 
-// mostWritten is how many bytes one call puts on a stream. Package net goes on with the rest of
+// maxWritten is how many bytes one call puts on a stream. Package net goes on with the rest of
 // a write or a writev, but not of a sendmsg. On a Unix socket, callers count on whole writes.
-func (s *socket) mostWritten(op abi.Op) int {
-	if s.family != unix.AF_UNIX && (op == unix.SYS_WRITE || op == unix.SYS_WRITEV) {
+func (s *socket) maxWritten(op abi.Op) int {
+	if s.family != unix.AF_UNIX && (op == kernel.SysWrite || op == kernel.SysWritev) {
 		return usualFrame
 	}
 	return s.defaultRoom()
@@ -344,10 +345,10 @@ func (s *socket) write(q *Question, r *abi.Record) {
 		return
 	case s.kind == abi.Stream && !s.packets:
 		s.stuck = s.stuck || len(b) > usualFrame // it may be cut, here or by the shim, and its caller may then wait for room
-		b = b[:min(len(b), s.mostWritten(q.Op))]
+		b = b[:min(len(b), s.maxWritten(q.Op))]
 	}
 	r.Kind, r.Result = abi.Write, int64(len(b))
-	s.provokeReset(r.Time)
+	s.noteWriteToClosedPeer(r.Time)
 	s.name(r)
 	switch {
 	case s.kind == abi.Datagrams && s.talk == nil:
@@ -371,8 +372,8 @@ func (s *socket) closing() *frame {
 	return nil
 }
 
-// provokeReset notes a write that succeeds. If the peer has closed, TCP loses it, and fails only those after the reset that comes back.
-func (s *socket) provokeReset(now int64) {
+// noteWriteToClosedPeer notes a write that succeeds. If the peer has closed, TCP loses it, and fails only those after the reset that comes back.
+func (s *socket) noteWriteToClosedPeer(now int64) {
 	if s.resetAt == 0 && s.peer != nil && s.closing() != nil {
 		s.resetAt = now + 2*s.controlLatency(now)
 	} else if s.resetAt == 0 && s.peerClosed {
@@ -430,11 +431,11 @@ func (s *socket) sendRecorded(r *abi.Record) {
 }
 
 func (s *socket) shutdown(closed bool) {
-	if s.mate != nil && !s.shut {
-		s.shutMate(closed)
+	if s.otherEnd != nil && !s.shut {
+		s.shutOtherEnd(closed)
 	}
 	if p := s.owner; s.peer != nil && !s.shut {
-		f := &frame{end: true, reset: closed, recorded: !p.left || p.dead && p.killedAsRecorded()}
+		f := &frame{end: true, reset: closed, recorded: !p.leftLog || p.dead && p.killedAsRecorded()}
 		if closed && (s.abrupt || len(s.inbox) > 0 && s.inbox[0].at <= p.last.Time && !s.inbox[0].end) {
 			f.result = failure(unix.ECONNRESET)
 		}
@@ -454,7 +455,7 @@ func (s *socket) close() {
 	}
 	s.closed, s.inbox = true, nil
 	for _, c := range s.backlog {
-		if c.at <= s.owner.last.Time || c.socket.recorded == nil || s.owner.left && c.socket.peer != nil {
+		if c.at <= s.owner.last.Time || c.socket.recorded == nil || s.owner.leftLog && c.socket.peer != nil {
 			c.socket.close()
 		}
 	}

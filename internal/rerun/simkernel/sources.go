@@ -9,6 +9,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // A source is where an answer comes from.
@@ -45,18 +46,18 @@ func sourceOf(q *Question, d descriptor) source {
 	h, isFile := d.(*handle)
 	known := false
 	switch q.Op {
-	case unix.SYS_MADVISE, unix.SYS_GETRANDOM, unix.SYS_SOCKET, unix.SYS_CLOSE, unix.SYS_GETTIMEOFDAY, unix.SYS_CLOCK_GETTIME, unix.SYS_NANOSLEEP,
-		unix.SYS_CONNECT, unix.SYS_BIND, unix.SYS_LISTEN, unix.SYS_ACCEPT4, unix.SYS_SHUTDOWN, unix.SYS_GETSOCKNAME, unix.SYS_GETPEERNAME,
-		unix.SYS_GETSOCKOPT, unix.SYS_SETSOCKOPT, unix.SYS_DUP, unix.SYS_FSTAT, unix.SYS_GETDENTS64, unix.SYS_FCHMOD, unix.SYS_FCHMODAT, unix.SYS_FCHOWNAT,
-		unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_SYNC_FILE_RANGE, unix.SYS_FTRUNCATE, unix.SYS_FADVISE64, unix.SYS_READAHEAD, unix.SYS_FLOCK:
+	case kernel.SysMadvise, kernel.SysGetrandom, kernel.SysSocket, kernel.SysClose, kernel.SysGettimeofday, kernel.SysClockGettime, kernel.SysNanosleep,
+		kernel.SysConnect, kernel.SysBind, kernel.SysListen, kernel.SysAccept4, kernel.SysShutdown, kernel.SysGetsockname, kernel.SysGetpeername,
+		kernel.SysGetsockopt, kernel.SysSetsockopt, kernel.SysDup, kernel.SysFstat, kernel.SysGetdents64, kernel.SysFchmod, kernel.SysFchmodat, kernel.SysFchownat,
+		kernel.SysFsync, kernel.SysFdatasync, kernel.SysSyncFileRange, kernel.SysFtruncate, kernel.SysFadvise64, kernel.SysReadahead, kernel.SysFlock:
 		known = true
-	case unix.SYS_FCNTL:
+	case kernel.SysFcntl:
 		known = isFile && isLock(q) || duplicates(q) || slices.Contains([]uint64{unix.F_GETFD, unix.F_SETFD, unix.F_GETFL, unix.F_SETFL}, q.Args[1])
-	case unix.SYS_LSEEK:
+	case kernel.SysLseek:
 		known = q.Args[2] <= io.SeekEnd
-	case unix.SYS_FALLOCATE:
+	case kernel.SysFallocate:
 		known = q.Args[1]&^unix.FALLOC_FL_KEEP_SIZE == 0
-	case unix.SYS_RENAMEAT2:
+	case kernel.SysRenameat2:
 		known = q.Args[4] == 0
 	default:
 		setsKernel := isFile && ofTheKernel(h.name) && !h.isDevice() && standardFile(d) == 0

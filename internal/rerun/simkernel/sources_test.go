@@ -137,7 +137,7 @@ func TestAFaultOnAProcessThatIsNotRerunIsAGuess(t *testing.T) {
 		w, ps := changed(lifeOf("a", "h"))
 		bank := &window.Process{Process: format.Process{ID: 7, Name: "bank"}}
 		w.Absent, ps[0].Process.Segments = []format.ProcessID{bank.ID}, ps[0].Segments
-		w.Inject([]abi.Rule{{Kind: abi.Error, To: abi.NameOf(to)}}, []*window.Process{bank})
+		w.Inject([]abi.Rule{{Kind: abi.Error, To: abi.NameOf(to)}}, []*window.Process{bank}, nil)
 		if ps[0].hasGuess("could not fire") != guess {
 			t.Errorf("with a fault on %s, the guess is not %v", to, guess)
 		}

@@ -214,12 +214,12 @@ func TestARerunFollowsAStreamWhoseTagsEnd(t *testing.T) {
 	w.carry(ps[0], tagged, "de")
 	w.carry(ps[0], untagged, "f")
 	wantOnItsWay(t, ps[1], "abcde(unknown)")
-	ps[0].left = false
+	ps[0].leftLog = false
 	for _, r := range reads {
 		wantReadable(t, ps[1], r)
 		ps[1].apply(&r, nil)
 	}
-	if ps[0].left = true; ps[1].objection(&reads[2], nil) == "" {
+	if ps[0].leftLog = true; ps[1].objection(&reads[2], nil) == "" {
 		t.Error("a read with no tag is taken from the log though its writer has left its own")
 	}
 }

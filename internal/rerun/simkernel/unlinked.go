@@ -1,8 +1,6 @@
 package simkernel
 
-import (
-	"reprise.dev/reprise/internal/shim/abi"
-)
+import "reprise.dev/reprise/internal/shim/abi"
 
 // A read whose tag was lost, or that came before its connection had tags, names no write,
 // but its peer makes that write again in a rerun. On a stream the order of the bytes says which they are: the next ones.

@@ -93,9 +93,9 @@ func (t *talk) doubtUntagged() {
 		return
 	}
 	seq, now := p.seq, p.last.Time
-	p.errand(now, func() {
+	p.deferredOp(now, func() {
 		for _, peer := range t.peers {
-			if peer.left && peer.departure.Time.UnixMicro() <= now {
+			if peer.leftLog && peer.departure.Time.UnixMicro() <= now {
 				p.doubt(seq, peer.Process.Name, "their connection had no tags, or passed through a proxy that is not modelled, so it was read as in the recording, whatever that process wrote in the rerun, and whenever")
 			}
 		}

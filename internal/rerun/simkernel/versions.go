@@ -26,7 +26,7 @@ func (p *process) doubtVersion(name string, recorded *abi.Record, now int64) {
 	all := p.AnswersUpTo(recorded.Op, recorded.Digest, math.MaxUint64)
 	next := sort.Search(len(all), func(i int) bool { return all[i].Time >= now })
 	if next == 0 || next == len(all) {
-		p.errand(now, func() { p.world.presume(filePremise) })
+		p.deferredOp(now, func() { p.world.presume(filePremise) })
 		return
 	}
 	before, after := &all[next-1], &all[next]
@@ -101,6 +101,6 @@ func (h *handle) borrowBytes(at int64) {
 	})
 	if len(others) > 0 {
 		h.recorded = baseline.Nearest(others, p.last.Time, func(o *baseline.Opening) int64 { return o.OpenedAt })
-		p.errand(p.last.Time, func() { p.world.presume(filePremise) })
+		p.deferredOp(p.last.Time, func() { p.world.presume(filePremise) })
 	}
 }

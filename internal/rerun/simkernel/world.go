@@ -21,8 +21,10 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/stores"
+	"reprise.dev/reprise/internal/rerun/tlspipe"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/faultmatch"
 )
@@ -51,13 +53,17 @@ type Actor interface {
 	ReadAt(b []byte, address int64) (int, error)
 	// Mirrors lists its copies of mapped files, as they are at its question.
 	Mirrors() (abi.Mirrors, error)
+	// Mapped is the same for a binary of 0.6 or later.
+	Mapped() (tracee.Mapped, error)
 }
 
-// A Question is one that a process asks at the port.
+// A Question is a call that a process makes at the port.
 type Question struct {
 	abi.Record
 	Args   [6]uint64
 	Inputs [][]byte // the payload that it gives, if any; then its other inputs
+	// Fields has, by descriptor, the plain headers that the process has compressed since it left its log. The world clears those that it has used.
+	Fields map[int32][]string
 }
 
 // Input is the question's i-th input, or nil.
@@ -74,6 +80,8 @@ type Delay struct {
 	abi.Record // the event, without its Data
 	By         time.Duration
 	Instead    abi.FaultKind // Drop or Error, in place of a delay; or 0
+	Head       uint64        // the event at its call's abi.HeadPlace, where the delay begins; or 0
+	HeadAt     int64         // the time of that
 }
 
 // Acts reports whether d changes anything.
@@ -108,8 +116,14 @@ type Outcome struct {
 	Neighbours [][]format.ProcessID `json:"-"`
 	// Refusals are the times at which a service refused a connection, since it was being restarted on another build.
 	Refusals []int64 `json:"-"`
+	// NotAdvanced are the advances whose messages did not come early.
+	NotAdvanced []Advance `json:"-"`
+	// Omissions is nil unless the rerun is scoped.
+	Omissions *Omissions `json:"-"`
 	// Varies is set if the run made a choice that Options.Alternative makes otherwise.
 	Varies bool `json:"-"`
+	// Repeatable has the recorded deliveries that Options.Repeats can name.
+	Repeatable map[format.EventID]bool `json:"-"`
 }
 
 // A Departure is a process leaving its log.
@@ -129,16 +143,25 @@ type Options struct {
 	Alternative bool
 	// Departures makes processes leave their logs at these times, if they have not by then. A control run uses it to see what the model does by itself.
 	Departures map[format.ProcessID]int64
+	// Repeats let a control run ask an audit again.
+	Repeats []Repeat
+	// Stagger has outside clients send some requests later, by so many µs. It names their recorded deliveries.
+	Stagger map[format.EventID]int64
 	// Absent are the processes that are not rerun, since they are missing or at the messages level. A 0 stands for those whose ids are not known.
 	Absent []format.ProcessID
 	// AbsentNames has the name of each process of which the window lacks something.
 	AbsentNames map[format.ProcessID]string
+	Advances    []Advance
+	// Scope, if set, has the only requests that are admitted.
+	Scope Scope
 	// Tolerance is how far two requests to an outside server may move, in µs, and still be taken to be in their recorded order.
 	Tolerance int64
 	// Story is a value whose guesses are of most interest; see stores.Server.
 	Story string
 	// LocalFile returns a file of this machine, for a process that starts on another build.
 	LocalFile func(name string) (fs.FileInfo, []byte, error)
+	// Hosts, if not "", are the names in the /etc/hosts of such a process, besides localhost.
+	Hosts string
 	// Prepared returns a statement that a life prepared before its checkpoint. It may be nil.
 	Prepared func(life *baseline.Life, name string) (stores.Statement, bool)
 	// Preamble returns the messages that had set up one of a life's connections by then. It may be nil.
@@ -160,7 +183,8 @@ type World struct {
 	slowCalls map[string][]*baseline.SlowCall // and so are these
 	outcome   Outcome
 
-	launched uint64 // how many connections the model has made from the outside
+	launched uint64         // how many connections the model has made from the outside
+	sessions []*tlspipe.End // of those that use TLS
 }
 
 const never = math.MaxInt64
@@ -190,6 +214,7 @@ func New(lives []*baseline.Life, actors []Actor, delays []Delay) *World {
 func (w *World) conclude() *Outcome {
 	o := &w.outcome
 	var doubts []*Doubt
+	o.Omissions, o.NotAdvanced = w.omissions(), w.missedAdvances()
 	w.doubtAnswers()
 	w.doubtAbsentPeers()
 	w.doubtAliases()
@@ -200,10 +225,11 @@ func (w *World) conclude() *Outcome {
 		p.doubtMissingFiles()
 		p.doubtSharedFolders()
 		p.doubtSpellings()
-		if p.mourn(); p.left {
+		if p.reportUnmetExpectations(); p.leftLog {
 			o.Departures = append(o.Departures, p.departure)
 		}
-		doubts, o.Guesses = append(doubts, p.doubts...), append(o.Guesses, p.guesses()...)
+		o.Guesses = append(o.Guesses, p.guesses()...)
+		doubts = append(doubts, p.doubts...)
 		o.Varies, o.Holds = o.Varies || p.varies, append(o.Holds, p.holds...)
 	}
 	for _, d := range w.delays {

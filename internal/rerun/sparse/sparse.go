@@ -95,3 +95,17 @@ func (b *Bytes) Agrees(other *Bytes) bool {
 	}
 	return true
 }
+
+// Forget forgets some bytes.
+func (b *Bytes) Forget(offset, size int64) {
+	i, j := b.first(offset+1), b.first(offset+size+1)
+	var kept []run
+	if i < len(b.runs) && b.runs[i].at < offset {
+		kept = append(kept, run{b.runs[i].at, slices.Clip(b.runs[i].bytes[:offset-b.runs[i].at])})
+	}
+	if j < len(b.runs) && b.runs[j].at < offset+size {
+		kept = append(kept, run{offset + size, b.runs[j].bytes[offset+size-b.runs[j].at:]})
+		j++
+	}
+	b.runs = slices.Replace(b.runs, i, j, kept...)
+}

@@ -21,7 +21,8 @@ type Server struct {
 	// Presumed is set by Check if it has relied on SchemaPremise.
 	Presumed bool
 
-	tokens map[string][][]token // see split
+	tokens       map[string][][]token // see split
+	byHashedName map[string]string    // see notePrepared
 }
 
 // A Guess is an answer that a process was given, and that the server might not have given.

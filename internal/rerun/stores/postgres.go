@@ -138,6 +138,7 @@ func (s *postgresSession) follow(c *Call, m protocols.PostgresMessage) []*op {
 		parse := new(pgproto3.Parse)
 		if parse.Decode(m.Body) == nil {
 			s.prepared[parse.Name] = parse
+			s.server.notePrepared(parse.Name, []byte(parse.Query))
 		}
 	case 'Q':
 		return s.execute(c, withoutClock(bytes.TrimRight(m.Body, "\x00"), c.Clock), nil)
@@ -165,7 +166,7 @@ func (s *postgresSession) bind(c *Call, body []byte) []*op {
 	name := bind.PreparedStatement
 	if s.prepared[name] == nil {
 		earlier, _ := s.server.statement(c.Process, name)
-		s.prepared[name] = &pgproto3.Parse{Query: cmp.Or(earlier.SQL, "execute "+name), ParameterOIDs: readPostgresAnswer(earlier.Description).types}
+		s.prepared[name] = &pgproto3.Parse{Query: cmp.Or(earlier.SQL, s.server.byHashedName[name], "execute "+name), ParameterOIDs: readPostgresAnswer(earlier.Description).types}
 	}
 	var parameters []value
 	formats, types := bind.ParameterFormatCodes, slices.Concat(s.prepared[name].ParameterOIDs, make([]uint32, len(bind.Parameters)))

@@ -26,16 +26,35 @@ func (m Memory) read(address, size uint64) (b []byte) {
 	return b
 }
 
-// A Statement is one that was prepared.
+// A Statement is a prepared statement.
 type Statement struct {
 	SQL         string
 	Description []byte // the messages in which the server described its parameters and its rows
 }
 
+// hashed is how many digits of its SQL's hash package pgx puts in a statement's name.
+const hashed = 48
+
+func endsInHash(name string, sql []byte) bool {
+	sum := sha256.Sum256(sql)
+	return strings.HasSuffix(name, hex.EncodeToString(sum[:])[:hashed])
+}
+
+// notePrepared keeps a statement whose name proves its SQL. Calls that lack the start of their connection may use it.
+func (s *Server) notePrepared(name string, sql []byte) {
+	if !endsInHash(name, sql) {
+		return
+	}
+	if s.byHashedName == nil {
+		s.byHashedName = map[string]string{}
+	}
+	s.byHashedName[name] = string(sql)
+}
+
 // Statements returns the prepared statements that package pgx holds in a process, by name. It keeps each name
 // just before its SQL, as two Go strings. A name ends in the hash of its SQL, which proves the match.
 func (m Memory) Statements() map[string]Statement {
-	const hashed, longestName, longestSQL = 48, 64, 1 << 16
+	const longestName, longestSQL = 64, 1 << 16
 	found := map[string]Statement{}
 	for base, page := range m {
 		for at := 0; at < len(page); at += 8 {
@@ -52,8 +71,7 @@ func (m Memory) Statements() map[string]Statement {
 				continue
 			}
 			sql := m.read(binary.LittleEndian.Uint64(headers[16:]), min(binary.LittleEndian.Uint64(headers[24:]), longestSQL))
-			sum := sha256.Sum256(sql)
-			if strings.HasSuffix(name, hex.EncodeToString(sum[:])[:hashed]) {
+			if endsInHash(name, sql) {
 				found[name] = Statement{string(sql), m.description(base + uint64(at) + 24)}
 			}
 		}

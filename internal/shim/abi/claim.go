@@ -39,8 +39,8 @@ const (
 	NotePrefix  = "reprise-unrecorded-"
 )
 
-// CheckPatience is how long such a process waits for a running agent's check, in µs.
-const CheckPatience = 1_000_000
+// CheckTimeout is how long such a process waits for a running agent's check, in µs.
+const CheckTimeout = 1_000_000
 
 // EnvParent tells a child the key and its parent's id, as 16 hex digits each. It is for a child that may
 // have been built by 0.2 or have its limits reset, and for a parent that could store no Ancestry.

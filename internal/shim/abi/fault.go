@@ -14,7 +14,7 @@ type Plan struct {
 // MaxRules is how many faults can be in force at once.
 const MaxRules = 32
 
-// A Rule is one fault, in the form that package judge matches. Times are the fleet's, in µs.
+// A Rule is one fault, in the form that package faultmatch matches. Times are the fleet's, in µs.
 type Rule struct {
 	ID                    uint64
 	Applied, Start, Until int64 // it is in force from Start, and no longer at Until
@@ -80,9 +80,28 @@ func (r *Record) Opens() bool { return r.Op == OpDeliver && uint32(r.Stream) == 
 // for this as it reads them, since a partition cannot hold a connection that may carry others' messages too.
 const BodyPlace = 1<<32 - 3
 
+// HeadPlace is the place of a gRPC call's header. A server asks OpDeliver for this if some of its own code is about to run
+// before it takes the first request, so that a delay can hold that code too. The request is then marked AfterHead.
+const HeadPlace = 1<<32 - 4
+
+// AfterHead marks an OpDeliver whose delay, if it has one, was decided at its HeadPlace.
+const AfterHead = Late
+
+// IsHead reports whether r is about the HeadPlace of a call.
+func (r *Record) IsHead() bool { return r.Op == OpDeliver && uint32(r.Stream) == HeadPlace }
+
 // OnlyAsks reports whether r is an OpDeliver that delivers no message, and only lets a fault fire.
 func (r *Record) OnlyAsks() bool {
-	return r.Op == OpDeliver && (uint32(r.Stream) == OpeningPlace || uint32(r.Stream) == BodyPlace)
+	return r.Op == OpDeliver && (uint32(r.Stream) == OpeningPlace || uint32(r.Stream) == BodyPlace || uint32(r.Stream) == HeadPlace)
+}
+
+// SendersFile is in the host folder while a fault names senders. It is a count, as a uint64, and then so many Senders in order of Process.
+const SendersFile = "senders"
+
+// A Sender has the names of a process whose tags may lack them, since it made those before it heard of a fault.
+type Sender struct {
+	Process                uint64
+	Name, Service, Cluster Name
 }
 
 // A Name is a short text that holds no pointer.

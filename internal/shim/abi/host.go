@@ -153,6 +153,9 @@ type Host struct {
 
 	// NoHeaderTo lists the peers that get no tag in a header.
 	NoHeaderTo Endpoints
+
+	// Shed holds a value of that type. It outlasts the agent that set it.
+	Shed uint64
 }
 
 // NetworkFile stands for the network namespace of whoever looks at it.
@@ -218,7 +221,7 @@ type Ring struct {
 	// Far is the latest such tag that the hole will not outlast. It is set before Wary.
 	Far FarWrite
 	// Stamps fall only when the Host's SetBack changes. The process then makes a hole, and notes in
-	// Rewound the first event that is stamped afresh, and after that, the SetBack that it has heeded.
+	// Rewound the first event that is stamped afresh, and after that, the SetBack that it has applied.
 	Rewound uint64
 	SetBack int64
 
@@ -286,6 +289,14 @@ type Ring struct {
 	Spared uint64
 	// Withdrawn is the latest record that an OpWithdrawn names. It is set before that is committed.
 	Withdrawn uint64
+	// Unnamed is the time of the latest message that a Rule might have picked, and whose tag was of a process with no known names.
+	Unnamed int64
+	// InC says what a library-only process has been found to use in C code.
+	InC Unseen
+
+	// Inputs counts roughly the messages that the process has received.
+	// Backlogged is for how long its requests have queued for want of CPU, in µs.
+	Inputs, Backlogged int64
 }
 
 // Exact reports whether the process is recorded so that it replays, and is not in a hole.
@@ -319,6 +330,7 @@ type SlowPrint struct {
 type SlowWrite struct {
 	Size   uint64
 	Digest uint32 // the Checksum of all its bytes
+	_      uint32
 	// The log lacks the write while the ring's head is from From through To.
 	From, To uint64
 }

@@ -3,7 +3,7 @@ package abi
 // Linux keeps two resource limits that it does not enforce. Children inherit them whatever their
 // environment, no descriptor holds them, and anyone can read them in /proc. A process that was built for
 // recording stores a value in the soft limit of each, unless its operator has set that limit.
-// The values are from LimitBase up, and so mean "unlimited" to any program that does heed them.
+// The values are from LimitBase up, and so mean "unlimited" to any program that reads them.
 //
 //	RLIMIT_LOCKS  a recorded process's Ancestry, for its descendants
 //	RLIMIT_RSS    the Label of a process that has a claim, for its agent

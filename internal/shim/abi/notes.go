@@ -41,6 +41,11 @@ const (
 	NoteStop    // the goroutine stopped the timer at address Object
 	NoteWait    // it began to wait for input, in the Waiting way that Object names; for channels, at a Site
 	NoteRelease // it ended goroutine Other's wait by closing channel Object, or by a sync.WaitGroup if that is 0; but see OfLock
+
+	// NoteInherit is made only by a library-only build, which cannot note starts or channels. The goroutine descends from one
+	// that had been given the request in the event numbered Object.
+	NoteInherit
+
 	noteKinds
 )
 

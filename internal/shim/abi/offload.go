@@ -12,6 +12,10 @@ package abi
 // start of a stretch, until an answer has the flag Dry.
 const Offloaded Flags = 1 << 28
 
+// FirstOffloaded marks the first event after the start of a segment's first stretch. No data race can have changed
+// an earlier one, or the memory at it. A rerun's own stretches cannot race, so it marks none.
+const FirstOffloaded Flags = 1 << 27
+
 // IsShownPart reports whether a record from a tape is a part of a body, and not the question about one.
 func (r *Record) IsShownPart() bool { return r.Op == OpBody && r.Flags&Kept == 0 }
 

@@ -82,11 +82,8 @@ const (
 	Stack
 )
 
-// Mirrors lists the runtime's copies of mapped files that are complete, and begin at the file's start. The unused entries are zero.
+// Mirrors lists, in a binary of 0.5, the copies of mapped files that are complete, and begin at the file's start. The unused entries are zero.
 type Mirrors [16]struct{ FD, Start, FileSize uint64 }
-
-// ViewOffset is how far above its copy the service sees a mapped file: live the real mapping, and on a tape a second copy.
-const ViewOffset = DriverBase + 8<<40 - MappingsBase
 
 // A Span is the addresses from Start up to End.
 type Span struct{ Start, End uint64 }
@@ -107,8 +104,9 @@ const (
 	MetadataOf = 1 << 62 // lines of gRPC's metadata, or of a trailer; with no event's number, those that open a call or its reply
 
 	// These have no event's number. They are what a connection's reads and writes hide, whether or not it is also in a message.
-	Decrypted   = 1 << 61 // the plain bytes of a TLS record
-	HeaderField = 1 << 60 // a name or a value in a compressed header of HTTP/2
+	Decrypted    = 1 << 61         // the plain bytes of a TLS record
+	HeaderField  = 1 << 60         // a name or a value in a compressed header of HTTP/2
+	HeaderFields = HeaderField | 1 // several of those, as pieces
 
 	// KeysOf marks the preamble.Keys of a connection to a store. They are never logged or searched, and only a rerun asks for them.
 	KeysOf = 1 << 59

@@ -119,3 +119,9 @@ func Spares(r *abi.Rule, from, to *Party) bool {
 	outside := Party{Name: abi.NameOf(Outside)}
 	return joins(r, from, to) && !joins(r, &outside, to)
 }
+
+// MayPick reports whether a rule could fire on a message at a time, if the right party had sent it.
+func MayPick(r *abi.Rule, now int64, form Form, method []byte) bool {
+	sender := Party{ByHeader: true}
+	return r.Start <= now && now < r.Until && form != Carried && applies(r, form, &sender) && calls(&r.Method, method)
+}

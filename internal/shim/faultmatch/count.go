@@ -7,7 +7,7 @@ import "reprise.dev/reprise/internal/shim/abi"
 type Counts [maxTrials]struct{ Rule, Matches uint64 }
 
 // outlives reports whether a rule's count is among the Counts. A step of the clock waits for
-// nothing, and befalls every life.
+// nothing, and applies to every life.
 func outlives(r *abi.Rule) bool { return r.Nth != 0 && r.Kind != abi.Step }
 
 // Counts returns them as they stand.

@@ -1,5 +1,15 @@
 package faultmatch
 
+// NeedsSender reports whether some rule could fire on a message, depending on which recorded process sent it.
+func (j *Judge) NeedsSender(now int64, form Form, method []byte) bool {
+	for i := range j.count {
+		if t := &j.cases[i]; t.phase == waiting && NamesSender(&t.Rule) && MayPick(&t.Rule, now, form, method) {
+			return true
+		}
+	}
+	return false
+}
+
 // Fail notes that a rule has spared some of the traffic that it names.
 func (j *Judge) Fail(rule uint64) {
 	for i := range j.count {

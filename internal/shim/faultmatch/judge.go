@@ -146,10 +146,20 @@ const (
 	Carried // the same on a stream that does, where it is no message
 	Opening // of a call with a stream of requests
 	Body    // more of an HTTP message that has been delivered
+	Head    // of a gRPC call, before any of the server's code runs for it
+
+	afterHead Form = 1 << 7 // is added to the form of a request whose Head has been judged for delays
 )
 
 // FormOf is the form of what a question about a delivery or a read would bring.
 func FormOf(question *abi.Record, datagram bool) Form {
+	if question.Op == abi.OpDeliver && question.Flags&abi.AfterHead != 0 {
+		return plainFormOf(question, datagram) | afterHead
+	}
+	return plainFormOf(question, datagram)
+}
+
+func plainFormOf(question *abi.Record, datagram bool) Form {
 	switch flags := question.Flags; {
 	case datagram:
 		return Datagram
@@ -159,6 +169,8 @@ func FormOf(question *abi.Record, datagram bool) Form {
 		return Frame
 	case question.Opens():
 		return Opening
+	case question.IsHead():
+		return Head
 	case uint32(question.Stream) == abi.BodyPlace:
 		return Body
 	case flags&abi.Opening != 0:
@@ -189,7 +201,13 @@ func (j *Judge) Arrival(now int64, form Form, from *Party, method []byte) (fired
 }
 
 func applies(r *abi.Rule, form Form, from *Party) bool {
+	if form&afterHead != 0 && r.Kind == abi.Delay {
+		return false
+	}
+	form &^= afterHead
 	switch form {
+	case Head:
+		return r.Kind == abi.Delay || r.Kind == abi.Partition && from.ByHeader
 	case Opening:
 		return r.Kind == abi.Error
 	case Body:

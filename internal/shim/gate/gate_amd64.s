@@ -1,3 +1,5 @@
+//go:build !repriselibrary
+
 #include "go_asm.h"
 #include "textflag.h"
 

@@ -7,9 +7,6 @@ package kernel
 
 import "unsafe"
 
-// Call makes a system call, and returns its result or a negated errno.
-func Call(nr, a1, a2, a3, a4, a5, a6 uintptr) int64
-
 // Call3 is Call for up to three arguments.
 func Call3(nr, a1, a2, a3 uintptr) int64 { return Call(nr, a1, a2, a3, 0, 0, 0) }
 
@@ -136,6 +133,9 @@ func CPUID(leaf, subleaf uint32) (eax, ebx, ecx, edx uint32)
 
 // XGETBV tells which registers the kernel saves.
 func XGETBV() uint32
+
+// Pause tells the processor that the caller is spinning.
+func Pause()
 
 // Load reads a word that another process or thread writes.
 //

@@ -1,6 +1,6 @@
 package kernel
 
-// The system calls that the shim makes itself, or treats specially.
+// The system calls that the shim makes, or that it or a reader of logs treats specially. They have amd64's numbers on every processor, as logs do.
 const (
 	SysRead              = 0
 	SysWrite             = 1
@@ -8,6 +8,7 @@ const (
 	SysClose             = 3
 	SysStat              = 4
 	SysFstat             = 5
+	SysLstat             = 6
 	SysPoll              = 7
 	SysLseek             = 8
 	SysMmap              = 9
@@ -20,7 +21,10 @@ const (
 	SysPwrite            = 18
 	SysReadv             = 19
 	SysWritev            = 20
+	SysSchedYield        = 24
 	SysMremap            = 25
+	SysMsync             = 26
+	SysMincore           = 27
 	SysMadvise           = 28
 	SysDup               = 32
 	SysDup2              = 33
@@ -39,61 +43,106 @@ const (
 	SysListen            = 50
 	SysGetsockname       = 51
 	SysGetpeername       = 52
+	SysSocketpair        = 53
 	SysSetsockopt        = 54
 	SysGetsockopt        = 55
 	SysClone             = 56
+	SysFork              = 57
 	SysExecve            = 59
 	SysExit              = 60
 	SysWait4             = 61
 	SysKill              = 62
+	SysUname             = 63
 	SysFcntl             = 72
 	SysFlock             = 73
+	SysFsync             = 74
+	SysFdatasync         = 75
 	SysTruncate          = 76
 	SysFtruncate         = 77
+	SysGetcwd            = 79
+	SysRename            = 82
+	SysMkdir             = 83
+	SysRmdir             = 84
 	SysCreat             = 85
+	SysLink              = 86
+	SysUnlink            = 87
+	SysSymlink           = 88
 	SysGetrusage         = 98
 	SysReadlink          = 89
+	SysFchmod            = 91
+	SysFchown            = 93
 	SysGettimeofday      = 96
+	SysGetrlimit         = 97
+	SysGetuid            = 102
+	SysGetgid            = 104
+	SysGeteuid           = 107
+	SysGetegid           = 108
 	SysSetpgid           = 109
+	SysGetppid           = 110
+	SysGetgroups         = 115
 	SysSigaltstack       = 131
+	SysMknod             = 133
 	SysFstatfs           = 138
 	SysSchedSetscheduler = 144
 	SysSchedGetscheduler = 145
+	SysMlock             = 149
 	SysPrctl             = 157
 	SysArchPrctl         = 158
+	SysSetrlimit         = 160
+	SysGettid            = 186
+	SysReadahead         = 187
+	SysTkill             = 200
 	SysFutex             = 202
+	SysSchedGetaffinity  = 204
 	SysEpollCreate       = 213
+	SysGetdents64        = 217
+	SysFadvise64         = 221
 	SysClockGettime      = 228
 	SysExitGroup         = 231
 	SysEpollWait         = 232
 	SysEpollCtl          = 233
-	SysTkill             = 200
 	SysTgkill            = 234
 	SysOpenat            = 257
+	SysMkdirat           = 258
+	SysMknodat           = 259
+	SysFchownat          = 260
 	SysFstatat           = 262
 	SysUnlinkat          = 263
 	SysRenameat          = 264
+	SysLinkat            = 265
+	SysSymlinkat         = 266
+	SysReadlinkat        = 267
+	SysFchmodat          = 268
 	SysFaccessat         = 269
 	SysPpoll             = 271
 	SysUnshare           = 272
 	SysSplice            = 275
+	SysSyncFileRange     = 277
+	SysEpollPwait        = 281
+	SysTimerfdCreate     = 283
 	SysFallocate         = 285
 	SysAccept4           = 288
 	SysSignalfd          = 289
 	SysEventfd           = 290
 	SysEpollCreate1      = 291
 	SysDup3              = 292
+	SysPipe2             = 293
+	SysInotifyInit1      = 294
 	SysPreadv            = 295
 	SysPwritev           = 296
 	SysRecvmmsg          = 299
+	SysPrlimit64         = 302
 	SysSendmmsg          = 307
 	SysSetns             = 308
+	SysRenameat2         = 316
 	SysGetrandom         = 318
+	SysMemfdCreate       = 319
 	SysExecveat          = 322
 	SysUserfaultfd       = 323
 	SysCopyFileRange     = 326
 	SysPwritev2          = 328
 	SysPkeyMprotect      = 329
+	SysPidfdOpen         = 434
 	SysClone3            = 435
 	SysCloseRange        = 436
 	SysOpenat2           = 437
@@ -136,8 +185,6 @@ const (
 	OAppend    = 0x400
 	ONonblock  = 0x800
 	ODataSync  = 0x1000
-	ODirect    = 0x4000
-	ONoFollow  = 0x20000
 	OCloexec   = 0x80000
 	OPath      = 0x200000
 
@@ -199,7 +246,6 @@ const (
 	EpollDelete  = 2
 	ModeFormat   = 0xf000
 	ModeRegular  = 0x8000
-	ModeFIFO     = 0x1000
 	FamilyUnix   = 1
 	FamilyInet   = 2
 	FamilyInet6  = 10
@@ -272,27 +318,6 @@ type Msghdr struct {
 	Control    uintptr
 	ControlLen uintptr
 	Flags      uint32
-}
-
-// An EpollEvent is what epoll reports. The kernel's 64 bits of data are used as two halves.
-type EpollEvent struct {
-	Events uint32
-	FD     int32
-	Source uint32
-}
-
-// A Stat describes a file.
-type Stat struct {
-	Dev, Inode, Links uint64
-	Mode              uint32
-	User, Group       uint32
-	_                 uint32
-	Rdev              uint64
-	Size              int64
-	_, Blocks         int64
-	_                 Timespec
-	Modified          Timespec
-	_                 [5]int64
 }
 
 // Option reads an integer option of a socket. It is negative if the descriptor is no socket.

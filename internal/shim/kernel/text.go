@@ -79,8 +79,8 @@ func (t *Text) Rename(folder int64, to *Text) bool {
 	return Call(SysRenameat, uintptr(folder), t.C(), uintptr(folder), to.C(), 0, 0) == 0
 }
 
-// Remove removes the file that t names.
-func (t *Text) Remove(folder int64) { Call3(SysUnlinkat, uintptr(folder), t.C(), 0) }
+// Remove removes the file that t names, and reports whether it did.
+func (t *Text) Remove(folder int64) bool { return Call3(SysUnlinkat, uintptr(folder), t.C(), 0) == 0 }
 
 // Open opens a path, relative to a folder. Children do not inherit it.
 func Open(folder int64, path string, flags uintptr) int64 {

@@ -7,7 +7,7 @@ import (
 
 // settle gives the process the real result of the staged call, which recordFirst has recorded. If the record says otherwise
 // it is amended. If the agent has taken it already, as it does during a pause, the rest of a short write is made.
-func (d *driver) settle(x *exchange, result int64) {
+func (d *fileLayer) settle(x *exchange, result int64) {
 	if r := &x.record; r.Result != result && d.isTaken(x) {
 		result = d.finishWrite(x, uintptr(r.Result), result)
 	}
@@ -15,12 +15,12 @@ func (d *driver) settle(x *exchange, result int64) {
 }
 
 // isTaken reports whether the agent has taken the record of x, which can then not be amended.
-func (d *driver) isTaken(x *exchange) bool {
+func (d *logLayer) isTaken(x *exchange) bool {
 	return d.begun && kernel.Load(&ring().Taken) == x.record.Seq
 }
 
 // amendResult makes the record of x agree with a result. If the agent has taken that record, the call is recorded again.
-func (d *driver) amendResult(x *exchange, result int64) {
+func (d *fileLayer) amendResult(x *exchange, result int64) {
 	r := &x.record
 	if r.Result != result {
 		s := d.socketOf(r.FD)
@@ -46,7 +46,7 @@ func (d *driver) amendResult(x *exchange, result int64) {
 
 // withdrawRecord says that the record of x is wrong, though it cannot be amended. The caller records x again.
 // A replay would go on from the wrong answer, so the process is at the messages level until its next checkpoint.
-func (d *driver) withdrawRecord(x *exchange) {
+func (d *fileLayer) withdrawRecord(x *exchange) {
 	var cause kernel.Text
 	cause.Add("the process was stopped during a call, which the kernel then refused or cut short")
 	ring().Withdrawn = x.record.Seq
@@ -59,7 +59,7 @@ func (d *driver) withdrawRecord(x *exchange) {
 }
 
 // amendToJob makes job n of a call that is recorded as done. It reports false if the agent has taken that record.
-func (d *driver) amendToJob(x *exchange, n int64, flags abi.Flags) bool {
+func (d *fileLayer) amendToJob(x *exchange, n int64, flags abi.Flags) bool {
 	pending := x.record
 	pending.Kind, pending.Result, pending.Flags, pending.Offset = abi.Pending, n, pending.Flags|flags, 0
 	pending.Digest = x.call.Digest(&x.shape, &pending)
@@ -74,7 +74,7 @@ func (d *driver) amendToJob(x *exchange, n int64, flags abi.Flags) bool {
 }
 
 // recordAsJob answers that x is running as job n, whether or not it has been recorded as done.
-func (d *driver) recordAsJob(x *exchange, n int64, flags abi.Flags) {
+func (d *fileLayer) recordAsJob(x *exchange, n int64, flags abi.Flags) {
 	if x.recorded {
 		if d.amendToJob(x, n, flags) {
 			return
@@ -88,7 +88,7 @@ func (d *driver) recordAsJob(x *exchange, n int64, flags abi.Flags) {
 
 // finishWrite goes on with a staged write of size bytes whose record can no longer be amended, and returns its
 // new result. The reader has had the whole pause to make room, so it gives up as soon as there is none.
-func (d *driver) finishWrite(x *exchange, size uintptr, result int64) int64 {
+func (d *fileLayer) finishWrite(x *exchange, size uintptr, result int64) int64 {
 	const patience = 1 // ms
 	st, op := &d.stage, x.call.Op
 	if op != kernel.SysWrite && op != kernel.SysWritev && op != kernel.SysSendto && op != kernel.SysSendmsg {
@@ -139,7 +139,7 @@ func readerIsGone(result int64) bool {
 	return result == -kernel.EPIPE || result == -kernel.ECONNRESET || result == -refused
 }
 
-func (d *driver) loseStoppedWrite() {
+func (d *fileLayer) loseStoppedWrite() {
 	var cause kernel.Text
 	cause.Add("the process was stopped during a write, which the kernel then refused or cut short")
 	d.lose(&cause)

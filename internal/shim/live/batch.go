@@ -56,7 +56,7 @@ func (b *batch) add(size int32, now int64) {
 }
 
 // noticeBatch notes when bytes come behind a batch, so that their own delay counts from then.
-func (d *driver) noticeBatch(s *socket, bits abi.Wakeup) {
+func (d *netLayer) noticeBatch(s *socket, bits abi.Wakeup) {
 	b := &s.batch
 	if bits&abi.Readable == 0 || b.left == 0 && b.waiting == 0 {
 		return
@@ -72,13 +72,13 @@ func (d *driver) noticeBatch(s *socket, bits abi.Wakeup) {
 
 // cutsRead reports whether a read must be made shorter, so that it takes no bytes that have yet to be judged.
 // An edge-triggered loop of the service's own may take a short read to mean that the socket is empty, so its reads are left whole.
-func (d *driver) cutsRead(x *exchange, s *socket) bool {
+func (d *netLayer) cutsRead(x *exchange, s *socket) bool {
 	left := s.batch.left
 	return left > 0 && uintptr(left) < x.shape.Room && !d.faults.Idle() && !s.polled && !s.packets && flagsOf(x) == 0 && !d.mayWait(x)
 }
 
 // passJudged counts what a read has taken of a batch.
-func (d *driver) passJudged(x *exchange) {
+func (d *netLayer) passJudged(x *exchange) {
 	s := d.socketOf(x.record.FD)
 	if s == nil || flagsOf(x)&kernel.MsgPeek != 0 {
 		return

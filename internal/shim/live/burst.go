@@ -8,7 +8,7 @@ import (
 // A process reads a large file or upload faster than any agent can store it. See abi.Host.BurstSize.
 
 // burstRoom returns how much to add to the size of the ring. A process whose agent allocates its ring gets none.
-func (d *driver) burstRoom() uint64 {
+func (d *logLayer) burstRoom() uint64 {
 	h := host()
 	if h.BurstSize <= h.RingSize || h.BurstSize%abi.RingBlock != 0 || kernel.Limit(kernel.LimitFileSize) < abi.RingHeader+h.BurstSize+abi.CacheSize {
 		return 0

@@ -22,7 +22,7 @@ type cacheWriter struct {
 }
 
 // openCache maps the cache's ring. A process that cannot is recorded without one.
-func (d *driver) openCache() {
+func (d *logLayer) openCache() {
 	const prot, flags = kernel.ProtRead | kernel.ProtWrite, kernel.MapShared | kernel.MapFixed
 	fd, start := uintptr(d.log.fd), uintptr(abi.RingHeader+d.log.size)
 	if host().Caches == 0 || kernel.Limit(kernel.LimitFileSize) < uint64(start+abi.CacheSize) {
@@ -36,10 +36,10 @@ func (d *driver) openCache() {
 	ring().Cache.Offered = 1
 }
 
-func (d *driver) caches() bool { return d.cache.mapped && d.begun && !d.log.lost && !d.log.messages }
+func (d *logLayer) caches() bool { return d.cache.mapped && d.begun && !d.log.lost && !d.log.messages }
 
 // cacheEvent hands over the bytes of the event that is about to be committed.
-func (d *driver) cacheEvent(x *exchange) {
+func (d *logLayer) cacheEvent(x *exchange) {
 	r := &x.record
 	if !r.PassesThroughCache() || !d.caches() {
 		return
@@ -60,7 +60,7 @@ func (d *driver) cacheEvent(x *exchange) {
 }
 
 // cachePart hands over what an OpBody shows.
-func (d *driver) cachePart(c *port.Call) {
+func (d *logLayer) cachePart(c *port.Call) {
 	if !d.caches() {
 		return
 	}
@@ -79,7 +79,7 @@ func (d *driver) cachePart(c *port.Call) {
 }
 
 // beginCacheEntry writes the head of an entry if there is room for all of it, and otherwise notes its loss.
-func (d *driver) beginCacheEntry(size int, isPart uint32) bool {
+func (d *logLayer) beginCacheEntry(size int, isPart uint32) bool {
 	entry := abi.CacheEntry{Seq: d.log.seq, Size: uint32(size), IsPart: isPart}
 	fields := kernel.BytesOf(&entry)
 	for d.cache.taken < d.cache.head+uint64(len(fields)+size) {
@@ -103,12 +103,12 @@ func (w *cacheWriter) put(b []byte) {
 }
 
 // takeCacheBlock gives the stream the lowest free block.
-func (d *driver) takeCacheBlock() bool {
+func (d *logLayer) takeCacheBlock() bool {
 	w, shared := &d.cache, &ring().Cache
 	for tail := min(kernel.Load(&shared.Tail), w.head); w.freed+abi.CacheBlock <= tail; w.freed += abi.CacheBlock {
 		w.inUse[shared.Blocks[w.freed/abi.CacheBlock%abi.CacheBlocks]] = false
 	}
-	if w.taken-w.freed == abi.CacheSize || host().Caches == 0 {
+	if w.taken-w.freed == abi.CacheSize || host().Caches == 0 || abi.Shed(host().Shed) >= abi.ShedCache {
 		return false
 	}
 	block := 0
@@ -127,14 +127,14 @@ func (d *driver) takeCacheBlock() bool {
 
 // growCache allocates one more block. The pages are charged to the process, and come out of the folder
 // that logs and images need, so it stays far from both limits.
-func (d *driver) growCache() bool {
+func (d *logLayer) growCache() bool {
 	const retryAfter = 100_000 // µs
 	w := &d.cache
 	offset := uint64(w.allocated) * abi.CacheBlock
 	if offset+abi.CacheBlock > min(abi.CacheSize, d.log.allowance/2) || d.clock.mono < w.refused+retryAfter {
 		return false
 	}
-	if !d.folderIsRoomy() || !d.log.allocate(uintptr(abi.RingHeader+d.log.size+offset), abi.CacheBlock) {
+	if !d.folderHasSpace() || !d.log.allocate(uintptr(abi.RingHeader+d.log.size+offset), abi.CacheBlock) {
 		w.refused = d.clock.mono
 		return false
 	}
@@ -142,14 +142,14 @@ func (d *driver) growCache() bool {
 	return true
 }
 
-// folderIsRoomy reports whether three quarters of the host folder are free, or a gigabyte.
-func (d *driver) folderIsRoomy() bool {
+// folderHasSpace reports whether three quarters of the host folder are free, or a gigabyte.
+func (d *logLayer) folderHasSpace() bool {
 	size, free := d.folderSpace()
 	return free >= min(size/4*3, 1<<30)
 }
 
 // shrinkCache is told of each block that is taken. It gives back the highest one if a burst has left that idle for a minute.
-func (d *driver) shrinkCache(taken int) {
+func (d *logLayer) shrinkCache(taken int) {
 	const idle, slack = 60_000_000, 4 // µs; blocks
 	w := &d.cache
 	highest := w.allocated - 1

@@ -14,8 +14,8 @@ const (
 	ownShare = 40
 	// ringLead is how far ahead of the head the agent is asked to allocate a ring.
 	ringLead = 16 * abi.RingBlock
-	// leastSpare is what a copier needs for its stack, its page tables and the smallest net.
-	leastSpare = 1 << 20
+	// minSpare is what a copier needs for its stack, its page tables and the smallest net.
+	minSpare = 1 << 20
 
 	agentTimeout = 5000 // ms that a writer or a copier waits for an Allocation
 )
@@ -31,8 +31,8 @@ type budget struct {
 	largest   int64 // if not 0, the size at which a fork and the process together would come near the limit
 }
 
-// openBudget comes well before the first event, so that a burst of input at start-up finds room in the ring.
-func (d *driver) openBudget() {
+// openBudget is called well before the first event, so that a burst of input at start-up finds room in the ring.
+func (d *logLayer) openBudget() {
 	d.budget.mayAsk = kernel.Survives(kernel.SysSocket, kernel.SysConnect, kernel.SysSendmsg)
 	if d.log.setAllowance(d.memoryBudget(0)); d.log.limited() {
 		d.allocateRing()
@@ -41,7 +41,7 @@ func (d *driver) openBudget() {
 
 // memoryBudget has no limit to take shares of, if the folder is that of an agent of 0.2. That one will
 // never allocate, so the process goes by what is spare, as it did then. A later agent's socket outlasts it.
-func (d *driver) memoryBudget(enough int64) kernel.Budget {
+func (d *logLayer) memoryBudget(enough int64) kernel.Budget {
 	memory := kernel.MemoryBudget(enough)
 	var socket kernel.Text
 	if socket.Add(abi.AllocatorFile); !socket.Exists(d.folder) {
@@ -51,7 +51,7 @@ func (d *driver) memoryBudget(enough int64) kernel.Budget {
 }
 
 // planImage sets the budget for an image of a size, and reports whether one can be taken now.
-func (d *driver) planImage(size int64) bool {
+func (d *logLayer) planImage(size int64) bool {
 	const ample = 16 // with so many times its size to spare, a process is nowhere near its limit
 	b, k := &d.budget, &d.checkpoints
 	memory := d.memoryBudget(ample * size * backlog)
@@ -69,17 +69,17 @@ func (d *driver) planImage(size int64) bool {
 		return true
 	}
 	b.largest = size + (memory.Spare-size)/2
-	return memory.Spare > leastSpare && (k.tracked || b.mayFork) && d.agentListens()
+	return memory.Spare > minSpare && (k.tracked || b.mayFork) && d.agentListens()
 }
 
-func (d *driver) agentListens() bool {
+func (d *logLayer) agentListens() bool {
 	fd := d.dialAgent()
 	kernel.Close(fd)
 	return fd >= 0
 }
 
 // dialAgent never waits. It fails if there is no agent, or if that one has fallen far behind.
-func (d *driver) dialAgent() int64 {
+func (d *logLayer) dialAgent() int64 {
 	const local, seqPacket = kernel.FamilyUnix, kernel.SockPackets
 	if !d.budget.mayAsk {
 		return -kernel.EPERM
@@ -102,7 +102,7 @@ func (d *driver) dialAgent() int64 {
 }
 
 // askAgent sends an Allocation for a file, and reports whether it was granted within a timeout in ms.
-func (d *driver) askAgent(file int64, a *abi.Allocation, timeout int64) bool {
+func (d *logLayer) askAgent(file int64, a *abi.Allocation, timeout int64) bool {
 	const rights, controlLength = 1, 20
 	fd := d.dialAgent()
 	if fd < 0 {
@@ -121,14 +121,14 @@ func (d *driver) askAgent(file int64, a *abi.Allocation, timeout int64) bool {
 }
 
 // allocateStart has the agent allocate the first bytes of a file.
-func (d *driver) allocateStart(file, size int64) bool {
+func (d *logLayer) allocateStart(file, size int64) bool {
 	var a abi.Allocation
 	a.Add(0, uint64(size))
 	return d.askAgent(file, &a, agentTimeout)
 }
 
 // allocateRing asks for the blocks that come next, as far as the agent has released them. It does not wait for the answer.
-func (d *driver) allocateRing() {
+func (d *logLayer) allocateRing() {
 	l := &d.log
 	from := max(l.allocated, kernel.Load(&ring().Allocated))
 	a := abi.Allocation{Ring: min(l.allocated+ringLead, l.head+l.free())}
@@ -186,7 +186,7 @@ func (c *copier) allocate(d *driver, extent int, runs []kernel.Found) bool {
 }
 
 // watchGrowth gives up a copy that is charged to the process, if that has grown far beyond its budget.
-func (d *driver) watchGrowth() {
+func (d *logLayer) watchGrowth() {
 	const every = 2000 // µs
 	k, b := &d.checkpoints, &d.budget
 	if !b.watched || d.clock.mono-k.sizedAt < every {
@@ -198,7 +198,7 @@ func (d *driver) watchGrowth() {
 }
 
 // watchWriter kills a fork's child if the process has grown so far that the child's pages could take it over its limit.
-func (d *driver) watchWriter() {
+func (d *logLayer) watchWriter() {
 	if k := &d.checkpoints; k.writer != 0 && d.budget.largest != 0 && d.resident() > d.budget.largest {
 		kernel.Call3(kernel.SysKill, uintptr(k.writer), kernel.SigKill, 0)
 	}

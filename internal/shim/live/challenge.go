@@ -11,7 +11,7 @@ import (
 // and name no write.
 
 // isRecent reports whether another machine's clock could have shown a time within the last few seconds.
-func (d *driver) isRecent(time int64) bool { return time > d.present()-2*host().MaxAhead }
+func (d *netLayer) isRecent(time int64) bool { return time > d.present()-2*host().MaxAhead }
 
 // replayable is the latest Since of any Hello that could be replayed once f is gone.
 func (f *flow) replayable() int64 {
@@ -22,7 +22,7 @@ func (f *flow) replayable() int64 {
 }
 
 // weighHello decides whether the first Hello of a dialler is fresh, and challenges it if that is in doubt.
-func (d *driver) weighHello(f *flow, h *tag.Hello, source *address) {
+func (d *netLayer) weighHello(f *flow, h *tag.Hello, source *address) {
 	f.ofThisLife = h.Proof == tag.Life(d.log.process) || h.Since > d.born+host().ClockOffset+host().MaxAhead
 	f.proven = f.ofThisLife && h.Since > max(f.floor, theFlows().floor) && d.isRecent(h.Since)
 	if f.proven || f.ofThisLife && source.loopback() || f.socket != 0 {
@@ -37,7 +37,7 @@ func (s *socket) unproven() bool {
 	return s.flow != 0 && s.inbound().peer.Process != 0 && !s.inbound().proven
 }
 
-func (d *driver) challenge(f *flow, to *address) {
+func (d *netLayer) challenge(f *flow, to *address) {
 	if t := theFlows(); f.challenge == 0 {
 		t.challenges++
 		f.challenge = tag.Life(tag.Hash(host().Secret, tag.ForChallenge, d.log.process+t.challenges, nil))
@@ -47,7 +47,7 @@ func (d *driver) challenge(f *flow, to *address) {
 }
 
 // takeChallenge answers a challenge, or takes the answer to one.
-func (d *driver) takeChallenge(m *tag.Message, f *flow) waste {
+func (d *netLayer) takeChallenge(m *tag.Message, f *flow) waste {
 	s := socketAt(f.socket)
 	switch {
 	case m.Flags&tag.Dialler == 0 && f.socket != 0:

@@ -62,12 +62,12 @@ func (c *claim) checks(keys [2]abi.ClaimKey) int64 {
 
 // awaitCheck waits until a running agent has seen the claim, since the process may be about to end.
 // The first check that ends may have begun before the claim was taken.
-func awaitCheck(keys [2]abi.ClaimKey, patience int) (seen bool) {
+func awaitCheck(keys [2]abi.ClaimKey, timeout int) (seen bool) {
 	const poll = 5_000 // µs
 	var c claim
 	c.open()
 	last, ended := c.checks(keys), 0
-	for waited := 0; last != 0 && ended < 2 && waited < patience; waited += poll {
+	for waited := 0; last != 0 && ended < 2 && waited < timeout; waited += poll {
 		kernel.Sleep(poll)
 		if now := c.checks(keys); now != last {
 			last, ended = now, ended+1
@@ -120,7 +120,7 @@ func warn(what string, setup *port.Setup, why string) {
 
 // spareFolder closes the folder if descriptors are scarce. Otherwise it stays open, so that no other gets the same inode.
 func spareFolder(folder int64) {
-	if kernel.Limit(kernel.LimitFiles) < fewDescriptors {
+	if kernel.Limit(kernel.LimitFiles) < minDescriptors {
 		kernel.Close(folder)
 	}
 }
@@ -141,8 +141,8 @@ func DeclinePrivileged(path uintptr) (stray uint64) {
 	return stray
 }
 
-// patienceWithNoNote is how long a process waits to be seen by a running agent, if nothing else would tell of it.
-const patienceWithNoNote = 11 * abi.CheckPatience
+// timeoutWithNoNote is how long, in µs, a process waits to be seen by a running agent if nothing else would tell of it.
+const timeoutWithNoNote = 11 * abi.CheckTimeout
 
 // claimUnrecorded takes the claim of a process that goes on as stock Go. Unless the process has left
 // a ring, it also leaves a note. It returns Setup.Stray.
@@ -169,11 +169,11 @@ func claimUnrecorded(given uintptr, folder int64, process uint64, marked bool) (
 		noted = noteUnrecorded(folder) || noted
 	}
 	if !noted {
-		patience := abi.CheckPatience
+		timeout := abi.CheckTimeout
 		if !noteElsewhere(keys[1], process) { // even if an agent seems to run, since anyone can take its lock
-			patience = patienceWithNoNote
+			timeout = timeoutWithNoNote
 		}
-		awaitCheck(keys, patience) // the agent may have another /dev/shm
+		awaitCheck(keys, timeout) // the agent may have another /dev/shm
 	}
 	return stray
 }

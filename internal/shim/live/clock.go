@@ -25,8 +25,11 @@ type clock struct {
 // nanos is the monotonic clock, in ns.
 func (c *clock) nanos() int64 { return kernel.Now(c.vdso, kernel.ClockMonotonic) }
 
+// micros is the monotonic clock as a process is told it.
+func (c *clock) micros() int64 { return c.nanos() / 1000 &^ (abi.ClockGrain - 1) }
+
 func (c *clock) read() {
-	c.mono = c.nanos() / 1000 &^ (abi.ClockGrain - 1)
+	c.mono = c.micros()
 	if c.wall == 0 || c.mono-c.wallReadAt >= 1000 {
 		c.readWall()
 	}
@@ -97,6 +100,10 @@ func (c *clock) ran() int64 {
 
 // startSlice lets the process run for one slice before Due preempts it.
 func (c *clock) startSlice() {
+	if port.LibraryOnly {
+		c.sliceBegan = c.mono
+		return
+	}
 	if c.sliceBegan = c.mono; c.mono-c.cpuReadAt >= 1000 {
 		c.cpu, c.cpuReadAt = cpuTime(kernel.ClockThread), c.mono
 	}

@@ -8,13 +8,15 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
-// computeThreads run the stretches of offloaded goroutines; see the runtime's reprise_offload.go.
+// computeThreads run offloaded goroutines. A stretch is one uninterrupted run of such a goroutine, which ends
+// before it touches shared state; see the runtime's reprise_offload.go.
 // The thread that runs the rest of Go never waits for them.
 type computeThreads struct {
-	told   abi.Offload // what the runtime last heard
+	told   abi.Offload // the setting that was last sent to the runtime
 	busy   int         // stretches between OpLaunch and OpJoin; no checkpoint may be taken while there is one
 	heldAt int64       // if not 0, the last monotonic time at which a checkpoint was waiting for them
 	used   bool        // there has been a stretch in this segment, so a data race could make it diverge
+	marked bool        // and an event has had the flag abi.FirstOffloaded
 	each   [abi.MaxStretches]computeThread
 }
 
@@ -35,13 +37,14 @@ const (
 )
 
 // launch answers OpLaunch.
-func (d *driver) launch(c *port.Call) {
+func (d *fileLayer) launch(c *port.Call) {
 	ts, slot := &d.compute, int(c.Args[0])
 	t, stretch := &ts.each[slot], port.TheStretch(slot)
 	stretch.Load(c)
 	ts.busy++
-	ts.used = true
+	ts.used, ts.marked = true, ts.used && ts.marked
 	t.awaited, t.launched = true, d.clock.nanos()
+	d.load.Offloaded(t.launched / 1000)
 	if ts.heldAt != 0 {
 		stretch.Limit = 0
 	}
@@ -57,7 +60,7 @@ func (d *driver) launch(c *port.Call) {
 }
 
 // rejoin answers OpJoin.
-func (d *driver) rejoin(slot int) {
+func (d *fileLayer) rejoin(slot int) {
 	t := &d.compute.each[slot]
 	d.compute.busy--
 	ring().Stretches++
@@ -82,7 +85,7 @@ func (t *computeThread) wake() {
 	}
 }
 
-// compute is the life of a compute thread, which finds its slot from the address of its stack.
+// compute is the main loop of a compute thread, which finds its slot from the address of its stack.
 func compute() {
 	const faults = 1<<(4-1) | 1<<(5-1) | 1<<(7-1) | 1<<(8-1) | 1<<(11-1) // ILL, TRAP, BUS, FPE and SEGV
 	d := kernel.At[driver](port.State)
@@ -134,7 +137,7 @@ func (ts *computeThreads) recall() {
 	}
 }
 
-// retire ends every compute thread, since its identity is out of date.
+// retire ends every compute thread, since each has a stale copy of the process's credentials.
 func (ts *computeThreads) retire() {
 	ts.recall()
 	for slot := range ts.each {
@@ -168,8 +171,8 @@ func (ts *computeThreads) anyEnded() bool {
 	return false
 }
 
-// tellOfStretches adds to a Poll any change of the setting, and the stretches that have ended.
-func (d *driver) tellOfStretches() {
+// reportStretches adds to a Poll any change of the setting, and the stretches that have ended.
+func (d *fileLayer) reportStretches() {
 	ts, p := &d.compute, &d.poller
 	if setting := d.offloadSetting(); setting != ts.told && !p.full() {
 		ts.told = setting
@@ -190,13 +193,13 @@ func (d *driver) tellOfStretches() {
 	}
 }
 
-func (d *driver) offloadSetting() abi.Offload {
+func (d *fileLayer) offloadSetting() abi.Offload {
 	const abandoned = 200_000 // µs after which a checkpoint is taken to be waiting no longer
 	ts := &d.compute
 	if ts.heldAt != 0 && d.clock.mono-ts.heldAt > abandoned {
 		ts.resume()
 	}
-	if ts.heldAt != 0 || d.fallback.ordered != abi.Automatic {
+	if ts.heldAt != 0 || operatorsMode() != abi.Automatic {
 		return abi.NeverOffload
 	}
 	return abi.Offload(host().Offload)

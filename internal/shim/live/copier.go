@@ -28,7 +28,7 @@ type copier struct {
 	lately    uint64 // how many pages the last round copied
 
 	image  abi.Image
-	net    int // how many pages can be caught
+	net    int // how many dirty pages the copy buffer can take
 	caught int
 	places [catchPages]int64 // in the mirror, of each page caught
 
@@ -39,7 +39,7 @@ type copier struct {
 // The states of a copier.
 const (
 	copying = iota
-	parked  // it has come as close as it can, and the process has the word
+	parked  // pre-copy has converged; the main thread must now pause and copy the remaining dirty pages
 	caught  // the checkpoint is taken, and the copier is finishing its image
 	done
 	failed
@@ -57,7 +57,7 @@ type stretch struct {
 const catchPages = 1024
 
 const (
-	netAt      = copierAt + 1<<20 // the net, where they are put
+	netAt      = copierAt + 1<<20 // the buffer that receives those pages
 	copierSize = 1<<20 + catchPages*abi.PageSize
 )
 
@@ -70,7 +70,7 @@ func copyAhead() {
 	faults, pagemap := d.checkpoints.tracker.Descriptors()
 	if d.checkpoints.unshares && !unshareBelow(max(d.folder, d.poller.bell, faults, pagemap)+1) {
 		*heldByHelper() = 0
-		c.tell(d, failed)
+		c.setState(d, failed)
 		return
 	}
 	closeAllBut(d.folder, d.poller.bell, faults, pagemap)
@@ -88,7 +88,7 @@ func copyAhead() {
 	}
 	name.Remove(d.folder)
 	kernel.Call3(kernel.SysMadvise, netAt, catchPages*abi.PageSize, kernel.MadvDontNeed)
-	c.tell(d, end)
+	c.setState(d, end)
 }
 
 // unshareBelow gives this thread a table of its own, with the descriptors below one, and reports whether it could.
@@ -98,14 +98,15 @@ func unshareBelow(fd int64) bool {
 	return kernel.Call3(kernel.SysCloseRange, uintptr(fd), 1<<32-1, unshare) == 0
 }
 
-// tell gives the process the word, and wakes it if it is idle.
-func (c *copier) tell(d *driver, state uint64) {
-	kernel.Swap(&c.state, kernel.Load(&c.state), state)
+// setState publishes the copier's state, and wakes the main thread if it is idle.
+func (c *copier) setState(d *driver, state uint64) {
+	for !kernel.Swap(&c.state, kernel.Load(&c.state), state) { // an order may cross a copier that is giving up
+	}
 	one := uint64(1)
 	kernel.WriteAll(d.poller.bell, kernel.BytesOf(&one))
 }
 
-// follow keeps the mirror close to memory, and reports whether the process was caught at last.
+// follow keeps the mirror close to memory, and reports whether the checkpoint was taken in the end.
 func (c *copier) follow(d *driver) bool {
 	const fewEnough = 32
 	if !c.copyAll(d) {
@@ -121,8 +122,8 @@ func (c *copier) follow(d *driver) bool {
 				break
 			}
 		}
-		c.spreadNet(d)
-		c.tell(d, parked)
+		c.prefaultCopyBuffer(d)
+		c.setState(d, parked)
 		for kernel.Load(&c.state) == parked {
 			if kernel.Load(&c.abandoned) != 0 {
 				return false
@@ -135,9 +136,9 @@ func (c *copier) follow(d *driver) bool {
 	}
 }
 
-// spreadNet touches as much of the net as the catch is likely to need, so that it does not have to
+// prefaultCopyBuffer touches as much of the net as the catch is likely to need, so that it does not have to
 // wait for the kernel to find it memory. Each miss doubles that.
-func (c *copier) spreadNet(d *driver) {
+func (c *copier) prefaultCopyBuffer(d *driver) {
 	const least = 128
 	want := int(min(max(least, 2*c.lately, 2*uint64(c.net)), catchPages, max(least, uint64(d.budget.own)/abi.PageSize)))
 	for ; c.net < want; c.net++ {

@@ -9,7 +9,7 @@ import (
 // A datagram has a tag if the directory lists its destination, or if it answers one that had a tag.
 // Datagrams have no offsets, so the reader finds the tag by a keyed hash of the bytes and the source port.
 
-func (d *driver) bind(x *exchange, s *socket) {
+func (d *netLayer) bind(x *exchange, s *socket) {
 	s.bound = true
 	if d.runEffect(x); x.record.Result == 0 && s.kind == datagram {
 		asked := addressAt(x.call.Args[1], x.call.Args[2])
@@ -19,7 +19,7 @@ func (d *driver) bind(x *exchange, s *socket) {
 }
 
 // expectTags gives a datagram socket its flow, once it has an address.
-func (d *driver) expectTags(s *socket) {
+func (d *netLayer) expectTags(s *socket) {
 	if s.flow != 0 || d.channel.fd <= 0 {
 		return
 	}
@@ -69,7 +69,7 @@ func (t *flows) routeOf(a *address) (*route, uint64) {
 }
 
 // routeTo finds the recorded process that receives what s sends to an address.
-func (d *driver) routeTo(s *socket, to *address) (route, bool) {
+func (d *netLayer) routeTo(s *socket, to *address) (route, bool) {
 	if entry, ok := d.lookUp(s, to); ok {
 		return route{process: entry.Process, ports: entry.Companion, local: entry.Remote == 0 && !entry.shared, shared: entry.shared}, true
 	}
@@ -79,7 +79,7 @@ func (d *driver) routeTo(s *socket, to *address) (route, bool) {
 	return way, to.internet() && way.address == id && d.clock.mono < way.until
 }
 
-func (d *driver) writeDatagram(x *exchange, s *socket) {
+func (d *netLayer) writeDatagram(x *exchange, s *socket) {
 	st, r, to := &d.stage, &x.record, s.target
 	if x.call.Op == kernel.SysSendto && st.Args[4] != 0 {
 		to = addressAt(st.Args[4], st.Args[5])
@@ -131,7 +131,7 @@ func (d *driver) writeDatagram(x *exchange, s *socket) {
 }
 
 // takeDatagramTag acts on an authentic message about a datagram, and reports whether it was new.
-func (d *driver) takeDatagramTag(m *tag.Message, f *flow, origin origin) bool {
+func (d *netLayer) takeDatagramTag(m *tag.Message, f *flow, origin origin) bool {
 	const maxQueued = 1 << 14
 	t := theFlows()
 	switch from := t.senderOf(m.Hello.Process); {
@@ -192,11 +192,11 @@ func (f *flow) consume(number int32) {
 
 // markMissed notes that a socket is empty, so that the datagrams of its queued tags are lost or still on their way.
 func (f *flow) markMissed(now int64, reusesPort bool) {
-	t, patience := theFlows(), int64(5_000_000) // µs
+	t, ttl := theFlows(), int64(5_000_000) // µs
 	if reusesPort && f.sockets == 1 {
-		patience = 100_000 // most are for other processes, and each read searches them
+		ttl = 100_000 // most are for other processes, and each read searches them
 	}
-	for f.first != 0 && t.arrivals[f.first].missed != 0 && now-t.arrivals[f.first].missed > patience {
+	for f.first != 0 && t.arrivals[f.first].missed != 0 && now-t.arrivals[f.first].missed > ttl {
 		t.remove(&f.queue, 0)
 	}
 	for n := f.first; n != 0 && t.arrivals[f.last].missed == 0; n = t.arrivals[n].next {
@@ -217,7 +217,7 @@ type peeked struct {
 }
 
 // peekDatagram looks at the next datagram, and finds its tag. It leaves an error for the process to find.
-func (d *driver) peekDatagram(s *socket) (p peeked) {
+func (d *netLayer) peekDatagram(s *socket) (p peeked) {
 	t := theFlows()
 	if p.present = kernel.Poll(int64(s.fd), kernel.PollIn, 0) == kernel.PollIn; !p.present || s.flow == 0 {
 		return p
@@ -244,7 +244,7 @@ func (d *driver) peekDatagram(s *socket) (p peeked) {
 	return p
 }
 
-func (d *driver) readDatagram(x *exchange, s *socket) {
+func (d *netLayer) readDatagram(x *exchange, s *socket) {
 	r, t := &x.record, theFlows()
 	if s.unlisted {
 		d.listAgain(s)
@@ -302,7 +302,7 @@ func (d *driver) readDatagram(x *exchange, s *socket) {
 }
 
 // noteDrained is told that a read has found no datagram.
-func (d *driver) noteDrained(s *socket) {
+func (d *netLayer) noteDrained(s *socket) {
 	f := s.inbound()
 	f.markMissed(d.clock.mono, s.reusesPort)
 	s.filledAt = 0
@@ -312,7 +312,7 @@ func (d *driver) noteDrained(s *socket) {
 }
 
 // heldDatagram applies the stand-in's links to the next datagram, and reports whether it must wait.
-func (d *driver) heldDatagram(s *socket) (p peeked, held bool) {
+func (d *netLayer) heldDatagram(s *socket) (p peeked, held bool) {
 	for {
 		if p = d.peekDatagram(s); p.tag == 0 || !s.mayHold() {
 			return p, false

@@ -9,7 +9,7 @@ import (
 // descriptors lists what is open, for a Checkpoint's Data. Sockets are told from memory, since
 // a server may have thousands and the process is standing still. It gives up, and reports false, if so many
 // files have been used since the sweep that the stop would pass its budget.
-func (d *driver) descriptors() ([]byte, bool) {
+func (d *fileLayer) descriptors() ([]byte, bool) {
 	n, used := 0, 0
 	for fd := int32(0); fd <= d.highest && n+abi.MaxDescriptor <= len(d.data); fd++ {
 		if s := d.socketOf(fd); s != nil {
@@ -30,7 +30,7 @@ func (d *driver) descriptors() ([]byte, bool) {
 }
 
 // listSockets writes the list that a Fallback holds, and returns its size.
-func (d *driver) listSockets(b []byte) (n int) {
+func (d *fileLayer) listSockets(b []byte) (n int) {
 	for fd := int32(0); fd <= d.highest && n+abi.MaxDescriptor <= len(b); fd++ {
 		if s := d.socketOf(fd); s != nil {
 			n += s.putDescriptor(b[n:], fd)
@@ -50,7 +50,7 @@ const fewFiles = 128
 
 // sweep describes the other files ahead of a checkpoint, a few at each look for input. It reports
 // whether it has finished.
-func (d *driver) sweep(c *port.Call) bool {
+func (d *fileLayer) sweep(c *port.Call) bool {
 	const perLook = 64
 	k := &d.checkpoints
 	if k.swept == 0 {
@@ -74,7 +74,7 @@ func (d *driver) sweep(c *port.Call) bool {
 	return true
 }
 
-func (d *driver) describe(fd int32) {
+func (d *fileLayer) describe(fd int32) {
 	slow := d.prints.count > 0 && (fd == 1 || fd == 2 || d.files[fd].standard != 0)
 	d.descriptions[fd], d.files[fd].described = fileDescriptor(fd, slow), true
 }
@@ -133,14 +133,14 @@ func fileDescriptor(fd int32, slow bool) abi.Descriptor {
 }
 
 // opened notes a descriptor that the process has shown to be open.
-func (d *driver) opened(fd int64) {
+func (d *fileLayer) opened(fd int64) {
 	if 0 <= fd && fd < maxFiles {
 		d.files[fd].open, d.highest = true, max(d.highest, int32(fd))
 	}
 }
 
 // stagedAddress is the one that a staged accept, getsockname or getpeername has returned.
-func (d *driver) stagedAddress() (a address) {
+func (d *fileLayer) stagedAddress() (a address) {
 	if st := &d.stage; st.Args[1] != 0 && st.Args[2] != 0 {
 		a = addressAt(st.Args[1], uintptr(*kernel.At[uint32](st.Args[2])))
 	}

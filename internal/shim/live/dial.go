@@ -8,7 +8,7 @@ import (
 
 // This file is the client's side of what meet.go describes.
 
-func (d *driver) connect(x *exchange, s *socket) {
+func (d *netLayer) connect(x *exchange, s *socket) {
 	r, to := &x.record, addressAt(x.call.Args[1], x.call.Args[2])
 	if s.kind != stream || s.dialled || s.connected {
 		if d.run(x); s.kind == stream && r.Result == 0 && to.family() == 0 {
@@ -75,7 +75,7 @@ func (s *socket) nameOwnEnd() {
 const ownEndPrefix = "\x01\x00\x00reprise-"
 
 // introduce tells a listener's process of the connection that s has dialled, and begins to tag it.
-func (d *driver) introduce(s *socket, entry *listing) {
+func (d *netLayer) introduce(s *socket, entry *listing) {
 	own := localAddress(s.fd)
 	s.remote = s.resolve(&s.target)
 	in, out := flowIDs(&own, &s.remote)
@@ -105,19 +105,24 @@ func flowIDs(client, server *address) (toClient, toServer uint64) {
 	return reversed(toServer), toServer
 }
 
+// seeksPeer reports whether lookAgain has anything to do at a monotonic time.
+func (s *socket) seeksPeer(now int64) bool {
+	return s.peer.Process == 0 && s.dialled && s.counting && s.target.internet() && now >= s.lookAfter
+}
+
 // lookAgain searches the directory for a peer that has not answered. Both ends count bytes from the
 // start, so tags can begin at any offset. They end if the entry was stale, and has since been removed.
-func (d *driver) lookAgain(s *socket) {
-	if s.peer.Process != 0 || !s.dialled || !s.counting || !s.target.internet() || d.clock.mono < s.lookAfter {
+func (d *netLayer) lookAgain(s *socket) {
+	if !s.seeksPeer(d.clock.mono) {
 		return
 	}
-	const rarest, patience = 1_000_000, 10_000_000 // µs
+	const rarest, timeout = 1_000_000, 10_000_000 // µs
 	d.abandonSharers(s)
 	if d.unanswered(s) { // as behind a firewall
 		d.setUnlisted(s, true)
 	}
 	age := d.clock.mono - s.dialledAt
-	if s.lookAfter = d.clock.mono + min(age/8, rarest); s.flow != 0 && (age < patience || !s.distant) {
+	if s.lookAfter = d.clock.mono + min(age/8, rarest); s.flow != 0 && (age < timeout || !s.distant) {
 		return
 	}
 	switch entry, listed := d.lookUp(s, &s.target); {
@@ -130,8 +135,8 @@ func (d *driver) lookAgain(s *socket) {
 	}
 }
 
-// dissolve resets a TCP connection, and leaves the socket as new.
-func (s *socket) dissolve() {
+// disconnect resets a TCP connection, and leaves the socket as new.
+func (s *socket) disconnect() {
 	fd := int64(s.fd)
 	kernel.Option(fd, kernel.SolSocket, kernel.SoError)
 	(&address{size: 16}).call(kernel.SysConnect, fd) // an address of no family
@@ -139,7 +144,7 @@ func (s *socket) dissolve() {
 }
 
 // noticeDial notes the end of a handshake.
-func (d *driver) noticeDial(s *socket, e kernel.EpollEvent) {
+func (d *netLayer) noticeDial(s *socket, e kernel.EpollEvent) {
 	s.dialling, s.connected = false, e.Events&kernel.PollErr == 0
 	// If the first SYN was lost, the listener may now be another process than the one that we greeted.
 	if s.connected && s.flow != 0 && s.peer.Process == 0 && d.clock.mono-s.dialledAt > shortestRetransmit {

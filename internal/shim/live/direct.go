@@ -7,15 +7,16 @@ import (
 	"reprise.dev/reprise/internal/shim/tag"
 )
 
-// On all cores, threads take turns in the driver, under the runtime's lock. So the driver has the asker make a
+// On all cores, threads take turns in the driver, under its lock. So the driver has the asker make a
 // slow call itself, with the lock released, and ask again with the result. A write is still recorded before it is
 // made: its record is abi.Unsettled until then, and other events may follow it in the log meanwhile.
 
 // directWrites are those that have been recorded, and are being made. When the table is full, the driver makes the write.
 type directWrites struct {
-	count   int // the entries that have ever been used
-	streams int // those in use that are of a stream
-	all     [256]directWrite
+	count int // the entries that have ever been used
+	all   [256]directWrite
+
+	printing [2]uint64 // the askers that are to write to stdout and to stderr, until their calls return
 }
 
 type directWrite struct {
@@ -23,6 +24,8 @@ type directWrite struct {
 	size   int64
 	seq    uint64
 	result uintptr // the address of the record's Result in the ring, or 0 if the record was lost
+
+	returned, outcome uint64 // 1 once the call has, and its result; see Returned
 
 	// These are for a stream.
 	socket int32
@@ -58,7 +61,7 @@ func (x *exchange) leaveToAsker() bool {
 
 // recordDirectWrite records a write of as many bytes as the Result of x, which the caller must then leave to the asker.
 // It returns nil, and does nothing, if the asker cannot make that write.
-func (d *driver) recordDirectWrite(x *exchange) *directWrite {
+func (d *fileLayer) recordDirectWrite(x *exchange) *directWrite {
 	c, r := x.call, &x.record
 	if !c.Direct || x.seat != 0 || c.Done > 0 || c.Op != kernel.SysWrite && uintptr(r.Result) != x.shape.Size() {
 		return nil
@@ -72,16 +75,32 @@ func (d *driver) recordDirectWrite(x *exchange) *directWrite {
 	}
 	d.log.unsettled = true
 	d.record(x)
+	*w = d.unsettledWrite(x)
+	return w
+}
+
+// unsettledWrite describes the write that has just been recorded with log.unsettled, and clears that.
+func (d *fileLayer) unsettledWrite(x *exchange) directWrite {
 	d.log.unsettled = false
-	*w = directWrite{asker: c.Asker, size: r.Result, seq: r.Seq}
+	w := directWrite{asker: x.call.Asker, size: x.record.Result, seq: x.record.Seq}
 	if !d.log.lost {
 		w.result = d.log.lastResult()
 	}
 	return w
 }
 
+// anyIsBeingWritten reports whether a thread is making a write to a stream outside the driver.
+func (ss *sockets) anyIsBeingWritten() bool {
+	for i := range int32(ss.count) {
+		if s := socketAt(i + 1); s.kind == stream && s.writer != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // collectDirect answers the second asking of a call that the asker has made.
-func (d *driver) collectDirect(x *exchange) {
+func (d *netLayer) collectDirect(x *exchange) {
 	result := x.call.Result
 	w, s := d.directWrites.of(x.call.Asker), d.socketOf(x.record.FD)
 	if w != nil && w.result != 0 && result != w.size && kernel.Load(&ring().TakenThrough) >= w.seq {
@@ -106,14 +125,19 @@ func (d *driver) collectDirect(x *exchange) {
 	}
 }
 
-// suitsDirect reports whether the asker may make a call on a stream. Only package net is sure to make one read and
-// one write at a time, and to close the socket after both.
+// suitsDirect reports whether the asker may make a call on a socket.
 func (s *socket) suitsDirect(x *exchange) bool {
-	return x.call.Direct && x.seat == 0 && s.kind == stream && !s.packets && s.watched() && !s.polled && !s.copied && !s.modeSet
+	return x.call.Direct && x.seat == 0 && s.isNetsStream()
+}
+
+// isNetsStream reports whether a socket is a stream that only package net uses. Only that is sure to make one read and
+// one write at a time, and to close the socket after both.
+func (s *socket) isNetsStream() bool {
+	return s.kind == stream && !s.packets && s.watched() && !s.polled && !s.copied && !s.modeSet
 }
 
 // readDirectly leaves a read to which no fault can apply to the asker, and reports whether it could.
-func (d *driver) readDirectly(x *exchange, s *socket) bool {
+func (d *netLayer) readDirectly(x *exchange, s *socket) bool {
 	if !s.suitsDirect(x) || x.call.Op != kernel.SysRead || x.shape.Long || s.reader != 0 || !d.faults.Idle() || s.batch.left > 0 {
 		return false
 	}
@@ -122,7 +146,7 @@ func (d *driver) readDirectly(x *exchange, s *socket) bool {
 }
 
 // collectRead records a read that the asker has made.
-func (d *driver) collectRead(x *exchange, s *socket) {
+func (d *netLayer) collectRead(x *exchange, s *socket) {
 	r := &x.record
 	s.reader = 0
 	if r.Result > 0 {
@@ -142,7 +166,7 @@ func (d *driver) collectRead(x *exchange, s *socket) {
 }
 
 // writeDirectly records a write to a stream, sends any tag, and leaves the write to the asker. It reports whether it could.
-func (d *driver) writeDirectly(x *exchange, s *socket, size uintptr, tagged, sure bool) bool {
+func (d *netLayer) writeDirectly(x *exchange, s *socket, size uintptr, tagged, sure bool) bool {
 	r, op := &x.record, x.call.Op
 	renewing := !d.log.lost && d.checkpoints.due <= d.clock.fleet()
 	if !s.suitsDirect(x) || op != kernel.SysWrite && op != kernel.SysWritev || s.writer != 0 || s.sent < s.disownedEnd || renewing {
@@ -157,7 +181,6 @@ func (d *driver) writeDirectly(x *exchange, s *socket, size uintptr, tagged, sur
 		return false
 	}
 	s.writer, w.socket, w.sure, w.cut = w.asker, s.number, sure, size < x.shape.Size()
-	d.directWrites.streams++
 	if tagged {
 		w.tag = d.announceWrite(x, s, x.shape.Gather(d.stage.Payload[:min(size, tag.SumSize)]), sure)
 	}
@@ -165,9 +188,8 @@ func (d *driver) writeDirectly(x *exchange, s *socket, size uintptr, tagged, sur
 }
 
 // collectWrite settles a write that the asker has made to a stream.
-func (d *driver) collectWrite(x *exchange, w *directWrite) {
+func (d *netLayer) collectWrite(x *exchange, w *directWrite) {
 	s, result := socketAt(w.socket), x.record.Result
-	d.directWrites.streams--
 	if w.tag.Size != 0 && w.sure && s.leftOpenBy(result, uintptr(w.size)) {
 		s.disownedEnd = s.sent + uint64(w.size)
 		d.disownDirect()
@@ -193,19 +215,85 @@ func (d *driver) collectWrite(x *exchange, w *directWrite) {
 
 // settleDirect puts the result of a write in its record. If the agent has taken that record, a later one confirms
 // it; or if it is wrong, a hole begins.
-func (d *driver) settleDirect(w *directWrite, result int64) {
-	if w.result == 0 {
-		return
-	}
-	// The agent may free the part of the ring that it has taken.
-	if kernel.Load(&ring().TakenThrough) < w.seq {
-		kernel.Swap(kernel.At[uint64](w.result), uint64(w.size|abi.Unsettled), uint64(result))
-	}
+func (d *netLayer) settleDirect(w *directWrite, result int64) {
 	switch {
-	case kernel.Load(&ring().TakenThrough) < w.seq:
+	case w.storeResult(result):
 	case result == w.size:
 		d.commit(&abi.Record{Kind: abi.Syscall, Op: abi.OpMade, Sent: w.seq}, nil)
 	default:
 		d.loseStoppedWrite()
 	}
+}
+
+// storeResult puts a result in the write's record, if it has one. It reports false if the agent may have taken the record first.
+func (w *directWrite) storeResult(result int64) bool {
+	if w.result == 0 {
+		return true
+	}
+	// The agent may free the part of the ring that it has taken.
+	if kernel.Load(&ring().TakenThrough) < w.seq {
+		kernel.Swap(kernel.At[uint64](w.result), uint64(w.size|abi.Unsettled), uint64(result))
+	}
+	return kernel.Load(&ring().TakenThrough) < w.seq
+}
+
+// Returned follows each call that an asker makes on its own thread. It takes no lock, and the asker may not be
+// preempted before it, since a thread that cannot be preempted may be waiting.
+//
+//go:nosplit
+func Returned(asker uintptr, result int64) {
+	kernel.At[driver](port.State).directWrites.returned(asker, result)
+}
+
+//go:nosplit
+func (ws *directWrites) returned(asker uintptr, result int64) {
+	for i := range ws.count {
+		if w := &ws.all[uint8(i)]; w.asker == asker {
+			w.outcome = uint64(result)
+			kernel.Swap(&w.returned, 0, 1)
+		}
+	}
+	ws.endPrinting(asker)
+}
+
+// EndPrinting lets others print, though an asker's call may never return.
+//
+//go:nosplit
+func EndPrinting(asker uintptr) { kernel.At[driver](port.State).directWrites.endPrinting(asker) }
+
+//go:nosplit
+func (ws *directWrites) endPrinting(asker uintptr) {
+	for i := range ws.printing {
+		if ws.printing[i] == uint64(asker) {
+			kernel.Swap(&ws.printing[i], uint64(asker), 0)
+		}
+	}
+}
+
+// settleBeforeExit waits a little for the writes that other threads are making, since those will not be collected.
+func (d *netLayer) settleBeforeExit() {
+	const timeout, poll = 100_000, 50 // µs
+	for deadline := d.clock.mono + timeout; !d.settleReturned() && d.clock.mono < deadline; d.clock.read() {
+		kernel.Sleep(poll)
+	}
+}
+
+// settleReturned settles the direct writes whose calls have returned, and reports whether all have.
+func (d *netLayer) settleReturned() bool {
+	ws, all := &d.directWrites, true
+	for i := range ws.count {
+		switch w := &ws.all[i]; {
+		case w.asker == 0:
+		case kernel.Load(&w.returned) == 0:
+			all = false
+		case w.tag.Size == 0 || int64(w.outcome) == w.size: // a tag can no longer be corrected
+			w.storeResult(int64(w.outcome))
+		}
+	}
+	for i := range int32(d.sockets.count) {
+		if s := socketAt(i + 1); s.kind == stream && s.writer != 0 && ws.of(s.writer) == nil { // it is on the quick path
+			all = false
+		}
+	}
+	return all
 }

@@ -57,3 +57,20 @@ func TestADirectWriteIsRecordedFirstAndSettledInPlace(t *testing.T) {
 		})
 	}
 }
+
+func TestAnExitSettlesAWriteWhoseCallHasReturned(t *testing.T) {
+	b := newLoggingBench(t)
+	b.log.messages, b.log.seq = true, 7
+	line := []byte("hello")
+	x := describe(&port.Call{Op: kernel.SysWrite, Args: [6]uintptr{1, kernel.Base(line), 5}, Direct: true, Asker: 1})
+	x.record.Kind, x.record.Result = abi.Output, 5
+	b.recordDirectWrite(x)
+	if b.settleReturned() {
+		t.Error("an exit would not wait for the call")
+	}
+	b.directWrites.returned(1, 5)
+	b.settleBeforeExit()
+	if r, _ := abi.Parse(kernel.Bytes(ringBytes, uintptr(b.log.head))); r.Result != 5 {
+		t.Errorf("the log has %+v", r)
+	}
+}

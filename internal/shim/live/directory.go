@@ -135,7 +135,7 @@ func (s *socket) resolve(to *address) address {
 
 // usesDirectory reports whether the process may take tagged traffic, and believe what others announce.
 // Were it in another network namespace, it would take a neighbour's 127.0.0.1 for its own.
-func (d *driver) usesDirectory() bool {
+func (d *netLayer) usesDirectory() bool {
 	if !d.begun || d.early.waiting {
 		return false
 	}
@@ -146,7 +146,7 @@ func (d *driver) usesDirectory() bool {
 }
 
 // lookUp finds the recorded process that receives what s sends to an address. When in doubt there is none.
-func (d *driver) lookUp(s *socket, to *address) (entry listing, ok bool) {
+func (d *netLayer) lookUp(s *socket, to *address) (entry listing, ok bool) {
 	if !d.usesDirectory() {
 		return entry, false
 	}
@@ -165,7 +165,7 @@ func (d *driver) lookUp(s *socket, to *address) (entry listing, ok bool) {
 
 const hears4, hears6 = 1, 2
 
-func (d *driver) readEntry(name *kernel.Text) (entry abi.Listener, ok bool) {
+func (d *netLayer) readEntry(name *kernel.Text) (entry abi.Listener, ok bool) {
 	fd := name.Open(d.folder, 0)
 	if fd < 0 {
 		return entry, false
@@ -178,7 +178,7 @@ func (d *driver) readEntry(name *kernel.Text) (entry abi.Listener, ok bool) {
 }
 
 // claim takes the file that speaks for s's address, and returns what its last owner wrote.
-func (d *driver) claim(s *socket, a *address) (last abi.Listener, ok bool) {
+func (d *netLayer) claim(s *socket, a *address) (last abi.Listener, ok bool) {
 	if s.listed() {
 		return last, false
 	}
@@ -189,7 +189,7 @@ func (d *driver) claim(s *socket, a *address) (last abi.Listener, ok bool) {
 	return d.lockEntry(s)
 }
 
-func (d *driver) lockEntry(s *socket) (last abi.Listener, ok bool) {
+func (d *netLayer) lockEntry(s *socket) (last abi.Listener, ok bool) {
 	fd := s.entryName.Open(d.folder, kernel.OReadWrite|kernel.OCreate)
 	if fd < 0 {
 		return last, false
@@ -208,7 +208,7 @@ func (d *driver) lockEntry(s *socket) (last abi.Listener, ok bool) {
 }
 
 // announce fills in the entry that s has claimed.
-func (d *driver) announce(s *socket) {
+func (d *netLayer) announce(s *socket) {
 	entry := abi.Listener{Fleet: tag.Fleet(host().Secret), Process: d.log.process, Pid: ring().Pid, Companion: uint64(d.channel.port), Families: hears4}
 	if s.family == kernel.FamilyInet6 {
 		if entry.Families |= hears6; kernel.Option(int64(s.fd), kernel.SolIPv6, kernel.IPv6Only) > 0 {
@@ -219,8 +219,8 @@ func (d *driver) announce(s *socket) {
 	kernel.Call(kernel.SysPwrite, uintptr(s.entry), kernel.Base(b), uintptr(len(b)), 0, 0, 0)
 }
 
-// handOver is told of a control message, and ends the tags of each socket that it passes to another process.
-func (d *driver) handOver(control []byte) {
+// handOver is called for a control message, and ends the tags of each socket that it passes to another process.
+func (d *netLayer) handOver(control []byte) {
 	const head, rights = 16, 1
 	for len(control) >= head {
 		h := kernel.At[struct {
@@ -234,6 +234,9 @@ func (d *driver) handOver(control []byte) {
 			fd := *kernel.At[int32](kernel.Base(control[at:]))
 			if s := d.socketOf(fd); s != nil {
 				d.share(s)
+			} else {
+				noteGiven(int64(fd))
+				d.reviewGiven()
 			}
 		}
 		control = control[min((h.size+7)&^7, uint64(len(control))):]
@@ -241,7 +244,7 @@ func (d *driver) handOver(control []byte) {
 }
 
 // share ends the tags of a socket that another process may use.
-func (d *driver) share(s *socket) {
+func (d *netLayer) share(s *socket) {
 	if s.listed() && s.kind == listener {
 		d.setUnlisted(s, true)
 	}
@@ -250,7 +253,7 @@ func (d *driver) share(s *socket) {
 }
 
 // withdraw stops inviting tags to s's address.
-func (d *driver) withdraw(s *socket) {
+func (d *netLayer) withdraw(s *socket) {
 	if s.reusesPort {
 		d.leaveSiblings(s)
 	}

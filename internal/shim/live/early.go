@@ -22,7 +22,7 @@ type early struct {
 const seenAfter = 3
 
 // mapPrivatePages maps the private page and ring header. With no ports, the process sends no tags.
-func (d *driver) mapPrivatePages() bool {
+func (d *logLayer) mapPrivatePages() bool {
 	if !d.log.chooseID() || !kernel.MapZeros(hostAt, abi.HostSize) || !kernel.MapZeros(ringAt, abi.RingHeader) {
 		return false
 	}
@@ -33,7 +33,7 @@ func (d *driver) mapPrivatePages() bool {
 }
 
 // claimEarly takes the claims of an unrecorded process, and returns Setup.Stray.
-func (d *driver) claimEarly() (stray uint64) {
+func (d *logLayer) claimEarly() (stray uint64) {
 	warn("not recording to ", &d.setup, "its host has not enrolled; recording begins when its agent is ready")
 	e := &d.early
 	e.keys = d.path.keys(d.folder)
@@ -47,7 +47,7 @@ func (d *driver) claimEarly() (stray uint64) {
 }
 
 // beginEarly is begin for a process with no ring.
-func (d *driver) beginEarly() {
+func (d *logLayer) beginEarly() {
 	d.clock.read()
 	d.begun, d.born, d.checkpoints.taken = true, d.clock.mono, true
 	d.log.seq = 1 // the Start is lost too
@@ -55,7 +55,7 @@ func (d *driver) beginEarly() {
 }
 
 // loseFromStart notes in the ring's header that every event so far is lost.
-func (d *driver) loseFromStart() {
+func (d *logLayer) loseFromStart() {
 	var cause kernel.Text
 	cause.Add("it began before its host had enrolled")
 	next := d.log.seq
@@ -65,7 +65,7 @@ func (d *driver) loseFromStart() {
 }
 
 // findAgent looks for an agent now and then, and reports whether the process has a ring at last.
-func (d *driver) findAgent() bool {
+func (d *netLayer) findAgent() bool {
 	const every, never = 100_000, 3600_000_000 // µs
 	e, k := &d.early, &d.checkpoints
 	if d.clock.fleet() < k.retry {
@@ -103,7 +103,7 @@ func (d *driver) findAgent() bool {
 }
 
 // attach begins the ring, and returns why it could not, or "".
-func (d *driver) attach(page int64) (why string) {
+func (d *netLayer) attach(page int64) (why string) {
 	if why := d.mapHost(page); why != "" {
 		return why
 	}
@@ -126,7 +126,7 @@ func (d *driver) attach(page int64) (why string) {
 }
 
 // releaseClaims drops every lock of a descriptor, if that is still an eventfd.
-func (d *driver) releaseClaims(fd int64) {
+func (d *logLayer) releaseClaims(fd int64) {
 	const unlocked = 2
 	var own, other kernel.Stat
 	kernel.Call3(kernel.SysFstat, uintptr(d.alive.fd), kernel.Addr(&own), 0)
@@ -137,7 +137,7 @@ func (d *driver) releaseClaims(fd int64) {
 }
 
 // listOpenSockets invites tags to the addresses at which the process already receives.
-func (d *driver) listOpenSockets() {
+func (d *netLayer) listOpenSockets() {
 	for i := range int32(d.sockets.count) {
 		switch s := socketAt(i + 1); {
 		case s.copied: // another process may use it
@@ -150,9 +150,9 @@ func (d *driver) listOpenSockets() {
 	}
 }
 
-// awaitSighting comes before the exit of a process with no ring, which a running agent may not have seen yet.
-func (d *driver) awaitSighting() {
+// awaitSighting is called before the exit of a process with no ring, which a running agent may not have seen yet.
+func (d *logLayer) awaitSighting() {
 	if e := &d.early; e.waiting && e.seen < seenAfter {
-		awaitCheck(e.keys, abi.CheckPatience)
+		awaitCheck(e.keys, abi.CheckTimeout)
 	}
 }

@@ -11,7 +11,7 @@ import (
 // it if the kernel gives another. A call that becomes a job has its Pending record first; see driver.offload.
 
 // recordFirst records a call before it is made. Until made is called, the agent can see that the process may die without making it.
-func (d *driver) recordFirst(x *exchange) {
+func (d *fileLayer) recordFirst(x *exchange) {
 	ring().Making = d.log.seq
 	d.record(x)
 }
@@ -19,7 +19,7 @@ func (d *driver) recordFirst(x *exchange) {
 func made() { ring().Making = 0 }
 
 // recordAndRun records x with the Kind and Result that it has, and then makes the staged call. A write is of Result bytes.
-func (d *driver) recordAndRun(x *exchange) {
+func (d *fileLayer) recordAndRun(x *exchange) {
 	st, size := &d.stage, uintptr(x.record.Result)
 	d.recordFirst(x)
 	if size < x.shape.Room {
@@ -58,7 +58,7 @@ func expectedResult(x *exchange) (int64, bool) {
 }
 
 // runEffect is run for a call that may have an expectedResult.
-func (d *driver) runEffect(x *exchange) {
+func (d *fileLayer) runEffect(x *exchange) {
 	result, ok := expectedResult(x)
 	if !ok {
 		d.run(x)
@@ -72,7 +72,7 @@ func (d *driver) runEffect(x *exchange) {
 
 // guardEffect is runEffect while the standby watches. If the call blocks, its record is amended to Pending.
 // It reports false, and does nothing, if x has no expectedResult or no standby can watch it.
-func (d *driver) guardEffect(x *exchange) bool {
+func (d *fileLayer) guardEffect(x *exchange) bool {
 	result, ok := expectedResult(x)
 	if !ok {
 		return false
@@ -94,7 +94,7 @@ func (d *driver) guardEffect(x *exchange) bool {
 }
 
 // loadGuarded loads x as a job that this thread will run while the standby watches, and reports whether it could.
-func (d *driver) loadGuarded(x *exchange) (n int64, ok bool) {
+func (d *fileLayer) loadGuarded(x *exchange) (n int64, ok bool) {
 	if !d.mayGuard(x) {
 		return 0, false
 	}
@@ -103,13 +103,13 @@ func (d *driver) loadGuarded(x *exchange) (n int64, ok bool) {
 }
 
 // mayGuard reports whether a standby could take this thread's place, and the asker of x could wait for a job.
-func (d *driver) mayGuard(x *exchange) bool {
+func (d *logLayer) mayGuard(x *exchange) bool {
 	c := x.call
 	return c.MayPark && d.begun && x.seat == 0 && !c.Aside && !c.Direct && !d.outgrown
 }
 
 // settleJob keeps every goroutine waiting until job n is done, and settles x with its result.
-func (d *driver) settleJob(x *exchange, n int64) {
+func (d *fileLayer) settleJob(x *exchange, n int64) {
 	d.awaitJob(n)
 	_, result := d.workers.collect(n)
 	d.settle(x, result)

@@ -7,7 +7,7 @@ import (
 
 // inherit returns the environment for an execve by the process itself. The variables that the shim
 // removed are put back, so that the next program is recorded too if it was built for that.
-func (d *driver) inherit(given uintptr) uintptr {
+func (d *logLayer) inherit(given uintptr) uintptr {
 	if hasVariable(given, abi.EnvHost) {
 		return given
 	}
@@ -17,17 +17,25 @@ func (d *driver) inherit(given uintptr) uintptr {
 }
 
 // childEnvironment returns the environment for a child's execve, with abi.EnvParent where that is needed.
-func (d *driver) childEnvironment(program, arguments, given uintptr) uintptr {
-	if !d.begun || host().Successors == 0 || d.ancestry && !d.isOwnProgram(program) && !d.namesOwnProgram(arguments) {
+func (d *logLayer) childEnvironment(program, arguments, given uintptr) uintptr {
+	value := d.parentVariable(program, arguments)
+	if len(value.Bytes()) == 0 {
 		return given
 	}
-	var t kernel.Text
-	t.AddHex(uint64(host().Successors), 16)
-	t.AddHex(d.log.process, 16)
-	return d.extend(given, []variable{{abi.EnvParent, t.C()}})
+	return d.extend(given, []variable{{abi.EnvParent, value.C()}})
 }
 
-func (d *driver) isOwnProgram(path uintptr) bool {
+// parentVariable returns the value of abi.EnvParent for a child that runs a program. It is empty if the child needs none.
+func (d *logLayer) parentVariable(program, arguments uintptr) (t kernel.Text) {
+	if !d.begun || host().Successors == 0 || d.ancestry && !d.isOwnProgram(program) && !d.namesOwnProgram(arguments) {
+		return t
+	}
+	t.AddHex(uint64(host().Successors), 16)
+	t.AddHex(d.log.process, 16)
+	return t
+}
+
+func (d *logLayer) isOwnProgram(path uintptr) bool {
 	var self kernel.Text
 	var own, other kernel.Stat
 	self.Add(ownBinary)
@@ -40,7 +48,7 @@ func (d *driver) isOwnProgram(path uintptr) bool {
 
 // namesOwnProgram reports whether a child's arguments hold the name of this program as a word, or at the end of a
 // path. The child may then be a wrapper such as su, which resets the limits before it runs that program.
-func (d *driver) namesOwnProgram(arguments uintptr) bool {
+func (d *logLayer) namesOwnProgram(arguments uintptr) bool {
 	own := kernel.CString(d.setup.Program)
 	for i := uintptr(0); entryOf(arguments, i) != 0; i++ {
 		text, start := kernel.CString(entryOf(arguments, i)), 0
@@ -108,7 +116,7 @@ func entryOf(list, i uintptr) uintptr {
 }
 
 // extend returns a copy in d.data of an environment, with those of some variables that it lacks.
-func (d *driver) extend(given uintptr, variables []variable) uintptr {
+func (d *logLayer) extend(given uintptr, variables []variable) uintptr {
 	count := uintptr(0)
 	for entryOf(given, count) != 0 {
 		count++

@@ -14,7 +14,7 @@ type fallback struct {
 	cause   kernel.Text
 	retry   int64    // the earliest fleet time at which a Fallback may end a hole
 	unseen  bool     // messages may pass without the driver, so the hole lasts as long as the process
-	ordered abi.Mode // by an operator
+	ordered abi.Mode // by an operator, or by a host that sheds recording
 	since   int64    // the monotonic time from which no checkpoint could have described the process, or 0
 }
 
@@ -24,12 +24,16 @@ func (f *fallback) lasts(now int64) bool {
 	return f.since != 0 && now-f.since >= long
 }
 
-// orderedMode is the mode that the agent has written in the ring, or in the host's page.
-func orderedMode() abi.Mode { return abi.Mode(max(kernel.Load(&ring().Ordered), host().Mode)) }
+// operatorsMode is the mode that the agent has written in the ring, or in the host's page.
+func operatorsMode() abi.Mode { return abi.Mode(max(kernel.Load(&ring().Ordered), host().Mode)) }
 
-// heedOrder takes up that mode.
-func (d *driver) heedOrder() {
-	mode := orderedMode()
+// applyOrderedMode takes up the mode that the agent has written in the ring.
+func (d *fileLayer) applyOrderedMode() {
+	mode := operatorsMode()
+	shed := mode < abi.Off && abi.Shed(host().Shed) >= abi.ShedRecording
+	if shed {
+		mode = abi.Off
+	}
 	if mode == d.fallback.ordered || !d.checkpoints.taken { // the first is a fork, which is quick only now
 		return
 	}
@@ -40,7 +44,11 @@ func (d *driver) heedOrder() {
 		cause.Add(abi.OrderedMessages)
 		d.fallBackAgain(&cause)
 	default:
-		cause.Add(abi.OrderedOff)
+		if shed {
+			cause.Add(abi.ShedCause)
+		} else {
+			cause.Add(abi.OrderedOff)
+		}
 		d.lose(&cause)
 		if cause = (kernel.Text{}); !d.escapesImages() {
 			cause.Add("its recording was turned on again, and it has yet to take a checkpoint")
@@ -50,15 +58,20 @@ func (d *driver) heedOrder() {
 }
 
 // fallBack records at the messages level from the next event on. If the process is there already, its first cause stands.
-func (d *driver) fallBack(cause *kernel.Text) {
+func (d *fileLayer) fallBack(cause *kernel.Text) {
 	if !d.log.messages || d.log.lost && !d.cannotBeExact() {
 		d.fallBackAgain(cause)
 	}
+	d.exposeViews()
 	d.abandonCopier()
 }
 
 // fallBackAgain is fallBack for a cause that will outlast any earlier one, and so begins a segment of its own.
-func (d *driver) fallBackAgain(cause *kernel.Text) {
+func (d *fileLayer) fallBackAgain(cause *kernel.Text) {
+	if port.LibraryOnly {
+		return // no cause outlasts its own
+	}
+	d.exposeViews()
 	d.abandonCopier()
 	if d.fallback.cause = *cause; d.begun && !d.log.lost {
 		d.commitFallback()
@@ -66,7 +79,7 @@ func (d *driver) fallBackAgain(cause *kernel.Text) {
 }
 
 // fallBackForGood keeps the process at the messages level for the rest of its life.
-func (d *driver) fallBackForGood(cause *kernel.Text) {
+func (d *fileLayer) fallBackForGood(cause *kernel.Text) {
 	if !d.checkpoints.never {
 		d.fallBackAgain(cause)
 	}
@@ -74,18 +87,18 @@ func (d *driver) fallBackForGood(cause *kernel.Text) {
 }
 
 // cannotBeExact reports whether a checkpoint would be false if it were taken now.
-func (d *driver) cannotBeExact() bool {
+func (d *fileLayer) cannotBeExact() bool {
 	return d.outgrown || d.fallback.ordered > abi.Serial || d.escapesImages()
 }
 
 // escapesImages reports whether the process has state that no image describes.
-func (d *driver) escapesImages() bool {
+func (d *fileLayer) escapesImages() bool {
 	k := &d.checkpoints
-	return k.never || k.unshared > 0 || *kernel.At[uint64](d.setup.Inexact) != 0
+	return k.never || k.unshared > 0 || d.writers.doubted > 0 || d.writers.foreign || *kernel.At[uint64](d.setup.Inexact) != 0
 }
 
 // keepFallback begins a new segment in each epoch. It also ends a hole that no checkpoint is about to end.
-func (d *driver) keepFallback(now int64) {
+func (d *fileLayer) keepFallback(now int64) {
 	const interval = 100_000 // µs between tries
 	f, l := &d.fallback, &d.log
 	if !d.escapesImages() {
@@ -111,9 +124,9 @@ func (d *driver) keepFallback(now int64) {
 }
 
 // commitFallback ends any hole, and begins a segment at the messages level. If the ring is full, there is a hole instead.
-func (d *driver) commitFallback() {
+func (d *fileLayer) commitFallback() {
 	l := &d.log
-	if d.directWrites.streams > 0 { // their sockets' counts are not known yet, and no more begin while this is due
+	if d.sockets.anyIsBeingWritten() { // their sockets' counts are not known yet, and no more begin while this is due
 		d.checkpoints.due = 0
 		return
 	}
@@ -128,35 +141,30 @@ func (d *driver) commitFallback() {
 }
 
 // recordAtMessages is record for a process at the messages level.
-func (d *driver) recordAtMessages(x *exchange) {
+func (d *fileLayer) recordAtMessages(x *exchange) {
 	r, traits := &x.record, x.shape.Traits
-	if !worthLogging(r, traits) {
-		d.skip(x)
-		return
-	}
 	if traits&port.Takes != 0 {
 		r.Flags &^= abi.Collect // its Pending was left out
 	}
 	switch {
 	case r.Kind == abi.Write || r.Kind == abi.Output:
 		r.Flags |= abi.Kept
-		d.commit(r, x.shape.Gather(d.data[:r.Result]))
+		d.commit(r, x.shape.Joined(d.data[:r.Result]))
 	case r.Kind == abi.Send || r.Kind == abi.Deliver:
 		r.Flags |= abi.Kept
-		d.commitWithBody(r, x.call.Method(), x.call.Body())
+		d.commitWith(r, &abi.Contents{Data: x.call.Method(), Body: x.call.Body()})
 	case r.Kind == abi.Read:
 		r.Flags |= abi.Kept
-		d.commit(r, d.dataOf(x, x.payload.bytes()))
+		d.commitWith(r, &abi.Contents{Count: 1, Pieces: [2][]byte{x.payload.bytes()}, Data: x.pieces.bytes()})
 	case x.payload.size > 0 && traits&port.WaitsOnFD != 0 && d.mannerOf(r.FD) > synchronous: // a pipe, or a socket that blocks
 		d.commit(r, d.dataOf(x, x.payload.bytes()))
 	default:
 		d.commit(r, d.dataOf(x, nil))
 	}
-	d.noteEvent(x)
 }
 
 // skip leaves x out of the log. Its answer still tells the time.
-func (d *driver) skip(x *exchange) {
+func (d *fileLayer) skip(x *exchange) {
 	x.recorded, x.record.Mono, x.record.Wall = true, d.clock.mono, d.clock.wall+d.clock.step
 }
 
@@ -177,15 +185,21 @@ func worthLogging(r *abi.Record, traits port.Traits) bool {
 }
 
 // notePart takes an OpBody that needs no answer. A serial process keeps nothing, since a replay shows the part again.
-func (d *driver) notePart(c *port.Call) {
-	if d.log.messages && !d.log.lost {
+func (d *logLayer) notePart(c *port.Call) {
+	if d.log.messages {
 		d.clock.read()
+		d.keepPart(c)
+	}
+}
+
+func (d *logLayer) keepPart(c *port.Call) {
+	if !d.log.lost {
 		d.recordPart(c, new(abi.Record))
 	}
 }
 
 // answerPart answers one that has the flag Kept; see abi.Offloaded.
-func (d *driver) answerPart(x *exchange) {
+func (d *fileLayer) answerPart(x *exchange) {
 	x.record.Flags |= abi.Offloaded
 	if !d.keepsBytes() {
 		x.record.Flags |= abi.Dry
@@ -194,11 +208,9 @@ func (d *driver) answerPart(x *exchange) {
 	d.recordPart(x.call, &x.record)
 }
 
-func (d *driver) recordPart(c *port.Call, r *abi.Record) {
+func (d *logLayer) recordPart(c *port.Call, r *abi.Record) {
 	m := c.Message()
-	n := abi.PutPiece(d.data[:], c.Body())
-	n += abi.PutPiece(d.data[n:], c.Method())
 	r.Kind, r.Op, r.Flags, r.Offset, r.Result = abi.Part, abi.OpBody, r.Flags|c.Flags, m.Seq, c.Result
 	r.FD, r.Stream, r.Peer, r.Conn = int32(c.Args[0]), uint64(c.Args[1]), m.Peer, m.Conn
-	d.commit(r, d.data[:n])
+	d.commitWith(r, &abi.Contents{Count: 2, Pieces: [2][]byte{c.Body(), c.Method()}})
 }

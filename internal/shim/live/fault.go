@@ -20,7 +20,7 @@ type faults struct {
 }
 
 // awaitPlans introduces the process to its judge. The bell wakes it if a plan comes as it sleeps.
-func (d *driver) awaitPlans() {
+func (d *netLayer) awaitPlans() {
 	f := &d.faults
 	ring().Headers = 1
 	f.Born = d.clock.fleet()
@@ -32,7 +32,7 @@ func (d *driver) awaitPlans() {
 	d.loadCounts()
 }
 
-func (d *driver) loadCounts() {
+func (d *netLayer) loadCounts() {
 	if fd := d.openCounts(0); fd >= 0 {
 		if kernel.Own(fd) {
 			kernel.Read(fd, kernel.BytesOf(&d.faults.earlier))
@@ -41,16 +41,16 @@ func (d *driver) loadCounts() {
 	}
 }
 
-func (d *driver) openCounts(flags uintptr) int64 {
+func (d *netLayer) openCounts(flags uintptr) int64 {
 	var name kernel.Text
 	name.Add("counts/")
 	name.AddHex(uint64(kernel.CRC(0, d.faults.Self.Name.Text())), 8)
 	return name.Open(d.folder, flags)
 }
 
-// saveCounts comes before the process has the answer that was counted, so that a fault which it has
+// saveCounts is called before the process has the answer that was counted, so that a fault which it has
 // felt cannot fire in its next life. Once the nth match is past, there is nothing more to save.
-func (d *driver) saveCounts() {
+func (d *netLayer) saveCounts() {
 	counts := d.faults.Counts()
 	d.faults.Counted = false
 	if fd := d.openCounts(kernel.OWriteOnly | kernel.OCreate); fd >= 0 {
@@ -59,8 +59,8 @@ func (d *driver) saveCounts() {
 	}
 }
 
-// heedPlan takes up a new plan, and serves a pause.
-func (d *driver) heedPlan() {
+// applyPlan takes up a new plan, and serves a pause.
+func (d *netLayer) applyPlan() {
 	const recheck = 20_000 // µs between looks at whether a pause has been cleared
 	for f := &d.faults; ; d.clock.read() {
 		if host().Plan.Version != f.version {
@@ -73,7 +73,7 @@ func (d *driver) heedPlan() {
 	}
 }
 
-func (d *driver) loadPlan() {
+func (d *netLayer) loadPlan() {
 	f, page := &d.faults, &host().Plan
 	version := kernel.Load(&page.Version)
 	if version%2 != 0 || !d.begun {
@@ -96,7 +96,7 @@ func (d *driver) loadPlan() {
 }
 
 // releaseHolds ends the delays and slow syncs that are under way. Package rpc holds messages itself, and learns of this by OpCleared.
-func (d *driver) releaseHolds() {
+func (d *netLayer) releaseHolds() {
 	d.faults.cleared = d.log.seq
 	for _, number := range d.sockets.held[:d.sockets.heldSize] {
 		s := socketAt(number)
@@ -110,14 +110,14 @@ func (d *driver) releaseHolds() {
 }
 
 // fire makes a fault the answer.
-func (d *driver) fire(x *exchange, rule *abi.Rule, result int64, ends bool, method []byte) {
+func (d *netLayer) fire(x *exchange, rule *abi.Rule, result int64, ends bool, method []byte) {
 	x.record.Kind, x.record.Result = abi.Fault, result
 	x.note = spanOf(faultmatch.Note(d.faults.note[:], rule, ends, method))
 	d.faults.crash = rule.Kind == abi.Crash
 }
 
 // faultWait answers a look for input with a crash, a pause, a step of the clock or the failure of a fault, if one is due.
-func (d *driver) faultWait(x *exchange) bool {
+func (d *netLayer) faultWait(x *exchange) bool {
 	if d.faults.Idle() || d.poller.count > 0 {
 		return false
 	}
@@ -142,7 +142,7 @@ func partyOf(h *tag.Hello) faultmatch.Party {
 }
 
 // peerOf names the other end of a connection, whose socket s may have closed.
-func (d *driver) peerOf(conn uint64, s *socket) faultmatch.Party {
+func (d *netLayer) peerOf(conn uint64, s *socket) faultmatch.Party {
 	if s != nil {
 		return partyOf(&s.peer)
 	}
@@ -157,7 +157,7 @@ func (d *driver) peerOf(conn uint64, s *socket) faultmatch.Party {
 }
 
 // faultDelivery applies the plan to an RPC message, whose socket s may have closed.
-func (d *driver) faultDelivery(x *exchange, s *socket, from *faultmatch.Party) {
+func (d *netLayer) faultDelivery(x *exchange, s *socket, from *faultmatch.Party) {
 	r, now := &x.record, d.clock.fleet()
 	if rule := d.faults.Arrival(now, faultmatch.FormOf(r, false), from, x.call.Method()); rule != nil {
 		d.fire(x, rule, faultmatch.Verdict(rule, now), false, x.call.Method())
@@ -169,7 +169,7 @@ func (d *driver) faultDelivery(x *exchange, s *socket, from *faultmatch.Party) {
 }
 
 // faultRead applies the plan to what a read would take, and reports whether it has answered.
-func (d *driver) faultRead(x *exchange, s *socket) bool {
+func (d *netLayer) faultRead(x *exchange, s *socket) bool {
 	r, now := &x.record, d.clock.fleet()
 	if s.judged != 0 {
 		if now >= s.judged || s.polled && !s.watched() && !s.loop.mayMute() {
@@ -236,7 +236,7 @@ func (d *driver) faultRead(x *exchange, s *socket) bool {
 
 // answerEmpty fails a read that had nothing to take when it was judged, since it would take what has come
 // meanwhile. That has a Wakeup of its own. It reports false of a call that does not wait for the poller.
-func (d *driver) answerEmpty(x *exchange, s *socket, next upcoming) bool {
+func (d *netLayer) answerEmpty(x *exchange, s *socket, next upcoming) bool {
 	if s.kind != stream && s.kind != datagram || s.wasReset || x.shape.Room == 0 ||
 		flagsOf(x)&(kernel.MsgErrorQueue|kernel.MsgOutOfBand) != 0 || d.mayWait(x) {
 		return false
@@ -260,7 +260,7 @@ const (
 
 // nextArrival describes the write that a read would begin to take, if there is one. A delay counts
 // from when it came, so that those behind a delayed write are as late as it, and no later.
-func (d *driver) nextArrival(s *socket) (from tag.Hello, at int64, next upcoming) {
+func (d *netLayer) nextArrival(s *socket) (from tag.Hello, at int64, next upcoming) {
 	var a *arrival
 	switch {
 	case s.kind == datagram:
@@ -296,20 +296,20 @@ func (d *driver) nextArrival(s *socket) (from tag.Hello, at int64, next upcoming
 }
 
 // reset ends a stream at both ends, and loses whatever was on its way.
-func (d *driver) reset(s *socket) {
+func (d *netLayer) reset(s *socket) {
 	const both = 2
 	d.announceEnd(s)
 	if s.family == kernel.FamilyUnix {
 		kernel.Call3(kernel.SysShutdown, uintptr(s.fd), both, 0)
 	} else {
-		s.dissolve()
+		s.disconnect()
 	}
 	s.wasReset, s.hungUp, s.readErr, s.writeErr = true, true, -kernel.ECONNRESET, -kernel.ECONNRESET
 	d.holdUntil(s, d.clock.fleet())
 }
 
 // keepCopy makes the staged read leave a duplicated datagram in the kernel, to be read again.
-func (d *driver) keepCopy(x *exchange, s *socket) {
+func (d *netLayer) keepCopy(x *exchange, s *socket) {
 	if s.copies == 0 {
 		return
 	}
@@ -326,7 +326,7 @@ func (d *driver) keepCopy(x *exchange, s *socket) {
 }
 
 // faultDisk applies the plan to a call about a file, and reports whether it has answered.
-func (d *driver) faultDisk(x *exchange) bool {
+func (d *netLayer) faultDisk(x *exchange) bool {
 	call := abi.NameOf(faultmatch.DiskCall(x.call.Op))
 	if call.Size == 0 || d.isOutput(x) || string(call.Text()) != "sync" && d.mannerOf(x.record.FD) > synchronous {
 		return false
@@ -349,16 +349,16 @@ func (d *driver) faultDisk(x *exchange) bool {
 	return rule != nil
 }
 
-func (d *driver) sleepUnlessCleared(micros int64) {
+func (d *netLayer) sleepUnlessCleared(micros int64) {
 	const recheck = 20_000 // µs
-	for end, cleared := d.clock.mono+micros, d.faults.cleared; d.clock.mono < end && d.faults.cleared == cleared; d.heedPlan() {
+	for end, cleared := d.clock.mono+micros, d.faults.cleared; d.clock.mono < end && d.faults.cleared == cleared; d.applyPlan() {
 		kernel.Sleep(min(recheck, end-d.clock.mono))
 		d.clock.read()
 	}
 }
 
 // faultCollect answers the second asking of job n with the fault that slowed it, if one did.
-func (d *driver) faultCollect(x *exchange, n int64) {
+func (d *netLayer) faultCollect(x *exchange, n int64) {
 	if state := &d.workers.state[n]; state.notBefore != 0 {
 		call := abi.NameOf(faultmatch.DiskCall(x.call.Op))
 		d.fire(x, &workerAt(n).slowed, x.record.Result, false, call.Text())

@@ -31,5 +31,5 @@ func claimOnly(given uintptr) {
 	var c claim
 	c.open()
 	c.lockTag(key, uint64(given)) // the address of the environment is random
-	awaitCheck([2]abi.ClaimKey{key, key}, patienceWithNoNote)
+	awaitCheck([2]abi.ClaimKey{key, key}, timeoutWithNoNote)
 }

@@ -149,7 +149,7 @@ func (t *flows) unlist(f *flow) {
 }
 
 // newFlow lists a flow, in place of any with the same id.
-func (d *driver) newFlow(id uint64) *flow {
+func (d *fileLayer) newFlow(id uint64) *flow {
 	t := theFlows()
 	var floor int64
 	if old := t.find(id); old != nil {
@@ -266,8 +266,8 @@ func (t *flows) helloOf(from *tag.Sender) tag.Hello {
 	return tag.Hello{Sender: *from, Name: s.name, Service: s.service}
 }
 
-// diallerPatience is how long a Dialling message counts, in µs.
-const diallerPatience = 5_000_000
+// diallingTTL is how long a Dialling message counts, in µs.
+const diallingTTL = 5_000_000
 
 // expect notes a Dialling message, and reports whether it is new and there was room for it.
 func (t *flows) expect(m *tag.Message, now int64) bool {
@@ -281,7 +281,7 @@ func (t *flows) expect(m *tag.Message, now int64) bool {
 		}
 	}
 	free := t.diallers[oldest].until <= now
-	t.diallers[oldest] = dialler{listener: m.Flow, conn: m.Hello.Conn, port: m.Hello.Port, until: now + diallerPatience}
+	t.diallers[oldest] = dialler{listener: m.Flow, conn: m.Hello.Conn, port: m.Hello.Port, until: now + diallingTTL}
 	return free
 }
 
@@ -299,7 +299,7 @@ func (t *flows) expects(listener uint64, now int64) bool {
 func (t *flows) stopExpecting(conn uint64) (came int64) {
 	for i := range t.diallers {
 		if t.diallers[i].conn == conn && conn != 0 {
-			came, t.diallers[i] = t.diallers[i].until-diallerPatience, dialler{}
+			came, t.diallers[i] = t.diallers[i].until-diallingTTL, dialler{}
 		}
 	}
 	return came

@@ -3,6 +3,7 @@ package live
 import (
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/port"
 )
 
 // A process that runs as stock Go may close every descriptor, or need every one that it is allowed.
@@ -44,7 +45,7 @@ func (c *claim) retryRefused() {
 	const poll = 1000 // µs
 	waited := 0
 	for _, at := range c.refused[:c.refusals] {
-		for ; !c.lock(at, 1) && waited < abi.CheckPatience; waited += poll {
+		for ; !c.lock(at, 1) && waited < abi.CheckTimeout; waited += poll {
 			kernel.Sleep(poll)
 		}
 	}
@@ -97,7 +98,7 @@ const (
 
 func (c *claim) holdByThread(dropRights bool) bool {
 	const size, poll = 128 << 10, 20 // bytes, and µs
-	if !kernel.Survives(kernel.SysCloseRange) || !kernel.MapZeros(holderAt, size) {
+	if port.LibraryOnly || !kernel.Survives(kernel.SysCloseRange) || !kernel.MapZeros(holderAt, size) {
 		return false
 	}
 	h := kernel.At[holder](holderAt)

@@ -14,7 +14,7 @@ func (s *socket) mayHold() bool {
 }
 
 // heldStream reports whether a stream's next bytes are still on their way.
-func (d *driver) heldStream(s *socket) bool {
+func (d *netLayer) heldStream(s *socket) bool {
 	if s.flow == 0 || !s.mayHold() || s.queued() == 0 {
 		return false
 	}
@@ -25,7 +25,7 @@ func (d *driver) heldStream(s *socket) bool {
 }
 
 // hold reports whether what was sent at a time is still on its way, and if so arranges a Wakeup for it.
-func (d *driver) hold(s *socket, from *tag.Sender, sent int64) bool {
+func (d *netLayer) hold(s *socket, from *tag.Sender, sent int64) bool {
 	const recheck = 20_000 // µs between looks at a link that is cut
 	link, now := host().Links[from.Cluster%abi.MaxClusters], d.clock.fleet()
 	switch {
@@ -40,7 +40,7 @@ func (d *driver) hold(s *socket, from *tag.Sender, sent int64) bool {
 }
 
 // holdUntil has s looked at again no later than a time.
-func (d *driver) holdUntil(s *socket, time int64) {
+func (d *netLayer) holdUntil(s *socket, time int64) {
 	if ss := &d.sockets; !s.held {
 		s.held, s.heldTil, ss.held[ss.heldSize] = true, time, s.number
 		ss.heldSize++
@@ -50,7 +50,7 @@ func (d *driver) holdUntil(s *socket, time int64) {
 }
 
 // untilRelease is how long until a held frame arrives, in µs.
-func (d *driver) untilRelease() int64 {
+func (d *netLayer) untilRelease() int64 {
 	ss, wait := &d.sockets, int64(forever)
 	for _, number := range ss.held[:ss.heldSize] {
 		wait = min(wait, socketAt(number).heldTil-d.clock.fleet())
@@ -59,7 +59,7 @@ func (d *driver) untilRelease() int64 {
 }
 
 // release acts for the sockets whose time has come.
-func (d *driver) release() {
+func (d *netLayer) release() {
 	ss := &d.sockets
 	for i := ss.heldSize - 1; i >= 0 && !d.poller.full(); i-- {
 		s := socketAt(ss.held[i])
@@ -86,7 +86,7 @@ func (d *driver) release() {
 }
 
 // rearmCopies wakes each of a socket's descriptors. It goes through the kernel, since one Poll may not hold them all.
-func (d *driver) rearmCopies(s *socket) {
+func (d *netLayer) rearmCopies(s *socket) {
 	for fd, left := int32(0), s.descriptors; fd < maxFiles && left > 0; fd++ {
 		if d.files[fd].socket == s.number {
 			d.poller.rearm(fd)

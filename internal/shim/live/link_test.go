@@ -36,11 +36,11 @@ func TestAHeldReadIsWokenOnEachDescriptor(t *testing.T) {
 			if _, err := syscall.Write(int(peer), []byte("held")); err != nil {
 				t.Fatal(err)
 			}
-			b.poller.sleep(0) // the edge that made the process try to read
+			b.poller.sleep(&b.poller.events, 0) // the edge that made the process try to read
 
 			b.holdUntil(s, 0)
 			b.release()
-			for _, e := range b.poller.sleep(0) {
+			for _, e := range b.poller.sleep(&b.poller.events, 0) {
 				b.notice(e)
 			}
 			for _, fd := range want {

@@ -22,6 +22,7 @@ type longCall struct {
 	result int64
 	room   span    // the mapping that holds a read's bytes
 	taken  uintptr // where in it they begin
+	viewed bool    // the kernel reads a write's bytes from a mapped file
 }
 
 // find returns 1 + the place of a goroutine's call, or 0.
@@ -35,7 +36,7 @@ func (l *longCalls) find(asker uintptr) int {
 }
 
 // beginLong notes the first question of a Long call, and reports whether there was room for it.
-func (d *driver) beginLong(x *exchange) bool {
+func (d *fileLayer) beginLong(x *exchange) bool {
 	l := &d.longCalls
 	n := l.find(0)
 	if n == 0 && l.count < len(l.calls) {
@@ -56,12 +57,16 @@ func (d *driver) beginLong(x *exchange) bool {
 		call.room = span{uintptr(at), size}
 		kernel.Call3(kernel.SysMadvise, call.room.addr, size, kernel.MadvDontFork)
 	}
+	if call.viewed = x.shape.Traits&port.Gives != 0 && x.shape.Within(abi.ViewsBase, abi.ViewsEnd); call.viewed {
+		d.fallBackFor("the process wrote a large part of a mapping to a file in one call")
+		d.checkpoints.unshared++
+	}
 	l.calls[n-1], x.long = call, n
 	return true
 }
 
 // loadPayload stages the payload of x, which is all of it if x begins a long call.
-func (d *driver) loadPayload(x *exchange, st *port.Stage) {
+func (d *fileLayer) loadPayload(x *exchange, st *port.Stage) {
 	if x.long == 0 {
 		st.LoadPayload(&x.shape)
 		return
@@ -77,7 +82,7 @@ func movable(x *exchange) bool {
 }
 
 // nextPart answers x with its part of a long call that has been made.
-func (d *driver) nextPart(x *exchange) {
+func (d *fileLayer) nextPart(x *exchange) {
 	call, r, done := &d.longCalls.calls[x.long-1], &x.record, x.call.Done
 	left := call.result - int64(done)
 	r.Result = min(left, port.MaxPayload)
@@ -89,14 +94,17 @@ func (d *driver) nextPart(x *exchange) {
 	}
 }
 
-// passed frees what the process has taken of a long call.
-func (l *longCalls) passed(x *exchange) {
-	call := &l.calls[x.long-1]
+// passedPart frees what the process has taken of a long call.
+func (d *fileLayer) passedPart(x *exchange) {
+	call := &d.longCalls.calls[x.long-1]
 	switch {
 	case x.record.Kind == abi.Pending:
 	case !x.call.More:
 		if call.room.size != 0 {
 			kernel.Call3(kernel.SysMunmap, call.room.addr, call.room.size, 0)
+		}
+		if call.viewed {
+			d.checkpoints.unshared--
 		}
 		*call = longCall{}
 	case call.room.size != 0:

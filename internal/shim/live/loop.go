@@ -22,7 +22,7 @@ const (
 	epollInput     = kernel.PollIn | kernel.PollReadHup | 0x2 | 0x40 // with EPOLLPRI and EPOLLRDNORM
 )
 
-func (d *driver) epollCtl(x *exchange) {
+func (d *fileLayer) epollCtl(x *exchange) {
 	epoll, op, fd := int32(x.call.Args[0]), int32(x.call.Args[1]), int32(x.call.Args[2])
 	s := d.socketOf(fd)
 	if s == nil {

@@ -30,10 +30,10 @@ func dropsOf(fd int64) uint32 {
 }
 
 // present is the fleet's time. Unlike clock.read, it leaves the reading that the next record will have.
-func (d *driver) present() int64 { return d.clock.nanos()/1000 + host().ClockOffset }
+func (d *netLayer) present() int64 { return d.clock.nanos()/1000 + host().ClockOffset }
 
 // noteLead is told the time of each authentic tag.
-func (d *driver) noteLead(time int64) {
+func (d *netLayer) noteLead(time int64) {
 	const period = 10_000_000 // µs
 	l := &d.channel.losses
 	if d.clock.mono >= l.periodEnds {
@@ -47,7 +47,7 @@ func (d *driver) noteLead(time int64) {
 }
 
 // followLead moves our clock past a write of which nothing is known, except that it has been made.
-func (d *driver) followLead() {
+func (d *netLayer) followLead() {
 	l := &d.channel.losses
 	if lead := max(l.leads[0], l.leads[1]); lead > 0 {
 		d.log.time = max(d.log.time, d.present()+lead+1)
@@ -55,7 +55,7 @@ func (d *driver) followLead() {
 }
 
 // noticeOverflow looks for messages that the kernel has dropped. Any input may be what they were about.
-func (d *driver) noticeOverflow() {
+func (d *netLayer) noticeOverflow() {
 	c := &d.channel
 	if drops := dropsOf(c.fd); drops != c.losses.drops {
 		c.losses.drops = drops
@@ -64,7 +64,7 @@ func (d *driver) noticeOverflow() {
 }
 
 // askForTag asks a writer on this machine to repeat its last tag, and waits briefly for it.
-func (d *driver) askForTag(s *socket) {
+func (d *netLayer) askForTag(s *socket) {
 	d.sendResync(s)
 	for deadline := d.tagDeadline(); s.tagged && s.inbound().first == 0 && d.awaitTags(deadline); {
 		s.nextWrite() // drops a tag whose bytes have been read
@@ -72,7 +72,7 @@ func (d *driver) askForTag(s *socket) {
 }
 
 // followWrites moves our clock past every write that began before an offset.
-func (d *driver) followWrites(s *socket, end uint64) {
+func (d *netLayer) followWrites(s *socket, end uint64) {
 	d.receiveTags()
 	t, f := theFlows(), s.inbound()
 	for n := f.first; n != 0; n = t.arrivals[n].next {
@@ -90,7 +90,7 @@ func (d *driver) followWrites(s *socket, end uint64) {
 
 // mayBeUncorrected reports whether a write may have been refused or cut short without our hearing of it,
 // so that the bytes at its place are another's. head is the start of those bytes, or nil.
-func (d *driver) mayBeUncorrected(s *socket, a *arrival, head []byte) bool {
+func (d *netLayer) mayBeUncorrected(s *socket, a *arrival, head []byte) bool {
 	overflowed := a.drops != d.channel.losses.drops
 	if d.channel.behind && a.next == 0 && !s.distant {
 		return true // the correction may be queued behind a flood
@@ -106,7 +106,7 @@ func (d *driver) mayBeUncorrected(s *socket, a *arrival, head []byte) bool {
 // doubted reports whether a datagram may belong to another tag than the one that match has found for it,
 // and if so moves our clock past them all. Equal datagrams are told apart only by their order, so after
 // a loss they are in doubt until the socket is next empty. With SO_REUSEPORT, any may have gone to another socket.
-func (d *driver) doubted(s *socket, found *arrival) bool {
+func (d *netLayer) doubted(s *socket, found *arrival) bool {
 	t, f := theFlows(), s.inbound()
 	bit := found.doubtBit()
 	f.backlog = f.backlog || f.queued > 1
@@ -133,6 +133,6 @@ func (d *driver) doubted(s *socket, found *arrival) bool {
 }
 
 // dropsAt counts the datagrams that a socket has lost, and the tags that it may have.
-func (d *driver) dropsAt(s *socket) uint32 {
+func (d *netLayer) dropsAt(s *socket) uint32 {
 	return dropsOf(int64(s.fd)) + d.channel.losses.drops + d.channel.losses.undecoded
 }

@@ -20,7 +20,7 @@ func originOf(source *address) origin {
 
 // namesWrite reports whether the tag that was found for a datagram is surely its own. If not, it moves our
 // clock past each tag that may be.
-func (d *driver) namesWrite(s *socket, p *peeked) bool {
+func (d *netLayer) namesWrite(s *socket, p *peeked) bool {
 	t, f := theFlows(), s.inbound()
 	found := &t.arrivals[p.tag]
 	for n := f.first; n != 0; n = t.arrivals[n].next {

@@ -7,7 +7,7 @@ import (
 )
 
 // isOutput reports whether x writes to stdout or stderr, by whatever descriptor.
-func (d *driver) isOutput(x *exchange) bool {
+func (d *fileLayer) isOutput(x *exchange) bool {
 	r := &x.record
 	if r.Op != kernel.SysWrite && r.Op != kernel.SysWritev || uint32(r.FD) >= maxFiles {
 		return false
@@ -39,11 +39,11 @@ func standardFile(fd int32) uint8 {
 
 // output writes to stdout or stderr. It records first, so that
 // a process killed as the write returns has still recorded what it printed.
-func (d *driver) output(x *exchange) {
+func (d *fileLayer) output(x *exchange) {
 	r := &x.record
 	f, size, manner := &d.files[r.FD], x.shape.Room, d.mannerOf(r.FD)
 	toFile := manner == cached || manner == synchronous
-	if d.outgrown && isBeingPrintedTo(d.streamOf(r.FD)) {
+	if d.outgrown && d.isBeingPrintedTo(d.streamOf(r.FD)) {
 		d.skip(x)
 		r.Kind, r.Result = abi.Pending, port.AskAgain
 		return
@@ -60,7 +60,7 @@ func (d *driver) output(x *exchange) {
 	whole := toFile || ready && !terminal && size <= pipeAtomic
 	r.Kind, r.Result = abi.Output, int64(size)
 	if (whole || terminal) && d.recordDirectWrite(x) != nil {
-		port.TheControl().Printing[d.streamOf(r.FD)] = x.call.Asker
+		d.directWrites.printing[d.streamOf(r.FD)] = uint64(x.call.Asker)
 		x.leaveToAsker()
 		return
 	}
@@ -78,8 +78,8 @@ func (d *driver) output(x *exchange) {
 func isWritable(fd int32) bool { return kernel.Poll(int64(fd), kernel.PollOut, 0) == kernel.PollOut }
 
 // isBeingPrintedTo reports whether a thread is making a write to the file of stdout, which is 0, or of stderr.
-func isBeingPrintedTo(stream uint8) bool {
-	printing := &port.TheControl().Printing
+func (d *fileLayer) isBeingPrintedTo(stream uint8) bool {
+	printing := &d.directWrites.printing
 	return printing[stream] != 0 || printing[1-stream] != 0 && standardFile(2) == 1
 }
 

@@ -10,7 +10,7 @@ import (
 
 // keep moves one of the driver's descriptors above the low numbers that a service may pick, and returns it.
 // Whatever stores the number must be listed in move.
-func (d *driver) keep(fd int64) int64 {
+func (d *fileLayer) keep(fd int64) int64 {
 	const most, room = 256, 24
 	if fd <= 0 {
 		return fd
@@ -36,7 +36,7 @@ func (d *driver) keepTracker() {
 }
 
 // drop closes a descriptor that keep returned. It ignores an error, and 0, which stands for none.
-func (d *driver) drop(fd int64) {
+func (d *fileLayer) drop(fd int64) {
 	if fd <= 0 {
 		return
 	}
@@ -46,7 +46,7 @@ func (d *driver) drop(fd int64) {
 	kernel.Close(fd)
 }
 
-func (d *driver) owns(fd uintptr) bool { return uint32(fd) < maxFiles && d.files[uint32(fd)].own }
+func (d *fileLayer) owns(fd uintptr) bool { return uint32(fd) < maxFiles && d.files[uint32(fd)].own }
 
 // protects answers a call that would close one of the driver's descriptors, and reports whether it has.
 // For dup2 it moves that descriptor instead, unless no other number is free.
@@ -88,6 +88,10 @@ func (d *driver) move(from int64) bool {
 	}
 	d.folder, d.alive.fd, d.log.fd, d.channel.fd = renumber(d.folder), renumber(d.alive.fd), renumber(d.log.fd), renumber(d.channel.fd)
 	p.epoll, p.signals, d.writers.group = renumber(p.epoll), renumber(p.signals), renumber(d.writers.group)
+	d.writers.opens = renumber(d.writers.opens)
+	for i := range d.writers.count {
+		d.writers.files[i].fd = renumber(d.writers.files[i].fd)
+	}
 	port.TheControl().Epoll = p.epoll
 	tracker.Renumber(renumber(faults), renumber(pagemap))
 	for n := range int32(d.sockets.count) {
@@ -119,7 +123,7 @@ func moveBell(bell *int64, ringing *uint64, to int64) {
 }
 
 // closeRange is close_range with no flags, less the driver's descriptors.
-func (d *driver) closeRange(first, last uint32) int64 {
+func (d *netLayer) closeRange(first, last uint32) int64 {
 	if first > last {
 		return -kernel.EINVAL
 	}

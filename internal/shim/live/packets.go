@@ -9,7 +9,7 @@ import (
 // split or truncate a packet, so a call that may move a longer one is made whole, in a hole.
 
 // longPacket reports whether it has answered x, which has more payload than a record can hold.
-func (d *driver) longPacket(x *exchange) bool {
+func (d *netLayer) longPacket(x *exchange) bool {
 	fd, s := int64(x.record.FD), d.socketOf(x.record.FD)
 	if x.shape.Traits&port.OnFD == 0 || s == nil && x.shape.Long { // long.go makes those whole
 		return false

@@ -29,7 +29,7 @@ const pipeAtomic = 4096
 const sysPwritev2 = 328
 
 // printToPipe answers the first asking of such a write. It reports false, and does nothing, if the asker cannot wait for a job.
-func (d *driver) printToPipe(x *exchange) bool {
+func (d *fileLayer) printToPipe(x *exchange) bool {
 	if !x.call.MayPark || x.sharesSeat {
 		return false
 	}
@@ -50,7 +50,7 @@ func (d *driver) printToPipe(x *exchange) bool {
 }
 
 // collectPipePrint answers each later asking.
-func (d *driver) collectPipePrint(x *exchange, n int64) {
+func (d *fileLayer) collectPipePrint(x *exchange, n int64) {
 	p, job := &d.workers.state[n].pipe, &workerAt(n).job
 	job.State = kernel.JobIdle
 	switch timedOut := job.Result == 0; {
@@ -69,7 +69,7 @@ func (d *driver) collectPipePrint(x *exchange, n int64) {
 }
 
 // tryPipePrint writes as much of the rest as fits.
-func (d *driver) tryPipePrint(x *exchange, n int64) {
+func (d *fileLayer) tryPipePrint(x *exchange, n int64) {
 	p := &d.workers.state[n].pipe
 	end := min(p.size, p.done+capacity(p.poll.fd))
 	if end < p.size {
@@ -89,7 +89,7 @@ func (d *driver) tryPipePrint(x *exchange, n int64) {
 }
 
 // awaitReader answers that the write is Pending. If it cannot, every goroutine waits for the rest to be written.
-func (d *driver) awaitReader(x *exchange, n int64) {
+func (d *fileLayer) awaitReader(x *exchange, n int64) {
 	const patience = 1000 // ms
 	p, wk := &d.workers.state[n].pipe, workerAt(n)
 	fd, rest := uintptr(p.poll.fd), wk.stage.Payload[p.done:p.size]
@@ -106,7 +106,7 @@ func (d *driver) awaitReader(x *exchange, n int64) {
 }
 
 // endPipePrint answers with the outcome of the whole write, given the result of its last system call.
-func (d *driver) endPipePrint(x *exchange, n int64, result int64) {
+func (d *fileLayer) endPipePrint(x *exchange, n int64, result int64) {
 	state := &d.workers.state[n]
 	if x.recorded && d.isTaken(x) && readerIsGone(result) {
 		result = x.record.Result
@@ -132,7 +132,7 @@ func (d *driver) endPipePrint(x *exchange, n int64, result int64) {
 }
 
 // announcePipePrint tells the agent that the log lacks some printed bytes once the ring's head has reached a position.
-func (d *driver) announcePipePrint(x *exchange, n int64, from uint64) {
+func (d *fileLayer) announcePipePrint(x *exchange, n int64, from uint64) {
 	if d.workers.state[n].print.turn == 0 {
 		if ring().Slow[d.streamOf(x.record.FD)].Started != 0 {
 			return // the stream's end is in doubt already
@@ -144,7 +144,7 @@ func (d *driver) announcePipePrint(x *exchange, n int64, from uint64) {
 }
 
 // abandonPipePrints comes before an exit, which does not wait for readers. It records the part of each write that has left.
-func (d *driver) abandonPipePrints() {
+func (d *fileLayer) abandonPipePrints() {
 	for n := range int64(d.workers.count) {
 		state := &d.workers.state[n]
 		if state.pipe.done > 0 || state.pipe.byWorker {
@@ -157,7 +157,7 @@ func (d *driver) abandonPipePrints() {
 }
 
 // recordAbandonedPrint records what job n may have written. The record's Op tells a replay that the process went on to ask for its exit.
-func (d *driver) recordAbandonedPrint(n int64) {
+func (d *fileLayer) recordAbandonedPrint(n int64) {
 	p := &d.workers.state[n].pipe
 	r := abi.Record{Kind: abi.Output, Op: abi.OpExit, Flags: abi.Kept, FD: p.poll.fd}
 	printed := workerAt(n).stage.Payload[:p.done]
@@ -170,7 +170,7 @@ func (d *driver) recordAbandonedPrint(n int64) {
 }
 
 // notePipeClosed keeps the rest of a write from going to whatever next has its descriptor's number.
-func (d *driver) notePipeClosed(fd int32) {
+func (d *fileLayer) notePipeClosed(fd int32) {
 	for n := 0; d.prints.pipes > 0 && n < d.workers.count; n++ {
 		if p := &d.workers.state[n].pipe; p.size != 0 && p.poll.fd == fd {
 			p.closed = true

@@ -7,8 +7,9 @@ import (
 
 // When a link is cut, TCP sends its bytes again, so their tags must be sent again too. A stream to
 // another machine keeps each tag until TCP has had its bytes acknowledged. While TCP is retransmitting,
-// those tags are repeated much more often than it tries, so that they usually arrive first.
-// So is the Hello of a dial that has had no answer, since the listener may have restarted, and may write as soon as it accepts.
+// those tags are repeated, so that they usually arrive first. The loss may be congestion, so a process repeats only one tag
+// in each resendEvery on average: the more are waiting, the less often each is sent. See journal/bugs/N-repeated-tags-flood-a-link.md.
+// The Hello of a dial that has had no answer is repeated too, since the listener may have restarted, and may write as soon as it accepts.
 
 const (
 	resendAfter  = 100_000 // µs; half of TCP's shortest timeout
@@ -22,12 +23,13 @@ const (
 type resends struct {
 	due     int64 // monotonic
 	count   int
-	next    int // where the next round begins
+	stuck   int64 // the sum of the sockets' stuck
+	next    int   // where the next round begins
 	sockets [maxSockets]int32
 }
 
 // keepTag keeps the tag of a write that has been made.
-func (d *driver) keepTag(s *socket, t *tag.Tag) {
+func (d *netLayer) keepTag(s *socket, t *tag.Tag) {
 	flows := theFlows()
 	if s.unacked.queued >= maxUnacked {
 		s.dropAcked()
@@ -38,7 +40,7 @@ func (d *driver) keepTag(s *socket, t *tag.Tag) {
 	d.addResend(s)
 }
 
-func (d *driver) addResend(s *socket) {
+func (d *netLayer) addResend(s *socket) {
 	r := &d.resends
 	if r.count == 0 {
 		r.due = d.clock.mono + resendAfter
@@ -47,6 +49,11 @@ func (d *driver) addResend(s *socket) {
 		s.resending, r.sockets[r.count] = true, s.number
 		r.count++
 	}
+}
+
+func (r *resends) setStuck(s *socket, tags int32) {
+	r.stuck += int64(tags - s.stuck)
+	s.stuck = tags
 }
 
 // dropAcked forgets the tags whose bytes the peer's kernel has acknowledged.
@@ -72,7 +79,7 @@ func (s *socket) retransmitting() bool {
 }
 
 // untilResend is how long it is until resend has work, in µs.
-func (d *driver) untilResend() int64 {
+func (d *netLayer) untilResend() int64 {
 	if d.resends.count == 0 {
 		return forever
 	}
@@ -80,7 +87,7 @@ func (d *driver) untilResend() int64 {
 }
 
 // resend repeats the tags of the streams that are retransmitting.
-func (d *driver) resend() {
+func (d *netLayer) resend() {
 	r := &d.resends
 	if d.untilResend() > 0 {
 		return
@@ -98,14 +105,21 @@ func (d *driver) resend() {
 			d.tell(s, &tag.Message{Kind: tag.Open})
 		}
 		if s.unacked.first == 0 && !s.dialling || !s.tagged {
+			r.setStuck(s, 0)
 			r.count--
 			s.resending, r.sockets[r.next] = false, r.sockets[r.count]
 			continue
 		}
 		if r.next++; !s.retransmitting() {
+			r.setStuck(s, 0)
 			continue
 		}
+		r.setStuck(s, s.unacked.queued)
 		r.due = d.clock.mono + resendEvery
+		if d.clock.mono < s.resentAt+r.stuck*resendEvery {
+			continue
+		}
+		s.resentAt = d.clock.mono
 		for n := s.unacked.first; n != 0; n = theFlows().arrivals[n].next {
 			d.tell(s, &tag.Message{Kind: tag.Write, Tag: theFlows().arrivals[n].Tag})
 			budget--

@@ -34,7 +34,7 @@ func (s *socket) isFull() bool {
 }
 
 // expectedSize is how many bytes of a write to ask for. room and used are what socket.room gave.
-func (d *driver) expectedSize(x *exchange, s *socket, room, used uintptr) uintptr {
+func (d *logLayer) expectedSize(x *exchange, s *socket, room, used uintptr) uintptr {
 	size := x.shape.Room
 	switch {
 	case s.packets, room == 0 && used == 0: // the kernel does not tell of its buffer

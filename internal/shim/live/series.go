@@ -19,7 +19,7 @@ func (s *series) context(sender uint64) tag.Context {
 }
 
 // tellDatagram sends the tag of a datagram.
-func (d *driver) tellDatagram(m *tag.Message, to *address, way *route) {
+func (d *netLayer) tellDatagram(m *tag.Message, to *address, way *route) {
 	if !way.local || to.internet() && !to.loopback() {
 		d.sendTag(m, to, way.ports)
 		return
@@ -39,7 +39,7 @@ func (d *driver) tellDatagram(m *tag.Message, to *address, way *route) {
 }
 
 // takeDatagramMessage acts on an authentic long message about datagrams.
-func (d *driver) takeDatagramMessage(m *tag.Message, f *flow, source *address) waste {
+func (d *netLayer) takeDatagramMessage(m *tag.Message, f *flow, source *address) waste {
 	t := theFlows()
 	if m.Flags&tag.Greets == 0 {
 		if m.Flags&tag.Resync != 0 && source.loopback() {
@@ -58,7 +58,7 @@ func (d *driver) takeDatagramMessage(m *tag.Message, f *flow, source *address) w
 
 // takeShortDatagram is takeMessage for a datagram's short message. Only the sender can use its port while
 // it lives, and one failure ends the series, so a forger has a single guess.
-func (d *driver) takeShortDatagram(b []byte, source *address) waste {
+func (d *netLayer) takeShortDatagram(b []byte, source *address) waste {
 	if !source.loopback() {
 		return forged
 	}

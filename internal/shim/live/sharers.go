@@ -25,7 +25,7 @@ func sharersName(name kernel.Text, number int) kernel.Text {
 }
 
 // readListing reads an address's entry, or else its numbered ones. family is what they must hear, or 0.
-func (d *driver) readListing(name *kernel.Text, a *address, family uint64) (l listing, ok bool) {
+func (d *netLayer) readListing(name *kernel.Text, a *address, family uint64) (l listing, ok bool) {
 	if l.Listener, ok = d.readEntry(name); ok || !a.internet() {
 		return l, ok && l.Families&family == family
 	}
@@ -42,7 +42,7 @@ func (d *driver) readListing(name *kernel.Text, a *address, family uint64) (l li
 }
 
 // claimShared is claim for a socket with SO_REUSEPORT, whose entryName has no number yet.
-func (d *driver) claimShared(s *socket) (last abi.Listener, ok bool) {
+func (d *netLayer) claimShared(s *socket) (last abi.Listener, ok bool) {
 	name := s.entryName
 	for i := range abi.MaxCompanions {
 		s.entryName = sharersName(name, i+1)
@@ -64,7 +64,7 @@ func (d *driver) claimShared(s *socket) (last abi.Listener, ok bool) {
 }
 
 // sibling returns another socket of the process that has the same numbered entry as s, or nil.
-func (d *driver) sibling(s *socket) *socket {
+func (d *netLayer) sibling(s *socket) *socket {
 	for i := range int32(d.sockets.count) {
 		if other := socketAt(i + 1); other != s && other.kind != 0 && other.reusesPort && other.listed() && other.entryName == s.entryName {
 			return other
@@ -79,7 +79,7 @@ func (s *socket) listed() bool {
 }
 
 // leaveSiblings is for a socket with SO_REUSEPORT that is withdrawn. If the entry is still needed, another takes it over.
-func (d *driver) leaveSiblings(s *socket) {
+func (d *netLayer) leaveSiblings(s *socket) {
 	if s.entry != 0 {
 		if other := d.sibling(s); other != nil {
 			other.entry, other.public, s.entry = s.entry, s.public, 0
@@ -89,7 +89,7 @@ func (d *driver) leaveSiblings(s *socket) {
 }
 
 // listAgain looks for a free entry, for a socket with SO_REUSEPORT that has found none.
-func (d *driver) listAgain(s *socket) {
+func (d *netLayer) listAgain(s *socket) {
 	const pause = 1_000_000 // µs
 	if s.reusesPort && !s.listed() && d.clock.mono >= s.lookAfter {
 		s.lookAfter = d.clock.mono + pause
@@ -99,7 +99,7 @@ func (d *driver) listAgain(s *socket) {
 }
 
 // greetSharers sends each process its own Hello, which saves it a challenge.
-func (d *driver) greetSharers(s *socket, l *listing) {
+func (d *netLayer) greetSharers(s *socket, l *listing) {
 	for i, ports := 0, l.Companion; ports != 0; i, ports = i+1, ports>>16 {
 		s.tagPorts, s.life, s.told = ports&0xffff, tag.Life(l.processes[i]), 0
 		d.tell(s, &tag.Message{Kind: tag.Open})
@@ -108,7 +108,7 @@ func (d *driver) greetSharers(s *socket, l *listing) {
 }
 
 // dismissSharers tells each process that s has greeted, but for the one at a port, that the connection is not its.
-func (d *driver) dismissSharers(s *socket, chosen uint16) {
+func (d *netLayer) dismissSharers(s *socket, chosen uint16) {
 	m := tag.Message{Kind: tag.Stop, Flags: tag.Dialler | tag.NotYours, Flow: s.outID, Hello: tag.Hello{Conn: s.conn}}
 	for ports := s.tagPorts; ports != 0; ports >>= 16 {
 		if uint16(ports) != chosen {
@@ -118,19 +118,19 @@ func (d *driver) dismissSharers(s *socket, chosen uint16) {
 	s.toSharers = false
 }
 
-// answerPatience is how long after its Hello a client takes bytes with no tag to mean that no answer will come, in µs.
-const answerPatience = 1_000_000
+// answerTimeout is how long after its Hello a client takes bytes with no tag to mean that no answer will come, in µs.
+const answerTimeout = 1_000_000
 
 // unanswered reports whether the peer of a dialled stream sends bytes, and has long ignored its Hello.
-func (d *driver) unanswered(s *socket) bool {
-	return s.flow != 0 && s.peer.Process == 0 && s.unlinked && d.clock.fleet()-s.inbound().since > answerPatience
+func (d *netLayer) unanswered(s *socket) bool {
+	return s.flow != 0 && s.peer.Process == 0 && s.unlinked && d.clock.fleet()-s.inbound().since > answerTimeout
 }
 
 // maxOffered bounds the tags that a process holds for a connection that has gone to another.
 const maxOffered = 4096
 
 // abandonSharers ends the tags of a connection that no listed process seems to have accepted.
-func (d *driver) abandonSharers(s *socket) {
+func (d *netLayer) abandonSharers(s *socket) {
 	if !s.toSharers || !d.unanswered(s) && s.offered < maxOffered {
 		return
 	}
@@ -147,9 +147,9 @@ func (d *driver) abandonSharers(s *socket) {
 // sharersSkew is how much earlier than its bytes a tag may seem to be, by an ordinary error of its sender's clock, in µs.
 const sharersSkew = 250_000
 
-// doubtOldHello is told of the flow that waits for an accepted connection. If the Hello is older than
+// doubtOldHello is called for the flow that waits for an accepted connection. If the Hello is older than
 // the connection, it counts only once its client has answered a challenge, which one that has ended cannot.
-func (d *driver) doubtOldHello(s *socket, f *flow) {
+func (d *netLayer) doubtOldHello(s *socket, f *flow) {
 	early := d.clock.fleet() - f.since - sharersSkew
 	if early <= 0 || !s.remote.internet() || kernel.Option(int64(s.fd), kernel.SolSocket, kernel.SoReusePort) <= 0 {
 		return
@@ -195,7 +195,7 @@ func (s *socket) match(sum uint64, source *address) int32 {
 
 // wentElsewhere reports whether a tag came so long before its datagram that its own may have gone to another sharer,
 // and if so moves our clock past it.
-func (d *driver) wentElsewhere(s *socket, found *arrival) bool {
+func (d *netLayer) wentElsewhere(s *socket, found *arrival) bool {
 	if !s.reusesPort || found.Time >= s.filledAt-sharersSkew {
 		return false
 	}
@@ -204,7 +204,7 @@ func (d *driver) wentElsewhere(s *socket, found *arrival) bool {
 }
 
 // setUnlisted says whether s may have traffic with a recorded process that has no tags; see abi.Ring.Unlisted.
-func (d *driver) setUnlisted(s *socket, unlisted bool) {
+func (d *netLayer) setUnlisted(s *socket, unlisted bool) {
 	switch {
 	case !d.begun || s.unlisted == unlisted:
 		return

@@ -46,7 +46,7 @@ func TestTagsEndIfNoSharerAnswers(t *testing.T) {
 		t.Fatal("the client gave up before any bytes came")
 	}
 	s.unlinked = true
-	s.inbound().since -= 2 * answerPatience
+	s.inbound().since -= 2 * answerTimeout
 	client.abandonSharers(s)
 	if sharer.receiveUntil(func() bool { return theFlows().find(s.outID).closed }); s.tagged {
 		t.Error("the client goes on tagging")
@@ -57,7 +57,7 @@ func TestTagsEndIfNoSharerAnswers(t *testing.T) {
 func TestAConnectionWhoseTagsGetNoAnswerIsCounted(t *testing.T) {
 	client, _, s := dialSharer(t)
 	s.toSharers, s.counting, s.unlinked = false, true, true
-	s.inbound().since -= 2 * answerPatience
+	s.inbound().since -= 2 * answerTimeout
 	if client.lookAgain(s); ring().Unlisted != 1 {
 		t.Errorf("%d are counted", ring().Unlisted)
 	}

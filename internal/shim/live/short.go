@@ -40,7 +40,7 @@ func (s *socket) tagContext(direction uint64) tag.Context {
 func (s *socket) overLoopback() bool { return !s.remote.internet() || s.remote.loopback() }
 
 // tellWrite sends the tag of a write.
-func (d *driver) tellWrite(s *socket, t *tag.Tag, flags tag.Flags) {
+func (d *netLayer) tellWrite(s *socket, t *tag.Tag, flags tag.Flags) {
 	h := &s.history
 	// A reader must not miss a correction because it is out of step.
 	corrects := t.Seq == h.earlier[0].Seq && t.Size != h.earlier[0].Size
@@ -53,7 +53,7 @@ func (d *driver) tellWrite(s *socket, t *tag.Tag, flags tag.Flags) {
 }
 
 // tellShort sends a tag in a short message, and reports whether it could.
-func (d *driver) tellShort(s *socket, t *tag.Tag) bool {
+func (d *netLayer) tellShort(s *socket, t *tag.Tag) bool {
 	f, h, c := s.inbound(), &s.history, s.tagContext(s.outID)
 	if !s.tagged || f.handle == 0 || s.mustGreet(tag.Write) || h.resyncing || d.clock.mono < h.longUntil {
 		return false
@@ -84,7 +84,7 @@ func (d *driver) tellShort(s *socket, t *tag.Tag) bool {
 func (f *flow) ownHandle() uint32 { return tag.DatagramHandle + uint32(f.number) }
 
 // takeShort is takeMessage for a short message.
-func (d *driver) takeShort(b []byte, source *address) waste {
+func (d *netLayer) takeShort(b []byte, source *address) waste {
 	t, handle := theFlows(), tag.Handle(b)
 	if handle == tag.DatagramHandle {
 		return d.takeShortDatagram(b, source)
@@ -161,7 +161,7 @@ func (a *address) fold() uint64 {
 const resyncPause = 10_000
 
 // resync tells a stream's peer that a message is missing, unless it has just been told.
-func (d *driver) resync(s *socket) waste {
+func (d *netLayer) resync(s *socket) waste {
 	f := s.inbound()
 	if d.clock.mono < f.resyncAfter {
 		return stale
@@ -175,7 +175,7 @@ func (d *driver) resync(s *socket) waste {
 	return answered
 }
 
-func (d *driver) sendResync(s *socket) {
+func (d *netLayer) sendResync(s *socket) {
 	m := tag.Message{Kind: tag.Open, Flags: tag.Resync}
 	if f := s.inbound(); f.guesses >= maxGuesses && d.clock.mono < f.guessesEnd {
 		m.Flags |= tag.LongOnly
@@ -184,7 +184,7 @@ func (d *driver) sendResync(s *socket) {
 }
 
 // repeatTag answers a Resync.
-func (d *driver) repeatTag(f *flow, flags tag.Flags) {
+func (d *netLayer) repeatTag(f *flow, flags tag.Flags) {
 	if f.socket == 0 {
 		return
 	}

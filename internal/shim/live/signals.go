@@ -16,9 +16,9 @@ func (p *poller) collectSignals() {
 	}
 }
 
-// noteBrokenPipe is told of a call that another thread made. Linux sent its SIGPIPE to that thread alone,
+// noteBrokenPipe is called for a call that another thread made. Linux sent its SIGPIPE to that thread alone,
 // where it is blocked and nothing reads it.
-func (d *driver) noteBrokenPipe(x *exchange, result int64) {
+func (d *fileLayer) noteBrokenPipe(x *exchange, result int64) {
 	if result == -kernel.EPIPE && flagsOf(x)&kernel.MsgNoSignal == 0 {
 		d.poller.collectSignals() // if it was this thread after all, the signal must not come twice
 		changeCaught(1<<(kernel.SigPipe-1), 0)
@@ -37,7 +37,7 @@ func changeCaught(set, unset uint64) {
 func signalled() bool { return kernel.Load(&port.TheControl().Caught) != 0 }
 
 // takeSignal makes r a Signal, if one has come and no Wakeups are ahead of it.
-func (d *driver) takeSignal(r *abi.Record) bool {
+func (d *fileLayer) takeSignal(r *abi.Record) bool {
 	caught := kernel.Load(&port.TheControl().Caught)
 	if caught == 0 || d.poller.count > 0 {
 		return false

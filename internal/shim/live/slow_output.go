@@ -24,7 +24,7 @@ type printJob struct {
 }
 
 // streamOf is 0 for a descriptor of stdout, and 1 for one of stderr.
-func (d *driver) streamOf(fd int32) uint8 {
+func (d *fileLayer) streamOf(fd int32) uint8 {
 	if fd == 1 || fd == 2 {
 		return uint8(fd - 1)
 	}
@@ -32,7 +32,7 @@ func (d *driver) streamOf(fd int32) uint8 {
 }
 
 // hasSlowPrint reports whether a slow print has been started on fd's stream, or on its file.
-func (d *driver) hasSlowPrint(fd int32, stream uint8) bool {
+func (d *fileLayer) hasSlowPrint(fd int32, stream uint8) bool {
 	if d.prints.count == 0 || ring().Slow[stream].Started != 0 {
 		return d.prints.count != 0
 	}
@@ -43,7 +43,7 @@ func (d *driver) hasSlowPrint(fd int32, stream uint8) bool {
 }
 
 // queuePrint makes x a job if its file has a slow print, and reports whether it did.
-func (d *driver) queuePrint(x *exchange) bool {
+func (d *fileLayer) queuePrint(x *exchange) bool {
 	if !d.hasSlowPrint(x.record.FD, d.streamOf(x.record.FD)) {
 		return false
 	}
@@ -60,7 +60,7 @@ func (d *driver) queuePrint(x *exchange) bool {
 	return false
 }
 
-func (d *driver) printOutOfTurn() {
+func (d *fileLayer) printOutOfTurn() {
 	var cause kernel.Text
 	cause.Add("the process printed during a slow write to the same file, and could not wait for its turn")
 	d.lose(&cause)
@@ -68,7 +68,7 @@ func (d *driver) printOutOfTurn() {
 }
 
 // collectPrintEarly waits for job n, and records it. The job keeps its number, and has its Wakeup as usual.
-func (d *driver) collectPrintEarly(x *exchange, n int64) {
+func (d *netLayer) collectPrintEarly(x *exchange, n int64) {
 	w, wk := &d.workers, workerAt(n)
 	if w.state[n].print.queued { // behind a later print, since dup2 has given its descriptor another file
 		d.printOutOfTurn()
@@ -85,21 +85,21 @@ func (d *driver) collectPrintEarly(x *exchange, n int64) {
 }
 
 // recordPrint records the end of job n.
-func (d *driver) recordPrint(x *exchange, n int64) {
+func (d *fileLayer) recordPrint(x *exchange, n int64) {
 	d.notePrintRecorded(n)
 	d.record(x)
 	d.endPrint(n)
 }
 
 // notePrintRecorded tells the agent that the next record is that of job n, if that has been announced.
-func (d *driver) notePrintRecorded(n int64) {
+func (d *fileLayer) notePrintRecorded(n int64) {
 	if job := &d.workers.state[n].print; job.turn != 0 && !job.queued {
 		ring().SlowWrites[job.stream].To = d.log.head
 	}
 }
 
 // awaitJob keeps every goroutine waiting until job n is done.
-func (d *driver) awaitJob(n int64) {
+func (d *fileLayer) awaitJob(n int64) {
 	for kernel.Load(&workerAt(n).job.State) != kernel.JobDone {
 		kernel.Sleep(standbyPeriod)
 	}
@@ -110,7 +110,7 @@ func (d *driver) awaitJob(n int64) {
 
 // printGuarded records a write to a file and makes it, while the standby watches. If the write blocks, its
 // record is amended to Pending. It reports false, and does nothing, if the asker cannot wait for a job.
-func (d *driver) printGuarded(x *exchange) bool {
+func (d *fileLayer) printGuarded(x *exchange) bool {
 	if !agentChecksPrints() || ring().Slow[d.streamOf(x.record.FD)].Started != 0 {
 		return false
 	}
@@ -135,7 +135,7 @@ func agentChecksPrints() bool {
 }
 
 // amendPrint is amendToJob for a write of output to a file.
-func (d *driver) amendPrint(x *exchange, n int64) bool {
+func (d *fileLayer) amendPrint(x *exchange, n int64) bool {
 	d.addPrint(x, n)
 	workerAt(n).write.From = d.log.head + 1 // until it is amended, the last record is this write's
 	d.announcePrint(n)
@@ -182,7 +182,7 @@ func sleeps(thread int64) bool {
 }
 
 // addPrint notes that job n prints what x does.
-func (d *driver) addPrint(x *exchange, n int64) {
+func (d *fileLayer) addPrint(x *exchange, n int64) {
 	p, fd, slow := &d.prints, x.record.FD, &workerAt(n).print
 	p.count, p.turns = p.count+1, p.turns+1
 	d.workers.state[n].print = printJob{turn: p.turns, fd: fd, stream: d.streamOf(fd)}
@@ -196,7 +196,7 @@ func (d *driver) addPrint(x *exchange, n int64) {
 }
 
 // announcePrint tells the agent that job n may reach its file from now on. See abi.Ring.Slow.
-func (d *driver) announcePrint(n int64) {
+func (d *fileLayer) announcePrint(n int64) {
 	job := &d.workers.state[n].print
 	var stat kernel.Stat
 	kernel.Call3(kernel.SysFstat, uintptr(job.fd), kernel.Addr(&stat), 0)
@@ -207,8 +207,8 @@ func (d *driver) announcePrint(n int64) {
 	kernel.Swap(&slow.Started, 0, 1)
 }
 
-// endPrint comes once job n has its last record. It starts the writes whose turn has come.
-func (d *driver) endPrint(n int64) {
+// endPrint is called once job n has its last record. It starts the writes whose turn has come.
+func (d *fileLayer) endPrint(n int64) {
 	p, w := &d.prints, &d.workers
 	if job := &w.state[n].print; !job.queued {
 		ring().Slow[job.stream].Started = 0

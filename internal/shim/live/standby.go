@@ -40,14 +40,14 @@ const (
 )
 
 // runGuarded answers a call that is usually quick, and lets other goroutines run if it is not.
-func (d *driver) runGuarded(x *exchange) {
+func (d *fileLayer) runGuarded(x *exchange) {
 	if !d.guardEffect(x) && !d.guard(x) {
 		d.runEffect(x)
 	}
 }
 
 // guard is runGuarded, but reports false and does nothing if the asker cannot wait for a job.
-func (d *driver) guard(x *exchange) bool {
+func (d *fileLayer) guard(x *exchange) bool {
 	s, w := &d.standby, &d.workers
 	switch {
 	case !d.begun:
@@ -154,7 +154,7 @@ func standBy() {
 
 // handBack acts once the process's first thread is back from its call. That thread repeats the changes
 // of identity that it has missed, and takes its place again unless Go is running on other threads too.
-func (d *driver) handBack() {
+func (d *fileLayer) handBack() {
 	s := &d.standby
 	if !s.away || s.forGood || s.awayJob >= 0 && kernel.Load(&workerAt(s.awayJob).job.State) != kernel.JobDone {
 		return
@@ -175,7 +175,7 @@ func (d *driver) handBack() {
 }
 
 // threadCall answers gettid or tgkill, in which a standby stands for the first thread.
-func (d *driver) threadCall(x *exchange) {
+func (d *fileLayer) threadCall(x *exchange) {
 	if st := &d.stage; (d.standby.away || d.standby.home != 0) && x.seat == 0 {
 		switch {
 		case x.call.Op == sysGettid && x.call.Lock == port.LockedToFirst:
@@ -220,7 +220,7 @@ func (s *standby) countCPU() {
 
 // changedIdentity follows a call that has changed the rights of the thread that runs Go. Linux keeps
 // them for each thread, and no other may go on with rights that the service has given up.
-func (d *driver) changedIdentity(x *exchange) {
+func (d *fileLayer) changedIdentity(x *exchange) {
 	s, w := &d.standby, &d.workers
 	w.retire()
 	s.retire()

@@ -6,7 +6,7 @@ import "reprise.dev/reprise/internal/shim/port"
 type loggedStatements [4093]uint64
 
 // recordStatement takes a part that is marked abi.StatementOf. It is cached each time, since a scan may begin at any frame.
-func (d *driver) recordStatement(c *port.Call) {
+func (d *logLayer) recordStatement(c *port.Call) {
 	const longestCached = 32 << 10 // a host leaves the search of a longer one's executions to a replay
 	if len(c.Body()) <= longestCached {
 		d.cachePart(c)

@@ -20,7 +20,7 @@ type lowWater struct {
 
 // fitsSurely reports whether nothing but the size of its buffer could make a stream take less than a
 // write. room and queued are what socket.room gave.
-func (d *driver) fitsSurely(s *socket, size, room, queued uintptr) bool {
+func (d *netLayer) fitsSurely(s *socket, size, room, queued uintptr) bool {
 	if d.clock.mono < d.channel.unsureUntil {
 		return false
 	}
@@ -55,7 +55,7 @@ func (s *socket) segmentSize() uintptr {
 }
 
 // defaultLowWater is the limit of a socket that has none of its own.
-func (d *driver) defaultLowWater() int64 {
+func (d *netLayer) defaultLowWater() int64 {
 	const recheck = 10_000_000 // µs
 	w := &d.channel.lowWater
 	if d.clock.mono < w.knownUntil {
@@ -82,7 +82,7 @@ func (s *socket) leftOpenBy(result int64, size uintptr) bool {
 
 // disown is settle for a write that a reader may name wrongly. A hole begins with that write, so no
 // sealed window holds it, or depends on it.
-func (d *driver) disown(x *exchange, result int64) {
+func (d *netLayer) disown(x *exchange, result int64) {
 	cause := d.distrustKernel()
 	if d.begun && !d.log.lost {
 		d.log.retract(&x.record, cause.Bytes())
@@ -93,13 +93,13 @@ func (d *driver) disown(x *exchange, result int64) {
 
 // disownDirect is disown for a direct write, which other events may have followed. It stays Unsettled, so the agent
 // marks it Unmade; and the hole begins now, before any bytes take the place of the rest.
-func (d *driver) disownDirect() {
+func (d *netLayer) disownDirect() {
 	cause := d.distrustKernel()
 	d.lose(&cause)
 }
 
 // distrustKernel has tags marked Unsure for a while, and returns the cause of the hole.
-func (d *driver) distrustKernel() (cause kernel.Text) {
+func (d *netLayer) distrustKernel() (cause kernel.Text) {
 	const caution = 600_000_000 // µs
 	d.channel.unsureUntil = d.clock.mono + caution
 	cause.Add("the kernel cut short a write that had room, and its reader may not have heard of that")

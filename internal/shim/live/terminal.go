@@ -16,7 +16,7 @@ func isTerminal(fd int32) bool {
 
 // printToTerminal makes the pipePrint of job n. If the terminal is ready, the line is recorded, and written while
 // the standby watches. Otherwise, or if that write blocks, it is Pending until it ends.
-func (d *driver) printToTerminal(x *exchange, n int64) {
+func (d *fileLayer) printToTerminal(x *exchange, n int64) {
 	p, job := &d.workers.state[n].pipe, &workerAt(n).job
 	p.byWorker = true
 	if !isWritable(p.poll.fd) || !d.mayGuard(x) || !d.standby.start() {

@@ -77,6 +77,10 @@ func opens(x *exchange, prefix string) bool {
 
 // syscallOnItsThread answers a system call on the thread, or the threads, that it belongs on.
 func (d *driver) syscallOnItsThread(x *exchange) {
+	if port.LibraryOnly {
+		d.libraryOnlySyscall(x)
+		return
+	}
 	p, c := &d.threads, x.call
 	switch c.Lock {
 	case port.Unlocked:

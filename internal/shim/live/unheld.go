@@ -6,9 +6,9 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
-// noteUnheld is told of each system call that has been answered. It sets abi.Ring.Unheld once the process has read
+// noteUnheld is called for each system call that has been answered. It sets abi.Ring.Unheld once the process has read
 // from an internet socket whose input no fault can hold: it blocks, or the driver cannot wake whoever polls it.
-func (d *driver) noteUnheld(x *exchange) {
+func (d *fileLayer) noteUnheld(x *exchange) {
 	const reads = port.Takes | port.OnFD
 	r := &x.record
 	if x.shape.Traits&reads != reads || r.Result <= 0 || r.Kind == abi.Pending || !d.begun || ring().Unheld != 0 {

@@ -11,7 +11,7 @@ import (
 
 // runUnlocked chooses between the two, for a call that is usually quick and whose goroutine can park.
 // One that is not modelled keeps the process at the messages level wherever it is made.
-func (d *driver) runUnlocked(x *exchange) {
+func (d *fileLayer) runUnlocked(x *exchange) {
 	suitsWorker := x.shape.Traits&port.Modelled != 0 && !x.call.Direct
 	if !suitsWorker || !d.offload(x) {
 		x.record.Kind, x.record.Result = abi.Pending, port.OwnThread
@@ -31,4 +31,4 @@ func (x *exchange) leaveRawWait() bool {
 }
 
 // waitElsewhere has a call that may wait made outside the driver, and reports whether it could.
-func (d *driver) waitElsewhere(x *exchange) bool { return d.offload(x) || x.leaveRawWait() }
+func (d *fileLayer) waitElsewhere(x *exchange) bool { return d.offload(x) || x.leaveRawWait() }

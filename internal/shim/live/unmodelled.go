@@ -7,7 +7,7 @@ import (
 )
 
 // unmodelled lets a call through as it stands. A replay could not know what it wrote to memory.
-func (d *driver) unmodelled(x *exchange) {
+func (d *netLayer) unmodelled(x *exchange) {
 	c, k := x.call, &d.checkpoints
 	var cause kernel.Text
 	switch {
@@ -30,6 +30,7 @@ func (d *driver) unmodelled(x *exchange) {
 	}
 	if d.mayHideMessage(x) {
 		d.lose(&cause)
+		d.exposeViews()
 		d.abandonCopier()
 	} else {
 		d.fallBack(&cause)
@@ -77,7 +78,7 @@ func (d *driver) unmodelled(x *exchange) {
 }
 
 // mayHideMessage reports whether an unmodelled call may move bytes that the messages level must have, or ends the log.
-func (d *driver) mayHideMessage(x *exchange) bool {
+func (d *netLayer) mayHideMessage(x *exchange) bool {
 	const sysTee, sysVmsplice = 276, 278
 	switch x.call.Op {
 	case kernel.SysExecve, kernel.SysExecveat, sysTee, sysVmsplice, sysIOSetup, sysIOUringSetup:

@@ -14,17 +14,29 @@ type unseen struct {
 	lookAfter int64           // by the monotonic clock
 }
 
-// noteUnseenPeer is called for each read that has no tag.
-func (d *driver) noteUnseenPeer() {
-	const every = 1000 // µs; a process takes longer than this from its claim to its first message
+// unseenEvery is the time between looks, in µs. A process takes longer than this from its claim to its first message.
+const unseenEvery = 1000
+
+// mustLookForUnseenPeer reports whether a look is due at a monotonic time, and no agent is running. It may be called without the lock.
+func (d *logLayer) mustLookForUnseenPeer(now int64) bool {
 	u := &d.unseen
-	if !d.begun || d.early.waiting || d.clock.mono < u.lookAfter {
+	if !d.begun || d.early.waiting || now < u.lookAfter {
+		return false
+	}
+	if d.alive.checks(u.keys) == 0 {
+		return true
+	}
+	u.lookAfter = now + unseenEvery
+	return false
+}
+
+// noteUnseenPeer is called for each read that has no tag.
+func (d *logLayer) noteUnseenPeer() {
+	u := &d.unseen
+	if !d.mustLookForUnseenPeer(d.clock.mono) {
 		return
 	}
-	u.lookAfter = d.clock.mono + every
-	if d.alive.checks(u.keys) != 0 {
-		return
-	}
+	u.lookAfter = d.clock.mono + unseenEvery
 	tag := int64(-1)
 	for _, key := range u.keys {
 		tag = max(tag, d.alive.find(key.Unmarked(), 0, abi.ClaimTags))
@@ -39,7 +51,7 @@ func (d *driver) noteUnseenPeer() {
 }
 
 // findSuccessor returns the tag, from first up to end, of an ended process whose descendant has a claim, or -1.
-func (d *driver) findSuccessor(first, end int64, depth int) int64 {
+func (d *logLayer) findSuccessor(first, end int64, depth int) int64 {
 	tag := d.alive.find(host().Successors, first, end)
 	switch {
 	case tag < 0 || tag != abi.ClaimTag(d.log.process) && d.alive.find(host().Claims[1], tag, tag+1) < 0:
@@ -71,7 +83,7 @@ func (c *claim) search(start, length int64) kernel.ReadLock {
 }
 
 // noteOther is noteUnrecorded for another process.
-func (d *driver) noteOther(tag, pid int64) {
+func (d *logLayer) noteOther(tag, pid int64) {
 	fd := kernel.Open(d.folder, abi.UnrecordedFile, kernel.OWriteOnly)
 	var stat kernel.Stat
 	if kernel.Call3(kernel.SysFstat, uintptr(fd), kernel.Addr(&stat), 0) == 0 && stat.Links == 1 && stat.Size == 0 &&
@@ -83,7 +95,7 @@ func (d *driver) noteOther(tag, pid int64) {
 
 // isOwnUsersOrphan checks a claim where only some users may make a hole, since anyone can take a lock. This
 // process knows only that its own user may. Root does not count, since a stranger's setuid program looks like its.
-func (d *driver) isOwnUsersOrphan(tag, pid int64) bool {
+func (d *logLayer) isOwnUsersOrphan(tag, pid int64) bool {
 	var path kernel.Text
 	var stat kernel.Stat
 	path.Add("/proc/")

@@ -11,7 +11,7 @@ import (
 //
 // It reports false, and does nothing, where a copy of the memory is quick or the only safe way. With a copy
 // the process need not wait for the exec. If pidfd is not 0, the kernel writes a descriptor there, which is kept.
-func (d *driver) lendMemory(op abi.Op, flags uintptr, args *[6]uintptr, pidfd uintptr) (result int64, ok bool) {
+func (d *fileLayer) lendMemory(op abi.Op, flags uintptr, args *[6]uintptr, pidfd uintptr) (result int64, ok bool) {
 	const shares, driverStack = kernel.CloneVM | kernel.CloneVfork, 64 << 10
 	spans := *kernel.At[port.ChildWrites](d.setup.ChildWrites)
 	size := uint64(driverStack)
@@ -48,10 +48,10 @@ func (d *driver) lendMemory(op abi.Op, flags uintptr, args *[6]uintptr, pidfd ui
 
 // becomeChild runs in a new child. That has no other thread to release a lock, and a fork lacks the ring and
 // the driver's tables. So from here on, both the runtime and the driver only pass its calls on.
-func (d *driver) becomeChild() { d.forked, port.TheControl().Child = true, 1 }
+func (d *logLayer) becomeChild() { d.forked, port.TheControl().Child = true, 1 }
 
 // clone3 starts a child for a call that is not modelled, so its arguments are in Go's memory.
-func (d *driver) clone3(c *port.Call) int64 {
+func (d *fileLayer) clone3(c *port.Call) int64 {
 	args := kernel.At[struct{ flags, pidfd, _, _, _, stack uintptr }](c.Args[0])
 	pidfd := args.pidfd
 	if args.flags&kernel.ClonePidfd == 0 {

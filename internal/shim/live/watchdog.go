@@ -68,7 +68,7 @@ func (w *watchdog) remove() {
 	}
 }
 
-// beforeCall comes before each system call of the service. A new seccomp filter may forbid the timer's calls,
+// beforeCall is called before each system call of the service. A new seccomp filter may forbid the timer's calls,
 // even the one that deletes it, and a new action for one of its signals could end the process.
 func (w *watchdog) beforeCall(c *port.Call) {
 	const sysSeccomp, setSeccomp, setFilter, filterMode, sigTrap = 317, 22, 1, 2, 5
@@ -92,7 +92,7 @@ func allowsTimers(f seccompFilter) bool {
 }
 
 // suspend answers OpSuspend. No replay could find the instruction, and no image holds the registers.
-func (d *driver) suspend() {
+func (d *fileLayer) suspend() {
 	var cause kernel.Text
 	cause.Add("a goroutine stayed in assembly for over 0.1 s, and was interrupted so that others could run")
 	d.clock.read()
@@ -101,7 +101,7 @@ func (d *driver) suspend() {
 }
 
 // resume answers OpResume. The goroutine is interrupted again after one interval, unless it polls first.
-func (d *driver) resume() {
+func (d *fileLayer) resume() {
 	d.checkpoints.unshared--
 	d.watchdog.armedAt = 0
 	d.watchdog.arm(port.WatchdogInterval)

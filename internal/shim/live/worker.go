@@ -47,7 +47,7 @@ func (w *workers) load(x *exchange, bell int64) (n int64, ok bool) {
 	}
 	wk := workerAt(n)
 	if n == int64(w.count) {
-		if n == maxWorkers || !mapAside(kernel.Addr(wk), workerSize) {
+		if n == maxWorkers || !mapUninherited(kernel.Addr(wk), workerSize) {
 			return 0, false
 		}
 		wk.job.Bell, wk.job.One = bell, 1
@@ -75,13 +75,17 @@ func (w *workers) free(n int64) bool {
 
 // startJob answers that x is running as the job that is loaded in place n, and reports whether it could.
 // The log says so before the job begins.
-func (d *driver) startJob(x *exchange, n int64) bool {
+func (d *fileLayer) startJob(x *exchange, n int64) bool {
 	w := &d.workers
-	if x.seat == 0 && !w.startThread(n) {
+	if x.seat == 0 && !port.LibraryOnly && !w.startThread(n) {
 		return false
 	}
 	d.recordAsJob(x, n, 0)
-	if x.seat != 0 {
+	switch {
+	case port.LibraryOnly:
+		x.call.Thread = kernel.Addr(&workerAt(n).job)
+		return true
+	case x.seat != 0:
 		kernel.At[kernel.Seat](x.seat).Work(&workerAt(n).job)
 		return true
 	}

@@ -2,267 +2,278 @@ package live
 
 import (
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/filemap"
 	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/shim/port"
 )
 
-// The runtime keeps a copy of a read-only mapping of a file that the process has locked. A lock is only advice,
-// so the driver tells the runtime, with its next input, of a change that another process makes; and the process
-// falls back. Fanotify reports writes, and says whose they are. The file's time of modification also shows stores
-// through a mapping, and is there where fanotify is forbidden. A change that neither shows, as a store on tmpfs
-// may not, still reaches the service, and its replay then diverges.
+// writers watches for other processes that change a mapped file, at each poll and after each input. While a file
+// is doubted, the process is at the messages level.
+//
+// Fanotify reports writes, and says whose they are. The file's time of modification also shows stores through a
+// mapping, and is there where fanotify is forbidden. Where that time says nothing, see sole.go.
 type writers struct {
-	group       int64   // fanotify's descriptor; 0 until it is needed, and negative if it cannot be had
-	overwritten bool    // the runtime has yet to be told
-	unlisted    bool    // some copy did not fit in files
-	touching    int     // how many calls that set a file's times have yet to be collected
-	copied      uintptr // how many bytes of copies there are
-	era         uint32  // rises when a file is added
+	group    int64  // fanotify's descriptor; 0 until it is needed, and negative if it cannot be had
+	opens    int64  // inotify's, likewise
+	touching int    // how many calls that set a file's times have yet to be collected
+	doubted  int    // how many files are
+	sole     int    // how many must be open in this process alone
+	given    uint64 // the count of givenFiles, when it was last looked at
+	foreign  bool   // some view is not followed
+	news     bool   // the process has yet to fall back, for cause
+	cause    kernel.Text
+
 	count, next int
-	files       [1024]watchedFile
+	files       [1 << 14]watchedFile
 }
 
-// A watchedFile is that of one copy.
+// A watchedFile is one that has a view.
 type watchedFile struct {
-	start, end    uintptr
-	offset        uintptr // in the file, of start
-	fd            uintptr // the service's, which it may close
-	device, inode uint64
-	modified      kernel.Timespec
-	timed         bool // its time changes only during a write; a server sets it again later
-	inMemory      bool // it is on tmpfs
-}
-
-// A mapped says whether a descriptor is of a watchedFile.
-type mapped struct {
-	era uint32 // of the answer
-	is  bool
+	id       abi.FileID
+	fd       int64 // the service's, or once that is closed, one of the driver's that is only a path
+	modified kernel.Timespec
+	changing int  // how many calls of this process may be changing it
+	written  bool // another process has changed it, so it is doubted until it is unmapped
+	reviewed bool // no call has changed its views since reviewWatches
+	soleUse
 }
 
 const (
 	sysFanotifyInit, sysFanotifyMark = 300, 301
 
-	markAdd, markRemove, markFlush = 0x1, 0x2, 0x80
-
-	onModify, onCloseWrite = 0x2, 0x8
+	markAdd, markRemove, onModify = 0x1, 0x2, 0x2
 )
 
-// watchWriters begins to watch the file behind a copy.
-func (d *driver) watchWriters(start, size, fd, offset uintptr) {
-	const tmpfs = 0x01021994
-	w := &d.writers
-	if w.group == 0 {
-		d.openWriters()
-	}
-	var fs [15]int64
-	kernel.Call3(kernel.SysFstatfs, fd, kernel.Addr(&fs), 0)
-	f, events := watchedFile{start: start, end: start + size, offset: offset, fd: fd}, uintptr(onModify)
-	switch fs[0] {
-	case 0xef53, 0x58465342, 0x9123683e, 0xf2f52010, tmpfs, 0x794c7630: // ext4, XFS, Btrfs, F2FS, and overlay
-		f.timed = true
-	}
-	if f.inMemory = fs[0] == tmpfs; f.inMemory {
-		events |= onCloseWrite // a store there may set no time
-	}
-	w.copied += size
-	if w.group > 0 {
-		kernel.Call(sysFanotifyMark, uintptr(w.group), markAdd, events, fd, 0, 0)
-	}
-	var stat kernel.Stat
-	if w.count == len(w.files) || kernel.Call3(kernel.SysFstat, fd, kernel.Addr(&stat), 0) != 0 {
-		w.unlisted = true
-		return
-	}
-	f.device, f.inode, f.modified = stat.Dev, stat.Inode, stat.Modified
-	w.files[w.count] = f
-	w.count, w.era = w.count+1, w.era+1
-}
-
-// unwatch is told that part of a copy is gone.
-func (w *writers) unwatch(start, end uintptr) {
-	for i := w.count - 1; i >= 0; i-- {
-		switch f := &w.files[i]; {
-		case start <= f.start && f.end <= end:
-			gone := *f
-			w.count--
-			*f = w.files[w.count]
-			w.unmark(&gone)
-		case start <= f.start && f.start < end:
-			f.start, f.offset = end, f.offset+end-f.start
-		case start < f.end && f.end <= end:
-			f.end = start
-		}
-	}
-	if w.copied -= end - start; w.copied > 0 {
-		return
-	}
-	if w.group > 0 {
-		kernel.Call(sysFanotifyMark, uintptr(w.group), markFlush, 0, 0, 0, 0)
-		w.read()
-	}
-	w.overwritten, w.unlisted, port.TheControl().Overwritten = false, false, false // a later copy is read afresh
-}
-
-// unmark ends the reports on a file, unless it has another copy.
-func (w *writers) unmark(gone *watchedFile) {
-	var stat kernel.Stat
-	if w.group <= 0 || w.unlisted || !gone.is(gone.fd, &stat) {
-		return
-	}
+func (w *writers) find(id abi.FileID) *watchedFile {
 	for i := range w.count {
-		if w.files[i].matches(&stat) {
-			return
-		}
-	}
-	kernel.Call(sysFanotifyMark, uintptr(w.group), markRemove, onModify|onCloseWrite, gone.fd, 0, 0)
-}
-
-// checkSome checks every file; or with many copies, a few in turn. It reports whether one of those is in memory.
-func (d *driver) checkSome() (inMemory bool) {
-	const most = 16
-	w := &d.writers
-	for range min(w.count, most) {
-		w.next = (w.next + 1) % w.count
-		d.check(&w.files[w.next])
-		inMemory = inMemory || w.files[w.next].inMemory
-	}
-	return inMemory
-}
-
-// afterInput comes after each system call. One that brings in bytes may tell of a change that no poll has seen.
-func (d *driver) afterInput(x *exchange) {
-	w := &d.writers
-	if w.count == 0 || x.record.Kind == abi.Pending || x.record.Result < 0 || x.shape.Traits&port.Takes == 0 && x.pieces.size == 0 {
-		return
-	}
-	if d.checkSome() {
-		w.read()
-	}
-	if w.overwritten {
-		port.TheControl().Overwritten = true
-	}
-}
-
-// lookForWriters is part of each poll.
-func (d *driver) lookForWriters() {
-	w, p := &d.writers, &d.poller
-	d.checkSome()
-	if w.overwritten && !p.full() {
-		w.overwritten, p.wakeups[p.count] = false, abi.Overwritten
-		p.count++
-	}
-}
-
-// check notes a change to a file, unless a call of this process may be making it.
-func (d *driver) check(f *watchedFile) {
-	if !f.changed() || d.writers.touching > 0 {
-		return
-	}
-	var stat kernel.Stat
-	for fd := range uintptr(d.highest) + 1 {
-		if d.files[fd].changing > 0 && f.is(fd, &stat) {
-			return
-		}
-	}
-	d.writers.overwritten = true
-}
-
-// changed reports whether the file has been modified since it was last asked.
-func (f *watchedFile) changed() bool {
-	var stat kernel.Stat
-	if !f.timed || !f.is(f.fd, &stat) || stat.Modified == f.modified {
-		return false
-	}
-	f.modified = stat.Modified
-	return true
-}
-
-func (f *watchedFile) is(fd uintptr, stat *kernel.Stat) bool {
-	return kernel.Call3(kernel.SysFstat, fd, kernel.Addr(stat), 0) == 0 && f.matches(stat)
-}
-
-func (f *watchedFile) matches(stat *kernel.Stat) bool {
-	return stat.Dev == f.device && stat.Inode == f.inode
-}
-
-// changedBy returns the entry of the descriptor that a call writes to, if the runtime follows such calls.
-func (d *driver) changedBy(c *port.Call) *file {
-	switch c.Op {
-	case kernel.SysWrite, kernel.SysWritev, kernel.SysPwrite, kernel.SysPwritev, kernel.SysFtruncate, kernel.SysFallocate:
-		if fd := c.Args[0]; fd < maxFiles && d.files[fd].socket == 0 {
-			return &d.files[fd]
+		if w.files[i].id == id {
+			return &w.files[i]
 		}
 	}
 	return nil
 }
 
-// beforeChange comes before each system call, so that a write of this process hides no earlier one.
-func (d *driver) beforeChange(c *port.Call) {
-	var stat kernel.Stat
-	if f := d.changedBy(c); f == nil || !d.isMapped(c.Args[0], &stat) {
-		return
+// watchWriters is called for a new view. It reports false if another process may have stored to a page that has not been
+// written back since. Linux sets no time for a further store to such a page.
+func (d *fileLayer) watchWriters(id abi.FileID, fd int64, stores bool) (clean bool) {
+	w := &d.writers
+	f := w.find(id)
+	if f != nil {
+		if stores && !f.sole {
+			d.dropPath(f)
+			f.fd = fd
+			d.requireSoleUse(f)
+		}
+		return true
 	}
+	if w.group == 0 {
+		d.openWriters()
+	}
+	f = &w.files[w.count]
+	w.count++
+	*f = watchedFile{id: id, fd: fd, reviewed: true}
+	f.given = fd >= maxFiles || !d.files[fd].openedHere
+	w.mark(f, markAdd)
+	f.changed()
+	if stores || !timesShowStores(fd) {
+		d.requireSoleUse(f)
+		return true
+	}
+	return f.leases()
+}
+
+// timesShowStores reports whether a file's system sets its time when any process changes it, and only then.
+func timesShowStores(fd int64) bool {
+	var fs [15]int64
+	kernel.Call3(kernel.SysFstatfs, uintptr(fd), kernel.Addr(&fs), 0)
+	switch fs[0] {
+	case 0xef53, 0x58465342, 0x9123683e, 0xf2f52010, 0x794c7630, 0x73717368, 0xe0f5e1e2: // ext4, XFS, Btrfs, F2FS, overlay, SquashFS and EROFS
+		return true
+	}
+	return false
+}
+
+// link is a path that leads to f's file, whatever has become of its name.
+func (f *watchedFile) link() (t kernel.Text) {
+	t.Add("/proc/thread-self/fd/")
+	t.AddDecimal(uint64(f.fd))
+	return t
+}
+
+func (w *writers) mark(f *watchedFile, action uintptr) {
+	if link := f.link(); w.group > 0 {
+		kernel.Call(sysFanotifyMark, uintptr(w.group), action, onModify, 0, link.C(), 0)
+	}
+}
+
+// keepWatching is called before the service closes a descriptor. Closing one that is only a path releases no lock.
+func (d *fileLayer) keepWatching(fd int32) {
 	for i := range d.writers.count {
-		if f := &d.writers.files[i]; f.matches(&stat) && f.modified != stat.Modified {
-			d.check(f)
+		if f := &d.writers.files[i]; f.fd == int64(fd) {
+			link := f.link()
+			f.fd = d.keep(link.Open(0, kernel.OPath))
 		}
 	}
 }
 
-// afterChange comes after each system call, and accepts the time that it has given a file.
-func (d *driver) afterChange(x *exchange) {
-	c, pending := x.call, x.record.Kind == abi.Pending
-	w, f := &d.writers, d.changedBy(c)
-	if f == nil {
-		if op := c.Op; op == 132 || op == 235 || op == 261 || op == 280 { // utime and its kin
-			if pending {
-				w.touching++
-			} else if c.Flags&abi.Collect != 0 {
-				w.touching = max(w.touching-1, 0)
-			}
-			for i := range w.count {
-				w.files[i].changed()
-			}
+// dropPath undoes keepWatching.
+func (d *fileLayer) dropPath(f *watchedFile) {
+	if d.owns(uintptr(f.fd)) {
+		d.drop(f.fd)
+	}
+}
+
+// reviewWatches is called after a call has changed or removed views.
+func (d *fileLayer) reviewWatches(t *filemap.Table) {
+	w := &d.writers
+	w.foreign = t.HasForeign()
+	for i := w.count - 1; i >= 0; i-- {
+		f := &w.files[i]
+		if f.reviewed {
+			continue
 		}
-		return
+		f.reviewed = true
+		shown, stores := t.Uses(f.id)
+		if stores && !f.sole {
+			d.requireSoleUse(f)
+		}
+		if shown {
+			continue
+		}
+		d.readWrites()
+		w.mark(f, markRemove)
+		d.endSoleUse(f)
+		d.dropPath(f)
+		w.count--
+		*f = w.files[w.count]
+		w.recount()
 	}
-	if c.Flags&abi.Collect != 0 && f.changing > 0 {
-		f.changing--
-		d.frozen.thaw(c.Asker)
+}
+
+func (w *writers) recount() {
+	w.doubted = 0
+	for i := range w.count {
+		if f := &w.files[i]; f.written || f.shared {
+			w.doubted++
+		}
 	}
-	if pending {
-		f.changing++
-		d.highest = max(d.highest, int32(c.Args[0]))
+}
+
+// doubt is told that f has just become written or shared.
+func (w *writers) doubt(f *watchedFile, why string) {
+	const sysReadlinkat = 267
+	var name [160]byte
+	link := f.link()
+	n := kernel.Call(sysReadlinkat, 0, link.C(), kernel.Addr(&name), uintptr(len(name)), 0, 0)
+	w.news, w.cause = true, kernel.Text{}
+	w.cause.Add(why)
+	if n > 0 {
+		w.cause.Add(": ")
+		w.cause.AddBytes(name[:n])
 	}
+	w.recount()
+}
+
+func (w *writers) noteWritten(f *watchedFile) {
+	if !f.written {
+		f.written = true
+		w.doubt(f, "another process may have changed the file of a mapping")
+	}
+}
+
+// checkWriters is called between an answer and the process's next instruction.
+func (d *fileLayer) checkWriters() {
+	if w := &d.writers; w.news {
+		w.news = false
+		d.fallBackAgain(&w.cause)
+	}
+}
+
+// lookForWriters is part of each poll. With many files, it looks at the times of a few in turn.
+func (d *fileLayer) lookForWriters() {
+	const most = 16
+	w := &d.writers
+	for range min(w.count, most) {
+		w.next = (w.next + 1) % w.count
+		w.check(&w.files[w.next])
+	}
+	d.reviewGiven()
+	d.readOpens(0)
+}
+
+// check notes a change of a file's time, unless this process may be making it.
+func (w *writers) check(f *watchedFile) {
+	if !f.sole && !f.written && f.changed() && f.changing == 0 && w.touching == 0 {
+		w.noteWritten(f)
+	}
+}
+
+// changed reports whether the file may have been modified since it was last asked.
+func (f *watchedFile) changed() bool {
 	var stat kernel.Stat
-	if !d.isMapped(c.Args[0], &stat) {
-		return
+	before := f.modified
+	id := identify(f.fd, &stat)
+	f.modified = stat.Modified
+	return id != f.id || f.modified != before
+}
+
+// identify describes a descriptor's file, and returns its id, or 0 if it is not a regular file.
+func identify(fd int64, stat *kernel.Stat) abi.FileID {
+	if kernel.Call3(kernel.SysFstat, uintptr(fd), kernel.Addr(stat), 0) != 0 || stat.Mode&kernel.ModeFormat != kernel.ModeRegular {
+		return 0
 	}
-	for i := range w.count {
-		switch file := &w.files[i]; {
-		case !file.matches(&stat):
-		case !pending:
-			file.modified = stat.Modified
-		case c.Op == kernel.SysPwrite || c.Op == kernel.SysPwritev:
-			d.freeze(x, file)
+	return abi.FileIDOf(stat.Dev, stat.Inode)
+}
+
+// beginChange looks at the file's time, so that a write of this process hides no earlier one.
+func (d *fileLayer) beginChange(id abi.FileID) {
+	if f := d.writers.find(id); f != nil {
+		d.writers.check(f)
+		f.changing++
+	}
+}
+
+// endChange accepts the time that this process has given a file.
+func (d *fileLayer) endChange(id abi.FileID) {
+	if f := d.writers.find(id); f != nil {
+		f.changed()
+		f.changing = max(f.changing-1, 0)
+	}
+}
+
+// beforeCall and afterCall surround each system call.
+func (d *fileLayer) beforeCall(c *port.Call) {
+	if port.Opens(c) && c.Flags&abi.Collect == 0 {
+		d.readOpens(0)
+	}
+}
+
+func (d *fileLayer) afterCall(x *exchange) {
+	w, c, r := &d.writers, x.call, &x.record
+	pending := r.Kind == abi.Pending
+	d.fileChanges.note(x)
+	setsTimes := c.Op == 132 || c.Op == 235 || c.Op == 261 || c.Op == 280 // utime and its kin
+	switch {
+	case !setsTimes && !port.TruncatesByName(c):
+	case pending:
+		w.touching++
+	case c.Flags&abi.Collect != 0:
+		w.touching = max(w.touching-1, 0)
+	}
+	switch {
+	case port.Opens(c):
+		d.noteOwnOpen(x)
+	case w.count == 0 || pending || r.Result < 0 || d.forked:
+	case setsTimes:
+		for i := range w.count {
+			w.files[i].changed()
 		}
+	case x.shape.Traits&port.Takes != 0 || x.pieces.size > 0: // it may tell of a change that no poll has seen
+		d.lookForWriters()
 	}
 }
 
-// isMapped reports whether a descriptor's file is watched, and if so fills in stat. For others it asks the kernel once.
-func (d *driver) isMapped(fd uintptr, stat *kernel.Stat) bool {
-	w, m := &d.writers, &d.files[fd].mapped
-	if w.count == 0 || m.era == w.era && !m.is || kernel.Call3(kernel.SysFstat, fd, kernel.Addr(stat), 0) != 0 {
-		return false
-	}
-	*m = mapped{era: w.era}
-	for i := range w.count {
-		m.is = m.is || w.files[i].matches(stat)
-	}
-	return m.is
-}
-
-func (d *driver) openWriters() {
+func (d *fileLayer) openWriters() {
 	w, p := &d.writers, &d.poller
 	// Reports by file handle need no privilege. The usual seccomp filters forbid fanotify, and may kill for it.
 	const closeOnExec, nonblock, byHandle = 0x1, 0x2, 0x200
@@ -276,22 +287,33 @@ func (d *driver) openWriters() {
 	}
 }
 
-// read takes the kernel's reports. That of a full queue has no process, and so counts as another's.
-func (w *writers) read() {
+// readWrites takes fanotify's reports. That of a full queue has no process, and so counts as another's.
+func (d *fileLayer) readWrites() {
 	type report struct {
 		size, _ uint32
 		_       uint64
 		_, pid  int32
 	}
 	var buffer [512]uint64
+	w := &d.writers
 	n := kernel.Read(w.group, kernel.BytesOf(&buffer))
-	if n <= 0 {
-		return
-	}
-	self := kernel.Call3(kernel.SysGetpid, 0, 0, 0)
+	self, foreign := kernel.Call3(kernel.SysGetpid, 0, 0, 0), false
 	for at := int64(0); at < n; {
 		r := kernel.At[report](kernel.Addr(&buffer) + uintptr(at))
-		w.overwritten = w.overwritten || int64(r.pid) != self
+		foreign = foreign || int64(r.pid) != self
 		at += int64(r.size)
+	}
+	if !foreign {
+		return
+	}
+	// Only a file's time says which was written. If none does, it may have been any.
+	for i := range w.count {
+		w.check(&w.files[i])
+	}
+	if w.doubted > 0 {
+		return
+	}
+	for i := range w.count {
+		w.noteWritten(&w.files[i])
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/shim/port"
 )
 
@@ -18,21 +19,20 @@ func TestTimesThatAJobOfTheProcessSetsAreNoChange(t *testing.T) {
 	}
 	defer f.Close()
 	d := new(driver)
-	d.writers.group = -1
-	d.watchWriters(0, abi.PageSize, f.Fd(), 0)
-	d.writers.files[0].timed = true // on any file system
+	w := &d.writers
+	w.count, w.files[0] = 1, watchedFile{id: identify(int64(f.Fd()), new(kernel.Stat)), fd: int64(f.Fd())}
 	seenAsChange := func(seconds int64) bool {
 		if err := os.Chtimes(f.Name(), time.Time{}, time.Unix(seconds, 0)); err != nil {
 			t.Fatal(err)
 		}
-		d.checkSome()
-		return d.writers.overwritten
+		d.lookForWriters()
+		return w.doubted > 0
 	}
-	d.afterChange(&exchange{call: &port.Call{Op: syscall.SYS_UTIMENSAT}, record: abi.Record{Kind: abi.Pending}})
+	d.afterCall(&exchange{call: &port.Call{Op: syscall.SYS_UTIMENSAT}, record: abi.Record{Kind: abi.Pending}})
 	if seenAsChange(1) {
 		t.Error("the job was taken for another process")
 	}
-	d.afterChange(&exchange{call: &port.Call{Op: syscall.SYS_UTIMENSAT, Flags: abi.Collect}})
+	d.afterCall(&exchange{call: &port.Call{Op: syscall.SYS_UTIMENSAT, Flags: abi.Collect}})
 	if !seenAsChange(2) {
 		t.Error("a change after the job was missed")
 	}

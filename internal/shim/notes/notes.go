@@ -39,9 +39,6 @@ const (
 // TheQueue is the process's Queue.
 func TheQueue() *Queue { return kernel.At[Queue](queueAt) }
 
-// Add appends a note, if the queue is open. It uses no stack and never waits, so it may be called from anywhere.
-func Add(kind abi.NoteKind, goroutine, object, other uint64, site abi.Site)
-
 // Open has the queue take notes. The capacity is a power of two, and is the same each time.
 func (q *Queue) Open(capacity uint64) { q.mask, q.open = capacity-1, 1 }
 

@@ -2,7 +2,7 @@ package overload
 
 import "testing"
 
-const ms, second, patience = 1000, 1_000_000, 500_000
+const ms, second, outgrowAfter = 1000, 1_000_000, 500_000
 
 // A load is some time that is alike throughout.
 type load struct {
@@ -13,6 +13,8 @@ type load struct {
 	late      int64 // requests in ten seconds
 	piling    int64 // new goroutines a second
 	dialling  int64 // new connections a second
+	draining  int64 // fewer that wait, each second
+	stalls    bool  // the thread wakes late
 }
 
 // A process runs loads past a gauge, a millisecond at a time, as the live driver would.
@@ -38,7 +40,10 @@ func (p *process) run(l load) {
 		}
 		waiting := int64(0)
 		if p.Spread == 0 {
-			waiting = l.waiting
+			waiting = l.waiting - t*l.draining/second
+			if l.stalls {
+				p.Overslept(p.now, l.lasts)
+			}
 			p.Alive(p.alive)
 			p.Late((t+ms)*l.late/(10*second) - t*l.late/(10*second))
 			if l.idle > 0 {
@@ -46,7 +51,7 @@ func (p *process) run(l load) {
 			}
 		}
 		if p.Look(p.now, waiting) {
-			p.Judge(p.cpu, patience)
+			p.Judge(p.cpu, outgrowAfter)
 		}
 		if (before == 0) != (p.Spread == 0) {
 			p.changes++
@@ -77,6 +82,7 @@ func TestAProcessLeavesItsThreadWhenItsOwnWorkQueues(t *testing.T) {
 		"one in twenty late, at a tenth":    {load{cpu: 10, idle: 90, waiting: 1, reads: 10, late: 5}, LateRequests, 20 * second},
 		"short handlers, flat out":          {swamped, SlowQueue, 550 * ms},
 		"a hundred callers that compute":    {load{cpu: 99, waiting: 100, reads: 10, late: 1000}, LateRequests, 700 * ms},
+		"fifty callers":                     {load{cpu: 99, waiting: 50, reads: 20_000}, SlowQueue, 550 * ms},
 		"a pile behind one worker":          {load{cpu: 99, waiting: 4, reads: 10_000, piling: 2000}, SlowQueue, 550 * ms},
 		"three callers":                     {load{cpu: 99, waiting: 3, reads: 20_000}, FullCore, 3100 * ms},
 		"starved, and never catching up":    {load{cpu: 40, waiting: 200, reads: 5000}, NoProgress, 10_100 * ms},
@@ -98,9 +104,14 @@ func TestAProcessStaysWhenMoreThreadsWouldNotHelp(t *testing.T) {
 		"a batch, with a connection":     {{lasts: second, cpu: 99, waiting: 8, reads: 2}},
 		"under one in a hundred late":    {{lasts: second, cpu: 50, idle: 50, waiting: 2, reads: 1000, late: 50}},
 		"late now and then, nearly idle": {{lasts: 10 * second, cpu: 3, idle: 97, waiting: 1, reads: 10, late: 10}},
-		"short bursts":                   {lasting(swamped, 400*ms), lasting(light, 100*ms)},
-		"starved, and keeping up":        {{lasts: 45 * ms, cpu: 6, waiting: 30, reads: 600}, {lasts: 5 * ms, idle: 100, waiting: 1}},
-		"starved for seconds at a time":  {{lasts: 9 * second, cpu: 40, waiting: 200, reads: 5000}, lasting(light, 100*ms)},
+		"bursts of fifty callers":        {{lasts: 400 * ms, cpu: 99, waiting: 50, reads: 20_000}, lasting(light, 100*ms)},
+		"bursts that peak late": {
+			{lasts: 35 * ms, cpu: 99, waiting: 2, draining: -3000, reads: 2000}, {lasts: 50 * ms, cpu: 99, waiting: 30, reads: 500}, lasting(light, 501*ms),
+		},
+		"backlogs that drain":           {{lasts: 300 * ms, cpu: 99, waiting: 3000, draining: 10_000, reads: 20_000}, lasting(light, 100*ms)},
+		"long bursts after stalls":      {{lasts: 30 * ms, stalls: true}, lasting(swamped, 400*ms), lasting(light, 100*ms)},
+		"starved, and keeping up":       {{lasts: 45 * ms, cpu: 6, waiting: 30, reads: 600}, {lasts: 5 * ms, idle: 100, waiting: 1}},
+		"starved for seconds at a time": {{lasts: 9 * second, cpu: 40, waiting: 200, reads: 5000}, lasting(light, 100*ms)},
 		"late only because it is starved": {
 			{lasts: second, cpu: 15, idle: 40, waiting: 2, reads: 50, late: 50},
 		},
@@ -127,6 +138,7 @@ func TestAProcessStaysWhenMoreThreadsWouldNotHelp(t *testing.T) {
 func TestAMomentWithoutTheCoreDoesNotBeginTheCountAgain(t *testing.T) {
 	p, robbed := newProcess(), lasting(swamped, 20*ms)
 	robbed.cpu = 10
+	p.run(light)
 	for range 3 {
 		p.run(lasting(swamped, 180*ms))
 		p.run(robbed)
@@ -149,6 +161,7 @@ func TestAProcessReturnsOnceItFits(t *testing.T) {
 		"less traffic, and a hog": {[]load{{lasts: 4 * second, cpu: 120, reads: 1000}}, true},
 	} {
 		p := newProcess()
+		p.run(light)
 		p.run(lasting(swamped, 600*ms))
 		for _, l := range c.loads {
 			p.run(l)

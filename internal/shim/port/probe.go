@@ -9,7 +9,8 @@ import (
 // end the process where the kernel only says EFAULT.
 type probe struct {
 	memory *abi.Memory
-	failed bool // some memory was not usable
+	failed bool   // some memory was not usable
+	first  Buffer // the first such
 }
 
 // Mapped returns a live process's abi.Memory, less the ends of the heap, which are only reserved.
@@ -24,12 +25,17 @@ func (p *probe) usable(addr, size uintptr, write bool) bool {
 	if size == 0 || p.holds(abi.Heap, addr, size) || p.holds(abi.Stack, addr, size) || p.holds(abi.Data, addr, size) {
 		return true
 	}
+	if LibraryOnly && InGoMemory(addr, size, write) {
+		return true
+	}
 	if !write && addr >= TextStart && addr+size > addr && uint64(addr+size) <= p.memory[abi.Data].Start {
 		return true
 	}
 	// Linux before 5.14 refuses this advice for any address.
-	ok := addr >= abi.PageSize && (populate(addr, size, write) || !populate(TextStart, 1, false) && touch(addr, size, write))
-	p.failed = p.failed || !ok
+	ok := addr >= abi.PageSize && (Populate(addr, size, write) || !Populate(abi.DriverBase, 1, false) && touch(addr, size, write))
+	if !ok && !p.failed {
+		p.failed, p.first = true, Buffer{Addr: addr, Size: size, Out: write}
+	}
 	return ok
 }
 
@@ -44,8 +50,8 @@ func (p *probe) holds(extent int, addr, size uintptr) bool {
 	return e.Start <= uint64(addr) && uint64(addr) < e.End && uint64(size) <= e.End-uint64(addr)
 }
 
-// populate has the kernel fault pages in as an access would, and reports whether it could.
-func populate(addr, size uintptr, write bool) bool {
+// Populate has the kernel fault pages in as an access would, and reports whether it could.
+func Populate(addr, size uintptr, write bool) bool {
 	advice := uintptr(kernel.MadvPopulateRead)
 	if write {
 		advice = kernel.MadvPopulateWrite

@@ -16,6 +16,8 @@ type Shape struct {
 	Direct bool    // set by the driver: the payload's alignment may matter, as it does with O_DIRECT
 	Wild   bool    // an argument points at memory that the call cannot use; it is then not Modelled
 
+	Unusable Buffer // if Wild, the first such memory
+
 	skip             uintptr // bytes of the first part that earlier questions covered
 	unit             uintptr // bytes of payload for each one of the result
 	payloadArg       int
@@ -77,7 +79,7 @@ func (s *Shape) Describe(c *Call, memory *abi.Memory) {
 	p := probe{memory: memory}
 	s.describe(c, &p)
 	if p.failed {
-		*s = Shape{Traits: s.Traits &^ Modelled, Wild: true}
+		*s = Shape{Traits: s.Traits &^ Modelled, Wild: true, Unusable: p.first}
 	}
 }
 
@@ -207,6 +209,14 @@ func (s *Shape) alignedLike(free uintptr) uintptr {
 		}
 	}
 	return free + (bits-free)%abi.PageSize
+}
+
+// Joined is Gather, but returns the payload itself if that is in one part.
+func (s *Shape) Joined(room []byte) []byte {
+	if s.parts() == 1 {
+		return s.part(0)[:len(room)]
+	}
+	return s.Gather(room)
 }
 
 // Gather copies as much as fits of the payload that the call gives into b, and returns it.

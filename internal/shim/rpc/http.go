@@ -79,7 +79,7 @@ func (s *Stream) SendRequest(u *url.URL, host string, header map[string][]string
 	return m
 }
 
-// DeliverRequest is Deliver for a request. The server must then heed Refusal and Repeat.
+// DeliverRequest is Deliver for a request. The server must then check Refusal and Repeat.
 func (s *Stream) DeliverRequest(ctx context.Context, u *url.URL, host string, header map[string][]string) Message {
 	s.Received(takeTag(header, u.RawQuery))
 	if s == nil {
@@ -88,6 +88,7 @@ func (s *Stream) DeliverRequest(ctx context.Context, u *url.URL, host string, he
 	head := s.requestHead(u, host, header)
 	defer heads.Put(head)
 	var m Message
+	s.caller.waits = ctx
 	m, s.refusal = s.deliver(context.Background(), 0, *head) // only a client gives up
 	s.expectBody(ctx)
 	return withBody(m, header)

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// A message is held after the library has read it. This file makes that look, to the library's timeouts
+// An injected delay holds a message after the RPC library has read it. This file makes that look, to the library's timeouts
 // and to the messages behind it, like a delay on the network.
 
 // errTimeout is what a client gets in place of a reply that is held beyond its ReplyTimeout.
@@ -82,7 +82,7 @@ type arrival struct {
 	time time.Time
 }
 
-// Arrived notes that so many more bytes of the stream's items have come, or with 0, its end.
+// Arrived notes that n more bytes of the stream have arrived. An n of 0 is the stream's end.
 func (s *Stream) Arrived(n int) {
 	if s == nil {
 		return
@@ -96,7 +96,7 @@ func (s *Stream) Arrived(n int) {
 	}
 }
 
-// Took notes that the next item has so many bytes on the wire, or with 0, that the stream's end is next.
+// Took notes that the next item has n bytes on the wire. An n of 0 means that the stream's end is next.
 func (s *Stream) Took(n int) {
 	if s == nil {
 		return

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"encoding/binary"
 	"net"
 	"reflect"
 	"unsafe"
@@ -34,6 +35,36 @@ func (s *Socket) ShowField(outgoing bool, name, value string) {
 		s.showPlain(abi.HeaderField, outgoing, unsafe.Slice(unsafe.StringData(name), len(name)))
 		s.showPlain(abi.HeaderField, outgoing, unsafe.Slice(unsafe.StringData(value), len(value)))
 	}
+}
+
+// AddField is ShowField, but waits for ShowFields, so that a header is one part. Each direction is for one goroutine at a time.
+func (s *Socket) AddField(outgoing bool, name, value string) {
+	const most = 4 << 10 // bytes that a socket keeps room for
+	list := s.fieldList(outgoing)
+	if len(*list)+len(name)+len(value) > most {
+		s.ShowFields(outgoing)
+		s.ShowField(outgoing, name, value)
+		return
+	}
+	*list = appendPiece(appendPiece(*list, name), value)
+}
+
+// ShowFields shows those that have been added.
+func (s *Socket) ShowFields(outgoing bool) {
+	list := s.fieldList(outgoing)
+	s.showPlain(abi.HeaderFields, outgoing, *list)
+	*list = (*list)[:0]
+}
+
+func (s *Socket) fieldList(outgoing bool) *[]byte {
+	if outgoing {
+		return &s.fieldsOut
+	}
+	return &s.fieldsIn
+}
+
+func appendPiece(list []byte, piece string) []byte {
+	return append(binary.LittleEndian.AppendUint32(list, uint32(len(piece))), piece...)
 }
 
 // FieldHook is ShowField for an encoder of package hpack, or nil if there is no socket.

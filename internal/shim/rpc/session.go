@@ -8,7 +8,7 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
-// ShowSession has a tls.Conn that is about to shake hands show its plain bytes, whatever protocol it carries.
+// ShowSession makes a tls.Conn report its plaintext to the port, whatever protocol it carries. It is called before the handshake.
 // An empty part says that the socket's reads and writes are ciphertext from here on.
 func ShowSession(c net.Conn) {
 	if !recorded {

@@ -39,12 +39,13 @@ type Stream struct {
 	once, repeat bool   // a request cannot be handed over twice; a fault wants the last one to be
 	refusal      error  // why an HTTP request was not delivered
 	opened       bool   // Open has been asked
-	held         bool   // a delay has held a request
 	repeated     firing // the fault that set repeat
 
 	replyBy  atomic.Pointer[time.Time]
 	timeouts timeouts
 	host     Host
+	head     head
+	caller   caller
 	behind   behind
 	queue    queue
 	body     incoming
@@ -202,6 +203,12 @@ func (s *Stream) deliver(ctx context.Context, place uint32, body []byte) (Messag
 	}
 	if s.opened && place == 0 {
 		m.flags |= abi.Opening
+	}
+	if place == 0 && s.followsHead() {
+		m.flags |= abi.AfterHead
+		if err := s.holdBehindHead(ctx); err != nil {
+			return Message{}, err
+		}
 	}
 	for ; ; m.flags |= abi.Collect {
 		event, f := s.socket.tell(m)

@@ -44,13 +44,14 @@ func (s *Stream) holdRequest(f firing, d time.Duration) error {
 		s.socket.serving.unseen.Add(1)
 		defer s.socket.serving.unseen.Add(-1)
 	}
-	s.held = true
 	s.behind.begin()
 	began := time.Now()
 	open, recall := s.host.Forget(first)
+	stopWatching := s.watchCaller()
 	err := s.wait(open, f.event, d)
 	held := time.Since(began)
 	arrives := recall(held)
+	stopWatching()
 	s.endBehind(f, began, time.Duration(f.verdict)-max(d, 0)+held)
 	if err != nil || !arrives {
 		return ErrUnseen
@@ -63,12 +64,15 @@ func (s *Stream) holdRequest(f firing, d time.Duration) error {
 func (s *Stream) Lose(ctx context.Context, discard func()) {
 	began := time.Now()
 	open, recall := s.host.Forget(true)
-	var reading sync.WaitGroup
-	reading.Go(discard)
+	discarded := make(chan struct{})
+	go func() {
+		defer close(discarded)
+		discard()
+	}()
 	_ = s.sufferWhile(ctx, open, s.refusal) // the request is aborted, however this ends
 	recall(time.Since(began))
 	_ = s.timeouts.deadlines.SetReadDeadline(time.Unix(1, 0)) // it fails only if the connection is closed
-	reading.Wait()
+	<-discarded
 }
 
 // sufferWhile is Suffer, but gives ErrUnseen as soon as open ends.
@@ -83,33 +87,8 @@ func (s *Stream) sufferWhile(ctx, open context.Context, err error) error {
 	return err
 }
 
-// WasHeld reports whether a delay has held a request of the stream.
-func (s *Stream) WasHeld() bool { return s != nil && s.held }
-
-// GuessPromptCancel owns up, unless stop is called first, to ending the context of a held HTTP request without delay.
-// HTTP/1 does not hear a client hang up until the body has been read, so it cannot tell when that was.
-// It does without context.AfterFunc, which makes a map, and so would change the order of the handler's own.
-func GuessPromptCancel(ctx context.Context) (stop func()) {
-	stopped := make(chan struct{})
-	look := sync.OnceFunc(func() {
-		if ctx.Err() != nil {
-			guess(abi.PromptCancel)
-		}
-	})
-	goAside(func() {
-		select {
-		case <-ctx.Done():
-			look()
-		case <-stopped:
-		}
-	})
-	return func() {
-		look()
-		close(stopped)
-	}
-}
-
-// GuessEarlyStart owns up to having run some of a gRPC server's code for a call whose first request is now held.
+// GuessEarlyStart records a guess: the shim has run some of a gRPC server's code for a call whose first request is now held.
+// That happens only if the delay was not decided at the call's head.
 func (*Stream) GuessEarlyStart() { guess(abi.EarlyStart) }
 
 // behind is the ways in which a caller has ended a call while its request is held.
@@ -216,9 +195,9 @@ func (s *Socket) Closed() bool { return s != nil && s.raw.Control(func(uintptr) 
 // Drain says that a gRPC server has begun to close the connection. It takes calls until the client has answered a ping,
 // and so waits for one that is late, as it does for one that is held; but not for ever.
 func (s *Socket) Drain() {
-	const patience = 5 * time.Second // in outgoingGoAwayHandler
+	const timeout = 5 * time.Second // in outgoingGoAwayHandler
 	if s.GoAway(); s != nil && s.serving.unseen.Load() > 0 {
-		time.AfterFunc(patience, func() {
+		time.AfterFunc(timeout, func() {
 			if s.serving.unseen.Load() > 0 {
 				guess(abi.OutlastsStop)
 			}
@@ -226,7 +205,7 @@ func (s *Socket) Drain() {
 	}
 }
 
-// GuessOpenAfter owns up, unless stop is called first, to keeping a connection that a timeout might have closed. One of 0 or less is none.
+// GuessOpenAfter records a guess, unless stop is called first: the shim kept a connection that a timeout might have closed. One of 0 or less is none.
 func GuessOpenAfter(timeout time.Duration) (stop func() bool) {
 	if timeout <= 0 {
 		return func() bool { return false }

@@ -20,11 +20,11 @@ func (openHost) Forget(bool) (context.Context, func(time.Duration) bool) {
 
 func TestALateCancellationEndsWithItsFault(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const by, lasts, patience = 4 * time.Second, 5 * time.Second, 3 * time.Second
+		const by, lasts, timeout = 4 * time.Second, 5 * time.Second, 3 * time.Second
 		rule := abi.Rule{Kind: abi.Delay, By: by.Microseconds(), Until: lasts.Microseconds()}
 		s := &Stream{socket: new(Socket), side: Server, host: openHost{}}
 		began, came := time.Now(), make(chan time.Duration, 1)
-		time.AfterFunc(patience, func() { s.Behind(func() { came <- time.Since(began) }) })
+		time.AfterFunc(timeout, func() { s.Behind(func() { came <- time.Since(began) }) })
 		if err := s.hold(t.Context(), firing{7, faultmatch.Verdict(&rule, 0), time.Duration(faultmatch.Left(&rule, 0)) * time.Microsecond}, false); err != nil {
 			t.Fatal(err)
 		}

@@ -19,14 +19,14 @@ func (r *Relay) Held(mono, maxAhead int64) (time, age int64) {
 	return r.time, age
 }
 
-// Hold is told of a time that is not followed. One that comes back is not held for any longer.
+// Hold is called for a time that is not followed. One that comes back is not held for any longer.
 func (r *Relay) Hold(time, age, mono, maxAhead int64) {
 	if held, _ := r.Held(mono, maxAhead); time > held && time != r.time {
 		r.time, r.heard = time, mono-age
 	}
 }
 
-// Take is told of a time that another process has passed on, and reports whether to follow it. That depends on how
+// Take is called for a time that another process has passed on, and reports whether to follow it. That depends on how
 // far ahead it was when it was first heard, so a clock that is far ahead never moves the others.
 func (r *Relay) Take(time, age, mono, fleet, maxAhead int64) (follow bool) {
 	if time+age-fleet <= maxAhead {

@@ -17,7 +17,7 @@ const (
 
 	// Over loopback the kernel also vouches for the source port, which the peer holds.
 	loopbackMAC, distantMAC = 20, 32
-	leastSum                = 4
+	minSum                  = 4
 
 	// The least widths of the fields suit an RPC service.
 	handleBits, offsetBits, epochBits, sizeBits, seqBits, timeBits = 3, 12, 2, 10, 6, 15
@@ -64,7 +64,7 @@ func (c *Context) PutShort(b *[MaxMessage]byte, t *Tag, earlier []Tag, handle ui
 	s.putSize(t.Size)
 	s.putField(t.Seq, seqBits, seqs[:n]...)
 	s.putField(uint64(t.Time), timeBits, times[:n]...)
-	sumBits := leastSum + -(s.at+c.macBits()+leastSum)%8
+	sumBits := minSum + -(s.at+c.macBits()+minSum)%8
 	s.put(c.mac(t, sumBits), c.macBits())
 	s.put(t.Sum, sumBits)
 	if s.overran() || t.Epoch != c.epochOf(t.Time, c.ageOf(t)) {
@@ -107,7 +107,7 @@ func (c *Context) ParseShort(b []byte, earlier *Tag) (t Tag, sumBits uint, ok bo
 		t.Epoch = c.epochOf(t.Time, age)
 	}
 	mac := s.take(c.macBits())
-	if sumBits = s.size - s.at; s.overran() || sumBits < leastSum || sumBits >= leastSum+8 || t.Size > MaxWrite {
+	if sumBits = s.size - s.at; s.overran() || sumBits < minSum || sumBits >= minSum+8 || t.Size > MaxWrite {
 		return t, 0, false
 	}
 	t.Sum = s.take(sumBits)
@@ -179,7 +179,7 @@ const DatagramHandle = 1
 
 const (
 	datagramSumRest = 6 // bytes
-	datagramSumBits = leastSum + 8*datagramSumRest
+	datagramSumBits = minSum + 8*datagramSumRest
 )
 
 // forDatagram returns a datagram's tag as a short message holds it, with a size that takes two bits.
@@ -196,7 +196,7 @@ func beforeDatagram(t Tag) Tag {
 
 // PutDatagram is PutShort for a datagram's tag.
 func (c Context) PutDatagram(b *[MaxMessage]byte, t, earlier Tag) int {
-	rest := t.Sum >> leastSum
+	rest := t.Sum >> minSum
 	c.Conn ^= rest
 	t = forDatagram(t)
 	n := c.PutShort(b, &t, []Tag{beforeDatagram(earlier)}, DatagramHandle)
@@ -215,6 +215,6 @@ func (c Context) ParseDatagram(b []byte, earlier Tag) (t Tag, ok bool) {
 	c.Conn ^= rest
 	earlier = beforeDatagram(earlier)
 	t, _, ok = c.ParseShort(b[:n], &earlier)
-	t.Size, t.Sum = 0, t.Sum&(1<<leastSum-1)|rest<<leastSum
+	t.Size, t.Sum = 0, t.Sum&(1<<minSum-1)|rest<<minSum
 	return t, ok
 }

@@ -50,6 +50,8 @@ const (
 	RecorderPostProcedure = "/reprise.recorder.v1.Recorder/Post"
 	// RecorderWatchProcedure is the procedure name of the Recorder's Watch RPC.
 	RecorderWatchProcedure = "/reprise.recorder.v1.Recorder/Watch"
+	// RecorderConfirmProcedure is the procedure name of the Recorder's Confirm RPC.
+	RecorderConfirmProcedure = "/reprise.recorder.v1.Recorder/Confirm"
 	// RecorderReportProcedure is the procedure name of the Recorder's Report RPC.
 	RecorderReportProcedure = "/reprise.recorder.v1.Recorder/Report"
 	// RecorderHealthProcedure is the procedure name of the Recorder's Health RPC.
@@ -141,6 +143,13 @@ var (
 			Procedure:  RecorderWatchProcedure,
 		}
 	})
+	recorderConfirmSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_recorder_proto.Services().ByName("Recorder").Methods().ByName("Confirm"),
+			Procedure:  RecorderConfirmProcedure,
+		}
+	})
 	recorderReportSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -185,6 +194,8 @@ type RecorderClient interface {
 	Post(context.Context, *PostRequest) (*PostResponse, error)
 	// Watch returns the board's new notices, waiting a while if there are none.
 	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
+	// Confirm takes an agent's claims, and returns those that any recorder of the fleet has of some messages.
+	Confirm(context.Context, *ConfirmRequest) (*ConfirmResponse, error)
 	// Report tells the recorder how an agent is doing.
 	Report(context.Context, *ReportRequest) (*ReportResponse, error)
 	// Health says how the recorder is doing, and what agents last reported.
@@ -225,6 +236,8 @@ type RecorderHandler interface {
 	Post(context.Context, *PostRequest) (*PostResponse, error)
 	// Watch returns the board's new notices, waiting a while if there are none.
 	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
+	// Confirm takes an agent's claims, and returns those that any recorder of the fleet has of some messages.
+	Confirm(context.Context, *ConfirmRequest) (*ConfirmResponse, error)
 	// Report tells the recorder how an agent is doing.
 	Report(context.Context, *ReportRequest) (*ReportResponse, error)
 	// Health says how the recorder is doing, and what agents last reported.
@@ -248,6 +261,7 @@ func RegisterRecorderHandler(server *connect.Server, svc RecorderHandler) {
 		connect.Method{Spec: recorderClockSpec(), Handler: adapter.clock},
 		connect.Method{Spec: recorderPostSpec(), Handler: adapter.post},
 		connect.Method{Spec: recorderWatchSpec(), Handler: adapter.watch},
+		connect.Method{Spec: recorderConfirmSpec(), Handler: adapter.confirm},
 		connect.Method{Spec: recorderReportSpec(), Handler: adapter.report},
 		connect.Method{Spec: recorderHealthSpec(), Handler: adapter.health},
 	)
@@ -302,6 +316,10 @@ func (UnimplementedRecorderHandler) Post(context.Context, *PostRequest) (*PostRe
 
 func (UnimplementedRecorderHandler) Watch(context.Context, *WatchRequest) (*WatchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "reprise.recorder.v1.Recorder.Watch is not implemented")
+}
+
+func (UnimplementedRecorderHandler) Confirm(context.Context, *ConfirmRequest) (*ConfirmResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "reprise.recorder.v1.Recorder.Confirm is not implemented")
 }
 
 func (UnimplementedRecorderHandler) Report(context.Context, *ReportRequest) (*ReportResponse, error) {
@@ -407,6 +425,14 @@ func (c *recorderClient) Post(ctx context.Context, req *PostRequest) (*PostRespo
 func (c *recorderClient) Watch(ctx context.Context, req *WatchRequest) (*WatchResponse, error) {
 	var res WatchResponse
 	if err := c.client.CallUnary(ctx, recorderWatchSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *recorderClient) Confirm(ctx context.Context, req *ConfirmRequest) (*ConfirmResponse, error) {
+	var res ConfirmResponse
+	if err := c.client.CallUnary(ctx, recorderConfirmSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -568,6 +594,18 @@ func (h recorderHandler) watch(ctx context.Context, _ connect.Spec, stream conne
 		return err
 	}
 	res, err := h.svc.Watch(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h recorderHandler) confirm(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ConfirmRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Confirm(ctx, &req)
 	if err != nil {
 		return err
 	}

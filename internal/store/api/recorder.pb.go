@@ -720,6 +720,8 @@ type ListRequest struct {
 	Last          int32                  `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`   // if not 0, only this many, from the end of the range
 	After         []byte                 `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`  // to continue a listing: skip the ids up to this one at time `from`
 	Brief         bool                   `protobuf:"varint,6,opt,name=brief,proto3" json:"brief,omitempty"` // each label holds only its id and its time
+	Host          string                 `protobuf:"bytes,7,opt,name=host,proto3" json:"host,omitempty"`    // only this host's summaries; 0.5 ignores it, and its summaries are not so indexed
+	First         bool                   `protobuf:"varint,8,opt,name=first,proto3" json:"first,omitempty"` // only the earliest label; 0.5 ignores it, and sends a page
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +794,20 @@ func (x *ListRequest) GetAfter() []byte {
 func (x *ListRequest) GetBrief() bool {
 	if x != nil {
 		return x.Brief
+	}
+	return false
+}
+
+func (x *ListRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *ListRequest) GetFirst() bool {
+	if x != nil {
+		return x.First
 	}
 	return false
 }
@@ -2304,6 +2320,103 @@ func (x *HealthResponse) GetListed() []string {
 	return nil
 }
 
+// The lists are encoded by package splice.
+type ConfirmRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claims        []byte                 `protobuf:"bytes,1,opt,name=claims,proto3" json:"claims,omitempty"`
+	Wanted        []byte                 `protobuf:"bytes,2,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmRequest) Reset() {
+	*x = ConfirmRequest{}
+	mi := &file_recorder_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmRequest) ProtoMessage() {}
+
+func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recorder_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmRequest) Descriptor() ([]byte, []int) {
+	return file_recorder_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ConfirmRequest) GetClaims() []byte {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *ConfirmRequest) GetWanted() []byte {
+	if x != nil {
+		return x.Wanted
+	}
+	return nil
+}
+
+type ConfirmResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claims        []byte                 `protobuf:"bytes,1,opt,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmResponse) Reset() {
+	*x = ConfirmResponse{}
+	mi := &file_recorder_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmResponse) ProtoMessage() {}
+
+func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_recorder_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmResponse) Descriptor() ([]byte, []int) {
+	return file_recorder_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ConfirmResponse) GetClaims() []byte {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
 type RosterRequest_PeerName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2314,7 +2427,7 @@ type RosterRequest_PeerName struct {
 
 func (x *RosterRequest_PeerName) Reset() {
 	*x = RosterRequest_PeerName{}
-	mi := &file_recorder_proto_msgTypes[34]
+	mi := &file_recorder_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2439,7 @@ func (x *RosterRequest_PeerName) String() string {
 func (*RosterRequest_PeerName) ProtoMessage() {}
 
 func (x *RosterRequest_PeerName) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[34]
+	mi := &file_recorder_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2479,7 @@ type RosterRequest_Fence struct {
 
 func (x *RosterRequest_Fence) Reset() {
 	*x = RosterRequest_Fence{}
-	mi := &file_recorder_proto_msgTypes[35]
+	mi := &file_recorder_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2491,7 @@ func (x *RosterRequest_Fence) String() string {
 func (*RosterRequest_Fence) ProtoMessage() {}
 
 func (x *RosterRequest_Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[35]
+	mi := &file_recorder_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,14 +2568,16 @@ const file_recorder_proto_rawDesc = "" +
 	"\vHasResponse\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\tR\x04disk\x12\x10\n" +
 	"\x03has\x18\x02 \x03(\bR\x03has\x12\x18\n" +
-	"\acurrent\x18\x03 \x01(\bR\acurrent\"\x87\x01\n" +
+	"\acurrent\x18\x03 \x01(\bR\acurrent\"\xb1\x01\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x03R\x02to\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x05R\x04last\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\fR\x05after\x12\x14\n" +
-	"\x05brief\x18\x06 \x01(\bR\x05brief\"\xb5\x01\n" +
+	"\x05brief\x18\x06 \x01(\bR\x05brief\x12\x12\n" +
+	"\x04host\x18\a \x01(\tR\x04host\x12\x14\n" +
+	"\x05first\x18\b \x01(\bR\x05first\"\xb5\x01\n" +
 	"\fListResponse\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\tR\x04disk\x122\n" +
 	"\x06labels\x18\x02 \x03(\v2\x1a.reprise.recorder.v1.LabelR\x06labels\x12\x12\n" +
@@ -2579,13 +2694,18 @@ const file_recorder_proto_rawDesc = "" +
 	"\x06listed\x18\f \x03(\tR\x06listed\x1a;\n" +
 	"\rFollowedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01*\x85\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"@\n" +
+	"\x0eConfirmRequest\x12\x16\n" +
+	"\x06claims\x18\x01 \x01(\fR\x06claims\x12\x16\n" +
+	"\x06wanted\x18\x02 \x01(\fR\x06wanted\")\n" +
+	"\x0fConfirmResponse\x12\x16\n" +
+	"\x06claims\x18\x01 \x01(\fR\x06claims*\x85\x01\n" +
 	"\tEtcdState\x12\x1a\n" +
 	"\x16ETCD_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10ETCD_STATE_FRESH\x10\x01\x12\x16\n" +
 	"\x12ETCD_STATE_STOPPED\x10\x02\x12\x16\n" +
 	"\x12ETCD_STATE_WAITING\x10\x03\x12\x16\n" +
-	"\x12ETCD_STATE_SERVING\x10\x042\xd5\b\n" +
+	"\x12ETCD_STATE_SERVING\x10\x042\xab\t\n" +
 	"\bRecorder\x12H\n" +
 	"\x03Put\x12\x1f.reprise.recorder.v1.PutRequest\x1a .reprise.recorder.v1.PutResponse\x12H\n" +
 	"\x03Get\x12\x1f.reprise.recorder.v1.GetRequest\x1a .reprise.recorder.v1.GetResponse\x12N\n" +
@@ -2598,7 +2718,8 @@ const file_recorder_proto_rawDesc = "" +
 	"\x05Admit\x12!.reprise.recorder.v1.AdmitRequest\x1a\".reprise.recorder.v1.AdmitResponse\x12N\n" +
 	"\x05Clock\x12!.reprise.recorder.v1.ClockRequest\x1a\".reprise.recorder.v1.ClockResponse\x12K\n" +
 	"\x04Post\x12 .reprise.recorder.v1.PostRequest\x1a!.reprise.recorder.v1.PostResponse\x12N\n" +
-	"\x05Watch\x12!.reprise.recorder.v1.WatchRequest\x1a\".reprise.recorder.v1.WatchResponse\x12Q\n" +
+	"\x05Watch\x12!.reprise.recorder.v1.WatchRequest\x1a\".reprise.recorder.v1.WatchResponse\x12T\n" +
+	"\aConfirm\x12#.reprise.recorder.v1.ConfirmRequest\x1a$.reprise.recorder.v1.ConfirmResponse\x12Q\n" +
 	"\x06Report\x12\".reprise.recorder.v1.ReportRequest\x1a#.reprise.recorder.v1.ReportResponse\x12Q\n" +
 	"\x06Health\x12\".reprise.recorder.v1.HealthRequest\x1a#.reprise.recorder.v1.HealthResponseB(Z&reprise.dev/reprise/internal/store/apib\x06proto3"
 
@@ -2615,7 +2736,7 @@ func file_recorder_proto_rawDescGZIP() []byte {
 }
 
 var file_recorder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_recorder_proto_goTypes = []any{
 	(EtcdState)(0),                 // 0: reprise.recorder.v1.EtcdState
 	(*Label)(nil),                  // 1: reprise.recorder.v1.Label
@@ -2652,9 +2773,11 @@ var file_recorder_proto_goTypes = []any{
 	(*AgentHealth)(nil),            // 32: reprise.recorder.v1.AgentHealth
 	(*HealthRequest)(nil),          // 33: reprise.recorder.v1.HealthRequest
 	(*HealthResponse)(nil),         // 34: reprise.recorder.v1.HealthResponse
-	(*RosterRequest_PeerName)(nil), // 35: reprise.recorder.v1.RosterRequest.PeerName
-	(*RosterRequest_Fence)(nil),    // 36: reprise.recorder.v1.RosterRequest.Fence
-	nil,                            // 37: reprise.recorder.v1.HealthResponse.FollowedEntry
+	(*ConfirmRequest)(nil),         // 35: reprise.recorder.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),        // 36: reprise.recorder.v1.ConfirmResponse
+	(*RosterRequest_PeerName)(nil), // 37: reprise.recorder.v1.RosterRequest.PeerName
+	(*RosterRequest_Fence)(nil),    // 38: reprise.recorder.v1.RosterRequest.Fence
+	nil,                            // 39: reprise.recorder.v1.HealthResponse.FollowedEntry
 }
 var file_recorder_proto_depIdxs = []int32{
 	1,  // 0: reprise.recorder.v1.Item.label:type_name -> reprise.recorder.v1.Label
@@ -2666,15 +2789,15 @@ var file_recorder_proto_depIdxs = []int32{
 	3,  // 6: reprise.recorder.v1.FeedRequest.after:type_name -> reprise.recorder.v1.Cursor
 	1,  // 7: reprise.recorder.v1.FeedResponse.labels:type_name -> reprise.recorder.v1.Label
 	3,  // 8: reprise.recorder.v1.FeedResponse.next:type_name -> reprise.recorder.v1.Cursor
-	36, // 9: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
-	35, // 10: reprise.recorder.v1.RosterRequest.name_peer:type_name -> reprise.recorder.v1.RosterRequest.PeerName
+	38, // 9: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
+	37, // 10: reprise.recorder.v1.RosterRequest.name_peer:type_name -> reprise.recorder.v1.RosterRequest.PeerName
 	24, // 11: reprise.recorder.v1.ClockResponse.exchanges:type_name -> reprise.recorder.v1.ClockExchange
 	25, // 12: reprise.recorder.v1.PostRequest.notices:type_name -> reprise.recorder.v1.Notice
 	25, // 13: reprise.recorder.v1.WatchResponse.notices:type_name -> reprise.recorder.v1.Notice
 	32, // 14: reprise.recorder.v1.ReportRequest.agent:type_name -> reprise.recorder.v1.AgentHealth
 	0,  // 15: reprise.recorder.v1.HealthResponse.etcd:type_name -> reprise.recorder.v1.EtcdState
 	32, // 16: reprise.recorder.v1.HealthResponse.agents:type_name -> reprise.recorder.v1.AgentHealth
-	37, // 17: reprise.recorder.v1.HealthResponse.followed:type_name -> reprise.recorder.v1.HealthResponse.FollowedEntry
+	39, // 17: reprise.recorder.v1.HealthResponse.followed:type_name -> reprise.recorder.v1.HealthResponse.FollowedEntry
 	4,  // 18: reprise.recorder.v1.Recorder.Put:input_type -> reprise.recorder.v1.PutRequest
 	6,  // 19: reprise.recorder.v1.Recorder.Get:input_type -> reprise.recorder.v1.GetRequest
 	8,  // 20: reprise.recorder.v1.Recorder.Fetch:input_type -> reprise.recorder.v1.FetchRequest
@@ -2687,24 +2810,26 @@ var file_recorder_proto_depIdxs = []int32{
 	22, // 27: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
 	26, // 28: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
 	28, // 29: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
-	30, // 30: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
-	33, // 31: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
-	5,  // 32: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
-	7,  // 33: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
-	9,  // 34: reprise.recorder.v1.Recorder.Fetch:output_type -> reprise.recorder.v1.FetchResponse
-	11, // 35: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
-	13, // 36: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
-	15, // 37: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
-	17, // 38: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
-	19, // 39: reprise.recorder.v1.Recorder.Seal:output_type -> reprise.recorder.v1.SealResponse
-	21, // 40: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
-	23, // 41: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
-	27, // 42: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
-	29, // 43: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
-	31, // 44: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
-	34, // 45: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
-	32, // [32:46] is the sub-list for method output_type
-	18, // [18:32] is the sub-list for method input_type
+	35, // 30: reprise.recorder.v1.Recorder.Confirm:input_type -> reprise.recorder.v1.ConfirmRequest
+	30, // 31: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
+	33, // 32: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
+	5,  // 33: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
+	7,  // 34: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
+	9,  // 35: reprise.recorder.v1.Recorder.Fetch:output_type -> reprise.recorder.v1.FetchResponse
+	11, // 36: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
+	13, // 37: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
+	15, // 38: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
+	17, // 39: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
+	19, // 40: reprise.recorder.v1.Recorder.Seal:output_type -> reprise.recorder.v1.SealResponse
+	21, // 41: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
+	23, // 42: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
+	27, // 43: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
+	29, // 44: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
+	36, // 45: reprise.recorder.v1.Recorder.Confirm:output_type -> reprise.recorder.v1.ConfirmResponse
+	31, // 46: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
+	34, // 47: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
+	33, // [33:48] is the sub-list for method output_type
+	18, // [18:33] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -2731,7 +2856,7 @@ func file_recorder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recorder_proto_rawDesc), len(file_recorder_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"maps"
 	"strings"
 	"sync"
 	"time"
@@ -77,6 +78,9 @@ func (c *Copier) Turn(ctx context.Context, last Mark) (behind bool, err error) {
 	if last, err = c.resume(ctx, live, last); err != nil {
 		return false, err
 	}
+	if err := c.skipToFirst(ctx, live, &last); err != nil {
+		return false, err
+	}
 	s := planStep(live, last.Sure)
 	summaries, sure, err := c.list(ctx, &s)
 	if err == nil && !sure {
@@ -115,6 +119,25 @@ func (c *Copier) writeMark(ctx context.Context, m Mark) error {
 		return err
 	}
 	return c.writeInto(ctx, marksOf(m.Turn), client.Note(client.TopicMarks, m.Turn, text))
+}
+
+// skipToFirst has a group that was added to a cluster begin each host at the group's first summary, and not at the host's.
+func (c *Copier) skipToFirst(ctx context.Context, live seal.Manifest, last *Mark) error {
+	if c.cluster.IsMain() {
+		return nil
+	}
+	first, err := c.cluster.First(ctx, client.TopicSummaries) // this comes after the manifest, so it has seen all that that vouches for
+	if err != nil || !first.Complete {
+		return err
+	}
+	last.Sure = maps.Clone(last.Sure)
+	for host, stored := range live.Stored {
+		if len(first.Entries) > 0 {
+			stored = min(stored, first.Entries[0].Time-1)
+		}
+		last.Sure[host] = max(last.Sure[host], stored)
+	}
+	return nil
 }
 
 // copy stores summaries, their chunks and an index of those. It returns the time that needs a chunk which

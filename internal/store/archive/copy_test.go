@@ -54,7 +54,7 @@ func (h *history) promise(host string, lengths ...int64) {
 		items = append(items, client.Item{ID: s.Log, Body: log}, client.Item{ID: format.Sum(s.Encode()), Topic: client.TopicSummaries, Time: s.Time, Summary: s.Encode()})
 		h.summaries, h.live.Stored[host] = append(h.summaries, s), s.Time
 	}
-	if err := h.fleet.DialInsider().Cluster("us").Put(h.Context(), items...); err != nil {
+	if err := h.fleet.DialPrivileged().Cluster("us").Put(h.Context(), items...); err != nil {
 		h.Fatal(err)
 	}
 }

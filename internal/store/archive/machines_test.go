@@ -28,7 +28,7 @@ func withMachines(t *testing.T, ids ...uint64) *history {
 func (h *history) promiseAs(id uint64, since, through int64) {
 	log := fmt.Append(nil, "log ", len(h.summaries))
 	s := &format.Summary{Host: "a", Cluster: "us", Incarnation: id, Since: began + since*minute, Time: began + through*minute, Log: format.Sum(log)}
-	must.Do(h, h.fleet.DialInsider().Cluster("us").Put(h.Context(), client.Item{ID: s.Log, Body: log}, client.Note(client.TopicSummaries, s.Time, s.Encode())))
+	must.Do(h, h.fleet.DialPrivileged().Cluster("us").Put(h.Context(), client.Item{ID: s.Log, Body: log}, client.Note(client.TopicSummaries, s.Time, s.Encode())))
 	h.summaries = append(h.summaries, s)
 	h.live.Stored["a"], h.live.Chains[roster.Key("a", id)] = max(h.live.Stored["a"], s.Time), s.Time
 }

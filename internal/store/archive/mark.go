@@ -24,8 +24,8 @@ const (
 	racing = 3
 	// latestListed is how many marks are listed at once, so that the listing shows the latest one's predecessor.
 	latestListed = 4 * racing
-	// mostForeign is how many whole marks that this fleet did not sign are passed over in search of one that it did.
-	mostForeign = 30
+	// maxForeign is how many whole marks that this fleet did not sign are passed over in search of one that it did.
+	maxForeign = 30
 )
 
 // A Mark says how much of a cluster is in the archive.
@@ -82,7 +82,7 @@ func (a *Archive) Mark(ctx context.Context) (Mark, error) {
 // latestMark returns all that the latest sound marks say, and the page of the listing that has them.
 func (a *Archive) latestMark(ctx context.Context) (Mark, []*blob.ListObject, error) {
 	all, foreign := a.emptyMark(), 0
-	for token := blob.FirstPageToken; len(token) > 0 && foreign < mostForeign; {
+	for token := blob.FirstPageToken; len(token) > 0 && foreign < maxForeign; {
 		page, next, err := a.listPage(ctx, "marks/", token, latestListed)
 		if err != nil {
 			return Mark{}, nil, err
@@ -108,7 +108,7 @@ func (a *Archive) latestMark(ctx context.Context) (Mark, []*blob.ListObject, err
 }
 
 func (a *Archive) emptyMark() Mark {
-	return Mark{Manifest: seal.Manifest{Cluster: a.cluster.Name}.Merge(seal.Manifest{}), Sure: map[string]int64{}, Promised: map[string]int64{}}
+	return Mark{Manifest: seal.Manifest{Cluster: a.cluster.Main().Name}.Merge(seal.Manifest{}), Sure: map[string]int64{}, Promised: map[string]int64{}}
 }
 
 // readMarks returns all that the sound marks among some objects say.
@@ -124,7 +124,7 @@ func (a *Archive) readMarks(ctx context.Context, objects []*blob.ListObject) (Ma
 			return Mark{}, fmt.Errorf("mark %x: %w", it.ID, err)
 		}
 		inPlace := slices.ContainsFunc(objects, func(o *blob.ListObject) bool { return strings.HasPrefix(o.Key, marksOf(m.Turn)) })
-		if m.Manifest.Cluster == a.cluster.Name && inPlace {
+		if m.Manifest.Cluster == a.cluster.Main().Name && inPlace {
 			m.addMachines()
 			all.merge(m)
 		}

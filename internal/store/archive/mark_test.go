@@ -55,7 +55,7 @@ func TestMarksListWhatWasGoneBeforeItWasCopied(t *testing.T) {
 	h.live.Stored["a"], h.live.Stored["b"] = began+5*minute, began+5*minute
 	h.promise("a", minute)
 	lost := &format.Summary{Host: "a", Cluster: "us", Since: began + 6*minute, Time: began + 7*minute, Log: format.Sum([]byte("lost"))}
-	must.Do(t, h.fleet.DialInsider().Cluster("us").Put(t.Context(), client.Note(client.TopicSummaries, lost.Time, lost.Encode())))
+	must.Do(t, h.fleet.DialPrivileged().Cluster("us").Put(t.Context(), client.Note(client.TopicSummaries, lost.Time, lost.Encode())))
 	h.live.Stored["a"] = lost.Time
 	h.promise("a", 5*minute)
 	h.promise("b", 7*minute)

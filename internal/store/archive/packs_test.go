@@ -42,11 +42,11 @@ func TestAChunkThatIsNamedAgainIsFoundFromThatTime(t *testing.T) {
 	for i := range 3 { // more than one pack
 		piece := slices.Repeat([]byte{byte(i)}, packSize*2/3)
 		pieces = append(pieces, format.Sum(piece))
-		must.Do(t, h.fleet.DialInsider().Cluster("us").Put(t.Context(), client.Item{ID: pieces[i], Body: piece}))
+		must.Do(t, h.fleet.DialPrivileged().Cluster("us").Put(t.Context(), client.Item{ID: pieces[i], Body: piece}))
 	}
 	for _, times := range [][2]int64{{began, began + 1}, {began + 1, began + 30*minute}} {
 		s := &format.Summary{Host: "a", Cluster: "us", Since: times[0], Time: times[1], Reports: []format.Report{{Images: []format.Image{{Binary: pieces}}}}}
-		must.Do(t, h.fleet.DialInsider().Cluster("us").Put(t.Context(), client.Note(client.TopicSummaries, s.Time, s.Encode())))
+		must.Do(t, h.fleet.DialPrivileged().Cluster("us").Put(t.Context(), client.Note(client.TopicSummaries, s.Time, s.Encode())))
 		h.live.Stored["a"] = s.Time
 		h.copyUntil(func(m Mark) bool { return m.Sure["a"] == s.Time })
 		for _, name := range pieces {

@@ -25,6 +25,7 @@ const (
 	Outline   = "outline/"   // then a cluster's name; its recorders post roster.Outline
 	Faults    = "faults/"    // then anything; an operator posts a fault.Bulletin
 	Receipts  = "receipts/"  // then a host's name; its agent posts a fault.Receipt
+	Flows     = "flows/"     // likewise, and more often; only the recorders of the host's own group hold these
 	Pinned    = "pinned/"    // then a cluster's name; its recorders post the seal.Stretches that caches should keep, in JSON
 	Senders   = "senders/"   // then a host's name; its agent posts, for the others, a fault.Receipt with the flows of faults' senders
 
@@ -35,8 +36,11 @@ const (
 // Cleared is the key of the bulletin that ends all faults.
 const Cleared = Faults + "cleared"
 
-// pressing is how close to its end a notice must be, in µs, for its prolonging to be urgent.
-const pressing = 60_000_000
+// urgentWithin is how close to its end a notice must be, in µs, for its prolonging to be urgent.
+const urgentWithin = 60_000_000
+
+// sweepEvery, in µs, keeps the cost of a post from growing with the fleet.
+const sweepEvery = 1_000_000
 
 // A Board is safe to use from many goroutines.
 type Board struct {
@@ -46,6 +50,7 @@ type Board struct {
 	mu      sync.Mutex
 	notices map[string]pinned
 	changes uint64
+	swept   int64 // when those that had expired were last dropped
 	changed chan struct{}
 }
 
@@ -70,10 +75,11 @@ func (b *Board) Post(notices ...*api.Notice) {
 		if n.Expires > now && (!ok || n.Posted > old.Posted || n.Posted == old.Posted && bytes.Compare(n.Value, old.Value) > 0) {
 			b.changes++
 			b.notices[n.Key] = pinned{n, b.changes}
-			urgent = urgent || !ok || !bytes.Equal(n.Value, old.Value) || n.Expires < old.Expires || old.Expires < now+pressing
+			urgent = urgent || !ok || !bytes.Equal(n.Value, old.Value) || n.Expires < old.Expires || old.Expires < now+urgentWithin
 		}
 	}
-	if b.changes != before {
+	if b.changes != before && max(now-b.swept, b.swept-now) >= sweepEvery {
+		b.swept = now
 		maps.DeleteFunc(b.notices, func(_ string, n pinned) bool { return n.Expires <= now })
 	}
 	if urgent {

@@ -13,7 +13,7 @@ func TestProlongingWakesNobodyButIsPassedOn(t *testing.T) {
 		value   string
 		expires int64
 		wakes   bool
-	}{{"a", 2 * pressing, true}, {"a", 3 * pressing, false}, {"b", 4 * pressing, true}, {"b", 5, true}, {"b", 6, true}} {
+	}{{"a", 2 * urgentWithin, true}, {"a", 3 * urgentWithin, false}, {"b", 4 * urgentWithin, true}, {"b", 5, true}, {"b", 6, true}} {
 		changed, woke := b.Changed(), false
 		b.Post(&api.Notice{Key: "k", Value: []byte(c.value), Posted: int64(i), Expires: c.expires})
 		select {

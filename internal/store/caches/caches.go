@@ -41,6 +41,10 @@ type Hit struct {
 	Seq     uint64
 	Time    int64            // as recorded
 	Peer    format.ProcessID // 0 if the event names none
+	Host    hostid.ID        // the reader fills this in
 	// Began, unless it is 0, says that the text came in pieces, and is no later than the first.
 	Began int64
 }
+
+// Margin is scanned on each side of a search's time, in µs, for the text and the bodies that straddle its ends.
+const Margin = 2_000_000

@@ -1,9 +1,13 @@
 package caches
 
-import "reprise.dev/reprise/internal/format"
+import (
+	"time"
 
-// A tunnel carries one Request, as gob, and then Replies until one is Done. The reader answers each
-// Reply that has a Header with a Key.
+	"reprise.dev/reprise/internal/format"
+)
+
+// A tunnel carries a Request, as gob, and then Replies until one is Done. The reader answers each Reply that has
+// a Header with a Request that has only Bytes.
 
 // A Request asks a host for frames, for a search, or for uploads.
 type Request struct {
@@ -15,6 +19,8 @@ type Request struct {
 	Plain    bool
 
 	Uploads []format.Upload // only a recorder asks for these, and it may ask for nothing else
+
+	Bytes []byte // the key for a Header
 }
 
 // Wanted names the frame of the run that begins at an event.
@@ -35,10 +41,16 @@ type Reply struct {
 
 	Done  bool
 	Error string
+	// StaysOpen says, with Done, that the host waits for another Request for at least twice KeepIdle.
+	StaysOpen bool
 }
 
-// A Key answers a Header.
-type Key struct{ Bytes []byte }
+const (
+	// KeepIdle is how long a reader keeps a tunnel for its next request.
+	KeepIdle = 10 * time.Second
+	// MinWork is what the smallest frame counts for in a Reply's Work.
+	MinWork = 4 << 10
+)
 
 // Scanned is some events that a search has covered.
 type Scanned struct {

@@ -20,10 +20,10 @@ import (
 const (
 	// cutsPerCopy spaces the turns at copying to the archive: five seconds apart, by default.
 	cutsPerCopy = 5
-	// archivePatience is how long a reader waits for an archive that it seems not to need.
-	archivePatience = time.Second
-	// neededPatience is how long it waits for one that may hold the only copy of what it was asked for.
-	neededPatience = 20 * time.Second
+	// optionalArchiveTimeout is how long a reader waits for an archive that it seems not to need.
+	optionalArchiveTimeout = time.Second
+	// neededArchiveTimeout is how long it waits for one that may hold the only copy of what it was asked for.
+	neededArchiveTimeout = 20 * time.Second
 )
 
 // Copy does a recorder's part in copying its cluster to the archive, if there is one, until ctx ends.
@@ -63,6 +63,7 @@ type Copied struct {
 	// that the archive is read in their place.
 	Needed bool
 
+	of string // the title of its group
 	// fills says that the recorders lack some summaries that the archive has, as they do once they are
 	// all restored from a backup, so that it is read beside them.
 	fills bool
@@ -96,21 +97,21 @@ func (c *Catalog) consult(ctx context.Context, i int) func(live seal.Manifest, f
 	answer := make(chan Copied, 1)
 	go func() {
 		mark, err := c.archives[i].Mark(ctx)
-		answer <- Copied{Mark: mark, Failure: err}
+		answer <- Copied{Mark: mark, Failure: err, of: c.groups[i].Title()}
 	}()
 	return func(live seal.Manifest, failure error) Copied {
 		defer cancel()
-		patience := archivePatience
+		timeout := optionalArchiveTimeout
 		if failure != nil {
-			patience = reachTimeout
+			timeout = reachTimeout
 		}
-		patience = max(patience, c.patience)
+		timeout = max(timeout, c.patience)
 		select {
 		case copied := <-answer:
-			copied.Needed = copied.Turn > 0 && (failure != nil || live.Roster.Through == 0)
+			copied.Needed = copied.Turn > 0 && (failure != nil || c.groups[i].IsMain() && live.Roster.Through == 0)
 			return copied
-		case <-time.After(patience):
-			return Copied{Failure: fmt.Errorf("it did not answer within %v", patience)}
+		case <-time.After(timeout):
+			return Copied{Failure: fmt.Errorf("it did not answer within %v", timeout), of: c.groups[i].Title()}
 		}
 	}
 }
@@ -136,7 +137,8 @@ func (v *view) fillGaps(verdict *seal.Verdict, horizon, to int64) (changed bool)
 			copied.fills = copied.fills || through < min(to, copied.Manifest.Stored[host])
 		}
 		// Another machine of the same name may hide such a gap.
-		copied.fills = copied.fills || len(v.sealed.Without(v.held[i]).Within(horizon, to)) > 0 || max(horizon, copied.Began()) < min(to, v.founded[i])
+		cluster := v.clusterOf[i]
+		copied.fills = copied.fills || len(v.sealed.Without(v.held[cluster]).Within(horizon, to)) > 0 || max(horizon, copied.Began()) < min(to, v.founded[cluster])
 		changed = changed || copied.fills
 	}
 	return changed
@@ -169,7 +171,7 @@ type source interface {
 // sources returns a cluster's sources, in the order in which to ask them. Recorders that answer come
 // first even if they were emptied, since they put the pull in the audit log.
 func (c *Catalog) sources(v *view, i int) []source {
-	recorders, copied := c.fleet.Clusters[i], v.copies[i]
+	recorders, copied := c.groups[i], v.copies[i]
 	if copied.Turn == 0 && copied.Failure == nil { // there is no archive, or it is empty
 		return []source{recorders}
 	}

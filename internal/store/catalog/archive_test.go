@@ -33,7 +33,7 @@ func TestTheArchiveFillsWhatRestoredRecordersLack(t *testing.T) {
 			promise := func(times ...[2]int64) {
 				for _, p := range times {
 					s := &format.Summary{Host: "h", Cluster: "us", Since: began + p[0]*second, Time: began + p[1]*second}
-					must.Do(t, f.DialInsider().Cluster("us").Put(ctx, client.Note(client.TopicSummaries, s.Time, s.Encode())))
+					must.Do(t, f.DialPrivileged().Cluster("us").Put(ctx, client.Note(client.TopicSummaries, s.Time, s.Encode())))
 					live.Stored["h"] = s.Time
 				}
 			}
@@ -56,7 +56,7 @@ func TestTheArchiveFillsWhatRestoredRecordersLack(t *testing.T) {
 			c := must.Get(Open(&settings))
 			defer c.Close()
 			must.Eventually(t, "sealed time", func() error { // the archive gets only a second to answer
-				verdict, err := c.judge(ctx, must.Get(c.look(ctx)), began+25*second, began+35*second)
+				verdict, err := c.evaluate(ctx, must.Get(c.look(ctx)), began+25*second, began+35*second)
 				if err != nil {
 					return err
 				}
@@ -85,7 +85,7 @@ func TestTimeThatOnlyTheArchiveHoldsHasNotExpired(t *testing.T) {
 		}
 		items = append(items, client.Note(client.TopicSummaries, s.Time, s.Encode()))
 	}
-	must.Do(t, f.DialInsider().Cluster("us").Put(ctx, items...))
+	must.Do(t, f.DialPrivileged().Cluster("us").Put(ctx, items...))
 	settings, bucket := *f.Config, t.TempDir()
 	settings.Archive = "file://" + bucket
 	copier := archive.Copier{
@@ -110,7 +110,7 @@ func TestTimeThatOnlyTheArchiveHoldsHasNotExpired(t *testing.T) {
 	}
 
 	must.Do(t, kept(25, 35))
-	if span := must.Get(c.judge(ctx, v, began+25*second, began+35*second)).Span(began+25*second, began+35*second); span.State != seal.Sealed {
+	if span := must.Get(c.evaluate(ctx, v, began+25*second, began+35*second)).Span(began+25*second, began+35*second); span.State != seal.Sealed {
 		t.Errorf("the time is %+v", span)
 	}
 	if got, err := c.newFetcher(v, Request{}, nil).one(ctx, log.ID, []int{0}); string(got) != "log" {

@@ -17,7 +17,8 @@ func TestAPullLooksBackOverACheckpointJustBeforeIt(t *testing.T) {
 	for from, want := range map[float64]bool{5.01: true, 5.5: false, 91.01: false} { // the last follows a hole
 		m, origin, err := p.plan(t.Context(), p.request(from, from+0.2))
 		must.Do(t, err)
-		got := origin.earlier != nil && len(origin.earlier.Processes[0].Segments) == len(m.Processes[0].Segments)+1
+		earlier, _ := origin.earlier()
+		got := earlier != nil && len(earlier.Processes[0].Segments) == len(m.Processes[0].Segments)+1
 		if got != want {
 			t.Errorf("from minute %v, the segment before is planned: %v", from, got)
 		}
@@ -28,11 +29,11 @@ func TestAPullLooksBackOverACheckpointJustBeforeIt(t *testing.T) {
 func TestAPullWaitsForTheLogsJustAfterItsEnd(t *testing.T) {
 	p := newPast(t)
 	end := p.at(120)
-	r := Request{endPatience: time.Hour, Span: func(int64) (int64, int64) {
+	r := Request{endTimeout: time.Hour, Span: func(int64) (int64, int64) {
 		later := end + minute/10
 		report := format.Report{Process: format.Process{ID: 1, Name: "ledger", Host: "h", Cluster: "us"}, Next: 11_001}
 		text := (&format.Summary{Host: "h", Cluster: "us", Since: end, Time: later, Reports: []format.Report{report}}).Encode()
-		must.Do(t, p.recorders.DialInsider().Cluster("us").Put(t.Context(), client.Item{ID: format.Sum(text), Topic: client.TopicSummaries, Time: later, Summary: text}))
+		must.Do(t, p.recorders.DialPrivileged().Cluster("us").Put(t.Context(), client.Item{ID: format.Sum(text), Topic: client.TopicSummaries, Time: later, Summary: text}))
 		storeManifest(t, p.recorders.Dial(config.RoleRecorder).Cluster("us"), later, seal.Manifest{
 			Cluster: "us", Stored: map[string]int64{"h": later},
 			Roster: roster.Roster{Through: later, Members: []roster.Member{{Host: "h", Since: p.began}}},

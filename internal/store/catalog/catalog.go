@@ -30,13 +30,15 @@ type Catalog struct {
 	// Warn, if not nil, is told of each archive that a listing of spans had to do without.
 	Warn func(error)
 
-	fleet    *client.Fleet
-	archives []*archive.Archive // by cluster, or nil
-	caches   caches.Source
-	settings config.Recording
-	parsed   map[client.ID]*format.Summary // those of the last listing, which the next mostly repeats
-	listed   seal.Stretch                  // and its time
-	wanted   func(*format.Summary) bool    // if not nil, a listing keeps only these
+	fleet     *client.Fleet
+	groups    []*client.Cluster  // the fleet's
+	archives  []*archive.Archive // by group, or nil
+	caches    caches.Source
+	settings  config.Recording
+	parsed    map[client.ID]*format.Summary // those of the last listing, which the next mostly repeats
+	listed    seal.Stretch                  // and its time
+	elsewhere map[*format.Summary]string    // the group of each of them that is not in a main one
+	wanted    func(*format.Summary) bool    // if not nil, a listing keeps only these
 
 	acceptsUnlisted bool                 // the pull in progress may lack a cluster that was taken out of the config
 	destroyed       map[format.Hash]bool // the chunks of which the pull in progress has found no copy
@@ -53,9 +55,9 @@ func Open(cfg *config.Config) (*Catalog, error) {
 }
 
 func open(fleet *client.Fleet, settings config.Recording) (*Catalog, error) {
-	c := &Catalog{fleet: fleet, caches: caches.New(fleet), settings: settings}
-	for i := 0; settings.Archive != "" && i < len(fleet.Clusters); i++ {
-		a, err := archive.Open(settings.Archive, fleet.Clusters[i])
+	c := &Catalog{fleet: fleet, groups: fleet.Groups(), caches: caches.New(fleet), settings: settings}
+	for i := 0; settings.Archive != "" && i < len(c.groups); i++ {
+		a, err := archive.Open(settings.Archive, c.groups[i])
 		if err != nil {
 			return nil, err
 		}
@@ -85,22 +87,25 @@ type view struct {
 	now       int64            // the fleet's time
 	began     int64            // when the first host joined, or now
 	manifests []seal.Manifest  // by cluster
-	failures  []error          // by cluster: why it could not be read
-	copies    []Copied         // by cluster
+	failures  []error          // by group: why it could not be read
+	copies    []Copied         // by group
 	sealed    seal.Stretches   // what was found sealed before
 	pages     []sealPages      // by cluster
 	lagging   string           // a cluster that failed to store a seal; the same command does not wait for that again
 	expired   seal.Stretches   // what some cluster no longer keeps, which includes what follows
 	deleted   seal.Stretches   // expired, but for what is only forgotten
 	forgotten []seal.Stretches // by cluster: the time whose hosts are not all known
-	// unlisted has the time that may need a cluster which was taken out of the config, by its name.
+	clusterOf []int            // by group
+	// unlistedGroups has the time that may need a group which was taken out of the config, by its title.
+	unlistedGroups map[string]seal.Stretch
+	// unlisted has the same for a cluster, by its name.
 	unlisted        map[string]seal.Stretch
 	acceptsUnlisted bool // that time is judged without the cluster, and does not count as expired
 
 	founded     []int64          // by cluster: when the first host joined that its recorders know of, or now
 	held        []seal.Stretches // by cluster: the sealed time whose data its recorders had when they got its seal
 	doubted     []seal.Stretches // by cluster: the sealed time of which it may have lost its part
-	unsure      []bool           // by cluster: the recorders that answered may lack something that the others have
+	unsure      []bool           // by group: the recorders that answered may lack something that the others have
 	leaps       seal.Stretches   // some cluster has no cuts of this time, as after an outage or a restore
 	skipped     seal.Stretches   // some verdict lacked summaries of this time that will never come
 	unwitnessed seal.Stretches   // only an archive could know the hosts of this time
@@ -112,21 +117,41 @@ type view struct {
 	only     seal.Selection
 	thorough bool
 	matched  bool // some verdict had a selected process
+	// followsCheckpoints says that the judged time begins just after a round of checkpoints, and so has a short run-up.
+	followsCheckpoints bool
+
+	readAhead *listing // if not nil, these summaries were listed under this view, and need not be again
 }
 
 // look reads every cluster's manifest. It fails only if none can be had, even from the archive.
 func (c *Catalog) look(ctx context.Context) (*view, error) {
 	n := len(c.fleet.Clusters)
-	v := &view{taken: time.Now(), manifests: make([]seal.Manifest, n), failures: make([]error, n), copies: make([]Copied, n)}
-	nows, sealed, kept := make([]int64, n), make([]seal.Stretches, n), make([]retention.Kept, n)
+	v := &view{taken: time.Now(), manifests: make([]seal.Manifest, n), failures: make([]error, len(c.groups)), copies: make([]Copied, len(c.groups))}
+	nows, sealed, kept := make([]int64, n), make([]seal.Stretches, n), make([]retention.Kept, len(c.groups))
 	live := make([]seal.Manifest, n)
 	v.pages = make([]sealPages, n)
-	v.held, v.doubted, v.unsure = make([]seal.Stretches, n), make([]seal.Stretches, n), make([]bool, n)
-	lost := make([]client.Listing, n)
+	v.held, v.doubted, v.unsure = make([]seal.Stretches, n), make([]seal.Stretches, n), make([]bool, len(c.groups))
+	lost := make([]client.Listing, len(c.groups))
 	v.destroyed = map[format.Hash]bool{}
-	c.eachCluster(func(i int, cluster *client.Cluster) {
+	for i := range c.groups {
+		v.clusterOf = append(v.clusterOf, c.clusterOf(i))
+	}
+	var mains sync.WaitGroup
+	mains.Add(n)
+	c.eachGroup(func(i int, cluster *client.Cluster) {
 		reach, cancel := context.WithTimeout(ctx, reachTimeout)
 		defer cancel()
+		if !cluster.IsMain() {
+			copied := c.consult(ctx, i)
+			if kept[i], v.failures[i] = retention.Read(reach, cluster); errors.Is(v.failures[i], context.DeadlineExceeded) {
+				v.failures[i] = errSilent(cluster)
+			}
+			lost[i], _ = cluster.List(reach, client.TopicLost, 0, math.MaxInt64)
+			mains.Wait()
+			v.copies[i] = copied(v.manifests[c.clusterOf(i)], v.failures[i])
+			return
+		}
+		defer mains.Done()
 		var wg sync.WaitGroup
 		wg.Go(func() { nows[i], _ = cluster.Now(reach) }) // any one cluster's will do
 		var unread error                                  // without its seals, time that was sealed would be called open
@@ -148,7 +173,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		}
 		wg.Wait()
 	})
-	if !slices.Contains(v.failures, nil) && !slices.ContainsFunc(v.copies, func(c Copied) bool { return c.Needed }) {
+	if !slices.Contains(v.failures[:n], nil) && !slices.ContainsFunc(v.copies[:n], func(c Copied) bool { return c.Needed }) {
 		return nil, fmt.Errorf("no cluster can be read: %w", errors.Join(v.failures...))
 	}
 	if err := c.noteUnlisted(v); err != nil {
@@ -156,8 +181,10 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	}
 	v.noteSplits(nows)
 	v.now, v.sealed = slices.Max(nows), seal.Stretches{}.With(slices.Concat(sealed...)...)
-	for i, cluster := range c.fleet.Clusters {
-		v.noteExpired(i, cluster.Name, kept[i])
+	for i := range c.groups {
+		v.noteExpired(i, c.firstIn(v, i), kept[i])
+	}
+	for _, cluster := range c.fleet.Clusters {
 		v.forgotten = append(v.forgotten, forgottenBy(seal.Sight(v.manifests, cluster.Name).Roster))
 	}
 	v.deleted = v.expired
@@ -179,16 +206,19 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		v.began = min(v.began, v.sealed[0].From)
 	}
 	v.noteWitnessed(live)
-	for i := range v.manifests {
-		v.unsure[i] = !kept[i].Sure
-		c.noteDoubts(v, i, kept[i])
+	for i, group := range c.groups { // the main ones come first
+		if v.unsure[i] = !kept[i].Sure; group.IsMain() {
+			c.noteDoubts(v, i, kept[i])
+		} else {
+			c.doubtGroup(ctx, v, i)
+		}
 		c.noteDestroyed(v, i, lost[i].Entries)
 	}
 	return v, nil
 }
 
-// lookPatiently is look, repeated for some time while it fails.
-func (c *Catalog) lookPatiently(ctx context.Context, wait time.Duration) (*view, error) {
+// lookWithRetries is look, repeated for some time while it fails.
+func (c *Catalog) lookWithRetries(ctx context.Context, wait time.Duration) (*view, error) {
 	for deadline := time.Now().Add(wait); ; {
 		v, err := c.look(ctx)
 		if err == nil {

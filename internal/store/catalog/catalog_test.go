@@ -76,7 +76,7 @@ func newPast(t *testing.T) past {
 			flush(to)
 		}
 	}
-	must.Do(t, f.DialInsider().Cluster("us").Put(t.Context(), items...))
+	must.Do(t, f.DialPrivileged().Cluster("us").Put(t.Context(), items...))
 	text := seal.Manifest{
 		Cluster: "us", Stored: map[string]int64{"h": promised},
 		Roster: roster.Roster{Through: promised, Members: []roster.Member{{Host: "h", Since: p.began}}},
@@ -103,7 +103,7 @@ func TestReadsAsMuchAsASpanNeedsAndNoMore(t *testing.T) {
 	} {
 		v, err := p.look(t.Context())
 		must.Do(t, err)
-		verdict, err := p.judge(t.Context(), v, p.at(c.from), p.at(c.to))
+		verdict, err := p.evaluate(t.Context(), v, p.at(c.from), p.at(c.to))
 		must.Do(t, err)
 		span := verdict.Span(p.at(c.from), p.at(c.to))
 		if span.State != c.state || len(p.parsed) > c.most {
@@ -112,7 +112,7 @@ func TestReadsAsMuchAsASpanNeedsAndNoMore(t *testing.T) {
 		if c.state == seal.Sealed && c.name != "during a pause" && len(verdict.Closure(span.From, span.To)) == 0 {
 			t.Errorf("%s: the window would be empty", c.name)
 		}
-		verdict, err = p.glance(t.Context(), v, span.From, span.To)
+		verdict, err = p.evaluateStates(t.Context(), v, span.From, span.To)
 		must.Do(t, err)
 		if glanced := verdict.Span(span.From, span.To); glanced.State != c.state {
 			t.Errorf("%s: a glance found %+v", c.name, glanced)
@@ -182,7 +182,7 @@ func TestOneRecorderIsReadWhileTheOthersAreSilent(t *testing.T) {
 
 	v, err := p.look(t.Context())
 	must.Do(t, err)
-	verdict, err := p.judge(t.Context(), v, p.at(5.2), p.at(5.3))
+	verdict, err := p.evaluate(t.Context(), v, p.at(5.2), p.at(5.3))
 	must.Do(t, err)
 	if span := verdict.Span(p.at(5.2), p.at(5.3)); span.State != seal.Sealed {
 		t.Errorf("found %+v", span)

@@ -15,7 +15,7 @@ import (
 
 func TestEveryClusterKnowsWhatWasSealed(t *testing.T) {
 	f := recordertest.Start(t, "us", "eu")
-	fleet, insider, began := f.Dial(config.RoleRecorder), f.DialInsider(), time.Now().UnixMicro()-2*minute
+	fleet, insider, began := f.Dial(config.RoleRecorder), f.DialPrivileged(), time.Now().UnixMicro()-2*minute
 	for _, cluster := range fleet.Clusters {
 		s := format.Summary{Host: cluster.Name + "-1", Cluster: cluster.Name, Since: began, Time: began + minute}
 		m := seal.Manifest{Cluster: s.Cluster, Stored: map[string]int64{s.Host: s.Time}}

@@ -43,21 +43,21 @@ func withoutChunks(s *format.Summary, lost map[format.Hash]bool) *format.Summary
 	return s
 }
 
-// noteDestroyed takes the chunks that a cluster's recorders list as lost, and puts the sealed time that may need
+// noteDestroyed takes the chunks that a group's recorders list as lost, and puts the sealed time that may need
 // them in doubt. With an archive, those count only if it lacks them too, which it shows by a gap.
 func (c *Catalog) noteDestroyed(v *view, i int, lost []client.Entry) {
 	var latest int64
 	for _, chunk := range lost {
-		if len(chunk.Disks) < c.fleet.Clusters[i].Quorum() { // one may have asked its peers while the chunk moved between them
+		if len(chunk.Disks) < c.groups[i].Quorum() { // one may have asked its peers while the chunk moved between them
 			continue
 		}
 		if c.archives == nil || len(v.copies[i].Gaps.Within(chunk.Time, chunk.Time)) > 0 {
 			v.destroyed[chunk.ID], latest = true, max(latest, chunk.Time)
 		}
 	}
-	if latest > 0 {
-		runUp := max(c.settings.RunUp().Microseconds(), v.manifests[i].LongestRunUp(latest))
-		v.doubted[i] = v.doubted[i].With(v.sealed.Within(1, latest+runUp)...)
+	if cluster := v.clusterOf[i]; latest > 0 {
+		runUp := max(c.settings.RunUp().Microseconds(), v.manifests[cluster].LongestRunUp(latest))
+		v.doubted[cluster] = v.doubted[cluster].With(v.sealed.Within(1, latest+runUp)...)
 	}
 }
 
@@ -67,7 +67,7 @@ func (c *Catalog) glanceAtWhatIsLeft(ctx context.Context, v *view, from, to int6
 		defer func(none map[format.Hash]bool) { c.destroyed = none }(c.destroyed)
 		c.destroyed = v.destroyed
 	}
-	return c.glance(ctx, v, from, to)
+	return c.evaluateStates(ctx, v, from, to)
 }
 
 // lacksAChunk reports whether a span has a hole because a chunk was destroyed.
@@ -81,6 +81,6 @@ func (c *Catalog) hasLostNoChunk(ctx context.Context, from, to int64) bool {
 	if err != nil || len(v.destroyed) == 0 {
 		return err == nil
 	}
-	spans, err := c.judgeSpans(ctx, v, from, to)
+	spans, err := c.evaluateSpans(ctx, v, from, to)
 	return err == nil && !slices.ContainsFunc(spans, lacksAChunk)
 }

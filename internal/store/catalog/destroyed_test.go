@@ -47,7 +47,7 @@ func TestTimeWhoseChunksAreGoneIsListedAsLost(t *testing.T) {
 	}
 
 	// Another host that runs the same binary ships the same chunks.
-	must.Do(t, p.recorders.DialInsider().Cluster("us").Put(t.Context(), client.Item{ID: client.ID{1}, Body: []byte("piece")}, client.Item{ID: client.ID{2}, Body: []byte("binary")}))
+	must.Do(t, p.recorders.DialPrivileged().Cluster("us").Put(t.Context(), client.Item{ID: client.ID{1}, Body: []byte("piece")}, client.Item{ID: client.ID{2}, Body: []byte("binary")}))
 	awaitState(seal.Sealed)
 	must.Eventually(t, "leave to replace the window", replace)
 }

@@ -6,9 +6,9 @@ import (
 	"reprise.dev/reprise/internal/seal"
 )
 
-// endPatience is for how long after its end a sealed span waits for the logs that follow it, however short the
+// endTimeout is for how long after its end a sealed span waits for the logs that follow it, however short the
 // request's own wait is. They are usually a second or two away.
-const endPatience = 6 * time.Second
+const endTimeout = 6 * time.Second
 
 // planEnd plans the window of a survey, and finds what stands between it and a closed cut. last is the verdict on its last page.
 // The seal of the whole fleet has awaited a watermark already, but that of some processes may not have.

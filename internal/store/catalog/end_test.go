@@ -53,7 +53,7 @@ func newPastWithACut(t *testing.T, silence int64) past {
 		manifest.Stored[host] = p.at(3)
 		manifest.Roster.Members = append(manifest.Roster.Members, roster.Member{Host: host, Since: p.began})
 	}
-	must.Do(t, f.DialInsider().Cluster("us").Put(t.Context(), items...))
+	must.Do(t, f.DialPrivileged().Cluster("us").Put(t.Context(), items...))
 	storeManifest(t, f.Dial(config.RoleRecorder).Cluster("us"), p.at(3), manifest)
 	return p
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -23,17 +24,23 @@ func (v *view) firstHost(cluster string) int64 {
 }
 
 // noteExpired adds to the view the time that neither a cluster's recorders nor its archive hold.
-func (v *view) noteExpired(i int, cluster string, kept retention.Kept) {
+func (v *view) noteExpired(i int, first int64, kept retention.Kept) {
 	copied := &v.copies[i]
 	copied.horizon = kept.Horizon
 	archived := copied.Gaps.Around(1, copied.Through)
-	v.expired = v.expired.With(kept.Expired(v.firstHost(cluster)).Without(archived)...)
+	v.expired = v.expired.With(kept.Expired(first).Without(archived)...)
 }
 
 var errUnread = errors.New("its archive cannot be read")
 
 // checkKept fails if any of the time from through to has expired.
 func (v *view) checkKept(from, to int64) error {
+	for _, title := range slices.Sorted(maps.Keys(v.unlistedGroups)) {
+		if s := v.unlistedGroups[title]; s.From <= to && s.To >= from {
+			return fmt.Errorf("the time from %s to %s may need %s, which the config lacks; list it again, or choose another time",
+				window.Time(s.From).Format(time.RFC3339Nano), window.Time(s.To).Format(time.RFC3339Nano), title)
+		}
+	}
 	if !slices.ContainsFunc(v.expired, func(s seal.Stretch) bool { return s.From <= to && s.To >= from }) {
 		return nil
 	}
@@ -43,8 +50,9 @@ func (v *view) checkKept(from, to int64) error {
 			window.Time(v.unlisted[name].From).Format(time.RFC3339Nano), window.Time(v.unlisted[name].To).Format(time.RFC3339Nano), name)
 	}
 	for i, copied := range v.copies {
-		if copied.Failure != nil && (from < copied.horizon || len(v.forgotten[i].Within(from, to)) > 0) {
-			return fmt.Errorf("the recorders of cluster %s no longer keep that time, and %w: %w", v.manifests[i].Cluster, errUnread, copied.Failure)
+		forgotten := i < len(v.forgotten) && len(v.forgotten[i].Within(from, to)) > 0
+		if copied.Failure != nil && (from < copied.horizon || forgotten) {
+			return fmt.Errorf("the recorders of %s no longer keep that time, and %w: %w", copied.of, errUnread, copied.Failure)
 		}
 	}
 	where := "see keep_for in the config"

@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// fetchPatience is how long a chunk is asked for, beyond the request's own wait, while its
+	// fetchTimeout is how long a chunk is asked for, beyond the request's own wait, while its
 	// recorders do not answer. One that is restarting is back well within it.
-	fetchPatience = 15 * time.Second
+	fetchTimeout = 15 * time.Second
 	// A batch is the chunks that are asked for in one call. A call returns only so many bytes, and a batch's calls
 	// follow each other, so a short queue is cut into smaller batches.
 	smallestBatch, largestBatch = 4, 64
@@ -29,22 +29,24 @@ const (
 
 	// A cluster is asked for more batches at once while they come quickly, so that a long link
 	// fills, and for fewer when they do not, so that none times out on a thin one.
-	firstBatches, mostBatches = 4, 48
-	quickCall, slowCall       = 2 * time.Second, 4 * time.Second
+	firstBatches, maxBatches = 4, 48
+	quickCall, slowCall      = 2 * time.Second, 4 * time.Second
 )
 
 // A fetcher gets chunks from the clusters whose summaries name them, or from their archives.
 type fetcher struct {
-	named    map[string][]format.Hash // by cluster
-	clusters []*client.Cluster        // the nearest is first, for the binaries that all of them hold
-	sources  [][]source               // by cluster
+	named    map[string][]format.Hash // by group
+	clusters []*client.Cluster        // the groups; the nearest is first, for the binaries that all of them hold
+	sources  [][]source               // by group
 	request  Request
+	// guessed says that a chunk may be in another group of the cluster than the one that is said to name it.
+	guessed bool
 
 	chunks, of, bytes atomic.Int64
 }
 
 func (c *Catalog) newFetcher(v *view, r Request, named map[string][]format.Hash) *fetcher {
-	f := &fetcher{named: named, clusters: c.fleet.Clusters, request: r}
+	f := &fetcher{named: named, clusters: c.groups, request: r}
 	for i := range f.clusters {
 		f.sources = append(f.sources, c.sources(v, i))
 	}
@@ -61,6 +63,13 @@ func (f *fetcher) homes(names []format.Hash) map[format.Hash][]int {
 		for _, name := range f.named[cluster.Name] {
 			if known, wanted := homes[name]; wanted && !slices.Contains(known, i) {
 				homes[name] = append(known, i)
+			}
+		}
+	}
+	for name, known := range homes {
+		for i, other := range f.clusters {
+			if f.guessed && len(known) > 0 && other.Main() == f.clusters[known[0]].Main() && !slices.Contains(known, i) {
+				homes[name] = append(homes[name], i)
 			}
 		}
 	}
@@ -100,7 +109,7 @@ func (f *fetcher) fetch(ctx context.Context, names []format.Hash, put func([]for
 	}
 	g, ctx := errgroup.WithContext(ctx)
 	for i, queue := range queues {
-		size := min(max(len(queue)/(mostBatches/2), smallestBatch), largestBatch)
+		size := min(max(len(queue)/(maxBatches/2), smallestBatch), largestBatch)
 		g.Go(func() error {
 			return paced(ctx, g, slices.Collect(slices.Chunk(queue, size)), func(batch []format.Hash) (slowest time.Duration, err error) {
 				for len(batch) > 0 && err == nil {
@@ -139,14 +148,14 @@ func (f *fetcher) audit(ctx context.Context, names []format.Hash, queues [][]for
 
 // paced starts each batch in a group, as many at once as their slowest calls allow.
 func paced(ctx context.Context, g *errgroup.Group, batches [][]format.Hash, do func([]format.Hash) (time.Duration, error)) error {
-	done := make(chan time.Duration, mostBatches)
+	done := make(chan time.Duration, maxBatches)
 	running, limit := 0, firstBatches
 	for _, batch := range batches {
 		for running >= limit {
 			select {
 			case took := <-done:
 				if running--; took < quickCall {
-					limit = min(limit+int(min(quickCall/max(took, 1), 3)), mostBatches)
+					limit = min(limit+int(min(quickCall/max(took, 1), 3)), maxBatches)
 				} else if took > slowCall {
 					limit = max(limit-1, 1)
 				}
@@ -178,6 +187,11 @@ func (f *fetcher) some(ctx context.Context, cluster int, batch []format.Hash, ho
 	if recorders, ok := f.sources[cluster][0].(*client.Cluster); ok {
 		chunks = recorders.Some(ctx, client.IDs(batch))
 	}
+	for _, other := range homes[batch[0]][1:] {
+		if f.guessed && len(chunks) > 0 && chunks[0] == nil {
+			chunks = f.clusters[other].Some(ctx, client.IDs(batch))
+		}
+	}
 	if len(chunks) == 0 {
 		chunks = make([][]byte, len(batch))
 	}
@@ -201,7 +215,7 @@ func (f *fetcher) some(ctx context.Context, cluster int, batch []format.Hash, ho
 var errNoCopy = errors.New("a sealed chunk has no copy left")
 
 func (f *fetcher) one(ctx context.Context, name format.Hash, homes []int) ([]byte, error) {
-	for deadline := time.Now().Add(f.request.Wait + fetchPatience); ; client.Pause(ctx) {
+	for deadline := time.Now().Add(f.request.Wait + fetchTimeout); ; client.Pause(ctx) {
 		var failures error
 		mayCome, unsigned := false, false
 		for _, home := range homes {

@@ -59,7 +59,7 @@ func (p *pair) record(t *testing.T, cluster string, id format.ProcessID, since i
 		Others: map[string]seal.Sighting{other: {Roster: roster.Roster{}.Join(other+"-1", p.began).Close(p.began + minute)}},
 	}
 	must.Eventually(t, "a summary and a manifest", func() error {
-		if err := p.recorders.DialInsider().Cluster(cluster).Put(t.Context(), client.Note(client.TopicSummaries, s.Time, s.Encode())); err != nil {
+		if err := p.recorders.DialPrivileged().Cluster(cluster).Put(t.Context(), client.Note(client.TopicSummaries, s.Time, s.Encode())); err != nil {
 			return err
 		}
 		return p.recorders.Dial(config.RoleRecorder).Cluster(cluster).Put(t.Context(), client.Note(client.TopicManifests, s.Time, m.Encode()))
@@ -158,7 +158,7 @@ func TestEverySealOfAManyTimesBrokenRecordingIsStored(t *testing.T) {
 	idle := format.Summary{Host: "eu-1", Cluster: "eu", Since: since, Time: since + 2*spans*step}
 	for name, items := range map[string][]client.Item{"us": summaries, "eu": {client.Note(client.TopicSummaries, idle.Time, idle.Encode())}} {
 		for some := range slices.Chunk(items, 1000) {
-			must.Do(t, p.recorders.DialInsider().Cluster(name).Put(t.Context(), some...))
+			must.Do(t, p.recorders.DialPrivileged().Cluster(name).Put(t.Context(), some...))
 		}
 		storeManifest(t, p.recorders.Dial(config.RoleRecorder).Cluster(name), idle.Time, seal.Manifest{
 			Cluster: name, Stored: map[string]int64{name + "-1": idle.Time}, Roster: roster.Roster{}.Join(name+"-1", p.began).Close(idle.Time),

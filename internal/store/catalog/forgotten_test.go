@@ -69,7 +69,7 @@ func recallFromTheArchive(t *testing.T, forget func(r roster.Roster, before int6
 	storeManifest(t, f.Dial(config.RoleRecorder).Cluster("us"), 1, live)
 	c := must.Get(Open(&settings))
 	defer c.Close()
-	c.patience = neededPatience // so that it waits for the archive
+	c.patience = neededArchiveTimeout // so that it waits for the archive
 	for day := range int64(days) {
 		at := began + (1+24*day)*hour
 		spans := must.Get(c.spans(ctx, must.Get(c.look(ctx)), at+minute, at+2*minute))

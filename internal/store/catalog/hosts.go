@@ -123,7 +123,7 @@ func (c *Catalog) RemoveHost(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	// A host that has only just died is refused until it has been silent for long enough.
-	patience := began.Add(client.DeadAfter + 2*time.Second)
+	retryUntil := began.Add(client.DeadAfter + 2*time.Second)
 	// Its last stamps may have led the clock, and no time that holds one may be sealed without it.
 	pastItsStamps := time.Now().Add(fleettime.MaxAhead)
 	var cluster *client.Cluster
@@ -150,7 +150,7 @@ func (c *Catalog) RemoveHost(ctx context.Context, name string) error {
 			host := slices.MinFunc(hosts, func(a, b Host) int { return cmp.Compare(a.Heard, b.Heard) })
 			cluster = c.fleet.Cluster(host.Cluster)
 			changed, err := cluster.Remove(ctx, name, host.fenced...)
-			if err != nil && (!errors.Is(err, client.ErrRefused) || time.Now().After(patience)) {
+			if err != nil && (!errors.Is(err, client.ErrRefused) || time.Now().After(retryUntil)) {
 				return err
 			}
 			if latest, known := changed.Latest(name); known && latest.Until == 0 { // only silent machines of its name were removed

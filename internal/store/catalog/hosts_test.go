@@ -46,13 +46,13 @@ func TestAnOldOutageIsJudgedWithoutAllThatCameAfter(t *testing.T) {
 			items, m.Stored[host] = append(items, client.Note(client.TopicSummaries, s.Time, s.Encode())), s.Time
 		}
 	}
-	must.Do(t, f.DialInsider().Cluster("us").Put(t.Context(), items...))
+	must.Do(t, f.DialPrivileged().Cluster("us").Put(t.Context(), items...))
 	must.Do(t, f.Dial(config.RoleRecorder).Cluster("us").Put(t.Context(), client.Note(client.TopicManifests, m.Roster.Through, m.Encode())))
 
 	c := must.Get(Open(f.Config))
 	defer c.Close()
 	from := began + 2*minute
-	verdict := must.Get(c.judge(t.Context(), must.Get(c.look(t.Context())), from, from+1))
+	verdict := must.Get(c.evaluate(t.Context(), must.Get(c.look(t.Context())), from, from+1))
 	if span := verdict.Span(from, from+1); span.State != seal.Partial || len(c.parsed) > len(items)/8 {
 		t.Errorf("it kept %d summaries of %d, and found %+v", len(c.parsed), len(items), span)
 	}

@@ -20,35 +20,41 @@ const (
 	nearAhead = 3 * slack
 )
 
-// judge returns a verdict on the time from through to. It reads the summaries of that time and
+// evaluate returns a verdict on the time from through to. It reads the summaries of that time and
 // of the usual run-up, and looks further only while that could change the answer.
-func (c *Catalog) judge(ctx context.Context, v *view, from, to int64) (*seal.Verdict, error) {
-	return c.judgeBack(ctx, v, from, to, (2*c.settings.CheckpointEvery + slack).Microseconds())
+func (c *Catalog) evaluate(ctx context.Context, v *view, from, to int64) (*seal.Verdict, error) {
+	return c.evaluateBack(ctx, v, from, to, c.usualRunUp(v)+slack.Microseconds())
 }
 
-// glance is judge for those who want only states. It reads back no further than the checkpoints that
-// are usually the latest, which is a third as much; a window would be the poorer for that.
-func (c *Catalog) glance(ctx context.Context, v *view, from, to int64) (*seal.Verdict, error) {
+// usualRunUp is how long before the judged time a segment begins, if it needs the epoch before that time's own.
+func (c *Catalog) usualRunUp(v *view) int64 {
+	if v.followsCheckpoints {
+		return c.settings.CheckpointEvery.Microseconds() + c.checkpointRound()
+	}
+	return 2 * c.settings.CheckpointEvery.Microseconds()
+}
+
+// evaluateStates is evaluate for callers that need only states. It reads back no further than the checkpoints that
+// are usually the latest, which is a third as much. Do not use it to plan a pull.
+func (c *Catalog) evaluateStates(ctx context.Context, v *view, from, to int64) (*seal.Verdict, error) {
 	epoch, margin := c.settings.CheckpointEvery.Microseconds(), (3 * c.settings.CutEvery).Microseconds()
 	settled := from - c.settings.Stagger().Microseconds() - margin
-	return c.judgeBack(ctx, v, from, to, max(from-settled/epoch*epoch+margin, seal.Margin))
+	return c.evaluateBack(ctx, v, from, to, max(from-settled/epoch*epoch+margin, seal.Margin))
 }
 
-func (c *Catalog) judgeBack(ctx context.Context, v *view, from, to, back int64) (*seal.Verdict, error) {
+func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int64) (*seal.Verdict, error) {
 	defer func() { c.wanted = nil }()
 	lacking := map[hostid.ID]bool{}
 	c.wanted = func(s *format.Summary) bool { return s.Since <= to+nearAhead.Microseconds() || lacking[s.HostID()] }
 	for ahead := slack.Microseconds(); ; {
-		evidence := seal.Evidence{Horizon: from - back, RunUp: c.settings.RunUp().Microseconds(), Sealed: v.sealed}
-		for _, m := range v.manifests { // the config may have changed since
-			evidence.RunUp = max(evidence.RunUp, m.LongestRunUp(from))
-		}
-		var err error
-		if evidence.Summaries, err = c.summaries(ctx, v, evidence.Horizon, to+ahead); err != nil {
+		evidence, err := c.evidence(ctx, v, from, to, from-back, to+ahead)
+		if err != nil {
 			return nil, err
 		}
-		evidence.Manifests = slices.Concat(v.manifests, v.unlistedManifests(from, to))
-		verdict := seal.Judge(evidence)
+		verdict, err := c.evaluateWithOrigins(ctx, v, evidence, seal.Stretch{From: from, To: to}, to+ahead)
+		if err != nil {
+			return nil, err
+		}
 		v.blockUnknown(verdict)
 		if v.thorough {
 			c.nameProcesses(ctx, v, verdict, from, to)
@@ -77,15 +83,40 @@ func (c *Catalog) judgeBack(ctx context.Context, v *view, from, to, back int64) 
 	}
 }
 
+// evidence reads the summaries from a horizon through an end, for a verdict on the time from through to.
+func (c *Catalog) evidence(ctx context.Context, v *view, from, to, horizon, end int64) (e seal.Evidence, err error) {
+	e.Horizon, e.RunUp, e.Sealed = horizon, c.settings.RunUp().Microseconds(), v.sealed
+	for _, m := range v.manifests { // the config may have changed since
+		e.RunUp = max(e.RunUp, m.LongestRunUp(from))
+	}
+	e.Summaries, err = c.summaries(ctx, v, horizon, end)
+	e.Manifests, e.Unread = slices.Concat(v.manifests, v.unlistedManifests(from, to)), c.unreadGroups(v)
+	return e, err
+}
+
+// evaluateWithOrigins is seal.Judge. If the evidence has the usual run-up of some time, and lacks the checkpoints of
+// some processes, it adds their origins. End is that of the evidence.
+func (c *Catalog) evaluateWithOrigins(ctx context.Context, v *view, e seal.Evidence, judged seal.Stretch, end int64) (*seal.Verdict, error) {
+	verdict := seal.Judge(e)
+	if judged.From-e.Horizon < c.usualRunUp(v) || e.Horizon <= v.began {
+		return verdict, nil
+	}
+	found, err := c.findOrigins(ctx, v, &e, verdict.Only(v.only).Overdue(judged.From, judged.To), judged.To, end)
+	if found {
+		verdict = seal.Judge(e)
+	}
+	return verdict, err
+}
+
 // nameProcesses tells a verdict what ran on the hosts that have been silent for all of its time. If a host's
 // last summary cannot be read, the verdict allows for any process there.
 func (c *Catalog) nameProcesses(ctx context.Context, v *view, verdict *seal.Verdict, from, to int64) {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
-	hosts, last := verdict.Unnamed(from, to), make([][]*format.Summary, len(c.fleet.Clusters))
-	c.eachCluster(func(i int, cluster *client.Cluster) {
+	hosts, last := verdict.Unnamed(from, to), make([][]*format.Summary, len(c.groups))
+	c.eachGroup(func(i int, cluster *client.Cluster) {
 		for _, host := range hosts {
-			stored := v.manifests[i].Stored[host.Name]
+			stored := v.manifests[c.clusterOf(i)].Stored[host.Name]
 			if host.Cluster != cluster.Name || stored == 0 || v.failures[i] != nil {
 				continue
 			}

@@ -24,7 +24,7 @@ func TestALateJoinerUnsealsNothing(t *testing.T) {
 	request.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 9, protowire.VarintType), 1))
 	var answer *api.RosterResponse
 	must.Eventually(t, "joining", func() (err error) {
-		answer, err = p.recorders.DialInsider().Cluster("us").Recorders[0].Roster(t.Context(), request)
+		answer, err = p.recorders.DialPrivileged().Cluster("us").Recorders[0].Roster(t.Context(), request)
 		return err
 	})
 	m := must.Get(p.look(t.Context())).manifests[0]

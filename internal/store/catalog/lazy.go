@@ -12,14 +12,8 @@ import (
 )
 
 // Frames returns the hosts' caches as a source of frames.
-func (c *Catalog) Frames() window.FrameSource { return c.frames(new(scanner)) }
-
-// frames is Frames, less the hosts that have failed a scanner.
-func (c *Catalog) frames(sc *scanner) window.FrameSource {
+func (c *Catalog) Frames() window.FrameSource {
 	return func(ctx context.Context, p *format.Process, runs []format.Run) [][]byte {
-		if sc.failure(p) != "" {
-			return nil
-		}
 		chunks, _ := c.caches.Frames(ctx, p, runs) // what a cache cannot give is regenerated
 		return chunks
 	}
@@ -43,7 +37,7 @@ func (c *Catalog) SourceOf(ctx context.Context, m *window.Manifest, fetched func
 	if err := c.fleet.Clusters[0].CanDecrypt(); err != nil {
 		return nil, err
 	}
-	v := &view{copies: make([]Copied, len(c.fleet.Clusters))}
+	v := &view{copies: make([]Copied, len(c.groups))}
 	if c.archives != nil {
 		var err error
 		if v, err = c.lookFor(ctx, between(m.From, m.To)); err != nil {
@@ -52,13 +46,16 @@ func (c *Catalog) SourceOf(ctx context.Context, m *window.Manifest, fetched func
 	}
 	named, listed := map[string][]format.Hash{}, seal.Stretch{From: m.From, To: m.To + c.settings.RunUp().Microseconds()}
 	for _, p := range m.Processes {
-		named[p.Cluster] = slices.AppendSeq(named[p.Cluster], p.PlannedChunks)
+		group := c.likeliestGroup(&p.Process)
+		named[group] = slices.AppendSeq(named[group], p.PlannedChunks)
 		listed.From = min(listed.From, p.Segments[0].From-slack.Microseconds())
 	}
 	for i := range v.copies {
 		v.copies[i].listed = listed
 	}
-	return withPurpose(m, c.newFetcher(v, Request{Fetched: fetched}, named).fetch), nil
+	f := c.newFetcher(v, Request{Fetched: fetched}, named)
+	f.guessed = true
+	return withPurpose(m, f.fetch), nil
 }
 
 // withPurpose has the recorders' audit log say which window a source's chunks were fetched for.

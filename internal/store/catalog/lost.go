@@ -79,10 +79,10 @@ func (v *view) reconsider(verdict *seal.Verdict, s seal.Span) seal.Span {
 	var blamed, suspected []seal.Hole
 	for i, m := range v.manifests {
 		hosts := namedHosts(s, m.Cluster, seal.Sight(v.manifests, m.Cluster))
-		if len(v.doubted[i].Within(s.From, s.To)) == 0 || v.failures[i] != nil || v.unsure[i] || len(hosts) == 0 && !allRead {
+		if len(v.doubted[i].Within(s.From, s.To)) == 0 || v.mayHoldMore(i) || len(hosts) == 0 && !allRead {
 			continue // recorders that are down take back no seal
 		}
-		if v.copies[i].Failure != nil {
+		if v.hasUnreadArchive(i) {
 			report.State, report.Waits = seal.Open, append(report.Waits, seal.Wait{Cluster: m.Cluster, For: awaitedArchive})
 			continue
 		}
@@ -134,7 +134,7 @@ func namedHosts(s seal.Span, cluster string, seen seal.Sighting) []string {
 // withLosses returns a span as lost, if any of it is.
 func (c *Catalog) withLosses(ctx context.Context, v *view, s seal.Span) (seal.Span, error) {
 	for _, doubted := range v.allDoubted().With(v.skipped...).Within(s.From, s.To) {
-		spans, err := c.judgeSpans(ctx, v, doubted.From, doubted.To)
+		spans, err := c.evaluateSpans(ctx, v, doubted.From, doubted.To)
 		if err != nil {
 			return s, err
 		}

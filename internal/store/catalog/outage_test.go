@@ -32,7 +32,7 @@ func TestALongOutageOfTheWholeFleetIsJudgedInFewCalls(t *testing.T) {
 		}
 		items, since = append(items, client.Note(client.TopicSummaries, s.Time, s.Encode())), s.Time
 	}
-	must.Do(t, f.DialInsider().Cluster("us").Put(t.Context(), items...))
+	must.Do(t, f.DialPrivileged().Cluster("us").Put(t.Context(), items...))
 	must.Do(t, f.Dial(config.RoleRecorder).Cluster("us").Put(t.Context(), client.Note(client.TopicManifests, ended, m.Encode())))
 
 	c := must.Get(Open(f.Config))

@@ -17,8 +17,15 @@ import (
 const Lately = 30 * time.Second
 
 // RecentPeers lists the peers that are not recorded, and had traffic just before a status.
-func (c *Catalog) RecentPeers(ctx context.Context, s *Status) ([]seal.Peer, error) {
-	return c.peersSince(ctx, s.view, s.Now-Lately.Microseconds())
+func (c *Catalog) RecentPeers(ctx context.Context, s *Status) (peers []seal.Peer, _ error) {
+	if s.digest == nil {
+		return c.peersSince(ctx, s.view, s.Now-Lately.Microseconds())
+	}
+	for _, p := range s.digest.Peers {
+		p.Peer.State = seal.PeerState(p.State)
+		peers = append(peers, p.Peer)
+	}
+	return peers, nil
 }
 
 // peersSince reads the summaries a page at a time, each with some of the time on either side.
@@ -30,7 +37,7 @@ func (c *Catalog) peersSince(ctx context.Context, v *view, since int64) (peers [
 		evidence.Summaries, err = c.summaries(ctx, v, evidence.Horizon, to+slack.Microseconds())
 		verdict := seal.Judge(evidence)
 		if err == nil && verdict.PeerReach(from, to-usualLag.Microseconds()) > 0 { // a seal would look further
-			if verdict, err = c.glance(ctx, v, from, to); err != nil {
+			if verdict, err = c.evaluateStates(ctx, v, from, to); err != nil {
 				return peers, err
 			}
 		}

@@ -18,11 +18,11 @@ func (c *Catalog) Pin(ctx context.Context, name string, from, to int64) error {
 	if err != nil {
 		return err
 	}
-	errs := make([]error, len(c.fleet.Clusters))
-	c.eachCluster(func(i int, cluster *client.Cluster) {
+	errs := make([]error, len(c.groups))
+	c.eachGroup(func(i int, cluster *client.Cluster) {
 		first := int64(0)
-		if v.manifests[i].Roster.Through > 0 { // or else its hosts are not known
-			first = v.firstHost(cluster.Name)
+		if v.manifests[c.clusterOf(i)].Roster.Through > 0 { // or else its hosts are not known
+			first = c.firstIn(v, i)
 		}
 		errs[i] = retention.AddSince(ctx, cluster, first, name, from, to)
 	})
@@ -31,15 +31,15 @@ func (c *Catalog) Pin(ctx context.Context, name string, from, to int64) error {
 
 // Unpin removes a pin from every cluster.
 func (c *Catalog) Unpin(ctx context.Context, name string) error {
-	found, errs := make([]bool, len(c.fleet.Clusters)), make([]error, len(c.fleet.Clusters))
-	c.eachCluster(func(i int, cluster *client.Cluster) { found[i], errs[i] = retention.Remove(ctx, cluster, name) })
+	found, errs := make([]bool, len(c.groups)), make([]error, len(c.groups))
+	c.eachGroup(func(i int, cluster *client.Cluster) { found[i], errs[i] = retention.Remove(ctx, cluster, name) })
 	if err := errors.Join(errs...); err != nil || slices.Contains(found, true) {
 		return err
 	}
 	return fmt.Errorf("there is no pin named %q; 'reprise pin list' shows those that there are", name)
 }
 
-// A Pin is a pinned window, and the clusters that hold it. It is whole only if all of them do.
+// A Pin is a pinned window, and the clusters and groups that hold it. It is whole only if all of them do.
 type Pin struct {
 	Name     string
 	From, To int64
@@ -51,7 +51,7 @@ type Pin struct {
 func (c *Catalog) Pins(ctx context.Context) ([]Pin, error) {
 	var pins []Pin
 	var unsure error
-	for _, cluster := range c.fleet.Clusters {
+	for _, cluster := range c.groups {
 		kept, err := retention.Read(ctx, cluster)
 		if err != nil {
 			return nil, err
@@ -101,7 +101,7 @@ var ErrPinLacking = errors.New("is not held in every cluster")
 // NoteLosses moves from each pin's Clusters to its Lost those that have lost some of its sealed time. A cluster that
 // is rebuilt copies the others' pins, and not their data. The error is an ErrPinLost if there is any such cluster.
 func (c *Catalog) NoteLosses(ctx context.Context, pins []Pin) (losses error) {
-	lacking := func(p Pin) bool { return len(p.Clusters) < len(c.fleet.Clusters) }
+	lacking := func(p Pin) bool { return len(p.Clusters) < len(c.groups) }
 	for i := range pins {
 		p := &pins[i]
 		v, err := c.lookFor(ctx, between(p.From, p.To))

@@ -36,7 +36,7 @@ func TestAPinThatOneClusterHasLetExpireIsReported(t *testing.T) {
 	s := newSite(t, "us", "eu")
 	s.record("eu", "eu-host", 0, 10)
 	s.record("us", "us-host", 0, 10)
-	fleet, c := s.recorders.DialInsider(), s.open()
+	fleet, c := s.recorders.DialPrivileged(), s.open()
 	must.Do(t, retention.Add(t.Context(), fleet.Cluster("us"), "incident", s.at(4), s.at(5)))
 	must.Do(t, c.NoteLosses(t.Context(), must.Get(c.Pins(t.Context()))))
 	must.Get(retention.Advance(t.Context(), fleet.Cluster("eu"), s.at(8)))

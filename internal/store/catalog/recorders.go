@@ -31,7 +31,7 @@ func (c *Catalog) AwaitRecorders(ctx context.Context, waiting func(why error)) (
 		}
 		return nil
 	}
-	for _, cluster := range c.fleet.Clusters {
+	for _, cluster := range c.groups {
 		var agreed int64
 		if err := await(func() (err error) { agreed, err = agree(ctx, cluster, c.fleet.Listed()); return err }); err != nil {
 			return retired, err
@@ -51,7 +51,7 @@ func (c *Catalog) AwaitRecorders(ctx context.Context, waiting func(why error)) (
 	return retired, nil
 }
 
-// agree returns a time by which a cluster's recorders and hosts had all taken up the config. Listed is the whole fleet's.
+// agree returns a time by which a group's recorders and hosts had all taken up the config. Listed is the whole fleet's.
 func agree(ctx context.Context, cluster *client.Cluster, listed []string) (int64, error) {
 	reports := map[string]*api.AgentHealth{}
 	for _, h := range cluster.Health(ctx) {
@@ -74,7 +74,7 @@ func agree(ctx context.Context, cluster *client.Cluster, listed []string) (int64
 		return 0, err
 	}
 	for _, m := range roster.Members {
-		if m.Until == 0 && !slices.Equal(reports[m.Host].GetRecorders(), cluster.Names()) {
+		if m.Until == 0 && cluster.GroupOf(m.Host) == cluster && !slices.Equal(reports[m.Host].GetRecorders(), cluster.Names()) {
 			return 0, fmt.Errorf("host %s has not said that it ships to %v; give it this config", m.Host, cluster.Names())
 		}
 		if err := checkListed(reports[m.Host].GetListed(), cluster.Listed()); m.Until == 0 && err != nil {
@@ -98,7 +98,7 @@ func checkListed(running, wanted []string) error {
 
 // answers reports whether a recorder does, given long enough to start again.
 func answers(ctx context.Context, r *client.Recorder) bool {
-	ctx, cancel := context.WithTimeout(ctx, fetchPatience)
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	for ; ctx.Err() == nil; client.Pause(ctx) {
 		if _, err := r.Health(ctx, &api.HealthRequest{}); err == nil {

@@ -24,7 +24,7 @@ func TestTimeIsJudgedByTheRunUpThatItWasRecordedWith(t *testing.T) {
 	}}}
 	must.Do(t, fleet.Cluster("us").Put(t.Context(), client.Note(client.TopicSummaries, s.Time, s.Encode())))
 	from, to := int64(began+18*minute), int64(began+19*minute)
-	verdict := must.Get(c.judge(t.Context(), must.Get(c.look(t.Context())), from, to))
+	verdict := must.Get(c.evaluate(t.Context(), must.Get(c.look(t.Context())), from, to))
 	if span := verdict.Span(from, to); span.State != seal.Sealed {
 		t.Errorf("got %+v", span)
 	}

@@ -17,9 +17,10 @@ import (
 
 // A scanner has the hosts search their caches for one text. It is safe for concurrent use.
 type scanner struct {
-	source caches.Source // nil if no host is to be asked
-	text   string
-	view   *view
+	source    caches.Source // nil if no host is to be asked
+	text      string
+	view      *view
+	manifests []seal.Manifest // the view's, which a verdict may strike out meanwhile
 
 	mu     sync.Mutex
 	failed map[hostid.ID]string // these are not asked again
@@ -54,7 +55,7 @@ func (sc *scanner) hosts(from, to int64) []hostid.ID {
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
 	hosts := map[hostid.ID]bool{}
-	for _, m := range sc.view.manifests {
+	for _, m := range sc.manifests {
 		for _, member := range m.Roster.Members {
 			host := hostid.ID{Cluster: m.Cluster, Name: member.Host}
 			if member.Since <= to && (member.Until == 0 || member.Until >= from) && sc.failed[host] == "" {

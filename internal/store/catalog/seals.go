@@ -19,8 +19,8 @@ import (
 const (
 	// recorderPage is the most time that a recorder judges at once. It has less memory to spare than a client.
 	recorderPage = 2 * time.Minute
-	// leastSealTimeout is how long a client waits for a seal to be stored, if it judged the time quickly itself.
-	leastSealTimeout = 15 * time.Second
+	// minSealTimeout is how long a client waits for a seal to be stored, if it judged the time quickly itself.
+	minSealTimeout = 15 * time.Second
 )
 
 // awaitedSeal is the Wait.For of time that is complete, and whose seal some cluster has not stored.
@@ -39,20 +39,15 @@ func Judge(ctx context.Context, fleet *client.Fleet, settings config.Recording, 
 		return err
 	}
 	var failures error
-	turn := v.now // each seal is listed after the last
 	for _, s := range v.sealed.With(v.expired...).Around(max(from, v.began), min(to, v.now)) {
 		for ; s.From <= s.To; s.From += recorderPage.Microseconds() {
-			spans, err := c.judgeSpans(ctx, v, s.From, min(s.From+recorderPage.Microseconds()-1, s.To))
+			spans, err := c.evaluateSpans(ctx, v, s.From, min(s.From+recorderPage.Microseconds()-1, s.To))
 			if err != nil {
 				return err
 			}
 			if found := v.newlySealed(spans); len(found) > 0 {
-				turn++
-				v.sealed = v.sealed.With(found...)
-				for i := range v.held {
-					v.held[i] = v.held[i].With(found.Without(v.copies[i].alone)...)
-				}
-				failures = c.putSeals(ctx, v, turn) // it repeats the earlier pages' finds
+				v.addSeals(found)
+				failures = c.putSeals(ctx, v) // it repeats the earlier pages' finds
 			}
 		}
 	}
@@ -70,8 +65,17 @@ func (v *view) newlySealed(spans []seal.Span) seal.Stretches {
 	return seal.Stretches{}.With(found...)
 }
 
+// addSeals takes in time that was just found sealed. Each cluster holds it, but for what only its archive had.
+func (v *view) addSeals(found seal.Stretches) {
+	v.sealed = v.sealed.With(found...)
+	for i := range v.held {
+		v.held[i] = v.held[i].With(found.Without(v.copies[i].alone)...)
+	}
+}
+
 // putSeals stores all that a recorder knows to be sealed, in every cluster that can be read.
-func (c *Catalog) putSeals(ctx context.Context, v *view, turn int64) error {
+func (c *Catalog) putSeals(ctx context.Context, v *view) error {
+	turn := v.now + time.Since(v.taken).Microseconds() // readers take only the latest few
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	failures := make([]error, len(c.fleet.Clusters))
@@ -88,10 +92,10 @@ func (c *Catalog) putSeals(ctx context.Context, v *view, turn int64) error {
 func (c *Catalog) storeSeals(ctx context.Context, v *view, spans []seal.Span) []seal.Span {
 	found := v.newlySealed(spans)
 	unstored, lagging := found, v.lagging
-	if !slices.Contains(v.failures, nil) { // it was all read from the archive, which does not change
+	if !slices.Contains(v.failures[:len(v.manifests)], nil) { // it was all read from the archive, which does not change
 		unstored = nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(leastSealTimeout, 4*time.Since(v.taken)))
+	ctx, cancel := context.WithTimeout(ctx, max(minSealTimeout, 4*time.Since(v.taken)))
 	defer cancel()
 	for i, cluster := range c.fleet.Clusters {
 		if len(unstored) > 0 && v.failures[i] == nil && v.lagging == "" {

@@ -11,6 +11,7 @@ import (
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
 )
 
 func TestAClientCannotSealAHole(t *testing.T) {
@@ -38,5 +39,22 @@ func TestAClientCannotSealAHole(t *testing.T) {
 	})
 	if spans := must.Get(p.Spans(t.Context(), 24*time.Hour)); !slices.ContainsFunc(spans, func(s seal.Span) bool { return s.State == seal.Broken }) {
 		t.Errorf("the hole is not shown: %+v", spans)
+	}
+}
+
+// In a large fleet another recorder stores a seal of the present at every cut.
+func TestASealThatTookLongToJudgeIsNotBuried(t *testing.T) {
+	t.Parallel()
+	f, ctx := recordertest.NewSmall(t, "us"), t.Context()
+	f.StartAll()
+	c := must.Get(open(f.Dial(config.RoleRecorder), f.Config.Recording))
+	slow := &view{taken: time.Now().Add(-time.Minute), now: minute, failures: []error{nil}, pages: make([]sealPages, 1), held: make([]seal.Stretches, 1), sealed: seal.Stretches{{From: 1, To: 2}}}
+	for i := range int64(20) {
+		now := minute + (i+1)*time.Second.Microseconds()
+		must.Do(t, c.putSeals(ctx, &view{taken: time.Now(), now: now, failures: []error{nil}, pages: make([]sealPages, 1), held: make([]seal.Stretches, 1), sealed: seal.Stretches{{From: minute, To: now}}}))
+	}
+	must.Do(t, c.putSeals(ctx, slow))
+	if stored := must.Get(storedSeals(ctx, c.groups[0])); len(stored) != 2 {
+		t.Errorf("the stored seals are %v", stored)
 	}
 }

@@ -13,7 +13,7 @@ import (
 func (v *view) lostSkips(verdict *seal.Verdict) []seal.Skip {
 	return slices.DeleteFunc(slices.Clone(verdict.Skips()), func(skip seal.Skip) bool {
 		i := slices.IndexFunc(v.manifests, func(m seal.Manifest) bool { return m.Cluster == skip.Host.Cluster })
-		return i < 0 || v.failures[i] != nil || v.unsure[i] || v.copies[i].Failure != nil
+		return i < 0 || v.mayHoldMore(i) || v.hasUnreadArchive(i)
 	})
 }
 

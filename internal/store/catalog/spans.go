@@ -51,15 +51,15 @@ func (c *Catalog) SpansOf(ctx context.Context, last time.Duration, only seal.Sel
 
 // spans divides a time by its state, and stores the seals that it finds. Time that has expired is left out.
 func (c *Catalog) spans(ctx context.Context, v *view, from, to int64) ([]seal.Span, error) {
-	spans, err := c.judgeSpans(ctx, v, from, to)
+	spans, err := c.evaluateSpans(ctx, v, from, to)
 	if err != nil || len(v.only) > 0 { // only the whole fleet's seals are stored
 		return spans, err
 	}
 	return c.storeSeals(ctx, v, spans), nil
 }
 
-// judgeSpans judges whatever part of a time has not been found sealed before, or may have been lost since.
-func (c *Catalog) judgeSpans(ctx context.Context, v *view, from, to int64) ([]seal.Span, error) {
+// evaluateSpans judges whatever part of a time has not been found sealed before, or may have been lost since.
+func (c *Catalog) evaluateSpans(ctx context.Context, v *view, from, to int64) ([]seal.Span, error) {
 	from = max(from, v.began)
 	if err := c.recallHosts(ctx, v, from); err != nil {
 		return nil, err
@@ -114,9 +114,9 @@ func (c *Catalog) pageEnd(ctx context.Context, v *view, from, to int64) int64 {
 func (c *Catalog) isEmpty(ctx context.Context, v *view, from, to int64) bool {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
-	occupied := make([]bool, len(c.fleet.Clusters))
-	c.eachCluster(func(i int, cluster *client.Cluster) {
-		occupied[i] = v.copies[i].Needed || v.failures[i] == nil && len(v.manifests[i].Stored) > 0 && lastSummary(ctx, cluster, to) >= from ||
+	occupied := make([]bool, len(c.groups))
+	c.eachGroup(func(i int, cluster *client.Cluster) {
+		occupied[i] = v.copies[i].Needed || v.failures[i] == nil && len(v.manifests[c.clusterOf(i)].Stored) > 0 && lastSummary(ctx, cluster, to) >= from ||
 			c.archiveHas(ctx, v, i, from)
 	})
 	return !slices.Contains(occupied, true)

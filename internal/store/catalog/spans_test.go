@@ -9,7 +9,7 @@ import (
 
 func TestThereIsAStatusThoughAllHasExpired(t *testing.T) {
 	p := newPast(t)
-	must.Get(retention.Advance(t.Context(), p.recorders.DialInsider().Cluster("us"), p.at(200)))
+	must.Get(retention.Advance(t.Context(), p.recorders.DialPrivileged().Cluster("us"), p.at(200)))
 	status, err := p.Status(t.Context())
 	if must.Do(t, err); status.SealedThrough != 0 || len(status.Clusters) != 1 || status.Clusters[0].Failure != nil {
 		t.Errorf("got %+v", status)

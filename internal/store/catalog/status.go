@@ -3,7 +3,9 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/seal"
@@ -35,26 +37,33 @@ type Status struct {
 	Unsealed seal.Span
 	Clusters []ClusterStatus
 
-	view *view
+	view   *view
+	digest *digest // nil if it was judged here
 }
 
 // A ClusterStatus is how one cluster is doing.
 type ClusterStatus struct {
 	Manifest  seal.Manifest
-	Failure   error // why it could not be read
-	Recorders []client.Health
-	Copied    *Copied // nil if there is no archive
+	Failure   error           // why it could not be read
+	Recorders []client.Health // of all its groups
+	Copied    *Copied         // what is copied of all of them, or nil if there is no archive
 }
 
 // Status finds the latest sealed instant, and who holds the seal back.
 func (c *Catalog) Status(ctx context.Context) (*Status, error) {
-	health := make([][]client.Health, len(c.fleet.Clusters))
+	health := make([][]client.Health, len(c.groups))
+	digests := make([]digest, len(c.fleet.Clusters))
 	checked := make(chan struct{})
 	go func() {
 		defer close(checked)
 		reach, cancel := context.WithTimeout(ctx, reachTimeout)
 		defer cancel()
-		c.eachCluster(func(i int, cluster *client.Cluster) { health[i] = cluster.Health(reach) })
+		var reading sync.WaitGroup
+		defer reading.Wait()
+		for i, cluster := range c.fleet.Clusters {
+			reading.Go(func() { digests[i] = latestDigest(reach, cluster) })
+		}
+		c.eachGroup(func(i int, cluster *client.Cluster) { health[i] = cluster.Health(reach) })
 	}()
 	c.patience = reachTimeout // the archive's state is part of the answer
 	v, err := c.look(ctx)
@@ -64,15 +73,62 @@ func (c *Catalog) Status(ctx context.Context) (*Status, error) {
 	}
 
 	status := &Status{Now: v.now, view: v}
+	if status.takeDigest(digests) {
+		status.digest = &digests[0]
+	} else if err := c.evaluateStatus(ctx, v, status); err != nil {
+		return nil, err
+	}
+	for i, m := range v.manifests {
+		status.Clusters = append(status.Clusters, ClusterStatus{Manifest: m, Failure: v.failures[i], Recorders: health[i]})
+		if c.archives != nil {
+			status.Clusters[i].Copied = v.copiedWithAllGaps(i)
+		}
+	}
+	for i := len(v.manifests); i < len(c.groups); i++ {
+		status.Clusters[c.clusterOf(i)].addGroup(v.failures[i], health[i], v.copies[i])
+	}
+	return status, nil
+}
+
+func (s *ClusterStatus) addGroup(failure error, health []client.Health, copied Copied) {
+	s.Failure, s.Recorders = errors.Join(s.Failure, failure), append(s.Recorders, health...)
+	if s.Copied != nil {
+		both := *s.Copied
+		both.Through, both.Gaps = min(both.Through, copied.Through), both.Gaps.With(copied.Gaps...)
+		both.Needed, both.Failure = both.Needed || copied.Needed, errors.Join(both.Failure, copied.Failure)
+		s.Copied = &both
+	}
+}
+
+// takeDigest fills in how far the fleet is sealed, if every cluster has a digest that is fresh and still true. It puts the oldest first.
+func (s *Status) takeDigest(digests []digest) bool {
+	slices.SortFunc(digests, func(a, b digest) int { return cmp.Compare(a.Now, b.Now) })
+	d := digests[0]
+	isStale := max(s.Now-d.Now, d.Now-s.Now) > d.life().Microseconds()
+	if isStale || d.Sealed != 0 && len(s.view.sealed.Within(d.Sealed, d.Sealed)) == 0 {
+		return false
+	}
+	s.SealedThrough = d.Sealed
+	s.Unsealed = seal.Span{From: d.Sealed + 1, To: d.Now - usualLag.Microseconds(), State: seal.State(d.State), Holes: d.Holes, Waits: d.Waits, Absent: d.Absent}
+	return true
+}
+
+func (v *view) sealedThrough() int64 {
+	if len(v.sealed) == 0 {
+		return 0
+	}
+	return v.sealed[len(v.sealed)-1].To
+}
+
+// evaluateStatus does so from the summaries.
+func (c *Catalog) evaluateStatus(ctx context.Context, v *view, status *Status) (err error) {
 	var spans []seal.Span
 	for back := 30 * time.Second; back < time.Hour; back *= 4 {
 		from := v.now - back.Microseconds()
 		if spans, err = c.spans(ctx, v, from, v.now); err != nil {
-			return nil, err
+			return err
 		}
-		if n := len(v.sealed); n > 0 {
-			status.SealedThrough = v.sealed[n-1].To
-		}
+		status.SealedThrough = v.sealedThrough()
 		if status.SealedThrough >= from || from <= v.began || v.unreachable() {
 			break
 		}
@@ -83,22 +139,16 @@ func (c *Catalog) Status(ctx context.Context) (*Status, error) {
 		from = max(status.SealedThrough+1, spans[0].From)
 	}
 	if from <= to || v.unreachable() {
-		verdict, err := c.glance(ctx, v, min(from, to), to)
+		verdict, err := c.evaluateStates(ctx, v, min(from, to), to)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		status.Unsealed = verdict.Span(min(from, to), to)
 		if v.lagging != "" {
 			status.Unsealed = status.Unsealed.Then(seal.Span{To: to, State: seal.Open, Waits: []seal.Wait{{Cluster: v.lagging, For: awaitedSeal}}})
 		}
 	}
-	for i, m := range v.manifests {
-		status.Clusters = append(status.Clusters, ClusterStatus{Manifest: m, Failure: v.failures[i], Recorders: health[i]})
-		if c.archives != nil {
-			status.Clusters[i].Copied = v.copiedWithAllGaps(i)
-		}
-	}
-	return status, nil
+	return nil
 }
 
 // copiedWithAllGaps returns what a cluster's archive holds. Its gaps include the time that was lost with the recorders before it was copied.

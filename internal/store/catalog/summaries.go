@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -34,18 +33,20 @@ type found struct {
 // is struck from the view, and so is waited for. A listing that is not complete is used all the
 // same: whatever it lacks shows as a gap.
 func (c *Catalog) summaries(ctx context.Context, v *view, from, to int64) ([]*format.Summary, error) {
-	n := len(c.fleet.Clusters)
+	n, manifests := len(c.groups), slices.Clone(v.manifests)
 	lists, malformed, vouched := make([][]found, n), make([]error, n), make([]int64, n)
-	c.eachCluster(func(i int, cluster *client.Cluster) {
-		if stored := v.manifests[i].Stored; v.failures[i] == nil && len(stored) > 0 {
-			vouched[i] = min(to, slices.Max(slices.Collect(maps.Values(stored)))) // no later one counts
+	c.eachGroup(func(i int, cluster *client.Cluster) {
+		if last := lastStored(manifests[c.clusterOf(i)]); v.failures[i] == nil && last != 0 {
+			vouched[i] = min(to, last)
 			var err error
 			var complete bool
-			lists[i], complete, err = c.list(ctx, cluster, from, vouched[i])
+			lists[i], complete, err = c.listRest(ctx, v.readAhead, i, from, vouched[i])
 			v.unsure[i] = v.unsure[i] || !complete
 			switch {
 			case errors.Is(err, format.ErrMalformed), errors.Is(err, format.ErrVersion):
 				malformed[i] = err
+			case err != nil && !cluster.IsMain():
+				v.failures[i] = err
 			case err != nil:
 				v.manifests[i], v.failures[i] = seal.Manifest{Cluster: cluster.Name}, err
 			}
@@ -56,9 +57,16 @@ func (c *Catalog) summaries(ctx context.Context, v *view, from, to int64) ([]*fo
 	})
 	var all []*format.Summary
 	c.parsed, c.listed = map[client.ID]*format.Summary{}, seal.Stretch{From: from, To: slices.Min(vouched)}
-	for _, f := range slices.Concat(lists...) {
-		if c.parsed[f.id] == nil {
+	c.elsewhere = map[*format.Summary]string{}
+	for i, list := range lists {
+		for _, f := range list {
+			if c.parsed[f.id] != nil {
+				continue
+			}
 			c.parsed[f.id], all = f.Summary, append(all, withoutChunks(f.Summary, c.destroyed))
+			if !c.groups[i].IsMain() {
+				c.elsewhere[f.Summary] = c.groups[i].Name
+			}
 		}
 	}
 	return all, errors.Join(append(malformed, ctx.Err())...)
@@ -80,6 +88,53 @@ func timesOnlyIn(list, other []found) (times []seal.Stretch) {
 		}
 	}
 	return times
+}
+
+// lastStored returns the time of the last summary that a manifest vouches for, or 0.
+func lastStored(m seal.Manifest) (last int64) {
+	for _, t := range m.Stored {
+		last = max(last, t)
+	}
+	return last
+}
+
+// A listing is the summaries of some time, by group. A group whose list is empty may not have been read.
+type listing struct {
+	seal.Stretch
+	lists    [][]found
+	complete []bool // as in a client.Listing
+}
+
+// listAhead lists the summaries of some time, for a verdict that has yet to be asked for. It does not change the view.
+func (c *Catalog) listAhead(ctx context.Context, v *view, time seal.Stretch) *listing {
+	l := &listing{time, make([][]found, len(c.groups)), make([]bool, len(c.groups))}
+	c.eachGroup(func(i int, group *client.Cluster) {
+		if v.failures[i] == nil { // a failure is met again by the verdict's own listing
+			l.lists[i], l.complete[i], _ = c.list(ctx, group, time.From, min(time.To, lastStored(v.manifests[c.clusterOf(i)])))
+		}
+	})
+	c.parsed, c.listed = map[client.ID]*format.Summary{}, seal.Stretch{From: time.From, To: min(time.To, v.now-usualLag.Microseconds())}
+	for _, f := range slices.Concat(l.lists...) {
+		c.parsed[f.id] = f.Summary
+	}
+	return l
+}
+
+// listRest is list for the group at some place, but takes what it can from an earlier listing, which may be nil.
+func (c *Catalog) listRest(ctx context.Context, known *listing, group int, from, to int64) (_ []found, complete bool, _ error) {
+	if known == nil || len(known.lists[group]) == 0 {
+		return c.list(ctx, c.groups[group], from, to)
+	}
+	within := slices.DeleteFunc(slices.Clone(known.lists[group]), func(f found) bool { return f.Time < from || f.Time > to })
+	before, allBefore, err := c.list(ctx, c.groups[group], from, min(to, known.From-1))
+	if err != nil {
+		return nil, false, err
+	}
+	after, allAfter, err := c.list(ctx, c.groups[group], max(from, known.To+1), to)
+	if err != nil {
+		return nil, false, err
+	}
+	return slices.Concat(before, within, after), allBefore && known.complete[group] && allAfter, nil
 }
 
 // list reads one cluster's summaries from its recorders, and reports whether that is surely all.
@@ -141,7 +196,7 @@ func lastSummary(ctx context.Context, cluster *client.Cluster, atOrBefore int64)
 }
 
 // watchSilence gives up on a cluster that has fallen silent, sooner than calls do by themselves. They
-// are patient because they may be large; so a small one is made beside them.
+// have long timeouts because they may be large; so a small one is made beside them.
 func watchSilence(ctx context.Context, cluster *client.Cluster, done *atomic.Int64, giveUp context.CancelCauseFunc) {
 	for client.Sleep(ctx, time.Second) {
 		before := done.Load()
@@ -155,7 +210,7 @@ func watchSilence(ctx context.Context, cluster *client.Cluster, done *atomic.Int
 }
 
 func errSilent(cluster *client.Cluster) error {
-	return fmt.Errorf("cluster %s: no recorder answered within %v", cluster.Name, reachTimeout)
+	return fmt.Errorf("%s: no recorder answered within %v", cluster.Title(), reachTimeout)
 }
 
 // parse decodes those of some entries that the last listing did not.

@@ -15,7 +15,7 @@ import (
 func TestListingHasWhatItsSenderLacks(t *testing.T) {
 	t.Parallel()
 	f := recordertest.Start(t, "us")
-	cluster := f.DialInsider().Cluster("us")
+	cluster := f.DialPrivileged().Cluster("us")
 	c, err := Open(f.Config)
 	must.Do(t, err)
 	defer c.Close()

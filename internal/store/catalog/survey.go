@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
@@ -23,11 +25,13 @@ type survey struct {
 	digest  *window.Digest
 	closure seal.Closure
 	earlier seal.Closure // the segments of the sealed time just before the span, whose events may be restamped into it
+	since   int64        // when that time begins
+	before  seal.Closure // that of the time just before a partial span, or nil
 	lacks   []string
 	gaps    []seal.Gap
 	only    seal.Selection
 	peers   *format.PeerTable
-	chunks  map[string][]format.Hash // those that each cluster's summaries name
+	chunks  map[string][]format.Hash // those that each group's summaries name
 
 	// These are set once every page is accepted.
 	planned  *window.Manifest
@@ -46,10 +50,11 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 		if done = end >= to || end >= v.now; done { // there are no summaries of the future
 			end = to
 		}
-		verdict, err := c.judge(ctx, v, from, end)
+		verdict, err := c.evaluate(ctx, v, from, end)
 		if err != nil {
 			return nil, err
 		}
+		v.followsCheckpoints = false // a later page begins anywhere
 		page := verdict.Span(from, end)
 		s.Span = s.Then(page)
 		if s.wanting == nil && !r.accepts(page) {
@@ -61,21 +66,27 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 		s.closure.Add(verdict.Closure(from, end))
 		s.gaps = seal.JoinGaps(append(s.gaps, verdict.Gaps(from, end)...))
 		if from == s.From {
-			s.earlier = earlierClosure(v, verdict, page)
+			s.earlier, s.since = earlierClosure(v, verdict, page)
+			if page.State != seal.Sealed && from > v.began && v.checkKept(from-pairing.MaxSkew, from) == nil {
+				s.before = verdict.Closure(from-pairing.MaxSkew, from-1)
+			}
 		}
 		s.lacks = verdict.Lacks(s.Span)
-		s.peers = verdict.PeerTable(from, end).Add(s.peers)
 
-		summaries, before := verdict.Summaries(), added
+		summaries, before := append(verdict.Summaries(), verdict.OriginSummaries(s.closure)...), added
 		added = make(map[*format.Summary]bool, len(summaries))
 		for _, summary := range summaries {
 			added[summary] = true
 		}
 		summaries = slices.DeleteFunc(summaries, func(summary *format.Summary) bool { return before[summary] })
-		s.digest.Add(summaries)
+		var adding sync.WaitGroup
+		adding.Go(func() { s.peers = verdict.PeerTable(from, end).Add(s.peers) })
+		adding.Go(func() { s.digest.Add(summaries) })
 		for _, summary := range summaries {
-			s.chunks[summary.Cluster] = append(s.chunks[summary.Cluster], summary.Chunks()...)
+			group := cmp.Or(c.elsewhere[summary], summary.Cluster)
+			s.chunks[group] = append(s.chunks[group], summary.Chunks()...)
 		}
+		adding.Wait()
 		if done {
 			s.planEnd(verdict)
 		}
@@ -84,28 +95,39 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 }
 
 // earlierClosure returns the closure of a span's first page with up to pairing.MaxSkew before it, as far back as
-// that time is kept and is in the same state.
-func earlierClosure(v *view, verdict *seal.Verdict, page seal.Span) seal.Closure {
+// that time is kept and is in the same state. It also returns from when that holds every event.
+func earlierClosure(v *view, verdict *seal.Verdict, page seal.Span) (_ seal.Closure, since int64) {
 	spans := verdict.Spans(min(max(page.From-pairing.MaxSkew, v.began), page.From), page.From)
 	wider := verdict.Span(spans[len(spans)-1].From, page.To)
 	if wider.State != page.State || !slices.Equal(wider.Absent, page.Absent) || v.checkKept(wider.From, wider.To) != nil {
-		return nil
+		return nil, page.From
 	}
-	return verdict.Closure(wider.From, wider.To)
+	if wider.From > v.began {
+		since = wider.From
+	}
+	return verdict.Closure(wider.From, wider.To), since
 }
 
-// planEarlier returns the plan for window.Manifest.LookBack, or nil if it would hold nothing more.
-func (s *survey) planEarlier() *window.Manifest {
+// planEarlier returns the arguments of window.Manifest.LookBack. The plan is nil if it would hold nothing more.
+func (s *survey) planEarlier() (_ *window.Manifest, since int64) {
 	both := maps.Clone(s.closure)
 	both.Add(s.earlier)
 	if len(both) == len(s.closure) {
-		return nil
+		return nil, s.since
 	}
 	m := s.plan(both)
 	if m.Whole() != nil || m.Ended() != nil {
+		return nil, s.From
+	}
+	return m, s.since
+}
+
+// planBefore returns the plan for window.Manifest.Follow, or nil if none is needed.
+func (s *survey) planBefore() *window.Manifest {
+	if len(s.before) == 0 || !s.planned.NeedsBefore() {
 		return nil
 	}
-	return m
+	return s.digest.Plan(window.Span{From: s.From - pairing.MaxSkew, To: s.From - 1, Sealed: true, Absent: s.lacks, Holds: s.before.Holds, Through: s.before.Through})
 }
 
 func (s *survey) plan(c seal.Closure) *window.Manifest {

@@ -32,6 +32,7 @@ type unscanned struct {
 // sweep follows locate, and widens the sides to every hit. It also widens them to all that the hosts could not scan, if that
 // time has no gap and at most SpareEvents. Otherwise unswept names it.
 func (c *Catalog) sweep(ctx context.Context, w *Widening) error {
+	w.listing.Wait() // a Catalog is for one goroutine, and the plan lists summaries too
 	if w.limit.From > w.limit.To {
 		return nil
 	}

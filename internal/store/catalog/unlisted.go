@@ -36,6 +36,7 @@ func (c *Catalog) noteUnlisted(v *view) error {
 			}
 		}
 	}
+	c.noteUnlistedGroups(v)
 	return nil
 }
 

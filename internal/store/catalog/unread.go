@@ -35,9 +35,9 @@ func (v *view) noteWitnessed(live []seal.Manifest) {
 
 // unread says what failed in each archive that could not be read.
 func (v *view) unread() (failures []error) {
-	for i, copied := range v.copies {
+	for _, copied := range v.copies {
 		if copied.Failure != nil {
-			failures = append(failures, fmt.Errorf("the archive of cluster %s cannot be read: %w", v.manifests[i].Cluster, copied.Failure))
+			failures = append(failures, fmt.Errorf("the archive of %s cannot be read: %w", copied.of, copied.Failure))
 		}
 	}
 	return failures
@@ -46,8 +46,11 @@ func (v *view) unread() (failures []error) {
 // archiveWaits has a wait for each archive of which not even the mark could be read.
 func (v *view) archiveWaits() (waits []seal.Wait) {
 	for i, copied := range v.copies {
-		if copied.Failure != nil && copied.Turn == 0 {
-			waits = append(waits, seal.Wait{Cluster: v.manifests[i].Cluster, For: awaitedArchive})
+		if copied.Failure == nil || copied.Turn != 0 {
+			continue
+		}
+		if wait := (seal.Wait{Cluster: v.manifests[v.clusterOf[i]].Cluster, For: awaitedArchive}); !slices.Contains(waits, wait) {
+			waits = append(waits, wait)
 		}
 	}
 	return waits
@@ -74,28 +77,28 @@ func (v *view) blockUnknown(verdict *seal.Verdict) {
 func (v *view) patienceFor(from, to int64) time.Duration {
 	switch {
 	case len(v.expired.With(v.allDoubted()...).Within(from, to)) > 0:
-		return neededPatience
+		return neededArchiveTimeout
 	case len(v.leaps.Without(v.sealed).With(v.unwitnessed...).Within(from, to)) > 0:
 		return reachTimeout
 	}
-	return archivePatience
+	return optionalArchiveTimeout
 }
 
 // patienceBeforeRefusing is patienceFor for a span that was found wanting. Restored recorders may lack any time but the latest.
 func (v *view) patienceBeforeRefusing(s seal.Span) time.Duration {
 	switch {
 	case slices.ContainsFunc(s.Waits, func(w seal.Wait) bool { return w.For == awaitedArchive }):
-		return neededPatience
+		return neededArchiveTimeout
 	case s.To < v.now-usualLag.Microseconds():
 		return reachTimeout
 	}
-	return archivePatience
+	return optionalArchiveTimeout
 }
 
 // allowSlowArchives makes later looks wait for some time, if an archive did not answer in a view that waited for
 // less. It reports whether another view may therefore hold more.
 func (c *Catalog) allowSlowArchives(v *view, patience time.Duration) bool {
-	if patience <= max(c.patience, archivePatience) || len(v.archiveWaits()) == 0 {
+	if patience <= max(c.patience, optionalArchiveTimeout) || len(v.archiveWaits()) == 0 {
 		return false
 	}
 	c.patience = patience

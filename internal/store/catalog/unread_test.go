@@ -60,7 +60,7 @@ func (s *site) record(cluster, host string, from, to int64) {
 		summary := format.Summary{Host: host, Cluster: cluster, Incarnation: 1, Since: s.at(t), Time: s.at(t + 1), Log: siteChunk.ID}
 		items = append(items, client.Note(client.TopicSummaries, summary.Time, summary.Encode()))
 	}
-	must.Eventually(s.T, "the summaries", func() error { return s.recorders.DialInsider().Cluster(cluster).Put(s.Context(), items...) })
+	must.Eventually(s.T, "the summaries", func() error { return s.recorders.DialPrivileged().Cluster(cluster).Put(s.Context(), items...) })
 	storeManifest(s.T, s.recorders.Dial(config.RoleRecorder).Cluster(cluster), s.at(to), m)
 }
 

@@ -99,7 +99,7 @@ func (u *UploadRequester) check(ctx context.Context, s seal.Stretch) error {
 	hosts := caches.New(u.Fleet)
 	for ; s.From <= s.To; s.From += recorderPage.Microseconds() {
 		to := min(s.From+recorderPage.Microseconds()-1, s.To)
-		verdict, err := c.judge(ctx, v, s.From, to)
+		verdict, err := c.evaluate(ctx, v, s.From, to)
 		if err != nil {
 			return errors.Join(err, requests.Wait())
 		}

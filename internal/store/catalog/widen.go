@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"errors"
+	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/seal"
@@ -24,6 +25,8 @@ type Widening struct {
 	limit    seal.Stretch // the kept time that is Within
 	swept    sweep
 	scanner  *scanner
+	listing  sync.WaitGroup // for the readAhead of its view
+	guess    guess
 	latest   *scan // the last full scan
 	suspects map[segmentID]bool
 	sides    [2]side
@@ -75,13 +78,17 @@ func (c *Catalog) widen(w *Widening, earlier, later int, plan func(Request) (*wi
 	return func(s *window.Segment) bool { return s.To >= m.From && (s.From < next || clipped[1]) }, nil
 }
 
+// checkpointRound is how long after an epoch begins its checkpoints have usually all been taken.
+func (c *Catalog) checkpointRound() int64 {
+	const late = 250 * time.Millisecond
+	return (c.settings.Stagger()*3/2 + late).Microseconds()
+}
+
 // epochs returns the span to pull for the epoch that a time is in, with so many earlier and later
 // ones, and the number of the last. It runs from just after one round of checkpoints to just after
 // another, so it needs next to no run-up, and holds the checkpoints against which its own are verified.
 func (c *Catalog) epochs(t int64, earlier, later int) (from, to, last int64) {
-	length := c.settings.CheckpointEvery.Microseconds()
-	const late = 250 * time.Millisecond
-	taken := (c.settings.Stagger()*3/2 + late).Microseconds()
+	length, taken := c.settings.CheckpointEvery.Microseconds(), c.checkpointRound()
 	nearest := (t - taken) / length
 	last = nearest + int64(later)
 	return (nearest-int64(earlier))*length + taken, (last+1)*length + taken, last

@@ -15,14 +15,16 @@ type Envelope struct {
 	Recorder  string
 	Members   []string // the cluster's recorders, as the caller's config lists them
 	From      string   // the caller's cluster
-	Clusters  []string // all that the caller's config lists
+	Clusters  []string // all that the caller's config lists, and their groups
 	Recipient string   // an agent's; see config.Keys.RecipientFingerprint
 }
 
 func newEnvelope(cfg *config.Config, role config.Role, from string) (e Envelope, err error) {
 	e.From = from
 	for _, cluster := range cfg.Clusters {
-		e.Clusters = append(e.Clusters, cluster.Name)
+		for _, g := range cluster.AllGroups() {
+			e.Clusters = append(e.Clusters, g.Name)
+		}
 	}
 	if role != config.RoleInjector {
 		e.Fleet, err = cfg.Keys.Fleet()

@@ -72,7 +72,7 @@ func encryptWith(public, ephemeral, fileKey, nonce, plain []byte) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	return ageFile(header, fileKey, nonce, plain)
+	return appendAgeFile(nil, header, fileKey, nonce, plain)
 }
 
 func derive(secret, salt []byte, label string) []byte {
@@ -104,15 +104,18 @@ func ageHeader(public, ephemeral, fileKey []byte, stanzas string) ([]byte, error
 	return fmt.Appendf(header, " %s\n", encode(mac.Sum(nil))), nil
 }
 
-// ageFile returns a header, followed by a text that is encrypted under its file key. No two texts may share a key and a nonce.
-func ageFile(header, fileKey, nonce, plain []byte) ([]byte, error) {
+// EncryptedSize bounds that of a chunk or a frame of some size.
+func EncryptedSize(plain int) int { return plain + plain/1024 + 1024 }
+
+// appendAgeFile appends a header, followed by a text that is encrypted under its file key. No two texts may share a key and a nonce.
+func appendAgeFile(out, header, fileKey, nonce, plain []byte) ([]byte, error) {
 	const block = 64 << 10
 	payload, err := chacha20poly1305.New(derive(fileKey, nonce, "payload"))
 	if err != nil {
 		return nil, err
 	}
 	counter := make([]byte, chacha20poly1305.NonceSize)
-	out := make([]byte, 0, len(plain)+len(plain)/1024+512)
+	out = slices.Grow(out, EncryptedSize(len(plain)))
 	out = append(append(out, header...), nonce...)
 	for i := uint64(0); ; i++ {
 		binary.BigEndian.PutUint64(counter[3:], i)

@@ -23,13 +23,16 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/framed"
 )
 
 const (
 	// CallTimeout bounds one call to one recorder.
 	CallTimeout = 20 * time.Second
-	// patience is how long a recorder is waited for after the others have given enough.
-	patience = time.Second
+	// dialTimeout bounds the making of a connection, and then its handshake.
+	dialTimeout = 5 * time.Second
+	// stragglerTimeout is how long a recorder is waited for after the others have given enough.
+	stragglerTimeout = time.Second
 )
 
 var (
@@ -43,13 +46,17 @@ var (
 type Fleet struct {
 	Clusters  []*Cluster // in the config's order
 	transport *http.Transport
+	framed    []*framed.Transport
 }
 
-// A Cluster is one cluster's recorders.
+// A Cluster is one group of a cluster's recorders. Those in a Fleet's list are the main groups.
 type Cluster struct {
 	Name      string
 	Recorders []*Recorder
 	Retiring  []*Recorder // no call of the Cluster's goes to these
+	main      *Cluster    // nil in a main group
+	others    []*Cluster  // of a main group: the cluster's other groups
+	draining  bool        // as in a config.Group; never true of a main one
 	keys      *keyring
 	config    *config.Config
 	usual     atomic.Int64 // about how long an answer from one recorder has been taking, in ns
@@ -59,7 +66,8 @@ type Cluster struct {
 type Recorder struct {
 	Name string
 	api.RecorderClient
-	slow     atomic.Bool // it outlasted our patience and has not answered since, so nobody waits for it
+	clocks   api.RecorderClient // on a connection of its own, since a handshake would spoil a reading
+	slow     atomic.Bool        // it exceeded stragglerTimeout and has not answered since, so nobody waits for it
 	inFlight atomic.Int64
 	calls    chan struct{} // if not nil, it bounds the calls that ask has under way
 	forAgent bool
@@ -108,7 +116,7 @@ func DialAgent(cfg *config.Config, host, from string) (*Fleet, error) {
 }
 
 func dialAs(cfg *config.Config, role config.Role, tlsConfig *tls.Config, from string) (*Fleet, error) {
-	keys, err := loadKeys(cfg.Keys, role, newNotary(tlsConfig, role, cfg.Keys))
+	keys, err := loadKeys(cfg.Keys, role, newSignatureKeys(tlsConfig, role, cfg.Keys))
 	if err != nil {
 		return nil, err
 	}
@@ -124,6 +132,10 @@ func dialAs(cfg *config.Config, role config.Role, tlsConfig *tls.Config, from st
 			envelope.Cluster, envelope.Recorder = cluster, r.Name
 			transport := connecthttp.NewTransport(addressed{caller, envelope}, "https://"+r.AddressFrom(from), Options()...)
 			recorder := &Recorder{Name: r.Name, listed: r.Address, RecorderClient: api.NewRecorderClient(connect.NewClient(transport))}
+			recorder.clocks = recorder.RecorderClient
+			if isNode := role == config.RoleAgent || role == config.RoleRecorder; isNode && cfg.Network == nil { // a simulation has only HTTP
+				recorder.RecorderClient, recorder.clocks = f.framedClient(recorder, transport), f.framedClient(recorder, transport)
+			}
 			recorder.forAgent, recorder.loopback = role == config.RoleAgent, isLoopback(r.AddressFrom(from))
 			recorder.address, recorder.envelope, recorder.secure = r.AddressFrom(from), envelope, tlsConfig
 			if role == config.RoleAgent {
@@ -133,12 +145,22 @@ func dialAs(cfg *config.Config, role config.Role, tlsConfig *tls.Config, from st
 		}
 		return recorders
 	}
-	for _, cluster := range cfg.Clusters {
+	dialGroup := func(g config.Group, main *Cluster) *Cluster {
 		envelope.Members = nil
-		for _, r := range cluster.Recorders {
+		for _, r := range g.Recorders {
 			envelope.Members = append(envelope.Members, r.Name)
 		}
-		f.Clusters = append(f.Clusters, &Cluster{Name: cluster.Name, Recorders: dial(cluster.Name, cluster.Recorders), Retiring: dial(cluster.Name, cluster.Retiring), keys: keys, config: cfg})
+		return &Cluster{
+			Name: g.Name, Recorders: dial(g.Name, g.Recorders), Retiring: dial(g.Name, g.Retiring),
+			main: main, draining: g.Draining, keys: keys, config: cfg,
+		}
+	}
+	for _, cluster := range cfg.Clusters {
+		main := dialGroup(cluster.AllGroups()[0], nil)
+		for _, g := range cluster.Groups {
+			main.others = append(main.others, dialGroup(g, main))
+		}
+		f.Clusters = append(f.Clusters, main)
 	}
 	return f, nil
 }
@@ -158,8 +180,8 @@ func Options() []connecthttp.Option {
 func newTransport(tlsConfig *tls.Config) *http.Transport {
 	return &http.Transport{
 		TLSClientConfig:     tlsConfig,
-		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-		TLSHandshakeTimeout: 5 * time.Second,
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSHandshakeTimeout: dialTimeout,
 		MaxIdleConnsPerHost: 128,
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
@@ -167,7 +189,12 @@ func newTransport(tlsConfig *tls.Config) *http.Transport {
 }
 
 // Close closes the connections that are idle.
-func (f *Fleet) Close() { f.transport.CloseIdleConnections() }
+func (f *Fleet) Close() {
+	f.transport.CloseIdleConnections()
+	for _, t := range f.framed {
+		t.Close()
+	}
+}
 
 // Cluster returns the cluster of that name, or nil.
 func (f *Fleet) Cluster(name string) *Cluster {
@@ -269,9 +296,9 @@ func gather[T any](ctx context.Context, c *Cluster, call func(context.Context, *
 		case quorum && allSlow(waiting):
 			return answers, nil
 		case quorum:
-			impatient = time.After(patience)
+			impatient = time.After(stragglerTimeout)
 		case len(answers) > 0:
-			impatient = time.After(5 * patience)
+			impatient = time.After(5 * stragglerTimeout)
 		}
 	}
 	if len(answers) == 0 {
@@ -319,7 +346,7 @@ func first[T any](ctx context.Context, c *Cluster, start int, call func(context.
 				replies <- reply[T]{r, value, err}
 			}(order[tried])
 			tried++
-			impatient = time.After(min(max(patience, 3*time.Duration(c.usual.Load())), CallTimeout/3))
+			impatient = time.After(min(max(stragglerTimeout, 3*time.Duration(c.usual.Load())), CallTimeout/3))
 		}
 		select {
 		case reply := <-replies:
@@ -345,11 +372,11 @@ func (c *Cluster) failed(failures []error) error {
 	mismatches := slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return connect.CodeOf(err) != connect.CodeFailedPrecondition })
 	switch {
 	case len(mismatches) == len(c.Recorders): // the same call will do once the config or the key is corrected
-		return fmt.Errorf("cluster %s: %w", c.Name, mismatches[0])
+		return fmt.Errorf("%s: %w", c.Title(), mismatches[0])
 	case len(refusals) > len(c.Recorders)-c.Quorum():
-		return fmt.Errorf("cluster %s %w: %w", c.Name, ErrRefused, refusals[0])
+		return fmt.Errorf("%s %w: %w", c.Title(), ErrRefused, refusals[0])
 	case len(failures) <= len(c.Recorders)-c.Quorum():
-		return fmt.Errorf("cluster %s: %w: two of them run on copies of one disk; start one of those on an empty folder", c.Name, ErrNoQuorum)
+		return fmt.Errorf("%s: %w: two of them run on copies of one disk; start one of those on an empty folder", c.Title(), ErrNoQuorum)
 	}
-	return fmt.Errorf("cluster %s: %w; check that they are running and can be reached: %w", c.Name, ErrNoQuorum, errors.Join(failures...))
+	return fmt.Errorf("%s: %w; check that they are running and can be reached: %w", c.Title(), ErrNoQuorum, errors.Join(failures...))
 }

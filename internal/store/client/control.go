@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/roster"
 )
@@ -20,7 +19,7 @@ func (c *Cluster) Roster(ctx context.Context, through int64) (roster.Roster, err
 
 // AwaitRoster returns the roster as it is, and waits out an election if need be.
 func (c *Cluster) AwaitRoster(ctx context.Context) (roster.Roster, error) {
-	return c.changeRosterPatiently(ctx, &api.RosterRequest{Change: &api.RosterRequest_CloseThrough{}})
+	return c.changeRosterWithRetries(ctx, &api.RosterRequest{Change: &api.RosterRequest_CloseThrough{}})
 }
 
 // Join puts a host on the roster, unless it is there already.
@@ -46,23 +45,23 @@ const DeadAfter = 5 * time.Second
 // Remove decides that time from now on is sealed without a host. While its agent runs, only its silent incarnations are removed.
 // Fenced lists any of those that the recorders may have forgotten.
 func (c *Cluster) Remove(ctx context.Context, host string, fenced ...uint64) (roster.Roster, error) {
-	return c.changeRosterPatiently(ctx, &api.RosterRequest{Change: &api.RosterRequest_Remove{Remove: host}, Predecessors: fenced})
+	return c.changeRosterWithRetries(ctx, &api.RosterRequest{Change: &api.RosterRequest_Remove{Remove: host}, Predecessors: fenced})
 }
 
 // Declare decides that no time is sealed without a host, from now until an operator removes it.
 func (c *Cluster) Declare(ctx context.Context, host string, addresses ...string) (roster.Roster, error) {
-	return c.changeRosterPatiently(ctx, &api.RosterRequest{Change: &api.RosterRequest_Declare{Declare: host}, Addresses: addresses})
+	return c.changeRosterWithRetries(ctx, &api.RosterRequest{Change: &api.RosterRequest_Declare{Declare: host}, Addresses: addresses})
 }
 
 // NamePeer states that the peers at an address are outside the record.
 func (c *Cluster) NamePeer(ctx context.Context, name, address string) (roster.Roster, error) {
 	peer := &api.RosterRequest_PeerName{Name: name, Address: address}
-	return c.changeRosterPatiently(ctx, &api.RosterRequest{Change: &api.RosterRequest_NamePeer{NamePeer: peer}})
+	return c.changeRosterWithRetries(ctx, &api.RosterRequest{Change: &api.RosterRequest_NamePeer{NamePeer: peer}})
 }
 
 // WithdrawPeerName ends the statements with a name, from now on.
 func (c *Cluster) WithdrawPeerName(ctx context.Context, name string) (roster.Roster, error) {
-	return c.changeRosterPatiently(ctx, &api.RosterRequest{Change: &api.RosterRequest_WithdrawPeerName{WithdrawPeerName: name}})
+	return c.changeRosterWithRetries(ctx, &api.RosterRequest{Change: &api.RosterRequest_WithdrawPeerName{WithdrawPeerName: name}})
 }
 
 // Amend merges a recorder's decisions into the roster.
@@ -78,28 +77,28 @@ func (c *Cluster) Fence(ctx context.Context, host string, after int64) (roster.R
 }
 
 func (c *Cluster) changeRoster(ctx context.Context, request *api.RosterRequest) (roster.Roster, error) {
-	answer, failures := first(ctx, c, 0, func(ctx context.Context, r *Recorder) (*api.RosterResponse, error) {
+	answer, failures := first(ctx, c.Main(), 0, func(ctx context.Context, r *Recorder) (*api.RosterResponse, error) {
 		return r.Roster(ctx, request)
 	})
 	if failures != nil {
-		return roster.Roster{}, c.failed(failures)
+		return roster.Roster{}, c.Main().failed(failures)
 	}
 	return roster.Decode(answer.Roster)
 }
 
-// rosterPatience allows for a few of etcd's elections, and for a recorder that has only just started.
-const rosterPatience = 20 * time.Second
+// rosterTimeout allows for a few of etcd's elections, and for a recorder that has only just started.
+const rosterTimeout = 20 * time.Second
 
-// changeRosterPatiently is for an operator's commands, which have no loop of their own. Once etcd's leader
+// changeRosterWithRetries is for an operator's commands, which have no loop of their own. Once etcd's leader
 // is lost, every recorder fails until there is another, so it tries again for as long as a quorum of them answers.
 // The change must be safe to repeat.
-func (c *Cluster) changeRosterPatiently(ctx context.Context, request *api.RosterRequest) (roster.Roster, error) {
-	for end := time.Now().Add(rosterPatience); ; Pause(ctx) {
+func (c *Cluster) changeRosterWithRetries(ctx context.Context, request *api.RosterRequest) (roster.Roster, error) {
+	for end := time.Now().Add(rosterTimeout); ; Pause(ctx) {
 		changed, err := c.changeRoster(ctx, request)
 		if !errors.Is(err, ErrNoQuorum) || time.Now().After(end) || ctx.Err() != nil {
 			return changed, err
 		}
-		if _, down := c.AgreedNow(ctx); down != nil {
+		if _, down := c.Main().AgreedNow(ctx); down != nil {
 			return changed, err
 		}
 	}
@@ -139,7 +138,7 @@ func (c *Cluster) medianTime(ctx context.Context, needed int) (int64, error) {
 			agree := times[len(times)-1]-times[0] < time.Second.Microseconds()
 			waiting = len(times) < c.Quorum() || !agree
 			if len(times) == needed {
-				impatient = time.After(patience)
+				impatient = time.After(stragglerTimeout)
 			}
 		case <-impatient:
 			waiting = false
@@ -174,7 +173,7 @@ func (c *Cluster) Seal(ctx context.Context, from, to int64) (err error) {
 
 // A Health is how one recorder is doing. Its response is nil if it did not answer.
 type Health struct {
-	Recorder string
+	Recorder, Group string
 	*api.HealthResponse
 }
 
@@ -185,28 +184,12 @@ func (c *Cluster) Health(ctx context.Context) []Health {
 	})
 	health := make([]Health, len(c.Recorders))
 	for i, r := range c.Recorders {
-		health[i].Recorder = r.Name
+		health[i].Recorder, health[i].Group = r.Name, c.Name
 	}
 	for _, a := range answers {
 		health[slices.Index(c.Recorders, a.from)].HealthResponse = a.value
 	}
 	return health
-}
-
-// ReadClock reads the recorder's clocks. It is a fleettime.Source.
-func (r *Recorder) ReadClock(ctx context.Context) (fleettime.Reading, error) {
-	return r.CompareClock(ctx, 0)
-}
-
-// CompareClock is ReadClock for an agent, which also says what it takes the fleet's time to be.
-func (r *Recorder) CompareClock(ctx context.Context, now int64) (fleettime.Reading, error) {
-	answer, err := r.Clock(ctx, &api.ClockRequest{Stores: r.forAgent, Now: now})
-	if err != nil {
-		return fleettime.Reading{}, err
-	}
-	reading := answer.Reading()
-	reading.Loopback = r.loopback
-	return reading, nil
 }
 
 // Post pins notices to the board of every recorder that it can reach, which must be one at least.

@@ -48,7 +48,7 @@ func TestAnOperatorsCallsOutlastAnElection(t *testing.T) {
 			want           error
 		}{
 			{1, 3 * time.Second, 4 * time.Second, nil},
-			{1, time.Hour, rosterPatience + time.Second, ErrNoQuorum},
+			{1, time.Hour, rosterTimeout + time.Second, ErrNoQuorum},
 			{2, time.Hour, 0, ErrNoQuorum},
 		} {
 			synctest.Test(t, func(t *testing.T) {

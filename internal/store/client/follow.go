@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise.dev/reprise/internal/store/api"
@@ -16,13 +17,14 @@ const remember = time.Minute
 // It yields each at least once; after a recorder's long absence, some come again.
 type Follower struct {
 	cluster  *Cluster
-	topic    string
+	ctx      context.Context // ends at Close
 	from     int64
 	arrivals chan arrival
 	counting map[ID]*count
 	swept    time.Time
 	stop     context.CancelFunc
 	readers  sync.WaitGroup
+	needed   atomic.Pointer[time.Time] // see NeededAt
 }
 
 type arrival struct {
@@ -40,13 +42,30 @@ type count struct {
 func (c *Cluster) Follow(topic string, from int64) *Follower {
 	ctx, stop := context.WithCancel(context.Background())
 	f := &Follower{
-		cluster: c, topic: topic, from: from, stop: stop,
+		cluster: c, ctx: ctx, from: from, stop: stop,
 		arrivals: make(chan arrival, 16), counting: map[ID]*count{}, swept: time.Now(),
 	}
-	for _, r := range c.Recorders {
-		f.readers.Go(func() { f.read(ctx, r) })
-	}
+	f.Also(topic)
 	return f
+}
+
+// Also follows another topic too.
+func (f *Follower) Also(topic string) {
+	for _, r := range f.cluster.Recorders {
+		f.readers.Go(func() { f.read(f.ctx, r, topic) })
+	}
+}
+
+// NeededAt says that no entry is needed before a time. The recorders are then asked at ever shorter intervals
+// until then, and not once for each entry.
+func (f *Follower) NeededAt(t time.Time) { f.needed.Store(&t) }
+
+// pace waits before the next call.
+func (f *Follower) pace(ctx context.Context) {
+	const shortest = 20 * time.Millisecond
+	if needed := f.needed.Load(); needed != nil {
+		Sleep(ctx, max(shortest, time.Until(*needed)*3/4))
+	}
 }
 
 // Close stops following.
@@ -122,22 +141,24 @@ func (f *Follower) sweep(ctx context.Context) (ready []Entry) {
 }
 
 // read passes on one recorder's listing, and then whatever arrives there.
-func (f *Follower) read(ctx context.Context, r *Recorder) {
+func (f *Follower) read(ctx context.Context, r *Recorder, topic string) {
 	var cursor *api.Cursor
+	more := false
 	next := func() (arrival, error) {
 		ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 		defer cancel()
 		if cursor == nil {
-			listing, err := r.listAll(ctx, f.topic, f.from, math.MaxInt64, false)
+			listing, err := r.listAll(ctx, query{topic: topic, from: f.from, to: math.MaxInt64}, false)
 			if err == nil {
 				cursor = listing.Head
 			}
 			return arrival{listing.GetDisk(), listing.GetLabels()}, err
 		}
-		feed, err := r.Feed(ctx, &api.FeedRequest{After: cursor, Topic: f.topic, Wait: true})
+		feed, err := r.Feed(ctx, &api.FeedRequest{After: cursor, Topic: topic, Wait: true})
 		if err == nil {
 			cursor = feed.Next // which is nil if our place was lost
 		}
+		more = feed.GetMore() || feed.GetLost()
 		return arrival{feed.GetDisk(), feed.GetLabels()}, err
 	}
 	for ctx.Err() == nil {
@@ -149,6 +170,9 @@ func (f *Follower) read(ctx context.Context, r *Recorder) {
 		select {
 		case f.arrivals <- a:
 		case <-ctx.Done():
+		}
+		if !more {
+			f.pace(ctx)
 		}
 	}
 }

@@ -40,11 +40,11 @@ func (c *Cluster) NewFrameCipher(host string) (*FrameCipher, error) {
 	return &FrameCipher{key: secrets[32:], header: header}, err
 }
 
-// Encrypt returns a frame as it is stored.
-func (f *FrameCipher) Encrypt(plain []byte) ([]byte, error) {
+// Encrypt appends a frame as it is stored.
+func (f *FrameCipher) Encrypt(out, plain []byte) ([]byte, error) {
 	nonce := make([]byte, 16)
 	_, _ = rand.Read(nonce) // it never fails
-	return ageFile(f.header, f.key, nonce, plain)
+	return appendAgeFile(out, f.header, f.key, nonce, plain)
 }
 
 // NameOf returns the name of an encrypted chunk or frame.

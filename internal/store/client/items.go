@@ -44,13 +44,16 @@ const (
 	TopicSummaries = "summaries" // all that an agent says about what it recorded
 	TopicRosters   = "rosters"   // each roster that was handed out, by its Height
 	TopicManifests = "manifests" // each cut that a recorder published
+	TopicReceipts  = "receipts"  // which summaries the cluster's other groups hold
 	TopicSealed    = "sealed"    // the time that a recorder has found to be sealed
+	TopicDigests   = "digests"   // what stands in the way of sealing a large fleet's present
 	TopicSeals     = "seals"     // the time that a client of 0.1 said was sealed; nobody writes or believes these
 	TopicFaults    = "faults"    // the notices of faults that a recorder has heard, by their expiry
 	TopicAudit     = "audit"     // the pulls and faults that a recorder has served
 	TopicLost      = "lost"      // the chunks that have no copy left, by the latest time that needs each; these are listed, and not stored
 	TopicContents  = "contents"  // what an object of the archive holds; these are only there
 	TopicMarks     = "marks"     // how much is copied; these are only in the archive
+
 )
 
 // The ways in which an item cannot be had. If some recorder did not answer, it is ErrNoQuorum.
@@ -153,7 +156,7 @@ func (c *Cluster) Item(ctx context.Context, id ID) (Item, error) {
 	return fetch(ctx, c, id, func(stored *api.Item) (Item, error) { return c.Unwrap(id, stored) })
 }
 
-// Stored is Item for those who hold no key to the body, which stays encrypted.
+// Stored is Item for callers that hold no key to the body, which stays encrypted.
 func (c *Cluster) Stored(ctx context.Context, id ID) (*api.Item, error) {
 	return fetch(ctx, c, id, func(stored *api.Item) (*api.Item, error) { return stored, c.verifyAs(id, stored) })
 }

@@ -19,13 +19,13 @@ import (
 // A keyring holds the keys of one role. A recorder can only sign labels, and an agent cannot
 // decrypt even what it wrote itself. An injector holds none.
 type keyring struct {
-	mac       []byte
-	notary    *notary
-	recipient age.Recipient
-	identity  age.Identity
+	mac           []byte
+	signatureKeys *signatureKeys
+	recipient     age.Recipient
+	identity      age.Identity
 }
 
-func loadKeys(files config.Keys, role config.Role, n *notary) (*keyring, error) {
+func loadKeys(files config.Keys, role config.Role, n *signatureKeys) (*keyring, error) {
 	if role == config.RoleInjector {
 		return &keyring{}, nil
 	}
@@ -33,7 +33,7 @@ func loadKeys(files config.Keys, role config.Role, n *notary) (*keyring, error) 
 	if err != nil {
 		return nil, err
 	}
-	k := &keyring{mac: make([]byte, 32), notary: n}
+	k := &keyring{mac: make([]byte, 32), signatureKeys: n}
 	blake3.DeriveKey(k.mac, "reprise label mac 1", fleetKey[:])
 	if role == config.RoleRecorder {
 		return k, nil
@@ -78,7 +78,7 @@ func (c *Cluster) Wrap(it Item) (*api.Item, error) {
 	}
 	label.Mac = c.keys.sign(label)
 	if needsSignature(it.Topic) {
-		if err := c.keys.notary.sign(label); err != nil {
+		if err := c.keys.signatureKeys.sign(label); err != nil {
 			return nil, err
 		}
 	}
@@ -141,7 +141,7 @@ func (k *keyring) check(l *api.Label) error {
 		return fmt.Errorf("item %x is not signed with this fleet's key; see that every node has the same fleet.key", l.Id)
 	}
 	if needsSignature(l.Topic) {
-		if err := k.notary.check(l); err != nil {
+		if err := k.signatureKeys.check(l); err != nil {
 			return fmt.Errorf("item %x is not signed by a recorder of this fleet: %w", l.Id, err)
 		}
 	}

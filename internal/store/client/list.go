@@ -14,6 +14,7 @@ import (
 // An Entry is an item without its body, and where it is.
 type Entry struct {
 	ID      ID
+	Topic   string
 	Time    int64
 	Summary []byte
 	Size    int64    // of the body, as stored
@@ -33,7 +34,7 @@ type Listing struct {
 // List returns a topic's entries from one time through another. Its cost is that of the answer.
 func (c *Cluster) List(ctx context.Context, topic string, from, to int64) (Listing, error) {
 	return c.merge(ctx, func(ctx context.Context, r *Recorder) (*api.ListResponse, error) {
-		return r.listAll(ctx, topic, from, to, false)
+		return r.listAll(ctx, query{topic: topic, from: from, to: to}, false)
 	})
 }
 
@@ -42,8 +43,24 @@ func (c *Cluster) List(ctx context.Context, topic string, from, to int64) (Listi
 // say. An entry that is known already may come with nothing but its ID and Time, and none has Disks.
 // Complete is as in a Listing.
 func (c *Cluster) Skim(ctx context.Context, topic string, from, to int64, turn int, known func(ID) bool) (_ []Entry, complete bool, _ error) {
+	return c.skim(ctx, query{topic: topic, from: from, to: to}, turn, known)
+}
+
+// SummariesOf is Skim for one host's summaries. It may return other hosts' too.
+func (c *Cluster) SummariesOf(ctx context.Context, host string, from, to int64) ([]Entry, error) {
+	entries, _, err := c.skim(ctx, query{TopicSummaries, host, from, to}, 0, func(ID) bool { return false })
+	return entries, err
+}
+
+// A query chooses the entries of a topic, or of one host in it, from one time through another.
+type query struct {
+	topic, host string
+	from, to    int64
+}
+
+func (c *Cluster) skim(ctx context.Context, q query, turn int, known func(ID) bool) (_ []Entry, complete bool, _ error) {
 	whole := func(ctx context.Context, r *Recorder) (*api.ListResponse, error) {
-		return r.listAll(ctx, topic, from, to, false)
+		return r.listAll(ctx, q, false)
 	}
 	sent := make(chan *api.ListResponse, 1)
 	go func() {
@@ -54,7 +71,7 @@ func (c *Cluster) Skim(ctx context.Context, topic string, from, to int64, turn i
 		sent <- answer
 	}()
 	briefs, err := gather(ctx, c, func(ctx context.Context, r *Recorder) (*api.ListResponse, error) {
-		return r.listAll(ctx, topic, from, to, true)
+		return r.listAll(ctx, q, true)
 	})
 	if err != nil {
 		return nil, false, err
@@ -112,12 +129,12 @@ func (c *Cluster) Last(ctx context.Context, topic string, atOrBefore int64, n in
 }
 
 // listAll joins the pages of one recorder's listing.
-func (r *Recorder) listAll(ctx context.Context, topic string, from, to int64, brief bool) (*api.ListResponse, error) {
-	all, err := r.List(ctx, &api.ListRequest{Topic: topic, From: from, To: to, Brief: brief})
+func (r *Recorder) listAll(ctx context.Context, q query, brief bool) (*api.ListResponse, error) {
+	all, err := r.List(ctx, &api.ListRequest{Topic: q.topic, Host: q.host, From: q.from, To: q.to, Brief: brief})
 	for err == nil && all.More && len(all.Labels) > 0 {
 		last := all.Labels[len(all.Labels)-1]
 		var page *api.ListResponse
-		if page, err = r.List(ctx, &api.ListRequest{Topic: topic, From: last.Time, To: to, After: last.Id, Brief: brief}); err == nil {
+		if page, err = r.List(ctx, &api.ListRequest{Topic: q.topic, Host: q.host, From: last.Time, To: q.to, After: last.Id, Brief: brief}); err == nil {
 			all.Labels, all.More = append(all.Labels, page.Labels...), page.More
 			all.Current = all.Current && page.Current && page.Disk == all.Disk
 		}
@@ -162,5 +179,5 @@ func (c *Cluster) merge(ctx context.Context, list func(context.Context, *Recorde
 }
 
 func entryOf(l *api.Label) Entry {
-	return Entry{ID: ID(l.Id), Time: l.Time, Summary: l.Summary, Size: l.BodySize}
+	return Entry{ID: ID(l.Id), Topic: l.Topic, Time: l.Time, Summary: l.Summary, Size: l.BodySize}
 }

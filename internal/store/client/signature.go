@@ -19,15 +19,16 @@ import (
 // Every node holds the fleet's key, so a label's MAC shows only that some node wrote it. What
 // recorders alone may say is also signed with a recorder's certificate, and is no evidence without.
 func needsSignature(topic string) bool {
-	return topic == TopicManifests || topic == TopicMarks || topic == TopicAudit || topic == TopicSealed || topic == TopicFaults || topic == TopicContents
+	return topic == TopicManifests || topic == TopicReceipts || topic == TopicMarks ||
+		topic == TopicAudit || topic == TopicSealed || topic == TopicDigests || topic == TopicFaults || topic == TopicContents
 }
 
 // maxChecked bounds the signatures that are remembered to be good. Every reader is shown the
 // latest manifests over and over.
 const maxChecked = 4096
 
-// A notary checks recorders' signatures and, on a recorder, makes them.
-type notary struct {
+// A signatureKeys checks recorders' signatures and, on a recorder, makes them.
+type signatureKeys struct {
 	authority *x509.CertPool
 	key       crypto.Signer
 	chain     [][]byte
@@ -55,8 +56,8 @@ func undatedPool(certificates []*x509.Certificate) *x509.CertPool {
 	return pool
 }
 
-func newNotary(secure *tls.Config, role config.Role, files config.Keys) *notary {
-	n := &notary{authority: undatedPool(files.Authorities()), checked: map[[32]byte]bool{}}
+func newSignatureKeys(secure *tls.Config, role config.Role, files config.Keys) *signatureKeys {
+	n := &signatureKeys{authority: undatedPool(files.Authorities()), checked: map[[32]byte]bool{}}
 	if role == config.RoleRecorder {
 		n.key, _ = secure.Certificates[0].PrivateKey.(crypto.Signer)
 		n.chain = secure.Certificates[0].Certificate
@@ -69,7 +70,7 @@ func statement(l *api.Label) []byte {
 	return append([]byte("reprise label signature 1"), fieldsOf(l)...)
 }
 
-func (n *notary) sign(l *api.Label) (err error) {
+func (n *signatureKeys) sign(l *api.Label) (err error) {
 	if n.key == nil {
 		return fmt.Errorf("only a recorder can sign %s", l.Topic)
 	}
@@ -83,7 +84,7 @@ func (n *notary) sign(l *api.Label) (err error) {
 }
 
 // check fails unless a label is signed by a certificate that the fleet's authority gave to a recorder.
-func (n *notary) check(l *api.Label) error {
+func (n *signatureKeys) check(l *api.Label) error {
 	if len(l.Signer) == 0 {
 		return errors.New("it has no signature")
 	}

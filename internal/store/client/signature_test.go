@@ -33,7 +33,7 @@ func TestASignatureOutlivesTheDatesOfItsCertificates(t *testing.T) {
 	check := func(trusted *x509.Certificate) error {
 		dir, label := t.TempDir(), &api.Label{Topic: TopicAudit}
 		must.Do(t, os.WriteFile(filepath.Join(dir, "ca.crt"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: trusted.Raw}), 0o600))
-		n := newNotary(&tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: signer}}}, config.RoleRecorder, config.Keys(dir))
+		n := newSignatureKeys(&tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: signer}}}, config.RoleRecorder, config.Keys(dir))
 		must.Do(t, n.sign(label))
 		return n.check(label)
 	}

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -43,10 +44,11 @@ func (r *Recorder) upgrade(ctx context.Context, path string) (*tunnel, error) {
 	r.envelope.address(request.Header)
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", TunnelProtocol)
-	conn, err := (&tls.Dialer{Config: r.secure}).DialContext(ctx, "tcp", r.address)
+	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", r.address)
 	if err != nil {
 		return nil, err
 	}
+	conn := tls.Client(socket, r.secure)
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	t := &tunnel{conn, bufio.NewReader(conn)}
 	if err := t.call(request); err != nil {
@@ -69,8 +71,13 @@ func (t *tunnel) call(request *http.Request) error {
 		return nil
 	}
 	why, _ := io.ReadAll(io.LimitReader(response.Body, 500)) // whatever came is shown
-	return errors.New(strings.TrimSpace(string(why)))
+	return refusal(strings.TrimSpace(string(why)))
 }
+
+// A refusal is a recorder's reason for making no tunnel.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
 
 // AwaitReader offers a recorder a tunnel, and returns it once a reader has begun to speak. The handshake
 // fails unless that one has a client's certificate.
@@ -88,7 +95,7 @@ func (c *Cluster) AwaitReader(ctx context.Context, r *Recorder) (*tls.Conn, erro
 	return tls.Server(t, config.ServingReaders(r.secure, c.config)), nil
 }
 
-// DialHost opens a tunnel to a host's agent, through whichever recorder is the first to make one. The recorder
+// DialHost opens a tunnel to a host's agent, through whichever of its cluster's recorders is the first to make one. The recorder
 // logs that, with the context's purpose. The context bounds only the dialling.
 func (c *Cluster) DialHost(ctx context.Context, host string) (net.Conn, error) {
 	const hedgeAfter = 700 * time.Millisecond
@@ -106,11 +113,15 @@ func (c *Cluster) DialHost(ctx context.Context, host string) (net.Conn, error) {
 		}
 	}
 	var last error
-	n := len(c.Recorders)
-	for start, tried, failed := rand.IntN(n), 0, 0; failed < n; {
+	var order []*Recorder
+	for _, g := range c.GroupsFor(host) {
+		start := rand.IntN(len(g.Recorders))
+		order = slices.Concat(order, g.Recorders[start:], g.Recorders[:start])
+	}
+	for n, tried, failed := len(order), 0, 0; failed < n; {
 		var hedge <-chan time.Time
 		if tried < n {
-			go try(c.Recorders[(start+tried)%n])
+			go try(order[tried])
 			tried++
 			hedge = time.After(hedgeAfter)
 		}
@@ -129,9 +140,14 @@ func (c *Cluster) DialHost(ctx context.Context, host string) (net.Conn, error) {
 	return nil, last
 }
 
-func (c *Cluster) dialHostVia(ctx context.Context, r *Recorder, host string) (net.Conn, error) {
+// PurposeOf returns what WithPurpose gave a context, or "".
+func PurposeOf(ctx context.Context) string {
 	purpose, _ := ctx.Value(purposeKey{}).(string)
-	t, err := r.upgrade(ctx, OpenTunnelPath+"?"+url.Values{"host": {host}, "purpose": {purpose}}.Encode())
+	return purpose
+}
+
+func (c *Cluster) dialHostVia(ctx context.Context, r *Recorder, host string) (net.Conn, error) {
+	t, err := r.upgrade(ctx, OpenTunnelPath+"?"+url.Values{"host": {host}, "purpose": {PurposeOf(ctx)}}.Encode())
 	if err != nil {
 		return nil, err
 	}

@@ -279,6 +279,16 @@ func TestPagesMissNothingAndRepeatNothing(t *testing.T) {
 	}
 }
 
+func TestTheFirstLabelIsListedAlone(t *testing.T) {
+	d := open(t, vfs.NewMem(), "/disk")
+	defer shut(t, d)
+	store(t, d, packtest.Item("t", 7, 0), packtest.Item("t", 5, 0), packtest.Item("s", 3, 0))
+	page := must.Get(d.List(&api.ListRequest{Topic: "t", From: math.MinInt64, To: math.MaxInt64, First: true}))
+	if len(page.Labels) != 1 || page.Labels[0].Time != 5 {
+		t.Errorf("it lists %v", page.Labels)
+	}
+}
+
 func BenchmarkPut(b *testing.B) {
 	for _, c := range []struct {
 		name          string

@@ -43,7 +43,7 @@ func (d *Disk) flushIndex() error {
 
 // backgroundError is told why a flush or a compaction failed.
 func (d *Disk) backgroundError(err error) {
-	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EUCLEAN) {
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.ENOENT) {
 		d.failIndex(err)
 	} else if d.Err() == nil {
 		d.log.Error("the index will try again", "error", err.Error())

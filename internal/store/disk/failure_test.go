@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -77,4 +79,18 @@ func TestTheOverflowOutlastsAPowerFailure(t *testing.T) {
 	must.Do(t, d.DrainOverflow())
 	must.Get(d.Get(api.ID(entry.Label.Id)))
 	must.Do(t, d.Close())
+}
+
+func TestADiskWhoseFolderIsDeletedStops(t *testing.T) {
+	folder := filepath.Join(t.TempDir(), "disk")
+	d := must.Get(Open(vfs.Default, folder, slog.New(slog.DiscardHandler)))
+	must.Do(t, d.Put(packtest.Item("", 0, 10)))
+	must.Do(t, os.Rename(folder, folder+"-gone")) // unlike a deletion, this cannot race with the index's own work
+	if err := d.flushIndex(); !errors.Is(err, syscall.ENOENT) {
+		t.Errorf("a flush gave %v", err)
+	}
+	if d.Put(packtest.Item("", 0, 10)) == nil {
+		t.Error("it still acknowledges items")
+	}
+	_ = d.Close()
 }

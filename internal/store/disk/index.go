@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/pack"
 )
@@ -21,6 +22,7 @@ import (
 const (
 	byID      = 'i' // id: place
 	byTime    = 't' // topic, 0, time, id: nothing
+	byHost    = 'h' // host, 0, time, id: nothing; only summaries have these
 	byArrival = 'a' // place: id, topic
 	extent    = 'e' // pack: how much of it has been entered
 	wanted    = 'w' // id: nothing; an item that this disk should hold, and does not
@@ -36,6 +38,23 @@ func idKey(kind byte, id api.ID) []byte { return append([]byte{kind}, id[:]...) 
 func timeKey(topic string, time int64, id []byte) []byte {
 	key := append(append([]byte{byTime}, topic...), 0)
 	return append(binary.BigEndian.AppendUint64(key, uint64(time)^1<<63), id...)
+}
+
+func hostKey(host string, time int64, id []byte) []byte {
+	key := timeKey(host, time, id)
+	key[0] = byHost
+	return key
+}
+
+// listingKeys returns the keys under which an item is listed.
+func listingKeys(l *api.Label) (keys [][]byte) {
+	if l.Topic != "" {
+		keys = append(keys, timeKey(l.Topic, l.Time, l.Id))
+	}
+	if host := format.HostOfSummary(l.Summary); host != "" {
+		keys = append(keys, hostKey(host, l.Time, l.Id))
+	}
+	return keys
 }
 
 func parseTimeKey(key []byte) (int64, api.ID) {
@@ -94,8 +113,8 @@ func enter(b *pebble.Batch, l *api.Label, p pack.Place) error {
 			err = errors.Join(err, b.Delete(idKey(kind, id), nil))
 		}
 	}
-	if l.Topic != "" {
-		err = errors.Join(err, b.Set(timeKey(l.Topic, l.Time, l.Id), nil, nil))
+	for _, key := range listingKeys(l) {
+		err = errors.Join(err, b.Set(key, nil, nil))
 	}
 	return err
 }

@@ -60,12 +60,16 @@ func (d *Disk) List(r *api.ListRequest) (*api.ListResponse, error) {
 	if r.From > r.To {
 		return answer, nil
 	}
+	key, name := timeKey, r.Topic
+	if r.Host != "" {
+		key, name = hostKey, r.Host
+	}
 	bounds := &pebble.IterOptions{
-		LowerBound: timeKey(r.Topic, r.From, nil),
-		UpperBound: timeKey(r.Topic, r.To, bytes.Repeat([]byte{0xff}, len(api.ID{})+1)),
+		LowerBound: key(name, r.From, nil),
+		UpperBound: key(name, r.To, bytes.Repeat([]byte{0xff}, len(api.ID{})+1)),
 	}
 	if len(r.After) == len(api.ID{}) {
-		bounds.LowerBound = append(timeKey(r.Topic, r.From, r.After), 0)
+		bounds.LowerBound = append(key(name, r.From, r.After), 0)
 	}
 	it, err := d.index.NewIter(bounds)
 	if err != nil {
@@ -75,8 +79,13 @@ func (d *Disk) List(r *api.ListRequest) (*api.ListResponse, error) {
 	if r.Last > 0 {
 		start, step = it.Last, it.Prev
 	}
-	size := 0
-	for start(); it.Valid() && (r.Last <= 0 || len(answer.Labels) < int(r.Last)); step() {
+	packs := d.packs.Reader()
+	defer packs.Close()
+	size, wanted := 0, int(r.Last)
+	if r.First {
+		wanted = 1
+	}
+	for start(); it.Valid() && (wanted <= 0 || len(answer.Labels) < wanted); step() {
 		if answer.More = r.Last <= 0 && (size >= api.BatchBytes || len(answer.Labels) >= pageLabels); answer.More {
 			break
 		}
@@ -85,7 +94,7 @@ func (d *Disk) List(r *api.ListRequest) (*api.ListResponse, error) {
 			answer.Labels = append(answer.Labels, &api.Label{Id: id[:], Time: time})
 			continue
 		}
-		label, err := d.label(id)
+		label, err := d.label(packs, id)
 		if err != nil {
 			return nil, errors.Join(err, it.Close())
 		} else if label != nil {
@@ -115,6 +124,8 @@ func (d *Disk) Feed(r *api.FeedRequest) (*api.FeedResponse, error) {
 	}
 
 	answer := &api.FeedResponse{Next: &api.Cursor{Pack: r.After.GetPack(), Offset: r.After.GetOffset(), Id: r.After.GetId()}}
+	packs := d.packs.Reader()
+	defer packs.Close()
 	for seen, size := 0, 0; it.Valid(); it.Next() {
 		if answer.More = size >= api.BatchBytes || seen >= pageLabels; answer.More {
 			break
@@ -125,7 +136,7 @@ func (d *Disk) Feed(r *api.FeedRequest) (*api.FeedResponse, error) {
 		case "":
 			answer.Labels = append(answer.Labels, &api.Label{Id: answer.Next.Id})
 		case string(topic):
-			label, err := d.label(api.ID(answer.Next.Id))
+			label, err := d.label(packs, api.ID(answer.Next.Id))
 			if err != nil {
 				return nil, errors.Join(err, it.Close())
 			} else if label != nil {
@@ -155,14 +166,14 @@ func cursorAt(arrival *pebble.Iterator) *api.Cursor {
 }
 
 // label reads an item's label. It is nil if the item is damaged, or was found to be.
-func (d *Disk) label(id api.ID) (*api.Label, error) {
+func (d *Disk) label(packs *pack.Reader, id api.ID) (*api.Label, error) {
 	place, err := locate(d.index, id)
 	if errors.Is(err, ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
 		return nil, d.check(err)
 	}
-	label, err := d.packs.ReadLabel(place)
+	label, err := packs.Label(place)
 	if err = d.vet(id, place, label, err); errors.Is(err, pack.ErrDamaged) {
 		return nil, nil
 	}

@@ -139,12 +139,14 @@ func (d *Disk) arrivals(number uint64, visit func(id api.ID, place pack.Place, h
 
 // Residents lists the items that are held in a pack.
 func (d *Disk) Residents(number uint64) (residents []Resident, err error) {
+	packs := d.packs.Reader()
+	defer packs.Close()
 	err = d.arrivals(number, func(id api.ID, _ pack.Place, held bool) (err error) {
 		if !held {
 			return nil
 		}
 		r := Resident{Asked: d.touched(id)}
-		if r.Label, err = d.label(id); r.Label != nil {
+		if r.Label, err = d.label(packs, id); r.Label != nil {
 			r.Needed, err = d.needed(id)
 			residents = append(residents, r)
 		}
@@ -225,7 +227,10 @@ func (d *Disk) unindex(number uint64, doomed map[api.ID]*api.Label) error {
 		if l == nil || d.touched(id) {
 			return ErrInUse
 		}
-		return errors.Join(err, charges.release(d.index, b, id), b.Delete(idKey(byID, id), nil), b.Delete(idKey(needed, id), nil), b.Delete(timeKey(l.Topic, l.Time, l.Id), nil))
+		for _, key := range listingKeys(l) {
+			err = errors.Join(err, b.Delete(key, nil))
+		}
+		return errors.Join(err, charges.release(d.index, b, id), b.Delete(idKey(byID, id), nil), b.Delete(idKey(needed, id), nil))
 	}); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ const TurnTimeout = 10 * time.Second
 
 // Latest returns all that a cluster has published, which may be nothing yet.
 func Latest(ctx context.Context, c *client.Cluster) (seal.Manifest, error) {
+	c = c.Main()
 	m := seal.Manifest{Cluster: c.Name, Stored: map[string]int64{}}
 	listing, err := c.Last(ctx, client.TopicManifests, math.MaxInt64, len(c.Recorders))
 	if err != nil {

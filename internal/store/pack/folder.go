@@ -194,27 +194,53 @@ func (f *Folder) Finish() error {
 func (f *Folder) Remove(number uint64) error { return f.fs.Remove(f.name(number)) }
 
 // Read returns the item at a place, once its label and its body have passed their checks.
-func (f *Folder) Read(p Place) (*api.Item, error) { return f.read(p, true) }
+func (f *Folder) Read(p Place) (*api.Item, error) {
+	r := f.Reader()
+	defer r.Close()
+	return r.read(p, true)
+}
 
-// ReadLabel returns the label at a place, and does not read the body.
-func (f *Folder) ReadLabel(p Place) (*api.Label, error) {
-	it, err := f.read(p, false)
+// A Reader keeps a pack open from one read to the next. It is for one goroutine, and one listing.
+type Reader struct {
+	folder *Folder
+	file   vfs.File // or nil
+	number uint64
+}
+
+// Reader returns one that must be closed.
+func (f *Folder) Reader() *Reader { return &Reader{folder: f} }
+
+// Label returns the label at a place, and does not read the body.
+func (r *Reader) Label(p Place) (*api.Label, error) {
+	it, err := r.read(p, false)
 	return it.GetLabel(), err
 }
 
-func (f *Folder) read(p Place, withBody bool) (*api.Item, error) {
-	file, err := f.fs.Open(f.name(p.Pack))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-	} else if err != nil {
-		return nil, err
+func (r *Reader) read(p Place, withBody bool) (*api.Item, error) {
+	f := r.folder
+	if r.file == nil || r.number != p.Pack {
+		r.Close()
+		file, err := f.fs.Open(f.name(p.Pack))
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		} else if err != nil {
+			return nil, err
+		}
+		r.file, r.number = file, p.Pack
 	}
-	defer file.Close()
-	it, _, err := readFrame(file, p.Offset, withBody)
+	it, _, err := readFrame(r.file, p.Offset, withBody)
 	if err != nil {
 		return nil, fmt.Errorf("%s at %d: %w", f.name(p.Pack), p.Offset, err)
 	}
 	return it, nil
+}
+
+// Close closes the pack that is open, if any.
+func (r *Reader) Close() {
+	if r.file != nil {
+		_ = r.file.Close() // nothing was written
+		r.file = nil
+	}
 }
 
 // Recover visits each sound item that an earlier writer left in a pack, from an offset on. It

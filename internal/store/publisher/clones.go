@@ -18,7 +18,7 @@ type clones struct {
 }
 
 const (
-	mostRuns = 8 // of one incarnation
+	maxRuns = 8 // of one incarnation
 	// longestOverlap is how far the promises of consecutive runs may overlap, in µs. It is well beyond
 	// the lead at which a host stops shipping, should its clock be set back between the two.
 	longestOverlap = 60_000_000
@@ -63,7 +63,7 @@ func (p *publisher) noteClone(s *format.Summary) {
 			found(from)
 		}
 	}
-	c.runs[key] = append(runs[max(0, len(runs)+1-mostRuns):], run)
+	c.runs[key] = append(runs[max(0, len(runs)+1-maxRuns):], run)
 }
 
 // markClones notes on a roster the incarnations that have been found to have a copy.

@@ -13,7 +13,7 @@ import (
 // restarting, and a service may start meanwhile.
 const leaveAfter = 15 * time.Second
 
-// noteIncarnation is told of each summary that reaches a quorum.
+// noteIncarnation is called for each summary that reaches a quorum.
 func (p *publisher) noteIncarnation(s *format.Summary) {
 	key := roster.Key(s.Host, s.Incarnation)
 	p.noteClone(s)

@@ -37,23 +37,28 @@ type publisher struct {
 	turned time.Time            // its last turn
 	heard  map[string]time.Time // when each host's last summary came, and each incarnation's
 	// farewells has the Time of each incarnation's latest summary, by roster.Key, if it was a farewell.
-	farewells map[string]int64
-	promised  map[string]int64 // and that Time in any case
-	clones    clones
-	ages      seal.Ages
+	farewells   map[string]int64
+	promised    map[string]int64 // and that Time in any case
+	clones      clones
+	ages        seal.Ages
+	groupsRunUp int64 // the longest that another group has asked for since the last turn
 
 	suspect   func(since int64)
 	suspected map[string]int64 // by host, the last promise before a silence that has been reported
 }
 
 // Run takes a recorder's turns at publishing its cluster's manifests, until ctx ends. Place is
-// the recorder's place in the cluster. No turn waits for another cluster. Suspect is told of each time from which
+// the recorder's place in its group. No turn waits for another cluster. Suspect is told of each time from which
 // some events may be lost, and must not wait.
 func Run(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int, settings config.Recording, log *slog.Logger, suspect func(since int64)) {
+	if !cluster.IsMain() {
+		forward(ctx, cluster, place, settings, log)
+		return
+	}
 	p := &publisher{cluster: cluster, settings: settings, place: place, log: log, heard: map[string]time.Time{}}
 	p.farewells, p.promised = map[string]int64{}, map[string]int64{}
 	p.suspect, p.suspected = suspect, map[string]int64{}
-	p.ages = seal.Ages{Epoch: settings.CheckpointEvery.Microseconds(), RunUp: settings.RunUp().Microseconds()}
+	p.ages = newAges(settings)
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	for _, other := range fleet.Clusters {
@@ -63,21 +68,19 @@ func Run(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, plac
 			watching.Go(func() { w.run(ctx, min(settings.FenceAfter/4, watchEvery)) })
 		}
 	}
-	for {
-		var err error
-		if p.manifest, err = manifests.Latest(ctx, cluster); err == nil {
-			break
-		}
-		if client.Pause(ctx); ctx.Err() != nil {
-			return
-		}
+	var ok bool
+	if p.manifest, ok = awaitManifest(ctx, cluster); !ok {
+		return
 	}
 	summaries := cluster.Follow(client.TopicSummaries, p.manifest.Settled())
 	defer summaries.Close()
+	if len(cluster.Groups()) > 1 {
+		summaries.Also(client.TopicReceipts)
+	}
 
 	failing := false
 	for offset := time.Duration(0); ; {
-		p.listen(ctx, summaries, p.nextTurn(time.Now().Add(offset)))
+		p.listen(ctx, summaries, p.turns().next(time.Now().Add(offset)))
 		if ctx.Err() != nil {
 			return
 		}
@@ -91,38 +94,78 @@ func Run(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, plac
 	}
 }
 
-// nextTurn returns how long it is from now, in the fleet's time, until this recorder's turn.
-func (p *publisher) nextTurn(now time.Time) time.Duration {
-	return p.round() - (time.Duration(now.UnixNano())-p.settings.CutEvery*time.Duration(p.place))%p.round()
+func newAges(settings config.Recording) seal.Ages {
+	return seal.Ages{Epoch: settings.CheckpointEvery.Microseconds(), RunUp: settings.RunUp().Microseconds()}
+}
+
+// awaitManifest returns what a cluster has published, unless ctx ends before that can be read.
+func awaitManifest(ctx context.Context, cluster *client.Cluster) (seal.Manifest, bool) {
+	for ; ctx.Err() == nil; client.Pause(ctx) {
+		if m, err := manifests.Latest(ctx, cluster); err == nil {
+			return m, true
+		}
+	}
+	return seal.Manifest{}, false
+}
+
+// turns are those of one recorder among the others of its group.
+type turns struct {
+	every            time.Duration
+	recorders, place int
+}
+
+func (p *publisher) turns() turns {
+	return turns{p.settings.CutEvery, len(p.cluster.Recorders), p.place}
+}
+
+// next returns how long it is from now, in the fleet's time, until this recorder's turn.
+func (t turns) next(now time.Time) time.Duration {
+	return t.round() - (time.Duration(now.UnixNano())-t.every*time.Duration(t.place))%t.round()
 }
 
 // round is the time between one recorder's turns.
-func (p *publisher) round() time.Duration {
-	return p.settings.CutEvery * time.Duration(len(p.cluster.Recorders))
-}
+func (t turns) round() time.Duration { return t.every * time.Duration(t.recorders) }
 
-// listen notes the summaries that reach a quorum, for a while.
-func (p *publisher) listen(ctx context.Context, summaries *client.Follower, while time.Duration) {
+// eachEntry passes on the entries that reach a quorum, for a while.
+func eachEntry(ctx context.Context, from *client.Follower, while time.Duration, take func(client.Entry)) {
+	from.NeededAt(time.Now().Add(while))
 	ctx, cancel := context.WithTimeout(ctx, while)
 	defer cancel()
 	for ctx.Err() == nil {
-		entries, _ := summaries.Next(ctx) // it fails only when the time is up
+		entries, _ := from.Next(ctx) // it fails only when the time is up
 		for _, e := range entries {
-			s, err := format.ParseSummary(e.Summary)
-			if err != nil {
-				p.log.Warn("ignoring a summary", "id", format.Hash(e.ID), "error", err)
-				continue
-			}
-			if stored := p.manifest.Stored[s.Host]; s.Lost != "" && stored != 0 {
-				p.suspect(min(stored, s.Since))
-			}
-			p.heard[s.Host] = time.Now()
-			p.manifest.Stored[s.Host] = max(p.manifest.Stored[s.Host], s.Time)
-			p.manifest.NoteOverhang(s)
-			p.ages.Add(s)
-			p.noteIncarnation(s)
+			take(e)
 		}
 	}
+}
+
+// listen notes the summaries that reach a quorum of any group, for a while.
+func (p *publisher) listen(ctx context.Context, summaries *client.Follower, while time.Duration) {
+	eachEntry(ctx, summaries, while, func(e client.Entry) {
+		if e.Topic == client.TopicReceipts {
+			p.takeReceipts(e)
+			return
+		}
+		s, err := format.ParseSummary(e.Summary)
+		if err != nil {
+			p.log.Warn("ignoring a summary", "id", format.Hash(e.ID), "error", err)
+			return
+		}
+		p.ages.Add(s)
+		p.noteStored(receiptOf(s))
+	})
+}
+
+func (p *publisher) noteStored(r receipt) {
+	s := r.summary()
+	if stored := p.manifest.Stored[s.Host]; s.Lost != "" && stored != 0 {
+		p.suspect(min(stored, s.Since))
+	}
+	p.heard[s.Host] = time.Now()
+	p.manifest.Stored[s.Host] = max(p.manifest.Stored[s.Host], s.Time)
+	p.manifest.NoteOverhang(s, r.Overhang)
+	p.manifest.NoteDisorder(r.Disorder)
+	p.noteIncarnation(s)
 }
 
 // publish closes the roster through the present and stores a manifest. It notes in offset how far
@@ -148,7 +191,7 @@ func (p *publisher) publish(ctx context.Context, offset *time.Duration) error {
 	p.manifest = p.manifest.Merge(others)
 	p.manifest.NoteCut(closed.Through)
 	p.manifest = p.manifest.Merge(seal.Manifest{Roster: closed})
-	if time.Since(p.turned) > p.round()+p.settings.FenceAfter/2 {
+	if time.Since(p.turned) > p.turns().round()+p.settings.FenceAfter/2 {
 		p.steady = time.Now()
 	}
 	p.turned = time.Now()

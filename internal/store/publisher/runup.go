@@ -5,13 +5,12 @@ import "reprise.dev/reprise/internal/seal"
 // noteRunUps records the bounds on a run-up that are in force at the cut: the configured one, any longer one
 // that a process here needs, and those of the other clusters, whose processes may need this one's writes.
 func (p *publisher) noteRunUps(now int64) {
-	hosts := len(p.manifest.Sighting().Hosts())
 	for _, w := range p.others {
-		hosts += len(p.manifest.Others[w.cluster.Name].Hosts())
 		p.manifest = p.manifest.Merge(w.latestRunUps())
 	}
 	p.manifest.NoteRunUp(p.ages.RunUp)
-	p.manifest.NoteRunUp(p.ages.Wanted(now, hosts))
+	p.manifest.NoteRunUp(max(p.ages.Wanted(now), p.groupsRunUp))
+	p.groupsRunUp = 0
 }
 
 // latestRunUps returns a manifest with nothing but the other cluster's RunUps.

@@ -43,7 +43,7 @@ func TestAClusterThatHasDeletedSomethingStillAdoptsPins(t *testing.T) {
 	f := recordertest.NewSmall(t, "us", "eu")
 	f.Config.CutEvery, f.Config.KeepFor = often, 100*24*time.Hour
 	f.StartAll()
-	fleet, horizon := f.DialInsider(), time.Now().UnixMicro()-day
+	fleet, horizon := f.DialPrivileged(), time.Now().UnixMicro()-day
 	us, eu := fleet.Cluster("us"), fleet.Cluster("eu")
 	must.Eventually(t, "moving the horizon", func() error { _, err := retention.Advance(t.Context(), eu, horizon); return err })
 	must.Eventually(t, "pinning", func() error { return retention.Add(t.Context(), us, "half", horizon-1, horizon+1) })
@@ -73,7 +73,7 @@ func TestARecorderThatHasJustStartedAwaitsTheOtherClustersPins(t *testing.T) {
 	}
 	f.Start("eu-1")
 	f.Start("ap-1") // the fleet's time needs a majority
-	eu, at := f.DialInsider().Cluster("eu"), now-5*day
+	eu, at := f.DialPrivileged().Cluster("eu"), now-5*day
 	old := client.Note(client.TopicSummaries, at, (&format.Summary{Host: "host", Since: at - 1, Time: at}).Encode())
 	must.Eventually(t, "storing", func() error { return eu.Put(t.Context(), old) })
 	sweeps.Store(0)
@@ -118,7 +118,7 @@ func TestAPinThatAFullClusterCannotStoreDoesNotStopItsSweeps(t *testing.T) {
 	f.StartAll()
 	awaitSweeps()
 	full.Store(true)
-	fleet, now := f.DialInsider(), time.Now().UnixMicro()
+	fleet, now := f.DialPrivileged(), time.Now().UnixMicro()
 	must.Eventually(t, "pinning", func() error { return retention.Add(t.Context(), fleet.Cluster("us"), "incident", now-1, now) })
 	awaitSweeps()
 	full.Store(false)
@@ -141,7 +141,7 @@ func TestAClusterAdoptsAPinThatWasAddedAgainAfterItsBackup(t *testing.T) {
 	f := recordertest.NewSmall(t, "us", "eu")
 	f.Config.CutEvery = often
 	f.StartAll()
-	fleet, now := f.DialInsider(), time.Now().UnixMicro()
+	fleet, now := f.DialPrivileged(), time.Now().UnixMicro()
 	us, eu := fleet.Cluster("us"), fleet.Cluster("eu")
 	must.Eventually(t, "pinning", func() error { return retention.Add(t.Context(), us, "incident", now-1, now) })
 	awaitHeld(t, eu)

@@ -49,7 +49,7 @@ func TestWhatIsNotInTheArchiveDoesNotExpire(t *testing.T) {
 				return c.mark, c.failure
 			}
 			f.StartAll()
-			cluster, log := f.DialInsider().Cluster("us"), chunk(100)
+			cluster, log := f.DialPrivileged().Cluster("us"), chunk(100)
 			summary := &format.Summary{Host: "host", Since: at - 1, Time: at, Log: log.ID}
 			must.Do(t, cluster.Put(t.Context(), log, client.Note(client.TopicSummaries, at, summary.Encode())))
 			outlastsSweeps := func() {

@@ -17,8 +17,8 @@ import (
 	"reprise.dev/reprise/internal/store/audit"
 )
 
-// auditPatience is how long a deed that is done in any case waits for its entry to reach a quorum.
-const auditPatience = 500 * time.Millisecond
+// auditTimeout is how long a deed that is done in any case waits for its entry to reach a quorum.
+const auditTimeout = 500 * time.Millisecond
 
 // Entries never expire, and a client chooses its purposes. So it may state purposeBurst new ones at once, and
 // one more in each purposeEvery. Its other pulls are served, and logged under unstatedPurpose.
@@ -30,19 +30,19 @@ const (
 
 // pulls remembers those that were logged lately, so that each costs one entry and not one a chunk.
 type pulls struct {
-	mu     sync.Mutex
-	logged map[audit.Deed]*loggedPull
-	repaid map[string]time.Time // by client: when it will have its whole burst again
-	short  time.Time            // since when the disk has been short of room for entries, or zero
+	mu         sync.Mutex
+	logged     map[audit.Deed]*loggedPull
+	refilledAt map[string]time.Time // by client: when it will have its whole burst again
+	short      time.Time            // since when the disk has been short of room for entries, or zero
 }
 
 // mayState reports whether a client may have one more purpose logged, and if so counts that.
 func (p *pulls) mayState(client string, now time.Time) bool {
-	owed := max(0, p.repaid[client].Sub(now)) + purposeEvery
+	owed := max(0, p.refilledAt[client].Sub(now)) + purposeEvery
 	if owed > purposeBurst*purposeEvery {
 		return false
 	}
-	p.repaid[client] = now.Add(owed)
+	p.refilledAt[client] = now.Add(owed)
 	return true
 }
 
@@ -114,7 +114,7 @@ func (r *recorder) auditFaults(ctx context.Context, n *api.Notice) error {
 		return fmt.Errorf("the bulletin cannot be read: %w", err)
 	}
 	if len(b.Orders) == 0 { // a stalled disk holds up the entry and the answer, but not the clearing
-		defer time.AfterFunc(2*auditPatience, func() { r.post(n) }).Stop()
+		defer time.AfterFunc(2*auditTimeout, func() { r.post(n) }).Stop()
 	}
 	if len(b.Orders) == 0 || b.Cleared != 0 {
 		detail := "faults applied through " + time.UnixMicro(b.Cleared).UTC().Format(time.RFC3339Nano)
@@ -152,7 +152,7 @@ func (r *recorder) logHere(ctx context.Context, deed audit.Deed) error {
 		return err
 	}
 	here := r.disk.PutOrOverflow(item)
-	ctx, cancel := context.WithTimeout(ctx, auditPatience)
+	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
 	if err := r.cluster.PutWrapped(ctx, item); err != nil && here != nil {
 		return errors.Join(here, err)

@@ -36,7 +36,7 @@ func TestAFullRecorderThatIsBehindDeletesWhatItsPeersHaveGivenUp(t *testing.T) {
 	p := &past{t: t, f: recordertest.New(t, "us"), now: time.Now().UnixMicro(), binary: chunk(1000)}
 	p.f.Config.CutEvery = often
 	p.restart(100*24*time.Hour, 0)
-	p.c = p.f.DialInsider().Cluster("us")
+	p.c = p.f.DialPrivileged().Cluster("us")
 	store := func(ago int, log client.Item) {
 		at := p.now - int64(ago)*day
 		s := &format.Summary{Host: "host", Since: at - 1, Time: at, Log: log.ID, Reports: []format.Report{{Images: []format.Image{{Binary: []format.Hash{p.binary.ID}}}}}}

@@ -179,14 +179,6 @@ func (r *recorder) Feed(ctx context.Context, request *api.FeedRequest) (*api.Fee
 	}
 }
 
-func (r *recorder) Clock(ctx context.Context, request *api.ClockRequest) (*api.ClockResponse, error) {
-	fromAgent := callerOf(ctx).Role == config.RoleAgent
-	if fromAgent && request.Now != 0 {
-		r.clock.HearHost(request.Now)
-	}
-	return api.NewClockResponse(r.clock.Read(request.Stores && fromAgent)), nil
-}
-
 func (r *recorder) Post(ctx context.Context, request *api.PostRequest) (*api.PostResponse, error) {
 	caller := callerOf(ctx)
 	for _, n := range request.Notices {
@@ -225,15 +217,21 @@ func (r *recorder) hear(notices ...*api.Notice) {
 
 func (r *recorder) post(notices ...*api.Notice) {
 	r.board.Post(notices...)
-	r.forHosts.Post(slices.DeleteFunc(slices.Clone(notices), func(n *api.Notice) bool {
-		return strings.HasPrefix(n.Key, board.Receipts) || strings.HasPrefix(n.Key, board.ModeReceipts)
-	})...)
+	notices = without(notices, board.Flows)
+	r.forRecorders.Post(notices...)
+	r.forHosts.Post(without(without(notices, board.Receipts), board.ModeReceipts)...)
+}
+
+func without(notices []*api.Notice, prefix string) []*api.Notice {
+	return slices.DeleteFunc(slices.Clone(notices), func(n *api.Notice) bool { return strings.HasPrefix(n.Key, prefix) })
 }
 
 func (r *recorder) Watch(ctx context.Context, request *api.WatchRequest) (*api.WatchResponse, error) {
 	b := r.board
-	if callerOf(ctx).Role == config.RoleAgent {
+	if role := callerOf(ctx).Role; role == config.RoleAgent {
 		b = r.forHosts
+	} else if role == config.RoleRecorder {
+		b = r.forRecorders
 	}
 	changed := b.Changed()
 	if news := b.News(request); len(news.Notices) > 0 || request.Board == 0 {
@@ -274,7 +272,7 @@ func (r *recorder) Health(context.Context, *api.HealthRequest) (*api.HealthRespo
 		health.Problem = err.Error()
 	}
 	if !r.retiring() && !r.memory.isWhole() {
-		health.Problem = errForgetful.Error()
+		health.Problem = errPossibleRollback.Error()
 	}
 	if err := r.disk.Writable(); err != nil {
 		health.Problem = err.Error()

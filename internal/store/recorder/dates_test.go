@@ -20,7 +20,7 @@ import (
 func TestAChunkThatIsCopiedFromAPeerKeepsItsAge(t *testing.T) {
 	t.Parallel()
 	f := recordertest.New(t, "us")
-	c, log := f.DialInsider().Cluster("us"), chunk(100)
+	c, log := f.DialPrivileged().Cluster("us"), chunk(100)
 	d := must.Get(disk.Open(vfs.Default, f.Dir("us-1"), slog.New(slog.DiscardHandler)))
 	must.Do(t, errors.Join(d.Put(must.Get(c.Wrap(log))), d.Needed([]api.ID{log.ID}, time.Now().UnixMicro()-10*day), d.Close()))
 	f.Config.CutEvery = time.Hour // no sweeps

@@ -23,7 +23,7 @@ func TestALargeRosterForgetsTheHostsThatNoKeptWindowNeeds(t *testing.T) {
 	f := recordertest.NewSmall(t, "us")
 	f.Config.CutEvery = 5 * time.Millisecond
 	f.StartAll()
-	c, now := f.DialInsider().Cluster("us"), time.Now().UnixMicro()
+	c, now := f.DialPrivileged().Cluster("us"), time.Now().UnixMicro()
 	r := roster.Roster{Through: now}
 	add := func(host string, since, left int64) {
 		r.Members = append(r.Members, roster.Member{Host: host, Since: since, Until: left})
@@ -57,7 +57,7 @@ func TestARosterThatHasHadAnArchiveForgetsNoHost(t *testing.T) {
 	f := recordertest.NewSmall(t, "us")
 	f.Config.CutEvery, f.Config.Archive = 5*time.Millisecond, f.Dir("archive")
 	f.StartAll()
-	c, now := f.DialInsider().Cluster("us"), time.Now().UnixMicro()
+	c, now := f.DialPrivileged().Cluster("us"), time.Now().UnixMicro()
 	r := roster.Roster{Through: now}
 	for i := range 500 {
 		host := fmt.Sprint(strings.Repeat("x", 240), i)
@@ -93,7 +93,7 @@ func TestALargeRosterForgetsTheHostsThatCameAndWentAfterAPin(t *testing.T) {
 	f := recordertest.NewSmall(t, "us")
 	f.Config.CutEvery = 5 * time.Millisecond
 	f.StartAll()
-	c, now := f.DialInsider().Cluster("us"), time.Now().UnixMicro()
+	c, now := f.DialPrivileged().Cluster("us"), time.Now().UnixMicro()
 	r := roster.Roster{Through: now}
 	add := func(host string, since, left int64) {
 		r.Members = append(r.Members, roster.Member{Host: host, Since: now - since*day, Until: now - left*day})

@@ -41,7 +41,7 @@ func TestAPullIsServedAndLoggedWhenEveryDiskIsFull(t *testing.T) {
 	f, full := recordertest.NewSmall(t, "us"), new(atomic.Bool)
 	f.FS = map[string]vfs.FS{"us-1": brimmingFS{vfs.Default, full}}
 	f.StartAll()
-	item := put(t, f.DialInsider().Cluster("us"), 0, 1)[0]
+	item := put(t, f.DialPrivileged().Cluster("us"), 0, 1)[0]
 
 	full.Store(true)
 	c := f.Dial(config.RoleClient).Cluster("us")
@@ -66,7 +66,7 @@ func TestPullsAreServedWhenTheReserveForTheirEntriesIsNearlyUsed(t *testing.T) {
 	f, full := recordertest.NewSmall(t, "us"), new(atomic.Bool)
 	f.FS = map[string]vfs.FS{"us-1": brimmingFS{vfs.Default, full}}
 	f.StartAll()
-	item, c := put(t, f.DialInsider().Cluster("us"), 0, 1)[0], f.Dial(config.RoleClient).Cluster("us")
+	item, c := put(t, f.DialPrivileged().Cluster("us"), 0, 1)[0], f.Dial(config.RoleClient).Cluster("us")
 	full.Store(true)
 	must.Get(c.Get(t.Context(), item.ID))
 	f.StopAll()

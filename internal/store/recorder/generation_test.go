@@ -31,7 +31,7 @@ func TestARecorderRestoredWithItsMemoryHasNoSayUntilItHasCaughtUp(t *testing.T) 
 	f := recordertest.New(t, "us")
 	setGeneration(t, f, "us-2", 1)
 	f.StartAll()
-	c := f.DialInsider().Cluster("us")
+	c := f.DialPrivileged().Cluster("us")
 	vouches := func() (current bool) {
 		must.Eventually(t, "an answer", func() error {
 			list, err := c.Recorders[1].List(t.Context(), &api.ListRequest{Topic: client.TopicRosters, To: math.MaxInt64, Last: 1})

@@ -48,7 +48,7 @@ func TestOneCertificateCannotFillTheRoster(t *testing.T) {
 	refused("a long name", settled(func() (roster.Roster, error) { return operator.Declare(ctx, strings.Repeat("x", 1000)) }))
 
 	// This is more than etcd takes in one request.
-	liar, insider := strings.Repeat("x", 160), f.DialInsider().Cluster("us")
+	liar, insider := strings.Repeat("x", 160), f.DialPrivileged().Cluster("us")
 	must.Do(t, settled(func() (roster.Roster, error) { return insider.Amend(ctx, restarts(liar, 8192)) }))
 	refused("one more restart", settled(func() (roster.Roster, error) {
 		return insider.Apply(ctx, roster.Applicant{Host: liar, Incarnation: 1 << 40})

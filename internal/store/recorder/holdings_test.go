@@ -74,7 +74,7 @@ func TestWhatARecorderCopiesCountsAgainstTheShare(t *testing.T) {
 
 func TestAShareReturnsAsItemsExpire(t *testing.T) {
 	f, c, first := atShare(t)
-	insider, at := f.DialInsider().Cluster("us"), time.Now().UnixMicro()-10*day
+	insider, at := f.DialPrivileged().Cluster("us"), time.Now().UnixMicro()-10*day
 	s := &format.Summary{Host: "host", Cluster: "us", Since: at - 1, Time: at, Log: format.Hash(first.Label.Id)}
 	summary := client.Note(client.TopicSummaries, at, s.Encode())
 	must.Do(t, insider.Put(t.Context(), summary))

@@ -27,7 +27,7 @@ type identity struct {
 	name      string
 	recipient string   // the fingerprint of data.recipient, if the recorder was given that file
 	members   []string // the cluster's recorders
-	clusters  []string // the config's
+	clusters  []string // the config's, and their groups
 
 	mu      sync.Mutex
 	callers map[string]time.Time // by cluster, when one of its recorders last called
@@ -43,7 +43,9 @@ func newIdentity(cfg *config.Config, name string, cluster *client.Cluster) (*ide
 		return nil, err
 	}
 	for _, c := range cfg.Clusters {
-		id.clusters = append(id.clusters, c.Name)
+		for _, g := range c.AllGroups() {
+			id.clusters = append(id.clusters, g.Name)
+		}
 	}
 	return id, nil
 }
@@ -78,12 +80,12 @@ func (id *identity) checkCall(role config.Role, path string, e client.Envelope) 
 	maps.DeleteFunc(id.callers, func(_ string, at time.Time) bool { return time.Since(at) > callerMemory })
 	for _, cluster := range e.Clusters {
 		if path == api.RecorderSealProcedure && !slices.Contains(id.clusters, cluster) {
-			return fmt.Errorf("the caller knows of a cluster %s, which this recorder's config lacks; give every node the same config", cluster)
+			return fmt.Errorf("the caller knows of a cluster %s, or a group of that name, which this recorder's config lacks; give every node the same config", cluster)
 		}
 	}
 	for _, cluster := range slices.Concat(id.clusters, slices.Sorted(maps.Keys(id.callers))) {
 		if !slices.Contains(e.Clusters, cluster) {
-			return fmt.Errorf("the fleet has a cluster %s, and the caller's config lists only %v; use the fleet's current config", cluster, e.Clusters)
+			return fmt.Errorf("the fleet has a cluster %s, or a group of that name, and the caller's config lists only %v; use the fleet's current config", cluster, e.Clusters)
 		}
 	}
 	return nil

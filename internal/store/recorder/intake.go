@@ -1,13 +1,10 @@
 package recorder
 
 import (
-	"net/http"
+	"context"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
-
-	"reprise.dev/reprise/internal/store/client"
 )
 
 const (
@@ -28,24 +25,23 @@ type intake struct {
 
 func newIntake() intake { return intake{semaphore.NewWeighted(intakeBytes), new(sync.Map)} }
 
-// admit waits until there is room for a request, or its caller has given up.
-func (in intake) admit(w http.ResponseWriter, request *http.Request) (done func()) {
-	ctx, size := request.Context(), min(request.ContentLength, callerBytes)
+// admit waits until there is room for a request of some size. It fails if the caller gives up first.
+func (in intake) admit(ctx context.Context, size int64) (done func(), _ error) {
+	size = min(size, callerBytes)
 	if size <= smallCall {
-		return func() {}
+		return func() {}, nil
 	}
 	found, _ := in.shares.LoadOrStore(callerOf(ctx).Name, semaphore.NewWeighted(callerBytes))
 	share := found.(*semaphore.Weighted)
-	if share.Acquire(ctx, size) != nil {
-		return func() {}
+	if err := share.Acquire(ctx, size); err != nil {
+		return nil, unavailable(err)
 	}
-	if in.room.Acquire(ctx, size) != nil {
-		return func() { share.Release(size) }
+	if err := in.room.Acquire(ctx, size); err != nil {
+		share.Release(size)
+		return nil, unavailable(err)
 	}
-	// A sender that freezes halfway must not keep its place.
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(client.CallTimeout)) // only a simulation has none
 	return func() {
 		in.room.Release(size)
 		share.Release(size)
-	}
+	}, nil
 }

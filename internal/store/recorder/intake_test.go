@@ -2,18 +2,17 @@ package recorder
 
 import (
 	"context"
-	"net/http"
-	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/must"
 )
 
 func TestLargeCallsWaitAndSmallOnesDoNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		in := newIntake()
-		admit := func(size int64) func() { return in.admit(httptest.NewRecorder(), &http.Request{ContentLength: size}) }
+		admit := func(size int64) func() { return must.Get(in.admit(t.Context(), size)) }
 		done := admit(2 * intakeBytes)
 		admit(smallCall)()
 		admitted := make(chan func(), 1)
@@ -33,7 +32,7 @@ func TestOneCallerCannotFillTheIntake(t *testing.T) {
 		for _, host := range []string{"slow", "slow", "other", "third"} {
 			ctx := context.WithValue(t.Context(), callerKey{}, config.Caller{Name: host})
 			go func() {
-				in.admit(httptest.NewRecorder(), (&http.Request{ContentLength: intakeBytes}).WithContext(ctx))
+				_, _ = in.admit(ctx, intakeBytes) // it fails only once the test has ended
 				admitted <- host
 			}()
 			synctest.Wait()

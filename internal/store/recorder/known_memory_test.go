@@ -31,7 +31,7 @@ func vouchesSoon(t *testing.T, r *client.Recorder) bool {
 // See journal/bugs/K21-recorder-restored-with-its-memory.md.
 func TestKnownIssueARecorderRestoredWithItsMemoryVouchesForAnOldRoster(t *testing.T) {
 	f := recordertest.Start(t, "us")
-	c := f.DialInsider().Cluster("us")
+	c := f.DialPrivileged().Cluster("us")
 	join(t, c, "first")
 	f.Stop("us-2")
 	snapshot := map[string]string{f.Dir("us-2"): t.TempDir(), f.Dir("run"): t.TempDir()}
@@ -57,7 +57,7 @@ func TestKnownIssueARebootedRecorderWaitsForADeadOne(t *testing.T) {
 	f.Stop("us-2")
 	must.Do(t, os.Remove(f.Dir("run/us-2.roster")))
 	f.Start("us-2")
-	if !vouchesSoon(t, f.DialInsider().Cluster("us").Recorders[1]) {
+	if !vouchesSoon(t, f.DialPrivileged().Cluster("us").Recorders[1]) {
 		t.Error("it has no say in the roster, so no cut is published")
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connectproto"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -19,6 +18,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/connlimit"
+	"reprise.dev/reprise/internal/splice"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
 )
@@ -47,6 +47,8 @@ func maxRequest(role config.Role, path string) int64 {
 		return api.MaxMessage
 	case role == config.RoleAgent && (path == api.RecorderHasProcedure || path == api.RecorderRosterProcedure):
 		return api.BatchBytes
+	case role == config.RoleAgent && path == api.RecorderConfirmProcedure:
+		return 2 * splice.MostAtOnce * splice.ClaimSize
 	case path == api.RecorderPostProcedure:
 		return 2 * maxNotice
 	}
@@ -54,18 +56,14 @@ func maxRequest(role config.Role, path string) int64 {
 }
 
 // limitCall bounds a call's time and size before any of its body is read.
-func limitCall(w http.ResponseWriter, request *http.Request, role config.Role) error {
+func limitCall(w http.ResponseWriter, request *http.Request, role config.Role) {
 	control, deadline := http.NewResponseController(w), time.Now().Add(callDeadline)
 	_, _ = control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline) // only a simulation has none
 	limit := maxRequest(role, request.URL.Path)
-	if request.ContentLength > limit {
-		return connect.Errorf(connect.CodeResourceExhausted, "the call is of %d bytes, and may be of %d at most", request.ContentLength, limit)
-	}
 	if request.ContentLength < 0 { // the intake must allow for the most that it could be
 		request.ContentLength = limit
 	}
 	request.Body = http.MaxBytesReader(w, request.Body, limit)
-	return nil
 }
 
 type connKey struct{}
@@ -113,11 +111,14 @@ func (boundedProto) UnmarshalRead(_ context.Context, src io.Reader, msg any) err
 	if _, err := io.Copy(buffer, src); err != nil {
 		return err
 	}
-	message := msg.(proto.Message)
-	if countFields(buffer.Bytes(), message.ProtoReflect().Descriptor()) > maxFields {
+	return decodeBounded(buffer.Bytes(), msg.(proto.Message))
+}
+
+func decodeBounded(b []byte, message proto.Message) error {
+	if countFields(b, message.ProtoReflect().Descriptor()) > maxFields {
 		return errors.New("the call has too many fields")
 	}
-	return proto.Unmarshal(buffer.Bytes(), message)
+	return proto.Unmarshal(b, message)
 }
 
 // countFields counts those of an encoded message and of the messages in it. No request's type is recursive.

@@ -26,7 +26,7 @@ func (r *recorder) admitMode(ctx context.Context, n *api.Notice) error {
 	if n.Key != board.Modes+o.Key() || n.Posted != o.Given || o.Given > r.clock.Wall()+farAhead.Microseconds() {
 		return errors.New("the order's key or time would keep a later one from replacing it")
 	}
-	defer time.AfterFunc(2*auditPatience, func() { r.post(n) }).Stop()
+	defer time.AfterFunc(2*auditTimeout, func() { r.post(n) }).Stop()
 	if err := r.logHere(ctx, deedOf(ctx, audit.Mode, o.String())); err != nil {
 		r.Log.Error("a mode was set, and the audit log does not say so", "who", callerOf(ctx).Name, "error", err)
 	}

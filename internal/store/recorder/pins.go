@@ -14,6 +14,7 @@ import (
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/manifests"
 	"reprise.dev/reprise/internal/store/retention"
 )
 
@@ -64,7 +65,10 @@ func (r *recorder) marginFrom(published seal.Manifest, from int64) int64 {
 }
 
 // lastRound merges the last manifest of each recorder. One of 0.4 leaves the run-ups out of its own.
-func (r *recorder) lastRound() (seal.Manifest, error) {
+func (r *recorder) lastRound(ctx context.Context) (seal.Manifest, error) {
+	if !r.cluster.IsMain() {
+		return manifests.Latest(ctx, r.cluster)
+	}
 	var round seal.Manifest
 	last, err := r.disk.List(&api.ListRequest{Topic: client.TopicManifests, To: forever, Last: int32(len(r.cluster.Recorders))})
 	for _, l := range last.GetLabels() {

@@ -13,7 +13,7 @@ import (
 
 // An agent joins again at once only if there is a notice that lacks it.
 func TestARosterWithNoHostsIsAnnounced(t *testing.T) {
-	c := startOne(t).DialInsider().Cluster("us")
+	c := startOne(t).DialPrivileged().Cluster("us")
 	notices := board.New(func() int64 { return time.Now().UnixMicro() })
 	ctx, stop := context.WithCancel(t.Context())
 	var watching sync.WaitGroup

@@ -16,14 +16,10 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect/v2"
-	"connectrpc.com/connect/v2/connecthttp"
-	"connectrpc.com/connect/v2/connectproto"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -32,7 +28,7 @@ import (
 	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/metrics"
-	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/splice"
 	"reprise.dev/reprise/internal/store/audit"
 	"reprise.dev/reprise/internal/store/board"
 	"reprise.dev/reprise/internal/store/client"
@@ -45,6 +41,7 @@ import (
 type Options struct {
 	Config   *config.Config
 	Name     string
+	Address  string // where it listens, if not at its address in the config
 	Dir      string
 	RunDir   string // a folder in memory that outlasts the recorder, if there is one; see memory
 	Note     *Note  // used in its place, if it is not nil
@@ -53,7 +50,7 @@ type Options struct {
 	Log      *slog.Logger
 	Metrics  *metrics.Page
 	// Serve is called once the recorder is ready: it knows the time, and can change the roster.
-	// It is given the recorder's cluster and its place there, and must return when ctx ends.
+	// It is given the recorder's group and its place there, and must return when ctx ends.
 	Serve func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int)
 	// Judge, if not nil, judges the time from through to, and stores what is sealed.
 	Judge func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
@@ -73,15 +70,16 @@ type Options struct {
 
 type recorder struct {
 	Options
-	identity *identity
-	fleet    *client.Fleet
-	cluster  *client.Cluster
-	peers    []*client.Recorder // the others of this cluster
-	disk     *disk.Disk
-	memory   *memory
-	clock    *fleettime.Clock
-	board    *board.Board
-	forHosts *board.Board // the same, but for the receipts that each host would otherwise hear from every other
+	identity     *identity
+	fleet        *client.Fleet
+	cluster      *client.Cluster    // its group
+	peers        []*client.Recorder // the others of that
+	disk         *disk.Disk
+	memory       *memory
+	clock        *fleettime.Clock
+	board        *board.Board
+	forRecorders *board.Board // the same, but for the flows, which change too often to pass on
+	forHosts     *board.Board // and also but for the receipts that each host would otherwise hear from every other
 
 	member  *etcd.Member // nil with the operator's etcd
 	kv      func() (clientv3.KV, error)
@@ -94,6 +92,7 @@ type recorder struct {
 
 	pulls    pulls
 	tunnels  tunnels
+	claims   splice.Table
 	caughtUp atomic.Int32 // with how many peers, since it started
 	noted    sync.Once    // the config's recorders, on the disk
 	repaired atomic.Int64
@@ -119,7 +118,7 @@ func Run(ctx context.Context, o Options) error {
 }
 
 func runOnce(ctx context.Context, o Options, counter generationCounter) (err error) {
-	self, cluster, err := o.Config.Recorder(o.Name)
+	self, group, cluster, err := o.Config.Recorder(o.Name)
 	if err != nil {
 		return err
 	}
@@ -133,10 +132,10 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 	}
 	defer fleet.Close()
 
-	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Cluster(cluster.Name), changes: make(chan *rosterChange, 1024)}
+	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Group(group.Name), changes: make(chan *rosterChange, 1024)}
 	r.seals.asked = make(chan struct{}, 1)
 	r.pinCounts = map[string]pinCount{}
-	r.pulls.logged, r.pulls.repaid = map[audit.Deed]*loggedPull{}, map[string]time.Time{}
+	r.pulls.logged, r.pulls.refilledAt = map[audit.Deed]*loggedPull{}, map[string]time.Time{}
 	if r.identity, err = newIdentity(o.Config, o.Name, r.cluster); err != nil {
 		return err
 	}
@@ -160,6 +159,8 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 	switch {
 	case r.retiring():
 		r.kv = func() (clientv3.KV, error) { return nil, errors.New("it is retiring") }
+	case !r.cluster.IsMain(): // it keeps no roster, and so needs no etcd to be ready
+		r.kv = func() (clientv3.KV, error) { return nil, nil }
 	case o.Etcd != nil:
 		r.kv = func() (clientv3.KV, error) { return o.Etcd, nil }
 	case len(cluster.Etcd) == 0:
@@ -173,7 +174,7 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 		r.kv = func() (clientv3.KV, error) { return operators, nil }
 	}
 	if r.Listen == nil {
-		listener, err := net.Listen("tcp", self.Address)
+		listener, err := net.Listen("tcp", cmp.Or(o.Address, self.Address))
 		if err != nil {
 			return err
 		}
@@ -199,8 +200,8 @@ func (r *recorder) run(ctx context.Context, others []*client.Recorder) error {
 	tasks.Go(func() { r.scrub(ctx) })
 	tasks.Go(func() { r.keepRoster(ctx) })
 	tasks.Go(func() { r.sweep(ctx) })
-	tasks.Go(func() { r.judgeSeals(ctx) })
-	if r.Config.Network == nil { // a simulation has no caches
+	tasks.Go(func() { r.evaluateSeals(ctx) })
+	if r.Config.Network == nil && r.cluster.IsMain() { // a simulation has no caches
 		tasks.Go(func() { r.announcePins(ctx) })
 	}
 	tasks.Go(func() { r.announce(ctx) })
@@ -231,9 +232,10 @@ func (r *recorder) retiring() bool { return !slices.Contains(r.cluster.Names(), 
 // sources returns the recorders that this one copies from.
 func (r *recorder) sources() []*client.Recorder { return slices.Concat(r.peers, r.cluster.Retiring) }
 
-// meet sets up what depends on the other recorders, and returns those of all clusters.
+// meet sets up what depends on the other recorders, and returns those whose boards it must watch. Only the main groups
+// call each other across clusters, and have a say in the fleet's time. Another group follows its main one, as an agent does.
 func (r *recorder) meet(fleet *client.Fleet) (others []*client.Recorder) {
-	clock := fleettime.Config{Recorder: true, WallSkew: r.WallSkew, File: filepath.Join(r.Dir, "clock"), Monotonic: r.Monotonic, Log: r.Log}
+	clock := fleettime.Config{Recorder: r.cluster.IsMain(), WallSkew: r.WallSkew, File: filepath.Join(r.Dir, "clock"), Monotonic: r.Monotonic, Log: r.Log}
 	if clock.Name, clock.Kernel = "recorder "+r.Name, r.Kernel; r.Monotonic == nil {
 		clock.Kernel = hostdir.KernelClock(r.Config.Keys)
 	}
@@ -242,18 +244,26 @@ func (r *recorder) meet(fleet *client.Fleet) (others []*client.Recorder) {
 			clock.Alike = max(clock.Alike, len(cluster.Recorders))
 		}
 		for _, other := range cluster.Recorders {
-			if other.Name == r.Name {
-				continue
-			}
-			others, clock.Sources = append(others, other), append(clock.Sources, other.ReadClock)
-			if cluster == r.cluster {
-				r.peers = append(r.peers, other)
+			switch {
+			case other.Name == r.Name:
+			case r.cluster.IsMain() || cluster == r.cluster.Main():
+				others, clock.Sources = append(others, other), append(clock.Sources, other.ReadClock)
+			default: // a main group with no hosts has nobody to store its own exchanges
+				clock.Measured = append(clock.Measured, other.ReadClock)
 			}
 		}
 	}
+	r.peers = slices.DeleteFunc(slices.Clone(r.cluster.Recorders), func(peer *client.Recorder) bool { return peer.Name == r.Name })
+	if r.cluster.IsMain() {
+		for _, group := range r.cluster.Groups()[1:] {
+			others = append(others, group.Recorders...)
+		}
+	} else {
+		others = append(others, r.peers...)
+	}
 	clock.Past, _ = rosterHeight(r.disk) // without it, the wall clocks are believed
 	r.clock = fleettime.New(clock)
-	r.board, r.forHosts = board.New(r.clock.Now), board.New(r.clock.Now)
+	r.board, r.forRecorders, r.forHosts = board.New(r.clock.Now), board.New(r.clock.Now), board.New(r.clock.Now)
 	return others
 }
 
@@ -280,71 +290,4 @@ func (r *recorder) announce(ctx context.Context) {
 	}
 	r.Log.Info("ready")
 	r.Serve(ctx, r.fleet, r.cluster, slices.IndexFunc(r.cluster.Recorders, func(c *client.Recorder) bool { return c.Name == r.Name }))
-}
-
-// serve answers calls until ctx ends, and returns once none is using the disk.
-func (r *recorder) serve(ctx context.Context) error {
-	calls := connect.NewServer()
-	api.RegisterRecorderHandler(calls, r)
-	mux := http.NewServeMux()
-	codecs := connecthttp.WithCodecs(boundedProto{connectproto.NewBinaryCodec()}, boundedJSON{connectproto.NewJSONCodec()})
-	connecthttp.Mount(mux, calls, append(client.Options(), codecs)...)
-	mux.HandleFunc(client.OfferTunnelPath, r.offerTunnel)
-	mux.HandleFunc(client.OpenTunnelPath, r.openTunnel)
-
-	intake, refusals := newIntake(), connecthttp.NewErrorWriter()
-	var open sync.RWMutex
-	defer open.Lock() // and never unlock
-	return r.Listen(ctx, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		caller := config.CallerOf(request.TLS)
-		countConn(request.Context(), caller)
-		path := request.URL.Path
-		if err := r.Config.CheckPeer(request.TLS); err != nil {
-			w.Header().Set("Connection", "close")
-			_ = refusals.Write(w, request, connect.NewError(connect.CodePermissionDenied, err.Error()))
-			return
-		}
-		if caller.Role == config.RoleRecorder && r.member != nil && !strings.HasPrefix(path, "/"+api.RecorderName) && path != client.OpenTunnelPath {
-			r.member.ServeHTTP(w, request) // its streams have no limit of time
-			return
-		}
-		switch tooLarge := limitCall(w, request, caller.Role); {
-		case !mayCall(caller.Role, path):
-			_ = refusals.Write(w, request, forbidden(caller, "call "+path)) // it fails only if the caller has gone
-		case tooLarge != nil:
-			_ = refusals.Write(w, request, tooLarge)
-		case open.TryRLock():
-			defer open.RUnlock()
-			if err := r.identity.checkCall(caller.Role, path, client.EnvelopeOf(request.Header)); err != nil {
-				_ = refusals.Write(w, request, connect.NewError(connect.CodeFailedPrecondition, err.Error()))
-				return
-			}
-			request = request.WithContext(context.WithValue(request.Context(), callerKey{}, caller))
-			defer intake.admit(w, request)()
-			mux.ServeHTTP(w, request)
-		default:
-			http.Error(w, "the recorder is stopping", http.StatusServiceUnavailable)
-		}
-	}))
-}
-
-// listen passes the calls that come to a port to a handler, until ctx ends.
-func (r *recorder) listen(ctx context.Context, listener net.Listener, calls http.Handler) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel() // if the listener fails, nothing else ends the tunnels
-	server := &http.Server{
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       withConn,
-		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: client.CallTimeout,
-		IdleTimeout:       2 * time.Minute, // longer than the callers', so that they are the ones to close
-		ErrorLog:          slog.NewLogLogger(r.Log.Handler(), slog.LevelDebug),
-		Handler:           calls,
-	}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	err := server.Serve(listener)
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
-	}
-	return err
 }

@@ -54,7 +54,7 @@ func start(t *testing.T) (*recordertest.Fleet, *client.Cluster) {
 	f := recordertest.New(t, "us")
 	f.Config.KeepFor = 200 * 365 * 24 * time.Hour // the items of put are from 1970, and must outlast a sweep
 	f.StartAll()
-	return f, f.DialInsider().Cluster("us")
+	return f, f.DialPrivileged().Cluster("us")
 }
 
 func TestItemsAreFoundByIDAndByTime(t *testing.T) {
@@ -181,7 +181,7 @@ func TestARecorderThatMayHaveLostDataSaysUnknown(t *testing.T) {
 	f.Start("us-2")
 	f.Start("us-3")
 
-	two := f.DialInsider().Cluster("us")
+	two := f.DialPrivileged().Cluster("us")
 	two.Recorders = two.Recorders[1:]
 	must.Eventually(t, "an answer", func() error {
 		_, err := two.Get(t.Context(), lost.ID)

@@ -138,7 +138,7 @@ func (r *recorder) fetch(ctx context.Context, peer *client.Recorder, id api.ID) 
 // One that every peer says it lacks has expired, or else is lost, and is not asked for again.
 func (r *recorder) fetchWanted(ctx context.Context) {
 	for client.Sleep(ctx, time.Second) {
-		wanted, _ := r.disk.Wanted(mostWanted) // an index that cannot be read takes the disk out
+		wanted, _ := r.disk.Wanted(maxWanted) // an index that cannot be read takes the disk out
 		lacking := map[api.ID]int{}
 		for _, old := range r.cluster.Retiring { // it may be gone for good, so its word is not waited for
 			for _, id := range wanted {

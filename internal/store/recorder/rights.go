@@ -38,7 +38,10 @@ func mayCall(role config.Role, path string) bool {
 		return role != ""
 	case api.RecorderPutProcedure:
 		return role != "" && role != config.RoleInjector
-	case api.RecorderHasProcedure: // which delays the deletion of what it asks after
+	case client.FramedPath,
+		api.RecorderHasProcedure: // which delays the deletion of what it asks after
+		return role == config.RoleAgent || role == config.RoleRecorder
+	case api.RecorderConfirmProcedure:
 		return role == config.RoleAgent || role == config.RoleRecorder
 	case api.RecorderGetProcedure, api.RecorderFetchProcedure, api.RecorderListProcedure, api.RecorderFeedProcedure, api.RecorderSealProcedure:
 		return role == config.RoleClient || role == config.RoleRecorder
@@ -66,7 +69,7 @@ func (r *recorder) mayStore(caller config.Caller, it *api.Item) bool {
 		return false
 	case l.Topic == client.TopicSummaries && role == config.RoleAgent:
 		s, err := format.ParseSummary(l.Summary)
-		return err == nil && s.Host == caller.Host && s.Cluster == r.cluster.Name && s.Time == l.Time
+		return err == nil && s.Host == caller.Host && s.Cluster == r.cluster.Main().Name && s.Time == l.Time
 	case l.Topic == retention.TopicPins && role == config.RoleClient:
 		// The clock bounds the turn so that there is always a higher one, with which to remove the pin.
 		p, err := retention.ParsePin(l.Summary)
@@ -80,7 +83,7 @@ func mayPost(caller config.Caller, key string) bool {
 	switch caller.Role {
 	case config.RoleAgent:
 		return key == board.Listeners+caller.Host || key == board.Receipts+caller.Host || key == board.ModeReceipts+caller.Host ||
-			key == board.Senders+caller.Host
+			key == board.Senders+caller.Host || key == board.Flows+caller.Host
 	case config.RoleRecorder:
 		return strings.HasPrefix(key, board.Fenced)
 	case config.RoleInjector:

@@ -29,11 +29,14 @@ const rosterTimeout = 4 * time.Second
 // outage is how far apart two cuts must be to show that a recorder was away.
 const outage = 5 * time.Second
 
-var errForgetful = errors.New("its disk may be old, so it has no say in the roster until it has caught up with its peers")
+var errPossibleRollback = errors.New("its disk may be old, so it has no say in the roster until it has caught up with its peers")
 
 func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api.RosterResponse, error) {
 	if caller := callerOf(ctx); !mayChangeRoster(caller, request) {
 		return nil, forbidden(caller, "make that change to the roster")
+	}
+	if !r.cluster.IsMain() {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, "only the cluster's main group keeps its roster")
 	}
 	now := r.clock.Now()
 	if now == 0 {
@@ -147,9 +150,13 @@ func (r *recorder) agentRuns(ctx context.Context, host string, now int64) (bool,
 	if agent, reported := r.agents.Load(host); reported && recent(agent.(*api.AgentHealth)) {
 		return true, nil
 	}
-	for _, h := range r.cluster.Health(ctx) {
-		if slices.ContainsFunc(h.GetAgents(), recent) {
+	for _, group := range r.cluster.GroupsFor(host) {
+		health := group.Health(ctx)
+		if slices.ContainsFunc(health, func(h client.Health) bool { return slices.ContainsFunc(h.GetAgents(), recent) }) {
 			return true, nil
+		}
+		if group != r.cluster && !slices.ContainsFunc(health, func(h client.Health) bool { return h.HealthResponse != nil }) {
+			return false, fmt.Errorf("group %s does not answer, so it cannot tell whether that host's agent is running", group.Name)
 		}
 	}
 	if listened < client.DeadAfter {

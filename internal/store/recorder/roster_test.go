@@ -31,7 +31,7 @@ func TestNoHostJoinsBehindAClosedRoster(t *testing.T) {
 	var handedOut []roster.Roster
 	var callers sync.WaitGroup
 	for i := range 6 {
-		via := f.DialInsider().Cluster("us")
+		via := f.DialPrivileged().Cluster("us")
 		via.Recorders = via.Recorders[i%3:][:1]
 		callers.Go(func() {
 			for n := 0; ctx.Err() == nil; n++ {
@@ -151,7 +151,7 @@ func TestTheOperatorsEtcdServesInstead(t *testing.T) {
 	defer f.StopAll()
 	join(t, f.Dial(config.RoleAgent).Cluster("us"), "host")
 	f.Stop("us-3") // once they have all met, two are enough
-	join(t, f.DialInsider().Cluster("us"), "another")
+	join(t, f.DialPrivileged().Cluster("us"), "another")
 	if revision := operators.Server.KV().Rev(); revision < 2 {
 		t.Errorf("the operator's etcd is at revision %d", revision)
 	}
@@ -161,7 +161,7 @@ func BenchmarkAThousandHostsJoin(b *testing.B) {
 	for range b.N {
 		b.StopTimer()
 		f := recordertest.Start(b, "us")
-		c := f.DialInsider().Cluster("us")
+		c := f.DialPrivileged().Cluster("us")
 		b.StartTimer()
 		var hosts sync.WaitGroup
 		for i := range 1000 {

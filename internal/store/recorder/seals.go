@@ -97,9 +97,9 @@ func pieces(times seal.Stretches) (all []seal.Stretch) {
 	return all
 }
 
-// judgeSeals judges what is asked for, until ctx ends. Batches take turns, a piece each, so that
+// evaluateSeals judges what is asked for, until ctx ends. Batches take turns, a piece each, so that
 // hours of old time do not hold up the seals of new time.
-func (r *recorder) judgeSeals(ctx context.Context) {
+func (r *recorder) evaluateSeals(ctx context.Context) {
 	var batches []*sealBatch
 	for ctx.Err() == nil {
 		if len(batches) == 0 || len(batches) < mostBatches && len(r.seals.asked) > 0 {

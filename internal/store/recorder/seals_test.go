@@ -19,7 +19,7 @@ func TestTimeIsJudgedThoughItsCallerGaveUpWhileTheRecorderWasBusy(t *testing.T) 
 		<-proceed
 		return nil
 	}
-	go r.judgeSeals(t.Context())
+	go r.evaluateSeals(t.Context())
 	go func() { _, _ = r.Seal(t.Context(), &api.SealRequest{From: 1, To: 2}) }()
 	<-judged
 	gone, cancel := context.WithCancel(t.Context())
@@ -50,7 +50,7 @@ func TestALongStretchDoesNotHoldUpNewSeals(t *testing.T) {
 		judged = judged.With(seal.Stretch{From: from, To: to})
 		return nil
 	}
-	go r.judgeSeals(t.Context())
+	go r.evaluateSeals(t.Context())
 	<-r.seals.add(seal.Stretch{From: 1, To: 2 * hour}).done
 	<-later.done
 	if len(judged.Around(1, 2*hour)) > 0 || len(beforeNew.Within(hour/2, 2*hour)) > 0 {

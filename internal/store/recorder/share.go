@@ -14,8 +14,8 @@ const (
 	// furthestDate is how far ahead a host's summary may be dated. Its chunks do not expire until that
 	// date has. An agent ships nothing that is even a minute ahead, so this allows for a recorder's wrong clock.
 	furthestDate = 24 * time.Hour
-	// mostWanted is the length of the list of wanted items from which a host can add no more, and how many are fetched in a turn.
-	mostWanted = 10_000
+	// maxWanted is the length of the list of wanted items from which a host can add no more, and how many are fetched in a turn.
+	maxWanted = 10_000
 	// shareFactor sets each host's share of the disk: it may store more while it holds less than so many times the
 	// free space. This is the dynamic threshold of a switch's shared buffer. No host is refused until the disk is
 	// 80% full, the largest holder is refused first, and some space is always left for the smaller ones.
@@ -78,11 +78,11 @@ func (r *recorder) wantChunks(ids []api.ID) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	wanted, err := r.disk.Wanted(mostWanted)
+	wanted, err := r.disk.Wanted(maxWanted)
 	if err != nil {
 		return err
 	}
-	for _, id := range ids[:min(len(ids), mostWanted-len(wanted))] {
+	for _, id := range ids[:min(len(ids), maxWanted-len(wanted))] {
 		if err := r.disk.WantChunk(id); err != nil {
 			return err
 		}

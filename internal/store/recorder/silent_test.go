@@ -30,7 +30,7 @@ func stageSilentHosts(t *testing.T) (p *past, remove func()) {
 	p = &past{t: t, f: recordertest.New(t, "us"), now: time.Now().UnixMicro(), binary: chunk(1000)}
 	p.f.Config.CutEvery = often
 	p.restart(100*24*time.Hour, 0)
-	p.c = p.f.DialInsider().Cluster("us")
+	p.c = p.f.DialPrivileged().Cluster("us")
 	must.Do(t, p.c.Put(t.Context(), p.binary))
 	m := seal.Manifest{Cluster: "us", Stored: map[string]int64{}}
 	publish := func(at int64) {

@@ -94,7 +94,7 @@ func (s *sweeper) turn(ctx context.Context) error {
 	if s.adoptPins(ctx, kept) {
 		return nil // the next turn begins with the new pins
 	}
-	published, err := s.lastRound()
+	published, err := s.lastRound(ctx)
 	if err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ func newPast(t *testing.T, cutEvery time.Duration) *past {
 	t.Parallel()
 	p := &past{t: t, f: recordertest.New(t, "us"), now: time.Now().UnixMicro(), binary: chunk(1000)}
 	p.f.Config.CutEvery = cutEvery
-	p.c = p.f.DialInsider().Cluster("us")
+	p.c = p.f.DialPrivileged().Cluster("us")
 	for ago := len(p.days) - 1; ago >= 0; ago-- {
 		if ago%2 == 1 {
 			p.restart(100*24*time.Hour, 0)
@@ -187,7 +187,7 @@ func TestWhatIsOverdueGoesWhateverElseItsPackHolds(t *testing.T) {
 	p := &past{t: t, f: recordertest.New(t, "us"), now: time.Now().UnixMicro(), binary: chunk(1000)}
 	p.f.Config.CutEvery = often
 	p.restart(time.Minute, 0)
-	p.c = p.f.DialInsider().Cluster("us")
+	p.c = p.f.DialPrivileged().Cluster("us")
 	kept := time.Minute + p.f.Config.RunUp() + 2*p.f.Config.CheckpointEvery
 	const latest, overdue, pinned = 0, 1, 2
 	ago := [...]time.Duration{latest: 0, overdue: kept + kept/16, pinned: 3 * kept}
@@ -223,7 +223,7 @@ func TestWhatWasSparedGoesWhenNobodyAsksAfterIt(t *testing.T) {
 	p := &past{t: t, f: recordertest.New(t, "us"), now: time.Now().UnixMicro(), binary: chunk(1000)}
 	p.f.Config.CutEvery = often
 	p.restart(time.Hour, 0)
-	p.c = p.f.DialInsider().Cluster("us")
+	p.c = p.f.DialPrivileged().Cluster("us")
 	log, at := chunk(100), p.now-day
 	s := &format.Summary{Host: "host", Since: at - 1, Time: at, Log: log.ID}
 	summary := client.Item{ID: format.Sum(s.Encode()), Topic: client.TopicSummaries, Time: at, Summary: s.Encode()}

@@ -5,6 +5,7 @@ import {fill, h, onKeys} from './dom.js';
 import {load} from './panels/notice.js';
 import {address, adjust, current, nameOf, searchOf, viewKey, windowOf} from './route.js';
 import {compareView} from './views/compare.js';
+import {explainView} from './views/explain.js';
 import {historyView} from './views/history.js';
 import {recordingView} from './views/recording.js';
 import {windowView} from './views/window.js';
@@ -12,6 +13,7 @@ import {windowView} from './views/window.js';
 const $ = selector => document.querySelector(selector);
 const search = $('#search input');
 const eventId = /^\S+\.[0-9a-f]+\.\d+$/;
+const views = new Map([['recording', recordingView], ['compare', compareView], ['explain', explainView]]);
 let shown = {};
 
 // route shows the view that the address names. A view is made once, and then hears of smaller changes.
@@ -31,7 +33,7 @@ function route() {
     }
     if (Object.hasOwn(shelf.given, r.w)) return adjust({w: shelf.given[r.w]});
     showTrail(r, shelf);
-    const view = r.view === 'recording' ? recordingView : r.view === 'compare' ? compareView : r.q ? historyView : windowView;
+    const view = views.get(r.view) ?? (r.q ? historyView : windowView);
     const {element, update} = await view(r, options, shelf);
     fill($('main'), element);
     mine.update = update;
@@ -44,6 +46,7 @@ function showTrail(r, shelf) {
     shelf.live && ['Live recording', {view: 'recording'}],
     r.w && [nameOf(r.w), {w: r.w}],
     r.w && r.q && [r.q, {w: r.w, ...searchOf(r)}],
+    r.view === 'explain' && ['The cause', r],
     r.delay.length > 0 && ['What if', {view: 'compare', ...windowOf(r), ...searchOf(r)}],
     r.delay.length > 0 && r.view !== 'compare' && ['The rerun alone', r],
   ].filter(Boolean);

@@ -1,8 +1,10 @@
 // The fragment of the address is all of the page's state:
 //
-//   view     "recording" or "compare"; otherwise the history of q, or with no q the whole window
+//   view     "recording", "compare" or "explain"; otherwise the history of q, or with no q the whole window
 //   w, delay the window, as NAME.HASH.FROM-TO, and the reruns of it that lead to the one in sight
 //   q, near  the text that was searched for, and the time to search outwards from, if not all
+//   symptom  the text that is being explained; cause is which of its causes is shown
+//   when     on the landing page, roughly when to look for q
 //   e, b     the chosen event, and a second one to relate it to
 //   inside   1 while looking inside the process, or "request" for its trace; print is an expression to show there
 //   clock    "wall" for the hosts' own clocks
@@ -60,10 +62,16 @@ export const nameOf = w => w.replace(/\.[0-9a-f]{12}\.\d+-\d+$/, '');
 export const searchOf = ({q, near}) => ({q, near});
 
 // viewKey is equal in two routes if one view serves both.
-export const viewKey = r => JSON.stringify([r.view, r.w, r.delay, r.q, r.near]);
+export const viewKey = r => JSON.stringify([r.view, r.w, r.delay, r.q, r.near, r.symptom, r.cause]);
 
 // rerunAddress is where to see what comes of making a message late.
 export function rerunAddress(id, by) {
   const {w, delay, q, near} = current();
   return address({view: 'compare', w, delay: [...delay, `${id}=${by}`], q, near});
+}
+
+// explainAddress is where to see the cause of a symptom, which is some text in output or in a message.
+export function explainAddress(symptom) {
+  const {w, delay, q, near} = current();
+  return address({view: 'explain', w, delay, q, near, symptom});
 }

@@ -9,6 +9,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -175,11 +176,19 @@ func call(caller, route string, to *url.URL) {
 	}[to.Scheme](route, to)
 	for n := 1; ; n++ {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-		err := ask(ctx, fmt.Sprintf("text-%s-%s-%d;", route, caller, n))
+		err := ask(ctx, fmt.Sprintf("%stext-%s-%s-%d;", padding(route), route, caller, n))
 		cancel()
 		fmt.Printf("msg=called over=%s n=%d error=%q\n", route, n, fmt.Sprint(err))
 		time.Sleep(40 * time.Millisecond)
 	}
+}
+
+// padding is about 1 KB of random text, of 5 bits a letter, if a route's name begins with "large".
+func padding(route string) (text string) {
+	for strings.HasPrefix(route, "large") && len(text) < 1000 {
+		text += rand.Text()
+	}
+	return text
 }
 
 // overHTTP goes by a forward proxy if the address has a query, which names that.

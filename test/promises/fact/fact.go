@@ -60,9 +60,10 @@ type Message struct {
 	Clock   Clock  `json:"clock,omitempty"`
 	Rounds  int    `json:"rounds,omitempty"` // of Toil, which the answer has in Result
 	Result  uint64 `json:"result,omitempty"`
-	Save    bool   `json:"save,omitempty"` // its ID, in a file of that name
-	Put     string `json:"put,omitempty"`  // a key for the last witness to keep
-	Want    string `json:"want,omitempty"` // a key without which the last witness fails
+	Racing  int    `json:"racing,omitempty"` // rounds of computing on shared memory, with no lock
+	Save    bool   `json:"save,omitempty"`   // its ID, in a file of that name
+	Put     string `json:"put,omitempty"`    // a key for the last witness to keep
+	Want    string `json:"want,omitempty"`   // a key without which the last witness fails
 
 	// An answer has the facts that each witness printed as it got the request and as it answered.
 	Trail  []Fact `json:"trail,omitempty"`

@@ -104,11 +104,14 @@ func (w *witness) handle(request *fact.Message) *fact.Message {
 		}
 	} else if request.Put != "" {
 		w.keys.Store(request.Put, true)
-	} else if _, kept := w.keys.Load(request.Want); request.Want != "" && !kept {
+	} else if request.Want != "" && !w.has(request.Want) {
 		answer.Failed = "it lacks " + request.Want
 	}
 	if answer.ID = request.ID; request.Rounds > 0 {
 		answer.Result = fact.Toil(request.ID, request.Rounds)
+	}
+	if request.Racing > 0 {
+		answer.Padding = fmt.Sprint(race(request.Racing)) // every later fact depends on it
 	}
 	if request.Save {
 		if err := os.WriteFile(request.ID, []byte(request.ID), 0o644); err != nil {
@@ -119,4 +122,30 @@ func (w *witness) handle(request *fact.Message) *fact.Message {
 	answer.Clock, got.Clock, answered.Clock = answered.Clock, nil, nil
 	answer.Trail = append(append([]fact.Fact{got}, answer.Trail...), answered)
 	return answer
+}
+
+// whenLacking is set by the linker, to make builds that treat a missing key in other ways.
+var whenLacking string
+
+func (w *witness) has(key string) bool {
+	if _, ok := w.keys.Load(key); ok {
+		return true
+	}
+	if whenLacking == "exit" {
+		os.Exit(1)
+	}
+	wait, _ := time.ParseDuration(whenLacking) // the usual build does not wait
+	time.Sleep(wait)
+	_, ok := w.keys.Load(key)
+	return ok
+}
+
+var contested [64]uint64
+
+// race has a data race with every other call, on purpose.
+func race(rounds int) uint64 {
+	for i := range rounds {
+		contested[i%64] = contested[(i+1)%64]*6364136223846793005 + uint64(i)
+	}
+	return contested[0]
 }

@@ -21,11 +21,12 @@ import (
 // always arrives first. When it is late, two regions both confirm.
 type booking struct {
 	freight.UnimplementedBookingServer
-	node     *node.Node
-	regions  node.Peers[freight.BookingClient]
-	pricing  node.Peers[freight.PricingClient]
-	capacity node.Peers[node.JSONClient]
-	ledger   node.Peers[freight.LedgerClient]
+	node      *node.Node
+	regions   node.Peers[freight.BookingClient]
+	addresses []string // of the regions
+	pricing   node.Peers[freight.PricingClient]
+	capacity  node.Peers[node.JSONClient]
+	ledger    node.Peers[freight.LedgerClient]
 
 	register       Register
 	memoryRegister // the register, unless SharedRegister is set
@@ -41,7 +42,7 @@ func runBooking(ctx context.Context, n *node.Node, s settings) error {
 	if err := errors.Join(regionsErr, pricingErr, ledgerErr); err != nil {
 		return err
 	}
-	b := &booking{node: n, regions: regions, pricing: pricing, capacity: node.DialJSON(s.capacity), ledger: ledger}
+	b := &booking{node: n, regions: regions, addresses: s.regions, pricing: pricing, capacity: node.DialJSON(s.capacity), ledger: ledger}
 	b.register = cmp.Or[Register](SharedRegister, &b.memoryRegister)
 	return n.ServeGRPC(ctx, func(r grpc.ServiceRegistrar) { freight.RegisterBookingServer(r, b) })
 }
@@ -50,6 +51,11 @@ func (b *booking) Book(ctx context.Context, r *freight.BookRequest) (*freight.Bo
 	id := r.GetShipment().GetId()
 	if err := checkPaperwork(r.Paperwork, id); err != nil {
 		return nil, err
+	}
+	if OneRegionDecides {
+		if home := b.home(id); home != nil {
+			return home.Book(ctx, r)
+		}
 	}
 	held, fresh, err := b.register.Take(ctx, r.Shipment, r.Order)
 	if err != nil {

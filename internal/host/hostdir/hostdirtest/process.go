@@ -134,7 +134,7 @@ func (s *Stamped) Commit() abi.Record {
 
 const turns = 1<<abi.TurnBits - 1
 
-// HasRoom reports whether a record with so many bytes of Data would fit in the ring.
+// HasRoom reports whether a record with this many bytes of Data would fit in the ring.
 func (p *Process) HasRoom(data int) bool {
 	free := atomic.LoadUint64(&p.Header.Tail)/abi.RingBlock*abi.RingBlock + p.Header.Size - p.head
 	return uint64(abi.MaxOverhead+data) <= free

@@ -54,11 +54,15 @@ type State struct {
 
 // A Doubt is why the answers about a subject cannot be trusted.
 type Doubt struct {
+	// Unseen says that it comes of a writer which the window lacks, or may.
+	Unseen      bool
 	Why, Remedy string
 	// Constant says that only the subject's first value is unknown. Its recorded answers hold while its writes keep their order.
 	Constant bool
 	// Initial says that the doubt ends once a run has set the subject's whole value.
 	Initial bool
+	// Expiry says that the subject either holds what the copy has, or has expired. A control run tries the latter.
+	Expiry bool
 }
 
 // The remedies for what began before the logs, and for what no copy can show.
@@ -90,6 +94,7 @@ type Session interface {
 type Likeness struct {
 	Twin    *Request // or nil
 	InOrder bool     // every write to its subjects so far was made as in the recording
+	Expired []string // the subjects to remove first; see Doubt.Expiry
 }
 
 // An Answer is what has come of a request.
@@ -142,6 +147,8 @@ func (r *Recording) IsEncrypted() bool {
 type Conn struct {
 	Process *window.Process
 	Opening *baseline.Opening // nil if a rerun made it
+	// OfNewBuild says that its process is not in the recording.
+	OfNewBuild bool
 	// Preamble has the messages that set up the connection before its process's checkpoint, if the shim kept them.
 	Preamble []byte
 	// Prelude is what came before its first request: the handshake of TLS, or the answer to a request from before the checkpoint.
@@ -161,13 +168,13 @@ func (c *Conn) IsOlderThanLog() bool { return c.Opening != nil && c.Opening.Open
 type Request struct {
 	Conn        *Conn
 	Bytes       []byte
+	Seq         uint64 // of the write that completed it
 	Sent        int64
 	ClientClock int64
 	Meaning
 
 	// The rest is set only in a recorded request.
-	Index  int    // among its connection's
-	Seq    uint64 // of the write that completed it
+	Index  int // among its connection's
 	Answer []byte
 	// Unanswered says that the log or the connection ended first. Answered and Finished are then that time.
 	Unanswered         bool

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // Home is the folder in which servers and their callers can make others.
@@ -120,7 +122,7 @@ func Installation(bindir string) []string {
 func (j *Jail) PollTimeout(p Process) time.Duration {
 	b, _ := j.Root.ReadFile(fmt.Sprintf("proc/%d/syscall", p)) // the scan then fails
 	var number, ignored, timeout uint64
-	if _, err := fmt.Sscan(string(b), &number, &ignored, &ignored, &ignored, &timeout); err != nil || number != syscall.SYS_EPOLL_WAIT {
+	if _, err := fmt.Sscan(string(b), &number, &ignored, &ignored, &ignored, &timeout); err != nil || number != kernel.SysEpollWait {
 		return 0
 	}
 	return time.Duration(max(int32(timeout), 0)) * time.Millisecond

@@ -104,7 +104,7 @@ type Command struct {
 	Input, Output string // files; Input may be "", and Output takes the errors too
 }
 
-// A Process is one in a jail, by its number there.
+// A Process is a process id inside a jail.
 type Process int
 
 // Start starts a program. Its gettimeofday reads the Clock of its working folder, if there is one.
@@ -128,7 +128,7 @@ func (j *Jail) Run(ctx context.Context, c Command) error {
 	return j.Wait(ctx, p)
 }
 
-// A Signal is one to a process in a jail.
+// A Signal is a signal to a process in a jail.
 type Signal struct {
 	To     Process
 	Number syscall.Signal

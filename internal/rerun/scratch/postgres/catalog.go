@@ -95,7 +95,7 @@ func readCatalog(s *server) (*catalog, error) {
 
 func (c *catalog) allTables() []string { return union(slices.Collect(maps.Values(c.tables)), nil) }
 
-// tablesOf returns those that a commit in the WAL may have written. One that shows no write may have made them all long before.
+// tablesOf returns the tables that a commit in the WAL may have written. One that shows no write may have made them all long before.
 func (c *catalog) tablesOf(commit *commit) (tables []string) {
 	if commit.drops || len(commit.files) == 0 {
 		return c.allTables()

@@ -84,14 +84,14 @@ func (c *client) post(request []byte) {
 }
 
 // await returns the next answer, or nil if that takes longer than some real time.
-func (c *client) await(patience time.Duration) ([]byte, error) {
+func (c *client) await(timeout time.Duration) ([]byte, error) {
 	for {
 		if size, whole := cutAnswer(c.unread); whole {
 			answer := slices.Clone(c.unread[:size])
 			c.unread = append(c.unread[:0], c.unread[size:]...)
 			return answer, nil
 		}
-		if err := c.conn.SetReadDeadline(time.Now().Add(patience)); err != nil {
+		if err := c.conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
 			return nil, err
 		}
 		c.unread = slices.Grow(c.unread, max(16<<10, len(c.unread)))

@@ -8,8 +8,8 @@ import (
 	"reprise.dev/reprise/internal/rerun/stores"
 )
 
-// mostSkew bounds the difference between the store's clock and its clients', in µs.
-const mostSkew = 2_000_000
+// maxSkew bounds the difference between the store's clock and its clients', in µs.
+const maxSkew = 2_000_000
 
 // clocksOf returns the timestamps in a recorded answer.
 func (m *image) clocksOf(r *engine.Request) (all []int64) {
@@ -29,7 +29,7 @@ func (m *image) findSkew() {
 		}
 		for _, clock := range m.clocksOf(r) {
 			at := clock - m.state.Offset
-			if skew := at - min(max(at, r.Sent), r.Answered); distance(skew, 0) < mostSkew && !leavesOpen(r) {
+			if skew := at - min(max(at, r.Sent), r.Answered); distance(skew, 0) < maxSkew && !leavesOpen(r) {
 				skews = append(skews, skew)
 			}
 		}

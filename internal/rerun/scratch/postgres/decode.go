@@ -46,7 +46,7 @@ type decoder struct {
 	transaction   engine.Meaning // the sum of the open one's statements
 }
 
-// newDecoder returns one that has seen a connection's preamble, and some of its requests.
+// newDecoder returns a decoder that has seen a connection's preamble, and the given requests.
 func (m *image) newDecoder(c *engine.Conn, past []*engine.Request) *decoder {
 	d := &decoder{image: m, conn: c, prepared: map[string]*pgproto3.Parse{}}
 	for rest := c.Preamble; len(rest) > 0; {

@@ -25,6 +25,8 @@ type image struct {
 	estimates []estimate
 	lacksZone bool              // neither the backup nor the recording gives the server's time zone
 	lacking   []*engine.Request // of a dump, the requests of the transactions that began before the log and ended before the change
+
+	committedAt map[*engine.Request]int64 // what findCommits found before the catalog was read, by each transaction's last request
 }
 
 // A datedDoubt holds from a time on.
@@ -76,6 +78,9 @@ func (m *image) restore(ctx context.Context, e *Engine, latest int64) (err error
 	}
 	m.decodeRecording()
 	all := transactions(m.recording)
+	for _, t := range all {
+		t.committedAt = m.committedAt[t.last()]
+	}
 	m.markRestored(all, latest)
 	if m.fromWAL {
 		m.doubtUnexplained(log, all)

@@ -50,10 +50,16 @@ func (m *image) recover(ctx context.Context, e *Engine, latest int64) (*server, 
 		m.state.Premises = append(m.state.Premises,
 			fmt.Sprintf("the window has every write to the store since its WAL archive ends, which is before %s", window.Time(lacking.last().Sent).Format(time.TimeOnly)))
 	}
-	m.state.At = quietTime(all, m.recording.From, latest)
+	surelyQuiet := quietTime(all, m.recording.From, latest)
 	const longestTransaction = 10_000_000 // µs
-	if err := log.readTables(ctx, m.state.At-longestTransaction+m.state.Offset, m.recording.Until+m.state.Offset); err != nil {
+	if err := log.readTables(ctx, surelyQuiet-longestTransaction+m.state.Offset, m.recording.Until+m.state.Offset); err != nil {
 		return nil, nil, err
+	}
+	log.readRows()
+	m.state.Offset = log.findCommits(all, m.state.Offset)
+	m.state.At, m.committedAt = quietTime(all, m.recording.From, latest), map[*engine.Request]int64{}
+	for _, t := range all {
+		m.committedAt[t.last()] = t.committedAt
 	}
 
 	// A server in single-user mode recovers, and then makes a superuser without our knowing the name of one.

@@ -19,6 +19,8 @@ const (
 	imageDir  = jail.Home + "/image"
 	hbaFile   = jail.Home + "/hba.conf"
 	superuser = "reprise_scratch"
+
+	manyConnections = 50 // half of the default limit
 )
 
 // settings override the backup's own. They make the server start in a jail and run fast, and none changes an answer.
@@ -101,7 +103,11 @@ func (m *image) start(ctx context.Context, dir string) (s *server, err error) {
 	if err := m.jail.Mkdir(s.sockets); err != nil {
 		return nil, err
 	}
-	args := append([]string{m.bindir + "/postgres"}, serverArgs(dir, "unix_socket_directories=/"+s.sockets)...)
+	more := []string{"unix_socket_directories=/" + s.sockets}
+	if n := len(m.recording.Conns); n > manyConnections { // the live server may have been near its limit, and a copy has sessions of its own
+		more = append(more, fmt.Sprint("max_connections=", min(2*n, 5000)+100))
+	}
+	args := append([]string{m.bindir + "/postgres"}, serverArgs(dir, more...)...)
 	if s.postmaster, err = m.jail.Start(ctx, jail.Command{Args: args, Dir: dir, Output: log}); err != nil {
 		return nil, err
 	}

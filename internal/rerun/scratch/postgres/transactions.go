@@ -7,19 +7,45 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/window"
 )
 
 // clockError is how far a commit's time in the WAL may lie outside the recorded request that made it, in µs.
 const clockError = 300
 
+// hostClockError is how far two hosts' clocks can be misjudged, in µs.
+const hostClockError = 20_000
+
 // A transaction is the recorded requests from one idle moment of a connection to the next.
 type transaction struct {
-	requests []*engine.Request
-	open     bool // it had not ended when the log did
-	headless bool // it began before the log did
+	requests       []*engine.Request
+	open           bool  // it had not ended when the log did
+	beganBeforeLog bool  // it began before the log did
+	latency        int64 // the least that a message takes between its client and the store, in µs
+	committedAt    int64 // when the WAL has its commit, or 0 if that is not known
 }
 
 func (t *transaction) last() *engine.Request { return t.requests[len(t.requests)-1] }
+
+// endedBy returns a time by which the store had ended t. If the answer came after the change, a copy must still give it, so t lasts until then.
+func (t *transaction) endedBy(change int64) int64 {
+	if finished := t.last().Finished; finished >= change {
+		return finished
+	}
+	return cmp.Or(t.committedAt, max(t.last().Finished-t.latency, t.last().Sent+t.latency))
+}
+
+// minLatencies returns half of each process's quickest round trip, less what two hosts' clocks may be misjudged by.
+func minLatencies(recording *engine.Recording) map[*window.Process]int64 {
+	least := map[*window.Process]int64{}
+	for _, r := range recording.Requests {
+		latency := max((r.Answered-r.Sent)/2-hostClockError, 0)
+		if known, ok := least[r.Conn.Process]; len(r.Answer) > 0 && (!ok || latency < known) {
+			least[r.Conn.Process] = latency
+		}
+	}
+	return least
+}
 
 func (t *transaction) changes() (subjects []string) {
 	for _, r := range t.requests {
@@ -35,7 +61,7 @@ func (t *transaction) mayCommit() bool {
 
 var rowsWritten = regexp.MustCompile(`^(INSERT \d+|UPDATE|DELETE|MERGE) [1-9]`)
 
-// wrote reports whether it must have one.
+// wrote reports whether t changed rows and committed, so that the WAL must have a commit for it.
 func (t *transaction) wrote() (wrote bool) {
 	for _, r := range t.requests {
 		for _, m := range split(r.Answer) {
@@ -56,23 +82,27 @@ func leavesOpen(r *engine.Request) bool {
 	return r.LeavesOpen
 }
 
-// transactions returns those of a recording, in the order in which they were ended.
+// transactions returns a recording's transactions, in the order in which they were ended.
 func transactions(recording *engine.Recording) (all []*transaction) {
+	latency := minLatencies(recording)
 	for _, c := range recording.Conns {
 		t := new(transaction)
 		for i, r := range c.Requests {
 			if !t.open {
-				t = &transaction{headless: i == 0 && c.IsOlderThanLog() && (r.Ends || detailOf(r).unnamedUnknown || leavesOpen(r) && !r.LeavesOpen)}
+				t = &transaction{beganBeforeLog: i == 0 && c.IsOlderThanLog() && (r.Ends || detailOf(r).unnamedUnknown || leavesOpen(r) && !r.LeavesOpen)}
 				all = append(all, t)
 			}
-			t.requests, t.open = append(t.requests, r), leavesOpen(r)
+			t.requests, t.open, t.latency = append(t.requests, r), leavesOpen(r), latency[c.Process]
+			if len(r.Answer) == 0 {
+				t.latency = 0
+			}
 		}
 	}
 	slices.SortStableFunc(all, func(a, b *transaction) int { return cmp.Compare(a.last().Sent, b.last().Sent) })
 	return all
 }
 
-// A span is some time at which the store had better not be restored.
+// A span is an interval in which a point-in-time restore might not match the recording.
 type span struct {
 	from, to int64
 	subjects []string
@@ -81,18 +111,20 @@ type span struct {
 }
 
 // busySpans returns the times when a commit is in flight, or a session holds an advisory lock, which no backup has.
-func busySpans(all []*transaction) (spans []span) {
+func busySpans(all []*transaction, change int64) (spans []span) {
 	locked := map[*engine.Conn]int{} // the place of each one's open span
 	for _, t := range all {
 		last := t.last()
-		if t.headless {
+		if t.beganBeforeLog {
 			s := span{to: last.Finished + clockError, subjects: t.changes(), what: "a transaction from before the window was open"}
 			if !t.open {
 				s.ended = t
 			}
 			spans = append(spans, s)
+		} else if t.committedAt != 0 {
+			spans = append(spans, span{t.committedAt, max(t.committedAt, t.endedBy(change)), t.changes(), "a commit was in flight", nil})
 		} else if t.mayCommit() {
-			spans = append(spans, span{last.Sent - clockError, last.Finished + clockError, t.changes(), "a commit was in flight", nil})
+			spans = append(spans, span{last.Sent + t.latency - clockError, t.endedBy(change) + clockError, t.changes(), "a commit was in flight", nil})
 		}
 		for _, r := range t.requests {
 			at, holds := locked[r.Conn]
@@ -110,7 +142,7 @@ func busySpans(all []*transaction) (spans []span) {
 
 // quietTime returns the last time between two at which nothing is busy, or else the later of the two.
 func quietTime(all []*transaction, earliest, latest int64) int64 {
-	spans, at := busySpans(all), latest
+	spans, at := busySpans(all, latest), latest
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(b.to, a.to) })
 	for _, s := range spans {
 		if s.to >= at && s.from > earliest {
@@ -123,18 +155,23 @@ func quietTime(all []*transaction, earliest, latest int64) int64 {
 // markRestored marks the requests whose transactions had ended by the time of the image, and doubts what was busy then.
 func (m *image) markRestored(all []*transaction, latest int64) {
 	for _, t := range all {
-		ended := t.last().Finished
+		ended := t.endedBy(latest)
 		if t.open {
 			ended = cmp.Or(t.last().Conn.Opening.ClosedAt, latest)
+		} else if t.isLoneRead() && t.last().Finished < latest { // it may have missed a commit that the image holds
+			ended = t.last().Sent + t.latency
 		}
 		for _, r := range t.requests {
-			r.Restored = ended < m.state.At || t.headless && ended < latest
-			if t.headless {
+			r.Restored = ended < m.state.At || t.beganBeforeLog && ended < latest
+			if t.beganBeforeLog {
 				r.Omitted, r.Repeatable, r.Unsupported = true, false, ""
 			}
 		}
 	}
-	for _, s := range busySpans(all) {
+	for _, c := range m.recording.Conns {
+		restoreInOrder(c.Requests)
+	}
+	for _, s := range busySpans(all, latest) {
 		switch {
 		case s.to < m.state.At:
 		case !m.fromWAL && s.from == 0 && s.to < latest && s.ended != nil: // every answer after the change checks what it wrote
@@ -146,6 +183,21 @@ func (m *image) markRestored(all []*transaction, latest int64) {
 		}
 	}
 	markLockWaits(all)
+}
+
+// isLoneRead reports whether t is one statement that changes nothing, and follows only what the image holds.
+func (t *transaction) isLoneRead() bool {
+	r := t.last()
+	return len(t.requests) == 1 && r.Repeatable && (r.Index == 0 || r.Conn.Requests[r.Index-1].Restored)
+}
+
+// restoreInOrder marks the requests of a connection that precede one which the image holds. The WAL's clock and theirs may disagree.
+func restoreInOrder(requests []*engine.Request) {
+	restored := false
+	for _, r := range slices.Backward(requests) {
+		restored = restored || r.Restored
+		r.Restored = restored
+	}
 }
 
 // markLockWaits finds the statements that commit by themselves and seem to have waited for a transaction. They reached

@@ -15,9 +15,8 @@ import (
 // margin is how far outside its last request a transaction's commit is looked for. One that surely has a commit may look
 // as far as two hosts' clocks can be misjudged, since taking another's commit would leave its own unexplained.
 func (t *transaction) margin() int64 {
-	const betweenHosts = 20_000 // µs
 	if t.wrote() {
-		return betweenHosts
+		return hostClockError
 	}
 	return clockError
 }
@@ -52,9 +51,9 @@ func (m *image) doubtUnlogged(log *wal, all []*transaction) {
 // doubtUnexplained doubts the tables that a commit in the WAL wrote, if the image lacks that commit and no recorded transaction made it.
 func (m *image) doubtUnexplained(log *wal, all []*transaction) {
 	m.doubt(m.catalog.unlogged, 0, &engine.Doubt{Why: "a base backup does not hold unlogged tables", Remedy: "use a dump"})
-	pending := slices.DeleteFunc(slices.Clone(all), func(t *transaction) bool { return !t.mayCommit() || t.headless || t.last().Restored })
+	pending := slices.DeleteFunc(slices.Clone(all), func(t *transaction) bool { return !t.mayCommit() || t.beganBeforeLog || t.last().Restored })
 	slices.SortStableFunc(pending, func(a, b *transaction) int { return cmp.Compare(a.earliestCommit(), b.earliestCommit()) })
-	headless := slices.DeleteFunc(slices.Clone(all), func(t *transaction) bool { return !t.headless })
+	beganBeforeLog := slices.DeleteFunc(slices.Clone(all), func(t *transaction) bool { return !t.beganBeforeLog })
 	var flying []*transaction
 	explained := newMatching()
 	for _, c := range slices.SortedStableFunc(slices.Values(log.commits), func(a, b *commit) int { return cmp.Compare(a.clock, b.clock) }) {
@@ -77,12 +76,13 @@ func (m *image) doubtUnexplained(log *wal, all []*transaction) {
 		if explained.add(fits) {
 			continue
 		}
-		if slices.ContainsFunc(headless, func(t *transaction) bool { return t.last().Sent-clockError <= at && at <= t.last().Finished+clockError }) {
+		if slices.ContainsFunc(beganBeforeLog, func(t *transaction) bool { return t.last().Sent-clockError <= at && at <= t.last().Finished+clockError }) {
 			m.doubt(tables, 0, &engine.Doubt{Why: "a transaction from before the window wrote to " + strings.Join(tables, ", "), Remedy: engine.EarlierWindow})
 			continue
 		}
 		m.doubt(tables, at-clockError, &engine.Doubt{
 			Why:    fmt.Sprintf("the WAL shows that an unrecorded program wrote to %s at %s", strings.Join(tables, ", "), window.Time(at).Format("15:04:05.000")),
+			Unseen: true,
 			Remedy: "record that program too, or end the rerun before then with --for",
 		})
 	}

@@ -141,8 +141,8 @@ func until(ctx context.Context, holds func() bool) error {
 // outcome waits until the backend answers, or waits for something itself.
 func (s *session) outcome() (engine.Answer, error) {
 	s.server.unsettle(s.backend)
-	for patience := 500 * time.Microsecond; ; patience = min(2*patience, 20*time.Millisecond) {
-		b, err := s.await(patience)
+	for timeout := 500 * time.Microsecond; ; timeout = min(2*timeout, 20*time.Millisecond) {
+		b, err := s.await(timeout)
 		if b != nil || err != nil {
 			a := s.answer(b)
 			a.Work, a.Limit = max(s.server.jail.ProcessorTime(s.backend)-s.ranBefore, 0).Microseconds(), s.limit

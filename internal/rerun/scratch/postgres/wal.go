@@ -29,11 +29,14 @@ type commit struct {
 	xids  []string
 	files []string // of the tables that it wrote, each as DATABASE/FILENODE
 	drops bool     // it removed a table's file, as DROP and TRUNCATE do
+
+	records []walRange // that changed its rows, but for those that hold a whole page
+	rows    []byte     // their bytes
 }
 
 var (
 	commitRecord = regexp.MustCompile(`tx: +(\d+), lsn: (\w+/\w+),.* desc: COMMIT(?:_PREPARED (\d+):)? (\S+ \S+) UTC(?:.*subxacts:([ \d]+))?`)
-	heapRecord   = regexp.MustCompile(`^rmgr: Heap2? .* tx: +(\d+),.* desc: (?:INSERT|UPDATE|HOT_UPDATE|DELETE|MULTI_INSERT|LOCK).*? rel \d+/(\d+/\d+)`)
+	heapRecord   = regexp.MustCompile(`^rmgr: Heap2? .*/ *(\d+), tx: +(\d+), lsn: (\w+/\w+),.* desc: (?:INSERT|UPDATE|HOT_UPDATE|DELETE|MULTI_INSERT|LOCK).*? rel \d+/(\d+/\d+)`)
 )
 
 // lastSegment is the end of the unbroken series of files.
@@ -107,10 +110,18 @@ func (w *wal) readTables(ctx context.Context, from, until int64) error {
 	}
 	timeline, _ := strconv.ParseUint(w.firstSegment[:8], 16, 32) // the name is hexadecimal
 	return w.dump(ctx, func(line string) {
-		if match := heapRecord.FindStringSubmatch(line); match != nil {
-			if c := byXID[match[1]]; c != nil && !slices.Contains(c.files, match[2]) {
-				c.files = append(c.files, match[2])
-			}
+		match := heapRecord.FindStringSubmatch(line)
+		if match == nil || byXID[match[2]] == nil {
+			return
+		}
+		c := byXID[match[2]]
+		if !slices.Contains(c.files, match[4]) {
+			c.files = append(c.files, match[4])
+		}
+		const mostRecords = 64 // of a large transaction, any one may name it
+		if !strings.Contains(line, " FPW") && len(c.records) < mostRecords {
+			size, _ := strconv.ParseUint(match[1], 10, 32) // it is digits
+			c.records = append(c.records, walRange{parseLSN(match[3]), size})
 		}
 	}, "-t", fmt.Sprint(timeline), "-s", start, "-e", end)
 }
@@ -134,7 +145,7 @@ func (w *wal) firstLacking(all []*transaction, offset int64) *transaction {
 	return nil
 }
 
-// clocks returns those of the commits, sorted.
+// clocks returns the server's clock at each commit, sorted.
 func (w *wal) clocks() (all []int64) {
 	for _, c := range w.commits {
 		all = append(all, c.clock)
@@ -163,8 +174,8 @@ func (w *wal) align(all []*transaction, expected, around int64) int64 {
 	var edges []edge
 	for _, t := range written {
 		r := t.last()
-		low, _ := slices.BinarySearch(clocks, r.Sent+expected-mostSkew)
-		high, _ := slices.BinarySearch(clocks, r.Finished+expected+mostSkew)
+		low, _ := slices.BinarySearch(clocks, r.Sent+expected-maxSkew)
+		high, _ := slices.BinarySearch(clocks, r.Finished+expected+maxSkew)
 		for i := low; i < high; i++ {
 			if from, to := clocks[i]-r.Finished, clocks[i]-r.Sent; i > low && from <= edges[len(edges)-1].offset {
 				edges[len(edges)-1].offset = to

@@ -117,7 +117,7 @@ func TestACommitLeavesAnotherTheOnlyTransactionThatFitsIt(t *testing.T) {
 func TestADumpHoldsTheCommitsBeforeItsTimeAndMayHoldThoseAtIt(t *testing.T) {
 	for sent, want := range map[int64][2]bool{50 * ms: {true, false}, 99_500: {false, true}, 102 * ms: {false, true}, 150 * ms: {}} {
 		recorded := inserts(sent)
-		m := &image{state: engine.State{At: 100 * ms}, dumped: engine.Dating{From: 100 * ms, Until: 104 * ms}, doubts: map[string]datedDoubt{}}
+		m := &image{recording: new(engine.Recording), state: engine.State{At: 100 * ms}, dumped: engine.Dating{From: 100 * ms, Until: 104 * ms}, doubts: map[string]datedDoubt{}}
 		m.markRestored(recorded, 200*ms)
 		if got := [2]bool{recorded[0].last().Restored, m.Doubt("a", 0) != nil}; got != want {
 			t.Errorf("a commit at %d is restored, and doubted: %v", sent, got)

@@ -33,6 +33,7 @@ type image struct {
 	scripts    []string              // that the server had cached
 	sources    map[string]string     // of every script that is known, by digest
 	unloaded   map[string]bool       // the digests of those that it had not
+	called     map[string]bool       // and of all that the recording calls
 	undeclared string                // a call of one that may touch keys which it is not given, or ""
 	known      map[string]bool       // with no snapshot, the subjects whose first value the recording shows; otherwise nil
 	mayExpire  map[string]int64      // with no snapshot, those that may have an unknown time to live, and until when the recording covers each
@@ -142,6 +143,7 @@ func streamClock(r *engine.Request) int64 {
 func (m *image) findScripts() {
 	m.unloaded, m.sources = map[string]bool{}, map[string]string{}
 	seen := map[string]bool{}
+	m.called = seen
 	for _, r := range m.recording.Requests {
 		args := detailOf(r).args
 		if len(args) < 3 || !isScript(args[0]) {
@@ -170,9 +172,14 @@ func digestOf(script []byte) string {
 }
 
 // isUnloaded reports whether a request calls a script that the real server is known not to have had.
+// So it is with one that only a new build calls, since that build was never deployed.
 func (m *image) isUnloaded(r *engine.Request) bool {
 	args := detailOf(r).args
-	return len(args) > 1 && m.unloaded[strings.ToLower(args[1])]
+	if len(args) < 2 {
+		return false
+	}
+	digest := strings.ToLower(args[1])
+	return m.unloaded[digest] || r.Conn.OfNewBuild && !m.called[digest]
 }
 
 func (m *image) State() *engine.State { return &m.state }

@@ -10,7 +10,8 @@ import (
 	shim "reprise.dev/reprise/internal/shim/abi"
 )
 
-// This file runs only in a stray, and claims its connections; see shim.ConnectedKey.
+// This file runs only in a stray: a service that was built with the shim, but is not being recorded. It announces each of
+// its connections with a claim, which is a byte-range lock that agents can see; see shim.ConnectedKey.
 
 const (
 	// repriseMostLocks bounds the claims of each kind, since every lock slows each search of them on the machine.
@@ -22,20 +23,20 @@ const (
 
 // repriseConnections is under the lock of repriseContacts.
 var repriseConnections struct {
-	dialled, accepted, datagrams repriseLatest
+	dialled, accepted, datagrams repriseRecentClaims
 
 	tick    int64 // of the latest claim
 	second  int64
 	perPeer map[netip.AddrPort]int // in that second
 }
 
-// repriseLatest holds the latest claims of one kind. A new one takes the place of the oldest.
-type repriseLatest struct {
+// repriseRecentClaims holds the latest claims of one kind. A new one takes the place of the oldest.
+type repriseRecentClaims struct {
 	hashes [repriseMostLocks]shim.ConnectionHash
 	next   int
 }
 
-func (l *repriseLatest) has(hash shim.ConnectionHash) bool {
+func (l *repriseRecentClaims) has(hash shim.ConnectionHash) bool {
 	for _, held := range l.hashes {
 		if held == hash {
 			return true
@@ -44,7 +45,7 @@ func (l *repriseLatest) has(hash shim.ConnectionHash) bool {
 	return false
 }
 
-func (l *repriseLatest) add(hash shim.ConnectionHash) {
+func (l *repriseRecentClaims) add(hash shim.ConnectionHash) {
 	tag := int64(repriseStray - 1)
 	if !l.has(hash) {
 		if oldest := l.hashes[l.next]; oldest != 0 {
@@ -55,7 +56,7 @@ func (l *repriseLatest) add(hash shim.ConnectionHash) {
 	repriseLock(syscall.F_RDLCK, hash.Lock(tag), 1)
 }
 
-// repriseAccepted is told of a connection that a listener has accepted.
+// repriseAccepted is called for a connection that a listener has accepted.
 func repriseAccepted(listener, conn *netFD) {
 	repriseShares(listener, conn)
 	own, _ := conn.laddr.(*TCPAddr)

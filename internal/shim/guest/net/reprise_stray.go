@@ -44,7 +44,7 @@ type repriseContact struct {
 	second  int64 // of the last dial
 }
 
-// repriseDialled is told of a socket that has connected.
+// repriseDialled is called for a socket that has connected.
 func repriseDialled(fd *netFD) {
 	switch to := fd.raddr.(type) {
 	case *TCPAddr:
@@ -65,7 +65,7 @@ func repriseDialled(fd *netFD) {
 	}
 }
 
-// repriseSends is told of a datagram that is sent on a socket with no connection.
+// repriseSends is called for a datagram that is sent on a socket with no connection.
 func repriseSends(fd *netFD, to netip.AddrPort) {
 	from, _ := fd.laddr.(*UDPAddr)
 	repriseReach(nil, "udp-", from.AddrPort(), to)
@@ -101,7 +101,7 @@ func repriseIsOwn(ip netip.Addr) bool {
 	return false
 }
 
-// repriseListens is told of a socket that listens, or is bound with no connection.
+// repriseListens is called for a socket that listens, or is bound with no connection.
 func repriseListens(fd *netFD) {
 	switch at := fd.laddr.(type) {
 	case *TCPAddr:

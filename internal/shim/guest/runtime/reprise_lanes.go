@@ -24,7 +24,7 @@ var repriseBack struct {
 	marked   bool  // the marker had the last turn
 }
 
-// repriseSetBack is told of a goroutine that has yielded or been preempted. It reports whether it
+// repriseSetBack is called for a goroutine that has yielded or been preempted. It reports whether it
 // has put it in the back lane.
 func repriseSetBack(gp *g) bool {
 	if !repriseAlone {

@@ -6,11 +6,13 @@ import (
 	"unsafe"
 
 	shim "reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/filemap"
 	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/shim/port"
 )
 
-// The service's own mappings are all in one table. Those that an image and a replay can reproduce are
+// The service's own mappings are in one table, apart from those of files; see reprise_filemap.go.
+// Those that an image and a replay can reproduce are
 // made here, at addresses chosen from the table, by calls that a replay makes too. Any other call goes
 // to the kernel through the port with the service's arguments, and falls back to the messages level. While the
 // table holds a mapping that cannot be reproduced, the driver takes no checkpoint, so the process stays there.
@@ -22,13 +24,6 @@ type repriseMapped struct {
 	shared     bool
 	foreign    bool // the kernel made or changed it in a way that an image does not describe
 	used       bool // it has been accessible, so it may hold more than zeros
-
-	// A mirror is a copy of a file; see reprise_mirrors.go.
-	mirror     bool
-	abandoned  bool // it was one, until just now
-	fd, offset uintptr
-	fileSize   uintptr
-	inode      repriseInode
 }
 
 // exact reports whether a checkpoint can read m, and a replay use it as the process did. Generated
@@ -44,9 +39,6 @@ const repriseMaxMappings = 1 << 18
 var (
 	repriseMappingsLock mutex
 	repriseMappings     []repriseMapped // in rising order, outside the heap
-	repriseMirrors      int             // how many of them are mirrors
-	repriseFilling      int             // and how many of those are still being read from their files
-	repriseWholeMirrors shim.Mirrors    // for a rerun, which learns from them what the files hold
 	repriseTampered     bool            // a call has changed the runtime's own memory, for good
 
 	// repriseInexact is not 0 while a checkpoint would be false. The driver reads it.
@@ -57,8 +49,14 @@ var (
 func repriseMapping(r *repriseRequest) int64 {
 	a := &r.Args
 	start, end := a[0], a[0]+alignUp(a[1], shim.PageSize)
-	if r.Op == kernel.SysMadvise && kernel.IsHint(a[2]) {
+	onView := repriseIsOnView(r)
+	if populates := filemap.Populates(&[6]uintptr{2: a[2], 5: uintptr(r.Op)}); !(populates && onView) && (populates || r.Op == kernel.SysMadvise && kernel.IsHint(a[2])) {
 		return r.await()
+	}
+	if r.Op == kernel.SysMmap {
+		if address, ok := repriseMapFile(r); ok {
+			return address
+		}
 	}
 	lock(&repriseMappingsLock)
 	if repriseMappings == nil {
@@ -66,15 +64,14 @@ func repriseMapping(r *repriseRequest) int64 {
 			repriseMappings = unsafe.Slice((*repriseMapped)(table), repriseMaxMappings)[:0]
 		}
 	}
-	var unread repriseMapped
-	result, answered := int64(-kernel.ENOMEM), true // as the kernel says, at a quarter of the table's size
-	if len(repriseMappings)+8 <= cap(repriseMappings) {
-		result, answered = repriseOnViews(r, start, end)
-	}
+	var result int64
 	switch {
-	case answered:
+	case len(repriseMappings)+8 > cap(repriseMappings):
+		result = -kernel.ENOMEM // as the kernel says, at a quarter of the table's size
+	case onView:
+		result = repriseChangeView(r, start, end)
 	case r.Op == kernel.SysMmap:
-		result, unread = repriseMap(r)
+		result = repriseMap(r)
 	case start%shim.PageSize != 0 || end <= start && r.Op != kernel.SysMremap:
 		result = r.pass() // it fails, or does nothing
 	case r.Op == kernel.SysMunmap:
@@ -89,14 +86,7 @@ func repriseMapping(r *repriseRequest) int64 {
 	default:
 		result = repriseChange(r, start, end)
 	}
-	repriseFilling += bool2int(unread.mirror)
 	repriseUnlockMappings()
-	if unread.mirror {
-		unread.fill()
-		lock(&repriseMappingsLock)
-		repriseFilling--
-		repriseUnlockMappings()
-	}
 	return result
 }
 
@@ -107,58 +97,39 @@ func (r *repriseRequest) pass() int64 {
 }
 
 func repriseUnlockMappings() {
-	repriseListViews()
-	inexact, mirrors, whole := repriseTampered, 0, 0
+	inexact := repriseTampered
 	for i := range repriseMappings {
-		m := &repriseMappings[i]
-		inexact = inexact || !m.exact()
-		mirrors += bool2int(m.mirror)
-		if m.mirror && m.offset == 0 && m.fileSize <= m.end-m.start && repriseFilling == 0 && whole < len(repriseWholeMirrors) {
-			entry := &repriseWholeMirrors[whole]
-			entry.FD, entry.Start, entry.FileSize = uint64(m.fd), uint64(m.start), uint64(m.fileSize)
-			whole++
-		}
+		inexact = inexact || !repriseMappings[i].exact()
 	}
-	clear(repriseWholeMirrors[whole:])
-	repriseInexact, repriseMirrors = uint64(bool2int(inexact)), mirrors
+	repriseInexact = uint64(bool2int(inexact))
 	unlock(&repriseMappingsLock)
 }
 
-// repriseMap answers mmap. If it makes a mirror, it also returns that, to be filled.
-func repriseMap(r *repriseRequest) (result int64, unread repriseMapped) {
+// repriseMap answers mmap.
+func repriseMap(r *repriseRequest) (result int64) {
 	const harmless = kernel.MapNoReserve | kernel.MapPopulate | kernel.MapStack
 	hint, size, prot, flags := r.Args[0], alignUp(r.Args[1], shim.PageSize), r.Args[2], r.Args[3]
 	m := repriseMapped{prot: uint8(prot), shared: flags&kernel.MapShared != 0, used: prot != 0}
 	ofFile, fixed := flags&kernel.MapAnonymous == 0, flags&(kernel.MapFixed|kernel.MapFixedNoReplace) != 0
 	kind := flags &^ (harmless | kernel.MapAnonymous | kernel.MapFixed)
-	exact := (kind == kernel.MapShared || kind == kernel.MapPrivate) && (prot == 0 || repriseReadable(prot)) &&
+	exact := !ofFile && (kind == kernel.MapShared || kind == kernel.MapPrivate) && (prot == 0 || repriseReadable(prot)) &&
 		size != 0 && size <= shim.MirrorStride && r.Args[5]%shim.PageSize == 0
 
 	switch {
 	case !exact:
 	case fixed:
-		m.start, exact = hint, !ofFile && hint%shim.PageSize == 0 && repriseCovered(hint, hint+size) && repriseOwnArea(hint, hint+size)
-	case ofFile:
-		exact = m.beMirror(r)
-		m.start = repriseFreePlace(size)
+		m.start, exact = hint, hint%shim.PageSize == 0 && repriseCovered(hint, hint+size) && repriseOwnArea(hint, hint+size)
 	default:
 		m.start = repriseFreePlace(size)
 	}
 	m.end = m.start + size
-	exact = exact && (!m.mirror || m.tell(port.OpMirror) == 0)
 	if exact && m.mapZeros(flags&harmless) {
 		repriseList(m)
 		extent := &repriseMemory[shim.Mappings]
 		extent.End = max(extent.End, uint64(m.end))
-		if m.mirror {
-			return int64(m.start + shim.ViewOffset), m
-		}
-		return int64(m.start), m
+		return int64(m.start)
 	} else if exact {
 		port.TheControl().Refused = true
-		if m.mirror {
-			m.tell(port.OpDropMirror)
-		}
 	}
 
 	if !fixed && shim.HeapBase <= hint && hint < shim.DriverBase+40<<40 {
@@ -166,19 +137,13 @@ func repriseMap(r *repriseRequest) (result int64, unread repriseMapped) {
 	}
 	if result = r.pass(); result >= 0 {
 		repriseListForeign(uintptr(result), uintptr(result)+size)
-		if ofFile && m.shared && repriseMirrors > 0 {
-			repriseAbandonMirrors(repriseInodeOf(r.Args[4])) // stores to this one would not reach them
-		}
 	}
-	return result, repriseMapped{}
+	return result
 }
 
 func (m *repriseMapped) mapZeros(flags uintptr) bool {
 	const always = kernel.MapPrivate | kernel.MapAnonymous | kernel.MapFixed
 	repriseRemaps++
-	if m.mirror {
-		return kernel.MapZeros(m.start, m.end-m.start)
-	}
 	return kernel.Call(kernel.SysMmap, m.start, m.end-m.start, uintptr(m.prot), always|flags, ^uintptr(0), 0) >= 0
 }
 
@@ -258,7 +223,7 @@ func repriseDiscard(r *repriseRequest, start, end uintptr) int64 {
 // repriseSharedZeros reports whether a range is all of shared anonymous mappings that were made here.
 func repriseSharedZeros(start, end uintptr) bool {
 	for _, m := range repriseParts(start, end) {
-		if !m.shared || m.foreign || m.mirror {
+		if !m.shared || m.foreign {
 			return false
 		}
 	}
@@ -303,7 +268,7 @@ func repriseChange(r *repriseRequest, start, end uintptr) int64 {
 	return result
 }
 
-// repriseNoteTampering is told of a range that the kernel has changed. The table cannot describe
+// repriseNoteTampering is called for a range that the kernel has changed. The table cannot describe
 // changes to the binary or to the runtime's memory, nor tell when they have been undone.
 func repriseNoteTampering(start, end uintptr) {
 	for i, e := range &repriseMemory {
@@ -347,7 +312,7 @@ func repriseSplitAt(at uintptr) int {
 		return i
 	}
 	rest := repriseMappings[i]
-	rest.start, rest.offset, repriseMappings[i].end = at, rest.offset+at-rest.start, at
+	rest.start, repriseMappings[i].end = at, at
 	repriseInsertMapping(i+1, rest)
 	return i + 1
 }
@@ -371,11 +336,6 @@ func repriseList(m repriseMapped) { repriseInsertMapping(repriseUnlist(m.start, 
 func repriseUnlist(start, end uintptr) int {
 	first := repriseSplitAt(start)
 	last := repriseSplitAt(end)
-	for i := first; i < last; i++ {
-		if m := &repriseMappings[i]; m.mirror {
-			m.tell(port.OpDropMirror)
-		}
-	}
 	repriseMappings = repriseMappings[:first+copy(repriseMappings[first:], repriseMappings[last:])]
 	return first
 }
@@ -383,15 +343,11 @@ func repriseUnlist(start, end uintptr) int {
 // repriseRestoreMappings follows a restore, which maps each extent whole and writable. An access that
 // faulted live must fault in a replay too.
 func repriseRestoreMappings() {
-	port.TheControl().Mirrors = uintptr(unsafe.Pointer(&repriseWholeMirrors))
+	repriseRestoreViews()
 	from := uintptr(shim.MappingsBase)
 	for _, m := range repriseMappings {
 		kernel.Call3(kernel.SysMunmap, from, m.start-from, 0)
-		if !m.mirror {
-			repriseMprotect(m.start, m.end, uintptr(m.prot))
-		} else if !port.MapView(m.start, m.end-m.start) || !port.UpdateView(m.start, m.limit()-m.start) {
-			kernel.Exit(shim.NoMemory)
-		}
+		repriseMprotect(m.start, m.end, uintptr(m.prot))
 		from = m.end
 	}
 	kernel.Call3(kernel.SysMunmap, from, uintptr(repriseMemory[shim.Mappings].End)-from, 0)

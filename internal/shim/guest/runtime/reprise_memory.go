@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	shim "reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/filemap"
 	"reprise.dev/reprise/internal/shim/port"
 )
 
@@ -67,15 +68,15 @@ func repriseMmap(hint unsafe.Pointer, size uintptr, prot, flags, fd int32, offse
 	return p, errno
 }
 
-// repriseFaulted is told of each fault that becomes a panic. An image does not say which pages of the
+// repriseFaulted is called for each fault that becomes a panic. An image does not say which pages of the
 // runtime's memory are only reserved, or have been freed as an arena, so a replay would not fault there.
 func repriseFaulted(gp *g) {
 	at := uint64(gp.sigcode1)
 	if repriseOn && gp.sig == _SIGSEGV && (at >= shim.HeapBase && at < repriseMemory[shim.Heap].End || at >= shim.OffHeapBase && at < repriseMemory[shim.OffHeap].End) {
 		repriseFallBack("the process used memory that the runtime had reserved or freed")
 	}
-	if repriseOn && gp.sig == _SIGBUS && repriseOwnArea(gp.sigcode1-shim.ViewOffset, gp.sigcode1-shim.ViewOffset+1) {
-		repriseFallBack("the process read a mapping past the end of its file")
+	if repriseOn && gp.sig == _SIGBUS && filemap.InArea(gp.sigcode1) {
+		repriseFallBack("the kernel refused the process a page of a mapping (SIGBUS)")
 	}
 }
 

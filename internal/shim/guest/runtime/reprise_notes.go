@@ -22,16 +22,6 @@ func repriseID(gp *g) uint64 {
 	return gp.goid
 }
 
-// repriseAsker is the id of the goroutine that a question is asked for, even on the system stack, or 0.
-//
-//go:nosplit
-func repriseAsker() uint64 {
-	if mp := getg().m; mp != nil && mp.curg != nil {
-		return mp.curg.goid
-	}
-	return 0
-}
-
 // repriseReceivesAt remembers where a receive was called from. Its note may be made by the sender.
 //
 //go:nosplit
@@ -146,7 +136,7 @@ func repriseNoteFire(t *timer) {
 	notes.Add(shim.NoteFire, repriseID(getg()), uint64(uintptr(unsafe.Pointer(t))), uint64(min(t.period, 1)), 0)
 }
 
-// The rest are for the hooks in package context and in queues' client libraries, and may be called in any process.
+// The rest are for the hooks in package context, and may be called in any process.
 
 //go:linkname repriseNoteAfterFunc
 func repriseNoteAfterFunc(address uintptr, f func()) {
@@ -161,26 +151,5 @@ func repriseNoteAfterFuncEnd(address uintptr, runs bool) {
 		notes.Add(shim.NoteFire, getg().goid, uint64(address), 0, shim.OfContext)
 	} else if repriseOn {
 		notes.Add(shim.NoteStop, getg().goid, uint64(address), 0, 0)
-	}
-}
-
-//go:linkname repriseNotePublish
-func repriseNotePublish(subject string, payload []byte) {
-	if repriseOn {
-		notes.Add(shim.NotePublish, getg().goid, shim.RecordKey(subject, payload), 0, 0)
-	}
-}
-
-//go:linkname repriseNoteReceive
-func repriseNoteReceive(subject string, payload []byte, address uintptr) {
-	if repriseOn {
-		notes.Add(shim.NoteReceive, getg().goid, shim.RecordKey(subject, payload), uint64(address), 0)
-	}
-}
-
-//go:linkname repriseNoteDispatch
-func repriseNoteDispatch(address uintptr) {
-	if repriseOn {
-		notes.Add(shim.NoteDispatch, getg().goid, 0, uint64(address), 0)
 	}
 }

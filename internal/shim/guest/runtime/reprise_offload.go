@@ -50,7 +50,7 @@ var repriseUncheckedLinks string
 
 var repriseOffload struct {
 	setting shim.Offload
-	latest  int64 // when the last stretch began
+	used    bool  // there has been a stretch
 	inUse   int   // slots
 	drains  int   // goroutines that wait for that to be 0
 	drained gList // those of them that are parked
@@ -60,13 +60,6 @@ var repriseOffload struct {
 	stretches shim.Stretches
 	slots     [shim.MaxStretches]repriseSlot
 }
-
-const (
-	// repriseQuiet is the fewest checks in a row with no gate that show a goroutine to be worth offloading.
-	repriseQuiet, repriseMaxBackoff = 4, 8
-	// repriseWarm is for how long after a stretch goroutines are offloaded sooner, in ns.
-	repriseWarm = 10e9
-)
 
 // repriseStretch gives the assembly its offsets.
 type repriseStretch port.Stretch
@@ -85,7 +78,7 @@ func repriseStretchDue() bool
 // repriseCheckStretch is the preemption check of a stretch.
 func repriseCheckStretch(gp *g) {
 	gp.repriseGauge.inTime()
-	gp.repriseFuel = gp.repriseGauge.tank()
+	gp.repriseFuel = gp.repriseGauge.fuelLimit()
 	if gp.repriseGate > repriseArmed && repriseStretchDue() { // the prologue may have been a gate
 		repriseOffload.slots[gp.repriseOffloading.slot].cutShort = true
 		repriseGate()
@@ -99,34 +92,17 @@ func repriseMayOffload(gp *g) bool {
 	switch {
 	case o.setting == shim.AlwaysOffload:
 		slots = max(slots, 3)
-	case o.setting != shim.OffloadIfBusy || !repriseOnlyComputes(gp) || !repriseOthersWait(gp.m.p.ptr()):
+	case o.setting != shim.OffloadIfBusy || !repriseWorthOffloading(gp):
 		return false
 	}
 	if repriseUncheckedLinks != "" || o.inUse >= slots || o.drains > 0 || repriseGrowth.outgrown || o.inUse > 0 && repriseNewItabs != nil {
 		return false
 	}
-	observed := traceEnabled() || prof.hz.Load() != 0 || goroutineProfile.active || debug.malloc
-	return !observed && gp.repriseLocks == 0 && gp.bubble == nil && gp.secret == 0
-}
-
-// repriseOnlyComputes reports whether gp has had the thread for a while, and has lately passed no gate. A process that
-// has not offloaded lately needs more evidence, since a segment that stays serial replays even with data races.
-func repriseOnlyComputes(gp *g) bool {
-	gauge, own := &gp.repriseGauge, &gp.repriseOffloading
-	warm := repriseOffload.latest != 0 && repriseNow-repriseOffload.latest < repriseWarm
-	if gauge.turns == 0 || !warm && gauge.computed < repriseComputing && gauge.slowSlices < repriseSlow {
-		own.quiet = 0
+	if repriseHasViews() { // a compute thread could not ask for a page
 		return false
 	}
-	if gp.repriseGate != repriseArmed {
-		gp.repriseGate, own.quiet = repriseArmed, 0
-	}
-	own.quiet = min(own.quiet+1, repriseQuiet<<repriseMaxBackoff+1)
-	return own.quiet > repriseQuiet<<own.backoff
-}
-
-func repriseOthersWait(pp *p) bool {
-	return !runqempty(pp) || !sched.runq.empty() || !repriseBack.queue.empty() || gcBlackenEnabled != 0
+	observed := traceEnabled() || prof.hz.Load() != 0 || goroutineProfile.active || debug.malloc
+	return !observed && gp.repriseLocks == 0 && gp.bubble == nil && gp.secret == 0
 }
 
 // repriseBeginStretch returns on a compute thread, unless the goroutine has something to do for the runtime first.
@@ -164,7 +140,7 @@ func repriseLaunch(gp *g) {
 	s.cutShort, own.hasSlot = false, true
 	o.inUse++
 	o.keepsParts = true
-	o.latest, o.stretches[n].Awaits = repriseNow, uint32(shim.StretchRan)
+	o.used, o.stretches[n].Awaits = true, uint32(shim.StretchRan)
 	gp.m = getg().m // some libraries read its fields by their offsets
 	gp.preempt, gp.stackguard0 = false, gp.stack.lo+stackGuard
 	gp.repriseGate = uintptr(unsafe.Pointer(port.TheStretch(n)))
@@ -176,8 +152,8 @@ func repriseTellOfStretch(op shim.Op, slot int, limit uint64) {
 	gate.Ask(&port.Call{Op: op, Args: [6]uintptr{uintptr(slot), uintptr(repriseOffload.slots[slot].gp), abi.FuncPCABIInternal(repriseEnterStretch), uintptr(limit)}})
 }
 
-// repriseHeedOffload acts on a Wakeup. One that its slot does not await comes only in a replay that has diverged.
-func repriseHeedOffload(w shim.Wakeup, woken *gList) {
+// repriseHandleOffload acts on a Wakeup. One that its slot does not await comes only in a replay that has diverged.
+func repriseHandleOffload(w shim.Wakeup, woken *gList) {
 	step, n, value := w.OffloadStep()
 	o := &repriseOffload
 	s, stretch := &o.slots[n], &o.stretches[n]
@@ -194,6 +170,7 @@ func repriseHeedOffload(w shim.Wakeup, woken *gList) {
 		s.heap.markNew(gp)
 		if own := &gp.repriseOffloading; value&shim.ShortStretch == 0 {
 			own.backoff = max(own.backoff, 1) - 1
+			repriseNeed.Computed(repriseNow, int64(value)*1000)
 		} else if !s.cutShort || stretch.Checks == 1 {
 			own.backoff = min(own.backoff+1, repriseMaxBackoff)
 		}
@@ -201,12 +178,12 @@ func repriseHeedOffload(w shim.Wakeup, woken *gList) {
 	}
 }
 
-// repriseExecutes is told of each goroutine that is about to run.
+// repriseExecutes is called for each goroutine that is about to run.
 //
 //go:nosplit
 func repriseExecutes(gp *g) {
 	if gp.repriseFuel == 0 && repriseAlone {
-		gp.repriseFuel = gp.repriseGauge.tank()
+		gp.repriseFuel = gp.repriseGauge.fuelLimit()
 	}
 	if gp.repriseOffloading.hasSlot {
 		repriseFreeSlot(gp)
@@ -229,7 +206,7 @@ func repriseRecall() { gate.Ask(&port.Call{Op: port.OpRecall}) }
 // A gate is not a safe point for the collector, which is why a goroutine keeps its slot until it has run on.
 func repriseDrain() {
 	o := &repriseOffload
-	if !repriseAlone || o.latest == 0 {
+	if !repriseAlone || !o.used {
 		return
 	}
 	if o.inUse > 0 {

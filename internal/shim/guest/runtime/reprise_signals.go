@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	shim "reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/live"
 	"reprise.dev/reprise/internal/shim/port"
 )
 
@@ -70,7 +71,7 @@ func repriseSetAction(signal uint32, action uintptr) {
 	setsig(signal, action)
 }
 
-// repriseNoteAction is told of the service's own call of rt_sigaction.
+// repriseNoteAction is called for the service's own call of rt_sigaction.
 func repriseNoteAction(r *repriseRequest) {
 	r.follow()
 	if signal, action := r.Args[0], (*uintptr)(unsafe.Pointer(r.Args[1])); action != nil && signal < _NSIG {
@@ -123,8 +124,10 @@ func repriseTakeSignals() {
 // repriseTakeSignalsInTurn does that on all cores. The caller may hold the only P, so it cannot wait for the porter.
 func repriseTakeSignalsInTurn() {
 	var woken gList
+	var input live.Input
+	var wakeups [shim.MaxWakeups]shim.Wakeup
 	for more := true; more; more = atomic.Load64(&port.TheControl().Caught) != 0 {
-		repriseTakeInput(&woken)
+		repriseTakeInput(&input, &wakeups, &woken)
 	}
 	port.TheControl().RingBell() // as in repriseNetpoll
 	injectglist(&woken)

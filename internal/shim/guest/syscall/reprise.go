@@ -4,32 +4,15 @@ package syscall
 
 import "unsafe"
 
-//go:linkname repriseOn runtime.repriseOn
-var repriseOn bool
-
-//go:linkname repriseSyscall runtime.repriseSyscall
-func repriseSyscall(nr, a1, a2, a3, a4, a5, a6 uintptr) int64
-
 // repriseDirect jumps to the runtime's, which spares the stack a frame.
 func repriseDirect(nr, a1, a2, a3, a4, a5, a6 uintptr) int64
-
-// repriseSplit gives the port's result the form that this package's callers expect. The second result is
-// the register DX, in which the kernel leaves the third argument.
-//
-//go:nosplit
-func repriseSplit(result int64, a3 uintptr) (r1, r2 uintptr, err Errno) {
-	if result < 0 && result > -4096 {
-		return ^uintptr(0), 0, Errno(-result)
-	}
-	return uintptr(result), a3, 0
-}
 
 // These stand in for the package's assembly.
 
 //go:nosplit
 func repriseVfork(trap, a1, a2, a3 uintptr) (r1 uintptr, err Errno) {
 	repriseVforking.known = true
-	r1, _, err = repriseSplit(repriseDirect(trap, a1, a2, a3, 0, 0, 0), 0)
+	r1, _, err = repriseSplit(a3, repriseDirect(trap, a1, a2, a3, 0, 0, 0))
 	return r1, err
 }
 
@@ -40,7 +23,7 @@ func repriseNoError(trap, a1, a2, a3 uintptr) (r1, r2 uintptr) {
 
 //go:nosplit
 func repriseGettimeofday(tv *Timeval) Errno {
-	_, _, errno := repriseSplit(repriseDirect(SYS_GETTIMEOFDAY, uintptr(unsafe.Pointer(tv)), 0, 0, 0, 0, 0), 0)
+	_, _, errno := repriseSplit(0, repriseDirect(SYS_GETTIMEOFDAY, uintptr(unsafe.Pointer(tv)), 0, 0, 0, 0, 0))
 	return errno
 }
 
@@ -66,7 +49,7 @@ var repriseVforking struct {
 	files, size uintptr
 }
 
-// repriseLendFiles is told of the list of descriptors that the next child rearranges.
+// repriseLendFiles is called for the list of descriptors that the next child rearranges.
 //
 //go:nosplit
 func repriseLendFiles(files []int) {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -102,8 +103,10 @@ func (f *Fleet) awaitMembers() {
 func (f *Fleet) StartAll() {
 	f.t.Helper()
 	for _, cluster := range f.Config.Clusters {
-		for _, r := range cluster.Recorders {
-			f.Start(r.Name)
+		for _, g := range cluster.AllGroups() {
+			for _, r := range g.Recorders {
+				f.Start(r.Name)
+			}
 		}
 	}
 	f.AwaitReady()
@@ -179,9 +182,9 @@ func (f *Fleet) dialled(fleet *client.Fleet, err error) *client.Fleet {
 	return fleet
 }
 
-// DialInsider returns a client that may do all but inject faults: it has a recorder's certificate
+// DialPrivileged returns a client that may do all but inject faults: it has a recorder's certificate
 // and a client's keys.
-func (f *Fleet) DialInsider() *client.Fleet {
+func (f *Fleet) DialPrivileged() *client.Fleet {
 	f.t.Helper()
 	insider, keys := *f, f.t.TempDir()
 	insider.Config = new(*f.Config)
@@ -202,4 +205,14 @@ func NewSmall(t testing.TB, clusters ...string) *Fleet {
 	}
 	must.Do(t, f.Config.Save(f.Path))
 	return f
+}
+
+// AddGroup lists another group in the first cluster, with one recorder of the group's own name. It starts nothing.
+func (f *Fleet) AddGroup(name string) {
+	f.t.Helper()
+	cluster := &f.Config.Clusters[0]
+	ip, _, _ := strings.Cut(cluster.Recorders[0].Address, ":")
+	only := config.Recorder{Name: name, Address: fmt.Sprint(ip, ":", 17500+len(cluster.Groups))}
+	cluster.Groups = append(cluster.Groups, config.Group{Name: name, Recorders: []config.Recorder{only}})
+	must.Do(f.t, f.Config.Save(f.Path))
 }

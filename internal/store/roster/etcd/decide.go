@@ -33,8 +33,8 @@ const (
 const (
 	// electionAllowance is ample for members that can hear each other to elect a leader.
 	electionAllowance = 6 * time.Second
-	// hopeless is how long all may be up and leaderless before they start again from nothing.
-	hopeless = 20 * time.Second
+	// leaderlessTimeout is how long all may be up and leaderless before they start again from nothing.
+	leaderlessTimeout = 20 * time.Second
 )
 
 // A situation is what a member knows when it decides.
@@ -65,7 +65,7 @@ func (s situation) decide() action {
 	switch {
 	case s.own == serving:
 		return wait
-	case s.own != fresh && allUp && count[serving] == 0 && (count[fresh] >= quorum || s.lasted > hopeless):
+	case s.own != fresh && allUp && count[serving] == 0 && (count[fresh] >= quorum || s.lasted > leaderlessTimeout):
 		return forget // safe with all up, since every disk's copy of the roster can then be read
 	case s.running && count[serving] > 0 && s.lasted > electionAllowance:
 		return giveUp // the others have gone on without us

@@ -169,7 +169,7 @@ func (m *Member) Run(ctx context.Context) {
 			if err := m.server.Load().reclaimSpace(ctx); err != nil {
 				m.Log.Warn("etcd is full, and cannot be compacted; still trying", "error", err)
 			}
-			if err := m.dismiss(ctx); err != nil {
+			if err := m.removeRetiring(ctx); err != nil {
 				m.Log.Warn("cannot take a retiring recorder out of etcd; still trying", "error", err)
 			}
 		}
@@ -386,9 +386,9 @@ func (m *Member) Crowded() bool {
 	return slices.ContainsFunc(m.Cluster.Retiring, func(r config.Recorder) bool { return slices.Contains(urls, new(peerURL(r)).String()) })
 }
 
-// dismiss removes the members of retiring recorders. One that the config does not mention at all
+// removeRetiring removes the members of retiring recorders. One that the config does not mention at all
 // stays, since it may be in a newer config than ours.
-func (m *Member) dismiss(ctx context.Context) (err error) {
+func (m *Member) removeRetiring(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, electionAllowance)
 	defer cancel()
 	for _, r := range m.Cluster.Retiring {

@@ -61,7 +61,7 @@ const (
 	// reads etcd, up to four seconds before, and so would miss one that had moved in between.
 	lingerFor = 5 * time.Second
 	// Beyond this many bytes, changes do not linger.
-	mostLingering = 256 << 10
+	maxLingering = 256 << 10
 )
 
 // Update applies a change to the roster, atomically, and returns the outcome. The caller must store that on a quorum.
@@ -108,7 +108,7 @@ func (s *Store) encodeChanges(r, onQuorum roster.Roster) []byte {
 		s.base, s.next, s.nextAt = s.next, onQuorum, time.Now()
 	}
 	changes := r.Changes(s.base)
-	if len(changes.Encode()) > mostLingering {
+	if len(changes.Encode()) > maxLingering {
 		s.base = onQuorum
 		changes = r.Changes(s.base)
 	}

@@ -6,6 +6,9 @@ import {paintEvents} from './events.js';
 const axis = 30, clusterHeight = 24, laneHeight = {least: 26, most: 58};
 const glide = matchMedia('(prefers-reduced-motion)').matches ? 1 : 400; // ms, from one clock to the other
 
+// fullHeight is the most pixels that a diagram can use for some rows, and one lane more.
+export const fullHeight = rows => rows.reduce((sum, row) => sum + (row.kind === 'cluster' ? clusterHeight + 4 : laneHeight.most), axis + laneHeight.least);
+
 // A Diagram is a space-time diagram on a canvas: time runs across, and each row is a lane. It paints
 // only the rows in sight, so the size of the fleet does not matter to it.
 //

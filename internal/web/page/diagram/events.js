@@ -55,15 +55,19 @@ function paintRace(d, labels) {
 // around lists the places for the label of a mark, the best first. Each is where its middle, or one side, would be.
 const around = ({x, y}) => [{x, y: y - 18}, {x, y: y + 18}, {x: x - 4, y: y - 18, side: 1}, {x: x + 20, y, side: 1}, {x: x - 4, y: y + 18, side: 1}];
 
-// arrowOf returns the message that ends at a delivery, or that leaves the record at a send.
+// arrowOf returns the message that ends at a delivery, or that leaves the record at a send. The record does not
+// say when a message was at a proxy or an outside server, so that end is drawn just beside the recorded one.
 function arrowOf(d, e) {
   const {colours, scene} = d, outside = e.outside, stub = Math.min(e.row.height * 0.7, 22);
   let from = d.byId.get(e.sent_at), to = e;
-  if (outside && e.kind === 'deliver') from = {...e, x: e.x - stub * 0.7, y: e.y - stub};
-  else if (outside && e.kind === 'send') [from, to] = [e, {...e, x: e.x + stub * 0.7, y: e.y - stub}];
+  const lane = d.rowOf.get((e.lane ?? from?.lane ?? d.byId.get(e.requested_at)?.lane)?.key);
+  const farEnd = side => ({...e, x: e.x + side * (lane ? 5 : stub * 0.7), y: lane ? d.y(lane) : e.y - stub});
+  if (outside && e.kind === 'deliver') from = farEnd(-1);
+  else if (outside && e.kind === 'send') [from, to] = [e, farEnd(1)];
   if (!from?.row || Math.max(from.x, to.x) < d.gutter || Math.min(from.x, to.x) > d.width) return null;
 
-  const arrow = {from, to, event: e, outside, colour: outside ? colours.soft : hueOf(colours, from.row), weight: e.reply ? 1.1 : 1.5, alpha: e.reply ? 0.7 : 1};
+  const arrow = {from, to, event: e, isStub: outside && !lane, colour: outside ? colours.soft : hueOf(colours, from.row), weight: e.reply ? 1.1 : 1.5, alpha: e.reply ? 0.7 : 1};
+  if (lane && !outside) arrow.via = {x: (from.x + to.x) / 2, y: d.y(lane)};
   const side = [from.side, to.side].includes('beyond') ? undefined : to.side === 'past' || !to.side ? from.side && 'past' : from.side === 'future' || !from.side ? 'future' : 'apart';
   if (scene.chosen && (from.id === scene.chosen.id || to.id === scene.chosen.id) && !scene.chain) {
     Object.assign(arrow, {colour: colours.ink, weight: 2.2, alpha: 1, bold: true});
@@ -83,15 +87,17 @@ function arrowOf(d, e) {
   return arrow;
 }
 
-function paintArrow({pen}, {from, to, event, outside, colour, weight, alpha, bold, muted}, labels) {
+function paintArrow({pen}, {from: origin, via, to, event, isStub, colour, weight, alpha, bold, muted}, labels) {
+  const from = via ?? origin;
   const angle = Math.atan2(to.y - from.y, to.x - from.x), reach = Math.hypot(to.x - from.x, to.y - from.y) - (to === event ? 4 : 0);
   const head = 4.5 + weight * 1.5;
+  const dash = event.reply && reach < 4000 ? [4, 3] : []; // dashes are drawn one by one, and a zoomed arrow may be a million pixels long
   pen.save();
+  Object.assign(pen, {globalAlpha: alpha, fillStyle: colour});
+  if (via) stroke(pen, colour, weight, origin.x, origin.y, via.x, via.y, dash);
   pen.translate(from.x, from.y);
   pen.rotate(angle);
-  Object.assign(pen, {globalAlpha: alpha, fillStyle: colour});
-  // Dashes are drawn one by one, and a zoomed arrow may be a million pixels long.
-  stroke(pen, colour, weight, 0, 0, Math.max(0, reach - head * 0.8), 0, event.reply && reach < 4000 ? [4, 3] : []);
+  stroke(pen, colour, weight, 0, 0, Math.max(0, reach - head * 0.8), 0, dash);
   pen.beginPath();
   pen.moveTo(reach, 0);
   pen.lineTo(reach - head, head * 0.42);
@@ -101,8 +107,8 @@ function paintArrow({pen}, {from, to, event, outside, colour, weight, alpha, bol
   if (muted || !bold && (event.reply || !event.method)) return;
   const along = share => ({x: from.x + (to.x - from.x) * share, y: from.y + (to.y - from.y) * share}), middle = along(0.5);
   const beside = [{x: middle.x - 5, y: middle.y, side: -1}, {x: middle.x + 5, y: middle.y, side: 1}];
-  const spots = outside ? [{...along(to === event ? 0 : 1), side: to === event ? -1 : 1}, ...beside] : reach < 70 ? beside : [0.5, 0.35, 0.65, 0.2, 0.8].map(along);
-  labels.push({rank: bold ? 1 : 6, text: event.title, spots, colour, event, repeats: !bold && !outside});
+  const spots = isStub ? [{...along(to === event ? 0 : 1), side: to === event ? -1 : 1}, ...beside] : reach < 70 ? beside : [0.5, 0.35, 0.65, 0.2, 0.8].map(along);
+  labels.push({rank: bold ? 1 : 6, text: event.title, spots, colour, event, repeats: !bold && !isStub});
 }
 
 function paintMark(d, e, labels) {

@@ -1,7 +1,7 @@
 // lanes groups processes by cluster and service, keeping their order, and returns a diagram's rows.
 // Every life of one name shares a lane. A service has one lane for all its processes if folded says so.
 //
-// A row has a kind (cluster, total, service or process), a label, its cluster's hue, and as members the
+// A row has a kind (cluster, total, service, process or outside), a label, its cluster's hue, and as members the
 // places in the list of the processes that are drawn on it.
 export function lanes(processes, {folded = () => undefined, fleet = processes} = {}) {
   const rows = [], all = processes.map((p, index) => ({...p, index}));
@@ -32,9 +32,16 @@ export function withTotals(rows) {
 }
 
 // lanesOf returns the rows for some events, with processes in the order that the story reaches them.
+// Proxies have lanes above those, and outside servers below.
 export function lanesOf(events, outline) {
   const byName = new Map(outline.processes.map(p => [p.name, p]));
-  return lanes([...new Set(events.map(e => e.process))].map(name => byName.get(name) ?? {name}), {fleet: outline.processes});
+  const recorded = lanes([...new Set(events.map(e => e.process))].map(name => byName.get(name) ?? {name}), {fleet: outline.processes});
+  return [...outsideRows(events, 'proxy'), ...recorded, ...outsideRows(events, 'server')];
+}
+
+function outsideRows(events, role) {
+  const byKey = Map.groupBy(events.map(e => e.lane).filter(lane => lane?.role === role), lane => lane.key);
+  return [...byKey].map(([key, all]) => ({kind: 'outside', label: all.find(lane => lane.label)?.label ?? 'outside', address: all[0].address, members: [], names: [key]}));
 }
 
 // leadsOf names the processes that print, or that face the outside. A history is mostly about them,

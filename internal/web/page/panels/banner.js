@@ -9,7 +9,7 @@ export function banners(outline, r) {
   return [
     outline.derived && h('.banner.rerun', h('b', 'A rerun, not what happened.'), h('span', outline.derived),
       !outline.reruns ? h('span.aside', 'What it assumed was printed when it was made.')
-        : r.view === 'compare' ? h('span.aside', told)
+        : r.view === 'compare' || r.view === 'explain' ? h('span.aside', told)
           : h('a.aside', {href: address({view: 'compare', ...windowOf(r), ...searchOf(r)})}, `${told}: compare the two runs`)),
     (outline.absent || outline.missing) && h('.banner.partial', h('b', 'A partial window.'), h('span', `It lacks ${lacks(outline)}.`)),
   ];

@@ -2,12 +2,12 @@
 
 import {ask} from '../ask.js';
 import {fill, h, marked} from '../dom.js';
-import {linkHere, nothingChosen, rerunAddress, windowOf} from '../route.js';
+import {explainAddress, linkHere, nothingChosen, rerunAddress, windowOf} from '../route.js';
 import {direction, indented, length, timeOfDay, toEvent} from '../words.js';
 import {line} from './findings.js';
 import {insidePanel} from './inside.js';
 import {button, load} from './notice.js';
-import {waterfall} from './waterfall.js';
+import {tracePanel} from './waterfall.js';
 
 const shortestDelay = 0.001, longestDelay = 864e5; // ms
 const links = {sent_at: 'Its send', delivered_at: 'Its delivery', replied_at: 'The reply', requested_at: 'The request', begun_at: 'Its start'};
@@ -25,6 +25,7 @@ export function eventPanel(e, r, signal, {step, races = []}) {
       h('dl.facts',
         h('dt', 'Event'), h('dd.mono', e.id),
         e.method && [h('dt', 'Method'), h('dd.mono', e.method)],
+        e.lane?.address && [h('dt', e.via ? 'Through' : 'Address'), h('dd.mono', e.lane.address)],
         e.traceparent && [h('dt', 'Trace'), h('dd.mono', e.traceparent)],
         h('dt', 'Time'), h('dd', h('span.mono', timeOfDay(e.t)),
           Math.abs(skew) >= 1000 && h('span.soft', ` · its clock was ${length(Math.abs(skew))} ${skew > 0 ? 'fast' : 'slow'}`))),
@@ -32,9 +33,10 @@ export function eventPanel(e, r, signal, {step, races = []}) {
       e.unconfirmed && h('p.complaint', 'Its process was killed or stopped just then, so this may never have been written.'),
       h('.actions', Object.entries(links).map(([link, name]) => e[link] && h('a.button.small', linkHere({e: e[link]}), name)))),
     h('nav.tabs', tab('What it said', null), tab('Trace', 'request'), tab('Inside the process', '1')),
-    r.inside === 'request' ? waterfall(e, r, signal) : r.inside ? insidePanel(e, r, signal) : [
+    r.inside === 'request' ? tracePanel(e, r, signal) : r.inside ? insidePanel(e, r, signal) : [
       h('section', bodyOf(e, r, signal), r.q && e.metadata?.includes(r.q) && h('pre.body', marked(e.metadata, r.q)),
         e.decoded && [h('p.soft', `Decoded from ${e.encodings.join(', ')}:`), h('pre.body', marked(e.decoded, r.q))]),
+      (e.text || e.reply && e.body) && symptomForm(e),
       message && (e.kind === 'deliver' || e.delivered_at) && delayForm(e, races),
       h('section', h('p.soft', h('kbd', 'Shift'), ' click another event to see whether one could have caused the other.')),
     ],
@@ -50,6 +52,19 @@ function bodyOf(e, r, signal) {
   const place = h('');
   load(place, signal, async options => fill(place, shown((await ask('state', {...windowOf(r), event: e.id}, options)).event.body)));
   return place;
+}
+
+function symptomForm(e) {
+  const text = h('input.grow', {value: e.text ? e.title : '', spellcheck: false, ariaLabel: 'The symptom', placeholder: 'The part of it that is wrong'});
+  const complaint = h('span.complaint', {role: 'alert'});
+  const onsubmit = submit => {
+    submit.preventDefault();
+    const valid = text.value && (e.text ?? e.body).includes(text.value);
+    fill(complaint, !valid && 'Give some text that this event holds.');
+    if (valid) location.hash = explainAddress(text.value);
+  };
+  return h('section', h('h3', 'Is this the symptom?'), h('form.symptom', {onsubmit}, text, h('button.button.explain', 'Find the cause'), complaint),
+    h('p.soft', 'A rerun counts as cured if it lacks this text. So leave out whatever may change, such as a time.'));
 }
 
 function delayForm(e, races) {

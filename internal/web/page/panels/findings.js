@@ -1,5 +1,5 @@
 import {h} from '../dom.js';
-import {linkHere, rerunAddress} from '../route.js';
+import {explainAddress, linkHere, rerunAddress} from '../route.js';
 import {count, direction, length, timeOfDay} from '../words.js';
 import {button} from './notice.js';
 
@@ -10,14 +10,17 @@ const mostListed = 200;
 // findings is what stands out in a history: what went wrong, and the races that might be why.
 export function findings({events, races, untried = []}, focus) {
   const alarms = events.filter(e => e.alarm).sort((a, b) => (b.alarm === 'error') - (a.alarm === 'error'));
+  const symptom = alarms.find(e => e.kind === 'output'), printed = events.filter(e => e.kind === 'output' && e.text);
   return [
     h('section', h('h3', 'What went wrong'),
       alarms.length ? some(alarms, leadingAlarms, e => line(e, e.alarm))
-        : h('p.soft', 'No warning, error, fault or crash is among these events. Click any event to see what it said.')),
+        : h('p.soft', 'No warning, error, fault or crash is among these events.'),
+      symptom ? button(`Find the cause of “${symptom.title}”`, explainAddress(symptom.title), 'explain')
+        : printed.length > 0 && [h('p.soft', 'If one of these lines is the symptom, click it to find its cause.'), some(printed, leadingAlarms, e => line(e))]),
     h('section', h('h3', 'What raced'),
       races.length ? [
         h('p.soft', 'Each pair could have come the other way round, unless it is unsure. A rerun tells whether that mattered.'),
-        some(races, leadingRaces, race => raceCard(race, race === races[0], focus)),
+        some(races, leadingRaces, race => raceCard(race, race === races[0] && !symptom, focus)),
       ] : h('p.soft', 'No race was found among these messages. To test a theory about timing, click a message and delay it.'),
       untried.map(pairs => h('p.soft.untried', pairs))),
   ];

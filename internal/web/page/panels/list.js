@@ -4,10 +4,10 @@ import {direction, timeOfDay} from '../words.js';
 
 // eventRow is an event on one line.
 function eventRow(e, properties) {
-  const rest = e.text ? e.text.slice(e.text.indexOf(e.title) + e.title.length).replace(/^"/, '') : direction(e);
-  return h(`a.event.${e.kind}.${e.alarm ?? ''}.${e.reply ? 'reply' : ''}`, {...properties, dataset: {id: e.id}},
+  const rest = e.text ? e.text.slice(e.text.indexOf(e.title) + e.title.length).replace(/^",?/, '') : direction(e);
+  return h(`a.event.${e.kind}.${e.alarm ?? ''}.${e.reply ? 'reply' : ''}`, {...properties, title: e.text ?? '', dataset: {id: e.id}},
     h('time', timeOfDay(e.t), e.order_uncertain && h('span', {title: 'A cause that passed outside the record may be listed later.'}, '~')),
-    h('span.process', e.process), h('span.kind', e.kind), h('span.gist', h('b', e.title), ' ', rest, e.unconfirmed && ' (unconfirmed)'));
+    h('span.process', e.process), h('span.gist', h('b', e.title), ' ', rest, e.unconfirmed && ' (unconfirmed)'));
 }
 
 // eventList is a diagram's events as text, for reading in order and for those who cannot see a canvas.

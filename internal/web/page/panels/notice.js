@@ -14,11 +14,13 @@ export function notice(kind, title, ...body) {
 // load shows progress in an element while work runs, and then any failure. Work fills the element
 // itself. A quick answer shows no progress at all, so that stepping does not flicker.
 export async function load(element, signal, work, explain = failed) {
-  const title = h('h2', 'Loading'), bar = h('progress');
-  const waiting = h('.notice.loading', {role: 'status'}, title, bar, h('p.soft', 'To stop it, go back, or choose something else.'));
+  const title = h('h2', 'Loading'), bar = h('progress'), status = h('p.soft'), remark = h('p'), began = performance.now();
+  const waiting = h('.notice.loading', {role: 'status'}, title, bar, status, remark, h('p.soft', 'To stop it, go back, or choose something else.'));
   const timer = setTimeout(() => signal.aborted || fill(element, waiting), 200);
-  const progress = ({doing, share}) => {
+  const progress = ({doing, share, detail, note}) => {
+    fill(remark, note);
     title.textContent = doing;
+    fill(status, `${Math.floor((performance.now() - began) / 1000)} s`, detail && ` · ${detail}`);
     if (share) bar.value = share; else bar.removeAttribute('value');
   };
   try {

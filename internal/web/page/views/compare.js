@@ -2,6 +2,7 @@
 
 import {ask} from '../ask.js';
 import {Diagram} from '../diagram/diagram.js';
+import {paintGaps} from '../diagram/frame.js';
 import {lanesOf, leadsOf} from '../diagram/lanes.js';
 import {Viewport, elastic} from '../diagram/viewport.js';
 import {h} from '../dom.js';
@@ -14,15 +15,22 @@ import {caveats, fetchHistory} from './history.js';
 import {zoomer} from './stage.js';
 
 const firstReached = 6; // processes
+const maxLanes = 8; // beyond this, only the leading processes are drawn, so that the race is in sight in half a screen
 const around = 1e5; // µs
 
-export async function compareView(r, options) {
+export async function compareView(r, options, server) {
+  const {above, stage, summary, details, rerunCommand, update} = await comparison(r, options, server);
+  return {update, element: [above, summary ? h('.bench', h('.stage', stage), h('aside', summary(), details, rerunCommand)) : stage]};
+}
+
+// comparison returns the parts of the view. If the runs do not differ, it has no panels.
+export async function comparison(r, options, {scratch}) {
   const {signal} = options, windows = [{w: r.w, delay: r.delay.slice(0, -1)}, windowOf(r)];
   const outline = await ask('outline', windows[1], options), before = await ask('outline', windows[0], options);
-  const diff = await ask('diff', windows[1], options), [delayed, duration] = r.delay.at(-1).split('='), by = duration.replace(/(?<=\d)(?=\D*s$)/, ' ');
+  const diff = await ask('diff', windows[1], options), [delayed, duration] = r.delay.at(-1).split(/[=,]/), by = duration.replace(/(?<=\d)(?=\D*s$)/, ' ');
   const back = button('Back to what happened', address({...windows[0], ...searchOf(r), e: delayed}));
   if (!diff.first_difference) {
-    return {update() {}, element: [banners(outline, r), notice('empty', 'Nothing differs', 'The two runs are the same, event for event. Try a longer delay, or another message.', back)]};
+    return {update() {}, above: banners(outline, r), stage: notice('empty', 'Nothing differs', 'The two runs are the same, event for event. Try a longer delay, or another message.', back)};
   }
 
   const said = side => [...diff.output[side], ...diff.replies[side], ...diff.replies.changed.map(answer => answer[side === 'gone' ? 'was' : 'is'])].map(toEvent);
@@ -44,6 +52,8 @@ export async function compareView(r, options) {
   const late = runs[0].find(e => e.id === delayed);
   const lateIds = [delayed, late && runs[1].find(e => late.sent_at ? e.sent_at === late.sent_at : e.kind === 'deliver' && e.process === late.process && e.body === late.body)?.id];
   const addressOf = (i, e) => address({...windows[i], ...searchOf(r), e: e?.id});
+  const leads = leadsOf(all), names = new Set(all.map(e => e.process));
+  const drawn = leads && names.size > maxLanes ? names.intersection(new Set([...leads, parting.process, late?.process, late?.peer])) : names, omitted = names.size - drawn.size;
   const diagrams = runs.map(() => new Diagram(viewport, signal, {least: 16}));
   const panes = runs.map((events, i) => {
     const [diagram, other] = [diagrams[i], diagrams[1 - i]];
@@ -51,9 +61,9 @@ export async function compareView(r, options) {
       other.top = Math.min(diagram.top, other.overflow ?? 0);
       other.repaint();
     });
-    diagram.set({events, leads: leadsOf(all), rows: lanesOf(all, outline), parting: partsAt, delayed: lateIds[i]});
+    diagram.set({events, leads, rows: lanesOf(all.filter(e => drawn.has(e.process)), outline), parting: partsAt, delayed: lateIds[i], underlay: d => paintGaps(d, before.missing)});
     diagram.addEventListener('choose', ({detail: {event}}) => { if (event) location.hash = addressOf(i, event); });
-    const title = i ? `The rerun, with ${late?.title ?? 'the message'} ${by} later` : before.derived ? 'The rerun before' : 'What happened';
+    const title = i ? `The rerun, with ${late?.title ?? 'the message'} ${by} later${r.delay.at(-1).includes(',') ? ', among other delays' : ''}` : before.derived ? 'The rerun before' : 'What happened';
     return h(`.run.${i || before.derived ? 'rerun' : 'real'}`, h('.toolbar', h('h1', title), h('span.grow'), button('Open', addressOf(i), 'small')), diagram.element);
   });
 
@@ -75,25 +85,29 @@ export async function compareView(r, options) {
     : r.q ? 'The rerun went differently' : `${count(differences, 'difference')} in what was printed and answered`);
   return {
     update: zoom.update,
-    element: [banners(outline, r), story && caveats(story), h('.bench',
-      h('.stage',
-        h('.runs', panes),
-        h('.caption', h('.legend', h('span.key.parting', `the runs part at ${timeOfDay(partsAt, 3)}, in ${parting.process}`)), zoom.element)),
-      h('aside',
-        h('section.verdict', untrusted(diff.untrusted_from), verdict(r.q ? runs : only, heading, {...windows[1], q: r.q}, signal),
-          ended && h('p', `The rerun ends early, where ${ended}.`),
-          byModel.length > 0 && h('p', `${count(byModel.length, 'difference')} may be no effect of the delay, since a rerun with no change has the same.`),
-          diff.uncontrolled && h('p', `Any difference may be no effect of the delay, since a rerun with no change could not be made: ${diff.uncontrolled}.`),
-          some(diff.uncompared ?? [], 3, what => h('p', h('b', 'Not compared: '), `${what}.`)), h('p.soft',
-          r.q && `That is for ${r.q} alone. `,
-          late && `${late.title} ${direction(late)} was held back from ${late.process} for ${by}. `,
-          `The change spread to ${count(diff.spread.length, 'process', 'processes')}, and was followed until ${timeOfDay(outline.to, 0)}.`)),
-        h('section', h('h3', before.derived ? 'Only in the rerun before' : 'Only in what happened'), gone.length ? changes(absent, 0) : nothing(),
-          putOff.length > 0 && [h('p.complaint.too-soon', `${diff.too_soon}.`), changes(putOff, 0)]),
-        h('section', h('h3', 'Only in the rerun'), added.length ? changes(added, 1) : nothing(),
-          others > 0 && h('p.soft', `${count(others, 'other difference')} do not mention it. `, h('a', {href: address({...r, q: null, near: null, t: null})}, 'See them all.'))),
-        doubts(outline.reruns),
-        h('section', h('h3', 'On the command line'), command(`reprise rerun ${before.dir} --delay ${r.delay.at(-1)} -o what-if`))))],
+    above: [banners(outline, r), story && caveats(story)],
+    stage: [h('.runs', panes), h('.caption', h('.legend',
+      h('span.key.parting', `the runs part at ${timeOfDay(partsAt, 3)}, in ${parting.process}`),
+      omitted > 0 && `Open a run to see its ${count(omitted, 'other process', 'other processes')}.`), zoom.element)],
+    distrust: untrusted(diff.untrusted_from),
+    summary: () => h('section.verdict', untrusted(diff.untrusted_from), verdict(r.q ? runs : only, heading, {...windows[1], q: r.q}, signal),
+      ended && h('p', `The rerun ends early, where ${ended}.`),
+      byModel.length > 0 && h('p', `${count(byModel.length, 'difference')} may be no effect of the delay, since a rerun with no change has the same.`),
+      diff.uncontrolled && h('p', `Any difference may be no effect of the delay, since a rerun with no change could not be made: ${diff.uncontrolled}.`),
+      some(diff.uncompared ?? [], 3, what => h('p', h('b', 'Not compared: '), `${what}.`)),
+      h('p.soft',
+        r.q && `That is for ${r.q} alone. `,
+        late && `${late.title} ${direction(late)} was held back from ${late.process} for ${by}. `,
+        `The change spread to ${count(diff.spread.length, 'process', 'processes')}, and was followed until ${timeOfDay(outline.to, 0)}.`)),
+    details: [
+      h('section', h('h3', before.derived ? 'Only in the rerun before' : 'Only in what happened'), gone.length ? changes(absent, 0) : nothing(),
+        putOff.length > 0 && [h('p.complaint.too-soon', `${diff.too_soon}.`), changes(putOff, 0)]),
+      h('section', h('h3', 'Only in the rerun'), added.length ? changes(added, 1) : nothing(),
+        others > 0 && h('p.soft', `${count(others, 'other difference')} do not mention it. `, h('a', {href: address({...r, view: 'compare', q: null, near: null, t: null})}, 'See them all.'))),
+      doubts(outline.reruns),
+    ],
+    rerunCommand: h('section', h('h3', 'On the command line'),
+      command(`reprise rerun ${before.dir} --delay ${r.delay.at(-1).replaceAll(',', ' --delay ')}${scratch && ` --scratch ${scratch}`} -o what-if`)),
   };
 }
 

@@ -4,6 +4,7 @@ import {ask} from '../ask.js';
 import {Viewport, linear} from '../diagram/viewport.js';
 import {fill, h, latest} from '../dom.js';
 import {button, command, failed, load, notice} from '../panels/notice.js';
+import {startPanel} from '../panels/start.js';
 import {address, adjust, current, nameOf, parse} from '../route.js';
 import {count, length, micros, rfc3339, timeOfDay} from '../words.js';
 
@@ -45,7 +46,7 @@ function timesForm(span) {
 export async function recordingView(r, {signal}, shelf) {
   const chart = h('.chart'), troubles = h(''), headline = h('span.soft.grow'), side = h('aside'), selection = h('.selection');
   const buttons = Object.entries(reaches).map(([name, last]) => h('button', {value: last, onclick: () => adjust({last})}, name));
-  const freshPoll = latest(signal), freshPull = latest(signal);
+  const freshPoll = latest(signal), freshPull = latest(signal), start = startPanel(r, signal);
   let seconds, recording, viewport, picked, dragging;
 
   // An error is shown in place of the spans, which would be stale, and the polling goes on.
@@ -53,6 +54,7 @@ export async function recordingView(r, {signal}, shelf) {
     try {
       recording = await ask('recording', {seconds}, options);
       recording.spans = recording.spans.map(timed);
+      start.showAlerts(recording.alerts);
       if (!dragging) draw();
     } catch (error) {
       if (options.signal.aborted) return;
@@ -129,7 +131,7 @@ export async function recordingView(r, {signal}, shelf) {
   }
 
   return {
-    element: h('.bench', h('.stage', h('.toolbar', h('h1', 'Live recording'), headline, h('.segments', buttons)), h('.recording', chart, troubles)), side),
+    element: h('.bench', h('.stage', h('.toolbar', h('h1', 'Live recording'), headline, h('.segments', buttons)), start.element, h('.recording', chart, troubles)), side),
     update() {
       const {last, t} = current(), [from, to] = (t ?? '').split('-').map(Number), wanted = Number(last) || reaches['30 min'];
       picked = to > from ? {from, to} : null;

@@ -6,6 +6,7 @@ import . "example.com/programs/program"
 func main() {
 	Main(map[string]Func{
 		"bbolt":     boltStore,
+		"roster":    roster,
 		"ledger":    ledger,
 		"postgres":  postgresClient,
 		"lastwrite": lastWrite,

@@ -10,6 +10,7 @@ import (
 	"io"
 	"iter"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"reflect"
 	"runtime"
@@ -184,12 +185,12 @@ func computingServer(ctx context.Context) {
 	}))
 }
 
-// racingServer has a data race in its twentieth request. That ends only once a goroutine has seen another run at the
+// racingServer has a data race in every twentieth request. That ends only once a goroutine has seen another run at the
 // very same time, which no replay can repeat.
 func racingServer(ctx context.Context) {
 	serve(ctx, Listen(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		order, laps := priced.Add(1), uint64(0)
-		if order == 20 {
+		if order%20 == 0 {
 			laps = raceUntilSeen()
 		}
 		fmt.Fprint(w, "quote for ", string(Must(io.ReadAll(r.Body))), ": ", price(order)+laps)
@@ -230,10 +231,18 @@ func quotingClient(ctx context.Context) {
 	})
 }
 
-// computesAlone has no other goroutine that could wait for the thread.
-func computesAlone(context.Context) {
-	runtime.Gosched() // the runtime's own goroutines have their first turns
-	for order := range int64(20) {
-		runtime.KeepAlive(price(order))
-	}
+// servedRace calls its own handlers, which have a data race as they compute.
+func servedRace(ctx context.Context) {
+	l := Must(net.Listen("tcp", "127.0.0.1:0"))
+	go serve(context.WithoutCancel(ctx), l, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		for step := range 2000 {
+			unguarded = unguarded*31 + priceStep(0, step)
+		}
+		fmt.Fprint(w, unguarded)
+	}))
+	Together(3, func(int) {
+		for ctx.Err() == nil {
+			body(http.Get("http://" + l.Addr().String()))
+		}
+	})
 }

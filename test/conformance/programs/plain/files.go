@@ -188,19 +188,6 @@ func replacedMapping(ctx context.Context) {
 	})
 }
 
-// sharedMapping stores through a writable mapping of a file, which no log can follow.
-func sharedMapping(ctx context.Context) {
-	Check(os.WriteFile("shared", make([]byte, 4096), 0o600))
-	f := Must(os.OpenFile("shared", os.O_RDWR, 0))
-	midway(ctx, func() {
-		view := Must(syscall.Mmap(int(f.Fd()), 0, 4096, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED))
-		data := Noise(100)
-		copy(view, data)
-		Assert(bytes.HasPrefix(Must(os.ReadFile("shared")), data), "a store did not reach the file")
-		Check(syscall.Munmap(view))
-	})
-}
-
 // unmodelledCall makes a system call that hardly any service does.
 func unmodelledCall(ctx context.Context) {
 	midway(ctx, askTimeSlice)

@@ -8,13 +8,13 @@ func main() {
 		"searcher":     searcher,
 		"goroutines":   goroutines,
 		"datarace":     dataRace,
+		"servedrace":   servedRace,
 		"select":       selects,
 		"mutexes":      mutexes,
 		"timers":       timers,
 		"contexts":     contexts,
 		"spins":        spins,
 		"computes":     computes,
-		"alone":        computesAlone,
 		"lockosthread": lockOSThread,
 
 		"maps":       mapOrder,
@@ -46,6 +46,8 @@ func main() {
 		"blocking":   blockingCalls,
 		"stdio":      standardStreams,
 		"mmap":       privateMappings,
+		"sharedmap":  sharedMapping,
+		"largemap":   largeMapping,
 		"dupmap":     replacedMapping,
 		"exec":       children,
 		"handoff":    handoff,
@@ -60,7 +62,6 @@ func main() {
 		"reraised": reraises,
 		"printer":  printer,
 
-		"sharedmap":  sharedMapping,
 		"unmodelled": unmodelledCall,
 		"reexec":     executesItself,
 		"closer":     closesDescriptors,
@@ -95,8 +96,9 @@ func main() {
 		"spin":    {Server: spinningServer, Client: http1Client},
 		"signals": {Server: drainingServer, Client: signallingClient},
 
-		"computing": {Server: computingServer, Client: quotingClient},
-		"racing":    {Server: racingServer, Client: quotingClient},
+		"computing":  {Server: computingServer, Client: quotingClient},
+		"hiddenrace": {Server: hiddenRaceServer, Client: twoCallsClient},
+		"racing":     {Server: racingServer, Client: quotingClient},
 
 		"pprof":      {Server: profiledServer, Client: profilesClient},
 		"cpuprofile": {Server: profiledServer, Client: cpuProfileClient},

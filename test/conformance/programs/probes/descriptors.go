@@ -78,7 +78,7 @@ func threadCalls() []string { return Must(filepath.Glob("/proc/self/task/*/sysca
 
 func sleepsInPoll(path string) bool {
 	call, _ := os.ReadFile(path) // the thread may have ended
-	return strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_PPOLL, " "))
+	return strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_EPOLL_PWAIT2, " "))
 }
 
 // shimsEpoll is 0 in a stock build.

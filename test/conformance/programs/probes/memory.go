@@ -158,7 +158,13 @@ func lockAndMap() (fd int, price []byte) {
 	Check(os.WriteFile("table", []byte("100"), 0o600))
 	fd = Must(unix.Open("table", unix.O_RDWR|unix.O_CLOEXEC, 0))
 	Check(unix.Flock(fd, unix.LOCK_EX))
-	return fd, Must(unix.Mmap(fd, 0, 3, unix.PROT_READ, unix.MAP_SHARED))
+	return fd, touched(Must(unix.Mmap(fd, 0, 3, unix.PROT_READ, unix.MAP_SHARED)))
+}
+
+// touched reads a mapping, so that a later change that goes unnoticed makes the replay diverge.
+func touched(mapping []byte) []byte {
+	kept = append(kept, mapping[0])
+	return mapping
 }
 
 func mappedFile() {
@@ -249,7 +255,7 @@ func mappedShrunk() {
 func mappedPrivate() {
 	Check(os.WriteFile("table", []byte("100"), 0o600))
 	fd := Must(unix.Open("table", unix.O_RDONLY, 0))
-	private := Must(unix.Mmap(fd, 0, 3, unix.PROT_READ, unix.MAP_PRIVATE))
+	private := touched(Must(unix.Mmap(fd, 0, 3, unix.PROT_READ, unix.MAP_PRIVATE)))
 	Check(unix.Close(fd))
 	pause()
 	Must(unix.Pwrite(Must(unix.Open("table", unix.O_WRONLY, 0)), []byte("25"), 0))
@@ -264,7 +270,7 @@ func mappedUnmappable() {
 func mappedReverted() {
 	Check(os.WriteFile("table", []byte("100"), 0o600))
 	fd := Must(unix.Open("table", unix.O_RDONLY, 0))
-	private := Must(unix.Mmap(fd, 0, 3, unix.PROT_READ, unix.MAP_PRIVATE))
+	private := touched(Must(unix.Mmap(fd, 0, 3, unix.PROT_READ, unix.MAP_PRIVATE)))
 	Check(unix.Close(fd))
 	Check(unix.Mprotect(private, readWrite))
 	private[0] = '9'
@@ -341,7 +347,7 @@ func storeAgain(path string, inMemory bool) {
 		Must(unix.Open(path, unix.O_RDWR, 0))
 	}
 	Check(unix.Flock(fd, unix.LOCK_SH))
-	price := Must(unix.Mmap(fd, 0, 3, unix.PROT_READ, unix.MAP_SHARED))
+	price := touched(Must(unix.Mmap(fd, 0, 3, unix.PROT_READ, unix.MAP_SHARED)))
 	awaitTick(path)
 	Check(orders.Close())
 	Check(child.Wait())

@@ -16,7 +16,7 @@ import (
 	. "example.com/programs/program"
 )
 
-// MappedInMemory keeps a collection from closing the file, which would end its copy.
+// MappedInMemory keeps a collection from closing the file.
 var MappedInMemory *os.File
 
 // mapInMemory locks and maps a new file on tmpfs.
@@ -26,7 +26,7 @@ func mapInMemory(mode int) (f *os.File, price []byte) {
 	f = Must(os.OpenFile(path, mode, 0))
 	MappedInMemory = f
 	Check(unix.Flock(int(f.Fd()), unix.LOCK_EX))
-	return f, Must(unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ, unix.MAP_SHARED))
+	return f, touched(Must(unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ, unix.MAP_SHARED)))
 }
 
 // storeUnseen has another process read a page of tmpfs and then store to it, which sets no time.
@@ -146,7 +146,7 @@ func mappedAlone(twice bool) {
 	f, price := mapInMemory(os.O_RDWR)
 	defer os.Remove(f.Name())
 	if twice {
-		defer Must(os.Open(f.Name())).Close()
+		Must(unix.Open(f.Name(), unix.O_RDONLY|unix.O_CLOEXEC, 0))
 	}
 	Check(unix.Munmap(price))
 	price = Must(unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ, unix.MAP_SHARED))
@@ -156,7 +156,7 @@ func mappedAlone(twice bool) {
 	say(string(price))
 }
 
-// mappedCopied has another process read the file, and shows whether a lease followed: that would clear the descriptor's owner.
+// mappedCopied has another process read the file, and shows whether a lease has cleared the descriptor's owner.
 func mappedCopied() {
 	f, price := mapInMemory(os.O_RDWR)
 	defer os.Remove(f.Name())

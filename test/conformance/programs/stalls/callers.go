@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	. "example.com/programs/program"
@@ -27,9 +28,17 @@ func callInTurn(handler func(), more func() bool) {
 }
 
 // twoCallers each wait for the other's handler, until the process has more than one core.
+// The handlers synchronise too often to be offloaded.
 func twoCallers() {
+	var steps atomic.Int64
+	handler := func() {
+		for range 100_000 {
+			compute(50)
+			steps.Add(1)
+		}
+	}
 	Together(2, func(int) {
-		callInTurn(func() { compute(5_000_000) }, func() bool { return runtime.GOMAXPROCS(0) == 1 })
+		callInTurn(handler, func() bool { return runtime.GOMAXPROCS(0) == 1 })
 	})
 }
 
@@ -53,4 +62,20 @@ func backgroundWork() {
 	began := time.Now()
 	callInTurn(func() { time.Sleep(5 * time.Millisecond) }, func() bool { return time.Since(began) < 3*time.Second })
 	fmt.Println("done")
+}
+
+// longRunQueue always has 64 goroutines that want a thread, beside a few requests. It never ends.
+func longRunQueue() {
+	for range 64 {
+		turn := make(chan int)
+		for range 2 {
+			go func() {
+				for n := range turn {
+					turn <- n + 1
+				}
+			}()
+		}
+		go func() { turn <- 0 }()
+	}
+	callInTurn(func() { time.Sleep(20 * time.Millisecond) }, func() bool { return true })
 }

@@ -57,6 +57,7 @@ var programs = map[string]func(){
 	"callers":      twoCallers,
 	"background":   backgroundWork,
 	"pool":         fixedPool,
+	"runqueue":     longRunQueue,
 	"parent":       largeParent,
 	"spreadparent": largeParentOnAllCores,
 	"busyparent":   manyParentsOnAllCores,

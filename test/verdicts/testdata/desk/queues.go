@@ -42,6 +42,10 @@ func init() {
 		check(bus().PublishMsg(&nats.Msg{Subject: "queued", Header: nats.Header{"A": {"b"}}, Data: []byte(name(request))}))
 		check(cache().LPush(background, "listed", name(request)).Err())
 	}
+	ways["twin"] = func(request, _ string) { // an unrecorded client pushes the same record
+		check(cache().IncrBy(background, "unfinished", 2).Err())
+		check(cache().LPush(background, "listed", "twin").Err())
+	}
 	ways["consumed"] = func(string, string) {
 		for ; ; time.Sleep(20 * time.Millisecond) {
 			if n, err := cache().Get(background, "unfinished").Int(); err == redis.Nil || must(n, err) == 0 {

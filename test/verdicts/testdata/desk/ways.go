@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -133,6 +134,33 @@ func (l *list) work() {
 	}
 }
 
+// drained is a list whose every third job starts a goroutine that does all three, and ends.
+var drained struct {
+	sync.Mutex
+	requests []string
+	seen     sync.Map
+}
+
+func viaDrainer(request, _ string) {
+	if _, again := drained.seen.Swap(request, true); again {
+		return
+	}
+	drained.Lock()
+	defer drained.Unlock()
+	if drained.requests = append(drained.requests, request); len(drained.requests) < 3 {
+		return
+	}
+	requests := drained.requests
+	drained.requests = nil
+	unfinished.Add(1)
+	go func() {
+		defer unfinished.Add(-1)
+		for _, request := range requests {
+			ask(nameAs("HIDDEN", request) + "&about=" + strings.TrimSuffix(request, "."))
+		}
+	}()
+}
+
 var startTicking = sync.OnceFunc(func() { go workAndTick() })
 
 func init() {
@@ -145,6 +173,7 @@ func init() {
 	go batch()
 
 	ways["pool"] = viaPool
+	ways["drainer"] = viaDrainer
 	ways["list"] = listed.add
 	ways["dispatcher"] = func(request, _ string) { submit(dispatched, request) }
 	ways["batch"] = func(request, _ string) { submit(batched, request) }

@@ -12,6 +12,7 @@ import (
 	"io"
 	"log"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"strconv"
@@ -36,12 +37,18 @@ var build string
 
 func main() {
 	if build == "broken" {
-		log.Fatal("this build is broken")
+		log.Fatalln("this build is broken, and finds", must(net.LookupHost("db.invalid")))
 	}
 	if build == "fixed" {
 		fmt.Println("this instance is", rand.Uint64())
 	}
 	map[string]func(){"desk": desk, "till": till, "ledger": ledger, "clerk": clerk}[os.Args[1]]()
+	if address := os.Getenv("NATS"); address != "" {
+		joinQueue(address)
+	}
+	if address := os.Getenv("SECURE"); address != "" {
+		serveTLS(address)
+	}
 	log.Fatal(http.ListenAndServe(os.Args[2], nil))
 }
 
@@ -207,6 +214,13 @@ func ledger() {
 		if seats.add(r.FormValue("seat"), 1) > 1 {
 			return "lost"
 		}
+		fmt.Println(r.FormValue("who"), "has", r.FormValue("seat"))
 		return "won"
+	})
+	handle("/release", func(*http.Request) string {
+		seats.Lock()
+		defer seats.Unlock()
+		clear(seats.n)
+		return "released"
 	})
 }

@@ -19,7 +19,13 @@ func init() {
 		time.AfterFunc(payment, func() { prices.Store(seat, "old") })
 		return "queued"
 	})
-	handle("/verify", func(r *http.Request) string {
+	handle("/linger", func(r *http.Request) string {
+		prices.Store(r.FormValue("seat"), "old")
+		fmt.Println("lingering over", r.FormValue("seat"))
+		time.Sleep(payment)
+		return "set"
+	})
+	handle("/tally", func(r *http.Request) string {
 		if price, _ := prices.Load(r.FormValue("seat")); price == "old" {
 			fmt.Println("STALE PRICE of", r.FormValue("seat"))
 		}

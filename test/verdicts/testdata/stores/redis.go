@@ -10,14 +10,19 @@ var take = redis.NewScript(`if ARGV[1] == "look" then return redis.call("exists"
 
 func redisRaces(address string) {
 	cache := redis.NewClient(&redis.Options{Addr: address, DB: 3, Password: "secret", PoolSize: 40, ReadTimeout: time.Minute})
-	race("/count", func(key string, _ bool) bool {
+	count := func(key string, _ bool) bool {
 		if must(cache.Exists(ctx, key).Result()) > 0 {
 			return false
 		}
 		time.Sleep(pause)
 		return must(cache.Incr(ctx, key).Result()) > 1
-	})
+	}
+	race("/count", count)
+	// It also goes wrong if an older key has expired.
+	check(cache.Set(ctx, "guard", "up", time.Hour).Err())
+	race("/guarded", func(key string, first bool) bool { return cache.Get(ctx, "guard").Err() != nil || count(key, first) })
 	race("/script", func(key string, _ bool) bool {
+		must(cache.Incr(ctx, "visits").Result()) // older than any window, and it does not matter whether it expires
 		must(cache.Exists(ctx, key).Result())
 		if must(take.Run(ctx, cache, []string{key}, "look").Int()) > 0 {
 			return false

@@ -48,17 +48,7 @@ func unseen() {
 			staged("Shutdown: "+kind+path, func(time.Duration) bool { return closesHTTP(kind, path, 0) })
 			staged("IdleTimeout: "+kind+path, func(d time.Duration) bool { return closesHTTP(kind, path, d) })
 		}
-		cancelsHTTP(kind)
 		losesUpload(kind)
-	}
-}
-
-// early panics if a server's tap has run for a call whose request is still held.
-func early() {
-	s := newGRPCScene()
-	s.invoke(context.Background(), "Unary")
-	if await("the request is held", gate.holding); s.call.Load() != nil {
-		log.Panic("a tap ran before its request came")
 	}
 }
 
@@ -250,23 +240,6 @@ func protocolsOf(kind string) (protocols http.Protocols) {
 	protocols.SetHTTP1(kind == "h1")
 	protocols.SetUnencryptedHTTP2(kind == "h2c")
 	return protocols
-}
-
-// cancelsHTTP has a caller give up while its request is held.
-func cancelsHTTP(kind string) {
-	protocols := protocolsOf(kind)
-	server := &http.Server{Protocols: &protocols, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })}
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	go server.Serve(listener)
-	defer server.Close()
-	ctx, cancel := context.WithCancel(context.Background())
-	request := must(http.NewRequestWithContext(ctx, "GET", "http://"+listener.Addr().String()+"/gated", nil))
-	go (&http.Transport{Protocols: &protocols}).RoundTrip(request)
-	await("the request is held", gate.holding)
-	gate.guessed("PromptCancel")
-	cancel()
-	gate.letGo()
-	await("the cancellation is owned up to", func() bool { return gate.guessed("PromptCancel") })
 }
 
 // A trickle is a body that never ends.

@@ -24,9 +24,11 @@ func RepriseHandler(s *rpc.Stream, h Handler) Handler {
 		})
 	case s.Repeat():
 		return HandlerFunc(func(w ResponseWriter, r *Request) { repriseServeTwice(s, h, w, r) })
-	case s.WasHeld():
+	case s.CallerGaveUp():
 		return HandlerFunc(func(w ResponseWriter, r *Request) {
-			defer rpc.GuessPromptCancel(r.Context())()
+			ctx, cancel := s.LateContext(r.Context())
+			defer cancel()
+			r.ctx = ctx
 			h.ServeHTTP(w, r)
 		})
 	}

@@ -1,0 +1,128 @@
+{{- /* The certificate by which the API server and the agents know the controller. It lasts from one upgrade to the next. */}}
+{{- $tls := (lookup "v1" "Secret" .Release.Namespace "reprise-controller-tls").data }}
+{{- if not $tls }}
+{{- $name := printf "reprise-controller.%s.svc" .Release.Namespace }}
+{{- $authority := genCA "reprise-controller" 3650 }}
+{{- $own := genSignedCert "reprise" nil (list $name) 3650 $authority }}
+{{- $tls = dict "ca.crt" (b64enc $authority.Cert) "tls.crt" (b64enc $own.Cert) "tls.key" (b64enc $own.Key) }}
+{{- end -}}
+apiVersion: v1
+kind: Secret
+metadata: {name: reprise-controller-tls, namespace: {{ .Release.Namespace }}}
+type: kubernetes.io/tls
+data: {{ toJson $tls }}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata: {name: reprise-controller, namespace: {{ .Release.Namespace }}}
+data: {ca.crt: {{ index $tls "ca.crt" | b64dec | quote }}}
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: MutatingWebhookConfiguration
+metadata: {name: reprise}
+webhooks:
+  # The API server tries a webhook once, and may pick a controller whose node has just died. So it is listed three times.
+  {{- range until 3 }}
+  - name: try-{{ add1 . }}.record.reprise.dev
+    failurePolicy: Ignore # with no controller, a pod starts all the same, and is reported as not recorded
+    timeoutSeconds: 3
+    sideEffects: NoneOnDryRun
+    admissionReviewVersions: [v1]
+    objectSelector: {matchExpressions: [{key: reprise.dev/record, operator: Exists}]}
+    rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}]
+    clientConfig:
+      service: {name: reprise-controller, namespace: {{ $.Release.Namespace }}, path: /admit}
+      caBundle: {{ index $tls "ca.crt" }}
+    {{- if . }}
+    matchConditions: [{name: not-yet-recorded, expression: "!object.spec.?volumes.orValue([]).exists(v, v.name == 'reprise-host')"}]
+    {{- end }}
+  {{- end }}
+---
+apiVersion: v1
+kind: Service
+metadata: {name: reprise-controller, namespace: {{ .Release.Namespace }}}
+spec:
+  selector: {app: reprise-controller}
+  ports: [{name: https, port: 443, targetPort: https}]
+---
+apiVersion: v1
+kind: ServiceAccount
+metadata: {name: reprise-controller, namespace: {{ .Release.Namespace }}}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata: {name: reprise-controller}
+rules:
+  - {apiGroups: [""], resources: [nodes, pods, services], verbs: [get, list, watch]}
+  - {apiGroups: [discovery.k8s.io], resources: [endpointslices], verbs: [list, watch]}
+  - {apiGroups: [""], resources: [persistentvolumeclaims], verbs: [get, create]}
+  - {apiGroups: [""], resources: [persistentvolumes], verbs: [get, list, create, delete]} # policy.yaml narrows this
+  - {apiGroups: [authentication.k8s.io], resources: [tokenreviews], verbs: [create]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata: {name: reprise-controller}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: reprise-controller}
+subjects: [{kind: ServiceAccount, name: reprise-controller, namespace: {{ .Release.Namespace }}}]
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata: {name: reprise-controller, namespace: {{ .Release.Namespace }}}
+rules:
+  - {apiGroups: [""], resources: [configmaps], verbs: [create]}
+  - {apiGroups: [""], resources: [configmaps], resourceNames: [reprise-nodes], verbs: [get, patch]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata: {name: reprise-controller, namespace: {{ .Release.Namespace }}}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: reprise-controller}
+subjects: [{kind: ServiceAccount, name: reprise-controller, namespace: {{ .Release.Namespace }}}]
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: reprise-controller, namespace: {{ .Release.Namespace }}}
+spec:
+  maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector: {matchLabels: {app: reprise-controller}}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata: {name: reprise-controller, namespace: {{ .Release.Namespace }}}
+spec:
+  replicas: 2
+  selector: {matchLabels: {app: reprise-controller}}
+  template:
+    metadata:
+      labels: {app: reprise-controller}
+      annotations: { {{- include "reprise.restart" . }}, reprise.dev/tls: {{ index $tls "tls.crt" | sha256sum | quote }}}
+    spec:
+      {{- include "reprise.pod" . | nindent 6 }}
+      nodeSelector: {{ include "reprise.platform" . }}
+      serviceAccountName: reprise-controller
+      securityContext: {{ include "reprise.unprivileged" . }}
+      topologySpreadConstraints:
+        - topologyKey: kubernetes.io/hostname
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          nodeTaintsPolicy: Honor
+          labelSelector: {matchLabels: {app: reprise-controller}}
+          matchLabelKeys: [pod-template-hash]
+      containers:
+        - name: controller
+          {{- include "reprise.container" . | nindent 10 }}
+          args: [
+            kube, controller, --json, --namespace={{ .Release.Namespace }}, --cluster={{ .Values.cluster }},
+            --tls=/etc/reprise/tls, --allow-root={{ .Values.allowRoot }}, {{ include "reprise.generations" . }},
+          ]
+          securityContext: { {{- include "reprise.confined" . -}} }
+          ports: [{name: https, containerPort: 7404}]
+          livenessProbe: {httpGet: {scheme: HTTPS, path: /healthz, port: https}, failureThreshold: 6}
+          readinessProbe: {httpGet: {scheme: HTTPS, path: /healthz, port: https}, periodSeconds: 2}
+          resources: {{ toJson .Values.controller.resources }}
+          volumeMounts:
+            {{- include "reprise.mounts" . | nindent 12 }}
+            - {name: tls, mountPath: /etc/reprise/tls, readOnly: true}
+      volumes:
+        {{- include "reprise.volumes" "controller" | nindent 8 }}
+        - {name: tls, secret: {secretName: reprise-controller-tls}}

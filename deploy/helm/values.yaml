@@ -1,0 +1,52 @@
+# docs/kubernetes.md explains these.
+
+image:
+  repository: reprise
+  tag: "" # by default, the chart's version
+  pullSecrets: []
+
+# This cluster's name in the fleet. It cannot be changed later.
+cluster: main
+
+# Any settings of docs/config.md, such as keep_for or revoked. For a fleet of several clusters, give `clusters` too.
+config: {}
+
+# The generations of certificates. To rotate them, raise `trusted` in one upgrade, and `used` in the next.
+keys:
+  trusted: 1
+  used: 1
+
+# This records containers that may run as root. It is off because such a container could crash the recorded pods of
+# other namespaces on its node. Turn it on where every namespace is trusted. See journal/kubernetes.md.
+allowRoot: false
+
+recorder:
+  storage: 5Ti # for 800 processes and 72 hours; see "Sizing" in docs/runbook.md
+  storageClassName: ""
+  resources: {requests: {cpu: "1", memory: 1Gi}}
+  nodeSelector: {}
+  tolerations: []
+
+agent:
+  # It has no limits: pods' rings and checkpoints are charged to its memory, and a search of its cache takes idle cores.
+  resources: {requests: {cpu: 500m, memory: 256Mi}}
+  dataDir: /var/lib/reprise-agent # on each node, for spool_size and cache_size: 12 GiB by default
+  kubeletDir: /var/lib/kubelet
+  priorityClassName: system-node-critical
+
+controller:
+  resources: {requests: {cpu: 100m, memory: 128Mi}}
+
+monitor:
+  resources: {requests: {cpu: 100m, memory: 256Mi}}
+
+# The Secret with the archive's credentials, as AWS_ACCESS_KEY_ID and the like.
+archiveSecret: ""
+
+# With `from` and `to`, `helm template --show-only templates/replay.yaml` gives a Job that replays that window.
+replay:
+  from: ""
+  to: ""
+  parts: 1
+  partial: false # as for pull
+  resources: {requests: {cpu: "8", memory: 32Gi}} # for an epoch of 2,400 processes

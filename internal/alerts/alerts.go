@@ -1,0 +1,169 @@
+// Package alerts pins the time around each alert that Alertmanager sends. The pins are the only record of the alerts.
+package alerts
+
+import (
+	"cmp"
+	"context"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"regexp"
+	"slices"
+	"sync"
+	"time"
+
+	"reprise.dev/reprise/internal/connlimit"
+	"reprise.dev/reprise/internal/store/catalog"
+)
+
+const (
+	// Before and After are how much is pinned on each side of an alert's start. A cause comes before its alert.
+	Before, After = 15 * time.Minute, 5 * time.Minute
+	// Alerts of one name that start closer together than this share a pin.
+	sameIncident = 2 * time.Minute
+)
+
+// An Alert is an Alertmanager alert whose time has been pinned.
+type Alert struct {
+	Name string    `json:"name"`
+	At   time.Time `json:"at"`
+}
+
+var (
+	pinName    = regexp.MustCompile(`^alert/([\w.:-]+)/(\S+)$`)
+	notInNames = regexp.MustCompile(`[^\w.:-]+`)
+)
+
+func (a Alert) pinName() string { return "alert/" + a.Name + "/" + a.At.Format(time.RFC3339) }
+
+// Of returns the alerts that some pins are for, the latest first.
+func Of(pins []catalog.Pin) []Alert {
+	all := []Alert{}
+	for _, p := range pins {
+		if parts := pinName.FindStringSubmatch(p.Name); parts != nil {
+			if at, err := time.Parse(time.RFC3339, parts[2]); err == nil {
+				all = append(all, Alert{parts[1], at})
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b Alert) int { return b.At.Compare(a.At) })
+	return all
+}
+
+// Pins is the part of a catalog.Catalog that a Receiver uses.
+type Pins interface {
+	Pins(context.Context) ([]catalog.Pin, error)
+	Pin(ctx context.Context, name string, from, to int64) error
+	Unpin(ctx context.Context, name string) error
+}
+
+// A Receiver is an Alertmanager webhook.
+type Receiver struct {
+	Pins      Pins
+	Token     string        // that the sender must bear
+	Retention time.Duration // how long the recorders keep what is not pinned
+	KeepFor   time.Duration // how long an alert's pin stays
+	Log       *slog.Logger
+
+	mu sync.Mutex // Pins is for one goroutine
+}
+
+// Serve takes alerts, and removes their pins in time, until ctx ends.
+func (r *Receiver) Serve(ctx context.Context, listener net.Listener) error {
+	const maxConnections = 64
+	mux := http.NewServeMux()
+	mux.Handle("POST /alerts", r)
+	server := &http.Server{Handler: mux, ReadTimeout: 30 * time.Second, BaseContext: func(net.Listener) context.Context { return ctx }}
+	ended := make(chan error, 1)
+	go func() { ended <- server.Serve(connlimit.New(listener, maxConnections)) }()
+	for tick := time.Tick(time.Hour); ; {
+		if err := r.Expire(ctx); err != nil && ctx.Err() == nil {
+			r.Log.Warn("cannot remove the pins of old alerts; trying again in an hour", "error", err)
+		}
+		select {
+		case <-tick:
+		case err := <-ended:
+			return err
+		case <-ctx.Done():
+			return server.Close()
+		}
+	}
+}
+
+// A notification is what Alertmanager posts.
+type notification struct {
+	Alerts []struct {
+		Labels   struct{ Alertname string }
+		StartsAt time.Time
+	}
+}
+
+// ServeHTTP answers with a failure unless every alert is pinned, so that Alertmanager sends them again.
+func (r *Receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	const maxBody = 16 << 20
+	if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+r.Token)) != 1 {
+		http.Error(w, "The bearer token is missing or wrong.", http.StatusUnauthorized)
+		return
+	}
+	var n notification
+	if err := json.NewDecoder(http.MaxBytesReader(w, request.Body, maxBody)).Decode(&n); err != nil || len(n.Alerts) == 0 {
+		http.Error(w, "This is not a notification from Alertmanager.", http.StatusBadRequest)
+		return
+	}
+	var alerts []Alert
+	for _, a := range n.Alerts {
+		if a.StartsAt.IsZero() || time.Until(a.StartsAt) > After {
+			http.Error(w, "An alert's startsAt is missing, or in the future.", http.StatusBadRequest)
+			return
+		}
+		name := fmt.Sprintf("%.100s", notInNames.ReplaceAllString(a.Labels.Alertname, "-"))
+		alerts = append(alerts, Alert{cmp.Or(name, "unnamed"), a.StartsAt.UTC().Truncate(time.Second)})
+	}
+	if err := r.pin(request.Context(), alerts); err != nil {
+		r.Log.Warn("cannot pin an alert", "error", err)
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+func (r *Receiver) pin(ctx context.Context, alerts []Alert) (failures error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	pins, _ := r.Pins.Pins(ctx) // the clusters that answer must take the pin all the same, and Pin reports the others
+	tried := map[string]bool{}
+	for _, a := range alerts {
+		kept := time.Now().Add(-min(r.Retention, r.KeepFor) * 9 / 10).UnixMicro()
+		if a.At.UnixMicro() < kept { // a lasting alert is sent again and again
+			continue
+		}
+		i := slices.IndexFunc(pins, func(p catalog.Pin) bool {
+			known := Of([]catalog.Pin{p})
+			return len(known) == 1 && known[0].Name == a.Name && known[0].At.Sub(a.At).Abs() < sameIncident
+		})
+		if i < 0 {
+			i = len(pins)
+			pins = append(pins, catalog.Pin{Name: a.pinName(), From: max(kept, a.At.Add(-Before).UnixMicro()), To: a.At.Add(After).UnixMicro()})
+		}
+		if p := pins[i]; !tried[p.Name] { // one that is listed may be lacking in some cluster
+			tried[p.Name] = true
+			failures = errors.Join(failures, r.Pins.Pin(ctx, p.Name, p.From, p.To))
+		}
+	}
+	return failures
+}
+
+// Expire removes the pins of the alerts that started over KeepFor ago.
+func (r *Receiver) Expire(ctx context.Context) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	pins, err := r.Pins.Pins(ctx)
+	for _, a := range Of(pins) {
+		if time.Since(a.At) > r.KeepFor {
+			err = errors.Join(err, r.Pins.Unpin(ctx, a.pinName()))
+		}
+	}
+	return err
+}

@@ -1,0 +1,85 @@
+package alerts
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/store/catalog"
+)
+
+type fleet struct {
+	pins    map[string]catalog.Pin
+	failure error
+}
+
+func (f *fleet) Pins(context.Context) ([]catalog.Pin, error) {
+	return slices.Collect(maps.Values(f.pins)), nil
+}
+
+func (f *fleet) Pin(_ context.Context, name string, from, to int64) error {
+	if f.failure == nil {
+		f.pins[name] = catalog.Pin{Name: name, From: from, To: to}
+	}
+	return f.failure
+}
+
+func (f *fleet) Unpin(_ context.Context, name string) error {
+	delete(f.pins, name)
+	return nil
+}
+
+func TestAlertsArePinnedOnceAndExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fleet{pins: map[string]catalog.Pin{"by hand": {Name: "by hand"}}}
+		r := &Receiver{Pins: f, Token: "secret", Retention: time.Hour, KeepFor: 24 * time.Hour, Log: slog.New(slog.DiscardHandler)}
+		alert := func(name string, ago time.Duration) string {
+			return fmt.Sprintf(`{"labels": {"alertname": %q}, "startsAt": %q}`, name, time.Now().Add(-ago).Format(time.RFC3339Nano))
+		}
+		post := func(want int, token string, alerts ...string) {
+			t.Helper()
+			request, reply := httptest.NewRequest("POST", "/alerts", strings.NewReader(`{"alerts": [`+strings.Join(alerts, ",")+`]}`)), httptest.NewRecorder()
+			request.Header.Set("Authorization", "Bearer "+token)
+			if r.ServeHTTP(reply, request); reply.Code != want {
+				t.Errorf("%v gets %d, want %d: %s", alerts, reply.Code, want, reply.Body)
+			}
+		}
+		wantPins := func(want ...string) {
+			t.Helper()
+			if got := slices.Sorted(maps.Keys(f.pins)); !slices.Equal(got, want) {
+				t.Errorf("the pins are %q, want %q", got, want)
+			}
+		}
+
+		post(http.StatusUnauthorized, "guess", alert("A", 0))
+		post(http.StatusBadRequest, "secret", "{")
+		post(http.StatusBadRequest, "secret", alert("A", -time.Hour))
+		post(http.StatusOK, "secret", alert("Lasting", 2*time.Hour))
+		f.failure = errors.New("no quorum")
+		post(http.StatusServiceUnavailable, "secret", alert("A", 0))
+		wantPins("by hand")
+
+		f.failure = nil
+		post(http.StatusOK, "secret", alert("Double booking", 0), alert("Double booking", time.Minute), alert("Slow", 10*time.Minute))
+		post(http.StatusOK, "secret", alert("Slow", 9*time.Minute))
+		const latest = "alert/Double-booking/2000-01-01T00:00:00Z"
+		wantPins(latest, "alert/Slow/1999-12-31T23:50:00Z", "by hand")
+		if p := f.pins[latest]; p.From != time.Now().Add(-Before).UnixMicro() || p.To != time.Now().Add(After).UnixMicro() {
+			t.Errorf("the pin is %+v", p)
+		}
+
+		time.Sleep(r.KeepFor - time.Minute)
+		must.Do(t, r.Expire(t.Context()))
+		wantPins(latest, "by hand")
+	})
+}

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/alerts"
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/store/catalog"
+)
+
+func alertsCommand(a *app) *cobra.Command {
+	var (
+		n                  node
+		address, tokenFile string
+		keepFor            time.Duration
+	)
+	cmd := &cobra.Command{
+		Use:   "alerts --listen ADDRESS --token-file FILE",
+		Short: "Pin the time around each alert that Alertmanager sends",
+		Long: `Alerts serves a webhook at http://ADDRESS/alerts. For each alert it pins the 15 minutes before its start
+and the 5 after, with their cached payloads. "reprise ui" lists those alerts. It needs a client's
+certificate, and reads nothing recorded.
+
+Give Alertmanager the same token, as the webhook's http_config.authorization.credentials_file.`,
+		Args: cobra.NoArgs,
+		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
+			if keepFor <= 0 {
+				return misuse("--keep-for must be more than 0")
+			}
+			cfg, err := config.Load(a.config)
+			if err != nil {
+				return err
+			}
+			token, err := os.ReadFile(tokenFile)
+			if err != nil {
+				return err
+			}
+			token = bytes.TrimSpace(token)
+			if len(token) == 0 {
+				return fmt.Errorf("%s is empty; put a long random text in it", tokenFile)
+			}
+			if err := n.listen(); err != nil {
+				return err
+			}
+			defer n.page.Close()
+			listener, err := net.Listen("tcp", address)
+			if err != nil {
+				return err
+			}
+			r := &alerts.Receiver{Pins: c, Token: string(token), Retention: cfg.KeepFor, KeepFor: keepFor, Log: n.log(a)}
+			n.page.Ready()
+			r.Log.Info("ready", "webhook", fmt.Sprintf("http://%v/alerts", listener.Addr()))
+			return r.Serve(cmd.Context(), listener)
+		}),
+	}
+	n.addLogFlags(cmd)
+	cmd.Flags().StringVar(&address, "listen", "", "the `address` to listen at")
+	cmd.Flags().StringVar(&tokenFile, "token-file", "", "the `file` with the bearer token that Alertmanager must send")
+	cmd.Flags().DurationVar(&keepFor, "keep-for", 14*24*time.Hour, "remove an alert's pin after this long")
+	cobra.CheckErr(cmd.MarkFlagRequired("listen"))
+	cobra.CheckErr(cmd.MarkFlagRequired("token-file"))
+	return cmd
+}

@@ -1,0 +1,71 @@
+package links
+
+import (
+	"math"
+	"slices"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/pairing"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// hasPeerDoubts reports whether mayBeLacking can be true. It can in a whole window only if a rerun made that.
+func (t *Table) hasPeerDoubts() bool {
+	peers := t.window.Peers
+	return peers != nil && (!t.pairsAll || t.window.Derived != "" && len(peers.Recorded)+len(peers.Unknown) > 0)
+}
+
+// mayBeLacking reports whether an event's other end may be in a log that was not paired with its own.
+// So it may in any run-up, since each log begins at a checkpoint of its own.
+func (t *Table) mayBeLacking(s *window.Segment, r *abi.Record) bool {
+	const dns = 53
+	w := t.window
+	inRunUp := r.Time < w.From && w.Peers != nil
+	if !t.hasPeerDoubts() && !inRunUp {
+		return false
+	}
+	socket := t.socketOf(s, r)
+	peer := socket.endpoint()
+	switch {
+	case w.Peers.MayBeRecorded(s.Process.Host, socket.listedAs(), socket.clientPort()):
+		return true
+	case t.pairsAll && !inRunUp || format.IsPublic(socket.remote.Addr()):
+		return false
+	case r.Conn == 0: // the summaries cannot follow a datagram through a translator
+		return (r.Kind == abi.Read || r.Kind == abi.Write) && peer.Port != dns && w.PeerName(peer, r.Time) == ""
+	}
+	// A client of HTTP or gRPC names itself in a header, or else its host's summary has the digest of its first request.
+	carriesCalls := r.Flags&abi.Carrier != 0 || r.Op == abi.OpSend || r.Op == abi.OpDeliver
+	return socket.accepted && slices.ContainsFunc(t.unseenClients(), func(during period) bool {
+		return during.holds(r.Time) && !(carriesCalls && during.summarized)
+	})
+}
+
+// A period is a time in which the window lacks some client. It includes both its ends.
+type period struct {
+	from, to   int64
+	summarized bool // the client's connections are listed in its host's summaries
+}
+
+func (p period) holds(time int64) bool { return p.from <= time && time <= p.to }
+
+// listUnseenClients returns when bytes may have come from a recorded client whose connection neither a log nor a summary identifies.
+func (t *Table) listUnseenClients() (all []period) {
+	w := t.window
+	if len(w.Absent) > 0 || w.InPart() && len(w.Peers.Untraced) > 0 {
+		all = append(all, period{math.MinInt64, math.MaxInt64, len(w.Absent) == 0})
+	}
+	for _, g := range w.Missing {
+		summarized := g.Cause == window.NotChosen || g.Cause == window.NotFetched
+		if g.Level != format.LevelMissing || summarized && !w.Peers.Untraced[g.Host] {
+			continue
+		}
+		during := period{g.From.UnixMicro() - pairing.MaxSkew, g.To.UnixMicro() + Reach, summarized}
+		if g.From.UnixMicro() <= w.From { // no gap describes the run-up
+			during.from = math.MinInt64
+		}
+		all = append(all, during)
+	}
+	return slices.Compact(all)
+}

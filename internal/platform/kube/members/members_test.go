@@ -1,0 +1,153 @@
+package members
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/platform/kube/api"
+	"reprise.dev/reprise/internal/platform/kube/api/apitest"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/roster"
+)
+
+// memoryRoster keeps a roster as recorders would.
+type memoryRoster struct {
+	mu     sync.Mutex
+	roster roster.Roster
+	now    int64
+	heard  []string // the hosts whose agents run
+}
+
+func (m *memoryRoster) change(apply func(roster.Roster) roster.Roster) (roster.Roster, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.now += 10
+	m.roster = apply(m.roster)
+	return m.roster, nil
+}
+
+func (m *memoryRoster) AwaitRoster(context.Context) (roster.Roster, error) {
+	return m.change(func(r roster.Roster) roster.Roster { return r })
+}
+
+func (m *memoryRoster) Declare(_ context.Context, host string, _ ...string) (roster.Roster, error) {
+	return m.change(func(r roster.Roster) roster.Roster { return r.Declare(host, nil, m.now) })
+}
+
+func (m *memoryRoster) NamePeer(_ context.Context, name, address string) (roster.Roster, error) {
+	return m.change(func(r roster.Roster) roster.Roster {
+		return r.NamePeer(name, must.Get(format.ParseEndpoint(address)), m.now)
+	})
+}
+
+func (m *memoryRoster) WithdrawPeerName(_ context.Context, name string) (roster.Roster, error) {
+	return m.change(func(r roster.Roster) roster.Roster { return r.WithdrawPeerName(name, m.now) })
+}
+
+func (m *memoryRoster) remove(_ context.Context, host string) error {
+	if slices.Contains(m.heard, host) {
+		return client.ErrRefused
+	}
+	_, err := m.change(func(r roster.Roster) roster.Roster { return r.Dismiss(host, m.now) })
+	return err
+}
+
+func newKeeper(t *testing.T) (*Keeper, *memoryRoster) {
+	m := new(memoryRoster)
+	return &Keeper{API: apitest.New(t).Client, Namespace: "reprise", Roster: m, RemoveHost: m.remove, Log: slog.New(slog.DiscardHandler)}, m
+}
+
+func create[T any](t *testing.T, k *Keeper, path, format string, args ...any) (object T) {
+	must.Do(t, k.API.Create(t.Context(), path, apitest.Parse[any](fmt.Sprintf(format, args...)), &object))
+	return object
+}
+
+func TestANodeIsAwaitedFromItsFirstLabelledPodUntilItIsDeletedAndSilent(t *testing.T) {
+	k, m := newKeeper(t)
+	ctx := t.Context()
+	awaited := func(want ...string) {
+		t.Helper()
+		got := slices.DeleteFunc([]string{"busy", "idle", "machine"}, func(host string) bool { return !m.roster.Awaits(host) })
+		if !slices.Equal(got, want) {
+			t.Fatalf("%q are awaited, want %q", got, want)
+		}
+	}
+	var nodes []api.Node
+	for _, name := range []string{"busy", "idle"} {
+		nodes = append(nodes, create[api.Node](t, k, nodesPath, `{"metadata": {"name": %q, "uid": "1"}, "status": {"conditions": [{"type": "Ready", "status": "True"}]}}`, name))
+	}
+	must.Get(m.Declare(ctx, "machine"))
+	must.Do(t, k.declareNodes(ctx, nodes, []api.Pod{apitest.Parse[api.Pod](`{"spec": {"nodeName": "busy"}}`)}))
+	must.Do(t, k.endNodes(ctx, nodes))
+	awaited("busy", "machine")
+
+	must.Do(t, k.endNodes(ctx, nil)) // as a controller would whose watch is behind
+	awaited("busy", "machine")
+
+	must.Do(t, k.API.Delete(ctx, nodesPath+"/busy"))
+	m.heard = []string{"busy"}
+	if k.endNodes(ctx, nodes[1:]) == nil {
+		t.Error("a refusal was not reported")
+	}
+	awaited("busy", "machine")
+	m.heard = nil
+	must.Do(t, k.endNodes(ctx, nodes[1:]))
+	awaited("machine")
+}
+
+func TestAServiceIsNamedOnlyWhileItLeadsToNoLabelledPod(t *testing.T) {
+	k, m := newKeeper(t)
+	pods := api.InNamespace("shop", "pods")
+	create[api.Pod](t, k, pods, `{"metadata": {"name": "plain", "uid": "plain"}}`)
+	labelled := create[api.Pod](t, k, pods, `{"metadata": {"name": "labelled", "uid": "labelled", "labels": {"reprise.dev/record": "true"}}}`)
+	services := []api.Service{apitest.Parse[api.Service](`{"metadata": {"name": "db", "namespace": "shop"}, "spec": {"clusterIPs": ["10.96.0.5"]}}`)}
+	must.Get(m.NamePeer(t.Context(), "mainframe", "10.0.0.9"))
+	nameOf := func(address string) string {
+		return m.roster.PeerNames.Lookup(must.Get(format.ParseEndpoint(address)), m.now+1)
+	}
+	for _, c := range []struct {
+		backend string
+		watched []api.Pod
+		want    string
+	}{
+		{},
+		{backend: "labelled"}, // the watch of pods is behind
+		{backend: "deleted"},
+		{backend: "plain", want: "service/db.shop"},
+		{want: "service/db.shop"},
+		{backend: "labelled", watched: []api.Pod{labelled}},
+	} {
+		var endpoints []api.EndpointSlice
+		if c.backend != "" {
+			endpoints = append(endpoints, apitest.Parse[api.EndpointSlice](fmt.Sprintf(`{
+				"metadata": {"namespace": "shop", "labels": {"kubernetes.io/service-name": "db"}},
+				"endpoints": [{"targetRef": {"kind": "Pod", "namespace": "shop", "name": %[1]q, "uid": %[1]q}}]}`, c.backend)))
+		}
+		must.Do(t, k.nameServices(t.Context(), services, endpoints, c.watched))
+		if got := nameOf("10.96.0.5:5432"); got != c.want || nameOf("10.0.0.9") != "mainframe" {
+			t.Fatalf("with the backend %q, the names are %+v", c.backend, m.roster.PeerNames)
+		}
+	}
+}
+
+func TestAReusedClusterIPRenamesNoEarlierTraffic(t *testing.T) {
+	k, m := newKeeper(t)
+	namedAt := map[string]int64{}
+	for _, name := range []string{"first", "second"} {
+		service := apitest.Parse[api.Service](fmt.Sprintf(`{"metadata": {"name": %q, "namespace": "shop"}, "spec": {"clusterIPs": ["10.96.0.5"]}}`, name))
+		slice := apitest.Parse[api.EndpointSlice](fmt.Sprintf(`{"metadata": {"namespace": "shop", "labels": {"kubernetes.io/service-name": %q}}, "endpoints": [{}]}`, name))
+		must.Do(t, k.nameServices(t.Context(), []api.Service{service}, []api.EndpointSlice{slice}, nil))
+		namedAt["service/"+name+".shop"] = m.now
+	}
+	for want, at := range namedAt {
+		if got := m.roster.PeerNames.Lookup(must.Get(format.ParseEndpoint("10.96.0.5:80")), at); got != want {
+			t.Errorf("traffic with %s is said to be with %s", want, got)
+		}
+	}
+}

@@ -1,0 +1,144 @@
+// Package node tells an agent what Kubernetes runs on its node: which addresses are there, and which pods are meant to
+// be recorded and are not.
+package node
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"maps"
+	"net/netip"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/host/collect"
+	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/platform/kube/api"
+	"reprise.dev/reprise/internal/store/client"
+)
+
+const (
+	// listWait is how long an agent that starts waits for its node's pods. It then records without knowing them.
+	listWait  = 10 * time.Second
+	tendEvery = 5 * time.Second
+	podsPath  = "/api/v1/pods"
+)
+
+// A Node is an agent's Platform.
+type Node struct {
+	name     string
+	api      *api.Client
+	log      *slog.Logger
+	selector url.Values
+	pods     *api.Mirror[api.Pod]
+	gateways []netip.Addr
+}
+
+// Watch follows a node's pods until ctx ends.
+func Watch(ctx context.Context, c *api.Client, name string, log *slog.Logger) (*Node, error) {
+	gateways, err := gateways()
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{name: name, api: c, log: log, gateways: gateways, selector: url.Values{"fieldSelector": {"spec.nodeName=" + name}}}
+	n.pods = api.Watch[api.Pod](ctx, c, podsPath, n.selector, log)
+	select {
+	case <-n.pods.Listed():
+	case <-time.After(listWait):
+	case <-ctx.Done():
+	}
+	return n, nil
+}
+
+// gateways returns the node's addresses on the pods' network. The kubelet's probes come from there.
+func gateways() (found []netip.Addr, _ error) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil, err
+	}
+	routes, err := proc.NetRoute()
+	for _, r := range routes {
+		ip, _ := netip.AddrFromSlice(binary.NativeEndian.AppendUint32(nil, r.Gateway))
+		if ip.IsGlobalUnicast() {
+			found = append(found, ip)
+		}
+	}
+	return found, err
+}
+
+// Addresses returns the node's own.
+func (n *Node) Addresses() []netip.Addr {
+	all := slices.Clone(n.gateways)
+	for _, p := range n.pods.All() {
+		if !p.Ended() {
+			all = append(all, parseIPs(p.Status.HostIPs)...)
+		}
+	}
+	slices.SortFunc(all, netip.Addr.Compare)
+	return slices.Compact(all)
+}
+
+// Inventory compares the node's pods with the rings in its host folder.
+func (n *Node) Inventory(dir *hostdir.Dir) collect.Inventory {
+	select {
+	case <-n.pods.Listed():
+		return takeInventory(n.pods.All(), dir.RingSightings())
+	default:
+		return collect.Inventory{Missing: []format.MissingProcess{{Cause: "its agent cannot list the node's pods, so some may not be recorded"}}}
+	}
+}
+
+// Tend reports each pod that is not recorded in an Event, and removes the folders of deleted pods, until ctx ends.
+func (n *Node) Tend(ctx context.Context, dir *hostdir.Dir) {
+	reported := map[api.UID]bool{}
+	for client.Sleep(ctx, tendEvery) {
+		pods, rings := n.pods.All(), dir.RingSightings()
+		err := n.removeFolders(ctx, dir, pods)
+		for _, p := range pods {
+			cause := whyUnrecorded(p, rings)
+			if cause != "" && cause != agentIsNew && !reported[p.UID] {
+				failure := n.report(ctx, p, cause)
+				reported[p.UID], err = failure == nil, errors.Join(err, failure)
+			}
+		}
+		maps.DeleteFunc(reported, func(uid api.UID, _ bool) bool { return !includes(pods, hostdir.Tenant(uid)) })
+		if err != nil && ctx.Err() == nil {
+			n.log.Warn("cannot report or tidy up after the node's pods", "error", err)
+		}
+	}
+}
+
+func includes(pods []api.Pod, t hostdir.Tenant) bool {
+	return slices.ContainsFunc(pods, func(p api.Pod) bool { return hostdir.Tenant(p.UID) == t && !p.Ended() })
+}
+
+func (n *Node) removeFolders(ctx context.Context, dir *hostdir.Dir, known []api.Pod) error {
+	tenants, err := dir.Tenants()
+	tenants = slices.DeleteFunc(tenants, func(t hostdir.Tenant) bool { return includes(known, t) })
+	if err != nil || len(tenants) == 0 {
+		return err
+	}
+	// The watch may be behind the kubelet. A list that is made AFTER a folder was seen has its pod, unless that has gone.
+	var now api.List[api.Pod]
+	if err := n.api.Get(ctx, podsPath+"?"+n.selector.Encode(), &now); err != nil {
+		return err
+	}
+	return dir.RemoveTenants(slices.DeleteFunc(tenants, func(t hostdir.Tenant) bool { return includes(now.Items, t) }))
+}
+
+func (n *Node) report(ctx context.Context, p api.Pod, cause string) error {
+	n.log.Warn("a labelled pod is not recorded", "namespace", p.Namespace, "pod", p.Name, "cause", cause)
+	now := time.Now().UTC().Format(time.RFC3339)
+	return n.api.Create(ctx, api.InNamespace(p.Namespace, "events"), api.Map{
+		"metadata":       api.Map{"generateName": "reprise-"},
+		"involvedObject": api.Map{"apiVersion": "v1", "kind": "Pod", "namespace": p.Namespace, "name": p.Name, "uid": p.UID},
+		"source":         api.Map{"component": "reprise-agent", "host": n.name},
+		"type":           "Warning", "reason": "NotRecorded", "message": "Reprise is not recording this pod: " + cause,
+		"firstTimestamp": now, "lastTimestamp": now,
+	}, nil)
+}

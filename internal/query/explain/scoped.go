@@ -1,0 +1,70 @@
+package explain
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/query/scope"
+	"reprise.dev/reprise/internal/query/verdict"
+	"reprise.dev/reprise/internal/rerun"
+)
+
+// Horizon is when the longest rerun of a search for a story ends, in µs.
+func Horizon(story scope.Extent) int64 {
+	return story.To + 3*(story.To-story.From) + 2*afterSymptom.Microseconds()
+}
+
+// InScope is Explain with only the story's requests, so it confirms nothing. Stands is set if it has found a cause that is worth confirming.
+func InScope(ctx context.Context, s *scope.Scope, progress func(reruns int64)) (x *Explanation, stands bool, err error) {
+	r, err := s.Rerunner(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	e, err := newExplainer(ctx, r, s.Predicate, progress)
+	if err != nil {
+		return nil, false, err
+	}
+	e.until, e.probeWith, e.judge = s.Until, s.Probe, s.Run
+	if i := slices.IndexFunc(e.story.Steps, func(s verdict.Step) bool { return isRequest(&s) }); i >= 0 {
+		placebo, err := e.probe(ctx, &e.story.Steps[i], time.Microsecond)
+		if err != nil {
+			return nil, false, err
+		} else if placebo.Verdict != verdict.Persists {
+			return e.explanation([]Cause{}, "No cause was found, and timing is not ruled out: the story by itself is not seen to have the symptom. "+placebo.Reason), false, nil
+		}
+	}
+	if x, err = e.search(ctx); err != nil {
+		return nil, false, err
+	}
+	if len(x.Causes) == 0 {
+		x.Conclusion = "With the story's requests alone no cause was found, which does not rule out timing."
+	}
+	return x, slices.ContainsFunc(x.Causes, Cause.stands), nil
+}
+
+// Confirm gives each cause that InScope has found a verdict with all the traffic. It leaves out those that do not cure the symptom then.
+func (x *Explanation) Confirm(ctx context.Context, whole *verdict.Rerunner) error {
+	e := x.explainer
+	e.judge = func(ctx context.Context, change rerun.Change) (o *verdict.Outcome, err error) {
+		if change, err = change.In(whole.Window.Window); err != nil {
+			return nil, err
+		}
+		return whole.Run(ctx, change, e.story.Predicate)
+	}
+	causes := []Cause{}
+	for _, cause := range x.Causes {
+		judged, err := e.confirmCure(ctx, cause.cure)
+		if err != nil {
+			return err
+		} else if judged != nil {
+			cause.Confirmed, cause.Reason, cause.RerunFlags = judged.Confirmed, judged.Reason, append(judged.RerunFlags, "--traffic", "all")
+			causes = append(causes, cause)
+		}
+	}
+	if slices.ContainsFunc(causes, func(c Cause) bool { return c.Confirmed }) {
+		causes = slices.DeleteFunc(causes, func(c Cause) bool { return !c.Confirmed })
+	}
+	x.Causes, x.Reruns = causes, e.reruns.Load()
+	return nil
+}

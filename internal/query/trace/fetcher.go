@@ -1,0 +1,219 @@
+package trace
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A Fetcher traces requests in a window that may be lazy, and fetches the segments that they reach.
+type Fetcher struct {
+	// Extend returns the extension of a lazy window that has a name and some segments. If it is nil, nothing is fetched.
+	Extend func(ctx context.Context, lazy *window.Window, name string, wanted func(*window.Segment) bool) (*window.Window, error)
+	// AllLogs returns the extension of a lazy window that has every log, for a Tracer's Whole. It may be nil.
+	AllLogs  func(ctx context.Context, lazy *window.Window) (*window.Window, error)
+	Progress func(done, total uint64) // as a Tracer's
+
+	shared *sharedTracer // or nil
+}
+
+// A sharedTracer follows a search from window to window.
+type sharedTracer struct{ *Tracer }
+
+func (s *sharedTracer) of(in *inspect.Inspector) *Tracer {
+	if s.Tracer == nil || s.in.Window != in.Window {
+		s.Tracer = s.moveTo(in)
+	}
+	return s.Tracer
+}
+
+// Sharing returns a Fetcher that hears the replays of a search, and need not repeat them.
+func (f Fetcher) Sharing(q *inspect.Search) Fetcher {
+	f.shared = new(sharedTracer)
+	q.Replay = func(ctx context.Context, in *inspect.Inspector, o replay.Options) error {
+		return f.shared.of(in).share(ctx, o)
+	}
+	return f
+}
+
+// Ask calls ask with a Tracer of w, which is lazy or one of its extensions. It fetches those of the traces' needs
+// that pass a test, if any can be fetched, and asks again. It returns the window that was asked last.
+func (f Fetcher) Ask(ctx context.Context, lazy, w *window.Window, fetches func(Need) bool, ask func(*Tracer) error) (*inspect.Inspector, error) {
+	chosen := map[format.EventID]bool{}
+	latest := cmp.Or(f.shared, new(sharedTracer))
+	var logs *Tracer
+	for {
+		tracer := latest.of(inspect.New(w))
+		tracer.Progress, tracer.Whole = f.Progress, logs
+		in, answer := tracer.in, ask(tracer)
+		if !w.IsLazy() || f.Extend == nil || ctx.Err() != nil {
+			return in, answer
+		}
+		name, grows, err := chooseNeeded(lazy, w, tracer.Needs, fetches, chosen)
+		if err == nil && !grows && tracer.NeedsLogs && logs == nil && f.AllLogs != nil {
+			var all *window.Window
+			if all, err = f.AllLogs(ctx, lazy); err != nil {
+				return nil, err
+			}
+			logs = New(inspect.New(all))
+			tracer.Whole = logs
+			answer = ask(tracer)
+			name, grows, err = chooseNeeded(lazy, w, tracer.Needs, fetches, chosen)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if !grows {
+			return in, answer
+		}
+		w, err = f.Extend(ctx, lazy, "trace-"+format.Sum(name).String()[:16], func(s *window.Segment) bool { return chosen[firstEvent(s)] })
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// chooseNeeded adds to chosen the segments that w holds, and those of the needs that pass a test. It returns a text
+// that stands for them all, and reports whether w lacks any.
+func chooseNeeded(lazy, w *window.Window, needs map[Need]bool, fetches func(Need) bool, chosen map[format.EventID]bool) (name []byte, grows bool, err error) {
+	if !mayLack(w, needs, fetches) {
+		return nil, false, nil
+	}
+	plan, err := lazy.WholePlan()
+	if err != nil {
+		return nil, false, err
+	}
+	for _, p := range plan.Processes {
+		for _, s := range p.Segments {
+			_, err := w.Locate(p.Event(min(s.Checkpoint+1, s.Last)))
+			held := err == nil || chosen[firstEvent(s)]
+			needed := !held && isNeeded(s, needs, fetches)
+			grows = grows || needed
+			if held || needed {
+				chosen[firstEvent(s)] = true
+				name = fmt.Appendln(name, firstEvent(s))
+			}
+		}
+	}
+	return name, grows, nil
+}
+
+// mayLack reports whether a window's plan, which is as large as the fleet, could have more of any need that counts.
+func mayLack(w *window.Window, needs map[Need]bool, counts func(Need) bool) bool {
+	for need := range needs {
+		p := w.Process(need.Process)
+		if counts(need) && (p == nil || need.From < w.From || w.Lacks(p, need.From, need.To)) {
+			return true
+		}
+	}
+	return false
+}
+
+func firstEvent(s *window.Segment) format.EventID { return s.Process.Event(s.First) }
+
+func isNeeded(s *window.Segment, needs map[Need]bool, counts func(Need) bool) bool {
+	for need := range needs {
+		if need.Covers(s) && counts(need) {
+			return true
+		}
+	}
+	return false
+}
+
+// A Story is a history with the requests that its events belong to.
+type Story struct {
+	*inspect.History
+	Traces []*Trace `json:"traces"`
+	// Untraced counts the events that hold the text and are in none of those: background work, and any past the limit.
+	Untraced int `json:"untraced"`
+	// Inspector has every event: its window is the History's, or an extension of that.
+	Inspector *inspect.Inspector `json:"-"`
+}
+
+// Story adds its requests to a history, and their other messages to its events.
+func (f Fetcher) Story(ctx context.Context, h *inspect.History) (*Story, error) {
+	const mostTraced = 500
+	var holding []format.EventID
+	listed, traced := map[format.EventID]bool{}, map[format.EventID]bool{}
+	for _, m := range h.Events {
+		if listed[m.ID] = true; !m.Linking {
+			holding = append(holding, m.ID)
+		}
+	}
+	t := &Story{History: h}
+	in, err := f.Ask(ctx, h.Window, h.Window, func(n Need) bool { return n.Certain }, func(tracer *Tracer) (err error) {
+		t.Traces, err = tracer.Traces(ctx, holding[:min(len(holding), mostTraced)])
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	t.Inspector = in
+	for i := 0; in.Window != h.Window && i < len(h.Events); i++ { // each window corrects its stamps for itself
+		m := &h.Events[i]
+		e, err := in.Event(m.ID)
+		if err != nil {
+			return nil, err
+		}
+		m.Time, m.Record.Time = e.Time, e.Record.Time
+	}
+	t.Traces = slices.DeleteFunc(t.Traces, func(request *Trace) bool {
+		if !isSharedStream(&request.Spans[0], holding) {
+			return false
+		}
+		for _, s := range request.Spans {
+			for _, id := range s.Events {
+				listed[id] = listed[id] && slices.Contains(holding, id)
+			}
+		}
+		return true
+	})
+	h.Events = slices.DeleteFunc(h.Events, func(m inspect.Message) bool { return !listed[m.ID] })
+	var others []format.EventID
+	spans := map[format.EventID]*Span{}
+	for _, request := range t.Traces {
+		for _, s := range request.Spans {
+			for _, m := range s.Marks {
+				traced[m.ID] = true
+			}
+			for _, id := range s.Events {
+				if !listed[id] && !traced[id] {
+					others, spans[id] = append(others, id), &s
+				}
+				traced[id] = true
+			}
+		}
+	}
+	t.Untraced = len(slices.DeleteFunc(holding, func(id format.EventID) bool { return traced[id] }))
+	linking, err := in.LinkingMessages(others)
+	for i := range linking {
+		if m, s := &linking[i], spans[linking[i].ID]; s.Protocol != "" {
+			m.Protocol, m.Method, m.Body = s.Protocol, &s.Method, &s.Statement
+			if m.Kind == inspect.Deliver {
+				m.Body = new(cmp.Or(s.Answer, s.Outcome))
+			}
+		}
+	}
+	h.Events = append(h.Events, linking...)
+	slices.SortStableFunc(h.Events, func(a, b inspect.Message) int { return causal.Compare(a.Stamp(), b.Stamp()) })
+	return t, err
+}
+
+// isSharedStream reports whether a trace's root is a stream that was not opened for a story, such as one of replication.
+// Its other items belong to other stories.
+func isSharedStream(root *Span, holding []format.EventID) bool {
+	messages := len(root.Events)
+	for _, m := range root.Marks {
+		if m.Kind == "timer" {
+			messages--
+		}
+	}
+	return messages > 2 && !slices.Contains(holding, root.Events[0])
+}

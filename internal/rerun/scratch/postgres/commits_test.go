@@ -1,0 +1,48 @@
+package postgres
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+)
+
+// A commit begins every millisecond and takes five, so some are always in flight. The odd ones end first.
+func TestABusyStoreIsRestoredBetweenTwoOfItsCommits(t *testing.T) {
+	var recorded []*transaction
+	log := new(wal)
+	for i := range int64(100) {
+		one := inserts(i * ms)[0]
+		r := one.last()
+		r.Answered, r.Finished, r.Values = r.Sent+5*ms, r.Sent+5*ms, []string{"the same lane", fmt.Sprintf("order-%03d", i)}
+		recorded = append(recorded, one)
+		log.commits = append(log.commits, &commit{clock: (i + 3) * ms, rows: fmt.Appendf(nil, "the same lane order-%03d", i^1)})
+	}
+	const change = 50 * ms
+	if offset := log.findCommits(recorded, 200*ms); distance(offset, 0) > ms {
+		t.Errorf("the clocks agree, and are found to be %d µs apart", offset)
+	}
+	log.findCommits(recorded, 0)
+	m := imageAt(quietTime(recorded, 0, change), nil)
+	m.markRestored(recorded, change)
+	if m.state.At < 40*ms || m.Doubt("a", change) != nil {
+		t.Fatalf("it is restored to %d µs, with the doubts %+v", m.state.At, m.doubts)
+	}
+	for i, c := range log.commits {
+		if r := recorded[i^1].last(); r.Restored != (c.clock <= m.state.At) || r.Restored && r.Finished >= change {
+			t.Errorf("the commit at %d µs is restored: %v", c.clock, r.Restored)
+		}
+	}
+}
+
+func TestARecordIsReadAcrossPagesAndFiles(t *testing.T) {
+	const size = 2 * walPage
+	file := func(uint64) []byte {
+		b := bytes.Repeat([]byte("r"), size)
+		clear(b[:longPageHeader])
+		clear(b[walPage:][:pageHeader])
+		return b
+	}
+	if b := readRecord(walRange{walPage - 8, size}, size, file); !bytes.Equal(b, bytes.Repeat([]byte("r"), size)) {
+		t.Errorf("it reads %d bytes, of which %d are of headers", len(b), bytes.Count(b, []byte{0}))
+	}
+}

@@ -1,0 +1,120 @@
+package catalog
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/client"
+)
+
+// A cluster's manifest vouches for summaries in any of its groups. One that cannot be read costs only
+// the hosts that shipped to it, which are then awaited.
+
+// eachGroup is eachCluster for all groups. A cluster's main group has the cluster's own number.
+func (c *Catalog) eachGroup(do func(int, *client.Cluster)) {
+	var wg sync.WaitGroup
+	for i, group := range c.groups {
+		wg.Go(func() { do(i, group) })
+	}
+	wg.Wait()
+}
+
+// clusterOf returns the number of a group's cluster.
+func (c *Catalog) clusterOf(group int) int { return slices.Index(c.groups, c.groups[group].Main()) }
+
+// firstIn returns the first instant of which a group is known to have held anything, or the end of time.
+func (c *Catalog) firstIn(v *view, group int) int64 {
+	if c.groups[group].IsMain() {
+		return v.firstHost(c.groups[group].Name)
+	}
+	if held, known := v.manifests[c.clusterOf(group)].Groups[c.groups[group].Name]; known {
+		return held.From
+	}
+	return math.MaxInt64
+}
+
+// noteUnlistedGroups refuses the time that may need a group which the config lacks.
+func (c *Catalog) noteUnlistedGroups(v *view) {
+	v.unlistedGroups = map[string]seal.Stretch{}
+	for _, m := range v.manifests {
+		for _, name := range slices.Sorted(maps.Keys(m.Groups)) {
+			if held := m.Groups[name]; c.fleet.Group(name) == nil {
+				held.To += c.settings.RunUp().Microseconds()
+				v.unlistedGroups["group "+name], v.expired = held, v.expired.With(held)
+			}
+		}
+	}
+}
+
+// likeliestGroup names the group that most likely has a process's chunks.
+func (c *Catalog) likeliestGroup(p *format.Process) string {
+	if cluster := c.fleet.Cluster(p.Cluster); cluster != nil {
+		return cluster.GroupsFor(p.Host)[0].Name
+	}
+	return p.Cluster
+}
+
+// unreadGroups is for seal.Evidence.
+func (c *Catalog) unreadGroups(v *view) (names []string) {
+	for i, group := range c.groups {
+		if !group.IsMain() && v.failures[i] != nil && !v.copies[i].Needed {
+			names = append(names, group.Name)
+		}
+	}
+	return names
+}
+
+// doubtGroup puts in doubt the sealed time that a group held, and has nothing of since all its disks were lost.
+// A group stores no seals, so one that was restored from a backup is found out only when its time is judged.
+func (c *Catalog) doubtGroup(ctx context.Context, v *view, i int) {
+	group, copied, cluster := c.groups[i], v.copies[i], v.clusterOf[i]
+	held, known := v.manifests[cluster].Groups[group.Name]
+	if !known || v.failures[i] != nil || copied.horizon >= held.From {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	if kept, sure := keptSince(ctx, group); sure && kept >= held.From {
+		v.doubted[cluster] = v.doubted[cluster].With(v.sealed.Within(max(held.From, copied.Through+1), min(kept, held.To))...)
+	}
+}
+
+// keptSince returns the time after which a group's summaries begin, if that is known for sure.
+func keptSince(ctx context.Context, group *client.Cluster) (since int64, sure bool) {
+	listing, err := group.First(ctx, client.TopicSummaries)
+	if err != nil || !listing.Complete {
+		return 0, false
+	}
+	if len(listing.Entries) == 0 {
+		return math.MaxInt64, true
+	}
+	s, err := format.ParseSummary(listing.Entries[0].Summary)
+	if err != nil {
+		return 0, false
+	}
+	return s.Since, true
+}
+
+// mayHoldMore reports whether some group of a cluster failed, or may lack what its other recorders have.
+func (v *view) mayHoldMore(cluster int) bool {
+	return v.anyGroupOf(cluster, func(i int) bool { return v.failures[i] != nil || v.unsure[i] })
+}
+
+// hasUnreadArchive reports whether the archive of some group of a cluster could not be read.
+func (v *view) hasUnreadArchive(cluster int) bool {
+	return v.anyGroupOf(cluster, func(i int) bool { return v.copies[i].Failure != nil })
+}
+
+func (v *view) anyGroupOf(cluster int, is func(group int) bool) bool {
+	for i, of := range v.clusterOf {
+		if of == cluster && is(i) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,199 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/manifests"
+)
+
+// A small fleet is judged when someone asks. In a large one that takes seconds, so one recorder judges the present
+// at every cut, incrementally. It stores the seals that it finds, and a digest, from which `status` is answered.
+
+const (
+	// LargeFleet is the number of hosts from which that is done.
+	LargeFleet = 100
+	// digestLife is the least life of a digest, and takeOverAfter is how long each other recorder
+	// waits for a new one, times its place in the fleet.
+	digestLife, takeOverAfter = 4 * time.Second, 15 * time.Second
+	// maxReasons bounds each list in a digest.
+	maxReasons = 2000
+)
+
+// A digest is what a Sealer last found.
+type digest struct {
+	By     string
+	Now    int64
+	Took   time.Duration // by the turn that made it
+	Sealed int64         // the latest instant whose seal it has stored
+	State  uint8         // as in a Status's Unsealed, like the next three
+	Holes  []seal.Hole
+	Waits  []seal.Wait
+	Absent []string
+	Peers  []digestPeer
+}
+
+// life is for how long d stands in for a verdict. The next comes after its own turn, a rest of half as long, and another turn.
+func (d digest) life() time.Duration { return min(digestLife+d.Took*5/2, takeOverAfter) }
+
+type digestPeer struct {
+	seal.Peer
+	State uint8
+}
+
+// A Sealer is one recorder's part in that.
+type Sealer struct {
+	Fleet    *client.Fleet
+	Settings config.Recording
+	Name     string // the recorder's
+	Hosts    int    // from how many on it works
+	Log      *slog.Logger
+
+	carry *seal.Carry
+	holes []seal.Hole // those of the last Lately
+	peers []seal.Peer // likewise
+}
+
+// Run judges until ctx ends. Any number of recorders may do so at once; they take over from each other only to save work.
+func (s *Sealer) Run(ctx context.Context) {
+	var names []string
+	for _, cluster := range s.Fleet.Clusters {
+		names = append(names, cluster.Names()...)
+	}
+	place := slices.Index(names, s.Name)
+	settings := s.Settings
+	settings.Archive = "" // the present is not there
+	c, err := open(s.Fleet, settings)
+	if place < 0 || err != nil {
+		return
+	}
+	own, quiet := s.Fleet.Clusters[slices.IndexFunc(s.Fleet.Clusters, func(c *client.Cluster) bool { return slices.Contains(c.Names(), s.Name) })], time.Now()
+	for last, rest, failing := int64(0), 3*s.Settings.CutEvery, false; client.Sleep(ctx, rest); {
+		rest = takeOverAfter
+		d := latestDigest(ctx, own)
+		if d.Now != last {
+			last, quiet = d.Now, time.Now()
+		}
+		if d.By != s.Name && time.Since(quiet) < time.Duration(place)*takeOverAfter || s.carry == nil && !s.isLarge(ctx, own) {
+			s.carry, c.parsed, c.elsewhere = nil, nil, nil
+			continue
+		}
+		began := time.Now()
+		err := s.turn(ctx, c)
+		if err != nil && !failing && ctx.Err() == nil {
+			s.Log.Warn("cannot seal the present; still trying", "error", err)
+		}
+		failing, rest = err != nil, max(s.Settings.CutEvery-time.Since(began), time.Since(began)/2)
+	}
+}
+
+// isLarge reports whether a cluster's manifest shows enough hosts in the fleet.
+func (s *Sealer) isLarge(ctx context.Context, own *client.Cluster) bool {
+	m, _ := manifests.Latest(ctx, own) // it shows none if it cannot be read
+	hosts := len(m.Sighting().Hosts())
+	for _, seen := range m.Others {
+		hosts += len(seen.Hosts())
+	}
+	return hosts >= s.Hosts
+}
+
+// turn judges the time since the last turn.
+func (s *Sealer) turn(ctx context.Context, c *Catalog) error {
+	began := time.Now()
+	v, err := c.look(ctx)
+	if err != nil {
+		return err
+	}
+	settled := v.now - usualLag.Microseconds()
+	from := settled - s.Settings.CutEvery.Microseconds()
+	if s.carry != nil && settled-Lately.Microseconds() < s.carry.Through && s.carry.Through < settled {
+		from = s.carry.Through + 1
+	} else {
+		s.carry = nil
+	}
+	if from = max(from, v.began); from > settled {
+		return nil
+	}
+	verdict, err := c.evaluateFrom(ctx, v, s.carry, from, settled)
+	if err != nil {
+		return err
+	}
+	s.carry = verdict.Carry(settled)
+	if found := v.newlySealed(verdict.Spans(from, v.now)).Without(v.expired); len(found) > 0 {
+		v.addSeals(found)
+		if err := c.putSeals(ctx, v); err != nil {
+			return err
+		}
+	}
+	d := s.digest(v, verdict, from, settled)
+	d.Took = time.Since(began)
+	text, err := json.Marshal(d)
+	failures := make([]error, len(c.fleet.Clusters))
+	c.eachCluster(func(i int, cluster *client.Cluster) {
+		if err == nil && v.failures[i] == nil {
+			failures[i] = cluster.Put(ctx, client.Note(client.TopicDigests, v.now, text))
+		}
+	})
+	return errors.Join(append(failures, err)...)
+}
+
+// evaluateFrom returns a verdict on the time from an instant on. It reads only the latest summaries, unless a carry leaves
+// some of that up to another instant open.
+func (c *Catalog) evaluateFrom(ctx context.Context, v *view, carry *seal.Carry, from, to int64) (*seal.Verdict, error) {
+	if carry != nil {
+		evidence, err := c.evidence(ctx, v, from, v.now, from-slack.Microseconds(), v.now+slack.Microseconds())
+		if err != nil {
+			return nil, err
+		}
+		evidence.Carry = carry
+		if verdict := seal.Judge(evidence); !verdict.WantsEarlier(from, to) {
+			v.blockUnknown(verdict)
+			return verdict, nil
+		}
+	}
+	return c.evaluateStates(ctx, v, from, v.now)
+}
+
+// digest adds the time from through to to what the last turns found.
+func (s *Sealer) digest(v *view, verdict *seal.Verdict, from, to int64) digest {
+	oldest, sealed := v.now-Lately.Microseconds(), v.sealedThrough()
+	latest := verdict.Peers(from, to)
+	renewed := map[format.Endpoint]bool{}
+	for _, p := range latest {
+		renewed[p.Address] = true
+	}
+	s.peers = seal.MergePeers(append(slices.DeleteFunc(s.peers, func(p seal.Peer) bool { return p.Seen < oldest || renewed[p.Address] }), latest...))
+	var unsealed seal.Span
+	if sealed < to {
+		earlier := slices.DeleteFunc(s.holes, func(h seal.Hole) bool { return h.To < max(oldest, sealed+1) || h.To >= from-1 })
+		unsealed = seal.Span{Holes: earlier}.Then(verdict.Span(max(from, sealed+1), to))
+	}
+	s.holes = unsealed.Holes
+	d := digest{By: s.Name, Now: v.now, Sealed: sealed, State: uint8(unsealed.State), Holes: most(unsealed.Holes), Waits: most(unsealed.Waits), Absent: most(unsealed.Absent)}
+	for _, p := range most(s.peers) {
+		d.Peers = append(d.Peers, digestPeer{p, uint8(p.State)})
+	}
+	return d
+}
+
+func most[T any](list []T) []T { return list[:min(len(list), maxReasons)] }
+
+// latestDigest returns the zero value if there is none, or it cannot be read.
+func latestDigest(ctx context.Context, cluster *client.Cluster) (d digest) {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	listing, _ := cluster.Last(ctx, client.TopicDigests, math.MaxInt64, 1)
+	if len(listing.Entries) == 0 || json.Unmarshal(listing.Entries[0].Summary, &d) != nil {
+		return digest{}
+	}
+	return d
+}

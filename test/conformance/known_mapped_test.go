@@ -1,0 +1,10 @@
+//go:build knownissues
+
+package conformance
+
+import "testing"
+
+// N-mapped-change-is-read-before-it-is-seen
+func TestKnownIssueAChangeToAMappedFileIsReadBeforeAnyInput(t *testing.T) {
+	tryProbes(t, probe{name: "mapped-before-any-input", fallback: "mapping"})
+}

@@ -1,0 +1,97 @@
+package deploy
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	admission "k8s.io/api/admissionregistration/v1"
+	apps "k8s.io/api/apps/v1"
+	batch "k8s.io/api/batch/v1"
+	core "k8s.io/api/core/v1"
+	policy "k8s.io/api/policy/v1"
+	rbac "k8s.io/api/rbac/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/serializer"
+	"k8s.io/apimachinery/pkg/util/yaml"
+)
+
+var helm = filepath.Join(cmp.Or(os.Getenv("KUBERNETES_BIN"), "/opt/kubernetes/bin"), "helm")
+
+// The decoder is the API server's own, at its strictest: a field that is unknown, repeated or of
+// the wrong type is an error.
+func TestTheManifestsFitTheAPI(t *testing.T) {
+	program, scheme := reprise(t), runtime.NewScheme()
+	builder := runtime.NewSchemeBuilder(admission.AddToScheme, apps.AddToScheme, batch.AddToScheme, core.AddToScheme, policy.AddToScheme, rbac.AddToScheme)
+	must(0, builder.AddToScheme(scheme))
+	decoder := serializer.NewCodecFactory(scheme, serializer.EnableStrict).UniversalDeserializer()
+	if _, _, err := decoder.Decode([]byte("{apiVersion: v1, kind: Pod, spec: {hostNetwrok: true}}\n"), nil, nil); err == nil {
+		t.Fatal("a misspelt field was accepted")
+	}
+	manifests := run(t, helm, "template", folder+"helm", "--set", "archiveSecret=s3,recorder.storageClassName=fast,image.pullSecrets[0].name=registry",
+		"--set", "replay.from=2027-01-04T10:00:00Z,replay.to=2027-01-04T10:20:00Z")
+	documents := yaml.NewYAMLReader(bufio.NewReader(strings.NewReader(strings.ReplaceAll(manifests, "$(JOB_COMPLETION_INDEX)", "0"))))
+	for text, err := documents.Read(); !errors.Is(err, io.EOF); text, err = documents.Read() {
+		object, _, err := decoder.Decode(must(text, err), nil, nil)
+		if err != nil {
+			t.Errorf("%v in:\n%s", err, text)
+		}
+		switch o := object.(type) {
+		case *apps.DaemonSet:
+			examine(t, program, o.Spec.Template.Spec)
+		case *apps.Deployment:
+			examine(t, program, o.Spec.Template.Spec)
+		case *apps.StatefulSet:
+			examine(t, program, o.Spec.Template.Spec, o.Spec.VolumeClaimTemplates...)
+		case *batch.Job:
+			examine(t, program, o.Spec.Template.Spec)
+		case *core.ConfigMap:
+			if o.Name != "reprise" {
+				continue
+			}
+			config := filepath.Join(t.TempDir(), "config.yaml")
+			must(0, os.WriteFile(config, []byte(o.Data["config.yaml"]), 0o600))
+			if said, _ := exec.Command(program, "status", "--config", config).CombinedOutput(); !strings.Contains(string(said), "/etc/reprise/keys") {
+				t.Errorf("the config should lack only its keys, but: %s", said)
+			}
+		}
+	}
+}
+
+// examine checks what a schema cannot: that a pod mounts volumes which it has, and runs real commands.
+func examine(t *testing.T, program string, pod core.PodSpec, claims ...core.PersistentVolumeClaim) {
+	if s := pod.SecurityContext; s != nil && s.RunAsGroup != nil && s.RunAsUser == nil {
+		t.Errorf("%s has a group and no user, which the container runtime refuses", pod.Containers[0].Name)
+	}
+	if pod.Containers[0].Name == "agent" && !slices.Contains(pod.Tolerations, core.Toleration{Operator: core.TolerationOpExists}) {
+		t.Error("a node with a taint would have no agent")
+	}
+	volumes := map[string]bool{}
+	for _, v := range pod.Volumes {
+		volumes[v.Name] = true
+	}
+	for _, c := range claims {
+		volumes[c.Name] = true
+	}
+	for _, c := range pod.Containers {
+		for _, m := range c.VolumeMounts {
+			if !volumes[m.Name] {
+				t.Errorf("%s mounts %s, which its pod lacks", c.Name, m.Name)
+			}
+		}
+		knows(t, program, c.Args)
+	}
+}
+
+func TestAMisspeltValueIsRefused(t *testing.T) {
+	if said, err := exec.Command(helm, "template", folder+"helm", "--set", "recorder.storge=1Ti").CombinedOutput(); err == nil || !strings.Contains(string(said), "storge") {
+		t.Errorf("%v: %s", err, said)
+	}
+}
