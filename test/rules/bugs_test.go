@@ -26,13 +26,13 @@ func bugs(t *testing.T) (all []bug) {
 }
 
 func TestEveryOpenBugIsAKnownIssueWithATest(t *testing.T) {
-	listed := linksOf(t, "README.md")
+	listed := linksOf(t, "docs/known-issues.md")
 	for _, b := range bugs(t) {
 		if b.state == "fixed" {
 			continue
 		}
 		if !slices.Contains(listed, b.page) {
-			t.Errorf("README.md has no link to %s", b.page)
+			t.Errorf("docs/known-issues.md has no link to %s", b.page)
 		}
 		if !strings.Contains(b.text, "TestKnownIssue") {
 			t.Errorf("%s names no test that is expected to fail", b.page)
