@@ -14,7 +14,7 @@ import (
 )
 
 // Remote returns the address at the other end of an event's socket, with its port only if this end dialled it.
-// That is not valid for a Unix socket, nor for a datagram that an unconnected socket sent: the log lacks its destination.
+// That is not valid for a Unix socket, nor for a datagram that an unconnected socket sent before 0.8: the log lacks its destination.
 func (t *Table) Remote(s *window.Segment, r *abi.Record) format.Endpoint {
 	return t.socketOf(s, r).endpoint()
 }
@@ -91,6 +91,9 @@ func (t *Table) socketOf(s *window.Segment, r *abi.Record) socket {
 		return *known
 	}
 	found := *all.at(r.FD, r.Seq)
+	if to := format.ListedDestination(r); to.IsValid() {
+		found.remote, found.accepted = format.Destination(r), to.Port() == 0
+	}
 	if r.Kind == abi.Read && !found.remote.IsValid() {
 		_, rest, _ := abi.NextPiece(r.Data)
 		found.remote, found.accepted = firstAddress(rest), true

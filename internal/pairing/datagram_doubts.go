@@ -1,8 +1,10 @@
 package pairing
 
 import (
+	"net/netip"
 	"slices"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -29,15 +31,19 @@ func (h holders) hasOther(c contents, p *process) bool {
 
 // doubtDatagrams notes the untagged datagrams, read or written, that equal one at the opposite end in a recorded process.
 func doubtDatagrams(all []*process) {
-	readers, writers := holders{}, holders{}
+	readers, writers, bound := holders{}, holders{}, indexBoundSockets(all)
+	var segmenters []*process
 	for _, p := range all {
+		if p.segmented.full != nil {
+			segmenters = append(segmenters, p)
+		}
 		for _, d := range p.datagrams {
 			readers.add(contents{d.size, d.digest}, p)
 		}
 	}
 	written := make([]map[contents]occurrences, len(all))
 	parallel.For(len(all), func(i int) {
-		written[i] = all[i].doubtWrites(readers)
+		written[i] = all[i].doubtWrites(readers, bound)
 	})
 	for i, p := range all {
 		for c := range written[i] {
@@ -49,6 +55,9 @@ func doubtDatagrams(all []*process) {
 			c := contents{d.size, d.digest}
 			own, read := written[i][c], d.occurrence()
 			doubted := writers.hasOther(c, p) || own[0].mayReach(read) || own[1].mayReach(read)
+			if !doubted && !format.IsPublic(d.source.Addr()) {
+				doubted = slices.ContainsFunc(segmenters, func(writer *process) bool { return writer != p && writer.segmented.fits(d.size) })
+			}
 			if doubted {
 				p.doubted = append(p.doubted, d.seq)
 			}
@@ -91,17 +100,24 @@ func (two occurrences) with(o occurrence) occurrences {
 
 // doubtWrites notes the untagged datagrams that may have been sent to a recorded process. It returns the
 // earliest writes of each datagram that one may have read with no tag.
-func (p *process) doubtWrites(readers holders) map[contents]occurrences {
+func (p *process) doubtWrites(readers holders, bound boundSockets) map[contents]occurrences {
 	if !slices.ContainsFunc(p.ends, func(e *end) bool { return e.conn == 0 && e.sent > 0 }) {
 		return nil
 	}
-	written, latestReads, reaching := map[contents]occurrences{}, map[contents]occurrences{}, map[*end]bool{}
+	type path struct {
+		from *end
+		to   netip.AddrPort
+	}
+	written, latestReads, reaching := map[contents]occurrences{}, map[contents]occurrences{}, map[path]bool{}
 	for _, d := range slices.Backward(p.datagrams) {
 		c := contents{d.size, d.digest}
 		latestReads[c] = latestReads[c].with(d.occurrence())
 	}
 	wasRead := func(e *end, r *abi.Record) bool {
 		c, write := contents{r.Result, r.Digest}, occurrence{r.Seq, e.local.Port()}
+		if envelope := r.Envelope(); envelope.Segment != 0 && readers.hasOther(contents{int64(envelope.Segment), envelope.FirstDigest}, p) {
+			return true
+		}
 		return readers.hasOther(c, p) || write.mayReach(latestReads[c][0]) || write.mayReach(latestReads[c][1])
 	}
 	doubt := func(e *end, r *abi.Record) {
@@ -116,23 +132,32 @@ func (p *process) doubtWrites(readers holders) map[contents]occurrences {
 				return
 			}
 			doubt(e, r)
-			reaching[e] = e.remote.IsValid()
+			reaching[path{e, e.destinationOf(r)}] = e.destinationOf(r).IsValid()
 			// A reader on the same machine has the tag, and so an equal datagram with none is another's.
 			if c := (contents{r.Result, r.Digest}); r.Peer == 0 {
 				written[c] = written[c].with(occurrence{r.Seq, e.local.Port()})
 			}
 		})
 	}
-	// A connected socket's other datagrams went the same way, and were lost, or read after the logs end.
-	hasUnread := func(e *end) bool {
-		return e.conn == 0 && e.unexplained > 0 && (reaching[e] || e.awaitsRecordedServer())
+	// The other datagrams to those addresses were lost, or read after the logs end.
+	if !slices.ContainsFunc(p.ends, func(e *end) bool { return e.conn == 0 && (e.unexplained > 0 || e.addressed) }) {
+		return written
 	}
-	if slices.ContainsFunc(p.ends, hasUnread) {
-		p.revisit(nil, func(e *end, r *abi.Record, _ uint64) {
-			if hasUnread(e) && !wasRead(e, r) {
-				doubt(e, r)
-			}
-		})
-	}
+	p.revisit(nil, func(e *end, r *abi.Record, _ uint64) {
+		if e.conn != 0 {
+			return
+		}
+		to, doubted := e.destinationOf(r), r.Flags&abi.Tagged != 0 || len(readers) > 0 && wasRead(e, r)
+		switch {
+		case doubted || !to.IsValid():
+		case reaching[path{e, to}], bound.has(to, e, r.Time),
+			to == e.remote && e.awaitsRecordedServer(), to != e.remote && p.Served != nil && p.Served(format.ListedDestination(r), e.local.Port()):
+			doubted = true
+			doubt(e, r)
+		}
+		if listed := format.ListedDestination(r); listed.IsValid() {
+			p.remotes.note(listed, doubted)
+		}
+	})
 	return written
 }

@@ -48,7 +48,7 @@ func linkDatagrams(all []*process) {
 			return
 		}
 		all[i].revisit(nil, func(e *end, r *abi.Record, _ uint64) {
-			d := datagram{stamp: stampOf(r), at: instantOf(r), source: e.local, toPort: e.remote.Port(), size: r.Result, digest: r.Digest, peer: r.Peer}
+			d := datagram{stamp: stampOf(r), at: instantOf(r), source: e.local, toPort: e.destinationOf(r).Port(), size: r.Result, digest: r.Digest, peer: r.Peer}
 			if e.inherited {
 				d.since = e.opened.time
 			}

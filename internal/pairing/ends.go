@@ -74,7 +74,8 @@ type end struct {
 	sends       int  // of RPC messages
 	shifted     bool // a proxy has put bytes before its client's
 	doubted     bool
-	unexplained int // how many of its untagged datagrams no recorded process may have read
+	addressed   bool // some write gave its destination
+	unexplained int  // how many of its untagged datagrams no recorded process may have read
 }
 
 // A transfer is told of each read or write, with the offset of its first byte.
@@ -124,6 +125,8 @@ func (p *process) survey(begun *beginnings) {
 		} else if e.conn == 0 && r.Flags&abi.Tagged == 0 {
 			e.unexplained++
 		}
+		e.addressed = e.addressed || r.Envelope().Port != 0
+		p.segmented.add(r)
 	})
 	for r := range p.Records {
 		t.take(r)
@@ -294,7 +297,7 @@ func (t *tracker) move(e *end, r *abi.Record) {
 	case r.Result > 0:
 		if r.Kind == abi.Write {
 			t.wrote(e, r, e.sent)
-			e.refused = e.refused || r.Offset != 0
+			e.refused = e.refused || r.Offset != 0 && !r.HasEnvelope()
 		}
 		e.sent += uint64(r.Result)
 	case e.failed == stamp{} && (reads || r.Result < 0):

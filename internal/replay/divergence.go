@@ -95,7 +95,7 @@ func describeQuestion(q, recorded *abi.Record) string {
 	if _, inputs := tracee.Arguments(q); len(inputs) > 0 {
 		s += ": " + excerpt(bytes.Join(inputs, []byte(" ")))
 	}
-	if q.Op == recorded.Op && q.FD == recorded.FD && q.Digest == recorded.Digest && q.Stream == recorded.Stream {
+	if q.Op == recorded.Op && q.FD == recorded.FD && q.Digest == recorded.Digest && (q.Stream == recorded.Stream || recorded.HasEnvelope()) {
 		s += ", but the recorded answer does not fit it"
 	}
 	return s

@@ -7,10 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
 	"reprise.dev/reprise/internal/host/hostdir/hostdirtest"
-	"reprise.dev/reprise/internal/shim/abi"
 )
 
 func TestKnownIssueAnUnrecordedProcessComesAndGoesWhileTheAgentIsDown(t *testing.T) {
@@ -38,16 +35,5 @@ func TestKnownIssueAProcessWhoseRingIsDeletedUnseenIsLeftOut(t *testing.T) {
 	h.restart(last)
 	if h.flush(); h.promised(during) {
 		t.Error("the host promised time in which a service ran whose ring is gone")
-	}
-}
-
-// O15 in journal/bugs.
-func TestKnownIssueAPeerThatOnlyReceivesDatagramsIsNotListed(t *testing.T) {
-	h := newHost(t)
-	p := h.start("client")
-	p.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_GETSOCKNAME, FD: 3, Data: pieces("0.0.0.0:40000")})
-	p.Add(abi.Record{Kind: abi.Write, Op: unix.SYS_SENDTO, FD: 3, Result: 20, Digest: 7})
-	if len(h.flush().Peers) == 0 {
-		t.Error("the summary has no peer for an untagged datagram")
 	}
 }

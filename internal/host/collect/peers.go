@@ -153,7 +153,11 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 		if r.Result > 0 {
 			s = f.noteUntagged(id, r, s)
 		}
-		if r.Result > 0 && s.remote.IsValid() {
+		if to := format.ListedDestination(r); to.IsValid() {
+			if ip := to.Addr(); ip.IsGlobalUnicast() || ip.IsLoopback() || ip.IsLinkLocalUnicast() { // a group's members are peers once they answer
+				f.notePeer(keyOf(to), format.Peer{From: r.Time, To: r.Time, Outside: true})
+			}
+		} else if r.Result > 0 && s.remote.IsValid() {
 			f.notePeer(keyOf(s.remote), format.Peer{From: r.Time, To: r.Time, Outside: true})
 			f.notePort(keyOf(s.remote), s.connection(r, s.portOfClient(), false))
 			if s.stream {

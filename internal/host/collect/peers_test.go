@@ -244,3 +244,15 @@ func TestARestartedAgentKnowsWhenAConnectionWasOpened(t *testing.T) {
 		t.Errorf("it was %+v, and is %+v", before, after)
 	}
 }
+
+func TestAPeerThatOnlyReceivesDatagramsIsListed(t *testing.T) {
+	h := newHost(t)
+	p := h.start("client")
+	p.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_GETSOCKNAME, FD: 3, Data: pieces("0.0.0.0:40000")})
+	for _, to := range []string{"10.0.0.3:8125", "[fd00::3]:514", "10.0.0.4:40001", "10.0.0.4:40002", "224.0.0.251:5353"} {
+		r := abi.Record{Kind: abi.Write, Op: unix.SYS_SENDTO, FD: 3, Result: 20, Digest: 7}
+		format.SetDestination(&r, netip.MustParseAddrPort(to))
+		p.Add(r)
+	}
+	wantPeers(t, h.flush(), "10.0.0.3:8125 answered=false outside=true", "10.0.0.4:0 answered=false outside=true", "fd00::3:514 answered=false outside=true")
+}

@@ -166,6 +166,9 @@ func (f *flush) noteDatagram(id format.ProcessID, r *abi.Record, s socket) {
 			key.listener, source = s.remote, s.remote
 		}
 	}
+	if e := r.Envelope(); e.Segment >= leastDistinct { // a reader gets either that, or the segments joined again
+		f.addUntagged(key, e.FirstDigest, r.Time)
+	}
 	if r.Result >= leastDistinct {
 		f.addUntagged(key, digest, r.Time)
 		return

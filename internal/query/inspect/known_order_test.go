@@ -26,13 +26,3 @@ func TestKnownIssueAWindowHoldsASendThatWasDeliveredBeforeItsStart(t *testing.T)
 		t.Error("the window has a send, and its delivery is before the start")
 	}
 }
-
-// See journal/bugs/QM2-unread-request-goes-to-outside.md.
-func TestKnownIssueALostDatagramOfAnUnconnectedSocketIsOutside(t *testing.T) {
-	f := newSkewed(t)
-	c, s := f.start("client", 0).bind(clientAddress), f.start("server", 0).bind(serverAddress)
-	lost := c.write("first")
-	c.write("second")
-	s.read("second", sockaddr(clientAddress))
-	f.whole().wantPeers("unknown", lost)
-}

@@ -60,12 +60,13 @@ func (c *course) join(lives []*Life) {
 func (c *course) match(o *Opening, r receipt) {
 	writes := c.lives[r.sender].Writes
 	if w := writes[r.write]; w == nil {
-		writes[r.write] = &Write{To: o, ReadAt: r.time}
+		writes[r.write] = &Write{To: o, ReadAt: r.time, ReadFrom: r.from}
 	} else if w.To == nil {
-		w.To, w.ReadAt = o, r.time
+		w.To, w.ReadAt, w.ReadFrom = o, r.time, r.from
 		o.Trips = append(o.Trips, Trip{w.Time, r.time - w.Time})
 		pair(o, w.From)
 	}
+	writes[r.write].ReadTo = max(writes[r.write].ReadTo, r.to)
 }
 
 // findStalls finds the waits that a reader slept on in, though a write had come. Only a write

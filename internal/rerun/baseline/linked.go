@@ -152,7 +152,7 @@ func (st *student) receivePaired(o *Opening, r *abi.Record) {
 	write, ok := st.links.Cause(st.segment, r)
 	if l := st.lives[uint64(write.Process)]; ok && l != nil && write.Seq > l.Segments[0].First && st.carries(r.Conn) {
 		o.Traits |= abi.IsTagged
-		o.receipts = append(o.receipts, receipt{uint64(write.Process), write.Seq, r.Time, st.wait})
+		o.receipts = append(o.receipts, receipt{uint64(write.Process), write.Seq, r.Time, st.wait, 0, int(r.Result)})
 	}
 }
 

@@ -161,6 +161,8 @@ type Opening struct {
 	Arrivals []Input
 	// CaughtUp says that the counts of bytes show that all which the peer sent before its checkpoint was read.
 	CaughtUp bool
+	// SegmentOption is the socket's UDP_SEGMENT, as its writes show that, or 0.
+	SegmentOption int
 	// Exchanges are a connection with the outside.
 	Exchanges []*Exchange
 	// FreeFrom is the event from which the outside peer no longer waited its turn: that of the
@@ -233,6 +235,8 @@ type Write struct {
 	From   *Opening // nil, with no Time, if only its reading was near the change
 	To     *Opening // that read it, if any did
 	ReadAt int64
+	// ReadFrom and ReadTo are the offsets between which its reads took bytes.
+	ReadFrom, ReadTo int
 }
 
 // An Exchange is some writes to an outside peer, and what it said before the next ones.
@@ -261,6 +265,7 @@ type receipt struct {
 	sender, write uint64
 	time          int64
 	wait          Stall // the reader's last before it
+	from, to      int   // the offsets of its bytes in the write
 }
 
 // A Trip is when some bytes were sent, and how long they took to be read.

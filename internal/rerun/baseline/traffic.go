@@ -47,7 +47,7 @@ func (st *student) receive(o *Opening, r *abi.Record) {
 	default:
 		return
 	}
-	o.receipts = append(o.receipts, receipt{r.Peer, r.Sent, r.Time, st.wait})
+	o.receipts = append(o.receipts, receipt{r.Peer, r.Sent, r.Time, st.wait, int(r.Offset), int(r.Offset) + int(r.Result)})
 	o.settled = o.Type == abi.Stream && o.Conn != 0
 }
 
@@ -116,6 +116,9 @@ func (st *student) write(o *Opening, r *abi.Record) {
 	case r.Kind != abi.Write && r.Result <= 0:
 	case r.Kind == abi.Write:
 		o.lastWrite = r.Seq
+		if e := r.Envelope(); e.Segment != 0 && r.Flags&abi.SegmentedByOption != 0 {
+			o.SegmentOption = int(e.Segment)
+		}
 		if o.tag(r); r.Flags&abi.Tagged != 0 && (!o.settled || r.Time >= st.from && r.Time <= st.until) {
 			st.Writes[r.Seq] = &Write{Time: r.Time, From: o}
 		}

@@ -149,7 +149,7 @@ func (p *process) try(r *abi.Record) *abi.Rule {
 			from = p.world.parties[uint64(s.peer.owner.Process.ID)]
 		}
 		return p.arrival(s, r.Time, faultmatch.FormOf(r, false), from, r.Data)
-	case r.Kind == abi.Read && r.Offset == 0 && s != nil:
+	case r.Kind == abi.Read && s != nil && (r.Offset == 0 || s.kind == abi.Datagrams):
 		return p.arrival(s, r.Time, faultmatch.FormOf(r, s.kind == abi.Datagrams), from, nil)
 	case (r.Kind == abi.Syscall || r.Kind == abi.Pending) && r.FD != 1 && r.FD != 2 && isOnDisk(d, r.Op):
 		return p.judge.Disk(r.Time, r.Op)
@@ -248,10 +248,12 @@ func (s *socket) faultRead(q *Question, r *abi.Record, rule *abi.Rule) bool {
 	case rule.Kind == abi.Delay:
 		f.held = f.at + faultmatch.Hold(rule, f.at)
 	case rule.Kind == abi.Duplicate:
-		s.inbox = slices.Insert(s.inbox, 1, &frame{at: f.at, bytes: f.bytes, sender: f.sender, copyOf: f.process, epoch: -1, judged: true})
+		s.inbox = slices.Insert(s.inbox, 1, &frame{at: f.at, bytes: f.bytes[f.read:], segment: f.segment, sender: f.sender, copyOf: f.process, epoch: -1, judged: true})
 	case rule.Kind == abi.Crash || rule.Kind == abi.Pause:
 	case s.kind == abi.Datagrams:
-		s.inbox = s.inbox[1:]
+		if f.read, f.judged = f.read+1, false; !f.skipToSegment() {
+			s.inbox = s.inbox[1:]
+		}
 	case rule.Kind == abi.Partition:
 		f.held, f.judged = rule.Until, false
 	default:

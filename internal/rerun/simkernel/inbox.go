@@ -15,6 +15,8 @@ type frame struct {
 	bytes    []byte
 	read     int
 	sender   []byte // a datagram's
+	segment  int    // the size of its datagrams, if it holds several
+	lostFrom int    // if not 0, the recording has no read of the segments from there on
 
 	process, seq uint64 // of the write, if a recorded process made it
 	offset       int    // where bytes begins in that write
@@ -116,7 +118,7 @@ func (s *socket) take(f *frame, n int, peek bool) []byte {
 	}
 	f.read += len(b)
 	s.heard, s.part = f.seq, f.offset+f.read
-	if f.read == len(f.bytes) || s.kind == abi.Datagrams || s.packets {
+	if f.read == len(f.bytes) || s.kind == abi.Datagrams && !f.skipToSegment() || s.packets {
 		i := slices.Index(s.inbox, f)
 		copy(s.inbox[1:], s.inbox[:i])
 		s.inbox[0], s.inbox = nil, s.inbox[1:]

@@ -22,6 +22,9 @@ func (s *socket) setOption(q *Question) {
 	if o.level == unix.SOL_SOCKET && (o.name == unix.SO_REUSEPORT || o.name == unix.SO_REUSEADDR && s.kind == abi.Datagrams) {
 		s.reuses = s.reuses || !slices.Equal(value, int32Bytes(0))
 	}
+	if o == (option{unix.SOL_UDP, unix.UDP_SEGMENT}) && len(value) >= 4 {
+		s.segment = new(int(binary.LittleEndian.Uint32(value)))
+	}
 	if o == (option{unix.SOL_IPV6, unix.IPV6_V6ONLY}) {
 		s.v6Only = new(!slices.Equal(value, int32Bytes(0)))
 	}

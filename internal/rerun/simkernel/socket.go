@@ -36,6 +36,7 @@ type socket struct {
 	unknown       bool              // a datagram socket is connected to an address that the recording does not know
 	options       map[option][]byte // those that were set after the process left its log
 	reuses        bool              // an option lets it share its address
+	segment       *int              // UDP_SEGMENT, if it has been set since the checkpoint
 	v6Only        *bool             // IPV6_V6ONLY, if it was on at the checkpoint or has been set since
 	pairEnd
 
@@ -245,8 +246,8 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 		return nil
 	}
 
-	offset := f.offset + f.read
-	payload := s.take(f, int(q.Result), peeks(q))
+	offset, size := f.offset+f.read, f.nextSize()
+	payload := s.take(f, min(int(q.Result), size), peeks(q))
 	first := len(payload)
 	if s.kind == abi.Stream && !s.packets && peeks(q) {
 		payload = s.peekFurther(payload, int(q.Result), r.Time)
@@ -259,9 +260,9 @@ func (s *socket) read(q *Question, r *abi.Record) []byte {
 		s.endReads(1)
 	}
 	r.Result, r.Data = int64(len(payload)), pieces(payload)
-	truncated := (s.kind == abi.Datagrams || s.packets) && (len(payload) < len(f.bytes) || f.truncated)
+	truncated := (s.kind == abi.Datagrams || s.packets) && (len(payload) < size || f.truncated)
 	if truncated && readFlags(q)&unix.MSG_TRUNC != 0 {
-		r.Result = max(int64(len(f.bytes)), f.size)
+		r.Result = max(int64(size), f.size)
 	}
 	if s.kind == abi.Datagrams || s.kind == abi.Stream && r.Result > 0 {
 		r.Kind, r.Conn, r.Peer = abi.Read, s.conn, f.copyOf
@@ -352,6 +353,7 @@ func (s *socket) write(q *Question, r *abi.Record) {
 	s.name(r)
 	switch {
 	case s.kind == abi.Datagrams && s.talk == nil:
+		noteSegments(r, b, s.segmentSize(q))
 		s.sendDatagram(q, r)
 	case s.peer != nil:
 		s.wrote = r.Seq
@@ -394,7 +396,10 @@ func (s *socket) isReset(now int64) bool {
 func (s *socket) frame(write *abi.Record, b []byte, at int64) *frame {
 	f := &frame{at: at, bytes: slices.Clone(b), process: uint64(s.owner.Process.ID), seq: write.Seq, epoch: s.owner.actor.Epoch()}
 	if s.kind == abi.Datagrams {
-		f.sender = s.local
+		f.sender, f.segment = s.local, int(write.Envelope().Segment)
+	}
+	if f.segment != 0 {
+		f.epoch = -1 // its readers keep their payloads, as they do live
 	}
 	return f
 }
@@ -421,6 +426,9 @@ func (s *socket) sendRecorded(r *abi.Record) {
 	}
 	if s.kind == abi.Datagrams {
 		f.sender = s.addressAt(to)
+		if w := s.owner.Writes[r.Seq]; w != nil && f.segment != 0 {
+			f.read, f.lostFrom = w.ReadFrom, w.ReadTo
+		}
 	} else if heard := to.recorded.Heard; r.Seq <= heard {
 		// The reader's checkpoint is later than ours, and it had read this, or some, by then.
 		if f.read = int(to.recorded.Offset); r.Seq < heard || f.read >= int(r.Result) {

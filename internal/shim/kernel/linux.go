@@ -267,6 +267,9 @@ const (
 	BytesQueued          = 0x541b // FIONREAD
 	SoReusePort          = 15
 	SoDomain             = 39
+	SolUDP               = 17
+	UDPSegment           = 103
+	UDPGRO               = 104
 	SolIPv6              = 41
 	IPv6Only             = 26
 	IPv6HopLimit         = 51 // IPV6_RECVHOPLIMIT
@@ -339,4 +342,10 @@ type ReadLock struct {
 	Type, _       int16 // F_RDLCK and SEEK_SET are both 0
 	Start, Length int64
 	_             int32
+}
+
+// A Cmsghdr begins a control message. Len includes it.
+type Cmsghdr struct {
+	Len         uintptr
+	Level, Type int32
 }

@@ -26,6 +26,7 @@ func (d *fileLayer) amendResult(x *exchange, result int64) {
 		s := d.socketOf(r.FD)
 		toStream := r.Kind == abi.Write && s != nil && s.kind == stream
 		if r.Result = result; result < 0 {
+			r.DropEnvelope()
 			r.Kind, r.Flags, r.Peer = abi.Syscall, r.Flags&^abi.Tagged, 0
 			if r.Op != kernel.SysConnect {
 				r.Conn = 0
@@ -60,6 +61,7 @@ func (d *fileLayer) withdrawRecord(x *exchange) {
 
 // amendToJob makes job n of a call that is recorded as done. It reports false if the agent has taken that record.
 func (d *fileLayer) amendToJob(x *exchange, n int64, flags abi.Flags) bool {
+	x.record.DropEnvelope()
 	pending := x.record
 	pending.Kind, pending.Result, pending.Flags, pending.Offset = abi.Pending, n, pending.Flags|flags, 0
 	pending.Digest = x.call.Digest(&x.shape, &pending)

@@ -81,10 +81,14 @@ func (d *netLayer) routeTo(s *socket, to *address) (route, bool) {
 
 func (d *netLayer) writeDatagram(x *exchange, s *socket) {
 	st, r, to := &d.stage, &x.record, s.target
-	if x.call.Op == kernel.SysSendto && st.Args[4] != 0 {
+	addressed := true
+	switch {
+	case x.call.Op == kernel.SysSendto && st.Args[4] != 0:
 		to = addressAt(st.Args[4], st.Args[5])
-	} else if x.call.Op == kernel.SysSendmsg && st.Msg.Name != 0 {
+	case x.call.Op == kernel.SysSendmsg && st.Msg.Name != 0:
 		to = addressAt(st.Msg.Name, uintptr(st.Msg.NameLen))
+	default:
+		addressed = false
 	}
 	var way route
 	tagged := to.named() && x.shape.Room <= uintptr(len(theFlows().peeked)) && flagsOf(x)&kernel.MsgMore == 0 && !d.mayWait(x)
@@ -92,7 +96,16 @@ func (d *netLayer) writeDatagram(x *exchange, s *socket) {
 		to = s.resolve(&to)
 		way, tagged = d.routeTo(s, &to)
 	}
-	if !tagged || !d.openChannel() {
+	tagged = tagged && d.openChannel()
+	envelope := d.envelopeOf(x, s)
+	if addressed && to.internet() && x.shape.Room > 0 && !(tagged && way.local) {
+		envelope.High, envelope.Low = to.ip()
+		envelope.Port = to.port()
+	}
+	if envelope.Port != 0 || envelope.Segment != 0 {
+		r.SetEnvelope(&envelope)
+	}
+	if !tagged {
 		d.writeOutside(x, s, x.shape.Room)
 		return
 	}
@@ -113,14 +126,22 @@ func (d *netLayer) writeDatagram(x *exchange, s *socket) {
 	}
 	d.recordFirst(x)
 	st.LoadPayload(&x.shape)
-	m.Tag = tag.Tag{Size: uint64(r.Result), Seq: r.Seq, Time: r.Time, Sum: tag.DatagramSum(host().Secret, s.ownPort, st.Payload[:r.Result])}
-	if way.local {
-		m.Tag.Epoch = d.epoch()
-	} else if way.shared {
-		s.nameSource(&m)
-	}
 	d.greet(&m)
-	d.tellDatagram(&m, &to, &way)
+	segment := r.Result
+	if envelope.Segment != 0 {
+		segment = int64(envelope.Segment)
+	}
+	const maxSegments = 128 // Linux refuses a write of more
+	for at := int64(0); at == 0 || at < min(r.Result, maxSegments*segment); at += max(segment, 1) {
+		payload := st.Payload[at:min(at+segment, r.Result)]
+		m.Tag = tag.Tag{Offset: uint64(at), Size: uint64(len(payload)), Seq: r.Seq, Time: r.Time, Sum: tag.DatagramSum(host().Secret, s.ownPort, payload)}
+		if way.local && envelope.Segment == 0 { // a replay gives a datagram's bytes to just one read
+			m.Tag.Epoch = d.epoch()
+		} else if way.shared {
+			s.nameSource(&m)
+		}
+		d.tellDatagram(&m, &to, &way)
+	}
 	ring().TaggedWrites++
 
 	d.settle(x, st.Run())
@@ -138,17 +159,19 @@ func (d *netLayer) takeDatagramTag(m *tag.Message, f *flow, origin origin) bool 
 	case f == nil || f.sockets == 0:
 		return false
 	case m.Kind == tag.Unsent:
-		for before, n := int32(0), f.first; n != 0; before, n = n, t.arrivals[n].next {
+		queued := f.queued
+		for before, n := int32(0), f.first; n != 0; n = *t.after(&f.queue, before) {
 			if a := &t.arrivals[n]; a.Seq == m.Tag.Seq && a.from.Process == m.Hello.Process {
 				t.remove(&f.queue, before)
-				return true
+			} else {
+				before = n
 			}
 		}
-		return false
-	case m.Tag.Seq <= from.datagram:
+		return f.queued < queued
+	case m.Tag.Seq < from.datagram || m.Tag.Seq == from.datagram && m.Tag.Offset <= from.offset:
 		return false
 	default:
-		if from.datagram = m.Tag.Seq; f.queued >= maxQueued {
+		if from.datagram, from.offset = m.Tag.Seq, m.Tag.Offset; f.queued >= maxQueued {
 			t.remove(&f.queue, 0)
 		}
 		t.insert(&f.queue, f.last, &arrival{Tag: m.Tag, from: m.Hello.Sender, origin: origin})
@@ -211,9 +234,11 @@ type peeked struct {
 	present  bool
 	unlinked bool // it has no tag, though earlier ones from its source had
 	foreign  bool // its tag came from another IP address, and does not name the datagram's
+	mixed    bool // the kernel has joined datagrams that are not known to be consecutive segments of one write
 	size     int64
 	source   address
-	tag      int32 // its number among the arrivals, or 0
+	tag      int32  // its number among the arrivals, or 0; if it is joined, that of the last segment
+	offset   uint64 // where it begins in its write
 }
 
 // peekDatagram looks at the next datagram, and finds its tag. It leaves an error for the process to find.
@@ -232,15 +257,17 @@ func (d *netLayer) peekDatagram(s *socket) (p peeked) {
 	if s.filledAt == 0 {
 		s.filledAt = d.clock.fleet()
 	}
-	sum := tag.DatagramSum(host().Secret, sourcePort(&p.source), t.peeked[:p.size])
-	p.tag = s.match(sum, &p.source)
-	if known, id := t.routeOf(&p.source); p.tag == 0 && s.copies != 1 && known.address == id && d.clock.mono < known.until {
-		for deadline := d.tagDeadline(); p.tag == 0 && !known.local && !known.missed && d.awaitTags(deadline); {
-			p.tag = s.match(sum, &p.source)
+	segment := p.size
+	if joined := s.joinedSize(); joined > 0 {
+		segment = joined
+	}
+	all := s.matchSegments(&p, segment)
+	if known, id := t.routeOf(&p.source); !all && s.copies != 1 && known.address == id && d.clock.mono < known.until {
+		for deadline := d.tagDeadline(); !all && !known.local && !known.missed && d.awaitTags(deadline); {
+			all = s.matchSegments(&p, segment)
 		}
 		known.missed, p.unlinked = p.tag == 0, p.tag == 0
 	}
-	p.foreign = p.tag != 0 && t.arrivals[p.tag].Sum == sum && t.arrivals[p.tag].origin != originOf(&p.source)
 	return p
 }
 
@@ -285,10 +312,18 @@ func (d *netLayer) readDatagram(x *exchange, s *socket) {
 		return
 	}
 	a := &t.arrivals[p.tag]
-	if r.Result > 0 && !d.namesWrite(s, &p) {
+	switch {
+	case r.Result > 0 && !d.namesWrite(s, &p):
 		r.Kind, r.Flags = abi.Read, r.Flags|abi.Kept|abi.Unlinked
-	} else if d.hear(r, &a.from, &a.Tag); r.Result > int64(len(payload)) {
-		r.Flags |= abi.Kept
+	case p.mixed:
+		r.Kind, r.Flags = abi.Read, r.Flags|abi.Kept|abi.Unlinked
+		d.follow(&a.from, &a.Tag)
+		d.followLead()
+	default:
+		d.hear(r, &a.from, &a.Tag)
+		if r.Offset = p.offset; r.Result > int64(len(payload)) {
+			r.Flags |= abi.Kept
+		}
 	}
 	if p.source.internet() {
 		const life = 60_000_000 // µs

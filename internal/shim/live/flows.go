@@ -82,6 +82,7 @@ type dialler struct {
 type sender struct {
 	process       uint64
 	datagram      uint64 // the Seq of its latest datagram
+	offset        uint64 // and the Offset of that one's latest segment
 	name, service abi.Name
 }
 

@@ -26,8 +26,8 @@ func (d *netLayer) tellDatagram(m *tag.Message, to *address, way *route) {
 	}
 	var b [tag.MaxMessage]byte
 	s, n := &theFlows().sending[uint16(way.ports)], 0
-	// A long message also has the names that faults are aimed by.
-	if s.flow == m.Flow && s.peer.Process == way.process && m.Hello.Name.Size == 0 {
+	// A long message also has the names that faults are aimed by, and a segment's offset.
+	if s.flow == m.Flow && s.peer.Process == way.process && m.Hello.Name.Size == 0 && m.Tag.Offset == 0 {
 		n = s.context(d.log.process).PutDatagram(&b, m.Tag, s.last)
 	}
 	s.peer.Process, s.flow, s.last = way.process, m.Flow, m.Tag
