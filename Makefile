@@ -17,8 +17,8 @@ release: ## an archive, a Debian package, a container image and the Helm chart, 
 
 demo: build ## from a double booking to its cause, in three clusters on this machine; pass flags in ARGS
 	go -C examples/larkspur build -o ../../bin/ ./cmd/larkspur-load ./cmd/larkspur-topology
-	cd examples/larkspur && ../../bin/reprise build -o ../../bin/larkspur ./cmd/larkspur
-	cd examples/larkspur && ../../bin/reprise build -ldflags "-X main.version=fixed" -o ../../bin/larkspur-fixed ./cmd/larkspur
+	cd examples/larkspur && ../../bin/reprise build -level=exact -o ../../bin/larkspur ./cmd/larkspur
+	cd examples/larkspur && ../../bin/reprise build -level=exact -ldflags "-X main.version=fixed" -o ../../bin/larkspur-fixed ./cmd/larkspur
 	go build -o bin/demo ./examples/demo
 	bin/demo $(ARGS)
 
@@ -33,7 +33,7 @@ check: ## vet, the house rules and the short tests
 test: build ## vet, lint and the tests that need only Go; with FULL=1, also those that need root or other programs
 	go run ./test/run $(if $(FULL),full,test) $(STEPS)
 
-soak: ## long storms on fresh seeds, planted bugs, and the known issues
+soak: build ## long storms on fresh seeds, planted bugs, and the known issues
 	go run ./test/run soak $(STEPS)
 
 lint: bin/golangci-lint ## gofmt, go vet, staticcheck and more: see .golangci.yml

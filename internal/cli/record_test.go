@@ -12,7 +12,7 @@ import (
 
 func TestNoTwoRecordedProcessesDrawTheSameNumbers(t *testing.T) {
 	reprise, binary := replaytest.Relay(t).Command, filepath.Join(t.TempDir(), "draw")
-	must.Do(t, reprise("build", "-o", binary, "./testdata/draw").Run())
+	must.Do(t, reprise("build", "-level=exact", "-o", binary, "./testdata/draw").Run())
 	seen := map[string]bool{}
 	for range 2 {
 		out := must.Get(reprise("record", "-o", filepath.Join(t.TempDir(), "window"), "--", binary).Output())

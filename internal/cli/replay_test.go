@@ -12,7 +12,7 @@ import (
 func TestThisMachinesLimitIsNotBlamedOnTheWindow(t *testing.T) {
 	reprise := replaytest.Relay(t).Command
 	binary, w := filepath.Join(t.TempDir(), "reserve"), filepath.Join(t.TempDir(), "window")
-	for _, line := range [][]string{{"build", "-o", binary, "./testdata/reserve"}, {"record", "-o", w, "--", binary}, {"replay", w}} {
+	for _, line := range [][]string{{"build", "-level=exact", "-o", binary, "./testdata/reserve"}, {"record", "-o", w, "--", binary}, {"replay", w}} {
 		if out, err := reprise(line...).CombinedOutput(); err != nil {
 			t.Fatalf("%q: %v: %s", line, err, out)
 		}

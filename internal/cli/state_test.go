@@ -42,7 +42,7 @@ func recordSplit(t *testing.T) string { return recordProgram(t, "split") }
 // recordProgram returns the window of a program in testdata.
 func recordProgram(t *testing.T, name string) string {
 	binary, w := filepath.Join(t.TempDir(), name), filepath.Join(t.TempDir(), "window")
-	for _, line := range [][]string{{"build", "-o", binary, "./testdata/" + name}, {"record", "-o", w, "--", binary}} {
+	for _, line := range [][]string{{"build", "-level=exact", "-o", binary, "./testdata/" + name}, {"record", "-o", w, "--", binary}} {
 		if out, err := replaytest.Relay(t).Command(line...).CombinedOutput(); err != nil {
 			t.Fatalf("%q: %v: %s", line, err, out)
 		}

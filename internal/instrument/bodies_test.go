@@ -48,7 +48,7 @@ type searches struct {
 func recordBodies(t *testing.T, toolchain string) searches {
 	dir := t.TempDir()
 	program := filepath.Join(dir, "program")
-	if out, err := goWithShim(t, "testdata/programs", []string{"GOTOOLCHAIN=" + toolchain}, "build", "-o="+program, "./bodies"); err != nil {
+	if out, err := goWithShim(t, "testdata/programs", []string{"GOTOOLCHAIN=" + toolchain}, "build", "-level=exact", "-o="+program, "./bodies"); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	var stdout, stderr bytes.Buffer

@@ -41,7 +41,7 @@ func main() {
 	print(longest)
 }
 `})
-	if out, err := goWithShim(t, dir, nil, "build", "-o=program", "."); err != nil {
+	if out, err := goWithShim(t, dir, nil, "build", "-level=exact", "-o=program", "."); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	var out bytes.Buffer
@@ -60,7 +60,7 @@ func TestLanes(t *testing.T) {
 	for _, toolchain := range toolchains {
 		dir := t.TempDir()
 		program := filepath.Join(dir, "lanes")
-		if out, err := goWithShim(t, "testdata/programs", []string{"GOTOOLCHAIN=" + toolchain}, "build", "-o="+program, "./lanes"); err != nil {
+		if out, err := goWithShim(t, "testdata/programs", []string{"GOTOOLCHAIN=" + toolchain}, "build", "-level=exact", "-o="+program, "./lanes"); err != nil {
 			t.Fatalf("%v\n%s", err, out)
 		}
 		ctx, stop := context.WithTimeout(t.Context(), 3*time.Minute) // a goroutine that starves hangs it

@@ -10,7 +10,7 @@ import (
 func TestOnAllCoresTheRuntimeDropsWhatOnlyAReplayNeeds(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "internals")
-	build := exec.CommandContext(t.Context(), repriseTool.path(t), "build", "-o", path, "-ldflags=-checklinkname=0", ".")
+	build := exec.CommandContext(t.Context(), repriseTool.path(t), "build", "-level=exact", "-o", path, "-ldflags=-checklinkname=0", ".")
 	build.Dir, build.Env = "testdata/internals", append(os.Environ(), "CGO_ENABLED=0", "GOTOOLCHAIN="+*goRelease)
 	run(t, build).expect(t, 0)
 

@@ -249,9 +249,10 @@ func TestBuildsThatChangeEveryPackageAreRecorded(t *testing.T) {
 import ("os"; "time")
 func main() { time.Sleep(time.Millisecond); os.Stdout.WriteString("ran\n") }`), 0o600))
 	var paths []string
-	for _, tool := range []binary{goTool, repriseTool} {
+	for _, words := range [][]string{{goTool.path(t), "build"}, {repriseTool.path(t), "build", "-level=exact"}} {
 		paths = append(paths, filepath.Join(t.TempDir(), "checked"))
-		build := exec.CommandContext(t.Context(), tool.path(t), "build", "-o", paths[len(paths)-1], "-cover", "-coverpkg=all", "-gcflags=all=-l=4 -d=checkptr", ".")
+		args := append(words[1:], "-o", paths[len(paths)-1], "-cover", "-coverpkg=all", "-gcflags=all=-l=4 -d=checkptr", ".")
+		build := exec.CommandContext(t.Context(), words[0], args...)
 		build.Dir, build.Env = dir, append(os.Environ(), "CGO_ENABLED=0", "GOTOOLCHAIN="+*goRelease)
 		run(t, build).expect(t, 0)
 	}

@@ -15,7 +15,7 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-var dice = built(repriseTool, "dice", "programs/dice")
+var dice = built(repriseTool, "dice", "programs/dice", "-level=exact")
 
 func TestRerunChangesJustWhatItIsAskedTo(t *testing.T) {
 	t.Parallel()
@@ -143,7 +143,7 @@ func TestRerunKeepsThePausesOfAProcessThatOnlyHasTimers(t *testing.T) {
 	}
 }
 
-var spare = built(repriseTool, "spare", "programs/spare")
+var spare = built(repriseTool, "spare", "programs/spare", "-level=exact")
 
 func TestRerunUsesConnectionsThatWereIdleSinceTheCheckpoint(t *testing.T) {
 	t.Parallel()

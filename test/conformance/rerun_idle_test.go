@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-var idle = built(repriseTool, "idle", "programs/idle")
+var idle = built(repriseTool, "idle", "programs/idle", "-level=exact")
 
 // An outside client makes two requests on one connection, and the server is then idle to the window's end.
 func TestRerunWakesAnIdleServerAndListsTheRequestThatWaited(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-var remap = built(repriseTool, "remap", "programs/remap")
+var remap = built(repriseTool, "remap", "programs/remap", "-level=exact")
 
 // The file was open at the checkpoint, and only the rerun asks for its inode after that.
 func TestAFileThatOnlyTheRerunMapsAgainShowsItsWrites(t *testing.T) {

@@ -14,7 +14,7 @@ func TestAStrippedBinaryReplaysAndHasAState(t *testing.T) {
 	source, program, w := filepath.Join(dir, "main.go"), filepath.Join(dir, "stripped"), filepath.Join(dir, "window")
 	must(t, os.WriteFile(source, []byte("package main\nimport \"fmt\"\nfunc main() { fmt.Println(1) }\n"), 0o644))
 	plain.build(t) // so that the patience of the next build is not spent on the standard library
-	reprise(t, "build", "-ldflags=-s -w", "-o", program, source).expect(t, 0)
+	reprise(t, "build", "-level=exact", "-ldflags=-s -w", "-o", program, source).expect(t, 0)
 	reprise(t, "doctor", program).expect(t, 0, "with the shim", "it is stripped")
 	reprise(t, "record", "-o", w, "--", program).expect(t, 0)
 	reprise(t, "replay", w).expect(t, 0)

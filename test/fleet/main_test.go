@@ -48,22 +48,22 @@ func build() error {
 		{root, "go", "build", "-o", program("demo"), "./examples/demo"},
 		{root + "/tools/s3", "go", "build", "-o", binaries + "/", "github.com/versity/versitygw/cmd/versitygw"},
 		{larkspur, "go", "build", "-o", binaries + "/", "./cmd/larkspur-load", "./cmd/larkspur-topology"},
-		{larkspur, reprise, "build", "-o", program("larkspur"), "./cmd/larkspur"},
-		{larkspur, reprise, "build", "-o", program("larkspur-v2"), "-ldflags", "-X main.version=v2", "./cmd/larkspur"},
-		{".", reprise, "build", "-o", program("peer"), "./peer"},
+		{larkspur, reprise, "build", "-level=exact", "-o", program("larkspur"), "./cmd/larkspur"},
+		{larkspur, reprise, "build", "-level=exact", "-o", program("larkspur-v2"), "-ldflags", "-X main.version=v2", "./cmd/larkspur"},
+		{".", reprise, "build", "-level=exact", "-o", program("peer"), "./peer"},
 		{".", "go", "build", "-o", program("peer-stock"), "./peer"},
-		{".", reprise, "build", "-o", program("gossip"), "./gossip"},
-		{".", reprise, "build", "-o", program("routes"), "./routes"},
-		{".", reprise, "build", "-o", program("witness"), "./witness"},
-		{".", reprise, "build", "-o", program("victim"), "./victim"},
-		{".", reprise, "build", "-o", program("eventloop"), "./eventloop"},
-		{".", reprise, "build", "-o", program("sharedport"), "./sharedport"},
-		{"../conformance/programs", reprise, "build", "-o", program("voter"), "./voter"},
+		{".", reprise, "build", "-level=exact", "-o", program("gossip"), "./gossip"},
+		{".", reprise, "build", "-level=exact", "-o", program("routes"), "./routes"},
+		{".", reprise, "build", "-level=exact", "-o", program("witness"), "./witness"},
+		{".", reprise, "build", "-level=exact", "-o", program("victim"), "./victim"},
+		{".", reprise, "build", "-level=exact", "-o", program("eventloop"), "./eventloop"},
+		{".", reprise, "build", "-level=exact", "-o", program("sharedport"), "./sharedport"},
+		{"../conformance/programs", reprise, "build", "-level=exact", "-o", program("voter"), "./voter"},
 	}...)
 }
 
 func (f *fleet) build(dir, name string, flags ...string) string {
-	cmd := exec.Command(program("reprise"), "build", "-o", f.path(name))
+	cmd := exec.Command(program("reprise"), "build", "-level=exact", "-o", f.path(name))
 	cmd.Args = append(append(cmd.Args, flags...), "./"+name)
 	cmd.Dir = dir
 	if out, err := cmd.CombinedOutput(); err != nil {

@@ -73,7 +73,7 @@ func build(work string) error {
 		{"make", "-C", "../..", "release", "VERSION=" + version, "OUT=" + work},
 		{"mv", in("reprise_" + version + "_image.tar"), in("images")},
 		{"tar", "-C", work, "--strip-components=1", "-xf", in("reprise_" + version + "_linux_amd64.tar.gz")},
-		{"env", "-C", larkspur, in("reprise"), "build", "-o", in("recorded"), "./cmd/larkspur"},
+		{"env", "-C", larkspur, in("reprise"), "build", "-level=exact", "-o", in("recorded"), "./cmd/larkspur"},
 		{"env", "CGO_ENABLED=0", "go", "-C", larkspur, "build", "-o", in("images") + "/", "./cmd/..."},
 	} {
 		if _, err := try("", command...); err != nil {

@@ -48,7 +48,7 @@ func TestMain(m *testing.M) {
 	}
 	recordedWitness, stockWitness = filepath.Join(cmp.Or(*built, bin), "witness"), filepath.Join(cmp.Or(*built, bin), "stock")
 	if *built == "" {
-		err = errors.Join(err, build(*reprise, "build", "-o", recordedWitness, "./witness"), build("go", "build", "-o", stockWitness, "./witness"))
+		err = errors.Join(err, build(*reprise, "build", "-level=exact", "-o", recordedWitness, "./witness"), build("go", "build", "-o", stockWitness, "./witness"))
 	}
 	if err != nil {
 		os.RemoveAll(bin)

@@ -121,7 +121,6 @@ func full() plan {
 			{verdicts, {"demo", "make -s demo ARGS=-page=false"}},
 		},
 		{{larkspur, fleets("large-fleet", root+" -run "+named(large)), promises("storm", "-run "+named(storm))}},
-		{{{"known-issues", "go run ./test/known"}}},
 		{{kubernetes}},
 	}
 }
@@ -139,6 +138,7 @@ func soak() plan {
 		promises("long-promises", fmt.Sprintf("-long 10m -seed %d", seed)),
 		promises("crowded-promises", fmt.Sprintf("-parallel $((CORES / 6 + 1)) -seed %d", seed)),
 		fleets("runbook", "-run TestTheRunbook -runbook"),
+		{"known-issues", "go run ./test/known"},
 		promises("known-faults", "-tags knownfaults -run Known"),
 		{"planted-in-simulation", "go test -timeout 0 -count 1 -tags planted -run Planted ./test/simulation"},
 		promises("planted-in-promises", "-tags planted -run Planted"),

@@ -36,9 +36,9 @@ func TestMain(m *testing.M) {
 	defer os.RemoveAll(binaries)
 	for _, step := range [][]string{
 		{"../..", "go", "build", "-o", binaries + "/reprise", "./cmd/reprise"},
-		{"testdata/shop", binaries + "/reprise", "build", "-buildvcs=false", "-o", binaries + "/shop", "."},
-		{"testdata/shop", binaries + "/reprise", "build", "-buildvcs=false", "-ldflags=-X main.build=fixed", "-o", binaries + "/fixed", "."},
-		{"testdata/shop", binaries + "/reprise", "build", "-buildvcs=false", "-ldflags=-X main.build=broken", "-o", binaries + "/broken", "."},
+		{"testdata/shop", binaries + "/reprise", "build", "-level=exact", "-buildvcs=false", "-o", binaries + "/shop", "."},
+		{"testdata/shop", binaries + "/reprise", "build", "-level=exact", "-buildvcs=false", "-ldflags=-X main.build=fixed", "-o", binaries + "/fixed", "."},
+		{"testdata/shop", binaries + "/reprise", "build", "-level=exact", "-buildvcs=false", "-ldflags=-X main.build=broken", "-o", binaries + "/broken", "."},
 	} {
 		cmd := exec.Command(step[1], step[2:]...)
 		cmd.Dir, cmd.Env = step[0], append(os.Environ(), "CGO_ENABLED=0")

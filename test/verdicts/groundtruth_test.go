@@ -85,7 +85,7 @@ func eachExperiment(t *testing.T, program string, systems []system, do func(*exp
 	needs.Programs(t)
 	builds := t.TempDir()
 	for _, build := range []string{"faulty", "fixed"} {
-		cmd := exec.Command(binaries+"/reprise", "build", "-buildvcs=false", "-ldflags=-X=main.build="+build, "-o", builds+"/"+build, ".")
+		cmd := exec.Command(binaries+"/reprise", "build", "-level=exact", "-buildvcs=false", "-ldflags=-X=main.build="+build, "-o", builds+"/"+build, ".")
 		cmd.Dir, cmd.Env = "testdata/"+program, append(os.Environ(), "CGO_ENABLED=0")
 		if out, err := cmd.CombinedOutput(); err != nil {
 			t.Fatal(err, string(out))

@@ -17,7 +17,7 @@ import (
 )
 
 var buildStores = sync.OnceValues(func() ([]byte, error) {
-	cmd := exec.Command(binaries+"/reprise", "build", "-buildvcs=false", "-o", binaries+"/stores", ".")
+	cmd := exec.Command(binaries+"/reprise", "build", "-level=exact", "-buildvcs=false", "-o", binaries+"/stores", ".")
 	cmd.Dir, cmd.Env = "testdata/stores", append(os.Environ(), "CGO_ENABLED=0")
 	return cmd.CombinedOutput()
 })

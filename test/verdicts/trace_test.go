@@ -22,7 +22,7 @@ import (
 
 var buildDesk = sync.OnceValue(func() string {
 	f := &fleet{dir: "testdata/desk"}
-	if stdout, stderr, code := f.run("build", "-buildvcs=false", "-o", binaries+"/desk", "."); code != 0 {
+	if stdout, stderr, code := f.run("build", "-level=exact", "-buildvcs=false", "-o", binaries+"/desk", "."); code != 0 {
 		panic(stdout + stderr)
 	}
 	return binaries + "/desk"

@@ -36,7 +36,7 @@ func (p Programs) Build(ctx context.Context, root string) error {
 	return harness.Build(ctx,
 		[]string{plain, "go", "build", "-o", string(p), "./cmd/larkspur-load", "./cmd/larkspur-topology"},
 		[]string{source, "go", "build", "-o", p.Path(Stock), "."},
-		[]string{source, p.Reprise(), "build", "-o", p.Path(V1), "."},
-		[]string{source, p.Reprise(), "build", "-o", p.Path(V2), "-ldflags", "-X main.version=v2", "."},
-		[]string{source, p.Reprise(), "build", "-o", p.Path(Fixed), "-ldflags", "-X main.version=fixed", "."})
+		[]string{source, p.Reprise(), "build", "-level=exact", "-o", p.Path(V1), "."},
+		[]string{source, p.Reprise(), "build", "-level=exact", "-o", p.Path(V2), "-ldflags", "-X main.version=v2", "."},
+		[]string{source, p.Reprise(), "build", "-level=exact", "-o", p.Path(Fixed), "-ldflags", "-X main.version=fixed", "."})
 }

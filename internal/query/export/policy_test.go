@@ -27,7 +27,7 @@ func TestAServiceWithSecrets(t *testing.T) {
 	dir := t.TempDir()
 	program, window := filepath.Join(dir, "secrets"), filepath.Join(dir, "window")
 	for _, args := range [][]string{
-		{"build", "-o", program, "./testdata/secrets"},
+		{"build", "-level=exact", "-o", program, "./testdata/secrets"},
 		{"record", "-o", window, "--outgrow-after=0s", "--checkpoint-every", "300ms", "--", program},
 	} {
 		if out, err := replaytest.Relay(t).Command(args...).CombinedOutput(); err != nil {
