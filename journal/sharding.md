@@ -52,6 +52,8 @@ At first every agent of the fleet started again when a group was listed, and sto
 
 ## What is left
 
+**A second group is refused** by the config and the topology. If a group other than the main one is restored from a backup, listings do not put that time in doubt. A pin's loss is judged by cluster, and a skipped list of recorders is checked only against the main group. Tests and benchmarks set `unsafe_groups: true`.
+
 - The hash takes no account of how busy a host is, and balances few hosts poorly.
 - A host does not fail over to another group, though a move would allow it. Its backlog would have to be stored afresh.
 - The main group takes its full share of the hosts, besides the manifests.
