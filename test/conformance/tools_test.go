@@ -106,7 +106,7 @@ func (c *collection) build(t *testing.T) {
 
 var (
 	goTool      binary = func() (string, error) { return exec.LookPath("go") }
-	repriseTool        = built(goTool, "reprise", "../../cmd/reprise")
+	repriseTool        = built(goTool, "reprise", "../../cmd/reprise", "-trimpath")
 
 	plain    = collect("plain")
 	borrowed = collect("borrowed")

@@ -31,7 +31,7 @@ func run(t *testing.T, program string, args ...string) string {
 
 func reprise(t *testing.T) string {
 	path := filepath.Join(t.TempDir(), "reprise")
-	run(t, "go", "-C", "../..", "build", "-o", path, "./cmd/reprise")
+	run(t, "go", "-C", "../..", "build", "-trimpath", "-o", path, "./cmd/reprise")
 	return path
 }
 

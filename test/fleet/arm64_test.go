@@ -18,8 +18,8 @@ func TestAnARM64ServiceIsInOneHistoryWithExactOnes(t *testing.T) {
 	f := &fleet{T: t, dir: t.ArtifactDir()}
 	const source = "../conformance/testdata/portable"
 	f.must(harness.Build(t.Context(),
-		[]string{source, program("reprise"), "build", "-level=exact", "-o", f.path("amd64"), "."},
-		[]string{source, "env", "GOARCH=arm64", program("reprise"), "build", "-o", f.path("arm64"), "."}))
+		[]string{source, program("reprise"), "build", "-trimpath", "-level=exact", "-o", f.path("amd64"), "."},
+		[]string{source, "env", "GOARCH=arm64", program("reprise"), "build", "-trimpath", "-o", f.path("arm64"), "."}))
 	f.must(os.Mkdir(f.path("work"), 0o700))
 	f.start(fmt.Sprintf(`checkpoint_every: 4s
 clusters: [{name: us, recorders: 1}]

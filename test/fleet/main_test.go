@@ -3,14 +3,13 @@
 package fleet
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
-	"reprise.dev/reprise/test/harness"
+	"reprise.dev/reprise/test/programs"
 )
 
 // binaries is the folder of programs that TestMain builds.
@@ -18,15 +17,27 @@ var binaries string
 
 func program(name string) string { return filepath.Join(binaries, name) }
 
+const larkspurSource = "../../examples/larkspur"
+
+var fleetPrograms = []programs.Program{
+	programs.Stock("demo", "../../examples/demo", "."),
+	programs.Stock("versitygw", "../../tools/s3", "github.com/versity/versitygw/cmd/versitygw"),
+	programs.Stock("larkspur-load", larkspurSource, "./cmd/larkspur-load"),
+	programs.Stock("larkspur-topology", larkspurSource, "./cmd/larkspur-topology"),
+	programs.Stock("peer-stock", ".", "./peer"),
+	programs.Recorded("larkspur", larkspurSource, "./cmd/larkspur"),
+	programs.Recorded("larkspur-v2", larkspurSource, "-ldflags=-X main.version=v2", "./cmd/larkspur"),
+	programs.Recorded("peer", ".", "./peer"),
+	programs.Recorded("gossip", ".", "./gossip"),
+	programs.Recorded("routes", ".", "./routes"),
+	programs.Recorded("witness", ".", "./witness"),
+	programs.Recorded("victim", ".", "./victim"),
+	programs.Recorded("eventloop", ".", "./eventloop"),
+	programs.Recorded("sharedport", ".", "./sharedport"),
+	programs.Recorded("voter", "../conformance/programs", "./voter"),
+}
+
 func TestMain(m *testing.M) {
-	var err error
-	if binaries, err = os.MkdirTemp("", "reprise-fleet-"); err == nil {
-		defer os.RemoveAll(binaries)
-		err = build()
-	}
-	if err != nil {
-		panic(err)
-	}
 	// The S3 server's only account, for it and for everything that calls it.
 	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "ROOT_ACCESS_KEY", "ROOT_SECRET_KEY"} {
 		if err := os.Setenv(name, "larkspur"); err != nil {
@@ -37,33 +48,15 @@ func TestMain(m *testing.M) {
 	if err := os.Setenv("REPRISE_OWNER", fmt.Sprint(os.Getpid())); err != nil {
 		panic(err)
 	}
-	m.Run()
+	programs.With(fleetPrograms, func(folder string) {
+		binaries = folder
+		m.Run()
+	})
 }
 
-func build() error {
-	const root, larkspur = "../..", "../../examples/larkspur"
-	reprise := program("reprise")
-	return harness.Build(context.Background(), [][]string{
-		{root, "go", "build", "-trimpath", "-o", reprise, "./cmd/reprise"},
-		{root, "go", "build", "-o", program("demo"), "./examples/demo"},
-		{root + "/tools/s3", "go", "build", "-o", binaries + "/", "github.com/versity/versitygw/cmd/versitygw"},
-		{larkspur, "go", "build", "-o", binaries + "/", "./cmd/larkspur-load", "./cmd/larkspur-topology"},
-		{larkspur, reprise, "build", "-level=exact", "-o", program("larkspur"), "./cmd/larkspur"},
-		{larkspur, reprise, "build", "-level=exact", "-o", program("larkspur-v2"), "-ldflags", "-X main.version=v2", "./cmd/larkspur"},
-		{".", reprise, "build", "-level=exact", "-o", program("peer"), "./peer"},
-		{".", "go", "build", "-o", program("peer-stock"), "./peer"},
-		{".", reprise, "build", "-level=exact", "-o", program("gossip"), "./gossip"},
-		{".", reprise, "build", "-level=exact", "-o", program("routes"), "./routes"},
-		{".", reprise, "build", "-level=exact", "-o", program("witness"), "./witness"},
-		{".", reprise, "build", "-level=exact", "-o", program("victim"), "./victim"},
-		{".", reprise, "build", "-level=exact", "-o", program("eventloop"), "./eventloop"},
-		{".", reprise, "build", "-level=exact", "-o", program("sharedport"), "./sharedport"},
-		{"../conformance/programs", reprise, "build", "-level=exact", "-o", program("voter"), "./voter"},
-	}...)
-}
-
+// build builds a program for one test, which under test/run has few cores and cannot download a module.
 func (f *fleet) build(dir, name string, flags ...string) string {
-	cmd := exec.Command(program("reprise"), "build", "-level=exact", "-o", f.path(name))
+	cmd := exec.Command(program("reprise"), "build", "-level=exact", "-trimpath", "-o", f.path(name))
 	cmd.Args = append(append(cmd.Args, flags...), "./"+name)
 	cmd.Dir = dir
 	if out, err := cmd.CombinedOutput(); err != nil {

@@ -15,6 +15,7 @@ import (
 	"reprise.dev/reprise/examples/production/profile"
 	"reprise.dev/reprise/test/harness"
 	"reprise.dev/reprise/test/needs"
+	"reprise.dev/reprise/test/programs"
 )
 
 // A production is a fleet of the production profile. Its only traffic is what the test sends, one shipment at a time.
@@ -23,13 +24,19 @@ type production struct {
 	machines *profile.Fleet
 }
 
+// The profile builds its own programs. These two download and compile its dependencies beforehand.
+func init() {
+	const source = larkspurSource + "/production"
+	fleetPrograms = append(fleetPrograms, programs.Stock("production-stock", source, "."), programs.Recorded("production", source, "."))
+}
+
 func startProduction(t *testing.T) production {
 	needs.Programs(t)
-	f, programs := &fleet{T: t, dir: t.ArtifactDir()}, profile.Programs(t.TempDir())
-	f.must(os.Symlink(program("reprise"), programs.Reprise()))
-	f.must(programs.Build(t.Context(), "../.."))
+	f, own := &fleet{T: t, dir: t.ArtifactDir()}, profile.Programs(t.TempDir())
+	f.must(os.Symlink(program("reprise"), own.Reprise()))
+	f.must(own.Build(t.Context(), "../.."))
 	machines, err := profile.Start(t.Context(), profile.Options{
-		Dir: f.path("fleet"), Programs: programs, Build: profile.V1, Processes: 12, Hosts: 6, CheckpointEvery: time.Minute, Log: t.Logf,
+		Dir: f.path("fleet"), Programs: own, Build: profile.V1, Processes: 12, Hosts: 6, CheckpointEvery: time.Minute, Log: t.Logf,
 	})
 	f.must(err)
 	t.Cleanup(machines.Stop)

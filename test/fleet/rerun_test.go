@@ -165,7 +165,7 @@ func TestRerun(t *testing.T) {
 		}
 	})
 	run("it is the same on one core", func(f *fleet) {
-		f.within = []string{"taskset", "-c", "0"}
+		f.within = []string{"taskset", "-c", f.firstCore()}
 		again := f.rerun(w.path, late)
 		// The manifest names every chunk by its hash.
 		if a, b := f.read(changed.path+"/manifest.json"), f.read(again.path+"/manifest.json"); a != b || a == "" {

@@ -5,11 +5,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"flag"
 	"fmt"
 	"io"
-	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -37,28 +35,36 @@ var recordedWitness, stockWitness string
 
 func TestMain(m *testing.M) {
 	flag.Parse()
-	bin, err := os.MkdirTemp("", "promises-bin-")
-	if err != nil {
-		log.Fatal(err)
+	// Under test/run each test is a process of its own, and all share a folder of programs.
+	bin := os.Getenv("REPRISE_TEST_PROGRAMS")
+	if bin == "" {
+		var err error
+		if bin, err = os.MkdirTemp("", "promises-bin-"); err != nil {
+			panic(err)
+		}
+		defer os.RemoveAll(bin)
 	}
-	defer os.RemoveAll(bin)
 	if *reprise == "" {
 		*reprise = filepath.Join(bin, "reprise")
-		err = build("go", "-C", "../..", "build", "-o", *reprise, "./cmd/reprise")
+		buildIfAbsent(*reprise, "./cmd/reprise", "go", "-C", "../..", "build")
 	}
 	recordedWitness, stockWitness = filepath.Join(cmp.Or(*built, bin), "witness"), filepath.Join(cmp.Or(*built, bin), "stock")
-	if *built == "" {
-		err = errors.Join(err, build(*reprise, "build", "-level=exact", "-o", recordedWitness, "./witness"), build("go", "build", "-o", stockWitness, "./witness"))
-	}
-	if err != nil {
-		os.RemoveAll(bin)
-		log.Fatal(err)
-	}
+	buildIfAbsent(recordedWitness, "./witness", *reprise, "build", "-level=exact")
+	buildIfAbsent(stockWitness, "./witness", "go", "build")
 	// A fleet stops with this process, even if that is killed.
 	if err := os.Setenv("REPRISE_OWNER", fmt.Sprint(os.Getpid())); err != nil {
 		panic(err)
 	}
 	m.Run()
+}
+
+func buildIfAbsent(path, pkg, program string, args ...string) {
+	if _, err := os.Stat(path); err == nil {
+		return
+	}
+	if err := build(program, append(args, "-trimpath", "-o", path, pkg)...); err != nil {
+		panic(err)
+	}
 }
 
 func build(program string, args ...string) error {

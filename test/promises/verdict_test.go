@@ -120,7 +120,7 @@ func TestNoVerdictOnABuildIsFalse(t *testing.T) {
 		"0s": "persists", (racePause / 10).String(): "persists", (longest + racePause).String(): "cured", "1h": "inconclusive", "exit": "inconclusive",
 	} {
 		binary := filepath.Join(f.dir, "build-"+whenLacking)
-		must(t, build(*reprise, "build", "-level=exact", "-o", binary, "-ldflags", "-X main.whenLacking="+whenLacking, "./witness"))
+		must(t, build(*reprise, "build", "-level=exact", "-trimpath", "-o", binary, "-ldflags", "-X main.whenLacking="+whenLacking, "./witness"))
 		forEachRace(races, func(r race) {
 			f.checkVerdict(w, r, "verdict", truth, "--binary", exactStore+"="+binary)
 			f.checkVerdict(w, r, "verdict", truth, "--binary", exactStore+"="+binary, "--about", r.key)

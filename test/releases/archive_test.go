@@ -81,7 +81,7 @@ func TestKeepAnArchive(t *testing.T) {
 
 var buildS3Server = sync.OnceValues(func() (string, error) {
 	path := filepath.Join(filepath.Dir(string(current)), "versitygw")
-	build := exec.Command("go", "build", "-C", "../../tools/s3", "-o", path, "github.com/versity/versitygw/cmd/versitygw")
+	build := exec.Command("go", "build", "-C", "../../tools/s3", "-trimpath", "-o", path, "github.com/versity/versitygw/cmd/versitygw")
 	build.Env, build.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
 	return path, build.Run()
 })

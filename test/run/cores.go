@@ -2,42 +2,54 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// coresPerFleet is enough for a loaded fleet of twelve processes, its nodes, and a replay of it.
-const coresPerFleet = 8
-
 // allowedCores lists the cores that this process may use.
-func allowedCores() (cores []string) {
+func allowedCores() (cores []int) {
 	var set unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &set); err != nil {
 		panic(err)
 	}
 	for core := 0; len(cores) < set.Count(); core++ {
 		if set.IsSet(core) {
-			cores = append(cores, strconv.Itoa(core))
+			cores = append(cores, core)
 		}
 	}
 	return cores
 }
 
-// onOwnCores deals fleet tests out to lanes that share no core. Each lane runs one test at a time.
-func onOwnCores(cores, tests []string, flags string) (s stage) {
-	dealt := make([][]string, min(max(len(cores)/coresPerFleet, 1), len(tests)))
-	for i, test := range tests {
-		dealt[i%len(dealt)] = append(dealt[i%len(dealt)], test)
+func formatCores(cores []int) string { return strings.Trim(fmt.Sprint(cores), "[]") }
+
+// pinThread confines the calling thread to the cores that formatCores has listed.
+func pinThread(cores string) error {
+	var set unix.CPUSet
+	for word := range strings.FieldsSeq(cores) {
+		core, err := strconv.Atoi(word)
+		if err != nil {
+			return err
+		}
+		set.Set(core)
 	}
-	for i, tests := range dealt {
-		own := cores[i*len(cores)/len(dealt) : (i+1)*len(cores)/len(dealt)]
-		script := fmt.Sprintf("taskset -c %s go -C test/fleet test -timeout 60m -count 1 -parallel 1 %s -run %s", strings.Join(own, ","), flags, named(tests...))
-		s = append(s, lane{{"loaded-fleets", script}})
-	}
-	return s
+	return unix.SchedSetaffinity(0, &set)
 }
 
-// named is a pattern for the shell that matches just these tests.
-func named(tests ...string) string { return "'^(" + strings.Join(tests, "|") + ")$'" }
+// stolenTime is how long, since boot, a hypervisor has run other work while these cores had some.
+func stolenTime(cores []int) (stolen time.Duration) {
+	const tick = 10 * time.Millisecond
+	stat, _ := os.ReadFile("/proc/stat") // without it, none is known
+	for line := range strings.Lines(string(stat)) {
+		var core, ticks, other int
+		_, err := fmt.Sscanf(line, "cpu%d %d %d %d %d %d %d %d %d", &core, &other, &other, &other, &other, &other, &other, &other, &ticks)
+		if err == nil && !strings.HasPrefix(line, "cpu ") && slices.Contains(cores, core) {
+			stolen += time.Duration(ticks) * tick
+		}
+	}
+	return stolen
+}

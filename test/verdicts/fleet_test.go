@@ -24,29 +24,22 @@ import (
 
 	"reprise.dev/reprise/test/keep"
 	"reprise.dev/reprise/test/needs"
+	"reprise.dev/reprise/test/programs"
 )
 
 var binaries string
 
 func TestMain(m *testing.M) {
-	var err error
-	if binaries, err = os.MkdirTemp("", "reprise-verdicts-"); err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(binaries)
-	for _, step := range [][]string{
-		{"../..", "go", "build", "-o", binaries + "/reprise", "./cmd/reprise"},
-		{"testdata/shop", binaries + "/reprise", "build", "-level=exact", "-buildvcs=false", "-o", binaries + "/shop", "."},
-		{"testdata/shop", binaries + "/reprise", "build", "-level=exact", "-buildvcs=false", "-ldflags=-X main.build=fixed", "-o", binaries + "/fixed", "."},
-		{"testdata/shop", binaries + "/reprise", "build", "-level=exact", "-buildvcs=false", "-ldflags=-X main.build=broken", "-o", binaries + "/broken", "."},
-	} {
-		cmd := exec.Command(step[1], step[2:]...)
-		cmd.Dir, cmd.Env = step[0], append(os.Environ(), "CGO_ENABLED=0")
-		if out, err := cmd.CombinedOutput(); err != nil {
-			panic(fmt.Errorf("%v: %w\n%s", step[1:], err, out))
-		}
-	}
-	m.Run()
+	programs.With([]programs.Program{
+		programs.Recorded("shop", "testdata/shop", "."),
+		programs.Recorded("fixed", "testdata/shop", "-ldflags=-X main.build=fixed", "."),
+		programs.Recorded("broken", "testdata/shop", "-ldflags=-X main.build=broken", "."),
+		programs.Recorded("stores", "testdata/stores", "."),
+		programs.Recorded("desk", "testdata/desk", "."),
+	}, func(folder string) {
+		binaries = folder
+		m.Run()
+	})
 }
 
 // A fleet is some processes of the shop, on a loopback address of their own.

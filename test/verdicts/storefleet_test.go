@@ -16,12 +16,6 @@ import (
 	"reprise.dev/reprise/test/needs"
 )
 
-var buildStores = sync.OnceValues(func() ([]byte, error) {
-	cmd := exec.Command(binaries+"/reprise", "build", "-level=exact", "-buildvcs=false", "-o", binaries+"/stores", ".")
-	cmd.Dir, cmd.Env = "testdata/stores", append(os.Environ(), "CGO_ENABLED=0")
-	return cmd.CombinedOutput()
-})
-
 // A storeFleet is some replicas of the program in testdata/stores, with a live PostgreSQL and Redis, and their backups.
 type storeFleet struct {
 	*fleet
@@ -37,9 +31,6 @@ func newStoreFleet(t *testing.T, pause time.Duration) *storeFleet {
 func newStoreFleetOf(t *testing.T, pause time.Duration, replicas int) *storeFleet {
 	needs.Programs(t)
 	f := &storeFleet{fleet: newFleet(t), pause: pause}
-	if out, err := buildStores(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
 	f.startPostgres()
 	f.serve(f.live, "redis-server", "--bind", f.host, "--save", "", "--requirepass", "secret")
 	f.awaitListener(6379)

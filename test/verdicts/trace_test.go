@@ -20,14 +20,6 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-var buildDesk = sync.OnceValue(func() string {
-	f := &fleet{dir: "testdata/desk"}
-	if stdout, stderr, code := f.run("build", "-level=exact", "-buildvcs=false", "-o", binaries+"/desk", "."); code != 0 {
-		panic(stdout + stderr)
-	}
-	return binaries + "/desk"
-})
-
 // upDesks starts a back end and two fronts, on ports 7001 and 7002. The second front records at the messages level.
 func (f *fleet) upDesks(env map[string]string) {
 	for i, name := range []string{"back", "front", "other"} {
@@ -35,7 +27,7 @@ func (f *fleet) upDesks(env map[string]string) {
 		if maps.Copy(own, env); name == "back" {
 			own["SERVE_GRPC"] = f.at(7100)
 		}
-		f.processes = append(f.processes, map[string]any{"name": name, "service": name, "host": "us-1", "command": []string{buildDesk(), f.at(7000 + i)}, "env": own})
+		f.processes = append(f.processes, map[string]any{"name": name, "service": name, "host": "us-1", "command": []string{binaries + "/desk", f.at(7000 + i)}, "env": own})
 	}
 	f.up(7000, 7001, 7002)
 	f.ok("mode", "set", "messages", "--service", "other")

@@ -34,9 +34,9 @@ func (p Programs) Build(ctx context.Context, root string) error {
 	plain := filepath.Join(root, "examples/larkspur")
 	source := filepath.Join(plain, "production")
 	return harness.Build(ctx,
-		[]string{plain, "go", "build", "-o", string(p), "./cmd/larkspur-load", "./cmd/larkspur-topology"},
-		[]string{source, "go", "build", "-o", p.Path(Stock), "."},
-		[]string{source, p.Reprise(), "build", "-level=exact", "-o", p.Path(V1), "."},
-		[]string{source, p.Reprise(), "build", "-level=exact", "-o", p.Path(V2), "-ldflags", "-X main.version=v2", "."},
-		[]string{source, p.Reprise(), "build", "-level=exact", "-o", p.Path(Fixed), "-ldflags", "-X main.version=fixed", "."})
+		[]string{plain, "go", "build", "-trimpath", "-o", string(p), "./cmd/larkspur-load", "./cmd/larkspur-topology"},
+		[]string{source, "go", "build", "-trimpath", "-o", p.Path(Stock), "."},
+		[]string{source, p.Reprise(), "build", "-trimpath", "-level=exact", "-o", p.Path(V1), "."},
+		[]string{source, p.Reprise(), "build", "-trimpath", "-level=exact", "-o", p.Path(V2), "-ldflags", "-X main.version=v2", "."},
+		[]string{source, p.Reprise(), "build", "-trimpath", "-level=exact", "-o", p.Path(Fixed), "-ldflags", "-X main.version=fixed", "."})
 }

@@ -39,7 +39,7 @@ func Main(m *testing.M) {
 
 const build = `set -e
 export CGO_ENABLED=0
-go build -o "$1/reprise" reprise.dev/reprise/cmd/reprise
+go build -trimpath -o "$1/reprise" reprise.dev/reprise/cmd/reprise
 "$1/reprise" build -level=exact -o "$1/relay" reprise.dev/reprise/internal/replay/replaytest/testdata/relay
 `
 
