@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"reprise.dev/reprise/internal/store/roster/etcd/etcdtest"
 )
 
 // A fault strikes under the world's lock, lasts until a time, and says what it struck.
@@ -233,6 +235,6 @@ func (c *group) blackOut(dice dice, until func() time.Time) {
 		r.cutPower(dice, until())
 	}
 	if dice.chance(0.5) {
-		c.etcd = register{}
+		c.etcd = etcdtest.Register{}
 	}
 }

@@ -14,9 +14,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/config"
-
-	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
+	"reprise.dev/reprise/internal/store/roster/etcd/etcdtest"
 )
 
 var (
@@ -106,28 +104,13 @@ func (w *world) carry(from, to *node, dice dice) bool {
 	return true
 }
 
-// A register stands in for a cluster's etcd, of which the roster needs one key.
-type register struct {
-	value    []byte
-	revision int64
-}
-
-// An etcdClient is a recorder's way to its cluster's register. It has only the calls that the
-// roster makes, and they work while the recorder is in touch with a majority.
-type etcdClient struct {
-	clientv3.KV
-	from *life
-}
-
-var errNoLeader = errors.New("etcd has no leader")
-
-// reach runs f on the register. As with the real thing, an error does not say that it did not.
-func (c etcdClient) reach(ctx context.Context, f func(*register)) error {
-	l, w := c.from, c.from.world
+// reachEtcd is a recorder's way to its cluster's register, which works while it is in touch with a majority.
+func (l *life) reachEtcd(ctx context.Context, f func(*etcdtest.Register)) error {
+	w := l.world
 	dice := w.dice(l.name, "etcd", strconv.FormatInt(time.Now().UnixNano(), 10))
-	for _, act := range []func(*register){f, func(*register) {}} {
+	for _, act := range []func(*etcdtest.Register){f, func(*etcdtest.Register) {}} {
 		if !sleep(ctx, dice.upTo(3*time.Millisecond)) || !l.step() {
-			return errNoLeader
+			return etcdtest.ErrNoLeader
 		}
 		inTouch := 0
 		w.locked(func() {
@@ -141,43 +124,8 @@ func (c etcdClient) reach(ctx context.Context, f func(*register)) error {
 			}
 		})
 		if inTouch < 2 {
-			return errNoLeader
+			return etcdtest.ErrNoLeader
 		}
 	}
 	return nil
-}
-
-func (c etcdClient) Get(ctx context.Context, _ string, _ ...clientv3.OpOption) (*clientv3.GetResponse, error) {
-	got := &clientv3.GetResponse{}
-	return got, c.reach(ctx, func(r *register) { got.Kvs = []*mvccpb.KeyValue{{Value: r.value, ModRevision: r.revision}} })
-}
-
-func (c etcdClient) Txn(ctx context.Context) clientv3.Txn { return &swap{client: c, ctx: ctx} }
-
-// A swap is the one transaction that the roster makes: a put, if the revision is as it was.
-type swap struct {
-	clientv3.Txn
-	client   etcdClient
-	ctx      context.Context
-	revision int64
-	value    []byte
-}
-
-func (s *swap) If(conditions ...clientv3.Cmp) clientv3.Txn {
-	s.revision = conditions[0].GetCompare().GetModRevision()
-	return s
-}
-
-func (s *swap) Then(ops ...clientv3.Op) clientv3.Txn {
-	s.value = ops[0].ValueBytes()
-	return s
-}
-
-func (s *swap) Commit() (*clientv3.TxnResponse, error) {
-	done := &clientv3.TxnResponse{}
-	return done, s.client.reach(s.ctx, func(r *register) {
-		if done.Succeeded = r.revision == s.revision; done.Succeeded {
-			r.value, r.revision = s.value, r.revision+1
-		}
-	})
 }

@@ -24,6 +24,7 @@ import (
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/publisher"
 	"reprise.dev/reprise/internal/store/recorder"
+	"reprise.dev/reprise/internal/store/roster/etcd/etcdtest"
 )
 
 // A node is a machine, and the agent or recorder that is kept running on it.
@@ -83,7 +84,7 @@ func (w *world) newRecorder(name string, c *cluster) *node {
 		cfg, log := l.config(), l.log()
 		return recorder.Run(l.ctx, recorder.Options{
 			Config: cfg, Name: name, Dir: n.dir(), WallSkew: n.skew, Log: log,
-			FS: l.fs, Monotonic: n.clock(l.boot), Kernel: n.kernel(l.boot), Etcd: etcdClient{from: l},
+			FS: l.fs, Monotonic: n.clock(l.boot), Kernel: n.kernel(l.boot), Etcd: etcdtest.KV(l.reachEtcd),
 			Listen: func(ctx context.Context, calls http.Handler) error {
 				w.locked(func() { l.calls, l.serving = calls, ctx })
 				<-ctx.Done()

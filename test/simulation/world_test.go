@@ -13,6 +13,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/store/roster/etcd/etcdtest"
 )
 
 const (
@@ -74,7 +75,7 @@ type group struct {
 	recorders []*node
 	// Only this recorder's disk is ever harmed, so whatever was on two disks is left on one.
 	unlucky *node
-	etcd    register // only a main group uses it
+	etcd    etcdtest.Register // only a main group uses it
 }
 
 func newWorld(ctx context.Context, t *testing.T, seed uint64, keys config.Keys) *world {

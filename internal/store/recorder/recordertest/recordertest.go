@@ -1,4 +1,5 @@
-// Package recordertest runs real recorders, with real sockets and disks, inside a test.
+// Package recordertest runs real recorders, with real disks, inside a test. They have real sockets and a real
+// etcd too, unless the test runs under InVirtualTime.
 package recordertest
 
 import (
@@ -41,6 +42,7 @@ type Fleet struct {
 
 	t       testing.TB
 	running map[string]*node
+	network *network // nil in real time
 }
 
 const patience = 2 * time.Minute
@@ -68,6 +70,10 @@ func New(t testing.TB, clusters ...string) *Fleet {
 	f := &Fleet{Config: c, Path: filepath.Join(dir, "config.yaml"), t: t, running: map[string]*node{}}
 	must.Do(f.t, c.Keys.Generate())
 	must.Do(f.t, c.Save(f.Path))
+	if n, ok := networks.Load(t); ok {
+		f.network = n.(*network)
+		c.Network = caller{f.network, string(config.RoleClient)}
+	}
 	t.Cleanup(f.StopAll)
 	return f
 }
@@ -77,7 +83,9 @@ func Start(t testing.TB, clusters ...string) *Fleet {
 	t.Helper()
 	f := New(t, clusters...)
 	f.StartAll()
-	f.awaitMembers()
+	if f.network == nil {
+		f.awaitMembers()
+	}
 	return f
 }
 
@@ -127,7 +135,7 @@ func (f *Fleet) Start(name string) {
 	ctx, stop := context.WithCancel(context.Background())
 	n := &node{stop, make(chan struct{}), make(chan struct{})}
 	f.running[name] = n
-	monotonic, fsys := f.Monotonic[name], f.FS[name]
+	cfg, monotonic, fsys := f.as(string(config.RoleRecorder)), f.Monotonic[name], f.FS[name]
 	sweepEvery := f.SweepEvery
 	if sweepEvery == 0 && f.Config.CutEvery == config.DefaultRecording().CutEvery {
 		sweepEvery = 24 * time.Hour
@@ -135,9 +143,12 @@ func (f *Fleet) Start(name string) {
 	go func() {
 		defer close(n.done)
 		log := slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("recorder", name)
-		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log, Monotonic: monotonic, FS: fsys, Judge: f.Judge, Archived: f.Archived, SweepEvery: sweepEvery}
+		o := recorder.Options{Config: cfg, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log, Monotonic: monotonic, FS: fsys, Judge: f.Judge, Archived: f.Archived, SweepEvery: sweepEvery}
 		ready := sync.OnceFunc(func() { close(n.ready) })
 		o.VMClock, o.Serve = f.Dir(name+".vmclock"), func(context.Context, *client.Fleet, *client.Cluster, int) { ready() }
+		if f.network != nil {
+			f.network.attach(&o)
+		}
 		if err := recorder.Run(ctx, o); err != nil {
 			f.t.Errorf("recorder %s: %v", name, err)
 		}
@@ -170,9 +181,9 @@ func (f *Fleet) Stop(name string) {
 func (f *Fleet) Dial(role config.Role) *client.Fleet {
 	f.t.Helper()
 	if role == config.RoleAgent {
-		return f.dialled(client.DialAgent(f.Config, "host", f.Config.Home()))
+		return f.dialled(client.DialAgent(f.as(config.Agent("host")), "host", f.Config.Home()))
 	}
-	return f.dialled(client.Dial(f.Config, role, f.Config.Home()))
+	return f.dialled(client.Dial(f.as(string(role)), role, f.Config.Home()))
 }
 
 func (f *Fleet) dialled(fleet *client.Fleet, err error) *client.Fleet {
@@ -193,7 +204,7 @@ func (f *Fleet) DialPrivileged() *client.Fleet {
 	for _, file := range []string{".crt", ".key"} {
 		must.Do(f.t, os.Rename(filepath.Join(keys, "recorder"+file), filepath.Join(keys, "client"+file)))
 	}
-	return insider.Dial(config.RoleClient)
+	return f.dialled(client.Dial(insider.as(string(config.RoleRecorder)), config.RoleClient, f.Config.Home()))
 }
 
 // NewSmall is New with one recorder in each cluster, for tests that need no quorum.
