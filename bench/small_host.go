@@ -53,14 +53,14 @@ func sheddingBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures
 	runs := flags.Int("runs", 3, "how many times to alternate the builds")
 	core := flags.String("core", "0", coreUsage)
 	share := flags.Float64("share", 0.9, "the load, as a share of the stock build's capacity")
-	outgrowAfter := flags.Duration("outgrow-after", 500*time.Millisecond, "the config's setting of that name; at 0s nothing is shed")
+	shed := flags.Bool("shed", true, "the config's setting of that name")
 	flags.DurationVar(&b.phase, "phase", 15*time.Second, "the length of each of the two phases: as the load begins, and as it goes on")
 	return func(ctx context.Context, r *rig, f *figures) (err error) {
 		b.rig = r
 		start := func(ctx context.Context, recorded bool) (*loneDesk, error) {
 			ip := loopback()
 			echo, unbuilt := r.echoProcess(ctx, ip, "1", recorded)
-			d, err := r.startSmallHost(ctx, *core, ip+":7000", object{"outgrow_after": outgrowAfter.String()}, echo)
+			d, err := r.startSmallHost(ctx, *core, ip+":7000", object{"shed": *shed}, echo)
 			return d, errors.Join(unbuilt, err)
 		}
 		load := workload{"one core", b.atShare(f, &server{name: "echo", start: start, dial: dialEcho}, *share)}

@@ -31,7 +31,7 @@ func monitorCommand(a *app) *cobra.Command {
 		Long: `Monitor keeps asking what status and windows ask, and serves the answers as metrics. Run one or two
 for a fleet. It needs a client's certificate.
 
-If the monitor has data.identity, it also replays one process that has offloaded
+If the config has offload on, and the monitor has data.identity, it also replays one process that has offloaded
 in each epoch. If that diverges, it sets the mode of its binary to serial. Otherwise it reads nothing recorded.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -66,8 +66,9 @@ Other processes are recorded in the same window if they are started with REPRISE
 	// This gives the command all cores from its start. It is off because there is then no state to replay. Use it to
 	// trace the messages of a command that needs them. See journal/messages-level.md.
 	flags.BoolVar(&o.Messages, "messages", false, "record only messages and output, on all cores")
-	o.Offload = abi.OffloadIfBusy
-	flags.Func("offload", "`when` goroutines compute on other cores: never, busy (once they delay requests), or always, as a drill (default: busy)", func(text string) error {
+	// This lets goroutines that compute use other cores. It is off because a data race can then make the replay
+	// diverge. Use it for a command that needs the cores. See journal/offload.md.
+	flags.Func("offload", "`when` goroutines compute on other cores: never, busy (once they delay requests), or always, as a drill (default: never)", func(text string) error {
 		i := slices.Index([]string{abi.NeverOffload: "never", abi.OffloadIfBusy: "busy", abi.AlwaysOffload: "always"}, text)
 		if i < 0 {
 			return errors.New("give never, busy or always")

@@ -53,8 +53,14 @@ type Recording struct {
 	KeepFor         time.Duration `yaml:"keep_for"`         // how long a window is kept, unless it is pinned
 	KeepSize        Size          `yaml:"keep_size"`        // the most of its disk that each recorder fills; 0 for all of it
 	PinLimit        time.Duration `yaml:"pin_limit"`        // how much time all pins together may keep; 0 for no limit
-	// Offload lets goroutines that compute use other cores while their process stays exact. See journal/offload.md.
-	Offload bool `yaml:"offload"`
+	// Offload lets goroutines that compute use other cores while their process stays exact. Handlers that took four cores
+	// then stayed exact, and added nothing at p99. It is off because a data race can then make a segment diverge, or change
+	// its memory unseen. Turn it on if services whose handlers compute fall back. See journal/offload.md.
+	Offload bool `yaml:"offload,omitempty"`
+	// Shed has a host stop recording while its services are short of CPU, which halves what recording costs it. It is off
+	// because that loses the record of the overload, and no run has shown it to save a fleet. Turn it on for hosts that have
+	// no CPU to spare, if their service matters more than that record. See journal/shedding.md.
+	Shed bool `yaml:"shed,omitempty"`
 	// With an Archive, windows outlive their cluster and keep_for. It is off because it needs a bucket. Set it if
 	// windows must survive the loss of a site. See journal/archive.md.
 	Archive        string    `yaml:"archive,omitempty"` // the URL of an S3 bucket that everything is copied to
@@ -110,7 +116,6 @@ func DefaultRecording() Recording {
 		CutEvery:        time.Second,
 		FenceAfter:      2 * time.Minute,
 		OutgrowAfter:    500 * time.Millisecond,
-		Offload:         true,
 		RingSize:        64 * MiB,
 		SpoolSize:       4 * GiB,
 		CacheSize:       8 * GiB,

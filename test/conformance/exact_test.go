@@ -179,7 +179,7 @@ func (p program) record(t *testing.T, pace pace, stock string, flags ...string) 
 }
 
 // recordCheckpoints is record at the usual pace, and for longer if a checkpoint is put off.
-func (p program) recordCheckpoints(t *testing.T, stock string, flags ...string) (*recording, *window.Window) {
+func (p program) recordCheckpoints(t *testing.T, stock string) (*recording, *window.Window) {
 	t.Helper()
 	p.from.build(t)
 	r := record(t, usual, flags...)
@@ -200,11 +200,7 @@ func regenerates(t *testing.T, w *window.Window, p *window.Process) bool {
 
 func TestExact(t *testing.T) {
 	each(t, func(p program) bool { return p.cause == "" }, func(t *testing.T, p program) {
-		serial := []string{"--offload=never"} // so that payloads are left out; the other tests have the default
-		if offloadIsForced() {
-			serial = nil
-		}
-		r, w := p.recordCheckpoints(t, "", serial...)
+		r, w := p.recordCheckpoints(t, "")
 		r.replays(w, p.roles()...)
 		r.replaysFromMidRun(w, p.roles()...)
 		for _, process := range w.Processes {

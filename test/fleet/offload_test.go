@@ -10,7 +10,7 @@ func TestTheMonitorKeepsABinaryWithADataRaceSerial(t *testing.T) {
 	t.Parallel()
 	f := &fleet{T: t, dir: t.ArtifactDir()}
 	f.start(fmt.Sprintf(`{
-		checkpoint_every: 2s, outgrow_after: 0s,
+		checkpoint_every: 2s, offload: true, outgrow_after: 0s,
 		clusters: [{name: us, recorders: 1}], hosts: [{name: us-1, cluster: us}],
 		processes: [{name: racer, host: us-1, command: [%q, -for, 1h, servedrace], env: {GOMAXPROCS: "3"}}]}`, f.build("../conformance/programs", "plain")))
 	f.awaitMetric("racer", `process_offloaded_seconds_total\{process="racer"\} (0\.|[1-9])`)

@@ -54,6 +54,7 @@ func TestSheddingRecording(t *testing.T) {
 // Every request must be answered, all that was shed must be listed, and sealing must resume by itself.
 func checkShedding(t *testing.T, settings object) {
 	const victim = "us-2a"
+	settings["shed"], settings["offload"] = true, true
 	var all, one unix.CPUSet
 	runtime.LockOSThread() // so that the fleet inherits this thread's cores
 	must(t, unix.SchedGetaffinity(0, &all))
@@ -91,7 +92,7 @@ func checkShedding(t *testing.T, settings object) {
 func TestADataRaceSpoilsNoOtherProcess(t *testing.T) {
 	onlyIfLong(t, "it keeps several cores busy")
 	const racer = "us-2a"
-	f := up(t, recorded, object{"outgrow_after": "1m"})
+	f := up(t, recorded, object{"offload": true, "outgrow_after": "1m"})
 	c := f.load(recorded, f.withProxies()...)
 	time.Sleep(epoch)
 	began := now().Truncate(time.Microsecond)

@@ -22,10 +22,10 @@ import (
 const shimCostOfAnInput = 20 * time.Microsecond
 
 // shedUnderOverload gives up recording while it keeps the host's services from the CPU that they need, until ctx ends.
-// An operator who never lets a process leave its one thread has chosen exact recording at any cost.
+// If the config does not ask for that, it undoes what an earlier agent shed.
 func (a *agent) shedUnderOverload(ctx context.Context, dir *hostdir.Dir) {
 	const work = "watching the host's CPU"
-	if a.Config.OutgrowAfter == 0 || a.Monotonic != nil { // a simulation has no cores of its own
+	if !a.Config.Shed || a.Monotonic != nil { // a simulation has no cores of its own
 		a.failureLog.note(work, a.setShed(dir, abi.ShedNothing))
 		return
 	}

@@ -46,6 +46,8 @@ func (n *node) onAFullCore() *node {
 
 func TestAHostThatIsShortOfCPUShedsRecordingAndResumes(t *testing.T) {
 	f := start(t, "us")
+	f.Config.Shed = true
+	must.Do(t, f.Config.Save(f.Path))
 	agent := f.agent("host", "us", "--metrics", "127.0.0.1:0").kill().onAFullCore()
 	s := newService(t, agent)
 	shows := func(problem, metric string) error {
