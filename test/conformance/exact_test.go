@@ -182,7 +182,7 @@ func (p program) record(t *testing.T, pace pace, stock string, flags ...string) 
 func (p program) recordCheckpoints(t *testing.T, stock string) (*recording, *window.Window) {
 	t.Helper()
 	p.from.build(t)
-	r := record(t, usual, flags...)
+	r := record(t, usual)
 	r.runUntilCheckpoints(func() { p.launch(r.stage, stock) }, stock)
 	r.wait(p.status)
 	return r, r.finish()
