@@ -49,6 +49,23 @@ func deliveries(t *testing.T, w *window.Window, name string) (all []abi.Record) 
 	return all
 }
 
+// recordAtAnEvenPace makes a recording for carriesOn, which compares a rerun with the middle third of the server's
+// messages. A rerun computes at one speed, so the machine must not have been much faster in that third than in the rest.
+// One recording is judged: the first that is even, or else the third. No rerun has a say in which.
+func (p program) recordAtAnEvenPace(t *testing.T, stock string) (w *window.Window) {
+	t.Helper()
+	for range 3 {
+		_, w = p.record(t, usual, stock)
+		all := deliveries(t, w, "server")
+		middle, whole := all[len(all)*2/3].Time-all[len(all)/3].Time, all[len(all)-1].Time-all[0].Time
+		if 4*middle >= whole {
+			break
+		}
+		t.Logf("the middle third of the messages took %d of %d µs", middle, whole)
+	}
+	return w
+}
+
 // carriesOn delays a message a third of the way through a server's load, and requires that the
 // simulated kernel keeps the programs at work. They check their own bytes, and stop if one is wrong.
 func carriesOn(t *testing.T, w *window.Window) derived {
@@ -78,16 +95,14 @@ func TestRerunCarriesOn(t *testing.T) {
 	// These need what a rerun does not model: signals between processes, passed descriptors, and netlink.
 	beyond := []string{"signals", "descriptors", "dns"}
 	each(t, func(p program) bool { return p.pair && !slices.Contains(beyond, p.name) }, func(t *testing.T, p program) {
-		_, w := p.record(t, usual, "")
-		carriesOn(t, w)
+		carriesOn(t, p.recordAtAnEvenPace(t, ""))
 	})
 }
 
 func TestRerunKeepsServingOutsideClients(t *testing.T) {
 	served := []string{"tcp", "tls", "unix", "udp", "http1", "h2c", "http2", "grpc", "grpctls"}
 	each(t, func(p program) bool { return slices.Contains(served, p.name) }, func(t *testing.T, p program) {
-		_, w := p.record(t, usual, "client")
-		if d := carriesOn(t, w); len(d.Unanswered) > 0 {
+		if d := carriesOn(t, p.recordAtAnEvenPace(t, "client")); len(d.Unanswered) > 0 {
 			t.Errorf("unanswered: %+v", d.Unanswered)
 		}
 	})

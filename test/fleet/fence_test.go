@@ -22,11 +22,12 @@ func doesWithout(t *testing.T, prefixes ...string) {
 	f.signal(syscall.SIGSTOP, frozen...)
 
 	// Services that go on reading from the host keep its payloads, from their next checkpoints on.
+	// A host that the machine stalls is rightly fenced too, until it has caught up.
 	var s span
-	f.eventually("a span is partial", func() bool {
+	f.eventually("a span is partial, and lacks only ap-1", func() bool {
 		s = next(epoch)
 		time.Sleep(epoch)
-		return slices.Equal(f.states(s), []string{"partial"})
+		return f.lacksOnly(s, "ap-1")
 	})
 	for _, flags := range [][]string{nil, {"--accept-absent", "eu-1"}} {
 		r, a := f.refused(s, flags...)
@@ -44,6 +45,22 @@ func doesWithout(t *testing.T, prefixes ...string) {
 	finish(true)
 	f.proves(all)
 	f.replaysExactly(partial, slices.DeleteFunc(f.services(), func(n node) bool { return n.Host == "ap-1" }))
+}
+
+// lacksOnly reports whether `windows` calls all of a span partial, for want of one host.
+func (f *fleet) lacksOnly(s span, host string) (only bool) {
+	type listed struct {
+		span
+		Absent []string
+	}
+	for _, w := range list[listed](f, f.ok("windows")) {
+		if w.From.Before(s.To) && w.To.After(s.From) {
+			if only = w.State == "partial" && slices.Equal(w.Absent, []string{host}); !only {
+				return false
+			}
+		}
+	}
+	return only
 }
 
 func TestSilentHostIsFenced(t *testing.T) { doesWithout(t, "agent-ap-1") }

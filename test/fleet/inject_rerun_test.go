@@ -154,7 +154,7 @@ func TestADelayDoubleBooksLiveAsInARerun(t *testing.T) {
 	var staged report
 	var misses []race
 	f.eventually("a rival is confirmed long after the notice left", func() bool {
-		staged = f.load("-collide", "-lag", lag)(false)
+		staged = f.sendPair("-lag", lag)
 		misses = append(misses, staged.NearMisses...)
 		if len(staged.DoubleBookings) == 0 {
 			return false

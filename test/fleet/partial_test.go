@@ -282,11 +282,16 @@ func (f *fleet) pullWithoutEU(path string) partialWindow {
 	})
 	f.signal(syscall.SIGSTOP, agent)
 	defer f.signal(syscall.SIGCONT, agent)
-	stopped := time.Now()
+	// Any second after the next checkpoints will do, however long its seal has taken.
+	const others = "*-us-*,*-ap-*"
+	earliest := time.Now().Add(epoch)
 	var later span
 	f.eventually("the others are sealed again", func() bool {
-		later = next(time.Second)
-		return later.From.After(stopped.Add(epoch)) && f.run(later.pull(path+"-others", "--process", "*-us-*,*-ap-*", "--wait", "5s")...).code == 0
+		return slices.ContainsFunc(list[span](f, f.ok("windows", "--process", others)), func(s span) bool {
+			later = span{From: s.To.Add(-time.Second), To: s.To}
+			return s.State == "sealed" && later.From.After(s.From) && later.From.After(earliest)
+		})
 	})
+	f.ok(later.pull(path+"-others", "--process", others, "--wait", patience.String())...)
 	return one[partialWindow](f, f.ok(span{From: from, To: later.To}.pull(path, "--partial")...))
 }

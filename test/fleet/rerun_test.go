@@ -73,7 +73,7 @@ const lag = "450ms"
 func (f *fleet) collide() (double race) {
 	f.Helper()
 	f.eventually("two orders at one instant are both confirmed", func() bool {
-		races := f.load("-collide")(false).DoubleBookings
+		races := f.sendPair().DoubleBookings
 		if len(races) > 0 {
 			double = races[0]
 		}
@@ -90,7 +90,7 @@ func incident(t *testing.T) (f *fleet, w window, seed string, miss, double race)
 	steady := f.load("-contested", "0")
 	time.Sleep(2 * blur) // so that the change comes in the midst of traffic
 	f.eventually("a rival misses widely enough that a small delay leaves it a miss", func() bool {
-		r := f.load("-collide", "-lag", lag)(false)
+		r := f.sendPair("-lag", lag)
 		if len(r.NearMisses) > 0 && strings.HasSuffix(r.NearMisses[0].First.Order, "-A") { // or else the first order was overtaken
 			seed, miss = fmt.Sprint(r.Seed), r.NearMisses[0]
 		}

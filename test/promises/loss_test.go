@@ -37,13 +37,16 @@ func checkLoss(t *testing.T, host string, lost func(node) bool) {
 		if i := slices.IndexFunc(spans, func(s span) bool { return s.State == "sealed" && s.To.After(lostAt.Add(margin)) }); i >= 0 {
 			t.Fatalf("FALSE SEAL: %s was lost at %s, yet there is %v", host, show(lostAt), spans[i])
 		}
-		i := slices.IndexFunc(spans, func(s span) bool { return s.State == "partial" && s.length() > epoch })
+		// A host that the machine stalls is rightly fenced too, until it has caught up.
+		i := slices.IndexFunc(spans, func(s span) bool {
+			return s.State == "partial" && s.length() > epoch && slices.Equal(s.Absent, []string{host})
+		})
 		if i >= 0 {
 			partial = spans[i]
 		}
 		return i >= 0
 	}) {
-		t.Fatalf("NO HEALING: the others get no partial window: %v\n%v", f.spans(), f.ask("status"))
+		t.Fatalf("NO HEALING: the others get no partial window that lacks only %s: %v\n%v", host, f.spans(), f.ask("status"))
 	}
 	for _, flags := range [][]string{nil, {"--accept-absent", "us-1"}} {
 		if got, o := f.pull(partial, flags...); o.code != refused || !slices.Equal(got.Absent, []string{host}) {
