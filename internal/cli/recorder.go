@@ -77,9 +77,9 @@ its disk was rolled back, and has no say in the roster until it has heard from b
 				dial := func(cfg *config.Config) (*client.Fleet, error) { return dialAsRecorder(cfg, o.Name) }
 				policy := reloadPolicy{delay: inTurn(o.Name), dial: dial, recorder: o.Name, storage: true, credentials: config.Credentials{Role: config.RoleRecorder}}
 				return a.followConfig(cmd.Context(), log, policy, func(ctx context.Context, cfg *config.Config) error {
-					o.Config, o.Archived = cfg, nil
+					o.Config, o.Archived, o.OpenArchive = cfg, nil, nil
 					if cfg.Archive != "" {
-						o.Archived = catalog.Archived
+						o.Archived, o.OpenArchive = catalog.Archived, catalog.OpenArchive
 					}
 					return recorder.Run(ctx, o)
 				})

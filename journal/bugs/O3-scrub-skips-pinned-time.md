@@ -1,6 +1,6 @@
 # O3: the archive is not repaired from pinned time
 
-State: partly fixed
+State: fixed
 
 **Found by** a review of the limits that the documents admitted.
 
@@ -14,4 +14,7 @@ State: partly fixed
 
 **Cost.** One small listing a minute. Time that is neither kept nor pinned has only the bucket's copy, so nothing can repair it.
 
-**Left.** Damage to such time is not even found until a pull fails, and a kept object that is deleted counts as copied until the scrub reaches it. A rule that deletes by age also takes binaries that younger, expired time needs. Only reading the whole archive could show these, which costs more each day, and would repair nothing. Keep versions in the bucket. See `TestKnownIssueAnOldObjectThatIsDeletedCountsAsCopied`.
+**The second fix.** An object that was deleted after its mark counted as copied until the scrub reached it, and the recorders could delete their own copies first. Each recorder now reads an item back from the archive before it deletes it, and repairs it from its own disk ([deleting.md](../deleting.md)).
+`TestWhatTheArchiveHasLostIsCopiedAgainBeforeItIsDeleted` in `internal/store/recorder` shows it.
+
+The expected failure deleted an object *after* the recorders had given up its time. That destroys the only copy, as in [O1](O1-lost-pin-is-listed-as-held.md), and nothing can undo it. A pull that finds such a loss reports it ([O2](O2-lost-chunk-fails-a-partial-pull.md)).

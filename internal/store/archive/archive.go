@@ -27,7 +27,6 @@ import (
 
 	"gocloud.dev/blob"
 	_ "gocloud.dev/blob/s3blob" // and no other: the driver for plain files never syncs them
-	"gocloud.dev/gcerrors"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
@@ -103,14 +102,11 @@ func (a *Archive) readMinutes(ctx context.Context, folder, topic string, from, t
 	var objects []*blob.ListObject
 	first, last := minuteOf(folder, from), minuteOf(folder, to+minute)
 	for tens := max(from, 0) / minute / 10; tens <= to/minute/10; tens++ {
-		for token := blob.FirstPageToken; len(token) > 0; {
-			page, next, err := a.listPage(ctx, fmt.Sprintf("%s/%d", folder, tens), token, longPage)
-			if err != nil {
-				return nil, err
-			}
-			token = next
-			objects = append(objects, slices.DeleteFunc(page, func(o *blob.ListObject) bool { return o.Key <= first || o.Key >= last })...)
+		some, err := a.listAll(ctx, fmt.Sprintf("%s/%d", folder, tens))
+		if err != nil {
+			return nil, err
 		}
+		objects = append(objects, slices.DeleteFunc(some, func(o *blob.ListObject) bool { return o.Key <= first || o.Key >= last })...)
 	}
 	return a.readAll(ctx, objects, topic)
 }
@@ -118,26 +114,28 @@ func (a *Archive) readMinutes(ctx context.Context, folder, topic string, from, t
 // longPage is the most keys that S3 lists at once.
 const longPage = 1000
 
+func (a *Archive) listAll(ctx context.Context, prefix string) (objects []*blob.ListObject, _ error) {
+	for token := blob.FirstPageToken; len(token) > 0; {
+		page, next, err := a.listPage(ctx, prefix, token, longPage)
+		if err != nil {
+			return nil, err
+		}
+		objects, token = append(objects, page...), next
+	}
+	return objects, nil
+}
+
 func (a *Archive) listPage(ctx context.Context, prefix string, token []byte, size int) (_ []*blob.ListObject, next []byte, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
 	defer cancel()
 	return a.bucket.ListPage(ctx, token, size, &blob.ListOptions{Prefix: prefix})
 }
 
-var errDamaged = errors.New("it is damaged")
-
-// Lacks reports whether an error is about an object, and not about reaching the bucket.
-func Lacks(err error) bool {
-	return errors.Is(err, errDamaged) || IsUnsigned(err) || gcerrors.Code(err) == gcerrors.NotFound
-}
-
 func minuteOf(folder string, t int64) string { return fmt.Sprintf("%s/%d/", folder, t/minute) }
 
 // load returns the items of one object, which have yet to be verified, and whether all of it could be parsed.
 func (a *Archive) load(ctx context.Context, key string) (_ []*api.Item, whole bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
-	defer cancel()
-	b, err := a.bucket.ReadAll(ctx, key)
+	b, err := a.download(ctx, key, 0, -1)
 	if err != nil {
 		return nil, false, err
 	}
@@ -169,7 +167,7 @@ func (a *Archive) read(ctx context.Context, key string) ([]*api.Item, error) {
 // readAll returns the sound items of a topic that some objects hold, without any bodies.
 func (a *Archive) readAll(ctx context.Context, objects []*blob.ListObject, topic string) (items []client.Item, err error) {
 	var mu sync.Mutex
-	var unsigned error // which does not stop the others from being read
+	var withheld error // which does not stop the others from being read
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(parallel)
 	for _, object := range objects {
@@ -182,15 +180,15 @@ func (a *Archive) readAll(ctx context.Context, objects []*blob.ListObject, topic
 					items = append(items, client.Item{ID: client.ID(l.Id), Topic: topic, Time: l.Time, Summary: l.Summary})
 				}
 			}
-			if IsUnsigned(err) {
-				unsigned = err
+			if IsWithheld(err) {
+				withheld = err
 				return nil
 			}
 			return err
 		})
 	}
 	err = reading.Wait()
-	return items, cmp.Or(err, unsigned)
+	return items, cmp.Or(err, withheld)
 }
 
 func (a *Archive) write(ctx context.Context, key string, items ...*api.Item) error {

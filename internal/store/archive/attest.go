@@ -15,8 +15,8 @@ import (
 
 var errUnsigned = errors.New("no recorder has signed an object that holds it: it is damaged or forged, or 0.1 wrote it, and then 'reprise sign-archive' makes it readable")
 
-// IsUnsigned reports whether an error is about an object that may be whole, but has no signature that is trusted.
-func IsUnsigned(err error) bool {
+// isUnsigned reports whether an error is about an object that may be whole, but has no signature that is trusted.
+func isUnsigned(err error) bool {
 	return errors.Is(err, errUnsigned) || errors.Is(err, client.ErrOtherAuthority)
 }
 

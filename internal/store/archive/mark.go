@@ -59,7 +59,7 @@ func (a *Archive) Mark(ctx context.Context) (Mark, error) {
 	var witnesses []*blob.ListObject
 	var listing errgroup.Group
 	listWitnesses := func() (err error) {
-		witnesses, _, err = a.listPage(ctx, "witness/", blob.FirstPageToken, longPage)
+		witnesses, err = a.listAll(ctx, "witness/")
 		return err
 	}
 	listing.Go(listWitnesses)

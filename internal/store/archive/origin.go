@@ -30,6 +30,9 @@ func (a *Archive) has(ctx context.Context, key string) (bool, error) {
 	if err == nil {
 		return true, r.Close()
 	}
+	if isCold(err) {
+		return true, nil
+	}
 	if gcerrors.Code(err) == gcerrors.NotFound || a.endsBefore(ctx, key, 0) {
 		return false, nil
 	}

@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -135,24 +134,17 @@ func (c *Copier) pack(ctx context.Context, ids []client.ID) error {
 
 // readPacked reads some chunks of one pack with one request. It leaves nil those that are damaged or missing.
 func (a *Archive) readPacked(ctx context.Context, places ...location) ([]*api.Item, error) {
-	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
-	defer cancel()
 	first, end := places[0].Offset, int64(0)
 	for _, at := range places {
 		first, end = min(first, at.Offset), max(end, at.Offset+at.Size)
 	}
 	items := make([]*api.Item, len(places))
 	key := packKey(places[0].Pack)
-	r, err := a.bucket.NewRangeReader(ctx, key, first, end-first, nil)
+	b, err := a.download(ctx, key, first, end-first)
 	if err != nil {
-		if a.endsBefore(ctx, key, first) {
+		if !IsWithheld(err) && a.endsBefore(ctx, key, first) {
 			return items, nil
 		}
-		return nil, err
-	}
-	defer r.Close()
-	b, err := io.ReadAll(r)
-	if err != nil {
 		return nil, err
 	}
 	if int64(len(b)) > end-first { // HTTP lets a server ignore the range, and send the whole object
@@ -169,6 +161,8 @@ func (a *Archive) readPacked(ctx context.Context, places ...location) ([]*api.It
 
 // endsBefore reports whether an object is missing, or was cut short of an offset. S3 refuses a range that begins there.
 func (a *Archive) endsBefore(ctx context.Context, key string, offset int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
+	defer cancel()
 	attributes, err := a.bucket.Attributes(ctx, key)
 	return Lacks(err) || err == nil && attributes.Size <= offset
 }
@@ -180,6 +174,8 @@ type Chunks struct {
 
 	loading sync.Mutex
 	index   map[client.ID][]location // nil until it has been read
+	// withheld is the error of some of the index, which may list any chunk.
+	withheld error
 }
 
 // Chunks returns a reader for the chunks of the summaries from one time through another. It reads their index when first used.
@@ -194,6 +190,9 @@ func (c *Chunks) locations(ctx context.Context) (map[client.ID][]location, error
 	items, err := c.archive.readMinutes(ctx, indexFolder, topicLocations, c.from, c.to)
 	if err != nil && !Lacks(err) { // what a damaged object listed is not found, unless it was repaired
 		return nil, err
+	}
+	if errors.Is(err, errCold) {
+		c.withheld = err
 	}
 	index := map[client.ID][]location{}
 	for _, it := range items {
@@ -230,15 +229,21 @@ func (c *Chunks) stored(ctx context.Context, id client.ID) (_ *api.Item, first e
 	if err != nil {
 		return nil, err
 	}
+	withheld := c.withheld // outranks the others, since the chunk may be there
+	note := func(err error) {
+		if first = cmp.Or(first, err, errDamaged); IsWithheld(err) {
+			withheld = cmp.Or(withheld, err)
+		}
+	}
 	for _, at := range index[id] {
 		stored, err := c.archive.readPacked(ctx, at)
-		if err != nil {
+		if err != nil && !Lacks(err) {
 			return nil, err
 		}
-		if stored[0] != nil {
+		if err == nil && stored[0] != nil {
 			return stored[0], nil
 		}
-		first = errDamaged
+		note(err)
 	}
 	for _, key := range []string{chunkKey(id), repairKey(id)} {
 		stored, err := c.archive.read(ctx, key)
@@ -248,7 +253,7 @@ func (c *Chunks) stored(ctx context.Context, id client.ID) (_ *api.Item, first e
 		if err != nil && !Lacks(err) {
 			return nil, err
 		}
-		first = cmp.Or(first, err, errDamaged)
+		note(err)
 	}
-	return nil, first
+	return nil, cmp.Or(withheld, first)
 }

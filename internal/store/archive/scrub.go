@@ -1,16 +1,13 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
-
-	"golang.org/x/sync/errgroup"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
 )
 
@@ -72,89 +69,24 @@ func (c *Copier) firstKept(ctx context.Context, mark Mark) (int64, error) {
 }
 
 // Scrub reads back what a mark vouches for, from one time through another. Whatever is damaged or missing
-// it copies again from the recorders, under another key: the object may be one of 0.1 that has yet to be signed.
+// it copies again from the recorders.
 func (c *Copier) Scrub(ctx context.Context, mark Mark, from, to int64) error {
 	listing, err := c.cluster.List(ctx, client.TopicSummaries, from, to)
 	if err != nil {
 		return err
 	}
-	there, err := c.Summaries(ctx, from, to)
-	if err != nil && !Lacks(err) {
-		return err
-	}
-	sound := map[client.ID]bool{}
-	for _, it := range there {
-		sound[it.ID] = true
-	}
-	lacking := map[string][]client.Item{}
-	var ids []client.ID
+	var summaries []client.Item
 	for _, e := range listing.Entries {
-		summary, err := format.ParseSummary(e.Summary)
-		if err != nil || !seal.Vouches(mark.Manifest.Stored[summary.Host], summary) {
-			continue
-		}
-		if !sound[e.ID] {
-			prefix := minuteOf(summariesFolder, e.Time) + "repair-"
-			lacking[prefix] = append(lacking[prefix], client.Item{ID: e.ID, Topic: client.TopicSummaries, Time: e.Time, Summary: e.Summary})
-		}
-		for _, id := range client.IDs(summary.Chunks()) {
-			if !sound[id] {
-				sound[id] = true
-				ids = append(ids, id)
-			}
+		if s, err := format.ParseSummary(e.Summary); err == nil && seal.Vouches(mark.Manifest.Stored[s.Host], s) {
+			summaries = append(summaries, client.Item{ID: e.ID, Topic: client.TopicSummaries, Time: e.Time, Summary: e.Summary})
 		}
 	}
-	errs := []error{c.scrubChunks(ctx, c.Chunks(from, to), ids)}
-	for prefix, items := range lacking {
-		c.Log.Warn("summaries in the archive are damaged or missing, and are copied again", "summaries", len(items))
-		errs = append(errs, c.writeInto(ctx, prefix, items...))
-	}
-	return cmp.Or(errs...)
-}
-
-// scrubChunks reads each pack once, and looks singly for the chunks that it did not find sound there.
-func (c *Copier) scrubChunks(ctx context.Context, chunks *Chunks, ids []client.ID) error {
-	index, err := chunks.locations(ctx)
-	if err != nil {
-		return err
-	}
-	byPack := map[format.Hash][]location{}
-	var scrubbing errgroup.Group
-	scrubbing.SetLimit(parallel)
-	for _, id := range ids {
-		if places := index[id]; len(places) > 0 {
-			byPack[places[0].Pack] = append(byPack[places[0].Pack], places[0])
-		} else {
-			scrubbing.Go(func() error { return c.scrubChunk(ctx, chunks, id) })
+	mend := c.Mender(c.Log, func(ctx context.Context, id client.ID) (*api.Item, error) {
+		stored, err := c.cluster.Stored(ctx, id)
+		if errors.Is(err, client.ErrAbsent) { // it has expired since it was listed
+			return nil, nil
 		}
-	}
-	for _, places := range byPack {
-		scrubbing.Go(func() error {
-			stored, err := c.readPacked(ctx, places...)
-			if err != nil {
-				return err
-			}
-			for i, at := range places {
-				if stored[i] == nil {
-					err = cmp.Or(err, c.scrubChunk(ctx, chunks, at.Chunk))
-				}
-			}
-			return err
-		})
-	}
-	return scrubbing.Wait()
-}
-
-func (c *Copier) scrubChunk(ctx context.Context, chunks *Chunks, id client.ID) error {
-	if _, err := chunks.stored(ctx, id); !Lacks(err) {
-		return err
-	}
-	stored, err := c.cluster.Stored(ctx, id)
-	if errors.Is(err, client.ErrAbsent) { // it has expired since it was listed
-		return nil
-	} else if err != nil {
-		return err
-	}
-	c.Log.Warn("a chunk in the archive is damaged or missing, and is copied again", "item", fmt.Sprintf("%x", id))
-	return c.write(ctx, repairKey(id), stored)
+		return stored, err
+	})
+	return mend(ctx, summaries, nil)
 }

@@ -55,6 +55,11 @@ func Archived(ctx context.Context, cluster *client.Cluster, settings config.Reco
 	return retention.Archived{Through: mark.Through, Sure: mark.Sure}, err
 }
 
+// OpenArchive returns a cluster's archive, for one of its recorders.
+func OpenArchive(cluster *client.Cluster, settings config.Recording) (retention.Archive, error) {
+	return archive.Open(settings.Archive, cluster)
+}
+
 // A Copied is what the archive holds of one cluster.
 type Copied struct {
 	archive.Mark

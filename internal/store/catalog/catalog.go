@@ -174,7 +174,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		wg.Wait()
 	})
 	if !slices.Contains(v.failures[:n], nil) && !slices.ContainsFunc(v.copies[:n], func(c Copied) bool { return c.Needed }) {
-		return nil, fmt.Errorf("no cluster can be read: %w", errors.Join(v.failures...))
+		return nil, fmt.Errorf("no cluster can be read: %w", errors.Join(append(v.failures, v.unread()...)...))
 	}
 	if err := c.noteUnlisted(v); err != nil {
 		return nil, err

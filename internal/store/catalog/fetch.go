@@ -217,7 +217,7 @@ var errNoCopy = errors.New("a sealed chunk has no copy left")
 func (f *fetcher) one(ctx context.Context, name format.Hash, homes []int) ([]byte, error) {
 	for deadline := time.Now().Add(f.request.Wait + fetchTimeout); ; client.Pause(ctx) {
 		var failures error
-		mayCome, unsigned := false, false
+		mayCome, withheld := false, false
 		for _, home := range homes {
 			for _, source := range f.sources[home] {
 				chunk, err := source.Get(ctx, name)
@@ -226,10 +226,10 @@ func (f *fetcher) one(ctx context.Context, name format.Hash, homes []int) ([]byt
 				}
 				failures = errors.Join(failures, err)
 				mayCome = mayCome || !errors.Is(err, client.ErrAbsent) && !archive.Lacks(err)
-				unsigned = unsigned || archive.IsUnsigned(err)
+				withheld = withheld || archive.IsWithheld(err)
 			}
 		}
-		if !mayCome && !unsigned {
+		if !mayCome && !withheld {
 			return nil, fmt.Errorf("%w: %w", errNoCopy, failures)
 		}
 		if !mayCome || ctx.Err() != nil || time.Now().After(deadline) {

@@ -56,6 +56,8 @@ type Options struct {
 	Judge func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
 	// Archived is nil with no archive. It returns how much of the cluster is in it. Nothing else is deleted.
 	Archived func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (retention.Archived, error)
+	// OpenArchive is nil with no archive. Whatever is to be deleted is first read back from it.
+	OpenArchive func(cluster *client.Cluster, settings config.Recording) (retention.Archive, error)
 	// SweepEvery, if not 0, replaces the usual time between sweeps.
 	SweepEvery time.Duration
 
@@ -75,6 +77,7 @@ type recorder struct {
 	cluster      *client.Cluster    // its group
 	peers        []*client.Recorder // the others of that
 	disk         *disk.Disk
+	archive      retention.Archive // nil if the config has none
 	memory       *memory
 	clock        *fleettime.Clock
 	board        *board.Board
@@ -145,6 +148,12 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 	defer func() { err = errors.Join(err, r.disk.Close()) }()
 	if err := r.claimDisk(); err != nil {
 		return err
+	}
+	if o.OpenArchive != nil {
+		if r.archive, err = o.OpenArchive(r.cluster, o.Config.Recording); err != nil {
+			return err
+		}
+		defer r.archive.Close()
 	}
 	others := r.meet(fleet)
 	if err := r.checkMembers(); err != nil {

@@ -37,11 +37,11 @@ const (
 // forward. So how long anything stays does not depend on how fast packs fill, or on what is pinned.
 type sweeper struct {
 	*recorder
-	margin  int64            // how far beyond a window that has not expired, either way, lies what a pull of it may read
-	grace   int64            // how long after it has expired something is overdue
-	due     map[uint64]int64 // by pack: it is to be dropped once this time has expired
-	spared  map[uint64]bool  // by pack: it would be due sooner, but for an item that was asked after lately
-	archive archiveProgress
+	margin int64            // how far beyond a window that has not expired, either way, lies what a pull of it may read
+	grace  int64            // how long after it has expired something is overdue
+	due    map[uint64]int64 // by pack: it is to be dropped once this time has expired
+	spared map[uint64]bool  // by pack: it would be due sooner, but for an item that was asked after lately
+	copied archiveProgress
 
 	pinsRead map[string]bool // the other clusters whose pins have been read since the start
 
@@ -101,10 +101,10 @@ func (s *sweeper) turn(ctx context.Context) error {
 	if err := s.forgetHosts(ctx, kept, published); err != nil && ctx.Err() == nil {
 		s.Log.Warn("cannot drop the hosts that have left from the roster", "error", err)
 	}
-	if err := s.archive.update(ctx, s.recorder, published, now); err != nil {
+	if err := s.copied.update(ctx, s.recorder, published, now); err != nil {
 		return err
 	}
-	horizon := max(kept.Horizon, min(now-s.Config.KeepFor.Microseconds(), s.archive.through()))
+	horizon := max(kept.Horizon, min(now-s.Config.KeepFor.Microseconds(), s.copied.through()))
 	if behind || s.awaitsPins() {
 		horizon = kept.Horizon
 	}
@@ -152,7 +152,7 @@ func (s *sweeper) turn(ctx context.Context) error {
 
 // expiry returns the time before which nothing is needed, given a horizon. Marking may make it earlier.
 func (s *sweeper) expiry(horizon int64) int64 {
-	return min(horizon, s.archive.firstUncopied()) - s.margin
+	return min(horizon, s.copied.firstUncopied()) - s.margin
 }
 
 // drop moves the horizon, and drops those of some packs that prove to be due.
@@ -161,6 +161,7 @@ func (s *sweeper) drop(ctx context.Context, packs []uint64, horizon int64) error
 	if err != nil || !slices.Equal(pins, s.pins) {
 		return err // the next turn begins with the new pins
 	}
+	mender := s.newMender()
 	for _, number := range packs {
 		expired, err := s.examine(number, s.expiry(horizon))
 		if err != nil || ctx.Err() != nil {
@@ -168,6 +169,9 @@ func (s *sweeper) drop(ctx context.Context, packs []uint64, horizon int64) error
 		}
 		if s.due[number] >= s.expiry(horizon) {
 			continue
+		}
+		if err := s.readBack(ctx, mender, expired); err != nil {
+			return err
 		}
 		// A summary that came after this turn's marking must date its chunks before it goes.
 		if err := s.mark(horizon); err != nil {
@@ -207,7 +211,7 @@ func (s *sweeper) mark(horizon int64) error {
 	}
 	cursor, err = s.eachSummary(cursor, func(id api.ID, summary *format.Summary) error {
 		s.notePinned(id, summary)
-		s.archive.note(summary)
+		s.copied.note(summary)
 		_, to := summary.Extent()
 		if to >= s.expiry(horizon) || s.pinned[id] {
 			return s.disk.Need(client.IDs(summary.Chunks()), to)

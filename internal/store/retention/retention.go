@@ -100,12 +100,6 @@ func (k Kept) Expired(first int64) seal.Stretches {
 	return pinned.Around(first, k.Horizon-1)
 }
 
-// Archived is how much of a cluster is in its archive, as the archive's latest marks say.
-type Archived struct {
-	Through int64            // all is copied up to this time, but for what a fenced host has yet to ship
-	Sure    map[string]int64 // by the key of a seal.Stream, how far its summaries are copied
-}
-
 // Read finds out what a cluster keeps. It reads the horizon first, as one who deletes must.
 func Read(ctx context.Context, c *client.Cluster) (Kept, error) {
 	horizons, err := c.Last(ctx, topicHorizons, math.MaxInt64, 1)

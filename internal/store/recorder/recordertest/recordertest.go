@@ -33,8 +33,9 @@ type Fleet struct {
 	// FS may hold a file system for it in the same way.
 	FS map[string]vfs.FS
 	// These are given to each recorder as it starts; see recorder.Options.
-	Judge    func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
-	Archived func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (retention.Archived, error)
+	Judge       func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
+	Archived    func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (retention.Archived, error)
+	OpenArchive func(cluster *client.Cluster, settings config.Recording) (retention.Archive, error)
 	// SweepEvery, if not 0, spaces the sweeps. With the default cut_every there are otherwise none, so that a test
 	// whose summaries name chunks that it never stored gets the same answers however slowly it runs.
 	SweepEvery time.Duration
@@ -136,6 +137,7 @@ func (f *Fleet) Start(name string) {
 		defer close(n.done)
 		log := slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("recorder", name)
 		o := recorder.Options{Config: f.Config, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log, Monotonic: monotonic, FS: fsys, Judge: f.Judge, Archived: f.Archived, SweepEvery: sweepEvery}
+		o.OpenArchive = f.OpenArchive
 		ready := sync.OnceFunc(func() { close(n.ready) })
 		o.VMClock, o.Serve = f.Dir(name+".vmclock"), func(context.Context, *client.Fleet, *client.Cluster, int) { ready() }
 		if err := recorder.Run(ctx, o); err != nil {
