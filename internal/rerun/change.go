@@ -38,7 +38,6 @@ type Change struct {
 	Departures  map[format.ProcessID]int64
 	Repeats     []simkernel.Repeat
 	Stagger     map[format.EventID]int64
-	Expire      bool // see scratch.Run
 
 	unnamed map[links.Socket]bool // where Faults cannot tell a recorded sender from an outside one
 }

@@ -42,14 +42,6 @@ func (e *experiment) controls() []control {
 		}
 	}
 	all = append(all, e.auditControls()...)
-	if len(e.expiries) > 0 {
-		c := control{change: e.change, shows: shows, remedy: e.expiries[0].Remedy, guess: e.expiries[0]}
-		c.change.Expire, c.change.Label = true, "the same change, if the keys from before the window have expired"
-		if len(e.expiries) > 1 {
-			c.examine = e.expiryMatters
-		}
-		all = append(all, c)
-	}
 	if e.report.Varies {
 		c := control{change: e.change, shows: shows, remedy: "record the client or the proxy too, or apply the change live"}
 		c.change.Alternative = true
@@ -62,15 +54,6 @@ func (e *experiment) controls() []control {
 		all = append(all, c)
 	}
 	return all
-}
-
-// expiryMatters objects if the story goes otherwise once several keys have expired. The control does not try each key alone.
-func (e *experiment) expiryMatters(control *run) *objection {
-	if control.storyWording == e.changed.storyWording {
-		return nil
-	}
-	d := e.expiries[0]
-	return &objection{why: "The outcome rests on a guess. " + Describe(d), remedy: d.Remedy, guess: d}
 }
 
 // placebo is a change that alters nothing, but has the model answer the same processes from the same times as the real one.

@@ -67,7 +67,6 @@ func (cl *client) ask(r *engine.Request, twin *step) {
 // reach notes that the request reaches the server.
 func (x *exchange) reach() engine.Likeness {
 	c := x.client.copy
-	expired := x.expire()
 	x.doubted, x.overlap = x.doubt(), cmp.Or(x.findOverlap(), x.findReader(), x.findStall(), x.findInterrupted(), x.findQueue())
 	x.client.inTransaction = x.LeavesOpen
 	if x.FreesAll {
@@ -78,7 +77,7 @@ func (x *exchange) reach() engine.Likeness {
 	}
 	if x.twin == nil {
 		c.note(x.Request, x.Request)
-		return engine.Likeness{Expired: expired}
+		return engine.Likeness{}
 	}
 	x.inOrder = c.version(x.Subjects) == x.twin.version
 	c.note(x.Request, x.twin.Request)
@@ -87,7 +86,7 @@ func (x *exchange) reach() engine.Likeness {
 			c.expiries[subject] = append(c.expiries[subject], x)
 		}
 	}
-	return engine.Likeness{Twin: x.twin.Request, InOrder: x.inOrder, Expired: expired}
+	return engine.Likeness{Twin: x.twin.Request, InOrder: x.inOrder}
 }
 
 // stir notes that the request is not made or answered as in the recording, which may explain other answers on its connection or about its subjects.
@@ -118,32 +117,17 @@ func (x *exchange) isAboutStirred() bool {
 	return slices.ContainsFunc(x.Subjects, func(subject string) bool { return x.client.copy.stirred[subject] })
 }
 
-// expire returns those of the request's subjects that this run lets expire now.
-func (x *exchange) expire() (subjects []string) {
-	c := x.client.copy
-	for _, subject := range x.Subjects {
-		d := cmp.Or(c.plan.image.Doubt(subject, c.now), c.allowForLeftOut(c.plan.failed[subject], x.Request, subject))
-		if c.run.Expire && d != nil && d.Expiry && !c.defined[subject] {
-			subjects, c.defined[subject] = append(subjects, subject), true
-		}
-	}
-	return subjects
-}
-
 // doubt returns the gravest doubt about the request's subjects, or nil.
 func (x *exchange) doubt() (gravest *engine.Doubt) {
 	c := x.client.copy
 	for _, subject := range x.Subjects {
 		for _, d := range []*engine.Doubt{c.plan.failed[subject], c.plan.image.Doubt(subject, c.now), c.spoiled[subject]} {
-			d = c.allowForLeftOut(d, x.Request, subject)
+			d = c.allowForLeftOut(d, x.Request)
 			if d == nil || d.Initial && c.defined[subject] {
 				continue
 			}
-			if !d.Constant && !d.Expiry {
+			if !d.Constant {
 				return d
-			}
-			if gravest != nil && gravest.Expiry != d.Expiry { // neither the recorded answer nor a control settles both
-				return &engine.Doubt{Why: gravest.Why + ", and " + d.Why, Remedy: d.Remedy, Initial: true}
 			}
 			gravest = cmp.Or(gravest, d)
 		}
@@ -182,7 +166,7 @@ func (x *exchange) crossesExpiry() bool {
 // judge reports whether the recorded answer stands, and says why the answer is a guess if it is one.
 func (x *exchange) judge(a engine.Answer) (stands bool, guess *engine.Doubt) {
 	twin, doubt, image := x.twin, x.doubted, x.client.copy.plan.image
-	if later := x.doubt(); later != nil && !later.Constant && (doubt == nil || !later.Expiry) { // it may have waited
+	if later := x.doubt(); later != nil && !later.Constant { // it may have waited
 		doubt = later
 	}
 	if x.overlap != nil {
@@ -282,8 +266,6 @@ func (x *exchange) finish(a engine.Answer) {
 func (x *exchange) noteGuess(reply *simkernel.Reply, guess *engine.Doubt) {
 	x.spoil(x.Changes, guess)
 	reply.Guess, reply.Remedy = fmt.Sprintf("the answer to %s cannot be known: %s", x.Text, guess.Why), guess.Remedy
-	reply.Asked, reply.Expiry, reply.Unseeded = x.Seq, guess.Expiry, guess.Initial
-	reply.Weak = x.client.copy.run.OnlyStory != "" && (guess.Unseen || guess.Initial)
 }
 
 // recheck doubts a recorded answer that has stood in for the copy's, if the writes that came while it was awaited are not the recorded ones.
@@ -299,9 +281,7 @@ func (x *exchange) recheck() {
 func (x *exchange) spoil(subjects []string, doubt *engine.Doubt) {
 	c := x.client.copy
 	for _, subject := range subjects {
-		if earlier := c.spoiled[subject]; earlier == nil || earlier.Expiry {
-			c.spoiled[subject] = doubt
-		}
+		c.spoiled[subject] = cmp.Or(c.spoiled[subject], doubt)
 		delete(c.defined, subject)
 	}
 }

@@ -2,7 +2,6 @@ package scratch
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
 
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
@@ -11,7 +10,7 @@ import (
 // In a large fleet a scoped rerun leaves out most replicas of a store's clients. Their writes are then missing from the copy, as those of
 // held-back requests are, and nearly every table and busy key is in doubt. Every process that names the story is in the scope.
 // So those doubts are not held against a request that names it, as long as the copy gave such requests their recorded answers.
-// They are held against the story's other requests, and against other stories' only weakly.
+// They are held against every other request.
 
 const partialPremise = "the replicas that were left out changed no row or key that the story names"
 
@@ -27,19 +26,13 @@ func (c *Copy) namesStory(r *engine.Request) bool {
 	return c.run.OnlyStory != "" && bytes.Contains(r.Bytes, []byte(c.run.OnlyStory))
 }
 
-var counting = regexp.MustCompile(`^(in|de)cr(by)?$`)
-
 // allowForLeftOut returns what remains of a doubt about one of a request's subjects, which may be nil.
-func (c *Copy) allowForLeftOut(d *engine.Doubt, r *engine.Request, subject string) *engine.Doubt {
+func (c *Copy) allowForLeftOut(d *engine.Doubt, r *engine.Request) *engine.Doubt {
 	if c.run.OnlyStory == "" || d == nil || !d.Unseen {
 		return d
 	}
 	if c.namesStory(r) && !slices.ContainsFunc(c.plan.wrong, func(s *step) bool { return c.namesStory(s.Request) }) {
 		return nil
-	}
-	// A control removes such a key, and so shows whether the story depends on its count.
-	if expiry := c.plan.image.Doubt(subject, never); expiry != nil && expiry.Expiry && counting.MatchString(r.Statement) {
-		return expiry
 	}
 	return d
 }

@@ -1,7 +1,6 @@
 package simkernel
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -17,10 +16,9 @@ type Doubt struct {
 	// StallEnded is when a recorded stall ended, if the doubt's first occurrence is about one.
 	StallEnded time.Time `json:"stall_ended,omitzero"`
 
-	time         int64
-	unanswered   bool
-	varied       bool // Options.Alternative makes the other choice
-	weak, expiry bool // see Guess
+	time       int64
+	unanswered bool
+	varied     bool // Options.Alternative makes the other choice
 }
 
 type doubtKey struct{ process, peer, why string }
@@ -31,10 +29,6 @@ type Guess struct {
 	Life format.ProcessID
 	// Varied says that Options.Alternative makes the other choice, so that a second run shows whether this one matters.
 	Varied bool
-	// Weak says that the answer only lacks evidence, and nothing recorded speaks against it. It is a guess for the request that got it.
-	Weak bool
-	// Expiry says that the only doubt is whether a key of a scratch copy had expired, which another run can try.
-	Expiry bool
 }
 
 // assume notes that the next event's answer is a guess.
@@ -56,13 +50,6 @@ func (p *process) cannotAnswer(peer, why string) { p.doubt(p.seq, peer, why).una
 func (p *process) doubt(seq uint64, peer, why string) *Doubt {
 	d := p.list(seq, peer, why)
 	d.Decisive, p.guessed = true, p.guessed+1
-	return d
-}
-
-// doubtWeakly notes a weak guess. A verdict needs them all, and the derived window lists only a process's first.
-func (p *process) doubtWeakly(seq uint64, peer, why, remedy string) *Doubt {
-	d := &Doubt{Doubt: window.Doubt{Process: p.Process.Name, Peer: peer, Why: why, First: p.Process.Event(seq), Count: 1, Decisive: true, Remedy: remedy}, time: p.last.Time, weak: true}
-	p.weakDoubts = append(p.weakDoubts, d)
 	return d
 }
 
@@ -115,16 +102,13 @@ func (p *process) timeOf(seq uint64) int64 {
 
 // guesses dates the process's doubts, and returns the decisive ones.
 func (p *process) guesses() (all []Guess) {
-	for _, d := range slices.Concat(p.doubts, p.weakDoubts) {
+	for _, d := range p.doubts {
 		if d.Time.IsZero() {
 			d.Time = window.Time(p.timeOf(d.First.Seq))
 		}
 		if d.Decisive {
-			all = append(all, Guess{d.Doubt, p.Process.ID, d.varied, d.weak, d.expiry})
+			all = append(all, Guess{d.Doubt, p.Process.ID, d.varied})
 		}
-	}
-	if len(p.weakDoubts) > 0 {
-		p.doubts = append(p.doubts, slices.MinFunc(p.weakDoubts, func(a, b *Doubt) int { return cmp.Compare(a.First.Seq, b.First.Seq) }))
 	}
 	return all
 }

@@ -34,7 +34,6 @@ type Line interface {
 
 // A Reply is what a Copy sends.
 type Reply struct {
-	Asked uint64 // the write that it answers, if it is a guess
 	At    int64
 	Bytes []byte
 	// AsRecorded says that the log has this reply, in the reads that are Recorded.
@@ -43,8 +42,6 @@ type Reply struct {
 	End        bool
 	// Guess says why the real server may have answered otherwise, or is "".
 	Guess, Remedy string
-	Expiry, Weak  bool // see Guess
-	Unseeded      bool // the only doubt is what a key held at first
 }
 
 // copied is an outsider's part in this file.
@@ -185,11 +182,6 @@ func (t *talk) takeReply(r Reply) {
 // noteGuess lists a process's first guess at a copy's answer, and its first in the story.
 func (t *talk) noteGuess(r Reply) {
 	p := t.socket.owner
-	if r.Expiry || r.Weak || r.Unseeded && p.world.deploys() { // a deploy sends other stories' requests to other replicas, and so to other keys
-		d := p.doubtWeakly(r.Asked, t.with.address, r.Guess, r.Remedy)
-		d.Time, d.expiry = window.Time(r.At), r.Expiry
-		return
-	}
 	if slices.ContainsFunc(p.doubts, func(d *Doubt) bool {
 		return d.Decisive && d.Peer == t.with.address && (strings.Contains(d.Why, p.world.Story) || !strings.Contains(r.Guess, p.world.Story))
 	}) {

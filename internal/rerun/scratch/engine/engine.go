@@ -61,8 +61,6 @@ type Doubt struct {
 	Constant bool
 	// Initial says that the doubt ends once a run has set the subject's whole value.
 	Initial bool
-	// Expiry says that the subject either holds what the copy has, or has expired. A control run tries the latter.
-	Expiry bool
 }
 
 // The remedies for what began before the logs, and for what no copy can show.
@@ -94,7 +92,6 @@ type Session interface {
 type Likeness struct {
 	Twin    *Request // or nil
 	InOrder bool     // every write to its subjects so far was made as in the recording
-	Expired []string // the subjects to remove first; see Doubt.Expiry
 }
 
 // An Answer is what has come of a request.
