@@ -33,6 +33,7 @@ func TestRerunKeepsThePaceOfAGoroutineInAssembly(t *testing.T) {
 	atTheChange := rounds("late")
 	await(atTheChange + 200)
 	live := rounds("last")
+	await(live + 100) // the rerun ends when the window does, and may be some answers behind
 	must(t, client.conn.Close())
 	r.wait(0)
 	w := r.finish()
