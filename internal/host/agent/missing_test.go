@@ -22,7 +22,10 @@ import (
 )
 
 func TestAChunkIsNotGivenUpWhileARecorderThatMayHoldItIsDown(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAChunkIsNotGivenUpWhileARecorderThatMayHoldItIsDown)
+}
+
+func testAChunkIsNotGivenUpWhileARecorderThatMayHoldItIsDown(t *testing.T) {
 	f := recordertest.New(t, "us")
 	f.Start("us-2")
 	f.Start("us-3")
@@ -48,7 +51,10 @@ func TestAChunkIsNotGivenUpWhileARecorderThatMayHoldItIsDown(t *testing.T) {
 }
 
 func TestAnExpiredChunkIsGivenUpWhileOneRecorderIsDown(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAnExpiredChunkIsGivenUpWhileOneRecorderIsDown)
+}
+
+func testAnExpiredChunkIsGivenUpWhileOneRecorderIsDown(t *testing.T) {
 	f := recordertest.Start(t, "us")
 	a := &shipper{agent: new(agent), cluster: f.Dial(config.RoleAgent).Cluster("us")}
 	f.Stop("us-3")
@@ -68,7 +74,7 @@ func TestAnExpiredChunkIsGivenUpWhileOneRecorderIsDown(t *testing.T) {
 
 // openAgent opens the spool in a folder as a starting agent does. It ships only when the test says.
 func openAgent(t *testing.T, f *recordertest.Fleet, dir string) *shipper {
-	o := Options{Config: f.Config, Host: "host", Cluster: "us", Dir: dir, FS: vfs.Default, Log: slog.New(slog.DiscardHandler)}
+	o := Options{Config: f.As(config.Agent("host")), Host: "host", Cluster: "us", Dir: dir, FS: vfs.Default, Log: slog.New(slog.DiscardHandler)}
 	a := &agent{Options: o, fleet: f.Dial(config.RoleAgent), clock: fleettime.New(fleettime.Config{}), opened: make(chan struct{})}
 	a.cluster = a.fleet.Cluster("us")
 	must.Do(t, a.openSpool(t.Context()))
@@ -83,7 +89,10 @@ func shipAll(t *testing.T, a *shipper, lane spool.Lane, send func(context.Contex
 }
 
 func TestASpoolOfTheFirstReleaseIsShippedWhole(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testASpoolOfTheFirstReleaseIsShippedWhole)
+}
+
+func testASpoolOfTheFirstReleaseIsShippedWhole(t *testing.T) {
 	f, dir := recordertest.NewSmall(t, "us"), t.TempDir()
 	f.StartAll()
 	a, bodies := openAgent(t, f, dir), []string{"a log", "a piece", "a binary"}
@@ -116,7 +125,10 @@ func TestASpoolOfTheFirstReleaseIsShippedWhole(t *testing.T) {
 
 // The spool keeps its last pack though all of it was shipped, and a restarted agent sends that again.
 func TestASpoolThatTheFirstReleaseHadShippedBlocksAndSpoilsNothing(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testASpoolThatTheFirstReleaseHadShippedBlocksAndSpoilsNothing)
+}
+
+func testASpoolThatTheFirstReleaseHadShippedBlocksAndSpoilsNothing(t *testing.T) {
 	f, dir := recordertest.NewSmall(t, "us"), t.TempDir()
 	f.StartAll()
 	a, reader := openAgent(t, f, dir), f.DialPrivileged().Cluster("us")
@@ -144,7 +156,10 @@ func TestASpoolThatTheFirstReleaseHadShippedBlocksAndSpoilsNothing(t *testing.T)
 }
 
 func TestAfterAFarewellNothingElseIsSentAgain(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAfterAFarewellNothingElseIsSentAgain)
+}
+
+func testAfterAFarewellNothingElseIsSentAgain(t *testing.T) {
 	f, dir := recordertest.NewSmall(t, "us"), t.TempDir()
 	f.StartAll()
 	a := openAgent(t, f, dir)

@@ -9,10 +9,15 @@ import (
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/store/roster"
 )
 
 func TestAPullLooksBackOverACheckpointJustBeforeIt(t *testing.T) {
+	recordertest.InVirtualTime(t, testAPullLooksBackOverACheckpointJustBeforeIt)
+}
+
+func testAPullLooksBackOverACheckpointJustBeforeIt(t *testing.T) {
 	p := newPast(t)
 	for from, want := range map[float64]bool{5.01: true, 5.5: false, 91.01: false} { // the last follows a hole
 		m, origin, err := p.plan(t.Context(), p.request(from, from+0.2))
@@ -27,6 +32,10 @@ func TestAPullLooksBackOverACheckpointJustBeforeIt(t *testing.T) {
 
 // The pull's first look finds the host stored just through the span's end.
 func TestAPullWaitsForTheLogsJustAfterItsEnd(t *testing.T) {
+	recordertest.InVirtualTime(t, testAPullWaitsForTheLogsJustAfterItsEnd)
+}
+
+func testAPullWaitsForTheLogsJustAfterItsEnd(t *testing.T) {
 	p := newPast(t)
 	end := p.at(120)
 	r := Request{endTimeout: time.Hour, Span: func(int64) (int64, int64) {

@@ -86,6 +86,10 @@ func newPast(t *testing.T) past {
 }
 
 func TestReadsAsMuchAsASpanNeedsAndNoMore(t *testing.T) {
+	recordertest.InVirtualTime(t, testReadsAsMuchAsASpanNeedsAndNoMore)
+}
+
+func testReadsAsMuchAsASpanNeedsAndNoMore(t *testing.T) {
 	p := newPast(t)
 	for _, c := range []struct {
 		name     string
@@ -121,6 +125,10 @@ func TestReadsAsMuchAsASpanNeedsAndNoMore(t *testing.T) {
 }
 
 func TestSpansAreTheSameFromStoredSeals(t *testing.T) {
+	recordertest.InVirtualTime(t, testSpansAreTheSameFromStoredSeals)
+}
+
+func testSpansAreTheSameFromStoredSeals(t *testing.T) {
 	p := newPast(t)
 	for _, round := range []string{"from the evidence", "from the seals"} {
 		spans, err := p.Spans(t.Context(), 24*time.Hour)
@@ -138,6 +146,10 @@ func TestSpansAreTheSameFromStoredSeals(t *testing.T) {
 }
 
 func TestPullThatFailsLeavesNothing(t *testing.T) {
+	recordertest.InVirtualTime(t, testPullThatFailsLeavesNothing)
+}
+
+func testPullThatFailsLeavesNothing(t *testing.T) {
 	p, parent := newPast(t), t.TempDir()
 	pull := func(from, to float64) error {
 		_, _, err := p.Pull(t.Context(), Request{Dir: filepath.Join(parent, "w"), Span: func(int64) (int64, int64) { return p.at(from), p.at(to) }})
@@ -190,6 +202,10 @@ func TestOneRecorderIsReadWhileTheOthersAreSilent(t *testing.T) {
 }
 
 func TestPullReplacesOnlyWhatCanBeHadAgain(t *testing.T) {
+	recordertest.InVirtualTime(t, testPullReplacesOnlyWhatCanBeHadAgain)
+}
+
+func testPullReplacesOnlyWhatCanBeHadAgain(t *testing.T) {
 	p := newPast(t)
 	for _, c := range []struct {
 		name     string
@@ -222,6 +238,10 @@ func TestPullReplacesOnlyWhatCanBeHadAgain(t *testing.T) {
 }
 
 func TestAWideningGoesAcrossAHoleAndListsIt(t *testing.T) {
+	recordertest.InVirtualTime(t, testAWideningGoesAcrossAHoleAndListsIt)
+}
+
+func testAWideningGoesAcrossAHoleAndListsIt(t *testing.T) {
 	p := newPast(t)
 	for _, c := range []struct {
 		around float64
@@ -249,6 +269,10 @@ func TestAWideningGoesAcrossAHoleAndListsIt(t *testing.T) {
 
 // A search from just after the last process had stopped once gave up at its first, empty epoch.
 func TestAWideningLooksBackFromAnEmptyEpoch(t *testing.T) {
+	recordertest.InVirtualTime(t, testAWideningLooksBackFromAnEmptyEpoch)
+}
+
+func testAWideningLooksBackFromAnEmptyEpoch(t *testing.T) {
 	p := newPast(t)
 	w, stopped := &Widening{Around: p.at(80.9)}, p.at(79.9)
 	var from [2]int64

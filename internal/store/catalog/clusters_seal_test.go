@@ -14,6 +14,10 @@ import (
 )
 
 func TestEveryClusterKnowsWhatWasSealed(t *testing.T) {
+	recordertest.InVirtualTime(t, testEveryClusterKnowsWhatWasSealed)
+}
+
+func testEveryClusterKnowsWhatWasSealed(t *testing.T) {
 	f := recordertest.Start(t, "us", "eu")
 	fleet, insider, began := f.Dial(config.RoleRecorder), f.DialPrivileged(), time.Now().UnixMicro()-2*minute
 	for _, cluster := range fleet.Clusters {

@@ -15,12 +15,16 @@ import (
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/window"
 )
 
 // The past's summaries name two chunks that no recorder has. Recorders find that out when they sweep.
 func TestTimeWhoseChunksAreGoneIsListedAsLost(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testTimeWhoseChunksAreGoneIsListedAsLost)
+}
+
+func testTimeWhoseChunksAreGoneIsListedAsLost(t *testing.T) {
 	p := newPast(t)
 	awaitState := func(want seal.State) {
 		must.Eventually(t, fmt.Sprint("the time to be ", want), func() error {
@@ -53,6 +57,7 @@ func TestTimeWhoseChunksAreGoneIsListedAsLost(t *testing.T) {
 }
 
 func TestASealThatAnEarlierReleaseRelayedIsJudgedAgain(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, "us", "eu")
 	s.record("eu", "eu-host", 0, 10)
 	s.record("eu", "eu-host", 20, 30) // its recorders were restored from a backup of minute 10

@@ -59,6 +59,10 @@ func newPastWithACut(t *testing.T, silence int64) past {
 }
 
 func TestAPullRefusesAnEndThatNoExchangeCloses(t *testing.T) {
+	recordertest.InVirtualTime(t, testAPullRefusesAnEndThatNoExchangeCloses)
+}
+
+func testAPullRefusesAnEndThatNoExchangeCloses(t *testing.T) {
 	p := newPastWithACut(t, 1000)
 	if _, _, err := p.plan(t.Context(), p.request(0.5, 0.9)); err != nil {
 		t.Errorf("a span that ends before the silence gave %v", err)
@@ -76,6 +80,10 @@ func TestAPullRefusesAnEndThatNoExchangeCloses(t *testing.T) {
 
 // Time would otherwise stay open for good after a long outage, or a pull would have to read the logs of all of it.
 func TestAnEndIsClosedByTwoMinutesOfLogsIfNoExchangeComes(t *testing.T) {
+	recordertest.InVirtualTime(t, testAnEndIsClosedByTwoMinutesOfLogsIfNoExchangeComes)
+}
+
+func testAnEndIsClosedByTwoMinutesOfLogsIfNoExchangeComes(t *testing.T) {
 	p := newPastWithACut(t, 1000)
 	r := p.request(0.5, 0.99)
 	m, _, err := p.plan(t.Context(), r)
@@ -86,6 +94,10 @@ func TestAnEndIsClosedByTwoMinutesOfLogsIfNoExchangeComes(t *testing.T) {
 }
 
 func TestAPullReadsOnToTheExchangeThatClosesItsEnd(t *testing.T) {
+	recordertest.InVirtualTime(t, testAPullReadsOnToTheExchangeThatClosesItsEnd)
+}
+
+func testAPullReadsOnToTheExchangeThatClosesItsEnd(t *testing.T) {
 	p := newPastWithACut(t, 70)
 	m, _, err := p.plan(t.Context(), p.request(0.5, 1.1))
 	must.Do(t, err)

@@ -29,7 +29,6 @@ type pair struct {
 }
 
 func newPair(t *testing.T) *pair {
-	t.Parallel()
 	p := &pair{recorders: recordertest.NewSmall(t, "us", "eu"), began: time.Now().UnixMicro() - 3*minute + minute/4}
 	p.recorders.Judge = func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error {
 		if p.refusing.Load() {
@@ -81,6 +80,10 @@ func (p *pair) recorder(cluster int) string {
 }
 
 func TestTimeIsCalledSealedOnlyOnceItsSealIsStored(t *testing.T) {
+	recordertest.InVirtualTime(t, testTimeIsCalledSealedOnlyOnceItsSealIsStored)
+}
+
+func testTimeIsCalledSealedOnlyOnceItsSealIsStored(t *testing.T) {
 	p := newPair(t)
 	p.refusing.Store(true)
 	span := p.middle(t, must.Get(p.Spans(t.Context(), time.Hour)))
@@ -105,6 +108,10 @@ func TestTimeIsCalledSealedOnlyOnceItsSealIsStored(t *testing.T) {
 }
 
 func TestDestroyedTimeIsLostAndTheOtherClusterKeepsItsOwn(t *testing.T) {
+	recordertest.InVirtualTime(t, testDestroyedTimeIsLostAndTheOtherClusterKeepsItsOwn)
+}
+
+func testDestroyedTimeIsLostAndTheOtherClusterKeepsItsOwn(t *testing.T) {
 	p := newPair(t)
 	if span := p.middle(t, must.Get(p.Spans(t.Context(), time.Hour))); span.State != seal.Sealed {
 		t.Fatalf("at first: %+v", span)
@@ -144,6 +151,10 @@ func TestDestroyedTimeIsLostAndTheOtherClusterKeepsItsOwn(t *testing.T) {
 }
 
 func TestEverySealOfAManyTimesBrokenRecordingIsStored(t *testing.T) {
+	recordertest.InVirtualTime(t, testEverySealOfAManyTimesBrokenRecordingIsStored)
+}
+
+func testEverySealOfAManyTimesBrokenRecordingIsStored(t *testing.T) {
 	const spans, step = 2500, 10_000
 	p := newPair(t)
 	since := p.began + minute

@@ -16,7 +16,6 @@ import (
 
 // smallFleet starts one recorder for each cluster, and returns a catalog of them and a recorder's client.
 func smallFleet(t *testing.T, clusters ...string) (*Catalog, *client.Fleet) {
-	t.Parallel()
 	f := recordertest.NewSmall(t, clusters...)
 	f.StartAll()
 	c := must.Get(Open(f.Config))
@@ -33,6 +32,10 @@ func storeManifest(t *testing.T, c *client.Cluster, at int64, m seal.Manifest) {
 }
 
 func TestAClusterThatOnlyTheManifestsKnowIsNotLeftOut(t *testing.T) {
+	recordertest.InVirtualTime(t, testAClusterThatOnlyTheManifestsKnowIsNotLeftOut)
+}
+
+func testAClusterThatOnlyTheManifestsKnowIsNotLeftOut(t *testing.T) {
 	c, fleet := smallFleet(t, "us")
 	storeManifest(t, fleet.Cluster("us"), 1, seal.Manifest{Cluster: "us", Others: map[string]seal.Sighting{"misspelt": {Fenced: 1}}})
 	must.Get(c.look(t.Context()))
@@ -43,6 +46,10 @@ func TestAClusterThatOnlyTheManifestsKnowIsNotLeftOut(t *testing.T) {
 }
 
 func TestAnotherClustersManifestIsNotMerged(t *testing.T) {
+	recordertest.InVirtualTime(t, testAnotherClustersManifestIsNotMerged)
+}
+
+func testAnotherClustersManifestIsNotMerged(t *testing.T) {
 	_, fleet := smallFleet(t, "us")
 	storeManifest(t, fleet.Cluster("us"), 1, seal.Manifest{Cluster: "eu", Roster: hostSince(1)})
 	if m, err := manifests.Latest(t.Context(), fleet.Cluster("us")); err == nil || len(m.Roster.Members) > 0 {
@@ -51,6 +58,10 @@ func TestAnotherClustersManifestIsNotMerged(t *testing.T) {
 }
 
 func TestANewClusterExpiresOnlyItsOwnTime(t *testing.T) {
+	recordertest.InVirtualTime(t, testANewClusterExpiresOnlyItsOwnTime)
+}
+
+func testANewClusterExpiresOnlyItsOwnTime(t *testing.T) {
 	c, fleet := smallFleet(t, "us", "eu")
 	must.Do(t, retention.Add(t.Context(), fleet.Cluster("us"), "incident", 100, 200))
 	for name, since := range map[string]int64{"us": 1, "eu": 1000} {
@@ -66,6 +77,10 @@ func TestANewClusterExpiresOnlyItsOwnTime(t *testing.T) {
 }
 
 func TestAMalformedPinStopsNoOther(t *testing.T) {
+	recordertest.InVirtualTime(t, testAMalformedPinStopsNoOther)
+}
+
+func testAMalformedPinStopsNoOther(t *testing.T) {
 	c, fleet := smallFleet(t, "us")
 	must.Do(t, fleet.Cluster("us").Put(t.Context(), client.Note(retention.TopicPins, 1, []byte("x")))) // as 0.1 let a client
 	must.Do(t, c.Pin(t.Context(), "incident", 100, 200))

@@ -19,6 +19,10 @@ import (
 
 // The recorders' own horizon says nothing here, as when it could not be read.
 func TestTimeBeforeARostersHorizonIsRefused(t *testing.T) {
+	recordertest.InVirtualTime(t, testTimeBeforeARostersHorizonIsRefused)
+}
+
+func testTimeBeforeARostersHorizonIsRefused(t *testing.T) {
 	p := newPast(t)
 	m := must.Get(p.look(t.Context())).manifests[0]
 	m.Roster = m.Roster.Join("gone", 0)

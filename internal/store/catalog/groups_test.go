@@ -74,7 +74,10 @@ func (m move) emptyNewGroup() {
 }
 
 func TestAGroupThatIsDownOrEmptyIsNeverTakenToHaveNothing(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAGroupThatIsDownOrEmptyIsNeverTakenToHaveNothing)
+}
+
+func testAGroupThatIsDownOrEmptyIsNeverTakenToHaveNothing(t *testing.T) {
 	m := newMove(t)
 	m.Stop("new")
 	c := must.Get(Open(m.Config))
@@ -89,7 +92,10 @@ func TestAGroupThatIsDownOrEmptyIsNeverTakenToHaveNothing(t *testing.T) {
 }
 
 func TestTimeThatNeedsAnUnlistedGroupIsRefused(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testTimeThatNeedsAnUnlistedGroupIsRefused)
+}
+
+func testTimeThatNeedsAnUnlistedGroupIsRefused(t *testing.T) {
 	m := newMove(t)
 	m.StopAll()
 	m.Config.Clusters[0].Groups = nil

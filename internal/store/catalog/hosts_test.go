@@ -29,6 +29,10 @@ func TestHostsThatOnlyTheArchiveRemembersCanBeDoneWithout(t *testing.T) {
 }
 
 func TestAnOldOutageIsJudgedWithoutAllThatCameAfter(t *testing.T) {
+	recordertest.InVirtualTime(t, testAnOldOutageIsJudgedWithoutAllThatCameAfter)
+}
+
+func testAnOldOutageIsJudgedWithoutAllThatCameAfter(t *testing.T) {
 	f := recordertest.Start(t, "us")
 	f.Config.CheckpointEvery = time.Second
 	began := time.Now().UnixMicro() - 121*minute

@@ -9,11 +9,16 @@ import (
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/store/roster"
 )
 
 // Up to 0.5 a host that joined could say that its services had run earlier, which made sealed time partial.
 func TestALateJoinerUnsealsNothing(t *testing.T) {
+	recordertest.InVirtualTime(t, testALateJoinerUnsealsNothing)
+}
+
+func testALateJoinerUnsealsNothing(t *testing.T) {
 	p := newPast(t)
 	r := p.request(5.2, 6.2)
 	before, _, err := p.plan(t.Context(), r)

@@ -16,7 +16,10 @@ import (
 )
 
 func TestARemovalComesAfterAnyStampOfAHostThatHasJustDied(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testARemovalComesAfterAnyStampOfAHostThatHasJustDied)
+}
+
+func testARemovalComesAfterAnyStampOfAHostThatHasJustDied(t *testing.T) {
 	f := recordertest.Start(t, "us")
 	us := f.Dial(config.RoleRecorder).Cluster("us")
 	var died int64

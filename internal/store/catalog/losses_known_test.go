@@ -11,6 +11,7 @@ import (
 )
 
 func TestKnownIssueAPinIsLostWithItsCluster(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, "us", "eu")
 	s.record("eu", "eu-host", 0, 10)
 	s.record("us", "us-host", 0, 20)
@@ -22,6 +23,7 @@ func TestKnownIssueAPinIsLostWithItsCluster(t *testing.T) {
 
 // See journal/bugs/N-restored-fleet-has-no-witness.md.
 func TestKnownIssueARestoredFleetSealsWithoutAHostThatNobodyRemembers(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, "us")
 	s.record("us", "old", 0, 10)
 	restore := s.backUp("us")

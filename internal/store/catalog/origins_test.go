@@ -59,7 +59,10 @@ func surveyOverdue(t *testing.T, skip func(minute int64) bool, disorderAt int64)
 }
 
 func TestAnOverdueProcessNeedsOnlyItsOwnHostAndItsOwnEpoch(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAnOverdueProcessNeedsOnlyItsOwnHostAndItsOwnEpoch)
+}
+
+func testAnOverdueProcessNeedsOnlyItsOwnHostAndItsOwnEpoch(t *testing.T) {
 	s := surveyOverdue(t, func(int64) bool { return false }, 0)
 	if s.State != seal.Sealed || s.planned.Whole() != nil {
 		t.Fatalf("got %+v", s.Span)
@@ -74,7 +77,10 @@ func TestAnOverdueProcessNeedsOnlyItsOwnHostAndItsOwnEpoch(t *testing.T) {
 }
 
 func TestAnOverdueProcessIsSpoiledByItsPast(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAnOverdueProcessIsSpoiledByItsPast)
+}
+
+func testAnOverdueProcessIsSpoiledByItsPast(t *testing.T) {
 	for name, s := range map[string]*survey{
 		"its sender's log is not there": surveyOverdue(t, func(m int64) bool { return m == 0 }, 0),
 		"a clock was far out since":     surveyOverdue(t, func(int64) bool { return false }, 80),

@@ -9,6 +9,7 @@ import (
 )
 
 func TestKnownIssueAFleetThatIsRestoredAsAWholeForgetsLaterPins(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, "us")
 	s.record("us", "host", 0, 10)
 	restore := s.backUp("us")

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAPinIsNotHeldByAClusterThatHasLostItsData(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, "us", "eu")
 	pin := func() ([]Pin, error) {
 		c := s.open()
@@ -33,6 +34,7 @@ func TestAPinIsNotHeldByAClusterThatHasLostItsData(t *testing.T) {
 }
 
 func TestAPinThatOneClusterHasLetExpireIsReported(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, "us", "eu")
 	s.record("eu", "eu-host", 0, 10)
 	s.record("us", "us-host", 0, 10)

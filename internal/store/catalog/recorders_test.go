@@ -21,6 +21,7 @@ func TestSettleWaitsForANodeWithAnOldListOfAnotherCluster(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := newSite(t, "us", "eu")
 			c, stale := s.open(), *s.recorders.Config
 			stale.Clusters = slices.Clone(stale.Clusters)

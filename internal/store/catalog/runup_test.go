@@ -8,11 +8,16 @@ import (
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/store/roster"
 )
 
 // The reader's config has epochs of a minute, and this segment of 20 minutes was recorded with epochs of 30.
 func TestTimeIsJudgedByTheRunUpThatItWasRecordedWith(t *testing.T) {
+	recordertest.InVirtualTime(t, testTimeIsJudgedByTheRunUpThatItWasRecordedWith)
+}
+
+func testTimeIsJudgedByTheRunUpThatItWasRecordedWith(t *testing.T) {
 	const began, minute = 1_800_000_000_000_000, 60_000_000
 	c, fleet := smallFleet(t, "us")
 	m := seal.Manifest{Cluster: "us", Stored: map[string]int64{"h": began + 21*minute}, Roster: roster.Roster{}.Join("h", began).Close(began + 21*minute)}

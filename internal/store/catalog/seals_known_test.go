@@ -14,6 +14,7 @@ import (
 
 // O66 in journal/bugs.
 func TestKnownIssueTheSealOfOneProcessIsNotStored(t *testing.T) {
+	t.Parallel()
 	p := newPair(t)
 	silent := seal.Manifest{Cluster: "eu", Roster: roster.Roster{}.Join("silent", p.began)}
 	silent = silent.Merge(must.Get(p.look(t.Context())).manifests[1])

@@ -15,7 +15,10 @@ import (
 )
 
 func TestAClientCannotSealAHole(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAClientCannotSealAHole)
+}
+
+func testAClientCannotSealAHole(t *testing.T) {
 	p := newPast(t)
 	c, recorder := p.recorders.Dial(config.RoleClient).Cluster("us"), p.recorders.Dial(config.RoleRecorder).Cluster("us")
 	text := fmt.Appendf(nil, `[{"from":%d,"to":%d}]`, p.began+1, p.at(1e7))
@@ -44,7 +47,10 @@ func TestAClientCannotSealAHole(t *testing.T) {
 
 // In a large fleet another recorder stores a seal of the present at every cut.
 func TestASealThatTookLongToJudgeIsNotBuried(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testASealThatTookLongToJudgeIsNotBuried)
+}
+
+func testASealThatTookLongToJudgeIsNotBuried(t *testing.T) {
 	f, ctx := recordertest.NewSmall(t, "us"), t.Context()
 	f.StartAll()
 	c := must.Get(open(f.Dial(config.RoleRecorder), f.Config.Recording))

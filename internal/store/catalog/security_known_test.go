@@ -10,6 +10,7 @@ import (
 )
 
 func TestKnownIssueARevokedClientStillReadsTheArchive(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, "us")
 	s.record("us", "host", 0, 10)
 	s.copy("us")

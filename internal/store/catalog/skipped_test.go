@@ -8,6 +8,7 @@ import (
 
 // The seals are rolled back with the data, so only the host's later summaries show the loss.
 func TestTimeThatARestoredFleetSkipsIsLost(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, "us")
 	s.record("us", "host", 0, 10)
 	restore := s.backUp("us")
@@ -28,6 +29,7 @@ func TestTimeThatARestoredFleetSkipsIsLost(t *testing.T) {
 
 // The host's next summary is further off than a verdict reads.
 func TestALongSkipIsLostFromItsStart(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, "us")
 	s.record("us", "host", 0, 10)
 	s.record("us", "host", 100, 110)

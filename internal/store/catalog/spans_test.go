@@ -4,10 +4,15 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/store/retention"
 )
 
 func TestThereIsAStatusThoughAllHasExpired(t *testing.T) {
+	recordertest.InVirtualTime(t, testThereIsAStatusThoughAllHasExpired)
+}
+
+func testThereIsAStatusThoughAllHasExpired(t *testing.T) {
 	p := newPast(t)
 	must.Get(retention.Advance(t.Context(), p.recorders.DialPrivileged().Cluster("us"), p.at(200)))
 	status, err := p.Status(t.Context())

@@ -12,6 +12,7 @@ import (
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/caches"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -70,6 +71,10 @@ func (p past) firstStep(t *testing.T, w *Widening) (scanned *Scanned, minutes []
 }
 
 func TestASearchSuspectsItsHitsAndWhatWasNotScanned(t *testing.T) {
+	recordertest.InVirtualTime(t, testASearchSuspectsItsHitsAndWhatWasNotScanned)
+}
+
+func testASearchSuspectsItsHitsAndWhatWasNotScanned(t *testing.T) {
 	p := newPast(t)
 	everything := caches.Ranges{{Last: 1 << 40}}
 
@@ -100,6 +105,10 @@ func TestASearchSuspectsItsHitsAndWhatWasNotScanned(t *testing.T) {
 }
 
 func TestAnEncodedTextIsNotPassedOverForAPlainOneFurtherAway(t *testing.T) {
+	recordertest.InVirtualTime(t, testAnEncodedTextIsNotPassedOverForAPlainOneFurtherAway)
+}
+
+func testAnEncodedTextIsNotPassedOverForAPlainOneFurtherAway(t *testing.T) {
 	p := newPast(t)
 	for _, at := range []float64{7.5, 10.5, 12.5} {
 		hosts := &fakeCaches{hits: []caches.Hit{p.hitAt(15.5)}, encoded: []caches.Hit{p.hitAt(at)}, covered: caches.Ranges{{Last: 1 << 40}}}
@@ -110,6 +119,10 @@ func TestAnEncodedTextIsNotPassedOverForAPlainOneFurtherAway(t *testing.T) {
 }
 
 func TestASearchDoesNotDependOnHowEpochsWereNumbered(t *testing.T) {
+	recordertest.InVirtualTime(t, testASearchDoesNotDependOnHowEpochsWereNumbered)
+}
+
+func testASearchDoesNotDependOnHowEpochsWereNumbered(t *testing.T) {
 	p := newPast(t)
 	for name, number := range map[string]func(from int64) int64{
 		"shorter epochs": func(from int64) int64 { return from / (minute / 2) },
@@ -131,6 +144,10 @@ func TestASearchDoesNotDependOnHowEpochsWereNumbered(t *testing.T) {
 }
 
 func TestASearchStaysWithinAPin(t *testing.T) {
+	recordertest.InVirtualTime(t, testASearchStaysWithinAPin)
+}
+
+func testASearchStaysWithinAPin(t *testing.T) {
 	p := newPast(t)
 	pin := seal.Stretch{From: p.at(10.5) - 10, To: p.at(10.5) + 10}
 	v := &view{expired: seal.Stretches{pin}.Around(p.began, p.at(20))}

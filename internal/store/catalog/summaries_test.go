@@ -13,7 +13,10 @@ import (
 )
 
 func TestListingHasWhatItsSenderLacks(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testListingHasWhatItsSenderLacks)
+}
+
+func testListingHasWhatItsSenderLacks(t *testing.T) {
 	f := recordertest.Start(t, "us")
 	cluster := f.DialPrivileged().Cluster("us")
 	c, err := Open(f.Config)

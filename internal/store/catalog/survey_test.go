@@ -10,6 +10,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -18,6 +19,10 @@ func (p past) request(from, to float64) Request {
 }
 
 func TestPullHoldsOnePageOfSummaries(t *testing.T) {
+	recordertest.InVirtualTime(t, testPullHoldsOnePageOfSummaries)
+}
+
+func testPullHoldsOnePageOfSummaries(t *testing.T) {
 	p := newPast(t)
 	held := func(minutes float64) int {
 		_, _, err := p.plan(t.Context(), p.request(1, 1+minutes))
@@ -50,6 +55,10 @@ func TestPullHoldsOnePageOfSummaries(t *testing.T) {
 }
 
 func TestAWindowThatIsPlannedByPagesIsTheSame(t *testing.T) {
+	recordertest.InVirtualTime(t, testAWindowThatIsPlannedByPagesIsTheSame)
+}
+
+func testAWindowThatIsPlannedByPagesIsTheSame(t *testing.T) {
 	p := newPast(t)
 	for _, minutes := range [][2]float64{{1, 51}, {27.5, 43}, {35, 75.3}, {58, 89.9}, {91.2, 119}} {
 		from, to := p.at(minutes[0]), p.at(minutes[1])

@@ -9,6 +9,7 @@ import (
 
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/store/caches"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -22,6 +23,10 @@ func (p past) swept(t *testing.T, around float64, spare uint64, hosts caches.Sou
 }
 
 func TestAStoryResumesAfterAnySilence(t *testing.T) {
+	recordertest.InVirtualTime(t, testAStoryResumesAfterAnySilence)
+}
+
+func testAStoryResumesAfterAnySilence(t *testing.T) {
 	p := newPast(t)
 	first, everything := []caches.Hit{p.hitAt(10.5)}, caches.Ranges{{Last: 1 << 40}}
 	others := []caches.Hit{p.hitAt(3.5), p.hitAt(17.5)}
@@ -43,6 +48,10 @@ func TestAStoryResumesAfterAnySilence(t *testing.T) {
 }
 
 func TestWhatIsTooMuchToReplayBeyondASilenceIsNamed(t *testing.T) {
+	recordertest.InVirtualTime(t, testWhatIsTooMuchToReplayBeyondASilenceIsNamed)
+}
+
+func testWhatIsTooMuchToReplayBeyondASilenceIsNamed(t *testing.T) {
 	p := newPast(t)
 	scanned, _ := p.swept(t, 10.5, 10, &fakeCaches{hits: []caches.Hit{p.hitAt(10.5)}, covered: caches.Ranges{{Last: 1740}}})
 	end := window.Time(p.at(20.5)).Format(TimeLayout)
@@ -65,6 +74,10 @@ func (s splitCaches) Search(ctx context.Context, q caches.Query, each func(cache
 }
 
 func TestAnEncodedTextThatBeganLongBeforeItsEndIsReplayed(t *testing.T) {
+	recordertest.InVirtualTime(t, testAnEncodedTextThatBeganLongBeforeItsEndIsReplayed)
+}
+
+func testAnEncodedTextThatBeganLongBeforeItsEndIsReplayed(t *testing.T) {
 	p := newPast(t)
 	hosts := splitCaches{&fakeCaches{covered: caches.Ranges{{Last: 1 << 40}}}, p.hitAt(10.5)}
 	hosts.split.Began = p.at(8.2)
@@ -74,6 +87,10 @@ func TestAnEncodedTextThatBeganLongBeforeItsEndIsReplayed(t *testing.T) {
 }
 
 func TestAGapBeyondASilenceIsNamed(t *testing.T) {
+	recordertest.InVirtualTime(t, testAGapBeyondASilenceIsNamed)
+}
+
+func testAGapBeyondASilenceIsNamed(t *testing.T) {
 	p := newPast(t)
 	scanned, _ := p.swept(t, 85.5, 1e6, &fakeCaches{hits: []caches.Hit{p.hitAt(85.5)}, covered: caches.Ranges{{Last: 1 << 40}}})
 	if len(scanned.Unswept) != 1 || !strings.HasPrefix(scanned.Unswept[0], "later: the record lacks ") {

@@ -15,6 +15,10 @@ import (
 
 // Cluster eu had a host from minute 10, was last seen at minute 20, and left the config at minute 60.
 func TestAClusterCanBeTakenOutOfTheConfig(t *testing.T) {
+	recordertest.InVirtualTime(t, testAClusterCanBeTakenOutOfTheConfig)
+}
+
+func testAClusterCanBeTakenOutOfTheConfig(t *testing.T) {
 	c, fleet := smallFleet(t, "us")
 	m := seal.Manifest{Cluster: "us", Others: map[string]seal.Sighting{
 		"eu": {Roster: roster.Roster{}.Join("h", 10*minute).Close(20 * minute), Listed: 60 * minute},
@@ -55,6 +59,7 @@ func TestARecorderWhoseConfigLacksAClusterSealsNothing(t *testing.T) {
 }
 
 func TestAPartialPullDoesWithoutAClusterThatWasTakenOut(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, "us")
 	s.live["eu"] = seal.Manifest{Cluster: "eu", Roster: roster.Roster{}.Join("eu-host", s.at(0)).Close(s.at(10))}
 	s.record("us", "us-host", 0, 40)

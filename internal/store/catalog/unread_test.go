@@ -34,7 +34,6 @@ type site struct {
 var siteChunk = client.Item{ID: format.Sum([]byte("log")), Body: []byte("log")}
 
 func newSite(t *testing.T, clusters ...string) *site {
-	t.Parallel()
 	s := &site{T: t, recorders: recordertest.NewSmall(t, clusters...), began: time.Now().UnixMicro() - 120*minute, live: map[string]seal.Manifest{}}
 	s.recorders.Judge, s.recorders.Config.Archive = Judge, "file://"+t.TempDir()
 	s.recorders.Config.CutEvery = 10 * time.Second // so that a listing takes few calls
@@ -137,6 +136,7 @@ func rebuilt(t *testing.T) *site {
 }
 
 func TestTheTimeBeforeARebuildWaitsForAnUnreadArchive(t *testing.T) {
+	t.Parallel()
 	s := rebuilt(t)
 	away := s.open()
 	away.closeArchives()
@@ -156,6 +156,7 @@ func TestTheTimeBeforeARebuildWaitsForAnUnreadArchive(t *testing.T) {
 }
 
 func TestTimeThatWasSealedFromAnArchiveIsLostWithIt(t *testing.T) {
+	t.Parallel()
 	s := rebuilt(t)
 	s.expect(s.open(), 4, 5, seal.Sealed)
 	emptied := *s.recorders.Config
@@ -167,6 +168,7 @@ func TestTimeThatWasSealedFromAnArchiveIsLostWithIt(t *testing.T) {
 }
 
 func TestAPullIsAuditedAfterARebuild(t *testing.T) {
+	t.Parallel()
 	s := rebuilt(t)
 	c := s.open()
 	for i, at := range []int64{4, 24} {
@@ -183,6 +185,7 @@ func TestSealedTimeThatRecordersComeBackWithoutIsLost(t *testing.T) {
 	for _, how := range []string{"restored", "emptied"} {
 		for _, host := range []string{"eu-host", "another"} { // which goes on afterwards
 			t.Run(how+"/"+host, func(t *testing.T) {
+				t.Parallel()
 				s := newSite(t, "us", "eu")
 				advance := func(from, to int64) {
 					s.record("eu", "eu-host", from, to)
@@ -222,6 +225,7 @@ func TestSealedTimeThatRecordersComeBackWithoutIsLost(t *testing.T) {
 }
 
 func TestExpiredTimeIsListedAsOpenWhileTheArchiveIsUnread(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, "us")
 	s.record("us", "h", 0, 20)
 	s.copy("us")
@@ -235,6 +239,7 @@ func TestExpiredTimeIsListedAsOpenWhileTheArchiveIsUnread(t *testing.T) {
 }
 
 func TestAProcessOfAClusterThatIsDownIsNotLostWithAnother(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, "us", "eu")
 	s.record("eu", "eu-host", 0, 10)
 	restore := s.backUp("eu")
@@ -256,6 +261,7 @@ func TestAProcessOfAClusterThatIsDownIsNotLostWithAnother(t *testing.T) {
 }
 
 func TestTheAuditLogOutlivesItsRecordersInTheArchive(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, "us")
 	s.record("us", "h", 0, 10)
 	recorder := s.recorders.Dial(config.RoleRecorder).Cluster("us")

@@ -54,6 +54,10 @@ func TestACloneWhoseAgentWasRestartedIsNoticed(t *testing.T) {
 }
 
 func TestARecorderStoresTheCloneThatItFinds(t *testing.T) {
+	recordertest.InVirtualTime(t, testARecorderStoresTheCloneThatItFinds)
+}
+
+func testARecorderStoresTheCloneThatItFinds(t *testing.T) {
 	us := recordertest.Start(t, "us").Dial(config.RoleRecorder).Cluster("us")
 	p := &publisher{cluster: us, log: slog.New(slog.DiscardHandler), heard: map[string]time.Time{}, promised: map[string]int64{}}
 	p.manifest.Roster = p.manifest.Roster.Admit(roster.Applicant{Host: "a", Incarnation: 1}, 0)

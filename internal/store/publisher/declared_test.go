@@ -14,6 +14,10 @@ import (
 )
 
 func TestADeclaredHostGoesOnlyOnAnOperatorsWord(t *testing.T) {
+	recordertest.InVirtualTime(t, testADeclaredHostGoesOnlyOnAnOperatorsWord)
+}
+
+func testADeclaredHostGoesOnlyOnAnOperatorsWord(t *testing.T) {
 	f := recordertest.Start(t, "us")
 	us, operator := f.Dial(config.RoleRecorder).Cluster("us"), f.Dial(config.RoleClient).Cluster("us")
 	long := time.Now().Add(-2 * time.Hour)

@@ -19,6 +19,10 @@ import (
 const minute = int64(time.Minute / time.Microsecond)
 
 func TestHostsLeaveAndAreRemoved(t *testing.T) {
+	recordertest.InVirtualTime(t, testHostsLeaveAndAreRemoved)
+}
+
+func testHostsLeaveAndAreRemoved(t *testing.T) {
 	f := recordertest.Start(t, "us")
 	us := f.Dial(config.RoleRecorder).Cluster("us")
 	long := time.Now().Add(-2 * time.Hour)
@@ -58,6 +62,10 @@ func TestHostsLeaveAndAreRemoved(t *testing.T) {
 }
 
 func TestAFarewellCountsOnceEvenIfTheHostWasFenced(t *testing.T) {
+	recordertest.InVirtualTime(t, testAFarewellCountsOnceEvenIfTheHostWasFenced)
+}
+
+func testAFarewellCountsOnceEvenIfTheHostWasFenced(t *testing.T) {
 	f := recordertest.Start(t, "us")
 	us := f.Dial(config.RoleRecorder).Cluster("us")
 	long := time.Now().Add(-10 * time.Minute)

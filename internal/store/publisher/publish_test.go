@@ -16,6 +16,10 @@ import (
 )
 
 func TestAManifestNotesDisorderThatOutlastsItsSummary(t *testing.T) {
+	recordertest.InVirtualTime(t, testAManifestNotesDisorderThatOutlastsItsSummary)
+}
+
+func testAManifestNotesDisorderThatOutlastsItsSummary(t *testing.T) {
 	f := recordertest.Start(t, "us")
 	us := f.Dial(config.RoleRecorder).Cluster("us")
 	s := &format.Summary{Host: "a", Cluster: "us", Incarnation: 1, Since: 1, Time: 100, Unfollowed: []format.Unfollowed{{Sender: 7, From: 90, Stamp: 500}}}

@@ -13,6 +13,10 @@ import (
 
 // Each host last promised 10 minutes ago, and its machine has restarted since.
 func TestAHostIsNotFencedAsItReturnsFromAFarewell(t *testing.T) {
+	recordertest.InVirtualTime(t, testAHostIsNotFencedAsItReturnsFromAFarewell)
+}
+
+func testAHostIsNotFencedAsItReturnsFromAFarewell(t *testing.T) {
 	us := recordertest.Start(t, "us").Dial(config.RoleRecorder).Cluster("us")
 	p := &publisher{cluster: us, settings: config.DefaultRecording(), log: slog.New(slog.DiscardHandler)}
 	now := time.Now().UnixMicro()

@@ -19,7 +19,10 @@ import (
 )
 
 func TestANewClusterHoldsThePinsThatWereMadeBeforeIt(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testANewClusterHoldsThePinsThatWereMadeBeforeIt)
+}
+
+func testANewClusterHoldsThePinsThatWereMadeBeforeIt(t *testing.T) {
 	f := recordertest.NewSmall(t, "us", "eu")
 	f.Config.CutEvery = often
 	f.Start("us-1")
@@ -39,7 +42,10 @@ func TestANewClusterHoldsThePinsThatWereMadeBeforeIt(t *testing.T) {
 
 // So it is with a cluster that was restored from a backup which is older than the pins.
 func TestAClusterThatHasDeletedSomethingStillAdoptsPins(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAClusterThatHasDeletedSomethingStillAdoptsPins)
+}
+
+func testAClusterThatHasDeletedSomethingStillAdoptsPins(t *testing.T) {
 	f := recordertest.NewSmall(t, "us", "eu")
 	f.Config.CutEvery, f.Config.KeepFor = often, 100*24*time.Hour
 	f.StartAll()
@@ -60,7 +66,10 @@ func TestAClusterThatHasDeletedSomethingStillAdoptsPins(t *testing.T) {
 }
 
 func TestARecorderThatHasJustStartedAwaitsTheOtherClustersPins(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testARecorderThatHasJustStartedAwaitsTheOtherClustersPins)
+}
+
+func testARecorderThatHasJustStartedAwaitsTheOtherClustersPins(t *testing.T) {
 	f := recordertest.NewSmall(t, "us", "eu", "ap")
 	f.Config.CutEvery, f.Config.KeepFor = often, 24*time.Hour
 	now := time.Now().UnixMicro()
@@ -96,7 +105,10 @@ func TestARecorderThatHasJustStartedAwaitsTheOtherClustersPins(t *testing.T) {
 }
 
 func TestAPinThatAFullClusterCannotStoreDoesNotStopItsSweeps(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAPinThatAFullClusterCannotStoreDoesNotStopItsSweeps)
+}
+
+func testAPinThatAFullClusterCannotStoreDoesNotStopItsSweeps(t *testing.T) {
 	f, full := recordertest.NewSmall(t, "us", "eu"), new(atomic.Bool)
 	f.Config.CutEvery, f.FS = often, map[string]vfs.FS{"eu-1": brimmingFS{vfs.Default, full}}
 	var sweeps atomic.Int64
@@ -137,7 +149,10 @@ func awaitHeld(t *testing.T, c *client.Cluster) {
 }
 
 func TestAClusterAdoptsAPinThatWasAddedAgainAfterItsBackup(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAClusterAdoptsAPinThatWasAddedAgainAfterItsBackup)
+}
+
+func testAClusterAdoptsAPinThatWasAddedAgainAfterItsBackup(t *testing.T) {
 	f := recordertest.NewSmall(t, "us", "eu")
 	f.Config.CutEvery = often
 	f.StartAll()

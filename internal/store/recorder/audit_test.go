@@ -26,7 +26,10 @@ import (
 )
 
 func TestAClientCannotFillTheAuditLog(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAClientCannotFillTheAuditLog)
+}
+
+func testAClientCannotFillTheAuditLog(t *testing.T) {
 	f := recordertest.NewSmall(t, "us")
 	f.StartAll()
 	c, began := f.Dial(config.RoleClient).Cluster("us"), time.Now()

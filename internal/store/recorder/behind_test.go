@@ -32,7 +32,10 @@ func (c crowdedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // The summary that still needs an old binary is among those that the full recorder lacks.
 func TestAFullRecorderThatIsBehindDeletesWhatItsPeersHaveGivenUp(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAFullRecorderThatIsBehindDeletesWhatItsPeersHaveGivenUp)
+}
+
+func testAFullRecorderThatIsBehindDeletesWhatItsPeersHaveGivenUp(t *testing.T) {
 	p := &past{t: t, f: recordertest.New(t, "us"), now: time.Now().UnixMicro(), binary: chunk(1000)}
 	p.f.Config.CutEvery = often
 	p.restart(100*24*time.Hour, 0)

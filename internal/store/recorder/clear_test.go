@@ -15,6 +15,7 @@ import (
 )
 
 func TestAnInjectorCannotKeepFaultsFromBeingCleared(t *testing.T) {
+	t.Parallel()
 	f := startOne(t)
 	c, ctx := f.Dial(config.RoleInjector).Cluster("us"), t.Context()
 	post := func(key string, posted int64, b fault.Bulletin) error {

@@ -18,7 +18,10 @@ import (
 
 // One recorder spared a chunk when its summary expired. Its peers, which had deleted both, copy it again.
 func TestAChunkThatIsCopiedFromAPeerKeepsItsAge(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAChunkThatIsCopiedFromAPeerKeepsItsAge)
+}
+
+func testAChunkThatIsCopiedFromAPeerKeepsItsAge(t *testing.T) {
 	f := recordertest.New(t, "us")
 	c, log := f.DialPrivileged().Cluster("us"), chunk(100)
 	d := must.Get(disk.Open(vfs.Default, f.Dir("us-1"), slog.New(slog.DiscardHandler)))

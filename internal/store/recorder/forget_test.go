@@ -19,7 +19,10 @@ import (
 )
 
 func TestALargeRosterForgetsTheHostsThatNoKeptWindowNeeds(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testALargeRosterForgetsTheHostsThatNoKeptWindowNeeds)
+}
+
+func testALargeRosterForgetsTheHostsThatNoKeptWindowNeeds(t *testing.T) {
 	f := recordertest.NewSmall(t, "us")
 	f.Config.CutEvery = 5 * time.Millisecond
 	f.StartAll()
@@ -89,7 +92,10 @@ func TestARosterThatHasHadAnArchiveForgetsNoHost(t *testing.T) {
 }
 
 func TestALargeRosterForgetsTheHostsThatCameAndWentAfterAPin(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testALargeRosterForgetsTheHostsThatCameAndWentAfterAPin)
+}
+
+func testALargeRosterForgetsTheHostsThatCameAndWentAfterAPin(t *testing.T) {
 	f := recordertest.NewSmall(t, "us")
 	f.Config.CutEvery = 5 * time.Millisecond
 	f.StartAll()

@@ -37,7 +37,10 @@ func (b brimmingFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestAPullIsServedAndLoggedWhenEveryDiskIsFull(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAPullIsServedAndLoggedWhenEveryDiskIsFull)
+}
+
+func testAPullIsServedAndLoggedWhenEveryDiskIsFull(t *testing.T) {
 	f, full := recordertest.NewSmall(t, "us"), new(atomic.Bool)
 	f.FS = map[string]vfs.FS{"us-1": brimmingFS{vfs.Default, full}}
 	f.StartAll()
@@ -62,7 +65,10 @@ func TestAPullIsServedAndLoggedWhenEveryDiskIsFull(t *testing.T) {
 }
 
 func TestPullsAreServedWhenTheReserveForTheirEntriesIsNearlyUsed(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testPullsAreServedWhenTheReserveForTheirEntriesIsNearlyUsed)
+}
+
+func testPullsAreServedWhenTheReserveForTheirEntriesIsNearlyUsed(t *testing.T) {
 	f, full := recordertest.NewSmall(t, "us"), new(atomic.Bool)
 	f.FS = map[string]vfs.FS{"us-1": brimmingFS{vfs.Default, full}}
 	f.StartAll()
@@ -91,7 +97,10 @@ func TestPullsAreServedWhenTheReserveForTheirEntriesIsNearlyUsed(t *testing.T) {
 }
 
 func TestFaultsThatAreClearedOnAFullDiskStayClearedAfterARestart(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testFaultsThatAreClearedOnAFullDiskStayClearedAfterARestart)
+}
+
+func testFaultsThatAreClearedOnAFullDiskStayClearedAfterARestart(t *testing.T) {
 	f, full := recordertest.NewSmall(t, "us"), new(atomic.Bool)
 	f.FS = map[string]vfs.FS{"us-1": brimmingFS{vfs.Default, full}}
 	f.StartAll()

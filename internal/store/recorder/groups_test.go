@@ -14,7 +14,10 @@ import (
 )
 
 func TestANewGroupDeletesWhatHasExpiredAndKeepsWhatWasPinnedBeforeIt(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testANewGroupDeletesWhatHasExpiredAndKeepsWhatWasPinnedBeforeIt)
+}
+
+func testANewGroupDeletesWhatHasExpiredAndKeepsWhatWasPinnedBeforeIt(t *testing.T) {
 	f := recordertest.NewSmall(t, "us")
 	f.Config.CutEvery = 5 * time.Millisecond
 	f.AddGroup("new")

@@ -21,7 +21,6 @@ import (
 
 // atShare returns a fleet, and the chunk with which a host has used its share by a call to the first recorder.
 func atShare(t *testing.T) (*recordertest.Fleet, *client.Cluster, *api.Item) {
-	t.Parallel()
 	f := recordertest.New(t, "us")
 	f.Config.KeepSize, f.Config.CutEvery = 1_200_000, time.Hour // no sweeps
 	f.StartAll()
@@ -51,6 +50,10 @@ func wantOverShare(t *testing.T, c *client.Cluster, r *client.Recorder) {
 }
 
 func TestAShareOutlastsARestart(t *testing.T) {
+	recordertest.InVirtualTime(t, testAShareOutlastsARestart)
+}
+
+func testAShareOutlastsARestart(t *testing.T) {
 	f, c, first := atShare(t)
 	f.StopAll()
 	f.StartAll()
@@ -59,6 +62,10 @@ func TestAShareOutlastsARestart(t *testing.T) {
 }
 
 func TestWhatARecorderCopiesCountsAgainstTheShare(t *testing.T) {
+	recordertest.InVirtualTime(t, testWhatARecorderCopiesCountsAgainstTheShare)
+}
+
+func testWhatARecorderCopiesCountsAgainstTheShare(t *testing.T) {
 	_, c, first := atShare(t)
 	must.Eventually(t, "the copy", func() error {
 		answer, err := c.Recorders[1].Has(t.Context(), &api.HasRequest{Ids: [][]byte{first.Label.Id}})
@@ -73,6 +80,10 @@ func TestWhatARecorderCopiesCountsAgainstTheShare(t *testing.T) {
 }
 
 func TestAShareReturnsAsItemsExpire(t *testing.T) {
+	recordertest.InVirtualTime(t, testAShareReturnsAsItemsExpire)
+}
+
+func testAShareReturnsAsItemsExpire(t *testing.T) {
 	f, c, first := atShare(t)
 	insider, at := f.DialPrivileged().Cluster("us"), time.Now().UnixMicro()-10*day
 	s := &format.Summary{Host: "host", Cluster: "us", Since: at - 1, Time: at, Log: format.Hash(first.Label.Id)}
@@ -94,7 +105,10 @@ func TestAShareReturnsAsItemsExpire(t *testing.T) {
 }
 
 func TestASummaryThatWouldNeverExpireIsRefused(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testASummaryThatWouldNeverExpireIsRefused)
+}
+
+func testASummaryThatWouldNeverExpireIsRefused(t *testing.T) {
 	f := recordertest.NewSmall(t, "us")
 	f.StartAll()
 	c, now := f.Dial(config.RoleAgent).Cluster("us"), time.Now().UnixMicro()
@@ -112,7 +126,10 @@ func TestASummaryThatWouldNeverExpireIsRefused(t *testing.T) {
 
 // With a recorder down, nothing that is wanted is ever given up.
 func TestAHostCannotFillTheIndexWithChunksThatDoNotExist(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAHostCannotFillTheIndexWithChunksThatDoNotExist)
+}
+
+func testAHostCannotFillTheIndexWithChunksThatDoNotExist(t *testing.T) {
 	f := recordertest.Start(t, "us")
 	f.Stop("us-3")
 	c := f.Dial(config.RoleAgent).Cluster("us")

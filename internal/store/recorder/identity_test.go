@@ -84,6 +84,7 @@ func TestAnotherClustersDiskIsRefused(t *testing.T) {
 }
 
 func TestTwoChangesToTheRecordersAtOnceAreRefused(t *testing.T) {
+	t.Parallel()
 	f := startOne(t)
 	with := func(more ...string) *config.Config {
 		cfg := *f.Config
@@ -114,6 +115,7 @@ func TestTwoChangesToTheRecordersAtOnceAreRefused(t *testing.T) {
 }
 
 func TestAnEmptyRecorderThatLacksAnAuthorityDoesNotCatchUp(t *testing.T) {
+	t.Parallel()
 	f, c := start(t)
 	entry := audit.Entry{Time: time.Now().UnixMicro()}.Item()
 	must.Do(t, f.Dial(config.RoleRecorder).Cluster("us").Put(t.Context(), entry))

@@ -26,7 +26,6 @@ import (
 )
 
 func startOne(t *testing.T) *recordertest.Fleet {
-	t.Parallel()
 	f := recordertest.NewSmall(t, "us")
 	f.StartAll()
 	return f
@@ -34,6 +33,10 @@ func startOne(t *testing.T) *recordertest.Fleet {
 
 // A disk keeps the first of two items with one id.
 func TestNobodyCanTakeTheIDOfAnothersItem(t *testing.T) {
+	recordertest.InVirtualTime(t, testNobodyCanTakeTheIDOfAnothersItem)
+}
+
+func testNobodyCanTakeTheIDOfAnothersItem(t *testing.T) {
 	f := startOne(t)
 	agent, reader := f.Dial(config.RoleAgent).Cluster("us"), f.Dial(config.RoleClient).Cluster("us")
 	entry := audit.Entry{Deed: audit.Deed{Who: "client", Action: audit.Pull}, Time: 1}.Item()
@@ -52,6 +55,10 @@ func TestNobodyCanTakeTheIDOfAnothersItem(t *testing.T) {
 }
 
 func TestWhatWouldMisleadReadersIsRefused(t *testing.T) {
+	recordertest.InVirtualTime(t, testWhatWouldMisleadReadersIsRefused)
+}
+
+func testWhatWouldMisleadReadersIsRefused(t *testing.T) {
 	f := startOne(t)
 	agent, reader := f.Dial(config.RoleAgent).Cluster("us"), f.Dial(config.RoleClient).Cluster("us")
 	pin := func(turn int64) error {
@@ -74,6 +81,7 @@ func TestWhatWouldMisleadReadersIsRefused(t *testing.T) {
 }
 
 func TestCallsAreLimitedInSize(t *testing.T) {
+	t.Parallel()
 	f := startOne(t)
 	agent := f.Dial(config.RoleAgent).Cluster("us")
 	post := func(size int) error {
@@ -90,6 +98,7 @@ func TestCallsAreLimitedInSize(t *testing.T) {
 }
 
 func TestAHostsIdleConnectionsAreBounded(t *testing.T) {
+	t.Parallel()
 	f := startOne(t)
 	dialer := tls.Dialer{Config: must.Get(f.Config.Keys.AgentTLS("host"))}
 	var first net.Conn
@@ -107,6 +116,10 @@ func TestAHostsIdleConnectionsAreBounded(t *testing.T) {
 }
 
 func TestFaultsAreStillListedAfterEveryRecorderRestarts(t *testing.T) {
+	recordertest.InVirtualTime(t, testFaultsAreStillListedAfterEveryRecorderRestarts)
+}
+
+func testFaultsAreStillListedAfterEveryRecorderRestarts(t *testing.T) {
 	f := startOne(t)
 	posted := bulletin(orders)
 	must.Do(t, f.Dial(config.RoleInjector).Cluster("us").Post(t.Context(), posted))

@@ -13,11 +13,16 @@ import (
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
 )
 
 // A page of a listing is ended by the size of its summaries. With enough of anything else in their
 // labels, it would be too large for every reader.
 func TestALabelCarriesNothingThatItsMACDoesNotCover(t *testing.T) {
+	recordertest.InVirtualTime(t, testALabelCarriesNothingThatItsMACDoesNotCover)
+}
+
+func testALabelCarriesNothingThatItsMACDoesNotCover(t *testing.T) {
 	agent := startOne(t).Dial(config.RoleAgent).Cluster("us")
 	ballast := make([]byte, 1<<20)
 	unknown := protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), ballast)
@@ -40,6 +45,7 @@ func TestALabelCarriesNothingThatItsMACDoesNotCover(t *testing.T) {
 }
 
 func TestAHostCannotSayWhereItsNoticeCameFrom(t *testing.T) {
+	t.Parallel()
 	agent := startOne(t).Dial(config.RoleAgent).Cluster("us")
 	must.Do(t, agent.Post(t.Context(), &api.Notice{Key: "listeners/host", Value: []byte("{}"), Expires: math.MaxInt64, From: "192.0.2.7"}))
 	if notices := must.Get(agent.Notices(t.Context())); len(notices) != 1 || !strings.HasPrefix(notices[0].From, "127.") {

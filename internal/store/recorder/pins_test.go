@@ -23,7 +23,10 @@ import (
 )
 
 func TestAClientCannotPinAllTime(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAClientCannotPinAllTime)
+}
+
+func testAClientCannotPinAllTime(t *testing.T) {
 	f := recordertest.NewSmall(t, "us")
 	f.StartAll()
 	c, ctx, hour := f.Dial(config.RoleClient).Cluster("us"), t.Context(), time.Hour.Microseconds()
@@ -94,7 +97,10 @@ func (p pausingFile) WriteAt(b []byte, offset int64) (int, error) {
 
 // One recorder has accepted a pin, and has yet to write it, as the client sends another a different one.
 func TestAClientCannotPinTheLimitWithEachRecorder(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAClientCannotPinTheLimitWithEachRecorder)
+}
+
+func testAClientCannotPinTheLimitWithEachRecorder(t *testing.T) {
 	f := recordertest.New(t, "us")
 	writing, resumed := make(chan struct{}), make(chan struct{})
 	resume := sync.OnceFunc(func() { close(resumed) })

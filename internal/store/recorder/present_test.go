@@ -9,10 +9,15 @@ import (
 
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/store/board"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
 )
 
 // An agent joins again at once only if there is a notice that lacks it.
 func TestARosterWithNoHostsIsAnnounced(t *testing.T) {
+	recordertest.InVirtualTime(t, testARosterWithNoHostsIsAnnounced)
+}
+
+func testARosterWithNoHostsIsAnnounced(t *testing.T) {
 	c := startOne(t).DialPrivileged().Cluster("us")
 	notices := board.New(func() int64 { return time.Now().UnixMicro() })
 	ctx, stop := context.WithCancel(t.Context())

@@ -24,6 +24,7 @@ import (
 func TestWhatTheArchiveHasLostIsCopiedAgainBeforeItIsDeleted(t *testing.T) {
 	for _, folder := range []string{"packs", "index", "summaries"} {
 		t.Run(folder, func(t *testing.T) {
+			t.Parallel()
 			p, bucket := newPast(t, often), t.TempDir()
 			address := "file://" + bucket
 			live := seal.Manifest{Cluster: "us", Stored: map[string]int64{"host": p.now}}

@@ -50,7 +50,6 @@ func awaitWhole(t *testing.T, c *client.Cluster, items []client.Item) {
 }
 
 func start(t *testing.T) (*recordertest.Fleet, *client.Cluster) {
-	t.Parallel()
 	f := recordertest.New(t, "us")
 	f.Config.KeepFor = 200 * 365 * 24 * time.Hour // the items of put are from 1970, and must outlast a sweep
 	f.StartAll()
@@ -58,6 +57,7 @@ func start(t *testing.T) (*recordertest.Fleet, *client.Cluster) {
 }
 
 func TestItemsAreFoundByIDAndByTime(t *testing.T) {
+	t.Parallel()
 	f, c := start(t)
 	items := put(t, c, 0, 50)
 	awaitWhole(t, c, items)
@@ -87,6 +87,7 @@ func TestItemsAreFoundByIDAndByTime(t *testing.T) {
 }
 
 func TestRecordersRefuseWhatTheyShould(t *testing.T) {
+	t.Parallel()
 	f, c := start(t)
 	for name, spoil := range map[string]func(*api.Item){
 		"a changed body":    func(it *api.Item) { it.Body[0]++ },
@@ -109,6 +110,10 @@ func TestRecordersRefuseWhatTheyShould(t *testing.T) {
 }
 
 func TestOneDiskIsNoQuorum(t *testing.T) {
+	recordertest.InVirtualTime(t, testOneDiskIsNoQuorum)
+}
+
+func testOneDiskIsNoQuorum(t *testing.T) {
 	f, c := start(t)
 	f.Stop("us-1")
 	put(t, c, 0, 1)
@@ -146,6 +151,7 @@ func TestThreeCopiesComeBack(t *testing.T) {
 		"packs lost":    func(t *testing.T, dir, _ string) { must.Do(t, os.RemoveAll(dir+"/packs")) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			f, c := start(t)
 			items := put(t, c, 0, 30)
 			awaitWhole(t, c, items)
@@ -172,6 +178,10 @@ func TestThreeCopiesComeBack(t *testing.T) {
 }
 
 func TestARecorderThatMayHaveLostDataSaysUnknown(t *testing.T) {
+	recordertest.InVirtualTime(t, testARecorderThatMayHaveLostDataSaysUnknown)
+}
+
+func testARecorderThatMayHaveLostDataSaysUnknown(t *testing.T) {
 	f, c := start(t)
 	f.Stop("us-3")
 	lost := put(t, c, 0, 1)[0]
@@ -200,6 +210,10 @@ func TestARecorderThatMayHaveLostDataSaysUnknown(t *testing.T) {
 }
 
 func TestAFollowerMissesNothingLate(t *testing.T) {
+	recordertest.InVirtualTime(t, testAFollowerMissesNothingLate)
+}
+
+func testAFollowerMissesNothingLate(t *testing.T) {
 	f, c := start(t)
 	put(t, c, 100, 5)
 	follower := c.Follow("t", 10)
@@ -238,6 +252,7 @@ func join(t *testing.T, c *client.Cluster, host string) (r roster.Roster) {
 }
 
 func TestTheRosterOutlivesEtcd(t *testing.T) {
+	t.Parallel()
 	f, c := start(t)
 	join(t, c, "a")
 	through := must.Get(c.Now(t.Context())) + 4e6
@@ -266,6 +281,7 @@ func TestTheRosterOutlivesEtcd(t *testing.T) {
 }
 
 func TestTheRosterWorksWithOneRecorderGoneAndAnotherRestarting(t *testing.T) {
+	t.Parallel()
 	f, c := start(t)
 	f.Stop("us-1")
 	for i, name := range []string{"us-2", "us-3", "us-2"} {

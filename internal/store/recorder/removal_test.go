@@ -13,7 +13,10 @@ import (
 )
 
 func TestAHostThatReportsToOneRecorderIsNotRemoved(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testAHostThatReportsToOneRecorderIsNotRemoved)
+}
+
+func testAHostThatReportsToOneRecorderIsNotRemoved(t *testing.T) {
 	f := recordertest.Start(t, "us")
 	agent, operator := f.Dial(config.RoleAgent).Cluster("us"), f.Dial(config.RoleClient).Cluster("us")
 	must.Eventually(t, "joining", func() error { _, err := agent.Join(t.Context(), "host"); return err })
@@ -32,7 +35,10 @@ func TestAHostThatReportsToOneRecorderIsNotRemoved(t *testing.T) {
 }
 
 func TestARecorderRemovesNoHostBeforeItsAgentCouldReport(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testARecorderRemovesNoHostBeforeItsAgentCouldReport)
+}
+
+func testARecorderRemovesNoHostBeforeItsAgentCouldReport(t *testing.T) {
 	f := recordertest.NewSmall(t, "us")
 	began := time.Now()
 	f.StartAll()

@@ -93,6 +93,7 @@ func TestEtcdTellsARevokedRecorderNothing(t *testing.T) {
 
 // The thief's host is on the roster, and its client was calling before the certificate was revoked.
 func TestACertificateThatWasInUseCanBeShutOut(t *testing.T) {
+	t.Parallel()
 	f := startOne(t)
 	stolen := f.Dial(config.RoleAgent).Cluster("us")
 	join(t, stolen, "host")

@@ -30,6 +30,7 @@ const orders, allClear = `{"orders":[{"id":7}]}`, `{"cleared":5}`
 
 // Items are wrapped by a recorder, so that only the caller's certificate stands in their way.
 func TestRightsAreSeparate(t *testing.T) {
+	t.Parallel()
 	f, insider := start(t)
 	join(t, insider, "host")
 	data, ctx, signer := put(t, insider, 0, 1)[0], t.Context(), f.Dial(config.RoleRecorder).Cluster("us")
@@ -95,6 +96,7 @@ func TestRightsAreSeparate(t *testing.T) {
 }
 
 func TestWithoutAQuorumOnlyFaultsAreRefused(t *testing.T) {
+	t.Parallel()
 	f, insider := start(t)
 	data := put(t, insider, 0, 1)
 	awaitWhole(t, insider, data)
@@ -127,6 +129,7 @@ func TestWithoutAQuorumOnlyFaultsAreRefused(t *testing.T) {
 
 // Each forger has the fleet's key, as every host does.
 func TestOnlyARecorderCanSignAManifest(t *testing.T) {
+	t.Parallel()
 	f, c := start(t)
 	foreign := config.Keys(filepath.Join(t.TempDir(), "keys"))
 	must.Do(t, foreign.Generate())
@@ -162,6 +165,7 @@ func TestOnlyARecorderCanSignAManifest(t *testing.T) {
 }
 
 func TestARefusalSaysWhoMayNotDoWhat(t *testing.T) {
+	t.Parallel()
 	f, _ := start(t)
 	agent := f.Dial(config.RoleAgent).Cluster("us")
 	_, listing := agent.List(t.Context(), "t", 0, 1)

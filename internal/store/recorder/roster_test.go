@@ -25,6 +25,7 @@ import (
 // Hosts join through every recorder while the roster is closed through every recorder, and the
 // recorders restart in turn. Whatever was ever handed out must have had no host missing.
 func TestNoHostJoinsBehindAClosedRoster(t *testing.T) {
+	t.Parallel()
 	f, c := start(t)
 	ctx, stop := context.WithCancel(t.Context())
 	var mu sync.Mutex
@@ -83,6 +84,7 @@ func TestAMemberIsRolledBackAsAnotherDies(t *testing.T) {
 	for i := range 3 {
 		rolledBack, dead := names[i+1], names[i+2]
 		t.Run(names[i]+" survives", func(t *testing.T) {
+			t.Parallel()
 			f, c := start(t)
 			dir, old := filepath.Join(f.Dir(rolledBack), "etcd"), f.Dir("old")
 			must.Do(t, os.CopyFS(old, os.DirFS(dir)))
@@ -106,6 +108,7 @@ func TestAMemberIsRolledBackAsAnotherDies(t *testing.T) {
 func TestAForgetfulMajorityClosesNoRoster(t *testing.T) {
 	for _, rebooted := range []bool{false, true} {
 		t.Run(fmt.Sprint("rebooted=", rebooted), func(t *testing.T) {
+			t.Parallel()
 			f, c := start(t)
 			join(t, c, "first")
 			f.StopAll()

@@ -8,12 +8,17 @@ import (
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/store/retention"
 	"reprise.dev/reprise/internal/store/roster"
 )
 
 // The recorders' own run-up is 15 minutes. That of the pinned time was a day, so the days on each side of it stay.
 func TestAPinKeepsTheRunUpThatItsTimeWasRecordedWith(t *testing.T) {
+	recordertest.InVirtualTime(t, testAPinKeepsTheRunUpThatItsTimeWasRecordedWith)
+}
+
+func testAPinKeepsTheRunUpThatItsTimeWasRecordedWith(t *testing.T) {
 	p := newPast(t, often)
 	m := seal.Manifest{Cluster: "us", Roster: roster.Roster{Through: p.now - 6*day}}
 	m.NoteRunUp(day)
@@ -25,6 +30,10 @@ func TestAPinKeepsTheRunUpThatItsTimeWasRecordedWith(t *testing.T) {
 
 // The pinned time had a run-up of two days. With that margin around the rest too, days 2 and 3 would stay.
 func TestAPinsLongRunUpKeepsNoOtherTime(t *testing.T) {
+	recordertest.InVirtualTime(t, testAPinsLongRunUpKeepsNoOtherTime)
+}
+
+func testAPinsLongRunUpKeepsNoOtherTime(t *testing.T) {
 	p := newPast(t, often)
 	m := seal.Manifest{Cluster: "us", Roster: roster.Roster{Through: p.now - 9*day}}
 	m.NoteRunUp(2 * day)
@@ -36,6 +45,10 @@ func TestAPinsLongRunUpKeepsNoOtherTime(t *testing.T) {
 
 // Recorders publish in turn, and one of 0.4 leaves the run-ups out.
 func TestAPinKeepsItsRunUpBesideARecorderThatRecordsNone(t *testing.T) {
+	recordertest.InVirtualTime(t, testAPinKeepsItsRunUpBesideARecorderThatRecordsNone)
+}
+
+func testAPinKeepsItsRunUpBesideARecorderThatRecordsNone(t *testing.T) {
 	p := newPast(t, often)
 	m := seal.Manifest{Cluster: "us", Roster: roster.Roster{Through: p.now - 6*day}}
 	older := client.Note(client.TopicManifests, p.now+1, m.Encode())

@@ -46,6 +46,7 @@ func TestKnownIssueAHostCanReportAnotherHostsProcessName(t *testing.T) {
 }
 
 func TestKnownIssueTheAuditLogTakesAClientsWordForItsWindow(t *testing.T) {
+	t.Parallel()
 	p := newPast(t, often)
 	c := p.f.Dial(config.RoleClient).Cluster("us")
 	must.Eventually(t, "the pull", func() error {

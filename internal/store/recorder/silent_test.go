@@ -15,7 +15,10 @@ import (
 
 // The expiry of what a host that has left shipped shows that the sweeps have run.
 func TestWhatASilentHostLastNamedIsKeptUntilItIsRemoved(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testWhatASilentHostLastNamedIsKeptUntilItIsRemoved)
+}
+
+func testWhatASilentHostLastNamedIsKeptUntilItIsRemoved(t *testing.T) {
 	p, remove := stageSilentHosts(t)
 	p.restart(time.Hour, 0)
 	p.awaitOnly(cutOffHost)
@@ -58,7 +61,10 @@ func stageSilentHosts(t *testing.T) (p *past, remove func()) {
 
 // It says which processes the host ran. Each recorder deletes the one before it, so each has swept.
 func TestASilentHostsLastSummaryIsKept(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testASilentHostsLastSummaryIsKept)
+}
+
+func testASilentHostsLastSummaryIsKept(t *testing.T) {
 	p, remove := stageSilentHosts(t)
 	const last, lastButOne = 2, 3
 	stored := p.now - 5*day + time.Minute.Microseconds()

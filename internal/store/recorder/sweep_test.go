@@ -45,7 +45,6 @@ func chunk(size int) client.Item {
 
 // newPast stores a past, two days to a pack, while the recorders keep everything.
 func newPast(t *testing.T, cutEvery time.Duration) *past {
-	t.Parallel()
 	p := &past{t: t, f: recordertest.New(t, "us"), now: time.Now().UnixMicro(), binary: chunk(1000)}
 	p.f.Config.CutEvery = cutEvery
 	p.c = p.f.DialPrivileged().Cluster("us")
@@ -98,6 +97,10 @@ func (p *past) awaitOnly(days ...int) {
 }
 
 func TestWhatHasExpiredGoesUnlessItIsPinnedOrNeeded(t *testing.T) {
+	recordertest.InVirtualTime(t, testWhatHasExpiredGoesUnlessItIsPinnedOrNeeded)
+}
+
+func testWhatHasExpiredGoesUnlessItIsPinnedOrNeeded(t *testing.T) {
 	p := newPast(t, often)
 	pin := func(name string, ago int64) error {
 		return retention.Add(t.Context(), p.c, name, p.now-ago*day-1e6, p.now-ago*day+1e6)
@@ -123,6 +126,10 @@ func TestWhatHasExpiredGoesUnlessItIsPinnedOrNeeded(t *testing.T) {
 }
 
 func TestAPinCanBeNarrowedAfterItsTimeHasExpired(t *testing.T) {
+	recordertest.InVirtualTime(t, testAPinCanBeNarrowedAfterItsTimeHasExpired)
+}
+
+func testAPinCanBeNarrowedAfterItsTimeHasExpired(t *testing.T) {
 	p := newPast(t, often)
 	pin := func(name string, from, to int64) error {
 		return retention.Add(t.Context(), p.c, name, p.now-from*day, p.now-to*day)
@@ -140,6 +147,10 @@ func TestAPinCanBeNarrowedAfterItsTimeHasExpired(t *testing.T) {
 
 // The last day to expire shows that the sweeps have run.
 func TestNothingGoesWithinKeepForWhenRoomIsShort(t *testing.T) {
+	recordertest.InVirtualTime(t, testNothingGoesWithinKeepForWhenRoomIsShort)
+}
+
+func testNothingGoesWithinKeepForWhenRoomIsShort(t *testing.T) {
 	p := newPast(t, often)
 	p.restart(180*time.Hour, 450*config.KiB) // room for four days
 	p.awaitOnly(0, 1, 2, 3, 4, 5, 6, 7)
@@ -150,6 +161,10 @@ func TestNothingGoesWithinKeepForWhenRoomIsShort(t *testing.T) {
 
 // Such a summary may need any chunk.
 func TestNothingGoesWhileASummaryOfALaterVersionIsHeld(t *testing.T) {
+	recordertest.InVirtualTime(t, testNothingGoesWhileASummaryOfALaterVersionIsHeld)
+}
+
+func testNothingGoesWhileASummaryOfALaterVersionIsHeld(t *testing.T) {
 	p := newPast(t, often)
 	later := client.Note(client.TopicSummaries, p.now-9*day, []byte("\xffU of a later version"))
 	must.Do(t, p.c.Put(t.Context(), later))
@@ -172,6 +187,10 @@ func TestNothingGoesWhileASummaryOfALaterVersionIsHeld(t *testing.T) {
 // A recorder may first read a summary after a peer has moved the horizon past it. Here all of them
 // do, since none sweeps until the horizon is stored. Its chunks must not then pass for new ones.
 func TestWhatExpiredBeforeItWasReadGoesToo(t *testing.T) {
+	recordertest.InVirtualTime(t, testWhatExpiredBeforeItWasReadGoesToo)
+}
+
+func testWhatExpiredBeforeItWasReadGoesToo(t *testing.T) {
 	p := newPast(t, time.Hour)
 	must.Eventually(t, "moving the horizon", func() error { _, err := retention.Advance(t.Context(), p.c, p.now-7*day/2); return err })
 	p.f.StopAll()
@@ -183,7 +202,10 @@ func TestWhatExpiredBeforeItWasReadGoesToo(t *testing.T) {
 // What has expired waits for the rest of its pack for a sixteenth of the time that it was kept, at
 // most. Here it is a small part of the only pack, which is still being written and mostly pinned.
 func TestWhatIsOverdueGoesWhateverElseItsPackHolds(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testWhatIsOverdueGoesWhateverElseItsPackHolds)
+}
+
+func testWhatIsOverdueGoesWhateverElseItsPackHolds(t *testing.T) {
 	p := &past{t: t, f: recordertest.New(t, "us"), now: time.Now().UnixMicro(), binary: chunk(1000)}
 	p.f.Config.CutEvery = often
 	p.restart(time.Minute, 0)
@@ -204,6 +226,10 @@ func TestWhatIsOverdueGoesWhateverElseItsPackHolds(t *testing.T) {
 }
 
 func TestARecorderWhoseClockJumpsDeletesNothingEarly(t *testing.T) {
+	recordertest.InVirtualTime(t, testARecorderWhoseClockJumpsDeletesNothingEarly)
+}
+
+func testARecorderWhoseClockJumpsDeletesNothingEarly(t *testing.T) {
 	p := newPast(t, often)
 	var jump atomic.Int64
 	p.f.Monotonic = map[string]func() int64{"us-1": func() int64 { return fleettime.Monotonic() + jump.Load() }}
@@ -219,7 +245,10 @@ func TestARecorderWhoseClockJumpsDeletesNothingEarly(t *testing.T) {
 
 // A writer or a peer asks after one overdue item while its neighbour goes. Once they stop, it must go too.
 func TestWhatWasSparedGoesWhenNobodyAsksAfterIt(t *testing.T) {
-	t.Parallel()
+	recordertest.InVirtualTime(t, testWhatWasSparedGoesWhenNobodyAsksAfterIt)
+}
+
+func testWhatWasSparedGoesWhenNobodyAsksAfterIt(t *testing.T) {
 	p := &past{t: t, f: recordertest.New(t, "us"), now: time.Now().UnixMicro(), binary: chunk(1000)}
 	p.f.Config.CutEvery = often
 	p.restart(time.Hour, 0)

@@ -136,7 +136,7 @@ func (f *Fleet) Start(name string) {
 	ctx, stop := context.WithCancel(context.Background())
 	n := &node{stop, make(chan struct{}), make(chan struct{})}
 	f.running[name] = n
-	cfg, monotonic, fsys := f.as(string(config.RoleRecorder)), f.Monotonic[name], f.FS[name]
+	cfg, monotonic, fsys := f.As(string(config.RoleRecorder)), f.Monotonic[name], f.FS[name]
 	sweepEvery := f.SweepEvery
 	if sweepEvery == 0 && f.Config.CutEvery == config.DefaultRecording().CutEvery {
 		sweepEvery = 24 * time.Hour
@@ -183,9 +183,9 @@ func (f *Fleet) Stop(name string) {
 func (f *Fleet) Dial(role config.Role) *client.Fleet {
 	f.t.Helper()
 	if role == config.RoleAgent {
-		return f.dialled(client.DialAgent(f.as(config.Agent("host")), "host", f.Config.Home()))
+		return f.dialled(client.DialAgent(f.As(config.Agent("host")), "host", f.Config.Home()))
 	}
-	return f.dialled(client.Dial(f.as(string(role)), role, f.Config.Home()))
+	return f.dialled(client.Dial(f.As(string(role)), role, f.Config.Home()))
 }
 
 func (f *Fleet) dialled(fleet *client.Fleet, err error) *client.Fleet {
@@ -206,7 +206,7 @@ func (f *Fleet) DialPrivileged() *client.Fleet {
 	for _, file := range []string{".crt", ".key"} {
 		must.Do(f.t, os.Rename(filepath.Join(keys, "recorder"+file), filepath.Join(keys, "client"+file)))
 	}
-	return f.dialled(client.Dial(insider.as(string(config.RoleRecorder)), config.RoleClient, f.Config.Home()))
+	return f.dialled(client.Dial(insider.As(string(config.RoleRecorder)), config.RoleClient, f.Config.Home()))
 }
 
 // NewSmall is New with one recorder in each cluster, for tests that need no quorum.

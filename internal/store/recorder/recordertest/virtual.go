@@ -29,9 +29,11 @@ import (
 )
 
 // InVirtualTime runs a test in a synctest bubble, in parallel with others. The test must not call t.Parallel or t.Run.
+// Its clock begins in the year 2000, so it must use no time that was read outside.
 //
 // Its fleets have real disks. They have no sockets, TLS, framed calls, tunnels to caches or etcd, so a test of those
-// stays in real time. Whoever dials with a fleet's Config has a client's rights; use Fleet.Dial for another role.
+// stays in real time. So does one with an archive in a folder, whose temporary files are named by the time.
+// Whoever dials with a fleet's Config has a client's rights; use Fleet.Dial or Fleet.As for another role.
 func InVirtualTime(t *testing.T, test func(*testing.T)) {
 	t.Parallel()
 	startCompressors()
@@ -68,8 +70,8 @@ type server struct {
 	calls http.Handler
 }
 
-// as returns the fleet's config for a caller with a name in its certificate. In real time, its keys say who it is.
-func (f *Fleet) as(name string) *config.Config {
+// As returns the fleet's config for a caller with a name in its certificate. In real time, its keys say who it is.
+func (f *Fleet) As(name string) *config.Config {
 	if f.network == nil {
 		return f.Config
 	}
