@@ -12,8 +12,7 @@ State: partly fixed
 
 **What is left.** A process that is not recorded may open a connection to a recorded server from the same host and port, within 5 s of the connection to the unknown peer. That hides the peer while both have traffic, unless it has another connection in that second.
 The summaries are then those of one translated connection whose first write was read in two parts. A digest of a fixed number of first bytes would tell them apart, but the agent does not have the bytes of a write.
-An untagged datagram's record also lacks its destination unless the socket is connected, so a peer that only receives such datagrams is not listed.
 
-**Test.** `TestKnownIssueAnUnrecordedClientOfTheSamePortAndTimeHidesAPeer` in `internal/seal`; `TestKnownIssueAPeerThatOnlyReceivesDatagramsIsNotListed` in `internal/host/collect`.
+**Test.** `TestKnownIssueAnUnrecordedClientOfTheSamePortAndTimeHidesAPeer` in `internal/seal`; `TestAPeerThatOnlyReceivesDatagramsIsListed` in `internal/host/collect`.
 
 **Cost.** As for J4.

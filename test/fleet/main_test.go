@@ -30,6 +30,7 @@ var fleetPrograms = []programs.Program{
 	programs.Recorded("peer", ".", "./peer"),
 	programs.Recorded("gossip", ".", "./gossip"),
 	programs.Recorded("routes", ".", "./routes"),
+	programs.Recorded("segments", ".", "./segments"),
 	programs.Recorded("witness", ".", "./witness"),
 	programs.Recorded("victim", ".", "./victim"),
 	programs.Recorded("eventloop", ".", "./eventloop"),

@@ -23,7 +23,7 @@ processes:
   - {name: walled, host: us-1, command: [%[1]s, read, plain, "10.99.0.12:7002"]}
   - {name: control, host: eu-1, command: [%[1]s, send, control, "10.99.0.11:7001"]}
   - {name: option, host: eu-1, command: [%[1]s, send, option, "10.99.0.12:7002"]}
-`, us.build(".", "segments")))
+`, program("segments")))
 	us.awaitLines("open", "-a", 1)
 	us.eventually("the partition of the walled reader is refused", func() bool {
 		defer us.ok("fault", "clear")

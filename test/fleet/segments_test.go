@@ -22,7 +22,7 @@ processes:
   - {name: control, service: sender, host: us-2, command: [%[1]s, send, control, "%[2]s:7001"]}
   - {name: option, service: sender, host: us-2, command: [%[1]s, send, option, "%[2]s:7001"]}
   - {name: batch, service: sender, host: us-2, command: [%[1]s, send, batch, "%[2]s:7002"]}
-`, f.build(".", "segments"), loopback()+".1"))
+`, program("segments"), loopback()+".1"))
 	f.awaitLines("plain", "control", 3)
 	f.awaitLines("plain", "option", 3)
 	f.awaitLines("joined", "batch", 3)

@@ -135,7 +135,7 @@ func (d *netLayer) writeDatagram(x *exchange, s *socket) {
 	for at := int64(0); at == 0 || at < min(r.Result, maxSegments*segment); at += max(segment, 1) {
 		payload := st.Payload[at:min(at+segment, r.Result)]
 		m.Tag = tag.Tag{Offset: uint64(at), Size: uint64(len(payload)), Seq: r.Seq, Time: r.Time, Sum: tag.DatagramSum(host().Secret, s.ownPort, payload)}
-		if way.local && envelope.Segment == 0 { // a replay gives a datagram's bytes to just one read
+		if way.local && envelope.Segment == 0 { // the readers of segments keep their payloads
 			m.Tag.Epoch = d.epoch()
 		} else if way.shared {
 			s.nameSource(&m)
