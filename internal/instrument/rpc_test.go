@@ -50,6 +50,7 @@ func TestRPCHooks(t *testing.T) {
 			t.Run("a server does not act on a held request", func(t *testing.T) { playScenes(t, dir, "unseen") })
 			t.Run("all that comes with a request is held with it", func(t *testing.T) { playScenes(t, dir, "early") })
 			t.Run("a rerun's delay holds a tap", func(t *testing.T) { rerunHoldsTaps(t, dir) })
+			t.Run("a failed reply is retried as a real failure is", func(t *testing.T) { playScenes(t, dir, "retries") })
 			t.Run("a lost request gets no 100 Continue", func(t *testing.T) { playScenes(t, dir, "continues") })
 			t.Run("a tag breaks no signature", func(t *testing.T) { playScenes(t, dir, "signatures") })
 			t.Run("a tag pushes no head over a limit", func(t *testing.T) { playScenes(t, dir, "limits") })

@@ -45,7 +45,7 @@ func grpcHooks(src Source) (edits []Edit, omitted []string) {
 }
 
 const (
-	grpcClientFields = "repriseStatus *status.Status"
+	grpcClientFields = "repriseStatus *status.Status; repriseHeaderTaken repriseFlag"
 	grpcServerFields = "repriseItems, repriseReplies bool; repriseCopy []byte; repriseContext context.Context; repriseTimer interface{}; repriseHead repriseHead"
 )
 
@@ -53,13 +53,13 @@ const (
 var grpcSplitStreams = []Edit{
 	field(grpcTransport+"client_stream.go", "ClientStream", grpcClientFields),
 	field(grpcTransport+"server_stream.go", "ServerStream", grpcServerFields),
-	before(grpcTransport+"client_stream.go", "return s.header.Copy(), nil", "s.repriseOpenReply(s.header); ",
+	before(grpcTransport+"client_stream.go", "return s.header.Copy(), nil", "s.repriseTakeHeader(); ",
 		"show a header that is asked for ahead of any reply"),
 }
 
 var grpcJointStreams = []Edit{
 	field(grpcTransport+"transport.go", "Stream", grpcClientFields+"; "+grpcServerFields),
-	before(grpcTransport+"transport.go", "return s.header.Copy(), nil\n}", "s.repriseOpenReply(s.header); ",
+	before(grpcTransport+"transport.go", "return s.header.Copy(), nil\n}", "s.repriseTakeHeader(); ",
 		"show a header that is asked for ahead of any reply"),
 }
 

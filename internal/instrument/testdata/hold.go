@@ -3,6 +3,7 @@ package rpc
 // A test adds this file to package rpc, where it stands in for a fault. A request or reply that
 // says "slow" is held for a moment, and a reply that says "NEVER" for good. One that says "gated" is held until letGo,
 // or lost until then if it says "gated/lost". The head of a gRPC call is held likewise if its method says "Gated".
+// One that says "FAILED" gets an error, and one that says "DROPPED" a reset.
 
 import (
 	"bytes"
@@ -58,6 +59,12 @@ func init() {
 			if bytes.Contains(body, []byte("gated/lost")) {
 				m.Result = abi.Lost - int64(time.Hour)
 			}
+			return m
+		case bytes.Contains(body, []byte("FAILED")):
+			m.Kind, m.Result = abi.Fault, abi.Refused
+			return m
+		case bytes.Contains(body, []byte("DROPPED")):
+			m.Kind, m.Result = abi.Fault, abi.Lost
 			return m
 		case bytes.Contains(body, []byte("NEVER")):
 			m.Kind, m.Result = abi.Fault, int64(time.Hour)

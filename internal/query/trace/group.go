@@ -142,6 +142,9 @@ func (g *grouper) addMessage(e *step) {
 		return
 	case n != nil:
 		n.marks = append(n.marks, e)
+		if e.FailsReply() {
+			n.answered, n.failedAt = true, e.Time
+		}
 		fallthrough
 	default:
 		return

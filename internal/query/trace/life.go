@@ -40,6 +40,7 @@ type node struct {
 	requests  int // of an RPC: how many have passed, or 0 if the first was before the life
 	answered  bool
 	closed    int64 // when its connection closed, if that was before any answer
+	failedAt  int64 // when a fault gave it an error in place of a reply
 	traceID   string
 	operation *protocols.Operation
 	wire      *wire // of an exchange with an outside server that is not decoded

@@ -235,6 +235,12 @@ func (t *Tracer) span(n *node) Span {
 		case inspect.Output:
 			s.Marks = append(s.Marks, mark)
 		}
+		if e.FailsReply() {
+			s.Outcome, s.Failed = abi.RefusedText, true
+			if isGRPC(&n.first().Record) {
+				s.Outcome = "Unavailable: " + s.Outcome
+			}
+		}
 		if hasStatus(&e.Record) {
 			s.Outcome = strings.TrimSuffix(mark.Text, ": ")
 			s.Failed = isGRPC(&e.Record) && s.Outcome != "OK" || !isGRPC(&e.Record) && s.Outcome >= "400"
@@ -253,7 +259,7 @@ func (n *node) until() int64 {
 	case n.kind == Consumer, n.kind == Server && !n.answered:
 		return n.end()
 	case !n.isUnanswered():
-		return n.last().Time
+		return max(n.failedAt, n.last().Time)
 	}
 	for _, parent := range n.parents {
 		if expiry := parent.expiryAfter(n); expiry != nil && (n.closed == 0 || expiry.Time < n.closed) {

@@ -66,6 +66,14 @@ const (
 	Lost     = -3 // it is never delivered, and its call hangs until the caller gives up or the fault ends
 )
 
+// RefusedText is the text of the error that a call gets from Refused.
+const RefusedText = "reprise: an injected fault failed this call"
+
+// FailsReply reports whether r is a fault that gave a caller an error in place of a reply, which ends its call.
+func (r *Record) FailsReply() bool {
+	return r.Kind == Fault && r.Op == OpDeliver && r.Flags&Reply != 0 && r.Result == Refused
+}
+
 // SplitVerdict parts a negative Result into its code and the ns that the fault has left.
 func SplitVerdict(result int64) (code, left int64) { return result % 1000, result%1000 - result }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // ErrRefused is what an injected error gives in place of a message.
-var ErrRefused = errors.New("reprise: an injected fault failed this call")
+var ErrRefused = errors.New(abi.RefusedText)
 
 // A firing is the event in which a fault fired on a message, and that event's Result.
 type firing struct {

@@ -16,6 +16,7 @@ func main() {
 		"grpchttp":   {Server: httpGRPCServer, Client: oneOfEachGRPCClient},
 		"grpctls":    {Server: secureGRPCServer, Client: secureGRPCClient},
 		"grpcpings":  {Server: secureGRPCServer, Client: pingingGRPCClient},
+		"grpcretry":  {Server: bookingServer, Client: retryingClient},
 		"prometheus": {Server: exporter, Client: scraper},
 		"nats":       {Server: natsServer, Client: natsClient},
 		"raft":       {Server: raftFounder, Client: raftJoiners},
