@@ -38,22 +38,7 @@ func (t *toolRun) link() error {
 	case reason != "":
 		return obstacle{Package: t.importPath(), Reason: reason}.report()
 	}
-	// Any package may size the table that another indexes by P, so the runtime must know from its start; see rewrite.Pinning.
-	const pins = "-X=runtime.reprisePinsProcs=true"
-	if !slices.Contains(t.args, pins) && notesPinning(t.flag("-o")) {
-		t.args = slices.Insert(t.args, 1, pins)
-		return t.link()
-	}
 	return bindGoroutineLocals(t.flag("-o"))
-}
-
-func notesPinning(program string) bool {
-	f, err := elf.Open(program)
-	if err != nil {
-		return false
-	}
-	defer f.Close()
-	return hasFunction(f, "runtime.repriseNotePinning")
 }
 
 // needsLoader returns a reason if a program needs the dynamic loader. Code that the loader brings in makes its own

@@ -12,6 +12,10 @@ State: fixed
 
 The first fix obeyed every setting. An independent test then showed that `GOMAXPROCS(min(GOMAXPROCS(0), 16))` kept a service on one core for life. So a 1 that the service hands back stands for the number that it hid.
 
-**Test.** `TestAServiceKeepsItsOwnGOMAXPROCS` and `TestATableForEachProcessorFitsAllCores` in `test/conformance`
+**That choice was wrong.** It assumed that a pool's workers compute. Eight lookups that each wait 100 ms, in a pool of `GOMAXPROCS(0)` workers, took 810 ms against 100 in stock Go. Nothing queued for the thread, so the process never took all cores either.
+Workers that do compute only share the one thread, as the handlers of several requests would, and their queue is then a sign to take all cores.
+So since 0.8 every service is told its setting. That deleted the mark for `procPin`, its second run of the linker, and the rule about a 1 that is handed back. Only `sync.Pool` still asks how many Ps exist, since each miss searches every slot.
 
-**Cost.** A service that sets `GOMAXPROCS(1)` without having asked now keeps to one thread under any load, as with the variable.
+**Test.** `TestAPoolThatIsSizedByGOMAXPROCSHasAllItsWorkers`, `TestAServiceKeepsItsOwnGOMAXPROCS` and `TestATableForEachProcessorFitsAllCores` in `test/conformance`
+
+**Cost.** A service that sets `GOMAXPROCS(1)` keeps to one thread under any load, as with the variable.

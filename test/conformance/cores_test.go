@@ -39,6 +39,10 @@ func TestAServiceKeepsItsOwnGOMAXPROCS(t *testing.T) {
 	tryProbes(t, acrossSwitches("cores-capped"), acrossSwitches("cores-restored"))
 }
 
+func TestAPoolThatIsSizedByGOMAXPROCSHasAllItsWorkers(t *testing.T) {
+	tryProbes(t, probe{name: "sized-pool", env: "GOMAXPROCS=8"})
+}
+
 func TestASignalToItselfEndsAProcessOnAllCoresAtOnce(t *testing.T) {
 	p := onAllCores("cores-raise")
 	p.status = -int(syscall.SIGTERM)

@@ -8,5 +8,5 @@ import "embed"
 
 // Source is this package's own code. Its hash tells Go's build cache when the rewriting changed.
 //
-//go:embed rewrite.go ticks.go gates.go recursion.go assembly.go pinning.go
+//go:embed rewrite.go ticks.go gates.go recursion.go assembly.go
 var Source embed.FS

@@ -168,7 +168,7 @@ func features(ctx context.Context) {
 
 // cores prints how many threads may run Go code, and how many the process has.
 func cores(context.Context) {
-	fmt.Println(runtime.GOMAXPROCS(0), len(Must(os.ReadDir("/proc/self/task"))))
+	fmt.Println(Cores(), len(Must(os.ReadDir("/proc/self/task"))))
 }
 
 // Motto fills these as it starts. It sends the one, and never looks at the other again.

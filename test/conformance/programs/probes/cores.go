@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -30,6 +31,7 @@ func init() {
 	probes["cores-thread-clock"] = threadClock
 	probes["cores-raise"] = func() { awaitCores(true); raise() }
 	probes["cores-restored"] = restoredProcs
+	probes["sized-pool"] = sizedPool
 	probes["raw-fork"] = rawFork
 }
 
@@ -38,7 +40,7 @@ var recorded = os.Getenv("REPRISE_PROCESS") == ""
 
 // awaitCores waits until a recorded process has several cores, or else only one.
 func awaitCores(several bool) {
-	for recorded && (runtime.GOMAXPROCS(0) > 1) != several {
+	for recorded && (Cores() > 1) != several {
 		time.Sleep(time.Millisecond)
 	}
 }
@@ -173,18 +175,31 @@ func cappedProcs() {
 
 // restoredProcs sets GOMAXPROCS to what it has been told on one core.
 func restoredProcs() {
+	awaitCores(false)
 	told := runtime.GOMAXPROCS(0)
-	for ; recorded && told > 1; told = runtime.GOMAXPROCS(0) {
-		time.Sleep(time.Millisecond)
-	}
 	runtime.GOMAXPROCS(2)
 	runtime.GOMAXPROCS(told)
 	say(runtime.GOMAXPROCS(3), procsOnAllCores())
 }
 
+// sizedPool has a worker for each of GOMAXPROCS, and each waits until all have begun.
+func sizedPool() {
+	var begun, workers sync.WaitGroup
+	size := runtime.GOMAXPROCS(0)
+	begun.Add(size)
+	for range size {
+		workers.Go(func() {
+			begun.Done()
+			begun.Wait()
+		})
+	}
+	workers.Wait()
+	say(size, "workers waited at once")
+}
+
 func procsOnAllCores() int {
 	for {
-		if n := runtime.GOMAXPROCS(0); n > 1 {
+		if n := Cores(); n > 1 {
 			return n
 		}
 		time.Sleep(time.Millisecond)

@@ -43,7 +43,7 @@ func lockLate() {
 		Must(unix.Open("fifo", unix.O_RDONLY, 0))
 	}()
 	<-opening
-	for os.Args[1] == "first-thread-outgrown" && runtime.GOMAXPROCS(0) < min(runtime.NumCPU(), 2) {
+	for os.Args[1] == "first-thread-outgrown" && Cores() < min(runtime.NumCPU(), 2) {
 		time.Sleep(time.Millisecond)
 	}
 	runtime.LockOSThread()

@@ -136,7 +136,7 @@ func mappedRaced() {
 
 // awaitAllCores returns just after a drill has given the process all cores; or at once, under stock Go.
 func awaitAllCores() {
-	for runtime.GOMAXPROCS(0) < min(runtime.NumCPU(), 2) {
+	for Cores() < min(runtime.NumCPU(), 2) {
 		time.Sleep(time.Millisecond)
 	}
 }

@@ -38,7 +38,7 @@ func twoCallers() {
 		}
 	}
 	Together(2, func(int) {
-		callInTurn(handler, func() bool { return runtime.GOMAXPROCS(0) == 1 })
+		callInTurn(handler, func() bool { return Cores() == 1 })
 	})
 }
 

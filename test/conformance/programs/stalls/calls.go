@@ -239,7 +239,7 @@ func childrenWithPdeathsig() {
 	var children []*exec.Cmd
 	var inputs []io.Closer
 	for gatherings := 0; gatherings < 3; gatherings++ {
-		for runtime.GOMAXPROCS(0) == 1 {
+		for Cores() == 1 {
 			time.Sleep(time.Millisecond)
 		}
 		for range 3 {
@@ -249,7 +249,7 @@ func childrenWithPdeathsig() {
 			Check(child.Start())
 			children = append(children, child)
 		}
-		for runtime.GOMAXPROCS(0) > 1 {
+		for Cores() > 1 {
 			time.Sleep(time.Millisecond)
 		}
 	}
@@ -362,7 +362,7 @@ func queueAcrossASlowOpen() {
 			_, _, err := conn.ReadFrom(b)
 			Check(err)
 			_, _, _ = syscall.RawSyscall(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&syscall.Timespec{Nsec: 5e6})), 0, 0) // it only holds the thread
-			Assert(runtime.GOMAXPROCS(0) == 1, "it has taken all cores")
+			Assert(Cores() == 1, "it has taken all cores")
 		}
 	})
 	fmt.Println("done")

@@ -197,7 +197,7 @@ func fixedPool() {
 	for warm.Load() < workers {
 		time.Sleep(time.Millisecond)
 	}
-	for buffer := make([]byte, 1); runtime.GOMAXPROCS(0) == 1; {
+	for buffer := make([]byte, 1); Cores() == 1; {
 		Must(client.Read(buffer))
 	}
 }
@@ -247,13 +247,13 @@ func largeParentOnAllCores() {
 	// A copy always makes the writes fault, so no number of rounds can hide one.
 	for round, clean := 0, 0; clean < 5; round++ {
 		Assert(round < 200, "each child was given a copy of the page tables")
-		for runtime.GOMAXPROCS(0) == 1 {
+		for Cores() == 1 {
 			time.Sleep(time.Millisecond)
 		}
 		heap.writesFault()
-		spread := runtime.GOMAXPROCS(0) > 1
+		spread := Cores() > 1
 		startChildren()
-		if faults := heap.writesFault(); spread && runtime.GOMAXPROCS(0) > 1 {
+		if faults := heap.writesFault(); spread && Cores() > 1 {
 			if clean++; faults {
 				clean = 0
 			}

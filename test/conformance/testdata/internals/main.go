@@ -57,7 +57,7 @@ func main() {
 func awaitCores(all bool) unsafe.Pointer {
 	for {
 		hold := holdThreads()
-		if runtime.GOMAXPROCS(0) > 1 == all {
+		if runtime.RepriseProcs() > 1 == all {
 			return hold
 		}
 		releaseThreads(hold)
