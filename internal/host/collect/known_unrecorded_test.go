@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/host/hostdir/hostdirtest"
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 func TestKnownIssueAnUnrecordedProcessComesAndGoesWhileTheAgentIsDown(t *testing.T) {
