@@ -26,10 +26,14 @@ func agentCommand(a *app) *cobra.Command {
 	var n node
 	var o agent.Options
 	var users []string
+	var source string
 	cmd := &cobra.Command{
-		Use:   "agent --host NAME --cluster NAME --data-dir FOLDER --host-dir FOLDER",
+		Use:   "agent --host NAME --cluster NAME --data-dir FOLDER --host-dir FOLDER --inventory SOURCE",
 		Short: "Carry what one host's services record to its cluster's recorders",
 		Long: `Carry what one host's services record to its cluster's recorders.
+
+Time is sealed only when the host's inventory has stated which services ran, and each was recorded.
+` + inventoryChoices + `
 
 Start services once the agent is ready, with REPRISE_HOST set to the host folder. From then on
 either may be stopped or killed without the other. On SIGTERM the agent ships what it has.
@@ -45,6 +49,9 @@ is outside the record, so list every user that a service runs as.`,
 				return fmt.Errorf("--service-users: %w", err)
 			}
 			o.ServiceUsers = ids
+			if err := openInventory(cmd.Context(), &o, cmp.Or(source, os.Getenv(envInventory)), n.log(a)); err != nil {
+				return err
+			}
 			return a.serveHost(cmd.Context(), &n, o, runAgent)
 		},
 	}
@@ -52,6 +59,7 @@ is outside the record, so list every user that a service runs as.`,
 	cmd.Flags().StringVar(&o.Host, "host", "", "the host's `name`, unique in the fleet")
 	cmd.Flags().StringVar(&o.Cluster, "cluster", "", "the `name` of its cluster in the config")
 	cmd.Flags().StringVar(&o.HostDir, "host-dir", "", "the `folder` that it shares with its services, best on tmpfs")
+	cmd.Flags().StringVar(&source, "inventory", "", "the `source` that lists the services to be recorded: kubernetes, systemd:GLOB or self (default $"+envInventory+")")
 	// With this list, a stranger on the host cannot make a hole. It is off because an unrecorded service that runs
 	// as a user who is not listed, and has no rights on the folder, is left out of sealed time. Set it on a shared host.
 	// Neither its gain nor its cost was measured. See journal/bugs/N-any-user-can-prevent-seals.md.

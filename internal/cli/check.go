@@ -65,6 +65,7 @@ func (a *app) printCheck(r *check.Report) {
 	}
 	if len(r.Hosts) > 0 { // a window of 0.2 does not say
 		line("hosts", "%s", showSome(r.Hosts))
+		line("listed", "%s", window.DescribeInventories(r.Inventories, showSome))
 		line("outside", "%s", showSome(r.Named))
 	}
 	if len(r.Unclosed) > 0 {

@@ -97,7 +97,7 @@ func kubeAgentCommand(a *app) *cobra.Command {
 			if applicant.Controller, err = api.NewClient(controllerURL, authority, token); err != nil {
 				return err
 			}
-			if o.Platform, err = kubenode.Watch(cmd.Context(), server, o.Host, n.log(a)); err != nil {
+			if err := watchNode(cmd.Context(), &o, server, n.log(a)); err != nil {
 				return err
 			}
 			return a.serveHost(cmd.Context(), &n, o, func(ctx context.Context, o agent.Options) error {

@@ -45,5 +45,9 @@ func printLacks(out io.Writer, m *window.Manifest) {
 		slices.Sort(unfetched)
 		lines = append(lines, "some or all of the processes that have not been fetched: "+showSome(slices.Compact(unfetched)))
 	}
-	fmt.Fprintln(out, "This window is partial. It lacks", printableLines(strings.Join(lines, "\n  ")))
+	heading := "This window is partial. It lacks"
+	if m.Sealed() {
+		heading = "Some services are listed as unable to replay. This window lacks"
+	}
+	fmt.Fprintln(out, heading, printableLines(strings.Join(lines, "\n  ")))
 }

@@ -112,7 +112,7 @@ func (a *app) telling(r catalog.Request) catalog.Request {
 
 func (a *app) printPulled(r catalog.Request, m *window.Manifest, size int64) error {
 	state := seal.Sealed
-	if !m.Complete() {
+	if !m.Sealed() {
 		state = seal.Partial
 	}
 	if a.json {
@@ -127,7 +127,8 @@ func (a *app) printPulled(r catalog.Request, m *window.Manifest, size int64) err
 		report := map[string]any{
 			"from": window.Time(m.From), "to": window.Time(m.To), "state": state, "absent": hosts, "absent_clusters": clusters,
 			"missing": append([]window.Gap{}, m.Missing...), "bytes": size, "processes": len(m.Processes), "epochs": len(m.Share(m.Held)),
-			"hosts": append([]string{}, m.Hosts...), "outside_peers": append([]string{}, m.Outside...),
+			"inventories": append([]window.Inventory{}, m.Inventories...),
+			"hosts":       append([]string{}, m.Hosts...), "outside_peers": append([]string{}, m.Outside...),
 		}
 		if m.InPart() {
 			report["part"] = m.Held
@@ -137,6 +138,7 @@ func (a *app) printPulled(r catalog.Request, m *window.Manifest, size int64) err
 	fmt.Fprintf(a.stdout, "%s: a %v window from %s to %s, of %s, in %s\n",
 		r.Dir, state, showTime(m.From), showTime(m.To), showCount(len(m.Processes), "process", "processes"), showBytes(size))
 	fmt.Fprintf(a.stdout, "Hosts covered: %s. Outside peers: %s.\n", showSome(m.Hosts), showSome(m.NamedOutside()))
+	fmt.Fprintln(a.stdout, window.DescribeInventories(m.Inventories, showSome))
 	if m.InPart() {
 		fmt.Fprintf(a.stdout, "This is part %v alone: %d of its %d epochs.\n", m.Held, len(m.Share(m.Held)), len(m.Epochs()))
 	}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"reprise.dev/reprise/internal/host/inventory"
 )
 
 // restartAfter is how long a node stays dead.
@@ -18,9 +20,10 @@ const restartAfter = time.Second
 // A child is a job and the state of its process.
 type child struct {
 	job
-	wanted   bool      // whether it should be running
-	due      time.Time // when it may next start
-	failures int       // lives that ended badly or never began
+	wanted   bool            // whether it should be running
+	due      time.Time       // when it may next start
+	failures int             // lives that ended badly or never began
+	life     inventory.Entry // its latest, if it is a recorded service
 }
 
 // A family is the supervisor's children. One goroutine starts, signals and reaps them all, so a
@@ -41,7 +44,7 @@ func (f *family) reconcile() {
 		if !c.wanted || c.Running || now.Before(c.due) {
 			continue
 		}
-		pid, err := c.spawn()
+		pid, err := f.spawnListed(c)
 		if err != nil {
 			f.say("%s cannot start: %v", c.Name, err)
 			c.due = now.Add(restartAfter)
@@ -67,6 +70,7 @@ func (f *family) reap() (left bool) {
 		}
 		delete(f.byPid, pid)
 		c.Running, c.due, f.changed = false, time.Now().Add(restartAfter), true
+		f.listEnd(c, status.Signaled())
 		if status != 0 {
 			c.failures++
 		}

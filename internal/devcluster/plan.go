@@ -16,6 +16,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/devcluster/topology"
+	"reprise.dev/reprise/internal/host/inventory"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -76,6 +77,9 @@ type job struct {
 	Node
 	Command []string
 	Env     []string // added to the supervisor's own
+	// Inventory is the file in which the lives of its host's recorded services are listed. Only those and agents have one.
+	Inventory    string
+	Unreplayable bool
 }
 
 // A route is a relay for the callers in one cluster of a recorder in another.
@@ -206,9 +210,9 @@ func (d Dir) layOut(p *plan, t *topology.Topology, o Options) *config.Config {
 			n := d.node(h.Agent(), Agent, h.Cluster, h.Name)
 			n.HostDir = filepath.Join(p.HostsIn, h.Name)
 			agents[h.Name] = n
-			p.Jobs = append(p.Jobs, job{Node: n, Command: []string{
+			p.Jobs = append(p.Jobs, job{Node: n, Inventory: d.inventory(h.Name), Command: []string{
 				o.Program, "agent", "--config", d.Config(), "--host", h.Name, "--cluster", h.Cluster,
-				"--data-dir", n.DataDir, "--host-dir", n.HostDir,
+				"--data-dir", n.DataDir, "--host-dir", n.HostDir, "--inventory", inventory.Up + ":" + d.inventory(h.Name),
 				"--wall-skew=" + h.ClockOffset.String(), "--links", d.path(linksFile), anyPort,
 			}})
 		}
@@ -231,7 +235,7 @@ func (d Dir) serviceJob(p topology.Process, agent Node) job {
 		j.Env = append(j.Env, name+"="+p.Env[name])
 	}
 	if p.Recorded() {
-		j.HostDir = agent.HostDir
+		j.HostDir, j.Inventory, j.Unreplayable = agent.HostDir, d.inventory(p.Host), !p.Replays()
 		j.Env = append(j.Env, abi.EnvHost+"="+j.HostDir, abi.EnvProcess+"="+p.Name, abi.EnvService+"="+p.Service)
 	}
 	return j

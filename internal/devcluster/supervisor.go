@@ -74,7 +74,7 @@ func (d Dir) Supervise(ctx context.Context, awaitSeal AwaitSeal, log io.Writer) 
 
 	relays, closeRelays := context.WithCancel(context.Background()) // the last cut needs them
 	defer closeRelays()
-	if err := errors.Join(d.serveRelays(relays, p.Relays), d.unparkHosts(p)); err != nil {
+	if err := errors.Join(d.serveRelays(relays, p.Relays), d.unparkHosts(p), emptyInventories(p)); err != nil {
 		return err
 	}
 	if err = s.start(ctx); err == nil {

@@ -1,11 +1,38 @@
 package format
 
-// A MissingProcess is a program that a platform says is running and is meant to be recorded, and that has no ring.
-type MissingProcess struct {
-	Name, Service string // both are empty if the platform could not be asked
+// A Statement is what a host's inventory says of the time after Since and through Through: every service life that the
+// inventory has for that time is matched by a recorded process, but for those in Missing and Unreplayable.
+//
+// Since is the Through of the host's last statement, so a reader sees a statement that it lacks. Through is at most the
+// Time of the summary, and is earlier while the platform has yet to say what ran.
+type Statement struct {
+	// Inventory is the source's name, such as "kubernetes". It is empty up to 0.7, which made no statements.
+	Inventory      string
+	Since, Through int64
+	Missing        []MissingLife
+	// Unreplayable names the processes, of this time or of the summary's reports, that are listed as unable to replay.
+	Unreplayable []string
+}
+
+// A MissingLife is a time in which a listed service ran with no recorded process.
+type MissingLife struct {
+	Name, Service string // both are empty if the platform no longer knows what ran
+	From, To      int64
 	Cause         string
 }
 
-func (c *coder) inventory(s *Summary) {
-	list(c, &s.Missing, func(p *MissingProcess) { c.strings(&p.Name, &p.Service, &p.Cause) })
+func (c *coder) statement(s *Summary) {
+	t := &s.Statement
+	c.strings(&t.Inventory)
+	beforeTime := func(ps ...*int64) { // these are nearly always close to the summary's time
+		for _, p := range ps {
+			set(c, p, s.Time-c.int(s.Time-*p))
+		}
+	}
+	beforeTime(&t.Since, &t.Through)
+	list(c, &t.Missing, func(m *MissingLife) {
+		c.strings(&m.Name, &m.Service, &m.Cause)
+		beforeTime(&m.From, &m.To)
+	})
+	list(c, &t.Unreplayable, func(name *string) { c.strings(name) })
 }

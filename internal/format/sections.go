@@ -22,7 +22,7 @@ var sections = []section{
 	{18, (*coder).newestHost},
 	{19, (*coder).provisionalRuns},
 	{20, (*coder).datagrams},
-	{21, (*coder).inventory},
+	{22, (*coder).statement},
 }
 
 type section struct {

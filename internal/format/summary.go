@@ -63,8 +63,8 @@ type Summary struct {
 	ListsAddresses bool
 	// Unrecorded, if not empty, says that a process which was told to record here ran unrecorded after Since, and why.
 	Unrecorded string
-	// Missing lists the programs that the platform ran here after Since, and that should have been recorded.
-	Missing []MissingProcess
+	// Statement is the latest of the host's inventory.
+	Statement Statement
 
 	// Clocks relates the host's monotonic clock to the recorders'.
 	Clocks clockbounds.Report

@@ -21,6 +21,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/collect"
 	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/host/inventory"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -62,6 +63,10 @@ type Result struct {
 
 // The names of the only host and the only cluster.
 const local = "local"
+
+// inventoryName names a recording's inventory. That has the command, which must record or start a program that does,
+// and each process that announces itself in the host folder.
+const inventoryName = "record"
 
 // drainTime bounds the wait for the last images, whose writers may have been stopped, and that for the command's lock.
 // It does not bound the work of storing what is there.
@@ -108,7 +113,7 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 	}
 	defer func() { err = errors.Join(err, dir.Close()) }()
 	began := dir.Now()
-	collector, err := collect.New(dir, w, collect.Config{Cache: o.Cache, Host: local, Cluster: local, Joined: began, WriterWait: drainTime})
+	collector, err := collect.New(dir, w, collect.Config{Cache: o.Cache, Host: local, Cluster: local, Joined: began, WriterWait: drainTime, Inventory: inventory.Announced(inventoryName)})
 	if err != nil {
 		return result, err
 	}

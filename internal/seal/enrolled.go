@@ -57,13 +57,16 @@ func (h *host) endOf(incarnation uint64) int64 {
 	return never
 }
 
-// excuseUnenrolled sets aside the obstacles of each process, for the time in which its host was not enrolled.
-// Disorder stays, since it may have reached other processes.
+// excuseUnenrolled sets aside the obstacles of each process, for the time in which its host was not enrolled, and
+// all those of a process that is listed as unable to replay. Disorder stays, since it may have reached other processes.
 func (v *Verdict) excuseUnenrolled() {
 	off := map[format.Process]Stretches{}
 	for _, l := range v.logs {
 		if unenrolled := l.host.unenrolled(l.reports[0].in.Incarnation).With(l.takenOver()...); len(unenrolled) > 0 {
 			off[l.Process] = unenrolled
+		}
+		if l.isUnreplayable() {
+			off[l.Process] = Stretches{{From: forever, To: never}}
 		}
 	}
 	all := v.obstacles

@@ -30,7 +30,7 @@ func (v *Verdict) Gaps(from, to int64) []Gap {
 			gap.Level = format.LevelMessages
 		}
 		gaps = append(gaps, gap)
-		if r := v.places[gap.Process.HostID()]; r != nil && gap.Process.Name == "" && o.reach != reachNobody {
+		if r := v.places[gap.Process.HostID()]; r != nil && gap.Process.Name == "" && o.reach != reachNobody && o.reach != reachUnlisted {
 			gaps = append(gaps, r.share(gap)...)
 		}
 	}

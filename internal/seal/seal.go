@@ -5,6 +5,7 @@
 //
 //   - every cluster has closed its roster through that instant;
 //   - every host on a roster has promised that its summaries hold all its events up to then;
+//   - each such host's inventory has stated what ran then, and every life that it lists was recorded;
 //   - no process had traffic with an unknown peer;
 //   - no process was in a hole, and no log lacks an event;
 //   - every segment with events around then can be replayed, and so can all that it needs;
@@ -180,7 +181,7 @@ func judge(e Evidence, assumesUploads bool) *Verdict {
 	v.blockUnfollowed()
 	v.blockUnknownPeers()
 	v.blockUnrecorded()
-	v.blockMissingPrograms()
+	v.blockUninventoried()
 	v.invalidate()
 	v.blockMessages()
 	v.excuseUnenrolled()

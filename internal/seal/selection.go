@@ -37,8 +37,9 @@ type reach uint8
 const (
 	reachSubject reach = iota // its subject: one process, or those of a host or of a cluster
 	reachAll
-	reachNobody // it stands for something that is not a recorded process, such as an unknown peer
-	reachCut    // no process lacks anything, but the cut of the whole fleet is not known to be closed
+	reachNobody   // it stands for something that is not a recorded process, such as an unknown peer
+	reachUnlisted // any process may prove to be missing, but none that is recorded lacks anything
+	reachCut      // no process lacks anything, but the cut of the whole fleet is not known to be closed
 )
 
 // subject returns whose the obstacle is, as closely as that is known.
@@ -178,7 +179,7 @@ func (v *Verdict) Only(selection Selection) *Verdict {
 		subject := o.subject()
 		switch {
 		case o.extent() != reachSubject:
-			return o.extent() == reachAll
+			return o.extent() == reachAll || o.extent() == reachUnlisted
 		case subject.Name != "":
 			return selection.Has(subject.Name)
 		}

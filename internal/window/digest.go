@@ -12,11 +12,12 @@ import (
 // A Digest is what planning needs of a span's summaries, which is little more than the window's tables.
 // It keeps no pointer into a summary's reports, so summaries can be added a few at a time and then freed.
 type Digest struct {
-	from, to  int64
-	processes map[format.ProcessID]*history
-	hosts     map[string]bool // those that account for some of the span
-	outside   map[string]bool
-	clocks    clockEvidence
+	from, to    int64
+	processes   map[format.ProcessID]*history
+	hosts       map[string]bool // those that account for some of the span
+	outside     map[string]bool
+	clocks      clockEvidence
+	inventories inventories
 	// needed has the last event by which a process wrote or read bytes that an epoch's replay must regenerate.
 	needed  map[participant]uint64
 	uploads format.Uploads
@@ -55,7 +56,7 @@ type storedRun struct {
 func NewDigest(from, to int64) *Digest {
 	return &Digest{
 		from: from, to: to, processes: map[format.ProcessID]*history{},
-		hosts: map[string]bool{}, outside: map[string]bool{}, needed: map[participant]uint64{}, uploads: format.Uploads{},
+		hosts: map[string]bool{}, inventories: inventories{}, outside: map[string]bool{}, needed: map[participant]uint64{}, uploads: format.Uploads{},
 	}
 }
 
@@ -70,6 +71,7 @@ func (d *Digest) Add(summaries []*format.Summary) {
 		if s.Since < d.to && s.Time >= d.from {
 			d.hosts[s.Host] = true
 		}
+		d.inventories.add(s, d.from, d.to)
 		d.uploads.Add(s)
 		d.clocks.add(s, d.from, d.to)
 		for i := range s.Reports {

@@ -9,7 +9,12 @@ import (
 // A service chooses its name, and a window may come from anyone.
 func (m *Manifest) blankControls() {
 	blank(&m.Derived)
-	for _, list := range [][]string{m.Absent, m.Hosts, m.Outside, m.Only} {
+	lists := [][]string{m.Absent, m.Hosts, m.Outside, m.Only}
+	for i, in := range m.Inventories {
+		blank(&m.Inventories[i].Name)
+		lists = append(lists, in.Hosts, in.Unreplayable)
+	}
+	for _, list := range lists {
 		for i := range list {
 			blank(&list[i])
 		}

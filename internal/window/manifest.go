@@ -45,6 +45,8 @@ type Manifest struct {
 	// with which those exchanged bytes between From and To. Windows of 0.2 have neither.
 	Hosts   []string `json:"hosts,omitempty"`
 	Outside []string `json:"outside_peers,omitempty"`
+	// Inventories are those that the hosts were sealed against. Windows from before 0.8 have none.
+	Inventories []Inventory `json:"inventories,omitempty"`
 	// Peers is nil in a window that was not pulled, or that 0.5 pulled.
 	Peers *format.PeerTable `json:"peers,omitempty"`
 

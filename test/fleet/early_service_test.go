@@ -36,7 +36,7 @@ func TestAServiceStartsWithNoAgentAndIsRecordedOnceOneComes(t *testing.T) {
 		return strings.Contains(fmt.Sprintf("%s", refusal.Holes), fmt.Sprintf("pid %d ", pid))
 	})
 
-	run("msg=ready", program("reprise"), "agent", "--config", f.path("fleet/config.yaml"), "--host", "late", "--cluster", "us",
+	run("msg=ready", program("reprise"), "agent", "--inventory", "self", "--config", f.path("fleet/config.yaml"), "--host", "late", "--cluster", "us",
 		"--data-dir", f.path("data"), "--host-dir", hostDir)
 	ready := time.Now()
 	f.eventually("later time is sealed", func() bool { return sealedThrough(f).After(ready) })

@@ -29,7 +29,7 @@ func TestAHostLeavesByItselfAndItsReturnUnsealsNothing(t *testing.T) {
 		return stop
 	}
 	type host struct{ Name, State string }
-	agent := []string{program("reprise"), "agent", "--config", f.path("fleet/config.yaml"), "--host", "leaves", "--cluster", "us",
+	agent := []string{program("reprise"), "agent", "--inventory", "self", "--config", f.path("fleet/config.yaml"), "--host", "leaves", "--cluster", "us",
 		"--data-dir", f.path("data"), "--host-dir", hostDir}
 	run("msg=ready", agent...)()
 	f.eventually("the host has left", func() bool { return slices.Contains(list[host](f, f.ok("hosts")), host{"leaves", "left"}) })

@@ -82,7 +82,7 @@ func TestARecordedPeerBehindDNATNeedsNoName(t *testing.T) {
 	if out, err := nat.CombinedOutput(); err != nil {
 		t.Fatalf("nft: %v: %s", err, out)
 	}
-	other.runUntil("msg=ready", []string{}, program("reprise"), "agent", "--config", us.path("fleet/config.yaml"), "--host", "us-2", "--cluster", "us",
+	other.runUntil("msg=ready", []string{}, program("reprise"), "agent", "--inventory", "self", "--config", us.path("fleet/config.yaml"), "--host", "us-2", "--cluster", "us",
 		"--data-dir", other.path("data"), "--host-dir", other.path("host"))
 	env := []string{"REPRISE_HOST=" + other.path("host"), "REPRISE_PROCESS=caller"}
 	us.pull(us.calls(other.runUntil("msg=heard", env, program("peer"), "call", "caller", "http://10.96.0.1:80")))

@@ -43,7 +43,7 @@ func TestTrafficFromARemovedHostIsNotSealed(t *testing.T) {
 		t.Cleanup(kill)
 		return log.Name(), kill
 	}
-	out, kill := run(program("reprise"), "agent", "--config", us.path("fleet/config.yaml"), "--host", "us-2", "--cluster", "us",
+	out, kill := run(program("reprise"), "agent", "--inventory", "self", "--config", us.path("fleet/config.yaml"), "--host", "us-2", "--cluster", "us",
 		"--data-dir", other.path("data"), "--host-dir", other.path("host"))
 	us.eventually("the agent is ready", func() bool { return strings.Contains(us.read(out), "msg=ready") })
 	kill()

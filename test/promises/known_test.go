@@ -65,7 +65,7 @@ func checkNewHost(t *testing.T, declared bool) {
 	must(t, err)
 	t.Cleanup(func() { os.RemoveAll(hostDir) })
 	startAgent := func(config string) (kill func()) {
-		return f.startByHand("agent", nil, *reprise, "agent", "--config", config, "--host", host, "--cluster", "us",
+		return f.startByHand("agent", nil, *reprise, "agent", "--inventory", "self", "--config", config, "--host", host, "--cluster", "us",
 			"--data-dir", filepath.Join(f.dir, "agent"), "--host-dir", hostDir)
 	}
 	own := f.address("us-1a").Addr().As4()

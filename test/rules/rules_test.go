@@ -26,14 +26,14 @@ var layers = [][]string{
 	{"config", "pairing", "splice", "store/roster", "fault/coverage"},
 	{"store/api"},
 	{"store/pack", "store/framed"},
-	{"instrument", "host/hostdir", "store/disk", "host/spool", "window"},
+	{"instrument", "host/hostdir", "host/inventory", "store/disk", "host/spool", "window"},
 	{"links"},
 	{"host/collect", "store/client", "store/roster/etcd", "seal", "query/check"},
 	{"store/board", "store/caches", "store/manifests", "store/retention", "store/archive", "store/audit"},
 	{"record", "host/cache", "store/recorder", "store/publisher", "store/catalog", "replay"},
 	{"host/agent", "alerts", "inject", "monitor", "doctor", "rerun"},
 	{"query/work", "query/core", "query/schema", "query/decode"},
-	{"query/debug", "platform/kube"},
+	{"query/debug", "platform/kube", "platform/systemd"},
 	{"query/inspect", "devcluster"},
 	{"query/trace", "query/fleetsearch"},
 	{"query/cachescan", "query/export", "query/diff"},
@@ -46,7 +46,7 @@ var layers = [][]string{
 
 // A window replays with every node stopped, so the two sides know nothing of each other.
 var (
-	recording = []string{"host/cache", "host/hostdir", "host/collect", "record", "host/agent", "store/recorder", "store/publisher", "store/catalog", "store/archive", "inject", "monitor", "doctor", "devcluster", "platform/kube"}
+	recording = []string{"host/cache", "host/hostdir", "host/inventory", "host/collect", "record", "host/agent", "store/recorder", "store/publisher", "store/catalog", "store/archive", "inject", "monitor", "doctor", "devcluster", "platform/kube", "platform/systemd"}
 	replaying = []string{"links", "query/check", "replay", "rerun", "query/inspect", "query/export", "query/diff", "query/verdict", "query/scope", "query/explain"}
 )
 

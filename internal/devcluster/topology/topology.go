@@ -62,6 +62,7 @@ type Process struct {
 	Env     map[string]string `yaml:"env" text:"verbatim"`
 	Workdir string            `yaml:"workdir" text:"verbatim"`
 	Record  *bool             `yaml:"record"`
+	Replay  *bool             `yaml:"replay"`
 }
 
 // A Machine is a real one, which runs its own part of the fleet.
@@ -72,6 +73,9 @@ type Machine struct {
 
 // Recorded is false for an outside peer.
 func (p Process) Recorded() bool { return p.Record == nil || *p.Record }
+
+// Replays is false for a process that the inventory lists as unable to replay.
+func (p Process) Replays() bool { return p.Replay == nil || *p.Replay }
 
 // Agent names the host's agent.
 func (h Host) Agent() string { return "agent-" + h.Name }

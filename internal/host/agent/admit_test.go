@@ -32,7 +32,7 @@ func TestAHostRecordsOnlyOnceItHasEnrolled(t *testing.T) {
 			before.Kill()
 			must.Do(t, errors.Join(os.RemoveAll(agent.hostDir), os.RemoveAll(filepath.Join(agent.dir, "clock")))) // as a restart does
 			if host == "new" {
-				agent = f.node(host, "agent", "--host", host, "--cluster", "us", "--host-dir", f.Dir("new.host"))
+				agent = f.node(host, "agent", "--inventory", "self", "--host", host, "--cluster", "us", "--host-dir", f.Dir("new.host"))
 				agent.hostDir = f.Dir("new.host")
 			}
 			agent.start()

@@ -28,6 +28,7 @@ import (
 	"reprise.dev/reprise/internal/host/cache"
 	"reprise.dev/reprise/internal/host/collect"
 	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/host/inventory"
 	"reprise.dev/reprise/internal/host/spool"
 	"reprise.dev/reprise/internal/metrics"
 	"reprise.dev/reprise/internal/store/api"
@@ -49,6 +50,7 @@ type Options struct {
 	HostDir       string
 	ServiceUsers  []uint32 // as in a hostdir.Config
 	PrivateDir    string   // as a hostdir.Config's Private
+	Inventory     inventory.Source
 	Platform      Platform // or nil
 	Log           *slog.Logger
 	Metrics       *metrics.Page
@@ -254,8 +256,8 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 		c, err := collect.New(dir, a.sink, collect.Config{
 			Host: a.Host, Cluster: a.Cluster, Incarnation: a.incarnation,
 			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard,
-			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.ownAddresses, Cache: frames, Splicer: a.newSplicer(),
-			Inventory: a.inventory(dir),
+			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.allAddresses, Cache: frames, Splicer: a.newSplicer(),
+			Inventory: a.Inventory,
 		})
 		if err != nil {
 			return err

@@ -99,7 +99,7 @@ func (f *fleet) node(name string, args ...string) *node {
 
 func (f *fleet) agent(host, cluster string, flags ...string) *node {
 	hostDir := f.Dir(host + ".host")
-	n := f.node(host, append([]string{"agent", "--host", host, "--cluster", cluster, "--host-dir", hostDir}, flags...)...)
+	n := f.node(host, append([]string{"agent", "--inventory", "self", "--host", host, "--cluster", cluster, "--host-dir", hostDir}, flags...)...)
 	n.hostDir = hostDir
 	return n.start().awaitReady()
 }

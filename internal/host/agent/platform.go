@@ -4,26 +4,25 @@ import (
 	"context"
 	"net/netip"
 
-	"reprise.dev/reprise/internal/host/collect"
 	"reprise.dev/reprise/internal/host/hostdir"
 )
 
-// A Platform runs the host's services in containers, and knows which of them are meant to be recorded.
+// A Platform runs the host's services in containers.
 type Platform interface {
 	// Addresses returns those of the machine that the agent's own container does not have.
 	Addresses() []netip.Addr
-	// Inventory compares what the platform runs here with what the folder has.
-	Inventory(*hostdir.Dir) collect.Inventory
+	// TenantAddresses returns those of its containers.
+	TenantAddresses() []netip.Addr
 	// Tend removes the private folders of tenants that have gone, until ctx ends.
 	Tend(context.Context, *hostdir.Dir)
 }
 
-// inventory returns a collect.Config's Inventory.
-func (a *agent) inventory(dir *hostdir.Dir) func() collect.Inventory {
+// allAddresses lists those of the machine and of its containers.
+func (a *agent) allAddresses() []netip.Addr {
 	if a.Platform == nil {
-		return nil
+		return a.ownAddresses()
 	}
-	return func() collect.Inventory { return a.Platform.Inventory(dir) }
+	return append(a.ownAddresses(), a.Platform.TenantAddresses()...)
 }
 
 func (a *agent) updateTenants(ctx context.Context, dir *hostdir.Dir) {

@@ -17,7 +17,7 @@ import (
 func TestTwoMachinesOfOneNameAreBothOnTheRoster(t *testing.T) {
 	f := start(t, "us")
 	f.agent("web", "us")
-	f.node("clone", "agent", "--host", "web", "--cluster", "us", "--host-dir", f.Dir("clone.host")).start().awaitReady()
+	f.node("clone", "agent", "--inventory", "self", "--host", "web", "--cluster", "us", "--host-dir", f.Dir("clone.host")).start().awaitReady()
 	must.Eventually(t, "both incarnations", func() error {
 		r, err := f.us.Roster(t.Context(), 0)
 		if err == nil && len(r.Present()) != 2 {
@@ -127,6 +127,6 @@ func TestASilentMachineIsNotReplacedByACopyOfItsDisk(t *testing.T) {
 	must.Eventually(t, "copying the disk", func() error {
 		return errors.Join(os.RemoveAll(f.Dir("copy")), os.CopyFS(f.Dir("copy"), os.DirFS(original.dir)))
 	})
-	f.node("copy", "agent", "--host", "web", "--cluster", "us", "--host-dir", f.Dir("copy.host")).start().awaitReady()
+	f.node("copy", "agent", "--inventory", "self", "--host", "web", "--cluster", "us", "--host-dir", f.Dir("copy.host")).start().awaitReady()
 	f.wantIncarnations(2)
 }

@@ -7,6 +7,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/host/inventory"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -28,7 +29,8 @@ type bookmark struct {
 	Doubted    int64               // if not 0, a tag came from the far future, and no recorder has been heard since this time
 	Unfollowed []format.Unfollowed // as in a summary
 
-	Marks map[format.ProcessID]mark
+	Marks     map[format.ProcessID]mark
+	Inventory inventory.Ledger
 }
 
 // A mark is how far one process has been committed.
@@ -37,6 +39,9 @@ type mark struct {
 	format.Position
 	At         uint64 // where in the ring event Next is
 	Mono, Wall int64  // those of the last event
+	Born       int64  // the stamp of its first
+
+	LibraryOnly bool `json:",omitempty"` // its build can never replay
 
 	Pending   []uint64     // checkpoints whose fate is not committed; never changed in place
 	Gap       *format.Hole // open
@@ -136,6 +141,9 @@ func (c *Collector) resume() error {
 		}
 	case c.saved.aheadOf(last):
 		c.saved.Lost = lostSpool
+	}
+	if c.saved.Inventory.Through == 0 { // the bookmark is new, or 0.7 wrote it
+		c.saved.Inventory = inventory.NewLedger(c.saved.Promised)
 	}
 	c.recallSockets()
 	c.dir.RecallStrays(c.saved.Strays)

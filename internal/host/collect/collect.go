@@ -28,6 +28,7 @@ import (
 	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/host/inventory"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -59,8 +60,8 @@ type Config struct {
 	Untagged func(u Untagged, digest uint32, seen Sighting)
 	// Addresses, if not nil, returns those of the machine.
 	Addresses func() []netip.Addr
-	// Inventory, if not nil, is called for each summary.
-	Inventory func() Inventory
+	// Inventory lists the services that must be recorded. By default those are the ones that announce themselves.
+	Inventory inventory.Source
 	// Cache, if not nil, is given a frame for each run.
 	Cache Cache
 	// Splicer may be nil. It needs a Cache.
@@ -102,6 +103,7 @@ type Collector struct {
 // clock should be right by now.
 func New(dir *hostdir.Dir, sink Sink, config Config) (*Collector, error) {
 	config.Every = cmp.Or(config.Every, 2*time.Second)
+	config.Inventory = cmp.Or(config.Inventory, inventory.Announced(inventory.Self))
 	c := &Collector{
 		dir: dir, sink: sink, config: config, maxLog: maxLog,
 		images: newImager(dir, sink),
@@ -234,6 +236,7 @@ func (c *Collector) Flush(ctx context.Context) error {
 	if err := f.readTime(); err != nil {
 		return err
 	}
+	f.listInventory()
 	err := f.run(ctx)
 	c.repeatsNothing = err == nil
 	return err

@@ -43,5 +43,5 @@ func (c *Collector) hasLeft() bool {
 // mayLeave reports whether s accounts for all that the host's processes ever did.
 func (f *flush) mayLeave(s *format.Summary) bool {
 	unsettled := func(r format.Report) bool { return !r.Exited || r.Latest > s.Time }
-	return f.leaving && len(f.rings) == 0 && s.Time == f.time && s.Lost == "" && s.Unrecorded == "" && len(s.Missing) == 0 && !slices.ContainsFunc(s.Reports, unsettled)
+	return f.leaving && len(f.rings) == 0 && s.Time == f.time && s.Lost == "" && s.Unrecorded == "" && len(s.Statement.Missing) == 0 && !slices.ContainsFunc(s.Reports, unsettled)
 }

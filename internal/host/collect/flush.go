@@ -9,6 +9,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/host/inventory"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
 )
@@ -37,6 +38,9 @@ type flush struct {
 	underPressure bool                        // see isUnderPressure
 	cached        map[format.ProcessID]uint64 // how far each cache's ring has been read
 
+	listing inventory.Listing
+	ledger  inventory.Ledger
+
 	traffic traffic
 	clocks  readings
 }
@@ -55,7 +59,7 @@ func (f *flush) run(ctx context.Context) error {
 		f.beginFrames(id)
 		for f.read(id) {
 			f.endFrames(id)
-			if err := f.commit(ctx, f.backlog()); err != nil {
+			if err := f.commit(ctx, f.backlog(), false); err != nil {
 				return err
 			}
 			f.beginFrames(id)
@@ -70,7 +74,7 @@ func (f *flush) run(ctx context.Context) error {
 		return err
 	}
 	f.clocks.drained = f.clocks.began
-	return f.commit(ctx, f.promise())
+	return f.commit(ctx, f.promise(), true)
 }
 
 // look raises the floors, and notes how far each ring must be read to keep the promise.
@@ -93,7 +97,7 @@ func (f *flush) look() error {
 			f.views[id] = view{State: ring.State()}
 		}
 		if _, marked := f.marks[id]; !marked {
-			f.marks[id] = mark{Process: ring.Process}
+			f.marks[id] = mark{Process: ring.Process, LibraryOnly: f.views[id].Signal == abi.UnknownEnd}
 		}
 	}
 	f.underPressure, f.cached = f.isUnderPressure(), map[format.ProcessID]uint64{}
@@ -157,6 +161,9 @@ func (f *flush) add(m *mark, r *abi.Record) (err error) {
 	f.noteTraffic(m, r)
 	f.noteReading(m, r)
 	m.Mono, m.Wall, m.Gap = r.Mono, r.Wall, nil
+	if r.Seq == 0 {
+		m.Born = r.Time
+	}
 	if r.Kind == abi.Checkpoint {
 		m.Pending = append(slices.Clip(m.Pending), r.Seq)
 	}
@@ -253,8 +260,8 @@ func (f *flush) noteDeath(m *mark) error {
 	return f.save(f.saved)
 }
 
-// commit hands the sink what has been read, in a summary that has only its promise so far.
-func (f *flush) commit(ctx context.Context, s *format.Summary) error {
+// commit hands the sink what has been read, in a summary that has only its promise so far. Last says that it ends the flush.
+func (f *flush) commit(ctx context.Context, s *format.Summary, last bool) error {
 	f.spliceHeld(ctx, s.Time > s.Since && !f.leaving)
 	if err := f.log.store(ctx, f.sink, s); err != nil {
 		return err
@@ -269,12 +276,14 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 	}
 	s.Peers, s.Addresses, s.ListsAddresses = f.listPeers(), f.listAddresses(), true
 	s.Datagrams = f.listUnconnected()
-	f.reportInventory(s)
+	idle := f.stateInventory(s, last)
 	f.reportClocks(s)
 	f.coverUnknownStamps(s)
 	s.Unconfirmed, s.Unfollowed = f.doubted != 0, f.unfollowed
 	orphan := f.reportOrphan(s)
-	s.Farewell = f.mayLeave(s)
+	if s.Farewell = idle && f.mayLeave(s); s.Farewell { // no later statement will come, and nothing is listed
+		s.Statement.Through, f.ledger.Through = s.Time, s.Time
+	}
 	if err := f.sink.Commit(ctx, s); err != nil {
 		return err
 	}
@@ -286,7 +295,7 @@ func (f *flush) commit(ctx context.Context, s *format.Summary) error {
 	f.commitTraffic()
 	b := bookmark{
 		Promised: s.Time, Flushed: true, Orphan: orphan, Sighting: f.sighting, Strays: f.dir.MetStrays(), LostThrough: f.saved.LostThrough,
-		Clock: f.now, SetBack: f.setBack, Doubted: f.doubted, Unfollowed: f.unfollowed, Marks: maps.Clone(f.marks),
+		Clock: f.now, SetBack: f.setBack, Doubted: f.doubted, Unfollowed: f.unfollowed, Marks: maps.Clone(f.marks), Inventory: f.ledger,
 	}
 	if err := f.save(b); err != nil {
 		return err

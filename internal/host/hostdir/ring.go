@@ -29,6 +29,9 @@ type Ring struct {
 	// started, any of it may be lost; but a service in a container may read another id, or none.
 	Stale bool
 
+	// Invocation is systemd's id of the run of its unit, or "".
+	Invocation string
+
 	dir    *Dir
 	file   *os.File
 	page   []byte
@@ -62,6 +65,7 @@ func (d *Dir) OpenRing(id format.ProcessID) (*Ring, error) {
 			return
 		}
 		r.Name, r.Service, r.Binary = text(h.Name[:]), text(h.Service[:]), text(h.Binary[:])
+		r.Invocation = text(h.Invocation[:])
 		r.Features, r.Pid, r.Stale = h.Features, int(h.Pid), text(h.Boot[:]) != d.boot
 		if h.Magic>>56 != abi.Version { // the fields above are where they have always been
 			r.damage = errors.New("another version of Reprise built it; build it again with this one, and restart it")

@@ -39,6 +39,9 @@ func IsLabelled(p api.Pod) bool {
 // RefusalAnnotation says why admission left a labelled pod as it was.
 const RefusalAnnotation = "reprise.dev/not-recorded"
 
+// ReplayAnnotation, with the value "false", lists a labelled pod as unable to replay. Windows then name it, and are sealed without it.
+const ReplayAnnotation = "reprise.dev/replay"
+
 // Each of these names a claim in a recorded pod's namespace, and the pod's volume of that claim.
 const (
 	HostVolume    = "reprise-host" // the node's host folder

@@ -37,7 +37,10 @@ type Report struct {
 	Missing []window.Gap `json:"missing,omitempty"`
 	Hosts   []string     `json:"hosts,omitempty"`
 	Outside []string     `json:"outside_peers,omitempty"`
-	Named   []string     `json:"-"` // the same, with their names
+
+	Inventories []window.Inventory `json:"inventories,omitempty"`
+
+	Named []string `json:"-"` // the same, with their names
 
 	// Part is set if only those epochs are there, and were checked.
 	Part window.Share `json:"part,omitzero"`
@@ -102,7 +105,7 @@ func Window(ctx context.Context, w *window.Window, progress func(done, events ui
 		return nil, err
 	}
 	report := &Report{
-		From: window.Time(w.From), To: window.Time(w.To), Derived: w.Derived, Absent: w.Absent, Missing: w.Missing, Hosts: w.Hosts, Outside: w.Outside, Named: w.NamedOutside(),
+		From: window.Time(w.From), To: window.Time(w.To), Derived: w.Derived, Absent: w.Absent, Missing: w.Missing, Hosts: w.Hosts, Inventories: w.Inventories, Outside: w.Outside, Named: w.NamedOutside(),
 		Processes: len(c.scans), Epochs: len(w.Share(w.Held)), Counts: counts, Order: orderOf(w),
 		TagBytes: w.TagBytes, TaggedWrites: w.TaggedWrites, Sizes: sizes,
 	}

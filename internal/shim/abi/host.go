@@ -37,6 +37,9 @@ const (
 	EnvService = "REPRISE_SERVICE" // the service's name; by default, that of its binary
 )
 
+// EnvInvocation is set by systemd, to the id of one run of a unit. The shim leaves it in place.
+const EnvInvocation = "INVOCATION_ID"
+
 // These say how a service's checkpoints are taken.
 const (
 	// A longer pause lets a large heap be checkpointed where userfaultfd is forbidden. It is off because it breaks
@@ -297,6 +300,9 @@ type Ring struct {
 	// Inputs counts roughly the messages that the process has received.
 	// Backlogged is for how long its requests have queued for want of CPU, in µs.
 	Inputs, Backlogged int64
+
+	// Invocation is the value of EnvInvocation, padded with zeros. Builds from before 0.8 leave it empty.
+	Invocation [32]byte
 }
 
 // Exact reports whether the process is recorded so that it replays, and is not in a hole.

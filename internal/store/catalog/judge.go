@@ -148,7 +148,7 @@ func (v *view) cannotRead(cluster string) bool {
 
 // lackingHosts returns how far each host is stored whose later summaries could change a span's state.
 // A host ships in order, so after its first promise beyond the span it can add only the fate of a
-// checkpoint or an upload, and no later than a run-up away.
+// checkpoint or an upload, and no later than a run-up away; or a statement of its inventory, at any time.
 func (v *view) lackingHosts(verdict *seal.Verdict, s seal.Span, runUp int64) map[hostid.ID]int64 {
 	hosts, promised := map[hostid.ID]int64{}, map[hostid.ID]int64{}
 	for _, summary := range verdict.Summaries() {
@@ -166,7 +166,8 @@ func (v *view) lackingHosts(verdict *seal.Verdict, s seal.Span, runUp int64) map
 			closes := unclosed && promised[host] <= s.To+clockbounds.LongestClosure
 			uploads := uploaders[host] && promised[host] <= s.To+format.UploadWithin
 			accepts := peerReach > 0 && promised[host] <= s.To+peerReach
-			if closes || accepts || uploads || awaited && promised[host] <= s.To+runUp || absent && promised[host] <= s.To {
+			unstated := slices.Contains(waits, seal.Wait{Cluster: m.Cluster, Host: name, For: seal.AwaitedInventory})
+			if unstated || closes || accepts || uploads || awaited && promised[host] <= s.To+runUp || absent && promised[host] <= s.To {
 				hosts[host] = stored
 			}
 		}

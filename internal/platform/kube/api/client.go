@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strconv"
 	"time"
 )
 
@@ -52,7 +53,7 @@ func NewClient(url, authorityFile, tokenFile string) (*Client, error) {
 		TLSHandshakeTimeout: 10 * time.Second,
 		TLSClientConfig:     &tls.Config{RootCAs: authorities},
 		ForceAttemptHTTP2:   true,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: 15 * time.Second}, // or a watch would outlast its connection
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: Lag / 3, PingTimeout: Lag * 2 / 3},
 		IdleConnTimeout:     time.Minute,
 	}
 	return &Client{URL: url, TokenFile: tokenFile, HTTP: &http.Client{Transport: transport}}, nil
@@ -62,6 +63,8 @@ func NewClient(url, authorityFile, tokenFile string) (*Client, error) {
 type Status struct {
 	Code    int    `json:"code"`
 	Message string `json:"message"`
+
+	retryAfter time.Duration
 }
 
 func (s *Status) Error() string { return fmt.Sprintf("%s (%d)", s.Message, s.Code) }
@@ -75,6 +78,7 @@ func (s *Status) Is(target error) bool {
 // The refusals that callers expect.
 var (
 	ErrNotFound = &Status{Code: http.StatusNotFound, Message: "not found"}
+	errGone     = &Status{Code: http.StatusGone, Message: "that resource version is too old"}
 	ErrConflict = &Status{Code: http.StatusConflict, Message: "it exists already, or has changed"}
 )
 
@@ -146,6 +150,8 @@ func (c *Client) send(ctx context.Context, method, path string, object any) (io.
 	}
 	defer response.Body.Close()
 	status := &Status{Code: response.StatusCode, Message: http.StatusText(response.StatusCode)}
+	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After")) // most refusals have none
+	status.retryAfter = time.Duration(seconds) * time.Second
 	_ = json.NewDecoder(response.Body).Decode(status) // a proxy's refusal is not JSON
 	return nil, fmt.Errorf("%s %s: %w", method, path, status)
 }

@@ -23,6 +23,8 @@ type Mirror[T Object] struct {
 
 	mu      sync.Mutex
 	objects map[UID]T
+	// watching is since when a watch has been open, or zero.
+	watching, current time.Time
 }
 
 // Watch starts a mirror of the objects at a path that a selector chooses. It runs until ctx ends.
@@ -45,25 +47,58 @@ func (m *Mirror[T]) All() (all []T) {
 	return all
 }
 
+// Lag bounds how late a watch that is open hears of a change: the kubelet's delay in reporting a container, and the time
+// that it takes to notice a dead connection.
+const Lag = 3 * time.Second
+
+// Current returns a time through which the mirror has every change, or the zero time.
+func (m *Mirror[T]) Current() time.Time {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	// A watch that has only just been resumed may still be catching up.
+	if through := time.Now().Add(-Lag); !m.watching.IsZero() && through.After(m.watching) {
+		m.current = through
+	}
+	return m.current
+}
+
+func (m *Mirror[T]) setWatching(since time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.watching = since
+}
+
+// run lists the collection, and then watches it. It lists again only if the server cannot resume the watch, since that
+// costs a server far more. It pauses after each attempt that was short, for longer each time.
 func (m *Mirror[T]) run(ctx context.Context, log *slog.Logger) {
 	const shortest, longest = 500 * time.Millisecond, 15 * time.Second
 	announce := sync.OnceFunc(func() { close(m.listed) })
-	for pause := shortest; ; pause = min(2*pause, longest) {
+	var version string
+	for pause := shortest; ctx.Err() == nil; {
+		var err error
 		began := time.Now()
-		version, err := m.list(ctx)
-		for err == nil {
+		if version == "" {
+			version, err = m.list(ctx)
+		}
+		if err == nil {
 			announce()
 			version, err = m.follow(ctx, version)
 		}
-		if time.Since(began) > time.Minute {
-			pause = shortest
+		if time.Since(began) > 2*longest {
+			if pause = shortest; err == nil { // the server ends every watch after some minutes
+				continue
+			}
+		}
+		wait := pause + rand.N(pause)
+		if status, ok := errors.AsType[*Status](err); ok {
+			wait = max(wait, status.retryAfter)
 		}
 		select {
 		case <-ctx.Done():
-			return
-		case <-time.After(pause + rand.N(pause)):
-			log.Warn("listing again", "collection", m.path, "error", err)
+		case <-time.After(wait):
+			log.Warn("watching again", "collection", m.path, "error", err)
 		}
+		pause = min(2*pause, longest)
 	}
 }
 
@@ -94,12 +129,17 @@ func (m *Mirror[T]) list(ctx context.Context) (string, error) {
 }
 
 // follow applies the changes after a resource version until the server ends the watch, and returns the last one's.
+// It returns no version if the watch cannot be resumed.
 func (m *Mirror[T]) follow(ctx context.Context, version string) (string, error) {
 	body, err := m.client.send(ctx, "GET", m.query(url.Values{"watch": {"true"}, "allowWatchBookmarks": {"true"}, "resourceVersion": {version}}), nil)
-	if err != nil {
+	if errors.Is(err, errGone) {
 		return "", err
+	} else if err != nil {
+		return version, err
 	}
 	defer body.Close()
+	m.setWatching(time.Now())
+	defer m.setWatching(time.Time{})
 	for events := json.NewDecoder(body); ; {
 		var event struct {
 			Type   string
@@ -108,7 +148,7 @@ func (m *Mirror[T]) follow(ctx context.Context, version string) (string, error) 
 		if err := events.Decode(&event); errors.Is(err, io.EOF) {
 			return version, nil
 		} else if err != nil {
-			return "", err
+			return version, err
 		}
 		if event.Type == "ERROR" { // the version is too old, as a rule
 			status := new(Status)

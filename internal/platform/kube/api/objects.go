@@ -88,13 +88,24 @@ type SecurityContext struct {
 	SeccompProfile           struct{ Type string }
 }
 
-// A ContainerStatus says whether a container runs.
+// A ContainerStatus tells of a container's latest two runs.
 type ContainerStatus struct {
-	Name  string
-	State struct {
-		Running *struct{ StartedAt time.Time }
+	Name, ContainerID string
+	State, LastState  struct {
+		Running    *struct{ StartedAt time.Time }
+		Terminated *Termination
 	}
 }
+
+// A Termination is a run that has ended. Its times are rounded down to seconds.
+type Termination struct {
+	ContainerID           string
+	StartedAt, FinishedAt time.Time
+	ExitCode              int
+}
+
+// BySignal reports whether the exit code is that of a signal.
+func (t Termination) BySignal() bool { return t.ExitCode > 128 }
 
 // A Node is a core/v1 Node.
 type Node struct {

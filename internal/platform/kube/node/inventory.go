@@ -2,74 +2,110 @@ package node
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
-	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/host/collect"
-	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/host/inventory"
 	"reprise.dev/reprise/internal/platform/kube"
 	"reprise.dev/reprise/internal/platform/kube/api"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// grace is how long a container may seem to run with no ring: it may begin with a script, and its end is reported late.
-// Until a labelled pod has had a ring its address is not listed, so any traffic with it is with an unknown peer.
-const grace = 10 * time.Second
+// A life is one run of a labelled pod's main container, and is known by the container's id. A pod's status has only its
+// latest two, and goes with the pod, so the lives are remembered until they have been stated.
 
-// agentIsNew is the cause for a pod that may only have been waiting for its agent. It is not reported in an Event.
-const agentIsNew = "its node's agent has only just started"
+// Kubernetes is the name of this inventory.
+const Kubernetes = "kubernetes"
 
-func takeInventory(pods []api.Pod, rings hostdir.RingSightings) (inventory collect.Inventory) {
+// A history has the lives that the node's pods have shown, by container id.
+type history map[string]inventory.Life
+
+// update takes in the node's pods as they are now, and forgets the lives that had ended by another time.
+func (h history) update(pods []api.Pod, now, since time.Time) {
+	current := map[string]bool{}
 	for _, p := range pods {
-		cause := whyUnrecorded(p, rings)
-		switch {
-		case cause != "":
-			inventory.Missing = append(inventory.Missing, format.MissingProcess{
-				Name:    cmp.Or(ownName(p, abi.EnvProcess), kube.ProcessName(p.Name, p.Namespace)),
-				Service: cmp.Or(ownName(p, abi.EnvService), kube.Workload(p)),
-				Cause:   "its pod is labelled, and is not recorded: " + cause,
-			})
-		case p.Ended():
-		case !kube.IsLabelled(p) || !rings.Last[hostdir.Tenant(p.UID)].IsZero():
-			inventory.Addresses = append(inventory.Addresses, parseIPs(p.Status.PodIPs)...)
+		if !kube.IsLabelled(p) {
+			continue
+		}
+		for id, life := range livesOf(p) {
+			h[id], current[id] = life, true
 		}
 	}
-	return inventory
-}
-
-// whyUnrecorded returns "" unless a pod is meant to be recorded, runs, and is not recorded.
-func whyUnrecorded(p api.Pod, rings hostdir.RingSightings) string {
-	started, runs := mainStarted(p)
-	last := rings.Last[hostdir.Tenant(p.UID)]
-	switch {
-	case !kube.IsLabelled(p) || p.Ended() || !runs:
-		return ""
-	case !kube.HasHostFolder(p):
-		return cmp.Or(p.Annotations[kube.RefusalAnnotation], "it was created while the controller was away, or was labelled later; replace it")
-	case !p.DeletionTimestamp.IsZero() && !last.IsZero(): // the kubelet reports its end only once every container has stopped
-		return ""
-	case rings.Listed.Sub(started) < grace || rings.Listed.Sub(last) < grace:
-		return ""
-	case rings.Listed.Sub(rings.Opened) < grace:
-		return agentIsNew
+	for id, life := range h {
+		if !current[id] && life.End.IsZero() { // its pod was deleted, or lost its label, with no word of its end
+			life.End, life.Stopping = now, true
+			h[id] = life
+		}
 	}
-	return "it runs no program that records; build it with `reprise build`, or see what it printed as it started"
+	maps.DeleteFunc(h, func(id string, life inventory.Life) bool { return !current[id] && life.End.Before(since) })
 }
 
-func mainStarted(p api.Pod) (at time.Time, runs bool) {
+func (h history) lives() (lives []inventory.Life) {
+	for _, id := range slices.Sorted(maps.Keys(h)) {
+		lives = append(lives, h[id])
+	}
+	return lives
+}
+
+// livesOf returns the lives in a pod's status.
+func livesOf(p api.Pod) map[string]inventory.Life {
+	main := kube.MainContainer(p)
+	name := cmp.Or(ownName(main, abi.EnvProcess), kube.ProcessName(p.Name, p.Namespace))
+	life := inventory.Life{
+		Name: name, Service: cmp.Or(ownName(main, abi.EnvService), kube.Workload(p)),
+		Unreplayable: p.Annotations[kube.ReplayAnnotation] == "false", Holds: holder(p, name),
+	}
+	if !kube.HasHostFolder(p) && ownName(main, abi.EnvHost) == "" {
+		life.Unrecordable = "its pod is labelled, and is not recorded: " + whyNotAdmitted(p)
+	}
+	lives := map[string]inventory.Life{}
 	for _, c := range p.Status.ContainerStatuses {
-		if c.Name == kube.MainContainer(p).Name && c.State.Running != nil {
-			return c.State.Running.StartedAt, true
+		if c.Name != main.Name {
+			continue
+		}
+		for _, ended := range []*api.Termination{c.LastState.Terminated, c.State.Terminated} {
+			if ended != nil && ended.StartedAt.Unix() > 0 && !ended.FinishedAt.IsZero() { // or else it could not be started, or the kubelet lost it
+				past := life
+				past.Start, past.End, past.Killed = ended.StartedAt, ended.FinishedAt.Add(time.Second), ended.BySignal()
+				lives[ended.ContainerID] = past
+			}
+		}
+		if c.State.Running != nil && !p.Ended() {
+			// The kubelet reports the end of a pod that is being deleted only once every container has stopped.
+			life.Start, life.Stopping = c.State.Running.StartedAt, !p.DeletionTimestamp.IsZero()
+			lives[c.ContainerID] = life
 		}
 	}
-	return time.Time{}, false
+	return lives
 }
 
-// ownName returns the value of a variable of a pod's main container, if that is plain text.
-func ownName(p api.Pod, variable string) (name string) {
-	for _, e := range kube.MainContainer(p).Env {
+func whyNotAdmitted(p api.Pod) string {
+	return cmp.Or(p.Annotations[kube.RefusalAnnotation], "it was created while the controller was away, or was labelled later; replace it")
+}
+
+// holder returns the Holds of a pod's main container, whose process has a name unless a script gives it another.
+func holder(p api.Pod, name string) func(inventory.Process) inventory.Match {
+	var sidecars []string
+	for _, c := range p.Spec.Containers {
+		if c.Name != kube.MainContainer(p).Name {
+			sidecars = append(sidecars, cmp.Or(ownName(c, abi.EnvProcess), kube.ProcessName(p.Name, p.Namespace)+"."+c.Name))
+		}
+	}
+	return func(process inventory.Process) inventory.Match {
+		inPod := process.Tenant == string(p.UID) && (process.Name == name || !slices.Contains(sidecars, process.Name))
+		if inPod || process.Tenant == "" && (process.Name == name || process.Name == p.Name) { // without the chart, pods share a folder
+			return inventory.SamePlace
+		}
+		return inventory.Other
+	}
+}
+
+// ownName returns the value of a container's variable, if that is plain text.
+func ownName(c api.Container, variable string) (name string) {
+	for _, e := range c.Env {
 		if e.Name == variable {
 			name = e.Value
 		}

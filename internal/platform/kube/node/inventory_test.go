@@ -6,45 +6,86 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/host/inventory"
 	"reprise.dev/reprise/internal/platform/kube/api"
 	"reprise.dev/reprise/internal/platform/kube/api/apitest"
 )
 
-// A labelled pod must be recorded, or missing, or have an address that is an unknown peer's.
-func TestALabelledPodIsNeverTakenForAnOutsidePeer(t *testing.T) {
-	const admitted = `{"metadata": {"name": "web", "namespace": "shop", "uid": "u", "labels": {"reprise.dev/record": "true"}},
-		"spec": {"containers": [{"name": "main"}], "volumes": [{"name": "reprise-host"}]},
-		"status": {"phase": "Running", "podIPs": [{"ip": "10.1.0.7"}],
-			"containerStatuses": [{"name": "main", "state": {"running": {"startedAt": "2027-01-01T00:00:00Z"}}}]}}`
-	started := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-	soon := hostdir.RingSightings{Opened: started.Add(time.Hour), Listed: started.Add(time.Hour + time.Second)}
-	if cause := whyUnrecorded(apitest.Parse[api.Pod](admitted), soon); cause != agentIsNew {
-		t.Errorf("a pod that began before its agent is said to be missing because %q", cause)
-	}
+const (
+	running  = `"state": {"running": {"startedAt": "2027-01-01T00:00:00Z"}}`
+	admitted = `{"metadata": {"name": "web", "namespace": "shop", "uid": "u", "labels": {"reprise.dev/record": "true"}},
+		"spec": {"containers": [{"name": "main"}, {"name": "proxy"}], "volumes": [{"name": "reprise-host"}]},
+		"status": {"phase": "Running", "containerStatuses": [{"name": "main", "containerID": "b", ` + running + `}]}}`
+	restarted = `"state": {"running": {"startedAt": "2027-01-01T00:00:06Z"}},
+		"lastState": {"terminated": {"containerID": "a", "startedAt": "2027-01-01T00:00:00Z", "finishedAt": "2027-01-01T00:00:05Z", "exitCode": 1}}`
+)
+
+// The fleet's time is in µs since a second before the container started.
+var clock = inventory.Clock{Wall: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), Fleet: second}
+
+const second = 1_000_000
+
+func podWith(old, replacement string) []api.Pod {
+	return []api.Pod{apitest.Parse[api.Pod](strings.Replace(admitted, old, replacement, 1))}
+}
+
+func TestALabelledPodIsRecordedOrMissingOrAwaited(t *testing.T) {
+	const hour = 3600 * second
+	alive := inventory.Process{ID: 1, Name: "web.shop", Tenant: "u", Born: second, Seen: hour}
+	ended, next, sidecar, stranger := alive, alive, alive, alive
+	ended.Seen, ended.Gone = 5*second, 6*second
+	next.ID, next.Born = 2, 7*second
+	sidecar.Name, stranger.Tenant = "web.shop.proxy", "v"
 	for name, c := range map[string]struct {
-		old, new        string
-		lastRing, now   time.Duration // since it started
-		missing, listed bool
+		old, new         string
+		processes        []inventory.Process
+		now              int64
+		missing, awaited bool
 	}{
-		"recorded":       {lastRing: time.Hour, now: time.Hour, listed: true},
-		"starting":       {now: time.Second},
-		"stock":          {now: grace, missing: true},
-		"just exited":    {lastRing: time.Hour, now: time.Hour + time.Second, listed: true},
-		"ring long gone": {lastRing: time.Minute, now: time.Hour, missing: true},
-		"not admitted":   {old: "reprise-host", new: "other", missing: true},
-		"misspelt":       {old: `"true"`, new: `"ture"`, now: grace, missing: true},
-		"opted out":      {old: `"true"`, new: `"false"`, now: time.Hour, listed: true},
-		"not labelled":   {old: "reprise.dev/record", new: "app", now: time.Hour, listed: true},
-		"not running":    {old: `"running"`, new: `"waiting"`, now: time.Hour},
-		"ended":          {old: "Running", new: "Failed", lastRing: time.Minute, now: time.Hour},
+		"recorded":                {processes: []inventory.Process{alive}, now: hour},
+		"starting":                {now: 3 * second, awaited: true},
+		"stock":                   {now: hour, missing: true},
+		"only its sidecar":        {processes: []inventory.Process{sidecar}, now: hour, missing: true},
+		"another pod of its name": {processes: []inventory.Process{stranger}, now: hour, missing: true},
+		"just exited":             {processes: []inventory.Process{ended}, now: 8 * second, awaited: true},
+		"ring long gone":          {processes: []inventory.Process{ended}, now: hour, missing: true},
+		"being deleted":           {old: `"uid"`, new: `"deletionTimestamp": "2027-01-01T00:00:04Z", "uid"`, processes: []inventory.Process{ended}, now: hour},
+		"crashed":                 {old: running, new: restarted, processes: []inventory.Process{ended, next}, now: hour},
+		"first life unrecorded":   {old: running, new: restarted, processes: []inventory.Process{next}, now: hour, missing: true},
+		"second life unrecorded":  {old: running, new: restarted, processes: []inventory.Process{ended}, now: hour, missing: true},
+		"not admitted":            {old: "reprise-host", new: "other", now: 3 * second, missing: true},
+		"misspelt":                {old: `"true"`, new: `"ture"`, now: hour, missing: true},
+		"unable to replay":        {old: `"uid"`, new: `"annotations": {"reprise.dev/replay": "false"}, "uid"`, now: hour},
+		"opted out":               {old: `"true"`, new: `"false"`, now: hour},
+		"not labelled":            {old: "reprise.dev/record", new: "app", now: hour},
+		"not running":             {old: `"running"`, new: `"waiting"`, now: hour},
 	} {
-		rings := hostdir.RingSightings{Listed: started.Add(c.now), Last: map[hostdir.Tenant]time.Time{}}
-		if c.lastRing != 0 {
-			rings.Last["u"] = started.Add(c.lastRing)
+		h := history{}
+		h.update(podWith(c.old, c.new), clock.Time(c.now), clock.Time(1))
+		got := inventory.NewLedger(1).With(c.processes).State(inventory.Listing{Through: clock.Time(c.now), Lives: h.lives()}, clock, c.now)
+		if (len(got.Missing) == 1 && got.Missing[0].Name == "web.shop") != c.missing || (got.Through < c.now) != c.awaited {
+			t.Errorf("%s: %+v", name, got.Statement)
 		}
-		got := takeInventory([]api.Pod{apitest.Parse[api.Pod](strings.Replace(admitted, c.old, c.new, 1))}, rings)
-		if (len(got.Missing) == 1 && got.Missing[0].Name == "web.shop") != c.missing || (len(got.Addresses) == 1) != c.listed {
-			t.Errorf("%s: %+v", name, got)
+	}
+}
+
+func TestALifeOutlastsItsPodUntilItIsStated(t *testing.T) {
+	h := history{}
+	h.update(podWith("", ""), clock.Time(2*second), clock.Time(1))
+	h.update(nil, clock.Time(9*second), clock.Time(1))
+	if lives := h.lives(); len(lives) != 1 || !lives[0].End.Equal(clock.Time(9*second)) {
+		t.Fatalf("the lives are %+v", lives)
+	}
+	if h.update(nil, clock.Time(20*second), clock.Time(10*second)); len(h) != 0 {
+		t.Errorf("%d lives are kept", len(h))
+	}
+}
+
+func TestAPodThatMayOnlyBeWaitingForItsAgentGetsNoEvent(t *testing.T) {
+	opened := clock.Wall.Add(time.Hour)
+	for after, warned := range map[time.Duration]bool{time.Second: false, warnAfter: true} {
+		if cause := whyUnrecorded(podWith("", "")[0], hostdir.RingSightings{Opened: opened, Listed: opened.Add(after)}); (cause != "") != warned {
+			t.Errorf("%v after the agent started, the cause is %q", after, cause)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 // Package node tells an agent what Kubernetes runs on its node: which addresses are there, and which pods are meant to
-// be recorded and are not.
+// be recorded.
 package node
 
 import (
@@ -15,21 +15,20 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/host/collect"
 	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/host/inventory"
 	"reprise.dev/reprise/internal/platform/kube/api"
 	"reprise.dev/reprise/internal/store/client"
 )
 
 const (
-	// listWait is how long an agent that starts waits for its node's pods. It then records without knowing them.
+	// listWait is how long an agent that starts waits for its node's pods. It then records, and its time stays open until it knows them.
 	listWait  = 10 * time.Second
 	tendEvery = 5 * time.Second
 	podsPath  = "/api/v1/pods"
 )
 
-// A Node is an agent's Platform.
+// A Node is an agent's Platform, and its inventory.
 type Node struct {
 	name     string
 	api      *api.Client
@@ -37,6 +36,7 @@ type Node struct {
 	selector url.Values
 	pods     *api.Mirror[api.Pod]
 	gateways []netip.Addr
+	history  history // for List alone
 }
 
 // Watch follows a node's pods until ctx ends.
@@ -45,7 +45,7 @@ func Watch(ctx context.Context, c *api.Client, name string, log *slog.Logger) (*
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{name: name, api: c, log: log, gateways: gateways, selector: url.Values{"fieldSelector": {"spec.nodeName=" + name}}}
+	n := &Node{name: name, api: c, log: log, gateways: gateways, history: history{}, selector: url.Values{"fieldSelector": {"spec.nodeName=" + name}}}
 	n.pods = api.Watch[api.Pod](ctx, c, podsPath, n.selector, log)
 	select {
 	case <-n.pods.Listed():
@@ -83,14 +83,24 @@ func (n *Node) Addresses() []netip.Addr {
 	return slices.Compact(all)
 }
 
-// Inventory compares the node's pods with the rings in its host folder.
-func (n *Node) Inventory(dir *hostdir.Dir) collect.Inventory {
-	select {
-	case <-n.pods.Listed():
-		return takeInventory(n.pods.All(), dir.RingSightings())
-	default:
-		return collect.Inventory{Missing: []format.MissingProcess{{Cause: "its agent cannot list the node's pods, so some may not be recorded"}}}
+// TenantAddresses returns those of the node's pods. A labelled pod that is not recorded is missing from the inventory.
+func (n *Node) TenantAddresses() (all []netip.Addr) {
+	for _, p := range n.pods.All() {
+		if !p.Ended() {
+			all = append(all, parseIPs(p.Status.PodIPs)...)
+		}
 	}
+	return all
+}
+
+// Name returns Kubernetes.
+func (n *Node) Name() string { return Kubernetes }
+
+// List is as in an inventory.Source.
+func (n *Node) List(since time.Time) inventory.Listing {
+	through := n.pods.Current() // before the pods are read
+	n.history.update(n.pods.All(), time.Now(), since)
+	return inventory.Listing{Through: through, Lives: n.history.lives()}
 }
 
 // Tend reports each pod that is not recorded in an Event, and removes the folders of deleted pods, until ctx ends.
@@ -101,7 +111,7 @@ func (n *Node) Tend(ctx context.Context, dir *hostdir.Dir) {
 		err := n.removeFolders(ctx, dir, pods)
 		for _, p := range pods {
 			cause := whyUnrecorded(p, rings)
-			if cause != "" && cause != agentIsNew && !reported[p.UID] {
+			if cause != "" && !reported[p.UID] {
 				failure := n.report(ctx, p, cause)
 				reported[p.UID], err = failure == nil, errors.Join(err, failure)
 			}
@@ -129,16 +139,4 @@ func (n *Node) removeFolders(ctx context.Context, dir *hostdir.Dir, known []api.
 		return err
 	}
 	return dir.RemoveTenants(slices.DeleteFunc(tenants, func(t hostdir.Tenant) bool { return includes(now.Items, t) }))
-}
-
-func (n *Node) report(ctx context.Context, p api.Pod, cause string) error {
-	n.log.Warn("a labelled pod is not recorded", "namespace", p.Namespace, "pod", p.Name, "cause", cause)
-	now := time.Now().UTC().Format(time.RFC3339)
-	return n.api.Create(ctx, api.InNamespace(p.Namespace, "events"), api.Map{
-		"metadata":       api.Map{"generateName": "reprise-"},
-		"involvedObject": api.Map{"apiVersion": "v1", "kind": "Pod", "namespace": p.Namespace, "name": p.Name, "uid": p.UID},
-		"source":         api.Map{"component": "reprise-agent", "host": n.name},
-		"type":           "Warning", "reason": "NotRecorded", "message": "Reprise is not recording this pod: " + cause,
-		"firstTimestamp": now, "lastTimestamp": now,
-	}, nil)
 }

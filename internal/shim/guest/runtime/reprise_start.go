@@ -45,6 +45,7 @@ func repriseIdentify(setup *port.Setup) bool {
 		gate.Succeed(repriseEnv(shim.EnvParent))
 		return false
 	}
+	setup.Invocation = repriseEnv(shim.EnvInvocation)
 	setup.StrayWord, setup.StrayFile = uintptr(unsafe.Pointer(&repriseStray)), uintptr(unsafe.Pointer(&repriseStrayFile))
 	program := gostringnocopy(argv_index(argv, 0))
 	for i := stringslite.IndexByte(program, '/'); i >= 0; i = stringslite.IndexByte(program, '/') {

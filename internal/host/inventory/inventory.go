@@ -1,0 +1,78 @@
+// Package inventory matches the service lives that a platform has run on a host with the processes that were recorded there.
+//
+// A service that leaves no ring cannot be told from one that never ran, by anything that the service or the recorders
+// hold. So the witness is the platform that started it: Kubernetes, systemd or `reprise up`.
+//
+// The invariant is that a Ledger states a time only once the platform has listed every life of that time, and each
+// of those is matched by recorded processes through to its end, or is named as missing. See journal/inventory.md.
+package inventory
+
+import (
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+)
+
+// A Source is a host's inventory.
+type Source interface {
+	// Name is how windows name it.
+	Name() string
+	// List returns the lives that had not ended by a time. It must not wait for the platform.
+	List(since time.Time) Listing
+}
+
+// A Listing has every life of the time after From and through Through. The zero value says that the platform is silent.
+type Listing struct {
+	From, Through time.Time
+	Lives         []Life
+}
+
+// A Life is one run of a service, as its platform saw it: a container, an invocation of a unit, or a child of `up`.
+type Life struct {
+	Name, Service string    // as its process would have them
+	Start, End    time.Time // End is zero while it runs
+	// Killed says that a signal ended it.
+	Killed bool
+	// Stopping says that the platform has begun to stop it, and may be late in saying when it ended.
+	Stopping bool
+	// Unreplayable says that it is not expected to be recorded exactly, or at all.
+	Unreplayable bool
+	// Unrecordable, if not empty, is why the platform knows that it is not recorded.
+	Unrecordable string
+	// Holds says whether a process is of this life.
+	Holds func(Process) Match
+}
+
+// A Match says how well a process's identity fits a life.
+type Match uint8
+
+// The matches.
+const (
+	Other     Match = iota
+	SamePlace       // it is of this life or of another of the same service instance, and the times decide
+	SameLife
+)
+
+// A Process is what matching needs of a recorded one. Times are the fleet's, in µs.
+type Process struct {
+	ID         format.ProcessID
+	Name       string
+	Pid        int    // in its own namespace
+	Tenant     string `json:",omitempty"` // as in hostdir
+	Invocation string `json:",omitempty"` // systemd's id of its unit's run
+	Born       int64
+	// Seen is when it was last known to run, and Gone when it was first known not to, or 0.
+	Seen, Gone int64
+}
+
+// Announced returns the inventory of a host with no platform. It has the processes that announce themselves, by a ring
+// or a claim, and no others.
+func Announced(name string) Source { return announced(name) }
+
+// Self is the name of that inventory for an agent.
+const Self = "self"
+
+type announced string
+
+func (a announced) Name() string         { return string(a) }
+func (announced) List(time.Time) Listing { return Listing{Through: time.Now()} }
