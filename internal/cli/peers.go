@@ -23,8 +23,10 @@ func peersCommand(a *app) *cobra.Command {
 		Short: "List the peers that are not recorded",
 		Long: `List the peers that are not recorded.
 
-A peer is outside if its address is public, if it is on an enrolled host, or if it has been named. Any other
-is unknown, and keeps the time of its traffic from being sealed, since it may be a service whose host has not enrolled.`,
+These are the addresses with which services exchanged bytes that had no tags. One is outside if it is public, is on
+an enrolled host, or has been named. It is inside if a recorded process may have the other end of all its traffic, as
+behind a route. Any other is unknown, and keeps the time of its traffic from being sealed, since it may be a service
+whose host has not enrolled.`,
 		Args: cobra.NoArgs,
 		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
 			peers, err := c.Peers(cmd.Context(), last)
@@ -41,25 +43,31 @@ is unknown, and keeps the time of its traffic from being sealed, since it may be
 
 func peersAddCommand(a *app) *cobra.Command {
 	var address format.Endpoint
-	return &cobra.Command{
+	var route bool
+	cmd := &cobra.Command{
 		Use:   "add NAME ADDRESS",
 		Short: "Name an address or a range as outside the record, in the past too",
 		Long: `Name an address or a range as outside the record, in the past too.
 
 ADDRESS is IP, IP:PORT or a CIDR range. With a port it covers only the connections that services make to
-that port, so give a proxy, which also calls them, without one. Several addresses may have one name.`,
+that port, so give a proxy, which also calls them, without one. Several addresses may have one name.
+
+Give --route for an address that leads to recorded services, such as a Service range or a load balancer. Its
+traffic is then never called outside: a message that has no link there has the peer unknown.`,
 		Args: cobra.MatchAll(cobra.ExactArgs(2), func(_ *cobra.Command, args []string) (err error) {
 			address, err = format.ParseEndpoint(args[1])
 			return err
 		}),
 		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
 			name := cmd.Flags().Arg(0)
-			if err := c.NamePeer(cmd.Context(), name, address); err != nil {
+			if err := c.NamePeer(cmd.Context(), name, address, route); err != nil {
 				return err
 			}
-			return a.printPeers([]seal.Peer{{Address: address, Name: name, State: seal.PeerOutside}})
+			return a.printPeers([]seal.Peer{seal.NamedPeer(address, &format.PeerName{Name: name, Route: route})})
 		}),
 	}
+	cmd.Flags().BoolVar(&route, "route", false, "the address leads to other programs, which may be recorded")
+	return cmd
 }
 
 func peersRemoveCommand(a *app) *cobra.Command {

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"strings"
@@ -51,18 +52,30 @@ func (e *Endpoint) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
+// Compare orders endpoints by address, and then by port.
+func (e Endpoint) Compare(other Endpoint) int {
+	return cmp.Or(e.Prefix.Compare(other.Prefix), cmp.Compare(e.Port, other.Port))
+}
+
 // Covers reports whether e includes all of another endpoint.
 func (e Endpoint) Covers(other Endpoint) bool {
 	return e.Prefix.Bits() <= other.Prefix.Bits() && e.Prefix.Overlaps(other.Prefix) && (e.Port == 0 || e.Port == other.Port)
 }
 
-// A PeerName is an operator's statement that the peers at an endpoint are not meant to be recorded.
+// A PeerName is an operator's or a platform's statement that the peers at an endpoint are not meant to be recorded, or are a route.
 // It applies to earlier time too.
 type PeerName struct {
 	Name    string   `json:"name"`
 	Address Endpoint `json:"address"`
 	Added   int64    `json:"added"`
 	Until   int64    `json:"until,omitempty"` // if not 0, it was withdrawn, and applies only through this time
+	// Route says that the address leads to other programs, which may be recorded: it is a Service's, a translator's or a proxy's.
+	Route bool `json:"route,omitempty"`
+}
+
+// IsEndpoint reports whether the peer is known to answer for itself. A name with no port may also be a proxy's, which calls services too.
+func (n *PeerName) IsEndpoint() bool {
+	return !n.Route && (n.Address.Port != 0 || strings.HasPrefix(n.Name, ServicePrefix))
 }
 
 // ServicePrefix begins the names that are given to a platform's services, for as long as each has its address.
@@ -80,9 +93,16 @@ func (n *PeerName) replaces(other *PeerName) bool {
 // PeerNames is a list of such statements.
 type PeerNames []PeerName
 
-// Lookup returns the name that a peer had at a time, or "". The narrowest statement counts.
+// Lookup returns the name that a peer had at a time, or "".
 func (names PeerNames) Lookup(peer Endpoint, at int64) string {
-	var best *PeerName
+	if n := names.Find(peer, at); n != nil {
+		return n.Name
+	}
+	return ""
+}
+
+// Find returns the statement that applied to a peer at a time, or nil. The narrowest counts.
+func (names PeerNames) Find(peer Endpoint, at int64) (best *PeerName) {
 	for i := range names {
 		n := &names[i]
 		if !n.Address.Covers(peer) || n.Until != 0 && n.Until < at {
@@ -92,8 +112,5 @@ func (names PeerNames) Lookup(peer Endpoint, at int64) string {
 			best = n
 		}
 	}
-	if best == nil {
-		return ""
-	}
-	return best.Name
+	return best
 }

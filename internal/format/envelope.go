@@ -29,9 +29,8 @@ func SetDestination(r *abi.Record, to netip.AddrPort) {
 // ListedDestination is Destination as a list of peers has it. A port in the range that Linux gives to clients
 // is left out, or else a server would have a peer for each client's socket.
 func ListedDestination(r *abi.Record) netip.AddrPort {
-	const leastChosenPort = 32768
 	to := Destination(r)
-	if to.Port() >= leastChosenPort {
+	if to.Port() >= LeastChosenPort {
 		return netip.AddrPortFrom(to.Addr(), 0)
 	}
 	return to

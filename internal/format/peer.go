@@ -21,33 +21,29 @@ type Peer struct {
 	Public bool
 	// Connections are those on which the untagged bytes passed, in order of port. A public peer has none listed.
 	Connections []Connection
+	// OpenBy, if not 0, says that they were all on TCP connections that had been made by this time.
+	OpenBy int64
+	// Backends, if there are any, are all the places to which the host's kernel sent them, having translated the address.
+	Backends []Backend
 }
 
-// A Connection is known by its client's port, which both ends see alike unless a translator replaces it.
+// A Backend is where some traffic with a translated address really went.
+type Backend struct {
+	Address Endpoint
+	OpenBy  int64 // as in a Peer
+	Read    bool  // bytes may have been read from it
+}
+
+// A Connection has what its two ends may see alike. That can show that a peer may be recorded, and never that it is.
 type Connection struct {
 	ClientPort uint16 // 0 stands for all those whose port is not known, or that were too many to list
 	Read       bool   // this end read from it, and did not only write
 	// Opening is a digest of the first bytes from its client, which NAT and TCP proxies leave as they are; or 0.
 	Opening uint32
-
-	// The rest tell it from other connections with that port. Each is 0 if it is not known, as in the summaries of 0.6.
-	Protocol Protocol
-	// Opened is when this end began to dial it, or accepted it. OpenBy is the latest time at which it may have been
-	// accepted; for a dialled end that has never read, it is when the dialling ended.
-	Opened, OpenBy int64
-	// Waited is when a dialled end had begun to wait for the bytes that it read.
-	Waited int64
 }
 
-// A Protocol is the kind of a connection.
-type Protocol uint8
-
-// The protocols. They are stored.
-const (
-	ProtocolUnknown Protocol = iota
-	ProtocolStream
-	ProtocolDatagram
-)
+// LeastChosenPort is the first port that Linux gives a client by default.
+const LeastChosenPort = 32768
 
 // notPublic has the ranges that networks use privately, besides those of netip.Addr.IsPrivate.
 var notPublic = []netip.Prefix{
@@ -59,6 +55,11 @@ var notPublic = []netip.Prefix{
 // IsPublic reports whether an address is a public internet address.
 func IsPublic(ip netip.Addr) bool {
 	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !slices.ContainsFunc(notPublic, func(p netip.Prefix) bool { return p.Contains(ip) })
+}
+
+// Untranslated returns the peer as the one place to which its traffic went, if nothing translated its address.
+func (p Peer) Untranslated() Backend {
+	return Backend{Address: p.Endpoint(), OpenBy: p.OpenBy, Read: slices.ContainsFunc(p.Connections, func(c Connection) bool { return c.Read })}
 }
 
 // Prefix returns Address as a range, which is not valid if Address is malformed.
@@ -102,19 +103,24 @@ func (c *coder) membership(s *Summary) {
 	}
 }
 
-// connections codes what tells apart the connections of one client port.
-func (c *coder) connections(s *Summary) {
-	for _, p := range s.Peers {
-		for i := range p.Connections {
-			conn, base := &p.Connections[i], p.From
-			set(c, &conn.Protocol, Protocol(c.uint(uint64(conn.Protocol))))
-			for _, t := range [...]*int64{&conn.Opened, &conn.OpenBy, &conn.Waited} {
-				if c.uint(bit(*t != 0)) != 0 {
-					base += c.int(*t - base)
-					set(c, t, base)
-				}
+// backends codes where each peer's traffic is proved to have gone.
+func (c *coder) backends(s *Summary) {
+	for i := range s.Peers {
+		p := &s.Peers[i]
+		age := func(t *int64) {
+			if c.uint(bit(*t != 0)) != 0 {
+				set(c, t, p.From+c.int(*t-p.From))
 			}
 		}
+		age(&p.OpenBy)
+		list(c, &p.Backends, func(b *Backend) {
+			text := b.Address.String()
+			c.strings(&text)
+			address, _ := ParseEndpoint(text) // a malformed one is no host's, and has no name
+			set(c, &b.Address, address)
+			age(&b.OpenBy)
+			c.bool(&b.Read)
+		})
 	}
 }
 

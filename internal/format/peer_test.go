@@ -11,7 +11,9 @@ import (
 func TestASummaryKeepsWhatClassifiesItsPeers(t *testing.T) {
 	want := &format.Summary{
 		Addresses: []string{"10.0.0.1"}, ListsAddresses: true, Unrecorded: "pid 7",
-		Peers: []format.Peer{{Address: "8.8.8.8", Public: true}, {Address: "10.0.0.2", Connections: []format.Connection{{ClientPort: 65535, Read: true, Protocol: format.ProtocolStream, OpenBy: 9, Waited: 7}, {}}}},
+		Peers: []format.Peer{{Address: "8.8.8.8", Public: true}, {Address: "10.0.0.2", Connections: []format.Connection{{ClientPort: 65535, Read: true, Opening: 7}, {}}},
+			{Address: "10.96.0.1", From: 20, OpenBy: 9, Backends: []format.Backend{{Address: endpoint(t, "10.0.0.2:80"), OpenBy: 8}, {Address: endpoint(t, "[fd00::1]:53")}}},
+		},
 	}
 	got, err := format.ParseSummary(want.Encode())
 	if err != nil || !reflect.DeepEqual(got, want) {

@@ -11,8 +11,10 @@ type PeerTable struct {
 	Names PeerNames `json:"names,omitempty"`
 	// Unknown has the addresses that are neither public, nor named, nor those of a host that has reported on that time.
 	Unknown map[Endpoint]bool `json:"unknown,omitempty"`
+	// Routes has the addresses that were declared as routes, or translated to an enrolled host's.
+	Routes map[Endpoint]bool `json:"routes,omitempty"`
 	// Recorded has, by host and then by peer, the client ports of the connections whose other end
-	// seems to be a recorded process's. The ports are in order.
+	// may be a recorded process's. The ports are in order.
 	Recorded map[string]map[Endpoint][]uint16 `json:"recorded,omitempty"`
 	// Untraced has the hosts whose processes dialled a private address, sent no tag of either sort, and were matched with no
 	// recorded server. Through SNAT or a TCP proxy, such a connection may be any that seems to come from outside.
@@ -24,7 +26,8 @@ type PeerTable struct {
 // NewPeerTable returns a table with no peers.
 func NewPeerTable(names PeerNames) *PeerTable {
 	return &PeerTable{
-		Names: names, Unknown: map[Endpoint]bool{}, Recorded: map[string]map[Endpoint][]uint16{}, Untraced: map[string]bool{}, Outside: map[Endpoint]bool{},
+		Names: names, Unknown: map[Endpoint]bool{}, Routes: map[Endpoint]bool{},
+		Recorded: map[string]map[Endpoint][]uint16{}, Untraced: map[string]bool{}, Outside: map[Endpoint]bool{},
 	}
 }
 
@@ -39,10 +42,10 @@ func (t *PeerTable) AddRecorded(host string, peer Endpoint, clientPort uint16) {
 	}
 }
 
-// MayBeRecorded reports whether a connection is in Recorded, or its peer is Unknown.
+// MayBeRecorded reports whether a connection is in Recorded, or its peer is in Unknown or Routes.
 func (t *PeerTable) MayBeRecorded(host string, peer Endpoint, clientPort uint16) bool {
 	_, recorded := slices.BinarySearch(t.Recorded[host][peer], clientPort)
-	return recorded || t.Unknown[peer]
+	return recorded || t.Unknown[peer] || t.Routes[peer]
 }
 
 // Add takes in the table of an earlier time, which may be nil, and returns t.
@@ -51,6 +54,7 @@ func (t *PeerTable) Add(earlier *PeerTable) *PeerTable {
 		return t
 	}
 	maps.Copy(t.Unknown, earlier.Unknown)
+	maps.Copy(t.Routes, earlier.Routes)
 	maps.Copy(t.Untraced, earlier.Untraced)
 	maps.Copy(t.Outside, earlier.Outside)
 	for host, peers := range earlier.Recorded {

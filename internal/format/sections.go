@@ -18,12 +18,16 @@ var sections = []section{
 	{11, (*coder).uploads},
 	{14, (*coder).offloads},
 	{15, (*coder).leadingLogs},
-	{17, (*coder).connections},
+	{17, (*coder).skipConnectionTimes},
 	{18, (*coder).newestHost},
 	{19, (*coder).provisionalRuns},
-	{20, (*coder).datagrams},
+	{20, (*coder).skipDatagramSamples},
 	{22, (*coder).statement},
+	{25, (*coder).backends},
 }
+
+// retired has the sections that are only read.
+var retired = map[uint64]bool{17: true, 20: true}
 
 type section struct {
 	number uint64
@@ -31,10 +35,12 @@ type section struct {
 }
 
 func (c *coder) writeSections(s *Summary) {
-	c.uint(uint64(len(sections)))
+	c.uint(uint64(len(sections) - len(retired)))
 	for _, section := range sections {
-		c.uint(section.number)
-		section.code(c, s)
+		if !retired[section.number] {
+			c.uint(section.number)
+			section.code(c, s)
+		}
 	}
 }
 

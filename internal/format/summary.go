@@ -55,8 +55,6 @@ type Summary struct {
 	NewestSince int64
 
 	Peers []Peer // where the processes' new connections and untagged traffic led
-	// Datagrams has the sockets that are not connected, and had untagged traffic.
-	Datagrams []DatagramSocket
 	// Addresses are those of the host's machine and of its recorded processes, which may have network namespaces
 	// of their own. ListsAddresses is false in the summaries of 0.5 and before, whose Peers have no Connections either.
 	Addresses      []string

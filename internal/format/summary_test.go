@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math/rand"
+	"net/netip"
 	"reflect"
 	"testing"
 	"testing/quick"
@@ -13,6 +14,10 @@ import (
 
 // fill sets every field within v, so that one added to a Summary and not to its coder is noticed.
 func fill(v reflect.Value, rng *rand.Rand) {
+	if v.Type() == reflect.TypeFor[Endpoint]() {
+		v.Set(reflect.ValueOf(EndpointAt(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(rng.Uint32())}), uint16(rng.Uint32())))))
+		return
+	}
 	switch v.Kind() {
 	case reflect.Struct:
 		for _, field := range v.Fields() {

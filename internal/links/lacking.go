@@ -10,10 +10,10 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// hasPeerDoubts reports whether mayBeLacking can be true. It can in a whole window only if a rerun made that.
+// hasPeerDoubts reports whether mayBeLacking can be true. It can in a whole window only if that has routes, or a rerun made it.
 func (t *Table) hasPeerDoubts() bool {
 	peers := t.window.Peers
-	return peers != nil && (!t.pairsAll || t.window.Derived != "" && len(peers.Recorded)+len(peers.Unknown) > 0)
+	return peers != nil && (!t.pairsAll || len(peers.Routes) > 0 || t.window.Derived != "" && len(peers.Recorded)+len(peers.Unknown) > 0)
 }
 
 // mayBeLacking reports whether an event's other end may be in a log that was not paired with its own.
@@ -28,6 +28,8 @@ func (t *Table) mayBeLacking(s *window.Segment, r *abi.Record) bool {
 	socket := t.socketOf(s, r)
 	peer := socket.endpoint()
 	switch {
+	case t.pairsAll && !inRunUp && w.Derived == "":
+		return w.Peers.Routes[socket.listedAs()]
 	case w.Peers.MayBeRecorded(s.Process.Host, socket.listedAs(), socket.clientPort()):
 		return true
 	case t.pairsAll && !inRunUp || format.IsPublic(socket.remote.Addr()):

@@ -11,26 +11,27 @@ import (
 	"reprise.dev/reprise/internal/store/roster"
 )
 
-// Every peer with which a process exchanged untagged bytes is recorded, outside or unknown. A machine that
-// should be recorded and has not enrolled looks like any other stranger, so an unknown peer keeps the fleet's
-// time from being sealed as a whole. See journal/membership.md.
+// A machine that should be recorded and has not enrolled looks like any other stranger. So time is sealed as a whole only
+// if each private address with which a process exchanged untagged bytes is accounted for: it was an enrolled host's, or
+// it has been declared, or the client's kernel says that it led only to such addresses. Ports, times of opening and equal
+// bytes never account for one, since a stranger can have the same. See journal/peers.md.
 
 // A PeerState classifies a peer. Where several apply to one address, the greatest counts.
 type PeerState uint8
 
 // The states.
 const (
-	PeerRecorded PeerState = iota // a recorded process had the other end of its connections
-	PeerOutside                   // it is public, or named, or on an enrolled host and not meant to be recorded
-	PeerUnknown
+	PeerInside  PeerState = iota // it is accounted for, and a recorded process may have the other end of each connection
+	PeerOutside                  // it is public, or named, or on an enrolled host and not meant to be recorded
+	PeerUnknown                  // it is not accounted for
 )
 
-func (s PeerState) String() string { return [...]string{"recorded", "outside", "unknown"}[s] }
+func (s PeerState) String() string { return [...]string{"inside", "outside", "unknown"}[s] }
 
 // MarshalText writes s as String does.
 func (s PeerState) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
-// A Peer is an address that is not recorded.
+// A Peer is an address with which processes exchanged bytes that had no tags.
 type Peer struct {
 	Address format.Endpoint
 	Name    string // the operator's, if any
@@ -42,16 +43,11 @@ type Peer struct {
 // differ between the two ends, and for a listener that is slow to accept.
 const addressReach = 10_000_000
 
-// peerIndex is what the evidence says of who had each address and each connection.
+// peerIndex is what the evidence says of who had each address.
 type peerIndex struct {
 	names  format.PeerNames
 	owners map[netip.Addr]map[*host]Stretches // when each address was that of an enrolled host
 	ranges []hostRange
-
-	connections
-	traced map[datagramsFrom]bool // see traceDatagrams
-	calls  map[*host]bool         // the hosts whose recorded processes have called one without tags
-	late   map[*format.Peer]bool  // the peers whose connections were all dialled by a former owner of their address
 }
 
 // A hostRange is a range of addresses that an operator gave to a host.
@@ -83,25 +79,9 @@ func PeerNames(manifests []Manifest) format.PeerNames {
 }
 
 func (v *Verdict) indexPeers(manifests []Manifest) {
-	x := &v.peers
-	*x = peerIndex{
-		names: PeerNames(manifests), owners: map[netip.Addr]map[*host]Stretches{},
-		connections: newConnections(v.runUp / 4), calls: map[*host]bool{}, late: map[*format.Peer]bool{},
-	}
+	v.peers = peerIndex{names: PeerNames(manifests), owners: map[netip.Addr]map[*host]Stretches{}}
 	for _, h := range v.hosts {
-		x.addAddresses(h)
-	}
-	v.eachPeer(func(h *host, _ *format.Summary, p *format.Peer) { x.add(h, p, x.hostsAt(h, p)) })
-	x.finish()
-	x.traced = v.traceDatagrams()
-	v.eachPeer(func(h *host, _ *format.Summary, p *format.Peer) { x.findFormerClients(h, p) })
-	v.eachPeer(func(h *host, _ *format.Summary, p *format.Peer) {
-		if x.pair(h, p) {
-			x.calls[h] = true
-		}
-	})
-	for address, times := range x.served {
-		x.served[address] = times.With()
+		v.peers.addAddresses(h)
 	}
 }
 
@@ -167,20 +147,24 @@ func (x *peerIndex) addAddresses(h *host) {
 }
 
 // hostsAt returns the enrolled hosts that had a peer's address throughout its traffic with a host.
-func (x *peerIndex) hostsAt(h *host, p *format.Peer) (hosts []*host) {
-	prefix := p.Prefix()
+func (x *peerIndex) hostsAt(h *host, p *format.Peer) []*host {
+	return x.hostsDuring(h, p.Prefix(), p.From, p.To)
+}
+
+// hostsDuring returns the enrolled hosts that had some addresses, as h sees them, from one time through another.
+func (x *peerIndex) hostsDuring(h *host, prefix netip.Prefix, from, to int64) (hosts []*host) {
 	if prefix.Addr().IsLoopback() && prefix.Bits() >= 8 {
 		return []*host{h}
 	}
 	if prefix.IsSingleIP() {
 		for owner, held := range x.owners[prefix.Addr()] {
-			if held.covers(p.From, p.To) {
+			if held.covers(from, to) {
 				hosts = append(hosts, owner)
 			}
 		}
 	}
 	for _, r := range x.ranges {
-		if r.prefix.Bits() <= prefix.Bits() && r.prefix.Overlaps(prefix) && r.held.covers(p.From, p.To) {
+		if r.prefix.Bits() <= prefix.Bits() && r.prefix.Overlaps(prefix) && r.held.covers(from, to) {
 			hosts = append(hosts, r.host)
 		}
 	}
@@ -192,41 +176,39 @@ func (s Stretches) covers(from, to int64) bool {
 	return slices.ContainsFunc(s, func(in Stretch) bool { return in.From <= from && to <= in.To })
 }
 
-// mayBePaired reports whether a recorded process has the opposite end of some connection with the same client port.
-func (x *peerIndex) mayBePaired(h *host, p *format.Peer, owners []*host, c format.Connection) bool {
-	if p.Port != 0 {
-		return len(x.accepted[clientPort{h, c.ClientPort}]) > 0 || !c.Read && len(x.served[p.Endpoint()]) > 0
-	}
-	if x.late[p] || c.Protocol == format.ProtocolDatagram && x.traced[datagramsFrom{p, c.ClientPort}] {
+// isEnrolled reports whether the far end of some traffic with a peer was on an enrolled host.
+func (x *peerIndex) isEnrolled(h *host, p *format.Peer, far format.Backend) bool {
+	if len(x.hostsDuring(h, far.Address.Prefix, p.From, p.To)) > 0 {
 		return true
 	}
-	return slices.ContainsFunc(owners, func(client *host) bool { return len(x.dialled[clientPort{client, c.ClientPort}]) > 0 })
+	// A TCP connection stays with the machine that had the address when it was made, as when a pod's last bytes are read late.
+	// Writes to a host that has been removed since are lost. But if that answers, it still runs, and nothing accounts for it.
+	return far.OpenBy != 0 && slices.ContainsFunc(x.hostsDuring(h, far.Address.Prefix, far.OpenBy, far.OpenBy), func(owner *host) bool {
+		return !far.Read || len(owner.offRoster().touching(p.From, p.To)) == 0
+	})
 }
 
-// isRecorded reports whether a recorded process has the other end of each of a peer's connections. A peer at an
-// enrolled host's address is accounted for either way, so no seal rests on how well that is known.
-func (x *peerIndex) isRecorded(h *host, p *format.Peer, owners []*host) bool {
-	if len(p.Connections) == 0 {
-		return false
-	}
-	if len(owners) > 0 || p.Port == 0 {
-		return !slices.ContainsFunc(p.Connections, func(c format.Connection) bool { return !x.mayBePaired(h, p, owners, c) })
-	}
-	return len(x.unpaired(h, p)) == 0
-}
-
-func (x *peerIndex) classify(h *host, s *format.Summary, p *format.Peer) PeerState {
+// accountsFor reports whether a peer's traffic may be sealed.
+func (x *peerIndex) accountsFor(h *host, s *format.Summary, p *format.Peer) bool {
 	if p.Public || !s.ListsAddresses { // an agent before 0.6 gives no evidence, and its time is sealed as it was then
-		return PeerOutside
+		return true
 	}
-	owners := x.hostsAt(h, p)
-	switch {
-	case x.isRecorded(h, p, owners):
-		return PeerRecorded
-	case len(owners) > 0 || x.names.Lookup(p.Endpoint(), p.To) != "":
-		return PeerOutside
+	return x.isKnown(h, p, p.Untranslated()) || len(p.Backends) > 0 && x.unknownBackend(h, p) == nil
+}
+
+// isKnown is isEnrolled, but a name will do too.
+func (x *peerIndex) isKnown(h *host, p *format.Peer, far format.Backend) bool {
+	return x.isEnrolled(h, p, far) || x.names.Find(far.Address, p.To) != nil
+}
+
+// unknownBackend returns a private address to which a peer's was translated, and that is not known; or nil.
+func (x *peerIndex) unknownBackend(h *host, p *format.Peer) *format.Backend {
+	for i, b := range p.Backends {
+		if !format.IsPublic(b.Address.Prefix.Addr()) && !x.isKnown(h, p, b) {
+			return &p.Backends[i]
+		}
 	}
-	return PeerUnknown
+	return nil
 }
 
 // blockUnknownPeers blocks the time of each unknown peer's traffic.
@@ -235,7 +217,7 @@ func (v *Verdict) blockUnknownPeers() {
 	hasAny := make([]bool, len(hosts))
 	parallel.For(len(hosts), func(i int) {
 		hosts[i].eachPeer(func(h *host, s *format.Summary, p *format.Peer) {
-			hasAny[i] = hasAny[i] || v.peers.classify(h, s, p) == PeerUnknown
+			hasAny[i] = hasAny[i] || !v.peers.accountsFor(h, s, p)
 		})
 	})
 	for i, h := range hosts {
@@ -247,7 +229,7 @@ func (v *Verdict) blockUnknownPeers() {
 
 func (v *Verdict) blockUnknownPeersOf(h *host) {
 	h.eachPeer(func(h *host, s *format.Summary, p *format.Peer) {
-		if v.peers.classify(h, s, p) != PeerUnknown {
+		if v.peers.accountsFor(h, s, p) {
 			return
 		}
 		unknown := Stretches{{From: p.From, To: p.To}}.Without(h.unenrolled(s.Incarnation)).Without(v.evidence.Sealed.touching(p.From, p.To))
@@ -262,20 +244,27 @@ func (v *Verdict) blockUnknownPeersOf(h *host) {
 				unknown = unknown.Without(Stretches{{From: forever, To: n.Until}})
 			}
 		}
-		wanted := v.peers.wanted(h, p)
 		for _, part := range unknown {
-			o := unnamedProcess(part, Partial, format.Process{Host: p.Endpoint().String()}, "it is an unknown peer; enrol its host, or name it with `reprise peers add`")
-			o.earlier, o.later = wanted.From < p.From && v.hides(wanted.From), wanted.To > p.To+skew
+			o := unnamedProcess(part, Partial, format.Process{Host: p.Endpoint().String()}, v.peers.describeUnknown(h, p))
+			o.later = p.Port != 0 // a server that is slow to accept has yet to show its address
 			v.block(part.From, part.To, o)
 		}
 	})
 }
 
-// PeerReach returns how long after a time some host's summaries may show that an unknown peer of that time is
-// recorded, in µs. It is 0 if none can.
+// describeUnknown says why a peer is not accounted for, and what to do.
+func (x *peerIndex) describeUnknown(h *host, p *format.Peer) string {
+	if b := x.unknownBackend(h, p); b != nil {
+		return "it is an unknown peer, and led to " + b.Address.String() + "; enrol that host, or name it with `reprise peers add`"
+	}
+	return "it is an unknown peer; enrol its host, or name it with `reprise peers add`, with --route if it leads to recorded services"
+}
+
+// PeerReach returns how long after a time some host's summaries may show that an unknown peer of that time had
+// an address of that host, in µs. It is 0 if none can.
 func (v *Verdict) PeerReach(from, to int64) int64 {
 	if slices.ContainsFunc(v.obstacles, func(o obstacle) bool { return o.later && o.from <= to && o.to >= from }) {
-		return v.peers.reach + skew
+		return addressReach
 	}
 	return 0
 }
@@ -306,20 +295,28 @@ func unnamedProcess(time Stretch, state State, where format.Process, cause strin
 	}
 }
 
-// Peers lists the peers that are not recorded and had traffic between two times, in order of address.
+// Peers lists the peers that had untagged traffic between two times, in order of address.
 func (v *Verdict) Peers(from, to int64) (peers []Peer) {
+	d := v.findDoubts()
 	v.eachPeer(func(h *host, s *format.Summary, p *format.Peer) {
 		if p.From > to || p.To < from || !p.Prefix().IsValid() {
 			return
 		}
-		state := v.peers.classify(h, s, p)
-		// The other end of the latest traffic may be in a summary that has yet to be stored.
-		if state == PeerRecorded || p.To > to-addressReach && v.peers.mayBeRecorded(h, p) {
-			return
+		state := d.stateOf(h, s, p)
+		if state == PeerOutside && p.To > to-addressReach && d.served[p.Endpoint()] && !p.Prefix().Addr().IsLoopback() {
+			state = PeerInside // the other end of the latest traffic may be in a summary that has yet to be stored
 		}
 		peers = append(peers, Peer{Address: p.Endpoint(), Name: v.peers.names.Lookup(p.Endpoint(), p.To), State: state, Seen: p.To})
 	})
 	return MergePeers(peers)
+}
+
+// NamedPeer describes an address by the statement that applies to it, whatever its traffic.
+func NamedPeer(address format.Endpoint, statement *format.PeerName) Peer {
+	if statement.Route {
+		return Peer{Address: address, Name: statement.Name, State: PeerInside}
+	}
+	return Peer{Address: address, Name: statement.Name, State: PeerOutside}
 }
 
 // MergePeers returns one entry for each address, in order.
@@ -329,15 +326,5 @@ func MergePeers(peers []Peer) []Peer {
 		before := found[p.Address]
 		found[p.Address] = Peer{Address: p.Address, Name: cmp.Or(p.Name, before.Name), State: max(p.State, before.State), Seen: max(p.Seen, before.Seen)}
 	}
-	return slices.SortedFunc(maps.Values(found), func(a, b Peer) int {
-		return cmp.Or(a.Address.Prefix.Compare(b.Address.Prefix), cmp.Compare(a.Address.Port, b.Address.Port))
-	})
-}
-
-// mayBeRecorded reports whether a peer's address has had a recorded process at the other end of some connection.
-func (x *peerIndex) mayBeRecorded(h *host, p *format.Peer) bool {
-	if p.Port != 0 {
-		return len(x.served[p.Endpoint()]) > 0
-	}
-	return slices.ContainsFunc(x.hostsAt(h, p), func(client *host) bool { return x.calls[client] })
+	return slices.SortedFunc(maps.Values(found), func(a, b Peer) int { return a.Address.Compare(b.Address) })
 }

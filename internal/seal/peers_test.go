@@ -32,7 +32,7 @@ func (f *fleet) talk(host string, addresses []string, peers ...format.Peer) *for
 func (f *fleet) name(t *testing.T, name, address string, now int64) {
 	e, err := format.ParseEndpoint(address)
 	must.Do(t, err)
-	f.Roster = f.Roster.NamePeer(name, e, now)
+	f.Roster = f.Roster.NamePeer(name, e, false, now)
 }
 
 func (f *fleet) wantPeers(t *testing.T, want ...string) {
@@ -100,21 +100,90 @@ func TestEveryPeerIsRecordedOutsideOrUnknown(t *testing.T) {
 	}
 }
 
-func TestARecordedPeerBehindATranslatedAddressIsNotOutside(t *testing.T) {
+func (f *fleet) route(name, address string, now int64) {
+	f.Roster = f.Roster.NamePeer(name, must.Get(format.ParseEndpoint(address)), true, now)
+}
+
+func backends(addresses ...string) (list []format.Backend) {
+	for _, address := range addresses {
+		list = append(list, format.Backend{Address: must.Get(format.ParseEndpoint(address)), Read: true})
+	}
+	return list
+}
+
+func TestATranslatedAddressIsSealedOnlyIfItIsProvedOrDeclared(t *testing.T) {
 	for name, source := range map[string]string{"DNAT": "10.244.0.5", "DNAT and SNAT": "10.0.0.1"} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet("a", "b")
-			client := f.talk("a", []string{"10.0.0.1", "10.244.0.5"}, format.Peer{Address: "10.96.0.1", Port: 80, Connections: read(40000)})
+			dialled := &f.talk("a", []string{"10.0.0.1", "10.244.0.5"}, format.Peer{Address: "10.96.0.1", Port: 80, Connections: read(40000)}).Peers[0]
 			f.talk("b", []string{"10.0.0.2"}, format.Peer{Address: source, Connections: read(40000)})
-			f.wantPeers(t)
+			if source == "10.0.0.1" {
+				f.wantPeers(t, "10.0.0.1 inside", "10.96.0.1:80 unknown")
+			} else {
+				f.wantPeers(t, "10.96.0.1:80 unknown", "10.244.0.5 inside")
+			}
+			f.want(t, 500, 600, seal.Partial) // a recorded server has its port and time, as it might have a stranger's
+
+			dialled.Backends = backends("10.0.0.2:8080")
 			f.want(t, 500, 600, seal.Sealed)
+			if table := f.judge(0).PeerTable(0, 60*second); !table.Routes[dialled.Endpoint()] || len(table.Outside) > 0 {
+				t.Errorf("the window is told %+v", table)
+			}
 
 			// The same address also leads to a machine that has not enrolled.
-			client.Peers[0].Connections = read(40000, 40001)
-			f.wantPeers(t, "10.96.0.1:80 unknown")
+			dialled.Backends = backends("10.0.0.2:8080", "10.0.0.3:8080")
 			f.want(t, 500, 600, seal.Partial)
+			f.name(t, "legacy", "10.0.0.3:8080", 800)
+			f.want(t, 500, 600, seal.Sealed)
+
+			dialled.Backends = nil
+			f.route("services", "10.96.0.0/12", 800)
+			f.want(t, 500, 600, seal.Sealed)
+			if table := f.judge(0).PeerTable(0, 60*second); !table.Routes[dialled.Endpoint()] || len(table.Outside) > 0 {
+				t.Errorf("once it is declared, the window is told %+v", table)
+			}
 		})
 	}
+}
+
+func TestAConnectionStaysWithTheHostThatHadItsAddress(t *testing.T) {
+	const later = 100 * second
+	for name, c := range map[string]struct {
+		openBy        int64
+		read, removed bool
+		want          seal.State
+	}{
+		"an ended pod's bytes are read late":      {openBy: 50, read: true, want: seal.Sealed},
+		"it was opened after the pod had ended":   {openBy: later - 1, read: true, want: seal.Partial},
+		"it is a datagram":                        {read: true, want: seal.Partial},
+		"a host that was removed is written to":   {openBy: 50, removed: true, want: seal.Sealed},
+		"a host that was removed goes on sending": {openBy: 50, read: true, removed: true, want: seal.Partial},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet("a", "b")
+			pod := f.say("a", 1, 100)
+			pod.ListsAddresses, pod.Addresses = true, []string{"10.244.0.5"}
+			if c.removed {
+				f.Roster = f.Roster.Remove("a", 100, true)
+			} else {
+				f.say("a", 100, 2*later).ListsAddresses = true
+			}
+			b := f.say("b", 1, 2*later)
+			b.ListsAddresses, b.Peers = true, []format.Peer{{
+				Address: "10.244.0.5", From: later, To: later + 1, Outside: true, OpenBy: c.openBy, Connections: []format.Connection{{ClientPort: 40000, Read: c.read}},
+			}}
+			f.Roster = f.Roster.Close(2 * later)
+			f.want(t, later, later+1, c.want)
+		})
+	}
+}
+
+func TestAnUnknownPeerDoesNotWithdrawAStoredSeal(t *testing.T) {
+	f := newFleet("a")
+	f.talk("a", nil, format.Peer{Address: "10.96.0.1", Port: 80, Connections: read(40000)})
+	f.sealed = seal.Stretches{{From: 2, To: 550}}
+	f.want(t, 500, 550, seal.Sealed)
+	f.want(t, 551, 600, seal.Partial)
 }
 
 func TestAnAddressIsAHostsOnlyWhileItIsEnrolled(t *testing.T) {

@@ -8,31 +8,20 @@ import (
 	"reprise.dev/reprise/internal/parallel"
 )
 
-// PeerTable says which peers a window from one time through another may call outside. It doubts more than a seal does,
-// since a doubt costs only a label here: equal first bytes count, and so does the silence of the peer's host.
+// PeerTable says which peers a window from one time through another may call outside.
+// Besides the doubts of doubts.go, the silence of the peer's host counts.
 func (v *Verdict) PeerTable(from, to int64) *format.PeerTable {
-	openings := map[opening]bool{}
-	v.eachPeer(func(_ *host, _ *format.Summary, p *format.Peer) {
-		for _, c := range p.Connections {
-			openings[opening{c.Opening, p.Port != 0}] = c.Opening != 0
-		}
-	})
+	d := v.findDoubts()
 	hosts := v.hosts
 	tables, all := make([]*format.PeerTable, len(hosts)), format.NewPeerTable(v.peers.names)
-	parallel.For(len(hosts), func(i int) { tables[i] = v.peerTableOf(hosts[i], openings, from, to) })
+	parallel.For(len(hosts), func(i int) { tables[i] = v.peerTableOf(hosts[i], d, from, to) })
 	for _, table := range tables {
 		all.Add(table)
 	}
 	return all
 }
 
-// An opening is the digest of a connection's first bytes, as one of its ends saw them.
-type opening struct {
-	digest  uint32
-	dialled bool
-}
-
-func (v *Verdict) peerTableOf(h *host, openings map[opening]bool, from, to int64) *format.PeerTable {
+func (v *Verdict) peerTableOf(h *host, d *doubts, from, to int64) *format.PeerTable {
 	x, table := &v.peers, format.NewPeerTable(nil)
 	h.eachPeer(func(h *host, s *format.Summary, p *format.Peer) {
 		if p.From > to || p.To < from-v.runUp || !p.Prefix().IsValid() {
@@ -40,8 +29,10 @@ func (v *Verdict) peerTableOf(h *host, openings map[opening]bool, from, to int64
 		}
 		address, owners, unpaired := p.Endpoint(), x.hostsAt(h, p), len(p.Connections) == 0
 		for _, c := range p.Connections {
-			if x.mayBePaired(h, p, owners, c) || openings[opening{c.Opening, p.Port == 0}] {
+			if d.mayBeRecorded(h, p, owners, c) {
 				table.AddRecorded(h.Name, address, c.ClientPort)
+			}
+			if d.explains(h, p, owners, c) {
 				continue
 			}
 			unpaired = true
@@ -54,8 +45,10 @@ func (v *Verdict) peerTableOf(h *host, openings map[opening]bool, from, to int64
 		}
 		silent := func(owner *host) bool { return owner != h && !owner.reportsOn(p.From) }
 		switch {
-		case x.classify(h, s, p) == PeerUnknown:
+		case !x.accountsFor(h, s, p):
 			table.Unknown[address] = true
+		case x.isRoute(h, p):
+			table.Routes[address] = true
 		case !unpaired:
 		case p.To >= from && x.names.Lookup(address, p.To) == "" && slices.ContainsFunc(owners, silent):
 			table.Unknown[address] = true

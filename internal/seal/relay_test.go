@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 func TestAClientBehindARelayIsOutsideOnlyIfEveryHostHasReported(t *testing.T) {
@@ -15,12 +16,29 @@ func TestAClientBehindARelayIsOutsideOnlyIfEveryHostHasReported(t *testing.T) {
 		f.talk("a", []string{"10.0.0.1"}, relay)
 		switch fate {
 		case "reported":
-			f.talk("b", []string{"10.0.0.3"}, format.Peer{Address: "10.96.0.2", Port: 80, Connections: []format.Connection{{ClientPort: 40000, Read: true, Opening: 8}}})
+			f.talk("b", []string{"10.0.0.3"}, format.Peer{Address: "10.96.0.2", Port: 80, Connections: []format.Connection{{ClientPort: 40000, Read: true}}}) // its calls have headers
 		case "removed":
 			f.Roster = f.Roster.Remove("b", 100, false)
 		}
 		if f.judge(0).PeerTable(0, 60*second).MayBeRecorded("a", relay.Endpoint(), 500) != doubted {
 			t.Errorf("%s: it is %v that the connection is called outside", fate, doubted)
+		}
+	}
+}
+
+func TestAClientWhoseFirstWriteWasDividedBehindARelayIsNotOutside(t *testing.T) {
+	for dialled, doubted := range map[string]bool{"10.96.0.2": true, "10.0.0.9": false} {
+		f := newFleet("a", "b")
+		f.name(t, "balancer", "10.96.0.2", 100)
+		f.name(t, "database", "10.0.0.9:80", 100)
+		opening := func(port uint16, text string) []format.Connection {
+			return []format.Connection{{ClientPort: port, Read: true, Opening: abi.Checksum([]byte(text))}}
+		}
+		relay := format.Peer{Address: "10.96.0.2", Connections: opening(500, "head")}
+		f.talk("a", []string{"10.0.0.1"}, relay)
+		f.talk("b", []string{"10.0.0.3"}, format.Peer{Address: dialled, Port: 80, Connections: opening(40000, "head and body")})
+		if f.judge(0).PeerTable(0, 60*second).MayBeRecorded("a", relay.Endpoint(), 500) != doubted {
+			t.Errorf("a recorded process dialled %s, and it is %v that the relay's connection is called outside", dialled, doubted)
 		}
 	}
 }

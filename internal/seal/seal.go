@@ -126,7 +126,7 @@ type obstacle struct {
 	aged   bool   // it is the limit on a run-up, and so applies to every segment that needs this one
 
 	earlier bool // it stands only for want of evidence from before the horizon
-	later   bool // it is an unknown peer that later summaries may show to be recorded
+	later   bool // it is an unknown peer that later summaries may show to be at an enrolled host
 	unknown bool // it comes of a sender that no summary names
 	unasked bool // it would be Broken, but that sender may be in a cluster that could not be read
 }

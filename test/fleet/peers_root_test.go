@@ -86,7 +86,61 @@ func TestARecordedPeerBehindDNATNeedsNoName(t *testing.T) {
 		"--data-dir", other.path("data"), "--host-dir", other.path("host"))
 	env := []string{"REPRISE_HOST=" + other.path("host"), "REPRISE_PROCESS=caller"}
 	us.pull(us.calls(other.runUntil("msg=heard", env, program("peer"), "call", "caller", "http://10.96.0.1:80")))
-	if got := list[listedPeer](us, us.ok("peers")); len(got) > 0 {
+	if got := list[listedPeer](us, us.ok("peers")); !slices.Equal(got, []listedPeer{{"10.96.0.1:80", "", "inside"}, {"10.99.0.2", "", "inside"}}) {
 		t.Errorf("the peers are %v", got)
 	}
+}
+
+// A node's pod calls a Service that nobody has declared. Only the node's kernel knows where each call went.
+func TestAServiceIsSealedUntilItLeadsToAMachineThatHasNotEnrolled(t *testing.T) {
+	t.Parallel()
+	us, node := withSecondMachine(t)
+	attach := func(name, net string) *fleet {
+		f, pid := network(t, us.path(name))
+		node.ip(fmt.Sprint("link add ", name, " type veth peer name eth0 netns ", pid), "addr add "+net+".1/24 dev "+name, "link set "+name+" up")
+		f.ip("addr add "+net+".2/24 dev eth0", "link set eth0 up", "route add default via "+net+".1")
+		return f
+	}
+	pod, stranger := attach("pod", "10.244.0"), attach("stranger", "10.98.0")
+	us.ip("route add 10.244.0.0/24 via 10.99.0.2")
+	us.must(node.command("sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward").Run())
+	balance := func(backends string) {
+		nft := node.command("nft", "-f", "-")
+		nft.Stdin = strings.NewReader(`flush ruleset
+table ip t {
+	chain pre { type nat hook prerouting priority -100; ip daddr 10.96.0.1 dnat to ` + backends + `; }
+	chain post { type nat hook postrouting priority 100; meta l4proto tcp ip saddr 10.244.0.0/24 masquerade fully-random; }
+}
+`)
+		if out, err := nft.CombinedOutput(); err != nil {
+			t.Fatalf("nft: %v: %s", err, out)
+		}
+	}
+	balance("10.99.0.1")
+	node.runUntil("msg=ready", []string{}, program("reprise"), "agent", "--inventory", "self", "--config", us.path("fleet/config.yaml"), "--host", "us-2", "--cluster", "us",
+		"--data-dir", node.path("data"), "--host-dir", node.path("host"))
+	inPod := func(name string) []string {
+		return []string{"REPRISE_HOST=" + node.path("host"), "REPRISE_PROCESS=" + name}
+	}
+
+	// No socket of the pod shows its address, and the datagrams have no tags.
+	pod.runUntil("sent", inPod("datagrams"), program("segments"), "send", "option", "10.96.0.1:7002")
+	us.runUntil("got", []string{"REPRISE_HOST=" + us.node("server").HostDir, "REPRISE_PROCESS=reader"}, program("segments"), "read", "plain", "10.99.0.1:7002")
+	s := next(2 * blur)
+	s.To = next(2 * blur).To
+	for _, e := range us.deliveriesOf(us.pull(s), s, "option-") {
+		if e.Peer != "datagrams" && e.Peer != "unknown" {
+			t.Fatalf("a datagram from the pod is %+v", e)
+		}
+	}
+	us.pull(us.calls(pod.runUntil("msg=heard", inPod("first"), program("peer"), "call", "first", "http://10.96.0.1:7001")))
+
+	stranger.runUntil("", []string{}, program("peer-stock"), "serve", "stranger", "http://10.98.0.2:7001")
+	balance("10.98.0.2") // the first caller keeps its connection
+	s = us.calls(pod.runUntil("msg=heard", inPod("second"), program("peer"), "call", "second", "http://10.96.0.1:7001"))
+	if refusal, a := us.refused(s); len(refusal.Absent) != 1 || string(refusal.Absent[0]) != `"10.96.0.1:7001"` {
+		t.Error(a)
+	}
+	us.ok("peers", "add", "--route", "services", "10.96.0.0/12")
+	us.ok("replay", us.pull(s).path)
 }

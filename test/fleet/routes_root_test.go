@@ -38,7 +38,7 @@ func TestLinksAndFaultsCrossTranslatedAddresses(t *testing.T) {
 	}
 	r := translated(t).route("10.99.0.1", routes, spy, `{name: carol, host: us-2, command: [$ROUTES, call, carol, "private=http://10.96.0.1:7001", "public=http://198.51.100.1:8000"]}`)
 	r.sees("carol is answered", r.hear("carol"), func(t testimony) bool { return t.calls(succeeded).overEach([]string{"private", "public"}) })
-	r.ok("peers", "add", "balancer", "10.96.0.2") // the summaries cannot pair its connections
+	r.ok("peers", "add", "balancer", "10.96.0.2")
 	r.linksTruly(private)
 	passed := testimonyOf(r.read(r.node("spy").Stdout))
 	if len(passed) == 0 || len(passed.where("request", "."))+len(passed.where("reply", ".")) > 0 {

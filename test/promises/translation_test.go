@@ -55,6 +55,10 @@ func (s *sites) translate() {
 			s.Fatal(o)
 		}
 	}
+	// An agent cannot say where the connections went that came and went while it was down.
+	if o := s.ask("peers", "add", "--route", "services", fmt.Sprintf("10.%d.0.0/24", translatedSubnets["dnat"])); o.code != 0 {
+		s.Fatal(o)
+	}
 }
 
 func (s *sites) cableFaults() deck {

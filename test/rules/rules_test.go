@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"clockbounds"},
 	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "threads"},
 	{"shim", "query/protocols", "format", "fault", "mode", "host/shed"},
-	{"config", "pairing", "splice", "store/roster", "fault/coverage"},
+	{"config", "pairing", "splice", "store/roster", "fault/coverage", "host/nat"},
 	{"store/api"},
 	{"store/pack", "store/framed"},
 	{"instrument", "host/hostdir", "host/inventory", "store/disk", "host/spool", "window"},

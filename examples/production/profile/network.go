@@ -33,11 +33,14 @@ const (
 	snatOffset = 32 // the host's router does, and changes the caller's address and port too, as a balancer would
 )
 
+// dnatRange has every address with dnatOffset.
+const dnatRange = "10.16.0.0/12"
+
 const mtu = 9000
 
 const (
 	hostRules = `table ip profile { chain output { type nat hook output priority -100;
-	ip daddr 10.16.0.0/12 meta l4proto tcp dnat to ip daddr & 255.15.255.255; }; }`
+	ip daddr ` + dnatRange + ` meta l4proto tcp dnat to ip daddr & 255.15.255.255; }; }`
 	routerRules = `table ip profile {
 	chain arrive { type nat hook prerouting priority -100; ip daddr %s/16 meta l4proto tcp dnat to ip daddr & 255.15.255.255; }
 	chain leave { type nat hook postrouting priority 100; ct status dnat snat to %s fully-random; }

@@ -228,8 +228,9 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	defer dir.Close()
 	a.updatePage(dir)
 	close(a.opened)
+	translator, followTranslations := a.watchTranslations()
 	defer together(ctx,
-		a.stayOnRoster,
+		a.stayOnRoster, followTranslations,
 		func(ctx context.Context) { every(ctx, config.LinksPoll, func() { a.updatePage(dir) }) },
 		func(ctx context.Context) { a.spreadListeners(ctx, dir) },
 		func(ctx context.Context) { a.spreadFaults(ctx, dir) },
@@ -256,7 +257,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 		c, err := collect.New(dir, a.sink, collect.Config{
 			Host: a.Host, Cluster: a.Cluster, Incarnation: a.incarnation,
 			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard,
-			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.allAddresses, Cache: frames, Splicer: a.newSplicer(),
+			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.allAddresses, Translator: translator, Cache: frames, Splicer: a.newSplicer(),
 			Inventory: a.Inventory,
 		})
 		if err != nil {

@@ -58,6 +58,8 @@ type Config struct {
 	Monotonic func() int64
 	// Untagged, if not nil, is told of the traffic without tags that each summary covers, once for each of its digests.
 	Untagged func(u Untagged, digest uint32, seen Sighting)
+	// Translator, if not nil, says where the machine's connections to translated addresses went.
+	Translator Translator
 	// Addresses, if not nil, returns those of the machine.
 	Addresses func() []netip.Addr
 	// Inventory lists the services that must be recorded. By default those are the ones that announce themselves.
@@ -85,12 +87,13 @@ type Collector struct {
 	images *imager
 	maxLog int
 
-	mu     sync.Mutex // held throughout a flush
-	saved  bookmark   // as of the last commit
-	rings  map[format.ProcessID]*hostdir.Ring
-	buffer *[hostdir.ReadBuffer]byte
-	framer framer
-	remote map[format.ProcessID]*sockets // as of the last commit
+	mu         sync.Mutex // held throughout a flush
+	saved      bookmark   // as of the last commit
+	rings      map[format.ProcessID]*hostdir.Ring
+	buffer     *[hostdir.ReadBuffer]byte
+	framer     framer
+	remote     map[format.ProcessID]*sockets // as of the last commit
+	namespaces map[uint64]namespaceAddresses // by inode
 
 	listed time.Time // what ListChanged last said
 	tidied time.Time

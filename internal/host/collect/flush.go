@@ -121,7 +121,7 @@ func (f *flush) read(id format.ProcessID) (full bool) {
 	var refused, err error
 	making, withdrawn := f.views[id].Making, f.views[id].Withdrawn
 	m.At, err = ring.Read(m.At, f.views[id].Head, f.buffer, func(r *abi.Record) bool {
-		switch full = f.log.Size()+f.held.size >= f.maxLog || f.traffic.portCount >= maxConnections; {
+		switch full = f.log.Size()+f.held.size >= f.maxLog || f.traffic.connectionCount >= maxConnections; {
 		case full || m.Exited:
 			return false
 		case r.Seq > maxSeq:
@@ -274,8 +274,8 @@ func (f *flush) commit(ctx context.Context, s *format.Summary, last bool) error 
 	if err := f.checkDialled(); err != nil {
 		return err
 	}
+	f.traffic.behind = s.Time <= s.Since
 	s.Peers, s.Addresses, s.ListsAddresses = f.listPeers(), f.listAddresses(), true
-	s.Datagrams = f.listUnconnected()
 	idle := f.stateInventory(s, last)
 	f.reportClocks(s)
 	f.coverUnknownStamps(s)
@@ -293,6 +293,9 @@ func (f *flush) commit(ctx context.Context, s *format.Summary, last bool) error 
 		f.tellUntagged()
 	}
 	f.commitTraffic()
+	if t := f.config.Translator; t != nil {
+		t.Forget(s.Time)
+	}
 	b := bookmark{
 		Promised: s.Time, Flushed: true, Orphan: orphan, Sighting: f.sighting, Strays: f.dir.MetStrays(), LostThrough: f.saved.LostThrough,
 		Clock: f.now, SetBack: f.setBack, Doubted: f.doubted, Unfollowed: f.unfollowed, Marks: maps.Clone(f.marks), Inventory: f.ledger,

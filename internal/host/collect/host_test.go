@@ -34,15 +34,16 @@ func ok(t testing.TB, err error) {
 
 // A host is a host folder, its collector, and a sink that fails to order.
 type host struct {
-	t         *testing.T
-	dir       *hostdir.Dir
-	collector *collect.Collector
-	joined    int64
-	secret    uint64
-	heard     func() int64 // nil if there are no recorders
-	maxLog    int          // if not 0, it replaces the usual bound
-	cache     collect.Cache
-	untagged  func(collect.Untagged, uint32, collect.Sighting)
+	t          *testing.T
+	dir        *hostdir.Dir
+	collector  *collect.Collector
+	joined     int64
+	secret     uint64
+	heard      func() int64 // nil if there are no recorders
+	maxLog     int          // if not 0, it replaces the usual bound
+	cache      collect.Cache
+	translator collect.Translator
+	untagged   func(collect.Untagged, uint32, collect.Sighting)
 
 	mu        sync.Mutex
 	chunks    map[format.Hash][]byte
@@ -71,7 +72,7 @@ func (h *host) open(path string) {
 
 // restart replaces the collector with one that is told of the given last summary.
 func (h *host) restart(last *format.Summary) {
-	config := collect.Config{Host: "host", Cluster: "cluster", Last: last, Heard: h.heard, Cache: h.cache, Untagged: h.untagged}
+	config := collect.Config{Host: "host", Cluster: "cluster", Last: last, Heard: h.heard, Cache: h.cache, Untagged: h.untagged, Translator: h.translator}
 	if h.collector == nil {
 		config.Joined = h.joined
 	} else {

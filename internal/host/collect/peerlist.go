@@ -62,15 +62,16 @@ func sortedKeys(peers map[peerKey]format.Peer) []peerKey {
 
 // listPeers returns a summary's Peers.
 func (f *flush) listPeers() (list []format.Peer) {
+	if t := f.config.Translator; t != nil && len(f.traffic.private) > 0 {
+		_ = t.Poll() // after a failure it proves nothing of this traffic
+	}
 	merged := countPeers(f.traffic.peers, false) > maxPrivatePeers
 	peers := shorten(shorten(f.traffic.peers, true, maxPeers), false, maxPrivatePeers)
 	for _, key := range sortedKeys(peers) {
 		p := peers[key]
 		p.Address, p.Port, p.Public = format.Endpoint{Prefix: key.prefix}.String(), uint64(key.port), key.public
-		if ports := f.traffic.ports[key]; !merged {
-			for _, port := range slices.SortedFunc(maps.Keys(ports), comparePortUses) {
-				p.Connections = append(p.Connections, ports[port])
-			}
+		if private := f.traffic.private[key]; private != nil && !merged {
+			f.describe(&p, private)
 		}
 		list = append(list, p)
 	}
@@ -88,7 +89,7 @@ func (m *mark) noteAddress(ip netip.Addr) {
 func (f *flush) listAddresses() (list []string) {
 	var all []netip.Addr
 	if f.config.Addresses != nil {
-		all = slices.Clone(f.config.Addresses())
+		all = slices.Concat(f.config.Addresses(), f.podAddresses())
 	}
 	for _, m := range f.marks {
 		all = append(all, m.Addresses...)
@@ -119,10 +120,11 @@ type savedSocket struct {
 	HasLocal, HasRemote, Stream       bool
 }
 
-// savedTimes has the times of a savedSocket, by which a seal pairs its two ends.
+// savedTimes has a savedSocket's openBy, in the layout of 0.7.
 type savedTimes struct {
-	Opened, OpenBy int64
-	Answered       bool
+	_      int64
+	OpenBy int64
+	_      bool
 }
 
 // saveSockets sets a mark's Sockets, SocketTimes and Remotes.
@@ -136,7 +138,7 @@ func (m *mark) saveSockets(all *sockets) {
 		case s.remote.IsValid() && format.IsPublic(s.remote.Addr()):
 			remotes[keyOf(netip.AddrPortFrom(s.remote.Addr(), 0))] = format.Peer{}
 		default:
-			began = append(began, savedTimes{s.times.opened, s.times.openBy, s.times.answered})
+			began = append(began, savedTimes{OpenBy: s.openBy})
 			saved = append(saved, savedSocket{
 				FD: fd, Local: s.local.Addr().As16(), Remote: s.remote.Addr().As16(),
 				LocalPort: s.local.Port(), RemotePort: s.remote.Port(), ClientPort: s.clientPort,
@@ -172,15 +174,15 @@ func (c *Collector) recallSockets() {
 		began := make([]savedTimes, len(m.SocketTimes)/binary.Size(savedTimes{}))
 		_, _ = binary.Decode(m.SocketTimes, binary.LittleEndian, began) // likewise
 		for i, s := range saved {
-			var known times
+			var openBy int64
 			if i < len(began) {
-				known = times{opened: began[i].Opened, openBy: began[i].OpenBy, answered: began[i].Answered}
+				openBy = began[i].OpenBy
 			} else if s.HasRemote { // an older agent saved it
-				known.openBy = m.Time
+				openBy = m.Time
 			}
 			all.byFD[s.FD] = socket{
 				local: address(s.HasLocal, s.Local, s.LocalPort), remote: address(s.HasRemote, s.Remote, s.RemotePort),
-				clientPort: s.ClientPort, stream: s.Stream, times: known,
+				clientPort: s.ClientPort, stream: s.Stream, openBy: openBy,
 			}
 		}
 		c.remote[id] = all

@@ -47,20 +47,20 @@ type socket struct {
 	local      netip.AddrPort
 	clientPort uint16 // the remote port, if this end accepted
 	opened     int64  // as in a hostdir.Connection
-	times      times
+	openBy     int64  // the fleet's time by which it had been made, or 0 if that is not known
 }
 
 // traffic is what a flush has read since its last commit.
 type traffic struct {
-	changed     map[format.ProcessID]*sockets // copies, so that a flush that fails changes nothing
-	peers       map[peerKey]format.Peer
-	ports       map[peerKey]map[portUse]format.Connection // those with untagged traffic
-	portCount   int                                       // how many those are, along with all that is listed of unconnected sockets
-	unconnected map[unconnectedID]*unconnected
-	paths       map[string]bool         // the named Unix sockets with which bytes were exchanged without tags
-	datagrams   map[netip.AddrPort]bool // the peers that were dialled on a socket which may not be a stream
-	used        map[hostdir.Connection]bool
-	untagged    map[untaggedKey]Sighting
+	changed         map[format.ProcessID]*sockets // copies, so that a flush that fails changes nothing
+	peers           map[peerKey]format.Peer
+	private         map[peerKey]*privatePeer
+	behind          bool                    // the logs have more than has been read
+	connectionCount int                     // how many connections those have
+	paths           map[string]bool         // the named Unix sockets with which bytes were exchanged without tags
+	datagrams       map[netip.AddrPort]bool // the peers that were dialled on a socket which may not be a stream
+	used            map[hostdir.Connection]bool
+	untagged        map[untaggedKey]Sighting
 }
 
 type peerKey struct {
@@ -100,7 +100,6 @@ func (f *flush) setSocket(id format.ProcessID, fd int32, s socket) {
 func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 	id, tagged := m.Process.ID, r.Flags&abi.Tagged != 0
 	f.noteUntaggedMessage(id, r)
-	f.sampleWrite(id, r)
 	switch {
 	case r.BeginsSegment():
 		f.noteDescriptors(m, r.Time, r.Descriptors())
@@ -112,20 +111,19 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 	s, open := known.byFD[r.FD]
 	switch r.Op {
 	case kernel.SysConnect:
-		f.setSocket(id, r.FD, socket{dialling: r.Conn != 0 || r.Result == -int64(unix.EINPROGRESS), times: times{opened: r.Time, waited: r.Time}})
+		f.setSocket(id, r.FD, socket{dialling: r.Conn != 0 || r.Result == -int64(unix.EINPROGRESS)})
 	case kernel.SysAccept, kernel.SysAccept4:
 		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() {
 			port := remote.Port()
 			remote = netip.AddrPortFrom(remote.Addr(), 0)
 			f.setSocket(id, int32(r.Result), socket{
-				remote: remote, tagged: tagged, stream: true, clientPort: port, opened: r.Mono / abi.TranslatedTick, times: times{opened: r.Time, openBy: r.Time},
+				remote: remote, tagged: tagged, stream: true, clientPort: port, opened: r.Mono / abi.TranslatedTick, openBy: r.Time,
 			})
 			f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
 		}
 	case kernel.SysGetpeername: // package net asks this of every connection that it has dialled
 		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() && !s.remote.IsValid() {
-			s.times.openBy = r.Time
-			f.setSocket(id, r.FD, socket{remote: remote, stream: s.dialling, local: s.local, opened: r.Mono / abi.TranslatedTick, times: s.times})
+			f.setSocket(id, r.FD, socket{remote: remote, stream: s.dialling, local: s.local, opened: r.Mono / abi.TranslatedTick, openBy: r.Time})
 			if s.dialling {
 				f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
 			}
@@ -156,10 +154,11 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 		if to := format.ListedDestination(r); to.IsValid() {
 			if ip := to.Addr(); ip.IsGlobalUnicast() || ip.IsLoopback() || ip.IsLinkLocalUnicast() { // a group's members are peers once they answer
 				f.notePeer(keyOf(to), format.Peer{From: r.Time, To: r.Time, Outside: true})
+				f.notePrivate(keyOf(to), id, r, s, format.Destination(r))
 			}
 		} else if r.Result > 0 && s.remote.IsValid() {
 			f.notePeer(keyOf(s.remote), format.Peer{From: r.Time, To: r.Time, Outside: true})
-			f.notePort(keyOf(s.remote), s.connection(r, s.portOfClient(), false))
+			f.notePrivate(keyOf(s.remote), id, r, s, s.otherEnd())
 			if s.stream {
 				f.noteConnection(id, s, s.otherEnd())
 			}
@@ -179,16 +178,15 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 
 // noteRead notes where an untagged read came from.
 func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
-	s := f.timeRead(m.Process.ID, r, known.byFD[r.FD])
+	s := known.byFD[r.FD]
 	if r.Result <= 0 {
 		return
 	}
-	remote, sender, port := s.remote, s.otherEnd(), s.portOfClient()
+	remote, sender := s.remote, s.otherEnd()
 	if !remote.IsValid() && (r.Op == kernel.SysRecvfrom || r.Op == kernel.SysRecvmsg) {
 		_, rest, _ := abi.NextPiece(r.Data)
 		sender = firstAddress(rest)
-		remote, port = netip.AddrPortFrom(sender.Addr(), 0), sender.Port()
-		f.sampleRead(m.Process.ID, r, s, sender)
+		remote = netip.AddrPortFrom(sender.Addr(), 0)
 	}
 	f.noteConnection(m.Process.ID, s, sender)
 	if r.Peer == 0 {
@@ -199,7 +197,7 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 		read.Outside = r.Peer == 0 // or else only this read's tag is missing
 		f.notePeer(keyOf(remote), read)
 		if read.Outside {
-			f.notePort(keyOf(remote), s.connection(r, port, true))
+			f.notePrivate(keyOf(remote), m.Process.ID, r, s, sender)
 		}
 		f.noteDatagrams(s)
 	} else if r.Kind == abi.Read && !known.whole { // it may be any socket that was open when the last collector stopped
@@ -212,14 +210,6 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 // otherEnd is the remote address with its port, whichever end dialled.
 func (s socket) otherEnd() netip.AddrPort {
 	return netip.AddrPortFrom(s.remote.Addr(), cmp.Or(s.remote.Port(), s.clientPort))
-}
-
-// portOfClient returns the port of the end that dialled, or 0 if that is not known.
-func (s socket) portOfClient() uint16 {
-	if s.remote.Port() != 0 {
-		return s.local.Port()
-	}
-	return s.clientPort
 }
 
 // noteConnection notes untagged traffic by both its ends, which a stray of any network namespace may have claimed.
@@ -272,7 +262,7 @@ func (f *flush) noteDescriptors(m *mark, now int64, data []byte) {
 		before, open := old[d.FD]
 		s.local = parseAddress(own)
 		if s.remote.IsValid() {
-			s.times.openBy = now
+			s.openBy = now
 		}
 		m.noteAddress(s.local.Addr())
 		if s.remote.IsValid() && (s.remote != before.otherEnd() || s.local.IsValid() && before.local.IsValid() && s.local != before.local) {

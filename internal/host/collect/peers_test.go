@@ -143,26 +143,6 @@ func TestASocketThatWasOpenedOffTheRecordIsKnownFromTheNextSegment(t *testing.T)
 	}
 }
 
-func TestASummaryTellsApartTheConnectionsOfOnePort(t *testing.T) {
-	h := newHost(t)
-	p := h.start("client")
-	var want []format.Connection
-	for range 2 {
-		dial := p.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_CONNECT, FD: 5, Result: -int64(unix.EINPROGRESS)})
-		p.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_GETPEERNAME, FD: 5, Data: pieces("10.96.0.1:80")})
-		p.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_GETSOCKNAME, FD: 5, Data: pieces("10.0.0.1:40000")})
-		empty := abi.Record{Kind: abi.Syscall, Op: unix.SYS_READ, FD: 5, Result: -int64(unix.EAGAIN)}
-		wait := p.Add(empty)
-		p.Add(empty)
-		read := p.Add(abi.Record{Kind: abi.Read, Op: unix.SYS_READ, FD: 5, Result: 1})
-		p.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_CLOSE, FD: 5})
-		want = append(want, format.Connection{ClientPort: 40000, Read: true, Protocol: format.ProtocolStream, Opened: dial.Time, OpenBy: read.Time, Waited: wait.Time})
-	}
-	if got := h.flush().Peers[0].Connections; !slices.Equal(got, want) {
-		t.Errorf("got %+v, want %+v", got, want)
-	}
-}
-
 // listedPorts counts the connections that some summaries list with their clients' ports.
 func listedPorts(summaries ...*format.Summary) (n int) {
 	for _, s := range summaries {
@@ -211,25 +191,6 @@ func TestABacklogListsEveryConnection(t *testing.T) {
 	}
 }
 
-func TestUnconnectedSocketsThatTalkToEachOtherAreSealed(t *testing.T) {
-	h := newHost(t)
-	client, server := h.start("client"), h.start("server")
-	client.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_GETSOCKNAME, FD: 3, Data: pieces("0.0.0.0:40000")})
-	server.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_GETSOCKNAME, FD: 3, Data: pieces("0.0.0.0:53")})
-	datagram := func(text, source string) (write, read abi.Record) {
-		write = abi.Record{Kind: abi.Write, Op: unix.SYS_SENDTO, FD: 3, Result: int64(len(text)), Digest: abi.Checksum([]byte(text))}
-		data := slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(len(text))), []byte(text), pieces(source))
-		return write, abi.Record{Kind: abi.Read, Op: unix.SYS_RECVFROM, Flags: abi.Kept, FD: 3, Result: write.Result, Data: data}
-	}
-	write, read := datagram("this is the question", "10.244.0.5:40000")
-	client.Add(write)
-	server.Add(read)
-	write, read = datagram("and this is the answer", "10.96.0.5:53")
-	server.Add(write)
-	client.Add(read)
-	h.wantSealedHoles(h.drain().Time + 1)
-}
-
 func TestARestartedAgentKnowsWhenAConnectionWasOpened(t *testing.T) {
 	h := newHost(t)
 	p, read := h.start("a"), abi.Record{Kind: abi.Read, Op: unix.SYS_READ, FD: 4, Result: 1}
@@ -237,10 +198,10 @@ func TestARestartedAgentKnowsWhenAConnectionWasOpened(t *testing.T) {
 	p.Add(read)
 	last := h.drain()
 	i := slices.IndexFunc(h.summaries, func(s *format.Summary) bool { return len(s.Peers) > 0 })
-	before := h.summaries[i].Peers[0].Connections[0]
+	before := h.summaries[i].Peers[0]
 	h.restart(last)
 	p.Add(read)
-	if after := h.flush().Peers[0].Connections[0]; after.Opened != before.Opened || after.OpenBy != before.OpenBy {
+	if after := h.flush().Peers[0]; before.OpenBy == 0 || after.OpenBy != before.OpenBy {
 		t.Errorf("it was %+v, and is %+v", before, after)
 	}
 }

@@ -9,6 +9,9 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
+// leastDistinct is a size in bytes. Strangers often send equal datagrams that are shorter.
+const leastDistinct = 16
+
 // Untagged describes traffic of a process whose other end no tag named. See fault.Flow.
 type Untagged struct {
 	Name, Service string

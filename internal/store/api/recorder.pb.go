@@ -2421,6 +2421,7 @@ type RosterRequest_PeerName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"` // IP, IP:PORT or a CIDR range
+	Route         bool                   `protobuf:"varint,3,opt,name=route,proto3" json:"route,omitempty"`    // it leads to other programs, which may be recorded
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2467,6 +2468,13 @@ func (x *RosterRequest_PeerName) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *RosterRequest_PeerName) GetRoute() bool {
+	if x != nil {
+		return x.Route
+	}
+	return false
 }
 
 type RosterRequest_Fence struct {
@@ -2593,7 +2601,7 @@ const file_recorder_proto_rawDesc = "" +
 	"\x06labels\x18\x02 \x03(\v2\x1a.reprise.recorder.v1.LabelR\x06labels\x12/\n" +
 	"\x04next\x18\x03 \x01(\v2\x1b.reprise.recorder.v1.CursorR\x04next\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xdc\x05\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xf2\x05\n" +
 	"\rRosterRequest\x12\x14\n" +
 	"\x04join\x18\x01 \x01(\tH\x00R\x04join\x12%\n" +
 	"\rclose_through\x18\x02 \x01(\x03H\x00R\fcloseThrough\x12@\n" +
@@ -2611,10 +2619,11 @@ const file_recorder_proto_rawDesc = "" +
 	"\bsucceeds\x18\r \x01(\x06R\bsucceeds\x12\"\n" +
 	"\fpredecessors\x18\x14 \x03(\x06R\fpredecessors\x12\x1a\n" +
 	"\bfarewell\x18\x15 \x01(\x03R\bfarewell\x12\x1c\n" +
-	"\taddresses\x18\x0e \x03(\tR\taddresses\x1a8\n" +
+	"\taddresses\x18\x0e \x03(\tR\taddresses\x1aN\n" +
 	"\bPeerName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x1a1\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05route\x18\x03 \x01(\bR\x05route\x1a1\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05afterB\b\n" +

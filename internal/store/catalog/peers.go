@@ -16,7 +16,7 @@ import (
 // Lately is how far back RecentPeers looks.
 const Lately = 30 * time.Second
 
-// RecentPeers lists the peers that are not recorded, and had traffic just before a status.
+// RecentPeers lists the peers that had untagged traffic just before a status.
 func (c *Catalog) RecentPeers(ctx context.Context, s *Status) (peers []seal.Peer, _ error) {
 	if s.digest == nil {
 		return c.peersSince(ctx, s.view, s.Now-Lately.Microseconds())
@@ -35,13 +35,7 @@ func (c *Catalog) peersSince(ctx context.Context, v *view, since int64) (peers [
 		evidence := seal.Evidence{Manifests: v.manifests, Horizon: from - slack.Microseconds(), RunUp: c.settings.RunUp().Microseconds()}
 		var err error
 		evidence.Summaries, err = c.summaries(ctx, v, evidence.Horizon, to+slack.Microseconds())
-		verdict := seal.Judge(evidence)
-		if err == nil && verdict.PeerReach(from, to-usualLag.Microseconds()) > 0 { // a seal would look further
-			if verdict, err = c.evaluateStates(ctx, v, from, to); err != nil {
-				return peers, err
-			}
-		}
-		peers = seal.MergePeers(append(peers, verdict.Peers(from, to)...))
+		peers = seal.MergePeers(append(peers, seal.Judge(evidence).Peers(from, to)...))
 		if err != nil {
 			return peers, err
 		}
@@ -49,7 +43,7 @@ func (c *Catalog) peersSince(ctx context.Context, v *view, since int64) (peers [
 	return peers, nil
 }
 
-// Peers lists the peers that are not recorded and have had traffic within some time, and all that have a name.
+// Peers lists the peers that have had untagged traffic within some time, and all that have a name.
 func (c *Catalog) Peers(ctx context.Context, last time.Duration) ([]seal.Peer, error) {
 	v, err := c.look(ctx)
 	if err != nil {
@@ -59,17 +53,17 @@ func (c *Catalog) Peers(ctx context.Context, last time.Duration) ([]seal.Peer, e
 	names := seal.PeerNames(v.manifests)
 	for _, n := range names {
 		if n.Until == 0 {
-			peers = append(peers, seal.Peer{Address: n.Address, Name: names.Lookup(n.Address, v.now), State: seal.PeerOutside})
+			peers = append(peers, seal.NamedPeer(n.Address, names.Find(n.Address, v.now)))
 		}
 	}
 	return seal.MergePeers(peers), err
 }
 
-// NamePeer states that the peers at an address are outside the record, in the past too. It returns once that is
+// NamePeer states that the peers at an address are outside the record, or are a route, in the past too. It returns once that is
 // on a quorum of some cluster's recorders, and in its manifest.
-func (c *Catalog) NamePeer(ctx context.Context, name string, address format.Endpoint) error {
+func (c *Catalog) NamePeer(ctx context.Context, name string, address format.Endpoint, route bool) error {
 	failures := c.changeEveryRoster(ctx, func(ctx context.Context, cluster *client.Cluster) (roster.Roster, error) {
-		return cluster.NamePeer(ctx, name, address.String())
+		return cluster.NamePeer(ctx, name, address.String(), route)
 	})
 	if slices.Contains(failures, nil) {
 		return nil
@@ -98,7 +92,7 @@ func (c *Catalog) WithdrawPeerName(ctx context.Context, name string) error {
 		if i < 0 {
 			return changed, nil
 		}
-		if _, err := cluster.NamePeer(ctx, name, left[i].Address.String()); err != nil {
+		if _, err := cluster.NamePeer(ctx, name, left[i].Address.String(), left[i].Route); err != nil {
 			return changed, err
 		}
 		return cluster.WithdrawPeerName(ctx, name)

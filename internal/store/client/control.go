@@ -53,9 +53,9 @@ func (c *Cluster) Declare(ctx context.Context, host string, addresses ...string)
 	return c.changeRosterWithRetries(ctx, &api.RosterRequest{Change: &api.RosterRequest_Declare{Declare: host}, Addresses: addresses})
 }
 
-// NamePeer states that the peers at an address are outside the record.
-func (c *Cluster) NamePeer(ctx context.Context, name, address string) (roster.Roster, error) {
-	peer := &api.RosterRequest_PeerName{Name: name, Address: address}
+// NamePeer states that the peers at an address are outside the record, or are a route.
+func (c *Cluster) NamePeer(ctx context.Context, name, address string, route bool) (roster.Roster, error) {
+	peer := &api.RosterRequest_PeerName{Name: name, Address: address, Route: route}
 	return c.changeRosterWithRetries(ctx, &api.RosterRequest{Change: &api.RosterRequest_NamePeer{NamePeer: peer}})
 }
 

@@ -84,7 +84,7 @@ func (r *recorder) Roster(ctx context.Context, request *api.RosterRequest) (*api
 		case *api.RosterRequest_Declare:
 			return ro.Declare(change.Declare, addresses, now)
 		case *api.RosterRequest_NamePeer:
-			return ro.NamePeer(change.NamePeer.GetName(), peer, now)
+			return ro.NamePeer(change.NamePeer.GetName(), peer, change.NamePeer.GetRoute(), now)
 		case *api.RosterRequest_WithdrawPeerName:
 			return ro.WithdrawPeerName(change.WithdrawPeerName, now)
 		case *api.RosterRequest_Amend:

@@ -7,9 +7,9 @@ import (
 	"reprise.dev/reprise/internal/format"
 )
 
-// NamePeer states that the peers at an address are outside the record. Repeating it changes nothing.
-func (r Roster) NamePeer(name string, address format.Endpoint, now int64) Roster {
-	added, current := now, ""
+// NamePeer states that the peers at an address are outside the record, or are a route. Repeating it changes nothing.
+func (r Roster) NamePeer(name string, address format.Endpoint, route bool, now int64) Roster {
+	added, stated := now, false
 	for _, n := range r.PeerNames {
 		if n.Name == name {
 			added = max(added, n.Until+1)
@@ -19,13 +19,13 @@ func (r Roster) NamePeer(name string, address format.Endpoint, now int64) Roster
 		}
 		added = max(added, n.Added+1)
 		if n.Until == 0 {
-			current = n.Name
+			stated = n.Name == name && n.Route == route
 		}
 	}
-	if current == name {
+	if stated {
 		return r
 	}
-	return r.Merge(Roster{PeerNames: format.PeerNames{{Name: name, Address: address, Added: added}}})
+	return r.Merge(Roster{PeerNames: format.PeerNames{{Name: name, Address: address, Added: added, Route: route}}})
 }
 
 // WithdrawPeerName ends the statements with a name. They still hold for the time that may have been sealed by them.
@@ -46,6 +46,19 @@ func mergePeerNames(a, b format.PeerNames) format.PeerNames {
 			cmp.Compare(a.Added, b.Added), cmp.Compare(a.Name, b.Name))
 	}
 	all := slices.Concat(a, b)
-	slices.SortFunc(all, func(a, b format.PeerName) int { return cmp.Or(order(a, b), cmp.Compare(b.Until, a.Until)) })
+	slices.SortFunc(all, func(a, b format.PeerName) int {
+		return cmp.Or(order(a, b), cmp.Compare(b.Until, a.Until), routeFirst(a, b))
+	})
 	return slices.CompactFunc(all, func(a, b format.PeerName) bool { return order(a, b) == 0 })
+}
+
+// routeFirst orders two copies of one statement, of which a recorder of 0.7 may have stored one without its Route.
+func routeFirst(a, b format.PeerName) int {
+	switch {
+	case a.Route == b.Route:
+		return 0
+	case a.Route:
+		return -1
+	}
+	return 1
 }

@@ -21,7 +21,7 @@ import (
 type Roster interface {
 	AwaitRoster(context.Context) (roster.Roster, error)
 	Declare(ctx context.Context, host string, addresses ...string) (roster.Roster, error)
-	NamePeer(ctx context.Context, name, address string) (roster.Roster, error)
+	NamePeer(ctx context.Context, name, address string, route bool) (roster.Roster, error)
 	WithdrawPeerName(ctx context.Context, name string) (roster.Roster, error)
 }
 

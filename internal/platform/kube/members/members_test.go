@@ -40,9 +40,9 @@ func (m *memoryRoster) Declare(_ context.Context, host string, _ ...string) (ros
 	return m.change(func(r roster.Roster) roster.Roster { return r.Declare(host, nil, m.now) })
 }
 
-func (m *memoryRoster) NamePeer(_ context.Context, name, address string) (roster.Roster, error) {
+func (m *memoryRoster) NamePeer(_ context.Context, name, address string, route bool) (roster.Roster, error) {
 	return m.change(func(r roster.Roster) roster.Roster {
-		return r.NamePeer(name, must.Get(format.ParseEndpoint(address)), m.now)
+		return r.NamePeer(name, must.Get(format.ParseEndpoint(address)), route, m.now)
 	})
 }
 
@@ -101,15 +101,22 @@ func TestANodeIsAwaitedFromItsFirstLabelledPodUntilItIsDeletedAndSilent(t *testi
 	awaited("machine")
 }
 
-func TestAServiceIsNamedOnlyWhileItLeadsToNoLabelledPod(t *testing.T) {
+func TestAServiceIsARouteWhileItLeadsToALabelledPod(t *testing.T) {
 	k, m := newKeeper(t)
 	pods := api.InNamespace("shop", "pods")
 	create[api.Pod](t, k, pods, `{"metadata": {"name": "plain", "uid": "plain"}}`)
 	labelled := create[api.Pod](t, k, pods, `{"metadata": {"name": "labelled", "uid": "labelled", "labels": {"reprise.dev/record": "true"}}}`)
 	services := []api.Service{apitest.Parse[api.Service](`{"metadata": {"name": "db", "namespace": "shop"}, "spec": {"clusterIPs": ["10.96.0.5"]}}`)}
-	must.Get(m.NamePeer(t.Context(), "mainframe", "10.0.0.9"))
+	must.Get(m.NamePeer(t.Context(), "mainframe", "10.0.0.9", false))
 	nameOf := func(address string) string {
-		return m.roster.PeerNames.Lookup(must.Get(format.ParseEndpoint(address)), m.now+1)
+		n := m.roster.PeerNames.Find(must.Get(format.ParseEndpoint(address)), m.now+1)
+		switch {
+		case n == nil:
+			return ""
+		case n.Route:
+			return "route " + n.Name
+		}
+		return n.Name
 	}
 	for _, c := range []struct {
 		backend string
@@ -121,7 +128,10 @@ func TestAServiceIsNamedOnlyWhileItLeadsToNoLabelledPod(t *testing.T) {
 		{backend: "deleted"},
 		{backend: "plain", want: "service/db.shop"},
 		{want: "service/db.shop"},
-		{backend: "labelled", watched: []api.Pod{labelled}},
+		{backend: "labelled", watched: []api.Pod{labelled}, want: "route service/db.shop"},
+		{want: "route service/db.shop"},
+		{backend: "deleted", want: "route service/db.shop"},
+		{backend: "plain", want: "service/db.shop"},
 	} {
 		var endpoints []api.EndpointSlice
 		if c.backend != "" {

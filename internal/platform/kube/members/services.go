@@ -3,6 +3,7 @@ package members
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/netip"
 	"strings"
 
@@ -13,45 +14,58 @@ import (
 
 // A naming gives a name to an address.
 type naming struct {
-	name string
-	ip   netip.Addr
+	name  string
+	ip    netip.Addr
+	route bool
 }
 
-// nameServices names the cluster IPs of each Service that has endpoints, and no labelled pod among them. A name is
-// withdrawn once its Service has gone, or leads to a labelled pod.
+// nameServices names the cluster IPs of each Service that has endpoints: as a route if a labelled pod is among them, and otherwise
+// as outside. A name is withdrawn once its Service has gone, or has become the other sort. One with no endpoints stays as it was.
 func (k *Keeper) nameServices(ctx context.Context, services []api.Service, slices []api.EndpointSlice, labelled []api.Pod) error {
 	r, err := k.Roster.AwaitRoster(ctx)
 	if err != nil {
 		return err
 	}
-	outside := outsideServices(services, slices, labelled)
+	wanted, given := wantedNames(services, slices, labelled), map[naming]bool{}
 	for _, n := range r.PeerNames {
-		if n.Until != 0 {
+		if n.Until == 0 && strings.HasPrefix(n.Name, format.ServicePrefix) {
+			given[naming{n.Name, n.Address.Prefix.Addr(), n.Route}] = true
+		}
+	}
+	withdraw := func(name string) error {
+		_, failure := k.Roster.WithdrawPeerName(ctx, name)
+		maps.DeleteFunc(given, func(n naming, _ bool) bool { return n.name == name })
+		return failure
+	}
+	for n := range given {
+		_, same := wanted[n]
+		if _, changed := wanted[n.opposite()]; !same && !changed {
+			err = errors.Join(err, withdraw(n.name))
+		}
+	}
+	for n, endpoints := range wanted {
+		if given[n] {
 			continue
 		}
-		given := naming{n.Name, n.Address.Prefix.Addr()}
-		if _, ok := outside[given]; !ok && strings.HasPrefix(n.Name, format.ServicePrefix) {
-			_, failure := k.Roster.WithdrawPeerName(ctx, n.Name)
-			err = errors.Join(err, failure)
+		sure, failure := n.route, error(nil)
+		if !sure {
+			sure, failure = k.confirmUnlabelled(ctx, endpoints)
 		}
-	}
-	for _, n := range r.PeerNames {
-		if n.Until == 0 {
-			delete(outside, naming{n.Name, n.Address.Prefix.Addr()})
+		if sure && given[n.opposite()] {
+			failure = withdraw(n.name)
 		}
-	}
-	for n, endpoints := range outside {
-		sure, failure := k.confirmUnlabelled(ctx, endpoints)
-		if sure {
-			_, failure = k.Roster.NamePeer(ctx, n.name, n.ip.String())
+		if sure && failure == nil {
+			_, failure = k.Roster.NamePeer(ctx, n.name, n.ip.String(), n.route)
 		}
 		err = errors.Join(err, failure)
 	}
 	return err
 }
 
-// outsideServices returns the endpoints of the Services that are not known to lead to a labelled pod.
-func outsideServices(services []api.Service, slices []api.EndpointSlice, labelled []api.Pod) map[naming][]api.Endpoint {
+func (n naming) opposite() naming { return naming{n.name, n.ip, !n.route} }
+
+// wantedNames returns the endpoints of each Service. Those that are known to lead to a labelled pod are routes.
+func wantedNames(services []api.Service, slices []api.EndpointSlice, labelled []api.Pod) map[naming][]api.Endpoint {
 	nameOf := func(service, namespace string) string { return format.ServicePrefix + service + "." + namespace }
 	isLabelled, recorded, endpoints := map[api.UID]bool{}, map[string]bool{}, map[string][]api.Endpoint{}
 	for _, p := range labelled {
@@ -64,16 +78,16 @@ func outsideServices(services []api.Service, slices []api.EndpointSlice, labelle
 			recorded[name] = recorded[name] || isLabelled[e.TargetRef.UID]
 		}
 	}
-	outside := map[naming][]api.Endpoint{}
+	wanted := map[naming][]api.Endpoint{}
 	for _, s := range services {
 		name := nameOf(s.Name, s.Namespace)
 		for _, address := range s.Spec.ClusterIPs {
-			if ip, err := netip.ParseAddr(address); err == nil && !recorded[name] { // a headless Service has "None"
-				outside[naming{name, ip}] = endpoints[name]
+			if ip, err := netip.ParseAddr(address); err == nil { // a headless Service has "None"
+				wanted[naming{name, ip, recorded[name]}] = endpoints[name]
 			}
 		}
 	}
-	return outside
+	return wanted
 }
 
 // confirmUnlabelled asks the API server about a Service's pods. A name applies to the past too, and the watches may
