@@ -40,6 +40,8 @@ type Connection struct {
 	Read       bool   // this end read from it, and did not only write
 	// Opening is a digest of the first bytes from its client, which NAT and TCP proxies leave as they are; or 0.
 	Opening uint32
+	// Withheld says that this end has sent a request on it whose header could not take a tag.
+	Withheld bool
 }
 
 // LeastChosenPort is the first port that Linux gives a client by default.
@@ -103,7 +105,7 @@ func (c *coder) membership(s *Summary) {
 	}
 }
 
-// backends codes where each peer's traffic is proved to have gone.
+// backends codes where each peer's traffic is proved to have gone, and the rest that 0.8 added to a Peer.
 func (c *coder) backends(s *Summary) {
 	for i := range s.Peers {
 		p := &s.Peers[i]
@@ -113,6 +115,9 @@ func (c *coder) backends(s *Summary) {
 			}
 		}
 		age(&p.OpenBy)
+		for i := range p.Connections {
+			c.bool(&p.Connections[i].Withheld)
+		}
 		list(c, &p.Backends, func(b *Backend) {
 			text := b.Address.String()
 			c.strings(&text)

@@ -150,7 +150,7 @@ func (p *process) doubtWrites(readers holders, bound boundSockets) map[contents]
 		to, doubted := e.destinationOf(r), r.Flags&abi.Tagged != 0 || len(readers) > 0 && wasRead(e, r)
 		switch {
 		case doubted || !to.IsValid():
-		case reaching[path{e, to}], bound.has(to, e, r.Time),
+		case reaching[path{e, to}], bound.find(to, e, r.Time) != nil,
 			to == e.remote && e.awaitsRecordedServer(), to != e.remote && p.Served != nil && p.Served(format.ListedDestination(r), e.local.Port()):
 			doubted = true
 			doubt(e, r)

@@ -35,9 +35,9 @@ func indexBoundSockets(all []*process) boundSockets {
 	return x
 }
 
-// has reports whether a recorded socket, other than the writer, was bound to an address at some time.
-func (x boundSockets) has(to netip.AddrPort, writer *end, time int64) bool {
-	return slices.ContainsFunc(x.byPort[to.Port()], func(e *end) bool {
+// find returns a recorded socket, other than the writer, that was bound to an address at some time; or nil.
+func (x boundSockets) find(to netip.AddrPort, writer *end, time int64) *end {
+	i := slices.IndexFunc(x.byPort[to.Port()], func(e *end) bool {
 		ip, p := to.Addr(), e.process
 		switch {
 		case e == writer || e.closed.time < time || !e.inherited && time < e.opened.time:
@@ -47,6 +47,10 @@ func (x boundSockets) has(to netip.AddrPort, writer *end, time int64) bool {
 		}
 		return e.local.Addr() == ip || e.local.Addr().IsUnspecified() && (ip.IsLoopback() || x.addresses[hostAddress{p.Host, ip}])
 	})
+	if i < 0 {
+		return nil
+	}
+	return x.byPort[to.Port()][i]
 }
 
 // segmentSizes has the sizes of the datagrams that some segmented writes made.
@@ -72,4 +76,54 @@ func (s segmentSizes) fits(size int64) bool {
 		}
 	}
 	return false
+}
+
+// orderSourcelessDatagrams puts each datagram that was read with no tag and no source after its write, if just one write
+// of those bytes was addressed to that socket, and it read them just once. A stranger may have sent the same, so that gives no link.
+func orderSourcelessDatagrams(all []*process) {
+	type arrival struct {
+		reader *process
+		port   uint16
+		contents
+	}
+	reads := map[arrival]int{}
+	for _, p := range all {
+		for _, d := range p.datagrams {
+			if !d.source.IsValid() {
+				reads[arrival{p, d.toPort, contents{d.size, d.digest}}]++
+			}
+		}
+	}
+	if len(reads) == 0 {
+		return
+	}
+	type write struct {
+		stamp
+		at     instant
+		writer *process
+	}
+	bound, writes := indexBoundSockets(all), map[arrival][]write{}
+	for _, p := range all {
+		if !slices.ContainsFunc(p.ends, func(e *end) bool { return e.conn == 0 && e.sent > 0 }) {
+			continue
+		}
+		p.revisit(nil, func(e *end, r *abi.Record, _ uint64) {
+			if reader := bound.find(e.destinationOf(r), e, r.Time); e.conn == 0 && reader != nil {
+				if a := (arrival{reader.process, reader.local.Port(), contents{r.Result, r.Digest}}); reads[a] == 1 && len(writes[a]) < 2 {
+					writes[a] = append(writes[a], write{stampOf(r), instantOf(r), p})
+				}
+			}
+		})
+	}
+	for _, p := range all {
+		for _, d := range p.datagrams {
+			found := writes[arrival{p, d.toPort, contents{d.size, d.digest}}]
+			if d.source.IsValid() || len(found) != 1 {
+				continue
+			}
+			if w := found[0]; w.writer != p && w.time-d.time <= MaxSkew && !p.wasLongBefore(d.at, w.writer, w.at) {
+				p.edges = append(p.edges, edge{stamp: d.stamp, from: &w.writer.node, sent: w.seq, sentAt: w.time, kind: p.kindOfEqualBytes(w.writer)})
+			}
+		}
+	}
 }

@@ -51,7 +51,7 @@ type end struct {
 	firstReadAt    *instant // of its first bytes
 	firstRead      uint64   // that event, or 0
 	firstWrite     uint64   // likewise
-	queuedAfter    int64    // when its listener's backlog was last found empty before the accept, or 0
+	queuedAfter    int64    // when its listener's backlog was last known to be empty before the accept, or 0
 	hungUp         stamp    // the first shutdown, close or exit
 	failed         stamp    // the first call that found the stream ended or broken
 	toldOfHangUp   bool     // that call's result is one that the peer's hang-up gives
@@ -86,7 +86,7 @@ type tracker struct {
 	ends        []*end
 	open        map[int32]*end
 	byConn      map[uint64]*end
-	emptied     map[int32]int64 // when each listener last had no connection to accept
+	backlogs    backlogs
 	last        stamp
 	lastAt      instant
 	resumed     bool // events were skipped, so the next checkpoint says what is open
@@ -94,7 +94,7 @@ type tracker struct {
 }
 
 func newTracker(read, wrote transfer) *tracker {
-	return &tracker{open: map[int32]*end{}, byConn: map[uint64]*end{}, emptied: map[int32]int64{}, resumed: true, read: read, wrote: wrote}
+	return &tracker{open: map[int32]*end{}, byConn: map[uint64]*end{}, backlogs: newBacklogs(), resumed: true, read: read, wrote: wrote}
 }
 
 // survey reads the whole log for the first time.
@@ -184,9 +184,14 @@ func (t *tracker) take(r *abi.Record) {
 		if e := t.open[r.FD]; e != nil && r.Flags&(abi.Headed|abi.Reply) == abi.Headed {
 			e.caller = r.Peer
 		}
+	case abi.Poll:
+		t.backlogs.takePoll(r, t.last.time)
 	case abi.Checkpoint, abi.Fallback:
 		if t.resumed {
 			t.inherit(r)
+		}
+		if t.resumed || r.Kind == abi.Fallback { // the log lacks some polls
+			clear(t.backlogs.waiting)
 		}
 		t.resumed = false
 	case abi.Exit:
@@ -236,9 +241,9 @@ func (t *tracker) call(r *abi.Record) {
 		t.add(r.FD, r.Conn, t.last, t.lastAt).dialled = true
 	case r.Op == sysAccept4 && done && r.Conn != 0 && r.Result >= 0:
 		e = t.add(int32(r.Result), r.Conn, stampOf(r), instantOf(r))
-		e.remote, e.queuedAfter = returnedAddress(r), t.emptied[r.FD]
+		e.remote, e.queuedAfter = returnedAddress(r), t.backlogs.emptied[r.FD]
 	case r.Op == sysAccept4 && done && r.Result == -eagain:
-		t.emptied[r.FD] = r.Time
+		t.backlogs.foundEmpty(r.FD, r.Time)
 	case r.Op == sysGetsockname && done && r.Result == 0:
 		if e == nil {
 			e = t.add(r.FD, 0, stampOf(r), instantOf(r))

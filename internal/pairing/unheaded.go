@@ -7,8 +7,9 @@ import (
 )
 
 // A message with a large head has no tag, so nothing links it through a proxy. Such a request is doubted if another process
-// has the opposite end of one with the same method at about that time, and so are its replies. So is a reply that had no
-// tag though its request had. That orders nothing, and only keeps their peers from being called outside.
+// has the opposite end of one at about that time, and so are its replies. A proxy may change the method, so that must be the same
+// only if the send does not say that its tag was withheld, as none did before 0.8. A reply that had no tag though its request
+// had is doubted too. All that orders nothing, and only keeps their peers from being called outside.
 
 // A call is one RPC of one process.
 type call struct{ conn, stream uint64 }
@@ -23,7 +24,13 @@ type methodPeriod struct {
 	period int64
 }
 
+// anyMethod stands for the checksum of every method.
+const anyMethod = 0
+
 func methodPeriodOf(r *abi.Record) methodPeriod {
+	if r.Flags&abi.Withheld != 0 {
+		return methodPeriod{anyMethod, r.Time / MaxSkew}
+	}
 	return methodPeriod{abi.Checksum(r.Data), r.Time / MaxSkew}
 }
 
@@ -63,9 +70,11 @@ func doubtUnheaded(all []*process) {
 	parallel.For(len(all), func(i int) {
 		if p := all[i]; len(sent) > 0 {
 			p.doubtCalls(abi.Deliver, func(r *abi.Record) bool {
-				doubted := isUnheaded(r) && sent.hasOther(r, p)
-				if doubted {
-					p.unheaded.requests[methodPeriodOf(r)] = true
+				doubted := false
+				for _, key := range [...]methodPeriod{methodPeriodOf(r), {anyMethod, r.Time / MaxSkew}} {
+					if isUnheaded(r) && sent.hasOther(key, p) {
+						p.unheaded.requests[key], doubted = true, true
+					}
 				}
 				return doubted
 			})
@@ -80,7 +89,7 @@ func doubtUnheaded(all []*process) {
 	parallel.For(len(all), func(i int) {
 		if p := all[i]; len(taken)+len(answered) > 0 {
 			p.doubtCalls(abi.Send, func(r *abi.Record) bool {
-				return isUnheaded(r) && taken.hasOther(r, p) || r.Flags&abi.Headed != 0 && answered[headedRequest{p.Process, uint32(r.Sent)}]
+				return isUnheaded(r) && taken.hasOther(methodPeriodOf(r), p) || r.Flags&abi.Headed != 0 && answered[headedRequest{p.Process, uint32(r.Sent)}]
 			})
 		}
 	})
@@ -105,9 +114,8 @@ func gatherRequests(all []*process) requestHolders {
 	return found
 }
 
-// hasOther reports whether a process besides p has a request like r, in its period or in one beside that.
-func (h requestHolders) hasOther(r *abi.Record, p *process) bool {
-	key := methodPeriodOf(r)
+// hasOther reports whether a process besides p has a request with some method, in its period or in one beside that.
+func (h requestHolders) hasOther(key methodPeriod, p *process) bool {
 	for period := key.period - 1; period <= key.period+1; period++ {
 		if holder, held := h[methodPeriod{key.method, period}]; held && holder != p {
 			return true

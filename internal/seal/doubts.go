@@ -30,6 +30,7 @@ type doubts struct {
 	heard             map[[2]*host]bool        // the first has had traffic that came from an address of the second
 	served            map[format.Endpoint]bool // some connection to it, or from it, has a counterpart
 	routed            map[*host]bool           // it dialled an address that may lead anywhere, and may be translated to its own on the way
+	withheld          bool                     // some process sent a request with no header to an address that may be a proxy's
 	relayed           bool                     // some process sent bytes with no header to an address that may pass them on, and they have no counterpart
 }
 
@@ -58,6 +59,7 @@ func (v *Verdict) findDoubts() *doubts {
 		passesOn := p.Port != 0 && len(owners) == 0 && d.mayPassOn(p)
 		d.routed[h] = d.routed[h] || passesOn
 		for _, c := range p.Connections {
+			d.withheld = d.withheld || c.Withheld && d.mayPassOn(p)
 			if d.hasCounterpart(h, p, owners, c) {
 				d.served[p.Endpoint()] = true
 			} else if passesOn && c.Opening != 0 {
@@ -68,7 +70,7 @@ func (v *Verdict) findDoubts() *doubts {
 	return d
 }
 
-// mayPassOn reports whether a private address that no enrolled host has may be a translator's or a proxy's.
+// mayPassOn reports whether a peer's address may be a translator's or a proxy's.
 func (d *doubts) mayPassOn(p *format.Peer) bool {
 	name := d.names.Find(p.Endpoint(), p.To)
 	return !p.Public && (name == nil || !name.IsEndpoint())
@@ -88,7 +90,13 @@ func (d *doubts) hasCounterpart(h *host, p *format.Peer, owners []*host, c forma
 // mayBeRecorded reports whether a recorded process may have the other end of one of a host's connections with a peer.
 // The peer may be a proxy that passed it on, and is outside itself.
 func (d *doubts) mayBeRecorded(h *host, p *format.Peer, owners []*host, c format.Connection) bool {
-	return d.explains(h, p, owners, c) || d.relayed && p.Port == 0 && !p.Prefix().Addr().IsLoopback()
+	switch {
+	case d.explains(h, p, owners, c):
+		return true
+	case p.Port != 0:
+		return c.Withheld && d.mayPassOn(p)
+	}
+	return d.withheld || d.relayed && !p.Prefix().Addr().IsLoopback()
 }
 
 // explains reports whether the recorded processes' own traffic may be all that there is to a connection.

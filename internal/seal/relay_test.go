@@ -42,3 +42,16 @@ func TestAClientWhoseFirstWriteWasDividedBehindARelayIsNotOutside(t *testing.T) 
 		}
 	}
 }
+
+func TestARequestWhoseTagWasWithheldIsNotOutsideAtEitherEnd(t *testing.T) {
+	for _, withheld := range []bool{true, false} {
+		f := newFleet("a")
+		proxy := format.Peer{Address: "127.0.0.1", Port: 8080, Connections: []format.Connection{{ClientPort: 40000, Read: true, Withheld: withheld}}}
+		client := format.Peer{Address: "127.0.0.1", Connections: []format.Connection{{ClientPort: 50000, Read: true, Opening: 7}}}
+		f.talk("a", []string{"10.0.0.1"}, client, proxy)
+		table := f.judge(0).PeerTable(0, 60*second)
+		if table.MayBeRecorded("a", proxy.Endpoint(), 40000) != withheld || table.MayBeRecorded("a", client.Endpoint(), 50000) != withheld {
+			t.Errorf("it is %v that the tag was withheld, and the window is told %v", withheld, table.Recorded)
+		}
+	}
+}

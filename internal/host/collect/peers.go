@@ -41,6 +41,7 @@ type socket struct {
 	stream   bool           // it is known to be one
 	tagged   bool
 	untagged bool // it has had bytes without tags; see noteUntagged
+	withheld bool // as in a format.Connection
 	began    opening
 
 	// These tell its connection from others; see noteConnection.
@@ -103,6 +104,12 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 	switch {
 	case r.BeginsSegment():
 		f.noteDescriptors(m, r.Time, r.Descriptors())
+		return
+	case r.Kind == abi.Send && r.Flags&abi.Withheld != 0:
+		if s, open := f.socketsOf(id).byFD[r.FD]; open && !s.withheld {
+			s.withheld = true
+			f.setSocket(id, r.FD, s)
+		}
 		return
 	case r.Kind != abi.Read && r.Kind != abi.Write && r.Kind != abi.Syscall, r.Kind == abi.Write && tagged:
 		return

@@ -52,7 +52,7 @@ func (f *flush) notePrivate(key peerKey, id format.ProcessID, r *abi.Record, s s
 		p = &privatePeer{connections: map[format.Connection]bool{}, flows: map[nat.Flow]flowUse{}, openBy: s.openBy}
 		t.private[key] = p
 	}
-	c := format.Connection{ClientPort: other.Port(), Opening: s.opening()}
+	c := format.Connection{ClientPort: other.Port(), Opening: s.opening(), Withheld: s.withheld}
 	if key.port != 0 {
 		c.ClientPort = s.local.Port()
 	}

@@ -42,3 +42,12 @@ func TestTheSegmentsOfAnUntaggedWriteAreNotOutside(t *testing.T) {
 	w.wantPeers("unknown", write, first, joined)
 	w.wantPeers("outside", stranger)
 }
+
+func TestADatagramThatIsReadWithNoSourceFollowsItsWrite(t *testing.T) {
+	f := newSkewed(t)
+	c, s := f.start("client", 100_000).bind(clientAddress), f.start("server", 0).bind(serverAddress)
+	write, read := c.sendTo(serverAddress, "7", 0), s.read("7")
+	w := f.whole()
+	w.wantOrder(write, read)
+	w.wantPeers("unknown", write, read)
+}

@@ -308,3 +308,12 @@ func TestAnUnansweredCallToARecordedServicesAddressIsNotOutside(t *testing.T) {
 	w.wantPeers("unknown", unanswered)
 	w.wantPeers(inspect.Outside, elsewhere, answered)
 }
+
+func TestALargeHeadWhosePathAProxyRewritesIsNotOutside(t *testing.T) {
+	f := newSkewed(t)
+	c, s := f.start("client", 0).dial(clientAddress, relayAddress), f.start("server", 0).accept(serverAddress, "10.0.0.9:50000")
+	sent := c.do(abi.Record{Kind: abi.Send, Flags: abi.Withheld, FD: c.fd, Conn: c.conn, Data: []byte("GET /api/page")})
+	taken := s.do(abi.Record{Kind: abi.Deliver, FD: s.fd, Conn: s.conn, Data: []byte("GET /page")})
+	answered := c.do(abi.Record{Kind: abi.Deliver, Flags: abi.Reply, FD: c.fd, Conn: c.conn, Data: []byte("GET /api/page")})
+	f.whole().wantPeers("unknown", sent, taken, answered)
+}

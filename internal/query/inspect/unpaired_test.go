@@ -1,6 +1,7 @@
 package inspect_test
 
 import (
+	"encoding/binary"
 	"syscall"
 	"testing"
 
@@ -103,5 +104,24 @@ func TestAWriteThatIsReadInPartsIsOrderedBehindNAT(t *testing.T) {
 		w.wantOrder(sent, head, tail)
 		w.wantNoLink(tail)
 		w.wantPeers("unknown", sent, head, tail)
+	}
+}
+
+// The spooler passes a line on 15 s after it took it. Only a server that did not poll meanwhile may have left the client in its backlog.
+func TestASpoolerIsOutsideIfTheListenerWasPolledMeanwhile(t *testing.T) {
+	for polled, want := range map[bool]string{true: inspect.Outside, false: "unknown"} {
+		f := newSkewed(t)
+		client, server := f.start("client", 0), f.start("server", 0)
+		server.do(abi.Record{Kind: abi.Syscall, Op: syscall.SYS_ACCEPT4, FD: 3, Result: -int64(syscall.EAGAIN)})
+		write := client.dial(clientAddress, relayAddress).abandon("a line")
+		f.now += 14 * second
+		server.do(abi.Record{Kind: abi.Timer, Op: abi.OpTimer})
+		if polled {
+			server.do(abi.Record{Kind: abi.Poll, Op: abi.OpWait})
+		}
+		f.now += second
+		server.do(abi.Record{Kind: abi.Poll, Op: abi.OpWait, Data: binary.LittleEndian.AppendUint32(nil, uint32(3<<abi.WakeupShift|abi.Readable))})
+		read := server.accept(serverAddress, "10.0.0.9:50000").read("a line")
+		f.whole().wantPeers(want, write, read)
 	}
 }

@@ -181,6 +181,9 @@ func (s *Stream) message(op abi.Op, place uint32, body []byte) message {
 		m.tag = s.tags.status
 	case op == abi.OpSend:
 		m.tag = s.tags.own
+		if s.tags.withheld {
+			m.flags |= abi.Withheld
+		}
 	default:
 		m.tag, m.signed = s.tags.peer, s.tags.signed
 	}
