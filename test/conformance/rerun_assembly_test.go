@@ -40,7 +40,8 @@ func TestRerunKeepsThePaceOfAGoroutineInAssembly(t *testing.T) {
 
 	d := rerun(t, w, w.Processes[0].Event(deliveries(t, w, "searcher")[late].Seq), time.Microsecond)
 	_, last, _ := strings.Cut(d.processes[0].stdout, "last ")
-	if again, _ := strconv.Atoi(strings.TrimSpace(last)); again <= atTheChange || again > 2*live {
+	last, _, _ = strings.Cut(last, "\n")
+	if again, _ := strconv.Atoi(last); again <= atTheChange || again > 2*live {
 		t.Errorf("it searched %d times live, and %d times in the rerun: %+v", live, again, d.Unanswered)
 	} else {
 		t.Logf("it searched %d times live, and %d times in the rerun", live, again)
