@@ -23,7 +23,8 @@ func traceCommand(a *app) *cobra.Command {
 process that it reached. It follows the request into other goroutines, over channels and through proxies,
 so the services need pass no id along. EVENT may be any of the request's messages, timers or outputs.
 
-A call that may be the request's, but is not shown to be, is named after the tree as uncertain.`,
+A call is certain only if the request's own handler made it, or a link, a traceparent or a record's id joins it.
+Any other that is likely to be the request's is drawn in place with a ?, and those that only may be are named after the tree.`,
 		Args: cobra.ExactArgs(2),
 		RunE: withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
 			id, err := parseEventID(args[0])
@@ -58,6 +59,7 @@ type traceLine struct {
 	at       time.Time
 	took     string
 	text, id string
+	basis    trace.Basis
 	children []*traceLine
 }
 
@@ -73,6 +75,9 @@ func printTrace(w io.Writer, t *trace.Trace) {
 		fmt.Fprintf(w, "Missing: %s.\n", c.Why)
 	}
 	for _, c := range t.Uncertain {
+		if c.Drawn {
+			continue
+		}
 		const most = 8
 		events := strings.Trim(fmt.Sprint(c.Events[:min(len(c.Events), most)]), "[]")
 		if len(c.Events) > most {
@@ -85,9 +90,13 @@ func printTrace(w io.Writer, t *trace.Trace) {
 func traceLines(t *trace.Trace) *traceLine {
 	lines := map[string]*traceLine{}
 	for _, s := range t.Spans {
-		line := &traceLine{at: s.From, took: inMilliseconds(s.To.Sub(s.From)), text: describeSpan(&s), id: s.Events[0].String()}
+		line := &traceLine{at: s.From, took: inMilliseconds(s.To.Sub(s.From)), text: describeSpan(&s), id: s.Events[0].String(), basis: s.Uncertain}
+		var below trace.Basis
+		if s.Uncertain != "" {
+			below = trace.Parent
+		}
 		for _, m := range s.Marks {
-			line.add(&traceLine{at: m.Time, text: strings.TrimSpace(string(m.Kind) + " " + oneLine(m.Text, 100)), id: m.ID.String()})
+			line.add(&traceLine{at: m.Time, text: strings.TrimSpace(string(m.Kind) + " " + oneLine(m.Text, 100)), id: m.ID.String(), basis: cmp.Or(m.Uncertain, below)})
 		}
 		if lines[s.ID] = line; s.Parent != nil {
 			lines[*s.Parent].add(line)
@@ -105,7 +114,14 @@ func (l *traceLine) add(child *traceLine) {
 }
 
 func (l *traceLine) print(w io.Writer, start time.Time, branch, indent string) {
-	fmt.Fprintf(w, "%9s %9s  %s%s  [%s]\n", inMilliseconds(l.at.Sub(start)), l.took, branch, l.text, l.id)
+	text := l.text
+	if l.basis != "" {
+		text = "? " + text
+	}
+	if l.basis != "" && l.basis != trace.Parent {
+		text += " (uncertain: " + l.basis.Brief() + ")"
+	}
+	fmt.Fprintf(w, "%9s %9s  %s%s  [%s]\n", inMilliseconds(l.at.Sub(start)), l.took, branch, text, l.id)
 	for i, child := range l.children {
 		if i == len(l.children)-1 {
 			child.print(w, start, indent+"└ ", indent+"  ")

@@ -81,6 +81,7 @@ func TestATraceHasItsWorkOrSaysWhereItStopped(t *testing.T) {
 	}
 	made := func(request string) []string { return j.truth[[2]string{"MADE", request}] }
 	consumed := func(request string, record int) string { return made(made(request)[record])[0] }
+	handedOver := []string{"call-later-1.", "call-dispatcher-1.", "call-backlog-2.", "call-registered-1.", "call-trip-1."}
 	seated := made(made("call-trip-1.")[0])[1]
 	for _, c := range []struct {
 		request, has, doubts, hasNot, missing string
@@ -122,6 +123,11 @@ func TestATraceHasItsWorkOrSaysWhereItStopped(t *testing.T) {
 		}
 		holds := func(events []format.EventID, call string) bool {
 			return slices.ContainsFunc(j.events[call], func(e format.EventID) bool { return slices.Contains(events, e) })
+		}
+		for _, s := range tree.Spans {
+			if isOwn := c.request == "call-retry-1."; holds(s.Events, c.has) && c.has != "" && isOwn != (s.Uncertain == "") && (isOwn || slices.Contains(handedOver, c.request)) {
+				t.Errorf("%s in the trace of %s rests on %q", c.has, c.request, s.Uncertain)
+			}
 		}
 		if holds(shown, c.hasNot) {
 			t.Errorf("the trace of %s has another's call: %+v", c.request, tree)

@@ -3,6 +3,7 @@ package verdicts
 import (
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"net/http/httptest"
 	"os"
 	"os/exec"
@@ -64,7 +65,7 @@ func TestTracesCrossAProxyAndNameTheOperationsOfStores(t *testing.T) {
 	// Either of the equal records may be the unrecorded client's.
 	twin := list[operation](f, "find", "w", "/twin?id=first")[0]
 	traced := list[trace.Trace](f, "trace", "w", twin.ID)[0]
-	if slices.ContainsFunc(traced.Spans, func(s trace.Span) bool { return s.Kind == trace.Consumer }) || len(traced.Uncertain) == 0 {
+	if slices.ContainsFunc(traced.Spans, func(s trace.Span) bool { return s.Kind == trace.Consumer }) || !strings.Contains(fmt.Sprint(traced.Uncertain), "which others produced too") {
 		t.Errorf("one of two equal records is linked: %+v", traced)
 	}
 

@@ -147,6 +147,7 @@ func (j *traceJudge) compare(t *trace.Trace, lacksTimers bool) (lacking []string
 	for _, s := range t.Spans {
 		j.methods[s.Method]++
 		j.methods[""]++
+		j.methods["rests on "+string(s.Uncertain)]++
 		name := nameOf(s)
 		var got []string
 		for _, child := range t.Spans {
@@ -190,5 +191,11 @@ func TestTracesEqualTheServicesOwnLogs(t *testing.T) {
 		"pool", "list", "dispatcher", "batch", "grpc", "http2", "ticking", "lazy", "retry", "timeout", "children", "flight", "afterwards")
 	requests = append(requests, f.load("drainer", 30, "drainer")...)
 	f.pull("w", from, time.Now().Add(time.Second), "--partial")
-	f.checkTraces("w", requests)
+	counts := f.checkTraces("w", requests)
+	for _, basis := range []trace.Basis{"", trace.Goroutine, trace.Channel, trace.Parent} {
+		f.Logf("%d spans rest on %q", counts["rests on "+string(basis)], basis)
+		if counts["rests on "+string(basis)] < 100 {
+			t.Errorf("too few spans rest on %q", basis)
+		}
+	}
 }

@@ -163,7 +163,7 @@ func (t *tracer) span(b *branch) ptrace.Span {
 	if b.kind != trace.Client {
 		system = "messaging.system"
 	}
-	putAttributes(s.Attributes(), "peer.service", e.peer, system, b.protocol)
+	putAttributes(s.Attributes(), "peer.service", e.peer, system, b.protocol, "reprise.uncertain", string(b.uncertain))
 	if b.first != nil {
 		describe(s, "reprise.", b.first)
 	}

@@ -19,6 +19,7 @@ type branch struct {
 	from, to          time.Time
 	failed            bool
 	unanswered        bool
+	uncertain         trace.Basis
 	protocol, verb    string // of an operation of a store or a queue
 
 	first, reply *event // filled in by the encoder
@@ -99,7 +100,7 @@ func forestOf(traces []*trace.Trace) *forest {
 		for _, s := range t.Spans {
 			b := &branch{
 				id: s.ID, root: t.Spans[0].ID, traceID: t.TraceID, kind: s.Kind, from: s.From, to: s.To,
-				failed: s.Failed, unanswered: s.Unanswered, protocol: string(s.Protocol), verb: s.Verb,
+				failed: s.Failed, unanswered: s.Unanswered, uncertain: s.Uncertain, protocol: string(s.Protocol), verb: s.Verb,
 			}
 			if byID[s.ID] = b; s.Parent != nil {
 				b.parent = byID[*s.Parent]

@@ -40,8 +40,6 @@ type Operation struct {
 	// Record is what an operation with no Writes takes from a queue, or zero. Puts is what the operation adds to queues.
 	Record Record
 	Puts   []Record
-	// Asked has the Queue of each list or stream that the operation asks for records.
-	Asked []uint64
 	// within is the command whose answer brought the Record. It is nil if the server pushed that.
 	within *Operation
 

@@ -68,13 +68,3 @@ func TestAQueuedCommandHasItsOwnResult(t *testing.T) {
 	}
 }
 
-func TestTheQueuesThatACommandAsks(t *testing.T) {
-	for command, want := range map[string]int{
-		"blpop q r 0": 2, "lpop q 2": 1, "blmove q r left left 0": 1, "blmpop 0 2 q r left": 2, "lmpop 1 q left": 1, "lmpop 9": 0, "blmpop 0": 0,
-		"xreadgroup group g c block 0 streams q r > >": 2, "get q": 0,
-	} {
-		if got := roundTrip(bulks(command), "")[0].Asked; !slices.Equal(got, []uint64{queueOf("q"), queueOf("r")}[:want]) {
-			t.Errorf("%s asks %v", command, got)
-		}
-	}
-}

@@ -2,8 +2,6 @@ package protocols
 
 import (
 	"regexp"
-	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -38,37 +36,12 @@ func (o *Operation) MayTakeUnseen() bool {
 	return (redisScripts[o.Verb] || sortedTakes[o.Verb]) && !o.Failed
 }
 
-// askedQueues returns the keys of a command that waits or tries for records. It must have some arguments.
-func askedQueues(verb string, args []RESP) (queues []uint64) {
-	keys := args[:1]
-	switch verb {
-	case "BLPOP", "BRPOP": // a timeout follows them
-		keys = args[:len(args)-1]
-	case "BLMPOP":
-		args = args[min(1, len(args)-1):]
-		fallthrough
-	case "LMPOP":
-		count, _ := strconv.ParseUint(string(args[0].Text), 10, 31) // the server refuses a bad one
-		keys = args[1:min(1+int(count), len(args))]
-	case "XREAD", "XREADGROUP": // an id for each follows them
-		keys = args[1+slices.IndexFunc(args, func(arg RESP) bool { return strings.EqualFold(string(arg.Text), "streams") }):]
-		keys = keys[:len(keys)/2]
-	}
-	for _, key := range keys {
-		queues = append(queues, queueOf(string(key.Text)))
-	}
-	return queues
-}
-
 func newRedisCommand(o *Operation, args []RESP) *redisCommand {
 	c := &redisCommand{Operation: o}
 	if len(args) == 0 {
 		return c
 	}
 	c.key = string(args[0].Text)
-	if o.WaitsForRecords() || o.TriesForRecords() {
-		o.Asked = askedQueues(o.Verb, args)
-	}
 	for i, arg := range args[1:] {
 		switch o.Verb {
 		case "PUBLISH", "SPUBLISH":

@@ -57,12 +57,15 @@ func (r *Report) addTrace(w *waterfall, t *trace.Trace) {
 		if s.Kind == trace.Server || s.Kind == trace.Consumer {
 			b.Where, b.Tone = "in "+s.Process, "handled"
 		}
+		if s.Uncertain != "" {
+			b.Where += ", uncertain: " + s.Uncertain.Brief()
+		}
 		if s.Failed || s.Unanswered {
 			b.Tone = "failed"
 		}
 		w.Bars = append(w.Bars, b)
 	}
-	caveats := slices.Concat(t.Missing, t.Uncertain)
+	caveats := slices.DeleteFunc(slices.Concat(t.Missing, t.Uncertain), func(c trace.Caveat) bool { return c.Drawn })
 	if !r.Raw && len(caveats) > 0 {
 		w.Caveats = append(w.Caveats, fmt.Sprintf("This may be incomplete; `reprise trace` of %s says why.", t.Spans[0].ID))
 		return

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sort"
 	"strings"
 	"time"
 
@@ -134,8 +133,7 @@ func (b *builder) addCaveatsOfRequest(n *node, s *Span) {
 		b.doubts(s.ID, why, unnamed(n.doubts[work.Doubt(doubt)]), mostLinked)
 	}
 	b.doubts(s.ID, "it waited for a goroutine that had these calls under way for others, and may have shared them", unnamed(n.awaited), mostLinked)
-	b.doubts(s.ID, "these calls were made meanwhile, for no request that is known; they are background work, or were handed over through shared memory",
-		unnamed(n.unownedMeanwhile()), mostRivals)
+	b.doubts(s.ID, "other goroutines went on to make these calls, and perhaps more; any may be for work that it left in memory", n.laterUnproved(named), mostRivals)
 }
 
 // doubts adds some spans, if any, to what is uncertain.
@@ -148,7 +146,7 @@ func (b *builder) doubts(span, why string, nodes []*node, most int) {
 		why += fmt.Sprintf(" (the first %d of %d)", most, len(nodes))
 	}
 	if len(nodes) > 0 {
-		b.trace.Uncertain = append(b.trace.Uncertain, Caveat{span, why, slices.Compact(events)})
+		b.trace.Uncertain = append(b.trace.Uncertain, Caveat{Span: span, Why: why, Events: slices.Compact(events)})
 	}
 }
 
@@ -176,11 +174,4 @@ func (n *node) hasAllNotes() bool {
 	_, firstIsNoted := n.life.work.Causes(n.first().Seq)
 	_, lastIsNoted := n.life.work.Causes(last)
 	return firstIsNoted && lastIsNoted && !slices.ContainsFunc(n.life.work.Losses, func(after uint64) bool { return n.first().Seq <= after && after <= last })
-}
-
-// unownedMeanwhile returns the calls for no request that a request's process began while it was handled.
-func (n *node) unownedMeanwhile() []*node {
-	all, end := n.life.unowned, n.end()
-	all = all[firstAfter(all, n.first().Seq):]
-	return all[:sort.Search(len(all), func(i int) bool { return all[i].first().Time > end })]
 }

@@ -2,6 +2,7 @@ package trace
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"reprise.dev/reprise/internal/query/inspect"
@@ -24,7 +25,8 @@ type life struct {
 	work     *work.Attribution
 	hasNotes bool
 	hangUps  map[uint64]bool // the reads that found the end of a stream of messages
-	unowned  []*node         // the calls that are no request's
+	unowned  []*node         // the calls that are likely to be no request's
+	unproved []*node         // those that are likely to be some request's, with no proof
 	held     map[uint64]bool // the identities of the records that a client library has yet to hand to the service
 }
 
@@ -44,11 +46,12 @@ type node struct {
 	operation *protocols.Operation
 	wire      *wire // of an exchange with an outside server that is not decoded
 
-	// Within the process, a call's parents are the requests that it was made for.
+	// Within the process, a call's parents are the requests that it is likely to be for. See evidence.go for what is proved.
 	parents, children []*node
 	doubts            map[work.Doubt][]*node // the calls that may be its children
 	mayServe          []*node                // the requests that may be its parents
 	awaited           []*node                // others' calls that it waited for
+	hasTraceparent    bool                   // of a call: its traceparent is that of its one parent, and of no other request
 }
 
 func (n *node) first() *step { return n.events[0] }
@@ -70,6 +73,12 @@ func (t *Tracer) newLife(segments []*window.Segment) *life {
 		l.hasNotes = l.hasNotes || len(log.notes) > 0
 	}
 	g.finish()
+	l.attribute(func(yield func(abi.Note) bool) { t.eachNote(segments, yield) })
+	return l
+}
+
+// attribute relates the life's spans to each other.
+func (l *life) attribute(notes iter.Seq[abi.Note]) {
 	slices.SortStableFunc(l.nodes, byFirstEvent)
 	for _, n := range l.nodes {
 		for _, e := range slices.Concat(n.events, n.marks) {
@@ -81,13 +90,13 @@ func (t *Tracer) newLife(segments []*window.Segment) *life {
 			l.nodesOf[n.identity] = []*node{n}
 		}
 	}
-	l.work = work.Follow(l.withRecords(func(yield func(abi.Note) bool) { t.eachNote(segments, yield) }), l.role)
+	l.work = work.Follow(l.withRecords(notes), l.role)
 	l.splitExchanges()
 	l.adoptCalls()
 	l.adoptAwaited()
 	l.doubtForeignCalls()
 	l.adoptMarks()
-	return l
+	l.listUnproved()
 }
 
 func byFirstEvent(a, b *node) int { return cmp.Compare(a.first().Seq, b.first().Seq) }
@@ -124,27 +133,12 @@ func (l *life) role(seq uint64) work.Event {
 	case n == nil:
 		return work.Event{Timer: e.Kind == abi.Timer, Handles: e.Opens(), Consumes: l.hangUps[seq]}
 	case !n.handles():
-		waits, tries := l.asksForRecords(seq)
-		return work.Event{Calls: e == n.first(), Consumes: waits || tries, Tries: tries, Asked: l.askedAt(seq)}
+		tries := n.operation != nil && n.operation.TriesForRecords()
+		return work.Event{Calls: e == n.first(), Consumes: tries || n.operation != nil && n.operation.WaitsForRecords(), Tries: tries}
 	case e.Kind == abi.Send:
 		return work.Event{Answers: e == n.last(), Request: work.Request(n.first().Seq)}
 	}
 	return work.Event{Handles: !n.answered || n.kind == Server, Request: work.Request(n.first().Seq), Awaited: n.kind == Server}
-}
-
-// asksForRecords reports whether an event's first operation waits for a queue's records, or only tries for some.
-func (l *life) asksForRecords(seq uint64) (waits, tries bool) {
-	o := l.nodesOf[seq][0].operation
-	return o != nil && o.WaitsForRecords(), o != nil && o.TriesForRecords()
-}
-
-func (l *life) askedAt(seq uint64) (queues []uint64) {
-	for _, n := range l.nodesOf[seq] {
-		if n.operation != nil {
-			queues = append(queues, n.operation.Asked...)
-		}
-	}
-	return queues
 }
 
 // roleOfRead is role for a read from a store. Its goroutine handles any record that it completed; of several, it is not known which when.
@@ -178,8 +172,11 @@ func (l *life) adoptCalls() {
 			continue
 		}
 		causes, _ := l.work.Causes(n.identity)
-		if same := byTraceID[n.traceID]; n.traceID != "" && len(same) == 1 && (!same[0].answered || same[0].last().Seq > n.last().Seq) {
-			causes = []work.Cause{{Request: work.Request(same[0].first().Seq)}}
+		if same := byTraceID[n.traceID]; n.traceID != "" && len(same) == 1 {
+			named := []work.Cause{{Request: work.Request(same[0].first().Seq)}}
+			if !same[0].answered || same[0].last().Seq > n.last().Seq || slices.Equal(causes, named) {
+				causes, n.hasTraceparent = named, true
+			}
 		}
 		for _, c := range causes {
 			request := l.request(c.Request)
@@ -188,14 +185,11 @@ func (l *life) adoptCalls() {
 			}
 			request.adopt(n, c.Doubt)
 		}
-		if len(n.parents) == 0 && (n.operation == nil || !n.operation.WaitsForRecords() && !n.operation.PullsRecords()) {
-			l.unowned = append(l.unowned, n)
-		}
 	}
 }
 
 func (n *node) adopt(call *node, doubt work.Doubt) {
-	if doubt == work.Certain {
+	if doubt == work.Likely {
 		n.children = append(n.children, call)
 		call.parents = append(call.parents, n)
 		return
@@ -213,7 +207,7 @@ func (l *life) adoptMarks() {
 		if e.Kind != abi.Timer && e.Kind != abi.Output {
 			continue
 		}
-		if causes, _ := l.work.Causes(seq); len(causes) == 1 && causes[0].Doubt == work.Certain {
+		if causes, _ := l.work.Causes(seq); len(causes) == 1 && causes[0].Doubt == work.Likely {
 			n := l.request(causes[0].Request)
 			n.marks = append(n.marks, e)
 		}

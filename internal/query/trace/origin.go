@@ -20,7 +20,7 @@ func (t *Tracer) LoadAll(ctx context.Context) error {
 }
 
 // Origin returns the delivery or the background timer that caused a send, an output or a timer, in the same process.
-// It reports false if that is not certain. The segment must have been loaded.
+// That is the likeliest cause, and no proof. It reports false if none is likely. The segment must have been loaded.
 func (t *Tracer) Origin(s *window.Segment, seq uint64) (origin uint64, ok bool) {
 	l := t.lifeAt(s)
 	if n := cmp.Or(l.nodesOf[seq]...); n != nil && n.handles() {
@@ -28,14 +28,14 @@ func (t *Tracer) Origin(s *window.Segment, seq uint64) (origin uint64, ok bool) 
 	} else if n != nil && len(n.parents) > 0 {
 		return t.parent(n).first().Seq, true
 	}
-	if causes, _ := l.work.Causes(seq); len(causes) == 1 && causes[0].Doubt == work.Certain {
+	if causes, _ := l.work.Causes(seq); len(causes) == 1 && causes[0].Doubt == work.Likely {
 		return l.request(causes[0].Request).first().Seq, true
 	}
 	origin = l.work.Timer(seq)
 	return origin, origin != 0 && origin < seq
 }
 
-// Producer reports whether a read took a record from a queue, and returns the write that put it there, if that is known.
+// Producer reports whether a read took a record from a queue, and returns the write that put it there, if one is likely.
 // The segment must have been loaded.
 func (t *Tracer) Producer(s *window.Segment, seq uint64) (write *format.EventID, isRecord bool) {
 	for _, n := range t.lifeAt(s).nodesOf[seq] {

@@ -1,7 +1,8 @@
 // Package trace shows all that one request did, as a tree of spans.
 //
 // Each process that the request reached is replayed, or read if it is at the messages level. Its events are grouped
-// into spans, package work says which request each call was made for, and the table of links joins the processes.
+// into spans, package work says which request each call is likely to be for, and the table of links joins the processes.
+// Whatever is not proved is marked as uncertain; see evidence.go.
 package trace
 
 import (
@@ -50,6 +51,8 @@ type Span struct {
 	Failed    bool               `json:"failed,omitempty"`
 	// Unanswered says that it has no reply. To is then when its caller gave up, if that is known.
 	Unanswered bool `json:"unanswered,omitempty"`
+	// Uncertain is empty only if the span is proved to come of the root. Otherwise it says what its place rests on.
+	Uncertain Basis `json:"uncertain,omitempty"`
 	// Shared says that it served a batch of requests, and is in the trace of each.
 	Shared bool   `json:"shared,omitempty"`
 	Marks  []Mark `json:"marks,omitempty"`
@@ -63,6 +66,8 @@ type Mark struct {
 	Kind inspect.Kind   `json:"kind"`
 	Time time.Time      `json:"time"`
 	Text string         `json:"text,omitempty"`
+	// Uncertain is empty only if the mark is proved to be its span's.
+	Uncertain Basis `json:"uncertain,omitempty"`
 }
 
 // A Caveat is something that a trace lacks, or may lack.
@@ -70,6 +75,7 @@ type Caveat struct {
 	Span   string           `json:"span"`
 	Why    string           `json:"why"`
 	Events []format.EventID `json:"events,omitempty"`
+	Drawn  bool             `json:"drawn,omitempty"` // the events are those of uncertain spans
 }
 
 // A Trace is one request.
@@ -77,7 +83,7 @@ type Trace struct {
 	TraceID string `json:"trace_id,omitempty"` // the services' own, if they gave it one
 	// Spans has each parent before its children, and those in order of time.
 	Spans []Span `json:"spans"`
-	// Missing says what the window cannot show. Uncertain has the calls that may be the request's, and are not among its spans.
+	// Missing says what the window cannot show. Uncertain has the calls that may be the request's, and are not proved to be.
 	Missing   []Caveat `json:"missing"`
 	Uncertain []Caveat `json:"uncertain"`
 }

@@ -169,12 +169,13 @@ type builder struct {
 
 func (t *Tracer) tree(root *node) *Trace {
 	b := &builder{t, &Trace{Missing: []Caveat{}, Uncertain: []Caveat{}}, map[*node]bool{}, map[string]bool{}}
-	b.visit(root, nil, 0)
+	b.visit(root, nil, "", 0)
+	b.listUncertainSpans()
 	b.trace.TraceID = cmp.Or(root.traceID, onlyTraceID(b.trace.Spans))
 	return b.trace
 }
 
-func (b *builder) visit(n *node, parent *string, depth int) {
+func (b *builder) visit(n *node, parent *string, basis Basis, depth int) {
 	if b.seen[n] {
 		return
 	}
@@ -184,13 +185,17 @@ func (b *builder) visit(n *node, parent *string, depth int) {
 		return
 	}
 	s := b.span(n)
-	s.Parent = parent
+	s.Parent, s.Uncertain = parent, basis
 	b.trace.Spans = append(b.trace.Spans, s)
 	deliveries := b.deliveries(n)
 	b.addCaveats(n, &s, deliveries)
 	b.followUp(n, &s)
 	for _, child := range slices.Concat(n.children, deliveries, b.consumersOf(n, &s)) {
-		b.visit(child, &s.ID, depth+1)
+		below := child.basisUnder(n)
+		if below == "" && basis != "" {
+			below = Parent
+		}
+		b.visit(child, &s.ID, below, depth+1)
 	}
 }
 
@@ -223,6 +228,9 @@ func (t *Tracer) span(n *node) Span {
 	}
 	for _, e := range slices.SortedFunc(slices.Values(slices.Concat(n.events, n.marks)), func(a, b *step) int { return cmp.Compare(a.Seq, b.Seq) }) {
 		mark := Mark{ID: p.Event(e.Seq), Kind: inspect.KindOf(&e.Record), Time: window.Time(e.Time), Text: inspect.Readable(string(e.bytes))}
+		if e.Kind == abi.Timer || e.Kind == abi.Output {
+			mark.Uncertain = n.basisOf(e.Seq)
+		}
 		switch mark.Kind {
 		case inspect.Send, inspect.Deliver:
 			s.Events = append(s.Events, mark.ID)

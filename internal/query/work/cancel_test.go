@@ -17,12 +17,12 @@ func (s *script) cancels(setter, ender, started uint64) {
 func TestAnAfterFuncMayBeForTheRequestThatEndedItsContext(t *testing.T) {
 	a := play(t, func(s *script) {
 		s.cancels(1, 2, child)
-		s.calls(child, surely(1), Cause{2, Cancelled})
+		s.calls(child, likely(1), Cause{2, Cancelled})
 		s.pass(child, worker, another, loop)
 		s.note(abi.NoteExit, child, 0, 0)
-		s.calls(worker, surely(1), Cause{2, Cancelled})
+		s.calls(worker, likely(1), Cause{2, Cancelled})
 		s.cancels(3, 3, other)
-		s.calls(other, surely(3))
+		s.calls(other, likely(3))
 	})
 	if len(a.Unfinished[2]) == 0 {
 		t.Errorf("only %v is unfinished", a.Unfinished)
@@ -33,10 +33,10 @@ func TestAnAfterFuncThatSetsItselfAgainWorksForEachCanceller(t *testing.T) {
 	for _, first := range []uint64{1, worker} {
 		play(t, func(s *script) {
 			s.cancels(first, 1, 21)
-			s.calls(21, surely(1))
+			s.calls(21, likely(1))
 			for r := uint64(2); r <= 3; r++ {
 				s.cancels(19+r, r, 20+r)
-				s.calls(20+r, surely(Request(r)), Cause{Request(r - 1), Cancelled})
+				s.calls(20+r, likely(Request(r)), Cause{Request(r - 1), Cancelled})
 			}
 		})
 	}

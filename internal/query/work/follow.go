@@ -1,6 +1,7 @@
 package work
 
 import (
+	"cmp"
 	"math"
 
 	"reprise.dev/reprise/internal/shim/abi"
@@ -25,12 +26,16 @@ type follower struct {
 // An armedTimer is one that will call a function, or a context.AfterFunc.
 type armedTimer struct {
 	claim
+	setBy     Request // see goroutine.serves
 	function  uint32
 	ofContext bool
 }
 
 type goroutine struct {
 	id uint64
+	// serves is the RPC that was last delivered to this very goroutine, or 0. It is a fact, which no rule sets or reads
+	// as a guess, and the only ground for ByHandler.
+	serves Request
 	claim
 	handler bool    // requests are delivered to it, and nothing else changes its claim
 	handed  Request // of a handler: another, from which it last took what may be a job
@@ -60,6 +65,7 @@ type goroutine struct {
 type firing struct {
 	event    uint64
 	setFor   claim
+	setBy    Request
 	isTicker bool
 }
 
@@ -136,7 +142,7 @@ func (f *follower) follow(n abi.Note) {
 	case abi.NoteWake:
 		f.wake(g, f.goroutine(n.Other))
 	case abi.NoteArm:
-		f.armed[n.Object] = armedTimer{g.claim, n.Site.PC(), n.Site&abi.OfContext != 0}
+		f.armed[n.Object] = armedTimer{g.claim, g.serves, n.Site.PC(), n.Site&abi.OfContext != 0}
 	case abi.NoteStop:
 		delete(f.armed, n.Object)
 	case abi.NoteFire:
@@ -163,7 +169,7 @@ func (f *follower) fire(g *goroutine, n abi.Note) {
 	delete(f.armed, n.Object)
 	switch {
 	case n.Site&abi.OfContext == 0:
-		g.firing, f.timer = firing{f.timer, armed.claim, n.Other == 1}, 0
+		g.firing, f.timer = firing{f.timer, armed.claim, armed.setBy, n.Other == 1}, 0
 	case !known: // any earlier request may have set it
 		g.startsFor = afterFuncClaim(doubtful(g.requests(), Woken), claim{})
 	case len(armed.requests()) > 0 && armed.cancellation == nil:
@@ -183,22 +189,21 @@ func (f *follower) attribute(g *goroutine, seq uint64) {
 		f.timer, f.events[seq] = seq, claimedEvent{}
 		return
 	case e.Handles:
-		*g = goroutine{id: g.id, handler: true, claim: claim{Cause: Cause{Request: e.Request}}}
-		if e.Awaited || e.Unlogged {
-			g.intake.own = g.requests()
+		isHandler := e.Awaited && (e.Request == Request(seq) || e.Request == g.serves)
+		*g = goroutine{id: g.id, handler: true, claim: claim{Cause: Cause{Request: e.Request}, route: AfterMessage}}
+		if isHandler {
+			g.serves = e.Request
 		}
 	case e.Consumes:
 		f.consume(g, e)
 	case e.Calls:
-		f.settle(g)
-	case len(g.intake.held) > 0 && g.Request != 0:
-		g.intake.events = append(g.intake.events, seq)
+		g.settle()
 	}
 	if e.Calls && g.batch != nil {
 		g.batch.calls++
 		g.batch.lastCall = f.now
 	}
-	d := claimedEvent{claim: g.claim, at: f.now, fetch: g.fetch}
+	d := claimedEvent{claim: g.claim, madeBy: g.serves, at: f.now, fetch: g.fetch}
 	if e.Fetches {
 		g.fetch = seq
 	}
@@ -218,12 +223,14 @@ func (f *follower) attribute(g *goroutine, seq uint64) {
 }
 
 func (f *follower) start(parent *goroutine, id uint64, function uint32) {
-	f.settle(parent)
+	parent.settle()
 	child := &goroutine{id: id, claim: parent.claim, function: function, seen: f.lastEvent, fetch: parent.fetch}
 	parent.acted = true
+	route := ByGoroutine
 	switch {
 	case abi.IsScheduler(parent.id):
-		child.claim = parent.firing.setFor
+		child.claim, route = parent.firing.setFor, ByTimer
+		child.route = route
 		if child.late { // it may set itself again for ever
 			child.Doubt = Outlives
 		}
@@ -231,10 +238,11 @@ func (f *follower) start(parent *goroutine, id uint64, function uint32) {
 		f.credit(&parent.firing, child)
 		f.Expiries[parent.firing.event] = true
 	case parent.startsFor != nil:
-		child.claim, parent.startsFor = *parent.startsFor, nil
+		child.claim, parent.startsFor, route = *parent.startsFor, nil, ByTimer
 	case f.isRelay(parent):
 		child.claim = parent.backlog.next()
 	}
+	child.route = route
 	exit, exits := f.exits[id]
 	if exits && !f.isOver(child.Request, exit) {
 		child.home = child.claim
@@ -252,7 +260,7 @@ func (f *follower) inherit(g *goroutine, r Request) {
 	if g.handler || r == 0 {
 		return
 	}
-	g.Cause = Cause{Request: r}
+	g.Cause, g.route = Cause{Request: r}, ByGoroutine
 	if _, isAnswered := f.answers[r]; !isAnswered || f.isOver(r, f.lastEvents[g.id]) {
 		g.Doubt = Outlives
 	}
@@ -260,11 +268,11 @@ func (f *follower) inherit(g *goroutine, r Request) {
 
 // credit counts a timer as the work of the goroutine that it set going.
 func (f *follower) credit(t *firing, g *goroutine) {
-	if !g.isCertain() {
+	if !g.isLikely() {
 		g.origin = t.event
 	}
 	if t.event != 0 {
-		f.events[t.event] = claimedEvent{claim: g.claim, at: f.now}
+		f.events[t.event] = claimedEvent{claim: g.claim, madeBy: cmp.Or(g.serves, t.setBy), at: f.now}
 	}
 }
 
@@ -278,7 +286,7 @@ func (f *follower) wake(waker, g *goroutine) {
 			g.Doubt = Outlives
 		}
 		f.credit(&waker.firing, g)
-	} else if !g.handler && (g.lasting || !g.isCertain()) {
+	} else if !g.handler && (g.lasting || !g.isLikely()) {
 		g.wokenBy(waker.claim)
 	} else {
 		f.waited(g, waker.actor(), Wait{After: g.seen})
@@ -288,7 +296,7 @@ func (f *follower) wake(waker, g *goroutine) {
 // wokenBy notes that a goroutine has been told to look for work in shared memory.
 func (g *goroutine) wokenBy(c claim) {
 	g.claim, g.lasting = claim{}, false
-	if c.isCertain() {
+	if c.isLikely() {
 		g.claim = doubtful(c.requests(), Woken)
 	}
 }
@@ -306,7 +314,7 @@ func (f *follower) put(g *goroutine, c *channel, site abi.Site) value {
 		return value{timer: new(g.firing), isToken: isToken}
 	}
 	if !isToken {
-		f.settle(g)
+		g.settle()
 	}
 	v := value{claim: g.claim, fromHandler: g.handler, fromWorker: g.job != nil, isToken: isToken, sender: g.actor()}
 	if f.signal(g, c); f.isRelay(g) {

@@ -10,7 +10,6 @@ import (
 type job struct {
 	channel channelID
 	site    abi.Site
-	owners  []Request // whom it is for, once its worker has taken a record from a queue
 }
 
 // maxResults is how many values one call gives: its result, and the end of its stream.
@@ -29,9 +28,9 @@ func (f *follower) take(g *goroutine, c *channel, v value, site abi.Site) {
 		}
 	case v.timer != nil:
 		f.tick(g, v.timer, site, atLoop)
-	case isToken && atLoop && g.home.isCertain():
+	case isToken && atLoop && g.home.isLikely():
 		g.claim = g.home
-	case isToken && (atLoop || c.maker != g.id && (!g.isCertain() || g.lasting && f.workers[g.id] == nil)):
+	case isToken && (atLoop || c.maker != g.id && (!g.isLikely() || g.lasting && f.workers[g.id] == nil)):
 		g.wokenBy(v.claim)
 	case isToken:
 	case atLoop || f.isJob(g, c, v, site):
@@ -64,29 +63,29 @@ func (f *follower) isJob(g *goroutine, c *channel, v value, site abi.Site) bool 
 	switch {
 	case f.isLent(g, c, v, site):
 		return false
-	case !g.isCertain():
+	case !g.isLikely():
 		return c.maker != g.id || takes > maxResults || f.isFresh(v)
 	case g.lasting:
-		return c.maker != g.id || takes > maxResults && v.isCertain()
-	case c.maker == g.id, !v.isCertain() && g.job != nil:
+		return c.maker != g.id || takes > maxResults && v.isLikely()
+	case c.maker == g.id, !v.isLikely() && g.job != nil:
 		return false
 	case g.job != nil: // what it needs for its job is taken further in, or before it has acted
 		return g.acted && site.Depth() <= g.job.site.Depth()
 	case v.Request == g.Request:
 		return c.madeFor != g.Request
 	}
-	return c.putFor[g.Request] || v.isCertain() && (!v.fromWorker || takes > 1 && !g.home.isCertain())
+	return c.putFor[g.Request] || v.isLikely() && (!v.fromWorker || takes > 1 && !g.home.isLikely())
 }
 
 // isFresh reports whether a value comes from a request that has made no call, and so has no result or connection to give.
 // A goroutine that the request started may have dialled one.
 func (f *follower) isFresh(v value) bool {
-	return v.Request != 0 && v.Doubt == Certain && !f.hasCalled[v.Request] && (v.fromHandler || v.fromWorker)
+	return v.Request != 0 && v.Doubt == Likely && !f.hasCalled[v.Request] && (v.fromHandler || v.fromWorker)
 }
 
 // mayBeHanded reports whether a value is better evidence of whom a goroutine works for than any that it has.
 func (g *goroutine) mayBeHanded(v value) bool {
-	return !g.isCertain() && g.Doubt != Woken && len(v.requests()) > 0 && !slices.Equal(v.requests(), g.requests())
+	return !g.isLikely() && g.Doubt != Woken && len(v.requests()) > 0 && !slices.Equal(v.requests(), g.requests())
 }
 
 // isLent reports whether a value is something to work with. A pool that is tried without waiting may be given few of those back.
@@ -107,9 +106,10 @@ func (f *follower) begin(g *goroutine, c claim, j *job, atLoop bool) {
 	if f.isRelay(g) {
 		g.backlog.add(c)
 	}
-	if atLoop && !g.acted && j.site&abi.Impatient != 0 && g.isCertain() {
+	if atLoop && !g.acted && j.site&abi.Impatient != 0 && g.isLikely() {
 		c = claim{batch: newBatch(g.claim, c)}
 	}
+	c.route = ByChannel
 	g.claim, g.job, g.acted, g.lasting = c, j, false, false
 }
 
@@ -121,10 +121,10 @@ func (f *follower) tick(g *goroutine, t *firing, site abi.Site, atLoop bool) {
 	switch {
 	case !atLoop && g.polls(), t.isTicker && g.Doubt == Handed && g.acted:
 		g.claim = claim{}
-	case atLoop && g.home.isCertain():
+	case atLoop && g.home.isLikely():
 		g.claim = g.home
-	case atLoop && !g.acted && g.isCertain():
-		g.claim, g.acted = claim{batch: newBatch(g.claim, claim{})}, true
+	case atLoop && !g.acted && g.isLikely():
+		g.claim, g.acted = claim{batch: newBatch(g.claim, claim{}), route: ByChannel}, true
 	case atLoop:
 		g.claim = claim{}
 	case g.lasting, t.isTicker && g.job == nil && f.isOver(g.Request, f.now):

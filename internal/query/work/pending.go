@@ -79,7 +79,7 @@ func (f *follower) isIdle(g *goroutine) bool {
 	switch w := g.wait; {
 	case w.on == abi.OnSocket:
 		return true
-	case w.on == 0, !g.handler && g.job == nil && (g.lasting || g.isCertain()): // one that a request started must end
+	case w.on == 0, !g.handler && g.job == nil && (g.lasting || g.isLikely()): // one that a request started must end
 		return false
 	case w.on == abi.OnCond:
 		return true

@@ -57,14 +57,14 @@ func TestAFunctionThatAwaitsACancellationIsItsRequests(t *testing.T) {
 			s.notes = append(s.notes, abi.Note{Kind: abi.NoteArm, Goroutine: 1 + 2*r, Object: jobs + r, Site: loop | abi.OfContext})
 		}
 		s.answers(1)
-		for address, want := range map[uint64][]Cause{jobs: {surely(1), {2, Cancelled}}, another: {{2, Woken}}} { // the second predates the notes
+		for address, want := range map[uint64][]Cause{jobs: {likely(1), {2, Cancelled}}, another: {{2, Woken}}} { // the second predates the notes
 			s.notes = append(s.notes, abi.Note{Kind: abi.NoteFire, Goroutine: 2, Object: address, Site: abi.OfContext})
 			s.note(abi.NoteStart, 2, 0, address)
 			s.calls(address, want...)
 			s.note(abi.NoteExit, address, 0, 0)
 		}
 		s.note(abi.NoteStart, 2, 0, child)
-		s.calls(child, surely(2))
+		s.calls(child, likely(2))
 	})
 	if !slices.Contains(a.Unfinished[3], Pending{Registered, loop.PC()}) {
 		t.Errorf("%v is unfinished", a.Unfinished)

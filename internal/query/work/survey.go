@@ -1,7 +1,6 @@
 package work
 
 import (
-	"cmp"
 	"iter"
 
 	"reprise.dev/reprise/internal/shim/abi"
@@ -37,19 +36,9 @@ type usage struct {
 	sites    map[takerAt]bool
 	loans    map[position]bool // the takes whose goroutine next puts a value back
 
-	// siblings has each pair of queues of which a goroutine asked the second straight after the first gave it nothing.
-	// The second then has jobs of its own.
-	siblings    map[[2]uint64]bool
-	asks        map[uint64]asking       // by queue
 	recordReads map[uint64]int          // by goroutine, how many events handed it records from a queue
 	lastEvents  map[uint64]position     // of the goroutines that have a NoteInherit
 	workers     map[uint64]*alternation // the goroutines that take from a channel that another made
-}
-
-// An asking is how often a queue is asked for records, and when first and last.
-type asking struct {
-	count       int
-	first, last position
 }
 
 // An alternation is how a worker's takes and sends alternate.
@@ -85,14 +74,13 @@ func survey(notes iter.Seq[abi.Note], event func(uint64) Event) *usage {
 		exits: map[uint64]position{}, answers: map[Request]position{}, awaited: map[Request]bool{}, channels: map[channelID]*channelUsage{},
 		takes: map[taker]int{}, sites: map[takerAt]bool{}, loans: map[position]bool{}, workers: map[uint64]*alternation{},
 		lastEvents:  map[uint64]position{},
-		recordReads: map[uint64]int{}, siblings: map[[2]uint64]bool{}, asks: map[uint64]asking{},
+		recordReads: map[uint64]int{},
 	}
 	type making struct {
 		at position
 		by uint64
 	}
 	made, handlers, held := map[uint64]making{}, map[uint64]bool{}, map[taker]position{}
-	asked := map[uint64][]uint64{} // by goroutine, until it gets a record or makes another call
 	var now position
 	put := func(t taker) {
 		u.workers[t.goroutine].send(t.channel)
@@ -108,7 +96,6 @@ func survey(notes iter.Seq[abi.Note], event func(uint64) Event) *usage {
 		switch n.Kind {
 		case abi.NoteEvent:
 			e := event(n.Object)
-			u.noteAsking(asked, n.Goroutine, e, now)
 			if e.Handles {
 				handlers[n.Goroutine], u.awaited[e.Request] = true, e.Awaited
 			} else if e.Answers {
@@ -149,22 +136,6 @@ func survey(notes iter.Seq[abi.Note], event func(uint64) Event) *usage {
 		}
 	}
 	return u
-}
-
-func (u *usage) noteAsking(asked map[uint64][]uint64, goroutine uint64, e Event, now position) {
-	if !e.Calls && len(e.records()) == 0 {
-		return
-	}
-	for _, next := range e.Asked {
-		u.asks[next] = asking{u.asks[next].count + 1, cmp.Or(u.asks[next].first, now), now}
-		for _, empty := range asked[goroutine] {
-			u.siblings[[2]uint64{empty, next}] = true
-		}
-	}
-	delete(asked, goroutine)
-	if len(e.Asked) > 0 {
-		asked[goroutine] = e.Asked
-	}
 }
 
 // isOver reports whether a request has been answered by some position. One that is owed no answer is over at once.

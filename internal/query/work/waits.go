@@ -51,11 +51,11 @@ func (f *follower) release(g, waiter *goroutine, n abi.Note) {
 
 // waited notes that a goroutine's wait has been ended.
 func (f *follower) waited(g *goroutine, by actor, w Wait) {
-	if g.Request == 0 || g.Doubt != Certain || slices.Contains(by.requests(), g.Request) {
+	if g.Request == 0 || g.Doubt != Likely || slices.Contains(by.requests(), g.Request) {
 		return
 	}
 	w.Until, w.LastCall = max(w.After, f.lastEvent), by.lastCall
-	if by.Doubt == Certain {
+	if by.Doubt == Likely {
 		w.For = by.Request
 	}
 	if w.For != 0 || w.LastCall != 0 || w.Joined {

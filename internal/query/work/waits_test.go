@@ -13,7 +13,7 @@ func (s *script) unlocks(holder, mutex, waiter uint64) {
 
 func TestAWaitPassesThroughSeveralMutexes(t *testing.T) {
 	a := play(t, func(s *script) {
-		s.calls(1, surely(1))
+		s.calls(1, likely(1))
 		s.unlocks(1, jobs, 2)
 		s.unlocks(worker, results, 2)
 		s.unlocks(2, another, 3)

@@ -1,6 +1,10 @@
-// Package work decides which request each event of a process was done for, from the runtime's notes.
+// Package work says which request each event of a process is likely to have been done for, from the runtime's notes.
 //
-// A goroutine works for the request that was delivered to it, or for its parent's, or for that of the job which it last
+// The notes prove only which goroutine made an event. What a goroutine reads from memory is not noted, so any of them may
+// be working for any request. An event is therefore proved to be a request's only if the goroutine to which that request
+// was delivered made it; see Attribution.Route. All else here is rules of thumb, which choose the likeliest request.
+//
+// By those, a goroutine works for the request that was delivered to it, or for its parent's, or for that of the job which it last
 // took from a channel. Not every value in a channel is a job: pooled connections, tokens and results pass there too.
 // So the notes are read twice: first to see how each channel and goroutine is used, and then to follow the requests.
 // journal/trace.md gives the reason for each rule. The package does no I/O.
@@ -27,20 +31,18 @@ type Event struct {
 	Consumes bool
 	Records  []Request // in place of Request, if it hands over several
 	Queue    uint64    // stands for the name of the queue that gave them
-	Asked    []uint64  // the queues that it asks for records
 	Fetches  bool      // it may hand over records that the caller cannot tell from other data
-	// Tries says that it does not wait for a record, and so may be a step of other work. It then Consumes only for a
-	// goroutine that has no work, or that got its work in this way or from this queue.
+	// Tries says that it does not wait for a record, and so may be a step of other work.
 	Tries    bool
 	Unlogged bool // its number is not that of an event in the log
 }
 
-// A Doubt is why an event may or may not have been done for a request.
+// A Doubt is why an event is not even likely to have been done for a request, though it may have been.
 type Doubt uint8
 
 // The doubts.
 const (
-	Certain   Doubt = iota
+	Likely    Doubt = iota
 	Outlives        // the request started a goroutine or a timer that goes on without it, and may serve others
 	Woken           // the request woke the goroutine, and gave it nothing; the work was in shared memory
 	Batched         // the goroutine held several requests' jobs
@@ -55,6 +57,18 @@ type Cause struct {
 	Request Request
 	Doubt   Doubt
 }
+
+// A Route is how work came from a request to the goroutine that made an event.
+type Route uint8
+
+// The routes. Only ByHandler is proved.
+const (
+	ByGoroutine  Route = iota // a go statement
+	ByChannel                 // a value in a channel
+	ByTimer                   // a time.AfterFunc or a context.AfterFunc
+	AfterMessage              // the goroutine had read the request, which has no reply to mark the end of its work
+	ByHandler                 // the request is an RPC, and was delivered to that goroutine
+)
 
 // An Attribution is the result for one process.
 type Attribution struct {
@@ -88,6 +102,14 @@ func (a *Attribution) Causes(event uint64) (causes []Cause, noted bool) {
 	return causes, noted
 }
 
+// Route says how an event is related to one of its Causes.
+func (a *Attribution) Route(event uint64, r Request) Route {
+	if e := a.events[event]; e.madeBy != r || r == 0 {
+		return e.route
+	}
+	return ByHandler
+}
+
 // Timer returns the timer that an event of background work came of, or 0.
 func (a *Attribution) Timer(event uint64) uint64 { return a.events[event].origin }
 
@@ -114,6 +136,7 @@ func Follow(notes iter.Seq[abi.Note], event func(seq uint64) Event) *Attribution
 // A claim says whom a goroutine is working for.
 type claim struct {
 	Cause
+	route  Route  // never ByHandler
 	batch  *batch // if set, the Cause is empty
 	origin uint64 // of background work: the event of the timer that began it, if any
 	late   bool   // it has passed through a timer since its request was answered
@@ -121,8 +144,8 @@ type claim struct {
 	cancellation *cancellation // if it has passed through a context.AfterFunc
 }
 
-func (c claim) isCertain() bool {
-	return c.batch != nil && !c.batch.suspected || c.Request != 0 && c.Doubt == Certain
+func (c claim) isLikely() bool {
+	return c.batch != nil && !c.batch.suspected || c.Request != 0 && c.Doubt == Likely
 }
 
 // requests returns all that the claim may be for.
@@ -158,6 +181,7 @@ func doubtful(requests []Request, why Doubt) claim {
 type claimedEvent struct {
 	claim
 	at     position
+	madeBy Request // what its goroutine serves, or of a timer, what the goroutine that set it served
 	handed Request // see goroutine
 	fetch  uint64  // likewise
 }

@@ -61,16 +61,16 @@ func (s *script) calls(goroutine uint64, want ...Cause) {
 
 func (s *script) answers(r uint64) { s.event(r, Event{Answers: true, Request: Request(r)}) }
 
-func surely(r Request) Cause { return Cause{Request: r} }
+func likely(r Request) Cause { return Cause{Request: r} }
 
 func TestAWorkerKeepsItsJobWhileItTakesOtherValues(t *testing.T) {
 	play(t, func(s *script) {
 		s.pass(1, worker, jobs, loop)
-		s.calls(worker, surely(1))
+		s.calls(worker, likely(1))
 		s.pass(2, worker, another, deeperIn)
 		s.pass(2, worker, results, beside|abi.Valueless)
 		s.pass(scheduler, worker, results+5, beside|abi.Valueless)
-		s.calls(worker, surely(1))
+		s.calls(worker, likely(1))
 		s.pass(scheduler, worker, results+6, loop|abi.Valueless)
 		s.calls(worker)
 	})
@@ -80,10 +80,10 @@ func TestASilentJobIsNoBatch(t *testing.T) {
 	play(t, func(s *script) {
 		s.pass(1, worker, jobs, loop)
 		s.pass(2, worker, jobs, loop)
-		s.calls(worker, surely(2))
+		s.calls(worker, likely(2))
 		s.pass(1, worker, jobs, loop|abi.Impatient)
 		s.pass(3, worker, jobs, loop|abi.Impatient)
-		s.calls(worker, Cause{1, Batched}, surely(3))
+		s.calls(worker, Cause{1, Batched}, likely(3))
 	})
 }
 
@@ -106,20 +106,20 @@ func TestARelayWithABacklogMakesItsJobsUncertain(t *testing.T) {
 		}
 		s.pass(3, other, jobs, loop)
 		s.pass(other, worker, another, beside)
-		s.calls(worker, surely(3))
+		s.calls(worker, likely(3))
 	})
 }
 
 func TestAChildKeepsItsJobWhenAWorkerOffersItself(t *testing.T) {
 	play(t, func(s *script) {
 		s.pass(1, worker, jobs, loop)
-		s.calls(worker, surely(1))
+		s.calls(worker, likely(1))
 		s.note(abi.NoteStart, 2, 0, child)
 		s.answers(2)
 		s.pass(worker, child, another, beside)
 		s.pass(child, worker, jobs, loop)
 		s.note(abi.NoteExit, child, 0, 0)
-		s.calls(worker, surely(2))
+		s.calls(worker, likely(2))
 	})
 }
 
@@ -129,9 +129,9 @@ func TestAChildThatDrainsAQueueTakesOthersJobs(t *testing.T) {
 		s.note(abi.NotePut, 1, jobs, 1)
 		s.note(abi.NoteStart, 1, 0, child)
 		s.note(abi.NoteTake, child, jobs, 0)
-		s.calls(child, surely(2))
+		s.calls(child, likely(2))
 		s.note(abi.NoteTake, child, jobs, 1)
-		s.calls(child, surely(1))
+		s.calls(child, likely(1))
 		s.note(abi.NoteExit, child, 0, 0)
 	})
 }
@@ -139,7 +139,7 @@ func TestAChildThatDrainsAQueueTakesOthersJobs(t *testing.T) {
 func TestAGoroutineThatNeverEndsIsNotItsParentsForEver(t *testing.T) {
 	play(t, func(s *script) {
 		s.note(abi.NoteStart, 1, 0, child)
-		s.calls(child, surely(1))
+		s.calls(child, likely(1))
 		s.note(abi.NoteWake, scheduler, 0, child)
 		s.calls(child, Cause{1, Outlives})
 		s.answers(1)
@@ -160,14 +160,14 @@ func TestLostNotesEndEveryClaim(t *testing.T) {
 func TestAWorkerThatStartsOnDemandTakesOneMoreJob(t *testing.T) {
 	play(t, func(s *script) {
 		s.note(abi.NoteStart, 1, 0, child)
-		s.calls(child, surely(1))
+		s.calls(child, likely(1))
 		s.answers(1)
 		s.pass(2, child, jobs, loop|abi.Impatient)
-		s.calls(child, surely(2))
+		s.calls(child, likely(2))
 		s.note(abi.NoteExit, child, 0, 0)
 
 		s.note(abi.NoteStart, 3, 0, worker)
-		s.calls(worker, surely(3))
+		s.calls(worker, likely(3))
 		s.answers(3)
 		s.pass(other, worker, jobs, loop|abi.Impatient) // a job of background work
 		s.calls(worker, Cause{3, Outlives})
@@ -184,7 +184,7 @@ func TestATickersLoopDoesNotWorkForTheLastJobThatItDrained(t *testing.T) {
 		tick()
 		s.pass(1, worker, jobs, loop)
 		s.note(abi.NoteStart, worker, 0, child)
-		s.calls(child, surely(1))
+		s.calls(child, likely(1))
 		s.note(abi.NoteExit, child, 0, 0)
 		s.calls(worker, Cause{1, Polled})
 		tick()
@@ -206,10 +206,10 @@ func TestAWorkerMakesItsOwnInbox(t *testing.T) {
 	play(t, func(s *script) {
 		s.note(abi.NoteMake, worker, jobs, 0)
 		s.pass(1, worker, jobs, loop)
-		s.calls(worker, surely(1))
+		s.calls(worker, likely(1))
 
 		s.note(abi.NoteMake, other, results, 0)
-		s.calls(2, surely(2))
+		s.calls(2, likely(2))
 		s.pass(2, child, another, loop)
 		s.pass(child, other, results, loop) // this may be the connection that the request has just used
 		s.calls(other, Cause{2, Handed})
@@ -229,10 +229,10 @@ func TestTryingAQueueIsAStepOfOtherWork(t *testing.T) {
 	play(t, func(s *script) {
 		s.event(worker, Event{Consumes: true, Request: 20})
 		s.event(worker, Event{Consumes: true, Tries: true, Request: 21, Queue: another})
-		s.calls(worker, surely(20))
+		s.calls(worker, likely(20))
 		for _, record := range []Request{22, 23} {
 			s.event(other, Event{Consumes: true, Tries: true, Request: record})
-			s.calls(other, surely(record))
+			s.calls(other, likely(record))
 		}
 	})
 }
@@ -241,7 +241,7 @@ func TestARequestWaitsForAnothersGoroutine(t *testing.T) {
 	a := play(t, func(s *script) {
 		s.note(abi.NoteMake, 3, results, 0)
 		s.note(abi.NoteStart, 1, 0, child)
-		s.calls(child, surely(1))
+		s.calls(child, likely(1))
 		s.note(abi.NoteRelease, child, 0, 1)
 		s.note(abi.NoteRelease, child, 0, 2)
 		s.pass(child, 3, results, loop)
@@ -256,7 +256,26 @@ func TestAStreamsHandlerActsOnOthersValues(t *testing.T) {
 	play(t, func(s *script) {
 		for _, sender := range []uint64{2, 3, 2} {
 			s.pass(sender, 1, jobs, loop)
-			s.calls(1, surely(1), Cause{Request(sender), Handed})
+			s.calls(1, likely(1), Cause{Request(sender), Handed})
 		}
 	})
+}
+
+func TestOnlyAHandlersOwnCallsAreProved(t *testing.T) {
+	routes := map[uint64]Route{}
+	a := play(t, func(s *script) {
+		call := func(goroutine uint64, want Route) { routes[s.event(goroutine, Event{Calls: true})] = want }
+		call(1, ByHandler)
+		s.note(abi.NoteStart, 1, 0, child)
+		call(child, ByGoroutine)
+		call(child, ByGoroutine) // for a job that request 2 put in a list under a mutex
+		s.note(abi.NoteExit, child, 0, 0)
+		s.pass(1, worker, jobs, loop)
+		call(worker, ByChannel)
+	})
+	for event, want := range routes {
+		if got := a.Route(event, 1); got != want {
+			t.Errorf("event %d has route %d; want %d", event, got, want)
+		}
+	}
 }

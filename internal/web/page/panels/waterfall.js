@@ -50,7 +50,7 @@ function overlapping(traces) {
 
 const caveats = ({missing, uncertain}) => some([
   ...missing.map(({why}) => [`Missing: ${why}.`]),
-  ...uncertain.map(({why, events}) => [`Uncertain: ${why}: `, events.map(id => [h('a.mono', linkHere({e: id}), id), ' '])]),
+  ...uncertain.filter(c => !c.drawn).map(({why, events}) => [`Uncertain: ${why}: `, events.map(id => [h('a.mono', linkHere({e: id}), id), ' '])]),
 ], 2, words => h('p.soft', words));
 
 const leastWait = 5000; // µs
@@ -79,6 +79,7 @@ function rows(spans, start, end, id) {
     return h(`a.request-span.${tone}`, {...linkHere({e: s.events[0], b: null}), title},
       h('.span-words', {style: {paddingLeft: `${8 * Math.min(depth, 12)}px`}},
         h('span.grow', h('b', shortMethod(elided(s.method, id)) || 'bytes'), ' ', h('span.soft', handles ? `in ${s.process}` : `to ${peer}`, s.outcome && s.outcome !== s.method && ` → ${s.outcome}`)),
+        s.uncertain && h('span.chip', {title: `Likely to be this request’s, and not proved. It rests on: ${s.uncertain}`}, '?'),
         s === slowest && h('span.chip.warning', {title: 'Most of the request’s time is here, and in nothing beneath it'}, `waited ${length(ownTime(s, spans))}`),
         h('time', length(took))),
       h('.span-track', h('.span-bar', {style: {left: share(micros(s.from) - start), width: share(took)}}),

@@ -9,7 +9,7 @@ import (
 
 // pops has a goroutine ask a queue for a record, and get it unless that is 0.
 func (s *script) pops(goroutine uint64, record Request, queue uint64, tries bool) {
-	s.event(goroutine, Event{Calls: true, Consumes: true, Tries: tries, Asked: []uint64{queue}})
+	s.event(goroutine, Event{Calls: true, Consumes: true, Tries: tries})
 	s.event(goroutine, Event{Consumes: record != 0, Request: record, Queue: queue, Tries: tries})
 	s.notes = append(s.notes, abi.Note{Kind: abi.NotePut, Goroutine: goroutine, Object: results, Site: abi.Valueless}) // its pool's token
 }
@@ -38,7 +38,7 @@ func TestCollectedRecordsAreUncertain(t *testing.T) {
 				s.awaits(worker, 21)
 				act(s)
 				s.awaits(worker, 22)
-				s.calls(worker, surely(22))
+				s.calls(worker, likely(22))
 				s.awaits(worker, 23)
 				s.awaits(worker, 0)
 			})
@@ -65,16 +65,16 @@ func TestWaitingForARecordIsAStepOfOtherWork(t *testing.T) {
 		s.note(abi.NoteStart, 1, 0, child)
 		s.answers(1)
 		s.awaits(child, 20)
-		s.calls(child, surely(1))
+		s.calls(child, likely(1))
 		s.note(abi.NoteExit, child, 0, 0)
 		for r := uint64(2); r <= 3; r++ {
 			s.pass(r, worker, jobs, loop)
 			s.answers(r)
 			s.awaits(worker, Request(20+r))
-			s.calls(worker, surely(Request(r)))
+			s.calls(worker, likely(Request(r)))
 		}
 		s.awaits(worker, 30)
-		s.calls(worker, Cause{3, Batched}, Cause{30, Batched})
+		s.calls(worker, likely(3))
 	})
 }
 
@@ -87,11 +87,11 @@ func TestARequestsGoroutineMayBecomeAConsumer(t *testing.T) {
 			s.awaits(child, record)
 			s.calls(child, Cause{1, Batched}, Cause{record, Batched})
 			s.awaits(worker, record+10)
-			s.calls(worker, surely(record+10))
+			s.calls(worker, likely(record+10))
 		}
 		s.note(abi.NoteExit, child, 0, 0)
 		s.awaits(1, 40)
-		s.calls(1, Cause{1, Batched}, Cause{40, Batched})
+		s.calls(1, likely(1)) // its own handler made it
 	})
 }
 
@@ -119,46 +119,34 @@ func TestARecordOfASecondListMayBeForTheJobInHand(t *testing.T) {
 	for _, tries := range []bool{false, true} {
 		play(t, func(s *script) {
 			s.pops(worker, 20, jobs, tries)
-			s.calls(worker, surely(20))
+			s.calls(worker, likely(20))
 			s.pops(worker, 21, another, tries)
 			s.calls(worker, Cause{20, Batched}, Cause{21, Batched})
 		})
 	}
 }
 
-func TestListsThatAreAskedInTurnWhenEmptyHaveJobsOfTheirOwn(t *testing.T) {
-	play(t, func(s *script) {
-		for i, queue := range []uint64{jobs, another, jobs} {
-			s.pops(worker, Request(20+i), queue, false)
-			s.calls(worker, surely(Request(20+i)))
-		}
-		for _, queue := range []uint64{another, jobs, another} {
-			s.pops(worker, 0, queue, false)
-		}
-	})
-}
-
 func TestAListForOneJobsReplyEndsWithThatJob(t *testing.T) {
 	play(t, func(s *script) {
 		s.awaits(worker, 20)
-		s.calls(worker, surely(20))
+		s.calls(worker, likely(20))
 		s.pops(worker, 21, another, false)
 		s.calls(worker, Cause{20, Batched}, Cause{21, Batched})
 		s.awaits(worker, 22)
-		s.calls(worker, surely(22))
+		s.calls(worker, likely(22))
 	})
 }
 
 func TestAReplyThatIsPolledForEndsWithItsJob(t *testing.T) {
 	play(t, func(s *script) {
 		s.awaits(worker, 20)
-		s.calls(worker, surely(20))
+		s.calls(worker, likely(20))
 		s.pops(worker, 0, another, false)
 		s.pops(worker, 21, another, false)
 		s.calls(worker, Cause{20, Batched}, Cause{21, Batched})
 		for job := Request(22); job <= 23; job++ {
 			s.awaits(worker, job)
-			s.calls(worker, surely(job))
+			s.calls(worker, likely(job))
 		}
 	})
 }
@@ -167,8 +155,19 @@ func TestAListThatWasIdleStillHasTheJobInHand(t *testing.T) {
 	play(t, func(s *script) {
 		s.pops(worker, 0, jobs, false)
 		s.awaits(worker, 20)
-		s.calls(worker, surely(20))
+		s.calls(worker, likely(20))
 		for seat := Request(21); seat <= 23; seat++ {
+			s.pops(worker, seat, another, false)
+			s.calls(worker, Cause{20, Batched}, Cause{seat, Batched})
+		}
+	})
+}
+
+func TestAWorkersOnlyJobTakesTwiceFromASecondList(t *testing.T) {
+	play(t, func(s *script) {
+		s.awaits(worker, 20)
+		s.calls(worker, likely(20))
+		for seat := Request(21); seat <= 22; seat++ {
 			s.pops(worker, seat, another, false)
 			s.calls(worker, Cause{20, Batched}, Cause{seat, Batched})
 		}
