@@ -344,6 +344,16 @@ func TestAHitSaysWhenItsTextBegan(t *testing.T) {
 	}
 }
 
+func TestAScanDoesNotCoverWhatMayCompleteAnEncodedText(t *testing.T) {
+	h := newHost(t, 1<<30)
+	h.add(read("cut ord"))
+	h.add(read("er%2D42 "))
+	q := caches.Query{Text: "order-42", From: 2 * minute, To: 3 * minute, Hosts: []hostid.ID{h.process.HostID()}}
+	if must.Get(h.reader.Search(t.Context(), q, func(caches.Hit) {})).Covers(h.process.ID, 20, 20) {
+		t.Error("the read that completes the text is covered")
+	}
+}
+
 func TestATunnelCarriesSeveralSearchesAndAsksForAKeyOnce(t *testing.T) {
 	h := newHost(t, 1<<30)
 	h.add(read("order-42"))

@@ -26,6 +26,8 @@ const (
 	maxWorkers = 4
 	// maxHits bounds those that are reported of one run. One is enough to have its segment replayed.
 	maxHits = 64
+	// longHit is the time, in µs, from which a hit is reported even so: it may name segments that no other does.
+	longHit = 250_000
 	// replyEvery spares a reader of a thousand hosts a packet for each frame.
 	replyEvery = 100 * time.Millisecond
 )
@@ -178,7 +180,7 @@ func (s *scan) report(hits []caches.Hit, reply *caches.Reply) {
 	for _, hit := range hits {
 		after, _ := slices.BinarySearch(s.firsts, hit.Seq+1)
 		count := &s.hits[max(0, after-1)]
-		if *count++; *count <= maxHits {
+		if *count++; *count <= maxHits || hit.Began != 0 && hit.Time-hit.Began > longHit {
 			reply.Hits = append(reply.Hits, hit)
 		}
 	}

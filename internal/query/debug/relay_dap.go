@@ -28,6 +28,8 @@ type dapArguments struct {
 	ThreadID                                int64
 	StartFrame, FrameID, VariablesReference int
 	Expression                              string
+
+	refused []int // the places of the breakpoints that were kept from the server
 }
 
 func (r *dapRelay) forward(server io.Writer, client io.Reader) error {
@@ -38,9 +40,15 @@ func (r *dapRelay) forward(server io.Writer, client io.Reader) error {
 		}
 		var request struct {
 			Seq       int
+			Command   string
 			Arguments dapArguments
 		}
 		_ = json.Unmarshal(text, &request) // the server reports a bad one
+		if request.Command == "setBreakpoints" {
+			if text, request.Arguments.refused, err = withoutLogpoints(text); err != nil {
+				return err
+			}
+		}
 		r.requests.Store(request.Seq, request.Arguments)
 		if err := dap.WriteBaseMessage(server, text); err != nil {
 			return err
@@ -94,6 +102,8 @@ func (r *dapRelay) check(response dap.ResponseMessage) dap.ResponseMessage {
 		for i, frame := range response.Body.StackFrames {
 			r.frames[frame.Id] = api.EvalScope{GoroutineID: asked.ThreadID, Frame: max(asked.StartFrame, 0) + i}
 		}
+	case *dap.SetBreakpointsResponse:
+		response.Body.Breakpoints = withRefusals(response.Body.Breakpoints, asked.refused)
 	case *dap.ScopesResponse:
 		for _, scope := range response.Body.Scopes {
 			if strings.HasPrefix(scope.Name, "Locals") {

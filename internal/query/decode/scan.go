@@ -38,11 +38,12 @@ type Scanner struct {
 	text   []byte
 	packed []byte   // the bytes that the text spells, if it is a UUID or a long hexadecimal id
 	lists  [][]byte // its bytes, printed as numbers
+	forms  []form
 }
 
 // NewScanner returns a Scanner for a text.
 func NewScanner(text string) *Scanner {
-	s := &Scanner{text: []byte(text), lists: asLists([]byte(text))}
+	s := &Scanner{text: []byte(text), lists: asLists([]byte(text)), forms: formsOf([]byte(text))}
 	if packed, err := hex.DecodeString(strings.ReplaceAll(text, "-", "")); err == nil && len(packed) >= 8 {
 		s.packed = packed
 	}

@@ -46,6 +46,9 @@ type eventContent struct {
 	untyped, withdrawn bool
 
 	textBegan int64 // as a caches.Hit's Began
+	// lastSeq and lastTime are of the last event by which any of a body's bytes passed, as far as is known.
+	lastSeq  uint64
+	lastTime int64
 }
 
 func (u *eventContent) stamp() causal.Stamp { return stamp(u.segment, &u.record) }
@@ -91,6 +94,7 @@ type assembler struct {
 	latest     map[uint64]*eventContent  // of those that are open or unwritten, by head
 	heads      map[uint64]*eventContent  // the messages that are open
 	unwritten  map[int32][]*eventContent // parts that wait for a write, by descriptor
+	grown      map[int32][]*eventContent // likewise, all that have been added to
 	reads      map[int32]abi.Record      // the latest of each carrier
 	decoders   map[uint64]*decode.Body   // by head
 	unreadable map[uint64]bool           // compressed bodies that are not being decoded, by head
@@ -113,7 +117,7 @@ func (in *Inspector) newAssembler(s *window.Segment, tally *tally, emit func(*ev
 	return &assembler{
 		segment: s, tally: tally, emit: emit, last: abi.Record{Seq: s.First, Time: s.From, Mono: s.From},
 		latest: map[uint64]*eventContent{}, heads: map[uint64]*eventContent{},
-		unwritten: map[int32][]*eventContent{}, reads: map[int32]abi.Record{}, decoders: map[uint64]*decode.Body{},
+		grown: map[int32][]*eventContent{}, unwritten: map[int32][]*eventContent{}, reads: map[int32]abi.Record{}, decoders: map[uint64]*decode.Body{},
 		unreadable: map[uint64]bool{}, openings: map[opener]*eventContent{}, rawReads: map[int32]*rawRead{}, wires: in.NewWires(s),
 	}
 }
@@ -178,8 +182,24 @@ func (a *assembler) newEventContent() *eventContent {
 	return u
 }
 
+// grow notes that a part is being added to an eventContent. One that is being sent passes only with the next write.
+func (a *assembler) grow(u *eventContent, of *abi.Record) {
+	u.reach(a.last.Seq, a.last.Time)
+	if grown := a.grown[of.FD]; abi.PartTraits(of.Result)&abi.Outgoing != 0 && (len(grown) == 0 || grown[len(grown)-1] != u) {
+		a.grown[of.FD] = append(grown, u)
+	}
+}
+
+func (u *eventContent) reach(seq uint64, time int64) {
+	u.lastSeq, u.lastTime = max(u.lastSeq, seq), max(u.lastTime, time)
+}
+
 // written gives the parts that wait for a descriptor to the latest event.
 func (a *assembler) written(fd int32) {
+	for _, u := range a.grown[fd] {
+		u.reach(a.last.Seq, a.last.Time)
+	}
+	delete(a.grown, fd)
 	for _, u := range a.unwritten[fd] {
 		u.noInput = a.input < u.head
 		if u.place(&a.last); !u.merged {
@@ -213,6 +233,7 @@ func (a *assembler) part(of *abi.Record, part []byte) error {
 		a.end(head)
 	case of.Seq&abi.MetadataOf != 0:
 		u := a.home(head, of)
+		a.grow(u, of)
 		u.metadata = append(u.metadata, part...)
 	case abi.PartTraits(of.Result)&abi.Encoded != 0:
 		return a.decode(head, of, part)
@@ -256,6 +277,7 @@ func (a *assembler) end(head uint64) {
 
 func (a *assembler) add(head uint64, of *abi.Record, part []byte) error {
 	u := a.home(head, of)
+	a.grow(u, of)
 	u.said, a.openBytes = append(u.said, part...), a.openBytes+len(part)
 	if a.openBytes > maxOpenBytes && u.record.Seq == 0 {
 		a.written(of.FD)
@@ -345,6 +367,7 @@ func (a *assembler) release(ending bool) error {
 			if part.record.Seq == 0 { // its write has yet to come
 				part.place(&a.last)
 			}
+			u.reach(part.record.Seq, part.record.Time)
 		}
 		if err := a.emit(u); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -54,6 +55,11 @@ func (c *CachedSearch) Finish() (hits []caches.Hit, left caches.LeftOpen, err er
 	for _, o := range search.openings {
 		unsure = append(unsure, o.record.Seq)
 	}
+	for _, u := range search.firsts {
+		if c.finder.scanner.MayEnd(u.said) {
+			unsure = append(unsure, u.record.Seq)
+		}
+	}
 	for _, stream := range search.streams {
 		stream.finish(tally, c.segment.Process)
 		if reason, events := stream.verdict(); reason == partlyReadWebSocket {
@@ -72,11 +78,18 @@ func (c *CachedSearch) Finish() (hits []caches.Hit, left caches.LeftOpen, err er
 	return c.hits(), left, err
 }
 
+// hits must span every event by which a text passed. Frames have no record of waits, so a body that stalled for minutes
+// may be one eventContent here, where a replay takes it apart. The text is then anywhere from its head to its last part.
 func (c *CachedSearch) hits() (hits []caches.Hit) {
 	for _, found := range c.finder.found {
 		for _, u := range append(found.carriers, found) {
 			r := &u.record
 			hits = append(hits, caches.Hit{Process: c.segment.Process.ID, Seq: r.Seq, Time: r.Time, Began: u.textBegan, Peer: format.ProcessID(r.Peer)})
+		}
+		if r := &found.record; found.lastTime-r.Time > assemblyTimeout {
+			hits = append(hits, caches.Hit{
+				Process: c.segment.Process.ID, Seq: found.lastSeq, Time: found.lastTime, Began: cmp.Or(found.textBegan, r.Time), Peer: format.ProcessID(r.Peer),
+			})
 		}
 	}
 	c.finder.found = nil

@@ -38,6 +38,8 @@ const (
 	protobufNumbers
 	inNoMessage
 	recordedByLegacy
+	begunEarlier
+	refusedRequest
 )
 
 var reasons = [...]string{
@@ -52,6 +54,8 @@ var reasons = [...]string{
 	armoredData:         "binary data in runs of base64, base32 or hexadecimal (%d); see",
 	protobufNumbers:     "the numbers and field names of protobuf messages (%d) with no known type; their strings were searched; see",
 	inNoMessage:         "what is in no message (%d), such as a refused request, an unread body or a blocking read; the text is in the bytes of",
+	begunEarlier:        "the bytes before those (%d) that may be the end of the text; see",
+	refusedRequest:      "whatever is compressed, encrypted or encoded within the requests (%d) that net/http refused; see",
 	recordedByLegacy:    "metadata, trailers, compressed bodies and streams that began before the window, in the segments (%d) that release 0.1 recorded; see",
 }
 

@@ -106,6 +106,7 @@ func (in *Inspector) find(ctx context.Context, q Search, each func([]Message) er
 			return err
 		}
 	}
+	seams.nameUnjoined(q)
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"reprise.dev/reprise/internal/query/protocols"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -23,7 +24,7 @@ func (in *Inspector) newFinder(q Search, segments map[*window.Segment]bool, seam
 		searches: map[*window.Segment]*segmentSearch{}, seams: seams, scanner: decode.NewScanner(q.Text),
 	}
 	for s := range segments {
-		search := &segmentSearch{asked: map[call]bool{}, bodies: map[uint64]*eventContent{}, tails: tails{}, strayTails: map[strayChannel]tail{}}
+		search := &segmentSearch{asked: map[call]bool{}, bodies: map[uint64]*eventContent{}, tails: tails{}, strayTails: map[strayChannel]tail{}, opaqueRead: map[strayChannel]uint64{}}
 		search.streams, search.lastStream = map[channel]*rawStream{}, map[channel]*rawStream{}
 		search.edges.last = map[channel][]byte{}
 		search.assembler = in.newAssembler(s, q.tally, func(u *eventContent) error { return f.hear(search, u) })
@@ -90,6 +91,7 @@ type segmentSearch struct {
 	openings []opening
 
 	strayTails map[strayChannel]tail
+	opaqueRead map[strayChannel]uint64 // of each connection, the first that is not shown to be plain since its last message
 	streams    map[channel]*rawStream
 	lastStream map[channel]*rawStream // by descriptor and direction, so that a closed one's memory is freed
 
@@ -113,6 +115,9 @@ const traceIDLength = 32
 
 func (f *finder) observe(s *window.Segment, r *abi.Record, said []byte) error {
 	search := f.searches[s]
+	if r.Kind == abi.Send || r.Kind == abi.Deliver || r.Op == kernel.SysClose {
+		search.forgetOpaqueReads(s, r.FD)
+	}
 	f.scanCarried(s, r, onTheWire, strayBytes(r, said))
 	if format.IsBlockingRead(r) && f.q.tally != nil && f.chooses(r) {
 		f.scanBlockingRead(s, r)
@@ -174,6 +179,9 @@ func (f *finder) hear(search *segmentSearch, u *eventContent) error {
 	}
 	if u.decoded.Excerpt != nil && f.q.tally != nil {
 		f.q.tally.strays.listed(u.segment, r, 1)
+	}
+	if !found && !seen && !continues && u.part && f.scanner.MayEnd(u.said) { // its message's edge has been dropped
+		f.q.tally.add(begunEarlier, u.segment.Process.Event(r.Seq), 1)
 	}
 	if !found && !seen && continues {
 		first := *u

@@ -54,7 +54,12 @@ func (s *script) part(head uint64, traits abi.PartTraits, text string) {
 // search plays the segments to a finder each, the latest first, and returns the events found.
 func (s *script) search(t *testing.T, w *window.Window, q Search) (found []uint64) {
 	t.Helper()
-	in, seams := New(w), new(seams)
+	return s.searchWith(t, w, q, new(seams))
+}
+
+func (s *script) searchWith(t *testing.T, w *window.Window, q Search, seams *seams) (found []uint64) {
+	t.Helper()
+	in := New(w)
 	for _, segment := range slices.Backward(w.Processes[0].Segments) {
 		f := in.newFinder(q, map[*window.Segment]bool{segment: true}, seams)
 		var err error

@@ -208,6 +208,7 @@ func (t *trail) history() (*History, error) {
 	for _, o := range t.hosts.Opaque {
 		t.tally.add(parseReason(o.Reason), o.First, o.Count)
 	}
+	t.seams.nameUnjoined(t.Search)
 	replayed := map[uint64]bool{}
 	for last := range t.searched {
 		replayed[last.Process] = true

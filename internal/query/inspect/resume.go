@@ -22,6 +22,15 @@ type wireStart struct {
 	growing  bool // they are all that it has had
 	doubted  bool // the session has lacked something, or requests overlap, so that it may pair them wrongly
 	asked    *protocols.Operation
+	// outlines has the rest of the segment's passages with Redis, if the connection was inherited.
+	outlines  []heldOutline
+	inherited bool
+}
+
+type heldOutline struct {
+	protocols.Outline
+	seq, stream uint64
+	isRead      bool
 }
 
 type heldPassage struct {
@@ -41,9 +50,21 @@ const (
 
 func (w *Wires) hold(c *Wire, r *abi.Record, p *Passage) {
 	s := &c.start
-	if !s.growing {
+	if s.growing {
+		w.holdBytes(c, r, p)
+	}
+	if s.growing || !s.inherited || p.Protocol != protocols.Redis {
 		return
 	}
+	held := heldOutline{p.OutlineOfRead(), r.Seq, r.Stream, r.Kind == abi.Read}
+	if !held.isRead {
+		held.Outline = p.OutlineOfWrite()
+	}
+	s.outlines = append(s.outlines, held)
+}
+
+func (w *Wires) holdBytes(c *Wire, r *abi.Record, p *Passage) {
+	s := &c.start
 	s.doubted = s.doubted || !p.early && !p.Whole || p.NeedsEarlier
 	if n := len(p.Operations); n > 0 && r.Kind == abi.Write {
 		s.doubted = s.doubted || s.asked != nil && !s.asked.Answered
@@ -120,6 +141,7 @@ func (s *wireSeams) join(each func(*window.Segment, *heldPassage, protocols.Deco
 // resume decodes the connection's start again, in the session that led up to it.
 func (c *Wire) resume(earlier *protocols.Session, each func(*heldPassage, protocols.Decoded)) {
 	earlier.RecallFrom(c.session)
+	wasInFlight := earlier.InFlight()
 	for i := range c.start.passages {
 		h := &c.start.passages[i]
 		each(h, feed(earlier, &h.record, h.plain))
@@ -127,6 +149,19 @@ func (c *Wire) resume(earlier *protocols.Session, each func(*heldPassage, protoc
 	if c.start.growing {
 		c.session = earlier
 	}
+	if c.start.growing || !wasInFlight {
+		return
+	}
+	var answered []*protocols.Operation
+	for i, o := range c.start.outlines {
+		answered = append(answered, earlier.Skim(o.Outline)...)
+		isLastOfRead := i+1 == len(c.start.outlines) || c.start.outlines[i+1].seq != o.seq // TLS may show one read in several passages
+		if o.isRead && isLastOfRead && len(answered) > 0 {
+			each(&heldPassage{record: abi.Record{Kind: abi.Read, Seq: o.seq, Stream: o.stream}}, protocols.Decoded{Operations: answered})
+			answered = nil
+		}
+	}
+	c.session.AwaitAlso(earlier)
 }
 
 // reassignAnswers gives reads the operations that they proved to answer. Those differ

@@ -188,6 +188,16 @@ func (s *seams) joinEncoded(f *finder) (found []*eventContent) {
 	return found
 }
 
+// nameUnjoined counts the eventContents that may end a text whose start is in no segment that was searched.
+func (s *seams) nameUnjoined(q Search) {
+	scanner := decode.NewScanner(q.Text)
+	for _, u := range s.firsts {
+		if scanner.MayEnd(u.said) {
+			q.tally.add(begunEarlier, u.segment.Process.Event(u.record.Seq), 1)
+		}
+	}
+}
+
 // join returns the openings that are now known to complete the text.
 func (s *seams) join(in *Inspector, text []byte) (found []*eventContent) {
 	s.openings = slices.DeleteFunc(s.openings, func(o opening) bool {

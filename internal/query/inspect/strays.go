@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"sync"
 
@@ -107,11 +108,33 @@ func (f *finder) scanCarried(s *window.Segment, r *abi.Record, in layer, b []byt
 	}
 	n := occurrences(before.bytes, b, f.text)
 	isIncoming := r.Kind == abi.Read // what is sent always has a message, if it has a body
-	if n == 0 && isIncoming && f.scanner.Scan(b).Excerpt != nil {
-		n = 1
+	opaqueRead := f.searches[s].opaqueRead
+	switch inward := (strayChannel{strayKey{process: s.Process.ID, fd: r.FD, inward: true}, in}); {
+	case n == 0 && isIncoming:
+		result := f.scanner.Scan(b)
+		if result.Excerpt != nil {
+			n = 1
+		} else if reasonOf(result, f.decoded) != covered && opaqueRead[inward] == 0 && f.chooses(r) {
+			opaqueRead[inward] = r.Seq
+		}
+	case !isIncoming && opaqueRead[inward] != 0 && refusal.Match(b):
+		f.q.tally.add(refusedRequest, s.Process.Event(opaqueRead[inward]), 1)
+		delete(opaqueRead, inward)
 	}
 	if n > 0 && f.chooses(r) {
 		f.q.tally.strays.carried(s, r, in, n)
+	}
+}
+
+// refusal matches an error reply. One that no Send has come before is net/http's own, for a request that reached no handler.
+var refusal = regexp.MustCompile(`^HTTP/1\.[01] [45]`)
+
+func (search *segmentSearch) forgetOpaqueReads(s *window.Segment, fd int32) {
+	if len(search.opaqueRead) == 0 {
+		return
+	}
+	for in := range layers {
+		delete(search.opaqueRead, strayChannel{strayKey{process: s.Process.ID, fd: fd, inward: true}, in})
 	}
 }
 

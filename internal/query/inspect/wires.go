@@ -78,7 +78,7 @@ func (w *Wires) Event(r *abi.Record, bytes []byte) Passage {
 			c := w.wire(d.FD)
 			c.Accepted, c.conn = d.Traits&abi.IsDialled == 0, d.Conn
 			if w.inherited != nil && !c.Accepted {
-				w.inherited[d.FD], c.start.growing = c, true
+				w.inherited[d.FD], c.start = c, wireStart{growing: true, inherited: true}
 			}
 		}
 	case isOfRPCs(r):

@@ -87,6 +87,8 @@ type Decoded struct {
 	untyped [][]byte   // PostgreSQL's binary values, and MySQL's binary rows, whose types are not known
 	unshown []byte     // in words, the values that Text leaves out
 	awaited *Operation // whose answer a read has ended within
+
+	answers int // how many of Redis's it completed
 }
 
 // Add joins what more bytes of the same event completed.

@@ -67,4 +67,3 @@ func TestAQueuedCommandHasItsOwnResult(t *testing.T) {
 		t.Errorf("the commands are %+v and %+v", set, incr)
 	}
 }
-

@@ -66,8 +66,12 @@ func (r *redis) answer(b []byte, m *message) int {
 		return 0
 	}
 	var c *redisCommand
+	isPush := r.isPush(v)
+	if !isPush {
+		m.decoded.answers++
+	}
 	switch {
-	case r.isPush(v):
+	case isPush:
 		c = &redisCommand{Operation: &Operation{Protocol: Redis, Verb: "PUSH"}}
 		if n := len(v.Items); n >= 3 && bytes.HasSuffix(v.Items[0].Text, []byte("message")) {
 			c.Verb, c.Record = "MSG", newRecord(Published, string(v.Items[n-2].Text), v.Items[n-1].Text)

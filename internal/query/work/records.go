@@ -49,6 +49,8 @@ func (f *follower) consume(g *goroutine, e Event) {
 		in.open = in.open[:loop]
 	}
 	if len(records) > 0 {
+		// Several records at once, from a queue that is never read again, were a backlog and began no loop.
+		in.open = slices.DeleteFunc(in.open, func(t taking) bool { return len(t.records) > 1 && t.queue != 0 && f.queueReads[t.queue] == 1 })
 		in.open = append(in.open[:min(len(in.open), mostOpen)], taking{e.Queue, records})
 		in.held = append(in.held, records...)
 		in.held = in.held[max(0, len(in.held)-max(maxMembers, len(records))):]

@@ -37,6 +37,7 @@ type usage struct {
 	loans    map[position]bool // the takes whose goroutine next puts a value back
 
 	recordReads map[uint64]int          // by goroutine, how many events handed it records from a queue
+	queueReads  map[uint64]int          // likewise, by queue
 	lastEvents  map[uint64]position     // of the goroutines that have a NoteInherit
 	workers     map[uint64]*alternation // the goroutines that take from a channel that another made
 }
@@ -74,7 +75,7 @@ func survey(notes iter.Seq[abi.Note], event func(uint64) Event) *usage {
 		exits: map[uint64]position{}, answers: map[Request]position{}, awaited: map[Request]bool{}, channels: map[channelID]*channelUsage{},
 		takes: map[taker]int{}, sites: map[takerAt]bool{}, loans: map[position]bool{}, workers: map[uint64]*alternation{},
 		lastEvents:  map[uint64]position{},
-		recordReads: map[uint64]int{},
+		recordReads: map[uint64]int{}, queueReads: map[uint64]int{},
 	}
 	type making struct {
 		at position
@@ -102,6 +103,7 @@ func survey(notes iter.Seq[abi.Note], event func(uint64) Event) *usage {
 				u.answers[e.Request] = now
 			} else if len(e.records()) > 0 {
 				u.recordReads[n.Goroutine]++
+				u.queueReads[e.Queue]++
 			} else if worker := u.workers[n.Goroutine]; worker != nil && e.Calls {
 				worker.calls = true
 			}
