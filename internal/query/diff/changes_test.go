@@ -80,6 +80,18 @@ func TestSendsWhoseTagsNeverArrivedAreComparedInBothRuns(t *testing.T) {
 	}
 }
 
+func TestACallToARecordedProcessIsNoMessageToTheOutside(t *testing.T) {
+	// Live, the first call's tag was lost. The rerun tags it, so its transcript lacks it.
+	was, is := said("web: reserve", "web: behind a firewall", "web: to a browser"), said("web: behind a firewall")
+	was[0].Peer, was[0].Record = "reservation", abi.Record{Kind: abi.Send, Conn: 1}
+	was[1].Peer, was[1].Record = "ledger", abi.Record{Kind: abi.Send, Flags: abi.Tagged, Conn: 2}
+	was[2].Peer, was[2].Outside, was[2].Record = inspect.Outside, true, abi.Record{Kind: abi.Send, Conn: 3}
+	is[0].Peer, is[0].Outside, is[0].Record = inspect.Outside, true, abi.Record{Kind: abi.Send, Conn: 2}
+	if c := changes(toOutside(was, is), toOutside(is, was)); !slices.Equal(bodies(c.Gone), []string{"to a browser"}) || len(c.New) > 0 {
+		t.Errorf("gone: %q, and new: %q", bodies(c.Gone), bodies(c.New))
+	}
+}
+
 func TestALineThatCrossesTheFirstGuessIsNeitherGoneNorNew(t *testing.T) {
 	timed := func(lines ...string) []inspect.Message {
 		all := said(lines...)

@@ -20,6 +20,9 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
+// HasRecordedPeer reports whether an event is linked to a recorded process.
+func (e *Event) HasRecordedPeer() bool { return e.Peer != "" && e.Peer != unknownPeer && !e.Outside }
+
 // Outside is the name of every peer that is not recorded, unless the operator has named it.
 const Outside = "outside"
 
