@@ -32,5 +32,5 @@ In that slower form, a `find` in the demo's window of 1,223 messages took 1.7 to
 ## Not done
 
 TLS on a connection with no hooks, and x/net's own HTTP/2, are named and not decoded. A decoder for PostgreSQL's messages would let most of its traffic count as covered, but values in its binary format must stay named.
-Bytes that net/http carried and put in no message, such as a refused request, are searched and decoded, but if they are opaque they are named only when a head announced a binary body.
+Bytes that net/http carried and put in no message, such as a refused request, are searched and decoded, and if they are opaque they are named when net/http refuses the request, or a head announced a binary body.
 The assembler and the finder are still in `inspect`, since they share `utterance` with the transcript; only the decoders have their own package.

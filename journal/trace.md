@@ -34,7 +34,7 @@ The plain rule is that a receiver takes on its sender's request. It is wrong whe
 | A batch | A second job comes before any action, at a receive with a timer or a default |
 | A goroutine that the first request starts for good | It never exits |
 
-Where these do not decide, the call is listed as uncertain, and is in no tree.
+The rules only choose where to draw a call; [trace-evidence.md](trace-evidence.md) says what is proved. Where they do not decide, the call is listed as uncertain, and is in no tree.
 
 ## What was seen
 

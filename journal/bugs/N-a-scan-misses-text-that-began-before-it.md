@@ -1,6 +1,6 @@
 # N: a scan of a cache misses text that began before it
 
-State: partly fixed
+State: fixed
 
 **How it showed.** A text is split between two reads, over 2 s apart, and a host's scan begins between them. The second read counts as covered, and is no hit. If its segment has no other hit, `history` may leave it out. This was found by reading, and has not been seen in a fleet.
 **Cause.** A scan began 2 s before the story's time, and a replay at the segment's checkpoint.
@@ -9,4 +9,5 @@ An encoded text has no such ends to compare. So [the scan of all of `--within`](
 **Test.** `TestAScanDoesNotCoverWhatMayCompleteAText` and `TestAHitSaysWhenItsTextBegan` in `internal/host/cache`; `TestAnEncodedTextThatBeganLongBeforeItsEndIsReplayed` in `internal/store/catalog`. The last two replace a test which demanded that one scan know of bytes before its own start.
 **Cost.** That of the longer scan. An agent of an earlier release does not say when a text began, so its pieces are joined only within the story's epochs.
 
-**Left.** An encoded text that began before that epoch is missed, with or without a cache. `TestKnownIssueAScanMissesEncodedTextThatBeganBeforeIt` shows that.
+**The first epoch.** An encoded text that began before that epoch was still missed. Now a stream's first bytes are tried against each way of cutting the text's encoded forms. If they may be its end, a host does not count them as scanned, and a replay that lacks the earlier bytes names them as unsearched. Fewer than three of the text's bytes do not count as its end: one would begin a sixteenth of all streams by chance. See [stalled-bodies.md](../stalled-bodies.md).
+**Test.** `TestAScanDoesNotCoverWhatMayCompleteAnEncodedText`, `TestTheEndOfATextThatBeganBeforeTheSearchIsNamed`.

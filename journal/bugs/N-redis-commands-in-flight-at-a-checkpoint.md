@@ -8,4 +8,5 @@ State: partly fixed
 **Fix.** `export` first replays the segments that use a store, and keeps the corrections.
 **Test.** `TestATranscriptGivesCommandsInFlightAtACheckpointTheirAnswers` in `internal/query/inspect`.
 **Cost.** Those segments are replayed twice.
-**What is left.** A correction decodes held bytes again, and only 1 MiB of a connection is held. A higher bound only moves the limit, and none holds a whole window in memory. Keeping each command's name without its bytes should fix it; there was no time to try that. `TestKnownIssueARedisPipelineThatNeverDrainsIsMispaired` is expected to fail.
+**Long pipelines.** A correction decoded held bytes again, and only 1 MiB of a connection is held. Beyond that, a segment now keeps each command's name and each read's number of answers, about 64 bytes an event, and the session that led up to it pairs those. `TestARedisPipelineThatNeverDrainsKeepsItsNames` shows it.
+**What is left.** Nothing leads up to a window's first segment. A connection that always has one more command in flight than that segment shows has the same bytes as one in lock step, so only the checkpoint could tell, if it held a count of each connection's answers. `TestKnownIssueARedisCommandFromBeforeTheWindowShiftsItsPipeline` is expected to fail.

@@ -1,6 +1,6 @@
 # A trace takes others' jobs from shared memory for its own
 
-State: partly fixed
+State: fixed
 
 A request puts a job in a list under a mutex and, if nobody is draining that list, starts a goroutine or a timer to do so. That one makes a call for each job that it finds, and exits.
 All those calls are shown as the first request's. The same holds for a goroutine that takes jobs from a channel, acts on each, and keeps some for later: the later calls go to the job that it took last.
@@ -13,6 +13,6 @@ The `drainer` requests of `TestTracesEqualTheServicesOwnLogs` cover that. A call
 
 A note for each `Mutex.Lock` was designed and not built. It would cost every live service an inlined call, could not be logged at the messages level, and would miss a request that flushes the batch itself.
 
-Next: label each allocation with its request in a replay, and ask whose objects the goroutine's live frames point to when it makes the call.
+**Fix.** No rule can tell such a drainer from a child, so neither's calls are certain any more. Each is drawn in place and marked, and the other requests' traces name it as a call that may be theirs. See [trace-evidence.md](../trace-evidence.md).
 
-`TestKnownIssueAShortLivedDrainerWorksForItsParent` is expected to fail.
+**Test.** `TestOnlyAHandlersOwnCallsAreProved`, `TestCertainSpansAreProvedAndNoCallIsLeftOutSilently`.
