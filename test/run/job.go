@@ -13,7 +13,7 @@ import (
 
 // A job is one command: a step, or one test of a suite.
 type job struct {
-	name    string // a test's is SUITE/TEST
+	name    string // a test's is SUITE/TEST, and a step may have parts in the same way
 	cores   int    // how many the queue reserves for it
 	dir     string
 	command []string

@@ -46,6 +46,12 @@ func conformance(name, flags string) job {
 	return step(name, "go -C test/conformance test -timeout 40m -count 1 -parallel $((CORES / 3 + 2)) "+flags)
 }
 
+// conformanceParts divides conformance in two. A rerun repeats the stalls of its recording, so the tests of
+// reruns have cores of their own. The others wait for conditions, and can give way to any other job.
+func conformanceParts(name, flags string) (reruns, rest job) {
+	return conformance(name+"/reruns", flags+" -run Rerun").on(4), conformance(name+"/rest", flags+" -skip Rerun")
+}
+
 var (
 	// The example's own tests demand that a steady load meets no timeout.
 	larkspur   = step("larkspur", "go -C examples/larkspur test -timeout 30m").on(4)
@@ -77,10 +83,11 @@ func check() plan {
 func test() plan {
 	// These go from recording, through faults, to a replay and a rerun.
 	few := []string{"TestADelayDoubleBooksLiveAsInARerun", "TestWhyAgreesWithTheServicesOwnVectorClocks", "TestSealIsRememberedAcrossACutLink"}
+	reruns, rest := conformanceParts("conformance", "")
 	return plan{
 		suites: []suite{{name: "fleet", only: few}},
-		queued: []job{step("unit", unitTests(`/test/deploy$|/larkspur$`)).on(2 * unitCores), larkspur},
-		beside: []lane{{conformance("conformance", "")}, {vet, lint, race, releases, simulation("")}},
+		queued: []job{step("unit", unitTests(`/test/deploy$|/larkspur$`)).on(2 * unitCores), larkspur, reruns},
+		beside: []lane{{rest}, {vet, lint, race, releases, simulation("")}},
 	}
 }
 
@@ -88,11 +95,13 @@ func test() plan {
 func full() plan {
 	useOtherPrograms()
 	root := rootTag()
+	reruns, rest := conformanceParts("conformance", "-tags="+root)
+	nextReruns, nextRest := conformanceParts("conformance-next", "-go go1.27.3 -grpc v1.81.1")
 	return plan{
 		suites: []suite{{name: "fleet", tags: root}, {name: "promises", tags: root}, {name: "verdicts", tags: root}},
-		queued: []job{step("unit", unitTests("/larkspur$")).on(unitCores), larkspur, demo, kubernetes},
+		queued: []job{step("unit", unitTests("/larkspur$")).on(unitCores), larkspur, demo, kubernetes, reruns, nextReruns},
 		beside: []lane{
-			{conformance("conformance", "-tags="+root), conformance("conformance-next", "-go go1.27.3 -grpc v1.81.1")},
+			{rest, nextRest},
 			{vet, lint, race, releases},
 			{simulation("-seeds 2048 -jobs $((CORES / 4 + 1))")},
 		},
