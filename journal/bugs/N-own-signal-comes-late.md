@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** The thread that has sent a signal, or is about to exec, acts on the pending ones itself, as it does on one core.
 
+**Again, once.** The sender stopped asking when no signal was pending. Another thread could by then have taken it, and not yet noted it, so the sender found nothing to act on. It now passes through the port's lock first. This cause was found by reading, after one failure on a crowded machine.
+
 **Test.** `TestASignalToItselfEndsAProcessOnAllCoresAtOnce` in `test/conformance`
 
 **Cost.** None.

@@ -129,6 +129,11 @@ func repriseTakeSignalsInTurn() {
 	for more := true; more; more = atomic.Load64(&port.TheControl().Caught) != 0 {
 		repriseTakeInput(&input, &wakeups, &woken)
 	}
+	// Another thread may just have taken the signal. It notes that before it unlocks the port.
+	if !repriseIsChild() {
+		live.Lock()
+		live.Unlock()
+	}
 	port.TheControl().RingBell() // as in repriseNetpoll
 	injectglist(&woken)
 	repriseHandleNotedSignals()
