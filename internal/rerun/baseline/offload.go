@@ -108,7 +108,7 @@ func (o *Offloading) Rate(at int64) (time, checks int64) {
 		}
 	}
 	if time == 0 {
-		return SliceTime, SliceChecks
+		return SliceTime, UsualChecks
 	}
 	return time, checks
 }

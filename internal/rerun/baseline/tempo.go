@@ -12,6 +12,7 @@ import (
 // doing, so a rerun holds the process to it, whatever it is then working on.
 type Tempo struct {
 	usual    effort
+	computed effort // the slices of plain Go, whose steps are preemption checks
 	from     int64
 	beats    []effort // from then on
 	stalls   []Stall  // in order
@@ -39,9 +40,9 @@ type Stall struct{ From, To int64 }
 
 // All times here are in µs.
 const (
-	// A process that has left its log is preempted after a fixed number of checks, and that is
-	// taken to last one slice, as it about does live. It is also preempted once its events have taken that long.
-	SliceChecks = 2048
+	// A process that has left its log is preempted after as many checks as it made in a slice live, and once its
+	// events have taken that long. UsualChecks stands for that number if it was seldom preempted.
+	UsualChecks = 2048
 	SliceTime   = 300
 
 	beat        = 100_000 // how long one pace holds
@@ -49,8 +50,14 @@ const (
 	sameTime    = 500     // a rerun's wait that is this near to a recorded one is taken for it
 )
 
-// Computing estimates how long a process computes for a number of preemption checks.
-func Computing(checks uint64) int64 { return int64(checks * SliceTime / SliceChecks) }
+// SliceChecks is how many preemption checks the process makes in one slice. That differs tenfold between loops and processors.
+func (t *Tempo) SliceChecks() uint64 {
+	const few = 4 // slices, which say less than UsualChecks does
+	return uint64((t.computed.steps + few*UsualChecks) * SliceTime / (t.computed.time + few*SliceTime))
+}
+
+// Computing estimates how long the process computes for a number of preemption checks.
+func (t *Tempo) Computing(checks uint64) int64 { return int64(checks * SliceTime / t.SliceChecks()) }
 
 // Pace is the time from one event to the next, at about a time.
 func (t *Tempo) Pace(at int64) int64 {
@@ -124,7 +131,13 @@ func (t *Tempo) step(since int64, r *abi.Record, until int64) {
 	if r.Op == abi.OpWait || r.Kind == abi.Checkpoint || r.Kind == abi.Exit {
 		return
 	}
-	took := effort{time: max(0, r.Time-since-Computing(r.Checks))}
+	const fewChecks = 64 // a goroutine that makes more than this puts more work between them
+	computing := int64(r.Checks * SliceTime / UsualChecks)
+	if r.Op == abi.OpPreempt && r.Checks > fewChecks && r.Flags&abi.Collecting == 0 {
+		computing = min(r.Time-since, SliceTime)
+		t.computed.add(effort{computing, int64(r.Checks)})
+	}
+	took := effort{time: max(0, r.Time-since-computing)}
 	if r.Op != abi.OpPreempt { // a rerun may make more or fewer of those, so their time goes to the other steps
 		took.steps = 1
 		t.usual.add(effort{min(took.time, longestStep), 1})
@@ -132,7 +145,6 @@ func (t *Tempo) step(since int64, r *abi.Record, until int64) {
 	if r.Time < t.from || since > until {
 		return
 	}
-	const fewChecks = 64 // a goroutine that makes more than this puts more work between them
 	if r.Op == abi.OpPreempt && r.Checks <= fewChecks && took.time >= SliceTime/2 {
 		const fewestInGo = 24 // sorting makes 90 checks in a slice, and 40 on a core that is shared
 		excused := r.Flags&abi.Collecting != 0 || SliceTime*int64(r.Checks) >= fewestInGo*took.time

@@ -146,3 +146,15 @@ func TestAStallMayOutlastTheWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestComputingTakesAsLongAsItDidLive(t *testing.T) {
+	const checks = 320 // in each slice
+	var tempo Tempo
+	for now := int64(0); now < 1000*(SliceTime+10); now += SliceTime + 10 {
+		tempo.step(now, &abi.Record{Kind: abi.Poll, Op: abi.OpPreempt, Time: now + SliceTime, Checks: checks}, 1e9)
+		tempo.step(now+SliceTime, &abi.Record{Kind: abi.Write, Time: now + SliceTime + 10}, 1e9)
+	}
+	if got, pace := tempo.SliceChecks(), tempo.Pace(100_000); got < checks || got > checks*11/10 || pace != 10 {
+		t.Errorf("a slice has %d checks, and a write takes %d µs; want %d and 10", got, pace, checks)
+	}
+}

@@ -54,7 +54,7 @@ func (p *process) follow(recorded *abi.Record) error {
 	case next == nil && p.EndsInAssembly():
 		checks = 1
 	case next == nil:
-		checks = baseline.SliceChecks
+		checks = p.Tempo.SliceChecks()
 	case next.Op == abi.OpPreempt:
 		checks = next.Checks
 	}
@@ -120,7 +120,7 @@ func (p *process) delay(delivery *abi.Record, d Delay) error {
 			s.postpone(delivery, r.Time+d.By.Microseconds())
 		}
 	}
-	return p.happen(&r, nil, baseline.SliceChecks)
+	return p.happen(&r, nil, p.Tempo.SliceChecks())
 }
 
 // objection says why the simulation contradicts a recorded event, if it does.

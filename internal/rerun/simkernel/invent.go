@@ -16,14 +16,14 @@ func (p *process) dueFor(q *Question) int64 {
 	soonest := p.last.Time + p.pace
 	slice, inAssembly := p.slowSlice(q)
 	// An outside client's next turn must not come before the goroutine that answers its last one has run.
-	if q.Op == abi.OpWait || q.Op == abi.OpPreempt && q.Checks >= baseline.SliceChecks || inAssembly {
+	if q.Op == abi.OpWait || q.Op == abi.OpPreempt && q.Checks >= p.Tempo.SliceChecks() || inAssembly {
 		for _, s := range p.sockets {
 			s.paused = false
 		}
 	}
 	switch q.Op {
 	case abi.OpPreempt: // the pace of the other events includes the poll's own time
-		return p.last.Time + max(1, baseline.Computing(q.Checks), slice)
+		return p.last.Time + max(1, p.Tempo.Computing(q.Checks), slice)
 	case abi.OpWait:
 	default:
 		return soonest
@@ -96,7 +96,7 @@ func (p *process) readClocks() error {
 		}
 		clocks = append(clocks, r)
 	}
-	n, err := p.actor.Offer(clocks, baseline.SliceChecks)
+	n, err := p.actor.Offer(clocks, p.Tempo.SliceChecks())
 	if n > 0 {
 		p.pass(&clocks[n-1])
 		p.running = false
@@ -152,7 +152,7 @@ func (p *process) simulateNext(now int64) error {
 		case abi.Signal:
 			r.Op, r.Checks = q.Op, preemptedAfter(q)
 		}
-		return p.happen(&r, nil, baseline.SliceChecks)
+		return p.happen(&r, nil, p.Tempo.SliceChecks())
 	}
 
 	r.Kind, r.Op, r.FD, r.Stream, r.Offset, r.Digest = abi.Syscall, q.Op, q.FD, q.Stream, q.Offset, q.Digest
@@ -192,7 +192,7 @@ func (p *process) checksAfter(r *abi.Record) uint64 {
 	if !polls(r.Op) && r.Time >= p.sliceBegan+baseline.SliceTime {
 		return 1
 	}
-	return baseline.SliceChecks
+	return p.Tempo.SliceChecks()
 }
 
 func waits(q *Question) bool { return polls(q.Op) }
