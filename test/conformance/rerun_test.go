@@ -49,38 +49,6 @@ func deliveries(t *testing.T, w *window.Window, name string) (all []abi.Record) 
 	return all
 }
 
-// judgeUnstarved records a program, and judges one recording: the first whose server had the CPU when it wanted it,
-// or else the third. A rerun repeats the recorded stalls whatever the server is then doing, so after many of them its
-// count of messages says little. No rerun has a say in which recording is judged.
-func (p program) judgeUnstarved(t *testing.T, stock string, judge func(*testing.T, *window.Window)) {
-	const attempts = 3
-	for attempt, judged := 1, false; attempt <= attempts && !judged && !t.Failed(); attempt++ {
-		t.Run(fmt.Sprint(attempt), func(t *testing.T) {
-			_, w := p.record(t, usual, stock)
-			if share := stalledShare(t, w, "server"); share > 0.2 && attempt < attempts {
-				t.Skipf("the server stood still for %.0f%% of its life", 100*share)
-			}
-			judged = true
-			judge(t, w)
-		})
-	}
-}
-
-// stalledShare is the part of a process's life in which it was not waiting, and yet made no event for several time slices.
-func stalledShare(t *testing.T, w *window.Window, name string) float64 {
-	const stall = 1300 // µs
-	var first, last, stalled int64
-	for r := range events(t, w, process(w, name)) {
-		if first == 0 {
-			first = r.Time
-		} else if r.Op != abi.OpWait && r.Time-last > stall {
-			stalled += r.Time - last
-		}
-		last = r.Time
-	}
-	return float64(stalled) / float64(last-first)
-}
-
 // carriesOn delays a message a third of the way through a server's load, and requires that the
 // simulated kernel keeps the programs at work. They check their own bytes, and stop if one is wrong.
 func carriesOn(t *testing.T, w *window.Window) derived {
@@ -110,18 +78,18 @@ func TestRerunCarriesOn(t *testing.T) {
 	// These need what a rerun does not model: signals between processes, passed descriptors, and netlink.
 	beyond := []string{"signals", "descriptors", "dns"}
 	each(t, func(p program) bool { return p.pair && !slices.Contains(beyond, p.name) }, func(t *testing.T, p program) {
-		p.judgeUnstarved(t, "", func(t *testing.T, w *window.Window) { carriesOn(t, w) })
+		_, w := p.record(t, usual, "")
+		carriesOn(t, w)
 	})
 }
 
 func TestRerunKeepsServingOutsideClients(t *testing.T) {
 	served := []string{"tcp", "tls", "unix", "udp", "http1", "h2c", "http2", "grpc", "grpctls"}
 	each(t, func(p program) bool { return slices.Contains(served, p.name) }, func(t *testing.T, p program) {
-		p.judgeUnstarved(t, "client", func(t *testing.T, w *window.Window) {
-			if d := carriesOn(t, w); len(d.Unanswered) > 0 {
-				t.Errorf("unanswered: %+v", d.Unanswered)
-			}
-		})
+		_, w := p.record(t, usual, "client")
+		if d := carriesOn(t, w); len(d.Unanswered) > 0 {
+			t.Errorf("unanswered: %+v", d.Unanswered)
+		}
 	})
 }
 
