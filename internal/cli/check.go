@@ -46,12 +46,12 @@ func (a *app) printCheck(r *check.Report) {
 	}
 	if r.Part.Of > 0 {
 		fmt.Fprintf(a.stdout, "Part %v of the window is intact, and every recorded message there is stored after its send. The other epochs are not here.\n", r.Part)
-	} else if len(r.Absent)+len(r.Missing)+len(r.Unclosed) > 0 {
+	} else if len(r.Absent)+len(r.Missing) > 0 {
 		fmt.Fprintln(a.stdout, "The window is partial. What it has is intact, and every recorded message there is stored after its send.")
 	} else if !r.Closed {
 		fmt.Fprintln(a.stdout, "The window is intact, and every recorded message is stored after its send.")
 	} else {
-		fmt.Fprintln(a.stdout, "The window is intact and closed, and every recorded message is stored after its send.")
+		fmt.Fprintln(a.stdout, "The window is intact and closed under recorded messages, and every recorded message is stored after its send.")
 	}
 	line("span", "%s to %s", showTime(r.From.UnixMicro()), showTime(r.To.UnixMicro()))
 	if r.Derived != "" {
@@ -69,8 +69,15 @@ func (a *app) printCheck(r *check.Report) {
 	}
 	if len(r.Unclosed) > 0 {
 		line("open end", "its last inputs may have come from later writes on %s", showSome(r.Unclosed))
-	} else if !r.Closed {
+	} else if !r.EndIsClosed() {
 		line("end", "no watermark proves that its last inputs did not come from later writes")
+	}
+	if open := r.OpenStart; open != nil {
+		var writes []string
+		for _, id := range open.Writes {
+			writes = append(writes, id.String())
+		}
+		line("open start", "%s may have been read before it, in a log that is lacking: that of %s", showSome(writes), showSome(open.Readers))
 	}
 	line("processes", "%d", r.Processes)
 	line("epochs", "%d", r.Epochs)
@@ -91,12 +98,27 @@ func showOrder(o check.Order) string {
 	case check.OneClock:
 		return "they are ordered by the one clock that all processes read"
 	case check.Measured:
-		return fmt.Sprintf("they are ordered by measured clocks, which may be out by %v at most", time.Duration(o.Resolution)*time.Microsecond)
+		return "they are ordered by measured clocks" + showResolution(o.Resolution)
 	case check.Simulated:
 		return "they are ordered as the rerun simulated them"
+	}
+	if len(o.Blind) > 0 {
+		var times []string
+		for _, b := range o.Blind {
+			times = append(times, fmt.Sprintf("%s from %s to %s", b.Host, showTime(b.From.UnixMicro()), showTime(b.To.UnixMicro())))
+		}
+		return "their order is unknown on " + showSome(times) + ", when no exchange placed that clock; the rest are ordered by measured clocks" + showResolution(o.Elsewhere)
 	}
 	if len(o.Unmeasured) > 0 {
 		return "their order is unknown, since the clocks of " + showSome(o.Unmeasured) + " were not measured"
 	}
 	return "their order is unknown, since the hosts' clocks were not measured or applied"
+}
+
+// showResolution is given 0 for a window from before 0.8, or one in which a single clock has events.
+func showResolution(micros int64) string {
+	if micros == 0 {
+		return ", whose error is unknown"
+	}
+	return fmt.Sprintf(", which agree to within %v if each kept its rate between two exchanges", time.Duration(micros)*time.Microsecond)
 }

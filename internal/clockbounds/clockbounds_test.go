@@ -32,6 +32,8 @@ type event struct{ when, reading, stamp int64 }
 
 func (n *node) id() clockbounds.ID { return clockbounds.Name(n.name, 1) }
 
+func (n *node) host() hostid.ID { return hostid.ID{Name: n.name} }
+
 func (n *node) read(t int64) int64 {
 	reading := n.origin + t - began + int64(n.drift*float64(t-began))
 	if n.jumpAt != 0 && t >= n.jumpAt {

@@ -45,8 +45,8 @@ func (s *Scale) Time(reading int64) int64 {
 // An Estimate is the solution for all of a graph's clocks.
 type Estimate struct {
 	*Graph
-	scales []Scale           // by vertex
-	widths []map[int64]int64 // by vertex and knot: the round trip to the vertex that was solved first
+	scales    []Scale              // by vertex
+	solutions []map[int64]solution // by vertex and knot
 }
 
 // Scale returns a clock's scale, or nil if no exchange joins it to another clock.
@@ -58,32 +58,9 @@ func (e *Estimate) Scale(id ID) *Scale {
 	return &e.scales[v]
 }
 
-// Resolution returns the most by which the bounds let the estimate misplace two of some clocks, from one time
-// through another. It leaves out the times at which a clock had no recent exchange.
-func (e *Estimate) Resolution(ids []ID, from, to int64) (most int64) {
-	widest, seen := map[int64][2]int64{}, map[int]bool{}
-	for _, id := range ids {
-		v, known := e.vertex[id]
-		if !known || seen[v] {
-			continue
-		}
-		seen[v] = true
-		for at, width := range e.widths[v] {
-			if two := widest[at]; from-knotEvery <= at && at <= to+knotEvery {
-				widest[at] = [2]int64{max(two[0], width), max(two[1], min(two[0], width))}
-				most = max(most, widest[at][0]+widest[at][1])
-			}
-		}
-	}
-	if len(seen) < 2 {
-		return 0
-	}
-	return most
-}
-
 // Estimate solves the clocks' offsets at every knot that has exchanges.
 func (g *Graph) Estimate() *Estimate {
-	e := &Estimate{Graph: g, scales: make([]Scale, g.vertices), widths: make([]map[int64]int64, g.vertices)}
+	e := &Estimate{Graph: g, scales: make([]Scale, g.vertices), solutions: make([]map[int64]solution, g.vertices)}
 	byTime, firsts := make([][]Exchange, len(g.links)), make([][]int64, len(g.links))
 	parallel.For(len(g.links), func(i int) {
 		byTime[i] = g.links[i].exchanges
@@ -154,10 +131,10 @@ func (e *Estimate) add(v int, at int64, s solution) {
 	if !s.solved || len(knots) > 0 && knots[len(knots)-1].reading >= at-s.offset {
 		return
 	}
-	if e.widths[v] == nil {
-		e.widths[v] = map[int64]int64{}
+	if e.solutions[v] == nil {
+		e.solutions[v] = map[int64]solution{}
 	}
-	e.scales[v].knots, e.widths[v][at] = append(knots, knot{at - s.offset, at}), s.width
+	e.scales[v].knots, e.solutions[v][at] = append(knots, knot{at - s.offset, at}), s
 }
 
 // A bound says that the peer's clock less the asker's is from low to high, at one instant.

@@ -20,11 +20,3 @@ func TestKnownIssueACauseThatIsFasterThanTheExchangesIsMisplaced(t *testing.T) {
 	f.delays = [3][3]int64{{60, 40_000, 40_000}, {1000, 60, 1000}, {1000, 1000, 60}}
 	f.wantOrdered(t, f.hosts[0], f.hosts[2], began+10*second, 2000)
 }
-
-// See journal/bugs/O27-clock-jumps-while-cut-off.md.
-func TestKnownIssueAClockThatJumpsWhileCutOffMisplacesEvents(t *testing.T) {
-	f := newFleet(1, 0)
-	h := f.hosts[0]
-	h.silent, h.jumpAt, h.jump = [2]int64{began + 6*second, began + 16*second}, began+8*second, 3*second
-	f.wantOrdered(t, h, f.hosts[1], began+9*second, 100_000)
-}

@@ -4,8 +4,10 @@ import "slices"
 
 // A solution is what to add to one clock for the shared time, at one instant.
 type solution struct {
-	solved        bool
-	offset, width int64
+	solved bool
+	offset int64
+	root   int   // the vertex that was solved first, of those that the bounds join to this one
+	width  int64 // the round trip to the root
 }
 
 // solve chooses offsets that satisfy all bounds. Each set of clocks that the bounds join is solved by itself.
@@ -52,7 +54,7 @@ func solveFrom(root int, bounds []bound, solutions []solution) {
 	slices.Sort(shifts)
 	for v := range solutions {
 		if greatest[v] != unbounded {
-			solutions[v] = solution{solved: true, offset: offsets[v] + shifts[len(shifts)/2], width: greatest[v] - least[v]}
+			solutions[v] = solution{solved: true, root: root, offset: offsets[v] + shifts[len(shifts)/2], width: greatest[v] - least[v]}
 		}
 	}
 }

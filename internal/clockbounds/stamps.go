@@ -53,6 +53,16 @@ func (h *hostStamps) stampedBefore(reading int64) int64 {
 	return earliest - 1
 }
 
+// stampedNextAfter returns the latest stamp, from t on, such that no event is stamped after t and up to it. So a clock
+// whose last event is long past bounds nothing, and a watermark is the same whether or not its summaries were read.
+func (h *hostStamps) stampedNextAfter(t int64) int64 {
+	next := h.earliestFrom[sort.Search(len(h.Ranges), func(i int) bool { return h.latestBefore[i+1] > t })]
+	if next == Never {
+		return Never
+	}
+	return max(t, next-1)
+}
+
 // stampedAfter returns a stamp such that all events beyond it happened after the clock showed a reading.
 // It is Never while some events from before then may be in a summary that has not come.
 func (h *hostStamps) stampedAfter(reading int64) int64 {

@@ -52,6 +52,16 @@ func (w Watermarks) Width(from, to int64) (width int64) {
 	return width
 }
 
+// A Cut says what it takes for the events up to some stamp to have all their recorded causes.
+type Cut struct {
+	// Through is the stamp up to which the logs are needed, or Never if no watermark says.
+	Through int64
+	// Awaited lists the hosts for want of whose summaries that is not proved. The cut is closed if there are none.
+	Awaited []hostid.ID
+	// Absent lists the hosts that are lost or out of reach, and that it does without.
+	Absent []hostid.ID
+}
+
 // A Host is what the summaries say of one host's clock.
 type Host struct {
 	Of       hostid.ID
@@ -76,9 +86,6 @@ const (
 	// LongestTail is how far a host's stamps are assumed to be behind the fleet's time at most, after its last
 	// exchange, or if it is absent. That is the seal's limit on skew.
 	LongestTail = 5_000_000
-	// LongestClosure is how far beyond a cut its watermark is awaited. If a host was cut off for longer, the logs of
-	// that much time are taken to hold every cause. This closes cuts, and proves no order.
-	LongestClosure = 120_000_000
 )
 
 // A Prover finds the watermarks of some hosts.
@@ -141,17 +148,6 @@ func (p *Prover) extremes() Watermarks {
 		return Watermarks{first}
 	}
 	return Watermarks{first, last}
-}
-
-// LatestTimedOut returns the latest cut whose watermark is no longer awaited, because of LongestClosure.
-func (p *Prover) LatestTimedOut() int64 {
-	promised := int64(Never)
-	for _, h := range p.hosts {
-		if !h.Ended {
-			promised = min(promised, h.Promised)
-		}
-	}
-	return promised - LongestClosure
 }
 
 // Closed returns the latest stamp that some watermark reaches.
@@ -239,7 +235,7 @@ func (p *Prover) isBeyondSomeLog(at pivot) bool {
 func (p *Prover) before(at pivot, h *hostStamps, past reached) int64 {
 	before := h.stampedBefore(past.of(h.ID))
 	if h.Absent || h.Ended && at.at >= p.graph.lastHeard[h.ID] {
-		return max(before, at.at-LongestTail)
+		return max(before, h.stampedNextAfter(at.at-LongestTail))
 	}
 	return before
 }

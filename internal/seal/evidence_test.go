@@ -183,9 +183,9 @@ func TestClustersThatDisagreeTakeBackNothingFromBeforeTheLeap(t *testing.T) {
 		from int64
 	}{
 		"it leapt":                   {[]int64{20 * second, 35 * second, 50 * second, lastRight, 180 * second}, lastRight + 1},
-		"it leapt twice":             {[]int64{20 * second, 50 * second, lastRight, 180 * second}, seen + 1},
-		"it ran fast":                {[]int64{25 * second, 40 * second, 55 * second, 70 * second, 85 * second, 100 * second}, seen + 1},
-		"it ran fast, and was ahead": {[]int64{25 * second, 40 * second, 55 * second, 70 * second, 85 * second, 105 * second}, seen + 1},
+		"it leapt twice":             {[]int64{20 * second, 50 * second, lastRight, 180 * second}, seen + 15*second + 1},
+		"it ran fast":                {[]int64{25 * second, 40 * second, 55 * second, 70 * second, 85 * second, 100 * second}, seen + 15*second + 1},
+		"it ran fast, and was ahead": {[]int64{25 * second, 40 * second, 55 * second, 70 * second, 85 * second, 105 * second}, seen + 15*second + 1},
 	} {
 		var theirs, ours seal.Manifest
 		theirs.Roster.Through = seen

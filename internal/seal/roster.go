@@ -203,7 +203,9 @@ func (m *Manifest) NoteSplit(cluster string, cut, now int64, leaps ...Stretch) {
 	}
 	from := now
 	if last := m.Others[cluster].Through; last != 0 && now-last > splitLead {
-		from = last + 1 // their processes may have talked since, though their recorders could not
+		// Their processes may have talked since, though their recorders could not. A sighting lags by less than
+		// splitLead, so time up to then may have been closed by exchanges, and sealed.
+		from = last + splitLead + 1
 		// If one leap explains the lead, the cuts before it were right, and a reader may have sealed by them.
 		if i := slices.IndexFunc(leaps, func(l Stretch) bool { return l.To > last }); i >= 0 && cut-now <= leaps[i].To-leaps[i].From {
 			from = min(max(from, leaps[i].From), now)

@@ -8,7 +8,8 @@
 //   - no process had traffic with an unknown peer;
 //   - no process was in a hole, and no log lacks an event;
 //   - every segment with events around then can be replayed, and so can all that it needs;
-//   - none of those ran while a wrong clock could stamp an effect before its cause.
+//   - none of those ran while a wrong clock could stamp an effect before its cause;
+//   - a watermark closes the cut at that instant.
 //
 // A segment needs the segments whose writes it read without keeping them, unless its host has uploaded them. If its
 // image is not stored it also needs the segment before it, which a replay then runs on from.
@@ -126,6 +127,7 @@ type obstacle struct {
 
 	earlier bool // it stands only for want of evidence from before the horizon
 	later   bool // it is an unknown peer that later summaries may show to be recorded
+	closing bool // it stands for want of a watermark
 	unknown bool // it comes of a sender that no summary names
 	unasked bool // it would be Broken, but that sender may be in a cluster that could not be read
 }
@@ -150,7 +152,8 @@ type Verdict struct {
 	places         map[place]*residents
 	awaited        Stretches // the time that some host or cluster is yet to account for
 	skips          []Skip
-	unclosed       []Stretch // the time that awaits a watermark
+	closer         *closer
+	openCuts       []openCut // the time that no watermark closes
 	fenced         []Stretch // the time that a fenced host may yet account for
 	unread         obstacle  // of the events reported before the horizon, those that may be stamped latest
 	noted          Stretches // the Disorder of all manifests
@@ -170,12 +173,10 @@ func judge(e Evidence, assumesUploads bool) *Verdict {
 	v.gatherHosts(e)
 	// These three read the hosts' summaries, and write nothing in common.
 	var indexing sync.WaitGroup
-	var closer *closer
-	indexing.Go(func() { closer = v.newCloser() })
+	indexing.Go(func() { v.closer = newCloser(v.hosts) })
 	indexing.Go(func() { v.indexPeers(e.Manifests) })
 	v.gatherLogs()
 	indexing.Wait()
-	closer.blockUnclosed()
 	v.blockOverhangs(e.Manifests)
 	v.blockUnfollowed()
 	v.blockUnknownPeers()
@@ -185,6 +186,8 @@ func judge(e Evidence, assumesUploads bool) *Verdict {
 	v.blockMessages()
 	v.excuseUnenrolled()
 	v.gatherPlaces(e.Manifests)
+	v.blockUnsighted(e.Manifests)
+	v.blockUnclosed()
 	return v
 }
 

@@ -191,5 +191,6 @@ func (v *Verdict) Only(selection Selection) *Verdict {
 			only.others = append(only.others, o)
 		}
 	}
+	only.blockUnclosed()
 	return &only
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/format"
@@ -21,16 +22,46 @@ type Clocks struct {
 	Shared [][]string `json:"shared,omitempty"`
 	// Unmeasured lists the hosts whose agents logged no exchanges for some of the time.
 	Unmeasured []string `json:"unmeasured,omitempty"`
-	// Resolution is how far apart the estimate may have put two hosts' clocks at worst, in µs.
-	Resolution int64 `json:"resolution,omitempty"`
-	// ClosedByWatermark says that the cut was closed with no assumption about the clocks.
+	// Resolution is how far apart the estimate may have put two hosts' clocks, in µs, outside the Blind times. Before 0.8
+	// a window stored a figure that passed over such times without listing them, under another name, which is not read.
+	Resolution int64 `json:"accuracy,omitempty"`
+	// Blind lists the times in which no exchange placed a host's clock.
+	Blind []BlindTime `json:"blind,omitempty"`
+	// ClosedByWatermark says that the cut was closed with no assumption about the clocks' rates.
 	ClosedByWatermark bool `json:"closed,omitempty"`
-	// Unclosed lists the hosts whose logs after the cut were lacking, which only a partial pull allows.
+	// Unclosed lists the hosts whose logs or exchanges after the cut were lacking.
 	Unclosed []string `json:"unclosed,omitempty"`
+	// Unlogged names the processes, or their places, that may have read a write of the window's in a log before its start that is lacking.
+	Unlogged []string `json:"unlogged,omitempty"`
 	// Overtaken is how long before the window's start an event may be stamped, in µs, and yet follow one that is stamped after it.
 	Overtaken int64 `json:"overtaken,omitempty"`
 	// Watermarks are by the window's own stamps. There are none if some host is unmeasured.
 	Watermarks Watermarks `json:"watermarks,omitzero"`
+}
+
+// A BlindTime is a time in which the estimate may have misplaced a host's events by any amount.
+type BlindTime struct {
+	Host string    `json:"host"`
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
+}
+
+func (c *Clocks) noteAccuracy(a clockbounds.Accuracy) {
+	c.Resolution = a.Resolution
+	for _, b := range a.Blind {
+		c.Blind = append(c.Blind, BlindTime{b.Host.Name, Time(b.From), Time(b.To)})
+	}
+}
+
+// unloggedAtStart returns whose lacking events no watermark proves to precede all of a span's.
+func unloggedAtStart(span Span, watermarks clockbounds.Watermarks) (whose []string) {
+	for _, g := range span.Preceding {
+		if g.Level == format.LevelMissing && g.Overlaps(watermarks.Earliest(span.From), span.From) {
+			whose = append(whose, g.Whose())
+		}
+	}
+	slices.Sort(whose)
+	return slices.Compact(whose)
 }
 
 // machine returns a name that is equal for the hosts that share a kernel.
@@ -98,10 +129,8 @@ func (w *Watermarks) UnmarshalJSON(text []byte) error {
 
 // An End says what it takes to close a planned window's cut: to hold every cause of the events before it.
 type End struct {
-	// Through is the stamp up to which the logs are needed. It is clockbounds.Never while some are Awaited.
+	// Through is the stamp up to which the logs are needed, or clockbounds.Never if that is not known.
 	Through int64
-	// Awaited lists the hosts whose later summaries must come before that is known.
-	Awaited []hostid.ID
 	// Assumed says that some host is unmeasured, and its stamps are taken to be as its agent reported them.
 	Assumed bool
 }
@@ -127,42 +156,42 @@ func (c *clockEvidence) add(s *format.Summary, from, to int64) {
 }
 
 // measure fills in what the clocks give a manifest that has its processes.
-func (c *clockEvidence) measure(m *Manifest) {
+func (c *clockEvidence) measure(m *Manifest, span Span) {
 	first, absent := m.From, map[hostid.ID]bool{}
 	for _, p := range m.Processes {
 		first, absent[p.HostID()] = min(first, p.Segments[0].From), m.isOnAbsentHost(p)
 	}
+	for host := range absent {
+		absent[host] = absent[host] || span.End != nil && slices.Contains(span.End.Absent, host)
+	}
 	var hosts []clockbounds.Host
-	var ids []clockbounds.ID
 	var unmeasured []hostid.ID
 	for _, host := range slices.SortedFunc(maps.Keys(absent), hostid.Compare) {
 		if !c.Measured(host, first, m.To) {
 			unmeasured = append(unmeasured, host)
 		}
-		for _, h := range c.Hosts(host, m.To, absent[host]) {
-			hosts, ids = append(hosts, h), append(ids, h.ID)
-		}
+		hosts = append(hosts, c.Hosts(host, m.To, absent[host])...)
 	}
 	m.Clocks.Unmeasured = hostid.Names(unmeasured)
 	graph := c.Graph()
 	estimate, prover := graph.Estimate(), graph.Prover(hosts)
-	m.Clocks.Shared, m.Clocks.Resolution = sharedKernels(graph, hosts), estimate.Resolution(ids, m.From, m.To)
-	m.scales = estimate.Scales()
+	m.Clocks.Shared, m.scales = sharedKernels(graph, hosts), estimate.Scales()
+	m.Clocks.noteAccuracy(estimate.Accuracy(hosts, m.From, m.To))
 	m.Clocks.Overtaken = min(m.From-c.Overtaken(estimate, m.From), pairing.MaxSkew)
 
 	watermarks := prover.Watermarks(first, m.To)
-	switch m.end.Through = watermarks.Latest(m.To); {
-	case m.end.Through-m.To > clockbounds.LongestClosure && (m.end.Through != clockbounds.Never || prover.LatestTimedOut() >= m.To):
-		m.end.Through = m.To + clockbounds.LongestClosure
-	case m.end.Through == clockbounds.Never:
-		m.end.Awaited = prover.Awaited(m.To)
-		m.Clocks.Unclosed = hostid.Names(m.end.Awaited)
+	end := span.End
+	if end == nil {
+		end = &clockbounds.Cut{Through: watermarks.Latest(m.To)}
 	}
+	m.end.Through = end.Through
+	m.Clocks.Unclosed = hostid.Names(slices.DeleteFunc(slices.Clone(end.Awaited), func(host hostid.ID) bool { return slices.Contains(m.Absent, host.Name) }))
+	m.Clocks.Unlogged = unloggedAtStart(span, watermarks)
 	if m.end.Assumed = len(m.Clocks.Unmeasured) > 0; m.end.Assumed {
 		m.end.Through = max(m.end.Through, m.To+min(unmeasuredSkew+c.ahead-c.behind, pairing.MaxSkew))
 	} else {
 		m.Clocks.Watermarks.Watermarks = watermarks
-		m.Clocks.ClosedByWatermark = watermarks.Latest(m.To)-m.To <= clockbounds.LongestClosure
+		m.Clocks.ClosedByWatermark = end.Through != clockbounds.Never && len(m.Clocks.Unclosed) == 0
 	}
 }
 

@@ -3,6 +3,7 @@ package window
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -84,6 +85,20 @@ func (m *Manifest) Lacks(p *Process, from, to int64) bool {
 		}
 	}
 	return m.isOnAbsentHost(p)
+}
+
+// firstLacked returns when the first of a process's gaps begins, or the end of time. It is 0 if that may be before the start.
+func (m *Manifest) firstLacked(p *Process) int64 {
+	first := int64(math.MaxInt64)
+	for i := range m.Missing {
+		if g := &m.Missing[i]; (g.ID == 0 || g.ID == p.ID) && g.Level == format.LevelMissing && g.Of(p.Process) {
+			first = min(first, g.From.UnixMicro())
+		}
+	}
+	if first <= m.From || first == math.MaxInt64 && m.isOnAbsentHost(p) { // no gap describes the run-up
+		return 0
+	}
+	return first
 }
 
 // isOnAbsentHost reports whether a process ran on one of the Absent hosts. Those are names, and the

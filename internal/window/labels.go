@@ -9,7 +9,7 @@ import (
 // A service chooses its name, and a window may come from anyone.
 func (m *Manifest) blankControls() {
 	blank(&m.Derived)
-	for _, list := range [][]string{m.Absent, m.Hosts, m.Outside, m.Only} {
+	for _, list := range [][]string{m.Absent, m.Hosts, m.Outside, m.Only, m.Clocks.Unmeasured, m.Clocks.Unclosed, m.Clocks.Unlogged} {
 		for i := range list {
 			blank(&list[i])
 		}
@@ -21,6 +21,9 @@ func (m *Manifest) blankControls() {
 	}
 	for i := range m.Missing {
 		blank(&m.Missing[i].Host, &m.Missing[i].Cluster, &m.Missing[i].Process, &m.Missing[i].Cause)
+	}
+	for i := range m.Clocks.Blind {
+		blank(&m.Clocks.Blind[i].Host)
 	}
 	for i := range m.Holes {
 		blank(&m.Holes[i].Process, &m.Holes[i].Cause)

@@ -101,9 +101,13 @@ func Window(ctx context.Context, w *window.Window, progress func(done, events ui
 	if err != nil {
 		return nil, err
 	}
+	var unread []format.EventID
+	for _, sc := range c.scans {
+		unread = append(unread, sc.unread...)
+	}
 	report := &Report{
 		From: window.Time(w.From), To: window.Time(w.To), Derived: w.Derived, Absent: w.Absent, Missing: w.Missing, Hosts: w.Hosts, Outside: w.Outside, Named: w.NamedOutside(),
-		Processes: len(c.scans), Epochs: len(w.Share(w.Held)), Counts: counts, Order: orderOf(w),
+		Processes: len(c.scans), Epochs: len(w.Share(w.Held)), Counts: counts, Order: orderOf(w, unread),
 		TagBytes: w.TagBytes, TaggedWrites: w.TaggedWrites, Sizes: sizes,
 	}
 	if w.InPart() {

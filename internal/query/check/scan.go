@@ -25,6 +25,7 @@ type scan struct {
 	links    *links.Table
 
 	counts Counts
+	unread []format.EventID // its first write that mayBeReadEarlier, if any
 	ends
 }
 
@@ -89,6 +90,9 @@ func (sc *scan) take(s *window.Segment, r *abi.Record) error {
 		return wrong(s, r.Seq, "it lacks its payload of %d bytes, which no replay can regenerate", r.Result)
 	}
 	sc.counts.Events++
+	if sc.unread == nil && sc.mayBeReadEarlier(s, r) {
+		sc.unread = []format.EventID{sc.process.Event(r.Seq)}
+	}
 	if isWrite(r) {
 		sc.now = append(sc.now, writeOf(r))
 	} else if from, linked := sc.links.Sender(s, r); linked {

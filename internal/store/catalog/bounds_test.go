@@ -46,3 +46,15 @@ func TestAPullWaitsForTheLogsJustAfterItsEnd(t *testing.T) {
 		t.Error("the window is planned without the logs that follow it")
 	}
 }
+
+// Host b loses a summary just before the span. The segment of a that ends in that time is looked at all the same.
+func TestAPullLooksBackOverTimeThatIsNotSealed(t *testing.T) {
+	careers := []career{{name: "a", ends: careersLast}, {name: "b", ends: careersLast, loses: 2*minute - flushEvery}}
+	p := storeCareers(t, careers)
+	m, origin, err := p.plan(t.Context(), Request{Span: between(p.at(2)+100, p.at(2.5))})
+	must.Do(t, err)
+	earlier, _ := origin.earlier()
+	if earlier == nil || len(earlier.Processes[0].Segments) != len(m.Processes[0].Segments)+1 || len(m.Clocks.Unlogged) == 0 {
+		t.Errorf("the earlier plan is %v, and the logs that are lacking are of %v", earlier, m.Clocks.Unlogged)
+	}
+}

@@ -1,29 +1,90 @@
 package catalog
 
 import (
+	"context"
 	"time"
 
+	"reprise.dev/reprise/internal/clockbounds"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/seal"
 )
 
-// endTimeout is for how long after its end a sealed span waits for the logs that follow it, however short the
-// request's own wait is. They are usually a second or two away.
-const endTimeout = 6 * time.Second
+// While a host reaches no recorder, or two clusters are cut off from each other, no exchange relates their clocks.
+// The cuts of that time are closed by the exchanges that follow it, perhaps hours later. Any later exchange proves
+// that a cut is closed, so the seal only probes for one. A pull also needs the logs up to it, and reads them all.
 
-// planEnd plans the window of a survey, and finds what stands between it and a closed cut. last is the verdict on its last page.
-// The seal of the whole fleet has awaited a watermark already, but that of some processes may not have.
-func (s *survey) planEnd(last *seal.Verdict) {
-	s.planned = s.plan(s.closure)
-	end := s.planned.End()
-	for _, host := range end.Awaited {
-		s.unclosed = append(s.unclosed, seal.Wait{Cluster: host.Cluster, Host: host.Name, For: "the logs and the clock exchanges that close the span's end"})
+const (
+	// probeLength is how much time's summaries one probe reads.
+	probeLength = 30 * time.Second
+	// denseProbes is for how long after the judged time the probes leave nothing out. Each then goes twice as far.
+	denseProbes = 2 * time.Minute
+	// endTimeout is for how long after its end a sealed span waits for the logs that follow it, however short the
+	// request's own wait is. They are usually a second or two away.
+	endTimeout = 6 * time.Second
+)
+
+// probe gives a verdict samples of the summaries after an instant, for as long as it awaits a host that has stored any.
+func (c *Catalog) probe(ctx context.Context, v *view, verdict *seal.Verdict, after int64, awaited func() []hostid.ID) error {
+	length := probeLength.Microseconds()
+	for read := after; ; {
+		last, found := v.nextLastStored(awaited(), read)
+		if !found {
+			return nil
+		}
+		// A host that is lost may have made its only exchanges just before that, so no probe passes over them.
+		from := max(read, min(read+max(0, read-after-denseProbes.Microseconds()), last+slack.Microseconds()-length))
+		read = from + length
+		if err := c.listAside(ctx, v, from+1, read, func(later []*format.Summary) { verdict.CloseWith(later) }); err != nil {
+			return err
+		}
 	}
-	s.endOpen = len(s.unclosed) > 0 || last.Span(s.To+1, end.Through).State == seal.Open && end.Assumed
 }
 
-// unclosedSpan returns what to report of a span that is sealed, but whose end is not closed.
-func (s *survey) unclosedSpan() seal.Span {
-	span := s.Span
-	span.State, span.Waits = seal.Open, s.unclosed
-	return span
+// nextLastStored returns the earliest time after an instant at which the stored summaries of one of some hosts end.
+func (v *view) nextLastStored(hosts []hostid.ID, after int64) (last int64, found bool) {
+	for _, m := range v.manifests {
+		for _, host := range hosts {
+			if stored := m.Stored[host.Name]; host.Cluster == m.Cluster && stored > after && (!found || stored < last) {
+				last, found = stored, true
+			}
+		}
+	}
+	return last, found
+}
+
+// listAside calls use with every host's summaries of some time. It then puts back the last listing, for the next to repeat.
+func (c *Catalog) listAside(ctx context.Context, v *view, from, to int64, use func([]*format.Summary)) error {
+	parsed, listed, elsewhere, wanted := c.parsed, c.listed, c.elsewhere, c.wanted
+	defer func() { c.parsed, c.listed, c.elsewhere, c.wanted = parsed, listed, elsewhere, wanted }()
+	c.wanted = nil
+	summaries, err := c.summaries(ctx, v, from, to)
+	if err == nil {
+		use(summaries)
+	}
+	return err
+}
+
+// closeEnd finds the cut at a survey's end, adds the summaries of the logs that close it, and plans the window.
+// last is the verdict on its last page.
+func (c *Catalog) closeEnd(ctx context.Context, v *view, s *survey, last *seal.Verdict) error {
+	held, read := s.withEarlier(), s.To+slack.Microseconds()
+	err := c.probe(ctx, v, last, read, func() []hostid.ID {
+		s.end = last.End(s.To, held)
+		return s.end.Awaited
+	})
+	// A summary may hold events from a little before its promise began, and the exchange that ends a silence follows it.
+	for err == nil && s.end.Through != clockbounds.Never && s.end.Through+slack.Microseconds()/2 > read {
+		from := read + 1
+		read = min(read+pullPage.Microseconds(), s.end.Through+slack.Microseconds())
+		err = c.listAside(ctx, v, from, read, func(later []*format.Summary) { s.add(last.CloseWith(later), c.elsewhere) })
+		s.end = last.End(s.To, held)
+	}
+	if err != nil {
+		return err
+	}
+	s.planned = s.plan(s.closure)
+	end := s.planned.End()
+	s.endOpen = len(s.planned.Clocks.Unclosed) > 0 || end.Assumed && last.Span(s.To+1, end.Through).State == seal.Open
+	return nil
 }

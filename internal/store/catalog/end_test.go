@@ -74,14 +74,24 @@ func TestAPullRefusesAnEndThatNoExchangeCloses(t *testing.T) {
 	}
 }
 
-// Time would otherwise stay open for good after a long outage, or a pull would have to read the logs of all of it.
-func TestAnEndIsClosedByTwoMinutesOfLogsIfNoExchangeComes(t *testing.T) {
+func TestNoTimeOutClosesACut(t *testing.T) {
+	p := newPastWithACut(t, 1000)
+	_, _, err := p.plan(t.Context(), p.request(0.5, 0.99))
+	if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.State != seal.Open {
+		t.Errorf("a cut with two minutes of logs after it, and no exchange, gave %+v", err)
+	}
+}
+
+// Before 0.8 such a cut was sealed.
+func TestAStoredSealStandsWithoutAWatermark(t *testing.T) {
 	p := newPastWithACut(t, 1000)
 	r := p.request(0.5, 0.99)
+	r.view = must.Get(p.look(t.Context()))
+	r.view.sealed = seal.Stretches{{From: p.began, To: p.at(1)}}
 	m, _, err := p.plan(t.Context(), r)
 	must.Do(t, err)
-	if through := m.End().Through; through != m.To+2*minute || m.Clocks.Watermarks.Latest(m.To) != clockbounds.Never {
-		t.Errorf("the cut is closed by the logs of %d µs after it, and its interval ends at %d", through-m.To, m.Clocks.Watermarks.Latest(m.To))
+	if !m.Complete() || m.Clocks.ClosedByWatermark {
+		t.Errorf("the window lacks %v, and is called closed: %v", m.Missing, m.Clocks.ClosedByWatermark)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/seal"
@@ -60,6 +59,9 @@ func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int6
 			c.nameProcesses(ctx, v, verdict, from, to)
 			verdict = verdict.Only(v.only)
 			v.matched = v.matched || len(verdict.Selected()) > 0
+		}
+		if err := c.probe(ctx, v, verdict, to+slack.Microseconds(), func() []hostid.ID { return verdict.Unclosed(from, to) }); err != nil {
+			return nil, err
 		}
 		if verdict.Span(from, to).State != seal.Sealed && v.fillGaps(verdict, evidence.Horizon, to) {
 			continue
@@ -156,17 +158,16 @@ func (v *view) lackingHosts(verdict *seal.Verdict, s seal.Span, runUp int64) map
 	}
 	// Nothing that another host says later can stand in for a cluster that cannot be read.
 	waits := slices.DeleteFunc(slices.Clone(s.Waits), func(w seal.Wait) bool { return w.Host == "" && v.cannotRead(w.Cluster) })
-	unnamed, unclosed := verdict.WantsLater(s.From, s.To), verdict.AwaitsClosure(s.From, s.To)
+	unnamed := verdict.WantsLater(s.From, s.To)
 	uploaders, peerReach := verdict.MayUpload(s.From, s.To), verdict.PeerReach(s.From, s.To)
 	for _, m := range v.manifests {
 		for name, stored := range m.Stored {
 			host := hostid.ID{Cluster: m.Cluster, Name: name}
 			awaited := unnamed || slices.ContainsFunc(waits, func(w seal.Wait) bool { return w.Host == name && w.Cluster == m.Cluster || w.Host == "" })
 			absent := slices.Contains(s.Absent, name)
-			closes := unclosed && promised[host] <= s.To+clockbounds.LongestClosure
 			uploads := uploaders[host] && promised[host] <= s.To+format.UploadWithin
 			accepts := peerReach > 0 && promised[host] <= s.To+peerReach
-			if closes || accepts || uploads || awaited && promised[host] <= s.To+runUp || absent && promised[host] <= s.To {
+			if accepts || uploads || awaited && promised[host] <= s.To+runUp || absent && promised[host] <= s.To {
 				hosts[host] = stored
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
@@ -45,6 +46,9 @@ func (c *Catalog) SourceOf(ctx context.Context, m *window.Manifest, fetched func
 		}
 	}
 	named, listed := map[string][]format.Hash{}, seal.Stretch{From: m.From, To: m.To + c.settings.RunUp().Microseconds()}
+	if closed := m.Clocks.Watermarks.Latest(m.To); closed != clockbounds.Never {
+		listed.To = max(listed.To, closed+slack.Microseconds())
+	}
 	for _, p := range m.Processes {
 		group := c.likeliestGroup(&p.Process)
 		named[group] = slices.AppendSeq(named[group], p.PlannedChunks)
