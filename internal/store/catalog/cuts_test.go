@@ -110,32 +110,35 @@ func storeCareers(t *testing.T, careers []career) past {
 func TestWhatIsCalledSealedIsPulledAndClosed(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			dice := rand.New(rand.NewPCG(seed, 0))
-			careers := newCareers(dice)
-			p := storeCareers(t, careers)
-			lost := seal.Stretch{From: p.began + careers[3].ends - 3*second, To: p.began + careers[3].ends + 12*second}
-			// The selections come first, so that no stored seal answers for them.
-			for _, only := range []seal.Selection{{"host-0", "host-3"}, {"host-1"}, nil} {
-				v := must.Get(p.look(t.Context()))
-				v.only, v.thorough = only, len(only) > 0
-				var sealed seal.Stretches
-				for _, s := range must.Get(p.spans(t.Context(), v, p.began, v.now)) {
-					if s.State == seal.Sealed {
-						sealed = sealed.With(seal.Stretch{From: s.From, To: s.To})
-					}
-				}
-				if unsealed := sealed.With(lost).Around(p.began+second, p.began+careersLast-3*second); len(unsealed) > 0 {
-					t.Fatalf("for %v, %v is not sealed; the fleet began at %d", only, unsealed, p.began)
-				}
-				inSilence := p.began + careers[0].silence.From + 2*second
-				for _, s := range sealed {
-					for _, to := range []int64{s.To, s.From + dice.Int64N(s.To-s.From+1), min(max(inSilence, s.From), s.To)} {
-						wantClosed(t, p, careers, only, max(s.From, to-dice.Int64N(3*minute)), to)
-					}
-				}
-			}
+			recordertest.InVirtualTime(t, func(t *testing.T) { pullWhatIsSealed(t, seed) })
 		})
+	}
+}
+
+func pullWhatIsSealed(t *testing.T, seed uint64) {
+	dice := rand.New(rand.NewPCG(seed, 0))
+	careers := newCareers(dice)
+	p := storeCareers(t, careers)
+	lost := seal.Stretch{From: p.began + careers[3].ends - 3*second, To: p.began + careers[3].ends + 12*second}
+	// The selections come first, so that no stored seal answers for them.
+	for _, only := range []seal.Selection{{"host-0", "host-3"}, {"host-1"}, nil} {
+		v := must.Get(p.look(t.Context()))
+		v.only, v.thorough = only, len(only) > 0
+		var sealed seal.Stretches
+		for _, s := range must.Get(p.spans(t.Context(), v, p.began, v.now)) {
+			if s.State == seal.Sealed {
+				sealed = sealed.With(seal.Stretch{From: s.From, To: s.To})
+			}
+		}
+		if unsealed := sealed.With(lost).Around(p.began+second, p.began+careersLast-3*second); len(unsealed) > 0 {
+			t.Fatalf("for %v, %v is not sealed; the fleet began at %d", only, unsealed, p.began)
+		}
+		inSilence := p.began + careers[0].silence.From + 2*second
+		for _, s := range sealed {
+			for _, to := range []int64{s.To, s.From + dice.Int64N(s.To-s.From+1), min(max(inSilence, s.From), s.To)} {
+				wantClosed(t, p, careers, only, max(s.From, to-dice.Int64N(3*minute)), to)
+			}
+		}
 	}
 }
 

@@ -59,6 +59,10 @@ func newPastWithACut(t *testing.T, silence int64) past {
 }
 
 func TestAPullRefusesAnEndThatNoExchangeCloses(t *testing.T) {
+	recordertest.InVirtualTime(t, testAPullRefusesAnEndThatNoExchangeCloses)
+}
+
+func testAPullRefusesAnEndThatNoExchangeCloses(t *testing.T) {
 	p := newPastWithACut(t, 1000)
 	if _, _, err := p.plan(t.Context(), p.request(0.5, 0.9)); err != nil {
 		t.Errorf("a span that ends before the silence gave %v", err)
@@ -75,6 +79,10 @@ func TestAPullRefusesAnEndThatNoExchangeCloses(t *testing.T) {
 }
 
 func TestNoTimeOutClosesACut(t *testing.T) {
+	recordertest.InVirtualTime(t, testNoTimeOutClosesACut)
+}
+
+func testNoTimeOutClosesACut(t *testing.T) {
 	p := newPastWithACut(t, 1000)
 	_, _, err := p.plan(t.Context(), p.request(0.5, 0.99))
 	if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.State != seal.Open {
@@ -84,6 +92,10 @@ func TestNoTimeOutClosesACut(t *testing.T) {
 
 // Before 0.8 such a cut was sealed.
 func TestAStoredSealStandsWithoutAWatermark(t *testing.T) {
+	recordertest.InVirtualTime(t, testAStoredSealStandsWithoutAWatermark)
+}
+
+func testAStoredSealStandsWithoutAWatermark(t *testing.T) {
 	p := newPastWithACut(t, 1000)
 	r := p.request(0.5, 0.99)
 	r.view = must.Get(p.look(t.Context()))
@@ -96,6 +108,10 @@ func TestAStoredSealStandsWithoutAWatermark(t *testing.T) {
 }
 
 func TestAPullReadsOnToTheExchangeThatClosesItsEnd(t *testing.T) {
+	recordertest.InVirtualTime(t, testAPullReadsOnToTheExchangeThatClosesItsEnd)
+}
+
+func testAPullReadsOnToTheExchangeThatClosesItsEnd(t *testing.T) {
 	p := newPastWithACut(t, 70)
 	m, _, err := p.plan(t.Context(), p.request(0.5, 1.1))
 	must.Do(t, err)
