@@ -15,7 +15,7 @@ import (
 // that a cut is closed, so the seal only probes for one. A pull also needs the logs up to it, and reads them all.
 
 const (
-	// probeLength is how much time's summaries one probe reads.
+	// probeLength is how much time's summaries one probe reads at most. The first are shorter, as most silences are.
 	probeLength = 30 * time.Second
 	// denseProbes is for how long after the judged time the probes leave nothing out. Each then goes twice as far.
 	denseProbes = 2 * time.Minute
@@ -26,12 +26,12 @@ const (
 
 // probe gives a verdict samples of the summaries after an instant, for as long as it awaits a host that has stored any.
 func (c *Catalog) probe(ctx context.Context, v *view, verdict *seal.Verdict, after int64, awaited func() []hostid.ID) error {
-	length := probeLength.Microseconds()
 	for read := after; ; {
 		last, found := v.nextLastStored(awaited(), read)
 		if !found {
 			return nil
 		}
+		length := min(max(read-after, slack.Microseconds()), probeLength.Microseconds())
 		// A host that is lost may have made its only exchanges just before that, so no probe passes over them.
 		from := max(read, min(read+max(0, read-after-denseProbes.Microseconds()), last+slack.Microseconds()-length))
 		read = from + length
