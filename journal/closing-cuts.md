@@ -29,6 +29,7 @@ There were three answers to "is this cut closed?": the seal's, over all hosts; t
 | `check` names an untagged write whose reader's log may be lacking | O11, where it does not |
 | `Estimate.Accuracy` lists blind times | O27. It also found that clusters which were cut off from each other had been given a bound, though each is solved by itself. |
 | A read passes through an absent peer only from that peer's first gap on | A gap late in a window no longer raises events across its start |
+| Order also reads the logs that begin after the cut | Seed 9000074 of the simulation: a process that started after a cut, by its stamps, had caused a read before it. Both windows listed the read. |
 | A split begins 15 s after the last sighting, and that time stays open until it is noted | Clusters that disagree about the time withdraw no seal |
 
 ## Finding the exchange that ends a silence
@@ -64,6 +65,7 @@ To have the seal refuse the first moments after every hole would lose the time t
 ## What is left
 
 - One assumption: the stamps of a host's events after its last exchange ever are at most 5 s behind.
+- A cut does not await a host on which nothing had run by then, or any host that joins would take back seals. If the stamps of its first process are far ahead, a read of its first write can stay before the cut.
 - If a peer does have a gap at a cut, the partial window may list an event that the window before it lists too. It was kept so, since the alternative stores an effect before its cause.
 - Nothing here was measured on a large fleet.
 

@@ -75,7 +75,8 @@ type Manifest struct {
 	TaggedWrites uint64 `json:"tagged_writes"`
 
 	// These are set only while a window is being written.
-	earlier *Manifest // see LookBack
+	later   []*Process // the logs that begin after the cut, which only order reads
+	earlier *Manifest  // see LookBack
 	end     End
 	scales  *clockbounds.Scales
 	before  *Manifest     // see Follow

@@ -81,3 +81,19 @@ func TestCheckStatesNoBoundForAHostThatWasCutOff(t *testing.T) {
 		t.Errorf("check says %+v", r.Order)
 	}
 }
+
+// The client's stamps are a second ahead, so by them it starts after the cut. The server reads its write before the cut.
+func TestAProcessThatStartsAfterTheCutRaisesAReadPastIt(t *testing.T) {
+	f := newMeasured(t)
+	neighbour, server := f.startOn("neighbour", second, 7), f.startOn("server", 0, 8)
+	neighbour.print()
+	f.now += 3 * second
+	cut := f.now + second/2
+	client := f.startOn("client", second, 7)
+	client.Host = neighbour.Host
+	client.dial(clientAddress, serverAddress).write("ping")
+	read := server.accept(serverAddress, clientAddress).read("ping")
+	if lists(f.through(cut).Window, read) {
+		t.Error("the window has a read, and not its write")
+	}
+}
