@@ -16,12 +16,15 @@ import (
 	"sync"
 	"time"
 
+	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/connlimit"
+	"reprise.dev/reprise/internal/quantity"
 	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/store/retention"
 )
 
 const (
-	// Before and After are how much is pinned on each side of an alert's start. A cause comes before its alert.
+	// Before is how much is pinned before an alert's condition first held, and After how much after the alert fired.
 	Before, After = 15 * time.Minute, 5 * time.Minute
 	// Alerts of one name that start closer together than this share a pin.
 	sameIncident = 2 * time.Minute
@@ -34,11 +37,13 @@ type Alert struct {
 }
 
 var (
-	pinName    = regexp.MustCompile(`^alert/([\w.:-]+)/(\S+)$`)
+	pinName    = regexp.MustCompile(`^` + retention.AlertPrefix + `([\w.:-]+)/(\S+)$`)
 	notInNames = regexp.MustCompile(`[^\w.:-]+`)
 )
 
-func (a Alert) pinName() string { return "alert/" + a.Name + "/" + a.At.Format(time.RFC3339) }
+func (a Alert) pinName() string {
+	return retention.AlertPrefix + a.Name + "/" + a.At.Format(time.RFC3339)
+}
 
 // Of returns the alerts that some pins are for, the latest first.
 func Of(pins []catalog.Pin) []Alert {
@@ -63,11 +68,13 @@ type Pins interface {
 
 // A Receiver is an Alertmanager webhook.
 type Receiver struct {
-	Pins      Pins
-	Token     string        // that the sender must bear
-	Retention time.Duration // how long the recorders keep what is not pinned
-	KeepFor   time.Duration // how long an alert's pin stays
-	Log       *slog.Logger
+	Pins     Pins
+	Token    string           // that the sender must bear
+	Settings config.Recording // the fleet's
+	KeepFor  time.Duration    // how long an alert's pin stays
+	// LongestFor stands in for the "for" of a rule whose alerts do not state it.
+	LongestFor time.Duration
+	Log        *slog.Logger
 
 	mu sync.Mutex // Pins is for one goroutine
 }
@@ -94,34 +101,61 @@ func (r *Receiver) Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-// A notification is what Alertmanager posts.
-type notification struct {
-	Alerts []struct {
-		Labels   struct{ Alertname string }
-		StartsAt time.Time
-	}
+// A firing is an alert, and how long its condition had held by then.
+type firing struct {
+	Alert
+	pending time.Duration
 }
 
-// ServeHTTP answers with a failure unless every alert is pinned, so that Alertmanager sends them again.
+// parse decodes one alert of a notification. Prometheus gives as startsAt the time of firing, and leaves out the
+// rule's "for", so that comes from an annotation.
+func (r *Receiver) parse(text []byte) (firing, error) {
+	var a struct {
+		Labels      struct{ Alertname string }
+		Annotations struct{ For string }
+		StartsAt    time.Time
+	}
+	if err := json.Unmarshal(text, &a); err != nil {
+		return firing{}, err
+	}
+	name := cmp.Or(fmt.Sprintf("%.100s", notInNames.ReplaceAllString(a.Labels.Alertname, "-")), "unnamed")
+	if a.StartsAt.IsZero() || time.Until(a.StartsAt) > After {
+		return firing{}, fmt.Errorf("the startsAt of alert %s is missing, or in the future", name)
+	}
+	pending, err := quantity.Duration(a.Annotations.For)
+	if err != nil || pending < 0 {
+		pending = r.LongestFor
+	}
+	return firing{Alert{name, a.StartsAt.UTC().Truncate(time.Second)}, pending}, nil
+}
+
+// ServeHTTP answers with a failure unless every well-formed alert is pinned, so that Alertmanager sends them again.
 func (r *Receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	const maxBody = 16 << 20
 	if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+r.Token)) != 1 {
 		http.Error(w, "The bearer token is missing or wrong.", http.StatusUnauthorized)
 		return
 	}
-	var n notification
+	var n struct{ Alerts []json.RawMessage }
 	if err := json.NewDecoder(http.MaxBytesReader(w, request.Body, maxBody)).Decode(&n); err != nil || len(n.Alerts) == 0 {
 		http.Error(w, "This is not a notification from Alertmanager.", http.StatusBadRequest)
 		return
 	}
-	var alerts []Alert
-	for _, a := range n.Alerts {
-		if a.StartsAt.IsZero() || time.Until(a.StartsAt) > After {
-			http.Error(w, "An alert's startsAt is missing, or in the future.", http.StatusBadRequest)
-			return
+	var alerts []firing
+	var malformed error
+	for _, text := range n.Alerts {
+		if a, err := r.parse(text); err != nil {
+			malformed = cmp.Or(malformed, err)
+		} else {
+			alerts = append(alerts, a)
 		}
-		name := fmt.Sprintf("%.100s", notInNames.ReplaceAllString(a.Labels.Alertname, "-"))
-		alerts = append(alerts, Alert{cmp.Or(name, "unnamed"), a.StartsAt.UTC().Truncate(time.Second)})
+	}
+	if malformed != nil {
+		r.Log.Warn("ignoring an alert", "error", malformed)
+	}
+	if len(alerts) == 0 {
+		http.Error(w, malformed.Error(), http.StatusBadRequest)
+		return
 	}
 	if err := r.pin(request.Context(), alerts); err != nil {
 		r.Log.Warn("cannot pin an alert", "error", err)
@@ -129,13 +163,13 @@ func (r *Receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func (r *Receiver) pin(ctx context.Context, alerts []Alert) (failures error) {
+func (r *Receiver) pin(ctx context.Context, alerts []firing) (failures error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	pins, _ := r.Pins.Pins(ctx) // the clusters that answer must take the pin all the same, and Pin reports the others
 	tried := map[string]bool{}
 	for _, a := range alerts {
-		kept := time.Now().Add(-min(r.Retention, r.KeepFor) * 9 / 10).UnixMicro()
+		kept := time.Now().Add(-min(r.Settings.KeepFor, r.KeepFor) * 9 / 10).UnixMicro()
 		if a.At.UnixMicro() < kept { // a lasting alert is sent again and again
 			continue
 		}
@@ -144,8 +178,17 @@ func (r *Receiver) pin(ctx context.Context, alerts []Alert) (failures error) {
 			return len(known) == 1 && known[0].Name == a.Name && known[0].At.Sub(a.At).Abs() < sameIncident
 		})
 		if i < 0 {
-			i = len(pins)
-			pins = append(pins, catalog.Pin{Name: a.pinName(), From: max(kept, a.At.Add(-Before).UnixMicro()), To: a.At.Add(After).UnixMicro()})
+			p := catalog.Pin{Name: a.pinName(), From: max(kept, a.At.Add(-a.pending).Add(-Before).UnixMicro()), To: a.At.Add(After).UnixMicro()}
+			displaced := r.displaced(pins, p)
+			if slices.ContainsFunc(displaced, func(old Alert) bool { return old.At.After(a.At) }) {
+				continue // a lasting alert does not displace those that displaced it
+			}
+			for _, old := range displaced {
+				r.Log.Warn("the alerts' pins have reached pin_limit; removing the oldest", "pin", old.pinName())
+				failures = errors.Join(failures, r.Pins.Unpin(ctx, old.pinName()))
+				pins = slices.DeleteFunc(pins, func(p catalog.Pin) bool { return p.Name == old.pinName() })
+			}
+			i, pins = len(pins), append(pins, p)
 		}
 		if p := pins[i]; !tried[p.Name] { // one that is listed may be lacking in some cluster
 			tried[p.Name] = true
@@ -153,6 +196,27 @@ func (r *Receiver) pin(ctx context.Context, alerts []Alert) (failures error) {
 		}
 	}
 	return failures
+}
+
+// displaced returns the oldest alerts, whose pins must go if another is to fit within pin_limit.
+func (r *Receiver) displaced(pins []catalog.Pin, next catalog.Pin) []Alert {
+	fits := func(gone []Alert) bool {
+		counted := []retention.Pin{{From: next.From, To: next.To}}
+		for _, p := range pins {
+			pin := retention.Pin{Name: p.Name, From: p.From, To: p.To}
+			if pin.ForAlert() && !slices.ContainsFunc(gone, func(a Alert) bool { return a.pinName() == p.Name }) {
+				counted = append(counted, pin)
+			}
+		}
+		return r.Settings.PinLimit == 0 || retention.Cost(counted, r.Settings.PinMargin().Microseconds()) <= r.Settings.PinLimit.Microseconds()
+	}
+	alerts := Of(pins)
+	for stay := len(alerts); stay >= 0; stay-- {
+		if fits(alerts[stay:]) {
+			return alerts[stay:]
+		}
+	}
+	return nil // nothing would make room, and the recorders say so
 }
 
 // Expire removes the pins of the alerts that started over KeepFor ago.

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/store/catalog"
 )
@@ -42,7 +43,7 @@ func (f *fleet) Unpin(_ context.Context, name string) error {
 func TestAlertsArePinnedOnceAndExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fleet{pins: map[string]catalog.Pin{"by hand": {Name: "by hand"}}}
-		r := &Receiver{Pins: f, Token: "secret", Retention: time.Hour, KeepFor: 24 * time.Hour, Log: slog.New(slog.DiscardHandler)}
+		r := &Receiver{Pins: f, Token: "secret", Settings: config.Recording{KeepFor: time.Hour}, KeepFor: 24 * time.Hour, Log: slog.New(slog.DiscardHandler)}
 		alert := func(name string, ago time.Duration) string {
 			return fmt.Sprintf(`{"labels": {"alertname": %q}, "startsAt": %q}`, name, time.Now().Add(-ago).Format(time.RFC3339Nano))
 		}
@@ -81,5 +82,54 @@ func TestAlertsArePinnedOnceAndExpire(t *testing.T) {
 		time.Sleep(r.KeepFor - time.Minute)
 		must.Do(t, r.Expire(t.Context()))
 		wantPins(latest, "by hand")
+	})
+}
+
+// notify posts some alerts to a new receiver with the default settings, and returns the status of its answer.
+func (f *fleet) notify(alerts ...string) int {
+	r := &Receiver{Pins: f, Token: "secret", Settings: config.DefaultRecording(), KeepFor: 14 * 24 * time.Hour, LongestFor: time.Hour, Log: slog.New(slog.DiscardHandler)}
+	request, reply := httptest.NewRequest("POST", "/alerts", strings.NewReader(`{"alerts": [`+strings.Join(alerts, ",")+`]}`)), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer secret")
+	r.ServeHTTP(reply, request)
+	return reply.Code
+}
+
+func firedAt(at time.Time, pending string) string {
+	return fmt.Sprintf(`{"labels": {"alertname": "Slow"}, "annotations": {"for": %q}, "startsAt": %q}`, pending, at.Format(time.RFC3339))
+}
+
+func TestAPinBeginsBeforeTheRulesFor(t *testing.T) {
+	now := time.Now().Truncate(time.Second)
+	for annotation, pending := range map[string]time.Duration{"30m": 30 * time.Minute, "1d": 24 * time.Hour, "0s": 0, "": time.Hour, "the ledger team": time.Hour} {
+		f := &fleet{pins: map[string]catalog.Pin{}}
+		f.notify(firedAt(now, annotation))
+		if p := f.pins[Alert{"Slow", now.UTC()}.pinName()]; p.From != now.Add(-pending-Before).UnixMicro() {
+			t.Errorf("with for: %q, the pins are %+v", annotation, f.pins)
+		}
+	}
+}
+
+func TestABadAlertDoesNotCostItsGroup(t *testing.T) {
+	f := &fleet{pins: map[string]catalog.Pin{}}
+	if status := f.notify(firedAt(time.Now().Add(time.Hour), ""), `{"startsAt": "noon"}`, firedAt(time.Now(), "")); status != http.StatusOK || len(f.pins) != 1 {
+		t.Errorf("the answer is %d, and the pins are %+v", status, f.pins)
+	}
+}
+
+// Each alert costs an hour: its 6 minutes pending, 20 around those, and a margin of 17 on each side.
+func TestTheOldestAlertMakesRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, first := &fleet{pins: map[string]catalog.Pin{"by hand": {Name: "by hand", To: 70 * time.Hour.Microseconds()}}}, time.Now()
+		for range 72 {
+			f.notify(firedAt(time.Now(), "6m"))
+			time.Sleep(time.Hour + time.Second)
+		}
+		for range 2 {
+			f.notify(firedAt(time.Now(), "6m"))
+		}
+		alerts := Of(must.Get(f.Pins(t.Context())))
+		if len(f.pins) != 73 || len(alerts) != 72 || !alerts[0].At.Equal(time.Now()) || alerts[71].At.Equal(first) {
+			t.Errorf("there are %d pins, of which these are for alerts: %v", len(f.pins), alerts)
+		}
 	})
 }

@@ -16,22 +16,30 @@ import (
 
 func alertsCommand(a *app) *cobra.Command {
 	var (
-		n                  node
-		address, tokenFile string
-		keepFor            time.Duration
+		n                   node
+		address, tokenFile  string
+		keepFor, longestFor time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:   "alerts --listen ADDRESS --token-file FILE",
 		Short: "Pin the time around each alert that Alertmanager sends",
-		Long: `Alerts serves a webhook at http://ADDRESS/alerts. For each alert it pins the 15 minutes before its start
-and the 5 after, with their cached payloads. "reprise ui" lists those alerts. It needs a client's
-certificate, and reads nothing recorded.
+		Long: `Alerts serves a webhook at http://ADDRESS/alerts. For each alert it pins the time from 15 minutes before
+its condition first held until 5 minutes after it fired, with the cached payloads. "reprise ui" lists
+those alerts. It needs a client's certificate, and reads nothing recorded.
+
+Alertmanager does not send a rule's "for". Repeat it in an annotation named "for"; an alert with none
+is taken to have been pending for --longest-for.
+
+The alerts' pins have a pin_limit of their own. When that is reached, the oldest is removed.
 
 Give Alertmanager the same token, as the webhook's http_config.authorization.credentials_file.`,
 		Args: cobra.NoArgs,
 		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
 			if keepFor <= 0 {
 				return misuse("--keep-for must be more than 0")
+			}
+			if longestFor < 0 {
+				return misuse("--longest-for cannot be negative")
 			}
 			cfg, err := config.Load(a.config)
 			if err != nil {
@@ -53,7 +61,7 @@ Give Alertmanager the same token, as the webhook's http_config.authorization.cre
 			if err != nil {
 				return err
 			}
-			r := &alerts.Receiver{Pins: c, Token: string(token), Retention: cfg.KeepFor, KeepFor: keepFor, Log: n.log(a)}
+			r := &alerts.Receiver{Pins: c, Token: string(token), Settings: cfg.Recording, KeepFor: keepFor, LongestFor: longestFor, Log: n.log(a)}
 			n.page.Ready()
 			r.Log.Info("ready", "webhook", fmt.Sprintf("http://%v/alerts", listener.Addr()))
 			return r.Serve(cmd.Context(), listener)
@@ -63,6 +71,7 @@ Give Alertmanager the same token, as the webhook's http_config.authorization.cre
 	cmd.Flags().StringVar(&address, "listen", "", "the `address` to listen at")
 	cmd.Flags().StringVar(&tokenFile, "token-file", "", "the `file` with the bearer token that Alertmanager must send")
 	cmd.Flags().DurationVar(&keepFor, "keep-for", 14*24*time.Hour, "remove an alert's pin after this long")
+	cmd.Flags().DurationVar(&longestFor, "longest-for", time.Hour, `the longest "for" of any rule that has no such annotation`)
 	cobra.CheckErr(cmd.MarkFlagRequired("listen"))
 	cobra.CheckErr(cmd.MarkFlagRequired("token-file"))
 	return cmd

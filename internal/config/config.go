@@ -138,6 +138,9 @@ func (r Recording) Stagger() time.Duration { return r.CheckpointEvery / 20 }
 // that was paused for minutes to wake in the segment that it slept in.
 func (r Recording) RunUp() time.Duration { return max(15*time.Minute, 8*r.CheckpointEvery) }
 
+// PinMargin is how far beyond a window, either way, lies what a pull of it may read.
+func (r Recording) PinMargin() time.Duration { return r.RunUp() + 2*r.CheckpointEvery }
+
 // Load reads and checks a config file.
 func Load(path string) (*Config, error) {
 	if path == "" {

@@ -31,6 +31,12 @@ const topicPendingPins = "pins/pending"
 // pinSurveyTimeout is how long a silent peer delays a pin. Only tests change it.
 var pinSurveyTimeout = 2 * time.Second
 
+// A pinner is a client. Its pins for alerts are counted apart from its others, since a team may share one certificate.
+type pinner struct {
+	client   string
+	forAlert bool
+}
+
 // A pinCount is how many pins a client has asked this recorder for since a time.
 type pinCount struct {
 	since time.Time
@@ -38,7 +44,7 @@ type pinCount struct {
 }
 
 // countPin notes that a client asks for a pin, and reports whether it may.
-func (r *recorder) countPin(client string) bool {
+func (r *recorder) countPin(client pinner) bool {
 	r.counting.Lock()
 	defer r.counting.Unlock()
 	c := r.pinCounts[client]
@@ -50,10 +56,7 @@ func (r *recorder) countPin(client string) bool {
 	return c.count <= maxPinsEachDay
 }
 
-// pinMargin is how far beyond a window, either way, lies what a pull of it may read.
-func (r *recorder) pinMargin() int64 {
-	return (r.Config.RunUp() + 2*r.Config.CheckpointEvery).Microseconds()
-}
+func (r *recorder) pinMargin() int64 { return r.Config.PinMargin().Microseconds() }
 
 // marginFrom is pinMargin for the time from an instant on, some of which may have been recorded with longer epochs.
 func (r *recorder) marginFrom(published seal.Manifest, from int64) int64 {
@@ -105,7 +108,7 @@ func (r *recorder) putPin(ctx context.Context, client string, items []*api.Item)
 	case changes && old.State == retention.Asked && pin.State == retention.Held, known && old == pin:
 	case len(pin.Name) > maxPinName:
 		return connect.Errorf(connect.CodeInvalidArgument, "a pin's name may have %d bytes at most", maxPinName)
-	case !r.countPin(client):
+	case !r.countPin(pinner{client, pin.ForAlert()}):
 		return connect.Errorf(connect.CodeInvalidArgument, "%q has asked for %d pins within a day; wait, or use another client's certificate", client, maxPinsEachDay)
 	}
 	if r.Config.PinLimit > 0 && pin.State != retention.Removed && old != pin {
@@ -131,23 +134,24 @@ func (r *recorder) putPin(ctx context.Context, client string, items []*api.Item)
 
 // checkPinLimit fails if a pin keeps more than the stored ones do, and too much with those and the pending ones.
 func (r *recorder) checkPinLimit(pin retention.Pin, stored, pending []*api.Label) error {
-	var kept seal.Stretches
+	var counted []retention.Pin
 	latest := latestPins(stored)
 	for _, p := range latest {
-		if p.State != retention.Removed {
-			kept = kept.With(r.keptBy(p))
+		if p.State != retention.Removed && p.ForAlert() == pin.ForAlert() {
+			counted = append(counted, p)
 		}
 	}
-	before := length(kept)
-	if kept = kept.With(r.keptBy(pin)); length(kept) == before {
+	before := retention.Cost(counted, r.pinMargin())
+	counted = append(counted, pin)
+	if retention.Cost(counted, r.pinMargin()) == before {
 		return nil
 	}
 	for _, l := range pending {
-		if p, err := retention.ParsePin(l.Summary); err == nil && p.Turn >= latest[p.Key()].Turn {
-			kept = kept.With(r.keptBy(p))
+		if p, err := retention.ParsePin(l.Summary); err == nil && p.Turn >= latest[p.Key()].Turn && p.ForAlert() == pin.ForAlert() {
+			counted = append(counted, p)
 		}
 	}
-	if limit := r.Config.PinLimit; length(kept) > limit.Microseconds() {
+	if limit := r.Config.PinLimit; retention.Cost(counted, r.pinMargin()) > limit.Microseconds() {
 		return connect.Errorf(connect.CodeInvalidArgument, "pins may keep %v in all, with %v on each side of each; they keep %v, and this one does not fit: choose a shorter window, remove a pin, or raise pin_limit in the recorders' config and restart them",
 			limit, time.Duration(r.pinMargin())*time.Microsecond, (time.Duration(min(before, math.MaxInt64/1000)) * time.Microsecond).Round(time.Second))
 	}
@@ -214,17 +218,4 @@ func latestPins(labels []*api.Label) map[retention.Key]retention.Pin {
 		}
 	}
 	return pins
-}
-
-// keptBy returns the time that a pin keeps. Its ends are clamped, so that no sum overflows.
-func (r *recorder) keptBy(p retention.Pin) seal.Stretch {
-	const far = math.MaxInt64 / 4
-	return seal.Stretch{From: min(max(p.From, -far), far) - r.pinMargin(), To: min(max(p.To, -far), far) + r.pinMargin()}
-}
-
-func length(times seal.Stretches) (sum int64) {
-	for _, s := range times {
-		sum += s.To - s.From
-	}
-	return sum
 }

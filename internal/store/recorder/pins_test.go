@@ -125,3 +125,17 @@ func TestAClientCannotPinTheLimitWithEachRecorder(t *testing.T) {
 	resume()
 	must.Do(t, <-first)
 }
+
+func TestAlertsAndEngineersHaveALimitEach(t *testing.T) {
+	t.Parallel()
+	f := recordertest.NewSmall(t, "us")
+	f.StartAll()
+	c, hour := f.Dial(config.RoleClient).Cluster("us"), time.Hour.Microseconds()
+	for i, prefix := range []string{retention.AlertPrefix, ""} {
+		from := int64(i+1) * 1000 * hour
+		must.Do(t, retention.Add(t.Context(), c, prefix+"long", from, from+71*hour))
+		if err := retention.Add(t.Context(), c, prefix+"more", from+100*hour, from+101*hour); !errors.Is(err, client.ErrRefused) {
+			t.Errorf("pinning %smore gave %v", prefix, err)
+		}
+	}
+}

@@ -91,7 +91,7 @@ type recorder struct {
 	seals       sealQueue
 	pendingPins sync.Map // has the *api.Label of each pin, from before its check until it is stored
 	counting    sync.Mutex
-	pinCounts   map[string]pinCount // by client; under counting
+	pinCounts   map[pinner]pinCount // under counting
 
 	pulls    pulls
 	tunnels  tunnels
@@ -137,7 +137,7 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 
 	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Group(group.Name), changes: make(chan *rosterChange, 1024)}
 	r.seals.asked = make(chan struct{}, 1)
-	r.pinCounts = map[string]pinCount{}
+	r.pinCounts = map[pinner]pinCount{}
 	r.pulls.logged, r.pulls.refilledAt = map[audit.Deed]*loggedPull{}, map[string]time.Time{}
 	if r.identity, err = newIdentity(o.Config, o.Name, r.cluster); err != nil {
 		return err
