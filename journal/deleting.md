@@ -7,6 +7,7 @@ Five known issues lost data, and each was a deletion on the strength of somethin
 | Issue | What was given up | On the strength of |
 |---|---|---|
 | [O3](bugs/O3-scrub-skips-pinned-time.md) | A recorder's copy | A mark, which shows only that the object was once written |
+| [QO1](bugs/QO1-restored-cluster-forgets-a-pin.md) | A pinned window | A backup's list of pins |
 
 ## The archive is read back
 
@@ -19,6 +20,25 @@ Five known issues lost data, and each was a deletion on the strength of somethin
 A summary is verified with every chunk that it names, through its own minute's index, since that is how a pull finds them. A chunk whose summaries have gone is sought in the index of the last time that needed it. If it is not there it is copied again, which at worst wastes an object.
 
 An object in a cold tier cannot be verified, so it too is copied again. For a reader it is neither absent nor worth asking for again: a pull used to make 1,400 requests in 16 s. A cold *index* first made its chunks look destroyed, since errors of the index were dropped.
+
+## Pins
+
+The plan was to make each pin a copy in the archive or a folder, and to delete pins from the recorders. Two things stood in the way. Fleets of 0.7 have pins and no archive, and `pin add` takes time that is still to come, which no command can copy as it runs.
+
+| Where a pin lives | Verdict |
+|---|---|
+| A folder on the machine that runs `pin add` | 33 GB at full size, on a laptop, where nobody else's `pull` finds it. `pull` already makes that copy. |
+| A copy on another cluster's recorders | It does nothing for a fleet of one cluster, or one that is restored as a whole, and it moves data between regions. |
+| The archive, and refuse pins without one | With an archive every window is kept already. Without one it takes pins away. |
+| **The data stays on the recorders, and every host keeps a signed ledger of the pins** | Chosen. A restore that forgets a pin has the data, or has lost it whatever the pin said. What it lacks is a few hundred bytes, and hosts are outside the backup. |
+
+A host replaces its ledger only through a call in which the recorder first adopts what it has missed. Posting the ledger on the board was the first design; a restored recorder's older one would then have overwritten the only witness.
+
+A recorder that cannot show that it merely restarted moves no horizon until every host has reported the present ledger. A dead host would stop deletion for ever, so once one has answered the rest get a sixteenth of the stay. A pin is thus lost only if every host that answers in that time was also away from the pin's making until the restore, or if the restored disk is full before any host reports.
+A pin that was *removed* after the backup comes back, which costs only space.
+
+**`pin list`** went by the pin's item and by stored seals, so it called a rebuilt cluster's pin held if its time had been partial or still to come. It now judges the pin's past as `windows` does. A host that has not accounted for that time keeps its cluster out of the held ones, since a host that never shipped cannot be told from a restore that lost what it shipped.
+The price is that a listing judges each pin's unsealed time again.
 
 ## Alerts
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,6 +37,9 @@ func pinAddCommand(a *app) *cobra.Command {
 				return fmt.Errorf("%w\nOther clusters may hold the pin: repeat this, or run 'reprise pin remove %s'", err, name)
 			}
 			_ = c.SealPinned(cmd.Context(), from.UnixMicro(), to.UnixMicro()) // the pin holds anyway, and any later listing stores its seals
+			if unwitnessed := c.AwaitWitnesses(cmd.Context(), name); len(unwitnessed) > 0 {
+				fmt.Fprintf(cmd.ErrOrStderr(), "reprise: no host of %s has a copy of the pin yet; until one does, restoring every recorder from a backup forgets it\n", strings.Join(unwitnessed, " or "))
+			}
 			if !c.HasArchive() {
 				fmt.Fprintln(cmd.ErrOrStderr(), "reprise: the config has no archive, so losing a cluster's recorders loses its part of this window; pull it to keep a copy")
 			}
@@ -80,10 +85,19 @@ func (a *app) printPins(cmd *cobra.Command, c *catalog.Catalog) error {
 	if unsure != nil && !errors.Is(unsure, retention.ErrUnsure) {
 		return unsure
 	}
-	losses := c.NoteLosses(cmd.Context(), pins)
+	losses := c.VerifyPins(cmd.Context(), pins)
 	err := printList(a, "PIN\tFROM\tTO\tHELD IN", pins, func(p catalog.Pin) (string, any) {
-		return fmt.Sprintf("%s\t%s\t%s\t%s", p.Name, showTime(p.From), showTime(p.To), strings.Join(p.Clusters, ", ")),
-			map[string]any{"name": p.Name, "from": window.Time(p.From), "to": window.Time(p.To), "clusters": p.Clusters, "lost": p.Lost}
+		held, awaited := slices.Clone(p.Clusters), []map[string]string{}
+		lacking := map[string][]string{}
+		for _, host := range p.Awaited {
+			lacking[host.Cluster] = append(lacking[host.Cluster], cmp.Or(host.Name, "what cannot be read"))
+			awaited = append(awaited, map[string]string{"cluster": host.Cluster, "host": host.Name})
+		}
+		for _, cluster := range slices.Sorted(maps.Keys(lacking)) {
+			held = append(held, fmt.Sprintf("%s without %s", cluster, strings.Join(lacking[cluster], " and ")))
+		}
+		return fmt.Sprintf("%s\t%s\t%s\t%s", p.Name, showTime(p.From), showTime(p.To), strings.Join(held, ", ")),
+			map[string]any{"name": p.Name, "from": window.Time(p.From), "to": window.Time(p.To), "clusters": p.Clusters, "lost": p.Lost, "awaited": awaited}
 	})
 	return cmp.Or(err, errors.Join(unsure, losses))
 }

@@ -1,6 +1,6 @@
 # QO1: a restored cluster forgets a pin, and deletes its window
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent test of the operator's tools.
 
@@ -14,4 +14,5 @@ State: partly fixed
 
 **Cost.** Each sweep makes two small listings in each other cluster, and waits 4 s for one that is silent. If recorders start while another cluster is down, deletion waits for up to a sixteenth of the data's stay, or until the disk is full.
 
-**Left.** If every cluster is restored, or the others stay down for all of that wait, the pin is unknown: `TestKnownIssueAFleetThatIsRestoredAsAWholeForgetsLaterPins`. Agents hear which time is pinned, but to take their word would let any host fill the recorders' disks. An archive keeps the window in any case.
+**The second fix.** If every cluster was restored, nothing knew of the pin. Agents heard which time was pinned, but to take their word would have let any host fill the recorders' disks. They now keep a ledger of the pins that a recorder has signed, and hand it back ([deleting.md](../deleting.md#pins)).
+`TestAHostHandsBackThePinsThatEveryRecorderHasForgotten` in `internal/host/agent`, and `TestRestoredRecordersDeleteNothingUntilAHostHasHandedBackItsLedger` in `internal/store/recorder`, show it.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise.dev/reprise/internal/config"
@@ -52,12 +53,22 @@ func (a *agent) updatePage(dir *hostdir.Dir) {
 
 // report tells the recorders how the agent is doing, for 'reprise status' to show.
 func (a *agent) report(ctx context.Context) {
-	every(ctx, reportEvery, func() {
+	var ledger atomic.Pointer[api.Label]
+	ledger.Store(a.readLedger())
+	outdated := make(chan struct{}, 1)
+	send := func() {
 		a.failureLog.note("taking checkpoints", putOff(a.sink.last()))
-		health := &api.AgentHealth{Host: a.Host, Time: a.clock.Now(), Problem: a.failureLog.String()}
+		health := &api.AgentHealth{Host: a.Host, Time: a.clock.Now(), Problem: a.failureLog.String(), Ledger: ledger.Load().GetId()}
 		health.SpoolBytes, health.UnshippedBytes = a.spoolSize()
-		_ = a.cluster.Report(ctx, health) // shipping complains of recorders that cannot be reached
-	})
+		if other, _ := a.cluster.Report(ctx, health); other { // shipping complains of recorders that cannot be reached
+			select {
+			case outdated <- struct{}{}:
+			default:
+			}
+		}
+	}
+	defer together(ctx, func(ctx context.Context) { a.keepLedger(ctx, &ledger, outdated, send) })()
+	every(ctx, reportEvery, send)
 }
 
 // putOff returns an error that names the processes whose checkpoints are overdue in a summary, which may be nil.

@@ -34,6 +34,10 @@ const (
 	RecorderFetchProcedure = "/reprise.recorder.v1.Recorder/Fetch"
 	// RecorderHasProcedure is the procedure name of the Recorder's Has RPC.
 	RecorderHasProcedure = "/reprise.recorder.v1.Recorder/Has"
+	// RecorderVerifyProcedure is the procedure name of the Recorder's Verify RPC.
+	RecorderVerifyProcedure = "/reprise.recorder.v1.Recorder/Verify"
+	// RecorderWitnessProcedure is the procedure name of the Recorder's Witness RPC.
+	RecorderWitnessProcedure = "/reprise.recorder.v1.Recorder/Witness"
 	// RecorderListProcedure is the procedure name of the Recorder's List RPC.
 	RecorderListProcedure = "/reprise.recorder.v1.Recorder/List"
 	// RecorderFeedProcedure is the procedure name of the Recorder's Feed RPC.
@@ -85,6 +89,20 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     File_recorder_proto.Services().ByName("Recorder").Methods().ByName("Has"),
 			Procedure:  RecorderHasProcedure,
+		}
+	})
+	recorderVerifySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_recorder_proto.Services().ByName("Recorder").Methods().ByName("Verify"),
+			Procedure:  RecorderVerifyProcedure,
+		}
+	})
+	recorderWitnessSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_recorder_proto.Services().ByName("Recorder").Methods().ByName("Witness"),
+			Procedure:  RecorderWitnessProcedure,
 		}
 	})
 	recorderListSpec = sync.OnceValue(func() connect.Spec {
@@ -178,6 +196,11 @@ type RecorderClient interface {
 	Fetch(context.Context, *FetchRequest) (*FetchResponse, error)
 	// Has says which of some items are synced to the disk.
 	Has(context.Context, *HasRequest) (*HasResponse, error)
+	// Verify has the recorder seek some chunks on its disk, on its peers and in the archive. Before it answers, it lists
+	// as lost those that have no copy.
+	Verify(context.Context, *VerifyRequest) (*VerifyResponse, error)
+	// Witness takes the ledger of pins that a host holds, adopts those that the cluster has forgotten, and returns the present one.
+	Witness(context.Context, *WitnessRequest) (*WitnessResponse, error)
 	// List returns the labels of a topic, in order of time.
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// Feed returns labels in order of arrival, waiting a while if there are none.
@@ -220,6 +243,11 @@ type RecorderHandler interface {
 	Fetch(context.Context, *FetchRequest) (*FetchResponse, error)
 	// Has says which of some items are synced to the disk.
 	Has(context.Context, *HasRequest) (*HasResponse, error)
+	// Verify has the recorder seek some chunks on its disk, on its peers and in the archive. Before it answers, it lists
+	// as lost those that have no copy.
+	Verify(context.Context, *VerifyRequest) (*VerifyResponse, error)
+	// Witness takes the ledger of pins that a host holds, adopts those that the cluster has forgotten, and returns the present one.
+	Witness(context.Context, *WitnessRequest) (*WitnessResponse, error)
 	// List returns the labels of a topic, in order of time.
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// Feed returns labels in order of arrival, waiting a while if there are none.
@@ -253,6 +281,8 @@ func RegisterRecorderHandler(server *connect.Server, svc RecorderHandler) {
 		connect.Method{Spec: recorderGetSpec(), Handler: adapter.get},
 		connect.Method{Spec: recorderFetchSpec(), Handler: adapter.fetch},
 		connect.Method{Spec: recorderHasSpec(), Handler: adapter.has},
+		connect.Method{Spec: recorderVerifySpec(), Handler: adapter.verify},
+		connect.Method{Spec: recorderWitnessSpec(), Handler: adapter.witness},
 		connect.Method{Spec: recorderListSpec(), Handler: adapter.list},
 		connect.Method{Spec: recorderFeedSpec(), Handler: adapter.feed},
 		connect.Method{Spec: recorderRosterSpec(), Handler: adapter.roster},
@@ -284,6 +314,14 @@ func (UnimplementedRecorderHandler) Fetch(context.Context, *FetchRequest) (*Fetc
 
 func (UnimplementedRecorderHandler) Has(context.Context, *HasRequest) (*HasResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "reprise.recorder.v1.Recorder.Has is not implemented")
+}
+
+func (UnimplementedRecorderHandler) Verify(context.Context, *VerifyRequest) (*VerifyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "reprise.recorder.v1.Recorder.Verify is not implemented")
+}
+
+func (UnimplementedRecorderHandler) Witness(context.Context, *WitnessRequest) (*WitnessResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "reprise.recorder.v1.Recorder.Witness is not implemented")
 }
 
 func (UnimplementedRecorderHandler) List(context.Context, *ListRequest) (*ListResponse, error) {
@@ -361,6 +399,22 @@ func (c *recorderClient) Fetch(ctx context.Context, req *FetchRequest) (*FetchRe
 func (c *recorderClient) Has(ctx context.Context, req *HasRequest) (*HasResponse, error) {
 	var res HasResponse
 	if err := c.client.CallUnary(ctx, recorderHasSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *recorderClient) Verify(ctx context.Context, req *VerifyRequest) (*VerifyResponse, error) {
+	var res VerifyResponse
+	if err := c.client.CallUnary(ctx, recorderVerifySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *recorderClient) Witness(ctx context.Context, req *WitnessRequest) (*WitnessResponse, error) {
+	var res WitnessResponse
+	if err := c.client.CallUnary(ctx, recorderWitnessSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -498,6 +552,30 @@ func (h recorderHandler) has(ctx context.Context, _ connect.Spec, stream connect
 		return err
 	}
 	res, err := h.svc.Has(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h recorderHandler) verify(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req VerifyRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Verify(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h recorderHandler) witness(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req WitnessRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Witness(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -603,7 +603,8 @@ func (x *FetchResponse) GetItems() []*Item {
 type HasRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           [][]byte               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
-	Saved         bool                   `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"` // these were on a quorum once, so a recorder that lacks one should fetch it now
+	Saved         bool                   `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"`              // these were on a quorum once, so a recorder that lacks one should fetch it now
+	Incarnation   uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // if not 0, one of the calling host's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -652,11 +653,19 @@ func (x *HasRequest) GetSaved() bool {
 	return false
 }
 
+func (x *HasRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type HasResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Disk          string                 `protobuf:"bytes,1,opt,name=disk,proto3" json:"disk,omitempty"`
 	Has           []bool                 `protobuf:"varint,2,rep,packed,name=has,proto3" json:"has,omitempty"`
 	Current       bool                   `protobuf:"varint,3,opt,name=current,proto3" json:"current,omitempty"` // as in a ListResponse
+	Vouched       int64                  `protobuf:"varint,4,opt,name=vouched,proto3" json:"vouched,omitempty"` // the last promise of that incarnation that a manifest vouches for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +721,197 @@ func (x *HasResponse) GetCurrent() bool {
 	return false
 }
 
+func (x *HasResponse) GetVouched() int64 {
+	if x != nil {
+		return x.Vouched
+	}
+	return 0
+}
+
+type VerifyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           [][]byte               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	From          int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"` // these two span the times of the summaries that name them
+	To            int64                  `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyRequest) Reset() {
+	*x = VerifyRequest{}
+	mi := &file_recorder_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyRequest) ProtoMessage() {}
+
+func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recorder_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
+func (*VerifyRequest) Descriptor() ([]byte, []int) {
+	return file_recorder_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *VerifyRequest) GetIds() [][]byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *VerifyRequest) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *VerifyRequest) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+type VerifyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyResponse) Reset() {
+	*x = VerifyResponse{}
+	mi := &file_recorder_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyResponse) ProtoMessage() {}
+
+func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_recorder_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
+func (*VerifyResponse) Descriptor() ([]byte, []int) {
+	return file_recorder_proto_rawDescGZIP(), []int{12}
+}
+
+type WitnessRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ledger        *Label                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"` // unset if the host has none
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessRequest) Reset() {
+	*x = WitnessRequest{}
+	mi := &file_recorder_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessRequest) ProtoMessage() {}
+
+func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recorder_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
+func (*WitnessRequest) Descriptor() ([]byte, []int) {
+	return file_recorder_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *WitnessRequest) GetLedger() *Label {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
+type WitnessResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ledger        *Label                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessResponse) Reset() {
+	*x = WitnessResponse{}
+	mi := &file_recorder_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessResponse) ProtoMessage() {}
+
+func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_recorder_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
+func (*WitnessResponse) Descriptor() ([]byte, []int) {
+	return file_recorder_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *WitnessResponse) GetLedger() *Label {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
 type ListRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Topic         string                 `protobuf:"bytes,1,opt,name=topic,proto3" json:"topic,omitempty"`
@@ -728,7 +928,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_recorder_proto_msgTypes[11]
+	mi := &file_recorder_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +940,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[11]
+	mi := &file_recorder_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +953,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{11}
+	return file_recorder_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRequest) GetTopic() string {
@@ -825,7 +1025,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_recorder_proto_msgTypes[12]
+	mi := &file_recorder_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +1037,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[12]
+	mi := &file_recorder_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +1050,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{12}
+	return file_recorder_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListResponse) GetDisk() string {
@@ -899,7 +1099,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_recorder_proto_msgTypes[13]
+	mi := &file_recorder_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1111,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[13]
+	mi := &file_recorder_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1124,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{13}
+	return file_recorder_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FeedRequest) GetAfter() *Cursor {
@@ -961,7 +1161,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_recorder_proto_msgTypes[14]
+	mi := &file_recorder_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1173,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[14]
+	mi := &file_recorder_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1186,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{14}
+	return file_recorder_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FeedResponse) GetDisk() string {
@@ -1052,7 +1252,7 @@ type RosterRequest struct {
 
 func (x *RosterRequest) Reset() {
 	*x = RosterRequest{}
-	mi := &file_recorder_proto_msgTypes[15]
+	mi := &file_recorder_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1264,7 @@ func (x *RosterRequest) String() string {
 func (*RosterRequest) ProtoMessage() {}
 
 func (x *RosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[15]
+	mi := &file_recorder_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1277,7 @@ func (x *RosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRequest.ProtoReflect.Descriptor instead.
 func (*RosterRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{15}
+	return file_recorder_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RosterRequest) GetChange() isRosterRequest_Change {
@@ -1276,7 +1476,7 @@ type RosterResponse struct {
 
 func (x *RosterResponse) Reset() {
 	*x = RosterResponse{}
-	mi := &file_recorder_proto_msgTypes[16]
+	mi := &file_recorder_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1488,7 @@ func (x *RosterResponse) String() string {
 func (*RosterResponse) ProtoMessage() {}
 
 func (x *RosterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[16]
+	mi := &file_recorder_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1501,7 @@ func (x *RosterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterResponse.ProtoReflect.Descriptor instead.
 func (*RosterResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{16}
+	return file_recorder_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RosterResponse) GetRoster() []byte {
@@ -1321,7 +1521,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_recorder_proto_msgTypes[17]
+	mi := &file_recorder_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1533,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[17]
+	mi := &file_recorder_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1546,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{17}
+	return file_recorder_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SealRequest) GetFrom() int64 {
@@ -1371,7 +1571,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_recorder_proto_msgTypes[18]
+	mi := &file_recorder_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1583,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[18]
+	mi := &file_recorder_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1596,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{18}
+	return file_recorder_proto_rawDescGZIP(), []int{22}
 }
 
 type AdmitRequest struct {
@@ -1408,7 +1608,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_recorder_proto_msgTypes[19]
+	mi := &file_recorder_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1620,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[19]
+	mi := &file_recorder_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1633,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{19}
+	return file_recorder_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AdmitRequest) GetRecorder() string {
@@ -1452,7 +1652,7 @@ type AdmitResponse struct {
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_recorder_proto_msgTypes[20]
+	mi := &file_recorder_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1664,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[20]
+	mi := &file_recorder_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1677,7 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{20}
+	return file_recorder_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AdmitResponse) GetMembers() []string {
@@ -1489,15 +1689,16 @@ func (x *AdmitResponse) GetMembers() []string {
 
 type ClockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stores        bool                   `protobuf:"varint,1,opt,name=stores,proto3" json:"stores,omitempty"` // the caller is an agent that stores the answer's exchanges
-	Now           int64                  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`       // the fleet's time by an agent's clock, or 0
+	Stores        bool                   `protobuf:"varint,1,opt,name=stores,proto3" json:"stores,omitempty"`         // the caller is an agent that stores the answer's exchanges
+	Now           int64                  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`               // the fleet's time by an agent's clock, or 0
+	Unanswered    int64                  `protobuf:"varint,3,opt,name=unanswered,proto3" json:"unanswered,omitempty"` // for how long the agent has kept running, by that clock, since this recorder last answered it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClockRequest) Reset() {
 	*x = ClockRequest{}
-	mi := &file_recorder_proto_msgTypes[21]
+	mi := &file_recorder_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1710,7 @@ func (x *ClockRequest) String() string {
 func (*ClockRequest) ProtoMessage() {}
 
 func (x *ClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[21]
+	mi := &file_recorder_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1723,7 @@ func (x *ClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockRequest.ProtoReflect.Descriptor instead.
 func (*ClockRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{21}
+	return file_recorder_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClockRequest) GetStores() bool {
@@ -1535,6 +1736,13 @@ func (x *ClockRequest) GetStores() bool {
 func (x *ClockRequest) GetNow() int64 {
 	if x != nil {
 		return x.Now
+	}
+	return 0
+}
+
+func (x *ClockRequest) GetUnanswered() int64 {
+	if x != nil {
+		return x.Unanswered
 	}
 	return 0
 }
@@ -1554,7 +1762,7 @@ type ClockResponse struct {
 
 func (x *ClockResponse) Reset() {
 	*x = ClockResponse{}
-	mi := &file_recorder_proto_msgTypes[22]
+	mi := &file_recorder_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1774,7 @@ func (x *ClockResponse) String() string {
 func (*ClockResponse) ProtoMessage() {}
 
 func (x *ClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[22]
+	mi := &file_recorder_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1787,7 @@ func (x *ClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockResponse.ProtoReflect.Descriptor instead.
 func (*ClockResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{22}
+	return file_recorder_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClockResponse) GetFleet() int64 {
@@ -1645,7 +1853,7 @@ type ClockExchange struct {
 
 func (x *ClockExchange) Reset() {
 	*x = ClockExchange{}
-	mi := &file_recorder_proto_msgTypes[23]
+	mi := &file_recorder_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1865,7 @@ func (x *ClockExchange) String() string {
 func (*ClockExchange) ProtoMessage() {}
 
 func (x *ClockExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[23]
+	mi := &file_recorder_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1878,7 @@ func (x *ClockExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockExchange.ProtoReflect.Descriptor instead.
 func (*ClockExchange) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{23}
+	return file_recorder_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClockExchange) GetPeer() uint64 {
@@ -1722,7 +1930,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_recorder_proto_msgTypes[24]
+	mi := &file_recorder_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1942,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[24]
+	mi := &file_recorder_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1955,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{24}
+	return file_recorder_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Notice) GetKey() string {
@@ -1794,7 +2002,7 @@ type PostRequest struct {
 
 func (x *PostRequest) Reset() {
 	*x = PostRequest{}
-	mi := &file_recorder_proto_msgTypes[25]
+	mi := &file_recorder_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +2014,7 @@ func (x *PostRequest) String() string {
 func (*PostRequest) ProtoMessage() {}
 
 func (x *PostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[25]
+	mi := &file_recorder_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +2027,7 @@ func (x *PostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostRequest.ProtoReflect.Descriptor instead.
 func (*PostRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{25}
+	return file_recorder_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PostRequest) GetNotices() []*Notice {
@@ -1837,7 +2045,7 @@ type PostResponse struct {
 
 func (x *PostResponse) Reset() {
 	*x = PostResponse{}
-	mi := &file_recorder_proto_msgTypes[26]
+	mi := &file_recorder_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +2057,7 @@ func (x *PostResponse) String() string {
 func (*PostResponse) ProtoMessage() {}
 
 func (x *PostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[26]
+	mi := &file_recorder_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +2070,7 @@ func (x *PostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostResponse.ProtoReflect.Descriptor instead.
 func (*PostResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{26}
+	return file_recorder_proto_rawDescGZIP(), []int{30}
 }
 
 type WatchRequest struct {
@@ -1875,7 +2083,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_recorder_proto_msgTypes[27]
+	mi := &file_recorder_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2095,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[27]
+	mi := &file_recorder_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2108,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{27}
+	return file_recorder_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchRequest) GetBoard() uint64 {
@@ -1928,7 +2136,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_recorder_proto_msgTypes[28]
+	mi := &file_recorder_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2148,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[28]
+	mi := &file_recorder_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2161,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{28}
+	return file_recorder_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WatchResponse) GetBoard() uint64 {
@@ -1986,7 +2194,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_recorder_proto_msgTypes[29]
+	mi := &file_recorder_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2206,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[29]
+	mi := &file_recorder_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2219,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{29}
+	return file_recorder_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReportRequest) GetAgent() *AgentHealth {
@@ -2023,13 +2231,14 @@ func (x *ReportRequest) GetAgent() *AgentHealth {
 
 type ReportResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ledger        []byte                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"` // the id of the cluster's ledger of pins, if the recorder knows it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_recorder_proto_msgTypes[30]
+	mi := &file_recorder_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2250,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[30]
+	mi := &file_recorder_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2263,14 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{30}
+	return file_recorder_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ReportResponse) GetLedger() []byte {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
 }
 
 type AgentHealth struct {
@@ -2066,13 +2282,14 @@ type AgentHealth struct {
 	Problem        string                 `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
 	Recorders      []string               `protobuf:"bytes,6,rep,name=recorders,proto3" json:"recorders,omitempty"` // those that it ships to
 	Listed         []string               `protobuf:"bytes,7,rep,name=listed,proto3" json:"listed,omitempty"`       // the same, each with its address; releases up to 0.6 leave it empty
+	Ledger         []byte                 `protobuf:"bytes,8,opt,name=ledger,proto3" json:"ledger,omitempty"`       // the id of the ledger of pins that it holds, if any
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AgentHealth) Reset() {
 	*x = AgentHealth{}
-	mi := &file_recorder_proto_msgTypes[31]
+	mi := &file_recorder_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2301,7 @@ func (x *AgentHealth) String() string {
 func (*AgentHealth) ProtoMessage() {}
 
 func (x *AgentHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[31]
+	mi := &file_recorder_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2314,7 @@ func (x *AgentHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentHealth.ProtoReflect.Descriptor instead.
 func (*AgentHealth) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{31}
+	return file_recorder_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AgentHealth) GetHost() string {
@@ -2149,6 +2366,13 @@ func (x *AgentHealth) GetListed() []string {
 	return nil
 }
 
+func (x *AgentHealth) GetLedger() []byte {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
 type HealthRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2157,7 +2381,7 @@ type HealthRequest struct {
 
 func (x *HealthRequest) Reset() {
 	*x = HealthRequest{}
-	mi := &file_recorder_proto_msgTypes[32]
+	mi := &file_recorder_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2393,7 @@ func (x *HealthRequest) String() string {
 func (*HealthRequest) ProtoMessage() {}
 
 func (x *HealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[32]
+	mi := &file_recorder_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2406,7 @@ func (x *HealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthRequest.ProtoReflect.Descriptor instead.
 func (*HealthRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{32}
+	return file_recorder_proto_rawDescGZIP(), []int{36}
 }
 
 type HealthResponse struct {
@@ -2208,7 +2432,7 @@ type HealthResponse struct {
 
 func (x *HealthResponse) Reset() {
 	*x = HealthResponse{}
-	mi := &file_recorder_proto_msgTypes[33]
+	mi := &file_recorder_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2444,7 @@ func (x *HealthResponse) String() string {
 func (*HealthResponse) ProtoMessage() {}
 
 func (x *HealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[33]
+	mi := &file_recorder_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2457,7 @@ func (x *HealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthResponse.ProtoReflect.Descriptor instead.
 func (*HealthResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{33}
+	return file_recorder_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HealthResponse) GetDisk() string {
@@ -2331,7 +2555,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_recorder_proto_msgTypes[34]
+	mi := &file_recorder_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2567,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[34]
+	mi := &file_recorder_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2580,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{34}
+	return file_recorder_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ConfirmRequest) GetClaims() []byte {
@@ -2382,7 +2606,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_recorder_proto_msgTypes[35]
+	mi := &file_recorder_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2618,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[35]
+	mi := &file_recorder_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2631,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{35}
+	return file_recorder_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ConfirmResponse) GetClaims() []byte {
@@ -2427,7 +2651,7 @@ type RosterRequest_PeerName struct {
 
 func (x *RosterRequest_PeerName) Reset() {
 	*x = RosterRequest_PeerName{}
-	mi := &file_recorder_proto_msgTypes[36]
+	mi := &file_recorder_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2663,7 @@ func (x *RosterRequest_PeerName) String() string {
 func (*RosterRequest_PeerName) ProtoMessage() {}
 
 func (x *RosterRequest_PeerName) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[36]
+	mi := &file_recorder_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2676,7 @@ func (x *RosterRequest_PeerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRequest_PeerName.ProtoReflect.Descriptor instead.
 func (*RosterRequest_PeerName) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{15, 0}
+	return file_recorder_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *RosterRequest_PeerName) GetName() string {
@@ -2479,7 +2703,7 @@ type RosterRequest_Fence struct {
 
 func (x *RosterRequest_Fence) Reset() {
 	*x = RosterRequest_Fence{}
-	mi := &file_recorder_proto_msgTypes[37]
+	mi := &file_recorder_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2715,7 @@ func (x *RosterRequest_Fence) String() string {
 func (*RosterRequest_Fence) ProtoMessage() {}
 
 func (x *RosterRequest_Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[37]
+	mi := &file_recorder_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2728,7 @@ func (x *RosterRequest_Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRequest_Fence.ProtoReflect.Descriptor instead.
 func (*RosterRequest_Fence) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{15, 1}
+	return file_recorder_proto_rawDescGZIP(), []int{19, 1}
 }
 
 func (x *RosterRequest_Fence) GetHost() string {
@@ -2560,15 +2784,26 @@ const file_recorder_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\fR\x03ids\x12\x18\n" +
 	"\apurpose\x18\x02 \x01(\tR\apurpose\"@\n" +
 	"\rFetchResponse\x12/\n" +
-	"\x05items\x18\x01 \x03(\v2\x19.reprise.recorder.v1.ItemR\x05items\"4\n" +
+	"\x05items\x18\x01 \x03(\v2\x19.reprise.recorder.v1.ItemR\x05items\"V\n" +
 	"\n" +
 	"HasRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\fR\x03ids\x12\x14\n" +
-	"\x05saved\x18\x02 \x01(\bR\x05saved\"M\n" +
+	"\x05saved\x18\x02 \x01(\bR\x05saved\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"g\n" +
 	"\vHasResponse\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\tR\x04disk\x12\x10\n" +
 	"\x03has\x18\x02 \x03(\bR\x03has\x12\x18\n" +
-	"\acurrent\x18\x03 \x01(\bR\acurrent\"\xb1\x01\n" +
+	"\acurrent\x18\x03 \x01(\bR\acurrent\x12\x18\n" +
+	"\avouched\x18\x04 \x01(\x03R\avouched\"E\n" +
+	"\rVerifyRequest\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\fR\x03ids\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x03R\x02to\"\x10\n" +
+	"\x0eVerifyResponse\"D\n" +
+	"\x0eWitnessRequest\x122\n" +
+	"\x06ledger\x18\x01 \x01(\v2\x1a.reprise.recorder.v1.LabelR\x06ledger\"E\n" +
+	"\x0fWitnessResponse\x122\n" +
+	"\x06ledger\x18\x01 \x01(\v2\x1a.reprise.recorder.v1.LabelR\x06ledger\"\xb1\x01\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
@@ -2630,10 +2865,13 @@ const file_recorder_proto_rawDesc = "" +
 	"\fAdmitRequest\x12\x1a\n" +
 	"\brecorder\x18\x01 \x01(\tR\brecorder\")\n" +
 	"\rAdmitResponse\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\tR\amembers\"8\n" +
+	"\amembers\x18\x01 \x03(\tR\amembers\"X\n" +
 	"\fClockRequest\x12\x16\n" +
 	"\x06stores\x18\x01 \x01(\bR\x06stores\x12\x10\n" +
-	"\x03now\x18\x02 \x01(\x03R\x03now\"\xdd\x01\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x1e\n" +
+	"\n" +
+	"unanswered\x18\x03 \x01(\x03R\n" +
+	"unanswered\"\xdd\x01\n" +
 	"\rClockResponse\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\x03R\x05fleet\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12\x14\n" +
@@ -2665,8 +2903,9 @@ const file_recorder_proto_rawDesc = "" +
 	"\x04seen\x18\x02 \x01(\x04R\x04seen\x125\n" +
 	"\anotices\x18\x03 \x03(\v2\x1b.reprise.recorder.v1.NoticeR\anotices\"G\n" +
 	"\rReportRequest\x126\n" +
-	"\x05agent\x18\x01 \x01(\v2 .reprise.recorder.v1.AgentHealthR\x05agent\"\x10\n" +
-	"\x0eReportResponse\"\xcf\x01\n" +
+	"\x05agent\x18\x01 \x01(\v2 .reprise.recorder.v1.AgentHealthR\x05agent\"(\n" +
+	"\x0eReportResponse\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\fR\x06ledger\"\xe7\x01\n" +
 	"\vAgentHealth\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
@@ -2675,7 +2914,8 @@ const file_recorder_proto_rawDesc = "" +
 	"\x0funshipped_bytes\x18\x04 \x01(\x03R\x0eunshippedBytes\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x1c\n" +
 	"\trecorders\x18\x06 \x03(\tR\trecorders\x12\x16\n" +
-	"\x06listed\x18\a \x03(\tR\x06listed\"\x0f\n" +
+	"\x06listed\x18\a \x03(\tR\x06listed\x12\x16\n" +
+	"\x06ledger\x18\b \x01(\fR\x06ledger\"\x0f\n" +
 	"\rHealthRequest\"\x96\x04\n" +
 	"\x0eHealthResponse\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\tR\x04disk\x12\x18\n" +
@@ -2705,12 +2945,15 @@ const file_recorder_proto_rawDesc = "" +
 	"\x10ETCD_STATE_FRESH\x10\x01\x12\x16\n" +
 	"\x12ETCD_STATE_STOPPED\x10\x02\x12\x16\n" +
 	"\x12ETCD_STATE_WAITING\x10\x03\x12\x16\n" +
-	"\x12ETCD_STATE_SERVING\x10\x042\xab\t\n" +
+	"\x12ETCD_STATE_SERVING\x10\x042\xd4\n" +
+	"\n" +
 	"\bRecorder\x12H\n" +
 	"\x03Put\x12\x1f.reprise.recorder.v1.PutRequest\x1a .reprise.recorder.v1.PutResponse\x12H\n" +
 	"\x03Get\x12\x1f.reprise.recorder.v1.GetRequest\x1a .reprise.recorder.v1.GetResponse\x12N\n" +
 	"\x05Fetch\x12!.reprise.recorder.v1.FetchRequest\x1a\".reprise.recorder.v1.FetchResponse\x12H\n" +
-	"\x03Has\x12\x1f.reprise.recorder.v1.HasRequest\x1a .reprise.recorder.v1.HasResponse\x12K\n" +
+	"\x03Has\x12\x1f.reprise.recorder.v1.HasRequest\x1a .reprise.recorder.v1.HasResponse\x12Q\n" +
+	"\x06Verify\x12\".reprise.recorder.v1.VerifyRequest\x1a#.reprise.recorder.v1.VerifyResponse\x12T\n" +
+	"\aWitness\x12#.reprise.recorder.v1.WitnessRequest\x1a$.reprise.recorder.v1.WitnessResponse\x12K\n" +
 	"\x04List\x12 .reprise.recorder.v1.ListRequest\x1a!.reprise.recorder.v1.ListResponse\x12K\n" +
 	"\x04Feed\x12 .reprise.recorder.v1.FeedRequest\x1a!.reprise.recorder.v1.FeedResponse\x12Q\n" +
 	"\x06Roster\x12\".reprise.recorder.v1.RosterRequest\x1a#.reprise.recorder.v1.RosterResponse\x12K\n" +
@@ -2736,7 +2979,7 @@ func file_recorder_proto_rawDescGZIP() []byte {
 }
 
 var file_recorder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_recorder_proto_goTypes = []any{
 	(EtcdState)(0),                 // 0: reprise.recorder.v1.EtcdState
 	(*Label)(nil),                  // 1: reprise.recorder.v1.Label
@@ -2750,89 +2993,99 @@ var file_recorder_proto_goTypes = []any{
 	(*FetchResponse)(nil),          // 9: reprise.recorder.v1.FetchResponse
 	(*HasRequest)(nil),             // 10: reprise.recorder.v1.HasRequest
 	(*HasResponse)(nil),            // 11: reprise.recorder.v1.HasResponse
-	(*ListRequest)(nil),            // 12: reprise.recorder.v1.ListRequest
-	(*ListResponse)(nil),           // 13: reprise.recorder.v1.ListResponse
-	(*FeedRequest)(nil),            // 14: reprise.recorder.v1.FeedRequest
-	(*FeedResponse)(nil),           // 15: reprise.recorder.v1.FeedResponse
-	(*RosterRequest)(nil),          // 16: reprise.recorder.v1.RosterRequest
-	(*RosterResponse)(nil),         // 17: reprise.recorder.v1.RosterResponse
-	(*SealRequest)(nil),            // 18: reprise.recorder.v1.SealRequest
-	(*SealResponse)(nil),           // 19: reprise.recorder.v1.SealResponse
-	(*AdmitRequest)(nil),           // 20: reprise.recorder.v1.AdmitRequest
-	(*AdmitResponse)(nil),          // 21: reprise.recorder.v1.AdmitResponse
-	(*ClockRequest)(nil),           // 22: reprise.recorder.v1.ClockRequest
-	(*ClockResponse)(nil),          // 23: reprise.recorder.v1.ClockResponse
-	(*ClockExchange)(nil),          // 24: reprise.recorder.v1.ClockExchange
-	(*Notice)(nil),                 // 25: reprise.recorder.v1.Notice
-	(*PostRequest)(nil),            // 26: reprise.recorder.v1.PostRequest
-	(*PostResponse)(nil),           // 27: reprise.recorder.v1.PostResponse
-	(*WatchRequest)(nil),           // 28: reprise.recorder.v1.WatchRequest
-	(*WatchResponse)(nil),          // 29: reprise.recorder.v1.WatchResponse
-	(*ReportRequest)(nil),          // 30: reprise.recorder.v1.ReportRequest
-	(*ReportResponse)(nil),         // 31: reprise.recorder.v1.ReportResponse
-	(*AgentHealth)(nil),            // 32: reprise.recorder.v1.AgentHealth
-	(*HealthRequest)(nil),          // 33: reprise.recorder.v1.HealthRequest
-	(*HealthResponse)(nil),         // 34: reprise.recorder.v1.HealthResponse
-	(*ConfirmRequest)(nil),         // 35: reprise.recorder.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),        // 36: reprise.recorder.v1.ConfirmResponse
-	(*RosterRequest_PeerName)(nil), // 37: reprise.recorder.v1.RosterRequest.PeerName
-	(*RosterRequest_Fence)(nil),    // 38: reprise.recorder.v1.RosterRequest.Fence
-	nil,                            // 39: reprise.recorder.v1.HealthResponse.FollowedEntry
+	(*VerifyRequest)(nil),          // 12: reprise.recorder.v1.VerifyRequest
+	(*VerifyResponse)(nil),         // 13: reprise.recorder.v1.VerifyResponse
+	(*WitnessRequest)(nil),         // 14: reprise.recorder.v1.WitnessRequest
+	(*WitnessResponse)(nil),        // 15: reprise.recorder.v1.WitnessResponse
+	(*ListRequest)(nil),            // 16: reprise.recorder.v1.ListRequest
+	(*ListResponse)(nil),           // 17: reprise.recorder.v1.ListResponse
+	(*FeedRequest)(nil),            // 18: reprise.recorder.v1.FeedRequest
+	(*FeedResponse)(nil),           // 19: reprise.recorder.v1.FeedResponse
+	(*RosterRequest)(nil),          // 20: reprise.recorder.v1.RosterRequest
+	(*RosterResponse)(nil),         // 21: reprise.recorder.v1.RosterResponse
+	(*SealRequest)(nil),            // 22: reprise.recorder.v1.SealRequest
+	(*SealResponse)(nil),           // 23: reprise.recorder.v1.SealResponse
+	(*AdmitRequest)(nil),           // 24: reprise.recorder.v1.AdmitRequest
+	(*AdmitResponse)(nil),          // 25: reprise.recorder.v1.AdmitResponse
+	(*ClockRequest)(nil),           // 26: reprise.recorder.v1.ClockRequest
+	(*ClockResponse)(nil),          // 27: reprise.recorder.v1.ClockResponse
+	(*ClockExchange)(nil),          // 28: reprise.recorder.v1.ClockExchange
+	(*Notice)(nil),                 // 29: reprise.recorder.v1.Notice
+	(*PostRequest)(nil),            // 30: reprise.recorder.v1.PostRequest
+	(*PostResponse)(nil),           // 31: reprise.recorder.v1.PostResponse
+	(*WatchRequest)(nil),           // 32: reprise.recorder.v1.WatchRequest
+	(*WatchResponse)(nil),          // 33: reprise.recorder.v1.WatchResponse
+	(*ReportRequest)(nil),          // 34: reprise.recorder.v1.ReportRequest
+	(*ReportResponse)(nil),         // 35: reprise.recorder.v1.ReportResponse
+	(*AgentHealth)(nil),            // 36: reprise.recorder.v1.AgentHealth
+	(*HealthRequest)(nil),          // 37: reprise.recorder.v1.HealthRequest
+	(*HealthResponse)(nil),         // 38: reprise.recorder.v1.HealthResponse
+	(*ConfirmRequest)(nil),         // 39: reprise.recorder.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),        // 40: reprise.recorder.v1.ConfirmResponse
+	(*RosterRequest_PeerName)(nil), // 41: reprise.recorder.v1.RosterRequest.PeerName
+	(*RosterRequest_Fence)(nil),    // 42: reprise.recorder.v1.RosterRequest.Fence
+	nil,                            // 43: reprise.recorder.v1.HealthResponse.FollowedEntry
 }
 var file_recorder_proto_depIdxs = []int32{
 	1,  // 0: reprise.recorder.v1.Item.label:type_name -> reprise.recorder.v1.Label
 	2,  // 1: reprise.recorder.v1.PutRequest.items:type_name -> reprise.recorder.v1.Item
 	2,  // 2: reprise.recorder.v1.GetResponse.item:type_name -> reprise.recorder.v1.Item
 	2,  // 3: reprise.recorder.v1.FetchResponse.items:type_name -> reprise.recorder.v1.Item
-	1,  // 4: reprise.recorder.v1.ListResponse.labels:type_name -> reprise.recorder.v1.Label
-	3,  // 5: reprise.recorder.v1.ListResponse.head:type_name -> reprise.recorder.v1.Cursor
-	3,  // 6: reprise.recorder.v1.FeedRequest.after:type_name -> reprise.recorder.v1.Cursor
-	1,  // 7: reprise.recorder.v1.FeedResponse.labels:type_name -> reprise.recorder.v1.Label
-	3,  // 8: reprise.recorder.v1.FeedResponse.next:type_name -> reprise.recorder.v1.Cursor
-	38, // 9: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
-	37, // 10: reprise.recorder.v1.RosterRequest.name_peer:type_name -> reprise.recorder.v1.RosterRequest.PeerName
-	24, // 11: reprise.recorder.v1.ClockResponse.exchanges:type_name -> reprise.recorder.v1.ClockExchange
-	25, // 12: reprise.recorder.v1.PostRequest.notices:type_name -> reprise.recorder.v1.Notice
-	25, // 13: reprise.recorder.v1.WatchResponse.notices:type_name -> reprise.recorder.v1.Notice
-	32, // 14: reprise.recorder.v1.ReportRequest.agent:type_name -> reprise.recorder.v1.AgentHealth
-	0,  // 15: reprise.recorder.v1.HealthResponse.etcd:type_name -> reprise.recorder.v1.EtcdState
-	32, // 16: reprise.recorder.v1.HealthResponse.agents:type_name -> reprise.recorder.v1.AgentHealth
-	39, // 17: reprise.recorder.v1.HealthResponse.followed:type_name -> reprise.recorder.v1.HealthResponse.FollowedEntry
-	4,  // 18: reprise.recorder.v1.Recorder.Put:input_type -> reprise.recorder.v1.PutRequest
-	6,  // 19: reprise.recorder.v1.Recorder.Get:input_type -> reprise.recorder.v1.GetRequest
-	8,  // 20: reprise.recorder.v1.Recorder.Fetch:input_type -> reprise.recorder.v1.FetchRequest
-	10, // 21: reprise.recorder.v1.Recorder.Has:input_type -> reprise.recorder.v1.HasRequest
-	12, // 22: reprise.recorder.v1.Recorder.List:input_type -> reprise.recorder.v1.ListRequest
-	14, // 23: reprise.recorder.v1.Recorder.Feed:input_type -> reprise.recorder.v1.FeedRequest
-	16, // 24: reprise.recorder.v1.Recorder.Roster:input_type -> reprise.recorder.v1.RosterRequest
-	18, // 25: reprise.recorder.v1.Recorder.Seal:input_type -> reprise.recorder.v1.SealRequest
-	20, // 26: reprise.recorder.v1.Recorder.Admit:input_type -> reprise.recorder.v1.AdmitRequest
-	22, // 27: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
-	26, // 28: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
-	28, // 29: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
-	35, // 30: reprise.recorder.v1.Recorder.Confirm:input_type -> reprise.recorder.v1.ConfirmRequest
-	30, // 31: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
-	33, // 32: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
-	5,  // 33: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
-	7,  // 34: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
-	9,  // 35: reprise.recorder.v1.Recorder.Fetch:output_type -> reprise.recorder.v1.FetchResponse
-	11, // 36: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
-	13, // 37: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
-	15, // 38: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
-	17, // 39: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
-	19, // 40: reprise.recorder.v1.Recorder.Seal:output_type -> reprise.recorder.v1.SealResponse
-	21, // 41: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
-	23, // 42: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
-	27, // 43: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
-	29, // 44: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
-	36, // 45: reprise.recorder.v1.Recorder.Confirm:output_type -> reprise.recorder.v1.ConfirmResponse
-	31, // 46: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
-	34, // 47: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
-	33, // [33:48] is the sub-list for method output_type
-	18, // [18:33] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	1,  // 4: reprise.recorder.v1.WitnessRequest.ledger:type_name -> reprise.recorder.v1.Label
+	1,  // 5: reprise.recorder.v1.WitnessResponse.ledger:type_name -> reprise.recorder.v1.Label
+	1,  // 6: reprise.recorder.v1.ListResponse.labels:type_name -> reprise.recorder.v1.Label
+	3,  // 7: reprise.recorder.v1.ListResponse.head:type_name -> reprise.recorder.v1.Cursor
+	3,  // 8: reprise.recorder.v1.FeedRequest.after:type_name -> reprise.recorder.v1.Cursor
+	1,  // 9: reprise.recorder.v1.FeedResponse.labels:type_name -> reprise.recorder.v1.Label
+	3,  // 10: reprise.recorder.v1.FeedResponse.next:type_name -> reprise.recorder.v1.Cursor
+	42, // 11: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
+	41, // 12: reprise.recorder.v1.RosterRequest.name_peer:type_name -> reprise.recorder.v1.RosterRequest.PeerName
+	28, // 13: reprise.recorder.v1.ClockResponse.exchanges:type_name -> reprise.recorder.v1.ClockExchange
+	29, // 14: reprise.recorder.v1.PostRequest.notices:type_name -> reprise.recorder.v1.Notice
+	29, // 15: reprise.recorder.v1.WatchResponse.notices:type_name -> reprise.recorder.v1.Notice
+	36, // 16: reprise.recorder.v1.ReportRequest.agent:type_name -> reprise.recorder.v1.AgentHealth
+	0,  // 17: reprise.recorder.v1.HealthResponse.etcd:type_name -> reprise.recorder.v1.EtcdState
+	36, // 18: reprise.recorder.v1.HealthResponse.agents:type_name -> reprise.recorder.v1.AgentHealth
+	43, // 19: reprise.recorder.v1.HealthResponse.followed:type_name -> reprise.recorder.v1.HealthResponse.FollowedEntry
+	4,  // 20: reprise.recorder.v1.Recorder.Put:input_type -> reprise.recorder.v1.PutRequest
+	6,  // 21: reprise.recorder.v1.Recorder.Get:input_type -> reprise.recorder.v1.GetRequest
+	8,  // 22: reprise.recorder.v1.Recorder.Fetch:input_type -> reprise.recorder.v1.FetchRequest
+	10, // 23: reprise.recorder.v1.Recorder.Has:input_type -> reprise.recorder.v1.HasRequest
+	12, // 24: reprise.recorder.v1.Recorder.Verify:input_type -> reprise.recorder.v1.VerifyRequest
+	14, // 25: reprise.recorder.v1.Recorder.Witness:input_type -> reprise.recorder.v1.WitnessRequest
+	16, // 26: reprise.recorder.v1.Recorder.List:input_type -> reprise.recorder.v1.ListRequest
+	18, // 27: reprise.recorder.v1.Recorder.Feed:input_type -> reprise.recorder.v1.FeedRequest
+	20, // 28: reprise.recorder.v1.Recorder.Roster:input_type -> reprise.recorder.v1.RosterRequest
+	22, // 29: reprise.recorder.v1.Recorder.Seal:input_type -> reprise.recorder.v1.SealRequest
+	24, // 30: reprise.recorder.v1.Recorder.Admit:input_type -> reprise.recorder.v1.AdmitRequest
+	26, // 31: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
+	30, // 32: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
+	32, // 33: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
+	39, // 34: reprise.recorder.v1.Recorder.Confirm:input_type -> reprise.recorder.v1.ConfirmRequest
+	34, // 35: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
+	37, // 36: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
+	5,  // 37: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
+	7,  // 38: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
+	9,  // 39: reprise.recorder.v1.Recorder.Fetch:output_type -> reprise.recorder.v1.FetchResponse
+	11, // 40: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
+	13, // 41: reprise.recorder.v1.Recorder.Verify:output_type -> reprise.recorder.v1.VerifyResponse
+	15, // 42: reprise.recorder.v1.Recorder.Witness:output_type -> reprise.recorder.v1.WitnessResponse
+	17, // 43: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
+	19, // 44: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
+	21, // 45: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
+	23, // 46: reprise.recorder.v1.Recorder.Seal:output_type -> reprise.recorder.v1.SealResponse
+	25, // 47: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
+	27, // 48: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
+	31, // 49: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
+	33, // 50: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
+	40, // 51: reprise.recorder.v1.Recorder.Confirm:output_type -> reprise.recorder.v1.ConfirmResponse
+	35, // 52: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
+	38, // 53: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
+	37, // [37:54] is the sub-list for method output_type
+	20, // [20:37] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_recorder_proto_init() }
@@ -2840,7 +3093,7 @@ func file_recorder_proto_init() {
 	if File_recorder_proto != nil {
 		return
 	}
-	file_recorder_proto_msgTypes[15].OneofWrappers = []any{
+	file_recorder_proto_msgTypes[19].OneofWrappers = []any{
 		(*RosterRequest_Join)(nil),
 		(*RosterRequest_CloseThrough)(nil),
 		(*RosterRequest_Fence_)(nil),
@@ -2856,7 +3109,7 @@ func file_recorder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recorder_proto_rawDesc), len(file_recorder_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -187,3 +187,27 @@ func (m *mender) mendChunk(ctx context.Context, chunks *Chunks, id client.ID) er
 	}
 	return err
 }
+
+// Missing returns those of some chunks of which the archive has no copy, given the times of the summaries that name them.
+func (a *Archive) Missing(ctx context.Context, ids []client.ID, from, to int64) (missing []client.ID, _ error) {
+	chunks, failures := a.Chunks(from, to), make([]error, len(ids))
+	var seeking errgroup.Group
+	seeking.SetLimit(parallel)
+	for i, id := range ids {
+		seeking.Go(func() error {
+			if _, failures[i] = chunks.stored(ctx, id); Lacks(failures[i]) {
+				return nil
+			}
+			return failures[i]
+		})
+	}
+	if err := seeking.Wait(); err != nil {
+		return nil, err
+	}
+	for i, id := range ids {
+		if failures[i] != nil && !IsWithheld(failures[i]) {
+			missing = append(missing, id)
+		}
+	}
+	return missing, nil
+}

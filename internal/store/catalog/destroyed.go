@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
@@ -11,8 +12,8 @@ import (
 )
 
 // A verdict goes by summaries, and so knows nothing of a chunk that has lost all its copies. A pull that finds
-// such chunks judges its time again, as if their hosts had reported them lost. Recorders find them too, as they
-// sweep and scrub, and a listing of spans goes by what they have found.
+// such chunks judges its time again, as if their hosts had reported them lost. It also reports them to the recorders,
+// which verify that. They find others as they sweep and scrub, and a listing of spans goes by what they have found.
 
 // chunkDestroyed is the cause of the holes that follow.
 const chunkDestroyed = "every copy of a chunk has been lost, on the recorders and in any archive"
@@ -25,6 +26,21 @@ type destroyedChunks struct {
 
 func (d *destroyedChunks) Error() string { return d.first.Error() }
 func (d *destroyedChunks) Unwrap() error { return d.first }
+
+// reportTimeout bounds the reporting of the chunks that a fetch has found destroyed.
+const reportTimeout = 30 * time.Second
+
+// report tells each group of the destroyed chunks that it should have held.
+func (f *fetcher) report(ctx context.Context, names []format.Hash, homes map[format.Hash][]int) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	for i, group := range f.clusters {
+		own := slices.DeleteFunc(slices.Clone(names), func(name format.Hash) bool { return !slices.Contains(homes[name], i) })
+		if listed := f.listed[i]; listed.To != 0 { // or else the fetch is only a guess at what will be needed
+			_ = group.ReportLost(ctx, client.IDs(own), listed.From, listed.To) // failing that, a sweep or a scrub finds them
+		}
+	}
+}
 
 // withoutChunks returns a summary as it would be had its host lost some chunks. It does not change s.
 func withoutChunks(s *format.Summary, lost map[format.Hash]bool) *format.Summary {
@@ -44,14 +60,15 @@ func withoutChunks(s *format.Summary, lost map[format.Hash]bool) *format.Summary
 }
 
 // noteDestroyed takes the chunks that a group's recorders list as lost, and puts the sealed time that may need
-// them in doubt. With an archive, those count only if it lacks them too, which it shows by a gap.
+// them in doubt. With an archive, those count only if it lacks them too, which it shows by a gap, or
+// a recorder has found on a reader's report.
 func (c *Catalog) noteDestroyed(v *view, i int, lost []client.Entry) {
 	var latest int64
 	for _, chunk := range lost {
 		if len(chunk.Disks) < c.groups[i].Quorum() { // one may have asked its peers while the chunk moved between them
 			continue
 		}
-		if c.archives == nil || len(v.copies[i].Gaps.Within(chunk.Time, chunk.Time)) > 0 {
+		if c.archives == nil || string(chunk.Summary) == client.NotInArchive || len(v.copies[i].Gaps.Within(chunk.Time, chunk.Time)) > 0 {
 			v.destroyed[chunk.ID], latest = true, max(latest, chunk.Time)
 		}
 	}

@@ -52,6 +52,46 @@ func TestTimeWhoseChunksAreGoneIsListedAsLost(t *testing.T) {
 	must.Eventually(t, "leave to replace the window", replace)
 }
 
+func TestAPullReportsTheChunksThatItFindsGone(t *testing.T) {
+	t.Parallel()
+	p := newPast(t)
+	must.Get(p.Spans(t.Context(), 3*time.Hour)) // which stores the seals
+	_, _, err := p.Pull(t.Context(), Request{Dir: t.TempDir(), Span: between(p.at(5), p.at(6))})
+	spans := must.Get(p.Spans(t.Context(), 3*time.Hour))
+	if !slices.ContainsFunc(spans, func(s seal.Span) bool { return s.State == seal.Lost && s.From <= p.at(5) && p.at(6) <= s.To }) {
+		t.Errorf("after a pull said %v, the spans are %.300v", err, fmt.Sprint(spans))
+	}
+}
+
+func TestAPullReportsAChunkThatOnlyTheArchiveHad(t *testing.T) {
+	s := newSite(t, "us")
+	s.record("us", "host", 0, 10)
+	s.copy("us")
+	s.recorders.OpenArchive, s.recorders.SweepEvery = OpenArchive, 50*time.Millisecond
+	s.empty("us")
+	c, packs := s.open(), filepath.Join(strings.TrimPrefix(s.recorders.Config.Archive, "file://"), "us", "packs")
+	reportedLost := func() bool {
+		v := must.Get(c.look(t.Context()))
+		must.Get(c.evaluate(t.Context(), v, s.at(4), s.at(5)))
+		c.newFetcher(v, Request{}, nil).report(t.Context(), []format.Hash{siteChunk.ID}, map[format.Hash][]int{siteChunk.ID: {0}})
+		return must.Get(c.look(t.Context())).destroyed[siteChunk.ID]
+	}
+	if reportedLost() {
+		t.Error("a reader's word was taken for a chunk that the archive has")
+	}
+	must.Do(t, os.Rename(packs, packs+".away"))
+	if !reportedLost() {
+		t.Error("the chunk is not listed as lost")
+	}
+	must.Do(t, os.Rename(packs+".away", packs))
+	must.Eventually(t, "the recorder to find it again", func() error {
+		if v := must.Get(c.look(t.Context())); len(v.destroyed) > 0 {
+			return fmt.Errorf("%d chunks are listed as lost", len(v.destroyed))
+		}
+		return nil
+	})
+}
+
 func TestASealThatAnEarlierReleaseRelayedIsJudgedAgain(t *testing.T) {
 	s := newSite(t, "us", "eu")
 	s.record("eu", "eu-host", 0, 10)

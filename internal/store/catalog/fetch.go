@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/archive"
 	"reprise.dev/reprise/internal/store/client"
 )
@@ -38,6 +39,7 @@ type fetcher struct {
 	named    map[string][]format.Hash // by group
 	clusters []*client.Cluster        // the groups; the nearest is first, for the binaries that all of them hold
 	sources  [][]source               // by group
+	listed   []seal.Stretch           // by group, as in a Copied
 	request  Request
 	// guessed says that a chunk may be in another group of the cluster than the one that is said to name it.
 	guessed bool
@@ -48,7 +50,7 @@ type fetcher struct {
 func (c *Catalog) newFetcher(v *view, r Request, named map[string][]format.Hash) *fetcher {
 	f := &fetcher{named: named, clusters: c.groups, request: r}
 	for i := range f.clusters {
-		f.sources = append(f.sources, c.sources(v, i))
+		f.sources, f.listed = append(f.sources, c.sources(v, i)), append(f.listed, v.copies[i].listed)
 	}
 	return f
 }
@@ -107,16 +109,16 @@ func (f *fetcher) fetch(ctx context.Context, names []format.Hash, put func([]for
 		defer f.count(found)
 		return put(names, found)
 	}
-	g, ctx := errgroup.WithContext(ctx)
+	g, fetching := errgroup.WithContext(ctx)
 	for i, queue := range queues {
 		size := min(max(len(queue)/(maxBatches/2), smallestBatch), largestBatch)
 		g.Go(func() error {
-			return paced(ctx, g, slices.Collect(slices.Chunk(queue, size)), func(batch []format.Hash) (slowest time.Duration, err error) {
+			return paced(fetching, g, slices.Collect(slices.Chunk(queue, size)), func(batch []format.Hash) (slowest time.Duration, err error) {
 				for len(batch) > 0 && err == nil {
 					began := time.Now()
 					var chunks [][]byte
 					var losses []error
-					if chunks, losses, err = f.some(ctx, i, batch, homes); err == nil {
+					if chunks, losses, err = f.some(fetching, i, batch, homes); err == nil {
 						err = keep(batch, chunks, losses)
 					}
 					batch, slowest = batch[len(chunks):], max(slowest, time.Since(began))
@@ -128,6 +130,7 @@ func (f *fetcher) fetch(ctx context.Context, names []format.Hash, put func([]for
 	if err := g.Wait(); err != nil || destroyed.first == nil {
 		return err
 	}
+	f.report(ctx, destroyed.names, homes)
 	return &destroyed
 }
 

@@ -4,7 +4,6 @@ package catalog
 
 import (
 	"testing"
-	"time"
 
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
@@ -30,15 +29,5 @@ func TestKnownIssueARestoredFleetSealsWithoutAHostThatNobodyRemembers(t *testing
 	s.record("us", "old", 10, 30)
 	if _, _, err := s.open().plan(t.Context(), Request{Span: between(s.at(14), s.at(15))}); err == nil {
 		t.Error("the time is sealed without the newer host")
-	}
-}
-
-func TestKnownIssueTimeWhoseChunksAreGoneIsListedAsSealed(t *testing.T) {
-	p := newPast(t)
-	_, _, err := p.Pull(t.Context(), Request{Dir: t.TempDir(), Span: between(p.at(5), p.at(6))})
-	for _, s := range must.Get(p.Spans(t.Context(), 3*time.Hour)) {
-		if s.State == seal.Sealed && s.From <= p.at(5) && p.at(6) <= s.To {
-			t.Errorf("the time is listed as sealed, after a pull said: %v", err)
-		}
 	}
 }

@@ -7,7 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/hostid"
+	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/retention"
 )
@@ -44,7 +45,11 @@ type Pin struct {
 	Name     string
 	From, To int64
 	Clusters []string
-	Lost     []string // the clusters that have lost their part of it; see NoteLosses
+	// VerifyPins sets these two.
+	Lost    []string    // the clusters that have lost some of their part of it
+	Awaited []hostid.ID // the hosts that have yet to account for some of its past; their clusters may or may not have been given that
+
+	unconfirmed []string // the clusters in which it is only retention.Asked
 }
 
 // Pins lists the pins. With an error that is retention.ErrUnsure, there may be others.
@@ -69,6 +74,8 @@ func (c *Catalog) Pins(ctx context.Context) ([]Pin, error) {
 			}
 			if p.State == retention.Held {
 				pins[i].Clusters = append(pins[i].Clusters, cluster.Name)
+			} else {
+				pins[i].unconfirmed = append(pins[i].unconfirmed, cluster.Name)
 			}
 		}
 	}
@@ -81,7 +88,7 @@ func (c *Catalog) HasArchive() bool { return c.archives != nil }
 // pinSealTimeout bounds the judging of a new pin's time.
 const pinSealTimeout = 30 * time.Second
 
-// SealPinned stores the seals of a pin's time. Only time that has a stored seal can later be found lost.
+// SealPinned stores the seals of a pin's time. Listings then need not judge it again.
 func (c *Catalog) SealPinned(ctx context.Context, from, to int64) error {
 	ctx, cancel := context.WithTimeout(ctx, pinSealTimeout)
 	defer cancel()
@@ -92,39 +99,36 @@ func (c *Catalog) SealPinned(ctx context.Context, from, to int64) error {
 	return err
 }
 
-// ErrPinLost says that some of a pinned window has been destroyed.
-var ErrPinLost = errors.New("'reprise pull --partial' fetches the rest of it")
+// witnessTimeout is several times the interval between an agent's reports.
+const witnessTimeout = 10 * time.Second
 
-// ErrPinLacking says that some of a pinned window has expired in a cluster that did not have the pin in time.
-var ErrPinLacking = errors.New("is not held in every cluster")
-
-// NoteLosses moves from each pin's Clusters to its Lost those that have lost some of its sealed time. A cluster that
-// is rebuilt copies the others' pins, and not their data. The error is an ErrPinLost if there is any such cluster.
-func (c *Catalog) NoteLosses(ctx context.Context, pins []Pin) (losses error) {
-	lacking := func(p Pin) bool { return len(p.Clusters) < len(c.groups) }
-	for i := range pins {
-		p := &pins[i]
-		v, err := c.lookFor(ctx, between(p.From, p.To))
-		if err != nil {
-			return err
-		}
-		if err := v.checkKept(p.From, p.To); err != nil && lacking(*p) {
-			losses = errors.Join(losses, fmt.Errorf("the pin %q %w, and %w", p.Name, ErrPinLacking, err))
-		}
-		if len(v.allDoubted()) == 0 && !slices.ContainsFunc(pins[i+1:], lacking) {
-			break
-		}
-		span, err := c.withLosses(ctx, v, seal.Span{From: p.From, To: p.To})
-		if err != nil {
-			return err
-		}
-		for _, hole := range span.Holes {
-			if cluster := hole.Process.Cluster; !slices.Contains(p.Lost, cluster) {
-				p.Lost = append(p.Lost, cluster)
-				p.Clusters = slices.DeleteFunc(p.Clusters, func(held string) bool { return held == cluster })
-				losses = errors.Join(losses, fmt.Errorf("cluster %s has lost its part of the pin %q; %w", cluster, p.Name, ErrPinLost))
+// AwaitWitnesses returns once a host of each cluster holds a ledger with a pin. It names the clusters in which none does,
+// because no agent runs there or none has answered in time.
+func (c *Catalog) AwaitWitnesses(ctx context.Context, name string) (unwitnessed []string) {
+	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	witnessed := make([]bool, len(c.fleet.Clusters))
+	c.eachCluster(func(i int, cluster *client.Cluster) {
+		for !witnessed[i] && hasAgent(ctx, cluster) && client.Sleep(ctx, witnessTimeout/100) {
+			listing, _ := cluster.List(ctx, retention.TopicWitnessed, 0, 0) // one that fails has no entries
+			for _, e := range listing.Entries {
+				ledger, _ := retention.ParseLedger(e.Summary) // likewise
+				witnessed[i] = witnessed[i] || slices.ContainsFunc(ledger.Pins, func(p retention.Pin) bool { return p.Name == name })
 			}
 		}
+	})
+	for i, cluster := range c.fleet.Clusters {
+		if !witnessed[i] {
+			unwitnessed = append(unwitnessed, cluster.Name)
+		}
 	}
-	return losses
+	return unwitnessed
+}
+
+// hasAgent reports whether some agent has reported to a cluster's recorders lately.
+func hasAgent(ctx context.Context, cluster *client.Cluster) bool {
+	now, err := cluster.Now(ctx)
+	return err == nil && slices.ContainsFunc(cluster.Health(ctx), func(h client.Health) bool {
+		return slices.ContainsFunc(h.GetAgents(), func(a *api.AgentHealth) bool { return now-a.Time < client.DeadAfter.Microseconds() })
+	})
 }

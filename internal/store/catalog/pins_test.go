@@ -17,7 +17,7 @@ func TestAPinIsNotHeldByAClusterThatHasLostItsData(t *testing.T) {
 		c := s.open()
 		must.Do(t, errors.Join(c.Pin(t.Context(), "incident", s.at(4), s.at(5)), c.SealPinned(t.Context(), s.at(4), s.at(5))))
 		pins := must.Get(c.Pins(t.Context()))
-		return pins, c.NoteLosses(t.Context(), pins)
+		return pins, c.VerifyPins(t.Context(), pins)
 	}
 	s.record("eu", "eu-host", 0, 10)
 	s.record("us", "us-host", 0, 10)
@@ -38,9 +38,54 @@ func TestAPinThatOneClusterHasLetExpireIsReported(t *testing.T) {
 	s.record("us", "us-host", 0, 10)
 	fleet, c := s.recorders.DialPrivileged(), s.open()
 	must.Do(t, retention.Add(t.Context(), fleet.Cluster("us"), "incident", s.at(4), s.at(5)))
-	must.Do(t, c.NoteLosses(t.Context(), must.Get(c.Pins(t.Context()))))
+	must.Do(t, c.VerifyPins(t.Context(), must.Get(c.Pins(t.Context()))))
 	must.Get(retention.Advance(t.Context(), fleet.Cluster("eu"), s.at(8)))
-	if err := c.NoteLosses(t.Context(), must.Get(c.Pins(t.Context()))); !strings.Contains(fmt.Sprint(err), "has expired") {
+	if err := c.VerifyPins(t.Context(), must.Get(c.Pins(t.Context()))); !strings.Contains(fmt.Sprint(err), "has expired") {
 		t.Errorf("the list ends with %v", err)
+	}
+}
+
+// No seal is ever stored of the time, since a host of the other cluster is awaited.
+func TestTheLossOfAPinThatWasNeverSealedIsReported(t *testing.T) {
+	s := newSite(t, "us", "eu")
+	s.record("eu", "eu-host", 0, 10)
+	s.record("us", "silent", 0, 1)
+	s.record("us", "us-host", 0, 20)
+	pin := func() (Pin, error) {
+		c := s.open()
+		must.Do(t, c.Pin(t.Context(), "incident", s.at(4), s.at(5)))
+		pins := must.Get(c.Pins(t.Context()))
+		err := c.VerifyPins(t.Context(), pins)
+		return pins[0], err
+	}
+	if p, err := pin(); err != nil || !slices.Equal(p.Clusters, []string{"eu"}) || len(p.Awaited) != 1 || p.Awaited[0].Name != "silent" {
+		t.Errorf("before the loss: %+v, %v", p, err)
+	}
+	s.empty("eu")
+	s.record("eu", "eu-host", 10, 20)
+	if p, err := pin(); !errors.Is(err, ErrPinLost) || len(p.Clusters) > 0 || !slices.Equal(p.Lost, []string{"eu"}) {
+		t.Errorf("after it: %+v, %v", p, err)
+	}
+}
+
+func TestAPinOfTimeThatARestoreTookIsNotHeld(t *testing.T) {
+	s := newSite(t, "us")
+	s.record("us", "host", 0, 10)
+	must.Do(t, s.open().Pin(t.Context(), "launch", s.at(14), s.at(15)))
+	restore := s.backUp("us")
+	s.record("us", "host", 10, 20)
+	restore()
+	verified := func() (Pin, error) {
+		c := s.open()
+		pins := must.Get(c.Pins(t.Context()))
+		err := c.VerifyPins(t.Context(), pins)
+		return pins[0], err
+	}
+	if p, _ := verified(); len(p.Clusters) > 0 {
+		t.Errorf("while the host is silent: %+v", p)
+	}
+	s.record("us", "host", 20, 30)
+	if p, err := verified(); !errors.Is(err, ErrPinLost) || len(p.Clusters) > 0 {
+		t.Errorf("once it has shipped later time: %+v, %v", p, err)
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -226,11 +227,25 @@ func (r *Recorder) WatchBoard(ctx context.Context, post func(...*api.Notice)) {
 	}
 }
 
-// Report tells every recorder that it can reach how an agent is doing, and whom it ships to.
-func (c *Cluster) Report(ctx context.Context, agent *api.AgentHealth) error {
+// Report tells every recorder that it can reach how an agent is doing, and whom it ships to. It returns whether
+// any of them has another ledger of pins than the agent's.
+func (c *Cluster) Report(ctx context.Context, agent *api.AgentHealth) (otherLedger bool, _ error) {
 	agent.Recorders, agent.Listed = c.Names(), c.Listed()
-	_, err := gather(ctx, c, func(ctx context.Context, r *Recorder) (*api.ReportResponse, error) {
+	answers, err := gather(ctx, c, func(ctx context.Context, r *Recorder) (*api.ReportResponse, error) {
 		return r.Report(ctx, &api.ReportRequest{Agent: agent})
 	})
-	return err
+	return slices.ContainsFunc(answers, func(a reply[*api.ReportResponse]) bool {
+		return len(a.value.Ledger) > 0 && !bytes.Equal(a.value.Ledger, agent.Ledger)
+	}), err
+}
+
+// Witness hands a recorder the ledger of pins that a host holds, which may be nil. The one that it returns replaces that.
+func (c *Cluster) Witness(ctx context.Context, held *api.Label) (*api.Label, error) {
+	answer, failures := first(ctx, c, 0, func(ctx context.Context, r *Recorder) (*api.WitnessResponse, error) {
+		return r.Witness(ctx, &api.WitnessRequest{Ledger: held})
+	})
+	if failures != nil {
+		return nil, c.failed(failures)
+	}
+	return answer.Ledger, c.Verify(&api.Item{Label: answer.Ledger})
 }

@@ -52,6 +52,7 @@ const (
 	TopicAudit     = "audit"     // the pulls and faults that a recorder has served
 	TopicLost      = "lost"      // the chunks that have no copy left, by the latest time that needs each; these are listed, and not stored
 	TopicContents  = "contents"  // what an object of the archive holds; these are only there
+	TopicLedgers   = "ledgers"   // a cluster's pins; these are only on its hosts
 	TopicMarks     = "marks"     // how much is copied; these are only in the archive
 
 )

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,10 +14,27 @@ import (
 type LostChunk struct {
 	ID     api.ID
 	Needed int64 // the latest time that needs it
+	// Sought, if its last is not 0, is the first and last time under which it was sought in the archive in vain.
+	Sought [2]int64
+}
+
+// NoteLost lists a chunk as lost, and no longer wants it.
+func (d *Disk) NoteLost(chunk LostChunk) error {
+	if err := d.SetDate(chunk.ID, chunk.Needed); err != nil {
+		return err
+	}
+	sought, _ := binary.Append(nil, binary.BigEndian, chunk.Sought) // it fails only for a type of no fixed size
+	if err := d.index.Set(idKey(lost, chunk.ID), sought, pebble.NoSync); err != nil {
+		return d.check(err)
+	}
+	return d.GiveUp(chunk.ID)
 }
 
 func (d *Disk) noteLost(id api.ID) error {
 	if at, err := d.needed(id); err != nil || at == 0 {
+		return err
+	}
+	if _, err := get(d.index, idKey(lost, id)); !errors.Is(err, ErrNotFound) {
 		return err
 	}
 	return d.index.Set(idKey(lost, id), nil, pebble.NoSync)
@@ -34,6 +52,7 @@ func (d *Disk) Lost(after []byte, limit int) (chunks []LostChunk, err error) {
 			continue
 		}
 		if _, err = locate(d.index, chunk.ID); errors.Is(err, ErrNotFound) {
+			_, _ = binary.Decode(it.Value(), binary.BigEndian, &chunk.Sought) // it is empty if the archive was not asked
 			chunk.Needed, err = d.needed(chunk.ID)
 			chunks = append(chunks, chunk)
 		}

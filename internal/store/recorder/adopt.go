@@ -44,8 +44,9 @@ func (s *sweeper) adoptPins(ctx context.Context, ours retention.Kept) (adopted b
 	return adopted
 }
 
-// awaitsPins reports whether the horizon must stay, since some cluster's pins have not been read since this recorder
-// started, perhaps from a backup. A cluster may never answer, so the wait ends when deletion is overdue or the disk is full.
+// awaitsPins reports whether the horizon must stay, since this recorder may have started from a backup, and some cluster or
+// host may have a pin that it lacks. A cluster may never answer, so that wait ends when deletion is overdue. A full disk ends both.
 func (s *sweeper) awaitsPins() bool {
-	return len(s.pinsRead) < len(s.fleet.Clusters)-1 && time.Since(s.listening).Microseconds() < s.grace && s.disk.Writable() == nil
+	unread := len(s.pinsRead) < len(s.fleet.Clusters)-1 && !s.isOverdue()
+	return (unread || s.awaitingWitnesses.Load()) && s.disk.Writable() == nil
 }

@@ -139,6 +139,9 @@ func (r *recorder) List(_ context.Context, request *api.ListRequest) (*api.ListR
 	if request.Topic == topicPendingPins {
 		return r.listPendingPins(), nil
 	}
+	if request.Topic == retention.TopicWitnessed {
+		return r.listWitnessed(), nil
+	}
 	if request.Topic == client.TopicLost {
 		return r.listLost(request.After)
 	}
@@ -255,7 +258,7 @@ func (r *recorder) Report(ctx context.Context, request *api.ReportRequest) (*api
 		request.Agent.Time = now
 	}
 	r.agents.Store(caller.Host, request.Agent)
-	return &api.ReportResponse{}, nil
+	return &api.ReportResponse{Ledger: r.ledger.Load().GetId()}, nil
 }
 
 func (r *recorder) Health(context.Context, *api.HealthRequest) (*api.HealthResponse, error) {

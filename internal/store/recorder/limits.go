@@ -45,7 +45,7 @@ func maxRequest(role config.Role, path string) int64 {
 	switch {
 	case role == config.RoleRecorder, role == config.RoleAgent && path == api.RecorderPutProcedure:
 		return api.MaxMessage
-	case role == config.RoleAgent && (path == api.RecorderHasProcedure || path == api.RecorderRosterProcedure):
+	case role == config.RoleAgent && (path == api.RecorderHasProcedure || path == api.RecorderRosterProcedure || path == api.RecorderWitnessProcedure):
 		return api.BatchBytes
 	case role == config.RoleAgent && path == api.RecorderConfirmProcedure:
 		return 2 * splice.MostAtOnce * splice.ClaimSize

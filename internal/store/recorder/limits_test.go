@@ -80,7 +80,8 @@ func TestCallsAreLimitedInSize(t *testing.T) {
 		return agent.Post(t.Context(), &api.Notice{Key: "listeners/host", Value: make([]byte, size), Posted: int64(size), Expires: math.MaxInt64})
 	}
 	must.Do(t, post(100<<10))
-	if post(300<<10) == nil || post(1<<20) == nil || agent.Report(t.Context(), &api.AgentHealth{Host: "host", Problem: string(make([]byte, 1<<20))}) == nil {
+	_, report := agent.Report(t.Context(), &api.AgentHealth{Host: "host", Problem: string(make([]byte, 1<<20))})
+	if post(300<<10) == nil || post(1<<20) == nil || report == nil {
 		t.Error("a host can put as much as it likes in every reader's answer")
 	}
 	_, err := agent.Recorders[0].Put(t.Context(), &api.PutRequest{Items: slices.Repeat([]*api.Item{{}}, 1<<19)})

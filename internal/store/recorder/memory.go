@@ -35,6 +35,8 @@ type memory struct {
 	hasGeneration bool
 	restored      chan struct{} // closed once the generation is another
 
+	resumed bool // the note showed at the start that the disk was not rolled back
+
 	mu           sync.Mutex
 	whole, stale bool
 }
@@ -65,6 +67,7 @@ func openMemory(d *disk.Disk, caughtUp func() bool, counter generationCounter, o
 	}
 	height, err := rosterHeight(m.disk)
 	if m.whole = noteErr == nil && err == nil && height >= noted; m.whole {
+		m.resumed = true
 		if m.hasGeneration && notedGeneration == "" {
 			_ = m.writeNote() // failing that, the old one stands until the next roster
 		}

@@ -8,18 +8,29 @@ import (
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/board"
-	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/retention"
 )
 
-// announcePins tells the cluster's hosts what time their payload caches should keep, until ctx ends.
+// announcePins keeps the ledger up to date, and tells the cluster's hosts what time their payload caches should keep, until ctx ends.
 func (r *recorder) announcePins(ctx context.Context) {
 	const cutsPerTurn, lifetime = 10, time.Hour
 	runUp := 2 * r.Config.CheckpointEvery.Microseconds() // a longer one is replayed from its senders
-	for client.Sleep(ctx, cutsPerTurn*r.Config.CutEvery) {
+	for {
+		pause := cutsPerTurn * r.Config.CutEvery
+		if r.ledger.Load() == nil {
+			pause = min(pause, time.Second)
+		}
+		select {
+		case <-time.After(pause):
+		case <-r.pinsChanged:
+		case <-ctx.Done():
+			return
+		}
+		r.witnessing.Lock()
+		kept, err := r.renewLedger(ctx)
+		r.witnessing.Unlock()
 		now := r.clock.Now()
-		kept, err := retention.Read(ctx, r.cluster)
-		if err != nil || !kept.Sure || now == 0 {
+		if err != nil || now == 0 || !r.cluster.IsMain() {
 			continue
 		}
 		var pinned seal.Stretches

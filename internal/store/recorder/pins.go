@@ -129,6 +129,10 @@ func (r *recorder) putPin(ctx context.Context, client string, items []*api.Item)
 	if err := put(items...); err != nil {
 		return unavailable(err)
 	}
+	select {
+	case r.pinsChanged <- struct{}{}:
+	default:
+	}
 	return nil
 }
 

@@ -29,6 +29,7 @@ import (
 	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/metrics"
 	"reprise.dev/reprise/internal/splice"
+	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/audit"
 	"reprise.dev/reprise/internal/store/board"
 	"reprise.dev/reprise/internal/store/client"
@@ -93,6 +94,12 @@ type recorder struct {
 	counting    sync.Mutex
 	pinCounts   map[pinner]pinCount // under counting
 
+	pinsChanged chan struct{}             // has a value if the pins should be read again at once
+	witnessing  sync.Mutex                // held while the ledger is renewed
+	ledger      atomic.Pointer[api.Label] // nil while the pins cannot be read for sure
+
+	awaitingWitnesses atomic.Bool
+
 	pulls    pulls
 	tunnels  tunnels
 	claims   splice.Table
@@ -137,6 +144,7 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 
 	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Group(group.Name), changes: make(chan *rosterChange, 1024)}
 	r.seals.asked = make(chan struct{}, 1)
+	r.pinsChanged = make(chan struct{}, 1)
 	r.pinCounts = map[pinner]pinCount{}
 	r.pulls.logged, r.pulls.refilledAt = map[audit.Deed]*loggedPull{}, map[string]time.Time{}
 	if r.identity, err = newIdentity(o.Config, o.Name, r.cluster); err != nil {
@@ -163,6 +171,9 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 		return err
 	}
 	if r.memory, err = openMemory(r.disk, r.current, counter, o); err != nil {
+		return err
+	}
+	if err := r.expectWitnesses(); err != nil {
 		return err
 	}
 	switch {
@@ -210,9 +221,8 @@ func (r *recorder) run(ctx context.Context, others []*client.Recorder) error {
 	tasks.Go(func() { r.keepRoster(ctx) })
 	tasks.Go(func() { r.sweep(ctx) })
 	tasks.Go(func() { r.evaluateSeals(ctx) })
-	if r.Config.Network == nil && r.cluster.IsMain() { // a simulation has no caches
-		tasks.Go(func() { r.announcePins(ctx) })
-	}
+	tasks.Go(func() { r.announcePins(ctx) })
+	tasks.Go(func() { r.awaitWitnesses(ctx) })
 	tasks.Go(func() { r.announce(ctx) })
 	if r.member != nil {
 		tasks.Go(func() { r.member.Run(ctx) })

@@ -43,9 +43,10 @@ func mayCall(role config.Role, path string) bool {
 		return role == config.RoleAgent || role == config.RoleRecorder
 	case api.RecorderConfirmProcedure:
 		return role == config.RoleAgent || role == config.RoleRecorder
-	case api.RecorderGetProcedure, api.RecorderFetchProcedure, api.RecorderListProcedure, api.RecorderFeedProcedure, api.RecorderSealProcedure:
+	case api.RecorderGetProcedure, api.RecorderFetchProcedure, api.RecorderListProcedure, api.RecorderFeedProcedure, api.RecorderSealProcedure,
+		api.RecorderVerifyProcedure:
 		return role == config.RoleClient || role == config.RoleRecorder
-	case api.RecorderReportProcedure, client.OfferTunnelPath:
+	case api.RecorderReportProcedure, api.RecorderWitnessProcedure, client.OfferTunnelPath:
 		return role == config.RoleAgent
 	case client.OpenTunnelPath: // through which a recorder can only ask for uploads
 		return role == config.RoleClient || role == config.RoleRecorder

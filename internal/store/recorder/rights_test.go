@@ -50,7 +50,7 @@ func TestRightsAreSeparate(t *testing.T) {
 		return func(c *client.Cluster) error { _, err := c.Join(ctx, host); return err }
 	}
 	report := func(host string) try {
-		return func(c *client.Cluster) error { return c.Report(ctx, &api.AgentHealth{Host: host}) }
+		return func(c *client.Cluster) error { _, err := c.Report(ctx, &api.AgentHealth{Host: host}); return err }
 	}
 
 	for what, right := range map[string]struct {

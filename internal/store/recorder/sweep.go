@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/store/api"
@@ -38,7 +39,6 @@ const (
 type sweeper struct {
 	*recorder
 	margin int64            // how far beyond a window that has not expired, either way, lies what a pull of it may read
-	grace  int64            // how long after it has expired something is overdue
 	due    map[uint64]int64 // by pack: it is to be dropped once this time has expired
 	spared map[uint64]bool  // by pack: it would be due sooner, but for an item that was asked after lately
 	copied archiveProgress
@@ -62,9 +62,16 @@ type checkpoint struct {
 	seq     uint64
 }
 
+// grace is how long after it has expired something is overdue.
+func (r *recorder) grace() int64 {
+	return (r.Config.KeepFor.Microseconds() + r.pinMargin()) / overdueShare
+}
+
+// isOverdue reports whether the recorder has run for so long that what had expired when it started is overdue.
+func (r *recorder) isOverdue() bool { return time.Since(r.listening).Microseconds() >= r.grace() }
+
 func (r *recorder) sweep(ctx context.Context) {
 	s := &sweeper{recorder: r, due: map[uint64]int64{}, spared: map[uint64]bool{}, pinsRead: map[string]bool{}, silent: silentStreams{}, margin: r.pinMargin()}
-	s.grace = (r.Config.KeepFor.Microseconds() + s.margin) / overdueShare
 	for failing := false; client.Sleep(ctx, cmp.Or(r.SweepEvery, cutsPerSweep*r.Config.CutEvery)); r.disk.Age() {
 		err := errors.Join(s.turn(ctx), r.disk.DrainOverflow())
 		if err != nil && !failing && ctx.Err() == nil {
@@ -125,7 +132,7 @@ func (s *sweeper) turn(ctx context.Context) error {
 	if err := s.mark(kept.Horizon); err != nil {
 		return err
 	}
-	if err := s.forgetLost(s.expiry(kept.Horizon)); err != nil {
+	if err := s.forgetLost(ctx, s.expiry(kept.Horizon)); err != nil {
 		return err
 	}
 	sizes, open, err := s.disk.Packs()
@@ -320,9 +327,9 @@ func (s *sweeper) examine(number uint64, expiry int64) (expired []*api.Label, er
 		// Only what was recorded can be overdue. A horizon, say, is dated long before it is stored.
 		if recorded := r.Label.Topic == "" || r.Label.Topic == client.TopicSummaries; recorded && until != forever {
 			if r.Asked {
-				spared = min(spared, until+s.grace)
+				spared = min(spared, until+s.grace())
 			} else {
-				overdue = min(overdue, until+s.grace)
+				overdue = min(overdue, until+s.grace())
 			}
 		}
 		if until < expiry && !r.Asked {

@@ -17,6 +17,7 @@ type Archived struct {
 // An Archive is what a recorder needs of an archive.Archive, which documents these methods.
 type Archive interface {
 	Mender(*slog.Logger, func(context.Context, client.ID) (*api.Item, error)) Mender
+	Missing(ctx context.Context, ids []client.ID, from, to int64) ([]client.ID, error)
 	Close()
 }
 

@@ -162,7 +162,7 @@ func AddSince(ctx context.Context, c *client.Cluster, first int64, name string, 
 	case i < 0 && len(standing) > 0:
 		return fmt.Errorf("the pin %q is for another window; remove it, or choose another name", name)
 	case i < 0 || standing[i].State != Held:
-		if err = p.add(ctx, c, first); errors.Is(err, errTooLate) {
+		if err = p.add(ctx, c, first); errors.Is(err, ErrTooLate) {
 			err = errors.Join(err, p.become(ctx, c, Removed))
 		}
 		return err
@@ -170,10 +170,12 @@ func AddSince(ctx context.Context, c *client.Cluster, first int64, name string, 
 	return nil
 }
 
+// turnsToAdd is how many states a pin passes through as it is added.
+const turnsToAdd = 2
+
 // Missed reports whether another cluster holds a pin that was added, or added again, without this one.
 func (k Kept) Missed(theirs Pin) bool {
 	ours := k.pin(theirs.Key())
-	const turnsToAdd = 2
 	return theirs.State == Held && (ours == Pin{} || ours.State == Removed && theirs.Turn-ours.Turn >= turnsToAdd)
 }
 
@@ -185,13 +187,27 @@ func (k Kept) pin(key Key) Pin {
 	return Pin{}
 }
 
+// turnBefore returns the turn from which to adopt a pin. It then ends no lower than it is elsewhere, so that a
+// later removal outranks the copy from which it was adopted.
+func (k Kept) turnBefore(p Pin) int64 { return max(k.pin(p.Key()).Turn, p.Turn-turnsToAdd) }
+
+// AdoptRest is Adopt for a pin whose time the cluster has lost before an instant. It stays Asked, and the rest is held under the same name.
+func AdoptRest(ctx context.Context, c *client.Cluster, ours Kept, p Pin, since int64) error {
+	p.Turn = ours.turnBefore(p)
+	if err := p.become(ctx, c, Asked); err != nil || since > p.To {
+		return err
+	}
+	p.From, p.Turn = since, max(p.Turn, ours.lastTurn(p.Name))
+	return p.add(ctx, c, 0)
+}
+
 // Adopt adds a pin that a cluster has Missed. Its items are those that an Add would write, so it cannot undo a
 // removal that races with it. If its start has expired, it stays Asked, and the rest is held under the same name.
 func Adopt(ctx context.Context, c *client.Cluster, ours Kept, p Pin) error {
-	p.Turn = ours.pin(p.Key()).Turn
+	p.Turn = ours.turnBefore(p)
 	rest := p
 	err := p.add(ctx, c, 0)
-	if !errors.Is(err, errTooLate) {
+	if !errors.Is(err, ErrTooLate) {
 		return err
 	}
 	// The Asked pin was stored before this reading, so it has kept all from this horizon on.
@@ -203,7 +219,8 @@ func Adopt(ctx context.Context, c *client.Cluster, ours Kept, p Pin) error {
 	return errors.Join(err, rest.become(ctx, c, Held))
 }
 
-var errTooLate = errors.New("it is too late")
+// ErrTooLate says that some of a pin's time has expired.
+var ErrTooLate = errors.New("it is too late")
 
 func (p *Pin) add(ctx context.Context, c *client.Cluster, first int64) error {
 	if err := p.become(ctx, c, Asked); errors.Is(err, client.ErrRefused) {
@@ -218,7 +235,7 @@ func (p *Pin) add(ctx context.Context, c *client.Cluster, first int64) error {
 		return fmt.Errorf("the pin is stored but not confirmed, so add it again: %w", err)
 	}
 	if len(k.Expired(first).Within(p.From, p.To)) > 0 {
-		return fmt.Errorf("%w: cluster %s no longer keeps that time", errTooLate, c.Name)
+		return fmt.Errorf("%w: cluster %s no longer keeps that time", ErrTooLate, c.Name)
 	}
 	return p.become(ctx, c, Held)
 }
