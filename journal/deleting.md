@@ -8,6 +8,7 @@ Five known issues lost data, and each was a deletion on the strength of somethin
 |---|---|---|
 | [O3](bugs/O3-scrub-skips-pinned-time.md) | A recorder's copy | A mark, which shows only that the object was once written |
 | [QO1](bugs/QO1-restored-cluster-forgets-a-pin.md) | A pinned window | A backup's list of pins |
+| [QC6](bugs/QC6-binary-expires-under-a-spool.md) | A host's copy of a binary | The recorders' having had it once |
 
 ## The archive is read back
 
@@ -39,6 +40,20 @@ A pin that was *removed* after the backup comes back, which costs only space.
 
 **`pin list`** went by the pin's item and by stored seals, so it called a rebuilt cluster's pin held if its time had been partial or still to come. It now judges the pin's past as `windows` does. A host that has not accounted for that time keeps its cluster out of the held ones, since a host that never shipped cannot be told from a restore that lost what it shipped.
 The price is that a listing judges each pin's unsealed time again.
+
+## Spools
+
+A binary or a base is shipped once, and summaries name it for hours. The recorders cannot keep it for a host that an operator has removed, so the host must.
+
+| Option | Verdict |
+|---|---|
+| Store the binaries afresh once shipping stalls | The summaries from before the stall was noticed name the old chunks, and the collector has no bytes of a base. |
+| Keep any pack that has a needed chunk | One piece would hold 8 MiB of logs, and a binary would hold it for weeks. |
+| Keep what the last few summaries named | A guess: a process whose checkpoint is overdue names its base hours later. |
+| **The collector says what it may name again. A pack's needed chunks move to a second folder as it is deleted** | Chosen. A kept pack is compacted once half of it is dead. |
+
+The second folder does not count towards `spool_size`, or a host with large heaps could fill its spool with what it can never ship. It costs each base one more write, and a sync for each pack that had something needed.
+It also mends recorders that were restored from a backup: the next checkpoint used to be reported lost, and the collector replaced.
 
 ## Alerts
 

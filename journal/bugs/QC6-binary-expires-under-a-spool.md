@@ -1,6 +1,6 @@
 # QC6: spooled time is lost when its binary expires
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent test of retention.
 
@@ -14,6 +14,8 @@ State: partly fixed
 
 **Cost.** 17 minutes of a dead host's checkpoints stay until `hosts remove`.
 
-**Left.** A host that was removed, and returns after `keep_for`, still reports its spooled checkpoints as lost: `TestKnownIssueTheBinaryOfARemovedHostsSpoolExpires`.
+**The second fix.** A host that was removed, and returned after `keep_for`, still reported its spooled checkpoints as lost. So could one that was cut off just after it was told that another host's copy of a binary was stored.
+The host now keeps every chunk that an unshipped summary names, or that its collector may name again, and stores it again if the recorders lack it ([deleting.md](../deleting.md#spools)).
+`TestASpoolOutlastsTheRecordersCopyOfItsBinary` in `internal/host/agent`, and the seeded `TestWhatAnUnshippedSummaryNamesStaysOnTheDisk` in `internal/host/spool`, show it.
 
-Two designs were weighed for that, and neither was built. Keeping a removed host's checkpoints leaves no way to free a dead host's, since removal is the statement that it will not return. Keeping them on the host needs a second spool of every binary and base in use. Only that would also cover a host that is cut off just after it was told that another host's copy of a binary is stored.
+The first fix stays, since a spool that 0.7 wrote has no such copies.

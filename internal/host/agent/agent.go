@@ -255,7 +255,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	for ; ctx.Err() == nil; joined = 0 {
 		c, err := collect.New(dir, a.sink, collect.Config{
 			Host: a.Host, Cluster: a.Cluster, Incarnation: a.incarnation,
-			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard,
+			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard, Retain: a.spool.Retain,
 			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.allAddresses, Cache: frames, Splicer: a.newSplicer(),
 			Inventory: a.Inventory,
 		})

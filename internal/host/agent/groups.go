@@ -119,7 +119,7 @@ func (a *agent) shipAll(ctx context.Context) {
 		if _, err := current.spool.Next(ctx, spool.Summaries, 1); err != nil {
 			return
 		}
-		a.failureLog.note("deleting an old spool", errors.Join(a.FS.RemoveAll(s.path), pack.SyncFolder(a.FS, a.Dir)))
+		a.failureLog.note("deleting an old spool", errors.Join(a.FS.RemoveAll(spool.KeptFolder(a.FS, s.path)), a.FS.RemoveAll(s.path), pack.SyncFolder(a.FS, a.Dir)))
 		a.oldSpools.Add(-1)
 	}
 	current.shipSummaries(ctx)

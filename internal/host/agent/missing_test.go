@@ -29,7 +29,7 @@ func testAChunkIsNotGivenUpWhileARecorderThatMayHoldItIsDown(t *testing.T) {
 	f := recordertest.New(t, "us")
 	f.Start("us-2")
 	f.Start("us-3")
-	a, ids := &shipper{agent: new(agent), cluster: f.Dial(config.RoleAgent).Cluster("us")}, []api.ID{{1}}
+	a, ids := openAgent(t, f, t.TempDir()), []api.ID{{1}}
 	anHourLater := func(done func(lost int, err error) bool) func() error {
 		return func() error {
 			a.doubting = time.Now().Add(-time.Hour)
@@ -56,7 +56,7 @@ func TestAnExpiredChunkIsGivenUpWhileOneRecorderIsDown(t *testing.T) {
 
 func testAnExpiredChunkIsGivenUpWhileOneRecorderIsDown(t *testing.T) {
 	f := recordertest.Start(t, "us")
-	a := &shipper{agent: new(agent), cluster: f.Dial(config.RoleAgent).Cluster("us")}
+	a := openAgent(t, f, t.TempDir())
 	f.Stop("us-3")
 	must.Eventually(t, "giving it up", func() error {
 		if lost, err := a.missing(t.Context(), []api.ID{{1}}); len(lost) != 1 {

@@ -251,15 +251,36 @@ func (a *shipper) readSummary(e *spool.Entry) (*format.Summary, error) {
 	return format.ParseSummary(it.Label.Summary)
 }
 
-// missing returns those of some chunks, all gone from the spool, that no recorder has. It fails
+// restore stores again those of some chunks that are short of a quorum, and that the spool has kept. It returns the others that are short.
+func (a *shipper) restore(ctx context.Context, ids []api.ID) (short []api.ID, _ error) {
+	copies, err := a.cluster.Copies(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	seen := map[api.ID]bool{}
+	for i, id := range ids {
+		if copies[i] >= a.cluster.Quorum() || seen[id] {
+			continue
+		}
+		seen[id] = true
+		if it := a.spool.Chunk(id); it == nil || api.ChunkID(it.Label.BodyHash) != id { // recorders refuse the names of 0.1
+			short = append(short, id)
+		} else if err := a.cluster.PutWrapped(ctx, it); err != nil {
+			return nil, err
+		}
+	}
+	return short, nil
+}
+
+// missing returns those of some chunks, all shipped before, that neither the spool nor any recorder has. It fails
 // while any is short of a quorum and may yet reach one, as the recorders repair themselves.
 //
 // A majority's word is enough to give a chunk up only if they know that they have lost nothing; it has then expired.
 // Otherwise one may have been emptied, and the other copy be on the recorder that is silent. So that one is
 // waited for, if only on an empty disk. The wait has a limit only if the spool was damaged, which explains the loss.
 func (a *shipper) missing(ctx context.Context, ids []api.ID) (map[format.Hash]bool, error) {
-	short := func(copies int) bool { return copies < a.cluster.Quorum() }
-	if copies, err := a.cluster.Copies(ctx, ids); err != nil || !slices.ContainsFunc(copies, short) {
+	ids, err := a.restore(ctx, ids)
+	if len(ids) == 0 {
 		if err == nil {
 			a.doubting = time.Time{}
 		}
@@ -274,7 +295,7 @@ func (a *shipper) missing(ctx context.Context, ids []api.ID) (map[format.Hash]bo
 	for i, n := range census.Copies {
 		if n == 0 && sure {
 			missing[ids[i]] = true
-		} else if short(n) {
+		} else if n < a.cluster.Quorum() {
 			return nil, fmt.Errorf("chunk %x is on %d of the %d recorders that answer; start the others, on empty folders if need be", ids[i], n, census.Answered)
 		}
 	}

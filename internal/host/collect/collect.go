@@ -47,6 +47,9 @@ type Config struct {
 	// Last is the last summary that the sink committed, or nil if it knows of none.
 	Last *format.Summary
 
+	// Retain, if not nil, is told now and then which of the pieces that the sink has been given a later summary may still name.
+	Retain func([]format.Hash)
+
 	// Joined, if not 0, says that the host is new or had left, and ran no recorded process between that time
 	// and the making of its folder. Without it, a host with no past says that its past is lost.
 	Joined int64
@@ -106,7 +109,7 @@ func New(dir *hostdir.Dir, sink Sink, config Config) (*Collector, error) {
 	config.Inventory = cmp.Or(config.Inventory, inventory.Announced(inventory.Self))
 	c := &Collector{
 		dir: dir, sink: sink, config: config, maxLog: maxLog,
-		images: newImager(dir, sink),
+		images: newImager(dir, sink, config.Retain),
 		rings:  map[format.ProcessID]*hostdir.Ring{},
 		remote: map[format.ProcessID]*sockets{},
 		buffer: new([hostdir.ReadBuffer]byte),

@@ -37,9 +37,10 @@ func jobs(marks map[format.ProcessID]mark) []job {
 
 // An imager stores images and binaries in the background, one piece in memory at a time.
 type imager struct {
-	sink Sink
-	ctx  context.Context // outlasts any one flush, as its work may
-	stop context.CancelFunc
+	sink   Sink
+	retain func([]format.Hash) // as in a Config
+	ctx    context.Context     // outlasts any one flush, as its work may
+	stop   context.CancelFunc
 
 	rounds     sync.WaitGroup
 	running    chan error  // not nil until the last round of work has been heard from
@@ -49,8 +50,8 @@ type imager struct {
 	fates map[hostdir.Checkpoint]format.Image
 }
 
-func newImager(dir *hostdir.Dir, sink Sink) *imager {
-	i := &imager{sink: sink, fates: map[hostdir.Checkpoint]format.Image{}}
+func newImager(dir *hostdir.Dir, sink Sink, retain func([]format.Hash)) *imager {
+	i := &imager{sink: sink, retain: retain, fates: map[hostdir.Checkpoint]format.Image{}}
 	i.imageStore = newImageStore(dir, i.put)
 	i.ctx, i.stop = context.WithCancel(context.Background())
 	return i
@@ -95,7 +96,14 @@ func (i *imager) round(pending []job) error {
 	maps.DeleteFunc(i.fates, func(c hostdir.Checkpoint, _ format.Image) bool {
 		return !slices.ContainsFunc(pending, func(j job) bool { return j.Checkpoint == c })
 	})
+	nameable := i.imageStore.names()
+	for _, image := range i.fates {
+		nameable = append(append(nameable, image.Pieces...), image.Binary...)
+	}
 	i.mu.Unlock()
+	if i.retain != nil {
+		i.retain(nameable)
+	}
 	for _, j := range pending {
 		if _, known := i.fate(j.Checkpoint); known {
 			continue

@@ -96,3 +96,14 @@ func (k *imageStore) keepOnly(processes map[format.ProcessID]string) {
 	}
 	maps.DeleteFunc(k.programs, func(_ programKey, p *program) bool { return now.Sub(p.seen) > programTTL })
 }
+
+// names returns the stored chunks that later images may name.
+func (k *imageStore) names() (names []format.Hash) {
+	for _, p := range k.programs {
+		names = append(append(names, p.binary...), p.root.Names()...)
+	}
+	for _, l := range k.lineages {
+		names = append(names, l.Names()...)
+	}
+	return names
+}

@@ -1,6 +1,6 @@
 // Package spool keeps an agent's items on its own disk until a quorum of recorders has them.
 //
-// It is a folder of packs and nothing else. Which items have been shipped is known only in
+// It is a folder of packs, and another for the chunks that may be named again. Which items have been shipped is known only in
 // memory: after a restart everything that is left is sent again, and recorders ignore what they
 // have. A pack is deleted once all of it is shipped, unless it holds the latest summary, which
 // tells a restarted agent how far it had come.
@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/pack"
 )
@@ -49,6 +50,7 @@ type Entry struct {
 
 	lane  Lane
 	place pack.Place
+	names []format.Hash // the chunks of a summary
 }
 
 type packState struct {
@@ -64,7 +66,14 @@ type Spool struct {
 	writing sync.Mutex // held while writing, so that a slow sync does not hold up shipping
 	folder  *pack.Folder
 
+	keeping   sync.Mutex // held while packs are deleted, and for these two
+	kept      *pack.Folder
+	keptBytes map[uint64]int64 // by pack
+
 	mu        sync.Mutex
+	homes     map[api.ID]home
+	named     map[api.ID]int         // by chunk, how often the summaries that wait name it
+	nameable  [lanes]map[api.ID]bool // the chunks that a summary which is yet to be added may name
 	queues    [lanes][]*Entry
 	waiting   map[api.ID]bool
 	packs     map[uint64]*packState
@@ -82,8 +91,13 @@ func Open(fsys vfs.FS, path string, limit int64) (s *Spool, latest *api.Label, e
 	if s.folder, err = pack.Open(fsys, path); err != nil {
 		return nil, nil, err
 	}
+	s.keptBytes, s.homes, s.named = map[uint64]int64{}, map[api.ID]home{}, map[api.ID]int{}
+	s.nameable[Logs], s.nameable[Pieces] = map[api.ID]bool{}, map[api.ID]bool{}
+	if s.kept, err = pack.Open(fsys, KeptFolder(fsys, path)); err != nil {
+		return nil, nil, err
+	}
 	numbers, err := s.folder.Packs()
-	if err != nil {
+	if err := errors.Join(err, s.openKept()); err != nil {
 		return nil, nil, err
 	}
 	damaged := false
@@ -94,7 +108,7 @@ func Open(fsys vfs.FS, path string, limit int64) (s *Spool, latest *api.Label, e
 			damaged, end = damaged || place.Offset != end, place.End()
 			e := &Entry{ID: api.ID(it.Label.Id), lane: Pieces, place: place}
 			if it.Label.Topic != "" {
-				e.lane, e.AfterDamage, damaged = Summaries, damaged, false
+				e.lane, e.names, e.AfterDamage, damaged = Summaries, namedBy(it), damaged, false
 				if latest == nil || it.Label.Time >= latest.Time {
 					latest, s.latest = it.Label, number
 				}
@@ -137,14 +151,22 @@ func (s *Spool) Add(ctx context.Context, lane Lane, it *api.Item) error {
 		return err
 	}
 
+	e := &Entry{ID: api.ID(it.Label.Id), lane: lane, place: place}
+	if lane == Summaries {
+		e.names = namedBy(it)
+	}
+
 	s.mu.Lock()
 	if s.open = place.Pack; s.packs[s.open] == nil {
 		s.packs[s.open] = &packState{}
 	}
 	if lane == Summaries {
 		s.latest = s.open
+		clear(s.nameable[Logs]) // a log is named by the next summary or by none
+	} else {
+		s.nameable[lane][e.ID] = true
 	}
-	s.enqueue(&Entry{ID: api.ID(it.Label.Id), lane: lane, place: place})
+	s.enqueue(e)
 	p := s.packs[s.open]
 	full := p.bytes >= min(packBytes, s.limit/8) || p.summaries >= packSummaries
 	if full {
@@ -173,6 +195,11 @@ func (s *Spool) enqueue(e *Entry) {
 	p.bytes, p.waiting = p.bytes+e.place.Size, p.waiting+1
 	if e.lane == Summaries {
 		p.summaries++
+	} else {
+		s.homes[e.ID] = home{Place: e.place}
+	}
+	for _, id := range e.names {
+		s.named[id]++
 	}
 	s.bytes, s.unshipped = s.bytes+e.place.Size, s.unshipped+e.place.Size
 	s.queues[e.lane], s.waiting[e.ID] = append(s.queues[e.lane], e), true
@@ -229,6 +256,20 @@ func (s *Spool) Read(e *Entry) (*api.Item, error) { return s.folder.Read(e.place
 
 // Shipped removes a batch that Next returned, and deletes the packs that are of no more use.
 func (s *Spool) Shipped(batch []*Entry) error {
+	done, size := s.dequeue(batch)
+	if len(done) == 0 {
+		return nil
+	}
+	err := s.remove(done)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.bytes -= size
+	s.notify()
+	return err
+}
+
+// dequeue returns the packs that the caller is to delete, and their size.
+func (s *Spool) dequeue(batch []*Entry) (done []uint64, size int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.notify()
@@ -237,16 +278,19 @@ func (s *Spool) Shipped(batch []*Entry) error {
 		delete(s.waiting, e.ID)
 		s.packs[e.place.Pack].waiting--
 		s.unshipped -= e.place.Size
-	}
-	var errs []error
-	for number, p := range s.packs {
-		if p.waiting == 0 && number != s.open && number != s.latest {
-			errs = append(errs, s.folder.Remove(number))
-			delete(s.packs, number)
-			s.bytes -= p.bytes
+		for _, id := range e.names {
+			if s.named[id]--; s.named[id] == 0 {
+				delete(s.named, id)
+			}
 		}
 	}
-	return errors.Join(errs...)
+	for number, p := range s.packs {
+		if p.waiting == 0 && number != s.open && number != s.latest {
+			done, size = append(done, number), size+p.bytes
+			delete(s.packs, number)
+		}
+	}
+	return done, size
 }
 
 // Waiting reports whether any of some items is still to be shipped.

@@ -3,6 +3,7 @@ package recorder_test
 import (
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -48,7 +49,8 @@ func TestAHostCannotSayWhereItsNoticeCameFrom(t *testing.T) {
 	t.Parallel()
 	agent := startOne(t).Dial(config.RoleAgent).Cluster("us")
 	must.Do(t, agent.Post(t.Context(), &api.Notice{Key: "listeners/host", Value: []byte("{}"), Expires: math.MaxInt64, From: "192.0.2.7"}))
-	if notices := must.Get(agent.Notices(t.Context())); len(notices) != 1 || !strings.HasPrefix(notices[0].From, "127.") {
+	notices := slices.DeleteFunc(must.Get(agent.Notices(t.Context())), func(n *api.Notice) bool { return n.Key == "pinned/us" })
+	if len(notices) != 1 || !strings.HasPrefix(notices[0].From, "127.") {
 		t.Errorf("the board has %v", notices)
 	}
 }
