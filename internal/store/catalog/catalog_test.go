@@ -40,7 +40,10 @@ type past struct {
 
 func (p past) at(minutes float64) int64 { return p.began + int64(minutes*float64(minute)) }
 
-func newPast(t *testing.T) past {
+func newPast(t *testing.T) past { return newPastNaming(t, format.Hash{}) }
+
+// newPastNaming is newPast, with a name for every log. A pull then gets as far as asking the recorders.
+func newPastNaming(t *testing.T, log format.Hash) past {
 	f := recordertest.New(t, "us")
 	f.Config.CheckpointEvery, f.Judge = time.Minute, Judge
 	f.StartAll()
@@ -53,7 +56,7 @@ func newPast(t *testing.T) past {
 	r := format.Report{Process: format.Process{ID: 1, Name: "ledger", Host: "h", Cluster: "us"}, Next: 1, Runs: []format.Run{{From: p.began + 1, To: p.began + 1}}}
 	promised, lost, segment := p.began, "", uint64(0)
 	flush := func(through int64) {
-		s := format.Summary{Host: "h", Cluster: "us", Since: promised, Time: through, Lost: lost, Reports: []format.Report{r}}
+		s := format.Summary{Host: "h", Cluster: "us", Since: promised, Time: through, Lost: lost, Log: log, Reports: []format.Report{r}}
 		text := s.Encode()
 		items = append(items, client.Item{ID: format.Sum(text), Topic: client.TopicSummaries, Time: through, Summary: text})
 		promised, lost, r.Runs, r.Images = through, "", nil, nil

@@ -57,8 +57,11 @@ func testTimeWhoseChunksAreGoneIsListedAsLost(t *testing.T) {
 }
 
 func TestAPullReportsTheChunksThatItFindsGone(t *testing.T) {
-	t.Parallel()
-	p := newPast(t)
+	recordertest.InVirtualTime(t, testAPullReportsTheChunksThatItFindsGone)
+}
+
+func testAPullReportsTheChunksThatItFindsGone(t *testing.T) {
+	p := newPastNaming(t, format.Hash{3})
 	must.Get(p.Spans(t.Context(), 3*time.Hour)) // which stores the seals
 	_, _, err := p.Pull(t.Context(), Request{Dir: t.TempDir(), Span: between(p.at(5), p.at(6))})
 	spans := must.Get(p.Spans(t.Context(), 3*time.Hour))
