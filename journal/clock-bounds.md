@@ -50,6 +50,8 @@ In the model in `clockbounds_test.go` (three clusters 20 to 50 ms apart), a caus
 
 ## What is left
 
+The time-out of 2 minutes, and the second proof in `pull`, have since been [deleted](closing-cuts.md).
+
 - Two assumptions. An absent host's stamps, and those after a host's last exchange ever, are taken to be at most 5 s behind. And 2 minutes of later logs close a cut.
 - A clock that jumps is misplaced between two of its exchanges, or for as long as it is cut off. The estimate for such a time depends on [its next exchange, and no later one](bugs/N-two-windows-disagree-on-a-cut.md).
 - Cost at scale. `BenchmarkLargeFleet` has 999 hosts and 20 s of exchanges. By its CPU profile, on a starved machine, the graph takes 0.6 s and the seal's proof 0.3 s, both in every `Judge`; a pull adds 0.3 s for the estimate and 2.3 s for the watermarks, on one core.
