@@ -239,6 +239,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	)()
 
 	ready := sync.OnceFunc(func() {
+		a.announce(ctx)
 		a.Log.Info("ready", "host_dir", a.HostDir)
 		if a.Ready != nil {
 			a.Ready()

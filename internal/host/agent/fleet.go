@@ -52,12 +52,22 @@ func (a *agent) updatePage(dir *hostdir.Dir) {
 
 // report tells the recorders how the agent is doing, for 'reprise status' to show.
 func (a *agent) report(ctx context.Context) {
-	every(ctx, reportEvery, func() {
-		a.failureLog.note("taking checkpoints", putOff(a.sink.last()))
-		health := &api.AgentHealth{Host: a.Host, Time: a.clock.Now(), Problem: a.failureLog.String()}
-		health.SpoolBytes, health.UnshippedBytes = a.spoolSize()
-		_ = a.cluster.Report(ctx, health) // shipping complains of recorders that cannot be reached
-	})
+	every(ctx, reportEvery, func() { a.reportOnce(ctx) })
+}
+
+// announce comes before the agent says that it is ready, since recorders refuse to remove a host only while they have
+// its reports. It does not wait long for recorders that are out of reach.
+func (a *agent) announce(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, reportEvery)
+	defer cancel()
+	a.reportOnce(ctx)
+}
+
+func (a *agent) reportOnce(ctx context.Context) {
+	a.failureLog.note("taking checkpoints", putOff(a.sink.last()))
+	health := &api.AgentHealth{Host: a.Host, Time: a.clock.Now(), Problem: a.failureLog.String()}
+	health.SpoolBytes, health.UnshippedBytes = a.spoolSize()
+	_ = a.cluster.Report(ctx, health) // shipping complains of recorders that cannot be reached
 }
 
 // putOff returns an error that names the processes whose checkpoints are overdue in a summary, which may be nil.

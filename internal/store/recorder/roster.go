@@ -143,11 +143,9 @@ func checkPeerName(peer *api.RosterRequest_PeerName) (format.Endpoint, error) {
 // agentRuns reports whether any of the cluster's recorders has lately had a report from a host's agent.
 // This one alone may have been paused, or be out of the agent's reach. It forgets its reports when it stops.
 func (r *recorder) agentRuns(ctx context.Context, host string, now int64) (bool, error) {
-	recent := func(agent *api.AgentHealth) bool {
-		return agent.GetHost() == host && now-agent.GetTime() < client.DeadAfter.Microseconds()
-	}
+	recent := func(agent *api.AgentHealth) bool { return isRecentReport(agent, host, now) }
 	listened := time.Since(r.listening)
-	if agent, reported := r.agents.Load(host); reported && recent(agent.(*api.AgentHealth)) {
+	if r.hasRecentReport(host, now) {
 		return true, nil
 	}
 	for _, group := range r.cluster.GroupsFor(host) {
@@ -163,6 +161,15 @@ func (r *recorder) agentRuns(ctx context.Context, host string, now int64) (bool,
 		return false, errors.New("it has only just started, and cannot tell yet whether that host's agent is running")
 	}
 	return false, ctx.Err()
+}
+
+func (r *recorder) hasRecentReport(host string, now int64) bool {
+	agent, reported := r.agents.Load(host)
+	return reported && isRecentReport(agent.(*api.AgentHealth), host, now)
+}
+
+func isRecentReport(agent *api.AgentHealth, host string, now int64) bool {
+	return agent.GetHost() == host && now-agent.GetTime() < client.DeadAfter.Microseconds()
 }
 
 // checkGrowth refuses a change by which one certificate could make the roster too large to store.
@@ -217,6 +224,8 @@ func checkDeclaration(request *api.RosterRequest) (addresses []netip.Prefix, err
 // remove carries out an operator's removal. While an agent runs under the host's name, only the silent
 // machines of that name can be removed.
 func (r *recorder) remove(ro roster.Roster, host string, fenced []uint64, now int64, running bool) (roster.Roster, error) {
+	// Its agent may have come back since the other recorders were asked.
+	running = running || r.hasRecentReport(host, now) || ro.JoinedAfter(host, now-client.DeadAfter.Microseconds())
 	changed := ro.Dismiss(host, now)
 	if running {
 		changed = ro.EndSilent(host, r.lastManifest().Chains, client.DeadAfter.Microseconds(), now).EndUnknown(host, fenced, now)
