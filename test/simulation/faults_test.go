@@ -111,6 +111,9 @@ func (w *world) rage() {
 	for range 2 + dice.IntN(8) {
 		chosen = append(chosen, pick(dice, kinds...))
 	}
+	if w.inventoried() {
+		chosen = append(chosen, platformFaults...)
+	}
 	gap := pick(dice, time.Second, 3*time.Second, 6*time.Second)
 	for sleep(w.ctx, min(dice.upTo(gap), time.Until(w.calm()))) && w.stormy() {
 		f, until, own := pick(dice, chosen...), w.healing(dice.while()), w.dice("fault", fmt.Sprint(dice.Uint64()))

@@ -109,16 +109,18 @@ func (w *world) newRecorder(name string, c *cluster) *node {
 // A host is a node with an agent, and processes.
 type host struct {
 	*node
-	opened  int  // one more than the last boot in which an agent made the host folder
-	drained bool // no service is started
+	opened   int       // one more than the last boot in which an agent made the host folder
+	drained  bool      // no service is started
+	platform *platform // nil unless the world is inventoried
 }
 
 func (w *world) newHost(name string, c *cluster) *host {
 	h := &host{node: w.newNode(name, c, config.RoleAgent)}
+	source := h.newInventory()
 	h.run = func(l *life) error {
 		return agent.Run(l.ctx, agent.Options{
 			Config: l.config(), Host: name, Cluster: c.name, Dir: h.dir(), HostDir: h.folder(l.boot), WallSkew: h.skew, Log: l.log(),
-			FS: l.fs, Monotonic: h.clock(l.boot), Kernel: h.kernel(l.boot), Hardware: name,
+			FS: l.fs, Monotonic: h.clock(l.boot), Kernel: h.kernel(l.boot), Hardware: name, Inventory: source,
 			Ready: func() { w.locked(func() { h.opened = l.boot + 1 }) },
 		})
 	}

@@ -96,6 +96,23 @@ var plantedInClocks = map[string]bug{
 	}},
 }
 
+// These show only where a platform lists the services.
+var plantedInInventories = map[string]bug{
+	"the seal ignores the inventory": {"a listed life", []edit{
+		{"seal/seal.go", "\tv.blockUninventoried()\n", ""},
+	}},
+	"time is sealed before it is stated": {"a listed life", []edit{
+		{"seal/inventory.go", "\t\t\tv.blockUnstated(h, id, byIncarnation[id], settled)\n", ""},
+	}},
+	"a process is forgotten when it ends": {"nothing was destroyed", []edit{
+		{"host/inventory/ledger.go", "p.Gone == 0 || p.Gone >= last {", "p.Gone == 0 {"},
+	}},
+}
+
+func TestPlantedBugsInInventoriesAreCaught(t *testing.T) {
+	catch(t, plantedInInventories, firstInventoried+*first)
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) { catch(t, planted, *first) }
 
 func TestPlantedBugsInClocksAreCaught(t *testing.T) { catch(t, plantedInClocks, firstAstray+*first) }

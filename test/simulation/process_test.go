@@ -24,11 +24,12 @@ const noEpoch = -1
 // checkpoint in each epoch, and keeps the payloads from other epochs. What it logs is the truth.
 type process struct {
 	*hostdirtest.Process
-	name string
-	host *host
-	ctx  context.Context // ends when it is killed
-	stop context.CancelFunc
-	dice dice
+	name   string
+	host   *host
+	ctx    context.Context // ends when it is killed
+	stop   context.CancelFunc
+	dice   dice
+	listed *listedLife
 
 	inbox  []message
 	lost   []abi.Record      // the events that fell in its holes
@@ -60,6 +61,9 @@ func (h *host) keepRunning(name string) {
 	w := h.world
 	dice := w.dice("service", name)
 	for lives := 0; sleep(w.ctx, dice.upTo(time.Second)); lives++ {
+		if h.runUnrecorded(name, lives) {
+			continue
+		}
 		p := &process{name: name, host: h, dice: w.dice("process", name, strconv.Itoa(lives)), images: map[uint64][]byte{}, truths: map[uint64]truth{}, epoch: noEpoch}
 		p.ctx, p.stop = context.WithCancel(w.ctx)
 		w.locked(func() {
@@ -67,6 +71,8 @@ func (h *host) keepRunning(name string) {
 				p.Process = hostdirtest.BornAs(w.t, h.folder(h.boot), name, format.ProcessID(p.dice.Uint64()|1), h.clock(h.boot))
 				p.Kernel = h.kernel(h.boot)
 				p.Header.Pid = 1 // the real one differs from run to run
+				p.listed = h.platform.start(name, p.ID)
+				copy(p.Header.Invocation[:], p.ID.String())
 				w.processes[p.ID], w.living = p, append(w.living, p)
 				w.tell("%s is born as %v", name, p.ID)
 			}
@@ -85,6 +91,7 @@ func (p *process) live() {
 			p.writing.Abandon()
 		}
 		p.Kill()
+		p.listed.end()
 		w.living = slices.DeleteFunc(w.living, func(other *process) bool { return other == p })
 		w.tell("%s is dead", p.name)
 	})

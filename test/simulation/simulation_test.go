@@ -36,6 +36,7 @@ var (
 	changing = flag.Int("changing", 36, "how many seeds TestTheFleetChanges runs")
 	outside  = flag.Int("outside", 32, "how many seeds TestCausesPassThroughTheOutside runs")
 	sharded  = flag.Int("sharded", 24, "how many seeds TestHostsAreShardedOverGroups runs")
+	listed   = flag.Int("listed", 32, "how many seeds TestSealedTimeHasEveryListedLife runs")
 	jobs     = flag.Int("jobs", runtime.NumCPU(), "how many seeds run at once")
 	seed     = flag.Int("seed", 0, "the seed whose story TestStory tells")
 )

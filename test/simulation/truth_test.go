@@ -129,6 +129,9 @@ func (w *world) verify(dir string) error {
 		}
 		return fmt.Errorf("a false story: event %d of %s (%v), at %s, %s", e.Seq, p.name, p.ID, w.show(e.Time), problem)
 	}
+	if err := w.verifyInventories(pulled.Manifest); err != nil {
+		return err
+	}
 	if w.measured() {
 		if err := cmp.Or(w.verifyWatermarks(pulled, all), w.verifyOutside(pulled, held)); err != nil {
 			return fmt.Errorf("a false story: %w", err)

@@ -1,7 +1,6 @@
 package collect
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -51,7 +50,7 @@ func (f *flush) observeProcesses(all bool) (processes []inventory.Process) {
 		}
 		p := inventory.Process{
 			ID: id, Name: ring.Name, Pid: ring.Pid, Tenant: string(f.dir.TenantOf(id)), Invocation: ring.Invocation,
-			Born: min(cmp.Or(m.Born, f.saved.Promised), f.now), // a ring may have no events, and a stamp may lead the clock
+			Born: min(m.Born, f.now), // a stamp may lead the clock
 		}
 		if f.views[id].alive {
 			p.Seen = f.time

@@ -60,7 +60,7 @@ type Process struct {
 	Pid        int    // in its own namespace
 	Tenant     string `json:",omitempty"` // as in hostdir
 	Invocation string `json:",omitempty"` // systemd's id of its unit's run
-	Born       int64
+	Born       int64  // 0 if its ring has no first event
 	// Seen is when it was last known to run, and Gone when it was first known not to, or 0.
 	Seen, Gone int64
 }

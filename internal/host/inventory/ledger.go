@@ -73,7 +73,7 @@ func (l Ledger) With(news []Process) Ledger {
 			continue
 		}
 		if old := &l.Processes[i]; old.Gone == 0 {
-			old.Born, old.Seen, old.Gone = min(old.Born, p.Born), max(old.Seen, p.Seen), p.Gone
+			old.Born, old.Seen, old.Gone = min(cmp.Or(old.Born, p.Born), p.Born), max(old.Seen, p.Seen), p.Gone
 		}
 	}
 	return l
@@ -163,7 +163,8 @@ func (life *matched) distance(p Process) int64 {
 	case SameLife:
 		return -1
 	}
-	switch distance := max(0, life.start-p.Born, p.Born-life.end); {
+	born := cmp.Or(p.Born, p.Seen, p.Gone)
+	switch distance := max(0, life.start-born, born-life.end); {
 	case p.Gone == 0 && life.end == never:
 		return 0
 	case p.Seen > life.end+imprecision || distance > imprecision:
