@@ -29,7 +29,7 @@ var (
 	libraryOnlyTag = regexp.MustCompile(`(?m)^(//go:build .*)\brepriselibrary\b`)
 )
 
-// hookedPackage matches the standard packages whose guests are the same in both kinds of build. Those of net itself need no hooks.
+// hookedPackage matches the standard packages whose guests are the same in both kinds of build.
 var hookedPackage = regexp.MustCompile(`^(context|crypto/tls|net/.*)$`)
 
 // admits reports whether the tag "reprise" holds for a guest file.
@@ -37,7 +37,7 @@ func (p plan) admits(file string) bool {
 	if !isStandard(file) || hookedPackage.MatchString(path.Dir(file)) || file == "net/reprise_preamble.go" {
 		return p.hooks(standardHooks)
 	}
-	return !p.LibraryOnly || path.Dir(file) == "net"
+	return !p.LibraryOnly
 }
 
 // shimFiles returns the files that the shim adds, each under its package's import path.

@@ -20,17 +20,6 @@ import (
 
 func TestAServiceThatCannotReachTheFolderWhileTheAgentIsDownIsAHole(t *testing.T) {
 	t.Parallel()
-	t.Run("no right to search", func(t *testing.T) {
-		n := newTenancy(t)
-		n.host = filepath.Join(t.TempDir(), "host")
-		must(t, os.Chmod(filepath.Dir(n.host), 0o700))
-		removeNotes(t, n.host)
-		must(t, openHost(t, n.host).Close())
-		for range 2 {
-			run(t, n.as(serviceUser, nil, n.program, "-for", "1ms", "timers")).expect(t, 0, "not recording")
-			wantOneSighting(t, n.host)
-		}
-	})
 	t.Run("a read-only mount, and a /dev/shm of its own", func(t *testing.T) {
 		n := newTenancy(t)
 		must(t, openHost(t, n.host).Close())
@@ -47,7 +36,6 @@ func TestAServiceThatCannotReachTheFolderWhileTheAgentIsDownIsAHole(t *testing.T
 func TestOnlyTheListedUsersCanMakeAHole(t *testing.T) {
 	t.Parallel()
 	n := newTenancy(t)
-	removeNotes(t, n.host)
 	must(t, openHost(t, n.host).Close()) // an agent with no list came before
 	held, err := os.OpenFile(filepath.Join(n.host, abi.UnrecordedFile), os.O_WRONLY, 0)
 	must(t, err)

@@ -91,16 +91,6 @@ func TestAnUnrecordedServiceThatClosesItsDescriptorsIsAHole(t *testing.T) {
 	}
 }
 
-// removeNotes removes what a folder's services leave outside it.
-func removeNotes(t *testing.T, path string) {
-	t.Cleanup(func() {
-		notes, _ := filepath.Glob(fmt.Sprintf("%s/%s%016x.*", abi.NotesFolder, abi.NotePrefix, uint64(abi.PathKey([]byte(path)))))
-		for _, note := range notes {
-			must(t, os.Remove(note))
-		}
-	})
-}
-
 // wantOneSighting requires that the next agent learns of a service that has ended, and the one after it does not.
 func wantOneSighting(t *testing.T, path string) {
 	t.Helper()

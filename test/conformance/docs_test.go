@@ -52,7 +52,7 @@ func TestTheDocumentedTableIsTrue(t *testing.T) {
 func TestEveryProgramIsRun(t *testing.T) {
 	t.Parallel()
 	used := map[string]bool{motto.name: true, "cores": true, "largeheap": true, "garbage": true, "printer": true}
-	used["abrupt"], used["ports"], used["copies"], used["grpcpings"] = true, true, true, true
+	used["abrupt"], used["copies"], used["grpcpings"] = true, true, true
 	used["reexec"], used["daemon"], used["successor"], used["closer"] = true, true, true, true
 	used["searcher"], used["ledger"], used["roster"], used["largefile"] = true, true, true, true
 	used["offline"], used["servedrace"], used["racing"], used["hiddenrace"] = true, true, true, true

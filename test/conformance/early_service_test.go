@@ -18,7 +18,6 @@ import (
 func TestAServiceThatStartsBeforeItsAgentIsMissingUntilItHasARing(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "host")
-	removeNotes(t, path)
 	c := command(t, plain.shimmed.path(t), "-for", "1h", "timers")
 	c.Env = []string{abi.EnvHost + "=" + path}
 	out, err := c.StdoutPipe()

@@ -22,8 +22,3 @@ func TestKnownIssueRootsHelperThatCannotChangeItsUserExitsSlowly(t *testing.T) {
 		t.Error("it has an asynchronous poll, which its exit must wait for")
 	}
 }
-
-// O12 in journal/bugs.
-func TestKnownIssueASuccessorWithNoEnvironmentAndNewLimitsIsLeftOut(t *testing.T) {
-	handOver(t, `THROUGH_SHELL=exec /usr/bin/env -i SUCCESSOR=1 /usr/bin/prlimit --locks=unlimited "$0" "$@"`)
-}

@@ -11,19 +11,11 @@ import (
 // sightsAStranger reports whether a process is a hole if its user has no rights on the host folder.
 func sightsAStranger(t *testing.T, serviceUsers []uint32) bool {
 	n := newTenancy(t)
-	removeNotes(t, n.host)
 	d, err := hostdir.Open(n.host, hostdir.Config{Name: n.host, ServiceUsers: serviceUsers})
 	must(t, err)
 	defer d.Close()
 	defer startUntilEnded(t, n.as(neighbourUser, nil, n.program, "closer"))()
 	return sighted(t, d)
-}
-
-// O13 in journal/bugs.
-func TestKnownIssueAServiceOfAnUnlistedUserWithNoRightsIsLeftOut(t *testing.T) {
-	if !sightsAStranger(t, []uint32{serviceUser}) {
-		t.Error("a service that was started as the wrong user is no hole")
-	}
 }
 
 // O49 in journal/bugs.

@@ -10,7 +10,6 @@ import (
 func TestAServiceWithNoAgentRunsNothingAfterItsExit(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "no-agent")
-	removeNotes(t, path)
 	for _, build := range []binary{plain.stock, plain.shimmed} {
 		// Stock Go too may be preempted in the instant before its exit, though not every time.
 		var o outcome

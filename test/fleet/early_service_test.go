@@ -10,15 +10,16 @@ import (
 	"time"
 )
 
-// The service calls a recorded one on the same machine before its own host has an agent.
+// The service calls a recorded one before its own host, which has been declared, has an agent.
 func TestAServiceStartsWithNoAgentAndIsRecordedOnceOneComes(t *testing.T) {
 	t.Parallel()
 	f := &fleet{T: t, dir: t.ArtifactDir()}
 	address := "http://" + loopback() + ".1:7001"
 	f.start("checkpoint_every: 2s\nclusters: [{name: us, recorders: 1}]\nhosts: [{name: known, cluster: us}]\nprocesses:\n" +
 		"  - {name: server, host: known, command: [" + program("peer") + ", serve, server, \"" + address + "\"]}\n")
+	f.ok("hosts", "add", "late")
 	hostDir := f.node("server").HostDir + ".late"
-	run := func(ready string, args ...string) (pid int) {
+	run := func(ready string, args ...string) {
 		out, err := os.CreateTemp(f.dir, "out")
 		f.must(err)
 		defer out.Close()
@@ -27,14 +28,12 @@ func TestAServiceStartsWithNoAgentAndIsRecordedOnceOneComes(t *testing.T) {
 		f.must(cmd.Start())
 		t.Cleanup(func() { _, _ = cmd.Process.Signal(syscall.SIGKILL), cmd.Wait() })
 		f.eventually(args[1]+" is ready", func() bool { return strings.Contains(f.read(out.Name()), ready) })
-		return cmd.Process.Pid
 	}
-	pid := run("msg=heard", program("peer"), "call", "early", address)
+	run("msg=heard", program("peer"), "call", "early", address)
 	unrecorded := next(time.Second)
-	f.eventually("a hole names the service", func() bool {
-		refusal, _ := f.refused(unrecorded, "--wait", "30s")
-		return strings.Contains(fmt.Sprintf("%s", refusal.Holes), fmt.Sprintf("pid %d ", pid))
-	})
+	if refusal, _ := f.refused(unrecorded); !strings.Contains(fmt.Sprintf("%s", refusal), "late") {
+		t.Errorf("the refusal does not name the host: %s", refusal)
+	}
 
 	run("msg=ready", program("reprise"), "agent", "--inventory", "self", "--config", f.path("fleet/config.yaml"), "--host", "late", "--cluster", "us",
 		"--data-dir", f.path("data"), "--host-dir", hostDir)

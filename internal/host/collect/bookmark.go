@@ -19,7 +19,6 @@ type bookmark struct {
 	LostCode format.Code
 	Orphan   string           // if not empty, the next summary's Unrecorded; see reportOrphan
 	Sighting hostdir.Sighting // the latest that Orphan allows for
-	Strays   []int64          `json:",omitempty"` // see hostdir.Dir.MetStrays
 
 	// LostThrough is the latest stamp that an event lost with the last host folder may have had.
 	LostThrough int64
@@ -146,7 +145,6 @@ func (c *Collector) resume() error {
 		c.saved.Inventory = inventory.NewLedger(c.saved.Promised)
 	}
 	c.recallSockets()
-	c.dir.RecallStrays(c.saved.Strays)
 	if err := c.dir.CheckClaims(hostdir.ThisHost); err != nil {
 		return err
 	}

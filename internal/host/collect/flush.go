@@ -271,9 +271,6 @@ func (f *flush) commit(ctx context.Context, s *format.Summary, last bool) error 
 			s.Reports = append(s.Reports, f.report(id))
 		}
 	}
-	if err := f.checkDialled(); err != nil {
-		return err
-	}
 	s.Peers, s.Addresses, s.ListsAddresses = f.listPeers(), f.listAddresses(), true
 	s.Datagrams = f.listUnconnected()
 	idle := f.stateInventory(s, last)
@@ -294,7 +291,7 @@ func (f *flush) commit(ctx context.Context, s *format.Summary, last bool) error 
 	}
 	f.commitTraffic()
 	b := bookmark{
-		Promised: s.Time, Flushed: true, Orphan: orphan, Sighting: f.sighting, Strays: f.dir.MetStrays(), LostThrough: f.saved.LostThrough,
+		Promised: s.Time, Flushed: true, Orphan: orphan, Sighting: f.sighting, LostThrough: f.saved.LostThrough,
 		Clock: f.now, SetBack: f.setBack, Doubted: f.doubted, Unfollowed: f.unfollowed, Marks: maps.Clone(f.marks), Inventory: f.ledger,
 	}
 	if err := f.save(b); err != nil {

@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
-	"net/netip"
-	"slices"
 
 	"reprise.dev/reprise/internal/beat"
 	"reprise.dev/reprise/internal/format"
@@ -42,27 +39,6 @@ func (f *flush) readTime() error {
 	}
 	f.sighting = f.dir.Sighting()
 	f.orphan = f.orphanCause(f.sighting, f.saved.Sighting)
-	return nil
-}
-
-// checkDialled looks for an orphan among the peers of the host's processes.
-func (f *flush) checkDialled() error {
-	var dialled []hostdir.Dialled
-	for key, p := range f.traffic.peers {
-		if at := netip.AddrPortFrom(key.prefix.Addr(), key.port); key.port != 0 && p.Outside {
-			dialled = append(dialled, hostdir.Dialled{AddrPort: at, Stream: !f.traffic.datagrams[at]})
-		}
-	}
-	met, err := f.dir.CheckDialled(dialled, slices.Collect(maps.Keys(f.traffic.paths)))
-	if err != nil {
-		return err
-	}
-	connected, err := f.dir.CheckConnections(f.traffic.used)
-	if err != nil || !met && !connected {
-		return err
-	}
-	f.sighting = f.dir.Sighting()
-	f.orphan = cmp.Or(f.orphanCause(f.sighting, f.saved.Sighting), f.orphan)
 	return nil
 }
 

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
 )
@@ -25,7 +24,6 @@ const (
 	maxRemotes      = 64      // in a mark; beyond this, addresses are merged into ranges
 	maxOwn          = 16      // addresses of one process
 	maxSockets      = 1 << 20
-	maxUsed         = 1 << 16 // connections that one summary compares with the claims of strays
 )
 
 // sockets is what is known of one process's sockets that have a remote end.
@@ -43,10 +41,10 @@ type socket struct {
 	untagged bool // it has had bytes without tags; see noteUntagged
 	began    opening
 
-	// These tell its connection from others; see noteConnection.
+	// These tell its connection from others.
 	local      netip.AddrPort
 	clientPort uint16 // the remote port, if this end accepted
-	opened     int64  // as in a hostdir.Connection
+	fromStart  bool   // the log has shown it being connected
 	times      times
 }
 
@@ -57,9 +55,6 @@ type traffic struct {
 	ports       map[peerKey]map[portUse]format.Connection // those with untagged traffic
 	portCount   int                                       // how many those are, along with all that is listed of unconnected sockets
 	unconnected map[unconnectedID]*unconnected
-	paths       map[string]bool         // the named Unix sockets with which bytes were exchanged without tags
-	datagrams   map[netip.AddrPort]bool // the peers that were dialled on a socket which may not be a stream
-	used        map[hostdir.Connection]bool
 	untagged    map[untaggedKey]Sighting
 }
 
@@ -118,14 +113,14 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 			port := remote.Port()
 			remote = netip.AddrPortFrom(remote.Addr(), 0)
 			f.setSocket(id, int32(r.Result), socket{
-				remote: remote, tagged: tagged, stream: true, clientPort: port, opened: r.Mono / abi.TranslatedTick, times: times{opened: r.Time, openBy: r.Time},
+				remote: remote, tagged: tagged, stream: true, clientPort: port, fromStart: true, times: times{opened: r.Time, openBy: r.Time},
 			})
 			f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
 		}
 	case kernel.SysGetpeername: // package net asks this of every connection that it has dialled
 		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() && !s.remote.IsValid() {
 			s.times.openBy = r.Time
-			f.setSocket(id, r.FD, socket{remote: remote, stream: s.dialling, local: s.local, opened: r.Mono / abi.TranslatedTick, times: s.times})
+			f.setSocket(id, r.FD, socket{remote: remote, stream: s.dialling, local: s.local, fromStart: true, times: s.times})
 			if s.dialling {
 				f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
 			}
@@ -137,9 +132,6 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 			s.local = local
 			m.noteAddress(local.Addr())
 			f.setSocket(id, r.FD, s)
-			if s.stream && !s.tagged {
-				f.noteConnection(id, s, s.otherEnd())
-			}
 		}
 	case kernel.SysClose:
 		if open && r.Flags&abi.Collect == 0 {
@@ -160,16 +152,10 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 		} else if r.Result > 0 && s.remote.IsValid() {
 			f.notePeer(keyOf(s.remote), format.Peer{From: r.Time, To: r.Time, Outside: true})
 			f.notePort(keyOf(s.remote), s.connection(r, s.portOfClient(), false))
-			if s.stream {
-				f.noteConnection(id, s, s.otherEnd())
-			}
-			f.noteDatagrams(s)
 		}
-		f.notePath(s, r)
 	case kernel.SysRead, kernel.SysReadv, kernel.SysRecvfrom, kernel.SysRecvmsg:
 		if !tagged {
 			f.noteRead(m, r, known)
-			f.notePath(s, r)
 		} else if open && !s.tagged {
 			s.tagged = true
 			f.setSocket(id, r.FD, s)
@@ -190,7 +176,6 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 		remote, port = netip.AddrPortFrom(sender.Addr(), 0), sender.Port()
 		f.sampleRead(m.Process.ID, r, s, sender)
 	}
-	f.noteConnection(m.Process.ID, s, sender)
 	if r.Peer == 0 {
 		s = f.noteUntagged(m.Process.ID, r, s)
 	}
@@ -201,7 +186,6 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 		if read.Outside {
 			f.notePort(keyOf(remote), s.connection(r, port, true))
 		}
-		f.noteDatagrams(s)
 	} else if r.Kind == abi.Read && !known.whole { // it may be any socket that was open when the last collector stopped
 		for _, prefix := range m.Remotes {
 			f.notePeer(peerKey{prefix: prefix, public: format.IsPublic(prefix.Addr())}, read)
@@ -220,41 +204,6 @@ func (s socket) portOfClient() uint16 {
 		return s.local.Port()
 	}
 	return s.clientPort
-}
-
-// noteConnection notes untagged traffic by both its ends, which a stray of any network namespace may have claimed.
-func (f *flush) noteConnection(id format.ProcessID, s socket, other netip.AddrPort) {
-	if !s.local.IsValid() || !other.IsValid() || len(f.traffic.used) >= maxUsed {
-		return
-	}
-	if f.traffic.used == nil {
-		f.traffic.used = map[hostdir.Connection]bool{}
-	}
-	f.traffic.used[hostdir.Connection{
-		Local: s.local, Remote: other, Network: f.views[id].Network, Opened: s.opened, Dialled: s.remote.Port() != 0, Stream: s.stream,
-	}] = true
-}
-
-// noteDatagrams is called for untagged bytes on a socket.
-func (f *flush) noteDatagrams(s socket) {
-	if s.stream || s.remote.Port() == 0 {
-		return
-	}
-	if f.traffic.datagrams == nil {
-		f.traffic.datagrams = map[netip.AddrPort]bool{}
-	}
-	f.traffic.datagrams[s.remote] = true
-}
-
-// notePath is called for each untagged read and write.
-func (f *flush) notePath(s socket, r *abi.Record) {
-	if s.path == "" || r.Result <= 0 || len(f.traffic.paths) >= maxPeers {
-		return
-	}
-	if f.traffic.paths == nil {
-		f.traffic.paths = map[string]bool{}
-	}
-	f.traffic.paths[s.path] = true
 }
 
 // noteDescriptors starts afresh from a checkpoint's list. That may have sockets which the log does not show

@@ -66,7 +66,7 @@ func (f *flush) noteUntagged(id format.ProcessID, r *abi.Record, s socket) socke
 	} else if r.Kind == abi.Read && began.read == 0 {
 		payload, _, _ := abi.NextPiece(r.Data)
 		began.read = abi.Checksum(payload)
-		began.notHTTP = s.opened != 0 && !mayBeginHTTP(payload)
+		began.notHTTP = s.fromStart && !mayBeginHTTP(payload)
 	}
 	if !s.untagged || began != s.began {
 		s.untagged, s.began = true, began

@@ -271,9 +271,6 @@ func (d *Dir) Close() (err error) {
 		_ = unix.Flock(int(d.lock.Fd()), unix.LOCK_UN) // a fork may hold the file for a moment yet
 		err = errors.Join(err, d.lock.Close())
 	}
-	if d.claims.contacts != nil {
-		WithoutLingering(func() { err = errors.Join(err, d.claims.contacts.Close()) })
-	}
 	for _, f := range []*os.File{d.claims.file, d.claims.note, d.claims.touched} {
 		if f != nil {
 			err = errors.Join(err, f.Close())
@@ -283,7 +280,7 @@ func (d *Dir) Close() (err error) {
 		err = errors.Join(err, f.Close())
 	}
 	d.page, d.host, d.lock, d.folders = nil, nil, nil, nil
-	d.claims.file, d.claims.note, d.claims.touched, d.claims.contacts = nil, nil, nil, nil
+	d.claims.file, d.claims.note, d.claims.touched = nil, nil, nil
 	return err
 }
 

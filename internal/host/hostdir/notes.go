@@ -12,7 +12,7 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// A claim ends with its process. These are the three notes that an unrecorded process can leave for
+// A claim ends with its process. These are the two notes that an unrecorded process can leave for
 // an agent that is down, as abi.ClaimKey describes.
 
 // openNote opens a file on which every user who may run services has some rights. Anyone else who has the
@@ -52,17 +52,6 @@ func (d *Dir) readNotes() error {
 	if c.owed {
 		c.owed = false
 		d.sight(0, unknownUser)
-	}
-	if !c.descended {
-		if err := d.readDescendantsNotes(); err != nil {
-			return err
-		}
-		c.descended = true
-	}
-	if c.mayHaveMissedClaims() {
-		if err := d.readNotesElsewhere(); err != nil {
-			return err
-		}
 	}
 	touched, err := hasPage(c.touched)
 	if err != nil {

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -54,32 +53,15 @@ type claims struct {
 	keys [ThisHost + 1][]abi.ClaimKey
 
 	successors abi.ClaimKey // or 0
-	descended  bool         // the notes of descendants have been read
 	users      []uint32     // as in Config.ServiceUsers
 	rings      folder       // where processes make theirs
 	note       *os.File     // abi.UnrecordedFile
 	touched    *os.File     // abi.TouchedFile
 
 	mu        sync.Mutex
-	checks    int64     // the length of the agent's own locks
-	checkedAt time.Time // when the last look for claims began
-	lookTook  time.Duration
-	unwatched bool // a claim may have come and gone between two looks, since abi.NotesFolder was last listed
-	owed      bool // a note was in a file that has been replaced
-	prevented bool // a foreignLock was seen, and a process that it left with no claim may still run
-
-	contacts   *os.File // an abi.ContactSocket, or nil
-	contactBit uint64   // stands for that in an abi.ContactNote
-	notePrefix string   // of those notes in this network namespace
-	notesRead  map[noteID]bool
-	notesDue   bool             // a datagram has come since they were last read
-	contacted  bool             // a datagram has come since the listeners were last checked
-	flushBegun bool             // a flush has checked since the strays were last aged
-	strays     map[int64]*stray // by tag: those that have sent to that, or have had traffic with this host
-
-	connections     map[abi.ConnectionHash]*connectionClaim
-	connectionsRest time.Time // see slowListing
-	connectionsDue  bool      // a flush has checked since those were last aged
+	checks    int64 // the length of the agent's own locks
+	owed      bool  // a note was in a file that has been replaced
+	prevented bool  // a foreignLock was seen, and a process that it left with no claim may still run
 
 	// The orphan that was last looked for in /proc, so that a lasting one is looked for just once.
 	namedTag int64
@@ -104,9 +86,6 @@ func (d *Dir) openClaims(c Config) error {
 		d.claims.successors = abi.ClaimKey(HostID(fmt.Sprint(c.Secret, " ", c.Name, " ", resolved)))
 	}
 	d.claims.users, d.claims.rings = c.ServiceUsers, d.folders[processesFolder]
-	d.claims.strays = map[int64]*stray{}
-	d.openContacts()
-	d.claims.connections = map[abi.ConnectionHash]*connectionClaim{}
 	if d.claims.note, err = d.openNote(abi.UnrecordedFile, aclWrite, 0); err != nil {
 		return err
 	}
@@ -118,9 +97,6 @@ func (d *Dir) openClaims(c Config) error {
 	}
 	if d.claims.file, err = eventFile(); err != nil {
 		return err
-	}
-	if key := d.claims.successors; key != 0 { // failing that, descendants leave notes that they need not
-		_ = unix.FcntlFlock(d.claims.file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: key.Watch(), Len: 1})
 	}
 	other, err := eventFile()
 	if err != nil {
@@ -229,19 +205,12 @@ func (d *Dir) CheckClaims(scope Scope) error {
 	if err := d.readNotes(); err != nil {
 		return err
 	}
-	if err := d.checkStrays(scope == Unrecorded); err != nil {
-		return err
-	}
 	found, err := d.lookForClaims(scope)
 	if err != nil {
 		return err
 	}
 	if found != nil {
-		err := d.readNotesElsewhere() // or its note would make a second hole later
 		d.sight(found.pid, found.user)
-		if err != nil {
-			return err
-		}
 	}
 	return c.checked()
 }
@@ -251,7 +220,7 @@ type orphan struct{ pid, user int64 }
 
 // lookForClaims returns an orphan that is running, or nil.
 func (d *Dir) lookForClaims(scope Scope) (*orphan, error) {
-	c, began := &d.claims, time.Now()
+	c := &d.claims
 	tags, err := d.ringless(scope)
 	successors, successorsErr := d.takenOver()
 	if err := errors.Join(err, successorsErr); err != nil {
@@ -264,15 +233,7 @@ func (d *Dir) lookForClaims(scope Scope) (*orphan, error) {
 	} else if c.prevented {
 		found, err = d.unclaimed()
 	}
-	if err == nil {
-		c.unwatched, c.checkedAt, c.lookTook = c.mayHaveMissedClaims(), began, time.Since(began)
-	}
 	return found, err
-}
-
-// mayHaveMissedClaims reports whether a process may have given up waiting for a check, and left a note elsewhere.
-func (c *claims) mayHaveMissedClaims() bool {
-	return c.unwatched || time.Since(c.checkedAt) >= abi.CheckTimeout*time.Microsecond/2
 }
 
 // unclaimed looks in /proc for an unrecorded process that could not take its claim. It has stored its
@@ -306,9 +267,6 @@ func (d *Dir) holderOf(scope Scope, tags []int64) (*orphan, error) {
 	}
 	return &orphan{int64(c.named.pid), int64(c.named.user)}, nil
 }
-
-// sightByLock makes a sighting of a process of which only its locks are known.
-func (d *Dir) sightByLock(tag int64) { d.sight(d.claims.pidOf(tag), unknownUser) }
 
 // pidOf returns the pid that a process's locks give, or 0.
 func (c *claims) pidOf(tag int64) int64 {

@@ -138,24 +138,6 @@ func (c *claims) believed(tag int64) bool {
 	return err != nil || slices.ContainsFunc(all, func(p claimant) bool { return p.unlabelled || p.Tag() == tag })
 }
 
-// unrecordedTags returns the tags of the claimants that were given a host folder and could not use it. Only
-// such a process has an abi.Ancestry whose tag is one more than its label's. It fails if it cannot know them all.
-func (c *claims) unrecordedTags() (map[int64]bool, error) {
-	all, err := c.claimants()
-	tags := map[int64]bool{}
-	for _, p := range all {
-		if p.unlabelled {
-			return nil, fmt.Errorf("process %d has no label", p.pid)
-		}
-		if limits, _ := procLine(p.pid, "limits", "Max file locks"); len(limits) > 0 { // or else it has ended
-			if _, next, ok := abi.ParseAncestry(limits[0]); ok && int64(next) == abi.ClaimTag(uint64(p.Tag()+1)) {
-				tags[p.Tag()] = true
-			}
-		}
-	}
-	return tags, err
-}
-
 // SeesEveryProcess fails if /proc hides processes from this one, which Config.ServiceUsers cannot allow.
 func SeesEveryProcess() error {
 	const firstPIDNamespace = 0xeffffffc

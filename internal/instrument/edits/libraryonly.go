@@ -3,7 +3,7 @@ package edits
 import "slices"
 
 // LibraryOnly returns the edits of a build that leaves the runtime as it is, and records at the messages level.
-func LibraryOnly() []Edit { return slices.Concat(libraryCalls, copying, Stray) }
+func LibraryOnly() []Edit { return slices.Concat(libraryCalls, copying) }
 
 const (
 	pollRuntime = "internal/poll/fd_poll_runtime.go"

@@ -14,13 +14,12 @@ package abi
 //
 // A recorded process claims the keys in Host.Claims once its ring has its name. A process that
 // cannot be recorded may be unable to read those, so it claims the PathKey and the InodeKey of its
-// host folder. If it could leave no ring either, it leaves a note that outlasts it, in both of the first two
-// of these ways, or else in both of the others:
+// host folder. If it could leave no ring either, it leaves a note that outlasts it, in both of these ways:
 //
 //	it sets the size of UnrecordedFile to its pid
 //	it reads TouchedFile through a mapping, which on tmpfs allocates a page even if the mount is read-only
-//	it sets the size of NotesFolder/NotePrefixKEY.UID to its pid, where KEY is its PathKey in hex; if that name is taken, it adds its id
-//	it waits until a running agent has checked for claims
+//
+// If it can do neither, it waits until a running agent has checked for claims. With no agent running, only its host's inventory shows it.
 //
 // A descendant of a recorded process is not recorded, unless it is given a host folder. If it was built for
 // recording, it claims Host.Successors with its ancestor's tag, so that the agent can tell when it has
@@ -31,12 +30,6 @@ package abi
 const (
 	UnrecordedFile = "unrecorded"
 	TouchedFile    = "touched"
-)
-
-// Where a process that cannot reach its host folder leaves a note.
-const (
-	NotesFolder = "/dev/shm"
-	NotePrefix  = "reprise-unrecorded-"
 )
 
 // CheckTimeout is how long such a process waits for a running agent's check, in µs.
@@ -57,16 +50,6 @@ func (k ClaimKey) Start() int64 { return int64(k>>31) << 29 }
 
 // Watch is the offset of the agent's lock.
 func (k ClaimKey) Watch() int64 { return k.Start() + ClaimTags }
-
-// Unmarked is also claimed by an unrecorded process that has left no ring. While no agent runs, a recorded
-// process that reads without a tag looks for such claims, and for successors, and leaves a note for them.
-func (k ClaimKey) Unmarked() ClaimKey { return ClaimKey(Mix(Mix(3, uint64(k)), 0)) }
-
-// Descended names the note in NotesFolder of a descendant that began while no agent held the Watch of its key. It may
-// take over and end before an agent is back, so the note counts if its ancestor has ended by then.
-func (k ClaimKey) Descended(ancestor uint64) ClaimKey {
-	return ClaimKey(Mix(Mix(7, uint64(k.Start()+ClaimTag(ancestor))), 0))
-}
 
 // ClaimTag is what a claim says of a process's id.
 func ClaimTag(process uint64) int64 { return int64(process % ClaimTags) }

@@ -134,8 +134,7 @@ type Host struct {
 
 	// SightedUser is 1 more than the user id of the process in Sighting, or 0 if that is not known.
 	SightedUser uint64
-	// Notes is the agent's hash of this folder's files in NotesFolder, as it last saw them.
-	Notes uint64
+	_           uint64 // agents of 0.7 and before use this
 
 	// ChecksPrints is above Floor while the agent is one that checks Ring.Slow. One of 0.3 raises only Floor.
 	ChecksPrints int64

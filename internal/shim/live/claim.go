@@ -60,6 +60,16 @@ func (c *claim) checks(keys [2]abi.ClaimKey) int64 {
 	return 0
 }
 
+// search returns one of the locks that others hold on a range, or the zero value.
+func (c *claim) search(start, length int64) kernel.ReadLock {
+	const getLock, write, unlocked = 36, 1, 2
+	lock := kernel.ReadLock{Type: write, Start: start, Length: length}
+	if kernel.Call3(kernel.SysFcntl, uintptr(c.fd), getLock, kernel.Addr(&lock)) != 0 || lock.Type == unlocked {
+		return kernel.ReadLock{}
+	}
+	return lock
+}
+
 // awaitCheck waits until a running agent has seen the claim, since the process may be about to end.
 // The first check that ends may have begun before the claim was taken.
 func awaitCheck(keys [2]abi.ClaimKey, timeout int) (seen bool) {
@@ -103,7 +113,7 @@ func Decline(setup *port.Setup, why string) {
 	l.chooseID()
 	folder := kernel.Call3(kernel.SysOpen, setup.Host, kernel.OPath|kernel.OCloexec, 0) // this needs no rights on it
 	marked := folder >= 0 && trusted(folder) && l.mark(folder, setup, why)
-	setup.Stray = claimUnrecorded(setup.Host, folder, l.process, marked)
+	claimUnrecorded(setup.Host, folder, l.process, marked)
 	spareFolder(folder)
 }
 
@@ -128,7 +138,7 @@ func spareFolder(folder int64) {
 // DeclinePrivileged is Decline for a setuid or setcap binary. Whoever started it chose the path, so
 // it makes no file there, and goes only where that user could. If the path changes after that check,
 // it still changes only a file whose mode says that it is for notes.
-func DeclinePrivileged(path uintptr) (stray uint64) {
+func DeclinePrivileged(path uintptr) {
 	const access, search = 21, 1 // access goes by the real user and group, with no capabilities
 	var l log
 	l.chooseID()
@@ -136,31 +146,19 @@ func DeclinePrivileged(path uintptr) (stray uint64) {
 	if kernel.Call3(access, path, search, 0) == 0 {
 		folder = kernel.Call3(kernel.SysOpen, path, kernel.OPath|kernel.OCloexec, 0)
 	}
-	stray = claimUnrecorded(path, folder, l.process, false)
+	claimUnrecorded(path, folder, l.process, false)
 	spareFolder(folder)
-	return stray
 }
 
-// timeoutWithNoNote is how long, in µs, a process waits to be seen by a running agent if nothing else would tell of it.
-const timeoutWithNoNote = 11 * abi.CheckTimeout
-
 // claimUnrecorded takes the claim of a process that goes on as stock Go. Unless the process has left
-// a ring, it also leaves a note. It returns Setup.Stray.
-func claimUnrecorded(given uintptr, folder int64, process uint64, marked bool) (stray uint64) {
+// a ring, it also leaves a note, or else waits until a running agent has seen it.
+func claimUnrecorded(given uintptr, folder int64, process uint64, marked bool) {
 	var path hostPath
 	path.set(given)
 	keys := path.keys(folder)
 	var c claim
 	c.open()
 	c.take(keys, process) // before the note, which an agent may take away at once
-	if !marked {
-		for _, key := range keys {
-			c.lockTag(key.Unmarked(), process)
-		}
-	}
-	if c.checks(keys) == 0 {
-		stray = uint64(abi.ClaimTag(process)) + 1
-	}
 	c.hold()
 	storeInLimit(kernel.LimitLocks, abi.Ancestry(keys[0], process+1)) // for a descendant that is not given the host folder
 	noted := marked
@@ -169,13 +167,8 @@ func claimUnrecorded(given uintptr, folder int64, process uint64, marked bool) (
 		noted = noteUnrecorded(folder) || noted
 	}
 	if !noted {
-		timeout := abi.CheckTimeout
-		if !noteElsewhere(keys[1], process) { // even if an agent seems to run, since anyone can take its lock
-			timeout = timeoutWithNoNote
-		}
-		awaitCheck(keys, timeout) // the agent may have another /dev/shm
+		awaitCheck(keys, abi.CheckTimeout)
 	}
-	return stray
 }
 
 // keys returns those that a process claims if it is not recorded. The folder may be an error.

@@ -32,18 +32,13 @@ func (d *logLayer) mapPrivatePages() bool {
 	return true
 }
 
-// claimEarly takes the claims of an unrecorded process, and returns Setup.Stray.
-func (d *logLayer) claimEarly() (stray uint64) {
+// claimEarly takes the claims of an unrecorded process.
+func (d *logLayer) claimEarly() {
 	warn("not recording to ", &d.setup, "its host has not enrolled; recording begins when its agent is ready")
 	e := &d.early
 	e.keys = d.path.keys(d.folder)
 	d.alive.take(e.keys, d.log.process)
 	storeInLimit(kernel.LimitLocks, abi.Ancestry(e.keys[0], d.log.process+1))
-	noteElsewhere(e.keys[1], d.log.process) // the folder may only be missing from this process's mounts
-	if d.alive.checks(e.keys) != 0 {
-		return 0
-	}
-	return uint64(abi.ClaimTag(d.log.process)) + 1
 }
 
 // beginEarly is begin for a process with no ring.
@@ -85,11 +80,7 @@ func (d *netLayer) findAgent() bool {
 		e.checks = checks
 		e.seen++
 	}
-	stray := kernel.At[uint64](d.setup.StrayWord)
-	if page < 0 || e.seen < seenAfter || *stray != 0 {
-		if page >= 0 && e.seen >= seenAfter {
-			*stray = 0 // package net takes no more claims, and any that it has begun is over by the next look
-		}
+	if page < 0 || e.seen < seenAfter {
 		kernel.Close(page)
 		return false
 	}
@@ -118,7 +109,6 @@ func (d *netLayer) attach(page int64) (why string) {
 	d.clock.read()
 	d.loseFromStart()
 	d.releaseClaims(d.alive.fd)
-	d.releaseClaims(*kernel.At[int64](d.setup.StrayFile))
 	d.claimRecorded()
 	d.early.waiting, d.checkpoints.retry = false, 0
 	d.listOpenSockets()

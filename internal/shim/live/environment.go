@@ -95,9 +95,6 @@ func Succeed(parent uintptr) {
 	var c claim
 	c.open()
 	c.take([2]abi.ClaimKey{key, key}, ancestor)
-	if c.checks([2]abi.ClaimKey{key, key}) == 0 && kernel.Survives(kernel.SysUnlinkat, kernel.SysOpenat, kernel.SysFtruncate) {
-		noteElsewhere(key.Descended(ancestor), uint64(kernel.Now(0, kernel.ClockMonotonic)))
-	}
 	c.holdBriefly()
 }
 

@@ -22,6 +22,9 @@ func mayDecline() bool {
 		kernel.SysGetpid, geteuid, kernel.SysGetrandom, kernel.SysClockGettime)
 }
 
+// timeoutWithNoNote is how long, in µs, such a process waits to be seen by a running agent.
+const timeoutWithNoNote = 11 * abi.CheckTimeout
+
 // claimOnly takes the claim of an unrecorded process, with no call that stock Go does not make. It leaves no note,
 // so only an agent that runs during the process's life learns of it.
 func claimOnly(given uintptr) {

@@ -26,7 +26,6 @@ type logLayer struct {
 	folder   int64 // the host folder
 	path     hostPath
 	alive    claim
-	unseen   unseen
 	early    early
 	ancestry bool        // it is stored in a limit, where every descendant finds it
 	binary   kernel.Text // the name of the binary's copy

@@ -40,27 +40,3 @@ func noteByReading(folder int64) bool {
 	kernel.Close(fd)
 	return noted
 }
-
-// noteElsewhere is for a process that cannot reach the folder. The file is made afresh, so that it differs from the last.
-func noteElsewhere(key abi.ClaimKey, process uint64) bool {
-	const getuid = 102
-	if int64(kernel.User()) != kernel.Call3(getuid, 0, 0, 0) { // the file would pass for that of the binary's owner
-		return false
-	}
-	var name kernel.Text
-	name.Add(abi.NotesFolder + "/" + abi.NotePrefix)
-	name.AddHex(uint64(key), 16)
-	name.Add(".")
-	name.AddDecimal(uint64(kernel.User()))
-	name.Remove(0)
-	const flags = kernel.OWriteOnly | kernel.OCreate | kernel.ONoFollow | kernel.ONonblock
-	fd := name.Open(0, flags)
-	if fd < 0 { // another user may have taken the name, but cannot guess this one
-		name.Add(".")
-		name.AddHex(process, 16)
-		fd = name.Open(0, flags)
-	}
-	resizeToPid(fd)
-	kernel.Close(fd)
-	return fd >= 0
-}

@@ -65,7 +65,7 @@ func repriseOpen() {
 	own := repriseWidenStack()
 	on := gate.Record(&setup, why)
 	own.restore()
-	if repriseStray = setup.Stray; on {
+	if on {
 		repriseFiles = (*[repriseMaxFiles]repriseFile)(persistentalloc(unsafe.Sizeof(*repriseFiles), 0, &memstats.other_sys))
 		repriseNote(port.OpBegin, 0)
 		repriseOn = true

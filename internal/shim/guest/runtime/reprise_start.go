@@ -17,22 +17,12 @@ import (
 //go:linkname repriseOn
 var repriseOn bool
 
-// repriseStray is Setup.Stray, for package net.
-//
-//go:linkname repriseStray
-var repriseStray uint64
-
-// repriseStrayFile is as in Setup.StrayFile.
-//
-//go:linkname repriseStrayFile
-var repriseStrayFile int64
-
 // repriseRefuse is for a setuid binary, whose environment is chosen by whoever starts it. A tape would let them
 // run any code with its privileges, and a host folder would let them read its memory.
 func repriseRefuse() {
 	if host := repriseEnv(shim.EnvHost); host != 0 {
 		print("reprise: not recording a setuid or setcap binary; have its supervisor grant the privileges instead\n")
-		repriseStray = gate.Refuse(host)
+		gate.Refuse(host)
 	} else {
 		gate.Succeed(0)
 	}
@@ -46,7 +36,6 @@ func repriseIdentify(setup *port.Setup) bool {
 		return false
 	}
 	setup.Invocation = repriseEnv(shim.EnvInvocation)
-	setup.StrayWord, setup.StrayFile = uintptr(unsafe.Pointer(&repriseStray)), uintptr(unsafe.Pointer(&repriseStrayFile))
 	program := gostringnocopy(argv_index(argv, 0))
 	for i := stringslite.IndexByte(program, '/'); i >= 0; i = stringslite.IndexByte(program, '/') {
 		program = program[i+1:]

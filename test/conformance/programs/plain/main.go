@@ -66,7 +66,6 @@ func main() {
 		"reexec":     executesItself,
 		"closer":     closesDescriptors,
 		"offline":    goesOffline,
-		"ports":      usesPorts,
 		"abrupt":     endsAbruptly,
 		"successor":  handsOver,
 		"daemon":     daemon,
