@@ -40,8 +40,6 @@ type Operation struct {
 	// Record is what an operation with no Writes takes from a queue, or zero. Puts is what the operation adds to queues.
 	Record Record
 	Puts   []Record
-	// Asked has the Queue of each list or stream that the operation asks for records.
-	Asked []uint64
 	// within is the command whose answer brought the Record. It is nil if the server pushed that.
 	within *Operation
 
@@ -89,6 +87,8 @@ type Decoded struct {
 	untyped [][]byte   // PostgreSQL's binary values, and MySQL's binary rows, whose types are not known
 	unshown []byte     // in words, the values that Text leaves out
 	awaited *Operation // whose answer a read has ended within
+
+	answers int // how many of Redis's it completed
 }
 
 // Add joins what more bytes of the same event completed.
