@@ -78,8 +78,7 @@ It was not measured on a quiet machine. `nameBinary` still hashes the whole bina
 
 - **Names in answers.** `format.PeerNames.Lookup` gives a peer's name, but windows do not carry the names yet, so events still say `outside`.
 - **Header tags.** A delivery whose header names a sender on a removed host does not reach `Run.Heard`. So behind a named proxy that host is taken for outside.
-- **Detectors.** The claims, the notes in the host folder and in `/dev/shm`, and the strays' locks and datagrams remain. The last are the only way to see, on an enrolled machine, a service whose own folder has no agent. Their three known issues are in `README.md`.
-- **An inventory** of what should be recorded, and a platform's statement of a machine's death, are not built; a termination hook must run `hosts remove`.
+- **An inventory** of what should be recorded came in 0.8, and replaced most detectors; see [inventory.md](inventory.md).
 
 ## Case D1 on a starved machine
 

@@ -15,3 +15,5 @@ State: fixed
 **Cost.** Format: two more fields in the bookmark, which 0.4 ignores; about 25 bytes for each unconnected socket (reasoned).
 **Checked.** In a fleet, a client in another network namespace and a server in the agent's own both stayed holes across a restart, as did the server that was only written to. Time was sealed again once each had ended. The datagrams after a restart, and the two cases that are left, were shown only in the collector's tests.
 A review ended such a service while the agent was down, and gave its port to an outside server. Time was sealed again, beside an outside client, both by this agent and by one of 0.4.0 that took over its bookmark. A span over three more restarts, beside such a service that had no traffic, was sealed, passed `check` and replayed. A service that began before the agent, before its restart or while it was down was a hole once it was dialled. Reused pids and reboots were checked by reading: the bookmark has tags and no pids, and one of another boot is ignored.
+
+**In 0.8** the detectors of services with no agent, and their tests, gave way to [the inventory](../inventory.md).

@@ -7,3 +7,5 @@ State: fixed
 **Fix.** It is believed if the kernel says that a listed user sent it, or if that process's limits show that it is unrecorded. `/proc` is searched at most once in a check.
 **Test.** `TestAStrangerCannotPassARecordedProcessOffAsAStray` in `internal/host/hostdir`
 **Cost.** None.
+
+**In 0.8** the detectors of services with no agent, and their tests, gave way to [the inventory](../inventory.md).

@@ -7,3 +7,5 @@ State: fixed
 **Fix.** That check ignores a missing folder.
 **Test.** `TestAStrayDoesNotHideThatTheFolderWasDeleted` in `internal/host/hostdir`
 **Cost.** None.
+
+**In 0.8** the detectors of services with no agent, and their tests, gave way to [the inventory](../inventory.md).

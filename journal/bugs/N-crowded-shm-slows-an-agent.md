@@ -12,3 +12,5 @@ Beside a million links, five checks in a row took 5.0, 2.4, 2.0, 1.6 and 2.2 s. 
 **Cost.** While the folder is so crowded, and without `--service-users`, each datagram from a service with no agent makes a hole. With that flag, a note that has no usual name is then missed.
 **Checked.** Under the same links and datagrams, time is now sealed within 2 s, and the agent takes 0.6 of a core.
 A tester ran two services with no agent beside a fleet, without `--service-users`. With 5,000 and 30,000 plain files in `/dev/shm`, time was sealed within 1.5 s while they called only each other. With 30,000, a call to a recorded service made a hole, as it should. With 70,000, their calls to each other made one too, which is the cost above.
+
+**In 0.8** the detectors of services with no agent, and their tests, gave way to [the inventory](../inventory.md).

@@ -1,6 +1,8 @@
 # N: a local user's flood can hide a brief service that has no agent
 
-State: partly fixed
+State: fixed
+
+**In 0.8.** The socket is deleted. A service with the wrong host folder is missing by name from [the inventory](../inventory.md), and one that no inventory lists is outside what a window claims. See `TestALifeThatLeavesNoTraceIsMissingByName` in `test/fleet`. The rest of this page, with its tests, is of 0.7.
 
 **How it showed.** Found by a review of the fix for [a lingering socket](N-lingering-socket-stops-an-agent.md). A service with no agent tells the machine's agents by datagram whom it has called, since it may end before they look ([S4](S4-host-that-never-joined.md)). Any local user can keep that queue full, with or without `--service-users`. A job that makes a call and ends between two checks, 100 ms apart, is then missed, and its time is sealed with it as an outside peer. That happened in two runs of three, and in none without the flood. One that lives longer is still found by its locks.
 **Cause.** The socket is abstract, so it has no permissions. Its queue has 10 places on some kernels, and a sender that finds it full does not wait. Without `--service-users`, well-formed datagrams could also fill the agent's table of such services, or one service's claims in it.

@@ -8,3 +8,5 @@ State: fixed
 **Test.** `TestAStrangersLingeringSocketHoldsUpNoCheck` in `internal/host/hostdir`, which turns the option off
 **Cost.** Reasoned: one `poll` in place of a `recvmsg` at each check. On an older kernel, a flood of such datagrams can make a check take about a second, and one that is queued on the relay's socket as the agent stops can delay that.
 **Checked.** `TestAStrangersLingeringSocketDoesNotHoldUpTheRelay` in `internal/host/agent` shows the same for the relay's socket. By reading, the agent has no other abstract socket. [A flood of plain datagrams can hide a brief service](N-flood-hides-a-service-with-no-agent.md).
+
+**In 0.8** the detectors of services with no agent, and their tests, gave way to [the inventory](../inventory.md).

@@ -1,6 +1,8 @@
 # N: a restored fleet seals without a host that nobody remembers
 
-State: open
+State: partly fixed
+
+**In 0.8.** Every window names its hosts and their inventories, and says that other services may have run, so it makes no false statement. Time is still sealed without such a host; see [the inventory](../inventory.md).
 
 **Found by** a review of the fixes for restored recorders.
 

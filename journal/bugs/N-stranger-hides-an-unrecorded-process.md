@@ -11,3 +11,5 @@ What a stranger can still do needs the agent to be down, and is on [that bug's p
 **Test.** `TestAClaimThatAStrangerPreventedIsTakenLater`, `TestAStrangerCannotPassForTheParentOfASuccessor`, `TestAStrangerCannotEraseTheNoteOfAnUnrecordedService`, `TestAStrangerCannotKeepAServiceFromLeavingANote` and `TestANoteThatWasLeftUnderARunningAgentIsNoHoleLater` in `test/conformance`; `TestANoteThatWasErasedWhileTheAgentWasDownIsStillFound` and `TestTheDatesInAnEarlierReleasesFolderAreNoNote` in `internal/host/hostdir`
 **Cost.** Reasoned. While a recorded process has a descendant that was built for recording, each check lists the rings and opens one. A process that seccomp allows no such thread starts up to 1 s late if its claim is prevented. While there is an orphan, each check also lists `/dev/shm`. An agent of 0.3 may make a second hole of a new service's note, when it next restarts. Services must be built again for all but the parent's lock and the date.
 **Checked.** Thirty services that started at once, parents with short and lasting helpers, and a busy parent all sealed and replayed exactly. Under a stranger's write lock, unrecorded services exited, replaced their program and ran helpers with no hang; one that outlived the lock was a hole until it ended, and no longer. The three ways to suppress a note were reproduced, and fixed.
+
+**In 0.8** the detectors of services with no agent, and their tests, gave way to [the inventory](../inventory.md).

@@ -1,6 +1,8 @@
 # N: a service that cannot reach the host folder at all is missed if its whole life falls while the agent is down
 
-State: partly fixed
+State: fixed
+
+**In 0.8.** Such a life is in [the inventory](../inventory.md), which outlasts the agent's absence. The notes in `/dev/shm`, and those that recorded processes left, are deleted. See `TestALifeThatLeavesNoTraceIsMissingByName` and `TestSystemdsUnitsAreRecordedOrMissingByName` in `test/fleet`. The rest of this page, with its tests, is of 0.7.
 
 **How it showed.** By reading, as what is left of [K3](K3-service-without-rights.md).
 **Cause.** It can write nothing in the folder, and its claim ends with it.

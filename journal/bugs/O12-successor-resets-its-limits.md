@@ -1,6 +1,8 @@
 # O12: a successor that resets its limits, or a process whose ring is deleted unseen, leaves no hole
 
-State: partly fixed
+State: fixed
+
+**In 0.8.** A life that [the inventory](../inventory.md) lists is missing by name if its ring was deleted, or if it outlasts its recorded process. Under `self`, or once the platform's own life has ended, the window claims only the processes that announced themselves. See `TestALifeThatLeavesNoTraceIsMissingByName` and `TestSystemdsUnitsAreRecordedOrMissingByName` in `test/fleet`. The rest of this page, with its tests, is of 0.7.
 
 **Found by** a review of the journal.
 

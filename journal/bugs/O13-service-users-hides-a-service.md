@@ -1,6 +1,8 @@
 # O13: `--service-users` leaves other users' services out of sealed time
 
-State: partly fixed
+State: fixed
+
+**In 0.8.** A service that [the inventory](../inventory.md) lists is missing by name whatever its user and its rights, since no claim is needed. See `TestSystemdsUnitsAreRecordedOrMissingByName` in `test/fleet`, whose unit cannot reach the folder. The rest of this page, with its tests, is of 0.7.
 
 **Found by** a review of the journal.
 

@@ -8,7 +8,7 @@ State: open
 
 **Cause.** That process cannot be told from a service that was started as the wrong user ([K3](K3-service-without-rights.md)).
 
-**Tried.** The rule of [O13](O13-service-users-hides-a-service.md), that a process counts if it may use the folder, would need no option. As the default it gives K3's false seal, which `TestKnownIssueAServiceOfAnUnlistedUserWithNoRightsIsLeftOut` shows: the two tests run the same process, and want opposite answers.
+**Tried.** The rule of [O13](O13-service-users-hides-a-service.md), that a process counts if it may use the folder, would need no option. As the default it gives K3's false seal, under `--inventory self`: the service and the stranger run the same process, and want opposite answers.
 To refuse to start without a choice would stop every existing agent at its upgrade. [The other designs](N-any-user-can-prevent-seals.md) fail too. So the default stays a refusal, and `--service-users` lifts it.
 
 **Test.** `TestKnownIssueAnyLocalUserCanMakeAHole` in `test/conformance`.

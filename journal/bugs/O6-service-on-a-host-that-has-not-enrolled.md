@@ -1,6 +1,8 @@
 # O6: time is sealed without a service whose host has not enrolled
 
-State: open
+State: partly fixed
+
+**In 0.8.** Every window names its hosts and their inventories, and says that other services may have run, so it makes no false statement. Time is still sealed without such a host; see [the inventory](../inventory.md).
 
 **Found by** a review of the journal.
 
@@ -17,4 +19,3 @@ State: open
 | Tell the fleet of the host beforehand | That is `hosts add`, which closes the gap for the hosts that it names. |
 
 **Test.** `TestKnownIssueAServiceAtANamedAddressIsLeftOutUntilItsHostEnrols` in `internal/seal`, and `TestKnownIssueANewHostWithoutRecordersIsLeftOut` in `test/promises`.
-In the second the hosts share a machine, so their agents notice the service at its first call. Its earlier lines are in no gap, and each later gap names the host that it called.

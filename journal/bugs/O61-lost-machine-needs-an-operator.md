@@ -1,6 +1,8 @@
 # O61: after a machine is lost, no time is sealed as a whole until `hosts remove`
 
-State: open
+State: partly fixed
+
+**In 0.8.** On Kubernetes the controller removes a host once its node is deleted. systemd and `self` have no witness of a machine's death.
 
 **Found by** a review of the journal.
 

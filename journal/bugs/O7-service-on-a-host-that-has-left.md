@@ -1,6 +1,8 @@
 # O7: time is sealed without a service on a host that has left
 
-State: open
+State: partly fixed
+
+**In 0.8.** A host no longer leaves while its inventory runs a service, expects to, or is silent. Every window names its hosts and their inventories, and says that other services may have run, so it makes no false statement. Time is still sealed without such a host; see [the inventory](../inventory.md).
 
 **Found by** a review of the journal.
 

@@ -32,3 +32,5 @@ Since 0.5 it also makes up to eight system calls for each of four connections a 
 **Checked.** `hosts` was right in `pull`, `check` and `status` as hosts came and went. `outside_peers` [was not](N-recorded-peers-listed-as-outside.md). The tests of declarations and of the note on disk fail without their fixes, as do those of the relay between machines and of a service with no agent. The outside checker's `TestKnownFaultNewHostWithoutRecorders` passes. By hand, a job that made one call and exited was a hole, through a wildcard listener and through a Unix path, and the same binary with no host folder was an outside peer. With two fleets in one namespace, on Go 1.26 and 1.27, these made no hole, and every window replayed: `record: false` clients and servers that were built for recording, clients with no host folder, one fleet's calls to the other, `reprise record`, junk at each abstract socket, and two services with no agent that called each other. This found [a late exit](N-a-service-with-no-agent-outlives-its-exit.md) and [a stranger's hole](N-a-stranger-poses-as-a-service-with-no-agent.md). Services that were killed at once, and servers at a Unix path, are now holes. A second attack found [false holes on reused ports](N-an-old-claim-makes-a-false-hole.md), [a relay that could be kept shut](N-a-refused-notice-shuts-the-relay.md) and [a hidden error](N-a-stray-hides-a-deleted-folder.md). A first version believed any match of a client's end within a second; two clients at one address, at 100 connections a second, were taken for each other in one run of five. Only one test needs a datagram to reach an agent, and it has a network namespace to itself.
 `TestAClientsEndAloneShowsAStrayOnlyIfItIsNoCoincidence` fails without its rule. `TestAServiceWithNoAgentInAnotherNamespaceIsAHole` failed 3 runs of 6 on a very busy machine. It wanted six holes in the refusal of a fresh second, which comes as soon as one agent has shipped. It now asks for all the time since the six were heard, and passed 19 runs of 20. In the other, with over 1,000 tasks waiting for 32 cores, no agent shipped for two minutes; that was not traced further. Twelve busy services with no agent took an idle agent from 1.5% of a core to 3.7% (measured).
 A third attack found that [an agent forgot such a service as it restarted, and missed one that only listens](N-a-service-with-no-agent-is-forgotten.md).
+
+**In 0.8** the detectors of services with no agent, and their tests, gave way to [the inventory](../inventory.md).

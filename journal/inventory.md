@@ -1,0 +1,58 @@
+# A seal is of an inventory
+
+## The problem
+
+Up to 0.7 a seal claimed that no unrecorded service had run, and the evidence was that no detector had found one. Nine known issues were left, each a way past the detectors:
+a deleted ring, a successor with no environment, a flooded socket, a user with no rights, a life that fell while the agent was down. Each earlier fix had added a detector, with counterexamples of its own.
+A stock binary that was deployed by mistake was not even a known issue, since it changes nothing that an agent can see.
+
+The witness has to be outside both the service and the recorders. The platform that started the service is one.
+
+## The design
+
+Each summary has a statement (`format.Statement`): the inventory's name, the time that it covers, and the lives of that time which had no recorded process. `host/inventory` makes it, and `seal/inventory.go` keeps promised time open until a statement covers it.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What does the platform list? | Names; lives | Lives. With names, the empty place after a crash looks like a missing service. |
+| Who matches them? | The seal, from stored lists; the agent | The agent. Identities such as a pod's folder exist only on the host, and a statement with nothing to report is under 20 bytes, reasoned from its layout. |
+| What if the platform is late? | Hold back the host's promise; a separate chain of statements | A chain. A held promise needs no change to the seal, but an API server's outage would then make every process of every host missing from partial windows, and fence the hosts. The cost is that a reader must look at later summaries, as it already does for images. |
+| How is a process matched? | Pid; cgroup; an id in the ring; place and time | systemd's `INVOCATION_ID` is copied to the ring, since a process that died while the agent was down has no cgroup to read. `up` knows the pid. A container does not know its own id, so there the pod's private folder gives the place, and each process goes to the one life that is nearest its birth. |
+| How does systemd tell of the past? | `systemctl show`; a hook in each unit; the journal | `show` and the journal. `show` has only the latest run of a loaded unit, and a hook is absent from just the unit that was set up wrongly. |
+| How does `up`? | A heartbeat; a file that is written before each start | The file. It is complete whenever it is read, so a stalled supervisor delays nothing. |
+| When has a recorded process ended? | Its exit's stamp; when the agent found it dead | The latter. A killed process's exit is stamped at the agent's last flush, so after a minute with no agent the rest of an idle life would look unrecorded. |
+
+A life may be a script, and a script's migration step cannot be told from a stock service. So 30 s before a process and 10 s after the last are allowed, and each window names those times.
+The first version allowed them silently. A review then had a stock build serve 72 requests in a loop of 1.3 s lives, and another run for 15 s between two recorded ones, both in sealed time and named nowhere.
+`up` now also looks at what program a new life runs, so the first of those is refused there.
+
+That review also found that "unable to replay" went by name. An exact build that replaced a cgo one within a flush inherited the excuse for life. It now goes by process id.
+
+A build at the messages level is listed as unable to replay with no word from the operator. The alternative was that one cgo service keeps the whole fleet partial until someone finds the setting.
+
+## What was deleted, and what was kept
+
+Deleted: the strays' locks, datagrams and hooks in package `net`, the notes in `/dev/shm`, and the notes that a recorded process left for others. With them went the agent's abstract socket, which any user could flood or make linger, and a look for locks on the path of each untagged read.
+The price is that a service which no inventory lists, and whose own folder has no agent, is no longer noticed when it calls a recorded one on the same machine.
+
+| Kept | Why |
+|---|---|
+| The claim lock, and the note in the host folder | They can only refuse, and under `self` they are how a service announces that it cannot record. |
+| The farewell | Without it no scale-down is ever sealed ([O7](bugs/O7-service-on-a-host-that-has-left.md)). It now also needs the inventory to say that nothing runs or is about to. |
+| The agents' memory of the roster | Under `self` and systemd no platform lists the hosts, so after a restore it is the only witness of a newer one. |
+
+## Removing a host
+
+`hosts remove` could remove a host whose agent had come back during its 5 s wait, because only health reports counted, and the first came 2 s after the start. An agent now reports before it is ready, and the recorder looks again, at its reports and at the roster's joins, as it decides.
+
+## Tests
+
+`TestSealedTimeHasEveryListedLife` in `test/simulation` runs real agents and recorders under platforms that lag and fall silent. In its first 32 seeds, 71 lives left no trace, 79 processes and 84 agents were killed, and 227 windows were verified.
+`TestEveryUnrecordedLifeIsMissingAndNoOther` checks matching by place and time on 400 generated histories. `TestALifeThatLeavesNoTraceIsMissingByName` and `TestSystemdsUnitsAreRecordedOrMissingByName` in `test/fleet` use `up` and a real systemd 252.
+
+## What is left
+
+- **No platform states the list of hosts as part of a seal.** Kubernetes' controller declares and removes nodes, but time is sealed while it is away. A window names its hosts, so it says nothing false. Two designs were considered and not built: a time in the roster that the controller advances each second, which doubles the roster's writes; and agents that ask the controller, which makes every seal wait for it.
+- **Kubernetes forgets.** A pod that is created and deleted while its node's agent is down is not listed, nor is a container's run before its last two. Resuming the watch from a stored version would cover about five minutes of that.
+- **The lags are assumed.** A kubelet that reports a container over 3 s late may find its first moments sealed.
+- The cost of running `systemctl` and `journalctl` each second was not measured.
