@@ -28,6 +28,8 @@ The first version allowed them silently. A review then had a stock build serve 7
 
 That review also found that "unable to replay" went by name. An exact build that replaced a cgo one within a flush inherited the excuse for life. It now goes by process id.
 
+A generated history then showed that, while the platform was late, the next life's process was matched to an unrecorded life that still seemed to run, in 9 histories of 400. A process now waits for a listing that is later than its birth.
+
 A build at the messages level is listed as unable to replay with no word from the operator. The alternative was that one cgo service keeps the whole fleet partial until someone finds the setting.
 
 ## What was deleted, and what was kept

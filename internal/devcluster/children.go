@@ -20,10 +20,11 @@ const restartAfter = time.Second
 // A child is a job and the state of its process.
 type child struct {
 	job
-	wanted   bool            // whether it should be running
-	due      time.Time       // when it may next start
-	failures int             // lives that ended badly or never began
-	life     inventory.Entry // its latest, if it is a recorded service
+	wanted          bool            // whether it should be running
+	due             time.Time       // when it may next start
+	failures        int             // lives that ended badly or never began
+	life            inventory.Entry // its latest, if it is a recorded service
+	probed, isStock bool            // of that life
 }
 
 // A family is the supervisor's children. One goroutine starts, signals and reaps them all, so a
@@ -32,6 +33,7 @@ type child struct {
 type family struct {
 	children []*child
 	byPid    map[int]*child
+	stock    map[programID]bool
 	changed  bool
 	say      func(format string, args ...any)
 }
@@ -41,6 +43,7 @@ func (f *family) reconcile() {
 	f.reap()
 	now := time.Now()
 	for _, c := range f.children {
+		f.probe(c)
 		if !c.wanted || c.Running || now.Before(c.due) {
 			continue
 		}

@@ -65,6 +65,7 @@ func (d Dir) Supervise(ctx context.Context, awaitSeal AwaitSeal, log io.Writer) 
 	}
 	s := &supervisor{dir: d, plan: p, awaitSeal: awaitSeal}
 	s.byPid, s.changed = map[int]*child{}, true // even a machine with no nodes lists them
+	s.stock = map[programID]bool{}
 	s.say = func(format string, args ...any) {
 		fmt.Fprintln(log, time.Now().Format("15:04:05.000"), fmt.Sprintf(format, args...))
 	}
@@ -74,7 +75,7 @@ func (d Dir) Supervise(ctx context.Context, awaitSeal AwaitSeal, log io.Writer) 
 
 	relays, closeRelays := context.WithCancel(context.Background()) // the last cut needs them
 	defer closeRelays()
-	if err := errors.Join(d.serveRelays(relays, p.Relays), d.unparkHosts(p), emptyInventories(p)); err != nil {
+	if err := errors.Join(d.serveRelays(relays, p.Relays), d.unparkHosts(p), openInventories(p)); err != nil {
 		return err
 	}
 	if err = s.start(ctx); err == nil {
@@ -210,6 +211,7 @@ func (s *supervisor) stop() error {
 		s.say("cannot heal the links: %v", err)
 	}
 	s.stopKind(Service)
+	s.closeInventories()
 	if wasReady {
 		s.say("waiting for the last cut to seal")
 		if err := s.lastCut(); err != nil {

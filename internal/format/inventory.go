@@ -1,7 +1,7 @@
 package format
 
 // A Statement is what a host's inventory says of the time after Since and through Through: every service life that the
-// inventory has for that time is matched by a recorded process, but for those in Missing and Unreplayable.
+// inventory has for that time is matched by a recorded process, but for those in the three lists.
 //
 // Since is the Through of the host's last statement, so a reader sees a statement that it lacks. Through is at most the
 // Time of the summary, and is earlier while the platform has yet to say what ran.
@@ -10,8 +10,17 @@ type Statement struct {
 	Inventory      string
 	Since, Through int64
 	Missing        []MissingLife
-	// Unreplayable names the processes, of this time or of the summary's reports, that are listed as unable to replay.
-	Unreplayable []string
+	// Allowed has the short times in which a life had no recorded process, as when a script starts the service. They
+	// keep nothing from being sealed, and every window of their time names them.
+	Allowed []MissingLife
+	// Unreplayable has the processes, of this time or of the summary's reports, that are listed as unable to replay.
+	Unreplayable []Unreplayable
+}
+
+// An Unreplayable is a process, or a life with none if its ID is 0.
+type Unreplayable struct {
+	ID   ProcessID
+	Name string
 }
 
 // A MissingLife is a time in which a listed service ran with no recorded process.
@@ -30,9 +39,14 @@ func (c *coder) statement(s *Summary) {
 		}
 	}
 	beforeTime(&t.Since, &t.Through)
-	list(c, &t.Missing, func(m *MissingLife) {
-		c.strings(&m.Name, &m.Service, &m.Cause)
-		beforeTime(&m.From, &m.To)
+	for _, lives := range []*[]MissingLife{&t.Missing, &t.Allowed} {
+		list(c, lives, func(m *MissingLife) {
+			c.strings(&m.Name, &m.Service, &m.Cause)
+			beforeTime(&m.From, &m.To)
+		})
+	}
+	list(c, &t.Unreplayable, func(u *Unreplayable) {
+		set(c, &u.ID, ProcessID(c.word(uint64(u.ID))))
+		c.strings(&u.Name)
 	})
-	list(c, &t.Unreplayable, func(name *string) { c.strings(name) })
 }

@@ -92,7 +92,7 @@ func (v *Verdict) blockMissingLives(h *host, summaries []*format.Summary, settle
 // is among the Gaps, and keeps no time from being sealed.
 func (l *log) isUnreplayable() bool {
 	for _, r := range l.reports {
-		if slices.Contains(r.in.Statement.Unreplayable, l.Name) {
+		if slices.ContainsFunc(r.in.Statement.Unreplayable, func(u format.Unreplayable) bool { return u.ID == l.ID }) {
 			return true
 		}
 	}

@@ -73,7 +73,9 @@ func TestAProcessThatIsListedAsUnableToReplayIsNamedAndBlocksNothing(t *testing.
 	s := f.say("a", 1, 900, p, born(9, "a", 10, 890))
 	s.Statement = statement(1, 900)
 	f.want(t, 500, 600, seal.Broken)
-	s.Statement.Unreplayable = []string{p.Name}
+	s.Statement.Unreplayable = []format.Unreplayable{{ID: 7, Name: p.Name}} // an earlier life
+	f.want(t, 500, 600, seal.Broken)
+	s.Statement.Unreplayable[0].ID = p.ID
 	f.want(t, 500, 600, seal.Sealed)
 	f.wantMissing(t, 500, 600, p.Name)
 	if span := f.judge(0).Only(seal.Selection{p.Name}).Span(500, 600); span.State == seal.Sealed {

@@ -2,9 +2,11 @@ package window
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"reprise.dev/reprise/internal/format"
 )
@@ -15,15 +17,32 @@ type Inventory struct {
 	// Name is as `agent --inventory` took it, or "up" or "record". It is NoInventory for time that 0.7 or an earlier release recorded.
 	Name  string   `json:"name"`
 	Hosts []string `json:"hosts"`
-	// Unreplayable names the processes that it listed as unable to replay.
-	Unreplayable []string `json:"unreplayable,omitempty"`
+	// Unreplayable names the services that it listed as unable to replay, and UnreplayableIDs has their processes.
+	Unreplayable    []string           `json:"unreplayable,omitempty"`
+	UnreplayableIDs []format.ProcessID `json:"unreplayable_ids,omitempty"`
+	// Between has the short times in which a listed service was starting or stopping, and had no recorded process.
+	Between []Interval `json:"between_processes,omitempty"`
+}
+
+// An Interval is some time of one service.
+type Interval struct {
+	Host    string    `json:"host"`
+	Process string    `json:"process"`
+	From    time.Time `json:"from"`
+	To      time.Time `json:"to"`
 }
 
 // NoInventory stands for that of a host which had none.
 const NoInventory = "none"
 
-// inventories gathers them from summaries. Each has its hosts and its unreplayable processes as sets.
-type inventories map[string]struct{ hosts, unreplayable map[string]bool }
+// inventories gathers them from summaries, by name.
+type inventories map[string]*gathered
+
+type gathered struct {
+	hosts        map[string]bool
+	unreplayable map[format.Unreplayable]bool
+	between      []Interval
+}
 
 // add takes in a summary, if it bears on the time from through to.
 func (all inventories) add(s *format.Summary, from, to int64) {
@@ -32,44 +51,76 @@ func (all inventories) add(s *format.Summary, from, to int64) {
 		return
 	}
 	name := cmp.Or(s.Statement.Inventory, NoInventory)
-	sets, known := all[name]
-	if !known {
-		sets.hosts, sets.unreplayable = map[string]bool{}, map[string]bool{}
-		all[name] = sets
+	if all[name] == nil {
+		all[name] = &gathered{hosts: map[string]bool{}, unreplayable: map[format.Unreplayable]bool{}}
 	}
-	sets.hosts[s.Host] = true
-	for _, process := range s.Statement.Unreplayable {
-		sets.unreplayable[process] = true
+	g := all[name]
+	g.hosts[s.Host] = true
+	for _, u := range s.Statement.Unreplayable {
+		g.unreplayable[u] = true
+	}
+	for _, life := range s.Statement.Allowed {
+		if life.From <= to && life.To >= from {
+			g.between = append(g.between, Interval{s.Host, life.Name, Time(max(life.From, from)), Time(min(life.To, to))})
+		}
 	}
 }
 
 func (all inventories) list() (list []Inventory) {
 	for _, name := range slices.Sorted(maps.Keys(all)) {
-		list = append(list, Inventory{name, slices.Sorted(maps.Keys(all[name].hosts)), slices.Sorted(maps.Keys(all[name].unreplayable))})
+		in := Inventory{Name: name, Hosts: slices.Sorted(maps.Keys(all[name].hosts)), Between: joinIntervals(all[name].between)}
+		for u := range all[name].unreplayable {
+			if in.Unreplayable = append(in.Unreplayable, u.Name); u.ID != 0 {
+				in.UnreplayableIDs = append(in.UnreplayableIDs, u.ID)
+			}
+		}
+		slices.Sort(in.Unreplayable)
+		slices.Sort(in.UnreplayableIDs)
+		in.Unreplayable = slices.Compact(in.Unreplayable)
+		list = append(list, in)
 	}
 	return list
 }
 
+// joinIntervals puts intervals in order, and makes one of those of a service that touch.
+func joinIntervals(all []Interval) (joined []Interval) {
+	whose := func(a, b Interval) int { return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Process, b.Process)) }
+	slices.SortFunc(all, func(a, b Interval) int { return cmp.Or(whose(a, b), a.From.Compare(b.From)) })
+	for _, next := range all {
+		if n := len(joined) - 1; n < 0 || whose(joined[n], next) != 0 || next.From.Sub(joined[n].To) > time.Microsecond {
+			joined = append(joined, next)
+		} else if next.To.After(joined[n].To) {
+			joined[n].To = next.To
+		}
+	}
+	return joined
+}
+
 // Sealed reports whether every process is exact throughout the window's time, but for those that are listed as unable to replay.
 func (m *Manifest) Sealed() bool {
-	isListed := func(g Gap) bool {
-		return slices.ContainsFunc(m.Inventories, func(in Inventory) bool {
-			return slices.Contains(in.Hosts, g.Host) && slices.Contains(in.Unreplayable, g.Process)
-		})
+	counts := func(g Gap) bool {
+		return !slices.ContainsFunc(m.Inventories, func(in Inventory) bool { return slices.Contains(in.UnreplayableIDs, g.ID) })
 	}
-	return len(m.Absent) == 0 && !slices.ContainsFunc(m.Missing, func(g Gap) bool { return !isListed(g) })
+	return len(m.Absent) == 0 && !slices.ContainsFunc(m.Missing, counts)
 }
 
 // DescribeInventories says what a window was sealed against, in whole sentences. Some shortens a list.
 func DescribeInventories(all []Inventory, some func([]string) string) string {
-	var sources, unreplayable []string
+	const layout = "15:04:05.000"
+	var sources, unreplayable, between []string
 	for _, in := range all {
 		sources = append(sources, in.Name+" on "+some(in.Hosts))
 		unreplayable = append(unreplayable, in.Unreplayable...)
+		for _, i := range in.Between {
+			between = append(between, fmt.Sprintf("%s from %s to %s", i.Process, i.From.Format(layout), i.To.Format(layout)))
+		}
 	}
 	text := "Inventories: " + cmp.Or(strings.Join(sources, "; "), NoInventory) + ". Services that they do not list may also have run."
 	if len(unreplayable) > 0 {
 		text += " Listed as unable to replay: " + some(unreplayable) + "."
+	}
+	if len(between) > 0 {
+		text += " Listed as running, with no recorded process: " + some(between) + "."
 	}
 	return text
 }

@@ -12,6 +12,9 @@ func (m *Manifest) blankControls() {
 	lists := [][]string{m.Absent, m.Hosts, m.Outside, m.Only}
 	for i, in := range m.Inventories {
 		blank(&m.Inventories[i].Name)
+		for j := range in.Between {
+			blank(&in.Between[j].Host, &in.Between[j].Process)
+		}
 		lists = append(lists, in.Hosts, in.Unreplayable)
 	}
 	for _, list := range lists {

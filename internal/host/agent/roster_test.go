@@ -3,14 +3,17 @@ package agent_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/roster"
 )
 
@@ -129,4 +132,24 @@ func TestASilentMachineIsNotReplacedByACopyOfItsDisk(t *testing.T) {
 	})
 	f.node("copy", "agent", "--inventory", "self", "--host", "web", "--cluster", "us", "--host-dir", f.Dir("copy.host")).start().awaitReady()
 	f.wantIncarnations(2)
+}
+
+// The agent is frozen as soon as it is ready, so no periodic report can speak for it.
+func TestAHostIsNotRemovedOnceItsAgentIsReadyAgain(t *testing.T) {
+	f := start(t, "us")
+	web := f.agent("web", "us")
+	must.Get(f.us.Declare(t.Context(), "web"))
+	must.Eventually(t, "a summary, after which the agent restarts with no join", func() error {
+		listing, err := f.us.Last(t.Context(), client.TopicSummaries, math.MaxInt64, 1)
+		if err == nil && len(listing.Entries) == 0 {
+			return errors.New("there is none")
+		}
+		return err
+	})
+	web.kill()
+	time.Sleep(client.DeadAfter + time.Second) // until its join and its reports are too old to count
+	must.Do(t, web.start().awaitReady().cmd.Process.Signal(syscall.SIGSTOP))
+	if r, err := f.us.Remove(t.Context(), "web"); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("the removal gave %+v, %v", r.Removals, err)
+	}
 }

@@ -33,11 +33,9 @@ func (f *flush) stateInventory(s *format.Summary, last bool) (idle bool) {
 	s.Statement.Inventory = f.config.Inventory.Name()
 	for _, r := range s.Reports {
 		if f.marks[r.ID].LibraryOnly {
-			s.Statement.Unreplayable = append(s.Statement.Unreplayable, r.Name)
+			s.Statement.Unreplayable = append(s.Statement.Unreplayable, format.Unreplayable{ID: r.ID, Name: r.Name})
 		}
 	}
-	slices.Sort(s.Statement.Unreplayable)
-	s.Statement.Unreplayable = slices.Compact(s.Statement.Unreplayable)
 	return account.Idle
 }
 

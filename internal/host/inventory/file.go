@@ -28,6 +28,8 @@ type Entry struct {
 	Pid           int           `json:",omitempty"`
 	Killed        bool          `json:",omitempty"`
 	Unreplayable  bool          `json:",omitempty"`
+	// Closes is set alone, in the entry which says that the supervisor will start no more services.
+	Closes bool `json:",omitempty"`
 }
 
 // Monotonic reads the machine's monotonic clock.
@@ -64,16 +66,33 @@ func (e Entry) Append(path string) error {
 
 // A File is the Source that reads such a file.
 type File struct {
-	file    *os.File
-	log     *slog.Logger
-	partial []byte  // the end of what has been read, if it is not a whole line
-	entries []Entry // the latest of each life
+	file     *os.File
+	log      *slog.Logger
+	partial  []byte  // the end of what has been read, if it is not a whole line
+	entries  []Entry // the latest of each life
+	expected bool    // as in a Listing
 }
 
 // OpenFile opens the inventory that `reprise up` keeps at a path. It stays open for as long as the program runs.
 func OpenFile(path string, log *slog.Logger) (*File, error) {
 	f, err := os.Open(path)
 	return &File{file: f, log: log}, err
+}
+
+// EndLives is for a supervisor that finds a predecessor's file. It ends the lives that died with that one.
+func EndLives(path string) error {
+	f, err := OpenFile(path, nil)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(f.readNew(), f.file.Close())
+	for _, e := range f.entries {
+		if e.End == 0 {
+			e.End = Monotonic()
+			err = errors.Join(err, e.Append(path))
+		}
+	}
+	return err
 }
 
 // Name returns Up.
@@ -86,8 +105,9 @@ func (f *File) List(since time.Time) Listing {
 		f.log.Warn("cannot read the inventory", "error", err)
 		return Listing{}
 	}
+	listing.Expected = f.expected
 	for _, e := range f.entries {
-		if e.End == 0 || at(e.End).After(since) {
+		if e.End == 0 || at(e.End).After(since) && e.End <= Monotonic() { // a later end is from before a reboot
 			listing.Lives = append(listing.Lives, Life{
 				Name: e.Name, Service: e.Service, Start: at(e.Start), End: at(e.End), Killed: e.Killed, Unreplayable: e.Unreplayable, Holds: e.holds,
 			})
@@ -115,6 +135,9 @@ func (f *File) readNew() error {
 	for line := range bytes.Lines(text[:whole]) {
 		var e Entry
 		if json.Unmarshal(line, &e) != nil { // it is empty, or the supervisor was told that it had failed to write it
+			continue
+		}
+		if f.expected = !e.Closes; e.Closes {
 			continue
 		}
 		if i := slices.IndexFunc(f.entries, func(old Entry) bool { return old.Start == e.Start && old.Name == e.Name }); i >= 0 {

@@ -25,13 +25,15 @@ type Source interface {
 type Listing struct {
 	From, Through time.Time
 	Lives         []Life
+	// Expected says that the platform means to start another life. The host then does not leave the roster with its agent.
+	Expected bool
 }
 
 // A Life is one run of a service, as its platform saw it: a container, an invocation of a unit, or a child of `up`.
 type Life struct {
 	Name, Service string    // as its process would have them
 	Start, End    time.Time // End is zero while it runs
-	// Killed says that a signal ended it.
+	// Killed says that a signal ended it, and that its program may have been about to record.
 	Killed bool
 	// Stopping says that the platform has begun to stop it, and may be late in saying when it ended.
 	Stopping bool

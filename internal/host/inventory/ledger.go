@@ -11,12 +11,14 @@ import (
 
 // A life may be a script that starts the service, so some of it can pass with no recorded process. These bound that, in µs.
 const (
-	// StartAllowance applies before each process. Time stays open meanwhile.
-	StartAllowance = 30_000_000
+	// startAllowance applies before each process. Time stays open meanwhile.
+	startAllowance = 30_000_000
 	// exitAllowance applies after the last.
 	exitAllowance = 10_000_000
 	// stillbirth is how soon a life must be killed to need no process at all. Making a ring takes milliseconds.
 	stillbirth = 2_000_000
+	// startUp is how long it may take to load a program and make its ring. Any longer time that is allowed is named.
+	startUp = 250_000
 	// imprecision is that of a platform's times. Kubernetes gives whole seconds.
 	imprecision = 2_000_000
 )
@@ -82,7 +84,7 @@ func (l Ledger) With(news []Process) Ledger {
 // An Account is the outcome of comparing a listing with a ledger.
 type Account struct {
 	format.Statement
-	// Idle says that the platform is answering, and runs no listed service.
+	// Idle says that the platform is answering, and neither runs a listed service nor is about to.
 	Idle bool
 	Next Ledger
 }
@@ -91,28 +93,23 @@ type Account struct {
 // listing was. Clock's Fleet must be no earlier than the limit.
 func (l Ledger) State(listing Listing, clock Clock, limit int64) Account {
 	listed := clock.instant(listing.Through)
-	lives, unlisted := l.match(listing.Lives, clock)
+	lives, unlisted := l.match(listing.Lives, listed, clock)
 	through := min(limit, listed)
-	var missing []format.MissingLife
+	var a Account
 	if from := clock.instant(listing.From); from > l.Through {
-		missing = append(missing, format.MissingLife{From: l.Through + 1, To: from, Cause: causeForgotten})
+		a.Missing = append(a.Missing, format.MissingLife{From: l.Through + 1, To: from, Cause: causeForgotten})
 	}
-	a := Account{Idle: listed > limit-exitAllowance}
+	a.Idle = listed > limit-exitAllowance && !listing.Expected
 	for _, life := range lives {
 		a.Idle = a.Idle && life.end != never
 		if life.Unreplayable {
-			a.Unreplayable = append(a.Unreplayable, life.names()...)
-			continue
+			a.Unreplayable = append(a.Unreplayable, life.identities()...)
+		} else {
+			through = min(through, life.addUnmatched(&a.Statement, l.Began, listed)-1)
 		}
-		unmatched, undecided := life.unmatched(l.Began, listed)
-		missing, through = append(missing, unmatched...), min(through, undecided-1)
 	}
 	a.Since, a.Through = l.Through, max(l.Through, through)
-	for _, m := range missing {
-		if m.From, m.To = max(m.From, a.Since+1), min(m.To, a.Through); m.From <= m.To {
-			a.Missing = append(a.Missing, m)
-		}
-	}
+	a.Missing, a.Allowed = within(a.Missing, a.Since+1, a.Through), within(a.Allowed, a.Since+1, a.Through)
 
 	a.Next = Ledger{Began: l.Began, Through: a.Through}
 	for _, life := range lives {
@@ -134,15 +131,15 @@ type matched struct {
 }
 
 // match gives each process to the one life that it fits best, and returns those that fit none.
-func (l Ledger) match(listed []Life, clock Clock) (lives []*matched, unlisted []Process) {
-	for _, life := range listed {
+func (l Ledger) match(all []Life, listed int64, clock Clock) (lives []*matched, unlisted []Process) {
+	for _, life := range all {
 		lives = append(lives, &matched{Life: life, start: clock.instant(life.Start), end: cmp.Or(clock.instant(life.End), never)})
 	}
 	for _, p := range slices.SortedFunc(slices.Values(l.Processes), func(a, b Process) int { return cmp.Compare(a.Born, b.Born) }) {
 		var best *matched
 		least := int64(never)
 		for _, life := range lives {
-			if distance := life.distance(p); distance < least {
+			if distance := life.distance(p, listed); distance < least {
 				best, least = life, distance
 			}
 		}
@@ -156,7 +153,7 @@ func (l Ledger) match(listed []Life, clock Clock) (lives []*matched, unlisted []
 }
 
 // distance says how far from the life a process was born. It is never for one that cannot be of this life.
-func (life *matched) distance(p Process) int64 {
+func (life *matched) distance(p Process, listed int64) int64 {
 	switch life.Holds(p) {
 	case Other:
 		return never
@@ -165,6 +162,8 @@ func (life *matched) distance(p Process) int64 {
 	}
 	born := cmp.Or(p.Born, p.Seen, p.Gone)
 	switch distance := max(0, life.start-born, born-life.end); {
+	case p.Born > listed: // it may be of a life that has yet to be listed
+		return never
 	case p.Gone == 0 && life.end == never:
 		return 0
 	case p.Seen > life.end+imprecision || distance > imprecision:
@@ -174,34 +173,49 @@ func (life *matched) distance(p Process) int64 {
 	}
 }
 
-// unmatched returns the times in which the life ran with no recorded process for longer than is allowed. It also returns
-// the first instant of which that cannot be said yet, or never. Nothing is known of the time before began or after listed.
-func (life *matched) unmatched(began, listed int64) (missing []format.MissingLife, undecided int64) {
-	lack := func(from, to int64, cause string) {
-		missing = append(missing, format.MissingLife{Name: life.Name, Service: life.Service, From: from, To: to, Cause: cause})
+// addUnmatched adds to a statement the times in which the life ran with no recorded process. It returns the first instant
+// of which it cannot be said yet whether that is allowed, or never. Nothing is known of the time before began or after listed.
+func (life *matched) addUnmatched(s *format.Statement, began, listed int64) (undecided int64) {
+	add := func(from, to int64, allowed bool, cause string) {
+		stretch := format.MissingLife{Name: life.Name, Service: life.Service, From: from, To: to}
+		if !allowed {
+			stretch.Cause = cause
+			s.Missing = append(s.Missing, stretch)
+		} else if to-from > startUp {
+			s.Allowed = append(s.Allowed, stretch)
+		}
 	}
 	if life.Unrecordable != "" {
-		lack(life.start, life.end, life.Unrecordable)
-		return missing, never
+		add(life.start, life.end, false, life.Unrecordable)
+		return never
 	}
-	covered, cause := max(life.start, began), causeNoProcess
+	covered := max(life.start, began)
 	for _, p := range life.processes {
-		if cause = causeOutlived; p.Born-covered > StartAllowance {
-			lack(covered, p.Born, cause)
-		}
+		add(covered, p.Born, p.Born-covered <= startAllowance, causeOutlived)
 		covered = max(covered, cmp.Or(p.Gone, never))
 	}
-	recorded := len(life.processes) > 0
-	switch {
-	case covered >= life.end && recorded, recorded && life.Stopping:
-	case life.end == never && listed-covered <= StartAllowance:
-		return missing, covered
-	case recorded && life.end-covered <= exitAllowance:
-	case !recorded && life.Killed && life.end-life.start <= stillbirth:
+	switch recorded := len(life.processes) > 0; {
+	case recorded && covered >= life.end:
+	case recorded && life.Stopping:
+		add(covered, life.end, true, "")
+	case life.end == never && listed-covered <= startAllowance:
+		return covered
+	case recorded:
+		add(covered, life.end, life.end-covered <= exitAllowance, causeOutlived)
 	default:
-		lack(covered, life.end, cause)
+		add(covered, life.end, life.Killed && life.end-life.start <= stillbirth, causeNoProcess)
 	}
-	return missing, never
+	return never
+}
+
+// within returns the parts of some stretches from one instant through another.
+func within(all []format.MissingLife, from, to int64) (parts []format.MissingLife) {
+	for _, m := range all {
+		if m.From, m.To = max(m.From, from), min(m.To, to); m.From <= m.To {
+			parts = append(parts, m)
+		}
+	}
+	return parts
 }
 
 // stillNeeded returns the processes without which the life's time after an instant would be judged otherwise.
@@ -220,10 +234,10 @@ func (life *matched) stillNeeded(after int64) (needed []Process) {
 	return needed
 }
 
-func (life *matched) names() []string {
-	names := []string{life.Name}
+func (life *matched) identities() []format.Unreplayable {
+	all := []format.Unreplayable{{Name: life.Name}}
 	for _, p := range life.processes {
-		names = append(names, p.Name)
+		all = append(all, format.Unreplayable{ID: p.ID, Name: p.Name})
 	}
-	return names
+	return all
 }

@@ -17,6 +17,7 @@ import (
 
 	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/host/inventory"
+	"reprise.dev/reprise/internal/platform/kube"
 	"reprise.dev/reprise/internal/platform/kube/api"
 	"reprise.dev/reprise/internal/store/client"
 )
@@ -99,8 +100,10 @@ func (n *Node) Name() string { return Kubernetes }
 // List is as in an inventory.Source.
 func (n *Node) List(since time.Time) inventory.Listing {
 	through := n.pods.Current() // before the pods are read
-	n.history.update(n.pods.All(), time.Now(), since)
-	return inventory.Listing{Through: through, Lives: n.history.lives()}
+	pods := n.pods.All()
+	n.history.update(pods, time.Now(), since)
+	mayRun := func(p api.Pod) bool { return kube.IsLabelled(p) && !p.Ended() && p.DeletionTimestamp.IsZero() }
+	return inventory.Listing{Through: through, Lives: n.history.lives(), Expected: slices.ContainsFunc(pods, mayRun)}
 }
 
 // Tend reports each pod that is not recorded in an Event, and removes the folders of deleted pods, until ctx ends.
