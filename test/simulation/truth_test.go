@@ -132,6 +132,9 @@ func (w *world) verify(dir string) error {
 	if err := w.verifyInventories(pulled.Manifest); err != nil {
 		return err
 	}
+	if w.measured() && pulled.Complete() && len(pulled.Only) == 0 && len(pulled.Clocks.Unmeasured) == 0 && !pulled.Clocks.ClosedByWatermark {
+		return fmt.Errorf("it is sealed, and no watermark closes it: it awaits %v", pulled.Clocks.Unclosed)
+	}
 	if w.measured() {
 		if err := cmp.Or(w.verifyWatermarks(pulled, all), w.verifyOutside(pulled, held)); err != nil {
 			return fmt.Errorf("a false story: %w", err)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise.dev/reprise/internal/config"
@@ -52,22 +53,39 @@ func (a *agent) updatePage(dir *hostdir.Dir) {
 
 // report tells the recorders how the agent is doing, for 'reprise status' to show.
 func (a *agent) report(ctx context.Context) {
-	every(ctx, reportEvery, func() { a.reportOnce(ctx) })
+	var ledger atomic.Pointer[api.Label]
+	ledger.Store(a.readLedger())
+	outdated := make(chan struct{}, 1)
+	send := func() {
+		a.failureLog.note("taking checkpoints", putOff(a.sink.last()))
+		health := &api.AgentHealth{Host: a.Host, Time: a.clock.Now(), Problem: a.failureLog.String(), Ledger: ledger.Load().GetId()}
+		health.SpoolBytes, health.UnshippedBytes = a.spoolSize()
+		if other, _ := a.cluster.Report(ctx, health); other { // shipping complains of recorders that cannot be reached
+			select {
+			case outdated <- struct{}{}:
+			default:
+			}
+		}
+	}
+	announce := func(ctx context.Context) {
+		select {
+		case <-a.opened:
+			send()
+			close(a.announced)
+		case <-ctx.Done():
+		}
+	}
+	defer together(ctx, announce, func(ctx context.Context) { a.keepLedger(ctx, &ledger, outdated, send) })()
+	every(ctx, reportEvery, send)
 }
 
-// announce comes before the agent says that it is ready, since recorders refuse to remove a host only while they have
-// its reports. It does not wait long for recorders that are out of reach.
-func (a *agent) announce(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, reportEvery)
-	defer cancel()
-	a.reportOnce(ctx)
-}
-
-func (a *agent) reportOnce(ctx context.Context) {
-	a.failureLog.note("taking checkpoints", putOff(a.sink.last()))
-	health := &api.AgentHealth{Host: a.Host, Time: a.clock.Now(), Problem: a.failureLog.String()}
-	health.SpoolBytes, health.UnshippedBytes = a.spoolSize()
-	_ = a.cluster.Report(ctx, health) // shipping complains of recorders that cannot be reached
+// awaitAnnouncement comes before the agent says that it is ready, since recorders refuse to remove a host only while they
+// have its reports. It does not wait long for recorders that are out of reach.
+func (a *agent) awaitAnnouncement() {
+	select {
+	case <-a.announced:
+	case <-time.After(reportEvery):
+	}
 }
 
 // putOff returns an error that names the processes whose checkpoints are overdue in a summary, which may be nil.
