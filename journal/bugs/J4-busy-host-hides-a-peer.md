@@ -21,6 +21,8 @@ A second test found two more faults. An address with one unenrolled backend amon
 
 Two ends that agree in all of this, where the true client is not recorded, are [a limit of pairing](O15-peers-that-pairing-misses.md).
 
-**Test.** `TestAnotherConnectionFromTheSamePortDoesNotHideAnUnknownPeer` and `TestPausesAndSharedPortsLeaveATranslatedAddressRecorded` in `internal/seal`; `TestASummaryTellsApartTheConnectionsOfOnePort` in `internal/host/collect`.
+**In 0.8.** The matching that this page describes was [removed](../peers.md). Its tests went with it.
+
+**Test.** `TestPeersAreProvedOrDeclaredOnRandomNetworks` in `internal/seal`; `TestAnUnknownPeerDoesNotWithdrawAStoredSeal` and `TestAConnectionStaysWithTheHostThatHadItsAddress` there; `TestAServiceIsSealedUntilItLeadsToAMachineThatHasNotEnrolled` in `test/fleet`.
 
 **Cost.** Section 17 of a summary: about 10 bytes for each untagged private connection, before compression (reasoned). Recorders and clients of 0.6 refuse it, so upgrade those before the agents. An address whose only connection had its port replaced must be named. Pairing also takes a verdict longer: 6 s for 450,000 translated connections of one host, measured once on a busy machine. Time that 0.6 sealed stays sealed, by its stored seal.

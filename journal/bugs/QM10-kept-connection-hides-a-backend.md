@@ -1,6 +1,6 @@
 # QM10: an unrecorded program's kept connection hides a backend that has not enrolled
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent test of peers behind address translation.
 
@@ -10,9 +10,11 @@ State: partly fixed
 
 **Fix.** It accounts only for a connection that has lasted too, and between whose dialling and first answer it was accepted. Each such connection to one address needs an end of its own.
 
-**What is left.** A call is still taken for one whose port was replaced if an unrecorded client of its host reaches a recorded server just then, and both last or the call's port had lately led to a recorded process. That is between 10 ms before its dialling and 10 ms after its first answer; or for UDP, to an address that also serves TCP, within 5 s.
+**What was left in 0.7.** A call is still taken for one whose port was replaced if an unrecorded client of its host reaches a recorded server just then, and both last or the call's port had lately led to a recorded process. That is between 10 ms before its dialling and 10 ms after its first answer; or for UDP, to an address that also serves TCP, within 5 s.
 The summaries are then those of a replaced port. Refusing those was tried for J4, and left sound time unsealed on any busy node.
 
-**Test.** `TestAKeptConnectionAccountsOnlyForOneThatWasOpenedAndKeptWithIt` in `internal/seal`; open: `TestKnownIssueAnUnrecordedClientPassesForAReplacedPort`.
+**In 0.8.** The matching that this page describes was [removed](../peers.md). No accepted end accounts for a call any more.
+
+**Test.** `TestPeersAreProvedOrDeclaredOnRandomNetworks` in `internal/seal`; `TestAServiceIsSealedUntilItLeadsToAMachineThatHasNotEnrolled` in `test/fleet`.
 
 **Cost.** At first it left sound time unsealed: see [QP2](QP2-pool-behind-masquerade-stops-sealing.md) and [QP5](QP5-upgraded-agent-stops-sealing.md).

@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** The dialled ends and the lasting accepted ends are matched. A connection is accounted for only if every largest matching gives it an end.
 
-**Test.** `TestEachKeptConnectionNeedsAnEndOfItsOwn` in `internal/seal`.
+**In 0.8.** The matching that this page describes was [removed](../peers.md). Its tests went with it.
+
+**Test.** `TestPeersAreProvedOrDeclaredOnRandomNetworks` in `internal/seal`; `TestAnUnknownPeerDoesNotWithdrawAStoredSeal` and `TestAConnectionStaysWithTheHostThatHadItsAddress` there; `TestAServiceIsSealedUntilItLeadsToAMachineThatHasNotEnrolled` in `test/fleet`.
 
 **Cost.** A verdict makes a matching for each host and address with such a connection. That was not timed.

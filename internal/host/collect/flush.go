@@ -271,9 +271,6 @@ func (f *flush) commit(ctx context.Context, s *format.Summary, last bool) error 
 			s.Reports = append(s.Reports, f.report(id))
 		}
 	}
-	if err := f.checkDialled(); err != nil {
-		return err
-	}
 	f.traffic.behind = s.Time <= s.Since
 	s.Peers, s.Addresses, s.ListsAddresses = f.listPeers(), f.listAddresses(), true
 	idle := f.stateInventory(s, last)
@@ -297,7 +294,7 @@ func (f *flush) commit(ctx context.Context, s *format.Summary, last bool) error 
 		t.Forget(s.Time)
 	}
 	b := bookmark{
-		Promised: s.Time, Flushed: true, Orphan: orphan, Sighting: f.sighting, Strays: f.dir.MetStrays(), LostThrough: f.saved.LostThrough,
+		Promised: s.Time, Flushed: true, Orphan: orphan, Sighting: f.sighting, LostThrough: f.saved.LostThrough,
 		Clock: f.now, SetBack: f.setBack, Doubted: f.doubted, Unfollowed: f.unfollowed, Marks: maps.Clone(f.marks), Inventory: f.ledger,
 	}
 	if err := f.save(b); err != nil {

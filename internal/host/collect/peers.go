@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
 )
@@ -25,7 +24,6 @@ const (
 	maxRemotes      = 64      // in a mark; beyond this, addresses are merged into ranges
 	maxOwn          = 16      // addresses of one process
 	maxSockets      = 1 << 20
-	maxUsed         = 1 << 16 // connections that one summary compares with the claims of strays
 )
 
 // sockets is what is known of one process's sockets that have a remote end.
@@ -44,10 +42,10 @@ type socket struct {
 	withheld bool // as in a format.Connection
 	began    opening
 
-	// These tell its connection from others; see noteConnection.
+	// These tell its connection from others.
 	local      netip.AddrPort
 	clientPort uint16 // the remote port, if this end accepted
-	opened     int64  // as in a hostdir.Connection
+	fromStart  bool   // the log has shown it being connected
 	openBy     int64  // the fleet's time by which it had been made, or 0 if that is not known
 }
 
@@ -56,11 +54,8 @@ type traffic struct {
 	changed         map[format.ProcessID]*sockets // copies, so that a flush that fails changes nothing
 	peers           map[peerKey]format.Peer
 	private         map[peerKey]*privatePeer
-	behind          bool                    // the logs have more than has been read
-	connectionCount int                     // how many connections those have
-	paths           map[string]bool         // the named Unix sockets with which bytes were exchanged without tags
-	datagrams       map[netip.AddrPort]bool // the peers that were dialled on a socket which may not be a stream
-	used            map[hostdir.Connection]bool
+	connectionCount int  // how many connections those have
+	behind          bool // the logs have more than has been read
 	untagged        map[untaggedKey]Sighting
 }
 
@@ -124,13 +119,13 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 			port := remote.Port()
 			remote = netip.AddrPortFrom(remote.Addr(), 0)
 			f.setSocket(id, int32(r.Result), socket{
-				remote: remote, tagged: tagged, stream: true, clientPort: port, opened: r.Mono / abi.TranslatedTick, openBy: r.Time,
+				remote: remote, tagged: tagged, stream: true, clientPort: port, fromStart: true, openBy: r.Time,
 			})
 			f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
 		}
 	case kernel.SysGetpeername: // package net asks this of every connection that it has dialled
 		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() && !s.remote.IsValid() {
-			f.setSocket(id, r.FD, socket{remote: remote, stream: s.dialling, local: s.local, opened: r.Mono / abi.TranslatedTick, openBy: r.Time})
+			f.setSocket(id, r.FD, socket{remote: remote, stream: s.dialling, local: s.local, fromStart: true, openBy: r.Time})
 			if s.dialling {
 				f.notePeer(keyOf(remote), format.Peer{From: r.Time, To: r.Time, Answered: true})
 			}
@@ -142,9 +137,6 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 			s.local = local
 			m.noteAddress(local.Addr())
 			f.setSocket(id, r.FD, s)
-			if s.stream && !s.tagged {
-				f.noteConnection(id, s, s.otherEnd())
-			}
 		}
 	case kernel.SysClose:
 		if open && r.Flags&abi.Collect == 0 {
@@ -166,16 +158,10 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 		} else if r.Result > 0 && s.remote.IsValid() {
 			f.notePeer(keyOf(s.remote), format.Peer{From: r.Time, To: r.Time, Outside: true})
 			f.notePrivate(keyOf(s.remote), id, r, s, s.otherEnd())
-			if s.stream {
-				f.noteConnection(id, s, s.otherEnd())
-			}
-			f.noteDatagrams(s)
 		}
-		f.notePath(s, r)
 	case kernel.SysRead, kernel.SysReadv, kernel.SysRecvfrom, kernel.SysRecvmsg:
 		if !tagged {
 			f.noteRead(m, r, known)
-			f.notePath(s, r)
 		} else if open && !s.tagged {
 			s.tagged = true
 			f.setSocket(id, r.FD, s)
@@ -195,7 +181,6 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 		sender = firstAddress(rest)
 		remote = netip.AddrPortFrom(sender.Addr(), 0)
 	}
-	f.noteConnection(m.Process.ID, s, sender)
 	if r.Peer == 0 {
 		s = f.noteUntagged(m.Process.ID, r, s)
 	}
@@ -206,7 +191,6 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 		if read.Outside {
 			f.notePrivate(keyOf(remote), m.Process.ID, r, s, sender)
 		}
-		f.noteDatagrams(s)
 	} else if r.Kind == abi.Read && !known.whole { // it may be any socket that was open when the last collector stopped
 		for _, prefix := range m.Remotes {
 			f.notePeer(peerKey{prefix: prefix, public: format.IsPublic(prefix.Addr())}, read)
@@ -217,41 +201,6 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 // otherEnd is the remote address with its port, whichever end dialled.
 func (s socket) otherEnd() netip.AddrPort {
 	return netip.AddrPortFrom(s.remote.Addr(), cmp.Or(s.remote.Port(), s.clientPort))
-}
-
-// noteConnection notes untagged traffic by both its ends, which a stray of any network namespace may have claimed.
-func (f *flush) noteConnection(id format.ProcessID, s socket, other netip.AddrPort) {
-	if !s.local.IsValid() || !other.IsValid() || len(f.traffic.used) >= maxUsed {
-		return
-	}
-	if f.traffic.used == nil {
-		f.traffic.used = map[hostdir.Connection]bool{}
-	}
-	f.traffic.used[hostdir.Connection{
-		Local: s.local, Remote: other, Network: f.views[id].Network, Opened: s.opened, Dialled: s.remote.Port() != 0, Stream: s.stream,
-	}] = true
-}
-
-// noteDatagrams is called for untagged bytes on a socket.
-func (f *flush) noteDatagrams(s socket) {
-	if s.stream || s.remote.Port() == 0 {
-		return
-	}
-	if f.traffic.datagrams == nil {
-		f.traffic.datagrams = map[netip.AddrPort]bool{}
-	}
-	f.traffic.datagrams[s.remote] = true
-}
-
-// notePath is called for each untagged read and write.
-func (f *flush) notePath(s socket, r *abi.Record) {
-	if s.path == "" || r.Result <= 0 || len(f.traffic.paths) >= maxPeers {
-		return
-	}
-	if f.traffic.paths == nil {
-		f.traffic.paths = map[string]bool{}
-	}
-	f.traffic.paths[s.path] = true
 }
 
 // noteDescriptors starts afresh from a checkpoint's list. That may have sockets which the log does not show

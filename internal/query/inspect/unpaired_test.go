@@ -125,3 +125,18 @@ func TestASpoolerIsOutsideIfTheListenerWasPolledMeanwhile(t *testing.T) {
 		f.whole().wantPeers(want, write, read)
 	}
 }
+
+// No log has the other end of these connections, though the window is whole.
+func TestARouteAndAClientThatMayBeRecordedAreNeverOutside(t *testing.T) {
+	f := newSkewed(t)
+	p := f.start("server", 0)
+	reply, rows := p.dial(clientAddress, serviceAddress).read("reply"), p.dial("10.0.0.1:41000", "10.0.0.8:5432").read("rows")
+	late, probe := p.accept(serverAddress, "10.0.0.3:40000").read("request"), p.accept(serverAddress, "10.0.0.4:40000").read("probe")
+	peers := format.NewPeerTable(nil)
+	peers.Routes[must.Get(format.ParseEndpoint(serviceAddress))] = true
+	peers.AddRecorded("server", must.Get(format.ParseEndpoint("10.0.0.3")), 40000)
+	f.Now = f.now + 10*second
+	w := stored{inspect.New(f.Finish(window.Plan(f.Summaries(), window.Span{From: f.from, To: f.Now, Peers: peers}))), t}
+	w.wantPeers("unknown", reply, late)
+	w.wantPeers(inspect.Outside, rows, probe)
+}

@@ -1,0 +1,67 @@
+# Peers are proved or declared
+
+## The problem
+
+Time may be sealed only if no machine that should be recorded was left out. Such a machine shows as a private address with untagged traffic. So does a Service's address, since tags do not cross a translator.
+
+0.6 told the two apart by pairing: an address was recorded if some recorded server had accepted a connection with the client's port. 0.7 added times, first bytes, replaced ports, a bipartite matching of kept connections, ended pods and sampled datagrams: 682 lines in `seal`.
+Each rule had a counterexample, and nine known issues were left. Four sealed time without a stranger ([O15](bugs/O15-peers-that-pairing-misses.md), [QH3](bugs/QH3-unconnected-sockets-of-pods.md), [QM10](bugs/QM10-kept-connection-hides-a-backend.md), [QP4](bugs/QP4-own-connection-hides-a-backend.md)), and the rest refused sound time.
+A stress test then found a tenth with only recorded clients and one Service: a backend that had not enrolled answered 195 calls in a sealed window.
+
+No rule could have worked. A replaced port and a stranger's connection leave the same summaries.
+
+## The invariant
+
+Untagged traffic with a private address is sealed only if that address
+
+- was an enrolled host's, during the traffic or when its TCP connection was made; or
+- has been declared, by an operator or by the platform; or
+- was translated by the client's own kernel, which says that every connection went to such an address.
+
+`seal/peers.go` reads no port, no digest and no other host's connections.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| More rules | See above. |
+| Equal hashes of the bytes | Strangers send equal bytes, as replicas of one feed do. |
+| TCP's initial sequence numbers | They cross NAT, but a client can learn its own only through the socket's error queue, which the service would see. They say nothing of UDP, or of a server that is down. |
+| Declarations alone | Sound, and all that an unprivileged agent has. But a declared range hides a backend that has not enrolled, and a fleet behind DNAT that sealed under 0.7 would stop. |
+| Look each connection up in the tracker's table | The table has only the latest use of a port. With 300 ports and short calls, that is the old mistake again. |
+| Follow the tracker's events, and fall back on declarations | Chosen. It proves where each connection went, for UDP too, and whether or not the server ever reads. It names the stranger's own address. |
+
+What each part gains by itself:
+
+- **Deleting the matching** ends the four false seals and the stress test's. Alone, it refuses every undeclared Service.
+- **The tracker** seals those again, with no configuration, where the agent has `CAP_NET_ADMIN`. It also ends the refusals for UDP subscriptions, replaced UDP ports and paused servers, which the matching never could.
+- **Routes** cover the rest: agents with no privileges, translators on other machines, and connections that came and went while an agent was down. The Kubernetes controller declares each Service that has a labelled pod; its inventory then answers for the backends.
+- **A namespace's addresses,** read from `/proc`, account for a pod whose only sockets are bound to all addresses.
+- **The time at which a connection was made** accounts for an ended pod's last bytes, and for writes to a host that has since been removed. If that host still answers, it is unknown.
+
+A summary loses two sections, and gains one with each translated address's backends. The cost of following the events was not measured. The table is bounded at 524,288 entries, and beyond that it proves nothing.
+
+The event socket is read directly. The library's listener runs in a goroutine, so a flush could ask about a connection whose event was still queued, and that second would be unknown for ever.
+
+## Old data
+
+A stored seal stands, whatever its peers. Time that 0.7 recorded behind a translator, and that has no stored seal, is partial until the address is declared. Keeping the matching for old summaries would have kept its false seals too.
+
+## What a peer is called
+
+The plan was to call only declared peers `outside`. That fails on one machine, where PostgreSQL and a test's client on loopback must be outside with no configuration, and a rerun needs to know its stores.
+So ports and first bytes stay, in `seal/doubts.go` and in `pairing`, but they can only turn `outside` into `unknown`. Where a doubt can be stated without them, it is:
+
+- all unlinked traffic with a route;
+- a client at the address of a host whose recorded processes dialled a translated address;
+- any request without a header, while some recorded process withheld its tag from one.
+
+A wrong guess: a whole window seemed to need no doubts from the summaries, since it has every log. On a machine at a load of 200, one run in six called 13 requests through DNAT `outside`. The cause was not traced; a request that was written before its client's checkpoint, and read after the window's start, would do that.
+Whole windows now take the summaries' doubts about clients on enrolled hosts.
+
+## Tests
+
+`TestPeersAreProvedOrDeclaredOnRandomNetworks` (`internal/seal`) makes 300 networks with masquerades, four ports, unrecorded clients and a stranger. No undeclared stranger is sealed, all proved or declared time is, and no recorded process is outside.
+`TestAnAnswerHoldsTheTrueBackendOrIsNone` (`internal/host/nat`) reuses ports and breaks the watch. `TestAServiceIsSealedUntilItLeadsToAMachineThatHasNotEnrolled` (`test/fleet`) uses the real tracker.
+
+The tests of the matching were deleted with it. IPVS and eBPF translators were not tried; if the tracker does not show their connections, they need a route.
