@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -25,7 +26,8 @@ func explainCommand(a *app) *cobra.Command {
 It keeps the delays that cure it, finds the least of each, and confirms that with a verdict and its
 controls. For each cause it gives the race, its source lines, and the rerun that repeats the proof.
 
-A delay that only postpones or hides the alarm is no cure. The exit code is 0 even if no cause is found.
+A delay that only postpones or hides the alarm is no cure. One that removes it only on a guess is listed
+as a lead. The exit code is 0 even if no cause is found.
 With no --about, it explains the first match, by the id that this shares with requests.
 
 In a large fleet it searches with the story's requests alone, and then confirms each cause with all the
@@ -146,12 +148,16 @@ func (l *rerunSession) explainStory(ctx context.Context, p verdict.Predicate, on
 
 func (a *app) printCauses(x *explain.Explanation, window string, f *rerunFlags) {
 	fmt.Fprintf(a.stdout, "%v: %.200s\n%s\n", x.Symptom, printable(x.Text), printable(x.Conclusion))
-	for i, c := range x.Causes {
+	for i, c := range slices.Concat(x.Causes, x.Leads) {
+		label := map[bool]string{true: "CONFIRMED", false: "NOT CONFIRMED"}[c.Confirmed]
+		if i >= len(x.Causes) {
+			label = "ONLY A LEAD"
+		}
 		fmt.Fprintf(a.stdout, "\n%d. %s\n", i+1, printable(c.Summary))
 		for _, s := range c.Sources {
 			fmt.Fprintf(a.stdout, "     %s:%d  %s\n", printable(s.File), s.Line, printable(s.What))
 		}
-		fmt.Fprintf(a.stdout, "   %s. %s\n", map[bool]string{true: "CONFIRMED", false: "NOT CONFIRMED"}[c.Confirmed], printable(c.Reason))
+		fmt.Fprintf(a.stdout, "   %s. %s\n", label, printable(c.Reason))
 		fmt.Fprintln(a.stdout, "  ", proofCommand(window, c.RerunFlags, x.About, f))
 	}
 }

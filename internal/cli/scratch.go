@@ -10,7 +10,7 @@ import (
 )
 
 func scratchFlag(cmd *cobra.Command, path *string) {
-	cmd.Flags().StringVar(path, "scratch", "", "query sandboxed copies of the PostgreSQL and Redis stores that this `file` lists")
+	cmd.Flags().StringVar(path, "scratch", "", "query sandboxed copies of the stores that this `file` lists, and take its word for the proxies")
 }
 
 // openScratch reads the file of --scratch. With no file, the set is nil, which is an empty one.

@@ -28,6 +28,8 @@ type Explanation struct {
 	About   string         `json:"about"` // as it was given or found
 	// Causes are the closest race first. Unconfirmed ones are listed only if none is confirmed.
 	Causes []Cause `json:"causes"`
+	// Leads are the delays that removed the symptom only on a guess. There are none if a cause is confirmed.
+	Leads []Cause `json:"leads"`
 	// Conclusion says what was tried, and what could not be told.
 	Conclusion string `json:"conclusion"`
 	// RuledOut is set only if every event before the symptom was delayed, and the symptom surely persisted.
@@ -121,12 +123,15 @@ func (e *explainer) search(ctx context.Context) (*Explanation, error) {
 		confirmed = len(causes)
 	}
 	x := e.explanation(causes, s.conclude(confirmed))
+	if confirmed == 0 {
+		x.Leads = e.leads(s)
+	}
 	x.RuledOut, x.Untried, x.Inconclusive = strings.HasPrefix(x.Conclusion, ruledOut), s.untried, len(s.with(verdict.Inconclusive))
 	return x, nil
 }
 
 func (e *explainer) explanation(causes []Cause, conclusion string) *Explanation {
-	return &Explanation{Symptom: e.story.Symptoms[0].ID, Text: e.story.Text, About: e.story.About, Causes: causes, Conclusion: conclusion, Reruns: e.reruns.Load(), explainer: e}
+	return &Explanation{Symptom: e.story.Symptoms[0].ID, Text: e.story.Text, About: e.story.About, Causes: causes, Leads: []Cause{}, Conclusion: conclusion, Reruns: e.reruns.Load(), explainer: e}
 }
 
 // workEnd is the time of the last step that is not part of the alarm's work, or zero.

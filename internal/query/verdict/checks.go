@@ -2,7 +2,6 @@ package verdict
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"reprise.dev/reprise/internal/rerun"
@@ -27,7 +26,9 @@ func (s *silence) findCheck(a alarm) (done int64, missed *objection) {
 		}
 		return 0, &objection{
 			why:    fmt.Sprintf("The alarm never ran on the finished story: %s raised it (%v), and the rerun has no such request after the delayed one is over", root.call.method, root.id()),
-			remedy: "use a shorter delay, delay that request too, or pull a window that has it again",
+			remedy: "use a shorter delay, delay that request too, or pull a window that has it again; if it is a rival and no audit, apply the change live",
+
+			mayBeRival: true,
 		}
 	}
 	return 0, nil
@@ -35,9 +36,6 @@ func (s *silence) findCheck(a alarm) (done int64, missed *objection) {
 
 // isAudit reports whether a recorded request from the outside is of another kind than the delayed one, and began after that had ended.
 func (s *silence) isAudit(c *call) bool {
-	if s.recorded.beginsStory(c) {
-		return false
-	}
 	for d := range s.delayed {
 		if d.method == c.method && d.request.process.Service == c.request.process.Service {
 			return false
@@ -53,7 +51,7 @@ func (s *silence) mayBeAudit(c *call) bool {
 		return held.until >= c.request.time || held.method == c.method && held.service == c.request.process.Service
 	}
 	earlier := slices.DeleteFunc(slices.Clone(s.held), func(held heldCall) bool { return held.from > c.request.time })
-	return len(earlier) > 0 && !slices.ContainsFunc(earlier, isRival) && !s.recorded.beginsStory(c)
+	return len(earlier) > 0 && !slices.ContainsFunc(earlier, isRival)
 }
 
 // A heldCall is one that the change holds up, with its recorded times. For a timer or a plain message it has no method.
@@ -68,12 +66,6 @@ func (s *silence) noteHeld(at int64, waiting []*call, late int64) {
 	for _, c := range waiting {
 		s.held = append(s.held, heldCall{c.request.process.Service, c.method, min(at, c.request.time), c.answered - late})
 	}
-}
-
-// beginsStory reports whether a request is the first event that holds the story's text, so that it has nothing of the story to look at.
-func (r *run) beginsStory(c *call) bool {
-	at, holds := r.story[c.request.id()]
-	return holds && at == slices.Min(slices.Collect(maps.Values(r.story)))
 }
 
 // findTimer is findCheck for an alarm that came of a background timer. A log does not say which timer fired. So the check is known by

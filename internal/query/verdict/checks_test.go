@@ -23,11 +23,11 @@ func TestAnAuditWithNoTellingNameMustRunAgain(t *testing.T) {
 		ends                 int64
 		objects              bool
 	}{
-		"a tally":                     {"", "POST /book", "POST /tally", 20, true},
-		"one with the story's text":   {"hall-7", "POST /book/hall-7", "POST /tally/hall-7", 20, true},
-		"a rival that overlapped":     {"hall-7", "POST /book/hall-7", "POST /move/hall-7", 40, false},
-		"a rival of the same method":  {"hall-7", "POST /book/hall-7", "POST /book/hall-7", 20, false},
-		"the request that is a story": {"hall-7", "POST /reload", "POST /book/hall-7", 20, false},
+		"a tally":                      {"", "POST /book", "POST /tally", 20, true},
+		"one with the story's text":    {"hall-7", "POST /book/hall-7", "POST /tally/hall-7", 20, true},
+		"a rival that overlapped":      {"hall-7", "POST /book/hall-7", "POST /move/hall-7", 40, false},
+		"a rival of the same method":   {"hall-7", "POST /book/hall-7", "POST /book/hall-7", 20, false},
+		"one that alone has that text": {"hall-7", "POST /book/seat-3", "POST /tally/hall-7", 20, true},
 	} {
 		was, is := overtaking(c.first, c.second, c.ends)
 		if why := objectionAbout(t, c.about, was, is); (why != "") != c.objects || c.objects && !strings.Contains(why, "The alarm never ran") {

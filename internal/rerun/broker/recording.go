@@ -18,9 +18,6 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// Premise is what no recording can show of a server that the model stands in for.
-const Premise = "no unrecorded subscriber to NATS acts on when a message comes"
-
 // An operation is one line of the protocol, with its payload.
 type operation struct {
 	words            []string // without the lengths

@@ -21,6 +21,11 @@ type exchange struct {
 	overlap  *engine.Doubt // see contention.go
 	due      int64         // when its answer is read, unless it has to wait
 	answered int64         // and when it is in the end, or 0 until the copy has given it
+
+	// For evidence.go: how long its connection had been idle, whether in a transaction, and the twin of the request before it.
+	idle             int64
+	wasInTransaction bool
+	follows          *engine.Request
 }
 
 // ask has the copy answer a request. One that has a twin takes as long as that did, but for waits for locks, which the copy decides.
@@ -50,6 +55,8 @@ func (cl *client) ask(r *engine.Request, twin *step) {
 	}
 	if cl.last == nil {
 		c.active = append(c.active, cl)
+	} else {
+		x.idle, x.follows = r.Sent-max(cl.last.answered, cl.last.due), cmp.Or(cl.last.twin, new(step)).Request
 	}
 	cl.last = x
 	if r.Racy || x.holdsLocks() {
@@ -68,6 +75,7 @@ func (cl *client) ask(r *engine.Request, twin *step) {
 func (x *exchange) reach() engine.Likeness {
 	c := x.client.copy
 	x.doubted, x.overlap = x.doubt(), cmp.Or(x.findOverlap(), x.findReader(), x.findStall(), x.findInterrupted(), x.findQueue())
+	x.noteEvidence()
 	x.client.inTransaction = x.LeavesOpen
 	if x.FreesAll {
 		x.client.freeOlderLocks()
@@ -243,6 +251,9 @@ func (x *exchange) finish(a engine.Answer) {
 		guess.Unseen = !c.namesStory(twin.Request)
 		x.spoil(x.Subjects, guess)
 	}
+	if guess == nil && !unseen {
+		guess = cmp.Or(x.doubtSettings(), x.doubtUnrecorded(stands))
+	}
 	switch {
 	case guess != nil:
 		x.noteGuess(&reply, guess)
@@ -265,6 +276,7 @@ func (x *exchange) finish(a engine.Answer) {
 
 func (x *exchange) noteGuess(reply *simkernel.Reply, guess *engine.Doubt) {
 	x.spoil(x.Changes, guess)
+	reply.Asked = x.Seq
 	reply.Guess, reply.Remedy = fmt.Sprintf("the answer to %s cannot be known: %s", x.Text, guess.Why), guess.Remedy
 }
 

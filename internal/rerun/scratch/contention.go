@@ -51,14 +51,15 @@ func (x *exchange) mayHoldLock() *engine.Doubt {
 	return &engine.Doubt{Why: fmt.Sprintf("it now overlaps %s, which is slow and may hold a lock that it needs", x.Text)}
 }
 
-// findOtherWork doubts a request whose time is taken from the recording, though the copy shows that other rows have changed its cost.
+// findOtherWork doubts a request whose time is taken from the recording, though other rows may have changed its cost.
 func (x *exchange) findOtherWork(a engine.Answer) *engine.Doubt {
 	rehearsed := cmp.Or(x.twin, new(step)).work
-	isHarder, isEasier := a.Work > 2*max(rehearsed, x.due-x.Sent)+lengthy, rehearsed > 2*a.Work+lengthy && !a.Failed
-	if x.inOrder || !x.IsAboutData() || !isHarder && !isEasier {
+	// The copy's processor time has its cold caches in it, so less than this tells nothing.
+	const telling = lengthy / 2
+	if x.inOrder || !x.IsAboutData() || max(a.Work, rehearsed) < telling || a.Failed {
 		return nil
 	}
-	return &engine.Doubt{Why: "it now takes much more or less work than in the recording, so its time is not known", Remedy: engine.ApplyLive}
+	return &engine.Doubt{Why: "it is slow, and other writes now precede it, so its time is not known", Remedy: engine.ApplyLive}
 }
 
 // findOverlap doubts a write that the change has put in the middle of a request which a copy makes in one instant.

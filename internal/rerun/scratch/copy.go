@@ -28,6 +28,7 @@ type Copy struct {
 	holders  []*client   // those that may still have locks from before the log
 	accepted []*tlspipe.End
 	stirred  map[string]bool          // the subjects of the requests that are new or have moved
+	moves    map[string]int64         // by subject, how far any write to it has moved
 	spoiled  map[string]*engine.Doubt // those that a guess has been written to
 }
 
@@ -49,6 +50,8 @@ type client struct {
 
 	last          *exchange // its last request, or nil
 	inTransaction bool
+	touched       []string // the subjects of that transaction
+	isInterleaved bool     // another connection has used one of them meanwhile
 
 	prelude   []*baseline.Exchange // what is left of it
 	handshake []uint64             // the recorded writes that would end its TLS handshake, if its process left in the middle
@@ -67,7 +70,7 @@ func (c *Copy) start(ctx context.Context) (err error) {
 	}
 	c.runner = &runner{server: server, offset: c.plan.image.State().Offset}
 	c.clients, c.used, c.history = map[*engine.Conn]*client{}, map[*step]bool{}, newHistory()
-	c.spoiled, c.stirred = map[string]*engine.Doubt{}, map[string]bool{}
+	c.spoiled, c.stirred, c.moves = map[string]*engine.Doubt{}, map[string]bool{}, map[string]int64{}
 	c.order = newOrder(c.run.KeptInOrder, c.plan.inEffectOrder())
 	for _, conn := range c.plan.recording.Conns {
 		l := newLine(conn)

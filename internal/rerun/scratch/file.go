@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/scratch/postgres"
 	"reprise.dev/reprise/internal/rerun/scratch/redis"
+	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/yamlfile"
 )
 
@@ -23,12 +25,22 @@ type entry struct {
 	Dump       string `yaml:"dump"`
 	Snapshot   string `yaml:"snapshot"`
 	Bindir     string `yaml:"bindir"`
+
+	OnlyRecordedClients bool `yaml:"only_recorded_clients"`
+}
+
+// A proxyEntry is one proxy there.
+type proxyEntry struct {
+	Address        string        `yaml:"address"`
+	Timeout        time.Duration `yaml:"timeout"`
+	MaxConnections int           `yaml:"max_connections"`
 }
 
 // Load reads the file of --scratch. The paths in it are relative to its folder. Nothing is restored until a rerun needs it.
 func Load(path string) (*Set, error) {
 	var contents struct {
-		Stores []entry `yaml:"stores"`
+		Stores  []entry      `yaml:"stores"`
+		Proxies []proxyEntry `yaml:"proxies"`
 	}
 	file, err := yamlfile.Load(path, &contents)
 	if err != nil {
@@ -38,13 +50,13 @@ func Load(path string) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(contents.Stores) == 0 {
-		file.At("stores").Errorf("list at least one store")
+	if len(contents.Stores)+len(contents.Proxies) == 0 {
+		file.At("stores").Errorf("list at least one store or proxy")
 	}
 	set, backups := new(Set), map[string]bool{}
 	for i, e := range contents.Stores {
 		at := file.At("stores", i)
-		address := e.address(at.At("address"))
+		address := parseAddress(e.Address, at.At("address"))
 		if slices.ContainsFunc(set.stores, func(s *store) bool { return s.address == address }) {
 			at.At("address").Errorf("%s is listed twice", address)
 		}
@@ -54,23 +66,44 @@ func Load(path string) (*Set, error) {
 		} else {
 			backups[backup] = true
 		}
-		set.stores = append(set.stores, &store{address: address, engine: e.engine(at)})
+		set.stores = append(set.stores, &store{address: address, engine: e.engine(at), onlyRecorded: e.OnlyRecordedClients})
 	}
+	set.addProxies(file, contents.Proxies)
 	if err := file.Err(); err != nil {
 		return nil, err
 	}
 	return set, nil
 }
 
-// address returns the entry's, as a rerun spells it.
-func (e *entry) address(at yamlfile.Place) string {
-	if filepath.IsAbs(e.Address) {
-		return e.Address
+func (s *Set) addProxies(file *yamlfile.File, entries []proxyEntry) {
+	s.proxies = map[string]simkernel.ProxyLimits{}
+	for i, e := range entries {
+		at := file.At("proxies", i)
+		address := parseAddress(e.Address, at.At("address"))
+		_, isListed := s.proxies[address]
+		switch {
+		case isListed, slices.ContainsFunc(s.stores, func(other *store) bool { return other.address == address }):
+			at.At("address").Errorf("%s is listed twice", address)
+		case at.Has("timeout") && e.Timeout <= 0:
+			at.At("timeout").Errorf("timeout: want the shortest in the proxy's configuration, as in 60s")
+		case at.Has("max_connections") && e.MaxConnections <= 0:
+			at.At("max_connections").Errorf("max_connections: want the lowest limit in the proxy's configuration, as in 512")
+		case e.Timeout == 0 && e.MaxConnections == 0:
+			at.Errorf("a proxy needs timeout, max_connections or both")
+		}
+		s.proxies[address] = simkernel.ProxyLimits{Timeout: e.Timeout, MaxConnections: e.MaxConnections}
 	}
-	parsed, err := netip.ParseAddrPort(strings.Replace(e.Address, "localhost:", "127.0.0.1:", 1))
+}
+
+// parseAddress returns an address as a rerun spells it.
+func parseAddress(address string, at yamlfile.Place) string {
+	if filepath.IsAbs(address) {
+		return address
+	}
+	parsed, err := netip.ParseAddrPort(strings.Replace(address, "localhost:", "127.0.0.1:", 1))
 	if err != nil {
-		at.Errorf("address %q: want the IP address and port that the services dialled, as in 10.0.0.5:5432, or the path of a Unix socket", e.Address)
-		return e.Address
+		at.Errorf("address %q: want the IP address and port that the services dialled, as in 10.0.0.5:5432, or the path of a Unix socket", address)
+		return address
 	}
 	return netip.AddrPortFrom(parsed.Addr().Unmap(), parsed.Port()).String()
 }

@@ -35,3 +35,24 @@ func TestMistakesInTheFileAreReportedByLine(t *testing.T) {
 		}
 	}
 }
+
+func TestMistakesInAProxyAreReportedByLine(t *testing.T) {
+	path := t.TempDir() + "/outside.yaml"
+	for entry, want := range map[string]string{
+		"{address: '10.0.0.1:81', timeout: 60s, max_connections: 512}": "",
+		"{address: '10.0.0.1:80', timeout: 60s}":                       "listed twice",
+		"{address: 'lb:80', timeout: 60s}":                             "want the IP address and port",
+		"{address: '10.0.0.1:81'}":                                     "needs timeout",
+		"{address: '10.0.0.1:81', timeout: 0s}":                        "the shortest",
+		"{address: '10.0.0.1:81', timeout: 60}":                        "60",
+		"{address: '10.0.0.1:81', max_connections: -1}":                "the lowest",
+	} {
+		if err := os.WriteFile(path, []byte("proxies:\n- {address: '10.0.0.1:80', timeout: 1s}\n- "+entry), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		_, err := Load(path)
+		if (err == nil) != (want == "") || err != nil && (!strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), "outside.yaml:3")) {
+			t.Errorf("%s gives %v; want %q, at line 3", entry, err, want)
+		}
+	}
+}

@@ -10,17 +10,7 @@ import (
 // In a large fleet a scoped rerun leaves out most replicas of a store's clients. Their writes are then missing from the copy, as those of
 // held-back requests are, and nearly every table and busy key is in doubt. Every process that names the story is in the scope.
 // So those doubts are not held against a request that names it, as long as the copy gave such requests their recorded answers.
-// They are held against every other request.
-
-const partialPremise = "the replicas that were left out changed no row or key that the story names"
-
-func (c *Copy) premises() []string {
-	all := c.plan.image.State().Premises
-	if c.run.OnlyStory != "" {
-		return append(slices.Clip(all), partialPremise)
-	}
-	return all
-}
+// They are held against every other request. Such a verdict is of the story alone, and is never confirmed.
 
 func (c *Copy) namesStory(r *engine.Request) bool {
 	return c.run.OnlyStory != "" && bytes.Contains(r.Bytes, []byte(c.run.OnlyStory))

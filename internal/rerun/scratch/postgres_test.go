@@ -88,7 +88,12 @@ func recordingOf(statements []statement, backend uint32) (*engine.Recording, map
 }
 
 // rerunOnPostgres returns the rows and error codes of a rerun on a real copy, each with its time in ms, and its guesses. The change is at 50 ms.
+// Its dump is given the evidence of a base backup: that the server has no settings of its own, and no other client.
 func rerunOnPostgres(t *testing.T, backend uint32, statements []statement) (answers, guesses string) {
+	return rerunOnDump(t, backend, statements, func(s *store, state *engine.State) { s.onlyRecorded, state.LacksSettings = true, nil })
+}
+
+func rerunOnDump(t *testing.T, backend uint32, statements []statement, addEvidence func(*store, *engine.State)) (answers, guesses string) {
 	e := &postgres.Engine{Dump: t.TempDir() + "/dump.sql"}
 	const dump = `create table stock (n int); insert into stock values (1); create table bids (who text, u uuid default gen_random_uuid());`
 	must := func(err error) {
@@ -105,6 +110,7 @@ func rerunOnPostgres(t *testing.T, backend uint32, statements []statement) (answ
 	must(p.rehearse(t.Context()))
 	p.index(stores.Postgres)
 	c := &Copy{store: &store{engine: e, plans: []*plan{p}}, run: Run{Window: new(window.Window), Tolerance: 1000}}
+	addEvidence(c.store, image.State())
 	must(c.start(t.Context()))
 	defer c.server.Close()
 	for conn, cl := range c.clients {
@@ -176,10 +182,10 @@ func TestACopyOfPostgresGivesTheRealAnswerOrAGuess(t *testing.T) {
 		"a row's lock in a slow read":   {0, hold(add, "UPDATE 1", statement{2, get, "2,SELECT 1", 1500, 100, 300}, again(get, "2,SELECT 1")), "1@400 2@3300", ""},
 		"a slow query of an emptied table": {0, []statement{
 			{1, scan, "9000000,SELECT 1", 100, 100, 600}, {1, scan, "9000000,SELECT 1", 1000, 3000, 600}, {2, "update stock set n = 0", "UPDATE 1", 2000, 2000, 0},
-		}, "", "much more or less work"},
+		}, "", "other writes now precede"},
 		"a quick query of a filled table": {0, []statement{
 			{1, "update stock set n = 0", "UPDATE 1", 100, 100, 0}, {1, scan, "0,SELECT 1", 1000, 3000, 0}, {2, add, "UPDATE 1", 2000, 2000, 0},
-		}, "", "much more or less work"},
+		}, "", "other writes now precede"},
 		"a date in an unknown zone": {0, []statement{{1, "select to_timestamp(n * 72000)::date from stock", "1970-01-01,SELECT 1", 100, 300, 0}, {2, add, "UPDATE 1", 200, 200, 0}}, "", "time zone"},
 		"an unchanged answer that lacks an older transaction's row": {0, []statement{
 			{1, ann + " -- in a transaction", "INSERT 0 1", 10, 10, 0}, {1, "commit", "COMMIT", 20, 20, 0},
@@ -201,7 +207,13 @@ func TestACopyOfPostgresGivesTheRealAnswerOrAGuess(t *testing.T) {
 		"another row of its table": {0, []statement{
 			{1, ann + " -- in a transaction", "INSERT 0 1", 10, 10, 0}, {1, "commit", "COMMIT", 20, 20, 0},
 			{1, "select count(*) from bids where who = 'Bob'", "0,SELECT 1", 100, 300, 0}, {2, bob, "INSERT 0 1", 200, 200, 0},
-		}, "1@300", ""},
+		}, "", "before the window"},
+		"a row of it with a computed key": {0, []statement{
+			{1, "insert into bids (who) values (lower('Ann')) -- in a transaction", "INSERT 0 1", 10, 10, 0}, {1, "commit", "COMMIT", 20, 20, 0},
+			{1, "select count(*) > 1 from bids where who = 'ann'", "f,SELECT 1", 100, 300, 0}, {2, ann, "INSERT 0 1", 200, 200, 0},
+		}, "", "before the window"},
+		"a time with no zone": {0, []statement{{1, "select to_timestamp(n * 36000) < '1970-01-02' from stock", "t,SELECT 1", 100, 300, 0}, {2, add, "UPDATE 1", 200, 200, 0}}, "", "time zone"},
+		"a random row":        {0, []statement{{1, get + " order by random() limit 1", "1,SELECT 1", 100, 300, 0}, {2, "insert into stock values (2)", "INSERT 0 1", 200, 200, 0}}, "", "chance"},
 
 		"a pool that may be used up": {pooler, hold(add, "UPDATE 1", statement{2, get, "2,SELECT 1", 1000, 300, 0}), "", "pooler"},
 		"a pool that has room":       {pooler, []statement{{1, "begin", "BEGIN", 200, 200, 0}, {2, get, "1,SELECT 1", 300, 500, 0}, {1, "commit", "COMMIT", 900, 900, 0}}, "1@500", ""},
@@ -214,5 +226,42 @@ func TestACopyOfPostgresGivesTheRealAnswerOrAGuess(t *testing.T) {
 				t.Errorf("the answers are %q, and the guesses %q", answers, guesses)
 			}
 		})
+	}
+}
+
+func TestADumpHasNoSettingsAndShowsNoOtherClient(t *testing.T) {
+	needs.Programs(t)
+	const add, get = "update stock set n = n + 1", "select n from stock"
+	transaction := func(sql, tag string, commits int64, others ...statement) []statement {
+		return append([]statement{{1, "begin", "BEGIN", 200, 200, 0}, {1, sql, tag, 210, 210, 0}, {1, "commit", "COMMIT", 400, commits, 0}}, others...)
+	}
+	race := []statement{{1, get, "1,SELECT 1", 100, 300, 0}, {2, add, "UPDATE 1", 200, 200, 0}}
+	for name, c := range map[string]struct {
+		declared   bool
+		statements []statement
+		guess      string
+	}{
+		"a race":                    {true, race, ""},
+		"one with no declaration":   {false, race, "only_recorded_clients"},
+		"a new wait for a lock":     {true, transaction("lock stock", "LOCK TABLE", 400, statement{2, get, "1,SELECT 1", 900, 300, 0}), "waits for a lock"},
+		"a transaction that idles":  {true, transaction(add, "UPDATE 1", 30_000), "idle for longer"},
+		"transactions that overlap": {true, transaction(get, "1,SELECT 1", 400, statement{2, add, "UPDATE 1", 900, 300, 0}), "overlaps another"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, guesses := rerunOnDump(t, 0, c.statements, func(s *store, _ *engine.State) { s.onlyRecorded = c.declared })
+			if !strings.Contains(guesses, c.guess) || c.guess == "" && guesses != "" {
+				t.Errorf("the guesses are %q", guesses)
+			}
+		})
+	}
+}
+
+func TestALittleMoreWorkIsAGuess(t *testing.T) {
+	r := request("", 0, 200, 0)
+	r.Subjects = []string{"stock"}
+	x := &exchange{call: call{Request: r}, twin: &step{Request: r, work: 100}, due: 200}
+	if x.findOtherWork(engine.Answer{Work: 80_000}) == nil {
+		t.Error("a query that now works for 80 ms keeps its recorded 0.2 ms")
 	}
 }

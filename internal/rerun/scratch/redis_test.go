@@ -93,19 +93,25 @@ func TestACopyOfRedisGivesTheRealAnswerOrAGuess(t *testing.T) {
 		commands       []command
 		answers, guess string
 	}{
-		"a write of the run-up":  {snapshot, []command{{"incr k", ":1", 10, 10}, {"incr k", ":2", 200, 400}, {"decr k", ":1", 300, 300}}, ":0 :1", ""},
-		"a script of the run-up": {snapshot, []command{{"eval return(7) 0", ":7", 10, 10}, {"evalsha bc70ae583496ef68242126e5f723b4224435af02 0", ":7", 200, 400}}, ":7", ""},
-		"a stream's id":          {snapshot, []command{{"xadd s * a b", "$15\r\n1700000000201-0", 200, 200}, {"xlen s", ":1", 300, 400}}, "$15 1700000000201-0 :1", ""},
-		"a random member":        {snapshot, []command{{"sadd s a b", ":2", 200, 200}, {"spop s", "$1\r\nc", 300, 400}}, "", "at random"},
-		"the only member":        {"", []command{{"del s", ":0", 150, 150}, {"spop s", "$-1", 200, 400}, {"sadd s a", ":1", 300, 300}}, ":0 :1 $1 a", ""},
+		"a write of the run-up":                {snapshot, []command{{"incr k", ":1", 10, 10}, {"incr k", ":2", 200, 400}, {"decr k", ":1", 300, 300}}, ":0 :1", ""},
+		"a script of the run-up":               {snapshot, []command{{"eval return(7) 0", ":7", 10, 10}, {"evalsha bc70ae583496ef68242126e5f723b4224435af02 0", ":7", 200, 400}}, ":7", ""},
+		"a stream's id":                        {snapshot, []command{{"xadd s * a b", "$15\r\n1700000000201-0", 200, 200}, {"xlen s", ":1", 300, 400}}, "$15 1700000000201-0 :1", ""},
+		"a random member":                      {snapshot, []command{{"sadd s a b", ":2", 200, 200}, {"spop s", "$1\r\nc", 300, 400}}, "", "at random"},
+		"a pick inside MULTI":                  {snapshot, []command{{"multi", "+OK", 200, 400}, {"spop s", "+QUEUED", 201, 401}, {"exec", "*1\r\n$-1", 202, 402}, {"sadd s a b c d", ":4", 300, 300}}, "", "at random"},
+		"a pick inside a script":               {snapshot, []command{{"eval return(redis.call('srandmember',KEYS[1])=='a') 1 s", "$-1", 200, 400}, {"sadd s a b c d", ":4", 300, 300}}, "", "at random"},
+		"a pick that a script is told to make": {snapshot, []command{{"eval return(redis.call(ARGV[1],KEYS[1])) 1 s spop", "$-1", 200, 400}, {"sadd s a b c d", ":4", 300, 300}}, "", "at random"},
+		"a script inside MULTI":                {snapshot, []command{{"multi", "+OK", 200, 400}, {"eval return(math.random(2)*redis.call('scard',KEYS[1])) 1 s", "+QUEUED", 201, 401}, {"exec", "*1\r\n:0", 202, 402}, {"sadd s a", ":1", 300, 300}}, "", "at random"},
+		"a pick that a script has stored":      {snapshot, []command{{"sadd s a b c d", ":4", 150, 150}, {"eval return(redis.call('set',KEYS[2],redis.call('spop',KEYS[1]))) 2 s w", "+OK", 200, 200}, {"get w", "$-1", 160, 400}}, "", "at random"},
+		"a set's order":                        {snapshot, []command{{"smembers s", "~0", 200, 400}, {"sadd s a b c d", ":4", 300, 300}}, "", "an order of its own"},
+		"the only member":                      {"", []command{{"del s", ":0", 150, 150}, {"spop s", "$-1", 200, 400}, {"sadd s a", ":1", 300, 300}}, ":0 :1 $1 a", ""},
 
 		"a read before a counter's first count": {"", []command{{"incr k", ":1", 200, 400}, {"get k", "$1\r\n1", 300, 300}}, "", "was 0 or did not exist"},
 		"a read after it":                       {"", []command{{"incr k", ":1", 200, 500}, {"incr k", ":2", 300, 300}, {"get k", "$1\r\n2", 400, 400}}, ":1 $1 1 :2", ""},
 		"a read after an expiry":                {"", append(hold, command{"hget k who", "$3\r\nann", 300, 3000}, command{"hset k who bo", ":1", 4000, 4000}), "", "first value"},
 		"a read before it":                      {"", append(hold, command{"hlen k", ":5", 300, 900}, command{"exists k", ":1", 1000, 1000}), ":1 :1 :5 :1", ""},
 		"an older key that vanishes":            {"", []command{{"hlen k", ":5", 300, 3000}, sweep}, "", "may have expired"},
-		"a read about a later time":             {"", []command{{"zadd k 1 a", ":1", 200, 200}, {"zcount k 0 NOW", ":1", 300, 3000}}, "", "first value"},
-		"a write of a later time":               {"", []command{{"zadd k NOW a", ":0", 200, 3000}}, ":0", ""},
+		"a read about a later time":             {"", []command{{"zadd k 1 a", ":1", 200, 200}, {"zcount k 0 NOW", ":1", 300, 3000}, {"zcard k", ":1", 4000, 4000}}, "", "first value"},
+		"a write of a later time":               {"", []command{{"zadd k NOW a", ":0", 200, 3000}, {"zcard k", ":1", 4000, 4000}}, ":0 :1", ""},
 
 		"a read before a late renewal":       {"", append(hold, command{"hget k who", "$3\r\nann", 300, 3000}, command{"expire k 9", ":1", 1000, 3500}, command{"hlen k", ":1", 4000, 4000}), "", "\"hget k who\" cannot be known: the recording does not show the first value"},
 		"a late expiry":                      {"", []command{{"expire k 1", ":1", 200, 700}, {"hget k who", "$3\r\nann", 950, 950}, {"hget k who", "$-1", 1450, 1450}}, "", "first value"},
@@ -114,7 +120,7 @@ func TestACopyOfRedisGivesTheRealAnswerOrAGuess(t *testing.T) {
 		"fields that vanish":                 {"", []command{{"hmget k a", "*1\r\n$1\r\nx", 200, 1500}, {"hmget k a", "*1\r\n$-1", 2000, 2000}}, "", "may have expired"},
 		"a key that is set again":            {"", []command{{"get k", "$1\r\nx", 200, 1500}, {"set k y ex 60", "+OK", 2000, 2000}}, "", "may have expired"},
 		"a key that is read again":           {"", []command{{"get k", "$1\r\nx", 200, 1500}, {"strlen k", ":1", 2000, 2000}}, "$1 x :1", ""},
-		"a queued read about a later time":   {"", []command{{"zadd k 1 a", ":1", 200, 200}, {"multi", "+OK", 300, 3000}, {"zcount k 0 NOW", "+QUEUED", 301, 3001}, {"exec", "*1\r\n:1", 302, 3002}}, "", "first value"},
+		"a queued read about a later time":   {"", []command{{"zadd k 1 a", ":1", 200, 200}, {"multi", "+OK", 300, 3000}, {"zcount k 0 NOW", "+QUEUED", 301, 3001}, {"exec", "*1\r\n:1", 302, 3002}, {"zcard k", ":1", 4000, 4000}}, "", "first value"},
 		"a queued lifetime":                  {snapshot, []command{{"pexpire k 900", ":1", 200, 200}, {"multi", "+OK", 298, 398}, {"pttl k", "+QUEUED", 299, 399}, {"exec", "*1\r\n:799", 300, 400}}, ":1 +OK +QUEUED *1 :700", ""},
 		"a script's id of a stream":          {snapshot, []command{{"eval return(redis.call('xadd',KEYS[1],'*','a','b')) 1 s", "$15\r\n1700000000201-0", 200, 200}, {"xlen s", ":1", 300, 400}}, "$15 1700000000201-0 :1", ""},
 	} {

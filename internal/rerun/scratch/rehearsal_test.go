@@ -100,7 +100,7 @@ func TestAWriteInsideAStatementThatTakesNoLockIsAGuess(t *testing.T) {
 }
 
 func copyOf(p *plan) *Copy {
-	return &Copy{plan: p, run: Run{Window: new(window.Window)}, runner: &runner{server: counter{new(int)}}, history: newHistory(), used: map[*step]bool{}, spoiled: map[string]*engine.Doubt{}, stirred: map[string]bool{}}
+	return &Copy{store: &store{onlyRecorded: true}, moves: map[string]int64{}, plan: p, run: Run{Window: new(window.Window)}, runner: &runner{server: counter{new(int)}}, history: newHistory(), used: map[*step]bool{}, spoiled: map[string]*engine.Doubt{}, stirred: map[string]bool{}}
 }
 
 // guessAt makes a recorded request again, alone and some µs late, and returns the guess at its answer, if any.

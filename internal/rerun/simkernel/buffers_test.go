@@ -24,7 +24,7 @@ func overfilled(t *testing.T, buffer, writes int) bool {
 }
 
 func TestAWriteThatOverfillsItsBufferIsAGuess(t *testing.T) {
-	for c, guess := range map[[2]int]bool{{8 << 10, 2}: false, {8 << 10, 4}: true, {0, 4}: false, {0, 129}: true} {
+	for c, guess := range map[[2]int]bool{{8 << 10, 2}: false, {8 << 10, 4}: true, {0, 4}: false, {0, 32}: true, {0, 129}: true} {
 		if overfilled(t, c[0], c[1]) != guess {
 			t.Errorf("with a buffer of %d and %d writes, the guess is not %v", c[0], c[1], guess)
 		}

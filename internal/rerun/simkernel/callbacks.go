@@ -2,13 +2,13 @@ package simkernel
 
 import (
 	"slices"
-	"sort"
+	"strings"
 
 	"reprise.dev/reprise/internal/rerun/stores"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// An outside server of an unknown protocol may do more than answer: it may call back, or write a file. Those come as in the
+// An outside server of an unknown protocol may do more than answer: it may call back, write a file, or write to a store. Those come as in the
 // recording, even if the request that caused them has moved or is gone. Nothing tells them from other inputs.
 
 // doubtCallbacks makes a guess of every input from the outside that follows a call to some servers which has moved or is gone.
@@ -18,7 +18,7 @@ func (w *World) doubtCallbacks(servers []*outsider, requests []*request) {
 		sent[r.Twin] = r.Sent
 	}
 	for _, server := range servers {
-		if server.copy != nil || server.openings[0].Type != abi.Stream || server.talks[0].isWithAbsentPeer() {
+		if server.copy != nil || server.isResolver() || server.talks[0].isWithAbsentPeer() {
 			continue
 		}
 		first := int64(never)
@@ -34,19 +34,21 @@ func (w *World) doubtCallbacks(servers []*outsider, requests []*request) {
 	}
 }
 
+// isResolver reports whether the server is one of DNS, whose queries change nothing.
+func (o *outsider) isResolver() bool { return strings.HasSuffix(o.address, ":53") }
+
 func (w *World) doubtInputsAfter(from int64, server *outsider) {
 	for _, p := range w.processes {
 		input := p.nextOutsideInput(from)
 		if input >= w.until || len(p.times) == 0 {
 			continue
 		}
-		at := max(sort.Search(len(p.times), func(i int) bool { return p.times[i].time >= input })-1, 0)
-		d := p.doubt(p.times[at].seq, server.address, "a request from the outside, or a file, came as in the recording, though it may have come of a request to this server that has moved or is gone")
+		d := p.doubt(p.seqAt(input), server.address, "a request from the outside, a file or a store's answer came as in the recording, though it may have come of a request to this server that has moved or is gone")
 		d.Remedy = server.remedy()
 	}
 }
 
-// nextOutsideInput returns when the recording first has the process open a file or hear an outside client, after a time; or never.
+// nextOutsideInput returns when the recording first has the process open a file, or hear an outside client or a store with no copy, after a time; or never.
 func (p *process) nextOutsideInput(after int64) int64 {
 	first := int64(never)
 	for _, o := range p.Openings {
@@ -54,7 +56,12 @@ func (p *process) nextOutsideInput(after int64) int64 {
 			first = min(first, o.OpenedAt)
 		}
 		for _, x := range o.Exchanges {
-			if !o.Dialled() && asks(x) && x.Answers[0].Time > after && !p.world.network.sockets[o].talk.isWired() {
+			if !asks(x) || x.Answers[0].Time <= after {
+				continue
+			}
+			t := p.world.network.sockets[o].talk
+			isStore := t != nil && t.with != nil && t.with.Protocol != stores.Unknown && t.with.copy == nil
+			if isStore || !o.Dialled() && !t.isWired() {
 				first = min(first, x.Answers[0].Time)
 			}
 		}

@@ -172,6 +172,15 @@ var guesses = map[abi.Guess]string{
 	abi.EarlyStart:   "a gRPC server's tap, stats handler, stream interceptor or streaming handler began before the call's first request was held, so what it timed or limited may have counted the delay",
 }
 
+// noteHookGuess lists what a hook could not hold as the network would have. A cancellation that is as late as its request is part of the change.
+func (p *process) noteHookGuess(g abi.Guess) {
+	if g == abi.LateCancel {
+		p.approximate("the change", guesses[g])
+	} else {
+		p.assume("the change", guesses[g])
+	}
+}
+
 // pushBack makes an outside client's next large write wait while a delay holds an item of its stream. Flow control
 // would have stopped the client, and a server resets a stream that overruns its window.
 func (p *process) pushBack(held *abi.Record) {

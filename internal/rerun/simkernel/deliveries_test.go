@@ -42,5 +42,8 @@ func TestWhatTheHooksGuessOfAHeldRequestIsAssumed(t *testing.T) {
 		if ps[0].model(ms, q); !w.assumes(words) {
 			t.Errorf("after guess %d, the rerun assumes nothing with %q", guess, words)
 		}
+		if isGuess := len(ps[0].guesses()) > 0; isGuess != (guess != abi.LateCancel) {
+			t.Errorf("after guess %d, that no verdict can rest on it is %v", guess, isGuess)
+		}
 	}
 }

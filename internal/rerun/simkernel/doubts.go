@@ -1,7 +1,6 @@
 package simkernel
 
 import (
-	"slices"
 	"sort"
 	"time"
 
@@ -16,9 +15,10 @@ type Doubt struct {
 	// StallEnded is when a recorded stall ended, if the doubt's first occurrence is about one.
 	StallEnded time.Time `json:"stall_ended,omitzero"`
 
-	time       int64
-	unanswered bool
-	varied     bool // Options.Alternative makes the other choice
+	time        int64
+	unanswered  bool
+	varied      bool // Options.Alternative makes the other choice
+	isOfRequest bool // see Guess
 }
 
 type doubtKey struct{ process, peer, why string }
@@ -29,6 +29,8 @@ type Guess struct {
 	Life format.ProcessID
 	// Varied says that Options.Alternative makes the other choice, so that a second run shows whether this one matters.
 	Varied bool
+	// IsOfRequest says that its first event is an RPC's request, or the write of one.
+	IsOfRequest bool
 }
 
 // assume notes that the next event's answer is a guess.
@@ -53,6 +55,13 @@ func (p *process) doubt(seq uint64, peer, why string) *Doubt {
 	return d
 }
 
+// dateBy gives the doubt a time, unless it has an earlier one.
+func (d *Doubt) dateBy(micros int64) {
+	if at := window.Time(micros); d.Time.IsZero() || at.Before(d.Time) {
+		d.Time = at
+	}
+}
+
 // list counts an assumption. Every one that the model makes passes through it, and so is stored in the derived window.
 func (p *process) list(seq uint64, peer, why string) *Doubt {
 	key := doubtKey{peer: peer, why: why}
@@ -65,13 +74,6 @@ func (p *process) list(seq uint64, peer, why string) *Doubt {
 	}
 	d.Count++
 	return d
-}
-
-// presume notes a premise of the whole run. It must be called between waves.
-func (w *World) presume(premise string) {
-	if !slices.Contains(w.outcome.Premises, premise) {
-		w.outcome.Premises = append(w.outcome.Premises, premise)
-	}
 }
 
 // An eventTime is when a process had come to an event.
@@ -100,6 +102,15 @@ func (p *process) timeOf(seq uint64) int64 {
 	return p.times[i-1].time
 }
 
+// seqAt returns the last event that is known to be before a time.
+func (p *process) seqAt(time int64) uint64 {
+	if len(p.times) == 0 {
+		return p.seq
+	}
+	i := sort.Search(len(p.times), func(i int) bool { return p.times[i].time >= time })
+	return p.times[max(i-1, 0)].seq
+}
+
 // guesses dates the process's doubts, and returns the decisive ones.
 func (p *process) guesses() (all []Guess) {
 	for _, d := range p.doubts {
@@ -107,7 +118,7 @@ func (p *process) guesses() (all []Guess) {
 			d.Time = window.Time(p.timeOf(d.First.Seq))
 		}
 		if d.Decisive {
-			all = append(all, Guess{d.Doubt, p.Process.ID, d.varied})
+			all = append(all, Guess{d.Doubt, p.Process.ID, d.varied, d.isOfRequest})
 		}
 	}
 	return all

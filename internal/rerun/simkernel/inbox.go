@@ -55,8 +55,11 @@ func endOfTags(at int64) *frame {
 
 // receive queues a frame. On a stream it cannot arrive before those ahead of it.
 func (s *socket) receive(f *frame) {
-	if s.kind == abi.Stream && f.process != 0 && !f.recorded && s.overfills(len(f.bytes)) {
-		s.owner.assume("a connection", tookEveryWrite)
+	if s.kind == abi.Stream && f.process != 0 && !f.recorded {
+		if s.overfills(len(f.bytes)) {
+			s.owner.assume("a connection", tookEveryWrite)
+		}
+		defer s.noteFullness(f.at)
 	}
 	if s.closed {
 		return

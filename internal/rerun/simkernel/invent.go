@@ -259,7 +259,7 @@ func (p *process) compose(q *Question, r *abi.Record) []byte {
 	case abi.OpCleared:
 		r.Result = p.cleared(r.Time)
 	case abi.OpGuess:
-		p.approximate("the change", guesses[abi.Guess(q.Args[0])])
+		p.noteHookGuess(abi.Guess(q.Args[0]))
 	case abi.OpPings:
 		if s, ok := d.(*socket); ok && s.talk != nil && s.talk.excusePings() {
 			r.Result = 1

@@ -286,7 +286,8 @@ const blameless = "a rerun can fall behind like this whatever the change"
 
 // abandon notes the requests of a client that the rerun ends before.
 func (t *talk) abandon() {
-	t.doubtLongWait(t.askedAt, t.socket.owner.world.until)
+	t.doubtLongWait(t.wait, t.socket.owner.world.until)
+	t.doubtOpenStreams()
 	for _, x := range t.script.Exchanges[t.next:] {
 		if t.with == nil && !t.upstream && len(x.Answers) > 0 && x.Answers[0].Result > 0 {
 			t.hold(x.Answers[0].Time, never)

@@ -143,7 +143,7 @@ func TestASocketPairEndsAsInLinux(t *testing.T) {
 }
 
 func TestAConnectionThatHoldsMoreThanLinuxWouldIsAssumed(t *testing.T) {
-	for writes, assumed := range map[int]bool{32: false, 128: true} {
+	for writes, assumed := range map[int]bool{2: false, 32: true, 128: true} {
 		w, p, now := afterLiveChanges(t, false, func(fileLog) {})
 		at := string(address("127.0.0.1:80"))
 		listener, client := p.newSocket(now, unix.AF_INET, unix.SOCK_STREAM), p.newSocket(now, unix.AF_INET, unix.SOCK_STREAM)

@@ -31,15 +31,16 @@ type process struct {
 	last abi.Record // its last one
 	dead bool
 
-	departure Departure
-	doubts    []*Doubt
-	doubted   map[doubtKey]*Doubt
-	guessed   int    // how many times one has been decisive
-	source    source // of the answer that is being worked out
-	times     []eventTime
-	proxies   []*proxy // that it calls, or is called through
-	rewired   bool     // one of those is being modelled
-	varies    bool     // see Outcome.Varies
+	departure   Departure
+	doubts      []*Doubt
+	fullSockets []*socket // see buffers.go
+	doubted     map[doubtKey]*Doubt
+	guessed     int    // how many times one has been decisive
+	source      source // of the answer that is being worked out
+	times       []eventTime
+	proxies     []*proxy // that it calls, or is called through
+	rewired     bool     // one of those is being modelled
+	varies      bool     // see Outcome.Varies
 	turnEnd
 
 	leftLog       bool  // it no longer follows its recorded log, and the model answers its calls

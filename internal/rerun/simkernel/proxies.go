@@ -18,23 +18,18 @@ import (
 
 // A proxy is an outside server that has passed on requests of recorded processes to others.
 type proxy struct {
-	server       *outsider
-	hops         []*hop // in order of time
-	byAsk        map[*baseline.Exchange]*hop
-	byShape      map[string][]*hop
-	byRoute      map[string][]*hop
-	streams      // the calls over HTTP/2
-	members      []*process
-	upstream     []*talk           // its recorded connections to the servers
-	replyTimeout int64             // the longest that it is taken to wait for a reply, in µs
-	waited       int64             // and the longest that it did
-	queues       map[string]*queue // by server
-	wired        bool              // the model is passing its messages
-	diverted     bool              // it has been sent a request that the recording lacks
+	server   *outsider
+	hops     []*hop // in order of time
+	byAsk    map[*baseline.Exchange]*hop
+	byShape  map[string][]*hop
+	byRoute  map[string][]*hop
+	streams  // the calls over HTTP/2
+	members  []*process
+	upstream []*talk // its recorded connections to the servers
+	limits
+	wired    bool // the model is passing its messages
+	diverted bool // it has been sent a request that the recording lacks
 }
-
-// longestProxyTimeout is Envoy's default timeout, in µs. Those of nginx and most others are longer.
-const longestProxyTimeout = 15_000_000
 
 // A hop is one recorded request's way through a proxy.
 type hop struct {
@@ -58,8 +53,8 @@ type wire struct {
 
 	unsent  []byte  // as much of a request as the client has written
 	awaited *flight // the request that the client is waiting on, if it has been passed on
-	askedAt int64   // when it was made; 0 once it is answered
-	repeats bool    // it is a recorded one
+	wait
+	repeats bool // it is a recorded one
 	ticket  ticket
 }
 
@@ -161,7 +156,8 @@ func (w *World) findProxies() {
 
 func (o *outsider) asProxy() *proxy {
 	if o.proxy == nil {
-		o.proxy = &proxy{server: o, byAsk: map[*baseline.Exchange]*hop{}, byShape: map[string][]*hop{}, byRoute: map[string][]*hop{}, replyTimeout: longestProxyTimeout}
+		o.proxy = &proxy{server: o, byAsk: map[*baseline.Exchange]*hop{}, byShape: map[string][]*hop{}, byRoute: map[string][]*hop{}}
+		o.proxy.limits = limits{waited: map[string]int64{}, gaveUp: never, loads: map[string]*load{}}
 		o.proxy.streams = newStreams()
 	}
 	return o.proxy
@@ -195,16 +191,13 @@ func (x *proxy) settle() {
 		shape := o.Protocol.Shape(c.Request, c.Clock)
 		x.byShape[shape], x.byRoute[h.Sent.Route()] = append(x.byShape[shape], h), append(x.byRoute[h.Sent.Route()], h)
 		passed[c], o.used[h.client] = true, true
-		if h.retried && asks(h.client) {
-			x.replyTimeout = min(x.replyTimeout, h.client.Answers[0].Time-h.sentAt())
-		} else if asks(h.client) {
-			x.waited = max(x.waited, h.client.Answers[0].Time-h.sentAt())
-		}
+		x.noteWaits(h)
 	}
 	for _, t := range o.talks {
 		x.join(t.socket.owner)
 	}
 	x.settleStreams()
+	x.measureLoads()
 	for exchange, c := range o.calls {
 		passed[c] = passed[c] || x.carries(exchange)
 	}
@@ -354,9 +347,9 @@ func (h *hop) takeOver(w *World, x *proxy, now int64) {
 	switch {
 	case !waits || client.closed || x.byAsk[h.client] != h:
 	case f != nil && !h.retried:
-		f.client, f.like, client.talk.awaited, client.talk.askedAt = client.talk, h, f, h.sentAt()
-		client.talk.repeats = true
-		x.queueFor(h.server.Opening).occupy(&client.talk.ticket)
+		f.client, f.like, client.talk.awaited = client.talk, h, f
+		client.talk.wait = wait{h.Sent.Route(), h.client.Asks[0].Seq, h.sentAt()}
+		client.talk.repeats, client.talk.ticket = true, x.occupy(h.server.Opening)
 	default:
 		if !replied {
 			client.owner.doubt(client.owner.seq, x.server.address, byItself).Remedy = proxyRemedy

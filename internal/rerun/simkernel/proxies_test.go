@@ -84,8 +84,8 @@ func TestAProxyHasATimeoutOnlyIfItAnsweredBeforeItsServer(t *testing.T) {
 		{"the proxy answers first", 1000 * ms, steps{reads, decodes, sends, writes}, true},
 		{"only the proxy answers", 1000 * ms, steps{reads, decodes}, true},
 	} {
-		if x := proxyOf(t, c.lasts, c.steps); (x.replyTimeout < longestProxyTimeout) != c.timedOut {
-			t.Errorf("%s: the proxy is taken to wait for %d µs", c.name, x.replyTimeout)
+		if x := proxyOf(t, c.lasts, c.steps); (x.gaveUp < never) != c.timedOut {
+			t.Errorf("%s: the proxy is taken to wait for %d µs", c.name, x.gaveUp)
 		}
 	}
 }

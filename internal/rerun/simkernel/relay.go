@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
-	"time"
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/httpwire"
@@ -78,18 +77,16 @@ func (t *talk) relayRequest(m *httpwire.Message, b []byte, write *abi.Record) {
 		picks = append(picks, pick{h.server.Opening, h.sentAt()})
 	}
 	to := t.pickReplica(pick{like.server.Opening, like.sentAt()}, picks, write)
-	t.ticket.release(now)
-	t.askedAt, t.repeats = now, twin != nil
-	x.queueFor(to).admit(&t.ticket, t, write, func(now int64) {
-		at := now + max(like.server.Answers[0].Time-like.sentAt(), 1)
-		f := p.world.launch(to, passed.Bytes(), place, at)
-		if f == nil {
-			t.relayReply(nil, like, at)
-			return
-		}
-		f.socket.remote = like.server.Opening.Remote
-		f.client, f.like, t.awaited = t, like, f
-	})
+	t.ticket.release()
+	t.wait, t.repeats, t.ticket = wait{m.Route(), write.Seq, now}, twin != nil, x.admit(to, p, write.Seq)
+	at := now + max(like.server.Answers[0].Time-like.sentAt(), 1)
+	f := p.world.launch(to, passed.Bytes(), place, at)
+	if f == nil {
+		t.relayReply(nil, like, at)
+		return
+	}
+	f.socket.remote = like.server.Opening.Remote
+	f.client, f.like, t.awaited = t, like, f
 }
 
 // nearestHop returns the hop that was sent nearest to a time, of those that pass a test if there is one. It returns nil if there is none.
@@ -186,8 +183,8 @@ func (w *World) replicas(server *baseline.Opening, route []pick) (others []*base
 // relayReply passes a server's reply back to the client, or tells it that there is none. It runs between waves.
 func (t *talk) relayReply(reply *httpwire.Message, like *hop, now int64) {
 	s := t.socket
-	t.doubtLongWait(t.askedAt, now)
-	t.ticket.release(now)
+	t.doubtLongWait(t.wait, now)
+	t.ticket.release()
 	if t.awaited, t.askedAt = nil, 0; s.closed {
 		return
 	}
@@ -230,9 +227,9 @@ func (f *flight) relayPart(soFar []byte, now int64) {
 		return
 	}
 	if part := f.nextPart(soFar, now); part != nil {
-		t.doubtLongWait(t.askedAt, now)
+		t.doubtLongWait(t.wait, now)
 		t.relayBytes(part, like, now)
-		f.passed, t.askedAt = len(soFar), 0
+		f.passed, t.askedAt = len(soFar), now
 	}
 }
 
@@ -243,8 +240,9 @@ func (f *flight) relayRest(whole bool, now int64) {
 		t.guessAtProxy("a server broke off a reply, and it was taken to leave its client waiting", now)
 	}
 	t.relayBytes(append(f.nextPart(f.reply, now), httpwire.RelayedEnd(f.reply)...), f.like, now)
-	t.awaited = nil
-	t.ticket.release(now)
+	t.doubtLongWait(t.wait, now)
+	t.awaited, t.askedAt = nil, 0
+	t.ticket.release()
 }
 
 // nextPart returns what the client is yet to get of as much of a reply as has been written.
@@ -258,21 +256,6 @@ func (t *talk) guessAtProxy(why string, at int64) {
 	d.Time, d.Remedy = cmp.Or(d.Time, window.Time(at)), proxyRemedy
 }
 
-// doubtLongWait lists a request that the proxy may have given up on by a time.
-func (t *talk) doubtLongWait(askedAt, now int64) {
-	if askedAt == 0 {
-		return
-	}
-	p, replyTimeout := t.socket.owner, t.with.proxy.replyTimeout
-	if now-askedAt > replyTimeout {
-		d := p.doubt(p.last.Seq, t.with.address, fmt.Sprintf("it was taken to wait over %v for a reply, where it may have timed out or tried again", time.Duration(replyTimeout)*time.Microsecond))
-		d.Time, d.Remedy = cmp.Or(d.Time, window.Time(askedAt+replyTimeout)), proxyRemedy
-	} else if now-askedAt > t.with.proxy.waited+longWait/5 {
-		p.list(p.last.Seq, t.with.address, "it was taken to wait for a reply for longer than it ever had to in the recording, with no timeout of its own")
-		p.world.presume("no proxy has a timeout that is shorter than its client's wait")
-	}
-}
-
 // hangUpOnProxy makes a proxy close its connection to the server, when the client that waits for the reply has closed its own.
 func (t *talk) hangUpOnProxy() {
 	p, now := t.socket.owner, t.socket.owner.last.Time
@@ -280,13 +263,13 @@ func (t *talk) hangUpOnProxy() {
 		return
 	}
 	p.deferredOp(now, func() {
-		t.doubtLongWait(t.askedAt, now)
+		t.doubtLongWait(t.wait, now)
 		if f := t.awaited; f != nil && !f.over {
 			f.socket.receive(&frame{at: now + max(f.like.server.Answers[0].Time-f.like.sentAt(), 1), end: true})
 			p.world.wake(f.socket.owner)
 		}
 		t.awaited, t.askedAt = nil, 0
-		t.ticket.release(now)
+		t.ticket.release()
 	})
 }
 

@@ -1,6 +1,7 @@
 package simkernel
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -42,6 +43,7 @@ type Reply struct {
 	End        bool
 	// Guess says why the real server may have answered otherwise, or is "".
 	Guess, Remedy string
+	Asked         uint64 // the write whose answer that is about, or 0
 }
 
 // copied is an outsider's part in this file.
@@ -52,15 +54,15 @@ type copied struct {
 }
 
 // UseScratch is UseCopy for a real server, which the outcome lists.
-func (w *World) UseScratch(address string, c Copy, premises []string) {
+func (w *World) UseScratch(address string, c Copy) {
 	if w.outside[address] != nil {
 		w.outcome.Scratch = append(w.outcome.Scratch, ScratchUse{Address: address, Used: true})
-		w.UseCopy(address, c, premises)
+		w.UseCopy(address, c)
 	}
 }
 
 // UseCopy has a copy answer for the server at an address. It must be called between RunUp and Run.
-func (w *World) UseCopy(address string, c Copy, premises []string) {
+func (w *World) UseCopy(address string, c Copy) {
 	o := w.outside[address]
 	if o == nil {
 		return
@@ -71,9 +73,6 @@ func (w *World) UseCopy(address string, c Copy, premises []string) {
 		// What the run-up listed was about the order of the recorded answers, which the copy has checked.
 		p := t.socket.owner
 		p.doubts = slices.DeleteFunc(p.doubts, func(d *Doubt) bool { return d.Peer == address && !d.Decisive })
-	}
-	for _, premise := range premises {
-		w.presume(premise)
 	}
 	c.CatchUp()
 	w.awaitCopy(o)
@@ -183,10 +182,12 @@ func (t *talk) takeReply(r Reply) {
 func (t *talk) noteGuess(r Reply) {
 	p := t.socket.owner
 	if slices.ContainsFunc(p.doubts, func(d *Doubt) bool {
-		return d.Decisive && d.Peer == t.with.address && (strings.Contains(d.Why, p.world.Story) || !strings.Contains(r.Guess, p.world.Story))
+		isEnough := d.Decisive && (strings.Contains(d.Why, p.world.Story) || !strings.Contains(r.Guess, p.world.Story))
+		return isEnough && d.Peer == t.with.address && !d.Time.After(window.Time(r.At))
 	}) {
 		return
 	}
-	d := p.doubt(p.seq, t.with.address, r.Guess)
-	d.Time, d.Remedy = window.Time(r.At), r.Remedy
+	d := p.doubt(cmp.Or(r.Asked, p.seq), t.with.address, r.Guess)
+	d.dateBy(r.At)
+	d.Remedy = r.Remedy
 }

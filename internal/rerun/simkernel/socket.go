@@ -15,6 +15,7 @@ import (
 // A socket is one end of a connection, a listener, a datagram socket or a device. Its buffers
 // have no limit: a rerun does not model back-pressure.
 type socket struct {
+	fullness
 	owner       *process
 	recorded    *baseline.Opening // nil if the rerun made it
 	twin        *baseline.Opening // if the model connected it: the recorded one that it stands for, or nil
@@ -81,7 +82,7 @@ func (s *socket) create(q *Question) *socket {
 
 func (s *socket) outside() bool { return s.talk != nil }
 
-const tookEveryWrite = "it was taken to have room for more unread bytes than Linux gives, so no write waited"
+const tookEveryWrite = "it was taken to have room for more unread bytes than Linux may give, so no write waited"
 
 // room is about how many unread bytes Linux holds before a write waits.
 func (s *socket) room() int {
@@ -152,6 +153,8 @@ func (s *socket) answer(q *Question, r *abi.Record) (payload []byte, ok bool) {
 	switch {
 	case s.otherEnd != nil && s.answerAsPair(q, r):
 	case baseline.IsRead(q.Op):
+		s.endFullness(r.Time)
+		defer s.noteFullness(r.Time)
 		return s.read(q, r), true
 	case baseline.IsWrite(q.Op):
 		s.write(q, r)

@@ -159,9 +159,11 @@ func TestAProxyPassesOnAStreamedReplyAsItDidInTheRecording(t *testing.T) {
 	} {
 		_, ps := changed(lifeOf("a", "h"))
 		read := &baseline.Exchange{Asks: make([]abi.Record, 1), Answers: []baseline.Input{{Record: abi.Record{Time: 2 * ms, Result: 1}}}}
-		like := &hop{client: read, server: read, reply: &baseline.Exchange{Asks: []abi.Record{{Time: ms}, {Time: 900 * ms}}}}
+		like := &hop{Rewrite: httpwire.Rewrite{Sent: new(httpwire.Message)}, client: read, server: read, reply: &baseline.Exchange{Asks: []abi.Record{{Time: ms}, {Time: 900 * ms}}}}
 		client := &socket{owner: ps[0], kind: abi.Stream}
-		f := &flight{client: &talk{socket: client}, like: like, reply: []byte(reply[0] + reply[1])}
+		proxied := new(outsider)
+		proxied.asProxy()
+		f := &flight{client: &talk{socket: client, with: proxied}, like: like, reply: []byte(reply[0] + reply[1])}
 		if f.relayPart([]byte(reply[0]), ms); len(client.inbox) != 1 {
 			t.Fatalf("%q is held back", reply[0])
 		}

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/stores"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -15,10 +16,10 @@ import (
 
 const (
 	changedBetween = "it was as the nearest recorded look at it found it, though something else changed it at about that time"
-	filePremise    = "no other program changed a file between the recording's look at it and the rerun's"
+	unseenThen     = "it was as the recording found it at another time, and no other look shows that nothing had changed it"
 )
 
-// doubtVersion lists the recorded answer to a call on a name, if those around a time differ for no reason that the process's own log shows.
+// doubtVersion lists the recorded answer to a call on a name, unless those around a time agree, or differ for a reason that the process's own log shows.
 func (p *process) doubtVersion(name string, recorded *abi.Record, now int64) {
 	if f := p.disk.files[name]; f != nil && f.touched || max(recorded.Time-now, now-recorded.Time) <= modelError {
 		return
@@ -26,12 +27,22 @@ func (p *process) doubtVersion(name string, recorded *abi.Record, now int64) {
 	all := p.AnswersUpTo(recorded.Op, recorded.Digest, math.MaxUint64)
 	next := sort.Search(len(all), func(i int) bool { return all[i].Time >= now })
 	if next == 0 || next == len(all) {
-		p.deferredOp(now, func() { p.world.presume(filePremise) })
+		p.doubtLastLook(name, recorded, now)
 		return
 	}
 	before, after := &all[next-1], &all[next]
 	if isUnseen(name, before.Time, now, after.Time) && !p.foundAlike(before, after) && !p.mayHaveChanged(name, before, after) {
 		p.assume(name, changedBetween)
+	}
+}
+
+// doubtLastLook is doubtVersion for a time with recorded looks on only one side. An open for writing asks nothing of what the file holds.
+func (p *process) doubtLastLook(name string, recorded *abi.Record, now int64) {
+	if o := p.opened[recorded.Seq]; baseline.IsOpen(recorded.Op) && o != nil && o.Written {
+		return
+	}
+	if stores.Move(recorded.Time, now, p.Tempo.Stalled(min(recorded.Time, now), max(recorded.Time, now))) > modelError {
+		p.doubt(p.seq, name, unseenThen).Remedy = "pull a window in which the process looks at it again, or apply the change live"
 	}
 }
 
@@ -101,6 +112,5 @@ func (h *handle) borrowBytes(at int64) {
 	})
 	if len(others) > 0 {
 		h.recorded = baseline.Nearest(others, p.last.Time, func(o *baseline.Opening) int64 { return o.OpenedAt })
-		p.deferredOp(p.last.Time, func() { p.world.presume(filePremise) })
 	}
 }

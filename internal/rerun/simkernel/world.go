@@ -108,9 +108,11 @@ type Outcome struct {
 	Holds []Hold `json:"-"`
 	// Scratch lists the stores that were offered a copy.
 	Scratch []ScratchUse `json:"scratch,omitempty"`
-	// Premises are what no recording can show, and every verdict on this run takes for granted.
+	// Premises are about the processes themselves, and never the outside: which files a new build read, and that no data race went unseen.
 	Premises []string `json:"premises,omitempty"`
-	// Guesses are the decisive doubts of each life, in no order.
+	// Inbound are the declared proxies in front of the recorded processes.
+	Inbound []InboundProxy `json:"-"`
+	// Guesses are those of each life, in no order.
 	Guesses []Guess `json:"-"`
 	// Neighbours are groups of processes that may affect each other through an outside server.
 	Neighbours [][]format.ProcessID `json:"-"`
@@ -139,7 +141,7 @@ type Departure struct {
 // Options are set before a world runs.
 type Options struct {
 	// Alternative reverses the model's choices where the recording allows either: whether an outside client waits for
-	// its connection or opens another, which replica a proxy picks, and whether it queues requests.
+	// its connection or opens another, which replica a proxy picks, and the time zone of a process that never read it.
 	Alternative bool
 	// Departures makes processes leave their logs at these times, if they have not by then. A control run uses it to see what the model does by itself.
 	Departures map[format.ProcessID]int64
@@ -219,6 +221,9 @@ func (w *World) conclude() *Outcome {
 	w.doubtAbsentPeers()
 	w.doubtAliases()
 	w.doubtMadeNames()
+	for _, p := range w.processes {
+		p.doubtFullSockets()
+	}
 	for _, p := range w.processes {
 		p.doubtMemory()
 		p.doubtSharedFiles()

@@ -1,11 +1,19 @@
 package simkernel
 
-import "reprise.dev/reprise/internal/shim/abi"
+import (
+	"encoding/binary"
 
-// utcZone is a TZif file with one type of time, and no transitions.
-var utcZone = "TZif" + string(make([]byte, 32)) + "\x00\x00\x00\x01\x00\x00\x00\x04" + string(make([]byte, 6)) + "UTC\x00"
+	"reprise.dev/reprise/internal/shim/abi"
+)
 
-// supplyTimeZone makes the local zone UTC if the recording never read it. Package time reads it at its first use, which may be a rare line of a log.
+// zoneFile returns a TZif file with one type of time, so many seconds east of UTC, and no transitions.
+func zoneFile(offset uint32, name string) []byte {
+	b := []byte("TZif" + string(make([]byte, 32)) + "\x00\x00\x00\x01\x00\x00\x00\x04")
+	return append(binary.BigEndian.AppendUint32(b, offset), "\x00\x00"+name+"\x00"...)
+}
+
+// supplyTimeZone makes the local zone UTC if the recording never read it, and in an alternative run the zone opposite.
+// Package time reads it at its first use, which may be a rare line of a log.
 func (p *process) supplyTimeZone(asked abi.Op, q *Question, name string) {
 	if name != "/etc/localtime" || p.disk.files[name] != nil {
 		return
@@ -14,7 +22,12 @@ func (p *process) supplyTimeZone(asked abi.Op, q *Question, name string) {
 		return
 	}
 	f := p.fileAt(name)
-	f.learn([]byte(utcZone))
+	zone := zoneFile(0, "UTC")
+	if p.world.Alternative {
+		zone = zoneFile(12*3600, "+12")
+	}
+	f.learn(zone)
 	f.touched = false
-	p.deferredOp(p.last.Time, func() { p.world.presume("the time zone of " + p.Process.Service + " is UTC, or does not matter") })
+	p.approximate(name, "the time zone was taken to be UTC, since the recording never read it; a control tries another")
+	p.varies = true
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // A Server is an unrecorded server, or several that may share their data, and what the recording has of it.
@@ -18,8 +19,6 @@ type Server struct {
 	Prepared func(process int, name string) (Statement, bool)
 	// Preamble returns the messages that had set up a connection before its log begins, if they were kept. It may be nil.
 	Preamble func(conn int) []byte
-	// Presumed is set by Check if it has relied on SchemaPremise.
-	Presumed bool
 
 	tokens       map[string][][]token // see split
 	byHashedName map[string]string    // see notePrepared
@@ -38,12 +37,8 @@ type comparison struct {
 	*Server
 	tolerance int64
 	twins     map[*op]*op // from the rerun's to the recording's
-	recorded  []*write    // those of the run-up too, in their recorded order
 	all       []*write
-	disturbed []*write           // those that have moved at all
-	byShape   map[string][]*Call // the recorded reads
-	lifetimes map[string][]*op   // by key, the recorded commands that set its time to live
-	schema    *schemaEvidence
+	disturbed []*write // those that have moved at all
 	health    Health
 	end       int64 // when the last recorded call was sent
 }
@@ -52,19 +47,16 @@ type comparison struct {
 // are sent in their recorded order, and have moved by no more than the tolerance, are taken to take effect in their recorded order.
 func (s *Server) Check(rerun []*Call, change, tolerance int64) (guesses []Guess) {
 	s.decode(rerun)
-	c := &comparison{Server: s, tolerance: tolerance, twins: map[*op]*op{}, byShape: map[string][]*Call{}, lifetimes: map[string][]*op{}, health: healthOf(s.Recorded)}
+	c := &comparison{Server: s, tolerance: tolerance, twins: map[*op]*op{}, health: healthOf(s.Recorded)}
 	for _, call := range s.Recorded {
-		c.index(call)
-	}
-	for _, same := range c.byShape {
-		slices.SortFunc(same, func(a, b *Call) int { return cmp.Compare(a.Sent, b.Sent) })
+		c.end = max(c.end, call.Sent)
 	}
 	c.pairWrites(rerun, change)
 	c.findSwaps()
 
 	type kind struct {
-		process           int
-		inStory, bySchema bool
+		process int
+		inStory bool
 	}
 	first := map[kind]int{} // the place of each in guesses
 	settled := func(k kind, seq uint64) bool {
@@ -78,11 +70,11 @@ func (s *Server) Check(rerun []*Call, change, tolerance int64) (guesses []Guess)
 			if i == 0 && call.Seq != 0 && call.Sent >= change && read.Time-call.Sent >= leastTimeout {
 				read.Seq = call.Seq
 			}
-			if read.Time < change || settled(kind{call.Process, true, false}, read.Seq) {
+			if read.Time < change || settled(kind{call.Process, true}, read.Seq) {
 				continue
 			}
 			why := c.doubt(call, reads, i)
-			k := kind{call.Process, strings.Contains(why, s.Story), strings.HasSuffix(why, BySchema)}
+			k := kind{call.Process, strings.Contains(why, s.Story)}
 			if why == "" || settled(k, read.Seq) {
 				continue
 			}
@@ -105,23 +97,9 @@ func (c *comparison) readsOf(call *Call) []Read {
 	return []Read{{call.Seq, until + call.Sent - twin.Sent, until}}
 }
 
-func (c *comparison) index(recorded *Call) {
-	c.end = max(c.end, recorded.Sent)
-	for _, o := range recorded.ops {
-		if len(recorded.ops) == 1 && !o.writes && len(recorded.Reads) > 0 {
-			c.byShape[o.shape] = append(c.byShape[o.shape], recorded)
-		}
-		for _, key := range o.scope.tables {
-			if o.setsLifetime {
-				c.lifetimes[key] = append(c.lifetimes[key], o)
-			}
-		}
-	}
-}
-
 // doubt says why one read of a call's answer is a guess. It returns "" only if every condition in the package's comment is met.
 func (c *comparison) doubt(call *Call, reads []Read, i int) string {
-	if why := c.doubtRequest(call); why != "" {
+	if why := cmp.Or(c.doubtRequest(call), c.doubtHealth(call)); why != "" {
 		return why
 	}
 	read := reads[i]
@@ -145,16 +123,19 @@ func (c *comparison) doubt(call *Call, reads []Read, i int) string {
 			seen[0].from, seen[1].from = reads[i-1].RecordedAt, reads[i-1].Time
 		}
 		shift := read.Time - recordedAt
-		if why := cmp.Or(c.doubtOrder(o, seen, shift), c.doubtTime(o, shift)); why != "" {
+		if why := cmp.Or(c.doubtOrder(o, seen, shift), c.doubtTime(call, o, shift)); why != "" {
 			return why
 		}
 	}
-	return cmp.Or(c.doubtHealth(call), c.doubtPatience(call))
+	return ""
 }
 
 func (c *comparison) doubtRequest(call *Call) string {
 	if twin := call.Twin; twin != nil && !c.Protocol.SameRequest(call.Request, call.Clock, twin.Request, twin.Clock) {
 		return fmt.Sprintf("%v is not in the recording, and was given the answer to another request", call)
+	}
+	if c.Protocol == Postgres && call.Twin == nil && isLogin(call.Request) {
+		return "a connection that the recording lacks was let in, though the server may have had no room for it"
 	}
 	return ""
 }
@@ -171,42 +152,27 @@ func (c *comparison) doubtHealth(call *Call) string {
 	return ""
 }
 
-// doubtPatience is doubt for a call in a transaction that has been open for longer than the server is known to allow.
-func (c *comparison) doubtPatience(call *Call) string {
-	const shortestTimeout = 100_000 // µs; with less, any stall of a client would end its session
-	for _, o := range slices.Concat(call.ops, call.commits) {
-		twin := c.twins[o]
-		if c.Protocol != Postgres || twin == nil || !o.in.explicit {
-			continue
-		}
-		recorded := twin.call
-		if o.call != call {
-			recorded = cmp.Or(twin.in.end, recorded)
-		}
-		was, is := recorded.Sent-twin.in.begin.Sent, call.Sent-o.in.begin.Sent
-		if is >= shortestTimeout && c.exceedsError(is-was, call.StalledBetween+o.in.begin.StalledBetween) {
-			return fmt.Sprintf("the transaction of %s is open for longer than in the recording, and the server may have a timeout for that", o.text)
-		}
+// doubtTime is doubt for an op that a call makes or commits, and what may change by itself as time passes.
+func (c *comparison) doubtTime(call *Call, o *op, shift int64) string {
+	switch {
+	case o.readsClock && c.moved(shift, 0):
+		return fmt.Sprintf("%s depends on the time, and got its recorded answer at another time", o.text)
+	case c.isDisplaced(call):
+		return fmt.Sprintf("%s got its recorded answer %s, though a timer or another client may have changed that by then", o.text, lateness(call))
 	}
 	return ""
 }
 
-// doubtTime is doubt for an op, and what may change by itself as time passes.
-func (c *comparison) doubtTime(o *op, shift int64) string {
-	twin, sent := c.twins[o], o.call.Sent
-	switch {
-	case !c.moved(shift, 0):
-	case o.readsClock:
-		return fmt.Sprintf("%s depends on the time, and got its recorded answer at another time", o.text)
-	case len(twin.call.Reads) > 0 && c.changedUnseen(twin, sent):
-		return fmt.Sprintf("%s got its recorded answer at another time, though something that is not recorded changed that answer at about then", o.text)
-	case !c.isDisplaced(o.call), c.Protocol == Unknown && !c.mayFollowUp(twin.call), c.sameUntil(twin, sent):
-	case c.mayHaveExpired(twin, sent):
-		return fmt.Sprintf("%s got its recorded answer at another time, though the window does not set its key's time to live, so that may expire", o.text)
-	case o.verb == notUnderstood && distance(sent, twin.call.Sent) >= farShift, o.writesClock && o.returns, c.mayBeTimedView(twin), c.Protocol.holdsClock(twin.call, lifetime(twin.call)) && o.writes:
-		return fmt.Sprintf("%s may depend on the time, and got its recorded answer at another time", o.text)
+// lateness says how far a call has moved.
+func lateness(call *Call) string {
+	if call.Twin == nil {
+		return "at another time"
 	}
-	return ""
+	by := (time.Duration(call.Sent-call.Twin.Sent) * time.Microsecond).Round(time.Millisecond)
+	if by < 0 {
+		return fmt.Sprint(-by, " early")
+	}
+	return fmt.Sprint(by, " late")
 }
 
 // doubtOrder is doubt for an op, and the writes around it.
@@ -215,46 +181,44 @@ func (c *comparison) doubtOrder(o *op, seen [2]span, shift int64) string {
 	if seen[0] != seen[1] {
 		suspects = c.all
 	}
-	var weaker string
 	for _, w := range suspects {
-		why := c.conflict(o, seen, shift, w)
-		if why == "" {
-			continue
+		if why := c.conflict(o, seen, shift, w); why != "" {
+			return fmt.Sprintf("%s got its recorded answer, though %s %s", o.text, w.text, why)
 		}
-		reason := fmt.Sprintf("%s got its recorded answer, though %s %s", o.text, w.text, why)
-		if why != BySchema {
-			return reason
-		}
-		weaker = cmp.Or(weaker, reason)
 	}
-	return weaker
+	return ""
+}
+
+// mayWrite reports whether an op may change what another finds. A SELECT may, through a view that calls a function.
+func (c *comparison) mayWrite(o *op) bool {
+	return o.writes || c.Protocol == Postgres && !o.scope.isEmpty()
+}
+
+// mayMeet reports whether two ops may touch the same data.
+func (c *comparison) mayMeet(a, b *op) bool {
+	if c.Protocol == Postgres {
+		return !a.scope.isEmpty() && !b.scope.isEmpty()
+	}
+	return a.scope.overlaps(b.scope)
 }
 
 // conflict says what a write has done that may change the answer to an op, or returns "".
 func (c *comparison) conflict(o *op, seen [2]span, shift int64, w *write) string {
-	if w.op == o || w.in.end == o.in.end && o.in.end != nil && w.shift != never || w.in == o.in && w.twin != nil {
-		return "" // its own transaction
+	isOwn := w.op == o || w.in.end == o.in.end && o.in.end != nil && w.shift != never || w.in == o.in && w.twin != nil
+	if isOwn || !c.mayMeet(w.op, o) {
+		return ""
 	}
 	twin, when := c.twins[o], w.visible
-	if o.writes { // it waits for the write's locks
+	if c.mayWrite(o) { // it waits for the write's locks
 		when = w.held
 	}
-	moved, before := c.moved(shift, w.shift), when[1].side(seen[1]) <= 0
-	if moved && changesSides(w.held, seen) && w.twin != nil && c.Protocol == Postgres && !o.scope.overlaps(w.scope) && (mayNotSerialize(o, w.op) || mayNotSerialize(twin, w.twin)) {
-		return BySchema
-	}
+	before := when[1].side(seen[1]) <= 0
 	swapped := reversed(when, seen) || beginReversed(when, [2]span{lifetime(twin.call), lifetime(o.call)}) && changesSides(when, seen)
-	if crosses := moved && changesSides(when, seen) || swapped && o.scope.overlaps(w.scope); !crosses {
-		if before {
-			return c.alteration(w, twin, moved)
-		}
+	switch crosses := swapped || c.moved(shift, w.shift) && changesSides(when, seen); {
+	case !crosses && before:
+		return c.alteration(w, twin)
+	case !crosses:
 		return ""
-	}
-	switch relation := c.relate(w, twin); {
-	case relation == unrelated:
-		return ""
-	case relation == bySchema:
-		return BySchema
 	case when[1].from == never:
 		return "came before it in the recording, and not in the rerun"
 	case when[0].from == never:
@@ -266,74 +230,20 @@ func (c *comparison) conflict(o *op, seen [2]span, shift int64, w *write) string
 }
 
 // alteration says why a write that precedes a recorded op in both runs may have left something else for it to find, or returns "".
-func (c *comparison) alteration(w *write, o *op, movedApart bool) string {
-	if w.shift == never || o.verb == inserts && w.verb == inserts {
+func (c *comparison) alteration(w *write, o *op) string {
+	if w.shift == never {
 		return ""
 	}
 	for _, other := range w.swapped {
-		if w.addsRows() && other.addsRows() && w.table() == other.table() && other.twin != o && (o.readsDefaultOf(w.op) || o.readsDefaultOf(other.op)) {
+		if other.twin != o && c.mayMeet(other.op, o) {
 			return "changed places with " + other.text
 		}
 	}
-	if movedApart && c.mayOutliveKey(w, o) {
-		return "was made at another time, and its key may have expired in between"
-	}
-	retimed := w.writesClock && c.moved(w.shift, 0)
-	// A default, or a trigger, may store the time though the statement does not.
-	stamped := o.readsClock && movedApart || c.isLateOrEarly(w) && (c.Protocol.holdsClock(o.call, w.held[0]) || o.measuresDefaultOf(w.op))
-	if !retimed && !stamped && len(w.swapped) == 0 {
-		return ""
-	}
-	switch relation := c.relate(w, o); {
-	case relation == unrelated:
-		return ""
-	case retimed && (relation == direct || !c.evidence().written[o.table()] && o.sharesValue(w.op, false)):
+	switch {
+	case w.writesClock && c.moved(w.shift, 0):
 		return "stored another time than in the recording"
-	case stamped:
+	case w.has(c.isDisplaced):
 		return "was made at another time"
 	}
-	for _, other := range w.swapped {
-		if other.twin != o && c.relate(other, o) != unrelated {
-			return "changed places with " + other.text
-		}
-	}
 	return ""
-}
-
-// differUnexplained reports whether two recorded reads, which are the same, had different answers with no write to their data in between.
-func (c *comparison) differUnexplained(a, b *Call) bool {
-	between := span{min(a.Sent, b.Sent), max(a.Reads[0].Time, b.Reads[0].Time)}
-	return !bytes.Equal(a.Answer, b.Answer) &&
-		!slices.ContainsFunc(c.writesIn(between), func(w *write) bool { return a.ops[0].scope.overlaps(w.scope) })
-}
-
-// changedUnseen reports whether the recording has the same read with another answer, between its recorded time and its new one,
-// or next beyond that. No recorded write has come between, so an unrecorded program or an expiry may have.
-func (c *comparison) changedUnseen(twin *op, sent int64) bool {
-	was := twin.call.Sent
-	var next *Call // the nearest beyond the new time
-	for _, other := range c.byShape[twin.shape] {
-		switch beyond := (other.Sent > sent) == (sent > was); {
-		case (other.Sent > was) != (sent > was):
-		case !beyond && c.differUnexplained(twin.call, other):
-			return true
-		case beyond && (next == nil || distance(other.Sent, was) < distance(next.Sent, was)):
-			next = other
-		}
-	}
-	return next != nil && c.differUnexplained(twin.call, next)
-}
-
-// sameUntil reports whether a recorded read was repeated, with the same answer, from its own time until another or beyond.
-func (c *comparison) sameUntil(read *op, until int64) bool {
-	same, step := c.byShape[read.shape], 1
-	if until < read.call.Sent {
-		step = -1
-	}
-	for at := slices.Index(same, read.call); 0 <= at && at < len(same) && bytes.Equal(same[at].Answer, read.call.Answer); at += step {
-		if lifetime(same[at]).side(span{until, until}) == step {
-			return true
-		}
-	}
-	return false
 }

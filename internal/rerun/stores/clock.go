@@ -8,10 +8,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/jackc/pgx/v5/pgproto3"
-
-	"reprise.dev/reprise/internal/query/protocols"
 )
 
 // clockMark takes the place of a reading of the clock.
@@ -99,30 +95,6 @@ func (p Protocol) SameRequest(a []byte, clockOfA int64, b []byte, clockOfB int64
 			from, to := min(clockOfA, clockOfB)-clockError, max(clockOfA, clockOfB)+clockError
 			return distance(x.time/unit, y.time/unit) <= to/unit-from/unit
 		})
-	})
-}
-
-// holdsClock reports whether a store's recorded answer has a time that the server's clock may have given in a span.
-func (p Protocol) holdsClock(c *Call, during span) bool {
-	const skew = 2_000_000 // µs
-	values := [][]byte{c.Answer}
-	if p == Postgres {
-		messages, _ := protocols.SplitPostgres(c.Answer)
-		for _, m := range messages {
-			var row pgproto3.DataRow
-			if m.Kind == 'D' && row.Decode(m.Body) == nil {
-				values = append(values, row.Values...)
-			}
-		}
-	}
-	isThen := func(r reading) bool {
-		const quarterHour = 900e6 // every time zone, and PostgreSQL's epoch, is a whole number of these from UTC's
-		since := (r.time - (during.from + c.Clock - c.Sent - skew)) % quarterHour
-		return (since+quarterHour)%quarterHour-2*skew <= during.to-during.from
-	}
-	return p != Unknown && during.from != never && slices.ContainsFunc(values, func(b []byte) bool {
-		_, readings := splitClock(b, c.Clock)
-		return slices.ContainsFunc(readings, isThen)
 	})
 }
 

@@ -82,6 +82,12 @@ func (s *Server) fixedPostgresAnswer(process int, request, last []byte) []byte {
 	return nil
 }
 
+// isLogin reports whether a request opens a connection to PostgreSQL.
+func isLogin(request []byte) bool {
+	messages, ok := postgresMessages(request)
+	return ok && messages[0].Kind == 0
+}
+
 // login lets a client in with no password. It declines TLS, which the recorded connections did not use.
 func login(first []byte) []byte {
 	const version3, sslRequest = 3 << 16, 1234<<16 | 5679

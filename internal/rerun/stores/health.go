@@ -93,7 +93,7 @@ func (h Health) unwellAt(time int64) *Sample {
 		switch recovered := s.Answered && !s.Troubled && s.Ended <= time; {
 		case s.unwell && !recovered:
 			return s
-		case distance(s.Sent, time) < farShift:
+		case distance(s.Sent, time) < farShift/2:
 			return nil
 		}
 	}

@@ -42,13 +42,11 @@ func TestAStatementHasRowsOnlyIfAllOfItIsUnderstood(t *testing.T) {
 		"select n from a where (j = 1 and k = 1 and j = 1) is false":                   false,
 		"select n from a where (j = 1 and k = 1 and j = 1) = paid":                     false,
 		"select n from a where k = 1 union table a":                                    false,
-		"select n from a where k = 1 and ends > localtime":                             false,
-		"select n from a where k = 1 and ends > 'now'::timestamptz":                    false,
 		"select n from a where k = 1 and s = 'never closed":                            false,
 		"select sum(n) over (order by j) from a where j between 1 and k = 1 and j = 2": false,
 	} {
-		found := guesses(asking{0, read, 10, 30, ""}, asking{1, "update a set n = 2 where k = 2", 20, 20, ""})
-		if len(found) == 0 != apart {
+		s, rerun := stage(asking{0, read, 10, 30, ""}, asking{1, "update a set n = 2 where k = 2", 20, 20, ""})
+		if found := s.Bearings(rerun[:1], 0); len(found) == 0 != apart {
 			t.Errorf("%s: %+v", read, found)
 		}
 	}
@@ -68,15 +66,10 @@ func TestARecordedAnswerHoldsOnlyIfItIsShownTo(t *testing.T) {
 		askings []asking
 		words   string
 	}{
-		"swapped inserts":                {[]asking{{0, first, 10, 30, ""}, {1, second, 20, 20, ""}}, ""},
+		"swapped inserts":                {[]asking{{0, first, 10, 30, ""}, {1, second, 20, 20, ""}}, "before it"},
 		"and a read of both":             {[]asking{{0, first, 10, 30, ""}, {1, second, 20, 20, ""}, {2, "select s from log where k = 1 order by id", 90, 90, ""}}, "changed places"},
-		"and a read of a view":           {[]asking{{0, first, 10, 30, ""}, {1, second, 20, 20, ""}, {2, "select s from latest", 90, 90, ""}}, "changed places"},
-		"and a read of neither":          {[]asking{{0, first, 10, 30, ""}, {1, second, 20, 20, ""}, {2, "select s from log where k = 2", 90, 90, ""}}, ""},
-		"and a read of one's id":         {[]asking{{0, first, 10, 30, ""}, {1, second, 20, 20, ""}, {2, "select id from log where s = 'x'", 90, 90, ""}}, "changed places"},
-		"and of the other's":             {[]asking{{0, first, 10, 30, ""}, {1, second, 20, 20, ""}, {2, "select * from log where s = 'w'", 90, 90, ""}}, "changed places"},
-		"and a count of one":             {[]asking{{0, first, 10, 30, ""}, {1, second, 20, 20, ""}, {2, "select count(*) from log where s = 'x'", 90, 90, ""}}, ""},
-		"a stored time that is returned": {[]asking{{0, "update a set done = now() where k = 1 returning done > due", 10, 900, "f"}}, "depend on the time"},
-		"a partial index":                {[]asking{{0, "update a set active = false where id = 1", 10, 30, ""}, {1, "insert into a (id, active) values (2, true)", 20, 20, ""}}, "constraint"},
+		"a stored time that is returned": {[]asking{{0, "update a set done = now() where k = 1 returning done > due", 10, 900, "f"}}, "late"},
+		"a partial index":                {[]asking{{0, "update a set active = false where id = 1", 10, 30, ""}, {1, "insert into a (id, active) values (2, true)", 20, 20, ""}}, "before it"},
 		"a foreign key to its own table": {[]asking{{0, "insert into a (id) values (1)", 10, 30, ""}, {1, "insert into a (id, parent) values (2, 1)", 20, 20, ""}}, "it"},
 		"an insert that is rolled back": {[]asking{
 			{0, second, 1, 30, idle}, {1, "begin", 10, 10, inTransaction}, {1, first, 20, 20, inTransaction}, {1, "rollback", 90, 90, idle},
@@ -88,42 +81,26 @@ func TestARecordedAnswerHoldsOnlyIfItIsShownTo(t *testing.T) {
 			{1, "begin", 1, 1, inTransaction}, {1, "commit and chain", 2, 2, inTransaction}, {1, first, 3, 3, inTransaction}, {1, "commit", 20, 20, idle},
 			{0, "select s from log", 10, 30, ""},
 		}, "before it"},
-		"one that began before the log":      {[]asking{{1, first, 3, 3, inTransaction}, {1, "commit", 20, 20, idle}, {0, "select s from log", 10, 30, ""}}, "before it"},
-		"serializable transactions":          {pay("begin isolation level serializable"), "isolation"},
-		"those at the server's level":        {pay("begin"), "isolation"},
-		"those that read committed":          {pay("begin isolation level read committed"), ""},
-		"a transaction that idles":           {[]asking{{0, "begin", 1, 1, inTransaction}, {0, first, 2, 2, inTransaction}, {0, "commit", 5, 900, idle}}, "timeout"},
-		"a function, much later":             {[]asking{{0, "select is_open(1)", 10, 900, "t"}}, "depend on the time"},
-		"a function, a little later":         {[]asking{{0, "select is_open(1)", 10, 30, "t"}}, ""},
-		"a view that may read the clock":     {[]asking{{1, first, 1, 1, ""}, {0, "select s from fresh where k = 1", 10, 900, "x"}}, "depend on the time"},
-		"settings, read after a log's write": {[]asking{{1, first, 1, 1, ""}, {0, "select v from conf", 10, 900, "x"}}, ""},
-		"a default time":                     {[]asking{{1, first, 1, 500, ""}, {0, "select at from log where k = 1", 900, 900, "2027-01-15 09:00:00.001+01"}}, "another time"},
-		"one that is compared":               {[]asking{{1, first, 1, 500, ""}, {0, "select at > closes from log join lots using (k)", 900, 900, "f"}}, "another time"},
-		"one that is measured":               {[]asking{{1, first, 1, 500, ""}, {0, "select count(*) from log where date_trunc('second', at) = due", 900, 900, "0"}}, "another time"},
-		"a time that a trigger stores":       {[]asking{{1, "update log set state = 'done' where k = 1", 1, 500, ""}, {0, "select at > due from log where k = 1", 900, 900, "f"}}, "another time"},
-		"a default that is no time":          {[]asking{{1, first, 1, 500, ""}, {0, "select state from log where k = 1 and tries < 3", 900, 900, "new"}}, ""},
-		"a swap within the tolerance":        {[]asking{{0, "INCR a", 10, 12, one}, {1, "INCR a", 11, 11, ":2\r\n"}}, "it"},
+		"one that began before the log": {[]asking{{1, first, 3, 3, inTransaction}, {1, "commit", 20, 20, idle}, {0, "select s from log", 10, 30, ""}}, "before it"},
+		"serializable transactions":     {pay("begin isolation level serializable"), "before it"},
+		"those that read committed":     {pay("begin isolation level read committed"), "before it"},
+		"a transaction that idles":      {[]asking{{0, "begin", 1, 1, inTransaction}, {0, first, 2, 2, inTransaction}, {0, "commit", 5, 900, idle}}, "late"},
+		"a function, much later":        {[]asking{{0, "select is_open(1)", 10, 900, "t"}}, "late"},
+		"a function, a little later":    {[]asking{{0, "select is_open(1)", 10, 30, "t"}}, "20ms late"},
+		"a default time":                {[]asking{{1, first, 1, 500, ""}, {0, "select at from log where k = 1", 900, 900, "2027-01-15 09:00:00.001+01"}}, "another time"},
+		"one that is compared":          {[]asking{{1, first, 1, 500, ""}, {0, "select at > closes from log join lots using (k)", 900, 900, "f"}}, "another time"},
+		"a time that a trigger stores":  {[]asking{{1, "update log set state = 'done' where k = 1", 1, 500, ""}, {0, "select at > due from log where k = 1", 900, 900, "f"}}, "another time"},
+		"a swap within the tolerance":   {[]asking{{0, "INCR a", 10, 12, one}, {1, "INCR a", 11, 11, ":2\r\n"}}, "it"},
 
-		"PEXPIREAT":                   {[]asking{{1, "SET a 1", 0, 0, ok}, {1, "PEXPIREAT a " + soon, 1, 1, one}, {0, "GET a", 10, 1500, hit}}, "expiry"},
-		"before that":                 {[]asking{{1, "SET a 1", 0, 0, ok}, {1, "PEXPIREAT a " + soon, 1, 1, one}, {0, "GET a", 10, 500, hit}}, ""},
-		"PXAT":                        {[]asking{{1, "SET a 1 PXAT " + soon, 1, 1, ok}, {0, "GET a", 10, 1500, hit}}, "expiry"},
-		"KEEPTTL":                     {[]asking{{1, "SET a 1 KEEPTTL", 1, 1, ok}, {0, "GET a", 10, 1500, hit}}, "may expire"},
-		"a script's expiry":           {[]asking{{1, "SET a 1", 0, 0, ok}, {1, "EVAL script 1 a", 1, 1, one}, {0, "INCR a", 10, 1500, ":2\r\n"}}, "may expire"},
-		"an older counter":            {[]asking{{0, "INCR a", 10, 1500, ":2\r\n"}}, "may expire"},
-		"a new counter":               {[]asking{{1, "INCR a", 1, 1, one}, {0, "INCR a", 10, 1500, ":2\r\n"}}, ""},
-		"a lock that was free":        {[]asking{{0, "SET a x NX EX 60", 10, 1500, ok}}, ""},
-		"fields that were new":        {[]asking{{0, "HSET a f 1 g 2", 10, 1500, ":2\r\n"}}, ""},
-		"and are gone later":          {[]asking{{0, "HSET a f 1", 10, 1500, one}, {1, "HGET a f", 2000, 2000, "_\r\n"}}, "expired in between"},
-		"and are there later":         {[]asking{{0, "HSET a f 1", 10, 1500, one}, {1, "HGET a f", 2000, 2000, hit}}, ""},
-		"two that are late together":  {[]asking{{0, "HSET a f 1", 10, 1500, one}, {0, "HSET a g 1", 20, 1510, one}}, ""},
-		"in a key that is made again": {[]asking{{0, "SADD a x", 10, 1500, one}, {1, "SADD a y", 1800, 1800, one}, {2, "SCARD a", 2000, 2000, one}}, "scard"},
-		"one that was not":            {[]asking{{0, "HSET a f 1 g 2", 10, 1500, one}}, "may expire"},
-		"a rank of 0":                 {[]asking{{0, "ZRANK a x", 10, 1500, ":0\r\n"}}, "may expire"},
-		"a script that is loaded":     {[]asking{{0, "SCRIPT LOAD x", 10, 30, hit}, {1, "EVALSHA x 1 a", 20, 20, one}}, "it"},
-		"a message after a ping":      {[]asking{{0, "PUBLISH a 1", 10, 30, one}, {1, "PING", 10, 10, "+PONG\r\n>3\r\n$7\r\nmessage\r\n$1\r\na\r\n" + hit}}, "unasked"},
-		"one on another channel":      {[]asking{{0, "PUBLISH b 1", 10, 30, one}, {1, "PING", 10, 10, "+PONG\r\n>3\r\n$7\r\nmessage\r\n$1\r\na\r\n" + hit}}, ""},
-		"a server that is loading":    {[]asking{{0, "SET a 1", 10, 500, ok}, {1, "GET b", 490, 490, "-LOADING wait\r\n"}}, "failed to"},
-		"a write that waits in turn":  {[]asking{{1, "MULTI", 1, 1, ok}, {1, "INCR a", 2, 2, "+QUEUED\r\n"}, {1, "EXEC", 20, 20, "*1\r\n" + one}, {0, "GET a", 10, 30, "_\r\n"}}, "before it"},
+		"PEXPIREAT":                  {[]asking{{1, "SET a 1", 0, 0, ok}, {1, "PEXPIREAT a " + soon, 1, 1, one}, {0, "GET a", 10, 1500, hit}}, "expiry"},
+		"PXAT":                       {[]asking{{1, "SET a 1 PXAT " + soon, 1, 1, ok}, {0, "GET a", 10, 1500, hit}}, "expiry"},
+		"an older counter":           {[]asking{{0, "INCR a", 10, 1500, ":2\r\n"}}, "late"},
+		"a lock that was free":       {[]asking{{0, "SET a x NX EX 60", 10, 1500, ok}}, "late"},
+		"a script that is loaded":    {[]asking{{0, "SCRIPT LOAD x", 10, 30, hit}, {1, "EVALSHA x 1 a", 20, 20, one}}, "it"},
+		"a message after a ping":     {[]asking{{0, "PUBLISH a 1", 10, 30, one}, {1, "PING", 10, 10, "+PONG\r\n>3\r\n$7\r\nmessage\r\n$1\r\na\r\n" + hit}}, "unasked"},
+		"one on another channel":     {[]asking{{0, "PUBLISH b 1", 10, 12, one}, {1, "PING", 10, 10, "+PONG\r\n>3\r\n$7\r\nmessage\r\n$1\r\na\r\n" + hit}}, ""},
+		"a server that is loading":   {[]asking{{0, "SET a 1", 10, 500, ok}, {1, "GET b", 490, 490, "-LOADING wait\r\n"}}, "failed to"},
+		"a write that waits in turn": {[]asking{{1, "MULTI", 1, 1, ok}, {1, "INCR a", 2, 2, "+QUEUED\r\n"}, {1, "EXEC", 20, 20, "*1\r\n" + one}, {0, "GET a", 10, 30, "_\r\n"}}, "before it"},
 	} {
 		expect(t, name, guesses(c.askings...), c.words)
 	}
@@ -151,7 +128,7 @@ func TestAnAnswerAboutAnotherTimeIsAGuess(t *testing.T) {
 	}{
 		{read + "'2027-01-16 15:00:00'", read + "'2027-01-16 09:00:00'", 10, "another request"},
 		{"GET order:1800000501", "GET order:1800000502", 10, "another request"},
-		{"ZADD seen 1800000000010 x", "ZADD seen 1800000000030 x", 30, ""},
+		{"ZADD seen 1800000000010 x", "ZADD seen 1800000000030 x", 30, "20ms late"},
 	} {
 		s, rerun := stage(asking{0, c.was, 10, c.sent, ofRedis(c.was, one)})
 		rerun[0].Request = request(c.is)
@@ -163,13 +140,15 @@ func TestABinaryValueTellsRowsApartOnlyIfItsTypeDoes(t *testing.T) {
 	for _, c := range []struct {
 		typeOID uint32
 		bits    uint64
-		words   string
-	}{{pgtype.Float8OID, math.Float64bits(2), "before it"}, {pgtype.Int8OID, 2, "before it"}, {pgtype.Int8OID, 3, ""}} {
+		bearing int
+	}{{pgtype.Float8OID, math.Float64bits(2), 1}, {pgtype.Int8OID, 2, 1}, {pgtype.Int8OID, 3, 0}} {
 		s, rerun := stage(asking{0, "select 1", 10, 30, ""}, asking{1, "update a set n = 0 where k = 2", 20, 20, ""})
 		b, _ := (&pgproto3.Parse{Query: "select n from a where k = $1", ParameterOIDs: []uint32{c.typeOID}}).Encode(nil)
 		b, _ = (&pgproto3.Bind{ParameterFormatCodes: []int16{1}, Parameters: [][]byte{binary.BigEndian.AppendUint64(nil, c.bits)}}).Encode(b)
 		rerun[0].Request, s.Recorded[0].Request = b, b
-		expect(t, "a binary 2 or 3", s.Check(rerun, 0, 2*ms), c.words)
+		if found := s.Bearings(rerun[:1], 0); len(found) != c.bearing {
+			t.Errorf("%+v: %v", c, found)
+		}
 	}
 }
 
@@ -177,7 +156,7 @@ func TestARequestThatMovesIntoAStallOrOutOfOneIsAGuess(t *testing.T) {
 	for _, c := range []struct {
 		quick, slow int64 // when each is sent in the rerun
 		words       string
-	}{{30, 700, ""}, {650, 700, "slow to answer"}, {1500, 700, "slow to answer"}, {2500, 700, ""}, {10, 2500, "another time"}} {
+	}{{11, 700, ""}, {650, 700, "slow to answer"}, {1500, 700, "slow to answer"}, {2500, 700, "late"}, {90, 700, "slow to answer"}, {10, 2500, "another time"}} {
 		s, rerun := stage(asking{0, "INCR a", 10, c.quick, one}, asking{1, "INCR b", 700, c.slow, one})
 		s.Recorded[1].Reads[0].Time += 1000 * ms
 		rerun[1].Reads[0].Time += 1000 * ms
@@ -215,19 +194,12 @@ func TestTheEndOfASessionThatMayHoldALockIsAWrite(t *testing.T) {
 	expect(t, "a late end", s.Check(rerun, 0, 2*ms), "the end of a session")
 }
 
-func TestALateRequestInAnotherProtocolMayFindThatAnEarlierOnesEffectHasExpired(t *testing.T) {
-	const rest = " HTTP/1.1\r\nHost: 10.0.0.1:8080\r\n\r\n"
-	for _, c := range []struct{ earlier, late, words string }{
-		{"POST /hold?id=seat-7" + rest, "POST /confirm?id=seat-7" + rest, "depend on the time"},
-		{"POST /hold?id=seat-6" + rest, "POST /hold?id=seat-7" + rest, ""},
-		{"set seat 0 1 1\r\nx\r\n", "get seat\r\n", "depend on the time"},
-	} {
-		s, rerun := stage(asking{0, "a", 1, 1, ""}, asking{0, "b", 10, 1500, ""})
-		s.Protocol = Unknown
-		for i, text := range []string{c.earlier, c.late} {
-			s.Recorded[i].Request, rerun[i].Request = []byte(text), []byte(text)
-		}
-		expect(t, c.late, s.Check(rerun, 0, 2*ms), c.words)
+// The hold that it confirms was made before the window.
+func TestALateRequestMayMissATimerFromBeforeTheWindow(t *testing.T) {
+	for _, late := range []string{"POST /confirm?id=seat-7 HTTP/1.1\r\nHost: a\r\n\r\n", "get seat\r\n"} {
+		s, rerun := stage(asking{0, "a", 10, 1500, ""})
+		s.Protocol, rerun[0].Request, s.Recorded[0].Request = Unknown, []byte(late), []byte(late)
+		expect(t, late, s.Check(rerun, 0, 2*ms), "a timer")
 	}
 }
 

@@ -7,24 +7,26 @@ import (
 
 func TestAShortMoveMayPassWhatNoRecordingShows(t *testing.T) {
 	const insert = "insert into log (k, s) values (1, 'x')"
-	for name, c := range map[string]struct {
-		askings []asking
-		words   string
-	}{
-		"an expiry":                 {[]asking{{0, "GET a", 10, 30, hit}}, "may expire"},
-		"one before a read":         {[]asking{{0, "HSET a f 1", 10, 30, one}, {1, "HGET a f", 50, 50, "_\r\n"}}, "expired in between"},
-		"a default time":            {[]asking{{1, insert, 1, 20, ""}, {0, "select count(*) from log where at > due", 50, 50, "0"}}, "another time"},
-		"a transaction's timeout":   {[]asking{{0, "begin", 1, 1, inTransaction}, {0, insert, 2, 2, inTransaction}, {0, "commit", 980, 1020, idle}}, "timeout"},
-		"the model's error is none": {[]asking{{0, "GET a", 10, 11, hit}}, ""},
+	for name, askings := range map[string][]asking{
+		"an expiry":               {{0, "GET a", 10, 30, hit}},
+		"one before a read":       {{0, "SET a 1", 10, 30, ok}, {1, "GET a", 50, 50, hit}},
+		"a default time":          {{1, insert, 1, 20, ""}, {0, "select count(*) from log where at > due", 50, 50, "0"}},
+		"a transaction's timeout": {{0, "begin", 1, 1, inTransaction}, {0, insert, 2, 2, inTransaction}, {0, "commit", 980, 1000, idle}},
 	} {
-		expect(t, name, guesses(c.askings...), c.words)
+		if found := guesses(askings...); len(found) == 0 {
+			t.Errorf("%s is no guess", name)
+		}
 	}
 }
 
-func TestAMoveThatAStallOfItsOwnProcessExplainsIsNoGuess(t *testing.T) {
-	s, rerun := stage(asking{0, "GET a", 10, 30, hit})
-	rerun[0].StalledBetween = 19 * ms
-	expect(t, "a stall", s.Check(rerun, 0, 2*ms), "")
+func TestTheModelsOwnErrorIsNoGuess(t *testing.T) {
+	for sent, stalled := range map[int64]int64{11: 0, 30: 19 * ms} {
+		s, rerun := stage(asking{0, "GET a", 10, sent, hit})
+		rerun[0].StalledBetween = stalled
+		if found := s.Check(rerun, 0, 2*ms); len(found) > 0 {
+			t.Errorf("at %d ms: %+v", sent, found)
+		}
+	}
 }
 
 func TestARequestThatMovesWithinOrOutOfAShortStallIsAGuess(t *testing.T) {

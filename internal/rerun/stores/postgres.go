@@ -49,11 +49,10 @@ func postgresParts(request []byte) (parts [][]byte) {
 
 // A postgresAnswer is what the server said to one request, but for its rows.
 type postgresAnswer struct {
-	status     byte     // of the transaction, at the last ReadyForQuery; or 0
-	errorCode  string   // of the last error
-	rolledBack bool     // a command's tag says so
-	types      []uint32 // of the parameters of the last statement that it described
-	pushes     bool     // it has a notification, or bytes that are not whole messages
+	status    byte     // of the transaction, at the last ReadyForQuery; or 0
+	errorCode string   // of the last error
+	types     []uint32 // of the parameters of the last statement that it described
+	pushes    bool     // it has a notification, or bytes that are not whole messages
 }
 
 func readPostgresAnswer(b []byte) postgresAnswer {
@@ -68,8 +67,6 @@ func readPostgresAnswer(b []byte) postgresAnswer {
 		case m.Kind == 'E':
 			_ = failure.Decode(m.Body) // it is an error whatever it says
 			a.errorCode = cmp.Or(failure.Code, "unknown")
-		case m.Kind == 'C' && bytes.HasPrefix(m.Body, []byte("ROLLBACK")):
-			a.rolledBack = true
 		case m.Kind == 't' && description.Decode(m.Body) == nil:
 			a.types = description.ParameterOIDs
 		case m.Kind == 'A':
@@ -221,7 +218,7 @@ func statementOf(tokens []token) string {
 func (s *postgresSession) followTransaction(c *Call, words []string) bool {
 	switch verb := words[0]; {
 	case verb == "begin", verb == "start":
-		s.open = cmp.Or(s.open, &transaction{begin: c, explicit: true, readCommitted: slices.Contains(words, "committed"), past: digest(0, strings.Join(words, " "))})
+		s.open = cmp.Or(s.open, &transaction{begin: c, explicit: true, past: digest(0, strings.Join(words, " "))})
 	case slices.Contains(words, "to") || slices.Contains(words, "prepared"):
 		return false
 	case verb == "commit", verb == "end":
@@ -240,16 +237,12 @@ func (s *postgresSession) followSetting(words []string, text string) bool {
 	case verb == "show", verb == "deallocate", verb == "savepoint", verb == "release":
 	case verb == "set" && len(words) > 1 && (words[1] == "local" || words[1] == "transaction" || words[1] == "constraints"):
 	case verb == "rollback" && s.open != nil: // to a savepoint
-		s.open.failed = true
 	case verb == "set" && len(words) > 3 && (words[2] == "to" || words[2] == "=") && s.open == nil:
 		s.set(words[1], text)
 	case verb == "set", verb == "reset", verb == "discard":
 		s.set("", fmt.Sprint(digest(s.state, text)))
 	default:
 		return false
-	}
-	if s.open != nil && strings.Contains(strings.ToLower(text), "isolation") {
-		s.open.readCommitted = slices.Contains(words, "committed")
 	}
 	return true
 }
@@ -267,17 +260,13 @@ func (s *postgresSession) reconcile(c *Call, ops []*op, answer postgresAnswer) {
 			}
 		}
 	}
-	failed := answer.errorCode != "" || answer.rolledBack
-	for _, o := range slices.Concat(ops, c.commits) {
-		o.in.failed = o.in.failed || failed
-	}
 }
 
 func (s *postgresSession) finish(c *Call, commits bool) {
 	if s.open == nil {
 		return
 	}
-	s.open.end, s.open.rolledBack, s.open.failed = c, !commits, s.open.failed || !commits
+	s.open.end, s.open.rolledBack = c, !commits
 	if commits {
 		c.commits = append(c.commits, s.open.ops...)
 	}

@@ -99,7 +99,7 @@ func (s *redisSession) decode(c *Call) (ops []*op, ok bool) {
 			answer = answers[i]
 		}
 		o.context, o.blind = digest(0, s.database), o.blind && !answer.IsError()
-		o.findLifetime(args[0], command[1:], answer)
+		o.findExpiry(args[0], command[1:])
 		if s.queued != nil {
 			s.queued.add(o)
 		}

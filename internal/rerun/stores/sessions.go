@@ -39,7 +39,7 @@ func (s *session) set(name, to string) {
 
 // add places a statement in the session. One that is not understood may depend on any earlier one, as lastval does, and may change any setting.
 func (s *session) add(c *Call, o *op) {
-	o.call, o.in, o.login, o.context = c, &transaction{begin: c, end: c, writes: o.writes}, s.login, s.state
+	o.call, o.in, o.login, o.context = c, &transaction{begin: c, end: c}, s.login, s.state
 	s.history = digest(s.history, o.shape)
 	if o.verb == notUnderstood && o.writes {
 		o.context = s.history
@@ -53,19 +53,14 @@ type transaction struct {
 	ops        []*op  // of an explicit one
 	past       uint64 // a digest of those
 
-	explicit      bool
-	readCommitted bool // it says so; the server's default is not recorded
-	writes        bool
-	rolledBack    bool
-	failed        bool // some of it may have been undone, or was refused
+	explicit   bool
+	rolledBack bool
 }
 
 func (t *transaction) add(o *op) {
 	o.in, o.context = t, o.context^t.past
-	t.ops, t.past, t.writes = append(t.ops, o), digest(t.past, o.shape), t.writes || o.writes
+	t.ops, t.past = append(t.ops, o), digest(t.past, o.shape)
 }
-
-func (t *transaction) span() span { return span{t.begin.Sent, lifetime(t.end).to} }
 
 // inSameSession reports whether two ops were made with the same login and settings, and after the same ops of their transactions.
 func (o *op) inSameSession(other *op) bool {

@@ -8,7 +8,7 @@ import (
 )
 
 // This file is a grammar of the plain forms of SELECT, INSERT, UPDATE and DELETE, each on one table. A statement is understood
-// only if the grammar takes it to its last token. Any other may touch everything.
+// only if the grammar takes it to its last token. Any other may touch everything. Its rows widen a scope, and never excuse a guess.
 
 var (
 	// sqlFunctions give a result that depends on their arguments alone, or that any run might give.
@@ -58,7 +58,6 @@ func parseSQL(tokens []token, parameters []value) *op {
 	} else {
 		p.op.writes = p.op.verb != selects
 	}
-	p.op.measured = measuredNames(tokens)
 	return p.op
 }
 
@@ -190,7 +189,6 @@ func (p *parser) insertion() {
 		columns = p.names()
 	}
 	p.require(p.take("values"))
-	p.op.given = columns
 	p.op.scope.fixed = p.row(columns)
 	for p.take(",") {
 		row := p.row(columns)
@@ -255,22 +253,14 @@ func (p *parser) assignments() (columns []string) {
 		p.column = p.name()
 		p.require(p.take("="))
 		columns = append(columns, p.column)
-		switch e := p.expression(); {
-		case e.value != nil:
-			p.op.assigned = append(p.op.assigned, p.column+" = "+e.value.shown)
-		case e.addsTo == p.column:
-			p.op.assigned = append(p.op.assigned, p.column+" is added to")
-		default:
-			p.op.computes = true
-		}
+		p.expression()
 	})
 	p.stores, p.column = false, ""
 	return columns
 }
 
 func (p *parser) returning() {
-	p.op.returns = p.take("returning")
-	if p.op.returns {
+	if p.take("returning") {
 		p.outputs()
 	}
 }
@@ -287,7 +277,6 @@ func (p *parser) where() map[string]value {
 type expression struct {
 	column string
 	value  *value
-	addsTo string           // it is this column, plus or minus a value
 	fixes  map[string]value // it is true only of rows that have these
 }
 
@@ -330,9 +319,7 @@ func (p *parser) term() expression {
 		case p.takeAny("not in", "in"):
 			p.parenthesized(func() { p.expression() })
 		case p.takeAny("+", "-"):
-			if p.amount().value != nil {
-				e.addsTo = left.column
-			}
+			p.amount()
 		case sqlOperators[operator] && p.take(operator):
 			if right := p.operand(); operator == "=" && left.column != "" && right.value != nil {
 				e.fixes = map[string]value{left.column: *right.value}
@@ -365,11 +352,7 @@ func (p *parser) operand() expression {
 func (p *parser) primary() (e expression) {
 	t := p.peek(0)
 	switch {
-	case p.take("count", "(", "*", ")"):
-	case p.take("default"):
-		p.op.given = nil
-	case p.take("*"):
-		p.op.columns = append(p.op.columns, "*")
+	case p.take("count", "(", "*", ")"), p.take("default"), p.take("*"):
 	case p.take("-"), p.peek(1).kind == stringToken && p.takeAny("interval", "date", "timestamp", "timestamptz"):
 		p.amount()
 	case p.take("("):
@@ -401,7 +384,6 @@ func (p *parser) primary() (e expression) {
 		if !p.take(".", "*") && p.take(".") {
 			e.column = p.name()
 		}
-		p.op.columns = append(p.op.columns, e.column)
 	}
 	return e
 }

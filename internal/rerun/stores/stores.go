@@ -1,8 +1,8 @@
 // Package stores decides whether an unrecorded server's recorded answers still hold in a rerun.
 //
-// A recorded answer is a guess unless it is shown to hold. That needs the same request, in a session with the same state, at a time
-// that makes no difference, and with every write on the same side of it as in the recording. A write is excused only if both it and the
-// request are understood, and cannot meet. Only plain statements of PostgreSQL and listed commands of Redis are understood.
+// A recorded answer holds only for the same request, in a session with the same state, at the same time, and with every request that
+// it may meet on the same side of it. Any other is a guess. Only a protocol's specification shows that two requests cannot meet: in a
+// key-value store, commands on different keys commute, and so do two reads. SQL shows nothing, since a view or a trigger can link any two.
 // The package does no I/O.
 package stores
 
@@ -145,20 +145,12 @@ type op struct {
 	readsClock  bool // its answer depends on the time
 	writesClock bool // what it stores does
 
-	// These are of a command; see expiry.go.
-	expires      int64 // how long after it its key expires, in µs, or 0
-	setsLifetime bool  // no earlier time to live applies after it
-	findsNothing bool  // its answer is that for a key which does not exist
+	expires int64 // how long after a command its key expires, in µs, or 0
 
-	// These are of a statement; see schema.go.
-	values   []cell   // those that may name a row
-	returns  bool     // it has a RETURNING clause, which may give values from a sequence
-	columns  []string // those that it reads; "*" for all
-	measured []string // the names that it may use as times; see measuredNames
-	given    []string // those that it gives to a new row
-	assigned []string // what it does to each column of a row that exists, in words
-	computes bool     // it also gives some column a value that is not known
+	values []cell // those of a statement that may name a row; see sharing.go
 }
+
+func (o *op) addsRows() bool { return o.verb == inserts || o.verb == upserts }
 
 // A cell is the text of a value, and its column if that is known.
 type cell struct{ column, text string }
@@ -169,6 +161,9 @@ type scope struct {
 	// fixed has the columns that hold one value in every row that the op touches.
 	fixed map[string]value
 }
+
+// isEmpty reports whether the op names no data, as a setting of its session does.
+func (s scope) isEmpty() bool { return s.tables != nil && len(s.tables) == 0 }
 
 // overlaps reports whether two scopes may have a row or a key in common.
 func (s scope) overlaps(other scope) bool {

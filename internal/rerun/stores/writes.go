@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sort"
 )
 
 // This file pairs the writes of a rerun with those of the recording, and finds which have moved.
@@ -31,8 +30,7 @@ type write struct {
 	held, visible [2]span // from its start to its commit; and its commit
 	shift         int64   // how much later it is in the rerun, or never
 	swapped       []*write
-	twin          *op   // as recorded, or nil
-	latest        int64 // the end of the last to end of it and the recorded writes before it
+	twin          *op // as recorded, or nil
 }
 
 // lifetime is from a call's request to its first answer.
@@ -73,7 +71,7 @@ func (c *comparison) pairWrites(rerun []*Call, change int64) {
 			if call.Twin != nil && i < len(call.Twin.ops) && call.Twin.ops[i].shape == o.shape && !made[call.Twin.ops[i]] {
 				c.twins[o] = call.Twin.ops[i]
 			}
-			if !o.writes {
+			if !c.mayWrite(o) {
 				continue
 			}
 			w := &write{op: o, held: absent, visible: absent, shift: never}
@@ -88,18 +86,12 @@ func (c *comparison) pairWrites(rerun []*Call, change int64) {
 	}
 	for _, call := range c.Recorded {
 		for _, o := range call.ops {
-			if o.writes && !made[o] {
+			if c.mayWrite(o) && !made[o] {
 				w := &write{op: o, held: absent, visible: absent, shift: never}
 				w.place(0, o)
 				add(w)
 			}
 		}
-	}
-	c.recorded = slices.SortedStableFunc(slices.Values(c.all), func(a, b *write) int { return cmp.Compare(a.visible[0].from, b.visible[0].from) })
-	var latest int64
-	for _, w := range c.recorded {
-		latest = max(latest, w.visible[0].to)
-		w.latest = latest
 	}
 	c.all = slices.DeleteFunc(c.all, func(w *write) bool { return w.expires == 0 && max(w.held[0].to, w.held[1].to) < change })
 }
@@ -138,21 +130,24 @@ func (c *comparison) moved(a, b int64) bool {
 // farShift is a move that is never put down to the model, in µs.
 const farShift = 100_000
 
-// exceedsError reports whether a move is more than the model's own error. That includes the stalls of the sender that the move spans,
-// since an error of a few µs puts a request on the other side of one.
-func (c *comparison) exceedsError(move, stalled int64) bool {
-	return move >= farShift || move-stalled > c.tolerance
+// Move is how far a request is from its recorded time, less the stalls of its sender in between: an error of a few µs puts it on the other side of one.
+func Move(recorded, now, stalled int64) int64 {
+	move := distance(recorded, now)
+	if move >= farShift {
+		return move
+	}
+	return move - stalled
 }
 
-// isDisplaced reports whether a call of the rerun is new, or has been moved by the change. It may then meet what no recording shows:
-// a time to live, a timeout, a clock that a view or a function reads, or the start of a stall.
+// isDisplaced reports whether a call of the rerun is new, or has moved by more than the model's own error. It may then meet what no
+// recording shows: a time to live, a timeout, a clock that a view or a function reads, another client's write, or the start of a stall.
 func (c *comparison) isDisplaced(call *Call) bool {
-	return call.Twin == nil || c.exceedsError(distance(call.Sent, call.Twin.Sent), call.StalledBetween)
+	return call.Twin == nil || Move(call.Twin.Sent, call.Sent, call.StalledBetween) > c.tolerance
 }
 
-// isLateOrEarly is isDisplaced for a write, with its commit.
-func (c *comparison) isLateOrEarly(w *write) bool {
-	return distance(w.shift, 0) >= farShift || slices.ContainsFunc([]*Call{w.call, w.in.end}, func(call *Call) bool { return call != nil && c.isDisplaced(call) })
+// has reports whether the write's call or its commit passes a test. An expiry has neither.
+func (w *write) has(test func(*Call) bool) bool {
+	return w.call != nil && test(w.call) || w.in.end != nil && test(w.in.end)
 }
 
 // findSwaps lists the disturbed writes, and those that each has changed places with.
@@ -165,10 +160,8 @@ func (c *comparison) findSwaps() {
 			continue
 		}
 		for _, other := range c.all {
-			swapped := reversed(other.held, w.held) || c.moved(w.shift, other.shift) && changesSides(other.held, w.held) ||
-				beginReversed(other.held, w.held) && w.scope.overlaps(other.scope)
-			// The order of a table's writes shows in its ids, its times and the order of its rows. Keys of Redis have no order.
-			if swapped && other.shift != never && (c.Protocol == Postgres || w.scope.overlaps(other.scope)) {
+			swapped := reversed(other.held, w.held) || c.moved(w.shift, other.shift) && changesSides(other.held, w.held) || beginReversed(other.held, w.held)
+			if swapped && other != w && other.shift != never && c.mayMeet(w.op, other.op) {
 				w.swapped = append(w.swapped, other)
 			}
 		}
@@ -187,18 +180,4 @@ func reversed(a, b [2]span) bool { return a[0].side(b[0])*a[1].side(b[1]) < 0 }
 // beginReversed reports whether a begins before b in one run, and after it in the other.
 func beginReversed(a, b [2]span) bool {
 	return cmp.Compare(a[0].from, b[0].from)*cmp.Compare(a[1].from, b[1].from) < 0
-}
-
-// writesIn returns the recording's writes that may have taken effect in a span.
-func (c *comparison) writesIn(s span) (found []*write) {
-	first := sort.Search(len(c.recorded), func(i int) bool { return c.recorded[i].latest >= s.from })
-	for _, w := range c.recorded[first:] {
-		if w.visible[0].from > s.to {
-			break
-		}
-		if w.visible[0].to >= s.from {
-			found = append(found, w)
-		}
-	}
-	return found
 }

@@ -45,9 +45,15 @@ type Image interface {
 
 // A State says what an Image is of.
 type State struct {
-	At       int64    // it holds the transactions that had ended by then
-	Offset   int64    // the store's clock, less the fleet's time
-	Premises []string // what no check can show, and a verdict takes for granted
+	At     int64 // it holds the transactions that had ended by then
+	Offset int64 // the store's clock, less the fleet's time
+	// Logged has the subjects to which the backup's log shows every write. Stranger describes one there that no recorded client made, or is "".
+	Logged   map[string]bool
+	Stranger string
+	// LacksSettings says why the store's timeouts and isolation level are not known, or is nil.
+	LacksSettings *Doubt
+	HasKeys       bool // its subjects are keys, and not tables
+	FromSnapshot  bool
 	// Pool, if not 0, says that a pooler is in front of the store, and is the most transactions that it was seen to serve at once.
 	Pool int
 }

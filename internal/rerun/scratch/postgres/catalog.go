@@ -13,6 +13,7 @@ import (
 // The subjects that are not tables.
 const (
 	advisoryLocks = "advisory locks"
+	otherLocks    = "the locks that it asks about"
 	theClock      = "the clock"
 )
 
@@ -21,6 +22,8 @@ const (
 type catalog struct {
 	tables    map[string]string   // the root of each table's partitions; sequences are here too
 	files     map[string]string   // the table of each DATABASE/FILENODE
+	sequences []string            // those that are no column's
+	times     map[string][]string // the tables and views of each column that holds a date or a time
 	unlogged  []string            // tables
 	uses      map[string][]string // the words that define each view, function or policy
 	fires     map[string][]string // what else a write to each table involves: triggers, rules and foreign keys
@@ -35,7 +38,8 @@ type catalog struct {
 
 const (
 	listDatabases = `select datname from pg_database where datallowconn and not datistemplate order by 1`
-	listTables    = `select lower(c.relname), lower(r.relname), d.oid || '/' || pg_relation_filenode(c.oid), c.relpersistence, pg_get_userbyid(c.relowner)
+	listTables    = `select lower(c.relname), lower(r.relname), d.oid || '/' || pg_relation_filenode(c.oid), c.relpersistence, pg_get_userbyid(c.relowner),
+		c.relkind = 'S' and not exists (select from pg_depend where objid = c.oid and deptype in ('a', 'i'))
 		from pg_class c join pg_class r on r.oid = coalesce(pg_partition_root(c.oid), c.oid), pg_database d
 		where c.oid >= 16384 and c.relkind in ('r', 'p', 'm', 'f', 'S') and d.datname = current_database() order by c.oid`
 	listDefinitions = `select 'uses', lower(relname), pg_get_viewdef(oid) from pg_class where oid >= 16384 and relkind = 'v'
@@ -49,7 +53,7 @@ const (
 )
 
 func readCatalog(s *server) (*catalog, error) {
-	c := &catalog{tables: map[string]string{}, files: map[string]string{}, uses: map[string][]string{}, fires: map[string][]string{}, texts: map[string][]string{}}
+	c := &catalog{tables: map[string]string{}, files: map[string]string{}, uses: map[string][]string{}, fires: map[string][]string{}, texts: map[string][]string{}, times: map[string][]string{}}
 	databases, err := s.query("template1", listDatabases)
 	if err != nil {
 		return nil, err
@@ -66,16 +70,21 @@ func readCatalog(s *server) (*catalog, error) {
 		}
 		for _, t := range tables {
 			c.tables[t[0]], c.files[t[2]] = t[1], t[1]
+			if t[5] == "t" {
+				c.sequences = append(c.sequences, t[1])
+			}
 			if t[3] == "u" {
 				c.unlogged = append(c.unlogged, t[1])
 			}
 		}
-		columns, err := s.query(database[0], listTextColumns)
-		if err != nil {
-			return nil, err
-		}
-		for _, column := range columns {
-			c.texts[column[0]] = append(c.texts[column[0]], column[1])
+		for list, tables := range map[string]map[string][]string{listTextColumns: c.texts, listTimeColumns: c.times} {
+			columns, err := s.query(database[0], list)
+			if err != nil {
+				return nil, err
+			}
+			for _, column := range columns {
+				tables[column[0]] = append(tables[column[0]], column[1])
+			}
 		}
 		definitions, err := s.query(database[0], listDefinitions)
 		if err != nil {
@@ -160,6 +169,8 @@ func (c *catalog) effectOf(words []string) *effect {
 				e.subjects = append(e.subjects, root)
 			case word == "execute": // a statement that is made at run time, or was prepared in SQL
 				e.subjects, e.writes = append(e.subjects, c.allTables()...), true
+			case word == "nowait", word == "locked":
+				e.subjects = append(e.subjects, otherLocks)
 			case strings.HasPrefix(word, "pg_sleep"):
 				e.sleeps = true
 			case strings.HasPrefix(word, "pg_") && strings.Contains(word, "advisory"):
@@ -198,4 +209,22 @@ func (c *catalog) sequenceIn(call []string) []string {
 		}
 	}
 	return c.allTables()
+}
+
+// involves reports whether a test holds of a statement's words, or of those of a view, a function or a trigger that it may run.
+// The defaults of columns do not count, since their values show only where a statement names them.
+func (c *catalog) involves(words []string, writes bool, test func(words []string) bool) bool {
+	seen := map[string]bool{}
+	var visit func(words []string) bool
+	visitUses := func(word string) bool {
+		isNew := !seen[word]
+		seen[word] = true
+		return isNew && c.uses[word] != nil && visit(c.uses[word])
+	}
+	visit = func(words []string) bool {
+		return test(words) || slices.ContainsFunc(words, func(word string) bool {
+			return visitUses(word) || writes && slices.ContainsFunc(c.fires[word], visitUses)
+		})
+	}
+	return visit(words)
 }

@@ -23,15 +23,13 @@ const (
 	scriptFile = jail.Home + "/dump.sql"
 )
 
-const dumpPremise = "the dump lacks no change to a row, and no setting or locale of the server, that matters only in the rerun"
-
 // loadDump makes a new cluster, and returns its server with the dump loaded.
 func (m *image) loadDump(ctx context.Context, dump string, latest int64) (_ *server, err error) {
 	if m.dumped, err = m.recording.Date(dump, latest); err != nil {
 		return nil, err
 	}
 	m.state.At, m.state.Offset = m.dumped.From, m.recording.ClockOffset()
-	m.state.Premises = []string{dumpPremise}
+	m.state.LacksSettings = &engine.Doubt{Why: "a dump does not give the server's timeouts or isolation level", Remedy: "use a base backup with its WAL"}
 	if err := errors.Join(m.importDump(ctx, dump), m.trustEveryone()); err != nil {
 		return nil, err
 	}

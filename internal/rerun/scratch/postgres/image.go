@@ -23,8 +23,8 @@ type image struct {
 	catalog   *catalog
 	doubts    map[string]datedDoubt // by subject
 	estimates []estimate
-	lacksZone bool              // neither the backup nor the recording gives the server's time zone
-	lacking   []*engine.Request // of a dump, the requests of the transactions that began before the log and ended before the change
+	lacksLog  bool // the WAL archive ends before the recording does
+	lacksZone bool // neither the backup nor the recording gives the server's time zone
 
 	committedAt map[*engine.Request]int64 // what findCommits found before the catalog was read, by each transaction's last request
 }
@@ -77,6 +77,7 @@ func (m *image) restore(ctx context.Context, e *Engine, latest int64) (err error
 		return errors.New(strings.TrimSuffix("the backup has no tables: "+m.jail.LastLines(outputOf("psql")), ": "))
 	}
 	m.decodeRecording()
+	m.state.Logged = map[string]bool{theClock: true}
 	all := transactions(m.recording)
 	for _, t := range all {
 		t.committedAt = m.committedAt[t.last()]
@@ -85,6 +86,7 @@ func (m *image) restore(ctx context.Context, e *Engine, latest int64) (err error
 	if m.fromWAL {
 		m.doubtUnexplained(log, all)
 		m.doubtUnlogged(log, all)
+		m.noteLogged()
 	} else {
 		m.findSkew()
 		if err := m.doubtRowSecurity(s); err != nil {
@@ -92,7 +94,7 @@ func (m *image) restore(ctx context.Context, e *Engine, latest int64) (err error
 		}
 	}
 	if slices.ContainsFunc(m.recording.Conns, func(c *engine.Conn) bool { return c.IsOlderThanLog() && c.Preamble == nil && len(c.Requests) > 0 }) {
-		m.state.Premises = append(m.state.Premises, "the connections from before the window, whose settings were not kept, had no isolation level or timeout of their own")
+		m.state.LacksSettings = &engine.Doubt{Why: "the settings of the connections from before the window were not kept", Remedy: "build the services with a later release"}
 	}
 	m.findStoreClocks(all)
 	m.findOlderLocks()

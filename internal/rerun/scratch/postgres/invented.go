@@ -25,14 +25,40 @@ type estimate struct {
 // DoubtAnswer is for engine.Image.
 func (m *image) DoubtAnswer(r *engine.Request, answer []byte) *engine.Doubt {
 	for _, e := range m.estimates {
-		if e.isShownBy(r, answer) && !slices.Contains(e.checked, r.Statement) || !e.listed && e.mayDecide(r, m.catalog) {
+		if e.isShownBy(r, answer) && !slices.Contains(e.checked, r.Statement) || !e.listed && (e.mayDecide(r, m.catalog) || e.isCopiedBy(r, m.catalog)) {
 			return &engine.Doubt{
 				Why:    fmt.Sprintf("it may show or compare a new %s of %s, and neither the WAL nor a recorded answer says exactly where that sequence was", e.column, e.table),
 				Remedy: engine.ApplyLive,
 			}
 		}
 	}
-	return cmp.Or(m.doubtLacking(r), m.doubtLocale(r, answer), m.doubtZone(r))
+	return cmp.Or(m.doubtChance(r), m.doubtLocale(r, answer), m.doubtZone(r))
+}
+
+var chanceWord = regexp.MustCompile(`^(random\w*|tablesample|pg_stat\w*|pg_locks|pg_backend_pid|(txid|pg)_current\w*)$`)
+
+// doubtChance doubts the answer to a statement that chance decides, or the server's own state. A new row's random id decides nothing.
+func (m *image) doubtChance(r *engine.Request) *engine.Doubt {
+	byChance := func(words []string) bool {
+		sorts := slices.Index(words, "order")
+		return slices.ContainsFunc(words, chanceWord.MatchString) || sorts >= 0 && slices.ContainsFunc(words[sorts:], func(word string) bool {
+			return strings.HasPrefix(word, "gen_random") || strings.HasPrefix(word, "uuid_generate")
+		})
+	}
+	if !m.catalog.involves(wordsIn(r), len(r.Changes) > 0, byChance) {
+		return nil
+	}
+	return &engine.Doubt{Why: "it depends on chance, or on the server's own state", Remedy: engine.ApplyLive}
+}
+
+// isCopiedBy reports whether a request may store the ids in another table, by a query or a trigger.
+func (e *estimate) isCopiedBy(r *engine.Request, c *catalog) bool {
+	table, column := e.subject(), strings.ToLower(e.column)
+	if !e.drawn && e.from != 1 || !slices.Contains(r.Subjects, table) || !slices.ContainsFunc(r.Changes, func(other string) bool { return other != table && c.tables[other] != "" }) {
+		return false
+	}
+	byTrigger := slices.ContainsFunc(c.fires[table], func(word string) bool { return slices.Contains(c.uses[word], column) })
+	return byTrigger || slices.Contains(wordsIn(r), "select") && e.mayBeShownBy(r)
 }
 
 // estimate notes that a column's ids from some value on may not be the real ones.
@@ -48,6 +74,14 @@ func (p *pinner) estimate(g *generator, draws []draw, from int64) {
 	}
 	if len(draws) > 0 {
 		p.markRandom(g)
+	}
+	for _, r := range p.server.recording.Requests {
+		if !r.Restored && !e.listed && e.isCopiedBy(r, p.server.catalog) {
+			copies := slices.DeleteFunc(slices.Clone(r.Changes), func(table string) bool { return table == e.subject() })
+			p.server.doubt(copies, r.Sent, &engine.Doubt{
+				Why: fmt.Sprintf("%s may have copied a new %s of %s, which the copy can only estimate", r.Text, e.column, e.table), Remedy: engine.ApplyLive, Constant: true,
+			})
+		}
 	}
 	p.server.estimates = append(p.server.estimates, e)
 }
@@ -80,12 +114,19 @@ func (e *estimate) isShownBy(r *engine.Request, answer []byte) bool {
 
 var inequality = regexp.MustCompile(`^([<>]=?|between)$`)
 
-// mayDecide reports whether a request may compare the ids with a bound, as a poll does with its cursor.
+// mayDecide reports whether a request may compare the ids with a bound, as a poll does with its cursor, or with one that may be among them.
 // A table that is empty may have had any ids before, so a view or a function of it counts too.
 func (e *estimate) mayDecide(r *engine.Request, c *catalog) bool {
 	words, column, wasEmpty := detailOf(r).words, strings.ToLower(e.column), e.from == 1
 	if !e.drawn && !wasEmpty || !slices.Contains(r.Subjects, e.subject()) {
 		return false
+	}
+	isAmong := func(text string) bool {
+		n := integerIn([]byte(text), false)
+		return e.from <= n && n <= e.to
+	}
+	if slices.Contains(words, "where") && slices.Contains(words[slices.Index(words, "where"):], column) && slices.ContainsFunc(slices.Concat(words, r.Values), isAmong) {
+		return true
 	}
 	for i, word := range words {
 		if inequality.MatchString(word) && slices.Contains(words[max(i-1, 0):min(i+2, len(words))], column) || wasEmpty && slices.Contains(c.uses[word], column) {

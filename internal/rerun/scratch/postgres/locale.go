@@ -3,12 +3,14 @@ package postgres
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/rerun/stores"
 )
 
 // A copy that is made from a dump has the C locale, and the real store may have any.
@@ -70,16 +72,35 @@ func (m *image) timeZoneSetting() string {
 	return "timezone = '" + quoteSetting.Replace(cmp.Or(zone, "UTC")) + "'\n"
 }
 
-// doubtZone doubts the answer to a statement that takes a date or a time of day from an instant, if the zone is not known.
+const listTimeColumns = `select lower(attname), lower(relname) from pg_attribute join pg_class on oid = attrelid
+	where attrelid >= 16384 and format_type(atttypid, null) ~ 'time|date|tstz|tsrange'`
+
+// doubtZone doubts the answer to a statement that involves any date or time, if the zone is not known.
 func (m *image) doubtZone(r *engine.Request) *engine.Doubt {
-	if !m.lacksZone || !usesZone.MatchString(r.Statement) || setsTimeZone(m.startupOf(r.Conn)) {
+	if !m.lacksZone || setsTimeZone(m.startupOf(r.Conn)) || !m.catalog.involves(wordsIn(r), len(r.Changes) > 0, m.catalog.hasTime) {
 		return nil
 	}
 	return &engine.Doubt{Why: "it may depend on the server's time zone, which neither the backup nor a recorded login gives", Remedy: "use a base backup that has postgresql.conf"}
 }
 
-var usesZone = regexp.MustCompile(`(?i)(::\s*|\bas\s+)(date|time|timestamp)\b|\b(date|date_trunc|to_char)\s*\(|\b(current_date|localtime|localtimestamp)\b|` +
-	`\b(extract|date_part)\s*\(\s*'?(hour|day|dow|doy|iso|week|month|quarter|year|timezone)`)
+// wordsIn returns those of all a request's statements.
+func wordsIn(r *engine.Request) []string {
+	return slices.Concat(append(stores.Words(r.Statement), detailOf(r).words)...)
+}
+
+var timeWord = regexp.MustCompile(`^(date|time|timetz|timestamp|timestamptz|now|age|extract|to_char|to_date|to_timestamp|timezone|timeofday|(date|current|local|make)_?(date|time|trunc|part|bin)\w*|\w+_timestamp)$`)
+
+// hasTime reports whether some words name a column, a type or a function of time, or ask for whole rows that have such a column.
+func (c *catalog) hasTime(words []string) bool {
+	wholeRows := false
+	for i, word := range words {
+		if timeWord.MatchString(word) || intersects(c.times[word], words) {
+			return true
+		}
+		wholeRows = wholeRows || word == "*" && i > 0 && words[i-1] != "(" || strings.Contains(word, "json")
+	}
+	return wholeRows && slices.ContainsFunc(slices.Collect(maps.Values(c.times)), func(tables []string) bool { return intersects(tables, words) })
+}
 
 func setsTimeZone(startup map[string]string) bool {
 	return strings.Contains(strings.ToLower(fmt.Sprint(startup)), "timezone") // as a parameter, or among its options

@@ -11,7 +11,6 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/scratch/jail"
-	"reprise.dev/reprise/internal/window"
 )
 
 var (
@@ -47,8 +46,7 @@ func (m *image) recover(ctx context.Context, e *Engine, latest int64) (*server, 
 			return nil, nil, engine.ErrNeedsWholeWindow
 		}
 		latest = min(latest, lacking.last().Sent)
-		m.state.Premises = append(m.state.Premises,
-			fmt.Sprintf("the window has every write to the store since its WAL archive ends, which is before %s", window.Time(lacking.last().Sent).Format(time.TimeOnly)))
+		m.lacksLog = true
 	}
 	surelyQuiet := quietTime(all, m.recording.From, latest)
 	const longestTransaction = 10_000_000 // µs
@@ -97,7 +95,7 @@ func (m *image) importBackup(ctx context.Context, e *Engine) (*wal, error) {
 		_ = m.jail.Root.Remove(imageDir + "/" + name) // most backups have neither
 	}
 	if _, err := m.jail.Root.Stat(imageDir + "/postgresql.conf"); err != nil { // Debian keeps it in /etc
-		m.state.Premises = append(m.state.Premises, "the server's postgresql.conf, which is not in the base backup, sets no isolation level and no timeout")
+		m.state.LacksSettings = &engine.Doubt{Why: "the base backup has no postgresql.conf", Remedy: "copy the server's postgresql.conf into the base backup"}
 		if err := m.jail.Write(imageDir+"/postgresql.conf", strings.NewReader("max_connections = 1000\n"+m.timeZoneSetting())); err != nil {
 			return nil, err
 		}

@@ -107,7 +107,6 @@ type span struct {
 	from, to int64
 	subjects []string
 	what     string
-	ended    *transaction // if it is that of a transaction from before the log, and the log has its end
 }
 
 // busySpans returns the times when a commit is in flight, or a session holds an advisory lock, which no backup has.
@@ -116,15 +115,11 @@ func busySpans(all []*transaction, change int64) (spans []span) {
 	for _, t := range all {
 		last := t.last()
 		if t.beganBeforeLog {
-			s := span{to: last.Finished + clockError, subjects: t.changes(), what: "a transaction from before the window was open"}
-			if !t.open {
-				s.ended = t
-			}
-			spans = append(spans, s)
+			spans = append(spans, span{to: last.Finished + clockError, subjects: t.changes(), what: "a transaction from before the window was open"})
 		} else if t.committedAt != 0 {
-			spans = append(spans, span{t.committedAt, max(t.committedAt, t.endedBy(change)), t.changes(), "a commit was in flight", nil})
+			spans = append(spans, span{t.committedAt, max(t.committedAt, t.endedBy(change)), t.changes(), "a commit was in flight"})
 		} else if t.mayCommit() {
-			spans = append(spans, span{last.Sent + t.latency - clockError, t.endedBy(change) + clockError, t.changes(), "a commit was in flight", nil})
+			spans = append(spans, span{last.Sent + t.latency - clockError, t.endedBy(change) + clockError, t.changes(), "a commit was in flight"})
 		}
 		for _, r := range t.requests {
 			at, holds := locked[r.Conn]
@@ -174,8 +169,6 @@ func (m *image) markRestored(all []*transaction, latest int64) {
 	for _, s := range busySpans(all, latest) {
 		switch {
 		case s.to < m.state.At:
-		case !m.fromWAL && s.from == 0 && s.to < latest && s.ended != nil: // every answer after the change checks what it wrote
-			m.lacking = append(m.lacking, s.ended.requests...)
 		case m.fromWAL && s.from <= m.state.At, s.from == 0:
 			m.doubt(s.subjects, 0, &engine.Doubt{Why: s.what + " at the time to which the copy was restored", Remedy: engine.EarlierWindow})
 		case !m.fromWAL && s.from <= m.dumped.Until:

@@ -80,10 +80,17 @@ func (m *image) doubtUnexplained(log *wal, all []*transaction) {
 			m.doubt(tables, 0, &engine.Doubt{Why: "a transaction from before the window wrote to " + strings.Join(tables, ", "), Remedy: engine.EarlierWindow})
 			continue
 		}
-		m.doubt(tables, at-clockError, &engine.Doubt{
-			Why:    fmt.Sprintf("the WAL shows that an unrecorded program wrote to %s at %s", strings.Join(tables, ", "), window.Time(at).Format("15:04:05.000")),
-			Unseen: true,
-			Remedy: "record that program too, or end the rerun before then with --for",
-		})
+		why := fmt.Sprintf("the WAL shows that an unrecorded program wrote to %s at %s", strings.Join(tables, ", "), window.Time(at).Format("15:04:05.000"))
+		m.doubt(tables, at-clockError, &engine.Doubt{Why: why, Unseen: true, Remedy: "record that program too, or end the rerun before then with --for"})
+		if len(c.files) > 0 && at > m.recording.WindowFrom {
+			m.state.Stranger = cmp.Or(m.state.Stranger, why)
+		}
+	}
+}
+
+// noteLogged notes the tables to which the WAL shows every write. It does not show each draw from a sequence, or any lock.
+func (m *image) noteLogged() {
+	for _, table := range m.catalog.allTables() {
+		m.state.Logged[table] = !m.lacksLog && !slices.Contains(m.catalog.sequences, table)
 	}
 }

@@ -1,7 +1,6 @@
 package redis
 
 import (
-	"bytes"
 	"slices"
 	"strconv"
 
@@ -18,18 +17,6 @@ func (*image) Same(recorded *engine.Request, answer []byte) bool {
 // Reordered is for engine.Image.
 func (m *image) Reordered(recorded *engine.Request, answer []byte) bool {
 	return m.Same(recorded, answer) && !eachAnswer(recorded, answer, func(name string, was, is value) bool { return unordered[name] == 0 || equal(was, is) })
-}
-
-// DoubtAnswer is for engine.Image.
-func (m *image) DoubtAnswer(r *engine.Request, answer []byte) *engine.Doubt {
-	d := detailOf(r)
-	isRecorded := func(other *engine.Request) bool {
-		return bytes.Equal(other.Bytes, r.Bytes) && bytes.Equal(other.Answer, answer)
-	}
-	if r.Random && !d.queued && m.calls(d.args, random) && !isEmpty(parse(answer)) && !slices.ContainsFunc(m.recording.Requests, isRecorded) {
-		return &engine.Doubt{Why: "the store picks it at random", Remedy: engine.ApplyLive}
-	}
-	return nil
 }
 
 // eachAnswer reports whether something holds of the recorded answer and another, for each command that a request carried out.

@@ -13,6 +13,8 @@ import (
 // everyKey is the subject of the commands that list or remove all keys. Every write changes it.
 const everyKey = "every key"
 
+const theClock = "the clock"
+
 // existenceOf begins a second subject of a counter that was 0 or did not exist. Every command can tell those apart, but for one that counts.
 const existenceOf = "the existence of "
 
@@ -21,6 +23,7 @@ type decoder struct {
 	image              *image
 	protocol, database string
 	queuing            bool           // between MULTI and EXEC
+	picks              bool           // one of the queued commands does
 	transaction        engine.Meaning // the sum of the watched keys and the queued commands
 }
 
@@ -32,6 +35,7 @@ type detail struct {
 	queued   bool
 	blocks   bool
 	writes   bool
+	picks    bool // see chance.go; of an EXEC, that any of its commands does
 }
 
 func detailOf(r *engine.Request) *detail { return r.Detail.(*detail) }
@@ -74,7 +78,6 @@ var (
 	counting    = []string{"incr", "decr", "incrby", "decrby"}
 	storing     = []string{"set", "setnx", "getset", "hset", "hsetnx", "hmset", "lpush", "rpush", "xadd", "zadd", "expireat", "pexpireat"}
 	timed       = []string{"time", "ttl", "pttl", "httl", "hpttl", "expiretime", "pexpiretime", "xadd", "xpending", "xclaim", "xautoclaim", "xinfo", "object"}
-	random      = []string{"spop", "srandmember", "hrandfield", "zrandmember", "randomkey"}
 )
 
 func (d *decoder) decode(r *engine.Request) {
@@ -108,7 +111,7 @@ func (d *decoder) decode(r *engine.Request) {
 	case name == "select" && len(args) == 2:
 		d.database = args[1]
 	case name == "time":
-		r.Subjects = []string{"the clock"}
+		r.Subjects = []string{theClock}
 	case slices.Contains(listing, name), isScript(name) && len(command.keys) == 0:
 		r.Subjects = []string{everyKey}
 	case name == "mset", name == "setex", name == "psetex", name == "set" && len(args) > 2 && !hasOption(args[3:], "nx", "xx", "get", "keepttl", "ifeq"):
@@ -124,7 +127,8 @@ func (d *decoder) decode(r *engine.Request) {
 		r.Asks = r.Bytes
 	}
 	r.Timed, r.Lifetimes = d.image.calls(args, timed), d.image.lifetimes(args, r.ClientClock)
-	r.Random = d.image.calls(args, random) || r.Timed
+	detail.picks = d.image.picks(args)
+	r.Random = detail.picks && unordered[name] == 0 || r.Timed
 	r.Fixed = slices.Contains(aboutServer, name)
 	r.Values, r.Repeatable = command.keys, !command.writes && !command.blocks && len(r.Subjects) > 0 && name != "watch"
 	d.followTransaction(r, name)
@@ -152,15 +156,16 @@ func (d *decoder) followTransaction(r *engine.Request, name string) {
 	case name == "exec":
 		r.Subjects, r.Changes, r.Defines, r.Values, r.Ends = t.Subjects, t.Changes, t.Defines, t.Values, true
 		r.Asks, r.Lifetimes, r.Timed, r.Random = t.Asks, t.Lifetimes, t.Timed, t.Random
+		detailOf(r).picks = d.picks
 		r.Text = stores.Quote("exec, on " + strings.Join(slices.Compact(slices.Clone(t.Values)), " "))
 		fallthrough
 	case name == "discard", name == "unwatch" && !d.queuing:
-		d.queuing, *t = false, engine.Meaning{}
+		d.queuing, d.picks, *t = false, false, engine.Meaning{}
 	case name == "watch", d.queuing:
 		t.Subjects, t.Changes = slices.Concat(t.Subjects, r.Subjects), slices.Concat(t.Changes, r.Changes)
 		t.Defines, t.Values = slices.Concat(t.Defines, r.Defines), slices.Concat(t.Values, r.Values)
 		t.Asks, t.Lifetimes = append(t.Asks, r.Asks...), append(t.Lifetimes, r.Lifetimes...)
-		t.Timed, t.Random = t.Timed || r.Timed, t.Random || r.Random
+		t.Timed, t.Random, d.picks = t.Timed || r.Timed, t.Random || r.Random, d.picks || detailOf(r).picks
 		r.Subjects, r.Changes, r.Defines, r.Repeatable, detailOf(r).queued = nil, nil, nil, false, d.queuing
 	}
 }

@@ -9,26 +9,16 @@ import (
 
 const grace = 2000 // µs, by which any rerun may move a request
 
-var keyFamily = regexp.MustCompile(`^\PL*\pL*`)
-
-// findMayExpire finds the keys from before the window that may have been given a time to live then: those that the recording
-// only reads, as it does a session or a cached value, and those named like a key to which it gives one.
+// findMayExpire finds the keys from before the window. Any of them may have been given a time to live then.
 func (m *image) findMayExpire(absent map[string]bool) {
 	m.mayExpire = map[string]int64{}
-	written, expiring, families := map[string]bool{}, map[string]bool{}, map[string]string{}
 	for _, r := range m.recording.Requests {
 		for _, o := range outcomes(r) {
 			for _, key := range o.keys {
-				subject, family := subjectOf(o.database, key), keyFamily.FindString(key)
-				m.mayExpire[subject], families[subject] = max(m.mayExpire[subject], r.Finished+grace), family
-				written[subject] = written[subject] || slices.Contains(r.Changes, subject) && !isScript(o.args[0])
-				expiring[family] = expiring[family] || m.setsExpiry(o.args)
+				if subject := subjectOf(o.database, key); !absent[subject] {
+					m.mayExpire[subject] = max(m.mayExpire[subject], r.Finished+grace)
+				}
 			}
-		}
-	}
-	for subject := range m.mayExpire {
-		if absent[subject] || written[subject] && !expiring[families[subject]] {
-			delete(m.mayExpire, subject)
 		}
 	}
 	m.findVanishing()

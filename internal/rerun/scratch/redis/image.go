@@ -19,11 +19,6 @@ import (
 
 const imageDir = jail.Home + "/image"
 
-const (
-	snapshotPremise  = "the snapshot lacks no change to a key that matters only in the rerun"
-	firstReadPremise = "no key had an unrecorded write or expiry that matters only in the rerun"
-)
-
 // An image is a folder with a snapshot. It is an engine.Image.
 type image struct {
 	jail       *jail.Jail
@@ -39,6 +34,7 @@ type image struct {
 	mayExpire  map[string]int64      // with no snapshot, those that may have an unknown time to live, and until when the recording covers each
 	vanishes   map[string][][2]int64 // the spans before that in which each may have expired
 	counters   map[string]bool       // with no snapshot, those that were 0 or did not exist; see existenceOf
+	picked     map[string]string     // by subject, a recorded script or transaction that wrote it after a random pick
 	maybeSaved map[string]bool       // with one, those with a write that it may or may not hold
 
 	mu           sync.Mutex
@@ -61,7 +57,7 @@ func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, lates
 	}
 	m := &image{
 		program: bindir + "/redis-server", recording: recording, flags: map[string][]string{}, descriptions: map[string]description{},
-		state: engine.State{At: recording.Start(), Offset: recording.ClockOffset()},
+		state: engine.State{At: recording.Start(), Offset: recording.ClockOffset(), HasKeys: true, Logged: map[string]bool{theClock: true}},
 	}
 	if m.jail, err = jail.New(ctx, append(jail.Installation(filepath.Dir(target)), bindir)); err != nil {
 		return nil, err
@@ -93,10 +89,9 @@ func (m *image) restore(ctx context.Context, snapshot string, latest int64) (err
 		}
 		m.state.At = saved.From
 		m.markRestored(saved)
-		m.state.Premises = append(m.state.Premises, snapshotPremise)
+		m.state.FromSnapshot = true
 		return m.jail.Import(ctx, snapshot, imageDir+"/dump.rdb")
 	}
-	m.state.Premises = append(m.state.Premises, firstReadPremise)
 	for _, command := range append(m.seedFromFirstReads(), []string{"save"}) {
 		if _, err := m.reference.admin.call(command...); err != nil {
 			return err
@@ -107,12 +102,13 @@ func (m *image) restore(ctx context.Context, snapshot string, latest int64) (err
 }
 
 func (m *image) decodeRecording() {
-	m.undeclared = ""
+	m.undeclared, m.picked = "", map[string]string{}
 	for _, c := range m.recording.Conns {
 		d := m.newDecoder(c, nil)
 		for _, r := range c.Requests {
 			d.decode(r)
 			r.StoreClock = streamClock(r)
+			m.notePicked(r)
 			if isScript(r.Statement) && !m.declaresKeys(detailOf(r).args) {
 				m.undeclared = r.Text
 			}
@@ -212,6 +208,9 @@ func (m *image) Doubt(subject string, at int64) *engine.Doubt {
 	}
 	if counter, ok := strings.CutPrefix(subject, existenceOf); ok {
 		return &engine.Doubt{Why: "the recording does not show whether " + counter + " was 0 or did not exist", Remedy: remedy, Constant: true, Initial: true}
+	}
+	if by := m.picked[subject]; by != "" {
+		return &engine.Doubt{Why: by + " may have stored there what the store picked at random", Remedy: engine.ApplyLive, Constant: true}
 	}
 	if m.known == nil || m.known[subject] || !strings.Contains(subject, "key") {
 		return nil

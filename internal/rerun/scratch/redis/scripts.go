@@ -19,10 +19,12 @@ func (m *image) sourceOf(args []string) string {
 
 var (
 	// scriptCall matches a use of redis.call, with the command, its first argument and what follows that, if they are written plainly.
-	scriptCall  = regexp.MustCompile(`redis\.p?call(?:\(\s*['"](\w+)['"]\s*(?:,\s*(KEYS\[\w+\]|\w+)\s*)?([,)]))?`)
-	quotedWord  = regexp.MustCompile(`['"](\w+)['"]`)
-	keyVariable = regexp.MustCompile(`local\s+(\w+)\s*=\s*KEYS\[\w+\]\s*(\.\.)?`)
-	severalKeys = regexp.MustCompile(`(?i)^(del|unlink|exists|touch|m[gs]et.*|rename.*|copy|sort|.*(move|store|poplpush|union|inter|diff|merge))$`)
+	scriptCall = regexp.MustCompile(`redis\.p?call(?:\(\s*['"](\w+)['"]\s*(?:,\s*(KEYS\[\w+\]|\w+)\s*)?([,)]))?`)
+	// scriptCommand matches one with only its command, which is "" unless it is written out.
+	scriptCommand = regexp.MustCompile(`redis\.p?call(?:\(\s*['"](\w+)['"]\s*[,)])?`)
+	quotedWord    = regexp.MustCompile(`['"](\w+)['"]`)
+	keyVariable   = regexp.MustCompile(`local\s+(\w+)\s*=\s*KEYS\[\w+\]\s*(\.\.)?`)
+	severalKeys   = regexp.MustCompile(`(?i)^(del|unlink|exists|touch|m[gs]et.*|rename.*|copy|sort|.*(move|store|poplpush|union|inter|diff|merge))$`)
 )
 
 // declaresKeys reports whether a command's script is seen to touch only the keys that it is given.

@@ -57,6 +57,7 @@ func TestAKeyFromBeforeTheWindowMayExpireAfterItsLastUse(t *testing.T) {
 	for exchange, doubted := range map[[2]string]bool{
 		{"get k", "$1\r\nv"}:         true,
 		{"set k v nx px 900", "$-1"}: true,
+		{"incr k", ":5"}:             true,
 		{"get k", "$-1"}:             false,
 		{"set k v nx px 900", "+OK"}: false,
 	} {

@@ -1,0 +1,144 @@
+package scratch
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/rerun/stores"
+)
+
+// A copy has only what its backup has, and only the recorded clients. So an answer that the recording does not vouch for needs
+// evidence of the rest: the WAL or the operator's word that no other client wrote, and a backup that has the server's settings.
+
+const declareClients = "add only_recorded_clients: true to the store in the file of --scratch, if no other program uses it"
+
+// move is stores.Move for the request and its twin. A new one has moved for ever.
+func (x *exchange) move() int64 {
+	if x.twin == nil {
+		return never
+	}
+	var stalled int64
+	if o := x.twin.Conn.Opening; o != nil {
+		stalled = o.Life.Tempo.Stalled(min(x.Sent, x.twin.Sent), max(x.Sent, x.twin.Sent))
+	}
+	return stores.Move(x.twin.Sent, x.Sent, stalled)
+}
+
+// noteEvidence is told that the request reaches the server.
+func (x *exchange) noteEvidence() {
+	cl, c := x.client, x.client.copy
+	for _, subject := range x.Changes {
+		c.moves[subject] = max(c.moves[subject], x.move())
+	}
+	if !cl.inTransaction {
+		cl.touched, cl.isInterleaved = nil, false
+	}
+	x.wasInTransaction = cl.inTransaction
+	if c.plan.image.State().LacksSettings == nil {
+		return
+	}
+	for _, other := range c.active {
+		if other != cl && other.inTransaction && slices.ContainsFunc(x.Subjects, func(s string) bool { return slices.Contains(other.touched, s) }) {
+			cl.isInterleaved, other.isInterleaved = true, true
+		}
+	}
+	cl.touched = append(cl.touched, x.Subjects...)
+}
+
+// doubtUnrecorded doubts an answer that an unrecorded client may have changed, with no sign in the recording.
+// AsRecorded says that the answer is its twin's.
+func (x *exchange) doubtUnrecorded(asRecorded bool) *engine.Doubt {
+	c := x.client.copy
+	state := c.plan.image.State()
+	i := slices.IndexFunc(x.Subjects, func(subject string) bool { return !state.Logged[subject] })
+	if c.store.onlyRecorded || i < 0 {
+		return nil
+	}
+	move, isSame := x.move(), asRecorded && x.inOrder
+	for _, subject := range x.Subjects {
+		move = max(move, c.moves[subject])
+	}
+	if isSame && move <= c.run.Tolerance {
+		return nil
+	}
+	return &engine.Doubt{Why: "nothing shows that no unrecorded program had changed " + x.Subjects[i], Remedy: declareClients}
+}
+
+// doubtSettings doubts an answer that a timeout or an isolation level may decide, if the backup lacks those.
+func (x *exchange) doubtSettings() *engine.Doubt {
+	c := x.client.copy
+	lacks := c.plan.image.State().LacksSettings
+	if lacks == nil {
+		return nil
+	}
+	var what string
+	switch {
+	case x.wait == engine.ForLock && (x.twin == nil || !x.twin.waited || c.now-x.Sent > x.twin.Finished-x.twin.Sent+c.run.Tolerance):
+		what = "it now waits for a lock"
+	case x.wasInTransaction && x.idle > x.recordedIdle()+c.run.Tolerance:
+		what = "its transaction is now idle for longer"
+	case x.client.isInterleaved && x.IsAboutData() && (!x.inOrder || x.move() > c.run.Tolerance):
+		what = "its transaction overlaps another"
+	default:
+		return nil
+	}
+	return &engine.Doubt{Why: what + ", and " + lacks.Why, Remedy: lacks.Remedy}
+}
+
+// recordedIdle is for how long the connection of the request's twin had been idle. A COMMIT has no twin, and so takes the last request's.
+func (x *exchange) recordedIdle() int64 {
+	r := x.follows
+	if x.twin != nil && x.twin.Index > 0 {
+		r = x.twin.Conn.Requests[x.twin.Index-1]
+	}
+	if r == nil || r.Index+1 == len(r.Conn.Requests) {
+		return 0
+	}
+	return r.Conn.Requests[r.Index+1].Sent - r.Finished
+}
+
+// checkDeclaration refuses only_recorded_clients if the WAL or a recorded answer shows another client.
+func (p *plan) checkDeclaration() error {
+	sign := cmp.Or(p.image.State().Stranger, p.findStranger())
+	if sign == "" {
+		return nil
+	}
+	return fmt.Errorf("the recording contradicts only_recorded_clients: %s", sign)
+}
+
+// findStranger describes a recorded answer about one key that nothing but another client explains, or returns "".
+// The copy had agreed with the store about that key, and no order of requests, clock or chance can have parted them.
+func (p *plan) findStranger() string {
+	state, agreed, unclear := p.image.State(), map[string]bool{}, p.unclearSubjects()
+	for _, r := range p.requests {
+		s := p.steps[r]
+		for _, subject := range r.Subjects {
+			isKnown := state.FromSnapshot || !slices.Contains(s.undefined, subject)
+			if state.HasKeys && len(r.Subjects) == 1 && agreed[subject] && isKnown && !unclear[subject] && slices.Contains(p.wrong, s) && p.doubtOf(s) == nil {
+				return fmt.Sprintf("no recorded write explains the answer to %s, at %v", r.Text, r.Conn.Process.Event(r.Seq))
+			}
+			agreed[subject], unclear[subject] = true, unclear[subject] || !s.matches
+		}
+		for _, subject := range r.Defines {
+			agreed[subject] = true
+		}
+	}
+	return ""
+}
+
+// unclearSubjects returns those that two connections used at once, or that chance or a time to live bears on.
+func (p *plan) unclearSubjects() map[string]bool {
+	unclear, latest := map[string]bool{}, map[string]*engine.Request{} // the last to end
+	for _, r := range p.requests {
+		for _, subject := range slices.Concat(r.Subjects, r.Changes) {
+			last := cmp.Or(latest[subject], r)
+			unclear[subject] = unclear[subject] || last.Conn != r.Conn && last.Finished >= r.Sent || r.Random || len(r.Lifetimes) > 0
+			if r.Finished >= last.Finished {
+				latest[subject] = r
+			}
+		}
+	}
+	return unclear
+}

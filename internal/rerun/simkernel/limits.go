@@ -1,0 +1,268 @@
+package simkernel
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/httpwire"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A proxy has timeouts, and limits on the requests that it has under way. A recording in which none was reached is the same for
+// all of them. The model passes every request on at once and waits for ever, so a wait or an overlap is a guess unless the
+// recording shows the proxy passing one as great, or the operator has declared that it would.
+
+// ProxyLimits are what an operator has declared of a proxy. Either is 0 if it has not been.
+type ProxyLimits struct {
+	Timeout        time.Duration // the shortest in its configuration
+	MaxConnections int           // the lowest limit there
+}
+
+// limits are a proxy's part in this file. Times are in µs.
+type limits struct {
+	declared ProxyLimits
+	waited   map[string]int64 // by route, the longest for which the recording has it wait for a server
+	gaveUp   int64            // the shortest wait after which it answered by itself or tried again, or never
+	loads    map[string]*load // by server; "" has them all
+}
+
+// A load counts a proxy's requests that are under way.
+type load struct{ shown, underWay int }
+
+// A ticket has the loads that one request is part of, until it is answered or given up.
+type ticket []*load
+
+// A stay is the time for which a recorded request was under way.
+type stay struct {
+	server, route  string
+	sent, from, to int64 // by its client; and when the server got it and replied
+}
+
+// stays returns those of the requests that were answered, in order of arrival.
+func (x *proxy) stays() (all []stay) {
+	for _, h := range x.hops {
+		if h.reply != nil {
+			all = append(all, stay{nameOf(h.server.Opening), h.Sent.Route(), h.sentAt(), h.server.Answers[0].Time, h.reply.Asks[len(h.reply.Asks)-1].Time})
+		}
+	}
+	for _, c := range x.calls {
+		if replied := of(c.server.written, c.server.id); len(replied) > 0 {
+			all = append(all, stay{nameOf(c.server.talk.script), c.route(), c.sent.time, c.passed.time, replied[len(replied)-1].time})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b stay) int { return cmp.Compare(a.from, b.from) })
+	return all
+}
+
+func nameOf(server *baseline.Opening) string { return server.Life.Process.Name }
+
+func (c *relayedCall) route() string { return path.Dir(c.sent.Field(":path")) }
+
+// measureLoads finds the most requests that the recording has under way.
+func (x *proxy) measureLoads() {
+	ends := map[*load][]int64{}
+	for _, s := range x.stays() {
+		for _, l := range x.loadsOf(s.server) {
+			ends[l] = append(slices.DeleteFunc(ends[l], func(end int64) bool { return end <= s.from }), s.to)
+			l.shown = max(l.shown, len(ends[l]))
+		}
+	}
+}
+
+// loadsOf returns the proxy's whole load, and that of one server.
+func (x *proxy) loadsOf(server string) ticket {
+	for _, name := range []string{"", server} {
+		x.loads[name] = cmp.Or(x.loads[name], &load{shown: 1})
+	}
+	return ticket{x.loads[""], x.loads[server]}
+}
+
+// noteWaits adds those of a recorded hop: for each piece of its reply, or until its client gave up.
+func (x *proxy) noteWaits(h *hop) {
+	route, since := h.Sent.Route(), h.sentAt()
+	switch {
+	case h.retried && asks(h.client):
+		x.gaveUp = min(x.gaveUp, h.client.Answers[0].Time-since)
+	case h.retried:
+	case len(h.client.Answers) == 0:
+		x.waited[route] = max(x.waited[route], cmp.Or(h.client.Opening.ClosedAt, h.client.Opening.Life.LastAt)-since)
+	default:
+		for _, in := range h.client.Answers {
+			if in.Result > 0 {
+				x.waited[route], since = max(x.waited[route], in.Time-since), in.Time
+			}
+		}
+	}
+}
+
+// occupy returns the ticket of a request that is under way already.
+func (x *proxy) occupy(server *baseline.Opening) ticket {
+	t := x.loadsOf(nameOf(server))
+	for _, l := range t {
+		l.underWay++
+	}
+	return t
+}
+
+// admit is occupy for a request that a client writes in the rerun. It runs between waves.
+func (x *proxy) admit(server *baseline.Opening, client *process, seq uint64) ticket {
+	t := x.occupy(server)
+	if t[0].underWay > x.declared.MaxConnections && slices.ContainsFunc(t, func(l *load) bool { return l.underWay > l.shown }) {
+		d := client.doubt(seq, x.server.address, "it was taken to pass on more requests at once than it is known to, where it may have queued or refused one")
+		d.isOfRequest, d.Remedy = true, x.remedy("max_connections", x.declared.MaxConnections != 0)
+	}
+	return t
+}
+
+// release gives up the ticket, if it is held. It runs between waves.
+func (t *ticket) release() {
+	for _, l := range *t {
+		l.underWay--
+	}
+	*t = nil
+}
+
+func (x *proxy) remedy(field string, isDeclared bool) string {
+	if isDeclared {
+		return proxyRemedy
+	}
+	return fmt.Sprintf("declare the %s of %s under proxies, in the file of --scratch", field, x.server.address)
+}
+
+// A wait is a client's for a reply through a proxy, or for the next piece of one.
+type wait struct {
+	route   string
+	write   uint64 // of its request
+	askedAt int64  // 0 once it is over
+}
+
+// doubtLongWait lists a request that the proxy may have given up on by a time.
+func (t *talk) doubtLongWait(w wait, now int64) {
+	route, askedAt := w.route, w.askedAt
+	if askedAt == 0 {
+		return
+	}
+	p, x := t.socket.owner, t.with.proxy
+	tolerance, declared := p.world.Tolerance, x.declared.Timeout.Microseconds()
+	known := min(max(x.waited[route]+tolerance, declared-tolerance), x.gaveUp)
+	if now-askedAt <= known {
+		return
+	}
+	limit := (time.Duration(known) * time.Microsecond).Round(time.Millisecond)
+	d := p.doubt(w.write, x.server.address, fmt.Sprintf("it may have timed out or tried again, since it is known to wait only %v for a reply to /%s", limit, strings.TrimPrefix(route, "/")))
+	d.dateBy(askedAt + known)
+	d.isOfRequest, d.Remedy = true, x.remedy("timeout", declared != 0 || now-askedAt > x.gaveUp)
+}
+
+// doubtOpenStreams is doubtLongWait for the calls over HTTP/2 that have no reply when the rerun ends, unless the recording has none either.
+func (t *talk) doubtOpenStreams() {
+	if t.channel == nil || t.with == nil {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(t.channel.ends)) {
+		end := t.channel.ends[id]
+		if end.askedAt != 0 && !end.reset && (end.isNew || len(of(end.like.client.read, end.like.client.id)) > 0) {
+			t.doubtLongWait(end.wait, t.socket.owner.world.until)
+		}
+	}
+}
+
+// Declare gives the world the limits of some proxies, by address. It refuses those that the recording contradicts.
+func (w *World) Declare(proxies map[string]ProxyLimits) error {
+	for _, address := range slices.Sorted(maps.Keys(proxies)) {
+		switch o := w.outside[address]; {
+		case o == nil:
+			w.outcome.Inbound = append(w.outcome.Inbound, InboundProxy{address, proxies[address]})
+		case o.proxy != nil:
+			o.proxy.declared = proxies[address]
+			if err := cmp.Or(o.proxy.checkTimeout(), o.proxy.checkLimit()); err != nil {
+				return fmt.Errorf("the recording contradicts what the file of --scratch declares of the proxy at %s: %w", address, err)
+			}
+		}
+	}
+	return nil
+}
+
+// An InboundProxy is a declared one that no recorded process dialled. Any request from the outside may have come through it.
+type InboundProxy struct {
+	Address string
+	ProxyLimits
+}
+
+// checkTimeout looks for a request that the proxy answered with 504 by itself, sooner than its declared timeout.
+func (x *proxy) checkTimeout() error {
+	check := func(status string, sent, answered int64) error {
+		wait := time.Duration(answered-sent) * time.Microsecond
+		if status != "504" || wait >= x.declared.Timeout*9/10 {
+			return nil
+		}
+		return fmt.Errorf("its timeout is %v, yet it gave up after %v on the request of %s", x.declared.Timeout, wait.Round(time.Millisecond), showTime(sent))
+	}
+	var err error
+	for _, h := range x.hops {
+		if h.retried && asks(h.client) {
+			err = cmp.Or(err, check(statusOf(h.client.Heard()), h.sentAt(), h.client.Answers[0].Time))
+		}
+	}
+	for _, c := range x.calls {
+		if heard := of(c.client.read, c.client.id); c.retried && len(heard) > 0 {
+			err = cmp.Or(err, check(heard[0].Field(":status"), c.sent.time, heard[0].time))
+		}
+	}
+	return err
+}
+
+// checkLimit looks for a request that the proxy refused, or held until another had ended, with fewer than its declared limit under way.
+func (x *proxy) checkLimit() error {
+	const prompt = 5000 // µs, within which a queued request follows the one before it
+	stays := x.stays()
+	during := func(at int64) []stay {
+		return slices.DeleteFunc(slices.Clone(stays), func(s stay) bool { return s.from > at || s.to < at })
+	}
+	check := func(what string, sent int64, isCause func(stay) bool) error {
+		others := during(sent)
+		if len(others) >= x.declared.MaxConnections || !slices.ContainsFunc(others, isCause) {
+			return nil
+		}
+		return fmt.Errorf("its max_connections is %d, yet it %s the request of %s with only %d under way", x.declared.MaxConnections, what, showTime(sent), len(others))
+	}
+	var err error
+	for _, s := range stays {
+		if s.from-s.sent >= longWait && err == nil {
+			err = check("queued", s.sent, func(other stay) bool {
+				return other.server == s.server && other.to <= s.from && s.from-other.to < prompt && !x.serverStalled(s)
+			})
+		}
+	}
+	for _, c := range x.server.Recorded { // those that it did not pass on
+		m, whole := httpwire.ParseRequest(c.Request)
+		if status := statusOf(c.Answer); whole && (status == "502" || status == "503") && err == nil {
+			err = check("refused", c.Sent, func(other stay) bool { return other.route == m.Route() && other.to > c.Reads[0].Time })
+		}
+	}
+	return err
+}
+
+// serverStalled reports whether a stall of its server may be why a request came late.
+func (x *proxy) serverStalled(s stay) bool {
+	return slices.ContainsFunc(x.members, func(p *process) bool {
+		return p.Process.Name == s.server && p.Tempo.Stalled(s.sent, s.from) > (s.from-s.sent)/2
+	})
+}
+
+// statusOf returns that of a reply in HTTP/1, or "".
+func statusOf(reply []byte) string {
+	const version = len("HTTP/1.1 ")
+	if len(reply) < version+3 {
+		return ""
+	}
+	return string(reply[version : version+3])
+}
+
+func showTime(micros int64) string { return window.Time(micros).Format("15:04:05.000") }
