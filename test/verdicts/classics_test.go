@@ -4,7 +4,6 @@ package verdicts
 
 import (
 	"fmt"
-	"os/exec"
 	"testing"
 	"time"
 )
@@ -24,7 +23,7 @@ var classics = []system{{
 	name: "stale set", processes: []string{"origin", "profiles-1", "profiles-2"},
 	outside: func(f *experiment, env map[string]string) {
 		env["REDIS"] = f.redis()
-		f.describeStore(fmt.Sprintf("{address: %q, kind: redis}", env["REDIS"]))
+		f.describeStore(fmt.Sprintf("{address: %q, kind: redis, only_recorded_clients: true}", env["REDIS"]))
 	},
 	steps:   []step{{0, "profiles-1", "/view?id=ID"}, {300 * ms, "profiles-2", "/update?id=ID"}, {lastStep, "profiles-2", "/compare?id=ID"}},
 	symptom: `"stale_entry","key":"ID"`, faulty: "profiles", curable: true,
@@ -33,6 +32,7 @@ var classics = []system{{
 	name: "retry", processes: []string{"checkout", "payments"},
 	outside: func(f *experiment, env map[string]string) {
 		env["PROXY"] = f.at(proxyPort)
+		f.describeProxy(usualTimeout, usualConnections)
 		f.nginx(proxyPort, fmt.Sprintf("server { listen %s; location / { proxy_pass http://%s; } }", env["PROXY"], env["PAYMENTS"]))
 	},
 	steps:   []step{{0, "payments", "/statement?id=ID"}, {300 * ms, "checkout", "/pay?id=ID"}, {lastStep, "payments", "/settle?id=ID"}},
@@ -46,10 +46,8 @@ var classics = []system{{
 }, {
 	name: "write skew", processes: []string{"rota-1", "rota-2"},
 	outside: func(f *experiment, env map[string]string) {
-		env["POSTGRES"] = f.postgres(`create table duties (shift text, doctor text, on_call bool);
+		env["POSTGRES"] = f.archivedPostgres(`create table duties (shift text, doctor text, on_call bool);
 			create view cover as select shift, count(*) filter (where on_call) as doctors from duties group by shift`)
-		f.must(exec.Command("pg_dump", "-f", f.dir+"/dump.sql", env["POSTGRES"]).Run())
-		f.describeStore(fmt.Sprintf("{address: %q, kind: postgres, dump: dump.sql}", f.at(5432)))
 	},
 	steps:   []step{{0, "rota-1", "/plan?id=ID"}, {500 * ms, "rota-1", "/leave/first?id=ID"}, {800 * ms, "rota-2", "/leave/second?id=ID"}, {lastStep + 500*ms, "rota-1", "/roll?id=ID"}},
 	symptom: "shift uncovered\tID", faulty: "rota", curable: true,

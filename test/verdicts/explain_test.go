@@ -19,7 +19,7 @@ type cause struct {
 
 type explanation struct {
 	About, Conclusion string
-	Causes            []cause
+	Causes, Leads     []cause
 	Reruns            int
 }
 
@@ -112,5 +112,31 @@ func TestPuttingTheDamageAfterTheAuditIsNoCure(t *testing.T) {
 	}
 	if x := f.explain(window, stale, "--about", alone); len(x.Causes) > 0 {
 		t.Errorf("no timing cures a write that is always wrong, yet: %+v", x)
+	}
+}
+
+// The request that raised the symptom is the story's first, so it may be a rival or an audit. Its logs are the same either way.
+func TestADelayPastTheRequestThatRaisedTheSymptomIsOnlyALead(t *testing.T) {
+	f := newFleet(t)
+	f.add("ledger", ledger, nil)
+	f.up(ledger)
+	var seat, who string
+	window := f.recordCalmly(aftermath, func() {
+		seat, who = fresh("seat"), fresh("customer")
+		f.call("POST", ledger, "/close?by=clerk")
+		time.Sleep(near / 4)
+		f.call("POST", ledger, "/board?who="+who+"&seat="+seat)
+	})
+	closing := f.delivery(window, "ledger", "by=clerk")
+	if o := f.judge(window, closing, "1s", "LEFT BEHIND", who, "late"); o.Verdict != "inconclusive" || o.Observed != "cured" {
+		t.Errorf("the verdict is %+v", o)
+	}
+	x := f.explain(window, "LEFT BEHIND")
+	if len(x.Causes) > 0 || len(x.Leads) == 0 || x.Leads[0].Message != closing.ID || x.Leads[0].Confirmed || !strings.Contains(x.Conclusion, "timing is not ruled out") {
+		t.Fatalf("%s should be a lead: %+v", closing.ID, x)
+	}
+	again := list[outcome](f, slices.Concat([]string{"rerun", window, "--symptom", "LEFT BEHIND", "--about", x.About, "-o", "lead"}, x.Leads[0].RerunFlags)...)[0]
+	if again.Observed != "cured" {
+		t.Errorf("the lead's flags give %+v", again)
 	}
 }

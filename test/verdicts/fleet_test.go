@@ -47,6 +47,7 @@ type fleet struct {
 	*testing.T
 	dir, host string
 	epoch     string // if not the usual
+	scratch   string // the file of --scratch that expect gives, or ""
 	processes []map[string]any
 	traffic   func(n int) // if set, one of the other requests that recordCalmly makes meanwhile
 }
@@ -308,9 +309,25 @@ func (f *fleet) delivery(window, process, text string) event {
 }
 
 type outcome struct {
-	Verdict, Reason string
-	Confirmed       bool
-	Controls        []struct{ Agrees bool }
+	Verdict, Reason   string
+	Observed, Traffic string
+	Doubt             struct {
+		Step     string
+		Exchange struct{ Request, Answer string }
+	}
+	Confirmed bool
+	Controls  []struct{ Agrees bool }
+}
+
+// judge reruns with a delay, and writes the derived window in a folder.
+func (f *fleet) judge(window string, e event, delay, symptom, about, dir string, flags ...string) outcome {
+	f.Helper()
+	if f.scratch != "" {
+		flags = append(flags, "--scratch", f.scratch)
+	}
+	o := list[outcome](f, append([]string{"rerun", window, "--delay", e.ID + "=" + delay, "--symptom", symptom, "--about", about, "-o", dir}, flags...)...)[0]
+	f.Logf("%s by %s, with %q: %s. %s", about, delay, flags, o.Verdict, o.Reason)
+	return o
 }
 
 // expect reruns with a delay, and checks the verdict, and that its reason has some words. It returns the derived window.
@@ -318,8 +335,7 @@ func (f *fleet) expect(window string, e event, delay, symptom, about, verdict, w
 	f.Helper()
 	dir, err := os.MkdirTemp(f.dir, "rerun-")
 	f.must(err)
-	o := list[outcome](f, "rerun", window, "--delay", e.ID+"="+delay, "--symptom", symptom, "--about", about, "-o", dir)[0]
-	f.Logf("%s by %s: %s. %s", about, delay, o.Verdict, o.Reason)
+	o := f.judge(window, e, delay, symptom, about, dir)
 	if o.Verdict != verdict || !strings.Contains(o.Reason, words) || o.Confirmed != (verdict != "inconclusive") || o.Confirmed && len(o.Controls) == 0 {
 		f.Errorf("a delay of %s in %q gives %+v; want %s, and %q", delay, about, o, verdict, words)
 	}

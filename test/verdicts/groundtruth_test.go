@@ -117,8 +117,16 @@ func (x *experiment) port(process string) int {
 	return 7001 + slices.Index(x.system.processes, process)
 }
 
-func (f *fleet) describeStore(store string) {
-	f.must(os.WriteFile(f.dir+"/stores.yaml", []byte("stores: ["+store+"]"), 0o644))
+func (f *fleet) describeStore(store string) { f.describe("stores: [" + store + "]") }
+
+func (f *fleet) describeProxy(timeout time.Duration, connections int) {
+	f.describe(fmt.Sprintf("proxies: [{address: %q, timeout: %v, max_connections: %d}]", f.at(proxyPort), timeout, connections))
+}
+
+// describe adds a line to the file of --scratch.
+func (f *fleet) describe(line string) {
+	earlier, _ := os.ReadFile(f.dir + "/stores.yaml") // there may be none
+	f.must(os.WriteFile(f.dir+"/stores.yaml", fmt.Appendln(earlier, line), 0o644))
 }
 
 func (x *experiment) start() {

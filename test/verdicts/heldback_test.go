@@ -132,7 +132,7 @@ func (x *experiment) archivedPostgres(schema string) string {
 }
 
 func (f *fleet) describedRedis() string {
-	f.describeStore(fmt.Sprintf("{address: %q, kind: redis}", f.at(6379)))
+	f.describeStore(fmt.Sprintf("{address: %q, kind: redis, only_recorded_clients: true}", f.at(6379)))
 	return f.redis()
 }
 
@@ -144,6 +144,7 @@ func (f *fleet) nats() string {
 
 // balance starts nginx in front of two replicas, and returns its address.
 func (f *fleet) balance(one, other int) string {
+	f.describeProxy(usualTimeout, usualConnections)
 	f.nginx(proxyPort, fmt.Sprintf(`upstream replicas { server HOST:%d max_fails=0; server HOST:%d max_fails=0; keepalive 8; }
 		server { listen HOST:%d; location / { proxy_pass http://replicas; proxy_http_version 1.1; proxy_set_header Connection ""; proxy_set_header X-Request-Id $request_id; } }`, one, other, proxyPort))
 	return f.at(proxyPort)
@@ -151,6 +152,7 @@ func (f *fleet) balance(one, other int) string {
 
 // haproxy starts HAProxy in front of two replicas, and returns its address.
 func (f *fleet) haproxy(one, other int) string {
+	f.describeProxy(5*time.Second, 500)
 	dir := f.folder()
 	f.must(os.WriteFile(dir+"/haproxy.cfg", fmt.Appendf(nil, `global
 	nbthread 2

@@ -53,6 +53,9 @@ func TestADelayCrossesAProxyBothWays(t *testing.T) {
 			f := newFleet(t)
 			f.add("till", till, map[string]string{"LEDGER": route(f)})
 			f.add("ledger", ledger, nil)
+			if strings.HasPrefix(name, "nginx") {
+				f.declareProxy(proxy, usualTimeout, usualConnections)
+			}
 			f.up(till, ledger)
 			stop := f.background(func(n int) {
 				f.call("POST", till, fmt.Sprint("/pay?order=other-", n))
@@ -107,6 +110,7 @@ func TestAProxysChoiceOfReplicaIsAGuess(t *testing.T) {
 	f.add("ledger-1", ledger, nil)
 	f.add("ledger-2", otherLedger, nil)
 	f.up(till, ledger, otherLedger)
+	f.declareProxy(proxy, usualTimeout, usualConnections)
 	var order string
 	window := f.recordCalmly(patience+aftermath, func() { order = f.pay("order", "", false) })
 	charge := f.delivery(window, "ledger", "order="+order)
@@ -131,7 +135,36 @@ func TestAProxysHeadersAreKeptAndItsQueueAndRetriesAreNotPresumed(t *testing.T) 
 	})
 	alice, bob := f.delivery(window, "ledger", "who=alice"), f.delivery(window, "ledger", "who=bob")
 	overtaken := (bob.Time.Sub(alice.Time) + time.Second).String()
-	f.expect(window, alice, overtaken, "alice lost", seat, "inconclusive", "queue")
+	f.declare(fmt.Sprintf("proxies: [{address: %q, timeout: 60s}]", f.at(proxy)))
+	f.expect(window, alice, overtaken, "alice lost", seat, "inconclusive", "declare the max_connections")
+	f.declareProxy(proxy, usualTimeout, usualConnections)
+	f.expect(window, alice, overtaken, "alice lost", seat, "caused", "")
 	f.expect(window, alice, overtaken, "alice is in the north", seat, "persists", "")
-	f.ok("rerun", window, "--fail", alice.ID, "--symptom", "bob won", "--about", seat, "--expect", "inconclusive", "-o", "failed")
+	f.ok("rerun", window, "--fail", alice.ID, "--symptom", "bob won", "--about", seat, "--scratch", f.scratch, "--expect", "inconclusive", "-o", "failed")
+}
+
+// A slow call comes only after --for has ended the rerun. Its reply is not in the rerun's time, which shows no timeout.
+func TestACallAfterTheEndGivesAProxyNoTimeout(t *testing.T) {
+	f := newFleet(t)
+	f.nginx(proxy, fmt.Sprintf("server { listen HOST:%d; location / { proxy_pass http://HOST:%d; } }", proxy, ledger))
+	f.add("till", till, map[string]string{"LEDGER": "http://" + f.at(proxy)})
+	f.add("ledger", ledger, nil)
+	f.up(till, ledger)
+	var seat string
+	window := f.recordCalmly(time.Second, func() {
+		seat = fresh("seat")
+		f.call("POST", till, "/reserve?who=alice&seat="+seat)
+		time.Sleep(3700 * time.Millisecond)
+		f.call("POST", till, "/reserve?who=bob&seat=other&late=600ms")
+	})
+	alice := f.delivery(window, "ledger", "who=alice")
+	if o := f.judge(window, alice, "1s", "alice has", seat, "bare", "--for", "2s"); o.Verdict != "inconclusive" || o.Observed != "persists" || !strings.Contains(o.Doubt.Step, "declare the timeout") {
+		t.Errorf("with nothing declared: %+v", o)
+	}
+	f.declareProxy(proxy, usualTimeout, usualConnections)
+	for _, flags := range [][]string{nil, {"--for", "2s"}} {
+		if o := f.judge(window, alice, "1s", "alice has", seat, "declared", flags...); o.Verdict != "persists" || !o.Confirmed {
+			t.Errorf("with %q: %+v", flags, o)
+		}
+	}
 }

@@ -32,7 +32,7 @@ func TestADelayCrossesAQueue(t *testing.T) {
 	})
 	first := f.delivery(window, "till-1", seat)
 	gap := f.delivery(window, "ledger", "second "+seat).Time.Sub(first.Time)
-	if cured := f.expect(window, first, fmt.Sprint(gap+near), "first won", seat, "cured", "no unrecorded subscriber"); len(f.find(cured, "second won "+seat)) != 1 {
+	if cured := f.expect(window, first, fmt.Sprint(gap+near), "first won", seat, "cured", ""); len(f.find(cured, "second won "+seat)) != 1 {
 		t.Error("the second claim should have won")
 	}
 	// The recording shows where a new message goes only if it has one of that subject.

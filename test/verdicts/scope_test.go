@@ -42,7 +42,7 @@ func TestAScopedRerunRunsOneStoryAndConfirmsNothing(t *testing.T) {
 		return o
 	}
 
-	if o := rerun(first+" won", seat, "story"); o.Verdict != "cured" || o.Confirmed || o.HeldBack.Requests != 2 || o.HeldBack.Processes != 1 || len(o.Departures) != 3 {
+	if o := rerun(first+" won", seat, "story"); o.Verdict != "cured" || o.Traffic != "story" || o.Confirmed || o.HeldBack.Requests != 2 || o.HeldBack.Processes != 1 || len(o.Departures) != 3 {
 		t.Errorf("the story alone gives %+v", o)
 	}
 	f.ok("check", "story")
@@ -50,7 +50,7 @@ func TestAScopedRerunRunsOneStoryAndConfirmsNothing(t *testing.T) {
 	if len(f.find("story", "rival won")) != 1 || len(f.find("story", "bystander won")) != 0 {
 		t.Error("the rival should have won, and no bystander been served")
 	}
-	if o := rerun(first+" won", seat, "all"); o.Verdict != "cured" || !o.Confirmed || o.HeldBack.Requests != 0 {
+	if o := rerun(first+" won", seat, "all"); o.Verdict != "cured" || o.Traffic != "all" || !o.Confirmed || o.HeldBack.Requests != 0 {
 		t.Errorf("all the traffic gives %+v", o)
 	}
 
@@ -96,7 +96,8 @@ func TestAScopedRerunBeginsAtNewCheckpoints(t *testing.T) {
 	})
 	order := f.delivery(window, "till-1", seat)
 	delay := fmt.Sprint(order.ID, "=", f.delivery(window, "ledger", "customer1&seat="+seat).Time.Sub(order.Time)+near)
-	o := list[outcome](f, "rerun", window, "--delay", delay, "--symptom", "customer0 won", "--about", seat, "--traffic", "story", "-o", "story")[0]
+	f.declareProxy(proxy, usualTimeout, usualConnections)
+	o := list[outcome](f, "rerun", window, "--scratch", f.scratch, "--delay", delay, "--symptom", "customer0 won", "--about", seat, "--traffic", "story", "-o", "story")[0]
 	if o.Verdict != "cured" || len(f.find("story", "customer1 won "+seat)) != 1 || len(f.find("story", "customer2 lost "+seat)) != 1 {
 		t.Errorf("the second customer should have won, and the third lost: %+v", o)
 	}
@@ -202,7 +203,7 @@ func TestInALargeFleetAScopeLeavesOutTheOtherClientsOfAStore(t *testing.T) {
 		return f.isCalm(window) && !slices.ContainsFunc(pairs, f.isClose)
 	})
 	// After a new insert the desk looks its row up by id. That statement does not name the key, so the other desk's writes count against it.
-	for i, want := range [][2]string{{"cured", "the replicas that were left out"}, {"inconclusive", "wrote to bookings"}} {
+	for i, want := range [][2]string{{"cured", "NOT CONFIRMED"}, {"inconclusive", "wrote to bookings"}} {
 		o := list[scopedOutcome](f.fleet, append(f.rerunArgs(window, "wal", pairs[i], f.reverse(pairs[i]), want[0]), "--traffic", "story")...)[0]
 		if o.Verdict != want[0] || o.Confirmed || len(o.Departures) != 2 || !strings.Contains(o.Reason, want[1]) {
 			t.Errorf("want %q: %+v", want, o)

@@ -20,6 +20,7 @@ func TestAScratchCopyDecidesARaceInAStore(t *testing.T) {
 	var window string
 	f.eventually("a recording holds every race, with room to spare", func() bool {
 		f.warmUp(pairs)
+		f.tool("redis-cli", "-h", f.host, "-a", "secret", "save")
 		began := time.Now()
 		time.Sleep(near / 4) // as in recordCalmly
 		f.stagePairs(pairs)
@@ -49,13 +50,18 @@ func TestAScratchCopyDecidesARaceInAStore(t *testing.T) {
 		{pairs[1], "dump", "cured", ""},
 		{pairs[2], "wal", "cured", ""},
 		{pairs[3], "wal", "cured", ""},
-		{pairs[4], "wal", "inconclusive", "have expired"},
+		{pairs[4], "wal", "cured", ""},
+		{pairs[4], "no snapshot", "inconclusive", "have expired"},
 		{disturbed, "wal", "inconclusive", "an unrecorded program wrote to totals"},
 		{pairs[0], "other", "inconclusive", `does not give the recorded answer to "select count(*) from bookings`},
 	} {
 		if o, _ := f.rerun(window, c.file, c.pair, f.reverse(c.pair)); o.Verdict != c.verdict || !strings.Contains(o.Reason, c.words) {
 			t.Errorf("%s with %s gives %+v; want %s, and %q", c.path, c.file, o, c.verdict, c.words)
 		}
+	}
+	_, said, code := f.run(f.rerunArgs(window, "declared", disturbed, f.reverse(disturbed), "refused")...)
+	if code != 1 || !strings.Contains(said, "contradicts only_recorded_clients") {
+		t.Errorf("a declaration that the WAL contradicts exits %d: %s", code, said)
 	}
 	if after := f.fingerprint(); after != before {
 		t.Errorf("the reruns changed a backup or a live store, from\n%s\nto\n%s", before, after)

@@ -65,7 +65,7 @@ func TestAVerdictIsTheLiveOutcomeOrInconclusive(t *testing.T) {
 	env := map[string]string{"POSTGRES": f.postgres(strings.Join(schema, ";")), "REDIS": f.redis()}
 	f.must(exec.Command("pg_dump", "-f", f.dir+"/dump.sql", env["POSTGRES"]).Run())
 	f.must(exec.Command("redis-cli", "-h", f.host, "--rdb", f.dir+"/dump.rdb").Run())
-	copies := fmt.Appendf(nil, "stores: [{address: %q, kind: postgres, dump: dump.sql}, {address: %q, kind: redis, snapshot: dump.rdb}]", f.at(5432), env["REDIS"])
+	copies := fmt.Appendf(nil, "stores: [{address: %q, kind: postgres, dump: dump.sql, only_recorded_clients: true}, {address: %q, kind: redis, snapshot: dump.rdb, only_recorded_clients: true}]", f.at(5432), env["REDIS"])
 	f.must(os.WriteFile(f.dir+"/stores.yaml", copies, 0o644))
 	f.add("clerk", desk, env)
 	f.up(desk)

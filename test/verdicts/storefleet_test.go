@@ -35,7 +35,11 @@ func newStoreFleetOf(t *testing.T, pause time.Duration, replicas int) *storeFlee
 	f.serve(f.live, "redis-server", "--bind", f.host, "--save", "", "--requirepass", "secret")
 	f.awaitListener(6379)
 	f.tool("redis-cli", "-h", f.host, "-a", "secret", "save")
-	for name, files := range map[string][2]string{"wal": {"base_backup: base, wal_archive: archive"}, "dump": {"dump: dump.sql", "snapshot: dump.rdb"}} {
+	const wal, only = "base_backup: base, wal_archive: archive", ", only_recorded_clients: true"
+	for name, files := range map[string][2]string{
+		"wal": {wal, "snapshot: dump.rdb" + only}, "declared": {wal + only, "snapshot: dump.rdb" + only},
+		"dump": {"dump: dump.sql" + only, "snapshot: dump.rdb" + only}, "no snapshot": {wal, only[2:]},
+	} {
 		text := fmt.Sprintf("stores:\n- {address: %q, kind: postgres, %s}\n- {address: %q, kind: redis, %s}\n", f.at(5432), files[0], f.at(6379), files[1])
 		f.must(os.WriteFile(f.scratchFile(name), []byte(text), 0o644))
 	}

@@ -59,7 +59,7 @@ func TestScratchRerunsAgreeWithLiveDelays(t *testing.T) {
 			trials = append(trials, c)
 			live.Go(func() {
 				_, wrong := f.race(p.path, p.second.Time.Sub(p.first.Time), late)
-				c.verdict = map[[2]bool]string{{true, false}: "cured", {true, true}: "persists", {false, true}: "caused", {}: "absent"}[[2]bool{p.wrong, wrong}]
+				c.verdict = verdictOf(p.wrong, wrong)
 				t.Logf("live, %s of %s, late by %v: %s", p.path, p.key, late, c.verdict)
 			})
 		}
@@ -72,7 +72,13 @@ func TestScratchRerunsAgreeWithLiveDelays(t *testing.T) {
 	reruns.SetLimit(runtime.NumCPU()/2 + 1)
 	for i, c := range trials {
 		reruns.Go(func() error {
-			c.rerun, c.took = f.rerun(window, []string{"wal", "dump"}[(i+i/2)%2], c.pair, c.late)
+			c.rerun, c.took = f.rerun(window, "declared", c.pair, c.late)
+			if (i+i/2)%2 == 0 {
+				return nil
+			}
+			if o, _ := f.rerun(window, "dump", c.pair, c.late); o.Verdict != c.verdict && o.Verdict != "inconclusive" {
+				t.Errorf("%s, late by %v, is %s live and %s with a dump", c.path, c.late, c.verdict, o.Verdict)
+			}
 			return nil
 		})
 	}

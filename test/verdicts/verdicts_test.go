@@ -189,11 +189,11 @@ func TestASweepMustRunAgainAfterTheStory(t *testing.T) {
 const schema = `create table bookings (seat text); create table visits (seat text, who text, at timestamptz);
 	create table halls (id int, price int); insert into halls values (0, 10), (1, 20), (2, 30)`
 
-func TestStoresAreTrustedOnlyWhereNoWriteHasChangedSides(t *testing.T) {
+func TestAFleetWithStoresGetsItsVerdictsFromCopies(t *testing.T) {
 	f := newFleet(t)
-	env := map[string]string{"POSTGRES": f.postgres(schema), "REDIS": f.redis()}
-	f.add("desk-1", desk, env)
-	f.add("desk-2", otherDesk, env)
+	stores := f.backedUpStores(schema)
+	f.add("desk-1", desk, stores.env)
+	f.add("desk-2", otherDesk, stores.env)
 	f.up(desk, otherDesk)
 	paths := []string{"/memory", "/postgres", "/redis"}
 	f.traffic = func(n int) {
@@ -201,21 +201,19 @@ func TestStoresAreTrustedOnlyWhereNoWriteHasChangedSides(t *testing.T) {
 	}
 	f.amidTraffic(func() {}, 4*time.Second) // so that the windows begin after the statements were prepared
 
-	f.expectEveryVerdict(f.record("/memory", [2]int{desk, desk}))
-	for _, c := range [][2]string{{"/redis", "exists"}, {"/postgres", "select count(*) from bookings"}} {
-		path, read := c[0], c[1]
+	inMemory := f.record("/memory", [2]int{desk, desk})
+	stores.offer()
+	f.expectEveryVerdict(inMemory)
+	for _, path := range []string{"/redis", "/postgres"} {
 		i := f.record(path, [2]int{desk, otherDesk})
-		guessed := f.expect(i.window, i.second, cure, doubleBooking, i.double, "inconclusive", read)
+		f.scratch = ""
+		guessed := f.expect(i.window, i.second, cure, doubleBooking, i.double, "inconclusive", "--scratch")
 		f.expect(i.window, i.firstOfMiss, i.missedBy, doubleBooking, i.miss, "inconclusive", i.miss)
-		if first, _, _ := strings.Cut(f.ok("diff", i.window, guessed), "\n"); !strings.Contains(first, "CANNOT BE TRUSTED") || !strings.Contains(first, i.double) {
+		if first, _, _ := strings.Cut(f.ok("diff", i.window, guessed), "\n"); !strings.Contains(first, "CANNOT BE TRUSTED") {
 			t.Errorf("diff does not begin with the guess: %s", first)
 		}
-		if path == "/postgres" { // a read that passes another's visit is a guess, since a trigger may link the two tables
-			f.traffic = nil
-			i = f.record(path, [2]int{desk, otherDesk})
-		}
-		f.expect(i.window, i.second, "1us", doubleBooking, i.double, "persists", "")
-		f.expect(i.window, i.firstOfMiss, "20ms", doubleBooking, i.miss, "absent", "")
+		stores.offer()
+		f.expectEveryVerdict(i)
 	}
 }
 

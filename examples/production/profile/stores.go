@@ -64,7 +64,7 @@ func (f *Fleet) startDatabase(ctx context.Context) error {
 	}
 	stores := fmt.Appendf(nil, "stores:\n  - {address: %q, kind: postgres, base_backup: %q, wal_archive: %q}\n", database, backup, archive)
 	for cluster := range Clusters {
-		stores = fmt.Appendf(stores, "  - {address: %q, kind: redis}\n", cacheOf(cluster))
+		stores = fmt.Appendf(stores, "  - {address: %q, kind: redis, only_recorded_clients: true}\n", cacheOf(cluster))
 	}
 	return os.WriteFile(f.Scratch, stores, 0o644)
 }

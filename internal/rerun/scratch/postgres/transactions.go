@@ -125,7 +125,7 @@ func busySpans(all []*transaction, change int64) (spans []span) {
 			at, holds := locked[r.Conn]
 			if lock := detailOf(r).sessionLock; lock > 0 && !holds {
 				locked[r.Conn] = len(spans)
-				spans = append(spans, span{r.Sent, cmp.Or(r.Conn.Opening.ClosedAt, 1<<62), []string{advisoryLocks}, "a session may have held an advisory lock", nil})
+				spans = append(spans, span{r.Sent, cmp.Or(r.Conn.Opening.ClosedAt, 1<<62), []string{advisoryLocks}, "a session may have held an advisory lock"})
 			} else if lock < 0 && holds {
 				spans[at].to = r.Finished + 1
 				delete(locked, r.Conn)

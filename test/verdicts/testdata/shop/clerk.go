@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/redis/go-redis/v9"
@@ -15,6 +17,9 @@ import (
 func clerk() {
 	ctx := context.Background()
 	db, cache := must(pgxpool.New(ctx, os.Getenv("POSTGRES"))), redis.NewClient(&redis.Options{Addr: os.Getenv("REDIS"), ReadTimeout: -1})
+	if os.Getenv("WORKER") != "" {
+		go work(ctx, cache)
+	}
 	handle("/do", func(r *http.Request) string {
 		what, answer := r.FormValue("what"), ""
 		if what[0] < 'a' {
@@ -28,7 +33,9 @@ func clerk() {
 			defer conn.Release()
 			for sql := range strings.SplitSeq(what, ";") {
 				results, err := conn.Conn().PgConn().Exec(ctx, sql).ReadAll()
-				if answer = "refused"; err == nil {
+				if err != nil || answer == "refused" {
+					answer = "refused"
+				} else {
 					answer = fmt.Sprintf("%s", results[0].Rows)
 				}
 			}
@@ -36,4 +43,16 @@ func clerk() {
 		fmt.Printf("%s of %s got %s.\n", r.FormValue("who"), r.FormValue("key"), answer)
 		return "done"
 	})
+}
+
+// work takes jobs from a list, and looks up what each needs. It rests when none has come for a second.
+func work(ctx context.Context, cache *redis.Client) {
+	for {
+		job, err := cache.BLPop(ctx, time.Second, "jobs").Result()
+		if err != nil {
+			time.Sleep(10 * time.Millisecond)
+			continue
+		}
+		fmt.Printf("worker of %s got %s.\n", job[1], cmp.Or(cache.HGet(ctx, "needs", job[1]).Val(), "nothing"))
+	}
 }

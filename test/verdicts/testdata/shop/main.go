@@ -217,6 +217,13 @@ func ledger() {
 		fmt.Println(r.FormValue("who"), "has", r.FormValue("seat"))
 		return "won"
 	})
+	handle("/close", func(*http.Request) string { return fmt.Sprint(seats.add("the gate", 1) > 0) })
+	handle("/board", func(r *http.Request) string {
+		if seats.add("the gate", 0) > 0 {
+			fmt.Println("LEFT BEHIND:", r.FormValue("who"))
+		}
+		return "done"
+	})
 	handle("/release", func(*http.Request) string {
 		seats.Lock()
 		defer seats.Unlock()
