@@ -24,3 +24,5 @@ Judging every kind of fault at the head would need the method's kind, which the 
 **Test.** `TestRPCHooks` in `internal/instrument`, with the scenes `early` and `tapped`, on three releases of grpc-go. `TestACallsHeadAndItsRequestCountAsOneMessage` in `internal/fault`, and `TestALateCancellationEndsWithItsFault` in `internal/shim/rpc`.
 
 **Cost.** One more event for each such gRPC call; not measured. A plain unary call has none.
+
+**Later, by [making a guess of every premise](../premises.md).** Where a hook still reports an early start, a prompt cancellation, or a hold that outlasts a drain or an idle timeout, that is a guess, and no longer only listed. Test: `TestWhatTheHooksGuessOfAHeldRequestIsAssumed`.

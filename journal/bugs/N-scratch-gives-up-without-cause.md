@@ -13,3 +13,5 @@ State: fixed
 **Test.** `TestACopyOfPostgresGivesTheRealAnswerOrAGuess`. In `TestScratchRerunsAgreeWithLiveDelays`, 67 of 68 reruns now agree, and one is inconclusive.
 
 **Cost.** None.
+
+**Later, by [making a guess of every premise](../premises.md).** The test of which rows an older transaction had touched is deleted, since [it missed a computed key](A5-dump-lacks-a-row-with-a-computed-key.md). A busy fleet needs a base backup again.

@@ -1,6 +1,6 @@
 # N: a delay that puts the damage after the audit is called a cure
 
-State: partly fixed
+State: fixed
 
 **How it showed.** The first `explain` gave such a cause on three systems of three that its author had not seen. `rerun --symptom` said `cured` for the same delays.
 **Cause.** An audit had to follow the delayed call, but the harmful write came later still, from a queue. And a `POST` that held the story's text was never taken for an audit.
@@ -8,3 +8,5 @@ State: partly fixed
 Later the default was reversed: a request of another method that begins after the delayed calls have ended may be an audit, whatever its name. So a cure that lets such a rival go first is now `inconclusive`.
 **Limit.** Nothing recorded tells a request that only looks from one that writes. The first request that holds the story's text is still taken for a rival. Without that exception, a parcel that misses its ship (H11) has no cure, and its log has the same shape as a tally that alone names its hall.
 **Test.** `TestAnAuditWithNoTellingNameMustRunAgain`; `TestPuttingTheDamageAfterTheAuditIsNoCure` in `test/verdicts`; `TestTheSearchGoesOnAfterADelayThatOnlyHidesTheSymptom` in `internal/query/explain`; `TestKnownIssueAnAuditThatAloneHoldsTheStorysTextMustRunAgain` in `internal/query/verdict`
+
+**Later, by [making a guess of every premise](../premises.md).** The exception for the story's first request is deleted. The parcel that misses its ship is now `inconclusive` with `observed: cured`, and a lead of `explain`. Tests: `TestAnAuditWithNoTellingNameMustRunAgain` and `TestADelayPastTheRequestThatRaisedTheSymptomIsOnlyALead`.

@@ -10,3 +10,5 @@ State: partly fixed
 **What is left.** Those cases keep the margin of 0.1 s. So does a stall with a scratch copy, and a transaction's timeout that is itself under 0.1 s.
 **Test.** `internal/rerun/stores/moves_test.go`; `TestALateReadOfAFileThatAnotherProgramChangedIsAGuess`. Open: `TestKnownIssueAShortMoveTowardsAStallIsAGuess`.
 **Cost.** A short delay of a request that finds an older key in Redis now needs a scratch copy, as a long one did.
+
+**Later, by [making a guess of every premise](../premises.md).** With no copy, any move of over 2 ms is a guess. With a copy the margin before a stall is 50 ms, and a full disk keeps 0.1 s. Open: `TestKnownIssueAShortMoveTowardsAStallOfACopiedStoreIsAGuess`.

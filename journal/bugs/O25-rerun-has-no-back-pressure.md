@@ -9,3 +9,5 @@ State: partly fixed
 **What is left.** A size that was set before the checkpoint or on a listener, TCP's own tuning, and an outside reader are not known, so 4 MB is assumed. A limit of 200 kB was rejected on paper: the model writes a large reply in no time, so every one would be a guess. That needs writes that really wait, which was not attempted.
 **Test.** `TestAWriteThatOverfillsItsBufferIsAGuess`. Open: `TestKnownIssueAMegabyteThatNobodyReadsIsAGuess`.
 **Cost.** An addition for each write.
+
+**Later, by [making a guess of every premise](../premises.md).** It is also a guess if over 128 kB, which is what a new connection holds, stay unread for 25 ms. A reader that is at work never waits that long, so a large reply is none. Left: a smaller buffer from before the checkpoint, and an outside reader. Open: `TestKnownIssueABufferFromBeforeTheCheckpointMayBeSmall`.

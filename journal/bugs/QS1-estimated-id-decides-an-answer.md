@@ -1,6 +1,6 @@
 # QS1: an estimated id decided an answer that did not show it
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent test of the fixes to reruns and scratch copies.
 
@@ -15,3 +15,5 @@ State: partly fixed
 **Test.** `TestAComparisonWithTheIDsOfAnEmptiedTableIsAGuess`; for the rest, `TestKnownIssueAnEstimatedIDThatIsCopiedIsAGuess`.
 
 **Cost.** The drained queue's verdict, which was right before QN4, is inconclusive.
+
+**Later, by [making a guess of every premise](../premises.md).** A statement that may copy an estimated id, by a query or a trigger, is a guess, and so is the table that it copies to. So is a test for equality with a value that may be such an id. Test: `TestAnEstimatedIDThatIsCopiedIsAGuess`.

@@ -19,3 +19,5 @@ State: partly fixed
 **Test.** `TestACopyOfPostgresGivesTheRealAnswerOrAGuess`. Its case of a query that is slow itself demanded QS2's answer, and now demands a guess. For the rest, `TestKnownIssueALittleMoreWorkIsAGuess`.
 
 **Cost.** Moving a slow query is inconclusive, unless the recording shows it as slow at another time.
+
+**Later, by [making a guess of every premise](../premises.md).** After other writes, any query that takes the copy 50 ms of work, in the rehearsal or the rerun, is a guess, whatever the ratio: `TestALittleMoreWorkIsAGuess`. Below that the copy's cold caches hide the difference. Open: `TestKnownIssueAFewMillisecondsMoreWorkAreAGuess`.

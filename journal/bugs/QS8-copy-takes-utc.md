@@ -1,6 +1,6 @@
 # QS8: a copy took UTC for an unknown time zone
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent test of the fixes to reruns and scratch copies.
 
@@ -15,3 +15,5 @@ State: partly fixed
 **Test.** `TestACopyOfPostgresGivesTheRealAnswerOrAGuess`; for the rest, `TestKnownIssueATimeWithNoZoneIsAGuess`.
 
 **Cost.** Those answers are guesses even if the server was in UTC.
+
+**Later, by [making a guess of every premise](../premises.md).** With no zone, a new answer is a guess if its statement, or a view, function or trigger that it runs, names any column, type or function of time. The catalog gives the columns. Test: "a time with no zone" in `TestACopyOfPostgresGivesTheRealAnswerOrAGuess`.

@@ -1,0 +1,1 @@
+# A premise is a guess
