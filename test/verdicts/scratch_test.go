@@ -47,7 +47,7 @@ func TestAScratchCopyDecidesARaceInAStore(t *testing.T) {
 		file, verdict, words string
 	}{
 		{pairs[0], "wal", "cured", ""},
-		{pairs[1], "dump", "cured", ""},
+		{pairs[1], "wal", "cured", ""},
 		{pairs[2], "wal", "cured", ""},
 		{pairs[3], "wal", "cured", ""},
 		{pairs[4], "wal", "cured", ""},

@@ -186,7 +186,7 @@ func TestASweepMustRunAgainAfterTheStory(t *testing.T) {
 	f.expect(short, second, delay.String(), doubleBooking, seat, "inconclusive", "")
 }
 
-const schema = `create table bookings (seat text); create table visits (seat text, who text, at timestamptz);
+const schema = `drop table bookings; create table bookings (seat text); create table visits (seat text, who text, at timestamptz);
 	create table halls (id int, price int); insert into halls values (0, 10), (1, 20), (2, 30)`
 
 func TestAFleetWithStoresGetsItsVerdictsFromCopies(t *testing.T) {

@@ -32,11 +32,11 @@ func between(rng *rand.Rand, least, most time.Duration) time.Duration {
 func TestAVerdictHoldsWhateverAStoreHides(t *testing.T) {
 	rng := rand.New(rand.NewPCG(*worldSeed, 0))
 	f := newFleet(t)
-	stores := f.backedUpStores("create table orders (k text); create table totals (k text)")
+	stores := f.backedUpStores("create table sales (k text); create table sums (k text)")
 	f.add("clerk", desk, stores.env)
 	f.up(desk)
-	const trigger = `create function note() returns trigger language plpgsql as $$ begin insert into totals values (new.k); return new; end $$;
-		create trigger noted after insert on orders for each row execute function note()`
+	const trigger = `create function note() returns trigger language plpgsql as $$ begin insert into sums values (new.k); return new; end $$;
+		create trigger noted after insert on sales for each row execute function note()`
 	by := between(rng, 4*beat, 6*beat)
 	lifetime := between(rng, 2*beat, 3*beat)
 	overwrite := func() { time.AfterFunc(lifetime, func() { stores.command("set", "tariff", "new") }) }
@@ -45,7 +45,7 @@ func TestAVerdictHoldsWhateverAStoreHides(t *testing.T) {
 		worlds map[string]func() // each is set up before its requests
 	}{{
 		scenario{symptom: "late of KEY got [[1]]", requests: []timedRequest{
-			{0, "late", "select count(*) from totals where k = 'KEY'"}, {beat, "other", "insert into orders values ('KEY')"},
+			{0, "late", "select count(*) from sums where k = 'KEY'"}, {beat, "other", "insert into sales values ('KEY')"},
 		}},
 		map[string]func(){"a trigger": func() { stores.sql("drop function if exists note cascade;" + trigger) }},
 	}, {

@@ -52,7 +52,9 @@ func (x *exchange) noteEvidence() {
 func (x *exchange) doubtUnrecorded(asRecorded bool) *engine.Doubt {
 	c := x.client.copy
 	state := c.plan.image.State()
-	i := slices.IndexFunc(x.Subjects, func(subject string) bool { return !state.Logged[subject] })
+	i := slices.IndexFunc(x.Subjects, func(subject string) bool {
+		return subject != engine.TheClock && (state.IsLogged == nil || !state.IsLogged(subject))
+	})
 	if c.store.onlyRecorded || i < 0 {
 		return nil
 	}

@@ -47,8 +47,9 @@ type Image interface {
 type State struct {
 	At     int64 // it holds the transactions that had ended by then
 	Offset int64 // the store's clock, less the fleet's time
-	// Logged has the subjects to which the backup's log shows every write. Stranger describes one there that no recorded client made, or is "".
-	Logged   map[string]bool
+	// IsLogged reports whether the backup's log shows every write to a subject. It is nil if there is no log.
+	IsLogged func(subject string) bool
+	// Stranger describes a write there that no recorded client made, or is "".
 	Stranger string
 	// LacksSettings says why the store's timeouts and isolation level are not known, or is nil.
 	LacksSettings *Doubt
@@ -233,6 +234,9 @@ type Meaning struct {
 
 // IsAboutData reports whether the request reads or writes anything that the store holds.
 func (m *Meaning) IsAboutData() bool { return len(m.Subjects)+len(m.Changes) > 0 }
+
+// TheClock is the subject of a request that asks only the time.
+const TheClock = "the clock"
 
 // LoginStatement is the Statement of the request that lets a client in.
 const LoginStatement = "login"

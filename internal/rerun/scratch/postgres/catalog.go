@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/stores"
 )
 
@@ -14,7 +15,7 @@ import (
 const (
 	advisoryLocks = "advisory locks"
 	otherLocks    = "the locks that it asks about"
-	theClock      = "the clock"
+	theClock      = engine.TheClock
 )
 
 // A catalog is what the restored databases say of their tables, views and functions. Names are in lower case and without

@@ -77,7 +77,6 @@ func (m *image) restore(ctx context.Context, e *Engine, latest int64) (err error
 		return errors.New(strings.TrimSuffix("the backup has no tables: "+m.jail.LastLines(outputOf("psql")), ": "))
 	}
 	m.decodeRecording()
-	m.state.Logged = map[string]bool{theClock: true}
 	all := transactions(m.recording)
 	for _, t := range all {
 		t.committedAt = m.committedAt[t.last()]

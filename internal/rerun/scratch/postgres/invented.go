@@ -125,10 +125,13 @@ func (e *estimate) mayDecide(r *engine.Request, c *catalog) bool {
 		n := integerIn([]byte(text), false)
 		return e.from <= n && n <= e.to
 	}
-	if slices.Contains(words, "where") && slices.Contains(words[slices.Index(words, "where"):], column) && slices.ContainsFunc(slices.Concat(words, r.Values), isAmong) {
-		return true
-	}
 	for i, word := range words {
+		if word == "=" || word == "in" {
+			beside := words[max(i-1, 0):min(i+2, len(words))]
+			if slices.Contains(beside, column) && slices.ContainsFunc(slices.Concat(words[i:], r.Values), isAmong) {
+				return true
+			}
+		}
 		if inequality.MatchString(word) && slices.Contains(words[max(i-1, 0):min(i+2, len(words))], column) || wasEmpty && slices.Contains(c.uses[word], column) {
 			return true
 		}

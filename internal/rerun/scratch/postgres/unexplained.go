@@ -90,7 +90,8 @@ func (m *image) doubtUnexplained(log *wal, all []*transaction) {
 
 // noteLogged notes the tables to which the WAL shows every write. It does not show each draw from a sequence, or any lock.
 func (m *image) noteLogged() {
-	for _, table := range m.catalog.allTables() {
-		m.state.Logged[table] = !m.lacksLog && !slices.Contains(m.catalog.sequences, table)
+	if !m.lacksLog {
+		unlogged := append(slices.Clone(m.catalog.sequences), advisoryLocks, otherLocks)
+		m.state.IsLogged = func(subject string) bool { return !slices.Contains(unlogged, subject) }
 	}
 }

@@ -13,8 +13,6 @@ import (
 // everyKey is the subject of the commands that list or remove all keys. Every write changes it.
 const everyKey = "every key"
 
-const theClock = "the clock"
-
 // existenceOf begins a second subject of a counter that was 0 or did not exist. Every command can tell those apart, but for one that counts.
 const existenceOf = "the existence of "
 
@@ -111,7 +109,7 @@ func (d *decoder) decode(r *engine.Request) {
 	case name == "select" && len(args) == 2:
 		d.database = args[1]
 	case name == "time":
-		r.Subjects = []string{theClock}
+		r.Subjects = []string{engine.TheClock}
 	case slices.Contains(listing, name), isScript(name) && len(command.keys) == 0:
 		r.Subjects = []string{everyKey}
 	case name == "mset", name == "setex", name == "psetex", name == "set" && len(args) > 2 && !hasOption(args[3:], "nx", "xx", "get", "keepttl", "ifeq"):

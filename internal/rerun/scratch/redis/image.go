@@ -57,7 +57,7 @@ func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, lates
 	}
 	m := &image{
 		program: bindir + "/redis-server", recording: recording, flags: map[string][]string{}, descriptions: map[string]description{},
-		state: engine.State{At: recording.Start(), Offset: recording.ClockOffset(), HasKeys: true, Logged: map[string]bool{theClock: true}},
+		state: engine.State{At: recording.Start(), Offset: recording.ClockOffset(), HasKeys: true},
 	}
 	if m.jail, err = jail.New(ctx, append(jail.Installation(filepath.Dir(target)), bindir)); err != nil {
 		return nil, err
