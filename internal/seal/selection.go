@@ -192,5 +192,6 @@ func (v *Verdict) Only(selection Selection) *Verdict {
 			only.others = append(only.others, o)
 		}
 	}
+	only.blockUnclosed()
 	return &only
 }
