@@ -172,3 +172,26 @@ func TestARequestThatMovesIntoAStallIsAGuessEvenWithACopy(t *testing.T) {
 	f.expect(window, late, "20ms", "late of .* got 1", key, "persists", "")
 	f.expect(window, late, (stalled.Time.Sub(late.Time) + beat).String(), "late of .* got 1", key, "inconclusive", "slow to answer")
 }
+
+// With the note late, the clerk asks about another key. The real Redis would answer, so the clerk must not die of a timeout.
+func TestAProcessThatLacksAnAnswerIsStoppedAndGetsNoError(t *testing.T) {
+	f := newFleet(t)
+	f.add("clerk", desk, map[string]string{"REDIS": f.redis()})
+	f.up(desk)
+	var key string
+	window := f.recordCalmly(aftermath, func() {
+		key = fresh("a-key-with-a-long-name")
+		f.call("POST", desk, "/note?key="+key)
+		f.call("POST", desk, "/look")
+	})
+	late := f.delivery(window, "clerk", key).ID + "=500ms"
+	o := list[struct {
+		Stopped []string
+		Derived string
+	}](f, "rerun", window, "--delay", late, "-o", "stopped")[0]
+	if len(o.Stopped) != 1 || !strings.Contains(o.Derived, "STOPS clerk") || len(f.find("stopped", "timeout")) > 0 {
+		t.Errorf("the rerun is %+v, and has %+v", o, f.find("stopped", "timeout"))
+	}
+	f.ok("check", "stopped")
+	f.ok("replay", "stopped")
+}

@@ -71,3 +71,24 @@ func keyOf(d *abi.Descriptor, local, remote []byte) (socketKey, bool) {
 	bound := at.Port() != 0 || !internet && Address(local) != ""
 	return socketKey{kind: d.Type, local: string(local), remote: string(remote)}, bound && d.Type == abi.Listening
 }
+
+// noteInherited finds the listeners that a supervisor has passed on, as systemd does. No log has their bind or their listen, so each is known by its accepts.
+func (st *student) noteInherited(r *abi.Record) {
+	switch {
+	case r.Kind == abi.Syscall && r.Result >= 0 && isDup(r):
+		st.copiedAt[int32(r.Result)] = r.Seq
+	case r.Op == kernel.SysAccept4 && (r.Result >= 0 || r.Result == -int64(unix.EAGAIN)):
+		o := st.opening(r)
+		if o.Type == abi.Listening {
+			return
+		}
+		if o.Type == abi.Device {
+			o.Opened = max(o.Opened, st.copiedAt[r.FD])
+		}
+		o.Descriptor, o.Inherited = abi.Descriptor{FD: o.FD, Type: abi.Listening}, true
+	case r.Op == kernel.SysGetsockname && r.Result >= 0:
+		if l := st.opening(r).Listener; l != nil && l.Inherited && len(l.Local) == 0 {
+			l.Local = addressIn(r.Data)
+		}
+	}
+}

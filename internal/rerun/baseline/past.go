@@ -143,6 +143,8 @@ type Opening struct {
 	Cut            bool
 
 	Copies []int32 // its other descriptors at the checkpoint
+	// Inherited is set for a listener that its supervisor holds too, and so keeps open between its lives.
+	Inherited bool
 	// Sharded is set if it accepted through several of those. They may then be separate listeners that share a port.
 	Sharded bool
 	// Refusals gives the last write before each read of a datagram socket that failed with ECONNREFUSED. Both are events.

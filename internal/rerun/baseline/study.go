@@ -78,6 +78,7 @@ type student struct {
 	carried   map[uint64]bool // see carries
 	open      map[int32]*Opening
 	closedAt  map[int32]uint64
+	copiedAt  map[int32]uint64 // the last dup that gave each descriptor
 	pending   map[int64]abi.Record
 	diskJobs  map[int64]SlowCall // those of pending that are on files
 	jobDoneAt map[abi.Op]int64   // when one of them last ended
@@ -92,6 +93,7 @@ func (l *Life) study(w *window.Window, course *course) error {
 	l.lastChangeBy = map[uint32]uint64{}
 	l.readers, l.Tempo.from = map[uint64][]*Opening{}, course.from
 	st := student{Life: l, course: course, open: map[int32]*Opening{}, closedAt: map[int32]uint64{}, pending: map[int64]abi.Record{}}
+	st.copiedAt = map[int32]uint64{}
 	st.going, st.diskJobs, st.jobDoneAt = map[troubleKey]*Trouble{}, map[int64]SlowCall{}, map[abi.Op]int64{}
 	for _, s := range l.Segments {
 		c := w.Records(s)

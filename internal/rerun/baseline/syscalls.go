@@ -70,6 +70,7 @@ func (st *student) remark(r *abi.Record) {
 	st.noteChange(r, o)
 	st.noteTrouble(r, o)
 	st.noteCopy(r, o)
+	st.noteInherited(r)
 	switch r.Op {
 	case kernel.SysPwrite, kernel.SysPwritev, kernel.SysFtruncate:
 		if o != nil {

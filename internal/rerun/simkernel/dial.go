@@ -202,6 +202,9 @@ func (s *socket) dial(q *Question, now int64) int64 {
 	case ours:
 		s.connectErr = s.refusalAt(address, abi.Listening)
 		s.noteRestart(address, abi.Listening, now)
+		if slices.ContainsFunc(s.candidates(address, abi.Listening), func(l *socket) bool { return l.recorded != nil && l.recorded.Inherited }) {
+			p.assume(baseline.Address(address), "it refused a connection between two lives, though a supervisor holds that listener and would have queued it")
+		}
 	default:
 		if s.connectErr = s.outage(q, now); s.connectErr == 0 && !s.callOutside(now) {
 			s.connectErr = unix.ECONNREFUSED

@@ -193,6 +193,8 @@ func (p *process) apply(r *abi.Record, q *Question) []byte {
 		p.bind(int32(r.Result), s)
 	case baseline.IsOpen(r.Op) && ok:
 		p.bind(int32(r.Result), p.openFile(atForm(q), p.opened[r.Seq]))
+	case q != nil && duplicates(q) && p.opened[r.Seq] != nil && p.opened[r.Seq].Inherited:
+		p.bind(int32(r.Result), p.socketOpenedBy(r))
 	case q != nil && duplicates(q):
 		if d := p.descriptors[r.FD]; d != nil && ok && int32(r.Result) != r.FD {
 			p.close(int32(r.Result))

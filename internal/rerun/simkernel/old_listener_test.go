@@ -28,3 +28,30 @@ func TestADialOfIPv4ReachesAnOldListenerOfIPv6OnlyIfThatHasBothFamilies(t *testi
 		}
 	}
 }
+
+// A supervisor has passed the listener as descriptor 3, and the process accepts on a copy. No log has its bind or its listen.
+func TestAListenerThatASupervisorPassedOnTakesDials(t *testing.T) {
+	b := windowtest.New(t)
+	log := b.Start("a", 1)
+	at := address("127.0.0.1:80")
+	dup := log.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_DUP, FD: 3, Result: 6})
+	log.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_GETSOCKNAME, FD: 6, Data: pieces(at, int32Bytes(len(at)))})
+	log.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_ACCEPT4, FD: 6, Result: failure(unix.EAGAIN)})
+	w, ps := studied(t, b, log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock}))
+	p := ps[0]
+	p.apply(&dup, question(unix.SYS_DUP, 3, ""))
+	listener, ok := p.descriptors[6].(*socket)
+	if !ok {
+		t.Fatal("the copy is no socket")
+	}
+	dial := func() {
+		p.model(b.Now, question(unix.SYS_CONNECT, p.newSocket(b.Now, unix.AF_INET, unix.SOCK_STREAM), string(at)))
+	}
+	if dial(); len(listener.backlog) != 1 {
+		t.Errorf("%d dials reached the listener", len(listener.backlog))
+	}
+	p.close(6)
+	if dial(); !w.assumes("would have queued it") {
+		t.Error("a refusal between two lives is no guess")
+	}
+}

@@ -423,6 +423,7 @@ func (t *talk) hangUp() {
 		t.hangUpOnCopy()
 		return
 	}
+	t.stopIfGivingUp()
 	if t.flight != nil {
 		t.flight.hearEnd()
 	}

@@ -27,9 +27,10 @@ type process struct {
 	due   int64 // the simulated time of its next step, in µs
 	asked bool  // it is waiting for input, so new input brings due forward
 
-	seq  uint64     // of its next event
-	last abi.Record // its last one
-	dead bool
+	seq       uint64     // of its next event
+	last      abi.Record // its last one
+	dead      bool
+	stoppedAt int64 // see stopped.go; or 0
 
 	departure   Departure
 	doubts      []*Doubt
@@ -110,7 +111,7 @@ func newProcess(w *World, index int, life *baseline.Life, actor Actor) *process 
 func (p *process) plan() error {
 	due, asked := int64(never), false
 	switch {
-	case p.dead, p.leftLog && p.awaited != nil:
+	case p.dead, p.stoppedAt != 0, p.leftLog && p.awaited != nil:
 	case p.leftLog && !p.world.changed:
 		return fmt.Errorf("the simulation cannot reproduce %v, which is before the change (%s); this is a bug in Reprise", p.departure.Event, p.departure.Why)
 	case p.leftLog:

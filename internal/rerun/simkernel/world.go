@@ -105,6 +105,9 @@ type Outcome struct {
 	Missed     []Delay     `json:"-"`               // those whose deliveries never came
 	Waves      int64       `json:"waves"`
 
+	// Stopped are the processes that would have timed out on an answer which the recording lacks.
+	Stopped []string `json:"stopped,omitempty"`
+
 	Holds []Hold `json:"-"`
 	// Scratch lists the stores that were offered a copy.
 	Scratch []ScratchUse `json:"scratch,omitempty"`
@@ -223,6 +226,7 @@ func (w *World) conclude() *Outcome {
 	w.doubtMadeNames()
 	for _, p := range w.processes {
 		p.doubtFullSockets()
+		p.doubtCallers()
 	}
 	for _, p := range w.processes {
 		p.doubtMemory()

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -20,6 +21,17 @@ func clerk() {
 	if os.Getenv("WORKER") != "" {
 		go work(ctx, cache)
 	}
+	// This one asks about whatever was last noted, and cannot go on without the answer.
+	var noted atomic.Value
+	noted.Store("nothing")
+	handle("/note", func(r *http.Request) string {
+		noted.Store(r.FormValue("key"))
+		return "noted"
+	})
+	impatient := redis.NewClient(&redis.Options{Addr: os.Getenv("REDIS"), ReadTimeout: time.Second, MaxRetries: -1})
+	handle("/look", func(*http.Request) string {
+		return fmt.Sprint(must(impatient.Exists(ctx, noted.Load().(string)).Result()))
+	})
 	handle("/do", func(r *http.Request) string {
 		what, answer := r.FormValue("what"), ""
 		if what[0] < 'a' {
