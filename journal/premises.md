@@ -1,1 +1,76 @@
 # A premise is a guess
+
+## The problem
+
+Sixteen known cases gave a confirmed verdict that the same delay contradicted live. Each had been found after a fix of the one before.
+They had one cause. The model took what the recording did not show to be absent: a trigger, a proxy's timeout, another client, a time to live, a setting.
+Some of that was printed as a premise at the end of the reason. Four of the cases (QS1, QS2, QS8 and QS10) were named by no premise at all.
+
+No rule over the recording can close this. Two worlds that differ only in a trigger, or in a timeout that nothing reached, leave the same bytes. A rule is then false in one of them, or gives no verdict in the other.
+
+## The rule
+
+A verdict rests on no premise about the outside, except that outside clients send what they sent. Everything else is one of these, or it is a guess.
+
+| Evidence | What it earns |
+|---|---|
+| The recording | The same exchange, at the same time to within 2 ms and in the same order. A wait for a route, or an overlap, that it shows a proxy passing. A file that was the same on both sides of a new look. |
+| A specification | Commands of Redis on different keys commute, and so do two reads. A plain `SET`, a ping and a `BEGIN` have fixed answers. Core NATS stores nothing. |
+| A real copy | A base backup with WAL has the schema, the settings and every write. A dump or a snapshot has only the data. |
+| A declaration | `only_recorded_clients`, and a proxy's `timeout` and `max_connections`. One that the recording contradicts is refused. |
+
+## Options
+
+1. **Test the stated premises.** Too weak, since four cases had none.
+2. **Doubt only the symptom's causal past.** A cure has no symptom, and a guess can keep a message from being sent. So the spread of guesses between processes was kept as it was.
+3. **Keep the verdict, and clear `confirmed`.** This was built, for four narrow shapes: a move of under 25 ms that swaps nothing, a snapshot with no declaration, `persists` behind an undeclared proxy, and the story's first request.
+   It would have kept eleven acceptance cases passing. It was taken out before it landed: `CURED, NOT CONFIRMED` is read as cured, and each shape was there only because a case had it.
+4. **A tolerance of 25 ms in place of 2.** One constant, which keeps seven of those cases. But a timer whose edge lies in those 25 ms then gives a confirmed false verdict, and an earlier round had already found such cases at 20 ms.
+5. **A control for each unknown,** such as a run in which the proxy times out at once. Two runs do not cover the timeouts between them, or a retry. It was kept only where it already was (replicas), and for a time zone that a process never read: that is first read by the very line that logs a symptom, so a guess would undo most `caused` verdicts.
+6. **The rule, with evidence made easy to give.** Chosen.
+
+## What each part gained and cost
+
+Before it was built, the rule was logged beside the old one on `test/verdicts`: of 60 confirmed verdicts, 34 stayed and 26 went (12 through a proxy, 6 on recorded answers, 8 on a copy).
+With a declaration or a backup added, those tests demand their verdicts again. None was changed to accept `inconclusive`.
+
+| Part | Ends | Costs |
+|---|---|---|
+| Any move or swap at a store with no copy | Views, triggers, callbacks, older timers, short moves | A race in memory needs a backup if its handlers also touch a database |
+| Waits and overlaps at a proxy | O19, QS10 | One line of declaration. NAT of both addresses counts as a proxy. |
+| `only_recorded_clients` | Unseen writers of Redis and of a dump | One field, which cannot be given truthfully for a shared Redis |
+| A dump has no settings or zone | Timeouts, isolation, QS8 | One race of `TestAScratchCopyDecidesARaceInAStore` moved from a dump to WAL |
+| No reading of an older transaction's keys | A5 | A dump is of little use in a busy fleet |
+| No exception for the story's first request | A cure that only outruns an audit | A real race of that shape is only a lead |
+
+The seeded test in `rerun/stores` tries 3,000 recordings in up to five worlds each. In those, 3,440 answers changed, and each was a guess or followed one. Another 10,721 answers after the change were trusted, and all held.
+`TestAVerdictHoldsWhateverAStoreHides` and `TestAVerdictHoldsWhateverAProxyHides` do the same end to end, with a trigger, an expiry, another client, nginx's timeout and its `max_conns`.
+
+About 700 lines of heuristics went: the evidence of a schema, measured columns, lifetimes inferred from answers, key families, the queueing control, weak guesses, and a control for expiry that nothing asked for any more.
+The grammar of SQL stays, but only to widen a scoped rerun. It never excuses a guess.
+
+## Acceptance cases that demand what the rule deletes
+
+Each has a control, which demands a verdict on a harmless delay with no evidence. No evidence earns those, so they now get `inconclusive`, with the demanded verdict as `observed`.
+
+| Case | Its control | The test that has it now, with the evidence |
+|---|---|---|
+| H1, H2, H20, H21, V1 | 20 ms at a store with no copy | `TestAMoveAtAStoreGetsItsVerdictFromACopy` |
+| H4 | The same, before a stall | `TestARequestThatMovesIntoAStallIsAGuessEvenWithACopy` |
+| H9 | 20 ms behind an undeclared proxy | `TestAVerdictHoldsWhateverAProxyHides` |
+| Z2 | 1 s behind one | `TestACallAfterTheEndGivesAProxyNoTimeout` |
+| Z1, Z3 | A snapshot with no `only_recorded_clients` | `TestAQueueInRedisGetsItsVerdictsFromASnapshot` |
+| H11 | A cure past the story's first request | `TestADelayPastTheRequestThatRaisedTheSymptomIsOnlyALead`, as a lead; no evidence earns it |
+
+## Wrong guesses on the way
+
+- **That a later read vouches for a key.** A lock that another client takes and frees in between leaves the same later read. Dropped on paper.
+- **That every table in the WAL is in the catalog's list.** A statement's subjects include the names of views, so a read of a view lost its verdict. The list is now of what the WAL does *not* show.
+- **That `id` after `WHERE`, with a number in range, is a test of an estimated id.** `ORDER BY id DESC LIMIT 1` matched. It must be beside `=` or `IN`.
+- **That a full socket is one with over 128 kB unread.** The model writes a large reply in no time, so every one was full. It must also stay unread for 25 ms.
+- **That WAL proves that there is no other client.** It shows only commits that wrote. Locks and sequences now need the declaration, and [the rest is open](bugs/N-backup-lacks-settings-and-idle-clients.md).
+
+## What is left
+
+Two conditions about the processes themselves are still stated in a reason: which files a new build read, and that no data race went unseen under offload. The second cannot be a guess without ending all verdicts for services that compute.
+A proxy's choice of replica is tested by one control, which does not try every replica. `docs/known-issues.md` has the margins that remain: a copy's work under 50 ms, a move of under 50 ms towards a stall, and a small buffer.

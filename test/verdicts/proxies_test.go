@@ -53,7 +53,7 @@ func TestADelayCrossesAProxyBothWays(t *testing.T) {
 			f := newFleet(t)
 			f.add("till", till, map[string]string{"LEDGER": route(f)})
 			f.add("ledger", ledger, nil)
-			if strings.HasPrefix(name, "nginx") {
+			if name != "direct" {
 				f.declareProxy(proxy, usualTimeout, usualConnections)
 			}
 			f.up(till, ledger)

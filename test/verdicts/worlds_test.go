@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -78,7 +79,7 @@ func TestAVerdictHoldsWhateverAStoreHides(t *testing.T) {
 		late, symptom := f.delivery(window, "clerk", "who=late&key="+key), regexp.QuoteMeta(withKey(c.symptom, key))
 		f.scratch = ""
 		f.expectInAll(f.judge(window, late, by.String(), symptom, key, "bare"), false, all)
-		f.expectFiveLines(window, late, by, symptom, key, strings.ToLower(withKey(c.requests[0].what, key)))
+		f.expectFiveLines(window, late, by, symptom, key, c.requests)
 		if c.has { // a copy of Redis is no evidence of its clients, and one with no snapshot none of its expiries
 			for _, evidence := range []string{"snapshot: " + stores.live + "/then.rdb", "only_recorded_clients: true"} {
 				f.declare(fmt.Sprintf("stores: [{address: %q, kind: redis, %s}]", f.at(6379), evidence))
@@ -91,12 +92,13 @@ func TestAVerdictHoldsWhateverAStoreHides(t *testing.T) {
 }
 
 // expectFiveLines checks how an inconclusive verdict is put: what the rerun showed, the request in doubt with its answer, and what would settle it.
-func (f *fleet) expectFiveLines(window string, late event, by time.Duration, symptom, key, request string) {
+func (f *fleet) expectFiveLines(window string, late event, by time.Duration, symptom, key string, requests []timedRequest) {
 	said := f.ok("rerun", window, "--delay", fmt.Sprint(late.ID, "=", by), "--symptom", symptom, "--about", key, "-o", "told")
 	f.Log(said)
 	lines := strings.Split(strings.TrimSpace(said), "\n")
-	if len(lines) != 5 || !strings.HasPrefix(lines[0], "INCONCLUSIVE, though the rerun looks") || !strings.Contains(strings.ToLower(lines[2]), request) ||
-		!strings.Contains(lines[2], " -> ") || !strings.HasPrefix(lines[3], "To settle it, rerun with --scratch") {
+	isShown := func(r timedRequest) bool { return strings.Contains(lines[2], withKey(r.what, key)+" -> ") }
+	if len(lines) != 5 || !strings.HasPrefix(lines[0], "INCONCLUSIVE, though the rerun looks") || !slices.ContainsFunc(requests, isShown) ||
+		!strings.HasPrefix(lines[3], "To settle it, rerun with --scratch") {
 		f.Errorf("the answer is:\n%s", said)
 	}
 }
