@@ -201,11 +201,19 @@ func TestAFleetWithStoresGetsItsVerdictsFromCopies(t *testing.T) {
 	}
 	f.amidTraffic(func() {}, 4*time.Second) // so that the windows begin after the statements were prepared
 
-	inMemory := f.record("/memory", [2]int{desk, desk})
+	// A store that the machine has held up may have held a lock, and rightly gets no verdict. The incident is then staged again.
+	record := func(path string, ports [2]int) (i incident) {
+		f.eventually("the store is prompt with the bookings", func() bool {
+			i = f.record(path, ports)
+			return len(f.find(i.window, "the store was slow for seat-")) == 0
+		})
+		return i
+	}
+	inMemory := record("/memory", [2]int{desk, desk})
 	stores.offer()
 	f.expectEveryVerdict(inMemory)
 	for _, path := range []string{"/redis", "/postgres"} {
-		i := f.record(path, [2]int{desk, otherDesk})
+		i := record(path, [2]int{desk, otherDesk})
 		f.scratch = ""
 		guessed := f.expect(i.window, i.second, cure, doubleBooking, i.double, "inconclusive", "--scratch")
 		f.expect(i.window, i.firstOfMiss, i.missedBy, doubleBooking, i.miss, "inconclusive", i.miss)

@@ -142,7 +142,11 @@ func desk() {
 		}
 		note = func(seat, who string) {
 			must(pool.Exec(ctx, "select price from halls where id = $1", len(seat)%3))
-			must(pool.Exec(ctx, "insert into visits (seat, who, at) values ($1, $2, $3)", seat, who, time.Now()))
+			began := time.Now()
+			must(pool.Exec(ctx, "insert into visits (seat, who, at) values ($1, $2, $3)", seat, who, began))
+			if time.Since(began) >= 20*time.Millisecond {
+				fmt.Println("the store was slow for", seat)
+			}
 		}
 		book("/postgres", count, func(seat string) int {
 			must(pool.Exec(ctx, "insert into bookings (seat) values ($1)", seat))
