@@ -26,7 +26,7 @@ production: build ## Larkspur behind NAT and proxies, with real stores, under fa
 	go build -o bin/production ./examples/production
 	bin/production $(ARGS)
 
-# test/run/tiers.go lists the steps of each tier. STEPS names some of them, to run only those.
+# test/run/tiers.go lists the steps of each tier. STEPS names some steps, suites or tests, to run only those.
 check: ## vet, the house rules and the short tests
 	go run ./test/run check $(STEPS)
 

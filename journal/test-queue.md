@@ -1,0 +1,91 @@
+# One queue for the tests
+
+**The problem.** `.ci/run` took 31 minutes on 32 cores, and two of four commits were refused by it. [The stages](test-tiers.md) each waited for their slowest test, and the main stage of fleets reserved nothing.
+Of 83 recorded failures, 36 were tests that depended on timing, order or load, and 32 were bugs of the product. So a retry would have hidden two failures in five, and no test is retried.
+
+On three cores, six of eight fleet tests failed when three ran at once, and all six passed alone. Twelve of Larkspur's processes with their nodes use 1.7 cores on average, and a neighbour's replay takes every core.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Stages, with seven fleets at once on shared cores | What there was: 31 minutes. |
+| Half of the cores for fleets, half for the rest | [Tried before](test-tiers.md): 1,231 s, and starved fleets. |
+| A second machine | CI has one. |
+| **One queue, with cores reserved for each test** | Chosen. Its first run took 965 s, in the order of the source, beside other work at a load of up to 400. All 177 tests of the three suites passed or were skipped as before. |
+
+**Reserved cores are mostly idle, and that is what pays for the rest.** In that run:
+
+| Jobs | Number | Core-seconds reserved | CPU-seconds used |
+|---|---|---|---|
+| Fleets | 95 | 13,337 | 2,960 |
+| Promises (25 are for the soak, and skip) | 52 | 4,494 | 1,543 |
+| Verdicts | 30 | 1,878 | 462 |
+| Unit tests | 1 | 3,952 | 2,280 |
+| Kubernetes, the demo, Larkspur's own | 3 | 1,608 | 330 |
+| Conformance, the simulation, vet, lint, the race detector, old releases | 7 | none | 6,856 |
+| Builds | 3 | none | 688 |
+
+The last but one row is 214 s of the whole machine. At the lowest priority it ran in the fleets' idle time, ended five minutes before the queue did, and failed no fleet.
+The queue's length is its reserved core-seconds over 32, about 790 s, plus the builds. To shorten it, reserve less: some forty small fleets use under half a core. They keep three, since a process's default `GOMAXPROCS` is its number of cores, and two would save only about 30 s.
+
+**Order.** Longest first, and a shorter job may pass a waiting one only if it should not delay it. With plain first-fit, jobs of three cores would keep the fleet of 120 processes from ever getting its sixteen.
+
+**Cores for loaded fleets.** They had eight, and the fleet of 120 processes had the machine. They use 0.8 to 1.6 and 3.8 on average, and now have six and sixteen.
+
+**Ending a test's processes.** After a timeout, a load generator once ran on for ten minutes. A PID namespace would end the tree, but needs root, and changes what an agent can see. A subreaper needs neither. It also reaps every orphan, so its resource usage is the whole fleet's CPU time.
+
+**Building once.** Fifteen builds ran in sequence, in each of six runs of `test/fleet`. All three suites now build in 46 s, or in 105 s on a crowded machine after an edit of the runtime. With `-trimpath` the build cache serves a checkout in any folder.
+
+**The known issues** cannot fail CI, and took about two minutes of it. They are in the soak, and vet still compiles them.
+
+**`-level=exact`.** An edit that broke the runtime made `reprise build` fall back to a library-only build, with exit 0. Tests then failed with "too few reads are left to regenerate". Test builds now refuse to fall back.
+
+The queue, the builds and the move of the known issues were measured only together.
+
+## Virtual time
+
+`recordertest.InVirtualTime` runs a test in a `testing/synctest` bubble, with the seams that the simulation uses: a network in memory, and a register for etcd. 106 tests use it, with no assertion changed.
+One run each, eight at a time, at a low priority on a crowded machine:
+
+| The same tests | Real time | Virtual time |
+|---|---|---|
+| 46 of the recorder | 41 s, 42 CPU-seconds | 8 s, 12 CPU-seconds |
+| 48 of the catalog | 18 s, 88 CPU-seconds | 70 s, 71 CPU-seconds |
+
+**The catalog's did not get faster.** Eight of them compute, and do not wait. The load was higher in the virtual run, and a bubble also runs less at once, since each call's latency waits for every other goroutine. What they gain is that a stall of the machine cannot expire a timeout.
+The recorder's, the publisher's and the shipper's passed ten times in ten. The catalog's ten rounds met a limit of nine minutes, with no failure until then.
+
+What stays in real time, and why:
+
+- **Whole agents.** Their tests kill and freeze real processes. Only the six tests of the shipper moved.
+- **Sockets, TLS, framed calls and etcd,** which the bubble lacks. A test that dials in another role with the fleet's config has a client's rights there, so a test of refusals could pass for the wrong reason. Those stay too.
+- **An archive in a folder.** Its library names a temporary file by the time, and two writers in one virtual instant collide.
+- One test stalls a disk, and hung. A goroutine that waits for a mutex stops a bubble's clock, which is the likely cause.
+
+zstd makes its channels at first use, and a channel of one bubble crashes the next. They are made before the first.
+
+## The tests that were likeliest to fail
+
+| Test | Change |
+|---|---|
+| `TestKilledRecordersLoseNothing` | It demands exactness for two minutes under load, and now has a loaded fleet's cores. |
+| `TestSilentHostIsFenced`, `TestSilentClusterIsFenced`, `TestLostHost`, `TestLostCluster`, `TestLostAgent` | They judged the first partial span, which may also lack a healthy host that stalled. They wait for one that lacks only the silent host. |
+| `TestRerun` and others that stage a double booking | One unanswered pair of orders ended the test. The loop now sends another. The live half of `TestRerun` still has one try, since its seed names the shipment. |
+| `TestWhatIsLeftOfALoadedFleetReplays` | It gave each fresh second 5 s to be sealed, and so never caught up with a slow fleet. It takes any sealed second after the loss. |
+| `TestAScratchCopyDecidesARaceInAStore` | It had already gained a check for stalls. |
+| `TestRerunCarriesOn` | Unchanged in the end; see below. |
+
+**Two wrong guesses about `TestRerunCarriesOn/pprof`.** The first was that the machine had been faster in the middle third of the recording, so the test recorded again if the pace was uneven. It then failed twice at an even pace.
+In both windows the server had stood still for 40 to 75% of the time, so the second guess was starvation, and the test recorded again after stalls. It failed on the third recording too.
+The cause was in the product, and both changes, which could only have hidden it, are undone. The tests of reruns keep the cores that they were given.
+
+## Failures on the way
+
+| Run | Test | Cause |
+|---|---|---|
+| 1, with the stages | `TestRerunKeepsThePaceOfAGoroutineInAssembly` | The test. Its window ended 300 µs after the answer that it reads, and the rerun was two answers behind. It now records a hundred more rounds. |
+| 2 | The same, on both releases of Go | That fix, which was not run first. The test read all the later answers as one number. |
+| 2 | `TestRerunKeepsServingOutsideClients/tcp` | The first wrong guess above recorded again into the same folder. |
+| 2 | `TestRerunCarriesOn/pprof`, on both releases | The product. A rerun took 2,048 preemption checks to last 300 µs in any program, and this one makes about 170. It now computes at the recorded speed. This probably explains the earlier failure with 118 messages for 264. |
+| 2 | `TestASignalToItselfEndsAProcessOnAllCoresAtOnce` | The product. A process that had sent its own thread a fatal signal could exit with 0 first. It now waits for the thread that has taken the signal. |
