@@ -67,8 +67,25 @@ func (a *agent) report(ctx context.Context) {
 			}
 		}
 	}
-	defer together(ctx, func(ctx context.Context) { a.keepLedger(ctx, &ledger, outdated, send) })()
+	announce := func(ctx context.Context) {
+		select {
+		case <-a.opened:
+			send()
+			close(a.announced)
+		case <-ctx.Done():
+		}
+	}
+	defer together(ctx, announce, func(ctx context.Context) { a.keepLedger(ctx, &ledger, outdated, send) })()
 	every(ctx, reportEvery, send)
+}
+
+// awaitAnnouncement comes before the agent says that it is ready, since recorders refuse to remove a host only while they
+// have its reports. It does not wait long for recorders that are out of reach.
+func (a *agent) awaitAnnouncement() {
+	select {
+	case <-a.announced:
+	case <-time.After(reportEvery):
+	}
 }
 
 // putOff returns an error that names the processes whose checkpoints are overdue in a summary, which may be nil.
