@@ -36,9 +36,11 @@ func (v voter) Roster(context.Context, *api.RosterRequest) (*api.RosterResponse,
 
 func TestAnOperatorsCallsOutlastAnElection(t *testing.T) {
 	calls := map[string]func(context.Context, *Cluster) (roster.Roster, error){
-		"Declare":     func(ctx context.Context, c *Cluster) (roster.Roster, error) { return c.Declare(ctx, "a") },
-		"Remove":      func(ctx context.Context, c *Cluster) (roster.Roster, error) { return c.Remove(ctx, "a") },
-		"NamePeer":    func(ctx context.Context, c *Cluster) (roster.Roster, error) { return c.NamePeer(ctx, "a", "10.0.0.1", false) },
+		"Declare": func(ctx context.Context, c *Cluster) (roster.Roster, error) { return c.Declare(ctx, "a") },
+		"Remove":  func(ctx context.Context, c *Cluster) (roster.Roster, error) { return c.Remove(ctx, "a") },
+		"NamePeer": func(ctx context.Context, c *Cluster) (roster.Roster, error) {
+			return c.NamePeer(ctx, "a", "10.0.0.1", false)
+		},
 		"AwaitRoster": func(ctx context.Context, c *Cluster) (roster.Roster, error) { return c.AwaitRoster(ctx) },
 	}
 	for name, call := range calls {
