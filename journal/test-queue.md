@@ -88,4 +88,6 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 2 | The same, on both releases of Go | That fix, which was not run first. The test read all the later answers as one number. |
 | 2 | `TestRerunKeepsServingOutsideClients/tcp` | The first wrong guess above recorded again into the same folder. |
 | 2 | `TestRerunCarriesOn/pprof`, on both releases | The product. A rerun took 2,048 preemption checks to last 300 µs in any program, and this one makes about 170. It now computes at the recorded speed. This probably explains the earlier failure with 118 messages for 264. |
-| 2 | `TestASignalToItselfEndsAProcessOnAllCoresAtOnce` | The product. A process that had sent its own thread a fatal signal could exit with 0 first. It now waits for the thread that has taken the signal. |
+| 2 | `TestASignalToItselfEndsAProcessOnAllCoresAtOnce` | The product. A process that had sent its own thread a fatal signal could exit with 0 first. By reading, another thread had taken the signal and [not yet noted it](bugs/N-own-signal-comes-late.md). |
+| 2 | `TestCausesPassThroughTheOutside`, seed 9000074 | The product. Two windows both listed a read, since [a log that began just after the cut was not read](closing-cuts.md). |
+| 3 | `TestTheProductionProfileIsRecordedAcrossALostHost` | The example. Agents had just begun to need `--inventory`, and it gave none. |
