@@ -9,6 +9,8 @@ Five known issues lost data, and each was a deletion on the strength of somethin
 | [O3](bugs/O3-scrub-skips-pinned-time.md) | A recorder's copy | A mark, which shows only that the object was once written |
 | [QO1](bugs/QO1-restored-cluster-forgets-a-pin.md) | A pinned window | A backup's list of pins |
 | [QC6](bugs/QC6-binary-expires-under-a-spool.md) | A host's copy of a binary | The recorders' having had it once |
+| [O4](bugs/O4-suspended-recorders.md) | A host's spool and rings | The time of recorders that had been paused |
+| [O60](bugs/O60-clone-or-split-withdraws-a-seal.md) | A seal | A second account of its time |
 
 ## The archive is read back
 
@@ -54,6 +56,39 @@ A binary or a base is shipped once, and summaries name it for hours. The recorde
 
 The second folder does not count towards `spool_size`, or a host with large heaps could fill its spool with what it can never ship. It costs each base one more write, and a sync for each pack that had something needed.
 It also mends recorders that were restored from a backup: the next checkpoint used to be reported lost, and the collector replaced.
+
+## Paused recorders
+
+| Option | Verdict |
+|---|---|
+| Set the spool aside instead of dropping it | That was the plan. But the stamps of those logs are then given to other events, the services have dropped their rings too, and no command could open what was kept. The time would still be a hole. |
+| The host waits for NTP to correct the recorders | It may never, and a host whose clock did jump must be sealed again within a minute. |
+| Follow a majority of hosts | Hosts on one hypervisor jump together. |
+| **Follow a majority of hosts that kept running** | Chosen. A jump takes one turn of the clock's loop, and an hour takes 36,000. |
+
+A clock that races while its host is cut off also keeps running. There the recorder sees the silence, so the lead must be six times that. The simulation's fastest clock gains four times.
+The seeded test showed that a host could take 4 s to be heard again: a second's rest, a call that timed out, and another rest. The first limit was 3 s, and two seeds of four lost their spools. The limit is now 5 s, and a call that times out is repeated at once. In the worst phase a pause of 10 to 18 s is still too short to tell from a race, and is a hole.
+A recorder answers no such host for 4 s, until the others have spoken. The sweeper goes by the earlier of the fleet's time and its own wall clock, so hosts that lie delete nothing.
+
+Logs whose clock really was wrong are still dropped, and reported as a hole. Their order is false, so they are not data that a window could use.
+
+## Copies of a machine
+
+| Option | Verdict |
+|---|---|
+| Chain the summaries by hash, and store each chain's head in the seal | That was the plan. A reader must walk from the head back to its window, through hours of summaries, and the seal grows by 32 bytes a host. It would also keep a seal that is false, if the copy ran *during* the sealed time. |
+| Stamp each summary as it is shipped, and let the first win | A summary that is sent again gets another id, so every retry is stored. |
+| **The agent asks, before each batch, how far its incarnation is vouched for** | Chosen. A quorum's answer includes whatever a seal rests on. It costs one small call to each recorder at each cut, and readers do not change. |
+
+The agent compares that with a note in the host folder, which is copied just when the machine's memory is. The data folder would not do: one that is restored by itself would make a sound machine a copy. Taking a sound machine for a copy is the worse mistake, so a note that cannot be written is removed, and one is trusted only if its agent made the spool's last summary. With no note, the first 5 s are not checked.
+After a reboot the note is gone, and the spool's own promises decide.
+
+The copy says when it was first running: the time of its first summary that the recorders lack, plus what its clock has lost. Seals from then on *are* withdrawn. For a rollback there are none. For a clone that ran beside the original while it was cut off, they were false, since a machine ran that no window has.
+Two copies that keep pace can both ask before either has shipped. The publisher's older check finds those, and withdraws the seals from that summary on, when both were running.
+
+## The test
+
+`test/deletion` runs a real agent and real recorders in virtual time. Each seed restores the recorders, rolls the host back and pauses the recorders. With an archive it also damages objects, and removes a host that has a spool. After each fault everything expires. As each pack is deleted, every span that is pinned or archived is pulled, and must have the chunks that it first had.
 
 ## Alerts
 

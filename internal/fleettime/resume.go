@@ -39,14 +39,23 @@ func (r *resumption) confirm(now, offset, host int64) bool {
 	return true
 }
 
-// HearHost tells a recorder's clock the fleet's time by a host's clock. Call it before answering that host.
-func (c *Clock) HearHost(hostNow int64) {
+// HearHost tells a recorder's clock what a host claims. Call it before answering that host, and answer only if it returns true.
+func (c *Clock) HearHost(host string, claim Claim) (answer bool) {
 	c.steering.Lock()
 	defer c.steering.Unlock()
 	now, offset := c.observeWall(), c.Offset()
-	if target := c.resumption.target; c.resumption.confirm(now, offset, hostNow-now) {
-		c.set(min(hostNow-now, target+leap))
+	if target := c.resumption.target; c.resumption.confirm(now, offset, claim.Now-now) {
+		c.set(min(claim.Now-now, target+leap))
 	}
+	if offset == 0 {
+		return true
+	}
+	step, answer := c.pauseVote.hear(now, c.Offset(), host, claim)
+	if step != 0 {
+		c.set(step)
+		c.resumption.holdUntil = now + peersResume
+	}
+	return answer
 }
 
 // observeWall must be called under c.steering. It returns the monotonic time.

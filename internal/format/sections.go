@@ -23,6 +23,7 @@ var sections = []section{
 	{19, (*coder).provisionalRuns},
 	{20, (*coder).datagrams},
 	{22, (*coder).statement},
+	{27, (*coder).copied},
 }
 
 type section struct {

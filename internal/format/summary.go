@@ -44,6 +44,8 @@ type Summary struct {
 	// Inherited says that the machine restarted between making the summary and shipping it, so no
 	// recorder can confirm the clock that stamped it.
 	Inherited bool
+	// Copied, if not 0, says that the machine is a clone or was rolled back, and was running by this time. It then has nothing else to say.
+	Copied int64
 
 	// Agent is random for each run of an agent, and Serial counts that run's summaries. Two summaries
 	// with the same pair and different times come from copies of one running machine. Both are 0 before 0.3.
@@ -77,6 +79,11 @@ type Summary struct {
 	Reports     []Report // in order of process id
 	Uploads     []Upload // of runs in earlier summaries
 }
+
+// MachineCopied is the cause of a hole in which a machine ran as a copy.
+const MachineCopied = "its machine was cloned or rolled back as it ran; restart every copy of the machine, each under a --host of its own"
+
+func (c *coder) copied(s *Summary) { c.ints(&s.Copied) }
 
 // The causes of the holes that a host's clock makes.
 const (

@@ -157,7 +157,7 @@ func (v *Verdict) blockClones(h *host) {
 		until := cloneEnd(in, h.removals[len(h.removals)-1])
 		v.block(in.Cloned, until, obstacle{state: Broken, taints: true, hole: Hole{
 			Process: format.Process{Host: h.Name, Cluster: h.Cluster},
-			Hole:    format.Hole{From: in.Cloned, To: until, Cause: "its machine was cloned or rolled back as it ran; restart every copy of the machine, each under a --host of its own"},
+			Hole:    format.Hole{From: in.Cloned, To: until, Cause: format.MachineCopied},
 		}})
 	}
 }

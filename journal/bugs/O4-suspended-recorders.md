@@ -1,6 +1,6 @@
 # O4: hosts discard their spools when all their recorders are suspended
 
-State: partly fixed
+State: fixed
 
 **Found by** a review of the limits that the documents admitted.
 
@@ -14,4 +14,6 @@ State: partly fixed
 
 **Cost.** One field in the clock request, which 0.6 ignores.
 
-**Left.** A hypervisor's pause can stop the wall clock too, until NTP corrects it. The recorders then see exactly what they would if the host's clock had jumped, in which case its spool is out of order and must not be sealed. Following a majority of hosts was rejected: hosts on one hypervisor jump together, and a fleet whose time jumps deletes its windows. See `TestKnownIssueRecordersPausedWithTheirWallClocksTurnAHostBack`.
+**The second fix.** A hypervisor's pause can stop the wall clock too. The recorders then see what they would if the hosts' clocks had jumped, and we took the two for indistinguishable. The hosts can tell: one whose clock jumped did not run in between.
+An agent now says for how long it has kept running with no answer. A recorder steps forward if most of the hosts that it was hearing are suddenly ahead by one amount, and each ran for that long ([deleting.md](../deleting.md#paused-recorders)).
+`TestOnlyMostHostsThatKeptRunningShowAPause` in `internal/fleettime`, and the fault `pause` in `test/deletion`, show it. The expected failure staged a jump of the host's clock, which must move no recorder.

@@ -77,6 +77,7 @@ type agent struct {
 	spool      *spool.Spool // that group's
 	shippers   []*shipper   // one for each spool, oldest first
 	sink       *sink
+	shipLog    *shipLog
 	renamed    renaming
 	cache      *cache.Cache // nil if there is none
 	failureLog failureLog
@@ -138,6 +139,8 @@ func runOnce(ctx context.Context, o Options, move context.CancelCauseFunc) (err 
 		return err
 	}
 	defer func() { err = errors.Join(err, a.spool.Close()) }()
+	a.shipLog = openShipLog(o.HostDir, a.incarnation, a.sink.last())
+	a.sink.shipLog = a.shipLog
 	if o.Config.Network == nil { // a simulation's machines share this one's kernel
 		release, err := hostdir.HoldIncarnation(a.incarnation)
 		if err != nil {
@@ -168,8 +171,8 @@ func (a *agent) newClock() *fleettime.Clock {
 	if clock.Name, clock.Kernel = a.Host, a.Kernel; a.Monotonic == nil {
 		clock.Kernel = hostdir.KernelClock(a.Config.Keys)
 	}
-	for _, r := range a.cluster.Recorders {
-		clock.Sources = append(clock.Sources, func(ctx context.Context) (fleettime.Reading, error) { return r.CompareClock(ctx, a.clock.Now()) })
+	for i, r := range a.cluster.Recorders {
+		clock.Sources = append(clock.Sources, func(ctx context.Context) (fleettime.Reading, error) { return r.CompareClock(ctx, a.clock.Claim(i)) })
 	}
 	return fleettime.New(clock)
 }

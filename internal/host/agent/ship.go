@@ -38,6 +38,8 @@ type shipper struct {
 	spool   *spool.Spool
 	cluster *client.Cluster
 	saved   atomic.Pointer[savedChunks] // the latest batch
+
+	earlierBoots map[uint64]int64 // by incarnation, what checkEarlierBoot found
 }
 
 // savedChunks are some that a quorum has just synced. Asking after them again so soon would prove no more.
@@ -178,7 +180,7 @@ func (a *shipper) sendSummaries(ctx context.Context, batch []*spool.Entry) (int,
 		return 0, err
 	}
 
-	var items []client.Item
+	var sound []*format.Summary
 	lost := a.lost
 	for i, s := range summaries {
 		if s == nil || batch[i].AfterDamage {
@@ -192,8 +194,15 @@ func (a *shipper) sendSummaries(ctx context.Context, batch []*spool.Entry) (int,
 		} else if s != nil && s.Time > distrusted {
 			s.Lost, lost = cmp.Or(s.Lost, lost), ""
 			s.Inherited = s.Incarnation != a.incarnation
-			items = append(items, summaryItem(s.WithoutImages(missing, lostChunk)))
+			sound = append(sound, s.WithoutImages(missing, lostChunk))
 		}
+	}
+	if sound, err = a.screen(ctx, sound); err != nil {
+		return 0, err
+	}
+	var items []client.Item
+	for _, s := range sound {
+		items = append(items, summaryItem(s))
 	}
 	if err := a.cluster.Put(ctx, items...); err != nil {
 		return 0, err

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/host/spool"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/roster"
@@ -18,6 +19,7 @@ type sink struct {
 	spool   *spool.Spool
 	cluster *client.Cluster
 	hashKey [32]byte
+	shipLog *shipLog // if not nil, it is told of each run
 
 	mu     sync.Mutex
 	latest *format.Summary
@@ -46,6 +48,11 @@ func (s *sink) Put(ctx context.Context, chunk []byte) (format.Hash, error) {
 
 func (s *sink) Commit(ctx context.Context, summary *format.Summary) error {
 	s.number(summary)
+	if s.shipLog != nil && s.shipLog.read().Agent != summary.Agent {
+		if err := s.shipLog.change(func(noted *hostdir.Shipped) { noted.Agent = summary.Agent }); err != nil {
+			return err
+		}
+	}
 	s.nameNewest(summary)
 	if summary.Farewell { // the next agent then sends no summary again that names a chunk, which may have expired
 		if err := s.spool.FinishPack(); err != nil {

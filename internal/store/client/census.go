@@ -63,3 +63,25 @@ func (c *Cluster) count(ctx context.Context, ids []ID, saved bool) (Census, erro
 	}
 	return census, nil
 }
+
+// Vouched returns the last promise of one of the calling host's incarnations that any manifest on a quorum vouches for, or 0.
+func (c *Cluster) Vouched(ctx context.Context, incarnation uint64) (vouched int64, _ error) {
+	c = c.Main()
+	replies := ask(ctx, c, func(ctx context.Context, r *Recorder) (*api.HasResponse, error) {
+		return r.Has(ctx, &api.HasRequest{Incarnation: incarnation})
+	})
+	var failures []error
+	for answered := 0; answered < c.Quorum(); {
+		select {
+		case reply := <-replies:
+			if reply.err == nil {
+				vouched, answered = max(vouched, reply.value.Vouched), answered+1
+			} else if failures = append(failures, reply.err); len(failures) > len(c.Recorders)-c.Quorum() {
+				return 0, c.failed(failures)
+			}
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+	return vouched, nil
+}

@@ -9,12 +9,12 @@ import (
 
 // ReadClock reads the recorder's clocks. It is a fleettime.Source.
 func (r *Recorder) ReadClock(ctx context.Context) (fleettime.Reading, error) {
-	return r.CompareClock(ctx, 0)
+	return r.CompareClock(ctx, fleettime.Claim{})
 }
 
 // CompareClock is ReadClock for an agent, which also says what it takes the fleet's time to be.
-func (r *Recorder) CompareClock(ctx context.Context, now int64) (fleettime.Reading, error) {
-	answer, err := r.clocks.Clock(ctx, &api.ClockRequest{Stores: r.forAgent, Now: now})
+func (r *Recorder) CompareClock(ctx context.Context, claim fleettime.Claim) (fleettime.Reading, error) {
+	answer, err := r.clocks.Clock(ctx, &api.ClockRequest{Stores: r.forAgent, Now: claim.Now, Unanswered: claim.Unanswered})
 	if err != nil {
 		return fleettime.Reading{}, err
 	}

@@ -8,7 +8,8 @@ import (
 	"reprise.dev/reprise/internal/store/roster"
 )
 
-// A copy of a running machine has its incarnation, and its agent's memory. Both agents go on numbering their
+// A copy of a running machine has its incarnation, and its agent's memory. It says so once it finds that the other is ahead of
+// it. Two that keep pace may both ship a summary first, as an agent of 0.7 always does. Both agents go on numbering their
 // summaries from where the original was, each by its own clock. One run of one agent never gives a number
 // twice, nor a higher number to an earlier promise, so either shows a copy. If one of the agents is
 // restarted first, the copy shows as two runs at once, which the host folder's lock rules out on one machine.
@@ -35,14 +36,17 @@ type agentRun struct {
 
 // noteClone compares a summary with the others of its incarnation.
 func (p *publisher) noteClone(s *format.Summary) {
-	if s.Agent == 0 {
-		return
-	}
 	c, key := &p.clones, roster.Key(s.Host, s.Incarnation)
 	if c.runs == nil {
 		c.runs, c.since = map[string][]agentRun{}, map[string]int64{}
 	}
 	found := func(from int64) { c.since[key] = min(cmp.Or(c.since[key], from), from) }
+	if s.Copied != 0 {
+		found(s.Copied)
+	}
+	if s.Agent == 0 {
+		return
+	}
 
 	runs, run := c.runs[key], agentRun{agent: s.Agent}
 	if i := slices.IndexFunc(runs, func(r agentRun) bool { return r.agent == s.Agent }); i >= 0 {

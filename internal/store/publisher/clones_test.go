@@ -23,6 +23,7 @@ func TestACloneOfARunningMachineIsNoticed(t *testing.T) {
 		"a restarted agent":        {format.Summary{Agent: 2, Serial: 1, Since: 400, Time: 600}, 0},
 		"a clone that keeps pace":  {format.Summary{Agent: 1, Serial: 5, Since: 400, Time: 499}, 401},
 		"a time before its boot":   {format.Summary{Agent: 1, Serial: 5, Since: 1, Time: 499}, 100},
+		"a copy that says so":      {format.Summary{Since: 900, Time: 900, Copied: 800}, 800},
 		"a clone that starts late": {format.Summary{Agent: 1, Serial: 3, Since: 200, Time: 900}, 201},
 	} {
 		p := &publisher{log: slog.New(slog.DiscardHandler)}

@@ -29,17 +29,18 @@ type receipt struct {
 	Time        int64        `json:"t"`
 	Farewell    bool         `json:"farewell,omitempty"`
 	Lost        string       `json:"lost,omitempty"`
+	Copied      int64        `json:"copied,omitempty"`
 	Overhang    seal.Stretch `json:"overhang,omitzero"`
 	Disorder    seal.Stretch `json:"disorder,omitzero"`
 }
 
 func receiptOf(s *format.Summary) receipt {
 	const longestCause = 80 // so that no host can make an item too large
-	return receipt{s.Host, s.Incarnation, s.Agent, s.Serial, s.Since, s.Time, s.Farewell, s.Lost[:min(len(s.Lost), longestCause)], seal.Overhang(s), seal.Disorder(s)}
+	return receipt{s.Host, s.Incarnation, s.Agent, s.Serial, s.Since, s.Time, s.Farewell, s.Lost[:min(len(s.Lost), longestCause)], s.Copied, seal.Overhang(s), seal.Disorder(s)}
 }
 
 func (r receipt) summary() *format.Summary {
-	return &format.Summary{Host: r.Host, Incarnation: r.Incarnation, Agent: r.Agent, Serial: r.Serial, Since: r.Since, Time: r.Time, Farewell: r.Farewell, Lost: r.Lost}
+	return &format.Summary{Host: r.Host, Incarnation: r.Incarnation, Agent: r.Agent, Serial: r.Serial, Since: r.Since, Time: r.Time, Farewell: r.Farewell, Lost: r.Lost, Copied: r.Copied}
 }
 
 // receipts are one item of client.TopicReceipts.

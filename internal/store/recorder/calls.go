@@ -19,6 +19,7 @@ import (
 	"reprise.dev/reprise/internal/store/disk"
 	"reprise.dev/reprise/internal/store/pack"
 	"reprise.dev/reprise/internal/store/retention"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // longPoll is how long a call waits for news before it answers that there is none.
@@ -111,8 +112,11 @@ func (r *recorder) Fetch(ctx context.Context, request *api.FetchRequest) (*api.F
 	return answer, nil
 }
 
-func (r *recorder) Has(_ context.Context, request *api.HasRequest) (*api.HasResponse, error) {
+func (r *recorder) Has(ctx context.Context, request *api.HasRequest) (*api.HasResponse, error) {
 	answer := &api.HasResponse{Disk: r.disk.ID()}
+	if request.Incarnation != 0 {
+		answer.Vouched = r.vouched(roster.Key(callerOf(ctx).Host, request.Incarnation))
+	}
 	current, damaged := r.listsAll(), r.disk.Damaged()
 	var lacking []api.ID
 	for _, id := range request.Ids {

@@ -67,6 +67,7 @@ type Options struct {
 	FS        vfs.FS
 	Monotonic func() int64
 	Kernel    uint64 // identifies that clock
+	WallClock func() time.Time
 	Listen    func(ctx context.Context, calls http.Handler) error
 	Etcd      clientv3.KV
 }
@@ -99,6 +100,7 @@ type recorder struct {
 	ledger      atomic.Pointer[api.Label] // nil while the pins cannot be read for sure
 
 	awaitingWitnesses atomic.Bool
+	lastChains        lastChains
 
 	pulls    pulls
 	tunnels  tunnels
@@ -254,7 +256,7 @@ func (r *recorder) sources() []*client.Recorder { return slices.Concat(r.peers, 
 // meet sets up what depends on the other recorders, and returns those whose boards it must watch. Only the main groups
 // call each other across clusters, and have a say in the fleet's time. Another group follows its main one, as an agent does.
 func (r *recorder) meet(fleet *client.Fleet) (others []*client.Recorder) {
-	clock := fleettime.Config{Recorder: r.cluster.IsMain(), WallSkew: r.WallSkew, File: filepath.Join(r.Dir, "clock"), Monotonic: r.Monotonic, Log: r.Log}
+	clock := fleettime.Config{Recorder: r.cluster.IsMain(), WallSkew: r.WallSkew, File: filepath.Join(r.Dir, "clock"), Monotonic: r.Monotonic, WallClock: r.WallClock, Log: r.Log}
 	if clock.Name, clock.Kernel = "recorder "+r.Name, r.Kernel; r.Monotonic == nil {
 		clock.Kernel = hostdir.KernelClock(r.Config.Keys)
 	}

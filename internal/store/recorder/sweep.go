@@ -87,6 +87,7 @@ func (s *sweeper) turn(ctx context.Context) error {
 	if len(s.peers) > 0 {
 		now = min(now, s.clock.Heard())
 	}
+	now = min(now, s.clock.Wall()) // and so would hosts that falsely said that their recorders had been paused
 	// A disk that lacks some summary cannot know what is needed. But if it is full, it must delete in order to
 	// catch up. It then deletes only below the horizon of peers that have lost nothing. Should a summary
 	// that it lacks need one of those chunks, the peers have kept it, and mark has it fetched again.

@@ -31,12 +31,15 @@ type Fleet struct {
 	Path   string // of the config file
 	// Monotonic may hold a clock for a recorder to use, from when it is next started.
 	Monotonic map[string]func() int64
+	// WallClock, if not nil, is every recorder's.
+	WallClock func() time.Time
 	// FS may hold a file system for it in the same way.
 	FS map[string]vfs.FS
 	// These are given to each recorder as it starts; see recorder.Options.
 	Judge       func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
 	Archived    func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (retention.Archived, error)
 	OpenArchive func(cluster *client.Cluster, settings config.Recording) (retention.Archive, error)
+	Serve       func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) // may be nil
 	// SweepEvery, if not 0, spaces the sweeps. With the default cut_every there are otherwise none, so that a test
 	// whose summaries name chunks that it never stored gets the same answers however slowly it runs.
 	SweepEvery time.Duration
@@ -145,9 +148,13 @@ func (f *Fleet) Start(name string) {
 		defer close(n.done)
 		log := slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("recorder", name)
 		o := recorder.Options{Config: cfg, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log, Monotonic: monotonic, FS: fsys, Judge: f.Judge, Archived: f.Archived, SweepEvery: sweepEvery}
-		o.OpenArchive = f.OpenArchive
+		o.OpenArchive, o.WallClock = f.OpenArchive, f.WallClock
 		ready := sync.OnceFunc(func() { close(n.ready) })
-		o.VMClock, o.Serve = f.Dir(name+".vmclock"), func(context.Context, *client.Fleet, *client.Cluster, int) { ready() }
+		o.VMClock, o.Serve = f.Dir(name+".vmclock"), func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) {
+			if ready(); f.Serve != nil {
+				f.Serve(ctx, fleet, cluster, place)
+			}
+		}
 		if f.network != nil {
 			f.network.attach(&o)
 		}
