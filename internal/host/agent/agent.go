@@ -89,6 +89,7 @@ type agent struct {
 
 	pageClock atomic.Pointer[pageClock]
 	opened    chan struct{} // closed once there is a pageClock
+	announced chan struct{} // closed once a health report has followed that
 
 	inherited  int64         // the last promise of an earlier boot, until it has been compared with the fleet's time
 	distrusted int64         // that promise, if it was far ahead
@@ -123,7 +124,7 @@ func runOnce(ctx context.Context, o Options, move context.CancelCauseFunc) (err 
 	}
 	defer fleet.Close()
 	o.FS = cmp.Or(o.FS, vfs.Default)
-	a := &agent{Options: o, fleet: fleet, failureLog: failureLog{log: o.Log}, chunksLost: make(chan struct{}, 1), opened: make(chan struct{})}
+	a := &agent{Options: o, fleet: fleet, failureLog: failureLog{log: o.Log}, chunksLost: make(chan struct{}, 1), opened: make(chan struct{}), announced: make(chan struct{})}
 	if err := pack.MakeFolder(a.FS, o.Dir); err != nil {
 		return err
 	}
@@ -242,6 +243,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	)()
 
 	ready := sync.OnceFunc(func() {
+		a.awaitAnnouncement()
 		a.Log.Info("ready", "host_dir", a.HostDir)
 		if a.Ready != nil {
 			a.Ready()
