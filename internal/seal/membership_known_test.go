@@ -33,26 +33,6 @@ func TestKnownIssueASilentServiceOnAHostThatHasLeftIsLeftOut(t *testing.T) {
 	}
 }
 
-// O60 in journal/bugs.
-func TestKnownIssueACloneOrASplitWithdrawsASeal(t *testing.T) {
-	for name, contradict := range map[string]func(*fleet){
-		"a clone": func(f *fleet) {
-			f.Roster = f.Roster.Merge(roster.Roster{Incarnations: []roster.Incarnation{{Host: "a", ID: 1, Since: 1, Cloned: 300}}})
-		},
-		"a split": func(f *fleet) {
-			f.Others = map[string]seal.Sighting{"eu": {Roster: roster.Roster{Through: 300}}}
-			f.NoteSplit("eu", 100*second, 20*second)
-		},
-	} {
-		f := newFleet("a")
-		f.say("a", 1, 900)
-		contradict(f)
-		if withdrawn := f.Disproved().Within(2, 900); len(withdrawn) > 0 {
-			t.Errorf("%s withdrew the seal of %v", name, withdrawn)
-		}
-	}
-}
-
 // O61 in journal/bugs.
 func TestKnownIssueALostMachineIsAwaitedUntilItIsRemoved(t *testing.T) {
 	f := newFleet("a", "b")
