@@ -7,7 +7,6 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
-	"reprise.dev/reprise/internal/store/roster"
 )
 
 // O6 in journal/bugs. Host a's service calls host b's before a has enrolled.
