@@ -57,7 +57,7 @@ func (s *site) run() {
 		s.stop()
 		time.Sleep(away)
 		s.sweep(func() {
-			time.Sleep(s.upTo(3 * s.recorders.SweepEvery)) // recorders may start before any host does
+			time.Sleep(2*s.recorders.SweepEvery + s.upTo(3*s.recorders.SweepEvery)) // recorders may start before any host does
 			s.startAgent()
 		})
 		if err := s.checkSpans(); err != nil {
@@ -265,7 +265,17 @@ func (s *site) damageArchive() {
 
 // removeCutOffHost has the host return with a spool once it has been removed, and its binary has expired.
 func (s *site) removeCutOffHost() {
-	s.sealed(s.work())
+	must.Do(s, s.with(func(c *catalog.Catalog) (err error) { // a pin would keep the binary
+		for _, p := range must.Get(c.Pins(s.Context())) {
+			err = errors.Join(err, c.Unpin(s.Context(), p.Name))
+		}
+		return err
+	}))
+	for range 3 { // the binary stays in use, until the pack in which it was spooled is deleted
+		time.Sleep(35 * time.Second)
+		s.work()
+	}
+	time.Sleep(5 * time.Second)
 	s.cutOff.Store(true)
 	spooled := s.work()
 	time.Sleep(10 * time.Second)

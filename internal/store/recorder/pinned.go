@@ -26,9 +26,11 @@ func (r *recorder) announcePins(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		r.witnessing.Lock()
+		if !r.lockLedger(ctx) {
+			return
+		}
 		kept, err := r.renewLedger(ctx)
-		r.witnessing.Unlock()
+		r.unlockLedger()
 		now := r.clock.Now()
 		if err != nil || now == 0 || !r.cluster.IsMain() {
 			continue

@@ -96,7 +96,7 @@ type recorder struct {
 	pinCounts   map[pinner]pinCount // under counting
 
 	pinsChanged chan struct{}             // has a value if the pins should be read again at once
-	witnessing  sync.Mutex                // held while the ledger is renewed
+	witnessing  chan struct{}             // has a value while the ledger is renewed, which takes calls
 	ledger      atomic.Pointer[api.Label] // nil while the pins cannot be read for sure
 
 	awaitingWitnesses atomic.Bool
@@ -146,7 +146,7 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 
 	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Group(group.Name), changes: make(chan *rosterChange, 1024)}
 	r.seals.asked = make(chan struct{}, 1)
-	r.pinsChanged = make(chan struct{}, 1)
+	r.pinsChanged, r.witnessing = make(chan struct{}, 1), make(chan struct{}, 1)
 	r.pinCounts = map[pinner]pinCount{}
 	r.pulls.logged, r.pulls.refilledAt = map[audit.Deed]*loggedPull{}, map[string]time.Time{}
 	if r.identity, err = newIdentity(o.Config, o.Name, r.cluster); err != nil {

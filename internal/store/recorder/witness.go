@@ -40,8 +40,10 @@ func (r *recorder) Witness(ctx context.Context, request *api.WitnessRequest) (*a
 			return nil, connect.NewError(connect.CodeInvalidArgument, "that is no ledger of this cluster's pins")
 		}
 	}
-	r.witnessing.Lock()
-	defer r.witnessing.Unlock()
+	if !r.lockLedger(ctx) {
+		return nil, unavailable(ctx.Err())
+	}
+	defer r.unlockLedger()
 	kept, err := r.renewLedger(ctx)
 	if err == nil && slices.ContainsFunc(theirs.Pins, kept.Missed) {
 		if err = r.adoptLedger(ctx, kept, theirs); err == nil {
@@ -85,7 +87,19 @@ func (r *recorder) began() (first int64) {
 	return first
 }
 
-// renewLedger reads the cluster's pins, and signs a ledger of them. It must be called under r.witnessing.
+// lockLedger reports whether it got the lock before ctx ended. The holder may be waiting for silent peers.
+func (r *recorder) lockLedger(ctx context.Context) bool {
+	select {
+	case r.witnessing <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (r *recorder) unlockLedger() { <-r.witnessing }
+
+// renewLedger reads the cluster's pins, and signs a ledger of them. It must be called under lockLedger.
 func (r *recorder) renewLedger(ctx context.Context) (retention.Kept, error) {
 	kept, err := retention.Read(ctx, r.cluster)
 	if err == nil && !kept.Sure {
