@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,7 +35,7 @@ func faultCommand(a *app) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				if err := a.printFaults(orders, reach); err != nil {
+				if err := a.printFaults(orders, reach, nil); err != nil {
 					return err
 				}
 				return a.checkFaultReach(orders, reach)
@@ -46,11 +47,12 @@ func faultCommand(a *app) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return a.withController(func(c *inject.Controller) error {
-				orders, findings, err := c.List(cmd.Context())
+				listing, err := c.List(cmd.Context())
 				if err != nil {
 					return err
 				}
-				return a.printFaults(orders, &inject.Reach{Findings: findings})
+				a.printDoubt(listing.Doubt, "faults")
+				return a.printFaults(listing.Orders, &inject.Reach{Findings: listing.Findings}, listing.Lacking)
 			})
 		},
 	}, &cobra.Command{
@@ -63,7 +65,7 @@ func faultCommand(a *app) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return errors.Join(a.printFaults(orders, reach), a.checkFaultReach(nil, reach))
+				return errors.Join(a.printFaults(orders, reach, nil), a.checkFaultReach(nil, reach))
 			})
 		},
 	})
@@ -114,14 +116,14 @@ type faultReport struct {
 	fault.Finding
 }
 
-func (a *app) printFaults(orders []fault.Order, reach *inject.Reach) error {
+func (a *app) printFaults(orders []fault.Order, reach *inject.Reach, lacking map[uint64][]string) error {
 	if len(orders) == 0 {
 		return nil
 	}
 	return printList(a, "ID\tEXPIRES\tFAULT", orders, func(o fault.Order) (string, any) {
 		r := faultReport{ID: fmt.Sprintf("%x", o.ID), Kind: o.Kind, Fault: o.String(), Applied: window.Time(o.Applied), Expires: window.Time(o.Expires())}
-		r.Unreached, r.Finding = reach.Unreached, reach.Findings[o.ID]
-		line := fmt.Sprintf("%s\t%s\t%s", r.ID, showTime(o.Expires()), r.Fault)
+		r.Unreached, r.Finding = slices.Concat(reach.Unreached, lacking[o.ID]), reach.Findings[o.ID]
+		line := fmt.Sprintf("%s\t%s\t%s", r.ID, showTime(o.Expires()), r.Fault) + showLacking(lacking[o.ID])
 		if r.Failed != "" {
 			line += "; FAILED, since it spares some connections: " + printable(r.Failed)
 		}
@@ -130,4 +132,18 @@ func (a *app) printFaults(orders []fault.Order, reach *inject.Reach) error {
 		}
 		return line, r
 	})
+}
+
+// showLacking continues the line of an order that the recorders no longer spread.
+func showLacking(hosts []string) string {
+	if len(hosts) == 0 {
+		return ""
+	}
+	return "; NOT on " + printable(showSome(hosts)) + ", unless it is given again"
+}
+
+func (a *app) printDoubt(d inject.Doubt, what string) {
+	if len(d.Unheard) > 0 {
+		fmt.Fprintf(a.stderr, "The recorders have not heard from %s since they started. Other %s may be in force there.\n", printable(showSome(d.Unheard)), what)
+	}
 }

@@ -21,11 +21,12 @@ func modeCommand(a *app) *cobra.Command {
 		Short: "List the orders that record less of some services",
 		Args:  cobra.NoArgs,
 		RunE: a.withSwitch(func(cmd *cobra.Command, s *inject.Switch) error {
-			orders, err := s.List(cmd.Context())
+			listing, err := s.List(cmd.Context())
 			if err != nil {
 				return err
 			}
-			return a.printModes(orders.InForce(), nil)
+			a.printDoubt(listing.Doubt, "modes")
+			return a.printModes(listing.Orders.InForce(), nil, listing.Lacking)
 		}),
 	}
 	cmd.AddCommand(modeSetCommand(a))
@@ -54,7 +55,7 @@ that start later. One with --binary, as the monitor gives, is undone only by ano
 			if err != nil {
 				return err
 			}
-			return errors.Join(a.printModes(mode.Orders{o}, reach), a.checkModeReach(reach))
+			return errors.Join(a.printModes(mode.Orders{o}, reach, nil), a.checkModeReach(reach))
 		}),
 	}
 	cmd.Flags().StringVar(&o.Service, "service", mode.Any, "only the processes whose service or own name matches this `glob`")
@@ -101,12 +102,12 @@ type modeReport struct {
 	Unreached []string  `json:"unreached,omitempty"`
 }
 
-func (a *app) printModes(orders mode.Orders, reach *inject.ModeReach) error {
+func (a *app) printModes(orders mode.Orders, reach *inject.ModeReach, lacking map[mode.Order][]string) error {
 	return printList(a, "GIVEN\tSERVICE\tHOST\tMODE\tBINARY", orders, func(o mode.Order) (string, any) {
-		r := modeReport{Service: o.Service, Host: o.Host, Binary: o.Binary, Mode: o.Mode, Given: window.Time(o.Given)}
+		r := modeReport{Service: o.Service, Host: o.Host, Binary: o.Binary, Mode: o.Mode, Given: window.Time(o.Given), Unreached: lacking[o]}
 		if reach != nil {
 			r.Processes, r.Unreached = &reach.Processes, reach.Unreached
 		}
-		return fmt.Sprintf("%s\t%s\t%s\t%v\t%s", showTime(o.Given), printable(o.Service), printable(o.Host), o.Mode, cmp.Or(o.Binary, mode.Any)), r
+		return fmt.Sprintf("%s\t%s\t%s\t%v\t%s", showTime(o.Given), printable(o.Service), printable(o.Host), o.Mode, cmp.Or(o.Binary, mode.Any)) + showLacking(lacking[o]), r
 	})
 }

@@ -201,7 +201,7 @@ func TestPausesAndStepsEnd(t *testing.T) {
 
 func TestAHostKeepsItsPlanUntilItIsClearedOrExpires(t *testing.T) {
 	order := func(id uint64, applied int64) []byte {
-		b, _ := json.Marshal(Bulletin{Orders: []Order{{Fault{Kind: "drop", To: "b"}, id, applied}}})
+		b, _ := json.Marshal(Bulletin{Orders: []Order{{Fault: Fault{Kind: "drop", To: "b"}, ID: id, Applied: applied}}})
 		return b
 	}
 	both := Gather(map[string][]byte{"1": order(1, second), "2": order(2, 3*second), "junk": []byte("{")})

@@ -14,6 +14,18 @@ type Order struct {
 	Fault
 	ID      uint64 `json:"id"`
 	Applied int64  `json:"applied"`
+	// Outranks is set if some host had cleared faults through a later time than Applied, as when the fleet's time has been set back.
+	Outranks int64 `json:"outranks,omitempty"`
+}
+
+// Rank is what a Bulletin's Cleared is compared with.
+func (o *Order) Rank() int64 { return max(o.Applied, o.Outranks) }
+
+// LiveRule is the order as a host's plan holds it.
+func (o *Order) LiveRule() abi.Rule {
+	r := o.Rule(o.ID, o.Applied)
+	r.Applied = o.Rank()
+	return r
 }
 
 // Expires is when the fault ends by itself.
@@ -23,14 +35,14 @@ func (o *Order) Expires() int64 { return o.Applied + (o.After + o.Lasts()).Micro
 // more than once.
 type Bulletin struct {
 	Orders  []Order `json:"orders,omitempty"`
-	Cleared int64   `json:"cleared,omitempty"` // whatever was applied up to this time is over
+	Cleared int64   `json:"cleared,omitempty"` // whatever has a Rank up to this is over
 	// Withdrawn are orders that their command took back, since some host had no room for them.
 	Withdrawn []uint64 `json:"withdrawn,omitempty"`
 	// Senders may have messages on their way whose tags lack the names that the orders need.
 	Senders []Sender `json:"senders,omitempty"`
 }
 
-// A Sender is a process that sends tags in headers.
+// A Sender is a process that is running, or has just exited.
 type Sender struct {
 	Process uint64 `json:"p"`
 	Name    string `json:"n"`
@@ -56,9 +68,24 @@ func Gather(encoded map[string][]byte) (all Bulletin) {
 			all.Withdrawn, all.Senders = append(all.Withdrawn, b.Withdrawn...), append(all.Senders, b.Senders...)
 		}
 	}
-	all.Orders = slices.DeleteFunc(all.Orders, func(o Order) bool { return o.Applied <= all.Cleared || slices.Contains(all.Withdrawn, o.ID) })
+	listed := map[uint64]bool{}
+	all.Orders = slices.DeleteFunc(all.Orders, func(o Order) bool {
+		repeated := listed[o.ID]
+		listed[o.ID] = true
+		return repeated || all.Ends(&o)
+	})
 	slices.SortStableFunc(all.Orders, func(a, b Order) int { return cmp.Compare(a.Applied, b.Applied) })
 	return all
+}
+
+// Ends reports whether b clears or withdraws an order.
+func (b *Bulletin) Ends(o *Order) bool {
+	return o.Rank() <= b.Cleared || slices.Contains(b.Withdrawn, o.ID)
+}
+
+// InPlan returns those of b's orders that are among some rules.
+func (b *Bulletin) InPlan(rules []abi.Rule) []Order {
+	return slices.DeleteFunc(slices.Clone(b.Orders), func(o Order) bool { return !holds(rules, o.ID) })
 }
 
 // Plan returns the rules that a host should hold, given those that it holds now. A rule stays
@@ -71,7 +98,7 @@ func (b *Bulletin) Plan(held []abi.Rule, now int64) []abi.Rule {
 	rules := slices.DeleteFunc(slices.Clone(held), over)
 	var file []abi.Rule // the orders of one command are taken all or not at all
 	for i, o := range b.Orders {
-		if r := o.Rule(o.ID, o.Applied); !over(r) && !holds(rules, o.ID) {
+		if r := o.LiveRule(); !over(r) && !holds(rules, o.ID) {
 			file = append(file, r)
 		}
 		if i+1 == len(b.Orders) || b.Orders[i+1].Applied != o.Applied {
@@ -130,7 +157,6 @@ type Flow struct {
 	Headed   bool   `json:"headed,omitempty"`   // its streams carry RPCs, and this end uses the tags in their headers
 	NotHTTP  bool   `json:"not_http,omitempty"` // its streams began with neither HTTP nor TLS
 	Brief    bool   `json:"brief,omitempty"`    // it all passed within a moment, as while a port was being opened
-	Process  uint64 `json:"process,omitempty"`  // its id, if it is Headed
 	// Digests are of what NAT and proxies leave unchanged: the first bytes of each stream in each direction,
 	// each datagram, or each request's method. They are the lowest, if there are many.
 	Digests []uint32 `json:"digests,omitempty"`

@@ -15,24 +15,24 @@ import (
 func readBoard(ctx context.Context, fleet *client.Fleet) (now int64, seen *board.Board, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*replyTimeout)
 	defer cancel()
-	type sight struct {
+	type answer struct {
 		now     int64
 		notices []*api.Notice
 		err     error
 	}
-	sights := make(chan sight, len(fleet.Clusters))
+	answers := make(chan answer, len(fleet.Clusters))
 	for _, cluster := range fleet.Clusters {
 		go func() {
-			var s sight
+			var s answer
 			s.notices, s.err = cluster.Notices(ctx)
 			if s.err == nil {
 				s.now, s.err = cluster.Now(ctx)
 			}
-			sights <- s
+			answers <- s
 		}()
 	}
 	for range fleet.Clusters {
-		s := <-sights
+		s := <-answers
 		if err = errors.Join(err, s.err); s.err == nil {
 			seen = board.New(func() int64 { return s.now })
 			seen.Post(s.notices...)

@@ -17,19 +17,21 @@ import (
 const flowsTimeout = 3 * time.Second
 
 // lookWithFlows is look, but asks the hosts' own recorders for the receipts whose flows are stale.
-func (c *Controller) lookWithFlows(ctx context.Context) (now int64, b fault.Bulletin, receipts map[string][]byte, err error) {
-	now, b, receipts, err = c.look(ctx)
-	if err != nil || !slices.ContainsFunc(slices.Collect(maps.Values(receipts)), hasStaleFlows) {
-		return now, b, receipts, err
+func (c *Controller) lookWithFlows(ctx context.Context) (*sight, error) {
+	seen, err := c.look(ctx)
+	if err != nil || !slices.ContainsFunc(slices.Collect(maps.Values(seen.receipts)), hasStaleFlows) {
+		return seen, err
 	}
-	latest := readFlows(ctx, c.fleet, now)
-	now, b, receipts, err = c.look(ctx) // the time has moved on
+	latest := readFlows(ctx, c.fleet, seen.now)
+	if seen, err = c.look(ctx); err != nil { // the time has moved on
+		return nil, err
+	}
 	for host, receipt := range latest {
-		if hasStaleFlows(receipts[host]) {
-			receipts[host] = receipt
+		if hasStaleFlows(seen.receipts[host]) {
+			seen.receipts[host] = receipt
 		}
 	}
-	return now, b, receipts, err
+	return seen, nil
 }
 
 func hasStaleFlows(receipt []byte) bool {

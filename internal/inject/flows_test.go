@@ -44,8 +44,10 @@ func TestAFaultIsJudgedByFlowsThatWereNotPassedOn(t *testing.T) {
 			t.Errorf("cluster %s holds the flows %s", cluster.Name, flows)
 		}
 	}
-	_, _, got, err := c.lookWithFlows(t.Context())
-	if want := map[string][]byte{"us-host": receipt("new"), "eu-host": receipt("new")}; err != nil || !maps.EqualFunc(got, want, bytes.Equal) {
-		t.Errorf("got %s: %v", got, err)
+	seen, err := c.lookWithFlows(t.Context())
+	must.Do(t, err)
+	got := seen.receipts
+	if want := map[string][]byte{"us-host": receipt("new"), "eu-host": receipt("new")}; !maps.EqualFunc(got, want, bytes.Equal) {
+		t.Errorf("got %s", got)
 	}
 }

@@ -7,10 +7,12 @@
 package inject
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -65,17 +67,21 @@ func (c *Controller) Apply(ctx context.Context, faults []fault.Fault) ([]fault.O
 	if !c.enabled {
 		return nil, nil, errors.New("fault injection is off; to allow it, set faults: true in the config here and on the hosts")
 	}
-	now, current, receipts, err := c.lookWithFlows(ctx)
+	seen, err := c.lookWithFlows(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	if n := len(current.Plan(nil, now)); n+len(faults) > abi.MaxRules {
+	now := seen.now
+	if n := len(seen.Plan(nil, now)); n+len(faults) > abi.MaxRules {
 		return nil, nil, fmt.Errorf("%d faults are in force, and there is room for %d in all; wait, or run 'reprise fault clear'", n, abi.MaxRules)
 	}
 	var b fault.Bulletin
-	expires, survey, findings := now, coverage.Read(receipts), map[uint64]fault.Finding{}
+	expires, survey, findings := now, coverage.Read(seen.receipts), map[uint64]fault.Finding{}
 	for _, f := range faults {
 		o := fault.Order{Fault: f, ID: 1<<28 + rand.Uint64N(15<<28), Applied: now} // eight hex digits
+		if seen.rank > now {
+			o.Outranks = seen.rank
+		}
 		findings[o.ID] = survey.Predict(f)
 		if why := findings[o.ID].Failed; why != "" {
 			return nil, nil, fmt.Errorf("no fault was applied, since %q would spare some connections: %s", f, why)
@@ -83,7 +89,7 @@ func (c *Controller) Apply(ctx context.Context, faults []fault.Fault) ([]fault.O
 		b.Orders, expires = append(b.Orders, o), max(expires, o.Expires())
 	}
 	id := b.Orders[0].ID
-	b.Senders = survey.HeadedSenders(faults)
+	b.Senders = coverage.Senders(seen.processes(), faults)
 	reach, err := c.spread(ctx, fmt.Sprintf("%s%x", board.Faults, id), b, now, expires+linger.Microseconds(), func(r fault.Receipt) bool {
 		_, heard := r.Aimed[id]
 		return heard
@@ -112,47 +118,106 @@ func (c *Controller) withdraw(ctx context.Context, orders []fault.Order, now, ex
 	return errors.Join(fmt.Errorf("other faults were applied meanwhile, and there is room for %d in all, so these have been withdrawn; wait, or run 'reprise fault clear'", abi.MaxRules), err)
 }
 
-// List returns the faults that are in force, are yet to begin, or have failed and just expired.
-// With them comes, by id, what the hosts have found of each.
-func (c *Controller) List(ctx context.Context) ([]fault.Order, map[uint64]fault.Finding, error) {
-	now, b, receipts, err := c.look(ctx)
-	orders, findings := listed(b, receipts, now)
-	return orders, findings, err
+// A Listing is the faults that are in force, are yet to begin, or have failed and just expired.
+type Listing struct {
+	Orders   []fault.Order
+	Findings map[uint64]fault.Finding
+	// Lacking has, for each order that the recorders have forgotten, the hosts that never had it and so never will.
+	Lacking map[uint64][]string
+	Doubt
 }
 
-func listed(b fault.Bulletin, receipts map[string][]byte, now int64) ([]fault.Order, map[uint64]fault.Finding) {
-	findings := coverage.Read(receipts).Findings()
-	return slices.DeleteFunc(b.Orders, func(o fault.Order) bool { return o.Expires() <= now && findings[o.ID].Failed == "" }), findings
+// List returns what the recorders and the hosts say is in force.
+func (c *Controller) List(ctx context.Context) (Listing, error) {
+	seen, err := c.look(ctx)
+	if err != nil {
+		return Listing{}, err
+	}
+	return seen.listing(), nil
 }
 
 // Clear ends every fault, and returns those that it knew of. It works even if faults are off.
 func (c *Controller) Clear(ctx context.Context) ([]fault.Order, *Reach, error) {
-	now, b, receipts, err := c.look(ctx)
+	seen, err := c.look(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	expires := now + (fault.Longest + linger).Microseconds()
-	reach, err := c.spread(ctx, board.Cleared, fault.Bulletin{Cleared: now}, now, expires, func(r fault.Receipt) bool { return r.Cleared >= now })
+	expires := seen.now + (fault.Longest + linger).Microseconds()
+	reach, err := c.spread(ctx, board.Cleared, fault.Bulletin{Cleared: seen.rank}, seen.now, expires, func(r fault.Receipt) bool { return r.Cleared >= seen.rank })
 	if err != nil {
 		return nil, nil, err
 	}
-	orders, findings := listed(b, receipts, now)
-	reach.Findings = findings
-	return orders, reach, nil
+	listing := seen.listing()
+	reach.Findings = listing.Findings
+	return listing.Orders, reach, nil
 }
 
-// look asks the first cluster that answers for the bulletins and receipts so far, and for a time after them all.
-func (c *Controller) look(ctx context.Context) (now int64, b fault.Bulletin, receipts map[string][]byte, err error) {
+// A sight is what one cluster's boards say of faults.
+type sight struct {
+	fault.Bulletin
+	now      int64
+	rank     int64 // above that of every order and every clearing
+	receipts map[string][]byte
+	obeyed   map[string]fault.Bulletin
+	doubt    Doubt
+}
+
+// look asks the first cluster that answers.
+func (c *Controller) look(ctx context.Context) (*sight, error) {
 	now, seen, err := readBoard(ctx, c.fleet)
 	if err != nil {
-		return 0, b, nil, fmt.Errorf("no cluster can be reached; faults that are in force will expire by themselves: %w", err)
+		return nil, fmt.Errorf("no cluster can be reached; faults that are in force will expire by themselves: %w", err)
 	}
-	b = fault.Gather(seen.Read(board.Faults))
-	now = max(now, b.Cleared+1)
-	for _, o := range b.Orders {
-		now = max(now, o.Applied+1)
+	s := &sight{Bulletin: fault.Gather(seen.Read(board.Faults)), now: now, receipts: seen.Read(board.Receipts), obeyed: obeyedFaults(seen), doubt: doubtOf(seen, board.ObeyedFaults)}
+	s.rank = max(now, s.Cleared+1)
+	for _, o := range s.Orders {
+		s.rank = max(s.rank, o.Rank()+1)
 	}
-	return now, b, seen.Read(board.Receipts), nil
+	for _, b := range s.obeyed {
+		s.rank = rankAbove(s.rank, b.Cleared, now)
+		for _, o := range b.Orders {
+			s.rank = rankAbove(s.rank, o.Rank(), now)
+		}
+	}
+	if s.rank-now < time.Second.Microseconds() { // the clusters' times differ a little
+		s.now = s.rank
+	}
+	return s, nil
+}
+
+// processes lists those that the hosts have named.
+func (s *sight) processes() (all []fault.Sender) {
+	for _, host := range slices.Sorted(maps.Keys(s.obeyed)) {
+		all = append(all, s.obeyed[host].Senders...)
+	}
+	return all
+}
+
+func (s *sight) listing() Listing {
+	l := Listing{Orders: slices.Clone(s.Orders), Findings: coverage.Read(s.receipts).Findings(), Lacking: map[uint64][]string{}, Doubt: s.doubt}
+	has := func(orders []fault.Order, id uint64) bool {
+		return slices.ContainsFunc(orders, func(o fault.Order) bool { return o.ID == id })
+	}
+	for _, host := range slices.Sorted(maps.Keys(s.obeyed)) {
+		for _, o := range s.obeyed[host].Orders {
+			if !has(l.Orders, o.ID) && !s.Ends(&o) {
+				l.Orders = append(l.Orders, o)
+				l.Lacking[o.ID] = hostsWhere(s.obeyed, func(_ string, b fault.Bulletin) bool { return !has(b.Orders, o.ID) })
+			}
+		}
+	}
+	slices.SortStableFunc(l.Orders, func(a, b fault.Order) int { return cmp.Compare(a.Applied, b.Applied) })
+	l.Orders = slices.DeleteFunc(l.Orders, func(o fault.Order) bool { return o.Expires() <= s.now && l.Findings[o.ID].Failed == "" })
+	return l
+}
+
+// Spares says what a partition between two clusters would spare of the traffic that the hosts have lately reported.
+func (c *Controller) Spares(ctx context.Context, from, to string) (fault.Finding, error) {
+	seen, err := c.lookWithFlows(ctx)
+	if err != nil {
+		return fault.Finding{}, err
+	}
+	return coverage.Read(seen.receipts).Predict(fault.Fault{Kind: "partition", From: fault.Globs(from), To: fault.Globs(to)}), nil
 }
 
 // spread posts a bulletin in every cluster, and waits for the receipts that show it was heard.
@@ -161,7 +226,7 @@ func (c *Controller) spread(ctx context.Context, key string, b fault.Bulletin, n
 	if err != nil {
 		return nil, err
 	}
-	notice := &api.Notice{Key: key, Value: encoded, Posted: now, Expires: expires}
+	notice := &api.Notice{Key: key, Value: encoded, Posted: max(now, b.Cleared), Expires: expires}
 	var reach *Reach
 	failures, unlisted := broadcast(ctx, c.fleet, notice, now, func(hosts []string, receipts *board.Board) bool {
 		reach = tally(hosts, receipts.Read(board.Receipts), heard)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -35,30 +36,52 @@ type ModeReach struct {
 	Old       int      // as in a mode.Effect
 }
 
-// List returns all the orders that have been given.
-func (s *Switch) List(ctx context.Context) (mode.Orders, error) {
-	_, orders, err := s.look(ctx)
-	return orders, err
+// A ModeListing is the orders that stand on the recorders' boards, or on any host.
+type ModeListing struct {
+	Orders mode.Orders
+	// Lacking has, for each order that the recorders do not serve, the hosts that it is for and that have not got it.
+	Lacking map[mode.Order][]string
+	Doubt
+
+	now, rank int64 // the rank is above that of every order
 }
 
-func (s *Switch) look(ctx context.Context) (now int64, orders mode.Orders, err error) {
+// List returns all the orders that have been given.
+func (s *Switch) List(ctx context.Context) (ModeListing, error) {
 	now, seen, err := readBoard(ctx, s.fleet)
 	if err != nil {
-		return 0, nil, fmt.Errorf("no cluster can be reached: %w", err)
+		return ModeListing{}, fmt.Errorf("no cluster can be reached: %w", err)
 	}
-	return now, mode.Gather(seen.Read(board.Modes)), nil
+	served, obeyed := mode.Gather(seen.Read(board.Modes)), mode.GatherObeyed(seen.Read(board.ObeyedModes))
+	l := ModeListing{Lacking: map[mode.Order][]string{}, Doubt: doubtOf(seen, board.ObeyedModes), now: now, rank: now}
+	all := map[mode.Order]bool{}
+	for _, o := range served {
+		all[o], l.rank = true, max(l.rank, o.Given+1)
+	}
+	for _, orders := range obeyed {
+		for _, o := range orders {
+			all[o], l.rank = true, rankAbove(l.rank, o.Given, now)
+		}
+	}
+	l.Orders = mode.Remember(slices.Collect(maps.Keys(all))).Standing
+	for _, o := range l.Orders {
+		if !slices.Contains(served, o) {
+			l.Lacking[o] = hostsWhere(obeyed, func(host string, orders mode.Orders) bool {
+				return o.Reaches(host) && !slices.ContainsFunc(orders, func(own mode.Order) bool { return own.Key() == o.Key() && own.Mode == o.Mode })
+			})
+		}
+	}
+	return l, nil
 }
 
 // Set gives an order, whose time it fills in, and waits until each of its hosts that can be reached has passed it on.
 func (s *Switch) Set(ctx context.Context, o *mode.Order) (*ModeReach, error) {
-	now, earlier, err := s.look(ctx)
+	earlier, err := s.List(ctx)
 	if err != nil {
 		return nil, err
 	}
-	o.Given = now
-	if len(earlier) > 0 {
-		o.Given = max(now, earlier[len(earlier)-1].Given+1)
-	}
+	now := earlier.now
+	o.Given = earlier.rank
 	encoded, err := json.Marshal(o)
 	if err != nil {
 		return nil, err
@@ -82,7 +105,7 @@ func tallyModes(o *mode.Order, hosts []string, receipts map[string][]byte) (reac
 		var r mode.Receipt
 		switch {
 		case !o.Reaches(host):
-		case json.Unmarshal(receipts[host], &r) != nil || r[o.Key()].Given < o.Given:
+		case json.Unmarshal(receipts[host], &r) != nil || r[o.Key()].Given != o.Given:
 			reach.Unreached = append(reach.Unreached, host)
 		default:
 			reach.Hosts++

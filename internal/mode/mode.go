@@ -7,7 +7,6 @@
 package mode
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,7 +46,7 @@ type Order struct {
 	Host    string `json:"host"`
 	Binary  string `json:"binary,omitempty"` // if set, only the processes that run this; see BinaryOf
 	Mode    Mode   `json:"mode"`
-	Given   int64  `json:"given"` // in the fleet's time, and after every earlier order
+	Given   int64  `json:"given"` // in the fleet's time, and above every order that a board or a host had
 }
 
 // Key is equal for orders with the same patterns, so that the later replaces the earlier on a board.
@@ -104,8 +103,19 @@ func Gather(notices map[string][]byte) (orders Orders) {
 			orders = append(orders, o)
 		}
 	}
-	slices.SortFunc(orders, func(a, b Order) int { return cmp.Or(cmp.Compare(a.Given, b.Given), cmp.Compare(a.Key(), b.Key())) })
-	return orders
+	return orders.sorted()
+}
+
+// GatherObeyed reads the orders that each host obeys, likewise.
+func GatherObeyed(notices map[string][]byte) map[string]Orders {
+	obeyed := map[string]Orders{}
+	for host, text := range notices {
+		var orders Orders
+		if json.Unmarshal(text, &orders) == nil {
+			obeyed[host] = slices.DeleteFunc(orders, func(o Order) bool { return o.Check() != nil })
+		}
+	}
+	return obeyed
 }
 
 // For returns the order that stands for a process, if any names it. The binary has the shim's name.

@@ -63,8 +63,8 @@ func (f *fleet) inForce(ctx context.Context) ([]fault.Order, error) {
 	if f.faults == nil {
 		return nil, errors.New("only an injector's certificate shows which are still in force")
 	}
-	orders, _, err := f.faults.List(ctx)
-	return orders, err
+	listing, err := f.faults.List(ctx)
+	return listing.Orders, err
 }
 
 type recording struct {

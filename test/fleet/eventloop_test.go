@@ -96,7 +96,7 @@ processes:
 	for _, l := range list[struct {
 		To     string
 		Spares []string
-	}](f, f.ok("link", "cut", "us", "eu", "--dir", f.path("fleet"))) {
+	}](f, f.exits(1, "link", "cut", "us", "eu", "--dir", f.path("fleet"))) {
 		if want := map[string][]string{"us": {"blocking", "twosets"}}[l.To]; !slices.Equal(l.Spares, want) {
 			t.Errorf("the link to %s is said to spare %q, and not %q", l.To, l.Spares, want)
 		}

@@ -131,3 +131,23 @@ func (f *fleet) showsEachFaultAtTheMessagesLevel() {
 		}
 	}
 }
+
+func TestAProcessThatStartsWhileItsAgentIsStoppedObeysItsMode(t *testing.T) {
+	t.Parallel()
+	f := witnessed(t)
+	f.ok("mode", "set", "messages", "--service", "led[g]*")
+	agent := f.node("agent-" + f.node("ledger-1").Host)
+	f.must(syscall.Kill(agent.Pid, syscall.SIGSTOP))
+	f.restart(syscall.SIGKILL, f.node("ledger-1"))
+	f.sees("the next life serves", f.listen(), allIsWell)
+	from := time.Now()
+	f.sees("every call succeeds", f.listen(), allIsWell)
+	stopped := since(from)
+	f.must(syscall.Kill(agent.Pid, syscall.SIGCONT))
+	_, lacks := f.pullPartial(stopped)
+	if !slices.ContainsFunc(lacks, func(g gap) bool {
+		return g.Process == "ledger-1" && g.Level == "messages" && strings.Contains(g.Cause, "operator")
+	}) {
+		t.Errorf("the window lacks %+v", lacks)
+	}
+}

@@ -199,3 +199,26 @@ processes:
 		return strings.Contains(f.run("fault", "apply", f.faultFile("{kind: drop, from: server, to: pinger}")).stderr, "would spare some connections")
 	})
 }
+
+func TestACutFailsForAStreamThatNoTagNames(t *testing.T) {
+	t.Parallel()
+	f, ip := &fleet{T: t, dir: t.ArtifactDir()}, loopback()+".1"
+	f.relay("tcp", ip+":8003", ip+":7003")
+	f.start(fmt.Sprintf(`
+clusters: [{name: us, recorders: 1}, {name: eu, recorders: 1}]
+hosts: [{name: us-1, cluster: us}, {name: eu-1, cluster: eu}]
+processes:
+  - {name: server, host: us-1, command: [%[1]s, serve, %[2]s]}
+  - {name: ann, host: eu-1, command: [%[1]s, call, ann, "relayed=tcp://%[2]s:8003"]}
+`, program("routes"), ip))
+	f.eventually("the hosts have reported the stream", func() bool {
+		defer f.ok("fault", "clear")
+		return f.run("fault", "apply", f.faultFile("{kind: delay, from: ann, to: server, by: 1us}")).code != 0
+	})
+	for _, l := range list[coverage](f, f.exits(1, "link", "cut", "us", "eu", "--dir", f.path("fleet"))) {
+		if !strings.Contains(l.Failed, `"ann"`) {
+			t.Errorf("the cut says %+v", l)
+		}
+	}
+	f.ok("link", "heal", "us", "eu", "--dir", f.path("fleet"))
+}

@@ -75,9 +75,9 @@ func OfSenders(flows []fault.Flow, orders []fault.Order) (needed []fault.Flow) {
 	return needed
 }
 
-// HeadedSenders returns the processes that have lately sent tags in headers, if some of the faults name senders.
-// It leaves out as many as would not fit in a notice, and keeps those first that the faults name.
-func (s *Survey) HeadedSenders(faults []fault.Fault) (senders []fault.Sender) {
+// Senders returns those of the fleet's processes that some faults must be able to name by their ids, since their earlier tags
+// have no names. It leaves out as many as would not fit in a notice, and keeps those first that the faults name.
+func Senders(processes []fault.Sender, faults []fault.Fault) (senders []fault.Sender) {
 	const overhead = 50 // bytes of JSON for each
 	var rules []abi.Rule
 	for _, f := range faults {
@@ -87,13 +87,12 @@ func (s *Survey) HeadedSenders(faults []fault.Fault) (senders []fault.Sender) {
 	}
 	room, listed := maxSenderBytes, map[uint64]bool{0: true}
 	for _, onlyNamed := range []bool{true, false} {
-		for i := range s.flows {
-			f := &s.flows[i]
-			size := overhead + len(f.Name) + len(f.Service) + len(f.Cluster)
-			wanted := func(r abi.Rule) bool { return !onlyNamed || faultmatch.NeedsTagsOf(&r, partyOf(f)) }
-			if !listed[f.Process] && size <= room && slices.ContainsFunc(rules, wanted) {
-				listed[f.Process], room = true, room-size
-				senders = append(senders, fault.Sender{Process: f.Process, Name: f.Name, Service: f.Service, Cluster: f.Cluster})
+		for _, p := range processes {
+			size, party := overhead+len(p.Name)+len(p.Service)+len(p.Cluster), partyOf(&fault.Flow{Name: p.Name, Service: p.Service, Cluster: p.Cluster})
+			wanted := func(r abi.Rule) bool { return !onlyNamed || faultmatch.NeedsTagsOf(&r, party) }
+			if !listed[p.Process] && size <= room && slices.ContainsFunc(rules, wanted) {
+				listed[p.Process], room = true, room-size
+				senders = append(senders, p)
 			}
 		}
 	}
@@ -106,6 +105,11 @@ const maxSenderBytes = 192 << 10
 // Unnamed is the finding for a fault that may have spared a message, since the receiver could not name the process that had tagged it.
 func Unnamed(process string) fault.Finding {
 	return fault.Finding{Unknown: fmt.Sprintf("%q got a message from a recorded process that had not heard of the fault, and whose name it could not find; the fault spared that", process)}
+}
+
+// Uncounted is the finding for a fault with an nth that has spared a process, which might otherwise have suffered it twice.
+func Uncounted(process string) fault.Finding {
+	return fault.Finding{Failed: fmt.Sprintf("%q started after the fault began, on a host that has no count for it, so nth cannot be kept; apply the fault again", process)}
 }
 
 // Findings returns what the hosts have found of each order since it began.

@@ -74,6 +74,8 @@ type agent struct {
 	cluster    *client.Cluster // the group that it ships to
 	clock      *fleettime.Clock
 	board      *board.Board
+	modes      heardModes
+	newBoard   signal       // raised when a recorder shows another board than before
 	spool      *spool.Spool // that group's
 	shippers   []*shipper   // one for each spool, oldest first
 	sink       *sink

@@ -3,12 +3,14 @@ package agent
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"reprise.dev/reprise/internal/fault"
 	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/faultmatch"
+	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/board"
 )
 
@@ -25,12 +27,19 @@ type planner struct {
 
 	sendersPosted []byte // the latest notice under board.Senders
 	sendersAt     time.Time
+
+	inForce  []fault.Order // those in the plan
+	cleared  int64
+	lastSeen map[fault.Sender]time.Time
 }
 
 // spreadFaults keeps the host's plan up to date until ctx ends. Receipts go out by themselves,
 // so that a recorder which hangs cannot hold up the clearing of a fault.
 func (a *agent) spreadFaults(ctx context.Context, dir *hostdir.Dir) {
-	p := &planner{agent: a, dir: dir}
+	p := &planner{agent: a, dir: dir, lastSeen: map[fault.Sender]time.Time{}}
+	p.recallPlan()
+	obeyed, posting := a.keepObeyed(board.ObeyedFaults)
+	defer together(ctx, posting)()
 	receipts := newReceiptPoster(a.Host)
 	for tick := time.Tick(time.Second); ctx.Err() == nil; {
 		changed := a.board.Changed()
@@ -42,12 +51,32 @@ func (a *agent) spreadFaults(ctx context.Context, dir *hostdir.Dir) {
 				}
 			})
 		}
+		obeyed.set(p.obeyed())
 		select {
 		case <-changed:
 		case <-tick:
 			p.review(ctx)
 		case <-ctx.Done():
 		}
+	}
+}
+
+// recallPlan puts on the agent's own board the orders that an earlier agent left in the plan. The recorders may have restarted since.
+func (p *planner) recallPlan() {
+	b := fault.Gather(map[string][]byte{"": p.dir.Orders()})
+	b.Orders = b.InPlan(p.dir.Plan())
+	notice := &api.Notice{Key: board.Faults + "recalled", Value: encode(b)}
+	for _, o := range b.Orders {
+		notice.Expires = max(notice.Expires, o.LiveRule().Until)
+	}
+	p.board.Post(notice)
+}
+
+// describePlan keeps in the host folder the orders of some rules.
+func (p *planner) describePlan(bulletin fault.Bulletin, rules []abi.Rule) {
+	p.inForce, p.cleared = bulletin.InPlan(rules), bulletin.Cleared
+	if len(p.inForce) > 0 && !slices.Equal(rules, p.dir.Plan()) {
+		p.failureLog.note("describing the faults", p.dir.SetOrders(encode(fault.Bulletin{Orders: p.inForce, Senders: bulletin.Senders})))
 	}
 }
 
@@ -70,7 +99,7 @@ func (p *planner) turn() fault.Receipt {
 	for _, o := range bulletin.Orders {
 		n, counted := p.aimed[o.ID]
 		senders := p.senders[o.ID]
-		if rule := o.Rule(o.ID, o.Applied); !counted {
+		if rule := o.LiveRule(); !counted {
 			namesSender = namesSender || faultmatch.NamesSender(&rule)
 			if parties == nil {
 				parties = p.parties()
@@ -90,6 +119,7 @@ func (p *planner) turn() fault.Receipt {
 	if namesSender && p.Config.Faults {
 		p.failureLog.note("naming the senders of faults", p.dir.SetSenders(bulletin.SenderTable()))
 	}
+	p.describePlan(bulletin, rules)
 	p.failureLog.note("injecting faults", p.dir.SetPlan(rules))
 	if namesSender {
 		p.awaitNewListeners()
@@ -111,9 +141,11 @@ func (p *planner) awaitNewListeners() {
 // A party is a living process, as faults know it.
 type party struct {
 	faultmatch.Party
-	listened int64  // as in abi.Ring
-	spared   uint64 // likewise
-	unnamed  int64  // likewise
+	id        uint64
+	listened  int64  // as in abi.Ring
+	spared    uint64 // likewise
+	unnamed   int64  // likewise
+	uncounted uint64 // likewise
 }
 
 // parties lists the host's living processes. One that cannot be read is the collector's to report.
@@ -123,7 +155,7 @@ func (p *planner) parties() (parties []party) {
 		if ring, err := p.dir.OpenRing(id); err == nil {
 			if ring.Alive() {
 				names := faultmatch.Party{Name: abi.NameOf(ring.Name), Service: abi.NameOf(ring.Service), Cluster: abi.NameOf(p.Cluster)}
-				parties = append(parties, party{names, ring.Listened(), ring.Spared(), ring.Unnamed()})
+				parties = append(parties, party{names, uint64(id), ring.Listened(), ring.Spared(), ring.Unnamed(), ring.Uncounted()})
 			}
 			_ = ring.Close()
 		}

@@ -3,9 +3,9 @@ package agent
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"reprise.dev/reprise/internal/config"
@@ -19,21 +19,36 @@ import (
 // passOnModes gives each process the mode that an operator has ordered for it, until ctx ends. A process that no order
 // names is left as it is, so an agent that starts while cut off turns nothing back on.
 func (a *agent) passOnModes(ctx context.Context, dir *hostdir.Dir) {
-	const newcomers, lifetime = 250 * time.Millisecond, time.Minute // between looks for new processes; of a receipt
-	posted := []byte("{}")
+	// A process that starts takes its mode from the host folder. These looks are for older builds, and for one that read that as it changed.
+	const newcomers, stragglers, lifetime = 250 * time.Millisecond, 5 * time.Second, time.Minute // the last is a receipt's
+	obeyed, posting := a.keepObeyed(board.ObeyedModes)
+	defer together(ctx, posting)()
+	posted, written := []byte("{}"), mode.Orders(nil)
 	for ctx.Err() == nil {
-		changed := a.board.Changed()
-		var again <-chan time.Time
-		if orders := mode.Gather(a.board.Read(board.Modes)); len(orders) > 0 {
-			receipt, err := a.applyModes(dir, orders)
+		changed, again := a.modes.changed.Next(), (<-chan time.Time)(nil)
+		memory, current := a.modes.read()
+		orders := memory.Standing
+		if current && len(orders) == 0 {
+			obeyed.set(mode.Orders{})
+		} else if current {
+			var err error
+			if !slices.Equal(orders, written) {
+				err = dir.SetModes(orders.Rules(a.Host))
+			}
+			receipt, failure := a.applyModes(dir, orders)
+			err = errors.Join(err, failure)
 			a.failureLog.note("passing on modes", err)
-			encoded, _ := json.Marshal(receipt) // it holds nothing that can fail
-			if err == nil && !bytes.Equal(encoded, posted) {
+			if err == nil {
+				obeyed.set(orders)
+				written = orders
+			}
+			if encoded := encode(receipt); err == nil && !bytes.Equal(encoded, posted) {
 				now := a.clock.Now()
 				notice := &api.Notice{Key: board.ModeReceipts + a.Host, Value: encoded, Posted: now, Expires: now + lifetime.Microseconds()}
 				go func() { _ = a.cluster.Post(ctx, notice) }() // failing that, the command says that it did not reach us
 				posted = encoded
 			}
+			again = time.After(stragglers)
 			if err != nil || len(orders.InForce()) > 0 {
 				again = time.After(newcomers)
 			}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
@@ -13,79 +14,119 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"reprise.dev/reprise/internal/fault"
+	"reprise.dev/reprise/internal/mode"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/board"
-	"reprise.dev/reprise/internal/store/client"
 )
 
-// Recorders that are all restored from a backup post orders that have since been undone. So an agent stores the
-// modes and the ends of faults that it hears of, and those outrank the older notices after it restarts too.
+// An order lives in the hosts that obey it: recorders may restart, be emptied or be restored from a backup. So an agent
+// stores the modes that it hears of, and tells every new board which modes and faults its host obeys.
 
-// isRemembered reports whether a notice can undo an earlier order.
-func isRemembered(n *api.Notice) bool {
-	return strings.HasPrefix(n.Key, board.Modes) ||
-		strings.HasPrefix(n.Key, board.Faults) && len(fault.Gather(map[string][]byte{n.Key: n.Value}).Orders) == 0
+// A signal wakes all who wait for it, each time that it is raised. The zero value is ready.
+type signal struct {
+	mu   sync.Mutex
+	next chan struct{}
 }
 
-// watchBoard keeps the agent's board up to date until ctx ends.
+// Next returns a channel that the next Raise closes.
+func (s *signal) Next() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.next == nil {
+		s.next = make(chan struct{})
+	}
+	return s.next
+}
+
+func (s *signal) Raise() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.next != nil {
+		close(s.next)
+	}
+	s.next = nil
+}
+
+// heardModes is the agent's mode.Memory.
+type heardModes struct {
+	changed signal
+	mu      sync.Mutex
+	memory  mode.Memory
+	current bool // some recorder has answered. The stored orders may be out of date, and are not acted on before.
+}
+
+func (h *heardModes) hear(served mode.Orders) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	before := h.memory
+	h.memory = before.Hear(served)
+	if !h.current || !slices.Equal(before.Standing, h.memory.Standing) || !slices.Equal(before.Replaced, h.memory.Replaced) {
+		h.changed.Raise()
+	}
+	h.current = true
+}
+
+func (h *heardModes) read() (_ mode.Memory, current bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.memory, h.current
+}
+
+// watchBoard keeps the agent's board and its modes up to date until ctx ends.
 func (a *agent) watchBoard(ctx context.Context) {
-	earlier, err := a.readOrders()
+	stored, err := a.readOrders()
 	if err != nil {
 		a.Log.Warn("cannot read the stored orders; going by the recorders' alone", "error", err)
 	}
-	earlier = a.dropPostdated(ctx, earlier)
-	orders := board.New(a.clock.Now)
-	orders.Post(earlier...)
-	changed := orders.Changed()
-	hear := func(notices ...*api.Notice) {
-		orders.Post(slices.DeleteFunc(slices.Clone(notices), func(n *api.Notice) bool { return !isRemembered(n) })...)
-		// The stored orders may be out of date too, so they are never on the board without a recorder's.
-		a.board.Post(slices.Concat(notices, earlier)...)
-	}
+	a.modes.mu.Lock()
+	a.modes.memory = mode.Remember(stored)
+	a.modes.mu.Unlock()
 	var watchers sync.WaitGroup
 	for _, r := range a.cluster.Recorders {
-		watchers.Go(func() { r.WatchBoard(ctx, hear) })
+		served := map[string][]byte{} // the modes on this recorder's board
+		watchers.Go(func() {
+			r.WatchBoards(ctx, func(isNew bool, notices []*api.Notice) {
+				a.board.Post(notices...)
+				if isNew {
+					clear(served)
+					a.newBoard.Raise()
+				}
+				heard := isNew
+				for _, n := range notices {
+					if strings.HasPrefix(n.Key, board.Modes) {
+						served[n.Key], heard = n.Value, true
+					}
+				}
+				if heard {
+					a.modes.hear(mode.Gather(served))
+				}
+			})
+		})
 	}
-	a.storeOrders(ctx, orders, changed)
+	a.storeOrders(ctx, stored)
 	watchers.Wait()
 }
 
-// dropPostdated forgets the stored orders that are dated after the recorders' present. They are from before the
-// fleet's time was set back, and would outrank every new order. It waits until a recorder has told the time.
-func (a *agent) dropPostdated(ctx context.Context, stored []*api.Notice) []*api.Notice {
-	const lookEvery, slack = 10 * time.Millisecond, 5 * time.Second
-	for len(stored) > 0 && a.clock.Heard() == 0 {
-		if !client.Sleep(ctx, lookEvery) {
-			return stored
-		}
-	}
-	count, latest := len(stored), a.clock.Heard()+slack.Microseconds()
-	stored = slices.DeleteFunc(stored, func(n *api.Notice) bool { return n.Posted > latest })
-	if len(stored) < count {
-		if err := a.writeOrders(stored); err != nil {
-			a.Log.Warn("cannot delete the stored orders from before the fleet's time was set back", "error", err)
-		}
-	}
-	return stored
-}
-
 // storeOrders writes the orders each time that they change, until ctx ends.
-func (a *agent) storeOrders(ctx context.Context, orders *board.Board, changed <-chan struct{}) {
-	var retry <-chan time.Time
-	for {
+func (a *agent) storeOrders(ctx context.Context, stored mode.Orders) {
+	for last := false; ; last = ctx.Err() != nil {
+		changed, retry := a.modes.changed.Next(), (<-chan time.Time)(nil)
+		memory, current := a.modes.read()
+		if all := slices.Concat(memory.Replaced, memory.Standing); current && !slices.Equal(all, stored) {
+			err := a.writeOrders(all)
+			if a.failureLog.note("storing orders", err); err == nil {
+				stored = all
+			} else {
+				retry = time.After(reportEvery)
+			}
+		}
+		if last {
+			return
+		}
 		select {
 		case <-changed:
 		case <-retry:
 		case <-ctx.Done():
-			if changed == orders.Changed() {
-				return
-			}
-		}
-		changed, retry = orders.Changed(), nil
-		err := a.writeOrders(orders.News(&api.WatchRequest{}).Notices)
-		if a.failureLog.note("storing orders", err); err != nil {
-			retry = time.After(reportEvery)
 		}
 	}
 }
@@ -96,19 +137,24 @@ func (a *agent) ordersPath() (string, error) {
 	return filepath.Join(a.Dir, "orders-"+fleet), err
 }
 
-func (a *agent) writeOrders(notices []*api.Notice) error {
+// writeOrders stores orders as the notices that bring them.
+func (a *agent) writeOrders(orders mode.Orders) error {
 	path, err := a.ordersPath()
 	if err != nil {
 		return err
 	}
-	text, err := proto.Marshal(&api.PostRequest{Notices: notices})
+	var stored api.PostRequest
+	for _, o := range orders {
+		stored.Notices = append(stored.Notices, &api.Notice{Key: board.Modes + o.Key(), Value: encode(o), Posted: o.Given})
+	}
+	text, err := proto.Marshal(&stored)
 	if err != nil {
 		return err
 	}
 	return a.writeFile(path, string(text))
 }
 
-func (a *agent) readOrders() ([]*api.Notice, error) {
+func (a *agent) readOrders() (orders mode.Orders, _ error) {
 	path, err := a.ordersPath()
 	if err != nil {
 		return nil, err
@@ -125,5 +171,11 @@ func (a *agent) readOrders() ([]*api.Notice, error) {
 	if err := errors.Join(err, proto.Unmarshal(text, &stored)); err != nil {
 		return nil, err
 	}
-	return stored.Notices, nil
+	for _, n := range stored.Notices {
+		var o mode.Order
+		if strings.HasPrefix(n.Key, board.Modes) && json.Unmarshal(n.Value, &o) == nil && o.Check() == nil {
+			orders = append(orders, o)
+		}
+	}
+	return orders, nil
 }

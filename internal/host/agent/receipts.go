@@ -31,8 +31,9 @@ func newReceiptPoster(host string) *receiptPoster {
 	return &receiptPoster{host: host, whole: encode(fault.Receipt{}), withoutFlows: encode(fault.Receipt{})}
 }
 
-func encode(r fault.Receipt) []byte {
-	text, _ := json.Marshal(r) // it holds nothing that can fail
+// encode is for receipts and orders, which hold nothing that can fail.
+func encode(value any) []byte {
+	text, _ := json.Marshal(value)
 	return text
 }
 

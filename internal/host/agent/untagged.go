@@ -91,7 +91,7 @@ func (r *recentUntagged) list(cluster string, during collect.Sighting) (flows []
 		}
 		f := fault.Flow{
 			Name: u.Name, Service: u.Service, Cluster: cluster, Form: u.Form, Listener: u.Path, Dialled: u.Dialled,
-			Unlisted: u.Unlisted, Unheld: u.Unheld, Headed: u.Headed, NotHTTP: u.NotHTTP, Process: uint64(u.Process),
+			Unlisted: u.Unlisted, Unheld: u.Unheld, Headed: u.Headed, NotHTTP: u.NotHTTP,
 			Brief: u.Form != fault.Streams && seen.To-seen.From < briefFlowSpan,
 		}
 		if u.Listener.IsValid() {

@@ -21,7 +21,6 @@ type Untagged struct {
 	Unheld        bool
 	Headed        bool
 	NotHTTP       bool
-	Process       format.ProcessID // if it is Headed
 }
 
 // A Sighting is when some of that traffic passed, in the fleet's time.
@@ -225,9 +224,6 @@ func (f *flush) tellUntagged() {
 			Name: m.Process.Name, Service: m.Process.Service, Form: key.form, Listener: key.listener, Path: key.path, Dialled: key.dialled,
 			Network: f.views[key.process].Network, Unlisted: ring.Unlisted(), NotHTTP: key.notHTTP && !key.carrier,
 			Headed: key.carrier && ring.MakesHeaders() && !(key.dialled && format.IsPublic(key.listener.Addr())),
-		}
-		if u.Headed {
-			u.Process = key.process
 		}
 		f.config.Untagged(u, key.digest, seen)
 	}

@@ -84,7 +84,7 @@ func checkOwner(path string, info fs.FileInfo) error {
 // checkContents fails if another user put something in the host folder while it could be written.
 func (d *Dir) checkContents() error {
 	for _, name := range []string{
-		hostFile, lockFile, bookmarkFile, spareFile, unusedFile, incarnationFile, bellFile, abi.UnrecordedFile, abi.TouchedFile, abi.SendersFile,
+		hostFile, lockFile, bookmarkFile, spareFile, unusedFile, incarnationFile, bellFile, abi.UnrecordedFile, abi.TouchedFile, abi.SendersFile, abi.ModesFile, ordersFile,
 		processesFolder, binariesFolder, listenersFolder, countsFolder,
 	} {
 		info, err := os.Lstat(d.file(name))

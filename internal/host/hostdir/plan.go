@@ -3,6 +3,7 @@ package hostdir
 import (
 	"encoding/binary"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -13,7 +14,10 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-const bellFile = "bell"
+const (
+	bellFile   = "bell"
+	ordersFile = "orders"
+)
 
 // Plan returns the faults that the host's services have been told of. One that an agent died
 // while writing is empty. Plan and SetPlan are for one goroutine.
@@ -41,6 +45,32 @@ func (d *Dir) SetPlan(rules []abi.Rule) error {
 func (d *Dir) SetSenders(inOrder []abi.Sender) error {
 	contents, _ := binary.Append(binary.LittleEndian.AppendUint64(nil, uint64(len(inOrder))), binary.LittleEndian, inOrder) // they are of a fixed size
 	return replace(d.file(abi.SendersFile), contents)
+}
+
+// SetOrders keeps a description of the plan beside it, for the next agent. It must come before the SetPlan.
+func (d *Dir) SetOrders(text []byte) error { return replace(d.file(ordersFile), text) }
+
+// Orders returns what SetOrders was last given, if anything.
+func (d *Dir) Orders() []byte {
+	file, err := os.OpenFile(d.file(ordersFile), os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	text, _ := io.ReadAll(io.LimitReader(file, 16<<20)) // part of one is as good as none
+	return text
+}
+
+// SetModes replaces abi.ModesFile. It must come before the processes are listed for their Order.
+func (d *Dir) SetModes(rules []abi.ModeRule) error {
+	contents, _ := binary.Append(nil, binary.LittleEndian, rules) // they are of a fixed size
+	return replace(d.file(abi.ModesFile), contents)
+}
+
+// Uncounted is as in abi.Ring.
+func (r *Ring) Uncounted() (rule uint64) {
+	r.touch(func(h *abi.Ring) { rule = h.Uncounted })
+	return rule
 }
 
 // Order sets the mode of a process, and reports whether that is a change. One that sleeps must then be woken.

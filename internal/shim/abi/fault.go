@@ -17,7 +17,7 @@ const MaxRules = 32
 // A Rule is one fault, in the form that package faultmatch matches. Times are the fleet's, in µs.
 type Rule struct {
 	ID                    uint64
-	Applied, Start, Until int64 // it is in force from Start, and no longer at Until
+	Applied, Start, Until int64 // it is in force from Start, and no longer at Until; Applied only ranks it against a clearing
 
 	Kind   FaultKind
 	Mutual bool  // From and To may change places

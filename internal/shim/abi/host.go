@@ -270,7 +270,7 @@ type Ring struct {
 	// It stores this and then reads the Result once more. If that changes later, the process makes a hole.
 	TakenThrough uint64
 
-	// Ordered is written by the agent: the Mode that an operator has chosen for the process.
+	// Ordered is the Mode that an operator has chosen for the process. It takes the first from ModesFile, and the agent writes the rest.
 	Ordered uint64
 	// Spreads counts the times that the process has taken all cores.
 	Spreads int64
@@ -303,6 +303,9 @@ type Ring struct {
 
 	// Invocation is the value of EnvInvocation, padded with zeros. Builds from before 0.8 leave it empty.
 	Invocation [32]byte
+
+	// Uncounted is the ID of the latest Rule with an Nth that spared a match, since the process has no count for it.
+	Uncounted uint64
 }
 
 // Exact reports whether the process is recorded so that it replays, and is not in a hole.

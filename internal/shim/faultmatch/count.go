@@ -13,7 +13,7 @@ func outlives(r *abi.Rule) bool { return r.Nth != 0 && r.Kind != abi.Step }
 // Counts returns them as they stand.
 func (j *Judge) Counts() (c Counts) {
 	for i := range j.count {
-		if t := &j.cases[i]; outlives(&t.Rule) {
+		if t := &j.cases[i]; outlives(&t.Rule) && !t.unbound {
 			c[i].Rule, c[i].Matches = t.ID, t.matches
 		}
 	}
@@ -29,5 +29,25 @@ func (j *Judge) Resume(earlier *Counts) {
 				t.matches = max(t.matches, c.Matches)
 			}
 		}
+	}
+}
+
+// Bind is Resume for a live process, whose earlier life may have been on another host or before a reboot. A rule with an
+// nth binds only a process that was running when it began, and the later lives that have that one's Counts. It spares any
+// other, and fails at the first match there.
+func (j *Judge) Bind(earlier *Counts) {
+	j.Resume(earlier)
+	for i := range j.count {
+		t := &j.cases[i]
+		if !outlives(&t.Rule) || t.bound {
+			continue
+		}
+		for _, c := range earlier {
+			t.bound = t.bound || c.Rule == t.ID
+		}
+		if !t.bound && j.Born <= t.Start {
+			t.bound, j.Counted = true, true // for the next life, even if this one has no match
+		}
+		t.unbound = !t.bound
 	}
 }

@@ -25,6 +25,8 @@ type Judge struct {
 
 	// Counted is set when the Counts change in a way that matters, for whoever saves them to clear.
 	Counted bool
+	// Uncounted is the latest rule that has spared a match because it is unbound.
+	Uncounted uint64
 
 	count int
 	cases [maxTrials]trial
@@ -39,6 +41,8 @@ type trial struct {
 	phase   phase
 	began   int64
 	failure phase // lasting from when it is known to have failed, until that is an event
+
+	bound, unbound bool // what Bind found, if it was asked
 }
 
 // The phases of a fault that changes the process itself.
@@ -116,6 +120,11 @@ func (t *trial) inForce(now int64) bool { return t.Start <= now && now < t.Until
 
 // fires counts a match, and reports whether it is one that the rule picks.
 func (j *Judge) fires(t *trial) bool {
+	if t.unbound {
+		j.Fail(t.ID)
+		j.Uncounted = t.ID
+		return false
+	}
 	t.matches++
 	j.Counted = j.Counted || outlives(&t.Rule) && t.matches <= t.Nth
 	seed := mix(t.Seed)

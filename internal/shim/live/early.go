@@ -111,6 +111,7 @@ func (d *netLayer) attach(page int64) (why string) {
 		return "no ring can be made there"
 	}
 	copy(ring().Binary[:], d.binary.Bytes())
+	d.takeStandingMode()
 	d.openBudget()
 	if !d.log.publish(d.folder) {
 		return "its ring could not be given its name"

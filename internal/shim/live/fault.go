@@ -88,7 +88,7 @@ func (d *netLayer) loadPlan() {
 		d.releaseHolds()
 	}
 	f.Load(f.plan.Rules[:f.plan.Count])
-	f.Resume(&f.earlier)
+	f.Bind(&f.earlier)
 	// A partition may have been cleared.
 	for _, number := range d.sockets.held[:d.sockets.heldSize] {
 		socketAt(number).heldTil = 0
@@ -196,8 +196,12 @@ func (d *netLayer) faultRead(x *exchange, s *socket) bool {
 	if s.kind == stream && hello.Process == 0 {
 		arrived = s.beginBatch(arrived)
 	}
-	from := partyOf(&hello)
-	rule := d.faults.Arrival(now, faultmatch.FormOf(r, s.kind == datagram), &from, nil)
+	from, form := partyOf(&hello), faultmatch.FormOf(r, s.kind == datagram)
+	if hello.Process != 0 && hello.Name.Size == 0 {
+		sender := d.nameSender(hello.Process, form, nil)
+		from.Name, from.Service = sender.Name, sender.Service
+	}
+	rule := d.faults.Arrival(now, form, &from, nil)
 	if rule == nil {
 		return false
 	}

@@ -31,6 +31,10 @@ const (
 
 	Modes        = "modes/"         // then its Key; an operator posts a mode.Order
 	ModeReceipts = "mode-receipts/" // then a host's name; its agent posts a mode.Receipt
+
+	// These are followed by a host's name. Its agent posts them to every new board, and no other host hears them.
+	ObeyedFaults = "obeyed/faults/" // a fault.Bulletin of the orders in its plan, with its recent processes as the Senders
+	ObeyedModes  = "obeyed/modes/"  // the mode.Orders that stand there
 )
 
 // Cleared is the key of the bulletin that ends all faults.

@@ -214,6 +214,11 @@ func (c *Cluster) Notices(ctx context.Context) (notices []*api.Notice, err error
 
 // WatchBoard passes on the recorder's notices, old and new, until ctx ends.
 func (r *Recorder) WatchBoard(ctx context.Context, post func(...*api.Notice)) {
+	r.WatchBoards(ctx, func(_ bool, notices []*api.Notice) { post(notices...) })
+}
+
+// WatchBoards is WatchBoard, and also says when the notices are all those of a new board, as after a restart.
+func (r *Recorder) WatchBoards(ctx context.Context, post func(isNew bool, notices []*api.Notice)) {
 	for request := (&api.WatchRequest{}); ctx.Err() == nil; {
 		callCtx, cancel := context.WithTimeout(ctx, CallTimeout)
 		answer, err := r.Watch(callCtx, request)
@@ -222,7 +227,7 @@ func (r *Recorder) WatchBoard(ctx context.Context, post func(...*api.Notice)) {
 			Pause(ctx)
 			continue
 		}
-		post(answer.Notices...)
+		post(answer.Board != request.Board, answer.Notices)
 		request = &api.WatchRequest{Board: answer.Board, Seen: answer.Seen}
 	}
 }

@@ -48,7 +48,7 @@ const (
 	TopicSealed    = "sealed"    // the time that a recorder has found to be sealed
 	TopicDigests   = "digests"   // what stands in the way of sealing a large fleet's present
 	TopicSeals     = "seals"     // the time that a client of 0.1 said was sealed; nobody writes or believes these
-	TopicFaults    = "faults"    // the notices of faults that a recorder has heard, by their expiry
+	TopicFaults    = "faults"    // the notices of modes and of the ends of faults that a recorder has heard, by their expiry
 	TopicAudit     = "audit"     // the pulls and faults that a recorder has served
 	TopicLost      = "lost"      // the chunks that have no copy left, by the latest time that needs each; these are listed, and not stored
 	TopicContents  = "contents"  // what an object of the archive holds; these are only there

@@ -222,11 +222,13 @@ func (r *recorder) post(notices ...*api.Notice) {
 	r.board.Post(notices...)
 	notices = without(notices, board.Flows)
 	r.forRecorders.Post(notices...)
-	r.forHosts.Post(without(without(notices, board.Receipts), board.ModeReceipts)...)
+	r.forHosts.Post(without(notices, board.Receipts, board.ModeReceipts, board.ObeyedFaults, board.ObeyedModes)...)
 }
 
-func without(notices []*api.Notice, prefix string) []*api.Notice {
-	return slices.DeleteFunc(slices.Clone(notices), func(n *api.Notice) bool { return strings.HasPrefix(n.Key, prefix) })
+func without(notices []*api.Notice, prefixes ...string) []*api.Notice {
+	return slices.DeleteFunc(slices.Clone(notices), func(n *api.Notice) bool {
+		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(n.Key, prefix) })
+	})
 }
 
 func (r *recorder) Watch(ctx context.Context, request *api.WatchRequest) (*api.WatchResponse, error) {

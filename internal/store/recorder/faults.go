@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"encoding/json"
 	"errors"
 	"math"
 	"strings"
@@ -9,13 +10,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"reprise.dev/reprise/internal/fault"
+	"reprise.dev/reprise/internal/mode"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/board"
 	"reprise.dev/reprise/internal/store/client"
 )
 
-// Nobody repeats a notice of faults or of a mode, and it stays in force for a day or more. So each recorder stores
-// those that it hears, by their time of expiry, and posts them again when it starts.
+// Nobody repeats an operator's notice, and a host may hear of it a day later. So each recorder stores those of modes and of
+// the ends of faults, by their time of expiry. It never stores a fault, which a backup would bring back after its end.
 
 // clockSlack allows for a wrong wall clock at the start. The board drops what has expired.
 const clockSlack = 24 * time.Hour
@@ -30,7 +32,7 @@ func checkClearable(n *api.Notice, wall int64) error {
 	b := fault.Gather(map[string][]byte{n.Key: n.Value})
 	latest := b.Cleared
 	for _, o := range b.Orders {
-		if latest = max(latest, o.Applied); o.After < 0 {
+		if latest = max(latest, o.Applied, o.Rank()); o.After < 0 {
 			return errors.New("a fault cannot begin before it is applied")
 		}
 	}
@@ -40,11 +42,17 @@ func checkClearable(n *api.Notice, wall int64) error {
 	return nil
 }
 
-// storeFaults stores the notices of faults and modes among some notices. A failure does not hold them back,
+// endsFaults reports whether a notice is a bulletin that begins none.
+func endsFaults(n *api.Notice) bool {
+	var b fault.Bulletin
+	return strings.HasPrefix(n.Key, board.Faults) && json.Unmarshal(n.Value, &b) == nil && len(b.Orders) == 0
+}
+
+// storeFaults stores the modes and the ends of faults among some notices. A failure does not hold them back,
 // since one may be the clearing of faults.
 func (r *recorder) storeFaults(notices []*api.Notice) {
 	for _, n := range notices {
-		if !strings.HasPrefix(n.Key, board.Faults) && !strings.HasPrefix(n.Key, board.Modes) {
+		if !endsFaults(n) && !strings.HasPrefix(n.Key, board.Modes) {
 			continue
 		}
 		if err := r.storeNotice(n); err != nil {
@@ -73,24 +81,31 @@ func (r *recorder) storeNotice(n *api.Notice) error {
 	return r.disk.PutOrOverflow(item)
 }
 
-// restoreFaults posts the stored notices that may not have expired.
-func (r *recorder) restoreFaults() error {
+// restoreOrders posts the stored ends of faults that may not have expired, and returns the stored modes.
+func (r *recorder) restoreOrders() (dormant map[mode.Order]*api.Notice, _ error) {
+	dormant = map[mode.Order]*api.Notice{}
 	all := &api.ListRequest{Topic: client.TopicFaults, From: r.clock.Wall() - clockSlack.Microseconds(), To: math.MaxInt64}
 	request := proto.CloneOf(all)
 	for more := true; more; {
 		page, err := r.disk.List(request)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		r.disk.ListOverflow(all, page)
 		for _, l := range page.Labels {
 			n := new(api.Notice)
-			if r.cluster.Verify(&api.Item{Label: l}) == nil && proto.Unmarshal(l.Summary, n) == nil {
+			switch {
+			case r.cluster.Verify(&api.Item{Label: l}) != nil || proto.Unmarshal(l.Summary, n) != nil:
+			case endsFaults(n):
 				r.post(n)
+			case strings.HasPrefix(n.Key, board.Modes):
+				for _, o := range mode.Gather(map[string][]byte{n.Key: n.Value}) {
+					dormant[o] = n
+				}
 			}
 			request.From, request.After = l.Time, l.Id
 		}
 		more = page.More
 	}
-	return nil
+	return dormant, nil
 }

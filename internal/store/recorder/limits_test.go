@@ -116,18 +116,18 @@ func TestAHostsIdleConnectionsAreBounded(t *testing.T) {
 	}
 }
 
-func TestFaultsAreStillListedAfterEveryRecorderRestarts(t *testing.T) {
-	recordertest.InVirtualTime(t, testFaultsAreStillListedAfterEveryRecorderRestarts)
+func TestARecorderThatRestartsSpreadsNoFault(t *testing.T) {
+	recordertest.InVirtualTime(t, testARecorderThatRestartsSpreadsNoFault)
 }
 
-func testFaultsAreStillListedAfterEveryRecorderRestarts(t *testing.T) {
+func testARecorderThatRestartsSpreadsNoFault(t *testing.T) {
 	f := startOne(t)
 	posted := bulletin(orders)
 	must.Do(t, f.Dial(config.RoleInjector).Cluster("us").Post(t.Context(), posted))
 	f.StopAll()
 	f.StartAll()
 	notices := must.Get(f.Dial(config.RoleInjector).Cluster("us").Notices(t.Context()))
-	if !slices.ContainsFunc(notices, func(n *api.Notice) bool { return n.Key == posted.Key && string(n.Value) == orders }) {
+	if slices.ContainsFunc(notices, func(n *api.Notice) bool { return n.Key == posted.Key }) {
 		t.Errorf("the board has %v", notices)
 	}
 }

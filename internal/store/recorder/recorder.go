@@ -28,6 +28,7 @@ import (
 	"reprise.dev/reprise/internal/fleettime"
 	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/metrics"
+	"reprise.dev/reprise/internal/mode"
 	"reprise.dev/reprise/internal/splice"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/audit"
@@ -167,7 +168,8 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 	if err := r.checkMembers(); err != nil {
 		return err
 	}
-	if err := r.restoreFaults(); err != nil {
+	dormant, err := r.restoreOrders()
+	if err != nil {
 		return err
 	}
 	if r.memory, err = openMemory(r.disk, r.current, counter, o); err != nil {
@@ -204,10 +206,10 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 	}
 	o.Log.Info("listening", "address", self.Address, "disk", r.disk.ID(), "stored_bytes", r.disk.Bytes())
 	defer o.Metrics.Show(r.figures)()
-	return r.run(ctx, others)
+	return r.run(ctx, others, dormant)
 }
 
-func (r *recorder) run(ctx context.Context, others []*client.Recorder) error {
+func (r *recorder) run(ctx context.Context, others []*client.Recorder, dormant map[mode.Order]*api.Notice) error {
 	r.listening = time.Now()
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
@@ -222,6 +224,7 @@ func (r *recorder) run(ctx context.Context, others []*client.Recorder) error {
 	tasks.Go(func() { r.sweep(ctx) })
 	tasks.Go(func() { r.evaluateSeals(ctx) })
 	tasks.Go(func() { r.announcePins(ctx) })
+	tasks.Go(func() { r.awakenModes(ctx, dormant) })
 	tasks.Go(func() { r.awaitWitnesses(ctx) })
 	tasks.Go(func() { r.announce(ctx) })
 	if r.member != nil {

@@ -84,7 +84,7 @@ func mayPost(caller config.Caller, key string) bool {
 	switch caller.Role {
 	case config.RoleAgent:
 		return key == board.Listeners+caller.Host || key == board.Receipts+caller.Host || key == board.ModeReceipts+caller.Host ||
-			key == board.Senders+caller.Host || key == board.Flows+caller.Host
+			key == board.Senders+caller.Host || key == board.Flows+caller.Host || key == board.ObeyedFaults+caller.Host || key == board.ObeyedModes+caller.Host
 	case config.RoleRecorder:
 		return strings.HasPrefix(key, board.Fenced)
 	case config.RoleInjector:
