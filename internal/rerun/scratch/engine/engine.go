@@ -45,9 +45,16 @@ type Image interface {
 
 // A State says what an Image is of.
 type State struct {
-	At       int64    // it holds the transactions that had ended by then
-	Offset   int64    // the store's clock, less the fleet's time
-	Premises []string // what no check can show, and a verdict takes for granted
+	At     int64 // it holds the transactions that had ended by then
+	Offset int64 // the store's clock, less the fleet's time
+	// IsLogged reports whether the backup's log shows every write to a subject. It is nil if there is no log.
+	IsLogged func(subject string) bool
+	// Stranger describes a write there that no recorded client made, or is "".
+	Stranger string
+	// LacksSettings says why the store's timeouts and isolation level are not known, or is nil.
+	LacksSettings *Doubt
+	HasKeys       bool // its subjects are keys, and not tables
+	FromSnapshot  bool
 	// Pool, if not 0, says that a pooler is in front of the store, and is the most transactions that it was seen to serve at once.
 	Pool int
 }
@@ -227,6 +234,9 @@ type Meaning struct {
 
 // IsAboutData reports whether the request reads or writes anything that the store holds.
 func (m *Meaning) IsAboutData() bool { return len(m.Subjects)+len(m.Changes) > 0 }
+
+// TheClock is the subject of a request that asks only the time.
+const TheClock = "the clock"
 
 // LoginStatement is the Statement of the request that lets a client in.
 const LoginStatement = "login"
