@@ -59,6 +59,9 @@ answer names the time that was not searched.`,
 				return misuse("give either a window, or --around and a folder to pull into with -o")
 			case cold:
 				return a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
+					if err := a.checkTimes(cmd, c, around, time.Time{}, time.Time{}); err != nil {
+						return err
+					}
 					wider := &catalog.Widening{Request: a.telling(r), Around: hunt.Around, Within: hunt.Within, Gap: hunt.Gap, SpareEvents: hunt.SpareEvents}
 					if !q.Decoded { // hosts do not know the types of messages
 						wider.Text = q.Text
@@ -81,6 +84,7 @@ answer names the time that was not searched.`,
 	}
 	flags := cmd.Flags()
 	flags.Var((*instant)(&around), "around", "roughly when it happened")
+	declareFleetTime(cmd)
 	flags.DurationVar(&hunt.Within, "within", 10*time.Minute, "how far from that to look, at most")
 	flags.DurationVar(&hunt.Gap, "gap", 5*time.Second, "how long TEXT must be absent, at each end of the time that is fetched and replayed")
 	decodedFlag(cmd, &q.Decoded)

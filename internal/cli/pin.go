@@ -32,6 +32,9 @@ func pinAddCommand(a *app) *cobra.Command {
 			if to.Before(from) {
 				return misuse("--to is before --from")
 			}
+			if err := a.checkTimes(cmd, c, time.Time{}, from, to); err != nil {
+				return err
+			}
 			name := cmd.Flags().Arg(0)
 			if err := c.Pin(cmd.Context(), name, from.UnixMicro(), to.UnixMicro()); err != nil {
 				return fmt.Errorf("%w\nOther clusters may hold the pin: repeat this, or run 'reprise pin remove %s'", err, name)
@@ -48,6 +51,7 @@ func pinAddCommand(a *app) *cobra.Command {
 	}
 	cmd.Flags().Var((*instant)(&from), "from", "the window's first instant")
 	cmd.Flags().Var((*instant)(&to), "to", "its last instant")
+	declareFleetTime(cmd)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("to")))
 	return cmd
 }

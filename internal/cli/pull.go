@@ -29,8 +29,9 @@ func pullCommand(a *app) *cobra.Command {
 		Short: "Fetch a sealed window, with all that it takes to replay it",
 		Long: `Fetch a sealed window, with all that it takes to replay it: logs, checkpoints and binaries.
 
-Times are RFC 3339, in the fleet's time, which is close to the wall clock's. A span that is
-not sealed as a whole is refused, with exit code 3, unless one of these is given:
+Times are RFC 3339, in the fleet's time, which is close to the wall clock's. If it is not, a time that may have
+been read from a wall clock is refused, with the offset. A span that is not sealed as a whole is refused,
+with exit code 3, unless one of these is given:
 
   --process GLOB   only the matching processes must be sealed. The window has those, and as much of
                    others as a replay of them needs.
@@ -69,6 +70,9 @@ Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
 			return checkSelection(r.Only)
 		},
 		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
+			if err := a.checkTimes(cmd, c, around, from, to); err != nil {
+				return err
+			}
 			m, size, err := c.Pull(cmd.Context(), a.telling(r))
 			if err != nil {
 				return refused(err)
@@ -80,6 +84,7 @@ Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
 	flags.Var((*instant)(&from), "from", "the window's first instant")
 	flags.Var((*instant)(&to), "to", "its last instant")
 	flags.Var((*instant)(&around), "around", "its middle")
+	declareFleetTime(cmd)
 	flags.DurationVar(&length, "length", time.Minute, "its length, with --around")
 	flags.DurationVar(&last, "last", 0, "its length, if it is to end now")
 	flags.DurationVar(&r.Wait, "wait", 0, fmt.Sprintf("how long to wait for it to be sealed (default %v, or 0s with --to)", usualWait))

@@ -1,9 +1,10 @@
 # O39: a fault with nth fires again after a move or a reboot
 
-State: open
+State: fixed
 
 **Found by** a review of the limits that the documents admit.
-**How it shows.** The next life of the process counts from 0 in its new host folder.
+**How it showed.** The next life of the process counts from 0 in its new host folder.
 **Cause.** The count is a file in that folder.
-**Tried.** Nothing in code. Agents could spread the counts, but a machine that dies as the fault fires would still lose its own. To be sure, the service would have to wait for a recorder before each match.
-**Test.** `TestKnownIssueAnNthFaultFiresAgainOnAnotherHost` in `internal/shim/live`
+**Tried at first.** Nothing in code. Agents could spread the counts, but a machine that dies as the fault fires would still lose its own. To be sure, the service would have to wait for a recorder before each match.
+**Fix.** The fault binds only a process that was running when it began, and later lives that find its count. It spares any other, and is then listed as failed; see [orders.md](../orders.md).
+**Test.** `TestAnNthFiresOnceOrSaysThatItFailed` in `internal/fault`

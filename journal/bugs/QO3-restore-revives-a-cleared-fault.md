@@ -1,6 +1,6 @@
 # QO3: restored recorders revive a cleared fault
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,10 +8,12 @@ State: partly fixed
 
 **Cause.** The later orders survived only in the agents' memory.
 
-**Fix.** An agent stores the modes, and the ends of faults, in its data folder. It puts them on its board together with a recorder's notices, and the later of each pair stands.
+**First fix.** An agent stores the modes, and the ends of faults, in its data folder. It puts them on its board together with a recorder's notices, and the later of each pair stands.
 
-**Test.** `TestAnAgentRemembersOrdersThatRestoredRecordersLack` in `internal/host/agent`.
+**Its cost.** One small synced write for each such order. A mode now outlasts recorders that are all emptied, though `reprise mode` no longer lists it.
 
-**Cost.** One small synced write for each such order. A mode now outlasts recorders that are all emptied, though `reprise mode` no longer lists it.
+**What that left.** The recorders still list the old orders, and a host that never heard the later ones obeys those. Agents cannot post orders back, since orders are not signed and any host could then turn recording off everywhere.
 
-**Left.** The recorders still list the old orders, and a host that never heard the later ones obeys those: `TestKnownIssueANewHostObeysTheOrdersOfABackup`. Agents cannot post orders back, since orders are not signed and any host could then turn recording off everywhere.
+**Fix.** Recorders store no fault, and serve a stored mode only once hosts confirm it. The lists come from the hosts' own word; see [orders.md](../orders.md).
+
+**Test.** `TestNoHostObeysTheOrdersOfABackup` in `internal/host/agent`; `TestHostsObeyTheLatestOrderThroughRestores` in `internal/mode`

@@ -31,3 +31,14 @@ func TestKnownIssueADelayRunsOverOnABusyOutsideStream(t *testing.T) {
 		t.Errorf("the first write's delay counts from %d µs after it came", arrived)
 	}
 }
+
+// See journal/bugs/O65-links-spare-some-traffic.md.
+func TestKnownIssueACutLinkSparesASocketOutsideGosPoller(t *testing.T) {
+	f := newFaulted(t, syscall.SOCK_DGRAM, abi.Rule{})
+	f.queueTagged()
+	f.setWatched(f.socket, f.socket.fd, false)
+	host().Links[0].Cut = 1
+	if p, held := f.heldDatagram(f.socket); p.tag != 0 && !held {
+		t.Error("a datagram has crossed a link that is cut")
+	}
+}

@@ -34,6 +34,7 @@ type Fleet struct {
 	// FS may hold a file system for it in the same way.
 	FS map[string]vfs.FS
 	// These are given to each recorder as it starts; see recorder.Options.
+	WallSkew    time.Duration
 	Judge       func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
 	Archived    func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (retention.Archived, error)
 	OpenArchive func(cluster *client.Cluster, settings config.Recording) (retention.Archive, error)
@@ -145,7 +146,7 @@ func (f *Fleet) Start(name string) {
 		defer close(n.done)
 		log := slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("recorder", name)
 		o := recorder.Options{Config: cfg, Name: name, Dir: f.Dir(name), RunDir: f.Dir("run"), Log: log, Monotonic: monotonic, FS: fsys, Judge: f.Judge, Archived: f.Archived, SweepEvery: sweepEvery}
-		o.OpenArchive = f.OpenArchive
+		o.OpenArchive, o.WallSkew = f.OpenArchive, f.WallSkew
 		ready := sync.OnceFunc(func() { close(n.ready) })
 		o.VMClock, o.Serve = f.Dir(name+".vmclock"), func(context.Context, *client.Fleet, *client.Cluster, int) { ready() }
 		if f.network != nil {
