@@ -51,7 +51,7 @@ func faultCommand(a *app) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				a.printDoubt(listing.Doubt, "faults")
+				a.printUnheard(listing.Doubt, "faults")
 				return a.printFaults(listing.Orders, &inject.Reach{Findings: listing.Findings}, listing.Lacking)
 			})
 		},
@@ -142,7 +142,7 @@ func showLacking(hosts []string) string {
 	return "; NOT on " + printable(showSome(hosts)) + ", unless it is given again"
 }
 
-func (a *app) printDoubt(d inject.Doubt, what string) {
+func (a *app) printUnheard(d inject.Doubt, what string) {
 	if len(d.Unheard) > 0 {
 		fmt.Fprintf(a.stderr, "The recorders have not heard from %s since they started. Other %s may be in force there.\n", printable(showSome(d.Unheard)), what)
 	}

@@ -25,7 +25,7 @@ func modeCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			a.printDoubt(listing.Doubt, "modes")
+			a.printUnheard(listing.Doubt, "modes")
 			return a.printModes(listing.Orders.InForce(), nil, listing.Lacking)
 		}),
 	}
