@@ -7,6 +7,8 @@ The worst ([S4](bugs/S4-host-that-never-joined.md)) needed no fault: a new machi
 
 ## Peers
 
+This is how 0.6 and 0.7 did it. [peers.md](peers.md) says why the matching of connections was removed.
+
 A summary lists its processes' untagged peers, the client's port of each connection, and the addresses of its machine and of its processes. `seal/peers.go` classifies each peer from those alone.
 
 | Option | Why not, or why |

@@ -43,6 +43,7 @@ type Link struct {
 type Table struct {
 	window         *window.Window
 	pairsAll       bool // as the window says
+	hasPeerDoubts  bool
 	tables         cache[*window.Segment, *segmentTable]
 	sockets        cache[*window.Segment, *sockets]
 	indexes        cache[indexID, index]
@@ -53,7 +54,7 @@ type Table struct {
 
 // New returns a window's Table. It reads nothing until it is asked.
 func New(w *window.Window) *Table {
-	t := &Table{window: w, pairsAll: w.PairsAll()}
+	t := &Table{window: w, pairsAll: w.PairsAll(), hasPeerDoubts: hasPeerDoubts(w)}
 	t.readersByEpoch, t.unseenClients = sync.OnceValue(t.listEpochReaders), sync.OnceValue(t.listUnseenClients)
 	return t
 }

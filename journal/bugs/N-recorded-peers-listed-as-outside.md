@@ -4,7 +4,9 @@ State: fixed
 
 **Fix in 0.6.** `status` and `peers` pair connections by their clients' hosts and ports, through DNAT too ([membership.md](../membership.md)).
 A whole window drops an address whose every connection and datagram is paired or [in doubt](N-sender-behind-snat-is-outside.md). A partial window or a part keeps a table from the seal, which sees every host's summaries.
-**Test.** `TestARecordedPeerBehindATranslatedAddressIsNotOutside` and `TestAWindowIsToldWhichPeersMayBeRecorded` in `internal/seal`; `TestAPartialWindowNamesItsPeersByTheFleetsSummaries` in `internal/query/inspect`.
+**In 0.8.** The matching that this page describes was [removed](../peers.md). Its tests went with it.
+
+**Test.** `TestPeersAreProvedOrDeclaredOnRandomNetworks` in `internal/seal`; `TestAnUnknownPeerDoesNotWithdrawAStoredSeal` and `TestAConnectionStaysWithTheHostThatHadItsAddress` there; `TestAServiceIsSealedUntilItLeadsToAMachineThatHasNotEnrolled` in `test/fleet`.
 
 ## Up to 0.5
 

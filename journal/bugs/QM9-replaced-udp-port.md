@@ -1,6 +1,6 @@
 # QM9: two pods behind one masquerade make a recorded UDP server unknown
 
-State: open
+State: fixed
 
 **Found by** an independent test of peers behind address translation.
 
@@ -10,4 +10,6 @@ State: open
 
 **Options.** Without that condition, any unrecorded UDP client of the node would [hide a backend](QM10-kept-connection-hides-a-backend.md) that has not enrolled. The fix is to list digests for connected sockets too, which was not attempted.
 
-**Test.** `TestKnownIssueAReplacedUDPPortMakesItsServerUnknown` in `internal/seal`.
+**In 0.8.** The matching that this page describes was [removed](../peers.md). A replaced port no longer matters.
+
+**Test.** `TestPeersAreProvedOrDeclaredOnRandomNetworks` in `internal/seal`.

@@ -1,6 +1,7 @@
 package inspect_test
 
 import (
+	"encoding/binary"
 	"syscall"
 	"testing"
 
@@ -104,4 +105,38 @@ func TestAWriteThatIsReadInPartsIsOrderedBehindNAT(t *testing.T) {
 		w.wantNoLink(tail)
 		w.wantPeers("unknown", sent, head, tail)
 	}
+}
+
+// The spooler passes a line on 15 s after it took it. Only a server that did not poll meanwhile may have left the client in its backlog.
+func TestASpoolerIsOutsideIfTheListenerWasPolledMeanwhile(t *testing.T) {
+	for polled, want := range map[bool]string{true: inspect.Outside, false: "unknown"} {
+		f := newSkewed(t)
+		client, server := f.start("client", 0), f.start("server", 0)
+		server.do(abi.Record{Kind: abi.Syscall, Op: syscall.SYS_ACCEPT4, FD: 3, Result: -int64(syscall.EAGAIN)})
+		write := client.dial(clientAddress, relayAddress).abandon("a line")
+		f.now += 14 * second
+		server.do(abi.Record{Kind: abi.Timer, Op: abi.OpTimer})
+		if polled {
+			server.do(abi.Record{Kind: abi.Poll, Op: abi.OpWait})
+		}
+		f.now += second
+		server.do(abi.Record{Kind: abi.Poll, Op: abi.OpWait, Data: binary.LittleEndian.AppendUint32(nil, uint32(3<<abi.WakeupShift|abi.Readable))})
+		read := server.accept(serverAddress, "10.0.0.9:50000").read("a line")
+		f.whole().wantPeers(want, write, read)
+	}
+}
+
+// No log has the other end of these connections, though the window is whole.
+func TestARouteAndAClientThatMayBeRecordedAreNeverOutside(t *testing.T) {
+	f := newSkewed(t)
+	p := f.start("server", 0)
+	reply, rows := p.dial(clientAddress, serviceAddress).read("reply"), p.dial("10.0.0.1:41000", "10.0.0.8:5432").read("rows")
+	late, probe := p.accept(serverAddress, "10.0.0.3:40000").read("request"), p.accept(serverAddress, "10.0.0.4:40000").read("probe")
+	peers := format.NewPeerTable(nil)
+	peers.Routes[must.Get(format.ParseEndpoint(serviceAddress))] = true
+	peers.AddRecorded("server", must.Get(format.ParseEndpoint("10.0.0.3")), 40000)
+	f.Now = f.now + 10*second
+	w := stored{inspect.New(f.Finish(window.Plan(f.Summaries(), window.Span{From: f.from, To: f.Now, Peers: peers}))), t}
+	w.wantPeers("unknown", reply, late)
+	w.wantPeers(inspect.Outside, rows, probe)
 }
