@@ -1,6 +1,6 @@
 # QM7: a UDP subscription through a translated address stops sealing
 
-State: open
+State: fixed
 
 **Found by** an independent test of peers behind address translation.
 
@@ -16,4 +16,6 @@ State: open
 | Accept bytes that any recorded socket wrote just then | Two replicas of a feed send the same bytes, so one that has not enrolled would be hidden. |
 | Record each datagram's destination, and list those | That is the fix, and would also mend part of [O15](O15-peers-that-pairing-misses.md) and [QH3](QH3-unconnected-sockets-of-pods.md). It changes the log and the summary, and there was no time for it. |
 
-**Test.** `TestKnownIssueAUDPSubscriptionMakesItsServerUnknown` in `internal/seal`.
+**In 0.8.** The matching that this page describes was [removed](../peers.md). The tracker's entry lasts as long as the subscription's datagrams flow, and a declared route needs no evidence.
+
+**Test.** `TestAnUnconnectedSocketsRequestAndReplyHaveTheirBackend` in `internal/host/collect`; `TestPeersAreProvedOrDeclaredOnRandomNetworks` in `internal/seal`.

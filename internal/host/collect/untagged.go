@@ -9,6 +9,9 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
+// leastDistinct is a size in bytes. Strangers often send equal datagrams that are shorter.
+const leastDistinct = 16
+
 // Untagged describes traffic of a process whose other end no tag named. See fault.Flow.
 type Untagged struct {
 	Name, Service string
@@ -21,7 +24,6 @@ type Untagged struct {
 	Unheld        bool
 	Headed        bool
 	NotHTTP       bool
-	Process       format.ProcessID // if it is Headed
 }
 
 // A Sighting is when some of that traffic passed, in the fleet's time.
@@ -225,9 +227,6 @@ func (f *flush) tellUntagged() {
 			Name: m.Process.Name, Service: m.Process.Service, Form: key.form, Listener: key.listener, Path: key.path, Dialled: key.dialled,
 			Network: f.views[key.process].Network, Unlisted: ring.Unlisted(), NotHTTP: key.notHTTP && !key.carrier,
 			Headed: key.carrier && ring.MakesHeaders() && !(key.dialled && format.IsPublic(key.listener.Addr())),
-		}
-		if u.Headed {
-			u.Process = key.process
 		}
 		f.config.Untagged(u, key.digest, seen)
 	}

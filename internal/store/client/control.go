@@ -54,9 +54,9 @@ func (c *Cluster) Declare(ctx context.Context, host string, addresses ...string)
 	return c.changeRosterWithRetries(ctx, &api.RosterRequest{Change: &api.RosterRequest_Declare{Declare: host}, Addresses: addresses})
 }
 
-// NamePeer states that the peers at an address are outside the record.
-func (c *Cluster) NamePeer(ctx context.Context, name, address string) (roster.Roster, error) {
-	peer := &api.RosterRequest_PeerName{Name: name, Address: address}
+// NamePeer states that the peers at an address are outside the record, or are a route.
+func (c *Cluster) NamePeer(ctx context.Context, name, address string, route bool) (roster.Roster, error) {
+	peer := &api.RosterRequest_PeerName{Name: name, Address: address, Route: route}
 	return c.changeRosterWithRetries(ctx, &api.RosterRequest{Change: &api.RosterRequest_NamePeer{NamePeer: peer}})
 }
 
@@ -214,6 +214,11 @@ func (c *Cluster) Notices(ctx context.Context) (notices []*api.Notice, err error
 
 // WatchBoard passes on the recorder's notices, old and new, until ctx ends.
 func (r *Recorder) WatchBoard(ctx context.Context, post func(...*api.Notice)) {
+	r.WatchBoards(ctx, func(_ bool, notices []*api.Notice) { post(notices...) })
+}
+
+// WatchBoards is WatchBoard, and also says when the notices are all those of a new board, as after a restart.
+func (r *Recorder) WatchBoards(ctx context.Context, post func(isNew bool, notices []*api.Notice)) {
 	for request := (&api.WatchRequest{}); ctx.Err() == nil; {
 		callCtx, cancel := context.WithTimeout(ctx, CallTimeout)
 		answer, err := r.Watch(callCtx, request)
@@ -222,7 +227,7 @@ func (r *Recorder) WatchBoard(ctx context.Context, post func(...*api.Notice)) {
 			Pause(ctx)
 			continue
 		}
-		post(answer.Notices...)
+		post(answer.Board != request.Board, answer.Notices)
 		request = &api.WatchRequest{Board: answer.Board, Seen: answer.Seen}
 	}
 }
