@@ -134,9 +134,14 @@ func TestRerunOwnsUpToWhatItAssumes(t *testing.T) {
 	gap := time.Duration(b.Time-a.Time) * time.Microsecond
 	fromPostgres := func(d doubt) bool { return strings.HasSuffix(d.Peer, ":"+postgresPort) }
 
+	// A short delay keeps the order, but even then the server's answer at another time is a guess.
 	// A rerun that is a little quicker than the live run may get to a round that was never recorded.
 	d := rerun(t, w, w.Processes[0].Event(a.Seq), gap/10)
-	doubts := slices.Concat(d.Unanswered, slices.DeleteFunc(d.Assumed, func(d doubt) bool { return !fromPostgres(d) }))
+	isLate := func(d doubt) bool { return fromPostgres(d) && strings.Contains(d.Why, "ms late") }
+	if !slices.ContainsFunc(d.Assumed, isLate) {
+		t.Errorf("a late write's recorded answer was not called assumed: %+v", d.Assumed)
+	}
+	doubts := slices.Concat(d.Unanswered, slices.DeleteFunc(d.Assumed, func(d doubt) bool { return !fromPostgres(d) || isLate(d) }))
 	again := writesIn(d.window)
 	for _, doubt := range doubts {
 		if len(again) <= len(writes) || doubt.First.Seq < again[len(writes)].Seq {
@@ -146,8 +151,8 @@ func TestRerunOwnsUpToWhatItAssumes(t *testing.T) {
 		}
 	}
 	d = rerun(t, w, w.Processes[0].Event(a.Seq), 2*gap)
-	if !slices.ContainsFunc(d.Assumed, fromPostgres) {
-		t.Errorf("the writes were reordered, and the database's answers were not called assumed: %+v", d.Assumed)
+	if !slices.ContainsFunc(d.Assumed, func(d doubt) bool { return fromPostgres(d) && !isLate(d) }) {
+		t.Errorf("the writes were reordered, and the database's answers were not called assumed for that: %+v", d.Assumed)
 	}
 	if !strings.Contains(d.processes[0].stdout, "B then A") {
 		t.Errorf("the writes were not reordered:\n%s", d.processes[0].stdout)

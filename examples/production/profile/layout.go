@@ -24,6 +24,7 @@ type layout struct {
 	Processes []*process
 
 	placement `yaml:"-"`
+	relays    map[netip.AddrPort]bool // the addresses that are dialled to pass a proxy or source NAT
 	proxied   map[netip.AddrPort]bool // the listeners behind a proxy, and whether each speaks gRPC
 }
 
@@ -104,7 +105,7 @@ func (l *layout) chooseComputing() {
 
 // reroute deals the routes afresh for each kind of call, so that even a small fleet has each kind through a proxy.
 func (l *layout) reroute() {
-	l.proxied = map[netip.AddrPort]bool{}
+	l.proxied, l.relays = map[netip.AddrPort]bool{}, map[netip.AddrPort]bool{}
 	for _, flag := range calleeFlags {
 		dealt := 0
 		for _, p := range l.Processes {
@@ -135,6 +136,9 @@ func (l *layout) via(r route, callee string, grpc bool) string {
 	case r == throughProxy:
 		l.proxied[listener] = grpc
 		address = memberAddress(clusterOf(address), proxyNet, l.owners[address]) // no two processes have one port, so it names the callee
+	}
+	if r == throughSNAT || r == throughProxy {
+		l.relays[netip.AddrPortFrom(address, listener.Port())] = true
 	}
 	return strings.TrimSuffix(callee, plain) + netip.AddrPortFrom(address, listener.Port()).String()
 }

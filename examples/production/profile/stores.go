@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -66,7 +67,7 @@ func (f *Fleet) startDatabase(ctx context.Context) error {
 	for cluster := range Clusters {
 		stores = fmt.Appendf(stores, "  - {address: %q, kind: redis, only_recorded_clients: true}\n", cacheOf(cluster))
 	}
-	return os.WriteFile(f.Scratch, stores, 0o644)
+	return os.WriteFile(f.Scratch, append(stores, f.layout.declareProxies()...), 0o644)
 }
 
 func (f *Fleet) postgresTool(ctx context.Context, name string, args ...string) error {
@@ -94,6 +95,15 @@ http {
 	httpServer = "  server { listen %d; location / { proxy_pass http://to%[1]d; } }\n"
 	grpcServer = "  server { listen %d http2; location / { grpc_pass grpc://to%[1]d; } }\n"
 )
+
+// declareProxies returns the part of a scratch file that gives the limits of proxyConfig. Source NAT has none that are lower.
+func (l *layout) declareProxies() string {
+	var entries []string
+	for _, address := range slices.SortedFunc(maps.Keys(l.relays), netip.AddrPort.Compare) {
+		entries = append(entries, fmt.Sprintf("{address: %q, timeout: 2s, max_connections: 4096}", address))
+	}
+	return "proxies: [" + strings.Join(entries, ",\n  ") + "]\n"
+}
 
 func (f *Fleet) startProxy(ctx context.Context, cluster int) error {
 	var servers strings.Builder

@@ -20,8 +20,8 @@ var (
 // memcached decodes the classic text protocol. Answers come in the order of their commands.
 type memcached struct{ pending []*Operation }
 
-// nextMemcached returns the words of the line that b begins with, and any data that follows it.
-func nextMemcached(b []byte) (words []string, data []byte, size int) {
+// NextMemcached returns the words of the line that b begins with, and any data that follows it.
+func NextMemcached(b []byte) (words []string, data []byte, size int) {
 	line, rest, found := bytes.Cut(b, []byte("\r\n"))
 	if !found {
 		return nil, nil, 0
@@ -49,7 +49,7 @@ func nextMemcached(b []byte) (words []string, data []byte, size int) {
 }
 
 func (c *memcached) request(b []byte, m *message) int {
-	words, data, size := nextMemcached(b)
+	words, data, size := NextMemcached(b)
 	if size <= 0 {
 		return size
 	}
@@ -69,7 +69,7 @@ func (c *memcached) request(b []byte, m *message) int {
 }
 
 func (c *memcached) answer(b []byte, m *message) int {
-	words, data, size := nextMemcached(b)
+	words, data, size := NextMemcached(b)
 	if size <= 0 {
 		return size
 	}

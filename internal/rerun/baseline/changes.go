@@ -100,3 +100,18 @@ func (l *Life) ChangesNames() bool {
 func (l *Life) Lists() bool {
 	return slices.ContainsFunc(l.Openings, func(o *Opening) bool { return len(o.Listings) > 0 })
 }
+
+// ChangeTimes are the times of all the changes to files and names from an event on, but for those to standard output and error, in order.
+func (l *Life) ChangeTimes(event uint64) (times []int64) {
+	all := slices.Clone(l.NameChanges(event))
+	for id, changes := range l.fileChanges {
+		if !slices.ContainsFunc(l.Openings, func(o *Opening) bool { return o.File == id && (o.FD == 1 || o.FD == 2) }) {
+			all = append(all, changesFrom(changes, event)...)
+		}
+	}
+	for _, c := range all {
+		times = append(times, c.Time)
+	}
+	slices.Sort(times)
+	return times
+}

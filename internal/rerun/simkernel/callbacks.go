@@ -1,6 +1,7 @@
 package simkernel
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -67,4 +68,61 @@ func (p *process) nextOutsideInput(after int64) int64 {
 		}
 	}
 	return first
+}
+
+// doubtReadersOfFiles is the reverse. Such a server may read a recorded process's files, so its answers are guesses once one has changed at another time.
+func (w *World) doubtReadersOfFiles() {
+	var servers []*outsider
+	for _, address := range slices.Sorted(maps.Keys(w.outside)) {
+		if o := w.outside[address]; o.Protocol == stores.Unknown && o.copy == nil && !o.isResolver() {
+			servers = append(servers, o)
+		}
+	}
+	first, writer := int64(never), ""
+	for _, p := range w.processes {
+		if len(servers) == 0 || !p.leftLog {
+			continue
+		}
+		if at := p.firstMovedChange(); at < first {
+			first, writer = at, p.Process.Name
+		}
+	}
+	for _, o := range servers {
+		for _, t := range o.talks {
+			for _, r := range t.requests {
+				if i := slices.IndexFunc(r.Reads, func(read stores.Read) bool { return read.Time > first }); i >= 0 {
+					why := "it answered as in the recording, though it may read a file that " + writer + " has changed at another time"
+					t.socket.owner.doubt(r.Reads[i].Seq, o.address, why).Remedy = o.remedy()
+				}
+			}
+		}
+	}
+}
+
+// firstMovedChange returns the earliest time at which only one of the two runs has the process change a file, or never.
+func (p *process) firstMovedChange() int64 {
+	first := int64(never)
+	runs := [2][]int64{p.ChangeTimes(p.leftAt), p.disk.changedAt}
+	for i, times := range runs {
+		others := runs[1-i]
+		for _, at := range times {
+			next, _ := slices.BinarySearch(others, at)
+			isNear := func(other int64) bool {
+				return stores.Move(at, other, p.Tempo.Stalled(min(at, other), max(at, other))) <= p.world.Tolerance
+			}
+			if !slices.ContainsFunc(others[max(next-1, 0):min(next+1, len(others))], isNear) {
+				first = min(first, at)
+				break
+			}
+		}
+	}
+	return first
+}
+
+// isOutput reports whether f is the process's standard output or error.
+func (p *process) isOutput(f *file) bool {
+	return slices.ContainsFunc([]int32{1, 2}, func(fd int32) bool {
+		h, ok := p.descriptors[fd].(*handle)
+		return ok && h.file == f
+	})
 }

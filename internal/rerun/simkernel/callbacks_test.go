@@ -24,6 +24,10 @@ type outsideCall struct {
 
 // guessedAfter reports whether a process that made some calls, and had another opening, has a guess with some words.
 func guessedAfter(words string, other *baseline.Opening, calls ...outsideCall) bool {
+	return slices.ContainsFunc(afterCalls(other, calls...).conclude().Guesses, func(g Guess) bool { return strings.Contains(g.Why, words) })
+}
+
+func afterCalls(other *baseline.Opening, calls ...outsideCall) *World {
 	openings, said := []*baseline.Opening{other}, map[uint64][]byte{}
 	for i, c := range calls {
 		o, seq := opening(int32(10+i), abi.Stream), uint64(c.was)
@@ -44,7 +48,7 @@ func guessedAfter(words string, other *baseline.Opening, calls ...outsideCall) b
 			t.noteRead(2, (c.is+1)*ms, (c.was+1)*ms)
 		}
 	}
-	return slices.ContainsFunc(w.conclude().Guesses, func(g Guess) bool { return strings.Contains(g.Why, words) })
+	return w
 }
 
 func TestWhatMayHaveComeOfAMovedRequestIsAGuess(t *testing.T) {
@@ -87,6 +91,17 @@ func TestAReplicaSharesItsPrimarysData(t *testing.T) {
 		read := outsideCall{"10.0.0.2:6379", "*2\r\n$3\r\nGET\r\n$1\r\n" + key + "\r\n", 50, 50}
 		if got := guessedAfter("now comes after it", opening(3, abi.Device), write, read); got != guess {
 			t.Errorf("a write of a passes a read of %s at another address: a guess is %v", key, got)
+		}
+	}
+}
+
+func TestAnOutsideServerMayReadAFileThatOnlyTheRerunHasChanged(t *testing.T) {
+	for at, guess := range map[int64]bool{20: true, 90: false} {
+		w := afterCalls(opening(3, abi.Device), outsideCall{"10.0.0.1:80", "GET /report HTTP/1.1\r\nHost: shop\r\n\r\n", 50, 50})
+		p := w.processes[0]
+		p.last.Time = at * ms
+		if p.change(p.fileAt("report")); w.assumes("may read a file") != guess {
+			t.Errorf("with a write at %d ms, the guess is not %v", at, guess)
 		}
 	}
 }

@@ -17,15 +17,16 @@ import (
 // A disk is a scratch layer: what one life has written, over what the recording shows of its
 // files. Nothing reaches a real disk, and nobody else sees it but the next life; see inheritDisk.
 type disk struct {
-	files    map[string]*file
-	held     map[abi.FileID]*file    // those that were open at the checkpoint, which does not have their names
-	made     map[uint32]bool         // the digests of the calls on paths that have succeeded
-	missing  map[string][]lookup     // for each name that was ever not found, the calls at which it went and came
-	listings map[string][]lookup     // of each folder, since the change
-	live     map[string][]liveChange // see liveNames
-	changed  bool                    // since the life left its log
-	mapped   bool                    // learnMirrors has looked
-	stale    bool                    // an earlier life may have left other files than it did live
+	files     map[string]*file
+	held      map[abi.FileID]*file    // those that were open at the checkpoint, which does not have their names
+	made      map[uint32]bool         // the digests of the calls on paths that have succeeded
+	missing   map[string][]lookup     // for each name that was ever not found, the calls at which it went and came
+	listings  map[string][]lookup     // of each folder, since the change
+	live      map[string][]liveChange // see liveNames
+	changed   bool                    // since the life left its log
+	changedAt []int64                 // the times of those changes, but for output
+	mapped    bool                    // learnMirrors has looked
+	stale     bool                    // an earlier life may have left other files than it did live
 
 	viewed            map[abi.FileID]*file // by the id that the life's mappings have for each
 	mappedPagesLoaded bool
@@ -80,6 +81,9 @@ func (p *process) fileAt(name string) *file {
 
 func (p *process) change(f *file) {
 	f.touched, f.altered, p.disk.changed = true, f.altered || p.leftLog, p.disk.changed || p.leftLog
+	if p.leftLog && !p.isOutput(f) {
+		p.disk.changedAt = append(p.disk.changedAt, p.last.Time)
+	}
 }
 
 // leavesOtherFiles reports whether a life's files may not be as they were live.

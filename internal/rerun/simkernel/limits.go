@@ -177,6 +177,7 @@ func (t *talk) doubtOpenStreams() {
 func (w *World) Declare(proxies map[string]ProxyLimits) error {
 	for _, address := range slices.Sorted(maps.Keys(proxies)) {
 		switch o := w.outside[address]; {
+		case o == nil && slices.ContainsFunc(w.outcome.Inbound, func(other InboundProxy) bool { return other.ProxyLimits == proxies[address] }):
 		case o == nil:
 			w.outcome.Inbound = append(w.outcome.Inbound, InboundProxy{address, proxies[address]})
 		case o.proxy != nil:

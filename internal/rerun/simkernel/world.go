@@ -113,7 +113,7 @@ type Outcome struct {
 	Scratch []ScratchUse `json:"scratch,omitempty"`
 	// Premises are about the processes themselves, and never the outside: which files a new build read, and that no data race went unseen.
 	Premises []string `json:"premises,omitempty"`
-	// Inbound are the declared proxies in front of the recorded processes.
+	// Inbound are the declared proxies in front of the recorded processes, one for each set of limits.
 	Inbound []InboundProxy `json:"-"`
 	// Guesses are those of each life, in no order.
 	Guesses []Guess `json:"-"`
@@ -221,6 +221,7 @@ func (w *World) conclude() *Outcome {
 	var doubts []*Doubt
 	o.Omissions, o.NotAdvanced = w.omissions(), w.missedAdvances()
 	w.doubtAnswers()
+	w.doubtReadersOfFiles()
 	w.doubtAbsentPeers()
 	w.doubtAliases()
 	w.doubtMadeNames()

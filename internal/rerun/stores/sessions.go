@@ -102,8 +102,11 @@ func (s *Server) decode(rerun []*Call) {
 }
 
 func (s *Server) newDecoder() decoder {
-	if s.Protocol == Redis {
+	switch s.Protocol {
+	case Redis:
 		return new(redisSession)
+	case Memcached:
+		return memcachedSession{}
 	}
 	return &postgresSession{server: s, prepared: map[string]*pgproto3.Parse{}}
 }

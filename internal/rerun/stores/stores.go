@@ -67,18 +67,23 @@ const (
 	Unknown Protocol = iota
 	Postgres
 	Redis
+	Memcached
 )
 
-func (p Protocol) String() string { return [...]string{"the server", "PostgreSQL", "Redis"}[p] }
+func (p Protocol) String() string {
+	return [...]string{"the server", "PostgreSQL", "Redis", "memcached"}[p]
+}
 
 // ProtocolOf returns the protocol of most of a server's recorded requests. A log may begin or end within one.
 func ProtocolOf(recorded []*Call) Protocol {
-	var votes [3]int
+	var votes [4]int
 	for _, c := range recorded {
 		if _, ok := redisCommands(c.Request); ok {
 			votes[Redis]++
 		} else if _, ok := postgresMessages(c.Request); ok {
 			votes[Postgres]++
+		} else if _, ok := memcachedCommands(c.Request); ok {
+			votes[Memcached]++
 		} else if len(c.Request) > 0 {
 			votes[Unknown]++
 		}
@@ -123,7 +128,7 @@ const (
 	upserts
 	updates
 	deletes
-	commands // one of Redis
+	commands // one of a key-value store
 )
 
 // An op is one statement or command.
