@@ -43,6 +43,11 @@ A summary loses two sections, and gains one with each translated address's backe
 
 The event socket is read directly. The library's listener runs in a goroutine, so a flush could ask about a connection whose event was still queued, and that second would be unknown for ever.
 
+## What the proof assumes
+
+The tracker shows one hop. If that leads to an enrolled host which translates the address again, it counts as that host's, just as if it had been dialled.
+A socket that is bound to all addresses takes the entries of every pod that has its port, so its own must pass the machine's tracker too.
+
 ## Old data
 
 A stored seal stands, whatever its peers. Time that 0.7 recorded behind a translator, and that has no stored seal, is partial until the address is declared. Keeping the matching for old summaries would have kept its false seals too.
@@ -53,11 +58,14 @@ The plan was to call only declared peers `outside`. That fails on one machine, w
 So ports and first bytes stay, in `seal/doubts.go` and in `pairing`, but they can only turn `outside` into `unknown`. Where a doubt can be stated without them, it is:
 
 - all unlinked traffic with a route;
-- a client at the address of a host whose recorded processes dialled a translated address;
+- a client at a host's own address, if that host's recorded processes dialled a translated address and sent no header;
 - any request without a header, while some recorded process withheld its tag from one.
 
 A wrong guess: a whole window seemed to need no doubts from the summaries, since it has every log. On a machine at a load of 200, one run in six called 13 requests through DNAT `outside`. The cause was not traced; a request that was written before its client's checkpoint, and read after the window's start, would do that.
-Whole windows now take the summaries' doubts about clients on enrolled hosts.
+Whole windows now take the summaries' doubts about raw clients on enrolled hosts.
+
+Another: the first version doubted every client of such a host. On Kubernetes that would have made each request from an ingress pod `unknown`, and traces treat that as a recorded caller that they lack.
+So a summary says whether a connection looks like HTTP, and a raw connection to a database casts no doubt on one that does.
 
 ## Tests
 

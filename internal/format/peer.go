@@ -42,6 +42,8 @@ type Connection struct {
 	Opening uint32
 	// Withheld says that this end has sent a request on it whose header could not take a tag.
 	Withheld bool
+	// HTTP says that this end takes it for HTTP or gRPC, or that the first bytes which it read may be those of HTTP or TLS.
+	HTTP bool
 }
 
 // LeastChosenPort is the first port that Linux gives a client by default.
@@ -117,6 +119,7 @@ func (c *coder) backends(s *Summary) {
 		age(&p.OpenBy)
 		for i := range p.Connections {
 			c.bool(&p.Connections[i].Withheld)
+			c.bool(&p.Connections[i].HTTP)
 		}
 		list(c, &p.Backends, func(b *Backend) {
 			text := b.Address.String()

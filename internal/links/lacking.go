@@ -47,10 +47,12 @@ func (t *Table) mayBeLacking(s *window.Segment, r *abi.Record) bool {
 	}
 	socket := t.socketOf(s, r)
 	peer := socket.endpoint()
+	// A client of HTTP or gRPC names itself in a header, or else its host's summary has the digest of its first request.
+	carriesCalls := r.Flags&abi.Carrier != 0 || r.Op == abi.OpSend || r.Op == abi.OpDeliver
 	mayBeRecorded := w.Peers.MayBeRecorded(s.Process.Host, socket.listedAs(), socket.clientPort())
 	switch {
 	case t.pairsAll && !inRunUp && w.Derived == "":
-		return w.Peers.Routes[socket.listedAs()] || mayBeRecorded && isUnnamedCaller(w, peer, r.Time)
+		return w.Peers.Routes[socket.listedAs()] || mayBeRecorded && !carriesCalls && isUnnamedCaller(w, peer, r.Time)
 	case mayBeRecorded:
 		return true
 	case t.pairsAll && !inRunUp || format.IsPublic(socket.remote.Addr()):
@@ -58,8 +60,6 @@ func (t *Table) mayBeLacking(s *window.Segment, r *abi.Record) bool {
 	case r.Conn == 0: // the summaries cannot follow a datagram through a translator
 		return (r.Kind == abi.Read || r.Kind == abi.Write) && peer.Port != dns && w.PeerName(peer, r.Time) == ""
 	}
-	// A client of HTTP or gRPC names itself in a header, or else its host's summary has the digest of its first request.
-	carriesCalls := r.Flags&abi.Carrier != 0 || r.Op == abi.OpSend || r.Op == abi.OpDeliver
 	return socket.accepted && slices.ContainsFunc(t.unseenClients(), func(during period) bool {
 		return during.holds(r.Time) && !(carriesCalls && during.summarized)
 	})

@@ -29,15 +29,29 @@ type doubts struct {
 	openings          map[opening]bool
 	heard             map[[2]*host]bool        // the first has had traffic that came from an address of the second
 	served            map[format.Endpoint]bool // some connection to it, or from it, has a counterpart
-	routed            map[*host]bool           // it dialled an address that may lead anywhere, and may be translated to its own on the way
+	routed            map[*host]*unnamed       // what it sent to addresses that may lead anywhere; that may be masqueraded on the way
+	relayed           unnamed                  // what any host sent to such addresses, and has no counterpart
 	withheld          bool                     // some process sent a request with no header to an address that may be a proxy's
-	relayed           bool                     // some process sent bytes with no header to an address that may pass them on, and they have no counterpart
+}
+
+// unnamed says which sorts of connection were dialled whose messages do not name their sender.
+type unnamed struct{ raw, http bool }
+
+func (u *unnamed) add(dialled format.Connection) {
+	if dialled.Opening != 0 {
+		u.raw, u.http = true, u.http || dialled.HTTP
+	}
+}
+
+// mayInclude reports whether one of them may be an accepted connection. u may be nil.
+func (u *unnamed) mayInclude(accepted format.Connection) bool {
+	return u != nil && (u.http || u.raw && !accepted.HTTP)
 }
 
 func (v *Verdict) findDoubts() *doubts {
 	d := &doubts{
 		peerIndex: &v.peers, dialled: map[clientPort]bool{}, accepted: map[clientPort]bool{}, openings: map[opening]bool{},
-		heard: map[[2]*host]bool{}, served: map[format.Endpoint]bool{}, routed: map[*host]bool{},
+		heard: map[[2]*host]bool{}, served: map[format.Endpoint]bool{}, routed: map[*host]*unnamed{},
 	}
 	v.eachPeer(func(h *host, _ *format.Summary, p *format.Peer) {
 		ports, clients := d.dialled, []*host{h}
@@ -57,13 +71,18 @@ func (v *Verdict) findDoubts() *doubts {
 	v.eachPeer(func(h *host, _ *format.Summary, p *format.Peer) {
 		owners := d.hostsAt(h, p)
 		passesOn := p.Port != 0 && len(owners) == 0 && d.mayPassOn(p)
-		d.routed[h] = d.routed[h] || passesOn
+		if passesOn && d.routed[h] == nil {
+			d.routed[h] = new(unnamed)
+		}
 		for _, c := range p.Connections {
 			d.withheld = d.withheld || c.Withheld && d.mayPassOn(p)
 			if d.hasCounterpart(h, p, owners, c) {
 				d.served[p.Endpoint()] = true
-			} else if passesOn && c.Opening != 0 {
-				d.relayed = true
+			} else if passesOn {
+				d.relayed.add(c)
+			}
+			if passesOn {
+				d.routed[h].add(c)
 			}
 		}
 	})
@@ -96,7 +115,7 @@ func (d *doubts) mayBeRecorded(h *host, p *format.Peer, owners []*host, c format
 	case p.Port != 0:
 		return c.Withheld && d.mayPassOn(p)
 	}
-	return d.withheld || d.relayed && !p.Prefix().Addr().IsLoopback()
+	return d.withheld || d.relayed.mayInclude(c) && !p.Prefix().Addr().IsLoopback()
 }
 
 // explains reports whether the recorded processes' own traffic may be all that there is to a connection.
@@ -111,7 +130,16 @@ func (d *doubts) explains(h *host, p *format.Peer, owners []*host, c format.Conn
 	}
 	// It was masqueraded from another port, or it is a datagram from a server's port.
 	return slices.ContainsFunc(owners, func(owner *host) bool {
-		return d.routed[owner] || c.ClientPort < format.LeastChosenPort && d.heard[[2]*host{owner, h}]
+		return d.routed[owner].mayInclude(c) && d.mayMasquerade(owner, p) || c.ClientPort < format.LeastChosenPort && !c.HTTP && d.heard[[2]*host{owner, h}]
+	})
+}
+
+// mayMasquerade reports whether a host may give one of its addresses to connections from another. Of a range, it uses only
+// the first two itself, and the rest are its pods'.
+func (x *peerIndex) mayMasquerade(owner *host, p *format.Peer) bool {
+	ip := p.Prefix().Addr()
+	return x.owners[ip][owner] != nil || slices.ContainsFunc(x.ranges, func(r hostRange) bool {
+		return r.host == owner && (ip == r.prefix.Addr() || ip == r.prefix.Addr().Next())
 	})
 }
 
@@ -121,7 +149,10 @@ func (d *doubts) stateOf(h *host, s *format.Summary, p *format.Peer) PeerState {
 		return PeerUnknown
 	}
 	owners := d.hostsAt(h, p)
-	isOutside := func(c format.Connection) bool { return !d.explains(h, p, owners, c) }
+	// A call that was masqueraded names its sender in a header, which the summary does not tie to its connection.
+	masquerades := func(owner *host) bool { return d.routed[owner] != nil && d.mayMasquerade(owner, p) }
+	mayBeMasqueraded := p.Port == 0 && !p.Prefix().Addr().IsLoopback() && slices.ContainsFunc(owners, masquerades)
+	isOutside := func(c format.Connection) bool { return !mayBeMasqueraded && !d.explains(h, p, owners, c) }
 	if d.isRoute(h, p) || len(p.Connections) > 0 && !slices.ContainsFunc(p.Connections, isOutside) {
 		return PeerInside
 	}

@@ -79,6 +79,7 @@ type call struct {
 	service        string
 	client, server int
 	recordedClient bool
+	headed         bool        // its messages name their senders
 	ends           []listedEnd // those that recorded processes have
 }
 
@@ -87,6 +88,8 @@ func (n *network) call(at int64) call {
 	c := call{service: fmt.Sprint("10.96.0.", 1+rng.IntN(3)), client: rng.IntN(2), recordedClient: rng.IntN(4) > 0}
 	c.server = n.backends[c.service][rng.IntN(len(n.backends[c.service]))]
 	dialled := format.Connection{ClientPort: 40000 + uint16(rng.IntN(4)), Read: rng.IntN(8) > 0, Opening: uint32(rng.IntN(3))}
+	c.headed = dialled.Opening == 0
+	dialled.HTTP = c.headed || rng.IntN(3) == 0
 	if c.recordedClient {
 		p := n.peer(c.client, at, c.service, 80)
 		p.Connections = append(p.Connections, dialled)
@@ -98,7 +101,7 @@ func (n *network) call(at int64) call {
 	if c.server == strangeMachine {
 		return c
 	}
-	source, accepted := podAddress(c.client), format.Connection{ClientPort: dialled.ClientPort, Read: true, Opening: dialled.Opening}
+	source, accepted := podAddress(c.client), format.Connection{ClientPort: dialled.ClientPort, Read: true, Opening: dialled.Opening, HTTP: dialled.HTTP}
 	if n.masquerade {
 		source, accepted.ClientPort = machineAddress(c.client), 40000+uint16(rng.IntN(12))
 	}
@@ -130,7 +133,7 @@ func TestPeersAreProvedOrDeclaredOnRandomNetworks(t *testing.T) {
 				undeclared := c.recordedClient && !n.declared[c.service]
 				stranger, unproved = stranger || undeclared && c.server == strangeMachine, unproved || undeclared && !n.translator
 				for _, e := range c.ends {
-					if len(c.ends) == 2 && !table.MayBeRecorded(fmt.Sprint(e.host), e.address, e.port) {
+					if len(c.ends) == 2 && !c.headed && !table.MayBeRecorded(fmt.Sprint(e.host), e.address, e.port) {
 						t.Fatalf("seed %d, second %d: both ends of %+v are recorded, and the peer of %+v is outside", seed, at, c, e)
 					}
 				}

@@ -1,6 +1,8 @@
 package seal_test
 
 import (
+	"fmt"
+	"net/netip"
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
@@ -32,7 +34,7 @@ func TestAClientWhoseFirstWriteWasDividedBehindARelayIsNotOutside(t *testing.T) 
 		f.name(t, "balancer", "10.96.0.2", 100)
 		f.name(t, "database", "10.0.0.9:80", 100)
 		opening := func(port uint16, text string) []format.Connection {
-			return []format.Connection{{ClientPort: port, Read: true, Opening: abi.Checksum([]byte(text))}}
+			return []format.Connection{{ClientPort: port, Read: true, Opening: abi.Checksum([]byte(text)), HTTP: true}}
 		}
 		relay := format.Peer{Address: "10.96.0.2", Connections: opening(500, "head")}
 		f.talk("a", []string{"10.0.0.1"}, relay)
@@ -54,4 +56,19 @@ func TestARequestWhoseTagWasWithheldIsNotOutsideAtEitherEnd(t *testing.T) {
 			t.Errorf("it is %v that the tag was withheld, and the window is told %v", withheld, table.Recorded)
 		}
 	}
+}
+
+// A node's pods call a database through a Service. That must not make every other caller of the fleet unknown.
+func TestAClientThatCannotBeAMasqueradedOneIsOutside(t *testing.T) {
+	f := newFleet("b")
+	f.Roster = f.Roster.Declare("a", []netip.Prefix{netip.MustParsePrefix("10.244.0.0/24")}, 0)
+	f.join("a", 1, "10.0.0.1", 0)
+	f.route("services", "10.96.0.0/12", 100)
+	f.talk("a", []string{"10.0.0.1"}, format.Peer{Address: "10.96.0.1", Port: 5432, Connections: []format.Connection{{ClientPort: 40000, Read: true, Opening: 1}}})
+	calls := []format.Connection{{ClientPort: 50000, Read: true, Opening: 2}, {ClientPort: 50001, Read: true, Opening: 3, HTTP: true}}
+	f.talk("b", []string{"10.0.0.2"}, format.Peer{Address: "10.0.0.1", Connections: calls}, format.Peer{Address: "10.244.0.9", Connections: calls[1:]})
+	if got := fmt.Sprint(f.judge(0).PeerTable(0, 60*second).Recorded); got != "map[b:map[10.0.0.1:[50000]]]" {
+		t.Errorf("the connections that may be recorded are %s", got)
+	}
+	f.wantPeers(t, "10.0.0.1 inside", "10.96.0.1:5432 inside services", "10.244.0.9 outside")
 }

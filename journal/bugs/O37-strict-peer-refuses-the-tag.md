@@ -14,6 +14,9 @@ State: partly fixed
 - Sending a refused request again with no tag: the server would see a request that the service never made.
 - Tagging only once a reply has shown a recorded server: that server would have to tag its replies to the public.
 
+Sending the tag only to declared [routes](../peers.md) and recorded listeners would end this for peers on other machines. It was not built. It needs the declarations in every host's and pod's folder, where the list now holds 64 entries, and a Service's first calls would have no links until its route had arrived.
+It cannot end this on one machine: a proxy on loopback must keep its links with no setting, and before the first request it looks just like a strict server.
+
 A service's own wrapper of a `net.Conn` sees the header too, which failed `TestRetryRequestsOnError` of net/http. A wrapped connection now has none if it leads over loopback to a recorded listener, unless a fault names senders. Elsewhere the wrapper still sees it: leaving it out would cost every client that counts its bytes the links through proxies.
 
 **Test.** `TestRPCHooks` ("no tag is sent to a peer that is listed", "a wrapper sees no tag on its way to a recorded neighbour") in `internal/instrument`. What is left is `TestKnownIssueAStrictPeerRefusesTheTag`.

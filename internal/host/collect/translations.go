@@ -24,11 +24,13 @@ type Translator interface {
 
 // A privatePeer is what a flush has seen of the untagged traffic with one private address.
 type privatePeer struct {
-	connections map[format.Connection]bool // whether it was read from; the key's Read is false
+	connections map[format.Connection]connectionUse // a key lacks what its value has
 	flows       map[nat.Flow]flowUse
 	unasked     bool  // some of it was on no flow that this end began
 	openBy      int64 // as in a format.Peer
 }
+
+type connectionUse struct{ read, http bool }
 
 // A flowUse is a flow's first traffic in a flush, and the socket that had it.
 type flowUse struct {
@@ -49,7 +51,7 @@ func (f *flush) notePrivate(key peerKey, id format.ProcessID, r *abi.Record, s s
 	}
 	p := t.private[key]
 	if p == nil {
-		p = &privatePeer{connections: map[format.Connection]bool{}, flows: map[nat.Flow]flowUse{}, openBy: s.openBy}
+		p = &privatePeer{connections: map[format.Connection]connectionUse{}, flows: map[nat.Flow]flowUse{}, openBy: s.openBy}
 		t.private[key] = p
 	}
 	c := format.Connection{ClientPort: other.Port(), Opening: s.opening(), Withheld: s.withheld}
@@ -57,8 +59,8 @@ func (f *flush) notePrivate(key peerKey, id format.ProcessID, r *abi.Record, s s
 		c.ClientPort = s.local.Port()
 	}
 	read := slices.Contains([]abi.Op{kernel.SysRead, kernel.SysReadv, kernel.SysRecvfrom, kernel.SysRecvmsg}, r.Op)
-	wasRead, listed := p.connections[c]
-	p.connections[c] = wasRead || read
+	before, listed := p.connections[c]
+	p.connections[c] = connectionUse{read: before.read || read, http: s.began.carrier || s.fromStart && s.began.read != 0 && !s.began.notHTTP}
 	if !listed {
 		t.connectionCount++
 	}
@@ -85,8 +87,8 @@ func (f *flush) notePrivate(key peerKey, id format.ProcessID, r *abi.Record, s s
 
 // describe fills in what a summary says of a private peer.
 func (f *flush) describe(listed *format.Peer, p *privatePeer) {
-	for c, read := range p.connections {
-		c.Read = read
+	for c, use := range p.connections {
+		c.Read, c.HTTP = use.read, use.http
 		listed.Connections = append(listed.Connections, c)
 	}
 	slices.SortFunc(listed.Connections, func(a, b format.Connection) int {

@@ -22,6 +22,7 @@ type Watcher struct {
 	table   Table
 	events  int   // a netlink socket, or -1
 	retry   int64 // when next to try to open it
+	warned  bool  // a failure to open it has been returned, and it has not been opened since
 	trimmed int64 // the last time that was given to the table's Forget
 }
 
@@ -48,12 +49,14 @@ func (w *Watcher) Poll() error {
 	}
 	if now := w.now(); w.events < 0 && now >= w.retry {
 		w.retry = now + retryEvery
-		if failure := w.start(); failure != nil {
+		failure := w.start()
+		if failure != nil {
 			w.stop()
-			if !errors.Is(failure, os.ErrPermission) && !errors.Is(failure, os.ErrNotExist) {
-				err = errors.Join(err, failure)
-			}
 		}
+		if !w.warned && !errors.Is(failure, os.ErrPermission) && !errors.Is(failure, os.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
+		w.warned = failure != nil
 	}
 	return err
 }

@@ -168,13 +168,14 @@ func TestARunUpNamesItsPeersByTheFleetsSummaries(t *testing.T) {
 	datagram := datagrams.read("hi", sockaddr(clientAddress))
 	f.start("client", 0)
 	f.from = f.now
-	late := []occurrence{server.accept(serverAddress, clientAddress).read("probe"), datagrams.read("probe", sockaddr(clientAddress))}
+	late := []occurrence{server.accept(serverAddress, "10.0.0.1:50001").read("probe"), datagrams.read("probe", sockaddr("10.0.0.1:50001"))}
+	queued := server.accept(serverAddress, clientAddress).read("hi") // it too may have been written before the client's log begins
 
 	peers := format.NewPeerTable(nil)
 	peers.AddRecorded("server", must.Get(format.ParseEndpoint("10.0.0.1")), 40000)
 	f.Now = f.now + 10*second
 	w := stored{inspect.New(f.Finish(window.Plan(f.Summaries(), window.Span{From: f.from, To: f.Now, Peers: peers}))), t}
-	w.wantPeers("unknown", early, datagram)
+	w.wantPeers("unknown", early, datagram, queued)
 	w.wantPeers(inspect.Outside, append(late, stranger)...)
 }
 
