@@ -24,6 +24,7 @@ var sections = []section{
 	{20, (*coder).skipDatagramSamples},
 	{22, (*coder).statement},
 	{25, (*coder).backends},
+	{27, (*coder).copied},
 }
 
 // retired has the sections that are only read.
