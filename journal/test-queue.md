@@ -91,3 +91,4 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 2 | `TestASignalToItselfEndsAProcessOnAllCoresAtOnce` | The product. A process that had sent its own thread a fatal signal could exit with 0 first. By reading, another thread had taken the signal and [not yet noted it](bugs/N-own-signal-comes-late.md). |
 | 2 | `TestCausesPassThroughTheOutside`, seed 9000074 | The product. Two windows both listed a read, since [a log that began just after the cut was not read](closing-cuts.md). |
 | 3 | `TestTheProductionProfileIsRecordedAcrossALostHost` | The example. Agents had just begun to need `--inventory`, and it gave none. |
+| 3 | The simulation hung | A recorder had gained a mutex that it held across a call, which stops virtual time. Each seed then took its five minutes. No more seeds start now once one has hung. |

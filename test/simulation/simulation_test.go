@@ -17,6 +17,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
@@ -68,9 +69,21 @@ func TestSeeds(t *testing.T) {
 	runSeeds(t, all)
 }
 
+// hasHung is set once a seed has timed out. What hangs one mostly hangs all, for minutes each, so runSeeds starts no more.
+var hasHung atomic.Bool
+
 func runSeeds(t *testing.T, all []int) map[string]int {
+	if hasHung.Load() {
+		t.Fatal("not run, since a seed of an earlier test hung")
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
 	counts := map[string]int{}
-	runEach(t.Context(), build(t), all, func(seed int, output string, err error) {
+	runEach(ctx, build(t), all, func(seed int, output string, err error) {
+		if err != nil && strings.Contains(output, "panic: test timed out") {
+			hasHung.Store(true)
+			stop()
+		}
 		if err != nil {
 			t.Errorf("seed %d, %v: %s\nto see its story: go test ./test/simulation -run Story -v -seed %d", seed, err, complaint(output), seed)
 		}
