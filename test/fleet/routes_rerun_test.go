@@ -13,7 +13,14 @@ import (
 
 // rerunsTruly delays one of ann's calls by each route, at the server. Her calls time out after a second, so 1.5 s causes an error and 0.2 s does not.
 // Unless a rerun can carry them, the verdict must be inconclusive.
-func (r routed) rerunsTruly(carried bool, flags ...string) {
+// The proxies are the routes that pass one, which is declared to wait for a minute.
+func (r routed) rerunsTruly(carried bool, proxies ...string) {
+	limits := "proxies:\n"
+	for _, route := range proxies {
+		_, address, _ := strings.Cut(route, "://")
+		limits += fmt.Sprintf("- {address: %q, timeout: 1m, max_connections: 500}\n", address)
+	}
+	r.must(os.WriteFile(r.path("proxies.yaml"), []byte(limits), 0o644))
 	var w window
 	r.eventually("a recording has no stall that nearly times a call out", func() bool {
 		from := time.Now().Add(blur)
@@ -36,7 +43,7 @@ func (r routed) rerunsTruly(carried bool, flags ...string) {
 			}
 			dir, err := os.MkdirTemp(r.dir, "rerun-")
 			r.must(err)
-			got := one[struct{ Verdict, Reason string }](r.fleet, r.ok(append([]string{"rerun", w.path, "--delay", fmt.Sprint(all[i].ID, "=", delay), "--symptom", symptom, "-o", dir}, flags...)...))
+			got := one[struct{ Verdict, Reason string }](r.fleet, r.ok("rerun", w.path, "--delay", fmt.Sprint(all[i].ID, "=", delay), "--symptom", symptom, "--scratch", r.path("proxies.yaml"), "-o", dir))
 			if r.Log(route, delay, got); got.Verdict != want {
 				r.Errorf("by %s, a delay of %v gives %+v, not %s", route, delay, got, want)
 			}
@@ -58,15 +65,13 @@ func TestARerunCrossesRealProxies(t *testing.T) {
 		for name, text := range map[string]string{"nginx.conf": nginxConfig, "haproxy.cfg": haproxyConfig} {
 			f.must(os.WriteFile(f.path(name), []byte(strings.NewReplacer("$IP", ip, "$DIR", f.dir).Replace(text)), 0o644))
 		}
-		limits := "proxies:\n"
+		var proxies []string
 		for _, route := range routes {
-			_, address, _ := strings.Cut(strings.ReplaceAll(route, "$IP", ip), "://")
-			limits += fmt.Sprintf("- {address: %q, timeout: 1m, max_connections: 500}\n", address)
+			proxies = append(proxies, strings.ReplaceAll(route, "$IP", ip))
 		}
-		f.must(os.WriteFile(f.path("proxies.yaml"), []byte(limits), 0o644))
 		f.route(ip, routes,
 			fmt.Sprintf("{name: nginx, host: us-1, record: false, command: [/usr/sbin/nginx, -e, stderr, -c, %q]}", f.path("nginx.conf")),
 			fmt.Sprintf("{name: haproxy, host: us-1, record: false, command: [/usr/sbin/haproxy, -db, -f, %q]}", f.path("haproxy.cfg")),
-		).rerunsTruly(carried, "--scratch", f.path("proxies.yaml"))
+		).rerunsTruly(carried, proxies...)
 	}
 }

@@ -83,5 +83,5 @@ func TestARerunCrossesTranslatedAddresses(t *testing.T) {
 		"dnatTCP": "tcp://10.96.0.1:7003", "dnatStream": "stream://10.96.0.1:7002", "snatHTTP": "http://10.96.0.2:7001", "snatGRPC": "grpc://10.96.0.2:7002",
 	}, spy)
 	r.ok("peers", "add", "balancer", "10.96.0.2")
-	r.rerunsTruly(true)
+	r.rerunsTruly(true, "http://10.96.0.2:7001", "grpc://10.96.0.2:7002")
 }

@@ -35,6 +35,11 @@ func recordRaces(t *testing.T, stores ...string) (*fleet, window, []race) {
 	const first, second = "us-1a", "us-1b"
 	f := up(t, []string{first, second, exactStore, inexactStore, outsideStore}, nil)
 	f.withProxies()
+	limits := "proxies:\n" // they have none
+	for name := range f.addresses {
+		limits += fmt.Sprintf("- {address: %q, timeout: 24h, max_connections: 100000}\n", f.hop(name, viaProxy).Address())
+	}
+	must(t, os.WriteFile(filepath.Join(f.dir, "proxies.yaml"), []byte(limits), 0o644))
 	f.order("messages", inexactStore)
 	time.Sleep(epoch)
 	var races []race
@@ -141,7 +146,7 @@ func (f *fleet) wantCounted(outcomes ...string) {
 func (f *fleet) checkVerdict(w window, r race, heading, truth string, change ...string) {
 	again := f.newWindow()
 	defer os.RemoveAll(again)
-	o := run(append([]string{"rerun", w.dir, "--symptom", "lacks " + r.key, "-o", again}, change...)...)
+	o := run(append([]string{"rerun", w.dir, "--symptom", "lacks " + r.key, "--scratch", filepath.Join(f.dir, "proxies.yaml"), "-o", again}, change...)...)
 	got := one[struct {
 		Verdict, Reason string
 		Confirmed       bool
