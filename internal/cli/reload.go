@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"reflect"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -85,7 +86,7 @@ func (p reloadPolicy) skipsOwnList(cfg, old *config.Config) bool {
 	return err != nil || alone(after).Follows(alone(before)) != nil
 }
 
-// recordersAccept reports whether a quorum of each changed cluster serves a caller with its new list.
+// recordersAccept reports whether a quorum of each changed cluster, and of each of its changed groups, serves a caller with its new list.
 func (p reloadPolicy) recordersAccept(ctx context.Context, cfg, old *config.Config) bool {
 	fleet, err := p.dial(cfg)
 	if err != nil {
@@ -100,6 +101,12 @@ func (p reloadPolicy) recordersAccept(ctx context.Context, cfg, old *config.Conf
 		}
 		if !p.quorumServes(ctx, fleet.Cluster(before.Name)) {
 			return false
+		}
+		for _, g := range before.Groups {
+			changed := slices.ContainsFunc(cfg.Clusters[i].Groups, func(now config.Group) bool { return now.Name == g.Name && !reflect.DeepEqual(now, g) })
+			if changed && !p.quorumServes(ctx, fleet.Group(g.Name)) {
+				return false
+			}
 		}
 	}
 	return true

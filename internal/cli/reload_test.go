@@ -148,6 +148,21 @@ func TestARecorderSkipsOnlyAnotherClustersLists(t *testing.T) {
 	}
 }
 
+func TestANodeSkipsToAGroupsListOnlyIfThatGroupAcceptsIt(t *testing.T) {
+	t.Parallel()
+	f := recordertest.NewSmall(t, "us")
+	f.AddGroup("new")
+	f.StartAll()
+	current, other := must.Get(config.Load(f.Path)), must.Get(config.Load(f.Path))
+	group := &other.Clusters[0].Groups[0]
+	group.Recorders = append(group.Recorders, config.Recorder{Name: "new-2", Address: group.Recorders[0].Address}, config.Recorder{Name: "new-3", Address: group.Recorders[0].Address})
+	policy := reloadPolicy{dial: dialAsClient}
+	must.Eventually(t, "taking up the list that the group has", func() error { return policy.admit(t.Context(), current, other) })
+	if policy.admit(t.Context(), other, current) == nil {
+		t.Error("two recorders were added to a group at once")
+	}
+}
+
 func TestARefusedRenewalBlocksNoRevocation(t *testing.T) {
 	t.Parallel()
 	f := recordertest.NewSmall(t, "us")

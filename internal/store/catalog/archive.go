@@ -143,7 +143,7 @@ func (v *view) fillGaps(verdict *seal.Verdict, horizon, to int64) (changed bool)
 		}
 		// Another machine of the same name may hide such a gap.
 		cluster := v.clusterOf[i]
-		copied.fills = copied.fills || len(v.sealed.Without(v.held[cluster]).Within(horizon, to)) > 0 || max(horizon, copied.Began()) < min(to, v.founded[cluster])
+		copied.fills = copied.fills || len(v.sealed.Without(v.held[i]).Within(horizon, to)) > 0 || max(horizon, copied.Began()) < min(to, v.founded[cluster])
 		changed = changed || copied.fills
 	}
 	return changed

@@ -90,7 +90,7 @@ type view struct {
 	failures  []error          // by group: why it could not be read
 	copies    []Copied         // by group
 	sealed    seal.Stretches   // what was found sealed before
-	pages     []sealPages      // by cluster
+	pages     []sealPages      // by group
 	lagging   string           // a cluster that failed to store a seal; the same command does not wait for that again
 	expired   seal.Stretches   // what some cluster no longer keeps, which includes what follows
 	deleted   seal.Stretches   // expired, but for what is only forgotten
@@ -103,7 +103,7 @@ type view struct {
 	acceptsUnlisted bool // that time is judged without the cluster, and does not count as expired
 
 	founded     []int64          // by cluster: when the first host joined that its recorders know of, or now
-	held        []seal.Stretches // by cluster: the sealed time whose data its recorders had when they got its seal
+	held        []seal.Stretches // by group: the sealed time whose data its recorders had when they got its seal
 	doubted     []seal.Stretches // by cluster: the sealed time of which it may have lost its part
 	unsure      []bool           // by group: the recorders that answered may lack something that the others have
 	leaps       seal.Stretches   // some cluster has no cuts of this time, as after an outage or a restore
@@ -129,8 +129,8 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	v := &view{taken: time.Now(), manifests: make([]seal.Manifest, n), failures: make([]error, len(c.groups)), copies: make([]Copied, len(c.groups))}
 	nows, sealed, kept := make([]int64, n), make([]seal.Stretches, n), make([]retention.Kept, len(c.groups))
 	live := make([]seal.Manifest, n)
-	v.pages = make([]sealPages, n)
-	v.held, v.doubted, v.unsure = make([]seal.Stretches, n), make([]seal.Stretches, n), make([]bool, len(c.groups))
+	v.pages = make([]sealPages, len(c.groups))
+	v.held, v.doubted, v.unsure = make([]seal.Stretches, len(c.groups)), make([]seal.Stretches, n), make([]bool, len(c.groups))
 	lost := make([]client.Listing, len(c.groups))
 	v.destroyed = map[format.Hash]bool{}
 	for i := range c.groups {
@@ -143,7 +143,10 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		defer cancel()
 		if !cluster.IsMain() {
 			copied := c.consult(ctx, i)
-			if kept[i], v.failures[i] = retention.Read(reach, cluster); errors.Is(v.failures[i], context.DeadlineExceeded) {
+			if kept[i], v.failures[i] = retention.Read(reach, cluster); v.failures[i] == nil {
+				_, v.held[i], v.pages[i], v.failures[i] = readSeals(reach, cluster)
+			}
+			if errors.Is(v.failures[i], context.DeadlineExceeded) {
 				v.failures[i] = errSilent(cluster)
 			}
 			lost[i], _ = cluster.List(reach, client.TopicLost, 0, math.MaxInt64)
@@ -210,7 +213,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		if v.unsure[i] = !kept[i].Sure; group.IsMain() {
 			c.noteDoubts(v, i, kept[i])
 		} else {
-			c.doubtGroup(ctx, v, i)
+			c.doubtGroup(v, i, kept[i])
 		}
 		c.noteDestroyed(v, i, lost[i].Entries)
 	}

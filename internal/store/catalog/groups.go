@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"context"
 	"maps"
 	"math"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/retention"
 )
 
 // A cluster's manifest vouches for summaries in any of its groups. One that cannot be read costs only
@@ -69,35 +69,16 @@ func (c *Catalog) unreadGroups(v *view) (names []string) {
 	return names
 }
 
-// doubtGroup puts in doubt the sealed time that a group held, and has nothing of since all its disks were lost.
-// A group stores no seals, so one that was restored from a backup is found out only when its time is judged.
-func (c *Catalog) doubtGroup(ctx context.Context, v *view, i int) {
-	group, copied, cluster := c.groups[i], v.copies[i], v.clusterOf[i]
-	held, known := v.manifests[cluster].Groups[group.Name]
-	if !known || v.failures[i] != nil || copied.horizon >= held.From {
+// doubtGroup is noteDoubts for a group other than the main one. It matters only to the time around its summaries.
+func (c *Catalog) doubtGroup(v *view, i int, kept retention.Kept) {
+	cluster := v.clusterOf[i]
+	stored, known := v.manifests[cluster].Groups[c.groups[i].Name]
+	if !known || v.failures[i] != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
-	defer cancel()
-	if kept, sure := keptSince(ctx, group); sure && kept >= held.From {
-		v.doubted[cluster] = v.doubted[cluster].With(v.sealed.Within(max(held.From, copied.Through+1), min(kept, held.To))...)
-	}
-}
-
-// keptSince returns the time after which a group's summaries begin, if that is known for sure.
-func keptSince(ctx context.Context, group *client.Cluster) (since int64, sure bool) {
-	listing, err := group.First(ctx, client.TopicSummaries)
-	if err != nil || !listing.Complete {
-		return 0, false
-	}
-	if len(listing.Entries) == 0 {
-		return math.MaxInt64, true
-	}
-	s, err := format.ParseSummary(listing.Entries[0].Summary)
-	if err != nil {
-		return 0, false
-	}
-	return s.Since, true
+	runUp := max(c.settings.RunUp().Microseconds(), v.manifests[cluster].LongestRunUp(stored.To))
+	doubted := v.sealed.Within(stored.From-runUp, stored.To+runUp).Without(v.held[i].With(kept.Expired(1)...))
+	v.doubted[cluster] = v.doubted[cluster].With(c.unarchived(v, i, doubted)...)
 }
 
 // mayHoldMore reports whether some group of a cluster failed, or may lack what its other recorders have.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -135,5 +136,41 @@ func TestTheArchiveStandsInForAGroup(t *testing.T) {
 	}
 	if got, err := c.newFetcher(v, Request{}, nil).one(ctx, m.log, []int{0, 1}); string(got) != "log" {
 		t.Errorf("its log is %q: %v", got, err)
+	}
+}
+
+func TestTheTimeThatARestoredGroupLacksIsListedAsLost(t *testing.T) {
+	recordertest.InVirtualTime(t, testTheTimeThatARestoredGroupLacksIsListedAsLost)
+}
+
+func testTheTimeThatARestoredGroupLacksIsListedAsLost(t *testing.T) {
+	m, backup := newMove(t), t.TempDir()
+	whileStopped := func(change func(dir string) error) {
+		m.Stop("new")
+		must.Do(t, change(m.Dir("new")))
+		m.Start("new")
+		m.AwaitReady()
+	}
+	m.want(m.Config, seal.Sealed, seal.Open)
+	whileStopped(func(dir string) error { return os.CopyFS(backup, os.DirFS(dir)) })
+
+	later := format.Summary{Host: "h", Cluster: "us", Since: m.at + minute, Time: m.at + 3*minute/2}
+	must.Do(t, m.DialPrivileged().Group("new").Put(t.Context(), client.Note(client.TopicSummaries, later.Time, later.Encode())))
+	main := m.Dial(config.RoleRecorder).Cluster("us")
+	published := must.Get(manifests.Latest(t.Context(), main))
+	published.Stored["h"], published.Roster = later.Time, published.Roster.Close(later.Time)
+	published.NoteGroup("new", seal.Stretch{From: later.Time, To: later.Time})
+	storeManifest(t, main, 2, published)
+	c := must.Get(Open(m.Config))
+	defer c.Close()
+	must.Do(t, c.Pin(t.Context(), "incident", later.Since+1, later.Since+2))
+	m.want(m.Config, seal.Sealed, seal.Open)
+
+	whileStopped(func(dir string) error { return errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(backup))) })
+	m.want(m.Config, seal.Sealed, seal.Lost, seal.Open)
+	must.Do(t, c.Pin(t.Context(), "incident", later.Since+1, later.Since+2)) // as the group would adopt it
+	pins := must.Get(c.Pins(t.Context()))
+	if err := c.VerifyPins(t.Context(), pins); !errors.Is(err, ErrPinLost) || len(pins[0].Clusters) > 0 {
+		t.Errorf("the pin is %+v: %v", pins[0], err)
 	}
 }

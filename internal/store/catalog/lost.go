@@ -32,17 +32,22 @@ func (c *Catalog) noteDoubts(v *view, i int, kept retention.Kept) {
 	}
 	hadNoHost := seal.Stretch{From: fleetsFirst, To: min(v.firstHost(cluster)-1, v.now)}
 	doubted := v.sealed.Without(v.held[i].Within(v.founded[i], v.now).With(hadNoHost).With(kept.Expired(1)...)).Within(1, v.now)
-	if copied := &v.copies[i]; len(doubted) > 0 && copied.Through > 0 {
-		// Time may need the summaries of the epochs around it.
-		margin := (2*c.settings.CheckpointEvery + nearAhead).Microseconds()
-		known := v.manifests[i].Known(seal.Sight(v.manifests, cluster))
-		var near []seal.Stretch
-		for _, s := range copied.Unpromised(known).With(copied.Gaps...).With(copied.Skipped...) {
-			near = append(near, seal.Stretch{From: s.From - margin, To: s.To + margin})
-		}
-		doubted = doubted.Without(seal.Stretches{}.With(near...).Around(copied.Began(), copied.Through-margin))
+	v.doubted[i] = c.unarchived(v, i, doubted)
+}
+
+// unarchived returns the part of some time for which a group's archive does not vouch.
+func (c *Catalog) unarchived(v *view, group int, times seal.Stretches) seal.Stretches {
+	copied, m := &v.copies[group], v.manifests[v.clusterOf[group]]
+	if len(times) == 0 || copied.Through == 0 {
+		return times
 	}
-	v.doubted[i] = doubted
+	// Time may need the summaries of the epochs around it.
+	margin := (2*c.settings.CheckpointEvery + nearAhead).Microseconds()
+	var near []seal.Stretch
+	for _, s := range copied.Unpromised(m.Known(seal.Sight(v.manifests, m.Cluster))).With(copied.Gaps...).With(copied.Skipped...) {
+		near = append(near, seal.Stretch{From: s.From - margin, To: s.To + margin})
+	}
+	return times.Without(seal.Stretches{}.With(near...).Around(copied.Began(), copied.Through-margin))
 }
 
 func (v *view) allDoubted() seal.Stretches {

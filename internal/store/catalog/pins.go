@@ -110,11 +110,7 @@ func (c *Catalog) AwaitWitnesses(ctx context.Context, name string) (unwitnessed 
 	witnessed := make([]bool, len(c.fleet.Clusters))
 	c.eachCluster(func(i int, cluster *client.Cluster) {
 		for !witnessed[i] && hasAgent(ctx, cluster) && client.Sleep(ctx, witnessTimeout/100) {
-			listing, _ := cluster.List(ctx, retention.TopicWitnessed, 0, 0) // one that fails has no entries
-			for _, e := range listing.Entries {
-				ledger, _ := retention.ParseLedger(e.Summary) // likewise
-				witnessed[i] = witnessed[i] || slices.ContainsFunc(ledger.Pins, func(p retention.Pin) bool { return p.Name == name })
-			}
+			witnessed[i] = slices.ContainsFunc(cluster.Groups(), func(group *client.Cluster) bool { return hasWitness(ctx, group, name) })
 		}
 	})
 	for i, cluster := range c.fleet.Clusters {
@@ -125,10 +121,20 @@ func (c *Catalog) AwaitWitnesses(ctx context.Context, name string) (unwitnessed 
 	return unwitnessed
 }
 
-// hasAgent reports whether some agent has reported to a cluster's recorders lately.
+// hasWitness reports whether one of a group's hosts holds a ledger with a pin.
+func hasWitness(ctx context.Context, group *client.Cluster, name string) bool {
+	listing, _ := group.List(ctx, retention.TopicWitnessed, 0, 0) // one that fails has no entries
+	return slices.ContainsFunc(listing.Entries, func(e client.Entry) bool {
+		ledger, _ := retention.ParseLedger(e.Summary) // likewise
+		return slices.ContainsFunc(ledger.Pins, func(p retention.Pin) bool { return p.Name == name })
+	})
+}
+
+// hasAgent reports whether some agent has reported to one of a cluster's groups lately.
 func hasAgent(ctx context.Context, cluster *client.Cluster) bool {
 	now, err := cluster.Now(ctx)
-	return err == nil && slices.ContainsFunc(cluster.Health(ctx), func(h client.Health) bool {
-		return slices.ContainsFunc(h.GetAgents(), func(a *api.AgentHealth) bool { return now-a.Time < client.DeadAfter.Microseconds() })
+	isRecent := func(a *api.AgentHealth) bool { return now-a.Time < client.DeadAfter.Microseconds() }
+	return err == nil && slices.ContainsFunc(cluster.Groups(), func(group *client.Cluster) bool {
+		return slices.ContainsFunc(group.Health(ctx), func(h client.Health) bool { return slices.ContainsFunc(h.GetAgents(), isRecent) })
 	})
 }

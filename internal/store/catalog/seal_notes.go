@@ -39,7 +39,7 @@ type sealPages struct {
 	sealed seal.Stretches
 }
 
-// putSealsIn stores a view's seals in one of its clusters.
+// putSealsIn stores a view's seals in one of its groups.
 func (v *view) putSealsIn(ctx context.Context, i int, cluster *client.Cluster, turn int64) error {
 	pages := &v.pages[i]
 	hasExpired := func(date int64) bool { return len(v.deleted.Within(date, date)) > 0 }

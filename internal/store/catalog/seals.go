@@ -73,15 +73,18 @@ func (v *view) addSeals(found seal.Stretches) {
 	}
 }
 
-// putSeals stores all that a recorder knows to be sealed, in every cluster that can be read.
+// putSeals stores all that a recorder knows to be sealed, in every group that can be read.
 func (c *Catalog) putSeals(ctx context.Context, v *view) error {
 	turn := v.now + time.Since(v.taken).Microseconds() // readers take only the latest few
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	failures := make([]error, len(c.fleet.Clusters))
-	c.eachCluster(func(i int, cluster *client.Cluster) {
-		if v.failures[i] == nil {
-			failures[i] = v.putSealsIn(ctx, i, cluster, turn)
+	c.eachGroup(func(i int, group *client.Cluster) {
+		if v.failures[i] != nil {
+			return
+		}
+		if err := v.putSealsIn(ctx, i, group, turn); group.IsMain() { // another that lacks a seal only has its time judged again
+			failures[i] = err
 		}
 	})
 	return errors.Join(failures...)

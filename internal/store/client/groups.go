@@ -25,7 +25,7 @@ func (f *Fleet) Group(name string) *Cluster {
 	return nil
 }
 
-// Main returns the group that keeps the roster, the manifests and the seals of c's cluster. It has the cluster's name.
+// Main returns the group that keeps the roster and the manifests of c's cluster. It has the cluster's name.
 func (c *Cluster) Main() *Cluster {
 	if c.IsMain() {
 		return c

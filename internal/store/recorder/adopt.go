@@ -2,8 +2,10 @@ package recorder
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/retention"
 )
 
@@ -18,14 +20,16 @@ func (s *sweeper) adoptPins(ctx context.Context, ours retention.Kept) (adopted b
 		return false // it may have heard of a pin's removal
 	}
 	tried := map[retention.Key]bool{}
-	for _, other := range s.fleet.Clusters {
-		if other == s.cluster {
-			continue
-		}
+	for _, other := range s.otherHolders() {
 		reach, cancel := context.WithTimeout(ctx, adoptTimeout)
+		// A group may have no hosts of its own, and so relies on the witnesses of its cluster's others.
+		witnessed := client.Listing{Complete: true}
+		if other.Main() == s.cluster.Main() {
+			witnessed, _ = other.List(reach, retention.TopicWitnessed, 0, 0) // with an error, it is not complete
+		}
 		theirs, _ := retention.Read(reach, other) // with an error, there are no pins
 		cancel()
-		if theirs.Sure {
+		if theirs.Sure && witnessed.Complete {
 			s.pinsRead[other.Name] = true
 		}
 		for _, p := range theirs.Pins {
@@ -44,9 +48,14 @@ func (s *sweeper) adoptPins(ctx context.Context, ours retention.Kept) (adopted b
 	return adopted
 }
 
+// otherHolders returns the other clusters' main groups, and this cluster's other groups.
+func (r *recorder) otherHolders() []*client.Cluster {
+	return slices.DeleteFunc(r.fleet.Groups(), func(g *client.Cluster) bool { return g == r.cluster || !g.IsMain() && g.Main() != r.cluster.Main() })
+}
+
 // awaitsPins reports whether the horizon must stay, since this recorder may have started from a backup, and some cluster or
 // host may have a pin that it lacks. A cluster may never answer, so that wait ends when deletion is overdue. A full disk ends both.
 func (s *sweeper) awaitsPins() bool {
-	unread := len(s.pinsRead) < len(s.fleet.Clusters)-1 && !s.isOverdue()
+	unread := len(s.pinsRead) < len(s.otherHolders()) && !s.isOverdue()
 	return (unread || s.awaitingWitnesses.Load()) && s.disk.Writable() == nil
 }

@@ -42,3 +42,16 @@ func testANewGroupDeletesWhatHasExpiredAndKeepsWhatWasPinnedBeforeIt(t *testing.
 	})
 	must.Get(group.Get(t.Context(), pinned))
 }
+
+// The main group has no hosts, so only the other can get a forgotten pin back.
+func TestAGroupAdoptsThePinsOfItsClustersOtherGroups(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		f := recordertest.NewSmall(t, "us")
+		f.SweepEvery = time.Second
+		f.AddGroup("new")
+		f.StartAll()
+		fleet, now := f.DialPrivileged(), time.Now().UnixMicro()
+		must.Eventually(t, "the pin", func() error { return retention.Add(t.Context(), fleet.Group("new"), "p", now, now+1) })
+		awaitHeld(t, fleet.Cluster("us"))
+	})
+}

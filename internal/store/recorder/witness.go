@@ -58,13 +58,16 @@ func (r *recorder) Witness(ctx context.Context, request *api.WitnessRequest) (*a
 
 // adoptLedger returns nil once the cluster has every pin of a ledger, or knows that it was removed.
 func (r *recorder) adoptLedger(ctx context.Context, ours retention.Kept, theirs retention.Ledger) error {
-	began := cmp.Or(r.began(), r.clock.Now())
+	began, err := r.began(ctx)
+	if err != nil {
+		return err
+	}
+	began = cmp.Or(began, r.clock.Now())
 	for _, p := range theirs.Pins {
 		if !ours.Missed(p) {
 			continue
 		}
 		r.Log.Warn("a host has handed back a pin that the recorders had forgotten", "pin", p.Name)
-		var err error
 		if recorded := max(theirs.Began, p.From); theirs.Began != 0 && recorded <= p.To && recorded < began {
 			err = retention.AdoptRest(ctx, r.cluster, ours, p, began+1)
 		} else {
@@ -78,13 +81,14 @@ func (r *recorder) adoptLedger(ctx context.Context, ours retention.Kept, theirs 
 }
 
 // began is as in a retention.Ledger.
-func (r *recorder) began() (first int64) {
-	for i, m := range r.lastManifest().Roster.Members {
+func (r *recorder) began(ctx context.Context) (first int64, _ error) {
+	published, err := r.lastRound(ctx)
+	for i, m := range published.Roster.Members {
 		if i == 0 || m.Since < first {
 			first = m.Since
 		}
 	}
-	return first
+	return first, err
 }
 
 // lockLedger reports whether it got the lock before ctx ended. The holder may be waiting for silent peers.
@@ -105,9 +109,13 @@ func (r *recorder) renewLedger(ctx context.Context) (retention.Kept, error) {
 	if err == nil && !kept.Sure {
 		err = fmt.Errorf("%s: %w", r.cluster.Title(), retention.ErrUnsure)
 	}
+	var began int64
+	if err == nil {
+		began, err = r.began(ctx)
+	}
 	var signed *api.Item
 	if err == nil {
-		signed, err = r.cluster.Wrap(kept.Ledger(r.cluster.Main().Name, r.began()).Item())
+		signed, err = r.cluster.Wrap(kept.Ledger(r.cluster.Main().Name, began).Item())
 	}
 	r.ledger.Store(signed.GetLabel())
 	return kept, err
@@ -119,9 +127,9 @@ func (r *recorder) holdsLedger(report *api.AgentHealth) bool {
 	return ledger != nil && bytes.Equal(report.Ledger, ledger.Id)
 }
 
-// listWitnessed answers a listing of retention.TopicWitnessed.
+// listWitnessed answers a listing of retention.TopicWitnessed. That is current once the wait for witnesses is over.
 func (r *recorder) listWitnessed() *api.ListResponse {
-	answer, ledger := &api.ListResponse{Disk: r.disk.ID()}, r.ledger.Load()
+	answer, ledger := &api.ListResponse{Disk: r.disk.ID(), Current: !r.awaitingWitnesses.Load()}, r.ledger.Load()
 	for _, report := range r.agents.Range {
 		if ledger != nil && bytes.Equal(report.(*api.AgentHealth).Ledger, ledger.Id) {
 			answer.Labels = []*api.Label{ledger}
@@ -132,7 +140,7 @@ func (r *recorder) listWitnessed() *api.ListResponse {
 
 // expectWitnesses begins the wait, unless the recorder has merely restarted, or goes on with one that a restart cut short.
 func (r *recorder) expectWitnesses() error {
-	if !r.memory.resumed && r.cluster.IsMain() { // another group copies the main one's pins
+	if !r.memory.resumed {
 		if err := r.disk.SetPeerCursor(awaitingCursor, &api.Cursor{Pack: 1}); err != nil {
 			return err
 		}
@@ -151,7 +159,7 @@ func (r *recorder) awaitWitnesses(ctx context.Context) {
 	}
 }
 
-// hasHeardWitnesses reports whether no host can still hold a pin that the cluster has forgotten. A host may be
+// hasHeardWitnesses reports whether none of the group's hosts can still hold a pin that the cluster has forgotten. A host may be
 // dead, so once one has answered, the others are awaited only until deletion is overdue.
 func (r *recorder) hasHeardWitnesses(enrolled roster.Roster) bool {
 	var answered, silent bool
@@ -160,10 +168,9 @@ func (r *recorder) hasHeardWitnesses(enrolled roster.Roster) bool {
 		health, _ := report.(*api.AgentHealth)
 		if health != nil && (len(health.Ledger) == 0 || r.holdsLedger(health)) {
 			answered = true
-		} else if enrolled.Awaits(m.Host) {
+		} else if enrolled.Awaits(m.Host) && r.cluster.GroupOf(m.Host) == r.cluster {
 			silent = true
 		}
 	}
-	reportElsewhere := len(r.cluster.Groups()) > 1
-	return !silent || (answered || reportElsewhere) && r.isOverdue()
+	return !silent || answered && r.isOverdue()
 }
