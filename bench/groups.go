@@ -103,7 +103,7 @@ func (s *syntheticFleet) start(ctx context.Context, in string, shape fleetShape,
 		return err
 	}
 	cfg := &config.Config{Recording: config.DefaultRecording(), Keys: config.Keys(filepath.Join(s.home, "keys"))}
-	cfg.Archive, cfg.UnsafeGroups = shape.archive, shape.groups > 1
+	cfg.Archive = shape.archive
 	var names []string
 	ip := loopback()
 	three := func() (listed []config.Recorder) {

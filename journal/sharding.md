@@ -50,9 +50,17 @@ At first every agent of the fleet started again when a group was listed, and sto
 `TestHostsAreShardedOverGroups` runs the simulation's storms on three groups a cluster: there from the start, added, or drained. The new config reaches the nodes and the operator in any order, over up to 12 s. Each group loses a disk before the last pulls.
 `TestAGroupOfRecordersIsAddedUnderLoad` does it with real services, and replays the time of the move.
 
-## What is left
+## Restores, pins and reloads
 
-**A second group is refused** by the config and the topology. If a group other than the main one is restored from a backup, listings do not put that time in doubt. A pin's loss is judged by cluster, and a skipped list of recorders is checked only against the main group. Tests and benchmarks set `unsafe_groups: true`.
+The first design was unsafe in three ways, and the config refused a second group until they were mended.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A group stored no seals, and only its first summary showed a loss. So a group that was *restored* had its lost time listed as sealed. | Every group stores the seals, and sealed time around its summaries is in doubt unless its own disks have that seal. Comparing its last summary with the manifest was rejected: that shows nothing once its hosts have shipped again. It costs a note in each group at each sealing, and one listing in each look. | `TestTheTimeThatARestoredGroupLacksIsListedAsLost` |
+| A lost pin was still listed as held by the group. | A loss takes all of that cluster's groups off the pin. Groups adopt each other's pins, since one may have no hosts to hand them back. | The same, and `TestAGroupAdoptsThePinsOfItsClustersOtherGroups` |
+| A node that had missed a config asked only the main group whether it could skip to the next. | It asks each group whose list has changed. | `TestANodeSkipsToAGroupsListOnlyIfThatGroupAcceptsIt` |
+
+## What is left
 
 - The hash takes no account of how busy a host is, and balances few hosts poorly.
 - A host does not fail over to another group, though a move would allow it. Its backlog would have to be stored afresh.

@@ -80,11 +80,6 @@ type Recording struct {
 	// Set it where those payloads fill the recorders. See journal/small-logs.md for what it gains.
 	SmallLogs bool `yaml:"small_logs,omitempty"`
 
-	// UnsafeGroups lets a cluster have a second group of recorders, which takes 1.7 to 1.9 times the load for each doubling.
-	// It is off because a listing can call time sealed that such a group lost in a restore. Only tests and benchmarks set
-	// it. See journal/sharding.md.
-	UnsafeGroups bool `yaml:"unsafe_groups,omitempty"`
-
 	RemoveAfter time.Duration `yaml:"remove_after,omitempty"` // ignored; configs of 0.5 have it
 }
 
@@ -303,7 +298,6 @@ func (c *Config) check(p yamlfile.Place) {
 				p.At("clusters", i, "etcd", j).Errorf("%q is not a URL such as https://HOST:2379", endpoint)
 			}
 		}
-		c.CheckGroups(p.At("clusters", i, "groups"), 1+len(cl.Groups))
 		for j, g := range cl.Groups {
 			at := p.At("clusters", i, "groups", j)
 			groups.Declare(at.At("name"), g.Name)

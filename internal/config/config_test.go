@@ -258,11 +258,3 @@ func TestANewGroupConcernsOnlyItsShareOfTheHosts(t *testing.T) {
 		t.Errorf("of 1,000 hosts in each cluster, these start again: %v", concerned)
 	}
 }
-
-func TestASecondGroupOfRecordersIsRefused(t *testing.T) {
-	const second = sample + "    groups: [{name: eu-b, recorders: [{name: eu-2, address: '10.1.0.2:7400'}]}]\n"
-	if _, err := load(t, second); err == nil || !strings.Contains(err.Error(), "only one group of recorders") {
-		t.Errorf("got %v", err)
-	}
-	must.Get(load(t, second+"unsafe_groups: true\n"))
-}

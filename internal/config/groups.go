@@ -5,8 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
-
-	"reprise.dev/reprise/internal/yamlfile"
 )
 
 // A Group is recorders that hold copies of the same data. Each host ships to one of its cluster's groups.
@@ -16,13 +14,6 @@ type Group struct {
 	Retiring  []Recorder `yaml:"retiring,omitempty"` // as in a Cluster
 	// Draining makes its hosts move to the other groups. It still serves what it holds.
 	Draining bool `yaml:"draining,omitempty"`
-}
-
-// CheckGroups notes a mistake at p unless a cluster may have that many groups.
-func (r Recording) CheckGroups(p yamlfile.Place, groups int) {
-	if groups > 1 && !r.UnsafeGroups {
-		p.Errorf("a cluster can have only one group of recorders in this release: time that a second group lost in a restore would still be listed as sealed")
-	}
 }
 
 // AllGroups returns a cluster's groups. The first is the main group: the cluster's own recorders, under its name.

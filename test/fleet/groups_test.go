@@ -20,7 +20,7 @@ func (f *fleet) hostsByGroup() map[string]int {
 
 func TestAGroupOfRecordersIsAddedUnderLoad(t *testing.T) {
 	const group = "us-b" // which host us-1 prefers to the main group
-	f, finish := busy(t, "outgrow_after: 0s", "search_when_busy: true", "unsafe_groups: true")
+	f, finish := busy(t, "outgrow_after: 0s", "search_when_busy: true")
 	from := time.Now()
 	f.changeCluster(func(cluster map[string]any) {
 		cluster["groups"] = []any{map[string]any{"name": group, "recorders": []any{map[string]any{"name": "new", "address": loopback() + ".1:17400"}}}}

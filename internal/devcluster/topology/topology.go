@@ -176,7 +176,6 @@ func (c *checker) checkClusters() {
 			at.At("groups").Errorf("a cluster needs from 1 to %d groups of recorders", maxGroups)
 			continue
 		}
-		c.CheckGroups(at.At("groups"), cl.Groups)
 		if cl.Recorders < 1 || cl.Recorders > maxRecorders {
 			at.At("recorders").Errorf("a cluster needs from 1 to %d recorders", maxRecorders)
 			continue

@@ -64,7 +64,7 @@ func TestMistakesHaveLines(t *testing.T) {
 		{"40ms", "-1s", ":3: a delay cannot be negative"},
 		{"recorders: 1", "recorders: 0", ":2: a cluster needs from 1"},
 		{"recorders: 1", "recorders: few", `:2: "few" is not a whole number`},
-		{"recorders: 1", "recorders: 1, groups: 2", ":2: a cluster can have only one group"},
+		{"recorders: 1", "recorders: 1, groups: 0", ":2: a cluster needs from 1 to 64 groups"},
 		{"[us, eu]", "[us, ap]", `:3: unknown cluster "ap"; choose from us, eu`},
 		{"[us, eu]", "[us]", ":3: a link is between two"},
 		{"cluster: eu", "cluster: europe", `:6: unknown cluster "europe"`},

@@ -235,6 +235,5 @@ func (f *Fleet) AddGroup(name string) {
 	ip, _, _ := strings.Cut(cluster.Recorders[0].Address, ":")
 	only := config.Recorder{Name: name, Address: fmt.Sprint(ip, ":", 17500+len(cluster.Groups))}
 	cluster.Groups = append(cluster.Groups, config.Group{Name: name, Recorders: []config.Recorder{only}})
-	f.Config.UnsafeGroups = true
 	must.Do(f.t, f.Config.Save(f.Path))
 }
