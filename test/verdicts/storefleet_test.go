@@ -16,7 +16,7 @@ import (
 	"reprise.dev/reprise/test/needs"
 )
 
-// A storeFleet is some replicas of the program in testdata/stores, with a live PostgreSQL and Redis, and their backups.
+// A storeFleet is some replicas of the program in testdata/stores, with a live PostgreSQL, Redis and memcached, and their backups.
 type storeFleet struct {
 	*fleet
 	pause     time.Duration // the program's
@@ -35,18 +35,21 @@ func newStoreFleetOf(t *testing.T, pause time.Duration, replicas int) *storeFlee
 	f.serve(f.live, "redis-server", "--bind", f.host, "--save", "", "--requirepass", "secret")
 	f.awaitListener(6379)
 	f.tool("redis-cli", "-h", f.host, "-a", "secret", "save")
+	f.serve(f.live, "memcached", "-l", f.host)
+	f.awaitListener(11211)
 	const wal, only = "base_backup: base, wal_archive: archive", ", only_recorded_clients: true"
 	for name, files := range map[string][2]string{
 		"wal": {wal, "snapshot: dump.rdb" + only}, "declared": {wal + only, "snapshot: dump.rdb" + only},
 		"dump": {"dump: dump.sql" + only, "snapshot: dump.rdb" + only}, "no snapshot": {wal, only[2:]},
 	} {
 		text := fmt.Sprintf("stores:\n- {address: %q, kind: postgres, %s}\n- {address: %q, kind: redis, %s}\n", f.at(5432), files[0], f.at(6379), files[1])
+		text += fmt.Sprintf("- {address: %q, kind: memcached%s}\n", f.at(11211), only)
 		f.must(os.WriteFile(f.scratchFile(name), []byte(text), 0o644))
 	}
 	for i := range replicas {
 		f.processes = append(f.processes, map[string]any{
 			"name": fmt.Sprint("desk-", i+1), "service": "desk", "host": "us-1", "command": []string{binaries + "/stores", "serve", f.at(desk + i)},
-			"env": map[string]string{"PAUSE": pause.String(), "POSTGRES": "postgres://app:secret@" + f.at(5432) + "/races?sslmode=disable", "REDIS": f.at(6379)},
+			"env": map[string]string{"PAUSE": pause.String(), "POSTGRES": "postgres://app:secret@" + f.at(5432) + "/races?sslmode=disable", "REDIS": f.at(6379), "MEMCACHED": f.at(11211)},
 		})
 	}
 	f.up(desk, otherDesk, desk+replicas-1)

@@ -17,7 +17,7 @@ var truth = flag.String("truth", "", "compare reruns on scratch copies with the 
 
 var storeRaces = []string{
 	"/insert", "/tls", "/pq", "/pq-tls", "/trigger", "/function", "/lease", "/isolation", "/deadlock", "/timeout", "/cancel", "/queue",
-	"/count", "/script", "/watch", "/expiry", "/blocking",
+	"/count", "/script", "/watch", "/expiry", "/blocking", "/cached", "/swapped",
 }
 
 // Each race is recorded going wrong and going well, amid other traffic. It is then given a delay that should turn its outcome, and one that should not.

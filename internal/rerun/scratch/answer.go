@@ -180,7 +180,7 @@ func (x *exchange) judge(a engine.Answer) (stands bool, guess *engine.Doubt) {
 	if x.overlap != nil {
 		return false, x.overlap
 	}
-	if doubt == nil && a.Guess != "" && (twin == nil || !twin.matches || !x.punctual) {
+	if doubt == nil && a.Guess != "" && (twin == nil || !twin.matches || !x.punctual || a.Margin != twin.margin) {
 		return false, &engine.Doubt{Why: a.Guess}
 	}
 	switch {

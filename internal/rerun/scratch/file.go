@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/rerun/scratch/memcached"
 	"reprise.dev/reprise/internal/rerun/scratch/postgres"
 	"reprise.dev/reprise/internal/rerun/scratch/redis"
 	"reprise.dev/reprise/internal/rerun/simkernel"
@@ -144,8 +145,10 @@ func (e *entry) engine(at yamlfile.Place) engine.Engine {
 	switch {
 	case e.Kind == "redis":
 		return &redis.Engine{Snapshot: e.Snapshot, Bindir: e.Bindir}
+	case e.Kind == "memcached":
+		return &memcached.Engine{Bindir: e.Bindir}
 	case e.Kind != "postgres":
-		at.At("kind").Errorf("kind %q: want postgres or redis", e.Kind)
+		at.At("kind").Errorf("kind %q: want postgres, redis or memcached", e.Kind)
 	case (e.Dump == "") == (e.BaseBackup == ""), (e.BaseBackup == "") != (e.WALArchive == ""):
 		at.Errorf("a store of kind postgres needs either base_backup and wal_archive, or dump")
 	}

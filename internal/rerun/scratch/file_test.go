@@ -17,7 +17,7 @@ func TestMistakesInTheFileAreReportedByLine(t *testing.T) {
 		"- {address: '10.0.0.1:5432', kind: postgres, base_backup: ., wal_archive: .}":     "",
 		"- {address: 'db:5432', kind: redis}":                                              "want the IP address and port",
 		"- {address: '127.0.0.1:5432', kind: redis}":                                       "listed twice",
-		"- {address: '10.0.0.1:1', kind: mysql}":                                           "want postgres or redis",
+		"- {address: '10.0.0.1:1', kind: mysql}":                                           "want postgres, redis or memcached",
 		"- {address: '10.0.0.1:1', kind: postgres}":                                        "needs either",
 		"- {address: '10.0.0.1:1', kind: postgres, base_backup: .}":                        "needs either",
 		"- {address: '10.0.0.1:1', kind: postgres, dump: missing}":                         "no such file",

@@ -11,7 +11,6 @@ import (
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/scratch/redis"
 	"reprise.dev/reprise/internal/rerun/simkernel"
-	"reprise.dev/reprise/internal/rerun/stores"
 	"reprise.dev/reprise/test/needs"
 )
 
@@ -38,10 +37,14 @@ func (c command) followsMulti() bool { return c.answer == "+QUEUED" || c.text ==
 
 // rerunOnRedis returns the answers and the guesses of a rerun on a real copy. The window begins at 100 ms, and the run-up is not rerun.
 func rerunOnRedis(t *testing.T, snapshot string, commands []command) (answers, guesses string) {
+	return rerunOn(t, &redis.Engine{Snapshot: snapshot}, command.sentAt, commands)
+}
+
+func rerunOn(t *testing.T, e engine.Engine, sentAt func(command, int64) *engine.Request, commands []command) (answers, guesses string) {
 	p := &plan{recording: &engine.Recording{From: 1, WindowFrom: 100_000, Until: 60e6}}
 	recorded := map[command]*engine.Request{}
 	for i, c := range commands {
-		r := c.sentAt(c.was)
+		r := sentAt(c, c.was)
 		if c.followsMulti() {
 			r.Conn = recorded[commands[i-1]].Conn
 			r.Index, r.Conn.Requests = len(r.Conn.Requests), append(r.Conn.Requests, r)
@@ -51,7 +54,7 @@ func rerunOnRedis(t *testing.T, snapshot string, commands []command) (answers, g
 		recorded[c], p.recording.Requests = r, append(p.recording.Requests, r)
 	}
 	var err error
-	if p.image, err = (&redis.Engine{Snapshot: snapshot}).Restore(t.Context(), p.recording, p.recording.WindowFrom); err != nil {
+	if p.image, err = e.Restore(t.Context(), p.recording, p.recording.WindowFrom); err != nil {
 		t.Fatal(err)
 	}
 	defer p.image.Close()
@@ -60,12 +63,12 @@ func rerunOnRedis(t *testing.T, snapshot string, commands []command) (answers, g
 		t.Fatal(err)
 	}
 	defer server.Close()
-	p.index(stores.Redis)
+	p.index(e.Protocol())
 	store := copyOf(p)
 	store.server, store.offset = server, p.image.State().Offset
 	var cl *client
 	for _, c := range slices.SortedFunc(slices.Values(commands), func(a, b command) int { return int(a.is - b.is) }) {
-		if r := c.sentAt(c.is); r.Sent >= p.recording.WindowFrom {
+		if r := sentAt(c, c.is); r.Sent >= p.recording.WindowFrom {
 			store.advance(r.Sent)
 			if !c.followsMulti() {
 				cl = store.Attach(r.Conn.Process, nil, func(r simkernel.Reply) { answers, guesses = answers+string(r.Bytes), guesses+r.Guess }).(*client)

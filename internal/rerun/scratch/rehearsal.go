@@ -38,6 +38,7 @@ type step struct {
 	answer      []byte // the copy's
 	doneAt      int64  // when the copy gave that, or 0
 	work        int64  // see engine.Answer
+	margin      int64  // likewise
 	waited      bool
 	matches     bool
 	stuck       bool // it was still waiting when its answer was due
@@ -128,7 +129,7 @@ func (r *rehearsal) try(s *step) {
 	}
 	c.done = func(a engine.Answer) {
 		s.answer, s.remark, s.doneAt, s.waited = a.Bytes, a.Guess, r.now, c.wait != engine.Answered
-		s.work = a.Work
+		s.work, s.margin = a.Work, a.Margin
 		s.matches = !s.Unanswered && r.plan.image.Same(s.Request, a.Bytes)
 	}
 	s.call, s.doneAt, s.waited = c, 0, true

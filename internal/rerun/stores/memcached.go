@@ -51,13 +51,13 @@ func memcachedOp(c *Call, words []string) *op {
 	o.writes, o.writesClock, o.scope.tables = true, strings.Contains(shape, clockMark), words[1:2]
 	o.blind = name == "set" && string(c.Answer) == "STORED\r\n"
 	if at := map[string]int{"set": 3, "add": 3, "replace": 3, "cas": 3, "touch": 2}[name]; at > 0 && at < len(words) {
-		o.expires = memcachedLifetime(words[at], c.Clock)
+		o.expires = MemcachedLifetime(words[at], c.Clock)
 	}
 	return o
 }
 
-// memcachedLifetime returns how long after a clock's reading a key expires, in µs, or 0 if it never does.
-func memcachedLifetime(text string, clock int64) int64 {
+// MemcachedLifetime returns how long after a clock's reading a key expires, in µs, or 0 if it never does.
+func MemcachedLifetime(text string, clock int64) int64 {
 	const longestRelative = 30 * 24 * 3600       // s; a greater number is a date
 	seconds, _ := strconv.ParseInt(text, 10, 32) // the server refuses what is not a number
 	switch {

@@ -113,6 +113,8 @@ type Answer struct {
 	Work   int64  // the processor time that the copy spent on it, in µs, or 0 if that is not known
 	Limit  int64  // for how long the store may let it run and wait, or 0
 	Guess  string // why the real store may have answered otherwise, or ""
+	// Margin, if not 0, stands for the request's distance from an uncertain deadline. The recording vouches only for the distance that it had.
+	Margin int64
 }
 
 // A Wait is what a request is waiting for.

@@ -1,0 +1,60 @@
+package scratch
+
+import (
+	"strings"
+	"testing"
+
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/rerun/scratch/memcached"
+	"reprise.dev/reprise/test/needs"
+)
+
+// sentToMemcached reads a | as the end of a line.
+func (c command) sentToMemcached(ms int64) *engine.Request {
+	r := c.sentAt(ms)
+	r.Bytes, r.Answer = []byte(strings.ReplaceAll(c.text+"|", "|", "\r\n")), []byte(strings.ReplaceAll(c.answer+"|", "|", "\r\n"))
+	return r
+}
+
+func TestACopyOfMemcachedGivesTheRealAnswerOrAGuess(t *testing.T) {
+	needs.Programs(t)
+	const hit, withID = "VALUE k 7 1|x|END", "VALUE k 7 1 900|x|END"
+	lease := command{"set k 7 3 1|x", "STORED", 200, 200}
+	for name, c := range map[string]struct {
+		commands       []command
+		answers, guess string
+	}{
+		"a miss that now follows a set": {[]command{{"get k", "END", 200, 400}, {"set k 7 0 1|x", "STORED", 300, 300}}, "STORED VALUE k 7 1 x END", ""},
+		"two adds that swap":            {[]command{{"add k 0 0 1|a", "STORED", 200, 400}, {"add k 0 0 1|b", "NOT_STORED", 300, 300}}, "STORED NOT_STORED", ""},
+		"an older key that is read again": {
+			[]command{{"get k", hit, 200, 1500}, {"get k j", hit, 2000, 2000}}, "VALUE k 7 1 x END VALUE k 7 1 x END", "",
+		},
+		"an older key that is not":   {[]command{{"get k", hit, 200, 1500}}, "", "may have expired"},
+		"an older key that vanishes": {[]command{{"get k", hit, 200, 1500}, {"get k", "END", 2000, 2000}}, "", "may have expired"},
+		"an unknown first value":     {[]command{{"incr k 1", "5", 200, 400}, {"incr k 2", "7", 300, 300}, {"touch k 0", "TOUCHED", 900, 900}}, "", "first value"},
+		"a key that is first set":    {[]command{{"set k 7 0 1|x", "STORED", 200, 400}, {"get k", hit, 300, 300}}, "", "first value"},
+
+		"a read well before an expiry": {[]command{lease, {"get k", hit, 300, 2000}}, "STORED VALUE k 7 1 x END", ""},
+		"a read well after it":         {[]command{lease, {"get k", hit, 300, 4500}}, "STORED END", ""},
+		"a read near to it":            {[]command{lease, {"get k", hit, 300, 2500}}, "", "counts whole seconds"},
+		"a recorded read near to it":   {[]command{lease, {"get k", "END", 2500, 2500}}, "STORED END", ""},
+		"the same, of a late set":      {[]command{{lease.text, "STORED", 200, 600}, {"get k", "END", 3000, 3000}}, "", "counts whole seconds"},
+		"a renewal":                    {[]command{lease, {"touch k 60", "TOUCHED", 300, 300}, {"get k", hit, 400, 9000}}, "STORED TOUCHED VALUE k 7 1 x END", ""},
+		"an item that is born expired": {[]command{{"get k", "END", 200, 400}, {"set k 0 -1 1|x", "STORED", 300, 300}}, "STORED END", ""},
+
+		"a swap of the version that was read": {[]command{lease, {"gets k", withID, 300, 300}, {"cas k 0 0 1 900|y", "STORED", 400, 900}}, "STORED VALUE k 7 1 900 x END STORED", ""},
+		"a swap that is overtaken": {
+			[]command{lease, {"gets k", withID, 300, 300}, {"cas k 0 0 1 900|y", "STORED", 400, 900}, {"set k 7 0 1|x", "STORED", 500, 500}},
+			"STORED VALUE k 7 1 900 x END STORED EXISTS", "",
+		},
+		"a swap of an older version":   {[]command{{"cas k 0 0 1 900|y", "EXISTS", 200, 400}, {"set k 0 0 1|x", "STORED", 300, 300}}, "", "read before the window"},
+		"a write that nobody recorded": {[]command{lease, {"gets k", withID, 300, 300}, {"gets k", "VALUE k 7 1 901|x|END", 400, 900}}, "", "does not give the recorded answer"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			answers, guesses := rerunOn(t, new(memcached.Engine), command.sentToMemcached, c.commands)
+			if !strings.Contains(guesses, c.guess) || c.guess == "" && (guesses != "" || answers != c.answers) {
+				t.Errorf("the answers are %q, and the guesses %q", answers, guesses)
+			}
+		})
+	}
+}
