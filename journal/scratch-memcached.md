@@ -34,6 +34,6 @@ A read after the recorded writes learns the recorded id of the copy's version. A
 
 ## What was seen
 
-`TestACopyOfMemcachedDecidesARace` uses gomemcache. A miss followed by a set, and a swap that is not retried, were each recorded going wrong and going right. All four reruns gave the turned outcome, confirmed, in 1.8 to 2.4 s on a crowded machine. Eighteen scripted cases pin each guess.
+`TestACopyOfMemcachedDecidesARace` uses gomemcache. A miss followed by a set, and a swap that is not retried, were each recorded going wrong and going right. All four reruns gave the turned outcome, confirmed, in 1.8 to 2.4 s on a crowded machine. Amid other traffic, eight delays were also applied live (`TestScratchRerunsAgreeWithLiveDelays`), and all eight verdicts agreed. Eighteen scripted cases pin each guess.
 
 Eviction cannot be seen before it happens, so it is part of the declaration. The meta and binary protocols are not decoded, and get no copy.
