@@ -22,7 +22,7 @@ func Mapped(at uintptr) abi.Memory {
 
 // usable reports whether size bytes at an address can be read, and if asked, written.
 func (p *probe) usable(addr, size uintptr, write bool) bool {
-	if size == 0 || p.holds(abi.Heap, addr, size) || p.holds(abi.Stack, addr, size) || p.holds(abi.Data, addr, size) {
+	if size == 0 || p.holds(abi.Heap, addr, size) && !isFreed(addr, size) || p.holds(abi.Stack, addr, size) || p.holds(abi.Data, addr, size) {
 		return true
 	}
 	if LibraryOnly && InGoMemory(addr, size, write) {
@@ -31,12 +31,21 @@ func (p *probe) usable(addr, size uintptr, write bool) bool {
 	if !write && addr >= TextStart && addr+size > addr && uint64(addr+size) <= p.memory[abi.Data].Start {
 		return true
 	}
-	// Linux before 5.14 refuses this advice for any address.
-	ok := addr >= abi.PageSize && (Populate(addr, size, write) || !Populate(abi.DriverBase, 1, false) && touch(addr, size, write))
+	ok := addr >= abi.PageSize && canAccess(addr, size, write)
 	if !ok && !p.failed {
 		p.failed, p.first = true, Buffer{Addr: addr, Size: size, Out: write}
 	}
 	return ok
+}
+
+// isFreed reports whether either end of some of the heap is in a freed arena. It only reads, so no page becomes resident.
+func isFreed(addr, size uintptr) bool {
+	return TheControl().HeapHasGaps && !(canAccess(addr, 1, false) && canAccess(addr+size-1, 1, false))
+}
+
+// canAccess asks the kernel. Linux before 5.14 refuses Populate for any address.
+func canAccess(addr, size uintptr, write bool) bool {
+	return Populate(addr, size, write) || !Populate(abi.DriverBase, 1, false) && touch(addr, size, write)
 }
 
 // Readable reports whether a driver may read size bytes at an address.

@@ -58,7 +58,9 @@ func repriseMmap(hint unsafe.Pointer, size uintptr, prot, flags, fd int32, offse
 		systemstack(func() { repriseFallBack("the kernel refused the runtime more memory (mmap)") })
 	case !fixed && inHeap:
 		heap.End = max(heap.End, at+pages) // the caller has the heap's lock
-	case inHeap && prot != _PROT_NONE:
+	case inHeap && prot == _PROT_NONE:
+		port.TheControl().HeapHasGaps = true
+	case inHeap:
 		mapped := &port.TheControl().HeapMapped
 		if mapped.End == 0 || at < mapped.Start {
 			mapped.Start = at // the runtime begins at a random place in its first arena
