@@ -67,7 +67,7 @@ func (d *fileLayer) output(x *exchange) {
 	if f.standard == 0 {
 		f.locate(uintptr(r.FD), &ring().Files[r.FD-1])
 	}
-	if !whole && d.mayWait(x) && d.printToPipe(x) {
+	if !toFile && d.mayWait(x) && d.printToPipe(x) { // even if it is ready, another writer may fill it first
 		return
 	}
 	if !toFile || !d.printGuarded(x) {

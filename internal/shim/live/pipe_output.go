@@ -20,7 +20,7 @@ type pipePrint struct {
 	}
 	closed    bool // the descriptor has been closed or replaced meanwhile
 	estimated bool // the kernel cannot make this write without blocking, so the driver estimates what fits
-	byWorker  bool // the job is a blocking write of the rest, and not a poll
+	byWorker  bool // the job is a blocking write, and not a poll
 }
 
 // pipeAtomic is what a pipe that is ready takes without waiting, in bytes.
@@ -54,6 +54,9 @@ func (d *fileLayer) collectPipePrint(x *exchange, n int64) {
 	p, job := &d.workers.state[n].pipe, &workerAt(n).job
 	job.State = kernel.JobIdle
 	switch timedOut := job.Result == 0; {
+	case p.byWorker && p.estimated && !p.closed && job.Result > 0 && p.done+uintptr(job.Result) < p.size:
+		p.byWorker, p.done = false, p.done+uintptr(job.Result)
+		d.tryPipePrint(x, n)
 	case p.byWorker:
 		d.endPipePrint(x, n, job.Result)
 	case p.closed:
@@ -80,6 +83,13 @@ func (d *fileLayer) tryPipePrint(x *exchange, n int64) {
 		d.recordFirst(x)
 	}
 	result := p.writeAtOnce(workerAt(n).stage.Payload[p.done:end], d.prints.mayTry)
+	if p.estimated {
+		var waits bool
+		result, waits = d.writeEstimate(x, n, end)
+		if waits {
+			return
+		}
+	}
 	if result == -kernel.EAGAIN || result > 0 && p.done+uintptr(result) < p.size {
 		p.done += uintptr(max(result, 0))
 		d.awaitReader(x, n)
@@ -189,23 +199,46 @@ func (p *pipePrint) writeAtOnce(b []byte, mayTry bool) int64 {
 	if mayTry {
 		result = kernel.Call(sysPwritev2, fd, kernel.Addr(&v), 1, ^uintptr(0), 0, noWait)
 	}
-	if p.estimated = result == -kernel.EOPNOTSUPP || result == -kernel.ENOSYS || result == -kernel.EPERM; !p.estimated {
-		return result
+	p.estimated = result == -kernel.EOPNOTSUPP || result == -kernel.ENOSYS || result == -kernel.EPERM
+	return result
+}
+
+// writeEstimate stands in for writeAtOnce, up to an end, where the kernel has no such write. It writes what seems to fit. Another
+// writer may take that room first, so the standby watches. If a write blocks, it answers that x is Pending, and reports that.
+func (d *fileLayer) writeEstimate(x *exchange, n int64, end uintptr) (result int64, waits bool) {
+	p, wk := &d.workers.state[n].pipe, workerAt(n)
+	if !d.mayGuard(x) || !d.standby.start() {
+		p.byWorker = true
+		d.awaitReader(x, n)
+		return 0, true
 	}
-	done := int64(0)
-	for result = -kernel.EAGAIN; done < int64(len(b)) && kernel.Poll(int64(fd), kernel.PollOut, 0) != 0; done += result {
-		result = kernel.Call3(kernel.SysWrite, fd, kernel.Base(b[done:]), uintptr(min(int64(len(b))-done, sureRoom(fd))))
-		if result <= 0 {
+	fd, done := uintptr(p.poll.fd), uintptr(0)
+	for result = -kernel.EAGAIN; p.done+done < end && kernel.Poll(int64(fd), kernel.PollOut, 0) != 0; done += uintptr(result) {
+		rest, writer := wk.stage.Payload[p.done+done:end], kernel.Call3(sysGettid, 0, 0, 0)
+		wk.job.Nr, wk.job.Args = kernel.SysWrite, [6]uintptr{fd, kernel.Base(rest), uintptr(min(int64(len(rest)), sureRoom(fd)))}
+		if !d.standby.run(n) {
+			if blocks(writer, &wk.job) {
+				p.done, p.byWorker = p.done+done, true
+				if x.recorded {
+					d.announcePipePrint(x, n, d.log.head+1) // until it is amended, the last record is this write's
+				}
+				d.recordAsJob(x, n, abi.Late)
+				return 0, true
+			}
+			d.awaitJob(n)
+			wk.job.State = kernel.JobIdle
+		}
+		if result = wk.job.Result; result <= 0 {
 			break
 		}
 	}
 	if done > 0 {
-		return done
+		return int64(done), false
 	}
-	return result
+	return result, false
 }
 
-// sureRoom is how many bytes a pipe that is ready takes without waiting. A pipe's pages are half full
+// sureRoom is how many bytes a pipe that is ready takes without waiting, if it has no other writer. A pipe's pages are half full
 // on average, apart from the first and the last.
 func sureRoom(fd uintptr) int64 {
 	var queued int32
