@@ -1,6 +1,6 @@
 # N-assembly-loop-holds-the-thread: a loop in assembly holds up every other goroutine
 
-State: partly fixed
+State: fixed
 
 **How it showed.** A goroutine that spun in assembly until another set a word never saw it set. The stock build did at once. Nothing false was recorded: the replay did the same.
 **Cause.** Go runs on one thread, and is [preempted only at ticks](../preemption.md), which assembly lacks. Stock Go cannot preempt assembly either, but has other threads.
@@ -8,10 +8,12 @@ State: partly fixed
 and in assembly outside the runtime, the handler saves the registers and the goroutine yields from a spare stack (`guest/runtime/reprise_assembly.go`). A loop that makes a system call or reads the time-stamp counter is nearly always in the port, so there the handler has the stub trap on its way back. The goroutine then takes turns of one kernel tick with the others, in a hole that ends at the first checkpoint after it has left the assembly.
 Its own stack is not moved or unwound meanwhile; the collector scans all of it, and the registers, conservatively. A tick at each backward jump was rejected, since assembly declares no pointers and may have no stack to spare. Outgrowing needs the world stopped, which this goroutine prevents.
 A goroutine counts as waiting if at most one general register has changed from one signal to the next, or if it is in a stub. Any other is given 10 s. The standard library's assembly waits for nothing, and is never interrupted.
-The driver reads each seccomp filter that the service installs, and keeps the watchdog if that is sure to allow the timer's calls (`live/bpf.go`, and the probe `assembly-spin-untraceable`).
+The driver reads each seccomp filter that the service installs, and keeps the watchdog if that is sure to allow the timer's calls (`live/own_filter.go`, and the probe `assembly-spin-untraceable`).
 **Tried.** There is no watchdog once the service installs a filter that may forbid those calls, or sets the action of SIGFPE or SIGTRAP by a raw call; nor if a filter or `RLIMIT_SIGPENDING` allows it no timer. Leaving the timer to repeat under a new filter was undone: it could then not be deleted safely, and that killed a service.
-A goroutine that is waiting in assembly as the process gives back its cores keeps the world from stopping, as it would a collection in stock Go. That was seen under a drill of `--outgrow-after`, and no fix has been written: Go cannot call off a stop that has begun.
-**Test.** `TestALoopInAssemblyLetsOtherGoroutinesRun`, `TestALongComputationInAssemblyIsExact` and `TestTheWatchdogSparesCodeThatDoesNotWait` in `test/conformance`. `TestKnownIssueALoopInAssemblyLetsOthersRunUnderAFilter` there shows what is left.
+**Since 0.8** a process with no watchdog takes all cores for good, at the messages level, before the call that ended the watchdog returns, or before any `init`. It does so even with `outgrow_after: 0s`, since the alternative is a hang. With `GOMAXPROCS=1` it stays exact: stock Go hangs there too.
+A goroutine that was waiting in assembly as the process gave back its cores kept the world from stopping, and Go cannot call off a stop that has begun. So the process first asks each running goroutine to yield, and keeps its cores if one has not in 20 ms (`repriseAllYield`).
+One that enters its loop between that look and the stop still hangs the process, as it would at any collection in stock Go.
+**Test.** `TestALoopInAssemblyLetsOtherGoroutinesRun`, `TestALongComputationInAssemblyIsExact` and `TestTheWatchdogSparesCodeThatDoesNotWait` in `test/conformance`. So are `TestAProcessWithNoWatchdogHasAllCoresForALoopInAssembly`, `TestAProcessThatStartsWithNoWatchdogHasAllCoresForALoopInAssembly` and `TestAProcessKeepsItsCoresWhileAGoroutineWaitsInAssembly`.
 **Cost.** The other goroutines wait for 0.2 to 0.25 s of CPU time before the first turn, or 10 s, so this ends the hang and does not keep to 2 ms. One call into a module's assembly makes a hole, even if it would have ended, if it takes 10 s; or 0.25 s with only one register changing, as in a pass over gigabytes of zeros.
 Two system calls every 50 ms while the process is active, and one POSIX timer (reasoned).
 **Checked.** By hand: loops of `PAUSE`, `RDTSC` and `sched_yield`; during `init`, on a locked thread, and on the standby's. Four goroutines made overlapping calls of 0.5 s, each with its only pointer in a register, beside collections, a trace, profiles and children, with Go 1.26 and 1.27.

@@ -230,6 +230,40 @@ func TestALoopInAssemblyLetsOtherGoroutinesRun(t *testing.T) {
 		probe{name: "assembly-spinners", fallback: "assembly", env: "GOMAXPROCS=4"})
 }
 
+func TestAProcessWithNoWatchdogHasAllCoresForALoopInAssembly(t *testing.T) {
+	tryProbes(t, probe{name: "assembly-spin-filtered", fallback: "no timer", lasting: true, dump: "it saw the store", env: "GOMAXPROCS=4"})
+}
+
+func TestAProcessThatStartsWithNoWatchdogHasAllCoresForALoopInAssembly(t *testing.T) {
+	t.Parallel()
+	probes.build(t)
+	forbid(t, unix.SYS_TIMER_CREATE, unix.SECCOMP_RET_ERRNO|uint32(unix.EPERM))
+	p := probe{name: "assembly-spin", fallback: "no timer", lasting: true, dump: "it saw the store", env: "GOMAXPROCS=4"}
+	p.try(t, probes.stock.path(t), probes.shimmed.path(t))
+}
+
+func TestAProcessKeepsItsCoresWhileAGoroutineWaitsInAssembly(t *testing.T) {
+	tryProbes(t, probe{name: "assembly-spin-outgrown", anyHoles: true, env: "GOMAXPROCS=4", flags: []string{"--outgrow-after=-100ms"}})
+}
+
+func TestARawCallThatWaitsHoldsUpOnlyItsGoroutine(t *testing.T) {
+	tryProbes(t, probe{name: "raw-wait", env: "GOMAXPROCS=4"})
+}
+
+func TestAPointerIntoAFreedArenaGetsEFAULT(t *testing.T) {
+	tryProbes(t, probe{name: "freed-pointer", fallback: "bad pointer", env: "GODEBUG=efence=1"})
+}
+
+func TestAServiceOutlivesItsOwnFilter(t *testing.T) {
+	tryProbes(t, probe{name: "forbid-open", hole: "seccomp", lasting: true}, probe{name: "allow-only-go", hole: "seccomp"},
+		probe{name: "allow-only-go-on-one-core", hole: "seccomp", env: "GOMAXPROCS=1"}, probe{name: "forbid-ptrace"})
+}
+
+// On a busy machine the agent may take a line's record before it is amended, so the level is not judged.
+func TestAServiceMayReadAStdoutThatItShares(t *testing.T) {
+	tryProbes(t, probe{name: "shared-stdout", anyHoles: true}, probe{name: "shared-fifo", anyHoles: true})
+}
+
 func TestALongComputationInAssemblyIsExact(t *testing.T) {
 	tryProbes(t, probe{name: "assembly-work"}, probe{name: "assembly-vector-work"})
 }

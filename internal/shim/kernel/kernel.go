@@ -167,10 +167,11 @@ const (
 	JobDone
 )
 
-// StartWorker starts a thread that serves j for ever. It runs no Go code, and has no stack.
-//
+// StartWorker starts a thread that serves j for ever. It runs no Go code, and has no stack. It reports whether it could.
+func StartWorker(j *Job) bool { return mayClone(cloneBare) && startWorker(j) > 0 }
+
 //go:noescape
-func StartWorker(j *Job) int64
+func startWorker(j *Job) int64
 
 // Vfork is a clone that shares memory and returns to the parent once the child has exec'd or ended. The child may
 // return and use the stack freely: that is saved at scratch, up to its top, and put back along with the TLS slot.

@@ -1,7 +1,17 @@
 package kernel
 
-// Call makes a system call, and returns its result or a negated errno.
-func Call(nr, a1, a2, a3, a4, a5, a6 uintptr) int64
+// Call makes a system call for the shim, and returns its result or a negated errno. See Filters.
+//
+//go:nosplit
+func Call(nr, a1, a2, a3, a4, a5, a6 uintptr) int64 {
+	if OwnFilters != 0 && refuses(nr, &[6]uintptr{a1, a2, a3, a4, a5, a6}) {
+		return -EPERM
+	}
+	return Pass(nr, a1, a2, a3, a4, a5, a6)
+}
+
+// Pass is Call for a call of the service, which its filters may punish.
+func Pass(nr, a1, a2, a3, a4, a5, a6 uintptr) int64
 
 // FromNative returns the number that Call takes for one of this processor's own.
 //

@@ -1,7 +1,7 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-TEXT ·Call(SB),NOSPLIT,$0-64
+TEXT ·Pass(SB),NOSPLIT,$0-64
 	MOVQ	nr+0(FP), AX
 	MOVQ	a1+8(FP), DI
 	MOVQ	a2+16(FP), SI
@@ -101,10 +101,10 @@ TEXT ·Swap(SB),NOSPLIT,$0-25
 	SETEQ	ret+24(FP)
 	RET
 
-TEXT ·StartWorker(SB),NOSPLIT|NOFRAME,$0-16
+TEXT ·startWorker(SB),NOSPLIT|NOFRAME,$0-16
 	MOVQ	j+0(FP), BX
 	MOVL	$const_SysClone, AX
-	MOVL	$0x350f00, DI // share memory, files, signal handlers and the process id; set the id until it ends
+	MOVL	$const_cloneBare, DI
 	XORL	SI, SI
 	LEAQ	Job_Thread(BX), DX
 	MOVQ	DX, R10
@@ -147,7 +147,7 @@ work:
 
 TEXT ·startThread(SB),NOSPLIT|NOFRAME,$0-48
 	MOVL	$const_SysClone, AX
-	MOVL	$0x3d0b00, DI // as a worker, less the files; and set the TLS, and the id until it ends
+	MOVL	$const_cloneThread, DI
 	ORQ	flags+32(FP), DI
 	MOVQ	stack+0(FP), SI
 	MOVQ	id+8(FP), DX

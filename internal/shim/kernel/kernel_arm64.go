@@ -31,6 +31,11 @@ func Call(nr, a1, a2, a3, a4, a5, a6 uintptr) int64 {
 	return callNative(uintptr(toNative[nr]), a1, a2, a3, a4, a5, a6)
 }
 
+// Pass is Call for a call of the service. Only an exact build tells the two apart.
+//
+//go:nosplit
+func Pass(nr, a1, a2, a3, a4, a5, a6 uintptr) int64 { return Call(nr, a1, a2, a3, a4, a5, a6) }
+
 // callReplacement makes one of the older calls, which arm64 lacks, by the one that has replaced it.
 func callReplacement(nr, a1, a2, a3, a4 uintptr) int64 {
 	const access, epollPwait, here = 21, 281, 1<<64 + AtFDCWD

@@ -79,6 +79,9 @@ func SurvivesWaiting() bool {
 
 func survives(dials bool, calls []uintptr) bool {
 	const invalid = ^uintptr(0)
+	if OwnFilters != 0 && At[Filters](OwnFilters).KillForAny(calls...) {
+		return false
+	}
 	if !filtered() {
 		return true
 	}

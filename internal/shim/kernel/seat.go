@@ -24,7 +24,7 @@ const (
 func (s *Seat) Start() bool {
 	*s = Seat{}
 	mask := SetSignalMask(^uint64(0))
-	started := startSeat(s) > 0
+	started := mayClone(cloneBare) && startSeat(s) > 0
 	SetSignalMask(mask)
 	return started
 }
@@ -33,7 +33,7 @@ func (s *Seat) Start() bool {
 // reports false. The caller must be on that thread, with all signals blocked. The seat must never End.
 func (s *Seat) Vacate() bool {
 	*s = Seat{id: uint64(Call3(SysGetpid, 0, 0, 0))}
-	if vacateSeat(s) < 0 {
+	if !mayClone(cloneSuccessor) || vacateSeat(s) < 0 {
 		s.id = 0
 	}
 	return s.id != 0

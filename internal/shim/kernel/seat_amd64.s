@@ -11,7 +11,7 @@
 TEXT ·startSeat(SB),NOSPLIT|NOFRAME,$0-16
 	MOVQ	s+0(FP), BX
 	MOVL	$const_SysClone, AX
-	MOVL	$0x350f00, DI // share memory, files, signal handlers and the process id; set the id until it ends
+	MOVL	$const_cloneBare, DI
 	XORL	SI, SI
 	LEAQ	Seat_id(BX), DX
 	MOVQ	DX, R10
@@ -26,7 +26,7 @@ TEXT ·startSeat(SB),NOSPLIT|NOFRAME,$0-16
 TEXT ·vacateSeat(SB),NOSPLIT|NOFRAME,$0-16
 	MOVQ	s+0(FP), BX
 	MOVL	$const_SysClone, AX
-	MOVL	$0x50f00, DI // share memory, files, signal handlers and the process id
+	MOVL	$const_cloneSuccessor, DI
 	XORL	SI, SI
 	SYSCALL
 	TESTQ	AX, AX

@@ -20,7 +20,7 @@ func (t *Thread) StartSharingFiles(life func()) bool {
 
 func (t *Thread) start(flags uintptr, life func()) bool {
 	t.g = Addr(&t.fakeG)
-	return startThread((Addr(&t.stack)+uintptr(len(t.stack)))&^15, Addr(&t.id), Addr(&t.g)+8, life, flags) > 0
+	return mayClone(cloneThread|flags) && startThread((Addr(&t.stack)+uintptr(len(t.stack)))&^15, Addr(&t.id), Addr(&t.g)+8, life, flags) > 0
 }
 
 // Release is called by t's own thread just before it leaves t's stack for good. From then on t counts as ended.

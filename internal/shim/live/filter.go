@@ -7,12 +7,18 @@ import (
 
 // A seccomp filter that suits the stock service may kill the process for a call that only the shim makes.
 
-// mayRecord reports whether the process would outlive the calls that recording cannot do without.
+// The calls that recording cannot do without: for any process, and for one that may have sockets.
+var (
+	neededCalls = [...]uintptr{
+		kernel.SysFallocate, kernel.SysSendfile, kernel.SysSignalfd, kernel.SysSetpgid, kernel.SysCloseRange,
+		kernel.SysFstatfs, kernel.SysStat, kernel.SysPoll, kernel.SysPpoll, kernel.SysIoctl, kernel.SysPwrite, kernel.SysFaccessat,
+	}
+	neededSocketCalls = [...]uintptr{kernel.SysSendto, kernel.SysRecvfrom, kernel.SysRecvmmsg}
+)
+
+// mayRecord reports whether the process would outlive those.
 func mayRecord() bool {
-	return mayDecline() &&
-		kernel.Survives(kernel.SysFallocate, kernel.SysSendfile, kernel.SysSignalfd, kernel.SysSetpgid, kernel.SysCloseRange,
-			kernel.SysFstatfs, kernel.SysStat, kernel.SysPoll, kernel.SysPpoll, kernel.SysIoctl, kernel.SysPwrite, kernel.SysFaccessat) &&
-		(kernel.Survives(kernel.SysSendto, kernel.SysRecvfrom, kernel.SysRecvmmsg) || !kernel.Survives(kernel.SysSocket))
+	return mayDecline() && kernel.Survives(neededCalls[:]...) && (kernel.Survives(neededSocketCalls[:]...) || !kernel.Survives(kernel.SysSocket))
 }
 
 // mayDecline reports whether it would outlive those by which Decline tells the agent.

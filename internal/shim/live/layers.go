@@ -90,5 +90,6 @@ type netLayer struct {
 type driver struct {
 	netLayer
 
+	passive    bool  // a filter of the service has ended the recording; see own_filter.go
 	quickUntil int64 // the monotonic time before which the quick path may be taken, or 0
 }

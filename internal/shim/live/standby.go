@@ -103,6 +103,9 @@ func (s *standby) afterwards() kernel.Afterwards {
 
 // start reports whether there is a standby.
 func (s *standby) start() bool {
+	if kernel.OwnFilters != 0 && ownFilters().KillForAny(kernel.SysArchPrctl) { // a takeover makes this call in assembly
+		return false
+	}
 	if s.ready {
 		return true
 	}

@@ -55,7 +55,7 @@ func needsThread(x *exchange) bool {
 	switch c := x.call; c.Op {
 	case 105, 106, 113, 114, 116, 117, 119, 122, 123, 126, // setuid and its kin, capset
 		141, 142, 144, 203, 238, 251, 314, // priority, scheduling, affinity, memory policy, I/O priority
-		101, 135, 250, kernel.SysUnshare, kernel.SysSetns, 317, 446, // ptrace, personality, keyctl, seccomp, Landlock
+		101, 135, 250, kernel.SysUnshare, kernel.SysSetns, kernel.SysSeccomp, 446, // ptrace, personality, keyctl, seccomp, Landlock
 		kernel.SysClone, kernel.SysClone3:
 		return true
 	case sysGettid:
@@ -205,7 +205,9 @@ func (p *privateThreads) parentThread() *privateThread {
 func (d *driver) syscallOn(t *privateThread, x *exchange) {
 	d.threads.enter(t)
 	x.seat = kernel.Addr(&t.seat)
+	ownFilters().Seat = x.seat
 	d.syscall(x)
+	ownFilters().Seat = 0
 	if !d.forked { // a child has no other thread
 		t.seat.Leave()
 	}

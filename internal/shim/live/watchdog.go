@@ -53,6 +53,7 @@ func (w *watchdog) arm(delay int64) {
 		w.remove()
 		event := [16]int32{0: port.WatchdogValue, 2: port.WatchdogSignal, 3: toThread, 4: int32(thread)}
 		if kernel.Call3(sysTimerCreate, kernel.ClockThread, kernel.Addr(&event), kernel.Addr(&w.timer)) != 0 {
+			w.off = true
 			return
 		}
 		w.thread = thread
@@ -68,27 +69,17 @@ func (w *watchdog) remove() {
 	}
 }
 
-// beforeCall is called before each system call of the service. A new seccomp filter may forbid the timer's calls,
-// even the one that deletes it, and a new action for one of its signals could end the process.
+// beforeCall is called before each system call of the service. A new action for one of the timer's signals could end the process.
 func (w *watchdog) beforeCall(c *port.Call) {
-	const sysSeccomp, setSeccomp, setFilter, filterMode, sigTrap = 317, 22, 1, 2, 5
-	var mustEnd bool
-	switch {
-	case c.Op == sysSeccomp && c.Args[0] == setFilter:
-		mustEnd = !allowsTimers(filterAt(c.Args[2]))
-	case c.Op == kernel.SysPrctl && c.Args[0] == setSeccomp:
-		mustEnd = c.Args[1] != filterMode || !allowsTimers(filterAt(c.Args[2]))
-	case c.Op == kernel.SysSigaction:
-		mustEnd = (c.Args[0] == port.WatchdogSignal || c.Args[0] == sigTrap) && c.Args[1] != 0
-	}
-	if mustEnd {
-		w.remove()
-		w.off, port.TheControl().Stuck.Trap = true, 0
+	if c.TakesWatchdogSignal() {
+		w.end()
 	}
 }
 
-func allowsTimers(f seccompFilter) bool {
-	return f.allows(sysTimerCreate) && f.allows(sysTimerSettime) && f.allows(sysTimerDelete) && f.allows(sysGettid)
+// end removes the watchdog for good. The process then takes all cores at its next poll; see driver.weigh.
+func (w *watchdog) end() {
+	w.remove()
+	w.off, port.TheControl().Stuck.Trap = true, 0
 }
 
 // suspend answers OpSuspend. No replay could find the instruction, and no image holds the registers.

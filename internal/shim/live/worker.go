@@ -108,7 +108,7 @@ func (w *workers) startThread(n int64) bool {
 	if !state.started {
 		// A worker has no stack for a signal, and the asker may be a thread that takes them.
 		mask := kernel.SetSignalMask(^uint64(0))
-		state.started = kernel.StartWorker(&workerAt(n).job) > 0
+		state.started = kernel.StartWorker(&workerAt(n).job)
 		kernel.SetSignalMask(mask)
 	}
 	return state.started

@@ -115,7 +115,7 @@ func (st *Stage) SetPayload(s *Shape, b []byte) {
 // Run makes the staged call.
 func (st *Stage) Run() int64 {
 	a := &st.Args
-	return kernel.Call(st.Nr, a[0], a[1], a[2], a[3], a[4], a[5])
+	return kernel.Pass(st.Nr, a[0], a[1], a[2], a[3], a[4], a[5])
 }
 
 // Taken is the payload that the staged call brought in, given its result.

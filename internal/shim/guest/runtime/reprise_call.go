@@ -49,7 +49,7 @@ func (r *repriseRequest) runDirectly() {
 	if r.MayPark {
 		entersyscall()
 	}
-	r.Result = kernel.Call(uintptr(r.Op), a[0], a[1], a[2], a[3], a[4], a[5])
+	r.Result = kernel.Pass(uintptr(r.Op), a[0], a[1], a[2], a[3], a[4], a[5])
 	live.Returned(r.Asker, r.Result)
 	if r.MayPark {
 		exitsyscall()

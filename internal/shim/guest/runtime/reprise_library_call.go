@@ -66,7 +66,7 @@ func repriseRun(nr uintptr, args *[6]uintptr, was stack) int64 {
 func (r *repriseRequest) fork() int64 {
 	r.follow()
 	a := &r.Args
-	result := kernel.Call(uintptr(r.Op), a[0], a[1], a[2], a[3], a[4], a[5])
+	result := kernel.Pass(uintptr(r.Op), a[0], a[1], a[2], a[3], a[4], a[5])
 	if result == 0 {
 		repriseOn, overrideWrite = false, nil
 	}
@@ -111,7 +111,7 @@ func (r *repriseRequest) askUntilAnswered(flags shim.Flags, result int64) int64 
 func repriseWork(j *kernel.Job) {
 	a := &j.Args
 	entersyscall()
-	j.Result = kernel.Call(j.Nr, a[0], a[1], a[2], a[3], a[4], a[5])
+	j.Result = kernel.Pass(j.Nr, a[0], a[1], a[2], a[3], a[4], a[5])
 	exitsyscall()
 }
 

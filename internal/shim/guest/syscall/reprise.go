@@ -58,3 +58,9 @@ func repriseLendFiles(files []int) {
 		repriseVforking.size = uintptr(len(files)) * unsafe.Sizeof(files[0])
 	}
 }
+
+//go:linkname repriseRawParks runtime.repriseRawParks
+func repriseRawParks(nr uintptr) bool
+
+//go:linkname repriseRawParked runtime.repriseRawParked
+func repriseRawParked(nr, a1, a2, a3, a4, a5, a6 uintptr) int64

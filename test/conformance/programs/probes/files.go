@@ -26,8 +26,15 @@ func init() {
 	probes["bad-pointers"] = badPointers
 	probes["past-the-heap"] = pastTheHeap
 	probes["freed-pointer"] = freedPointer
-	probes["forbid-open"] = forbidOpen
-	probes["shared-stdout"] = sharedStdout
+	probes["shared-stdout"] = func() {
+		var ends [2]int
+		Check(unix.Pipe2(ends[:], unix.O_CLOEXEC))
+		sharedStdout(ends)
+	}
+	probes["shared-fifo"] = func() {
+		Check(unix.Mkfifo("fifo", 0o600))
+		sharedStdout([2]int{Must(unix.Open("fifo", unix.O_NONBLOCK|unix.O_CLOEXEC, 0)), Must(unix.Open("fifo", unix.O_WRONLY|unix.O_CLOEXEC, 0))})
+	}
 	probes["copies"] = copies
 	probes["reset-in-a-write"] = resetInAWrite
 	probes["reset-in-a-write-outgrown"] = func() {
@@ -126,9 +133,8 @@ func freedPointer() {
 }
 
 // sharedStdout reads its own stdout, to which a child prints too. The child kills it if it has not ended in 20 s.
-func sharedStdout() {
-	var ends [2]int
-	Assert(unix.Pipe2(ends[:], unix.O_CLOEXEC) == nil && unix.SetNonblock(ends[0], true) == nil && unix.Dup2(ends[1], 1) == nil, "no pipe")
+func sharedStdout(ends [2]int) {
+	Assert(unix.SetNonblock(ends[0], true) == nil && unix.Dup2(ends[1], 1) == nil, "no pipe")
 	go func() { Must(io.Copy(io.Discard, struct{ io.Reader }{os.NewFile(uintptr(ends[0]), "stdout")})) }()
 	child := exec.Command("/bin/sh", "-c", "timeout 20 yes; kill -9 $PPID")
 	child.Stdout = os.Stdout
@@ -138,17 +144,6 @@ func sharedStdout() {
 		time.Sleep(time.Millisecond)
 	}
 	Assert(child.Process.Kill() == nil, "the child has ended")
-}
-
-// forbidOpen pauses under a filter of its own, and opens nothing meanwhile.
-func forbidOpen() {
-	Assert(os.WriteFile("pausing", nil, 0o600) == nil, "no file")
-	killFor(unix.SYS_OPENAT)
-	Assert(os.Rename("pausing", "paused") == nil, "no pause")
-	for unix.Access("paused", unix.F_OK) == nil {
-		time.Sleep(5 * time.Millisecond)
-	}
-	say("alive")
 }
 
 // resetInAWrite writes to a peer that has closed. Its first segment brings a reset, which cuts the write short.

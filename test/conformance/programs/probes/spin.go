@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -24,6 +25,7 @@ func init() {
 		killFor(syscall.SYS_TIMER_DELETE)
 		assemblySpin()
 	}
+	probes["assembly-spin-outgrown"] = spinAcrossAReturn
 	probes["assembly-spin-untraceable"] = func() {
 		killFor(syscall.SYS_PTRACE)
 		assemblySpin()
@@ -86,15 +88,15 @@ func growStack(i, depth int) byte {
 	return frame[0]
 }
 
-// killFor installs a seccomp filter against one system call, on every thread.
-func killFor(call uint32) {
-	const load, ifEqual, answer, kill, allow = 0x20, 0x15, 6, 0x80000000, 0x7fff0000
-	const noNewPrivileges, sysSeccomp, setFilter, allThreads = 38, 317, 1, 1
-	filter := []syscall.SockFilter{{Code: load}, {Code: ifEqual, Jf: 1, K: call}, {Code: answer, K: kill}, {Code: answer, K: allow}}
-	program := syscall.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	_, _, first := syscall.AllThreadsSyscall(syscall.SYS_PRCTL, noNewPrivileges, 1, 0)
-	_, _, second := syscall.RawSyscall(sysSeccomp, setFilter, allThreads, uintptr(unsafe.Pointer(&program)))
-	Assert(first == 0 && second == 0, "no filter: %v, %v", first, second)
+// spinAcrossAReturn begins to wait in assembly on all cores, for longer than a drill leaves the process those.
+func spinAcrossAReturn() {
+	debug.SetGCPercent(-1) // a collection would stop the world in stock Go too
+	awaitCores(false)
+	awaitCores(true)
+	word := new(uint32)
+	time.AfterFunc(time.Second, func() { atomic.StoreUint32(word, 1) })
+	say(spinUntil(word, 1<<35) > 0)
+	awaitCores(false)
 }
 
 // assemblySpin waits in assembly for another goroutine.

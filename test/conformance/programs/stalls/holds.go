@@ -36,7 +36,7 @@ func printWhileHeld() {
 			return
 		}
 		awaitFile("next")
-		_, _, _ = syscall.RawSyscall(syscall.SYS_FLOCK, lock.Fd(), syscall.LOCK_EX, 0)
+		pinnedCall(syscall.SYS_FLOCK, lock.Fd(), syscall.LOCK_EX, 0)
 	})
 }
 
