@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -69,5 +70,41 @@ func TestLinesToALaggingTerminalStayWhole(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A worker makes the write, and the record follows it, here only once the thread is free.
+func TestALineThatWaitsForATerminalIsMarkedBackToItsStart(t *testing.T) {
+	t.Parallel()
+	stalls.build(t)
+	r := record(t, oneEpoch)
+	lock, err := os.Create(r.in("work/lock"))
+	must(t, err)
+	must(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
+	screen, terminal := openTerminal(t)
+	defer terminal.Close()
+	service := command(t, stalls.shimmed.path(t), "heldprint")
+	service.Dir, service.Env, service.Stdout = r.in("work"), append(r.env, abi.EnvProcess+"=heldprint"), terminal
+	must(t, service.Start())
+	r.processes["heldprint"] = service
+	_, err = io.CopyN(io.Discard, screen, 1)
+	must(t, err)
+	must(t, os.WriteFile(r.in("work/next"), nil, 0o600))
+	waiter := fmt.Sprintf("-> FLOCK  ADVISORY  WRITE %d ", service.Process.Pid)
+	r.waitUntil("its thread is held", func() bool { return strings.Contains(read(t, "/proc/locks"), waiter) })
+	_, err = io.CopyN(io.Discard, screen, 200_000-1)
+	must(t, err)
+	shown := time.Now()
+	time.Sleep(100 * time.Millisecond) // more than the fleet's time can differ from this clock
+	must(t, unix.Flock(int(lock.Fd()), unix.LOCK_UN))
+	r.wait(0)
+	var line struct {
+		Time       time.Time
+		WaitedFrom time.Time `json:"waited_from"`
+		Uncertain  bool      `json:"order_uncertain"`
+	}
+	reprise(t, "events", r.finish().Dir(), "--kind", "output", "--json").expect(t, 0).decode(t, &line)
+	if !line.Uncertain || line.WaitedFrom.IsZero() || line.WaitedFrom.After(shown) || line.Time.Before(shown) {
+		t.Errorf("all of the line was read at %v, and it is listed as %+v", shown, line)
 	}
 }

@@ -33,6 +33,8 @@ type Event struct {
 	RunUp   bool           `json:"run_up,omitempty"` // it is before the window's From
 	// OrderUncertain says, in a list, that a cause of this event may have passed outside the record and be listed later.
 	OrderUncertain bool `json:"order_uncertain,omitempty"`
+	// WaitedFrom is set, in a list, for a line that waited for its reader. That may have had it at any time since.
+	WaitedFrom time.Time `json:"waited_from,omitzero"`
 	// Unconfirmed marks a write that may never have been made, since its process was killed or stopped just then.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 
@@ -116,6 +118,7 @@ type Inspector struct {
 	processClocks func() []window.Clock
 	schemas       sync.Map // for each binary, a function that scans it once
 	statements    sync.Map // for each segment, a function that scans its checkpoint once
+	waited        sync.Map // for each segment, a function that finds its waitedLines once
 	uncertain     sync.Map // for each slice of time, a function that finds its uncertainSpans once
 }
 

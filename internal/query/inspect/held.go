@@ -64,8 +64,10 @@ func (in *Inspector) heldCallsOf(p *window.Process, from, through int64) (calls 
 		}
 		c := in.Read(s, contents.Logs[first:], seq)
 		var lastTime, lastMono int64
+		mayHoldLines := false
 		for r := &c.Record; lastTime <= through && c.Next(); lastTime, lastMono = r.Time, r.Mono {
 			isCall := r.Kind == abi.Syscall && r.Flags&abi.Collect == 0 || r.Kind == abi.Pending || maySendFirst(r)
+			mayHoldLines = mayHoldLines || isWaitingWrite(r) || isCall && lastMono != 0 && r.Mono-lastMono > minHeld
 			if !isCall || lastMono == 0 || r.Mono-lastMono <= minHeld || r.Time < from {
 				continue
 			}
@@ -75,6 +77,13 @@ func (in *Inspector) heldCallsOf(p *window.Process, from, through int64) (calls 
 		}
 		if c.Err() != nil {
 			return nil, c.Err()
+		}
+		if mayHoldLines {
+			lines, err := in.heldLines(s, from, through)
+			if err != nil {
+				return nil, err
+			}
+			calls = append(calls, lines...)
 		}
 	}
 	return calls, nil

@@ -37,14 +37,16 @@ func (u uncertainSpans) until(p format.ProcessID, seq uint64) int64 {
 	return 0
 }
 
-// MarkOrder sets an event's OrderUncertain.
+// MarkOrder sets an event's OrderUncertain and WaitedFrom.
 func (in *Inspector) MarkOrder(e *Event) error {
-	if len(in.Processes) == 1 {
-		return nil
+	if len(in.Processes) > 1 {
+		spans, err := in.uncertainIn(e.Record.Time / uncertainSlice)
+		if err != nil {
+			return err
+		}
+		e.OrderUncertain = e.Record.Time < spans.until(e.Segment.Process.ID, e.Record.Seq)
 	}
-	spans, err := in.uncertainIn(e.Record.Time / uncertainSlice)
-	e.OrderUncertain = e.Record.Time < spans.until(e.Segment.Process.ID, e.Record.Seq)
-	return err
+	return in.markWait(e)
 }
 
 // uncertainIn returns the spans of the slice of time with some number.
