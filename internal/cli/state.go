@@ -60,7 +60,7 @@ are taken from the innermost frame that has them, in the running goroutine if po
 			}
 			a.printState(report.State)
 			for _, value := range report.Values {
-				a.printValue(value)
+				a.printValue(value, state.AsLive)
 			}
 			if expressions == nil && report.Goroutines != nil {
 				a.printGoroutines(report.Goroutines)
@@ -110,8 +110,12 @@ func (a *app) printState(s *inspect.State) {
 	}
 }
 
-func (a *app) printValue(v core.Value) {
-	fmt.Fprintf(a.stdout, "%s = %s\n", v.Expression, printableLines(v.Value))
+func (a *app) printValue(v core.Value, asLive inspect.Certainty) {
+	mark := ""
+	if asLive == inspect.Unproved {
+		mark = " (unproved)"
+	}
+	fmt.Fprintf(a.stdout, "%s = %s%s\n", v.Expression, printableLines(v.Value), mark)
 	if v.Function != "" {
 		fmt.Fprintf(a.stdout, "    in %s, goroutine %d\n", printable(v.Function), v.Goroutine)
 	}

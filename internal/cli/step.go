@@ -66,6 +66,7 @@ type walk struct {
 	stepper *inspect.Stepper
 	kinds   []inspect.Kind
 	at      inspect.Event
+	asLive  inspect.Certainty // of the memory there
 }
 
 func (w *walk) begin(ctx context.Context, args []string) error {
@@ -216,7 +217,7 @@ func (w *walk) move(ctx context.Context, to format.EventID) error {
 	if err != nil {
 		return err
 	}
-	w.at = state.Event.Event
+	w.at, w.asLive = state.Event.Event, state.AsLive
 	if w.json {
 		return w.printJSON(state)
 	}
@@ -232,9 +233,12 @@ func (w *walk) look(evaluate bool, expression string) error {
 	if evaluate {
 		value, err := process.Evaluate(expression, 0)
 		if err == nil && w.json {
-			return w.printJSON(value)
+			return w.printJSON(struct {
+				core.Value
+				AsLive inspect.Certainty `json:"as_live"`
+			}{value, w.asLive})
 		} else if err == nil {
-			w.printValue(value)
+			w.printValue(value, w.asLive)
 		}
 		return err
 	}

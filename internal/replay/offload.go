@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -21,11 +22,36 @@ import (
 func SerialThrough(w *window.Window, s *window.Segment) (uint64, error) {
 	c := w.Records(s)
 	for c.Next() {
-		if c.Record.Flags&abi.FirstOffloaded != 0 {
-			return c.Record.Seq - 1, nil
+		switch r := &c.Record; {
+		case r.Flags&abi.FirstOffloaded != 0:
+			return r.Seq - 1, nil
+		case w.Derived == "" && r.Offloads(): // a rerun's own stretches cannot race
+			return serialThroughByTime(w, s)
 		}
 	}
 	return s.Last, c.Err()
+}
+
+// serialThroughByTime is SerialThrough for a log of 0.7, which lacks abi.FirstOffloaded. The end of each stretch says how long ago it began.
+func serialThroughByTime(w *window.Window, s *window.Segment) (uint64, error) {
+	began := int64(math.MaxInt64)
+	c := w.Records(s)
+	for c.Next() {
+		for i := range c.Record.WakeupCount() {
+			switch step, _, away := c.Record.Wakeup(i).OffloadStep(); {
+			case step != abi.StretchRejoins:
+			case away|abi.ShortStretch == abi.MaxStretchValue: // it may have been away for longer
+				return s.First, nil
+			default:
+				began = min(began, c.Record.Mono-int64(away|abi.ShortStretch))
+			}
+		}
+	}
+	serial, before := s.First, w.Records(s)
+	for before.Next() && before.Record.Mono < began {
+		serial = before.Record.Seq
+	}
+	return serial, errors.Join(c.Err(), before.Err())
 }
 
 // Raced returns the given segments that diverge after they have offloaded. It replays the ones that have yet to pass a replay.
@@ -66,16 +92,16 @@ func (l *task) failedAfterOffloading(err error) bool {
 // mayHaveRaced reports whether a segment had begun to offload by an event, and its log has all the bytes from there on.
 // It lacks some if it goes on past a checkpoint whose image was lost.
 func mayHaveRaced(w *window.Window, s *window.Segment, seq uint64) bool {
-	offloaded := false
+	if serial, err := SerialThrough(w, s); err != nil || serial == s.Last || seq <= serial {
+		return false
+	}
 	c := w.Records(s)
 	for c.Next() {
-		r := &c.Record
-		if r.Seq >= seq && needsReplay(r) {
+		if c.Record.Seq >= seq && needsReplay(&c.Record) {
 			return false
 		}
-		offloaded = offloaded || r.Seq <= seq && r.Flags&abi.FirstOffloaded != 0
 	}
-	return offloaded && c.Err() == nil
+	return c.Err() == nil
 }
 
 // needsReplay reports whether an event has bytes that its record lacks.

@@ -22,8 +22,13 @@ var ErrAbsent = errors.New("cannot be rerun")
 // They are outside peers to it, and the derived window has none of their events after the change.
 type omittedProcesses []*window.Process
 
-// notRerun is the cause of their gaps in the derived window.
-const notRerun = "it was not rerun, since it is not recorded exactly"
+// notRerun is the cause of the gap of one of them in the derived window.
+func notRerun(w *window.Window, p *window.Process, change, until int64) string {
+	if !slices.Contains(baseline.Absent(w, change, until), p) {
+		return "it was not rerun, since its replay diverges after an offload, probably of a data race"
+	}
+	return "it was not rerun, since it is not recorded exactly"
+}
 
 // refuse fails if the change is to a message of theirs.
 func (all omittedProcesses) refuse(w *window.Window, change Change, until int64) error {
@@ -131,7 +136,7 @@ func (all omittedProcesses) leaveOut(ctx context.Context, w *window.Window, m *w
 		derived.Segments = append(derived.Segments, l.segments...)
 	}
 	for _, p := range all {
-		m.Missing = append(slices.Clip(m.Missing), window.NewGap(p.Process, change, m.To, format.LevelMissing, notRerun))
+		m.Missing = append(slices.Clip(m.Missing), window.NewGap(p.Process, change, m.To, format.LevelMissing, notRerun(w, p, change, m.To)))
 	}
 	m.Processes = slices.DeleteFunc(m.Processes, func(p *window.Process) bool { return len(p.Segments) == 0 })
 	return nil

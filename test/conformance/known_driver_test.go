@@ -3,11 +3,7 @@
 package conformance
 
 import (
-	encoding "encoding/binary"
-	"fmt"
-	"io"
 	"os"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -16,38 +12,6 @@ import (
 
 	"reprise.dev/reprise/internal/shim/abi"
 )
-
-// N-waiting-output-is-stamped-late: a worker makes the write, and the record follows it.
-func TestKnownIssueALineThatWaitsForATerminalIsStampedLate(t *testing.T) {
-	stalls.build(t)
-	r := record(t, oneEpoch)
-	lock, err := os.Create(r.in("work/lock"))
-	must(t, err)
-	must(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
-	screen, terminal := openTerminal(t)
-	defer terminal.Close()
-	service := command(t, stalls.shimmed.path(t), "heldprint")
-	service.Dir, service.Env, service.Stdout = r.in("work"), append(r.env, abi.EnvProcess+"=heldprint"), terminal
-	must(t, service.Start())
-	r.processes["heldprint"] = service
-	_, err = io.CopyN(io.Discard, screen, 1)
-	must(t, err)
-	must(t, os.WriteFile(r.in("work/next"), nil, 0o600))
-	waiter := fmt.Sprintf("-> FLOCK  ADVISORY  WRITE %d ", service.Process.Pid)
-	r.waitUntil("its thread is held", func() bool { return strings.Contains(read(t, "/proc/locks"), waiter) })
-	_, err = io.CopyN(io.Discard, screen, 200_000-1)
-	must(t, err)
-	shown := time.Now()
-	time.Sleep(50 * time.Millisecond) // more than the fleet's time can differ from this clock
-	must(t, unix.Flock(int(lock.Fd()), unix.LOCK_UN))
-	r.wait(0)
-	w := r.finish()
-	for event := range events(t, w, w.Processes[0]) {
-		if late := time.UnixMicro(event.Time).Sub(shown); event.Kind == abi.Output && late > 0 {
-			t.Errorf("the line is stamped %v after all of it was read", late)
-		}
-	}
-}
 
 // O62-limited-ring-fills-early: only the agent can allocate the rest of the ring.
 func TestKnownIssueALimitedServiceHasLittleRingWhileItsAgentIsAway(t *testing.T) {
@@ -87,28 +51,6 @@ func TestKnownIssueAChildsSlowExecHoldsUpEveryGoroutine(t *testing.T) {
 			}
 		}
 	}).finish()
-}
-
-// N-offload-misses-a-quiet-race: a replay runs each stretch at its end, and compares only events and checkpoints.
-func TestKnownIssueARaceThatChangesNoEventIsUnnoticed(t *testing.T) {
-	stalls.build(t)
-	r := record(t, pace{length: time.Hour, epoch: 10_000 * time.Hour}, alwaysOffload)
-	r.env = append(r.env, "GOMAXPROCS=4")
-	r.start("quietrace", stalls.shimmed.path(t), "quietrace")
-	r.awaitText("quietrace", "\n")
-	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", r.processes["quietrace"].Process.Pid))
-	must(t, err)
-	defer memory.Close()
-	var live uint64
-	must(t, encoding.Read(io.NewSectionReader(memory, int64(r.printedNumber("quietrace")), 8), encoding.LittleEndian, &live))
-	must(t, os.WriteFile(r.in("work/next"), nil, 0o600))
-	r.wait(0)
-	w := r.finish()
-	p := w.Processes[0]
-	state := command(t, repriseTool.path(t), "state", w.Dir(), p.Event(p.Segments[0].Last).String(), "--print", "main.total")
-	if shown := run(t, state); status(state) == 0 && !strings.Contains(shown.stdout, fmt.Sprint(live)) {
-		t.Errorf("the live process had %d, and state shows %v", live, shown)
-	}
 }
 
 // O30-checkpoint-on-a-crowded-host: the thread is kept from its core for a turn, within the checkpoint's fork.

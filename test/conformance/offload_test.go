@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
+	"reprise.dev/reprise/internal/window/windowtest"
 )
 
 const alwaysOffload = "--offload=always"
@@ -155,6 +157,9 @@ func TestADataRaceCostsOnlyTheMemoryOfItsOwnSegment(t *testing.T) {
 		t.Errorf("the divergence is %+v", diverged)
 	}
 	wantNoAnswerFromRacedMemory(t, w, diverged.Event)
+	old := asOf07(t, w)
+	reprise(t, "replay", old.Dir()).expect(t, 4, "data race")
+	wantNoAnswerFromRacedMemory(t, old, diverged.Event)
 	expectDoubtedMemory(t, w, diverged.Event.Seq-1)
 	client := process(w, "client")
 	if _, err := engine.Run(t.Context(), w, engine.Options{Only: func(s *window.Segment) bool { return s.Process == client }}); err != nil {
@@ -215,8 +220,45 @@ func wantNoAnswerFromRacedMemory(t *testing.T, w *window.Window, divergence form
 		return fmt.Sprintf("--delay=%v=200ms", p.Event(deliveries(t, w, p.Name)[0].Seq))
 	}
 	reprise(t, "rerun", w.Dir(), delay(server), "-o", t.TempDir()).expect(t, 1, "data race")
-	reprise(t, "rerun", w.Dir(), delay(client), "--symptom", "priced 30", "--json", "-o", t.TempDir()).expect(t, 0).decode(t, &outcome)
+	derived := t.TempDir()
+	reprise(t, "rerun", w.Dir(), delay(client), "--symptom", "priced 30", "--json", "-o", derived).expect(t, 0).decode(t, &outcome)
+	if gaps := windowtest.Open(t, derived).Missing; len(gaps) != 1 || !strings.Contains(gaps[0].Cause, "data race") {
+		t.Errorf("the rerun's gaps are %+v", gaps)
+	}
 	if outcome.Verdict != "inconclusive" {
 		t.Errorf("a verdict rests on the process that raced: %+v", outcome)
 	}
+}
+
+// The race changes no event and no checkpoint, so the replay cannot notice it.
+func TestAValueThatARaceMayHaveChangedIsUnproved(t *testing.T) {
+	t.Parallel()
+	stalls.build(t)
+	r := record(t, pace{length: time.Hour, epoch: 10_000 * time.Hour}, alwaysOffload)
+	r.env = append(r.env, "GOMAXPROCS=4")
+	r.start("quietrace", stalls.shimmed.path(t), "quietrace")
+	r.awaitText("quietrace", "\n")
+	must(t, os.WriteFile(r.in("work/next"), nil, 0o600))
+	r.wait(0)
+	marked := r.finish()
+	p := marked.Processes[0]
+	exactly, err := engine.SerialThrough(marked, p.Segments[0])
+	must(t, err)
+	for _, w := range []*window.Window{marked, asOf07(t, marked)} {
+		serial, err := engine.SerialThrough(w, w.Processes[0].Segments[0])
+		must(t, err)
+		if serial > exactly {
+			t.Errorf("events up to %d are taken to be serial, and only those up to %d are", serial, exactly)
+		}
+		last := p.Event(p.Segments[0].Last).String()
+		reprise(t, "state", w.Dir(), last, "--print", "main.total").expect(t, 0, " (unproved)\n")
+		reprise(t, "state", w.Dir(), last, "--print", "main.total", "--json").expect(t, 0, `"as_live":"unproved"`)
+		reprise(t, "state", w.Dir(), p.Event(serial).String(), "--json").expect(t, 0, `"as_live":"proved"`)
+	}
+}
+
+// asOf07 returns a copy of a window without the marks that 0.7 did not make.
+func asOf07(t *testing.T, w *window.Window) *window.Window {
+	unmark := func(_ *window.Segment, r *abi.Record) { r.Flags &^= abi.FirstOffloaded }
+	return windowtest.Open(t, windowtest.Rewrite(t, w.Dir(), windowtest.Edit{Record: unmark}))
 }

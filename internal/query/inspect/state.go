@@ -43,7 +43,7 @@ type Certainty string
 // The certainties.
 const (
 	Proved   Certainty = "proved"
-	Unproved Certainty = "unknown"
+	Unproved Certainty = "unproved"
 )
 
 // certaintyOf says whether a moment has the live process's memory, and why that is unknown if it is.
@@ -52,7 +52,7 @@ func certaintyOf(m *replay.Moment) (Certainty, string) {
 	case m.Doubt != nil:
 		return Unproved, fmt.Sprintf("The replay of this epoch diverges at %v, so this memory may not be what it was live.", m.Doubt.Event)
 	case m.Offloaded:
-		return Unproved, "It is unknown whether the live process had these values. They are those of a replay that matches all that was recorded, " +
+		return Unproved, "These values are unproved. They are those of a replay that matches all that was recorded, " +
 			"but its goroutines ran on several cores, where a data race can pass unseen."
 	}
 	return Proved, ""

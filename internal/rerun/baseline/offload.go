@@ -9,7 +9,7 @@ import (
 
 // Offloading is what a log says of the goroutines that computed on other threads.
 type Offloading struct {
-	Firsts []uint64 // the events that are marked abi.FirstOffloaded
+	Firsts []uint64 // the events that are marked abi.FirstOffloaded; in a log with no marks, the first end of a stretch in each segment
 
 	stretches []Stretch // in the order of their ends
 	settings  []setting
@@ -55,6 +55,9 @@ func (st *student) noteOffloading(r *abi.Record) {
 			s := Stretch{Slot: slot, Limit: limit, End: r.Seq, From: r.Time - int64(value), To: r.Time, short: value&abi.ShortStretch != 0}
 			if s.stalled = o.unexplained(s); s.stalled > 0 && r.Op == abi.OpWait && r.Time >= st.from {
 				st.Tempo.noteLateWakeup(st.wait, s.To-s.stalled)
+			}
+			if unmarked := len(o.Firsts) == 0 || o.Firsts[len(o.Firsts)-1] < st.segment.First; unmarked && limit > 0 && s.From <= st.until {
+				o.Firsts = append(o.Firsts, r.Seq) // the log is of 0.7
 			}
 			o.stretches = append(o.stretches, s)
 			limit = 0 // a rerun's own stretches have none here, since they ran at an earlier Poll
