@@ -92,8 +92,7 @@ func chooseNeeded(lazy, w *window.Window, needs map[Need]bool, fetches func(Need
 	}
 	for _, p := range plan.Processes {
 		for _, s := range p.Segments {
-			_, err := w.Locate(p.Event(min(s.Checkpoint+1, s.Last)))
-			held := err == nil || chosen[firstEvent(s)]
+			held := w.Holds(s) || chosen[firstEvent(s)]
 			needed := !held && isNeeded(s, needs, fetches)
 			grows = grows || needed
 			if held || needed {

@@ -13,12 +13,6 @@ import (
 // A proxy or a queue may pass a message to any process. This file asks for the segments that may have it, and names
 // those that cannot be had.
 
-// holds reports whether the window has a segment of the whole one.
-func (t *Tracer) holds(s *window.Segment) bool {
-	_, err := t.in.Locate(s.Process.Event(min(s.Checkpoint+1, s.Last)))
-	return err == nil
-}
-
 // gaps returns what the window lacks between two times, of which nothing more is known.
 func (t *Tracer) gaps(from, to int64) []window.Gap {
 	t.NeedsLogs = t.in.IsLazy()
@@ -49,7 +43,7 @@ func (t *Tracer) unseenBackends(call *node) []window.Gap {
 		return t.in.Gaps(call.first().Time, call.until()+transit)
 	}
 	for _, link := range t.Whole.links.Deliveries(send.Segment, &send.Record) {
-		if s := t.Whole.in.Process(link.Process).Segment(link.Seq); !t.holds(s) {
+		if s := t.Whole.in.Process(link.Process).Segment(link.Seq); !t.in.Holds(s) {
 			t.need(link.Process, s.From, s.To, true)
 			gaps = append(gaps, gapOf(s, window.NotFetched))
 		}
@@ -102,7 +96,7 @@ func (t *Tracer) unfetchedClients(from, to int64) []*window.Segment {
 	if t.NeedsLogs = t.in.IsLazy(); t.Whole == nil {
 		return nil
 	}
-	return t.Whole.clients(from, to, func(s *window.Segment) bool { return !t.holds(s) })
+	return t.Whole.clients(from, to, func(s *window.Segment) bool { return !t.in.Holds(s) })
 }
 
 // wantClients asks for all that may have put or taken a record equal to a span's.
