@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/core"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/window"
 )

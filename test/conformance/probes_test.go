@@ -231,7 +231,7 @@ func TestALoopInAssemblyLetsOtherGoroutinesRun(t *testing.T) {
 }
 
 func TestAProcessWithNoWatchdogHasAllCoresForALoopInAssembly(t *testing.T) {
-	tryProbes(t, probe{name: "assembly-spin-filtered", fallback: "no timer", lasting: true, dump: "it saw the store", env: "GOMAXPROCS=4"})
+	tryProbes(t, probe{name: "assembly-spin-filtered", fallback: "seccomp", lasting: true, dump: "it saw the store", env: "GOMAXPROCS=4"})
 }
 
 func TestAProcessThatStartsWithNoWatchdogHasAllCoresForALoopInAssembly(t *testing.T) {
@@ -256,7 +256,7 @@ func TestAPointerIntoAFreedArenaGetsEFAULT(t *testing.T) {
 
 func TestAServiceOutlivesItsOwnFilter(t *testing.T) {
 	tryProbes(t, probe{name: "forbid-open", hole: "seccomp", lasting: true}, probe{name: "allow-only-go", hole: "seccomp"},
-		probe{name: "allow-only-go-on-one-core", hole: "seccomp", env: "GOMAXPROCS=1"}, probe{name: "forbid-ptrace"})
+		probe{name: "allow-only-go-on-one-core", hole: "seccomp", env: "GOMAXPROCS=1"}, probe{name: "forbid-ptrace", fallback: "seccomp"})
 }
 
 // On a busy machine the agent may take a line's record before it is amended, so the level is not judged.

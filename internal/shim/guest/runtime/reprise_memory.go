@@ -58,9 +58,7 @@ func repriseMmap(hint unsafe.Pointer, size uintptr, prot, flags, fd int32, offse
 		systemstack(func() { repriseFallBack("the kernel refused the runtime more memory (mmap)") })
 	case !fixed && inHeap:
 		heap.End = max(heap.End, at+pages) // the caller has the heap's lock
-	case inHeap && prot == _PROT_NONE:
-		port.TheControl().HeapHasGaps = true
-	case inHeap:
+	case inHeap && prot != _PROT_NONE:
 		mapped := &port.TheControl().HeapMapped
 		if mapped.End == 0 || at < mapped.Start {
 			mapped.Start = at // the runtime begins at a random place in its first arena
@@ -69,6 +67,9 @@ func repriseMmap(hint unsafe.Pointer, size uintptr, prot, flags, fd int32, offse
 	}
 	return p, errno
 }
+
+// repriseNoteGap is called before the runtime makes some of its heap fault.
+func repriseNoteGap() { port.TheControl().HeapHasGaps = true }
 
 // repriseFaulted is called for each fault that becomes a panic. An image does not say which pages of the
 // runtime's memory are only reserved, or have been freed as an arena, so a replay would not fault there.
