@@ -56,7 +56,7 @@ func TestEveryProgramIsRun(t *testing.T) {
 	used["reexec"], used["daemon"], used["successor"], used["closer"] = true, true, true, true
 	used["searcher"], used["ledger"], used["roster"], used["largefile"] = true, true, true, true
 	used["offline"], used["servedrace"], used["racing"], used["hiddenrace"] = true, true, true, true
-	used["grpchttp"], used["grpcretry"] = true, true
+	used["grpchttp"], used["grpcretry"], used["alone"] = true, true, true
 	for _, p := range programs {
 		used[p.name] = true
 	}

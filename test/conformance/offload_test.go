@@ -65,6 +65,18 @@ func TestOffloadedGoroutinesReplay(t *testing.T) {
 	})
 }
 
+func TestAGoroutineThatComputesAloneStaysSerial(t *testing.T) {
+	t.Parallel()
+	plain.build(t)
+	r := record(t, pace{length: time.Hour, epoch: 10_000 * time.Hour}, "--offload=busy")
+	r.env = append(r.env, "GOMAXPROCS=4", "GOGC=off")
+	r.start("alone", plain.shimmed.path(t), "alone")
+	r.wait(0)
+	if ends := stretchEnds(t, r.finish(), "alone"); len(ends) > 0 {
+		t.Errorf("it was offloaded before events %v", ends)
+	}
+}
+
 func TestComputingThatDelaysNoRequestStaysSerial(t *testing.T) {
 	t.Parallel()
 	plain.build(t)

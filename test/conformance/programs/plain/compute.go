@@ -246,3 +246,11 @@ func servedRace(ctx context.Context) {
 		}
 	})
 }
+
+// computesAlone has no other goroutine that could wait for the thread.
+func computesAlone(context.Context) {
+	runtime.Gosched() // the runtime's own goroutines have their first turns
+	for order := range int64(20) {
+		runtime.KeepAlive(price(order))
+	}
+}

@@ -14,6 +14,7 @@ func main() {
 		"timers":       timers,
 		"contexts":     contexts,
 		"spins":        spins,
+		"alone":        computesAlone,
 		"computes":     computes,
 		"lockosthread": lockOSThread,
 
