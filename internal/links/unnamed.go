@@ -67,7 +67,7 @@ func (u *Unnamed) add(p *window.Process, r *abi.Record, s socket) {
 
 // eachUnnamed visits each such datagram of a segment, and the first read or write of each such connection.
 func (t *Table) eachUnnamed(s *window.Segment, visit func(*abi.Record)) {
-	if table := t.tableOf(s); !t.hasPeerDoubts() && len(table.pairs)+len(table.links)+len(table.doubted) == 0 {
+	if table := t.tableOf(s); !t.hasPeerDoubts && len(table.pairs)+len(table.links)+len(table.doubted) == 0 {
 		return
 	}
 	seen := map[uint64]bool{}

@@ -1,6 +1,6 @@
 # O15: two kinds of traffic do not reveal an unknown peer
 
-State: partly fixed
+State: fixed
 
 **Found by** reading [membership.md](../membership.md).
 
@@ -10,9 +10,11 @@ State: partly fixed
 
 **Fix.** Two recorded processes that use one port no longer hide a peer; see [J4](J4-busy-host-hides-a-peer.md).
 
-**What is left.** A process that is not recorded may open a connection to a recorded server from the same host and port, within 5 s of the connection to the unknown peer. That hides the peer while both have traffic, unless it has another connection in that second.
+**What was left in 0.7.** A process that is not recorded may open a connection to a recorded server from the same host and port, within 5 s of the connection to the unknown peer. That hides the peer while both have traffic, unless it has another connection in that second.
 The summaries are then those of one translated connection whose first write was read in two parts. A digest of a fixed number of first bytes would tell them apart, but the agent does not have the bytes of a write.
 
-**Test.** `TestKnownIssueAnUnrecordedClientOfTheSamePortAndTimeHidesAPeer` in `internal/seal`; `TestAPeerThatOnlyReceivesDatagramsIsListed` in `internal/host/collect`.
+**In 0.8.** The matching that this page describes was [removed](../peers.md). A port or a time no longer accounts for an address, and each datagram's destination is logged.
+
+**Test.** `TestPeersAreProvedOrDeclaredOnRandomNetworks` in `internal/seal`; `TestAPeerThatOnlyReceivesDatagramsIsListed` in `internal/host/collect`.
 
 **Cost.** As for J4.

@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** Where either opening is unknown, the two ends must have traffic together, as before that fix. They take part in the matching of [QP2](QP2-pool-behind-masquerade-stops-sealing.md).
 
-**Test.** `TestEachKeptConnectionNeedsAnEndOfItsOwn` in `internal/seal`.
+**In 0.8.** The matching that this page describes was [removed](../peers.md). Its tests went with it.
+
+**Test.** `TestPeersAreProvedOrDeclaredOnRandomNetworks` in `internal/seal`; `TestAnUnknownPeerDoesNotWithdrawAStoredSeal` and `TestAConnectionStaysWithTheHostThatHadItsAddress` there; `TestAServiceIsSealedUntilItLeadsToAMachineThatHasNotEnrolled` in `test/fleet`.
 
 **Cost.** For such a connection, any lasting end from its host that nothing explains can pass for its own. [QP4](QP4-own-connection-hides-a-backend.md) lists that as open.

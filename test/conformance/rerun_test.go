@@ -49,23 +49,6 @@ func deliveries(t *testing.T, w *window.Window, name string) (all []abi.Record) 
 	return all
 }
 
-// recordAtAnEvenPace makes a recording for carriesOn, which compares a rerun with the middle third of the server's
-// messages. A rerun computes at one speed, so the machine must not have been much faster in that third than in the rest.
-// One recording is judged: the first that is even, or else the third. No rerun has a say in which.
-func (p program) recordAtAnEvenPace(t *testing.T, stock string) (w *window.Window) {
-	t.Helper()
-	for range 3 {
-		_, w = p.record(t, usual, stock)
-		all := deliveries(t, w, "server")
-		middle, whole := all[len(all)*2/3].Time-all[len(all)/3].Time, all[len(all)-1].Time-all[0].Time
-		if 4*middle >= whole {
-			break
-		}
-		t.Logf("the middle third of the messages took %d of %d µs", middle, whole)
-	}
-	return w
-}
-
 // carriesOn delays a message a third of the way through a server's load, and requires that the
 // simulated kernel keeps the programs at work. They check their own bytes, and stop if one is wrong.
 func carriesOn(t *testing.T, w *window.Window) derived {
@@ -95,14 +78,16 @@ func TestRerunCarriesOn(t *testing.T) {
 	// These need what a rerun does not model: signals between processes, passed descriptors, and netlink.
 	beyond := []string{"signals", "descriptors", "dns"}
 	each(t, func(p program) bool { return p.pair && !slices.Contains(beyond, p.name) }, func(t *testing.T, p program) {
-		carriesOn(t, p.recordAtAnEvenPace(t, ""))
+		_, w := p.record(t, usual, "")
+		carriesOn(t, w)
 	})
 }
 
 func TestRerunKeepsServingOutsideClients(t *testing.T) {
 	served := []string{"tcp", "tls", "unix", "udp", "http1", "h2c", "http2", "grpc", "grpctls"}
 	each(t, func(p program) bool { return slices.Contains(served, p.name) }, func(t *testing.T, p program) {
-		if d := carriesOn(t, p.recordAtAnEvenPace(t, "client")); len(d.Unanswered) > 0 {
+		_, w := p.record(t, usual, "client")
+		if d := carriesOn(t, w); len(d.Unanswered) > 0 {
 			t.Errorf("unanswered: %+v", d.Unanswered)
 		}
 	})
@@ -149,9 +134,14 @@ func TestRerunOwnsUpToWhatItAssumes(t *testing.T) {
 	gap := time.Duration(b.Time-a.Time) * time.Microsecond
 	fromPostgres := func(d doubt) bool { return strings.HasSuffix(d.Peer, ":"+postgresPort) }
 
+	// A short delay keeps the order, but even then the server's answer at another time is a guess.
 	// A rerun that is a little quicker than the live run may get to a round that was never recorded.
 	d := rerun(t, w, w.Processes[0].Event(a.Seq), gap/10)
-	doubts := slices.Concat(d.Unanswered, slices.DeleteFunc(d.Assumed, func(d doubt) bool { return !fromPostgres(d) }))
+	isLate := func(d doubt) bool { return fromPostgres(d) && strings.Contains(d.Why, "ms late") }
+	if !slices.ContainsFunc(d.Assumed, isLate) {
+		t.Errorf("a late write's recorded answer was not called assumed: %+v", d.Assumed)
+	}
+	doubts := slices.Concat(d.Unanswered, slices.DeleteFunc(d.Assumed, func(d doubt) bool { return !fromPostgres(d) || isLate(d) }))
 	again := writesIn(d.window)
 	for _, doubt := range doubts {
 		if len(again) <= len(writes) || doubt.First.Seq < again[len(writes)].Seq {
@@ -161,8 +151,8 @@ func TestRerunOwnsUpToWhatItAssumes(t *testing.T) {
 		}
 	}
 	d = rerun(t, w, w.Processes[0].Event(a.Seq), 2*gap)
-	if !slices.ContainsFunc(d.Assumed, fromPostgres) {
-		t.Errorf("the writes were reordered, and the database's answers were not called assumed: %+v", d.Assumed)
+	if !slices.ContainsFunc(d.Assumed, func(d doubt) bool { return fromPostgres(d) && !isLate(d) }) {
+		t.Errorf("the writes were reordered, and the database's answers were not called assumed for that: %+v", d.Assumed)
 	}
 	if !strings.Contains(d.processes[0].stdout, "B then A") {
 		t.Errorf("the writes were not reordered:\n%s", d.processes[0].stdout)

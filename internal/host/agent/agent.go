@@ -74,6 +74,8 @@ type agent struct {
 	cluster    *client.Cluster // the group that it ships to
 	clock      *fleettime.Clock
 	board      *board.Board
+	modes      heardModes
+	newBoard   signal       // raised when a recorder shows another board than before
 	spool      *spool.Spool // that group's
 	shippers   []*shipper   // one for each spool, oldest first
 	sink       *sink
@@ -88,6 +90,7 @@ type agent struct {
 
 	pageClock atomic.Pointer[pageClock]
 	opened    chan struct{} // closed once there is a pageClock
+	announced chan struct{} // closed once a health report has followed that
 
 	inherited  int64         // the last promise of an earlier boot, until it has been compared with the fleet's time
 	distrusted int64         // that promise, if it was far ahead
@@ -122,7 +125,7 @@ func runOnce(ctx context.Context, o Options, move context.CancelCauseFunc) (err 
 	}
 	defer fleet.Close()
 	o.FS = cmp.Or(o.FS, vfs.Default)
-	a := &agent{Options: o, fleet: fleet, failureLog: failureLog{log: o.Log}, chunksLost: make(chan struct{}, 1), opened: make(chan struct{})}
+	a := &agent{Options: o, fleet: fleet, failureLog: failureLog{log: o.Log}, chunksLost: make(chan struct{}, 1), opened: make(chan struct{}), announced: make(chan struct{})}
 	if err := pack.MakeFolder(a.FS, o.Dir); err != nil {
 		return err
 	}
@@ -228,8 +231,9 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	defer dir.Close()
 	a.updatePage(dir)
 	close(a.opened)
+	translator, followTranslations := a.watchTranslations()
 	defer together(ctx,
-		a.stayOnRoster,
+		a.stayOnRoster, followTranslations,
 		func(ctx context.Context) { every(ctx, config.LinksPoll, func() { a.updatePage(dir) }) },
 		func(ctx context.Context) { a.spreadListeners(ctx, dir) },
 		func(ctx context.Context) { a.spreadFaults(ctx, dir) },
@@ -239,6 +243,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	)()
 
 	ready := sync.OnceFunc(func() {
+		a.awaitAnnouncement()
 		a.Log.Info("ready", "host_dir", a.HostDir)
 		if a.Ready != nil {
 			a.Ready()
@@ -255,8 +260,8 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	for ; ctx.Err() == nil; joined = 0 {
 		c, err := collect.New(dir, a.sink, collect.Config{
 			Host: a.Host, Cluster: a.Cluster, Incarnation: a.incarnation,
-			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard,
-			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.allAddresses, Cache: frames, Splicer: a.newSplicer(),
+			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard, Retain: a.spool.Retain,
+			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.allAddresses, Translator: translator, Cache: frames, Splicer: a.newSplicer(),
 			Inventory: a.Inventory,
 		})
 		if err != nil {

@@ -47,6 +47,9 @@ type Config struct {
 	// Last is the last summary that the sink committed, or nil if it knows of none.
 	Last *format.Summary
 
+	// Retain, if not nil, is told now and then which of the pieces that the sink has been given a later summary may still name.
+	Retain func([]format.Hash)
+
 	// Joined, if not 0, says that the host is new or had left, and ran no recorded process between that time
 	// and the making of its folder. Without it, a host with no past says that its past is lost.
 	Joined int64
@@ -58,6 +61,8 @@ type Config struct {
 	Monotonic func() int64
 	// Untagged, if not nil, is told of the traffic without tags that each summary covers, once for each of its digests.
 	Untagged func(u Untagged, digest uint32, seen Sighting)
+	// Translator, if not nil, says where the machine's connections to translated addresses went.
+	Translator Translator
 	// Addresses, if not nil, returns those of the machine.
 	Addresses func() []netip.Addr
 	// Inventory lists the services that must be recorded. By default those are the ones that announce themselves.
@@ -85,12 +90,13 @@ type Collector struct {
 	images *imager
 	maxLog int
 
-	mu     sync.Mutex // held throughout a flush
-	saved  bookmark   // as of the last commit
-	rings  map[format.ProcessID]*hostdir.Ring
-	buffer *[hostdir.ReadBuffer]byte
-	framer framer
-	remote map[format.ProcessID]*sockets // as of the last commit
+	mu         sync.Mutex // held throughout a flush
+	saved      bookmark   // as of the last commit
+	rings      map[format.ProcessID]*hostdir.Ring
+	buffer     *[hostdir.ReadBuffer]byte
+	framer     framer
+	remote     map[format.ProcessID]*sockets // as of the last commit
+	namespaces map[uint64]namespaceAddresses // by inode
 
 	listed time.Time // what ListChanged last said
 	tidied time.Time
@@ -106,7 +112,7 @@ func New(dir *hostdir.Dir, sink Sink, config Config) (*Collector, error) {
 	config.Inventory = cmp.Or(config.Inventory, inventory.Announced(inventory.Self))
 	c := &Collector{
 		dir: dir, sink: sink, config: config, maxLog: maxLog,
-		images: newImager(dir, sink),
+		images: newImager(dir, sink, config.Retain),
 		rings:  map[format.ProcessID]*hostdir.Ring{},
 		remote: map[format.ProcessID]*sockets{},
 		buffer: new([hostdir.ReadBuffer]byte),

@@ -1,7 +1,6 @@
 package collect
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -34,11 +33,9 @@ func (f *flush) stateInventory(s *format.Summary, last bool) (idle bool) {
 	s.Statement.Inventory = f.config.Inventory.Name()
 	for _, r := range s.Reports {
 		if f.marks[r.ID].LibraryOnly {
-			s.Statement.Unreplayable = append(s.Statement.Unreplayable, r.Name)
+			s.Statement.Unreplayable = append(s.Statement.Unreplayable, format.Unreplayable{ID: r.ID, Name: r.Name})
 		}
 	}
-	slices.Sort(s.Statement.Unreplayable)
-	s.Statement.Unreplayable = slices.Compact(s.Statement.Unreplayable)
 	return account.Idle
 }
 
@@ -51,7 +48,7 @@ func (f *flush) observeProcesses(all bool) (processes []inventory.Process) {
 		}
 		p := inventory.Process{
 			ID: id, Name: ring.Name, Pid: ring.Pid, Tenant: string(f.dir.TenantOf(id)), Invocation: ring.Invocation,
-			Born: min(cmp.Or(m.Born, f.saved.Promised), f.now), // a ring may have no events, and a stamp may lead the clock
+			Born: min(m.Born, f.now), // a stamp may lead the clock
 		}
 		if f.views[id].alive {
 			p.Seen = f.time

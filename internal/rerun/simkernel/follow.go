@@ -54,7 +54,7 @@ func (p *process) follow(recorded *abi.Record) error {
 	case next == nil && p.EndsInAssembly():
 		checks = 1
 	case next == nil:
-		checks = baseline.SliceChecks
+		checks = p.Tempo.SliceChecks()
 	case next.Op == abi.OpPreempt:
 		checks = next.Checks
 	}
@@ -120,7 +120,7 @@ func (p *process) delay(delivery *abi.Record, d Delay) error {
 			s.postpone(delivery, r.Time+d.By.Microseconds())
 		}
 	}
-	return p.happen(&r, nil, baseline.SliceChecks)
+	return p.happen(&r, nil, p.Tempo.SliceChecks())
 }
 
 // objection says why the simulation contradicts a recorded event, if it does.
@@ -193,6 +193,8 @@ func (p *process) apply(r *abi.Record, q *Question) []byte {
 		p.bind(int32(r.Result), s)
 	case baseline.IsOpen(r.Op) && ok:
 		p.bind(int32(r.Result), p.openFile(atForm(q), p.opened[r.Seq]))
+	case q != nil && duplicates(q) && p.opened[r.Seq] != nil && p.opened[r.Seq].Inherited:
+		p.bind(int32(r.Result), p.socketOpenedBy(r))
 	case q != nil && duplicates(q):
 		if d := p.descriptors[r.FD]; d != nil && ok && int32(r.Result) != r.FD {
 			p.close(int32(r.Result))

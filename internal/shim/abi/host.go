@@ -134,8 +134,7 @@ type Host struct {
 
 	// SightedUser is 1 more than the user id of the process in Sighting, or 0 if that is not known.
 	SightedUser uint64
-	// Notes is the agent's hash of this folder's files in NotesFolder, as it last saw them.
-	Notes uint64
+	_           uint64 // agents of 0.7 and before use this
 
 	// ChecksPrints is above Floor while the agent is one that checks Ring.Slow. One of 0.3 raises only Floor.
 	ChecksPrints int64
@@ -270,7 +269,7 @@ type Ring struct {
 	// It stores this and then reads the Result once more. If that changes later, the process makes a hole.
 	TakenThrough uint64
 
-	// Ordered is written by the agent: the Mode that an operator has chosen for the process.
+	// Ordered is the Mode that an operator has chosen for the process. It takes the first from ModesFile, and the agent writes the rest.
 	Ordered uint64
 	// Spreads counts the times that the process has taken all cores.
 	Spreads int64
@@ -303,6 +302,9 @@ type Ring struct {
 
 	// Invocation is the value of EnvInvocation, padded with zeros. Builds from before 0.8 leave it empty.
 	Invocation [32]byte
+
+	// Uncounted is the ID of the latest Rule with an Nth that spared a match, since the process has no count for it.
+	Uncounted uint64
 }
 
 // Exact reports whether the process is recorded so that it replays, and is not in a hole.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -53,9 +54,9 @@ func (c *Cluster) Declare(ctx context.Context, host string, addresses ...string)
 	return c.changeRosterWithRetries(ctx, &api.RosterRequest{Change: &api.RosterRequest_Declare{Declare: host}, Addresses: addresses})
 }
 
-// NamePeer states that the peers at an address are outside the record.
-func (c *Cluster) NamePeer(ctx context.Context, name, address string) (roster.Roster, error) {
-	peer := &api.RosterRequest_PeerName{Name: name, Address: address}
+// NamePeer states that the peers at an address are outside the record, or are a route.
+func (c *Cluster) NamePeer(ctx context.Context, name, address string, route bool) (roster.Roster, error) {
+	peer := &api.RosterRequest_PeerName{Name: name, Address: address, Route: route}
 	return c.changeRosterWithRetries(ctx, &api.RosterRequest{Change: &api.RosterRequest_NamePeer{NamePeer: peer}})
 }
 
@@ -213,6 +214,11 @@ func (c *Cluster) Notices(ctx context.Context) (notices []*api.Notice, err error
 
 // WatchBoard passes on the recorder's notices, old and new, until ctx ends.
 func (r *Recorder) WatchBoard(ctx context.Context, post func(...*api.Notice)) {
+	r.WatchBoards(ctx, func(_ bool, notices []*api.Notice) { post(notices...) })
+}
+
+// WatchBoards is WatchBoard, and also says when the notices are all those of a new board, as after a restart.
+func (r *Recorder) WatchBoards(ctx context.Context, post func(isNew bool, notices []*api.Notice)) {
 	for request := (&api.WatchRequest{}); ctx.Err() == nil; {
 		callCtx, cancel := context.WithTimeout(ctx, CallTimeout)
 		answer, err := r.Watch(callCtx, request)
@@ -221,16 +227,30 @@ func (r *Recorder) WatchBoard(ctx context.Context, post func(...*api.Notice)) {
 			Pause(ctx)
 			continue
 		}
-		post(answer.Notices...)
+		post(answer.Board != request.Board, answer.Notices)
 		request = &api.WatchRequest{Board: answer.Board, Seen: answer.Seen}
 	}
 }
 
-// Report tells every recorder that it can reach how an agent is doing, and whom it ships to.
-func (c *Cluster) Report(ctx context.Context, agent *api.AgentHealth) error {
+// Report tells every recorder that it can reach how an agent is doing, and whom it ships to. It returns whether
+// any of them has another ledger of pins than the agent's.
+func (c *Cluster) Report(ctx context.Context, agent *api.AgentHealth) (otherLedger bool, _ error) {
 	agent.Recorders, agent.Listed = c.Names(), c.Listed()
-	_, err := gather(ctx, c, func(ctx context.Context, r *Recorder) (*api.ReportResponse, error) {
+	answers, err := gather(ctx, c, func(ctx context.Context, r *Recorder) (*api.ReportResponse, error) {
 		return r.Report(ctx, &api.ReportRequest{Agent: agent})
 	})
-	return err
+	return slices.ContainsFunc(answers, func(a reply[*api.ReportResponse]) bool {
+		return len(a.value.Ledger) > 0 && !bytes.Equal(a.value.Ledger, agent.Ledger)
+	}), err
+}
+
+// Witness hands a recorder the ledger of pins that a host holds, which may be nil. The one that it returns replaces that.
+func (c *Cluster) Witness(ctx context.Context, held *api.Label) (*api.Label, error) {
+	answer, failures := first(ctx, c, 0, func(ctx context.Context, r *Recorder) (*api.WitnessResponse, error) {
+		return r.Witness(ctx, &api.WitnessRequest{Ledger: held})
+	})
+	if failures != nil {
+		return nil, c.failed(failures)
+	}
+	return answer.Ledger, c.Verify(&api.Item{Label: answer.Ledger})
 }

@@ -139,6 +139,9 @@ func (r *recorder) List(_ context.Context, request *api.ListRequest) (*api.ListR
 	if request.Topic == topicPendingPins {
 		return r.listPendingPins(), nil
 	}
+	if request.Topic == retention.TopicWitnessed {
+		return r.listWitnessed(), nil
+	}
 	if request.Topic == client.TopicLost {
 		return r.listLost(request.After)
 	}
@@ -219,11 +222,13 @@ func (r *recorder) post(notices ...*api.Notice) {
 	r.board.Post(notices...)
 	notices = without(notices, board.Flows)
 	r.forRecorders.Post(notices...)
-	r.forHosts.Post(without(without(notices, board.Receipts), board.ModeReceipts)...)
+	r.forHosts.Post(without(notices, board.Receipts, board.ModeReceipts, board.ObeyedFaults, board.ObeyedModes)...)
 }
 
-func without(notices []*api.Notice, prefix string) []*api.Notice {
-	return slices.DeleteFunc(slices.Clone(notices), func(n *api.Notice) bool { return strings.HasPrefix(n.Key, prefix) })
+func without(notices []*api.Notice, prefixes ...string) []*api.Notice {
+	return slices.DeleteFunc(slices.Clone(notices), func(n *api.Notice) bool {
+		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(n.Key, prefix) })
+	})
 }
 
 func (r *recorder) Watch(ctx context.Context, request *api.WatchRequest) (*api.WatchResponse, error) {
@@ -255,7 +260,7 @@ func (r *recorder) Report(ctx context.Context, request *api.ReportRequest) (*api
 		request.Agent.Time = now
 	}
 	r.agents.Store(caller.Host, request.Agent)
-	return &api.ReportResponse{}, nil
+	return &api.ReportResponse{Ledger: r.ledger.Load().GetId()}, nil
 }
 
 func (r *recorder) Health(context.Context, *api.HealthRequest) (*api.HealthResponse, error) {

@@ -88,7 +88,8 @@ func TestCallsAreLimitedInSize(t *testing.T) {
 		return agent.Post(t.Context(), &api.Notice{Key: "listeners/host", Value: make([]byte, size), Posted: int64(size), Expires: math.MaxInt64})
 	}
 	must.Do(t, post(100<<10))
-	if post(300<<10) == nil || post(1<<20) == nil || agent.Report(t.Context(), &api.AgentHealth{Host: "host", Problem: string(make([]byte, 1<<20))}) == nil {
+	_, report := agent.Report(t.Context(), &api.AgentHealth{Host: "host", Problem: string(make([]byte, 1<<20))})
+	if post(300<<10) == nil || post(1<<20) == nil || report == nil {
 		t.Error("a host can put as much as it likes in every reader's answer")
 	}
 	_, err := agent.Recorders[0].Put(t.Context(), &api.PutRequest{Items: slices.Repeat([]*api.Item{{}}, 1<<19)})
@@ -115,18 +116,18 @@ func TestAHostsIdleConnectionsAreBounded(t *testing.T) {
 	}
 }
 
-func TestFaultsAreStillListedAfterEveryRecorderRestarts(t *testing.T) {
-	recordertest.InVirtualTime(t, testFaultsAreStillListedAfterEveryRecorderRestarts)
+func TestARecorderThatRestartsSpreadsNoFault(t *testing.T) {
+	recordertest.InVirtualTime(t, testARecorderThatRestartsSpreadsNoFault)
 }
 
-func testFaultsAreStillListedAfterEveryRecorderRestarts(t *testing.T) {
+func testARecorderThatRestartsSpreadsNoFault(t *testing.T) {
 	f := startOne(t)
 	posted := bulletin(orders)
 	must.Do(t, f.Dial(config.RoleInjector).Cluster("us").Post(t.Context(), posted))
 	f.StopAll()
 	f.StartAll()
 	notices := must.Get(f.Dial(config.RoleInjector).Cluster("us").Notices(t.Context()))
-	if !slices.ContainsFunc(notices, func(n *api.Notice) bool { return n.Key == posted.Key && string(n.Value) == orders }) {
+	if slices.ContainsFunc(notices, func(n *api.Notice) bool { return n.Key == posted.Key }) {
 		t.Errorf("the board has %v", notices)
 	}
 }

@@ -43,9 +43,10 @@ func mayCall(role config.Role, path string) bool {
 		return role == config.RoleAgent || role == config.RoleRecorder
 	case api.RecorderConfirmProcedure:
 		return role == config.RoleAgent || role == config.RoleRecorder
-	case api.RecorderGetProcedure, api.RecorderFetchProcedure, api.RecorderListProcedure, api.RecorderFeedProcedure, api.RecorderSealProcedure:
+	case api.RecorderGetProcedure, api.RecorderFetchProcedure, api.RecorderListProcedure, api.RecorderFeedProcedure, api.RecorderSealProcedure,
+		api.RecorderVerifyProcedure:
 		return role == config.RoleClient || role == config.RoleRecorder
-	case api.RecorderReportProcedure, client.OfferTunnelPath:
+	case api.RecorderReportProcedure, api.RecorderWitnessProcedure, client.OfferTunnelPath:
 		return role == config.RoleAgent
 	case client.OpenTunnelPath: // through which a recorder can only ask for uploads
 		return role == config.RoleClient || role == config.RoleRecorder
@@ -83,7 +84,7 @@ func mayPost(caller config.Caller, key string) bool {
 	switch caller.Role {
 	case config.RoleAgent:
 		return key == board.Listeners+caller.Host || key == board.Receipts+caller.Host || key == board.ModeReceipts+caller.Host ||
-			key == board.Senders+caller.Host || key == board.Flows+caller.Host
+			key == board.Senders+caller.Host || key == board.Flows+caller.Host || key == board.ObeyedFaults+caller.Host || key == board.ObeyedModes+caller.Host
 	case config.RoleRecorder:
 		return strings.HasPrefix(key, board.Fenced)
 	case config.RoleInjector:

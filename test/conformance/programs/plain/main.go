@@ -67,7 +67,6 @@ func main() {
 		"reexec":     executesItself,
 		"closer":     closesDescriptors,
 		"offline":    goesOffline,
-		"ports":      usesPorts,
 		"abrupt":     endsAbruptly,
 		"successor":  handsOver,
 		"daemon":     daemon,

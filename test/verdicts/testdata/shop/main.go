@@ -142,7 +142,11 @@ func desk() {
 		}
 		note = func(seat, who string) {
 			must(pool.Exec(ctx, "select price from halls where id = $1", len(seat)%3))
-			must(pool.Exec(ctx, "insert into visits (seat, who, at) values ($1, $2, $3)", seat, who, time.Now()))
+			began := time.Now()
+			must(pool.Exec(ctx, "insert into visits (seat, who, at) values ($1, $2, $3)", seat, who, began))
+			if time.Since(began) >= 20*time.Millisecond {
+				fmt.Println("the store was slow for", seat)
+			}
 		}
 		book("/postgres", count, func(seat string) int {
 			must(pool.Exec(ctx, "insert into bookings (seat) values ($1)", seat))
@@ -216,6 +220,13 @@ func ledger() {
 		}
 		fmt.Println(r.FormValue("who"), "has", r.FormValue("seat"))
 		return "won"
+	})
+	handle("/close", func(*http.Request) string { return fmt.Sprint(seats.add("the gate", 1) > 0) })
+	handle("/board", func(r *http.Request) string {
+		if seats.add("the gate", 0) > 0 {
+			fmt.Println("LEFT BEHIND:", r.FormValue("who"))
+		}
+		return "done"
 	})
 	handle("/release", func(*http.Request) string {
 		seats.Lock()
