@@ -118,7 +118,7 @@ func TestHandlersThatComputeAreOffloadedAndCanBeExamined(t *testing.T) {
 
 	// A state is that on entering the port, so at the end of a stretch its goroutine has yet to run it.
 	at := server.Event(ends[len(ends)/2]).String()
-	reprise(t, "state", w.Dir(), at, "--print", "main.priced.v").expect(t, 0, "main.priced.v", "It is unknown whether")
+	reprise(t, "state", w.Dir(), at, "--print", "main.priced.v").expect(t, 0, "main.priced.v", "(unproved)")
 	step := command(t, repriseTool.path(t), "step", w.Dir(), at)
 	step.Stdin = strings.NewReader("next\nback\nprint main.priced.v\n")
 	run(t, step).expect(t, 0)
