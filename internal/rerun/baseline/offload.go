@@ -1,6 +1,7 @@
 package baseline
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -101,11 +102,22 @@ func (o *Offloading) Resumed(at int64, seq uint64) abi.Offload {
 	return abi.NeverOffload
 }
 
-// Rate is how long some preemption checks took in the stretches at about a time. Both are at least 1.
-func (o *Offloading) Rate(at int64) (time, checks int64) {
-	const near = 64
-	i := sort.Search(len(o.stretches), func(i int) bool { return o.stretches[i].To >= at })
-	for _, s := range o.stretches[max(i-near, 0):min(i+near, len(o.stretches))] {
+// Rate is how long some preemption checks took in the stretches at about a time, with their waits for a core. Both are at least 1.
+func (o *Offloading) Rate(at int64) (time, checks int64) { return rateOf(o.near(at)) }
+
+// firstAfter is the index of the first stretch that ends at a time or later.
+func (o *Offloading) firstAfter(at int64) int {
+	return sort.Search(len(o.stretches), func(i int) bool { return o.stretches[i].To >= at })
+}
+
+func (o *Offloading) near(at int64) []Stretch {
+	const eachSide = 64
+	i := o.firstAfter(at)
+	return o.stretches[max(i-eachSide, 0):min(i+eachSide, len(o.stretches))]
+}
+
+func rateOf(stretches []Stretch) (time, checks int64) {
+	for _, s := range stretches {
 		if s.Limit > 0 {
 			time, checks = time+s.computed(), checks+int64(s.Limit)
 		}
@@ -114,4 +126,24 @@ func (o *Offloading) Rate(at int64) (time, checks int64) {
 		return SliceTime, UsualChecks
 	}
 	return time, checks
+}
+
+// Ends is when a stretch that begins in a slot at some time has made some checks. A log has no stretch's CPU time. So the
+// quicker half of those nearby give the speed, and what else each recorded one took was a wait of its thread for a core. That
+// wait stays at its time and in its slot: a mean would slow every other stretch, and spare those that met it.
+func (o *Offloading) Ends(slot int, at, checks int64) int64 {
+	quickest := slices.DeleteFunc(slices.Clone(o.near(at)), func(s Stretch) bool { return s.Limit == 0 })
+	slices.SortStableFunc(quickest, func(a, b Stretch) int { return cmp.Compare(a.computed()*int64(b.Limit), b.computed()*int64(a.Limit)) })
+	time, per := rateOf(quickest[:(len(quickest)+1)/2])
+	end := at + checks*time/per
+	for _, s := range o.stretches[o.firstAfter(at):] {
+		if s.To > end+abi.MaxStretchValue || s.Slot == slot && s.From >= end {
+			break
+		}
+		if s.Slot == slot && s.Limit > 0 {
+			waitedUntil := s.To - int64(s.Limit)*time/per
+			end += max(0, waitedUntil-max(s.From, at))
+		}
+	}
+	return end
 }

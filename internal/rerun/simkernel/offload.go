@@ -13,7 +13,7 @@ import (
 
 // offloading is the state of a process's compute threads, once it has left its log.
 type offloading struct {
-	stretches [abi.MaxStretches]baseline.Stretch // To is 0 unless it is a recorded one
+	stretches [abi.MaxStretches]baseline.Stretch // To is 0 until it is known
 	resumed   abi.Offload                        // a setting that the process has yet to be told
 }
 
@@ -37,17 +37,16 @@ func stretchesOf(q *Question) (all abi.Stretches) {
 
 // stretchDue is when a slot gets the Wakeup that it awaits.
 func (p *process) stretchDue(slot int, awaits abi.OffloadStep, checks uint32) int64 {
-	switch s := p.stretches[slot]; {
+	s := &p.stretches[slot]
+	switch {
 	case awaits == abi.StretchRan:
 		return 0
 	case awaits != abi.StretchRejoins:
 		return never
-	case s.To != 0:
-		return s.To
-	default:
-		time, per := p.Offloading.Rate(s.From)
-		return s.From + int64(checks+1)*time/per
+	case s.To == 0:
+		s.To = p.Offloading.Ends(slot, s.From, int64(checks+1))
 	}
+	return s.To
 }
 
 // nextStretchDue is the earliest of those times.
@@ -76,7 +75,7 @@ func (p *process) addStretches(data []byte, q *Question, now int64) []byte {
 		case s.Limit != 0:
 			add(step.Wakeup(slot, s.Limit))
 		default:
-			p.approximate("its speed", "its offloaded goroutines were taken to compute at the mean rate of those at that time in the recording")
+			p.approximate("its speed", "its offloaded goroutines were taken to compute, and to wait for a core, as those at that time in the recording did")
 			time, checks := p.Offloading.Rate(now)
 			add(step.Wakeup(slot, uint64(max(longestStretch*checks/time, 1))))
 			*s = baseline.Stretch{From: now}
