@@ -10,15 +10,15 @@ State: fixed
 
 **Fix.** Both tries had one rate for all. A wait for a core belongs to a time and a thread, as a process's stalls do. So the quicker half gives the speed, the rest of each recorded stretch is a wait, and a rerun's stretch in that slot stands still for just that time (`Offloading.Ends`).
 
-Fourteen recordings with offload forced were each rerun under five models, on 32 cores with a load of 100 to 300. The figures are the calls served, in % of those served live in the same time. The programs were `grpc` and `computing`, by turns.
+Fifteen recordings with offload forced were each rerun under five models, on 32 cores with a load of about 100 to 300. The figures are the calls served, in % of those served live in the same time. The programs were `grpc` and `computing`, by turns.
 
 | Model | Least | Most | Mean distance from 100 |
 |---|---|---|---|
-| One mean rate, as before | 96 | 343 | 46 |
-| The quicker half's rate | 98 | 372 | 52 |
-| Each recorded stretch's own rate for its time, and the mean between them | 85 | 115 | 10 |
+| One mean rate, as before | 96 | 343 | 43 |
+| The quicker half's rate | 98 | 372 | 50 |
+| Each recorded stretch's own rate for its time, and the mean between them | 85 | 115 | 9 |
 | The same, with the quicker half's between them | 90 | 139 | 10 |
-| **The quicker half's rate, and waits at their times** | 90 | 127 | 8 |
+| **The quicker half's rate, and waits at their times** | 90 | 127 | 7 |
 
 The first guess at the symptom was too narrow: on these recordings the old model mostly served too many calls, and not too few. The last three differ by little. The chosen one also holds up a stretch of few checks that begins during a wait.
 **Test.** `TestAWaitForACoreSlowsOnlyTheStretchThatMeetsIt` in `internal/rerun/baseline`
