@@ -1,5 +1,7 @@
 # Shedding recording on a host that is short of CPU
 
+Shedding is off unless the config has `shed: true`. No run below shows it saving a fleet, and it loses the record of just the time that an engineer will ask about.
+
 ## The problem
 
 With 240 processes on 15 to 18 cores, stock Go left 0.8% of requests unanswered, and the recorded fleet 75 to 80% ([the profile](production-profile.md#with-too-few-cores)).
