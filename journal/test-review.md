@@ -148,3 +148,21 @@ The other changes add checks, or follow new signatures and selectors.
 The checker's changes to its own tests are in [its journal](checking.md#the-checkers-own-mistakes), and are not reviewed here.
 
 A second reader found `TestNoVerdictIsFalse` as strict as before: it has the same races and truths, and adds scoped reruns. Its stores now come in one order, where a map gave several.
+
+## The eight tests of 0.7 that the work for 0.8 dropped
+
+| Test | Now | Judgement |
+|---|---|---|
+| `TestAGoroutineThatComputesAloneStaysSerial` | Restored | It passes unchanged. |
+| `TestACopyBehavesAsAMappingOfItsFile` | `TestAMappingShowsItsFile` | The same nine probes. One that could fall back must now be exact. |
+| `TestSharingTheDescriptorOfAMappedFileChangesNothing` | `TestAMappedFileThatOthersCouldStoreToUnseenIsNotExact` | The same probes and live output. They must now fall back, which is the fix of [O21](bugs/O21-mapped-file-changes-unseen.md). |
+| `TestKnownIssueATapRunsBeforeItsHeldRequest` | The scene `early` of `TestRPCHooks` | The same scene, on three versions of grpc-go. |
+| `TestKnownIssuePairingHoldsEveryUntaggedMessage` | `TestPairingHoldsLittleForAnUntaggedMessage` | The same logs and bound. |
+| `TestKnownIssueALargeFleetCannotKeepAnOldCheckpointExact` | `TestAProcessWithNoRecentCheckpointStaysExact` | The same verdict. The number of hosts is no longer an input. |
+| `TestKnownIssueAnOldObjectThatIsDeletedCountsAsCopied` | `TestWhatTheArchiveHasLostIsCopiedAgainBeforeItIsDeleted` | The object is read back before its other copy goes. |
+| `TestTallyFindsAnyChangedLine` | `TestAReplayMustPrintWhatItsWindowClaims` | Its successor has the missing, repeated and misplaced line. |
+
+No test killed a copier during a return from the messages level, or showed that a return does not wait for its image. `TestAReturnNeitherWaitsForItsCopierNorLosesALineWithIt` does both, by stopping the copier with `ptrace` just before it names its image. It fails, with a hole, if a checkpoint that follows the messages level is not provisional.
+
+The quick path on all cores was read beside `writeStream`, condition by condition. It declines each case that a fix to writes covers: a reset, a hang-up, a fault, a tag, a disowned end, a second writer, a write that may not fit, and a segment that is due.
+A short or failed write goes on to a full turn. It leaves out only `inFlight`, which only tags use. No fault was found.
