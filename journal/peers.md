@@ -69,7 +69,7 @@ So a summary says whether a connection looks like HTTP, and a raw connection to 
 
 ## Tests
 
-`TestPeersAreProvedOrDeclaredOnRandomNetworks` (`internal/seal`) makes 300 networks with masquerades, four ports, unrecorded clients and a stranger. No undeclared stranger is sealed, all proved or declared time is, and no recorded process is outside.
+`TestPeersAreProvedOrDeclaredOnRandomNetworks` (`internal/seal`) makes 300 networks with masquerades, four ports, unrecorded clients and a stranger. No undeclared stranger is sealed, all proved or declared time is, and no recorded process is outside. Without its backends, on 0.7, it finds a false seal at the first seed.
 `TestAnAnswerHoldsTheTrueBackendOrIsNone` (`internal/host/nat`) reuses ports and breaks the watch. `TestAServiceIsSealedUntilItLeadsToAMachineThatHasNotEnrolled` (`test/fleet`) uses the real tracker.
 
 The tests of the matching were deleted with it. IPVS and eBPF translators were not tried; if the tracker does not show their connections, they need a route.
