@@ -68,6 +68,7 @@ type Options struct {
 	FS        vfs.FS
 	Monotonic func() int64
 	Kernel    uint64 // identifies that clock
+	WallClock func() time.Time
 	Listen    func(ctx context.Context, calls http.Handler) error
 	Etcd      clientv3.KV
 }
@@ -96,10 +97,11 @@ type recorder struct {
 	pinCounts   map[pinner]pinCount // under counting
 
 	pinsChanged chan struct{}             // has a value if the pins should be read again at once
-	witnessing  sync.Mutex                // held while the ledger is renewed
+	witnessing  chan struct{}             // has a value while the ledger is renewed, which takes calls
 	ledger      atomic.Pointer[api.Label] // nil while the pins cannot be read for sure
 
 	awaitingWitnesses atomic.Bool
+	lastChains        lastChains
 
 	pulls    pulls
 	tunnels  tunnels
@@ -145,7 +147,7 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 
 	r := &recorder{Options: o, fleet: fleet, cluster: fleet.Group(group.Name), changes: make(chan *rosterChange, 1024)}
 	r.seals.asked = make(chan struct{}, 1)
-	r.pinsChanged = make(chan struct{}, 1)
+	r.pinsChanged, r.witnessing = make(chan struct{}, 1), make(chan struct{}, 1)
 	r.pinCounts = map[pinner]pinCount{}
 	r.pulls.logged, r.pulls.refilledAt = map[audit.Deed]*loggedPull{}, map[string]time.Time{}
 	if r.identity, err = newIdentity(o.Config, o.Name, r.cluster); err != nil {
@@ -257,7 +259,7 @@ func (r *recorder) sources() []*client.Recorder { return slices.Concat(r.peers, 
 // meet sets up what depends on the other recorders, and returns those whose boards it must watch. Only the main groups
 // call each other across clusters, and have a say in the fleet's time. Another group follows its main one, as an agent does.
 func (r *recorder) meet(fleet *client.Fleet) (others []*client.Recorder) {
-	clock := fleettime.Config{Recorder: r.cluster.IsMain(), WallSkew: r.WallSkew, File: filepath.Join(r.Dir, "clock"), Monotonic: r.Monotonic, Log: r.Log}
+	clock := fleettime.Config{Recorder: r.cluster.IsMain(), WallSkew: r.WallSkew, File: filepath.Join(r.Dir, "clock"), Monotonic: r.Monotonic, WallClock: r.WallClock, Log: r.Log}
 	if clock.Name, clock.Kernel = "recorder "+r.Name, r.Kernel; r.Monotonic == nil {
 		clock.Kernel = hostdir.KernelClock(r.Config.Keys)
 	}
