@@ -68,6 +68,9 @@ func repriseMmap(hint unsafe.Pointer, size uintptr, prot, flags, fd int32, offse
 	return p, errno
 }
 
+// repriseNoteGap is called before the runtime makes some of its heap fault.
+func repriseNoteGap() { port.TheControl().HeapHasGaps = true }
+
 // repriseFaulted is called for each fault that becomes a panic. An image does not say which pages of the
 // runtime's memory are only reserved, or have been freed as an arena, so a replay would not fault there.
 func repriseFaulted(gp *g) {
