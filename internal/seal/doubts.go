@@ -153,10 +153,16 @@ func (d *doubts) stateOf(h *host, s *format.Summary, p *format.Peer) PeerState {
 	masquerades := func(owner *host) bool { return d.routed[owner] != nil && d.mayMasquerade(owner, p) }
 	mayBeMasqueraded := p.Port == 0 && !p.Prefix().Addr().IsLoopback() && slices.ContainsFunc(owners, masquerades)
 	isOutside := func(c format.Connection) bool { return !mayBeMasqueraded && !d.explains(h, p, owners, c) }
-	if d.isRoute(h, p) || len(p.Connections) > 0 && !slices.ContainsFunc(p.Connections, isOutside) {
+	if d.isRoute(h, p) || d.isOnSilentHost(h, p, owners) || len(p.Connections) > 0 && !slices.ContainsFunc(p.Connections, isOutside) {
 		return PeerInside
 	}
 	return PeerOutside
+}
+
+// isOnSilentHost reports whether a peer has no name, and is on another host that has not said what its processes did then.
+func (x *peerIndex) isOnSilentHost(h *host, p *format.Peer, owners []*host) bool {
+	silent := func(owner *host) bool { return owner != h && !owner.reportsOn(p.From) }
+	return slices.ContainsFunc(owners, silent) && x.names.Find(p.Endpoint(), p.To) == nil
 }
 
 // isRoute reports whether a peer's address was declared as a route, or else has no name and was translated to an enrolled host's.

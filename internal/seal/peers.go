@@ -302,11 +302,7 @@ func (v *Verdict) Peers(from, to int64) (peers []Peer) {
 		if p.From > to || p.To < from || !p.Prefix().IsValid() {
 			return
 		}
-		state := d.stateOf(h, s, p)
-		if state == PeerOutside && p.To > to-addressReach && d.served[p.Endpoint()] && !p.Prefix().Addr().IsLoopback() {
-			state = PeerInside // the other end of the latest traffic may be in a summary that has yet to be stored
-		}
-		peers = append(peers, Peer{Address: p.Endpoint(), Name: v.peers.names.Lookup(p.Endpoint(), p.To), State: state, Seen: p.To})
+		peers = append(peers, Peer{Address: p.Endpoint(), Name: v.peers.names.Lookup(p.Endpoint(), p.To), State: d.stateOf(h, s, p), Seen: p.To})
 	})
 	return MergePeers(peers)
 }

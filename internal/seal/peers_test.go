@@ -192,7 +192,7 @@ func TestAnAddressIsAHostsOnlyWhileItIsEnrolled(t *testing.T) {
 	gone := f.say("a", 1, 100)
 	gone.ListsAddresses, gone.Addresses = true, []string{"10.0.0.1", "10.244.0.5"}
 	f.talk("b", nil, format.Peer{Address: "10.0.0.1"}, format.Peer{Address: "10.244.0.5"})
-	f.wantPeers(t, "10.0.0.1 outside", "10.244.0.5 outside") // it is silent, and awaited
+	f.wantPeers(t, "10.0.0.1 inside", "10.244.0.5 inside") // it is silent, and awaited
 
 	f.Roster = f.Roster.Remove("a", 100, true)
 	f.want(t, 101, 499, seal.Sealed)

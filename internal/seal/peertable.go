@@ -43,14 +43,13 @@ func (v *Verdict) peerTableOf(h *host, d *doubts, from, to int64) *format.PeerTa
 		if !p.Public && !p.Prefix().IsSingleIP() { // there were too many to list their connections
 			table.Untraced[h.Name] = true
 		}
-		silent := func(owner *host) bool { return owner != h && !owner.reportsOn(p.From) }
 		switch {
 		case !x.accountsFor(h, s, p):
 			table.Unknown[address] = true
 		case x.isRoute(h, p):
 			table.Routes[address] = true
 		case !unpaired:
-		case p.To >= from && x.names.Lookup(address, p.To) == "" && slices.ContainsFunc(owners, silent):
+		case p.To >= from && x.isOnSilentHost(h, p, owners):
 			table.Unknown[address] = true
 		default:
 			table.Outside[address] = true
