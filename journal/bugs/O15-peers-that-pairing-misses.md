@@ -1,6 +1,6 @@
 # O15: two kinds of traffic do not reveal an unknown peer
 
-State: fixed
+State: partly fixed
 
 **Found by** reading [membership.md](../membership.md).
 
@@ -15,6 +15,8 @@ The summaries are then those of one translated connection whose first write was 
 
 **In 0.8.** The matching that this page describes was [removed](../peers.md). A port or a time no longer accounts for an address, and each datagram's destination is logged.
 
-**Test.** `TestPeersAreProvedOrDeclaredOnRandomNetworks` in `internal/seal`; `TestAPeerThatOnlyReceivesDatagramsIsListed` in `internal/host/collect`.
+**What is left.** The driver treats a socket that blocks as a file, and logs neither where it connects nor where it sends. Package net makes no such socket. This was found by reading; the fix is an [envelope](../udp-segments.md) on those calls' records too.
+
+**Test.** Open: `TestKnownIssueThePeerOfARawBlockingSocketIsNotListed` in `internal/host/collect`. `TestPeersAreProvedOrDeclaredOnRandomNetworks` in `internal/seal`; `TestAPeerThatOnlyReceivesDatagramsIsListed` in `internal/host/collect`.
 
 **Cost.** As for J4.
