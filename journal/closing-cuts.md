@@ -56,6 +56,9 @@ To have the seal refuse the first moments after every hole would lose the time t
 - While two clusters are cut off from each other, no time is sealed as a whole. It used to be, 2 minutes late and unproved. Processes of one cluster are sealed as before, and everything is once the link heals.
 - If a host is lost while it ships the backlog of a silence, the whole silence is partial. No proof of it exists.
 
+One run on real programs: two machines with clocks of their own, one cut off from its recorders for 200 s. All of that time sealed after the heal. A 10 s window from its start was pulled in 3.9 s, was closed, and replayed.
+`check` named that host and that time as unmeasured; just before the cut it gave 71 µs.
+
 ## Wrong guesses
 
 - **That A7 was only a difference in the choice of hosts.** One function would have made the two agree, on 5 s less than can be proved, and only for readers with the same horizon.

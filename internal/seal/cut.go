@@ -174,7 +174,8 @@ func (v *Verdict) CloseWith(later []*format.Summary) (vouched []*format.Summary)
 }
 
 // End returns the cut of a window that ends at an instant, and holds some segments. Those of a selection may be on other
-// hosts than its own. If the cut is not closed for these too, the result awaits them, and has the selection's Through.
+// hosts than its own. If the cut is not closed for these too, the result awaits them. Its Through then closes the
+// selection's own cut, and allows for the greatest skew of the others.
 func (v *Verdict) End(t int64, held Closure) clockbounds.Cut {
 	holding := map[*host]bool{}
 	for _, s := range v.segments {
@@ -184,7 +185,7 @@ func (v *Verdict) End(t int64, held Closure) clockbounds.Cut {
 	all := slices.DeleteFunc(slices.Clone(v.hosts), func(h *host) bool { return !holding[h] && !v.RanSelected(h.ID) })
 	cut := v.closer.cut(all, t)
 	if cut.Through == clockbounds.Never && len(own) < len(all) {
-		cut.Through = v.closer.cut(own, t).Through
+		cut.Through = max(v.closer.cut(own, t).Through, t+clockbounds.LongestTail)
 	}
 	return cut
 }
