@@ -51,6 +51,7 @@ Five known issues had one cause: an order was a notice with a pattern and a time
 
 - **That the fleet's time can rank orders.** The first fix of QO3 made agents store orders, which caused QR1; its fix compared them with the present, which failed once the time had caught up.
 - **That `list` can rest on the hosts alone.** A host whose agent is dead goes on suffering its faults, and says nothing. So the list names the hosts that have not spoken.
+- **That a clearing ends a fault in the list.** An independent test killed an agent before `fault clear`; its service went on failing, and the list was empty. A fault now stays listed for each host whose last word still has it.
 
 ## Tests
 

@@ -35,7 +35,7 @@ func faultCommand(a *app) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				if err := a.printFaults(orders, reach, nil); err != nil {
+				if err := a.printFaults(inject.Listing{Orders: orders, Findings: reach.Findings}, reach.Unreached); err != nil {
 					return err
 				}
 				return a.checkFaultReach(orders, reach)
@@ -52,7 +52,7 @@ func faultCommand(a *app) *cobra.Command {
 					return err
 				}
 				a.printUnheard(listing.Doubt, "faults")
-				return a.printFaults(listing.Orders, &inject.Reach{Findings: listing.Findings}, listing.Lacking)
+				return a.printFaults(listing, nil)
 			})
 		},
 	}, &cobra.Command{
@@ -65,7 +65,7 @@ func faultCommand(a *app) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return errors.Join(a.printFaults(orders, reach, nil), a.checkFaultReach(nil, reach))
+				return errors.Join(a.printFaults(inject.Listing{Orders: orders, Findings: reach.Findings}, reach.Unreached), a.checkFaultReach(nil, reach))
 			})
 		},
 	})
@@ -113,17 +113,21 @@ type faultReport struct {
 	Applied   time.Time `json:"applied"`
 	Expires   time.Time `json:"expires"`
 	Unreached []string  `json:"unreached,omitempty"`
+	StillOn   []string  `json:"still_on,omitempty"` // if it was cleared
 	fault.Finding
 }
 
-func (a *app) printFaults(orders []fault.Order, reach *inject.Reach, lacking map[uint64][]string) error {
-	if len(orders) == 0 {
+func (a *app) printFaults(l inject.Listing, unreached []string) error {
+	if len(l.Orders) == 0 {
 		return nil
 	}
-	return printList(a, "ID\tEXPIRES\tFAULT", orders, func(o fault.Order) (string, any) {
+	return printList(a, "ID\tEXPIRES\tFAULT", l.Orders, func(o fault.Order) (string, any) {
 		r := faultReport{ID: fmt.Sprintf("%x", o.ID), Kind: o.Kind, Fault: o.String(), Applied: window.Time(o.Applied), Expires: window.Time(o.Expires())}
-		r.Unreached, r.Finding = slices.Concat(reach.Unreached, lacking[o.ID]), reach.Findings[o.ID]
-		line := fmt.Sprintf("%s\t%s\t%s", r.ID, showTime(o.Expires()), r.Fault) + showLacking(lacking[o.ID])
+		r.Unreached, r.StillOn, r.Finding = slices.Concat(unreached, l.Lacking[o.ID]), l.Remaining[o.ID], l.Findings[o.ID]
+		line := fmt.Sprintf("%s\t%s\t%s", r.ID, showTime(o.Expires()), r.Fault) + showLacking(l.Lacking[o.ID])
+		if len(r.StillOn) > 0 {
+			line += "; cleared, but STILL in force on " + printable(showSome(r.StillOn)) + ", which has not confirmed that"
+		}
 		if r.Failed != "" {
 			line += "; FAILED, since it spares some connections: " + printable(r.Failed)
 		}
@@ -145,5 +149,8 @@ func showLacking(hosts []string) string {
 func (a *app) printUnheard(d inject.Doubt, what string) {
 	if len(d.Unheard) > 0 {
 		fmt.Fprintf(a.stderr, "The recorders have not heard from %s since they started. Other %s may be in force there.\n", printable(showSome(d.Unheard)), what)
+	}
+	if len(d.Behind) > 0 {
+		fmt.Fprintf(a.stderr, "The latest %s have not reached %s. Earlier ones are in force there.\n", what, printable(showSome(d.Behind)))
 	}
 }

@@ -32,7 +32,7 @@ func TestAWallClockTimeIsRefusedWhileTheFleetsIsFarOff(t *testing.T) {
 		var stdout, stderr bytes.Buffer
 		code := Main(append(strings.Fields(strings.ReplaceAll(c.args, "$W", t.TempDir())), "--config", f.Path), &stdout, &stderr)
 		said := stderr.String()
-		if refused := code == 1 && strings.Contains(said, "add only --fleet-time"); refused != c.refused || strings.Contains(said, "behind this machine's clock") != c.told {
+		if refused := code == 1 && strings.Contains(said, "add only --fleet-time"); refused != c.refused || strings.Contains(said, "behind the wall clock") != c.told {
 			t.Errorf("%s exits %d: %s", c.args, code, said)
 		}
 	}

@@ -124,6 +124,8 @@ type Listing struct {
 	Findings map[uint64]fault.Finding
 	// Lacking has, for each order that the recorders have forgotten, the hosts that never had it and so never will.
 	Lacking map[uint64][]string
+	// Remaining has, for each order that was cleared, the hosts that have not confirmed that, and so still have it.
+	Remaining map[uint64][]string
 	Doubt
 }
 
@@ -193,16 +195,33 @@ func (s *sight) processes() (all []fault.Sender) {
 	return all
 }
 
+// confirmsEnd reports whether a host's receipt no longer has an order. That may come before its word on what it obeys.
+func (s *sight) confirmsEnd(host string, order uint64) bool {
+	var r fault.Receipt
+	if json.Unmarshal(s.receipts[host], &r) != nil {
+		return false
+	}
+	_, kept := r.Aimed[order]
+	return !kept
+}
+
 func (s *sight) listing() Listing {
-	l := Listing{Orders: slices.Clone(s.Orders), Findings: coverage.Read(s.receipts).Findings(), Lacking: map[uint64][]string{}, Doubt: s.doubt}
+	l := Listing{Orders: slices.Clone(s.Orders), Findings: coverage.Read(s.receipts).Findings(), Lacking: map[uint64][]string{}, Remaining: map[uint64][]string{}, Doubt: s.doubt}
 	has := func(orders []fault.Order, id uint64) bool {
 		return slices.ContainsFunc(orders, func(o fault.Order) bool { return o.ID == id })
 	}
 	for _, host := range slices.Sorted(maps.Keys(s.obeyed)) {
 		for _, o := range s.obeyed[host].Orders {
-			if !has(l.Orders, o.ID) && !s.Ends(&o) {
-				l.Orders = append(l.Orders, o)
+			switch {
+			case s.Ends(&o) && s.confirmsEnd(host, o.ID):
+				continue
+			case s.Ends(&o):
+				l.Remaining[o.ID] = append(l.Remaining[o.ID], host)
+			case !has(l.Orders, o.ID):
 				l.Lacking[o.ID] = hostsWhere(s.obeyed, func(_ string, b fault.Bulletin) bool { return !has(b.Orders, o.ID) })
+			}
+			if !has(l.Orders, o.ID) {
+				l.Orders = append(l.Orders, o)
 			}
 		}
 	}

@@ -71,6 +71,16 @@ func (s *Switch) List(ctx context.Context) (ModeListing, error) {
 			})
 		}
 	}
+	receipts := seen.Read(board.ModeReceipts) // which may come before a host's word on what it obeys
+	listed := listedHosts(seen)
+	l.Behind = hostsWhere(obeyed, func(host string, orders mode.Orders) bool {
+		var r mode.Receipt
+		_ = json.Unmarshal(receipts[host], &r) // most hosts have none
+		return slices.Contains(listed, host) && slices.ContainsFunc(served, func(o mode.Order) bool {
+			taken := func(own mode.Order) bool { return own.Key() == o.Key() && own.Given >= o.Given }
+			return o.Reaches(host) && !slices.ContainsFunc(orders, taken) && r[o.Key()].Given != o.Given
+		})
+	})
 	return l, nil
 }
 

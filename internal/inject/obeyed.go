@@ -29,11 +29,12 @@ func rankAbove(rank, hosts, now int64) int64 {
 type Doubt struct {
 	// Unheard lists the hosts that have not told the recorders what they obey, since those started.
 	Unheard []string
+	// Behind lists those that have not taken up some mode which the recorders serve.
+	Behind []string
 }
 
-// doubtOf compares the hosts that a board has heard from, under a prefix, with those that it lists.
-func doubtOf(seen *board.Board, prefix string) Doubt {
-	var hosts []string
+// listedHosts returns, in order, the hosts that a board shows to be present or fenced.
+func listedHosts(seen *board.Board) (hosts []string) {
 	for _, notice := range seen.Read(board.Present) {
 		for _, key := range strings.Split(string(notice), "\n")[1:] {
 			hosts = append(hosts, key[:max(strings.LastIndexByte(key, ' '), 0)])
@@ -42,10 +43,14 @@ func doubtOf(seen *board.Board, prefix string) Doubt {
 	for _, notice := range seen.Read(board.Fenced) {
 		hosts = append(hosts, strings.Split(string(notice), "\n")...)
 	}
-	heard := seen.Read(prefix)
-	hosts = slices.DeleteFunc(hosts, func(host string) bool { return host == "" || heard[host] != nil })
 	slices.Sort(hosts)
-	return Doubt{slices.Compact(hosts)}
+	return slices.DeleteFunc(slices.Compact(hosts), func(host string) bool { return host == "" })
+}
+
+// doubtOf compares the hosts that a board has heard from, under a prefix, with those that it lists.
+func doubtOf(seen *board.Board, prefix string) Doubt {
+	heard := seen.Read(prefix)
+	return Doubt{Unheard: slices.DeleteFunc(listedHosts(seen), func(host string) bool { return heard[host] != nil })}
 }
 
 // obeyedFaults returns each host's word on the faults that it has in force.

@@ -169,3 +169,35 @@ func TestOrdersOutlastARestartOfEveryRecorder(t *testing.T) {
 		t.Errorf("the list is %+v", l)
 	}
 }
+
+func TestTheListsNameAHostThatMissedTheLatestOrders(t *testing.T) {
+	f := start(t, "us")
+	f.Config.Faults = true
+	must.Do(t, f.Config.Save(f.Path))
+	f.agent("alive", "us")
+	dead := f.agent("dead", "us")
+	faults, modes := must.Get(inject.Open(f.Config)), must.Get(inject.OpenSwitch(f.Config))
+	defer faults.Close()
+	defer modes.Close()
+	now := time.Now().UnixMicro()
+	f.post(config.RoleInjector, board.Faults+"1", fault.Bulletin{Orders: []fault.Order{{ID: 1, Applied: now, Fault: fault.Fault{Kind: "drop", For: time.Hour}}}}, now)
+	must.Eventually(t, "the host's word", func() error {
+		var b fault.Bulletin
+		if err := errors.Join(f.receipt(board.ObeyedFaults+"dead", &b), f.receipt(board.ObeyedModes+"dead", new(mode.Orders))); err != nil || len(b.Orders) == 0 {
+			return fmt.Errorf("it has %v: %v", b.Orders, err)
+		}
+		return nil
+	})
+	dead.kill()
+	auto := mode.Order{Service: mode.Any, Host: mode.Any, Given: now}
+	f.post(config.RoleInjector, board.Cleared, fault.Bulletin{Cleared: now}, now)
+	f.post(config.RoleClient, board.Modes+auto.Key(), auto, now)
+	f.awaitObeys("alive", auto)
+	must.Eventually(t, "the lists", func() error {
+		l, m := must.Get(faults.List(t.Context())), must.Get(modes.List(t.Context()))
+		if len(l.Orders) != 1 || !slices.Equal(l.Remaining[1], []string{"dead"}) || !slices.Equal(m.Behind, []string{"dead"}) {
+			return fmt.Errorf("they are %+v and %+v", l, m)
+		}
+		return nil
+	})
+}
