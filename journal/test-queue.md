@@ -29,6 +29,8 @@ On three cores, six of eight fleet tests failed when three ran at once, and all 
 The last but one row is 214 s of the whole machine. At the lowest priority it ran in the fleets' idle time, ended five minutes before the queue did, and failed no fleet.
 The queue's length is its reserved core-seconds over 32, about 790 s, plus the builds. To shorten it, reserve less: some forty small fleets use under half a core. They keep three, since a process's default `GOMAXPROCS` is its number of cores, and two would save only about 30 s.
 
+**Reserved cores do not help against the hypervisor.** Run 4 shared the machine with other work at a load of 400, and for seven minutes about half of each core's time was stolen. Tests took two to three times as long. One failed for it, and some thirty passed.
+
 **Order.** Longest first, and a shorter job may pass a waiting one only if it should not delay it. With plain first-fit, jobs of three cores would keep the fleet of 120 processes from ever getting its sixteen.
 
 **Cores for loaded fleets.** They had eight, and the fleet of 120 processes had the machine. They use 0.8 to 1.6 and 3.8 on average, and now have six and sixteen.
@@ -92,3 +94,6 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 2 | `TestCausesPassThroughTheOutside`, seed 9000074 | The product. Two windows both listed a read, since [a log that began just after the cut was not read](closing-cuts.md). |
 | 3 | `TestTheProductionProfileIsRecordedAcrossALostHost` | The example. Agents had just begun to need `--inventory`, and it gave none. |
 | 3 | The simulation hung | A recorder had gained a mutex that it held across a call, which stops virtual time. Each seed then took its five minutes. No more seeds start now once one has hung. |
+| 3 | `TestAScopedRerunBeginsAtNewCheckpoints` | The product: [a new checkpoint replaced a write](bugs/N-new-checkpoint-replaces-a-write.md). |
+| 4 | The production profile | As in run 3. Its fix came after this run began. |
+| 4 | `TestServicesOutliveTheRecording` | A host folder held 182 MB, and the limit came to 165. A third of its cores' time was stolen, and even the healthy phase had a median latency of 2.4 s. The limit goes by what a process holds now, and the images were probably of the larger heap of that backlog. **That is not proved.** The limit stays, and the test has a loaded fleet's cores. |

@@ -27,4 +27,5 @@ var coresOf = map[string]int{
 	"fleet/TestRerunAcrossKillsAndACut":             loadedCores,
 	"fleet/TestStormLosesNothing":                   loadedCores,
 	"fleet/TestThePageLeadsFromAShipmentToItsCause": loadedCores,
+	"promises/TestServicesOutliveTheRecording":      loadedCores,
 }
