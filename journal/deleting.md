@@ -90,6 +90,21 @@ Two copies that keep pace can both ask before either has shipped. The publisher'
 
 `test/deletion` runs a real agent and real recorders in virtual time. Each seed restores the recorders, rolls the host back and pauses the recorders. With an archive it also damages objects, and removes a host that has a spool. After each fault everything expires. As each pack is deleted, every span that is pinned or archived is pulled, and must have the chunks that it first had.
 
+Each fix was taken out in turn, and the four seeds of CI were run.
+
+| Without | Seeds that fail | How |
+|---|---|---|
+| The reading back | both with an archive | A span is open as its pack is deleted |
+| The adoption of a ledger | both without | A pinned span has expired |
+| The wait for witnesses | both without | The same |
+| The kept chunks | both with an archive | A checkpoint is lost |
+| The check for a copy | all | The copy's time is sealed |
+| The vote on a pause | all | The pause is a hole |
+
+The first version caught neither the third nor the fourth. Its agent came back before the first sweep, and its binary was still in the spool's last pack, or kept by an earlier pin.
+
+The ledger was first guarded by a mutex that was held across calls. That stops virtual time, and hung the simulation; it is now a channel.
+
 ## Alerts
 
 With one `pin_limit` for all, 80 alerts filled it, and an engineer's `pin add` was then refused.
