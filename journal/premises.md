@@ -69,6 +69,7 @@ Each has a control, which demands a verdict on a harmless delay with no evidence
 - **That `id` after `WHERE`, with a number in range, is a test of an estimated id.** `ORDER BY id DESC LIMIT 1` matched. It must be beside `=` or `IN`.
 - **That a full socket is one with over 128 kB unread.** The model writes a large reply in no time, so every one was full. It must also stay unread for 25 ms.
 - **That WAL proves that there is no other client.** It shows only commits that wrote. Locks and sequences now need the declaration, and [the rest is open](bugs/N-backup-lacks-settings-and-idle-clients.md).
+- **That a request whose own answer is certain is harmless.** An independent test of 59 worlds found 12 false confirmed verdicts just after the rule had landed. In some, a late `SET` or `INSERT` was read by an outside service, which then answered otherwise. In others, a connection with no bytes opened or closed late. Or a proxy limited the rate, an outside server read a late file, or a query read `pg_stat_activity`. Those are guesses now; what is left is [open](bugs/N-backup-lacks-settings-and-idle-clients.md), or a false declaration.
 
 ## What is left
 

@@ -143,6 +143,29 @@ func TestAProxysHeadersAreKeptAndItsQueueAndRetriesAreNotPresumed(t *testing.T) 
 	f.ok("rerun", window, "--fail", alice.ID, "--symptom", "bob won", "--about", seat, "--scratch", f.scratch, "--expect", "inconclusive", "-o", "failed")
 }
 
+// Alice's request now comes just before Bob's, and is over by then. The recording has no two so close, so a limit on their rate may refuse his.
+func TestAProxyMayLimitTheRateOfRequests(t *testing.T) {
+	f := newFleet(t)
+	f.nginx(proxy, fmt.Sprintf("server { listen HOST:%d; location / { proxy_pass http://HOST:%d; } }", proxy, ledger))
+	f.add("till", till, map[string]string{"LEDGER": "http://" + f.at(proxy)})
+	f.add("ledger", ledger, nil)
+	f.up(till, ledger)
+	var seat string
+	window := f.recordCalmly(aftermath, func() {
+		seat = fresh("seat")
+		f.call("POST", till, "/reserve?who=alice&seat="+seat+"&late=50ms")
+		time.Sleep(far)
+		f.call("POST", till, "/reserve?who=bob&seat="+seat+"&late=50ms")
+	})
+	alice := f.delivery(window, "till", "who=alice")
+	delay := fmt.Sprint(alice.ID, "=", f.delivery(window, "till", "who=bob").Time.Sub(alice.Time)-near)
+	if said := f.ok("rerun", window, "--delay", delay, "-o", "bare"); !strings.Contains(said, "higher rate") {
+		t.Errorf("with nothing declared:\n%s", said)
+	}
+	f.declareProxy(proxy, usualTimeout, usualConnections)
+	f.ok("rerun", window, "--delay", delay, "--scratch", f.scratch, "--symptom", "bob lost", "--about", seat, "--expect", "persists", "-o", "declared")
+}
+
 // A slow call comes only after --for has ended the rerun. Its reply is not in the rerun's time, which shows no timeout.
 func TestACallAfterTheEndGivesAProxyNoTimeout(t *testing.T) {
 	f := newFleet(t)

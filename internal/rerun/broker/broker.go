@@ -78,6 +78,9 @@ func (b *Broker) Attach(p *window.Process, o *baseline.Opening, deliver func(sim
 	return &client{broker: b, name: p.Name, deliver: deliver, strayed: true}
 }
 
+// MovedWrite is for simkernel.Copy. Core NATS stores nothing.
+func (*Broker) MovedWrite(int64) int64 { return 0 }
+
 // CatchUp is for simkernel.Copy.
 func (b *Broker) CatchUp() {
 	for _, c := range b.clients {

@@ -22,14 +22,15 @@ type Copy struct {
 	clients map[*engine.Conn]*client // of the recorded connections
 	used    map[*step]bool
 	history
-	order    order
-	racing   []*exchange // the requests on their way that a copy makes in one instant, and the real store does not
-	active   []*client   // those that have made a request, and are not closed
-	holders  []*client   // those that may still have locks from before the log
-	accepted []*tlspipe.End
-	stirred  map[string]bool          // the subjects of the requests that are new or have moved
-	moves    map[string]int64         // by subject, how far any write to it has moved
-	spoiled  map[string]*engine.Doubt // those that a guess has been written to
+	order      order
+	racing     []*exchange // the requests on their way that a copy makes in one instant, and the real store does not
+	active     []*client   // those that have made a request, and are not closed
+	holders    []*client   // those that may still have locks from before the log
+	accepted   []*tlspipe.End
+	stirred    map[string]bool          // the subjects of the requests that are new or have moved
+	moves      map[string]int64         // by subject, how far any write to it has moved
+	movedWrite int64                    // when the first of those was made, in either run; or 0
+	spoiled    map[string]*engine.Doubt // those that a guess has been written to
 }
 
 // A client is a rerun's end of one connection. It is a simkernel.Line.

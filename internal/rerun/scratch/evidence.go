@@ -32,6 +32,9 @@ func (x *exchange) noteEvidence() {
 	for _, subject := range x.Changes {
 		c.moves[subject] = max(c.moves[subject], x.move())
 	}
+	if len(x.Changes) > 0 && x.move() > c.run.Tolerance {
+		c.noteMovedWrite(min(x.Sent, cmp.Or(x.twin, &step{Request: x.Request}).Sent))
+	}
 	if !cl.inTransaction {
 		cl.touched, cl.isInterleaved = nil, false
 	}
@@ -45,6 +48,21 @@ func (x *exchange) noteEvidence() {
 		}
 	}
 	cl.touched = append(cl.touched, x.Subjects...)
+}
+
+func (c *Copy) noteMovedWrite(at int64) { c.movedWrite = min(cmp.Or(c.movedWrite, at), at) }
+
+// MovedWrite is for simkernel.Copy.
+func (c *Copy) MovedWrite(until int64) int64 {
+	if c.store.onlyRecorded {
+		return 0
+	}
+	for _, r := range c.plan.requests {
+		if len(r.Changes) > 0 && c.clients[r.Conn].left && !c.used[c.plan.steps[r]] && c.run.Change <= r.Sent && r.Sent < until && !r.Ends {
+			c.noteMovedWrite(r.Sent)
+		}
+	}
+	return c.movedWrite
 }
 
 // doubtUnrecorded doubts an answer that an unrecorded client may have changed, with no sign in the recording.

@@ -1,10 +1,12 @@
 package simkernel
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
 
+	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/stores"
 	"reprise.dev/reprise/internal/shim/abi"
 )
@@ -29,42 +31,90 @@ func (w *World) doubtCallbacks(servers []*outsider, requests []*request) {
 				first = min(first, c.Sent)
 			}
 		}
-		if first < w.until {
-			w.doubtInputsAfter(first, server)
+		isStore := func(o *outsider) bool { return o.Protocol != stores.Unknown && o.copy == nil }
+		w.doubtInputsAfter(first, server, "a request to this server", server.remedy(), func(o *outsider) bool { return o == nil || isStore(o) })
+		w.doubtInputsAfter(server.firstMovedConnection(), server, "a connection to this server", server.remedy(), func(o *outsider) bool { return o == nil || o.copy == nil })
+	}
+}
+
+// firstMovedConnection returns when one to the server first began or ended at another time, or in only one run; or never.
+// That may take or free a lock. In HTTP a connection means nothing.
+func (o *outsider) firstMovedConnection() int64 {
+	first := int64(never)
+	if slices.ContainsFunc(o.openings, func(c *baseline.Opening) bool { return c.HTTP1 || c.FreeFrom != 0 || c.Type != abi.Stream }) {
+		return first
+	}
+	for _, t := range o.talks {
+		p, c := t.socket.owner, t.script
+		compare := func(was, is int64) { // either is 0 if that run lacks it
+			was, is = cmp.Or(was, never), cmp.Or(is, never)
+			from, to := min(was, is), min(max(was, is), p.world.until)
+			if from >= p.world.changedAt && from < to && stores.Move(from, to, p.Tempo.Stalled(from, to)) > p.world.Tolerance {
+				first = min(first, from)
+			}
 		}
+		switch wasDialled := c.Opened == 0 || p.followed(c.DialSeq); {
+		case !p.leftLog:
+		case t.dialledAt != 0:
+			compare(c.OpenedAt, t.dialledAt)
+			compare(c.ClosedAt, t.closedAt)
+		case wasDialled:
+			compare(c.ClosedAt, t.closedAt)
+		case !o.taken[c]:
+			compare(c.OpenedAt, 0)
+		}
+	}
+	return first
+}
+
+// doubtClientsOfStores is doubtCallbacks for stores, whose unrecorded clients may act on a write. Such a client may be a server that the
+// recorded processes call. With no copy nothing is known of them, so it may also call those processes, or write to the store.
+func (w *World) doubtClientsOfStores(group []*outsider, movedWrite int64) {
+	const what = "a write to this store"
+	for _, store := range group {
+		if store.copy != nil {
+			const remedy = "add only_recorded_clients: true to the store in the file of --scratch, if no other program uses it"
+			w.doubtInputsAfter(cmp.Or(store.copy.MovedWrite(w.until), never), store, what, remedy, func(o *outsider) bool { return o != nil && o.copy == nil })
+		}
+	}
+	// The writes that a copy has taken are not among the requests, and so seem to be gone.
+	if store := group[0]; store.Protocol != stores.Unknown && !slices.ContainsFunc(group, func(o *outsider) bool { return o.copy != nil }) {
+		w.doubtInputsAfter(cmp.Or(movedWrite, never), store, what, store.remedy(), func(*outsider) bool { return true })
 	}
 }
 
 // isResolver reports whether the server is one of DNS, whose queries change nothing.
 func (o *outsider) isResolver() bool { return strings.HasSuffix(o.address, ":53") }
 
-func (w *World) doubtInputsAfter(from int64, server *outsider) {
+// doubtInputsAfter makes a guess of each process's first input after a time that may come of something which has moved.
+// MayAct says that of a server's answers, and given nil, of the outside's requests and of files.
+func (w *World) doubtInputsAfter(from int64, server *outsider, what, remedy string, mayAct func(*outsider) bool) {
+	if from >= w.until {
+		return
+	}
 	for _, p := range w.processes {
-		input := p.nextOutsideInput(from)
-		if input >= w.until || len(p.times) == 0 {
-			continue
+		if input := p.nextOutsideInput(from, mayAct); input < w.until && len(p.times) > 0 {
+			why := "the outside said or wrote what it did in the recording, though that may have come of " + what + " that has moved or is gone"
+			p.doubt(p.seqAt(input), server.address, why).Remedy = remedy
 		}
-		d := p.doubt(p.seqAt(input), server.address, "a request from the outside, a file or a store's answer came as in the recording, though it may have come of a request to this server that has moved or is gone")
-		d.Remedy = server.remedy()
 	}
 }
 
-// nextOutsideInput returns when the recording first has the process open a file, or hear an outside client or a store with no copy, after a time; or never.
-func (p *process) nextOutsideInput(after int64) int64 {
+// nextOutsideInput returns when the recording first has such an input after a time, or never.
+func (p *process) nextOutsideInput(after int64, mayAct func(*outsider) bool) int64 {
 	first := int64(never)
 	for _, o := range p.Openings {
-		if o.Type == abi.File && o.Opened != 0 && !o.Written && o.OpenedAt > after {
+		if o.Type == abi.File && o.Opened != 0 && !o.Written && o.OpenedAt > after && mayAct(nil) {
 			first = min(first, o.OpenedAt)
 		}
-		for _, x := range o.Exchanges {
-			if !asks(x) || x.Answers[0].Time <= after {
-				continue
-			}
-			t := p.world.network.sockets[o].talk
-			isStore := t != nil && t.with != nil && t.with.Protocol != stores.Unknown && t.with.copy == nil
-			if isStore || !o.Dialled() && !t.isWired() {
-				first = min(first, x.Answers[0].Time)
-			}
+		i := slices.IndexFunc(o.Exchanges, func(x *baseline.Exchange) bool { return asks(x) && x.Answers[0].Time > after })
+		if i < 0 {
+			continue
+		}
+		t := p.world.network.sockets[o].talk
+		isClient := !o.Dialled() && !t.isWired() && mayAct(nil)
+		if isClient || t != nil && t.with != nil && t.with.proxy == nil && !t.with.isResolver() && mayAct(t.with) {
+			first = min(first, o.Exchanges[i].Answers[0].Time)
 		}
 	}
 	return first

@@ -105,3 +105,25 @@ func TestAnOutsideServerMayReadAFileThatOnlyTheRerunHasChanged(t *testing.T) {
 		}
 	}
 }
+
+// The other server may be a client of the store. A SET always answers OK, so its own answer is no guess.
+func TestAnotherServerMaySeeAWriteThatHasMoved(t *testing.T) {
+	const set, get = "*3\r\n$3\r\nSET\r\n$1\r\na\r\n$1\r\n1\r\n", "*2\r\n$3\r\nGET\r\n$1\r\na\r\n"
+	ask := outsideCall{"10.0.0.2:80", "GET /has HTTP/1.1\r\nHost: shop\r\n\r\n", 50, 50}
+	for command, guess := range map[outsideCall]bool{{"10.0.0.1:6379", set, 10, 100}: true, {"10.0.0.1:6379", set, 10, 11}: false, {"10.0.0.1:6379", get, 10, 100}: false} {
+		if guessedAfter("a write to this store", opening(3, abi.Device), command, ask) != guess {
+			t.Errorf("after %+v, the guess is not %v", command, guess)
+		}
+	}
+}
+
+func TestTheLateEndOfAConnectionMayFreeALock(t *testing.T) {
+	for closed, guess := range map[int64]bool{21: false, 90: true, 0: true} {
+		w := afterCalls(opening(3, abi.Device), outsideCall{"10.0.0.1:99", "lock", 10, 10}, outsideCall{"10.0.0.1:99", "try", 50, 50})
+		holder := w.outside["10.0.0.1:99"].talks[0]
+		holder.script.ClosedAt, holder.closedAt = 20*ms, closed*ms
+		if w.assumes("a connection to this server") != guess {
+			t.Errorf("with the close at %d ms, the guess is not %v", closed, guess)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/httpwire"
+	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -30,6 +31,7 @@ type limits struct {
 	waited   map[string]int64 // by route, the longest for which the recording has it wait for a server
 	gaveUp   int64            // the shortest wait after which it answered by itself or tried again, or never
 	loads    map[string]*load // by server; "" has them all
+	sent     []sending        // the requests that the model has passed on, in order
 }
 
 // A load counts a proxy's requests that are under way.
@@ -111,10 +113,11 @@ func (x *proxy) occupy(server *baseline.Opening) ticket {
 }
 
 // admit is occupy for a request that a client writes in the rerun. It runs between waves.
-func (x *proxy) admit(server *baseline.Opening, client *process, seq uint64) ticket {
+func (x *proxy) admit(server *baseline.Opening, client *process, write *abi.Record) ticket {
+	x.sent = append(x.sent, sending{client, write.Seq, write.Time})
 	t := x.occupy(server)
 	if t[0].underWay > x.declared.MaxConnections && slices.ContainsFunc(t, func(l *load) bool { return l.underWay > l.shown }) {
-		d := client.doubt(seq, x.server.address, "it was taken to pass on more requests at once than it is known to, where it may have queued or refused one")
+		d := client.doubt(write.Seq, x.server.address, "it was taken to pass on more requests at once than it is known to, where it may have queued or refused one")
 		d.isOfRequest, d.Remedy = true, x.remedy("max_connections", x.declared.MaxConnections != 0)
 	}
 	return t
@@ -169,6 +172,56 @@ func (t *talk) doubtOpenStreams() {
 		end := t.channel.ends[id]
 		if end.askedAt != 0 && !end.reset && (end.isNew || len(of(end.like.client.read, end.like.client.id)) > 0) {
 			t.doubtLongWait(end.wait, t.socket.owner.world.until)
+		}
+	}
+}
+
+// A sending is a client's write of a request.
+type sending struct {
+	client *process
+	seq    uint64
+	time   int64
+}
+
+// doubtRate lists the first request that comes sooner after some others than any does in the recording. A proxy of which nothing
+// is declared may limit their rate, over any span of time.
+func (x *proxy) doubtRate() {
+	const most = 256 // requests in one span
+	if x.declared != (ProxyLimits{}) || len(x.sent) == 0 {
+		return
+	}
+	var was, is []int64
+	add := func(sent int64, client *process, write uint64) {
+		if was = append(was, sent); client.followed(write) {
+			is = append(is, sent)
+		}
+	}
+	sockets := x.sent[0].client.world.network.sockets
+	for _, h := range x.hops {
+		add(h.sentAt(), sockets[h.client.Opening].owner, h.client.Asks[len(h.client.Asks)-1].Seq)
+	}
+	for _, c := range x.calls {
+		add(c.sent.time, c.client.talk.socket.owner, c.sent.seq)
+	}
+	for _, s := range x.sent {
+		is = append(is, s.time)
+	}
+	slices.Sort(was)
+	slices.Sort(is)
+	shortest := slices.Repeat([]int64{never}, most+1) // by how many requests apart
+	for i := range was {
+		for n := 1; n <= min(i, most); n++ {
+			shortest[n] = min(shortest[n], was[i]-was[i-n])
+		}
+	}
+	for _, s := range x.sent {
+		i, _ := slices.BinarySearch(is, s.time+1)
+		for n := 1; n <= min(i-1, most); n++ {
+			if s.time-is[i-1-n] < shortest[n]-s.client.world.Tolerance {
+				d := s.client.doubt(s.seq, x.server.address, "it was taken to pass on requests at a higher rate than it is known to, where it may have refused one")
+				d.isOfRequest, d.Remedy = true, x.remedy("limits", false)
+				return
+			}
 		}
 	}
 }

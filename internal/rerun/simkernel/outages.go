@@ -71,7 +71,7 @@ func (s *socket) callOutside(now int64) bool {
 		}
 		return false
 	}
-	s.talk = &talk{socket: s, with: server, script: &baseline.Opening{}}
+	s.talk = &talk{socket: s, with: server, script: &baseline.Opening{}, dialledAt: now}
 	for _, o := range server.openings {
 		if recorded := p.world.network.sockets[o]; o.Life == p.Life && o.Opened != 0 && !server.taken[o] &&
 			(recorded == s || recorded.descriptors == 0 && !recorded.closed) {

@@ -53,6 +53,8 @@ type talk struct {
 	got, owed, ahead int64
 	counted          int
 
+	dialledAt, closedAt int64 // when the model opened it, and when it was closed; or 0
+
 	heldUntil int64      // no write reaches the server before this
 	requests  []*request // to a server, in step or not
 	line      Line       // to the copy that answers for the server, or nil
@@ -419,6 +421,7 @@ func (t *talk) choose(same func(*abi.Record) bool, size int, now int64) *baselin
 // hangUp notes that the process has closed the connection.
 func (t *talk) hangUp() {
 	p, x := t.socket.owner, t.script.Exchanges
+	t.closedAt = p.last.Time
 	if t.hasCopy() {
 		t.hangUpOnCopy()
 		return

@@ -78,7 +78,7 @@ func (t *talk) relayRequest(m *httpwire.Message, b []byte, write *abi.Record) {
 	}
 	to := t.pickReplica(pick{like.server.Opening, like.sentAt()}, picks, write)
 	t.ticket.release()
-	t.wait, t.repeats, t.ticket = wait{m.Route(), write.Seq, now}, twin != nil, x.admit(to, p, write.Seq)
+	t.wait, t.repeats, t.ticket = wait{m.Route(), write.Seq, now}, twin != nil, x.admit(to, p, write)
 	at := now + max(like.server.Answers[0].Time-like.sentAt(), 1)
 	f := p.world.launch(to, passed.Bytes(), place, at)
 	if f == nil {

@@ -21,6 +21,8 @@ type Copy interface {
 	Next() int64
 	// Advance does all that is due by a time. It reports false if the server has failed.
 	Advance(now int64) bool
+	// MovedWrite is when, before the rerun's end, a write that an unrecorded client may see was first made at another time or in only one run; or 0.
+	MovedWrite(until int64) int64
 }
 
 // A Line is one connection to a Copy.

@@ -16,6 +16,7 @@ package simkernel
 import (
 	"cmp"
 	"io/fs"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -222,6 +223,11 @@ func (w *World) conclude() *Outcome {
 	o.Omissions, o.NotAdvanced = w.omissions(), w.missedAdvances()
 	w.doubtAnswers()
 	w.doubtReadersOfFiles()
+	for _, address := range slices.Sorted(maps.Keys(w.outside)) {
+		if x := w.outside[address].proxy; x != nil {
+			x.doubtRate()
+		}
+	}
 	w.doubtAbsentPeers()
 	w.doubtAliases()
 	w.doubtMadeNames()

@@ -19,6 +19,8 @@ type Server struct {
 	Prepared func(process int, name string) (Statement, bool)
 	// Preamble returns the messages that had set up a connection before its log begins, if they were kept. It may be nil.
 	Preamble func(conn int) []byte
+	// MovedWrite is set by Check to when a write was first made at another time, or in only one run; or to 0.
+	MovedWrite int64
 
 	tokens       map[string][][]token // see split
 	byHashedName map[string]string    // see notePrepared
@@ -53,6 +55,7 @@ func (s *Server) Check(rerun []*Call, change, tolerance int64) (guesses []Guess)
 	}
 	c.pairWrites(rerun, change)
 	c.findSwaps()
+	s.MovedWrite = c.firstMovedWrite(change)
 
 	type kind struct {
 		process int

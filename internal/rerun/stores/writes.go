@@ -150,6 +150,17 @@ func (w *write) has(test func(*Call) bool) bool {
 	return w.call != nil && test(w.call) || w.in.end != nil && test(w.in.end)
 }
 
+// firstMovedWrite is Server.MovedWrite.
+func (c *comparison) firstMovedWrite(change int64) (first int64) {
+	for _, w := range c.disturbed {
+		at := max(min(w.held[0].from, w.held[1].from), change)
+		if w.call != nil && w.writes && (w.shift == never || w.has(c.isDisplaced)) {
+			first = min(cmp.Or(first, at), at)
+		}
+	}
+	return first
+}
+
 // findSwaps lists the disturbed writes, and those that each has changed places with.
 func (c *comparison) findSwaps() {
 	for _, w := range c.all {

@@ -14,7 +14,7 @@ import (
 // The subjects that are not tables.
 const (
 	advisoryLocks = "advisory locks"
-	otherLocks    = "the locks that it asks about"
+	otherLocks    = "the locks or sessions that it asks about"
 	theClock      = engine.TheClock
 )
 
@@ -170,7 +170,7 @@ func (c *catalog) effectOf(words []string) *effect {
 				e.subjects = append(e.subjects, root)
 			case word == "execute": // a statement that is made at run time, or was prepared in SQL
 				e.subjects, e.writes = append(e.subjects, c.allTables()...), true
-			case word == "nowait", word == "locked":
+			case word == "nowait", word == "locked", word == "pg_locks", strings.HasPrefix(word, "pg_stat"):
 				e.subjects = append(e.subjects, otherLocks)
 			case strings.HasPrefix(word, "pg_sleep"):
 				e.sleeps = true
