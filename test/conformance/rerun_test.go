@@ -141,7 +141,10 @@ func TestRerunOwnsUpToWhatItAssumes(t *testing.T) {
 	if !slices.ContainsFunc(d.Assumed, isLate) {
 		t.Errorf("a late write's recorded answer was not called assumed: %+v", d.Assumed)
 	}
-	doubts := slices.Concat(d.Unanswered, slices.DeleteFunc(d.Assumed, func(d doubt) bool { return !fromPostgres(d) || isLate(d) }))
+	isOfOrder := func(d doubt) bool {
+		return fromPostgres(d) && !isLate(d) && !strings.Contains(d.Why, "a write to this store that has moved")
+	}
+	doubts := slices.Concat(d.Unanswered, slices.DeleteFunc(d.Assumed, func(d doubt) bool { return !isOfOrder(d) }))
 	again := writesIn(d.window)
 	for _, doubt := range doubts {
 		if len(again) <= len(writes) || doubt.First.Seq < again[len(writes)].Seq {
@@ -151,7 +154,7 @@ func TestRerunOwnsUpToWhatItAssumes(t *testing.T) {
 		}
 	}
 	d = rerun(t, w, w.Processes[0].Event(a.Seq), 2*gap)
-	if !slices.ContainsFunc(d.Assumed, func(d doubt) bool { return fromPostgres(d) && !isLate(d) }) {
+	if !slices.ContainsFunc(d.Assumed, isOfOrder) {
 		t.Errorf("the writes were reordered, and the database's answers were not called assumed for that: %+v", d.Assumed)
 	}
 	if !strings.Contains(d.processes[0].stdout, "B then A") {

@@ -144,6 +144,8 @@ func TestAQueueInRedisGetsItsVerdictsFromASnapshot(t *testing.T) {
 			f.perform([]timedRequest{{0, "other", "RPUSH jobs KEY"}}, 0)
 		}
 	}
+	// The pool gets a second connection. A job that dials one in the recording alone moves by less than its delay, and is taken for an audit.
+	f.traffic(0)
 	early := scenario{name: "an early job", by: 2 * beat, symptom: "worker of KEY got nothing", has: true, requests: []timedRequest{
 		{0, "late", "RPUSH jobs KEY"}, {beat, "other", "HSET needs KEY water"},
 	}}

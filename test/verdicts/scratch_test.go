@@ -24,6 +24,7 @@ func TestAScratchCopyDecidesARaceInAStore(t *testing.T) {
 		began := time.Now()
 		time.Sleep(near / 4) // as in recordCalmly
 		f.stagePairs(pairs)
+		time.Sleep(2 * f.pause) // for their delayed requests to end before the write below
 
 		// An unrecorded program writes after this race, and before its delayed request. No recorded answer shows that.
 		disturbedFrom := time.Now()
