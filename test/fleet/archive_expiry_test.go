@@ -32,14 +32,14 @@ processes: [{name: server, host: us-1, command: [%[3]s, serve, server, "http://%
 	recordSome := func(run int, name string) window {
 		from := time.Now().Add(time.Duration(3*run)*time.Hour + blur).Truncate(time.Millisecond)
 		w := window{span{From: from, To: from.Add(time.Second)}, f.path(name)}
-		f.ok(w.pull(w.path, "--wait", patience.String())...)
+		f.ok(w.pull(w.path, "--fleet-time", "--wait", patience.String())...)
 		return w
 	}
 	awaitExpiry := func(w window) {
 		f.eventually("a window expires on the recorder", func() bool {
 			config := strings.Replace(f.read(f.path("fleet/config.yaml")), "\narchive:", "\n#archive:", 1)
 			f.must(os.WriteFile(f.path("fleet/no-archive.yaml"), []byte(config), 0o600))
-			return strings.Contains(f.run(w.pull(f.path("probe"), "--config", f.path("fleet/no-archive.yaml"))...).stderr, "has expired")
+			return strings.Contains(f.run(w.pull(f.path("probe"), "--fleet-time", "--config", f.path("fleet/no-archive.yaml"))...).stderr, "has expired")
 		})
 	}
 
@@ -53,12 +53,12 @@ processes: [{name: server, host: us-1, command: [%[3]s, serve, server, "http://%
 	restart(3, b.setting()+",")
 	awaitExpiry(copied)
 
-	f.ok(copied.pull(f.path("again"))...)
+	f.ok(copied.pull(f.path("again"), "--fleet-time")...)
 	if before, after := f.ok("events", copied.path), f.ok("events", f.path("again")); before.stdout == "" || before.stdout != after.stdout {
 		t.Errorf("the window has changed: %v\n%v", before, after)
 	}
 	f.ok("replay", f.path("again"))
-	if a := f.run(lost.pull(f.path("none"))...); a.code != 1 || !strings.Contains(a.stderr, "expired") {
+	if a := f.run(lost.pull(f.path("none"), "--fleet-time")...); a.code != 1 || !strings.Contains(a.stderr, "expired") {
 		t.Errorf("time that the archive lacks: %v", a)
 	}
 	gaps := f.status().Clusters[0].Archive.Gaps
