@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -15,9 +16,9 @@ import (
 )
 
 func kubeCommand(a *app) *cobra.Command {
-	cmd := family("kube", "The programs that the Helm chart runs", "agent, controller, keys or replay")
+	cmd := family("kube", "The programs that the Helm chart runs", "agent, controller, keys, replay or trust")
 	cmd.Hidden = true
-	cmd.AddCommand(kubeAgentCommand(a), kubeControllerCommand(a), kubeKeysCommand(a), kubeReplayCommand(a))
+	cmd.AddCommand(kubeAgentCommand(a), kubeControllerCommand(a), kubeKeysCommand(a), kubeReplayCommand(a), kubeTrustCommand())
 	return cmd
 }
 
@@ -40,10 +41,27 @@ func kubeKeysCommand(a *app) *cobra.Command {
 			if secrets.API, err = api.InCluster(); err != nil {
 				return err
 			}
-			return secrets.Update(cmd.Context(), generations)
+			return errors.Join(secrets.Update(cmd.Context(), generations), secrets.UpdateServing(cmd.Context()))
 		},
 	}
 	addGenerationFlags(cmd, &generations)
+	cmd.Flags().StringVar(&secrets.Namespace, "namespace", "reprise", "the `name` of Reprise's namespace")
+	return cmd
+}
+
+func kubeTrustCommand() *cobra.Command {
+	var secrets enrolment.Secrets
+	cmd := &cobra.Command{
+		Use:   "trust --namespace NAME",
+		Short: "Put the controller's certificate in the chart's webhooks",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if secrets.API, err = api.InCluster(); err != nil {
+				return err
+			}
+			return secrets.TrustWebhooks(cmd.Context())
+		},
+	}
 	cmd.Flags().StringVar(&secrets.Namespace, "namespace", "reprise", "the `name` of Reprise's namespace")
 	return cmd
 }

@@ -95,3 +95,10 @@ func TestAMisspeltValueIsRefused(t *testing.T) {
 		t.Errorf("%v: %s", err, said)
 	}
 }
+
+// A tool that renders the chart with no cluster, and applies what has changed, must find nothing changed.
+func TestTheChartRendersTheSameTwice(t *testing.T) {
+	if run(t, helm, "template", folder+"helm") != run(t, helm, "template", folder+"helm") {
+		t.Error("two renderings differ")
+	}
+}

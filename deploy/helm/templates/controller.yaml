@@ -1,22 +1,4 @@
-{{- /* The certificate by which the API server and the agents know the controller. It lasts from one upgrade to the next. */}}
-{{- $tls := (lookup "v1" "Secret" .Release.Namespace "reprise-controller-tls").data }}
-{{- if not $tls }}
-{{- $name := printf "reprise-controller.%s.svc" .Release.Namespace }}
-{{- $authority := genCA "reprise-controller" 3650 }}
-{{- $own := genSignedCert "reprise" nil (list $name) 3650 $authority }}
-{{- $tls = dict "ca.crt" (b64enc $authority.Cert) "tls.crt" (b64enc $own.Cert) "tls.key" (b64enc $own.Key) }}
-{{- end -}}
-apiVersion: v1
-kind: Secret
-metadata: {name: reprise-controller-tls, namespace: {{ .Release.Namespace }}}
-type: kubernetes.io/tls
-data: {{ toJson $tls }}
----
-apiVersion: v1
-kind: ConfigMap
-metadata: {name: reprise-controller, namespace: {{ .Release.Namespace }}}
-data: {ca.crt: {{ index $tls "ca.crt" | b64dec | quote }}}
----
+# The Jobs in keys.yaml and trust.yaml make the controller's certificate, and add it to these webhooks.
 apiVersion: admissionregistration.k8s.io/v1
 kind: MutatingWebhookConfiguration
 metadata: {name: reprise}
@@ -32,7 +14,6 @@ webhooks:
     rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}]
     clientConfig:
       service: {name: reprise-controller, namespace: {{ $.Release.Namespace }}, path: /admit}
-      caBundle: {{ index $tls "ca.crt" }}
     {{- if . }}
     matchConditions: [{name: not-yet-recorded, expression: "!object.spec.?volumes.orValue([]).exists(v, v.name == 'reprise-host')"}]
     {{- end }}
@@ -95,7 +76,7 @@ spec:
   template:
     metadata:
       labels: {app: reprise-controller}
-      annotations: { {{- include "reprise.restart" . }}, reprise.dev/tls: {{ index $tls "tls.crt" | sha256sum | quote }}}
+      annotations: { {{- include "reprise.restart" . }} }
     spec:
       {{- include "reprise.pod" . | nindent 6 }}
       nodeSelector: {{ include "reprise.platform" . }}

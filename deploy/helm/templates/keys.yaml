@@ -1,6 +1,6 @@
 {{- $hook := `"helm.sh/hook": "pre-install,pre-upgrade", "helm.sh/hook-delete-policy": "before-hook-creation,hook-succeeded"` }}
 {{- $metadata := printf "{name: reprise-keys, namespace: %s, annotations: {%s}}" .Release.Namespace $hook -}}
-# This Job makes the keys. They are not among the release's objects, so uninstalling the chart does not delete them.
+# This Job makes the keys, and the controller's certificate. They are not among the release's objects, so uninstalling the chart does not delete them.
 apiVersion: v1
 kind: ServiceAccount
 metadata: {{ $metadata }}
@@ -8,7 +8,7 @@ metadata: {{ $metadata }}
 apiVersion: rbac.authorization.k8s.io/v1
 kind: Role
 metadata: {{ $metadata }}
-rules: [{apiGroups: [""], resources: [secrets], verbs: [get, create, patch]}]
+rules: [{apiGroups: [""], resources: [secrets, configmaps], verbs: [get, create, patch]}]
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding
