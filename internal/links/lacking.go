@@ -10,10 +10,30 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// hasPeerDoubts reports whether mayBeLacking can be true. It can in a whole window only if a rerun made that.
-func (t *Table) hasPeerDoubts() bool {
-	peers := t.window.Peers
-	return peers != nil && (!t.pairsAll || t.window.Derived != "" && len(peers.Recorded)+len(peers.Unknown) > 0)
+// hasPeerDoubts reports whether mayBeLacking can be true after the run-up.
+func hasPeerDoubts(w *window.Window) bool {
+	switch peers := w.Peers; {
+	case peers == nil:
+		return false
+	case !w.PairsAll() || len(peers.Routes) > 0:
+		return true
+	case w.Derived != "":
+		return len(peers.Recorded)+len(peers.Unknown) > 0
+	}
+	for _, peers := range w.Peers.Recorded {
+		for peer := range peers {
+			if isUnnamedCaller(w, peer, w.From) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isUnnamedCaller reports whether a peer is a client at an address that is an enrolled host's. Pairing can miss a recorded
+// process there, as when its bytes were written before its log begins, or it was masqueraded and sent little.
+func isUnnamedCaller(w *window.Window, peer format.Endpoint, at int64) bool {
+	return peer.Port == 0 && !peer.Prefix.Addr().IsLoopback() && w.PeerName(peer, at) == ""
 }
 
 // mayBeLacking reports whether an event's other end may be in a log that was not paired with its own.
@@ -22,13 +42,16 @@ func (t *Table) mayBeLacking(s *window.Segment, r *abi.Record) bool {
 	const dns = 53
 	w := t.window
 	inRunUp := r.Time < w.From && w.Peers != nil
-	if !t.hasPeerDoubts() && !inRunUp {
+	if !t.hasPeerDoubts && !inRunUp {
 		return false
 	}
 	socket := t.socketOf(s, r)
 	peer := socket.endpoint()
+	mayBeRecorded := w.Peers.MayBeRecorded(s.Process.Host, socket.listedAs(), socket.clientPort())
 	switch {
-	case w.Peers.MayBeRecorded(s.Process.Host, socket.listedAs(), socket.clientPort()):
+	case t.pairsAll && !inRunUp && w.Derived == "":
+		return w.Peers.Routes[socket.listedAs()] || mayBeRecorded && isUnnamedCaller(w, peer, r.Time)
+	case mayBeRecorded:
 		return true
 	case t.pairsAll && !inRunUp || format.IsPublic(socket.remote.Addr()):
 		return false

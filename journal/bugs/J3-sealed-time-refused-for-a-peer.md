@@ -11,6 +11,8 @@ State: fixed
 **Fix.** That evidence counts within a quarter of the run-up on either side, which is 225 s by default, and a verdict that lacks it asks for those summaries. An unknown peer also no longer blocks time whose seal is stored.
 The stored seal alone was rejected: the first reader's span would then decide the answer.
 
-**Test.** `TestTheVerdictOnAnUnreadWriteDoesNotDependOnTheSpan` and `TestAnUnknownPeerDoesNotWithdrawAStoredSeal` in `internal/seal`.
+**In 0.8.** The matching that this page describes was [removed](../peers.md). Its tests went with it.
+
+**Test.** `TestPeersAreProvedOrDeclaredOnRandomNetworks` in `internal/seal`; `TestAnUnknownPeerDoesNotWithdrawAStoredSeal` and `TestAConnectionStaysWithTheHostThatHadItsAddress` there; `TestAServiceIsSealedUntilItLeadsToAMachineThatHasNotEnrolled` in `test/fleet`.
 
 **Cost.** While a peer that is only written to is unknown, a verdict reads that much more. Writes to a translated address that no recorded process has served within that time need the address to be named.

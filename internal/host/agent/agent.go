@@ -229,8 +229,9 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	defer dir.Close()
 	a.updatePage(dir)
 	close(a.opened)
+	translator, followTranslations := a.watchTranslations()
 	defer together(ctx,
-		a.stayOnRoster,
+		a.stayOnRoster, followTranslations,
 		func(ctx context.Context) { every(ctx, config.LinksPoll, func() { a.updatePage(dir) }) },
 		func(ctx context.Context) { a.spreadListeners(ctx, dir) },
 		func(ctx context.Context) { a.spreadFaults(ctx, dir) },
@@ -258,7 +259,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 		c, err := collect.New(dir, a.sink, collect.Config{
 			Host: a.Host, Cluster: a.Cluster, Incarnation: a.incarnation,
 			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard, Retain: a.spool.Retain,
-			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.allAddresses, Cache: frames, Splicer: a.newSplicer(),
+			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.allAddresses, Translator: translator, Cache: frames, Splicer: a.newSplicer(),
 			Inventory: a.Inventory,
 		})
 		if err != nil {
