@@ -32,6 +32,18 @@ A generated history then showed that, while the platform was late, the next life
 
 A build at the messages level is listed as unable to replay with no word from the operator. The alternative was that one cgo service keeps the whole fleet partial until someone finds the setting.
 
+## The census
+
+A host's inventory cannot speak for a host that the roster lacks. The Kubernetes controller declared such nodes, but time was sealed while it was away, or before it had noticed a restore.
+It now also posts a census each second: the time through which it has compared the labelled pods with the roster, and the lives that ran before their nodes were awaited. No agent states time beyond that.
+
+| How it reaches the seal | Why not, or why |
+|---|---|
+| A time in the roster | Each change stores the whole roster, so this would double its cost. |
+| Agents ask the controller | It keeps no connection open, so a thousand nodes would cost a thousand handshakes a second. |
+| A ConfigMap that agents watch | A write a second, sent to every node by the API server. |
+| A notice on the board | Chosen. Agents already watch it, and it is in memory. Their statements are what is stored. |
+
 ## What was deleted, and what was kept
 
 Deleted: the strays' locks, datagrams and hooks in package `net`, the notes in `/dev/shm`, and the notes that a recorded process left for others. With them went the agent's abstract socket, which any user could flood or make linger, and a look for locks on the path of each untagged read.
@@ -54,7 +66,7 @@ The price is that a service which no inventory lists, and whose own folder has n
 
 ## What is left
 
-- **No platform states the list of hosts as part of a seal.** Kubernetes' controller declares and removes nodes, but time is sealed while it is away. A window names its hosts, so it says nothing false. Two designs were considered and not built: a time in the roster that the controller advances each second, which doubles the roster's writes; and agents that ask the controller, which makes every seal wait for it.
+- **Only Kubernetes knows a cluster's hosts.** Under systemd and `self`, time is sealed without a host that has not enrolled or been added. A window names its hosts, so it says nothing false.
 - **Kubernetes forgets.** A pod that is created and deleted while its node's agent is down is not listed, nor is a container's run before its last two. Resuming the watch from a stored version would cover about five minutes of that.
 - **The lags are assumed.** A kubelet that reports a container over 3 s late may find its first moments sealed.
 - The cost of running `systemctl` and `journalctl` each second was not measured.

@@ -99,7 +99,7 @@ func kubeAgentCommand(a *app) *cobra.Command {
 	var n node
 	var applicant enrolment.Applicant
 	var controllerURL, authority, token, profiles string
-	o := agent.Options{HostDir: kube.HostDir}
+	o := agent.Options{HostDir: kube.HostDir, AwaitsCensus: true}
 	cmd := &cobra.Command{
 		Use:   "agent --node NAME --cluster NAME --controller URL",
 		Short: "Enrol a node, and be its agent",

@@ -26,6 +26,7 @@ type Unreplayable struct {
 // A MissingLife is a time in which a listed service ran with no recorded process.
 type MissingLife struct {
 	Name, Service string // both are empty if the platform no longer knows what ran
+	Host          string // if it is not the summary's
 	From, To      int64
 	Cause         string
 }
@@ -41,7 +42,7 @@ func (c *coder) statement(s *Summary) {
 	beforeTime(&t.Since, &t.Through)
 	for _, lives := range []*[]MissingLife{&t.Missing, &t.Allowed} {
 		list(c, lives, func(m *MissingLife) {
-			c.strings(&m.Name, &m.Service, &m.Cause)
+			c.strings(&m.Name, &m.Service, &m.Host, &m.Cause)
 			beforeTime(&m.From, &m.To)
 		})
 	}

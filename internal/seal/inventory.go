@@ -81,7 +81,7 @@ func (v *Verdict) blockMissingLives(h *host, summaries []*format.Summary, settle
 		for _, s := range (Stretches{}).With(times[life]...).Without(settled) {
 			o := unlisted(h, s, life.Cause)
 			if life.Name != "" {
-				o.reach, o.hole.Process.Name, o.hole.Process.Service = reachSubject, life.Name, life.Service
+				o.reach, o.hole.Process = reachSubject, format.Process{Name: life.Name, Service: life.Service, Host: cmp.Or(life.Host, h.Name), Cluster: h.Cluster}
 			}
 			v.block(s.From, s.To, o)
 		}

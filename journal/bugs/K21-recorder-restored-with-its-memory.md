@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-**In 0.8.** Every window names its hosts and their inventories, and says that other services may have run, so it makes no false statement. Time is still sealed without such a host; see [the inventory](../inventory.md).
+**In 0.8.** Every window names its hosts and their inventories, and says that other services may have run, so it makes no false statement. On Kubernetes the controller's census names such a host's pods as missing (`TestACensusNamesThePodsThatRanBeforeTheirNodeWasAwaited`). Elsewhere time is still sealed without it; see [the inventory](../inventory.md).
 
 **Fix in 0.6.** A rolled-back quorum holds the bytes of a legal run, so no design can tell. A host that it has forgotten is not enrolled: its traffic is that of an unknown peer or an unknown sender, and that time is refused ([membership.md](../membership.md)). Its agent enrols again within a second of reaching a recorder. Other hosts no longer put it back, which unsealed time.
 **Test.** `TestAServiceOnAHostThatIsNotEnrolledIsRefusedOnceItHasTraffic` in `internal/seal`.

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-**In 0.8.** Every window names its hosts and their inventories, and says that other services may have run, so it makes no false statement. Time is still sealed without such a host; see [the inventory](../inventory.md).
+**In 0.8.** Every window names its hosts and their inventories, and says that other services may have run, so it makes no false statement. On Kubernetes the controller's census names such a host's pods as missing (`TestACensusNamesThePodsThatRanBeforeTheirNodeWasAwaited`). Elsewhere time is still sealed without it; see [the inventory](../inventory.md).
 
 **Found by** a review of the journal.
 

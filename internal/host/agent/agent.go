@@ -51,6 +51,7 @@ type Options struct {
 	ServiceUsers  []uint32 // as in a hostdir.Config
 	PrivateDir    string   // as a hostdir.Config's Private
 	Inventory     inventory.Source
+	AwaitsCensus  bool     // its platform posts an inventory.Census
 	Platform      Platform // or nil
 	Log           *slog.Logger
 	Metrics       *metrics.Page
@@ -260,7 +261,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 			Host: a.Host, Cluster: a.Cluster, Incarnation: a.incarnation,
 			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard, Retain: a.spool.Retain,
 			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.allAddresses, Translator: translator, Cache: frames, Splicer: a.newSplicer(),
-			Inventory: a.Inventory,
+			Inventory: a.countedInventory(),
 		})
 		if err != nil {
 			return err

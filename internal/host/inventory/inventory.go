@@ -32,6 +32,7 @@ type Listing struct {
 // A Life is one run of a service, as its platform saw it: a container, an invocation of a unit, or a child of `up`.
 type Life struct {
 	Name, Service string    // as its process would have them
+	Host          string    // if it is not the host that states it
 	Start, End    time.Time // End is zero while it runs
 	// Killed says that a signal ended it, and that its program may have been about to record.
 	Killed bool

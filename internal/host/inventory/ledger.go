@@ -53,8 +53,8 @@ func (c Clock) Time(instant int64) time.Time {
 	return c.Wall.Add(time.Duration(instant-c.Fleet) * time.Microsecond)
 }
 
-// instant returns the fleet's time at one of the platform's, or 0 for the zero time.
-func (c Clock) instant(t time.Time) int64 {
+// Instant returns the fleet's time at one of the platform's, or 0 for the zero time.
+func (c Clock) Instant(t time.Time) int64 {
 	if t.IsZero() {
 		return 0
 	}
@@ -92,11 +92,11 @@ type Account struct {
 // State accounts for as much time as it can, up to a limit. The ledger must have every process whose ring was made before the
 // listing was. Clock's Fleet must be no earlier than the limit.
 func (l Ledger) State(listing Listing, clock Clock, limit int64) Account {
-	listed := clock.instant(listing.Through)
+	listed := clock.Instant(listing.Through)
 	lives, unlisted := l.match(listing.Lives, listed, clock)
 	through := min(limit, listed)
 	var a Account
-	if from := clock.instant(listing.From); from > l.Through {
+	if from := clock.Instant(listing.From); from > l.Through {
 		a.Missing = append(a.Missing, format.MissingLife{From: l.Through + 1, To: from, Cause: causeForgotten})
 	}
 	a.Idle = listed > limit-exitAllowance && !listing.Expected
@@ -133,7 +133,7 @@ type matched struct {
 // match gives each process to the one life that it fits best, and returns those that fit none.
 func (l Ledger) match(all []Life, listed int64, clock Clock) (lives []*matched, unlisted []Process) {
 	for _, life := range all {
-		lives = append(lives, &matched{Life: life, start: clock.instant(life.Start), end: cmp.Or(clock.instant(life.End), never)})
+		lives = append(lives, &matched{Life: life, start: clock.Instant(life.Start), end: cmp.Or(clock.Instant(life.End), never)})
 	}
 	for _, p := range slices.SortedFunc(slices.Values(l.Processes), func(a, b Process) int { return cmp.Compare(a.Born, b.Born) }) {
 		var best *matched
@@ -177,7 +177,7 @@ func (life *matched) distance(p Process, listed int64) int64 {
 // of which it cannot be said yet whether that is allowed, or never. Nothing is known of the time before began or after listed.
 func (life *matched) addUnmatched(s *format.Statement, began, listed int64) (undecided int64) {
 	add := func(from, to int64, allowed bool, cause string) {
-		stretch := format.MissingLife{Name: life.Name, Service: life.Service, From: from, To: to}
+		stretch := format.MissingLife{Name: life.Name, Service: life.Service, Host: life.Host, From: from, To: to}
 		if !allowed {
 			stretch.Cause = cause
 			s.Missing = append(s.Missing, stretch)

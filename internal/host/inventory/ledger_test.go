@@ -161,3 +161,20 @@ func TestAHostIsIdleOnlyIfItsPlatformSaysThatNothingRunsOrWill(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTimeIsStatedBeyondTheCensus(t *testing.T) {
+	const now = 100 * second
+	var census inventory.Census
+	source := inventory.WithCensus(inventory.Announced("platform"), func() (inventory.Census, int64) { return census, now })
+	state := func() format.Statement {
+		listing := source.List(time.Time{})
+		return inventory.NewLedger(second).State(listing, inventory.Clock{Wall: time.Now(), Fleet: now}, now).Statement
+	}
+	if got := state(); got.Through != second {
+		t.Errorf("with no census, the statement is %+v", got)
+	}
+	census = inventory.Census{Through: 60 * second, Unawaited: []format.MissingLife{{Name: "web", Host: "new", From: 20 * second, To: 40 * second, Cause: "it was early"}}}
+	if got := state(); got.Through > 60*second || !covers(got.Missing, 25*second) || covers(got.Missing, 41*second) || got.Missing[0].Host != "new" {
+		t.Errorf("the statement is %+v", got)
+	}
+}

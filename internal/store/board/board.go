@@ -23,6 +23,7 @@ const (
 	Fenced    = "fenced/"    // then a cluster's name; its recorders post the hosts' names, one a line
 	Present   = "present/"   // then a cluster's name; its recorders post a heading and then roster.Present, one a line
 	Outline   = "outline/"   // then a cluster's name; its recorders post roster.Outline
+	Census    = "census/"    // then a cluster's name; its platform posts an inventory.Census, in JSON
 	Faults    = "faults/"    // then anything; an operator posts a fault.Bulletin
 	Receipts  = "receipts/"  // then a host's name; its agent posts a fault.Receipt
 	Flows     = "flows/"     // likewise, and more often; only the recorders of the host's own group hold these

@@ -182,6 +182,9 @@ func (r *recorder) Feed(ctx context.Context, request *api.FeedRequest) (*api.Fee
 	}
 }
 
+// longestCensus bounds for how long one that is dated wrongly can outrank later ones.
+const longestCensus = time.Minute
+
 func (r *recorder) Post(ctx context.Context, request *api.PostRequest) (*api.PostResponse, error) {
 	caller := callerOf(ctx)
 	for _, n := range request.Notices {
@@ -194,7 +197,9 @@ func (r *recorder) Post(ctx context.Context, request *api.PostRequest) (*api.Pos
 		if caller.Role == config.RoleAgent {
 			n.From = addressOf(ctx)
 		}
-		if caller.Role == config.RoleClient {
+		if caller.Role == config.RoleClient && strings.HasPrefix(n.Key, board.Census) {
+			n.Expires = min(n.Expires, r.clock.Now()+longestCensus.Microseconds())
+		} else if caller.Role == config.RoleClient {
 			if err := r.admitMode(ctx, n); err != nil {
 				return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 			}

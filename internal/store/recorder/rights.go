@@ -90,7 +90,7 @@ func mayPost(caller config.Caller, key string) bool {
 	case config.RoleInjector:
 		return strings.HasPrefix(key, board.Faults)
 	case config.RoleClient:
-		return strings.HasPrefix(key, board.Modes)
+		return strings.HasPrefix(key, board.Modes) || strings.HasPrefix(key, board.Census)
 	}
 	return false
 }

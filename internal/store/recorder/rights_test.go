@@ -76,6 +76,7 @@ func TestRightsAreSeparate(t *testing.T) {
 		"take another's id":  {store(squatter), "recorder"},
 		"inject":             {post(bulletin(orders)), "injector"},
 		"post listeners":     {post(&api.Notice{Key: "listeners/host"}), "agent"},
+		"post a census":      {post(&api.Notice{Key: "census/us"}), "client"},
 		"post fences":        {post(&api.Notice{Key: "fenced/us"}), "recorder"},
 		"fetch":              {func(c *client.Cluster) error { _, err := c.Stored(ctx, data.ID); return err }, "client recorder"},
 		"list":               {func(c *client.Cluster) error { _, err := c.List(ctx, "t", 0, 1); return err }, "client recorder"},

@@ -99,7 +99,7 @@ func (o Options) keepRoster(ctx context.Context, cfg *config.Config) error {
 		return err
 	}
 	defer fleet.Close()
-	keeper := members.Keeper{API: o.API, Namespace: o.Namespace, Roster: fleet.Cluster(o.Cluster), Log: o.Log}
+	keeper := members.Keeper{API: o.API, Namespace: o.Namespace, Cluster: o.Cluster, Roster: fleet.Cluster(o.Cluster), Log: o.Log}
 	keeper.RemoveHost = func(ctx context.Context, host string) error {
 		c, err := catalog.Open(cfg)
 		if err != nil {

@@ -13,6 +13,8 @@ import (
 
 	"reprise.dev/reprise/internal/platform/kube"
 	"reprise.dev/reprise/internal/platform/kube/api"
+	"reprise.dev/reprise/internal/platform/kube/node"
+	storeapi "reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/roster"
 )
@@ -20,6 +22,8 @@ import (
 // A Roster is a cluster's, as a client.Cluster changes it.
 type Roster interface {
 	AwaitRoster(context.Context) (roster.Roster, error)
+	AgreedNow(context.Context) (int64, error)
+	Post(context.Context, ...*storeapi.Notice) error
 	Declare(ctx context.Context, host string, addresses ...string) (roster.Roster, error)
 	NamePeer(ctx context.Context, name, address string, route bool) (roster.Roster, error)
 	WithdrawPeerName(ctx context.Context, name string) (roster.Roster, error)
@@ -29,10 +33,13 @@ type Roster interface {
 type Keeper struct {
 	API       *api.Client
 	Namespace string // Reprise's own
+	Cluster   string
 	Roster    Roster
 	// RemoveHost does as a Catalog's does. It is called for several hosts at once.
 	RemoveHost func(ctx context.Context, host string) error
 	Log        *slog.Logger
+
+	history node.History // of the labelled pods
 }
 
 const every = time.Second
@@ -50,10 +57,18 @@ func (k *Keeper) Run(ctx context.Context) {
 			return
 		}
 	}
+	k.history = node.History{}
+	census := func() error {
+		through := pods.Current() // before they are read
+		if current := nodes.Current(); current.Before(through) {
+			through = current
+		}
+		return k.takeCensus(ctx, through, nodes.All(), pods.All())
+	}
 	// A removal takes seconds, and a new cluster has many names. Neither may hold up a declaration.
 	var loops sync.WaitGroup
 	for task, step := range map[string]func() error{
-		"declaring nodes": func() error { return k.declareNodes(ctx, nodes.All(), pods.All()) },
+		"declaring nodes": census,
 		"ending nodes":    func() error { return k.endNodes(ctx, nodes.All()) },
 		"naming Services": func() error { return k.nameServices(ctx, services.All(), endpoints.All(), pods.All()) },
 	} {

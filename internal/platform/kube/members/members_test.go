@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/host/inventory"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/platform/kube/api"
 	"reprise.dev/reprise/internal/platform/kube/api/apitest"
@@ -21,7 +22,8 @@ type memoryRoster struct {
 	mu     sync.Mutex
 	roster roster.Roster
 	now    int64
-	heard  []string // the hosts whose agents run
+	heard  []string         // the hosts whose agents run
+	census inventory.Census // the latest
 }
 
 func (m *memoryRoster) change(apply func(roster.Roster) roster.Roster) (roster.Roster, error) {
@@ -83,7 +85,7 @@ func TestANodeIsAwaitedFromItsFirstLabelledPodUntilItIsDeletedAndSilent(t *testi
 		nodes = append(nodes, create[api.Node](t, k, nodesPath, `{"metadata": {"name": %q, "uid": "1"}, "status": {"conditions": [{"type": "Ready", "status": "True"}]}}`, name))
 	}
 	must.Get(m.Declare(ctx, "machine"))
-	must.Do(t, k.declareNodes(ctx, nodes, []api.Pod{apitest.Parse[api.Pod](`{"spec": {"nodeName": "busy"}}`)}))
+	must.Get(k.declareNodes(ctx, nodes, []api.Pod{apitest.Parse[api.Pod](`{"spec": {"nodeName": "busy"}}`)}))
 	must.Do(t, k.endNodes(ctx, nodes))
 	awaited("busy", "machine")
 

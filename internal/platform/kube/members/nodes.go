@@ -8,16 +8,17 @@ import (
 
 	"reprise.dev/reprise/internal/platform/kube/api"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 const nodesPath = "/api/v1/nodes"
 
 // declareNodes has the roster await each node that has a labelled pod, so that no time is sealed without it while its
-// agent is not running.
-func (k *Keeper) declareNodes(ctx context.Context, nodes []api.Node, labelled []api.Pod) error {
+// agent is not running. It returns the roster as it then is.
+func (k *Keeper) declareNodes(ctx context.Context, nodes []api.Node, labelled []api.Pod) (roster.Roster, error) {
 	r, err := k.Roster.AwaitRoster(ctx)
 	if err != nil {
-		return err
+		return r, err
 	}
 	needed := map[string]bool{}
 	for _, p := range labelled {
@@ -27,11 +28,12 @@ func (k *Keeper) declareNodes(ctx context.Context, nodes []api.Node, labelled []
 		// A node that is not ready may be dead, and removed by an operator.
 		if needed[n.Name] && n.Ready() && !r.Awaits(n.Name) {
 			k.Log.Info("declaring a node that has a labelled pod and no agent", "node", n.Name)
-			_, failure := k.Roster.Declare(ctx, n.Name)
+			changed, failure := k.Roster.Declare(ctx, n.Name)
+			r = r.Merge(changed)
 			err = errors.Join(err, failure, k.note(ctx, api.Map{n.Name: n.UID}))
 		}
 	}
-	return err
+	return r, err
 }
 
 // A roster may also have hosts that are not nodes, and a node may be deleted while no controller runs. So a ConfigMap

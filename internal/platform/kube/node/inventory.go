@@ -20,11 +20,11 @@ import (
 // Kubernetes is the name of this inventory.
 const Kubernetes = "kubernetes"
 
-// A history has the lives that the node's pods have shown, by container id.
-type history map[string]inventory.Life
+// A History has the lives that some pods have shown, by container id.
+type History map[string]inventory.Life
 
-// update takes in the node's pods as they are now, and forgets the lives that had ended by another time.
-func (h history) update(pods []api.Pod, now, since time.Time) {
+// Update takes in the pods as they are now, and forgets the lives that had ended by another time.
+func (h History) Update(pods []api.Pod, now, since time.Time) {
 	current := map[string]bool{}
 	for _, p := range pods {
 		if !kube.IsLabelled(p) {
@@ -43,7 +43,8 @@ func (h history) update(pods []api.Pod, now, since time.Time) {
 	maps.DeleteFunc(h, func(id string, life inventory.Life) bool { return !current[id] && life.End.Before(since) })
 }
 
-func (h history) lives() (lives []inventory.Life) {
+// Lives returns them all.
+func (h History) Lives() (lives []inventory.Life) {
 	for _, id := range slices.Sorted(maps.Keys(h)) {
 		lives = append(lives, h[id])
 	}
@@ -55,7 +56,7 @@ func livesOf(p api.Pod) map[string]inventory.Life {
 	main := kube.MainContainer(p)
 	name := cmp.Or(ownName(main, abi.EnvProcess), kube.ProcessName(p.Name, p.Namespace))
 	life := inventory.Life{
-		Name: name, Service: cmp.Or(ownName(main, abi.EnvService), kube.Workload(p)),
+		Host: p.Spec.NodeName, Name: name, Service: cmp.Or(ownName(main, abi.EnvService), kube.Workload(p)),
 		Unreplayable: p.Annotations[kube.ReplayAnnotation] == "false", Holds: holder(p, name),
 	}
 	if !kube.HasHostFolder(p) && ownName(main, abi.EnvHost) == "" {

@@ -60,9 +60,9 @@ func TestALabelledPodIsRecordedOrMissingOrAwaited(t *testing.T) {
 		"not labelled":            {old: "reprise.dev/record", new: "app", now: hour},
 		"not running":             {old: `"running"`, new: `"waiting"`, now: hour},
 	} {
-		h := history{}
-		h.update(podWith(c.old, c.new), clock.Time(c.now), clock.Time(1))
-		got := inventory.NewLedger(1).With(c.processes).State(inventory.Listing{Through: clock.Time(c.now), Lives: h.lives()}, clock, c.now)
+		h := History{}
+		h.Update(podWith(c.old, c.new), clock.Time(c.now), clock.Time(1))
+		got := inventory.NewLedger(1).With(c.processes).State(inventory.Listing{Through: clock.Time(c.now), Lives: h.Lives()}, clock, c.now)
 		if (len(got.Missing) == 1 && got.Missing[0].Name == "web.shop") != c.missing || (got.Through < c.now) != c.awaited {
 			t.Errorf("%s: %+v", name, got.Statement)
 		}
@@ -70,13 +70,13 @@ func TestALabelledPodIsRecordedOrMissingOrAwaited(t *testing.T) {
 }
 
 func TestALifeOutlastsItsPodUntilItIsStated(t *testing.T) {
-	h := history{}
-	h.update(podWith("", ""), clock.Time(2*second), clock.Time(1))
-	h.update(nil, clock.Time(9*second), clock.Time(1))
-	if lives := h.lives(); len(lives) != 1 || !lives[0].End.Equal(clock.Time(9*second)) {
+	h := History{}
+	h.Update(podWith("", ""), clock.Time(2*second), clock.Time(1))
+	h.Update(nil, clock.Time(9*second), clock.Time(1))
+	if lives := h.Lives(); len(lives) != 1 || !lives[0].End.Equal(clock.Time(9*second)) {
 		t.Fatalf("the lives are %+v", lives)
 	}
-	if h.update(nil, clock.Time(20*second), clock.Time(10*second)); len(h) != 0 {
+	if h.Update(nil, clock.Time(20*second), clock.Time(10*second)); len(h) != 0 {
 		t.Errorf("%d lives are kept", len(h))
 	}
 }

@@ -37,7 +37,7 @@ type Node struct {
 	selector url.Values
 	pods     *api.Mirror[api.Pod]
 	gateways []netip.Addr
-	history  history // for List alone
+	history  History // for List alone
 }
 
 // Watch follows a node's pods until ctx ends.
@@ -46,7 +46,7 @@ func Watch(ctx context.Context, c *api.Client, name string, log *slog.Logger) (*
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{name: name, api: c, log: log, gateways: gateways, history: history{}, selector: url.Values{"fieldSelector": {"spec.nodeName=" + name}}}
+	n := &Node{name: name, api: c, log: log, gateways: gateways, history: History{}, selector: url.Values{"fieldSelector": {"spec.nodeName=" + name}}}
 	n.pods = api.Watch[api.Pod](ctx, c, podsPath, n.selector, log)
 	select {
 	case <-n.pods.Listed():
@@ -101,9 +101,9 @@ func (n *Node) Name() string { return Kubernetes }
 func (n *Node) List(since time.Time) inventory.Listing {
 	through := n.pods.Current() // before the pods are read
 	pods := n.pods.All()
-	n.history.update(pods, time.Now(), since)
+	n.history.Update(pods, time.Now(), since)
 	mayRun := func(p api.Pod) bool { return kube.IsLabelled(p) && !p.Ended() && p.DeletionTimestamp.IsZero() }
-	return inventory.Listing{Through: through, Lives: n.history.lives(), Expected: slices.ContainsFunc(pods, mayRun)}
+	return inventory.Listing{Through: through, Lives: n.history.Lives(), Expected: slices.ContainsFunc(pods, mayRun)}
 }
 
 // Tend reports each pod that is not recorded in an Event, and removes the folders of deleted pods, until ctx ends.
