@@ -86,3 +86,11 @@ Each workload has one pod, and a node is destroyed. No stock fleet ran beside it
 - Headless Services get no name, since pods' addresses are reused too quickly for that.
 - The chart has no further groups of recorders, no arm64 image, and no Services by which other clusters reach its recorders.
 - `cluster.sh` needs cgroup v1.
+
+## A large cluster's API server and roster
+
+| Problem | Measured | Change |
+|---|---|---|
+| Every unlabelled Service got a name, and every cut stores every name. | With 1,000 Services and one idle host, a recorder stored 12 to 16 GB a day, and with ten, 0.3. | Above 100, a Service is named only once it is an unknown peer. Always doing so would delay every first call's seal, and would miss a call that came while no controller ran. |
+| A watch that ended at once was made again with no pause, and a 429 brought a new list. | About 2,000 watches in 3 s, and 12 lists in 8 s. | The mirror backs off, honours `Retry-After`, and lists again only if its version is too old: 8 watches and no list. |
+| The chart made the webhook's authority, so with no cluster to look in, two renderings differed. | | Its Jobs make the certificate and put it in the webhooks. A controller that did the latter would need a lasting right to change what the API server sends to it. |

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"path/filepath"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"reprise.dev/reprise/internal/platform/kube/api"
 	"reprise.dev/reprise/internal/platform/kube/enrolment"
 	"reprise.dev/reprise/internal/platform/kube/members"
+	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/store/client"
 )
@@ -108,6 +110,26 @@ func (o Options) keepRoster(ctx context.Context, cfg *config.Config) error {
 		defer c.Close()
 		return c.RemoveHost(ctx, host)
 	}
+	peers, err := catalog.Open(cfg) // it keeps the summaries that it has read
+	if err != nil {
+		return err
+	}
+	defer peers.Close()
+	keeper.UnknownPeers = func(ctx context.Context) ([]netip.Prefix, error) { return unknownPeers(ctx, peers) }
 	keeper.Run(ctx)
 	return nil
+}
+
+func unknownPeers(ctx context.Context, c *catalog.Catalog) (unknown []netip.Prefix, _ error) {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	peers, err := c.RecentPeers(ctx, status)
+	for _, p := range peers {
+		if p.State == seal.PeerUnknown {
+			unknown = append(unknown, p.Address.Prefix)
+		}
+	}
+	return unknown, err
 }

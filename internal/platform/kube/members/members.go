@@ -7,6 +7,7 @@ package members
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 	"net/url"
 	"sync"
 	"time"
@@ -37,9 +38,12 @@ type Keeper struct {
 	Roster    Roster
 	// RemoveHost does as a Catalog's does. It is called for several hosts at once.
 	RemoveHost func(ctx context.Context, host string) error
-	Log        *slog.Logger
+	// UnknownPeers returns the addresses that recorded processes have lately had traffic with, and that are not accounted for.
+	UnknownPeers func(context.Context) ([]netip.Prefix, error)
+	Log          *slog.Logger
 
 	history node.History // of the labelled pods
+	asked   time.Time    // when UnknownPeers was last called
 }
 
 const every = time.Second

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -160,6 +161,25 @@ func TestAReusedClusterIPRenamesNoEarlierTraffic(t *testing.T) {
 	for want, at := range namedAt {
 		if got := m.roster.PeerNames.Lookup(must.Get(format.ParseEndpoint("10.96.0.5:80")), at); got != want {
 			t.Errorf("traffic with %s is said to be with %s", want, got)
+		}
+	}
+}
+
+func TestOfManyOutsideServicesOnlyThoseThatAreCalledAreNamed(t *testing.T) {
+	k, m := newKeeper(t)
+	k.UnknownPeers = func(context.Context) ([]netip.Prefix, error) {
+		return []netip.Prefix{netip.MustParsePrefix("10.96.0.7/32")}, nil
+	}
+	var services []api.Service
+	var endpoints []api.EndpointSlice
+	for i := range 2 * mostNamedAhead {
+		services = append(services, apitest.Parse[api.Service](fmt.Sprintf(`{"metadata": {"name": "s%d", "namespace": "shop"}, "spec": {"clusterIPs": ["10.96.0.%[1]d"]}}`, i)))
+		endpoints = append(endpoints, apitest.Parse[api.EndpointSlice](fmt.Sprintf(`{"metadata": {"namespace": "shop", "labels": {"kubernetes.io/service-name": "s%d"}}, "endpoints": [{}]}`, i)))
+	}
+	for range 2 { // the second time, it is not asked again, and keeps its name
+		must.Do(t, k.nameServices(t.Context(), services, endpoints, nil))
+		if names := m.roster.PeerNames; len(names) != 1 || names[0].Name != "service/s7.shop" || names[0].Until != 0 {
+			t.Fatalf("the names are %+v", names)
 		}
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"maps"
 	"net/netip"
+	"slices"
 	"strings"
+	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/platform/kube"
@@ -43,8 +45,10 @@ func (k *Keeper) nameServices(ctx context.Context, services []api.Service, slice
 			err = errors.Join(err, withdraw(n.name))
 		}
 	}
+	isCalled, failure := k.mayBeCalled(ctx, wanted)
+	err = errors.Join(err, failure)
 	for n, endpoints := range wanted {
-		if given[n] {
+		if given[n] || !n.route && !given[n.opposite()] && !isCalled(n.ip) {
 			continue
 		}
 		sure, failure := n.route, error(nil)
@@ -60,6 +64,34 @@ func (k *Keeper) nameServices(ctx context.Context, services []api.Service, slice
 		err = errors.Join(err, failure)
 	}
 	return err
+}
+
+const (
+	// mostNamedAhead is how many outside Services a cluster may have for all to be named before they are called. Every cut
+	// stores every name, which for 1,000 of them is over 10 GB a day.
+	mostNamedAhead = 100
+	// askEvery is how often the recorders of a larger cluster are asked which have been.
+	askEvery = 5 * time.Second
+)
+
+// mayBeCalled returns a function that reports whether an outside Service needs a name. Time with traffic to one
+// that has none yet is partial until it has, since a name applies to the past.
+func (k *Keeper) mayBeCalled(ctx context.Context, wanted map[naming][]api.Endpoint) (func(netip.Addr) bool, error) {
+	outside := 0
+	for n := range wanted {
+		if !n.route {
+			outside++
+		}
+	}
+	var unknown []netip.Prefix
+	var err error
+	if outside > mostNamedAhead && time.Since(k.asked) >= askEvery {
+		k.asked = time.Now()
+		unknown, err = k.UnknownPeers(ctx)
+	}
+	return func(ip netip.Addr) bool {
+		return outside <= mostNamedAhead || slices.ContainsFunc(unknown, func(p netip.Prefix) bool { return p.Contains(ip) })
+	}, err
 }
 
 func (n naming) opposite() naming { return naming{n.name, n.ip, !n.route} }
