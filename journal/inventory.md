@@ -61,7 +61,7 @@ The price is that a service which no inventory lists, and whose own folder has n
 
 ## Tests
 
-`TestSealedTimeHasEveryListedLife` in `test/simulation` runs real agents and recorders under platforms that lag and fall silent. In its first 32 seeds, 71 lives left no trace, 79 processes and 84 agents were killed, and 227 windows were verified.
+`TestSealedTimeHasEveryListedLife` in `test/simulation` runs real agents and recorders under platforms that lag and fall silent. In its first 32 seeds, 71 lives left no trace, 79 processes and 84 agents were killed, and 227 windows were verified. Three planted bugs, one of which is to ignore the inventory as 0.7 did, are each caught within four seeds.
 `TestEveryUnrecordedLifeIsMissingAndNoOther` checks matching by place and time on 400 generated histories. `TestALifeThatLeavesNoTraceIsMissingByName` and `TestSystemdsUnitsAreRecordedOrMissingByName` in `test/fleet` use `up` and a real systemd 252.
 
 ## What is left
