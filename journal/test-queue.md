@@ -31,6 +31,9 @@ The queue's length is its reserved core-seconds over 32, about 790 s, plus the b
 
 **Reserved cores do not help against the hypervisor.** Run 4 shared the machine with other work at a load of 400, and for seven minutes about half of each core's time was stolen. Tests took two to three times as long. One failed for it, and some thirty passed.
 
+**Nor does a test have a disk of its own.** In runs 4 and 5, other fleets on the machine kept I/O pressure at 50 to 80%, and `TestRecordersComeAndGoUnderLoad` took 307 and 272 s, for 126 and 136 before.
+A tmpfs for each test would end that. It was not tried: a sync would then take no time, so a kill would seldom land in one, and the fault tests would be weaker.
+
 **Order.** Longest first, and a shorter job may pass a waiting one only if it should not delay it. With plain first-fit, jobs of three cores would keep the fleet of 120 processes from ever getting its sixteen.
 
 **Cores for loaded fleets.** They had eight, and the fleet of 120 processes had the machine. They use 0.8 to 1.6 and 3.8 on average, and now have six and sixteen.
