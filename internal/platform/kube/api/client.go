@@ -26,6 +26,8 @@ type Client struct {
 	URL       string
 	TokenFile string // it is read for each call, since the kubelet renews it; "" for none
 	HTTP      *http.Client
+	// Watches, if not nil, is used for those. It drops a connection that is silent for Lag, which would be too soon for a call.
+	Watches *http.Client
 }
 
 // InCluster returns a client of the API server of the pod that this process runs in.
@@ -53,10 +55,12 @@ func NewClient(url, authorityFile, tokenFile string) (*Client, error) {
 		TLSHandshakeTimeout: 10 * time.Second,
 		TLSClientConfig:     &tls.Config{RootCAs: authorities},
 		ForceAttemptHTTP2:   true,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: Lag / 3, PingTimeout: Lag * 2 / 3},
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: 15 * time.Second},
 		IdleConnTimeout:     time.Minute,
 	}
-	return &Client{URL: url, TokenFile: tokenFile, HTTP: &http.Client{Transport: transport}}, nil
+	impatient := transport.Clone()
+	impatient.HTTP2 = &http.HTTP2Config{SendPingTimeout: Lag / 3, PingTimeout: Lag * 2 / 3}
+	return &Client{URL: url, TokenFile: tokenFile, HTTP: &http.Client{Transport: transport}, Watches: &http.Client{Transport: impatient}}, nil
 }
 
 // A Status is a server's refusal.
@@ -108,7 +112,7 @@ func (c *Client) Delete(ctx context.Context, path string) error {
 func (c *Client) call(ctx context.Context, method, path string, object, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	body, err := c.send(ctx, method, path, object)
+	body, err := c.send(ctx, c.HTTP, method, path, object)
 	if err != nil {
 		return err
 	}
@@ -119,7 +123,7 @@ func (c *Client) call(ctx context.Context, method, path string, object, answer a
 	return json.NewDecoder(body).Decode(answer)
 }
 
-func (c *Client) send(ctx context.Context, method, path string, object any) (io.ReadCloser, error) {
+func (c *Client) send(ctx context.Context, client *http.Client, method, path string, object any) (io.ReadCloser, error) {
 	var text bytes.Buffer
 	if object != nil {
 		if err := json.NewEncoder(&text).Encode(object); err != nil {
@@ -141,7 +145,7 @@ func (c *Client) send(ctx context.Context, method, path string, object any) (io.
 		}
 		request.Header.Set("Authorization", "Bearer "+string(bytes.TrimSpace(token)))
 	}
-	response, err := c.HTTP.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return nil, err
 	}
