@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -131,7 +132,7 @@ func (m *Mirror[T]) list(ctx context.Context) (string, error) {
 // follow applies the changes after a resource version until the server ends the watch, and returns the last one's.
 // It returns no version if the watch cannot be resumed.
 func (m *Mirror[T]) follow(ctx context.Context, version string) (string, error) {
-	body, err := m.client.send(ctx, "GET", m.query(url.Values{"watch": {"true"}, "allowWatchBookmarks": {"true"}, "resourceVersion": {version}}), nil)
+	body, err := m.client.send(ctx, cmp.Or(m.client.Watches, m.client.HTTP), "GET", m.query(url.Values{"watch": {"true"}, "allowWatchBookmarks": {"true"}, "resourceVersion": {version}}), nil)
 	if errors.Is(err, errGone) {
 		return "", err
 	} else if err != nil {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/host/inventory"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/platform/kube/api"
 	"reprise.dev/reprise/internal/platform/kube/api/apitest"
@@ -21,7 +23,8 @@ type memoryRoster struct {
 	mu     sync.Mutex
 	roster roster.Roster
 	now    int64
-	heard  []string // the hosts whose agents run
+	heard  []string         // the hosts whose agents run
+	census inventory.Census // the latest
 }
 
 func (m *memoryRoster) change(apply func(roster.Roster) roster.Roster) (roster.Roster, error) {
@@ -83,7 +86,7 @@ func TestANodeIsAwaitedFromItsFirstLabelledPodUntilItIsDeletedAndSilent(t *testi
 		nodes = append(nodes, create[api.Node](t, k, nodesPath, `{"metadata": {"name": %q, "uid": "1"}, "status": {"conditions": [{"type": "Ready", "status": "True"}]}}`, name))
 	}
 	must.Get(m.Declare(ctx, "machine"))
-	must.Do(t, k.declareNodes(ctx, nodes, []api.Pod{apitest.Parse[api.Pod](`{"spec": {"nodeName": "busy"}}`)}))
+	must.Get(k.declareNodes(ctx, nodes, []api.Pod{apitest.Parse[api.Pod](`{"spec": {"nodeName": "busy"}}`)}))
 	must.Do(t, k.endNodes(ctx, nodes))
 	awaited("busy", "machine")
 
@@ -158,6 +161,25 @@ func TestAReusedClusterIPRenamesNoEarlierTraffic(t *testing.T) {
 	for want, at := range namedAt {
 		if got := m.roster.PeerNames.Lookup(must.Get(format.ParseEndpoint("10.96.0.5:80")), at); got != want {
 			t.Errorf("traffic with %s is said to be with %s", want, got)
+		}
+	}
+}
+
+func TestOfManyOutsideServicesOnlyThoseThatAreCalledAreNamed(t *testing.T) {
+	k, m := newKeeper(t)
+	k.UnknownPeers = func(context.Context) ([]netip.Prefix, error) {
+		return []netip.Prefix{netip.MustParsePrefix("10.96.0.7/32")}, nil
+	}
+	var services []api.Service
+	var endpoints []api.EndpointSlice
+	for i := range 2 * mostNamedAhead {
+		services = append(services, apitest.Parse[api.Service](fmt.Sprintf(`{"metadata": {"name": "s%d", "namespace": "shop"}, "spec": {"clusterIPs": ["10.96.0.%[1]d"]}}`, i)))
+		endpoints = append(endpoints, apitest.Parse[api.EndpointSlice](fmt.Sprintf(`{"metadata": {"namespace": "shop", "labels": {"kubernetes.io/service-name": "s%d"}}, "endpoints": [{}]}`, i)))
+	}
+	for range 2 { // the second time, it is not asked again, and keeps its name
+		must.Do(t, k.nameServices(t.Context(), services, endpoints, nil))
+		if names := m.roster.PeerNames; len(names) != 1 || names[0].Name != "service/s7.shop" || names[0].Until != 0 {
+			t.Fatalf("the names are %+v", names)
 		}
 	}
 }
