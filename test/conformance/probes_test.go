@@ -264,6 +264,8 @@ func TestAServiceMayReadAStdoutThatItShares(t *testing.T) {
 	tryProbes(t, probe{name: "shared-stdout", anyHoles: true}, probe{name: "shared-fifo", anyHoles: true})
 }
 
+func TestOutputToAFIFOKeepsTheServicesLock(t *testing.T) { tryProbes(t, probe{name: "locked-fifo"}) }
+
 func TestALongComputationInAssemblyIsExact(t *testing.T) {
 	tryProbes(t, probe{name: "assembly-work"}, probe{name: "assembly-vector-work"})
 }

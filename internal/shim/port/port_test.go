@@ -19,7 +19,7 @@ func TestFramesThatEndInTheirOwnCRCHaveDifferentDigests(t *testing.T) {
 		frame = binary.LittleEndian.AppendUint32(frame, crc32.Checksum(frame, crc32.MakeTable(crc32.Castagnoli)))
 		c := Call{Op: kernel.SysWrite, Args: [6]uintptr{3, kernel.Base(frame), uintptr(len(frame))}}
 		var s Shape
-		s.Describe(&c, &abi.Memory{abi.Heap: {End: 1 << 47}})
+		s.Describe(&c, &abi.Memory{abi.Data: {End: 1 << 47}})
 		digest := c.Digest(&s, &abi.Record{Kind: abi.Write, Result: int64(len(frame))})
 		if other, ok := seen[digest]; ok {
 			t.Fatalf("frames %d and %d both have the digest %08x", other, i, digest)

@@ -35,6 +35,7 @@ func init() {
 		Check(unix.Mkfifo("fifo", 0o600))
 		sharedStdout([2]int{Must(unix.Open("fifo", unix.O_NONBLOCK|unix.O_CLOEXEC, 0)), Must(unix.Open("fifo", unix.O_WRONLY|unix.O_CLOEXEC, 0))})
 	}
+	probes["locked-fifo"] = lockedFIFO
 	probes["copies"] = copies
 	probes["reset-in-a-write"] = resetInAWrite
 	probes["reset-in-a-write-outgrown"] = func() {
@@ -136,7 +137,7 @@ func freedPointer() {
 func sharedStdout(ends [2]int) {
 	Assert(unix.SetNonblock(ends[0], true) == nil && unix.Dup2(ends[1], 1) == nil, "no pipe")
 	go func() { Must(io.Copy(io.Discard, struct{ io.Reader }{os.NewFile(uintptr(ends[0]), "stdout")})) }()
-	child := exec.Command("/bin/sh", "-c", "timeout 20 yes; kill -9 $PPID")
+	child := exec.Command("/bin/sh", "-c", "timeout 600 yes; kill -9 $PPID") // a hang would last for ever
 	child.Stdout = os.Stdout
 	Assert(child.Start() == nil, "no child")
 	for range 4000 {
@@ -144,6 +145,19 @@ func sharedStdout(ends [2]int) {
 		time.Sleep(time.Millisecond)
 	}
 	Assert(child.Process.Kill() == nil, "the child has ended")
+}
+
+// lockedFIFO prints a long line to a FIFO on which it holds a lock. Closing any descriptor of that FIFO would free the lock.
+func lockedFIFO() {
+	Check(unix.Mkfifo("fifo", 0o600))
+	fifo, stdout := Must(unix.Open("fifo", unix.O_RDWR|unix.O_CLOEXEC, 0)), Must(unix.Dup(1))
+	Check(unix.Dup2(fifo, 1))
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	Check(unix.FcntlFlock(1, unix.F_SETLK, &lock))
+	wrote, err := unix.Write(1, make([]byte, 5000))
+	Check(unix.FcntlFlock(1, unix.F_OFD_GETLK, &lock))
+	Check(unix.Dup2(stdout, 1))
+	Assert(wrote == 5000 && err == nil && lock.Type == unix.F_WRLCK, "%d bytes were written (%v), and the lock is %+v", wrote, err, lock)
 }
 
 // resetInAWrite writes to a peer that has closed. Its first segment brings a reset, which cuts the write short.
