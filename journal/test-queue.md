@@ -100,3 +100,8 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 3 | `TestAScopedRerunBeginsAtNewCheckpoints` | The product: [a new checkpoint replaced a write](bugs/N-new-checkpoint-replaces-a-write.md). |
 | 4 | The production profile | As in run 3. Its fix came after this run began. |
 | 4 | `TestServicesOutliveTheRecording` | A host folder held 182 MB, and the limit came to 165. A third of its cores' time was stolen, and even the healthy phase had a median latency of 2.4 s. The limit goes by what a process holds now, and the images were probably of the larger heap of that backlog. **That is not proved.** The limit stays, and the test has a loaded fleet's cores. |
+| 4 | Two tests of old releases' data | The product. `pull` had begun to refuse a time when the fleet's clock is far from the machine's, and judged that by the present. It now goes by the time that is asked for. |
+| 4 | `TestTheArchiveGivesWhatHasExpiredAndListsWhatItLacks` | The test. Its fleet runs hours ahead, so the same refusal hid the expiry from it. It now says that its times are the fleet's. |
+| 4 | `TestCausesPassThroughTheOutside`, seed 9000007 | Sealing had not resumed 63 s after the last fault, since tags came from too far in the future. **The cause is not known.** |
+| 5 | `TestOutputToAFIFOKeepsTheServicesLock`, and the tests of `shim/port` | Both fail every time, after changes to the shim. A write to a FIFO returns `EOPNOTSUPP`, and a probe reads memory that only a service has mapped. |
+| 5 | `TestAServiceMayReadAStdoutThatItShares/shared-fifo`, on the next Go | The probe was killed after 31 s. **The cause is not known.** |
