@@ -61,8 +61,10 @@ So ports and first bytes stay, in `seal/doubts.go` and in `pairing`, but they ca
 - a client at a host's own address, if that host's recorded processes dialled a translated address and sent no header;
 - any request without a header, while some recorded process withheld its tag from one.
 
-A wrong guess: a whole window seemed to need no doubts from the summaries, since it has every log. On a machine at a load of 200, one run in six called 13 requests through DNAT `outside`. The cause was not traced; a request that was written before its client's checkpoint, and read after the window's start, would do that.
-Whole windows now take the summaries' doubts about raw clients on enrolled hosts.
+A wrong guess: on a loaded machine, some runs called the first few requests of a long run-up through DNAT `outside`. The guess was that pairing had missed requests which were written before their client's checkpoint.
+That can happen, so whole windows now take the summaries' doubts about raw clients on enrolled hosts. But the fault came back. In a window that was kept, the table had the client's ports of only the last 14 s before the start.
+The server had put off its checkpoints, so its segment was judged by its origin, whose summaries the table never saw. The table now says since when it knows, and an earlier private peer with no name is `unknown`.
+The cause was worked out from that window. Two attempts to stage it on real processes failed, so only unit tests show the fix.
 
 Another: the first version doubted every client of such a host. On Kubernetes that would have made each request from an ingress pod `unknown`, and traces treat that as a recorded caller that they lack.
 So a summary says whether a connection looks like HTTP, and a raw connection to a database casts no doubt on one that does.

@@ -9,6 +9,8 @@ import (
 // A window keeps one, since it may lack the logs that would show this.
 type PeerTable struct {
 	Names PeerNames `json:"names,omitempty"`
+	// Since, if not 0, is the time before which the summaries were not read. A long run-up begins earlier.
+	Since int64 `json:"since,omitempty"`
 	// Unknown has the addresses that are neither public, nor named, nor those of a host that has reported on that time.
 	Unknown map[Endpoint]bool `json:"unknown,omitempty"`
 	// Routes has the addresses that were declared as routes, or translated to an enrolled host's.
@@ -53,6 +55,7 @@ func (t *PeerTable) Add(earlier *PeerTable) *PeerTable {
 	if earlier == nil {
 		return t
 	}
+	t.Since = earlier.Since
 	maps.Copy(t.Unknown, earlier.Unknown)
 	maps.Copy(t.Routes, earlier.Routes)
 	maps.Copy(t.Untraced, earlier.Untraced)

@@ -36,6 +36,14 @@ func isUnnamedCaller(w *window.Window, peer format.Endpoint, at int64) bool {
 	return peer.Port == 0 && !peer.Prefix.Addr().IsLoopback() && w.PeerName(peer, at) == ""
 }
 
+// mayBeAnother reports whether a private address may be a recorded process's, for all that its name says.
+func mayBeAnother(w *window.Window, peer format.Endpoint, at int64) bool {
+	if name := w.Peers.Names.Find(peer, at); name != nil {
+		return name.Route
+	}
+	return peer.Prefix.IsValid() && !peer.Prefix.Addr().IsLoopback()
+}
+
 // mayBeLacking reports whether an event's other end may be in a log that was not paired with its own.
 // So it may in any run-up, since each log begins at a checkpoint of its own.
 func (t *Table) mayBeLacking(s *window.Segment, r *abi.Record) bool {
@@ -57,6 +65,8 @@ func (t *Table) mayBeLacking(s *window.Segment, r *abi.Record) bool {
 		return true
 	case t.pairsAll && !inRunUp || format.IsPublic(socket.remote.Addr()):
 		return false
+	case r.Time < w.Peers.Since && !carriesCalls && mayBeAnother(w, peer, r.Time):
+		return true
 	case r.Conn == 0: // the summaries cannot follow a datagram through a translator
 		return (r.Kind == abi.Read || r.Kind == abi.Write) && peer.Port != dns && w.PeerName(peer, r.Time) == ""
 	}

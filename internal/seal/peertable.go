@@ -18,6 +18,9 @@ func (v *Verdict) PeerTable(from, to int64) *format.PeerTable {
 	for _, table := range tables {
 		all.Add(table)
 	}
+	if slices.ContainsFunc(v.segments, func(s *segment) bool { return s.origin != nil }) {
+		all.Since = max(v.horizon, from-v.runUp)
+	}
 	return all
 }
 

@@ -318,3 +318,20 @@ func TestALargeHeadWhosePathAProxyRewritesIsNotOutside(t *testing.T) {
 	answered := c.do(abi.Record{Kind: abi.Deliver, Flags: abi.Reply, FD: c.fd, Conn: c.conn, Data: []byte("GET /api/page")})
 	f.whole().wantPeers("unknown", sent, taken, answered)
 }
+
+// A process that put off its checkpoints has a run-up that begins before the summaries which the pull read.
+func TestARunUpThatNoSummaryDescribesCallsOnlyNamedAndLocalPeersOutside(t *testing.T) {
+	f := newSkewed(t)
+	server := f.start("server", 0)
+	early, local := server.accept(serverAddress, clientAddress).read("hi"), server.accept("127.0.0.1:80", "127.0.0.1:50000").read("probe")
+	named := server.dial("10.0.0.2:41000", "10.0.0.8:5432").read("rows")
+	peers := format.NewPeerTable(format.PeerNames{{Name: "database", Address: must.Get(format.ParseEndpoint("10.0.0.8:5432"))}})
+	peers.Since = f.now + 1
+	described := server.accept(serverAddress, "10.0.0.1:50000").read("probe")
+	f.start("client", 0)
+	f.from, f.Now = f.now, f.now+10*second
+	w := stored{inspect.New(f.Finish(window.Plan(f.Summaries(), window.Span{From: f.from, To: f.Now, Peers: peers}))), t}
+	w.wantPeers("unknown", early)
+	w.wantPeers("database", named)
+	w.wantPeers(inspect.Outside, local, described)
+}

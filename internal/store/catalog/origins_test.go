@@ -71,6 +71,9 @@ func testAnOverdueProcessNeedsOnlyItsOwnHostAndItsOwnEpoch(t *testing.T) {
 	if len(large) != 1 || len(large[0].Logs) < 170 || small[0].Checkpoint != 1 || len(small) > 5 {
 		t.Errorf("the window has %d segments of the large process, and %d of the small one, from %d", len(large), len(small), small[0].Checkpoint)
 	}
+	if since := s.planned.Peers.Since; since <= large[0].From || since > s.From {
+		t.Errorf("the run-up is from %d to %d, and its peers are said to be known from %d", large[0].From, s.From, since)
+	}
 	if read := len(s.chunks["us"]); read > 40 { // each of the small one's summaries names two
 		t.Errorf("the summaries that were kept name %d chunks", read)
 	}
