@@ -3,7 +3,7 @@
 State: open
 
 **How it shows.** As confirmed verdicts that the same delay contradicts live, in an independent test.
-- Two large values now overlap in a Redis with `maxmemory`. A snapshot has no settings.
+- Two large values now overlap in a Redis with `maxmemory`. A snapshot has no settings. Nor has a copy of memcached, which stores an `append` that the real server's `-I` refuses.
 - `lock_timeout` was set with `ALTER SYSTEM` after the base backup. That writes no WAL.
 - An unrecorded client polls with `UPDATE ... WHERE v = 0`. Live it matched no row, so the WAL has nothing of it. With the recorded write delayed, it matches.
 

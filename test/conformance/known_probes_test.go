@@ -13,3 +13,8 @@ func TestKnownIssueALongCopyHoldsUpEveryGoroutine(t *testing.T) {
 func TestKnownIssueAFilterAgainstArchPrctlKillsALockedGoroutine(t *testing.T) {
 	tryProbes(t, probe{name: "forbid-arch-prctl", anyHoles: true})
 }
+
+// N-filter-against-poll-and-ioctl-hangs
+func TestKnownIssueAFilterThatFailsPollAndIoctlHangsAConnection(t *testing.T) {
+	tryProbes(t, probe{name: "refuse-poll-and-ioctl", anyHoles: true})
+}
