@@ -50,7 +50,7 @@ func (v *pauseVote) hear(now, offset int64, host string, c Claim) (step int64, a
 		if v.inStep == nil {
 			v.inStep = map[string]sighting{}
 		}
-		if lead <= MaxAhead.Microseconds() {
+		if lead <= MaxAhead.Microseconds() && c.Unanswered <= suddenWithin { // a call that a cut held up can make a host that is far ahead look in step
 			v.inStep[host] = sighting{now, lead}
 		}
 		return 0, true

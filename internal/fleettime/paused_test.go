@@ -43,3 +43,13 @@ func TestOnlyMostHostsThatKeptRunningShowAPause(t *testing.T) {
 		}
 	}
 }
+
+// The host's clock gained 39 s while it was cut off. When the link heals, a call that it made 39 s earlier arrives first.
+func TestACallThatWasHeldUpOpensNoVote(t *testing.T) {
+	const second, healed, offset = 1_000_000, 3_600_000_000, 1_000_000_000_000
+	var v pauseVote
+	v.hear(healed, offset, "a", Claim{Now: healed + offset, Unanswered: 12 * second})
+	if step, answered := v.hear(healed+second, offset, "a", Claim{Now: healed + offset + 40*second, Unanswered: 52 * second}); step != 0 || !answered {
+		t.Errorf("the recorder steps to %d, and answers: %v", step, answered)
+	}
+}
