@@ -150,13 +150,13 @@ func sharedStdout(ends [2]int) {
 // lockedFIFO prints a long line to a FIFO on which it holds a lock. Closing any descriptor of that FIFO would free the lock.
 func lockedFIFO() {
 	Check(unix.Mkfifo("fifo", 0o600))
-	fifo, stdout := Must(unix.Open("fifo", unix.O_RDWR|unix.O_CLOEXEC, 0)), Must(unix.Dup(1))
-	Check(unix.Dup2(fifo, 1))
+	fifo, stderr := Must(unix.Open("fifo", unix.O_RDWR|unix.O_CLOEXEC, 0)), Must(unix.Dup(2))
+	Check(unix.Dup2(fifo, 2))
 	lock := unix.Flock_t{Type: unix.F_WRLCK}
-	Check(unix.FcntlFlock(1, unix.F_SETLK, &lock))
-	wrote, err := unix.Write(1, make([]byte, 5000))
-	Check(unix.FcntlFlock(1, unix.F_OFD_GETLK, &lock))
-	Check(unix.Dup2(stdout, 1))
+	Check(unix.FcntlFlock(2, unix.F_SETLK, &lock))
+	wrote, err := unix.Write(2, make([]byte, 5000))
+	Check(unix.FcntlFlock(2, unix.F_OFD_GETLK, &lock))
+	Check(unix.Dup2(stderr, 2))
 	Assert(wrote == 5000 && err == nil && lock.Type == unix.F_WRLCK, "%d bytes were written (%v), and the lock is %+v", wrote, err, lock)
 }
 
