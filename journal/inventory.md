@@ -22,7 +22,7 @@ Each summary has a statement (`format.Statement`): the inventory's name, the tim
 | How does `up`? | A heartbeat; a file that is written before each start | The file. It is complete whenever it is read, so a stalled supervisor delays nothing. |
 | When has a recorded process ended? | Its exit's stamp; when the agent found it dead | The latter. A killed process's exit is stamped at the agent's last flush, so after a minute with no agent the rest of an idle life would look unrecorded. |
 
-A life may be a script, and a script's migration step cannot be told from a stock service. So 30 s before a process and 10 s after the last are allowed, and each window names those times.
+A life may be a script, and a script's migration step cannot be told from a stock service. So 30 s before a process and 10 s after the last are allowed, and each window names those times. That is a [known issue](bugs/N-life-runs-unrecorded-in-sealed-time.md).
 The first version allowed them silently. A review then had a stock build serve 72 requests in a loop of 1.3 s lives, and another run for 15 s between two recorded ones, both in sealed time and named nowhere.
 `up` now also looks at what program a new life runs, so the first of those is refused there.
 

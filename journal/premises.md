@@ -75,5 +75,5 @@ Each has a control, which demands a verdict on a harmless delay with no evidence
 
 Two conditions about the processes themselves are still stated in a reason: which files a new build read, and that no data race went unseen under offload. The second cannot be a guess without ending all verdicts for services that compute.
 A proxy's choice of replica is tested by one control, which does not try every replica. `docs/known-issues.md` has the margins that remain: a copy's work under 50 ms, a move of under 50 ms towards a stall, and a small buffer.
-A job from a queue that moves with its delayed producer, but by over 2 ms less than the delay, is taken for an audit that stayed. A control cannot delay a copy's answer, so a real cure is then `inconclusive`. It was seen once, where only the recording had to dial the store.
+A job from a queue that moves with its delayed producer, but by over 2 ms less than the delay, is taken for an audit that stayed. A control cannot delay a copy's answer, so a real cure is then `inconclusive`. It was seen once, where only the recording had to dial the store, and is [open](bugs/N-moved-job-is-taken-for-an-audit.md).
 `TestAFleetWithStoresGetsItsVerdictsFromCopies` stages again if the store was slow for a booking, but not for a bystander. On a saturated machine, a booking that moved into such a stall was rightly `inconclusive`, and the test failed.

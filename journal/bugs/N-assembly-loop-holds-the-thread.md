@@ -1,6 +1,6 @@
 # N-assembly-loop-holds-the-thread: a loop in assembly holds up every other goroutine
 
-State: fixed
+State: partly fixed
 
 **How it showed.** A goroutine that spun in assembly until another set a word never saw it set. The stock build did at once. Nothing false was recorded: the replay did the same.
 **Cause.** Go runs on one thread, and is [preempted only at ticks](../preemption.md), which assembly lacks. Stock Go cannot preempt assembly either, but has other threads.
@@ -13,6 +13,8 @@ The driver reads each seccomp filter that the service installs, and keeps the wa
 **Since 0.8** a process with no watchdog takes all cores for good, at the messages level, before the call that ended the watchdog returns, or before any `init`. It does so even with `outgrow_after: 0s`, since the alternative is a hang. With `GOMAXPROCS=1` it stays exact: stock Go hangs there too.
 A goroutine that was waiting in assembly as the process gave back its cores kept the world from stopping, and Go cannot call off a stop that has begun. So the process first asks each running goroutine to yield, and keeps its cores if one has not in 20 ms (`repriseAllYield`).
 One that enters its loop between that look and the stop still hangs the process, as it would at any collection in stock Go.
+This needs no lack of a watchdog, since a process with none never gives its cores back. `TestKnownIssueAWaitInAssemblyThatBeginsAsTheCoresAreGivenBackHangs` shows it.
+Nothing can place a goroutine in that instant, so the test has one begin a new wait as soon as each has ended, across the returns of a drill. Its wait gives up after some seconds, in place of the hang.
 **Test.** `TestALoopInAssemblyLetsOtherGoroutinesRun`, `TestALongComputationInAssemblyIsExact` and `TestTheWatchdogSparesCodeThatDoesNotWait` in `test/conformance`. So are `TestAProcessWithNoWatchdogHasAllCoresForALoopInAssembly`, `TestAProcessThatStartsWithNoWatchdogHasAllCoresForALoopInAssembly` and `TestAProcessKeepsItsCoresWhileAGoroutineWaitsInAssembly`.
 **Cost.** The other goroutines wait for 0.2 to 0.25 s of CPU time before the first turn, or 10 s, so this ends the hang and does not keep to 2 ms. One call into a module's assembly makes a hole, even if it would have ended, if it takes 10 s; or 0.25 s with only one register changing, as in a pass over gigabytes of zeros.
 Two system calls every 50 ms while the process is active, and one POSIX timer (reasoned).

@@ -1,6 +1,6 @@
 # N: a RawSyscall that blocks holds up every goroutine
 
-State: fixed
+State: partly fixed
 
 **Found by** a review of the journal.
 **How it showed.** A raw `poll` of a pipe timed out, since the goroutine that would write to it could not run. In stock Go it ran on another thread. With no timeout the service would hang.
@@ -10,4 +10,5 @@ State: fixed
 For the third, the check is a small function that cannot move the stack, and that notes its bounds. The function that then makes the request may grow the stack, and moves the arguments that pointed there. So a caller needs no more stack than before, which the probe `nosplit` holds it to.
 The standard library makes no raw call of those kinds outside a fork, so it needs no rule of its own.
 **Not covered.** A pinned goroutine, and the instruction in a module's own assembly, still hold the thread for as long as their call waits. Neither can be parked. The tests that used a raw call to hold the thread now pin their goroutine.
+`TestKnownIssueAWaitThatCannotBeParkedHoldsUpEveryGoroutine` shows both.
 **Test.** `TestARawCallThatWaitsHoldsUpOnlyItsGoroutine` in `test/conformance`.

@@ -18,3 +18,13 @@ func TestKnownIssueAFilterAgainstArchPrctlKillsALockedGoroutine(t *testing.T) {
 func TestKnownIssueAFilterThatFailsPollAndIoctlHangsAConnection(t *testing.T) {
 	tryProbes(t, probe{name: "refuse-poll-and-ioctl", anyHoles: true})
 }
+
+// N-assembly-loop-holds-the-thread
+func TestKnownIssueAWaitInAssemblyThatBeginsAsTheCoresAreGivenBackHangs(t *testing.T) {
+	tryProbes(t, probe{name: "assembly-spins-outgrown", anyHoles: true, env: "GOMAXPROCS=4", flags: []string{"--outgrow-after=-100ms"}})
+}
+
+// N-raw-call-holds-the-thread
+func TestKnownIssueAWaitThatCannotBeParkedHoldsUpEveryGoroutine(t *testing.T) {
+	tryProbes(t, probe{name: "assembly-wait", anyHoles: true, env: "GOMAXPROCS=4"}, probe{name: "pinned-wait", anyHoles: true, env: "GOMAXPROCS=4"})
+}

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"runtime"
+	"runtime/debug"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	. "example.com/programs/program"
+)
+
+// These probes show open bugs.
+
+func init() {
+	probes["assembly-spins-outgrown"] = spinOftenAcrossReturns
+	probes["assembly-wait"] = func() { awaitWriter(pollInAssembly) }
+	probes["pinned-wait"] = func() { awaitWriter(pollPinned) }
+}
+
+//go:linkname procPin runtime.procPin
+func procPin() int
+
+//go:linkname procUnpin runtime.procUnpin
+func procUnpin()
+
+func pollInAssembly(fd *unix.PollFd, ms uintptr) (ready uintptr)
+
+func pollPinned(fd *unix.PollFd, ms uintptr) (ready uintptr) {
+	procPin()
+	ready, _, _ = syscall.RawSyscall(unix.SYS_POLL, uintptr(unsafe.Pointer(fd)), 1, ms)
+	procUnpin()
+	return ready
+}
+
+// awaitWriter polls a pipe that another goroutine writes to only during the poll.
+func awaitWriter(poll func(fd *unix.PollFd, ms uintptr) uintptr) {
+	var pipe [2]int
+	Check(unix.Pipe2(pipe[:], unix.O_NONBLOCK))
+	var waiting atomic.Bool
+	go func() {
+		for !waiting.Load() {
+			time.Sleep(time.Millisecond)
+		}
+		Must(unix.Write(pipe[1], []byte{0}))
+	}()
+	fd := &unix.PollFd{Fd: int32(pipe[0]), Events: unix.POLLIN}
+	var ready uintptr
+	for i := 0; i < attempts() && ready != 1; i++ {
+		waiting.Store(true)
+		ready = poll(fd, 100)
+		waiting.Store(false)
+	}
+	say("another goroutine ran:", ready == 1)
+}
+
+// spinOftenAcrossReturns waits in assembly again and again, while a drill gives the process all cores and takes them back.
+// Each wait is short, so the goroutine yields when it is asked to, and is in its next wait by the time that the world stops.
+func spinOftenAcrossReturns() {
+	debug.SetGCPercent(-1) // a collection would stop the world in stock Go too
+	awaitCores(false)
+	awaitCores(true)
+	word := new(uint32)
+	go func() {
+		for ; ; time.Sleep(time.Millisecond) {
+			atomic.StoreUint32(word, 1)
+		}
+	}()
+	woken := true
+	for i := 0; i < 1500 && woken; i++ {
+		runtime.Gosched()
+		atomic.StoreUint32(word, 0)
+		woken = spinUntil(word, 1<<33) > 0 // it gives up after some seconds, where a service would hang
+	}
+	say("every wait ended:", woken)
+}
