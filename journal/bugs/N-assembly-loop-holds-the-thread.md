@@ -15,6 +15,7 @@ A goroutine that was waiting in assembly as the process gave back its cores kept
 One that enters its loop between that look and the stop still hangs the process, as it would at any collection in stock Go.
 This needs no lack of a watchdog, since a process with none never gives its cores back. `TestKnownIssueAWaitInAssemblyThatBeginsAsTheCoresAreGivenBackHangs` shows it.
 Nothing can place a goroutine in that instant, so the test has one begin a new wait as soon as each has ended, across the returns of a drill. Its wait gives up after some seconds, in place of the hang.
+It failed in both runs that ended, and passed with a drill too slow to take the cores back. A third run was cut off after 150 s on a saturated machine, perhaps while it was still building.
 **Test.** `TestALoopInAssemblyLetsOtherGoroutinesRun`, `TestALongComputationInAssemblyIsExact` and `TestTheWatchdogSparesCodeThatDoesNotWait` in `test/conformance`. So are `TestAProcessWithNoWatchdogHasAllCoresForALoopInAssembly`, `TestAProcessThatStartsWithNoWatchdogHasAllCoresForALoopInAssembly` and `TestAProcessKeepsItsCoresWhileAGoroutineWaitsInAssembly`.
 **Cost.** The other goroutines wait for 0.2 to 0.25 s of CPU time before the first turn, or 10 s, so this ends the hang and does not keep to 2 ms. One call into a module's assembly makes a hole, even if it would have ended, if it takes 10 s; or 0.25 s with only one register changing, as in a pass over gigabytes of zeros.
 Two system calls every 50 ms while the process is active, and one POSIX timer (reasoned).
