@@ -13,7 +13,7 @@ The scripts were not kept. Each find has a test in the repository, or is a [know
 | [Inventory](inventory.md) | A library-only build was replaced, within one flush, by an exact build of the same name. The exact process was then excused for life, so its time at the messages level was sealed. | Fixed: a process is excused by its id |
 | | A stock build that was killed 1.3 s into each life was sealed over, and named nowhere. It had served 72 requests. | Fixed |
 | | A script ran a stock build for 15 s between two recorded ones, with the same result. | The time is still sealed, since a migration looks the same. The window now names that stretch. |
-| [Peers](peers.md) | The first requests of a long run-up, sent by a recorded client through DNAT, were called `outside`. It showed in 2 runs of 4. | Fixed: no peer is `outside` before the summaries that were read |
+| [Peers](peers.md) | The first requests of a long run-up, sent by a recorded client through DNAT, were called `outside`. It showed in 2 runs of 4. | Fixed: no peer is `outside` before the summaries that were read. Only a unit test shows that. One later run passed, but so had half of the earlier ones. |
 | [Orders](orders.md) | A host's agent was dead during `fault clear`. Its service went on failing requests, and `fault list` printed nothing. | Fixed: the fault stays listed, with that host |
 | [Verdicts](premises.md) | A moved write whose own answer was certain raised no guess, though an unrecorded program read it. There were four forms, on Redis and PostgreSQL. | Fixed |
 | | A connection to an outside server that opened or closed later, with no bytes, raised none. | Fixed |
@@ -61,7 +61,7 @@ There are 235 scripts outside the repository, each of a bug that was once found.
 | Code | Passed | The rest |
 |---|---|---|
 | Before | 218 | Ten showed bugs that were still to be fixed, and one the order of datagrams, below. Six could not be set up under the load. Four of those passed later, one needs a calm machine, and one cannot be set up on 0.7 either. |
-| After | 213 of the 232 that had ended | Eleven demand a verdict with no evidence, and [now get `inconclusive`](premises.md). One showed the find about peers. One still shows that 1,000 Kubernetes Services cost a recorder 15 GB a day; it ran before the change that names only those that are called. Two passed when run alone, two need a calm machine, and two timed out as their recorders started. |
+| After | 215 of the 234 that were run | Eleven demand a verdict with no evidence, and [now get `inconclusive`](premises.md). One showed the find about peers. One still shows that 1,000 Kubernetes Services cost a recorder 15 GB a day; it ran before the change that names only those that are called. Four passed when run alone, and two need a calm machine. |
 
 ## The tests that were replaced
 
