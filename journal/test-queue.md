@@ -102,6 +102,8 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 4 | `TestServicesOutliveTheRecording` | A host folder held 182 MB, and the limit came to 165. A third of its cores' time was stolen, and even the healthy phase had a median latency of 2.4 s. The limit goes by what a process holds now, and the images were probably of the larger heap of that backlog. **That is not proved.** The limit stays, and the test has a loaded fleet's cores. |
 | 4 | Two tests of old releases' data | The product. `pull` had begun to refuse a time when the fleet's clock is far from the machine's, and judged that by the present. It now goes by the time that is asked for. |
 | 4 | `TestTheArchiveGivesWhatHasExpiredAndListsWhatItLacks` | The test. Its fleet runs hours ahead, so the same refusal hid the expiry from it. It now says that its times are the fleet's. |
-| 4 | `TestCausesPassThroughTheOutside`, seed 9000007 | Sealing had not resumed 63 s after the last fault, since tags came from too far in the future. **The cause is not known.** |
-| 5 | `TestOutputToAFIFOKeepsTheServicesLock`, and the tests of `shim/port` | Both fail every time, after changes to the shim. A write to a FIFO returns `EOPNOTSUPP`, and a probe reads memory that only a service has mapped. |
-| 5 | `TestAServiceMayReadAStdoutThatItShares/shared-fifo`, on the next Go | The probe was killed after 31 s. **The cause is not known.** |
+| 4 | `TestCausesPassThroughTheOutside`, seed 9000007 | The product. [A call that a cut held up moved a cluster's time](bugs/N-held-call-moves-the-fleets-time.md), so sealing did not resume. |
+| 5 | `TestOutputToAFIFOKeepsTheServicesLock`, and the tests of `shim/port` | The tests, which changes to the shim had outdated. One called a part of the write by itself, and now runs a real service. The other called all memory the heap, which a probe now looks up in pages that only a service has. |
+| 5 | `TestAServiceMayReadAStdoutThatItShares/shared-fifo`, on the next Go | The test took 20 s for a hang, while a fifth of the time was stolen. It now leaves that to the command's own limit. |
+
+**No whole run had passed when this was written.** Run 3's queue ended after 15 minutes, with no stored durations. Run 4 took 22 minutes on the saturated machine, and run 5 was stopped. The stored durations come to 816 s of 32 cores.
