@@ -98,7 +98,8 @@ func TestAMisspeltValueIsRefused(t *testing.T) {
 
 // A tool that renders the chart with no cluster, and applies what has changed, must find nothing changed.
 func TestTheChartRendersTheSameTwice(t *testing.T) {
-	if run(t, helm, "template", folder+"helm") != run(t, helm, "template", folder+"helm") {
+	first, second := run(t, helm, "template", folder+"helm"), run(t, helm, "template", folder+"helm")
+	if first != second {
 		t.Error("two renderings differ")
 	}
 }

@@ -20,7 +20,7 @@ func echoWithoutPollOrIoctl() {
 	Check(err)
 	server, err := listener.Accept()
 	Check(err)
-	go io.Copy(struct{ io.Writer }{server}, struct{ io.Reader }{server}) // the wrappers rule out splice
+	go func() { _, _ = io.Copy(struct{ io.Writer }{server}, struct{ io.Reader }{server}) }() // the wrappers rule out splice
 	Check(client.SetDeadline(time.Now().Add(20 * time.Second)))
 	for i := range 10 {
 		if i == 3 {
