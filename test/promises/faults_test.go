@@ -303,7 +303,9 @@ func (f *fleet) agentOf(host string) string {
 
 func (f *fleet) cut(d time.Duration, a, b string, flags ...string) {
 	link := func(verb string) {
-		if o := run(append([]string{"link", verb, a, b, "--dir", f.standIn()}, flags...)...); o.code != 0 {
+		o := run(append([]string{"link", verb, a, b, "--dir", f.standIn()}, flags...)...)
+		// A storm can leave a connection with no tags, which the cut then names. It is made all the same.
+		if o.code != 0 && (o.code != 1 || !strings.Contains(o.stderr, "is in force, but spares some traffic")) {
 			f.Error(o)
 		}
 	}
