@@ -83,7 +83,9 @@ func (s *storm) blow(length time.Duration) {
 				fmt.Sprint("--one-way=", s.random.IntN(2) == 0)}
 			s.Log(clock(), args)
 			// A storm can leave a connection with no tags, which the cut then names. It is made all the same.
-			if a := s.run(append(args, "--dir", s.path("fleet"))...); a.code != 0 && (a.code != 1 || !strings.Contains(a.stderr, "is in force, but spares some traffic")) {
+			if a := s.run(append(args, "--dir", s.path("fleet"))...); a.code == 1 && strings.Contains(a.stderr, "is in force, but spares some traffic") {
+				s.Log(a)
+			} else if a.code != 0 {
 				s.Fatal(a)
 			}
 		case roll < 17:

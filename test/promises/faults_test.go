@@ -305,7 +305,9 @@ func (f *fleet) cut(d time.Duration, a, b string, flags ...string) {
 	link := func(verb string) {
 		o := run(append([]string{"link", verb, a, b, "--dir", f.standIn()}, flags...)...)
 		// A storm can leave a connection with no tags, which the cut then names. It is made all the same.
-		if o.code != 0 && (o.code != 1 || !strings.Contains(o.stderr, "is in force, but spares some traffic")) {
+		if verb == "cut" && o.code == 1 && strings.Contains(o.stderr, "is in force, but spares some traffic") {
+			f.Log(o)
+		} else if o.code != 0 {
 			f.Error(o)
 		}
 	}
