@@ -107,7 +107,8 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 5 | `TestAServiceMayReadAStdoutThatItShares/shared-fifo`, on the next Go | The test took 20 s for a hang, while a fifth of the time was stolen. It now leaves that to the command's own limit. |
 | 6 | Lint | Two new tests had an unchecked error and a comparison of identical expressions. |
 | 6 | `TestHarshStorm` | The test. `link cut` now exits 1 if it spares some traffic, and one connection had no tags. Its client's host had been rebooted, and its services had started before their agent; that this was why is not proved. The cut is made as it always was, so both storms now accept that one answer. |
+| 7 | `TestSmallLogsLeaveOutTheBodiesThatPassAProxy` | The product: [a replay did not count a body that was sent while a first image was written](bugs/N-splice-of-a-stored-part.md). |
 
 A second reader found the storms' change and the shared stdout's a little weaker than before: a cut that wrongly reports spared traffic is only logged, and a stall of 20 to 120 s passes. A hang still fails.
 
-Run 3's queue ended after 15 minutes, with no stored durations. Run 4 took 22 minutes on the saturated machine, and run 5 was stopped. Run 6, the first on a nearly quiet machine, took 15 minutes 7 s. The stored durations come to 816 s of 32 cores.
+Run 3's queue ended after 15 minutes, with no stored durations. Run 4 took 22 minutes on the saturated machine, and run 5 was stopped. Run 6, the first on a nearly quiet machine, took 15 minutes 7 s, and run 7 took 14 minutes 41 s. The stored durations come to 816 s of 32 cores.

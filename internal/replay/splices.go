@@ -91,11 +91,16 @@ func (l *task) awaits() uint64 {
 	return s.Sent
 }
 
-// takePart is given each part that the process shows.
-func (l *task) takePart(of *abi.Record, part []byte) error {
+// addToOutflow must be given every part, whether the process shows it or the log holds it, as a splice.Signer counts both.
+func (l *task) addToOutflow(of *abi.Record, part []byte) {
 	if isBody, outgoing := format.IsBodyPart(of); isBody && outgoing && l.hasOutflows {
 		l.outflow = append(l.outflow, part...)
 	}
+}
+
+// takePart is given each part that the process shows.
+func (l *task) takePart(of *abi.Record, part []byte) error {
+	l.addToOutflow(of, part)
 	if l.parts == nil {
 		return nil
 	}

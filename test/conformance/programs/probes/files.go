@@ -133,7 +133,7 @@ func freedPointer() {
 	say(errno)
 }
 
-// sharedStdout reads its own stdout, to which a child prints too. The child kills it if it has not ended in the end.
+// sharedStdout reads its own stdout, to which a child prints too. The child kills it if it never ends.
 func sharedStdout(ends [2]int) {
 	Assert(unix.SetNonblock(ends[0], true) == nil && unix.Dup2(ends[1], 1) == nil, "no pipe")
 	go func() { Must(io.Copy(io.Discard, struct{ io.Reader }{os.NewFile(uintptr(ends[0]), "stdout")})) }()
