@@ -15,6 +15,7 @@ type event struct {
 	ID, Process, Kind, Peer, Method, Text, Body string
 	Time                                        time.Time
 	Reply, Outside, Unlinked                    bool
+	RunUp                                       bool `json:"run_up"`
 }
 
 type gap struct{ Host, Process, Level, Cause string }
@@ -46,6 +47,12 @@ func (c *cluster) checkTheWholeRun(from, to time.Time, wantMissing []string) {
 			fromOutsideDesk := (strings.HasPrefix(e.Process, "customs-") || strings.HasPrefix(e.Process, largeDesk)) && e.Reply
 			switch {
 			case e.Peer == "service/kube-dns.kube-system" && e.Method == "":
+			// Customers come from a node's own address, and are not declared. A run-up lacks the logs that would rule out its pods.
+			case fromCustomer && e.Peer == "unknown":
+				c.Logf("%+v came from a customer", e)
+				if !e.RunUp {
+					unlinked++
+				}
 			case fromCustomer || fromOutsideDesk:
 				if !e.Outside || fromOutsideDesk && e.Peer != outsideDesksName {
 					c.Fatalf("%+v came from an outside peer", e)

@@ -40,7 +40,7 @@ func TestAScratchCopyDecidesARaceInAStore(t *testing.T) {
 	dump, err := os.ReadFile(f.live + "/dump.sql")
 	f.must(err)
 	f.must(os.WriteFile(f.live+"/other.sql", fmt.Appendf(dump, "insert into public.bookings (key) values ('%s');\n", pairs[0].key), 0o644))
-	f.must(os.WriteFile(f.scratchFile("other"), fmt.Appendf(nil, "stores: [{address: %q, kind: postgres, dump: other.sql}]", f.at(5432)), 0o644))
+	f.must(os.WriteFile(f.scratchFile("other"), fmt.Appendf(nil, "stores: [{address: %q, kind: postgres, dump: other.sql, only_recorded_clients: true}]", f.at(5432)), 0o644))
 	before := f.fingerprint()
 
 	for _, c := range []struct {
