@@ -47,12 +47,9 @@ func (c *cluster) checkTheWholeRun(from, to time.Time, wantMissing []string) {
 			fromOutsideDesk := (strings.HasPrefix(e.Process, "customs-") || strings.HasPrefix(e.Process, largeDesk)) && e.Reply
 			switch {
 			case e.Peer == "service/kube-dns.kube-system" && e.Method == "":
-			// Customers come from a node's own address, and are not declared. A run-up lacks the logs that would rule out its pods.
-			case fromCustomer && e.Peer == "unknown":
-				c.Logf("%+v came from a customer", e)
-				if !e.RunUp {
-					unlinked++
-				}
+			// A run-up is before the sealed time, and lacks the logs that would rule out a recorded peer.
+			case (fromCustomer || fromOutsideDesk) && e.RunUp && e.Peer == "unknown":
+				c.Logf("%+v came from an outside peer, in a run-up", e)
 			case fromCustomer || fromOutsideDesk:
 				if !e.Outside || fromOutsideDesk && e.Peer != outsideDesksName {
 					c.Fatalf("%+v came from an outside peer", e)
