@@ -174,7 +174,7 @@ func TestLostSpoolBreaksTheSpan(t *testing.T) {
 	unsent := next(2 * time.Second)
 	time.Sleep(3 * time.Second) // for the agent to move it from the rings to its disk
 	f.signal(syscall.SIGSTOP, agent)
-	f.must(os.RemoveAll(agent.DataDir))
+	f.must(os.Rename(agent.DataDir, agent.DataDir+".lost")) // at once, since a stopped thread may still be in a call
 	f.restart(syscall.SIGKILL, append(recorders, agent)...)
 
 	f.isBroken(unsent, "booking-eu-1")
@@ -192,7 +192,7 @@ func TestLostHostBreaksTheSpan(t *testing.T) {
 	unsent := next(2 * time.Second)
 	services := slices.DeleteFunc(f.services(), func(n node) bool { return n.Host != agent.Host })
 	f.signal(syscall.SIGSTOP, services...)
-	f.must(os.RemoveAll(agent.DataDir))
+	f.must(os.Rename(agent.DataDir, agent.DataDir+".lost")) // at once, since a stopped thread may still be in a call
 	f.must(os.RemoveAll(agent.HostDir))
 	f.restart(syscall.SIGKILL, append(services, agent)...)
 
