@@ -115,23 +115,24 @@ func TestPuttingTheDamageAfterTheAuditIsNoCure(t *testing.T) {
 	}
 }
 
-// The request that raised the symptom is the story's first, so it may be a rival or an audit. Its logs are the same either way.
-func TestADelayPastTheRequestThatRaisedTheSymptomIsOnlyALead(t *testing.T) {
+// The request that raised the symptom is its story's first, so that story has nothing for it to audit. Once the story has the delayed request too, it may be an audit.
+func TestADelayPastTheRequestThatRaisedTheSymptomCuresOnlyTheStoryThatThisBegins(t *testing.T) {
 	f := newFleet(t)
 	f.add("ledger", ledger, nil)
 	f.up(ledger)
 	var seat, who string
 	window := f.recordCalmly(aftermath, func() {
 		seat, who = fresh("seat"), fresh("customer")
-		f.call("POST", ledger, "/close?by=clerk")
+		f.call("POST", ledger, "/close?by=clerk&seat="+seat)
 		time.Sleep(near / 4)
 		f.call("POST", ledger, "/board?who="+who+"&seat="+seat)
 	})
 	closing := f.delivery(window, "ledger", "by=clerk")
-	if o := f.judge(window, closing, "1s", "LEFT BEHIND", who, "late"); o.Verdict != "inconclusive" || o.Observed != "cured" {
+	f.expect(window, closing, "1s", "LEFT BEHIND", who, "cured", "alone")
+	if o := f.judge(window, closing, "1s", "LEFT BEHIND", seat, "late"); o.Verdict != "inconclusive" || o.Observed != "cured" {
 		t.Errorf("the verdict is %+v", o)
 	}
-	x := f.explain(window, "LEFT BEHIND")
+	x := f.explain(window, "LEFT BEHIND", "--about", seat)
 	if len(x.Causes) > 0 || len(x.Leads) == 0 || x.Leads[0].Message != closing.ID || x.Leads[0].Confirmed || !strings.Contains(x.Conclusion, "timing is not ruled out") {
 		t.Fatalf("%s should be a lead: %+v", closing.ID, x)
 	}

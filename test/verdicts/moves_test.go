@@ -165,6 +165,8 @@ func TestARequestThatMovesIntoAStallIsAGuessEvenWithACopy(t *testing.T) {
 		f.perform([]timedRequest{{0, "first", "INCR KEY"}}, 0)
 		key = f.perform([]timedRequest{{0, "late", "INCR KEY"}}, 0)
 		time.Sleep(beat)
+		f.perform([]timedRequest{{0, "witness", "INCR KEY"}}, 0) // which shows that the stall had not begun
+		time.Sleep(beat)
 		f.must(stores.redis.Signal(syscall.SIGSTOP))
 		defer time.AfterFunc(4*beat, func() { _ = stores.redis.Signal(syscall.SIGCONT) }).Stop() // a failure shows as a hang
 		f.perform([]timedRequest{{0, "other", "INCR KEY"}}, 0)
@@ -172,6 +174,7 @@ func TestARequestThatMovesIntoAStallIsAGuessEvenWithACopy(t *testing.T) {
 	late, stalled := f.delivery(window, "clerk", "who=late&key="+key), f.delivery(window, "clerk", "who=other")
 	stores.offer()
 	f.expect(window, late, "20ms", "late of .* got 1", key, "persists", "")
+	f.expect(window, late, (stalled.Time.Sub(late.Time) - beat/2).String(), "late of .* got 1", key, "inconclusive", "slow to answer")
 	f.expect(window, late, (stalled.Time.Sub(late.Time) + beat).String(), "late of .* got 1", key, "inconclusive", "slow to answer")
 }
 

@@ -18,7 +18,8 @@ import (
 )
 
 // The request that raised a symptom may be a rival of the delayed work, or an audit that only looked at its result. Nothing
-// recorded tells which. So a control lets that request see the delayed work after all, and the symptom must stay away.
+// recorded tells which. So a control lets that request see the delayed work after all, and the symptom must stay away. Or else
+// an experiment shows that it did more than look: the delayed request ends otherwise just when that one goes first.
 
 // A requestKey is what is the same about a request in every run.
 type requestKey struct{ process, method, said string }
@@ -46,8 +47,9 @@ func (r *run) deliveries(g requestKey) (all []*step) {
 // lateWork is an event that the change has held up.
 type lateWork struct {
 	at, by   int64
-	answered int64   // when its call would have ended with no change; or at
-	run      *run    // that the starts are of
+	answered int64 // when its call would have ended with no change; or at
+	run      *run  // that the steps are of
+	held     *step
 	starts   []*step // that led to it
 }
 
@@ -56,7 +58,7 @@ func (s *silence) noteLateWork(r *run, held *step, by, shift int64) error {
 	if held == nil {
 		return nil
 	}
-	w := lateWork{at: held.time, by: by, answered: held.time, run: r}
+	w := lateWork{at: held.time, by: by, answered: held.time, run: r, held: held}
 	if held.call != nil {
 		w.answered = held.call.answered - shift
 	}
@@ -87,7 +89,7 @@ func (s *silence) noteAudit(a alarm, w lateWork) {
 			check = start
 		}
 	}
-	if check == nil || a.Record.Time < w.at {
+	if check == nil || a.Record.Time < w.at || s.rivals[check].by != 0 || s.storyGoesFirst && s.recorded.beginsStory(check) || s.comesOf(a, check, w) {
 		return
 	}
 	g, fromOutside := s.recorded.requestKeyOf(check), check == a.starts[len(a.starts)-1]
@@ -111,20 +113,56 @@ func (s *silence) noteAudit(a alarm, w lateWork) {
 	}
 }
 
-// actsOtherwise reports whether a request's process says other words for it in the rerun than in the recording. Numbers do not count.
-func (s *silence) actsOtherwise(g requestKey) bool {
-	said := func(r *run) (sum uint32) {
-		requests := r.deliveries(g)
-		for _, request := range requests[:min(len(requests), 1)] {
-			for _, later := range r.timeline.steps[request.process.ID] {
-				if (later.kind == inspect.Send || later.kind == inspect.Output) && later.owner() == request {
-					sum += r.wording[later.id()]
-				}
+// comesOf reports whether the request that raised an alarm is itself the late work's doing, as a job is its producer's. It cannot then go first.
+func (s *silence) comesOf(a alarm, check *step, w lateWork) bool {
+	if slices.Contains(a.starts, w.held) {
+		return true
+	}
+	sent, _ := s.was.sendOf(check) // tracing the alarm has met any error
+	return sent != nil && sent.owner() == w.held.owner() && sent.seq >= w.held.seq
+}
+
+// A rivalry is a delayed request that ends otherwise in the rerun, and how late it is.
+type rivalry struct {
+	late requestKey
+	by   int64
+}
+
+// noteRival reports whether a delayed request ends otherwise, now that the one which raised an alarm goes first. A control must then show that to be why.
+func (s *silence) noteRival(check *step) bool {
+	for _, w := range s.lateWork {
+		for _, own := range w.starts {
+			if g := w.run.requestKeyOf(own); own.kind == inspect.Deliver && w.at < check.time && s.recorded.outcomeOf(g) != s.changed.outcomeOf(g) {
+				s.rivals[check] = rivalry{g, w.by}
+				return true
 			}
 		}
-		return sum
 	}
-	return said(s.recorded) != said(s.changed)
+	return false
+}
+
+// outcomeOf is a digest of the words that a request's process prints and replies for it. Its calls do not count, since a warm cache changes those.
+func (r *run) outcomeOf(g requestKey) uint32 {
+	return r.wordingFor(g, func(s *step) bool { return s.kind == inspect.Output || s.call != nil && s.call.serves })
+}
+
+// actsOtherwise reports whether a request's process says other words for it in the rerun than in the recording. Numbers do not count.
+func (s *silence) actsOtherwise(g requestKey) bool {
+	all := func(*step) bool { return true }
+	return s.recorded.wordingFor(g, all) != s.changed.wordingFor(g, all)
+}
+
+// wordingFor is a digest of those of a request's sends and lines of output that pass a test.
+func (r *run) wordingFor(g requestKey, counts func(*step) bool) (sum uint32) {
+	requests := r.deliveries(g)
+	for _, request := range requests[:min(len(requests), 1)] {
+		for _, later := range r.timeline.steps[request.process.ID] {
+			if (later.kind == inspect.Send || later.kind == inspect.Output) && counts(later) && later.owner() == request {
+				sum += r.wording[later.id()]
+			}
+		}
+	}
+	return sum
 }
 
 // wordingOf is a digest of a text's words that have no digit, in any order.
@@ -142,15 +180,15 @@ func (e *experiment) auditControls() (all []control) {
 	const remedy = "use a delay that prevents the damage, and does not just put it after the check; if that request is a rival, delay it instead"
 	if len(e.audits) > 0 {
 		c := control{change: e.change, testsAudit: true, remedy: remedy}
-		c.change.Delays = slices.Clone(c.change.Delays)
 		for _, audit := range inOrder(e.audits) {
-			by := microseconds(e.audits[audit])
-			record := abi.Record{Kind: abi.Deliver, Seq: audit.seq, Time: audit.time}
-			if event, err := e.recorded.in.Event(audit.id()); err == nil { // otherwise the control reports a missed delay
-				record = event.Record
-			}
-			c.change.AddDelay(audit.process, &record, by)
-			c.change.Label = fmt.Sprintf("the same change, if the check that raised it comes %v later too", by)
+			c.change.Label = fmt.Sprintf("the same change, if the check that raised it comes %v later too", e.delayToo(&c.change, audit, e.audits[audit]))
+		}
+		all = append(all, c)
+	}
+	if len(e.rivals) > 0 {
+		c := control{change: e.change, shows: true, testsAudit: true, remedy: remedy, examine: e.unrivalled}
+		for _, rival := range inOrder(e.rivals) {
+			c.change.Label = fmt.Sprintf("the same change, if the rival that raised it comes %v later too", e.delayToo(&c.change, rival, e.rivals[rival].by))
 		}
 		all = append(all, c)
 	}
@@ -163,6 +201,27 @@ func (e *experiment) auditControls() (all []control) {
 		all = append(all, c)
 	}
 	return all
+}
+
+// delayToo adds a delay of a recorded request to a control's change, and returns its length.
+func (e *experiment) delayToo(c *rerun.Change, request *step, by int64) time.Duration {
+	record := abi.Record{Kind: abi.Deliver, Seq: request.seq, Time: request.time}
+	if event, err := e.recorded.in.Event(request.id()); err == nil { // otherwise the control reports a missed delay
+		record = event.Record
+	}
+	c.Delays = slices.Clone(c.Delays)
+	c.AddDelay(request.process, &record, microseconds(by))
+	return microseconds(by)
+}
+
+// unrivalled objects if a delayed request still ends otherwise in a control that keeps the recorded order. Its lateness alone then does that.
+func (e *experiment) unrivalled(control *run) *objection {
+	for _, rival := range inOrder(e.rivals) {
+		if late := e.rivals[rival].late; control.outcomeOf(late) != e.recorded.outcomeOf(late) {
+			return neverRan(rival)
+		}
+	}
+	return nil
 }
 
 // unrepeated objects if a control run has not answered every request that it repeats.
@@ -179,7 +238,7 @@ func (e *experiment) unrepeated(control *run) *objection {
 	return nil
 }
 
-func inOrder(steps map[*step]int64) []*step {
+func inOrder[T any](steps map[*step]T) []*step {
 	return slices.SortedFunc(maps.Keys(steps), func(a, b *step) int {
 		return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.process.ID, b.process.ID))
 	})

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"reprise.dev/reprise/internal/rerun"
@@ -24,14 +25,28 @@ func (s *silence) findCheck(a alarm) (done int64, missed *objection) {
 				return c.answered, nil
 			}
 		}
-		return 0, &objection{
-			why:    fmt.Sprintf("The alarm never ran on the finished story: %s raised it (%v), and the rerun has no such request after the delayed one is over", root.call.method, root.id()),
-			remedy: "use a shorter delay, delay that request too, or pull a window that has it again; if it is a rival and no audit, apply the change live",
-
-			mayBeRival: true,
+		if s.recorded.beginsStory(root) {
+			s.storyGoesFirst = true
+		} else if !s.noteRival(root) {
+			return 0, neverRan(root)
 		}
 	}
 	return 0, nil
+}
+
+func neverRan(audit *step) *objection {
+	return &objection{
+		why:    fmt.Sprintf("The alarm never ran on the finished story: %s raised it (%v), and the rerun has no such request after the delayed one is over", audit.call.method, audit.id()),
+		remedy: "use a shorter delay, delay that request too, or pull a window that has it again; if it is a rival and no audit, apply the change live",
+
+		mayBeRival: true,
+	}
+}
+
+// beginsStory reports whether a request is the first event that holds the story's text. The story then has no earlier work for it to audit.
+func (r *run) beginsStory(request *step) bool {
+	at, holds := r.story[request.id()]
+	return holds && at == slices.Min(slices.Collect(maps.Values(r.story)))
 }
 
 // isAudit reports whether a recorded request from the outside is of another kind than the delayed one, and began after that had ended.

@@ -67,7 +67,7 @@ func (s *silence) ledToAlarm(test func(*step) bool) bool {
 
 func (e *experiment) newSilence(v Verdict) (s *silence, err error) {
 	s = &silence{experiment: e, cured: v == Cured, end: e.changed.in.To, released: e.change.At, delayed: map[*call]bool{}, lost: map[*call]bool{}}
-	e.audits, e.repeats = map[*step]int64{}, map[*step]int64{}
+	e.audits, e.repeats, e.rivals = map[*step]int64{}, map[*step]int64{}, map[*step]rivalry{}
 	if err := s.findDelayed(); err != nil {
 		return nil, err
 	}

@@ -171,7 +171,11 @@ type Opening struct {
 	// first message, if the connection carries many calls at once. It is 0 otherwise.
 	FreeFrom uint64
 	// PingedOut is the last read before a gRPC server dropped the connection for too many pings, or 0.
-	PingedOut  uint64
+	PingedOut uint64
+	// WaitedForRoom is when a wait for room of over BriefWait last ended, or 0.
+	WaitedForRoom int64
+	full          struct{ since, before int64 } // the wait that is under way, and WaitedForRoom as that began
+
 	HTTP1      bool     // it has carried an HTTP/1 message
 	EndedAt    int64    // when the end of the stream was read, if it was
 	Broke      bool     // a write failed because the peer had closed

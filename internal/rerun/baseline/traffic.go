@@ -108,6 +108,7 @@ func (o *Opening) fill(at int64, b []byte) {
 }
 
 func (st *student) write(o *Opening, r *abi.Record) {
+	o.noteRoom(r)
 	o.Broke = o.Broke || r.Kind == abi.Syscall && (r.Result == -int64(unix.EPIPE) || r.Result == -int64(unix.ECONNRESET))
 	if o.writes.note(r); o.Type == abi.Stream && r.Result > 0 && r.Time <= st.begun {
 		o.noteEarlyWrite(r)

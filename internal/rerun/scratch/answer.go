@@ -245,6 +245,9 @@ func (x *exchange) finish(a engine.Answer) {
 
 	x.answered, x.overlap = reply.At, cmp.Or(x.overlap, x.findOlderLock(reply.At), x.findOtherWork(a))
 	stands, guess := x.judge(a)
+	if extra := x.extraWork(a); extra != 0 {
+		reply.OtherAt = max(reply.At+extra, c.now+1)
+	}
 	unseen := cl.deliver == nil || twin != nil && twin.Answered < c.run.Change
 	if unseen && !stands && !twin.Unanswered { // its process has gone on with the recorded answer
 		stands, guess = true, mismatch(twin.Request)
@@ -252,7 +255,8 @@ func (x *exchange) finish(a engine.Answer) {
 		x.spoil(x.Subjects, guess)
 	}
 	if guess == nil && !unseen {
-		guess = cmp.Or(x.doubtSettings(), x.doubtUnrecorded(stands))
+		guess = cmp.Or(x.doubtSettings(), x.doubtUnrecorded(stands), x.doubtRoom(a))
+		reply.Condition = x.condition(stands)
 	}
 	switch {
 	case guess != nil:

@@ -62,6 +62,22 @@ func (x *exchange) findOtherWork(a engine.Answer) *engine.Doubt {
 	return &engine.Doubt{Why: "it is slow, and other writes now precede it, so its time is not known", Remedy: engine.ApplyLive}
 }
 
+// extraWork is how much longer the request may take than it is given, or how much less, since other rows have changed its cost.
+// It is 0 unless that exceeds the model's own error. The copy's processor time is too rough to go by, so only a control does.
+func (x *exchange) extraWork(a engine.Answer) (extra int64) {
+	switch {
+	case x.inOrder || !x.IsAboutData() || a.Work == 0:
+	case x.twin == nil:
+		extra = max(a.Work-(x.due-x.Sent), 0)
+	default:
+		extra = a.Work - x.twin.work
+	}
+	if distance(extra, 0) <= x.client.copy.run.Tolerance {
+		return 0
+	}
+	return extra
+}
+
 // findOverlap doubts a write that the change has put in the middle of a request which a copy makes in one instant.
 // The real store may have let that request read before this write and commit after it, or have made this write wait for its locks.
 func (x *exchange) findOverlap() *engine.Doubt {
@@ -82,7 +98,7 @@ func (x *exchange) findOverlap() *engine.Doubt {
 
 // findStall doubts a request that has moved into a time in which the real store stood still, or out of one. A copy never does that.
 func (x *exchange) findStall() *engine.Doubt {
-	why := x.client.copy.plan.health.Doubt(cmp.Or(x.twin, new(step)).sample, x.Sent)
+	why := x.client.copy.plan.health.Doubt(cmp.Or(x.twin, new(step)).sample, x.Sent, x.move() > x.client.copy.run.Tolerance)
 	if x.punctual || why == "" {
 		return nil
 	}

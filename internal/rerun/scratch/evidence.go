@@ -86,6 +86,29 @@ func (x *exchange) doubtUnrecorded(asRecorded bool) *engine.Doubt {
 	return &engine.Doubt{Why: "nothing shows that no unrecorded program had changed " + x.Subjects[i], Remedy: declareClients}
 }
 
+// condition returns what an answer takes on the WAL's word alone, or "". The WAL has every commit that wrote. It lacks a client that
+// only waited for a write, and a setting that was changed after the backup. Only the declaration covers those.
+func (x *exchange) condition(asRecorded bool) string {
+	c := x.client.copy
+	isSame := asRecorded && x.inOrder && x.move() <= c.run.Tolerance
+	if c.store.onlyRecorded || c.plan.image.State().IsLogged == nil || isSame || !x.IsAboutData() {
+		return ""
+	}
+	return c.store.address + " had the settings of its backup, and no unrecorded client that wrote nothing would now write or hold a lock"
+}
+
+// doubtRoom doubts a write that needs more of a store in memory than the recording shows it to have. No snapshot has its limits.
+func (x *exchange) doubtRoom(a engine.Answer) *engine.Doubt {
+	const buffers = 64 << 10 // of one connection; a server that is nearer than this to its limit passes it by chance
+	switch p := x.client.copy.plan; {
+	case a.ItemSize > p.largestItem:
+		return &engine.Doubt{Why: "its item is larger than any that the recording shows the store to take", Remedy: engine.ApplyLive}
+	case a.Held > p.mostHeld+buffers:
+		return &engine.Doubt{Why: fmt.Sprintf("the store now holds %d kB more than it is known to have room for", (a.Held-p.mostHeld)>>10), Remedy: engine.ApplyLive}
+	}
+	return nil
+}
+
 // doubtSettings doubts an answer that a timeout or an isolation level may decide, if the backup lacks those.
 func (x *exchange) doubtSettings() *engine.Doubt {
 	c := x.client.copy

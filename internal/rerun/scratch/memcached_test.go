@@ -19,6 +19,7 @@ func (c command) sentToMemcached(ms int64) *engine.Request {
 func TestACopyOfMemcachedGivesTheRealAnswerOrAGuess(t *testing.T) {
 	needs.Programs(t)
 	const hit, withID = "VALUE k 7 1|x|END", "VALUE k 7 1 900|x|END"
+	long := strings.Repeat("x", 600)
 	lease := command{"set k 7 3 1|x", "STORED", 200, 200}
 	for name, c := range map[string]struct {
 		commands       []command
@@ -29,6 +30,12 @@ func TestACopyOfMemcachedGivesTheRealAnswerOrAGuess(t *testing.T) {
 		"an older key that is read again": {
 			[]command{{"get k", hit, 200, 1500}, {"get k j", hit, 2000, 2000}}, "VALUE k 7 1 x END VALUE k 7 1 x END", "",
 		},
+		"an item that grows past the least limit": {[]command{
+			{"set k 0 0 600|" + long, "STORED", 150, 150}, {"set k 0 0 1|a", "STORED", 200, 900}, {"append k 0 0 600|" + long, "STORED", 300, 300},
+		}, "", "larger than any"},
+		"one that the recording has as large": {[]command{
+			{"set k 0 0 600|" + long, "STORED", 150, 150}, {"append k 0 0 600|" + long, "STORED", 300, 400},
+		}, "STORED STORED", ""},
 		"an older key that is not":   {[]command{{"get k", hit, 200, 1500}}, "", "may have expired"},
 		"an older key that vanishes": {[]command{{"get k", hit, 200, 1500}, {"get k", "END", 2000, 2000}}, "", "may have expired"},
 		"an unknown first value":     {[]command{{"incr k 1", "5", 200, 400}, {"incr k 2", "7", 300, 300}, {"touch k 0", "TOUCHED", 900, 900}}, "", "first value"},

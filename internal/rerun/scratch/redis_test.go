@@ -106,7 +106,13 @@ func TestACopyOfRedisGivesTheRealAnswerOrAGuess(t *testing.T) {
 		"a script inside MULTI":                {snapshot, []command{{"multi", "+OK", 200, 400}, {"eval return(math.random(2)*redis.call('scard',KEYS[1])) 1 s", "+QUEUED", 201, 401}, {"exec", "*1\r\n:0", 202, 402}, {"sadd s a", ":1", 300, 300}}, "", "at random"},
 		"a pick that a script has stored":      {snapshot, []command{{"sadd s a b c d", ":4", 150, 150}, {"eval return(redis.call('set',KEYS[2],redis.call('spop',KEYS[1]))) 2 s w", "+OK", 200, 200}, {"get w", "$-1", 160, 400}}, "", "at random"},
 		"a set's order":                        {snapshot, []command{{"smembers s", "~0", 200, 400}, {"sadd s a b c d", ":4", 300, 300}}, "", "an order of its own"},
-		"the only member":                      {"", []command{{"del s", ":0", 150, 150}, {"spop s", "$-1", 200, 400}, {"sadd s a", ":1", 300, 300}}, ":0 :1 $1 a", ""},
+		"two large values at once": {"", []command{
+			{"del x y", ":0", 150, 150}, {"setrange x 6000000 a", ":6000001", 200, 500}, {"del x", ":1", 210, 510}, {"setrange y 6000000 a", ":6000001", 400, 400}, {"del y", ":1", 900, 900},
+		}, "", "room for"},
+		"two large values in turn": {"", []command{
+			{"del x y", ":0", 150, 150}, {"setrange x 6000000 a", ":6000001", 200, 950}, {"del x", ":1", 210, 960}, {"setrange y 6000000 a", ":6000001", 400, 400}, {"del y", ":1", 900, 900},
+		}, ":0 :6000001 :1 :6000001 :1", ""},
+		"the only member": {"", []command{{"del s", ":0", 150, 150}, {"spop s", "$-1", 200, 400}, {"sadd s a", ":1", 300, 300}}, ":0 :1 $1 a", ""},
 
 		"a read before a counter's first count": {"", []command{{"incr k", ":1", 200, 400}, {"get k", "$1\r\n1", 300, 300}}, "", "was 0 or did not exist"},
 		"a read after it":                       {"", []command{{"incr k", ":1", 200, 500}, {"incr k", ":2", 300, 300}, {"get k", "$1\r\n2", 400, 400}}, ":1 $1 1 :2", ""},

@@ -129,6 +129,7 @@ func (r *rehearsal) try(s *step) {
 	}
 	c.done = func(a engine.Answer) {
 		s.answer, s.remark, s.doneAt, s.waited = a.Bytes, a.Guess, r.now, c.wait != engine.Answered
+		r.plan.mostHeld, r.plan.largestItem = max(r.plan.mostHeld, a.Held), max(r.plan.largestItem, a.ItemSize)
 		s.work, s.margin = a.Work, a.Margin
 		s.matches = !s.Unanswered && r.plan.image.Same(s.Request, a.Bytes)
 	}

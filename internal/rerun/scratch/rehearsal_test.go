@@ -185,3 +185,24 @@ func TestAWriteInsideASlowStatementIsAGuess(t *testing.T) {
 		}
 	}
 }
+
+// The stall may have begun at any time after the first request's answer.
+func TestAShortMoveTowardsAStallIsAGuess(t *testing.T) {
+	quick := request("get", 10, 20, 0)
+	p := rehearsed(t, quick, request("get", 700_000, 1_700_000, 0))
+	p.index(stores.Redis)
+	if guessAt(copyOf(p), quick, 5000) == "" {
+		t.Error("the store is taken to be well 5 ms after it last was")
+	}
+}
+
+func TestAFewMillisecondsOfOtherWorkAreLeftToAControl(t *testing.T) {
+	r := request("", 0, 200, 0)
+	c := &Copy{run: Run{Tolerance: 2000}}
+	for work, want := range map[[2]int64]int64{{100, 30_000}: 29_900, {30_000, 100}: -29_900, {100, 1500}: 0} {
+		x := &exchange{call: call{Request: r}, client: &client{copy: c}, twin: &step{Request: r, work: work[0]}, due: 200}
+		if extra := x.extraWork(engine.Answer{Work: work[1]}); extra != want {
+			t.Errorf("a query that worked for %d µs and now does for %d takes %d µs more in the control", work[0], work[1], extra)
+		}
+	}
+}

@@ -194,9 +194,6 @@ func (p *process) loadLocalFile(q *Question, name string) {
 
 func (p *process) listLocalFiles() {
 	if len(p.localFiles) > 0 {
-		o, premise := &p.world.outcome, fmt.Sprintf("%s had the same %s as this machine", p.Process.Service, strings.Join(p.localFiles, ", "))
-		if !slices.Contains(o.Premises, premise) {
-			o.Premises = append(o.Premises, premise)
-		}
+		p.world.presume(fmt.Sprintf("%s had the same %s as this machine", p.Process.Service, strings.Join(p.localFiles, ", ")))
 	}
 }

@@ -191,6 +191,7 @@ func (s *socket) dial(q *Question, now int64) int64 {
 	case listener != nil:
 		listener = s.chooseListener(listener)
 		server := &socket{owner: listener.owner, kind: abi.Stream, family: listener.family, peer: s, conn: s.conn, local: listener.local}
+		server.unknownBuffers = !listener.hasUsualBuffers()
 		if to, ok := baseline.AddrPort(s.resolve(address)); ok {
 			server.local = baseline.Sockaddr(listener.family, to)
 		}

@@ -1,6 +1,7 @@
 package simkernel
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -122,4 +123,11 @@ func (p *process) guesses() (all []Guess) {
 		}
 	}
 	return all
+}
+
+// presume adds one of the outcome's Premises, unless it is "".
+func (w *World) presume(premise string) {
+	if premise != "" && !slices.Contains(w.outcome.Premises, premise) {
+		w.outcome.Premises = append(w.outcome.Premises, premise)
+	}
 }

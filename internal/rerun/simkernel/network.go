@@ -81,6 +81,7 @@ func (n *network) add(p *process, o *baseline.Opening) {
 	if len(o.Local) > 0 {
 		s.family = uint16(o.Local[0])
 	}
+	s.unknownBuffers = o.Opened == 0 && o.Traits&abi.HasUsualBuffers == 0
 	if o.Traits&abi.IsIPv6Only != 0 {
 		s.v6Only = new(true)
 	}

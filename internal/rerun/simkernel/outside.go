@@ -52,6 +52,7 @@ type talk struct {
 	// exchanges that are counted, and those that it has sent since it was last owed none.
 	got, owed, ahead int64
 	counted          int
+	taken            int64 // all that it was sent live, once doubtReader has needed that
 
 	dialledAt, closedAt int64 // when the model opened it, and when it was closed; or 0
 

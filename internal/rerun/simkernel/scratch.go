@@ -46,6 +46,10 @@ type Reply struct {
 	// Guess says why the real server may have answered otherwise, or is "".
 	Guess, Remedy string
 	Asked         uint64 // the write whose answer that is about, or 0
+	// OtherAt, if not 0, is when it comes in an alternative run.
+	OtherAt int64
+	// Condition is what must hold of the real server for this to be its answer, though no backup can show that; or "".
+	Condition string
 }
 
 // copied is an outsider's part in this file.
@@ -162,6 +166,14 @@ func (t *talk) followWithCopy(r *abi.Record, q *Question) {
 
 func (t *talk) takeReply(r Reply) {
 	s, p := t.socket, t.socket.owner
+	if r.OtherAt != 0 {
+		p.approximate(t.with.address, "a request was taken to last as long as in the recording, though it now takes the copy other work")
+		p.varies = true
+	}
+	if r.OtherAt != 0 && p.world.Alternative {
+		r.At = r.OtherAt
+	}
+	p.world.presume(r.Condition)
 	for i := range r.Recorded {
 		if in := &r.Recorded[i]; in.Seq >= p.Resumes {
 			s.receive(s.replayed(in, max(in.Time, r.At)))

@@ -366,6 +366,7 @@ func (s *socket) write(q *Question, r *abi.Record) {
 	case s.talk != nil:
 		s.paused = false
 		s.talk.say(b, r)
+		s.talk.doubtReader(r)
 	}
 }
 
@@ -482,6 +483,9 @@ func (s *socket) describe(fd int32) *abi.Descriptor {
 	}
 	if s.v6Only != nil && *s.v6Only && s.kind != abi.Stream {
 		d.Traits |= abi.IsIPv6Only
+	}
+	if s.hasUsualBuffers() {
+		d.Traits |= abi.HasUsualBuffers
 	}
 	if s.dialled {
 		d.Traits |= abi.IsDialled

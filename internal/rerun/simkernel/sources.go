@@ -70,11 +70,11 @@ func sourceOf(q *Question, d descriptor) source {
 }
 
 // doubtTroubles lists a call that succeeds at a time when the recording has the like fail, in any process of the host.
-// Between one that went well and one that did not, the machine's condition is known only close to the first.
+// Between one that went well and one that did not, the machine's condition is known only at the time of the first.
 func (p *process) doubtTroubles(q *Question, d descriptor, now int64) {
 	_, isFile := d.(*handle)
 	for _, t := range p.world.troubles[p.Process.Host] {
-		if t.Resource == baseline.ResourceOf(q.Op, q.FD, isFile) && min(t.WellAt+longWait, t.From-modelError) <= now && now < t.To {
+		if t.Resource == baseline.ResourceOf(q.Op, q.FD, isFile) && min(t.WellAt+modelError, t.From-modelError) <= now && now < t.To {
 			p.assume("its host", fmt.Sprintf("%s went well, though at about that time the recording has such calls fail with %q", callName(q.Op), t.Errno))
 		}
 	}

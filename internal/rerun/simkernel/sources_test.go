@@ -42,7 +42,7 @@ func logged(t *testing.T, log func(b *windowtest.Builder, l fileLog)) (*process,
 }
 
 func TestAWriteWhileTheRecordedDiskWasFullIsAGuess(t *testing.T) {
-	for after, guess := range map[int64]bool{20 * ms: false, 500 * ms: true, 1500 * ms: true, 3000 * ms: false} {
+	for after, guess := range map[int64]bool{ms: false, 20 * ms: true, 500 * ms: true, 1500 * ms: true, 3000 * ms: false} {
 		p, began := logged(t, func(b *windowtest.Builder, l fileLog) {
 			l.open(toAppend, 7, 0)
 			for _, result := range []int64{3, failure(unix.ENOSPC), 3} {

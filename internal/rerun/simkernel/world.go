@@ -112,7 +112,7 @@ type Outcome struct {
 	Holds []Hold `json:"-"`
 	// Scratch lists the stores that were offered a copy.
 	Scratch []ScratchUse `json:"scratch,omitempty"`
-	// Premises are about the processes themselves, and never the outside: which files a new build read, and that no data race went unseen.
+	// Premises are what no recording or backup can show: which files a new build read, that no data race went unseen, and that WAL lacks no client.
 	Premises []string `json:"premises,omitempty"`
 	// Inbound are the declared proxies in front of the recorded processes, one for each set of limits.
 	Inbound []InboundProxy `json:"-"`

@@ -149,7 +149,7 @@ func (c *comparison) doubtHealth(call *Call) string {
 	if twin != nil && !c.moved(call.Sent-twin.Sent, 0) {
 		return ""
 	}
-	if why := c.health.doubt(cmp.Or(twin, call).sample, call.Sent, c.isDisplaced(call)); why != "" {
+	if why := c.health.Doubt(cmp.Or(twin, call).sample, call.Sent, c.isDisplaced(call)); why != "" {
 		return fmt.Sprintf("%s got its usual answer, though %s", call.title(), why)
 	}
 	return ""

@@ -63,13 +63,9 @@ func HealthOf(samples []*Sample) Health {
 	return samples
 }
 
-// Doubt says why a request that is new, or has moved, may not be answered as soon as usual, or as its twin was. It returns "" if it is. The twin may be nil.
-func (h Health) Doubt(twin *Sample, sent int64) string {
-	return h.doubt(twin, sent, twin == nil || distance(sent, twin.Sent) >= farShift)
-}
-
-// doubt is Doubt for a caller that knows whether the request is new, or has moved by more than the model's own error.
-func (h Health) doubt(twin *Sample, sent int64, displaced bool) string {
+// Doubt says why a request may not be answered as soon as usual, or as its twin was. It returns "" if it is. The twin may be nil.
+// Displaced says that the request is new, or has moved by more than the model's own error.
+func (h Health) Doubt(twin *Sample, sent int64, displaced bool) string {
 	sign, wasSlow := h.unwellAt(sent), twin != nil && (twin.unwell || twin.slow)
 	switch {
 	case displaced && wasSlow:
@@ -81,8 +77,9 @@ func (h Health) doubt(twin *Sample, sent int64, displaced bool) string {
 }
 
 // unwellAt returns a sample which shows that the server may not have been well at a time, or nil.
-// Between one that went well and one that did not, the server's condition is known only close to the first.
+// Between one that went well and one that did not, the server's condition is known only at the time of the first.
 func (h Health) unwellAt(time int64) *Sample {
+	const modelError = 2000 // µs
 	next := sort.Search(len(h), func(i int) bool { return h[i].Sent >= time })
 	if next > 0 && (h[next-1].unwell || h[next-1].slow) && time < h[next-1].Ended {
 		return h[next-1]
@@ -93,7 +90,7 @@ func (h Health) unwellAt(time int64) *Sample {
 		switch recovered := s.Answered && !s.Troubled && s.Ended <= time; {
 		case s.unwell && !recovered:
 			return s
-		case distance(s.Sent, time) < farShift/2:
+		case distance(s.Sent, time) <= modelError:
 			return nil
 		}
 	}

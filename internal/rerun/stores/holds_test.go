@@ -213,7 +213,7 @@ func TestASettingFromBeforeTheWindowCountsToo(t *testing.T) {
 func TestARequestThatMovesIntoAShortStallIsAGuess(t *testing.T) {
 	quick := &Sample{Sent: 0, Ended: ms, Answered: true}
 	h := HealthOf([]*Sample{quick, {Sent: 1000 * ms, Ended: 1200 * ms, Answered: true}})
-	if h.Doubt(quick, 1100*ms) == "" || h.Doubt(quick, 500*ms) != "" {
+	if h.Doubt(quick, 1100*ms, true) == "" || h.Doubt(quick, 500*ms, true) != "" {
 		t.Error("it is not a guess exactly within the stall")
 	}
 }

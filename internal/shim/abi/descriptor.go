@@ -48,6 +48,8 @@ const (
 	IsCounted
 	IsPackets  // a stream, or its listener, keeps the bounds of each write
 	IsIPv6Only // a listener or a datagram socket has IPV6_V6ONLY; never set before 0.5
+	// HasUsualBuffers says that the sizes of a socket's buffers are the kernel's own. It is never set before 0.8.
+	HasUsualBuffers
 )
 
 // MaxDescriptor bounds what PutDescriptor writes.

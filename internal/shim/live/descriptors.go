@@ -102,6 +102,9 @@ func (s *socket) descriptor(fd int32) abi.Descriptor {
 	if s.ipv6Only || s.kind == listener && s.family == kernel.FamilyInet6 && kernel.Option(int64(fd), kernel.SolIPv6, kernel.IPv6Only) > 0 {
 		entry.Traits |= abi.IsIPv6Only
 	}
+	if !s.ownBuffers {
+		entry.Traits |= abi.HasUsualBuffers
+	}
 	if s.tagged {
 		entry.Traits |= abi.IsTagged
 	}

@@ -115,6 +115,9 @@ type Answer struct {
 	Guess  string // why the real store may have answered otherwise, or ""
 	// Margin, if not 0, stands for the request's distance from an uncertain deadline. The recording vouches only for the distance that it had.
 	Margin int64
+	// Held is how many more bytes than the image a store in memory now holds, after a write. ItemSize is that of the
+	// largest item that the request has stored or read, if a server can be set to refuse one so large. Either may be 0.
+	Held, ItemSize int64
 }
 
 // A Wait is what a request is waiting for.

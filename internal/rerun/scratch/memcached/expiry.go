@@ -40,6 +40,7 @@ func (s *server) expire(c *command, twin *engine.Request, a *engine.Answer) erro
 		}
 		if isOver {
 			delete(s.deadlines, key)
+			s.sizes.resize(key, 0)
 			if _, err := s.call(appendLine(nil, []string{"delete", key}, nil)); err != nil {
 				return err
 			}

@@ -86,14 +86,16 @@ type server struct {
 	now       int64            // its clock
 	deadlines map[string]int64 // by key
 	versions  versions
+	sizes     sizes
 }
 
 // Start is for engine.Image.
 func (m *image) Start(ctx context.Context) (engine.Server, error) {
-	s := &server{ctx: ctx, jail: m.jail, now: m.state.At + m.state.Offset, deadlines: map[string]int64{}, versions: newVersions()}
+	s := &server{ctx: ctx, jail: m.jail, now: m.state.At + m.state.Offset, deadlines: map[string]int64{}, versions: newVersions(), sizes: sizes{byKey: map[string]int64{}}}
 	err := s.start(m.program)
 	for _, b := range m.beginnings {
 		if b.seed != nil && err == nil {
+			s.sizes.seed(b.seed)
 			_, err = s.call(b.seed)
 		}
 	}
@@ -193,6 +195,7 @@ func (session session) Send(r *engine.Request, like engine.Likeness) (result eng
 	for i := range a.items {
 		s.versions.show(&a.items[i], recorded.item(a.items[i].words[1]))
 	}
+	s.sizes.follow(c, &a, &result)
 	result.Bytes, result.Failed = a.bytes(), strings.HasSuffix(a.outcome(), "ERROR")
 	return result, s.noteDeadline(c, a.outcome())
 }

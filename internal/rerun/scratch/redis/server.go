@@ -28,12 +28,13 @@ type server struct {
 	admin       *client
 	clients     []*client
 	writes      map[string]int // by subject
+	usage       usage
 }
 
 // start runs a server in a folder, and waits until it has loaded the snapshot there.
 func (m *image) start(ctx context.Context, dir string) (s *server, err error) {
 	sockets := path.Dir(dir) + "/sockets"
-	s = &server{image: m, ctx: ctx, dir: dir, socket: sockets + "/redis", writes: map[string]int{}}
+	s = &server{image: m, ctx: ctx, dir: dir, socket: sockets + "/redis", writes: map[string]int{}, usage: usage{sizes: map[string]int64{}, database: "0"}}
 	if s.clock, err = m.jail.NewClock(dir); err != nil {
 		return nil, err
 	}
@@ -168,6 +169,9 @@ func (s *session) Send(r *engine.Request, _ engine.Likeness) (engine.Answer, err
 		}
 		forced = string(size.Text) == "1"
 	}
+	if err := s.server.measure(r, false); err != nil {
+		return engine.Answer{}, err
+	}
 	if _, err := s.conn.Write(request); err != nil {
 		return engine.Answer{}, err
 	}
@@ -180,6 +184,10 @@ func (s *session) Send(r *engine.Request, _ engine.Likeness) (engine.Answer, err
 	}
 	answer, err := s.Poll(false)
 	answer.Forced = forced
+	if err == nil && len(r.Changes) > 0 {
+		err = s.server.measure(r, true)
+		answer.Held = s.server.usage.held
+	}
 	if strings.HasPrefix(string(answer.Bytes), "-NOSCRIPT") && !s.server.isUnloaded(r) || strings.HasPrefix(string(answer.Bytes), "-ERR unknown command") {
 		answer.Guess = "the copy says: " + string(parse(answer.Bytes).Text)
 	}
