@@ -15,6 +15,8 @@ import (
 type Table struct {
 	entries map[int32]*tableEntry
 	lost    bool // a call has made descriptors, or mappings, that are not followed
+	// ofNewSockets are the traits of a socket whose buffers have not been set. A log of 0.7 does not say when they are.
+	ofNewSockets abi.DescriptorTraits
 }
 
 type tableEntry struct {
@@ -28,6 +30,7 @@ func NewTable(checkpoint *abi.Record) *Table {
 	t := &Table{entries: map[int32]*tableEntry{}}
 	for d, local, remote, rest, ok := abi.NextDescriptor(slices.Clone(checkpoint.Data)); ok; d, local, remote, rest, ok = abi.NextDescriptor(rest) {
 		t.entries[d.FD] = &tableEntry{d, local, remote, d.Traits&abi.IsDialling == 0}
+		t.ofNewSockets |= d.Traits & abi.HasUsualBuffers
 	}
 	return t
 }
@@ -60,6 +63,8 @@ func (t *Table) Follow(r *abi.Record) {
 		e.Offset += max(r.Result, 0)
 		e.Size = max(e.Size, e.Offset)
 	case r.Kind != abi.Read && r.Kind != abi.Write && r.Kind != abi.Syscall && r.Kind != abi.Pending:
+	case r.Op == kernel.SysSetsockopt && r.Sent == abi.SetsBuffer && e != nil:
+		e.Traits &^= abi.HasUsualBuffers
 	case r.Op >= abi.OpClock, slices.Contains(keepDescriptors, r.Op):
 	case r.Op == kernel.SysClose:
 		if r.Flags&abi.Collect == 0 { // the descriptor was freed before the call blocked
@@ -87,8 +92,11 @@ func (t *Table) open(r *abi.Record, listener *tableEntry) {
 	}
 	e := &tableEntry{Descriptor: abi.Descriptor{FD: int32(r.Result)}}
 	t.entries[e.FD] = e
+	if r.Op == kernel.SysSocket {
+		e.Traits = t.ofNewSockets
+	}
 	if r.Op == kernel.SysAccept4 && listener != nil {
-		e.Type, e.Traits, e.remote = abi.Stream, abi.IsCounted, addressIn(r.Data)
+		e.Type, e.Traits, e.remote = abi.Stream, abi.IsCounted|listener.Traits&abi.HasUsualBuffers, addressIn(r.Data)
 		e.tag(r)
 	}
 }
@@ -98,7 +106,7 @@ func (e *tableEntry) connect(r *abi.Record) {
 	switch {
 	case r.Op == kernel.SysConnect:
 		if e.known = false; r.Conn != 0 {
-			e.Type, e.Conn, e.Traits = abi.Stream, r.Conn, abi.IsCounted|abi.IsDialled|abi.IsDialling
+			e.Type, e.Conn, e.Traits = abi.Stream, r.Conn, abi.IsCounted|abi.IsDialled|abi.IsDialling|e.Traits&abi.HasUsualBuffers
 		}
 		return
 	case r.Result < 0 || e.Type != abi.Stream || e.known:

@@ -188,6 +188,9 @@ func (s *socket) answer(q *Question, r *abi.Record) (payload []byte, ok bool) {
 		r.Result = unix.O_RDWR | unix.O_NONBLOCK
 	case q.Op == kernel.SysSetsockopt:
 		s.setOption(q)
+		if !s.hasUsualBuffers() {
+			r.Sent = abi.SetsBuffer
+		}
 	case q.Op != kernel.SysFcntl:
 		return nil, false
 	}

@@ -52,6 +52,9 @@ const (
 	HasUsualBuffers
 )
 
+// SetsBuffer is the Sent of a setsockopt that gives a buffer a size.
+const SetsBuffer = 1
+
 // MaxDescriptor bounds what PutDescriptor writes.
 const MaxDescriptor = 3*PieceOverhead + int(unsafe.Sizeof(Descriptor{})) + 2*128
 

@@ -224,7 +224,7 @@ func ledger() {
 	handle("/close", func(*http.Request) string { return fmt.Sprint(seats.add("the gate", 1) > 0) })
 	handle("/board", func(r *http.Request) string {
 		if seats.add("the gate", 0) > 0 {
-			fmt.Println("LEFT BEHIND:", r.FormValue("who"))
+			fmt.Println("LEFT BEHIND:", r.FormValue("who"), "of", r.FormValue("seat"))
 		}
 		return "done"
 	})
