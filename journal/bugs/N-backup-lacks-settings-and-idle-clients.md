@@ -1,6 +1,6 @@
 # N: a backup lacks later settings, and the WAL lacks clients that wrote nothing
 
-State: open
+State: partly fixed
 
 **How it shows.** As confirmed verdicts that the same delay contradicts live, in an independent test.
 - Two large values now overlap in a Redis with `maxmemory`. A snapshot has no settings. Nor has a copy of memcached, which stores an `append` that the real server's `-I` refuses.
@@ -13,3 +13,8 @@ State: open
 But nearly every real database has some other client, and the WAL says exactly which tables those wrote. The declaration could then never be made truthfully, and no verdict earned. See [the decision](../premises.md).
 
 **Test.** `TestKnownIssueRedisMayHaveALimitOnItsMemory` and `TestKnownIssueAClientThatTheWALDoesNotShowMayWrite`.
+
+**Later.** The first is fixed, from the recording. A copy of Redis or memcached measures what it holds. Over 64 kB more than at any time in the rehearsal is a guess, and so is an item of over 1 kB, memcached's least limit, that is larger than any recorded one. The expected failure is now a case of `TestACopyOfRedisGivesTheRealAnswerOrAGuess`.
+
+No rule over a backup ends the other two. Both worlds have the same window, the same base backup and the same WAL, byte for byte but for times. So a rule either gives no verdict from WAL alone, or is wrong in one of them. Such a verdict now states that condition, which `only_recorded_clients` removes.
+A limit on connections to Redis is of the same kind. Nearly every delay makes a pool open one more, so it was left.

@@ -10,3 +10,6 @@ Later the default was reversed: a request of another method that begins after th
 **Test.** `TestAnAuditWithNoTellingNameMustRunAgain`; `TestPuttingTheDamageAfterTheAuditIsNoCure` in `test/verdicts`; `TestTheSearchGoesOnAfterADelayThatOnlyHidesTheSymptom` in `internal/query/explain`; `TestKnownIssueAnAuditThatAloneHoldsTheStorysTextMustRunAgain` in `internal/query/verdict`
 
 **Later, by [making a guess of every premise](../premises.md).** The exception for the story's first request is deleted. The parcel that misses its ship is now `inconclusive` with `observed: cured`, and a lead of `explain`. Tests: `TestAnAuditWithNoTellingNameMustRunAgain` and `TestADelayPastTheRequestThatRaisedTheSymptomIsOnlyALead`.
+
+**The exception is back, for another reason.** Everything in that case is recorded, so there is one world, and in it the symptom of that story is gone live. A verdict is about the story that `--about` names. If that begins with the request which raised the symptom, it has no earlier work to audit, and the reason says that the verdict is of it alone.
+Once the story's text is in the delayed request too, the verdict is `inconclusive` as before. Test: `TestADelayPastTheRequestThatRaisedTheSymptomCuresOnlyTheStoryThatThisBegins`.

@@ -1,6 +1,6 @@
 # O19: a short move, or a close swap, was no guess
 
-State: partly fixed
+State: fixed
 
 **Who found it.** A review of the journal.
 **How it showed.** In unit tests. A request that moved by under 0.1 s passed a key's expiry, a stall or a change of a file unseen. One that left a stall of under 0.5 s stayed as slow. Two that overlapped, and were sent the other way round within 2 ms, kept their answers.
@@ -12,3 +12,6 @@ State: partly fixed
 **Cost.** A short delay of a request that finds an older key in Redis now needs a scratch copy, as a long one did.
 
 **Later, by [making a guess of every premise](../premises.md).** With no copy, any move of over 2 ms is a guess. With a copy the margin before a stall is 50 ms, and a full disk keeps 0.1 s. Open: `TestKnownIssueAShortMoveTowardsAStallOfACopiedStoreIsAGuess`.
+
+**The margins are gone.** Between a call that went well and one that shows a stall or a full disk, only the first call's own time is known, to within 2 ms. A later call that went well is the evidence that wins the verdict back.
+The expected failure is now `TestAShortMoveTowardsAStallIsAGuess`, beside `TestAWriteWhileTheRecordedDiskWasFullIsAGuess`. It costs [the control of one acceptance case](../premises.md#acceptance-cases-that-demand-what-the-rule-deletes), H12.

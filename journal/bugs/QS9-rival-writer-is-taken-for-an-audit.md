@@ -1,6 +1,6 @@
 # QS9: a rival writer is taken for an audit
 
-State: open
+State: fixed
 
 **Found by** an independent test of the fixes to reruns and scratch copies.
 
@@ -11,3 +11,6 @@ State: open
 **Why it is open.** No change was tried. A write to the store does not tell the two apart, since an audit may store its result, and undoing that fix would bring back false cures.
 
 **Test.** `TestKnownIssueALaterRivalThatWritesIsNoAudit`.
+
+**Fix.** An experiment, and not the write. If the delayed request prints or replies other words once the later one goes first, a control delays that one as much. The symptom must come back, and the delayed request must say its recorded words again, though it is just as late.
+The later request has then changed its outcome, which no audit does. The calls that it makes do not count, since an audit may warm a cache or a pool. `TestALaterRivalIsNoAuditIfItsGoingFirstChangesTheDelayedRequest` replaces the expected failure.

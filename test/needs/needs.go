@@ -24,3 +24,6 @@ func OlderGo() map[string]string {
 	}
 	return folders
 }
+
+// MongoDB is the folder in which .ci/run installs mongod.
+const MongoDB = "/opt/mongodb/bin"

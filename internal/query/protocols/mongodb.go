@@ -39,7 +39,9 @@ type mongo struct{ pending map[int32]*Operation }
 type mongoMessage struct {
 	id, answers int32
 	documents   []bsoncore.Document // the command or the answer first; none if it cannot be decompressed
+	sequences   []string            // for each of those, the name of the sequence that it is in, or ""
 	oneWay      bool
+	isLegacy    bool
 }
 
 func nextMongo(b []byte) (m mongoMessage, size int) {
@@ -59,14 +61,15 @@ func nextMongo(b []byte) (m mongoMessage, size int) {
 	if code == wiremessage.OpCompressed {
 		code, body = decompressMongo(body)
 	}
+	m.isLegacy = code != wiremessage.OpMsg
 	switch code {
 	case wiremessage.OpMsg:
 		ok = m.readSections(body)
 	case mongoQuery:
 		_, body, _ = bsoncore.ReadKey(body[4:])
-		_, ok = m.readDocument(body[min(queryNumbers, len(body)):])
+		_, ok = m.readDocument("", body[min(queryNumbers, len(body)):])
 	case wiremessage.OpReply:
-		_, ok = m.readDocument(body[min(replyNumbers, len(body)):])
+		_, ok = m.readDocument("", body[min(replyNumbers, len(body)):])
 	case wiremessage.OpCompressed:
 	default:
 		ok = false
@@ -110,9 +113,9 @@ func decompressMongo(b []byte) (code wiremessage.OpCode, body []byte) {
 	return wiremessage.OpCode(binary.LittleEndian.Uint32(b)), body
 }
 
-func (m *mongoMessage) readDocument(b []byte) (rest []byte, ok bool) {
+func (m *mongoMessage) readDocument(sequence string, b []byte) (rest []byte, ok bool) {
 	document, rest, ok := bsoncore.ReadDocument(b)
-	m.documents = append(m.documents, document)
+	m.documents, m.sequences = append(m.documents, document), append(m.sequences, sequence)
 	return rest, ok && document.Validate() == nil
 }
 
@@ -124,15 +127,16 @@ func (m *mongoMessage) readSections(b []byte) bool {
 	}
 	for ok && len(b) > 0 {
 		if wiremessage.SectionType(b[0]) == wiremessage.SingleDocument {
-			b, ok = m.readDocument(b[1:])
+			b, ok = m.readDocument("", b[1:])
 			continue
 		}
 		var section []byte // a length, a name, and documents
+		var name string
 		if section, b, ok = bsoncore.ReadDocument(b[1:]); ok {
-			_, section, ok = bsoncore.ReadKey(section[4:])
+			name, section, ok = bsoncore.ReadKey(section[4:])
 		}
 		for ok && len(section) > 0 {
-			section, ok = m.readDocument(section)
+			section, ok = m.readDocument(name, section)
 		}
 	}
 	return ok

@@ -80,7 +80,7 @@ func (x *exchange) reach() engine.Likeness {
 	if x.FreesAll {
 		x.client.freeOlderLocks()
 	}
-	if !x.punctual || x.twin.Conn != x.Conn {
+	if !x.punctual || x.twin.Conn != x.Conn || !bytes.Equal(x.Fresh, x.twin.Fresh) {
 		x.stir()
 	}
 	if x.twin == nil {
@@ -270,10 +270,11 @@ func (x *exchange) finish(a engine.Answer) {
 	case cl.deliver == nil:
 	case stands && !cl.left && (onTime || unseen):
 		cl.replyAsRecorded(twin, reply)
-	case stands:
-		reply.Bytes = twin.Answer
-		cl.reply(reply)
 	default:
+		if stands {
+			reply.Bytes = twin.Answer
+		}
+		reply.Bytes = c.store.engine.Protocol().AnswerTo(x.Bytes, reply.Bytes)
 		cl.reply(reply)
 	}
 }

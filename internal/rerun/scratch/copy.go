@@ -103,6 +103,9 @@ func (c *Copy) Attach(p *window.Process, o *baseline.Opening, deliver func(simke
 	}
 	cl := &client{line: newLine(&engine.Conn{Process: p, OfNewBuild: c.run.Window.Process(p.ID) == nil}), copy: c, deliver: deliver, left: true}
 	cl.decode = c.plan.image.Decoder(cl.conn, nil)
+	if greeting := c.plan.image.State().Greeting; greeting != nil && o == nil {
+		deliver(simkernel.Reply{At: c.now, Bytes: greeting})
+	}
 	return cl
 }
 
@@ -161,7 +164,11 @@ func (cl *client) Leave(seq uint64, now int64) {
 	past := cl.conn.Requests[:cl.next]
 	cl.left, cl.decode = true, cl.copy.plan.image.Decoder(cl.conn, past)
 	o, encrypted := cl.conn.Opening, false
-	for _, x := range o.Exchanges {
+	exchanges := o.Exchanges
+	if cl.conn.Keys == nil {
+		exchanges = exchanges[len(cl.conn.Prelude):]
+	}
+	for _, x := range exchanges {
 		for _, write := range x.Asks {
 			if b := o.Life.Said[write.Seq]; write.Seq < seq {
 				cl.unsent, encrypted = append(cl.unsent, cl.resumed.openWrite(write.Seq, b)...), encrypted || baseline.IsTLSRecord(b)

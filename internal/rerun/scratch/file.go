@@ -11,6 +11,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/scratch/memcached"
+	"reprise.dev/reprise/internal/rerun/scratch/mongodb"
 	"reprise.dev/reprise/internal/rerun/scratch/postgres"
 	"reprise.dev/reprise/internal/rerun/scratch/redis"
 	"reprise.dev/reprise/internal/rerun/simkernel"
@@ -109,48 +110,60 @@ func parseAddress(address string, at yamlfile.Place) string {
 	return netip.AddrPortFrom(parsed.Addr().Unmap(), parsed.Port()).String()
 }
 
+// backupFields has, for each kind of store, the fields that name its backup, and whether each is a folder.
+var backupFields = map[string]map[string]bool{
+	"postgres":  {"base_backup": true, "wal_archive": true, "dump": false},
+	"redis":     {"snapshot": false},
+	"memcached": {},
+	"mongodb":   {"snapshot": true, "dump": true},
+}
+
 // resolvePaths makes the entry's paths absolute, and checks that each is there and suits the entry's kind.
 func (e *entry) resolvePaths(at yamlfile.Place, dir string) {
-	fields := map[string]struct {
-		path   *string
-		folder bool
-		kind   string
-	}{
-		"base_backup": {&e.BaseBackup, true, "postgres"}, "wal_archive": {&e.WALArchive, true, "postgres"}, "dump": {&e.Dump, false, "postgres"},
-		"snapshot": {&e.Snapshot, false, "redis"}, "bindir": {&e.Bindir, true, e.Kind},
-	}
-	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		f := fields[name]
-		if *f.path == "" {
+	paths := map[string]*string{"base_backup": &e.BaseBackup, "wal_archive": &e.WALArchive, "dump": &e.Dump, "snapshot": &e.Snapshot, "bindir": &e.Bindir}
+	for _, name := range slices.Sorted(maps.Keys(paths)) {
+		path := paths[name]
+		if *path == "" || backupFields[e.Kind] == nil {
 			continue
 		}
-		if !filepath.IsAbs(*f.path) {
-			*f.path = filepath.Join(dir, *f.path)
+		if !filepath.IsAbs(*path) {
+			*path = filepath.Join(dir, *path)
 		}
-		info, err := os.Stat(*f.path)
+		info, err := os.Stat(*path)
+		isFolder, suits := backupFields[e.Kind][name]
+		if name == "bindir" {
+			isFolder, suits = true, true
+		}
 		switch {
-		case f.kind != e.Kind:
-			at.At(name).Errorf("%s is only for kind %s", name, f.kind)
+		case !suits:
+			at.At(name).Errorf("kind %s takes no %s", e.Kind, name)
 		case err != nil:
 			at.At(name).Errorf("%s: %v", name, err)
-		case f.folder && !info.IsDir():
-			at.At(name).Errorf("%s: %s is not a folder", name, *f.path)
-		case !f.folder && !info.Mode().IsRegular():
-			at.At(name).Errorf("%s: %s is not a file", name, *f.path)
+		case isFolder && !info.IsDir():
+			at.At(name).Errorf("%s: %s is not a folder", name, *path)
+		case !isFolder && !info.Mode().IsRegular():
+			at.At(name).Errorf("%s: %s is not a file", name, *path)
 		}
 	}
 }
 
 func (e *entry) engine(at yamlfile.Place) engine.Engine {
-	switch {
-	case e.Kind == "redis":
-		return &redis.Engine{Snapshot: e.Snapshot, Bindir: e.Bindir}
-	case e.Kind == "memcached":
-		return &memcached.Engine{Bindir: e.Bindir}
-	case e.Kind != "postgres":
-		at.At("kind").Errorf("kind %q: want postgres, redis or memcached", e.Kind)
-	case (e.Dump == "") == (e.BaseBackup == ""), (e.BaseBackup == "") != (e.WALArchive == ""):
-		at.Errorf("a store of kind postgres needs either base_backup and wal_archive, or dump")
+	if len(backupFields[e.Kind]) == 2 && (e.Dump == "") == (e.Snapshot == "") {
+		at.Errorf("a store of kind %s needs either snapshot or dump", e.Kind)
 	}
-	return &postgres.Engine{BaseBackup: e.BaseBackup, WALArchive: e.WALArchive, Dump: e.Dump, Bindir: e.Bindir}
+	switch e.Kind {
+	case "redis":
+		return &redis.Engine{Snapshot: e.Snapshot, Bindir: e.Bindir}
+	case "memcached":
+		return &memcached.Engine{Bindir: e.Bindir}
+	case "mongodb":
+		return &mongodb.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir}
+	case "postgres":
+		if (e.Dump == "") == (e.BaseBackup == "") || (e.BaseBackup == "") != (e.WALArchive == "") {
+			at.Errorf("a store of kind postgres needs either base_backup and wal_archive, or dump")
+		}
+		return &postgres.Engine{BaseBackup: e.BaseBackup, WALArchive: e.WALArchive, Dump: e.Dump, Bindir: e.Bindir}
+	}
+	at.At("kind").Errorf("kind %q: want one of %s", e.Kind, strings.Join(slices.Sorted(maps.Keys(backupFields)), ", "))
+	return nil
 }

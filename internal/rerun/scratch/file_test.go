@@ -17,13 +17,14 @@ func TestMistakesInTheFileAreReportedByLine(t *testing.T) {
 		"- {address: '10.0.0.1:5432', kind: postgres, base_backup: ., wal_archive: .}":     "",
 		"- {address: 'db:5432', kind: redis}":                                              "want the IP address and port",
 		"- {address: '127.0.0.1:5432', kind: redis}":                                       "listed twice",
-		"- {address: '10.0.0.1:1', kind: mysql}":                                           "want postgres, redis or memcached",
+		"- {address: '10.0.0.1:1', kind: oracle}":                                          "want one of memcached, mongodb",
 		"- {address: '10.0.0.1:1', kind: postgres}":                                        "needs either",
 		"- {address: '10.0.0.1:1', kind: postgres, base_backup: .}":                        "needs either",
 		"- {address: '10.0.0.1:1', kind: postgres, dump: missing}":                         "no such file",
 		"- {address: '10.0.0.1:1', kind: postgres, dump: dump.sql}":                        "the same backup",
 		"- {address: '10.0.0.1:1', kind: postgres, base_backup: dump.sql, wal_archive: .}": "is not a folder",
-		"- {address: '10.0.0.1:1', kind: redis, wal_archive: .}":                           "only for kind postgres",
+		"- {address: '10.0.0.1:1', kind: redis, wal_archive: .}":                           "takes no wal_archive",
+		"- {address: '10.0.0.1:1', kind: mongodb}":                                         "needs either snapshot or dump",
 		"- {address: '10.0.0.1:1', kind: redis, url: 'redis://live'}":                      "url",
 	} {
 		if err := os.WriteFile(dir+"/stores.yaml", []byte("stores:\n"+good+entry), 0o644); err != nil {

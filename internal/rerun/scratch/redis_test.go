@@ -65,7 +65,7 @@ func rerunOn(t *testing.T, e engine.Engine, sentAt func(command, int64) *engine.
 	defer server.Close()
 	p.index(e.Protocol())
 	store := copyOf(p)
-	store.server, store.offset = server, p.image.State().Offset
+	store.store.engine, store.server, store.offset = e, server, p.image.State().Offset
 	var cl *client
 	for _, c := range slices.SortedFunc(slices.Values(commands), func(a, b command) int { return int(a.is - b.is) }) {
 		if r := sentAt(c, c.is); r.Sent >= p.recording.WindowFrom {

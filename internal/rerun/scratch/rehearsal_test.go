@@ -9,6 +9,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/rerun/scratch/redis"
 	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/rerun/stores"
 	"reprise.dev/reprise/internal/window"
@@ -100,7 +101,7 @@ func TestAWriteInsideAStatementThatTakesNoLockIsAGuess(t *testing.T) {
 }
 
 func copyOf(p *plan) *Copy {
-	return &Copy{store: &store{onlyRecorded: true}, moves: map[string]int64{}, plan: p, run: Run{Window: new(window.Window)}, runner: &runner{server: counter{new(int)}}, history: newHistory(), used: map[*step]bool{}, spoiled: map[string]*engine.Doubt{}, stirred: map[string]bool{}}
+	return &Copy{store: &store{engine: new(redis.Engine), onlyRecorded: true}, moves: map[string]int64{}, plan: p, run: Run{Window: new(window.Window)}, runner: &runner{server: counter{new(int)}}, history: newHistory(), used: map[*step]bool{}, spoiled: map[string]*engine.Doubt{}, stirred: map[string]bool{}}
 }
 
 // guessAt makes a recorded request again, alone and some µs late, and returns the guess at its answer, if any.

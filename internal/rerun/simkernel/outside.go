@@ -253,6 +253,9 @@ func (t *talk) answer(x *baseline.Exchange, askedAt, now int64) {
 			t.hold(in.Time, at)
 		}
 		f := t.socket.replayed(in, at+stagger)
+		if n := len(t.requests); i == 0 && n > 0 {
+			f.bytes = t.with.Protocol.AnswerTo(t.requests[n-1].Request, f.bytes)
+		}
 		f.turn = t.with == nil && (i == 0 || t.script.FreeFrom != 0 && burst >= maxBurst)
 		if f.turn {
 			burst = 0

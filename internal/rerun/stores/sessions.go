@@ -107,6 +107,8 @@ func (s *Server) newDecoder() decoder {
 		return new(redisSession)
 	case Memcached:
 		return memcachedSession{}
+	case MongoDB:
+		return mongoDecoder{}
 	}
 	return &postgresSession{server: s, prepared: map[string]*pgproto3.Parse{}}
 }

@@ -68,15 +68,16 @@ const (
 	Postgres
 	Redis
 	Memcached
+	MongoDB
 )
 
 func (p Protocol) String() string {
-	return [...]string{"the server", "PostgreSQL", "Redis", "memcached"}[p]
+	return [...]string{"the server", "PostgreSQL", "Redis", "memcached", "MongoDB"}[p]
 }
 
 // ProtocolOf returns the protocol of most of a server's recorded requests. A log may begin or end within one.
 func ProtocolOf(recorded []*Call) Protocol {
-	var votes [4]int
+	var votes [MongoDB + 1]int
 	for _, c := range recorded {
 		if _, ok := redisCommands(c.Request); ok {
 			votes[Redis]++
@@ -84,6 +85,8 @@ func ProtocolOf(recorded []*Call) Protocol {
 			votes[Postgres]++
 		} else if _, ok := memcachedCommands(c.Request); ok {
 			votes[Memcached]++
+		} else if mongoRequest(c.Request) != nil {
+			votes[MongoDB]++
 		} else if len(c.Request) > 0 {
 			votes[Unknown]++
 		}
@@ -100,6 +103,8 @@ func (p Protocol) parts(request []byte) [][]byte {
 	case Redis:
 		commands, _ := redisCommands(request)
 		parts = slices.Concat(commands...)
+	case MongoDB:
+		parts = mongoParts(request)
 	}
 	if parts == nil {
 		parts = [][]byte{withoutTag(request)}

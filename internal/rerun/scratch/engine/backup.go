@@ -22,3 +22,22 @@ func (r *Recording) Date(backup string, latest int64) (Dating, error) {
 
 // Start is a time before which the recording has no request.
 func (r *Recording) Start() int64 { return min(r.From, r.Requests[0].Sent) }
+
+// Mark marks those of a connection's requests whose effect the backup holds, and doubts the subjects of the writes that it may hold.
+// A transaction is held whole or not at all.
+func (d Dating) Mark(c *Conn, doubts map[string]*Doubt) {
+	held := 0
+	for i, r := range c.Requests {
+		if r.Finished < d.From && !r.LeavesOpen {
+			held = i + 1
+		}
+	}
+	for i, r := range c.Requests {
+		r.Restored = i < held
+		for _, subject := range r.Changes {
+			if !r.Restored && !r.LeavesOpen && r.Sent <= d.Until {
+				doubts[subject] = MayBeInBackup
+			}
+		}
+	}
+}

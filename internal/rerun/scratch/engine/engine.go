@@ -25,6 +25,12 @@ type Engine interface {
 	Restore(ctx context.Context, recording *Recording, latest int64) (Image, error)
 }
 
+// Monitored is an Engine whose drivers watch the server on connections of their own. No data passes on those, so they keep their recorded answers.
+type Monitored interface {
+	// IsMonitor reports whether a request shows its connection to be one.
+	IsMonitor(request []byte) bool
+}
+
 // An Image is a restored store, which never changes. It is safe for concurrent use.
 type Image interface {
 	State() *State
@@ -55,6 +61,7 @@ type State struct {
 	LacksSettings *Doubt
 	HasKeys       bool // its subjects are keys, and not tables
 	FromSnapshot  bool
+	Greeting      []byte // with which the server begins each connection, or nil
 	// Pool, if not 0, says that a pooler is in front of the store, and is the most transactions that it was seen to serve at once.
 	Pool int
 }
@@ -212,6 +219,8 @@ type Meaning struct {
 	Asks []byte
 	// Lifetimes are the times to live that it gives its Changes, in µs from its sending. One that is not known is 0.
 	Lifetimes []int64
+	// Fresh has the ids that its client may have made up, and that may differ from those of the recorded request which it stands for.
+	Fresh []byte
 
 	Login       bool // it is a step of logging in, which a copy does not repeat
 	Fixed       bool // its answer depends only on which server is asked, as its version does

@@ -55,7 +55,7 @@ type Init struct {
 // systemPaths are what a server needs of the host. None holds a socket or a database.
 var systemPaths = []string{
 	"/bin", "/lib", "/lib64", "/usr/bin", "/usr/lib", "/usr/lib64", "/usr/share", "/usr/local/lib", "/etc/ld.so.cache", "/etc/alternatives", "/etc/localtime",
-	"/dev/null", "/dev/zero", "/dev/urandom", "/dev/random",
+	"/dev/null", "/dev/zero", "/dev/urandom", "/dev/random", "/sys/devices/system/cpu/possible",
 }
 
 // Furnish replaces the root with a tmpfs that has, read-only, the system's programs and some folders.
