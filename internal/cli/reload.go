@@ -35,6 +35,8 @@ type reloadPolicy struct {
 	storage bool
 	// host is set for an agent, which goes by only the group that it ships to.
 	host string
+	// stateless is set for a worker, which counts no copies, and so may take up any list of recorders.
+	stateless bool
 	// credentials are those that the node runs with.
 	credentials config.Credentials
 }
@@ -68,6 +70,9 @@ func (p reloadPolicy) admit(ctx context.Context, cfg, old *config.Config) error 
 		if err := p.credentials.CheckRenewal(cfg.Keys); err != nil {
 			return err
 		}
+	}
+	if p.stateless {
+		return nil
 	}
 	err := cfg.Follows(old)
 	if err != nil && p.dial != nil && cfg.KeepsClusters(old) == nil && !p.skipsOwnList(cfg, old) && p.recordersAccept(ctx, cfg, old) {

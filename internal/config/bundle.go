@@ -69,6 +69,9 @@ func (b Bundle) Split() (map[string]Bundle, error) {
 		}
 		parts[holder] = part
 	}
+	if part, err := b.only(append(own(RoleWorker), fleetKeyFile)...); err == nil { // certificates from before 0.8 lack it
+		parts[string(RoleWorker)] = part
+	}
 	return parts, nil
 }
 

@@ -6,7 +6,9 @@ import (
 	"crypto/x509"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,15 +19,15 @@ import (
 
 // Keys is the path of a folder of keys. Give each role only its own files:
 //
-//	                    agent  recorder  client  injector
-//	ca.crt                x       x        x        x     the authority that all trust
-//	ROLE.crt, ROLE.key            x        x        x     the role's own certificate
-//	hosts/HOST.pem        x                               the host's own certificate
-//	issuer.pem                                            makes those, and is given to no node
-//	fleet.key             x       x        x              marks tags and summaries as this fleet's
-//	hash.key              x                               makes equal chunks encrypt alike
-//	data.recipient        x                               encrypts chunks
-//	data.identity                          x              decrypts them
+//	                    agent  recorder  worker  client  injector
+//	ca.crt                x       x        x       x        x     the authority that all trust
+//	ROLE.crt, ROLE.key            x        x       x        x     the role's own certificate
+//	hosts/HOST.pem        x                                       the host's own certificate
+//	issuer.pem                                                    makes those, and is given to no node
+//	fleet.key             x       x        x       x              marks tags and summaries as this fleet's
+//	hash.key              x                                       makes equal chunks encrypt alike
+//	data.recipient        x                                       encrypts chunks
+//	data.identity                                  x              decrypts them
 type Keys string
 
 const (
@@ -44,12 +46,13 @@ type Role string
 const (
 	RoleAgent    Role = "agent"
 	RoleRecorder Role = "recorder"
+	RoleWorker   Role = "worker"
 	RoleClient   Role = "client"
 	RoleInjector Role = "injector"
 )
 
 // sharedRoles are those whose holders may share one certificate.
-var sharedRoles = []Role{RoleRecorder, RoleClient, RoleInjector}
+var sharedRoles = []Role{RoleRecorder, RoleWorker, RoleClient, RoleInjector}
 
 // ServerName is the name in every recorder's certificate. Callers check it instead of the
 // address that they dialled, which may be a relay's.
@@ -88,6 +91,9 @@ func (k Keys) TLSFiles(r Role) (authority, certificate, key string) {
 func (k Keys) ClientTLS(r Role) (*tls.Config, error) {
 	_, certFile, keyFile := k.TLSFiles(r)
 	cert, err := tls.LoadX509KeyPair(certFile, keyFile)
+	if r == RoleWorker && errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("loading the worker's certificate: %w; copy it from the fleet's keys, or see docs/workers.md if those are from before 0.8", err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("loading the %s's certificate: %w; copy it from the fleet's keys", r, err)
 	}

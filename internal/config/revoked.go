@@ -41,7 +41,7 @@ func (r Revoked) Check(c *tls.ConnectionState) error {
 func (r Revoked) MayNameARecorder() bool {
 	return slices.ContainsFunc(r, func(entry string) bool {
 		role, _, _ := strings.Cut(entry, ":")
-		return !slices.Contains([]Role{RoleAgent, RoleClient, RoleInjector}, Role(role))
+		return !slices.Contains([]Role{RoleAgent, RoleWorker, RoleClient, RoleInjector}, Role(role))
 	})
 }
 

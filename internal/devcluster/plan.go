@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"slices"
 	"strconv"
 
@@ -26,6 +27,7 @@ type Kind string
 // The kinds, in the order in which they start. They stop in the reverse.
 const (
 	Recorder Kind = "recorder"
+	Worker   Kind = "worker"
 	Agent    Kind = "agent"
 	Service  Kind = "service"
 )
@@ -42,7 +44,7 @@ type Node struct {
 	Name    string `json:"name"`
 	Kind    Kind   `json:"kind"`
 	Cluster string `json:"cluster"`
-	Host    string `json:"host"`              // a recorder is a host of its own
+	Host    string `json:"host"`              // a recorder or a worker is a host of its own
 	Service string `json:"service,omitempty"` // for services only
 
 	// Pid is that of its latest life, even if that has ended. It is never reset to 0, which a
@@ -201,7 +203,7 @@ func (d Dir) layOut(p *plan, t *topology.Topology, o Options) *config.Config {
 		for i := 1; i < cl.Groups; i++ {
 			cluster.Groups = append(cluster.Groups, config.Group{Name: cl.Group(i), Recorders: recorders[i*cl.Recorders:][:cl.Recorders]})
 		}
-		c.Clusters = append(c.Clusters, cluster)
+		c.Clusters, p.Jobs = append(c.Clusters, cluster), append(p.Jobs, d.workerJobs(cl, o)...)
 	}
 
 	agents := map[string]Node{}
@@ -227,6 +229,22 @@ func (d Dir) layOut(p *plan, t *topology.Topology, o Options) *config.Config {
 
 // anyPort has a node serve its metrics, and say where in its ready file.
 const anyPort = "--metrics=127.0.0.1:0"
+
+// workerJobs returns a cluster's workers on this machine. They share its cores, so that one cluster's tasks can fill them.
+func (d Dir) workerJobs(cl topology.Cluster, o Options) (jobs []job) {
+	for i := range cl.Workers {
+		if name, machine := cl.Worker(i); machine == o.Machine {
+			n := d.node(name, Worker, cl.Name, name)
+			jobs = append(jobs, job{Node: n, Command: []string{
+				o.Program, "worker", "--config", d.Config(), "--cluster", cl.Name, "--name", name, "--data-dir", n.DataDir, anyPort,
+			}})
+		}
+	}
+	for i := range jobs {
+		jobs[i].Command = append(jobs[i].Command, fmt.Sprint("--cores=", max(1, runtime.GOMAXPROCS(0)/len(jobs))))
+	}
+	return jobs
+}
 
 func (d Dir) serviceJob(p topology.Process, agent Node) job {
 	j := job{Node: d.node(p.Name, Service, agent.Cluster, p.Host), Command: p.Command}

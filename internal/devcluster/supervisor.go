@@ -29,7 +29,7 @@ const (
 )
 
 // stopGrace is how long each kind has between SIGTERM and SIGKILL.
-var stopGrace = map[Kind]time.Duration{Service: 10 * time.Second, Agent: 25 * time.Second, Recorder: 3 * time.Second}
+var stopGrace = map[Kind]time.Duration{Service: 10 * time.Second, Agent: 25 * time.Second, Worker: 3 * time.Second, Recorder: 3 * time.Second}
 
 // An AwaitSeal returns once nothing that has happened so far is still waiting for its seal.
 type AwaitSeal func(context.Context, *config.Config) error
@@ -119,7 +119,7 @@ func (s *supervisor) publish() {
 
 // start brings up each kind once the one before is ready, so no service runs unrecorded.
 func (s *supervisor) start(ctx context.Context) error {
-	for _, kind := range []Kind{Recorder, Agent, Service} {
+	for _, kind := range []Kind{Recorder, Worker, Agent, Service} {
 		if err := s.startKind(ctx, kind); err != nil {
 			return err
 		}
@@ -130,6 +130,9 @@ func (s *supervisor) start(ctx context.Context) error {
 
 func (s *supervisor) startKind(ctx context.Context, kind Kind) error {
 	waiting := s.ofKind(kind)
+	if kind == Worker && len(waiting) == 0 {
+		return nil
+	}
 	s.say("starting %s", kind.count(len(waiting)))
 	for _, c := range waiting {
 		c.wanted = true
@@ -181,7 +184,7 @@ func isStock(pid int) bool {
 	return instrument.IsStock(program)
 }
 
-// dropReady returns the children that are not yet ready. Agents and recorders say that they are
+// dropReady returns the children that are not yet ready. Other nodes say that they are
 // in a file; a recorded service is, once it has a ring and its first image.
 func dropReady(children []*child) []*child {
 	recording := map[string][]int{}
@@ -219,6 +222,7 @@ func (s *supervisor) stop() error {
 		}
 	}
 	s.stopKind(Agent)
+	s.stopKind(Worker)
 	s.stopKind(Recorder)
 	s.killRest()
 	s.publish()
@@ -231,6 +235,9 @@ func (s *supervisor) stop() error {
 
 func (s *supervisor) stopKind(kind Kind) {
 	children := s.ofKind(kind)
+	if kind == Worker && len(children) == 0 {
+		return
+	}
 	s.say("stopping %s", kind.count(len(children)))
 	for _, c := range children {
 		c.wanted = false

@@ -35,8 +35,9 @@ type Cluster struct {
 	Name        string        `yaml:"name"`
 	Recorders   int           `yaml:"recorders"` // in each group
 	Groups      int           `yaml:"groups"`
+	Workers     int           `yaml:"workers"`
 	ClockOffset time.Duration `yaml:"clock_offset"` // of its recorders' wall clocks
-	Machines    []string      `yaml:"machines"`     // its recorders are dealt out among these
+	Machines    []string      `yaml:"machines"`     // its recorders and workers are dealt out among these
 }
 
 // A Link joins two clusters, with a delay each way.
@@ -81,11 +82,16 @@ func (p Process) Replays() bool { return p.Replay == nil || *p.Replay }
 func (h Host) Agent() string { return "agent-" + h.Name }
 
 // Recorder names the cluster's recorder number i, from 0, and the machine that runs it.
-func (c Cluster) Recorder(i int) (name, machine string) {
+func (c Cluster) Recorder(i int) (name, machine string) { return c.node("recorder", i) }
+
+// Worker is the same for a worker.
+func (c Cluster) Worker(i int) (name, machine string) { return c.node("worker", i) }
+
+func (c Cluster) node(kind string, i int) (name, machine string) {
 	if len(c.Machines) > 0 {
 		machine = c.Machines[i%len(c.Machines)]
 	}
-	return fmt.Sprintf("recorder-%s-%d", c.Name, i+1), machine
+	return fmt.Sprintf("%s-%s-%d", kind, c.Name, i+1), machine
 }
 
 // Group names the cluster's group number i. The main one is number 0.
@@ -139,7 +145,7 @@ type checker struct {
 
 	machines, clusters, hosts yamlfile.Names
 
-	taken map[string]bool // the names of agents and recorders
+	taken map[string]bool // the names of agents, recorders and workers
 	local map[string]bool // the hosts on this machine
 }
 
@@ -159,7 +165,7 @@ func (c *checker) checkMachines() {
 }
 
 func (c *checker) checkClusters() {
-	const maxRecorders, maxGroups = 9, 64
+	const maxRecorders, maxGroups, maxWorkers = 9, 64, 256
 	if n := len(c.Clusters); n == 0 || n > abi.MaxClusters {
 		c.file.At("clusters").Errorf("a fleet needs from 1 to %d clusters", abi.MaxClusters)
 	}
@@ -179,6 +185,14 @@ func (c *checker) checkClusters() {
 		if cl.Recorders < 1 || cl.Recorders > maxRecorders {
 			at.At("recorders").Errorf("a cluster needs from 1 to %d recorders", maxRecorders)
 			continue
+		}
+		if cl.Workers < 0 || cl.Workers > maxWorkers {
+			at.At("workers").Errorf("a cluster may have from 0 to %d workers", maxWorkers)
+			continue
+		}
+		for j := range cl.Workers {
+			name, _ := cl.Worker(j)
+			c.taken[name] = true
 		}
 		if len(c.Machines) > 0 && len(cl.Machines) == 0 {
 			at.Errorf("cluster %q needs machines for its recorders", cl.Name)

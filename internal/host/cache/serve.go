@@ -123,8 +123,8 @@ func (c *Cache) answer(ctx context.Context, conn *tls.Conn, crowded func() bool)
 			_ = r.send(&caches.Reply{Done: true}) // the summaries will show what came of it
 			c.upload(ctx, request.Uploads)
 			return
-		case role != config.RoleClient || request.Uploads != nil:
-			err = errors.New("only a client may read a payload cache, and only a recorder may ask for uploads")
+		case role == config.RoleRecorder || request.Uploads != nil:
+			err = errors.New("only a client or its worker may read a payload cache, and only a recorder may ask for uploads")
 		case request.Text != "":
 			err = c.search(connected, r, request)
 		default:

@@ -23,6 +23,7 @@ type Action string
 const (
 	Pull  Action = "pull"  // chunks were asked for
 	Cache Action = "cache" // a host's payload cache was searched or read
+	Job   Action = "job"   // a worker was given tasks, and lent the keys that those need
 	Apply Action = "apply" // faults
 	Clear Action = "clear"
 	Mode  Action = "mode" // one was set

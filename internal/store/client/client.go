@@ -44,8 +44,8 @@ var (
 
 // A Fleet is a way to call every recorder. It connects when first used.
 type Fleet struct {
-	Clusters  []*Cluster // in the config's order
-	transport *http.Transport
+	Clusters  []*Cluster      // in the config's order
+	transport *http.Transport // nil if the connections are another Fleet's
 	framed    []*framed.Transport
 }
 
@@ -74,7 +74,8 @@ type Recorder struct {
 	loopback bool   // it is called at a loopback address
 	listed   string // its address in the config, which is the same for every caller
 
-	// These are for tunnels, which have connections of their own.
+	// These are for plain HTTP calls, and for tunnels, which have connections of their own.
+	http     *http.Client
 	address  string
 	envelope Envelope
 	secure   *tls.Config
@@ -137,7 +138,7 @@ func dialAs(cfg *config.Config, role config.Role, tlsConfig *tls.Config, from st
 				recorder.RecorderClient, recorder.clocks = f.framedClient(recorder, transport), f.framedClient(recorder, transport)
 			}
 			recorder.forAgent, recorder.loopback = role == config.RoleAgent, isLoopback(r.AddressFrom(from))
-			recorder.address, recorder.envelope, recorder.secure = r.AddressFrom(from), envelope, tlsConfig
+			recorder.http, recorder.address, recorder.envelope, recorder.secure = caller, r.AddressFrom(from), envelope, tlsConfig
 			if role == config.RoleAgent {
 				recorder.calls = make(chan struct{}, agentCalls)
 			}
@@ -190,7 +191,9 @@ func newTransport(tlsConfig *tls.Config) *http.Transport {
 
 // Close closes the connections that are idle.
 func (f *Fleet) Close() {
-	f.transport.CloseIdleConnections()
+	if f.transport != nil {
+		f.transport.CloseIdleConnections()
+	}
 	for _, t := range f.framed {
 		t.Close()
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -144,11 +145,20 @@ func (c *Cluster) Some(ctx context.Context, ids []ID) [][]byte {
 	}
 	answer, _ := first(ctx, c, int(ids[0][0]), func(ctx context.Context, r *Recorder) (*api.FetchResponse, error) { return r.Fetch(ctx, request) })
 	bodies := make([][]byte, min(len(ids), len(answer.GetItems())))
+	var unwrapping sync.WaitGroup
 	for i := range bodies {
-		if it, err := c.Unwrap(ids[i], answer.Items[i]); err == nil {
-			bodies[i] = it.Body
+		unwrap := func() {
+			if it, err := c.Unwrap(ids[i], answer.Items[i]); err == nil {
+				bodies[i] = it.Body
+			}
+		}
+		if c.keys.lent { // so that all the keys are asked for together
+			unwrapping.Go(unwrap)
+		} else {
+			unwrap()
 		}
 	}
+	unwrapping.Wait()
 	return bodies
 }
 

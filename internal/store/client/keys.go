@@ -23,6 +23,7 @@ type keyring struct {
 	signatureKeys *signatureKeys
 	recipient     age.Recipient
 	identity      age.Identity
+	lent          bool // each use of the identity is a round trip
 }
 
 func loadKeys(files config.Keys, role config.Role, n *signatureKeys) (*keyring, error) {
@@ -35,7 +36,7 @@ func loadKeys(files config.Keys, role config.Role, n *signatureKeys) (*keyring, 
 	}
 	k := &keyring{mac: make([]byte, 32), signatureKeys: n}
 	blake3.DeriveKey(k.mac, "reprise label mac 1", fleetKey[:])
-	if role == config.RoleRecorder {
+	if role == config.RoleRecorder || role == config.RoleWorker {
 		return k, nil
 	}
 	if role == config.RoleAgent {

@@ -82,17 +82,27 @@ func (r refusal) Error() string { return string(r) }
 // AwaitReader offers a recorder a tunnel, and returns it once a reader has begun to speak. The handshake
 // fails unless that one has a client's certificate.
 func (c *Cluster) AwaitReader(ctx context.Context, r *Recorder) (*tls.Conn, error) {
-	calling, cancel := context.WithTimeout(ctx, CallTimeout)
-	defer cancel()
-	t, err := r.upgrade(calling, OfferTunnelPath)
+	t, err := r.offer(ctx, OfferTunnelPath, func() {})
 	if err != nil {
 		return nil, err
 	}
+	return tls.Server(t, config.ServingReaders(r.secure, c.config)), nil
+}
+
+// offer leaves an idle tunnel at a recorder, calls offered, and waits for its first byte.
+func (r *Recorder) offer(ctx context.Context, path string, offered func()) (*tunnel, error) {
+	calling, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	t, err := r.upgrade(calling, path)
+	if err != nil {
+		return nil, err
+	}
+	offered()
 	defer context.AfterFunc(ctx, func() { _ = t.Close() })()
 	if _, err := t.reader.Peek(1); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}
-	return tls.Server(t, config.ServingReaders(r.secure, c.config)), nil
+	return t, nil
 }
 
 // DialHost opens a tunnel to a host's agent, through whichever of its cluster's recorders is the first to make one. The recorder
@@ -147,11 +157,17 @@ func PurposeOf(ctx context.Context) string {
 }
 
 func (c *Cluster) dialHostVia(ctx context.Context, r *Recorder, host string) (net.Conn, error) {
-	t, err := r.upgrade(ctx, OpenTunnelPath+"?"+url.Values{"host": {host}, "purpose": {PurposeOf(ctx)}}.Encode())
+	query := url.Values{"host": {host}, "purpose": {PurposeOf(ctx)}}
+	return r.open(ctx, OpenTunnelPath+"?"+query.Encode(), config.CallingHost(r.secure, c.config, host))
+}
+
+// open takes a tunnel that is on offer, and shakes hands with its other end.
+func (r *Recorder) open(ctx context.Context, path string, secure *tls.Config) (net.Conn, error) {
+	t, err := r.upgrade(ctx, path)
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(t, config.CallingHost(r.secure, c.config, host))
+	conn := tls.Client(t, secure)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = t.Close() // the handshake's error says more
 		return nil, err

@@ -73,7 +73,7 @@ func (id *identity) checkCall(role config.Role, path string, e client.Envelope) 
 	if role == config.RoleRecorder && e.From != "" {
 		id.callers[e.From] = time.Now()
 	}
-	if role != config.RoleClient {
+	if role != config.RoleClient && role != config.RoleWorker {
 		return nil
 	}
 	// A client judges and pins only the clusters that it lists, and so does a recorder that is asked for a seal.

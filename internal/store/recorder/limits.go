@@ -49,6 +49,8 @@ func maxRequest(role config.Role, path string) int64 {
 		return api.BatchBytes
 	case role == config.RoleAgent && path == api.RecorderConfirmProcedure:
 		return 2 * splice.MostAtOnce * splice.ClaimSize
+	case path == client.ResultPath:
+		return client.MaxResult
 	case path == api.RecorderPostProcedure:
 		return 2 * maxNotice
 	}

@@ -1,6 +1,9 @@
 package recorder
 
-import "reprise.dev/reprise/internal/metrics"
+import (
+	"reprise.dev/reprise/internal/metrics"
+	"reprise.dev/reprise/internal/store/client"
+)
 
 func (r *recorder) figures(sheet *metrics.Sheet) {
 	_, noEtcd := r.kv()
@@ -14,6 +17,9 @@ func (r *recorder) figures(sheet *metrics.Sheet) {
 	}
 	sheet.Flag("recorder_current", "It has caught up with its peers, and lacks nothing.", r.current())
 	sheet.Flag("recorder_voting", "It has a say in the roster.", noEtcd == nil && r.memory.isWhole())
+	waiting, _ := r.demands.note(client.Demand{})
+	sheet.Gauge("recorder_workers", "The workers that are connected to it.", float64(len(r.workers.names(listedFor))))
+	sheet.Gauge("recorder_waiting_tasks", "The tasks that commands have for its cluster's workers.", float64(waiting))
 	sheet.Counter("recorder_repaired_items", "Items fetched from its peers.", r.repaired.Load())
 	sheet.Counter("recorder_damaged_items", "Items that failed their checksums.", r.disk.Damaged())
 }

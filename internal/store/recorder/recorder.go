@@ -105,6 +105,9 @@ type recorder struct {
 
 	pulls    pulls
 	tunnels  tunnels
+	workers  tunnels
+	demands  demands
+	results  results
 	claims   splice.Table
 	caughtUp atomic.Int32 // with how many peers, since it started
 	noted    sync.Once    // the config's recorders, on the disk
@@ -160,6 +163,7 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 	if err := r.claimDisk(); err != nil {
 		return err
 	}
+	r.results.open(filepath.Join(o.Dir, "results"))
 	if o.OpenArchive != nil {
 		if r.archive, err = o.OpenArchive(r.cluster, o.Config.Recording); err != nil {
 			return err
@@ -224,6 +228,7 @@ func (r *recorder) run(ctx context.Context, others []*client.Recorder, dormant m
 	tasks.Go(func() { r.scrub(ctx) })
 	tasks.Go(func() { r.keepRoster(ctx) })
 	tasks.Go(func() { r.sweep(ctx) })
+	tasks.Go(func() { r.expireResults(ctx) })
 	tasks.Go(func() { r.evaluateSeals(ctx) })
 	tasks.Go(func() { r.announcePins(ctx) })
 	tasks.Go(func() { r.awakenModes(ctx, dormant) })

@@ -14,7 +14,7 @@ import (
 	"reprise.dev/reprise/internal/store/retention"
 )
 
-// An agent writes recordings, a client reads them, and an injector injects faults. None may do
+// An agent writes recordings, a client reads them, a worker fetches them for a client that has the keys, and an injector injects faults. None may do
 // another's part, and an agent may speak only for its own host. A recorder may store what it likes,
 // since its peers copy its disk in any case.
 
@@ -37,7 +37,7 @@ func mayCall(role config.Role, path string) bool {
 		api.RecorderClockProcedure, api.RecorderWatchProcedure, api.RecorderHealthProcedure:
 		return role != ""
 	case api.RecorderPutProcedure:
-		return role != "" && role != config.RoleInjector
+		return role != "" && role != config.RoleInjector && role != config.RoleWorker
 	case client.FramedPath,
 		api.RecorderHasProcedure: // which delays the deletion of what it asks after
 		return role == config.RoleAgent || role == config.RoleRecorder
@@ -45,11 +45,15 @@ func mayCall(role config.Role, path string) bool {
 		return role == config.RoleAgent || role == config.RoleRecorder
 	case api.RecorderGetProcedure, api.RecorderFetchProcedure, api.RecorderListProcedure, api.RecorderFeedProcedure, api.RecorderSealProcedure,
 		api.RecorderVerifyProcedure:
-		return role == config.RoleClient || role == config.RoleRecorder
+		return role == config.RoleClient || role == config.RoleWorker || role == config.RoleRecorder
 	case api.RecorderReportProcedure, api.RecorderWitnessProcedure, client.OfferTunnelPath:
 		return role == config.RoleAgent
 	case client.OpenTunnelPath: // through which a recorder can only ask for uploads
-		return role == config.RoleClient || role == config.RoleRecorder
+		return role == config.RoleClient || role == config.RoleWorker || role == config.RoleRecorder
+	case client.OfferWorkerPath, client.ResultPath:
+		return role == config.RoleWorker
+	case client.OpenWorkerPath, client.WorkersPath:
+		return role == config.RoleClient
 	}
 	return role == config.RoleRecorder
 }

@@ -30,6 +30,10 @@ func (r *recorder) serve(ctx context.Context) error {
 	mux.HandleFunc(client.FramedPath, func(w http.ResponseWriter, request *http.Request) { r.serveFramed(w, request, calls, intake) })
 	mux.HandleFunc(client.OfferTunnelPath, r.offerTunnel)
 	mux.HandleFunc(client.OpenTunnelPath, r.openTunnel)
+	mux.HandleFunc(client.OfferWorkerPath, r.offerWorker)
+	mux.HandleFunc(client.OpenWorkerPath, r.openWorker)
+	mux.HandleFunc(client.WorkersPath, r.listWorkers)
+	mux.HandleFunc(client.ResultPath, r.serveResult)
 
 	var open sync.RWMutex
 	defer open.Lock() // and never unlock

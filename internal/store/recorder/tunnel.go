@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,7 +22,7 @@ const (
 	tunnelLife = time.Hour
 )
 
-// tunnels joins readers to the agents that have offered a connection. See client.OfferTunnelPath.
+// tunnels joins readers to the agents, or the workers, that have offered a connection. See client.OfferTunnelPath.
 type tunnels struct {
 	mu    sync.Mutex
 	hosts map[string]*hostTunnels
@@ -73,10 +74,30 @@ func (t *tunnels) of(host string) <-chan *offer {
 	return nil
 }
 
+// names lists those that have an offer waiting, or had one taken within some time. It forgets those that are long gone.
+func (t *tunnels) names(takenWithin time.Duration) (names []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for name, h := range t.hosts {
+		if h.idle > 0 || time.Since(h.taken) < takenWithin {
+			names = append(names, name)
+		} else if time.Since(h.taken) > offerWait {
+			delete(t.hosts, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // offerTunnel holds an agent's connection until a reader takes it.
 func (r *recorder) offerTunnel(w http.ResponseWriter, request *http.Request) {
-	ctx, taken := request.Context(), false
-	offers, done := r.tunnels.waiting(callerOf(ctx).Host)
+	r.tunnels.hold(request.Context(), w, callerOf(request.Context()).Host)
+}
+
+// hold keeps a request's connection on offer under a name.
+func (t *tunnels) hold(ctx context.Context, w http.ResponseWriter, name string) {
+	taken := false
+	offers, done := t.waiting(name)
 	defer func() { done(taken) }()
 	conn, reader, err := leaveHTTP(w)
 	if err != nil {
@@ -99,20 +120,23 @@ func (r *recorder) offerTunnel(w http.ResponseWriter, request *http.Request) {
 
 // openTunnel joins a reader to a host, once that is in the audit log.
 func (r *recorder) openTunnel(w http.ResponseWriter, request *http.Request) {
-	const absent = "the host's agent is not connected, or keeps no cache"
+	r.open(w, request, r.tunnels.of(request.URL.Query().Get("host")), audit.Cache, tunnelLife, "the host's agent is not connected, or keeps no cache")
+}
+
+// open logs an action, and then joins a request's connection to one of some offers, for life at most.
+func (r *recorder) open(w http.ResponseWriter, request *http.Request, offers <-chan *offer, action audit.Action, life time.Duration, absent string) {
 	ctx, query := request.Context(), request.URL.Query()
-	offers := r.tunnels.of(query.Get("host"))
 	if offers == nil {
 		http.Error(w, absent, http.StatusNotFound)
 		return
 	}
-	if err := r.auditRead(ctx, audit.Cache, query.Get("purpose")); err != nil {
+	if err := r.auditRead(ctx, action, query.Get("purpose")); err != nil {
 		http.Error(w, "the audit log cannot be written: "+err.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	select {
 	case o := <-offers:
-		o.join(ctx, w)
+		o.join(ctx, w, life)
 	case <-time.After(offerWait):
 		http.Error(w, absent, http.StatusNotFound)
 	case <-ctx.Done():
@@ -120,14 +144,14 @@ func (r *recorder) openTunnel(w http.ResponseWriter, request *http.Request) {
 }
 
 // join copies bytes both ways until either end closes.
-func (o *offer) join(ctx context.Context, w http.ResponseWriter) {
+func (o *offer) join(ctx context.Context, w http.ResponseWriter, life time.Duration) {
 	defer o.conn.Close()
 	conn, reader, err := leaveHTTP(w)
 	if err != nil {
 		return
 	}
 	defer conn.Close()
-	ctx, end := context.WithTimeout(ctx, tunnelLife)
+	ctx, end := context.WithTimeout(ctx, life)
 	defer end()
 	// The two ends see any failure for themselves.
 	go func() {

@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/window"
+	"reprise.dev/reprise/internal/worker"
+)
+
+// configFor loads the config that was named, or else the one that a lazy window was made with. The window may be nil.
+func (a *app) configFor(w *window.Window) (*config.Config, error) {
+	if w == nil {
+		return config.Load(a.config)
+	}
+	return config.Load(cmp.Or(a.config, recalledConfig(w)))
+}
+
+// catalog opens the fleet that a window is from, or that the config names if it is nil. The result must be closed.
+func (a *app) catalog(w *window.Window) (*catalog.Catalog, error) {
+	if a.env != nil {
+		fleet, err := a.env.Fleet()
+		c, _ := fleet.(*catalog.Catalog)
+		return c, err
+	}
+	cfg, err := a.configFor(w)
+	if err != nil {
+		return nil, err
+	}
+	return catalog.Open(cfg)
+}
+
+// dealer returns what runs the command's tasks. The window is nil for a command that begins with none.
+// Workers are used only for data that is still with the fleet. The result is closed when the command ends.
+func (a *app) dealer(w *window.Window) (*task.Dealer, error) {
+	if a.env != nil {
+		return a.env.Dealer(), nil
+	}
+	a.dealing.Lock()
+	defer a.dealing.Unlock()
+	if a.tasks != nil {
+		return a.tasks, nil
+	}
+	if a.offline || w != nil && !w.IsLazy() {
+		a.tasks = task.InProcess(nil)
+		return a.tasks, nil
+	}
+	cfg, err := a.configFor(w)
+	if err != nil && w == nil {
+		return nil, err
+	}
+	if err != nil { // the window may hold all that the command needs
+		a.tasks = task.InProcess(func() (task.Fleet, error) { return nil, err })
+		return a.tasks, nil
+	}
+	purpose := a.command
+	if w != nil {
+		purpose += fmt.Sprintf(", from %s to %s", showTime(w.From), showTime(w.To))
+	}
+	a.tasks = worker.NewDealer(worker.Asker{
+		Config: cfg, Release: release(), Purpose: purpose, Local: a.local,
+		Say: func(text string) { fmt.Fprintln(a.stderr, printableLines(text)) },
+	})
+	return a.tasks, nil
+}
+
+func (a *app) closeDealer() {
+	if a.tasks != nil {
+		a.tasks.Close()
+	}
+}

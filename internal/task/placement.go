@@ -1,0 +1,167 @@
+package task
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// This file decides which worker gets a task, and when a task is run a second time in case its first attempt is stuck.
+
+const (
+	// depth is how many tasks a worker is given for each core, so that it fetches for one while it computes another.
+	depth = 2
+	// Once no task is waiting, an attempt is duplicated if it has taken slowdown times as long as its weight
+	// suggests, and at least leastOverdue. That takes the times of leastSamples others.
+	slowdown     = 3
+	leastOverdue = 2 * time.Second
+	leastSamples = 3
+	// stuckAfter is how long any attempt may show no progress before it is duplicated, in this process if need be.
+	stuckAfter = time.Minute
+)
+
+func coresOf(c Call, available int) int {
+	if c.Cores == AllCores {
+		return available
+	}
+	return min(max(c.Cores, 1), available)
+}
+
+// admits reports whether a worker may be given the task.
+func (it *item) admits(s Status) bool {
+	return !slices.Contains(it.excluded, s.Name) && !slices.ContainsFunc(it.attempts, func(a *attempt) bool { return a.on.Worker == s.Worker })
+}
+
+// candidates returns the workers that a task should go to: those of its cluster, failing which any, failing which this
+// process. It returns none while better ones are awaited.
+func (r *run) candidates(view View, it *item) []Status {
+	if it.losses >= maxLosses {
+		return []Status{r.here}
+	}
+	var near, all []Status
+	for _, s := range view.Workers {
+		if s.State != Silent && it.admits(s) {
+			all = append(all, s)
+			if s.Cluster == it.cluster {
+				near = append(near, s)
+			}
+		}
+	}
+	awaited := slices.Contains(view.Awaited, it.cluster)
+	if it.cluster == "" && it.affinity != "" { // the one that has its affinity may be in any cluster
+		awaited = len(view.Awaited) > 0
+	}
+	switch {
+	case len(near) > 0:
+		return near
+	case awaited:
+		return nil
+	case len(all) > 0:
+		return all
+	case len(view.Awaited) > 0 || it.failure != nil:
+		return nil
+	}
+	return []Status{r.here}
+}
+
+// choose returns the candidate that is to have a task now, if there is one with less than perCore tasks of this run for each core.
+func (r *run) choose(candidates []Status, it *item, perCore int) (Status, bool) {
+	if it.affinity != "" && len(candidates) > 0 { // rendezvous hashing: a worker's coming or going moves only its own keys
+		score := func(s Status) uint64 { return xxh3.HashString(s.Name + "\x00" + it.affinity) }
+		candidates = []Status{slices.MaxFunc(candidates, func(a, b Status) int { return cmp.Compare(score(a), score(b)) })}
+	}
+	var best Status
+	var least float64
+	for _, s := range candidates {
+		if s.State != Ready || r.load[s.Worker] >= perCore*s.Cores || !it.admits(s) && s.Worker != r.here.Worker {
+			continue
+		}
+		busy := float64(max(r.dealer.inFlightOn(s), s.Load)+r.load[s.Worker]+1) / float64(s.Cores)
+		if best.Worker == nil || busy < least {
+			best, least = s, busy
+		}
+	}
+	return best, best.Worker != nil
+}
+
+// deal starts every waiting task that a worker has room for.
+func (r *run) deal(ctx context.Context, view View) {
+	r.choosy = slices.DeleteFunc(r.choosy, func(it *item) bool {
+		return it.done || r.place(ctx, view, it, r.candidates(view, it))
+	})
+	for cluster, queue := range r.queues {
+		candidates := r.candidates(view, queue[0])
+		for len(queue) > 0 && r.place(ctx, view, queue[0], candidates) {
+			queue = queue[1:]
+		}
+		if r.queues[cluster] = queue; len(queue) == 0 {
+			delete(r.queues, cluster)
+		}
+	}
+}
+
+func (r *run) place(ctx context.Context, view View, it *item, candidates []Status) bool {
+	on, ok := r.choose(candidates, it, depth)
+	if !ok {
+		return false
+	}
+	if on.Worker == r.here.Worker && (len(view.Workers) > 0 || it.losses > 0) {
+		r.dealer.sayOnce(Here, "No worker can run some tasks, so they run on this machine.")
+	}
+	r.start(ctx, it, on)
+	return true
+}
+
+// rescue deals again the tasks whose workers have fallen silent, and duplicates those that are overdue, the oldest first.
+// It cancels nothing, since the first attempt may still be the first to end.
+func (r *run) rescue(ctx context.Context, view View) {
+	answers := map[Worker]bool{r.here.Worker: true}
+	for _, s := range view.Workers {
+		answers[s.Worker] = s.State == Ready
+	}
+	var latest []*attempt // of each task
+	for a := range r.running {
+		if !a.done && !a.waiting && a == a.attempts[len(a.attempts)-1] && a.on.Worker != r.here.Worker {
+			latest = append(latest, a)
+		}
+	}
+	slices.SortFunc(latest, func(a, b *attempt) int { return a.began.Compare(b.began) })
+	for _, a := range latest {
+		if !slices.ContainsFunc(a.attempts, func(a *attempt) bool { return answers[a.on.Worker] }) {
+			r.dealer.sayOnce("silent "+a.on.Name, "Worker %s does not answer, and its tasks are dealt again.", a.on.Name)
+			r.requeue(a.item)
+			continue
+		}
+		stuck := a.isStuck()
+		if !stuck && !r.isOverdue(a) {
+			continue
+		}
+		// A task that is only slow does not leave its region, or come to this machine.
+		candidates := slices.DeleteFunc(r.candidates(view, a.item), func(s Status) bool {
+			return !stuck && (s.Worker == r.here.Worker || a.cluster != "" && s.Cluster != a.on.Cluster)
+		})
+		if on, ok := r.choose(candidates, a.item, 1); ok {
+			r.start(ctx, a.item, on)
+		}
+	}
+}
+
+// patience multiplies a time limit, which doubles with each attempt that is under way.
+func (a *attempt) patience(limit time.Duration) time.Duration {
+	return limit << min(len(a.attempts)-1, 16)
+}
+
+func (a *attempt) isStuck() bool {
+	return time.Since(a.began)-time.Duration(a.heard.Load()) > a.patience(stuckAfter) && !a.isWriting()
+}
+
+func (r *run) isOverdue(a *attempt) bool {
+	if r.samples < leastSamples || a.affinity != "" || len(r.queues[a.cluster]) > 0 {
+		return false
+	}
+	expected := time.Duration(float64(r.spent) * float64(a.weight) / float64(r.finished))
+	return time.Since(a.began) > a.patience(max(slowdown*expected, leastOverdue))
+}

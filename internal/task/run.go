@@ -1,0 +1,320 @@
+package task
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// A run is one list of tasks on its way to being done. One goroutine holds all its state, and each attempt has a goroutine
+// that only reports back. placement.go decides where a task goes; this file decides what follows from an attempt's end.
+//
+// Invariant: a task that is not done is either waiting, or has an attempt that is not overdue on a worker that answers.
+// Each failure narrows where it may go, and the last place is this process, whose answer is final. So a run always ends.
+
+const (
+	// tick is how often a run looks for silent workers and overdue attempts.
+	tick = 100 * time.Millisecond
+	// maxLosses is how many connections a task may see break before it is suspected of killing its workers.
+	maxLosses = 4
+	// A worker that is unfit for unfitInARow tasks gets none for unfitFor. Otherwise, failing fast, it would be dealt the whole list.
+	unfitInARow = 3
+	unfitFor    = 15 * time.Second
+)
+
+// Here is the name of the command's own process, as a worker.
+const Here = "here"
+
+// An item is a task, and what has become of it.
+type item struct {
+	Call
+	index                   int
+	name, cluster, affinity string
+	weight                  uint64
+	*streams
+
+	waiting  bool
+	done     bool
+	attempts []*attempt // those under way
+	excluded []string   // the workers that it may not go to
+	losses   int
+	failure  error // the task's own error from one worker, which another has yet to repeat
+}
+
+// An attempt is one run of a task by one worker.
+type attempt struct {
+	*item
+	on     Status
+	began  time.Time
+	cancel context.CancelFunc
+
+	fraction atomic.Uint64 // the bits of a float64
+	heard    atomic.Int64  // when it last showed progress, as the time since it began
+
+	outcome Outcome
+	err     error
+}
+
+type run struct {
+	dealer   *Dealer
+	pool     Pool // or nil
+	here     Status
+	progress func(done, total uint64)
+	deliver  func(i int, result []byte, worker string) error
+
+	queues   map[string][]*item // by cluster, the heaviest first: the waiting tasks that any of its workers may have
+	choosy   []*item            // the other waiting tasks
+	running  map[*attempt]bool
+	load     map[Worker]int // the cores that its attempts ask of each
+	unfit    map[string]*unfitness
+	wanted   map[string]int // by cluster, as the pool was last told
+	ended    chan *attempt
+	left     int
+	reported uint64
+
+	total, finished uint64        // weights
+	spent           time.Duration // by the attempts that finished that weight
+	samples         int
+}
+
+type unfitness struct {
+	inARow int
+	until  time.Time
+}
+
+func newRun(d *Dealer, items []*item, progress func(done, total uint64), deliver func(int, []byte, string) error) *run {
+	cores := runtime.GOMAXPROCS(0)
+	r := &run{
+		dealer: d, pool: d.pool, progress: progress, deliver: deliver, left: len(items),
+		here:   Status{Worker: &localWorker{d, NewGate(cores)}, Name: Here, State: Ready, Cores: cores},
+		queues: map[string][]*item{}, running: map[*attempt]bool{}, load: map[Worker]int{}, unfit: map[string]*unfitness{},
+		wanted: map[string]int{}, ended: make(chan *attempt),
+	}
+	slices.SortStableFunc(items, func(a, b *item) int { return cmp.Compare(b.weight, a.weight) })
+	for _, it := range items {
+		r.total += it.weight
+		it.waiting = true
+		if it.affinity != "" || it.excluded != nil {
+			r.choosy = append(r.choosy, it)
+		} else {
+			r.queues[it.cluster] = append(r.queues[it.cluster], it)
+		}
+	}
+	return r
+}
+
+// A localWorker runs one list's tasks in this process. Its gate is its own, since a task may run a list itself.
+type localWorker struct {
+	dealer *Dealer
+	gate   *Gate
+}
+
+func (w *localWorker) Run(ctx context.Context, call Call, l Listener) (Outcome, error) {
+	return w.dealer.here.run(ctx, call, l, w.dealer.job, w.gate, w.dealer.shared)
+}
+
+// finish runs the list. When it returns, no attempt is under way.
+func (r *run) finish(ctx context.Context) error {
+	if r.left == 0 {
+		return ctx.Err()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		cancel()
+		for len(r.running) > 0 {
+			r.retire(<-r.ended)
+		}
+		r.queues, r.choosy = nil, nil
+		r.want()
+	}()
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for r.left > 0 {
+		view, changed := r.view()
+		r.deal(ctx, view)
+		select {
+		case a := <-r.ended:
+			r.retire(a)
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			if err := r.conclude(a); err != nil {
+				return err
+			}
+		case <-ticker.C:
+			r.rescue(ctx, view)
+			r.want()
+			r.report()
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if it := r.failedForGood(view); it != nil {
+			return it.failure
+		}
+	}
+	r.report()
+	return nil
+}
+
+// view returns the pool's, with the workers that are unfit marked as silent.
+func (r *run) view() (View, <-chan struct{}) {
+	if r.pool == nil {
+		return View{}, nil
+	}
+	view, changed := r.pool.View()
+	for i, s := range view.Workers {
+		if u := r.unfit[s.Name]; u != nil && time.Now().Before(u.until) {
+			view.Workers[i].State = Silent
+		}
+	}
+	return view, changed
+}
+
+// start begins an attempt.
+func (r *run) start(ctx context.Context, it *item, on Status) {
+	a := &attempt{item: it, on: on, began: time.Now()}
+	ctx, a.cancel = context.WithCancel(ctx)
+	it.waiting, it.attempts = false, append(it.attempts, a)
+	r.running[a] = true
+	r.load[on.Worker] += coresOf(it.Call, on.Cores)
+	r.dealer.count(on, 1)
+	hear := func() { a.heard.Store(int64(time.Since(a.began))) }
+	output, notes := it.open(hear)
+	progress := func(fraction float64) {
+		if bits := math.Float64bits(min(max(fraction, 0), 1)); a.fraction.Swap(bits) != bits {
+			hear()
+		}
+	}
+	go func() {
+		a.outcome, a.err = on.Run(ctx, it.Call, Listener{Progress: progress, Output: output, Notes: notes})
+		if a.err == nil {
+			output.end()
+		}
+		r.ended <- a
+	}()
+}
+
+// retire forgets an attempt that has ended, and accounts for its time.
+func (r *run) retire(a *attempt) {
+	a.cancel()
+	delete(r.running, a)
+	a.attempts = slices.DeleteFunc(a.attempts, func(other *attempt) bool { return other == a })
+	r.load[a.on.Worker] -= coresOf(a.Call, a.on.Cores)
+	r.dealer.count(a.on, -1)
+	r.dealer.account(a, !a.done && a.err == nil)
+}
+
+// conclude acts on an attempt's end. Its error is the run's.
+func (r *run) conclude(a *attempt) error {
+	it, name := a.item, a.on.Name
+	if it.done {
+		return nil
+	}
+	if err := it.outputError(); err != nil {
+		return err
+	}
+	if a.err == nil {
+		delete(r.unfit, name)
+		it.done, r.left = true, r.left-1
+		r.finished, r.spent, r.samples = r.finished+it.weight, r.spent+time.Since(a.began), r.samples+1
+		for _, other := range it.attempts {
+			other.cancel()
+		}
+		return r.deliver(it.index, a.outcome.Result, name)
+	}
+	failure, failed := errors.AsType[*Failure](a.err)
+	switch {
+	case a.on.Worker == r.here.Worker:
+		return a.err
+	case !failed:
+		it.losses++
+		r.dealer.sayOnce("lost "+name, "Worker %s was lost, and its tasks are dealt again: %v", name, a.err)
+	case failure.Unfit:
+		it.excluded = append(it.excluded, name)
+		r.noteUnfit(name)
+		r.dealer.sayOnce("unfit "+name, "Worker %s failed, and its task is dealt again: %v", name, a.err)
+	case it.failure != nil:
+		return a.err
+	default:
+		it.excluded, it.failure = append(it.excluded, name), a.err
+	}
+	if len(it.attempts) == 0 {
+		r.requeue(it)
+	}
+	return nil
+}
+
+func (r *run) noteUnfit(name string) {
+	if r.unfit[name] == nil {
+		r.unfit[name] = new(unfitness)
+	}
+	u := r.unfit[name]
+	if u.inARow++; u.inARow >= unfitInARow {
+		u.until = time.Now().Add(unfitFor)
+	}
+}
+
+func (r *run) requeue(it *item) {
+	if !it.waiting {
+		it.waiting, r.choosy = true, append(r.choosy, it)
+	}
+}
+
+// failedForGood returns a task that has failed by itself on one worker, if there is no other to repeat it.
+func (r *run) failedForGood(view View) *item {
+	for _, it := range r.choosy {
+		if it.failure != nil && !it.done && !slices.ContainsFunc(view.Workers, func(s Status) bool { return s.State != Silent && it.admits(s) }) {
+			return it
+		}
+	}
+	return nil
+}
+
+// want tells the pool how many tasks are not done.
+func (r *run) want() {
+	if r.pool == nil {
+		return
+	}
+	now := map[string]int{}
+	for cluster := range r.wanted {
+		now[cluster] = 0
+	}
+	for cluster, queue := range r.queues {
+		now[cluster] += len(queue)
+	}
+	for _, it := range r.choosy {
+		now[it.cluster]++
+	}
+	for a := range r.running {
+		now[a.cluster]++
+	}
+	for cluster, n := range now {
+		r.pool.Want(cluster, n-r.wanted[cluster])
+	}
+	r.wanted = now
+}
+
+// report tells the hook how much is done, which never falls.
+func (r *run) report() {
+	if r.progress == nil {
+		return
+	}
+	furthest := map[*item]float64{}
+	for a := range r.running {
+		if !a.done {
+			furthest[a.item] = max(furthest[a.item], math.Float64frombits(a.fraction.Load()))
+		}
+	}
+	done := r.finished
+	for it, fraction := range furthest {
+		done += uint64(fraction * float64(it.weight))
+	}
+	r.reported = max(r.reported, done)
+	r.progress(r.reported, r.total)
+}

@@ -1,0 +1,40 @@
+package worker
+
+import (
+	"time"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/store/caches"
+	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/task"
+)
+
+// patientTimeout is how long a background task waits for a host. A whole replay has hundreds of tasks asking each
+// host at once, and giving up on one costs the replay of all its peers.
+const patientTimeout = 10 * time.Second
+
+// catalogs gives each task of one command a catalog. They share their connections.
+type catalogs struct {
+	fleet           *client.Fleet
+	settings        config.Recording
+	prompt, patient *caches.Fleet
+}
+
+func newCatalogs(fleet *client.Fleet, settings config.Recording) *catalogs {
+	c := &catalogs{fleet: fleet, settings: settings, prompt: caches.New(fleet), patient: caches.New(fleet)}
+	c.patient.Timeout = patientTimeout
+	return c
+}
+
+func (c *catalogs) Fleet(p task.Priority) (task.Fleet, error) {
+	hosts := c.prompt
+	if p == task.Background {
+		hosts = c.patient
+	}
+	opened, err := catalog.Sharing(c.fleet, hosts, c.settings)
+	if err != nil {
+		return nil, err
+	}
+	return opened, nil
+}

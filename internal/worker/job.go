@@ -1,0 +1,137 @@
+package worker
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"filippo.io/age"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/task"
+)
+
+// A job is one command's use of this worker. It is the task.Job of that command's tasks, and the age.Identity with which they decrypt.
+type job struct {
+	*catalogs
+	*results
+	ctx    context.Context // ends with the connection
+	caller string
+	owner  string
+
+	asking  chan struct{} // has a value while there may be unsent questions
+	mu      sync.Mutex
+	lastID  uint64
+	unsent  []question
+	awaited map[uint64]chan answer
+}
+
+// serveJob tells a command how the worker is and what it needs, for as long as the command stays.
+func (w *worker) serveJob(response http.ResponseWriter, request *http.Request) {
+	response.Header().Set(releaseHeader, w.Release)
+	if request.Header.Get(releaseHeader) != w.Release {
+		w.Log.Warn("refused a command of another release", "release", request.Header.Get(releaseHeader))
+		response.WriteHeader(http.StatusConflict)
+		return
+	}
+	in, h := gob.NewDecoder(request.Body), hello{}
+	if err := in.Decode(&h); err != nil {
+		http.Error(response, "a job must begin with a hello", http.StatusBadRequest)
+		return
+	}
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	conn := connectionOf(request)
+	j := &job{
+		results: newResults(w.cluster, h.Secret, w.Release), ctx: ctx, caller: conn.caller, owner: format.Sum(h.Secret[:]).String(),
+		asking: make(chan struct{}, 1), awaited: map[uint64]chan answer{},
+	}
+	j.catalogs = newCatalogs(w.fleet.Borrowing(j), w.Config.Recording)
+	if !conn.job.CompareAndSwap(nil, j) {
+		http.Error(response, "a connection carries one job", http.StatusBadRequest)
+		return
+	}
+	w.Log.Info("a job begins", "for", conn.caller, "purpose", fmt.Sprintf("%.200s", h.Purpose))
+	w.jobs.Add(1)
+	defer w.jobs.Add(-1)
+	go func() {
+		defer cancel()
+		j.receive(in)
+	}()
+
+	out, control, beat := gob.NewEncoder(response), http.NewResponseController(response), time.NewTicker(heartbeat)
+	defer beat.Stop()
+	for out.Encode(news{Cores: w.Cores, Load: int(w.load.Load()), Questions: j.takeUnsent()}) == nil && control.Flush() == nil {
+		select {
+		case <-j.asking:
+		case <-beat.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (j *job) takeUnsent() (questions []question) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	questions, j.unsent = j.unsent, nil
+	return questions
+}
+
+// receive passes on the command's answers, until it hangs up.
+func (j *job) receive(in *gob.Decoder) {
+	for {
+		var answers []answer
+		if in.Decode(&answers) != nil {
+			return
+		}
+		j.mu.Lock()
+		for _, a := range answers {
+			if awaited := j.awaited[a.ID]; awaited != nil {
+				awaited <- a
+				delete(j.awaited, a.ID)
+			}
+		}
+		j.mu.Unlock()
+	}
+}
+
+// ask puts a question to the command. Those that are asked at about the same time go together.
+func (j *job) ask(ctx context.Context, q question) ([]byte, error) {
+	answered := make(chan answer, 1)
+	j.mu.Lock()
+	j.lastID++
+	q.ID = j.lastID
+	j.unsent, j.awaited[q.ID] = append(j.unsent, q), answered
+	j.mu.Unlock()
+	select {
+	case j.asking <- struct{}{}:
+	default:
+	}
+	select {
+	case a := <-answered:
+		if a.Error != "" {
+			return nil, errors.New(a.Error)
+		}
+		return a.Bytes, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-j.ctx.Done():
+		return nil, fmt.Errorf("%w: the job has ended", task.ErrUnfit)
+	}
+}
+
+// Unwrap borrows one file key.
+func (j *job) Unwrap(stanzas []*age.Stanza) ([]byte, error) {
+	return j.ask(j.ctx, question{Stanzas: stanzas})
+}
+
+func (j *job) Shared(ctx context.Context, h format.Hash) ([]byte, error) {
+	return j.ask(ctx, question{Shared: h})
+}
+
+func (j *job) Owner() string { return j.owner }
