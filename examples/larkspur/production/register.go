@@ -16,7 +16,13 @@ import (
 	"larkspur.example/larkspur/internal/services"
 )
 
-const cacheFor = 10 * time.Minute
+const (
+	cacheFor = 10 * time.Minute
+	// An order that waits longer for a connection is turned away, while it still has the time to use one.
+	poolWait = time.Second
+	// queryLimit ends the queries of one order, if the database has gone silent.
+	queryLimit = 5 * time.Second
+)
 
 // examples/production/profile/stores.go makes the tables.
 const (
@@ -54,15 +60,31 @@ func (r *register) Take(ctx context.Context, s *freight.Shipment, order string) 
 	if !errors.Is(err, redis.Nil) {
 		return held, false, unavailable(err)
 	}
-	err = r.database.QueryRow(ctx, selectHold, s.GetId(), order).Scan(&held.Order, &held.Since)
-	if errors.Is(err, pgx.ErrNoRows) {
-		held, err = r.insert(ctx, s, order)
-		fresh = held.Order == order
-	}
+	held, fresh, err = r.takeInDatabase(ctx, s, order)
 	if err == nil {
 		_, err = r.remember(ctx, s.GetId(), held)
 	}
 	return held, fresh, unavailable(err)
+}
+
+// takeInDatabase finishes its queries even if the caller gives up. pgx closes a connection whose query is cancelled,
+// and a new one takes several long round trips. So a pool that has fallen behind, as in a cut, would never catch up.
+func (r *register) takeInDatabase(ctx context.Context, s *freight.Shipment, order string) (held services.Hold, fresh bool, err error) {
+	waiting, cancel := context.WithTimeout(ctx, poolWait)
+	defer cancel()
+	conn, err := r.database.Acquire(waiting)
+	if err != nil {
+		return held, false, err
+	}
+	defer conn.Release()
+	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), queryLimit)
+	defer cancel()
+	err = conn.QueryRow(ctx, selectHold, s.GetId(), order).Scan(&held.Order, &held.Since)
+	if !errors.Is(err, pgx.ErrNoRows) {
+		return held, false, err
+	}
+	held, err = r.insert(ctx, conn, s, order)
+	return held, held.Order == order, err
 }
 
 func (r *register) Note(ctx context.Context, shipment, order string) (services.Hold, error) {
@@ -71,7 +93,7 @@ func (r *register) Note(ctx context.Context, shipment, order string) (services.H
 }
 
 // insert adds a hold in one transaction, and returns the hold that counts.
-func (r *register) insert(ctx context.Context, s *freight.Shipment, order string) (services.Hold, error) {
+func (r *register) insert(ctx context.Context, conn *pgxpool.Conn, s *freight.Shipment, order string) (services.Hold, error) {
 	held := services.Hold{Order: order, Since: time.Now()}
 	var batch pgx.Batch
 	if r.fixed {
@@ -82,7 +104,7 @@ func (r *register) insert(ctx context.Context, s *freight.Shipment, order string
 		batch.Queue(insertHold, s.GetId(), order, held.Since)
 	}
 	batch.Queue(countOrder, s.GetLane())
-	err := r.database.SendBatch(ctx, &batch).Close()
+	err := conn.SendBatch(ctx, &batch).Close()
 	return held, err
 }
 
