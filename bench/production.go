@@ -110,7 +110,7 @@ func (b *productionBench) measureCalm(ctx context.Context) (phase, error) {
 // recordStorm sends load under faults, and fills in the recording.
 func (b *productionBench) recordStorm(ctx context.Context) error {
 	f := b.fleet
-	b.recording = recording{Engineer: f.Engineer, Logs: filepath.Join(f.Dir, "logs"), Epoch: f.CheckpointEvery, Team: f.Team.Members}
+	b.recording = recording{Engineer: f.Engineer, Logs: filepath.Join(f.Dir, "logs"), Epoch: f.CheckpointEvery, Team: f.Team.Members, Workers: f.Workers}
 	var watching errgroup.Group
 	if b.me == 0 && b.statusEvery > 0 {
 		watching.Go(func() error { return b.watchStatus(ctx, time.Now().Add(b.storm.Length)) })

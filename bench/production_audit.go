@@ -23,6 +23,7 @@ type recording struct {
 	Engineer profile.Engineer
 	Logs     string // this computer's folder of them
 	Team     []netip.AddrPort
+	Workers  int // in each cluster
 	Epoch    time.Duration
 	Run      span
 	Services []*instance // those of one name are in the order in which they ran

@@ -40,7 +40,7 @@ func (a *audit) addLevels(windows []auditedWindow) (lacking gaps, err error) {
 		a.figures.add("payloads, B a message", sum.PayloadBytes/messages)
 		a.figures.add("checkpoints, B a message", sum.CheckpointBytes/messages)
 	}
-	if deliveriesReplayed > 0 {
+	if deliveriesReplayed > 0 && a.Workers == 0 { // it counts only the command's own
 		a.figures.add("replay's CPU, µs a message", microsEach(cpu, deliveriesReplayed))
 	}
 	lacking = append(lacking, gap{span: unpulled, Level: missingLevel})

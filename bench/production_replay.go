@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -88,23 +89,29 @@ type auditedWindow struct {
 	Logs    string     // the folder of its replay's output, if that succeeded
 	Printed lineRanges // nil until that has been compared with the live output
 	Wrong   []string
+	Tasks   json.RawMessage // the replay's account of its workers, if it had any
 }
 
-// replayAll pulls, checks and replays a part of the run's windows. It passes them to save after each pull and each replay.
+// replayAll pulls, checks and replays a part of the run's windows, or opens them if there are workers.
+// It passes them to save after each pull and each replay.
 func (a *audit) replayAll(ctx context.Context, part window.Share, save func([]auditedWindow) error) (windows []auditedWindow, err error) {
 	pulls, err := a.planPulls(ctx)
 	if err != nil {
 		return nil, err
 	}
+	fetch := "pull"
+	if a.Workers > 0 {
+		fetch = "open"
+	}
 	for i := part.Index - 1; i < len(pulls) && ctx.Err() == nil; i += part.Of {
 		p, dir := pulls[i], filepath.Join(a.rig.dir, fmt.Sprint("window-", i))
 		var pulled struct{ Missing gaps }
-		res, err := a.ask(ctx, &pulled, slices.Concat([]string{"pull", "-o", dir}, p.flags(), p.more)...)
+		res, err := a.ask(ctx, &pulled, slices.Concat([]string{fetch, "-o", dir}, p.flags(), p.more)...)
 		if err != nil {
 			a.noAnswer(dir, err)
 			continue
 		}
-		a.figures.add("pull, s", res.Wall.Seconds())
+		a.figures.add(fetch+", s", res.Wall.Seconds())
 		windows = append(windows, auditedWindow{span: p.span, Lacking: slices.Concat(p.lacking, pulled.Missing)})
 		if err := save(windows); err != nil {
 			return nil, err
@@ -131,7 +138,7 @@ func (a *audit) replayOne(ctx context.Context, dir string, w *auditedWindow) err
 	logs := filepath.Join(a.Logs, "..", filepath.Base(dir)+".logs")
 	var replay harness.Result
 	memory, err := memoryDuring(ctx, func() (err error) {
-		replay, err = a.ask(ctx, nil, "replay", dir, "--logs", logs)
+		replay, err = a.ask(ctx, &struct{ Tasks *json.RawMessage }{&w.Tasks}, "replay", dir, "--logs", logs)
 		return err
 	})
 	if err != nil {

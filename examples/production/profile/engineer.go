@@ -29,6 +29,10 @@ func (e Engineer) Reprise(ctx context.Context, args ...string) *exec.Cmd {
 
 // Has reports whether this release of Reprise has a command whose help holds some text, such as a flag.
 func (e Engineer) Has(ctx context.Context, command, text string) bool {
-	help, err := harness.Execute(e.Reprise(ctx, command, "--help"))
+	return describes(ctx, e.Program, command, text)
+}
+
+func describes(ctx context.Context, program, command, text string) bool {
+	help, err := harness.Execute(harness.Command(ctx, program, command, "--help"))
 	return err == nil && strings.Contains(string(help.Stdout), "reprise "+command) && strings.Contains(string(help.Stdout), text)
 }

@@ -10,12 +10,13 @@ import (
 // Clusters are the fleet's three regions.
 var Clusters = [...]string{"us", "eu", "ap"}
 
-// Cluster c, from 0, has the addresses 10.(c+1).0.0/16. Its hosts begin at 10.(c+1).1.1, and its stores and recorders
+// Cluster c, from 0, has the addresses 10.(c+1).0.0/16. Its hosts begin at 10.(c+1).1.1, and its stores, recorders and workers
 // are in 10.(c+1).0.0/24, at these last bytes.
 const (
 	cacheByte    = 3
 	databaseByte = 4 // only in the first cluster
 	recorderByte = 11
+	workerByte   = 200
 )
 
 // A subnet is the third byte of the addresses of a kind of machine that every member of the team has.

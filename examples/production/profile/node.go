@@ -22,6 +22,7 @@ const (
 	Service  Kind = "service"
 	Agent    Kind = "agent"
 	Recorder Kind = "recorder"
+	Worker   Kind = "worker"
 	Outside  Kind = "outside" // a proxy or a store
 )
 

@@ -11,7 +11,7 @@ const maxMembers = 250
 // A placement says which member of the team has the machine at each address.
 //
 // The first member has the database. The next Options.Servers have the caches and the recorders, and the others have
-// the hosts, each dealt in turn. A team of one has everything. Every member has routers and an engineer's machine.
+// the hosts and the workers, each dealt in turn. A team of one has everything. Every member has routers and an engineer's machine.
 // One with hosts also has their proxies, and a share of the customers.
 type placement struct {
 	owners    map[netip.Addr]int
@@ -41,6 +41,9 @@ func (f *Fleet) place() error {
 	}
 	for i, h := range f.layout.Hosts {
 		p.owners[h.Address] = p.firstHost + i%(p.members-p.firstHost)
+	}
+	for i, w := range f.workers() {
+		p.owners[w.address] = p.firstHost + i%(p.members-p.firstHost)
 	}
 	for member := range p.members {
 		p.owners[customersOf(member)], p.owners[memberAddress(0, engineerNet, member)] = member, member

@@ -1,13 +1,13 @@
 // Package profile runs Larkspur as it would run in production, on one computer or on a Team of them.
 //
-// Every host, recorder, proxy and store is a machine of its own: a set of namespaces, linked to its cluster's
+// Every host, recorder, worker, proxy and store is a machine of its own: a set of namespaces, linked to its cluster's
 // router. Nodes are started as the runbook says, and not by "reprise up", so any release can be run, or none.
 // It needs root, and nothing of the fleet outlives the process that started it, but for its folder:
 //
 //	config.yaml, keys/   what the command line reads
 //	scratch.yaml         the stores, for --scratch; backup/ has the database's base backup and WAL
 //	logs/NAME.out, .err  each node's output, over all its lives
-//	data/NAME/           the disks of agents, recorders and the database
+//	data/NAME/           the disks of agents, recorders, workers and the database
 package profile
 
 import (
@@ -37,10 +37,12 @@ const patience = 3 * time.Minute
 type Options struct {
 	Dir             string // it must not exist yet
 	Programs        Programs
-	Build           Build // with Stock, there are no agents and no recorders
+	Build           Build // with Stock, there are no agents, recorders or workers
 	Processes       int
 	Hosts           int   // if 0, one for five processes
 	Groups          int   // of three recorders, in each cluster; if 0, one
+	Workers         int   // in each cluster, if the release has them
+	WorkerCores     int   // of each; if 0, all of its computer's
 	Team            *Team // if nil, this computer runs it all
 	Servers         int   // how many of the team's members have the caches and the recorders
 	CheckpointEvery time.Duration
@@ -54,6 +56,8 @@ func (o *Options) AddFlags(flags *flag.FlagSet) {
 	flags.IntVar(&o.Processes, "processes", 30, "the fleet's size, from 12 to 2400")
 	flags.IntVar(&o.Hosts, "hosts", 0, "how many hosts (default: one for five processes)")
 	flags.IntVar(&o.Groups, "groups", 1, "how many groups of three recorders each cluster has")
+	flags.IntVar(&o.Workers, "workers", 1, "how many workers each cluster has")
+	flags.IntVar(&o.WorkerCores, "worker-cores", 0, "how many tasks each worker runs at once (default: one for each core of its computer)")
 	flags.DurationVar(&o.CheckpointEvery, "checkpoint-every", time.Minute, "the length of an epoch")
 	flags.BoolVar(&o.SmallLogs, "small-logs", false, "set small_logs in the fleet's config")
 	flags.Float64Var(&o.Compute, "compute", 1, "scales the work of the handlers that compute: at 1, a fifth of the processes average 0.2 of a core, with bursts of up to 4")
@@ -83,6 +87,9 @@ func Start(ctx context.Context, o Options) (f *Fleet, err error) {
 	if o.Groups < 0 || o.Groups > maxGroups {
 		return nil, fmt.Errorf("a cluster has from 1 to %d groups of recorders, not %d", maxGroups, o.Groups)
 	}
+	if o.Workers < 0 || o.Workers > maxWorkers {
+		return nil, fmt.Errorf("a cluster has from 0 to %d workers, not %d", maxWorkers, o.Workers)
+	}
 	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
 		return nil, err
 	}
@@ -96,11 +103,14 @@ func Start(ctx context.Context, o Options) (f *Fleet, err error) {
 	o.Groups, o.Team = cmp.Or(o.Groups, 1), cmp.Or(o.Team, new(Team))
 	f = &Fleet{Options: o}
 	f.Engineer = Engineer{Program: o.Programs.Reprise(), Config: f.path("config.yaml"), Scratch: f.path("scratch.yaml")}
+	if o.Build == Stock || !describes(ctx, f.Program, "worker", "--cluster") {
+		f.Workers = 0
+	}
 	f.Team.logs.Store(new(f.path("logs")))
 	if err := errors.Join(os.Mkdir(f.path("logs"), 0o755), os.Mkdir(f.path("data"), 0o755), f.install(o.Build)); err != nil {
 		return nil, err
 	}
-	for _, step := range []func(context.Context) error{f.layOut, f.startNetwork, f.startServers, f.awaitTeam, f.namePeers, f.startHosts, f.awaitTeam} {
+	for _, step := range []func(context.Context) error{f.layOut, f.startNetwork, f.startServers, f.awaitTeam, f.namePeers, f.startWorkers, f.startHosts, f.awaitTeam} {
 		if err := step(ctx); err != nil {
 			f.Stop()
 			return nil, err
