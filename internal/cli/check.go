@@ -23,6 +23,9 @@ rests on the hosts' clocks, and check says how well those were measured.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			w, err := window.OpenAny(args[0])
+			if err == nil {
+				w, err = a.pulled(cmd.Context(), w)
+			}
 			if err != nil {
 				return err
 			}

@@ -26,19 +26,21 @@ type windowCommand = func(*cobra.Command, *inspect.Inspector, []string) error
 
 // withInspector runs a command on a whole window. It first fetches the rest of a lazy one.
 func (a *app) withInspector(run windowCommand) func(*cobra.Command, []string) error {
-	return withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
-		w, err := a.whole(cmd.Context(), in.Window)
-		if err != nil {
-			return err
-		}
-		return run(cmd, inspect.New(w), args)
-	})
+	return withWindow(a.whole, run)
 }
 
-// withWindowAsItIs runs a command that fetches for itself what it needs of a lazy window.
-func withWindowAsItIs(run windowCommand) func(*cobra.Command, []string) error {
+// withWindowAsItIs runs a command that fetches for itself what it needs of a lazy window. An opened one is first made lazy.
+func (a *app) withWindowAsItIs(run windowCommand) func(*cobra.Command, []string) error {
+	return withWindow(a.ordered, run)
+}
+
+// withWindow runs a command on what fetch makes of its window.
+func withWindow(fetch func(context.Context, *window.Window) (*window.Window, error), run windowCommand) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		w, err := window.Open(args[0])
+		if err == nil {
+			w, err = fetch(cmd.Context(), w)
+		}
 		if err != nil {
 			return err
 		}
@@ -58,6 +60,9 @@ func (a *app) openWhole(ctx context.Context, dir string) (*window.Window, error)
 // whole returns a window with every segment of w's time. If some of that time was only awaited when a lazy
 // window was planned, it is planned again, by each command until nothing is.
 func (a *app) whole(ctx context.Context, w *window.Window) (*window.Window, error) {
+	if w.Root().Opened != nil {
+		return a.pulled(ctx, w)
+	}
 	if w.Awaits() {
 		settled, err := a.extendIf(ctx, w, "settled", func(m *window.Manifest, c *catalog.Catalog) error {
 			c.Replan(ctx, m, w.Manifest)
@@ -115,12 +120,8 @@ func (a *app) extendIf(ctx context.Context, w *window.Window, name string, choos
 		return w, nil
 	}
 	var c *catalog.Catalog
-	extension, err := w.Extension(ctx, name, func(m *window.Manifest) (window.Source, error) {
-		cfg, err := config.Load(cmp.Or(a.config, recalledConfig(w)))
-		if err != nil {
-			return nil, err
-		}
-		if c, err = catalog.Open(cfg); err != nil {
+	extension, err := w.Extension(ctx, name, func(m *window.Manifest) (_ window.Source, err error) {
+		if c, err = a.catalogOf(w); err != nil {
 			return nil, err
 		}
 		if err := choose(m, c); err != nil {
@@ -132,14 +133,23 @@ func (a *app) extendIf(ctx context.Context, w *window.Window, name string, choos
 		c.Close()
 	}
 	if err != nil && ctx.Err() == nil {
-		err = fmt.Errorf("%s holds only the processes of one history, and the others cannot be fetched (--offline does without them): %w", w.Dir(), err)
+		err = fmt.Errorf("%s holds only some of its processes, and the others cannot be fetched (--offline does without them): %w", w.Root().Dir(), err)
 	}
 	return extension, err
 }
 
-// rememberConfig notes in a lazy window's cache where its config is, so that later commands need not be told.
+// catalogOf opens the catalog of the fleet that a lazy or an opened window is of.
+func (a *app) catalogOf(w *window.Window) (*catalog.Catalog, error) {
+	cfg, err := config.Load(cmp.Or(a.config, recalledConfig(w.Root())))
+	if err != nil {
+		return nil, err
+	}
+	return catalog.Open(cfg)
+}
+
+// rememberConfig notes in a lazy or an opened window's cache where its config is, so that later commands need not be told.
 func (a *app) rememberConfig(w *window.Window) error {
-	if !w.IsLazy() {
+	if !w.IsLazy() && w.Opened == nil {
 		return nil
 	}
 	path, err := filepath.Abs(a.config)

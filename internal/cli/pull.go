@@ -19,12 +19,7 @@ import (
 const usualWait = 15 * time.Second
 
 func pullCommand(a *app) *cobra.Command {
-	var (
-		r                catalog.Request
-		from, to, around time.Time
-		last, length     time.Duration
-	)
-	cmd := &cobra.Command{
+	return a.withSpanFlags(catalog.Request{}, &cobra.Command{
 		Use:   "pull (--from T --to T | --around T | --last D) -o W",
 		Short: "Fetch a sealed window, with all that it takes to replay it",
 		Long: `Fetch a sealed window, with all that it takes to replay it: logs, checkpoints and binaries.
@@ -46,40 +41,69 @@ rerun. Chunks that W held are not fetched again, so a window is cheap to widen.
 
 To share a replay among N machines, give each the same --from and --to and its own --part I/N.
 Such a folder serves only "reprise check" and "reprise replay --part I/N".`,
-		Args: cobra.NoArgs,
-		PreRunE: func(cmd *cobra.Command, _ []string) error {
-			given := cmd.Flags().Changed
-			switch {
-			case given("last") && last <= 0, length <= 0:
-				return misuse("a window's length must be more than zero")
-			case to.Before(from):
-				return misuse("--to is before --from")
-			case given("part") && !given("to"):
-				return misuse("--part needs --from and --to, so that all the parts are of one window")
-			case given("last"):
-				r.Span = func(now int64) (int64, int64) { return now - last.Microseconds(), now }
-			case given("around"):
-				at, half := around.UnixMicro(), length.Microseconds()/2
-				r.Span = func(now int64) (int64, int64) { return at - half, max(at, min(at+half, now)) }
-			default:
-				r.Span = func(int64) (int64, int64) { return from.UnixMicro(), to.UnixMicro() }
-			}
-			if !given("wait") && !given("to") {
-				r.Wait = usualWait
-			}
-			return checkSelection(r.Only)
-		},
-		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
-			if err := a.checkTimes(cmd, c, around, from, to); err != nil {
+	})
+}
+
+func openCommand(a *app) *cobra.Command {
+	return a.withSpanFlags(catalog.Request{Opens: true}, &cobra.Command{
+		Use:   "open (--from T --to T | --around T | --last D) -o W",
+		Short: "Open a sealed window, and leave its events on the recorders",
+		Long: `Open takes the flags of "reprise pull" and refuses the same spans, but fetches no logs, checkpoints or binaries.
+
+Every command works on W, and answers as it does on a pulled window. It fetches what it needs, into W/cache.
+So W is of use only while the recorders have its time: "reprise pin" keeps that, and "reprise pull" makes
+a window that needs no network.`,
+	})
+}
+
+// withSpanFlags completes a command that writes a window of some span.
+func (a *app) withSpanFlags(r catalog.Request, cmd *cobra.Command) *cobra.Command {
+	var (
+		from, to, around time.Time
+		last, length     time.Duration
+	)
+	cmd.Args = cobra.NoArgs
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		given := cmd.Flags().Changed
+		switch {
+		case given("last") && last <= 0, length <= 0:
+			return misuse("a window's length must be more than zero")
+		case to.Before(from):
+			return misuse("--to is before --from")
+		case given("part") && !given("to"):
+			return misuse("--part needs --from and --to, so that all the parts are of one window")
+		case given("last"):
+			r.Span = func(now int64) (int64, int64) { return now - last.Microseconds(), now }
+		case given("around"):
+			at, half := around.UnixMicro(), length.Microseconds()/2
+			r.Span = func(now int64) (int64, int64) { return at - half, max(at, min(at+half, now)) }
+		default:
+			r.Span = func(int64) (int64, int64) { return from.UnixMicro(), to.UnixMicro() }
+		}
+		if !given("wait") && !given("to") {
+			r.Wait = usualWait
+		}
+		return checkSelection(r.Only)
+	}
+	cmd.RunE = a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
+		if err := a.checkTimes(cmd, c, around, from, to); err != nil {
+			return err
+		}
+		m, size, err := c.Pull(cmd.Context(), a.telling(r))
+		if err != nil {
+			return refused(err)
+		}
+		if r.Opens {
+			w, err := window.OpenAny(r.Dir)
+			if err != nil {
 				return err
 			}
-			m, size, err := c.Pull(cmd.Context(), a.telling(r))
-			if err != nil {
-				return refused(err)
+			if err := a.rememberConfig(w); err != nil {
+				return err
 			}
-			return a.printPulled(r, m, size)
-		}),
-	}
+		}
+		return a.printPulled(r, m, size)
+	})
 	flags := cmd.Flags()
 	flags.Var((*instant)(&from), "from", "the window's first instant")
 	flags.Var((*instant)(&to), "to", "its last instant")
@@ -135,6 +159,10 @@ func (a *app) printPulled(r catalog.Request, m *window.Manifest, size int64) err
 			"inventories": append([]window.Inventory{}, m.Inventories...),
 			"hosts":       append([]string{}, m.Hosts...), "outside_peers": append([]string{}, m.Outside...),
 		}
+		if r.Opens { // these are known only once the logs are read
+			delete(report, "epochs")
+			delete(report, "outside_peers")
+		}
 		if m.InPart() {
 			report["part"] = m.Held
 		}
@@ -142,9 +170,13 @@ func (a *app) printPulled(r catalog.Request, m *window.Manifest, size int64) err
 	}
 	fmt.Fprintf(a.stdout, "%s: a %v window from %s to %s, of %s, in %s\n",
 		r.Dir, state, showTime(m.From), showTime(m.To), showCount(len(m.Processes), "process", "processes"), showBytes(size))
-	fmt.Fprintf(a.stdout, "Hosts covered: %s. Outside peers: %s.\n", showSome(m.Hosts), showSome(m.NamedOutside()))
+	if r.Opens {
+		fmt.Fprintf(a.stdout, "Hosts covered: %s. Commands fetch its events as they need them.\n", showSome(m.Hosts))
+	} else {
+		fmt.Fprintf(a.stdout, "Hosts covered: %s. Outside peers: %s.\n", showSome(m.Hosts), showSome(m.NamedOutside()))
+	}
 	fmt.Fprintln(a.stdout, window.DescribeInventories(m.Inventories, showSome))
-	if m.InPart() {
+	if m.InPart() && !r.Opens {
 		fmt.Fprintf(a.stdout, "This is part %v alone: %d of its %d epochs.\n", m.Held, len(m.Share(m.Held)), len(m.Epochs()))
 	}
 	printLacks(a.stdout, m)

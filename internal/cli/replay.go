@@ -54,6 +54,9 @@ give the files to "reprise merge". A machine needs only what "reprise pull --par
 
 func (a *app) judge(ctx context.Context, dir string, o replay.Options) (*replay.Verdict, error) {
 	w, err := window.OpenShare(dir, o.Part)
+	if err == nil {
+		w, err = a.pulled(ctx, w)
+	}
 	if err == nil && o.Part.Of == 0 { // a part checks each chunk as it reads it
 		err = w.Verify(ctx)
 	}

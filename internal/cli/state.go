@@ -75,7 +75,7 @@ are taken from the innermost frame that has them, in the running goroutine if po
 
 // atEvent runs a command on a process that is stopped at the event that follows the window's name.
 func (a *app) atEvent(run func(*cobra.Command, *inspect.Inspector, *inspect.Stepper, *inspect.State) error) func(*cobra.Command, []string) error {
-	return withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+	return a.withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
 		id, err := parseEventID(args[0])
 		if err != nil {
 			return err

@@ -37,7 +37,7 @@ An event has the same state whichever way it is reached. With --json, each answe
 
 ` + stepHelp,
 		Args: cobra.RangeArgs(1, 2),
-		RunE: withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) (err error) {
+		RunE: a.withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) (err error) {
 			w := &walk{app: a, given: in.Window, in: in, kinds: inspect.UsualKinds}
 			if all {
 				w.kinds = nil

@@ -24,7 +24,7 @@ The answer is exact for causes that recorded messages carried. A cause can also 
 something that is not recorded, such as a database, a client or a file. The answer is concurrent only
 if the hosts' measured clocks prove that none did, and is otherwise unknown.`,
 		Args: cobra.ExactArgs(3),
-		RunE: withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) (err error) {
+		RunE: a.withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) (err error) {
 			var ids [2]format.EventID
 			for i, arg := range args {
 				if ids[i], err = parseEventID(arg); err != nil {

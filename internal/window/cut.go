@@ -80,6 +80,7 @@ func (s *Segment) cut(to int64, logs *cache) error {
 			if c.err != nil {
 				return c.err
 			}
+			part.inputs = s.Logs[i].inputs.from(part.Heard)
 		}
 		if part.To != 0 && part.To <= to {
 			kept = append(kept, part)

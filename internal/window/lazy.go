@@ -57,30 +57,18 @@ func (w *Window) WholePlan() (*Manifest, error) {
 // Extension opens the extension of a lazy window that has some name. If there is none yet, it writes the
 // WholePlan as that, once prepare has made its Choice and returned a source.
 func (w *Window) Extension(ctx context.Context, name string, prepare func(*Manifest) (Source, error)) (*Window, error) {
-	dir := w.Cache(name)
-	if extension, err := Open(dir); err == nil {
-		return extension, nil
-	}
-	turn, err := w.awaitCache(ctx, dir+".lock")
-	if err != nil {
-		return nil, err
-	}
-	defer turn.Close()
-	if extension, err := Open(dir); err == nil { // another command was fetching it
-		return extension, nil
-	}
-	m, err := w.WholePlan()
-	if err != nil {
-		return nil, err
-	}
-	source, err := prepare(m)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := write(ctx, dir, w.dir, m, source); err != nil {
-		return nil, err
-	}
-	return Open(dir)
+	return w.ExtendWith(ctx, name, func(dir string) error {
+		m, err := w.WholePlan()
+		if err != nil {
+			return err
+		}
+		source, err := prepare(m)
+		if err != nil {
+			return err
+		}
+		_, err = write(ctx, dir, w.dir, m, source)
+		return err
+	})
 }
 
 // MakeCache makes the folder in which Cache names places. It fails if that is a link, through which

@@ -26,6 +26,9 @@ const correctedVersion = 3
 // partialVersion is that of a window with gaps, frames, a plan, or a segment at the messages level. Reprise 0.5 would take one for complete.
 const partialVersion = 4
 
+// openedVersion is that of a window from `reprise open`. Reprise 0.7 cannot fetch for one.
+const openedVersion = 5
+
 // A Manifest says what a window holds. Times are hybrid logical times, in µs since 1970.
 type Manifest struct {
 	Version int   `json:"version"`
@@ -58,6 +61,12 @@ type Manifest struct {
 
 	// Ordered says that the stamps have been corrected for the causes that no tag carried.
 	Ordered bool `json:"ordered,omitempty"`
+
+	// PairedAll says that a lazy window has the tables of a whole one, of which PairsAll held.
+	PairedAll bool `json:"paired_all,omitempty"`
+
+	// Opened is set in a window that holds only the request that it was opened with.
+	Opened *Opened `json:"opened,omitempty"`
 
 	// Cached says that some parts have frames of the hosts' payload caches.
 	Cached bool `json:"cached,omitempty"`

@@ -11,7 +11,7 @@ import (
 
 // PairsAll reports whether the window's tables name every untagged connection and datagram whose other end may be recorded,
 // but for those of the run-up. Only Peers tells of the rest.
-func (m *Manifest) PairsAll() bool { return !m.Partial() && !m.InPart() }
+func (m *Manifest) PairsAll() bool { return m.PairedAll || !m.Partial() && !m.InPart() }
 
 // PeerName returns the operator's name for an outside peer at a time, or "".
 func (m *Manifest) PeerName(address format.Endpoint, at int64) string {

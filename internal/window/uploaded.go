@@ -51,9 +51,16 @@ func (w *Writer) keepUploaded(ctx context.Context, m *Manifest, source Source) e
 			return damagedChunk(part.inputs.frame, err)
 		}
 		part.Heard = slices.DeleteFunc(slices.Clone(part.Heard), func(h Heard) bool { return h.Highest == 0 }) // no read is spliced now
-		part.Chunk = format.Sum(slices.Concat(part.Chunk[:], part.inputs.frame[:]))
+		part.inputs.log, part.Chunk = part.Chunk, format.Sum(slices.Concat(part.Chunk[:], part.inputs.frame[:]))
 		return w.packs.PutFetched([]format.Hash{part.Chunk}, [][]byte{merged})
 	})
+}
+
+// forgetUpload gives a part the name of its chunk in the store again.
+func (p *Part) forgetUpload() {
+	if !p.inputs.log.IsZero() {
+		p.Chunk, p.inputs.log = p.inputs.log, format.Hash{}
+	}
 }
 
 // withPayloads returns the records that a log chunk has of a frame's process, with the frame's reads kept.

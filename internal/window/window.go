@@ -41,6 +41,7 @@ type Window struct {
 	Hash format.Hash // that of the manifest, and so of everything
 
 	dir       string
+	parent    *Window // of an extension
 	packs     *packs.Reader
 	processes map[format.ProcessID]*Process
 	lives     map[string][]*Process
@@ -110,7 +111,7 @@ func (w *Window) readManifest() error {
 		return damaged(manifestFile, "it does not have the hash in %s", hashFile)
 	}
 	switch err := json.Unmarshal(text, w.Manifest); {
-	case w.Version > partialVersion:
+	case w.Version > openedVersion:
 		return fmt.Errorf("window of version %d, not %d: %w", w.Version, Version, format.ErrVersion)
 	case err != nil:
 		return damaged(manifestFile, "%v", err)

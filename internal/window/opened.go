@@ -1,0 +1,109 @@
+package window
+
+import (
+	"context"
+	"slices"
+
+	"reprise.dev/reprise/internal/format"
+)
+
+// An opened window holds no segment. It names a span that was found fit to pull, and says what that span lacks.
+//
+// Invariant: whatever is fetched for it is planned, ordered and cut by the code that pulls, from the same request. So it
+// gives a pulled window's answers. Until then every process is listed as a gap, so no reader can take it for an empty fleet.
+
+// Opened is the rest of the request that a window was opened with. Its Manifest has the span, the selection and the part.
+type Opened struct {
+	Partial      bool     `json:"partial,omitempty"`
+	AcceptAbsent []string `json:"accept_absent,omitempty"`
+	Reads        bool     `json:"reads,omitempty"`
+}
+
+// AsOpened returns the manifest of the opened window that stands for a plan.
+func (m *Manifest) AsOpened(request Opened) *Manifest {
+	opened := &Manifest{
+		From: m.From, To: m.To, Absent: m.Absent, Missing: slices.Clone(m.Missing), Only: m.Only, Held: m.Held,
+		Hosts: m.Hosts, Inventories: m.Inventories, Opened: &request,
+	}
+	for _, p := range m.Processes {
+		opened.Missing = append(opened.Missing, NewGap(p.Process, m.From, m.To, format.LevelMissing, NotFetched))
+	}
+	return opened
+}
+
+// WriteOpened makes a window in dir, which must be Replaceable, of a manifest that AsOpened returned. It returns the window's size.
+func WriteOpened(dir string, m *Manifest) (bytes int64, err error) {
+	d, err := NewDraft(dir)
+	if err != nil {
+		return 0, err
+	}
+	defer d.Close()
+	return d.finish(d.writer.store(m))
+}
+
+// Fulfils reports whether a plan is of the same recording as an opened window, and has all that the window was said to have.
+func (m *Manifest) Fulfils(opened *Manifest) bool {
+	promised, named := *opened, map[format.ProcessID]bool{}
+	promised.Missing = nil
+	for _, g := range opened.Missing {
+		if g.Cause == NotFetched {
+			named[g.ID] = true
+		} else {
+			promised.Missing = append(promised.Missing, g)
+		}
+	}
+	// Ids are random, so one process in common is proof enough.
+	shared := slices.ContainsFunc(m.Processes, func(p *Process) bool { return named[p.ID] }) ||
+		slices.ContainsFunc(m.Missing, func(g Gap) bool { return named[g.ID] })
+	return (shared || len(named) == 0) && m.From == opened.From && m.To == opened.To && !m.lacksMoreThan(&promised)
+}
+
+// Root returns the window in whose cache w is, through any number of extensions; or else w.
+func (w *Window) Root() *Window {
+	for w.parent != nil {
+		w = w.parent
+	}
+	return w
+}
+
+// Extended opens the extension of some name, if it has been written.
+func (w *Window) Extended(name string) (*Window, error) {
+	extension, err := OpenAny(w.Cache(name))
+	if err == nil {
+		extension.parent = w
+	}
+	return extension, err
+}
+
+// ExtendWith opens the extension of some name. If there is none yet, it first has write make one in a folder.
+func (w *Window) ExtendWith(ctx context.Context, name string, write func(dir string) error) (*Window, error) {
+	if extension, err := w.Extended(name); err == nil {
+		return extension, nil
+	}
+	turn, err := w.awaitCache(ctx, w.Cache(name)+".lock")
+	if err != nil {
+		return nil, err
+	}
+	defer turn.Close()
+	if extension, err := w.Extended(name); err == nil { // another command was fetching it
+		return extension, nil
+	}
+	if err := write(w.Cache(name)); err != nil {
+		return nil, err
+	}
+	return w.Extended(name)
+}
+
+// keepOnlyPlan turns a manifest that has been ordered and cut into that of a lazy window with no segments.
+func (w *Writer) keepOnlyPlan(m *Manifest) error {
+	for _, p := range m.Processes {
+		p.ahead = nil
+		for _, s := range p.Segments {
+			s.limit = 0 // it is by the recorded stamps, and has been applied
+			for i := range s.Logs {
+				s.Logs[i].forgetUpload()
+			}
+		}
+	}
+	return w.keepOnly(m, nil)
+}
