@@ -16,11 +16,11 @@ func (a *app) configFor(w *window.Window) (*config.Config, error) {
 	if w == nil {
 		return config.Load(a.config)
 	}
-	return config.Load(cmp.Or(a.config, recalledConfig(w)))
+	return config.Load(cmp.Or(a.config, recalledConfig(w.Root())))
 }
 
-// catalog opens the fleet that a window is from, or that the config names if it is nil. The result must be closed.
-func (a *app) catalog(w *window.Window) (*catalog.Catalog, error) {
+// catalogOf opens the fleet that a window is from, or that the config names if it is nil. The result must be closed.
+func (a *app) catalogOf(w *window.Window) (*catalog.Catalog, error) {
 	if a.env != nil {
 		fleet, err := a.env.Fleet()
 		c, _ := fleet.(*catalog.Catalog)
@@ -33,6 +33,9 @@ func (a *app) catalog(w *window.Window) (*catalog.Catalog, error) {
 	return catalog.Open(cfg)
 }
 
+// isWithFleet reports whether a window is only a part of its data, and the fleet has the rest.
+func isWithFleet(w *window.Window) bool { return w.Root().IsLazy() || w.Root().Opened != nil }
+
 // dealer returns what runs the command's tasks. The window is nil for a command that begins with none.
 // Workers are used only for data that is still with the fleet. The result is closed when the command ends.
 func (a *app) dealer(w *window.Window) (*task.Dealer, error) {
@@ -44,7 +47,7 @@ func (a *app) dealer(w *window.Window) (*task.Dealer, error) {
 	if a.tasks != nil {
 		return a.tasks, nil
 	}
-	if a.offline || w != nil && !w.IsLazy() {
+	if a.offline || w != nil && !isWithFleet(w) {
 		a.tasks = task.InProcess(nil)
 		return a.tasks, nil
 	}
