@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"sync"
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/store/catalog"
@@ -42,36 +43,45 @@ func (a *app) dealer(w *window.Window) (*task.Dealer, error) {
 	if a.env != nil {
 		return a.env.Dealer(), nil
 	}
-	a.dealing.Lock()
-	defer a.dealing.Unlock()
-	if a.tasks != nil {
-		return a.tasks, nil
-	}
+	d := a.dealers
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	if a.offline || w != nil && !isWithFleet(w) {
-		a.tasks = task.InProcess(nil)
-		return a.tasks, nil
+		d.offline = cmp.Or(d.offline, task.InProcess(nil))
+		return d.offline, nil
+	}
+	if d.fleet != nil {
+		return d.fleet, nil
 	}
 	cfg, err := a.configFor(w)
 	if err != nil && w == nil {
 		return nil, err
 	}
 	if err != nil { // the window may hold all that the command needs
-		a.tasks = task.InProcess(func() (task.Fleet, error) { return nil, err })
-		return a.tasks, nil
+		d.fleet = task.InProcess(func() (task.Fleet, error) { return nil, err })
+		return d.fleet, nil
 	}
 	purpose := a.command
 	if w != nil {
 		purpose += fmt.Sprintf(", from %s to %s", showTime(w.From), showTime(w.To))
 	}
-	a.tasks = worker.NewDealer(worker.Asker{
+	d.fleet = worker.NewDealer(worker.Asker{
 		Config: cfg, Release: release(), Purpose: purpose, Local: a.local,
 		Say: func(text string) { fmt.Fprintln(a.stderr, printableLines(text)) },
 	})
-	return a.tasks, nil
+	return d.fleet, nil
 }
 
-func (a *app) closeDealer() {
-	if a.tasks != nil {
-		a.tasks.Close()
+// dealers are those that a command has needed.
+type dealers struct {
+	mu             sync.Mutex
+	fleet, offline *task.Dealer
+}
+
+func (d *dealers) close() {
+	for _, dealer := range []*task.Dealer{d.fleet, d.offline} {
+		if dealer != nil {
+			dealer.Close()
+		}
 	}
 }
