@@ -132,12 +132,7 @@ func TestADelayPastTheRequestThatRaisedTheSymptomCuresOnlyTheStoryThatThisBegins
 	if o := f.judge(window, closing, "1s", "LEFT BEHIND", seat, "late"); o.Verdict != "inconclusive" || o.Observed != "cured" {
 		t.Errorf("the verdict is %+v", o)
 	}
-	x := f.explain(window, "LEFT BEHIND", "--about", seat)
-	if len(x.Causes) > 0 || len(x.Leads) == 0 || x.Leads[0].Message != closing.ID || x.Leads[0].Confirmed || !strings.Contains(x.Conclusion, "timing is not ruled out") {
-		t.Fatalf("%s should be a lead: %+v", closing.ID, x)
-	}
-	again := list[outcome](f, slices.Concat([]string{"rerun", window, "--symptom", "LEFT BEHIND", "--about", x.About, "-o", "lead"}, x.Leads[0].RerunFlags)...)[0]
-	if again.Observed != "cured" {
-		t.Errorf("the lead's flags give %+v", again)
+	if x := f.explain(window, "LEFT BEHIND", "--about", who); len(x.Causes) == 0 || x.Causes[0].Message != closing.ID || !x.Causes[0].Confirmed {
+		t.Errorf("%s should be the cause: %+v", closing.ID, x)
 	}
 }
