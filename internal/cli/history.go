@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"time"
 
@@ -21,10 +22,11 @@ import (
 
 func historyCommand(a *app) *cobra.Command {
 	var (
-		q      inspect.Search
-		hunt   = inspect.Hunt{SpareEvents: inspect.SpareEvents}
-		r      = catalog.Request{Wait: usualWait}
-		around time.Time
+		q        inspect.Search
+		hunt     = inspect.Hunt{SpareEvents: inspect.SpareEvents}
+		r        = catalog.Request{Wait: usualWait}
+		around   time.Time
+		thorough bool
 	)
 	cmd := &cobra.Command{
 		Use:   "history (TEXT --around T -o W | WINDOW TEXT [--around T])",
@@ -33,9 +35,9 @@ func historyCommand(a *app) *cobra.Command {
 that those belong to, in the order of "reprise events". It then shows each request as "reprise trace" does.
 It comes from a verified replay.
 
-With -o it begins with no window. The hosts search their payload caches, as far as --within from T. Only the
-processes in which they find TEXT are fetched and replayed, with any that a host could not search.
-W is left as a lazy window, from --gap before the first hit to --gap after the last: it
+With -o it begins with no window. The hosts search their payload caches, as far as --within from T, and what they
+find is shown at once on stderr. Only those processes are fetched and replayed.
+W is left as a lazy window of the epochs from --gap before the first hit to --gap after the last: it
 holds those processes, and other commands fetch more into it when they need to.
 Given a window, it widens within that.
 
@@ -43,12 +45,15 @@ Time that is not sealed as a whole is pulled as with "reprise pull --partial". T
 what the window lacks, and says if that is of a process in the story. If nothing is found, and
 something is lacking, it exits 3.
 
-Beyond a silence of --gap, what no cache holds is replayed only if that is little. Otherwise the
-answer names the time that was not searched.`,
+What no cache holds is replayed too, if that is little or with --thorough. Otherwise a silent host's
+processes are replayed where the story's messages name them, and the answer lists what was not searched.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			q.Text, q.Progress, q.Remember, hunt.Around = args[len(args)-1], a.replayProgress(), true, around.UnixMicro()
 			tracing := a.tracing().Sharing(&q)
+			if thorough {
+				hunt.SpareEvents = math.MaxUint64
+			}
 			hunt.Searched = func(from, to int64, found int) {
 				fmt.Fprintf(a.stderr, "searched %s to %s: %d events\n", showTime(from), showTime(to), found)
 			}
@@ -62,13 +67,9 @@ answer names the time that was not searched.`,
 					if err := a.checkTimes(cmd, c, around, time.Time{}, time.Time{}); err != nil {
 						return err
 					}
-					wider := &catalog.Widening{Request: a.telling(r), Around: hunt.Around, Within: hunt.Within, Gap: hunt.Gap, SpareEvents: hunt.SpareEvents}
-					if !q.Decoded { // hosts do not know the types of messages
-						wider.Text = q.Text
-					}
-					hunt.Reach = a.widening(cmd.Context(), c, wider)
-					h, err := inspect.Trace(cmd.Context(), q, hunt)
-					return a.tellHistory(cmd.Context(), tracing, h, err)
+					search := fleetsearch.Search{Search: q, Hunt: hunt, Request: a.telling(r), Thorough: thorough, Found: a.printSightings, Written: a.rememberConfig}
+					h, err := search.Run(cmd.Context(), c)
+					return a.tellHistory(cmd.Context(), tracing, h, refused(err))
 				})(cmd, args)
 			}
 			return a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
@@ -87,6 +88,7 @@ answer names the time that was not searched.`,
 	declareFleetTime(cmd)
 	flags.DurationVar(&hunt.Within, "within", 10*time.Minute, "how far from that to look, at most")
 	flags.DurationVar(&hunt.Gap, "gap", 5*time.Second, "how long TEXT must be absent, at each end of the time that is fetched and replayed")
+	flags.BoolVar(&thorough, "thorough", false, "replay all that no cache holds, as far as --within, however much that is")
 	decodedFlag(cmd, &q.Decoded)
 	flags.StringSlice("accept-absent", nil, "")
 	_ = flags.MarkDeprecated("accept-absent", "a history does without any host that is absent, and says so") // the flag exists
@@ -94,15 +96,21 @@ answer names the time that was not searched.`,
 	return cmd
 }
 
-// widening is a Hunt's Reach into the recording.
-func (a *app) widening(ctx context.Context, c *catalog.Catalog, wider *catalog.Widening) func(earlier, later int) (inspect.Stretch, error) {
-	return func(earlier, later int) (inspect.Stretch, error) {
-		stretch, err := fleetsearch.Widen(ctx, c, wider, earlier, later)
-		if err != nil {
-			return stretch, refused(err)
-		}
-		return stretch, a.rememberConfig(stretch.In.Window)
+// printSightings shows what the hosts have found, while it is being replayed.
+func (a *app) printSightings(all []inspect.Sighting) {
+	const most = 200
+	if len(all) == 0 {
+		return
 	}
+	var out strings.Builder
+	fmt.Fprintln(&out, "found in the hosts' caches, not yet replayed; the times are each host's own:")
+	for _, s := range all[:min(len(all), most)] {
+		fmt.Fprintf(&out, "  %s  %s  %s\n", showTime(s.Time), s.ID, printable(strings.Join(strings.Fields(fmt.Sprint(s.Kind, " ", s.Method, " ", s.Excerpt)), " ")))
+	}
+	if len(all) > most {
+		fmt.Fprintf(&out, "  and %d more\n", len(all)-most)
+	}
+	fmt.Fprint(a.stderr, out.String())
 }
 
 // lacksOf returns the labels of the window that a history came from.
@@ -162,7 +170,7 @@ func (a *app) tellHistory(ctx context.Context, tracing trace.Fetcher, h *inspect
 func printLeftOut(out io.Writer, h *inspect.History) {
 	printUnsearched(out, h.Unsearched)
 	if len(h.Unscanned) > 0 {
-		fmt.Fprintln(out, "These hosts were searched by replay, which is slower:", printable(showSome(h.Unscanned)))
+		fmt.Fprintln(out, "These hosts could not search all of that time:", printable(showSome(h.Unscanned)))
 	}
 	for _, why := range h.Unfinished {
 		fmt.Fprintln(out, "There may be more", why)

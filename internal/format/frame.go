@@ -13,20 +13,46 @@ import (
 //
 //	| version | 'F' | process:64 | first event:64 | last event:64 | an s2 block of records |
 //
+// Most of that serves only a search. So a run that has reads to regenerate also has a SMALL FRAME, of what a replay needs.
+// Its summary then names the small one, which names the whole one.
+//
+//	| version | 'R' | process:64 | first event:64 | last event:64 | the whole frame's name:256 | an s2 block of records |
+//
 // The records are in the form of a ring, and hold their bytes as at the messages level (abi.AtMessages). A Part is no event
 // of an exact process, so its Seq is that of the event before it. Each record but a Part has its event's number and time.
 const (
 	frameLetter = 'F'
+	smallLetter = 'R'
 	frameHeader = 3 * 8
 	// MaxFrame bounds a frame's records, before compression.
 	MaxFrame = 64 << 20
 )
 
-// A Frame is the cached bytes of the events First through Last of a process. None of theirs is left out.
+// A Frame is the cached bytes of the events First through Last of a process. None of theirs is left out, unless it has a Whole.
 type Frame struct {
 	Process     ProcessID
 	First, Last uint64
 	Records     []byte // encoded; see Add and Each
+	Whole       Hash   // of a small frame: the name of the whole one
+}
+
+// Small returns the small frame of a whole one, in a buffer that it overwrites. It has no Whole yet. It reports whether a replay
+// may need it. Spliced says that bodies may yet be cut out of the reads that the log keeps.
+func (f *Frame) Small(buffer []byte, spliced bool) (small Frame, needed bool) {
+	small = Frame{Process: f.Process, First: f.First, Last: f.Last, Records: buffer[:0]}
+	for rest := f.Records; len(rest) > 0; {
+		r, size := abi.Parse(rest)
+		if size <= 0 {
+			return small, false
+		}
+		isInput := r.Kind == abi.Read && (r.Flags&abi.Kept == 0 || spliced && r.Flags&abi.Carrier != 0)
+		// A rerun rehearses a store's other clients from their writes.
+		if isInput || r.Kind == abi.Write && r.Flags&(abi.Carrier|abi.Tagged) == 0 {
+			small.Records = append(small.Records, rest[:size]...)
+		}
+		needed, rest = needed || isInput, rest[size:]
+	}
+	return small, needed
 }
 
 // Add appends a record.
@@ -66,29 +92,37 @@ func (f *Frame) Encode() []byte { return f.EncodeInto(nil) }
 
 // EncodeInto is Encode, and overwrites a buffer if that is large enough.
 func (f *Frame) EncodeInto(buffer []byte) []byte {
-	chunk := slices.Grow(buffer[:0], 2+frameHeader+s2.MaxEncodedLen(len(f.Records)))
+	chunk := slices.Grow(buffer[:0], 2+frameHeader+len(f.Whole)+s2.MaxEncodedLen(len(f.Records)))
 	chunk = append(chunk, Version2, frameLetter)
 	for _, n := range []uint64{uint64(f.Process), f.First, f.Last} {
 		chunk = binary.LittleEndian.AppendUint64(chunk, n)
+	}
+	if !f.Whole.IsZero() {
+		chunk[1], chunk = smallLetter, append(chunk, f.Whole[:]...)
 	}
 	return chunk[:len(chunk)+len(s2.Encode(chunk[len(chunk):cap(chunk)], f.Records))]
 }
 
 // ParseFrame decodes what Encode wrote.
 func ParseFrame(chunk []byte) (*Frame, error) {
-	b, err := open(chunk, frameLetter, "frame")
+	letter, header := byte(frameLetter), frameHeader
+	if len(chunk) > 1 && chunk[1] == smallLetter {
+		letter, header = smallLetter, frameHeader+len(Hash{})
+	}
+	b, err := open(chunk, letter, "frame")
 	if err != nil {
 		return nil, err
 	}
-	if len(b) < frameHeader {
+	if len(b) < header {
 		return nil, malformed("frame: it is cut short")
 	}
 	word := binary.LittleEndian.Uint64
 	f := &Frame{Process: ProcessID(word(b)), First: word(b[8:]), Last: word(b[16:])}
-	if size, err := s2.DecodedLen(b[frameHeader:]); err != nil || size > MaxFrame {
+	copy(f.Whole[:], b[frameHeader:header])
+	if size, err := s2.DecodedLen(b[header:]); err != nil || size > MaxFrame {
 		return nil, malformed("frame: its size")
 	}
-	if f.Records, err = s2.Decode(nil, b[frameHeader:]); err != nil {
+	if f.Records, err = s2.Decode(nil, b[header:]); err != nil {
 		return nil, malformed("frame: %v", err)
 	}
 	return f, nil

@@ -177,7 +177,7 @@ type Run struct {
 	// Callers and Answerers are the senders of the requests, and of the replies, that it knew only by their headers. Each is in order.
 	Callers, Answerers []ProcessID
 
-	// Frame names the chunk in the host's payload cache that holds the run's bytes, as the recorders would name it.
+	// Frame names the chunk in the host's payload cache that holds the run's bytes, or its small frame, as the recorders would name it.
 	// It is zero if the run has no such bytes, or if any were not cached. Chunks does not list it.
 	Frame Hash
 }

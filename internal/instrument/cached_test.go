@@ -28,6 +28,8 @@ func (c *cached) Add(frame *format.Frame, _, _ int64) format.Hash {
 
 func (c *cached) Miss(*format.Frame, int64, int64) { c.missed++ }
 
+func (*cached) Flushed(*format.Summary) {}
+
 func (s searches) cacheHoldsWhatAReplayShows(t *testing.T) {
 	events := map[uint64][]byte{}
 	var parts, replayedParts [][]byte

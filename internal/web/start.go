@@ -75,14 +75,11 @@ func (s *Server) searchFleet(ctx context.Context, m *meter, text string, when ti
 		return nil, err
 	}
 	const gap = 5 * time.Second
-	wider := &catalog.Widening{Request: request(dir, m), Text: text, Around: when.UnixMicro(), Within: alerts.Before, Gap: gap, SpareEvents: inspect.SpareEvents}
-	q := inspect.Search{Text: text, Most: maxEvents, Remember: true, Progress: m.of("Searching the hosts, and replaying what they find")}
-	story, err := inspect.Trace(ctx, q, inspect.Hunt{
-		Around: wider.Around, Within: wider.Within, Gap: gap, SpareEvents: wider.SpareEvents,
-		Reach: func(earlier, later int) (inspect.Stretch, error) {
-			return fleetsearch.Widen(ctx, c, wider, earlier, later)
-		},
-	})
+	story, err := fleetsearch.Search{
+		Search:  inspect.Search{Text: text, Most: maxEvents, Remember: true, Progress: m.of("Searching the hosts, and replaying what they find")},
+		Hunt:    inspect.Hunt{Around: when.UnixMicro(), Within: alerts.Before, Gap: gap, SpareEvents: inspect.SpareEvents},
+		Request: request(dir, m),
+	}.Run(ctx, c)
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}

@@ -36,7 +36,7 @@ func (a *agent) newCache() *cache.Cache {
 	return cache.New(cache.Options{
 		Dir: filepath.Join(a.Dir, "cache"), Host: a.Host, Cluster: a.cluster, Scanner: a.Scanner,
 		Size: int64(a.Config.CacheSize), Reserve: int64(a.Config.SpoolSize), KeepFor: a.Config.KeepFor,
-		Now: func() int64 { return a.clock.Now() }, Upload: a.upload,
+		Now: func() int64 { return a.clock.Now() }, Upload: a.upload, Splices: a.Config.SmallLogs,
 	})
 }
 

@@ -7,6 +7,7 @@ package cache
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
@@ -31,6 +32,7 @@ type Options struct {
 	Reserve int64         // how much of the disk it leaves free, if the disk is four times as large
 	KeepFor time.Duration // the age at which a frame is deleted, unless it is pinned
 	Now     func() int64  // the fleet's time, or 0
+	Splices bool          // the logs may leave out bodies of the reads that they keep
 	// Scanner is the command line of a child process that runs cachescan.Serve.
 	Scanner []string
 	// Upload takes a frame that a recorder has asked for, and reports whether it can take more.
@@ -44,12 +46,15 @@ type Cache struct {
 	added chan struct{} // holds a value while the queue may not be empty
 	scans chan struct{} // holds a value for each search that is running
 
-	mu     sync.Mutex
-	cipher *client.FrameCipher
-	buffer []byte // for the next frame, until it is encrypted
-	queue  []queued
-	queued int // bytes
-	counts Counts
+	flushes atomic.Uint32
+
+	mu      sync.Mutex
+	cipher  *client.FrameCipher
+	buffer  []byte // for the next frame, until it is encrypted
+	records []byte // for those of the next small frame
+	queue   []queued
+	queued  int // bytes
+	counts  Counts
 
 	writing sync.Mutex // held while the queue is being written
 }
@@ -69,33 +74,33 @@ type Counts struct {
 
 // New returns a cache. It touches the disk only in Run, and to serve readers.
 func New(o Options) *Cache {
-	const scansAtOnce = 2
+	const scansAtOnce = 4
 	return &Cache{Options: o, files: &files{dir: o.Dir, limit: o.Size, reserve: o.Reserve}, added: make(chan struct{}, 1), scans: make(chan struct{}, scansAtOnce)}
 }
 
 // Add implements collect.Cache.
 func (c *Cache) Add(frame *format.Frame, from, to int64) format.Hash {
-	q := queued{entry: entry{Process: frame.Process, First: frame.First, Last: frame.Last, From: from, To: to}}
+	frames := []queued{{entry: entry{Process: frame.Process, First: frame.First, Last: frame.Last, From: from, To: to}}}
 	if len(frame.Records) > 0 {
 		var err error
-		if q.body, err = c.encrypt(frame); err != nil {
+		if frames, err = c.encrypt(frame, frames[0].entry); err != nil {
 			c.Miss(frame, from, to)
 			return format.Hash{}
 		}
-		q.Name, q.Size = client.NameOf(q.body), uint32(len(q.body))
 	}
-	if !c.enqueue(q) {
+	if !c.enqueue(frames...) {
 		return format.Hash{}
 	}
-	return q.Name
+	return frames[len(frames)-1].Name
 }
 
 // Miss implements collect.Cache.
 func (c *Cache) Miss(frame *format.Frame, from, to int64) {
-	c.enqueue(queued{entry: entry{Process: frame.Process, First: frame.First, Last: frame.Last, From: from, To: to, Missed: true}})
+	c.enqueue(queued{entry: entry{Process: frame.Process, First: frame.First, Last: frame.Last, From: from, To: to, Kind: missedFrame}})
 }
 
-func (c *Cache) encrypt(frame *format.Frame) (body []byte, err error) {
+// encrypt returns a frame as it is stored, and then its small frame if that is worth having.
+func (c *Cache) encrypt(frame *format.Frame, e entry) ([]queued, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.cipher == nil {
@@ -106,11 +111,28 @@ func (c *Cache) encrypt(frame *format.Frame) (body []byte, err error) {
 		c.cipher = cipher
 		time.AfterFunc(keyLife, c.forgetKey)
 	}
+	whole, err := c.encryptOne(frame, e)
+	small, needed := frame.Small(c.records, c.Splices)
+	if cap(small.Records) <= maxBuffer {
+		c.records = small.Records
+	}
+	if err != nil || !needed || 2*len(small.Records) > len(frame.Records) {
+		return []queued{whole}, err
+	}
+	small.Whole, e.Kind = whole.Name, smallFrame
+	second, err := c.encryptOne(&small, e)
+	return []queued{whole, second}, err
+}
+
+// encryptOne needs mu to be held.
+func (c *Cache) encryptOne(frame *format.Frame, e entry) (queued, error) {
 	plain := frame.EncodeInto(c.buffer)
 	if cap(plain) <= maxBuffer {
 		c.buffer = plain
 	}
-	return c.cipher.Encrypt(newBody(client.EncryptedSize(len(plain))), plain)
+	body, err := c.cipher.Encrypt(newBody(client.EncryptedSize(len(plain))), plain)
+	e.Name, e.Size = client.NameOf(body), uint32(len(body))
+	return queued{e, body}, err
 }
 
 func (c *Cache) forgetKey() {
@@ -119,20 +141,24 @@ func (c *Cache) forgetKey() {
 	c.cipher = nil
 }
 
-func (c *Cache) enqueue(q queued) bool {
+// enqueue takes all of some entries, or none. They are written together.
+func (c *Cache) enqueue(group ...queued) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	size := entrySize + len(q.body)
+	size := 0
+	for _, q := range group {
+		size += entrySize + len(q.body)
+	}
 	fits := c.queued+size <= maxQueued
-	if !fits || q.Missed {
+	if group[0].Kind == missedFrame || !fits && group[0].Kind == wholeFrame {
 		c.counts.Missed++
 	}
 	if !fits {
 		return false
 	}
-	c.queue = append(c.queue, q)
+	c.queue = append(c.queue, group...)
 	c.queued += size
-	if len(q.body) > 0 {
+	if len(group[0].body) > 0 {
 		c.counts.Frames++
 		c.counts.Bytes += int64(size)
 	}
@@ -176,8 +202,10 @@ func (c *Cache) write() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.queued -= size
-	if err != nil {
-		c.counts.Missed += int64(len(batch))
+	for _, q := range batch {
+		if err != nil && q.Kind == wholeFrame {
+			c.counts.Missed++
+		}
 	}
 	return err
 }

@@ -167,7 +167,7 @@ func TestASearchSeesThroughEncodingsAndAcrossFrames(t *testing.T) {
 	h.wantSearch("order-42", []uint64{11, 30, 31, 40}, events(10, 59))
 
 	h.add(abi.Record{Kind: abi.Deliver, Op: abi.OpDeliver, Data: []byte("/a.B/C"), Body: []byte{8, 77}})
-	h.wantSearch("77", nil) // only a replay knows that this is a number
+	h.wantSearch("77", nil, events(10, 59)) // only a replay knows that this is a number
 }
 
 func TestDamageCostsOnlyTheFramesThatItTouches(t *testing.T) {

@@ -38,7 +38,20 @@ const (
 	pairLife     = 10 * time.Minute
 )
 
-// An entry describes the frame of a run. It has no Name if the run exchanged no bytes, or was Missed.
+// An entryKind says what an entry describes. The numbers are stored, and agents before 0.8 take any but 0 for missedFrame.
+type entryKind uint8
+
+const (
+	wholeFrame  entryKind = iota // it has no Name if the run exchanged no bytes
+	missedFrame                  // a run whose frame could not be made
+	smallFrame                   // see format.Frame
+	listedRun                    // see account.go
+	// summaryEnd follows as many listedRuns as its First says. From and To are the summary's promise, Last is the
+	// latest time in any earlier summary, and Size counts the agent's summaries.
+	summaryEnd
+)
+
+// An entry describes a run, or its frame.
 type entry struct {
 	Process     format.ProcessID
 	First, Last uint64
@@ -46,10 +59,19 @@ type entry struct {
 	Name        format.Hash
 	Offset      int64
 	Size        uint32
-	Missed      bool
+	Kind        entryKind
 }
 
 var entrySize = binary.Size(entry{}) + crc32.Size
+
+// parseEntry is binary.Decode, which would take most of a short search's time.
+func parseEntry(b []byte) entry {
+	word := func(i int) uint64 { return binary.LittleEndian.Uint64(b[8*i:]) }
+	return entry{
+		Process: format.ProcessID(word(0)), First: word(1), Last: word(2), From: int64(word(3)), To: int64(word(4)),
+		Name: format.Hash(b[40:]), Offset: int64(word(9)), Size: binary.LittleEndian.Uint32(b[80:]), Kind: entryKind(b[84]),
+	}
+}
 
 // A located is an entry, and the number of its pair.
 type located struct {
@@ -132,8 +154,7 @@ func (f *files) open() error {
 func (f *files) readIndex(number uint64, visit func(*entry)) {
 	index, _ := os.ReadFile(f.path(number, indexSuffix)) // what cannot be read is not cached
 	for ; len(index) >= entrySize; index = index[entrySize:] {
-		var e entry
-		size, _ := binary.Decode(index, binary.LittleEndian, &e) // there are enough bytes
+		e, size := parseEntry(index), entrySize-crc32.Size
 		if crc32.ChecksumIEEE(index[:size]) == binary.LittleEndian.Uint32(index[size:]) {
 			visit(&e)
 		}

@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"time"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/store/client"
 )
@@ -19,12 +21,10 @@ func (c *Cache) search(ctx context.Context, r *reader, request *caches.Request) 
 	if len(c.Scanner) == 0 {
 		return errors.New("this agent cannot search")
 	}
-	select {
-	case c.scans <- struct{}{}:
-		defer func() { <-c.scans }()
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := c.awaitTurn(ctx, r); err != nil {
+		return err
 	}
+	defer func() { <-c.scans }()
 	c.mu.Lock()
 	c.counts.Searches++
 	c.mu.Unlock()
@@ -40,12 +40,17 @@ func (c *Cache) search(ctx context.Context, r *reader, request *caches.Request) 
 	if err := scanner.Start(); err != nil {
 		return err
 	}
+	overlaps := func(from, to int64) bool { return from-caches.Margin <= request.To && to+caches.Margin >= request.From }
+	entries := c.files.find(func(p *pair) bool { return overlaps(p.from, p.to) }, func(e *entry) bool {
+		return e.Kind == listedRun || e.Kind == summaryEnd || e.Kind != smallFrame && overlaps(e.From, e.To)
+	})
 	fed := make(chan error, 1)
 	go func() {
 		defer in.Close()
-		fed <- c.feed(ctx, gob.NewEncoder(in), r, request)
+		fed <- c.feed(ctx, gob.NewEncoder(in), r, request, entries)
 	}()
-	err := relay(gob.NewDecoder(out), r)
+	scanned := map[format.ProcessID]caches.Ranges{}
+	err := relay(gob.NewDecoder(out), r, scanned)
 	if err != nil {
 		stop()
 	}
@@ -54,11 +59,27 @@ func (c *Cache) search(ctx context.Context, r *reader, request *caches.Request) 
 	if err := cmp.Or(err, ended, <-fed); err != nil {
 		return fmt.Errorf("its scan failed: %w", err)
 	}
-	return nil
+	return r.send(&caches.Reply{Account: account(entries, scanned, request.From, request.To)})
 }
 
-// relay passes on a scanner's replies.
-func relay(from *gob.Decoder, to *reader) error {
+// awaitTurn takes a place in c.scans. Meanwhile it tells the reader that the host is not silent.
+func (c *Cache) awaitTurn(ctx context.Context, r *reader) error {
+	for {
+		select {
+		case c.scans <- struct{}{}:
+			return nil
+		case <-time.After(caches.DefaultTimeout / 3):
+			if err := r.send(&caches.Reply{Queued: true}); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// relay passes on a scanner's replies, and notes what they have scanned.
+func relay(from *gob.Decoder, to *reader, scanned map[format.ProcessID]caches.Ranges) error {
 	for {
 		var reply caches.Reply
 		if err := from.Decode(&reply); errors.Is(err, io.EOF) {
@@ -66,21 +87,25 @@ func relay(from *gob.Decoder, to *reader) error {
 		} else if err != nil {
 			return err
 		}
+		for _, s := range reply.Scanned {
+			scanned[s.Process] = scanned[s.Process].With(s.Range)
+		}
 		if err := to.send(&reply); err != nil {
 			return err
 		}
 	}
 }
 
-// feed sends a scanner the request, and then each frame of its time with the key that the reader gives for it.
-func (c *Cache) feed(ctx context.Context, scanner *gob.Encoder, r *reader, request *caches.Request) error {
+// feed sends a scanner the request, and then the frame of each entry with the key that the reader gives for it.
+func (c *Cache) feed(ctx context.Context, scanner *gob.Encoder, r *reader, request *caches.Request, entries []located) error {
 	if err := scanner.Encode(request); err != nil {
 		return err
 	}
-	overlaps := func(from, to int64) bool { return from-caches.Margin <= request.To && to+caches.Margin >= request.From }
-	wanted := func(e *entry) bool { return overlaps(e.From, e.To) }
-	for _, e := range c.files.find(func(p *pair) bool { return overlaps(p.from, p.to) }, wanted) {
-		piece := caches.Piece{Process: e.Process, Range: caches.Range{First: e.First, Last: e.Last}, Lost: e.Missed}
+	for _, e := range entries {
+		if e.Kind != wholeFrame && e.Kind != missedFrame {
+			continue
+		}
+		piece := caches.Piece{Process: e.Process, Range: caches.Range{First: e.First, Last: e.Last}, Lost: e.Kind == missedFrame}
 		if !e.Name.IsZero() {
 			piece.Body = c.read(&e) // a frame that cannot be read has no header, and so no key
 			if header, err := client.FrameHeader(piece.Body); err == nil {

@@ -284,6 +284,9 @@ func (f *flush) commit(ctx context.Context, s *format.Summary, last bool) error 
 	if err := f.sink.Commit(ctx, s); err != nil {
 		return err
 	}
+	if f.config.Cache != nil {
+		f.config.Cache.Flushed(s)
+	}
 	f.left = s.Farewell
 	clear(f.runs)
 	if f.config.Untagged != nil {

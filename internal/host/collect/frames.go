@@ -14,6 +14,8 @@ type Cache interface {
 	Add(frame *format.Frame, from, to int64) format.Hash
 	// Miss is Add for a frame that could not be made whole.
 	Miss(frame *format.Frame, from, to int64)
+	// Flushed is told of each summary that has been committed, after its frames.
+	Flushed(*format.Summary)
 }
 
 // maxFrame bounds the collector's memory. A run with more bytes is not cached.

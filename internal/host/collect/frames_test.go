@@ -23,6 +23,8 @@ func (f frames) Add(frame *format.Frame, _, _ int64) format.Hash {
 
 func (frames) Miss(*format.Frame, int64, int64) {}
 
+func (frames) Flushed(*format.Summary) {}
+
 const noFrame = "no frame"
 
 // wantFrames flushes, and compares the bytes in the frame of each run.

@@ -93,7 +93,7 @@ func work(request *caches.Request, pieces <-chan *caches.Piece, out *gob.Encoder
 	var replied time.Time
 	for piece := range pieces {
 		if scans[piece.Process] == nil {
-			scans[piece.Process] = &scan{request: request, process: piece.Process}
+			scans[piece.Process] = &scan{request: request, process: piece.Process, peers: map[format.ProcessID]bool{}}
 		}
 		reply.Work += max(len(piece.Body), caches.MinWork)
 		scans[piece.Process].add(piece, &reply)
@@ -117,6 +117,7 @@ type scan struct {
 	firsts []uint64 // the first event of each frame in the stretch
 	hits   []int    // and how many hits it has had
 	next   uint64
+	peers  map[format.ProcessID]bool // that hits have named
 }
 
 func (s *scan) add(piece *caches.Piece, reply *caches.Reply) {
@@ -180,7 +181,10 @@ func (s *scan) report(hits []caches.Hit, reply *caches.Reply) {
 	for _, hit := range hits {
 		after, _ := slices.BinarySearch(s.firsts, hit.Seq+1)
 		count := &s.hits[max(0, after-1)]
-		if *count++; *count <= maxHits || hit.Began != 0 && hit.Time-hit.Began > longHit {
+		// A hit that names another peer may be all that leads to a silent host.
+		isNew := !s.peers[hit.Peer]
+		s.peers[hit.Peer] = true
+		if *count++; isNew || *count <= maxHits || hit.Began != 0 && hit.Time-hit.Began > longHit {
 			reply.Hits = append(reply.Hits, hit)
 		}
 	}

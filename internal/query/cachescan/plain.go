@@ -19,7 +19,7 @@ func newSearch(request *caches.Request, id format.ProcessID, first uint64) searc
 	if request.Plain {
 		return &plainSearch{text: []byte(request.Text)}
 	}
-	return inspect.NewCachedSearch(request.Text, id, first)
+	return inspect.NewCachedSearch(request.Text, id, first, request.HitsOnly)
 }
 
 // A plainSearch finds the records that hold the text as it is.

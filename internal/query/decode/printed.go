@@ -126,9 +126,29 @@ func (s *scan) examineListed(data []byte) {
 		jumps += int(data[i]^data[i-1]) >> 7
 	}
 	size, err := s2.DecodedLen(data)
-	if len(data) > longestID && !isText(data) && (4*jumps > len(data) || err == nil && size > maxUnmarked && jumps > 1) {
-		s.mark(Binary)
+	mayBeSnappy := err == nil && size > maxUnmarked && jumps > 1
+	if len(data) > longestID && !isText(data) && (4*jumps > len(data) || mayBeSnappy) && mayBeRandom(data) {
+		s.mark(Listed)
 	}
+}
+
+// mayBeRandom reports false if compressed or encrypted bytes would look so less than once in 100,000 times: their values lie
+// in too narrow a range, or none comes twice.
+func mayBeRandom(data []byte) bool {
+	const unlikely = 1e-5
+	n, width := float64(len(data)), (float64(slices.Max(data)-slices.Min(data))+1)/256
+	if n*math.Pow(width, n-1)*(1-width)+math.Pow(width, n) < unlikely {
+		return false
+	}
+	var seen [256]bool
+	allDiffer := 1.0
+	for i, b := range data {
+		if seen[b] {
+			return true
+		}
+		seen[b], allDiffer = true, allDiffer*(1-float64(i)/256)
+	}
+	return allDiffer >= unlikely
 }
 
 var dumpLine = regexp.MustCompile(`[0-9a-f]{8}  ((?:[0-9a-f]{2} +){1,16})\|.{1,16}\|\n`)

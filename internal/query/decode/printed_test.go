@@ -86,3 +86,25 @@ func TestAWordBeforeAListDoesNotHideItsCompressedBytes(t *testing.T) {
 		}
 	}
 }
+
+func TestAListIsNamedOnlyIfItCouldBeCompressedOrEncrypted(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	if weights := dice.Perm(250)[:80]; NewScanner("ORDER-17").Scan(fmt.Append(nil, weights)).Opacity != Plain {
+		t.Error("a list of weights is opaque")
+	}
+	for range 200 {
+		random, narrow := make([]byte, 65+dice.IntN(400)), make([]int, 300)
+		for i := range random {
+			random[i] = byte(dice.Uint32())
+		}
+		for i := range narrow {
+			narrow[i] = 20 + dice.IntN(231)
+		}
+		if NewScanner("ORDER-17").Scan(fmt.Append(nil, random)).Opacity == Plain {
+			t.Errorf("random bytes are plain: %v", random)
+		}
+		if got := NewScanner("ORDER-17").Scan(fmt.Append(nil, narrow)).Opacity; got != Plain {
+			t.Errorf("numbers from 20 to 250 have the opacity %v: %v", got, narrow)
+		}
+	}
+}

@@ -23,6 +23,7 @@ const (
 	Plain   Opacity = iota
 	Binary          // they are in no format that this package knows, or it gave up on them
 	Armored         // they are a run of base64, base32 or hexadecimal, of such bytes, that is too long for an id or has the text as if by chance
+	Listed          // they are a long list of numbers below 256, which cannot be told from such bytes
 )
 
 // A Result is what a Scanner made of some bytes. Once the text is found, the rest is not examined.

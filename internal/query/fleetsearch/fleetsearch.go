@@ -2,27 +2,66 @@
 package fleetsearch
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
 )
 
-// Widen is an inspect.Hunt's Reach. It leaves a lazy window in wider's folder.
-func Widen(ctx context.Context, c *catalog.Catalog, wider *catalog.Widening, earlier, later int) (inspect.Stretch, error) {
-	scanned, err := c.Widen(ctx, wider, earlier, later)
-	if err != nil {
-		return inspect.Stretch{}, err
+// A Search is a Hunt, but for its Reach, that leaves a lazy window in the Request's folder.
+type Search struct {
+	inspect.Search
+	inspect.Hunt
+	Request  catalog.Request
+	Thorough bool // as in a catalog.Widening
+	// Found, if set, is given the first hits in order of time, before anything is replayed.
+	Found func([]inspect.Sighting)
+	// Written, if set, is told of each window that is written in the folder.
+	Written func(*window.Window) error
+}
+
+// Run returns the history.
+func (s Search) Run(ctx context.Context, c *catalog.Catalog) (*inspect.History, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	wider := &catalog.Widening{Request: s.Request, Around: s.Around, Within: s.Within, Gap: s.Gap, SpareEvents: s.SpareEvents, Thorough: s.Thorough}
+	if !s.Decoded { // hosts do not know the types of messages
+		wider.Text = s.Text
 	}
-	w, err := window.Open(wider.Dir)
-	if err != nil {
-		return inspect.Stretch{}, err
+	if s.Found != nil {
+		wider.Found = func(all []catalog.Sighted) { s.Found(sightings(s.Text, all)) }
 	}
-	hosts := &inspect.HostSearch{From: scanned.From, To: scanned.To, Unscanned: scanned.Unscanned, Unfinished: slices.Concat(scanned.Unverified, scanned.Unswept)}
-	for _, o := range scanned.Opaque {
-		hosts.Opaque = append(hosts.Opaque, inspect.Opaque(o))
+	s.Reach = func(earlier, later int) (inspect.Stretch, error) {
+		scanned, err := c.Widen(ctx, wider, earlier, later)
+		if err != nil {
+			return inspect.Stretch{}, err
+		}
+		w, err := window.Open(wider.Dir)
+		if err == nil && s.Written != nil {
+			err = s.Written(w)
+		}
+		if err != nil {
+			return inspect.Stretch{}, err
+		}
+		hosts := &inspect.HostSearch{
+			From: scanned.From, To: scanned.To, Unscanned: scanned.Unscanned, Unfinished: scanned.Unfinished, Skipped: scanned.Skipped,
+			Follow: func(leads []caches.Lead) (bool, []string, error) { return c.Follow(ctx, wider, leads) },
+		}
+		for _, o := range scanned.Opaque {
+			hosts.Opaque = append(hosts.Opaque, inspect.Opaque(o))
+		}
+		return inspect.Stretch{In: inspect.New(w), Holds: scanned.Suspects, Hosts: hosts}, nil
 	}
-	return inspect.Stretch{In: inspect.New(w), Holds: scanned.Suspects, Hosts: hosts}, nil
+	return inspect.Trace(ctx, s.Search, s.Hunt)
+}
+
+func sightings(text string, all []catalog.Sighted) []inspect.Sighting {
+	found := make([][]inspect.Sighting, len(all))
+	parallel.For(len(all), func(i int) { found[i] = inspect.Sight(text, all[i].Process, all[i].Frames) })
+	return slices.SortedStableFunc(slices.Values(slices.Concat(found...)), func(a, b inspect.Sighting) int { return cmp.Compare(a.Time, b.Time) })
 }

@@ -2,7 +2,6 @@ package inspect
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -17,34 +16,43 @@ import (
 type CachedSearch struct {
 	finder  *finder
 	segment *window.Segment
+	// untyped has the frames that may hold a number in protobuf, which can be read only with the types in the process's binary.
+	untyped []caches.Range
 }
 
-// errNeedsSchema ends a search for digits, since protobuf's numbers can be read only with the types in the process's binary.
-var errNeedsSchema = errors.New("only a replay can search protobuf messages for a number")
-
-// NewCachedSearch begins at an event of a process.
-func NewCachedSearch(text string, id format.ProcessID, first uint64) *CachedSearch {
+// NewCachedSearch begins at an event of a process. HitsOnly is as in a caches.Query.
+func NewCachedSearch(text string, id format.ProcessID, first uint64, hitsOnly bool) *CachedSearch {
 	s := &window.Segment{Process: &window.Process{Process: format.Process{ID: id}}, First: first, Last: math.MaxUint64}
+	q := Search{Text: text}
+	if !hitsOnly {
+		q.tally = new(tally)
+	}
 	var noWindow *Inspector
-	f := noWindow.newFinder(Search{Text: text, tally: new(tally)}, map[*window.Segment]bool{s: true}, nil)
-	f.searches[s].edges.sources = map[channel][]source{}
-	return &CachedSearch{f, s}
+	f := noWindow.newFinder(q, map[*window.Segment]bool{s: true}, nil)
+	f.searches[s].edges.sources, f.replies = map[channel][]source{}, !hitsOnly
+	return &CachedSearch{finder: f, segment: s}
 }
 
 // Add searches the next frame. A hit may come a little after its frame, once its message is complete.
 func (c *CachedSearch) Add(frame *format.Frame) ([]caches.Hit, error) {
-	f := c.finder
+	err := c.add(frame)
+	return c.hits(), err
+}
+
+func (c *CachedSearch) add(frame *format.Frame) error {
+	f, needsTypes := c.finder, false
 	err := frame.Each(func(r *abi.Record) error {
-		switch {
-		case r.Kind == abi.Part:
+		if r.Kind == abi.Part {
 			of, part := format.ShownPart(r, r.Seq)
 			return f.part(c.segment, &of, part)
-		case f.decoded && r.HasBody() && isGRPC(r):
-			return errNeedsSchema
 		}
+		needsTypes = needsTypes || f.decoded && r.HasBody() && isGRPC(r)
 		return f.observe(c.segment, r, format.StoredBytes(r))
 	})
-	return c.hits(), err
+	if needsTypes {
+		c.untyped = append(c.untyped, caches.Range{First: frame.First, Last: frame.Last})
+	}
+	return err
 }
 
 // Finish returns the last hits, and what the search leaves open.
@@ -52,6 +60,7 @@ func (c *CachedSearch) Finish() (hits []caches.Hit, left caches.LeftOpen, err er
 	search, tally := c.finder.searches[c.segment], c.finder.q.tally
 	err = search.finish()
 	unsure := search.unsure
+	left.Unsure = c.untyped
 	for _, o := range search.openings {
 		unsure = append(unsure, o.record.Seq)
 	}
@@ -82,6 +91,10 @@ func (c *CachedSearch) Finish() (hits []caches.Hit, left caches.LeftOpen, err er
 // may be one eventContent here, where a replay takes it apart. The text is then anywhere from its head to its last part.
 func (c *CachedSearch) hits() (hits []caches.Hit) {
 	for _, found := range c.finder.found {
+		if r := &found.record; found.linking {
+			hits = append(hits, caches.Hit{Process: c.segment.Process.ID, Seq: r.Seq, Time: r.Time, Peer: format.ProcessID(r.Peer), Reply: true})
+			continue
+		}
 		for _, u := range append(found.carriers, found) {
 			r := &u.record
 			hits = append(hits, caches.Hit{Process: c.segment.Process.ID, Seq: r.Seq, Time: r.Time, Began: u.textBegan, Peer: format.ProcessID(r.Peer)})

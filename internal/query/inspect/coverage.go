@@ -40,6 +40,7 @@ const (
 	recordedByLegacy
 	begunEarlier
 	refusedRequest
+	listedNumbers
 )
 
 var reasons = [...]string{
@@ -52,6 +53,7 @@ var reasons = [...]string{
 	undecodedStore:      "the values in reads and writes (%d) of a store or a queue that are compressed or malformed, or whose types are not known; see",
 	binaryData:          "whatever is compressed, encrypted or encoded within binary data (%d), which was searched as it is; see",
 	armoredData:         "binary data in runs of base64, base32 or hexadecimal (%d); see",
+	listedNumbers:       "what long lists of scattered numbers below 256 (%d) would stand for if they were compressed or encrypted bytes; the numbers were searched; see",
 	protobufNumbers:     "the numbers and field names of protobuf messages (%d) with no known type; their strings were searched; see",
 	inNoMessage:         "what is in no message (%d), such as a refused request, an unread body or a blocking read; the text is in the bytes of",
 	begunEarlier:        "the bytes before those (%d) that may be the end of the text; see",
@@ -126,6 +128,9 @@ func (t *tally) add(reason Reason, at format.EventID, n int) {
 
 // coverage must be called once, after the search has ended.
 func (t *tally) coverage() (c Coverage) {
+	if t == nil {
+		return nil
+	}
 	for _, id := range t.strays.events() {
 		t.add(inNoMessage, id, 1)
 	}

@@ -247,7 +247,7 @@ func (f *finder) holds(u *eventContent) (found, typed bool, err error) {
 	case u.operationsHold(f.text), bytes.Contains(u.said, f.text), bytes.Contains(u.metadata, f.text),
 		len(f.text) == traceIDLength && strings.Contains(u.trace, f.q.Text):
 		return true, false, nil
-	case !f.decoded || u.part || !isGRPC(&u.record):
+	case !f.decoded || u.part || !isGRPC(&u.record) || f.in == nil:
 		return false, false, nil
 	}
 	body, err := f.in.body(u.segment, &u.record, u.said)

@@ -208,6 +208,8 @@ func reasonOf(result decode.Result, needsNumbers bool) Reason {
 		return binaryData
 	case result.Opacity == decode.Armored:
 		return armoredData
+	case result.Opacity == decode.Listed:
+		return listedNumbers
 	case result.Protobuf && needsNumbers:
 		return protobufNumbers
 	}

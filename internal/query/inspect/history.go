@@ -15,13 +15,13 @@ import (
 // ends of those messages, and their requests and replies.
 type History struct {
 	Text string `json:"text"`
-	// Every event from one time through the other was searched, in its host's cache or in a replay. So were
+	// Every event from one time through the other was searched, in its host's cache or in a replay, unless it is Missing. So were
 	// some around them. Every event that is listed comes from a verified replay, or from the messages level.
 	From time.Time `json:"from"`
 	To   time.Time `json:"to"`
 	// Unfinished says, for each end that the text comes close to, why the search went no further. See also Missing.
 	Unfinished []string `json:"unfinished,omitempty"`
-	// Unscanned names the hosts whose caches could not be searched, and why. Their part was searched by replay.
+	// Unscanned names the hosts whose caches could not be searched, and why. Their part was searched by replay, or is Missing.
 	Unscanned []string `json:"unscanned,omitempty"`
 	// Replayed counts the processes that were searched here, and not only on their hosts.
 	Replayed int `json:"replayed_processes"`
@@ -29,7 +29,7 @@ type History struct {
 	Unsearched []string `json:"unsearched,omitempty"`
 	Derived    string   `json:"derived,omitempty"`
 	Absent     []string `json:"absent,omitempty"`
-	// Missing lists the window's gaps in that time. One at the missing level may hide more of the history, and
+	// Missing lists the window's gaps in that time, and the times of processes that were left unsearched. One at the missing level may hide more of the history, and
 	// Unfinished names those that are of a process in it, or of a peer of one of its messages.
 	Missing []window.Gap `json:"missing,omitempty"`
 	Events  []Message    `json:"events"` // in the stored order
@@ -216,7 +216,7 @@ func (t *trail) history() (*History, error) {
 	return &History{
 		Window: in.Window, Text: t.Text, From: window.Time(t.from), To: window.Time(t.to), Derived: in.Derived, Absent: in.Absent,
 		Unscanned: t.hosts.Unscanned, Replayed: len(replayed),
-		Missing: gaps, Unfinished: append(brokenBy(gaps, all), t.hosts.Unfinished...), Unsearched: t.tally.coverage().List(), Events: append([]Message{}, all...),
+		Missing: append(gaps, t.hosts.Skipped...), Unfinished: append(brokenBy(gaps, all), t.hosts.Unfinished...), Unsearched: t.tally.coverage().List(), Events: append([]Message{}, all...),
 	}, err
 }
 

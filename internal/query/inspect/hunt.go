@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -20,10 +22,15 @@ type Stretch struct {
 
 // A HostSearch is what the hosts contribute to the search of a Stretch.
 type HostSearch struct {
-	From, To   int64    // as in a History, once the stretch has been searched too
-	Unscanned  []string // likewise
-	Unfinished []string // likewise: the hits in what cannot be replayed, and what was not scanned beyond the stretch
+	From, To   int64        // as in a History, once the stretch has been searched too
+	Unscanned  []string     // likewise
+	Unfinished []string     // likewise: the hits in what cannot be replayed, and what was neither scanned nor replayed
+	Skipped    []window.Gap // the times in the stretch that were neither
 	Opaque     []Opaque
+
+	// Follow is told, once the stretch has been searched, where the story's messages lead. It reports whether the same step would now
+	// choose more. If not, it returns what is unfinished beyond the stretch.
+	Follow func([]caches.Lead) (again bool, unfinished []string, err error)
 }
 
 // Opaque is the events of one process that its host could not see into, for one reason.
@@ -70,7 +77,7 @@ func Trace(ctx context.Context, q Search, h Hunt) (*History, error) {
 		case err != nil:
 			epochs[side], ended[side] = epochs[side]-1, err.Error()
 		default:
-			if err := t.extend(ctx, stretch); err != nil {
+			if err := t.follow(ctx, stretch, func() (Stretch, error) { return h.Reach(epochs[earlier], epochs[later]) }); err != nil {
 				return nil, err
 			}
 			if side >= 0 && t.reach() == before {
@@ -95,7 +102,7 @@ func Trace(ctx context.Context, q Search, h Hunt) (*History, error) {
 			isQuiet := quiet[s] >= h.Gap.Microseconds()
 			isOver := isQuiet && distance[s] >= h.Gap.Microseconds()
 			switch {
-			case isQuiet && ended[s] != "", isOver && t.hosts.To != 0, isOver && !hasMore[s]:
+			case isQuiet && (ended[s] != "" || t.hosts.To != 0), isOver && !hasMore[s]:
 			case isOver && t.in.CountEvents(h.Around-h.Within.Microseconds(), h.Around+h.Within.Microseconds()) > h.SpareEvents:
 				unfinished = append(unfinished, fmt.Sprintf("%s: the window is large, and was not searched beyond %s, when the text had been absent for %v",
 					name, window.Time([2]int64{t.from, t.to}[s]).Format(time.RFC3339Nano), h.Gap))
@@ -114,6 +121,46 @@ func Trace(ctx context.Context, q Search, h Hunt) (*History, error) {
 		}
 		epochs[side]++
 	}
+}
+
+// follow searches a stretch, and then the same step again for as long as the hosts' search finds more to replay.
+func (t *trail) follow(ctx context.Context, stretch Stretch, repeat func() (Stretch, error)) error {
+	for {
+		if err := t.extend(ctx, stretch); err != nil || t.hosts.Follow == nil {
+			return err
+		}
+		again, unfinished, err := t.hosts.Follow(t.leads())
+		if err != nil || !again {
+			t.hosts.Unfinished = slices.Concat(t.hosts.Unfinished, unfinished)
+			return err
+		}
+		if stretch, err = repeat(); err != nil {
+			return err
+		}
+	}
+}
+
+// leads returns the other ends of the messages that have been found.
+func (t *trail) leads() (leads []caches.Lead) {
+	type processCall struct {
+		*window.Process
+		call
+	}
+	answered := map[processCall]bool{}
+	for _, u := range t.found {
+		if u.record.Kind == abi.Deliver && u.record.Flags&abi.Reply != 0 {
+			answered[processCall{u.segment.Process, callOf(&u.record)}] = true
+		}
+	}
+	for _, u := range t.found {
+		r := &u.record
+		// A request through a proxy names no peer, and its reply does.
+		mayGoAnywhere := r.Kind == abi.Send && r.Flags&abi.Reply == 0 && !answered[processCall{u.segment.Process, callOf(r)}]
+		if r.Peer != 0 || mayGoAnywhere {
+			leads = append(leads, caches.Lead{Peer: format.ProcessID(r.Peer), Time: r.Time})
+		}
+	}
+	return leads
 }
 
 // Around returns a Hunt's Reach within this window.

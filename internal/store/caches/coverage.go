@@ -35,6 +35,8 @@ type Coverage struct {
 	Scanned  map[format.ProcessID]Ranges
 	// Failed says why a host did not finish. What it scanned before that still counts.
 	Failed map[hostid.ID]string
+	// Accounts has those of the hosts that finished.
+	Accounts map[hostid.ID]*Account
 	// Opaque counts the scanned bytes that could not be shown to be plain. A replay's search would count the same.
 	Opaque []Opaque
 }

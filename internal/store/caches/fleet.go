@@ -57,6 +57,29 @@ func (f *Fleet) Frames(ctx context.Context, p *format.Process, runs []format.Run
 	return append(chunks, make([][]byte, len(runs)-len(chunks))...), nil
 }
 
+// WholeFrames implements Source.
+func (f *Fleet) WholeFrames(ctx context.Context, p *format.Process, runs []format.Run) ([][]byte, error) {
+	chunks, err := f.Frames(ctx, p, runs)
+	var wholes []format.Run
+	var places []int
+	for i, chunk := range chunks {
+		if frame, err := format.ParseFrame(chunk); err == nil && !frame.Whole.IsZero() {
+			wholes, places = append(wholes, format.Run{First: runs[i].First, Frame: frame.Whole}), append(places, i)
+		}
+	}
+	if len(wholes) == 0 {
+		return chunks, err
+	}
+	more, err := f.Frames(ctx, p, wholes)
+	if err != nil {
+		return nil, err
+	}
+	for i, place := range places {
+		chunks[place] = more[i]
+	}
+	return chunks, nil
+}
+
 // Search implements Source.
 func (f *Fleet) Search(ctx context.Context, q Query, each func(Hit)) (*Coverage, error) {
 	if q.Text == "" {
@@ -64,33 +87,50 @@ func (f *Fleet) Search(ctx context.Context, q Query, each func(Hit)) (*Coverage,
 	}
 	show := func(t int64) string { return time.UnixMicro(t).UTC().Format(time.RFC3339) }
 	ctx = orPurpose(ctx, fmt.Sprintf("a search from %s to %s", show(q.From), show(q.To)))
-	coverage := &Coverage{From: q.From, To: q.To, Scanned: map[format.ProcessID]Ranges{}, Failed: map[hostid.ID]string{}}
+	coverage := &Coverage{From: q.From, To: q.To, Scanned: map[format.ProcessID]Ranges{}, Failed: map[hostid.ID]string{}, Accounts: map[hostid.ID]*Account{}}
 	var mu sync.Mutex
 	take := func(t *tunnel, r *Reply) {
 		mu.Lock()
 		defer mu.Unlock()
+		host := hostid.ID{Cluster: t.cluster.Name, Name: t.host}
 		for _, hit := range r.Hits {
-			hit.Host = hostid.ID{Cluster: t.cluster.Name, Name: t.host}
+			hit.Host = host
 			each(hit)
+		}
+		if r.Account != nil {
+			coverage.Accounts[host] = r.Account
 		}
 		for _, s := range r.Scanned {
 			coverage.Scanned[s.Process] = coverage.Scanned[s.Process].With(s.Range)
 		}
 		coverage.Opaque = append(coverage.Opaque, r.Opaque...)
 	}
+	// Once most hosts have finished, the rest get so many times as long.
+	const stragglersTake = 4
+	patient, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	began, finished := time.Now(), 0
+	var deadline *time.Timer
 	var searches errgroup.Group
 	searches.SetLimit(hostsAtOnce)
 	for _, host := range q.Hosts {
 		searches.Go(func() error {
-			if err := f.call(ctx, host, Request{Text: q.Text, Plain: q.Plain, From: q.From, To: q.To}, take); err != nil {
-				mu.Lock()
-				defer mu.Unlock()
+			err := f.call(patient, host, Request{Text: q.Text, Plain: q.Plain, HitsOnly: q.HitsOnly, From: q.From, To: q.To}, take)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
 				coverage.Failed[host] = err.Error()
+			} else if finished++; deadline == nil && 2*finished > len(q.Hosts) {
+				deadline = time.AfterFunc(stragglersTake*(time.Since(began)+f.Timeout), func() { giveUp(errSlow) })
 			}
 			return ctx.Err()
 		})
 	}
-	return coverage, searches.Wait()
+	err := searches.Wait()
+	if deadline != nil {
+		deadline.Stop()
+	}
+	return coverage, err
 }
 
 // Upload asks a host to store some frames on its recorders. It takes a fleet that was dialled as a recorder.

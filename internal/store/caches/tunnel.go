@@ -54,6 +54,8 @@ func (t *tunnel) call(ctx context.Context, request Request, timeout time.Duratio
 		switch {
 		case r.Error != "":
 			return errors.New(r.Error)
+		case r.Queued:
+			credit = timeout
 		case r.Header != nil:
 			key := t.key(r.Header)
 			if key != nil {

@@ -17,6 +17,7 @@ type Request struct {
 	Text     string
 	From, To int64
 	Plain    bool
+	HitsOnly bool
 
 	Uploads []format.Upload // only a recorder asks for these, and it may ask for nothing else
 
@@ -37,7 +38,9 @@ type Reply struct {
 	Hits    []Hit
 	Scanned []Scanned // each follows all of its hits
 	Opaque  []Opaque
-	Work    int // how many bytes of frames have been scanned since the last reply
+	Account *Account // once, at the end of a search
+	Queued  bool     // the search is waiting for others to end
+	Work    int      // how many bytes of frames have been scanned since the last reply
 
 	Done  bool
 	Error string

@@ -13,14 +13,27 @@ import (
 )
 
 // maxPrefetched bounds the hosts whose summaries are read one host at a time.
-const maxPrefetched = 64
+const maxPrefetched = 256
 
-// prefetch fetches the segments around the plain scan's hits. It reads only their own hosts' summaries, so it does not wait
+// A guess is where the first hits put a story.
+type guess struct {
+	hits   []caches.Hit
+	epochs seal.Stretch
+}
+
+// Sighted is the whole frames of one process in which its host has found a text. Each is checked against a stored summary.
+type Sighted struct {
+	Process format.Process
+	Frames  []*format.Frame
+}
+
+// prefetch fetches the segments around the first hits. It reads only their own hosts' summaries, so it does not wait
 // for the whole fleet to be judged, and can run meanwhile. It decides nothing: whatever it misses is fetched later.
-func (c *Catalog) prefetch(ctx context.Context, g guess, draft *window.Draft, r Request) {
-	processes, hosts := map[format.ProcessID]bool{}, map[hostid.ID]bool{}
+// Found is as in a Widening.
+func (c *Catalog) prefetch(ctx context.Context, g guess, draft *window.Draft, r Request, found func([]Sighted)) {
+	hits, hosts := byProcess(g.hits), map[hostid.ID]bool{}
 	for _, h := range g.hits {
-		processes[h.Process], hosts[h.Host] = true, true
+		hosts[h.Host] = true
 	}
 	if len(hosts) == 0 || len(hosts) > maxPrefetched {
 		return
@@ -43,10 +56,14 @@ func (c *Catalog) prefetch(ctx context.Context, g guess, draft *window.Draft, r 
 		})
 	}
 	reading.Wait()
+	if found != nil {
+		defer reading.Wait()
+		reading.Go(func() { found(c.sighted(ctx, summaries, hits)) })
+	}
 	var segments []*window.Segment
 	for _, p := range window.Plan(summaries, window.Span{From: g.epochs.From, To: g.epochs.To}).Processes {
 		for _, s := range p.Segments {
-			if processes[p.ID] && s.From <= g.story.To+caches.Margin && s.To >= g.story.From-caches.Margin {
+			if slices.ContainsFunc(hits[p.ID], func(h caches.Hit) bool { return isNear(s, h) }) {
 				segments = append(segments, s)
 			}
 		}
@@ -55,19 +72,37 @@ func (c *Catalog) prefetch(ctx context.Context, g guess, draft *window.Draft, r 
 	_ = draft.Prefetch(ctx, segments, c.newFetcher(recordersOnly, Request{Fetched: r.Fetched}, named).fetch, c.Frames())
 }
 
-// A guess is where the plain scan puts a story.
-type guess struct {
-	hits          []caches.Hit
-	story, epochs seal.Stretch
-}
-
-// guessAt returns the guess for a story's time, with its gaps, within a window's span.
-func (c *Catalog) guessAt(hits []caches.Hit, story, span seal.Stretch) guess {
-	from, _, _ := c.epochs(story.From-caches.Margin, 0, 0)
-	_, to, _ := c.epochs(story.To+caches.Margin+c.checkpointRound(), 0, 0)
-	return guess{
-		hits:   slices.DeleteFunc(slices.Clone(hits), func(h caches.Hit) bool { return h.Time < story.From || h.Time > story.To }),
-		story:  story,
-		epochs: seal.Stretch{From: max(from, span.From), To: min(to, span.To)},
+// sighted fetches the first few frames of each process that have hits.
+func (c *Catalog) sighted(ctx context.Context, summaries []*format.Summary, hits map[format.ProcessID][]caches.Hit) []Sighted {
+	const mostFrames = 4
+	var all []Sighted
+	runs := map[format.ProcessID][]format.Run{}
+	for _, s := range summaries {
+		for _, r := range s.Reports {
+			for _, run := range r.Runs {
+				isHit := slices.ContainsFunc(hits[r.ID], func(h caches.Hit) bool { return run.First <= h.Seq && h.Seq <= run.Last })
+				if !isHit || run.Frame.IsZero() || len(runs[r.ID]) == mostFrames {
+					continue
+				}
+				if runs[r.ID] == nil {
+					all = append(all, Sighted{Process: r.Process})
+				}
+				runs[r.ID] = append(runs[r.ID], run)
+			}
+		}
 	}
+	var fetching sync.WaitGroup
+	for i := range all {
+		fetching.Go(func() {
+			s := &all[i]
+			chunks, _ := c.caches.WholeFrames(ctx, &s.Process, runs[s.Process.ID]) // the replay will list what they hold
+			for _, chunk := range chunks {
+				if frame, err := format.ParseFrame(chunk); err == nil {
+					s.Frames = append(s.Frames, frame)
+				}
+			}
+		})
+	}
+	fetching.Wait()
+	return all
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -29,19 +30,25 @@ type scanner struct {
 // A scan is the hosts' answer for some time.
 type scan struct {
 	*caches.Coverage
-	hits []caches.Hit
+	hits    []caches.Hit
+	replies []caches.Hit // to those
 }
 
-// scan asks every host that was a member from one time through another. Plain is as in a caches.Query.
-func (sc *scanner) scan(ctx context.Context, from, to int64, plain bool) (*scan, error) {
-	s := &scan{Coverage: &caches.Coverage{From: from, To: to, Scanned: map[format.ProcessID]caches.Ranges{}}}
-	hosts := sc.hosts(from, to)
-	if sc.source == nil || len(hosts) == 0 || from > to {
+// scan asks every host that was a member during a query's time. It fills in the query's text and hosts.
+func (sc *scanner) scan(ctx context.Context, q caches.Query) (*scan, error) {
+	s := &scan{Coverage: &caches.Coverage{From: q.From, To: q.To, Scanned: map[format.ProcessID]caches.Ranges{}}}
+	q.Text, q.Hosts = sc.text, sc.hosts(q.From, q.To)
+	if sc.source == nil || len(q.Hosts) == 0 || q.From > q.To {
 		return s, nil
 	}
-	q := caches.Query{Text: sc.text, From: from, To: to, Hosts: hosts, Plain: plain}
 	var err error
-	s.Coverage, err = sc.source.Search(ctx, q, func(h caches.Hit) { s.hits = append(s.hits, h) })
+	s.Coverage, err = sc.source.Search(ctx, q, func(h caches.Hit) {
+		if h.Reply {
+			s.replies = append(s.replies, h)
+		} else {
+			s.hits = append(s.hits, h)
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -51,26 +58,30 @@ func (sc *scanner) scan(ctx context.Context, from, to int64, plain bool) (*scan,
 	return s, nil
 }
 
-func (sc *scanner) hosts(from, to int64) []hostid.ID {
-	sc.mu.Lock()
-	defer sc.mu.Unlock()
-	hosts := map[hostid.ID]bool{}
+// members returns the time for which each host was a member, from one time through another.
+func (sc *scanner) members(from, to int64) map[hostid.ID]seal.Stretches {
+	members := map[hostid.ID]seal.Stretches{}
 	for _, m := range sc.manifests {
 		for _, member := range m.Roster.Members {
 			host := hostid.ID{Cluster: m.Cluster, Name: member.Host}
-			if member.Since <= to && (member.Until == 0 || member.Until >= from) && sc.failed[host] == "" {
-				hosts[host] = true
+			if until := cmp.Or(member.Until, math.MaxInt64); member.Since <= to && until >= from {
+				members[host] = members[host].With(seal.Stretch{From: max(member.Since+1, from), To: min(until, to)})
 			}
 		}
 	}
-	return slices.Collect(maps.Keys(hosts))
+	return members
 }
 
-// failure returns why a process's host did not finish a search, if it did not.
-func (sc *scanner) failure(p *format.Process) string {
+// hosts returns those of the members that have not failed.
+func (sc *scanner) hosts(from, to int64) []hostid.ID {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(sc.members(from, to))), func(host hostid.ID) bool { return sc.failure(host) != "" })
+}
+
+// failure returns why a host did not finish a search, if it did not.
+func (sc *scanner) failure(host hostid.ID) string {
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
-	return sc.failed[p.HostID()]
+	return sc.failed[host]
 }
 
 // A segmentID names a segment in every window that holds it.
@@ -91,22 +102,6 @@ func (s *scan) add(other *scan) {
 	}
 }
 
-// segmentsHit returns the planned segments in which the text was found, or some piece of it.
-func segmentsHit(hits []caches.Hit, planned map[format.ProcessID]*window.Process) map[*window.Segment]bool {
-	segments := map[*window.Segment]bool{}
-	for _, h := range hits {
-		if p := planned[h.Process]; p != nil {
-			segments[p.Segment(h.Seq)] = true
-			for _, s := range p.Segments {
-				if h.Began != 0 && s.To >= h.Began && s.First <= h.Seq {
-					segments[s] = true
-				}
-			}
-		}
-	}
-	return segments
-}
-
 // unverified describes the hits between two times that a plan has no segment for.
 func (s *scan) unverified(m *window.Manifest, planned map[format.ProcessID]*window.Process, from, to int64) (list []string) {
 	listed := map[format.ProcessID]bool{}
@@ -120,14 +115,34 @@ func (s *scan) unverified(m *window.Manifest, planned map[format.ProcessID]*wind
 	return list
 }
 
-// uncovered returns the times of those parts of a planned segment's log, from one time through another, that were not all scanned.
+// uncovered returns the times of those parts of a planned segment's log, within the scan's time, that were not all scanned.
 // A Start and a Checkpoint have no bytes.
-func (s *scan) uncovered(segment *window.Segment, from, to int64) (times []seal.Stretch) {
-	for i := segment.Reaching(from); i < len(segment.Logs) && segment.Logs[i].From <= to; i++ {
-		first, last := max(segment.Begins(segment, i), segment.Checkpoint+1), segment.Logs[i].Last
-		if first <= last && !s.Covers(segment.Process.ID, first, last) {
+func (s *scan) uncovered(segment *window.Segment) (times seal.Stretches) {
+	id, first := segment.Process.ID, segment.Checkpoint+1
+	switch {
+	case segment.From > s.To || segment.To < s.From || first > segment.Last || s.Covers(id, first, segment.Last):
+		return nil
+	case len(segment.Logs) == 0: // the plan lacks its table, so its host's word must do
+		from, to, account := max(segment.From, s.From), min(segment.To, s.To), s.Accounts[segment.Process.HostID()]
+		if times = account.Unlisted(from, to); account != nil {
+			times = times.With(account.Lacks[id].Within(from, to)...)
+		}
+		return times
+	}
+	for i := segment.Reaching(s.From); i < len(segment.Logs) && segment.Logs[i].From <= s.To; i++ {
+		first, last := max(segment.Begins(segment, i), first), segment.Logs[i].Last
+		if first <= last && !s.Covers(id, first, last) {
 			times = append(times, seal.Stretch{From: segment.Logs[i].From, To: segment.Logs[i].To})
 		}
 	}
-	return times
+	return times.With()
+}
+
+// spanOf returns the time from the start of the first of some hits through the last. There must be some.
+func spanOf(hits []caches.Hit) seal.Stretch {
+	span := seal.Stretch{From: math.MaxInt64}
+	for _, h := range hits {
+		span = seal.Stretch{From: min(span.From, h.Time, cmp.Or(h.Began, h.Time)), To: max(span.To, h.Time)}
+	}
+	return span
 }

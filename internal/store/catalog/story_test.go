@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/caches"
@@ -22,9 +23,10 @@ type fakeCaches struct {
 	hits    []caches.Hit
 	encoded []caches.Hit // which a plain scan does not find
 	covered caches.Ranges
+	account *caches.Account
 
 	mu   sync.Mutex
-	full []caches.Query
+	full []caches.Query // but for sweeps
 }
 
 func (f *fakeCaches) Search(_ context.Context, q caches.Query, each func(caches.Hit)) (*caches.Coverage, error) {
@@ -32,14 +34,33 @@ func (f *fakeCaches) Search(_ context.Context, q caches.Query, each func(caches.
 	defer f.mu.Unlock()
 	hits := f.hits
 	if !q.Plain {
-		f.full, hits = append(f.full, q), slices.Concat(hits, f.encoded)
+		hits = slices.Concat(hits, f.encoded)
+	}
+	if !q.Plain && !q.HitsOnly {
+		f.full = append(f.full, q)
 	}
 	for _, h := range hits {
 		if q.From <= h.Time && h.Time <= q.To {
 			each(h)
 		}
 	}
-	return &caches.Coverage{From: q.From, To: q.To, Scanned: map[format.ProcessID]caches.Ranges{1: slices.Clone(f.covered)}}, nil
+	return &caches.Coverage{
+		From: q.From, To: q.To, Scanned: map[format.ProcessID]caches.Ranges{1: slices.Clone(f.covered)},
+		Accounts: map[hostid.ID]*caches.Account{{Cluster: "us", Name: "h"}: f.account},
+	}, nil
+}
+
+// accounting gives some caches the account of what they cover, as if all before and after that had been deleted.
+func (p past) accounting(f *fakeCaches) *fakeCaches {
+	f.account = new(caches.Account)
+	timeOf := func(seq uint64) int64 { return p.at(float64(min(seq, 1e6)) / 100) }
+	for i, r := range f.covered {
+		f.account.Listed = seal.Stretches{{From: timeOf(f.covered[0].First), To: timeOf(r.Last)}}
+		if i > 0 {
+			f.account.AddLack(1, seal.Stretch{From: timeOf(f.covered[i-1].Last), To: timeOf(r.First - 1)})
+		}
+	}
+	return f
 }
 
 // hitAt is a hit in the first half hour, in which the process has a hundred events a minute.
@@ -47,27 +68,43 @@ func (p past) hitAt(minutes float64) caches.Hit {
 	return caches.Hit{Process: 1, Seq: 1 + uint64(100*minutes), Time: p.at(minutes)}
 }
 
-// suspects takes the first step of a search, and returns the minutes whose segments are to be replayed.
-func (p past) suspects(t *testing.T, around float64, hosts *fakeCaches) (scanned *Scanned, minutes []int) {
-	p.caches = hosts
-	w := &Widening{Around: p.at(around), Text: "id", Within: 10 * time.Minute, Gap: 5 * time.Second}
-	must.Do(t, p.locate(t.Context(), w))
-	return p.firstStep(t, w)
+// A told is what the first step of a search comes to.
+type told struct {
+	*Scanned
+	minutes []int // whose segments are to be replayed
+	unswept []string
+	plans   []seal.Stretch
 }
 
-func (p past) firstStep(t *testing.T, w *Widening) (scanned *Scanned, minutes []int) {
-	var m *window.Manifest
-	holds := must.Get(p.widen(w, p.step(w, 0, 0), p.step(w, 1, 0), func(r Request) (_ *window.Manifest, err error) {
-		m, _, err = p.planAndScan(t.Context(), w, r)
-		return m, err
-	}))
-	scanned = w.choose(m, holds, nil)
-	for _, s := range m.Processes[0].Segments {
-		if w.suspects[idOf(s)] {
-			minutes = append(minutes, int(s.Checkpoint/100))
+// search takes the first step of a search, and repeats it for as long as Follow says so.
+func (p past) search(t *testing.T, w *Widening, hosts caches.Source) (got told) {
+	p.caches = hosts
+	w.Text, w.Within, w.Gap = "id", 10*time.Minute, 5*time.Second
+	w.prepareSweep(t.Context())
+	must.Do(t, p.locate(t.Context(), w))
+	for again := true; again; {
+		var m *window.Manifest
+		holds := must.Get(p.widen(w, p.step(w, 0, 0), p.step(w, 1, 0), func(r Request) (_ *window.Manifest, err error) {
+			m, _, err = p.planAndScan(t.Context(), w, r)
+			return m, err
+		}))
+		got = told{Scanned: w.choose(m, holds, nil), plans: append(got.plans, seal.Stretch{From: m.From, To: m.To})}
+		for _, s := range m.Processes[0].Segments {
+			if w.suspects.chosen[idOf(s)] {
+				got.minutes = append(got.minutes, int(s.Checkpoint/100))
+			}
 		}
+		var err error
+		again, got.unswept, err = p.Follow(t.Context(), w, nil)
+		must.Do(t, err)
 	}
-	return scanned, minutes
+	return got
+}
+
+// suspects is search, in a fleet that is small enough for all to be replayed.
+func (p past) suspects(t *testing.T, around float64, hosts *fakeCaches) (scanned *Scanned, minutes []int) {
+	got := p.search(t, &Widening{Around: p.at(around), SpareEvents: 1e6}, p.accounting(hosts))
+	return got.Scanned, got.minutes
 }
 
 func TestASearchSuspectsItsHitsAndWhatWasNotScanned(t *testing.T) {
@@ -80,7 +117,7 @@ func testASearchSuspectsItsHitsAndWhatWasNotScanned(t *testing.T) {
 
 	far := &fakeCaches{hits: []caches.Hit{p.hitAt(12.5)}, covered: everything}
 	scanned, minutes := p.suspects(t, 5.5, far)
-	if !slices.Contains(minutes, 12) || minutes[0] < 11 || len(scanned.Unscanned) > 0 {
+	if !slices.Equal(minutes, []int{12}) || len(scanned.Unscanned) > 0 {
 		t.Errorf("for a hit in minute 12, the suspects are %v, and %q are unscanned", minutes, scanned.Unscanned)
 	}
 	far.full = nil

@@ -1,13 +1,11 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
+	"sync"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
@@ -16,109 +14,135 @@ import (
 )
 
 // A sweep is the hosts' search of all the time that a history may cover. A story can resume after any silence, as a retry does.
+// It runs while the first hits are replayed. The hosts say themselves what they could not scan, so none of that time is planned.
 type sweep struct {
+	query caches.Query
+	run   func() (*scan, error) // once
+
+	// These are set once it has been awaited.
 	hits      []caches.Hit
 	unscanned []unscanned
-	gaps      []window.Gap // in which events are missing
-	failure   error        // why it is not known what there was to scan
+	followed  bool // the sides reach to them
 }
 
-// An unscanned is some time of a process that its host did not scan.
+// An unscanned is some time of a host that it did not scan, for some process or for all.
 type unscanned struct {
 	seal.Stretch
-	process string
+	host string
 }
 
-// sweep follows locate, and widens the sides to every hit. It also widens them to all that the hosts could not scan, if that
-// time has no gap and at most SpareEvents. Otherwise unswept names it.
-func (c *Catalog) sweep(ctx context.Context, w *Widening) error {
-	w.listing.Wait() // a Catalog is for one goroutine, and the plan lists summaries too
-	if w.limit.From > w.limit.To {
-		return nil
-	}
-	// The plan comes first, so that the hosts have cached all that is in it.
-	m, _, err := c.plan(ctx, Request{Span: between(w.limit.From, w.limit.To), Partial: true, needsProcess: true, reportsNoSeal: true, outOfTime: true})
+// prepareSweep comes before locate, which sets the query. The sweep stops when ctx ends.
+func (w *Widening) prepareSweep(ctx context.Context) {
+	w.swept.run = sync.OnceValues(func() (*scan, error) { return w.scanner.scan(ctx, w.swept.query) })
+}
+
+// start begins the sweep, unless it has begun.
+func (s *sweep) start() {
+	go func() { _, _ = s.run() }() // awaitSweep takes the result
+}
+
+// awaitSweep returns the sweep's hits.
+func (w *Widening) awaitSweep() ([]caches.Hit, error) {
+	s, err := w.swept.run()
 	if err != nil {
-		if m = new(window.Manifest); !errors.Is(err, errIdle) {
-			w.swept.failure = err
-		}
+		return nil, err
 	}
+	w.swept.hits, w.swept.unscanned = w.within(s.hits), nil
 	// Every host is awaited for the last few seconds.
-	w.swept.gaps = slices.DeleteFunc(m.Gaps(m.From, w.now-usualLag.Microseconds()), func(g window.Gap) bool { return g.Level != format.LevelMissing })
-	full, err := w.scanner.scan(ctx, c.withRunUp(w.limit.From), w.limit.To, false)
-	if err != nil {
-		return err
-	}
-	if w.swept.unscanned = full.lacks(m, w.limit); len(w.swept.unscanned) > 0 || w.swept.failure != nil {
-		plain, err := w.scanner.scan(ctx, w.limit.From, w.limit.To, true) // a full scan for a number stops at protobuf
-		if err != nil {
-			return err
+	for host, member := range w.scanner.members(w.limit.From, min(w.limit.To, w.now-usualLag.Microseconds())) {
+		account := s.Accounts[host]
+		var times seal.Stretches
+		for _, m := range member {
+			times = append(times, account.Unlisted(m.From, m.To)...)
 		}
-		full.hits = append(full.hits, plain.hits...)
-	}
-	w.swept.hits = slices.DeleteFunc(full.hits, func(h caches.Hit) bool { return h.Time < w.limit.From || h.Time > w.limit.To })
-
-	var times []int64
-	for _, h := range w.swept.hits {
-		times = append(times, h.Time, cmp.Or(h.Began, h.Time))
-	}
-	if w.canReplay(m) {
-		for _, u := range w.swept.unscanned {
-			times = append(times, min(u.From+w.margin(), w.Around), max(u.To-w.margin(), w.Around))
-		}
-	}
-	if len(times) > 0 {
-		c.reach(w, slices.Min(times), min(slices.Max(times), w.limit.To))
-	}
-	return nil
-}
-
-// canReplay reports whether a whole plan may be fetched in place of a scan. A gap would be of no use to the search, and could
-// keep its window from being rerun.
-func (w *Widening) canReplay(m *window.Manifest) bool {
-	return m.CountEvents(m.From, m.To) <= w.SpareEvents && len(w.swept.gaps) == 0
-}
-
-// lacks returns what a scan did not cover of a plan, within some time.
-func (s *scan) lacks(m *window.Manifest, within seal.Stretch) (all []unscanned) {
-	for _, p := range m.Processes {
-		for _, segment := range p.Segments {
-			if its := s.uncovered(segment, within.From, within.To); len(its) > 0 {
-				all = append(all, unscanned{seal.Stretch{From: max(its[0].From, within.From), To: min(its[len(its)-1].To, within.To)}, p.Name})
+		if account != nil {
+			for _, lacks := range account.Lacks {
+				times = append(times, lacks.Within(w.limit.From, w.limit.To)...)
 			}
 		}
+		for _, t := range times.With() {
+			w.swept.unscanned = append(w.swept.unscanned, unscanned{t, host.Name})
+		}
 	}
-	return all
+	return w.swept.hits, nil
 }
 
-// unswept describes what nobody has searched before one time, and after another.
-func (w *Widening) unswept(from, to int64) (list []string) {
-	const mostNames = 8
-	for i, beyond := range [2]seal.Stretch{{From: w.limit.From, To: from - 1}, {From: to + 1, To: w.limit.To}} {
-		side, processes := [2]string{"earlier", "later"}[i], map[string]bool{}
-		if beyond.From > beyond.To {
-			continue
+// Follow is told where the messages lead that were found in the suspects of the latest Widen. It reports whether the same call
+// would now choose more. If not, it describes what was neither scanned nor replayed, outside that call's time and within the Widening's.
+func (c *Catalog) Follow(ctx context.Context, w *Widening, leads []caches.Lead) (again bool, unfinished []string, err error) {
+	if !w.swept.followed {
+		w.swept.followed = true
+		if again, err = c.followSweep(ctx, w); err != nil {
+			return false, nil, err
 		}
-		if w.swept.failure != nil {
-			list = append(list, fmt.Sprintf("%s: it is not known whether the hosts scanned all of that time: %v", side, w.swept.failure))
+	}
+	w.suspects.leads = append(w.suspects.leads, leads...)
+	if again || slices.ContainsFunc(w.suspects.skipped, func(s skipped) bool { return w.isNamed(s, leads) }) {
+		return true, nil, nil
+	}
+	return false, w.unswept(), nil
+}
+
+// followSweep widens the sides to every hit of the sweep, and to all that the hosts could not scan if that may be replayed.
+// It reports whether that adds anything to the first step.
+func (c *Catalog) followSweep(ctx context.Context, w *Widening) (adds bool, _ error) {
+	hits, err := w.awaitSweep()
+	if err != nil {
+		return false, err
+	}
+	known := map[caches.Hit]bool{}
+	for _, h := range w.latest.hits {
+		known[h] = true
+	}
+	if len(hits) > 0 {
+		adds = c.reach(w, spanOf(hits)) || slices.ContainsFunc(hits, func(h caches.Hit) bool { return !known[h] && !w.suspects.has(h) })
+	}
+	isBeyond := func(u unscanned) bool { return u.From < w.stretch.From || u.To > w.stretch.To }
+	goesBeyond := slices.ContainsFunc(w.swept.unscanned, isBeyond)
+	if !goesBeyond && len(w.suspects.skipped) == 0 || !w.Thorough && !c.isCheapToReplay(ctx, w) {
+		return adds, ctx.Err()
+	}
+	w.suspects.all = true
+	if goesBeyond {
+		all := w.stretch
+		for _, u := range w.swept.unscanned {
+			all = seal.Stretch{From: min(all.From, u.From), To: max(all.To, u.To)}
 		}
-		gaps := slices.DeleteFunc(slices.Clone(w.swept.gaps), func(g window.Gap) bool { return !g.Overlaps(beyond.From, beyond.To) })
-		if len(gaps) > 0 {
-			list = append(list, fmt.Sprintf("%s: the record lacks %v (gap 1 of %d)", side, gaps[0], len(gaps)))
-		}
+		c.reach(w, seal.Stretch{From: all.From + w.margin(), To: all.To - w.margin()})
+	}
+	return true, nil
+}
+
+// isCheapToReplay reports whether all of the limit may be fetched in place of a scan. A gap would be of no use to the search, and could
+// keep its window from being rerun.
+func (c *Catalog) isCheapToReplay(ctx context.Context, w *Widening) bool {
+	if w.density*float64(w.limit.To-w.limit.From) > 2*float64(w.SpareEvents) { // so a large fleet's time is not even planned
+		return false
+	}
+	m, _, err := c.plan(ctx, Request{Span: between(w.limit.From, w.limit.To), Partial: true, needsProcess: true, reportsNoSeal: true, outOfTime: true})
+	if errors.Is(err, errIdle) {
+		w.swept.unscanned = nil
+	}
+	if err != nil {
+		return false
+	}
+	gaps := slices.DeleteFunc(m.Gaps(m.From, w.now-usualLag.Microseconds()), func(g window.Gap) bool { return g.Level != format.LevelMissing })
+	return m.CountEvents(m.From, m.To) <= w.SpareEvents && len(gaps) == 0
+}
+
+// unswept describes what nobody has searched before the latest stretch, and after it.
+func (w *Widening) unswept() (list []string) {
+	for i, beyond := range [2]seal.Stretch{{From: w.limit.From, To: w.stretch.From - 1}, {From: w.stretch.To + 1, To: w.limit.To}} {
+		var hosts []string
 		first, last := beyond.To, beyond.From
 		for _, u := range w.swept.unscanned {
-			if u.From <= beyond.To && u.To >= beyond.From {
-				processes[u.process], first, last = true, min(first, max(u.From, beyond.From)), max(last, min(u.To, beyond.To))
+			if from, to := max(u.From, beyond.From), min(u.To, beyond.To); from <= to {
+				hosts, first, last = append(hosts, u.host), min(first, from), max(last, to)
 			}
 		}
-		names := slices.Sorted(maps.Keys(processes))
-		if len(names) > mostNames {
-			names = append(names[:mostNames], fmt.Sprintf("and %d more", len(processes)-mostNames))
-		}
-		if len(names) > 0 {
-			list = append(list, fmt.Sprintf("%s: from %s to %s no host could scan %s; a longer --gap has that replayed",
-				side, window.Time(first).Format(TimeLayout), window.Time(last).Format(TimeLayout), strings.Join(names, ", ")))
+		if len(hosts) > 0 {
+			list = append(list, fmt.Sprintf("%s: from %s to %s, no host could scan all that ran on %s; %s, as far as it was recorded",
+				[2]string{"earlier", "later"}[i], window.Time(first).Format(TimeLayout), window.Time(last).Format(TimeLayout), someOf(hosts), askForReplay))
 		}
 	}
 	return list

@@ -12,8 +12,8 @@ import (
 // O22-history-stops-at-a-silence in journal/bugs.
 func TestKnownIssueALostCacheBeyondASilenceIsNotReplayed(t *testing.T) {
 	p := newPast(t)
-	scanned, minutes := p.swept(t, 10.5, 10, &fakeCaches{hits: []caches.Hit{p.hitAt(10.5)}, covered: caches.Ranges{{Last: 1740}}})
-	if !slices.Contains(minutes, 18) {
-		t.Errorf("minute 18 is neither scanned nor replayed: %q", scanned.Unswept)
+	got := p.swept(t, 10.5, 10, &fakeCaches{hits: []caches.Hit{p.hitAt(10.5)}, covered: caches.Ranges{{Last: 1740}}})
+	if !slices.Contains(got.minutes, 18) {
+		t.Errorf("minute 18 is neither scanned nor replayed: %q", got.unswept)
 	}
 }

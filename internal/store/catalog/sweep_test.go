@@ -5,21 +5,26 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/window"
 )
 
-// swept is suspects, with a sweep.
-func (p past) swept(t *testing.T, around float64, spare uint64, hosts caches.Source) (scanned *Scanned, minutes []int) {
-	p.caches = hosts
-	w := &Widening{Around: p.at(around), Text: "id", Within: 10 * time.Minute, Gap: 5 * time.Second, SpareEvents: spare}
-	must.Do(t, p.locate(t.Context(), w))
-	must.Do(t, p.sweep(t.Context(), w))
-	return p.firstStep(t, w)
+// swept is search, with a limit on what may be replayed.
+func (p past) swept(t *testing.T, around float64, spare uint64, hosts *fakeCaches) told {
+	return p.search(t, &Widening{Around: p.at(around), SpareEvents: spare}, p.accounting(hosts))
+}
+
+func TestOnlyTheEpochOfTheHitsIsPlanned(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		p := newPast(t)
+		got := p.swept(t, 10.5, 0, &fakeCaches{hits: []caches.Hit{p.hitAt(19.5)}, covered: caches.Ranges{{Last: 1 << 40}}})
+		if len(got.plans) != 1 || got.plans[0].From < p.at(18.4) || len(p.parsed) > 40 || len(got.unswept) > 0 {
+			t.Errorf("nine minutes off, it plans %v from %d summaries, and says %q", got.plans, len(p.parsed), got.unswept)
+		}
+	})
 }
 
 func TestAStoryResumesAfterAnySilence(t *testing.T) {
@@ -37,13 +42,13 @@ func testAStoryResumesAfterAnySilence(t *testing.T) {
 		"not cached":   {hits: first, covered: caches.Ranges{{First: 360, Last: 1740}}},
 		"no cache":     {},
 	} {
-		scanned, minutes := p.swept(t, 10.5, 1e6, hosts)
-		if !slices.Contains(minutes, 3) || !slices.Contains(minutes, 17) || scanned.From > p.at(3.5) || scanned.To < p.at(17.5) || len(scanned.Unswept) > 0 {
-			t.Errorf("%s: the suspects are %v, and it says %q", name, minutes, scanned.Unswept)
+		got := p.swept(t, 10.5, 1e6, hosts)
+		if !slices.Contains(got.minutes, 3) || !slices.Contains(got.minutes, 17) || got.From > p.at(3.5) || got.To < p.at(17.5) || len(got.unswept) > 0 {
+			t.Errorf("%s: the suspects are %v, and it says %q", name, got.minutes, got.unswept)
 		}
 	}
-	if scanned, _ := p.swept(t, 10.5, 1e6, &fakeCaches{hits: first, covered: everything}); scanned.To-scanned.From > 12e6 || len(scanned.Unswept) > 0 {
-		t.Errorf("a story of one moment takes %+v", scanned)
+	if got := p.swept(t, 10.5, 1e6, &fakeCaches{hits: first, covered: everything}); got.To-got.From > 12e6 || len(got.unswept) > 0 {
+		t.Errorf("a story of one moment takes %+v", got.Scanned)
 	}
 }
 
@@ -53,10 +58,14 @@ func TestWhatIsTooMuchToReplayBeyondASilenceIsNamed(t *testing.T) {
 
 func testWhatIsTooMuchToReplayBeyondASilenceIsNamed(t *testing.T) {
 	p := newPast(t)
-	scanned, _ := p.swept(t, 10.5, 10, &fakeCaches{hits: []caches.Hit{p.hitAt(10.5)}, covered: caches.Ranges{{Last: 1740}}})
+	hosts := &fakeCaches{hits: []caches.Hit{p.hitAt(10.5)}, covered: caches.Ranges{{Last: 1740}}}
+	got := p.swept(t, 10.5, 10, hosts)
 	end := window.Time(p.at(20.5)).Format(TimeLayout)
-	if len(scanned.Unswept) != 1 || !strings.HasPrefix(scanned.Unswept[0], "later: ") || !strings.Contains(scanned.Unswept[0], end) {
-		t.Errorf("it says %q", scanned.Unswept)
+	if len(got.unswept) != 1 || !strings.HasPrefix(got.unswept[0], "later: ") || !strings.Contains(got.unswept[0], end) {
+		t.Errorf("it says %q", got.unswept)
+	}
+	if got := p.search(t, &Widening{Around: p.at(10.5), SpareEvents: 10, Thorough: true}, hosts); !slices.Contains(got.minutes, 18) || len(got.unswept) > 0 {
+		t.Errorf("a thorough search replays %v, and says %q", got.minutes, got.unswept)
 	}
 }
 
@@ -79,10 +88,10 @@ func TestAnEncodedTextThatBeganLongBeforeItsEndIsReplayed(t *testing.T) {
 
 func testAnEncodedTextThatBeganLongBeforeItsEndIsReplayed(t *testing.T) {
 	p := newPast(t)
-	hosts := splitCaches{&fakeCaches{covered: caches.Ranges{{Last: 1 << 40}}}, p.hitAt(10.5)}
+	hosts := splitCaches{p.accounting(&fakeCaches{covered: caches.Ranges{{Last: 1 << 40}}}), p.hitAt(10.5)}
 	hosts.split.Began = p.at(8.2)
-	if scanned, minutes := p.swept(t, 10.5, 0, hosts); !slices.Contains(minutes, 8) || !slices.Contains(minutes, 10) || scanned.From > p.at(8.2) {
-		t.Errorf("the suspects are %v", minutes)
+	if got := p.search(t, &Widening{Around: p.at(10.5)}, hosts); !slices.Contains(got.minutes, 8) || !slices.Contains(got.minutes, 10) || got.From > p.at(8.2) {
+		t.Errorf("the suspects are %v", got.minutes)
 	}
 }
 
@@ -92,8 +101,10 @@ func TestAGapBeyondASilenceIsNamed(t *testing.T) {
 
 func testAGapBeyondASilenceIsNamed(t *testing.T) {
 	p := newPast(t)
-	scanned, _ := p.swept(t, 85.5, 1e6, &fakeCaches{hits: []caches.Hit{p.hitAt(85.5)}, covered: caches.Ranges{{Last: 1 << 40}}})
-	if len(scanned.Unswept) != 1 || !strings.HasPrefix(scanned.Unswept[0], "later: the record lacks ") {
-		t.Errorf("minute 90 is lost, and it says %q", scanned.Unswept)
+	hosts := p.accounting(&fakeCaches{hits: []caches.Hit{p.hitAt(85.5)}, covered: caches.Ranges{{Last: 1 << 40}}})
+	hosts.account.Listed = hosts.account.Listed.Without(seal.Stretches{{From: p.at(90), To: p.at(91)}})
+	got := p.search(t, &Widening{Around: p.at(85.5), SpareEvents: 1e6}, hosts)
+	if len(got.unswept) != 1 || !strings.HasPrefix(got.unswept[0], "later: from "+window.Time(p.at(90)).Format(TimeLayout)) {
+		t.Errorf("minute 90 is lost, and it says %q", got.unswept)
 	}
 }

@@ -21,22 +21,32 @@ type Widening struct {
 	Within, Gap time.Duration
 	// SpareEvents is how many events that time may have for what the hosts cannot scan beyond the Gap to be replayed.
 	SpareEvents uint64
+	// Thorough has all of that replayed, however much it is.
+	Thorough bool
+	// Found, if set, is given the whole frames that have the first hits, before anything is replayed. It may be called from any goroutine.
+	Found func([]Sighted)
 
 	limit    seal.Stretch // the kept time that is Within
+	centre   int64        // the time of the hit that is nearest to Around, or 0 if there was none
+	stretch  seal.Stretch // of the latest Scanned
+	density  float64      // of the latest plan, in events a µs
 	swept    sweep
 	scanner  *scanner
 	listing  sync.WaitGroup // for the readAhead of its view
 	guess    guess
 	latest   *scan // the last full scan
-	suspects map[segmentID]bool
+	suspects suspects
 	sides    [2]side
-	doubles  bool // the hosts found nothing, so a step costs little, and each is twice as long as the last
+	leaps    bool // the hosts found nothing, so a step costs little, and the first goes all the way
 
 	now  int64 // at the first pull, or a search for what is not there would chase the present
 	back int   // 1 if nothing ran in the first epoch, so that the one before goes with it
 }
 
-// widen plans the epoch that Around is in, with so many earlier and later ones. It returns which
+// middle returns the time that the Widening's windows grow from.
+func (w *Widening) middle() int64 { return cmp.Or(w.centre, min(w.Around, w.now)) }
+
+// widen plans the epoch that the middle is in, with so many earlier and later ones. It returns which
 // of the window's segments are of those epochs.
 func (c *Catalog) widen(w *Widening, earlier, later int, plan func(Request) (*window.Manifest, error)) (func(*window.Segment) bool, error) {
 	earlier += w.back
@@ -50,7 +60,7 @@ func (c *Catalog) widen(w *Widening, earlier, later int, plan func(Request) (*wi
 	w.Partial = true
 	w.Span = func(now int64) (from, to int64) {
 		w.now = cmp.Or(w.now, now)
-		from, to, last = c.epochs(min(w.Around, w.now), earlier, later)
+		from, to, last = c.epochs(w.middle(), earlier, later)
 		ends := [2]int64{from, min(to, w.now)}
 		for i, outside := range [2]bool{ends[0] < w.sides[0].limit, ends[1] > w.sides[1].limit} {
 			if outside && w.sides[i].beyond != nil {

@@ -1,0 +1,184 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostid"
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/caches"
+	"reprise.dev/reprise/internal/window"
+)
+
+// This file chooses the segments that a search replays: those with a hit, and those that their hosts did not scan.
+//
+// A SILENT host is one that does not answer, or has lost its cache. Its segments replay only with all their senders, which in
+// a large fleet is most of it. But every message is cached at both ends. So its processes are replayed only where a message of the
+// story names them, and the rest are SKIPPED. The invariant: each event of a Scanned's time was scanned, is in a suspect, or
+// is in a gap that the answer lists. See journal/silent-hosts.md.
+
+type suspects struct {
+	chosen  map[segmentID]bool                 // by any step so far
+	events  map[format.ProcessID]caches.Ranges // theirs
+	skipped []skipped                          // by the latest
+	leads   []caches.Lead                      // that replays have found
+	steps   int
+	// all says that nothing is to be skipped.
+	all bool
+}
+
+func (all *suspects) add(s *window.Segment) {
+	if all.chosen == nil {
+		all.chosen, all.events = map[segmentID]bool{}, map[format.ProcessID]caches.Ranges{}
+	}
+	all.chosen[idOf(s)] = true
+	all.events[s.Process.ID] = all.events[s.Process.ID].With(caches.Range{First: s.First, Last: s.Last})
+}
+
+// has reports whether all of a hit's text is known to be in the chosen segments.
+func (all *suspects) has(h caches.Hit) bool {
+	return h.Began == 0 && all.events[h.Process].Cover(caches.Range{First: h.Seq, Last: h.Seq})
+}
+
+// A skipped is the time of a segment that is neither scanned nor replayed.
+type skipped struct {
+	process format.Process
+	times   seal.Stretches
+	why     string // its host is silent
+}
+
+// NotSearched begins the cause of a gap that a history has skipped.
+const NotSearched = "no message of the story names it, and its host could not search it: "
+
+// addSuspects adds those of the latest scan. It names the hosts that did not scan all of their exact segments.
+func (w *Widening) addSuspects(m *window.Manifest, planned map[format.ProcessID]*window.Process, holds func(*window.Segment) bool) []string {
+	full, all := w.latest, &w.suspects
+	// The sweep began earlier, and so has the texts that began before the latest scan did.
+	hits := slices.Concat(full.hits, full.replies, w.swept.hits)
+	leads := slices.Clone(all.leads)
+	for _, h := range hits {
+		if h.Peer != 0 {
+			leads = append(leads, caches.Lead{Peer: h.Peer, Time: h.Time})
+		}
+	}
+	for id, hits := range byProcess(hits) {
+		if p := planned[id]; p != nil {
+			for _, s := range p.Segments {
+				if slices.ContainsFunc(hits, func(h caches.Hit) bool { return isNear(s, h) }) {
+					all.add(s)
+				}
+			}
+		}
+	}
+
+	type candidate struct {
+		*window.Segment
+		skipped
+	}
+	var rest []candidate
+	hosts, silent, named := map[hostid.ID]bool{}, map[hostid.ID]bool{}, map[string]bool{}
+	for _, p := range m.Processes {
+		hosts[p.HostID()] = true
+		for _, s := range p.Segments {
+			times := full.uncovered(s)
+			if !holds(s) || len(times) == 0 {
+				continue
+			}
+			why := w.silence(p.HostID(), times)
+			rest = append(rest, candidate{s, skipped{p.Process, times, why}})
+			if why != "" {
+				silent[p.HostID()] = true
+			}
+			if s.IsExact() && w.scanner.source != nil {
+				named[p.Host+": "+cmp.Or(why, "its cache lacks some of that time, or some of it takes a replay to decode")] = true
+			}
+		}
+	}
+	// With no hits nothing is named, and where most hosts are silent too little is.
+	const smallShare = 4 // of SpareEvents, which a step may cost with no more reason than that it is cheap
+	mustSearch := all.all || w.Thorough || len(hits) == 0 && all.steps == 0 || 2*len(silent) > len(hosts)
+	maySkip := !mustSearch && m.CountEvents(m.From, m.To) > w.SpareEvents/smallShare
+	all.skipped, all.steps = nil, all.steps+1
+	for _, u := range rest {
+		if maySkip && u.why != "" && u.IsExact() && !w.isNamed(u.skipped, leads) {
+			continue
+		}
+		// A text, or a call and its reply, may lie across a checkpoint.
+		for _, near := range u.Process.Segments {
+			if near.To >= u.times[0].From-caches.Margin && near.From <= u.times[len(u.times)-1].To+caches.Margin {
+				all.add(near)
+			}
+		}
+	}
+	for _, u := range rest {
+		if !all.chosen[idOf(u.Segment)] {
+			all.skipped = append(all.skipped, u.skipped)
+		}
+	}
+	return slices.Sorted(maps.Keys(named))
+}
+
+func byProcess(hits []caches.Hit) map[format.ProcessID][]caches.Hit {
+	grouped := map[format.ProcessID][]caches.Hit{}
+	for _, h := range hits {
+		grouped[h.Process] = append(grouped[h.Process], h)
+	}
+	return grouped
+}
+
+// isNear reports whether a segment has a hit of its process, or some piece of its text, or may have the rest of its call.
+func isNear(s *window.Segment, h caches.Hit) bool {
+	return s.First <= h.Seq && h.Seq <= s.Last || s.To >= cmp.Or(h.Began, h.Time)-caches.Margin && s.From <= h.Time+caches.Margin
+}
+
+// silence returns why a host was silent on some times that the latest scan did not cover, or "" if it was not.
+func (w *Widening) silence(host hostid.ID, times seal.Stretches) string {
+	account := w.latest.Accounts[host]
+	if why := w.scanner.failure(host); why != "" && account == nil {
+		return why
+	}
+	if account != nil && len(account.Listed.Within(times[0].From, times[len(times)-1].To)) == 0 {
+		return "its cache does not reach that time"
+	}
+	return ""
+}
+
+// isNamed reports whether any of some leads may end in what would be skipped.
+func (w *Widening) isNamed(s skipped, leads []caches.Lead) bool {
+	reach := max(w.margin(), caches.Margin)
+	return slices.ContainsFunc(leads, func(l caches.Lead) bool {
+		return (l.Peer == 0 || l.Peer == s.process.ID) && len(s.times.Within(l.Time-reach, l.Time+reach)) > 0
+	})
+}
+
+// describeSkipped returns a gap for each segment that is skipped within some time, and a sentence for each host.
+func (all *suspects) describeSkipped(within seal.Stretch) (gaps []window.Gap, sentences []string) {
+	names := map[string][]string{}
+	for _, s := range all.skipped {
+		if times := s.times.Within(within.From, within.To); len(times) > 0 {
+			gaps = append(gaps, window.NewGap(s.process, times[0].From, times[len(times)-1].To, format.LevelMissing, NotSearched+s.why))
+			names[s.process.Host] = append(names[s.process.Host], s.process.Name)
+		}
+	}
+	for _, host := range slices.Sorted(maps.Keys(names)) {
+		sentences = append(sentences, fmt.Sprintf("in %s, on %s: their output, and what they exchanged with each other or with the outside, were not searched; %s",
+			someOf(names[host]), host, askForReplay))
+	}
+	return gaps, sentences
+}
+
+const askForReplay = "--thorough has that replayed"
+
+// someOf lists the first few of some names.
+func someOf(names []string) string {
+	const most = 8
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	if more := len(names) - most; more > 0 {
+		names = append(names[:most], fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(names, ", ")
+}
