@@ -66,7 +66,7 @@ func (s searches) cacheFindsWhatAReplayFinds(t *testing.T) {
 		h1-zipped h2-zipped h1-streamed h2-request-trailer h2-path-end /counted? last-word reopened-stderr discarded nowhere
 		lacks-a-host secretly-hostless h1-early-hint h2-early-hint turned-away`) {
 		var hits []caches.Hit
-		search := inspect.NewCachedSearch(text, s.cache.frames[0].Process, s.cache.frames[0].First)
+		search := inspect.NewCachedSearch(text, s.cache.frames[0].Process, s.cache.frames[0].First, false)
 		for _, frame := range s.cache.frames {
 			hits = append(hits, must.Get(search.Add(frame))...)
 		}

@@ -60,7 +60,7 @@ func TestAStalledBodyOnABusyServerIsFoundOrNamed(t *testing.T) {
 // A host's frames have no waits, so its search takes a stalled body for one that came at once.
 func TestAHostsHitsSpanAStalledBody(t *testing.T) {
 	for _, encoded := range encodedShipments {
-		c := NewCachedSearch(shipment, 7, 1)
+		c := NewCachedSearch(shipment, 7, 1, false)
 		part := func(traits abi.PartTraits, text string) error {
 			return c.finder.part(c.segment, &abi.Record{Seq: 10, FD: 5, Result: int64(traits)}, []byte(text))
 		}
@@ -81,7 +81,7 @@ func TestAHostsHitsSpanAStalledBody(t *testing.T) {
 }
 
 func TestAHostsHitsSpanAReplyThatStalledBeforeItsFirstWrite(t *testing.T) {
-	c := NewCachedSearch(shipment, 7, 1)
+	c := NewCachedSearch(shipment, 7, 1, false)
 	errs := []error{
 		c.finder.observe(c.segment, &abi.Record{Kind: abi.Send, Flags: abi.Reply, Seq: 10, Time: 1e6, FD: 5, Data: []byte("GET /feed")}, []byte("200\n\n")),
 		c.finder.part(c.segment, &abi.Record{Seq: 10, FD: 5, Result: int64(abi.Outgoing)}, []byte(shipment)),

@@ -114,7 +114,7 @@ func (s *storeScript) scan(t *testing.T, w *window.Window, first uint64, text st
 			}
 		}
 	}
-	search := NewCachedSearch(text, s.ID, first)
+	search := NewCachedSearch(text, s.ID, first, false)
 	hits, err := search.Add(&frame)
 	noError(t, err)
 	more, left, err := search.Finish()
