@@ -45,6 +45,7 @@ type audit struct {
 	figures            *figures
 	window, offBy      time.Duration
 	stories, histories int
+	wide               int
 	seed               uint64
 	cores              string
 
@@ -57,6 +58,7 @@ func (a *audit) declare(flags *flag.FlagSet) {
 	flags.Uint64Var(&a.seed, "seed", 1, "chooses the shipments, the bursts, the faults' victims and the -histories")
 	flags.IntVar(&a.stories, "stories", 3, "how many double bookings to ask about")
 	flags.IntVar(&a.histories, "histories", 0, "how many requests, drawn at random, to ask only the history of")
+	flags.IntVar(&a.wide, "wide", 0, "how many wide requests to ask the history of, in a fleet with -shapes")
 	flags.DurationVar(&a.offBy, "off-by", 0, "how much too early the engineer guesses the time of each (default: a quarter of an epoch)")
 	flags.StringVar(&a.cores, "cores", "", "the engineer's `cores`, as taskset lists them (default: all)")
 }

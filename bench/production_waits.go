@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"reprise.dev/reprise/examples/production/profile"
 	"reprise.dev/reprise/test/harness"
 )
 
@@ -80,13 +81,24 @@ func (a *audit) choose(lacking gaps) (requests [][]*liveLine, doubleBookings []i
 		return nil, nil, err
 	}
 	sampled, all := a.sampled(truth), incidents(a.Run, truth, lacking)
+	wide := slices.DeleteFunc(slices.Clone(sampled), func(id string) bool { return !isWide(truth.byShipment[id]) })
 	if len(sampled) < a.histories || len(all) < a.stories {
 		return nil, nil, fmt.Errorf("there were only %d sampled requests and %d double bookings; record for longer", len(sampled), len(all))
 	}
 	for _, i := range rand.New(rand.NewPCG(a.seed, 0)).Perm(len(sampled))[:a.histories] {
 		requests = append(requests, truth.byShipment[sampled[i]])
 	}
+	if len(wide) < a.wide {
+		return nil, nil, fmt.Errorf("there were only %d sampled wide requests; record for longer, with -shapes", len(wide))
+	}
+	for _, id := range wide[:a.wide] {
+		requests = append(requests, truth.byShipment[id])
+	}
 	return requests, all[:a.stories], nil
+}
+
+func isWide(request []*liveLine) bool {
+	return slices.ContainsFunc(request, func(l *liveLine) bool { return l.node.Name == profile.Surveyor })
 }
 
 // timeWaits asks about some requests and double bookings as an engineer would, with nothing pulled.
@@ -98,7 +110,11 @@ func (a *audit) timeWaits(ctx context.Context, lacking gaps) error {
 	debug.FreeOSMemory() // a large fleet's logs take gigabytes
 	for i, lines := range requests {
 		window := filepath.Join(a.rig.dir, fmt.Sprint("request-", i))
-		if _, err := a.timeHistory(ctx, "history of a random request", lines, window); ctx.Err() != nil {
+		figure := "history of a random request"
+		if isWide(lines) {
+			figure = "history of a wide request"
+		}
+		if _, err := a.timeHistory(ctx, figure, lines, window); ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
 			a.noAnswer(shipmentID.FindString(lines[0].text), err)

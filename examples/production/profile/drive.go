@@ -38,6 +38,7 @@ func (f *Fleet) Drive(ctx context.Context, run Run) (seen Reports, err error) {
 		seen.Bursts, err = f.bursts(ctx, run.Seed, run.Length)
 		return err
 	})
+	group.Go(func() error { return f.sendWideRequests(ctx, run) })
 	if run.Faults {
 		group.Go(func() error { return f.faults(ctx, run.Seed, run.Length) })
 	}

@@ -50,6 +50,7 @@ type process struct {
 	Command             []string
 
 	computes bool
+	wideRate float64 // wide requests a second that customers send straight to it
 }
 
 func (p *process) listensAt() string { return p.Command[slices.Index(p.Command, "-listen")+1] }
@@ -68,8 +69,8 @@ const (
 	throughProxy
 )
 
-// routes are dealt in turn to the pairs of a caller and a callee, so half of those are indirect.
-var routes = []route{throughProxy, direct, direct, throughDNAT, direct, throughProxy, throughSNAT, direct}
+// mixedRoutes are dealt in turn to the pairs of a caller and a callee, so half of those are indirect.
+var mixedRoutes = []route{throughProxy, direct, direct, throughDNAT, direct, throughProxy, throughSNAT, direct}
 
 // calleeFlags are the flags of Larkspur that list callees. Only capacity speaks HTTP.
 var calleeFlags = []string{"-capacity", "-booking", "-pricing", "-ledger", "-regions", "-desks"}
@@ -92,7 +93,14 @@ func (f *Fleet) layOut(ctx context.Context) error {
 		return err
 	}
 	f.layout.chooseComputing()
-	f.layout.reroute()
+	if f.Shapes {
+		f.layout.addShapes()
+	}
+	if f.Sidecars {
+		f.layout.reroute([]route{throughProxy})
+	} else {
+		f.layout.reroute(mixedRoutes)
+	}
 	return os.WriteFile(f.path("topology.yaml"), generated.Stdout, 0o644)
 }
 
@@ -104,7 +112,7 @@ func (l *layout) chooseComputing() {
 }
 
 // reroute deals the routes afresh for each kind of call, so that even a small fleet has each kind through a proxy.
-func (l *layout) reroute() {
+func (l *layout) reroute(routes []route) {
 	l.proxied, l.relays = map[netip.AddrPort]bool{}, map[netip.AddrPort]bool{}
 	for _, flag := range calleeFlags {
 		dealt := 0
