@@ -258,6 +258,23 @@ func stringsAt(memory stores.Memory, address uint64) (all []string) {
 	return all
 }
 
+// startingFolder returns a life's $PWD, or "".
+func startingFolder(w *window.Window, l *baseline.Life) string {
+	_, env, _ := commandOf(w, l.Segments[0]) // with no symbols, there is none
+	for _, setting := range env {
+		if folder, ok := strings.CutPrefix(setting, "PWD="); ok {
+			return folder
+		}
+	}
+	return ""
+}
+
+// localFolder is the current one, or the root if that has been deleted.
+func localFolder() string {
+	dir, _ := os.Getwd() // a failure leaves ""
+	return cmp.Or(dir, "/")
+}
+
 // localFile returns a folder or a regular file of this machine.
 func localFile(name string) (fs.FileInfo, []byte, error) {
 	const largest = 256 << 20

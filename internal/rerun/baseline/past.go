@@ -214,6 +214,7 @@ type Opening struct {
 	reads       tagging
 	writes      tagging
 	early       []earlyWrite
+	untagged    []sending // its datagrams that had no tag, from the change on
 	position    int64
 	descriptors int
 }

@@ -117,6 +117,7 @@ func (st *student) write(o *Opening, r *abi.Record) {
 	case r.Kind != abi.Write && r.Result <= 0:
 	case r.Kind == abi.Write:
 		o.lastWrite = r.Seq
+		st.noteDatagram(o, r)
 		if e := r.Envelope(); e.Segment != 0 && r.Flags&abi.SegmentedByOption != 0 {
 			o.SegmentOption = int(e.Segment)
 		}

@@ -129,7 +129,7 @@ func (x *exchange) isAboutStirred() bool {
 func (x *exchange) doubt() (gravest *engine.Doubt) {
 	c := x.client.copy
 	for _, subject := range x.Subjects {
-		for _, d := range []*engine.Doubt{c.plan.failed[subject], c.plan.image.Doubt(subject, c.now), c.spoiled[subject]} {
+		for _, d := range []*engine.Doubt{c.plan.failed[subject], c.plan.image.Doubt(subject, c.now), c.plan.undated[subject], c.spoiled[subject]} {
 			d = c.allowForLeftOut(d, x.Request)
 			if d == nil || d.Initial && c.defined[subject] {
 				continue

@@ -29,6 +29,7 @@ type entry struct {
 	Bindir     string `yaml:"bindir"`
 
 	OnlyRecordedClients bool `yaml:"only_recorded_clients"`
+	NoExpiry            bool `yaml:"no_expiry"`
 }
 
 // A proxyEntry is one proxy there.
@@ -43,6 +44,7 @@ func Load(path string) (*Set, error) {
 	var contents struct {
 		Stores  []entry      `yaml:"stores"`
 		Proxies []proxyEntry `yaml:"proxies"`
+		Sinks   []string     `yaml:"sinks"`
 	}
 	file, err := yamlfile.Load(path, &contents)
 	if err != nil {
@@ -52,8 +54,8 @@ func Load(path string) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(contents.Stores)+len(contents.Proxies) == 0 {
-		file.At("stores").Errorf("list at least one store or proxy")
+	if len(contents.Stores)+len(contents.Proxies)+len(contents.Sinks) == 0 {
+		file.At("stores").Errorf("list at least one store, proxy or sink")
 	}
 	set, backups := new(Set), map[string]bool{}
 	for i, e := range contents.Stores {
@@ -71,6 +73,9 @@ func Load(path string) (*Set, error) {
 		set.stores = append(set.stores, &store{address: address, engine: e.engine(at), onlyRecorded: e.OnlyRecordedClients})
 	}
 	set.addProxies(file, contents.Proxies)
+	for i, sink := range contents.Sinks {
+		set.sinks = append(set.sinks, parseAddress(sink, file.At("sinks", i)))
+	}
 	if err := file.Err(); err != nil {
 		return nil, err
 	}
@@ -151,11 +156,14 @@ func (e *entry) engine(at yamlfile.Place) engine.Engine {
 	if len(backupFields[e.Kind]) == 2 && (e.Dump == "") == (e.Snapshot == "") {
 		at.Errorf("a store of kind %s needs either snapshot or dump", e.Kind)
 	}
+	if e.NoExpiry && e.Kind != "memcached" {
+		at.At("no_expiry").Errorf("kind %s takes no no_expiry, since its backup has each key's time to live", e.Kind)
+	}
 	switch e.Kind {
 	case "redis":
 		return &redis.Engine{Snapshot: e.Snapshot, Bindir: e.Bindir}
 	case "memcached":
-		return &memcached.Engine{Bindir: e.Bindir}
+		return &memcached.Engine{Bindir: e.Bindir, NoExpiry: e.NoExpiry}
 	case "mongodb":
 		return &mongodb.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir}
 	case "postgres":

@@ -65,3 +65,15 @@ func TestACopyOfMemcachedGivesTheRealAnswerOrAGuess(t *testing.T) {
 		})
 	}
 }
+
+func TestKeysThatAreDeclaredNotToExpireAreKnownThroughout(t *testing.T) {
+	needs.Programs(t)
+	commands := []command{{"get k", "VALUE k 7 1|x|END", 200, 1500}, {"get j", "END", 900, 300}}
+	if answers, guesses := rerunOn(t, &memcached.Engine{NoExpiry: true}, command.sentToMemcached, commands); answers != "END VALUE k 7 1 x END" || guesses != "" {
+		t.Errorf("the answers are %q, and the guesses %q", answers, guesses)
+	}
+	lease := &engine.Recording{Requests: []*engine.Request{command{"set k 7 3 1|x", "STORED", 200, 200}.sentToMemcached(200)}}
+	if _, err := (&memcached.Engine{NoExpiry: true}).Restore(t.Context(), lease, 0); err == nil || !strings.Contains(err.Error(), "no_expiry") {
+		t.Errorf("with a time to live in the recording: %v", err)
+	}
+}

@@ -141,3 +141,25 @@ func TestACopyOfRedisGivesTheRealAnswerOrAGuess(t *testing.T) {
 		})
 	}
 }
+
+// The window begins at 100 ms, and the snapshot has k as 1.
+func TestTheRecordedAnswersShowWhetherASnapshotHoldsAWriteInFlight(t *testing.T) {
+	needs.Programs(t)
+	snapshot := t.TempDir() + "/dump.rdb"
+	if err := os.WriteFile(snapshot, []byte("REDIS0003\xfe\x00\x00\x01k\x011\xff"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct {
+		commands       []command
+		answers, guess string
+	}{
+		"it does":         {[]command{{"incr k", ":1", 100, 0}, {"incr k", ":2", 200, 400}, {"decr k", ":1", 300, 300}}, ":0 :1", ""},
+		"it does not":     {[]command{{"incr k", ":2", 100, 100}, {"incr k", ":3", 200, 400}, {"decr k", ":2", 300, 300}}, ":2 :1 :2", ""},
+		"no answer tells": {[]command{{"eval redis.call('incr',KEYS[1]) 1 k", "_", 100, 0}, {"exists k", ":1", 200, 400}}, "", "at about the time of the backup"},
+	} {
+		answers, guesses := rerunOnRedis(t, snapshot, c.commands)
+		if !strings.Contains(guesses, c.guess) || c.guess == "" && (guesses != "" || answers != c.answers) {
+			t.Errorf("%s: the answers are %q, and the guesses %q", name, answers, guesses)
+		}
+	}
+}

@@ -84,6 +84,10 @@ func (p *process) syscall(q *Question, r *abi.Record, d descriptor) []byte {
 		if d.answer(q, r) {
 			return nil
 		}
+	case *routeSocket:
+		if d.answer(p, q, r) {
+			return nil
+		}
 	}
 	p.recall(q, r)
 	return nil
@@ -107,6 +111,9 @@ func (p *process) recall(q *Question, r *abi.Record) {
 		p.source = fromRecording
 		if !ok && q.Op == kernel.SysGetpid && p.Process.Pid != 0 {
 			recorded.Result, ok = int64(p.Process.Pid), true
+		}
+		if name := p.workingFolder + "\x00"; !ok && q.Op == kernel.SysGetcwd && p.workingFolder != "" && len(name) <= int(q.Args[1]) {
+			recorded.Result, recorded.Data, ok = int64(len(name)), pieces([]byte(name)), true
 		}
 	default:
 		if ok {

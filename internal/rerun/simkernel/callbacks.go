@@ -38,10 +38,10 @@ func (w *World) doubtCallbacks(servers []*outsider, requests []*request) {
 }
 
 // firstMovedConnection returns when one to the server first began or ended at another time, or in only one run; or never.
-// That may take or free a lock. In HTTP a connection means nothing.
+// That may take or free a lock. In HTTP a connection means nothing, and Consul's port speaks that.
 func (o *outsider) firstMovedConnection() int64 {
 	first := int64(never)
-	if slices.ContainsFunc(o.openings, func(c *baseline.Opening) bool { return c.HTTP1 || c.FreeFrom != 0 || c.Type != abi.Stream }) {
+	if strings.HasSuffix(o.address, registryPort) || slices.ContainsFunc(o.openings, func(c *baseline.Opening) bool { return c.HTTP1 || c.FreeFrom != 0 || c.Type != abi.Stream }) {
 		return first
 	}
 	for _, t := range o.talks {
@@ -83,9 +83,6 @@ func (w *World) doubtClientsOfStores(group []*outsider, movedWrite int64) {
 	}
 }
 
-// isResolver reports whether the server is one of DNS, whose queries change nothing.
-func (o *outsider) isResolver() bool { return strings.HasSuffix(o.address, ":53") }
-
 // doubtInputsAfter makes a guess of each process's first input after a time that may come of something which has moved.
 // MayAct says that of a server's answers, and given nil, of the outside's requests and of files.
 func (w *World) doubtInputsAfter(from int64, server *outsider, what, remedy string, mayAct func(*outsider) bool) {
@@ -113,7 +110,7 @@ func (p *process) nextOutsideInput(after int64, mayAct func(*outsider) bool) int
 		}
 		t := p.world.network.sockets[o].talk
 		isClient := !o.Dialled() && !t.isWired() && mayAct(nil)
-		if isClient || t != nil && t.with != nil && t.with.proxy == nil && !t.with.isResolver() && mayAct(t.with) {
+		if isClient || t != nil && t.with != nil && t.with.proxy == nil && !t.with.isResolver() && !p.world.isSink(t.with.address) && mayAct(t.with) {
 			first = min(first, o.Exchanges[i].Answers[0].Time)
 		}
 	}
@@ -124,7 +121,7 @@ func (p *process) nextOutsideInput(after int64, mayAct func(*outsider) bool) int
 func (w *World) doubtReadersOfFiles() {
 	var servers []*outsider
 	for _, address := range slices.Sorted(maps.Keys(w.outside)) {
-		if o := w.outside[address]; o.Protocol == stores.Unknown && o.copy == nil && !o.isResolver() {
+		if o := w.outside[address]; o.Protocol == stores.Unknown && o.copy == nil && !o.isResolver() && !w.isSink(address) {
 			servers = append(servers, o)
 		}
 	}
@@ -133,7 +130,7 @@ func (w *World) doubtReadersOfFiles() {
 		if len(servers) == 0 || !p.leftLog {
 			continue
 		}
-		if at := p.firstMovedChange(); at < first {
+		if at := p.firstUnmatched(p.ChangeTimes(p.leftAt), p.disk.changedAt); at < first {
 			first, writer = at, p.Process.Name
 		}
 	}
@@ -147,26 +144,6 @@ func (w *World) doubtReadersOfFiles() {
 			}
 		}
 	}
-}
-
-// firstMovedChange returns the earliest time at which only one of the two runs has the process change a file, or never.
-func (p *process) firstMovedChange() int64 {
-	first := int64(never)
-	runs := [2][]int64{p.ChangeTimes(p.leftAt), p.disk.changedAt}
-	for i, times := range runs {
-		others := runs[1-i]
-		for _, at := range times {
-			next, _ := slices.BinarySearch(others, at)
-			isNear := func(other int64) bool {
-				return stores.Move(at, other, p.Tempo.Stalled(min(at, other), max(at, other))) <= p.world.Tolerance
-			}
-			if !slices.ContainsFunc(others[max(next-1, 0):min(next+1, len(others))], isNear) {
-				first = min(first, at)
-				break
-			}
-		}
-	}
-	return first
 }
 
 // isOutput reports whether f is the process's standard output or error.

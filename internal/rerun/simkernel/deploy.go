@@ -24,9 +24,10 @@ import (
 // It takes over the outside clients of the old life, and has the files of this machine.
 
 type deploy struct {
-	replacement *process // of the old life
-	localFiles  []string // those that the new one has read
-	listensAt   int64    // when it last opened a listener, or 0
+	replacement   *process // of the old life
+	localFiles    []string // those that the new one has read
+	workingFolder string   // of the old life, once that has looked at it; see describeWorkingFolder
+	listensAt     int64    // when it last opened a listener, or 0
 }
 
 // deploys reports whether the change restarts any process on a build. The new processes come last.
@@ -135,6 +136,12 @@ func (p *process) answerAfresh(q *Question, r *abi.Record) bool {
 		r.Result = failure(unix.EPERM) // the model has no limits, and package syscall then leaves them alone
 	case kernel.SysFcntl:
 		return q.FD <= 2 && (q.Args[1] == unix.F_GETFL || q.Args[1] == unix.F_GETFD)
+	case kernel.SysIoctl:
+		return p.answerAboutTerminal(q, r)
+	case kernel.SysGetcwd:
+		name := []byte(p.world.LocalFolder + "\x00")
+		r.Result, r.Data = int64(len(name)), pieces(name)
+		return len(name) <= int(q.Args[1])
 	case kernel.SysReadlinkat:
 		if joinPath("", q.Input(0)) != "/proc/self/exe" {
 			return false

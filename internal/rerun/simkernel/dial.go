@@ -323,6 +323,12 @@ func (s *socket) sendDatagram(q *Question, r *abi.Record) {
 	if !simulated && len(s.owner.world.Absent) > 0 {
 		s.owner.doubt(r.Seq, baseline.Address(address), "a datagram may have gone to a process that is not recorded exactly, which went on as in the recording").Remedy = exactTime
 	}
+	if !simulated && s.sentOutside == nil {
+		s.sentOutsideTo, s.owner.outsideSenders = baseline.Address(address), append(s.owner.outsideSenders, s)
+	}
+	if !simulated {
+		s.sentOutside = append(s.sentOutside, r.Time)
+	}
 	if to == nil && simulated {
 		s.noteRestart(address, abi.Datagrams, r.Time)
 	}

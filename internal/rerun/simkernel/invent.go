@@ -267,6 +267,10 @@ func (p *process) compose(q *Question, r *abi.Record) []byte {
 	case kernel.SysGetrandom:
 		r.Result, r.Data = q.Result, pieces(p.random(q))
 	case kernel.SysSocket:
+		if q.Args[0] == unix.AF_NETLINK && q.Args[2] == unix.NETLINK_ROUTE && p.Replaces != nil {
+			r.Result = p.add(new(routeSocket))
+			break
+		}
 		if family := q.Args[0]; family != unix.AF_INET && family != unix.AF_INET6 && family != unix.AF_UNIX {
 			p.cannotAnswer("the kernel", "it refused a socket that is neither of the internet nor of Unix")
 			r.Result = failure(unix.EAFNOSUPPORT)

@@ -3,7 +3,6 @@ package simkernel
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -59,14 +58,13 @@ func (s *socket) outage(q *Question, now int64) unix.Errno {
 func (s *socket) callOutside(now int64) bool {
 	p, address := s.owner, baseline.Address(s.remote)
 	server := cmp.Or(p.world.outside[address], p.world.outside[s.reaches()])
-	if server == nil && p.world.Scope != nil && s.kind == abi.Stream && !p.world.network.refused[address] {
+	if server == nil && s.callStandIn(now) {
+		return true
+	} else if server == nil && p.world.Scope != nil && s.kind == abi.Stream && !p.world.network.refused[address] {
 		s.dialCut()
 		return true
 	} else if server == nil {
-		if p.Replaces != nil && strings.HasSuffix(address, ":53") {
-			d := p.doubt(p.seq, "DNS", "a new build looked up a host's name, and that failed")
-			d.unanswered, d.Remedy = true, "give the address with --resolve NAME=IP"
-		} else if !p.world.network.refused[address] {
+		if !p.world.network.refused[address] {
 			p.cannotAnswer(address, "the recording holds no connection to it, so it refused")
 		}
 		return false

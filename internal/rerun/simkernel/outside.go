@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"golang.org/x/net/dns/dnsmessage"
+
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/httpwire"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -25,7 +27,8 @@ type outsider struct {
 	taken     map[*baseline.Opening]bool
 	store
 	copied
-	proxy *proxy // if it is one
+	found map[dnsmessage.Question][]*finding // if it is a resolver; see findings
+	proxy *proxy                             // if it is one
 }
 
 // An ask is a recorded write to an outsider.
@@ -63,6 +66,7 @@ type talk struct {
 	wire
 	replying
 	cutEnd
+	standingIn
 	strayed int64 // when it was first sent something other than in the recording, or at another time; or 0
 	redials *bool // what canRedial has found
 
@@ -130,7 +134,7 @@ func (t *talk) heard(recordedAt int64) {
 	p := t.socket.owner
 	t.doubtUntagged()
 	if seq, now := p.seq, p.last.Time; t.with != nil {
-		if t.proxied || t.channel != nil || t.hasCopy() {
+		if t.proxied || t.channel != nil || t.hasCopy() || t.isModelled {
 			return
 		}
 		t.noteRead(seq, now, recordedAt)
@@ -320,6 +324,7 @@ func (t *talk) say(b []byte, write *abi.Record) {
 	switch {
 	case t.hasCopy():
 		t.sayToCopy(b, t.arrival(write), now)
+	case t.sayToStandIn(b, write):
 	case t.sayInFrames(b, write):
 	case t.flight != nil:
 		t.flight.hear(b, now)

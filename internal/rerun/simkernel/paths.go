@@ -151,6 +151,10 @@ func (p *process) pathCall(q *Question, r *abi.Record) bool {
 	}
 	name := p.pathOf(q, 0, 0)
 	p.noteUse(name)
+	p.supplyResolverFile(asked, q, name)
+	if p.describeWorkingFolder(asked, q, name, r) {
+		return true
+	}
 	p.loadLocalFile(q, name)
 	p.supplyTimeZone(asked, q, name)
 	if p.disk.files[name] == nil && (p.disk.files[path.Dir(name)].known() || p.disk.movedAbove(name).known()) {

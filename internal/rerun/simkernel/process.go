@@ -32,16 +32,17 @@ type process struct {
 	dead      bool
 	stoppedAt int64 // see stopped.go; or 0
 
-	departure   Departure
-	doubts      []*Doubt
-	fullSockets []*socket // see buffers.go
-	doubted     map[doubtKey]*Doubt
-	guessed     int    // how many times one has been decisive
-	source      source // of the answer that is being worked out
-	times       []eventTime
-	proxies     []*proxy // that it calls, or is called through
-	rewired     bool     // one of those is being modelled
-	varies      bool     // see Outcome.Varies
+	departure      Departure
+	doubts         []*Doubt
+	fullSockets    []*socket // see buffers.go
+	outsideSenders []*socket // see doubtDatagrams
+	doubted        map[doubtKey]*Doubt
+	guessed        int    // how many times one has been decisive
+	source         source // of the answer that is being worked out
+	times          []eventTime
+	proxies        []*proxy // that it calls, or is called through
+	rewired        bool     // one of those is being modelled
+	varies         bool     // see Outcome.Varies
 	turnEnd
 
 	leftLog       bool  // it no longer follows its recorded log, and the model answers its calls

@@ -40,6 +40,8 @@ type socket struct {
 	segment       *int              // UDP_SEGMENT, if it has been set since the checkpoint
 	v6Only        *bool             // IPV6_V6ONLY, if it was on at the checkpoint or has been set since
 	pairEnd
+	sentOutside   []int64 // when it has sent a datagram to the outside, if it has no talk
+	sentOutsideTo string  // and where the first went
 
 	connectAt         int64 // when its handshake ends, while that is still to be told
 	connectErr        unix.Errno

@@ -29,13 +29,12 @@ func TestAProcessKnowsItsIDThoughTheRecordingNeverAsked(t *testing.T) {
 	}
 }
 
-// gRPC's resolver asks DNS for a service config even of localhost, and its client waits until that is answered or fails.
 func TestAnUnknownServerRefusesADatagram(t *testing.T) {
 	_, ps := changed(lifeOf("client", "a"))
 	p := ps[0]
 	s := &socket{owner: p, family: unix.AF_INET, kind: abi.Datagrams}
 	fd := p.add(s)
-	p.model(0, connecting(fd, "127.0.0.1:53"))
+	p.model(0, connecting(fd, "127.0.0.1:8125"))
 	for i := range int64(2) {
 		now := (1 + 2*i) * ms
 		if got := p.model(now, question(unix.SYS_WRITE, fd, "query")).Result; got != 5 {

@@ -166,6 +166,12 @@ type Options struct {
 	Story string
 	// LocalFile returns a file of this machine, for a process that starts on another build.
 	LocalFile func(name string) (fs.FileInfo, []byte, error)
+	// LocalFolder is the working folder of such a process.
+	LocalFolder string
+	// StartingFolder returns the one in which a life was started, or "". It may be nil.
+	StartingFolder func(*baseline.Life) string
+	// Sinks are the outside addresses of which the operator declares that nothing comes of what they are sent.
+	Sinks []string
 	// Hosts, if not "", are the names in the /etc/hosts of such a process, besides localhost.
 	Hosts string
 	// Prepared returns a statement that a life prepared before its checkpoint. It may be nil.
@@ -223,6 +229,7 @@ func (w *World) conclude() *Outcome {
 	o.Omissions, o.NotAdvanced = w.omissions(), w.missedAdvances()
 	w.doubtAnswers()
 	w.doubtReadersOfFiles()
+	w.doubtDatagrams()
 	for _, address := range slices.Sorted(maps.Keys(w.outside)) {
 		if x := w.outside[address].proxy; x != nil {
 			x.doubtRate()

@@ -6,7 +6,7 @@ import "os"
 type Dating struct{ From, Until int64 }
 
 // MayBeInBackup is the doubt about what was written between the two.
-var MayBeInBackup = &Doubt{Why: "it was being written at about the time of the backup, which may or may not hold that", Remedy: "use an earlier backup, and " + EarlierWindow}
+var MayBeInBackup = &Doubt{Why: "it was being written at about the time of the backup, which may or may not hold that", Remedy: "use another backup, from a moment at which that was not being written", Initial: true}
 
 // Date dates a dump or a snapshot, for a rerun that begins no later than some time. The file is of the window's beginning,
 // and so holds the writes of the run-up, but for those that came after it was itself written.
@@ -23,21 +23,17 @@ func (r *Recording) Date(backup string, latest int64) (Dating, error) {
 // Start is a time before which the recording has no request.
 func (r *Recording) Start() int64 { return min(r.From, r.Requests[0].Sent) }
 
-// Mark marks those of a connection's requests whose effect the backup holds, and doubts the subjects of the writes that it may hold.
-// A transaction is held whole or not at all.
-func (d Dating) Mark(c *Conn, doubts map[string]*Doubt) {
-	held := 0
-	for i, r := range c.Requests {
-		if r.Finished < d.From && !r.LeavesOpen {
-			held = i + 1
-		}
-	}
-	for i, r := range c.Requests {
-		r.Restored = i < held
-		for _, subject := range r.Changes {
-			if !r.Restored && !r.LeavesOpen && r.Sent <= d.Until {
-				doubts[subject] = MayBeInBackup
+// Mark marks the requests whose effect the backup holds, if that was made at a time. A transaction is held whole or not at all.
+func (d Dating) Mark(recording *Recording, at int64) {
+	for _, c := range recording.Conns {
+		held := 0
+		for i, r := range c.Requests {
+			if r.Finished < at && r.Sent <= max(d.From, d.Until) && !r.LeavesOpen {
+				held = i + 1
 			}
+		}
+		for i, r := range c.Requests {
+			r.Restored = i < held
 		}
 	}
 }

@@ -61,7 +61,9 @@ type State struct {
 	LacksSettings *Doubt
 	HasKeys       bool // its subjects are keys, and not tables
 	FromSnapshot  bool
-	Greeting      []byte // with which the server begins each connection, or nil
+	// Dating, if not nil, has marked the requests as of its From. The recorded answers are to show which later ones the backup holds.
+	Dating   *Dating
+	Greeting []byte // with which the server begins each connection, or nil
 	// Pool, if not 0, says that a pooler is in front of the store, and is the most transactions that it was seen to serve at once.
 	Pool int
 }
@@ -238,6 +240,8 @@ type Meaning struct {
 	Interrupted bool // the real store gave it up, at a cancel or a timeout
 	Restored    bool // the image holds its effect already
 	Omitted     bool // it is part of a transaction that began before the log, so a copy cannot make it
+	// IdleUntil is a time before which it changed nothing, though it had been sent; or 0.
+	IdleUntil int64
 	// StoreClock, if not 0, is what the store's clock read as it began.
 	StoreClock int64
 	// Unsupported says why a copy cannot stand in for the store from this request on, or is "".

@@ -17,7 +17,8 @@ import (
 
 // An Engine is an engine.Engine. A request is one command.
 type Engine struct {
-	Bindir string // may be ""
+	Bindir   string // may be ""
+	NoExpiry bool   // it is declared that no key has a time to live
 }
 
 // Protocol is for engine.Engine.

@@ -84,15 +84,17 @@ func mayShowLaterWrite(r *engine.Request, subject string, exists bool, later []*
 	return false
 }
 
+const declareNoExpiry = "add no_expiry: true to the store in the file of --scratch, if no client gives a key a time to live"
+
 // Doubt is for engine.Image.
 func (m *image) Doubt(subject string, at int64) *engine.Doubt {
 	switch b := m.beginnings[subject]; {
-	case b != nil && b.exists && at > b.seen+grace:
-		return &engine.Doubt{Why: subject + " is older than the window, and may have expired since an answer last showed it", Remedy: engine.EarlierWindow, Initial: true}
+	case b != nil && b.exists && at > b.seen+grace && !m.noExpiry:
+		return &engine.Doubt{Why: subject + " is older than the window, and may have expired since an answer last showed it", Remedy: declareNoExpiry, Initial: true}
 	case b == nil || !b.isKnown:
 		return &engine.Doubt{Why: "the recording does not show the first value of " + subject, Remedy: engine.EarlierWindow, Constant: true, Initial: true}
-	case !b.exists && at < b.first-grace:
-		return &engine.Doubt{Why: subject + " may not have expired yet, since it is first seen to be absent later", Remedy: engine.EarlierWindow, Initial: true}
+	case !b.exists && at < b.first-grace && !m.noExpiry:
+		return &engine.Doubt{Why: subject + " may not have expired yet, since it is first seen to be absent later", Remedy: declareNoExpiry, Initial: true}
 	}
 	return nil
 }

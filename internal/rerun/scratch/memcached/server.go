@@ -26,6 +26,7 @@ type image struct {
 	program    string
 	state      engine.State
 	beginnings map[string]*beginning // by subject
+	noExpiry   bool
 }
 
 // Restore is for engine.Engine.
@@ -38,10 +39,12 @@ func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, _ int
 		return nil, fmt.Errorf("%w; install memcached, or give its folder as bindir", err)
 	}
 	for _, r := range recording.Requests {
-		decode(r)
+		if decode(r); e.NoExpiry && len(r.Lifetimes) > 0 {
+			return nil, errors.New("no_expiry is declared, but the recording gives a key a time to live; remove it from the file")
+		}
 	}
 	m := &image{
-		program: program, beginnings: findBeginnings(recording.Requests),
+		program: program, beginnings: findBeginnings(recording.Requests), noExpiry: e.NoExpiry,
 		state: engine.State{At: recording.Start(), Offset: recording.ClockOffset(), HasKeys: true},
 	}
 	if m.jail, err = jail.New(ctx, jail.Installation(filepath.Dir(program))); err != nil {

@@ -38,7 +38,7 @@ func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, lates
 	if err != nil {
 		return nil, err
 	}
-	m.state = engine.State{At: saved.From, Offset: recording.ClockOffset()}
+	m.state = engine.State{At: saved.From, Offset: recording.ClockOffset(), Dating: &saved}
 	if m.jail, err = jail.New(ctx, jail.Installation(filepath.Dir(m.program))); err != nil {
 		return nil, err
 	}
@@ -122,8 +122,8 @@ func (m *image) learn(recording *engine.Recording, saved engine.Dating) {
 			}
 		}
 	}
+	saved.Mark(recording, saved.From)
 	for _, c := range recording.Conns {
-		saved.Mark(c, m.doubts)
 		for _, x := range c.Prelude {
 			m.noteRole(x.Heard())
 		}

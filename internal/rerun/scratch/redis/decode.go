@@ -130,6 +130,7 @@ func (d *decoder) decode(r *engine.Request) {
 	r.Fixed = slices.Contains(aboutServer, name)
 	r.Values, r.Repeatable = command.keys, !command.writes && !command.blocks && len(r.Subjects) > 0 && name != "watch"
 	d.followTransaction(r, name)
+	r.LeavesOpen = d.queuing || len(d.transaction.Subjects) > 0
 }
 
 // addExistence adds the second subjects of the counters that a command names.

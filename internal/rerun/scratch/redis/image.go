@@ -35,7 +35,6 @@ type image struct {
 	vanishes   map[string][][2]int64 // the spans before that in which each may have expired
 	counters   map[string]bool       // with no snapshot, those that were 0 or did not exist; see existenceOf
 	picked     map[string]string     // by subject, a recorded script or transaction that wrote it after a random pick
-	maybeSaved map[string]bool       // with one, those with a write that it may or may not hold
 
 	mu           sync.Mutex
 	reference    *server // is asked about commands, and holds no data that a rerun sees
@@ -87,7 +86,7 @@ func (m *image) restore(ctx context.Context, snapshot string, latest int64) (err
 		if err != nil {
 			return err
 		}
-		m.state.At = saved.From
+		m.state.At, m.state.Dating = saved.From, &saved
 		m.markRestored(saved)
 		m.state.FromSnapshot = true
 		return m.jail.Import(ctx, snapshot, imageDir+"/dump.rdb")
@@ -190,9 +189,6 @@ func (m *image) Close() {
 
 func (m *image) Doubt(subject string, at int64) *engine.Doubt {
 	const remedy = "give a snapshot of Redis in the --scratch file"
-	if m.maybeSaved[subject] {
-		return engine.MayBeInBackup
-	}
 	if m.known != nil && m.undeclared != "" {
 		return &engine.Doubt{Why: m.undeclared + " may touch keys that it is not given, so no key's first value is known", Remedy: remedy}
 	}

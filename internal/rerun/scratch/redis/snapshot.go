@@ -1,40 +1,42 @@
 package redis
 
 import (
+	"math"
+	"slices"
 	"strings"
 
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 )
 
-// markRestored marks the requests whose effect the snapshot holds, and notes the keys of the writes that it may hold.
+// markRestored marks the requests whose effect the snapshot surely holds.
 func (m *image) markRestored(saved engine.Dating) {
-	m.maybeSaved = map[string]bool{}
-	for _, c := range m.recording.Conns {
-		d, held := m.newDecoder(c, nil), 0
-		for i, r := range c.Requests {
-			if r.Finished >= saved.From {
-				break
-			}
-			d.decode(&engine.Request{Bytes: r.Bytes})
-			if !d.queuing && len(d.transaction.Subjects) == 0 { // an open MULTI or WATCH must be made again
-				held = i + 1
-			}
-		}
-		for _, r := range c.Requests[:held] {
-			r.Restored = true
+	saved.Mark(m.recording, saved.From)
+	for i, r := range m.recording.Requests {
+		if r.Restored {
 			m.keepScript(detailOf(r).args)
-		}
-		for _, r := range c.Requests[held:] {
-			earliest := r.Sent
-			if detailOf(r).blocks { // it takes nothing until it is served
-				const longestTrip = 100_000 // µs
-				earliest = max(earliest, r.Answered-longestTrip)
-			}
-			for _, subject := range r.Changes {
-				m.maybeSaved[subject] = m.maybeSaved[subject] || earliest <= saved.Until
-			}
+		} else if detailOf(r).blocks && len(r.Subjects) > 0 && r.Sent <= saved.Until {
+			r.IdleUntil = servedAfter(r, m.recording.Requests[i+1:])
 		}
 	}
+}
+
+// servedAfter returns a time before which a blocking command took nothing: that of the later write which brought what it took, if it shows one.
+func servedAfter(r *engine.Request, later []*engine.Request) int64 {
+	const longestTrip = 100_000 // µs
+	answer := parse(r.Answer)
+	if r.Unanswered || answer.Kind == '_' {
+		return math.MaxInt64
+	}
+	earliest, taken := r.Answered-longestTrip, append([]string{string(answer.Text)}, texts(answer)...)
+	for _, other := range later {
+		if other.Sent >= r.Answered {
+			break
+		}
+		if slices.Contains(other.Changes, r.Subjects[0]) && slices.Contains(detailOf(other).args, taken[len(taken)-1]) {
+			return max(earliest, other.Sent)
+		}
+	}
+	return earliest
 }
 
 // keepScript has each copy load the script, if any, that a command left in the server's cache. A snapshot does not hold it.

@@ -63,3 +63,16 @@ func (c *rawConn) RepriseEncrypts(b []byte) *preamble.Note {
 	p := &c.fd.reprisePreamble
 	return c.fd.repriseSee(b, !p.secured.Load() && !p.secured.Swap(true))
 }
+
+// repriseSeeName takes the result of a lookup.
+func repriseSeeName(name string, found *[]IPAddr) {
+	const most = 8 // addresses
+	if !repriseKeepsPreambles || len(*found) == 0 || !isDomainName(name) {
+		return
+	}
+	var addresses string
+	for _, a := range (*found)[:min(len(*found), most)] {
+		addresses += " " + a.IP.String()
+	}
+	preamble.SeeName(name, addresses)
+}
