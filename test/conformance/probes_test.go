@@ -259,6 +259,29 @@ func TestAServiceOutlivesItsOwnFilter(t *testing.T) {
 		probe{name: "allow-only-go-on-one-core", hole: "seccomp", env: "GOMAXPROCS=1"}, probe{name: "forbid-ptrace", fallback: "seccomp"})
 }
 
+func TestALockedGoroutineOutlivesAFilterAgainstArchPrctl(t *testing.T) {
+	tryProbes(t, probe{name: "forbid-arch-prctl", anyHoles: true})
+}
+
+func TestAFilterThatFailsPollHangsNoConnection(t *testing.T) {
+	tryProbes(t, probe{name: "refuse-poll-and-ioctl", fallback: "seccomp"}, probe{name: "refuse-every-poll", hole: "seccomp"})
+}
+
+func TestALibraryOnlyBuildOutlivesItsOwnFilter(t *testing.T) {
+	t.Parallel()
+	probes.build(t)
+	library := built(repriseTool, "probes.library", "programs/probes", "-level=messages")
+	probe{name: "allow-only-go", hole: "seccomp", anyHoles: true}.try(t, probes.stock.path(t), library.path(t))
+}
+
+func TestACallThatWaitsInAssemblyHoldsUpOnlyItsGoroutine(t *testing.T) {
+	tryProbes(t, probe{name: "assembly-wait", env: "GOMAXPROCS=4"}, probe{name: "assembly-wait-collected", env: "GOMAXPROCS=4"})
+}
+
+func TestAWaitInAssemblyMayBeginAsTheCoresAreGivenBack(t *testing.T) {
+	tryProbes(t, probe{name: "assembly-spins-outgrown", anyHoles: true, env: "GOMAXPROCS=4", flags: []string{"--outgrow-after=-100ms"}})
+}
+
 // On a busy machine the agent may take a line's record before it is amended, so the level is not judged.
 func TestAServiceMayReadAStdoutThatItShares(t *testing.T) {
 	tryProbes(t, probe{name: "shared-stdout", anyHoles: true}, probe{name: "shared-fifo", anyHoles: true})

@@ -72,14 +72,33 @@ func WriteAllAt(fd int64, b []byte, offset int64) bool {
 	return true
 }
 
-// Poll waits up to ms milliseconds for events on one descriptor, and returns those that hold.
+// Poll waits up to ms milliseconds for events on one descriptor, and returns those that hold. See CanPoll.
 func Poll(fd int64, events uint16, ms int64) uint16 {
+	got, _ := poll(fd, events, ms)
+	return got
+}
+
+// CanPoll reports whether seccomp allows this thread either form of the call. If not, Poll finds nothing ready.
+func CanPoll() bool {
+	_, allowed := poll(-1, 0, 0)
+	return allowed
+}
+
+func poll(fd int64, events uint16, ms int64) (got uint16, allowed bool) {
 	p := struct {
 		fd          int32
 		events, got uint16
 	}{fd: int32(fd), events: events}
-	Call3(SysPoll, Addr(&p), 1, uintptr(ms))
-	return p.got
+	result := Call3(SysPoll, Addr(&p), 1, uintptr(ms))
+	if result < 0 && result != -EINTR {
+		timeout := Timespec{Sec: ms / 1000, Nsec: ms % 1000 * 1e6}
+		limit := Addr(&timeout)
+		if ms < 0 {
+			limit = 0
+		}
+		result = Call(SysPpoll, Addr(&p), 1, limit, 0, 0, 0)
+	}
+	return p.got, result >= 0 || result == -EINTR
 }
 
 // Sleep stops the thread for less than a second, given in µs.

@@ -2,12 +2,13 @@ package kernel
 
 // A Seat is a thread with no stack, which exists for what Linux keeps for each thread: its identity,
 // its namespaces, its filters. It starts as a copy of the thread that starts it, with all signals blocked.
+// It has a thread-local slot of its own from then on, so that entering it needs no call that a filter could forbid.
 type Seat struct {
 	state uint64
 	job   uintptr
 
 	SP, BP uintptr // of the stack that is being handed over
-	tls    uintptr
+	g      uintptr // the thread-local slot, just below the thread's FS
 	left   uint64 // 1 once the thread that entered may go on
 	id     uint64 // not 0 until the thread has ended; the kernel writes the low half
 }
@@ -20,11 +21,13 @@ const (
 	seatEnded
 )
 
+const setFS = 0x1002 // ARCH_SET_FS
+
 // Start starts the thread, and reports whether it could. It shares its files, folder and umask.
 func (s *Seat) Start() bool {
 	*s = Seat{}
 	mask := SetSignalMask(^uint64(0))
-	started := mayClone(cloneBare) && startSeat(s) > 0
+	started := mayClone(cloneSeat) && startSeat(s) > 0
 	SetSignalMask(mask)
 	return started
 }
@@ -33,7 +36,7 @@ func (s *Seat) Start() bool {
 // reports false. The caller must be on that thread, with all signals blocked. The seat must never End.
 func (s *Seat) Vacate() bool {
 	*s = Seat{id: uint64(Call3(SysGetpid, 0, 0, 0))}
-	if !mayClone(cloneSuccessor) || vacateSeat(s) < 0 {
+	if !mayClone(cloneSuccessor) || refuses(SysArchPrctl, &[6]uintptr{setFS, Addr(&s.g) + 8}) || vacateSeat(s) < 0 {
 		s.id = 0
 	}
 	return s.id != 0
@@ -50,8 +53,6 @@ func (s *Seat) Busy() bool { return Load(&s.state) == seatWorking }
 
 // Enter returns on the seat's thread, which must not be Busy. The caller's thread sleeps until Leave.
 func (s *Seat) Enter() {
-	const getFS = 0x1003
-	Call3(SysArchPrctl, getFS, Addr(&s.tls), 0)
 	s.left = 0
 	enterSeat(s)
 }

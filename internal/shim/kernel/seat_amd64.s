@@ -11,10 +11,11 @@
 TEXT ·startSeat(SB),NOSPLIT|NOFRAME,$0-16
 	MOVQ	s+0(FP), BX
 	MOVL	$const_SysClone, AX
-	MOVL	$const_cloneBare, DI
+	MOVL	$const_cloneSeat, DI
 	XORL	SI, SI
 	LEAQ	Seat_id(BX), DX
 	MOVQ	DX, R10
+	LEAQ	(Seat_g+8)(BX), R8
 	SYSCALL
 	TESTQ	AX, AX
 	JNZ	2(PC)
@@ -30,8 +31,13 @@ TEXT ·vacateSeat(SB),NOSPLIT|NOFRAME,$0-16
 	XORL	SI, SI
 	SYSCALL
 	TESTQ	AX, AX
-	JLE	2(PC)
+	JLE	done
+	MOVL	$const_SysArchPrctl, AX
+	MOVL	$const_setFS, DI
+	LEAQ	(Seat_g+8)(BX), SI
+	SYSCALL
 	JMP	serveSeat<>(SB)
+done:
 	MOVQ	AX, ret+8(FP)
 	RET
 
@@ -49,10 +55,6 @@ wait:
 	JMP	wait
 enter:
 	MOVQ	$const_seatIdle, Seat_state(BX)
-	MOVL	$const_SysArchPrctl, AX
-	MOVL	$0x1002, DI // ARCH_SET_FS
-	MOVQ	Seat_tls(BX), SI
-	SYSCALL
 	MOVQ	Seat_SP(BX), SP
 	MOVQ	Seat_BP(BX), BP
 	RET // from enterSeat
@@ -89,6 +91,8 @@ TEXT ·enterSeat(SB),NOSPLIT|NOFRAME,$0-8
 	MOVQ	s+0(FP), BX
 	MOVQ	SP, Seat_SP(BX)
 	MOVQ	BP, Seat_BP(BX)
+	MOVQ	(TLS), AX
+	MOVQ	AX, Seat_g(BX)
 	MOVQ	$const_seatEntered, Seat_state(BX)
 	MOVL	$1, DX
 	FUTEX(Seat_state, const_FutexWake)

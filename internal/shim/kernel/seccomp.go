@@ -222,6 +222,7 @@ func calculate(code uint16, a, b uint32) (result uint32, ok bool) {
 const (
 	cloneThread    = 0x3d0b00 // it has a TLS, and its id is set until it ends
 	cloneBare      = 0x350f00 // it shares files, and its id is set until it ends
+	cloneSeat      = 0x3d0f00 // the same, and it has a TLS
 	cloneSuccessor = 0x50f00  // it shares files
 )
 

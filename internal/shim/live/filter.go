@@ -18,7 +18,8 @@ var (
 
 // mayRecord reports whether the process would outlive those.
 func mayRecord() bool {
-	return mayDecline() && kernel.Survives(neededCalls[:]...) && (kernel.Survives(neededSocketCalls[:]...) || !kernel.Survives(kernel.SysSocket))
+	return mayDecline() && kernel.Survives(neededCalls[:]...) && kernel.CanPoll() &&
+		(kernel.Survives(neededSocketCalls[:]...) || !kernel.Survives(kernel.SysSocket))
 }
 
 // mayDecline reports whether it would outlive those by which Decline tells the agent.

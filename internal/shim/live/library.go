@@ -69,7 +69,11 @@ func (d *driver) prepareChild(c *port.Call) {
 // checkDescriptors answers port.OpIntact. Whoever closes a range of descriptors takes the epoll set or its bell too.
 func (d *driver) checkDescriptors(c *port.Call) {
 	var cause kernel.Text
+	d.clock.read()
+	d.heedFilters()
 	switch {
+	case d.passive:
+		return
 	case d.poller.add(d.poller.bell, kernel.EpollEvent{}) != -kernel.EEXIST:
 		cause.Add("its C code closed the descriptors that recording needs")
 	case c.Args[0] != 0:
@@ -78,7 +82,6 @@ func (d *driver) checkDescriptors(c *port.Call) {
 		c.Result = 1
 		return
 	}
-	d.clock.read()
 	d.loseForGood(&cause)
 	d.log.blame(cause.Bytes()) // the loss may have begun a hole already
 }

@@ -21,7 +21,7 @@ func ownFilters() *kernel.Filters { return kernel.At[kernel.Filters](port.Filter
 func (d *driver) syscall(x *exchange) {
 	const everyThread = 1 // SECCOMP_FILTER_FLAG_TSYNC
 	c := x.call
-	if port.LibraryOnly || !c.InstallsFilter() {
+	if !c.InstallsFilter() {
 		d.dispatch(x)
 		return
 	}
@@ -41,7 +41,7 @@ func (d *driver) syscall(x *exchange) {
 	switch installed := x.record.Result >= 0; {
 	case !installed && noted:
 		ownFilters().RemoveLast()
-	case installed && (!noted || max(f.Worst(neededCalls[:]...), f.Worst(neededSocketCalls[:]...)) == kernel.Fatal):
+	case installed && (!noted || max(f.Worst(neededCalls[:]...), f.Worst(neededSocketCalls[:]...)) == kernel.Fatal || !kernel.CanPoll()):
 		ownFilters().Refused = 1
 	case installed: // these calls have their substitutes
 		d.prints.mayTry = d.prints.mayTry && f.Worst(sysPwritev2) != kernel.Fatal

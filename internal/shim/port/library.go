@@ -15,7 +15,7 @@ const Unfollowed = -3
 // driver puts the child's value of abi.EnvParent if it needs one.
 const OpParent abi.Op = 2101
 
-// OpIntact asks whether the driver still has its descriptors, which C code may close. If the Result is 0 it does not:
+// OpIntact asks whether the driver still has its descriptors, which C code may close, and the calls that it needs, which a filter may forbid. If the Result is 0 it does not:
 // the rest of the process's life is a hole, and nothing more may be asked. So it is if the argument is the errno of a failure to poll them.
 const OpIntact abi.Op = 2102
 
@@ -37,7 +37,8 @@ func IsFollowed(nr uintptr) bool {
 		kernel.SysGetsockname, kernel.SysGetpeername, kernel.SysSetsockopt, kernel.SysGetsockopt, kernel.SysEpollCtl,
 		kernel.SysClose, kernel.SysCloseRange, kernel.SysDup, kernel.SysDup2, kernel.SysDup3, kernel.SysFcntl,
 		74, 75, 277, kernel.SysFallocate, kernel.SysFtruncate, // fsync, fdatasync, sync_file_range
-		kernel.SysExecve, kernel.SysExecveat, kernel.SysClone, kernel.SysFork:
+		kernel.SysExecve, kernel.SysExecveat, kernel.SysClone, kernel.SysFork,
+		kernel.SysSeccomp, kernel.SysPrctl: // only if they install a filter
 		return true
 	}
 	return false

@@ -56,8 +56,22 @@ func repriseRun(nr uintptr, args *[6]uintptr, was stack) int64 {
 		return r.eachMessage(f)
 	case kernel.SysClone, kernel.SysFork:
 		return r.fork()
+	case kernel.SysSeccomp, kernel.SysPrctl:
+		return r.installFilter()
 	}
 	return r.awaitWhole()
+}
+
+// installFilter shows the driver a seccomp filter, if r has one. If that forbids what recording needs, the process goes on as stock Go.
+func (r *repriseRequest) installFilter() int64 {
+	if GOARCH != "amd64" || !r.InstallsFilter() {
+		r.runDirectly()
+		return r.Result
+	}
+	kernel.OwnFilters = port.Filters
+	result := r.awaitWhole()
+	repriseIsIntact()
+	return result
 }
 
 // fork is for a service that forks without package syscall's help. The child has no ring, and goes on as stock Go.

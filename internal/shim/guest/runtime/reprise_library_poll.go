@@ -23,7 +23,7 @@ var reprisePolls struct {
 
 // repriseIsIntact reports whether recording can go on. If it cannot, the process goes on as stock Go.
 func repriseIsIntact() bool {
-	if iscgo && repriseOn && repriseNote(port.OpIntact, 0) == 0 {
+	if (iscgo || kernel.OwnFilters != 0) && repriseOn && repriseNote(port.OpIntact, 0) == 0 {
 		repriseOn = false
 	}
 	return repriseOn

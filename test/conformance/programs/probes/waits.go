@@ -3,6 +3,7 @@ package main
 import (
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -13,11 +14,12 @@ import (
 	. "example.com/programs/program"
 )
 
-// These probes show open bugs.
+// These probes wait for another goroutine where the runtime cannot preempt them.
 
 func init() {
 	probes["assembly-spins-outgrown"] = spinOftenAcrossReturns
 	probes["assembly-wait"] = func() { awaitWriter(pollInAssembly) }
+	probes["assembly-wait-collected"] = awaitWriterAcrossCollections
 	probes["pinned-wait"] = func() { awaitWriter(pollPinned) }
 }
 
@@ -56,6 +58,37 @@ func awaitWriter(poll func(fd *unix.PollFd, ms uintptr) uintptr) {
 	}
 	say("another goroutine ran:", ready == 1)
 }
+
+// awaitWriterAcrossCollections has objects that only the stacks of goroutines in such calls refer to, while others collect and allocate.
+func awaitWriterAcrossCollections() {
+	var pipe [2]int
+	Check(unix.Pipe2(pipe[:], unix.O_NONBLOCK))
+	intact := make(chan bool)
+	for waiter := range 8 {
+		go func() {
+			ok := true
+			for range 100 {
+				own := slices.Repeat([]int{waiter}, 100+waiter)
+				pollInAssembly(&unix.PollFd{Fd: int32(pipe[0]), Events: unix.POLLIN}, 3)
+				ok = ok && slices.Min(own) == waiter && slices.Max(own) == waiter
+			}
+			intact <- ok
+		}()
+	}
+	go func() {
+		for ; ; time.Sleep(time.Millisecond) {
+			runtime.GC()
+			for range 50 {
+				garbage = slices.Repeat([]int{-1}, 104)
+			}
+		}
+	}()
+	for range 8 {
+		say(<-intact)
+	}
+}
+
+var garbage []int
 
 // spinOftenAcrossReturns waits in assembly again and again, while a drill gives the process all cores and takes them back.
 // Each wait is short, so the goroutine yields when it is asked to, and is in its next wait by the time that the world stops.
