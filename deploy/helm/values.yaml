@@ -29,7 +29,8 @@ recorder:
 
 agent:
   # It has no limits: pods' rings and checkpoints are charged to its memory, and a search of its cache takes idle cores.
-  resources: {requests: {cpu: 500m, memory: 256Mi}}
+  # Its request for CPU is its weight against pods on a full node. Recording should give way, so keep it below theirs.
+  resources: {requests: {cpu: 100m, memory: 256Mi}}
   dataDir: /var/lib/reprise-agent # on each node, for spool_size and cache_size: 12 GiB by default
   kubeletDir: /var/lib/kubelet
   priorityClassName: system-node-critical

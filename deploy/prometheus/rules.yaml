@@ -60,6 +60,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.process }} is held for over 2 ms more than once a second."}
+      - alert: RepriseServiceNearsOneCore
+        expr: min by (process) (avg_over_time(reprise_process_headroom[2m])) < 0.4
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.process }} has little of its one thread left. With more load it will stop being exact."}
       - alert: RepriseArchiveIsLate
         expr: max by (cluster, exported_cluster) (reprise_archive_lag_seconds) > 600
         for: 5m

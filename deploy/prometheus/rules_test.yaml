@@ -136,6 +136,16 @@ tests:
             exp_annotations: {summary: "a is held for over 2 ms more than once a second."}
   - interval: 1m
     input_series:
+      - {series: 'reprise_process_headroom{process="a"}', values: 0.9x10 0.3x20}
+    alert_rule_test:
+      - {alertname: RepriseServiceNearsOneCore, eval_time: 10m}
+      - alertname: RepriseServiceNearsOneCore
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket, process: a}
+            exp_annotations: {summary: "a has little of its one thread left. With more load it will stop being exact."}
+  - interval: 1m
+    input_series:
       - {series: 'reprise_archive_lag_seconds{cluster="us"}', values: 5x10 700x20}
     alert_rule_test:
       - {alertname: RepriseArchiveIsLate, eval_time: 10m}

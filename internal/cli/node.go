@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise.dev/reprise/internal/metrics"
+	"reprise.dev/reprise/internal/threads"
 )
 
 // A node holds the flags that the long-running commands share.
@@ -74,6 +75,13 @@ func (n *node) run(a *app, kind, name string, body func(log *slog.Logger, ready 
 			log.Error("cannot say that it is ready", "error", err)
 		}
 	})
+}
+
+// yieldToServices lowers the node's priority. One that may not still runs.
+func yieldToServices(log *slog.Logger) {
+	if err := threads.Yield(); err != nil {
+		log.Warn("it will compete with services for the CPU", "error", err)
+	}
 }
 
 // keepPrivate closes to other users those parts of a data folder that Pebble's file system creates readable

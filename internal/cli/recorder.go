@@ -56,6 +56,7 @@ its disk was rolled back, and has no say in the roster until it has heard from b
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			go threads.Scale(cmd.Context(), math.MaxInt)
+			yieldToServices(n.log(a))
 			return n.run(a, "recorder", o.Name, func(log *slog.Logger, ready func()) error {
 				o.Dir, o.WallSkew, o.Log, o.Metrics = n.dir, n.wallSkew, log, n.page
 				if o.RunDir == "" {

@@ -267,11 +267,12 @@ func TestAFilterThatFailsPollHangsNoConnection(t *testing.T) {
 	tryProbes(t, probe{name: "refuse-poll-and-ioctl", fallback: "seccomp"}, probe{name: "refuse-every-poll", hole: "seccomp"})
 }
 
+var libraryOnlyProbes = built(repriseTool, "probes.library", "programs/probes", "-level=messages")
+
 func TestALibraryOnlyBuildOutlivesItsOwnFilter(t *testing.T) {
 	t.Parallel()
 	probes.build(t)
-	library := built(repriseTool, "probes.library", "programs/probes", "-level=messages")
-	probe{name: "allow-only-go", hole: "seccomp", anyHoles: true}.try(t, probes.stock.path(t), library.path(t))
+	probe{name: "allow-only-go", hole: "seccomp", anyHoles: true}.try(t, probes.stock.path(t), libraryOnlyProbes.path(t))
 }
 
 func TestACallThatWaitsInAssemblyHoldsUpOnlyItsGoroutine(t *testing.T) {

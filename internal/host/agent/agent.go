@@ -85,6 +85,7 @@ type agent struct {
 	cache      *cache.Cache // nil if there is none
 	failureLog failureLog
 	shedding   shedTally
+	headroom   headroom
 
 	incarnation  uint64   // as in a summary
 	predecessors []uint64 // as in a roster.Applicant, until a join succeeds
@@ -237,7 +238,10 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	close(a.opened)
 	translator, followTranslations := a.watchTranslations()
 	defer together(ctx,
-		a.stayOnRoster, followTranslations,
+		followTranslations,
+		func(ctx context.Context) { a.stayOnRoster(ctx, dir) },
+		func(ctx context.Context) { a.watchCores(ctx, dir) },
+		func(ctx context.Context) { a.watchHeadroom(ctx, dir) },
 		func(ctx context.Context) { every(ctx, config.LinksPoll, func() { a.updatePage(dir) }) },
 		func(ctx context.Context) { a.spreadListeners(ctx, dir) },
 		func(ctx context.Context) { a.spreadFaults(ctx, dir) },

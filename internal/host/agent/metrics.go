@@ -74,6 +74,7 @@ func (a *agent) figures(sheet *metrics.Sheet) {
 		if !r.Exited && !shown[r.Name] {
 			shown[r.Name] = true
 			processFigures(sheet, &r)
+			a.headroom.figures(sheet, &r)
 			if levels := seen.levels[r.ID]; levels != nil {
 				levels.figures(sheet, r.Name)
 			}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/store/board"
 	"reprise.dev/reprise/internal/store/roster"
 )
@@ -43,7 +45,7 @@ func (a *agent) addresses() (list []string) {
 
 // stayOnRoster joins again whenever the roster lacks this incarnation: it was fenced or removed,
 // or the recorders have all lost their disks. It does so too if the roster has lost a host that this one remembers.
-func (a *agent) stayOnRoster(ctx context.Context) {
+func (a *agent) stayOnRoster(ctx context.Context, dir *hostdir.Dir) {
 	var joined time.Time
 	remembered, handled := a.readPeers(), "" // the latter is the last outline that was dealt with
 	remember := func(r roster.Roster, outline string) {
@@ -53,6 +55,11 @@ func (a *agent) stayOnRoster(ctx context.Context) {
 			remembered = awaited
 		}
 		handled = outline
+		var servers []format.Endpoint
+		for _, name := range r.Servers() {
+			servers = append(servers, name.Address)
+		}
+		dir.SetServers(servers)
 	}
 	own := roster.Key(a.Host, a.incarnation)
 	check := func() {

@@ -245,7 +245,7 @@ func configure(h *abi.Host, c Config) {
 		caches = 1
 	}
 	atomic.StoreUint64(&h.Caches, caches)
-	storeEndpoints(&h.NoHeaderTo, c.NoHeaderTo)
+	storeEndpoints(&h.NoHeaderTo.Count, h.NoHeaderTo.All[:], c.NoHeaderTo)
 	for i, name := range c.Clusters {
 		h.Clusters[i] = abi.NameOf(name)
 	}

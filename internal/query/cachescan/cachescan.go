@@ -5,12 +5,10 @@ import (
 	"cmp"
 	"encoding/gob"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -19,6 +17,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/threads"
 )
 
 const (
@@ -37,23 +36,9 @@ func Yield() error {
 	if err := os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0); err != nil {
 		return err
 	}
-	// A thread that begins meanwhile may inherit the old policy.
-	for done, changed := map[string]bool{}, true; changed; {
-		threads, err := os.ReadDir("/proc/self/task")
-		if err != nil {
-			return err
-		}
-		changed = false
-		for _, thread := range threads {
-			id, _ := strconv.Atoi(thread.Name()) // the kernel names them
-			if err := unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0); err != nil && !errors.Is(err, unix.ESRCH) {
-				return fmt.Errorf("lowering the scan's priority: %w", err)
-			}
-			changed = changed || !done[thread.Name()]
-			done[thread.Name()] = true
-		}
-	}
-	return nil
+	return threads.Each(func(id int) error {
+		return unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0)
+	})
 }
 
 // Serve reads a caches.Request and then Pieces, and writes Replies until it has scanned them all.

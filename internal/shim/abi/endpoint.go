@@ -20,3 +20,12 @@ type Endpoints struct {
 	Count uint64
 	All   [MaxEndpoints]Endpoint
 }
+
+// MaxServers bounds a list of Servers.
+const MaxServers = 256
+
+// Servers is a longer one.
+type Servers struct {
+	Count uint64
+	All   [MaxServers]Endpoint
+}

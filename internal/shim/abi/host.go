@@ -158,6 +158,11 @@ type Host struct {
 
 	// Shed holds a value of that type. It outlasts the agent that set it.
 	Shed uint64
+
+	// Servers lists the peers that are declared to answer for themselves. They get no tag in a header either.
+	Servers Servers
+
+	Cores Cores
 }
 
 // NetworkFile stands for the network namespace of whoever looks at it.
@@ -305,6 +310,9 @@ type Ring struct {
 
 	// Uncounted is the ID of the latest Rule with an Nth that spared a match, since the process has no count for it.
 	Uncounted uint64
+
+	// ThreadTime is the CPU time that its one thread had used, in µs, at most 0.1 s of work ago. Builds from before 0.8 leave it 0.
+	ThreadTime int64
 }
 
 // Exact reports whether the process is recorded so that it replays, and is not in a hole.

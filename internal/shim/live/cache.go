@@ -134,7 +134,7 @@ func (d *logLayer) growCache() bool {
 	if offset+abi.CacheBlock > min(abi.CacheSize, d.log.allowance/2) || d.clock.mono < w.refused+retryAfter {
 		return false
 	}
-	if !d.folderHasSpace() || !d.log.allocate(uintptr(abi.RingHeader+d.log.size+offset), abi.CacheBlock) {
+	if !d.folderHasSpace() || !d.log.allocateMapped(cacheAt+uintptr(offset), uintptr(abi.RingHeader+d.log.size+offset), abi.CacheBlock) {
 		w.refused = d.clock.mono
 		return false
 	}

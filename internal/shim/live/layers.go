@@ -61,6 +61,7 @@ type fileLayer struct {
 
 	poller       poller
 	load         overload.Gauge
+	cores        cores
 	backlog      overload.Backlog
 	workers      workers
 	threads      privateThreads

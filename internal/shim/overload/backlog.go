@@ -23,6 +23,7 @@ const (
 // A backlog holds the times until which a queue has a cause outside the process.
 type backlog struct {
 	forgivenUntil int64 // late requests do not count
+	stalledUntil  int64 // the same, because the thread was kept from running
 	beginsBy      int64 // a queue that begins may be that of an interruption
 	drainedBy     int64 // any queue may be that of the process's own pause
 }
@@ -33,7 +34,8 @@ func (b *backlog) interrupted(now int64) { b.beginsBy = now + backlogDelay }
 
 // stalled notes that the thread could not run for some time, until now.
 func (b *backlog) stalled(now, length int64) {
-	b.forgiveUntil(now + min(max(length/2, leastAfterStall), mostAfterStall))
+	b.stalledUntil = max(b.stalledUntil, now+min(max(length/2, leastAfterStall), mostAfterStall))
+	b.forgiveUntil(b.stalledUntil)
 	if length >= longestLook {
 		b.interrupted(now)
 		b.drainedBy = max(b.drainedBy, now+min(length, longestDrain))

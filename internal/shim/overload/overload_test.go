@@ -10,6 +10,7 @@ type load struct {
 	cpu, idle int64 // percent of the time
 	waiting   int64 // goroutines that want the thread
 	reads     int64 // a second, of 100 bytes each
+	outside   bool  // each read is a request from outside
 	late      int64 // requests in ten seconds
 	piling    int64 // new goroutines a second
 	dialling  int64 // new connections a second
@@ -23,6 +24,7 @@ type process struct {
 	now, cpu, alive int64
 	changes         int
 	left            Reason
+	room            Room
 }
 
 func newProcess() *process { return &process{now: 1000 * second, cpu: second, alive: 100} }
@@ -33,7 +35,9 @@ func (p *process) run(l load) {
 		before := p.Spread
 		p.now, p.cpu, p.alive = p.now+ms, p.cpu+l.cpu*ms/100, p.alive+due(t, l.piling)
 		for range due(t, l.reads) {
-			p.Read(100)
+			if p.Read(100); l.outside {
+				p.Request()
+			}
 		}
 		for range due(t, l.dialling) {
 			p.Connected()
@@ -50,7 +54,11 @@ func (p *process) run(l load) {
 				p.Idle(l.idle * ms / 100)
 			}
 		}
-		if p.Look(p.now, waiting) {
+		p.Room = p.room
+		endsPeriod := p.Look(p.now, waiting)
+		if p.Spread == 0 && p.EndsRound(waiting) {
+			p.JudgeRound(waiting, p.cpu)
+		} else if endsPeriod {
 			p.Judge(p.cpu, outgrowAfter)
 		}
 		if (before == 0) != (p.Spread == 0) {
@@ -86,7 +94,7 @@ func TestAProcessLeavesItsThreadWhenItsOwnWorkQueues(t *testing.T) {
 		"a pile behind one worker":          {load{cpu: 99, waiting: 4, reads: 10_000, piling: 2000}, SlowQueue, 550 * ms},
 		"three callers":                     {load{cpu: 99, waiting: 3, reads: 20_000}, FullCore, 3100 * ms},
 		"starved, and never catching up":    {load{cpu: 40, waiting: 200, reads: 5000}, NoProgress, 10_100 * ms},
-		"starved, and always computing":     {load{cpu: 20, waiting: 2, reads: 30, late: 100}, NoProgress, 10_500 * ms},
+		"starved, and always computing":     {load{cpu: 45, waiting: 2, reads: 30, late: 100}, NoProgress, 10_500 * ms},
 	} {
 		p := newProcess()
 		p.run(light)
@@ -112,6 +120,7 @@ func TestAProcessStaysWhenMoreThreadsWouldNotHelp(t *testing.T) {
 		"long bursts after stalls":      {{lasts: 30 * ms, stalls: true}, lasting(swamped, 400*ms), lasting(light, 100*ms)},
 		"starved, and keeping up":       {{lasts: 45 * ms, cpu: 6, waiting: 30, reads: 600}, {lasts: 5 * ms, idle: 100, waiting: 1}},
 		"starved for seconds at a time": {{lasts: 9 * second, cpu: 40, waiting: 200, reads: 5000}, lasting(light, 100*ms)},
+		"light, and starved for ever":   {{lasts: second, cpu: 20, waiting: 200, reads: 2500, late: 100}},
 		"late only because it is starved": {
 			{lasts: second, cpu: 15, idle: 40, waiting: 2, reads: 50, late: 50},
 		},

@@ -47,9 +47,9 @@ func (r Roster) Lost(m Membership) bool {
 // mostDepartures bounds the hosts in an Outline that have left or were removed.
 const mostDepartures = 256
 
-// Outline returns as much of r as agents need for Awaited and Lost. It takes a host that left long ago to be lost.
+// Outline returns as much of r as agents need for Awaited, Lost and Servers. It takes a host that left long ago to be lost.
 func (r Roster) Outline() Roster {
-	outline := Roster{Horizon: r.Horizon, Gaps: r.Gaps}
+	outline := Roster{Horizon: r.Horizon, Gaps: r.Gaps, PeerNames: r.Servers()}
 	var departed []Member
 	for _, m := range r.latestMembers() {
 		if m = (Member{Host: m.Host, Since: m.Since}); r.Awaits(m.Host) {

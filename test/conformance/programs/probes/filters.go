@@ -23,20 +23,32 @@ func init() {
 		killFor(unix.SYS_ARCH_PRCTL)
 		say("alive")
 	}
+	probes["forbid-ioctl-by-prctl"] = func() {
+		program := filterOf(unix.SECCOMP_RET_KILL_PROCESS, unix.SECCOMP_RET_ALLOW, unix.SYS_IOCTL)
+		_, _, first := syscall.AllThreadsSyscall(syscall.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1, 0)
+		_, _, second := syscall.AllThreadsSyscall(syscall.SYS_PRCTL, unix.PR_SET_SECCOMP, unix.SECCOMP_MODE_FILTER, uintptr(unsafe.Pointer(program)))
+		Assert(first == 0 && second == 0, "no filter: %v, %v", first, second)
+		echoWithout()
+	}
 	probes["forbid-open"] = func() { pauseUnderFilter(unix.SYS_OPENAT) }
 }
 
-// install gives every thread a seccomp filter that answers some system calls in one way, and the rest in another.
-func install(listed, others uint32, calls ...uint32) {
+// filterOf makes a seccomp filter that answers some system calls in one way, and the rest in another.
+func filterOf(listed, others uint32, calls ...uint32) *syscall.SockFprog {
 	const load, ifEqual, answer = unix.BPF_LD | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ, unix.BPF_RET
 	filter := []syscall.SockFilter{{Code: load}}
 	for _, call := range calls {
 		filter = append(filter, syscall.SockFilter{Code: ifEqual, Jf: 1, K: call}, syscall.SockFilter{Code: answer, K: listed})
 	}
 	filter = append(filter, syscall.SockFilter{Code: answer, K: others})
-	program := syscall.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	return &syscall.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+}
+
+// install gives every thread such a filter.
+func install(listed, others uint32, calls ...uint32) {
+	program := filterOf(listed, others, calls...)
 	_, _, first := syscall.AllThreadsSyscall(syscall.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1, 0)
-	_, _, second := syscall.RawSyscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_TSYNC, uintptr(unsafe.Pointer(&program)))
+	_, _, second := syscall.RawSyscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_TSYNC, uintptr(unsafe.Pointer(program)))
 	Assert(first == 0 && second == 0, "no filter: %v, %v", first, second)
 }
 
