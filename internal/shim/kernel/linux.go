@@ -237,6 +237,7 @@ const (
 	ClockRealtimeCoarse, ClockMonotonicCoarse = 5, 6 // as of the last tick
 
 	PollIn       = 0x1
+	PollUrgent   = 0x2
 	PollOut      = 0x4
 	PollErr      = 0x8
 	PollHup      = 0x10

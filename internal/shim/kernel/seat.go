@@ -9,8 +9,8 @@ type Seat struct {
 
 	SP, BP uintptr // of the stack that is being handed over
 	g      uintptr // the thread-local slot, just below the thread's FS
-	left   uint64 // 1 once the thread that entered may go on
-	id     uint64 // not 0 until the thread has ended; the kernel writes the low half
+	left   uint64  // 1 once the thread that entered may go on
+	id     uint64  // not 0 until the thread has ended; the kernel writes the low half
 }
 
 // The states of a Seat. Its thread sets the first, and the driver the others.

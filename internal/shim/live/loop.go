@@ -19,7 +19,7 @@ const (
 	epollModify    = 3
 	epollExclusive = 1 << 28
 	epollOneShot   = 1 << 30
-	epollInput     = kernel.PollIn | kernel.PollReadHup | 0x2 | 0x40 // with EPOLLPRI and EPOLLRDNORM
+	epollInput     = kernel.PollIn | kernel.PollUrgent | kernel.PollReadHup | 0x40 // with EPOLLRDNORM
 )
 
 func (d *fileLayer) epollCtl(x *exchange) {

@@ -22,6 +22,26 @@ func (s *socket) room() (room, used uintptr) {
 	return uintptr(max(0, int64(memory[capacity])-int64(used)) / 2), used
 }
 
+// A credit is what room last returned, less the most that the writes since then can have used.
+type credit struct {
+	room, used uintptr
+	until      int64 // monotonic; the kernel may shrink a buffer when it is short of memory
+}
+
+// roomFor is room before a write of some size. It asks the kernel only if the credit may not cover that.
+func (s *socket) roomFor(size uintptr, now int64) (room, used uintptr) {
+	const lasts = 10_000 // µs
+	c, cost := &s.credit, (size/leastSegment+1)*(leastSegment+segmentOverhead)/2
+	// How tags are coded between machines depends on whether bytes are in flight, which only the kernel knows.
+	if !s.isOwnStream() || s.family == kernel.FamilyUnix || s.tagged && !s.overLoopback() || now >= c.until || cost > c.room {
+		c.room, c.used = s.room()
+		c.until = now + lasts
+	}
+	room, used = c.room, c.used
+	c.room, c.used = room-min(room, cost), used+size
+	return room, used
+}
+
 // isFull reports whether a write to a stream that has no room must wait, and has no error to give.
 // Polling also makes TCP wake the process when there is room.
 func (s *socket) isFull() bool {
