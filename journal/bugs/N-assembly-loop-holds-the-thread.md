@@ -1,6 +1,6 @@
 # N-assembly-loop-holds-the-thread: a loop in assembly holds up every other goroutine
 
-State: partly fixed
+State: fixed
 
 **How it showed.** A goroutine that spun in assembly until another set a word never saw it set. The stock build did at once. Nothing false was recorded: the replay did the same.
 **Cause.** Go runs on one thread, and is [preempted only at ticks](../preemption.md), which assembly lacks. Stock Go cannot preempt assembly either, but has other threads.
@@ -12,11 +12,11 @@ The driver reads each seccomp filter that the service installs, and keeps the wa
 **Tried.** There is no watchdog once the service installs a filter that may forbid those calls, or sets the action of SIGFPE or SIGTRAP by a raw call; nor if a filter or `RLIMIT_SIGPENDING` allows it no timer. Leaving the timer to repeat under a new filter was undone: it could then not be deleted safely, and that killed a service.
 **Since 0.8** a process with no watchdog takes all cores for good, at the messages level, before the call that ended the watchdog returns, or before any `init`. It does so even with `outgrow_after: 0s`, since the alternative is a hang. With `GOMAXPROCS=1` it stays exact: stock Go hangs there too.
 A goroutine that was waiting in assembly as the process gave back its cores kept the world from stopping, and Go cannot call off a stop that has begun. So the process first asks each running goroutine to yield, and keeps its cores if one has not in 20 ms (`repriseAllYield`).
-One that enters its loop between that look and the stop still hangs the process, as it would at any collection in stock Go.
-This needs no lack of a watchdog, since a process with none never gives its cores back. `TestKnownIssueAWaitInAssemblyThatBeginsAsTheCoresAreGivenBackHangs` shows it.
-Nothing can place a goroutine in that instant, so the test has one begin a new wait as soon as each has ended, across the returns of a drill. Its wait gives up after some seconds, in place of the hang.
-It failed in both runs that ended, and passed with a drill too slow to take the cores back. A third run was cut off after 150 s on a saturated machine, perhaps while it was still building.
-**Test.** `TestALoopInAssemblyLetsOtherGoroutinesRun`, `TestALongComputationInAssemblyIsExact` and `TestTheWatchdogSparesCodeThatDoesNotWait` in `test/conformance`. So are `TestAProcessWithNoWatchdogHasAllCoresForALoopInAssembly`, `TestAProcessThatStartsWithNoWatchdogHasAllCoresForALoopInAssembly` and `TestAProcessKeepsItsCoresWhileAGoroutineWaitsInAssembly`.
+One that entered its loop between that look and the stop still hung the process. Calling off a stop would need edits in every place where the runtime trusts `gcwaiting`.
+But the scheduler can already hold the service's goroutines in a queue (`schedEnableUser`), and that can be undone. So the process takes the semaphores of a stop, holds them, waits until none is running, and only then stops the world (`repriseTryStopTheWorld`). After 20 ms it lets them go, and tries later.
+A wrong guess: that this was all. The test still failed, since the watchdog was armed only by the first poll after the return, and a goroutine could enter its loop before that. The gathering now arms it.
+Nothing can place a goroutine in those instants, so the test has one begin a new wait as soon as each has ended, across the returns of a drill.
+**Test.** `TestALoopInAssemblyLetsOtherGoroutinesRun`, `TestALongComputationInAssemblyIsExact` and `TestTheWatchdogSparesCodeThatDoesNotWait` in `test/conformance`. So are `TestAWaitInAssemblyMayBeginAsTheCoresAreGivenBack`, `TestAProcessWithNoWatchdogHasAllCoresForALoopInAssembly`, `TestAProcessThatStartsWithNoWatchdogHasAllCoresForALoopInAssembly` and `TestAProcessKeepsItsCoresWhileAGoroutineWaitsInAssembly`.
 **Cost.** The other goroutines wait for 0.2 to 0.25 s of CPU time before the first turn, or 10 s, so this ends the hang and does not keep to 2 ms. One call into a module's assembly makes a hole, even if it would have ended, if it takes 10 s; or 0.25 s with only one register changing, as in a pass over gigabytes of zeros.
 Two system calls every 50 ms while the process is active, and one POSIX timer (reasoned).
 **Checked.** By hand: loops of `PAUSE`, `RDTSC` and `sched_yield`; during `init`, on a locked thread, and on the standby's. Four goroutines made overlapping calls of 0.5 s, each with its only pointer in a register, beside collections, a trace, profiles and children, with Go 1.26 and 1.27.

@@ -9,6 +9,8 @@ State: partly fixed
 **Fix.** The runtime can see the first two, and a call of theirs is still answered at once. Any other `RawSyscall` of a kind that can wait for others (`port.MayWaitForOthers`) parks its goroutine, as `Syscall` does.
 For the third, the check is a small function that cannot move the stack, and that notes its bounds. The function that then makes the request may grow the stack, and moves the arguments that pointed there. So a caller needs no more stack than before, which the probe `nosplit` holds it to.
 The standard library makes no raw call of those kinds outside a fork, so it needs no rule of its own.
-**Not covered.** A pinned goroutine, and the instruction in a module's own assembly, still hold the thread for as long as their call waits. Neither can be parked. The tests that used a raw call to hold the thread now pin their goroutine.
-`TestKnownIssueAWaitThatCannotBeParkedHoldsUpEveryGoroutine` shows both.
-**Test.** `TestARawCallThatWaitsHoldsUpOnlyItsGoroutine` in `test/conformance`.
+**In a module's own assembly,** the stack can be neither grown nor unwound. The goroutine makes the call from a spare stack, while the collector scans its own conservatively (`guest/runtime/reprise_stub_wait.go`).
+The watchdog's suspension was the model. But its spare stack is outside Go's memory, which would have sent a process to the messages level for each `read` in assembly. This one comes from the runtime's allocator, so the process stays exact.
+**Not covered.** A pinned goroutine still holds the thread for as long as its call waits. It was promised that no other runs on its P, and a second P cannot be made without stopping the world, which it prevents. In stock Go that same wait hangs at the first collection.
+So does assembly that has called `entersyscall`, which could be given a spare stack too. The tests that used a raw call to hold the thread now pin their goroutine. `TestKnownIssueAWaitThatCannotBeParkedHoldsUpEveryGoroutine` shows the first.
+**Tests.** `TestARawCallThatWaitsHoldsUpOnlyItsGoroutine` and `TestACallThatWaitsInAssemblyHoldsUpOnlyItsGoroutine` in `test/conformance`.

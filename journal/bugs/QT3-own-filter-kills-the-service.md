@@ -16,6 +16,8 @@ State: partly fixed
 **Fix.** The first such refusal, or a filter against a call that recording cannot do without, makes the driver passive (`shim/live/own_filter.go`): a hole for the rest of the process's life, all cores, and reads and writes made as they stand.
 That last part is needed because the driver substitutes `recvfrom` for `read` and `sendto` for `write`, which a list of Go's own calls lacks. Its fallback from `epoll_pwait2` was `epoll_wait`, which such a list lacks too.
 A filter that never meets the driver costs only the messages level until the next checkpoint, as before. One that a locked goroutine installs for its own thread is applied only there.
-**Left.** The assembly that moves the driver to a locked goroutine's thread calls `arch_prctl`, and has no way to fail. A library-only build does not see its filters, which C code may install.
-**Tests.** `TestAServiceOutlivesItsOwnFilter` in `test/conformance`, and `TestAFilterIsJudgedAsLinuxJudgesIt` in `internal/shim/kernel`, which compares 40 random programs with the kernel. `TestKnownIssueAFilterAgainstArchPrctlKillsALockedGoroutine` shows what is left.
+The assembly that moved the driver to a locked goroutine's thread called `arch_prctl`, and had no way to fail. That thread now gets a thread-local slot of its own from `clone`, so a move makes no such call.
+A library-only build follows the `seccomp` and `prctl` calls of package syscall. If such a filter forbids what recording needs, the process goes on as stock Go, in a hole.
+**Left.** A library-only build does not see a filter that `AllThreadsSyscall` installs, or any on arm64; both could be added. Nor does it see one of C code, and that no design can: to learn of a filter takes a system call, for which the filter may kill.
+**Tests.** `TestAServiceOutlivesItsOwnFilter` in `test/conformance`, and `TestAFilterIsJudgedAsLinuxJudgesIt` in `internal/shim/kernel`, which compares 40 random programs with the kernel. `TestALockedGoroutineOutlivesAFilterAgainstArchPrctl` and `TestALibraryOnlyBuildOutlivesItsOwnFilter` have the later fixes. `TestKnownIssueALibraryOnlyBuildMissesAFilterForAllThreads` shows what is left.
 **Cost.** One load and branch in each of the driver's calls, and a run of the filter once there is one (reasoned).

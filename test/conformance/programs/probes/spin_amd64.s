@@ -37,10 +37,11 @@ TEXT ·writeUntil(SB),NOSPLIT,$0-40
 	MOVQ	word+0(FP), BX
 	MOVQ	times+8(FP), R12
 again:
-	MOVL	$1, AX // write
+	MOVL	$18, AX // pwrite64, for which no goroutine parks
 	MOVQ	fd+16(FP), DI
 	MOVQ	data+24(FP), SI
 	MOVL	$524288, DX
+	XORL	R10, R10
 	SYSCALL
 	CMPL	(BX), $0
 	JNE	done

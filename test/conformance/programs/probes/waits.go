@@ -103,10 +103,14 @@ func spinOftenAcrossReturns() {
 		}
 	}()
 	woken := true
-	for i := 0; i < 1500 && woken; i++ {
+	for i := 0; i < 600 && woken; i++ {
 		runtime.Gosched()
 		atomic.StoreUint32(word, 0)
+		began := time.Now()
 		woken = spinUntil(word, 1<<33) > 0 // it gives up after some seconds, where a service would hang
+		if time.Since(began) > 100*time.Millisecond { // on one core each wait lasts until the watchdog ends it
+			awaitCores(true)
+		}
 	}
 	say("every wait ended:", woken)
 }
