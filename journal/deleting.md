@@ -66,9 +66,27 @@ It also mends recorders that were restored from a backup: the next checkpoint us
 | Follow a majority of hosts | Hosts on one hypervisor jump together. |
 | **Follow a majority of hosts that kept running** | Chosen. A jump takes one turn of the clock's loop, and an hour takes 36,000. |
 
-A clock that races while its host is cut off also keeps running. There the recorder sees the silence, so the lead must be six times that. The simulation's fastest clock gains four times.
-The seeded test showed that a host could take 4 s to be heard again: a second's rest, a call that timed out, and another rest. The first limit was 3 s, and two seeds of four lost their spools. The limit is now 5 s, and a call that times out is repeated at once. In the worst phase a pause of 10 to 18 s is still too short to tell from a race, and is a hole.
-A recorder answers no such host for 4 s, until the others have spoken. The sweeper goes by the earlier of the fleet's time and its own wall clock, so hosts that lie delete nothing.
+A clock that races while its host is cut off also keeps running. The first version told that from a pause by its suddenness: the recorder had to hear the host within 5 s of resuming, and within a sixth of the pause.
+The limit was 3 s at first, and two seeds of four lost their spools. Any limit is a loss that waits for a slow network.
+
+The mistake was that the old time won by default. Only one of the two errors loses data, so it is the one that needs evidence.
+
+| A host is far ahead | The recorder |
+|---|---|
+| For the first 6 s | Does not answer it. The host goes on spooling. |
+| As many hosts have agreed with the recorders since, as have run ahead or are silent | Answers it. The host steps back. |
+| More have run ahead than agree or are silent, and most recorders are heard | Steps forward. |
+| Neither | Goes on waiting. A host that is silent for a minute has no vote. |
+
+- **Agreement is an echo.** Each call repeats the recorder's last answer. A call that sat in a socket during the pause agrees with the old time too, but its echo is from before.
+- **The count is the fleet's.** A cluster's only host is a majority there, and the simulation has it race. Recorders add up each other's tallies, so that a cluster with no hosts steps with the rest; otherwise it would outvote them 16 s later, and the spools would be lost after all.
+- **A peer's tally is dated by its own clock,** since it may have resumed later, with hosts that still seem to agree.
+- **A jump has no vote.** An agent says how much its clock has skipped since a recorder last *agreed* with it. Counting from the last answer would have let a host that jumped look steady in its next call. A new agent starts from its last promise.
+- **Recorders that stepped back themselves** see an echo that is ahead of them, and do not follow their hosts to the time that they gave up.
+- **Another group of recorders** follows its own hosts, and then speaks to the main group as one host.
+
+It costs a host whose clock is wrong 6 s more before it is put right. The sweeper goes by the earlier of the fleet's time and its own wall clock, so hosts that lie delete nothing.
+The seeded test has 24 pauses of 11 s to 3 minutes, staggered by up to 3 s, after which each host is out of reach for up to 3 minutes more. [What is left](bugs/O4-suspended-recorders.md) needs half of the hosts to be paused too.
 
 Logs whose clock really was wrong are still dropped, and reported as a hole. Their order is false, so they are not data that a window could use.
 

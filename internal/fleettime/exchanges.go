@@ -25,7 +25,8 @@ const (
 type Reading struct {
 	Fleet int64 // 0 if the recorder does not know the fleet's time
 	Wall  int64
-	Guess bool // as Clock.Guessed
+	Guess bool  // as Clock.Guessed
+	Hosts Tally // only for callers that store no exchanges
 
 	// These are zero if the recorder is from before 0.6.
 	Clock     clockbounds.ID
@@ -40,7 +41,12 @@ type Reading struct {
 
 // Read answers a call. If the caller stores exchanges, it is handed those that no other caller was.
 func (c *Clock) Read(stores bool) Reading {
+	c.steering.Lock() // a tally's lead is from the time that is told with it
 	r := Reading{Fleet: c.Now(), Wall: c.Wall(), Guess: c.Guessed()}
+	if !stores && r.Fleet != 0 {
+		r.Hosts = c.poll.report(c.Monotonic(), c.Offset())
+	}
+	c.steering.Unlock()
 	if c.Kernel == 0 {
 		return r
 	}

@@ -1,86 +1,220 @@
 package fleettime
 
-import "maps"
+import (
+	"maps"
+	"slices"
+)
 
 // A hypervisor's pause stops a machine's wall clock as well as its monotonic one. Recorders that were all paused then
-// find their hosts suddenly far ahead, just as if the hosts' clocks had jumped. But the hosts know which it was. One whose
-// clock has jumped did not run in between. One whose recorders were paused ran all the while, and got no answer.
+// find their hosts far ahead, just as if the hosts' clocks had raced. The side that is behind can step forward and lose
+// nothing. A host that steps back must discard its spool.
 //
-// A recorder therefore steps forward if most of the hosts that it was hearing are suddenly ahead by the same amount, and each
-// kept running for that long without an answer. A host whose clock races while it is cut off is not sudden: the
-// recorder saw the silence. Until it has decided, it answers none of those hosts, since they would step back and discard their spools.
+// Invariant: a host whose clock has run far ahead is told the recorders' time only once it is outvoted, by at least as many
+// hosts that have agreed with that time SINCE. Silence outvotes nobody, so no delay can cost a spool. Until then the host
+// is not answered, and goes on spooling. If most hosts have run ahead, the recorders follow them. A clock that jumped did
+// not run, and has no vote. See journal/deleting.md.
 
 // These are in µs.
 const (
-	// suddenLead is a little less than the step back at which a host discards anything.
-	suddenLead = 8_000_000
-	// suddenWithin is how lately a host must have been heard without such a lead. It allows for the rest between two calls, and one call that times out.
-	suddenWithin = 5_000_000
-	// suddenRate is the least lead that counts for each µs since then. No clock is taken to run so much too fast.
-	suddenRate = 6
-	// voteLasts gives every host time to give up one call, and to make the next.
-	voteLasts = 4_000_000
+	// farLead is a little less than the step back at which a host discards anything.
+	farLead = 8_000_000
+	// echoLasts is how long after a recorder told the time a host's agreement with it counts. Hosts call every second.
+	echoLasts = 3_000_000
+	// echoesRenewed is how long it takes for all agreement to be later than some instant.
+	echoesRenewed = echoLasts + 1_000_000
+	// pollLasts is the least time for which a recorder listens before it decides. It lets it read its peers after that.
+	pollLasts = echoesRenewed + 2_000_000
+	// voterStays is how long a silent host keeps a poll undecided, where its vote could matter.
+	voterStays = 60_000_000
 	// longestTick is the most of a gap between two turns of a clock's loop that counts as running.
 	longestTick = 1_000_000
 )
 
-// A Claim is what a host says as it reads a recorder's clock.
+// A Claim is what a host says as it reads a recorder's clock. Its fields are instants of the fleet's time, or 0.
 type Claim struct {
-	Now        int64 // the fleet's time by its own clock, or 0
-	Unanswered int64 // for how long it has kept running since that recorder last answered it, in µs
+	Now    int64 // by the host's own clock
+	Steady int64 // Now, less the time that its clock has skipped since a recorder last agreed with it
+	Told   int64 // this recorder's last answer
 }
 
-// A pauseVote is a recorder's account of its hosts. Its times are monotonic.
-type pauseVote struct {
-	inStep map[string]sighting // by host, when it was last heard without a large lead
-	opened int64               // when the first was heard with one, or 0
-	voters int                 // the hosts that had been heard just before that
-	paused map[string]int64    // the offsets of those that kept running
+// A Tally counts the hosts that one recorder has heard lately.
+type Tally struct {
+	Agree  int   // their clocks agreed with an answer of the last echoLasts
+	Ahead  int   // their clocks have run far ahead
+	Silent int   // they agreed before that, and may be either
+	Lead   int64 // the median of those that are ahead, in µs
 }
 
-type sighting struct{ at, lead int64 }
-
-// hear takes a host's claim, given the recorder's offset. It returns an offset to step to, or 0, and whether the host may be answered.
-func (v *pauseVote) hear(now, offset int64, host string, c Claim) (step int64, answer bool) {
-	if v.opened != 0 && now-v.opened > voteLasts {
-		v.opened = 0
-	}
-	lead := c.Now - now - offset
-	if lead < suddenLead {
-		if v.inStep == nil {
-			v.inStep = map[string]sighting{}
-		}
-		if lead <= MaxAhead.Microseconds() && c.Unanswered <= suddenWithin { // a call that a cut held up can make a host that is far ahead look in step
-			v.inStep[host] = sighting{now, lead}
-		}
-		return 0, true
-	}
-	last, votes := v.inStep[host]
-	if v.opened == 0 && votes && now-last.at <= suddenWithin {
-		maps.DeleteFunc(v.inStep, func(_ string, s sighting) bool { return now-s.at > suddenWithin })
-		v.opened, v.voters, v.paused = now, len(v.inStep), map[string]int64{}
-	}
-	if v.opened == 0 {
-		return 0, true
-	}
-	if gained := lead - last.lead; !votes || gained < suddenRate*(v.opened-last.at) || c.Unanswered < gained-longestTick {
-		return 0, false
-	}
-	v.paused[host] = offset + lead
-	var agreeing []int64
-	for _, other := range v.paused {
-		if distance(other, offset+lead) <= MaxAhead.Microseconds() {
-			agreeing = append(agreeing, other)
-		}
-	}
-	if 2*len(agreeing) <= v.voters {
-		return 0, false
-	}
-	v.opened = 0
-	return median(agreeing), true
+// A poll is a recorder's account of its hosts. Its times are monotonic.
+type poll struct {
+	voters map[string]voter
+	opened int64 // since when some recorder's hosts have been ahead, or 0
+	// passed is the tally that last moved the recorder. Its peers are shown that until they have had time to follow.
+	passed      Tally
+	passedUntil int64
 }
 
-// Claim returns what to tell one of the Sources.
+type voter struct {
+	Claim
+	heard      int64
+	aheadSince int64 // when it was first heard with a far lead, or 0
+}
+
+func (v voter) lead(offset int64) int64 { return v.Now - v.heard - offset }
+
+// ranAhead reports whether most of a far lead was gained by running. It was not if the recorder itself has gone back.
+func (v voter) ranAhead(offset int64) bool {
+	lead := v.lead(offset)
+	return lead >= farLead && 2*(v.Now-v.Steady) <= lead && v.Told <= v.heard+offset+MaxAhead.Microseconds()
+}
+
+// tally counts the recorder's own hosts, given its offset.
+func (p *poll) tally(now, offset int64) (t Tally) {
+	maps.DeleteFunc(p.voters, func(_ string, v voter) bool { return now-v.heard > voterStays })
+	var leads []int64
+	for _, v := range p.voters {
+		switch {
+		case v.ranAhead(offset):
+			leads = append(leads, v.lead(offset))
+		case v.Told == 0 || distance(v.lead(offset), 0) > MaxAhead.Microseconds():
+		case distance(v.Told, now+offset) <= echoLasts:
+			t.Agree++
+		default:
+			t.Silent++
+		}
+	}
+	if t.Ahead = len(leads); t.Ahead > 0 {
+		t.Lead = median(leads)
+	}
+	return t
+}
+
+// report returns the tally for the recorder's peers.
+func (p *poll) report(now, offset int64) Tally {
+	if now < p.passedUntil {
+		return p.passed
+	}
+	return p.tally(now, offset)
+}
+
+// total adds to the recorder's own tally those of its peers that share its time, or have just left it for their hosts'. A host
+// counts as agreeing only if it has done so since an instant. Each host is counted once for every recorder that hears it.
+func (p *poll) total(now, offset, since int64, peers []history) Tally {
+	total := p.tally(now, offset)
+	leads := slices.Repeat([]int64{total.Lead}, total.Ahead)
+	inStep := func(s sample) bool { return s.Fleet != 0 && distance(s.Fleet, offset) <= MaxAhead.Microseconds() }
+	for _, h := range peers {
+		if len(h) == 0 {
+			continue
+		}
+		last := h[len(h)-1]
+		t, lead := last.Hosts, last.Fleet+last.Hosts.Lead-offset
+		if leading := t.Ahead > 0 && lead >= farLead; leading {
+			leads = append(leads, slices.Repeat([]int64{lead}, t.Ahead)...)
+		} else if !inStep(last) {
+			continue
+		}
+		// The peer may have been paused for longer than this recorder, so only its own clock can show that its echoes are new.
+		renewed := func(s sample) bool { return s.At-s.Trip >= since && inStep(s) && last.Told-s.Told >= echoesRenewed }
+		if !slices.ContainsFunc(h, renewed) {
+			t.Agree, t.Silent = 0, t.Silent+t.Agree
+		}
+		total.Agree, total.Silent = total.Agree+t.Agree, total.Silent+t.Silent
+	}
+	if total.Ahead = len(leads); total.Ahead > 0 {
+		total.Lead = median(leads)
+	}
+	return total
+}
+
+// hear takes a host's claim, and reports whether the host may be answered.
+func (p *poll) hear(now, offset int64, host string, c Claim, peers func() []history) (answer bool) {
+	if p.voters == nil {
+		p.voters = map[string]voter{}
+	}
+	v := voter{Claim: c, heard: now}
+	if v.lead(offset) >= farLead {
+		v.aheadSince = now
+		if last := p.voters[host]; last.aheadSince != 0 && distance(last.lead(offset), v.lead(offset)) < farLead {
+			v.aheadSince = last.aheadSince
+		}
+	}
+	p.voters[host] = v
+	if v.aheadSince == 0 {
+		return true
+	}
+	if now-v.aheadSince < pollLasts {
+		return false
+	}
+	t := p.total(now, offset, v.aheadSince, peers())
+	return t.Ahead+t.Silent <= t.Agree
+}
+
+// decide returns the offset to which most hosts have run ahead, or 0. Call it only while most recorders are heard.
+func (p *poll) decide(now, offset int64, peers []history) (step int64) {
+	t := p.total(now, offset, 0, peers)
+	switch {
+	case t.Ahead == 0:
+		p.opened = 0
+	case p.opened == 0:
+		p.opened = now
+	case now-p.opened >= pollLasts && t.Ahead > t.Agree+t.Silent:
+		p.opened, p.passed, p.passedUntil = 0, p.tally(now, offset), now+peersResume
+		p.passed.Lead = 0
+		return offset + t.Lead
+	}
+	return 0
+}
+
+// followHosts has a recorder step to its hosts' time, if it was paused. It must be called under c.steering.
+func (c *Clock) followHosts(now int64, v view) {
+	if c.Offset() == 0 || !v.hearsMajority() {
+		c.poll.opened = 0
+		return
+	}
+	if step := c.poll.decide(now, c.Offset(), c.peerHistories()); step != 0 {
+		c.set(step)
+		c.resumption.holdUntil = now + peersResume
+		c.leading.Store(true)
+	}
+}
+
+func (c *Clock) peerHistories() []history {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	all := make([]history, len(c.histories))
+	for i, h := range c.histories {
+		all[i] = slices.Clone(h)
+	}
+	return all
+}
+
+// Claim returns what a host tells one of the Sources.
 func (c *Clock) Claim(source int) Claim {
-	return Claim{Now: c.Now(), Unanswered: c.ran.Load() - c.ranAtAnswer[source].Load()}
+	now := c.Now()
+	if now == 0 {
+		return Claim{}
+	}
+	return Claim{Now: now, Steady: now - (c.skipped() - c.skippedWhenAgreed.Load()), Told: c.told[source].Load()}
+}
+
+// RelayedClaim is Claim for a recorder that has no say in the fleet's time. It speaks only for hosts that it has followed.
+func (c *Clock) RelayedClaim(source int) Claim {
+	if !c.leading.Load() {
+		return Claim{}
+	}
+	return c.Claim(source)
+}
+
+// skipped rises by the time that passes on the monotonic clock while Run takes no turn.
+func (c *Clock) skipped() int64 { return c.Monotonic() - c.ran.Load() }
+
+// noteAnswer is told of each time that a source tells.
+func (c *Clock) noteAnswer(source int, told int64) {
+	c.told[source].Store(told)
+	skipped := c.skipped() // first, so that a jump between the two readings is not forgiven
+	if now := c.Now(); told != 0 && (now == 0 || distance(now, told) <= MaxAhead.Microseconds()) {
+		c.skippedWhenAgreed.Store(skipped)
+		c.leading.Store(false)
+	}
 }

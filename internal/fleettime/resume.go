@@ -47,15 +47,7 @@ func (c *Clock) HearHost(host string, claim Claim) (answer bool) {
 	if target := c.resumption.target; c.resumption.confirm(now, offset, claim.Now-now) {
 		c.set(min(claim.Now-now, target+leap))
 	}
-	if offset == 0 {
-		return true
-	}
-	step, answer := c.pauseVote.hear(now, c.Offset(), host, claim)
-	if step != 0 {
-		c.set(step)
-		c.resumption.holdUntil = now + peersResume
-	}
-	return answer
+	return offset == 0 || c.poll.hear(now, c.Offset(), host, claim, c.peerHistories)
 }
 
 // observeWall must be called under c.steering. It returns the monotonic time.

@@ -51,6 +51,7 @@ type sample struct {
 	Wall     int64
 	Told     int64 // the fleet's time, as the recorder told it
 	Guess    bool  // the recorder has only guessed that time
+	Hosts    Tally
 }
 
 // newSample makes a sample from a reading that was asked for and received at two monotonic times.

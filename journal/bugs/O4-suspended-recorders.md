@@ -15,7 +15,11 @@ State: partly fixed
 **Cost.** One field in the clock request, which 0.6 ignores.
 
 **The second fix.** A hypervisor's pause can stop the wall clock too. The recorders then see what they would if the hosts' clocks had jumped, and we took the two for indistinguishable. The hosts can tell: one whose clock jumped did not run in between.
-An agent now says for how long it has kept running with no answer. A recorder steps forward if most of the hosts that it was hearing are suddenly ahead by one amount, and each ran for that long ([deleting.md](../deleting.md#paused-recorders)).
-`TestOnlyMostHostsThatKeptRunningShowAPause` in `internal/fleettime`, and the fault `pause` in `test/deletion`, show it. The expected failure staged a jump of the host's clock, which must move no recorder.
+Recorders followed hosts that were *suddenly* ahead, and had to hear them within 5 s of resuming. A slow network then lost every spool.
 
-**Left.** A recorder must hear its hosts within 5 s of resuming, and within a sixth of the pause. Otherwise both sides have seen exactly what a racing clock and a cut link would show them, and the hosts step back. See `TestKnownIssueAPauseIsMissedIfItsHostsAreSlowToCall`.
+**The third fix.** A host that has run far ahead is told the old time only once as many hosts have agreed with that time since, so no delay can cost a spool ([deleting.md](../deleting.md#paused-recorders)).
+`TestNoHostStepsBackAfterItsRecordersWerePaused` and `TestAWrongClockMovesNoRecorder` in `internal/fleettime`, and the fault `pause` in `test/deletion`, show it.
+
+**Left.** If at least half of the hosts were paused with the recorders, every node sees just what it would if the other hosts' clocks had raced. Those step back, and their spools are a hole that names them.
+The same befalls a host whose agent was down for most of the pause, if no other ran through it, since that is a jump to all who can see it.
+To follow the fastest clock would lose nothing, but one wrong or lying host could then set the fleet's time ahead for good. See `TestKnownIssueAHostIsOutvotedByThoseThatWerePausedWithItsRecorders`.

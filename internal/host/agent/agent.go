@@ -175,6 +175,9 @@ func (a *agent) newClock() *fleettime.Clock {
 	if clock.Name, clock.Kernel = a.Host, a.Kernel; a.Monotonic == nil {
 		clock.Kernel = hostdir.KernelClock(a.Config.Keys)
 	}
+	if last := a.sink.last(); last != nil && last.Incarnation == a.incarnation {
+		clock.RanTo = last.Time
+	}
 	for i, r := range a.cluster.Recorders {
 		clock.Sources = append(clock.Sources, func(ctx context.Context) (fleettime.Reading, error) { return r.CompareClock(ctx, a.clock.Claim(i)) })
 	}

@@ -28,7 +28,7 @@ func behindItsHost(t *testing.T, recordersLose, hostGains time.Duration) (behind
 	f.Monotonic = map[string]func() int64{"us-1": suspendable, "us-2": suspendable, "us-3": suspendable}
 	f.StartAll()
 	o := Options{Config: f.Config, Dir: t.TempDir(), Monotonic: func() int64 { return fleettime.Monotonic() + gained.Load() }}
-	a := &agent{Options: o, cluster: f.Dial(config.RoleAgent).Cluster("us")}
+	a := &agent{Options: o, sink: new(sink), cluster: f.Dial(config.RoleAgent).Cluster("us")}
 	a.clock = a.newClock()
 	for _, read := range a.clock.Sources { // so that no later call has to connect
 		must.Get(read(t.Context()))

@@ -1689,9 +1689,10 @@ func (x *AdmitResponse) GetMembers() []string {
 
 type ClockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stores        bool                   `protobuf:"varint,1,opt,name=stores,proto3" json:"stores,omitempty"`         // the caller is an agent that stores the answer's exchanges
-	Now           int64                  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`               // the fleet's time by an agent's clock, or 0
-	Unanswered    int64                  `protobuf:"varint,3,opt,name=unanswered,proto3" json:"unanswered,omitempty"` // for how long the agent has kept running, by that clock, since this recorder last answered it
+	Stores        bool                   `protobuf:"varint,1,opt,name=stores,proto3" json:"stores,omitempty"` // the caller is an agent that stores the answer's exchanges
+	Now           int64                  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`       // the fleet's time by an agent's clock, or 0
+	Steady        int64                  `protobuf:"varint,3,opt,name=steady,proto3" json:"steady,omitempty"` // that, less the time that the clock has skipped since a recorder last agreed with it
+	Told          int64                  `protobuf:"varint,4,opt,name=told,proto3" json:"told,omitempty"`     // the time that this recorder last told the agent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1740,22 +1741,34 @@ func (x *ClockRequest) GetNow() int64 {
 	return 0
 }
 
-func (x *ClockRequest) GetUnanswered() int64 {
+func (x *ClockRequest) GetSteady() int64 {
 	if x != nil {
-		return x.Unanswered
+		return x.Steady
+	}
+	return 0
+}
+
+func (x *ClockRequest) GetTold() int64 {
+	if x != nil {
+		return x.Told
 	}
 	return 0
 }
 
 type ClockResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fleet         int64                  `protobuf:"varint,1,opt,name=fleet,proto3" json:"fleet,omitempty"`    // 0 until the recorder knows the fleet's time
-	Wall          int64                  `protobuf:"varint,2,opt,name=wall,proto3" json:"wall,omitempty"`      // its own wall clock
-	Guess         bool                   `protobuf:"varint,3,opt,name=guess,proto3" json:"guess,omitempty"`    // the fleet's time comes of a minority's wall clocks, which the others may yet outvote
-	Clock         uint64                 `protobuf:"fixed64,4,opt,name=clock,proto3" json:"clock,omitempty"`   // names its monotonic clock
-	Kernel        uint64                 `protobuf:"fixed64,5,opt,name=kernel,proto3" json:"kernel,omitempty"` // identifies its machine's boot and time namespace
-	Monotonic     int64                  `protobuf:"varint,6,opt,name=monotonic,proto3" json:"monotonic,omitempty"`
-	Exchanges     []*ClockExchange       `protobuf:"bytes,7,rep,name=exchanges,proto3" json:"exchanges,omitempty"` // its own with other recorders, which it has handed to no other caller
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Fleet     int64                  `protobuf:"varint,1,opt,name=fleet,proto3" json:"fleet,omitempty"`    // 0 until the recorder knows the fleet's time
+	Wall      int64                  `protobuf:"varint,2,opt,name=wall,proto3" json:"wall,omitempty"`      // its own wall clock
+	Guess     bool                   `protobuf:"varint,3,opt,name=guess,proto3" json:"guess,omitempty"`    // the fleet's time comes of a minority's wall clocks, which the others may yet outvote
+	Clock     uint64                 `protobuf:"fixed64,4,opt,name=clock,proto3" json:"clock,omitempty"`   // names its monotonic clock
+	Kernel    uint64                 `protobuf:"fixed64,5,opt,name=kernel,proto3" json:"kernel,omitempty"` // identifies its machine's boot and time namespace
+	Monotonic int64                  `protobuf:"varint,6,opt,name=monotonic,proto3" json:"monotonic,omitempty"`
+	Exchanges []*ClockExchange       `protobuf:"bytes,7,rep,name=exchanges,proto3" json:"exchanges,omitempty"` // its own with other recorders, which it has handed to no other caller
+	// These count its hosts by their clocks, for other recorders.
+	HostsAgreeing uint32 `protobuf:"varint,8,opt,name=hosts_agreeing,json=hostsAgreeing,proto3" json:"hosts_agreeing,omitempty"`
+	HostsAhead    uint32 `protobuf:"varint,9,opt,name=hosts_ahead,json=hostsAhead,proto3" json:"hosts_ahead,omitempty"`
+	HostsSilent   uint32 `protobuf:"varint,10,opt,name=hosts_silent,json=hostsSilent,proto3" json:"hosts_silent,omitempty"`
+	HostsLead     int64  `protobuf:"varint,11,opt,name=hosts_lead,json=hostsLead,proto3" json:"hosts_lead,omitempty"` // the median of those that are ahead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1837,6 +1850,34 @@ func (x *ClockResponse) GetExchanges() []*ClockExchange {
 		return x.Exchanges
 	}
 	return nil
+}
+
+func (x *ClockResponse) GetHostsAgreeing() uint32 {
+	if x != nil {
+		return x.HostsAgreeing
+	}
+	return 0
+}
+
+func (x *ClockResponse) GetHostsAhead() uint32 {
+	if x != nil {
+		return x.HostsAhead
+	}
+	return 0
+}
+
+func (x *ClockResponse) GetHostsSilent() uint32 {
+	if x != nil {
+		return x.HostsSilent
+	}
+	return 0
+}
+
+func (x *ClockResponse) GetHostsLead() int64 {
+	if x != nil {
+		return x.HostsLead
+	}
+	return 0
 }
 
 // A ClockExchange is one Clock call that a recorder made. Its times are readings of monotonic clocks.
@@ -2874,13 +2915,12 @@ const file_recorder_proto_rawDesc = "" +
 	"\fAdmitRequest\x12\x1a\n" +
 	"\brecorder\x18\x01 \x01(\tR\brecorder\")\n" +
 	"\rAdmitResponse\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\tR\amembers\"X\n" +
+	"\amembers\x18\x01 \x03(\tR\amembers\"d\n" +
 	"\fClockRequest\x12\x16\n" +
 	"\x06stores\x18\x01 \x01(\bR\x06stores\x12\x10\n" +
-	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x1e\n" +
-	"\n" +
-	"unanswered\x18\x03 \x01(\x03R\n" +
-	"unanswered\"\xdd\x01\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x16\n" +
+	"\x06steady\x18\x03 \x01(\x03R\x06steady\x12\x12\n" +
+	"\x04told\x18\x04 \x01(\x03R\x04told\"\xe7\x02\n" +
 	"\rClockResponse\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\x03R\x05fleet\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12\x14\n" +
@@ -2888,7 +2928,14 @@ const file_recorder_proto_rawDesc = "" +
 	"\x05clock\x18\x04 \x01(\x06R\x05clock\x12\x16\n" +
 	"\x06kernel\x18\x05 \x01(\x06R\x06kernel\x12\x1c\n" +
 	"\tmonotonic\x18\x06 \x01(\x03R\tmonotonic\x12@\n" +
-	"\texchanges\x18\a \x03(\v2\".reprise.recorder.v1.ClockExchangeR\texchanges\"\x7f\n" +
+	"\texchanges\x18\a \x03(\v2\".reprise.recorder.v1.ClockExchangeR\texchanges\x12%\n" +
+	"\x0ehosts_agreeing\x18\b \x01(\rR\rhostsAgreeing\x12\x1f\n" +
+	"\vhosts_ahead\x18\t \x01(\rR\n" +
+	"hostsAhead\x12!\n" +
+	"\fhosts_silent\x18\n" +
+	" \x01(\rR\vhostsSilent\x12\x1d\n" +
+	"\n" +
+	"hosts_lead\x18\v \x01(\x03R\thostsLead\"\x7f\n" +
 	"\rClockExchange\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\x06R\x04peer\x12\x14\n" +
 	"\x05asked\x18\x02 \x01(\x03R\x05asked\x12\x1a\n" +

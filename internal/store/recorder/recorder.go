@@ -271,7 +271,7 @@ func (r *recorder) meet(fleet *client.Fleet) (others []*client.Recorder) {
 			switch {
 			case other.Name == r.Name:
 			case r.cluster.IsMain() || cluster == r.cluster.Main():
-				others, clock.Sources = append(others, other), append(clock.Sources, other.ReadClock)
+				others, clock.Sources = append(others, other), append(clock.Sources, r.clockSource(other, len(clock.Sources)))
 			default: // a main group with no hosts has nobody to store its own exchanges
 				clock.Measured = append(clock.Measured, other.ReadClock)
 			}
