@@ -33,7 +33,7 @@ const (
 // An Alert is an Alertmanager alert whose time has been pinned.
 type Alert struct {
 	Name string    `json:"name"`
-	At   time.Time `json:"at"`
+	At   time.Time `json:"at"` // in the fleet's time
 }
 
 var (
@@ -64,6 +64,7 @@ type Pins interface {
 	Pins(context.Context) ([]catalog.Pin, error)
 	Pin(ctx context.Context, name string, from, to int64) error
 	Unpin(ctx context.Context, name string) error
+	PresentOffset(context.Context) (offset time.Duration, known bool)
 }
 
 // A Receiver is an Alertmanager webhook.
@@ -163,13 +164,30 @@ func (r *Receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	}
 }
 
+// offset turns the time of a wall clock, such as Alertmanager's, into the fleet's, by which pins go.
+func (r *Receiver) offset(ctx context.Context) (time.Duration, error) {
+	switch offset, known := r.Pins.PresentOffset(ctx); {
+	case !known:
+		return 0, errors.New("no cluster tells the fleet's time")
+	case offset.Abs() < catalog.FarOff:
+		return 0, nil
+	default:
+		return offset.Round(time.Second), nil
+	}
+}
+
 func (r *Receiver) pin(ctx context.Context, alerts []firing) (failures error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	offset, err := r.offset(ctx)
+	if err != nil {
+		return err
+	}
 	pins, _ := r.Pins.Pins(ctx) // the clusters that answer must take the pin all the same, and Pin reports the others
 	tried := map[string]bool{}
 	for _, a := range alerts {
-		kept := time.Now().Add(-min(r.Settings.KeepFor, r.KeepFor) * 9 / 10).UnixMicro()
+		a.At = a.At.Add(offset)
+		kept := time.Now().Add(offset - min(r.Settings.KeepFor, r.KeepFor)*9/10).UnixMicro()
 		if a.At.UnixMicro() < kept { // a lasting alert is sent again and again
 			continue
 		}
@@ -223,9 +241,13 @@ func (r *Receiver) displaced(pins []catalog.Pin, next catalog.Pin) []Alert {
 func (r *Receiver) Expire(ctx context.Context) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	offset, err := r.offset(ctx)
+	if err != nil {
+		return err
+	}
 	pins, err := r.Pins.Pins(ctx)
 	for _, a := range Of(pins) {
-		if time.Since(a.At) > r.KeepFor {
+		if time.Since(a.At)+offset > r.KeepFor {
 			err = errors.Join(err, r.Pins.Unpin(ctx, a.pinName()))
 		}
 	}

@@ -22,7 +22,10 @@ import (
 type fleet struct {
 	pins    map[string]catalog.Pin
 	failure error
+	offset  time.Duration
 }
+
+func (f *fleet) PresentOffset(context.Context) (time.Duration, bool) { return f.offset, true }
 
 func (f *fleet) Pins(context.Context) ([]catalog.Pin, error) {
 	return slices.Collect(maps.Values(f.pins)), nil
@@ -132,4 +135,24 @@ func TestTheOldestAlertMakesRoom(t *testing.T) {
 			t.Errorf("there are %d pins, of which these are for alerts: %v", len(f.pins), alerts)
 		}
 	})
+}
+
+func TestAnAlertIsPinnedInTheFleetsTime(t *testing.T) {
+	for _, offset := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			f := &fleet{pins: map[string]catalog.Pin{}, offset: offset}
+			r := &Receiver{Pins: f, Settings: config.Recording{KeepFor: time.Hour}, KeepFor: 24 * time.Hour}
+			must.Do(t, r.pin(t.Context(), []firing{{Alert: Alert{"A", time.Now()}}}))
+			must.Do(t, r.Expire(t.Context()))
+			fired := time.Now().Add(offset)
+			pins := must.Get(f.Pins(t.Context()))
+			if len(pins) != 1 || pins[0].From != fired.Add(-Before).UnixMicro() || pins[0].To != fired.Add(After).UnixMicro() {
+				t.Errorf("the alert fired at the fleet's %v, and the pins are %+v", fired, pins)
+			}
+			time.Sleep(25 * time.Hour)
+			if must.Do(t, r.Expire(t.Context())); len(f.pins) > 0 {
+				t.Errorf("with the fleet's time %v ahead, the pin outlasts its day", offset)
+			}
+		})
+	}
 }

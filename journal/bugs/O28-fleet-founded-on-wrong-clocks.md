@@ -9,5 +9,6 @@ State: partly fixed
 **Fix.** While the fleet's time is 10 s or more from the command's clock, `pull`, `history` and `pin add` refuse a time that may have been read from a wall clock, and give the offset and the converted time: `TestAWallClockTimeIsRefusedWhileTheFleetsIsFarOff` in `internal/cli`.
 A `--from` or `--to` with microseconds is taken as the fleet's, with the offset on stderr. To refuse those too would break the pasting of what `windows` prints, in every fleet that has leapt ahead.
 The first version went by today's offset alone, and so refused rightly recorded time on recorders whose clocks had gone wrong since; `test/releases` caught that. The offset is now read from the services' logs of the time that is asked for.
-**Left.** The fleet's time stays wrong, and an alert is pinned by its own wall-clock time.
+**Alerts.** The receiver adds the present offset to an alert's time, and names, displaces and expires pins by the result: `TestAnAlertIsPinnedInTheFleetsTime` in `internal/alerts`.
+**Left.** The fleet's time stays wrong. Nothing takes it for the wall clock's.
 **Test.** `TestKnownIssueAFleetKeepsTheWrongTimeOfItsFounding` in `internal/fleettime`

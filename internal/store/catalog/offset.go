@@ -20,7 +20,7 @@ const FarOff = 10 * time.Second
 // not FarOff this machine's clock now. It goes by the clocks that the services read then, if their logs can be had, since
 // time that was recorded rightly stays so whatever befalls the recorders later. Failing that, it is today's offset.
 func (c *Catalog) ClockOffset(ctx context.Context, at int64) time.Duration {
-	today, known := c.presentOffset(ctx)
+	today, known := c.PresentOffset(ctx)
 	if !known || today.Abs() < FarOff {
 		return 0
 	}
@@ -86,8 +86,9 @@ func offsetIn(chunk []byte, process format.ProcessID) (_ time.Duration, found bo
 	return 0, false
 }
 
-// presentOffset goes by the first cluster that answers. Known is false if none does soon, as when only the archive is left.
-func (c *Catalog) presentOffset(ctx context.Context) (offset time.Duration, known bool) {
+// PresentOffset returns how far the fleet's time is ahead of this machine's clock, by the first cluster that answers.
+// Known is false if none does soon, as when only the archive is left.
+func (c *Catalog) PresentOffset(ctx context.Context) (offset time.Duration, known bool) {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	nows := make(chan int64, len(c.fleet.Clusters))
