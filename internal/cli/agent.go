@@ -48,7 +48,7 @@ is outside the record, so list every user that a service runs as.`,
 			if err != nil {
 				return fmt.Errorf("--service-users: %w", err)
 			}
-			o.ServiceUsers = ids
+			o.ServiceUsers, o.Dir = ids, n.dir
 			if err := openInventory(cmd.Context(), &o, cmp.Or(source, os.Getenv(envInventory)), n.log(a)); err != nil {
 				return err
 			}

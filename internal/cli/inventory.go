@@ -48,7 +48,7 @@ func openInventory(ctx context.Context, o *agent.Options, source string, log *sl
 
 // watchNode makes Kubernetes an agent's platform and its inventory.
 func watchNode(ctx context.Context, o *agent.Options, server *api.Client, log *slog.Logger) error {
-	node, err := kubenode.Watch(ctx, server, o.Host, log)
+	node, err := kubenode.Watch(ctx, server, o.Host, o.Dir, log)
 	o.Platform, o.Inventory = node, node
 	return err
 }

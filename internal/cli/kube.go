@@ -115,6 +115,7 @@ func kubeAgentCommand(a *app) *cobra.Command {
 			if applicant.Controller, err = api.NewClient(controllerURL, authority, token); err != nil {
 				return err
 			}
+			o.Dir = n.dir
 			if err := watchNode(cmd.Context(), &o, server, n.log(a)); err != nil {
 				return err
 			}

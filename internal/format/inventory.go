@@ -11,7 +11,8 @@ type Statement struct {
 	Since, Through int64
 	Missing        []MissingLife
 	// Allowed has the short times in which a life had no recorded process, as when a script starts the service. They
-	// keep nothing from being sealed, and every window of their time names them.
+	// keep nothing from being sealed, and every window of their time names them. One with no Name is a time in which
+	// a life may have come and gone unlisted.
 	Allowed []MissingLife
 	// Unreplayable has the processes, of this time or of the summary's reports, that are listed as unable to replay.
 	Unreplayable []Unreplayable

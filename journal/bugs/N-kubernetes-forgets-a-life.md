@@ -1,6 +1,6 @@
 # N: Kubernetes does not list a life that came and went while the agent was down
 
-State: open
+State: fixed
 
 **Found by** reading, as [the inventory](../inventory.md) was built.
 
@@ -8,6 +8,14 @@ State: open
 
 **Cause.** The API server keeps no deleted pod, and a status has only a container's last two runs.
 
-**Not tried.** The watch could resume from a stored resource version, which the server honours for about five minutes. A `restartCount` above the number of known runs could mark the time before them as unknown, unless as many processes were recorded.
+**Fix.** An agent stores the resource version through which its pods' lives have been stated, and the next one has the API server repeat the changes since. No time is stated until those are in.
+The mirror also keeps each state that it replaces, since a watch that was catching up could add and delete a pod between two readings.
+If the server has forgotten the version, or the agent its folder, that time is sealed and is under the window's `unwatched`.
 
-**Test.** `TestKnownIssueARunBeforeTheLastTwoIsNotListed` in `internal/platform/kube/node`.
+| Option | Why not |
+|---|---|
+| Break the time that the server has forgotten | Any long absence of an agent would be a hole, though every service was recorded. |
+| Count by `restartCount` | It says nothing of a deleted pod. |
+| Have the controller's census list every ended life | The notice would grow with the cluster's churn, and the controller can be away too. |
+
+**Test.** `TestALifeThatCameAndWentIsListedOrItsTimeIsNamed` in `internal/platform/kube/node`, against a mock server.

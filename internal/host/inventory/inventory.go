@@ -25,9 +25,14 @@ type Source interface {
 type Listing struct {
 	From, Through time.Time
 	Lives         []Life
+	// Unwatched has the times in which a life may have come and gone, and left no trace in the platform.
+	Unwatched []Period
 	// Expected says that the platform means to start another life. The host then does not leave the roster with its agent.
 	Expected bool
 }
+
+// A Period is some of a platform's time. A From of zero is before all others.
+type Period struct{ From, To time.Time }
 
 // A Life is one run of a service, as its platform saw it: a container, an invocation of a unit, or a child of `up`.
 type Life struct {

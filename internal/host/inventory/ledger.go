@@ -99,6 +99,9 @@ func (l Ledger) State(listing Listing, clock Clock, limit int64) Account {
 	if from := clock.Instant(listing.From); from > l.Through {
 		a.Missing = append(a.Missing, format.MissingLife{From: l.Through + 1, To: from, Cause: causeForgotten})
 	}
+	for _, p := range listing.Unwatched {
+		a.Allowed = append(a.Allowed, format.MissingLife{From: clock.Instant(p.From), To: clock.Instant(p.To)})
+	}
 	a.Idle = listed > limit-exitAllowance && !listing.Expected
 	for _, life := range lives {
 		a.Idle = a.Idle && life.end != never

@@ -178,3 +178,22 @@ func TestNoTimeIsStatedBeyondTheCensus(t *testing.T) {
 		t.Errorf("the statement is %+v", got)
 	}
 }
+
+// A script's own steps cannot be told from a stock service, so that time is sealed, and is named.
+func TestTheTimeAroundALifesProcessIsNamed(t *testing.T) {
+	r := run{id: 1, start: 10 * second, born: 35 * second, died: 200 * second, end: 208 * second}
+	for seed := range uint64(20) {
+		stated := follow(t, rand.New(rand.NewPCG(seed, 0)), []run{r}, inventory.SameLife)
+		for at := r.start; at < r.born; at += second / 4 {
+			if !covers(stated.Allowed, at) || covers(stated.Missing, at) {
+				t.Fatalf("seed %d: the life has no process at %d µs, and the statement is %+v", seed, at, stated)
+			}
+		}
+	}
+	process := inventory.Process{ID: r.id, Born: r.born, Gone: r.died}
+	listing := inventory.Listing{Through: clock.Time(300 * second), Lives: []inventory.Life{r.listed(300*second, inventory.SameLife)}}
+	stated := inventory.NewLedger(1).With([]inventory.Process{process}).State(listing, clock, 300*second)
+	if !covers(stated.Allowed, r.died+1) || !covers(stated.Allowed, r.end) || len(stated.Missing) > 0 {
+		t.Errorf("the life outlasts its process, and the statement is %+v", stated.Statement)
+	}
+}

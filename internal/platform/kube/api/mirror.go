@@ -26,6 +26,8 @@ type Mirror[T Object] struct {
 	objects map[UID]T
 	// watching is since when a watch has been open, or zero.
 	watching, current time.Time
+	version           string   // of the last change that objects has
+	past              *past[T] // or nil
 }
 
 // Watch starts a mirror of the objects at a path that a selector chooses. It runs until ctx ends.
@@ -39,9 +41,13 @@ func Watch[T Object](ctx context.Context, c *Client, path string, selector url.V
 func (m *Mirror[T]) Listed() <-chan struct{} { return m.listed }
 
 // All returns the objects, in the order of their UIDs. They must not be changed.
-func (m *Mirror[T]) All() (all []T) {
+func (m *Mirror[T]) All() []T {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	return m.all()
+}
+
+func (m *Mirror[T]) all() (all []T) {
 	for _, uid := range slices.Sorted(maps.Keys(m.objects)) {
 		all = append(all, m.objects[uid])
 	}
@@ -56,6 +62,10 @@ const Lag = 3 * time.Second
 func (m *Mirror[T]) Current() time.Time {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	return m.through()
+}
+
+func (m *Mirror[T]) through() time.Time {
 	// A watch that has only just been resumed may still be catching up.
 	if through := time.Now().Add(-Lag); !m.watching.IsZero() && through.After(m.watching) {
 		m.current = through
@@ -123,7 +133,8 @@ func (m *Mirror[T]) list(ctx context.Context) (string, error) {
 		if next == "" {
 			m.mu.Lock()
 			defer m.mu.Unlock()
-			m.objects = objects
+			m.past.relist(m.all(), m.current)
+			m.objects, m.version = objects, page.Metadata.ResourceVersion
 			return page.Metadata.ResourceVersion, nil
 		}
 	}
@@ -132,7 +143,7 @@ func (m *Mirror[T]) list(ctx context.Context) (string, error) {
 // follow applies the changes after a resource version until the server ends the watch, and returns the last one's.
 // It returns no version if the watch cannot be resumed.
 func (m *Mirror[T]) follow(ctx context.Context, version string) (string, error) {
-	body, err := m.client.send(ctx, cmp.Or(m.client.Watches, m.client.HTTP), "GET", m.query(url.Values{"watch": {"true"}, "allowWatchBookmarks": {"true"}, "resourceVersion": {version}}), nil)
+	body, err := m.openWatch(ctx, version)
 	if errors.Is(err, errGone) {
 		return "", err
 	} else if err != nil {
@@ -141,6 +152,32 @@ func (m *Mirror[T]) follow(ctx context.Context, version string) (string, error) 
 	defer body.Close()
 	m.setWatching(time.Now())
 	defer m.setWatching(time.Time{})
+	return readEvents(body, version, m.apply)
+}
+
+func (m *Mirror[T]) openWatch(ctx context.Context, version string) (io.ReadCloser, error) {
+	query := m.query(url.Values{"watch": {"true"}, "allowWatchBookmarks": {"true"}, "resourceVersion": {version}})
+	return m.client.send(ctx, cmp.Or(m.client.Watches, m.client.HTTP), "GET", query, nil)
+}
+
+func (m *Mirror[T]) apply(kind string, o T) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	uid := o.Metadata().UID
+	if old, known := m.objects[uid]; known && kind != "BOOKMARK" {
+		m.past.add(old)
+	}
+	switch m.version = o.Metadata().ResourceVersion; kind {
+	case "ADDED", "MODIFIED":
+		m.objects[uid] = o
+	case "DELETED":
+		delete(m.objects, uid)
+		m.past.add(o)
+	}
+}
+
+// readEvents passes on the events of a watch that began after a version. It returns what follow does.
+func readEvents[T Object](body io.Reader, version string, apply func(kind string, o T)) (string, error) {
 	for events := json.NewDecoder(body); ; {
 		var event struct {
 			Type   string
@@ -160,13 +197,6 @@ func (m *Mirror[T]) follow(ctx context.Context, version string) (string, error) 
 			return "", err
 		}
 		version = o.Metadata().ResourceVersion
-		m.mu.Lock()
-		switch event.Type {
-		case "ADDED", "MODIFIED":
-			m.objects[o.Metadata().UID] = o
-		case "DELETED":
-			delete(m.objects, o.Metadata().UID)
-		}
-		m.mu.Unlock()
+		apply(event.Type, o)
 	}
 }

@@ -15,13 +15,28 @@ import (
 )
 
 // A life is one run of a labelled pod's main container, and is known by the container's id. A pod's status has only its
-// latest two, and goes with the pod, so the lives are remembered until they have been stated.
+// latest two, and goes with the pod, so the lives are remembered until they have been stated. An agent that
+// starts has the API server repeat what it missed.
 
 // Kubernetes is the name of this inventory.
 const Kubernetes = "kubernetes"
 
 // A History has the lives that some pods have shown, by container id.
 type History map[string]inventory.Life
+
+// Recall takes in the earlier states of some pods. Update must follow.
+func (h History) Recall(pods []api.Pod) {
+	for _, p := range pods {
+		if !kube.IsLabelled(p) {
+			continue
+		}
+		for id, life := range livesOf(p) {
+			if h[id].End.IsZero() || !life.End.IsZero() {
+				h[id] = life
+			}
+		}
+	}
+}
 
 // Update takes in the pods as they are now, and forgets the lives that had ended by another time.
 func (h History) Update(pods []api.Pod, now, since time.Time) {

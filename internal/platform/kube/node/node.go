@@ -37,17 +37,22 @@ type Node struct {
 	selector url.Values
 	pods     *api.Mirror[api.Pod]
 	gateways []netip.Addr
-	history  History // for List alone
+
+	// These are for List alone.
+	history   History
+	unwatched []inventory.Period
+	resume    resumePoint
 }
 
-// Watch follows a node's pods until ctx ends.
-func Watch(ctx context.Context, c *api.Client, name string, log *slog.Logger) (*Node, error) {
+// Watch follows a node's pods until ctx ends. It notes in the agent's data folder how far they have been stated.
+func Watch(ctx context.Context, c *api.Client, name, dir string, log *slog.Logger) (*Node, error) {
 	gateways, err := gateways()
 	if err != nil {
 		return nil, err
 	}
 	n := &Node{name: name, api: c, log: log, gateways: gateways, history: History{}, selector: url.Values{"fieldSelector": {"spec.nodeName=" + name}}}
-	n.pods = api.Watch[api.Pod](ctx, c, podsPath, n.selector, log)
+	n.resume = openResumePoint(dir)
+	n.pods = api.Resume[api.Pod](ctx, c, podsPath, n.selector, n.resume.stored, log)
 	select {
 	case <-n.pods.Listed():
 	case <-time.After(listWait):
@@ -99,11 +104,18 @@ func (n *Node) Name() string { return Kubernetes }
 
 // List is as in an inventory.Source.
 func (n *Node) List(since time.Time) inventory.Listing {
-	through := n.pods.Current() // before the pods are read
-	pods := n.pods.All()
-	n.history.Update(pods, time.Now(), since)
+	r, now := n.pods.Read(), time.Now()
+	n.history.Recall(r.Past)
+	n.history.Update(r.Current, now, since)
+	for _, gap := range r.Missed {
+		n.unwatched = append(n.unwatched, inventory.Period(gap))
+	}
+	n.unwatched = slices.DeleteFunc(n.unwatched, func(p inventory.Period) bool { return p.To.Before(since) })
+	if err := n.resume.advance(r.Version, now, since); err != nil {
+		n.log.Warn("cannot note how far the node's pods have been stated", "error", err)
+	}
 	mayRun := func(p api.Pod) bool { return kube.IsLabelled(p) && !p.Ended() && p.DeletionTimestamp.IsZero() }
-	return inventory.Listing{Through: through, Lives: n.history.Lives(), Expected: slices.ContainsFunc(pods, mayRun)}
+	return inventory.Listing{Through: r.Through, Lives: n.history.Lives(), Unwatched: slices.Clone(n.unwatched), Expected: slices.ContainsFunc(r.Current, mayRun)}
 }
 
 // Tend reports each pod that is not recorded in an Event, and removes the folders of deleted pods, until ctx ends.
