@@ -69,6 +69,9 @@ The cause was worked out from that window. Two attempts to stage it on real proc
 Another: the first version doubted every client of such a host. On Kubernetes that would have made each request from an ingress pod `unknown`, and traces treat that as a recorded caller that they lack.
 So a summary says whether a connection looks like HTTP, and a raw connection to a database casts no doubt on one that does.
 
+A third: Larkspur on Kubernetes sometimes called a declared Service's reply, or a customer's request, `unknown` in a run-up. Pods have ports of their own, so among some hundred connections on a node two often share one, and a shared port was a doubt.
+By the code, nothing else could have doubted the reply; no such window was kept. A shared port now casts no doubt on a declared endpoint. Nor does it on a request with no header, if the connection that shares it gave each of its requests one, which a summary now says.
+
 ## Tests
 
 `TestPeersAreProvedOrDeclaredOnRandomNetworks` (`internal/seal`) makes 300 networks with masquerades, four ports, unrecorded clients and a stranger. No undeclared stranger is sealed, all proved or declared time is, and no recorded process is outside. Without its backends, on 0.7, it finds a false seal at the first seed.

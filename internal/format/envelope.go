@@ -7,7 +7,7 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// Destination returns the address that a datagram's write gave. It is not valid if the record has none; see abi.Envelope.
+// Destination returns the address that a datagram's write gave, or the peer that another record names. It is not valid if the record has none; see abi.Envelope.
 func Destination(r *abi.Record) netip.AddrPort {
 	e := r.Envelope()
 	if e.Port == 0 {

@@ -44,6 +44,8 @@ type Connection struct {
 	Withheld bool
 	// HTTP says that this end takes it for HTTP or gRPC, or that the first bytes which it read may be those of HTTP or TLS.
 	HTTP bool
+	// Headed says that this end has sent requests on it, and that each had a tag in its header.
+	Headed bool
 }
 
 // LeastChosenPort is the first port that Linux gives a client by default.
@@ -118,8 +120,11 @@ func (c *coder) backends(s *Summary) {
 		}
 		age(&p.OpenBy)
 		for i := range p.Connections {
-			c.bool(&p.Connections[i].Withheld)
-			c.bool(&p.Connections[i].HTTP)
+			conn := &p.Connections[i]
+			c.bool(&conn.Withheld)
+			bits := c.uint(bit(conn.HTTP) | bit(conn.Headed)<<1)
+			set(c, &conn.HTTP, bits&1 != 0)
+			set(c, &conn.Headed, bits&2 != 0)
 		}
 		list(c, &p.Backends, func(b *Backend) {
 			text := b.Address.String()

@@ -1,6 +1,7 @@
 package links
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -18,9 +19,9 @@ func hasPeerDoubts(w *window.Window) bool {
 	case !w.PairsAll() || len(peers.Routes) > 0:
 		return true
 	case w.Derived != "":
-		return len(peers.Recorded)+len(peers.Unknown) > 0
+		return len(peers.Recorded)+len(peers.Headed)+len(peers.Unknown) > 0
 	}
-	for _, peers := range w.Peers.Recorded {
+	for _, peers := range slices.AppendSeq(slices.Collect(maps.Values(w.Peers.Recorded)), maps.Values(w.Peers.Headed)) {
 		for peer := range peers {
 			if isUnnamedCaller(w, peer, w.From) {
 				return true
@@ -58,6 +59,9 @@ func (t *Table) mayBeLacking(s *window.Segment, r *abi.Record) bool {
 	// A client of HTTP or gRPC names itself in a header, or else its host's summary has the digest of its first request.
 	carriesCalls := r.Flags&abi.Carrier != 0 || r.Op == abi.OpSend || r.Op == abi.OpDeliver
 	mayBeRecorded := w.Peers.MayBeRecorded(s.Process.Host, socket.listedAs(), socket.clientPort())
+	if r.Op == abi.OpSend || r.Op == abi.OpDeliver { // had its request had a header, the record would name its peer
+		mayBeRecorded = w.Peers.MayBeUnnamed(s.Process.Host, socket.listedAs(), socket.clientPort())
+	}
 	switch {
 	case t.pairsAll && !inRunUp && w.Derived == "":
 		return w.Peers.Routes[socket.listedAs()] || mayBeRecorded && !carriesCalls && isUnnamedCaller(w, peer, r.Time)

@@ -26,6 +26,7 @@ type opening struct {
 type doubts struct {
 	*peerIndex
 	dialled, accepted map[clientPort]bool
+	unheaded          map[clientPort]bool // those of dialled that may have had a request with no tag in its header
 	openings          map[opening]bool
 	heard             map[[2]*host]bool        // the first has had traffic that came from an address of the second
 	served            map[format.Endpoint]bool // some connection to it, or from it, has a counterpart
@@ -51,7 +52,7 @@ func (u *unnamed) mayInclude(accepted format.Connection) bool {
 func (v *Verdict) findDoubts() *doubts {
 	d := &doubts{
 		peerIndex: &v.peers, dialled: map[clientPort]bool{}, accepted: map[clientPort]bool{}, openings: map[opening]bool{},
-		heard: map[[2]*host]bool{}, served: map[format.Endpoint]bool{}, routed: map[*host]*unnamed{},
+		unheaded: map[clientPort]bool{}, heard: map[[2]*host]bool{}, served: map[format.Endpoint]bool{}, routed: map[*host]*unnamed{},
 	}
 	v.eachPeer(func(h *host, _ *format.Summary, p *format.Peer) {
 		ports, clients := d.dialled, []*host{h}
@@ -66,6 +67,9 @@ func (v *Verdict) findDoubts() *doubts {
 		}
 		for _, c := range p.Connections {
 			d.openings[opening{c.Opening, p.Port != 0}] = c.Opening != 0
+			if p.Port != 0 && !c.Headed {
+				d.unheaded[clientPort{h, c.ClientPort}] = c.ClientPort != 0
+			}
 		}
 	})
 	v.eachPeer(func(h *host, _ *format.Summary, p *format.Peer) {
@@ -95,13 +99,25 @@ func (d *doubts) mayPassOn(p *format.Peer) bool {
 	return !p.Public && (name == nil || !name.IsEndpoint())
 }
 
+// answersForItself reports whether a dialled address is declared as an endpoint, and is no enrolled host's. A port that
+// one of its connections shares with another is then only a coincidence.
+func (d *doubts) answersForItself(p *format.Peer, owners []*host) bool {
+	return len(owners) == 0 && !p.Public && !d.mayPassOn(p)
+}
+
+// withoutHeaded returns the doubts that are left for a request with no tag in its header.
+func (d doubts) withoutHeaded() *doubts {
+	d.dialled = d.unheaded
+	return &d
+}
+
 // hasCounterpart reports whether a recorded process has the opposite end of a connection with the same client port or first bytes.
 func (d *doubts) hasCounterpart(h *host, p *format.Peer, owners []*host, c format.Connection) bool {
 	switch {
 	case d.openings[opening{c.Opening, p.Port == 0}]:
 		return true
 	case p.Port != 0:
-		return d.accepted[clientPort{h, c.ClientPort}]
+		return d.accepted[clientPort{h, c.ClientPort}] && !d.answersForItself(p, owners)
 	}
 	return slices.ContainsFunc(owners, func(client *host) bool { return d.dialled[clientPort{client, c.ClientPort}] })
 }

@@ -344,3 +344,23 @@ func TestAWindowIsToldWhichHostsDialledAnUnknownServer(t *testing.T) {
 		t.Errorf("the hosts are %s", got)
 	}
 }
+
+// Pods have ports of their own, so connections that have nothing to do with each other often share one.
+func TestASharedPortCastsNoDoubtThatAHeaderOrADeclarationRulesOut(t *testing.T) {
+	desk, node := must.Get(format.ParseEndpoint("10.96.0.9:80")), must.Get(format.ParseEndpoint("10.0.0.1"))
+	for _, headed := range []bool{true, false} {
+		call := []format.Connection{{ClientPort: 40000, Read: true, HTTP: true, Headed: headed}}
+		served := []format.Connection{{ClientPort: 40000, Read: true, HTTP: true, Opening: 7}}
+		f := newFleet("a", "b")
+		f.name(t, "desk", desk.String(), 1)
+		f.talk("a", []string{"10.0.0.1"}, format.Peer{Address: "10.96.0.9", Port: 80, Connections: call})
+		f.talk("b", []string{"10.0.0.2"}, format.Peer{Address: "10.0.0.1", Connections: served})
+		table := f.judge(0).PeerTable(2, 900)
+		if table.MayBeRecorded("a", desk, 40000) {
+			t.Error("a declared endpoint may be recorded")
+		}
+		if !table.MayBeRecorded("b", node, 40000) || table.MayBeUnnamed("b", node, 40000) == headed {
+			t.Errorf("if every recorded request has a header (%v), the table is %+v", headed, table)
+		}
+	}
+}

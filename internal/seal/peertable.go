@@ -25,15 +25,17 @@ func (v *Verdict) PeerTable(from, to int64) *format.PeerTable {
 }
 
 func (v *Verdict) peerTableOf(h *host, d *doubts, from, to int64) *format.PeerTable {
-	x, table := &v.peers, format.NewPeerTable(nil)
+	x, table, unheaded := &v.peers, format.NewPeerTable(nil), d.withoutHeaded()
 	h.eachPeer(func(h *host, s *format.Summary, p *format.Peer) {
 		if p.From > to || p.To < from-v.runUp || !p.Prefix().IsValid() {
 			return
 		}
 		address, owners, unpaired := p.Endpoint(), x.hostsAt(h, p), len(p.Connections) == 0
 		for _, c := range p.Connections {
-			if d.mayBeRecorded(h, p, owners, c) {
+			if unheaded.mayBeRecorded(h, p, owners, c) {
 				table.AddRecorded(h.Name, address, c.ClientPort)
+			} else if d.mayBeRecorded(h, p, owners, c) {
+				table.AddHeaded(h.Name, address, c.ClientPort)
 			}
 			if d.explains(h, p, owners, c) {
 				continue

@@ -1,6 +1,6 @@
 # O15: two kinds of traffic do not reveal an unknown peer
 
-State: partly fixed
+State: fixed
 
 **Found by** reading [membership.md](../membership.md).
 
@@ -15,8 +15,10 @@ The summaries are then those of one translated connection whose first write was 
 
 **In 0.8.** The matching that this page describes was [removed](../peers.md). A port or a time no longer accounts for an address, and each datagram's destination is logged.
 
-**What is left.** The driver treats a socket that blocks as a file, and logs neither where it connects nor where it sends. Package net makes no such socket. This was found by reading; the fix is an [envelope](../udp-segments.md) on those calls' records too.
+**Raw sockets.** The driver treats a socket that blocks as a file, and logged neither where it connected nor where it sent. Each of its transfers now has an [envelope](../udp-segments.md) with the call's address, or else the kernel's answer to `getpeername`.
+Following `connect` and `accept` was the first plan, and would have missed an inherited socket. Writing the test found two more ways: a raw `connect` that does not block, and package net's `Read` of an unconnected UDP socket, whose source the driver had peeked at and dropped. Both have envelopes too.
+The kernel tells nobody the source of a raw `read` from an unconnected datagram socket that blocks. That sender is as unseen as a silent host, and the manual says so.
 
-**Test.** Open: `TestKnownIssueThePeerOfARawBlockingSocketIsNotListed` in `internal/host/collect`. `TestPeersAreProvedOrDeclaredOnRandomNetworks` in `internal/seal`; `TestAPeerThatOnlyReceivesDatagramsIsListed` in `internal/host/collect`.
+**Test.** `TestAPeerIsListedThoughItsAddressWasNeverAskedFor` in `test/conformance`, and `TestThePeersOfRawSocketsAreListed` in `internal/host/collect`. `TestPeersAreProvedOrDeclaredOnRandomNetworks` in `internal/seal`.
 
-**Cost.** As for J4.
+**Cost.** As for J4; up to 20 bytes for each untagged `connect`, and two system calls for each transfer on an internet socket that blocks (reasoned).

@@ -40,13 +40,16 @@ type socket struct {
 	tagged   bool
 	untagged bool // it has had bytes without tags; see noteUntagged
 	withheld bool // as in a format.Connection
+	headed   bool // it has sent a request with a tag in its header
+	unheaded bool // and one with none
 	began    opening
 
 	// These tell its connection from others.
 	local      netip.AddrPort
-	clientPort uint16 // the remote port, if this end accepted
-	fromStart  bool   // the log has shown it being connected
-	openBy     int64  // the fleet's time by which it had been made, or 0 if that is not known
+	target     netip.AddrPort // what it was told to connect to, until the remote address is known
+	clientPort uint16         // the remote port, if this end accepted
+	fromStart  bool           // the log has shown it being connected
+	openBy     int64          // the fleet's time by which it had been made, or 0 if that is not known
 }
 
 // traffic is what a flush has read since its last commit.
@@ -100,20 +103,22 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 	case r.BeginsSegment():
 		f.noteDescriptors(m, r.Time, r.Descriptors())
 		return
-	case r.Kind == abi.Send && r.Flags&abi.Withheld != 0:
-		if s, open := f.socketsOf(id).byFD[r.FD]; open && !s.withheld {
-			s.withheld = true
-			f.setSocket(id, r.FD, s)
-		}
+	case r.Kind == abi.Send && r.Flags&abi.Reply == 0 && (!tagged || r.Flags&abi.Withheld != 0):
+		f.noteRequest(id, r)
 		return
 	case r.Kind != abi.Read && r.Kind != abi.Write && r.Kind != abi.Syscall, r.Kind == abi.Write && tagged:
 		return
 	}
 	known := f.socketsOf(id)
 	s, open := known.byFD[r.FD]
+	if s.target.IsValid() && r.Op.Transfers() && r.Result > 0 { // the service has not asked for its peer's address
+		s = socket{remote: s.target, stream: s.dialling, local: s.local, fromStart: true, openBy: r.Time}
+		f.setSocket(id, r.FD, s)
+		known = f.socketsOf(id)
+	}
 	switch r.Op {
 	case kernel.SysConnect:
-		f.setSocket(id, r.FD, socket{dialling: r.Conn != 0 || r.Result == -int64(unix.EINPROGRESS)})
+		f.setSocket(id, r.FD, socket{dialling: r.Conn != 0 || r.Result == -int64(unix.EINPROGRESS), target: format.Destination(r)})
 	case kernel.SysAccept, kernel.SysAccept4:
 		if remote := firstAddress(r.Data); r.Result >= 0 && remote.IsValid() {
 			port := remote.Port()
@@ -150,7 +155,7 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 		if r.Result > 0 {
 			s = f.noteUntagged(id, r, s)
 		}
-		if to := format.ListedDestination(r); to.IsValid() {
+		if to := format.ListedDestination(r); to.IsValid() && (r.Kind == abi.Write || format.Destination(r) != s.otherEnd()) {
 			if ip := to.Addr(); ip.IsGlobalUnicast() || ip.IsLoopback() || ip.IsLinkLocalUnicast() { // a group's members are peers once they answer
 				f.notePeer(keyOf(to), format.Peer{From: r.Time, To: r.Time, Outside: true})
 				f.notePrivate(keyOf(to), id, r, s, format.Destination(r))
@@ -169,6 +174,16 @@ func (f *flush) noteTraffic(m *mark, r *abi.Record) {
 	}
 }
 
+// noteRequest notes whether a request on an untagged connection names its sender.
+func (f *flush) noteRequest(id format.ProcessID, r *abi.Record) {
+	before, open := f.socketsOf(id).byFD[r.FD]
+	s, headed := before, r.Flags&abi.Headed != 0
+	s.withheld, s.headed, s.unheaded = s.withheld || r.Flags&abi.Withheld != 0, s.headed || headed, s.unheaded || !headed
+	if open && s != before {
+		f.setSocket(id, r.FD, s)
+	}
+}
+
 // noteRead notes where an untagged read came from.
 func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 	s := known.byFD[r.FD]
@@ -180,6 +195,12 @@ func (f *flush) noteRead(m *mark, r *abi.Record, known sockets) {
 		_, rest, _ := abi.NextPiece(r.Data)
 		sender = firstAddress(rest)
 		remote = netip.AddrPortFrom(sender.Addr(), 0)
+	}
+	if !remote.IsValid() && r.HasEnvelope() {
+		remote, sender = format.ListedDestination(r), format.Destination(r)
+		if r.Kind == abi.Read { // a datagram's source is listed with no port
+			remote = netip.AddrPortFrom(sender.Addr(), 0)
+		}
 	}
 	if r.Peer == 0 {
 		s = f.noteUntagged(m.Process.ID, r, s)

@@ -217,3 +217,22 @@ func TestAPeerThatOnlyReceivesDatagramsIsListed(t *testing.T) {
 	}
 	wantPeers(t, h.flush(), "10.0.0.3:8125 answered=false outside=true", "10.0.0.4:0 answered=false outside=true", "fd00::3:514 answered=false outside=true")
 }
+
+// The service never asks for an address, so only the envelopes have them.
+func TestThePeersOfRawSocketsAreListed(t *testing.T) {
+	h := newHost(t)
+	p := h.start("client")
+	for peer, r := range map[string]abi.Record{
+		"10.0.0.1:8125": {Kind: abi.Syscall, Op: unix.SYS_SENDTO, FD: 3, Result: 20, Digest: 7},
+		"10.0.0.2:5432": {Kind: abi.Syscall, Op: unix.SYS_READ, FD: 4, Result: 20, Flags: abi.Collect},
+		"10.0.0.3:8000": {Kind: abi.Read, Op: unix.SYS_READ, FD: 5, Result: 20, Flags: abi.Kept},
+		"10.0.0.4:6379": {Kind: abi.Syscall, Op: unix.SYS_CONNECT, FD: 6, Result: -int64(unix.EINPROGRESS), Conn: 1},
+		"10.0.0.5:6379": {Kind: abi.Syscall, Op: unix.SYS_CONNECT, FD: 7, Result: -int64(unix.EINPROGRESS), Conn: 2},
+	} {
+		format.SetDestination(&r, netip.MustParseAddrPort(peer))
+		p.Add(r)
+	}
+	p.Add(abi.Record{Kind: abi.Write, Op: unix.SYS_WRITE, FD: 6, Result: 20, Conn: 1})
+	wantPeers(t, h.flush(), "10.0.0.1:8125 answered=false outside=true", "10.0.0.2:5432 answered=true outside=true",
+		"10.0.0.3:0 answered=true outside=true", "10.0.0.4:6379 answered=false outside=true")
+}

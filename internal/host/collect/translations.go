@@ -54,7 +54,7 @@ func (f *flush) notePrivate(key peerKey, id format.ProcessID, r *abi.Record, s s
 		p = &privatePeer{connections: map[format.Connection]connectionUse{}, flows: map[nat.Flow]flowUse{}, openBy: s.openBy}
 		t.private[key] = p
 	}
-	c := format.Connection{ClientPort: other.Port(), Opening: s.opening(), Withheld: s.withheld}
+	c := format.Connection{ClientPort: other.Port(), Opening: s.opening(), Withheld: s.withheld, Headed: s.headed && !s.unheaded}
 	if key.port != 0 {
 		c.ClientPort = s.local.Port()
 	}

@@ -309,6 +309,9 @@ func (d *netLayer) readDatagram(x *exchange, s *socket) {
 			r.Flags |= abi.Unlinked
 			d.followLead()
 		}
+		if r.Result > 0 && r.Peer == 0 && x.pieces.size == 0 && s.target.size == 0 { // the service did not ask for its source
+			namePeer(r, &p.source)
+		}
 		return
 	}
 	a := &t.arrivals[p.tag]

@@ -15,6 +15,7 @@ func (d *netLayer) connect(x *exchange, s *socket) {
 			d.stopCounting(s) // the service has dissolved the connection
 		} else if s.kind != stream && r.Result == 0 {
 			s.target = to
+			namePeer(r, &to)
 		}
 		return
 	}
@@ -35,6 +36,8 @@ func (d *netLayer) connect(x *exchange, s *socket) {
 	}
 	if r.Conn = s.conn; listed {
 		r.Flags |= abi.Tagged
+	} else {
+		namePeer(r, &to)
 	}
 	if to.internet() {
 		r.Result = -kernel.EINPROGRESS

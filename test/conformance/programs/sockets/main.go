@@ -23,7 +23,7 @@ func main() {
 	programs := map[string]Func{}
 	for name, f := range map[string]func(){
 		"halfclosed": halfClosed, "peerclosed": peerClosed, "unread": unread, "stalled": stalled, "lastbytes": lastBytes,
-		"gone": gone, "segments": segments, "datagramsize": datagramSize,
+		"gone": gone, "unasked": unasked, "segments": segments, "datagramsize": datagramSize,
 		"credentials": credentials, "badcontrol": badControl,
 		"childstream": childStream, "childdatagram": childDatagram, "childlistener": childListener,
 		"listenerfile": listenerFile, "ownepoll": ownEpoll, "options": options, "listeners": listeners,
