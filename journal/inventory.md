@@ -22,7 +22,7 @@ Each summary has a statement (`format.Statement`): the inventory's name, the tim
 | How does `up`? | A heartbeat; a file that is written before each start | The file. It is complete whenever it is read, so a stalled supervisor delays nothing. |
 | When has a recorded process ended? | Its exit's stamp; when the agent found it dead | The latter. A killed process's exit is stamped at the agent's last flush, so after a minute with no agent the rest of an idle life would look unrecorded. |
 
-A life may be a script, and a script's migration step cannot be told from a stock service. So 30 s before a process and 10 s after the last are allowed, and each window names those times. That is a [known issue](bugs/N-life-runs-unrecorded-in-sealed-time.md).
+A life may be a script, and a script's migration step cannot be told from a stock service. So 30 s before a process and 10 s after the last are allowed, and each window names those times. [No design avoids that](bugs/N-life-runs-unrecorded-in-sealed-time.md).
 The first version allowed them silently. A review then had a stock build serve 72 requests in a loop of 1.3 s lives, and another run for 15 s between two recorded ones, both in sealed time and named nowhere.
 `up` now also looks at what program a new life runs, so the first of those is refused there.
 
@@ -66,7 +66,7 @@ The price is that a service which no inventory lists, and whose own folder has n
 
 ## What is left
 
-- **Only Kubernetes knows a cluster's hosts.** Under systemd and `self`, time is sealed without a host that has not enrolled or been added. A window names its hosts, so it says nothing false.
-- **Kubernetes forgets.** A pod that is created and deleted while its node's agent is down is not listed, nor is a container's run before its last two. Resuming the watch from a stored version would cover about five minutes of that.
+- **Only Kubernetes knows a cluster's hosts.** Under systemd and `self`, time is sealed without a host that has not enrolled or been added. A window names its hosts, and the times for which each was not on the roster, so it says nothing false.
+- **Kubernetes forgets** after some minutes. An agent [resumes its watch](bugs/N-kubernetes-forgets-a-life.md), and names the time that it could not.
 - **The lags are assumed.** A kubelet that reports a container over 3 s late may find its first moments sealed.
 - The cost of running `systemctl` and `journalctl` each second was not measured.

@@ -20,8 +20,10 @@ func windowsCommand(a *app) *cobra.Command {
 		Short: "List the spans of time that are sealed, open, broken, partial or lost",
 		Long: `List the spans of time that are sealed, open, broken, partial or lost.
 
-A span is sealed only if every process is exact throughout. With --process, the states are those
-of the matching processes alone, and "reprise pull --process" fetches any span that is sealed.`,
+A span is sealed only if every process on the enrolled hosts is exact throughout, and their inventories
+list no service that went unrecorded. That says nothing of other hosts; a window names those that it covers.
+With --process, the states are those of the matching processes alone, and "reprise pull --process"
+fetches any span that is sealed.`,
 		Args:    cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) error { return checkSelection(only) },
 		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {

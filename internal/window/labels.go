@@ -15,6 +15,9 @@ func (m *Manifest) blankControls() {
 		for j := range in.Between {
 			blank(&in.Between[j].Host, &in.Between[j].Process)
 		}
+		for j := range in.Unwatched {
+			blank(&in.Unwatched[j].Host, &in.Unwatched[j].Process)
+		}
 		lists = append(lists, in.Hosts, in.Unreplayable)
 	}
 	for _, list := range lists {

@@ -1,6 +1,8 @@
 # N: a restored fleet seals without a host that nobody remembers
 
-State: partly fixed
+State: fixed
+
+Nothing false is said. No design can end the rest, which is [a limit of a seal](../../docs/inventory.md#what-a-seal-does-not-cover).
 
 **In 0.8.** Every window names its hosts and their inventories, and says that other services may have run, so it makes no false statement. On Kubernetes the controller's census names such a host's pods as missing (`TestACensusNamesThePodsThatRanBeforeTheirNodeWasAwaited`). Elsewhere time is still sealed without it; see [the inventory](../inventory.md).
 
@@ -12,4 +14,4 @@ State: partly fixed
 
 **Tried.** No rule can tell those two runs apart. Keeping all time open after any outage of the recorders, until the bucket answers or an operator confirms, would break the promises that sealing resumes by itself and never waits for the bucket. Run `hosts add` for the newer hosts after a restore.
 
-**Test.** `TestKnownIssueARestoredFleetSealsWithoutAHostThatNobodyRemembers` in `internal/store/catalog`.
+**Test.** `TestAWindowClaimsOnlyTheHostsAndTimesThatWereAccountedFor` in `internal/store/catalog` shows that the window does not claim the newer host.

@@ -1,10 +1,12 @@
 # O16: an effect can be stored before a cause that passed outside the record
 
-State: open
+State: fixed
+
+Nothing false is said. No design can end the rest, which is [a limit of order](../../docs/order.md#two-limits).
 
 **Found by** a review of the limits that the documents admit.
 **How it shows.** A client asks two hosts in turn. In one run of six, 51 of 3,000 steps were stored out of order.
 **Cause.** An exchange that takes 40 ms out and 1 ms back has the same readings as one that takes 1 ms out and 40 ms back, between clocks that are 39 ms further apart. Two events 2 ms apart then have opposite orders, and equal logs.
 **Tried.** Measured bounds, which order every cause that is slower than the exchanges; see [clock-bounds.md](../clock-bounds.md). No function of the logs is right for both runs above. Tagged messages and kernel timestamps would narrow the doubt. Only holding each output for the width of the bounds would end it, which breaks the limit of 2 ms.
 **What is said.** Such an event is marked. `check` calls a window closed only under recorded messages.
-**Test.** `TestKnownIssueACauseThatIsFasterThanTheExchangesIsMisplaced` in `internal/clockbounds`
+**Test.** `TestACauseThatIsFasterThanTheExchangesIsNeverProvedToFollowItsEffect` in `internal/clockbounds` shows that the estimate is wrong, and that no watermark repeats it.

@@ -1,6 +1,8 @@
 # O6: time is sealed without a service whose host has not enrolled
 
-State: partly fixed
+State: fixed
+
+Nothing false is said. No design can end the rest, which is [a limit of a seal](../../docs/inventory.md#what-a-seal-does-not-cover).
 
 **In 0.8.** Every window names its hosts and their inventories, and says that other services may have run, so it makes no false statement. On Kubernetes the controller's census names such a host's pods as missing (`TestACensusNamesThePodsThatRanBeforeTheirNodeWasAwaited`). Elsewhere time is still sealed without it; see [the inventory](../inventory.md).
 
@@ -18,4 +20,6 @@ State: partly fixed
 | Take the time back when the host enrols, as 0.5 did | The seal was false until then, and it is no longer final. |
 | Tell the fleet of the host beforehand | That is `hosts add`, which closes the gap for the hosts that it names. |
 
-**Test.** `TestKnownIssueAServiceAtANamedAddressIsLeftOutUntilItsHostEnrols` in `internal/seal`, and `TestKnownIssueANewHostWithoutRecordersIsLeftOut` in `test/promises`.
+**One false statement was left.** A window in which the host enrolled named it, with no times, and so claimed it from the window's start. The time before is now under `unwatched`.
+
+**Test.** `TestAWindowClaimsOnlyTheHostsAndTimesThatWereAccountedFor` in `internal/store/catalog`.

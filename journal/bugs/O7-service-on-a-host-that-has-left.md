@@ -1,6 +1,8 @@
 # O7: time is sealed without a service on a host that has left
 
-State: partly fixed
+State: fixed
+
+Nothing false is said. No design can end the rest, which is [a limit of a seal](../../docs/inventory.md#what-a-seal-does-not-cover).
 
 **In 0.8.** A host no longer leaves while its inventory runs a service, expects to, or is silent. Every window names its hosts and their inventories, and says that other services may have run, so it makes no false statement. On Kubernetes the controller's census names such a host's pods as missing (`TestACensusNamesThePodsThatRanBeforeTheirNodeWasAwaited`). Elsewhere time is still sealed without it; see [the inventory](../inventory.md).
 
@@ -15,4 +17,6 @@ The start notices of 0.5, on that page, narrowed this to machines that are cut o
 
 A host that was declared with `hosts add` never leaves by itself. The drop-in in `deploy/systemd` starts the agent with any recorded service.
 
-**Test.** `TestKnownIssueASilentServiceOnAHostThatHasLeftIsLeftOut` in `internal/seal`.
+**One false statement was left.** A window in which the host left named it, and so claimed it to the window's end. The rest is now under `unwatched`.
+
+**Test.** `TestAWindowClaimsOnlyTheHostsAndTimesThatWereAccountedFor` in `internal/store/catalog`.

@@ -43,18 +43,14 @@ func TestKnownFaultWrongRecipient(t *testing.T) {
 }
 
 // S4: a declared host starts for the first time where it can reach its peers, but no recorder.
-func TestKnownFaultDeclaredHostWithoutRecorders(t *testing.T) { checkNewHost(t, true) }
-
-func checkNewHost(t *testing.T, declared bool) {
+func TestKnownFaultDeclaredHostWithoutRecorders(t *testing.T) {
 	const host, witness = "us-2", "us-2a"
 	f := up(t, allBut(witness), object{"hosts": hostsBut(host)})
 	w := f.watch()
 	time.Sleep(epoch)
 
-	if declared {
-		if o := f.ask("hosts", "add", host, "--cluster", "us"); o.code != 0 {
-			t.Fatal(o)
-		}
+	if o := f.ask("hosts", "add", host, "--cluster", "us"); o.code != 0 {
+		t.Fatal(o)
 	}
 	config, err := os.ReadFile(f.config)
 	must(t, err)

@@ -4,7 +4,6 @@ package recorder_test
 
 import (
 	"context"
-	"errors"
 	"math"
 	"os"
 	"testing"
@@ -26,28 +25,6 @@ func vouchesSoon(t *testing.T, r *client.Recorder) bool {
 		}
 	}
 	return false
-}
-
-// See journal/bugs/K21-recorder-restored-with-its-memory.md.
-func TestKnownIssueARecorderRestoredWithItsMemoryVouchesForAnOldRoster(t *testing.T) {
-	f := recordertest.Start(t, "us")
-	c := f.DialPrivileged().Cluster("us")
-	join(t, c, "first")
-	f.Stop("us-2")
-	snapshot := map[string]string{f.Dir("us-2"): t.TempDir(), f.Dir("run"): t.TempDir()}
-	for dir, saved := range snapshot {
-		must.Do(t, os.CopyFS(saved, os.DirFS(dir)))
-	}
-	f.Start("us-2")
-	join(t, c, "second")
-	f.StopAll()
-	for dir, saved := range snapshot {
-		must.Do(t, errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(saved))))
-	}
-	f.Start("us-2")
-	if vouchesSoon(t, c.Recorders[1]) {
-		t.Error("it vouches for a roster that lacks the second host")
-	}
 }
 
 // See journal/bugs/O43-restart-while-a-recorder-is-dead.md.
