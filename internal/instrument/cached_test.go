@@ -28,6 +28,8 @@ func (c *cached) Add(frame *format.Frame, _, _ int64) format.Hash {
 
 func (c *cached) Miss(*format.Frame, int64, int64) { c.missed++ }
 
+func (*cached) Flushed(*format.Summary) {}
+
 func (s searches) cacheHoldsWhatAReplayShows(t *testing.T) {
 	events := map[uint64][]byte{}
 	var parts, replayedParts [][]byte
@@ -64,7 +66,7 @@ func (s searches) cacheFindsWhatAReplayFinds(t *testing.T) {
 		h1-zipped h2-zipped h1-streamed h2-request-trailer h2-path-end /counted? last-word reopened-stderr discarded nowhere
 		lacks-a-host secretly-hostless h1-early-hint h2-early-hint turned-away`) {
 		var hits []caches.Hit
-		search := inspect.NewCachedSearch(text, s.cache.frames[0].Process, s.cache.frames[0].First)
+		search := inspect.NewCachedSearch(text, s.cache.frames[0].Process, s.cache.frames[0].First, false)
 		for _, frame := range s.cache.frames {
 			hits = append(hits, must.Get(search.Add(frame))...)
 		}
