@@ -21,4 +21,4 @@ The kernel tells nobody the source of a raw `read` from an unconnected datagram 
 
 **Test.** `TestAPeerIsListedThoughItsAddressWasNeverAskedFor` in `test/conformance`, and `TestThePeersOfRawSocketsAreListed` in `internal/host/collect`. `TestPeersAreProvedOrDeclaredOnRandomNetworks` in `internal/seal`.
 
-**Cost.** As for J4; up to 20 bytes for each untagged `connect`, and two system calls for each transfer on an internet socket that blocks (reasoned).
+**Cost.** As for J4; nothing in the log, since the agent drops these envelopes once it has listed the peer; and two system calls for each transfer on an internet socket that blocks (reasoned).

@@ -152,13 +152,17 @@ func mayBeUnmade(r *abi.Record) bool {
 }
 
 func (f *flush) add(m *mark, r *abi.Record) (err error) {
-	id := m.Process.ID
+	id, inRing := m.Process.ID, r
+	if r.Kind != abi.Write && r.HasEnvelope() { // only the summary needs it
+		r = new(*r)
+		r.DropEnvelope()
+	}
 	if f.runs[id], err = m.Add(f.runs[id], r); err != nil {
 		return err
 	}
 	f.append(id, r)
 	f.framer.add(f.runs[id], r)
-	f.noteTraffic(m, r)
+	f.noteTraffic(m, inRing)
 	f.noteReading(m, r)
 	m.Mono, m.Wall, m.Gap = r.Mono, r.Wall, nil
 	if r.Seq == 0 {

@@ -4,6 +4,7 @@ package abi
 // fields that a Write does not otherwise use, all of which are 0 in the logs of 0.7 and earlier.
 // Other records have one for the peer's address alone, where no answer to the service need hold that: an untagged connect,
 // a transfer on a socket that blocks, and the Read of an untagged datagram whose source was not asked for.
+// Those are for the agent, which leaves them out of the log.
 //
 //	Sent    | FirstDigest:32 | Segment:16 | Port:16 |
 //	Stream  | High |
@@ -33,10 +34,14 @@ func (r *Record) HasEnvelope() bool {
 	switch {
 	case r.Sent == 0:
 		return false
+	case r.Kind == Write:
+		return r.Conn == 0
+	case r.Peer != 0:
+		return false
 	case r.Kind == Syscall:
 		return r.Op == connect || r.Op.Transfers()
 	}
-	return r.Conn == 0 && (r.Kind == Write || r.Kind == Read && r.Peer == 0)
+	return r.Kind == Read && r.Conn == 0
 }
 
 // Transfers reports whether op is read, write, or one of their forms for vectors and sockets.
