@@ -9,6 +9,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/rerun/scratch/redis"
 	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/rerun/stores"
 	"reprise.dev/reprise/internal/window"
@@ -100,7 +101,7 @@ func TestAWriteInsideAStatementThatTakesNoLockIsAGuess(t *testing.T) {
 }
 
 func copyOf(p *plan) *Copy {
-	return &Copy{store: &store{onlyRecorded: true}, moves: map[string]int64{}, plan: p, run: Run{Window: new(window.Window)}, runner: &runner{server: counter{new(int)}}, history: newHistory(), used: map[*step]bool{}, spoiled: map[string]*engine.Doubt{}, stirred: map[string]bool{}}
+	return &Copy{store: &store{engine: new(redis.Engine), onlyRecorded: true}, moves: map[string]int64{}, plan: p, run: Run{Window: new(window.Window)}, runner: &runner{server: counter{new(int)}}, history: newHistory(), used: map[*step]bool{}, spoiled: map[string]*engine.Doubt{}, stirred: map[string]bool{}}
 }
 
 // guessAt makes a recorded request again, alone and some µs late, and returns the guess at its answer, if any.
@@ -182,6 +183,27 @@ func TestAWriteInsideASlowStatementIsAGuess(t *testing.T) {
 		}
 		if c.advance(2_000_000); strings.Contains(guess, "may hold a lock") != want {
 			t.Errorf("with the write sent at %d, the guess is %q", sent, guess)
+		}
+	}
+}
+
+// The stall may have begun at any time after the first request's answer.
+func TestAShortMoveTowardsAStallIsAGuess(t *testing.T) {
+	quick := request("get", 10, 20, 0)
+	p := rehearsed(t, quick, request("get", 700_000, 1_700_000, 0))
+	p.index(stores.Redis)
+	if guessAt(copyOf(p), quick, 5000) == "" {
+		t.Error("the store is taken to be well 5 ms after it last was")
+	}
+}
+
+func TestAFewMillisecondsOfOtherWorkAreLeftToAControl(t *testing.T) {
+	r := request("", 0, 200, 0)
+	c := &Copy{run: Run{Tolerance: 2000}}
+	for work, want := range map[[2]int64]int64{{100, 30_000}: 29_900, {30_000, 100}: -29_900, {100, 1500}: 0} {
+		x := &exchange{call: call{Request: r}, client: &client{copy: c}, twin: &step{Request: r, work: work[0]}, due: 200}
+		if extra := x.extraWork(engine.Answer{Work: work[1]}); extra != want {
+			t.Errorf("a query that worked for %d µs and now does for %d takes %d µs more in the control", work[0], work[1], extra)
 		}
 	}
 }

@@ -188,6 +188,9 @@ func (s *socket) answer(q *Question, r *abi.Record) (payload []byte, ok bool) {
 		r.Result = unix.O_RDWR | unix.O_NONBLOCK
 	case q.Op == kernel.SysSetsockopt:
 		s.setOption(q)
+		if !s.hasUsualBuffers() {
+			r.Sent = abi.SetsBuffer
+		}
 	case q.Op != kernel.SysFcntl:
 		return nil, false
 	}
@@ -366,6 +369,7 @@ func (s *socket) write(q *Question, r *abi.Record) {
 	case s.talk != nil:
 		s.paused = false
 		s.talk.say(b, r)
+		s.talk.doubtReader(r)
 	}
 }
 
@@ -482,6 +486,9 @@ func (s *socket) describe(fd int32) *abi.Descriptor {
 	}
 	if s.v6Only != nil && *s.v6Only && s.kind != abi.Stream {
 		d.Traits |= abi.IsIPv6Only
+	}
+	if s.hasUsualBuffers() {
+		d.Traits |= abi.HasUsualBuffers
 	}
 	if s.dialled {
 		d.Traits |= abi.IsDialled
