@@ -72,6 +72,8 @@ its disk was rolled back, and has no say in the roster until it has heard from b
 					copying.Go(func() { uploads.Run(ctx) })
 					sealer := &catalog.Sealer{Fleet: fleet, Settings: o.Config.Recording, Name: o.Name, Hosts: catalog.LargeFleet, Log: log}
 					copying.Go(func() { sealer.Run(ctx) })
+					planner := &catalog.Planner{Fleet: fleet, Settings: o.Config.Recording, Name: o.Name, Log: log}
+					copying.Go(func() { planner.Run(ctx) })
 					publisher.Run(ctx, fleet, cluster, place, o.Config.Recording, log, uploads.Suspect)
 				}
 				dial := func(cfg *config.Config) (*client.Fleet, error) { return dialAsRecorder(cfg, o.Name) }

@@ -21,7 +21,7 @@ type Part struct {
 	Chunk format.Hash
 	Last  uint64
 	To    int64 // the time of Last
-	From  int64 // that of its first event; only in a manifest that has just been planned
+	From  int64 // that of its first event; only in a plan
 	format.Tally
 	Heard []Heard // in order of sender
 

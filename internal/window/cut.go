@@ -74,7 +74,7 @@ func (s *Segment) cut(to int64, logs *cache) error {
 	for i, part := range s.Logs {
 		if s.unsettled(i, to) {
 			c := Cursor{logs: logs, segment: s, parts: s.Logs[i : i+1], next: s.Begins(s, i)}
-			for part = (Part{Chunk: part.Chunk, Frame: part.Frame, raises: part.raises, links: part.links}); c.Next() && c.Record.Time <= to; {
+			for part = (Part{Chunk: part.Chunk, From: part.From, Frame: part.Frame, raises: part.raises, links: part.links}); c.Next() && c.Record.Time <= to; {
 				part.Add(&c.Record)
 			}
 			if c.err != nil {

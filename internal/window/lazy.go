@@ -23,6 +23,7 @@ import (
 //
 //	the plan   | version | 'N' | the manifest's JSON | the list of segments | the clocks' scales |
 //	           | for each process, its log ahead, and for each segment its table and limit, and each part's inputs |
+//	           | from 0.8 on, for each part, how long before its end it began |
 const (
 	planLetter = 'N'
 	planPiece  = 16 << 20 // it is stored in chunks of this size
@@ -47,7 +48,7 @@ func (w *Window) WholePlan() (*Manifest, error) {
 		}
 		stored = append(stored, piece...)
 	}
-	m, err := parsePlan(stored)
+	m, err := ParsePlan(stored)
 	if err != nil {
 		return nil, damaged("the plan of the whole window", "%v", err)
 	}
@@ -102,9 +103,11 @@ func (w *Window) awaitCache(ctx context.Context, dir string) (*locked, error) {
 	}
 }
 
-// storePlan stores a manifest as it was planned, and returns the chunks.
-func (w *Writer) storePlan(m *Manifest) (pieces []format.Hash, err error) {
-	text, err := json.Marshal(m)
+// EncodePlan returns the stored form of a manifest as it was planned.
+func (m *Manifest) EncodePlan() ([]byte, error) {
+	listed := *m
+	listed.dropPairedPeers(nil) // the JSON lacks what that goes by
+	text, err := json.Marshal(&listed)
 	if err != nil {
 		return nil, err
 	}
@@ -112,9 +115,20 @@ func (w *Writer) storePlan(m *Manifest) (pieces []format.Hash, err error) {
 	e.bytes(text)
 	e.bytes(m.encodeList())
 	e.bytes(m.scales.Encode())
-	plans := make([]encoder, len(m.Processes))
-	parallel.For(len(plans), func(i int) { plans[i].plan(m.Processes[i]) })
-	e = slices.Concat(append([]encoder{e}, plans...)...)
+	plans, beginnings := make([]encoder, len(m.Processes)), make([]encoder, len(m.Processes))
+	parallel.For(len(plans), func(i int) {
+		plans[i].plan(m.Processes[i])
+		beginnings[i].beginnings(m.Processes[i])
+	})
+	return slices.Concat(slices.Concat([]encoder{e}, plans, beginnings)...), nil
+}
+
+// storePlan stores a manifest as it was planned, and returns the chunks.
+func (w *Writer) storePlan(m *Manifest) (pieces []format.Hash, err error) {
+	e, err := m.EncodePlan()
+	if err != nil {
+		return nil, err
+	}
 	for piece := range slices.Chunk(e, planPiece) {
 		h, err := w.packs.Put(piece)
 		if err != nil {
@@ -125,7 +139,8 @@ func (w *Writer) storePlan(m *Manifest) (pieces []format.Hash, err error) {
 	return pieces, nil
 }
 
-func parsePlan(stored []byte) (m *Manifest, err error) {
+// ParsePlan decodes what EncodePlan returned.
+func ParsePlan(stored []byte) (m *Manifest, err error) {
 	d, m := newDecoder(stored, planLetter), new(Manifest)
 	if err := json.Unmarshal(d.bytes(), m); err != nil {
 		return nil, err
@@ -142,8 +157,29 @@ func parsePlan(stored []byte) (m *Manifest, err error) {
 			return nil, err
 		}
 	}
+	if len(d.b) > 0 {
+		for _, p := range m.Processes {
+			d.beginnings(p)
+		}
+	}
 	m.link()
 	return m, d.end()
+}
+
+func (e *encoder) beginnings(p *Process) {
+	for _, s := range p.Segments {
+		for _, part := range s.Logs {
+			e.ints(part.To - part.From)
+		}
+	}
+}
+
+func (d *decoder) beginnings(p *Process) {
+	for _, s := range p.Segments {
+		for i := range s.Logs {
+			s.Logs[i].From = s.Logs[i].To - d.int()
+		}
+	}
 }
 
 func (e *encoder) plan(p *Process) {

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -56,6 +57,30 @@ func (m *Manifest) Fulfils(opened *Manifest) bool {
 	shared := slices.ContainsFunc(m.Processes, func(p *Process) bool { return named[p.ID] }) ||
 		slices.ContainsFunc(m.Missing, func(g Gap) bool { return named[g.ID] })
 	return (shared || len(named) == 0) && m.From == opened.From && m.To == opened.To && !m.lacksMoreThan(&promised)
+}
+
+// JoinInventories returns the inventories of the time from through to, given those of some times that cover it.
+func JoinInventories(parts []Inventory, from, to int64) (joined []Inventory) {
+	slices.SortStableFunc(parts, func(a, b Inventory) int { return cmp.Compare(a.Name, b.Name) })
+	for _, part := range parts {
+		if len(joined) == 0 || joined[len(joined)-1].Name != part.Name {
+			joined = append(joined, Inventory{Name: part.Name})
+		}
+		in := &joined[len(joined)-1]
+		in.Hosts, in.Unreplayable = union(in.Hosts, part.Hosts), union(in.Unreplayable, part.Unreplayable)
+		in.UnreplayableIDs = union(in.UnreplayableIDs, part.UnreplayableIDs)
+		for _, i := range part.Between {
+			if first, last := max(i.From.UnixMicro(), from), min(i.To.UnixMicro(), to); first <= last {
+				in.Between = append(in.Between, Interval{i.Host, i.Process, Time(first), Time(last)})
+			}
+		}
+		in.Between = joinIntervals(in.Between)
+	}
+	return joined
+}
+
+func union[T cmp.Ordered](a, b []T) []T {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 // Root returns the window in whose cache w is, through any number of extensions; or else w.

@@ -13,6 +13,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/archive"
 	"reprise.dev/reprise/internal/store/caches"
@@ -119,6 +120,9 @@ type view struct {
 	matched  bool // some verdict had a selected process
 	// followsCheckpoints says that the judged time begins just after a round of checkpoints, and so has a short run-up.
 	followsCheckpoints bool
+
+	// lacking, if not nil, gathers the hosts whose later summaries could change a verdict.
+	lacking map[hostid.ID]bool
 
 	readAhead *listing // if not nil, these summaries were listed under this view, and need not be again
 }

@@ -73,6 +73,11 @@ func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int6
 			lacking[host] = true
 		}
 		if !earlier && !later || v.unreachable() && !v.thorough {
+			if v.lacking != nil {
+				for host := range v.lackingHosts(verdict, verdict.Span(from, to), evidence.RunUp) {
+					v.lacking[host] = true
+				}
+			}
 			v.skipped = v.skipped.With(timesOf(v.lostSkips(verdict))...)
 			return verdict, nil
 		}

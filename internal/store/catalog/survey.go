@@ -26,6 +26,7 @@ type survey struct {
 	start   start
 	lacks   []string
 	gaps    []seal.Gap
+	blocks  []seal.Block
 	only    seal.Selection
 	peers   *format.PeerTable
 	chunks  map[string][]format.Hash // those that each group's summaries name
@@ -62,6 +63,7 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 		}
 		s.closure.Add(verdict.Closure(from, end))
 		s.gaps = seal.JoinGaps(append(s.gaps, verdict.Gaps(from, end)...))
+		s.blocks = append(s.blocks, verdict.Blocks(from, end)...)
 		if from == s.From {
 			s.start = startOf(v, verdict, page)
 		}

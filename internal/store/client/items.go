@@ -47,6 +47,7 @@ const (
 	TopicReceipts  = "receipts"  // which summaries the cluster's other groups hold
 	TopicSealed    = "sealed"    // the time that a recorder has found to be sealed
 	TopicDigests   = "digests"   // what stands in the way of sealing a large fleet's present
+	TopicPlans     = "plans"     // the head of each epoch's stored plan
 	TopicSeals     = "seals"     // the time that a client of 0.1 said was sealed; nobody writes or believes these
 	TopicFaults    = "faults"    // the notices of modes and of the ends of faults that a recorder has heard, by their expiry
 	TopicAudit     = "audit"     // the pulls and faults that a recorder has served
@@ -55,6 +56,7 @@ const (
 	TopicLedgers   = "ledgers"   // a cluster's pins; these are only on its hosts
 	TopicMarks     = "marks"     // how much is copied; these are only in the archive
 
+	TopicPlanPieces = "plans/pieces" // the plans themselves, which their heads name by hash
 )
 
 // The ways in which an item cannot be had. If some recorder did not answer, it is ErrNoQuorum.

@@ -19,7 +19,7 @@ import (
 // Every node holds the fleet's key, so a label's MAC shows only that some node wrote it. What
 // recorders alone may say is also signed with a recorder's certificate, and is no evidence without.
 func needsSignature(topic string) bool {
-	return topic == TopicManifests || topic == TopicReceipts || topic == TopicMarks ||
+	return topic == TopicManifests || topic == TopicReceipts || topic == TopicPlans || topic == TopicMarks ||
 		topic == TopicAudit || topic == TopicSealed || topic == TopicDigests || topic == TopicFaults || topic == TopicContents || topic == TopicLedgers
 }
 
