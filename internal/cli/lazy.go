@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/store/catalog"
@@ -136,15 +134,6 @@ func (a *app) extendIf(ctx context.Context, w *window.Window, name string, choos
 		err = fmt.Errorf("%s holds only some of its processes, and the others cannot be fetched (--offline does without them): %w", w.Root().Dir(), err)
 	}
 	return extension, err
-}
-
-// catalogOf opens the catalog of the fleet that a lazy or an opened window is of.
-func (a *app) catalogOf(w *window.Window) (*catalog.Catalog, error) {
-	cfg, err := config.Load(cmp.Or(a.config, recalledConfig(w.Root())))
-	if err != nil {
-		return nil, err
-	}
-	return catalog.Open(cfg)
 }
 
 // rememberConfig notes in a lazy or an opened window's cache where its config is, so that later commands need not be told.
