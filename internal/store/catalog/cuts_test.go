@@ -78,7 +78,8 @@ func (c career) summaries(id format.ProcessID, began int64) (all []format.Summar
 	return all
 }
 
-func storeCareers(t *testing.T, careers []career) past {
+// storeCareers stores all that the hosts did, and a manifest of it after some edits.
+func storeCareers(t *testing.T, careers []career, edits ...func(*seal.Manifest)) past {
 	f := recordertest.NewSmall(t, "us")
 	f.Config.CheckpointEvery, f.Judge = time.Minute, Judge
 	f.StartAll()
@@ -100,6 +101,9 @@ func storeCareers(t *testing.T, careers []career) past {
 		}
 	}
 	manifest.Roster = manifest.Roster.Close(p.began + careersLast)
+	for _, edit := range edits {
+		edit(&manifest)
+	}
 	must.Do(t, f.DialPrivileged().Cluster("us").Put(t.Context(), items...))
 	storeManifest(t, f.Dial(config.RoleRecorder).Cluster("us"), p.began+careersLast, manifest)
 	return p

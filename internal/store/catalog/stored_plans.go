@@ -118,12 +118,12 @@ func (c *Catalog) heads(ctx context.Context, from, to int64) (heads []*head) {
 	return heads
 }
 
-// standingHeads returns, in order and with no overlap, the heads that stand and have any time of a span.
+// standingHeads returns in order one head that stands, if there is any, for each epoch with some time of a span.
 func (c *Catalog) standingHeads(ctx context.Context, v *view, span seal.Stretch) (standing []*head) {
 	heads := c.heads(ctx, span.From, min(span.To, math.MaxInt64/2)+c.settings.CheckpointEvery.Microseconds())
 	slices.SortFunc(heads, func(a, b *head) int { return int(a.To - b.To) })
 	for _, h := range heads {
-		follows := len(standing) == 0 || standing[len(standing)-1].To < h.From
+		follows := len(standing) == 0 || standing[len(standing)-1].To <= h.From // neighbours share an instant
 		if follows && overlap(h.Stretch, span) && v.stands(h) {
 			standing = append(standing, h)
 		}
