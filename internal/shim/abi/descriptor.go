@@ -48,7 +48,12 @@ const (
 	IsCounted
 	IsPackets  // a stream, or its listener, keeps the bounds of each write
 	IsIPv6Only // a listener or a datagram socket has IPV6_V6ONLY; never set before 0.5
+	// HasUsualBuffers says that the sizes of a socket's buffers are the kernel's own. It is never set before 0.8.
+	HasUsualBuffers
 )
+
+// SetsBuffer is the Sent of a setsockopt that gives a buffer a size.
+const SetsBuffer = 1
 
 // MaxDescriptor bounds what PutDescriptor writes.
 const MaxDescriptor = 3*PieceOverhead + int(unsafe.Sizeof(Descriptor{})) + 2*128
