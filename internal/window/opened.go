@@ -3,6 +3,7 @@ package window
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
@@ -59,24 +60,45 @@ func (m *Manifest) Fulfils(opened *Manifest) bool {
 	return (shared || len(named) == 0) && m.From == opened.From && m.To == opened.To && !m.lacksMoreThan(&promised)
 }
 
-// JoinInventories returns the inventories of the time from through to, given those of some times that cover it.
-func JoinInventories(parts []Inventory, from, to int64) (joined []Inventory) {
-	slices.SortStableFunc(parts, func(a, b Inventory) int { return cmp.Compare(a.Name, b.Name) })
-	for _, part := range parts {
-		if len(joined) == 0 || joined[len(joined)-1].Name != part.Name {
-			joined = append(joined, Inventory{Name: part.Name})
+// JoinInventories returns the inventories of the time from through to, given manifests of some times that cover it.
+func JoinInventories(parts []*Manifest, from, to int64) (joined []Inventory) {
+	byName := map[string]*Inventory{}
+	for _, m := range parts {
+		for _, part := range m.Inventories {
+			in := cmp.Or(byName[part.Name], &Inventory{Name: part.Name})
+			in.Hosts, in.Unreplayable = union(in.Hosts, part.Hosts), union(in.Unreplayable, part.Unreplayable)
+			in.UnreplayableIDs = union(in.UnreplayableIDs, part.UnreplayableIDs)
+			in.Between, in.Unwatched = append(in.Between, part.Between...), append(in.Unwatched, part.Unwatched...)
+			byName[in.Name] = in
 		}
-		in := &joined[len(joined)-1]
-		in.Hosts, in.Unreplayable = union(in.Hosts, part.Hosts), union(in.Unreplayable, part.Unreplayable)
-		in.UnreplayableIDs = union(in.UnreplayableIDs, part.UnreplayableIDs)
-		for _, i := range part.Between {
-			if first, last := max(i.From.UnixMicro(), from), min(i.To.UnixMicro(), to); first <= last {
-				in.Between = append(in.Between, Interval{i.Host, i.Process, Time(first), Time(last)})
+	}
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		in := byName[name]
+		for _, m := range parts {
+			for _, host := range in.Hosts {
+				if !slices.ContainsFunc(m.Inventories, func(part Inventory) bool { return part.has(host) }) {
+					in.Unwatched = append(in.Unwatched, Interval{Host: host, From: Time(m.From), To: Time(m.To)})
+				}
 			}
 		}
-		in.Between = joinIntervals(in.Between)
+		in.Between, in.Unwatched = clipIntervals(in.Between, from, to), clipIntervals(in.Unwatched, from, to)
+		joined = append(joined, *in)
 	}
 	return joined
+}
+
+func (in Inventory) has(host string) bool {
+	_, found := slices.BinarySearch(in.Hosts, host)
+	return found
+}
+
+func clipIntervals(all []Interval, from, to int64) (within []Interval) {
+	for _, i := range all {
+		if first, last := max(i.From.UnixMicro(), from), min(i.To.UnixMicro(), to); first <= last {
+			within = append(within, Interval{i.Host, i.Process, Time(first), Time(last)})
+		}
+	}
+	return joinIntervals(within)
 }
 
 func union[T cmp.Ordered](a, b []T) []T {

@@ -20,6 +20,7 @@ import (
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/manifests"
 	"reprise.dev/reprise/internal/store/retention"
+	"reprise.dev/reprise/internal/window"
 )
 
 // reachTimeout is how long a cluster may take to show its manifest before it counts as
@@ -124,7 +125,8 @@ type view struct {
 	// lacking, if not nil, gathers the hosts whose later summaries could change a verdict.
 	lacking map[hostid.ID]bool
 
-	readAhead *listing // if not nil, these summaries were listed under this view, and need not be again
+	planAhead *window.Manifest // if not nil, a stored plan that stands under this view
+	readAhead *listing         // if not nil, these summaries were listed under this view, and need not be again
 }
 
 // look reads every cluster's manifest. It fails only if none can be had, even from the archive.

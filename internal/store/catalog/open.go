@@ -28,7 +28,11 @@ func (c *Catalog) openWindow(ctx context.Context, r Request) (*window.Manifest, 
 // overviewOf is plan, for a caller that needs no segments. It reads the summaries only of time that has no stored plan.
 func (c *Catalog) overviewOf(ctx context.Context, r Request) (*window.Manifest, error) {
 	deadline := time.Now().Add(r.Wait)
-	if v, err := c.look(ctx); err == nil && len(r.Only) == 0 {
+	if len(r.Only) > 0 || !c.storesPlans() {
+		m, _, err := c.plan(ctx, r)
+		return m, err
+	}
+	if v, err := c.look(ctx); err == nil {
 		from, to := r.Span(v.now)
 		r.Span = between(from, to)
 		if m := c.joinStored(ctx, v, r, seal.Stretch{From: v.start(from, to), To: to}); m != nil {

@@ -64,7 +64,7 @@ func overlap(a, b seal.Stretch) bool { return a.From <= b.To && b.From <= a.To }
 func joinOverviews(all []overview, span seal.Stretch) *window.Manifest {
 	absent, hosts, processes := map[string]bool{}, map[string]bool{}, map[format.ProcessID]*window.Process{}
 	var gaps []seal.Gap
-	var inventories []window.Inventory
+	var inventories []*window.Manifest
 	for _, o := range all {
 		for _, b := range o.Blocks {
 			if b.Absent != "" && overlap(b.Stretch, span) {
@@ -87,7 +87,7 @@ func joinOverviews(all []overview, span seal.Stretch) *window.Manifest {
 				processes[l.ID] = &window.Process{Process: format.Process{ID: l.ID, Name: l.Name, Host: l.Host, Cluster: l.Cluster}}
 			}
 		}
-		inventories = append(inventories, o.Inventories...)
+		inventories = append(inventories, &window.Manifest{From: o.From, To: o.To, Inventories: o.Inventories})
 	}
 	maps.DeleteFunc(hosts, func(host string, _ bool) bool { return absent[host] })
 	byName := func(a, b *window.Process) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) }

@@ -51,7 +51,7 @@ func (p *Planner) Run(ctx context.Context) {
 	place, settings, epoch := slices.Index(names, p.Name), p.Settings, p.Settings.CheckpointEvery
 	settings.Archive = "" // the recent past is not only there
 	c, err := open(p.Fleet, settings)
-	if place < 0 || epoch < shortestPlanned || err != nil {
+	if place < 0 || err != nil || !c.storesPlans() {
 		return
 	}
 	own := p.Fleet.Clusters[slices.IndexFunc(p.Fleet.Clusters, func(c *client.Cluster) bool { return slices.Contains(c.Names(), p.Name) })]

@@ -141,27 +141,35 @@ func parseHead(e client.Entry) *head {
 	return h
 }
 
-// storedPlan returns what plan would for a partial window of the whole fleet, if that is of just one epoch whose plan is stored.
-func (c *Catalog) storedPlan(ctx context.Context, v *view, r Request) (*window.Manifest, *origin, bool) {
-	if v == nil {
-		return nil, nil, false
-	}
-	from, to := r.Span(v.now)
+// storedPlan returns what plan would for a partial window of the whole fleet, or nil unless that is of just one epoch whose plan is stored.
+func (c *Catalog) storedPlan(ctx context.Context, v *view, from, to int64) *window.Manifest {
 	span := seal.Stretch{From: v.start(from, to), To: to}
-	if to > v.now || !v.isPlain(span) || to-from > c.settings.CheckpointEvery.Microseconds() {
-		return nil, nil, false
+	if m := v.planAhead; m != nil && m.From == span.From && m.To == span.To {
+		v.planAhead = nil // its user changes it
+		return m
+	}
+	if !c.storesPlans() || to > v.now || to-from > c.settings.CheckpointEvery.Microseconds() || !v.isPlain(span) {
+		return nil
 	}
 	heads := c.heads(ctx, to, to)
 	i := slices.IndexFunc(heads, func(h *head) bool { return h.Stretch == span && len(h.Lives) > 0 && v.stands(h) })
 	if i < 0 {
-		return nil, nil, false
+		return nil
 	}
 	m, err := c.fetchPlan(ctx, heads[i])
 	if err != nil {
-		return nil, nil, false
+		return nil
 	}
-	source, err := c.SourceOf(ctx, m, r.Fetched)
-	return m, &origin{source: source}, err == nil
+	return m
+}
+
+func (c *Catalog) storesPlans() bool { return c.settings.CheckpointEvery >= shortestPlanned }
+
+// planOrListAhead readies a view for planning one epoch: it fetches its stored plan, or else lists the summaries that are needed.
+func (c *Catalog) planOrListAhead(ctx context.Context, v *view, epoch, needed seal.Stretch) {
+	if v.planAhead = c.storedPlan(ctx, v, epoch.From, epoch.To); v.planAhead == nil {
+		v.readAhead = c.listAhead(ctx, v, needed)
+	}
 }
 
 func (c *Catalog) fetchPlan(ctx context.Context, h *head) (*window.Manifest, error) {

@@ -36,6 +36,11 @@ func verdictOf(m *window.Manifest, err error) string {
 	return string(must.Get(json.Marshal([]any{m.From, m.To, append([]string{}, m.Absent...), append([]window.Gap{}, m.Missing...), m.Sealed()})))
 }
 
+// unwatched returns that time of one manifest, for the hosts of another.
+func unwatched(m, of *window.Manifest) []window.Interval {
+	return slices.DeleteFunc(slices.Clone(m.Inventories[0].Unwatched), func(i window.Interval) bool { return !slices.Contains(of.Inventories[0].Hosts, i.Host) })
+}
+
 // opensAsItPulls compares the two on random spans, and returns how many were opened with no summary read.
 func (p past) opensAsItPulls(t *testing.T, dice *rand.Rand) (fromStored int) {
 	t.Helper()
@@ -53,6 +58,9 @@ func (p past) opensAsItPulls(t *testing.T, dice *rand.Rand) (fromStored int) {
 		pulled, _, pullErr := p.plan(t.Context(), r)
 		if got, want := verdictOf(opened, err), verdictOf(pulled, pullErr); got != want {
 			t.Fatalf("%+v opens as\n%s\nand pulls as\n%s", r, got, want)
+		}
+		if err == nil && !slices.Equal(unwatched(opened, pulled), unwatched(pulled, pulled)) {
+			t.Fatalf("%+v opens with the inventories %+v, and pulls with %+v", r, opened.Inventories, pulled.Inventories)
 		}
 		if err == nil && !pulled.Fulfils(opened.AsOpened(window.Opened{})) {
 			t.Fatalf("%+v is opened with more than is pulled", r)
