@@ -13,12 +13,14 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/archive"
 	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/manifests"
 	"reprise.dev/reprise/internal/store/retention"
+	"reprise.dev/reprise/internal/window"
 )
 
 // reachTimeout is how long a cluster may take to show its manifest before it counts as
@@ -120,7 +122,11 @@ type view struct {
 	// followsCheckpoints says that the judged time begins just after a round of checkpoints, and so has a short run-up.
 	followsCheckpoints bool
 
-	readAhead *listing // if not nil, these summaries were listed under this view, and need not be again
+	// lacking, if not nil, gathers the hosts whose later summaries could change a verdict.
+	lacking map[hostid.ID]bool
+
+	planAhead *window.Manifest // if not nil, a stored plan that stands under this view
+	readAhead *listing         // if not nil, these summaries were listed under this view, and need not be again
 }
 
 // look reads every cluster's manifest. It fails only if none can be had, even from the archive.
