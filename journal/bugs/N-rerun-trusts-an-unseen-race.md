@@ -1,15 +1,15 @@
 # A rerun begins from memory that a data race had changed
 
-State: partly fixed
+State: fixed
 
 **How it showed.** By reasoning, and then in a test. Two offloaded goroutines race, and a global notes whether one saw the other's write. The service prints that only if a request is late, and then clears it.
 Live, a late request prints `overlapped: true`. The same delay in a rerun prints `false`, since a replay runs each stretch by itself.
 
 **Cause.** The race changed no event and no checkpoint, so the segment verifies. The recording is the same as that of a run in which the race did not take effect, and the rerun is true of that run.
 
-**What was done.** A rerun has a premise for the processes that leave their logs after they have offloaded in that segment. It is in `premises`, and a verdict's reason ends with it.
-A race that changes any event or checkpoint [already makes the process absent](N-answers-from-raced-memory.md), and that page has the ways of proving that there was none, and why each fails.
+**Fix.** The memory of a process that leaves its log after it has offloaded in that segment is a guess, unless the file of `--scratch` lists its service under `no_data_races`.
+A process that stays on its log needs nothing. A race that changes any event or checkpoint [already makes the process absent](N-answers-from-raced-memory.md), and that page has the ways of proving that there was none, and why each fails.
 
-**Rejected.** Calling each such verdict `inconclusive`. A service whose handlers compute offloads in nearly every segment, so it would never get a verdict, though it has no race.
+**Rejected.** Stating it as a condition of a confirmed verdict, which we did at first. A script reads `confirmed`, and not the reason. A service that computes now needs one line, which its owner can write if its tests run under the race detector.
 
-**Test.** `TestKnownIssueARerunBeginsFromMemoryThatARaceHadChanged`, and for the premise `TestHandlersThatComputeAreOffloadedAndCanBeExamined`, in `test/conformance`.
+**Test.** `TestMemoryThatARaceMayHaveChangedIsAGuessUnlessNoneIsDeclared` in `test/conformance`.

@@ -16,6 +16,7 @@ type exchange struct {
 	client   *client
 	twin     *step         // or nil
 	punctual bool          // it was sent when its twin was
+	wasHeld  bool          // see order.go
 	inOrder  bool          // every write to its subjects so far was made as in the recording
 	doubted  *engine.Doubt // about its subjects, as it reached the server
 	overlap  *engine.Doubt // see contention.go
@@ -66,6 +67,7 @@ func (cl *client) ask(r *engine.Request, twin *step) {
 		if r.Unsupported != "" {
 			cl.reply(simkernel.Reply{At: c.now, Guess: fmt.Sprintf("%s got no answer: it %s", r.Text, r.Unsupported)})
 		} else if !c.order.admit(r, c.now, func() { c.submit(cl.line, &x.call) }) {
+			x.wasHeld = true
 			c.at(c.now+c.order.writeTimeout, lastRank, func() { c.order.giveUp(c.now) })
 		}
 	})
@@ -257,6 +259,9 @@ func (x *exchange) finish(a engine.Answer) {
 	if guess == nil && !unseen {
 		guess = cmp.Or(x.doubtSettings(), x.doubtUnrecorded(stands), x.doubtRoom(a))
 		reply.Condition = x.condition(stands)
+	}
+	if x.wasHeld {
+		reply.Condition = raceCondition
 	}
 	switch {
 	case guess != nil:

@@ -11,7 +11,10 @@ import (
 
 // A race in a store is often narrower than a restart moves a request, or than a build's extra statement does. So if two requests
 // of the story both read before either wrote, then after a deploy each write waits until its rival has come to a write too.
-// That needs no statement to be the same in both builds.
+// That needs no statement to be the same in both builds. Writes that came far apart are left alone: to hold one back would make a race
+// that the new build would not have met.
+
+const closeRace = 50_000 // µs between two writes, within which a restart may decide their order
 
 // The least and the most that a write may have to wait, in µs. Its rival may never write, as when the new build makes it wait for a lock.
 const minWriteTimeout, maxWriteTimeout = 100_000, 1_000_000
@@ -44,17 +47,29 @@ func newOrder(story string, recorded []*engine.Request) order {
 		}
 		reads = slices.DeleteFunc(reads, func(read *engine.Request) bool { return r.Sent-read.Sent > 2*maxWriteTimeout })
 		if hasRivals(reads) {
-			last := r
-			if next := slices.IndexFunc(recorded[i+1:], func(other *engine.Request) bool { return len(other.Changes) > 0 && other.Conn != r.Conn }); next >= 0 {
-				last = recorded[i+1+next]
+			if rival := rivalOf(r, recorded[i+1:]); rival != nil {
+				o.subjects, o.began, o.writeTimeout = r.Changes, reads[0].Sent, min(minWriteTimeout+rival.Finished-reads[0].Sent, maxWriteTimeout)
 			}
-			o.subjects, o.began, o.writeTimeout = r.Changes, reads[0].Sent, min(minWriteTimeout+last.Finished-reads[0].Sent, maxWriteTimeout)
 			break
 		}
 		reads = nil
 	}
 	return o
 }
+
+// rivalOf returns a write to the same subject that closely follows one, or nil. It prefers one of another connection.
+func rivalOf(write *engine.Request, later []*engine.Request) (rival *engine.Request) {
+	for _, r := range later {
+		isRival := r.Sent-write.Finished <= closeRace && slices.ContainsFunc(r.Changes, func(subject string) bool { return slices.Contains(write.Changes, subject) })
+		if isRival && (rival == nil || rival.Conn == write.Conn && r.Conn != write.Conn) {
+			rival = r
+		}
+	}
+	return rival
+}
+
+// raceCondition is what a verdict rests on once a write has been held back.
+const raceCondition = "the story's two writes, which came within 50 ms of each other, would race after the restart too"
 
 // hasRivals reports whether some reads seem to be of two requests: they are on two connections, or two are the same.
 func hasRivals(reads []*engine.Request) bool {

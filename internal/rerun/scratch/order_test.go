@@ -40,3 +40,11 @@ func TestAStorysWriteWaitsForItsRivalToWriteToo(t *testing.T) {
 		}
 	}
 }
+
+func TestWritesThatCameFarApartAreNotMadeToRace(t *testing.T) {
+	recorded := requestsOf("a-reads-seat b-reads-seat a-writes-seat b-writes-seat")
+	recorded[3].Sent, recorded[3].Finished = 300_000, 300_100
+	if o := newOrder("seat", recorded); !o.admit(requestsOf("a-writes-seat")[0], 0, func() {}) {
+		t.Error("the first write waits for one that came 300 ms later")
+	}
+}

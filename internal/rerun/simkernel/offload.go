@@ -3,6 +3,7 @@ package simkernel
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -90,10 +91,17 @@ func keepPart(q *Question, r *abi.Record) {
 	r.Result, r.Peer, r.Conn, r.Data = q.Result, q.Peer, q.Conn, pieces(q.Input(0), q.Input(1))
 }
 
-// doubtMemory lists a process that may have begun the rerun with other memory than it had live.
+// doubtMemory lists a process that may have begun the rerun with other memory than it had live. A data race after an offload need change
+// no event and no checkpoint, so only a declaration rules one out. The next checkpoint is the live memory again.
 func (p *process) doubtMemory() {
-	if p.leftLog && p.Diverges != 0 {
+	isUnproved := func(first uint64) bool { return first < p.leftAt && p.leftAt-1 <= p.Process.Segment(first).Last }
+	switch {
+	case !p.leftLog:
+	case p.Diverges != 0:
 		d := p.doubt(p.leftAt, "its memory", fmt.Sprintf("it had offloaded a goroutine, and its replay diverges at %v, so a data race may have left it other memory than it had live", p.Process.Event(p.Diverges)))
 		d.Time, d.Remedy = p.departure.Time, "fix the data race, or record with no offload"
+	case slices.ContainsFunc(p.Offloading.Firsts, isUnproved) && !slices.Contains(p.world.RaceFree, p.Process.Service):
+		d := p.doubt(p.leftAt, "its memory", "it had computed on several cores since its checkpoint, so a data race may have left it other memory than it had live")
+		d.Time, d.Remedy = p.departure.Time, "list "+p.Process.Service+" under no_data_races in the file of --scratch, if it has none; or record it with no offload"
 	}
 }

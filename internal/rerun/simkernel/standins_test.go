@@ -74,6 +74,9 @@ func TestANameIsLookedUpAsFarAsTheRecordingVouchesForIt(t *testing.T) {
 			p.leave(0, "")
 			fd := p.datagramSocket(3000*ms, resolverAddress)
 			p.model(3000*ms, question(unix.SYS_WRITE, fd, string(dnsMessage(t, "db.", ""))))
+			for _, op := range w.deferredOps {
+				op.do()
+			}
 			var answer finding
 			if err := answer.Unpack(p.readAt(3100*ms, fd)); err != nil {
 				t.Fatal(err)
@@ -94,7 +97,7 @@ func TestADatagramThatOnlyTheRerunSendsMayHaveEffectsUnlessItGoesToASink(t *test
 	const collector = "10.0.0.3:8125"
 	for _, isSink := range []bool{false, true} {
 		old, request := opening(4, abi.Datagrams), opening(5, abi.Stream)
-		old.Traits, old.Remote = abi.IsDialled, address(collector)
+		old.Remote = address(collector)
 		request.Exchanges = []*baseline.Exchange{{Opening: request, Answers: heardAt(900, 500, "GET / HTTP/1.1\r\nHost: shop\r\n\r\n")}}
 		w, ps := changed(lifeOf("service", "h", old, request))
 		if w.until = 1000 * ms; isSink {

@@ -112,7 +112,7 @@ type Outcome struct {
 	Holds []Hold `json:"-"`
 	// Scratch lists the stores that were offered a copy.
 	Scratch []ScratchUse `json:"scratch,omitempty"`
-	// Premises are what no recording or backup can show: which files a new build read, that no data race went unseen, and that WAL lacks no client.
+	// Premises are what no recording or backup can show: which files a new build read, that WAL lacks no client, and how a close race goes.
 	Premises []string `json:"premises,omitempty"`
 	// Inbound are the declared proxies in front of the recorded processes, one for each set of limits.
 	Inbound []InboundProxy `json:"-"`
@@ -168,6 +168,8 @@ type Options struct {
 	LocalFile func(name string) (fs.FileInfo, []byte, error)
 	// LocalFolder is the working folder of such a process.
 	LocalFolder string
+	// RaceFree are the services that are declared to have no data race.
+	RaceFree []string
 	// StartingFolder returns the one in which a life was started, or "". It may be nil.
 	StartingFolder func(*baseline.Life) string
 	// Sinks are the outside addresses of which the operator declares that nothing comes of what they are sent.
