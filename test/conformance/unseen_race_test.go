@@ -1,5 +1,3 @@
-//go:build knownissues
-
 package conformance
 
 import (
@@ -8,8 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"reprise.dev/reprise/internal/rerun/simkernel"
 )
 
 // Live, this program's race decides what a late request prints. It changes no event and no checkpoint, so the rerun cannot know that.
@@ -23,10 +19,10 @@ func TestMemoryThatARaceMayHaveChangedIsAGuessUnlessNoneIsDeclared(t *testing.T)
 	isGuess := func(flags ...string) bool {
 		d := rerun(t, w, process(w, "server").Event(deliveries(t, w, "server")[1].Seq), 2*time.Second, flags...)
 		must(t, os.RemoveAll(d.window.Dir()))
-		return slices.ContainsFunc(d.Assumed, func(d *simkernel.Doubt) bool { return d.Decisive && d.Peer == "its memory" })
+		return slices.ContainsFunc(d.Assumed, func(d doubt) bool { return d.Peer == "its memory" })
 	}
 	declaration := filepath.Join(t.TempDir(), "scratch.yaml")
-	must(t, os.WriteFile(declaration, []byte("no_data_races: [server]\n"), 0o600))
+	must(t, os.WriteFile(declaration, []byte("no_data_races: [plain]\n"), 0o600))
 	if plain, declared := isGuess(), isGuess("--scratch", declaration); !plain || declared {
 		t.Errorf("that its memory is a guess is %v, and with the declaration %v", plain, declared)
 	}

@@ -314,13 +314,26 @@ func (s *silence) undecoded() *objection {
 	}
 }
 
+// isAnothers reports whether a match in the rerun came of a request outside the story, and is worded as one in the recording.
+func (s *silence) isAnothers(found symptom) bool {
+	at := s.is.at(found.Segment.Process, found.Record.Seq)
+	if at == nil || s.changed.tracer == nil {
+		return false
+	}
+	isSame := func(was symptom) bool {
+		return was.Process == found.Process && times.ReplaceAllString(was.text, "") == times.ReplaceAllString(found.text, "")
+	}
+	request := at.start().call
+	return request != nil && request.serves && !s.inStory(request) && slices.ContainsFunc(s.recorded.unrelated, isSame)
+}
+
 // ambiguity objects if no symptom holds the story's text, and yet some may belong to the story.
 func (s *silence) ambiguity() *objection {
 	if s.cured || len(s.changed.unrelated)+len(s.recorded.unrelated) == 0 {
 		return nil
 	}
 	during := func(found symptom) bool {
-		return slices.ContainsFunc(s.is.calls, func(c *call) bool {
+		return !s.isAnothers(found) && slices.ContainsFunc(s.is.calls, func(c *call) bool {
 			return s.inStory(c) && c.request.process.Name == found.Process && c.request.time <= found.Record.Time && found.Record.Time <= c.answered
 		})
 	}
