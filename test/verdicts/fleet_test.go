@@ -36,6 +36,8 @@ func TestMain(m *testing.M) {
 		programs.Recorded("broken", "testdata/shop", "-ldflags=-X main.build=broken", "."),
 		programs.Recorded("stores", "testdata/stores", "."),
 		programs.Recorded("desk", "testdata/desk", "."),
+		programs.Recorded("rooms", "testdata/rooms", "."),
+		programs.Recorded("rooms-fixed", "testdata/rooms", "-ldflags=-X main.build=fixed", "."),
 	}, func(folder string) {
 		binaries = folder
 		m.Run()
