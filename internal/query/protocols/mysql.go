@@ -32,8 +32,8 @@ const mysqlOK, mysqlSendFile, mysqlEOF, mysqlError = 0x00, 0xfb, 0xfe, 0xff
 // mysqlContinued is the length of a packet whose payload goes on in the next.
 const mysqlContinued = 1<<24 - 1
 
-// nextMySQL returns the packet that b begins with, joined with those that continue it.
-func nextMySQL(b []byte) (number byte, payload []byte, size int) {
+// NextMySQL returns the packet that b begins with, joined with those that continue it.
+func NextMySQL(b []byte) (number byte, payload []byte, size int) {
 	var pieces [][]byte
 	for length := mysqlContinued; length == mysqlContinued; size += 4 + length {
 		if len(b) < size+4 {
@@ -53,7 +53,7 @@ func nextMySQL(b []byte) (number byte, payload []byte, size int) {
 
 // beginsMySQL reports whether a write is one command with a statement.
 func beginsMySQL(b []byte) bool {
-	number, payload, size := nextMySQL(b)
+	number, payload, size := NextMySQL(b)
 	if size != len(b) || number != 0 || len(payload) < 2 {
 		return false
 	}
@@ -89,7 +89,7 @@ type mysqlStatement struct {
 }
 
 func (c *mysql) request(b []byte, m *message) int {
-	number, payload, size := nextMySQL(b)
+	number, payload, size := NextMySQL(b)
 	if size <= 0 {
 		return size
 	}
@@ -156,7 +156,7 @@ func (c *mysql) prepared(r *mysqlReader) *mysqlStatement {
 }
 
 func (c *mysql) answer(b []byte, m *message) int {
-	_, payload, size := nextMySQL(b)
+	_, payload, size := NextMySQL(b)
 	if size <= 0 {
 		return size
 	}

@@ -176,3 +176,10 @@ func spellMySQLRow(columns []mysqlColumn, payload []byte, isBinary bool) (line [
 	}
 	return line
 }
+
+// SpellMySQLExecution returns a prepared statement with the parameters that the payload of its execution has.
+func SpellMySQLExecution(sql string, payload []byte) string {
+	const commandAndID = 5
+	s := &mysqlStatement{sql: sql, unknown: true}
+	return string(s.spell(&mysqlReader{payload[min(commandAndID, len(payload)):]}, new(Decoded)))
+}

@@ -12,6 +12,7 @@ import (
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/scratch/memcached"
 	"reprise.dev/reprise/internal/rerun/scratch/mongodb"
+	"reprise.dev/reprise/internal/rerun/scratch/mysql"
 	"reprise.dev/reprise/internal/rerun/scratch/postgres"
 	"reprise.dev/reprise/internal/rerun/scratch/redis"
 	"reprise.dev/reprise/internal/rerun/simkernel"
@@ -28,8 +29,9 @@ type entry struct {
 	Snapshot   string `yaml:"snapshot"`
 	Bindir     string `yaml:"bindir"`
 
-	OnlyRecordedClients bool `yaml:"only_recorded_clients"`
-	NoExpiry            bool `yaml:"no_expiry"`
+	OnlyRecordedClients bool              `yaml:"only_recorded_clients"`
+	NoExpiry            bool              `yaml:"no_expiry"`
+	Settings            map[string]string `yaml:"settings"`
 }
 
 // A proxyEntry is one proxy there.
@@ -121,6 +123,7 @@ var backupFields = map[string]map[string]bool{
 	"postgres":  {"base_backup": true, "wal_archive": true, "dump": false},
 	"redis":     {"snapshot": false},
 	"memcached": {},
+	"mysql":     {"snapshot": true, "dump": false},
 	"mongodb":   {"snapshot": true, "dump": true},
 }
 
@@ -160,6 +163,9 @@ func (e *entry) engine(at yamlfile.Place) engine.Engine {
 	if e.NoExpiry && e.Kind != "memcached" {
 		at.At("no_expiry").Errorf("kind %s takes no no_expiry, since its backup has each key's time to live", e.Kind)
 	}
+	if e.Settings != nil && e.Kind != "mysql" {
+		at.At("settings").Errorf("kind %s takes no settings", e.Kind)
+	}
 	switch e.Kind {
 	case "redis":
 		return &redis.Engine{Snapshot: e.Snapshot, Bindir: e.Bindir}
@@ -167,6 +173,8 @@ func (e *entry) engine(at yamlfile.Place) engine.Engine {
 		return &memcached.Engine{Bindir: e.Bindir, NoExpiry: e.NoExpiry}
 	case "mongodb":
 		return &mongodb.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir}
+	case "mysql":
+		return &mysql.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir, Settings: e.Settings}
 	case "postgres":
 		if (e.Dump == "") == (e.BaseBackup == "") || (e.BaseBackup == "") != (e.WALArchive == "") {
 			at.Errorf("a store of kind postgres needs either base_backup and wal_archive, or dump")

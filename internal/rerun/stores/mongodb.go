@@ -87,6 +87,9 @@ func ShowMongo(body bson.D) string {
 // AnswerTo returns a recorded answer as the server would address it to another request like its own.
 func (p Protocol) AnswerTo(request, answer []byte) []byte {
 	const requestID, responseTo, header = 4, 8, 16
+	if p == MySQL {
+		return mysqlAnswerTo(request, answer)
+	}
 	if p != MongoDB || len(request) < header || len(answer) < header {
 		return answer
 	}

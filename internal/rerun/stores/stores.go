@@ -69,10 +69,11 @@ const (
 	Redis
 	Memcached
 	MongoDB
+	MySQL // ProtocolOf never gives it
 )
 
 func (p Protocol) String() string {
-	return [...]string{"the server", "PostgreSQL", "Redis", "memcached", "MongoDB"}[p]
+	return [...]string{"the server", "PostgreSQL", "Redis", "memcached", "MongoDB", "MySQL"}[p]
 }
 
 // ProtocolOf returns the protocol of most of a server's recorded requests. A log may begin or end within one.
@@ -105,6 +106,8 @@ func (p Protocol) parts(request []byte) [][]byte {
 		parts = slices.Concat(commands...)
 	case MongoDB:
 		parts = mongoParts(request)
+	case MySQL:
+		parts = mysqlParts(request)
 	}
 	if parts == nil {
 		parts = [][]byte{withoutTag(request)}

@@ -15,6 +15,9 @@ func (n *Note) Hear(b []byte) {
 	if !n.loggingIn.Load() || !n.busy.CompareAndSwap(false, true) {
 		return
 	}
+	if n.mysql {
+		n.hearMySQL(b)
+	}
 	for ; len(b) >= 9 && n.loggingIn.Load(); b = b[1:] {
 		if string(b[:4]) == "K\x00\x00\x00" {
 			n.kept = append(append(n.kept, "K\x00\x00\x00\x08"...), b[5:9]...)

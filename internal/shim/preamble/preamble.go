@@ -1,4 +1,4 @@
-// Package preamble keeps, on a service's heap, the messages that set up each of its connections to PostgreSQL or Redis: the
+// Package preamble keeps, on a service's heap, the messages that set up each of its connections to PostgreSQL, MySQL or Redis: the
 // login's parameters, settings and prepared statements, but no password. So every checkpoint holds them, and a rerun can
 // set up the same session on a scratch copy, however long ago the connection was made.
 package preamble
@@ -20,21 +20,23 @@ type Note struct {
 	fd    int64
 	kept  []byte // whole messages
 
-	busy      atomic.Bool
-	loggingIn atomic.Bool
-	redis     bool
-	skip      int // how much of the last message is still to be written
+	busy         atomic.Bool
+	loggingIn    atomic.Bool // or, in MySQL, preparing a statement
+	redis, mysql bool
+	preparedAt   int // where kept has the statement that MySQL is preparing
+	skip         int // how much of the last message is still to be written
 
 	statements statements
 }
 
-// New returns the Note of a connection whose first write is b, or nil if it speaks neither protocol.
+// New returns the Note of a connection whose first write is b, or nil if it speaks none of those protocols.
 func New(fd int, b []byte) *Note {
 	redis := len(b) > 8 && b[0] == '*' && string(b[2:5]) == "\r\n$"
-	if !redis && !isStartup(b) && !isCancel(b) {
+	mysql := isMySQLLogin(b)
+	if !redis && !mysql && !isStartup(b) && !isCancel(b) {
 		return nil
 	}
-	n := &Note{fd: int64(fd), redis: redis}
+	n := &Note{fd: int64(fd), redis: redis, mysql: mysql}
 	n.magic = Magic ^ uint64(uintptr(unsafe.Pointer(n)))
 	return n
 }
@@ -50,6 +52,8 @@ func (n *Note) See(b []byte) {
 	case atomic.LoadUint64(&n.magic) == 0:
 	case n.redis:
 		n.seeRedis(b)
+	case n.mysql:
+		n.seeMySQL(b)
 	case len(n.kept) > 0:
 		n.seePostgres(b)
 	case isStartup(b):
