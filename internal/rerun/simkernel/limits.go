@@ -54,7 +54,7 @@ func (x *proxy) stays() (all []stay) {
 		}
 	}
 	for _, c := range x.calls {
-		if replied := of(c.server.written, c.server.id); len(replied) > 0 {
+		if replied := c.server.writtenOf[c.server.id]; len(replied) > 0 {
 			all = append(all, stay{nameOf(c.server.talk.script), c.route(), c.sent.time, c.passed.time, replied[len(replied)-1].time})
 		}
 	}
@@ -170,7 +170,7 @@ func (t *talk) doubtOpenStreams() {
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.channel.ends)) {
 		end := t.channel.ends[id]
-		if end.askedAt != 0 && !end.reset && (end.isNew || len(of(end.like.client.read, end.like.client.id)) > 0) {
+		if end.askedAt != 0 && !end.reset && (end.isNew || len(end.like.client.readOf[end.like.client.id]) > 0) {
 			t.doubtLongWait(end.wait, t.socket.owner.world.until)
 		}
 	}
@@ -265,7 +265,7 @@ func (x *proxy) checkTimeout() error {
 		}
 	}
 	for _, c := range x.calls {
-		if heard := of(c.client.read, c.client.id); c.retried && len(heard) > 0 {
+		if heard := c.client.readOf[c.client.id]; c.retried && len(heard) > 0 {
 			err = cmp.Or(err, check(heard[0].Field(":status"), c.sent.time, heard[0].time))
 		}
 	}

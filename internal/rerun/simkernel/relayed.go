@@ -73,7 +73,7 @@ func failureIn(f *httpwire.Frame) string {
 
 // replyHeads returns the reply's first block of headers as the server wrote it and as the client read it, or else two nils.
 func (c *relayedCall) replyHeads() (sent, passed *httpwire.Frame) {
-	written, read := of(c.server.written, c.server.id), of(c.client.read, c.client.id)
+	written, read := c.server.writtenOf[c.server.id], c.client.readOf[c.client.id]
 	if c.retried || len(written) == 0 || len(read) == 0 || written[0].Type != http2.FrameHeaders || read[0].Type != http2.FrameHeaders {
 		return nil, nil
 	}
