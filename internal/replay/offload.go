@@ -56,6 +56,9 @@ func serialThroughByTime(w *window.Window, s *window.Segment) (uint64, error) {
 
 // Raced returns the given segments that diverge after they have offloaded. It replays the ones that have yet to pass a replay.
 func Raced(ctx context.Context, w *window.Window, segments []*window.Segment) ([]*window.Segment, error) {
+	if kept := keptTranscripts(ctx, w); kept != nil {
+		return slices.DeleteFunc(slices.Clone(segments), func(s *window.Segment) bool { return !kept[s].raced }), nil
+	}
 	unverified := map[*window.Segment]bool{}
 	for _, s := range segments {
 		if _, passed := inputs.Load(w, s); !passed {

@@ -2,6 +2,7 @@ package rerun
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -42,6 +43,9 @@ type actor struct {
 	owed           []owed // in order
 	offered        []driver.Event
 	fields         shownFields
+	modelledFrom   uint64           // its first event that the model has answered, or 0
+	listens        bool             // the rerun is heard as it goes
+	listener       *replay.Listener // from the change on, if so
 }
 
 // owed is a write that the process has yet to show, and where its bytes are wanted.
@@ -108,6 +112,7 @@ func (a *actor) Follow(payload []byte, checks uint64, written *[]byte) error {
 
 func (a *actor) Happen(r *abi.Record, payload []byte, checks uint64) error {
 	a.cursor, a.ahead, a.unread, a.runUp, a.left = nil, nil, nil, runUp{}, true
+	a.modelledFrom = cmp.Or(a.modelledFrom, r.Seq)
 	if err := a.log.append(r); err != nil {
 		return err
 	}
@@ -123,7 +128,7 @@ func (a *actor) answer(r *abi.Record, payload []byte, checks uint64, written *[]
 		return nil
 	}
 	if format.IsLastPrint(r) {
-		return nil
+		return a.hearLastPrint(r)
 	}
 	if a.process == nil || a.process.Queued() > maxQueued {
 		if _, err := a.Question(); err != nil {
@@ -134,6 +139,9 @@ func (a *actor) answer(r *abi.Record, payload []byte, checks uint64, written *[]
 	if a.left {
 		e.Flags = a.pacing(r) | a.fields.flags()
 	}
+	if a.listener != nil {
+		e.Flags |= a.listener.Expect(r, payload)
+	}
 	if written != nil {
 		e.Flags |= abi.Show
 		a.owed = append(a.owed, owed{r.Seq, written})
@@ -141,6 +149,15 @@ func (a *actor) answer(r *abi.Record, payload []byte, checks uint64, written *[]
 	a.process.Queue(e)
 	a.asking = false
 	return nil
+}
+
+func (a *actor) hearLastPrint(r *abi.Record) error {
+	if a.listener == nil {
+		return nil
+	}
+	_, err := a.Question()
+	a.listener.LastPrint(r)
+	return err
 }
 
 // pacing returns abi.Paced if the process was in assembly, live, at the time of an answer.
@@ -185,9 +202,14 @@ func (a *actor) Offer(events []abi.Record, checks uint64) (taken int, err error)
 		a.drive(p)
 		events = nil
 	}
+	flags := a.fields.flags()
+	if a.listener != nil {
+		flags |= replay.ListenerFlags
+	}
 	a.offered = a.offered[:0]
 	for i := range events {
-		a.offered = append(a.offered, driver.Event{Record: &events[i], Checks: checks, Flags: a.pacing(&events[i]) | a.fields.flags()})
+		a.modelledFrom = cmp.Or(a.modelledFrom, events[i].Seq)
+		a.offered = append(a.offered, driver.Event{Record: &events[i], Checks: checks, Flags: a.pacing(&events[i]) | flags})
 	}
 	a.pin()
 	taken, question, err := a.process.Offer(a.ctx, a.offered)
@@ -207,8 +229,19 @@ func (a *actor) Offer(events []abi.Record, checks uint64) (taken int, err error)
 // drive gives the actor its process.
 func (a *actor) drive(p *driver.Driver) {
 	a.process, a.fields = p, newShownFields(a.life)
-	p.Observer.Part = a.fields.hear
+	p.Observer.Part = func(of *abi.Record, part []byte) error {
+		if a.listener != nil {
+			a.listener.Part(of, part)
+		}
+		if a.modelledFrom != 0 && of.Sent >= a.modelledFrom {
+			a.fields.hear(of, part)
+		}
+		return nil
+	}
 	p.Observer.Followed = func(seq uint64, shown []byte) error {
+		if a.listener != nil {
+			a.listener.Followed(seq, shown)
+		}
 		if len(a.owed) > 0 && a.owed[0].seq == seq {
 			*a.owed[0].to = bytes.Clone(shown)
 			a.owed = slices.Delete(a.owed, 0, 1)

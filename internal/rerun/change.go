@@ -9,6 +9,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/quantity"
+	"reprise.dev/reprise/internal/rerun/scratch"
 	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/faultmatch"
@@ -30,8 +31,8 @@ type Change struct {
 
 	// Scope, if set, has the only requests that are admitted. The window must be a Selection.
 	Scope simkernel.Scope
-	// LacksClients says that the selection leaves out replicas of the stores' clients.
-	LacksClients bool
+	// HeldBack has the recorded writes to stores of the requests that this refuses.
+	HeldBack map[scratch.Write]bool
 
 	// These make a control run; see simkernel.Options.
 	Alternative bool

@@ -18,6 +18,9 @@ func findDivergences(ctx context.Context, w *window.Window, lives []*baseline.Li
 			suspects[s] = l
 		}
 	}
+	if replay.IsKept(ctx, w) { // every segment has been replayed, and no process that has raced is among the lives
+		return nil
+	}
 	for len(suspects) > 0 { // a replay reports only its earliest divergence
 		_, err := replay.Run(ctx, w, replay.Options{Only: func(s *window.Segment) bool { return suspects[s] != nil }})
 		d, diverged := errors.AsType[*replay.Divergence](err)

@@ -125,11 +125,10 @@ func (f shownFields) flags() abi.Flags {
 	return abi.ShowParts
 }
 
-func (f shownFields) hear(of *abi.Record, part []byte) error {
+func (f shownFields) hear(of *abi.Record, part []byte) {
 	if _, wanted := f[of.FD]; wanted && of.Seq&abi.HeaderField != 0 && abi.PartTraits(of.Result)&abi.Outgoing != 0 {
 		f[of.FD] = append(f[of.FD], fieldsOf(of, part)...)
 	}
-	return nil
 }
 
 func fieldsOf(of *abi.Record, part []byte) (fields []string) {

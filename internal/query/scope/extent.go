@@ -20,7 +20,7 @@ import (
 type Extent struct {
 	Text      string   `json:"text"`
 	Processes []string `json:"processes"`
-	// Clients are those of them that called an outside server, and their callers. Requests to their replicas may share its data.
+	// Clients are those of them that called an outside server. Their replicas may share its data.
 	Clients []string `json:"clients"`
 	From    int64    `json:"from"`
 	To      int64    `json:"to"`
@@ -45,16 +45,9 @@ func (e *Extent) add(process string, from, to int64) {
 
 func (e *Extent) addTraces(traces []*trace.Trace) {
 	for _, t := range traces {
-		leadsOutside := map[string]bool{} // by span
-		for _, s := range slices.Backward(t.Spans) {
+		for _, s := range t.Spans {
 			e.add(s.Process, s.From.UnixMicro(), s.To.UnixMicro())
-			if !leadsOutside[s.ID] && (s.Address == "" || s.Kind == trace.Server) {
-				continue
-			}
-			if s.Parent != nil {
-				leadsOutside[*s.Parent] = true
-			}
-			if !slices.Contains(e.Clients, s.Process) {
+			if s.Address != "" && s.Kind != trace.Server && !slices.Contains(e.Clients, s.Process) {
 				e.Clients = append(e.Clients, s.Process)
 			}
 		}

@@ -129,8 +129,7 @@ func (x *exchange) isAboutStirred() bool {
 func (x *exchange) doubt() (gravest *engine.Doubt) {
 	c := x.client.copy
 	for _, subject := range x.Subjects {
-		for _, d := range []*engine.Doubt{c.plan.failed[subject], c.plan.image.Doubt(subject, c.now), c.spoiled[subject]} {
-			d = c.allowForLeftOut(d, x.Request)
+		for _, d := range []*engine.Doubt{c.plan.failed[subject], c.plan.image.Doubt(subject, c.now), c.spoiled[subject], c.doubtLeftOut(subject)} {
 			if d == nil || d.Initial && c.defined[subject] {
 				continue
 			}
@@ -248,7 +247,6 @@ func (x *exchange) finish(a engine.Answer) {
 	unseen := cl.deliver == nil || twin != nil && twin.Answered < c.run.Change
 	if unseen && !stands && !twin.Unanswered { // its process has gone on with the recorded answer
 		stands, guess = true, mismatch(twin.Request)
-		guess.Unseen = !c.namesStory(twin.Request)
 		x.spoil(x.Subjects, guess)
 	}
 	if guess == nil && !unseen {

@@ -19,8 +19,9 @@ type Copy struct {
 	run     Run
 	plan    *plan
 
-	clients map[*engine.Conn]*client // of the recorded connections
-	used    map[*step]bool
+	clients  map[*engine.Conn]*client // of the recorded connections
+	used     map[*step]bool
+	counting map[*engine.Conn]*line // see keepCount
 	history
 	order      order
 	racing     []*exchange // the requests on their way that a copy makes in one instant, and the real store does not
@@ -72,6 +73,7 @@ func (c *Copy) start(ctx context.Context) (err error) {
 	c.runner = &runner{server: server, offset: c.plan.image.State().Offset}
 	c.clients, c.used, c.history = map[*engine.Conn]*client{}, map[*step]bool{}, newHistory()
 	c.spoiled, c.stirred, c.moves = map[string]*engine.Doubt{}, map[string]bool{}, map[string]int64{}
+	c.counting = map[*engine.Conn]*line{}
 	c.order = newOrder(c.run.KeptInOrder, c.plan.inEffectOrder())
 	for _, conn := range c.plan.recording.Conns {
 		l := newLine(conn)
@@ -106,7 +108,7 @@ func (c *Copy) Attach(p *window.Process, o *baseline.Opening, deliver func(simke
 	return cl
 }
 
-// CatchUp makes the recorded requests from before the change. Those of a process that is not rerun are all made, as recorded.
+// CatchUp makes the recorded requests from before the change. Those of a process that is not rerun are all made as recorded, unless a scope holds them back.
 func (c *Copy) CatchUp() {
 	for _, conn := range c.plan.recording.Conns {
 		if cl, at := c.clients[conn], closedAt(conn); at < c.run.Change || cl.deliver == nil {
@@ -118,6 +120,8 @@ func (c *Copy) CatchUp() {
 		if cl := c.clients[r.Conn]; r.Sent < c.run.Change {
 			c.advance(r.Sent - 1)
 			cl.Follow(r.Seq)
+		} else if c.isHeldBack(r) {
+			c.keepCount(r)
 		} else if cl.deliver == nil {
 			c.at(r.Sent, 0, func() { cl.Follow(r.Seq) })
 		}

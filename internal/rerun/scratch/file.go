@@ -67,7 +67,7 @@ func Load(path string) (*Set, error) {
 		} else {
 			backups[backup] = true
 		}
-		set.stores = append(set.stores, &store{address: address, engine: e.engine(at), onlyRecorded: e.OnlyRecordedClients})
+		set.stores = append(set.stores, &store{address: address, engine: e.engine(at), onlyRecorded: e.OnlyRecordedClients, hasSnapshot: e.Dump+e.Snapshot != ""})
 	}
 	set.addProxies(file, contents.Proxies)
 	if err := file.Err(); err != nil {

@@ -70,13 +70,18 @@ func learnKeys(ctx context.Context, w *window.Window, conns []*engine.Conn) erro
 		},
 	})
 	for _, c := range conns {
-		for _, x := range c.Opening.Exchanges {
-			if n := len(x.Asks); c.Keys != nil && (n == 0 || x.Asks[n-1].Seq <= c.Keys.After) {
-				c.Prelude = append(c.Prelude, x)
-			}
-		}
+		findPrelude(c)
 	}
 	return err
+}
+
+// findPrelude takes the exchanges of a connection's handshake for that, if it has keys.
+func findPrelude(c *engine.Conn) {
+	for _, x := range c.Opening.Exchanges {
+		if n := len(x.Asks); c.Keys != nil && (n == 0 || x.Asks[n-1].Seq <= c.Keys.After) {
+			c.Prelude = append(c.Prelude, x)
+		}
+	}
 }
 
 // A resumedTLS is a recorded session. A nil one is a connection with no TLS, whose bytes pass as they are.

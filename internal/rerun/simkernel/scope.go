@@ -20,22 +20,7 @@ import (
 // The model cannot tell whose work an event is. So it lists all that may call for a wider scope, and its caller picks out the story's.
 
 // A Scope has the recorded deliveries of the requests that are admitted.
-type Scope map[EventID]Admission
-
-// An Admission says why a request is admitted. It is zero for one that is not.
-type Admission int
-
-// The admissions.
-const (
-	ForItsCounts Admission = iota + 1 // it adds to a counter that the story does too, and need not finish
-	AsStory
-)
-
-// A SharedWrite is a recorded one to the rows or keys of a request in the rerun. Counts is as in stores.Bearing.
-type SharedWrite struct {
-	EventID
-	Counts bool
-}
+type Scope map[EventID]bool
 
 // An EventID names an event by its life and number.
 type EventID struct {
@@ -45,12 +30,13 @@ type EventID struct {
 
 // Omissions are what a scoped rerun did without.
 type Omissions struct {
-	// Admitted are the rerun's deliveries of the requests that are admitted AsStory.
+	// Admitted are the rerun's deliveries of the requests that are admitted.
 	Admitted []EventID
 	// Escapes are its messages to processes that do not run.
 	Escapes []Escape
 	// Shared gives, for a request to an outside server, the recorded writes since the change that may bear on its answer.
-	Shared map[EventID][]SharedWrite
+	// Some may be of Options.Others. Where both only add to a counter, the write is not listed: a scratch copy makes it all the same.
+	Shared map[EventID][]EventID
 	// Contact says how a process or a request that was left out could have affected the run. It is empty if none could.
 	Contact string
 }
@@ -110,7 +96,7 @@ func (p *process) beginsScope() bool {
 
 // noteScoped takes an event that the model has answered.
 func (p *process) noteScoped(q *Question, r *abi.Record) {
-	if r.Kind == abi.Deliver && r.Flags&abi.Reply == 0 && p.admission(p.twinOf(r)) == AsStory {
+	if r.Kind == abi.Deliver && r.Flags&abi.Reply == 0 && p.admits(p.twinOf(r)) {
 		p.admitted = append(p.admitted, p.eventID(r.Seq))
 	}
 	s, ok := p.descriptors[r.FD].(*socket)
@@ -134,21 +120,29 @@ func (p *process) noteScoped(q *Question, r *abi.Record) {
 	}
 }
 
+// CanHoldBack reports whether an event delivers a request whose handler has not begun.
+func CanHoldBack(r *abi.Record) bool {
+	if r.Op != abi.OpDeliver || uint32(r.Stream) != 0 {
+		return false
+	}
+	form := faultmatch.FormOf(&abi.Record{Op: r.Op, Stream: r.Stream, Flags: r.Flags &^ abi.AfterHead}, false)
+	return form == faultmatch.Request || form == faultmatch.OnlyRequest
+}
+
 // holdBack makes r the refusal of a request that is not admitted, and reports whether q brings one.
 func (p *process) holdBack(q *Question, r *abi.Record) bool {
-	if p.world.Scope == nil || q.Op != abi.OpDeliver || q.Flags&abi.Collect != 0 || uint32(q.Stream) != 0 {
+	if p.world.Scope == nil || q.Flags&abi.Collect != 0 || !CanHoldBack(&q.Record) {
 		return false
 	}
 	s, _ := p.descriptors[q.FD].(*socket)
-	plain := abi.Record{Op: q.Op, Stream: q.Stream, Flags: q.Flags &^ abi.AfterHead}
-	if form := faultmatch.FormOf(&plain, false); s == nil || s.talk == nil || form != faultmatch.Request && form != faultmatch.OnlyRequest {
+	if s == nil || s.talk == nil {
 		return false
 	}
 	delivery := *r
 	p.answer(q, &delivery)
 	relayed := slices.ContainsFunc(p.world.processes, func(sender *process) bool { return uint64(sender.Process.ID) == delivery.Peer })
 	repeated := s.talk.flight != nil && s.recorded == nil && s.place == nil // by a control
-	if t := p.twinOf(&delivery); relayed || repeated || t.certain && p.admission(t) != 0 {
+	if t := p.twinOf(&delivery); relayed || repeated || t.certain && p.admits(t) {
 		return false
 	}
 	*r, p.heldBack = delivery, true
@@ -165,12 +159,7 @@ type twin struct {
 	certain            bool // it has the same bytes, or the same place among an outside client's
 }
 
-func (p *process) admission(t twin) Admission {
-	if t.Delivery == nil {
-		return 0
-	}
-	return p.world.Scope[p.eventID(t.Seq)]
-}
+func (p *process) admits(t twin) bool { return t.Delivery != nil && p.world.Scope[p.eventID(t.Seq)] }
 
 // twinOf finds and claims the twin of the delivery that the process is asking about. The requests that are held back
 // leave gaps, so a message's place on a connection between recorded processes says nothing.
@@ -191,7 +180,7 @@ func (p *process) twinOf(r *abi.Record) twin {
 		if d.Method != method || d.Reply != place.Reply || d.Peer != r.Peer || d.Seq < p.leftAt || p.claimed[d.Seq] {
 			continue
 		}
-		placed, same, admitted := d == inPlace && r.Peer == 0, d.Digest == r.Digest, p.world.Scope[p.eventID(d.Seq)] != 0
+		placed, same, admitted := d == inPlace && r.Peer == 0, d.Digest == r.Digest, p.world.Scope[p.eventID(d.Seq)]
 		rank := rankOf(placed, same, admitted && named, distance(d) <= near, admitted && d.Time <= r.Time+near)
 		if rank > bestRank || rank == bestRank && rank > 0 && distance(d) < distance(best.Delivery) {
 			best, bestRank = twin{d, placed || same}, rank
@@ -236,7 +225,7 @@ func (t *talk) bringsNothingAdmitted(from int64) bool {
 	p := t.socket.owner
 	i := slices.IndexFunc(t.script.Exchanges, func(x *baseline.Exchange) bool { return asks(x) && x.Answers[0].Time >= from })
 	return p.world.Scope != nil && i >= 0 && !slices.ContainsFunc(t.script.Requests, func(r baseline.Request) bool {
-		return r.Seq >= t.script.Exchanges[i].Answers[0].Seq && p.world.Scope[p.eventID(r.Seq)] != 0
+		return r.Seq >= t.script.Exchanges[i].Answers[0].Seq && p.world.Scope[p.eventID(r.Seq)]
 	}) && t.script.HTTP1
 }
 
@@ -247,7 +236,7 @@ func (t *talk) onlyAdmitted() (only *baseline.Exchange) {
 		return nil
 	}
 	for i, x := range t.script.Exchanges {
-		if !bringsRequest(x) || requestIn(x) == nil || p.world.Scope[p.eventID(requestIn(x).Seq)] == 0 {
+		if !bringsRequest(x) || requestIn(x) == nil || !p.world.Scope[p.eventID(requestIn(x).Seq)] {
 			continue
 		}
 		if only != nil || i < t.next {
@@ -263,7 +252,7 @@ func (t *talk) onlyAdmitted() (only *baseline.Exchange) {
 func (t *talk) owesNothingAdmitted() bool {
 	p := t.socket.owner
 	return p.world.Scope != nil && t.script.HTTP1 && !slices.ContainsFunc(t.script.Requests, func(r baseline.Request) bool {
-		return r.Seq >= p.leftAt && p.world.Scope[p.eventID(r.Seq)] != 0 && !p.claimed[r.Seq]
+		return r.Seq >= p.leftAt && p.world.Scope[p.eventID(r.Seq)] && !p.claimed[r.Seq]
 	})
 }
 
@@ -272,7 +261,7 @@ func (w *World) omissions() *Omissions {
 	if w.Scope == nil {
 		return nil
 	}
-	o := &Omissions{Shared: map[EventID][]SharedWrite{}}
+	o := &Omissions{Shared: map[EventID][]EventID{}}
 	for _, p := range w.processes {
 		o.Admitted = append(o.Admitted, p.admitted...)
 		how := p.contact()
@@ -300,13 +289,36 @@ func (w *World) omissions() *Omissions {
 }
 
 // findShared adds to shared the requests of the servers that speak one protocol.
-func (w *World) findShared(group []*outsider, shared map[EventID][]SharedWrite) {
-	all := stores.Server{Protocol: group[0].Protocol, Prepared: group[0].Prepared}
+func (w *World) findShared(group []*outsider, shared map[EventID][]EventID) {
+	var lives []*baseline.Life
+	for _, p := range w.processes {
+		lives = append(lives, p.Life)
+	}
+	lives = append(lives, w.Others...)
+	all := stores.Server{Protocol: group[0].Protocol, Prepared: func(process int, name string) (stores.Statement, bool) {
+		if process < len(w.processes) {
+			return group[0].Prepared(process, name)
+		}
+		return w.Prepared(lives[process], name)
+	}}
 	var asked []*stores.Call
 	events, conn := map[*stores.Call]EventID{}, 0
 	add := func(to *[]*stores.Call, c stores.Call, seq uint64) {
 		c.Conn = conn
-		*to, events[&c] = append(*to, &c), w.processes[c.Process].eventID(seq)
+		*to, events[&c] = append(*to, &c), EventID{lives[c.Process].Process.ID, seq}
+	}
+	for i, l := range w.Others {
+		for _, o := range l.Openings {
+			if !slices.Contains(group, w.outside[baseline.Address(o.Remote)]) {
+				continue
+			}
+			for _, x := range o.Exchanges {
+				if len(x.Asks) > 0 && x.Asks[0].Time <= w.until {
+					add(&all.Recorded, *recordedCall(x, len(w.processes)+i), x.Asks[0].Seq)
+				}
+			}
+			conn++
+		}
 	}
 	for _, server := range group {
 		for _, o := range server.openings {
@@ -326,7 +338,9 @@ func (w *World) findShared(group []*outsider, shared map[EventID][]SharedWrite) 
 	}
 	for c, bearings := range all.Bearings(asked, w.changedAt) {
 		for _, b := range bearings {
-			shared[events[c]] = append(shared[events[c]], SharedWrite{events[b.Write], b.Counts})
+			if !b.Counts {
+				shared[events[c]] = append(shared[events[c]], events[b.Write])
+			}
 		}
 	}
 }

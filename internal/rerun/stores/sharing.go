@@ -3,6 +3,7 @@ package stores
 import (
 	"regexp"
 	"slices"
+	"strings"
 )
 
 // longestTrip is how long after a request a write may have been sent, in µs, and still have reached the server first.
@@ -14,6 +15,9 @@ var (
 	conditional = regexp.MustCompile(`(?is)^[^\x00]*\b(where|returning|select)\b`)
 	increment   = regexp.MustCompile(`^[hz]?(in|de)cr(by(float)?)?\x00`)
 )
+
+// IsCount reports whether a command of a key-value store, given by its name, only adds to a counter.
+func IsCount(command string) bool { return increment.MatchString(strings.ToLower(command) + "\x00") }
 
 // A Bearing is a recorded write that may bear on an answer.
 type Bearing struct {

@@ -61,8 +61,6 @@ type State struct {
 
 // A Doubt is why the answers about a subject cannot be trusted.
 type Doubt struct {
-	// Unseen says that it comes of a writer which the window lacks, or may.
-	Unseen      bool
 	Why, Remedy string
 	// Constant says that only the subject's first value is unknown. Its recorded answers hold while its writes keep their order.
 	Constant bool
@@ -155,6 +153,8 @@ type Conn struct {
 	Opening *baseline.Opening // nil if a rerun made it
 	// OfNewBuild says that its process is not in the recording.
 	OfNewBuild bool
+	// IsOther says that its process gives only its recorded statements, and is not in the rerun's window.
+	IsOther bool
 	// Preamble has the messages that set up the connection before its process's checkpoint, if the shim kept them.
 	Preamble []byte
 	// Prelude is what came before its first request: the handshake of TLS, or the answer to a request from before the checkpoint.

@@ -81,7 +81,7 @@ func (m *image) doubtUnexplained(log *wal, all []*transaction) {
 			continue
 		}
 		why := fmt.Sprintf("the WAL shows that an unrecorded program wrote to %s at %s", strings.Join(tables, ", "), window.Time(at).Format("15:04:05.000"))
-		m.doubt(tables, at-clockError, &engine.Doubt{Why: why, Unseen: true, Remedy: "record that program too, or end the rerun before then with --for"})
+		m.doubt(tables, at-clockError, &engine.Doubt{Why: why, Remedy: "record that program too, or end the rerun before then with --for"})
 		if len(c.files) > 0 && at > m.recording.WindowFrom {
 			m.state.Stranger = cmp.Or(m.state.Stranger, why)
 		}
