@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +32,8 @@ as a lead. The exit code is 0 even if no cause is found.
 With no --about, it explains the first match, by the id that this shares with requests.
 
 In a large fleet it searches with the story's requests alone, and then confirms each cause with all the
-traffic. --traffic story stops before that.`,
+traffic. --traffic story stops before that. It reports what it finds as it goes, and with --budget it
+stops after that time and gives what it has.`,
 		Args: cobra.ExactArgs(1),
 		RunE: withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			return untilInterrupted(cmd, func(ctx context.Context) error { return a.explain(ctx, in, &f) })
@@ -39,6 +41,7 @@ traffic. --traffic story stops before that.`,
 	}
 	cmd.Flags().StringVar(&f.symptom, "symptom", "", "explain the lines of output and the messages that match this `regexp`")
 	cmd.Flags().StringVar(&f.about, "about", "", "count only the symptoms of one story: those that hold this `text`, or answer a request that does")
+	cmd.Flags().DurationVar(&f.budget, "budget", 0, "stop after this long, and give what has been found (default: no limit)")
 	scratchFlag(cmd, &f.scratch)
 	trafficFlag(cmd, &f.traffic, "story for the search in a large fleet, and all to confirm")
 	cmd.MarkFlagsOneRequired("symptom")
@@ -72,82 +75,107 @@ func (a *app) searchForCauses(ctx context.Context, in *inspect.Inspector, f *rer
 	if f.symptom == "" {
 		return nil, misuse("--symptom is empty")
 	}
+	if f.budget < 0 {
+		return nil, misuse("--budget %v: want a time above 0, as in 45s", f.budget)
+	}
 	predicate, err := f.predicate()
 	if err != nil {
 		return nil, err
 	}
 	ctx, free := replay.WithCache(ctx)
 	defer free()
+	ctx, stop := explain.WithBudget(ctx, f.budget)
+	defer stop()
 	l, err := a.newRerunSession(ctx, in, f)
 	if err != nil {
 		return nil, err
 	}
 	defer l.close()
-	return l.explain(ctx, predicate, f.traffic)
+	x, err := l.explain(ctx, predicate, f.traffic)
+	if err != nil && explain.IsSpent(ctx) {
+		return explain.NotBegun(ctx, predicate), nil
+	}
+	return x, err
 }
 
 func (l *rerunSession) explain(ctx context.Context, p verdict.Predicate, traffic string) (*explain.Explanation, error) {
 	say := l.progress()
-	progress := func(reruns int64) { say("searching: rerun %d", reruns) }
+	var telling sync.Mutex
+	listener := explain.Listener{Reruns: func(made int64) { say("searching: rerun %d", made) }, News: func(sentence string) {
+		telling.Lock()
+		defer telling.Unlock()
+		fmt.Fprintln(l.stderr, printable(sentence))
+	}}
+	var ofStory *explain.Explanation
 	if traffic != allTraffic {
-		if x, err := l.explainStory(ctx, p, traffic == storyTraffic, progress); x != nil || err != nil {
+		x, final, err := l.explainStory(ctx, p, traffic == storyTraffic, listener)
+		if ofStory = x; final || err != nil {
 			return x, err
 		}
 	}
+	var x *explain.Explanation
 	whole, err := l.whole()
-	if err != nil {
-		return nil, err
+	if err == nil {
+		x, err = explain.Explain(ctx, whole, p, listener)
 	}
-	return explain.Explain(ctx, whole, p, progress)
+	if ofStory != nil && explain.IsSpent(ctx) && (err != nil || len(x.Causes)+len(x.Leads) == 0) {
+		ofStory.Conclusion, ofStory.CutShort = fmt.Sprintf("No cause was confirmed, and timing is not ruled out: %v during the search with all the traffic.", context.Cause(ctx)), true
+		return ofStory, nil
+	}
+	return x, err
 }
 
-// explainStory searches with scoped reruns. Unless only those may run, it confirms what it finds, and returns nil if that leaves no cause.
-func (l *rerunSession) explainStory(ctx context.Context, p verdict.Predicate, only bool, progress func(int64)) (*explain.Explanation, error) {
+// explainStory searches with scoped reruns. Unless only those may run, it confirms what it finds. Its answer is not final if that leaves no cause, and may then be nil.
+func (l *rerunSession) explainStory(ctx context.Context, p verdict.Predicate, only bool, listener explain.Listener) (x *explain.Explanation, final bool, err error) {
 	if !only && !scope.MaySave(l.given.Manifest) {
-		return nil, nil
+		return nil, false, nil
 	}
 	if p.About == "" {
 		whole, err := l.whole()
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		story, err := whole.Story(ctx, p)
 		if err != nil || story.About == "" {
-			return nil, err
+			return nil, false, err
 		}
 		p = story.Predicate
 	}
 	s, err := l.scopeOf(ctx, p)
 	if s == nil {
-		return nil, cmp.Or(err, cannotScope(p, only))
+		return nil, false, cmp.Or(err, cannotScope(p, only))
 	}
 	s.Until = min(explain.Horizon(s.Extent), s.Plan.To)
 	if !only && !s.Saves() {
-		return nil, nil
+		return nil, false, nil
 	}
-	x, stands, err := explain.InScope(ctx, s, progress)
+	x, stands, err := explain.InScope(ctx, s, listener)
 	switch {
-	case only:
-		return x, err
+	case only, err == nil && x.CutShort:
+		return x, true, err
 	case errors.Is(err, verdict.ErrNoSymptom), err == nil && !stands:
-		fmt.Fprintln(l.stderr, "The story by itself shows no cause, so the search is made with all the traffic.")
-		return nil, nil
+		listener.News("The story by itself shows no cause, so the search is made with all the traffic.")
+		return x, false, nil
 	case err != nil:
-		return nil, err
+		return nil, false, err
 	}
-	fmt.Fprintln(l.stderr, "Found with the story alone, and now to be confirmed with all the traffic:", printable(x.Causes[0].Summary))
+	listener.News("That was with the story alone. It is now to be confirmed with all the traffic.")
+	s.Release()
 	whole, err := l.whole()
-	if err == nil {
+	if err != nil && explain.IsSpent(ctx) {
+		x.CutShort = true
+		return x, true, nil
+	} else if err == nil {
 		err = x.Confirm(ctx, whole)
 	}
-	if err != nil || len(x.Causes) == 0 {
-		return nil, err
-	}
-	return x, nil
+	return x, len(x.Causes) > 0, err
 }
 
 func (a *app) printCauses(x *explain.Explanation, window string, f *rerunFlags) {
-	fmt.Fprintf(a.stdout, "%v: %.200s\n%s\n", x.Symptom, printable(x.Text), printable(x.Conclusion))
+	if x.Text != "" {
+		fmt.Fprintf(a.stdout, "%v: %.200s\n", x.Symptom, printable(x.Text))
+	}
+	fmt.Fprintln(a.stdout, printable(x.Conclusion))
 	for i, c := range slices.Concat(x.Causes, x.Leads) {
 		label := map[bool]string{true: "CONFIRMED", false: "NOT CONFIRMED"}[c.Confirmed]
 		if i >= len(x.Causes) {

@@ -27,15 +27,21 @@ type Source struct {
 	core.Frame
 }
 
-// describe fills in a cause's summary, rival and sources.
-func (e *explainer) describe(ctx context.Context, c *cure, cause *Cause) (err error) {
+// summarize fills in what a cause's summary and rival are by the recording alone.
+func (e *explainer) summarize(c *cure, cause *Cause) {
 	cause.Summary = fmt.Sprintf("The symptom goes if %s (%v) at least %v later.", inWords(&c.Event), c.ID, c.least)
 	if len(cause.RerunFlags) > 2 {
 		cause.Summary += fmt.Sprintf(" The request that reports it (%v) is delayed too, so that it still comes after that work.", e.story.Alarm.ID)
 	}
-	alarm := []*inspect.Event{&e.story.Symptoms[0]}
 	if own, rival := staleReads(e.story, c.Step); own != nil {
 		cause.Summary, cause.Rival = own.inWords(rival)+" "+cause.Summary, &rival.write.ID
+	}
+}
+
+// describe adds the rest, and the sources.
+func (e *explainer) describe(ctx context.Context, c *cure, cause *Cause) (err error) {
+	alarm := []*inspect.Event{&e.story.Symptoms[0]}
+	if own, rival := staleReads(e.story, c.Step); own != nil {
 		cause.Sources, err = e.sources(ctx, [][]*inspect.Event{{&own.read.Event}, {&rival.write.Event}, alarm})
 		return err
 	}

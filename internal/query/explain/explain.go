@@ -8,9 +8,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +34,8 @@ type Explanation struct {
 	Conclusion string `json:"conclusion"`
 	// RuledOut is set only if every event before the symptom was delayed, and the symptom surely persisted.
 	RuledOut bool `json:"timing_ruled_out"`
+	// CutShort says that the budget ran out.
+	CutShort bool `json:"cut_short"`
 	// Untried counts the events that were not delayed, and Inconclusive the delays that had no verdict.
 	Untried      int   `json:"untried"`
 	Inconclusive int   `json:"inconclusive"`
@@ -77,19 +79,20 @@ type explainer struct {
 	probeWith         func(ctx context.Context, change rerun.Change, follow time.Duration) (*verdict.Outcome, error)
 	judge             func(context.Context, rerun.Change) (*verdict.Outcome, error)
 	reruns            atomic.Int64
-	tell              func(reruns int64)
+	listener          Listener
+	told              sync.Map // see report
 }
 
-// Explain searches the window of a Rerunner, whose Output it overwrites. It tells progress how many reruns it has made, from any goroutine.
-func Explain(ctx context.Context, r *verdict.Rerunner, p verdict.Predicate, progress func(reruns int64)) (*Explanation, error) {
-	e, err := newExplainer(ctx, r, p, progress)
+// Explain searches the window of a Rerunner, whose Output it overwrites.
+func Explain(ctx context.Context, r *verdict.Rerunner, p verdict.Predicate, l Listener) (*Explanation, error) {
+	e, err := newExplainer(ctx, r, p, l)
 	if err != nil {
 		return nil, err
 	}
 	return e.search(ctx)
 }
 
-func newExplainer(ctx context.Context, r *verdict.Rerunner, p verdict.Predicate, progress func(reruns int64)) (*explainer, error) {
+func newExplainer(ctx context.Context, r *verdict.Rerunner, p verdict.Predicate, l Listener) (*explainer, error) {
 	story, err := r.Story(ctx, p)
 	if err != nil {
 		return nil, err
@@ -100,22 +103,22 @@ func newExplainer(ctx context.Context, r *verdict.Rerunner, p verdict.Predicate,
 	judge := func(ctx context.Context, change rerun.Change) (*verdict.Outcome, error) {
 		return r.Run(ctx, change, story.Predicate)
 	}
-	return &explainer{Rerunner: r, story: story, until: r.Window.To, probeWith: r.Probe, judge: judge, tell: progress}, nil
+	e := &explainer{Rerunner: r, story: story, until: r.Window.To, probeWith: r.Probe, judge: judge, listener: l}
+	e.warnOfStores()
+	return e, nil
 }
 
 func (e *explainer) search(ctx context.Context) (*Explanation, error) {
 	first, last := e.story.Symptoms[0], e.story.Symptoms[len(e.story.Symptoms)-1]
-	processesPerCore := 8 // that a rerun keeps busy
-	if e.Scoped {
-		processesPerCore = 32
-	}
 	s := &search{
 		probe: e.probe, confirm: e.confirm, rivals: e.story.Rivals, untried: e.story.MoreRivals,
 		symptomAt: first.Time, workEnd: e.workEnd(), storyEnd: e.story.End, room: time.UnixMicro(e.until).Sub(last.Time),
-		workers: max(1, min(8, runtime.GOMAXPROCS(0)/(1+len(e.Window.Processes)/processesPerCore))),
+		workers: e.RunsAtOnce(),
 	}
 	causes, err := s.run(ctx, e.story.Steps)
-	if err != nil {
+	if err != nil && IsSpent(ctx) {
+		return e.cutShort(ctx, s, causes), nil
+	} else if err != nil {
 		return nil, err
 	}
 	confirmed := 0
@@ -174,14 +177,17 @@ func (e *explainer) probe(ctx context.Context, s *verdict.Step, by time.Duration
 	auditBy := e.auditDelay(s, by)
 	change, _ := e.change(s, by, auditBy)
 	follow := e.story.Symptoms[len(e.story.Symptoms)-1].Time.Sub(s.Time) + by + auditBy + afterSymptom
-	e.tell(e.reruns.Add(1))
+	e.listener.Reruns(e.reruns.Add(1))
 	o, err := e.probeWith(ctx, change, follow)
 	if errors.Is(err, simkernel.ErrFixedTimers) || errors.Is(err, rerun.ErrAbsent) {
 		return &verdict.Outcome{Verdict: verdict.Inconclusive, Reason: err.Error() + "."}, nil
 	}
 	if err == nil && o.Verdict == verdict.Inconclusive && o.Guess == nil && o.To.UnixMicro() < e.until {
-		e.tell(e.reruns.Add(1))
-		return e.probeWith(ctx, change, 0)
+		e.listener.Reruns(e.reruns.Add(1))
+		o, err = e.probeWith(ctx, change, 0)
+	}
+	if err == nil {
+		e.report(s, by, o)
 	}
 	return o, err
 }
@@ -192,7 +198,13 @@ func (e *explainer) confirm(ctx context.Context, c *cure) (*Cause, error) {
 	if cause == nil {
 		return nil, err
 	}
-	return cause, e.describe(ctx, c, cause)
+	if e.summarize(c, cause); cause.stands() {
+		e.listener.News("With its controls: " + cause.Summary)
+	}
+	if err := e.describe(ctx, c, cause); err != nil && !IsSpent(ctx) {
+		return nil, err
+	}
+	return cause, nil
 }
 
 // confirmCure gives a cure a whole verdict: with controls, and to the end. It returns nil if the symptom then shows after all.
@@ -205,11 +217,11 @@ func (e *explainer) confirmCure(ctx context.Context, c *cure) (*Cause, error) {
 		if err != nil {
 			return nil, err
 		}
-		e.tell(e.reruns.Add(int64(1 + len(o.Controls))))
+		e.listener.Reruns(e.reruns.Add(int64(1 + len(o.Controls))))
 		if cause = nil; len(o.Symptom.Rerun) > 0 || o.Hidden {
 			continue
 		}
-		cause = &Cause{Message: c.ID, Threshold: c.least, RerunFlags: flags, Confirmed: o.Confirmed, Reason: o.Reason, cure: c}
+		cause = &Cause{Message: c.ID, Threshold: c.least, RerunFlags: flags, Confirmed: o.Confirmed, Reason: o.Reason, Sources: []Source{}, cure: c}
 		cause.inScope = o.Verdict == verdict.Cured && o.HeldBack != nil
 		if cause.stands() {
 			break

@@ -16,12 +16,12 @@ func Horizon(story scope.Extent) int64 {
 }
 
 // InScope is Explain with only the story's requests, so it confirms nothing. Stands is set if it has found a cause that is worth confirming.
-func InScope(ctx context.Context, s *scope.Scope, progress func(reruns int64)) (x *Explanation, stands bool, err error) {
+func InScope(ctx context.Context, s *scope.Scope, l Listener) (x *Explanation, stands bool, err error) {
 	r, err := s.Rerunner(ctx)
 	if err != nil {
 		return nil, false, err
 	}
-	e, err := newExplainer(ctx, r, s.Predicate, progress)
+	e, err := newExplainer(ctx, r, s.Predicate, l)
 	if err != nil {
 		return nil, false, err
 	}
@@ -37,13 +37,14 @@ func InScope(ctx context.Context, s *scope.Scope, progress func(reruns int64)) (
 	if x, err = e.search(ctx); err != nil {
 		return nil, false, err
 	}
-	if len(x.Causes) == 0 {
+	if len(x.Causes) == 0 && !x.CutShort {
 		x.Conclusion = "With the story's requests alone no cause was found, which does not rule out timing."
 	}
 	return x, slices.ContainsFunc(x.Causes, Cause.stands), nil
 }
 
 // Confirm gives each cause that InScope has found a verdict with all the traffic. It leaves out those that do not cure the symptom then.
+// If the budget runs out, the rest stay as they are.
 func (x *Explanation) Confirm(ctx context.Context, whole *verdict.Rerunner) error {
 	e := x.explainer
 	e.judge = func(ctx context.Context, change rerun.Change) (o *verdict.Outcome, err error) {
@@ -53,13 +54,19 @@ func (x *Explanation) Confirm(ctx context.Context, whole *verdict.Rerunner) erro
 		return whole.Run(ctx, change, e.story.Predicate)
 	}
 	causes := []Cause{}
-	for _, cause := range x.Causes {
+	for i, cause := range x.Causes {
 		judged, err := e.confirmCure(ctx, cause.cure)
-		if err != nil {
+		if err != nil && IsSpent(ctx) {
+			causes, x.CutShort = append(causes, x.Causes[i:]...), true
+			break
+		} else if err != nil {
 			return err
 		} else if judged != nil {
 			cause.Confirmed, cause.Reason, cause.RerunFlags = judged.Confirmed, judged.Reason, append(judged.RerunFlags, "--traffic", "all")
 			causes = append(causes, cause)
+		}
+		if judged != nil && judged.Confirmed {
+			e.listener.News("Confirmed with all the traffic: " + cause.Summary)
 		}
 	}
 	if slices.ContainsFunc(causes, func(c Cause) bool { return c.Confirmed }) {

@@ -314,7 +314,7 @@ func (w *World) findShared(group []*outsider, shared map[EventID][]EventID) {
 			}
 			for _, x := range o.Exchanges {
 				if len(x.Asks) > 0 && x.Asks[0].Time <= w.until {
-					add(&all.Recorded, *recordedCall(x, len(w.processes)+i), x.Asks[0].Seq)
+					add(&all.Recorded, *recordedCall(o, x, len(w.processes)+i), x.Asks[0].Seq)
 				}
 			}
 			conn++
