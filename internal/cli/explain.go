@@ -35,7 +35,7 @@ In a large fleet it searches with the story's requests alone, and then confirms 
 traffic. --traffic story stops before that. It reports what it finds as it goes, and with --budget it
 stops after that time and gives what it has.`,
 		Args: cobra.ExactArgs(1),
-		RunE: withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+		RunE: withWindow(a.pulled, func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			return untilInterrupted(cmd, func(ctx context.Context) error { return a.explain(ctx, in, &f) })
 		}),
 	}
