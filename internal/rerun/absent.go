@@ -61,6 +61,14 @@ func (all omittedProcesses) ids(w *window.Window, from, until int64) (ids []form
 	return ids
 }
 
+// mayBeRunning reports whether a process that a window lacks may have run between two times. One that is in no gap had ended.
+func mayBeRunning(w *window.Window, id format.ProcessID, from, until int64) bool {
+	unlisted := slices.ContainsFunc(w.Absent, func(place string) bool { // as in a window of 0.5
+		return !slices.ContainsFunc(w.Missing, func(g window.Gap) bool { return cmp.Or(g.Host, g.Cluster) == place })
+	})
+	return unlisted || slices.ContainsFunc(w.Gaps(from, until), func(g window.Gap) bool { return g.ID == id || g.ID == 0 })
+}
+
 func absentNames(w *window.Window) map[format.ProcessID]string {
 	names := map[format.ProcessID]string{}
 	for _, g := range w.Missing {

@@ -46,8 +46,9 @@ func TestMain(m *testing.M) {
 type fleet struct {
 	*testing.T
 	dir, host string
-	epoch     string // if not the usual
-	scratch   string // the file of --scratch that expect gives, or ""
+	epoch     string   // if not the usual
+	scratch   string   // the file of --scratch that expect gives, or ""
+	env       []string // more for its commands
 	processes []map[string]any
 	traffic   func(n int) // if set, one of the other requests that recordCalmly makes meanwhile
 }
@@ -94,6 +95,7 @@ func (f *fleet) run(args ...string) (stdout, stderr string, code int) {
 	var out, errs bytes.Buffer
 	cmd.Dir, cmd.Stdout, cmd.Stderr = f.dir, &out, &errs
 	cmd.Env = append(os.Environ(), "REPRISE_CONFIG="+f.dir+"/fleet/config.yaml", fmt.Sprint("REPRISE_OWNER=", os.Getpid()))
+	cmd.Env = append(cmd.Env, f.env...)
 	_ = cmd.Run() // the code tells
 	return out.String(), errs.String(), cmd.ProcessState.ExitCode()
 }

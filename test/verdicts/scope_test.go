@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -180,33 +179,5 @@ func TestInALargeFleetAHistorysWindowIsRerunWithoutFetchingTheRest(t *testing.T)
 	}
 	if c := f.provenCause("lazy", doubleBooking, "--about", seat); c.Message != second.ID {
 		t.Errorf("the cause is %+v", c)
-	}
-}
-
-// Two desks race for each key. Another books other keys in the same table.
-func TestInALargeFleetAScopeLeavesOutTheOtherClientsOfAStore(t *testing.T) {
-	if !*large {
-		t.Skip("this is part of make soak; run it with -large")
-	}
-	const replicas = 35
-	f := newStoreFleetOf(t, time.Second, replicas)
-	pairs := []*pair{{path: "/insert", wrong: true}, {path: "/insert"}}
-	var window string
-	f.eventually("a recording holds both races", func() bool {
-		f.warmUp(pairs)
-		began := time.Now()
-		stop := f.background(func(int) { f.call("POST", desk+replicas-1, "/insert?key="+fresh("other")) })
-		time.Sleep(near)
-		f.stagePairs(pairs)
-		stop()
-		window = f.pullPairs(began, pairs)
-		return f.isCalm(window) && !slices.ContainsFunc(pairs, f.isClose)
-	})
-	// After a new insert the desk looks its row up by id. That statement does not name the key, so the other desk's writes count against it.
-	for i, want := range [][2]string{{"cured", "NOT CONFIRMED"}, {"inconclusive", "wrote to bookings"}} {
-		o := list[scopedOutcome](f.fleet, append(f.rerunArgs(window, "wal", pairs[i], f.reverse(pairs[i]), want[0]), "--traffic", "story")...)[0]
-		if o.Verdict != want[0] || o.Confirmed || len(o.Departures) != 2 || !strings.Contains(o.Reason, want[1]) {
-			t.Errorf("want %q: %+v", want, o)
-		}
 	}
 }

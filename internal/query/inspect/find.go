@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -120,7 +121,7 @@ func (in *Inspector) messages(found []*eventContent) ([]Message, error) {
 	return messages, in.addLinks(messages)
 }
 
-func (in *Inspector) unlinked(found []*eventContent) (messages []Message, err error) {
+func (in *Inspector) unlinked(found []*eventContent) ([]Message, error) {
 	order := func(a, b *eventContent) int {
 		return cmp.Or(causal.Compare(a.stamp(), b.stamp()), cmp.Compare(a.head, b.head), cmp.Compare(a.record.Stream, b.record.Stream))
 	}
@@ -132,14 +133,17 @@ func (in *Inspector) unlinked(found []*eventContent) (messages []Message, err er
 		return 0
 	}
 	slices.SortStableFunc(found, func(a, b *eventContent) int { return cmp.Or(order(a, b), rank(a)-rank(b)) })
-	for _, u := range slices.CompactFunc(found, func(a, b *eventContent) bool { return order(a, b) == 0 }) {
-		m, err := in.describeContent(u)
-		if err != nil {
-			return nil, err
-		}
-		m.Decoded = readable(u.decoded.Excerpt)
-		m.Encodings = u.decoded.Encodings
-		messages = append(messages, m)
+	found = slices.CompactFunc(found, func(a, b *eventContent) bool { return order(a, b) == 0 })
+	if len(found) == 0 {
+		return nil, nil
+	}
+	messages, errs := make([]Message, len(found)), make([]error, len(found))
+	parallel.For(len(found), func(i int) {
+		messages[i], errs[i] = in.describeContent(found[i])
+		messages[i].Decoded, messages[i].Encodings = readable(found[i].decoded.Excerpt), found[i].decoded.Encodings
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
 	}
 	return messages, nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -139,6 +140,9 @@ func (r *Rerunner) observeRecording(ctx context.Context, change int64, p Predica
 		return nil
 	}
 	r.Keep(ctx)
+	var scanning sync.WaitGroup
+	scanning.Go(r.Window.ScanBinaries)
+	defer scanning.Wait()
 	if r.recorded, err = observe(ctx, r.Window, p, from, nil); err != nil {
 		return err
 	}
@@ -183,5 +187,5 @@ func (r *Rerunner) try(ctx context.Context, name string, change rerun.Change, di
 }
 
 func (r *Rerunner) observeRerun(ctx context.Context, a attempt, change rerun.Change) (*run, error) {
-	return observe(ctx, inspect.New(a.window), r.predicate, change.At, r.recorded)
+	return observe(ctx, r.Window.Beside(a.window), r.predicate, change.At, r.recorded)
 }

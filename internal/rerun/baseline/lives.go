@@ -12,10 +12,13 @@ import (
 )
 
 // Absent returns the processes that a rerun from one time to another cannot run: those that are missing, or at the messages level, for any of that time.
+// So are those that were lost with their hosts in its run-up. Nothing says what became of their connections, but for what their peers read.
 func Absent(w *window.Window, from, until int64) (absent []*window.Process) {
-	gaps := w.Gaps(from, until)
+	gaps, first := w.Gaps(from, until), firstEpoch(w, from)
 	for _, p := range w.Processes {
-		inexact := func(s *window.Segment) bool { return !s.IsExact() && s.To >= from && s.From <= until }
+		inexact := func(s *window.Segment) bool {
+			return !s.IsExact() && s.To >= from && s.From <= until || s.Epoch >= first && vanishes(s, from)
+		}
 		if slices.ContainsFunc(gaps, func(g window.Gap) bool { return g.Of(p.Process) }) || slices.ContainsFunc(p.Segments, inexact) {
 			absent = append(absent, p)
 		}
@@ -39,7 +42,7 @@ func Lives(w *window.Window, from, until int64) (lives []*Life, err error) {
 			if n := len(segments); !s.IsExact() || n > 0 && segments[n-1].Next != s && s.From <= from && isLeftOut(w, segments[n-1], s) {
 				segments = nil // it begins again after the gap
 			}
-			if n := len(segments); vanishes(s, from) || n > 0 && segments[n-1].Next != s {
+			if n := len(segments); n > 0 && segments[n-1].Next != s {
 				return nil, fmt.Errorf("the change is too soon after a hole: some events of %s are lost; choose an event an epoch later", p.Name)
 			}
 			if vanishes(s, until) {

@@ -25,8 +25,12 @@ func TestAProcessThatDiedWithItsHostStaysDead(t *testing.T) {
 	later := next.Write(peer, "still here").Read()
 	w := b.Finish(window.Plan(b.Summaries(), window.Span{From: soon.Time, To: later.Time}))
 
-	if _, err := Lives(w, soon.Time, math.MaxInt64); err == nil || !strings.Contains(err.Error(), "too soon after a hole") {
-		t.Errorf("a change in the epoch of the loss: %v", err)
+	lives, err := Lives(w, soon.Time, math.MaxInt64)
+	if err != nil || len(lives) != 2 || slices.ContainsFunc(lives, func(l *Life) bool { return l.Process.ID == lost.ID }) {
+		t.Errorf("a change in the epoch of the loss runs %d lives: %v", len(lives), err)
+	}
+	if absent := Absent(w, soon.Time, math.MaxInt64); len(absent) != 1 || absent[0].ID != lost.ID {
+		t.Errorf("its peers are not told that it is absent: %v", absent)
 	}
 	if lives, err := Lives(w, later.Time, math.MaxInt64); err != nil || len(lives) != 2 {
 		t.Errorf("a change an epoch later runs %d lives: %v", len(lives), err)

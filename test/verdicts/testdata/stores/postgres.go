@@ -45,6 +45,7 @@ func connect(url, setting string) *pgxpool.Pool {
 func postgresRaces(url string) {
 	pool, secure := connect(url, ""), strings.Replace(url, "sslmode=disable", "sslmode=require", 1)
 	race("/insert", checkThenInsert(pool))
+	race("/by-key", checkThenInsertByKey(pool))
 	race("/tls", checkThenInsert(connect(secure, "")))
 	race("/pq", checkThenInsertWithPQ(url))
 	race("/pq-tls", checkThenInsertWithPQ(secure))
@@ -95,6 +96,19 @@ func checkThenInsert(pool *pgxpool.Pool) func(string, bool) bool {
 		var at time.Time
 		check(pool.QueryRow(ctx, "insert into bookings (key) values ($1) returning id, token, at", key).Scan(&id, &token, &at))
 		return number(pool, "select count(*) from bookings where key = (select key from bookings where (id, token, at) = ($1, $2, $3))", id, token, at) != 1
+	}
+}
+
+// checkThenInsertByKey reads no row but those of its key.
+func checkThenInsertByKey(pool *pgxpool.Pool) func(string, bool) bool {
+	const count = "select count(*) from bookings where key = $1"
+	return func(key string, _ bool) bool {
+		if number(pool, count, key) > 0 {
+			return false
+		}
+		time.Sleep(pause)
+		must(pool.Exec(ctx, "insert into bookings (key) values ($1)", key))
+		return number(pool, count, key) > 1
 	}
 }
 

@@ -1,0 +1,94 @@
+package verdicts
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// Two desks race for each key, while a third books other keys in the same table. A program that is not recorded writes there during the last race.
+func TestAStoryIsRerunAlikeFromColdAndKeptWithOtherClientsStatements(t *testing.T) {
+	const replicas = 3
+	f := newStoreFleetOf(t, time.Second/2, replicas)
+	early, wide, late := &pair{path: "/by-key", wrong: true}, &pair{path: "/insert", wrong: true}, &pair{path: "/by-key", wrong: true}
+	pairs := []*pair{early, wide, late}
+	var window string
+	f.eventually("a recording holds every race", func() bool {
+		f.warmUp(pairs[:2])
+		began := time.Now()
+		stop := f.background(func(int) { f.call("POST", desk+replicas-1, "/by-key?key="+fresh("other")) })
+		time.Sleep(near)
+		f.stagePairs(pairs[:2])
+		time.Sleep(2*max(early.took, wide.took) + time.Second) // until those stories are over, even if they are delayed
+		var writes sync.Map                                    // when each began, and ended
+		stranger := f.background(func(n int) {
+			if sent := time.Now(); n%4 == 0 {
+				f.client("psql", "-d", "races", "-c", "insert into bookings (key) values ('unrecorded')")
+				writes.Store(sent, time.Now())
+			}
+		})
+		f.stagePairs(pairs[2:])
+		stranger()
+		stop()
+		window = f.pullPairs(began, pairs)
+		amid := false
+		for sent, ended := range writes.Range {
+			amid = amid || sent.(time.Time).After(late.first.Time) && ended.(time.Time).Before(late.second.Time.Add(f.pause))
+		}
+		return amid && f.isCalm(window) && !slices.ContainsFunc(pairs, f.isClose)
+	})
+	args := func(p *pair, delays [2]time.Duration) []string {
+		return append(f.rerunArgs(window, "no snapshot", p, delays, "story"), "--traffic", "story")
+	}
+	// rerun returns the answer, and the hash of the new window, which covers every event.
+	rerun := func() string {
+		answer := f.ok(append(args(early, f.reverse(early)), "--json")...)
+		hash, err := os.ReadFile(f.dir + "/story/manifest.b3")
+		f.must(err)
+		return answer + string(hash)
+	}
+
+	cold := rerun()
+	var o scopedOutcome
+	f.must(json.NewDecoder(strings.NewReader(cold)).Decode(&o))
+	if o.Verdict != "cured" || o.Confirmed || o.Traffic != "story" || len(o.Departures) != 2 || o.HeldBack.Processes != 1 {
+		t.Errorf("with the third desk's statements, the story gives %+v", o)
+	}
+	f.ok(args(early, [2]time.Duration{1: near / 4})...)
+	kept, _ := filepath.Glob(filepath.Join(f.dir, window, "cache/reruns-*/*/*")) // the pattern is good
+	for _, kind := range []string{"/windows/", "/transcripts/", "/statements/"} {
+		if !slices.ContainsFunc(kept, func(path string) bool { return strings.Contains(path, kind) }) {
+			t.Errorf("nothing is kept in %s: %v", kind, kept)
+		}
+	}
+	if again := rerun(); again != cold {
+		t.Errorf("from cold the rerun gives\n%s\nand on the kept story, after another delay,\n%s", cold, again)
+	}
+	for _, path := range kept {
+		packs, _ := filepath.Glob(path + "/packs/*") // as above
+		for _, file := range append(packs, path) {
+			if info, err := os.Stat(file); err == nil && !info.IsDir() {
+				f.must(os.Truncate(file, info.Size()*2/3))
+			}
+		}
+	}
+	f.env = []string{"GOMAXPROCS=2"} // so its controls take turns
+	if again := rerun(); again != cold {
+		t.Errorf("from cold the rerun gives\n%s\nand on a damaged story, with two cores,\n%s", cold, again)
+	}
+	f.env = nil
+
+	// This story has a query that any row may bear on, so the third desk must run after all.
+	if o := list[scopedOutcome](f.fleet, args(wide, f.reverse(wide))...)[0]; o.Observed != "cured" || len(o.Departures) != replicas {
+		t.Errorf("a story that reads the whole table gives %+v", o)
+	}
+	// The stranger's row is not the story's, but only its statement could show that.
+	if o := list[scopedOutcome](f.fleet, args(late, f.reverse(late))...)[0]; o.Verdict != "inconclusive" || !strings.Contains(o.Reason, "an unrecorded program wrote to bookings") {
+		t.Errorf("beside an unrecorded write, the story gives %+v", o)
+	}
+}
