@@ -16,6 +16,7 @@ import (
 	"reprise.dev/reprise/internal/query/scope"
 	"reprise.dev/reprise/internal/query/verdict"
 	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/rerun"
 )
 
 func explainCommand(a *app) *cobra.Command {
@@ -160,14 +161,20 @@ func (l *rerunSession) explainStory(ctx context.Context, p verdict.Predicate, on
 		return nil, false, err
 	}
 	listener.News("That was with the story alone. It is now to be confirmed with all the traffic.")
-	s.Release()
-	whole, err := l.whole()
-	if err != nil && explain.IsSpent(ctx) {
-		x.CutShort = true
-		return x, true, nil
-	} else if err == nil {
-		err = x.Confirm(ctx, whole)
-	}
+	err = x.Confirm(ctx, func(ctx context.Context, change rerun.Change) (*verdict.Outcome, error) {
+		if s.Extent.Gap > 0 { // a history chose the window's end, and not the user
+			return s.Confirm(ctx, change, 0)
+		}
+		s.Release()
+		whole, err := l.whole()
+		if err == nil {
+			change, err = change.In(whole.Window.Window)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return whole.Run(ctx, change, p)
+	})
 	return x, len(x.Causes) > 0, err
 }
 

@@ -69,17 +69,17 @@ processes are replayed where the story's messages name them, and the answer list
 					}
 					search := fleetsearch.Search{Search: q, Hunt: hunt, Request: a.telling(r), Thorough: thorough, Found: a.printSightings, Written: a.rememberConfig}
 					h, err := search.Run(cmd.Context(), c)
-					return a.tellHistory(cmd.Context(), tracing, h, refused(err))
+					return a.tellHistory(cmd.Context(), tracing, hunt.Gap, h, refused(err))
 				})(cmd, args)
 			}
 			return a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 				if around.IsZero() {
 					h, err := in.History(cmd.Context(), q)
-					return a.tellHistory(cmd.Context(), tracing, h, err)
+					return a.tellHistory(cmd.Context(), tracing, hunt.Gap, h, err)
 				}
 				hunt.Reach = in.Around(hunt.Around)
 				h, err := inspect.Trace(cmd.Context(), q, hunt)
-				return a.tellHistory(cmd.Context(), tracing, h, err)
+				return a.tellHistory(cmd.Context(), tracing, hunt.Gap, h, err)
 			})(cmd, args)
 		},
 	}
@@ -127,7 +127,7 @@ func notFoundInPart(h *inspect.History) error {
 	return &exit{code: exitUnsealed, err: errors.New(strings.TrimSpace(text.String())), report: h}
 }
 
-func (a *app) tellHistory(ctx context.Context, tracing trace.Fetcher, h *inspect.History, err error) error {
+func (a *app) tellHistory(ctx context.Context, tracing trace.Fetcher, gap time.Duration, h *inspect.History, err error) error {
 	if err != nil {
 		return err
 	}
@@ -139,7 +139,9 @@ func (a *app) tellHistory(ctx context.Context, tracing trace.Fetcher, h *inspect
 		return notFoundInPart(h)
 	}
 	if h.Window.IsLazy() && !a.offline {
-		if err := scope.ExtentOf(h.Text, h.Events, traced.Traces).NoteIn(h.Window); err != nil {
+		extent := scope.ExtentOf(h.Text, h.Events, traced.Traces)
+		extent.Gap = gap
+		if err := extent.NoteIn(h.Window); err != nil {
 			return err
 		}
 	}

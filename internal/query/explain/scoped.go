@@ -45,14 +45,9 @@ func InScope(ctx context.Context, s *scope.Scope, l Listener) (x *Explanation, s
 
 // Confirm gives each cause that InScope has found a verdict with all the traffic. It leaves out those that do not cure the symptom then.
 // If the budget runs out, the rest stay as they are.
-func (x *Explanation) Confirm(ctx context.Context, whole *verdict.Rerunner) error {
+func (x *Explanation) Confirm(ctx context.Context, judge func(context.Context, rerun.Change) (*verdict.Outcome, error)) error {
 	e := x.explainer
-	e.judge = func(ctx context.Context, change rerun.Change) (o *verdict.Outcome, err error) {
-		if change, err = change.In(whole.Window.Window); err != nil {
-			return nil, err
-		}
-		return whole.Run(ctx, change, e.story.Predicate)
-	}
+	e.judge = judge
 	causes := []Cause{}
 	for i, cause := range x.Causes {
 		judged, err := e.confirmCure(ctx, cause.cure)

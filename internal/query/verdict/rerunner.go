@@ -39,8 +39,9 @@ type Rerunner struct {
 	// Scoped says that the window is a rerun.Selection, and that only the requests of the story and of the events in Admit are admitted.
 	Scoped bool
 	Admit  []format.EventID
-	// Others are as in rerun.Options.
-	Others []*scratch.Client
+	// These are as in rerun.Options.
+	Others    []*scratch.Client
+	Shortened bool
 
 	recorded  *run // as last seen
 	predicate Predicate
@@ -167,7 +168,7 @@ type attempt struct {
 
 // try makes one rerun.
 func (r *Rerunner) try(ctx context.Context, name string, change rerun.Change, dir string, excerpts rerun.Excerpts) (a attempt, err error) {
-	options := rerun.Options{For: r.For, Scratch: r.Scratch, Others: r.Others, Memo: r.Memo, Excerpts: excerpts, Solitary: r.probing, Listen: true}
+	options := rerun.Options{For: r.For, Scratch: r.Scratch, Others: r.Others, Shortened: r.Shortened, Memo: r.Memo, Excerpts: excerpts, Solitary: r.probing, Listen: true}
 	if r.Progress != nil {
 		options.Progress = func(done, total int64) { r.Progress(name, done, total) }
 	}

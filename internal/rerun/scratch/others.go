@@ -141,7 +141,7 @@ func (p *plan) leaveOutOthers() {
 	for _, c := range p.recording.Conns {
 		first := 0
 		for first < len(c.Requests) && (c.Requests[first].Restored || !listed[c.Requests[first]]) {
-			c.Requests[first].Restored = true // one that is not listed is older than the logs of the rerun's own processes
+			c.Requests[first].Restored = true // one that is not listed is from before all the logs had begun
 			first++
 		}
 		if c.IsOther {
