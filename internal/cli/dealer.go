@@ -23,7 +23,7 @@ func (a *app) configFor(w *window.Window) (*config.Config, error) {
 // catalogOf opens the fleet that a window is from, or that the config names if it is nil. The result must be closed.
 func (a *app) catalogOf(w *window.Window) (*catalog.Catalog, error) {
 	if a.env != nil {
-		fleet, err := a.env.Fleet()
+		fleet, err := a.env.OpenFleet()
 		c, _ := fleet.(*catalog.Catalog)
 		return c, err
 	}
@@ -65,6 +65,7 @@ func (a *app) dealer(w *window.Window) (*task.Dealer, error) {
 	if w != nil {
 		purpose += fmt.Sprintf(", from %s to %s", showTime(w.From), showTime(w.To))
 	}
+	d.home = cfg.Home()
 	d.fleet = worker.NewDealer(worker.Asker{
 		Config: cfg, Release: release(), Purpose: purpose, Local: a.local,
 		Say: func(text string) { fmt.Fprintln(a.stderr, printableLines(text)) },
@@ -76,6 +77,7 @@ func (a *app) dealer(w *window.Window) (*task.Dealer, error) {
 type dealers struct {
 	mu             sync.Mutex
 	fleet, offline *task.Dealer
+	home           string // the cluster that the command calls from
 }
 
 func (d *dealers) close() {

@@ -32,7 +32,7 @@ order_uncertain in JSON.
 
 What an exact process printed is usually not in its log. To show it, the process is replayed.`,
 		Args: cobra.ExactArgs(1),
-		RunE: a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+		RunE: a.onWorker(a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			for _, name := range kinds {
 				kind, err := inspect.ParseKind(name)
 				if err != nil {
@@ -58,7 +58,7 @@ What an exact process printed is usually not in its log. To show it, the process
 				}
 				return a.printEvents(batch)
 			})
-		}),
+		})),
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&kinds, "kind", nil, "only these kinds (default "+strings.Trim(fmt.Sprint(inspect.UsualKinds), "[]")+")")

@@ -39,7 +39,7 @@ with --show, or for everything with --raw.`,
 			}
 			return nil
 		},
-		RunE: a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+		RunE: a.onWorkerTo(&file, a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			if !slices.Contains(export.Formats(), o.Format) {
 				return misuse("%q is not a format: the formats are %s", o.Format, formats)
 			}
@@ -63,7 +63,7 @@ with --show, or for everything with --raw.`,
 				return err
 			}
 			return a.printExported(file.path, o.Format, report)
-		}),
+		})),
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.Format, "format", "", "one of "+formats)

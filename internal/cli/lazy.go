@@ -24,18 +24,18 @@ type windowCommand = func(*cobra.Command, *inspect.Inspector, []string) error
 
 // withInspector runs a command on a whole window. It first fetches the rest of a lazy one.
 func (a *app) withInspector(run windowCommand) func(*cobra.Command, []string) error {
-	return withWindow(a.whole, run)
+	return a.withWindow(a.whole, run)
 }
 
 // withWindowAsItIs runs a command that fetches for itself what it needs of a lazy window. An opened one is first made lazy.
 func (a *app) withWindowAsItIs(run windowCommand) func(*cobra.Command, []string) error {
-	return withWindow(a.ordered, run)
+	return a.withWindow(a.ordered, run)
 }
 
 // withWindow runs a command on what fetch makes of its window.
-func withWindow(fetch func(context.Context, *window.Window) (*window.Window, error), run windowCommand) func(*cobra.Command, []string) error {
+func (a *app) withWindow(fetch func(context.Context, *window.Window) (*window.Window, error), run windowCommand) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
-		w, err := window.Open(args[0])
+		w, err := a.open(args[0])
 		if err == nil {
 			w, err = fetch(cmd.Context(), w)
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -12,8 +13,9 @@ import (
 
 // An outputFile is the one file that a command writes. It appears whole, or not at all.
 type outputFile struct {
-	path  string
-	force bool
+	path      string
+	force     bool
+	elsewhere io.Writer // on a worker, it leads to the file of the command that asked
 }
 
 func (f *outputFile) addFlags(cmd *cobra.Command) {
@@ -25,6 +27,10 @@ func (f *outputFile) addFlags(cmd *cobra.Command) {
 }
 
 func (f *outputFile) write(fill func(io.Writer) error) error {
+	if f.elsewhere != nil {
+		out := bufio.NewWriterSize(f.elsewhere, 256<<10)
+		return errors.Join(fill(out), out.Flush())
+	}
 	if info, err := os.Lstat(f.path); err == nil && !info.Mode().IsRegular() { // the rename would put a file in a device's place
 		return misuse("%s is a folder, a link or a device: name a file to write", f.path)
 	} else if err == nil && info.Size() > 0 && !f.force {

@@ -22,7 +22,7 @@ tried against those that had been answered before it came. What was not tried or
 
 Most races are harmless. Those between unlike requests are listed first, and a rerun tells whether one mattered.`,
 		Args: cobra.ExactArgs(2),
-		RunE: a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+		RunE: a.onWorker(a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
 			if args[0] == "" {
 				return errNoText
 			}
@@ -62,11 +62,11 @@ Most races are harmless. Those between unlike requests are listed first, and a r
 				case i == most:
 					fmt.Fprintf(a.stdout, "and %d more\n", len(races)-most)
 				case i < most:
-					a.printRace(r, in.Dir())
+					a.printRace(r, cmd.Flags().Arg(0))
 				}
 			}
 			return nil
-		}),
+		})),
 	}
 	cmd.Flags().IntVar(&most, "most", 5, "list at most `N`; --json lists all")
 	return cmd

@@ -31,7 +31,10 @@ from the checkpoints before it. The lives of one name follow each other in the s
 If a process was killed as it printed, and that last output is not known to have been written
 live, it is quoted in NAME.unconfirmed instead.
 
-To share the work among N machines, run each with its own --part I/N and a --verdict file, and
+A window from "reprise open" is replayed by the fleet's workers, if it has any. They do not verify
+again a segment that they have verified for anyone, unless its output is wanted.
+
+To share a pulled window among N machines, run each with its own --part I/N and a --verdict file, and
 give the files to "reprise merge". A machine needs only what "reprise pull --part I/N" fetches.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -54,9 +57,15 @@ give the files to "reprise merge". A machine needs only what "reprise pull --par
 
 func (a *app) judge(ctx context.Context, dir string, o replay.Options) (*replay.Verdict, error) {
 	w, err := window.OpenShare(dir, o.Part)
-	if err == nil {
-		w, err = a.pulled(ctx, w)
+	if err != nil {
+		return nil, err
 	}
+	if w.Opened != nil && !w.InPart() {
+		if verdict, err := a.judgeOnWorkers(ctx, w, o); verdict != nil || err != nil {
+			return verdict, err
+		}
+	}
+	w, err = a.pulled(ctx, w)
 	if err == nil && o.Part.Of == 0 { // a part checks each chunk as it reads it
 		err = w.Verify(ctx)
 	}
@@ -66,6 +75,25 @@ func (a *app) judge(ctx context.Context, dir string, o replay.Options) (*replay.
 	a.label(w.Manifest)
 	o.Progress = a.replayProgress()
 	return replay.Judge(ctx, w, o)
+}
+
+// judgeOnWorkers deals the replay of an opened window. It returns nil if the fleet has no workers.
+func (a *app) judgeOnWorkers(ctx context.Context, opened *window.Window, o replay.Options) (*replay.Verdict, error) {
+	dealer, err := a.dealer(opened)
+	if err != nil || !dealer.HasWorkers(ctx) {
+		return nil, err
+	}
+	w, err := a.fill(ctx, opened, nil, "ordered", window.Choice{PlanOnly: true})
+	if err != nil {
+		return nil, err
+	}
+	plan, err := w.WholePlan()
+	if err != nil {
+		return nil, err
+	}
+	a.label(plan)
+	o.Progress = a.replayProgress()
+	return replay.Deal(ctx, dealer, plan, o)
 }
 
 // saving leaves a verdict in a file, if one is named. If no verdict is reached, it leaves no file, so
@@ -125,6 +153,11 @@ func (a *app) printReplay(r *replay.Report, err error) error {
 	if err != nil {
 		return err
 	}
+	if r.Dealt != nil {
+		for _, u := range r.Dealt.Unrepeated {
+			fmt.Fprintf(a.stderr, "On worker %s, %s\nAnother machine replayed that exactly, so the worker may be faulty.\n", printable(u.Worker), printableLines(u.Divergence.Error()))
+		}
+	}
 	if a.json {
 		return a.printJSON(r)
 	}
@@ -151,6 +184,9 @@ func (a *app) printReplay(r *replay.Report, err error) error {
 		verdict, r.Events, r.Deliveries, r.Checkpoints, r.Seconds, r.CPUSeconds)
 	if r.Stored > 0 {
 		fmt.Fprintf(a.stdout, "%d of those events are at the messages level. Their stored bytes were checked, and they were not replayed.\n", r.Stored)
+	}
+	if r.Dealt != nil && r.Dealt.Recalled > 0 {
+		fmt.Fprintf(a.stdout, "Workers had verified %d of the %d segments before. --local verifies all of them again.\n", r.Dealt.Recalled, r.Dealt.Segments)
 	}
 	printLacks(a.stdout, lacks)
 	return errors.Join(err, last)

@@ -24,7 +24,7 @@ The answer is exact for causes that recorded messages carried. A cause can also 
 something that is not recorded, such as a database, a client or a file. The answer is concurrent only
 if the hosts' measured clocks prove that none did, and is otherwise unknown.`,
 		Args: cobra.ExactArgs(3),
-		RunE: a.withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) (err error) {
+		RunE: a.onWorkerIfOpened(a.withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) (err error) {
 			var ids [2]format.EventID
 			for i, arg := range args {
 				if ids[i], err = parseEventID(arg); err != nil {
@@ -34,6 +34,9 @@ if the hosts' measured clocks prove that none did, and is otherwise unknown.`,
 			x, err := relate(cmd.Context(), in, ids, about)
 			// A chain among a lazy window's own processes is proof. Any other answer needs every log.
 			if in.IsLazy() && (err != nil || x.Relation == causal.Unknown) {
+				if delegated, err := a.delegate(cmd.Context(), in.Window, nil); delegated || err != nil {
+					return err
+				}
 				extend := a.allLogs
 				if about != "" {
 					extend = a.whole
@@ -57,7 +60,7 @@ if the hosts' measured clocks prove that none did, and is otherwise unknown.`,
 			}
 			a.printWhy(ids[0], ids[1], x)
 			return nil
-		}),
+		})),
 	}
 	cmd.Flags().StringVar(&about, "about", "", "prefer the messages that hold `TEXT`, and mark the others; this replays the window")
 	return cmd

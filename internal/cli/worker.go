@@ -2,27 +2,48 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
+	"debug/elf"
+	"fmt"
 	"log/slog"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync"
 
 	"github.com/spf13/cobra"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/worker"
 )
 
-// release names this build. A command uses only the workers of its own, since tasks have no versions.
-func release() string {
+// release names this build. A command uses only the workers and the stored results of its own, since tasks have no versions.
+// Builds of one commit are alike on every architecture. Any other build is like only itself.
+var release = sync.OnceValue(func() string {
+	settings := map[string]string{}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, s := range info.Settings {
-			if s.Key == "vcs.revision" {
-				return version + "+" + s.Value[:min(12, len(s.Value))]
+			settings[s.Key] = s.Value
+		}
+	}
+	if settings["vcs.revision"] != "" && settings["vcs.modified"] == "false" {
+		return fmt.Sprintf("%s+%.12s", version, settings["vcs.revision"])
+	}
+	return fmt.Sprintf("%s+build.%.12s", version, format.Sum(buildID()))
+})
+
+// buildID returns the note in which Go's linker hashes the executable. If that cannot be read, it is like no other.
+func buildID() []byte {
+	if f, err := elf.Open("/proc/self/exe"); err == nil {
+		defer f.Close()
+		if note := f.Section(".note.go.buildid"); note != nil {
+			if id, err := note.Data(); err == nil {
+				return id
 			}
 		}
 	}
-	return version
+	return []byte(rand.Text())
 }
 
 func workerCommand(a *app) *cobra.Command {

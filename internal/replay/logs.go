@@ -23,7 +23,7 @@ type logs struct {
 }
 
 // openLogs gives every name in the window its two files, empty.
-func openLogs(dir string, w *window.Window, epochs [][]goal) (*logs, error) {
+func openLogs(dir string, w *window.Manifest, epochs [][]goal) (*logs, error) {
 	if dir == "" {
 		return nil, nil
 	}

@@ -12,7 +12,7 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// A Report is what an exact replay did. All but its Cost is the same every time.
+// A Report is what an exact replay did. All but its Cost and Dealt is the same every time.
 type Report struct {
 	Derived string   `json:"derived,omitempty"`
 	Absent  []string `json:"absent,omitempty"`
@@ -23,6 +23,7 @@ type Report struct {
 	Processes []Process `json:"processes"`
 
 	Cost
+	Dealt *Dealt `json:"tasks,omitempty"` // nil unless the replay was dealt to workers
 }
 
 // A Cost is what a replay took.
@@ -135,6 +136,7 @@ type outcome struct {
 	recorded, regenerated Digest
 	state                 format.Hash
 	unconfirmed           Unconfirmed
+	unconfirmedPeers      []format.ProcessID // those that may have read such a write
 	stdout, stderr        []byte
 }
 
@@ -144,6 +146,9 @@ func (o *outcome) note(w *window.Window, s *window.Segment, r *abi.Record, bytes
 		o.Deliveries++
 	}
 	if w.Unconfirmed(s, r) {
+		if r.Flags&abi.Tagged != 0 {
+			o.unconfirmedPeers = append(o.unconfirmedPeers, format.ProcessID(r.Peer))
+		}
 		if o.unconfirmed.Event = s.Process.Event(r.Seq); r.Kind == abi.Output {
 			o.unconfirmed.Text += string(bytes) // each stream may have one
 			o.unconfirmed.Partial = o.unconfirmed.Partial || r.Sent > uint64(r.Result)
@@ -162,7 +167,7 @@ func (o *outcome) note(w *window.Window, s *window.Segment, r *abi.Record, bytes
 }
 
 // newReport sums the outcomes, and says where in the window's list each of its processes is.
-func newReport(w *window.Window, outcomes map[*window.Segment]*outcome) (report *Report, places []int) {
+func newReport(w *window.Manifest, outcomes map[*window.Segment]*outcome) (report *Report, places []int) {
 	report = &Report{Derived: w.Derived, Absent: w.Absent, Missing: append([]window.Gap{}, w.Missing...), Processes: []Process{}}
 	for place, p := range w.Processes {
 		sum := Process{Name: p.Name, ID: p.ID}

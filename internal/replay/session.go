@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay/driver"
 	"reprise.dev/reprise/internal/replay/pool"
 	"reprise.dev/reprise/internal/replay/sandbox"
@@ -47,14 +48,21 @@ func newSession(w *window.Window, o Options) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
+	cores, newPool := runtime.GOMAXPROCS(0), pool.New
+	if o.batch != nil { // other tasks have the other cores, and nobody knows which those are
+		stage.lent = o.batch.binaries
+		if o.batch.env.Cores < cores {
+			cores, newPool = o.batch.env.Cores, pool.Unpinned
+		}
+	}
 	s := &session{
-		Stage: stage, options: o, limit: o.Memory, pool: pool.New(runtime.GOMAXPROCS(0), 0), smallWrites: new(smallWrites),
-		hangTimeout: cmp.Or(o.HangTimeout, tracee.DefaultHangTimeout), examining: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		Stage: stage, options: o, limit: o.Memory, pool: newPool(cores, 0), smallWrites: new(smallWrites),
+		hangTimeout: cmp.Or(o.HangTimeout, tracee.DefaultHangTimeout), examining: make(chan struct{}, cores),
 	}
 	if s.limit == 0 {
 		s.limit = sandbox.FreeMemory()
 	}
-	s.groups = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), o.Epochs)))
+	s.groups = semaphore.NewWeighted(int64(max(cores, o.Epochs)))
 	s.memory = semaphore.NewWeighted(int64(s.limit))
 	return s, nil
 }
@@ -71,6 +79,7 @@ func (s *session) Close() {
 type Stage struct {
 	window   *window.Window
 	binaries binaries
+	lent     map[format.ProcessID]*tracee.Binary // those that the window does not hold
 }
 
 // NewStage refuses a window that this machine's processor cannot replay.
@@ -106,7 +115,7 @@ func (s *Stage) Start(ctx context.Context, process *window.Process, image io.Rea
 	if c := cacheOf(ctx); c != nil {
 		loaded = &c.binaries
 	}
-	b, err := loaded.of(s.window, process)
+	b, err := s.binaryIn(loaded, process)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +142,14 @@ func (s *Stage) record(p *window.Process, seq uint64) (*abi.Record, error) {
 
 // Binary returns a process's executable, which stays the stage's to close.
 func (s *Stage) Binary(p *window.Process) (*tracee.Binary, error) {
-	return s.binaries.of(s.window, p)
+	return s.binaryIn(&s.binaries, p)
+}
+
+func (s *Stage) binaryIn(loaded *binaries, p *window.Process) (*tracee.Binary, error) {
+	if b := s.lent[p.ID]; b != nil {
+		return b, nil
+	}
+	return loaded.of(s.window, p)
 }
 
 // Close frees the binaries. The processes are the caller's to close.

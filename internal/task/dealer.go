@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -160,6 +161,26 @@ func (d *Dealer) HasWorkers(ctx context.Context) bool {
 			return false
 		}
 	}
+}
+
+// Cores returns how many the tasks would have now. A worker that is still connecting is taken to be like the others.
+func (d *Dealer) Cores() int {
+	var view View
+	if d.pool != nil {
+		view, _ = d.pool.View()
+	}
+	cores, ready, connecting := 0, 0, 0
+	for _, s := range view.Workers {
+		if s.State == Ready {
+			cores, ready = cores+s.Cores, ready+1
+		} else if s.State == Connecting {
+			connecting++
+		}
+	}
+	if ready == 0 {
+		return runtime.GOMAXPROCS(0)
+	}
+	return cores + connecting*cores/ready
 }
 
 // Share makes some bytes available to tasks by their hash. Each worker that asks for them is sent them.

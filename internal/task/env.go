@@ -35,6 +35,7 @@ type Env struct {
 	// Output and Notes lead to those of the Task. The output must be the same each time that the task runs.
 	Output, Notes io.Writer
 	Priority      Priority
+	Cores         int // how many the task may keep busy
 
 	site     *Site
 	job      Job
@@ -58,8 +59,11 @@ func (e *Env) atEnd(f func(failed error)) {
 // Fleet returns the task's own, which is closed for it. On a worker, it decrypts with keys that the command lends.
 func (e *Env) Fleet() (Fleet, error) { return e.fleet() }
 
-func (e *Env) openFleet() (Fleet, error) {
-	f, err := e.job.Fleet(e.Priority)
+// OpenFleet returns another, which the caller must close.
+func (e *Env) OpenFleet() (Fleet, error) { return e.job.Fleet(e.Priority) }
+
+func (e *Env) ownFleet() (Fleet, error) {
+	f, err := e.OpenFleet()
 	if err == nil {
 		e.atEnd(func(error) { f.Close() })
 	}

@@ -77,8 +77,8 @@ func (s *Site) run(ctx context.Context, call Call, l Listener, job Job, gate *Ga
 		return Outcome{}, err
 	}
 	defer pass.leave()
-	env := &Env{Output: l.Output, Notes: l.Notes, Priority: call.Priority, site: s, job: job, dealer: withoutWorkers(s, job, shared), progress: l.Progress, pass: pass}
-	env.fleet = sync.OnceValues(env.openFleet)
+	env := &Env{Output: l.Output, Notes: l.Notes, Priority: call.Priority, Cores: int(pass.weight), site: s, job: job, dealer: withoutWorkers(s, job, shared), progress: l.Progress, pass: pass}
+	env.fleet = sync.OnceValues(env.ownFleet)
 	defer func() {
 		for _, end := range slices.Backward(env.ending) {
 			end(err)

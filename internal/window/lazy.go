@@ -104,6 +104,21 @@ func (w *Window) awaitCache(ctx context.Context, dir string) (*locked, error) {
 
 // storePlan stores a manifest as it was planned, and returns the chunks.
 func (w *Writer) storePlan(m *Manifest) (pieces []format.Hash, err error) {
+	e, err := m.encodePlan()
+	if err != nil {
+		return nil, err
+	}
+	for piece := range slices.Chunk(e, planPiece) {
+		h, err := w.packs.Put(piece)
+		if err != nil {
+			return nil, err
+		}
+		pieces = append(pieces, h)
+	}
+	return pieces, nil
+}
+
+func (m *Manifest) encodePlan() ([]byte, error) {
 	text, err := json.Marshal(m)
 	if err != nil {
 		return nil, err
@@ -114,15 +129,7 @@ func (w *Writer) storePlan(m *Manifest) (pieces []format.Hash, err error) {
 	e.bytes(m.scales.Encode())
 	plans := make([]encoder, len(m.Processes))
 	parallel.For(len(plans), func(i int) { plans[i].plan(m.Processes[i]) })
-	e = slices.Concat(append([]encoder{e}, plans...)...)
-	for piece := range slices.Chunk(e, planPiece) {
-		h, err := w.packs.Put(piece)
-		if err != nil {
-			return nil, err
-		}
-		pieces = append(pieces, h)
-	}
-	return pieces, nil
+	return slices.Concat(append([]encoder{e}, plans...)...), nil
 }
 
 func parsePlan(stored []byte) (m *Manifest, err error) {

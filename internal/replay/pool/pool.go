@@ -26,11 +26,12 @@ type Task interface{ Run(*Worker) }
 type Pool struct {
 	Workers []*Worker
 
-	spin    time.Duration
-	allowed unix.CPUSet
-	idle    atomic.Int32 // how many workers are
-	closed  atomic.Bool
-	stopped sync.WaitGroup
+	spin     time.Duration
+	allowed  unix.CPUSet
+	unpinned bool
+	idle     atomic.Int32 // how many workers are
+	closed   atomic.Bool
+	stopped  sync.WaitGroup
 }
 
 // New returns a pool of at most size workers, and at most one for each core. A worker's thread starts with
@@ -54,6 +55,13 @@ func New(size int, spin time.Duration) *Pool {
 		p.Workers = append(p.Workers, w)
 	}
 	p.idle.Store(int32(len(p.Workers)))
+	return p
+}
+
+// Unpinned is New for a pool that shares the machine with many others. The kernel places its workers and their processes.
+func Unpinned(size int, spin time.Duration) *Pool {
+	p := New(size, spin)
+	p.unpinned = true
 	return p
 }
 
@@ -100,6 +108,9 @@ type Worker struct {
 
 // Pin keeps a process, or the calling thread if pid is 0, to the worker's core. It only affects speed, and may fail.
 func (w *Worker) Pin(pid int) {
+	if w.pool.unpinned {
+		return
+	}
 	var set unix.CPUSet
 	set.Set(w.core)
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_SETAFFINITY, uintptr(pid), unsafe.Sizeof(set), uintptr(unsafe.Pointer(&set)))
@@ -107,6 +118,9 @@ func (w *Worker) Pin(pid int) {
 
 // PinApart keeps a process to every core but the worker's, so that the two can run at once. It may fail, as Pin may.
 func (w *Worker) PinApart(pid int) {
+	if w.pool.unpinned {
+		return
+	}
 	set := w.pool.allowed
 	set.Clear(w.core)
 	_ = unix.SchedSetaffinity(pid, &set)

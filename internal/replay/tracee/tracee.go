@@ -113,6 +113,9 @@ func Yield(pid int) {
 	_ = unix.SchedSetAttr(pid, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(20 - priority)}, 0)
 }
 
+// Defer gives a process the lowest priority of its class. It is only a hint.
+func Defer(pid int) { _ = unix.Setpriority(unix.PRIO_PROCESS, pid, 19) }
+
 func (p *Process) restore(ctx context.Context, pages *format.ImageReader) (abi.Record, error) {
 	early := func(*abi.Record) error { return &Failure{"the process spoke before it was asked"} }
 	for done := false; !done; {

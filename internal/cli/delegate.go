@@ -1,0 +1,171 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A command that only reads a window can be run whole on one worker. The worker is sent the command line and the window's plan,
+// fetches what the command needs, and keeps that for the next. It runs this same code, so the answer is the same.
+
+// delegable lists the commands that a worker runs. None may open a file that its arguments name, but through open and outputFile.
+var delegable = []string{"events", "why", "races", "export", "find", "trace", "state"}
+
+// A commandLine is the arguments of such a task.
+type commandLine struct {
+	Args   []string
+	Window task.WindowRef
+	// ToFile says that the task's output is the command's outputFile. Its standard output is then in the result.
+	ToFile bool
+}
+
+// A commandError is how a command failed on a worker.
+type commandError struct {
+	Code   int
+	Text   string
+	Report json.RawMessage `json:",omitempty"`
+	cause  error
+}
+
+func (e *commandError) Error() string { return e.Text }
+func (e *commandError) Unwrap() error { return e.cause }
+
+var commandTask *task.Kind[commandLine, []byte]
+
+func init() { // runCommand refers to every command, and those to commandTask
+	commandTask = task.Define("cli.command", runCommand)
+	task.Carry[*commandError]()
+}
+
+func runCommand(ctx context.Context, env *task.Env, line commandLine) ([]byte, error) {
+	w, err := env.Window(ctx, line.Window)
+	if err != nil {
+		return nil, err
+	}
+	var stdout bytes.Buffer
+	a := &app{stdout: env.Output, stderr: env.Notes, env: env, given: w, args: line.Args}
+	if line.ToFile {
+		a.stdout = &stdout
+	}
+	root := a.root()
+	if cmd, _, err := root.Find(line.Args); err != nil || !slices.Contains(delegable, cmd.Name()) {
+		return nil, fmt.Errorf("a worker runs only the commands %v", delegable)
+	}
+	root.SetArgs(line.Args)
+	if err = root.ExecuteContext(ctx); err == nil {
+		return stdout.Bytes(), nil
+	}
+	e := exitFor(err)
+	failed := &commandError{Code: e.code, Text: err.Error(), cause: err}
+	if e.report != nil {
+		failed.Report, _ = json.Marshal(e.report) // the code and the text still tell
+	}
+	return nil, failed
+}
+
+// open opens the window that a command names. On a worker, that is the one which came with the task.
+func (a *app) open(dir string) (*window.Window, error) {
+	if a.given != nil {
+		return a.given, nil
+	}
+	return window.Open(dir)
+}
+
+type runFunc = func(*cobra.Command, []string) error
+
+// onWorker runs a command on a worker, if the fleet has its window's data and has workers. The window is its first argument.
+func (a *app) onWorker(run runFunc) runFunc { return a.onWorkerTo(nil, run) }
+
+// onWorkerIfOpened is onWorker for a command that may need no more than a history's window holds.
+func (a *app) onWorkerIfOpened(run runFunc) runFunc {
+	return func(cmd *cobra.Command, args []string) error {
+		if w, err := a.open(args[0]); err == nil && w.Opened != nil {
+			return a.onWorker(run)(cmd, args)
+		}
+		return run(cmd, args)
+	}
+}
+
+// onWorkerTo is onWorker for a command that writes a file.
+func (a *app) onWorkerTo(file *outputFile, run runFunc) runFunc {
+	return func(cmd *cobra.Command, args []string) error {
+		if a.env != nil {
+			if file != nil {
+				file.elsewhere = a.env.Output
+			}
+			return run(cmd, args)
+		}
+		w, err := a.open(args[0])
+		if err != nil {
+			return err
+		}
+		if delegated, err := a.delegate(cmd.Context(), w, file); delegated || err != nil {
+			return err
+		}
+		return run(cmd, args)
+	}
+}
+
+// delegate runs the whole command on a worker, if there is one for its window, and reports whether it did.
+func (a *app) delegate(ctx context.Context, w *window.Window, file *outputFile) (bool, error) {
+	if a.env != nil {
+		return false, nil
+	}
+	d, err := a.dealer(w)
+	if err != nil || !d.HasWorkers(ctx) {
+		return false, err
+	}
+	if w, err = planOf(ctx, w.Root()); err != nil {
+		return false, err
+	}
+	t := task.Task[commandLine]{
+		Args: commandLine{Args: a.args, Window: d.ShareWindow(w), ToFile: file != nil},
+		Name: a.command, Cluster: a.dealers.home, Affinity: w.Hash.String(), Output: a.stdout, Notes: a.stderr,
+	}
+	var stdout []byte
+	run := func(output io.Writer) (err error) {
+		t.Output = output
+		stdout, err = commandTask.One(ctx, d, t)
+		return err
+	}
+	if file == nil {
+		err = run(a.stdout)
+	} else {
+		var stop func()
+		ctx, stop = untilHangUp(ctx)
+		defer stop()
+		err = file.write(run)
+	}
+	if failed, ok := errors.AsType[*commandError](err); ok {
+		e := &exit{code: failed.Code, err: errors.New(failed.Text)}
+		if failed.Report != nil {
+			e.report = failed.Report
+		}
+		return true, e
+	}
+	if err == nil {
+		_, err = a.stdout.Write(stdout)
+	}
+	return true, err
+}
+
+// planOf returns a window with w's plan, and none of its segments.
+func planOf(ctx context.Context, w *window.Window) (*window.Window, error) {
+	if len(w.Processes) == 0 {
+		return w, nil
+	}
+	return w.Extension(ctx, "plan", func(m *window.Manifest) (window.Source, error) {
+		m.Choose(window.Choice{Segments: func(*window.Segment) bool { return false }})
+		return window.NoSource, nil
+	})
+}

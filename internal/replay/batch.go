@@ -1,0 +1,242 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/replay/tracee"
+	tasks "reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/window"
+)
+
+// This is the worker's side of a replay that is dealt: one batch of segments, from an excerpt of the plan. dealt.go has the command's.
+//
+// Invariant: an outcome is stored only if its segment replayed exactly, and under the segment's Identity, which covers all
+// that the replay read. So a stored outcome is what replaying again would give, in any window and for any batch.
+
+func init() { tasks.Carry[*Divergence]() }
+
+// batchArgs are the arguments of one task.
+type batchArgs struct {
+	Excerpt []byte
+	Goals   []window.SegmentID
+	// Regenerated lists the segments whose senders are all in the excerpt, and which so need no frames.
+	Regenerated []window.SegmentID
+	Logs        bool // the output is wanted, and that is not stored
+}
+
+// A batchResult has an outcome for each goal that could be replayed.
+type batchResult struct {
+	Outcomes []segmentOutcome
+	Uncached []window.SegmentID // those that need their senders; some may not be goals
+	Diverged *Divergence        // the earliest; the outcomes are then of use only for their output
+
+	// The worker's process, and what it had used in all when the task began and when it ended.
+	Process      uint64
+	Began, Ended Cost
+}
+
+// A segmentOutcome is an outcome, as it is sent and stored.
+type segmentOutcome struct {
+	Segment window.SegmentID
+	Counts
+	Recorded, Regenerated Digest
+	State                 format.Hash
+	Recalled              bool
+
+	// Only the logs of its Witnesses can show that a write was made after all, so an outcome that has one is not stored.
+	Unconfirmed      Unconfirmed
+	UnconfirmedPeers []format.ProcessID
+	Stdout, Stderr   []byte
+}
+
+var (
+	thisProcess = rand.Uint64()
+	spentSoFar  = meter()
+)
+
+var replayBatch = tasks.Define("replay.batch", func(ctx context.Context, env *tasks.Env, b batchArgs) (r batchResult, _ error) {
+	r.Process, r.Began = thisProcess, spentSoFar()
+	plan, err := window.ParseExcerpt(b.Excerpt)
+	if err != nil {
+		return r, err
+	}
+	t := &batchTask{batchArgs: b, env: env, plan: plan, result: &r, identities: map[window.SegmentID]format.Hash{}}
+	if err = t.run(ctx); err != nil && !errors.Is(err, tasks.ErrUnfit) {
+		err = machineError{err}
+	}
+	r.Ended = spentSoFar()
+	return r, err
+})
+
+// A machineError is any error of a batch. Another machine may have more memory, or the right processor.
+type machineError struct{ error }
+
+func (e machineError) Unwrap() []error { return []error{e.error, tasks.ErrUnfit} }
+
+type batchTask struct {
+	batchArgs
+	env        *tasks.Env
+	plan       *window.Manifest
+	result     *batchResult
+	identities map[window.SegmentID]format.Hash // of the goals that are still to be replayed
+
+	window   *window.Window
+	binaries map[format.ProcessID]*tracee.Binary
+}
+
+// storedAtOnce bounds the calls to the recorders that one task makes for stored outcomes.
+const storedAtOnce = 16
+
+func (t *batchTask) run(ctx context.Context) error {
+	planned := t.plan.SegmentsByID()
+	for _, id := range t.Goals {
+		if planned[id] == nil {
+			return fmt.Errorf("the excerpt lacks segment %v", id)
+		}
+		t.identities[id] = planned[id].Identity()
+	}
+	err := t.env.Fetching(ctx, func() error {
+		if t.recall(ctx); len(t.identities) == 0 {
+			return nil
+		}
+		return t.fetch(ctx)
+	})
+	if err != nil || len(t.identities) == 0 {
+		return err
+	}
+	recalled := len(t.result.Outcomes)
+	if err := t.replay(ctx); err != nil || t.result.Diverged != nil {
+		return err
+	}
+	return t.env.Fetching(ctx, func() error { return t.store(ctx, t.result.Outcomes[recalled:]) })
+}
+
+// recall takes the outcomes that are stored.
+func (t *batchTask) recall(ctx context.Context) {
+	if t.Logs {
+		return
+	}
+	stored := make([][]byte, len(t.Goals))
+	var recalling errgroup.Group
+	recalling.SetLimit(storedAtOnce)
+	for i, id := range t.Goals {
+		recalling.Go(func() error {
+			stored[i], _ = t.env.Recall(ctx, t.identities[id]) // nil does not decode
+			return nil
+		})
+	}
+	_ = recalling.Wait() // none fails
+	for i, id := range t.Goals {
+		if o, err := tasks.Decode[segmentOutcome](stored[i]); err == nil && o.Segment == id {
+			o.Recalled = true
+			t.result.Outcomes = append(t.result.Outcomes, o)
+			delete(t.identities, id)
+		}
+	}
+}
+
+func (t *batchTask) store(ctx context.Context, outcomes []segmentOutcome) error {
+	var storing errgroup.Group
+	storing.SetLimit(storedAtOnce)
+	for _, o := range outcomes {
+		if o.Stdout, o.Stderr = nil, nil; o.Unconfirmed == (Unconfirmed{}) {
+			storing.Go(func() error {
+				encoded, err := tasks.Encode(o)
+				if err == nil {
+					t.env.Store(ctx, t.identities[o.Segment], encoded)
+				}
+				return err
+			})
+		}
+	}
+	return storing.Wait()
+}
+
+// fetch gets the window and the binaries, and drops the goals that cannot be replayed with the frames that came.
+func (t *batchTask) fetch(ctx context.Context) error {
+	fleet, err := t.env.Fleet()
+	if err != nil {
+		return err
+	}
+	source, err := fleet.SourceOf(ctx, t.plan, func(chunks, of int, _ int64) { t.env.Progress(uint64(chunks), uint64(10*of)) })
+	if err != nil {
+		return err
+	}
+	dir, err := t.env.Dir()
+	if err != nil {
+		return err
+	}
+	var executables []window.Process // WriteExcerpt changes the plan's own
+	for _, p := range t.plan.Processes {
+		if len(p.Executable) > 0 {
+			executables = append(executables, *p)
+		}
+	}
+	fetching, stopped := errgroup.WithContext(ctx)
+	fetching.Go(func() error { return t.loadBinaries(stopped, executables, source) })
+	var uncached []window.SegmentID
+	fetching.Go(func() (err error) {
+		t.window, uncached, err = window.WriteExcerpt(stopped, dir, t.plan, source, fleet.Frames())
+		return err
+	})
+	if err := fetching.Wait(); err != nil {
+		return err
+	}
+	t.result.Uncached = slices.DeleteFunc(uncached, func(id window.SegmentID) bool { return slices.Contains(t.Regenerated, id) })
+	for _, id := range t.result.Uncached {
+		if delete(t.identities, id); len(t.Regenerated) > 0 { // any goal may need that one
+			clear(t.identities)
+		}
+	}
+	return nil
+}
+
+// loadBinaries takes each from the worker's memory, where all its tasks share one copy.
+func (t *batchTask) loadBinaries(ctx context.Context, processes []window.Process, source window.Source) (err error) {
+	t.binaries = map[format.ProcessID]*tracee.Binary{}
+	for _, p := range processes {
+		t.binaries[p.ID], err = tasks.Keep(ctx, t.env, fmt.Sprint("binary ", p.Executable), func(string) (*tracee.Binary, int64, error) {
+			const compression = 3
+			executable, stored, err := window.FetchExecutable(ctx, &p, source)
+			if err != nil {
+				return nil, 0, err
+			}
+			b, err := tracee.Load(executable)
+			return b, compression * stored, err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *batchTask) replay(ctx context.Context) error {
+	verdict, err := Judge(ctx, t.window, Options{
+		Only:     func(s *window.Segment) bool { _, isGoal := t.identities[s.ID()]; return isGoal },
+		Progress: func(done, total uint64) { t.env.Progress(total+9*done, 10*total) },
+		Epochs:   1,
+		batch:    t,
+	})
+	if err == nil {
+		t.result.Diverged = verdict.Diverged
+	}
+	return err
+}
+
+// collect is given what the replay found.
+func (t *batchTask) collect(outcomes map[*window.Segment]*outcome) {
+	for s, o := range outcomes {
+		t.result.Outcomes = append(t.result.Outcomes, segmentOutcome{
+			Segment: s.ID(), Counts: o.Counts, Recorded: o.recorded, Regenerated: o.regenerated, State: o.state,
+			Unconfirmed: o.unconfirmed, UnconfirmedPeers: o.unconfirmedPeers, Stdout: o.stdout, Stderr: o.stderr,
+		})
+	}
+}

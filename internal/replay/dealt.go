@@ -1,0 +1,324 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	tasks "reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A replay is dealt to workers in rounds. In the first, each segment runs alone, from its host's cached reads. Later rounds
+// take up what that could not settle:
+//
+//	a segment whose frames are gone   runs together with its senders, and with theirs if those have none either
+//	a write that may not have been made   is judged again, with the logs that could show that it was
+//	a divergence   is repeated on another machine, since the first may be faulty
+//
+// Invariant: a segment's outcome is taken only when more of the window could not change it. So the verdict is the pulled window's.
+// Each round learns something new of each segment that it does not settle, and there are only those three things to learn.
+
+// A Dealt is what a replay on workers adds to its report.
+type Dealt struct {
+	*tasks.Accounts
+	Segments int `json:"segments"`
+	// Recalled counts the segments that had been verified before, and Regenerated those that had to run with their senders.
+	Recalled    int `json:"recalled_segments"`
+	Regenerated int `json:"regenerated_segments"`
+	// Unrepeated has the divergences that one worker found, and that another machine did not.
+	Unrepeated []Unrepeated `json:"unrepeated_divergences,omitempty"`
+}
+
+// An Unrepeated is a divergence that points to a faulty worker, or to a bug in Reprise.
+type Unrepeated struct {
+	Worker     string      `json:"worker"`
+	Divergence *Divergence `json:"divergence"`
+}
+
+// A dealing is the state of one such replay.
+type dealing struct {
+	plan     *window.Manifest
+	dealer   *tasks.Dealer
+	options  Options
+	segments map[window.SegmentID]*window.Segment
+	senders  func(*window.Segment) []*window.Segment
+
+	pending   map[*window.Segment]bool
+	uncached  map[*window.Segment]bool
+	witnesses map[*window.Segment][]*window.Segment
+	outcomes  map[*window.Segment]*outcome
+	suspects  []*suspect
+	diverged  *Divergence // the earliest that has been repeated
+	output    *outputSpool
+
+	total, done uint64
+	costs       map[uint64]*[2]Cost // by worker's process: the least and the most that it had used
+	dealt       Dealt
+}
+
+// A suspect is a task that has diverged once.
+type suspect struct {
+	tasks.Task[batchArgs]
+	Unrepeated
+}
+
+// Deal is Judge for a plan that has been cut, whose data the dealer's tasks fetch. Of the options it takes Part, Logs and Progress.
+func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Options) (*Verdict, error) {
+	if err := plan.Whole(); err != nil {
+		return nil, err
+	}
+	began := time.Now()
+	d := &dealing{
+		plan: plan, dealer: dealer, options: o, segments: plan.SegmentsByID(), senders: plan.Senders(),
+		pending: map[*window.Segment]bool{}, uncached: map[*window.Segment]bool{}, witnesses: map[*window.Segment][]*window.Segment{},
+		outcomes: map[*window.Segment]*outcome{}, costs: map[uint64]*[2]Cost{},
+	}
+	var epochs [][]goal
+	for _, e := range plan.Share(o.Part) {
+		var goals []goal
+		for _, s := range e.Segments {
+			goals, d.pending[s], d.total = append(goals, goal{segment: s}), true, d.total+s.Events()
+		}
+		epochs = append(epochs, goals)
+	}
+	for _, s := range d.segments {
+		d.uncached[s] = s.IsUncached()
+	}
+	d.dealt.Segments = len(d.pending)
+	logs, err := openLogs(o.Logs, plan, epochs)
+	if err != nil {
+		return nil, err
+	}
+	if d.output, err = newOutputSpool(o.Logs); err != nil {
+		return nil, err
+	}
+	defer d.output.close()
+
+	for err == nil && len(d.pending)+len(d.suspects) > 0 {
+		if len(d.pending) > 0 {
+			err = d.replayPending(ctx)
+		} else {
+			err = d.repeatSuspects(ctx)
+		}
+	}
+	if err == nil {
+		err = d.writeLogs(logs, epochs)
+	}
+	if err != nil {
+		return nil, err
+	}
+	v := &Verdict{Version: verdictVersion, Window: plan.Outline(), Part: cmp.Or(o.Part, window.Share{Index: 1, Of: 1}), Diverged: d.diverged}
+	if d.diverged == nil {
+		d.dealt.Accounts = dealer.Accounts()
+		v.Exact, v.Places = newReport(plan, d.outcomes)
+		v.Exact.Cost, v.Exact.Dealt = d.cost(began), &d.dealt
+	}
+	return v, nil
+}
+
+// replayPending deals one round.
+func (d *dealing) replayPending(ctx context.Context) error {
+	round, err := d.batches()
+	if err != nil {
+		return err
+	}
+	before := d.knowledge()
+	err = d.run(ctx, round, func(i int, r batchResult, worker string) error {
+		if r.Diverged != nil && worker != tasks.Here {
+			for _, id := range round[i].Args.Goals {
+				delete(d.pending, d.segments[id])
+			}
+			d.suspects = append(d.suspects, &suspect{round[i], Unrepeated{worker, r.Diverged}})
+			return nil
+		}
+		return d.take(round[i].Args, r)
+	})
+	if err == nil && d.knowledge() == before {
+		return errors.New("a round of the replay settled nothing; this is a bug in Reprise, and --local does without rounds")
+	}
+	return err
+}
+
+// knowledge changes with every round.
+func (d *dealing) knowledge() [3]int {
+	uncached := 0
+	for _, is := range d.uncached {
+		if is {
+			uncached++
+		}
+	}
+	return [3]int{len(d.pending), uncached, len(d.witnesses)}
+}
+
+func (d *dealing) run(ctx context.Context, round []tasks.Task[batchArgs], take func(int, batchResult, string) error) error {
+	before := d.done
+	return replayBatch.Run(ctx, d.dealer, round, tasks.Hooks[batchResult]{
+		Done: func(i int, r batchResult, worker string) error {
+			d.noteCost(r)
+			return take(i, r, worker)
+		},
+		Progress: func(done, of uint64) {
+			if d.options.Progress != nil {
+				d.options.Progress(before+uint64(float64(d.total-before)*float64(done)/float64(of)), d.total)
+			}
+		},
+	})
+}
+
+// repeatSuspects runs the earliest again, on another machine. If that diverges too, the later ones cannot change the verdict.
+func (d *dealing) repeatSuspects(ctx context.Context) error {
+	d.suspects = slices.DeleteFunc(d.suspects, func(s *suspect) bool { return !s.Divergence.before(d.diverged) })
+	slices.SortFunc(d.suspects, func(a, b *suspect) int { return a.Divergence.Time.Compare(b.Divergence.Time) })
+	n := len(d.suspects)
+	if len(d.dealt.Unrepeated) == 0 {
+		n = min(n, 1)
+	}
+	suspects, round := d.suspects[:n], make([]tasks.Task[batchArgs], n)
+	d.suspects = d.suspects[n:]
+	for i, s := range suspects {
+		round[i] = s.Task
+		round[i].Avoid = s.Worker
+	}
+	return d.run(ctx, round, func(i int, r batchResult, _ string) error {
+		if r.Diverged == nil && len(r.Uncached) == 0 || r.Diverged != nil && r.Diverged.Event != suspects[i].Divergence.Event {
+			d.dealt.Unrepeated = append(d.dealt.Unrepeated, suspects[i].Unrepeated)
+		}
+		for _, id := range round[i].Args.Goals {
+			d.pending[d.segments[id]] = true
+		}
+		return d.take(round[i].Args, r)
+	})
+}
+
+// take accepts a task's result.
+func (d *dealing) take(b batchArgs, r batchResult) error {
+	for _, id := range r.Uncached {
+		d.uncached[d.segments[id]] = true
+	}
+	if r.Diverged != nil && r.Diverged.before(d.diverged) {
+		d.diverged = r.Diverged
+	}
+	for _, o := range r.Outcomes {
+		s := d.segments[o.Segment]
+		if !d.pending[s] {
+			return fmt.Errorf("a worker answered for segment %v, which it was not asked about", o.Segment)
+		}
+		if _, witnessed := d.witnesses[s]; !witnessed && o.Unconfirmed != (Unconfirmed{}) && r.Diverged == nil {
+			if d.witnesses[s] = d.plan.Witnesses(s, o.UnconfirmedPeers); len(d.witnesses[s]) > 0 {
+				continue
+			}
+		}
+		if all := s.Process.Segments; s != all[len(all)-1] { // in its excerpt, it may have been the last
+			o.State = format.Hash{}
+		}
+		d.outcomes[s] = &outcome{Counts: o.Counts, recorded: o.Recorded, regenerated: o.Regenerated, state: o.State, unconfirmed: o.Unconfirmed}
+		if err := d.output.put(s, o.Stdout, o.Stderr); err != nil {
+			return err
+		}
+		delete(d.pending, s)
+		if d.done += s.Events(); o.Recalled {
+			d.dealt.Recalled++
+		} else if d.uncached[s] {
+			d.dealt.Regenerated++
+		}
+	}
+	for _, id := range b.Goals { // a replay that has diverged may not begin its later segments
+		if s := d.segments[id]; r.Diverged != nil && !slices.Contains(r.Uncached, id) {
+			delete(d.pending, s)
+		}
+	}
+	return nil
+}
+
+// writeLogs hands over the output in order of epoch, and stops with the first that diverged.
+func (d *dealing) writeLogs(logs *logs, epochs [][]goal) (err error) {
+	for _, goals := range epochs {
+		if logs == nil || d.diverged != nil && earliest(goals) > d.diverged.Time.UnixMicro() {
+			break
+		}
+		for _, g := range goals {
+			o := d.outcomes[g.segment]
+			if o == nil {
+				continue
+			}
+			if o.stdout, o.stderr, err = d.output.get(g.segment); err != nil {
+				return err
+			}
+			if err := logs.add(g.segment, o); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d *dealing) noteCost(r batchResult) {
+	span := d.costs[r.Process]
+	if span == nil {
+		span = &[2]Cost{r.Began, r.Ended}
+		d.costs[r.Process] = span
+	}
+	if r.Began.Seconds < span[0].Seconds {
+		span[0] = r.Began
+	}
+	if r.Ended.Seconds > span[1].Seconds {
+		span[1] = r.Ended
+	}
+}
+
+// cost adds up what the workers used while they had the replay's tasks, which includes their work for other commands.
+func (d *dealing) cost(began time.Time) Cost {
+	c := Cost{Seconds: time.Since(began).Seconds()}
+	for span := range maps.Values(d.costs) {
+		c.CPUSeconds += span[1].CPUSeconds - span[0].CPUSeconds
+		c.ServiceSeconds += span[1].ServiceSeconds - span[0].ServiceSeconds
+	}
+	return c
+}
+
+// An outputSpool holds segments' output in a file with no name, since they end in any order. It is nil if no output is wanted.
+type outputSpool struct {
+	file   *os.File
+	size   int64
+	places map[*window.Segment][3]int64 // where its stdout begins, where its stderr does, and where that ends
+}
+
+func newOutputSpool(dir string) (*outputSpool, error) {
+	if dir == "" {
+		return nil, nil
+	}
+	f, err := os.CreateTemp(dir, ".spool")
+	if err != nil {
+		return nil, err
+	}
+	return &outputSpool{file: f, places: map[*window.Segment][3]int64{}}, os.Remove(f.Name())
+}
+
+func (o *outputSpool) put(s *window.Segment, stdout, stderr []byte) error {
+	if o == nil {
+		return nil
+	}
+	n, err := o.file.Write(slices.Concat(stdout, stderr))
+	o.places[s], o.size = [3]int64{o.size, o.size + int64(len(stdout)), o.size + int64(n)}, o.size+int64(n)
+	return err
+}
+
+func (o *outputSpool) get(s *window.Segment) (stdout, stderr []byte, err error) {
+	at := o.places[s]
+	both := make([]byte, at[2]-at[0])
+	_, err = o.file.ReadAt(both, at[0])
+	return both[:at[1]-at[0]], both[at[1]-at[0]:], err
+}
+
+func (o *outputSpool) close() {
+	if o != nil {
+		_ = o.file.Close() // it has been read, or is not wanted
+	}
+}
