@@ -33,7 +33,7 @@ With no --about, it explains the first match, by the id that this shares with re
 In a large fleet it searches with the story's requests alone, and then confirms each cause with all the
 traffic. --traffic story stops before that.`,
 		Args: cobra.ExactArgs(1),
-		RunE: withWindow(a.pulled, func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+		RunE: a.withWindow(a.pulled, func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			return untilInterrupted(cmd, func(ctx context.Context) error { return a.explain(ctx, in, &f) })
 		}),
 	}
