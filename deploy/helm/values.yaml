@@ -29,10 +29,21 @@ recorder:
 
 agent:
   # It has no limits: pods' rings and checkpoints are charged to its memory, and a search of its cache takes idle cores.
-  resources: {requests: {cpu: 500m, memory: 256Mi}}
+  # Its request for CPU is its weight against pods on a full node. Recording should give way, so keep it below theirs.
+  resources: {requests: {cpu: 100m, memory: 256Mi}}
   dataDir: /var/lib/reprise-agent # on each node, for spool_size and cache_size: 12 GiB by default
   kubeletDir: /var/lib/kubelet
   priorityClassName: system-node-critical
+
+# The controller starts workers when commands have tasks, and stops them once they have been idle. A `max` of 0 means none.
+worker:
+  min: 0
+  max: 4
+  idle: 15m
+  # A worker runs a task for each core of its limit.
+  resources: {requests: {cpu: "8", memory: 32Gi}, limits: {cpu: "8", memory: 32Gi}}
+  nodeSelector: {}
+  tolerations: []
 
 controller:
   resources: {requests: {cpu: 100m, memory: 128Mi}}

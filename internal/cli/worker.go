@@ -72,6 +72,7 @@ It may be stopped at any time, and its folder holds nothing that cannot be fetch
 			}
 			keepHeapSmall()
 			return n.run(a, "worker", o.Name, func(log *slog.Logger, ready func()) error {
+				yieldToServices(log)
 				o.Dir, o.Release, o.Log, o.Metrics, o.Ready = n.dir, release(), log, n.page, ready
 				policy := reloadPolicy{credentials: config.Credentials{Role: config.RoleWorker}, stateless: true, storage: true}
 				return a.followConfig(cmd.Context(), log, policy, func(ctx context.Context, cfg *config.Config) error {

@@ -83,7 +83,7 @@ func (m *Manifest) Excerpt(run, read []*Segment) ([]byte, error) {
 		}
 		p.Segments = append(p.Segments, copies[s])
 	}
-	return x.encodePlan()
+	return x.EncodePlan()
 }
 
 func compareSegments(a, b *Segment) int {
@@ -92,7 +92,7 @@ func compareSegments(a, b *Segment) int {
 
 // ParseExcerpt reads what Excerpt wrote.
 func ParseExcerpt(excerpt []byte) (*Manifest, error) {
-	m, err := parsePlan(excerpt)
+	m, err := ParsePlan(excerpt)
 	if err != nil {
 		return nil, damaged("an excerpt of the plan", "%v", err)
 	}

@@ -46,6 +46,7 @@ type Options struct {
 	CheckpointEvery time.Duration
 	Base            netip.Addr // hosts take loopback addresses from this one up
 	Machines        []string   // if any, real hosts to use instead, dealt to us, eu and ap in turn
+	Workers         int        // in each region
 	Recorders       []string   // if any, the machines that hold the recorders instead, dealt likewise
 	Onlookers       []string   // machines that run nothing, and only need the fleet's config
 	Simulate        bool       // whether to simulate long links and skewed clocks
@@ -134,7 +135,7 @@ func Generate(o Options) (*Topology, error) {
 		o.Recorders = o.Machines
 	}
 	for region, name := range regions {
-		cluster := Cluster{Name: name, Recorders: 3}
+		cluster := Cluster{Name: name, Recorders: 3, Workers: o.Workers}
 		for i := region; i < len(o.Recorders); i += len(regions) {
 			cluster.Machines = append(cluster.Machines, o.Recorders[i])
 		}

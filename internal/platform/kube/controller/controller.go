@@ -1,5 +1,5 @@
 // Package controller is the program that joins a Kubernetes cluster to a fleet. It serves admission and enrolment,
-// and keeps the roster. It holds no state, and no key that can read a recording.
+// keeps the roster, and scales the workers. It holds no state, and no key that can read a recording.
 package controller
 
 import (
@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"reprise.dev/reprise/internal/platform/kube/api"
 	"reprise.dev/reprise/internal/platform/kube/enrolment"
 	"reprise.dev/reprise/internal/platform/kube/members"
+	"reprise.dev/reprise/internal/platform/kube/scaler"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/store/client"
@@ -33,6 +35,7 @@ type Options struct {
 	Address     string
 	TLS         string // the folder with tls.crt and tls.key
 	Policy      admission.Policy
+	Workers     scaler.Policy
 	Generations enrolment.Generations
 	Log         *slog.Logger
 
@@ -53,6 +56,9 @@ func Run(ctx context.Context, o Options) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return o.serve(ctx) })
 	group.Go(func() error { return o.FollowConfig(ctx, o.keepRoster) })
+	if o.Workers.Max > 0 {
+		group.Go(func() error { return o.FollowConfig(ctx, o.scaleWorkers) })
+	}
 	group.Go(func() error {
 		for client.Sleep(ctx, sweepEvery) {
 			if err := admission.SweepVolumes(ctx, o.API); err != nil {
@@ -117,6 +123,26 @@ func (o Options) keepRoster(ctx context.Context, cfg *config.Config) error {
 	defer peers.Close()
 	keeper.UnknownPeers = func(ctx context.Context) ([]netip.Prefix, error) { return unknownPeers(ctx, peers) }
 	keeper.Run(ctx)
+	return nil
+}
+
+func (o Options) scaleWorkers(ctx context.Context, cfg *config.Config) error {
+	_, certificate, _ := cfg.Keys.TLSFiles(config.RoleWorker)
+	if _, err := os.Stat(certificate); err != nil {
+		o.Log.Warn("no workers are started, since the certificates are from before 0.8; rotate them with keys.trusted and keys.used")
+		<-ctx.Done()
+		return nil
+	}
+	if _, _, err := cfg.Cluster(o.Cluster); err != nil {
+		return err
+	}
+	fleet, err := client.Dial(cfg, config.RoleClient, o.Cluster)
+	if err != nil {
+		return err
+	}
+	defer fleet.Close()
+	s := scaler.Scaler{Policy: o.Workers, API: o.API, Namespace: o.Namespace, Cluster: fleet.Cluster(o.Cluster), Log: o.Log}
+	s.Run(ctx)
 	return nil
 }
 
