@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -144,6 +145,7 @@ func (a *app) delegate(ctx context.Context, w *window.Window, file *outputFile) 
 		var stop func()
 		ctx, stop = untilHangUp(ctx)
 		defer stop()
+		t.Spool = filepath.Dir(file.path) // its events are in no fixed order
 		err = file.write(run)
 	}
 	if failed, ok := errors.AsType[*commandError](err); ok {

@@ -92,7 +92,7 @@ func (k Keys) ClientTLS(r Role) (*tls.Config, error) {
 	_, certFile, keyFile := k.TLSFiles(r)
 	cert, err := tls.LoadX509KeyPair(certFile, keyFile)
 	if r == RoleWorker && errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("loading the worker's certificate: %w; copy it from the fleet's keys, or see docs/workers.md if those are from before 0.8", err)
+		return nil, fmt.Errorf("loading the worker's certificate: %w; copy it from the fleet's keys, to which `reprise keys FOLDER --add-worker` adds it if they are from before 0.8", err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("loading the %s's certificate: %w; copy it from the fleet's keys", r, err)

@@ -52,6 +52,7 @@ type attempt struct {
 	on     Status
 	began  time.Time
 	cancel context.CancelFunc
+	output attemptOutput
 
 	fraction atomic.Uint64 // the bits of a float64
 	heard    atomic.Int64  // when it last showed progress, as the time since it began
@@ -186,6 +187,7 @@ func (r *run) start(ctx context.Context, it *item, on Status) {
 	r.dealer.count(on, 1)
 	hear := func() { a.heard.Store(int64(time.Since(a.began))) }
 	output, notes := it.open(hear)
+	a.output = output
 	progress := func(fraction float64) {
 		if bits := math.Float64bits(min(max(fraction, 0), 1)); a.fraction.Swap(bits) != bits {
 			hear()
@@ -193,9 +195,6 @@ func (r *run) start(ctx context.Context, it *item, on Status) {
 	}
 	go func() {
 		a.outcome, a.err = on.Run(ctx, it.Call, Listener{Progress: progress, Output: output, Notes: notes})
-		if a.err == nil {
-			output.end()
-		}
 		r.ended <- a
 	}()
 }
@@ -207,7 +206,9 @@ func (r *run) retire(a *attempt) {
 	a.attempts = slices.DeleteFunc(a.attempts, func(other *attempt) bool { return other == a })
 	r.load[a.on.Worker] -= coresOf(a.Call, a.on.Cores)
 	r.dealer.count(a.on, -1)
-	r.dealer.account(a, !a.done && a.err == nil)
+	taken := !a.done && a.err == nil
+	a.output.end(taken)
+	r.dealer.account(a, taken)
 }
 
 // conclude acts on an attempt's end. Its error is the run's.

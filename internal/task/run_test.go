@@ -164,7 +164,7 @@ func ranOn(t *testing.T, d *Dealer, task Task[sleeping]) (worker string) {
 }
 
 func TestWhateverWorkersDoEachTaskIsAnsweredOnceAndRightly(t *testing.T) {
-	wasted, here := 0, 0
+	wasted, here, spool := 0, 0, t.TempDir()
 	for seed := range uint64(60) {
 		synctest.Test(t, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -176,7 +176,7 @@ func TestWhateverWorkersDoEachTaskIsAnsweredOnceAndRightly(t *testing.T) {
 				tasks[i] = Task[sleeping]{
 					Args: sleeping{N: i, For: time.Duration(weight) * 100 * time.Millisecond}, Weight: weight, Priority: Priority(random.IntN(2)),
 					Cluster: []string{"us", "eu", "ap", ""}[random.IntN(4)], Affinity: []string{"", "", "", "a"}[random.IntN(4)],
-					Cores: []int{0, 0, 2, AllCores}[random.IntN(4)], Output: &outputs[i], Notes: &notes[i],
+					Cores: []int{0, 0, 2, AllCores}[random.IntN(4)], Output: &outputs[i], Notes: &notes[i], Spool: []string{"", spool}[i%2],
 				}
 			}
 			ctx, stop := context.WithCancel(t.Context())
@@ -319,15 +319,28 @@ func TestATasksOwnErrorIsRepeatedElsewhereAndKeepsItsType(t *testing.T) {
 func TestOutputThatDiffersInASecondAttemptIsAnError(t *testing.T) {
 	for _, second := range []string{"abXd", "ab", "abX"} {
 		var out bytes.Buffer
-		s := newStreams(&out, nil)
+		s := newStreams(&out, nil, "")
 		first, _ := s.open(func() {})
 		must.Get(first.Write([]byte("abc")))
 		again, _ := s.open(func() {})
 		if _, err := again.Write([]byte(second)); err == nil {
-			again.end()
+			again.end(true)
 		}
 		if !errors.Is(s.outputError(), errOutputDiffers) || out.String() != "abc" {
 			t.Errorf("after %q: %v, and the output is %q", second, s.outputError(), &out)
 		}
+	}
+}
+
+func TestSpooledOutputIsThatOfTheAttemptWhichIsTaken(t *testing.T) {
+	var out bytes.Buffer
+	s := newStreams(&out, nil, t.TempDir())
+	lost, _ := s.open(func() {})
+	taken, _ := s.open(func() {})
+	must.Get(lost.Write([]byte("b, a")))
+	must.Get(taken.Write([]byte("a, b")))
+	lost.end(false)
+	if taken.end(true); s.outputError() != nil || out.String() != "a, b" {
+		t.Errorf("%v, and the output is %q", s.outputError(), &out)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"os"
 	"sync"
 	"sync/atomic"
 
@@ -20,6 +21,7 @@ var errOutputDiffers = errors.New("a task was run again, and gave other output t
 
 // streams is the output and the notes that a task has passed on.
 type streams struct {
+	spool   string      // as in a Task
 	writing atomic.Bool // the reader of the output is keeping the task waiting
 
 	mu            sync.Mutex
@@ -31,13 +33,24 @@ type streams struct {
 	err atomic.Pointer[error]
 }
 
-func newStreams(output, notes io.Writer) *streams {
-	return &streams{output: cmp.Or(output, io.Discard), notes: cmp.Or(notes, io.Discard)}
+func newStreams(output, notes io.Writer, spool string) *streams {
+	return &streams{spool: spool, output: cmp.Or(output, io.Discard), notes: cmp.Or(notes, io.Discard)}
+}
+
+// An attemptOutput takes the output of one attempt.
+type attemptOutput interface {
+	io.Writer
+	// end is called once the attempt is over. If its result is taken, that completes the task's output.
+	end(taken bool)
 }
 
 // open returns the writers of one attempt. They call heard with each write.
-func (s *streams) open(heard func()) (*outputWriter, io.Writer) {
-	return &outputWriter{streams: s, heard: heard}, &notesWriter{streams: s, heard: heard}
+func (s *streams) open(heard func()) (attemptOutput, io.Writer) {
+	notes := &notesWriter{streams: s, heard: heard}
+	if s.spool != "" {
+		return &spoolWriter{streams: s, heard: heard}, notes
+	}
+	return &outputWriter{streams: s, heard: heard}, notes
 }
 
 func (s *streams) isWriting() bool { return s.writing.Load() }
@@ -95,12 +108,56 @@ func (w *outputWriter) agrees() bool {
 	return w.offset == w.written && (w.written == 0 || w.hash.Sum128() == w.sum)
 }
 
-// end is called when the attempt has succeeded.
-func (w *outputWriter) end() {
+func (w *outputWriter) end(taken bool) {
+	if !taken {
+		return
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.agrees() {
 		_ = w.fail(errOutputDiffers) // the run asks for it
+	}
+}
+
+// A spoolWriter keeps an attempt's output in a file with no name.
+type spoolWriter struct {
+	*streams
+	heard func()
+	file  *os.File
+}
+
+func (w *spoolWriter) Write(b []byte) (n int, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.heard()
+	if w.file == nil {
+		if w.file, err = os.CreateTemp(w.spool, ".spool"); err == nil {
+			err = os.Remove(w.file.Name())
+		}
+	}
+	if err == nil {
+		n, err = w.file.Write(b)
+	}
+	if err != nil {
+		return n, w.fail(err)
+	}
+	return n, nil
+}
+
+func (w *spoolWriter) end(taken bool) {
+	if w.file == nil {
+		return
+	}
+	defer w.file.Close()
+	if !taken {
+		return
+	}
+	_, err := w.file.Seek(0, io.SeekStart)
+	if err == nil {
+		_, err = io.Copy(w.output, w.file)
+	}
+	if err != nil {
+		_ = w.fail(err) // the run asks for it
 	}
 }
 

@@ -47,6 +47,8 @@ type Task[A any] struct {
 
 	// Output gets each byte that the task writes to Env.Output once, however often it runs. Notes gets each line of Env.Notes.
 	Output, Notes io.Writer
+	// Spool, if set, is a folder in which each attempt's output waits until one has succeeded. Attempts may then differ in it.
+	Spool string
 }
 
 // A Kind is a function that can run as a task. Gob must be able to encode A and R.
@@ -97,7 +99,7 @@ func (k *Kind[A, R]) Run(ctx context.Context, d *Dealer, tasks []Task[A], hooks 
 		items[i] = &item{
 			Call:  Call{Kind: k.name, Args: args, Cores: t.Cores, Priority: t.Priority},
 			index: i, name: t.Name, cluster: t.Cluster, weight: max(t.Weight, 1), affinity: t.Affinity,
-			streams: newStreams(t.Output, t.Notes),
+			streams: newStreams(t.Output, t.Notes, t.Spool),
 		}
 		if t.Avoid != "" {
 			items[i].excluded = []string{t.Avoid}

@@ -172,6 +172,22 @@ func TestOnlyAClientOpensAJobAndOnlyAWorkerOffersOne(t *testing.T) {
 	}
 }
 
+func TestKeysFromBeforeWorkersCanBeGivenTheirCertificate(t *testing.T) {
+	f := recordertest.NewSmall(t, "us")
+	if f.Config.Keys.AddWorker() == nil {
+		t.Error("a certificate was overwritten")
+	}
+	_, certificate, key := f.Config.Keys.TLSFiles(config.RoleWorker)
+	must.Do(t, errors.Join(os.Remove(certificate), os.Remove(key)))
+	if _, err := client.Dial(f.Config, config.RoleWorker, "us"); !strings.Contains(fmt.Sprint(err), "--add-worker") {
+		t.Errorf("with no certificate: %v", err)
+	}
+	must.Do(t, f.Config.Keys.AddWorker())
+	f.StartAll()
+	startWorker(t, f, "w1", "0.8")
+	connect(t, f, "0.8")
+}
+
 func TestAStoredResultServesTheNextCommandUnlessItIsLostOrDamaged(t *testing.T) {
 	f := startFleet(t)
 	stop := startWorker(t, f, "w1", "0.8")

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -31,6 +32,8 @@ type dealt struct {
 // A question is a command, and the arguments that follow its window. OUT stands for a path to write to.
 type question []string
 
+var eventIDs = regexp.MustCompile(`[a-z0-9-]+\.[0-9a-f]{6}\.\d+`)
+
 // ask returns all that a question gives: its JSON without what it cost, and the files that it wrote.
 func (f *fleet) ask(q question, window string) (objects []map[string]any, files map[string]string, _ answer) {
 	dir, args := f.TempDir(), slices.Concat([]string{q[0], window, "--json"}, q[1:])
@@ -50,10 +53,12 @@ func (f *fleet) ask(q question, window string) (objects []map[string]any, files 
 	}
 	files = map[string]string{}
 	paths, _ := filepath.Glob(filepath.Join(dir, "out", "*")) // the pattern is sound
-	for _, path := range append(paths, filepath.Join(dir, "out")) {
-		if content, err := os.ReadFile(path); err == nil {
-			files[filepath.Base(path)] = string(content)
-		}
+	for _, path := range paths {
+		files[filepath.Base(path)] = f.read(path)
+	}
+	if q[0] == "export" { // its events are in no fixed order
+		ids := eventIDs.FindAllString(f.read(filepath.Join(dir, "out")), -1)
+		files["events"] = strings.Join(slices.Sorted(slices.Values(ids)), " ")
 	}
 	return objects, files, a
 }
@@ -108,8 +113,12 @@ func TestWorkersAnswerAsAPulledWindowWhileNodesFail(t *testing.T) {
 	sent := s.mentions[slices.IndexFunc(s.mentions, func(m mention) bool { return m.DeliveredAt != "" })]
 	last := s.mentions[len(s.mentions)-1]
 
-	opened := 0
-	open := func() string { opened++; return f.open(s.whole.span, fmt.Sprint("opened-", opened)) }
+	opened := f.open(s.whole.span, "opened")
+	open := func() string { // as the next engineer would have it
+		dir := filepath.Join(t.TempDir(), "opened")
+		f.must(os.CopyFS(dir, os.DirFS(opened)))
+		return dir
+	}
 	type result struct {
 		objects []map[string]any
 		files   map[string]string
@@ -120,7 +129,7 @@ func TestWorkersAnswerAsAPulledWindowWhileNodesFail(t *testing.T) {
 		want, known := pulled[fmt.Sprint(q)]
 		if !known {
 			var a answer
-			if want.objects, want.files, a = f.ask(q, s.whole.path); a.code != 0 {
+			if want.objects, want.files, a = f.ask(q, s.whole.path); a.code != 0 || q[0] == "export" && want.files["events"] == "" {
 				t.Errorf("on the pulled window: %v", a)
 			}
 			pulled[fmt.Sprint(q)] = want
@@ -148,7 +157,7 @@ func TestWorkersAnswerAsAPulledWindowWhileNodesFail(t *testing.T) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	for _, q := range []question{
 		withLogs, {"events", "--kind", "deliver,output"}, {"why", sent.ID, last.ID}, {"races", s.shipment}, {"check"},
-		{"export", "--format", "perfetto", "-o", "OUT"}, {"find", s.shipment}, withLogs,
+		{"export", "--format", "otlp", "-o", "OUT"}, {"find", s.shipment}, withLogs,
 	} {
 		workers, window := f.nodes("worker-us"), open()
 		victim := workers[random.IntN(len(workers))]
