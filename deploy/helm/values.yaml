@@ -35,6 +35,16 @@ agent:
   kubeletDir: /var/lib/kubelet
   priorityClassName: system-node-critical
 
+# The controller starts workers when commands have tasks, and stops them once they have been idle. A `max` of 0 means none.
+worker:
+  min: 0
+  max: 4
+  idle: 15m
+  # A worker runs a task for each core of its limit.
+  resources: {requests: {cpu: "8", memory: 32Gi}, limits: {cpu: "8", memory: 32Gi}}
+  nodeSelector: {}
+  tolerations: []
+
 controller:
   resources: {requests: {cpu: 100m, memory: 128Mi}}
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -90,6 +91,9 @@ func kubeControllerCommand(a *app) *cobra.Command {
 	cmd.Flags().StringVar(&o.Address, "listen", ":7404", "the `address` at which it serves")
 	cmd.Flags().StringVar(&o.TLS, "tls", "", "the `folder` with its tls.crt and tls.key")
 	cmd.Flags().Int64Var(&o.Policy.Group, "group", 7400, "the `id` of the agents' group")
+	cmd.Flags().IntVar(&o.Workers.Min, "min-workers", 0, "keep at least `N` workers")
+	cmd.Flags().IntVar(&o.Workers.Max, "max-workers", 0, "start at most `N` workers")
+	cmd.Flags().DurationVar(&o.Workers.Idle, "worker-idle", 15*time.Minute, "how long a worker stays once it is not needed")
 	// See admission.Policy for why this is off.
 	cmd.Flags().BoolVar(&o.Policy.AllowRoot, "allow-root", false, "also record containers that may run as root")
 	return cmd
