@@ -67,6 +67,7 @@ processes are replayed where the story's messages name them, and the answer list
 					if err := a.checkTimes(cmd, c, around, time.Time{}, time.Time{}); err != nil {
 						return err
 					}
+					a.searching = c
 					search := fleetsearch.Search{Search: q, Hunt: hunt, Request: a.telling(r), Thorough: thorough, Found: a.printSightings, Written: a.rememberConfig}
 					h, err := search.Run(cmd.Context(), c)
 					return a.tellHistory(cmd.Context(), tracing, h, refused(err))

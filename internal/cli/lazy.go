@@ -131,9 +131,17 @@ func (a *app) extendIf(ctx context.Context, w *window.Window, name string, choos
 		c.Close()
 	}
 	if err != nil && ctx.Err() == nil {
-		err = fmt.Errorf("%s holds only some of its processes, and the others cannot be fetched (--offline does without them): %w", w.Root().Dir(), err)
+		err = cannotFetch(w, err)
 	}
 	return extension, err
+}
+
+// cannotFetch explains an error in fetching more of a window, if there is one.
+func cannotFetch(w *window.Window, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s holds only some of its processes, and the others cannot be fetched (--offline does without them): %w", w.Root().Dir(), err)
 }
 
 // rememberConfig notes in a lazy or an opened window's cache where its config is, so that later commands need not be told.

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
@@ -15,6 +16,7 @@ func (a *app) tracing() trace.Fetcher {
 	f := trace.Fetcher{Progress: a.replayProgress()}
 	if !a.offline {
 		f.AllLogs = a.allLogs
+		f.Source = a.logsOf
 		f.Extend = func(ctx context.Context, lazy *window.Window, name string, wanted func(*window.Segment) bool) (*window.Window, error) {
 			return a.extend(ctx, lazy, name, func(m *window.Manifest, c *catalog.Catalog) {
 				m.Choose(window.Choice{Segments: wanted, Frames: c.Frames()})
@@ -22,6 +24,24 @@ func (a *app) tracing() trace.Fetcher {
 		}
 	}
 	return f
+}
+
+// logsOf returns the source of a lazy window's plan. It calls the fleet only once it is used.
+func (a *app) logsOf(lazy *window.Window, plan *window.Manifest) window.Source {
+	return func(ctx context.Context, names []format.Hash, put func([]format.Hash, [][]byte) error) (err error) {
+		c := a.searching
+		if c == nil {
+			if c, err = a.catalogOf(lazy); err != nil {
+				return cannotFetch(lazy, err)
+			}
+			defer c.Close()
+		}
+		source, err := c.SourceOf(ctx, plan, func(int, int, int64) {})
+		if err == nil {
+			err = source(ctx, names, put)
+		}
+		return cannotFetch(lazy, err)
+	}
 }
 
 func segmentID(s *window.Segment) causal.ID {

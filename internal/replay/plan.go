@@ -24,6 +24,8 @@ type goal struct {
 	outflows    []uint64
 	hasOutflows bool
 
+	firstNeed uint64 // the first of its events that needs another's replay, or 0
+
 	receipts []receipt // those of its writes, in order
 
 	asked bool // it is one of a job's goals, and not only needed by them
@@ -123,6 +125,9 @@ func (s *scan) read(w *window.Window) error {
 		r := &s.records.Record
 		if s.next = r.Seq + 1; !needsWrite(r) {
 			continue
+		}
+		if _, cached := s.records.CachedPayload(); !cached && s.firstNeed == 0 {
+			s.firstNeed = r.Seq
 		}
 		if r.Flags&abi.Spliced != 0 {
 			if err := s.needInserts(w, r, needOf); err != nil {

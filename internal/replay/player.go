@@ -103,7 +103,7 @@ func (p *Player) seeker(ctx context.Context, segment *window.Segment, event uint
 			t.close()
 		}
 		var err error
-		if t, err = newSeeker(p.session.Stage, segment); err != nil {
+		if t, err = newSeeker(p.session, segment); err != nil {
 			return nil, err
 		}
 		if err := p.regenerate(ctx, t, event); err != nil {

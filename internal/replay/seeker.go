@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"math"
 	"slices"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay/driver"
+	"reprise.dev/reprise/internal/replay/images"
 	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -22,6 +24,8 @@ const (
 	batch = 512
 	// snapshotEvery is the least playing between two snapshots, and so about what a step back costs.
 	snapshotEvery = 25 * time.Millisecond
+	// keepAfter is how long a seek must have played for a snapshot near its end to be kept for later commands.
+	keepAfter = 100 * time.Millisecond
 	// snapshotBytes bounds the snapshots of one seeker, though it may always have two.
 	snapshotBytes = 256 << 20
 )
@@ -46,7 +50,10 @@ type seeker struct {
 	script    []line
 	snapshots []snapshot // in order
 
+	images *images.Store
+
 	ahead, current runner
+	origin         int         // the line at which the runner ahead began; nothing is known of what those before it showed
 	diverged       *Divergence // where the runner ahead stopped
 }
 
@@ -75,9 +82,9 @@ func (r *runner) close() {
 	*r = runner{}
 }
 
-func newSeeker(stage *Stage, segment *window.Segment) (*seeker, error) {
-	serial, err := SerialThrough(stage.window, segment)
-	return &seeker{stage: stage, segment: segment, records: stage.window.Records(segment), known: segment.First, serialThrough: serial}, err
+func newSeeker(s *session, segment *window.Segment) (*seeker, error) {
+	serial, err := SerialThrough(s.window, segment)
+	return &seeker{stage: s.Stage, images: s.images, segment: segment, records: s.window.Records(segment), known: segment.First, serialThrough: serial}, err
 }
 
 func (t *seeker) close() {
@@ -93,8 +100,19 @@ func (t *seeker) seek(ctx context.Context, at int) (*Moment, error) {
 	if t.stops != nil {
 		ahead = min(ahead, max(int(t.known-t.segment.First), at))
 	}
-	if err := errors.Join(t.read(ahead), t.explore(ctx, ahead)); err != nil {
+	if err := t.read(ahead); err != nil {
 		return nil, err
+	}
+	t.skipTo(at)
+	from, began := t.ahead.at, time.Now()
+	if err := t.explore(ctx, ahead); err != nil {
+		return nil, err
+	}
+	if m := t.snapshotBefore(at); t.isVerified() && m.at > from && time.Since(began) > keepAfter {
+		t.images.Draft(t.segment.Process, t.script[m.at].Seq, func(w io.Writer) error {
+			_, err := w.Write(m.image)
+			return err
+		}).Keep()
 	}
 	event := &t.script[at]
 	if t.diverged != nil && t.diverged.Event.Seq < event.Seq {
@@ -118,6 +136,23 @@ func (t *seeker) seek(ctx context.Context, at int) (*Moment, error) {
 	var err error
 	moment.Binary, err = t.stage.Binary(t.segment.Process)
 	return moment, err
+}
+
+func (t *seeker) isVerified() bool { return t.stops == nil && t.doubt == nil }
+
+// skipTo has the runner ahead begin again near a line, if it began after that or a kept image is nearer.
+func (t *seeker) skipTo(at int) {
+	if !t.isVerified() || t.origin <= at && at < t.ahead.at {
+		return
+	}
+	first := t.segment.First
+	if seq, image := t.images.Nearest(t.segment, first+uint64(t.snapshotBefore(at).at), first+uint64(at)); image != nil {
+		t.addSnapshot(snapshot{int(seq - first), image}, at)
+	}
+	if nearest := t.snapshotBefore(at).at; at < t.origin || nearest > t.ahead.at {
+		t.ahead.close()
+		t.ahead.at, t.origin = nearest, nearest
+	}
 }
 
 // read extends the script to include a line.
@@ -254,7 +289,9 @@ func (t *seeker) feed(ctx context.Context, r *runner, to int, show bool) error {
 			e.Flags = abi.ShowParts
 		}
 		if show && (l.Kind == abi.Write || l.Kind == abi.Output || l.Kind == abi.Send || l.Kind == abi.Deliver) {
-			e.Flags |= abi.Show
+			if e.Flags |= abi.Show; !format.IsLastPrint(&l.Record) {
+				l.bytes = nil // a runner that began later may have left some parts
+			}
 		}
 		r.Queue(e)
 	}
@@ -268,16 +305,22 @@ func (t *seeker) feed(ctx context.Context, r *runner, to int, show bool) error {
 	return err
 }
 
-// snapshot keeps an image of a runner. When there are too many, it thins out those far from focus.
+// snapshot keeps an image of a runner.
 func (t *seeker) snapshot(r *runner, focus int) error {
 	var image bytes.Buffer
 	image.Grow(len(t.snapshotBefore(r.at).image) + abi.PageSize)
 	if err := r.WriteImage(&image, t.script[r.at].Seq); err != nil {
 		return err
 	}
-	i, _ := slices.BinarySearchFunc(t.snapshots, r.at, func(m snapshot, at int) int { return m.at - at })
-	t.snapshots = slices.Insert(t.snapshots, i, snapshot{r.at, image.Bytes()})
-	for len(t.snapshots) > max(2, snapshotBytes/image.Len()) {
+	t.addSnapshot(snapshot{r.at, image.Bytes()}, focus)
+	return nil
+}
+
+// addSnapshot thins out those that are far from focus, when there are too many.
+func (t *seeker) addSnapshot(added snapshot, focus int) {
+	i, _ := slices.BinarySearchFunc(t.snapshots, added.at, func(m snapshot, at int) int { return m.at - at })
+	t.snapshots = slices.Insert(t.snapshots, i, added)
+	for len(t.snapshots) > max(2, snapshotBytes/len(added.image)) {
 		least, minUse, before := 0, math.Inf(1), 0
 		for i, m := range t.snapshots {
 			if use := float64(m.at-before) / (1 + math.Abs(float64(m.at-focus))); use < minUse {
@@ -287,7 +330,6 @@ func (t *seeker) snapshot(r *runner, focus int) error {
 		}
 		t.snapshots = slices.Delete(t.snapshots, least, least+1)
 	}
-	return nil
 }
 
 // snapshotBefore is the latest snapshot at or before a line. If it has no image, it is the checkpoint.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"reprise.dev/reprise/internal/replay/driver"
+	"reprise.dev/reprise/internal/replay/images"
 	"reprise.dev/reprise/internal/replay/pool"
 	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/replay/tracee"
@@ -25,6 +26,7 @@ import (
 type session struct {
 	*Stage
 	options     Options
+	images      *images.Store
 	limit       uint64 // on memory
 	memory      *semaphore.Weighted
 	groups      *semaphore.Weighted // bounds those that are running
@@ -48,7 +50,7 @@ func newSession(w *window.Window, o Options) (*session, error) {
 		return nil, err
 	}
 	s := &session{
-		Stage: stage, options: o, limit: o.Memory, pool: pool.New(runtime.GOMAXPROCS(0), 0), smallWrites: new(smallWrites),
+		Stage: stage, options: o, images: cmp.Or(o.Images, images.Of(w)), limit: o.Memory, pool: pool.New(runtime.GOMAXPROCS(0), 0), smallWrites: new(smallWrites),
 		hangTimeout: cmp.Or(o.HangTimeout, tracee.DefaultHangTimeout), examining: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	if s.limit == 0 {

@@ -32,12 +32,13 @@ type participant struct {
 // A history is all that the summaries say of one process.
 type history struct {
 	format.Process
-	runs   []storedRun // in order of First
-	images map[uint64]format.Image
-	latest format.Report // the Next, Exited and Gap of the one that knows of the most events
-	heard  int64         // the Time of its summary
-	hosted int64         // the Since of the summary that gave its host
-	lost   string        // why its host lost summaries, if it said so
+	runs    []storedRun // in order of First
+	images  map[uint64]format.Image
+	callers []format.ProcessID
+	latest  format.Report // the Next, Exited and Gap of the one that knows of the most events
+	heard   int64         // the Time of its summary
+	hosted  int64         // the Since of the summary that gave its host
+	lost    string        // why its host lost summaries, if it said so
 
 	// quiet has, for each event that a report awaited, a time through which it had not happened.
 	quiet map[uint64]int64
@@ -142,6 +143,7 @@ func (h *history) add(s *format.Summary, r *format.Report, to int64, needed map[
 			}
 		}
 		stored.inputs = inputsOf(&run)
+		h.callers = addCallers(h.callers, run.Callers)
 		stored.Heard, stored.Callers, stored.Answerers = nil, nil, nil
 		h.runs, done = append(h.runs, stored), done+events(run)
 	}

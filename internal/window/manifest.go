@@ -74,6 +74,9 @@ type Manifest struct {
 	// Plan is set in a lazy window. Its chunks say where to fetch what the window lacks.
 	Plan []format.Hash `json:"plan,omitempty"`
 
+	// ListsCallers is set only in a plan, from 0.8 on.
+	ListsCallers bool `json:"lists_callers,omitempty"`
+
 	// Held says which epochs' chunks are here. The rest of a manifest tells of them all.
 	Held Share       `json:"part,omitzero"`
 	List format.Hash `json:"segments"` // the chunk that lists them
@@ -120,6 +123,9 @@ type Process struct {
 	// Enters is set only where the stamps do not show it, as in a part. It is the first event that was stamped before
 	// the window's start, and that the whole window stamps within it.
 	Enters uint64 `json:"enters,omitempty"`
+
+	// Callers is set only in a plan that ListsCallers. It has the senders of the requests that it knew only by their headers, in order.
+	Callers []format.ProcessID `json:"callers,omitempty"`
 
 	ahead []Part // the log after the last segment, which only order reads
 }

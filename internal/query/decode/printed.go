@@ -17,9 +17,16 @@ import (
 // listForms are the verb and the separator of each way to list bytes, as fmt, JSON and other languages do.
 var listForms = [][2]string{{"%d", " "}, {"%d", ","}, {"%d", ", "}, {"%#x", ", "}, {"%02x", " "}, {"%02X", " "}}
 
-// asLists returns a text's bytes in each of those forms. A shorter text than minListed would be found by chance.
+const (
+	// A shorter text than minListed would be found in a list by chance.
+	minListed      = 3
+	listSeparators = ", \t\r\n"
+)
+
+var listLetters = alphabetOf(digits + "abcdefABCDEFx" + listSeparators)
+
+// asLists returns a text's bytes in each of those forms.
 func asLists(text []byte) (lists [][]byte) {
-	const minListed = 3
 	if len(text) < minListed {
 		return nil
 	}

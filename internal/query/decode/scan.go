@@ -97,9 +97,9 @@ func (s *scan) examine(data []byte) {
 	}
 	s.depth++
 	defer func() { s.depth-- }()
-	switch {
-	case isText(data):
-		s.examineText(data)
+	switch has := classify(data); {
+	case has&(hasControl|hasHigh) == 0, has&hasControl == 0 && isText(data):
+		s.examineText(data, has)
 	case s.decompress(data):
 	case s.examineProtobuf(data):
 		if len(data) >= minOpaque && len(data) <= maxByChance {
@@ -109,7 +109,7 @@ func (s *scan) examine(data []byte) {
 	default:
 		s.mark(Binary)
 		s.decompressWithin(data)
-		s.examineText(data)
+		s.examineText(data, hasAnything)
 	}
 }
 

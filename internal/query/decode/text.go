@@ -32,14 +32,26 @@ var escapings = []escaping{
 }
 
 // examineText looks beneath escapes, which may be nested, and in the runs of base64 and the like.
-func (s *scan) examineText(text []byte) {
+func (s *scan) examineText(text []byte, has classes) {
 	// minEscaped is how much shorter text must become for its binary bytes to be a payload, and not a "100%ab".
 	const maxRounds, minEscaped = 4, 32
 	s.examineRuns(text)
-	s.searchForm(text)
-	s.searchLists(text)
-	s.examineLists(text)
-	s.searchQuotedPrintable(text)
+	if has&hasPlus != 0 {
+		s.searchForm(text)
+	}
+	// A list has a separator between each two of its numbers.
+	for span := range spans(text, listLetters, 2*min(max(len(s.text), minListed), minOpaque)-1) {
+		if bytes.ContainsAny(span, listSeparators) {
+			s.searchLists(span)
+			s.examineLists(span)
+		}
+	}
+	if has&hasEquals != 0 {
+		s.searchQuotedPrintable(text)
+	}
+	if has&hasEscape == 0 {
+		return
+	}
 	outer, plain := s.undone, text
 	defer func() { s.undone = outer }()
 	for round, before := 0, -1; round < maxRounds && len(plain) != before; round++ {
@@ -202,6 +214,9 @@ func runs(text []byte, letters *alphabet, shortest int) iter.Seq[[]byte] {
 		var wrapped []byte
 		for at := 0; at <= len(text); at++ {
 			start := at
+			if wrapped == nil {
+				start, at = nextSpan(text, at, letters, shortest)
+			}
 			for at < len(text) && letters[text[at]] {
 				at++
 			}

@@ -49,8 +49,9 @@ func (s Search) Run(ctx context.Context, c *catalog.Catalog) (*inspect.History, 
 			return inspect.Stretch{}, err
 		}
 		hosts := &inspect.HostSearch{
-			From: scanned.From, To: scanned.To, Unscanned: scanned.Unscanned, Unfinished: scanned.Unfinished, Skipped: scanned.Skipped,
-			Follow: func(leads []caches.Lead) (bool, []string, error) { return c.Follow(ctx, wider, leads) },
+			From: scanned.From, To: scanned.To, Unscanned: scanned.Unscanned, Unfinished: scanned.Unfinished, Skipped: scanned.Skipped, Moments: scanned.Moments,
+			Exactly: scanned.Located,
+			Follow:  func(leads []caches.Lead) (bool, []string, error) { return c.Follow(ctx, wider, leads) },
 		}
 		for _, o := range scanned.Opaque {
 			hosts.Opaque = append(hosts.Opaque, inspect.Opaque(o))

@@ -29,6 +29,8 @@ type Search struct {
 	Covered *Coverage
 	// Remember keeps beside the window what makes a Stepper quick in the epochs that were searched.
 	Remember bool
+	// ImagesAt is as in replay.Options.
+	ImagesAt func(*window.Segment) []int64
 	Progress func(done, total uint64)
 	Replay   Replayer
 

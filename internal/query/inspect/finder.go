@@ -47,6 +47,7 @@ func (f *finder) listen(ctx context.Context) ([]*eventContent, error) {
 		Parts:    f.part,
 		Progress: f.q.Progress,
 		Remember: f.q.Remember,
+		ImagesAt: f.q.ImagesAt,
 	})
 	return f.finish(err)
 }

@@ -8,6 +8,7 @@ import (
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -72,7 +73,7 @@ func (t *trail) cutOff() (ends []string) {
 type trail struct {
 	Search
 	in       *Inspector
-	searched map[causal.ID]bool // segments, by their last events
+	searched map[causal.ID][2]int64 // the times that have been searched of each segment, by its last event
 	found    []*eventContent
 	seams    seams
 	from, to int64
@@ -97,28 +98,34 @@ func (t *trail) extend(ctx context.Context, stretch Stretch) error {
 		return err
 	}
 	if t.searched == nil {
-		t.searched = map[causal.ID]bool{}
+		t.searched = map[causal.ID][2]int64{}
 	}
 	held := func(s *window.Segment) bool { return stretch.Holds == nil || stretch.Holds(s) }
 	from, to := in.SpanOf(held)
 	if stretch.Hosts != nil {
 		t.hosts, from, to = *stretch.Hosts, stretch.Hosts.From, stretch.Hosts.To
+		t.ImagesAt = t.hosts.Moments
 	}
 	t.in, t.from, t.to = in, max(from, t.From), min(to, until(t.To))
 
+	q := t.Search
+	if t.hosts.Exactly { // undoing encodings is most of a replay's cost
+		q.From, q.To = max(q.From, from-caches.Margin), min(until(q.To), to+caches.Margin)
+	}
 	fresh := map[*window.Segment]bool{}
 	for _, p := range in.Processes {
 		for _, s := range p.Segments {
 			last := causal.ID{Process: uint64(p.ID), Seq: s.Last}
-			if held(s) && choose(s) && !t.searched[last] {
-				fresh[s], t.searched[last] = true, true
+			times, known := t.searched[last]
+			if held(s) && choose(s) && (!known || times[0] > max(s.From, t.from) || times[1] < min(s.To, t.to)) {
+				fresh[s], t.searched[last] = true, [2]int64{q.From, until(q.To)}
 			}
 		}
 	}
 	if err := t.moveFinds(fresh); err != nil {
 		return err
 	}
-	f := in.newFinder(t.Search, fresh, &t.seams)
+	f := in.newFinder(q, fresh, &t.seams)
 	f.replies = true
 	found, err := f.listen(ctx)
 	t.found = append(t.found, found...)

@@ -27,6 +27,10 @@ type HostSearch struct {
 	Unfinished []string     // likewise: the hits in what cannot be replayed, and what was neither scanned nor replayed
 	Skipped    []window.Gap // the times in the stretch that were neither
 	Opaque     []Opaque
+	// Exactly says that the segments need be searched only in that time, since the hosts have searched the rest or said that they could not.
+	Exactly bool
+	// Moments gives the times of a segment that later questions are likely to begin at.
+	Moments func(*window.Segment) []int64
 
 	// Follow is told, once the stretch has been searched, where the story's messages lead. It reports whether the same step would now
 	// choose more. If not, it returns what is unfinished beyond the stretch.
@@ -154,10 +158,15 @@ func (t *trail) leads() (leads []caches.Lead) {
 	}
 	for _, u := range t.found {
 		r := &u.record
-		// A request through a proxy names no peer, and its reply does.
-		mayGoAnywhere := r.Kind == abi.Send && r.Flags&abi.Reply == 0 && !answered[processCall{u.segment.Process, callOf(r)}]
-		if r.Peer != 0 || mayGoAnywhere {
-			leads = append(leads, caches.Lead{Peer: format.ProcessID(r.Peer), Time: r.Time})
+		if r.Kind == abi.Output {
+			continue
+		}
+		peer, mayBeRecorded := t.in.links.Peer(u.segment, r)
+		if r.Kind == abi.Send && r.Flags&abi.Reply == 0 { // a request through a proxy names no peer, and its reply does
+			mayBeRecorded = !answered[processCall{u.segment.Process, callOf(r)}]
+		}
+		if peer != 0 || mayBeRecorded {
+			leads = append(leads, caches.Lead{Peer: peer, Time: r.Time})
 		}
 	}
 	return leads

@@ -110,11 +110,11 @@ func (f *finder) scanCarried(s *window.Segment, r *abi.Record, in layer, b []byt
 	isIncoming := r.Kind == abi.Read // what is sent always has a message, if it has a body
 	opaqueRead := f.searches[s].opaqueRead
 	switch inward := (strayChannel{strayKey{process: s.Process.ID, fd: r.FD, inward: true}, in}); {
-	case n == 0 && isIncoming:
+	case n == 0 && isIncoming && f.chooses(r):
 		result := f.scanner.Scan(b)
 		if result.Excerpt != nil {
 			n = 1
-		} else if reasonOf(result, f.decoded) != covered && opaqueRead[inward] == 0 && f.chooses(r) {
+		} else if reasonOf(result, f.decoded) != covered && opaqueRead[inward] == 0 {
 			opaqueRead[inward] = r.Seq
 		}
 	case !isIncoming && opaqueRead[inward] != 0 && refusal.Match(b):

@@ -83,7 +83,7 @@ func (b *builder) addCaveats(n *node, s *Span, deliveries []*node) {
 		b.lacks(s.ID, fmt.Sprintf("what %s sent to %s is not decoded; if that is a queue, its consumers are not followed", s.Process, cmp.Or(s.Address, s.Peer)))
 	}
 	if !n.handles() && b.mayBeProxied(n, deliveries) {
-		b.lacksTimes(s.ID, "may have been passed "+s.ID+" by a proxy", b.unseenBackends(n))
+		b.lacksTimes(s.ID, "may have been passed "+s.ID+" by a proxy", b.unseenBackends(n, deliveries))
 	}
 	if n.handles() {
 		b.addCaveatsOfRequest(n, s)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"reprise.dev/reprise/internal/causal"
@@ -18,7 +19,9 @@ type Fetcher struct {
 	// Extend returns the extension of a lazy window that has a name and some segments. If it is nil, nothing is fetched.
 	Extend func(ctx context.Context, lazy *window.Window, name string, wanted func(*window.Segment) bool) (*window.Window, error)
 	// AllLogs returns the extension of a lazy window that has every log, for a Tracer's Whole. It may be nil.
-	AllLogs  func(ctx context.Context, lazy *window.Window) (*window.Window, error)
+	AllLogs func(ctx context.Context, lazy *window.Window) (*window.Window, error)
+	// Source returns that of a lazy window's plan, from which a few logs are read to see where a proxy passed a request. It may be nil.
+	Source   func(lazy *window.Window, plan *window.Manifest) window.Source
 	Progress func(done, total uint64) // as a Tracer's
 
 	shared *sharedTracer // or nil
@@ -49,12 +52,20 @@ func (f Fetcher) Ask(ctx context.Context, lazy, w *window.Window, fetches func(N
 	chosen := map[format.EventID]bool{}
 	latest := cmp.Or(f.shared, new(sharedTracer))
 	var logs *Tracer
+	known := loadReceivers(lazy)
 	for {
 		tracer := latest.of(inspect.New(w))
-		tracer.Progress, tracer.Whole = f.Progress, logs
+		tracer.Progress, tracer.Whole, tracer.receivers = f.Progress, logs, known
 		in, answer := tracer.in, ask(tracer)
 		if !w.IsLazy() || f.Extend == nil || ctx.Err() != nil {
 			return in, answer
+		}
+		if len(tracer.relayed) > 0 && f.Source != nil {
+			if err := known.find(ctx, f, lazy, slices.Collect(maps.Keys(tracer.relayed))); err != nil {
+				return nil, err
+			}
+			clear(tracer.relayed)
+			answer = ask(tracer)
 		}
 		name, grows, err := chooseNeeded(lazy, w, tracer.Needs, fetches, chosen)
 		if err == nil && !grows && tracer.NeedsLogs && logs == nil && f.AllLogs != nil {

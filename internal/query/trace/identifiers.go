@@ -19,19 +19,31 @@ type identifier uint64
 // appendIdentifiers adds the identifiers at the start of a message, up to a bound.
 func appendIdentifiers(ids []identifier, b []byte) []identifier {
 	const maxBytes, maxCount, minLength = 4 << 10, 32, 5
-	separates := func(c rune) bool {
-		return c != '-' && c != '_' && (c < '0' || c > '9') && (c < 'a' || c > 'z') && (c < 'A' || c > 'Z')
-	}
-	for word := range bytes.FieldsFuncSeq(b[:min(len(b), maxBytes)], separates) {
-		if len(ids) == maxCount {
-			break
+	b = b[:min(len(b), maxBytes)]
+	for at := 0; at < len(b) && len(ids) < maxCount; at++ {
+		if b[at]-'0' > 9 {
+			continue
 		}
-		if len(word) >= minLength && bytes.ContainsAny(word, "0123456789") {
-			ids = append(ids, identifier(xxh3.Hash(word)))
+		start := at
+		for start > 0 && isInWord[b[start-1]] {
+			start--
+		}
+		for at < len(b) && isInWord[b[at]] {
+			at++
+		}
+		if at-start >= minLength {
+			ids = append(ids, identifier(xxh3.Hash(b[start:at])))
 		}
 	}
 	return ids
 }
+
+var isInWord = func() (table [256]bool) {
+	for c := range table {
+		table[c] = c == '-' || c == '_' || '0' <= c && c <= '9' || 'a' <= c|0x20 && c|0x20 <= 'z'
+	}
+	return table
+}()
 
 func (e *step) isInput() bool { return e.Kind == abi.Deliver || e.Kind == abi.Read }
 

@@ -28,7 +28,7 @@ type Tracer struct {
 	SmallWindow uint64
 	// Needs has the times of processes that the traces have had a use for. A lazy window can fetch them.
 	Needs map[Need]bool
-	// NeedsLogs says that a message may have gone to any process. Whole narrows that down to some Needs,
+	// NeedsLogs says that a record of a queue may have gone to any process. Whole narrows that down to some Needs,
 	// if it is set to a Tracer of all the logs of the lazy window's time. Nothing of that is replayed.
 	NeedsLogs bool
 	Whole     *Tracer
@@ -38,6 +38,9 @@ type Tracer struct {
 	logs   map[*window.Segment]*segmentLog
 	lives  map[*window.Segment]*life
 	wanted map[*window.Segment]bool // by the traces since the last load
+
+	receivers receivers               // in the rest of a lazy window
+	relayed   map[window.Relayed]bool // the requests whose receivers the traces have had a use for, and are not known
 
 	ports   map[*window.Segment]map[uint16]bool // see serverPorts
 	records map[protocols.Record]*equals        // of all the lives; nil until needed
@@ -60,7 +63,7 @@ func (n Need) Covers(s *window.Segment) bool {
 func New(in *inspect.Inspector) *Tracer {
 	return &Tracer{
 		SmallWindow: 2e6, Needs: map[Need]bool{}, in: in, links: links.New(in.Window),
-		ports: map[*window.Segment]map[uint16]bool{}, symbols: map[string]*gosym.Table{},
+		relayed: map[window.Relayed]bool{}, ports: map[*window.Segment]map[uint16]bool{}, symbols: map[string]*gosym.Table{},
 		logs: map[*window.Segment]*segmentLog{}, lives: map[*window.Segment]*life{}, wanted: map[*window.Segment]bool{},
 	}
 }

@@ -33,19 +33,34 @@ func (t *Tracer) mayBeProxied(call *node, deliveries []*node) bool {
 }
 
 // unseenBackends returns the times that the window lacks, in which a proxy did or may have delivered a call.
-func (t *Tracer) unseenBackends(call *node) []window.Gap {
-	gaps := t.gaps(call.first().Time, call.until()+transit)
-	if t.Whole == nil {
+func (t *Tracer) unseenBackends(call *node, deliveries []*node) []window.Gap {
+	send := call.first()
+	request := window.Relayed{Sender: call.life.process.ID, Tag: uint32(send.Sent), From: send.Time, To: call.until() + transit, Undelivered: len(deliveries) == 0}
+	gaps := slices.DeleteFunc(t.in.Gaps(request.From, request.To), func(g window.Gap) bool { return g.Level != format.LevelMissing })
+	if !t.in.IsLazy() {
 		return gaps
 	}
-	send, err := t.Whole.in.Event(call.life.process.Event(call.first().Seq))
-	if err != nil {
-		return t.in.Gaps(call.first().Time, call.until()+transit)
+	if call.isUnanswered() { // the proxy may have gone on trying
+		request.To = max(request.To, t.in.To)
 	}
-	for _, link := range t.Whole.links.Deliveries(send.Segment, &send.Record) {
-		if s := t.Whole.in.Process(link.Process).Segment(link.Seq); !t.in.Holds(s) {
-			t.need(link.Process, s.From, s.To, true)
-			gaps = append(gaps, gapOf(s, window.NotFetched))
+	// Each window corrects its stamps for itself, so the times are rounded, and mostly name the request alike.
+	request.From, request.To = request.From/transit*transit, (request.To/transit+1)*transit
+	receivers, known := t.receivers[request]
+	if !known {
+		t.relayed[request] = true
+		return gaps
+	}
+	unfetched := slices.DeleteFunc(t.in.Gaps(t.in.From, t.in.To), func(g window.Gap) bool { return g.Cause != window.NotFetched })
+	gaps = slices.DeleteFunc(gaps, func(g window.Gap) bool { return g.Cause == window.NotFetched })
+	for _, r := range receivers {
+		if p := t.in.Process(r.Process); p != nil && p.Segment(r.Seq) != nil {
+			continue
+		}
+		t.need(r.Process, min(r.From+1, r.To), max(r.To-1, r.From), true)
+		for _, g := range unfetched {
+			if g.ID == r.Process && g.Overlaps(r.From, r.To) {
+				gaps = append(gaps, g)
+			}
 		}
 	}
 	return gaps

@@ -121,7 +121,7 @@ func (f *Fleet) Search(ctx context.Context, q Query, each func(Hit)) (*Coverage,
 			if err != nil {
 				coverage.Failed[host] = err.Error()
 			} else if finished++; deadline == nil && 2*finished > len(q.Hosts) {
-				deadline = time.AfterFunc(stragglersTake*(time.Since(began)+f.Timeout), func() { giveUp(errSlow) })
+				deadline = time.AfterFunc(stragglersTake*time.Since(began)+2*f.Timeout, func() { giveUp(errSlow) })
 			}
 			return ctx.Err()
 		})

@@ -18,7 +18,8 @@ import (
 //
 // A SILENT host is one that does not answer, or has lost its cache. Its segments replay only with all their senders, which in
 // a large fleet is most of it. But every message is cached at both ends. So its processes are replayed only where a message of the
-// story names them, and the rest are SKIPPED. The invariant: each event of a Scanned's time was scanned, is in a suspect, or
+// story names them, and the rest are SKIPPED. So are the largest of the other unscanned segments, beyond a budget.
+// The invariant: each event of a Scanned's time was scanned, is in a suspect, or
 // is in a gap that the answer lists. See journal/silent-hosts.md.
 
 type suspects struct {
@@ -48,7 +49,7 @@ func (all *suspects) has(h caches.Hit) bool {
 type skipped struct {
 	process format.Process
 	times   seal.Stretches
-	why     string // its host is silent
+	why     string // its host did not scan it
 }
 
 // NotSearched begins the cause of a gap that a history has skipped.
@@ -78,34 +79,40 @@ func (w *Widening) addSuspects(m *window.Manifest, planned map[format.ProcessID]
 	type candidate struct {
 		*window.Segment
 		skipped
+		needsSenders bool
 	}
 	var rest []candidate
-	hosts, silent, named := map[hostid.ID]bool{}, map[hostid.ID]bool{}, map[string]bool{}
+	unscanned, named := map[*window.Process]bool{}, map[string]bool{}
 	for _, p := range m.Processes {
-		hosts[p.HostID()] = true
 		for _, s := range p.Segments {
 			times := full.uncovered(s)
 			if !holds(s) || len(times) == 0 {
 				continue
 			}
-			why := w.silence(p.HostID(), times)
-			rest = append(rest, candidate{s, skipped{p.Process, times, why}})
-			if why != "" {
-				silent[p.HostID()] = true
+			silence := w.silence(p.HostID(), times)
+			why := cmp.Or(silence, "its cache lacks some of that time, or some of it takes a replay to decode")
+			if !s.IsExact() {
+				why = "what is recorded at the messages level is not cached"
+			} else if w.scanner.source != nil {
+				named[p.Host+": "+why] = true
 			}
-			if s.IsExact() && w.scanner.source != nil {
-				named[p.Host+": "+cmp.Or(why, "its cache lacks some of that time, or some of it takes a replay to decode")] = true
-			}
+			rest, unscanned[p] = append(rest, candidate{s, skipped{p.Process, times, why}, silence != "" && s.IsExact()}), true
 		}
 	}
-	// With no hits nothing is named, and where most hosts are silent too little is.
+	// With no hits nothing is named, and where most processes are unscanned too little is.
 	const smallShare = 4 // of SpareEvents, which a step may cost with no more reason than that it is cheap
-	mustSearch := all.all || w.Thorough || len(hits) == 0 && all.steps == 0 || 2*len(silent) > len(hosts)
-	maySkip := !mustSearch && m.CountEvents(m.From, m.To) > w.SpareEvents/smallShare
+	spare := w.SpareEvents / smallShare
+	mustSearch := all.all || w.Thorough || len(hits) == 0 && all.steps == 0 || 2*len(unscanned) > len(m.Processes)
+	maySkip := !mustSearch && m.CountEvents(m.From, m.To) > spare
 	all.skipped, all.steps = nil, all.steps+1
+	slices.SortStableFunc(rest, func(a, b candidate) int { return cmp.Compare(a.Last-a.First, b.Last-b.First) })
 	for _, u := range rest {
-		if maySkip && u.why != "" && u.IsExact() && !w.isNamed(u.skipped, leads) {
+		switch events := u.Last - u.First; {
+		case !maySkip || all.chosen[idOf(u.Segment)] || w.isNamed(u.skipped, leads):
+		case u.needsSenders || events > spare:
 			continue
+		default:
+			spare -= events
 		}
 		// A text, or a call and its reply, may lie across a checkpoint.
 		for _, near := range u.Process.Segments {

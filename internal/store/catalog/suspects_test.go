@@ -25,7 +25,7 @@ func TestASearchReplaysOrListsAllThatNoHostScannedAndLosesNoMessage(t *testing.T
 		for range dice.IntN(4) {
 			silent[dice.IntN(hosts)] = true
 		}
-		w := &Widening{Gap: 5 * time.Second, scanner: &scanner{source: &fakeCaches{}, failed: map[hostid.ID]string{}}}
+		w := &Widening{Gap: 5 * time.Second, SpareEvents: 4 * 3 * length * (seed % 5), scanner: &scanner{source: &fakeCaches{}, failed: map[hostid.ID]string{}}}
 		w.latest = &scan{Coverage: &caches.Coverage{
 			From: second, To: epochs * length * second, Scanned: map[format.ProcessID]caches.Ranges{}, Accounts: map[hostid.ID]*caches.Account{},
 		}}
@@ -92,7 +92,7 @@ func TestASearchReplaysOrListsAllThatNoHostScannedAndLosesNoMessage(t *testing.T
 		for id, p := range planned {
 			for seq := uint64(1); seq <= epochs*length; seq++ {
 				isListed := slices.ContainsFunc(gaps, func(g window.Gap) bool { return g.ID == id && g.Overlaps(int64(seq)*second, int64(seq)*second) })
-				if isListed && (!silent[(id-1)/perHost] || isReplayed(id, seq)) || !isListed && seq%length != 1 && !w.latest.Covers(id, seq, seq) && !isReplayed(id, seq) {
+				if isListed && isReplayed(id, seq) || !isListed && seq%length != 1 && !w.latest.Covers(id, seq, seq) && !isReplayed(id, seq) {
 					t.Fatalf("seed %d: event %d of %s is wrongly listed or left out: %v", seed, seq, p.Name, gaps)
 				}
 			}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,10 +26,11 @@ type sweep struct {
 	followed  bool // the sides reach to them
 }
 
-// An unscanned is some time of a host that it did not scan, for some process or for all.
+// An unscanned is some time of a host that it did not scan.
 type unscanned struct {
 	seal.Stretch
-	host string
+	host    string
+	process format.ProcessID // 0 for all
 }
 
 // prepareSweep comes before locate, which sets the query. The sweep stops when ctx ends.
@@ -51,17 +53,18 @@ func (w *Widening) awaitSweep() ([]caches.Hit, error) {
 	// Every host is awaited for the last few seconds.
 	for host, member := range w.scanner.members(w.limit.From, min(w.limit.To, w.now-usualLag.Microseconds())) {
 		account := s.Accounts[host]
-		var times seal.Stretches
 		for _, m := range member {
-			times = append(times, account.Unlisted(m.From, m.To)...)
-		}
-		if account != nil {
-			for _, lacks := range account.Lacks {
-				times = append(times, lacks.Within(w.limit.From, w.limit.To)...)
+			for _, t := range account.Unlisted(m.From, m.To) {
+				w.swept.unscanned = append(w.swept.unscanned, unscanned{t, host.Name, 0})
 			}
 		}
-		for _, t := range times.With() {
-			w.swept.unscanned = append(w.swept.unscanned, unscanned{t, host.Name})
+		if account == nil {
+			continue
+		}
+		for id, lacks := range account.Lacks {
+			for _, t := range lacks.Within(w.limit.From, w.limit.To) {
+				w.swept.unscanned = append(w.swept.unscanned, unscanned{t, host.Name, id})
+			}
 		}
 	}
 	return w.swept.hits, nil
@@ -116,7 +119,7 @@ func (c *Catalog) followSweep(ctx context.Context, w *Widening) (adds bool, _ er
 // isCheapToReplay reports whether all of the limit may be fetched in place of a scan. A gap would be of no use to the search, and could
 // keep its window from being rerun.
 func (c *Catalog) isCheapToReplay(ctx context.Context, w *Widening) bool {
-	if w.density*float64(w.limit.To-w.limit.From) > 2*float64(w.SpareEvents) { // so a large fleet's time is not even planned
+	if w.density*float64(w.limit.To-w.limit.From) > float64(w.SpareEvents) { // so a large fleet's time is not even planned
 		return false
 	}
 	m, _, err := c.plan(ctx, Request{Span: between(w.limit.From, w.limit.To), Partial: true, needsProcess: true, reportsNoSeal: true, outOfTime: true})
@@ -133,17 +136,24 @@ func (c *Catalog) isCheapToReplay(ctx context.Context, w *Widening) bool {
 // unswept describes what nobody has searched before the latest stretch, and after it.
 func (w *Widening) unswept() (list []string) {
 	for i, beyond := range [2]seal.Stretch{{From: w.limit.From, To: w.stretch.From - 1}, {From: w.stretch.To + 1, To: w.limit.To}} {
-		var hosts []string
+		var names []string
 		first, last := beyond.To, beyond.From
 		for _, u := range w.swept.unscanned {
 			if from, to := max(u.From, beyond.From), min(u.To, beyond.To); from <= to {
-				hosts, first, last = append(hosts, u.host), min(first, from), max(last, to)
+				names, first, last = append(names, w.nameOf(u)), min(first, from), max(last, to)
 			}
 		}
-		if len(hosts) > 0 {
-			list = append(list, fmt.Sprintf("%s: from %s to %s, no host could scan all that ran on %s; %s, as far as it was recorded",
-				[2]string{"earlier", "later"}[i], window.Time(first).Format(TimeLayout), window.Time(last).Format(TimeLayout), someOf(hosts), askForReplay))
+		if len(names) > 0 {
+			list = append(list, fmt.Sprintf("%s: from %s to %s no host could scan %s; %s, as far as it was recorded",
+				[2]string{"earlier", "later"}[i], window.Time(first).Format(TimeLayout), window.Time(last).Format(TimeLayout), someOf(names), askForReplay))
 		}
 	}
 	return list
+}
+
+func (w *Widening) nameOf(u unscanned) string {
+	if u.process == 0 {
+		return "whatever ran on " + u.host
+	}
+	return cmp.Or(w.names[u.process], "a process on "+u.host)
 }

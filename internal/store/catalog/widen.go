@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/window"
 )
@@ -26,10 +27,11 @@ type Widening struct {
 	// Found, if set, is given the whole frames that have the first hits, before anything is replayed. It may be called from any goroutine.
 	Found func([]Sighted)
 
-	limit    seal.Stretch // the kept time that is Within
-	centre   int64        // the time of the hit that is nearest to Around, or 0 if there was none
-	stretch  seal.Stretch // of the latest Scanned
-	density  float64      // of the latest plan, in events a µs
+	limit    seal.Stretch                // the kept time that is Within
+	centre   int64                       // the time of the hit that is nearest to Around, or 0 if there was none
+	stretch  seal.Stretch                // of the latest Scanned
+	names    map[format.ProcessID]string // of the latest plan's processes
+	density  float64                     // of the latest plan, in events a µs
 	swept    sweep
 	scanner  *scanner
 	listing  sync.WaitGroup // for the readAhead of its view
