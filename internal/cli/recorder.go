@@ -56,6 +56,7 @@ its disk was rolled back, and has no say in the roster until it has heard from b
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			go threads.Scale(cmd.Context(), math.MaxInt)
+			yieldToServices(n.log(a))
 			return n.run(a, "recorder", o.Name, func(log *slog.Logger, ready func()) error {
 				o.Dir, o.WallSkew, o.Log, o.Metrics = n.dir, n.wallSkew, log, n.page
 				if o.RunDir == "" {
@@ -72,6 +73,8 @@ its disk was rolled back, and has no say in the roster until it has heard from b
 					copying.Go(func() { uploads.Run(ctx) })
 					sealer := &catalog.Sealer{Fleet: fleet, Settings: o.Config.Recording, Name: o.Name, Hosts: catalog.LargeFleet, Log: log}
 					copying.Go(func() { sealer.Run(ctx) })
+					planner := &catalog.Planner{Fleet: fleet, Settings: o.Config.Recording, Name: o.Name, Log: log}
+					copying.Go(func() { planner.Run(ctx) })
 					publisher.Run(ctx, fleet, cluster, place, o.Config.Recording, log, uploads.Suspect)
 				}
 				dial := func(cfg *config.Config) (*client.Fleet, error) { return dialAsRecorder(cfg, o.Name) }
