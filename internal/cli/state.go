@@ -90,6 +90,9 @@ func (a *app) atEvent(run func(*cobra.Command, *inspect.Inspector, *inspect.Step
 			return err
 		}
 		defer stepper.Close()
+		if cmd.Name() == "state" { // debug has a Delve of its own
+			stepper.Expect(id)
+		}
 		state, err := stepper.Go(cmd.Context(), id)
 		if err != nil {
 			return err

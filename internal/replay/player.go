@@ -72,6 +72,11 @@ func (p *Player) Seek(ctx context.Context, event format.EventID) (*Moment, error
 	return moment, err
 }
 
+// Binary returns a process's executable, which stays the Player's to close. It may be called while the Player moves.
+func (p *Player) Binary(process *window.Process) (*tracee.Binary, error) {
+	return p.session.Binary(process)
+}
+
 // Follow takes the process from the latest Moment to the end of its recording, checking it as Run
 // does. It has no timeout, so a debugger may hold the process for as long as it likes.
 func (p *Player) Follow(ctx context.Context, output func(text []byte)) error {

@@ -1,9 +1,11 @@
 package window
 
 import (
+	"cmp"
 	"io"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
 )
 
 // Image returns the abi.Image stream of the checkpoint that begins s.
@@ -29,32 +31,48 @@ func (w *Window) ImageSize(s *Segment) uint64 {
 // Executable returns p's binary.
 func (w *Window) Executable(p *Process) io.Reader { return &pieces{window: w, left: p.Executable} }
 
-// pieces reads a binary, one piece in memory at a time.
+// piecesAhead is how many pieces of a binary are decoded at once.
+const piecesAhead = 8
+
+// pieces reads a binary, a few pieces in memory at a time.
 type pieces struct {
 	window *Window
 	left   []format.Hash
-	plain  []byte
+	plain  [][]byte
 	err    error
 }
 
 func (p *pieces) Read(b []byte) (int, error) {
+	for p.err == nil && (len(p.plain) == 0 || len(p.plain[0]) == 0) {
+		if len(p.plain) > 0 {
+			p.plain = p.plain[1:]
+		} else {
+			p.err = p.decodeMore()
+		}
+	}
 	if p.err != nil {
 		return 0, p.err
 	}
-	for len(p.plain) == 0 {
-		if len(p.left) == 0 {
-			return 0, io.EOF
-		}
-		chunk, err := p.window.Chunk(p.left[0])
-		if err != nil {
-			return 0, err
-		}
-		if p.plain, err = format.ParsePiece(chunk); err != nil {
-			return 0, damagedChunk(p.left[0], err)
-		}
-		p.left = p.left[1:]
-	}
-	n := copy(b, p.plain)
-	p.plain = p.plain[n:]
+	n := copy(b, p.plain[0])
+	p.plain[0] = p.plain[0][n:]
 	return n, nil
+}
+
+func (p *pieces) decodeMore() error {
+	if len(p.left) == 0 {
+		return io.EOF
+	}
+	names := p.left[:min(piecesAhead, len(p.left))]
+	errs := make([]error, len(names))
+	p.plain, p.left = make([][]byte, len(names)), p.left[len(names):]
+	parallel.For(len(names), func(i int) {
+		chunk, err := p.window.Chunk(names[i])
+		if errs[i] = err; err != nil {
+			return
+		}
+		if p.plain[i], err = format.ParsePiece(chunk); err != nil {
+			errs[i] = damagedChunk(names[i], err)
+		}
+	})
+	return cmp.Or(errs...)
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -43,6 +44,9 @@ func Yield() error {
 
 // Serve reads a caches.Request and then Pieces, and writes Replies until it has scanned them all.
 func Serve(from io.Reader, to io.Writer) error {
+	// Few frames are in plain at once, so the heap is small, and would be collected for every few of them.
+	debug.SetGCPercent(800)
+	debug.SetMemoryLimit(512 << 20)
 	in, out := gob.NewDecoder(from), gob.NewEncoder(to)
 	var request caches.Request
 	if err := in.Decode(&request); err != nil {

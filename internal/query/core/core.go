@@ -1,5 +1,5 @@
 // Package core looks inside a replayed process: its goroutines, their stacks, and the value of a
-// Go expression. It copies the process to a core file and has Delve read that in a sandbox, so
+// Go expression. It copies the process to a file and has Delve read that in a sandbox, so
 // nothing that is asked here can change a replay.
 package core
 
@@ -17,7 +17,10 @@ import (
 )
 
 // A reader is Delve on a core file. It exists only in the sandbox, and Core describes its methods.
-type reader struct{ target *proc.Target }
+type reader struct {
+	target *proc.Target
+	frozen *target
+}
 
 // ErrStripped is returned for a binary that has no debugging information.
 var ErrStripped = errors.New("the binary has no debugging information; to see goroutines and variables, build it without -ldflags=-s or -w")

@@ -8,7 +8,6 @@ import (
 	"os"
 	_ "time/tzdata" // Delve shows a time in its own zone, and the worker cannot open the zone's file
 
-	delve "github.com/go-delve/delve/pkg/proc/core"
 	"golang.org/x/sys/unix"
 
 	"reprise.dev/reprise/internal/replay/sandbox"
@@ -24,8 +23,9 @@ const (
 
 func init() { sandbox.RunIfWorker(workerName, serve) }
 
-// A question has one of its fields set, or none to ask whether the core can be read.
+// A question has one of its fields set.
 type question struct {
+	Frozen     *frozen // the core has been written anew
 	Goroutines bool
 	Locals     *int // the frame
 	Evaluate   *string
@@ -38,46 +38,59 @@ type answer[T any] struct {
 	Error  string
 }
 
-// A Core is a process, frozen. It is for one goroutine at a time.
+// A Core is Delve with one executable, and a frozen process of that. It is for one goroutine at a time.
 type Core struct {
-	file    *os.File
-	worker  *sandbox.Worker
-	answers *json.Decoder
+	memory, binary *os.File
+	worker         *sandbox.Worker
+	answers        *json.Decoder
 }
 
-// Open freezes p, whose executable is at a path.
-func Open(p Process, executable string) (c *Core, err error) {
+// Start has Delve begin to load the executable at a path. The Core has no process until Freeze, and must be closed.
+func Start(executable string) (c *Core, err error) {
 	if Stripped(executable) {
 		return nil, ErrStripped
 	}
-	fd, err := unix.MemfdCreate("core", unix.MFD_CLOEXEC)
-	if err != nil {
+	c = new(Core)
+	if c.memory, err = newFile("core"); err != nil {
 		return nil, err
 	}
-	c = &Core{file: os.NewFile(uintptr(fd), "core")}
-	if err = freeze(c.file, p); err == nil {
-		c.worker, err = sandbox.StartWorker(workerName, sandbox.Access{Files: map[string]string{corePath: fmt.Sprint("/proc/self/fd/", fd), binaryPath: executable}})
+	if c.binary, err = newFile("inflated"); err != nil {
+		return nil, errors.Join(err, c.memory.Close())
 	}
+	if inflate(c.binary, executable) == nil { // otherwise Delve says what is wrong with it
+		executable = pathOf(c.binary)
+	}
+	c.worker, err = sandbox.StartWorker(workerName, sandbox.Access{Files: map[string]string{corePath: pathOf(c.memory), binaryPath: executable}})
 	if err != nil {
-		return nil, errors.Join(err, c.file.Close())
+		return nil, errors.Join(err, c.memory.Close(), c.binary.Close())
 	}
 	c.answers = json.NewDecoder(c.worker.Channel)
-	if _, err := ask[any](c, question{}); err != nil {
-		c.Close()
-		return nil, fmt.Errorf("reading the binary's debugging information: %w", err)
-	}
 	return c, nil
 }
 
-func freeze(f *os.File, p Process) (err error) {
-	defer survive(&err)
-	return write(f, p)
+func newFile(name string) (*os.File, error) {
+	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC)
+	return os.NewFile(uintptr(fd), name), err
 }
 
-// Close frees the copy.
+func pathOf(f *os.File) string { return fmt.Sprint("/proc/self/fd/", f.Fd()) }
+
+// Freeze copies a process of the executable, in the place of the last. After an error the Core can only be closed.
+func (c *Core) Freeze(p Process) error {
+	f, err := write(c.memory, p)
+	if err != nil {
+		return err
+	}
+	if _, err := ask[any](c, question{Frozen: f}); err != nil {
+		return fmt.Errorf("reading the binary's debugging information: %w", err)
+	}
+	return nil
+}
+
+// Close ends Delve, and frees the copy.
 func (c *Core) Close() {
 	c.worker.Close()
-	_ = c.file.Close()
+	_ = errors.Join(c.memory.Close(), c.binary.Close()) // they are only memory
 }
 
 // Goroutines lists the goroutines: the running one, and then the rest from the newest.
@@ -121,6 +134,8 @@ func serve(channel *net.UnixConn, _ int) error {
 		err := unreadable
 		switch {
 		case err != nil:
+		case q.Frozen != nil:
+			err = r.adopt(q.Frozen)
 		case q.Goroutines:
 			a.Result, err = r.Goroutines()
 		case q.Locals != nil:
@@ -135,13 +150,4 @@ func serve(channel *net.UnixConn, _ int) error {
 			return err
 		}
 	}
-}
-
-func openReader() (_ *reader, err error) {
-	defer survive(&err)
-	group, err := delve.OpenCore(corePath, binaryPath, nil)
-	if err != nil {
-		return nil, err
-	}
-	return &reader{target: group.Selected}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
@@ -22,7 +23,8 @@ type Stepper struct {
 	in      *Inspector
 	player  *replay.Player
 	moment  *replay.Moment
-	core    *core.Core // of moment, once somebody has looked
+	delve   *loading   // for the latest binary that was looked into, or is expected to be
+	core    *core.Core // that, once it has the moment's process
 	noState error      // why there is no moment, at an event of the messages level
 }
 
@@ -118,10 +120,58 @@ func (st *Stepper) Core() (c *core.Core, err error) {
 	if st.moment == nil {
 		return nil, cmp.Or(st.noState, errNowhere)
 	}
-	if st.core == nil {
-		st.core, err = core.Open(st.moment.Process, st.moment.Binary.Path())
+	if st.core != nil {
+		return st.core, nil
 	}
-	return st.core, err
+	st.load(st.moment.Segment.Process)
+	if c, err = st.delve.core(); err == nil {
+		err = c.Freeze(st.moment.Process)
+	}
+	if err != nil {
+		st.unload()
+		return nil, err
+	}
+	st.core = c
+	return c, nil
+}
+
+// A loading is Delve's start on one binary.
+type loading struct {
+	binary string
+	core   func() (*core.Core, error) // which waits for it
+}
+
+// Expect says that Core will be called at an event. What that needs is then made ready while Go replays.
+func (st *Stepper) Expect(id format.EventID) {
+	if s, err := st.in.Locate(id); err == nil && s.IsExact() {
+		st.load(s.Process)
+	}
+}
+
+func (st *Stepper) load(p *window.Process) {
+	name := fmt.Sprint(p.Executable)
+	if st.delve != nil && st.delve.binary == name {
+		return
+	}
+	st.unload()
+	l := &loading{name, sync.OnceValues(func() (*core.Core, error) {
+		b, err := st.player.Binary(p)
+		if err != nil {
+			return nil, err
+		}
+		return core.Start(b.Path())
+	})}
+	st.delve = l
+	go func() { _, _ = l.core() }() // Core or unload takes the result
+}
+
+func (st *Stepper) unload() {
+	if st.delve != nil {
+		if c, err := st.delve.core(); err == nil {
+			c.Close()
+		}
+	}
+	st.delve, st.core = nil, nil
 }
 
 // Target gives the process up to a debugger, and passes on what it prints from then on.
@@ -144,16 +194,12 @@ func (st *Stepper) Target(output func(text []byte)) (t debug.Target, err error) 
 	return t, err
 }
 
-func (st *Stepper) leave() {
-	if st.core != nil {
-		st.core.Close()
-	}
-	st.moment, st.core, st.noState = nil, nil, nil
-}
+func (st *Stepper) leave() { st.moment, st.core, st.noState = nil, nil, nil }
 
 // Close ends the process.
 func (st *Stepper) Close() {
 	st.leave()
+	st.unload()
 	st.player.Close()
 }
 
