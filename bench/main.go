@@ -20,6 +20,7 @@
 //	go run ./bench hosts        how the seal's lag and the cost of recording grow with the number of hosts
 //	go run ./bench groups       how much a cluster can store, by its groups of recorders; the hosts are synthetic
 //	go run ./bench status       the recorders' CPU and the wait for `status`, under 1,000 synthetic hosts
+//	go run ./bench history      from an id to its history and a state, on the production profile; it needs root
 //	go run ./bench wait         how long an engineer waits for a history, a pull, a check and the rest
 //	go run ./bench overload     what a rerun of a fleet with too few cores changes by itself
 //	go run ./bench ui           the page of `reprise ui` on a window of 2,400 processes, in Chromium
@@ -62,6 +63,7 @@ var benchmarks = map[string]benchmark{
 	"faults":           faultsBenchmark,
 	"fleet":            fleetBenchmark,
 	"groups":           groupsBenchmark,
+	"history":          historyBenchmark,
 	"hosts":            hostsBenchmark,
 	"latency":          latencyBenchmark,
 	"message-cost":     messageCostBenchmark,

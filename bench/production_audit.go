@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"log"
 	"net/netip"
 	"os"
@@ -175,11 +176,17 @@ func (a *audit) fail(err error) {
 
 // ask runs a command as the engineer. It decodes the JSON into answer, unless that is nil.
 func (a *audit) ask(ctx context.Context, answer any, args ...string) (harness.Result, error) {
+	return a.askWatching(ctx, nil, answer, args...)
+}
+
+// askWatching is ask, and copies the command's stderr to a writer as it comes, unless that is nil.
+func (a *audit) askWatching(ctx context.Context, stderr io.Writer, answer any, args ...string) (harness.Result, error) {
 	cmd := a.Engineer.Reprise(ctx, append(args, "--json")...)
 	if a.cores != "" {
 		pinned := harness.Command(ctx, "taskset", append([]string{"--cpu-list", a.cores}, cmd.Args...)...)
 		cmd, pinned.Env = pinned, cmd.Env
 	}
+	cmd.Stderr = stderr
 	res, err := harness.Execute(cmd)
 	log.Printf("reprise %s took %.1f s and %.1f s of CPU, and exited %d", args[0], res.Wall.Seconds(), res.CPU.Seconds(), res.Code)
 	if err == nil && answer != nil {

@@ -105,36 +105,44 @@ func (f *Frame) EncodeInto(buffer []byte) []byte {
 
 // ParseFrame decodes what Encode wrote.
 func ParseFrame(chunk []byte) (*Frame, error) {
+	f := new(Frame)
+	if err := f.parse(chunk); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *Frame) parse(chunk []byte) error {
 	letter, header := byte(frameLetter), frameHeader
 	if len(chunk) > 1 && chunk[1] == smallLetter {
 		letter, header = smallLetter, frameHeader+len(Hash{})
 	}
 	b, err := open(chunk, letter, "frame")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if len(b) < header {
-		return nil, malformed("frame: it is cut short")
+		return malformed("frame: it is cut short")
 	}
 	word := binary.LittleEndian.Uint64
-	f := &Frame{Process: ProcessID(word(b)), First: word(b[8:]), Last: word(b[16:])}
+	*f = Frame{Process: ProcessID(word(b)), First: word(b[8:]), Last: word(b[16:]), Records: f.Records}
 	copy(f.Whole[:], b[frameHeader:header])
 	if size, err := s2.DecodedLen(b[header:]); err != nil || size > MaxFrame {
-		return nil, malformed("frame: its size")
+		return malformed("frame: its size")
 	}
-	if f.Records, err = s2.Decode(nil, b[header:]); err != nil {
-		return nil, malformed("frame: %v", err)
+	if f.Records, err = s2.Decode(f.Records[:cap(f.Records)], b[header:]); err != nil {
+		return malformed("frame: %v", err)
 	}
-	return f, nil
+	return nil
 }
 
-// ParseFrameOf is ParseFrame for a frame that must be that of the given events.
-func ParseFrameOf(chunk []byte, id ProcessID, first, last uint64) (*Frame, error) {
-	f, err := ParseFrame(chunk)
+// ParseOf is ParseFrame for a frame that must be that of the given events. It overwrites f's Records if they have room.
+func (f *Frame) ParseOf(chunk []byte, id ProcessID, first, last uint64) error {
+	err := f.parse(chunk)
 	if err == nil && (f.Process != id || f.First != first || f.Last != last) {
-		return nil, malformed("frame: it is not that of events %d to %d of process %v", first, last, id)
+		return malformed("frame: it is not that of events %d to %d of process %v", first, last, id)
 	}
-	return f, err
+	return err
 }
 
 // NeedsPayloads reports whether the run has a read whose payload is not in its log.

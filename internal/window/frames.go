@@ -83,8 +83,8 @@ func (w *Writer) fetchFramesOf(ctx context.Context, source FrameSource, s *Segme
 			runs = append(runs, format.Run{First: part.inputs.first, Frame: part.inputs.frame})
 		}
 	}
-	// One connection carries about 20 MB/s over a long link, and an event takes about 100 bytes of a frame.
-	const eventsPerRequest, maxRequests = 60_000, 4
+	// One connection carries about 20 MB/s over a long link, and an event takes about 15 bytes of a small frame.
+	const eventsPerRequest, maxRequests = 250_000, 4
 	requests := int(min((s.Last-s.First)/eventsPerRequest+1, maxRequests))
 	var fetching errgroup.Group
 	for runs := range slices.Chunk(runs, len(runs)/requests+1) {

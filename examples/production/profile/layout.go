@@ -93,8 +93,8 @@ func (f *Fleet) layOut(ctx context.Context) error {
 		return err
 	}
 	f.layout.chooseComputing()
-	if f.Shapes {
-		f.layout.addShapes()
+	if f.Shapes || f.Wide {
+		f.layout.addShapes(f.Shapes)
 	}
 	if f.Sidecars {
 		f.layout.reroute([]route{throughProxy})

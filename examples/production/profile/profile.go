@@ -49,6 +49,7 @@ type Options struct {
 	Compute         float64 // scales the handlers' work; at 1, each process that computes averages 0.2 of a core
 	SmallLogs       bool    // as in the config
 	Shapes          bool    // adds wide requests, a hot process and large heaps
+	Wide            bool    // adds only the wide requests
 	Sidecars        bool    // every call passes a proxy, or source NAT if it uses TLS
 	Log             func(format string, args ...any)
 }

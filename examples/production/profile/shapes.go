@@ -25,20 +25,22 @@ const (
 	largeHeapMB    = 500
 )
 
-// addShapes adds a wide service and a hot one, and gives some desks large heaps.
-func (l *layout) addShapes() {
+// addShapes adds a wide service. With all, it also adds a hot one, and gives some desks large heaps.
+func (l *layout) addShapes(all bool) {
 	var specialists []string
 	for _, p := range l.Processes {
 		if p.Command[1] != "desk" || slices.Contains(p.Command, "-desks") {
 			continue
 		}
-		if len(specialists)%largeHeapEvery == 0 {
+		if all && len(specialists)%largeHeapEvery == 0 {
 			p.Command = append(p.Command, "-heap", fmt.Sprint(largeHeapMB))
 		}
 		specialists = append(specialists, p.listensAt())
 	}
-	hot := l.addDesk("rates-us-1", 0)
-	l.addDesk("repricing-us-1", hotRate, hot.listensAt())
+	if all {
+		hot := l.addDesk("rates-us-1", 0)
+		l.addDesk("repricing-us-1", hotRate, hot.listensAt())
+	}
 	l.addDesk(Surveyor, wideRate, specialists[:min(width, len(specialists))]...)
 }
 

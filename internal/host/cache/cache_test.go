@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -123,7 +124,7 @@ func (h *host) held() (held string) {
 			held += "-"
 			continue
 		}
-		must.Get(format.ParseFrameOf(chunk, h.process.ID, h.runs[i].First, h.runs[i].Last))
+		must.Do(h.t, new(format.Frame).ParseOf(chunk, h.process.ID, h.runs[i].First, h.runs[i].Last))
 		held += "y"
 	}
 	return held
@@ -168,6 +169,8 @@ func TestASearchSeesThroughEncodingsAndAcrossFrames(t *testing.T) {
 
 	h.add(abi.Record{Kind: abi.Deliver, Op: abi.OpDeliver, Data: []byte("/a.B/C"), Body: []byte{8, 77}})
 	h.wantSearch("77", nil, events(10, 59)) // only a replay knows that this is a number
+	h.add(abi.Record{Kind: abi.Deliver, Op: abi.OpDeliver, Data: []byte("/a.B/C"), Body: binary.AppendUvarint([]byte{8}, 4815162342)})
+	h.wantSearch("4815162342", []uint64{70}, events(10, 79))
 }
 
 func TestDamageCostsOnlyTheFramesThatItTouches(t *testing.T) {

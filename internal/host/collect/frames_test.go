@@ -38,7 +38,8 @@ func (h *host) wantFrames(want ...string) {
 			continue
 		}
 		var said []string
-		frame := must.Get(format.ParseFrameOf(h.cache.(frames)[run.Frame], report.ID, run.First, run.Last))
+		var frame format.Frame
+		must.Do(h.t, frame.ParseOf(h.cache.(frames)[run.Frame], report.ID, run.First, run.Last))
 		ok(h.t, frame.Each(func(r *abi.Record) error {
 			b := format.StoredBytes(r)
 			if r.Kind == abi.Part {

@@ -44,9 +44,7 @@ func Yield() error {
 
 // Serve reads a caches.Request and then Pieces, and writes Replies until it has scanned them all.
 func Serve(from io.Reader, to io.Writer) error {
-	// Few frames are in plain at once, so the heap is small, and would be collected for every few of them.
-	debug.SetGCPercent(800)
-	debug.SetMemoryLimit(512 << 20)
+	debug.SetGCPercent(300) // the heap is a few frames, and would otherwise be collected for every few more
 	in, out := gob.NewDecoder(from), gob.NewEncoder(to)
 	var request caches.Request
 	if err := in.Decode(&request); err != nil {
@@ -78,6 +76,7 @@ func Serve(from io.Reader, to io.Writer) error {
 // work scans all the frames of some processes. If a reply cannot be written the agent has gone, and the pieces end too.
 func work(request *caches.Request, pieces <-chan *caches.Piece, out *gob.Encoder) {
 	scans := map[format.ProcessID]*scan{}
+	var frame format.Frame // its memory serves for each in turn
 	var reply caches.Reply
 	var replied time.Time
 	for piece := range pieces {
@@ -85,7 +84,7 @@ func work(request *caches.Request, pieces <-chan *caches.Piece, out *gob.Encoder
 			scans[piece.Process] = &scan{request: request, process: piece.Process, peers: map[format.ProcessID]bool{}}
 		}
 		reply.Work += max(len(piece.Body), caches.MinWork)
-		scans[piece.Process].add(piece, &reply)
+		scans[piece.Process].add(piece, &frame, &reply)
 		if time.Since(replied) >= replyEvery {
 			_ = out.Encode(&reply)
 			reply, replied = caches.Reply{}, time.Now()
@@ -109,8 +108,8 @@ type scan struct {
 	peers  map[format.ProcessID]bool // that hits have named
 }
 
-func (s *scan) add(piece *caches.Piece, reply *caches.Reply) {
-	frame, err := open(piece)
+func (s *scan) add(piece *caches.Piece, frame *format.Frame, reply *caches.Reply) {
+	err := open(piece, frame)
 	if err != nil && piece.First == s.next {
 		s.next-- // the lost frame may have begun with parts that belong to the event before it
 	}
@@ -179,17 +178,18 @@ func (s *scan) report(hits []caches.Hit, reply *caches.Reply) {
 	}
 }
 
-// open returns a piece's frame in plain.
-func open(piece *caches.Piece) (*format.Frame, error) {
+// open puts a piece's frame in plain, in the place of another.
+func open(piece *caches.Piece, frame *format.Frame) error {
 	if piece.Lost {
-		return nil, caches.ErrNotCached
+		return caches.ErrNotCached
 	}
 	if len(piece.Body) == 0 {
-		return &format.Frame{Process: piece.Process, First: piece.First, Last: piece.Last}, nil
+		*frame = format.Frame{Process: piece.Process, First: piece.First, Last: piece.Last, Records: frame.Records[:0]}
+		return nil
 	}
 	chunk, err := client.DecryptFrame(piece.Key, piece.Body)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return format.ParseFrameOf(chunk, piece.Process, piece.First, piece.Last)
+	return frame.ParseOf(chunk, piece.Process, piece.First, piece.Last)
 }

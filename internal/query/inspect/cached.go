@@ -16,7 +16,7 @@ import (
 type CachedSearch struct {
 	finder  *finder
 	segment *window.Segment
-	// untyped has the frames that may hold a number in protobuf, which can be read only with the types in the process's binary.
+	// untyped has the frames that may hold a short number in protobuf, which can be read only with the types in the process's binary.
 	untyped []caches.Range
 }
 
@@ -30,6 +30,7 @@ func NewCachedSearch(text string, id format.ProcessID, first uint64, hitsOnly bo
 	var noWindow *Inspector
 	f := noWindow.newFinder(q, map[*window.Segment]bool{s: true}, nil)
 	f.searches[s].edges.sources, f.replies = map[channel][]source{}, !hitsOnly
+	f.number = decode.NewNumber(text)
 	return &CachedSearch{finder: f, segment: s}
 }
 
@@ -46,7 +47,7 @@ func (c *CachedSearch) add(frame *format.Frame) error {
 			of, part := format.ShownPart(r, r.Seq)
 			return f.part(c.segment, &of, part)
 		}
-		needsTypes = needsTypes || f.decoded && r.HasBody() && isGRPC(r)
+		needsTypes = needsTypes || f.decoded && f.number == nil && r.HasBody() && isGRPC(r)
 		return f.observe(c.segment, r, format.StoredBytes(r))
 	})
 	if needsTypes {

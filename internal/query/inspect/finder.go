@@ -74,6 +74,7 @@ type finder struct {
 	text     []byte
 	scanner  *decode.Scanner
 	value    *protocols.Value // nil if the text is none
+	number   *decode.Number   // likewise; only a host's search has one
 	decoded  bool
 	replies  bool // keep the first reply to each request that is found
 	searches map[*window.Segment]*segmentSearch
@@ -248,8 +249,16 @@ func (f *finder) holds(u *eventContent) (found, typed bool, err error) {
 	case u.operationsHold(f.text), bytes.Contains(u.said, f.text), bytes.Contains(u.metadata, f.text),
 		len(f.text) == traceIDLength && strings.Contains(u.trace, f.q.Text):
 		return true, false, nil
-	case !f.decoded || u.part || !isGRPC(&u.record) || f.in == nil:
+	case !f.decoded || u.part || !isGRPC(&u.record):
 		return false, false, nil
+	case f.in == nil && f.number == nil:
+		return false, false, nil
+	case f.in == nil: // a host has no types, and leaves to a replay what may be there only by chance
+		match, search := f.number.In(u.said), f.searches[u.segment]
+		if match == decode.Partly {
+			search.unsure = append(search.unsure, u.record.Seq)
+		}
+		return match == decode.Wholly, true, nil
 	}
 	body, err := f.in.body(u.segment, &u.record, u.said)
 	return strings.Contains(body, f.q.Text), strings.HasPrefix(body, "{"), err

@@ -125,6 +125,11 @@ func (t *trail) extend(ctx context.Context, stretch Stretch) error {
 	if err := t.moveFinds(fresh); err != nil {
 		return err
 	}
+	for s := range fresh {
+		if t.hosts.Exactly { // it has a hit, which will have to be shown
+			go func() { _, _ = in.schema(s.Process) }() // that reports any error
+		}
+	}
 	f := in.newFinder(q, fresh, &t.seams)
 	f.replies = true
 	found, err := f.listen(ctx)

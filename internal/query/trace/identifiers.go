@@ -50,7 +50,7 @@ func (e *step) isInput() bool { return e.Kind == abi.Deliver || e.Kind == abi.Re
 // sources returns, for each call, the requests that alone had brought the process one of its identifiers.
 func (l *life) sources() map[*node][]*node {
 	sources := map[*node][]*node{}
-	broughtBy := map[identifier]*node{} // nil if it is the process's own, or came in an answer or in several requests
+	broughtBy := make(map[identifier]*node, 4*len(l.messages)) // nil if it is the process's own, or came in an answer or in several requests
 	for _, e := range l.messages {
 		nodes := l.nodesOf[e.Seq]
 		if len(nodes) != 1 { // the identifiers of a pipeline cannot be told apart

@@ -30,7 +30,7 @@ type Sighted struct {
 // prefetch fetches the segments around the first hits. It reads only their own hosts' summaries, so it does not wait
 // for the whole fleet to be judged, and can run meanwhile. It decides nothing: whatever it misses is fetched later.
 // Found is as in a Widening.
-func (c *Catalog) prefetch(ctx context.Context, g guess, draft *window.Draft, r Request, found func([]Sighted)) {
+func (c *Catalog) prefetch(ctx context.Context, g guess, early *earlyFetch, r Request, found func([]Sighted)) {
 	hits, hosts := byProcess(g.hits), map[hostid.ID]bool{}
 	for _, h := range g.hits {
 		hosts[h.Host] = true
@@ -58,7 +58,10 @@ func (c *Catalog) prefetch(ctx context.Context, g guess, draft *window.Draft, r 
 	reading.Wait()
 	if found != nil {
 		defer reading.Wait()
-		reading.Go(func() { found(c.sighted(ctx, summaries, hits)) })
+		reading.Go(func() {
+			early.opening.Wait()
+			found(c.sighted(ctx, summaries, hits))
+		})
 	}
 	var segments []*window.Segment
 	for _, p := range window.Plan(summaries, window.Span{From: g.epochs.From, To: g.epochs.To}).Processes {
@@ -69,7 +72,50 @@ func (c *Catalog) prefetch(ctx context.Context, g guess, draft *window.Draft, r 
 		}
 	}
 	recordersOnly := &view{copies: make([]Copied, len(c.groups))}
-	_ = draft.Prefetch(ctx, segments, c.newFetcher(recordersOnly, Request{Fetched: r.Fetched}, named).fetch, c.Frames())
+	early.add(ctx, segments, c.newFetcher(recordersOnly, Request{Fetched: r.Fetched}, named).fetch, c.Frames())
+}
+
+// An earlyFetch fetches segments into a draft from several plans at once, and asks for no chunk or frame twice.
+type earlyFetch struct {
+	draft   *window.Draft
+	asked   sync.Map // by name
+	opening sync.WaitGroup
+}
+
+// openTunnels begins to open some to the hosts of some hits, since that takes longer than learning which frames to ask for.
+func (e *earlyFetch) openTunnels(ctx context.Context, source caches.Source, hits []caches.Hit) {
+	const mostOfHost = 6 // it keeps only so many idle
+	wanted := map[hostid.ID]int{}
+	for _, own := range byProcess(hits) {
+		wanted[own[0].Host] += 2 // for its whole frames, and for its small ones
+	}
+	for host, n := range wanted {
+		for range min(n, mostOfHost) {
+			e.opening.Go(func() { _, _ = source.Frames(ctx, &format.Process{Host: host.Name, Cluster: host.Cluster}, nil) }) // a failure is met again
+		}
+	}
+}
+
+// add leaves whatever fails for the draft's Write, which reports it.
+func (e *earlyFetch) add(ctx context.Context, segments []*window.Segment, source window.Source, frames window.FrameSource) {
+	isTaken := func(name format.Hash) bool {
+		_, taken := e.asked.LoadOrStore(name, true)
+		return taken
+	}
+	newChunks := func(ctx context.Context, names []format.Hash, put func([]format.Hash, [][]byte) error) error {
+		return source(ctx, slices.DeleteFunc(names, isTaken), put)
+	}
+	newFrames := func(ctx context.Context, p *format.Process, runs []format.Run) [][]byte {
+		if !slices.ContainsFunc(runs, func(run format.Run) bool { _, taken := e.asked.Load(run.Frame); return !taken }) {
+			return nil
+		}
+		for _, run := range runs {
+			isTaken(run.Frame)
+		}
+		e.opening.Wait()
+		return frames(ctx, p, runs)
+	}
+	_ = e.draft.Prefetch(ctx, segments, newChunks, newFrames)
 }
 
 // sighted fetches the first few frames of each process that have hits.

@@ -77,6 +77,12 @@ func (sc *scanner) hosts(from, to int64) []hostid.ID {
 	return slices.DeleteFunc(slices.Collect(maps.Keys(sc.members(from, to))), func(host hostid.ID) bool { return sc.failure(host) != "" })
 }
 
+func (sc *scanner) hasFailures() bool {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	return len(sc.failed) > 0
+}
+
 // failure returns why a host did not finish a search, if it did not.
 func (sc *scanner) failure(host hostid.ID) string {
 	sc.mu.Lock()

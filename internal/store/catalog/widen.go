@@ -48,6 +48,15 @@ type Widening struct {
 // middle returns the time that the Widening's windows grow from.
 func (w *Widening) middle() int64 { return cmp.Or(w.centre, min(w.Around, w.now)) }
 
+// present returns the latest time to plan. The last few seconds would have to be waited for, and are left out if the story ended well before.
+func (w *Widening) present() int64 {
+	const usuallySealed, roomToRerun = 4_000_000, 10_000_000
+	if w.centre == 0 || w.sides[1].edge > w.now {
+		return w.now
+	}
+	return min(w.now, max(w.now-usuallySealed, w.sides[1].edge+roomToRerun))
+}
+
 // widen plans the epoch that the middle is in, with so many earlier and later ones. It returns which
 // of the window's segments are of those epochs.
 func (c *Catalog) widen(w *Widening, earlier, later int, plan func(Request) (*window.Manifest, error)) (func(*window.Segment) bool, error) {
@@ -63,7 +72,7 @@ func (c *Catalog) widen(w *Widening, earlier, later int, plan func(Request) (*wi
 	w.Span = func(now int64) (from, to int64) {
 		w.now = cmp.Or(w.now, now)
 		from, to, last = c.epochs(w.middle(), earlier, later)
-		ends := [2]int64{from, min(to, w.now)}
+		ends := [2]int64{from, min(to, w.present())}
 		for i, outside := range [2]bool{ends[0] < w.sides[0].limit, ends[1] > w.sides[1].limit} {
 			if outside && w.sides[i].beyond != nil {
 				ends[i], clipped[i] = w.sides[i].limit, true
