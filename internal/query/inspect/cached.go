@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/decode"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/window"
