@@ -164,4 +164,4 @@ func (u *Units) matches(unit string) bool {
 }
 
 // ownUnits are Reprise's, and are never recorded.
-var ownUnits = []string{"reprise-agent", "reprise-recorder", "reprise-monitor"}
+var ownUnits = []string{"reprise-agent", "reprise-recorder", "reprise-worker", "reprise-monitor"}
