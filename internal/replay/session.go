@@ -15,6 +15,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay/driver"
+	"reprise.dev/reprise/internal/replay/images"
 	"reprise.dev/reprise/internal/replay/pool"
 	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/replay/tracee"
@@ -26,6 +27,7 @@ import (
 type session struct {
 	*Stage
 	options     Options
+	images      *images.Store
 	limit       uint64 // on memory
 	memory      *semaphore.Weighted
 	groups      *semaphore.Weighted // bounds those that are running
@@ -56,7 +58,7 @@ func newSession(w *window.Window, o Options) (*session, error) {
 		}
 	}
 	s := &session{
-		Stage: stage, options: o, limit: o.Memory, pool: newPool(cores, 0), smallWrites: new(smallWrites),
+		Stage: stage, options: o, images: cmp.Or(o.Images, images.Of(w)), limit: o.Memory, pool: newPool(cores, 0), smallWrites: new(smallWrites),
 		hangTimeout: cmp.Or(o.HangTimeout, tracee.DefaultHangTimeout), examining: make(chan struct{}, cores),
 	}
 	if s.limit == 0 {
