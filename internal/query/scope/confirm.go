@@ -23,13 +23,15 @@ func (s *Scope) everything(until int64) rerun.Selection {
 	all, _ := s.selection()
 	all.To = min(s.roundUp(until)+margin, s.Plan.To)
 	all.KeepsRunUp = s.Like.Scratch.NeedsRunUp()
+	if all.KeepsRunUp {
+		all.RunUp = min(all.RunUp, s.Plan.From)
+	}
 	clients := s.replicas(s.Plan.Processes)
 	all.Processes, all.Clients = map[format.ProcessID]bool{}, map[format.ProcessID]bool{}
 	for _, p := range s.Plan.Processes {
-		all.Processes[p.ID], all.Clients[p.ID] = true, all.KeepsRunUp || slices.Contains(clients, p)
-	}
-	if all.KeepsRunUp {
-		all.RunUp = min(all.RunUp, s.Plan.From)
+		if p.Vanished == 0 || p.Vanished >= all.RunUp { // the others were lost with their hosts, and the gaps say for how long they may have run on
+			all.Processes[p.ID], all.Clients[p.ID] = true, all.KeepsRunUp || slices.Contains(clients, p)
+		}
 	}
 	return all
 }

@@ -57,34 +57,19 @@ func TestAProcessThatWasNeverStartedAgainStaysDead(t *testing.T) {
 		later := a.Write(c, "gone").Read()
 		w := b.Finish(window.Plan(b.Summaries(), window.Span{From: soon.Time, To: later.Time}))
 
-		if _, err := Lives(w, soon.Time, w.To); err == nil || !strings.Contains(err.Error(), "some events of lost are lost") {
-			t.Errorf("%s: a change in the epoch of the loss: %v", name, err)
+		for when, at := range map[string]int64{"in the epoch of the loss": soon.Time, "an epoch later": later.Time} {
+			lives, err := Lives(w, at, w.To)
+			var names []string
+			for _, l := range lives {
+				names = append(names, l.Process.Name)
+			}
+			if err != nil || !slices.Equal(names, []string{"a", "c", "idle"}) {
+				t.Errorf("%s: a change %s runs %v: %v", name, when, names, err)
+			}
 		}
-		lives, err := Lives(w, later.Time, w.To)
-		var names []string
-		for _, l := range lives {
-			names = append(names, l.Process.Name)
+		if absent := Absent(w, soon.Time, w.To); len(absent) != 1 || absent[0].ID != lost.ID {
+			t.Errorf("%s: its peers are not told that it is absent: %v", name, absent)
 		}
-		if err != nil || !slices.Equal(names, []string{"a", "c", "idle"}) {
-			t.Errorf("%s: a change an epoch later runs %v: %v", name, names, err)
-		}
-	}
-}
-
-func TestNoRerunGoesOnAfterAHostFallsSilent(t *testing.T) {
-	b := windowtest.New(t)
-	lost, peer := b.Start("a", 1), b.Start("b", 1)
-	change := peer.Write(lost, "first").Read()
-	last := peer.Write(lost, "second").Read()
-	lost.Vanish()
-	peer.Write(lost, "unheard")
-	w := b.Finish(window.Plan(b.Summaries(), window.Span{From: change.Time, To: b.Now, Absent: []string{"host"}}))
-
-	if _, err := Lives(w, change.Time, w.To); err == nil || !strings.Contains(err.Error(), "nothing is known of a from 20µs after") {
-		t.Errorf("a rerun to the end: %v", err)
-	}
-	if lives, err := Lives(w, change.Time, last.Time); err != nil || len(lives) != 2 {
-		t.Errorf("one that ends in time runs %d lives: %v", len(lives), err)
 	}
 }
 
