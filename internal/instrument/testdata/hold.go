@@ -49,7 +49,7 @@ func init() {
 		guesses[g].Store(true)
 	}
 	cleared = func() int64 { return int64(released.Load()) }
-	tell = func(m port.Message, method string, body, tag []byte) port.Message {
+	tell = func(m *port.Message, method string, body, tag []byte) {
 		switch {
 		case m.Op != abi.OpDeliver || m.Flags&abi.Collect != 0:
 		case bytes.Contains(bytes.ToLower(body), []byte("slow")):
@@ -59,20 +59,20 @@ func init() {
 			if bytes.Contains(body, []byte("gated/lost")) {
 				m.Result = abi.Lost - int64(time.Hour)
 			}
-			return m
+			return
 		case bytes.Contains(body, []byte("FAILED")):
 			m.Kind, m.Result = abi.Fault, abi.Refused
-			return m
+			return
 		case bytes.Contains(body, []byte("DROPPED")):
 			m.Kind, m.Result = abi.Fault, abi.Lost
-			return m
+			return
 		case bytes.Contains(body, []byte("NEVER")):
 			m.Kind, m.Result = abi.Fault, int64(time.Hour)
 		}
 		if m.Kind != abi.Fault {
-			return runtimeTell(m, method, body, tag)
+			runtimeTell(m, method, body, tag)
+			return
 		}
 		held <- struct{}{}
-		return m
 	}
 }

@@ -153,6 +153,9 @@ func CPUID(leaf, subleaf uint32) (eax, ebx, ecx, edx uint32)
 // XGETBV tells which registers the kernel saves.
 func XGETBV() uint32
 
+// Prefetch has the processor begin to fetch some memory that the caller will soon write. It need not be mapped.
+func Prefetch(addr, size uintptr)
+
 // Pause tells the processor that the caller is spinning.
 func Pause()
 

@@ -38,6 +38,10 @@ done:
 // The ring's protocol counts on amd64's order of memory, so Load and Swap are full barriers on both sides.
 #define BARRIER DMB $0xb
 
+// Only a process on one thread gains by this, and none is here.
+TEXT ·Prefetch(SB),NOSPLIT|NOFRAME,$0-16
+	RET
+
 TEXT ·Pause(SB),NOSPLIT|NOFRAME,$0-0
 	YIELD
 	RET

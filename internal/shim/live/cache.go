@@ -93,10 +93,14 @@ func (d *logLayer) beginCacheEntry(size int, isPart uint32) bool {
 }
 
 // put appends bytes for which blocks have been taken.
+// put appends b. The agent has last read these lines, so the next commit would wait for them unless they were fetched ahead.
 func (w *cacheWriter) put(b []byte) {
+	const ahead = 1024 // bytes
 	for len(b) > 0 {
 		block := uintptr(ring().Cache.Blocks[w.head/abi.CacheBlock%abi.CacheBlocks])
-		n := copy(kernel.Bytes(cacheAt+block*abi.CacheBlock, abi.CacheBlock)[w.head%abi.CacheBlock:], b)
+		room := kernel.Bytes(cacheAt+block*abi.CacheBlock, abi.CacheBlock)[w.head%abi.CacheBlock:]
+		n := copy(room, b)
+		kernel.Prefetch(kernel.Base(room)+max(uintptr(n), ahead), min(uintptr(n), ahead))
 		w.head += uint64(n)
 		b = b[n:]
 	}

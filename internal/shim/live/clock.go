@@ -10,7 +10,6 @@ import (
 // A clock holds the last reading of the host's clocks, in µs.
 type clock struct {
 	vdso uintptr
-	mono int64
 	told int64 // mono, in the last answer
 	wall int64 // less mono
 	step int64 // what faults add to wall
@@ -20,6 +19,8 @@ type clock struct {
 	wallReadAt     int64
 	firstMono      int64 // these two give the time-stamp counter's rate
 	firstTicks     uint64
+
+	mono int64 // it is last, to be beside the lock
 }
 
 // nanos is the monotonic clock, in ns.

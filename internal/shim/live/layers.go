@@ -12,10 +12,10 @@ import (
 
 // A logLayer writes the process's files in the host folder: its log, its cache and its images.
 type logLayer struct {
-	// These come first, since every turn on all cores writes to them, and they should take few cache lines.
+	// A turn on the quick path writes only one cache line of the driver: clock.mono, the lock, and the start of the log.
+	clock clock
 	lock  uint64
 	log   log
-	clock clock
 
 	begun    bool // until then the runtime is starting, and nothing needs recording
 	forked   bool // this is a child on its way to exec
@@ -45,8 +45,8 @@ type logLayer struct {
 type fileLayer struct {
 	// These are loaded as a pair on arm64, which Go's assembler can do only near the start of so large a struct.
 	highestOwn int32
-	highest    int32    // no higher descriptor has been open
-	_          [56]byte // the lock begins a cache line
+	highest    int32 // no higher descriptor has been open
+	_          [40]byte // so that clock.mono begins a cache line
 
 	logLayer
 

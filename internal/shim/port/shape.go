@@ -77,19 +77,23 @@ func (s *Shape) Buffers() []Buffer { return s.buffers[:s.n] }
 // Describe fills the zero Shape s with that of c, in a process whose memory is given.
 func (s *Shape) Describe(c *Call, memory *abi.Memory) {
 	p := probe{memory: memory}
-	s.describe(c, &p)
+	if m := modelOf(c, &p); m.params[0].form == absent && m.traits&(Takes|Gives|message) == 0 { // as with clocks and RPC messages
+		s.Traits = m.traits
+	} else {
+		s.describe(c, &m, &p)
+	}
 	if p.failed {
 		*s = Shape{Traits: s.Traits &^ Modelled, Wild: true, Unusable: p.first}
 	}
 }
 
-func (s *Shape) describe(c *Call, memory *probe) {
-	m := modelOf(c, memory)
+func (s *Shape) describe(c *Call, m *model, memory *probe) {
 	s.Traits = m.traits
 	if s.Traits&message != 0 && memory.usable(c.Args[1], unsafe.Sizeof(kernel.Msghdr{}), false) {
 		s.describeMessage(kernel.At[kernel.Msghdr](c.Args[1]))
 	}
-	for _, p := range m.params {
+	for i := range m.params {
+		p := &m.params[i]
 		addr, size := c.Args[p.arg], uintptr(p.size)
 		switch p.form {
 		case absent:

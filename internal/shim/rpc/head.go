@@ -48,6 +48,8 @@ func (h *Head) Add(name, value string) {
 	h.bytes += len(name) + len(": \r\n") + len(value)
 	h.fields++
 	switch {
+	case !maySign(name) && !hasAny(value, TagField):
+		return
 	case hasAny(name, "access-control-"), strings.EqualFold(name, "connection"), strings.EqualFold(name, "vary"), strings.EqualFold(name, "trailer"):
 		return // these list fields for other reasons
 	case hasAny(name, "signed-headers", "signedheaders", "signature-headers", "signature-input"):
@@ -56,6 +58,18 @@ func (h *Head) Add(name, value string) {
 		h.signed, h.listsWhat = true, h.listsWhat || hasAny(value, "headers=")
 	}
 	h.namesTag = h.namesTag || hasAny(value, TagField)
+}
+
+// maySign is a quick test that passes the name of every field which can be a signature, or say what is signed.
+func maySign(name string) bool {
+	var last uint32 // three letters
+	for i := range len(name) {
+		switch last = last<<8&0xffffff | uint32(name[i]|0x20); last {
+		case 's'<<16 | 'i'<<8 | 'g', 'm'<<16 | 'a'<<8 | 'c', 'a'<<16 | 'u'<<8 | 't':
+			return true
+		}
+	}
+	return false
 }
 
 func isSignature(name, value string) bool {

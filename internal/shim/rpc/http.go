@@ -72,7 +72,7 @@ func (s *Stream) SendRequest(u *url.URL, host string, header map[string][]string
 	}
 	head := s.requestHead(u, host, header)
 	defer heads.Put(head)
-	m := withBody(s.Send(*head), header)
+	m := head.withBody(s.Send(head.text))
 	if length > 0 {
 		m.traits |= abi.Sized
 	}
@@ -89,9 +89,9 @@ func (s *Stream) DeliverRequest(ctx context.Context, u *url.URL, host string, he
 	defer heads.Put(head)
 	var m Message
 	s.caller.waits = ctx
-	m, s.refusal = s.deliver(context.Background(), 0, *head) // only a client gives up
+	m, s.refusal = s.deliver(context.Background(), 0, head.text) // only a client gives up
 	s.expectBody(ctx)
-	return withBody(m, header)
+	return head.withBody(m)
 }
 
 // SendReply is Send for a reply. It is complete if its handler has returned. limit is as for SendRequest.
@@ -103,9 +103,9 @@ func (s *Stream) SendReply(status int, header map[string][]string, complete bool
 	if s.MayTag() {
 		s.Begins(headOf(header), limit)
 	}
-	head := newHead(strconv.Itoa(status), "", header)
+	head := replyHead(status, header)
 	defer heads.Put(head)
-	m := withBody(s.Send(*head), header)
+	m := head.withBody(s.Send(head.text))
 	if complete {
 		m.traits |= abi.Sized
 	}
@@ -118,29 +118,24 @@ func (s *Stream) DeliverReply(ctx context.Context, status int, header map[string
 	if s == nil {
 		return Message{}, nil
 	}
-	head := newHead(strconv.Itoa(status), "", header)
+	head := replyHead(status, header)
 	defer heads.Put(head)
-	m, err := s.Deliver(ctx, *head)
+	m, err := s.Deliver(ctx, head.text)
 	s.replyBy.Store(&never) // that timeout is only for the head
 	s.expectBody(ctx)
-	return withBody(m, header), err
+	return head.withBody(m), err
 }
 
-// withBody adds what a header says of the body that follows it.
-func withBody(m Message, header map[string][]string) Message {
-	if len(header["Content-Length"]) == 0 {
+// withBody adds what the head says of the body that follows it.
+func (h *spelledHead) withBody(m Message) Message {
+	if !h.sized {
 		m.traits &^= abi.Sized
 	}
-	whole := encoding(header["Content-Encoding"])
-	each := encoding(header["Grpc-Encoding"]) | encoding(header["Connect-Content-Encoding"])
-	if types := header["Content-Type"]; len(types) > 0 && strings.HasPrefix(types[0], "application/grpc-web-text") {
-		each |= abi.Base64
-	}
 	switch {
-	case each == 0:
-		m.traits |= whole
-	case whole == 0:
-		m.traits |= abi.Enveloped | each
+	case h.each == 0:
+		m.traits |= h.whole
+	case h.whole == 0:
+		m.traits |= abi.Enveloped | h.each
 	default:
 		m.traits |= abi.OtherEncoding
 	}
@@ -161,28 +156,71 @@ func encoding(names []string) abi.PartTraits {
 	return abi.OtherEncoding
 }
 
-func (s *Stream) requestHead(u *url.URL, host string, header map[string][]string) *[]byte {
-	if values := header["Traceparent"]; len(values) > 0 {
-		s.Trace(values[0])
-	}
-	first := s.path
-	if u.RawQuery != "" {
-		first += "?" + u.RawQuery
-	}
-	return newHead(first, cmp.Or(host, u.Host), header)
+// A spelledHead is a message's head, much as HTTP/1 would write it. It comes from heads.
+type spelledHead struct {
+	text        []byte
+	traceparent string
+
+	sized       bool
+	whole, each abi.PartTraits // the encodings of the body, and of each message in it
 }
 
-var heads = sync.Pool{New: func() any { return new([]byte) }}
+var heads = sync.Pool{New: func() any { return new(spelledHead) }}
 
-// newHead spells out a message's head, much as HTTP/1 would, in a buffer from heads.
-func newHead(first, host string, header map[string][]string) *[]byte {
-	head := heads.Get().(*[]byte)
-	b := append(append((*head)[:0], first...), '\n')
-	if host != "" {
-		b = AppendField(b, "Host", host)
+func newHead() *spelledHead {
+	h := heads.Get().(*spelledHead)
+	h.text, h.traceparent, h.sized, h.whole, h.each = h.text[:0], "", false, 0, 0
+	return h
+}
+
+func (s *Stream) requestHead(u *url.URL, host string, header map[string][]string) *spelledHead {
+	h := newHead()
+	h.text = append(h.text, s.path...)
+	if u.RawQuery != "" {
+		h.text = append(append(h.text, '?'), u.RawQuery...)
 	}
-	*head = append(appendFields(b, header), '\n')
-	return head
+	h.text = append(h.text, '\n')
+	if host = cmp.Or(host, u.Host); host != "" {
+		h.text = AppendField(h.text, "Host", host)
+	}
+	h.addFields(header)
+	s.Trace(h.traceparent)
+	return h
+}
+
+func replyHead(status int, header map[string][]string) *spelledHead {
+	h := newHead()
+	h.text = append(strconv.AppendInt(h.text, int64(status), 10), '\n')
+	h.addFields(header)
+	return h
+}
+
+// addFields ends the head. It notes the fields that matter as they pass, which costs less than looking each up.
+func (h *spelledHead) addFields(header map[string][]string) {
+	text := h.text
+	for name, values := range header {
+		if len(values) == 0 {
+			continue
+		}
+		for _, value := range values {
+			text = AppendField(text, name, value)
+		}
+		switch name {
+		case "Traceparent":
+			h.traceparent = values[0]
+		case "Content-Length":
+			h.sized = true
+		case "Content-Encoding":
+			h.whole = encoding(values)
+		case "Grpc-Encoding", "Connect-Content-Encoding":
+			h.each |= encoding(values)
+		case "Content-Type":
+			if strings.HasPrefix(values[0], "application/grpc-web-text") {
+				h.each |= abi.Base64
+			}
+		}
+	}
+	h.text = append(text, '\n')
 }
 
 type upgradeKey struct{}

@@ -51,22 +51,32 @@ func (m Message) show(mark uint64, part []byte) {
 		return
 	}
 	s := m.stream
-	q := port.Message{Call: port.Call{Op: abi.OpBody, Result: int64(m.traits)}, Seq: m.event | mark, Peer: s.socket.peer, Conn: s.socket.conn}
+	var flags abi.Flags
 	if (m.traits&abi.Outgoing != 0) == (s.side == Server) {
-		q.Flags = abi.Reply
+		flags = abi.Reply
 	}
-	q.Args[0], q.Args[1] = s.socket.fd, uintptr(uint64(s.id)<<32)
-	for more := true; more; more = len(part) > 0 {
-		n := min(len(part), port.MaxPayload)
-		show(q, s.method, part[:n])
-		part = part[n:]
+	s.socket.showParts(s.id, m.event|mark, m.traits, flags, s.method, part)
+}
+
+// showParts asks OpBody at least once, and as often as the length of b needs.
+func (s *Socket) showParts(stream uint32, seq uint64, traits abi.PartTraits, flags abi.Flags, method string, b []byte) {
+	for more := true; more; more = len(b) > 0 {
+		var q port.Message
+		q.Op, q.Flags, q.Result, q.Seq, q.Peer, q.Conn = abi.OpBody, flags, int64(traits), seq, s.peer, s.conn
+		q.Args[0], q.Args[1] = s.fd, uintptr(uint64(stream)<<32)
+		n := min(len(b), port.MaxPayload)
+		show(onStack(&q), method, b[:n])
+		b = b[n:]
 	}
 }
 
 // AppendField adds one line of a header.
 func AppendField(b []byte, name, value string) []byte {
 	b = append(append(b, name...), ": "...)
-	return append(append(b, strings.ReplaceAll(value, "\n", " ")...), '\n')
+	if strings.IndexByte(value, '\n') >= 0 {
+		value = strings.ReplaceAll(value, "\n", " ")
+	}
+	return append(append(b, value...), '\n')
 }
 
 func appendFields(b []byte, header map[string][]string) []byte {

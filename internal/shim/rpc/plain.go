@@ -7,7 +7,6 @@ import (
 	"unsafe"
 
 	"reprise.dev/reprise/internal/shim/abi"
-	"reprise.dev/reprise/internal/shim/port"
 )
 
 // Some bytes of a connection are in no message: a refused request, a 1xx reply, a body that nobody reads. A search looks for
@@ -102,13 +101,11 @@ func (s *Socket) DecoderHook() func(refused bool, name, value string) {
 }
 
 func (s *Socket) showPlain(mark uint64, outgoing bool, b []byte) {
-	q := port.Message{Call: port.Call{Op: abi.OpBody}, Seq: mark, Peer: s.peer, Conn: s.conn}
-	if q.Args[0] = s.fd; outgoing {
-		q.Result = int64(abi.Outgoing)
+	var traits abi.PartTraits
+	if outgoing {
+		traits = abi.Outgoing
 	}
-	for len(b) > 0 {
-		n := min(len(b), port.MaxPayload)
-		show(q, "", b[:n])
-		b = b[n:]
+	if len(b) > 0 {
+		s.showParts(0, mark, traits, 0, "", b)
 	}
 }

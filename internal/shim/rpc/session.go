@@ -22,5 +22,5 @@ func ShowSession(c net.Conn) {
 	s.showRecordsOf(session)
 	q := port.Message{Call: port.Call{Op: abi.OpBody}, Seq: abi.Decrypted}
 	q.Args[0] = s.fd
-	show(q, "", nil)
+	show(onStack(&q), "", nil)
 }

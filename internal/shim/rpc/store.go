@@ -25,5 +25,5 @@ func FindBeneath(c net.Conn) Beneath {
 func ShowKeys(fd int, keys *preamble.Keys) {
 	q := port.Message{Call: port.Call{Op: abi.OpBody}, Seq: abi.KeysOf}
 	q.Args[0] = uintptr(fd)
-	show(q, "", keys.Bytes())
+	show(onStack(&q), "", keys.Bytes())
 }

@@ -109,9 +109,13 @@ func (s *Stream) Delivered() Message {
 // begin returns the Message of an event, and shows what the event itself could not.
 func (s *Stream) begin(event uint64, traits abi.PartTraits, body []byte) Message {
 	m := Message{event, s, traits | abi.Sized}
-	m.Show(body[min(len(body), port.MaxPayload):])
-	m.showTrace(s.traceparent)
-	if isReply := (traits&abi.Outgoing != 0) == (s.side == Server); isReply {
+	if len(body) > port.MaxPayload {
+		m.Show(body[port.MaxPayload:])
+	}
+	if s.traceparent != "" {
+		m.showTrace(s.traceparent)
+	}
+	if isReply := (traits&abi.Outgoing != 0) == (s.side == Server); isReply || s.metadata.Load() == nil {
 		return m
 	}
 	if lines := s.metadata.Swap(nil); lines != nil {
