@@ -11,7 +11,7 @@
 //	go run ./bench capacity     the share of its throughput that an HTTP or gRPC service keeps, flat out
 //	go run ./bench call         the CPU time of an HTTP call between two exact processes
 //	go run ./bench one-core     what recording adds on a host of one core, with a large heap and a small neighbour
-//	go run ./bench shedding     a host of one core that can serve its load only if it records less
+//	go run ./bench full-core    a host of one core that its stock build nearly fills
 //	go run ./bench fleet        three clusters at several sizes, beside a stock fleet
 //	go run ./bench faults       the share of windows that seal and replay exactly, while things fail
 //	go run ./bench replay       a window's replay, against what it cost live
@@ -73,7 +73,7 @@ var benchmarks = map[string]benchmark{
 	"programs":         programsBenchmark,
 	"replay":           replayBenchmark,
 	"service":          serviceBenchmark,
-	"shedding":         sheddingBenchmark,
+	"full-core":        fullCoreBenchmark,
 	"status":           statusBenchmark,
 	"ui":               uiBenchmark,
 	"wait":             waitBenchmark,

@@ -47,20 +47,19 @@ func (r *rig) startSmallHost(ctx context.Context, cores, address string, setting
 	return h, h.awaitServices(ctx)
 }
 
-// sheddingBenchmark sends a host of one core nearly as much as its stock build can take.
-func sheddingBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) error {
+// fullCoreBenchmark sends a host of one core nearly as much as its stock build can take.
+func fullCoreBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) error {
 	var b computingBench
 	runs := flags.Int("runs", 3, "how many times to alternate the builds")
 	core := flags.String("core", "0", coreUsage)
 	share := flags.Float64("share", 0.9, "the load, as a share of the stock build's capacity")
-	shed := flags.Bool("shed", true, "the config's setting of that name")
 	flags.DurationVar(&b.phase, "phase", 15*time.Second, "the length of each of the two phases: as the load begins, and as it goes on")
 	return func(ctx context.Context, r *rig, f *figures) (err error) {
 		b.rig = r
 		start := func(ctx context.Context, recorded bool) (*loneDesk, error) {
 			ip := loopback()
 			echo, unbuilt := r.echoProcess(ctx, ip, "1", recorded)
-			d, err := r.startSmallHost(ctx, *core, ip+":7000", object{"shed": *shed}, echo)
+			d, err := r.startSmallHost(ctx, *core, ip+":7000", nil, echo)
 			return d, errors.Join(unbuilt, err)
 		}
 		load := workload{"one core", b.atShare(f, &server{name: "echo", start: start, dial: dialEcho}, *share)}

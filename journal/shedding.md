@@ -1,6 +1,6 @@
 # Shedding recording on a host that is short of CPU
 
-Shedding is off unless the config has `shed: true`. No run below shows it saving a fleet, and it loses the record of just the time that an engineer will ask about.
+Shedding was deleted before any release had it: [agents yield](yielding.md) instead. No run below shows it saving a fleet, and it loses the record of just the time that an engineer will ask about.
 
 ## The problem
 

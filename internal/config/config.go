@@ -57,10 +57,6 @@ type Recording struct {
 	// then stayed exact, and added nothing at p99. It is off because a data race can then make a segment diverge, or change
 	// its memory unseen. Turn it on if services whose handlers compute fall back. See journal/offload.md.
 	Offload bool `yaml:"offload,omitempty"`
-	// Shed has a host stop recording while its services are short of CPU, which halves what recording costs it. It is off
-	// because that loses the record of the overload, and no run has shown it to save a fleet. Turn it on for hosts that have
-	// no CPU to spare, if their service matters more than that record. See journal/shedding.md.
-	Shed bool `yaml:"shed,omitempty"`
 	// With an Archive, windows outlive their cluster and keep_for. It is off because it needs a bucket. Set it if
 	// windows must survive the loss of a site. See journal/archive.md.
 	Archive        string    `yaml:"archive,omitempty"` // the URL of an S3 bucket that everything is copied to

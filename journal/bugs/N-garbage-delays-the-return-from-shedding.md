@@ -1,6 +1,8 @@
 # N: garbage from an overload keeps a service at the messages level
 
-State: open
+State: fixed
+
+Shedding [was deleted](../yielding.md), and this went with it, as did its test.
 
 **How it shows.** A host sheds recording under overload, and resumes once the load has gone. A service that may not use `userfaultfd` comes back at the messages level, as "too large to fork in time". So no time is sealed as a whole, though no line or message is lost.
 That lasted 108 s in one run of the outside checker, and 63 s in the other.

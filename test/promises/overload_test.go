@@ -3,15 +3,10 @@ package promises
 import (
 	"fmt"
 	"net/http"
-	"runtime"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"reprise.dev/promises/fact"
 )
@@ -37,55 +32,6 @@ func (f *fleet) overwork(witness string, clients int, pause time.Duration, like 
 		}
 		running.Wait()
 	})
-}
-
-// The witnesses that fork may pause for longer than by default, since they grow under the load.
-// TestKnownIssueAForkingServiceIsExactSoonAfterShedding has the default.
-func TestSheddingRecording(t *testing.T) {
-	onlyIfLong(t, "it keeps a core full")
-	settings := object{}
-	for _, name := range forking {
-		settings[name] = object{"REPRISE_PAUSE_MS": "50"}
-	}
-	checkShedding(t, settings)
-}
-
-// checkShedding overloads a fleet on one core until its hosts shed recording, and meanwhile kills an agent.
-// Every request must be answered, all that was shed must be listed, and sealing must resume by itself.
-func checkShedding(t *testing.T, settings object) {
-	const victim = "us-2a"
-	settings["shed"], settings["offload"] = true, true
-	var all, one unix.CPUSet
-	runtime.LockOSThread() // so that the fleet inherits this thread's cores
-	must(t, unix.SchedGetaffinity(0, &all))
-	for core := 1023; core >= 0 && one.Count() == 0; core-- {
-		if all.IsSet(core) {
-			one.Set(core)
-		}
-	}
-	must(t, unix.SchedSetaffinity(0, &one))
-	f := up(t, recorded, settings)
-	must(t, unix.SchedSetaffinity(0, &all))
-
-	c, w := f.load(recorded, f.withProxies()...), f.watchPartial(f.watch())
-	time.Sleep(epoch)
-	began := now()
-	c.rate.Store(5 * usualRate) // so that recording takes a tenth of the core
-	stop := f.overwork(victim, 64, time.Millisecond, fact.Message{Rounds: 5000})
-	shed := func(s span) bool {
-		return slices.ContainsFunc(s.Holes, func(h hole) bool { return strings.Contains(h.Cause, "short of CPU") })
-	}
-	if !within(time.Minute, func() bool { return slices.ContainsFunc(f.spans(), shed) }) {
-		t.Errorf("NO FAULT: nothing is shed: %v", f.spans())
-	}
-	f.note("kill agent", hostOf(victim))
-	signal(unix.SIGKILL, f.node(f.agentOf(hostOf(victim))))
-	time.Sleep(epoch)
-	stop()
-	c.rate.Store(1) // other work may keep the core full
-	spans := f.awaitSealing()
-	f.auditAll(spans, w, c)
-	f.checkHistories(c, span{From: began, To: spans[len(spans)-1].To.Add(-epoch)}, 10)
 }
 
 // A witness has a data race while it offloads. Only its own replay may diverge, and every history is still whole.

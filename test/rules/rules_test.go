@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"hostid", "beat", "parallel", "connlimit", "quantity"},
 	{"clockbounds"},
 	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "threads"},
-	{"shim", "query/protocols", "format", "fault", "mode", "host/shed"},
+	{"shim", "query/protocols", "format", "fault", "mode"},
 	{"config", "pairing", "splice", "store/roster", "fault/coverage", "host/nat"},
 	{"store/api"},
 	{"store/pack", "store/framed"},
@@ -52,7 +52,7 @@ var (
 
 // Pure packages decide, and leave acting to their callers.
 var (
-	pure   = []string{"causal", "clockbounds", "format", "pairing", "seal", "fault", "host/shed"}
+	pure   = []string{"causal", "clockbounds", "format", "pairing", "seal", "fault"}
 	acting = []string{"os", "os/exec", "net", "net/http", "syscall", "math/rand", "math/rand/v2", "golang.org/x/sys/unix"}
 )
 

@@ -84,7 +84,6 @@ type agent struct {
 	renamed    renaming
 	cache      *cache.Cache // nil if there is none
 	failureLog failureLog
-	shedding   shedTally
 	headroom   headroom
 
 	incarnation  uint64   // as in a summary
@@ -249,7 +248,6 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 		func(ctx context.Context) { a.spreadListeners(ctx, dir) },
 		func(ctx context.Context) { a.spreadFaults(ctx, dir) },
 		func(ctx context.Context) { a.passOnModes(ctx, dir) },
-		func(ctx context.Context) { a.shedUnderOverload(ctx, dir) },
 		func(ctx context.Context) { a.updateTenants(ctx, dir) },
 	)()
 

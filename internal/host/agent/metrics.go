@@ -46,7 +46,6 @@ func (a *agent) figures(sheet *metrics.Sheet) {
 	sheet.Gauge("agent_spool_bytes", "What the spool holds.", float64(size))
 	sheet.Gauge("agent_spool_limit_bytes", "What it may hold. Beyond that rings fill, and make holes.", float64(a.Config.SpoolSize))
 	sheet.Gauge("agent_unshipped_bytes", "What is not yet on a quorum of recorders.", float64(unshipped))
-	a.shedding.figures(sheet)
 	if a.cache != nil {
 		a.cacheFigures(sheet)
 	}

@@ -156,9 +156,6 @@ type Host struct {
 	// NoHeaderTo lists the peers that get no tag in a header.
 	NoHeaderTo Endpoints
 
-	// Shed holds a value of that type. It outlasts the agent that set it.
-	Shed uint64
-
 	// Servers lists the peers that are declared to answer for themselves. They get no tag in a header either.
 	Servers Servers
 
@@ -301,9 +298,7 @@ type Ring struct {
 	// InC says what a library-only process has been found to use in C code.
 	InC Unseen
 
-	// Inputs counts roughly the messages that the process has received.
-	// Backlogged is for how long its requests have queued for want of CPU, in µs.
-	Inputs, Backlogged int64
+	_ [2]int64 // no longer used
 
 	// Invocation is the value of EnvInvocation, padded with zeros. Builds from before 0.8 leave it empty.
 	Invocation [32]byte

@@ -112,7 +112,7 @@ func (d *logLayer) takeCacheBlock() bool {
 	for tail := min(kernel.Load(&shared.Tail), w.head); w.freed+abi.CacheBlock <= tail; w.freed += abi.CacheBlock {
 		w.inUse[shared.Blocks[w.freed/abi.CacheBlock%abi.CacheBlocks]] = false
 	}
-	if w.taken-w.freed == abi.CacheSize || host().Caches == 0 || abi.Shed(host().Shed) >= abi.ShedCache {
+	if w.taken-w.freed == abi.CacheSize || host().Caches == 0 {
 		return false
 	}
 	block := 0

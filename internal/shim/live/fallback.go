@@ -14,7 +14,7 @@ type fallback struct {
 	cause   kernel.Text
 	retry   int64    // the earliest fleet time at which a Fallback may end a hole
 	unseen  bool     // messages may pass without the driver, so the hole lasts as long as the process
-	ordered abi.Mode // by an operator, or by a host that sheds recording
+	ordered abi.Mode // by an operator
 	since   int64    // the monotonic time from which no checkpoint could have described the process, or 0
 }
 
@@ -30,10 +30,6 @@ func operatorsMode() abi.Mode { return abi.Mode(max(kernel.Load(&ring().Ordered)
 // applyOrderedMode takes up the mode that the agent has written in the ring.
 func (d *fileLayer) applyOrderedMode() {
 	mode := operatorsMode()
-	shed := mode < abi.Off && abi.Shed(host().Shed) >= abi.ShedRecording
-	if shed {
-		mode = abi.Off
-	}
 	if mode == d.fallback.ordered || !d.checkpoints.taken { // the first is a fork, which is quick only now
 		return
 	}
@@ -44,11 +40,7 @@ func (d *fileLayer) applyOrderedMode() {
 		cause.Add(abi.OrderedMessages)
 		d.fallBackAgain(&cause)
 	default:
-		if shed {
-			cause.Add(abi.ShedCause)
-		} else {
-			cause.Add(abi.OrderedOff)
-		}
+		cause.Add(abi.OrderedOff)
 		d.lose(&cause)
 		if cause = (kernel.Text{}); !d.escapesImages() {
 			cause.Add("its recording was turned on again, and it has yet to take a checkpoint")

@@ -45,7 +45,7 @@ type logLayer struct {
 type fileLayer struct {
 	// These are loaded as a pair on arm64, which Go's assembler can do only near the start of so large a struct.
 	highestOwn int32
-	highest    int32 // no higher descriptor has been open
+	highest    int32    // no higher descriptor has been open
 	_          [40]byte // so that clock.mono begins a cache line
 
 	logLayer
@@ -62,7 +62,6 @@ type fileLayer struct {
 	poller       poller
 	load         overload.Gauge
 	cores        cores
-	backlog      overload.Backlog
 	workers      workers
 	threads      privateThreads
 	standby      standby

@@ -12,6 +12,9 @@ const (
 	repriseGreedy = 4
 	// repriseBackShare gives the back lane one slice in so many, however busy the front one is.
 	repriseBackShare = 8
+	// repriseEarlyTurns is how many of the marker's turns in each cycle come after every other slice. That is all that a small
+	// heap needs, and for as long as marking lasts, each allocation and each write of a pointer costs more.
+	repriseEarlyTurns = 4
 	// repriseOld is how many turns in a row show that a goroutine is background work, and not traffic.
 	repriseOld = 100
 )
@@ -21,6 +24,7 @@ var repriseBack struct {
 	old      int32 // how many of those are old
 	starved  int   // slices that have ended since it last had the thread
 	unmarked int   // and since the marker did
+	early    int   // how many early turns it has left
 	marked   bool  // the marker had the last turn
 }
 
@@ -54,8 +58,9 @@ func repriseServes() {
 // repriseOverdue is the back lane's next goroutine, if its share is due.
 func repriseOverdue(pp *p) *g {
 	// Go's limiter stops all assists and counts on the marker, which must then have every other slice.
-	if repriseAlone && repriseBack.unmarked > 1 && gcCPULimiter.limiting() {
+	if repriseAlone && repriseBack.unmarked > 1 && (repriseBack.early > 0 || gcCPULimiter.limiting()) {
 		if gp := repriseMarker(pp); gp != nil {
+			repriseBack.early--
 			return gp
 		}
 	}
@@ -90,7 +95,9 @@ func repriseWaiting(pp *p) uintptr {
 // keep waking each other would otherwise never let a third in.
 func repriseEndSlice(pp *p) {
 	repriseBack.starved++
-	repriseBack.unmarked++
+	if repriseBack.unmarked++; gcphase == _GCoff {
+		repriseBack.unmarked, repriseBack.early = 0, repriseEarlyTurns
+	}
 	if gp := pp.runnext.ptr(); gp != nil {
 		pp.runnext = 0
 		runqput(pp, gp, false)
