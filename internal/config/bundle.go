@@ -71,6 +71,7 @@ func (b Bundle) Split() (map[string]Bundle, error) {
 	}
 	if part, err := b.only(append(own(RoleWorker), fleetKeyFile)...); err == nil { // certificates from before 0.8 lack it
 		parts[string(RoleWorker)] = part
+		parts["controller"]["worker.crt"] = part["worker.crt"] // which shows it that workers can start
 	}
 	return parts, nil
 }
