@@ -11,7 +11,7 @@
 //	go run ./bench capacity     the share of its throughput that an HTTP or gRPC service keeps, flat out
 //	go run ./bench call         the CPU time of an HTTP call between two exact processes
 //	go run ./bench one-core     what recording adds on a host of one core, with a large heap and a small neighbour
-//	go run ./bench shedding     a host of one core that can serve its load only if it records less
+//	go run ./bench full-core    a host of one core that its stock build nearly fills
 //	go run ./bench fleet        three clusters at several sizes, beside a stock fleet
 //	go run ./bench faults       the share of windows that seal and replay exactly, while things fail
 //	go run ./bench replay       a window's replay, against what it cost live
@@ -20,6 +20,7 @@
 //	go run ./bench hosts        how the seal's lag and the cost of recording grow with the number of hosts
 //	go run ./bench groups       how much a cluster can store, by its groups of recorders; the hosts are synthetic
 //	go run ./bench status       the recorders' CPU and the wait for `status`, under 1,000 synthetic hosts
+//	go run ./bench history      from an id to its history and a state, on the production profile; it needs root
 //	go run ./bench wait         how long an engineer waits for a history, a pull, a check and the rest
 //	go run ./bench overload     what a rerun of a fleet with too few cores changes by itself
 //	go run ./bench ui           the page of `reprise ui` on a window of 2,400 processes, in Chromium
@@ -62,6 +63,7 @@ var benchmarks = map[string]benchmark{
 	"faults":           faultsBenchmark,
 	"fleet":            fleetBenchmark,
 	"groups":           groupsBenchmark,
+	"history":          historyBenchmark,
 	"hosts":            hostsBenchmark,
 	"latency":          latencyBenchmark,
 	"message-cost":     messageCostBenchmark,
@@ -73,7 +75,7 @@ var benchmarks = map[string]benchmark{
 	"programs":         programsBenchmark,
 	"replay":           replayBenchmark,
 	"service":          serviceBenchmark,
-	"shedding":         sheddingBenchmark,
+	"full-core":        fullCoreBenchmark,
 	"status":           statusBenchmark,
 	"ui":               uiBenchmark,
 	"wait":             waitBenchmark,

@@ -60,6 +60,7 @@ func TestLarkspurOnKubernetes(t *testing.T) {
 const values = `
 config: {checkpoint_every: 10s, outgrow_after: 0s}
 recorder: {resources: {requests: {cpu: 500m}}}
+worker: {max: 2, idle: 5s, resources: {requests: {cpu: 100m, memory: 256Mi}, limits: {cpu: "2", memory: 4Gi}}}
 replay: {resources: {requests: {cpu: 100m, memory: 256Mi}}}
 `
 

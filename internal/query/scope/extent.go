@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
@@ -20,11 +21,15 @@ import (
 type Extent struct {
 	Text      string   `json:"text"`
 	Processes []string `json:"processes"`
-	// Clients are those of them that called an outside server, and their callers. Requests to their replicas may share its data.
+	// Clients are those of them that called an outside server. Their replicas may share its data.
 	Clients []string `json:"clients"`
 	From    int64    `json:"from"`
 	To      int64    `json:"to"`
+	// Gap is for how long the text had to be absent, for a history to take the story to be over. It is 0 if no history found it.
+	Gap time.Duration `json:"gap_ns"`
 }
+
+func (e *Extent) gap() int64 { return max(e.Gap, 5*time.Second).Microseconds() }
 
 // ExtentOf returns the extent of the events that hold some text, and of their requests.
 func ExtentOf(text string, events []inspect.Message, traces []*trace.Trace) *Extent {
@@ -45,16 +50,9 @@ func (e *Extent) add(process string, from, to int64) {
 
 func (e *Extent) addTraces(traces []*trace.Trace) {
 	for _, t := range traces {
-		leadsOutside := map[string]bool{} // by span
-		for _, s := range slices.Backward(t.Spans) {
+		for _, s := range t.Spans {
 			e.add(s.Process, s.From.UnixMicro(), s.To.UnixMicro())
-			if !leadsOutside[s.ID] && (s.Address == "" || s.Kind == trace.Server) {
-				continue
-			}
-			if s.Parent != nil {
-				leadsOutside[*s.Parent] = true
-			}
-			if !slices.Contains(e.Clients, s.Process) {
+			if s.Address != "" && s.Kind != trace.Server && !slices.Contains(e.Clients, s.Process) {
 				e.Clients = append(e.Clients, s.Process)
 			}
 		}

@@ -25,6 +25,7 @@ type Topology struct {
 type Cluster struct {
 	Name      string   `yaml:"name"`
 	Recorders int      `yaml:"recorders"`
+	Workers   int      `yaml:"workers,omitempty"`
 	Machines  []string `yaml:"machines,flow,omitempty"`
 }
 
