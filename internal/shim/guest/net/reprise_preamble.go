@@ -14,9 +14,12 @@ import (
 var repriseKeepsPreambles bool
 
 //go:linkname repriseShow runtime.repriseShow
-func repriseShow(m port.Message, method string, part []byte)
+//go:noescape
+func repriseShow(m *port.Message, method string, part []byte)
 
-func init() { preamble.Show = repriseShow }
+func init() {
+	preamble.Show = func(m port.Message, method string, part []byte) { repriseShow(&m, method, part) }
+}
 
 // reprisePreamble is a field of every netFD.
 type reprisePreamble struct {
