@@ -73,6 +73,23 @@ func TestAProcessThatWasNeverStartedAgainStaysDead(t *testing.T) {
 	}
 }
 
+func TestNoRerunGoesOnAfterAHostFallsSilent(t *testing.T) {
+	b := windowtest.New(t)
+	lost, peer := b.Start("a", 1), b.Start("b", 1)
+	change := peer.Write(lost, "first").Read()
+	last := peer.Write(lost, "second").Read()
+	lost.Vanish()
+	peer.Write(lost, "unheard")
+	w := b.Finish(window.Plan(b.Summaries(), window.Span{From: change.Time, To: b.Now, Absent: []string{"host"}}))
+
+	if _, err := Lives(w, change.Time, w.To); err == nil || !strings.Contains(err.Error(), "nothing is known of a from 20µs after") {
+		t.Errorf("a rerun to the end: %v", err)
+	}
+	if lives, err := Lives(w, change.Time, last.Time); err != nil || len(lives) != 2 {
+		t.Errorf("one that ends in time runs %d lives: %v", len(lives), err)
+	}
+}
+
 // The reads of what was written in a hole once got ahead of those before it, and the rerun failed.
 func TestNoRerunCrossesAHole(t *testing.T) {
 	b := windowtest.New(t)
