@@ -30,7 +30,7 @@ type entry struct {
 	Bindir     string `yaml:"bindir"`
 
 	OnlyRecordedClients bool              `yaml:"only_recorded_clients"`
-	NoExpiry            bool              `yaml:"no_expiry"`
+	NoExpiry            []string          `yaml:"no_expiry"`
 	Settings            map[string]string `yaml:"settings"`
 }
 
@@ -160,17 +160,17 @@ func (e *entry) engine(at yamlfile.Place) engine.Engine {
 	if len(backupFields[e.Kind]) == 2 && (e.Dump == "") == (e.Snapshot == "") {
 		at.Errorf("a store of kind %s needs either snapshot or dump", e.Kind)
 	}
-	if e.NoExpiry && e.Kind != "memcached" {
-		at.At("no_expiry").Errorf("kind %s takes no no_expiry, since its backup has each key's time to live", e.Kind)
+	if e.NoExpiry != nil && e.Kind != "memcached" && e.Kind != "redis" {
+		at.At("no_expiry").Errorf("kind %s takes no no_expiry", e.Kind)
 	}
 	if e.Settings != nil && e.Kind != "mysql" {
 		at.At("settings").Errorf("kind %s takes no settings", e.Kind)
 	}
 	switch e.Kind {
 	case "redis":
-		return &redis.Engine{Snapshot: e.Snapshot, Bindir: e.Bindir}
+		return &redis.Engine{Snapshot: e.Snapshot, Bindir: e.Bindir, Lasting: e.NoExpiry}
 	case "memcached":
-		return &memcached.Engine{Bindir: e.Bindir, NoExpiry: e.NoExpiry}
+		return &memcached.Engine{Bindir: e.Bindir, Lasting: e.NoExpiry}
 	case "mongodb":
 		return &mongodb.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir}
 	case "mysql":

@@ -6,6 +6,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/scratch/memcached"
+	"reprise.dev/reprise/internal/rerun/scratch/redis"
 	"reprise.dev/reprise/test/needs"
 )
 
@@ -69,11 +70,21 @@ func TestACopyOfMemcachedGivesTheRealAnswerOrAGuess(t *testing.T) {
 func TestKeysThatAreDeclaredNotToExpireAreKnownThroughout(t *testing.T) {
 	needs.Programs(t)
 	commands := []command{{"get k", "VALUE k 7 1|x|END", 200, 1500}, {"get j", "END", 900, 300}}
-	if answers, guesses := rerunOn(t, &memcached.Engine{NoExpiry: true}, command.sentToMemcached, commands); answers != "END VALUE k 7 1 x END" || guesses != "" {
+	if answers, guesses := rerunOn(t, &memcached.Engine{Lasting: engine.Lasting{"k", "j*"}}, command.sentToMemcached, commands); answers != "END VALUE k 7 1 x END" || guesses != "" {
 		t.Errorf("the answers are %q, and the guesses %q", answers, guesses)
 	}
 	lease := &engine.Recording{Requests: []*engine.Request{command{"set k 7 3 1|x", "STORED", 200, 200}.sentToMemcached(200)}}
-	if _, err := (&memcached.Engine{NoExpiry: true}).Restore(t.Context(), lease, 0); err == nil || !strings.Contains(err.Error(), "no_expiry") {
+	if _, err := (&memcached.Engine{Lasting: engine.Lasting{"k", "j*"}}).Restore(t.Context(), lease, 0); err == nil || !strings.Contains(err.Error(), "no_expiry") {
 		t.Errorf("with a time to live in the recording: %v", err)
+	}
+}
+
+func TestAKeyOfRedisWithNoSnapshotIsKnownIfItIsDeclaredNotToExpire(t *testing.T) {
+	needs.Programs(t)
+	for lasting, guess := range map[string]string{"hits:*": "", "hits": "may have expired"} {
+		answers, guesses := rerunOn(t, &redis.Engine{Lasting: engine.Lasting{lasting}}, command.sentAt, []command{{"incr hits:7", ":5", 200, 900}})
+		if !strings.Contains(guesses, guess) || guess == "" && answers+guesses != ":5" {
+			t.Errorf("with %s, the answers are %q, and the guesses %q", lasting, answers, guesses)
+		}
 	}
 }

@@ -1,6 +1,11 @@
 package engine
 
-import "os"
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+)
 
 // A Dating says which recorded writes a dump or a snapshot holds: all that had ended before From, and none that was sent after Until.
 type Dating struct{ From, Until int64 }
@@ -37,3 +42,25 @@ func (d Dating) Mark(recording *Recording, at int64) {
 		}
 	}
 }
+
+// Lasting names the keys that are declared never to have a time to live. A name that ends in * stands for all that begin so.
+type Lasting []string
+
+// Has reports whether a key is one.
+func (l Lasting) Has(key string) bool {
+	return slices.ContainsFunc(l, func(name string) bool {
+		prefix, isPattern := strings.CutSuffix(name, "*")
+		return key == name || isPattern && strings.HasPrefix(key, prefix)
+	})
+}
+
+// Check returns an error if a recorded request gives its key a time to live, and that is one.
+func (l Lasting) Check(r *Request, key string) error {
+	if len(r.Lifetimes) > 0 && l.Has(key) {
+		return fmt.Errorf("the recording contradicts no_expiry: it has %s", r.Text)
+	}
+	return nil
+}
+
+// DeclareLasting is the remedy for a key that may have expired.
+const DeclareLasting = "list the key, or its prefix and a *, under no_expiry in the file of --scratch, if no client gives it a time to live"

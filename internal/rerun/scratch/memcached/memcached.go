@@ -17,8 +17,8 @@ import (
 
 // An Engine is an engine.Engine. A request is one command.
 type Engine struct {
-	Bindir   string // may be ""
-	NoExpiry bool   // it is declared that no key has a time to live
+	Bindir  string // may be ""
+	Lasting engine.Lasting
 }
 
 // Protocol is for engine.Engine.

@@ -16,6 +16,7 @@ const grace = 2000 // µs, by which any rerun may move a request
 type beginning struct {
 	isKnown bool
 	exists  bool
+	lasts   bool   // it is declared not to expire
 	seed    []byte // the command that stores it, if it exists
 	first   int64  // when it was first asked about
 	// seen is when an answer last showed the item from before the window, and isGone says that later ones show nothing of it.
@@ -45,7 +46,7 @@ func (c *command) presence(key string, a *answer) presence {
 }
 
 // findBeginnings returns that of each subject.
-func findBeginnings(requests []*engine.Request) map[string]*beginning {
+func findBeginnings(requests []*engine.Request, lasting engine.Lasting) map[string]*beginning {
 	all := map[string]*beginning{}
 	for at, r := range requests {
 		c, a := commandOf(r), parseAnswer(r.Answer)
@@ -53,7 +54,7 @@ func findBeginnings(requests []*engine.Request) map[string]*beginning {
 			subject, shown := subjectOf(key), c.presence(key, &a)
 			b := all[subject]
 			if b == nil {
-				b = &beginning{isKnown: shown == absent, exists: shown == present, first: r.Sent}
+				b = &beginning{isKnown: shown == absent, exists: shown == present, lasts: lasting.Has(key), first: r.Sent}
 				if it := a.item(key); it != nil {
 					b.isKnown, b.seed = true, appendLine(nil, []string{"set", key, it.words[2], "0", it.words[3]}, it.data)
 				} else if b.exists {
@@ -84,17 +85,15 @@ func mayShowLaterWrite(r *engine.Request, subject string, exists bool, later []*
 	return false
 }
 
-const declareNoExpiry = "add no_expiry: true to the store in the file of --scratch, if no client gives a key a time to live"
-
 // Doubt is for engine.Image.
 func (m *image) Doubt(subject string, at int64) *engine.Doubt {
 	switch b := m.beginnings[subject]; {
-	case b != nil && b.exists && at > b.seen+grace && !m.noExpiry:
-		return &engine.Doubt{Why: subject + " is older than the window, and may have expired since an answer last showed it", Remedy: declareNoExpiry, Initial: true}
+	case b != nil && b.exists && at > b.seen+grace && !b.lasts:
+		return &engine.Doubt{Why: subject + " is older than the window, and may have expired since an answer last showed it", Remedy: engine.DeclareLasting, Initial: true}
 	case b == nil || !b.isKnown:
 		return &engine.Doubt{Why: "the recording does not show the first value of " + subject, Remedy: engine.EarlierWindow, Constant: true, Initial: true}
-	case !b.exists && at < b.first-grace && !m.noExpiry:
-		return &engine.Doubt{Why: subject + " may not have expired yet, since it is first seen to be absent later", Remedy: declareNoExpiry, Initial: true}
+	case !b.exists && at < b.first-grace && !b.lasts:
+		return &engine.Doubt{Why: subject + " may not have expired yet, since it is first seen to be absent later", Remedy: engine.DeclareLasting, Initial: true}
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package memcached
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"os/exec"
@@ -26,7 +25,6 @@ type image struct {
 	program    string
 	state      engine.State
 	beginnings map[string]*beginning // by subject
-	noExpiry   bool
 }
 
 // Restore is for engine.Engine.
@@ -39,12 +37,15 @@ func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, _ int
 		return nil, fmt.Errorf("%w; install memcached, or give its folder as bindir", err)
 	}
 	for _, r := range recording.Requests {
-		if decode(r); e.NoExpiry && len(r.Lifetimes) > 0 {
-			return nil, errors.New("no_expiry is declared, but the recording gives a key a time to live; remove it from the file")
+		decode(r)
+		for _, key := range commandOf(r).keys {
+			if err := e.Lasting.Check(r, key); err != nil {
+				return nil, err
+			}
 		}
 	}
 	m := &image{
-		program: program, beginnings: findBeginnings(recording.Requests), noExpiry: e.NoExpiry,
+		program: program, beginnings: findBeginnings(recording.Requests, e.Lasting),
 		state: engine.State{At: recording.Start(), Offset: recording.ClockOffset(), HasKeys: true},
 	}
 	if m.jail, err = jail.New(ctx, jail.Installation(filepath.Dir(program))); err != nil {

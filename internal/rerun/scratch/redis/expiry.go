@@ -15,13 +15,25 @@ func (m *image) findMayExpire(absent map[string]bool) {
 	for _, r := range m.recording.Requests {
 		for _, o := range outcomes(r) {
 			for _, key := range o.keys {
-				if subject := subjectOf(o.database, key); !absent[subject] {
+				if subject := subjectOf(o.database, key); !absent[subject] && !m.lasting.Has(key) {
 					m.mayExpire[subject] = max(m.mayExpire[subject], r.Finished+grace)
 				}
 			}
 		}
 	}
 	m.findVanishing()
+}
+
+// checkLasting looks for a plain command that contradicts the declaration. A script or a transaction may give its time to live to another key.
+func (m *image) checkLasting() error {
+	for _, r := range m.recording.Requests {
+		if all := outcomes(r); len(all) == 1 && len(all[0].keys) == 1 {
+			if err := m.lasting.Check(r, all[0].keys[0]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // findVanishing finds when such a key may have expired before its last use: after a use that may have left something in it,

@@ -25,13 +25,14 @@ type image struct {
 	program    string
 	recording  *engine.Recording
 	state      engine.State
-	scripts    []string              // that the server had cached
-	sources    map[string]string     // of every script that is known, by digest
-	unloaded   map[string]bool       // the digests of those that it had not
-	called     map[string]bool       // and of all that the recording calls
-	undeclared string                // a call of one that may touch keys which it is not given, or ""
-	known      map[string]bool       // with no snapshot, the subjects whose first value the recording shows; otherwise nil
-	mayExpire  map[string]int64      // with no snapshot, those that may have an unknown time to live, and until when the recording covers each
+	scripts    []string          // that the server had cached
+	sources    map[string]string // of every script that is known, by digest
+	unloaded   map[string]bool   // the digests of those that it had not
+	called     map[string]bool   // and of all that the recording calls
+	undeclared string            // a call of one that may touch keys which it is not given, or ""
+	known      map[string]bool   // with no snapshot, the subjects whose first value the recording shows; otherwise nil
+	mayExpire  map[string]int64  // with no snapshot, those that may have an unknown time to live, and until when the recording covers each
+	lasting    engine.Lasting
 	vanishes   map[string][][2]int64 // the spans before that in which each may have expired
 	counters   map[string]bool       // with no snapshot, those that were 0 or did not exist; see existenceOf
 	picked     map[string]string     // by subject, a recorded script or transaction that wrote it after a random pick
@@ -55,7 +56,7 @@ func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, lates
 		return nil, err
 	}
 	m := &image{
-		program: bindir + "/redis-server", recording: recording, flags: map[string][]string{}, descriptions: map[string]description{},
+		program: bindir + "/redis-server", recording: recording, lasting: e.Lasting, flags: map[string][]string{}, descriptions: map[string]description{},
 		state: engine.State{At: recording.Start(), Offset: recording.ClockOffset(), HasKeys: true},
 	}
 	if m.jail, err = jail.New(ctx, append(jail.Installation(filepath.Dir(target)), bindir)); err != nil {
@@ -81,6 +82,9 @@ func (m *image) restore(ctx context.Context, snapshot string, latest int64) (err
 	m.decodeRecording()
 	m.findScripts()
 	m.decodeRecording()
+	if err := m.checkLasting(); err != nil {
+		return err
+	}
 	if snapshot != "" {
 		saved, err := m.recording.Date(snapshot, latest)
 		if err != nil {
@@ -193,7 +197,7 @@ func (m *image) Doubt(subject string, at int64) *engine.Doubt {
 		return &engine.Doubt{Why: m.undeclared + " may touch keys that it is not given, so no key's first value is known", Remedy: remedy}
 	}
 	if seen, ok := m.mayExpire[subject]; ok && at > seen {
-		return &engine.Doubt{Why: subject + " is older than the window, and may have expired since the recording last used it", Remedy: remedy, Initial: true}
+		return &engine.Doubt{Why: subject + " is older than the window, and may have expired since the recording last used it", Remedy: remedy + ", or " + engine.DeclareLasting, Initial: true}
 	}
 	if slices.ContainsFunc(m.vanishes[subject], func(span [2]int64) bool { return span[0] < at && at < span[1] }) {
 		why := subject + " may have expired by then, since its next recorded use does not show that it exists"

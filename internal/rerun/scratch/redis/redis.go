@@ -16,6 +16,7 @@ import (
 // A request is one command. Those of a pipeline are several, and so are those between MULTI and EXEC.
 type Engine struct {
 	Snapshot, Bindir string // either may be ""
+	Lasting          engine.Lasting
 }
 
 // Protocol is for engine.Engine.

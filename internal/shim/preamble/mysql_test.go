@@ -1,0 +1,30 @@
+package preamble
+
+import (
+	"strings"
+	"testing"
+)
+
+func mysqlPacket(number byte, payload string) string {
+	return string([]byte{byte(len(payload)), 0, 0, number}) + payload
+}
+
+func TestANoteOfMySQLKeepsTheSessionAndNoPassword(t *testing.T) {
+	fixed := "\x08" + strings.Repeat("\x00", 31)
+	login := []byte(mysqlPacket(1, fixed+"app\x00\x06secretshop\x00plugin\x00"))
+	n := New(3, login)
+	n.See(login)
+	n.See([]byte(mysqlPacket(3, "\x03set the second step of a secret")))
+	for _, exchange := range [][2]string{
+		{"\x03SET NAMES utf8", ""}, {"\x03SET NAMES utf8", ""}, {"\x03SET TRANSACTION READ ONLY", ""}, {"\x03SET PASSWORD = 'secret'", ""},
+		{"\x16select 1", "\x00\x01\x00\x00\x00"}, {"\x16select 2", "\x00\x02\x00\x00\x00"}, {"\x16selcet", "\xff\x28\x04#42000"}, {"\x19\x01\x00\x00\x00", ""},
+		{"\x03START TRANSACTION", ""}, {"\x03COMMIT", ""}, {"\x03BEGIN", ""}, {"\x03select 3", "\x01 and its rows"},
+	} {
+		n.See([]byte(mysqlPacket(0, exchange[0])))
+		n.Hear([]byte(mysqlPacket(1, exchange[1])))
+	}
+	want := mysqlPacket(MySQLLogin, fixed+"shop") + mysqlPacket(MySQLSetting, "\x03SET NAMES utf8") + mysqlPacket(MySQLStatement, "\x02\x00\x00\x00select 2") + mysqlPacket(MySQLTransaction, "")
+	if string(n.kept) != want || n.magic == 0 {
+		t.Errorf("it keeps %q", n.kept)
+	}
+}
