@@ -17,7 +17,7 @@ A verdict rests on no premise about the outside, except that outside clients sen
 | The recording | The same exchange, at the same time to within 2 ms and in the same order. A wait for a route, or an overlap, that it shows a proxy passing. A file that was the same on both sides of a new look. |
 | A specification | Commands of Redis or memcached on different keys commute, and so do two reads. A plain `SET`, a ping and a `BEGIN` have fixed answers. Core NATS stores nothing. |
 | A real copy | A base backup with WAL has the schema, the settings and every write. A dump or a snapshot has only the data. |
-| A declaration | `only_recorded_clients`, and a proxy's `timeout` and `max_connections`. One that the recording contradicts is refused. |
+| A declaration | `only_recorded_clients`, `no_expiry`, `settings`, `sinks`, `no_data_races`, and a proxy's `timeout` and `max_connections`. One that the recording contradicts is refused. |
 
 ## Options
 
@@ -41,7 +41,7 @@ With a declaration or a backup added, those tests demand their verdicts again. N
 | `only_recorded_clients` | Unseen writers of Redis and of a dump | One field, which cannot be given truthfully for a shared Redis |
 | A dump has no settings or zone | Timeouts, isolation, QS8 | One race of `TestAScratchCopyDecidesARaceInAStore` moved from a dump to WAL |
 | No reading of an older transaction's keys | A5 | A dump is of little use in a busy fleet |
-| No exception for the story's first request | A cure that only outruns an audit | A real race of that shape is only a lead |
+| No exception for a request that does not begin the story | A cure that only outruns an audit | A real race of that shape is only a lead |
 
 The seeded test in `rerun/stores` tries 3,000 recordings in up to five worlds each. In those, 3,440 answers changed, and each was a guess or followed one. Another 10,721 answers after the change were trusted, and all held.
 `TestAVerdictHoldsWhateverAStoreHides` and `TestAVerdictHoldsWhateverAProxyHides` do the same end to end, with a trigger, an expiry, another client, nginx's timeout and its `max_conns`.
@@ -51,16 +51,22 @@ The grammar of SQL stays, but only to widen a scoped rerun. It never excuses a g
 
 ## Acceptance cases that demand what the rule deletes
 
-Each has a control, which demands a verdict on a harmless delay with no evidence. No evidence earns those, so they now get `inconclusive`, with the demanded verdict as `observed`.
+Each has a control, which demands a verdict on a harmless delay with no evidence. They get `inconclusive`, with the demanded verdict as `observed`.
+The table gives for each a world that leaves the same recording, and in which that verdict is false. These were reasoned for the cases' own programs; `TestAVerdictHoldsWhateverAStoreHides` and `TestAVerdictHoldsWhateverAProxyHides` run worlds of these kinds live.
 
-| Case | Its control | The test that has it now, with the evidence |
-|---|---|---|
-| H1, H2, H20, H21, V1 | 20 ms at a store with no copy | `TestAMoveAtAStoreGetsItsVerdictFromACopy` |
-| H4 | The same, before a stall | `TestARequestThatMovesIntoAStallIsAGuessEvenWithACopy` |
-| H9 | 20 ms behind an undeclared proxy | `TestAVerdictHoldsWhateverAProxyHides` |
-| Z2 | 1 s behind one | `TestACallAfterTheEndGivesAProxyNoTimeout` |
-| Z1, Z3 | A snapshot with no `only_recorded_clients` | `TestAQueueInRedisGetsItsVerdictsFromASnapshot` |
-| H11 | A cure past the story's first request | `TestADelayPastTheRequestThatRaisedTheSymptomIsOnlyALead`, as a lead; no evidence earns it |
+| Case | Its control | The world that refutes it | The test that has it, with evidence |
+|---|---|---|---|
+| H1, V1 | A write or a read of PostgreSQL 20 ms late, with no copy | Another client writes a row 10 ms after the recorded statement, and undoes that before the next recorded read; or a trigger that reads the clock decides what is stored | `TestAMoveAtAStoreGetsItsVerdictFromACopy` |
+| H2 | A `GET` 20 ms late | Another client deletes the key 10 ms after the recorded `GET`. Nothing reads it again. | The same |
+| H20, H21 | The same, in a transaction | `idle_in_transaction_session_timeout` is 10 ms, or another client takes the row's lock then | The same |
+| H4 | An `INCR` 20 ms late, before a stall | The stall begins 10 ms after the recorded answer. The next request comes later, and shows only that it had begun by then. | `TestARequestThatMovesIntoAStallIsAGuessEvenWithACopy` |
+| H12 | A write 20 ms late, before the disk is full | Likewise, the disk fills 10 ms after the recorded write | None; only a live delay shows that |
+| H9 | 20 ms behind an undeclared proxy, whose longest recorded wait is 3 ms | `timeout server 10ms`, with `on-error mark-down`. The second guest then gets a 503, and books nothing. | `TestAVerdictHoldsWhateverAProxyHides` |
+| Z1, Z3 | A job 20 or 50 ms late, with a snapshot and no `only_recorded_clients` | A second, unrecorded worker begins to wait on the list in that time, and takes the job | `TestAQueueInRedisGetsItsVerdictsFromASnapshot` |
+| Z2 | 1 s behind a proxy whose longest recorded wait is 0.6 s | **None was found.** With `timeout server 800ms` the caller gets a 504, but this server ignores a hang-up, and would still send the symptom. | `TestACallAfterTheEndGivesAProxyNoTimeout` |
+
+Z2 is so a miss. Winning it needs a proof that the symptom comes out whenever the proxy hangs up or retries, and option 5 gives only two samples of that.
+H11 was won back: a delay may pass the request that raised the symptom, if that request begins the story.
 
 ## Wrong guesses on the way
 
@@ -70,10 +76,11 @@ Each has a control, which demands a verdict on a harmless delay with no evidence
 - **That a full socket is one with over 128 kB unread.** The model writes a large reply in no time, so every one was full. It must also stay unread for 25 ms.
 - **That WAL proves that there is no other client.** It shows only commits that wrote. Locks and sequences now need the declaration, and [the rest is open](bugs/N-backup-lacks-settings-and-idle-clients.md).
 - **That a request whose own answer is certain is harmless.** An independent test of 59 worlds found 12 false confirmed verdicts just after the rule had landed. In some, a late `SET` or `INSERT` was read by an outside service, which then answered otherwise. In others, a connection with no bytes opened or closed late. Or a proxy limited the rate, an outside server read a late file, or a query read `pg_stat_activity`. Those are guesses now; what is left is [open](bugs/N-backup-lacks-settings-and-idle-clients.md), or a false declaration.
+- **That the recorded race should be kept after a restart, however wide it was.** A write was held until its rival wrote too. With the two 300 ms apart, a correct fix then seemed to persist, which an independent test found. Only writes within 50 ms are now made to race, and the reason says so.
+- **That an unseen data race under offload could stay a stated condition.** It is [a guess, with a declaration](bugs/N-rerun-trusts-an-unseen-race.md).
 
 ## What is left
 
-Two conditions about the processes themselves are still stated in a reason: which files a new build read, and that no data race went unseen under offload. The second cannot be a guess without ending all verdicts for services that compute.
-A proxy's choice of replica is tested by one control, which does not try every replica. `docs/known-issues.md` has the margins that remain: a copy's work under 50 ms, a move of under 50 ms towards a stall, and a small buffer.
-A job from a queue that moves with its delayed producer, but by over 2 ms less than the delay, is taken for an audit that stayed. A control cannot delay a copy's answer, so a real cure is then `inconclusive`. It was seen once, where only the recording had to dial the store, and is [open](bugs/N-moved-job-is-taken-for-an-audit.md).
+Three conditions are still stated in a reason: which files a new build read, that a close race survives a restart, and [what WAL cannot show](bugs/N-backup-lacks-settings-and-idle-clients.md).
+A proxy's choice of replica is tested by one control, which does not try every replica.
 `TestAFleetWithStoresGetsItsVerdictsFromCopies` stages again if the store was slow for a booking, but not for a bystander. On a saturated machine, a booking that moved into such a stall was rightly `inconclusive`, and the test failed.

@@ -163,6 +163,9 @@ func (e *entry) engine(at yamlfile.Place) engine.Engine {
 	if e.NoExpiry != nil && e.Kind != "memcached" && e.Kind != "redis" {
 		at.At("no_expiry").Errorf("kind %s takes no no_expiry", e.Kind)
 	}
+	if e.Settings == nil && at.Has("settings") {
+		e.Settings = map[string]string{}
+	}
 	if e.Settings != nil && e.Kind != "mysql" {
 		at.At("settings").Errorf("kind %s takes no settings", e.Kind)
 	}

@@ -4,6 +4,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"reprise.dev/reprise/internal/rerun/scratch/mysql"
 )
 
 func TestMistakesInTheFileAreReportedByLine(t *testing.T) {
@@ -54,6 +56,18 @@ func TestMistakesInAProxyAreReportedByLine(t *testing.T) {
 		_, err := Load(path)
 		if (err == nil) != (want == "") || err != nil && (!strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), "outside.yaml:3")) {
 			t.Errorf("%s gives %v; want %q, at line 3", entry, err, want)
+		}
+	}
+}
+
+func TestNoSettingsAreNotUnknownSettings(t *testing.T) {
+	path := t.TempDir() + "/stores.yaml"
+	for settings, areKnown := range map[string]bool{"": false, ", settings: {}": true, ", settings: {innodb_lock_wait_timeout: 5}": true} {
+		if err := os.WriteFile(path, []byte("stores: [{address: '10.0.0.1:3306', kind: mysql, dump: stores.yaml"+settings+"}]"), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if set, err := Load(path); err != nil || (set.stores[0].engine.(*mysql.Engine).Settings != nil) != areKnown {
+			t.Errorf("%q gives %+v, %v", settings, set, err)
 		}
 	}
 }

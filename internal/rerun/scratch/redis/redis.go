@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"reprise.dev/reprise/internal/query/protocols"
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/stores"
 )
 
