@@ -11,6 +11,7 @@ For the third, the check is a small function that cannot move the stack, and tha
 The standard library makes no raw call of those kinds outside a fork, so it needs no rule of its own.
 **In a module's own assembly,** the stack can be neither grown nor unwound. The goroutine makes the call from a spare stack, while the collector scans its own conservatively (`guest/runtime/reprise_stub_wait.go`).
 The watchdog's suspension was the model. But its spare stack is outside Go's memory, which would have sent a process to the messages level for each `read` in assembly. This one comes from the runtime's allocator, so the process stays exact.
+**Some network libraries call `entersyscall` or `entersyscallblock` themselves.** By reading, the first held the thread, and the second gave the P to a second thread while the driver had no lock. On one thread both now do nothing, and the call parks (`TestACallThatAModuleAnnouncesHoldsUpOnlyItsGoroutine`).
 **Not covered.** A pinned goroutine still holds the thread for as long as its call waits. It was promised that no other runs on its P, and a second P cannot be made without stopping the world, which it prevents. In stock Go that same wait hangs at the first collection.
-So does assembly that has called `entersyscall`, which could be given a spare stack too. The tests that used a raw call to hold the thread now pin their goroutine. `TestKnownIssueAWaitThatCannotBeParkedHoldsUpEveryGoroutine` shows the first.
+The tests that used a raw call to hold the thread now pin their goroutine. `TestKnownIssueAWaitThatCannotBeParkedHoldsUpEveryGoroutine` shows it.
 **Tests.** `TestARawCallThatWaitsHoldsUpOnlyItsGoroutine` and `TestACallThatWaitsInAssemblyHoldsUpOnlyItsGoroutine` in `test/conformance`.

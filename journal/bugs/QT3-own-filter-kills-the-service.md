@@ -18,6 +18,7 @@ That last part is needed because the driver substitutes `recvfrom` for `read` an
 A filter that never meets the driver costs only the messages level until the next checkpoint, as before. One that a locked goroutine installs for its own thread is applied only there.
 The assembly that moved the driver to a locked goroutine's thread called `arch_prctl`, and had no way to fail. That thread now gets a thread-local slot of its own from `clone`, so a move makes no such call.
 A library-only build follows the `seccomp` and `prctl` calls of package syscall. If such a filter forbids what recording needs, the process goes on as stock Go, in a hole.
-**Left.** A library-only build does not see a filter that `AllThreadsSyscall` installs, or any on arm64; both could be added. Nor does it see one of C code, and that no design can: to learn of a filter takes a system call, for which the filter may kill.
-**Tests.** `TestAServiceOutlivesItsOwnFilter` in `test/conformance`, and `TestAFilterIsJudgedAsLinuxJudgesIt` in `internal/shim/kernel`, which compares 40 random programs with the kernel. `TestALockedGoroutineOutlivesAFilterAgainstArchPrctl` and `TestALibraryOnlyBuildOutlivesItsOwnFilter` have the later fixes. `TestKnownIssueALibraryOnlyBuildMissesAFilterForAllThreads` shows what is left.
+It cannot judge a filter that `AllThreadsSyscall` installs, or any on arm64, so it stops recording before those. That was not run on arm64.
+**Left.** It does not see a filter of C code, and no design within the process can: to learn of a filter takes a system call, for which the filter may kill.
+**Tests.** `TestAServiceOutlivesItsOwnFilter` in `test/conformance`, and `TestAFilterIsJudgedAsLinuxJudgesIt` in `internal/shim/kernel`, which compares 40 random programs with the kernel. `TestALockedGoroutineOutlivesAFilterAgainstArchPrctl` and `TestALibraryOnlyBuildOutlivesItsOwnFilter` have the later fixes. `TestKnownIssueAFilterOfCCodeKillsTheService` shows what is left.
 **Cost.** One load and branch in each of the driver's calls, and a run of the filter once there is one (reasoned).

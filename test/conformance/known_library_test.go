@@ -4,12 +4,23 @@ package conformance
 
 import (
 	"testing"
+	"time"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/test/needs"
 )
 
 // N-c-code-is-not-recorded
 func TestKnownIssueOutputOfCCodeIsNotRecorded(t *testing.T) {
 	r, w := recordOpener(t)
 	r.hasAllOutput(w, abi.LibraryOnlyCause)
+}
+
+// QT3-own-filter-kills-the-service: to learn of such a filter would take a call, for which it might kill.
+func TestKnownIssueAFilterOfCCodeKillsTheService(t *testing.T) {
+	needs.Programs(t)
+	program := portableWithC.path(t)
+	r := record(t, pace{epoch: time.Hour})
+	r.startCommand("filtered", command(t, program, "filtered"))
+	r.wait(0)
 }

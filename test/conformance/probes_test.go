@@ -272,11 +272,17 @@ var libraryOnlyProbes = built(repriseTool, "probes.library", "programs/probes", 
 func TestALibraryOnlyBuildOutlivesItsOwnFilter(t *testing.T) {
 	t.Parallel()
 	probes.build(t)
-	probe{name: "allow-only-go", hole: "seccomp", anyHoles: true}.try(t, probes.stock.path(t), libraryOnlyProbes.path(t))
+	for _, name := range []string{"allow-only-go", "forbid-ioctl-by-prctl"} {
+		probe{name: name, anyHoles: true}.try(t, probes.stock.path(t), libraryOnlyProbes.path(t))
+	}
 }
 
 func TestACallThatWaitsInAssemblyHoldsUpOnlyItsGoroutine(t *testing.T) {
 	tryProbes(t, probe{name: "assembly-wait", env: "GOMAXPROCS=4"}, probe{name: "assembly-wait-collected", env: "GOMAXPROCS=4"})
+}
+
+func TestACallThatAModuleAnnouncesHoldsUpOnlyItsGoroutine(t *testing.T) {
+	tryProbes(t, probe{name: "announced-wait", env: "GOMAXPROCS=4"})
 }
 
 func TestAWaitInAssemblyMayBeginAsTheCoresAreGivenBack(t *testing.T) {

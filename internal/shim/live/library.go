@@ -74,6 +74,8 @@ func (d *driver) checkDescriptors(c *port.Call) {
 	switch {
 	case d.passive:
 		return
+	case c.Args[0] == port.Unjudged:
+		cause.Add("the process installed a seccomp filter that may forbid calls which recording needs")
 	case d.poller.add(d.poller.bell, kernel.EpollEvent{}) != -kernel.EEXIST:
 		cause.Add("its C code closed the descriptors that recording needs")
 	case c.Args[0] != 0:

@@ -19,6 +19,9 @@ const OpParent abi.Op = 2101
 // the rest of the process's life is a hole, and nothing more may be asked. So it is if the argument is the errno of a failure to poll them.
 const OpIntact abi.Op = 2102
 
+// Unjudged is the argument of OpIntact before a seccomp filter that the driver cannot judge. The Result is then 0 too.
+const Unjudged = 1 << 16
+
 // InGoMemory reports whether some addresses are known to be usable. The runtime sets it before it starts the driver.
 var InGoMemory func(addr, size uintptr, write bool) bool
 

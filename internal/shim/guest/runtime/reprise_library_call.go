@@ -65,6 +65,7 @@ func repriseRun(nr uintptr, args *[6]uintptr, was stack) int64 {
 // installFilter shows the driver a seccomp filter, if r has one. If that forbids what recording needs, the process goes on as stock Go.
 func (r *repriseRequest) installFilter() int64 {
 	if GOARCH != "amd64" || !r.InstallsFilter() {
+		repriseStopForFilter(&r.Call)
 		r.runDirectly()
 		return r.Result
 	}
@@ -72,6 +73,24 @@ func (r *repriseRequest) installFilter() int64 {
 	result := r.awaitWhole()
 	repriseIsIntact()
 	return result
+}
+
+//go:linkname repriseBeforeFilter
+func repriseBeforeFilter(nr, a1, a2, a3 uintptr) {
+	repriseStopForFilter(&port.Call{Op: shim.Op(kernel.FromNative(nr)), Args: [6]uintptr{a1, a2, a3}})
+}
+
+// repriseStopForFilter comes before a call that the driver cannot judge. If that installs a filter, the process
+// goes on as stock Go. One with no program only asks whether the kernel has filters.
+func repriseStopForFilter(c *port.Call) {
+	if !c.InstallsFilter() || c.Args[2] == 0 {
+		return
+	}
+	repriseNote(port.OpIntact, port.Unjudged)
+	repriseOn = false
+	for reprisePolls.ended.Load() == 0 {
+		timeSleep(1e6)
+	}
 }
 
 // fork is for a service that forks without package syscall's help. The child has no ring, and goes on as stock Go.

@@ -18,6 +18,7 @@ import (
 // epoll set, since the service may yet close every descriptor that it has inherited.
 var reprisePolls struct {
 	begun atomic.Uint32
+	ended atomic.Uint32 // the relay has, and so makes no more calls
 	first note
 }
 
@@ -51,6 +52,7 @@ var repriseWakeups [shim.MaxWakeups]shim.Wakeup
 // repriseRelay asks the driver for Wakeups whenever it may have some.
 func repriseRelay() {
 	const period = 20e6 // ns
+	defer reprisePolls.ended.Store(1)
 	defer repriseReturnDescriptors()
 	for !notetsleepg(&reprisePolls.first, period) && repriseIsIntact() {
 		repriseTakeWakeups()

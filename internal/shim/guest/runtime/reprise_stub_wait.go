@@ -26,7 +26,7 @@ type repriseStubCall struct {
 }
 
 // repriseTryParkStub runs on the system stack. It returns only if the goroutine cannot park: that is pinned,
-// within a fork, or in a system call already. Otherwise repriseDirect returns once the call has been made.
+// or within a fork. Otherwise repriseDirect returns once the call has been made.
 func repriseTryParkStub(frame uintptr) {
 	const spareSize = 8 << 10
 	gp := getg().m.curg

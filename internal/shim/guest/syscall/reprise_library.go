@@ -7,6 +7,9 @@ import _ "unsafe" // for linkname
 //go:linkname repriseFollows runtime.repriseFollows
 func repriseFollows(nr uintptr) bool
 
+//go:linkname repriseBeforeFilter runtime.repriseBeforeFilter
+func repriseBeforeFilter(nr, a1, a2, a3 uintptr)
+
 //go:linkname repriseExecve runtime.repriseExecve
 func repriseExecve(path, argv, envv uintptr) int64
 

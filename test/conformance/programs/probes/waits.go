@@ -20,6 +20,10 @@ func init() {
 	probes["assembly-spins-outgrown"] = spinOftenAcrossReturns
 	probes["assembly-wait"] = func() { awaitWriter(pollInAssembly) }
 	probes["assembly-wait-collected"] = awaitWriterAcrossCollections
+	probes["announced-wait"] = func() {
+		awaitWriter(pollAnnounced)
+		awaitWriter(pollBlocking)
+	}
 	probes["pinned-wait"] = func() { awaitWriter(pollPinned) }
 }
 
@@ -35,6 +39,33 @@ func pollPinned(fd *unix.PollFd, ms uintptr) (ready uintptr) {
 	procPin()
 	ready, _, _ = syscall.RawSyscall(unix.SYS_POLL, uintptr(unsafe.Pointer(fd)), 1, ms)
 	procUnpin()
+	return ready
+}
+
+//go:linkname entersyscall runtime.entersyscall
+func entersyscall()
+
+//go:linkname entersyscallblock runtime.entersyscallblock
+func entersyscallblock()
+
+//go:linkname exitsyscall runtime.exitsyscall
+func exitsyscall()
+
+// pollAnnounced and pollBlocking tell the scheduler of their calls, as some network libraries do.
+//
+//go:nosplit
+func pollAnnounced(fd *unix.PollFd, ms uintptr) uintptr {
+	entersyscall()
+	ready := pollInAssembly(fd, ms)
+	exitsyscall()
+	return ready
+}
+
+//go:nosplit
+func pollBlocking(fd *unix.PollFd, ms uintptr) uintptr {
+	entersyscallblock()
+	ready, _, _ := syscall.RawSyscall6(unix.SYS_POLL, uintptr(unsafe.Pointer(fd)), 1, ms, 0, 0, 0)
+	exitsyscall()
 	return ready
 }
 

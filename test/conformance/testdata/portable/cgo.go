@@ -7,6 +7,7 @@ package main
 void shoutOnAThread(char *text);
 void openFile(void);
 void openSocket(void);
+void forbidPoll(void);
 */
 import "C"
 
@@ -26,6 +27,7 @@ func init() {
 		C.dup2(C.int(zeros.Fd()), C.int(fd))
 		check(zeros.Close())
 	}
+	filterInC = func() { C.forbidPoll() }
 	tidyInC = func() { C.closefrom(3) }
 	openInC = func(what string) {
 		if what == "file" {
