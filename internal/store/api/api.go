@@ -61,3 +61,9 @@ func HashBody(body []byte) []byte {
 func ChunkID(bodyHash []byte) ID {
 	return blake3.Sum256(append([]byte("reprise chunk 1 "), bodyHash...))
 }
+
+// These topics have an item for each cut. Package client lists them all.
+const (
+	TopicRosters   = "rosters"
+	TopicManifests = "manifests"
+)

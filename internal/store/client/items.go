@@ -42,19 +42,19 @@ func Note(topic string, time int64, text []byte) Item {
 
 // The topics that only one role may write.
 const (
-	TopicSummaries = "summaries" // all that an agent says about what it recorded
-	TopicRosters   = "rosters"   // each roster that was handed out, by its Height
-	TopicManifests = "manifests" // each cut that a recorder published
-	TopicReceipts  = "receipts"  // which summaries the cluster's other groups hold
-	TopicSealed    = "sealed"    // the time that a recorder has found to be sealed
-	TopicDigests   = "digests"   // what stands in the way of sealing a large fleet's present
-	TopicSeals     = "seals"     // the time that a client of 0.1 said was sealed; nobody writes or believes these
-	TopicFaults    = "faults"    // the notices of modes and of the ends of faults that a recorder has heard, by their expiry
-	TopicAudit     = "audit"     // the pulls and faults that a recorder has served
-	TopicLost      = "lost"      // the chunks that have no copy left, by the latest time that needs each; these are listed, and not stored
-	TopicContents  = "contents"  // what an object of the archive holds; these are only there
-	TopicLedgers   = "ledgers"   // a cluster's pins; these are only on its hosts
-	TopicMarks     = "marks"     // how much is copied; these are only in the archive
+	TopicSummaries = "summaries"        // all that an agent says about what it recorded
+	TopicRosters   = api.TopicRosters   // each roster that was handed out, by its Height
+	TopicManifests = api.TopicManifests // each cut that a recorder published
+	TopicReceipts  = "receipts"         // which summaries the cluster's other groups hold
+	TopicSealed    = "sealed"           // the time that a recorder has found to be sealed
+	TopicDigests   = "digests"          // what stands in the way of sealing a large fleet's present
+	TopicSeals     = "seals"            // the time that a client of 0.1 said was sealed; nobody writes or believes these
+	TopicFaults    = "faults"           // the notices of modes and of the ends of faults that a recorder has heard, by their expiry
+	TopicAudit     = "audit"            // the pulls and faults that a recorder has served
+	TopicLost      = "lost"             // the chunks that have no copy left, by the latest time that needs each; these are listed, and not stored
+	TopicContents  = "contents"         // what an object of the archive holds; these are only there
+	TopicLedgers   = "ledgers"          // a cluster's pins; these are only on its hosts
+	TopicMarks     = "marks"            // how much is copied; these are only in the archive
 
 )
 

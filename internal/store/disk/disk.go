@@ -251,7 +251,7 @@ func (d *Disk) commit(group []*put) error {
 			} else if err != nil && !errors.Is(err, ErrNotFound) {
 				return err
 			}
-			place, err := d.packs.Append(it)
+			place, err := d.append(it)
 			if err != nil {
 				return err
 			}
@@ -278,6 +278,14 @@ func (d *Disk) commit(group []*put) error {
 		return errors.Join(err, d.packs.Finish())
 	}
 	return nil
+}
+
+// append writes an item. Every cut repeats most of the last roster and the last manifest.
+func (d *Disk) append(it *api.Item) (pack.Place, error) {
+	if topic := it.Label.Topic; topic == api.TopicRosters || topic == api.TopicManifests {
+		return d.packs.AppendDelta(it)
+	}
+	return d.packs.Append(it)
 }
 
 // Writable says why the disk takes no items, or is nil. It is full while there is still room for

@@ -16,7 +16,7 @@ import (
 func TestADiskOfALaterFormatIsRefusedUntouched(t *testing.T) {
 	dir := t.TempDir()
 	must.Do(t, os.Mkdir(filepath.Join(dir, "packs"), 0o700))
-	for name, text := range map[string]string{"format": "2\n", "0000000000000001.pack": "rpk\x02 and frames of another layout"} {
+	for name, text := range map[string]string{"format": "3\n", "0000000000000001.pack": "rpk\x03 and frames of another layout"} {
 		must.Do(t, os.WriteFile(filepath.Join(dir, "packs", name), []byte(text), 0o600))
 	}
 	if _, err := disk.Open(vfs.Default, dir, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), "later release") {

@@ -27,6 +27,7 @@ func (d *Disk) vet(id api.ID, place pack.Place, label *api.Label, err error) err
 		return err // it was noticed before
 	}
 	d.damaged.Add(1)
+	d.packs.ForgetBases()
 	d.log.Error("an item is damaged, and will be fetched from a peer", "item", fmt.Sprintf("%x", id), "error", err)
 	b := d.index.NewBatch()
 	defer b.Close()

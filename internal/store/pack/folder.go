@@ -19,8 +19,8 @@ import (
 // sync a success, so the folder takes no more writes until it is opened and scanned again.
 var ErrSync = errors.New("the disk failed to sync")
 
-// laterFormat is a file that a release must add to a folder before it stores there what this one cannot read.
-// This one would take such frames for damage, and in time delete them.
+// laterFormat is a file that a release must write in a folder before it stores there what earlier ones cannot read.
+// They would take such frames for damage, and in time delete them.
 const laterFormat = "format"
 
 // A Place is where a frame is.
@@ -32,7 +32,7 @@ type Place struct {
 // End is the offset after the frame.
 func (p Place) End() int64 { return p.Offset + p.Size }
 
-// A Folder is a set of packs. Append, Sync, Writing and Finish must be called one at a time;
+// A Folder is a set of packs. Append, AppendDelta, Sync, Writing and Finish must be called one at a time;
 // the other methods may be called at any time.
 type Folder struct {
 	fs   vfs.FS
@@ -42,17 +42,20 @@ type Folder struct {
 	number uint64   // of that pack, or of the last
 	size   int64
 	failed error
+	bases  map[string]*base // by topic
+	marked bool             // it is of deltaFormat
 }
 
 // Open opens a folder of packs, making it if need be.
 func Open(fsys vfs.FS, path string) (*Folder, error) {
-	if _, err := fsys.Stat(fsys.PathJoin(path, laterFormat)); err == nil {
+	format, marked := readFormat(fsys, path)
+	if marked && format != deltaFormat {
 		return nil, fmt.Errorf("a later release of Reprise wrote %s, and this one cannot read it: run that release, or use another folder; nothing was changed", path)
 	}
 	if err := MakeFolder(fsys, path); err != nil {
 		return nil, err
 	}
-	f := &Folder{fs: fsys, path: path}
+	f := &Folder{fs: fsys, path: path, bases: map[string]*base{}, marked: marked}
 	numbers, err := f.Packs()
 	if len(numbers) > 0 {
 		f.number = slices.Max(numbers)
@@ -122,6 +125,14 @@ func (f *Folder) Idle(number uint64) (time.Duration, error) {
 // Append writes an item, which is not safe until Sync. After a failure to write, as on a full
 // disk, the next item goes in the same place.
 func (f *Folder) Append(it *api.Item) (Place, error) {
+	head, err := frameHead(it)
+	if err != nil {
+		return Place{}, err
+	}
+	return f.write(head, it.Body)
+}
+
+func (f *Folder) write(head, body []byte) (Place, error) {
 	if f.failed != nil {
 		return Place{}, f.failed
 	}
@@ -130,12 +141,8 @@ func (f *Folder) Append(it *api.Item) (Place, error) {
 			return Place{}, err
 		}
 	}
-	head, err := frameHead(it)
-	if err != nil {
-		return Place{}, err
-	}
 	place := Place{Pack: f.number, Offset: f.size}
-	for _, part := range [][]byte{head, it.Body} {
+	for _, part := range [][]byte{head, body} {
 		if _, err := f.file.WriteAt(part, place.End()); err != nil {
 			return Place{}, err
 		}
@@ -187,6 +194,7 @@ func (f *Folder) Finish() error {
 	}
 	err := errors.Join(f.Sync(), f.file.Close())
 	f.file = nil
+	f.ForgetBases()
 	return err
 }
 

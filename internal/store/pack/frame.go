@@ -5,7 +5,7 @@
 //
 //	| "rpk" version:8 | len(label):32 | len(body):32 | CRC-32C:32 | label | body |
 //
-// The CRC covers the twelve bytes before it and the label, and the label holds the body's hash.
+// The CRC covers the twelve bytes before it and the label, and the label holds the body's hash. See delta.go for version 2.
 //
 // A crash can leave a pack with a torn or missing end, and a bad disk can spoil any part of it.
 // The two cannot be told apart, so neither is mended: a pack is never cut short or written again
@@ -28,6 +28,7 @@ import (
 const (
 	magic      = "rpk\x01"
 	headerSize = 16
+	maxLabel   = 2 * api.MaxSummary
 )
 
 // ErrDamaged says that a place does not hold what was written there.
@@ -41,52 +42,70 @@ func checksum(header, label []byte) uint32 {
 
 // frameHead returns all of an item's frame but the body.
 func frameHead(it *api.Item) ([]byte, error) {
-	b, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, headerSize), it.Label)
-	if err != nil {
-		return nil, err
+	label, err := proto.Marshal(it.Label)
+	return headOf(magic, label, it.Body), err
+}
+
+func headOf(magic string, label, body []byte) []byte {
+	b := append(make([]byte, 0, headerSize+len(label)), magic...)
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(label)))
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(body)))
+	return append(binary.LittleEndian.AppendUint32(b, checksum(b, label)), label...)
+}
+
+func readAt(r io.ReaderAt, offset int64, n uint32) ([]byte, error) {
+	b := make([]byte, n)
+	if got, err := r.ReadAt(b, offset); got < len(b) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	copy(b, magic)
-	binary.LittleEndian.PutUint32(b[4:], uint32(len(b)-headerSize))
-	binary.LittleEndian.PutUint32(b[8:], uint32(len(it.Body)))
-	binary.LittleEndian.PutUint32(b[12:], checksum(b, b[headerSize:]))
 	return b, nil
 }
 
+// readHead returns the header of the frame at an offset, and its label as it is stored.
+func readHead(r io.ReaderAt, offset int64) (header, label []byte, err error) {
+	if header, err = readAt(r, offset, headerSize); err != nil {
+		return nil, nil, err
+	}
+	version, labelSize := string(header[:len(magic)]), binary.LittleEndian.Uint32(header[4:])
+	if version != magic && version != deltaMagic || labelSize > maxLabel || binary.LittleEndian.Uint32(header[8:]) > api.MaxBody {
+		return nil, nil, fmt.Errorf("%w: no frame begins here", ErrDamaged)
+	}
+	if label, err = readAt(r, offset+headerSize, labelSize); err != nil {
+		return nil, nil, err
+	}
+	if checksum(header, label) != binary.LittleEndian.Uint32(header[12:]) {
+		return nil, nil, errBadLabel
+	}
+	return header, label, nil
+}
+
+var errBadLabel = fmt.Errorf("%w: the label fails its checksum", ErrDamaged)
+
 // readFrame reads the frame at an offset, with or without its body, and returns its size.
 func readFrame(r io.ReaderAt, offset int64, withBody bool) (*api.Item, int64, error) {
-	read := func(n uint32) ([]byte, error) {
-		b := make([]byte, n)
-		if got, err := r.ReadAt(b, offset); got < len(b) {
-			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	header, label, err := readHead(r, offset)
+	if err != nil {
+		return nil, 0, err
+	}
+	headSize, bodySize := int64(headerSize+len(label)), binary.LittleEndian.Uint32(header[8:])
+	if string(header[:len(magic)]) == deltaMagic {
+		if label, err = expand(r, offset, label); err != nil {
+			return nil, 0, err
 		}
-		offset += int64(n)
-		return b, nil
-	}
-	header, err := read(headerSize)
-	if err != nil {
-		return nil, 0, err
-	}
-	labelSize, bodySize := binary.LittleEndian.Uint32(header[4:]), binary.LittleEndian.Uint32(header[8:])
-	if string(header[:4]) != magic || labelSize > 2*api.MaxSummary || bodySize > api.MaxBody {
-		return nil, 0, fmt.Errorf("%w: no frame begins here", ErrDamaged)
-	}
-	label, err := read(labelSize)
-	if err != nil {
-		return nil, 0, err
 	}
 	it := &api.Item{Label: &api.Label{}}
-	if checksum(header, label) != binary.LittleEndian.Uint32(header[12:]) || proto.Unmarshal(label, it.Label) != nil || it.Label.Check() != nil {
-		return nil, 0, fmt.Errorf("%w: the label fails its checksum", ErrDamaged)
+	if proto.Unmarshal(label, it.Label) != nil || it.Label.Check() != nil {
+		return nil, 0, errBadLabel
 	}
 	if withBody {
-		if it.Body, err = read(bodySize); err != nil {
+		if it.Body, err = readAt(r, offset+headSize, bodySize); err != nil {
 			return nil, 0, err
 		}
 		if err := it.Check(); err != nil {
 			return nil, 0, fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 	}
-	return it, headerSize + int64(labelSize) + int64(bodySize), nil
+	return it, headSize + int64(bodySize), nil
 }
 
 // scan visits each sound frame between two offsets, and returns how many bytes it stepped over.
@@ -106,11 +125,11 @@ func scan(r io.ReaderAt, offset, end int64, visit func(it *api.Item, offset, siz
 
 // nextMagic returns the first place from offset on where a frame might begin, or end.
 func nextMagic(r io.ReaderAt, offset, end int64) int64 {
-	const step = 4096
-	b := make([]byte, step+len(magic)-1)
+	const step, anyVersion = 4096, "rpk"
+	b := make([]byte, step+len(anyVersion)-1)
 	for ; offset < end; offset += step {
 		n, _ := r.ReadAt(b, offset) // a block that cannot be read holds no frame
-		if i := bytes.Index(b[:n], []byte(magic)); i >= 0 {
+		if i := bytes.Index(b[:n], []byte(anyVersion)); i >= 0 {
 			return min(offset+int64(i), end)
 		}
 	}

@@ -58,8 +58,11 @@ func (r *recorder) Put(ctx context.Context, request *api.PutRequest) (*api.PutRe
 	if err := put(request.Items...); err != nil {
 		return nil, unavailable(err)
 	}
-	if slices.ContainsFunc(request.Items, func(it *api.Item) bool { return it.Label.Topic == client.TopicRosters }) {
-		if err := r.memory.stored(); err != nil {
+	for _, it := range request.Items {
+		if it.Label.Topic != client.TopicRosters {
+			continue
+		}
+		if err := r.memory.stored(it.Label.Time); err != nil {
 			return nil, unavailable(err)
 		}
 	}
@@ -151,7 +154,7 @@ func (r *recorder) List(_ context.Context, request *api.ListRequest) (*api.ListR
 	}
 	current, damaged := r.listsAll(), r.disk.Damaged()
 	if request.Topic == client.TopicRosters {
-		current = r.memory.isWhole()
+		current = r.memory.isWhole() && r.memory.hasLatest()
 	}
 	answer, err := r.disk.List(request)
 	if err != nil {

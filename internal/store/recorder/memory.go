@@ -39,6 +39,7 @@ type memory struct {
 
 	mu           sync.Mutex
 	whole, stale bool
+	highest      int64 // the height of the latest roster that the disk is known to have held
 }
 
 // A Note outlasts one Run, and not its process. With it, a recorder that has no RunDir keeps its vote when it
@@ -67,7 +68,7 @@ func openMemory(d *disk.Disk, caughtUp func() bool, counter generationCounter, o
 	}
 	height, err := rosterHeight(m.disk)
 	if m.whole = noteErr == nil && err == nil && height >= noted; m.whole {
-		m.resumed = true
+		m.resumed, m.highest = true, height
 		if m.hasGeneration && notedGeneration == "" {
 			_ = m.writeNote() // failing that, the old one stands until the next roster
 		}
@@ -91,10 +92,23 @@ func (m *memory) isWhole() bool {
 	return m.whole
 }
 
-// stored must be called BEFORE anyone is told that the disk has a new roster.
-func (m *memory) stored() error {
+// hasLatest reports whether damage has left the disk its latest roster, or all that can be repaired has been. Many rosters
+// may be deltas of one that is damaged.
+func (m *memory) hasLatest() bool {
+	if m.disk.Damaged() == 0 {
+		return true
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	height, err := rosterHeight(m.disk)
+	return err == nil && height >= m.highest || m.caughtUp()
+}
+
+// stored must be called BEFORE anyone is told that the disk has a new roster.
+func (m *memory) stored(height int64) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.highest = max(m.highest, height)
 	if m.whole && m.writeNote() != nil {
 		return m.dropNote()
 	}
