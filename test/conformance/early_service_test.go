@@ -78,3 +78,37 @@ func TestAServiceRunsWhileItsFirstImageIsWritten(t *testing.T) {
 	release()
 	r.checksAndReplays(r.finish())
 }
+
+func TestAConnectionFromBeforeTheAgentGetsTags(t *testing.T) {
+	t.Parallel()
+	sockets.build(t)
+	s, path := newStage(t, unhurried), filepath.Join(t.TempDir(), "host")
+	s.env = append(s.env, abi.EnvHost+"="+path)
+	s.start("server", sockets.shimmed.path(t), "lines", "server")
+	s.start("client", sockets.shimmed.path(t), "lines", "client")
+	defer func() {
+		for _, c := range s.processes {
+			_, _ = c.Process.Kill(), c.Wait()
+		}
+	}()
+	s.awaitLines("client", 3)
+
+	d, err := hostdir.Open(path, hostdir.Config{Name: path})
+	must(t, err)
+	defer d.Close()
+	s.waitUntil("both ends tag their writes", func() bool {
+		sighted(t, d)
+		ids, _, err := d.List()
+		must(t, err)
+		tagging := 0
+		for _, id := range ids {
+			ring, err := d.OpenRing(id)
+			must(t, err)
+			if ring.State().TaggedWrites > 10 {
+				tagging++
+			}
+			must(t, ring.Close())
+		}
+		return tagging == 2
+	})
+}

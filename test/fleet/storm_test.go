@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -82,12 +81,7 @@ func (s *storm) blow(length time.Duration) {
 			args := []string{"link", "cut", clusters[ends[0]], clusters[ends[1]], "--for", (time.Second + s.upTo(8*time.Second)).String(),
 				fmt.Sprint("--one-way=", s.random.IntN(2) == 0)}
 			s.Log(clock(), args)
-			// A storm can leave a connection with no tags, which the cut then names. It is made all the same.
-			if a := s.run(append(args, "--dir", s.path("fleet"))...); a.code == 1 && strings.Contains(a.stderr, "is in force, but spares some traffic") {
-				s.Log(a)
-			} else if a.code != 0 {
-				s.Fatal(a)
-			}
+			s.ok(append(args, "--dir", s.path("fleet"))...)
 		case roll < 17:
 			s.kill("kill all of "+n.Cluster+":", slices.DeleteFunc(s.nodes(""), func(o node) bool { return o.Cluster != n.Cluster })...)
 		default:

@@ -15,7 +15,7 @@ type event struct {
 	ID, Process, Kind, Peer, Method, Text, Body string
 	Time                                        time.Time
 	Reply, Outside, Unlinked                    bool
-	RunUp                                       bool `json:"run_up"`
+	RunUp                                       bool `json:"run_up"` // for the log of a failure
 }
 
 type gap struct{ Host, Process, Level, Cause string }
@@ -47,9 +47,6 @@ func (c *cluster) checkTheWholeRun(from, to time.Time, wantMissing []string) {
 			fromOutsideDesk := (strings.HasPrefix(e.Process, "customs-") || strings.HasPrefix(e.Process, largeDesk)) && e.Reply
 			switch {
 			case e.Peer == "service/kube-dns.kube-system" && e.Method == "":
-			// A run-up is before the sealed time, and lacks the logs that would rule out a recorded peer.
-			case (fromCustomer || fromOutsideDesk) && e.RunUp && e.Peer == "unknown":
-				c.Logf("%+v came from an outside peer, in a run-up", e)
 			case fromCustomer || fromOutsideDesk:
 				if !e.Outside || fromOutsideDesk && e.Peer != outsideDesksName {
 					c.Fatalf("%+v came from an outside peer", e)

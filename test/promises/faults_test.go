@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -275,6 +276,7 @@ func (f *fleet) shiftTime(agent node, by time.Duration) {
 
 // reboot takes a host down with all that it held in memory, and perhaps with its disk.
 func (f *fleet) reboot(host string, loseDisk bool) {
+	f.rebooted.Store(host, true)
 	agent := f.alive(f.agentOf(host))
 	nodes := f.nodes(func(n node) bool { return n.Host == host })
 	freeze(nodes...)
@@ -301,11 +303,22 @@ func (f *fleet) agentOf(host string) string {
 	return f.nodes(func(n node) bool { return n.Kind == "agent" && n.Host == host })[0].Name
 }
 
+// sparesOnlyRebooted reports whether all that a cut says that it spares is traffic of hosts that were rebooted.
+// A service that starts before its agent really has no tags until that is ready.
+func (f *fleet) sparesOnlyRebooted(o outcome) bool {
+	ends := regexp.MustCompile(`NOT for all traffic: no tag names .* from "([^"]+)" to .* to "([^"]+)" at `).FindAllStringSubmatch(string(o.stdout), -1)
+	rebooted := func(witness string) bool {
+		_, was := f.rebooted.Load(hostOf(witness))
+		return was
+	}
+	return len(ends) > 0 && len(ends) == strings.Count(string(o.stdout), "but NOT") &&
+		!slices.ContainsFunc(ends, func(e []string) bool { return !rebooted(e[1]) && !rebooted(e[2]) })
+}
+
 func (f *fleet) cut(d time.Duration, a, b string, flags ...string) {
 	link := func(verb string) {
 		o := run(append([]string{"link", verb, a, b, "--dir", f.standIn()}, flags...)...)
-		// A storm can leave a connection with no tags, which the cut then names. It is made all the same.
-		if verb == "cut" && o.code == 1 && strings.Contains(o.stderr, "is in force, but spares some traffic") {
+		if verb == "cut" && o.code == 1 && f.sparesOnlyRebooted(o) {
 			f.Log(o)
 		} else if o.code != 0 {
 			f.Error(o)

@@ -127,7 +127,8 @@ func (d *logLayer) releaseClaims(fd int64) {
 	}
 }
 
-// listOpenSockets invites tags to the addresses at which the process already receives.
+// listOpenSockets invites tags to the addresses at which the process already receives, and to the connections that it has accepted.
+// Their clients keep looking for an entry.
 func (d *netLayer) listOpenSockets() {
 	for i := range int32(d.sockets.count) {
 		switch s := socketAt(i + 1); {
@@ -137,6 +138,11 @@ func (d *netLayer) listOpenSockets() {
 		case s.kind == datagram && s.target.size == 0:
 			d.list(s, false)
 			d.expectTags(s)
+		}
+	}
+	for i := range int32(d.sockets.count) { // the channel is open by now
+		if s := socketAt(i + 1); s.kind == stream && s.connected && !s.dialled && !s.miscounted && s.flow == 0 && s.target.internet() {
+			d.meet(s)
 		}
 	}
 }
