@@ -60,6 +60,28 @@ The first design was unsafe in three ways, and the config refused a second group
 | A lost pin was still listed as held by the group. | A loss takes all of that cluster's groups off the pin. Groups adopt each other's pins, since one may have no hosts to hand them back. | The same, and `TestAGroupAdoptsThePinsOfItsClustersOtherGroups` |
 | A node that had missed a config asked only the main group whether it could skip to the next. | It asks each group whose list has changed. | `TestANodeSkipsToAGroupsListOnlyIfThatGroupAcceptsIt` |
 
+`test/deletion` also runs its restores, rollbacks, pauses and damage with the host on a second group, so that the main one has no host.
+
+## What a cut stores
+
+Each cut stored the whole roster twice, in the roster's item and in the manifest: 14.8 GB a day for 1,000 names and one idle host, and 45 GB for a roster at the size where it begins to forget (reasoned).
+
+| Option | Why not, or why |
+|---|---|
+| Name fewer Services | Done first, and it ended that one case. Hosts that have left cost as much. |
+| An item with the changes since an earlier one | Any one copy of a roster is enough today, which restores, emptied disks and expiry all rely on. A base would have to be on each disk, and be kept. And a recorder of 0.7 would read the changes as the whole roster. |
+| **Whole items, which a pack stores as deltas** | Chosen. Nothing above the disk changes, and a pack still needs no other. |
+
+A delta is the label compressed by zstd, with the topic's last whole label in that pack as its dictionary. A whole one is stored again when its deltas add up to its own size.
+
+| Hosts on the roster | One roster | Each later cut's |
+|---|---|---|
+| 100 | 14,274 bytes | 170 |
+| 2,000 | 282,932 | 134, and in the long run at most twice that |
+
+Those are from `TestWhatACutStoresDoesNotGrowWithTheRoster`, whose items have no signature. A manifest still has each *running* host's latest promise, as its summaries do. What is sent and parsed at each cut is still the whole roster.
+One damaged sector can now cost a disk minutes of rosters and not one. So a disk that has lost its latest roster has no say until that is repaired.
+
 ## What is left
 
 - The hash takes no account of how busy a host is, and balances few hosts poorly.

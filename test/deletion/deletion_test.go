@@ -25,7 +25,7 @@ import (
 
 var (
 	first = flag.Uint64("first", 0, "the first seed")
-	seeds = flag.Uint64("seeds", 4, "how many seeds to run; odd ones have an archive, and every other pair has three recorders")
+	seeds = flag.Uint64("seeds", 6, "how many seeds to run; odd ones have an archive, and the pairs have one recorder, three, and a second group in turn")
 )
 
 // away is for how long the site is stopped after each fault. All that was recorded has then expired.
@@ -241,7 +241,8 @@ func (s *site) pauseRecorders() {
 func (s *site) damageArchive() {
 	objects := func() (paths []string) {
 		must.Do(s, filepath.WalkDir(s.bucket, func(path string, d fs.DirEntry, err error) error {
-			if folder, _, _ := strings.Cut(strings.TrimPrefix(path, s.bucket+"/us/"), "/"); err == nil && !d.IsDir() && slices.Contains([]string{"packs", "index", "summaries"}, folder) {
+			_, inGroup, _ := strings.Cut(strings.TrimPrefix(path, s.bucket+"/"), "/")
+			if folder, _, _ := strings.Cut(inGroup, "/"); err == nil && !d.IsDir() && slices.Contains([]string{"packs", "index", "summaries"}, folder) {
 				paths = append(paths, path)
 			}
 			return nil

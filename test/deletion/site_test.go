@@ -77,8 +77,11 @@ func (c *stoppable) set(lost time.Duration, stopped time.Time) {
 func newSite(t *testing.T, seed uint64) *site {
 	s := &site{T: t, dice: rand.New(rand.NewPCG(seed, 0)), began: time.Now().Add(-time.Hour), stopAgent: func() {}}
 	s.calm.Store(1)
-	if s.recorders = recordertest.NewSmall(t, "us"); seed%4 >= 2 {
+	switch s.recorders = recordertest.NewSmall(t, "us"); seed % 6 / 2 {
+	case 1:
 		s.recorders = recordertest.New(t, "us")
+	case 2:
+		s.recorders.AddGroup(groupFor("host"))
 	}
 	f := s.recorders
 	f.Config.KeepFor, f.Config.CheckpointEvery, f.Config.CacheSize, f.SweepEvery = time.Minute, 2*time.Second, 0, 3*time.Second
@@ -104,10 +107,21 @@ func newSite(t *testing.T, seed uint64) *site {
 func (s *site) log() *slog.Logger { return slog.New(slog.NewTextHandler(s.Output(), nil)) }
 
 func (s *site) names() (names []string) {
-	for _, r := range s.recorders.Config.Clusters[0].Recorders {
-		names = append(names, r.Name)
+	for _, group := range s.recorders.Config.Clusters[0].AllGroups() {
+		for _, r := range group.Recorders {
+			names = append(names, r.Name)
+		}
 	}
 	return names
+}
+
+// groupFor names a group that a host prefers to the main one.
+func groupFor(host string) string {
+	for i := 0; ; i++ {
+		if name := fmt.Sprint("group-", i); config.CompareGroups(host, name, "us") < 0 {
+			return name
+		}
+	}
 }
 
 // A watchedFS tells of each pack that has been deleted.

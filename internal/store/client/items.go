@@ -43,8 +43,6 @@ func Note(topic string, time int64, text []byte) Item {
 // The topics that only one role may write.
 const (
 	TopicSummaries = "summaries" // all that an agent says about what it recorded
-	TopicRosters   = "rosters"   // each roster that was handed out, by its Height
-	TopicManifests = "manifests" // each cut that a recorder published
 	TopicReceipts  = "receipts"  // which summaries the cluster's other groups hold
 	TopicSealed    = "sealed"    // the time that a recorder has found to be sealed
 	TopicDigests   = "digests"   // what stands in the way of sealing a large fleet's present
@@ -58,6 +56,12 @@ const (
 	TopicMarks     = "marks"     // how much is copied; these are only in the archive
 
 	TopicPlanPieces = "plans/pieces" // the plans themselves, which their heads name by hash
+)
+
+// Nor may any but recorders write these, which have an item for each cut.
+const (
+	TopicRosters   = api.TopicRosters   // each roster that was handed out, by its Height
+	TopicManifests = api.TopicManifests // each cut that a recorder published
 )
 
 // The ways in which an item cannot be had. If some recorder did not answer, it is ErrNoQuorum.

@@ -17,6 +17,9 @@ const largeRoster = 256 << 10
 // forgetHosts has a large roster drop the hosts that no kept window needs, given the horizon
 // of retention. An archive keeps every window, so where there has been one, only what its marks hold is dropped.
 func (r *recorder) forgetHosts(ctx context.Context, kept retention.Kept, published seal.Manifest) error {
+	if !r.cluster.IsMain() {
+		return nil
+	}
 	known := r.lastManifest().Roster
 	if r.Config.Archive != "" && !known.Archived { // the changes so far were made by recorders whose configs lack it
 		_, err := r.awaitChange(ctx, func(ro roster.Roster) roster.Roster { return ro })
@@ -25,12 +28,9 @@ func (r *recorder) forgetHosts(ctx context.Context, kept retention.Kept, publish
 	if len(known.Encode()) < largeRoster || forget(known, r.needless(kept.Horizon, kept.Pins, published)).Height() == known.Height() {
 		return nil
 	}
-	var copied retention.Archived
-	if r.Config.Archive != "" && r.Archived != nil {
-		var err error
-		if copied, err = r.Archived(ctx, r.cluster, r.Config.Recording); err != nil {
-			return err
-		}
+	copied, err := r.copiedByEveryGroup(ctx)
+	if err != nil {
+		return err
 	}
 	pins, err := retention.Advance(ctx, r.cluster, kept.Horizon) // so that no pin can race with this
 	if err != nil {
@@ -39,11 +39,27 @@ func (r *recorder) forgetHosts(ctx context.Context, kept retention.Kept, publish
 	needless := r.needless(kept.Horizon, pins, published)
 	_, err = r.awaitChange(ctx, func(ro roster.Roster) roster.Roster {
 		if ro.Archived {
-			return forget(ro, needless.Within(0, copied.Through))
+			return forget(ro, needless.Within(0, copied))
 		}
 		return forget(ro, needless)
 	})
 	return err
+}
+
+// copiedByEveryGroup returns the time through which the archive has the whole cluster, or 0. Each group copies by the roster.
+func (r *recorder) copiedByEveryGroup(ctx context.Context) (through int64, _ error) {
+	if r.Config.Archive == "" || r.Archived == nil {
+		return 0, nil
+	}
+	through = math.MaxInt64
+	for _, group := range r.cluster.Groups() {
+		copied, err := r.Archived(ctx, group, r.Config.Recording)
+		if err != nil {
+			return 0, err
+		}
+		through = min(through, copied.Through)
+	}
+	return through, nil
 }
 
 // needless returns the time from 0 on whose hosts matter to no window that can still be pulled.
