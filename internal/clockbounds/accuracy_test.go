@@ -55,7 +55,7 @@ func TestClustersThatAreCutOffFromEachOtherAreBlind(t *testing.T) {
 				report.Exchanges = append(report.Exchanges, exchange)
 			}
 			report.Events.Add(at, at)
-			evidence.Add(clockbounds.Promise{Host: host.host(), Since: at - second/2, Time: at, Reports: true}, report)
+			evidence.Add(clockbounds.Promise{Host: host.host(), Since: at - second/2, Time: at}, report)
 		}
 		hosts = append(hosts, evidence.Hosts(host.host(), began+lasts, false)...)
 	}

@@ -103,7 +103,7 @@ func (f *fleet) run() (*clockbounds.Evidence, []clockbounds.Host) {
 				h.events = append(h.events, e)
 				report.Events.Add(e.reading, e.stamp)
 			}
-			evidence.Add(clockbounds.Promise{Host: hostid.ID{Name: h.name}, Since: since + h.lead, Time: since + 2*second + h.lead - 1, Reports: true}, report)
+			evidence.Add(clockbounds.Promise{Host: hostid.ID{Name: h.name}, Since: since + h.lead, Time: since + 2*second + h.lead - 1}, report)
 			exchanges = nil
 		}
 		hosts = append(hosts, evidence.Hosts(hostid.ID{Name: h.name}, began+lasts/2, false)...)

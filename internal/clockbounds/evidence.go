@@ -18,8 +18,8 @@ type Evidence struct {
 type Promise struct {
 	Host        hostid.ID
 	Since, Time int64
-	// Reports says that it tells of some process, and Idle that none of those was still running.
-	Reports, Idle bool
+	// Idle says that no process was running, and Final that none is taken to start soon afterwards.
+	Idle, Final bool
 }
 
 // Add takes in one summary.
@@ -42,11 +42,11 @@ func (e *Evidence) Add(p Promise, r Report) {
 		h.Ranges = append(h.Ranges, r.Events)
 	}
 	h.Drained, h.Promised = max(h.Drained, r.Drained), max(h.Promised, p.Time)
-	if p.Reports {
-		h.began = min(h.began, p.Since+1)
-	}
-	if p.Idle && r.Drained != 0 {
+	h.began = min(h.began, p.Since+1)
+	if p.Idle && r.Drained != 0 && p.Final {
 		h.idle = max(h.idle, p.Time)
+	} else if p.Idle && r.Drained != 0 { // the next process may be read at a stamp that is so far behind its own
+		h.idle = max(h.idle, p.Time-LongestTail)
 	}
 }
 
@@ -55,8 +55,10 @@ func (e *Evidence) Measured(host hostid.ID, from, to int64) bool {
 	return len(e.hosts[host]) > 0 && !slices.ContainsFunc(e.unmeasured[host], func(p [2]int64) bool { return p[0] < to && p[1] >= from })
 }
 
-// Hosts returns the clocks that a host has had by a cut, the latest last. The cut is one that the seal has otherwise accounted for.
-// Nothing more is awaited of a clock if its host is absent, has been idle since the cut, or has promised more without it.
+// Hosts returns the clocks that a host has had by a cut, or so soon after that a read before the cut may be of its writes.
+// The latest is last. The cut is one that the seal has otherwise accounted for.
+// Nothing more is awaited of a clock if its host is absent, has been idle long enough since the cut, or has promised more without it.
+// Nor is it of one that began after the cut, or any host that joined could take back a seal.
 func (e *Evidence) Hosts(host hostid.ID, cut int64, absent bool) (hosts []Host) {
 	promised := int64(0)
 	for _, p := range e.unmeasured[host] {
@@ -67,9 +69,9 @@ func (e *Evidence) Hosts(host hostid.ID, cut int64, absent bool) (hosts []Host) 
 	}
 	for i := range hosts {
 		h := &hosts[i]
-		h.Ended, h.Absent = absent || h.idle >= cut || h.Promised < max(cut, promised), absent
+		h.Ended, h.Absent = absent || h.idle >= cut || h.Promised < max(cut, promised) || h.began > cut, absent
 	}
-	hosts = slices.DeleteFunc(hosts, func(h Host) bool { return h.began > cut })
+	hosts = slices.DeleteFunc(hosts, func(h Host) bool { return h.began > cut+LongestTail })
 	slices.SortFunc(hosts, func(a, b Host) int { return cmp.Or(cmp.Compare(a.Promised, b.Promised), cmp.Compare(a.ID, b.ID)) })
 	return hosts
 }
@@ -79,7 +81,7 @@ func (e *Evidence) Hosts(host hostid.ID, cut int64, absent bool) (hosts []Host) 
 func (e *Evidence) Changes(last int64) (looser, stricter []int64) {
 	for _, clocks := range e.hosts {
 		for _, h := range clocks {
-			looser, stricter = append(looser, min(h.Promised, last)), append(stricter, h.began-1, h.idle)
+			looser, stricter = append(looser, min(h.Promised, last)), append(stricter, h.began-LongestTail-1, h.began-1, h.idle)
 		}
 	}
 	slices.Sort(looser)

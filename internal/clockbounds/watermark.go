@@ -72,8 +72,8 @@ type Host struct {
 	// Ended says that no event on this clock is awaited, and Absent that this is because its host is lost or out of reach.
 	Ended, Absent bool
 
-	began int64 // no process ran on it before this time
-	idle  int64 // its last promise at which no process was running
+	began int64 // the first instant of its promises
+	idle  int64 // the last cut that needs no later event of it, since it was idle
 }
 
 const (

@@ -38,5 +38,6 @@ func (c *coder) clocks(s *Summary) {
 // AddClocksTo gives evidence what s says of its host's clock.
 func (s *Summary) AddClocksTo(evidence *clockbounds.Evidence) {
 	idle := !slices.ContainsFunc(s.Reports, func(r Report) bool { return !r.Exited })
-	evidence.Add(clockbounds.Promise{Host: s.HostID(), Since: s.Since, Time: s.Time, Reports: len(s.Reports) > 0, Idle: idle}, s.Clocks)
+	final := s.Farewell || s.Statement.Inventory == "" // the time of earlier releases was sealed on that assumption
+	evidence.Add(clockbounds.Promise{Host: s.HostID(), Since: s.Since, Time: s.Time, Idle: idle, Final: final}, s.Clocks)
 }
