@@ -68,8 +68,8 @@ One run on real programs: two machines with clocks of their own, one cut off fro
 ## What is left
 
 - One assumption: the stamps of a host's events after its last exchange ever are at most 5 s behind.
-- A cut does not await a host on which nothing had run by then, or any host that joins would take back seals. If the stamps of its first process are far ahead, a read of its first write can stay before the cut. That is [open](bugs/N-cut-does-not-await-a-new-host.md).
-- If a peer does have a gap at a cut, the partial window may list an event that the window before it lists too. It was kept so, since the alternative stores an effect before its cause. That is [open](bugs/N-partial-window-repeats-an-event.md) too.
+- A cut awaits [idle hosts too](bugs/N-cut-does-not-await-a-new-host.md), and none that joins after it.
+- An event that only a gap raises past a window's start [stays in its run-up](bugs/N-partial-window-repeats-an-event.md).
 - Nothing here was measured on a large fleet.
 
 ## Tests

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"cmp"
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
@@ -70,15 +71,32 @@ func (m *Manifest) disagreesAtStart(found map[format.ProcessID]pairing.Findings,
 	return false
 }
 
+// noteRunUpsThatRose finds the events that have risen into the window only for a cause that may have passed through an absent
+// process. The window before this one lists those, since such a cause takes no event past its end. They keep their new
+// stamps, which put them after their causes.
+func (m *Manifest) noteRunUpsThatRose(found map[format.ProcessID]pairing.Findings, chunk func(format.Hash) ([]byte, error)) {
+	if !slices.ContainsFunc(m.Processes, func(p *Process) bool { return found[p.ID].Begins != 0 }) {
+		return
+	}
+	certain := m.findThrough(false, chunk, m.isNearStart)
+	for _, p := range m.Processes {
+		if f := found[p.ID]; f.Begins != 0 && certain[p.ID].Enters != f.Enters {
+			p.RunsUpTo = cmp.Or(certain[p.ID].Enters, f.Begins)
+		}
+	}
+}
+
 // adoptEnds is adopt for a part. It leaves the stamps as recorded, but for those that rise past the cut.
 func (p *Process) adoptEnds(found pairing.Findings, cut int64) {
-	p.Enters = found.Enters
+	if p.Enters = found.Enters; p.Enters != 0 {
+		p.Enters = max(p.Enters, p.RunsUpTo)
+	}
 	p.adopt(pairing.Findings{Raises: slices.DeleteFunc(found.Raises, func(r pairing.Raise) bool { return r.Time <= cut })})
 }
 
 // IsRunUp reports whether a process's event, with the stamp that a Cursor gives it, is before the window's start.
 func (m *Manifest) IsRunUp(p *Process, seq uint64, time int64) bool {
-	if time >= m.From || p.Enters != 0 && seq >= p.Enters {
+	if time >= m.From && seq >= p.RunsUpTo || p.Enters != 0 && seq >= p.Enters {
 		return false
 	}
 	return time < m.From-m.Clocks.Overtaken || !m.lacksLogsAtStart()

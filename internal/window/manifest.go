@@ -120,6 +120,8 @@ type Process struct {
 	// Enters is set only where the stamps do not show it, as in a part. It is the first event that was stamped before
 	// the window's start, and that the whole window stamps within it.
 	Enters uint64 `json:"enters,omitempty"`
+	// RunsUpTo is the opposite, and only a partial window sets it. Earlier events are run-up, whatever their stamps.
+	RunsUpTo uint64 `json:"runs_up_to,omitempty,string"`
 
 	ahead []Part // the log after the last segment, which only order reads
 }

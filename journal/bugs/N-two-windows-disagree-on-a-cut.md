@@ -9,4 +9,4 @@ Of the seven pulls that pair one such event, the three with a gap raise it by 0.
 **Tried at first.** Ignoring gaps when stamps are raised. The two windows then agree, but a cause that passed through an absent host is stored after its effect, so that was undone.
 Any rule that uses a window's own gaps can differ for its neighbour. The raises near a cut would have to be stored with the seal.
 **Fix.** A raise that passes through an absent process takes no event past a window's end. And a read passes through a peer only from that peer's first gap on, so a later gap raises nothing across the start; see [closing-cuts.md](../closing-cuts.md).
-**Test.** `TestAnAbsentProcessTakesNoEventPastTheCut` and `TestALaterGapRaisesNoEventIntoAWindow` in `internal/query/inspect`; seed 9000050 of `TestCausesPassThroughTheOutside` in `test/simulation`
+**Test.** `TestAnAbsentProcessTakesNoEventPastTheCut` and `TestAGapBringsNoEventIntoAWindow` in `internal/query/inspect`; seed 9000050 of `TestCausesPassThroughTheOutside` in `test/simulation`

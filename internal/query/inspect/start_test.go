@@ -46,7 +46,7 @@ func TestASendThatWasDeliveredBeforeTheStartIsJoinedByItsReadOrNamed(t *testing.
 }
 
 // A relay passes on a message just before a cut, and has a gap only later. Nothing can have passed through that gap by then.
-func TestALaterGapRaisesNoEventIntoAWindow(t *testing.T) {
+func TestAGapBringsNoEventIntoAWindow(t *testing.T) {
 	f := newMeasured(t)
 	leader, relay, reader := f.startOn("leader", second, 7), f.startOn("relay", 0, 8), f.startOn("reader", 0, 9)
 	f.now += 3 * second
@@ -56,14 +56,18 @@ func TestALaterGapRaisesNoEventIntoAWindow(t *testing.T) {
 	written := relay.do(abi.Record{Kind: abi.Write, Flags: abi.Tagged, Op: syscall.SYS_WRITE, FD: 5, Conn: 5, Peer: uint64(reader.ID), Result: 2, Digest: abi.Checksum([]byte("hi"))})
 	reader.do(abi.Record{Kind: abi.Read, Flags: abi.Tagged | abi.Kept, FD: 5, Conn: 5, Peer: uint64(relay.ID), Sent: written.Seq, Result: 2, Data: pieces([]byte("hi"))})
 	printed := reader.print()
+	f.now = cut + 1000
+	later := reader.print()
 	r := f.recording()
 	r.summaries = append(r.summaries, f.Measurements(f.now+10*second)...)
 
 	first := r.pull(window.Plan(r.summaries, window.Span{From: f.from, To: cut}), window.Share{})
-	gap := window.NewGap(relay.Process.Process, cut+4*second, cut+5*second, format.LevelMissing, "its ring filled")
-	next := r.pull(window.Plan(r.summaries, window.Span{From: cut + 1, To: cut + 5*second, Missing: []window.Gap{gap}}), window.Share{})
-	if a, b := lists(first, printed), lists(next, printed); a == b {
-		t.Errorf("the first window lists it: %v, and the next: %v", a, b)
+	for _, begins := range []int64{cut + 1, cut + 4*second} {
+		gap := window.NewGap(relay.Process.Process, begins, begins+second, format.LevelMissing, "its ring filled")
+		next := r.pull(window.Plan(r.summaries, window.Span{From: cut + 1, To: cut + 5*second, Missing: []window.Gap{gap}}), window.Share{})
+		if a, b := lists(first, printed), lists(next, printed); a == b || !lists(next, later) {
+			t.Errorf("with a gap %d µs after the cut, the first window lists it: %v, and the next: %v", begins-cut, a, b)
+		}
 	}
 }
 
