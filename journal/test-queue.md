@@ -113,6 +113,11 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 10 | `TestLostSpoolBreaksTheSpan` | The test. It deleted an agent's folder just after sending SIGSTOP, while over 40% of the time was stolen, and a file appeared meanwhile. It now renames the folder, as `TestLostHostBreaksTheSpan` does too. |
 | 11 | `TestKilledRecordersLoseNothing` | A third of its cores' time was stolen, with nothing else of ours running. A service's queue never emptied, so it rightly took all cores, and the test demands exact time. **Not fixed,** and the test is unchanged. It had passed in runs 6 to 8. |
 
-A second reader found the storms' change and the shared stdout's a little weaker than before: a cut that wrongly reports spared traffic is only logged, and a stall of 20 to 120 s passes. A hang still fails.
+A second reader found the shared stdout's change a little weaker than before: a stall of 20 to 120 s passes. A hang still fails.
+
+The changes of runs 6, 8 and 9 have since been undone.
+
+- **The storms.** A service that starts before its agent really has no tags until that is ready, and the hosts report such traffic for 10 s more. One kind of connection [never got them](bugs/N-early-connection-never-gets-tags.md), which was a bug. A cut must now exit 0, unless all that it names is the traffic of a host that the storm has rebooted.
+- **Kubernetes.** The doubt was [a port that two pods' connections shared](peers.md#what-a-peer-is-called), by the code. The test demands `outside` again, in run-ups too.
 
 Run 3's queue ended after 15 minutes, with no stored durations. Run 4 took 22 minutes on the saturated machine, and run 5 was stopped. Run 6, the first on a nearly quiet machine, took 15 minutes 7 s, and run 7 took 14 minutes 41 s. The stored durations come to 816 s of 32 cores.

@@ -1,7 +1,9 @@
 package promises
 
 import (
+	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -306,13 +308,26 @@ func (f *fleet) agentOf(host string) string {
 // sparesOnlyRebooted reports whether all that a cut says that it spares is traffic of hosts that were rebooted.
 // A service that starts before its agent really has no tags until that is ready.
 func (f *fleet) sparesOnlyRebooted(o outcome) bool {
-	ends := regexp.MustCompile(`NOT for all traffic: no tag names .* from "([^"]+)" to .* to "([^"]+)" at `).FindAllStringSubmatch(string(o.stdout), -1)
-	rebooted := func(witness string) bool {
+	isRebooted := func(witness string) bool {
 		_, was := f.rebooted.Load(hostOf(witness))
 		return was
 	}
-	return len(ends) > 0 && len(ends) == strings.Count(string(o.stdout), "but NOT") &&
-		!slices.ContainsFunc(ends, func(e []string) bool { return !rebooted(e[1]) && !rebooted(e[2]) })
+	named := false
+	for line := range bytes.Lines(o.stdout) {
+		var link struct {
+			Failed string
+			Spares []string
+		}
+		if json.Unmarshal(line, &link) != nil || len(link.Spares) > 0 {
+			return false
+		}
+		ends := regexp.MustCompile(`^no tag names .* from "([^"]+)" to .* to "([^"]+)" at `).FindStringSubmatch(link.Failed)
+		if link.Failed != "" && (ends == nil || !slices.ContainsFunc(ends[1:], isRebooted)) {
+			return false
+		}
+		named = named || ends != nil
+	}
+	return named
 }
 
 func (f *fleet) cut(d time.Duration, a, b string, flags ...string) {
