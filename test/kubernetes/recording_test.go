@@ -175,4 +175,12 @@ func (c *cluster) replayAsAJob(from, to time.Time) {
 	if got := ask[replayed](c, "merge", c.file("verdicts.json")); !reflect.DeepEqual(got, want) || got[0].Deliveries == 0 {
 		c.Errorf("the Job's verdict is %+v, and a replay here gives %+v", got, want)
 	}
+
+	c.say("replaying on workers, of which there are none yet")
+	c.run(c.file("reprise"), "open", "--from", stamp(from), "--to", stamp(to), "-o", c.file("opened"))
+	answer := c.run(c.file("reprise"), "--json", "replay", c.file("opened"))
+	if got := decode[replayed](c, answer); !reflect.DeepEqual(got, want) || !strings.Contains(answer, `"worker":"reprise-worker-`) {
+		c.Errorf("the workers' verdict is %s, and a replay here gives %+v", answer, want)
+	}
+	c.awaitPods(0, "-n reprise -l app=reprise-worker")
 }

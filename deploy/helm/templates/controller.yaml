@@ -52,6 +52,7 @@ metadata: {name: reprise-controller, namespace: {{ .Release.Namespace }}}
 rules:
   - {apiGroups: [""], resources: [configmaps], verbs: [create]}
   - {apiGroups: [""], resources: [configmaps], resourceNames: [reprise-nodes], verbs: [get, patch]}
+  - {apiGroups: [apps], resources: [deployments/scale], resourceNames: [reprise-worker], verbs: [get, patch]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding
@@ -95,6 +96,7 @@ spec:
           args: [
             kube, controller, --json, --namespace={{ .Release.Namespace }}, --cluster={{ .Values.cluster }},
             --tls=/etc/reprise/tls, --allow-root={{ .Values.allowRoot }}, {{ include "reprise.generations" . }},
+            --min-workers={{ .Values.worker.min }}, --max-workers={{ .Values.worker.max }}, --worker-idle={{ .Values.worker.idle }},
           ]
           securityContext: { {{- include "reprise.confined" . -}} }
           ports: [{name: https, containerPort: 7404}]
