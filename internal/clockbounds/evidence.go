@@ -55,10 +55,8 @@ func (e *Evidence) Measured(host hostid.ID, from, to int64) bool {
 	return len(e.hosts[host]) > 0 && !slices.ContainsFunc(e.unmeasured[host], func(p [2]int64) bool { return p[0] < to && p[1] >= from })
 }
 
-// Hosts returns the clocks that a host has had by a cut, or so soon after that a read before the cut may be of its writes.
-// The latest is last. The cut is one that the seal has otherwise accounted for.
+// Hosts returns the clocks that a host has had by a cut, the latest last. The cut is one that the seal has otherwise accounted for.
 // Nothing more is awaited of a clock if its host is absent, has been idle long enough since the cut, or has promised more without it.
-// Nor is it of one that began after the cut, or any host that joined could take back a seal.
 func (e *Evidence) Hosts(host hostid.ID, cut int64, absent bool) (hosts []Host) {
 	promised := int64(0)
 	for _, p := range e.unmeasured[host] {
@@ -69,10 +67,22 @@ func (e *Evidence) Hosts(host hostid.ID, cut int64, absent bool) (hosts []Host) 
 	}
 	for i := range hosts {
 		h := &hosts[i]
-		h.Ended, h.Absent = absent || h.idle >= cut || h.Promised < max(cut, promised) || h.began > cut, absent
+		h.Ended, h.Absent = absent || h.idle >= cut || h.Promised < max(cut, promised), absent
 	}
-	hosts = slices.DeleteFunc(hosts, func(h Host) bool { return h.began > cut+LongestTail })
+	hosts = slices.DeleteFunc(hosts, func(h Host) bool { return h.began > cut })
 	slices.SortFunc(hosts, func(a, b Host) int { return cmp.Or(cmp.Compare(a.Promised, b.Promised), cmp.Compare(a.ID, b.ID)) })
+	return hosts
+}
+
+// Joined returns a host's clocks that began so soon after a cut that a read before it may be of their writes.
+// Nothing is awaited of them, or any host that joined could take back a seal.
+func (e *Evidence) Joined(host hostid.ID, cut int64) (hosts []Host) {
+	for _, h := range e.hosts[host] {
+		if cut < h.began && h.began <= cut+LongestTail {
+			hosts = append(hosts, *h)
+			hosts[len(hosts)-1].Ended = true
+		}
+	}
 	return hosts
 }
 
@@ -81,7 +91,7 @@ func (e *Evidence) Hosts(host hostid.ID, cut int64, absent bool) (hosts []Host) 
 func (e *Evidence) Changes(last int64) (looser, stricter []int64) {
 	for _, clocks := range e.hosts {
 		for _, h := range clocks {
-			looser, stricter = append(looser, min(h.Promised, last)), append(stricter, h.began-LongestTail-1, h.began-1, h.idle)
+			looser, stricter = append(looser, min(h.Promised, last)), append(stricter, h.began-1, h.idle)
 		}
 	}
 	slices.Sort(looser)

@@ -103,6 +103,11 @@ func (g *Graph) Prover(hosts []Host) *Prover {
 	return p
 }
 
+// With returns a prover for more hosts.
+func (p *Prover) With(hosts []Host) *Prover {
+	return &Prover{p.graph, slices.Concat(p.hosts, p.graph.Prover(hosts).hosts)}
+}
+
 // Watermarks returns those that bear on the stamps from one time through another.
 func (p *Prover) Watermarks(from, to int64) Watermarks {
 	lists := p.pivots()

@@ -194,6 +194,15 @@ func (v *Verdict) End(t int64, held Closure) clockbounds.Cut {
 func (c *closer) cut(hosts []*host, t int64) clockbounds.Cut {
 	openCuts, prover, absent := c.close(hosts, Stretch{From: t, To: t}, nil)
 	cut := clockbounds.Cut{Through: prover.Watermarks(t, t).Latest(t)}
+	var joined []clockbounds.Host
+	for _, h := range hosts {
+		joined = append(joined, c.evidence.Joined(h.ID, t)...)
+	}
+	if len(joined) > 0 {
+		if through := prover.With(joined).Watermarks(t, t).Latest(t); through != clockbounds.Never {
+			cut.Through = max(cut.Through, through)
+		}
+	}
 	for _, open := range openCuts {
 		cut.Awaited = append(cut.Awaited, open.host.ID)
 	}
