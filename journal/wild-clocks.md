@@ -30,7 +30,7 @@ None but the last was built.
 
 So a write that is stamped far ahead is in no window, and the time at which it really happened is refused, with the host's name. Sealing resumes however far the clock jumped.
 
-The price is a double fault. An agent that was away for over 10 s, and then can reach no recorder at all, leaves records in their rings, where it used to spool them.
+The price is a double fault. An agent that was away for over 10 s, and then can reach no recorder at all, leaves records in their rings, unless [those show that the clock ran on](bugs/O64-host-that-boots-while-cut-off.md).
 And if all of a cluster's recorders were suspended while its hosts ran on, it was the hosts that stepped back, and lost that time ([O4](bugs/O4-suspended-recorders.md)).
 
 ## What else it showed

@@ -1,6 +1,6 @@
 # O64: a host that boots while it is cut off records nothing
 
-State: open
+State: partly fixed
 
 **Found by** a review of the journal.
 
@@ -10,5 +10,8 @@ State: open
 
 **Tried.** Release 0.5 recorded on the machine's own clock, and enrolled later. That gave stamps from [a clock that was far ahead](S8-spool-of-a-clock-that-was-ahead.md), and [took back seals](N-false-claim-to-have-run-early.md).
 To spool provisionally, and judge the spool on enrolment, is not enough: the services' tags would already have carried those stamps to other hosts. They would have to record with no tags meanwhile, and be stamped again later. That was not attempted.
+
+**Fix, for an agent that returns.** It could not tell its own absence from a jump of the clock. The services' records can: if they have no gap of over 10 s, it collects at once (`TestRecordsWithNoLongGapShowThatTheClockDidNotJump` in `internal/host/collect`).
+It still waits for a recorder if all its services were idle for longer, or their rings had filled before it returned.
 
 **Test.** `TestKnownIssueAHostThatBootsWhileCutOffRecordsNothing` in `internal/host/agent`.

@@ -42,10 +42,10 @@ func (f *flush) readClock() error {
 	return nil
 }
 
-// checkClockJump fails if a reading of the host's clock is far beyond the last, and no recorder has confirmed
-// the new time. A jump cannot be told from a long stop of the agent, so in both cases records wait in their rings.
+// checkClockJump fails if a reading of the host's clock is far beyond the last, and neither a recorder nor the
+// services' own records have confirmed the new time. Records then wait in their rings.
 func (c *Collector) checkClockJump(now int64) error {
-	if c.config.Heard != nil && now-hostdir.FarStep-c.config.Every.Microseconds() > max(c.saved.Clock, c.saved.Promised, c.config.Heard()) {
+	if c.config.Heard != nil && now-hostdir.FarStep-c.config.Every.Microseconds() > max(c.saved.Clock, c.saved.Promised, c.config.Heard(), c.ranTo) {
 		return errUnconfirmed
 	}
 	return nil

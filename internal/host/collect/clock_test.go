@@ -76,3 +76,21 @@ func TestAFarTagsHoleOutlastsItsReader(t *testing.T) {
 		t.Errorf("got %+v, want a hole until %d", hole, until)
 	}
 }
+
+// The agent is away for a minute, and returns while no recorder answers.
+func TestRecordsWithNoLongGapShowThatTheClockDidNotJump(t *testing.T) {
+	const second = 1_000_000
+	for step, collects := range map[int64]bool{5 * second: true, 20 * second: false} {
+		h, _ := newFleetHost(t)
+		p := h.start("a")
+		promised := h.drain().Time
+		for range 60 * second / step {
+			h.shiftClock(step)
+			p.Add(tick)
+		}
+		h.restart(nil)
+		if err := h.collector.Flush(t.Context()); (err == nil) != collects || (h.last().Time > promised+50*second) != collects {
+			t.Errorf("with a record every %d µs it promises %d µs more: %v", step, h.last().Time-promised, err)
+		}
+	}
+}

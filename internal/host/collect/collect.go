@@ -101,6 +101,9 @@ type Collector struct {
 	listed time.Time // what ListChanged last said
 	tidied time.Time
 
+	ranTo   int64     // the rings have shown that the clock did not jump before this
+	scanned time.Time // when they were last read for that
+
 	repeatsNothing bool // the last flush was this collector's, and succeeded
 	leaving, left  bool // a farewell is wanted, and has been committed
 }

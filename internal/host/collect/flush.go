@@ -79,8 +79,10 @@ func (f *flush) run(ctx context.Context) error {
 
 // look raises the floors, and notes how far each ring must be read to keep the promise.
 func (f *flush) look() error {
-	if err := f.checkClockJump(f.time); err != nil {
-		return err
+	if f.checkClockJump(f.time) != nil {
+		if err := errors.Join(f.followRings(), f.checkClockJump(f.time)); err != nil {
+			return err
+		}
 	}
 	f.beginDraining()
 	f.dir.RaiseFloor(f.time)
@@ -292,6 +294,7 @@ func (f *flush) commit(ctx context.Context, s *format.Summary, last bool) error 
 		f.config.Cache.Flushed(s)
 	}
 	f.left = s.Farewell
+	f.ranTo = 0 // the clock may yet be set back
 	clear(f.runs)
 	if f.config.Untagged != nil {
 		f.tellUntagged()
