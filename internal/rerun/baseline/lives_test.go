@@ -57,16 +57,18 @@ func TestAProcessThatWasNeverStartedAgainStaysDead(t *testing.T) {
 		later := a.Write(c, "gone").Read()
 		w := b.Finish(window.Plan(b.Summaries(), window.Span{From: soon.Time, To: later.Time}))
 
-		if _, err := Lives(w, soon.Time, w.To); err == nil || !strings.Contains(err.Error(), "some events of lost are lost") {
-			t.Errorf("%s: a change in the epoch of the loss: %v", name, err)
+		for when, at := range map[string]int64{"in the epoch of the loss": soon.Time, "an epoch later": later.Time} {
+			lives, err := Lives(w, at, w.To)
+			var names []string
+			for _, l := range lives {
+				names = append(names, l.Process.Name)
+			}
+			if err != nil || !slices.Equal(names, []string{"a", "c", "idle"}) {
+				t.Errorf("%s: a change %s runs %v: %v", name, when, names, err)
+			}
 		}
-		lives, err := Lives(w, later.Time, w.To)
-		var names []string
-		for _, l := range lives {
-			names = append(names, l.Process.Name)
-		}
-		if err != nil || !slices.Equal(names, []string{"a", "c", "idle"}) {
-			t.Errorf("%s: a change an epoch later runs %v: %v", name, names, err)
+		if absent := Absent(w, soon.Time, w.To); len(absent) != 1 || absent[0].ID != lost.ID {
+			t.Errorf("%s: its peers are not told that it is absent: %v", name, absent)
 		}
 	}
 }
