@@ -280,7 +280,9 @@ func TestALibraryOnlyBuildOutlivesItsOwnFilter(t *testing.T) {
 	t.Parallel()
 	probes.build(t)
 	for _, name := range []string{"allow-only-go", "forbid-ioctl-by-prctl"} {
-		probe{name: name, anyHoles: true}.try(t, probes.stock.path(t), libraryOnlyProbes.path(t))
+		t.Run(name, func(t *testing.T) {
+			probe{name: name, anyHoles: true}.try(t, probes.stock.path(t), libraryOnlyProbes.path(t))
+		})
 	}
 }
 
