@@ -1,10 +1,12 @@
 package clockbounds
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
+	"sort"
 )
 
 // Scales is the part of an Estimate that places readings on the shared time line. It can be stored.
@@ -25,24 +27,36 @@ func (s *Scales) Of(id ID) (vertex int, scale *Scale, known bool) {
 	return vertex, scale, known
 }
 
-// Encode returns varints: each scale's knots, less the knot before, and then each clock's vertex.
-func (s *Scales) Encode() (b []byte) {
-	put := func(values ...int64) {
-		for _, v := range values {
-			b = binary.AppendVarint(b, v)
+// Within returns scales that give the same times as these from one time through another.
+func (s *Scales) Within(from, to int64) *Scales {
+	within := &Scales{s.vertex, make([]Scale, len(s.scales))}
+	for v, scale := range s.scales {
+		after := func(t int64) int {
+			return sort.Search(len(scale.knots), func(i int) bool { return scale.knots[i].time > t })
 		}
+		within.scales[v].knots = scale.knots[max(after(from)-1, 0):min(after(to)+1, len(scale.knots))]
 	}
-	put(int64(len(s.scales)))
+	return within
+}
+
+// Encode returns varints: the number of knots, and each less the knot before. A nil scale has none.
+func (s *Scale) Encode() []byte {
+	knots := cmp.Or(s, new(Scale)).knots
+	b, last := binary.AppendVarint(nil, int64(len(knots))), knot{}
+	for _, k := range knots {
+		b, last = binary.AppendVarint(binary.AppendVarint(b, k.reading-last.reading), k.time-last.time), k
+	}
+	return b
+}
+
+// Encode returns varints: each scale, and then each clock's vertex.
+func (s *Scales) Encode() []byte {
+	b := binary.AppendVarint(nil, int64(len(s.scales)))
 	for _, scale := range s.scales {
-		put(int64(len(scale.knots)))
-		var last knot
-		for _, k := range scale.knots {
-			put(k.reading-last.reading, k.time-last.time)
-			last = k
-		}
+		b = append(b, scale.Encode()...)
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.vertex)) {
-		put(int64(id), int64(s.vertex[id]))
+		b = binary.AppendVarint(binary.AppendVarint(b, int64(id)), int64(s.vertex[id]))
 	}
 	return b
 }

@@ -20,7 +20,7 @@ import (
 )
 
 // Reach is the longest time between the two ends of a message that are linked by their connection, in µs.
-const Reach = 180_000_000
+const Reach = window.LongestFlight
 
 // Evidence is why two events are taken for the two ends of one message.
 type Evidence string

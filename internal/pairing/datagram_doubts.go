@@ -61,8 +61,8 @@ func doubtDatagrams(all []*process) {
 			if doubted {
 				p.doubted = append(p.doubted, d.seq)
 			}
-			p.remotes.note(d.source, doubted)
-			p.remotes.note(withoutPort(d.source), doubted)
+			p.remotes.Note(d.source, doubted)
+			p.remotes.Note(withoutPort(d.source), doubted)
 		}
 	}
 }
@@ -156,7 +156,7 @@ func (p *process) doubtWrites(readers holders, bound boundSockets) map[contents]
 			doubt(e, r)
 		}
 		if listed := format.ListedDestination(r); listed.IsValid() {
-			p.remotes.note(listed, doubted)
+			p.remotes.Note(listed, doubted)
 		}
 	})
 	return written

@@ -61,6 +61,8 @@ type end struct {
 	receivedBefore uint64      // by the time of opened
 	sentBefore     uint64      // likewise
 	untagged       bool        // some read had no tag
+	readsOwn       bool        // one of those is from the log's Own on
+	ownFrom        uint64      // the offset of the first such
 	kept           bool        // some read had a tag, and kept its payload
 	refused        bool        // some write found no room, or too little
 	unseenWrites   bool        // the log does not say when some bytes were written
@@ -104,6 +106,9 @@ func (p *process) survey(begun *beginnings) {
 		if r.Flags&abi.Tagged != 0 {
 			e.kept = e.kept || r.Flags&abi.Kept != 0
 			return
+		}
+		if !e.readsOwn && r.Seq >= p.Own {
+			e.readsOwn, e.ownFrom = true, offset
 		}
 		payload, rest, _ := abi.NextPiece(r.Data)
 		if e.untagged = true; e.conn != 0 {

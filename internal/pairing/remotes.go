@@ -33,8 +33,8 @@ func (all Remotes) take(r *abi.Record, t *tracker) {
 	}
 }
 
-// note takes in some traffic, and whether that may be a recorded process's.
-func (all Remotes) note(a netip.AddrPort, recorded bool) {
+// Note takes in some traffic, and whether that may be a recorded process's.
+func (all Remotes) Note(a netip.AddrPort, recorded bool) {
 	if before, seen := all[a]; before || !seen {
 		all[a] = recorded
 	}
@@ -56,18 +56,18 @@ func doubtUnaccepted(all []*process, connections []*connection, paired map[*end]
 	}
 }
 
-// noteEnds adds each end to its process's remotes. The datagrams that were read have been added already.
-func noteEnds(all []*process, paired map[*end]bool) {
-	for _, p := range all {
-		for _, e := range p.ends {
-			switch {
-			case e.conn == 0:
-				p.remotes.note(e.remote, e.unexplained == 0)
-			case e.dialled:
-				p.remotes.note(e.remote, paired[e] || e.doubted)
-			default:
-				p.remotes.note(withoutPort(e.remote), paired[e] || e.doubted)
-			}
+// noteEnds returns a process's ends of connections, and adds its other sockets to its remotes. The datagrams that were read have been added already.
+func (p *process) noteEnds(paired map[*end]bool) (ends []End) {
+	for _, e := range p.ends {
+		end := End{Conn: e.conn, Remote: e.remote, Recorded: paired[e] || e.doubted, Unlinked: e.readsOwn && !paired[e]}
+		if !e.dialled {
+			end.Remote = withoutPort(e.remote)
+		}
+		if e.conn == 0 {
+			p.remotes.Note(e.remote, e.unexplained == 0)
+		} else {
+			ends = append(ends, end)
 		}
 	}
+	return ends
 }

@@ -45,7 +45,7 @@ func (m *Manifest) isOrdered(s *Segment) bool {
 	return !m.InPart() || m.isNearStart(s) || s.Next == nil || s.Next.From >= m.To-endReach
 }
 
-// eachOrdered calls f for the logs that order needs.
+// eachOrdered calls f for the logs that order needs of a window that is not sliced, but for those that eachAhead names.
 func (m *Manifest) eachOrdered(f func(*format.Hash, use)) {
 	processes := m.Processes
 	if m.earlier != nil {
@@ -61,19 +61,17 @@ func (m *Manifest) eachOrdered(f func(*format.Hash, use)) {
 }
 
 // disagreesAtStart reports whether the earlier plan has other events rise into the window, or through it, than were found without it.
-func (m *Manifest) disagreesAtStart(found map[format.ProcessID]pairing.Findings, chunk func(format.Hash) ([]byte, error)) bool {
-	for id, f := range m.earlier.find(chunk, m.isNearStart) {
-		if f.Enters != found[id].Enters || f.Passes != found[id].Passes {
-			return true
-		}
-	}
-	return false
+func (m *Manifest) disagreesAtStart(found, earlier findings) bool {
+	return slices.ContainsFunc(m.earlier.Processes, func(p *Process) bool {
+		a, b := found[0].of(p.ID), earlier[0].of(p.ID)
+		return a.Enters != b.Enters || a.Passes != b.Passes
+	})
 }
 
 // adoptEnds is adopt for a part. It leaves the stamps as recorded, but for those that rise past the cut.
-func (p *Process) adoptEnds(found pairing.Findings, cut int64) {
-	p.Enters = found.Enters
-	p.adopt(pairing.Findings{Raises: slices.DeleteFunc(found.Raises, func(r pairing.Raise) bool { return r.Time <= cut })})
+func (p *Process) adoptEnds(found findings, cut int64) {
+	p.Enters = found[0].of(p.ID).Enters
+	p.adopt(slices.DeleteFunc(found.raises(p.ID), func(r pairing.Raise) bool { return r.Time <= cut }), nil, nil)
 }
 
 // IsRunUp reports whether a process's event, with the stamp that a Cursor gives it, is before the window's start.

@@ -195,19 +195,6 @@ func (c *clockEvidence) measure(m *Manifest, span Span) {
 	}
 }
 
-// clockOn returns a pairing.Log's Clock.
-func (m *Manifest) clockOn(host string) func(kernel uint64) pairing.Clock {
-	if m.scales == nil {
-		return nil
-	}
-	return func(kernel uint64) pairing.Clock {
-		if machine, scale, known := m.scales.Of(clockbounds.Name(host, kernel)); known {
-			return pairing.Clock{Machine: uint64(machine) + 1, Scale: scale}
-		}
-		return pairing.Clock{}
-	}
-}
-
 // sharedKernels returns the sets of hosts that have had only one clock each, and the same one.
 func sharedKernels(graph *clockbounds.Graph, hosts []clockbounds.Host) (shared [][]string) {
 	clocks, byVertex := map[string]int{}, map[int][]string{}

@@ -1,7 +1,6 @@
 package window
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -18,29 +17,34 @@ func (s *Segment) unsettled(i int, cut int64) bool {
 	return s.Logs[i].rough || s.Logs[i].To > cut
 }
 
-// eachUnsettled calls f for the logs that trim and cut read.
-func (m *Manifest) eachUnsettled(f func(*format.Hash, use)) {
-	for _, p := range m.Processes {
-		for _, s := range p.Segments {
+// eachUnsettled returns a function that calls f for the logs that cutAt reads.
+func (m *Manifest) eachUnsettled(end func(*Segment) int64) func(f func(*format.Hash, use)) {
+	return func(f func(*format.Hash, use)) {
+		for _, s := range m.segments() {
 			for i := range s.Logs {
-				if s.unsettled(i, cmp.Or(s.limit, m.To)) {
+				if end(s) != 0 && s.unsettled(i, end(s)) {
 					f(&s.Logs[i].Chunk, forLog)
 				}
 			}
 		}
 	}
-	if m.earlier != nil {
-		m.earlier.eachUnsettled(f)
-	}
 }
 
 // trim ends each segment at its limit. That goes by the stamps as recorded, as the seal does, and so comes before order.
-func (m *Manifest) trim(chunk func(format.Hash) ([]byte, error)) error {
-	err := m.cutAt(chunk, func(s *Segment) int64 { return s.limit })
+func (w *Writer) trim(ctx context.Context, m *Manifest, source Source) error {
+	err := w.cutAt(ctx, m, source, func(s *Segment) int64 { return s.limit })
 	if m.earlier != nil && err == nil {
-		return m.earlier.trim(chunk)
+		return w.trim(ctx, m.earlier, source)
 	}
 	return err
+}
+
+// cutAt is that of a manifest whose logs may not have been fetched.
+func (w *Writer) cutAt(ctx context.Context, m *Manifest, source Source, end func(*Segment) int64) error {
+	if err := w.fetchNew(ctx, source, m.eachUnsettled(end)); err != nil {
+		return err
+	}
+	return m.cutAt(w.fetched, end)
 }
 
 // cut ends each process at its last event at or before To.

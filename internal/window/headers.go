@@ -2,6 +2,7 @@ package window
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -57,9 +58,9 @@ func mayBeDoubted(r *abi.Record) bool {
 // addDoubts adds to each process's links the untagged messages whose other end may be recorded. They name no
 // peer, since a rerun may have played either end from the recording.
 func (m *Manifest) addDoubts(linked [][]Link, chunks *cache) {
-	found := m.find(chunks.chunk, func(*Segment) bool { return true })
+	found, _ := pairerOf(chunks.chunk).findAmong(context.Background(), m, func(*Segment) bool { return true }) // only fetching can fail
 	for i, p := range m.Processes {
-		for _, l := range found[p.ID].Links() {
+		for _, l := range found.links(p.ID) {
 			linked[i] = append(linked[i], Link{Seq: l.Seq})
 		}
 		slices.SortStableFunc(linked[i], func(a, b Link) int { return cmp.Compare(a.Seq, b.Seq) })

@@ -2,16 +2,16 @@ package window
 
 import (
 	"fmt"
-	"net/netip"
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/pairing"
 )
 
 // PairsAll reports whether the window's tables name every untagged connection and datagram whose other end may be recorded,
 // but for those of the run-up. Only Peers tells of the rest.
-func (m *Manifest) PairsAll() bool { return m.PairedAll || !m.Partial() && !m.InPart() }
+func (m *Manifest) PairsAll() bool {
+	return m.PairedAll || !m.Partial() && !m.ordersOnlyEnds() && !m.Bounded
+}
 
 // PeerName returns the operator's name for an outside peer at a time, or "".
 func (m *Manifest) PeerName(address format.Endpoint, at int64) string {
@@ -21,13 +21,6 @@ func (m *Manifest) PeerName(address format.Endpoint, at int64) string {
 	name := m.Peers.Names.Lookup(address, at)
 	blank(&name)
 	return name
-}
-
-// servedFrom returns a pairing.Log's Served for the processes of a host.
-func (m *Manifest) servedFrom(host string) func(netip.AddrPort, uint16) bool {
-	return func(address netip.AddrPort, clientPort uint16) bool {
-		return m.Peers != nil && address.IsValid() && m.Peers.MayBeRecorded(host, format.EndpointAt(address), clientPort)
-	}
 }
 
 // NamedOutside is Outside for people to read, with each name before its address.
@@ -44,7 +37,7 @@ func (m *Manifest) NamedOutside() (peers []string) {
 
 // dropPairedPeers takes out of Outside the addresses whose every connection may have a recorded process at its other end.
 // The summaries list them because some of their bytes had no tags.
-func (m *Manifest) dropPairedPeers(findings map[format.ProcessID]pairing.Findings) {
+func (m *Manifest) dropPairedPeers(found findings) {
 	m.Outside = slices.DeleteFunc(slices.Clone(m.Outside), func(peer string) bool {
 		address, _ := format.ParseEndpoint(peer) // a summary's peers are valid
 		return m.Peers != nil && m.Peers.Outside != nil && !m.Peers.Outside[address] && !(m.PairsAll() && m.Peers.Unknown[address])
@@ -53,8 +46,8 @@ func (m *Manifest) dropPairedPeers(findings map[format.ProcessID]pairing.Finding
 		return
 	}
 	recorded := map[string]bool{}
-	for _, found := range findings {
-		for address, paired := range found.Remotes {
+	for _, p := range m.Processes {
+		for address, paired := range found.remotes(p.ID) {
 			text := address.String()
 			if address.Port() == 0 {
 				text = address.Addr().String()

@@ -40,9 +40,8 @@ func (w *Writer) keepUploaded(ctx context.Context, m *Manifest, source Source) e
 	return parallel.Each(ctx, parts, func(part *Part) error {
 		var chunks [2][]byte
 		for i, name := range []format.Hash{part.Chunk, part.inputs.frame} {
-			h, _ := w.packs.Fetched(name)
 			var err error
-			if chunks[i], err = w.packs.Get(h); err != nil {
+			if chunks[i], err = w.fetched(name); err != nil {
 				return err
 			}
 		}
