@@ -41,7 +41,11 @@ func (a *app) fill(ctx context.Context, opened, otherwise *window.Window, name s
 			return err
 		}
 		defer c.Close()
-		return refused(c.PullOpened(ctx, opened.Manifest, a.telling(catalog.Request{Dir: dir, Choice: choice})))
+		r := a.telling(catalog.Request{Dir: dir, Choice: choice, OnWorker: a.env != nil})
+		if r.Dealer, err = a.dealer(opened); err != nil {
+			return err
+		}
+		return refused(c.PullOpened(ctx, opened.Manifest, r))
 	})
 	if err != nil && ctx.Err() == nil {
 		err = fmt.Errorf("%s was only opened, and its events cannot be fetched: %w", opened.Dir(), err)

@@ -89,6 +89,11 @@ func (a *app) withSpanFlags(r catalog.Request, cmd *cobra.Command) *cobra.Comman
 		if err := a.checkTimes(cmd, c, around, from, to); err != nil {
 			return err
 		}
+		dealer, err := a.dealer(nil)
+		if err != nil {
+			return err
+		}
+		r.Dealer = dealer
 		m, size, err := c.Pull(cmd.Context(), a.telling(r))
 		if err != nil {
 			return refused(err)
@@ -136,6 +141,7 @@ func (a *app) telling(r catalog.Request) catalog.Request {
 	say := a.progress()
 	r.Waiting = func(s seal.Span) { say("%s", printable(strings.Join(catalog.Report(s).Reasons(1), "; "))) }
 	r.Fetched = func(chunks, of int, bytes int64) { say("fetched %d of %d chunks, %s", chunks, of, showBytes(bytes)) }
+	r.Ordered = func(tasks, of int) { say("workers have ordered %d of %d slices", tasks, of) }
 	return r
 }
 

@@ -184,7 +184,8 @@ func (t *OrderTask) run(chunk func(format.Hash) ([]byte, error)) *Ordering {
 func (l orderLog) records(chunks *cache) func(yield func(*abi.Record) bool) {
 	return func(yield func(*abi.Record) bool) {
 		for _, s := range l.Segments {
-			for c := (Cursor{logs: chunks, segment: s, parts: s.Logs, next: s.First}); c.Next(); {
+			c := Cursor{logs: chunks, segment: s, parts: s.Logs, next: s.First}
+			for c.Next() {
 				if !yield(&c.Record) {
 					return
 				}

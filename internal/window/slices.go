@@ -420,6 +420,12 @@ func (f findings) pairs(id format.ProcessID) []pairing.Pair {
 			}
 			byConn[pair.Conn] = pair
 		}
+		for _, end := range this.of(id).Ends {
+			if pair, known := byConn[end.Conn]; known {
+				pair.Last = end.Closed
+				byConn[end.Conn] = pair
+			}
+		}
 	}
 	return slices.SortedFunc(maps.Values(byConn), pairing.ComparePairs)
 }
