@@ -99,10 +99,11 @@ func newTracker(read, wrote transfer) *tracker {
 	return &tracker{open: map[int32]*end{}, byConn: map[uint64]*end{}, backlogs: newBacklogs(), resumed: true, read: read, wrote: wrote}
 }
 
-// survey reads the whole log for the first time.
+// survey reads the whole log.
 func (p *process) survey(begun *beginnings) {
-	p.process = p.Process
+	p.process, p.monos, p.causes.heard, p.transfers.budget = p.Process, map[uint64]int64{}, map[uint64]bool{}, p.Budget
 	t := newTracker(func(e *end, r *abi.Record, offset uint64) {
+		p.transfers.add(e, r, offset, true)
 		if r.Flags&abi.Tagged != 0 {
 			e.kept = e.kept || r.Flags&abi.Kept != 0
 			return
@@ -123,6 +124,7 @@ func (p *process) survey(begun *beginnings) {
 			})
 		}
 	}, func(e *end, r *abi.Record, offset uint64) {
+		p.transfers.add(e, r, offset, false)
 		if r.Peer == 0 && e.conn != 0 {
 			s := sample{offset, uint32(r.Result), r.Digest}
 			e.sample(e.dialled, s)
@@ -138,6 +140,7 @@ func (p *process) survey(begun *beginnings) {
 		for by := range paths {
 			p.crossings[by].take(r, by, &p.Log, begun)
 		}
+		p.takeCauses(r, begun)
 		p.remotes.take(r, t)
 		p.headed.take(r)
 		p.takeUnheaded(r, t)
@@ -154,8 +157,12 @@ func (p *process) survey(begun *beginnings) {
 	}
 }
 
-// revisit reads the log again, and tells of the ends that survey found.
+// revisit tells again of the log's reads and writes, with the ends that survey found.
 func (p *process) revisit(read, wrote transfer) {
+	if p.transfers.budget != nil {
+		p.transfers.each(p.ends, read, wrote)
+		return
+	}
 	surveyed := func(f transfer) transfer {
 		return func(e *end, r *abi.Record, offset uint64) {
 			if f != nil && e.index < len(p.ends) {

@@ -36,9 +36,14 @@ func methodPeriodOf(r *abi.Record) methodPeriod {
 
 // unheaded is what one process has of such messages.
 type unheaded struct {
-	requests map[methodPeriod]bool  // those that it sent to private addresses; later, those that it took and that are doubted
-	serving  map[call]headedRequest // the requests with a tag that it has yet to answer
-	answered []headedRequest        // those that it answered with none
+	requests    map[methodPeriod]bool  // those that it sent to private addresses; later, those that it took and that are doubted
+	sent, taken map[methodPeriod]bool  // all the requests with no tag that it sent, and took
+	serving     map[call]headedRequest // the requests with a tag that it has yet to answer
+	answered    []headedRequest        // those that it answered with none
+}
+
+func newUnheaded() unheaded {
+	return unheaded{requests: map[methodPeriod]bool{}, sent: map[methodPeriod]bool{}, taken: map[methodPeriod]bool{}, serving: map[call]headedRequest{}}
 }
 
 // A headedRequest names a request by its tag.
@@ -53,46 +58,67 @@ func (p *process) takeUnheaded(r *abi.Record, t *tracker) {
 	switch isReply := r.Flags&abi.Reply != 0; {
 	case r.Kind == abi.Deliver && !isReply && r.Flags&abi.Headed != 0:
 		u.serving[callOf(r)] = headedRequest{r.Peer, uint32(r.Sent)}
+	case r.Kind == abi.Deliver && !isReply && isUnheaded(r):
+		u.taken[methodPeriodOf(r)] = true
 	case r.Kind != abi.Send:
 	case isReply:
 		if request, headed := u.serving[callOf(r)]; headed && isUnheaded(r) {
 			u.answered, p.doubted = append(u.answered, request), append(p.doubted, r.Seq)
 		}
 		delete(u.serving, callOf(r))
-	case isUnheaded(r) && t.open[r.FD] != nil && !format.IsPublic(t.open[r.FD].remote.Addr()):
-		u.requests[methodPeriodOf(r)] = true
+	case isUnheaded(r):
+		u.sent[methodPeriodOf(r)] = true
+		if t.open[r.FD] != nil && !format.IsPublic(t.open[r.FD].remote.Addr()) {
+			u.requests[methodPeriodOf(r)] = true
+		}
 	}
 }
 
-// doubtUnheaded reads the logs again only if there are such messages.
+// doubtUnheaded reads again only the logs that have such a message.
 func doubtUnheaded(all []*process) {
 	sent := gatherRequests(all)
 	parallel.For(len(all), func(i int) {
-		if p := all[i]; len(sent) > 0 {
-			p.doubtCalls(abi.Deliver, func(r *abi.Record) bool {
-				doubted := false
-				for _, key := range [...]methodPeriod{methodPeriodOf(r), {anyMethod, r.Time / MaxSkew}} {
-					if isUnheaded(r) && sent.hasOther(key, p) {
-						p.unheaded.requests[key], doubted = true, true
-					}
-				}
-				return doubted
-			})
+		p := all[i]
+		wasSent := func(taken methodPeriod) bool {
+			return sent.hasOther(taken, p) || sent.hasOther(methodPeriod{anyMethod, taken.period}, p)
 		}
+		if !anyKey(p.unheaded.taken, wasSent) {
+			return
+		}
+		p.doubtCalls(abi.Deliver, func(r *abi.Record) bool {
+			doubted := false
+			for _, key := range [...]methodPeriod{methodPeriodOf(r), {anyMethod, r.Time / MaxSkew}} {
+				if isUnheaded(r) && sent.hasOther(key, p) {
+					p.unheaded.requests[key], doubted = true, true
+				}
+			}
+			return doubted
+		})
 	})
-	taken, answered := gatherRequests(all), map[headedRequest]bool{}
+	taken, answered, isAnswered := gatherRequests(all), map[headedRequest]bool{}, map[uint64]bool{}
 	for _, p := range all {
 		for _, request := range p.unheaded.answered {
-			answered[request] = true
+			answered[request], isAnswered[request.sender] = true, true
 		}
 	}
 	parallel.For(len(all), func(i int) {
-		if p := all[i]; len(taken)+len(answered) > 0 {
+		p := all[i]
+		wasTaken := func(sent methodPeriod) bool { return taken.hasOther(sent, p) }
+		if isAnswered[p.Process] || anyKey(p.unheaded.sent, wasTaken) {
 			p.doubtCalls(abi.Send, func(r *abi.Record) bool {
-				return isUnheaded(r) && taken.hasOther(methodPeriodOf(r), p) || r.Flags&abi.Headed != 0 && answered[headedRequest{p.Process, uint32(r.Sent)}]
+				return isUnheaded(r) && wasTaken(methodPeriodOf(r)) || r.Flags&abi.Headed != 0 && answered[headedRequest{p.Process, uint32(r.Sent)}]
 			})
 		}
 	})
+}
+
+func anyKey(keys map[methodPeriod]bool, test func(methodPeriod) bool) bool {
+	for key := range keys {
+		if test(key) {
+			return true
+		}
+	}
+	return false
 }
 
 // requestHolders has the process with some requests, or nil if there are several.

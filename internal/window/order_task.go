@@ -157,7 +157,7 @@ func (t *OrderTask) run(chunk func(format.Hash) ([]byte, error)) *Ordering {
 	var asked sync.Map
 	logs := make([]pairing.Log, len(t.logs))
 	for i, l := range t.logs {
-		logs[i] = pairing.Log{Process: uint64(l.ID), Host: l.Host, Whole: l.whole, Absent: absent, Own: l.first, Records: l.records(chunks)}
+		logs[i] = pairing.Log{Process: uint64(l.ID), Host: l.Host, Whole: l.whole, Absent: absent, Own: l.first, Records: l.records(chunks), Budget: orderBudget}
 		logs[i].Clock = func(kernel uint64) pairing.Clock {
 			asked.Store(clockQuestion{l.Host, kernel}, true)
 			return t.clock(clockQuestion{l.Host, kernel})
