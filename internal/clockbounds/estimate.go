@@ -28,8 +28,15 @@ type Scale struct{ knots []knot } // both fields rise
 type knot struct{ reading, time int64 }
 
 // Time returns the estimated time of a reading. It never falls as the reading rises.
-func (s *Scale) Time(reading int64) int64 {
-	i := sort.Search(len(s.knots), func(i int) bool { return s.knots[i].reading > reading })
+func (s *Scale) Time(reading int64) int64 { return s.TimeNear(reading, new(int)) }
+
+// TimeNear is Time for a caller that keeps a place in the scale, which begins as 0. It is quicker for a reading near the last.
+func (s *Scale) TimeNear(reading int64, place *int) int64 {
+	i := *place
+	if i > 0 && s.knots[i-1].reading > reading || i < len(s.knots) && s.knots[i].reading <= reading {
+		i = sort.Search(len(s.knots), func(i int) bool { return s.knots[i].reading > reading })
+		*place = i
+	}
 	if i == 0 || i == len(s.knots) {
 		k := s.knots[max(i-1, 0)]
 		return k.time + reading - k.reading

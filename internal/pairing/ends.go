@@ -61,8 +61,7 @@ type end struct {
 	receivedBefore uint64      // by the time of opened
 	sentBefore     uint64      // likewise
 	untagged       bool        // some read had no tag
-	readsOwn       bool        // one of those is from the log's Own on
-	ownFrom        uint64      // the offset of the first such
+	lastOwnRead    int64       // the stamp of the last of those that is the log's Own, or 0
 	kept           bool        // some read had a tag, and kept its payload
 	refused        bool        // some write found no room, or too little
 	unseenWrites   bool        // the log does not say when some bytes were written
@@ -108,8 +107,8 @@ func (p *process) survey(begun *beginnings) {
 			e.kept = e.kept || r.Flags&abi.Kept != 0
 			return
 		}
-		if !e.readsOwn && r.Seq >= p.Own {
-			e.readsOwn, e.ownFrom = true, offset
+		if p.Own.Has(r.Seq) {
+			e.lastOwnRead = r.Time
 		}
 		payload, rest, _ := abi.NextPiece(r.Data)
 		if e.untagged = true; e.conn != 0 {
@@ -137,8 +136,9 @@ func (p *process) survey(begun *beginnings) {
 	})
 	for r := range p.Records {
 		t.take(r)
+		mono := p.timeline.place(r)
 		for by := range paths {
-			p.crossings[by].take(r, by, &p.Log, begun)
+			p.crossings[by].take(r, mono, by, &p.Log, begun)
 		}
 		p.takeCauses(r, begun)
 		p.remotes.take(r, t)

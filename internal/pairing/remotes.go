@@ -59,7 +59,10 @@ func doubtUnaccepted(all []*process, connections []*connection, paired map[*end]
 // noteEnds returns a process's ends of connections, and adds its other sockets to its remotes. The datagrams that were read have been added already.
 func (p *process) noteEnds(paired map[*end]bool) (ends []End) {
 	for _, e := range p.ends {
-		end := End{Conn: e.conn, Closed: e.closed.seq, Remote: e.remote, Recorded: paired[e] || e.doubted, Unlinked: e.readsOwn && !paired[e]}
+		end := End{Conn: e.conn, First: e.opened.seq, Last: e.closed.seq, Remote: e.remote, Recorded: paired[e] || e.doubted}
+		if !paired[e] {
+			end.Unlinked = e.lastOwnRead
+		}
 		if !e.dialled {
 			end.Remote = withoutPort(e.remote)
 		}

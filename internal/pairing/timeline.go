@@ -17,6 +17,7 @@ type Clock struct {
 type timeline struct {
 	Clock
 	kernel uint64 // as its first checkpoint gives it, or 0
+	near   int    // for Scale.TimeNear
 }
 
 // measuredTimeline numbers the timeline of all the clocks that have a Scale.
@@ -34,7 +35,7 @@ func (t *timeline) number() uint64 {
 // place returns where on the timeline an event's reading is.
 func (t *timeline) place(r *abi.Record) int64 {
 	if t.Scale != nil {
-		return t.Scale.Time(r.Mono)
+		return t.Scale.TimeNear(r.Mono, &t.near)
 	}
 	return r.Mono
 }

@@ -28,7 +28,9 @@ type OrderTask struct {
 	start   pairing.Start
 	cut     int64
 	partial bool // some process is lacking for some time
-	logs    []orderLog
+	// onlyLinks says that it reads some of a slice's processes from further back, and raises no stamp.
+	onlyLinks bool
+	logs      []orderLog
 
 	scales *clockbounds.Scales // or nil
 	peers  *format.PeerTable   // or nil
@@ -36,10 +38,10 @@ type OrderTask struct {
 
 // An orderLog is one process's part of a task.
 type orderLog struct {
-	*Process            // with only the segments and the parts that are read
-	whole        bool   // as in a pairing.Log
-	lacked       int64  // as Manifest.firstLacked gives it
-	first, after uint64 // the task gives the links of the events from the one, and before the other
+	*Process                // with only the segments and the parts that are read
+	whole    bool           // as in a pairing.Log
+	lacked   int64          // as Manifest.firstLacked gives it
+	own      pairing.Events // the task gives the links of these
 }
 
 // An Ordering is the result of an OrderTask. Its fields are exported only so that it can be encoded.
@@ -57,7 +59,7 @@ type Ordered struct {
 	Pairs          []pairing.Pair
 	Ends           []pairing.End
 	Remotes        pairing.Remotes
-	LateSenders    []uint64
+	Late           map[uint64]int64
 	Enters, Passes uint64
 	Rise           int64
 	// CrossesStart and CrossesEnd are the first event that has risen across each end of the slice, or 0.
@@ -157,7 +159,7 @@ func (t *OrderTask) run(chunk func(format.Hash) ([]byte, error)) *Ordering {
 	var asked sync.Map
 	logs := make([]pairing.Log, len(t.logs))
 	for i, l := range t.logs {
-		logs[i] = pairing.Log{Process: uint64(l.ID), Host: l.Host, Whole: l.whole, Absent: absent, Own: l.first, Records: l.records(chunks), Budget: orderBudget}
+		logs[i] = pairing.Log{Process: uint64(l.ID), Host: l.Host, Whole: l.whole, Absent: absent, Own: l.own, Records: l.records(chunks), Budget: orderBudget}
 		logs[i].Clock = func(kernel uint64) pairing.Clock {
 			asked.Store(clockQuestion{l.Host, kernel}, true)
 			return t.clock(clockQuestion{l.Host, kernel})
@@ -167,7 +169,11 @@ func (t *OrderTask) run(chunk func(format.Hash) ([]byte, error)) *Ordering {
 			return t.isServed(serverQuestion{l.Host, address, clientPort})
 		}
 	}
-	found := pairing.Find(logs, t.start, t.cut)
+	find := pairing.Find
+	if t.onlyLinks {
+		find = pairing.FindLinks
+	}
+	found := find(logs, t.start, t.cut)
 	parallel.For(len(found), func(i int) { o.Logs[i] = t.keep(t.logs[i], found[i]) })
 	for question := range asked.Range {
 		switch q := question.(type) {
@@ -198,8 +204,8 @@ func (l orderLog) records(chunks *cache) func(yield func(*abi.Record) bool) {
 func (t *OrderTask) keep(l orderLog, f pairing.Findings) Ordered {
 	return Ordered{
 		Raises: encodeRaises(slices.DeleteFunc(f.Raises, func(r pairing.Raise) bool { return r.Time <= t.after || r.Time > t.through })),
-		Links:  encodeLinks(slices.DeleteFunc(f.Links(), func(link Link) bool { return link.Seq < l.first || link.Seq >= l.after })),
-		Pairs:  f.Pairs, Ends: f.Ends, Remotes: f.Remotes, LateSenders: f.LateSenders, Enters: f.Enters, Passes: f.Passes, Rise: f.Rise,
+		Links:  encodeLinks(slices.DeleteFunc(f.Links(), func(link Link) bool { return !l.own.Has(link.Seq) })),
+		Pairs:  f.Pairs, Ends: f.Ends, Remotes: f.Remotes, Late: f.Late, Enters: f.Enters, Passes: f.Passes, Rise: f.Rise,
 		CrossesStart: f.Crosses(t.after), CrossesEnd: f.Crosses(t.through),
 	}
 }
@@ -260,9 +266,10 @@ func (t *OrderTask) encodeLogs() []byte {
 	e := encoder{format.Version1, orderTaskLetter}
 	e.ints(t.after, t.through, t.start.Time, t.start.Complete, t.start.Doubted, t.cut)
 	e.bool(t.partial)
+	e.bool(t.onlyLinks)
 	e.uints(uint64(len(t.logs)))
 	for _, l := range t.logs {
-		e.uints(uint64(l.ID), l.first, l.after, uint64(len(l.Segments)))
+		e.uints(uint64(l.ID), l.own.First, l.own.After, uint64(len(l.Segments)))
 		e.ints(l.lacked)
 		e.bool(l.whole)
 		e.bytes([]byte(l.Host))
@@ -287,11 +294,12 @@ func (t *OrderTask) encodeLogs() []byte {
 func (e EncodedOrderTask) Parse() (*OrderTask, error) {
 	d, t := newDecoder(e.Logs, orderTaskLetter), new(OrderTask)
 	t.after, t.through = d.int(), d.int()
-	t.start, t.cut, t.partial = pairing.Start{Time: d.int(), Complete: d.int(), Doubted: d.int()}, d.int(), d.bool()
+	t.start, t.cut = pairing.Start{Time: d.int(), Complete: d.int(), Doubted: d.int()}, d.int()
+	t.partial, t.onlyLinks = d.bool(), d.bool()
 	t.logs = make([]orderLog, d.count(8))
 	for i := range t.logs {
 		l := orderLog{Process: new(Process)}
-		l.ID, l.first, l.after = format.ProcessID(d.uint()), d.uint(), d.uint()
+		l.ID, l.own.First, l.own.After = format.ProcessID(d.uint()), d.uint(), d.uint()
 		l.Segments = make([]*Segment, d.count(len(format.Hash{})))
 		l.lacked, l.whole, l.Host, l.Cluster = d.int(), d.bool(), string(d.bytes()), string(d.bytes())
 		for j := range l.Segments {

@@ -22,9 +22,6 @@ import (
 // Invariant: two slices that meet put every event on the same side of their seam. Each has then ordered its own events, and
 // has no effect of the other's later ones, so their stamps joined respect every cause that either found. That is checked
 // and never assumed: two slices that disagree are paired again as one.
-//
-// A message can be on its way for longer than the overlap. Its slice then names the sender, and the logs of just
-// those processes are paired from further back. That adds links, and changes no stamp.
 
 // Seams says where they fall: at Offset after each multiple of Every, in µs. The zero value has none.
 // Offset should be SeamLookBack after a round of checkpoints has ended, so that a slice reads only one epoch's segments whole.
@@ -37,8 +34,6 @@ const (
 	seamLookAhead = pairing.MaxSkew + SeamLookBack
 	// shortestSlice keeps a seam away from all that the window's own ends affect.
 	shortestSlice = endReach + pairing.MaxSkew
-	// LongestFlight is the longest time between the two ends of a message that are linked with no tag, in µs, unless its reader was paused.
-	LongestFlight = 180_000_000
 )
 
 // A slice is the stamps after one and through another.
@@ -91,14 +86,14 @@ func (m *Manifest) taskOf(s slice, chosen func(*Segment) bool) *OrderTask {
 			l.add(segment, parts, to)
 			begins = min(begins, segment.From)
 		}
-		l.first, l.after = l.firstAfter(s.after), l.firstAfter(s.through)
+		l.own = pairing.Events{First: l.firstAfter(s.after), After: l.firstAfter(s.through)}
 		if reachesEnd {
 			for _, segment := range later[p] {
 				l.add(segment, segment.Logs, segment.From)
 			}
 		}
 		if l.whole = reachesEnd && p.Vanished == 0 && !m.isOnAbsentHost(p); isLast {
-			l.after = math.MaxUint64
+			l.own.After = math.MaxUint64
 		}
 		if t.partial {
 			l.lacked = m.firstLacked(p)
@@ -322,72 +317,6 @@ var nothingOrdered = new(Ordered)
 
 func (p paired) of(id format.ProcessID) *Ordered { return cmp.Or(p.byID[id], nothingOrdered) }
 
-// linkLate adds to each slice the links of the messages that were sent before its logs begin.
-func (p *pairer) linkLate(ctx context.Context, m *Manifest, f findings) (findings, error) {
-	peers, begins := map[socket]format.ProcessID{}, map[format.ProcessID]uint64{}
-	for _, process := range m.Processes {
-		begins[process.ID] = process.Segments[0].First
-		for _, pair := range f.pairs(process.ID) {
-			peers[socket{process.ID, pair.Conn}] = format.ProcessID(pair.Peer)
-		}
-	}
-	// unreadIn returns a test for a process's event, or for any if that is 0. The window must have it, and a slice's logs begin after it.
-	unreadIn := func(this paired) func(format.ProcessID, uint64) bool {
-		firsts := map[format.ProcessID]uint64{}
-		for _, l := range this.logs {
-			firsts[l.ID] = l.Segments[0].First
-		}
-		return func(id format.ProcessID, seq uint64) bool {
-			begin, inWindow := begins[id]
-			first, read := firsts[id]
-			return inWindow && (!read || max(seq, begin) < first)
-		}
-	}
-	late, err := p.each(ctx, len(f), func(i int) *OrderTask {
-		involved, isUnread := map[format.ProcessID]bool{}, unreadIn(f[i])
-		for id, o := range f[i].byID {
-			senders := slices.Clone(o.LateSenders)
-			for _, end := range o.Ends {
-				if end.Unlinked {
-					senders = append(senders, uint64(peers[socket{id, end.Conn}]))
-				}
-			}
-			for _, sender := range senders {
-				if i > 0 && isUnread(format.ProcessID(sender), 0) {
-					involved[id], involved[format.ProcessID(sender)] = true, true
-				}
-			}
-		}
-		if len(involved) == 0 {
-			return nil
-		}
-		since := min(m.logsSince(f[i].slice), f[i].after) - LongestFlight
-		return m.taskOf(f[i].slice, func(s *Segment) bool { return involved[s.Process.ID] && s.To >= since })
-	})
-	for i := 0; i < len(f) && err == nil; i++ {
-		isUnread := unreadIn(f[i])
-		for id, o := range late[i].byID {
-			more := slices.DeleteFunc(decodeLinks(o.Links), func(l Link) bool { return !isUnread(format.ProcessID(l.Peer), l.Sent) })
-			if own := f[i].byID[id]; own != nil && len(more) > 0 {
-				added := *own
-				added.Links = encodeLinks(withLinks(decodeLinks(own.Links), more))
-				f[i].byID[id] = &added
-			}
-		}
-	}
-	return f, err
-}
-
-// withLinks returns some links in order, with those of others whose events have none that names a peer.
-func withLinks(links, others []Link) []Link {
-	all := slices.Concat(links, others)
-	namesNone := func(l Link) uint64 { return 1 - min(l.Peer, 1) }
-	slices.SortStableFunc(all, func(a, b Link) int {
-		return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(namesNone(a), namesNone(b)))
-	})
-	return slices.CompactFunc(all, func(a, b Link) bool { return a.Seq == b.Seq })
-}
-
 // raises returns a process's, in order.
 func (f findings) raises(id format.ProcessID) (all []pairing.Raise) {
 	for _, this := range f {
@@ -420,9 +349,11 @@ func (f findings) pairs(id format.ProcessID) []pairing.Pair {
 			}
 			byConn[pair.Conn] = pair
 		}
+	}
+	for _, this := range f {
 		for _, end := range this.of(id).Ends {
 			if pair, known := byConn[end.Conn]; known {
-				pair.Last = end.Closed
+				pair.First, pair.Last = min(pair.First, end.First), end.Last
 				byConn[end.Conn] = pair
 			}
 		}
