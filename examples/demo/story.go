@@ -17,6 +17,7 @@ import (
 // The story's folders.
 const (
 	fleet    = "fleet"
+	opened   = "opened"
 	original = "incident"
 	changed  = "what-if"
 	logs     = "logs"
@@ -33,6 +34,7 @@ type story struct {
 	*terminal
 	running bool // whether a fleet may be up
 
+	onWorkers    replayed
 	shipment     string
 	first, rival order
 	// The first order enters the fleet, the rival's reaches its region, and then the notice does.
@@ -66,7 +68,7 @@ func (s *story) tellToTheCure(ctx context.Context) error {
 			return err
 		}
 		say("That race was too close, or this machine too busy, for a verdict. Reprise does not guess, so record another.")
-		for _, folder := range []string{fleet, original, changed, logs} {
+		for _, folder := range []string{fleet, opened, original, changed, logs} {
 			if err := os.RemoveAll(filepath.Join(s.dir, folder)); err != nil {
 				return err
 			}
@@ -82,6 +84,7 @@ func (s *story) tell(ctx context.Context) error {
 	}{
 		{"Start a fleet", s.startFleet},
 		{"Get paged", s.getPaged},
+		{"Have the workers verify the window", s.open},
 		{"Pull the window", s.pull},
 		{"Replay it", s.replay},
 		{"Find the shipment", s.find},
@@ -103,7 +106,7 @@ func (s *story) startFleet(ctx context.Context) error {
 		"Its twelve processes are ordinary Go, built with `reprise build`.")
 	// A loopback address of its own keeps the demo clear of whatever else is listening.
 	base := fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256))
-	if err := s.save(ctx, "topology.yaml", "larkspur-topology", "-checkpoint-every", "5s", "-base", base, "-bin", s.bin); err != nil {
+	if err := s.save(ctx, "topology.yaml", "larkspur-topology", "-checkpoint-every", "5s", "-workers", "1", "-base", base, "-bin", s.bin); err != nil {
 		return err
 	}
 	s.running = true
@@ -166,12 +169,17 @@ func (s *story) getPaged(ctx context.Context) error {
 	return nil
 }
 
-func (s *story) pull(ctx context.Context) error {
-	say("Every process was being recorded. Fetch the seconds around the incident; after that the fleet is not needed.")
+// fetch runs open or pull, for the seconds around the incident.
+func (s *story) fetch(ctx context.Context, command, folder string) error {
 	from := s.first.Sent.Add(-margin)
 	to := slices.MaxFunc([]time.Time{s.first.Answered, s.rival.Answered}, time.Time.Compare).Add(3 * margin)
 	const layout = "2006-01-02T15:04:05.000Z"
-	if err := s.show(ctx, whole, "pull", "--from", from.UTC().Format(layout), "--to", to.UTC().Format(layout), "--wait", "60s", "-o", original); err != nil {
+	return s.show(ctx, whole, command, "--from", from.UTC().Format(layout), "--to", to.UTC().Format(layout), "--wait", "60s", "-o", folder)
+}
+
+func (s *story) pull(ctx context.Context) error {
+	say("A small window can also be taken away. After that the fleet is not needed.")
+	if err := s.fetch(ctx, "pull", original); err != nil {
 		return err
 	}
 	if err := s.stopFleet(ctx); err != nil {
@@ -207,7 +215,7 @@ func (s *story) replay(ctx context.Context) error {
 		return errors.New("the replayed ledger did not raise its alarm")
 	}
 	say("The %d lines in logs/ are the live ones, byte for byte, and the ledger's alarm is among them.", lines)
-	return nil
+	return s.agreeWithWorkers(ctx)
 }
 
 func (s *story) find(ctx context.Context) error {
