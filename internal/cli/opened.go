@@ -24,6 +24,19 @@ func (a *app) ordered(ctx context.Context, w *window.Window) (*window.Window, er
 	return a.fill(ctx, w, w, "ordered", window.Choice{PlanOnly: true})
 }
 
+// planOf returns the pulled window's manifest, with chunks as the store names them. With endsOnly, that may be only Bounded.
+func (a *app) planOf(ctx context.Context, opened *window.Window, endsOnly bool) (*window.Manifest, error) {
+	name, choice := "ordered", window.Choice{PlanOnly: true}
+	if _, err := opened.Extended(name); err != nil && endsOnly && opened.IsLong() {
+		name, choice.EndsOnly = "bounded", true
+	}
+	w, err := a.fill(ctx, opened, nil, name, choice)
+	if err != nil {
+		return nil, err
+	}
+	return w.WholePlan()
+}
+
 // fill returns an extension of a window if that is an opened one, and otherwise the other window.
 func (a *app) fill(ctx context.Context, opened, otherwise *window.Window, name string, choice window.Choice) (*window.Window, error) {
 	if opened.Opened == nil {

@@ -78,22 +78,27 @@ func (a *app) judge(ctx context.Context, dir string, o replay.Options) (*replay.
 }
 
 // judgeOnWorkers deals the replay of an opened window. It returns nil if the fleet has no workers.
-func (a *app) judgeOnWorkers(ctx context.Context, opened *window.Window, o replay.Options) (*replay.Verdict, error) {
+func (a *app) judgeOnWorkers(ctx context.Context, opened *window.Window, o replay.Options) (verdict *replay.Verdict, _ error) {
 	dealer, err := a.dealer(opened)
 	if err != nil || !dealer.HasWorkers(ctx) {
 		return nil, err
 	}
-	w, err := a.fill(ctx, opened, nil, "ordered", window.Choice{PlanOnly: true})
-	if err != nil {
-		return nil, err
-	}
-	plan, err := w.WholePlan()
-	if err != nil {
-		return nil, err
-	}
-	a.label(plan)
 	o.Progress = a.replayProgress()
-	return replay.Deal(ctx, dealer, plan, o)
+	// A replay needs only the window's two ends ordered. But a divergence is chosen and shown by its corrected stamp.
+	for _, endsOnly := range []bool{true, false} {
+		plan, err := a.planOf(ctx, opened, endsOnly)
+		if err != nil {
+			return nil, err
+		}
+		if endsOnly {
+			a.label(plan)
+		}
+		verdict, err = replay.Deal(ctx, dealer, plan, o)
+		if err != nil || verdict.Diverged == nil || !plan.Bounded {
+			return verdict, err
+		}
+	}
+	return verdict, nil
 }
 
 // saving leaves a verdict in a file, if one is named. If no verdict is reached, it leaves no file, so

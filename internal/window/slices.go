@@ -44,6 +44,9 @@ const noSeam = math.MaxInt64 / 2
 
 var unsliced = slice{-noSeam, noSeam}
 
+// IsLong reports whether the window may have two seams, which are at least a minute apart.
+func (m *Manifest) IsLong() bool { return m.To-m.From >= 60_000_000+2*shortestSlice }
+
 // slices divides the window's time. One with a single seam is left whole, since no other window would have either half.
 func (m *Manifest) slices() (all []slice) {
 	seams, last := m.choice.Seams, unsliced.after
