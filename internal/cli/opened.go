@@ -24,8 +24,8 @@ func (a *app) ordered(ctx context.Context, w *window.Window) (*window.Window, er
 	return a.fill(ctx, w, w, "ordered", window.Choice{PlanOnly: true})
 }
 
-// planOf returns the pulled window's manifest, with chunks as the store names them. With endsOnly, that may be only Bounded.
-func (a *app) planOf(ctx context.Context, opened *window.Window, endsOnly bool) (*window.Manifest, error) {
+// pulledPlan returns the pulled window's manifest, with chunks as the store names them. With endsOnly, that may be only Bounded.
+func (a *app) pulledPlan(ctx context.Context, opened *window.Window, endsOnly bool) (*window.Manifest, error) {
 	name, choice := "ordered", window.Choice{PlanOnly: true}
 	if _, err := opened.Extended(name); err != nil && endsOnly && opened.IsLong() {
 		name, choice.EndsOnly = "bounded", true

@@ -86,7 +86,7 @@ func (a *app) judgeOnWorkers(ctx context.Context, opened *window.Window, o repla
 	o.Progress = a.replayProgress()
 	// A replay needs only the window's two ends ordered. But a divergence is chosen and shown by its corrected stamp.
 	for _, endsOnly := range []bool{true, false} {
-		plan, err := a.planOf(ctx, opened, endsOnly)
+		plan, err := a.pulledPlan(ctx, opened, endsOnly)
 		if err != nil {
 			return nil, err
 		}
