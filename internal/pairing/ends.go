@@ -134,7 +134,11 @@ func (p *process) survey(begun *beginnings) {
 		e.addressed = e.addressed || r.Envelope().Port != 0
 		p.segmented.add(r)
 	})
+	p.firstWithin = math.MaxUint64
 	for r := range p.Records {
+		if r.Time >= begun.Time {
+			p.firstWithin = min(p.firstWithin, r.Seq)
+		}
 		t.take(r)
 		mono := p.timeline.place(r)
 		for by := range paths {

@@ -55,13 +55,13 @@ type Ordering struct {
 
 // Ordered is what a task found for one process. Most fields are those of pairing.Findings.
 type Ordered struct {
-	Raises, Links  []byte // as in a Part; only the slice's own
-	Pairs          []pairing.Pair
-	Ends           []pairing.End
-	Remotes        pairing.Remotes
-	Late           map[uint64]int64
-	Enters, Passes uint64
-	Rise           int64
+	Raises, Links          []byte // as in a Part; only the slice's own
+	Pairs                  []pairing.Pair
+	Ends                   []pairing.End
+	Remotes                pairing.Remotes
+	Late                   map[uint64]int64
+	Enters, Begins, Passes uint64
+	Rise                   int64
 	// CrossesStart and CrossesEnd are the first event that has risen across each end of the slice, or 0.
 	CrossesStart, CrossesEnd uint64
 }
@@ -205,7 +205,7 @@ func (t *OrderTask) keep(l orderLog, f pairing.Findings) Ordered {
 	return Ordered{
 		Raises: encodeRaises(slices.DeleteFunc(f.Raises, func(r pairing.Raise) bool { return r.Time <= t.after || r.Time > t.through })),
 		Links:  encodeLinks(slices.DeleteFunc(f.Links(), func(link Link) bool { return !l.own.Has(link.Seq) })),
-		Pairs:  f.Pairs, Ends: f.Ends, Remotes: f.Remotes, Late: f.Late, Enters: f.Enters, Passes: f.Passes, Rise: f.Rise,
+		Pairs:  f.Pairs, Ends: f.Ends, Remotes: f.Remotes, Late: f.Late, Enters: f.Enters, Begins: f.Begins, Passes: f.Passes, Rise: f.Rise,
 		CrossesStart: f.Crosses(t.after), CrossesEnd: f.Crosses(t.through),
 	}
 }
