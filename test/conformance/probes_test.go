@@ -123,7 +123,7 @@ func TestAMappingShowsItsFile(t *testing.T) {
 
 func TestAMappingShowsStoresThatIgnoreTheLock(t *testing.T) {
 	all := []probe{
-		{name: "mapped-stored", fallback: "mapping", lasting: true},
+		{name: "mapped-stored", fallback: "mapping", lasting: !worksInMemory()},
 		{name: "mapped-unpolled", fallback: "mapping", lasting: true},
 		{name: "mapped-stored-in-memory", fallback: "mapping"},
 		{name: "mapped-stored-beside-an-open", fallback: "mapping"},
@@ -141,6 +141,13 @@ func TestAMappingShowsStoresThatIgnoreTheLock(t *testing.T) {
 func hasDisk() bool {
 	var fs unix.Statfs_t
 	return unix.Access("/var/tmp", unix.W_OK) == nil && unix.Statfs("/var/tmp", &fs) == nil && (fs.Type == unix.EXT4_SUPER_MAGIC || fs.Type == unix.XFS_SUPER_MAGIC)
+}
+
+// worksInMemory reports whether the probes' folders are on tmpfs. A lease there proves that another process has
+// closed a mapped file, so the probe is rightly exact again once that has exited.
+func worksInMemory() bool {
+	var fs unix.Statfs_t
+	return unix.Statfs(os.TempDir(), &fs) == nil && fs.Type == unix.TMPFS_MAGIC
 }
 
 func TestADatabaseOnTmpfsIsExact(t *testing.T) {
@@ -181,7 +188,7 @@ func TestAMappingOnTmpfsShowsStoresWhereFanotifyIsForbidden(t *testing.T) {
 }
 
 func TestAMappingShowsAWriterWhereFanotifyIsForbidden(t *testing.T) {
-	tryWithoutFanotify(t, probe{name: "mapped-overwritten", fallback: "mapping", lasting: true})
+	tryWithoutFanotify(t, probe{name: "mapped-overwritten", fallback: "mapping", lasting: !worksInMemory()})
 }
 
 func TestAMappingOnTmpfsShowsAnEarlierWriterWhereFanotifyIsForbidden(t *testing.T) {

@@ -3,10 +3,13 @@ package promises
 import (
 	"fmt"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"reprise.dev/promises/fact"
 )
@@ -32,6 +35,43 @@ func (f *fleet) overwork(witness string, clients int, pause time.Duration, like 
 		}
 		running.Wait()
 	})
+}
+
+// A fleet is overloaded on one core, where its agents and recorders give way, and meanwhile an agent is killed.
+// Every request must be answered, all that was lost must be listed, and sealing must resume by itself.
+func TestAFleetThatFillsItsOneCore(t *testing.T) {
+	onlyIfLong(t, "it keeps a core full")
+	const victim = "us-2a"
+	settings := object{"offload": true}
+	for _, name := range forking {
+		settings[name] = object{"REPRISE_PAUSE_MS": "50"} // they grow under the load
+	}
+	var all, one unix.CPUSet
+	runtime.LockOSThread() // so that the fleet inherits this thread's cores
+	must(t, unix.SchedGetaffinity(0, &all))
+	for core := 1023; core >= 0 && one.Count() == 0; core-- {
+		if all.IsSet(core) {
+			one.Set(core)
+		}
+	}
+	must(t, unix.SchedSetaffinity(0, &one))
+	f := up(t, recorded, settings)
+	must(t, unix.SchedSetaffinity(0, &all))
+
+	c, w := f.load(recorded, f.withProxies()...), f.watchPartial(f.watch())
+	time.Sleep(epoch)
+	began := now()
+	c.rate.Store(5 * usualRate)
+	stop := f.overwork(victim, 64, time.Millisecond, fact.Message{Rounds: 5000})
+	time.Sleep(2 * epoch)
+	f.note("kill agent", hostOf(victim))
+	signal(unix.SIGKILL, f.node(f.agentOf(hostOf(victim))))
+	time.Sleep(epoch)
+	stop()
+	c.rate.Store(1) // other work may keep the core full
+	spans := f.awaitSealing()
+	f.auditAll(spans, w, c)
+	f.checkHistories(c, span{From: began, To: spans[len(spans)-1].To.Add(-epoch)}, 10)
 }
 
 // A witness has a data race while it offloads. Only its own replay may diverge, and every history is still whole.

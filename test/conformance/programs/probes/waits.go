@@ -79,7 +79,7 @@ func awaitWriterAcrossCollections() {
 		for ; ; time.Sleep(time.Millisecond) {
 			runtime.GC()
 			for range 50 {
-				garbage = slices.Repeat([]int{-1}, 104)
+				runtime.KeepAlive(slices.Repeat([]int{-1}, 104))
 			}
 		}
 	}()
@@ -87,8 +87,6 @@ func awaitWriterAcrossCollections() {
 		say(<-intact)
 	}
 }
-
-var garbage []int
 
 // spinOftenAcrossReturns waits in assembly again and again, while a drill gives the process all cores and takes them back.
 // Each wait is short, so the goroutine yields when it is asked to, and is in its next wait by the time that the world stops.
@@ -108,8 +106,8 @@ func spinOftenAcrossReturns() {
 		atomic.StoreUint32(word, 0)
 		began := time.Now()
 		woken = spinUntil(word, 1<<33) > 0 // it gives up after some seconds, where a service would hang
-		if time.Since(began) > 100*time.Millisecond { // on one core each wait lasts until the watchdog ends it
-			awaitCores(true)
+		if time.Since(began) > 100*time.Millisecond {
+			awaitCores(true) // on one core each wait lasts until the watchdog ends it
 		}
 	}
 	say("every wait ended:", woken)
