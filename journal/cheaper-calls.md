@@ -31,6 +31,31 @@ A wrong guess: that the swap waited for the payload cache, which takes four time
 
 On all cores, a quick turn wrote the lock, the log, the clock and three lines of gauges, and every asker read the clock's line first. It now writes one line of the driver.
 
+## What it gives
+
+0.7 and c160bf35 took turns three times on a quiet 32-core AMD EPYC virtual machine. That commit has all of the above, and the quick path of [the messages level](messages-level.md), which 0.7 lacks. So the changes were not measured apart there.
+
+| µs of CPU for a call, both ends on one core | Stock | 0.7 | c160bf35 |
+|---|---|---|---|
+| HTTP, 16 callers | 52 to 54 | 147, 143, 140 | 126, 133, 123 |
+| HTTP, one caller | 105 to 119 | 182, 173, 170 | 163, 154, 158 |
+| gRPC, 16 callers | 33 to 39 | 61, 68, 61 | 59, 52, 51 |
+| Raw TCP, 16 callers | 20 to 22 | 50, 51, 51 | 47, 44, 46 |
+
+**The target of 1.4 times is missed.** With each end on a core of its own, on a crowded machine, HTTP took 1.7 to 1.8 times.
+
+| Flat out at the messages level, % of stock | 0.7 | c160bf35 |
+|---|---|---|
+| Four cores | 35, 31, 40, 33, 35, 30 | 55, 52, 52, 52, 52, 50 |
+| Two cores | 43, 40, 42 | 60, 55, 54 |
+
+**The target of 85% is missed.** A request takes 45 to 52 µs, where stock takes 23 to 28. The profile is flat. Of what is added, 18% is the lock and the swap, 30% the rest of the shim, 19% the kernel, and a third Go's own code, mostly the collector.
+Two cores do little better than four, so contention is not the cause. A request logs 2.9 kB in six turns, since each body is there twice, and all of that goes to fresh pages.
+The next steps are to log a clear HTTP/1 body only in its read or write, which saves two turns and 40% of the bytes, to reuse the ring's pages, and to make the `Stream` smaller.
+
+**A mistake that reached main.** The hooks' questions became pointers, and a second declaration of that function, in package net, kept the old form. Nothing checks a `linkname`, so for twenty minutes every service with a prepared statement of PostgreSQL crashed.
+The conformance programs that need a database had been skipped. A rule now compares those signatures.
+
 ## Not built
 
 - **Marking a message, and leaving its parsing to the reader.** It gained about 10% in a prototype. But every query takes heads and bodies from the hooks, and a fault's hold needs the `Stream`.

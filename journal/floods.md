@@ -38,6 +38,31 @@ A first design had every rule need idle cores. But batch work in a cgroup of low
 
 Run 11's failure was not reproduced, and its thread's share of a core is not known. If that was over 35% for 10 s with cores to spare, it would leave again.
 
+## What it gives
+
+0.7 and c160bf35 took turns three times, on a quiet 32-core AMD EPYC virtual machine. An HTTP service on four cores echoed 512 bytes. Two generators in C, outside the repository, sent Poisson arrivals on 256 connections:
+500 a second for 3.5 s, and then a share of what stock Go had just served flat out (104,000 to 153,000 a second). Latency counts from when each request was due. Cells are p99 / p99.9 / the longest, in ms, in the first second.
+
+| Step to | Stock, beside the new build | 0.7 | Now |
+|---|---|---|---|
+| 5,000 a second | 0.3/0.4/1, 0.3/0.5/1, 0.3/1.4/2 | 0.3/0.4/1, 3.1/6.0/12, 0.3/0.4/1 | 0.4/0.6/1, 0.3/0.7/1, 0.3/0.6/1 |
+| 30% | 0.7/2.4/4, 0.9/2.2/7, 1.2/3.9/5 | 457/579/724, 445/537/713, 486/764/1,015 | 7.4/13/16, 7.2/22/25, 5.8/15/24 |
+| 50% | 2.4/7.4/13, 2.0/5.6/9, 2.2/5.3/8 | 994/1,097/1,199, 1,045/1,180/1,242, 970/1,004/1,037 | 16/25/28, **334/340/349, 48/51/57** |
+| 80% | 3.0/7.3/10, 17/27/46, 11/17/27 | 2,391/2,486/2,569, 2,430/2,484/2,635, 2,409/2,468/2,598 | **557/567/574, 789/799/805, 759/768/774** |
+
+At 5,000 a second both builds stayed exact. In each other run the new one was exact for 1 or 2% of that second, and 0.7 for 51 or 52%. None had a hole.
+**The rule fires in time, and the level that it leads to is too slow.** That [keeps half of stock's throughput](cheaper-calls.md#what-it-gives), so the queue never drains at 50% or more. The row for 30% is the rule's own gain.
+
+With a tenth of the requests computing for about 4 ms, over 3 s. Cells are the p99 added, in ms, and then the percentage of time that was exact.
+
+| Requests a second | 0.7 | Now | 0.7 with offload | Now with offload |
+|---|---|---|---|---|
+| 600 | 0.7, 0.9, 0.1; 20 to 23 | 3.0, 0.6, 0.1; 16 to 23 | 4.7, 2.5, 2.7; 100 | 3.8, 2.6, 2.3; 100 |
+| 1,500 | 0.7, -0.1, -0.2; 2 | 3.4, 3.0, 0.7; 2 | 3.5, 4.2, 2.9; 100, 66, 100 | 5.3, 3.8, 2.6; 87, 100, 72 |
+| 6,000 | 467, 470, 540; 17 | 113, 150, 38; 5 to 6 | 381, 434, 335; 17 | 30, 103, 90; 4 to 6 |
+
+At 6,000 the rule for late requests takes the queue for a burst, and the flood rule needs 256 slow requests. Offload is still off by default: the tests of reruns were not run with it on.
+
 ## Headroom
 
 Each process keeps its thread's CPU time in its ring, and the agent exports the unused share as `process_headroom`. The alert is at 0.4, since the rule for a slow queue begins at 60% of a core.

@@ -67,6 +67,9 @@ func TestRPCHooks(t *testing.T) {
 			t.Run("no tag is sent to a peer that is listed", func(t *testing.T) {
 				playUntagged(t, dir, hostdir.Config{NoHeaderTo: []format.Endpoint{{Prefix: netip.MustParsePrefix("127.0.0.0/8")}}})
 			})
+			t.Run("no tag is sent to a declared server", func(t *testing.T) {
+				playUntagged(t, dir, hostdir.Config{}, format.Endpoint{Prefix: netip.MustParsePrefix("127.0.0.0/8")})
+			})
 			t.Run("a request that upgrades to h2c is delivered once, and answered", func(t *testing.T) {
 				var served []string
 				for _, m := range playScenes(t, dir, "upgrade") {
@@ -161,7 +164,7 @@ func playSwollenHeader(t *testing.T, dir string) {
 }
 
 // playUntagged calls a server that refuses the tag, on a host with some settings.
-func playUntagged(t *testing.T, dir string, c hostdir.Config) {
+func playUntagged(t *testing.T, dir string, c hostdir.Config, servers ...format.Endpoint) {
 	path := filepath.Join(t.TempDir(), "host")
 	c.Name = "host"
 	host, err := hostdir.Open(path, c)
@@ -169,6 +172,7 @@ func playUntagged(t *testing.T, dir string, c hostdir.Config) {
 		t.Fatal(err)
 	}
 	defer host.Close()
+	host.SetServers(servers)
 	if out := run(t, dir, "env", abi.EnvHost+"="+path, "./program", "untagged"); out != "" {
 		t.Error(out)
 	}
