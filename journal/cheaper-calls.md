@@ -56,6 +56,19 @@ The next steps are to log a clear HTTP/1 body only in its read or write, which s
 **A mistake that reached main.** The hooks' questions became pointers, and a second declaration of that function, in package net, kept the old form. Nothing checks a `linkname`, so for twenty minutes every service with a prepared statement of PostgreSQL crashed.
 The conformance programs that need a database had been skipped. A rule now compares those signatures.
 
+## Tried and undone: no wakeup for a tag
+
+A tag comes just before its bytes, and wakes their reader for nothing. 4bb198b2 took the channel out of the poll while a process made over 2,000 tagged reads a second. Figures are from a crowded machine, in two sets.
+
+| An HTTP call | µs before | µs after | Changes of process, before and after |
+|---|---|---|---|
+| One caller, both ends on one core | 70, 116 | 70, 98 | 4.1, 2.7 |
+| 16 callers, one core | 87, 116 | 93, 117 | 0.6, 0.7 |
+| One caller, two cores | 142, 138 | 106, 140 | 2.2, 2.2 |
+| 16 callers, two cores | 74, 108 | 72, 112 | 0.3, 0.3 |
+
+The guess was that these wakeups explained why one core is so much worse than two. They do not: a busy reader is awake anyway. It gained only for a lone caller on a shared core, and left a request to repeat a lost tag unanswered for up to 10 ms.
+
 ## Not built
 
 - **Marking a message, and leaving its parsing to the reader.** It gained about 10% in a prototype. But every query takes heads and bodies from the hooks, and a fault's hold needs the `Stream`.
