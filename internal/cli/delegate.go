@@ -20,7 +20,7 @@ import (
 // fetches what the command needs, and keeps that for the next. It runs this same code, so the answer is the same.
 
 // delegable lists the commands that a worker runs. None may open a file that its arguments name, but through open and outputFile.
-var delegable = []string{"events", "why", "races", "export", "find", "trace", "state"}
+var delegable = []string{"events", "why", "races", "export", "find", "trace", "state", "history"}
 
 // A commandLine is the arguments of such a task.
 type commandLine struct {
@@ -66,12 +66,38 @@ func runCommand(ctx context.Context, env *task.Env, line commandLine) ([]byte, e
 	if err = root.ExecuteContext(ctx); err == nil {
 		return stdout.Bytes(), nil
 	}
+	return nil, failureOf(err)
+}
+
+// failureOf returns a command's error as it crosses from a worker.
+func failureOf(err error) *commandError {
 	e := exitFor(err)
 	failed := &commandError{Code: e.code, Text: err.Error(), cause: err}
 	if e.report != nil {
 		failed.Report, _ = json.Marshal(e.report) // the code and the text still tell
 	}
-	return nil, failed
+	return failed
+}
+
+// asExit turns the error of a command that failed on a worker into that of this one. It returns any other error as it is.
+func asExit(err error) error {
+	failed, ok := errors.AsType[*commandError](err)
+	if !ok {
+		return err
+	}
+	e := &exit{code: failed.Code, err: errors.New(failed.Text)}
+	if failed.Report != nil {
+		e.report = failed.Report
+	}
+	return e
+}
+
+// affinityOf leads the commands on a window to one worker.
+func affinityOf(w *window.Window) string {
+	if story := w.Root().Story; story != nil {
+		return story.Affinity
+	}
+	return w.Hash.String()
 }
 
 // open opens the window that a command names. On a worker, that is the one which came with the task.
@@ -90,7 +116,7 @@ func (a *app) onWorker(run runFunc) runFunc { return a.onWorkerTo(nil, run) }
 // onWorkerIfOpened is onWorker for a command that may need no more than a history's window holds.
 func (a *app) onWorkerIfOpened(run runFunc) runFunc {
 	return func(cmd *cobra.Command, args []string) error {
-		if w, err := a.open(args[0]); err == nil && w.Opened != nil {
+		if w, err := a.open(args[0]); err == nil && (w.Opened != nil || w.IsStub()) {
 			return a.onWorker(run)(cmd, args)
 		}
 		return run(cmd, args)
@@ -131,7 +157,7 @@ func (a *app) delegate(ctx context.Context, w *window.Window, file *outputFile) 
 	}
 	t := task.Task[commandLine]{
 		Args: commandLine{Args: a.args, Window: d.ShareWindow(w), ToFile: file != nil},
-		Name: a.command, Cluster: a.dealers.home, Affinity: w.Hash.String(), Output: a.stdout, Notes: a.stderr,
+		Name: a.command, Cluster: a.dealers.home, Affinity: affinityOf(w), Output: a.stdout, Notes: a.stderr,
 	}
 	var stdout []byte
 	run := func(output io.Writer) (err error) {
@@ -148,17 +174,10 @@ func (a *app) delegate(ctx context.Context, w *window.Window, file *outputFile) 
 		t.Spool = filepath.Dir(file.path) // its events are in no fixed order
 		err = file.write(run)
 	}
-	if failed, ok := errors.AsType[*commandError](err); ok {
-		e := &exit{code: failed.Code, err: errors.New(failed.Text)}
-		if failed.Report != nil {
-			e.report = failed.Report
-		}
-		return true, e
-	}
 	if err == nil {
 		_, err = a.stdout.Write(stdout)
 	}
-	return true, err
+	return true, asExit(err)
 }
 
 // planOf returns a window with w's plan, and none of its segments.

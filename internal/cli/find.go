@@ -25,7 +25,7 @@ A later part of a streamed body is listed at the write or read by which it passe
 beneath escapes, base64 and compression. Bytes that could not be shown to be plain are named on stderr.
 TEXT may also be one of the services' own trace ids, as OpenTelemetry writes them.`,
 		Args: cobra.ExactArgs(2),
-		RunE: a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+		RunE: a.onWorker(a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
 			q.Text, q.Progress = args[0], a.replayProgress()
 			if q.Text == "" {
 				return errNoText
@@ -61,7 +61,7 @@ TEXT may also be one of the services' own trace ids, as OpenTelemetry writes the
 				fmt.Fprintf(a.stderr, "Nothing holds %q. %s\n", q.Text, advice)
 			}
 			return err
-		}),
+		})),
 	}
 	processFlag(cmd, &q.Processes)
 	decodedFlag(cmd, &q.Decoded)

@@ -22,11 +22,9 @@ import (
 
 func historyCommand(a *app) *cobra.Command {
 	var (
-		q        inspect.Search
-		hunt     = inspect.Hunt{SpareEvents: inspect.SpareEvents}
-		r        = catalog.Request{Wait: usualWait}
-		around   time.Time
-		thorough bool
+		q      historyQuestion
+		around time.Time
+		dir    string
 	)
 	cmd := &cobra.Command{
 		Use:   "history (TEXT --around T -o W | WINDOW TEXT [--around T])",
@@ -39,6 +37,7 @@ With -o it begins with no window. The hosts search their payload caches, as far 
 find is shown at once on stderr. Only those processes are fetched and replayed.
 W is left as a lazy window of the epochs from --gap before the first hit to --gap after the last: it
 holds those processes, and other commands fetch more into it when they need to.
+If the fleet has workers, one of them does all that, and keeps the processes; W then only names them.
 Given a window, it widens within that.
 
 Time that is not sealed as a whole is pulled as with "reprise pull --partial". The answer then lists
@@ -49,52 +48,78 @@ What no cache holds is replayed too, if that is little or with --thorough. Other
 processes are replayed where the story's messages name them, and the answer lists what was not searched.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			q.Text, q.Progress, q.Remember, hunt.Around = args[len(args)-1], a.replayProgress(), true, around.UnixMicro()
-			tracing := a.tracing().Sharing(&q)
-			if thorough {
-				hunt.SpareEvents = math.MaxUint64
-			}
-			hunt.Searched = func(from, to int64, found int) {
-				fmt.Fprintf(a.stderr, "searched %s to %s: %d events\n", showTime(from), showTime(to), found)
-			}
+			q.Text, q.Around = args[len(args)-1], around.UnixMicro()
 			switch cold := len(args) == 1; {
 			case q.Text == "":
 				return errNoText
-			case cold != (r.Dir != ""), cold && around.IsZero():
+			case cold != (dir != ""), cold && around.IsZero():
 				return misuse("give either a window, or --around and a folder to pull into with -o")
 			case cold:
 				return a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
 					if err := a.checkTimes(cmd, c, around, time.Time{}, time.Time{}); err != nil {
 						return err
 					}
-					a.searching = c
-					search := fleetsearch.Search{Search: q, Hunt: hunt, Request: a.telling(r), Thorough: thorough, Found: a.printSightings, Written: a.rememberConfig}
-					h, err := search.Run(cmd.Context(), c)
-					return a.tellHistory(cmd.Context(), tracing, h, refused(err))
+					if delegated, err := a.delegateHistory(cmd.Context(), c, q, dir); delegated || err != nil {
+						return err
+					}
+					return a.coldHistory(cmd.Context(), c, q, dir)
 				})(cmd, args)
 			}
-			return a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+			return a.onWorker(a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+				search, hunt, tracing := a.hunt(q)
 				if around.IsZero() {
-					h, err := in.History(cmd.Context(), q)
+					h, err := in.History(cmd.Context(), search)
 					return a.tellHistory(cmd.Context(), tracing, h, err)
 				}
 				hunt.Reach = in.Around(hunt.Around)
-				h, err := inspect.Trace(cmd.Context(), q, hunt)
+				h, err := inspect.Trace(cmd.Context(), search, hunt)
 				return a.tellHistory(cmd.Context(), tracing, h, err)
-			})(cmd, args)
+			}))(cmd, args)
 		},
 	}
 	flags := cmd.Flags()
 	flags.Var((*instant)(&around), "around", "roughly when it happened")
 	declareFleetTime(cmd)
-	flags.DurationVar(&hunt.Within, "within", 10*time.Minute, "how far from that to look, at most")
-	flags.DurationVar(&hunt.Gap, "gap", 5*time.Second, "how long TEXT must be absent, at each end of the time that is fetched and replayed")
-	flags.BoolVar(&thorough, "thorough", false, "replay all that no cache holds, as far as --within, however much that is")
+	flags.DurationVar(&q.Within, "within", 10*time.Minute, "how far from that to look, at most")
+	flags.DurationVar(&q.Gap, "gap", 5*time.Second, "how long TEXT must be absent, at each end of the time that is fetched and replayed")
+	flags.BoolVar(&q.Thorough, "thorough", false, "replay all that no cache holds, as far as --within, however much that is")
 	decodedFlag(cmd, &q.Decoded)
 	flags.StringSlice("accept-absent", nil, "")
 	_ = flags.MarkDeprecated("accept-absent", "a history does without any host that is absent, and says so") // the flag exists
-	flags.StringVarP(&r.Dir, "output", "o", "", "the `folder` to pull into")
+	flags.StringVarP(&dir, "output", "o", "", "the `folder` to pull into")
 	return cmd
+}
+
+// A historyQuestion is what the command line asks.
+type historyQuestion struct {
+	Text              string
+	Around            int64
+	Within, Gap       time.Duration
+	Decoded, Thorough bool
+}
+
+// hunt returns the search for a question, but for its Reach, and a Fetcher that hears its replays.
+func (a *app) hunt(q historyQuestion) (inspect.Search, inspect.Hunt, trace.Fetcher) {
+	search := inspect.Search{Text: q.Text, Decoded: q.Decoded, Progress: a.replayProgress(), Remember: true}
+	hunt := inspect.Hunt{Around: q.Around, Within: q.Within, Gap: q.Gap, SpareEvents: inspect.SpareEvents}
+	if q.Thorough {
+		hunt.SpareEvents = math.MaxUint64
+	}
+	hunt.Searched = func(from, to int64, found int) {
+		fmt.Fprintf(a.stderr, "searched %s to %s: %d events\n", showTime(from), showTime(to), found)
+	}
+	tracing := a.tracing().Sharing(&search)
+	return search, hunt, tracing
+}
+
+// coldHistory tells a history that begins with no window, and leaves one in a folder.
+func (a *app) coldHistory(ctx context.Context, c *catalog.Catalog, q historyQuestion, dir string) error {
+	a.searching = c
+	search, hunt, tracing := a.hunt(q)
+	request := a.telling(catalog.Request{Wait: usualWait, Dir: dir, Choice: window.Choice{KeepPlan: a.env != nil}}) // a stub needs one
+	cold := fleetsearch.Search{Search: search, Hunt: hunt, Request: request, Thorough: q.Thorough, Found: a.printSightings, Written: a.rememberConfig}
+	h, err := cold.Run(ctx, c)
+	return a.tellHistory(ctx, tracing, h, refused(err))
 }
 
 // printSightings shows what the hosts have found, while it is being replayed.
@@ -119,13 +144,16 @@ func lacksOf(h *inspect.History) *window.Manifest {
 	return &window.Manifest{Derived: h.Derived, Absent: h.Absent, Missing: h.Missing}
 }
 
+var errNotFoundInPart = errors.New("but it may be in what could not")
+
 // notFoundInPart is the refusal of a search that found nothing, and could not look everywhere.
 func notFoundInPart(h *inspect.History) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "nothing that could be searched from %s to %s holds %q, but it may be in what could not.\n", showTime(h.From.UnixMicro()), showTime(h.To.UnixMicro()), h.Text)
 	printLacks(&text, lacksOf(h))
 	printLeftOut(&text, h)
-	return &exit{code: exitUnsealed, err: errors.New(strings.TrimSpace(text.String())), report: h}
+	err := fmt.Errorf("nothing that could be searched from %s to %s holds %q, %w.\n%s",
+		showTime(h.From.UnixMicro()), showTime(h.To.UnixMicro()), h.Text, errNotFoundInPart, strings.TrimSpace(text.String()))
+	return &exit{code: exitUnsealed, err: err, report: h}
 }
 
 func (a *app) tellHistory(ctx context.Context, tracing trace.Fetcher, h *inspect.History, err error) error {

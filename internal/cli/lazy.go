@@ -146,7 +146,7 @@ func cannotFetch(w *window.Window, err error) error {
 
 // rememberConfig notes in a lazy or an opened window's cache where its config is, so that later commands need not be told.
 func (a *app) rememberConfig(w *window.Window) error {
-	if !w.IsLazy() && w.Opened == nil {
+	if !w.IsLazy() && w.Opened == nil || a.env != nil {
 		return nil
 	}
 	path, err := filepath.Abs(a.config)

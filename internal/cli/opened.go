@@ -13,11 +13,17 @@ import (
 
 // pulled returns the window that `reprise pull` would have written.
 func (a *app) pulled(ctx context.Context, w *window.Window) (*window.Window, error) {
+	if w.IsStub() {
+		return a.told(ctx, w)
+	}
 	return a.fill(ctx, w.Root(), w, "whole", window.Choice{})
 }
 
 // ordered returns a lazy window whose plan is the pulled window's manifest, or the pulled window if it is here already.
 func (a *app) ordered(ctx context.Context, w *window.Window) (*window.Window, error) {
+	if w.IsStub() {
+		return a.told(ctx, w)
+	}
 	if whole, err := w.Extended("whole"); err == nil && w.Opened != nil {
 		return whole, nil
 	}

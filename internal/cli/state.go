@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,8 @@ import (
 
 	"reprise.dev/reprise/internal/query/core"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/window"
 )
 
 func stateCommand(a *app) *cobra.Command {
@@ -29,7 +32,7 @@ Otherwise the first look at an epoch replays all of it, and later ones need only
 --print takes a Go expression, as Delve does: main.orders["a"].Total, or len(s.queue). Local variables
 are taken from the innermost frame that has them, in the running goroutine if possible.`,
 		Args: cobra.ExactArgs(2),
-		RunE: a.atEvent(func(cmd *cobra.Command, in *inspect.Inspector, stepper *inspect.Stepper, state *inspect.State) error {
+		RunE: a.onWorkerIfOpened(a.atEvent(func(cmd *cobra.Command, in *inspect.Inspector, stepper *inspect.Stepper, state *inspect.State) error {
 			var report struct {
 				*inspect.State
 				Goroutines  []core.Goroutine `json:"goroutines"`
@@ -66,11 +69,39 @@ are taken from the innermost frame that has them, in the running goroutine if po
 				a.printGoroutines(report.Goroutines)
 			}
 			return nil
-		}),
+		})),
 	}
 	cmd.Flags().StringArrayVar(&expressions, "print", nil, "show the value of this Go `expression`; may be repeated")
 	cmd.Flags().Int64Var(&goroutine, "goroutine", 0, "take the expression's local variables from the goroutine with this `id`")
 	return cmd
+}
+
+// A keptStepper serves one command at a time.
+type keptStepper struct {
+	*inspect.Stepper
+	turn chan struct{}
+}
+
+// stepperOf returns a Stepper of a window, until release is called. A worker keeps its processes, and Delve, for the next command.
+func (a *app) stepperOf(ctx context.Context, w *window.Window) (_ *inspect.Stepper, release func(), _ error) {
+	if a.env == nil {
+		stepper, err := inspect.New(w).NewStepper()
+		return stepper, func() { stepper.Close() }, err
+	}
+	const usualMemory = 1 << 30
+	kept, err := task.Keep(ctx, a.env, "stepper "+w.Dir(), func(string) (keptStepper, int64, error) {
+		stepper, err := inspect.New(w).NewStepper()
+		return keptStepper{stepper, make(chan struct{}, 1)}, usualMemory, err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	select {
+	case kept.turn <- struct{}{}:
+		return kept.Stepper, func() { <-kept.turn }, nil
+	case <-ctx.Done():
+		return nil, nil, ctx.Err()
+	}
 }
 
 // atEvent runs a command on a process that is stopped at the event that follows the window's name.
@@ -84,12 +115,11 @@ func (a *app) atEvent(run func(*cobra.Command, *inspect.Inspector, *inspect.Step
 		if err != nil {
 			return err
 		}
-		in = inspect.New(w)
-		stepper, err := in.NewStepper()
+		stepper, release, err := a.stepperOf(cmd.Context(), w)
 		if err != nil {
 			return err
 		}
-		defer stepper.Close()
+		defer release()
 		if cmd.Name() == "state" { // debug has a Delve of its own
 			stepper.Expect(id)
 		}
@@ -97,7 +127,7 @@ func (a *app) atEvent(run func(*cobra.Command, *inspect.Inspector, *inspect.Step
 		if err != nil {
 			return err
 		}
-		return run(cmd, in, stepper, state)
+		return run(cmd, inspect.New(w), stepper, state)
 	})
 }
 

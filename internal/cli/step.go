@@ -37,21 +37,21 @@ An event has the same state whichever way it is reached. With --json, each answe
 
 ` + stepHelp,
 		Args: cobra.RangeArgs(1, 2),
-		RunE: a.withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) (err error) {
-			w := &walk{app: a, given: in.Window, in: in, kinds: inspect.UsualKinds}
-			if all {
-				w.kinds = nil
-			}
-			if w.stepper, err = in.NewStepper(); err != nil {
+		RunE: func(cmd *cobra.Command, args []string) error {
+			given, err := a.open(args[0])
+			if err != nil {
 				return err
 			}
-			defer func() { w.stepper.Close() }()
-			a.label(in.Manifest)
-			if err := w.begin(cmd.Context(), args); err != nil {
+			walker, end, err := a.walkerOf(cmd.Context(), given, all)
+			if err != nil {
 				return err
 			}
-			return w.commandLoop(cmd.Context(), cmd.InOrStdin())
-		}),
+			defer end()
+			if err := walker(cmd.Context(), beginning, strings.Join(args[1:], "")); err != nil {
+				return err
+			}
+			return a.commandLoop(cmd.Context(), cmd.InOrStdin(), walker)
+		},
 	}
 	// This stops at what a process read from the kernel too. It is off because those events bury the messages; use
 	// it to study one process. It has no gain to measure. See journal/stopping.md.
@@ -65,14 +65,36 @@ type walk struct {
 	given   *window.Window
 	in      *inspect.Inspector // of that, or of its extension that holds the current event
 	stepper *inspect.Stepper
+	release func() // of that
 	kinds   []inspect.Kind
 	at      inspect.Event
 	asLive  inspect.Certainty // of the memory there
 }
 
-func (w *walk) begin(ctx context.Context, args []string) error {
-	if len(args) > 0 {
-		return w.do(ctx, "go", args[0])
+// A walker carries out one command of a session.
+type walker func(ctx context.Context, command, argument string) error
+
+// beginning is the command that starts a session, at an event or at the window's first. No line can be read as it.
+const beginning = " "
+
+// newWalk begins a session in this process. It is nowhere yet, and must be closed.
+func (a *app) newWalk(ctx context.Context, given *window.Window, allKinds bool) (w *walk, err error) {
+	if given, err = a.ordered(ctx, given); err != nil {
+		return nil, err
+	}
+	w = &walk{app: a, given: given, in: inspect.New(given), kinds: inspect.UsualKinds}
+	if allKinds {
+		w.kinds = nil
+	}
+	w.stepper, w.release, err = a.stepperOf(ctx, given)
+	return w, err
+}
+
+func (w *walk) close() { w.release() }
+
+func (w *walk) begin(ctx context.Context, event string) error {
+	if w.label(w.given.Manifest); event != "" {
+		return w.do(ctx, "go", event)
 	}
 	logs, err := w.allLogs(ctx, w.given)
 	if err != nil {
@@ -85,7 +107,7 @@ func (w *walk) begin(ctx context.Context, args []string) error {
 	return cmp.Or(scan.Err, errors.New("the window has no events"))
 }
 
-func (w *walk) commandLoop(ctx context.Context, input io.Reader) error {
+func (a *app) commandLoop(ctx context.Context, input io.Reader, do walker) error {
 	// Reading apart lets an interrupt end the wait for a line.
 	lines := make(chan string)
 	go func() {
@@ -99,7 +121,7 @@ func (w *walk) commandLoop(ctx context.Context, input io.Reader) error {
 		}
 	}()
 	for last := "next"; ; {
-		fmt.Fprint(w.stderr, "(step) ")
+		fmt.Fprint(a.stderr, "(step) ")
 		select {
 		case <-ctx.Done():
 			return nil
@@ -110,12 +132,12 @@ func (w *walk) commandLoop(ctx context.Context, input io.Reader) error {
 			last = cmp.Or(line, last)
 		}
 		command, argument, _ := strings.Cut(last, " ")
-		if err := w.do(ctx, command, strings.TrimSpace(argument)); err != nil && w.json {
-			if err := w.printJSON(map[string]string{"error": err.Error()}); err != nil {
+		if err := do(ctx, command, strings.TrimSpace(argument)); err != nil && a.json {
+			if err := a.printJSON(map[string]string{"error": err.Error()}); err != nil {
 				return err
 			}
 		} else if err != nil {
-			fmt.Fprintln(w.stderr, err)
+			fmt.Fprintln(a.stderr, err)
 		}
 	}
 }
@@ -124,6 +146,8 @@ func (w *walk) do(ctx context.Context, command, argument string) error {
 	var to format.EventID
 	var err error
 	switch command {
+	case beginning:
+		return w.begin(ctx, argument)
 	case "n", "next", "N", "Next", "b", "back", "B", "Back", "f", "follow", "r", "reply":
 		to, err = w.destination(ctx, command[0], argument)
 	case "g", "go":
@@ -200,13 +224,16 @@ func (w *walk) enter(ctx context.Context, id format.EventID) error {
 	if _, err := holder.Locate(id); err != nil {
 		return err
 	}
-	in := inspect.New(holder)
-	stepper, err := in.NewStepper()
+	if w.env != nil { // another session may have the next one, and be waiting for this
+		w.release()
+		w.release = func() {}
+	}
+	stepper, release, err := w.stepperOf(ctx, holder)
 	if err != nil {
 		return err
 	}
-	w.stepper.Close()
-	w.in, w.stepper = in, stepper
+	w.release()
+	w.in, w.stepper, w.release = inspect.New(holder), stepper, release
 	return nil
 }
 

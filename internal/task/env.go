@@ -1,6 +1,7 @@
 package task
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -127,7 +128,7 @@ func (e *Env) Window(ctx context.Context, ref WindowRef) (*window.Window, error)
 		return w.(*window.Window), nil
 	}
 	h := format.Hash(ref)
-	return Keep(ctx, e, "window "+h.String(), func(dir string) (*window.Window, int64, error) {
+	return Keep(ctx, e, windowKey(h), func(dir string) (*window.Window, int64, error) {
 		archive, err := e.job.Shared(ctx, h)
 		if err != nil {
 			return nil, 0, err
@@ -141,4 +142,18 @@ func (e *Env) Window(ctx context.Context, ref WindowRef) (*window.Window, error)
 		}
 		return w, 0, err
 	})
+}
+
+func windowKey(h format.Hash) string { return "window " + h.String() }
+
+// KeepWindow has Window return a window that this task has written in a Dir, with its cache, to later tasks that are sent its like.
+func (e *Env) KeepWindow(ctx context.Context, w *window.Window) error {
+	_, err := Keep(ctx, e, windowKey(w.Hash), func(dir string) (*window.Window, int64, error) {
+		if err := cmp.Or(os.Remove(dir), os.Rename(w.Dir(), dir)); err != nil {
+			return nil, 0, err
+		}
+		moved, err := window.Open(dir)
+		return moved, 0, err
+	})
+	return err
 }

@@ -74,6 +74,9 @@ type Manifest struct {
 	// Plan is set in a lazy window. Its chunks say where to fetch what the window lacks.
 	Plan []format.Hash `json:"plan,omitempty"`
 
+	// Story is set in a stub, and in its extensions.
+	Story *Story `json:"story,omitempty"`
+
 	// ListsCallers is set only in a plan, from 0.8 on.
 	ListsCallers bool `json:"lists_callers,omitempty"`
 

@@ -44,7 +44,8 @@ type Cache struct {
 	Options
 	files *files
 	added chan struct{} // holds a value while the queue may not be empty
-	scans chan struct{} // holds a value for each search that is running
+	// These hold a value for each search that is running. The long ones, for hits only, have their own, so that none waits behind them.
+	scans, sweeps chan struct{}
 
 	flushes atomic.Uint32
 
@@ -74,8 +75,11 @@ type Counts struct {
 
 // New returns a cache. It touches the disk only in Run, and to serve readers.
 func New(o Options) *Cache {
-	const scansAtOnce = 4
-	return &Cache{Options: o, files: &files{dir: o.Dir, limit: o.Size, reserve: o.Reserve}, added: make(chan struct{}, 1), scans: make(chan struct{}, scansAtOnce)}
+	const scansAtOnce, sweepsAtOnce = 4, 2
+	return &Cache{
+		Options: o, files: &files{dir: o.Dir, limit: o.Size, reserve: o.Reserve}, added: make(chan struct{}, 1),
+		scans: make(chan struct{}, scansAtOnce), sweeps: make(chan struct{}, sweepsAtOnce),
+	}
 }
 
 // Add implements collect.Cache.

@@ -21,10 +21,14 @@ func (c *Cache) search(ctx context.Context, r *reader, request *caches.Request) 
 	if len(c.Scanner) == 0 {
 		return errors.New("this agent cannot search")
 	}
-	if err := c.awaitTurn(ctx, r); err != nil {
+	turns := c.scans
+	if request.HitsOnly {
+		turns = c.sweeps
+	}
+	if err := awaitTurn(ctx, r, turns); err != nil {
 		return err
 	}
-	defer func() { <-c.scans }()
+	defer func() { <-turns }()
 	c.mu.Lock()
 	c.counts.Searches++
 	c.mu.Unlock()
@@ -62,11 +66,11 @@ func (c *Cache) search(ctx context.Context, r *reader, request *caches.Request) 
 	return r.send(&caches.Reply{Account: account(entries, scanned, request.From, request.To)})
 }
 
-// awaitTurn takes a place in c.scans. Meanwhile it tells the reader that the host is not silent.
-func (c *Cache) awaitTurn(ctx context.Context, r *reader) error {
+// awaitTurn takes a place among some searches. Meanwhile it tells the reader that the host is not silent.
+func awaitTurn(ctx context.Context, r *reader, turns chan struct{}) error {
 	for {
 		select {
-		case c.scans <- struct{}{}:
+		case turns <- struct{}{}:
 			return nil
 		case <-time.After(caches.DefaultTimeout / 3):
 			if err := r.send(&caches.Reply{Queued: true}); err != nil {

@@ -18,7 +18,7 @@ import (
 
 const (
 	// readersAtOnce bounds the tunnels that are served through each recorder.
-	readersAtOnce = 8
+	readersAtOnce = 16
 	// readerTimeout is how long a reader may keep the host waiting.
 	readerTimeout = time.Minute
 )

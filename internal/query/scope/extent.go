@@ -86,11 +86,19 @@ func (e *Extent) NoteIn(w *window.Window) error {
 	return os.WriteFile(w.Cache(noteName), text, 0o600)
 }
 
+// NoteOf returns what NoteIn has kept with a window, or with the one that its stub stands for. It may be nothing.
+func NoteOf(w *window.Window) []byte {
+	if story := w.Root().Story; story != nil {
+		return story.Note
+	}
+	noted, _ := packs.ReadFile(filepath.Split(w.Cache(noteName))) // a cache may be deleted
+	return noted
+}
+
 // Noted returns the extent that is kept with a window, or nil unless that covers every event which holds some text.
 func Noted(w *window.Window, text string) *Extent {
 	e := new(Extent)
-	noted, _ := packs.ReadFile(filepath.Split(w.Cache(noteName))) // a cache may be deleted
-	if json.Unmarshal(noted, e) != nil || e.Text == "" || !strings.Contains(text, e.Text) {
+	if json.Unmarshal(NoteOf(w), e) != nil || e.Text == "" || !strings.Contains(text, e.Text) {
 		return nil
 	}
 	return e

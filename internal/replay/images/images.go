@@ -38,6 +38,13 @@ type Store struct{ window *window.Window }
 // Of returns the Store in a window's cache, which its extensions share.
 func Of(w *window.Window) *Store { return &Store{w.Root()} }
 
+// MoveTo gives the images to another Store, which must have none.
+func (st *Store) MoveTo(other *Store) {
+	if other.window.MakeCache() == nil {
+		_ = os.Rename(st.window.Cache("images"), other.window.Cache("images")) // it may have none
+	}
+}
+
 // folder has a process's images. Each is an s2 stream, named by the event whose question the process is asking.
 func (st *Store) folder(p *window.Process) string {
 	return filepath.Join(st.window.Cache("images"), p.ID.String())

@@ -42,6 +42,8 @@ type Catalog struct {
 	elsewhere map[*format.Summary]string    // the group of each of them that is not in a main one
 	wanted    func(*format.Summary) bool    // if not nil, a listing keeps only these
 
+	lookedAhead *view // see LookAhead
+
 	acceptsUnlisted bool                 // the pull in progress may lack a cluster that was taken out of the config
 	destroyed       map[format.Hash]bool // the chunks of which the pull in progress has found no copy
 	patience        time.Duration        // how long a look waits for an archive, if the call in progress may need one
