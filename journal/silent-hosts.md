@@ -14,15 +14,19 @@ These were measured with a prototype on the production profile, at 60 processes.
 | The same, asked 75 s early | 53 | 727 | 45 |
 | **Only what other hosts' hits name** | 26 | 459 | 29 |
 
-Every message is cached at both ends, so the rule loses no message that has one end on another host. The prototype stopped there, and had three holes.
+Every message is cached at both ends, so the rule loses no message that has one end on another host. The prototype stopped there, and had four holes.
 
 | Hole | Closed by |
 |---|---|
 | A named process passes the text to another silent one | What a replay finds names peers too, and the step is repeated until nothing new is named. |
 | A request through a proxy names no peer | Its reply does, so hosts report the first reply to each hit. An unanswered request may have gone anywhere, and has all of that time replayed. |
+| A raw write names no peer in its own record | A test by someone else found that this lost a hop between two processes of a frozen host. Leads now come from the table of links, and a recorded peer that cannot be named counts as any. |
 | The answer claimed all of its time | Each skipped process is a gap under `missing`, so a script that trusts `from`, `to` and `missing` is not misled, and finding nothing exits 3. |
 
-The rule applies only to a host that is silent throughout: a lost frame, the messages level and a number in protobuf are replayed as before. Nor does it apply to a window of under 1.25 million events, which costs about 20 s of CPU at worst.
+The rule does not apply to a window of under 1.25 million events, which costs about 20 s of CPU at worst. Segments that need few or no senders, as after a lost frame or at the messages level, are still replayed unnamed, the smallest first, up to that many events.
+That bound came from the profile's hot process: 20,000 messages a second at the messages level, which no host caches, and which every history fetched whole.
+
+With the rule, one history of 30 processes had the same 157 events with a host paused as without. That host had some of the story's processes, so their senders ran too: 63 s of CPU against 39.
 
 ## Who says what was not scanned
 

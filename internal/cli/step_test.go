@@ -28,7 +28,7 @@ type reply struct {
 func commandLoop(t *testing.T, input string, args ...string) (replies []reply) {
 	t.Helper()
 	var stdout, stderr bytes.Buffer
-	root := (&app{stdout: &stdout, stderr: &stderr}).root()
+	root := (&app{stdout: &stdout, stderr: &stderr, dealers: new(dealers)}).root()
 	root.SetArgs(append(args, "--json"))
 	root.SetIn(strings.NewReader(input))
 	if err := root.ExecuteContext(t.Context()); err != nil {
