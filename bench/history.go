@@ -24,9 +24,9 @@ type historyBench struct {
 	audit
 	options profile.Options
 	paused  int
+	local   bool
 
 	fleet *profile.Fleet
-	asked int
 }
 
 func historyBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) error {
@@ -36,6 +36,8 @@ func historyBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures)
 	flags.IntVar(&b.histories, "histories", 3, "how many ordinary requests to ask about")
 	flags.IntVar(&b.wide, "wide", 1, "how many requests that fan out to 100 calls")
 	flags.IntVar(&b.paused, "paused", 1, "how many ordinary ones with a host paused")
+	// Use this to see what workers gain. It is off because it doubles the time. See journal/history-on-workers.md.
+	flags.BoolVar(&b.local, "local", false, "ask about each request again, with --local")
 	flags.DurationVar(&b.offBy, "off-by", 0, "how much too early the engineer guesses the time of each (default: a quarter of an epoch)")
 	flags.StringVar(&b.cores, "cores", "", "the engineer's `cores`, as taskset lists them (default: all)")
 	return func(ctx context.Context, r *rig, f *figures) (err error) {
@@ -102,22 +104,26 @@ func (b *historyBench) record(ctx context.Context) error {
 }
 
 func (b *historyBench) investigate(ctx context.Context, kind string, lines []*liveLine) {
-	b.asked++
-	window, shipment := filepath.Join(b.rig.dir, fmt.Sprint("story-", b.asked)), shipmentID.FindString(lines[0].text)
-	defer b.rig.remove(window)
-	if err := b.timeFirstMinute(ctx, kind, shipment, lines, window); err != nil {
-		b.fail(fmt.Errorf("%s: %w", shipment, err))
+	ask := func(kind string, flags ...string) {
+		window, shipment := filepath.Join(b.rig.dir, "story"), shipmentID.FindString(lines[0].text)
+		defer b.rig.remove(window)
+		if err := b.timeFirstMinute(ctx, kind, shipment, lines, window, flags); err != nil {
+			b.fail(fmt.Errorf("%s: %w", shipment, err))
+		}
+	}
+	if ask(kind); b.local {
+		ask(kind+", with --local", "--local")
 	}
 }
 
-func (b *historyBench) timeFirstMinute(ctx context.Context, kind, shipment string, lines []*liveLine, window string) error {
+func (b *historyBench) timeFirstMinute(ctx context.Context, kind, shipment string, lines []*liveLine, window string, flags []string) error {
 	var h struct {
 		history
 		Replayed int `json:"replayed_processes"`
 	}
 	listed := &firstSight{text: []byte("not yet replayed"), began: time.Now()}
 	around := lines[0].at.Add(-cmp.Or(b.offBy, b.Epoch/4)).Format(time.RFC3339Nano)
-	told, err := b.askWatching(ctx, listed, &h, "history", shipment, "--around", around, "-o", window)
+	told, err := b.askWatching(ctx, listed, &h, append([]string{"history", shipment, "--around", around, "-o", window}, flags...)...)
 	if err != nil {
 		return err
 	}
@@ -141,11 +147,11 @@ func (b *historyBench) timeFirstMinute(ctx context.Context, kind, shipment strin
 		return err
 	}
 	b.figures.add("history and first state"+kind+", s", (told.Wall + state.Wall).Seconds())
-	b.figures.add("first state, s", state.Wall.Seconds()).AtMost = 2
+	b.figures.add("first state"+kind+", s", state.Wall.Seconds()).AtMost = 2
 	for _, e := range h.Events[first+1:] {
 		if e.Process == h.Events[first].Process {
 			state, err = b.ask(ctx, nil, "state", window, e.ID)
-			b.figures.add("state near that, s", state.Wall.Seconds()).AtMost = 0.3
+			b.figures.add("state near that"+kind+", s", state.Wall.Seconds()).AtMost = 0.3
 			break
 		}
 	}
