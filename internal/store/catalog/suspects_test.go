@@ -89,6 +89,20 @@ func TestASearchReplaysOrListsAllThatNoHostScannedAndLosesNoMessage(t *testing.T
 		}
 		gaps, _ := w.suspects.describeSkipped(seal.Stretch{From: m.From, To: m.To})
 		skippedAny += min(len(gaps), 1)
+		replayed := uint64(0) // the events of unscanned segments, on hosts that answer
+		for id, p := range planned {
+			for _, s := range p.Segments {
+				if !silent[(id-1)/perHost] && len(w.latest.uncovered(s)) > 0 && w.suspects.chosen[idOf(s)] {
+					replayed += s.Last - s.First
+				}
+			}
+		}
+		for _, s := range w.suspects.skipped {
+			isSilent := silent[(s.process.ID-1)/perHost]
+			if w.isNamed(s, w.suspects.leads) || !isSilent && replayed+length-1 <= w.SpareEvents/4 {
+				t.Errorf("seed %d: %+v is skipped, though it is named, or its host answers and there is room for it", seed, s)
+			}
+		}
 		for id, p := range planned {
 			for seq := uint64(1); seq <= epochs*length; seq++ {
 				isListed := slices.ContainsFunc(gaps, func(g window.Gap) bool { return g.ID == id && g.Overlaps(int64(seq)*second, int64(seq)*second) })
