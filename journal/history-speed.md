@@ -80,10 +80,36 @@ These are single runs on two whole windows, afterwards. Contention for the cores
 
 So the aim of 1.3 replays is missed on the large window: 1.4 for `events`, 1.5 for Parquet and 1.9 for OTLP. Two thirds of that replay is the services' own code.
 
+## Following the bottleneck in 0.8
+
+One history was asked again and again of the production profile: 30 processes, `-compute 0.25`, 130 s of load, 23 processes in the story, and the same 157 events each time.
+The machine had one to five runnable threads for each core, so these are CPU times, of single runs. The first run already had small frames and [no plan of all of `--within`](silent-hosts.md).
+
+| Finding | Change | Before | After |
+|---|---|---|---|
+| Looking for bytes that are printed as lists of numbers was 60% of undoing encodings. It visited every byte of every text, twice. | One pass says which kinds of byte a text has, and most others are skipped. Lists and runs are found by looking back from the end of each place that one could fill. | The hosts' scans, 106 s | 26 s |
+| The replay's search undid encodings through whole segments. The sweep now covers the rest, so the option that was rejected above has no cost. | It searches only the answer's time. | The scanner, in the command, 19.4 s, with the row above | 1.5 s |
+| Any call through NAT or a proxy had its trace fetch and order **every log of the fleet**, in case a second backend got it. At full size that is 6 GB. | The plan lists each process's callers, and a few seconds of those logs are read as they are. | 6.2 s, and 112 MB | 0.12 s |
+| A frame is 2 kB a message, and a replay needs a seventh of it. | A small frame of only that, which names the whole one, so the summaries do not grow | About 7 times as much, by an earlier count | 29 MB, as the remembered inputs show |
+| Segments at the messages level were read before any replay began. | Both run at once. | 1.1 s of waiting | none |
+| The binary was unpacked again, on one core, for its protobuf types. | Its pieces are decoded at once, and the types are found during the replay. | 0.3 s of waiting | 0.08 s |
+
+The command went from 65 s of CPU to 39, of which 14 are the services' own code. Giving the scans' heap more room, and reusing their frames' memory, halved their collecting and did not show in their total.
+
+These remove waits, and were not timed apart: tunnels are opened while the summaries come; what the plan adds to the first guess is fetched beside it; the last 4 s are not planned if the story ended well before; and a host that has ignored a scan is not waited for again.
+
+A small frame repeats bytes of the whole one. Splitting the frame would take no less disk, since a delivered body compresses to a reference to its read, and every scan would have to merge the two.
+
+**Numbers.** An id of digits had every gRPC service replayed, since hosts have no types. They now read each number as every type that it could have. I first counted any number that held the digits as a hit. But about one message in 10,000 has any six digits by chance, read so, and each hit widens the window.
+So only an equal number is a hit, and the rest count as not scanned.
+
+**Stopping at the story's end** was weighed again. It would spare two fifths of the replay on average, or about 11 s of the 39. But nothing would be compared with a checkpoint, no image could be kept, and the first `state` would replay its whole segment. It was not built.
+
 ## What is left
 
-- **The plan still grows with the fleet:** about 140 MB of summaries and 20 s of CPU at 480 hosts. It is hidden in part, and not removed. A time that is minutes off has all the summaries in between read.
-- **A lost host's processes are searched by replay,** with all their senders, for any story from before the loss.
-- **A host on a very lossy link** can hold a history up for minutes, since 256 kB/s is enough to be waited for.
-- **`pull` decodes every log about six times** to pair its messages, and two of those steps use one core. Its memory [still grows](bugs/N-pairing-holds-every-message.md).
+- **The sweep grows with the fleet and with `--within`:** about 50 µs a message on this machine, of which 15 are decrypting and decompressing. Its profile is now flat. On real hosts it is spread out, and on one machine it is not. Ten histories sweep ten times.
+- **A story that spans two epochs, or is recent, reads the fleet's summaries** of that time, since only single epochs have stored plans.
+- **A story with a queue in it** still fetches every log, to find the consumers.
+- **A busy process on the story's path is replayed for a whole epoch,** which takes as long as it took live.
+- **Pairing comes before the replay,** and decodes the story's logs several times: 3.6 s of the 39.
 - **OTLP holds every span** until the replay has ended, since a request may cross epochs.
