@@ -18,8 +18,8 @@ type Evidence struct {
 type Promise struct {
 	Host        hostid.ID
 	Since, Time int64
-	// Reports says that it tells of some process, and Idle that none of those was still running.
-	Reports, Idle bool
+	// Idle says that no process was running, and Final that none is taken to start soon afterwards.
+	Idle, Final bool
 }
 
 // Add takes in one summary.
@@ -42,11 +42,11 @@ func (e *Evidence) Add(p Promise, r Report) {
 		h.Ranges = append(h.Ranges, r.Events)
 	}
 	h.Drained, h.Promised = max(h.Drained, r.Drained), max(h.Promised, p.Time)
-	if p.Reports {
-		h.began = min(h.began, p.Since+1)
-	}
-	if p.Idle && r.Drained != 0 {
+	h.began = min(h.began, p.Since+1)
+	if p.Idle && r.Drained != 0 && p.Final {
 		h.idle = max(h.idle, p.Time)
+	} else if p.Idle && r.Drained != 0 { // the next process may be read at a stamp that is so far behind its own
+		h.idle = max(h.idle, p.Time-LongestTail)
 	}
 }
 
@@ -56,7 +56,7 @@ func (e *Evidence) Measured(host hostid.ID, from, to int64) bool {
 }
 
 // Hosts returns the clocks that a host has had by a cut, the latest last. The cut is one that the seal has otherwise accounted for.
-// Nothing more is awaited of a clock if its host is absent, has been idle since the cut, or has promised more without it.
+// Nothing more is awaited of a clock if its host is absent, has been idle long enough since the cut, or has promised more without it.
 func (e *Evidence) Hosts(host hostid.ID, cut int64, absent bool) (hosts []Host) {
 	promised := int64(0)
 	for _, p := range e.unmeasured[host] {
@@ -71,6 +71,18 @@ func (e *Evidence) Hosts(host hostid.ID, cut int64, absent bool) (hosts []Host) 
 	}
 	hosts = slices.DeleteFunc(hosts, func(h Host) bool { return h.began > cut })
 	slices.SortFunc(hosts, func(a, b Host) int { return cmp.Or(cmp.Compare(a.Promised, b.Promised), cmp.Compare(a.ID, b.ID)) })
+	return hosts
+}
+
+// Joined returns a host's clocks that began so soon after a cut that a read before it may be of their writes.
+// Nothing is awaited of them, or any host that joined could take back a seal.
+func (e *Evidence) Joined(host hostid.ID, cut int64) (hosts []Host) {
+	for _, h := range e.hosts[host] {
+		if cut < h.began && h.began <= cut+LongestTail {
+			hosts = append(hosts, *h)
+			hosts[len(hosts)-1].Ended = true
+		}
+	}
 	return hosts
 }
 

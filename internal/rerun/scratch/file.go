@@ -12,6 +12,7 @@ import (
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/scratch/memcached"
 	"reprise.dev/reprise/internal/rerun/scratch/mongodb"
+	"reprise.dev/reprise/internal/rerun/scratch/mysql"
 	"reprise.dev/reprise/internal/rerun/scratch/postgres"
 	"reprise.dev/reprise/internal/rerun/scratch/redis"
 	"reprise.dev/reprise/internal/rerun/simkernel"
@@ -28,7 +29,9 @@ type entry struct {
 	Snapshot   string `yaml:"snapshot"`
 	Bindir     string `yaml:"bindir"`
 
-	OnlyRecordedClients bool `yaml:"only_recorded_clients"`
+	OnlyRecordedClients bool              `yaml:"only_recorded_clients"`
+	NoExpiry            bool              `yaml:"no_expiry"`
+	Settings            map[string]string `yaml:"settings"`
 }
 
 // A proxyEntry is one proxy there.
@@ -41,8 +44,10 @@ type proxyEntry struct {
 // Load reads the file of --scratch. The paths in it are relative to its folder. Nothing is restored until a rerun needs it.
 func Load(path string) (*Set, error) {
 	var contents struct {
-		Stores  []entry      `yaml:"stores"`
-		Proxies []proxyEntry `yaml:"proxies"`
+		Stores   []entry      `yaml:"stores"`
+		Proxies  []proxyEntry `yaml:"proxies"`
+		Sinks    []string     `yaml:"sinks"`
+		RaceFree []string     `yaml:"no_data_races"`
 	}
 	file, err := yamlfile.Load(path, &contents)
 	if err != nil {
@@ -52,10 +57,10 @@ func Load(path string) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(contents.Stores)+len(contents.Proxies) == 0 {
-		file.At("stores").Errorf("list at least one store or proxy")
+	if len(contents.Stores)+len(contents.Proxies)+len(contents.Sinks)+len(contents.RaceFree) == 0 {
+		file.At("stores").Errorf("list at least one store, or make another declaration")
 	}
-	set, backups := new(Set), map[string]bool{}
+	set, backups := &Set{raceFree: contents.RaceFree}, map[string]bool{}
 	for i, e := range contents.Stores {
 		at := file.At("stores", i)
 		address := parseAddress(e.Address, at.At("address"))
@@ -71,6 +76,9 @@ func Load(path string) (*Set, error) {
 		set.stores = append(set.stores, &store{address: address, engine: e.engine(at), onlyRecorded: e.OnlyRecordedClients, hasSnapshot: e.Dump+e.Snapshot != ""})
 	}
 	set.addProxies(file, contents.Proxies)
+	for i, sink := range contents.Sinks {
+		set.sinks = append(set.sinks, parseAddress(sink, file.At("sinks", i)))
+	}
 	if err := file.Err(); err != nil {
 		return nil, err
 	}
@@ -115,6 +123,7 @@ var backupFields = map[string]map[string]bool{
 	"postgres":  {"base_backup": true, "wal_archive": true, "dump": false},
 	"redis":     {"snapshot": false},
 	"memcached": {},
+	"mysql":     {"snapshot": true, "dump": false},
 	"mongodb":   {"snapshot": true, "dump": true},
 }
 
@@ -151,13 +160,21 @@ func (e *entry) engine(at yamlfile.Place) engine.Engine {
 	if len(backupFields[e.Kind]) == 2 && (e.Dump == "") == (e.Snapshot == "") {
 		at.Errorf("a store of kind %s needs either snapshot or dump", e.Kind)
 	}
+	if e.NoExpiry && e.Kind != "memcached" {
+		at.At("no_expiry").Errorf("kind %s takes no no_expiry, since its backup has each key's time to live", e.Kind)
+	}
+	if e.Settings != nil && e.Kind != "mysql" {
+		at.At("settings").Errorf("kind %s takes no settings", e.Kind)
+	}
 	switch e.Kind {
 	case "redis":
 		return &redis.Engine{Snapshot: e.Snapshot, Bindir: e.Bindir}
 	case "memcached":
-		return &memcached.Engine{Bindir: e.Bindir}
+		return &memcached.Engine{Bindir: e.Bindir, NoExpiry: e.NoExpiry}
 	case "mongodb":
 		return &mongodb.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir}
+	case "mysql":
+		return &mysql.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir, Settings: e.Settings}
 	case "postgres":
 		if (e.Dump == "") == (e.BaseBackup == "") || (e.BaseBackup == "") != (e.WALArchive == "") {
 			at.Errorf("a store of kind postgres needs either base_backup and wal_archive, or dump")
