@@ -15,6 +15,7 @@
 //	go run ./bench fleet        three clusters at several sizes, beside a stock fleet
 //	go run ./bench faults       the share of windows that seal and replay exactly, while things fail
 //	go run ./bench replay       a window's replay, against what it cost live
+//	go run ./bench workers      the same on 2 to 16 cores of workers, with stored results, and while workers fail
 //	go run ./bench cost         the CPU of agents and recorders on the production profile, idle and busy
 //	go run ./bench message-cost the same for each message of plain Larkspur, and the whole beside OpenTelemetry
 //	go run ./bench hosts        how the seal's lag and the cost of recording grow with the number of hosts
@@ -78,6 +79,7 @@ var benchmarks = map[string]benchmark{
 	"shedding":         sheddingBenchmark,
 	"status":           statusBenchmark,
 	"ui":               uiBenchmark,
+	"workers":          workersBenchmark,
 	"wait":             waitBenchmark,
 }
 

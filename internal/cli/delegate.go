@@ -126,7 +126,8 @@ func (a *app) delegate(ctx context.Context, w *window.Window, file *outputFile) 
 	if err != nil || !d.HasWorkers(ctx) {
 		return false, err
 	}
-	if w, err = planOf(ctx, w.Root()); err != nil {
+	named, printed := w.Root(), &noticing{Writer: a.stdout}
+	if w, err = planOf(ctx, named); err != nil {
 		return false, err
 	}
 	t := task.Task[commandLine]{
@@ -140,7 +141,7 @@ func (a *app) delegate(ctx context.Context, w *window.Window, file *outputFile) 
 		return err
 	}
 	if file == nil {
-		err = run(a.stdout)
+		err = run(printed)
 	} else {
 		var stop func()
 		ctx, stop = untilHangUp(ctx)
@@ -149,6 +150,9 @@ func (a *app) delegate(ctx context.Context, w *window.Window, file *outputFile) 
 		err = file.write(run)
 	}
 	if failed, ok := errors.AsType[*commandError](err); ok {
+		if !printed.any && hasWhole(named) {
+			return false, nil
+		}
 		e := &exit{code: failed.Code, err: errors.New(failed.Text)}
 		if failed.Report != nil {
 			e.report = failed.Report
@@ -159,6 +163,23 @@ func (a *app) delegate(ctx context.Context, w *window.Window, file *outputFile) 
 		_, err = a.stdout.Write(stdout)
 	}
 	return true, err
+}
+
+// hasWhole reports whether all of a window has been fetched into its cache. It then answers even if the fleet no longer has that time.
+func hasWhole(w *window.Window) bool {
+	_, err := w.Extended("whole")
+	return err == nil
+}
+
+// A noticing is a writer that knows whether it has been written to.
+type noticing struct {
+	io.Writer
+	any bool
+}
+
+func (w *noticing) Write(b []byte) (int, error) {
+	w.any = true
+	return w.Writer.Write(b)
 }
 
 // planOf returns a window with w's plan, and none of its segments.

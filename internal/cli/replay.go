@@ -61,7 +61,7 @@ func (a *app) judge(ctx context.Context, dir string, o replay.Options) (*replay.
 		return nil, err
 	}
 	if w.Opened != nil && !w.InPart() {
-		if verdict, err := a.judgeOnWorkers(ctx, w, o); verdict != nil || err != nil {
+		if verdict, err := a.judgeOnWorkers(ctx, w, o); verdict != nil || err != nil && (ctx.Err() != nil || !hasWhole(w)) {
 			return verdict, err
 		}
 	}

@@ -50,7 +50,8 @@ type segmentOutcome struct {
 	State                 format.Hash
 	Recalled              bool
 
-	// Only the logs of its Witnesses can show that a write was made after all, so an outcome that has one is not stored.
+	// Witnessed says that other segments of the window decide whether some write was made. Such an outcome is not stored.
+	Witnessed        bool
 	Unconfirmed      Unconfirmed
 	UnconfirmedPeers []format.ProcessID
 	Stdout, Stderr   []byte
@@ -146,7 +147,7 @@ func (t *batchTask) store(ctx context.Context, outcomes []segmentOutcome) error 
 	var storing errgroup.Group
 	storing.SetLimit(storedAtOnce)
 	for _, o := range outcomes {
-		if o.Stdout, o.Stderr = nil, nil; o.Unconfirmed == (Unconfirmed{}) {
+		if o.Stdout, o.Stderr = nil, nil; !o.Witnessed && o.Unconfirmed == (Unconfirmed{}) {
 			storing.Go(func() error {
 				encoded, err := tasks.Encode(o)
 				if err == nil {
@@ -231,12 +232,24 @@ func (t *batchTask) replay(ctx context.Context) error {
 	return err
 }
 
+// groups is plan, for a task. If every goal has its frames then each runs alone, and no pass over the logs is needed to know that.
+func (t *batchTask) groups(ctx context.Context, goals []goal) (groups [][]goal, _ error) {
+	if len(t.Regenerated) > 0 {
+		return plan(ctx, t.window, goals)
+	}
+	for i, g := range goals {
+		g.asked, g.index = true, i
+		groups = append(groups, []goal{g})
+	}
+	return groups, nil
+}
+
 // collect is given what the replay found.
 func (t *batchTask) collect(outcomes map[*window.Segment]*outcome) {
 	for s, o := range outcomes {
 		t.result.Outcomes = append(t.result.Outcomes, segmentOutcome{
 			Segment: s.ID(), Counts: o.Counts, Recorded: o.recorded, Regenerated: o.regenerated, State: o.state,
-			Unconfirmed: o.unconfirmed, UnconfirmedPeers: o.unconfirmedPeers, Stdout: o.stdout, Stderr: o.stderr,
+			Witnessed: o.witnessed, Unconfirmed: o.unconfirmed, UnconfirmedPeers: o.unconfirmedPeers, Stdout: o.stdout, Stderr: o.stderr,
 		})
 	}
 }

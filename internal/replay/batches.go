@@ -18,7 +18,7 @@ const (
 	// batchesPerCore is how many tasks there are for each core, if the segments allow. The last to end decides the wait.
 	batchesPerCore = 12
 	// A batch has at least leastBatch events, so that its fixed costs are small, and at most mostBatch, which take a few seconds.
-	leastBatch, mostBatch = 20_000, 1_000_000
+	leastBatch, mostBatch = 20_000, 400_000
 )
 
 // A bundle is the segments of one task.

@@ -52,6 +52,7 @@ type dealing struct {
 
 	pending   map[*window.Segment]bool
 	uncached  map[*window.Segment]bool
+	failedAt  map[*window.Segment]time.Time // when its host first gave no frame; zero once that has had a second chance
 	witnesses map[*window.Segment][]*window.Segment
 	outcomes  map[*window.Segment]*outcome
 	suspects  []*suspect
@@ -62,6 +63,10 @@ type dealing struct {
 	costs       map[uint64]*[2]Cost // by worker's process: the least and the most that it had used
 	dealt       Dealt
 }
+
+// secondChanceAfter is when a host that gave no frames is asked once more, before its peers are replayed in its place.
+// A first round that takes minutes outlasts most of what ails a host.
+const secondChanceAfter = 30 * time.Second
 
 // A suspect is a task that has diverged once.
 type suspect struct {
@@ -78,7 +83,7 @@ func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Op
 	d := &dealing{
 		plan: plan, dealer: dealer, options: o, segments: plan.SegmentsByID(), senders: plan.Senders(),
 		pending: map[*window.Segment]bool{}, uncached: map[*window.Segment]bool{}, witnesses: map[*window.Segment][]*window.Segment{},
-		outcomes: map[*window.Segment]*outcome{}, costs: map[uint64]*[2]Cost{},
+		failedAt: map[*window.Segment]time.Time{}, outcomes: map[*window.Segment]*outcome{}, costs: map[uint64]*[2]Cost{},
 	}
 	var epochs [][]goal
 	for _, e := range plan.Share(o.Part) {
@@ -125,6 +130,11 @@ func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Op
 
 // replayPending deals one round.
 func (d *dealing) replayPending(ctx context.Context) error {
+	for s, at := range d.failedAt {
+		if !at.IsZero() && time.Since(at) > secondChanceAfter {
+			d.failedAt[s], d.uncached[s] = time.Time{}, s.IsUncached()
+		}
+	}
 	round, err := d.batches()
 	if err != nil {
 		return err
@@ -200,7 +210,11 @@ func (d *dealing) repeatSuspects(ctx context.Context) error {
 // take accepts a task's result.
 func (d *dealing) take(b batchArgs, r batchResult) error {
 	for _, id := range r.Uncached {
-		d.uncached[d.segments[id]] = true
+		s := d.segments[id]
+		if _, failed := d.failedAt[s]; !failed {
+			d.failedAt[s] = time.Now()
+		}
+		d.uncached[s] = true
 	}
 	if r.Diverged != nil && r.Diverged.before(d.diverged) {
 		d.diverged = r.Diverged

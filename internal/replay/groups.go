@@ -59,10 +59,17 @@ func eventsOf(goals []goal) (events uint64) {
 	return events
 }
 
+func (s *session) groupsFor(ctx context.Context, goals []goal) ([][]goal, error) {
+	if s.options.batch != nil {
+		return s.options.batch.groups(ctx, goals)
+	}
+	return plan(ctx, s.window, goals)
+}
+
 // run does a job, with one group to a core at a time. If the replay leaves the recording, the error is the
 // earliest *Divergence, whatever the order in which the processes happened to run.
 func (s *session) run(ctx context.Context, j job) error {
-	groups, err := plan(ctx, s.window, j.goals)
+	groups, err := s.groupsFor(ctx, j.goals)
 	if err != nil {
 		return err
 	}

@@ -136,6 +136,7 @@ type outcome struct {
 	recorded, regenerated Digest
 	state                 format.Hash
 	unconfirmed           Unconfirmed
+	witnessed             bool               // other segments decide whether some write was made
 	unconfirmedPeers      []format.ProcessID // those that may have read such a write
 	stdout, stderr        []byte
 }
@@ -145,6 +146,7 @@ func (o *outcome) note(w *window.Window, s *window.Segment, r *abi.Record, bytes
 	if format.IsDelivery(r) {
 		o.Deliveries++
 	}
+	o.witnessed = o.witnessed || w.NeedsWitnesses(s, r)
 	if w.Unconfirmed(s, r) {
 		if r.Flags&abi.Tagged != 0 {
 			o.unconfirmedPeers = append(o.unconfirmedPeers, format.ProcessID(r.Peer))

@@ -25,6 +25,7 @@ type Call struct {
 // A Listener hears from a task while it runs. Its fields may be used from any goroutine, and none is nil.
 type Listener struct {
 	Progress      func(fraction float64)
+	Queued        func() // the task has yet to get a core, and those that have one are not stuck
 	Output, Notes io.Writer
 }
 

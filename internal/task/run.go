@@ -194,7 +194,7 @@ func (r *run) start(ctx context.Context, it *item, on Status) {
 		}
 	}
 	go func() {
-		a.outcome, a.err = on.Run(ctx, it.Call, Listener{Progress: progress, Output: output, Notes: notes})
+		a.outcome, a.err = on.Run(ctx, it.Call, Listener{Progress: progress, Queued: hear, Output: output, Notes: notes})
 		r.ended <- a
 	}()
 }

@@ -275,6 +275,20 @@ func TestAnInteractiveTaskDoesNotWaitBehindAReplay(t *testing.T) {
 	})
 }
 
+func TestATaskThatIsQueuedBehindAnotherCommandsDoesNotComeHere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newPool(t, "us-1")
+		long := Task[sleeping]{Args: sleeping{For: 3 * time.Minute}, Cores: AllCores, Priority: Background}
+		var first sync.WaitGroup
+		defer first.Wait()
+		first.Go(func() { ranOn(t, pool.dealer(t), long) })
+		time.Sleep(time.Second)
+		if got := ranOn(t, pool.dealer(t), long); got != "us-1" {
+			t.Errorf("it ran on %s", got)
+		}
+	})
+}
+
 func TestAffinityHoldsAcrossCommandsUntilItsWorkerIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool, homes := newPool(t, "us-1", "us-2", "us-3"), map[string]string{}

@@ -72,12 +72,16 @@ func (s *Site) run(ctx context.Context, call Call, l Listener, job Job, gate *Ga
 	if run == nil {
 		return Outcome{}, fmt.Errorf("%w: it has no task named %q", ErrUnfit, call.Kind)
 	}
-	pass, err := gate.enter(ctx, call)
+	pass, err := gate.enter(ctx, call, l.Queued)
 	if err != nil {
 		return Outcome{}, err
 	}
 	defer pass.leave()
-	env := &Env{Output: l.Output, Notes: l.Notes, Priority: call.Priority, Cores: int(pass.weight), site: s, job: job, dealer: withoutWorkers(s, job, shared), progress: l.Progress, pass: pass}
+	env := &Env{Output: l.Output, Notes: l.Notes, Priority: call.Priority, Cores: int(pass.weight), site: s, job: job, dealer: withoutWorkers(s, job, shared), pass: pass}
+	env.progress = func(fraction float64) {
+		pass.moves.Add(1)
+		l.Progress(fraction)
+	}
 	env.fleet = sync.OnceValues(env.ownFleet)
 	defer func() {
 		for _, end := range slices.Backward(env.ending) {

@@ -49,7 +49,7 @@ func (j ownedJob) Owner() string { return j.owner }
 func TestWhatIsKeptIsSharedByItsOwnerUntilItIsEvicted(t *testing.T) {
 	site, closed := NewSite(t.TempDir()), closedFiles.Load()
 	run := func(owner string, a keeping) string {
-		l := Listener{func(float64) {}, io.Discard, io.Discard}
+		l := Listener{func(float64) {}, func() {}, io.Discard, io.Discard}
 		outcome, err := site.Run(t.Context(), Call{Kind: keepFile.name, Args: must.Get(Encode(a))}, l, ownedJob{owner: owner}, NewGate(1))
 		if err != nil {
 			return ""

@@ -13,6 +13,7 @@ import (
 
 	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // An excerpt is the plan of a few segments, from which a worker can replay them knowing nothing else of their window.
@@ -64,8 +65,10 @@ func (m *Manifest) Excerpt(run, read []*Segment) ([]byte, error) {
 		}
 	}
 	isRun := map[*Process]bool{}
+	mayNeedWitnesses := slices.ContainsFunc(run, func(s *Segment) bool { return s.Next == nil })
 	for _, s := range run {
 		c := *s
+		c.Pairs, c.Logs = nil, forReplay(s.Logs, mayNeedWitnesses)
 		copies[s], isRun[s.Process] = &c, isRun[s.Process] || s.IsExact()
 	}
 
@@ -84,6 +87,23 @@ func (m *Manifest) Excerpt(run, read []*Segment) ([]byte, error) {
 		p.Segments = append(p.Segments, copies[s])
 	}
 	return x.EncodePlan()
+}
+
+// forReplay returns parts without their senders and links, which are most of a plan. One sender shows that a part needs its frame.
+// A link matters only to Window.Unconfirmed, when that reads a peer's log.
+func forReplay(parts []Part, keepLinks bool) []Part {
+	parts = slices.Clone(parts)
+	for i := range parts {
+		p := &parts[i]
+		if p.Heard = nil; !keepLinks {
+			p.links = nil
+		}
+		if len(p.inputs.writes) > 0 {
+			w := p.inputs.writes[0]
+			p.Heard, p.inputs.writes = []Heard{{w.sender, w.last}}, []writes{w}
+		}
+	}
+	return parts
 }
 
 func compareSegments(a, b *Segment) int {
@@ -165,6 +185,12 @@ func (m *Manifest) Senders() func(*Segment) []*Segment {
 		}
 		return slices.SortedFunc(maps.Keys(senders), compareSegments)
 	}
+}
+
+// NeedsWitnesses reports whether Unconfirmed may read another segment's log for a record of s.
+func (w *Window) NeedsWitnesses(s *Segment, r *abi.Record) bool {
+	const lastPrintsAndExit = 3 // as in KilledAfter
+	return r.Flags&abi.Unmade != 0 && (r.Flags&abi.Concurrent != 0 || s.Next == nil && r.Seq+lastPrintsAndExit >= s.Last)
 }
 
 // Witnesses returns the other segments of a plan whose logs Window.Unconfirmed may read for one, given the peers of its unmade writes.

@@ -16,13 +16,12 @@ const patientTimeout = 10 * time.Second
 
 // catalogs gives each task of one command a catalog. They share their connections.
 type catalogs struct {
-	fleet           *client.Fleet
-	settings        config.Recording
+	shared          *catalog.Shared
 	prompt, patient *caches.Fleet
 }
 
 func newCatalogs(fleet *client.Fleet, settings config.Recording) *catalogs {
-	c := &catalogs{fleet: fleet, settings: settings, prompt: caches.New(fleet), patient: caches.New(fleet)}
+	c := &catalogs{shared: &catalog.Shared{Fleet: fleet, Settings: settings}, prompt: caches.New(fleet), patient: caches.New(fleet)}
 	c.patient.Timeout = patientTimeout
 	return c
 }
@@ -32,7 +31,7 @@ func (c *catalogs) Fleet(p task.Priority) (task.Fleet, error) {
 	if p == task.Background {
 		hosts = c.patient
 	}
-	opened, err := catalog.Sharing(c.fleet, hosts, c.settings)
+	opened, err := c.shared.Open(hosts)
 	if err != nil {
 		return nil, err
 	}

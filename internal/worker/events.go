@@ -47,6 +47,7 @@ func (w *eventWriter) end(last *event) {
 func (w *eventWriter) listener() task.Listener {
 	return task.Listener{
 		Progress: w.progress,
+		Queued:   func() { _ = w.send(event{Queued: true}) }, // the task's end says whether the command is there
 		Output:   writerFunc(func(b []byte) error { return w.send(event{Output: b}) }),
 		Notes:    writerFunc(func(b []byte) error { return w.send(event{Notes: b}) }),
 	}

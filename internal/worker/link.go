@@ -170,6 +170,8 @@ func runOn(conn *http.ClientConn, request *http.Request, listener task.Listener)
 			}
 		case e.Notes != nil:
 			_, _ = listener.Notes.Write(e.Notes) // it never fails
+		case e.Queued:
+			listener.Queued()
 		default:
 			listener.Progress(e.Progress)
 		}

@@ -59,6 +59,7 @@ type answer struct {
 // An event has one of its fields set.
 type event struct {
 	Progress      float64
+	Queued        bool
 	Output, Notes []byte
 	Ended         bool // and then, one of these
 	Outcome       task.Outcome

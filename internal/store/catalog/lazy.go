@@ -41,7 +41,7 @@ func (c *Catalog) SourceOf(ctx context.Context, m *window.Manifest, fetched func
 	v := &view{copies: make([]Copied, len(c.groups))}
 	if c.archives != nil {
 		var err error
-		if v, err = c.lookFor(ctx, between(m.From, m.To)); err != nil {
+		if v, err = c.lookToFetch(ctx, m.From, m.To); err != nil {
 			return nil, err
 		}
 	}

@@ -1,16 +1,54 @@
 package catalog
 
 import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/store/client"
 )
 
-// Sharing returns a catalog for one of many tasks that share their connections, and what they have learnt of silent hosts.
-func Sharing(fleet *client.Fleet, hosts caches.Source, settings config.Recording) (*Catalog, error) {
-	c, err := open(fleet.Shared(), settings)
+// lookLife is how long tasks go by one look at the archives. It says only where to ask first for a chunk.
+const lookLife = 30 * time.Second
+
+// A Shared is what the catalogs of one command's many tasks have in common. It is safe for concurrent use.
+type Shared struct {
+	Fleet    *client.Fleet
+	Settings config.Recording
+
+	mu       sync.Mutex
+	from, to int64 // what the latest look was for
+	looked   *view
+}
+
+// Open returns one task's catalog.
+func (s *Shared) Open(hosts caches.Source) (*Catalog, error) {
+	c, err := open(s.Fleet.Shared(), s.Settings)
 	if err == nil {
-		c.caches = hosts
+		c.caches, c.shared = hosts, s
 	}
 	return c, err
+}
+
+// lookToFetch is lookFor, for a caller that will change only the view's copies.
+func (c *Catalog) lookToFetch(ctx context.Context, from, to int64) (*view, error) {
+	s := c.shared
+	if s == nil {
+		return c.lookFor(ctx, between(from, to))
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.looked == nil || s.from != from || s.to != to || time.Since(s.looked.taken) > lookLife {
+		v, err := c.lookFor(ctx, between(from, to))
+		if err != nil || ctx.Err() != nil {
+			return v, err
+		}
+		s.looked, s.from, s.to = v, from, to
+	}
+	own := *s.looked
+	own.copies = slices.Clone(own.copies)
+	return &own, nil
 }
