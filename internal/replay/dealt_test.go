@@ -1,0 +1,296 @@
+package replay
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/replay/replaytest"
+	"reprise.dev/reprise/internal/shim/abi"
+	tasks "reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/window"
+	"reprise.dev/reprise/internal/window/windowtest"
+)
+
+// A fakeFleet is the recorders, the hosts' caches and the stored results of one recording.
+type fakeFleet struct {
+	window    *window.Window
+	summaries []*format.Summary
+	frames    map[format.Hash]func(spoilt bool) []byte
+	lost      func(frame format.Hash) bool
+	results   sync.Map
+}
+
+// newFakeFleet stores a window as its agents would have. Its frames come from the sound window that it may be an altered copy of.
+func newFakeFleet(t *testing.T, w, sound *window.Window) *fakeFleet {
+	var mu sync.Mutex
+	payloads := map[format.EventID][]byte{}
+	_, err := Run(t.Context(), sound, Options{Observe: func(s *window.Segment, r *abi.Record, payload []byte) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if needsWrite(r) {
+			payloads[s.Process.Event(r.Seq)] = bytes.Clone(payload)
+		}
+		return nil
+	}})
+	must(t, err)
+	f := &fakeFleet{window: w, frames: map[format.Hash]func(bool) []byte{}, lost: func(format.Hash) bool { return false }}
+	for _, p := range w.Processes {
+		var position format.Position
+		for _, s := range p.Segments {
+			contents, err := w.Contents(s)
+			must(t, err)
+			for i, part := range contents.Logs {
+				report := format.Report{Process: p.Process}
+				for c := w.Read(s, contents.Logs[i:i+1], contents.Begins(s, i)); c.Next(); {
+					report.Runs, err = position.Add(report.Runs, &c.Record)
+					must(t, err)
+				}
+				for j, run := range report.Runs {
+					report.Runs[j].Frame = f.addFrame(p, run, payloads)
+				}
+				if report.Next, report.Exited = position.Next, position.Exited; i == 0 {
+					report.Images = []format.Image{{Seq: s.Checkpoint, Pieces: contents.Image, Binary: p.Executable}}
+				}
+				f.summaries = append(f.summaries, &format.Summary{Host: p.Host, Cluster: p.Cluster, Time: part.To, Log: part.Chunk, Reports: []format.Report{report}})
+			}
+		}
+	}
+	return f
+}
+
+func (f *fakeFleet) addFrame(p *window.Process, run format.Run, payloads map[format.EventID][]byte) format.Hash {
+	encode := func(spoilt bool) []byte {
+		frame := format.Frame{Process: p.ID, First: run.First, Last: run.Last}
+		for seq := run.First; seq <= run.Last; seq++ {
+			if payload := bytes.Clone(payloads[p.Event(seq)]); payload != nil {
+				if spoilt {
+					payload[len(payload)/2] ^= 1
+				}
+				frame.AddRead(abi.Record{Kind: abi.Read, Seq: seq}, payload)
+			}
+		}
+		return frame.Encode()
+	}
+	name := format.Sum(encode(false))
+	f.frames[name] = encode
+	return name
+}
+
+// ordered returns a span as `pull` writes it, and its plan as `open` comes to it.
+func (f *fakeFleet) ordered(t *testing.T, from, to int64) (pulled *window.Window, plan *window.Manifest) {
+	write := func(choice window.Choice) *window.Window {
+		dir, m := filepath.Join(t.TempDir(), "window"), window.Plan(f.summaries, window.Span{From: from, To: to})
+		m.Choose(choice)
+		_, err := window.Write(t.Context(), dir, m, windowtest.Source(f.window.Chunk))
+		must(t, err)
+		return windowtest.Open(t, dir)
+	}
+	plan, err := write(window.Choice{PlanOnly: true}).WholePlan()
+	must(t, err)
+	return write(window.Choice{}), plan
+}
+
+// A fakeWorker is also the job and the fleet of its tasks.
+type fakeWorker struct {
+	*fakeFleet
+	site   *tasks.Site
+	gate   *tasks.Gate
+	faulty bool // its memory changes what it reads
+}
+
+func (w *fakeWorker) Run(ctx context.Context, call tasks.Call, l tasks.Listener) (tasks.Outcome, error) {
+	outcome, err := w.site.Run(ctx, call, l, w, w.gate)
+	if err != nil {
+		return outcome, tasks.FailureOf(err)
+	}
+	return outcome, nil
+}
+
+func (*fakeWorker) Owner() string                                       { return "" }
+func (*fakeWorker) Close()                                              {}
+func (*fakeWorker) Shared(context.Context, format.Hash) ([]byte, error) { return nil, os.ErrNotExist }
+func (w *fakeWorker) Fleet(tasks.Priority) (tasks.Fleet, error)         { return w, nil }
+
+func (w *fakeWorker) Store(_ context.Context, id format.Hash, result []byte) {
+	w.results.Store(id, result)
+}
+
+func (w *fakeWorker) Recall(_ context.Context, id format.Hash) ([]byte, bool) {
+	stored, _ := w.results.Load(id)
+	result, ok := stored.([]byte)
+	return result, ok
+}
+
+func (w *fakeWorker) SourceOf(context.Context, *window.Manifest, func(int, int, int64)) (window.Source, error) {
+	return windowtest.Source(w.window.Chunk), nil
+}
+
+func (w *fakeWorker) Frames() window.FrameSource {
+	return func(_ context.Context, _ *format.Process, runs []format.Run) [][]byte {
+		frames := make([][]byte, len(runs))
+		for i, run := range runs {
+			if !w.lost(run.Frame) {
+				frames[i] = w.frames[run.Frame](w.faulty)
+			}
+		}
+		return frames
+	}
+}
+
+type fakePool []tasks.Status
+
+func (p fakePool) View() (tasks.View, <-chan struct{}) {
+	return tasks.View{Workers: slices.Clone(p)}, nil
+}
+func (fakePool) Want(string, int) {}
+func (fakePool) Close()           {}
+
+// deal replays a plan on workers, which are faulty or not.
+func (f *fakeFleet) deal(t *testing.T, plan *window.Manifest, o Options, faulty ...bool) (*Report, error) {
+	var pool fakePool
+	for i, is := range faulty {
+		w := &fakeWorker{f, tasks.NewSite(t.TempDir()), tasks.NewGate(2), is}
+		defer w.site.Close()
+		pool = append(pool, tasks.Status{Worker: w, Name: fmt.Sprint("worker-", i), State: tasks.Ready, Cores: 2})
+	}
+	dealer := tasks.NewDealer(tasks.Options{Fleet: (&fakeWorker{fakeFleet: f}).Fleet, Connect: func(*tasks.Dealer) tasks.Pool { return pool }})
+	defer dealer.Close()
+	verdict, err := Deal(t.Context(), dealer, plan, o)
+	must(t, err)
+	return verdict.Result()
+}
+
+// agrees requires a dealt replay's report and output to be the pulled window's, and returns what it adds to that.
+func (f *fakeFleet) agrees(t *testing.T, from, to int64, logs bool, faulty ...bool) (*Report, *Dealt) {
+	t.Helper()
+	pulled, plan := f.ordered(t, from, to)
+	var wantLogs, gotLogs string
+	if logs {
+		wantLogs, gotLogs = t.TempDir(), t.TempDir()
+	}
+	want, err := Run(t.Context(), pulled, Options{Logs: wantLogs})
+	must(t, err)
+	got, err := f.deal(t, plan, Options{Logs: gotLogs}, faulty...)
+	must(t, err)
+	dealt := got.Dealt
+	got.Cost, got.Dealt = want.Cost, nil
+	if diff := cmp.Diff(want, got); diff != "" || want.Events == 0 {
+		t.Errorf("the reports differ: %s", diff)
+	}
+	if logs && !cmp.Equal(filesIn(t, wantLogs), filesIn(t, gotLogs)) {
+		t.Errorf("the output differs: %s", cmp.Diff(filesIn(t, wantLogs), filesIn(t, gotLogs)))
+	}
+	return got, dealt
+}
+
+func filesIn(t *testing.T, dir string) map[string]string {
+	entries, err := os.ReadDir(dir)
+	must(t, err)
+	files := map[string]string{}
+	for _, entry := range entries {
+		content, err := os.ReadFile(filepath.Join(dir, entry.Name()))
+		must(t, err)
+		files[entry.Name()] = string(content)
+	}
+	return files
+}
+
+func TestADealtReplayAgreesWithAPulledOneWhicheverFramesAreLost(t *testing.T) {
+	w := replaytest.Relay(t).Window
+	f, length := newFakeFleet(t, w, w), w.To-w.From
+	regenerated := 0
+	for seed := range uint64(6) { // each finds the results that other windows have stored
+		random := rand.New(rand.NewPCG(seed, 0))
+		from, to, lostBelow := w.From+random.Int64N(length/3), w.To-random.Int64N(length/3), []int{16, 256, 80, 0}[seed%4]
+		f.lost = func(frame format.Hash) bool { return int(frame[seed]) < lostBelow }
+		_, dealt := f.agrees(t, from, to, seed%2 == 1, make([]bool, (seed+1)%3)...)
+		regenerated += dealt.Regenerated
+	}
+	f.agrees(t, w.From, w.To, false, false)
+	if _, again := f.agrees(t, w.From, w.To, false, false); again.Recalled == 0 || regenerated == 0 {
+		t.Errorf("%d segments were recalled, and %d regenerated", again.Recalled, regenerated)
+	}
+}
+
+func TestADealtReplayReportsTheEarliestDivergenceEveryTime(t *testing.T) {
+	sound := replaytest.Relay(t).Window
+	w := sound
+	for process, nth := range []int{90, 7, 8} {
+		s, r := find(t, w, process, nth, isOutput)
+		w = altered(t, w, s, r.Seq, func(r *abi.Record) { r.Digest++ })
+	}
+	f := newFakeFleet(t, w, sound)
+	pulled, plan := f.ordered(t, w.From, w.To)
+	want := failure[*Divergence](t, pulled, Options{})
+	for workers := range 3 { // by the last, what was exact has been stored
+		_, err := f.deal(t, plan, Options{}, make([]bool, workers)...)
+		if got, _ := errors.AsType[*Divergence](err); !cmp.Equal(got, want) {
+			t.Errorf("%d workers found %v, and not %v", workers, err, want)
+		}
+	}
+}
+
+func TestAFaultyWorkersDivergenceIsNamedAndIsNotTheVerdict(t *testing.T) {
+	w := replaytest.Relay(t).Window
+	for _, faulty := range [][]bool{{true}, {true, false}} {
+		_, dealt := newFakeFleet(t, w, w).agrees(t, w.From, w.To, true, faulty...)
+		if len(dealt.Unrepeated) == 0 || slices.ContainsFunc(dealt.Unrepeated, func(u Unrepeated) bool { return u.Worker != "worker-0" }) {
+			t.Errorf("these are unrepeated: %+v", dealt.Unrepeated)
+		}
+	}
+}
+
+func TestAWriteAtTheCutIsConfirmedByAReaderInAnotherTask(t *testing.T) {
+	sound := replaytest.Relay(t).Window
+	firstRead := map[format.EventID]int64{}
+	for _, p := range sound.Processes {
+		for _, s := range p.Segments {
+			for c := sound.Records(s); c.Next(); {
+				if r := &c.Record; r.Kind == abi.Read && r.Flags&abi.Tagged != 0 && r.Offset == 0 {
+					firstRead[sound.Process(format.ProcessID(r.Peer)).Event(r.Sent)] = r.Time
+				}
+			}
+		}
+	}
+	_, read := find(t, sound, 1, 1, func(r *abi.Record) bool { // one by whose time no later write of its sender has been read
+		for write, at := range firstRead {
+			if !needsWrite(r) || r.Offset != 0 || write.Life == writer(sound, r).Process.Life() && write.Seq > r.Sent && at <= r.Time {
+				return false
+			}
+		}
+		return true
+	})
+	sender := writer(sound, &read)
+	// The sender's log ends with that write, which its agent found unmade. It is alone on its host, and so in its task.
+	w := altered(t, sound, sender, read.Sent, func(r *abi.Record) { r.Flags |= abi.Unmade })
+	f := newFakeFleet(t, w, sound)
+	write := w.RecordsFrom(w.Process(sender.Process.ID).Segment(read.Sent), read.Sent)
+	write.Next()
+	for _, s := range f.summaries {
+		if report := &s.Reports[0]; report.ID == sender.Process.ID {
+			s.Host, report.Host = "apart", "apart"
+			report.Runs = slices.DeleteFunc(report.Runs, func(run format.Run) bool { return run.First > read.Sent })
+			if last := len(report.Runs) - 1; last >= 0 && report.Runs[last].Last >= read.Sent {
+				report.Runs[last].Last, report.Runs[last].To = read.Sent, write.Record.Time
+			}
+		}
+	}
+	for _, to := range []int64{read.Time, read.Time - 1, read.Time} { // what one window has shown is not stored for another
+		report, _ := f.agrees(t, w.From, to, false, false)
+		isUnconfirmed := func(p Process) bool { return p.Unconfirmed.Event == sender.Process.Event(read.Sent) }
+		if slices.ContainsFunc(report.Processes, isUnconfirmed) != (to < read.Time) {
+			t.Errorf("%d µs from the read: %+v", to-read.Time, report.Processes)
+		}
+	}
+}
