@@ -112,7 +112,7 @@ type Outcome struct {
 	Holds []Hold `json:"-"`
 	// Scratch lists the stores that were offered a copy.
 	Scratch []ScratchUse `json:"scratch,omitempty"`
-	// Premises are what no recording or backup can show: which files a new build read, that no data race went unseen, and that WAL lacks no client.
+	// Premises are what no recording or backup can show: which files a new build read, that WAL lacks no client, and how a close race goes.
 	Premises []string `json:"premises,omitempty"`
 	// Inbound are the declared proxies in front of the recorded processes, one for each set of limits.
 	Inbound []InboundProxy `json:"-"`
@@ -160,12 +160,22 @@ type Options struct {
 	Advances    []Advance
 	// Scope, if set, has the only requests that are admitted.
 	Scope Scope
+	// Others are the clients of the stores that such a rerun does not run. They have only their connections to those. Prepared must serve for them too.
+	Others []*baseline.Life
 	// Tolerance is how far two requests to an outside server may move, in µs, and still be taken to be in their recorded order.
 	Tolerance int64
 	// Story is a value whose guesses are of most interest; see stores.Server.
 	Story string
 	// LocalFile returns a file of this machine, for a process that starts on another build.
 	LocalFile func(name string) (fs.FileInfo, []byte, error)
+	// LocalFolder is the working folder of such a process.
+	LocalFolder string
+	// RaceFree are the services that are declared to have no data race.
+	RaceFree []string
+	// StartingFolder returns the one in which a life was started, or "". It may be nil.
+	StartingFolder func(*baseline.Life) string
+	// Sinks are the outside addresses of which the operator declares that nothing comes of what they are sent.
+	Sinks []string
 	// Hosts, if not "", are the names in the /etc/hosts of such a process, besides localhost.
 	Hosts string
 	// Prepared returns a statement that a life prepared before its checkpoint. It may be nil.
@@ -223,6 +233,7 @@ func (w *World) conclude() *Outcome {
 	o.Omissions, o.NotAdvanced = w.omissions(), w.missedAdvances()
 	w.doubtAnswers()
 	w.doubtReadersOfFiles()
+	w.doubtDatagrams()
 	for _, address := range slices.Sorted(maps.Keys(w.outside)) {
 		if x := w.outside[address].proxy; x != nil {
 			x.doubtRate()

@@ -61,15 +61,15 @@ type State struct {
 	LacksSettings *Doubt
 	HasKeys       bool // its subjects are keys, and not tables
 	FromSnapshot  bool
-	Greeting      []byte // with which the server begins each connection, or nil
+	// Dating, if not nil, has marked the requests as of its From. The recorded answers are to show which later ones the backup holds.
+	Dating   *Dating
+	Greeting []byte // with which the server begins each connection, or nil
 	// Pool, if not 0, says that a pooler is in front of the store, and is the most transactions that it was seen to serve at once.
 	Pool int
 }
 
 // A Doubt is why the answers about a subject cannot be trusted.
 type Doubt struct {
-	// Unseen says that it comes of a writer which the window lacks, or may.
-	Unseen      bool
 	Why, Remedy string
 	// Constant says that only the subject's first value is unknown. Its recorded answers hold while its writes keep their order.
 	Constant bool
@@ -165,6 +165,8 @@ type Conn struct {
 	Opening *baseline.Opening // nil if a rerun made it
 	// OfNewBuild says that its process is not in the recording.
 	OfNewBuild bool
+	// IsOther says that its process gives only its recorded statements, and is not in the rerun's window.
+	IsOther bool
 	// Preamble has the messages that set up the connection before its process's checkpoint, if the shim kept them.
 	Preamble []byte
 	// Prelude is what came before its first request: the handshake of TLS, or the answer to a request from before the checkpoint.
@@ -238,6 +240,8 @@ type Meaning struct {
 	Interrupted bool // the real store gave it up, at a cancel or a timeout
 	Restored    bool // the image holds its effect already
 	Omitted     bool // it is part of a transaction that began before the log, so a copy cannot make it
+	// IdleUntil is a time before which it changed nothing, though it had been sent; or 0.
+	IdleUntil int64
 	// StoreClock, if not 0, is what the store's clock read as it began.
 	StoreClock int64
 	// Unsupported says why a copy cannot stand in for the store from this request on, or is "".
