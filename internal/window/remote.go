@@ -1,0 +1,295 @@
+package window
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/parallel"
+)
+
+// A task that reads some epochs of a window may follow a message into any other. So it is given a Remote: a window with every
+// segment, whose tables come from its command and whose chunks come from the fleet, as they are read.
+//
+// Invariant: a Remote reads as the pulled window does, or else Err says why not. Readers pass over a chunk that they cannot
+// have, as damage that another will report, so no answer may be taken from one before Err has been asked.
+
+// A Skeleton is a plan that has been ordered and cut, with its tables apart. Each is named by its hash.
+type Skeleton struct {
+	Manifest format.Hash
+	Tables   map[int64]format.Hash // by epoch
+}
+
+const skeletonLetter, tablesLetter = 'K', 'E'
+
+// Skeleton encodes a plan, and hands the pieces to share. It also returns the size of the pulled window's tables.
+func (m *Manifest) Skeleton(share func([]byte) format.Hash) (k Skeleton, tableBytes int64, _ error) {
+	m.setVersion()
+	epochs := m.Epochs()
+	hashes, sizes := make([]format.Hash, len(epochs)), make([]int64, len(epochs))
+	parallel.For(len(epochs), func(i int) {
+		e := encoder{format.Version1, tablesLetter}
+		for _, s := range epochs[i].Segments {
+			table := encodeTable(s)
+			s.table, sizes[i] = format.Sum(table), sizes[i]+int64(len(table))
+			e.bytes(table)
+			for _, part := range s.Logs {
+				if e.bool(part.inputs.uploaded); part.inputs.uploaded {
+					e.hash(part.inputs.frame)
+				}
+			}
+		}
+		hashes[i] = share(e)
+	})
+	k.Tables = map[int64]format.Hash{}
+	for i, e := range epochs {
+		k.Tables[e.Number], tableBytes = hashes[i], tableBytes+sizes[i]
+	}
+	text, err := json.Marshal(m)
+	e, list := encoder{format.Version1, skeletonLetter}, m.encodeList()
+	e.bytes(text)
+	e.bytes(list)
+	k.Manifest = share(e)
+	return k, tableBytes + int64(len(list)), err
+}
+
+// An Origin is where a Remote gets what it lacks.
+type Origin struct {
+	Shared   func(context.Context, format.Hash) ([]byte, error)
+	SourceOf func(context.Context, *Manifest) (Source, error)
+}
+
+// A Remote is such a window. It cannot be replayed.
+type Remote struct {
+	*Window
+	ctx    context.Context
+	origin Origin
+	writer *Writer
+
+	tablesOf map[int64]func() error    // each loads one epoch's, once
+	byTable  map[format.Hash]*Segment // never changes
+	planned  sync.Map                 // *Segment, with its Contents, by the window's *Segment
+	owners   sync.Map                 // a *Segment of the window's that names it, by log chunk or image piece
+	uploads  sync.Map                 // the Part that it is made from, by merged log
+
+	mu  sync.Mutex
+	err error
+}
+
+// OpenRemote keeps what it fetches in an empty folder. The context bounds all that the result does.
+func OpenRemote(ctx context.Context, dir string, k Skeleton, origin Origin) (*Remote, error) {
+	skeleton, err := origin.Shared(ctx, k.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	d, m := newDecoder(skeleton, skeletonLetter), new(Manifest)
+	if err := errors.Join(json.Unmarshal(d.bytes(), m), m.parseList(d.bytes()), d.end()); err != nil {
+		return nil, damaged("the skeleton of the plan", "%v", err)
+	}
+	r := &Remote{ctx: ctx, origin: origin, tablesOf: map[int64]func() error{}, byTable: map[format.Hash]*Segment{}}
+	r.Window = &Window{Manifest: m, Hash: k.Manifest, dir: dir, remote: r.chunk}
+	r.logs.chunk = r.Chunk
+	r.index()
+	for _, e := range m.Epochs() {
+		r.tablesOf[e.Number] = sync.OnceValue(func() error { return r.loadTables(e, k.Tables[e.Number]) })
+		for _, s := range e.Segments {
+			r.byTable[s.table] = s
+		}
+	}
+	r.writer, err = create(dir)
+	return r, err
+}
+
+// Err returns why something could not be fetched, if that is so.
+func (r *Remote) Err() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.err
+}
+
+func (r *Remote) loadTables(e Epoch, name format.Hash) error {
+	tables, err := r.origin.Shared(r.ctx, name)
+	if err != nil {
+		return err
+	}
+	d := newDecoder(tables, tablesLetter)
+	for _, s := range e.Segments {
+		planned, table := *s, d.bytes()
+		if planned.Contents, err = parseTable(s, table); err != nil {
+			return damagedChunk(name, err)
+		}
+		merged := planned
+		merged.Logs = slices.Clone(planned.Logs)
+		for i := range planned.Logs {
+			if part := &planned.Logs[i]; d.bool() {
+				part.inputs = inputs{uploaded: true, frame: d.hash()}
+				merged.Logs[i].Chunk, table = mergedName(part.Chunk, part.inputs.frame), nil
+				r.uploads.Store(merged.Logs[i].Chunk, *part)
+			}
+		}
+		if table == nil {
+			table = encodeTable(&merged)
+		}
+		merged.eachName(func(name *format.Hash, _ use) { r.owners.Store(*name, s) })
+		r.planned.Store(s, &planned)
+		r.overlay.chunks.Store(s.table, table)
+	}
+	return d.end()
+}
+
+// chunk is the window's way to one that is not in memory.
+func (r *Remote) chunk(name format.Hash) (chunk []byte, err error) {
+	defer func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.err == nil {
+			r.err = err
+		}
+	}()
+	if s := r.byTable[name]; s != nil {
+		if err := r.tablesOf[s.Epoch](); err != nil {
+			return nil, err
+		}
+		return r.Chunk(name)
+	}
+	if chunk, ok, err := r.fetched(name); ok {
+		return chunk, err
+	}
+	if s, ok := r.owners.Load(name); ok { // a reader that strays into a segment is likely to read more of it
+		if err := r.fetch(map[*Segment]func(Part) bool{s.(*Segment): nil}, nil); err != nil {
+			return nil, err
+		}
+	}
+	if chunk, ok, err := r.fetched(name); ok {
+		return chunk, err
+	}
+	return nil, damagedChunk(name, errors.New("no table names it as a log"))
+}
+
+// fetched returns a chunk, and whether it has been fetched.
+func (r *Remote) fetched(name format.Hash) (_ []byte, ok bool, _ error) {
+	if part, isMerged := r.uploads.Load(name); isMerged {
+		log, hasLog, logErr := r.fetched(part.(Part).Chunk)
+		frame, hasFrame, frameErr := r.fetched(part.(Part).inputs.frame)
+		if err := errors.Join(logErr, frameErr); err != nil || !hasLog || !hasFrame {
+			return nil, err != nil, err
+		}
+		merged, err := withPayloads(log, frame)
+		if err != nil {
+			err = damagedChunk(part.(Part).inputs.frame, err)
+		}
+		return merged, true, err
+	}
+	h, ok := r.writer.packs.Fetched(name)
+	if !ok {
+		return nil, false, nil
+	}
+	chunk, err := r.writer.packs.Get(h)
+	return chunk, true, err
+}
+
+// fetch gets the chosen parts of some segments' logs, or all of them where the choice is nil. More says what else to get of each.
+func (r *Remote) fetch(chosen map[*Segment]func(Part) bool, more func(*Segment) []format.Hash) error {
+	wanted := &Manifest{From: r.From, To: r.To, Clocks: r.Clocks}
+	for s, isWanted := range chosen {
+		if err := r.tablesOf[s.Epoch](); err != nil {
+			return err
+		}
+		stored, _ := r.planned.Load(s)
+		c := *stored.(*Segment)
+		c.Image, c.Logs = nil, slices.DeleteFunc(slices.Clone(c.Logs), func(p Part) bool { return isWanted != nil && !isWanted(p) })
+		if more != nil {
+			c.Image = more(stored.(*Segment))
+		}
+		wanted.Processes = append(wanted.Processes, &Process{Process: s.Process.Process, Segments: []*Segment{&c}})
+	}
+	source, err := r.origin.SourceOf(r.ctx, wanted)
+	if err != nil {
+		return err
+	}
+	return r.writer.fetchNew(r.ctx, source, func(want func(*format.Hash, use)) {
+		for _, p := range wanted.Processes {
+			for name := range p.PlannedChunks {
+				want(&name, forLog)
+			}
+		}
+	})
+}
+
+// Prefetch gets all that some segments name, and the binaries that they are the first to run. Of other segments it gets the
+// logs from a few seconds around them, where nearly all their messages have their other ends.
+func (r *Remote) Prefetch(segments []*Segment) error {
+	const margin = 3_000_000
+	from, to := Epoch{Segments: segments}.Times()
+	chosen, isOwn := map[*Segment]func(Part) bool{}, map[SegmentID]bool{}
+	for _, s := range r.segments() {
+		if s.To >= from-margin && s.From <= to+margin {
+			chosen[s] = func(p Part) bool { return p.To >= from-margin && p.To <= to+margin }
+		}
+	}
+	for _, s := range segments {
+		chosen[s], isOwn[s.ID()] = nil, true
+	}
+	return r.fetch(chosen, func(s *Segment) []format.Hash {
+		if !isOwn[s.ID()] {
+			return nil
+		}
+		return slices.Concat(s.Image, s.firstToRun())
+	})
+}
+
+// firstToRun returns the pieces of a segment's binary, if it is its process's first.
+func (s *Segment) firstToRun() []format.Hash {
+	if s.First != s.Process.Segments[0].First {
+		return nil
+	}
+	return s.Process.Executable
+}
+
+// A ChunkSize is what one chunk adds to a window's Sizes.
+type ChunkSize struct {
+	Hash format.Hash // of its plain bytes
+	Sizes
+}
+
+// MeasureEach is Measure for what Prefetch was asked for, but for the tables. It checks each chunk's hash.
+func (r *Remote) MeasureEach(segments []*Segment) ([]ChunkSize, error) {
+	type named struct {
+		name format.Hash
+		use  use
+		size *ChunkSize
+	}
+	var all []named
+	seen := map[format.Hash]bool{}
+	add := func(name *format.Hash, u use) {
+		if !seen[*name] {
+			seen[*name], all = true, append(all, named{*name, u, new(ChunkSize)})
+		}
+	}
+	for _, s := range segments {
+		contents, err := r.Contents(s)
+		if err != nil {
+			return nil, err
+		}
+		contents.eachName(add)
+		for _, name := range s.firstToRun() {
+			add(&name, forBinary)
+		}
+	}
+	err := parallel.Each(r.ctx, all, func(n named) error {
+		chunk, err := r.Chunk(n.name)
+		if err == nil {
+			n.size.Hash = format.Sum(chunk)
+			n.size.Sizes, err = sizesOf(chunk, n.use)
+		}
+		return err
+	})
+	sizes := make([]ChunkSize, len(all))
+	for i, n := range all {
+		sizes[i] = *n.size
+	}
+	return sizes, err
+}
