@@ -69,7 +69,7 @@ type Remote struct {
 	origin Origin
 	writer *Writer
 
-	tablesOf map[int64]func() error    // each loads one epoch's, once
+	tablesOf map[int64]func() error   // each loads one epoch's, once
 	byTable  map[format.Hash]*Segment // never changes
 	planned  sync.Map                 // *Segment, with its Contents, by the window's *Segment
 	owners   sync.Map                 // a *Segment of the window's that names it, by log chunk or image piece

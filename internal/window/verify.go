@@ -2,6 +2,7 @@ package window
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"reprise.dev/reprise/internal/format"
@@ -12,7 +13,8 @@ import (
 type use uint32
 
 const (
-	forTable use = iota
+	forNothing use = iota // as are the logs just past the cut, which a wider pull may want
+	forTable
 	forLog
 	forFrame
 	forImage
@@ -41,28 +43,52 @@ func (w *Window) Measure(ctx context.Context) (Sizes, error) {
 	if err != nil {
 		return Sizes{}, err
 	}
-	var sizes [forBinary + 1]atomic.Int64
-	var payloads atomic.Int64
+	var mu sync.Mutex
+	var sum Sizes
 	err = w.packs.Verify(ctx, func(n int, chunk []byte) error {
-		u := use(uses[n].Load())
-		if sizes[u].Add(int64(len(chunk))); u != forLog {
-			return nil
-		}
-		payload, err := format.PayloadBytes(chunk)
-		if payloads.Add(int64(payload)); err != nil {
-			return damagedChunk(format.Sum(chunk), err)
-		}
-		return nil
+		sizes, err := sizesOf(chunk, use(uses[n].Load()))
+		mu.Lock()
+		defer mu.Unlock()
+		sum.Add(sizes)
+		return err
 	})
-	return Sizes{
-		Log: sizes[forLog].Load() - payloads.Load(), Payload: payloads.Load(), Cached: sizes[forFrame].Load(),
-		Checkpoint: sizes[forImage].Load(), Binary: sizes[forBinary].Load(), Table: sizes[forTable].Load(),
-	}, err
+	return sum, err
+}
+
+// Add adds the sizes of other chunks.
+func (s *Sizes) Add(t Sizes) {
+	s.Log, s.Payload, s.Checkpoint = s.Log+t.Log, s.Payload+t.Payload, s.Checkpoint+t.Checkpoint
+	s.Binary, s.Table, s.Cached = s.Binary+t.Binary, s.Table+t.Table, s.Cached+t.Cached
+}
+
+func sizesOf(chunk []byte, u use) (s Sizes, _ error) {
+	switch size := int64(len(chunk)); u {
+	case forTable:
+		s.Table = size
+	case forFrame:
+		s.Cached = size
+	case forImage:
+		s.Checkpoint = size
+	case forBinary:
+		s.Binary = size
+	case forLog:
+		payload, err := format.PayloadBytes(chunk)
+		if err != nil {
+			return s, damagedChunk(format.Sum(chunk), err)
+		}
+		s.Log, s.Payload = size-int64(payload), int64(payload)
+	}
+	return s, nil
 }
 
 // uses reads every table, and returns the use of each chunk by its number.
 func (w *Window) uses(ctx context.Context) ([]atomic.Uint32, error) {
 	uses := make([]atomic.Uint32, w.packs.Len())
+	for _, h := range append([]format.Hash{w.List}, w.Plan...) {
+		if n, err := w.packs.Find(h); err == nil { // whoever reads one that is missing says so
+			uses[n].Store(uint32(forTable))
+		}
+	}
 	return uses, parallel.Each(ctx, w.Processes, func(p *Process) (failure error) {
 		mark := func(h *format.Hash, u use) {
 			if n, err := w.packs.Find(*h); err != nil {
@@ -78,6 +104,7 @@ func (w *Window) uses(ctx context.Context) ([]atomic.Uint32, error) {
 			if s.table.IsZero() {
 				continue
 			}
+			mark(&s.table, forTable)
 			c, err := w.Contents(s)
 			if c.eachName(mark); err != nil {
 				return err
