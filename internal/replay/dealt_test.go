@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -32,7 +33,8 @@ type fakeFleet struct {
 }
 
 // newFakeFleet stores a window as its agents would have. Its frames come from the sound window that it may be an altered copy of.
-func newFakeFleet(t *testing.T, w, sound *window.Window) *fakeFleet {
+// A process whose last event is listed vanishes after that, and is on a host of its own.
+func newFakeFleet(t *testing.T, w, sound *window.Window, last ...format.EventID) *fakeFleet {
 	var mu sync.Mutex
 	payloads := map[format.EventID][]byte{}
 	_, err := Run(t.Context(), sound, Options{Observe: func(s *window.Segment, r *abi.Record, payload []byte) error {
@@ -47,14 +49,21 @@ func newFakeFleet(t *testing.T, w, sound *window.Window) *fakeFleet {
 	f := &fakeFleet{window: w, frames: map[format.Hash]func(bool) []byte{}, lost: func(format.Hash) bool { return false }}
 	for _, p := range w.Processes {
 		var position format.Position
+		process, through := p.Process, uint64(math.MaxUint64)
+		if i := slices.IndexFunc(last, func(id format.EventID) bool { return id.Life == p.Life() }); i >= 0 {
+			process.Host, through = "apart", last[i].Seq
+		}
 		for _, s := range p.Segments {
 			contents, err := w.Contents(s)
 			must(t, err)
 			for i, part := range contents.Logs {
-				report := format.Report{Process: p.Process}
-				for c := w.Read(s, contents.Logs[i:i+1], contents.Begins(s, i)); c.Next(); {
+				report := format.Report{Process: process}
+				for c := w.Read(s, contents.Logs[i:i+1], contents.Begins(s, i)); c.Next() && c.Record.Seq <= through; {
 					report.Runs, err = position.Add(report.Runs, &c.Record)
 					must(t, err)
+				}
+				if report.Runs == nil {
+					break
 				}
 				for j, run := range report.Runs {
 					report.Runs[j].Frame = f.addFrame(p, run, payloads)
@@ -62,7 +71,7 @@ func newFakeFleet(t *testing.T, w, sound *window.Window) *fakeFleet {
 				if report.Next, report.Exited = position.Next, position.Exited; i == 0 {
 					report.Images = []format.Image{{Seq: s.Checkpoint, Pieces: contents.Image, Binary: p.Executable}}
 				}
-				f.summaries = append(f.summaries, &format.Summary{Host: p.Host, Cluster: p.Cluster, Time: part.To, Log: part.Chunk, Reports: []format.Report{report}})
+				f.summaries = append(f.summaries, &format.Summary{Host: process.Host, Cluster: p.Cluster, Time: part.To, Log: part.Chunk, Reports: []format.Report{report}})
 			}
 		}
 	}
@@ -274,18 +283,7 @@ func TestAWriteAtTheCutIsConfirmedByAReaderInAnotherTask(t *testing.T) {
 	sender := writer(sound, &read)
 	// The sender's log ends with that write, which its agent found unmade. It is alone on its host, and so in its task.
 	w := altered(t, sound, sender, read.Sent, func(r *abi.Record) { r.Flags |= abi.Unmade })
-	f := newFakeFleet(t, w, sound)
-	write := w.RecordsFrom(w.Process(sender.Process.ID).Segment(read.Sent), read.Sent)
-	write.Next()
-	for _, s := range f.summaries {
-		if report := &s.Reports[0]; report.ID == sender.Process.ID {
-			s.Host, report.Host = "apart", "apart"
-			report.Runs = slices.DeleteFunc(report.Runs, func(run format.Run) bool { return run.First > read.Sent })
-			if last := len(report.Runs) - 1; last >= 0 && report.Runs[last].Last >= read.Sent {
-				report.Runs[last].Last, report.Runs[last].To = read.Sent, write.Record.Time
-			}
-		}
-	}
+	f := newFakeFleet(t, w, sound, sender.Process.Event(read.Sent))
 	for _, to := range []int64{read.Time, read.Time - 1, read.Time} { // what one window has shown is not stored for another
 		report, _ := f.agrees(t, w.From, to, false, false)
 		isUnconfirmed := func(p Process) bool { return p.Unconfirmed.Event == sender.Process.Event(read.Sent) }
