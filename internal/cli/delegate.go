@@ -152,7 +152,8 @@ func (a *app) delegate(ctx context.Context, w *window.Window, file *outputFile) 
 	if err != nil || !d.HasWorkers(ctx) {
 		return false, err
 	}
-	if w, err = planOf(ctx, w.Root()); err != nil {
+	named, printed := w.Root(), &noticing{Writer: a.stdout}
+	if w, err = planOf(ctx, named); err != nil {
 		return false, err
 	}
 	t := task.Task[commandLine]{
@@ -166,7 +167,7 @@ func (a *app) delegate(ctx context.Context, w *window.Window, file *outputFile) 
 		return err
 	}
 	if file == nil {
-		err = run(a.stdout)
+		err = run(printed)
 	} else {
 		var stop func()
 		ctx, stop = untilHangUp(ctx)
@@ -174,10 +175,30 @@ func (a *app) delegate(ctx context.Context, w *window.Window, file *outputFile) 
 		t.Spool = filepath.Dir(file.path) // its events are in no fixed order
 		err = file.write(run)
 	}
+	if _, failed := errors.AsType[*commandError](err); failed && !printed.any && hasWhole(named) {
+		return false, nil
+	}
 	if err == nil {
 		_, err = a.stdout.Write(stdout)
 	}
 	return true, asExit(err)
+}
+
+// hasWhole reports whether all of a window has been fetched into its cache. It then answers even if the fleet no longer has that time.
+func hasWhole(w *window.Window) bool {
+	_, err := w.Extended("whole")
+	return err == nil
+}
+
+// A noticing is a writer that knows whether it has been written to.
+type noticing struct {
+	io.Writer
+	any bool
+}
+
+func (w *noticing) Write(b []byte) (int, error) {
+	w.any = true
+	return w.Writer.Write(b)
 }
 
 // planOf returns a window with w's plan, and none of its segments.

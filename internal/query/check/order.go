@@ -49,10 +49,14 @@ const (
 	Unknown   Basis = "unknown"
 )
 
+func hasOneClock(w *window.Window) bool {
+	clocks := w.ProcessClocks()
+	return !slices.ContainsFunc(clocks, func(c window.Clock) bool { return c != clocks[0] })
+}
+
 // orderOf is given the writes for an OpenStart.
-func orderOf(w *window.Window, unread []format.EventID) Order {
-	o, clocks := Order{Basis: Unknown, Unclosed: w.Clocks.Unclosed}, w.ProcessClocks()
-	oneClock := !slices.ContainsFunc(clocks, func(c window.Clock) bool { return c != clocks[0] })
+func orderOf(w *window.Manifest, oneClock bool, unread []format.EventID) Order {
+	o := Order{Basis: Unknown, Unclosed: w.Clocks.Unclosed}
 	o.endClosed = len(o.Unclosed) == 0 && (w.Clocks.ClosedByWatermark || oneClock || w.Derived != "")
 	o.Closed = o.endClosed && len(unread) == 0
 	if len(unread) > 0 {
