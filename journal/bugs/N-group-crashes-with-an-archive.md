@@ -6,4 +6,4 @@ State: fixed
 **How it showed.** Each of that group's recorders panicked at its first sweep.
 **Cause.** The sweeper notes in the roster that there is an archive, unless its own last manifest says so. Only the main group has manifests, or an etcd.
 **Fix.** Only the main group tends the roster. By reading, it also forgot hosts once its own part of their time was in the archive, though each group copies by that roster. It now waits for every group's.
-**Test.** Seed 5 of `TestNothingIsGivenUpUntilItIsElsewhere` in `test/deletion`, for the crash.
+**Test.** Seed 5 of `TestNothingIsGivenUpUntilItIsElsewhere` in `test/deletion`, and `TestARosterForgetsNoHostUntilEveryGroupHasArchivedItsTime` in `internal/store/recorder`.

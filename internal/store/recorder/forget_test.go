@@ -131,3 +131,37 @@ func testALargeRosterForgetsTheHostsThatCameAndWentAfterAPin(t *testing.T) {
 		t.Error("an agent that remembers a forgotten host would bring it back")
 	}
 }
+
+func TestARosterForgetsNoHostUntilEveryGroupHasArchivedItsTime(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		var caughtUp atomic.Bool
+		f := recordertest.NewSmall(t, "us")
+		f.Config.CutEvery, f.Config.Archive = 5*time.Millisecond, "file://"+t.TempDir()
+		f.AddGroup("second")
+		f.Archived = func(_ context.Context, group *client.Cluster, _ config.Recording) (retention.Archived, error) {
+			if !group.IsMain() && !caughtUp.Load() {
+				return retention.Archived{}, nil
+			}
+			return retention.Archived{Through: time.Now().UnixMicro()}, nil
+		}
+		f.StartAll()
+		c, now := f.DialPrivileged().Cluster("us"), time.Now().UnixMicro()
+		r := roster.Roster{Through: now, Archived: true}
+		for i := range 500 {
+			host := fmt.Sprint(strings.Repeat("x", 240), i)
+			r.Members = append(r.Members, roster.Member{Host: host, Since: now - 30*day, Until: now - 29*day})
+			r.Removals = append(r.Removals, roster.Removal{Host: host, After: now - 29*day, Left: true})
+		}
+		must.Eventually(t, "the roster", func() error { _, err := c.Amend(t.Context(), r); return err })
+		must.Do(t, f.Dial(config.RoleRecorder).Cluster("us").Put(t.Context(), client.Note(client.TopicManifests, now, seal.Manifest{Cluster: "us", Roster: r}.Encode())))
+		must.Eventually(t, "moving the horizon", func() error { _, err := retention.Advance(t.Context(), c, now-10*day); return err })
+
+		for _, want := range []int{500, 1} {
+			time.Sleep(time.Second) // three sweeps
+			if got := len(must.Get(c.Roster(t.Context(), 0)).Members); got != want {
+				t.Errorf("the roster has %d members, want %d", got, want)
+			}
+			caughtUp.Store(true)
+		}
+	})
+}
