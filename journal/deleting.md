@@ -85,7 +85,7 @@ The mistake was that the old time won by default. Only one of the two errors los
 - **Recorders that stepped back themselves** see an echo that is ahead of them, and do not follow their hosts to the time that they gave up.
 - **Another group of recorders** follows its own hosts, and then speaks to the main group as one host.
 
-It costs a host whose clock is wrong 6 s more before it is put right. The sweeper goes by the earlier of the fleet's time and its own wall clock, so hosts that lie delete nothing.
+It costs a host whose clock is wrong 6 s more before it is put right. And a majority of hosts that race while they are cut off, such as a fleet's only host, now moves the fleet's time ahead, which loses nothing. The sweeper goes by the earlier of the fleet's time and its own wall clock, so hosts that lie delete nothing.
 The seeded test has 24 pauses of 11 s to 3 minutes, staggered by up to 3 s, after which each host is out of reach for up to 3 minutes more. [What is left](bugs/O4-suspended-recorders.md) needs half of the hosts to be paused too.
 
 Logs whose clock really was wrong are still dropped, and reported as a hole. Their order is false, so they are not data that a window could use.
