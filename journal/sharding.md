@@ -77,9 +77,12 @@ A delta is the label compressed by zstd, with the topic's last whole label in th
 | Hosts on the roster | One roster | Each later cut's |
 |---|---|---|
 | 100 | 14,274 bytes | 170 |
-| 2,000 | 282,932 | 134, and in the long run at most twice that |
+| 2,000 | 282,932 | 134 |
 
-Those are from `TestWhatACutStoresDoesNotGrowWithTheRoster`, whose items have no signature. A manifest still has each *running* host's latest promise, as its summaries do. What is sent and parsed at each cut is still the whole roster.
+The first version bounded nothing else, and an idle cluster's pack could then stand for gigabytes of rosters, which each sweep would decode and hold in memory. A pack is now finished once its deltas stand for 512 MiB.
+Whole copies so add about 300 bytes to each of those cuts at 2,000 hosts, and otherwise no more than the deltas take (reasoned).
+
+The table is from `TestWhatACutStoresDoesNotGrowWithTheRoster`, whose items have no signature. A manifest still has each *running* host's latest promise, as its summaries do. What is sent and parsed at each cut is still the whole roster.
 One damaged sector can now cost a disk minutes of rosters and not one. So a disk that has lost its latest roster has no say until that is repaired.
 
 ## What is left

@@ -56,6 +56,11 @@ func TestWhatACutStoresDoesNotGrowWithTheRoster(t *testing.T) {
 		if t.Logf("a roster of %d hosts has %d bytes, and a cut stores %d", hosts, first, each); each > 400 {
 			t.Error("that is too much")
 		}
+		_, open, err := d.Packs()
+		must.Do(t, err)
+		if residents := must.Get(d.Residents(open)); len(residents) != cuts+1 || residents[cuts].Label.Summary != nil {
+			t.Errorf("a sweep would hold %d whole rosters in memory", len(residents))
+		}
 		must.Do(t, d.Close())
 		must.Do(t, os.RemoveAll(filepath.Join(dir, "index")))
 		d = openIn(t, dir)

@@ -36,6 +36,8 @@ import (
 const (
 	// packSize is where a pack is finished. It also bounds what is scanned after a crash.
 	packSize = 64 << 20
+	// mostExpanded is where one is finished that has many deltas, since a sweep and a scan decode them.
+	mostExpanded = 8 * packSize
 	// reserve is the free space at which a disk counts as full.
 	reserve = 4 * packSize
 )
@@ -273,16 +275,18 @@ func (d *Disk) commit(group []*put) error {
 	d.bytes.Add(written)
 	close(*d.arrived.Swap(new(make(chan struct{}))))
 
-	if _, size := d.packs.Writing(); size >= packSize {
+	if _, size := d.packs.Writing(); size >= packSize || d.packs.Expanded() >= mostExpanded {
 		_, err := d.index.AsyncFlush()
 		return errors.Join(err, d.packs.Finish())
 	}
 	return nil
 }
 
-// append writes an item. Every cut repeats most of the last roster and the last manifest.
+// isRepetitive reports whether every cut repeats most of a topic's last item.
+func isRepetitive(topic string) bool { return topic == api.TopicRosters || topic == api.TopicManifests }
+
 func (d *Disk) append(it *api.Item) (pack.Place, error) {
-	if topic := it.Label.Topic; topic == api.TopicRosters || topic == api.TopicManifests {
+	if isRepetitive(it.Label.Topic) {
 		return d.packs.AppendDelta(it)
 	}
 	return d.packs.Append(it)

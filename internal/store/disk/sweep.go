@@ -17,9 +17,9 @@ var ErrInUse = errors.New("the pack holds an item that is in use")
 
 // A Resident is an item in a pack.
 type Resident struct {
-	Label  *api.Label
-	Needed int64 // the latest time given to Need, or 0
-	Asked  bool  // a writer has lately been told that it is here, and may be about to rely on that
+	Label  *api.Label // that of a large roster or manifest has no Summary, since those may add up to far more than the pack
+	Needed int64      // the latest time given to Need, or 0
+	Asked  bool       // a writer has lately been told that it is here, and may be about to rely on that
 }
 
 // Need notes that some items are needed by what happened at a time. Those that are not here
@@ -147,6 +147,9 @@ func (d *Disk) Residents(number uint64) (residents []Resident, err error) {
 		}
 		r := Resident{Asked: d.touched(id)}
 		if r.Label, err = d.label(packs, id); r.Label != nil {
+			if isRepetitive(r.Label.Topic) && len(r.Label.Summary) >= pack.LeastDelta {
+				r.Label.Summary = nil
+			}
 			r.Needed, err = d.needed(id)
 			residents = append(residents, r)
 		}

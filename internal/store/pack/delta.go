@@ -20,12 +20,12 @@ import (
 //
 // Invariant: that frame, the base, is of version 1 and in the same pack. So a pack needs no other, and one can be dropped
 // or recovered by itself. A base is stored again once its deltas add up to its own size, so the bytes of a label
-// are at most twice those of its delta in the long run, however large it is. See journal/sharding.md.
+// are at most twice those of its delta for as long as the pack lasts, however large it is. See journal/sharding.md.
 
 const (
 	deltaMagic = "rpk\x02"
-	// leastDelta is the size of the least summary that is stored as a delta, in bytes. That of a roster of some 30 hosts is.
-	leastDelta   = 8 << 10
+	// LeastDelta is the size of the least summary that is stored as a delta, in bytes. That of a roster of some 30 hosts is.
+	LeastDelta   = 8 << 10
 	distanceSize = 8
 	// deltaFormat is in the file laterFormat of a folder that has had deltas.
 	deltaFormat = "2\n"
@@ -41,7 +41,7 @@ type base struct {
 
 // AppendDelta is Append for an item whose label is much like the last of its topic.
 func (f *Folder) AppendDelta(it *api.Item) (Place, error) {
-	if len(it.Label.Summary) < leastDelta {
+	if len(it.Label.Summary) < LeastDelta {
 		return f.Append(it)
 	}
 	label, err := proto.Marshal(it.Label)
@@ -53,7 +53,7 @@ func (f *Folder) AppendDelta(it *api.Item) (Place, error) {
 		return f.appendBase(it, label)
 	}
 	delta := b.encoder.EncodeAll(label, binary.LittleEndian.AppendUint64(nil, uint64(f.size-b.offset)))
-	b.deltas += len(delta)
+	b.deltas, f.expanded = b.deltas+len(delta), f.expanded+int64(len(label))
 	return f.write(headOf(deltaMagic, delta, it.Body), it.Body)
 }
 
@@ -71,6 +71,9 @@ func (f *Folder) appendBase(it *api.Item, label []byte) (Place, error) {
 	}
 	return place, err
 }
+
+// Expanded is the size of the labels that the pack which is being written has as deltas. A scan of it decodes them all.
+func (f *Folder) Expanded() int64 { return f.expanded }
 
 // ForgetBases has the next labels stored whole. It must be called once any damage is found, as Append is.
 func (f *Folder) ForgetBases() { clear(f.bases) }

@@ -32,18 +32,19 @@ type Place struct {
 // End is the offset after the frame.
 func (p Place) End() int64 { return p.Offset + p.Size }
 
-// A Folder is a set of packs. Append, AppendDelta, Sync, Writing and Finish must be called one at a time;
+// A Folder is a set of packs. Append, AppendDelta, Expanded, Sync, Writing and Finish must be called one at a time;
 // the other methods may be called at any time.
 type Folder struct {
 	fs   vfs.FS
 	path string
 
-	file   vfs.File // the pack being written, or nil
-	number uint64   // of that pack, or of the last
-	size   int64
-	failed error
-	bases  map[string]*base // by topic
-	marked bool             // it is of deltaFormat
+	file     vfs.File // the pack being written, or nil
+	number   uint64   // of that pack, or of the last
+	size     int64
+	failed   error
+	bases    map[string]*base // by topic
+	expanded int64            // see Expanded
+	marked   bool             // it is of deltaFormat
 }
 
 // Open opens a folder of packs, making it if need be.
@@ -193,7 +194,7 @@ func (f *Folder) Finish() error {
 		return f.failed
 	}
 	err := errors.Join(f.Sync(), f.file.Close())
-	f.file = nil
+	f.file, f.expanded = nil, 0
 	f.ForgetBases()
 	return err
 }
