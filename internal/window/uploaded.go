@@ -50,9 +50,13 @@ func (w *Writer) keepUploaded(ctx context.Context, m *Manifest, source Source) e
 			return damagedChunk(part.inputs.frame, err)
 		}
 		part.Heard = slices.DeleteFunc(slices.Clone(part.Heard), func(h Heard) bool { return h.Highest == 0 }) // no read is spliced now
-		part.inputs.log, part.Chunk = part.Chunk, format.Sum(slices.Concat(part.Chunk[:], part.inputs.frame[:]))
+		part.inputs.log, part.Chunk = part.Chunk, mergedName(part.Chunk, part.inputs.frame)
 		return w.packs.PutFetched([]format.Hash{part.Chunk}, [][]byte{merged})
 	})
+}
+
+func mergedName(log, frame format.Hash) format.Hash {
+	return format.Sum(slices.Concat(log[:], frame[:]))
 }
 
 // forgetUpload gives a part the name of its chunk in the store again.

@@ -36,11 +36,14 @@ type Catalog struct {
 	groups    []*client.Cluster  // the fleet's
 	archives  []*archive.Archive // by group, or nil
 	caches    caches.Source
+	shared    *Shared // nil unless it is a task's
 	settings  config.Recording
 	parsed    map[client.ID]*format.Summary // those of the last listing, which the next mostly repeats
 	listed    seal.Stretch                  // and its time
 	elsewhere map[*format.Summary]string    // the group of each of them that is not in a main one
 	wanted    func(*format.Summary) bool    // if not nil, a listing keeps only these
+
+	lookedAhead *view // see LookAhead
 
 	acceptsUnlisted bool                 // the pull in progress may lack a cluster that was taken out of the config
 	destroyed       map[format.Hash]bool // the chunks of which the pull in progress has found no copy
