@@ -13,15 +13,34 @@ import (
 
 // pulled returns the window that `reprise pull` would have written.
 func (a *app) pulled(ctx context.Context, w *window.Window) (*window.Window, error) {
+	if w.IsStub() {
+		return a.told(ctx, w)
+	}
 	return a.fill(ctx, w.Root(), w, "whole", window.Choice{})
 }
 
 // ordered returns a lazy window whose plan is the pulled window's manifest, or the pulled window if it is here already.
 func (a *app) ordered(ctx context.Context, w *window.Window) (*window.Window, error) {
+	if w.IsStub() {
+		return a.told(ctx, w)
+	}
 	if whole, err := w.Extended("whole"); err == nil && w.Opened != nil {
 		return whole, nil
 	}
 	return a.fill(ctx, w, w, "ordered", window.Choice{PlanOnly: true})
+}
+
+// pulledPlan returns the pulled window's manifest, with chunks as the store names them. With endsOnly, that may be only Bounded.
+func (a *app) pulledPlan(ctx context.Context, opened *window.Window, endsOnly bool) (*window.Manifest, error) {
+	name, choice := "ordered", window.Choice{PlanOnly: true}
+	if _, err := opened.Extended(name); err != nil && endsOnly && opened.IsLong() {
+		name, choice.EndsOnly = "bounded", true
+	}
+	w, err := a.fill(ctx, opened, nil, name, choice)
+	if err != nil {
+		return nil, err
+	}
+	return w.WholePlan()
 }
 
 // fill returns an extension of a window if that is an opened one, and otherwise the other window.
@@ -41,7 +60,11 @@ func (a *app) fill(ctx context.Context, opened, otherwise *window.Window, name s
 			return err
 		}
 		defer c.Close()
-		return refused(c.PullOpened(ctx, opened.Manifest, a.telling(catalog.Request{Dir: dir, Choice: choice})))
+		r := a.telling(catalog.Request{Dir: dir, Choice: choice, OnWorker: a.env != nil})
+		if r.Dealer, err = a.dealer(opened); err != nil {
+			return err
+		}
+		return refused(c.PullOpened(ctx, opened.Manifest, r))
 	})
 	if err != nil && ctx.Err() == nil {
 		err = fmt.Errorf("%s was only opened, and its events cannot be fetched: %w", opened.Dir(), err)

@@ -72,8 +72,8 @@ type Host struct {
 	// Ended says that no event on this clock is awaited, and Absent that this is because its host is lost or out of reach.
 	Ended, Absent bool
 
-	began int64 // no process ran on it before this time
-	idle  int64 // its last promise at which no process was running
+	began int64 // the first instant of its promises
+	idle  int64 // the last cut that needs no later event of it, since it was idle
 }
 
 const (
@@ -101,6 +101,11 @@ func (g *Graph) Prover(hosts []Host) *Prover {
 		p.hosts = append(p.hosts, newHostStamps(h))
 	}
 	return p
+}
+
+// With returns a prover for more hosts.
+func (p *Prover) With(hosts []Host) *Prover {
+	return &Prover{p.graph, slices.Concat(p.hosts, p.graph.Prover(hosts).hosts)}
 }
 
 // Watermarks returns those that bear on the stamps from one time through another.

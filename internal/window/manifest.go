@@ -62,6 +62,9 @@ type Manifest struct {
 	// Ordered says that the stamps have been corrected for the causes that no tag carried.
 	Ordered bool `json:"ordered,omitempty"`
 
+	// Bounded says that only those that cross the window's ends have. Its plan then serves to replay, and to ask nothing else.
+	Bounded bool `json:"bounded,omitempty"`
+
 	// PairedAll says that a lazy window has the tables of a whole one, of which PairsAll held.
 	PairedAll bool `json:"paired_all,omitempty"`
 
@@ -73,6 +76,9 @@ type Manifest struct {
 
 	// Plan is set in a lazy window. Its chunks say where to fetch what the window lacks.
 	Plan []format.Hash `json:"plan,omitempty"`
+
+	// Story is set in a stub, and in its extensions.
+	Story *Story `json:"story,omitempty"`
 
 	// ListsCallers is set only in a plan, from 0.8 on.
 	ListsCallers bool `json:"lists_callers,omitempty"`
@@ -123,6 +129,8 @@ type Process struct {
 	// Enters is set only where the stamps do not show it, as in a part. It is the first event that was stamped before
 	// the window's start, and that the whole window stamps within it.
 	Enters uint64 `json:"enters,omitempty"`
+	// RunsUpTo is the opposite, and only a partial window sets it. Earlier events are run-up, whatever their stamps.
+	RunsUpTo uint64 `json:"runs_up_to,omitempty,string"`
 
 	// Callers is set only in a plan that ListsCallers. It has the senders of the requests that it knew only by their headers, in order.
 	Callers []format.ProcessID `json:"callers,omitempty"`

@@ -36,6 +36,8 @@ import (
 const (
 	// packSize is where a pack is finished. It also bounds what is scanned after a crash.
 	packSize = 64 << 20
+	// mostExpanded is where one is finished that has many deltas, since a sweep and a scan decode them.
+	mostExpanded = 8 * packSize
 	// reserve is the free space at which a disk counts as full.
 	reserve = 4 * packSize
 )
@@ -251,7 +253,7 @@ func (d *Disk) commit(group []*put) error {
 			} else if err != nil && !errors.Is(err, ErrNotFound) {
 				return err
 			}
-			place, err := d.packs.Append(it)
+			place, err := d.append(it)
 			if err != nil {
 				return err
 			}
@@ -273,11 +275,21 @@ func (d *Disk) commit(group []*put) error {
 	d.bytes.Add(written)
 	close(*d.arrived.Swap(new(make(chan struct{}))))
 
-	if _, size := d.packs.Writing(); size >= packSize {
+	if _, size := d.packs.Writing(); size >= packSize || d.packs.Expanded() >= mostExpanded {
 		_, err := d.index.AsyncFlush()
 		return errors.Join(err, d.packs.Finish())
 	}
 	return nil
+}
+
+// isRepetitive reports whether every cut repeats most of a topic's last item.
+func isRepetitive(topic string) bool { return topic == api.TopicRosters || topic == api.TopicManifests }
+
+func (d *Disk) append(it *api.Item) (pack.Place, error) {
+	if isRepetitive(it.Label.Topic) {
+		return d.packs.AppendDelta(it)
+	}
+	return d.packs.Append(it)
 }
 
 // Writable says why the disk takes no items, or is nil. It is full while there is still room for

@@ -20,6 +20,10 @@ func init() {
 	probes["assembly-spins-outgrown"] = spinOftenAcrossReturns
 	probes["assembly-wait"] = func() { awaitWriter(pollInAssembly) }
 	probes["assembly-wait-collected"] = awaitWriterAcrossCollections
+	probes["announced-wait"] = func() {
+		awaitWriter(pollAnnounced)
+		awaitWriter(pollBlocking)
+	}
 	probes["pinned-wait"] = func() { awaitWriter(pollPinned) }
 }
 
@@ -35,6 +39,33 @@ func pollPinned(fd *unix.PollFd, ms uintptr) (ready uintptr) {
 	procPin()
 	ready, _, _ = syscall.RawSyscall(unix.SYS_POLL, uintptr(unsafe.Pointer(fd)), 1, ms)
 	procUnpin()
+	return ready
+}
+
+//go:linkname entersyscall runtime.entersyscall
+func entersyscall()
+
+//go:linkname entersyscallblock runtime.entersyscallblock
+func entersyscallblock()
+
+//go:linkname exitsyscall runtime.exitsyscall
+func exitsyscall()
+
+// pollAnnounced and pollBlocking tell the scheduler of their calls, as some network libraries do.
+//
+//go:nosplit
+func pollAnnounced(fd *unix.PollFd, ms uintptr) uintptr {
+	entersyscall()
+	ready := pollInAssembly(fd, ms)
+	exitsyscall()
+	return ready
+}
+
+//go:nosplit
+func pollBlocking(fd *unix.PollFd, ms uintptr) uintptr {
+	entersyscallblock()
+	ready, _, _ := syscall.RawSyscall6(unix.SYS_POLL, uintptr(unsafe.Pointer(fd)), 1, ms, 0, 0, 0)
+	exitsyscall()
 	return ready
 }
 
@@ -79,7 +110,7 @@ func awaitWriterAcrossCollections() {
 		for ; ; time.Sleep(time.Millisecond) {
 			runtime.GC()
 			for range 50 {
-				garbage = slices.Repeat([]int{-1}, 104)
+				runtime.KeepAlive(slices.Repeat([]int{-1}, 104))
 			}
 		}
 	}()
@@ -87,8 +118,6 @@ func awaitWriterAcrossCollections() {
 		say(<-intact)
 	}
 }
-
-var garbage []int
 
 // spinOftenAcrossReturns waits in assembly again and again, while a drill gives the process all cores and takes them back.
 // Each wait is short, so the goroutine yields when it is asked to, and is in its next wait by the time that the world stops.
@@ -108,8 +137,8 @@ func spinOftenAcrossReturns() {
 		atomic.StoreUint32(word, 0)
 		began := time.Now()
 		woken = spinUntil(word, 1<<33) > 0 // it gives up after some seconds, where a service would hang
-		if time.Since(began) > 100*time.Millisecond { // on one core each wait lasts until the watchdog ends it
-			awaitCores(true)
+		if time.Since(began) > 100*time.Millisecond {
+			awaitCores(true) // on one core each wait lasts until the watchdog ends it
 		}
 	}
 	say("every wait ended:", woken)
