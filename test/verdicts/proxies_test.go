@@ -135,7 +135,7 @@ func TestAProxysHeadersAreKeptAndItsQueueAndRetriesAreNotPresumed(t *testing.T) 
 	})
 	alice, bob := f.delivery(window, "ledger", "who=alice"), f.delivery(window, "ledger", "who=bob")
 	overtaken := (bob.Time.Sub(alice.Time) + time.Second).String()
-	if x := f.explain(window, "bob lost", "--about", seat); len(x.Leads) == 0 || x.Leads[0].Confirmed || !strings.Contains(x.Conclusion, "timing is not ruled out") {
+	if x := f.explain(window, "bob lost", "--about", "bob"); len(x.Leads) == 0 || x.Leads[0].Confirmed || !strings.Contains(x.Conclusion, "timing is not ruled out") {
 		t.Errorf("with nothing declared, a late Alice should be only a lead: %+v", x)
 	}
 	f.declare(fmt.Sprintf("proxies: [{address: %q, timeout: 60s}]", f.at(proxy)))
