@@ -41,6 +41,8 @@ type Change struct {
 	Stagger     map[format.EventID]int64
 
 	unnamed map[links.Socket]bool // where Faults cannot tell a recorded sender from an outside one
+	// Unheld says that no write to a store waits for its rival after a restart; see scratch/order.go.
+	Unheld bool
 }
 
 // ParseDelay reads EVENT=DURATION.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -53,6 +54,16 @@ type Rerunner struct {
 func (r *Rerunner) Run(ctx context.Context, change rerun.Change, p Predicate) (*Outcome, error) {
 	if err := r.observeRecording(ctx, change.At, p); err != nil {
 		return nil, err
+	}
+	o, err := r.judge(ctx, change, true)
+	if err != nil || o.Observed == Persists || o.Observed == Caused || o.Report == nil || !slices.Contains(o.Premises, scratch.RaceCondition) {
+		return o, err
+	}
+	// A write was held back to keep a race, which may as well have undone one. So the symptom must be gone without that too.
+	if change.Unheld = true; o.Verdict != Inconclusive {
+		if plain, err := r.Probe(ctx, change, r.For); err != nil || plain.Observed == o.Observed {
+			return o, err
+		}
 	}
 	return r.judge(ctx, change, true)
 }

@@ -259,7 +259,7 @@ func (x *exchange) finish(a engine.Answer) {
 		reply.Condition = x.condition(stands)
 	}
 	if x.wasHeld {
-		reply.Condition = raceCondition
+		reply.Condition = RaceCondition
 	}
 	switch {
 	case guess != nil:

@@ -68,8 +68,8 @@ func rivalOf(write *engine.Request, later []*engine.Request) (rival *engine.Requ
 	return rival
 }
 
-// raceCondition is what a verdict rests on once a write has been held back.
-const raceCondition = "the story's two writes, which came within 50 ms of each other, would race after the restart too"
+// RaceCondition is what a verdict rests on once a write has been held back.
+const RaceCondition = "the story's two writes, which came within 50 ms of each other, would race after the restart too"
 
 // hasRivals reports whether some reads seem to be of two requests: they are on two connections, or two are the same.
 func hasRivals(reads []*engine.Request) bool {
