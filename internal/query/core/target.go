@@ -1,6 +1,7 @@
 package core
 
 import (
+	"bytes"
 	"debug/elf"
 	"encoding/binary"
 	"errors"
@@ -63,18 +64,19 @@ func (r *reader) adopt(f *frozen) (err error) {
 		}
 	}
 	for _, l := range f.Loads {
-		t.memory.Add(mapping{t.core, l.Address - l.Offset}, l.Address, l.Size)
+		t.memory.Add(mapping{io.NewSectionReader(t.core, int64(l.Offset), int64(l.Size)), l.Address}, l.Address, l.Size)
 	}
 	// A debugger finds the running goroutine just below FS. The port has put a stand-in in the
 	// real slot, so this has a slot of its own, at an address that Go never uses.
 	const slot = abi.DriverBase
-	t.memory.Add(word(f.G), slot, 8)
+	t.memory.Add(mapping{bytes.NewReader(binary.LittleEndian.AppendUint64(nil, f.G)), slot}, slot, 8)
 	t.registers = linutil.AMD64PtraceRegs{Rip: f.PC, Rsp: f.SP, Rbp: f.BP, R14: f.G, Fs_base: slot + 8}
 	r.target.ClearCaches()
 	return nil
 }
 
-// A mapping is a file whose start would be at some address.
+// A mapping is a file whose start would be at some address. Delve also asks it for the unmapped addresses just below that, so
+// the file must hold nothing else.
 type mapping struct {
 	file  io.ReaderAt
 	start uint64
@@ -82,12 +84,6 @@ type mapping struct {
 
 func (m mapping) ReadMemory(b []byte, address uint64) (int, error) {
 	return m.file.ReadAt(b, int64(address-m.start))
-}
-
-type word uint64
-
-func (w word) ReadMemory(b []byte, address uint64) (int, error) {
-	return copy(b, binary.LittleEndian.AppendUint64(nil, uint64(w))[address%8:]), nil
 }
 
 func (t *target) ReadMemory(b []byte, address uint64) (int, error) {
