@@ -90,7 +90,7 @@ At 2,400 processes the scope took in about 200, since a scratch copy was checked
 | Option | Why not, or why |
 |---|---|
 | Replay the other clients only for their requests | It still fetches 96 busy processes, and rehearses every statement of the fleet. Not built. |
-| **Chosen,** beyond 32 other replicas: leave them out (`scratch/partial.go`) | Their requests are held back anyway. Any process that names the story is in the scope, so a statement that names it is trusted if the copy repeats such answers. The verdict has that premise, and is never confirmed. |
+| Beyond 32 other replicas, leave them out. This was chosen, and has [been replaced](prepared-stories.md#a-stores-other-clients). | Their requests are held back anyway. Any process that names the story is in the scope, so a statement that names it is trusted if the copy repeats such answers. The verdict has that premise, and is never confirmed. |
 
 ## Faults that large fleets showed
 
@@ -103,8 +103,8 @@ At 2,400 processes the scope took in about 200, since a scratch copy was checked
 
 ## What is left
 
-- **A wider scope starts again from nothing,** with a new window and a new restore. One more ledger was needed in two of those three stories.
+[prepared-stories.md](prepared-stories.md) has what came next.
+
 - **A process's first segment is not shortened,** nor is one that writes to a file.
-- Each run restores every process twice: to run it, and to hear what it said. Hearing it during the run would halve that.
 - A scope follows only the services that the story passed through. Another service's write to the story's rows is seen only by a scratch copy, or with all the traffic.
 - A cure of the story alone [can be undone](bugs/N-story-cure-taken-for-the-fleets.md) by a held-back request that shares only memory with it, or made by a hung one that holds a lock.

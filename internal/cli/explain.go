@@ -61,37 +61,59 @@ func untilInterrupted(cmd *cobra.Command, work func(context.Context) error) erro
 }
 
 func (a *app) explain(ctx context.Context, in *inspect.Inspector, f *rerunFlags) error {
-	x, err := a.searchForCauses(ctx, in, f)
-	if err != nil {
-		return err
-	}
+	return a.withSearch(ctx, in, f, func(ctx context.Context, l *rerunSession, p verdict.Predicate) error {
+		if answer, err := l.askWorker(ctx, f, p, nil); answer != nil || err != nil {
+			return err
+		}
+		x, err := l.searchWithinBudget(ctx, p, f)
+		if err != nil {
+			return err
+		}
+		return a.giveCauses(x, in.Dir(), f)
+	})
+}
+
+func (a *app) giveCauses(x *explain.Explanation, window string, f *rerunFlags) error {
 	if a.json {
 		return a.printJSON(x)
 	}
-	a.printCauses(x, in.Dir(), f)
+	a.printCauses(x, window, f)
 	return nil
 }
 
-func (a *app) searchForCauses(ctx context.Context, in *inspect.Inspector, f *rerunFlags) (*explain.Explanation, error) {
+func (a *app) searchForCauses(ctx context.Context, in *inspect.Inspector, f *rerunFlags) (x *explain.Explanation, err error) {
+	err = a.withSearch(ctx, in, f, func(ctx context.Context, l *rerunSession, p verdict.Predicate) (err error) {
+		x, err = l.searchWithinBudget(ctx, p, f)
+		return err
+	})
+	return x, err
+}
+
+// withSearch checks a search's flags, and gives it a session.
+func (a *app) withSearch(ctx context.Context, in *inspect.Inspector, f *rerunFlags, search func(context.Context, *rerunSession, verdict.Predicate) error) error {
 	if f.symptom == "" {
-		return nil, misuse("--symptom is empty")
+		return misuse("--symptom is empty")
 	}
 	if f.budget < 0 {
-		return nil, misuse("--budget %v: want a time above 0, as in 45s", f.budget)
+		return misuse("--budget %v: want a time above 0, as in 45s", f.budget)
 	}
 	predicate, err := f.predicate()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	ctx, free := replay.WithCache(ctx)
 	defer free()
-	ctx, stop := explain.WithBudget(ctx, f.budget)
-	defer stop()
-	l, err := a.newRerunSession(ctx, in, f)
+	l, err := a.newRerunSession(in, f)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer l.close()
+	return search(ctx, l, predicate)
+}
+
+func (l *rerunSession) searchWithinBudget(ctx context.Context, predicate verdict.Predicate, f *rerunFlags) (*explain.Explanation, error) {
+	ctx, stop := explain.WithBudget(ctx, f.budget)
+	defer stop()
 	x, err := l.explain(ctx, predicate, f.traffic)
 	if err != nil && explain.IsSpent(ctx) {
 		return explain.NotBegun(ctx, predicate), nil
@@ -102,7 +124,10 @@ func (a *app) searchForCauses(ctx context.Context, in *inspect.Inspector, f *rer
 func (l *rerunSession) explain(ctx context.Context, p verdict.Predicate, traffic string) (*explain.Explanation, error) {
 	say := l.progress()
 	var telling sync.Mutex
-	listener := explain.Listener{Reruns: func(made int64) { say("searching: rerun %d", made) }, News: func(sentence string) {
+	listener := explain.Listener{Reruns: func(made int64) {
+		l.advanced()
+		say("searching: rerun %d", made)
+	}, News: func(sentence string) {
 		telling.Lock()
 		defer telling.Unlock()
 		fmt.Fprintln(l.stderr, printable(sentence))
@@ -115,7 +140,7 @@ func (l *rerunSession) explain(ctx context.Context, p verdict.Predicate, traffic
 		}
 	}
 	var x *explain.Explanation
-	whole, err := l.whole()
+	whole, err := l.wholeRerunner(ctx)
 	if err == nil {
 		x, err = explain.Explain(ctx, whole, p, listener)
 	}
@@ -132,7 +157,7 @@ func (l *rerunSession) explainStory(ctx context.Context, p verdict.Predicate, on
 		return nil, false, nil
 	}
 	if p.About == "" {
-		whole, err := l.whole()
+		whole, err := l.wholeRerunner(ctx)
 		if err != nil {
 			return nil, false, err
 		}
@@ -166,7 +191,7 @@ func (l *rerunSession) explainStory(ctx context.Context, p verdict.Predicate, on
 			return s.Confirm(ctx, change, 0)
 		}
 		s.Release()
-		whole, err := l.whole()
+		whole, err := l.wholeRerunner(ctx)
 		if err == nil {
 			change, err = change.In(whole.Window.Window)
 		}

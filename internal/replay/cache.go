@@ -44,6 +44,11 @@ func WithCache(ctx context.Context) (_ context.Context, free func()) {
 	return context.WithValue(ctx, cacheKey{}, c), c.binaries.close
 }
 
+// WithCacheOf returns a context that shares another's cache.
+func WithCacheOf(ctx, other context.Context) context.Context {
+	return context.WithValue(ctx, cacheKey{}, cacheOf(other))
+}
+
 func cacheOf(ctx context.Context) *cache {
 	c, _ := ctx.Value(cacheKey{}).(*cache)
 	return c

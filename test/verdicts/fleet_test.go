@@ -45,6 +45,7 @@ func TestMain(m *testing.M) {
 // A fleet is some processes of the shop, on a loopback address of their own.
 type fleet struct {
 	*testing.T
+	workers int
 	dir, host string
 	epoch     string   // if not the usual
 	scratch   string   // the file of --scratch that expect gives, or ""
@@ -130,7 +131,7 @@ func (f *fleet) add(name string, port int, env map[string]string) {
 func (f *fleet) up(ports ...int) {
 	topology, err := json.Marshal(map[string]any{
 		"checkpoint_every": cmp.Or(f.epoch, "2s"), "outgrow_after": "0s", "search_when_busy": true, "processes": f.processes,
-		"clusters": []any{map[string]any{"name": "us", "recorders": 3}}, "hosts": []any{map[string]any{"name": "us-1", "cluster": "us"}},
+		"clusters": []any{map[string]any{"name": "us", "recorders": 3, "workers": f.workers}}, "hosts": []any{map[string]any{"name": "us-1", "cluster": "us"}},
 	})
 	f.must(err)
 	f.must(os.WriteFile(f.dir+"/topology.yaml", topology, 0o644))

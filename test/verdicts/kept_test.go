@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -14,7 +15,7 @@ import (
 // Two desks race for each key, while a third books other keys in the same table. A program that is not recorded writes there during the last race.
 func TestAStoryIsRerunAlikeFromColdAndKeptWithOtherClientsStatements(t *testing.T) {
 	const replicas = 3
-	f := newStoreFleetOf(t, time.Second/2, replicas)
+	f := newStoreFleetOf(t, time.Second/2, replicas, 2)
 	early, wide, late := &pair{path: "/by-key", wrong: true}, &pair{path: "/insert", wrong: true}, &pair{path: "/by-key", wrong: true}
 	pairs := []*pair{early, wide, late}
 	var window string
@@ -90,5 +91,56 @@ func TestAStoryIsRerunAlikeFromColdAndKeptWithOtherClientsStatements(t *testing.
 	// The stranger's row is not the story's, but only its statement could show that.
 	if o := list[scopedOutcome](f.fleet, args(late, f.reverse(late))...)[0]; o.Verdict != "inconclusive" || !strings.Contains(o.Reason, "an unrecorded program wrote to bookings") {
 		t.Errorf("beside an unrecorded write, the story gives %+v", o)
+	}
+
+	window = "history"
+	f.ok("history", early.key, "--around", early.first.Time.Format(time.RFC3339Nano), "--gap", "2s", "-o", window)
+	f.rerunOnWorkers(args(early, f.reverse(early)), args(early, [2]time.Duration{1: near / 4}))
+	type explanation struct {
+		Causes   []struct{ Confirmed bool }
+		CutShort bool `json:"cut_short"`
+	}
+	x := list[explanation](f.fleet, "explain", window, "--symptom", "WRONG", "--about", early.key, "--traffic", "story", "--budget", "1ns")[0]
+	if !x.CutShort || len(x.Causes) > 0 {
+		t.Errorf("with no time to search, explain gives %+v", x)
+	}
+}
+
+// rerunOnWorkers checks that a rerun of a history's window is the same on a worker, after another, once that worker is lost, and with none.
+func (f *storeFleet) rerunOnWorkers(args, another []string) {
+	rerun := func(flags ...string) string {
+		answer := f.ok(slices.Concat(args, flags, []string{"--json"})...)
+		hash, err := os.ReadFile(f.dir + "/story/manifest.b3")
+		f.must(err)
+		f.ok("replay", "story")
+		return answer + string(hash)
+	}
+	type node struct {
+		Name, Kind string
+		Pid        int
+	}
+	keepers := func() []node {
+		return slices.DeleteFunc(list[node](f.fleet, "ps", "--dir", "fleet"), func(n node) bool {
+			windows, _ := filepath.Glob(filepath.Join(f.dir, "fleet/data", n.Name, "*/*/cache/reruns-*/windows/*")) // the pattern is good
+			return n.Kind != "worker" || len(windows) == 0
+		})
+	}
+	answers := map[string]string{"on a worker": rerun()}
+	f.ok(another...)
+	answers["on the kept story"] = rerun()
+	first := keepers()
+	if here, _ := filepath.Glob(f.dir + "/history/cache/reruns-*/windows/*"); len(first) == 0 || len(here) > 0 { // as above
+		f.Fatalf("the story is kept by the workers %v, and in %v", first, here)
+	}
+	f.must(syscall.Kill(first[0].Pid, syscall.SIGKILL))
+	answers["once its worker is lost"] = rerun()
+	want := rerun("--local")
+	if !strings.Contains(want, `"verdict":"cured"`) {
+		f.Errorf("with no worker the rerun gives %s", want)
+	}
+	for how, answer := range answers {
+		if answer != want {
+			f.Errorf("with no worker the rerun gives\n%s\nand %s,\n%s", want, how, answer)
+		}
 	}
 }

@@ -25,12 +25,13 @@ type storeFleet struct {
 }
 
 func newStoreFleet(t *testing.T, pause time.Duration) *storeFleet {
-	return newStoreFleetOf(t, pause, 2)
+	return newStoreFleetOf(t, pause, 2, 0)
 }
 
-func newStoreFleetOf(t *testing.T, pause time.Duration, replicas int) *storeFleet {
+func newStoreFleetOf(t *testing.T, pause time.Duration, replicas, workers int) *storeFleet {
 	needs.Programs(t)
 	f := &storeFleet{fleet: newFleet(t), pause: pause}
+	f.workers = workers
 	f.startPostgres()
 	f.serve(f.live, "redis-server", "--bind", f.host, "--save", "", "--requirepass", "secret")
 	f.awaitListener(6379)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/verdict"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/window"
@@ -41,16 +40,10 @@ func (s *Scope) wholeUntil(ctx context.Context, until int64) (*verdict.Rerunner,
 	if s.whole != nil && s.whole.Window.To >= until {
 		return s.whole, nil
 	}
-	if s.Release(); s.whole != nil {
-		s.whole.Release()
-	}
-	w, err := s.windowOf(ctx, s.everything(until), nil)
-	if err != nil {
-		return nil, err
-	}
-	s.whole = new(s.Like)
-	s.whole.Window, s.whole.Transcripts, s.whole.Shortened, s.whole.Admit = inspect.New(w), s.transcripts(), true, nil
-	return s.whole, nil
+	s.Release()
+	r, err := s.rerunnerOf(ctx, recipe{chosen: s.everything(until), from: s.Extent.From, until: s.roundUp(until)})
+	s.whole = r
+	return r, err
 }
 
 // Confirm gives a change its verdict with all the traffic. If follow is 0, it lasts until the story is over.

@@ -45,8 +45,6 @@ func (s *Scope) folder(kind string) string {
 	return dir
 }
 
-func (s *Scope) transcripts() string { return s.folder("transcripts") }
-
 // keptVersion is raised whenever the same name would be given to something else.
 const keptVersion = 1
 

@@ -26,19 +26,24 @@ func (s *Scope) replicas(processes []*window.Process) []*window.Process {
 	return slices.DeleteFunc(slices.Clone(processes), func(p *window.Process) bool { return !services[p.Service] })
 }
 
-// otherClients returns the statements of the replicas that a selection leaves out.
-func (s *Scope) otherClients(ctx context.Context, chosen rerun.Selection, others []*window.Process) ([]*scratch.Client, error) {
-	addresses := s.Like.Scratch.Addresses()
-	if len(addresses) == 0 {
-		return nil, nil
-	}
-	// Their stamps depend on which of them are ordered together, so they are read and kept together, whatever the scope has grown by since.
+// theirs returns the replicas that a selection leaves out, or left out before the scope grew. Their stamps
+// depend on which of them are ordered together, so they are read and kept together.
+func (s *Scope) theirs(chosen rerun.Selection, others []*window.Process) rerun.Selection {
 	if s.firstOthers == nil {
 		s.firstOthers = others
 	}
 	theirs := rerun.Selection{Processes: map[format.ProcessID]bool{}, RunUp: chosen.RunUp, To: chosen.To}
 	for _, p := range s.replicas(s.firstOthers) {
 		theirs.Processes[p.ID] = true
+	}
+	return theirs
+}
+
+// otherClients returns the statements of those of the replicas that are not chosen.
+func (s *Scope) otherClients(ctx context.Context, chosen, theirs rerun.Selection) ([]*scratch.Client, error) {
+	addresses := s.Like.Scratch.Addresses()
+	if len(addresses) == 0 || len(theirs.Processes) == 0 {
+		return nil, nil
 	}
 	path := filepath.Join(s.folder("statements"), nameOf(theirs, addresses))
 	clients, kept := loadClients(path)

@@ -76,6 +76,17 @@ func (r *Rerunner) Release() {
 	}
 }
 
+// Lend returns a Rerunner with all that r has learnt of its window, and with the settings that another has for one command.
+// Any number may be in use at once. Only r can be released.
+func (r *Rerunner) Lend(like *Rerunner) *Rerunner {
+	lent := *r
+	lent.Output, lent.For, lent.Progress, lent.release = like.Output, like.For, like.Progress, func() {}
+	if r.Scoped {
+		lent.Admit = like.Admit
+	}
+	return &lent
+}
+
 // Probe is Run with no controls, so its verdict is never confirmed. It follows the change for a time, and keeps no window.
 // It needs an earlier Run, Observe or Story for the predicate. Several probes may run at once.
 func (r *Rerunner) Probe(ctx context.Context, change rerun.Change, follow time.Duration) (*Outcome, error) {
@@ -137,7 +148,7 @@ func (r *Rerunner) judge(ctx context.Context, change rerun.Change, controlled bo
 
 func (r *Rerunner) observeRecording(ctx context.Context, change int64, p Predicate) (err error) {
 	from := min(r.Window.From, change)
-	if r.recorded != nil && r.predicate == p && r.recorded.from == from {
+	if r.recorded != nil && r.predicate.About == p.About && r.predicate.Symptom.String() == p.Symptom.String() && r.recorded.from == from {
 		return nil
 	}
 	r.Keep(ctx)

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/scratch/memcached"
 	"reprise.dev/reprise/internal/rerun/scratch/mongodb"
 	"reprise.dev/reprise/internal/rerun/scratch/postgres"
@@ -68,7 +67,9 @@ func Load(path string) (*Set, error) {
 		} else {
 			backups[backup] = true
 		}
-		set.stores = append(set.stores, &store{address: address, engine: e.engine(at), onlyRecorded: e.OnlyRecordedClients, hasSnapshot: e.Dump+e.Snapshot != ""})
+		e.Address = address
+		e.check(at)
+		set.stores = append(set.stores, newStore(e))
 	}
 	set.addProxies(file, contents.Proxies)
 	if err := file.Err(); err != nil {
@@ -147,23 +148,28 @@ func (e *entry) resolvePaths(at yamlfile.Place, dir string) {
 	}
 }
 
-func (e *entry) engine(at yamlfile.Place) engine.Engine {
-	if len(backupFields[e.Kind]) == 2 && (e.Dump == "") == (e.Snapshot == "") {
+func (e *entry) check(at yamlfile.Place) {
+	switch {
+	case backupFields[e.Kind] == nil:
+		at.At("kind").Errorf("kind %q: want one of %s", e.Kind, strings.Join(slices.Sorted(maps.Keys(backupFields)), ", "))
+	case len(backupFields[e.Kind]) == 2 && (e.Dump == "") == (e.Snapshot == ""):
 		at.Errorf("a store of kind %s needs either snapshot or dump", e.Kind)
+	case e.Kind == "postgres" && ((e.Dump == "") == (e.BaseBackup == "") || (e.BaseBackup == "") != (e.WALArchive == "")):
+		at.Errorf("a store of kind postgres needs either base_backup and wal_archive, or dump")
 	}
+}
+
+func newStore(e entry) *store {
+	s := &store{entry: e, address: e.Address, onlyRecorded: e.OnlyRecordedClients, hasSnapshot: e.Dump+e.Snapshot != ""}
 	switch e.Kind {
 	case "redis":
-		return &redis.Engine{Snapshot: e.Snapshot, Bindir: e.Bindir}
+		s.engine = &redis.Engine{Snapshot: e.Snapshot, Bindir: e.Bindir}
 	case "memcached":
-		return &memcached.Engine{Bindir: e.Bindir}
+		s.engine = &memcached.Engine{Bindir: e.Bindir}
 	case "mongodb":
-		return &mongodb.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir}
+		s.engine = &mongodb.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir}
 	case "postgres":
-		if (e.Dump == "") == (e.BaseBackup == "") || (e.BaseBackup == "") != (e.WALArchive == "") {
-			at.Errorf("a store of kind postgres needs either base_backup and wal_archive, or dump")
-		}
-		return &postgres.Engine{BaseBackup: e.BaseBackup, WALArchive: e.WALArchive, Dump: e.Dump, Bindir: e.Bindir}
+		s.engine = &postgres.Engine{BaseBackup: e.BaseBackup, WALArchive: e.WALArchive, Dump: e.Dump, Bindir: e.Bindir}
 	}
-	at.At("kind").Errorf("kind %q: want one of %s", e.Kind, strings.Join(slices.Sorted(maps.Keys(backupFields)), ", "))
-	return nil
+	return s
 }

@@ -31,6 +31,12 @@ var settings = strings.Fields(`
 	fsync=off full_page_writes=off synchronous_commit=off wal_init_zero=off logging_collector=off log_destination=stderr log_statement=none
 	log_line_prefix= log_checkpoints=off log_min_duration_statement=-1 log_min_messages=fatal`)
 
+// FindServer returns an error unless some version of PostgreSQL is installed.
+func FindServer() error {
+	_, err := new(Engine).findBindir("")
+	return err
+}
+
 // findBindir returns the folder of the programs of a major version, or of the newest if that is "".
 func (e *Engine) findBindir(version string) (string, error) {
 	var found []string

@@ -1,0 +1,211 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/scope"
+	"reprise.dev/reprise/internal/query/verdict"
+	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/rerun"
+	"reprise.dev/reprise/internal/rerun/scratch"
+	"reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/window"
+)
+
+// The reruns of a history's story run on the worker that has its window, which keeps what it has prepared for the next delay and
+// the next engineer. Invariant: the worker runs this same code on the same inputs, and all that it keeps can be made again. So
+// the answer is the same on a worker that has the story, on one that has lost it, and here, where it is made if a worker cannot.
+
+// A storyOrder is the arguments of such a task.
+type storyOrder struct {
+	Window task.WindowRef
+	Extent scope.Extent
+	Stores *scratch.Parcel // or nil
+	Change *rerun.Change   // nil for explain
+
+	// These are the command's flags. The paths are only printed.
+	WindowPath, OutputPath, ScratchPath string
+	Symptom, About, Traffic, Expect     string
+	Delays, Drops, Fails                []string
+	Follow, Budget                      time.Duration
+	JSON                                bool
+}
+
+// A storyAnswer is its result. The task's output is the archive of a rerun's window.
+type storyAnswer struct {
+	Printed []byte
+	Verdict verdict.Verdict
+	// Failure is set if there is no answer. The cause may be the worker's own, such as a server that it lacks.
+	Failure string
+}
+
+var storyTask = task.Define("cli.story", func(ctx context.Context, env *task.Env, order storyOrder) (storyAnswer, error) {
+	answer, err := answerStory(ctx, env, order)
+	if err != nil && ctx.Err() == nil && !task.FailureOf(err).Unfit {
+		return storyAnswer{Failure: err.Error()}, nil
+	}
+	return answer, err
+})
+
+// askWorker has a worker answer the command, and prints that. It returns nil if the command is to run here. The change is nil for explain.
+func (l *rerunSession) askWorker(ctx context.Context, f *rerunFlags, p verdict.Predicate, change *rerun.Change) (*storyAnswer, error) {
+	w, extent := l.given.Window, l.noted(p.About)
+	if extent == nil || !w.IsLazy() || l.offline || l.local {
+		return nil, nil
+	}
+	if s, err := l.scopeOf(ctx, p); s == nil || err != nil || f.traffic != storyTraffic && !s.Saves() {
+		return nil, err
+	}
+	d, err := l.dealer(w)
+	if err != nil || !d.HasWorkers(ctx) {
+		return nil, err
+	}
+	order := storyOrder{
+		Extent: *extent, Change: change, WindowPath: l.given.Dir(), OutputPath: f.dir, ScratchPath: f.scratch, JSON: l.json,
+		Symptom: f.symptom, About: f.about, Traffic: f.traffic, Expect: f.expect, Delays: f.delays, Drops: f.drops, Fails: f.fails, Follow: f.follow, Budget: f.budget,
+	}
+	if l.like.Scratch != nil {
+		if order.Stores, err = l.like.Scratch.Pack(d.Share); err != nil {
+			fmt.Fprintf(l.stderr, "The reruns are made here, and not on a worker, since %s.\n", printable(err.Error()))
+			return nil, nil
+		}
+	}
+	if w, err = planOf(ctx, w.Root()); err != nil {
+		return nil, err
+	}
+	order.Window = d.ShareWindow(w)
+	archive, err := os.Create(filepath.Join(l.dir, "archive"))
+	if err != nil {
+		return nil, err
+	}
+	defer archive.Close()
+	answer, err := storyTask.One(ctx, d, task.Task[storyOrder]{
+		Args: order, Name: l.command, Cluster: l.dealers.home, Cores: task.AllCores, Affinity: w.Hash.String(), Output: archive, Notes: l.stderr, Spool: l.dir,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if answer.Failure != "" {
+		fmt.Fprintf(l.stderr, "The reruns are made here, since a worker could not make them: %s\n", printable(answer.Failure))
+		return nil, nil
+	}
+	if change != nil {
+		if err := window.Receive(archive, filepath.Join(l.dir, "received"), f.dir); err != nil {
+			return nil, err
+		}
+	}
+	_, err = l.stdout.Write(answer.Printed)
+	return &answer, err
+}
+
+func answerStory(ctx context.Context, env *task.Env, order storyOrder) (answer storyAnswer, err error) {
+	f := &rerunFlags{
+		dir: order.OutputPath, scratch: order.ScratchPath, symptom: order.Symptom, about: order.About, traffic: order.Traffic, expect: order.Expect,
+		delays: order.Delays, drops: order.Drops, fails: order.Fails, follow: order.Follow, budget: order.Budget,
+	}
+	p, err := f.predicate()
+	if err != nil {
+		return answer, err
+	}
+	var printed bytes.Buffer
+	var steps atomic.Uint64
+	l := &rerunSession{app: &app{stdout: &printed, stderr: env.Notes, env: env, json: order.JSON}, extent: &order.Extent}
+	l.advanced = func() { n := steps.Add(1); env.Progress(n, n+1000) } // how many there will be is not known
+	if l.dir, err = env.Dir(); err != nil {
+		return answer, err
+	}
+	l.like = verdict.Rerunner{Output: filepath.Join(l.dir, "rerun"), For: f.follow, Memo: &rerun.Memo{Dir: l.dir}}
+	if ctx, err = l.takeFromWorker(ctx, order); err != nil {
+		return answer, err
+	}
+	defer l.close()
+	if order.Change == nil {
+		x, err := l.searchWithinBudget(ctx, p, f)
+		if err == nil {
+			err = l.giveCauses(x, order.WindowPath, f)
+		}
+		return storyAnswer{Printed: printed.Bytes()}, err
+	}
+	o, err := l.judge(ctx, f, p, order.Change)
+	if err == nil {
+		err = errors.Join(l.printVerdict(o, order.WindowPath, f), window.ArchiveTo(env.Output, l.like.Output))
+	}
+	if err != nil {
+		return answer, err
+	}
+	return storyAnswer{Printed: printed.Bytes(), Verdict: o.Verdict}, nil
+}
+
+// A keptCache is the replay.WithCache of all the commands of one window.
+type keptCache struct {
+	holder context.Context
+	dir    string // is unique to it
+	free   func()
+}
+
+func (c keptCache) Close() { c.free() }
+
+// A keptStores is an unpacked scratch.Parcel. Its Set restores nothing itself.
+type keptStores struct {
+	set *scratch.Set
+	dir string
+}
+
+// takeFromWorker gives a session its window, its stores and its shelf, and returns a context with the window's cache.
+// Each thing is named by the folders of those that it was made from, so it is never used once they have been evicted.
+func (l *rerunSession) takeFromWorker(ctx context.Context, order storyOrder) (context.Context, error) {
+	var stores keptStores
+	if order.Stores != nil {
+		var err error
+		stores, err = task.Keep(ctx, l.env, "stores "+order.Stores.Name(), func(dir string) (keptStores, int64, error) {
+			set, err := order.Stores.Unpack(dir, func(hashes []format.Hash) ([][]byte, error) { return allShared(ctx, l.env, hashes) })
+			return keptStores{set, dir}, 0, err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	w, err := l.env.Window(ctx, order.Window)
+	if err != nil {
+		return nil, err
+	}
+	const usualBinaries = 128 << 20
+	cache, err := task.Keep(ctx, l.env, "replays "+w.Dir(), func(dir string) (keptCache, int64, error) {
+		holder, free := replay.WithCache(context.Background())
+		return keptCache{holder, dir, free}, usualBinaries, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.given, l.like.Scratch = inspect.New(w), stores.set.Anew()
+	l.shelf = func(ctx context.Context, name string, prepare func(string) (*scope.Prepared, int64, error)) (*scope.Prepared, error) {
+		return task.Keep(ctx, l.env, fmt.Sprintf("story %q", []string{cache.dir, stores.dir, order.Symptom, order.About, name}), prepare)
+	}
+	return replay.WithCacheOf(ctx, cache.holder), nil
+}
+
+// allShared asks the command for many files at once, since a backup has a thousand small ones.
+func allShared(ctx context.Context, env *task.Env, hashes []format.Hash) ([][]byte, error) {
+	const atOnce = 32
+	all := make([][]byte, len(hashes))
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(atOnce)
+	for i, h := range hashes {
+		g.Go(func() (err error) {
+			all[i], err = env.Shared(ctx, h)
+			return err
+		})
+	}
+	return all, g.Wait()
+}
