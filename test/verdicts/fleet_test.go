@@ -36,6 +36,8 @@ func TestMain(m *testing.M) {
 		programs.Recorded("broken", "testdata/shop", "-ldflags=-X main.build=broken", "."),
 		programs.Recorded("stores", "testdata/stores", "."),
 		programs.Recorded("desk", "testdata/desk", "."),
+		programs.Recorded("rooms", "testdata/rooms", "."),
+		programs.Recorded("rooms-fixed", "testdata/rooms", "-ldflags=-X main.build=fixed", "."),
 	}, func(folder string) {
 		binaries = folder
 		m.Run()
@@ -45,7 +47,7 @@ func TestMain(m *testing.M) {
 // A fleet is some processes of the shop, on a loopback address of their own.
 type fleet struct {
 	*testing.T
-	workers int
+	workers   int
 	dir, host string
 	epoch     string   // if not the usual
 	scratch   string   // the file of --scratch that expect gives, or ""

@@ -11,6 +11,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/scratch/memcached"
 	"reprise.dev/reprise/internal/rerun/scratch/mongodb"
+	"reprise.dev/reprise/internal/rerun/scratch/mysql"
 	"reprise.dev/reprise/internal/rerun/scratch/postgres"
 	"reprise.dev/reprise/internal/rerun/scratch/redis"
 	"reprise.dev/reprise/internal/rerun/simkernel"
@@ -27,7 +28,9 @@ type entry struct {
 	Snapshot   string `yaml:"snapshot"`
 	Bindir     string `yaml:"bindir"`
 
-	OnlyRecordedClients bool `yaml:"only_recorded_clients"`
+	OnlyRecordedClients bool              `yaml:"only_recorded_clients"`
+	NoExpiry            bool              `yaml:"no_expiry"`
+	Settings            map[string]string `yaml:"settings"`
 }
 
 // A proxyEntry is one proxy there.
@@ -40,8 +43,10 @@ type proxyEntry struct {
 // Load reads the file of --scratch. The paths in it are relative to its folder. Nothing is restored until a rerun needs it.
 func Load(path string) (*Set, error) {
 	var contents struct {
-		Stores  []entry      `yaml:"stores"`
-		Proxies []proxyEntry `yaml:"proxies"`
+		Stores   []entry      `yaml:"stores"`
+		Proxies  []proxyEntry `yaml:"proxies"`
+		Sinks    []string     `yaml:"sinks"`
+		RaceFree []string     `yaml:"no_data_races"`
 	}
 	file, err := yamlfile.Load(path, &contents)
 	if err != nil {
@@ -51,10 +56,10 @@ func Load(path string) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(contents.Stores)+len(contents.Proxies) == 0 {
-		file.At("stores").Errorf("list at least one store or proxy")
+	if len(contents.Stores)+len(contents.Proxies)+len(contents.Sinks)+len(contents.RaceFree) == 0 {
+		file.At("stores").Errorf("list at least one store, or make another declaration")
 	}
-	set, backups := new(Set), map[string]bool{}
+	set, backups := &Set{raceFree: contents.RaceFree}, map[string]bool{}
 	for i, e := range contents.Stores {
 		at := file.At("stores", i)
 		address := parseAddress(e.Address, at.At("address"))
@@ -72,6 +77,9 @@ func Load(path string) (*Set, error) {
 		set.stores = append(set.stores, newStore(e))
 	}
 	set.addProxies(file, contents.Proxies)
+	for i, sink := range contents.Sinks {
+		set.declared.Sinks = append(set.declared.Sinks, parseAddress(sink, file.At("sinks", i)))
+	}
 	if err := file.Err(); err != nil {
 		return nil, err
 	}
@@ -79,11 +87,11 @@ func Load(path string) (*Set, error) {
 }
 
 func (s *Set) addProxies(file *yamlfile.File, entries []proxyEntry) {
-	s.proxies = map[string]simkernel.ProxyLimits{}
+	s.declared.Proxies = map[string]simkernel.ProxyLimits{}
 	for i, e := range entries {
 		at := file.At("proxies", i)
 		address := parseAddress(e.Address, at.At("address"))
-		_, isListed := s.proxies[address]
+		_, isListed := s.declared.Proxies[address]
 		switch {
 		case isListed, slices.ContainsFunc(s.stores, func(other *store) bool { return other.address == address }):
 			at.At("address").Errorf("%s is listed twice", address)
@@ -94,7 +102,7 @@ func (s *Set) addProxies(file *yamlfile.File, entries []proxyEntry) {
 		case e.Timeout == 0 && e.MaxConnections == 0:
 			at.Errorf("a proxy needs timeout, max_connections or both")
 		}
-		s.proxies[address] = simkernel.ProxyLimits{Timeout: e.Timeout, MaxConnections: e.MaxConnections}
+		s.declared.Proxies[address] = simkernel.ProxyLimits{Timeout: e.Timeout, MaxConnections: e.MaxConnections}
 	}
 }
 
@@ -116,6 +124,7 @@ var backupFields = map[string]map[string]bool{
 	"postgres":  {"base_backup": true, "wal_archive": true, "dump": false},
 	"redis":     {"snapshot": false},
 	"memcached": {},
+	"mysql":     {"snapshot": true, "dump": false},
 	"mongodb":   {"snapshot": true, "dump": true},
 }
 
@@ -157,6 +166,12 @@ func (e *entry) check(at yamlfile.Place) {
 	case e.Kind == "postgres" && ((e.Dump == "") == (e.BaseBackup == "") || (e.BaseBackup == "") != (e.WALArchive == "")):
 		at.Errorf("a store of kind postgres needs either base_backup and wal_archive, or dump")
 	}
+	if e.NoExpiry && e.Kind != "memcached" {
+		at.At("no_expiry").Errorf("kind %s takes no no_expiry, since its backup has each key's time to live", e.Kind)
+	}
+	if e.Settings != nil && e.Kind != "mysql" {
+		at.At("settings").Errorf("kind %s takes no settings", e.Kind)
+	}
 }
 
 func newStore(e entry) *store {
@@ -165,9 +180,11 @@ func newStore(e entry) *store {
 	case "redis":
 		s.engine = &redis.Engine{Snapshot: e.Snapshot, Bindir: e.Bindir}
 	case "memcached":
-		s.engine = &memcached.Engine{Bindir: e.Bindir}
+		s.engine = &memcached.Engine{Bindir: e.Bindir, NoExpiry: e.NoExpiry}
 	case "mongodb":
 		s.engine = &mongodb.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir}
+	case "mysql":
+		s.engine = &mysql.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir, Settings: e.Settings}
 	case "postgres":
 		s.engine = &postgres.Engine{BaseBackup: e.BaseBackup, WALArchive: e.WALArchive, Dump: e.Dump, Bindir: e.Bindir}
 	}

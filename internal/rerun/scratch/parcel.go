@@ -12,7 +12,6 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/rerun/scratch/jail"
 	"reprise.dev/reprise/internal/rerun/scratch/postgres"
-	"reprise.dev/reprise/internal/rerun/simkernel"
 )
 
 // A file of --scratch names backups on the machine of the command, and a rerun may run on a worker. So a Set can be sent.
@@ -20,9 +19,9 @@ import (
 
 // A Parcel is a Set for another machine. It names the contents of files by their hashes.
 type Parcel struct {
-	Stores  []entry // whose paths are those of Files
-	Proxies map[string]simkernel.ProxyLimits
-	Files   []parcelFile // each after its folder
+	Stores   []entry // whose paths are those of Files
+	Declared declarations
+	Files    []parcelFile // each after its folder
 }
 
 type parcelFile struct {
@@ -37,10 +36,10 @@ const largestParcel = 512 << 20
 
 // Pack returns the Parcel of a set, and gives the contents of its files to share. It fails if the set must stay on this machine.
 func (s *Set) Pack(share func([]byte) format.Hash) (*Parcel, error) {
-	p := &Parcel{Proxies: s.Proxies()}
+	p := &Parcel{Declared: s.declared}
 	var sources []string
 	var bytes int64
-	for i, store := range s.all() {
+	for i, store := range s.stores {
 		e := store.entry
 		if e.Bindir != "" {
 			return nil, fmt.Errorf("the bindir of %s is on this machine", store.address)
@@ -93,7 +92,7 @@ func (p *Parcel) Name() string { return format.Sum(fmt.Append(nil, *p)).String()
 
 // Unpack writes the parcel's files in an empty folder, and returns its Set. It first checks that this machine has the servers.
 func (p *Parcel) Unpack(dir string, contents func([]format.Hash) ([][]byte, error)) (*Set, error) {
-	set := &Set{proxies: p.Proxies}
+	set := &Set{declared: p.Declared}
 	for _, e := range p.Stores {
 		if err := findServer(e.Kind); err != nil {
 			return nil, err
@@ -148,6 +147,8 @@ func findServer(kind string) (err error) {
 		_, err = jail.FindProgram("", "redis-server")
 	case "memcached":
 		_, err = jail.FindProgram("", "memcached")
+	case "mysql":
+		_, err = jail.FindProgram("", "mysqld", "mariadbd")
 	case "mongodb":
 		_, err = jail.FindProgram("", "mongod")
 	default:

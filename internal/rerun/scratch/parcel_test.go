@@ -52,8 +52,8 @@ proxies: [{address: "10.0.0.2:80", timeout: 2s}]`), 0o600))
 	must(err)
 	info, err := os.Stat(cache.entry.Snapshot)
 	must(err)
-	if !info.ModTime().Equal(written) || info.Size() != 4 || database.onlyRecorded || !cache.onlyRecorded || cache.address != "127.0.0.1:6379" || sent.proxies["10.0.0.2:80"].Timeout != 2*time.Second {
-		t.Errorf("the stores are %+v and %+v, the snapshot is of %v, and the proxies are %v", database.entry, cache.entry, info.ModTime(), sent.proxies)
+	if !info.ModTime().Equal(written) || info.Size() != 4 || database.onlyRecorded || !cache.onlyRecorded || cache.address != "127.0.0.1:6379" || sent.declared.Proxies["10.0.0.2:80"].Timeout != 2*time.Second {
+		t.Errorf("the stores are %+v and %+v, the snapshot is of %v, and the proxies are %v", database.entry, cache.entry, info.ModTime(), sent.declared.Proxies)
 	}
 
 	must(os.WriteFile(dir+"/wal/next", []byte("commits"), 0o600))

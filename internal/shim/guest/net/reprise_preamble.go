@@ -14,9 +14,12 @@ import (
 var repriseKeepsPreambles bool
 
 //go:linkname repriseShow runtime.repriseShow
-func repriseShow(m port.Message, method string, part []byte)
+//go:noescape
+func repriseShow(m *port.Message, method string, part []byte)
 
-func init() { preamble.Show = repriseShow }
+func init() {
+	preamble.Show = func(m port.Message, method string, part []byte) { repriseShow(&m, method, part) }
+}
 
 // reprisePreamble is a field of every netFD.
 type reprisePreamble struct {
@@ -62,4 +65,17 @@ func (fd *netFD) repriseReads(b []byte, n int) {
 func (c *rawConn) RepriseEncrypts(b []byte) *preamble.Note {
 	p := &c.fd.reprisePreamble
 	return c.fd.repriseSee(b, !p.secured.Load() && !p.secured.Swap(true))
+}
+
+// repriseSeeName takes the result of a lookup.
+func repriseSeeName(name string, found *[]IPAddr) {
+	const most = 8 // addresses
+	if !repriseKeepsPreambles || len(*found) == 0 || !isDomainName(name) {
+		return
+	}
+	var addresses string
+	for _, a := range (*found)[:min(len(*found), most)] {
+		addresses += " " + a.IP.String()
+	}
+	preamble.SeeName(name, addresses)
 }
