@@ -59,7 +59,7 @@ func Load(path string) (*Set, error) {
 	if len(contents.Stores)+len(contents.Proxies)+len(contents.Sinks)+len(contents.RaceFree) == 0 {
 		file.At("stores").Errorf("list at least one store, or make another declaration")
 	}
-	set, backups := &Set{raceFree: contents.RaceFree}, map[string]bool{}
+	set, backups := &Set{declared: declarations{RaceFree: contents.RaceFree}}, map[string]bool{}
 	for i, e := range contents.Stores {
 		at := file.At("stores", i)
 		address := parseAddress(e.Address, at.At("address"))

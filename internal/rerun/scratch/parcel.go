@@ -1,6 +1,7 @@
 package scratch
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -88,7 +89,10 @@ func (e *entry) backups() []*string {
 }
 
 // Name is the same for parcels that hold the same.
-func (p *Parcel) Name() string { return format.Sum(fmt.Append(nil, *p)).String() }
+func (p *Parcel) Name() string {
+	text, _ := json.Marshal(p) // it has only text, numbers and hashes
+	return format.Sum(text).String()
+}
 
 // Unpack writes the parcel's files in an empty folder, and returns its Set. It first checks that this machine has the servers.
 func (p *Parcel) Unpack(dir string, contents func([]format.Hash) ([][]byte, error)) (*Set, error) {
