@@ -1,0 +1,73 @@
+# Prepared stories
+
+## The problem
+
+No rerun of the production profile had finished at full size. At 60 processes a story's verdict took 63 s, of which 5 were simulation.
+A timeline of one showed the rest: the same logs were replayed for each purpose and each run, a wider scope began again from nothing, and a store's 96 other clients were fetched and run only to check its copy.
+The least that a verdict needs is one replay of the run-up, one restore of each store, and then four short runs, which can be made at once.
+
+The rule for every change here was that nothing may be presumed. What is kept is named by all that it is a function of, and a test demands the same answer and the same window, to its hash, from cold, kept, damaged, on two cores, on a worker, and on another once that is killed.
+
+## Hearing a run as it goes
+
+A verdict needs the bytes of each message, and a log has only their hashes. So each run was written, and then replayed to hear it.
+
+| Option | Why not, or why |
+|---|---|
+| Keep payloads in the derived window | It makes the window many times larger, and every other command would have two ways to read one. |
+| Judge inside the simulated kernel | The verdict's code would have to be written again for a stream, and could then differ from what `find` shows. |
+| **Chosen:** a listener on each tape keeps what a replay's observers would hear (`replay/transcript.go`) | The same code judges. Only the run that is kept is replayed, beside the judging, and must give the same bytes. |
+
+The recording's transcripts are kept for each segment, so a wider scope replays only the new process.
+
+## Controls at once
+
+A scoped verdict starts its likely controls with the first run, since their changes do not depend on it. One that is not needed is cancelled. With all the traffic they start after it, as many as memory allows.
+`Foresee` reads from the recording's timeline which processes and requests a run would show to be lacking, and widens the scope before any run.
+
+## A store's other clients
+
+| Option | Why not, or why |
+|---|---|
+| Run them | 14 GB were fetched at full size. |
+| Leave them out, on a premise | It was a guess that none of their writes bore on the story. |
+| **Chosen:** take only their statements, from the frames that the hosts have cached (`scratch/others.go`) | The copy is rehearsed with them, so it is checked as before. A write that bears on the story brings its process into the scope. |
+
+The story's own requests come from the frames too, and from a replay only where those are gone.
+Their stamps depend on which logs are ordered together. So the other clients are read once, for the narrowest scope, and a story's segments are fetched by themselves even if the history's window has them.
+
+## Confirming
+
+A history's window is of whole epochs, and a story lasts a second or two. All the traffic now runs from new checkpoints before the story, until its text has been absent for the history's `--gap`: that is how the history itself judged the story to be over.
+If anything is unfinished then, it runs again to the window's end. On one story of 30 processes that took the time followed from 39 s to 8 s.
+
+## What a worker keeps
+
+| Option | Why not, or why |
+|---|---|
+| A session with a protocol of its own | It needs its own recovery. A task with an affinity key has that already. |
+| Keep the scope, as widened | The next answer would depend on who had asked before. |
+| Keep paused processes, and fork them | It holds 3 GB for each story, to spare under a second of restoring. Not built. |
+| Send only the story's runs, and confirm on the command's machine | A laptop has less memory than a worker, and would fetch the fleet. |
+| **Chosen:** the whole command is one task, and the worker keeps each prepared selection by its name (`scope/prepared.go`) | Each command begins with the narrowest scope, and finds every step of its widening ready. |
+
+Each prepared selection has its own restored stores. Sharing one set had made a store's plan depend on the runs before it.
+The backups go with the task, file by file, with their dates, since a dump's date says which writes it holds. A WAL archive that has grown is another input, so the stores are then restored again.
+
+## Figures
+
+FIGURES
+
+## Wrong guesses
+
+- The simulation was taken to be the cost of judging. It was `sendOf`, which searched a log for each delivery: 4.4 s of CPU in one verdict.
+- No verdict on the production profile was lost to a store, at first. A story in the epoch of a host's loss was refused outright, and a dead replica was taken for one that the scope needed.
+- A recording that is made beside other work is of no use. Its busy services fall to the messages level, and half of its requests time out.
+
+## What is left
+
+- A process's first segment is not shortened, so a story soon after a start or a deploy has the whole of that run-up in every run.
+- Decoding logs is the largest part of a kept story's CPU. Each run studies them again, and pairs its whole window, even a control's.
+- The proxies are still served between waves, and `simkernel` is still one package.
+- Backups of over 512 MB are not sent, so a large database's stories run on the command's machine. A worker should restore them from the object store itself.
+- All the traffic of 2,400 processes does not fit on one worker.
