@@ -61,6 +61,7 @@ type end struct {
 	receivedBefore uint64      // by the time of opened
 	sentBefore     uint64      // likewise
 	untagged       bool        // some read had no tag
+	lastOwnRead    int64       // the stamp of the last of those that is the log's Own, or 0
 	kept           bool        // some read had a tag, and kept its payload
 	refused        bool        // some write found no room, or too little
 	unseenWrites   bool        // the log does not say when some bytes were written
@@ -97,13 +98,17 @@ func newTracker(read, wrote transfer) *tracker {
 	return &tracker{open: map[int32]*end{}, byConn: map[uint64]*end{}, backlogs: newBacklogs(), resumed: true, read: read, wrote: wrote}
 }
 
-// survey reads the whole log for the first time.
+// survey reads the whole log.
 func (p *process) survey(begun *beginnings) {
-	p.process = p.Process
+	p.process, p.monos, p.causes.heard, p.transfers.budget = p.Process, map[uint64]int64{}, map[uint64]bool{}, p.Budget
 	t := newTracker(func(e *end, r *abi.Record, offset uint64) {
+		p.transfers.add(e, r, offset, true)
 		if r.Flags&abi.Tagged != 0 {
 			e.kept = e.kept || r.Flags&abi.Kept != 0
 			return
+		}
+		if p.Own.Has(r.Seq) {
+			e.lastOwnRead = r.Time
 		}
 		payload, rest, _ := abi.NextPiece(r.Data)
 		if e.untagged = true; e.conn != 0 {
@@ -118,6 +123,7 @@ func (p *process) survey(begun *beginnings) {
 			})
 		}
 	}, func(e *end, r *abi.Record, offset uint64) {
+		p.transfers.add(e, r, offset, false)
 		if r.Peer == 0 && e.conn != 0 {
 			s := sample{offset, uint32(r.Result), r.Digest}
 			e.sample(e.dialled, s)
@@ -128,11 +134,17 @@ func (p *process) survey(begun *beginnings) {
 		e.addressed = e.addressed || r.Envelope().Port != 0
 		p.segmented.add(r)
 	})
+	p.firstWithin = math.MaxUint64
 	for r := range p.Records {
-		t.take(r)
-		for by := range paths {
-			p.crossings[by].take(r, by, &p.Log, begun)
+		if r.Time >= begun.Time {
+			p.firstWithin = min(p.firstWithin, r.Seq)
 		}
+		t.take(r)
+		mono := p.timeline.place(r)
+		for by := range paths {
+			p.crossings[by].take(r, mono, by, &p.Log, begun)
+		}
+		p.takeCauses(r, begun)
 		p.remotes.take(r, t)
 		p.headed.take(r)
 		p.takeUnheaded(r, t)
@@ -149,8 +161,12 @@ func (p *process) survey(begun *beginnings) {
 	}
 }
 
-// revisit reads the log again, and tells of the ends that survey found.
+// revisit tells again of the log's reads and writes, with the ends that survey found.
 func (p *process) revisit(read, wrote transfer) {
+	if p.transfers.budget != nil {
+		p.transfers.each(p.ends, read, wrote)
+		return
+	}
 	surveyed := func(f transfer) transfer {
 		return func(e *end, r *abi.Record, offset uint64) {
 			if f != nil && e.index < len(p.ends) {

@@ -1,6 +1,8 @@
 package window
 
 import (
+	"cmp"
+	"context"
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
@@ -40,12 +42,20 @@ func (m *Manifest) useEarlier() {
 
 func (m *Manifest) isNearStart(s *Segment) bool { return s.From <= m.From+endReach }
 
+// startTask returns the task that finds what crosses the window's start.
+func (m *Manifest) startTask() *OrderTask {
+	if through := m.From + pairing.MaxSkew; through+seamLookAhead < m.To {
+		return m.taskOf(slice{unsliced.after, through}, m.isNearStart)
+	}
+	return m.taskOf(unsliced, m.isNearStart)
+}
+
 // isOrdered reports whether order reads a segment. A part needs only to know what crosses the window's ends.
 func (m *Manifest) isOrdered(s *Segment) bool {
 	return !m.InPart() || m.isNearStart(s) || s.Next == nil || s.Next.From >= m.To-endReach
 }
 
-// eachOrdered calls f for the logs that order needs.
+// eachOrdered calls f for the logs that order needs of a window that is not sliced, but for those that eachAhead names.
 func (m *Manifest) eachOrdered(f func(*format.Hash, use)) {
 	processes := m.Processes
 	if m.earlier != nil {
@@ -61,24 +71,42 @@ func (m *Manifest) eachOrdered(f func(*format.Hash, use)) {
 }
 
 // disagreesAtStart reports whether the earlier plan has other events rise into the window, or through it, than were found without it.
-func (m *Manifest) disagreesAtStart(found map[format.ProcessID]pairing.Findings, chunk func(format.Hash) ([]byte, error)) bool {
-	for id, f := range m.earlier.find(chunk, m.isNearStart) {
-		if f.Enters != found[id].Enters || f.Passes != found[id].Passes {
-			return true
+func (m *Manifest) disagreesAtStart(found findings, earlier paired) bool {
+	return slices.ContainsFunc(m.earlier.Processes, func(p *Process) bool {
+		a, b := found[0].of(p.ID), earlier.of(p.ID)
+		return a.Enters != b.Enters || a.Passes != b.Passes
+	})
+}
+
+// noteRunUpsThatRose finds the events that have risen into the window only for a cause that may have passed through an absent
+// process. The window before this one lists those, since such a cause takes no event past its end. They keep their new
+// stamps, which put them after their causes.
+func (m *Manifest) noteRunUpsThatRose(ctx context.Context, found findings, pairs *pairer) error {
+	if !slices.ContainsFunc(m.Processes, func(p *Process) bool { return found[0].of(p.ID).Begins != 0 }) {
+		return nil
+	}
+	task := m.startTask()
+	task.partial = false
+	certain, err := pairs.pair(ctx, task)
+	for _, p := range m.Processes {
+		if f := found[0].of(p.ID); err == nil && f.Begins != 0 && certain.of(p.ID).Enters != f.Enters {
+			p.RunsUpTo = cmp.Or(certain.of(p.ID).Enters, f.Begins)
 		}
 	}
-	return false
+	return err
 }
 
 // adoptEnds is adopt for a part. It leaves the stamps as recorded, but for those that rise past the cut.
-func (p *Process) adoptEnds(found pairing.Findings, cut int64) {
-	p.Enters = found.Enters
-	p.adopt(pairing.Findings{Raises: slices.DeleteFunc(found.Raises, func(r pairing.Raise) bool { return r.Time <= cut })})
+func (p *Process) adoptEnds(found findings, cut int64) {
+	if p.Enters = found[0].of(p.ID).Enters; p.Enters != 0 {
+		p.Enters = max(p.Enters, p.RunsUpTo)
+	}
+	p.adopt(slices.DeleteFunc(found.raises(p.ID), func(r pairing.Raise) bool { return r.Time <= cut }), nil, nil)
 }
 
 // IsRunUp reports whether a process's event, with the stamp that a Cursor gives it, is before the window's start.
 func (m *Manifest) IsRunUp(p *Process, seq uint64, time int64) bool {
-	if time >= m.From || p.Enters != 0 && seq >= p.Enters {
+	if time >= m.From && seq >= p.RunsUpTo || p.Enters != 0 && seq >= p.Enters {
 		return false
 	}
 	return time < m.From-m.Clocks.Overtaken || !m.lacksLogsAtStart()
