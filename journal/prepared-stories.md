@@ -38,8 +38,16 @@ Their stamps depend on which logs are ordered together. So the other clients are
 
 ## Confirming
 
-A history's window is of whole epochs, and a story lasts a second or two. All the traffic now runs from new checkpoints before the story, until its text has been absent for the history's `--gap`: that is how the history itself judged the story to be over.
-If anything is unfinished then, it runs again to the window's end. On one story of 30 processes that took the time followed from 39 s to 8 s.
+All the traffic runs from new checkpoints just before the story, and is prepared as a story is.
+
+A history's window is of whole epochs, and a story lasts a second or two. So for half an hour the confirmation stopped once the story's text had been absent for the history's `--gap`, which took one story from 39 s of simulated time to 8.
+**That gave a false verdict.** A delayed request took another branch, slept for 9 s, and then raised the symptom; the verdict was `absent`, and confirmed. The recording's silence says nothing of a branch that it never took.
+
+| Option | Why not, or why |
+|---|---|
+| Go on to the end with the story alone | It misses a sweep or a later request that finds what the story left. |
+| Stop once every process has rejoined its recording | None does, since its memory differs for good. |
+| **Chosen:** run to the window's end, or for `--for` | It is what the same command does on a pulled window. A story's verdict that is to stand by itself is followed as far. |
 
 ## What a worker keeps
 

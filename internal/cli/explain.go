@@ -187,7 +187,7 @@ func (l *rerunSession) explainStory(ctx context.Context, p verdict.Predicate, on
 	}
 	listener.News("That was with the story alone. It is now to be confirmed with all the traffic.")
 	err = x.Confirm(ctx, func(ctx context.Context, change rerun.Change) (*verdict.Outcome, error) {
-		if s.Extent.Gap > 0 { // a history chose the window's end, and not the user
+		if l.noted(p.About) != nil { // the window is lazy
 			return s.Confirm(ctx, change, 0)
 		}
 		s.Release()

@@ -70,17 +70,17 @@ processes are replayed where the story's messages name them, and the answer list
 					a.searching = c
 					search := fleetsearch.Search{Search: q, Hunt: hunt, Request: a.telling(r), Thorough: thorough, Found: a.printSightings, Written: a.rememberConfig}
 					h, err := search.Run(cmd.Context(), c)
-					return a.tellHistory(cmd.Context(), tracing, hunt.Gap, h, refused(err))
+					return a.tellHistory(cmd.Context(), tracing, h, refused(err))
 				})(cmd, args)
 			}
 			return a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 				if around.IsZero() {
 					h, err := in.History(cmd.Context(), q)
-					return a.tellHistory(cmd.Context(), tracing, hunt.Gap, h, err)
+					return a.tellHistory(cmd.Context(), tracing, h, err)
 				}
 				hunt.Reach = in.Around(hunt.Around)
 				h, err := inspect.Trace(cmd.Context(), q, hunt)
-				return a.tellHistory(cmd.Context(), tracing, hunt.Gap, h, err)
+				return a.tellHistory(cmd.Context(), tracing, h, err)
 			})(cmd, args)
 		},
 	}
@@ -128,7 +128,7 @@ func notFoundInPart(h *inspect.History) error {
 	return &exit{code: exitUnsealed, err: errors.New(strings.TrimSpace(text.String())), report: h}
 }
 
-func (a *app) tellHistory(ctx context.Context, tracing trace.Fetcher, gap time.Duration, h *inspect.History, err error) error {
+func (a *app) tellHistory(ctx context.Context, tracing trace.Fetcher, h *inspect.History, err error) error {
 	if err != nil {
 		return err
 	}
@@ -141,7 +141,6 @@ func (a *app) tellHistory(ctx context.Context, tracing trace.Fetcher, gap time.D
 	}
 	if h.Window.IsLazy() && !a.offline {
 		extent := scope.ExtentOf(h.Text, h.Events, traced.Traces)
-		extent.Gap = gap
 		if err := extent.NoteIn(h.Window); err != nil {
 			return err
 		}

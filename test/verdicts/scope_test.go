@@ -1,8 +1,10 @@
 package verdicts
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -136,6 +138,10 @@ func TestAStorysCureIsNotTakenForTheFleets(t *testing.T) {
 	if o := list[outcome](f, args...)[0]; o.Verdict != "persists" || !o.Confirmed {
 		t.Errorf("by default, the verdict is %+v", o)
 	}
+	// However long the story has been silent, a timer may still raise the symptom.
+	if recorded, rerun := f.endOf("lazy"), f.endOf("again"); rerun < recorded {
+		t.Errorf("the confirmed rerun ends %d µs before its window", recorded-rerun)
+	}
 	said, _, _ := strings.Cut(f.ok(append(args, "--traffic", "story")...), "\n")
 	if !strings.HasPrefix(said, "CURED FOR THE STORY ALONE. This is NOT CONFIRMED") {
 		t.Errorf("for the story alone, the verdict is: %s", said)
@@ -143,6 +149,14 @@ func TestAStorysCureIsNotTakenForTheFleets(t *testing.T) {
 	if said, _, code := f.run(append(args, "--expect", "cured")...); code != 1 || !strings.HasPrefix(said, "PERSISTS.") {
 		t.Errorf("--expect cured exits %d, and says: %s", code, said)
 	}
+}
+
+func (f *fleet) endOf(window string) int64 {
+	text, err := os.ReadFile(filepath.Join(f.dir, window, "manifest.json"))
+	f.must(err)
+	var manifest struct{ To int64 }
+	f.must(json.Unmarshal(text, &manifest))
+	return manifest.To
 }
 
 var large = flag.Bool("large", false, "also run the tests that need a fleet of twenty processes")

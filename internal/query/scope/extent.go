@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
@@ -25,11 +24,7 @@ type Extent struct {
 	Clients []string `json:"clients"`
 	From    int64    `json:"from"`
 	To      int64    `json:"to"`
-	// Gap is for how long the text had to be absent, for a history to take the story to be over. It is 0 if no history found it.
-	Gap time.Duration `json:"gap_ns"`
 }
-
-func (e *Extent) gap() int64 { return max(e.Gap, 5*time.Second).Microseconds() }
 
 // ExtentOf returns the extent of the events that hold some text, and of their requests.
 func ExtentOf(text string, events []inspect.Message, traces []*trace.Trace) *Extent {
