@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"time"
@@ -22,15 +23,7 @@ A cause that passed outside the record, as through a client or a database, left 
 rests on the hosts' clocks, and check says how well those were measured.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			w, err := window.OpenAny(args[0])
-			if err == nil {
-				w, err = a.pulled(cmd.Context(), w)
-			}
-			if err != nil {
-				return err
-			}
-			progress := a.progress()
-			report, err := check.Window(cmd.Context(), w, func(done, events uint64) { progress("checked %d%% of %d events", 100*done/max(events, 1), events) })
+			report, err := a.check(cmd.Context(), args[0])
 			if err != nil {
 				return err
 			}
@@ -41,6 +34,37 @@ rests on the hosts' clocks, and check says how well those were measured.`,
 			return nil
 		},
 	}
+}
+
+func (a *app) check(ctx context.Context, dir string) (*check.Report, error) {
+	say := a.progress()
+	progress := func(done, events uint64) { say("checked %d%% of %d events", 100*done/max(events, 1), events) }
+	w, err := window.OpenAny(dir)
+	if err != nil {
+		return nil, err
+	}
+	if w.Opened != nil && !w.InPart() && !w.Opened.Reads { // tasks take a window to have no frames
+		if report, err := a.checkOnWorkers(ctx, w, progress); report != nil || err != nil && (ctx.Err() != nil || !hasWhole(w)) {
+			return report, err
+		}
+	}
+	if w, err = a.pulled(ctx, w); err != nil {
+		return nil, err
+	}
+	return check.Window(ctx, w, progress)
+}
+
+// checkOnWorkers deals the check of an opened window. It returns nil if the fleet has no workers.
+func (a *app) checkOnWorkers(ctx context.Context, opened *window.Window, progress func(done, events uint64)) (*check.Report, error) {
+	dealer, err := a.dealer(opened)
+	if err != nil || !dealer.HasWorkers(ctx) {
+		return nil, err
+	}
+	plan, err := a.pulledPlan(ctx, opened, false)
+	if err != nil {
+		return nil, err
+	}
+	return check.Deal(ctx, dealer, plan, progress)
 }
 
 func (a *app) printCheck(r *check.Report) {

@@ -43,6 +43,7 @@ type Window struct {
 	dir       string
 	parent    *Window // of an extension
 	packs     *packs.Reader
+	remote    func(format.Hash) ([]byte, error) // in a Remote, it takes the place of packs
 	processes map[format.ProcessID]*Process
 	lives     map[string][]*Process
 	logs      cache
@@ -70,7 +71,7 @@ func OpenAny(dir string) (*Window, error) {
 	if !slices.ContainsFunc(names, func(name string) bool { _, err := os.Stat(filepath.Join(dir, name)); return err == nil }) {
 		return nil, fmt.Errorf("%s is not a window; `reprise pull` and `reprise record` make one", dir)
 	}
-	w := &Window{dir: dir, Manifest: new(Manifest), processes: map[format.ProcessID]*Process{}, lives: map[string][]*Process{}}
+	w := &Window{dir: dir, Manifest: new(Manifest)}
 	w.logs.chunk = w.Chunk
 	var indexing sync.WaitGroup
 	var indexErr error
@@ -91,11 +92,17 @@ func OpenAny(dir string) (*Window, error) {
 	if err != nil {
 		return nil, damaged("the list of segments", "%v", err)
 	}
+	w.index()
+	return w, nil
+}
+
+// index readies a window whose manifest has been read.
+func (w *Window) index() {
 	w.link()
+	w.processes, w.lives = map[format.ProcessID]*Process{}, map[string][]*Process{}
 	for _, p := range w.Processes {
 		w.processes[p.ID], w.lives[p.Life()] = p, append(w.lives[p.Life()], p)
 	}
-	return w, nil
 }
 
 func (w *Window) readManifest() error {
@@ -167,6 +174,9 @@ func (w *Window) Process(id format.ProcessID) *Process { return w.processes[id] 
 func (w *Window) Chunk(h format.Hash) ([]byte, error) {
 	if chunk, ok := w.overlay.chunks.Load(h); ok {
 		return chunk.([]byte), nil
+	}
+	if w.remote != nil {
+		return w.remote(h)
 	}
 	return w.packs.Get(h)
 }

@@ -25,6 +25,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/parallel"
+	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -53,6 +54,8 @@ type Report struct {
 	TagBytes     uint64 `json:"tag_bytes"`
 	TaggedWrites uint64 `json:"tagged_writes"`
 	window.Sizes
+
+	Tasks *task.Accounts `json:"tasks,omitempty"` // nil unless workers did the check
 }
 
 // Counts are what is counted in the logs.
@@ -93,14 +96,11 @@ func Window(ctx context.Context, w *window.Window, progress func(done, events ui
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(w.Whole(), joins(w)); err != nil {
+	if err := cmp.Or(w.Whole(), joins(w.Manifest)); err != nil {
 		return nil, err
 	}
-	w.CacheLogs(cacheBytes)
-	c := newChecker(w)
-	n := max(1, c.events/sliceEvents, uint64(sizes.Log+sizes.Payload)/sliceBytes)
-	slice := max(shortestSlice, (c.to-c.from)/int64(n))
-	counts, err := c.run(ctx, slice, progress)
+	c := newChecker(w, w.Share(w.Held))
+	counts, err := c.runSliced(ctx, sizes, progress)
 	if err != nil {
 		return nil, err
 	}
@@ -108,19 +108,23 @@ func Window(ctx context.Context, w *window.Window, progress func(done, events ui
 	for _, sc := range c.scans {
 		unread = append(unread, sc.unread...)
 	}
+	return newReport(w.Manifest, len(c.scans), counts, orderOf(w.Manifest, hasOneClock(w), unread), sizes), nil
+}
+
+func newReport(w *window.Manifest, processes int, counts Counts, order Order, sizes window.Sizes) *Report {
 	report := &Report{
 		From: window.Time(w.From), To: window.Time(w.To), Derived: w.Derived, Absent: w.Absent, Missing: w.Missing, Hosts: w.Hosts, Inventories: w.Inventories, Outside: w.Outside, Named: w.NamedOutside(),
-		Processes: len(c.scans), Epochs: len(w.Share(w.Held)), Counts: counts, Order: orderOf(w, unread),
+		Processes: processes, Epochs: len(w.Share(w.Held)), Counts: counts, Order: order,
 		TagBytes: w.TagBytes, TaggedWrites: w.TaggedWrites, Sizes: sizes,
 	}
 	if w.InPart() {
 		report.Part = w.Held
 	}
-	return report, nil
+	return report
 }
 
 // joins checks that each process's segments follow one another. Only the run-up, or a gap, may skip some.
-func joins(w *window.Window) error {
+func joins(w *window.Manifest) error {
 	for _, p := range w.Processes {
 		for i, s := range p.Segments[1:] {
 			switch before := p.Segments[i]; {
@@ -148,9 +152,9 @@ type checker struct {
 	events   uint64
 }
 
-func newChecker(w *window.Window) *checker {
+func newChecker(w *window.Window, epochs []window.Epoch) *checker {
 	c := &checker{window: w, held: map[int64]bool{}, byID: map[format.ProcessID]*scan{}, from: w.To}
-	for _, e := range w.Share(w.Held) {
+	for _, e := range epochs {
 		c.held[e.Number] = true
 	}
 	table := links.New(w)
@@ -167,6 +171,13 @@ func newChecker(w *window.Window) *checker {
 	// Ids are random, so in this order few workers wait for the same host's chunk to be unpacked.
 	slices.SortFunc(c.scans, func(a, b *scan) int { return cmp.Compare(a.process.ID, b.process.ID) })
 	return c
+}
+
+// runSliced runs in slices that suit the sizes of what is checked.
+func (c *checker) runSliced(ctx context.Context, sizes window.Sizes, progress func(done, events uint64)) (Counts, error) {
+	c.window.CacheLogs(cacheBytes)
+	n := max(1, c.events/sliceEvents, uint64(sizes.Log+sizes.Payload)/sliceBytes)
+	return c.run(ctx, max(shortestSlice, (c.to-c.from)/int64(n)), progress)
 }
 
 func (c *checker) run(ctx context.Context, slice int64, progress func(done, events uint64)) (total Counts, err error) {
@@ -191,7 +202,7 @@ func (c *checker) run(ctx context.Context, slice int64, progress func(done, even
 }
 
 // endsInAnEarlierHole reports whether a hole before the window follows a segment, whose corrected stamps may be later than the hole's.
-func endsInAnEarlierHole(w *window.Window, s *window.Segment) bool {
+func endsInAnEarlierHole(w *window.Manifest, s *window.Segment) bool {
 	return slices.ContainsFunc(w.Holes, func(h window.Hole) bool {
 		return h.ID == s.Process.ID && h.First == s.Last+1 && h.To.UnixMicro() < w.From
 	})

@@ -57,8 +57,10 @@ func (m *matcher) read(s *window.Segment, r *read) error {
 
 // write finds a write among those that are remembered, or else in the log.
 func (m *matcher) write(s *window.Segment, seq uint64) (w write, found bool, err error) {
-	if w, found = m.byID[s.Process.ID].write(seq); found {
-		return w, true, nil
+	if sc := m.byID[s.Process.ID]; sc != nil { // otherwise the sender has no segment in the epochs that are checked
+		if w, found = sc.write(seq); found {
+			return w, true, nil
+		}
 	}
 	if w, found = findWrite(m.reread[s], seq); found {
 		return w, true, nil
