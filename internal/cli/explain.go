@@ -36,9 +36,9 @@ In a large fleet it searches with the story's requests alone, and then confirms 
 traffic. --traffic story stops before that. It reports what it finds as it goes, and with --budget it
 stops after that time and gives what it has.`,
 		Args: cobra.ExactArgs(1),
-		RunE: a.withWindow(a.pulled, func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+		RunE: a.onStoryWorker(&f, a.withWindow(a.pulled, func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			return untilInterrupted(cmd, func(ctx context.Context) error { return a.explain(ctx, in, &f) })
-		}),
+		})),
 	}
 	cmd.Flags().StringVar(&f.symptom, "symptom", "", "explain the lines of output and the messages that match this `regexp`")
 	cmd.Flags().StringVar(&f.about, "about", "", "count only the symptoms of one story: those that hold this `text`, or answer a request that does")
@@ -61,16 +61,11 @@ func untilInterrupted(cmd *cobra.Command, work func(context.Context) error) erro
 }
 
 func (a *app) explain(ctx context.Context, in *inspect.Inspector, f *rerunFlags) error {
-	return a.withSearch(ctx, in, f, func(ctx context.Context, l *rerunSession, p verdict.Predicate) error {
-		if answer, err := l.askWorker(ctx, f, p, nil); answer != nil || err != nil {
-			return err
-		}
-		x, err := l.searchWithinBudget(ctx, p, f)
-		if err != nil {
-			return err
-		}
-		return a.giveCauses(x, in.Dir(), f)
-	})
+	x, err := a.searchForCauses(ctx, in, f)
+	if err != nil {
+		return err
+	}
+	return a.giveCauses(x, in.Root().Dir(), f)
 }
 
 func (a *app) giveCauses(x *explain.Explanation, window string, f *rerunFlags) error {
@@ -81,34 +76,25 @@ func (a *app) giveCauses(x *explain.Explanation, window string, f *rerunFlags) e
 	return nil
 }
 
-func (a *app) searchForCauses(ctx context.Context, in *inspect.Inspector, f *rerunFlags) (x *explain.Explanation, err error) {
-	err = a.withSearch(ctx, in, f, func(ctx context.Context, l *rerunSession, p verdict.Predicate) (err error) {
-		x, err = l.searchWithinBudget(ctx, p, f)
-		return err
-	})
-	return x, err
-}
-
-// withSearch checks a search's flags, and gives it a session.
-func (a *app) withSearch(ctx context.Context, in *inspect.Inspector, f *rerunFlags, search func(context.Context, *rerunSession, verdict.Predicate) error) error {
+func (a *app) searchForCauses(ctx context.Context, in *inspect.Inspector, f *rerunFlags) (*explain.Explanation, error) {
 	if f.symptom == "" {
-		return misuse("--symptom is empty")
+		return nil, misuse("--symptom is empty")
 	}
 	if f.budget < 0 {
-		return misuse("--budget %v: want a time above 0, as in 45s", f.budget)
+		return nil, misuse("--budget %v: want a time above 0, as in 45s", f.budget)
 	}
 	predicate, err := f.predicate()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	ctx, free := replay.WithCache(ctx)
 	defer free()
 	l, err := a.newRerunSession(in, f)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer l.close()
-	return search(ctx, l, predicate)
+	return l.searchWithinBudget(ctx, predicate, f)
 }
 
 func (l *rerunSession) searchWithinBudget(ctx context.Context, predicate verdict.Predicate, f *rerunFlags) (*explain.Explanation, error) {
@@ -187,7 +173,7 @@ func (l *rerunSession) explainStory(ctx context.Context, p verdict.Predicate, on
 	}
 	listener.News("That was with the story alone. It is now to be confirmed with all the traffic.")
 	err = x.Confirm(ctx, func(ctx context.Context, change rerun.Change) (*verdict.Outcome, error) {
-		if l.noted(p.About) != nil { // the window is lazy
+		if scope.Noted(l.given.Window, p.About) != nil { // the window is a history's
 			return s.Confirm(ctx, change, 0)
 		}
 		s.Release()

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"reprise.dev/reprise/internal/format"
@@ -23,18 +25,16 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// The reruns of a history's story run on the worker that has its window, which keeps what it has prepared for the next delay and
+// The reruns of a history's stub run on the worker that has its window, which keeps what it has prepared for the next delay and
 // the next engineer. Invariant: the worker runs this same code on the same inputs, and all that it keeps can be made again. So
 // the answer is the same on a worker that has the story, on one that has lost it, and here, where it is made if a worker cannot.
 
 // A storyOrder is the arguments of such a task.
 type storyOrder struct {
 	Window task.WindowRef
-	Extent scope.Extent
 	Stores *scratch.Parcel // or nil
-	Change *rerun.Change   // nil for explain
 
-	// These are the command's flags. The paths are only printed.
+	// These are the command's flags. The paths are only printed, and explain has no OutputPath.
 	WindowPath, OutputPath, ScratchPath string
 	Symptom, About, Traffic, Expect     string
 	Delays, Drops, Fails                []string
@@ -58,40 +58,62 @@ var storyTask = task.Define("cli.story", func(ctx context.Context, env *task.Env
 	return answer, err
 })
 
-// askWorker has a worker answer the command, and prints that. It returns nil if the command is to run here. The change is nil for explain.
-func (l *rerunSession) askWorker(ctx context.Context, f *rerunFlags, p verdict.Predicate, change *rerun.Change) (*storyAnswer, error) {
-	w, extent := l.given.Window, l.noted(p.About)
-	if extent == nil || !w.IsLazy() || l.offline || l.local {
-		return nil, nil
+// onStoryWorker runs rerun or explain on a worker, if its window is a stub and it opens no file but that of --scratch.
+func (a *app) onStoryWorker(f *rerunFlags, run runFunc) runFunc {
+	return func(cmd *cobra.Command, args []string) error {
+		w, err := a.open(args[0])
+		if err != nil {
+			return err
+		}
+		var answer *storyAnswer
+		if _, misused := f.predicate(); misused == nil && f.symptom != "" && f.budget >= 0 && f.canBeScoped() && w.IsStub() && !sameFolder(w.Dir(), f.dir) {
+			err = untilInterrupted(cmd, func(ctx context.Context) (err error) {
+				answer, err = a.askWorker(ctx, w, f)
+				return err
+			})
+		}
+		if err != nil {
+			return err
+		} else if answer == nil {
+			return run(cmd, args)
+		}
+		return f.checkExpected(answer.Verdict)
 	}
-	if s, err := l.scopeOf(ctx, p); s == nil || err != nil || f.traffic != storyTraffic && !s.Saves() {
-		return nil, err
-	}
-	d, err := l.dealer(w)
+}
+
+// askWorker has a worker answer the command, and prints that. It returns nil if the command is to run here.
+func (a *app) askWorker(ctx context.Context, stub *window.Window, f *rerunFlags) (*storyAnswer, error) {
+	d, err := a.dealer(stub)
 	if err != nil || !d.HasWorkers(ctx) {
 		return nil, err
 	}
+	if f.dir != "" {
+		if err := cmp.Or(window.Expendable(f.dir), window.Replaceable(f.dir)); err != nil {
+			return nil, err
+		}
+	}
+	l, err := a.newRerunSession(nil, f)
+	if err != nil {
+		return nil, err
+	}
+	defer l.close()
 	order := storyOrder{
-		Extent: *extent, Change: change, WindowPath: l.given.Dir(), OutputPath: f.dir, ScratchPath: f.scratch, JSON: l.json,
+		Window: d.ShareWindow(stub), WindowPath: stub.Dir(), OutputPath: f.dir, ScratchPath: f.scratch, JSON: a.json,
 		Symptom: f.symptom, About: f.about, Traffic: f.traffic, Expect: f.expect, Delays: f.delays, Drops: f.drops, Fails: f.fails, Follow: f.follow, Budget: f.budget,
 	}
 	if l.like.Scratch != nil {
 		if order.Stores, err = l.like.Scratch.Pack(d.Share); err != nil {
-			fmt.Fprintf(l.stderr, "The reruns are made here, and not on a worker, since %s.\n", printable(err.Error()))
+			fmt.Fprintf(a.stderr, "The reruns are made here, and not on a worker, since %s.\n", printable(err.Error()))
 			return nil, nil
 		}
 	}
-	if w, err = planOf(ctx, w.Root()); err != nil {
-		return nil, err
-	}
-	order.Window = d.ShareWindow(w)
 	archive, err := os.Create(filepath.Join(l.dir, "archive"))
 	if err != nil {
 		return nil, err
 	}
 	defer archive.Close()
 	answer, err := storyTask.One(ctx, d, task.Task[storyOrder]{
-		Args: order, Name: l.command, Cluster: l.dealers.home, Cores: task.AllCores, Affinity: w.Hash.String(), Output: archive, Notes: l.stderr, Spool: l.dir,
+		Args: order, Name: l.command, Cluster: l.dealers.home, Cores: task.AllCores, Affinity: affinityOf(stub), Output: archive, Notes: l.stderr, Spool: l.dir,
 	})
 	if err != nil {
 		return nil, err
@@ -100,7 +122,7 @@ func (l *rerunSession) askWorker(ctx context.Context, f *rerunFlags, p verdict.P
 		fmt.Fprintf(l.stderr, "The reruns are made here, since a worker could not make them: %s\n", printable(answer.Failure))
 		return nil, nil
 	}
-	if change != nil {
+	if f.dir != "" {
 		if err := window.Receive(archive, filepath.Join(l.dir, "received"), f.dir); err != nil {
 			return nil, err
 		}
@@ -120,7 +142,7 @@ func answerStory(ctx context.Context, env *task.Env, order storyOrder) (answer s
 	}
 	var printed bytes.Buffer
 	var steps atomic.Uint64
-	l := &rerunSession{app: &app{stdout: &printed, stderr: env.Notes, env: env, json: order.JSON}, extent: &order.Extent}
+	l := &rerunSession{app: &app{stdout: &printed, stderr: env.Notes, env: env, json: order.JSON}}
 	l.advanced = func() { n := steps.Add(1); env.Progress(n, n+1000) } // how many there will be is not known
 	if l.dir, err = env.Dir(); err != nil {
 		return answer, err
@@ -130,14 +152,14 @@ func answerStory(ctx context.Context, env *task.Env, order storyOrder) (answer s
 		return answer, err
 	}
 	defer l.close()
-	if order.Change == nil {
+	if f.dir == "" {
 		x, err := l.searchWithinBudget(ctx, p, f)
 		if err == nil {
 			err = l.giveCauses(x, order.WindowPath, f)
 		}
 		return storyAnswer{Printed: printed.Bytes()}, err
 	}
-	o, err := l.judge(ctx, f, p, order.Change)
+	o, err := l.judge(ctx, f, p)
 	if err == nil {
 		err = errors.Join(l.printVerdict(o, order.WindowPath, f), window.ArchiveTo(env.Output, l.like.Output))
 	}
@@ -177,6 +199,9 @@ func (l *rerunSession) takeFromWorker(ctx context.Context, order storyOrder) (co
 		}
 	}
 	w, err := l.env.Window(ctx, order.Window)
+	if err == nil {
+		w, err = l.told(ctx, w)
+	}
 	if err != nil {
 		return nil, err
 	}

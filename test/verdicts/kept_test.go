@@ -94,7 +94,13 @@ func TestAStoryIsRerunAlikeFromColdAndKeptWithOtherClientsStatements(t *testing.
 	}
 
 	window = "history"
-	f.ok("history", early.key, "--around", early.first.Time.Format(time.RFC3339Nano), "--gap", "2s", "-o", window)
+	f.eventually("a history runs on a worker", func() bool { // it does not wait long for one
+		f.must(os.RemoveAll(filepath.Join(f.dir, window)))
+		f.ok("history", early.key, "--around", early.first.Time.Format(time.RFC3339Nano), "--gap", "2s", "-o", window)
+		manifest, err := os.ReadFile(filepath.Join(f.dir, window, "manifest.json"))
+		f.must(err)
+		return strings.Contains(string(manifest), `"affinity"`)
+	})
 	f.rerunOnWorkers(args(early, f.reverse(early)), args(early, [2]time.Duration{1: near / 4}))
 	type explanation struct {
 		Causes   []struct{ Confirmed bool }
@@ -121,7 +127,7 @@ func (f *storeFleet) rerunOnWorkers(args, another []string) {
 	}
 	keepers := func() []node {
 		return slices.DeleteFunc(list[node](f.fleet, "ps", "--dir", "fleet"), func(n node) bool {
-			windows, _ := filepath.Glob(filepath.Join(f.dir, "fleet/data", n.Name, "*/*/cache/reruns-*/windows/*")) // the pattern is good
+			windows, _ := filepath.Glob(filepath.Join(f.dir, "fleet/data", n.Name, "*/*/cache/*/cache/reruns-*/windows/*")) // the pattern is good
 			return n.Kind != "worker" || len(windows) == 0
 		})
 	}
@@ -129,7 +135,7 @@ func (f *storeFleet) rerunOnWorkers(args, another []string) {
 	f.ok(another...)
 	answers["on the kept story"] = rerun()
 	first := keepers()
-	if here, _ := filepath.Glob(f.dir + "/history/cache/reruns-*/windows/*"); len(first) == 0 || len(here) > 0 { // as above
+	if here, _ := filepath.Glob(f.dir + "/history/cache/*/cache/reruns-*/windows/*"); len(first) == 0 || len(here) > 0 { // as above
 		f.Fatalf("the story is kept by the workers %v, and in %v", first, here)
 	}
 	f.must(syscall.Kill(first[0].Pid, syscall.SIGKILL))
