@@ -29,7 +29,7 @@ type entry struct {
 	Bindir     string `yaml:"bindir"`
 
 	OnlyRecordedClients bool              `yaml:"only_recorded_clients"`
-	NoExpiry            bool              `yaml:"no_expiry"`
+	NoExpiry            []string          `yaml:"no_expiry"`
 	Settings            map[string]string `yaml:"settings"`
 }
 
@@ -166,8 +166,11 @@ func (e *entry) check(at yamlfile.Place) {
 	case e.Kind == "postgres" && ((e.Dump == "") == (e.BaseBackup == "") || (e.BaseBackup == "") != (e.WALArchive == "")):
 		at.Errorf("a store of kind postgres needs either base_backup and wal_archive, or dump")
 	}
-	if e.NoExpiry && e.Kind != "memcached" {
-		at.At("no_expiry").Errorf("kind %s takes no no_expiry, since its backup has each key's time to live", e.Kind)
+	if e.NoExpiry != nil && e.Kind != "memcached" && e.Kind != "redis" {
+		at.At("no_expiry").Errorf("kind %s takes no no_expiry", e.Kind)
+	}
+	if e.Settings == nil && at.Has("settings") {
+		e.Settings = map[string]string{}
 	}
 	if e.Settings != nil && e.Kind != "mysql" {
 		at.At("settings").Errorf("kind %s takes no settings", e.Kind)
@@ -178,9 +181,9 @@ func newStore(e entry) *store {
 	s := &store{entry: e, address: e.Address, onlyRecorded: e.OnlyRecordedClients, hasSnapshot: e.Dump+e.Snapshot != ""}
 	switch e.Kind {
 	case "redis":
-		s.engine = &redis.Engine{Snapshot: e.Snapshot, Bindir: e.Bindir}
+		s.engine = &redis.Engine{Snapshot: e.Snapshot, Bindir: e.Bindir, Lasting: e.NoExpiry}
 	case "memcached":
-		s.engine = &memcached.Engine{Bindir: e.Bindir, NoExpiry: e.NoExpiry}
+		s.engine = &memcached.Engine{Bindir: e.Bindir, Lasting: e.NoExpiry}
 	case "mongodb":
 		s.engine = &mongodb.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir}
 	case "mysql":

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"reprise.dev/reprise/internal/query/protocols"
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/stores"
 )
 
@@ -16,6 +17,7 @@ import (
 // A request is one command. Those of a pipeline are several, and so are those between MULTI and EXEC.
 type Engine struct {
 	Snapshot, Bindir string // either may be ""
+	Lasting          engine.Lasting
 }
 
 // Protocol is for engine.Engine.
