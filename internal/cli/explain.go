@@ -36,9 +36,9 @@ In a large fleet it searches with the story's requests alone, and then confirms 
 traffic. --traffic story stops before that. It reports what it finds as it goes, and with --budget it
 stops after that time and gives what it has.`,
 		Args: cobra.ExactArgs(1),
-		RunE: a.withWindow(a.pulled, func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+		RunE: a.onStoryWorker(&f, a.withWindow(a.pulled, func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			return untilInterrupted(cmd, func(ctx context.Context) error { return a.explain(ctx, in, &f) })
-		}),
+		})),
 	}
 	cmd.Flags().StringVar(&f.symptom, "symptom", "", "explain the lines of output and the messages that match this `regexp`")
 	cmd.Flags().StringVar(&f.about, "about", "", "count only the symptoms of one story: those that hold this `text`, or answer a request that does")
@@ -65,10 +65,14 @@ func (a *app) explain(ctx context.Context, in *inspect.Inspector, f *rerunFlags)
 	if err != nil {
 		return err
 	}
+	return a.giveCauses(x, in.Root().Dir(), f)
+}
+
+func (a *app) giveCauses(x *explain.Explanation, window string, f *rerunFlags) error {
 	if a.json {
 		return a.printJSON(x)
 	}
-	a.printCauses(x, in.Dir(), f)
+	a.printCauses(x, window, f)
 	return nil
 }
 
@@ -85,13 +89,17 @@ func (a *app) searchForCauses(ctx context.Context, in *inspect.Inspector, f *rer
 	}
 	ctx, free := replay.WithCache(ctx)
 	defer free()
-	ctx, stop := explain.WithBudget(ctx, f.budget)
-	defer stop()
-	l, err := a.newRerunSession(ctx, in, f)
+	l, err := a.newRerunSession(in, f)
 	if err != nil {
 		return nil, err
 	}
 	defer l.close()
+	return l.searchWithinBudget(ctx, predicate, f)
+}
+
+func (l *rerunSession) searchWithinBudget(ctx context.Context, predicate verdict.Predicate, f *rerunFlags) (*explain.Explanation, error) {
+	ctx, stop := explain.WithBudget(ctx, f.budget)
+	defer stop()
 	x, err := l.explain(ctx, predicate, f.traffic)
 	if err != nil && explain.IsSpent(ctx) {
 		return explain.NotBegun(ctx, predicate), nil
@@ -102,7 +110,10 @@ func (a *app) searchForCauses(ctx context.Context, in *inspect.Inspector, f *rer
 func (l *rerunSession) explain(ctx context.Context, p verdict.Predicate, traffic string) (*explain.Explanation, error) {
 	say := l.progress()
 	var telling sync.Mutex
-	listener := explain.Listener{Reruns: func(made int64) { say("searching: rerun %d", made) }, News: func(sentence string) {
+	listener := explain.Listener{Reruns: func(made int64) {
+		l.advanced()
+		say("searching: rerun %d", made)
+	}, News: func(sentence string) {
 		telling.Lock()
 		defer telling.Unlock()
 		fmt.Fprintln(l.stderr, printable(sentence))
@@ -115,7 +126,7 @@ func (l *rerunSession) explain(ctx context.Context, p verdict.Predicate, traffic
 		}
 	}
 	var x *explain.Explanation
-	whole, err := l.whole()
+	whole, err := l.wholeRerunner(ctx)
 	if err == nil {
 		x, err = explain.Explain(ctx, whole, p, listener)
 	}
@@ -132,7 +143,7 @@ func (l *rerunSession) explainStory(ctx context.Context, p verdict.Predicate, on
 		return nil, false, nil
 	}
 	if p.About == "" {
-		whole, err := l.whole()
+		whole, err := l.wholeRerunner(ctx)
 		if err != nil {
 			return nil, false, err
 		}
@@ -162,11 +173,11 @@ func (l *rerunSession) explainStory(ctx context.Context, p verdict.Predicate, on
 	}
 	listener.News("That was with the story alone. It is now to be confirmed with all the traffic.")
 	err = x.Confirm(ctx, func(ctx context.Context, change rerun.Change) (*verdict.Outcome, error) {
-		if s.Extent.Gap > 0 { // a history chose the window's end, and not the user
+		if scope.Noted(l.given.Window, p.About) != nil { // the window is a history's
 			return s.Confirm(ctx, change, 0)
 		}
 		s.Release()
-		whole, err := l.whole()
+		whole, err := l.wholeRerunner(ctx)
 		if err == nil {
 			change, err = change.In(whole.Window.Window)
 		}
