@@ -69,11 +69,11 @@ processes are replayed where the story's messages name them, and the answer list
 				search, hunt, tracing := a.hunt(q)
 				if around.IsZero() {
 					h, err := in.History(cmd.Context(), search)
-					return a.tellHistory(cmd.Context(), tracing, q.Gap, h, err)
+					return a.tellHistory(cmd.Context(), tracing, h, err)
 				}
 				hunt.Reach = in.Around(hunt.Around)
 				h, err := inspect.Trace(cmd.Context(), search, hunt)
-				return a.tellHistory(cmd.Context(), tracing, q.Gap, h, err)
+				return a.tellHistory(cmd.Context(), tracing, h, err)
 			}))(cmd, args)
 		},
 	}
@@ -119,7 +119,7 @@ func (a *app) coldHistory(ctx context.Context, c *catalog.Catalog, q historyQues
 	request := a.telling(catalog.Request{Wait: usualWait, Dir: dir, Choice: window.Choice{KeepPlan: a.env != nil}}) // a stub needs one
 	cold := fleetsearch.Search{Search: search, Hunt: hunt, Request: request, Thorough: q.Thorough, Found: a.printSightings, Written: a.rememberConfig}
 	h, err := cold.Run(ctx, c)
-	return a.tellHistory(ctx, tracing, q.Gap, h, refused(err))
+	return a.tellHistory(ctx, tracing, h, refused(err))
 }
 
 // printSightings shows what the hosts have found, while it is being replayed.
@@ -156,7 +156,7 @@ func notFoundInPart(h *inspect.History) error {
 	return &exit{code: exitUnsealed, err: err, report: h}
 }
 
-func (a *app) tellHistory(ctx context.Context, tracing trace.Fetcher, gap time.Duration, h *inspect.History, err error) error {
+func (a *app) tellHistory(ctx context.Context, tracing trace.Fetcher, h *inspect.History, err error) error {
 	if err != nil {
 		return err
 	}
@@ -169,7 +169,6 @@ func (a *app) tellHistory(ctx context.Context, tracing trace.Fetcher, gap time.D
 	}
 	if h.Window.IsLazy() && !a.offline {
 		extent := scope.ExtentOf(h.Text, h.Events, traced.Traces)
-		extent.Gap = gap
 		if err := extent.NoteIn(h.Window); err != nil {
 			return err
 		}

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/scratch/memcached"
 	"reprise.dev/reprise/internal/rerun/scratch/mongodb"
 	"reprise.dev/reprise/internal/rerun/scratch/mysql"
@@ -60,7 +59,7 @@ func Load(path string) (*Set, error) {
 	if len(contents.Stores)+len(contents.Proxies)+len(contents.Sinks)+len(contents.RaceFree) == 0 {
 		file.At("stores").Errorf("list at least one store, or make another declaration")
 	}
-	set, backups := &Set{raceFree: contents.RaceFree}, map[string]bool{}
+	set, backups := &Set{declared: declarations{RaceFree: contents.RaceFree}}, map[string]bool{}
 	for i, e := range contents.Stores {
 		at := file.At("stores", i)
 		address := parseAddress(e.Address, at.At("address"))
@@ -73,11 +72,13 @@ func Load(path string) (*Set, error) {
 		} else {
 			backups[backup] = true
 		}
-		set.stores = append(set.stores, &store{address: address, engine: e.engine(at), onlyRecorded: e.OnlyRecordedClients, hasSnapshot: e.Dump+e.Snapshot != ""})
+		e.Address = address
+		e.check(at)
+		set.stores = append(set.stores, newStore(e))
 	}
 	set.addProxies(file, contents.Proxies)
 	for i, sink := range contents.Sinks {
-		set.sinks = append(set.sinks, parseAddress(sink, file.At("sinks", i)))
+		set.declared.Sinks = append(set.declared.Sinks, parseAddress(sink, file.At("sinks", i)))
 	}
 	if err := file.Err(); err != nil {
 		return nil, err
@@ -86,11 +87,11 @@ func Load(path string) (*Set, error) {
 }
 
 func (s *Set) addProxies(file *yamlfile.File, entries []proxyEntry) {
-	s.proxies = map[string]simkernel.ProxyLimits{}
+	s.declared.Proxies = map[string]simkernel.ProxyLimits{}
 	for i, e := range entries {
 		at := file.At("proxies", i)
 		address := parseAddress(e.Address, at.At("address"))
-		_, isListed := s.proxies[address]
+		_, isListed := s.declared.Proxies[address]
 		switch {
 		case isListed, slices.ContainsFunc(s.stores, func(other *store) bool { return other.address == address }):
 			at.At("address").Errorf("%s is listed twice", address)
@@ -101,7 +102,7 @@ func (s *Set) addProxies(file *yamlfile.File, entries []proxyEntry) {
 		case e.Timeout == 0 && e.MaxConnections == 0:
 			at.Errorf("a proxy needs timeout, max_connections or both")
 		}
-		s.proxies[address] = simkernel.ProxyLimits{Timeout: e.Timeout, MaxConnections: e.MaxConnections}
+		s.declared.Proxies[address] = simkernel.ProxyLimits{Timeout: e.Timeout, MaxConnections: e.MaxConnections}
 	}
 }
 
@@ -156,9 +157,14 @@ func (e *entry) resolvePaths(at yamlfile.Place, dir string) {
 	}
 }
 
-func (e *entry) engine(at yamlfile.Place) engine.Engine {
-	if len(backupFields[e.Kind]) == 2 && (e.Dump == "") == (e.Snapshot == "") {
+func (e *entry) check(at yamlfile.Place) {
+	switch {
+	case backupFields[e.Kind] == nil:
+		at.At("kind").Errorf("kind %q: want one of %s", e.Kind, strings.Join(slices.Sorted(maps.Keys(backupFields)), ", "))
+	case len(backupFields[e.Kind]) == 2 && (e.Dump == "") == (e.Snapshot == ""):
 		at.Errorf("a store of kind %s needs either snapshot or dump", e.Kind)
+	case e.Kind == "postgres" && ((e.Dump == "") == (e.BaseBackup == "") || (e.BaseBackup == "") != (e.WALArchive == "")):
+		at.Errorf("a store of kind postgres needs either base_backup and wal_archive, or dump")
 	}
 	if e.NoExpiry != nil && e.Kind != "memcached" && e.Kind != "redis" {
 		at.At("no_expiry").Errorf("kind %s takes no no_expiry", e.Kind)
@@ -169,21 +175,21 @@ func (e *entry) engine(at yamlfile.Place) engine.Engine {
 	if e.Settings != nil && e.Kind != "mysql" {
 		at.At("settings").Errorf("kind %s takes no settings", e.Kind)
 	}
+}
+
+func newStore(e entry) *store {
+	s := &store{entry: e, address: e.Address, onlyRecorded: e.OnlyRecordedClients, hasSnapshot: e.Dump+e.Snapshot != ""}
 	switch e.Kind {
 	case "redis":
-		return &redis.Engine{Snapshot: e.Snapshot, Bindir: e.Bindir, Lasting: e.NoExpiry}
+		s.engine = &redis.Engine{Snapshot: e.Snapshot, Bindir: e.Bindir, Lasting: e.NoExpiry}
 	case "memcached":
-		return &memcached.Engine{Bindir: e.Bindir, Lasting: e.NoExpiry}
+		s.engine = &memcached.Engine{Bindir: e.Bindir, Lasting: e.NoExpiry}
 	case "mongodb":
-		return &mongodb.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir}
+		s.engine = &mongodb.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir}
 	case "mysql":
-		return &mysql.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir, Settings: e.Settings}
+		s.engine = &mysql.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir, Settings: e.Settings}
 	case "postgres":
-		if (e.Dump == "") == (e.BaseBackup == "") || (e.BaseBackup == "") != (e.WALArchive == "") {
-			at.Errorf("a store of kind postgres needs either base_backup and wal_archive, or dump")
-		}
-		return &postgres.Engine{BaseBackup: e.BaseBackup, WALArchive: e.WALArchive, Dump: e.Dump, Bindir: e.Bindir}
+		s.engine = &postgres.Engine{BaseBackup: e.BaseBackup, WALArchive: e.WALArchive, Dump: e.Dump, Bindir: e.Bindir}
 	}
-	at.At("kind").Errorf("kind %q: want one of %s", e.Kind, strings.Join(slices.Sorted(maps.Keys(backupFields)), ", "))
-	return nil
+	return s
 }
