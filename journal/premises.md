@@ -77,6 +77,7 @@ H11 was won back: a delay may pass the request that raised the symptom, if that 
 - **That WAL proves that there is no other client.** It shows only commits that wrote. Locks and sequences now need the declaration, and [the rest is open](bugs/N-backup-lacks-settings-and-idle-clients.md).
 - **That a request whose own answer is certain is harmless.** An independent test of 59 worlds found 12 false confirmed verdicts just after the rule had landed. In some, a late `SET` or `INSERT` was read by an outside service, which then answered otherwise. In others, a connection with no bytes opened or closed late. Or a proxy limited the rate, an outside server read a late file, or a query read `pg_stat_activity`. Those are guesses now; what is left is [open](bugs/N-backup-lacks-settings-and-idle-clients.md), or a false declaration.
 - **That the recorded race should be kept after a restart, however wide it was.** A write was held until its rival wrote too. With the two 300 ms apart, a correct fix then seemed to persist, which an independent test found. Only writes within 50 ms are now made to race, and the reason says so. The same test then found a hold that undid a race, so a symptom that is gone must also be gone with no hold.
+- **That a late request shows a proxy's queue.** Just after a cut had healed, TCP's backoff held one, and a true `max_connections` was refused. Such a sign now only lowers how far the declaration is believed.
 - **That an unseen data race under offload could stay a stated condition.** It is [a guess, with a declaration](bugs/N-rerun-trusts-an-unseen-race.md).
 
 ## What is left

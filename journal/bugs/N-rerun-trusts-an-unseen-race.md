@@ -12,4 +12,13 @@ A process that stays on its log needs nothing. A race that changes any event or 
 
 **Rejected.** Stating it as a condition of a confirmed verdict, which we did at first. A script reads `confirmed`, and not the reason. A service that computes now needs one line, which its owner can write if its tests run under the race detector.
 
+**If offload is to be on by default.** Every service that computes would then need that line before a change that reaches it gets a verdict. None of these has been tried:
+
+| Option | What it costs |
+|---|---|
+| `reprise build` or the topology carries the declaration | It is written once, but is still the owner's word |
+| A control that replays each stretch at its start, and not its end | Evidence and no proof, since two reads with a write between them agree in both orders |
+| A proof by page protection, only for the stretches between the checkpoint and the change | A hot loop that shares a page is single-stepped |
+| Confirm the verdict, and state the condition | A false verdict for a program that has a data race, which Go leaves undefined anyway |
+
 **Test.** `TestMemoryThatARaceMayHaveChangedIsAGuessUnlessNoneIsDeclared` in `test/conformance`.

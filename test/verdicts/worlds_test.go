@@ -172,9 +172,11 @@ func TestAVerdictHoldsWhateverAProxyHides(t *testing.T) {
 		var seat string
 		window := f.recordCalmly(aftermath, func() { seat = reserve(world, by.String()) })
 		f.declareProxy(proxyOf(world), usualTimeout, usualConnections)
-		_, said, code := f.run("rerun", window, "--delay", f.delivery(window, "till", seat).ID+"=20ms", "--scratch", f.scratch, "-o", "refused")
-		if code != 1 || !strings.Contains(said, "contradicts") || !strings.Contains(said, "its "+field) {
-			t.Errorf("a false %s exits %d: %s", field, code, said)
+		listed, said, code := f.run("rerun", window, "--delay", f.delivery(window, "till", seat).ID+"=20ms", "--scratch", f.scratch, "-o", "refused")
+		isRefused := code == 1 && strings.Contains(said, "contradicts") && strings.Contains(said, "its timeout")
+		isGuess := code == 0 && strings.Contains(listed, "queued or refused") // a refusal may have other causes than a limit
+		if field == "timeout" && !isRefused || field != "timeout" && !isGuess {
+			t.Errorf("a false %s exits %d: %s%s", field, code, listed, said)
 		}
 	}
 }

@@ -107,7 +107,7 @@ func (c *controlRuns) start(change rerun.Change) {
 	}
 	c.runs[c.keyOf(change)], c.begun = run, append(c.begun, run)
 	name := fmt.Sprint("control ", len(c.begun))
-	change.Scope, change.HeldBack, change.Story = c.of.Scope, c.of.HeldBack, c.of.Story
+	change.Scope, change.HeldBack, change.Story, change.Unheld = c.of.Scope, c.of.HeldBack, c.of.Story, c.of.Unheld
 	c.running.Go(func() {
 		defer close(run.done)
 		if follows != nil {

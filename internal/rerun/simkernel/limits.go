@@ -226,7 +226,7 @@ func (x *proxy) doubtRate() {
 	}
 }
 
-// Declare gives the world the limits of some proxies, by address. It refuses those that the recording contradicts.
+// Declare gives the world the limits of some proxies, by address. It refuses a timeout that the recording contradicts.
 func (w *World) Declare(proxies map[string]ProxyLimits) error {
 	for _, address := range slices.Sorted(maps.Keys(proxies)) {
 		switch o := w.outside[address]; {
@@ -235,7 +235,8 @@ func (w *World) Declare(proxies map[string]ProxyLimits) error {
 			w.outcome.Inbound = append(w.outcome.Inbound, InboundProxy{address, proxies[address]})
 		case o.proxy != nil:
 			o.proxy.declared = proxies[address]
-			if err := cmp.Or(o.proxy.checkTimeout(), o.proxy.checkLimit()); err != nil {
+			o.proxy.lowerLimit()
+			if err := o.proxy.checkTimeout(); err != nil {
 				return fmt.Errorf("the recording contradicts what the file of --scratch declares of the proxy at %s: %w", address, err)
 			}
 		}
@@ -272,35 +273,35 @@ func (x *proxy) checkTimeout() error {
 	return err
 }
 
-// checkLimit looks for a request that the proxy refused, or held until another had ended, with fewer than its declared limit under way.
-func (x *proxy) checkLimit() error {
+// lowerLimit believes the declared one only up to the fewest requests with which the proxy may have refused one, or held it until
+// another had ended. Neither proves a limit: a cut, a dead server or a starved machine does the same. So the declaration is not refused.
+func (x *proxy) lowerLimit() {
 	const prompt = 5000 // µs, within which a queued request follows the one before it
 	stays := x.stays()
-	during := func(at int64) []stay {
-		return slices.DeleteFunc(slices.Clone(stays), func(s stay) bool { return s.from > at || s.to < at })
-	}
-	check := func(what string, sent int64, isCause func(stay) bool) error {
-		others := during(sent)
-		if len(others) >= x.declared.MaxConnections || !slices.ContainsFunc(others, isCause) {
-			return nil
+	note := func(sent int64, isCause func(stay) bool) {
+		others, hasCause := 0, false
+		for _, s := range stays {
+			if s.from <= sent && sent <= s.to {
+				others, hasCause = others+1, hasCause || isCause(s)
+			}
 		}
-		return fmt.Errorf("its max_connections is %d, yet it %s the request of %s with only %d under way", x.declared.MaxConnections, what, showTime(sent), len(others))
+		if hasCause && others < x.declared.MaxConnections {
+			x.declared.MaxConnections = others
+		}
 	}
-	var err error
 	for _, s := range stays {
-		if s.from-s.sent >= longWait && err == nil {
-			err = check("queued", s.sent, func(other stay) bool {
-				return other.server == s.server && other.to <= s.from && s.from-other.to < prompt && !x.serverStalled(s)
+		if s.from-s.sent >= longWait && !x.serverStalled(s) {
+			note(s.sent, func(other stay) bool {
+				return other.server == s.server && other.to <= s.from && s.from-other.to < prompt
 			})
 		}
 	}
 	for _, c := range x.server.Recorded { // those that it did not pass on
-		m, whole := httpwire.ParseRequest(c.Request)
-		if status := statusOf(c.Answer); whole && (status == "502" || status == "503") && err == nil {
-			err = check("refused", c.Sent, func(other stay) bool { return other.route == m.Route() && other.to > c.Reads[0].Time })
+		if status := statusOf(c.Answer); status == "502" || status == "503" {
+			m, whole := httpwire.ParseRequest(c.Request)
+			note(c.Sent, func(other stay) bool { return whole && other.route == m.Route() && other.to > c.Reads[0].Time })
 		}
 	}
-	return err
 }
 
 // serverStalled reports whether a stall of its server may be why a request came late.
