@@ -76,7 +76,7 @@ func (m *Manifest) Excerpt(run, read []*Segment) ([]byte, error) {
 	var p *Process
 	for _, s := range slices.SortedFunc(maps.Keys(copies), compareSegments) {
 		if p == nil || p.ID != s.Process.ID {
-			p = &Process{Process: s.Process.Process, Enters: s.Process.Enters}
+			p = &Process{Process: s.Process.Process, Enters: s.Process.Enters, RunsUpTo: s.Process.RunsUpTo}
 			if x.Processes = append(x.Processes, p); isRun[s.Process] {
 				p.Executable = s.Process.Executable
 			}
