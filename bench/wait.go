@@ -48,11 +48,16 @@ var waitRows = []waitRow{
 	{"cold", true, (*waitBench).timeCold},
 	{"pull", true, (*waitBench).timePull},
 	{"link", true, (*waitBench).timeThinPull},
+	{"open", true, (*waitBench).timeOpen},
+	{"memory", true, (*waitBench).measureMemory},
 	{"check", false, (*waitBench).timeCheck},
 	{"why", false, (*waitBench).timeWhy},
 	{"state", false, (*waitBench).timeState},
 	{"rerun", false, (*waitBench).timeRerun},
 }
+
+// rowsOnRequest run only if -rows names them, since earlier versions lack the one and the other takes minutes.
+var rowsOnRequest = []string{"open", "memory"}
 
 func (b *waitBench) declare(flags *flag.FlagSet) {
 	flags.StringVar(&b.only, "rows", "", "time only these `rows`, such as cold,why")
@@ -119,7 +124,8 @@ func (b *waitBench) pullWindow(ctx context.Context) (harness.Result, float64, er
 
 func (b *waitBench) timeRows(ctx context.Context, live bool) error {
 	for _, row := range waitRows {
-		if row.live != live || b.only != "" && !slices.Contains(strings.Split(b.only, ","), row.name) {
+		isAsked := b.only == "" && !slices.Contains(rowsOnRequest, row.name) || slices.Contains(strings.Split(b.only, ","), row.name)
+		if row.live != live || !isAsked {
 			continue
 		}
 		log.Print("timing ", row.name)

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -69,24 +70,11 @@ func writePlainly(path string, size int64) (time.Duration, error) {
 func (b *waitBench) timeThinPull(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	text, err := os.ReadFile(b.config())
+	link, config, err := b.overThinLink(ctx)
 	if err != nil {
 		return err
 	}
-	link := &thinLink{rate: b.linkMbit * 1e6 / 8}
-	text = regexp.MustCompile(`127\.\d+\.\d+\.\d+:\d+`).ReplaceAllFunc(text, func(address []byte) []byte {
-		l, failure := net.Listen("tcp", "127.0.0.1:0")
-		if err = errors.Join(err, failure); failure != nil {
-			return address
-		}
-		context.AfterFunc(ctx, func() { l.Close() })
-		go link.serve(l, string(address))
-		return []byte(l.Addr().String())
-	})
-	config, dir := b.config()+".thin", filepath.Join(b.home, "thin")
-	if err := errors.Join(err, os.WriteFile(config, text, 0o600)); err != nil {
-		return err
-	}
+	dir := filepath.Join(b.home, "thin")
 	for range b.runs {
 		var pulled struct{ Bytes float64 }
 		res, err := b.ask(ctx, &pulled, "pull", "--config", config, "-o", dir, "--wait", "1m",
@@ -106,9 +94,30 @@ func (b *waitBench) timeThinPull(ctx context.Context) error {
 	return nil
 }
 
+// overThinLink returns a link to all the recorders that lasts until ctx ends, and a config that uses it.
+func (b *waitBench) overThinLink(ctx context.Context) (link *thinLink, config string, _ error) {
+	text, err := os.ReadFile(b.config())
+	if err != nil {
+		return nil, "", err
+	}
+	link = &thinLink{rate: b.linkMbit * 1e6 / 8}
+	text = regexp.MustCompile(`127\.\d+\.\d+\.\d+:\d+`).ReplaceAllFunc(text, func(address []byte) []byte {
+		l, failure := net.Listen("tcp", "127.0.0.1:0")
+		if err = errors.Join(err, failure); failure != nil {
+			return address
+		}
+		context.AfterFunc(ctx, func() { l.Close() })
+		go link.serve(l, string(address))
+		return []byte(l.Addr().String())
+	})
+	config = b.config() + ".thin"
+	return link, config, errors.Join(err, os.WriteFile(config, text, 0o600))
+}
+
 // A thinLink carries so many bytes a second towards its callers, among all its connections.
 type thinLink struct {
-	rate float64
+	rate    float64
+	carried atomic.Int64
 
 	mu   sync.Mutex
 	free time.Time // when all that it has taken will have crossed
@@ -131,6 +140,7 @@ func (t *thinLink) serve(l net.Listener, target string) {
 				var n int
 				if n, err = callee.Read(piece); n > 0 {
 					t.cross(n)
+					t.carried.Add(int64(n))
 					_, err = caller.Write(piece[:n])
 				}
 			}

@@ -3,6 +3,7 @@ package window
 import (
 	"cmp"
 	"container/list"
+	"maps"
 	"sync"
 	"weak"
 
@@ -117,6 +118,7 @@ type cache struct {
 	mu      sync.Mutex
 	entries map[format.Hash]*entry
 	evicted map[format.Hash]weak.Pointer[format.Log]
+	pruneAt int       // the size at which evicted is next rid of those that nobody holds
 	recent  list.List // of format.Hash: the entries that are loaded, newest first
 	size    int
 	limit   int // if not cacheBytes
@@ -175,6 +177,10 @@ func (c *cache) get(h format.Hash) (*format.Log, error) {
 			old, _ := c.entries[oldest].load() // it is loaded
 			c.size, c.evicted[oldest] = c.size-c.entries[oldest].size, weak.Make(old)
 			delete(c.entries, oldest)
+		}
+		if len(c.evicted) > c.pruneAt { // or else it would grow with the window's length
+			maps.DeleteFunc(c.evicted, func(_ format.Hash, log weak.Pointer[format.Log]) bool { return log.Value() == nil })
+			c.pruneAt = 2*len(c.evicted) + len(c.entries)
 		}
 	}
 	return log, err

@@ -68,7 +68,10 @@ func (p *Planner) Run(ctx context.Context) {
 			continue
 		}
 		began := time.Now()
-		err := p.turn(ctx, c, own)
+		tried, err := p.turn(ctx, c, own)
+		if tried { // there may be more to fill in
+			rest = p.Settings.CutEvery
+		}
 		c.parsed, c.elsewhere, c.listed = nil, nil, seal.Stretch{} // the next turn would use little of it
 		if err != nil && !failing && ctx.Err() == nil {
 			p.Log.Warn("cannot store an epoch's plan, so opening that time will be slower; still trying", "error", err)
@@ -90,11 +93,11 @@ func latestHead(ctx context.Context, cluster *client.Cluster) (_ client.ID, by s
 	return client.ID{}, ""
 }
 
-// turn plans the latest epoch that is settled, has no plan that stands, and has not been tried lately.
-func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) error {
+// turn plans the latest epoch that is settled, has no plan that stands, and has not been tried lately, if there is one.
+func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) (tried bool, _ error) {
 	v, err := c.look(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
 	settled := v.now
 	for _, m := range v.manifests {
@@ -103,7 +106,7 @@ func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) err
 	length := c.settings.CheckpointEvery.Microseconds()
 	recent := seal.Stretch{From: max(v.began, v.now-plannedEpochs*length), To: settled - slack.Microseconds()}
 	if recent.From > recent.To {
-		return nil
+		return false, nil
 	}
 	planned := map[int64]bool{}
 	for _, h := range c.standingHeads(ctx, v, recent) {
@@ -121,9 +124,9 @@ func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) err
 		}
 		wait := max(2*p.tries[to].wait, length/2)
 		p.tries[to] = try{v.now + wait, wait}
-		return p.plan(ctx, c, v, own, span)
+		return true, p.plan(ctx, c, v, own, span)
 	}
-	return nil
+	return false, nil
 }
 
 // plan stores the plan of an epoch and its seal, unless something of that time is awaited.

@@ -24,7 +24,7 @@ func (p past) planAll(t *testing.T) {
 	fleet := p.recorders.Dial(config.RoleRecorder)
 	c, planner := must.Get(open(fleet, p.settings)), &Planner{Name: "us-r1", Log: slog.Default()}
 	for range careersLast/minute + 1 {
-		must.Do(t, planner.turn(t.Context(), c, fleet.Cluster("us")))
+		must.Get(planner.turn(t.Context(), c, fleet.Cluster("us")))
 	}
 }
 
