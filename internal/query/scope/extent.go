@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
@@ -25,11 +24,7 @@ type Extent struct {
 	Clients []string `json:"clients"`
 	From    int64    `json:"from"`
 	To      int64    `json:"to"`
-	// Gap is for how long the text had to be absent, for a history to take the story to be over. It is 0 if no history found it.
-	Gap time.Duration `json:"gap_ns"`
 }
-
-func (e *Extent) gap() int64 { return max(e.Gap, 5*time.Second).Microseconds() }
 
 // ExtentOf returns the extent of the events that hold some text, and of their requests.
 func ExtentOf(text string, events []inspect.Message, traces []*trace.Trace) *Extent {
@@ -84,11 +79,19 @@ func (e *Extent) NoteIn(w *window.Window) error {
 	return os.WriteFile(w.Cache(noteName), text, 0o600)
 }
 
+// NoteOf returns what NoteIn has kept with a window, or with the one that its stub stands for. It may be nothing.
+func NoteOf(w *window.Window) []byte {
+	if story := w.Root().Story; story != nil {
+		return story.Note
+	}
+	noted, _ := packs.ReadFile(filepath.Split(w.Cache(noteName))) // a cache may be deleted
+	return noted
+}
+
 // Noted returns the extent that is kept with a window, or nil unless that covers every event which holds some text.
 func Noted(w *window.Window, text string) *Extent {
 	e := new(Extent)
-	noted, _ := packs.ReadFile(filepath.Split(w.Cache(noteName))) // a cache may be deleted
-	if json.Unmarshal(noted, e) != nil || e.Text == "" || !strings.Contains(text, e.Text) {
+	if json.Unmarshal(NoteOf(w), e) != nil || e.Text == "" || !strings.Contains(text, e.Text) {
 		return nil
 	}
 	return e
