@@ -36,6 +36,8 @@ Figures that are over 3 s old are unknown, and then the quick rule is off. So it
 
 A first design had every rule need idle cores. But batch work in a cgroup of low weight fills the cores and yields them at once, and `/proc/stat` calls that user time. A service there would never have left.
 
+The soak's `TestOutgrowingACore` was tried once, at a load average of 100 to 1,000 on 32 cores. Its service stayed on one core, as it now must there, so the test failed; it needs free cores.
+
 Run 11's failure was not reproduced, and its thread's share of a core is not known. If that was over 35% for 10 s with cores to spare, it would leave again.
 
 ## What it gives

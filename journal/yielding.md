@@ -45,4 +45,6 @@ The comparison gave a host one core, and sent it 60% of what stock Go could take
 **Shedding never fired,** though requests waited for up to 2 s. It needs 5 s of harm before it acts, and what it then saves is mostly the agent's share, which yielding gives up within a slice and takes back afterwards, with no loss.
 So it was deleted, with its gauge in the shim: about 900 lines, and one known issue. Neither design removes the shim's own cost, which is [cut directly](cheaper-calls.md).
 
-**Test.** `TestEveryThreadYields` in `internal/threads`.
+**The gain in the production profile was not measured.** The quiet machine lacked `nft`, which the profile needs. The 0.7 to 3.2 ms above is of `SCHED_IDLE`, and this class may gain less.
+
+**Tests.** `TestEveryThreadYields` in `internal/threads`. `TestAFleetThatFillsItsOneCore`, in the soak, is shedding's test without its demand that something be shed. It has yet to be run to its end.
