@@ -106,6 +106,9 @@ func (f *Fleet) writeConfig() error {
 	if f.SmallLogs {
 		config["small_logs"] = true
 	}
+	if f.Offload {
+		config["offload"] = true
+	}
 	text, err := yaml.Marshal(config)
 	if err != nil {
 		return err
