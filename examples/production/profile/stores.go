@@ -65,7 +65,7 @@ func (f *Fleet) startDatabase(ctx context.Context) error {
 	}
 	stores := fmt.Appendf(nil, "stores:\n  - {address: %q, kind: postgres, base_backup: %q, wal_archive: %q}\n", database, backup, archive)
 	for cluster := range Clusters {
-		stores = fmt.Appendf(stores, "  - {address: %q, kind: redis, only_recorded_clients: true}\n", cacheOf(cluster))
+		stores = fmt.Appendf(stores, "  - {address: %q, kind: redis, only_recorded_clients: true, no_expiry: ['orders:*']}\n", cacheOf(cluster))
 	}
 	if f.Offload {
 		services := map[string]bool{}
