@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostid"
 	tasks "reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
@@ -93,8 +94,9 @@ func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Op
 		}
 		epochs = append(epochs, goals)
 	}
+	lost := lostHosts(plan)
 	for _, s := range d.segments {
-		d.uncached[s] = s.IsUncached()
+		d.uncached[s] = s.IsUncached() || lost[s.Process.HostID()] && len(d.senders(s)) > 0
 	}
 	d.dealt.Segments = len(d.pending)
 	logs, err := openLogs(o.Logs, plan, epochs)
@@ -126,6 +128,24 @@ func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Op
 		v.Exact.Cost, v.Exact.Dealt = d.cost(began), &d.dealt
 	}
 	return v, nil
+}
+
+// lostHosts returns those whose logs stop short, and never go on. Their caches have probably gone with them. Their segments make
+// the longest tasks, which should not wait for a second round; and if a cache is there after all, no sender has to run.
+func lostHosts(plan *window.Manifest) map[hostid.ID]bool {
+	vanished, heard := map[hostid.ID]int64{}, map[hostid.ID]int64{}
+	for _, p := range plan.Processes {
+		host := p.HostID()
+		vanished[host] = max(vanished[host], p.Vanished)
+		if p.Vanished == 0 {
+			heard[host] = max(heard[host], p.Segments[len(p.Segments)-1].To)
+		}
+	}
+	lost := map[hostid.ID]bool{}
+	for host, at := range vanished {
+		lost[host] = at > heard[host]
+	}
+	return lost
 }
 
 // replayPending deals one round.

@@ -25,7 +25,7 @@ type lane struct {
 // NewGate returns the gate of a process with some cores.
 func NewGate(cores int) *Gate {
 	g := &Gate{cores: cores}
-	g.lanes[Background] = lane{semaphore.NewWeighted(int64(depth * cores)), semaphore.NewWeighted(int64(cores)), new(atomic.Uint64)}
+	g.lanes[Background] = lane{semaphore.NewWeighted(int64(longDepth * cores)), semaphore.NewWeighted(int64(cores)), new(atomic.Uint64)}
 	// Interactive tasks may be long, and mostly idle, as when their output goes to a pager. So more of them are let in.
 	const overcommit = 4
 	g.lanes[Interactive] = lane{semaphore.NewWeighted(int64(depth * overcommit * cores)), semaphore.NewWeighted(int64(overcommit * cores)), new(atomic.Uint64)}

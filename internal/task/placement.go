@@ -13,7 +13,8 @@ import (
 
 const (
 	// depth is how many tasks a worker is given for each core, so that it fetches for one while it computes another.
-	depth = 2
+	// While the list is long it gets more, since a fetch may take longer than that. At its end they would only queue.
+	depth, longDepth = 2, 3
 	// Once no task is waiting, an attempt is duplicated if it has taken slowdown times as long as its weight
 	// suggests, and at least leastOverdue. That takes the times of leastSamples others.
 	slowdown     = 3
@@ -90,12 +91,21 @@ func (r *run) choose(candidates []Status, it *item, perCore int) (Status, bool) 
 // deal starts every waiting task that a worker has room for.
 func (r *run) deal(ctx context.Context, view View) {
 	r.choosy = slices.DeleteFunc(r.choosy, func(it *item) bool {
-		return it.done || r.place(ctx, view, it, r.candidates(view, it))
+		return it.done || r.place(ctx, view, it, r.candidates(view, it), depth)
 	})
 	for cluster, queue := range r.queues {
 		candidates := r.candidates(view, queue[0])
-		for len(queue) > 0 && r.place(ctx, view, queue[0], candidates) {
-			queue = queue[1:]
+		cores := 0
+		for _, s := range candidates {
+			cores += s.Cores
+		}
+		for perCore := longDepth; len(queue) > 0; queue = queue[1:] {
+			if len(queue) <= depth*cores {
+				perCore = depth
+			}
+			if !r.place(ctx, view, queue[0], candidates, perCore) {
+				break
+			}
 		}
 		if r.queues[cluster] = queue; len(queue) == 0 {
 			delete(r.queues, cluster)
@@ -103,8 +113,8 @@ func (r *run) deal(ctx context.Context, view View) {
 	}
 }
 
-func (r *run) place(ctx context.Context, view View, it *item, candidates []Status) bool {
-	on, ok := r.choose(candidates, it, depth)
+func (r *run) place(ctx context.Context, view View, it *item, candidates []Status, perCore int) bool {
+	on, ok := r.choose(candidates, it, perCore)
 	if !ok {
 		return false
 	}

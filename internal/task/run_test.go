@@ -249,7 +249,7 @@ func TestTheHeaviestTasksAreDealtFirst(t *testing.T) {
 		tasks = append(tasks, Task[sleeping]{Args: sleeping{For: 10 * time.Second}, Weight: 10, Priority: Background})
 		began := time.Now()
 		must.Do(t, square.Run(t.Context(), newPool(t, "us-1").dealer(t), tasks, Hooks[int]{}))
-		if took := time.Since(began); took > 11*time.Second { // dealt last, it would end after 15 s
+		if took := time.Since(began); took > (10+longDepth-1)*time.Second { // those that are dealt with it may get the cores first; dealt last, it would end after 15 s
 			t.Errorf("it took %v", took)
 		}
 	})
