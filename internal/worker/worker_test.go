@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -59,20 +58,26 @@ var compute = task.Define("test.compute", func(ctx context.Context, env *task.En
 	return result, nil
 })
 
-// held says that a task has begun, and then gives it its result.
-var held = make(chan chan string)
+// A held is an attempt that has begun, and waits for its result.
+type held struct {
+	result    chan string
+	cancelled <-chan struct{}
+}
+
+var begun = make(chan held)
 
 var hold = task.Define("test.hold", func(ctx context.Context, env *task.Env, _ int) (string, error) {
 	fmt.Fprint(env.Output, "begun ")
-	result := make(chan string)
-	held <- result
-	select {
-	case r := <-result:
-		fmt.Fprint(env.Output, "ended")
-		return r, nil
-	case <-ctx.Done():
-		close(result)
-		return "", ctx.Err()
+	h := held{make(chan string), ctx.Done()}
+	for {
+		select {
+		case begun <- h:
+		case r := <-h.result:
+			fmt.Fprint(env.Output, "ended")
+			return r, nil
+		case <-ctx.Done():
+			return "", ctx.Err()
+		}
 	}
 })
 
@@ -241,23 +246,27 @@ func TestATaskOutlivesItsWorkerAndItsRecorder(t *testing.T) {
 	stop := startWorker(t, f, "w1", "0.8")
 	d := connect(t, f, "0.8")
 	var output bytes.Buffer
-	var result string
-	var running sync.WaitGroup
-	running.Go(func() { result = must.Get(hold.One(t.Context(), d, task.Task[int]{Output: &output})) })
-	first := <-held
+	answered := make(chan string)
+	go func() { answered <- must.Get(hold.One(t.Context(), d, task.Task[int]{Output: &output})) }()
+	<-begun
 	stop()
-	<-first
 	startWorker(t, f, "w1", "0.8")
-	second := <-held
+	<-begun
 	f.Stop("us-1")
-	if d.Accounts().Workers[0].Worker != task.Here { // a stalled machine may have given up on the worker
-		<-second
-		f.Start("us-1")
-		second = <-held
-	}
-	second <- "the answer"
-	if running.Wait(); result != "the answer" || output.String() != "begun ended" {
-		t.Errorf("the result is %q, and the output %q", result, &output)
+	f.Start("us-1")
+	for {
+		select {
+		case h := <-begun:
+			select {
+			case h.result <- "the answer":
+			case <-h.cancelled:
+			}
+		case result := <-answered:
+			if result != "the answer" || output.String() != "begun ended" {
+				t.Errorf("the result is %q, and the output %q", result, &output)
+			}
+			return
+		}
 	}
 }
 
@@ -268,9 +277,9 @@ func TestCancellingACommandCancelsItsTasks(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
 	go func() { ended <- hold.Run(ctx, d, make([]task.Task[int], 1), task.Hooks[string]{}) }()
-	running := <-held
+	running := <-begun
 	cancel()
-	<-running
+	<-running.cancelled
 	if err := <-ended; !errors.Is(err, context.Canceled) {
 		t.Error(err)
 	}
