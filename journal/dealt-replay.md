@@ -1,1 +1,64 @@
-# A replay that is dealt
+# A replay and a check that are dealt
+
+## The problem
+
+A replay of 20 minutes at full size is 23 core-hours. [Workers](workers.md) can share that, but their verdict must be the pulled window's in every digit, though no task sees the window.
+
+## The unit
+
+| Option | Verdict |
+|---|---|
+| An epoch | It needs no cache, but 20 tasks cannot keep a dozen workers evenly busy, each needs the whole fleet's memory, and payloads would cross regions. It is what remains when the caches have expired. |
+| A segment | The prototype's. But a log chunk holds several of a host's processes, so each task would fetch and unpack its neighbours' events too. |
+| **A few segments of one host and epoch** | Chosen: about twelve tasks for each core, of 20,000 to 400,000 events. |
+
+A result is stored for each segment, and not for each task. So the next engineer finds it with another window, and with another number of workers.
+Its name is a hash of the segment's chunks, its last event and the image that closes it.
+
+## What a task is sent
+
+| Option | Verdict |
+|---|---|
+| The whole plan, once to each worker | At full size that is hundreds of megabytes for each of them, from the engineer's machine. |
+| **An excerpt of its own segments** | Chosen. It leaves out each part's list of senders and its links, which a replay does not read. |
+
+An excerpt is written as an ordinary window in a scratch folder, so the replay itself is unchanged. A window in memory would have spared a copy and a hash of each chunk. Reading those back was 2.7% of the CPU, and an epoch with no cache would not fit.
+Binaries are left out, and loaded once for each worker.
+
+## What a segment cannot decide alone
+
+I listed every use that the replay makes of the window beyond the segment itself. There were five.
+
+| It needs | So |
+|---|---|
+| The cut, and where the run-up ends | The plan's two ends are ordered first. |
+| Whether it is its process's last, for the state's digest | A task gives the digest whenever no checkpoint follows, and the command drops it. |
+| Its senders, if a frame is gone | It is run again with them. Those that share a sender are one task. |
+| Whether a write that was flagged as unmade was read or confirmed | With fewer logs the answer can only be "unconfirmed" more often. So only that answer is checked again, with the logs that could change it. No such outcome is stored, since another window may end before the read. |
+| That its readers got its bytes | This is **not** checked across tasks; see below. |
+
+A divergence is repeated on another machine. If that one is exact, the replay is exact: every write and the final memory matched, which no fault of the first machine can undo. The report still names the first worker and what it found.
+Only the earliest is repeated at first, since a fleet that diverges everywhere would otherwise replay twice.
+
+## Measurements
+
+`go run ./bench workers` measures the scaling.
+
+## The check
+
+A check matches each read with its write, which may be in any epoch, and the table of links looks further for a message's send. Any margin of neighbours that was cut into an excerpt would be wrong for some paused process, and would show only as a count that is a little low.
+
+So a task gets a `window.Remote`: every segment of the window, with tables that come from the command and chunks that come from the recorders as they are read. The checker runs on that unchanged, for its own epochs.
+Readers of links pass over a chunk that they cannot have. So the Remote remembers its first failure, and that is the task's error whatever the checker said. The test fails each seventh fetch in turn.
+
+The same window serves `why`, and `events` for a stretch of time, where the whole is too large to fetch. Their output is refused from the first failed fetch on.
+
+`table_bytes` had counted the logs just past the cut, which a pull keeps for a wider one. It now counts only tables, and so no longer depends on where a window was ordered.
+
+## What is left
+
+- **Senders and readers are not compared across tasks.** A write is verified against its live digest, and a reader against its next checkpoint, but a tag that named the wrong write would show only in a pulled window.
+  A sum for each pair of processes would need a hash that does not depend on how reads divide a write, and would have to leave out what was never read.
+- **A check needs the ordered plan on the command's machine,** about 8 B a message, and sends each epoch's tables to as many as three workers. That is several percent of the window, against an aim of 1%. The tables should go from the tasks that order to those that check.
+- **Weights are counts of events.** A service that computes has few, and so is dealt late. The summaries could carry each run's CPU time.
+- **A divergence is reported when all is done.** Later epochs could be cancelled.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,6 +27,8 @@ var delegable = []string{"events", "why", "races", "export", "find", "trace", "s
 type commandLine struct {
 	Args   []string
 	Window task.WindowRef
+	// Skeleton, if not nil, takes the place of Window. See narrow.go.
+	Skeleton *window.Skeleton
 	// ToFile says that the task's output is the command's outputFile. Its standard output is then in the result.
 	ToFile bool
 }
@@ -48,22 +51,29 @@ func init() { // runCommand refers to every command, and those to commandTask
 	task.Carry[*commandError]()
 }
 
-func runCommand(ctx context.Context, env *task.Env, line commandLine) ([]byte, error) {
-	w, err := env.Window(ctx, line.Window)
-	if err != nil {
-		return nil, err
-	}
+func runCommand(ctx context.Context, env *task.Env, line commandLine) (_ []byte, err error) {
 	var stdout bytes.Buffer
-	a := &app{stdout: env.Output, stderr: env.Notes, env: env, given: w, args: line.Args}
+	a := &app{stdout: env.Output, stderr: env.Notes, env: env, args: line.Args}
 	if line.ToFile {
 		a.stdout = &stdout
+	}
+	if line.Skeleton != nil {
+		err = a.readRemotely(ctx, *line.Skeleton)
+	} else {
+		a.given, err = env.Window(ctx, line.Window)
+	}
+	if err != nil {
+		return nil, err
 	}
 	root := a.root()
 	if cmd, _, err := root.Find(line.Args); err != nil || !slices.Contains(delegable, cmd.Name()) {
 		return nil, fmt.Errorf("a worker runs only the commands %v", delegable)
 	}
 	root.SetArgs(line.Args)
-	if err = root.ExecuteContext(ctx); err == nil {
+	if err = root.ExecuteContext(ctx); a.remote != nil {
+		err = cmp.Or(a.remote.Err(), err)
+	}
+	if err == nil {
 		return stdout.Bytes(), nil
 	}
 	return nil, failureOf(err)
@@ -159,6 +169,11 @@ func (a *app) delegate(ctx context.Context, w *window.Window, file *outputFile) 
 	t := task.Task[commandLine]{
 		Args: commandLine{Args: a.args, Window: d.ShareWindow(w), ToFile: file != nil},
 		Name: a.command, Cluster: a.dealers.home, Affinity: affinityOf(w), Output: a.stdout, Notes: a.stderr,
+	}
+	if a.narrow && isLarge(named) {
+		if t.Args.Skeleton, err = a.skeletonOf(ctx, d, named); err != nil {
+			return false, err
+		}
 	}
 	var stdout []byte
 	run := func(output io.Writer) (err error) {

@@ -32,6 +32,9 @@ order_uncertain in JSON.
 
 What an exact process printed is usually not in its log. To show it, the process is replayed.`,
 		Args: cobra.ExactArgs(1),
+		PreRun: func(cmd *cobra.Command, _ []string) {
+			a.narrow = cmd.Flags().Changed("from") && cmd.Flags().Changed("to")
+		},
 		RunE: a.onWorker(a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			for _, name := range kinds {
 				kind, err := inspect.ParseKind(name)
@@ -46,6 +49,11 @@ What an exact process printed is usually not in its log. To show it, the process
 			var err error
 			if q.From, q.To, err = times(in.Manifest); err != nil {
 				return err
+			}
+			if q.Processes == nil {
+				if err := a.willRead(q.From, q.To); err != nil {
+					return err
+				}
 			}
 			q.Progress = a.replayProgress()
 			a.label(in.Manifest)

@@ -23,7 +23,8 @@ func whyCommand(a *app) *cobra.Command {
 The answer is exact for causes that recorded messages carried. A cause can also pass through
 something that is not recorded, such as a database, a client or a file. The answer is concurrent only
 if the hosts' measured clocks prove that none did, and is otherwise unknown.`,
-		Args: cobra.ExactArgs(3),
+		Args:   cobra.ExactArgs(3),
+		PreRun: func(*cobra.Command, []string) { a.narrow = about == "" },
 		RunE: a.onWorkerIfOpened(a.withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) (err error) {
 			var ids [2]format.EventID
 			for i, arg := range args {

@@ -122,6 +122,25 @@ func (e *Env) Shared(ctx context.Context, h format.Hash) ([]byte, error) {
 	})
 }
 
+// Remote returns a window that fetches what is read of it, from a skeleton that was shared. Fetched is told how each fetch goes.
+func (e *Env) Remote(ctx context.Context, skeleton window.Skeleton, fetched func(chunks, of uint64)) (*window.Remote, error) {
+	dir, err := e.Dir()
+	if err != nil {
+		return nil, err
+	}
+	fleet, err := e.Fleet()
+	if err != nil {
+		return nil, err
+	}
+	var oneAtATime sync.Mutex // a Fleet is for one goroutine, though its sources are not
+	sourceOf := func(ctx context.Context, m *window.Manifest) (window.Source, error) {
+		oneAtATime.Lock()
+		defer oneAtATime.Unlock()
+		return fleet.SourceOf(ctx, m, func(chunks, of int, _ int64) { fetched(uint64(chunks), uint64(of)) })
+	}
+	return window.OpenRemote(ctx, dir, skeleton, window.Origin{Shared: e.Shared, SourceOf: sourceOf})
+}
+
 // Window returns the window that Dealer.ShareWindow was given. On a worker that is a kept copy, whose cache is kept with it.
 func (e *Env) Window(ctx context.Context, ref WindowRef) (*window.Window, error) {
 	if w, ok := e.dealer.shared.Load(ref); ok {

@@ -25,6 +25,10 @@ func (w *Window) ImageSize(s *Segment) uint64 {
 	if len(c.Image) == 0 {
 		return 0
 	}
+	if w.remote != nil {
+		chunk, _ := w.Chunk(c.Image[0]) // the Remote remembers a failure
+		return format.ImageSize(chunk[:min(len(chunk), len(head))])
+	}
 	return format.ImageSize(w.packs.Peek(c.Image[0], head[:]))
 }
 

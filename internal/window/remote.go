@@ -62,7 +62,7 @@ type Origin struct {
 	SourceOf func(context.Context, *Manifest) (Source, error)
 }
 
-// A Remote is such a window. It cannot be replayed.
+// A Remote is such a window. It has no frames, and cannot be verified as a whole.
 type Remote struct {
 	*Window
 	ctx    context.Context
@@ -72,11 +72,17 @@ type Remote struct {
 	tablesOf map[int64]func() error   // each loads one epoch's, once
 	byTable  map[format.Hash]*Segment // never changes
 	planned  sync.Map                 // *Segment, with its Contents, by the window's *Segment
-	owners   sync.Map                 // a *Segment of the window's that names it, by log chunk or image piece
+	owners   sync.Map                 // an owner, by chunk
 	uploads  sync.Map                 // the Part that it is made from, by merged log
 
 	mu  sync.Mutex
 	err error
+}
+
+// An owner is a segment of the window's that names a chunk, and what for.
+type owner struct {
+	segment *Segment
+	use     use
 }
 
 // OpenRemote keeps what it fetches in an empty folder. The context bounds all that the result does.
@@ -97,6 +103,11 @@ func OpenRemote(ctx context.Context, dir string, k Skeleton, origin Origin) (*Re
 		r.tablesOf[e.Number] = sync.OnceValue(func() error { return r.loadTables(e, k.Tables[e.Number]) })
 		for _, s := range e.Segments {
 			r.byTable[s.table] = s
+		}
+	}
+	for _, p := range m.Processes {
+		for _, name := range p.Executable {
+			r.owners.Store(name, owner{p.Segments[0], forBinary})
 		}
 	}
 	r.writer, err = create(dir)
@@ -133,7 +144,7 @@ func (r *Remote) loadTables(e Epoch, name format.Hash) error {
 		if table == nil {
 			table = encodeTable(&merged)
 		}
-		merged.eachName(func(name *format.Hash, _ use) { r.owners.Store(*name, s) })
+		merged.eachName(func(name *format.Hash, u use) { r.owners.Store(*name, owner{s, u}) })
 		r.planned.Store(s, &planned)
 		r.overlay.chunks.Store(s.table, table)
 	}
@@ -158,15 +169,29 @@ func (r *Remote) chunk(name format.Hash) (chunk []byte, err error) {
 	if chunk, ok, err := r.fetched(name); ok {
 		return chunk, err
 	}
-	if s, ok := r.owners.Load(name); ok { // a reader that strays into a segment is likely to read more of it
-		if err := r.fetch(map[*Segment]func(Part) bool{s.(*Segment): nil}, nil); err != nil {
+	if o, ok := r.owners.Load(name); ok {
+		if err := r.fetchAllOf(o.(owner)); err != nil {
 			return nil, err
 		}
 	}
 	if chunk, ok, err := r.fetched(name); ok {
 		return chunk, err
 	}
-	return nil, damagedChunk(name, errors.New("no table names it as a log"))
+	return nil, damagedChunk(name, errors.New("no table names it"))
+}
+
+// fetchAllOf gets a segment's whole log, image or binary, since a reader of one chunk is likely to read the next.
+func (r *Remote) fetchAllOf(o owner) error {
+	isWanted := func(Part) bool { return o.use == forLog }
+	return r.fetch(map[*Segment]func(Part) bool{o.segment: isWanted}, func(s *Segment) []format.Hash {
+		switch o.use {
+		case forImage:
+			return s.Image
+		case forBinary:
+			return s.Process.Executable
+		}
+		return nil
+	})
 }
 
 // fetched returns a chunk, and whether it has been fetched.
@@ -222,14 +247,7 @@ func (r *Remote) fetch(chosen map[*Segment]func(Part) bool, more func(*Segment) 
 // Prefetch gets all that some segments name, and the binaries that they are the first to run. Of other segments it gets the
 // logs from a few seconds around them, where nearly all their messages have their other ends.
 func (r *Remote) Prefetch(segments []*Segment) error {
-	const margin = 3_000_000
-	from, to := Epoch{Segments: segments}.Times()
-	chosen, isOwn := map[*Segment]func(Part) bool{}, map[SegmentID]bool{}
-	for _, s := range r.segments() {
-		if s.To >= from-margin && s.From <= to+margin {
-			chosen[s] = func(p Part) bool { return p.To >= from-margin && p.To <= to+margin }
-		}
-	}
+	chosen, isOwn := r.around(Epoch{Segments: segments}.Times()), map[SegmentID]bool{}
 	for _, s := range segments {
 		chosen[s], isOwn[s.ID()] = nil, true
 	}
@@ -239,6 +257,20 @@ func (r *Remote) Prefetch(segments []*Segment) error {
 		}
 		return slices.Concat(s.Image, s.firstToRun())
 	})
+}
+
+// PrefetchLogs gets every log of some time, and of a few seconds around it.
+func (r *Remote) PrefetchLogs(from, to int64) error { return r.fetch(r.around(from, to), nil) }
+
+func (r *Remote) around(from, to int64) map[*Segment]func(Part) bool {
+	const margin = 3_000_000
+	chosen := map[*Segment]func(Part) bool{}
+	for _, s := range r.segments() {
+		if s.To >= from-margin && s.From <= to+margin {
+			chosen[s] = func(p Part) bool { return p.To >= from-margin && p.To <= to+margin }
+		}
+	}
+	return chosen
 }
 
 // firstToRun returns the pieces of a segment's binary, if it is its process's first.

@@ -202,6 +202,7 @@ func (w *worker) serve(ctx context.Context, tunnels *listener) error {
 		ErrorLog: slog.NewLogLogger(w.Log.Handler(), slog.LevelDebug),
 	}
 	server.Protocols, server.HTTP2 = http2Only()
+	server.HTTP2.MaxReceiveBufferPerConnection = server.HTTP2.MaxReceiveBufferPerStream // a plan may come over a long link
 	err := server.Serve(tunnels)
 	_ = server.Close() // the commands deal their tasks again
 	w.running.Lock()   // and never unlock

@@ -110,22 +110,12 @@ var checkShare = task.Define("check.share", func(ctx context.Context, env *task.
 })
 
 func (s share) check(ctx context.Context, env *task.Env) (p passed, err error) {
-	fleet, err := env.Fleet()
-	if err != nil {
-		return p, err
-	}
-	dir, err := env.Dir()
-	if err != nil {
-		return p, err
-	}
 	const fetching, whole = 500, 1000 // the first half of the progress
 	var w *window.Remote
 	var segments []*window.Segment
 	var epochs []window.Epoch
 	err = env.Fetching(ctx, func() (err error) {
-		w, err = window.OpenRemote(ctx, dir, s.Window, window.Origin{Shared: env.Shared, SourceOf: func(ctx context.Context, m *window.Manifest) (window.Source, error) {
-			return fleet.SourceOf(ctx, m, func(chunks, of int, _ int64) { env.Progress(uint64(fetching*chunks), uint64(whole*of)) })
-		}})
+		w, err = env.Remote(ctx, s.Window, func(chunks, of uint64) { env.Progress(fetching*chunks, whole*of) })
 		if err != nil {
 			return err
 		}

@@ -127,6 +127,9 @@ func dialAs(cfg *config.Config, role config.Role, tlsConfig *tls.Config, from st
 	}
 	tlsConfig.VerifyConnection = func(c tls.ConnectionState) error { return cfg.CheckPeer(&c) }
 	f := &Fleet{transport: newTransport(tlsConfig)}
+	if role == config.RoleWorker { // its tasks would make thousands of calls at once, each with a handshake of its own
+		f.transport.MaxConnsPerHost = f.transport.MaxIdleConnsPerHost
+	}
 	caller := &http.Client{Transport: cmp.Or[http.RoundTripper](cfg.Network, f.transport)}
 	dial := func(cluster string, listed []config.Recorder) (recorders []*Recorder) {
 		for _, r := range listed {

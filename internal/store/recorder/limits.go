@@ -85,7 +85,7 @@ func addressOf(ctx context.Context) string {
 }
 
 // countConn counts a call's connection against its caller, so that it can displace only that caller's others.
-func countConn(ctx context.Context, caller config.Caller) {
+func countConn(ctx context.Context, caller config.Caller, path string) {
 	conn, ok := ctx.Value(connKey{}).(*connlimit.Conn)
 	switch {
 	case !ok || caller.Role == "":
@@ -93,6 +93,8 @@ func countConn(ctx context.Context, caller config.Caller) {
 		conn.Assign(caller.Name, agentConnections)
 	case caller.Role == config.RoleRecorder: // they share one name, and are trusted
 		conn.Assign(conn.RemoteAddr().String(), 1)
+	case path == client.OfferWorkerPath || path == client.OpenWorkerPath: // a job's is the oldest, and its own fetches would displace it
+		conn.Assign(caller.Name+"'s jobs", maxConnections)
 	default:
 		conn.Assign(caller.Name, maxConnections)
 	}

@@ -39,7 +39,7 @@ func (r *recorder) serve(ctx context.Context) error {
 	defer open.Lock() // and never unlock
 	return r.Listen(ctx, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		caller := config.CallerOf(request.TLS)
-		countConn(request.Context(), caller)
+		countConn(request.Context(), caller, request.URL.Path)
 		path := request.URL.Path
 		if err := r.Config.CheckPeer(request.TLS); err != nil {
 			w.Header().Set("Connection", "close")

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"context"
+	"io"
+
+	"reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/window"
+)
+
+// A large window cannot be fetched whole, even by a worker. A narrow question reads little of it, and so is
+// run on a window.Remote, which fetches what is read.
+//
+// Invariant: nothing is printed once a fetch has failed. A reader may have taken that for a log with nothing in it.
+
+// largeWindow is the size, in seconds of one process, from which a window is not fetched whole for a narrow question.
+// It is about 2 GB. A smaller one is quicker to fetch once, and keep for the next question.
+const largeWindow = 50_000
+
+// isLarge reports whether an opened window is that large, and can be read through a Remote.
+func isLarge(w *window.Window) bool {
+	const second = 1_000_000
+	processes := int64(len(w.Missing)) // each has a gap that says it has not been fetched
+	return w.Opened != nil && !w.InPart() && !w.Opened.Reads && processes*((w.To-w.From)/second) >= largeWindow
+}
+
+// skeletonOf orders an opened window, and shares its plan with the dealer's tasks.
+func (a *app) skeletonOf(ctx context.Context, d *task.Dealer, opened *window.Window) (*window.Skeleton, error) {
+	plan, err := a.pulledPlan(ctx, opened, false)
+	if err != nil {
+		return nil, err
+	}
+	skeleton, _, err := plan.Skeleton(d.Share)
+	return &skeleton, err
+}
+
+// readRemotely gives a command on a worker its window.
+func (a *app) readRemotely(ctx context.Context, skeleton window.Skeleton) (err error) {
+	if a.remote, err = a.env.Remote(ctx, skeleton, a.env.Progress); err == nil {
+		a.given, a.stdout, a.stderr = a.remote.Window, whileSound{a.stdout, a.remote}, whileSound{a.stderr, a.remote}
+	}
+	return err
+}
+
+// willRead says that the command reads every process's log of some time, which is quicker to fetch at once.
+func (a *app) willRead(from, to int64) error {
+	if a.remote == nil {
+		return nil
+	}
+	return a.remote.PrefetchLogs(from, to)
+}
+
+type whileSound struct {
+	out    io.Writer
+	remote *window.Remote
+}
+
+func (w whileSound) Write(b []byte) (int, error) {
+	if err := w.remote.Err(); err != nil {
+		return 0, err
+	}
+	return w.out.Write(b)
+}
