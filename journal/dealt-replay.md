@@ -40,6 +40,12 @@ I listed every use that the replay makes of the window beyond the segment itself
 A divergence is repeated on another machine. If that one is exact, the replay is exact: every write and the final memory matched, which no fault of the first machine can undo. The report still names the first worker and what it found.
 Only the earliest is repeated at first, since a fleet that diverges everywhere would otherwise replay twice.
 
+## A head start
+
+On 11 machines and 300 processes, a replay of two minutes took 90 s. For the first 37 s two workers ordered the window's ends, and the other four were idle. At full size those slices are eight times as large.
+So the segments that end well before the cut are dealt as soon as there is a plan. When the cut is known, that round is cancelled, and its outcomes are taken by their segments' hashes, as stored ones are.
+Joining the two into one list would have spared the tasks that are cancelled, a few seconds each. It would also have put a plan that is not yet cut on the way to the verdict.
+
 ## Measurements
 
 `go run ./bench workers` measures the scaling.

@@ -60,7 +60,7 @@ func (a *app) fill(ctx context.Context, opened, otherwise *window.Window, name s
 			return err
 		}
 		defer c.Close()
-		r := a.telling(catalog.Request{Dir: dir, Choice: choice, OnWorker: a.env != nil})
+		r := a.telling(catalog.Request{Dir: dir, Choice: choice, OnWorker: a.env != nil, Planned: a.planned})
 		if r.Dealer, err = a.dealer(opened); err != nil {
 			return err
 		}

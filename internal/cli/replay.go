@@ -84,6 +84,17 @@ func (a *app) judgeOnWorkers(ctx context.Context, opened *window.Window, o repla
 		return nil, err
 	}
 	o.Progress = a.replayProgress()
+	if o.Logs == "" && o.Part.Of == 0 && opened.IsLong() {
+		a.planned = func(uncut *window.Manifest) {
+			if o.Ahead == nil {
+				o.Ahead = replay.StartAhead(ctx, dealer, uncut, o.Progress)
+			}
+		}
+		defer func() {
+			o.Ahead.Stop()
+			a.planned = nil
+		}()
+	}
 	// A replay needs only the window's two ends ordered. But a divergence is chosen and shown by its corrected stamp.
 	for _, endsOnly := range []bool{true, false} {
 		plan, err := a.pulledPlan(ctx, opened, endsOnly)

@@ -57,6 +57,9 @@ type segmentOutcome struct {
 	Stdout, Stderr   []byte
 }
 
+// standsAlone reports whether the outcome is the same in any window that has its segment.
+func (o *segmentOutcome) standsAlone() bool { return !o.Witnessed && o.Unconfirmed == (Unconfirmed{}) }
+
 var (
 	thisProcess = rand.Uint64()
 	spentSoFar  = meter()
@@ -147,7 +150,7 @@ func (t *batchTask) store(ctx context.Context, outcomes []segmentOutcome) error 
 	var storing errgroup.Group
 	storing.SetLimit(storedAtOnce)
 	for _, o := range outcomes {
-		if o.Stdout, o.Stderr = nil, nil; !o.Witnessed && o.Unconfirmed == (Unconfirmed{}) {
+		if o.Stdout, o.Stderr = nil, nil; o.standsAlone() {
 			storing.Go(func() error {
 				encoded, err := tasks.Encode(o)
 				if err == nil {

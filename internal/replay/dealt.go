@@ -75,17 +75,25 @@ type suspect struct {
 	Unrepeated
 }
 
-// Deal is Judge for a plan that has been cut, whose data the dealer's tasks fetch. Of the options it takes Part, Logs and Progress.
-func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Options) (*Verdict, error) {
-	if err := plan.Whole(); err != nil {
-		return nil, err
-	}
-	began := time.Now()
+func newDealing(dealer *tasks.Dealer, plan *window.Manifest, o Options) *dealing {
 	d := &dealing{
 		plan: plan, dealer: dealer, options: o, segments: plan.SegmentsByID(), senders: plan.Senders(),
 		pending: map[*window.Segment]bool{}, uncached: map[*window.Segment]bool{}, witnesses: map[*window.Segment][]*window.Segment{},
 		failedAt: map[*window.Segment]time.Time{}, outcomes: map[*window.Segment]*outcome{}, costs: map[uint64]*[2]Cost{},
 	}
+	lost := lostHosts(plan)
+	for _, s := range d.segments {
+		d.uncached[s] = s.IsUncached() || lost[s.Process.HostID()] && len(d.senders(s)) > 0
+	}
+	return d
+}
+
+// Deal is Judge for a plan that has been cut, whose data the dealer's tasks fetch. Of the options it takes Part, Logs, Progress and Ahead.
+func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Options) (*Verdict, error) {
+	if err := plan.Whole(); err != nil {
+		return nil, err
+	}
+	d := newDealing(dealer, plan, o)
 	var epochs [][]goal
 	for _, e := range plan.Share(o.Part) {
 		var goals []goal
@@ -93,10 +101,6 @@ func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Op
 			goals, d.pending[s], d.total = append(goals, goal{segment: s}), true, d.total+s.Events()
 		}
 		epochs = append(epochs, goals)
-	}
-	lost := lostHosts(plan)
-	for _, s := range d.segments {
-		d.uncached[s] = s.IsUncached() || lost[s.Process.HostID()] && len(d.senders(s)) > 0
 	}
 	d.dealt.Segments = len(d.pending)
 	logs, err := openLogs(o.Logs, plan, epochs)
@@ -108,6 +112,7 @@ func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Op
 	}
 	defer d.output.close()
 
+	began, err := d.takeAhead(o.Ahead)
 	for err == nil && len(d.pending)+len(d.suspects) > 0 {
 		if len(d.pending) > 0 {
 			err = d.replayPending(ctx)

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -290,5 +291,39 @@ func TestAWriteAtTheCutIsConfirmedByAReaderInAnotherTask(t *testing.T) {
 		if slices.ContainsFunc(report.Processes, isUnconfirmed) != (to < read.Time) {
 			t.Errorf("%d µs from the read: %+v", to-read.Time, report.Processes)
 		}
+	}
+}
+
+func TestAHeadStartSparesTheInnerSegmentsAndChangesNoVerdict(t *testing.T) {
+	w := replaytest.Relay(t).Window
+	f := newFakeFleet(t, w, w)
+	dealer := tasks.NewDealer(tasks.Options{Fleet: (&fakeWorker{fakeFleet: f}).Fleet})
+	defer dealer.Close()
+	// It is given more time than the window has, so some of its segments are not the window's, or are cut short there.
+	ahead := StartAhead(t.Context(), dealer, window.Plan(f.summaries, window.Span{From: w.From, To: w.To + time.Hour.Microseconds()}), func(_, _ uint64) {})
+	<-ahead.ended
+	pulled, plan := f.ordered(t, w.From, w.Processes[0].Segments[2].To-1)
+	want, err := Run(t.Context(), pulled, Options{})
+	must(t, err)
+
+	var mu sync.Mutex
+	asked := map[format.Hash]bool{}
+	f.lost = func(frame format.Hash) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		asked[frame] = true
+		return false
+	}
+	var frames []int
+	for _, o := range []Options{{Ahead: ahead}, {}} {
+		got, err := f.deal(t, plan, o)
+		must(t, err)
+		if got.Cost, got.Dealt = want.Cost, nil; !cmp.Equal(want, got) {
+			t.Errorf("the reports differ: %s", cmp.Diff(want, got))
+		}
+		frames = append(frames, len(asked))
+	}
+	if frames[0] >= frames[1] {
+		t.Errorf("with and without a head start, %v frames were fetched", frames)
 	}
 }

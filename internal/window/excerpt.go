@@ -161,6 +161,11 @@ func WriteExcerpt(ctx context.Context, dir string, m *Manifest, source Source, f
 
 func (p *Part) needsSenders() bool { return len(p.inputs.writes) > 0 && !p.inputs.uploaded }
 
+// IsInner reports whether a segment of a manifest that has just been planned will be as it is once that has been ordered and cut.
+func (m *Manifest) IsInner(s *Segment) bool {
+	return s.Next != nil && s.Next.From < m.To-endReach && s.limit == 0 && !slices.ContainsFunc(s.Logs, func(p Part) bool { return p.rough })
+}
+
 // IsUncached reports whether a planned segment read payloads that its host never cached.
 func (s *Segment) IsUncached() bool {
 	return slices.ContainsFunc(s.Logs, func(p Part) bool { return p.inputs.frame.IsZero() && p.needsSenders() })
