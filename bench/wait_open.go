@@ -28,7 +28,7 @@ func (b *waitBench) timeOpen(ctx context.Context) error {
 		for name, flags := range map[string][]string{"open": nil, "open from summaries": {"--process", "*"}} {
 			var opened struct{ From, To time.Time }
 			before := link.carried.Load()
-			res, err := b.ask(ctx, &opened, append([]string{"open", "--config", config, "-o", dir,
+			res, err := b.ask(ctx, &opened, append([]string{"open", "--config", config, "-o", dir, "--wait", "1m",
 				"--from", b.from.Format(time.RFC3339Nano), "--to", b.to.Format(time.RFC3339Nano)}, flags...)...)
 			if err != nil {
 				return err

@@ -24,7 +24,8 @@ import (
 // Invariant: a stored plan is only a cache. It is used to accept a span and never to refuse one, and only while the fleet
 // still says all that it said when the plan was made. In any doubt the summaries are read.
 
-// headVersion names the form of a head and of its plan. One of any other version is passed over.
+// headVersion names the form of a head and of its plan. One of any other version is passed over. Raise it in each
+// release whose plans say more, or else a client would take an older recorder's silence for an empty answer.
 const headVersion = 1
 
 // planPiece is how many bytes of a plan one item holds, before they are compressed.
