@@ -44,10 +44,31 @@ func (m *Manifest) isNearStart(s *Segment) bool { return s.From <= m.From+endRea
 
 // startTask returns the task that finds what crosses the window's start.
 func (m *Manifest) startTask() *OrderTask {
+	s := unsliced
 	if through := m.From + pairing.MaxSkew; through+seamLookAhead < m.To {
-		return m.taskOf(slice{unsliced.after, through}, m.isNearStart)
+		s.through = through
 	}
-	return m.taskOf(unsliced, m.isNearStart)
+	t := m.taskOf(s, m.isNearStart)
+	t.onlyEnds = true
+	return t
+}
+
+// certainStartTask is startTask, with no cause passing through a process that the window lacks.
+func (m *Manifest) certainStartTask() *OrderTask {
+	t := m.startTask()
+	t.partial = false
+	return t
+}
+
+// startTasks returns those that order may need besides the window's own, and that a pairer would keep the results of.
+func (m *Manifest) startTasks() (tasks []*OrderTask) {
+	if m.earlier != nil {
+		tasks = append(tasks, m.earlier.startTask())
+	}
+	if m.Partial() {
+		tasks = append(tasks, m.certainStartTask())
+	}
+	return slices.DeleteFunc(tasks, func(t *OrderTask) bool { return t.slice == unsliced })
 }
 
 // isOrdered reports whether order reads a segment. A part needs only to know what crosses the window's ends.
@@ -85,9 +106,7 @@ func (m *Manifest) noteRunUpsThatRose(ctx context.Context, found findings, pairs
 	if !slices.ContainsFunc(m.Processes, func(p *Process) bool { return found[0].of(p.ID).Begins != 0 }) {
 		return nil
 	}
-	task := m.startTask()
-	task.partial = false
-	certain, err := pairs.pair(ctx, task)
+	certain, err := pairs.pair(ctx, m.certainStartTask())
 	for _, p := range m.Processes {
 		if f := found[0].of(p.ID); err == nil && f.Begins != 0 && certain.of(p.ID).Enters != f.Enters {
 			p.RunsUpTo = cmp.Or(certain.of(p.ID).Enters, f.Begins)

@@ -30,7 +30,9 @@ type OrderTask struct {
 	partial bool // some process is lacking for some time
 	// onlyLinks says that it reads some of a slice's processes from further back, and raises no stamp.
 	onlyLinks bool
-	logs      []orderLog
+	// onlyEnds says that its asker needs only what crosses the window's ends. It is no part of the Key; see Needed.
+	onlyEnds bool
+	logs     []orderLog
 
 	scales *clockbounds.Scales // or nil
 	peers  *format.PeerTable   // or nil
@@ -246,10 +248,26 @@ func (t *OrderTask) Admits(o *Ordering) bool {
 	return o != nil && len(o.Logs) == len(t.logs) && o.Answers == t.answers(o)
 }
 
+// Needed returns as much of the task's Ordering as its asker needs.
+func (t *OrderTask) Needed(o *Ordering) *Ordering {
+	if !t.onlyEnds {
+		return o
+	}
+	ends := &Ordering{Logs: make([]Ordered, len(o.Logs))}
+	for i, l := range o.Logs {
+		past := slices.DeleteFunc(decodeRaises(l.Raises), func(r pairing.Raise) bool { return r.Time <= t.cut })
+		ends.Logs[i] = Ordered{Raises: encodeRaises(past), Enters: l.Enters, Begins: l.Begins, Passes: l.Passes, Rise: l.Rise}
+	}
+	return ends
+}
+
 // An EncodedOrderTask is one as it is sent to a worker.
 //
 //	Logs   | version | 'R' | the slice, the start, the cut | for each process, who and where it is, and its segments' parts |
-type EncodedOrderTask struct{ Logs, Scales, Peers []byte }
+type EncodedOrderTask struct {
+	Logs, Scales, Peers []byte
+	OnlyEnds            bool
+}
 
 const orderTaskLetter = 'R'
 
@@ -259,7 +277,7 @@ func (e EncodedOrderTask) Key() format.Hash { return format.Sum(e.Logs) }
 // Encode returns the task's encoded form.
 func (t *OrderTask) Encode() (EncodedOrderTask, error) {
 	peers, err := json.Marshal(t.peers)
-	return EncodedOrderTask{t.encodeLogs(), cmp.Or(t.scales, new(clockbounds.Scales)).Encode(), peers}, err
+	return EncodedOrderTask{t.encodeLogs(), cmp.Or(t.scales, new(clockbounds.Scales)).Encode(), peers, t.onlyEnds}, err
 }
 
 func (t *OrderTask) encodeLogs() []byte {
@@ -292,7 +310,7 @@ func (t *OrderTask) encodeLogs() []byte {
 
 // Parse is the inverse of Encode.
 func (e EncodedOrderTask) Parse() (*OrderTask, error) {
-	d, t := newDecoder(e.Logs, orderTaskLetter), new(OrderTask)
+	d, t := newDecoder(e.Logs, orderTaskLetter), &OrderTask{onlyEnds: e.OnlyEnds}
 	t.after, t.through = d.int(), d.int()
 	t.start, t.cut = pairing.Start{Time: d.int(), Complete: d.int(), Doubted: d.int()}, d.int()
 	t.partial, t.onlyLinks = d.bool(), d.bool()

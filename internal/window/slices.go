@@ -175,7 +175,12 @@ func (m *Manifest) logsSince(s slice) int64 {
 type pairer struct {
 	run    Orderer
 	atOnce int
-	known  sync.Map // *Ordering by Key, so that a second plan of the window repeats no slice that it shares
+	known  sync.Map // *Ordering by askedFor, so that a second plan of the window repeats no slice that it shares
+}
+
+type askedFor struct {
+	key      format.Hash
+	onlyEnds bool
 }
 
 // A paired is a task and its result.
@@ -205,7 +210,7 @@ func (p *pairer) once(ctx context.Context, t *OrderTask) (*Ordering, error) {
 	if t.slice == unsliced {
 		return p.run(ctx, t)
 	}
-	key := format.Sum(t.encodeLogs())
+	key := askedFor{format.Sum(t.encodeLogs()), t.onlyEnds}
 	if known, ok := p.known.Load(key); ok {
 		return known.(*Ordering), nil
 	}
@@ -256,7 +261,11 @@ func (p *pairer) find(ctx context.Context, m *Manifest) (findings, error) {
 	}
 	if m.ordersOnlyEnds() {
 		ends := []slice{all[0], all[len(all)-1]}
-		return p.each(ctx, len(ends), func(i int) *OrderTask { return m.sliceTask(ends[i]) })
+		return p.each(ctx, len(ends), func(i int) *OrderTask {
+			t := m.sliceTask(ends[i])
+			t.onlyEnds = true
+			return t
+		})
 	}
 	for {
 		found, err := p.each(ctx, len(all), func(i int) *OrderTask { return m.sliceTask(all[i]) })

@@ -227,14 +227,14 @@ func (s *storingWorkers) order(ctx context.Context, asked *window.OrderTask) (*w
 	task := must.Get(encoded.Parse())
 	if o := s.stored[encoded.Key()]; task.Admits(o) {
 		s.recalled++
-		return o, nil
+		return task.Needed(o), nil
 	}
 	run, err := task.Fetch(ctx, filepath.Join(s.r.t.TempDir(), "task"), windowtest.Source(s.r.all.Chunk))
 	if err != nil {
 		return nil, err
 	}
-	s.stored[encoded.Key()], err = run(func() {})
-	return s.stored[encoded.Key()], err
+	s.stored[encoded.Key()] = must.Get(run(func() {}))
+	return task.Needed(s.stored[encoded.Key()]), nil
 }
 
 // Through a cut link and a pause of minutes, a window that is ordered in slices has every stamp, link and peer of one that
@@ -262,12 +262,12 @@ func TestSlicesGiveTheOrderOfTheWhole(t *testing.T) {
 				for name, c := range map[string]window.Choice{"here": {Seams: seams}, "on workers": {Seams: seams, Orderer: workers.order}} {
 					wantTold(t, name, tell(write(c)), want)
 				}
-				if bounded := must.Get(write(window.Choice{Seams: seams, PlanOnly: true, EndsOnly: true}).WholePlan()); !bounded.Bounded || bounded.Outline() != whole.Outline() {
+				if i == 1 && workers.recalled < 2+3 { // two for the first window's bounded plan
+					t.Errorf("only %d slices were recalled", workers.recalled)
+				}
+				if bounded := must.Get(write(window.Choice{Seams: seams, Orderer: workers.order, PlanOnly: true, EndsOnly: true}).WholePlan()); !bounded.Bounded || bounded.Outline() != whole.Outline() {
 					t.Error("a bounded plan has other events")
 				}
-			}
-			if workers.recalled < 3 {
-				t.Errorf("the second window recalled only %d slices of the first's", workers.recalled)
 			}
 		})
 	}

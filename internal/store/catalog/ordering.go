@@ -71,7 +71,7 @@ func order(ctx context.Context, env *task.Env, encoded window.EncodedOrderTask) 
 	}
 	if stored, ok := env.Recall(ctx, encoded.Key()); ok {
 		if o, err := task.Decode[*window.Ordering](stored); err == nil && t.Admits(o) {
-			return o, nil
+			return t.Needed(o), nil
 		}
 	}
 	fleet, err := env.Fleet()
@@ -108,5 +108,5 @@ func order(ctx context.Context, env *task.Env, encoded window.EncodedOrderTask) 
 	if stored, err := task.Encode(o); err == nil {
 		env.Store(ctx, encoded.Key(), stored)
 	}
-	return o, nil
+	return t.Needed(o), nil
 }
