@@ -132,7 +132,7 @@ func (a *audit) timeWaits(ctx context.Context, lacking gaps) error {
 		a.rig.remove(window)
 		a.rig.remove(window + ".rerun")
 	}
-	for _, name := range []string{"histories given", "states given", "scoped reruns that show the cure", "reruns that show the cure", "explanations that name the race"} {
+	for _, name := range []string{"histories given", "states given", "scoped reruns that show the cure", "later scoped reruns that show the cure", "reruns that show the cure", "explanations that name the race"} {
 		a.figures.add(fmt.Sprintf("%s, of %d", name, a.stories), count[name])
 	}
 	return nil
@@ -213,6 +213,10 @@ func (a *audit) investigate(ctx context.Context, in incident, window string, cou
 	if err := a.timeRerun(ctx, "scoped rerun", count, window, in.shipment, delay, "--traffic", "story"); err != nil {
 		return err
 	}
+	event, by, _ := strings.Cut(delay, "=")
+	if err := a.timeRerun(ctx, "later scoped rerun", count, window, in.shipment, event+"="+by+"100ms", "--traffic", "story"); err != nil { // the parts of a duration add up
+		return err
+	}
 	if err := a.timeExplain(ctx, count, window, in.shipment); err != nil {
 		return err
 	}
@@ -228,9 +232,7 @@ func (a *audit) timeRerun(ctx context.Context, kind string, count map[string]flo
 	if err != nil {
 		return err
 	}
-	if f := a.figures.add(kind+", s", took.Seconds()); !slices.Contains(flags, "all") {
-		f.AtMost = 10
-	}
+	a.figures.add(kind+", s", took.Seconds()).AtMost = map[string]float64{"scoped rerun": 15, "later scoped rerun": 3, "rerun": 90}[kind]
 	switch verdict {
 	case "cured":
 		count[kind+"s that show the cure"]++
@@ -255,7 +257,7 @@ func (a *audit) timeExplain(ctx context.Context, count map[string]float64, windo
 		return err
 	}
 	log.Printf("explain: %+v", x)
-	a.figures.add("explain before its confirmation, s", res.Wall.Seconds()).AtMost = 90
+	a.figures.add("explain before its confirmation, s", res.Wall.Seconds()).AtMost = 40
 	if err := x.check(); err != nil {
 		a.wrongAnswer("the explanation of %s %w", shipment, err)
 	} else if len(x.Causes) > 0 && strings.Contains(x.Causes[0].Summary, "the same row of bookings") {

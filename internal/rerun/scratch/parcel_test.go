@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/test/needs"
 )
 
@@ -45,7 +46,16 @@ proxies: [{address: "10.0.0.2:80", timeout: 2s}]`), 0o600))
 	}
 	parcel, err := pack()
 	must(err)
-	sent, err := parcel.Unpack(t.TempDir(), contents)
+	parcel.Stores[0].Settings = map[string]string{} // which says more than none
+	encoded, err := task.Encode(parcel)
+	must(err)
+	received, err := task.Decode[*Parcel](encoded)
+	must(err)
+	parcel.Stores[0].Settings = nil
+	if received.Stores[0].Settings == nil || received.Name() == parcel.Name() {
+		t.Error("empty settings are taken for none")
+	}
+	sent, err := received.Unpack(t.TempDir(), contents)
 	must(err)
 	database, cache := sent.stores[0], sent.stores[1]
 	_, err = os.Stat(filepath.Join(database.entry.BaseBackup, "empty"))
