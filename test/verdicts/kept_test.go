@@ -131,13 +131,16 @@ func (f *storeFleet) rerunOnWorkers(args, another []string) {
 			return n.Kind != "worker" || len(windows) == 0
 		})
 	}
-	answers := map[string]string{"on a worker": rerun()}
-	f.ok(another...)
-	answers["on the kept story"] = rerun()
-	first := keepers()
-	if here, _ := filepath.Glob(f.dir + "/history/cache/*/cache/reruns-*/windows/*"); len(first) == 0 || len(here) > 0 { // as above
-		f.Fatalf("the story is kept by the workers %v, and in %v", first, here)
-	}
+	var first []node
+	answers := map[string]string{}
+	f.eventually("only a worker has made the reruns", func() bool { // a command does without them if the recorders are slow to answer
+		f.must(os.RemoveAll(f.dir + "/history/cache"))
+		answers["on a worker"] = rerun()
+		f.ok(another...)
+		answers["on the kept story"], first = rerun(), keepers()
+		here, _ := filepath.Glob(f.dir + "/history/cache/*/cache/reruns-*/windows/*") // as above
+		return len(first) > 0 && len(here) == 0
+	})
 	f.must(syscall.Kill(first[0].Pid, syscall.SIGKILL))
 	answers["once its worker is lost"] = rerun()
 	want := rerun("--local")
