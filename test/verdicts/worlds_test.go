@@ -174,7 +174,7 @@ func TestAVerdictHoldsWhateverAProxyHides(t *testing.T) {
 		f.declareProxy(proxyOf(world), usualTimeout, usualConnections)
 		listed, said, code := f.run("rerun", window, "--delay", f.delivery(window, "till", seat).ID+"=20ms", "--scratch", f.scratch, "-o", "refused")
 		isRefused := code == 1 && strings.Contains(said, "contradicts") && strings.Contains(said, "its timeout")
-		isGuess := code == 0 && strings.Contains(listed, "queued or refused") // a refusal may have other causes than a limit
+		isGuess := code == 0 && strings.Contains(listed, "had not passed that on") // a refusal may have other causes than a limit
 		if field == "timeout" && !isRefused || field != "timeout" && !isGuess {
 			t.Errorf("a false %s exits %d: %s%s", field, code, listed, said)
 		}
