@@ -163,9 +163,11 @@ func (b *workersBench) replayCold(ctx context.Context) (dealtReplay, error) {
 
 func (b *workersBench) replayOpened(ctx context.Context) (r dealtReplay, err error) {
 	before := bytesRead()
-	if _, err := b.ask(ctx, &r, "replay", b.opened, "--config", b.config()); err != nil {
+	res, err := b.ask(ctx, &r, "replay", b.opened, "--config", b.config())
+	if err != nil {
 		return r, err
 	}
+	log.Printf("replayed in %.1f s, of the command's %.1f s\n%s", r.Seconds, res.Wall.Seconds(), res.Stderr)
 	r.clientBytes = bytesRead() - before
 	if len(r.Tasks.Workers) == 0 || !slices.Equal(r.Processes, b.pulled.Processes) {
 		return r, fmt.Errorf("the replay on %d workers does not say what the pulled window's said", len(r.Tasks.Workers))

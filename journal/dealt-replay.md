@@ -48,7 +48,35 @@ Joining the two into one list would have spared the tasks that are cancelled, a 
 
 ## Measurements
 
-`go run ./bench workers` measures the scaling.
+**One machine.** Larkspur at 30 processes, 45 s, 107,710 deliveries, on 32 cores at a load of 30 to 100. Go by the CPU times. Every run gave the pulled window's report.
+
+| | CPU, s | The services' code, s |
+|---|---|---|
+| The pulled window | 15.9 | 9.9 |
+| Six workers, as first written | 15.8, 20.1, 20.6 | 7.1, 9.7, not noted |
+| With no pass over the logs, and slim excerpts | 18.7, 15.5 | 8.7, 8.5 |
+
+The noise is larger than that change. In a profile of the workers, 56% was the replayed processes, kernel included. The pass over the logs was 7%, since it decoded every log and every frame a second time only to find that no sender was needed.
+The rest was flat: feeding the processes 10%, images 4%, fetching frames 4%. A segment that runs alone is not interrupted, so I expected its own code to be much quicker. It was 0 to 28% quicker, which pays for the fetching and no more.
+
+[The figures of `bench workers`](../docs/performance.md#on-workers) are from the same crowded machine, and do not settle the scaling.
+
+**Eleven machines.** The production profile at 300 processes, two minutes, six workers of 8 cores, with nine recorders on four machines of two cores. One run each.
+
+| | Before the tasks, s | Tasks, s | CPU, s |
+|---|---|---|---|
+| The command orders the window | 103 | 50 | 1,041 |
+| Workers order its two ends | 37 | 54 | 1,236, of which 79% is the services' code |
+
+The roofline of the second is 26 s, so the cores were half idle. Tasks fetched for 1,830 s in all, and computed for 1,520. The slowest were the heaviest, which are dealt first: 96 of them shared the recorders at once, and each took 10 to 12 s to fetch, while no core had anything to do.
+These changes followed, and none has been timed by itself:
+
+- A worker is given three tasks for each core while the list is long, and not two.
+- It keeps to 128 connections to a recorder. Each call beyond the idle pool had been a new TLS handshake.
+- A host whose logs stop for good has its segments run with their senders in the first round. I took that for the first run's tail of 10 s; the second run had only five such segments, and a tail of 8 s all the same.
+- The head start.
+
+The start's burst is still there. Fetching the first tasks one after another would get the first core going in a second.
 
 ## The check
 
