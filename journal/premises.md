@@ -80,6 +80,14 @@ H11 was won back: a delay may pass the request that raised the symptom, if that 
 - **That a late request shows a proxy's queue.** Just after a cut had healed, TCP's backoff held one, and a true `max_connections` was refused. Such a sign now only lowers how far the declaration is believed.
 - **That an unseen data race under offload could stay a stated condition.** It is [a guess, with a declaration](bugs/N-rerun-trusts-an-unseen-race.md).
 
+## An independent test
+
+Eight ordinary systems were written by someone else, with PostgreSQL, Redis, memcached, MongoDB, nginx and gRPC under background traffic. The truth was the same change applied live.
+At first 44 of 59 reruns were right, 14 were inconclusive and one was false. After the fixes above, all 68 were right, with nine on MongoDB that had not run before. The fixes were made against those same recordings, so this is no held-out rate.
+
+The same tester's 73 worlds each hide something from the recording. 17 were right, 52 inconclusive, and one could not be set up. Three were false: two are [what WAL cannot show](bugs/N-backup-lacks-settings-and-idle-clients.md), whose reasons state the condition that fails, and one declares a proxy that limits its rate.
+An earlier false verdict behind a declared proxy, at a load of 500, did not come again, and is not explained.
+
 ## What is left
 
 Three conditions are still stated in a reason: which files a new build read, that a close race survives a restart, and [what WAL cannot show](bugs/N-backup-lacks-settings-and-idle-clients.md).
