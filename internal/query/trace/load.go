@@ -2,6 +2,7 @@ package trace
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"debug/gosym"
 	"maps"
@@ -167,31 +168,48 @@ func (t *Tracer) events(chosen func(*window.Segment) bool) (events uint64) {
 // maxShared bounds the events that are loaded in case a trace needs them. Each takes about 200 bytes.
 const maxShared = 6e6
 
-// share runs another reader's replay, which must have Only. If that is small, the tracer keeps what it needs of it.
+// share runs another reader's replay, which must have Only, and keeps what a trace needs of as much of it as it may.
 func (t *Tracer) share(ctx context.Context, o replay.Options) error {
-	if t.events(o.Only) <= maxShared {
-		return t.Load(ctx, o)
+	return t.keep(ctx, o, longest(t.segments(o.Only), maxShared))
+}
+
+// longest returns as many segments as fit in some number of events. It leaves out short ones, which are soonest replayed again.
+func longest(all []*window.Segment, room uint64) (kept []*window.Segment) {
+	slices.SortStableFunc(all, func(a, b *window.Segment) int { return cmp.Compare(b.Last-b.First, a.Last-a.First) })
+	for _, s := range all {
+		if events := s.Last - s.First; events <= room {
+			kept, room = append(kept, s), room-events
+		}
 	}
-	return replay.Observe(ctx, t.in.Window, o)
+	return kept
 }
 
 // Load replays the segments that o chooses. Its own observers, if any, hear all but the notes.
 func (t *Tracer) Load(ctx context.Context, o replay.Options) error {
+	return t.keep(ctx, o, t.segments(o.Only))
+}
+
+// keep is Load for only some of the segments that are replayed.
+func (t *Tracer) keep(ctx context.Context, o replay.Options, kept []*window.Segment) error {
 	fresh := map[*window.Segment]*segmentLog{}
-	for _, s := range t.segments(o.Only) {
+	for _, s := range kept {
 		fresh[s] = new(segmentLog)
 	}
 	both := o
 	both.Notes = true
 	both.Observe = func(s *window.Segment, r *abi.Record, said []byte) error {
-		fresh[s].observe(r, said)
+		if log := fresh[s]; log != nil {
+			log.observe(r, said)
+		}
 		if o.Observe == nil {
 			return nil
 		}
 		return o.Observe(s, r, said)
 	}
 	both.Parts = func(s *window.Segment, of *abi.Record, part []byte) error {
-		fresh[s].part(of, part)
+		if log := fresh[s]; log != nil {
+			log.part(of, part)
+		}
 		if o.Parts == nil || of.Seq == abi.NotesOf {
 			return nil
 		}
