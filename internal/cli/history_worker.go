@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -130,6 +131,9 @@ func keepAsStub(ctx context.Context, env *task.Env, lazy *window.Window, encoded
 func (a *app) told(ctx context.Context, stub *window.Window) (*window.Window, error) {
 	if lazy, err := stub.Extended(window.StoryExtension); err == nil { // so it serves --offline too
 		return lazy, nil
+	}
+	if a.offline {
+		return nil, fmt.Errorf("a worker told the history in %s, and its processes have not been fetched; leave out --offline, or tell it again with --local", stub.Dir())
 	}
 	return a.extend(ctx, stub, window.StoryExtension, func(m *window.Manifest, c *catalog.Catalog) {
 		m.Choose(window.Choice{Segments: stub.Story.Has, Frames: c.Frames(), KeepPlan: true})

@@ -58,7 +58,7 @@ func (a *app) openWhole(ctx context.Context, dir string) (*window.Window, error)
 // whole returns a window with every segment of w's time. If some of that time was only awaited when a lazy
 // window was planned, it is planned again, by each command until nothing is.
 func (a *app) whole(ctx context.Context, w *window.Window) (*window.Window, error) {
-	if w.Root().Opened != nil {
+	if w.Root().Opened != nil || w.IsStub() && a.offline {
 		return a.pulled(ctx, w)
 	}
 	if w.Awaits() {

@@ -46,16 +46,6 @@ func TestAHistoryOnWorkersIsTheLocalOneAndOutlivesThem(t *testing.T) {
 	f.pull(span{From: s.whole.To, To: s.during.To.Add(3 * epoch)}) // so that both histories have the same time to plan
 	within := (s.during.To.Sub(s.during.From) + 2*blur).String()
 
-	// A stalled machine may make a history do without its worker, or without a host's scan.
-	var remote, local history
-	f.eventually("a worker and this machine have told the story from the hosts' scans", func() bool {
-		remote, local = s.isTold("stub", "--within", within), s.isTold("local", "--within", within, "--local")
-		return strings.Contains(f.read(f.path("stub/manifest.json")), `"affinity"`) && len(remote.Unscanned)+len(local.Unscanned) == 0
-	})
-	if !reflect.DeepEqual(remote, local) {
-		t.Errorf("a worker tells\n%+v\nand this machine\n%+v", remote, local)
-	}
-
 	sent := s.mentions[slices.IndexFunc(s.mentions, func(m mention) bool { return m.DeliveredAt != "" })]
 	const session = "stacks\nfollow\nnext 2\nback\nprint 1+1\nnonsense\n"
 	answers := func(dir string, flags ...string) (all []string) {
@@ -64,19 +54,36 @@ func TestAHistoryOnWorkersIsTheLocalOneAndOutlivesThem(t *testing.T) {
 		}
 		return append(all, f.step(session, append([]string{dir, sent.ID}, flags...)...))
 	}
-	want := answers(f.path("local"))
+
+	// A stalled machine may make any command do without its worker, or a history without a host's scan.
+	var remote, local history
+	var want, onWorker []string
+	f.eventually("a worker and this machine have answered from the hosts' scans, and the worker has left next to nothing here", func() bool {
+		remote, local = s.isTold("stub", "--within", within), s.isTold("local", "--within", within, "--local")
+		if !strings.Contains(f.read(f.path("stub/manifest.json")), `"affinity"`) || len(remote.Unscanned)+len(local.Unscanned) > 0 {
+			return false
+		}
+		want, onWorker = answers(f.path("local")), answers(f.path("stub"))
+		return f.sizeOf(f.path("stub")) <= f.sizeOf(f.path("local"))/100
+	})
+	if !reflect.DeepEqual(remote, local) {
+		t.Errorf("a worker tells\n%+v\nand this machine\n%+v", remote, local)
+	}
 	isTheSame := func(when string, got []string) {
 		if !slices.Equal(got, want) {
 			t.Errorf("%s, the answers are\n%.3000q\nand not\n%.3000q", when, got, want)
 		}
 	}
-	isTheSame("on the worker", answers(f.path("stub")))
-	if stub, whole := f.sizeOf(f.path("stub")), f.sizeOf(f.path("local")); stub > whole/100 {
-		t.Errorf("the worker left %d bytes here, and a local history %d", stub, whole)
+	isTheSame("on the worker", onWorker)
+	for _, args := range [][]string{{"replay"}, {"check"}, {"events"}, {"races", "text"}, {"find", "text"}, {"why", sent.ID, sent.DeliveredAt}, {"state", sent.ID}} {
+		if a := f.run(slices.Concat(args[:1], []string{"--offline", f.path("stub")}, args[1:])...); a.code != 1 || !strings.Contains(a.stderr, "leave out --offline") {
+			t.Errorf("a stub that holds nothing does not say so: %v", a)
+		}
 	}
 	f.signal(syscall.SIGKILL, f.node("worker-us-1"))
 	isTheSame("once its worker has died", answers(f.path("stub")))
 	isTheSame("with --local", answers(f.path("stub"), "--local"))
+	f.ok("state", "--offline", f.path("stub"), sent.ID)
 	if replayed := one[struct{ Processes []struct{ Name string } }](f, f.ok("replay", f.path("stub"))); len(replayed.Processes) < local.Replayed {
 		t.Errorf("a replay of the stub has %v, and the history %d processes", replayed, local.Replayed)
 	}
