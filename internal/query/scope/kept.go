@@ -65,6 +65,7 @@ func (s *Scope) windowOf(ctx context.Context, chosen rerun.Selection, others []*
 	if err != nil {
 		return nil, err
 	}
+	s.Doing(fmt.Sprintf("replaying %d processes up to the story", len(chosen.Processes)))
 	draft, err := os.MkdirTemp(folder, "draft-")
 	if err != nil {
 		return nil, err

@@ -87,6 +87,7 @@ func (s *Scope) prepare(ctx context.Context, of recipe, dir string) (*Prepared, 
 		_ = reading.Wait() // one error is enough
 		return nil, err
 	}
+	s.Doing("searching the recording, and restoring any stores")
 	r := &verdict.Rerunner{
 		Window: inspect.New(w), Scratch: s.Like.Scratch.Anew(), Memo: &rerun.Memo{Dir: dir}, Transcripts: s.folder("transcripts"), Scoped: of.scoped, Shortened: true,
 	}
