@@ -47,4 +47,5 @@ So it was deleted, with its gauge in the shim: about 900 lines, and one known is
 
 **The gain in the production profile was not measured.** The quiet machine lacked `nft`, which the profile needs. The 0.7 to 3.2 ms above is of `SCHED_IDLE`, and this class may gain less.
 
-**Tests.** `TestEveryThreadYields` in `internal/threads`. `TestAFleetThatFillsItsOneCore`, in the soak, is shedding's test without its demand that something be shed. It has yet to be run to its end.
+**Tests.** `TestEveryThreadYields` in `internal/threads`. `TestAFleetThatFillsItsOneCore`, in the soak, is shedding's test without its demand that something be shed. In its one run, on a crowded machine, all 481 answers were right and sealing resumed 7 s after the overload.
+It failed on one inversion in a sealed window's run-up, by 1 µs, between two events that are marked uncertain. The cause had passed through a process that the run-up lacks. That is not yet explained.
