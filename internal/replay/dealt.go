@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostid"
 	tasks "reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
@@ -74,17 +75,25 @@ type suspect struct {
 	Unrepeated
 }
 
-// Deal is Judge for a plan that has been cut, whose data the dealer's tasks fetch. Of the options it takes Part, Logs and Progress.
-func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Options) (*Verdict, error) {
-	if err := plan.Whole(); err != nil {
-		return nil, err
-	}
-	began := time.Now()
+func newDealing(dealer *tasks.Dealer, plan *window.Manifest, o Options) *dealing {
 	d := &dealing{
 		plan: plan, dealer: dealer, options: o, segments: plan.SegmentsByID(), senders: plan.Senders(),
 		pending: map[*window.Segment]bool{}, uncached: map[*window.Segment]bool{}, witnesses: map[*window.Segment][]*window.Segment{},
 		failedAt: map[*window.Segment]time.Time{}, outcomes: map[*window.Segment]*outcome{}, costs: map[uint64]*[2]Cost{},
 	}
+	lost := lostHosts(plan)
+	for _, s := range d.segments {
+		d.uncached[s] = s.IsUncached() || lost[s.Process.HostID()] && len(d.senders(s)) > 0
+	}
+	return d
+}
+
+// Deal is Judge for a plan that has been cut, whose data the dealer's tasks fetch. Of the options it takes Part, Logs, Progress and Ahead.
+func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Options) (*Verdict, error) {
+	if err := plan.Whole(); err != nil {
+		return nil, err
+	}
+	d := newDealing(dealer, plan, o)
 	var epochs [][]goal
 	for _, e := range plan.Share(o.Part) {
 		var goals []goal
@@ -92,9 +101,6 @@ func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Op
 			goals, d.pending[s], d.total = append(goals, goal{segment: s}), true, d.total+s.Events()
 		}
 		epochs = append(epochs, goals)
-	}
-	for _, s := range d.segments {
-		d.uncached[s] = s.IsUncached()
 	}
 	d.dealt.Segments = len(d.pending)
 	logs, err := openLogs(o.Logs, plan, epochs)
@@ -106,6 +112,7 @@ func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Op
 	}
 	defer d.output.close()
 
+	began, err := d.takeAhead(o.Ahead)
 	for err == nil && len(d.pending)+len(d.suspects) > 0 {
 		if len(d.pending) > 0 {
 			err = d.replayPending(ctx)
@@ -126,6 +133,24 @@ func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Op
 		v.Exact.Cost, v.Exact.Dealt = d.cost(began), &d.dealt
 	}
 	return v, nil
+}
+
+// lostHosts returns those whose logs stop short, and never go on. Their caches have probably gone with them. Their segments make
+// the longest tasks, which should not wait for a second round; and if a cache is there after all, no sender has to run.
+func lostHosts(plan *window.Manifest) map[hostid.ID]bool {
+	vanished, heard := map[hostid.ID]int64{}, map[hostid.ID]int64{}
+	for _, p := range plan.Processes {
+		host := p.HostID()
+		vanished[host] = max(vanished[host], p.Vanished)
+		if p.Vanished == 0 {
+			heard[host] = max(heard[host], p.Segments[len(p.Segments)-1].To)
+		}
+	}
+	lost := map[hostid.ID]bool{}
+	for host, at := range vanished {
+		lost[host] = at > heard[host]
+	}
+	return lost
 }
 
 // replayPending deals one round.
