@@ -23,8 +23,9 @@ var httpTrouble = regexp.MustCompile(`^HTTP/1\.[01] (5\d\d|429|408)`)
 // A Sample is a recorded request that had nothing to wait for but its server. Times are in µs.
 type Sample struct {
 	Text, Statement string
-	Sent, Ended     int64 // by its answer, or as its client gave up
-	Stalled         int64 // for how long its own process stood still meanwhile
+	Cluster         string // of its client
+	Sent, Ended     int64  // by its answer, or as its client gave up
+	Stalled         int64  // for how long its own process stood still meanwhile
 	Answered        bool
 	Troubled        bool // the answer is an error that tells of the server's own condition
 
@@ -36,16 +37,19 @@ func (s *Sample) took() int64 { return s.Ended - s.Sent - s.Stalled }
 // Health is what some samples show of a server, in order of time.
 type Health []*Sample
 
-// HealthOf judges each sample against the quickest like it from another time.
+// HealthOf judges each sample against the quickest like it from another time. If that is another cluster's,
+// which may be nearer to the server, no more is expected than the quickest of any kind that its own cluster got then.
 func HealthOf(samples []*Sample) Health {
 	// A last message, after which the client hangs up at once, needs no answer.
 	samples = slices.DeleteFunc(samples, func(s *Sample) bool { return !s.Answered && s.took() < leastTimeout })
 	slices.SortStableFunc(samples, func(a, b *Sample) int { return cmp.Compare(a.took(), b.took()) })
 	var quickest *Sample
 	answered := map[string][]*Sample{} // by statement, the quickest first
+	near := map[string][]*Sample{}     // and by cluster
 	for _, s := range samples {
 		if s.Answered {
 			quickest, answered[s.Statement] = cmp.Or(quickest, s), append(answered[s.Statement], s)
+			near[s.Cluster] = append(near[s.Cluster], s)
 		}
 	}
 	if quickest == nil { // it is a server that only listens
@@ -53,8 +57,12 @@ func HealthOf(samples []*Sample) Health {
 	}
 	for _, s := range samples {
 		usual, like := quickest, answered[s.Statement]
-		if i := slices.IndexFunc(like, func(other *Sample) bool { return other.Ended < s.Sent || other.Sent > s.Ended }); i >= 0 {
+		atAnotherTime := func(other *Sample) bool { return other.Ended < s.Sent || other.Sent > s.Ended }
+		if i := slices.IndexFunc(like, atAnotherTime); i >= 0 {
 			usual = like[i]
+		}
+		if i := slices.IndexFunc(near[s.Cluster], atAnotherTime); i >= 0 && usual.Cluster != s.Cluster && near[s.Cluster][i].took() > usual.took() {
+			usual = near[s.Cluster][i]
 		}
 		s.slow = s.took() > 2*usual.took()+farShift
 		s.unwell = s.Troubled || !s.Answered && s.took() > usual.took() || s.took() > 2*usual.took()+stall
