@@ -64,12 +64,24 @@ The backups go with the task, file by file, with their dates, since a dump's dat
 
 ## Figures
 
-FIGURES
+These are of the production profile with 30 processes and `-compute 0.02` or `0.04`, with four scratch stores, and with no worker. The story has 18 processes. Each is one run, on a machine of 32 cores at a load of 30 to 150, so the CPU is the better guide.
+The changes were not measured apart, but for those that are named above.
+
+| | Wall, s | CPU, s |
+|---|---|---|
+| A story's first verdict: fetching and ordering 4.1, the new checkpoints 4.6, searching and restoring 4.9, the runs 5 | 18.9 | 60 |
+| The next, kept on disk: loading 1.6, studying 1.0, restoring 1.2, simulating 0.7, writing and judging 1.5 | 5.4 | 40 |
+| `explain --traffic story`, kept, in 15 reruns | 25 | |
+| All the traffic for 5 s | 22 | |
+
+The simulation itself is 0.7 s, so a kept story is about eight times its roofline.
 
 ## Wrong guesses
 
 - The simulation was taken to be the cost of judging. It was `sendOf`, which searched a log for each delivery: 4.4 s of CPU in one verdict.
 - No verdict on the production profile was lost to a store, at first. A story in the epoch of a host's loss was refused outright, and a dead replica was taken for one that the scope needed.
+- Every verdict with all the traffic was inconclusive, since "the server was slow". That was put down to the crowded machine. In fact a request was compared with the quickest like it from any cluster, so every one from another continent was slow. The story alone had too few requests to show it.
+- The worker passed its test, and could not start one scratch copy in the production profile. A machine there masks a file of `/proc`, as a container does, and the kernel then allows no new `/proc`. The command had fallen back to its own machine, so the answers were right.
 - A recording that is made beside other work is of no use. Its busy services fall to the messages level, and half of its requests time out.
 
 ## What is left
