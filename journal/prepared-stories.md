@@ -80,7 +80,7 @@ The simulation itself is 0.7 s, so a kept story is about eight times its rooflin
 
 - The simulation was taken to be the cost of judging. It was `sendOf`, which searched a log for each delivery: 4.4 s of CPU in one verdict.
 - No verdict on the production profile was lost to a store, at first. A story in the epoch of a host's loss was refused outright, and a dead replica was taken for one that the scope needed.
-- Every verdict with all the traffic was inconclusive, since "the server was slow". That was put down to the crowded machine. In fact a request was compared with the quickest like it from any cluster, so every one from another continent was slow. The story alone had too few requests to show it.
+- Every verdict with all the traffic was inconclusive, since "the server was slow". That was put down to the crowded machine. In fact a request was compared with the quickest like it from any cluster, so every one from another continent was slow.
 - The worker passed its test, and could not start one scratch copy in the production profile. A machine there masks a file of `/proc`, as a container does, and the kernel then allows no new `/proc`. The command had fallen back to its own machine, so the answers were right.
 - A recording that is made beside other work is of no use. Its busy services fall to the messages level, and half of its requests time out.
 
