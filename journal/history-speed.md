@@ -105,8 +105,39 @@ So only an equal number is a hit, and the rest count as not scanned.
 
 **Stopping at the story's end** was weighed again. It would spare two fifths of the replay on average, or about 11 s of the 39. But nothing would be compared with a checkpoint, no image could be kept, and the first `state` would replay its whole segment. It was not built.
 
+## Against 0.7
+
+`bench history -processes 30 -checkpoint-every 30s -compute 0.25 -histories 2 -local`, once on 101717a3 and once on ece396a4, side by side. Each fleet chose its own requests, and every history matched the services' logs.
+Other work left the machine with 2 to 15 runnable threads for each core. Histories took from 21 to 85 s before and from 10 to 168 s after, which says more about that work than about the code.
+
+| The command's CPU, s | 0.7 | 0.8, `--local` | 0.8, on a worker, which is not counted |
+|---|---|---|---|
+| An ordinary request | 42, 44 | 32, 17 | 0.4, 0.6 |
+| One of 100 calls, to 8 processes | 39 | 12 | 0.8 |
+| With a host paused | not run | 13 | 0.4 |
+
+That is 1.3 to 3.3 times less CPU, and **the aim of five times as fast is not shown.** In the calmer minutes, a first `state` on a worker took 1.1 and 1.3 s, and one near it 0.18 and 0.23 s. With `--local` both take 1 to 2 s, which is Delve's loading.
+A request to 100 processes, and a fleet eight times the size, have not been timed on a quiet machine.
+
+## On real machines
+
+Three histories of 300 processes under faults took 23, 43 and 93 s, each on one worker of 8 cores. The aim is 15, or 25 with a fault.
+
+| The second, of a story in 26 processes | s |
+|---|---|
+| Hits are shown | at 7 |
+| 300 MB have come to the worker | at 17 |
+| They are paired | at 20 |
+| 46 processes, with 4 million events, are replayed, while five other workers idle | at 36 |
+| A trace wants 6 more events, in a window that is written and paired again | at 43 |
+
+The third replayed 6.8 million events, and then 4.4 million of them again for its traces, since a search of over 6 million kept nothing for those. It now keeps the longest segments that fit. That gain was not timed.
+
 ## What is left
 
+- **One history has one worker's cores and link.** Above, that is 26 s of the 43. See [the options](history-on-workers.md).
+- **An extension is paired from the start,** however little it adds.
+- **A lost host's segment is replayed with all its senders.** Two histories near such a loss took 119 and 160 s, on 4 cores and with no workers; that this was the cause is a guess. The senders' hosts may have the same bytes in their caches.
 - **The sweep grows with the fleet and with `--within`:** about 50 µs a message on this machine, of which 15 are decrypting and decompressing. Its profile is now flat. On real hosts it is spread out, and on one machine it is not. Ten histories sweep ten times.
 - **A story that spans two epochs, or is recent, reads the fleet's summaries** of that time, since only single epochs have stored plans.
 - **A story with a queue in it** still fetches every log, to find the consumers.
