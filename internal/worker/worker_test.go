@@ -298,3 +298,32 @@ func TestAWorkerOfAnotherReleaseIsNotUsed(t *testing.T) {
 		t.Errorf("got %q, from %+v", got, d.Accounts())
 	}
 }
+
+var diskIsFull atomic.Bool
+
+// fill keeps a file, and returns its folder. While the disk is full, one attempt meets that.
+var fill = task.Define("test.fill", func(ctx context.Context, env *task.Env, key string) (string, error) {
+	return task.Keep(ctx, env, key, func(dir string) (string, int64, error) {
+		path := filepath.Join(dir, "file")
+		if diskIsFull.Swap(false) {
+			path = "/dev/full"
+		}
+		return dir, 0, os.WriteFile(path, []byte(key), 0o600)
+	})
+})
+
+func TestAWorkerWithAFullDiskMakesRoomAndItsTaskGoesElsewhere(t *testing.T) {
+	f := startFleet(t)
+	startWorker(t, f, "w1", "0.8")
+	var d *task.Dealer
+	var earlier string
+	for d == nil || !ranOnlyOnWorkers(d) { // in a stall, a command may give up on its worker
+		d = connect(t, f, "0.8")
+		earlier = must.Get(fill.One(t.Context(), d, task.Task[string]{Args: "earlier"}))
+	}
+	diskIsFull.Store(true)
+	later, err := fill.One(t.Context(), d, task.Task[string]{Args: "later"})
+	if _, kept := os.Stat(earlier); err != nil || kept == nil || filepath.Dir(later) == filepath.Dir(earlier) {
+		t.Errorf("the task gave %q and %v, and the worker had kept %q (%v)", later, err, earlier, kept)
+	}
+}

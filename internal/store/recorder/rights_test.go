@@ -78,14 +78,14 @@ func TestRightsAreSeparate(t *testing.T) {
 		"post listeners":     {post(&api.Notice{Key: "listeners/host"}), "agent"},
 		"post a census":      {post(&api.Notice{Key: "census/us"}), "client"},
 		"post fences":        {post(&api.Notice{Key: "fenced/us"}), "recorder"},
-		"fetch":              {func(c *client.Cluster) error { _, err := c.Stored(ctx, data.ID); return err }, "client recorder"},
-		"list":               {func(c *client.Cluster) error { _, err := c.List(ctx, "t", 0, 1); return err }, "client recorder"},
+		"fetch":              {func(c *client.Cluster) error { _, err := c.Stored(ctx, data.ID); return err }, "client recorder worker"},
+		"list":               {func(c *client.Cluster) error { _, err := c.List(ctx, "t", 0, 1); return err }, "client recorder worker"},
 		"join":               {enlist("host"), "agent recorder"},
 		"fence":              {func(c *client.Cluster) error { _, err := c.Fence(ctx, "nobody", 1); return err }, "recorder"},
 		"close the roster":   {func(c *client.Cluster) error { _, err := c.Roster(ctx, 1); return err }, "recorder"},
-		"read the roster":    {func(c *client.Cluster) error { _, err := c.Roster(ctx, 0); return err }, "agent client injector recorder"},
+		"read the roster":    {func(c *client.Cluster) error { _, err := c.Roster(ctx, 0); return err }, "agent client injector recorder worker"},
 	} {
-		for _, role := range []config.Role{config.RoleAgent, config.RoleClient, config.RoleInjector, config.RoleRecorder} {
+		for _, role := range []config.Role{config.RoleAgent, config.RoleClient, config.RoleInjector, config.RoleRecorder, config.RoleWorker} {
 			c := f.Dial(role).Cluster("us")
 			if strings.Contains(right.roles, string(role)) {
 				must.Eventually(t, string(role)+" may "+what, func() error { return right.try(c) })
