@@ -89,6 +89,12 @@ The same window serves `why`, and `events` for a stretch of time, where the whol
 
 `table_bytes` had counted the logs just past the cut, which a pull keeps for a wider one. It now counts only tables, and so no longer depends on where a window was ordered.
 
+## A difference that was not the workers'
+
+One run of the fleet's test had 24 checkpoints verified on workers, and 21 in the pulled window, with the same events and digests. `--local` had 24 too.
+The window ended 0.27 s after a round of checkpoints, and was pulled as soon as it was sealed. A seal does not wait for an image that it can do without, so three were not there yet, and `open` came later.
+Both reports are true. The tests now compare with a pull that is made after later time is sealed.
+
 ## What is left
 
 - **Senders and readers are not compared across tasks.** A write is verified against its live digest, and a reader against its next checkpoint, but a tag that named the wrong write would show only in a pulled window.

@@ -20,6 +20,15 @@ func (f *fleet) open(s span, name string) string {
 	return f.path(name)
 }
 
+// pulledAgain pulls the story's window once later time is sealed. A seal does not wait for the image of a checkpoint just
+// before the cut, so the first pull may have fewer checkpoints to verify than any that follows.
+func (s story) pulledAgain() story {
+	s.Helper()
+	s.pull(span{From: s.whole.To.Add(epoch), To: s.whole.To.Add(epoch + blur)})
+	s.whole = s.pull(s.whole.span)
+	return s
+}
+
 // answers runs a command on a window, and returns its JSON without what the command cost.
 func (f *fleet) answers(command, dir string, args ...string) []map[string]any {
 	f.Helper()
@@ -36,7 +45,7 @@ func TestAnOpenedWindowAnswersAsAPulledOne(t *testing.T) {
 	t.Parallel()
 	f := larkspur(t, 12, "outgrow_after: 0s")
 	f.pull(next(2 * blur))
-	s := f.newStory()
+	s := f.newStory().pulledAgain()
 	sent := s.mentions[slices.IndexFunc(s.mentions, func(m mention) bool { return m.DeliveredAt != "" })]
 	last := s.mentions[len(s.mentions)-1]
 

@@ -110,6 +110,7 @@ func TestWorkersAnswerAsAPulledWindowWhileNodesFail(t *testing.T) {
 	finish := f.load("-share", "0.3")
 	s := f.newStory()
 	finish(true)
+	s = s.pulledAgain()
 	sent := s.mentions[slices.IndexFunc(s.mentions, func(m mention) bool { return m.DeliveredAt != "" })]
 	last := s.mentions[len(s.mentions)-1]
 
