@@ -70,6 +70,37 @@ A window's first and last slices are its own. So is any slice of a partial windo
 
 A replay needs only to know which events are in the window. It so orders only the two end slices, and the rest only if it diverges.
 
+## What it gains a pull
+
+The same recording is a window of 547 MB. Each was pulled three times, in turn, with `GOMAXPROCS=2`, at loads from 180 to 450.
+
+| | The client's CPU, s | Peak, MB | What two cores could carry, MB/s |
+|---|---|---|---|
+| Before | 44.6, 45.9, 44.9 | 1,390 to 1,450 | 24 |
+| Ordered here, in slices | 21.5, 25.7, 22.2 | 910 to 1,180 | 49 |
+| Ordered by workers, who had the results stored | 5.7, 7.8, 7.1 | 490 to 580 | 154 |
+
+The last column is computed from the median CPU. So with workers two cores can fill 1 Gbit/s, and without them they cannot. No link of that speed was measured. The first pull with workers, which had nothing stored, took 9.8 s of the client's CPU.
+A window that was ordered by workers had the same manifest hash as one that was ordered here.
+
+On a quiet machine of 32 cores, 0.7 and this took turns at `bench wait -processes 120 -epochs 1 -checkpoint-every 30s -rows pull`. That is Larkspur with tags, no faults and one slice, so only decoding once applies; the day's other changes are in it too.
+
+| Median of three pulls, in each of three turns | 0.7 | Now |
+|---|---|---|
+| CPU, s | 6.28, 7.06, 6.93 | 5.07, 5.38, 5.45 |
+| Wait, s; nearly all round trips | 2.67, 2.79, 2.69 | 2.59, 2.58, 2.57 |
+| Peak, MB | 277, 270, 283 | 331, 378, 380 |
+
+### Memory, from a folder
+
+| The command's own peak, MB; one run each | 100 s | 290 s |
+|---|---|---|
+| `replay --epochs-at-once 1` | 640 | 649 |
+| `check` | 872 | 1,407 |
+
+`check` keeps up to 512 MB of unpacked logs and two stretches of 6 million events, which the shorter window does not fill. That it levels off was not measured. Both also hold the index, at about 150 bytes a chunk.
+`bench wait -rows memory` makes the same comparison on Larkspur.
+
 ## Wrong guesses
 
 - **That late messages were real.** Every slice asked for earlier logs, and the profile does cut a link across most seams, so that seemed right, and the first remedy made those tasks cheaper. In fact the deliveries were in the 8 s *after* each slice, and their sends after its logs.
@@ -82,6 +113,7 @@ A replay needs only to know which events are in the window. It so orders only th
 - With no workers, a pull still orders, and stores nothing for the next.
 - A task reads the logs of every cluster, so payloads leave their region. Only the writers' digests need to.
 - The results come back to the client, and are kept in its plan: 3.9 bytes a delivery.
+- No segment of an opened window is replayed until its two end slices are ordered. That took 37 s at 300 processes, before the tasks for its start ran beside them. The segments between need not wait.
 - A history still pairs only its own processes ([O17](bugs/O17-a-lazy-window-has-another-order.md)).
 
 ## Tests

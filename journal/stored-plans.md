@@ -39,6 +39,24 @@ It is used only while that hash is the same, the stored seals agree with it, eve
 
 The hash is of a list of fields, and a field that is added to the roster will not be in it. The harm is bounded. Such a head calls something missing that has since arrived, and every fetch plans again.
 
+## What it gains
+
+The production profile with 30 processes, for 290 s under its faults, with its long links. Each row was run three times, in turn. The machine was at a load of 170, so CPU and bytes mean more than the waits.
+
+| | Wait, s | CPU, s | Received, MB |
+|---|---|---|---|
+| `open`, from summaries (as `--process '*'`) | 3.0, 4.6, 5.9 | 1.7, 1.8, 1.8 | 6.5 |
+| `open`, from heads | 0.8, 0.9, 1.9 | 0.2 | 0.44 to 0.47 |
+| One epoch's plan for a history, from summaries | 1.0, 2.4, 1.3 | 0.8, 0.9, 0.9 | 3.2 to 3.5 |
+| The same, stored | 0.15, 0.29, 0.16 | 0.15, 0.15, 0.17 | 0.53 to 0.56 |
+
+About 0.4 MB of each is handshakes and manifests. The stored plan is 159 kB. At 300 processes on eleven machines, one `open` of two minutes took 0.84 s and 630 kB.
+The roofline is three round trips to the farthest cluster: a connection, its manifest and its heads. The last two could be one.
+
+`bench wait -rows open` repeats the first two rows on Larkspur. With 12 processes and six epochs it fetched 0.99 and 0.25 MB.
+
+The cost to the recorder is the third row, once an epoch. At full size that is about a minute of CPU (estimated by scaling it), so about one core, and 13 MB stored in one group.
+
 ## Wrong guesses
 
 - **That epochs tile.** A history's spans share their first and last instant. The first version took neighbours for overlapping, used every other head, and planned the rest again for ever. Its answers were all right; only the test's count of spans that needed no summary showed it.
