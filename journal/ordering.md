@@ -91,6 +91,8 @@ On a quiet machine of 32 cores, 0.7 and this took turns at `bench wait -processe
 | Wait, s; nearly all round trips | 2.67, 2.79, 2.69 | 2.59, 2.58, 2.57 |
 | Peak, MB | 277, 270, 283 | 331, 378, 380 |
 
+Two minutes of the production recording were also opened, and replayed and checked on workers. Both answers were those of the pulled window. The client received 12 MB for each, which is 3.6% of the window against a target of 1%.
+
 ### Memory, from a folder
 
 | The command's own peak, MB; one run each | 100 s | 290 s |
