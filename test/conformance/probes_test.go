@@ -281,7 +281,7 @@ func TestALibraryOnlyBuildOutlivesItsOwnFilter(t *testing.T) {
 	probes.build(t)
 	for _, name := range []string{"allow-only-go", "forbid-ioctl-by-prctl"} {
 		t.Run(name, func(t *testing.T) {
-			probe{name: name, anyHoles: true}.try(t, probes.stock.path(t), libraryOnlyProbes.path(t))
+			probe{name: name, hole: "seccomp"}.try(t, probes.stock.path(t), libraryOnlyProbes.path(t))
 		})
 	}
 }
