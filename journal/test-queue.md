@@ -112,6 +112,7 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 8, 9 | `TestLarkspurOnKubernetes` | Deliveries from outside peers were shown as `unknown`, and the test demanded `outside`: a customer's request, and in run 9 also a declared Service's reply. Run 9 showed them to be in a run-up, before the sealed time, where [a summary's doubts](peers.md) stand in for the logs. `unknown` is not false, though for a declared peer it may be needless; which doubt it was is not known, since the window is not kept. The test now accepts `unknown` in a run-up alone. That is weaker than it was, and had no second reader. |
 | 10 | `TestLostSpoolBreaksTheSpan` | The test. It deleted an agent's folder just after sending SIGSTOP, while over 40% of the time was stolen, and a file appeared meanwhile. It now renames the folder, as `TestLostHostBreaksTheSpan` does too. |
 | 11 | `TestKilledRecordersLoseNothing` | A third of its cores' time was stolen, with nothing else of ours running. A service's queue never emptied, so it rightly took all cores, and the test demands exact time. **Not fixed,** and the test is unchanged. It had passed in runs 6 to 8. |
+| 15 | `TestAFilterThatFailsPollHangsNoConnection` | The product: [a poll that the runtime forced was replayed as a preemption](bugs/N-forced-poll-replays-as-a-preemption.md). Load only moved a checkpoint to before that poll. |
 
 A second reader found the shared stdout's change a little weaker than before: a stall of 20 to 120 s passes. A hang still fails.
 

@@ -313,6 +313,11 @@ func TestTheWatchdogSparesCodeThatDoesNotWait(t *testing.T) {
 	tryProbes(t, probe{name: "assembly-after-calls"}, probe{name: "filtered-action", anyHoles: true})
 }
 
+// With one P the process stays exact, though it has ended the watchdog.
+func TestAForcedPollIsNotReplayedAsAPreemption(t *testing.T) {
+	tryProbes(t, probe{name: "forced-polls", env: "GOMAXPROCS=1"})
+}
+
 func TestAPackageMayDeclareItsOwnInt32(t *testing.T) { tryProbes(t, probe{name: "own-int32"}) }
 
 // One build takes all these flags, since each build compiles the standard library again.

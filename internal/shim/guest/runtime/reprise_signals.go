@@ -116,7 +116,7 @@ func repriseTakeSignals() {
 			repriseTakeSignalsInTurn()
 			return
 		}
-		for reprisePoll(shim.OpPreempt, 0) == shim.Signal {
+		for repriseForcePoll() == shim.Signal {
 		}
 	})
 }

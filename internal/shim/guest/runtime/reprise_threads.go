@@ -24,7 +24,6 @@ func repriseLockThread() {
 	for !repriseAlone || repriseGrowth.outgrown {
 		timeSleep(1e5)
 	}
-	repriseReadClock()   // a poll that follows no event would be replayed as a preemption
 	repriseTakeSignals() // its poll tells the driver that the process is on one thread
 	repriseNote(port.OpLeaveFirst, 0)
 	repriseGrowth.claims.Add(-1)

@@ -36,6 +36,17 @@ func init() {
 		_, _, errno := syscall.RawSyscall6(syscall.SYS_RT_SIGACTION, uintptr(syscall.SIGFPE), uintptr(unsafe.Pointer(&action)), 0, 8, 0, 0)
 		say(errno, mix(1<<28))
 	}
+	probes["forced-polls"] = forcedPolls
+}
+
+// forcedPolls makes a call after which the runtime yields, which is a preemption check, and then polls though none is due.
+// It does so many times, since a slice may really end at that check.
+func forcedPolls() {
+	for range 20 {
+		var action [4]uintptr
+		_, _, errno := syscall.RawSyscall6(syscall.SYS_RT_SIGACTION, uintptr(syscall.SIGFPE), uintptr(unsafe.Pointer(&action)), 0, 8, 0, 0)
+		say(errno)
+	}
 }
 
 // These each take about half a second, as a hash of a large buffer does. The second changes only one general register.
