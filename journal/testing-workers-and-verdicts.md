@@ -44,7 +44,7 @@ Each was recorded with the race and with a near miss. Six to eight delays of an 
 Only the first three rows are of systems that the product's authors had not seen. Together they give 77 verdicts of 92.
 Nine of the first row's eleven had one cause: a write to Redis is always in flight at a snapshot of a busy store. The last row's eight are the find about memcached, in a system that had nine verdicts of nine in its first recording.
 
-The races have margins of 50 ms or more, and the stories' keys are cold. Tighter races were not tried.
+Those delays are 30 ms or more from where a race turns, and the stories' keys are cold. Four systems were then given 160 requests a second, and delays about 20 ms to each side of that point: all 16 verdicts were right.
 `explain` was run on two systems. Its three causes were confirmed, and their least delays fit the programs' sleeps; they were not made live.
 
 **One count is not in the table.** At a load of 500 only four systems could be recorded, and stalls turned the races themselves: in one the near miss had the symptom, and the race did not.
@@ -52,6 +52,7 @@ Its 39 reruns gave 22 verdicts that matched the live run, 15 `inconclusive`, and
 
 The 73 systems that hide something from the recording were run again, on a build from before the last fixes: 17 right, 52 inconclusive, 3 false, and one that could not be set up.
 Two of the three are [the open bug](bugs/N-backup-lacks-settings-and-idle-clients.md), and their reasons now state the condition. The third declares a proxy that has a rate limit.
+On the last build, 71 of them ran in the time that was left: 18 right, 50 inconclusive, and the same 3 false.
 
 ## What held
 
