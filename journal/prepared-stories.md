@@ -76,16 +76,30 @@ The changes were not measured apart, but for those that are named above.
 
 The simulation itself is 0.7 s, so a kept story is about eight times its roofline.
 
+**At 240 processes every target is missed.** This is one run of one story, at 75efc609, on a quiet machine of 32 cores that also ran the fleet: `examples/production -processes 240 -hosts 48 -compute 0.25 -checkpoint-every 20s -for 45s -seed 21 -faults=false`.
+The story has 27 processes. Each command was first tried on the worker, which failed, so its time includes that. The reason was not kept; on a smaller fleet it was the masked `/proc` (below).
+
+| | Target, s | Wall, s |
+|---|---|---|
+| The first verdict, `cured` | 15 | 41.6 |
+| Two later ones, `cured` | 3 | 24.1, 25.6 |
+| `explain --traffic story` | 40, with its confirmation | stopped at 50, after 13 reruns |
+| All the traffic, for 5 s | 90 | stopped at 22, for want of time |
+
+0.7 gave no figure: it lost over half of that fleet's requests, and its history was stopped at 40 s.
+**No cure of the production profile has been confirmed yet.** With 40 processes under faults, five stories were asked at once, with `--for 5s`, and none had ended after 95 s. So the cure for far clients (below) is shown only by its unit test.
+
 ## Wrong guesses
 
 - The simulation was taken to be the cost of judging. It was `sendOf`, which searched a log for each delivery: 4.4 s of CPU in one verdict.
 - No verdict on the production profile was lost to a store, at first. A story in the epoch of a host's loss was refused outright, and a dead replica was taken for one that the scope needed.
 - Every verdict with all the traffic was inconclusive, since "the server was slow". That was put down to the crowded machine. In fact a request was compared with the quickest like it from any cluster, so every one from another continent was slow.
-- The worker passed its test, and could not start one scratch copy in the production profile. A machine there masks a file of `/proc`, as a container does, and the kernel then allows no new `/proc`. The command had fallen back to its own machine, so the answers were right.
+- The worker passed its test, and could not start one scratch copy in the production profile. A machine there masks a file of `/proc`, as a container does, and the kernel then allows no new `/proc`. The command had fallen back to its own machine, so the answers were right. Leaving `/proc` empty failed too, since a copy's state and its work are read there. A worker now tries a sandbox first, and declines at once.
 - A recording that is made beside other work is of no use. Its busy services fall to the messages level, and half of its requests time out.
 
 ## What is left
 
+- A scratch copy cannot start where part of `/proc` is masked. So no worker of the production profile, or in a usual container, makes a rerun with stores, and what keeping a story in memory gains has not been measured.
 - A process's first segment is not shortened, so a story soon after a start or a deploy has the whole of that run-up in every run.
 - Decoding logs is the largest part of a kept story's CPU. Each run studies them again, and pairs its whole window, even a control's.
 - The proxies are still served between waves, and `simkernel` is still one package.

@@ -191,7 +191,7 @@ func (l *rerunSession) takeFromWorker(ctx context.Context, order storyOrder) (co
 	if order.Stores != nil {
 		var err error
 		stores, err = task.Keep(ctx, l.env, "stores "+order.Stores.Name(), func(dir string) (keptStores, int64, error) {
-			set, err := order.Stores.Unpack(dir, func(hashes []format.Hash) ([][]byte, error) { return allShared(ctx, l.env, hashes) })
+			set, err := order.Stores.Unpack(ctx, dir, func(hashes []format.Hash) ([][]byte, error) { return allShared(ctx, l.env, hashes) })
 			return keptStores{set, dir}, 0, err
 		})
 		if err != nil {

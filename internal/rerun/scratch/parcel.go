@@ -1,6 +1,7 @@
 package scratch
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -94,8 +95,8 @@ func (p *Parcel) Name() string {
 	return format.Sum(text).String()
 }
 
-// Unpack writes the parcel's files in an empty folder, and returns its Set. It first checks that this machine has the servers.
-func (p *Parcel) Unpack(dir string, contents func([]format.Hash) ([][]byte, error)) (*Set, error) {
+// Unpack writes the parcel's files in an empty folder, and returns its Set. It first checks that this machine can run the servers.
+func (p *Parcel) Unpack(ctx context.Context, dir string, contents func([]format.Hash) ([][]byte, error)) (*Set, error) {
 	set := &Set{declared: p.Declared}
 	for _, e := range p.Stores {
 		if err := findServer(e.Kind); err != nil {
@@ -109,6 +110,13 @@ func (p *Parcel) Unpack(dir string, contents func([]format.Hash) ([][]byte, erro
 			}
 		}
 		set.stores = append(set.stores, newStore(e))
+	}
+	if len(p.Stores) > 0 {
+		trial, err := jail.New(ctx, nil)
+		if err != nil {
+			return nil, err
+		}
+		trial.Close()
 	}
 	root, err := os.OpenRoot(dir)
 	if err != nil {

@@ -55,7 +55,7 @@ proxies: [{address: "10.0.0.2:80", timeout: 2s}]`), 0o600))
 	if received.Stores[0].Settings == nil || received.Name() == parcel.Name() {
 		t.Error("empty settings are taken for none")
 	}
-	sent, err := received.Unpack(t.TempDir(), contents)
+	sent, err := received.Unpack(t.Context(), t.TempDir(), contents)
 	must(err)
 	database, cache := sent.stores[0], sent.stores[1]
 	_, err = os.Stat(filepath.Join(database.entry.BaseBackup, "empty"))
@@ -75,7 +75,7 @@ proxies: [{address: "10.0.0.2:80", timeout: 2s}]`), 0o600))
 		t.Error("a backup with a link is packed")
 	}
 	parcel.Stores[1].Snapshot = dir + "/dump.rdb"
-	if _, err := parcel.Unpack(t.TempDir(), contents); err == nil {
+	if _, err := parcel.Unpack(t.Context(), t.TempDir(), contents); err == nil {
 		t.Error("a parcel may name a file of the machine that unpacks it")
 	}
 }

@@ -82,17 +82,9 @@ func (*Init) Furnish(folders []string, _ *bool) error {
 		makeShared("/tmp"), makeShared("/dev/shm"), makeShared("/"+Home), os.MkdirAll("/etc", 0o755),
 		os.WriteFile("/etc/passwd", fmt.Appendf(nil, "scratch:x:%d:%d::/%s:/bin/sh\n", uid, gid, Home), 0o644),
 		os.WriteFile(clockLibrary, buildClockLibrary(), 0o755),
-		os.Mkdir("/proc", 0o755), mountProc(),
+		os.Mkdir("/proc", 0o755), unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""),
 		unix.Unmount("/host", unix.MNT_DETACH),
 	)
-}
-
-// mountProc leaves /proc empty where part of the caller's is masked, as in a container. The kernel allows no new one there.
-func mountProc() error {
-	if err := unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); !errors.Is(err, unix.EPERM) {
-		return err
-	}
-	return nil
 }
 
 // serverIDs are the user and the group that servers run as.
