@@ -125,6 +125,13 @@ Twice nginx logged that a backend cancelled a stream whose reply it had begun to
 The table is the worse finding: recording can push a fleet that has little CPU to spare into a storm of retries. Its 48 agents and 9 recorders take about seven cores, going by the figures above.
 No process turned its recording down when its host had no CPU left. Hosts now [shed it](shedding.md).
 
+## Harder shapes
+
+`-shapes` adds a request that fans out, a process with 20,000 messages a second and its caller, and large heaps. All three are ordinary desks with other flags, so the load checks their answers as it does the rest.
+They are off by default, so that figures stay comparable. `-sidecars` passes every call through a proxy, and has not been run.
+
+One run, at 734b9efd with `-shapes`, had 24 processes and 30 s of faults on a crowded machine. It had no wrong answer. Only 89% of process time was exact, and the history of a wide request took 74 s and 8.6 GB.
+
 ## What it found
 
 On its first run, a history that widened its window listed 11 events twice, a millisecond apart. That is fixed.

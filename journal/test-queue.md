@@ -112,7 +112,12 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 8, 9 | `TestLarkspurOnKubernetes` | Deliveries from outside peers were shown as `unknown`, and the test demanded `outside`: a customer's request, and in run 9 also a declared Service's reply. Run 9 showed them to be in a run-up, before the sealed time, where [a summary's doubts](peers.md) stand in for the logs. `unknown` is not false, though for a declared peer it may be needless; which doubt it was is not known, since the window is not kept. The test now accepts `unknown` in a run-up alone. That is weaker than it was, and had no second reader. |
 | 10 | `TestLostSpoolBreaksTheSpan` | The test. It deleted an agent's folder just after sending SIGSTOP, while over 40% of the time was stolen, and a file appeared meanwhile. It now renames the folder, as `TestLostHostBreaksTheSpan` does too. |
 | 11 | `TestKilledRecordersLoseNothing` | A third of its cores' time was stolen, with nothing else of ours running. A service's queue never emptied, so it rightly took all cores, and the test demands exact time. **Not fixed,** and the test is unchanged. It had passed in runs 6 to 8. |
-| 15 | `TestAFilterThatFailsPollHangsNoConnection` | The product: [a poll that the runtime forced was replayed as a preemption](bugs/N-forced-poll-replays-as-a-preemption.md). Load only moved a checkpoint to before that poll. |
+| 13 | Lint, in run 14 too | Code that was not used yet, and a file that was not formatted. |
+| 13 | `TestAFleetWithStoresGetsItsVerdictsFromCopies` | Its recorders were not ready in a minute. Other builds had left 13 GB of dirty pages, and some 200 threads waited in the kernel's throttle on writeback. The run was stopped, and the other work moved to a tmpfs. |
+| 14 | Every test that uses a prepared statement of PostgreSQL's | The product. A runtime function began to take a pointer, and one of its `go:linkname` declarations still passed a value. Nothing compares the two, so the service crashed. `TestLinknamesHaveTheRuntimesSignatures` now does. |
+| 14 | Two probes of mapped files | The tests. Runs 14 and 15 had their temporary folder on a tmpfs, where a process is rightly exact again sooner. |
+| 14, 15 | `TestStateAndDebugStopAtTheTouchOfAMappedPage` | The product: `state` printed another page's bytes for an address that is not mapped. It had begun that hour. |
+| 16 | `TestAFilterThatFailsPollHangsNoConnection` | The product: [a poll that the runtime forced was replayed as a preemption](bugs/N-forced-poll-replays-as-a-preemption.md). Load only moved a checkpoint to before that poll. |
 
 A second reader found the shared stdout's change a little weaker than before: a stall of 20 to 120 s passes. A hang still fails.
 
@@ -122,3 +127,4 @@ The changes of runs 6, 8 and 9 have since been undone.
 - **Kubernetes.** The doubt was [a port that two pods' connections shared](peers.md#what-a-peer-is-called), by the code. The test demands `outside` again, in run-ups too.
 
 Run 3's queue ended after 15 minutes, with no stored durations. Run 4 took 22 minutes on the saturated machine, and run 5 was stopped. Run 6, the first on a nearly quiet machine, took 15 minutes 7 s, and run 7 took 14 minutes 41 s. The stored durations come to 816 s of 32 cores.
+Run 12 passed, in 14 minutes 40 s. Runs 15 and 16 ran beside other work at a load of 500 to 1,000, took 15 and 14 minutes, and each failed only for the one bug above. Runs 13, 14 and 17 were stopped.

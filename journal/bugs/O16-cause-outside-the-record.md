@@ -10,3 +10,6 @@ Nothing false is said. No design can end the rest, which is [a limit of order](.
 **Tried.** Measured bounds, which order every cause that is slower than the exchanges; see [clock-bounds.md](../clock-bounds.md). No function of the logs is right for both runs above. Tagged messages and kernel timestamps would narrow the doubt. Only holding each output for the width of the bounds would end it, which breaks the limit of 2 ms.
 **What is said.** Such an event is marked. `check` calls a window closed only under recorded messages.
 **Test.** `TestACauseThatIsFasterThanTheExchangesIsNeverProvedToFollowItsEffect` in `internal/clockbounds` shows that the estimate is wrong, and that no watermark repeats it.
+
+**One case is not explained.** The soak's `TestAFleetThatFillsItsOneCore` once found an effect stored 1 µs before its cause, in a run-up, on one machine. The cause had passed through a proxy and a process that has no events in that part of the window.
+Both events were marked, and `why` said `unknown`. The earlier one seems to have been raised, and the raise not passed on through the absent process. That is not proved, and nothing reproduces it yet.
