@@ -119,6 +119,7 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 14, 15 | `TestStateAndDebugStopAtTheTouchOfAMappedPage` | The product: `state` printed another page's bytes for an address that is not mapped. It had begun that hour. |
 | 16 | `TestAFilterThatFailsPollHangsNoConnection` | The product: [a poll that the runtime forced was replayed as a preemption](bugs/N-forced-poll-replays-as-a-preemption.md). Load only moved a checkpoint to before that poll. |
 | 19, with a cold cache | `TestAReturnNeitherWaitsForItsCopierNorLosesALineWithIt`, on the next Go | The test. It traces one copier, which ended before it had an image, while up to 40% of the time was stolen. A copier may do that, as when memory is unmapped under it, which this program does often; another then starts. Which reason it had is not known. The test now stages again, up to five times, and judges the first staging that succeeds. |
+| 20, with a cold cache | `TestHarshStorm`, seed 1 | The product. **Not fixed,** and the test is unchanged. `windows` listed 0.74 s as sealed, and `pull` refused it as partial, with `eu-1` absent. That host had been rebooted, had bits of its spool flipped at about that time, was fenced 5 s after the span, returned, and was rolled back. The cause is not known. The storm had passed in runs 15, 16 and 18. |
 
 A second reader found the shared stdout's change a little weaker than before: a stall of 20 to 120 s passes. A hang still fails.
 
@@ -128,4 +129,4 @@ The changes of runs 6, 8 and 9 have since been undone.
 - **Kubernetes.** The doubt was [a port that two pods' connections shared](peers.md#what-a-peer-is-called), by the code. The test demands `outside` again, in run-ups too.
 
 Run 3's queue ended after 15 minutes, with no stored durations. Run 4 took 22 minutes on the saturated machine, and run 5 was stopped. Run 6, the first on a nearly quiet machine, took 15 minutes 7 s, and run 7 took 14 minutes 41 s. The stored durations come to 816 s of 32 cores.
-Run 12 passed in 14 minutes 40 s, and run 18 in 15 minutes 51 s. Runs 15 and 16 ran beside other work at a load of 500 to 1,000, took 15 and 14 minutes, and each failed only for the one bug above. Runs 13, 14, 17 and 19 were stopped.
+Run 12 passed in 14 minutes 40 s, and run 18 in 15 minutes 51 s. Runs 15 and 16 ran beside other work at a load of 500 to 1,000, took 15 and 14 minutes, and each failed only for the one bug above. Runs 13, 14, 17, 19 and 20 were stopped. The two with a cold cache had ended only about 60 of their 214 jobs after nine minutes, as had run 18.

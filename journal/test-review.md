@@ -166,3 +166,11 @@ No test killed a copier during a return from the messages level, or showed that 
 
 The quick path on all cores was read beside `writeStream`, condition by condition. It declines each case that a fix to writes covers: a reset, a hang-up, a fault, a tag, a disowned end, a second writer, a write that may not fit, and a segment that is due.
 A short or failed write goes on to a full turn. It leaves out only `inFlight`, which only tags use. No fault was found.
+
+## Tests of 0.8 that a second reader found weaker
+
+- `TestAWrongClockMovesNoRecorder` lacks the case in which hosts disagree. That of a majority that races was dropped on purpose.
+- `TestACallThatWasHeldUpIsNoAgreement` lacks the second call, 40 s ahead, and checks only the tally.
+- `TestAStoryIsRerunAlikeFromColdAndKeptWithOtherClientsStatements` has 3 replicas where its predecessor had 35, and its case of a whole table checks `Observed` and not the verdict.
+
+They are not restored yet. The five predecessors of `TestAWindowClaimsOnlyTheHostsAndTimesThatWereAccountedFor` were not compared with it.
