@@ -36,6 +36,7 @@ type Change struct {
 
 	// These make a control run; see simkernel.Options.
 	Alternative bool
+	Imposed     simkernel.Unseen
 	Departures  map[format.ProcessID]int64
 	Repeats     []simkernel.Repeat
 	Stagger     map[format.EventID]int64

@@ -107,7 +107,7 @@ http {
 func (l *layout) declareProxies() string {
 	var entries []string
 	for _, address := range slices.SortedFunc(maps.Keys(l.relays), netip.AddrPort.Compare) {
-		entries = append(entries, fmt.Sprintf("{address: %q, timeout: 2s, max_connections: 4096}", address))
+		entries = append(entries, fmt.Sprintf("{address: %q, timeout: 2s, max_connections: 4096, no_rate_limit: true}", address))
 	}
 	return "proxies: [" + strings.Join(entries, ",\n  ") + "]\n"
 }

@@ -53,6 +53,26 @@ func (e *experiment) controls() []control {
 		}
 		all = append(all, c)
 	}
+	if !shows {
+		all = append(all, e.limitControls()...)
+	}
+	return all
+}
+
+// limitControls returns those that impose the limits which the rerun may have met unawares. The failure that such a limit brings may be the symptom.
+func (e *experiment) limitControls() (all []control) {
+	if e.report.Unseen.Timeouts {
+		c := control{change: e.change, remedy: "give the store its settings in the file of --scratch, or settings: {} if they are its backup's"}
+		c.change.Imposed.Timeouts = true
+		c.change.Label = "the same change, if the database times out once it has waited longer than the recording shows it to"
+		all = append(all, c)
+	}
+	if refusals := e.report.Unseen.Refusals; len(refusals) > 0 {
+		c := control{change: e.change, remedy: fmt.Sprintf("add no_rate_limit: true to %s in the file of --scratch, if it has none", refusals[0].Proxy)}
+		c.change.Imposed.Refusals = refusals
+		c.change.Label = "the same change, if a proxy refuses the request that comes at over twice the recorded rate"
+		all = append(all, c)
+	}
 	return all
 }
 

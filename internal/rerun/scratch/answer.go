@@ -256,7 +256,7 @@ func (x *exchange) finish(a engine.Answer) {
 	}
 	if guess == nil && !unseen {
 		guess = cmp.Or(x.doubtSettings(), x.doubtUnrecorded(stands), x.doubtRoom(a))
-		reply.Condition = x.condition(stands)
+		reply.Condition, reply.MayTimeOut = x.condition(stands), x.mayTimeOut()
 	}
 	if x.wasHeld {
 		reply.Condition = RaceCondition

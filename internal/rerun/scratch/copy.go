@@ -31,6 +31,7 @@ type Copy struct {
 	stirred    map[string]bool          // the subjects of the requests that are new or have moved
 	moves      map[string]int64         // by subject, how far any write to it has moved
 	movedWrite int64                    // when the first of those was made, in either run; or 0
+	patience   engine.Patience          // see findPatience
 	spoiled    map[string]*engine.Doubt // those that a guess has been written to
 }
 
@@ -73,6 +74,7 @@ func (c *Copy) start(ctx context.Context) (err error) {
 	c.runner = &runner{server: server, offset: c.plan.image.State().Offset}
 	c.clients, c.used, c.history = map[*engine.Conn]*client{}, map[*step]bool{}, newHistory()
 	c.spoiled, c.stirred, c.moves = map[string]*engine.Doubt{}, map[string]bool{}, map[string]int64{}
+	c.findPatience()
 	c.counting = map[*engine.Conn]*line{}
 	c.order = newOrder(c.run.KeptInOrder, c.plan.inEffectOrder())
 	for _, conn := range c.plan.recording.Conns {

@@ -87,14 +87,47 @@ func (x *exchange) doubtUnrecorded(asRecorded bool) *engine.Doubt {
 }
 
 // condition returns what an answer takes on the WAL's word alone, or "". The WAL has every commit that wrote. It lacks a client that
-// only waited for a write, and a setting that was changed after the backup. Only the declaration covers those.
+// only waited for a write, and a setting that was changed after the backup. Only a declaration covers those.
 func (x *exchange) condition(asRecorded bool) string {
 	c := x.client.copy
 	isSame := asRecorded && x.inOrder && x.move() <= c.run.Tolerance
 	if c.store.onlyRecorded || c.plan.image.State().IsLogged == nil || isSame || !x.IsAboutData() {
 		return ""
 	}
-	return c.store.address + " had the settings of its backup, and no unrecorded client that wrote nothing would now write or hold a lock"
+	const noClient = "no unrecorded client that wrote nothing would now write or hold a lock"
+	if c.store.entry.Settings != nil {
+		return "at " + c.store.address + " " + noClient
+	}
+	return c.store.address + " had the settings of its backup, and " + noClient
+}
+
+// findPatience notes for how long the real store may be taken to wait, if its backup may lack a timeout: a little longer than the recording shows it to.
+// A control's copy then waits no longer.
+func (c *Copy) findPatience() {
+	server, canLimit := c.server.(engine.Impatient)
+	if !canLimit || c.store.onlyRecorded || c.store.entry.Settings != nil {
+		return
+	}
+	c.patience = engine.Patience{Lock: lengthy, Idle: lengthy}
+	for _, r := range c.plan.requests {
+		s := c.plan.steps[r]
+		if s.waited && s.matches && !r.Interrupted && s.call.wait == engine.ForLock {
+			c.patience.Lock = max(c.patience.Lock, s.doneAt-s.point+lengthy)
+		}
+		if r.Index > 0 && r.Conn.Requests[r.Index-1].LeavesOpen && s.matches {
+			c.patience.Idle = max(c.patience.Idle, r.Sent-r.Conn.Requests[r.Index-1].Sent+lengthy)
+		}
+	}
+	if c.run.TimesOut {
+		server.Limit(c.patience)
+	}
+}
+
+// mayTimeOut reports whether the request, which is now answered, has outlasted that patience.
+func (x *exchange) mayTimeOut() bool {
+	c := x.client.copy
+	waitedLong := x.wait == engine.ForLock && c.now-x.Sent > c.patience.Lock
+	return c.patience != engine.Patience{} && (waitedLong || x.wasInTransaction && x.idle > c.patience.Idle)
 }
 
 // doubtRoom doubts a write that needs more of a store in memory than the recording shows it to have. No snapshot has its limits.

@@ -38,6 +38,7 @@ type proxyEntry struct {
 	Address        string        `yaml:"address"`
 	Timeout        time.Duration `yaml:"timeout"`
 	MaxConnections int           `yaml:"max_connections"`
+	NoRateLimit    bool          `yaml:"no_rate_limit"`
 }
 
 // Load reads the file of --scratch. The paths in it are relative to its folder. Nothing is restored until a rerun needs it.
@@ -102,7 +103,7 @@ func (s *Set) addProxies(file *yamlfile.File, entries []proxyEntry) {
 		case e.Timeout == 0 && e.MaxConnections == 0:
 			at.Errorf("a proxy needs timeout, max_connections or both")
 		}
-		s.declared.Proxies[address] = simkernel.ProxyLimits{Timeout: e.Timeout, MaxConnections: e.MaxConnections}
+		s.declared.Proxies[address] = simkernel.ProxyLimits{Timeout: e.Timeout, MaxConnections: e.MaxConnections, NoRateLimit: e.NoRateLimit}
 	}
 }
 
@@ -172,7 +173,7 @@ func (e *entry) check(at yamlfile.Place) {
 	if e.Settings == nil && at.Has("settings") {
 		e.Settings = map[string]string{}
 	}
-	if e.Settings != nil && e.Kind != "mysql" {
+	if e.Settings != nil && e.Kind != "mysql" && e.Kind != "postgres" {
 		at.At("settings").Errorf("kind %s takes no settings", e.Kind)
 	}
 }
@@ -189,7 +190,7 @@ func newStore(e entry) *store {
 	case "mysql":
 		s.engine = &mysql.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir, Settings: e.Settings}
 	case "postgres":
-		s.engine = &postgres.Engine{BaseBackup: e.BaseBackup, WALArchive: e.WALArchive, Dump: e.Dump, Bindir: e.Bindir}
+		s.engine = &postgres.Engine{BaseBackup: e.BaseBackup, WALArchive: e.WALArchive, Dump: e.Dump, Bindir: e.Bindir, Settings: e.Settings}
 	}
 	return s
 }

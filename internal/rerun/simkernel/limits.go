@@ -11,6 +11,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/httpwire"
+	"reprise.dev/reprise/internal/rerun/stores"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -19,10 +20,11 @@ import (
 // all of them. The model passes every request on at once and waits for ever, so a wait or an overlap is a guess unless the
 // recording shows the proxy passing one as great, or the operator has declared that it would.
 
-// ProxyLimits are what an operator has declared of a proxy. Either is 0 if it has not been.
+// ProxyLimits are what an operator has declared of a proxy. Each is zero if it has not been.
 type ProxyLimits struct {
 	Timeout        time.Duration // the shortest in its configuration
 	MaxConnections int           // the lowest limit there
+	NoRateLimit    bool
 }
 
 // limits are a proxy's part in this file. Times are in µs.
@@ -32,6 +34,7 @@ type limits struct {
 	gaveUp   int64            // the shortest wait after which it answered by itself or tried again, or never
 	loads    map[string]*load // by server; "" has them all
 	sent     []sending        // the requests that the model has passed on, in order
+	refused  bool             // it has refused the one request that a control asks it to
 }
 
 // A load counts a proxy's requests that are under way.
@@ -183,13 +186,15 @@ type sending struct {
 	time   int64
 }
 
-// doubtRate lists the first request that comes sooner after some others than any does in the recording. A proxy of which nothing
-// is declared may limit their rate, over any span of time.
+// doubtRate lists the first request that comes sooner after some others than any does in the recording, since a proxy may limit their
+// rate over any span of time. If the operator has listed its limits, and the recording shows none on the rate, then twice the
+// recorded rate is left to a control; see Unseen.
 func (x *proxy) doubtRate() {
 	const most = 256 // requests in one span
-	if x.declared != (ProxyLimits{}) || len(x.sent) == 0 {
+	if x.declared.NoRateLimit || len(x.sent) == 0 {
 		return
 	}
+	isListed := x.declared != (ProxyLimits{}) && x.firstRateRefusal() == 0
 	var was, is []int64
 	add := func(sent int64, client *process, write uint64) {
 		if was = append(was, sent); client.followed(write) {
@@ -217,16 +222,39 @@ func (x *proxy) doubtRate() {
 	for _, s := range x.sent {
 		i, _ := slices.BinarySearch(is, s.time+1)
 		for n := 1; n <= min(i-1, most); n++ {
-			if s.time-is[i-1-n] < shortest[n]-s.client.world.Tolerance {
+			span, w := s.time-is[i-1-n], s.client.world
+			if isListed && span < shortest[n]/2-w.Tolerance && shortest[n] != never {
+				w.outcome.Unseen.Refusals = append(w.outcome.Unseen.Refusals, Refusal{x.server.address, s.time})
+				return
+			} else if !isListed && span < shortest[n]-w.Tolerance {
 				d := s.client.doubt(s.seq, x.server.address, "it was taken to pass on requests at a higher rate than it is known to, where it may have refused one")
-				d.isOfRequest, d.Remedy = true, x.remedy("limits", false)
+				d.isOfRequest, d.Remedy = true, x.remedy("limits", x.declared != ProxyLimits{})
 				return
 			}
 		}
 	}
 }
 
-// Declare gives the world the limits of some proxies, by address. It refuses a timeout that the recording contradicts.
+// firstRateRefusal returns when the proxy was first sent a request that it answered with 429 by itself, or 0.
+func (x *proxy) firstRateRefusal() int64 {
+	i := slices.IndexFunc(x.server.Recorded, func(c *stores.Call) bool { return statusOf(c.Answer) == "429" })
+	if i < 0 {
+		return 0
+	}
+	return x.server.Recorded[i].Sent
+}
+
+// refuses reports whether a request is the one that a control has the proxy refuse. It runs between waves.
+func (x *proxy) refuses(w *World, sent int64) bool {
+	isDue := func(r Refusal) bool { return r.Proxy == x.server.address && r.From <= sent }
+	if x.refused || !slices.ContainsFunc(w.Imposed.Refusals, isDue) {
+		return false
+	}
+	x.refused = true
+	return true
+}
+
+// Declare gives the world the limits of some proxies, by address. It refuses what the recording contradicts.
 func (w *World) Declare(proxies map[string]ProxyLimits) error {
 	for _, address := range slices.Sorted(maps.Keys(proxies)) {
 		switch o := w.outside[address]; {
@@ -236,7 +264,7 @@ func (w *World) Declare(proxies map[string]ProxyLimits) error {
 		case o.proxy != nil:
 			o.proxy.declared = proxies[address]
 			o.proxy.lowerLimit()
-			if err := o.proxy.checkTimeout(); err != nil {
+			if err := cmp.Or(o.proxy.checkTimeout(), o.proxy.checkRate()); err != nil {
 				return fmt.Errorf("the recording contradicts what the file of --scratch declares of the proxy at %s: %w", address, err)
 			}
 		}
@@ -271,6 +299,13 @@ func (x *proxy) checkTimeout() error {
 		}
 	}
 	return err
+}
+
+func (x *proxy) checkRate() error {
+	if at := x.firstRateRefusal(); at != 0 && x.declared.NoRateLimit {
+		return fmt.Errorf("it has no_rate_limit, yet it answered the request of %s with 429", showTime(at))
+	}
+	return nil
 }
 
 // lowerLimit believes the declared one only up to the fewest requests with which the proxy may have refused one, or held it until

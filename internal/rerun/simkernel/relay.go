@@ -53,6 +53,11 @@ func (t *talk) relayRequest(m *httpwire.Message, b []byte, write *abi.Record) {
 		return
 	}
 	like := cmp.Or(twin, nearestHop(route, now, own), nearestHop(route, now, nil), nearestHop(x.hops, now, nil))
+	if x.refuses(p.world, now) {
+		refusal := &httpwire.Message{Status: "429 Too Many Requests", Header: http.Header{}}
+		t.relayBytes(refusal.AsRelayed().Bytes(), like, now)
+		return
+	}
 	passed, shown := like.Apply(m)
 	var place *baseline.Place
 	switch {

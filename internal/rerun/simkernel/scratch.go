@@ -50,6 +50,8 @@ type Reply struct {
 	OtherAt int64
 	// Condition is what must hold of the real server for this to be its answer, though no backup can show that; or "".
 	Condition string
+	// MayTimeOut says that a timeout which the backup lacks would have come first.
+	MayTimeOut bool
 }
 
 // copied is an outsider's part in this file.
@@ -174,6 +176,7 @@ func (t *talk) takeReply(r Reply) {
 		r.At = r.OtherAt
 	}
 	p.world.presume(r.Condition)
+	p.world.outcome.Unseen.Timeouts = p.world.outcome.Unseen.Timeouts || r.MayTimeOut
 	for i := range r.Recorded {
 		if in := &r.Recorded[i]; in.Seq >= p.Resumes {
 			s.receive(s.replayed(in, max(in.Time, r.At)))

@@ -128,6 +128,8 @@ type Outcome struct {
 	Omissions *Omissions `json:"-"`
 	// Varies is set if the run made a choice that Options.Alternative makes otherwise.
 	Varies bool `json:"-"`
+	// Unseen are the limits that it may have met.
+	Unseen Unseen `json:"-"`
 	// Repeatable has the recorded deliveries that Options.Repeats can name.
 	Repeatable map[format.EventID]bool `json:"-"`
 }
@@ -147,6 +149,8 @@ type Options struct {
 	// Alternative reverses the model's choices where the recording allows either: whether an outside client waits for
 	// its connection or opens another, which replica a proxy picks, and the time zone of a process that never read it.
 	Alternative bool
+	// Imposed are the limits that a control run meets.
+	Imposed Unseen
 	// Departures makes processes leave their logs at these times, if they have not by then. A control run uses it to see what the model does by itself.
 	Departures map[format.ProcessID]int64
 	// Repeats let a control run ask an audit again.

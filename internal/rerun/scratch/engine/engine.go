@@ -91,6 +91,15 @@ type Server interface {
 	Close()
 }
 
+// A Patience is for how long a store waits for a lock, and for the next request of a transaction.
+type Patience struct{ Lock, Idle int64 }
+
+// Impatient is a Server whose real one may have timeouts that its backup lacks.
+type Impatient interface {
+	// Limit has the sessions that are opened from now on wait no longer than that, unless the store's data or the client gives them a timeout.
+	Limit(Patience)
+}
+
 // A Session is one connection to a Server. It has one request at a time.
 type Session interface {
 	// Send makes a request. It returns when that is answered, or waits for another session or for the clock.

@@ -70,6 +70,9 @@ func (m *image) restore(ctx context.Context, e *Engine, latest int64) (err error
 	if err != nil {
 		return err
 	}
+	if err := m.applySettings(s, e.Settings); err != nil {
+		return err
+	}
 	if m.catalog, err = readCatalog(s); err != nil {
 		return err
 	}

@@ -58,14 +58,8 @@ func (c *catalog) collates(words []string, several bool) bool {
 func (m *image) timeZoneSetting() string {
 	zone := ""
 	for _, r := range m.recording.Requests {
-		if !r.Login {
-			continue
-		}
-		for _, message := range split(r.Answer) {
-			value, isZone := strings.CutPrefix(string(message.Body), "TimeZone\x00")
-			if message.Kind == 'S' && isZone && !setsTimeZone(m.startupOf(r.Conn)) {
-				zone = strings.TrimSuffix(value, "\x00")
-			}
+		if r.Login && !setsTimeZone(m.startupOf(r.Conn)) {
+			zone = cmp.Or(settingsIn(r.Answer)["TimeZone"], zone)
 		}
 	}
 	m.lacksZone = zone == ""

@@ -15,6 +15,8 @@ type Engine struct {
 	BaseBackup, WALArchive string
 	Dump                   string
 	Bindir                 string // may be ""
+	// Settings are those in which the server differed from its backup. If it is nil, they are not known.
+	Settings map[string]string
 }
 
 // Protocol is for engine.Engine.

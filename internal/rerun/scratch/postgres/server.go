@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/scratch/jail"
 )
 
@@ -100,6 +101,7 @@ type server struct {
 	sessions     []*session
 	freed        map[string]bool // the sequences that are no longer pinned
 	logins       uint32
+	patience     engine.Patience // see Limit
 }
 
 // start runs a server in a folder, and waits until it takes connections.

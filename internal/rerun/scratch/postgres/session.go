@@ -58,6 +58,9 @@ func (s *session) connect() (err error) {
 	if s.client, err = s.server.login(s.startup); err != nil {
 		return err
 	}
+	if err := s.limitWaits(); err != nil {
+		return err
+	}
 	for _, request := range s.before.setup {
 		if _, err := s.callBytes(request); err != nil && !errors.As(err, new(*serverError)) { // it may have failed live too
 			return err
