@@ -103,13 +103,14 @@ func writeStarts(ctx context.Context, w *window.Window, lives []*baseline.Life, 
 		return nil, err
 	}
 	m, replaced := &window.Manifest{From: w.From, Ordered: true}, map[format.ProcessID]*baseline.Life{}
+	binaries := storedBinaries{}
 	for _, b := range builds {
 		old, err := livesToReplace(w, lives, b.Service)
 		if err != nil {
 			return nil, err
 		}
 		for _, life := range old {
-			p, err := startAfresh(ctx, w, life, b, writer)
+			p, err := startAfresh(ctx, w, life, b, binaries, writer)
 			if err != nil {
 				return nil, fmt.Errorf("restarting %s on %s: %w", life.Process.Name, cmp.Or(b.Path, "its own build"), err)
 			}
@@ -137,21 +138,15 @@ func livesToReplace(w *window.Window, lives []*baseline.Life, service string) (o
 	return old, nil
 }
 
-func (b Build) read(w *window.Window, old *window.Process) (executable []byte, err error) {
+func (b Build) read(w *window.Window, old *window.Process) ([]byte, error) {
 	if b.Path == "" {
-		executable, err = io.ReadAll(w.Executable(old))
-	} else {
-		executable, err = os.ReadFile(b.Path)
+		return io.ReadAll(w.Executable(old))
 	}
-	if err == nil && !bytes.Contains(executable, []byte(abi.EnvBoot)) {
-		return nil, errors.New("that was not made by `reprise build` of 0.6 or later")
-	}
-	return executable, err
+	return os.ReadFile(b.Path)
 }
 
 // startAfresh boots a build with an old life's arguments and environment, and returns a process whose log has only that start.
-func startAfresh(ctx context.Context, w *window.Window, old *baseline.Life, b Build, writer *window.Writer) (*window.Process, error) {
-	const checkpoint = 1
+func startAfresh(ctx context.Context, w *window.Window, old *baseline.Life, b Build, binaries storedBinaries, writer *window.Writer) (*window.Process, error) {
 	executable, err := b.read(w, old.Process)
 	if err != nil {
 		return nil, err
@@ -160,36 +155,51 @@ func startAfresh(ctx context.Context, w *window.Window, old *baseline.Life, b Bu
 	if err != nil {
 		return nil, err
 	}
-	loaded, err := tracee.Load(bytes.NewReader(executable))
+	clock, epoch, err := clockAt(w, old, max(w.From, old.Segments[0].From))
 	if err != nil {
 		return nil, err
 	}
-	defer loaded.Close()
 	p := &window.Process{Process: old.Process.Process}
 	p.ID ^= format.ProcessID(old.Salt)
+	return p, boot(ctx, p, executable, args, env, clock, epoch, binaries, writer)
+}
+
+// storedBinaries has the pieces of those that one window holds, by name.
+type storedBinaries map[string][]format.Hash
+
+// boot gives a process a binary, and a log that has only its start, with some readings of the clocks.
+func boot(ctx context.Context, p *window.Process, executable []byte, args, env []string, clock abi.Record, epoch int64, binaries storedBinaries, writer *window.Writer) error {
+	const checkpoint = 1
+	if !bytes.Contains(executable, []byte(abi.EnvBoot)) {
+		return errors.New("that was not made by `reprise build` of 0.6 or later")
+	}
+	loaded, err := tracee.Load(bytes.NewReader(executable))
+	if err != nil {
+		return err
+	}
+	defer loaded.Close()
 	p.Binary = fmt.Sprintf("deployed-%08x", abi.Checksum(executable))
 	var image bytes.Buffer
 	if p.Features, err = tracee.Boot(ctx, loaded, args, env, uint64(p.ID), checkpoint, &image); err != nil {
-		return nil, err
+		return err
 	}
 	put := func(chunk []byte) (format.Hash, error) { return writer.Put(ctx, chunk) }
 	pieces, err := format.CutImage(&image, put)
-	if err != nil {
-		return nil, err
+	if err == nil && binaries[p.Binary] == nil {
+		binaries[p.Binary], err = format.CutBinary(bytes.NewReader(executable), put)
 	}
-	if p.Executable, err = format.CutBinary(bytes.NewReader(executable), put); err != nil {
-		return nil, err
+	if err != nil {
+		return err
 	}
 
-	clock, epoch, err := clockAt(w, old, max(w.From, old.Segments[0].From))
 	l := &log{ctx: ctx, writer: writer, process: p}
-	err = cmp.Or(err, l.begin(epoch, checkpoint, pieces))
+	err = l.begin(epoch, checkpoint, pieces)
 	for seq, r := range []abi.Record{{Kind: abi.Start, Data: []byte(p.Name)}, {Kind: abi.Checkpoint, Result: epoch}, {Kind: abi.Clock, Op: abi.OpClock}} {
 		r.Seq, r.Time, r.Mono, r.Wall = uint64(seq), clock.Time+int64(seq), clock.Mono+int64(seq), clock.Wall
 		err = cmp.Or(err, l.append(&r))
 	}
-	p.Segments = l.segments
-	return p, cmp.Or(err, l.flush())
+	p.Executable, p.Segments = binaries[p.Binary], l.segments
+	return cmp.Or(err, l.flush())
 }
 
 // clockAt returns the readings of a life's clocks at a time, and its epoch.
@@ -275,8 +285,8 @@ func localFolder() string {
 	return cmp.Or(dir, "/")
 }
 
-// localFile returns a folder or a regular file of this machine.
-func localFile(name string) (fs.FileInfo, []byte, error) {
+// LocalFile returns a folder or a regular file of this machine.
+func LocalFile(name string) (fs.FileInfo, []byte, error) {
 	const largest = 256 << 20
 	info, err := os.Stat(name)
 	if err != nil || info.IsDir() {

@@ -39,7 +39,7 @@ var layers = [][]string{
 	{"query/cachescan", "query/export", "query/diff"},
 	{"query/verdict"},
 	{"query/scope"},
-	{"query/explain"},
+	{"query/explain", "query/incident"},
 	{"web", "query/report"},
 	{"cli"},
 }
@@ -47,7 +47,7 @@ var layers = [][]string{
 // A window replays with every node stopped, so the two sides know nothing of each other.
 var (
 	recording = []string{"host/cache", "host/hostdir", "host/inventory", "host/collect", "record", "host/agent", "store/recorder", "store/publisher", "store/catalog", "store/archive", "inject", "monitor", "doctor", "devcluster", "platform/kube", "platform/systemd"}
-	replaying = []string{"links", "query/check", "replay", "rerun", "query/inspect", "query/export", "query/diff", "query/verdict", "query/scope", "query/explain"}
+	replaying = []string{"links", "query/check", "replay", "rerun", "query/inspect", "query/export", "query/diff", "query/verdict", "query/scope", "query/explain", "query/incident"}
 )
 
 // Pure packages decide, and leave acting to their callers.

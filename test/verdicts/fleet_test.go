@@ -34,6 +34,7 @@ func TestMain(m *testing.M) {
 		programs.Recorded("shop", "testdata/shop", "."),
 		programs.Recorded("fixed", "testdata/shop", "-ldflags=-X main.build=fixed", "."),
 		programs.Recorded("broken", "testdata/shop", "-ldflags=-X main.build=broken", "."),
+		programs.Recorded("cinema", "testdata/shop", "./cinema"),
 		programs.Recorded("stores", "testdata/stores", "."),
 		programs.Recorded("desk", "testdata/desk", "."),
 		programs.Recorded("rooms", "testdata/rooms", "."),

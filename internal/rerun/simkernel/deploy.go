@@ -78,7 +78,9 @@ func (s *socket) noteRestart(address []byte, kind abi.DescriptorType, now int64)
 func (s *socket) takeOverClients() {
 	p, old := s.owner, s.owner.before
 	w := p.world
-	p.listensAt = p.last.Time
+	if p.listensAt = p.last.Time; old == nil {
+		return
+	}
 	for _, o := range old.Openings {
 		c := w.network.sockets[o]
 		if c == nil || c.owner != old || c.talk == nil || o.Dialled() || c.talk.upstream || c.withdrawn || !s.wouldAccept(o) {

@@ -179,7 +179,10 @@ func (s *socket) dial(q *Question, now int64) int64 {
 	s.conn = uint64(p.Process.ID) - p.seq
 	latency := int64(nearby)
 	address = s.translate(address)
-	listener, ours := s.find(address, abi.Listening)
+	listener, ours := s.route()
+	if !ours {
+		listener, ours = s.find(address, abi.Listening)
+	}
 	if listener != nil {
 		s.findTwin(now)
 	}

@@ -22,6 +22,8 @@ type flight struct {
 	// For a request that came through a proxy: the client's connection, or nil if that is not to be told, and the recorded hop that it is like.
 	client *talk
 	like   *hop
+	// told, if set, is given the reply, or nil if there will be none. It runs between waves.
+	told func(reply *httpwire.Message, now int64)
 }
 
 // connect makes a new connection from the outside to a recorded listener, or to the one that accepted a recorded connection,
@@ -35,8 +37,13 @@ func (w *World) connect(like *baseline.Opening, first []byte, at int64) *socket 
 	if listener == nil {
 		return nil
 	}
+	return w.connectTo(listener, address, like.Remote, first, at)
+}
+
+// connectTo is connect for an open listener, and the two addresses of the new connection.
+func (w *World) connectTo(listener *socket, local, remote, first []byte, at int64) *socket {
 	w.launched++
-	s := &socket{owner: listener.owner, kind: abi.Stream, family: listener.family, local: address, remote: like.Remote, conn: uint64(listener.owner.Salt) + w.launched}
+	s := &socket{owner: listener.owner, kind: abi.Stream, family: listener.family, local: local, remote: remote, conn: uint64(listener.owner.Salt) + w.launched}
 	s.talk = &talk{socket: s, script: &baseline.Opening{}}
 	s.inbox = []*frame{{at: at, bytes: first, epoch: -1}}
 	listener.addToBacklog(call{at, s}, false)
@@ -91,11 +98,13 @@ func (f *flight) hearEnd() {
 // finish takes the whole reply, or nil if there will be none.
 func (f *flight) finish(reply *httpwire.Message, now int64) {
 	f.over = true
-	if f.session != nil { // no proxy waits for it
+	if f.session != nil && f.told == nil { // no proxy waits for it
 		return
 	}
 	f.socket.owner.deferredOp(now, func() {
-		if f.passed > 0 {
+		if f.told != nil {
+			f.told(reply, now)
+		} else if f.passed > 0 {
 			f.relayRest(reply != nil, now)
 		} else if f.client != nil {
 			f.client.relayReply(reply, f.like, now)

@@ -162,7 +162,7 @@ func (p *process) simulateNext(now int64) error {
 	}
 	var payload []byte
 	next := p.nextFrame(q.FD)
-	if !p.holdBack(q, &r) && !p.delayAgain(q, &r) && !p.fault(q, &r) {
+	if !p.holdBack(q, &r) && !p.delayAgain(q, &r) && !p.holdForTrip(q, &r) && !p.fault(q, &r) {
 		payload = p.answer(q, &r)
 	}
 	p.noteAdvanced(&r, next)

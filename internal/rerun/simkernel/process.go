@@ -76,6 +76,7 @@ type process struct {
 	restart
 	deploy
 	scoping
+	scripted
 }
 
 // A descriptor is a *socket, which devices are too, or a *handle.
@@ -100,7 +101,7 @@ func newProcess(w *World, index int, life *baseline.Life, actor Actor) *process 
 			p.delays = append(p.delays, d)
 		}
 	}
-	if life.Replaces != nil {
+	if life.Replaces != nil && p.before != nil { // a scripted run has no old life
 		p.before.killFor(p)
 	}
 	w.latest[life.Process.Name] = p

@@ -24,6 +24,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/httpwire"
 	"reprise.dev/reprise/internal/rerun/stores"
 	"reprise.dev/reprise/internal/rerun/tlspipe"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -128,6 +129,9 @@ type Outcome struct {
 	Omissions *Omissions `json:"-"`
 	// Varies is set if the run made a choice that Options.Alternative makes otherwise.
 	Varies bool `json:"-"`
+	// Replies are those to the requests of a Script, or nil where none came. Unrouted are the addresses that were dialled, and that it has nobody at.
+	Replies  []*httpwire.Message `json:"-"`
+	Unrouted []string            `json:"-"`
 	// Unseen are the limits that it may have met.
 	Unseen Unseen `json:"-"`
 	// Repeatable has the recorded deliveries that Options.Repeats can name.
@@ -193,6 +197,7 @@ type World struct {
 	processes []*process
 	schedule
 	Options
+	scripting
 	delays    []Delay
 	parties   map[uint64]*faultmatch.Party // by process; 0 is the outside
 	network   network
@@ -234,6 +239,7 @@ func New(lives []*baseline.Life, actors []Actor, delays []Delay) *World {
 func (w *World) conclude() *Outcome {
 	o := &w.outcome
 	var doubts []*Doubt
+	o.Replies, o.Unrouted = w.replies, w.unrouted
 	o.Omissions, o.NotAdvanced = w.omissions(), w.missedAdvances()
 	w.doubtAnswers()
 	w.doubtReadersOfFiles()

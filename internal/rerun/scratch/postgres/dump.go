@@ -30,15 +30,9 @@ func (m *image) loadDump(ctx context.Context, dump string, latest int64) (_ *ser
 	}
 	m.state.At, m.state.Offset = m.dumped.From, m.recording.ClockOffset()
 	m.state.LacksSettings = &engine.Doubt{Why: "a dump does not give the server's timeouts or isolation level", Remedy: "use a base backup with its WAL"}
-	if err := errors.Join(m.importDump(ctx, dump), m.trustEveryone()); err != nil {
-		return nil, err
-	}
-	if err := m.run(ctx, "", "initdb", "-D", "/"+imageDir, "-U", superuser, "-A", "trust", "--no-sync", "--no-locale", "-E", "UTF8"); err != nil {
-		return nil, err
-	}
 	// A dump does not say how many connections the server allowed.
 	limit := fmt.Sprintln("max_connections =", 100+2*min(len(m.recording.Conns), 1000))
-	if err := m.jail.Write(imageDir+"/postgresql.auto.conf", strings.NewReader(limit+m.timeZoneSetting())); err != nil {
+	if err := errors.Join(m.importDump(ctx, dump), m.makeCluster(ctx, limit+m.timeZoneSetting())); err != nil {
 		return nil, err
 	}
 	s, err := m.start(ctx, imageDir)
@@ -51,6 +45,14 @@ func (m *image) loadDump(ctx context.Context, dump string, latest int64) (_ *ser
 	}
 	// Errors are usual here, such as a role that exists already. One that matters shows when the answers are checked.
 	return s, m.run(ctx, scriptFile, "psql", "-Xq", "-o", "/dev/null", "-h", "/"+s.sockets, "-U", superuser, "-d", "dbname='"+quoteSetting.Replace(database)+"'")
+}
+
+// makeCluster makes an empty one, with some lines of configuration.
+func (m *image) makeCluster(ctx context.Context, settings string) error {
+	if err := m.run(ctx, "", "initdb", "-D", "/"+imageDir, "-U", superuser, "-A", "trust", "--no-sync", "--no-locale", "-E", "UTF8"); err != nil {
+		return err
+	}
+	return errors.Join(m.trustEveryone(), m.jail.Write(imageDir+"/postgresql.auto.conf", strings.NewReader(settings)))
 }
 
 var quoteSetting = strings.NewReplacer(`\`, `\\`, `'`, `\'`)

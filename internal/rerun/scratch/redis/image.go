@@ -45,6 +45,19 @@ type image struct {
 
 // Restore is for engine.Engine.
 func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, latest int64) (engine.Image, error) {
+	m, err := e.newImage(ctx, recording, engine.State{At: recording.Start(), Offset: recording.ClockOffset(), HasKeys: true})
+	if err != nil {
+		return nil, err
+	}
+	if err := m.restore(ctx, e.Snapshot, latest); err != nil {
+		m.Close()
+		return nil, err
+	}
+	return m, nil
+}
+
+// newImage returns one with an empty jail.
+func (e *Engine) newImage(ctx context.Context, recording *engine.Recording, state engine.State) (*image, error) {
 	program, err := exec.LookPath(filepath.Join(e.Bindir, "redis-server"))
 	if err != nil {
 		return nil, fmt.Errorf("%w; install Redis, or give its folder as bindir", err)
@@ -57,25 +70,25 @@ func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, lates
 	}
 	m := &image{
 		program: bindir + "/redis-server", recording: recording, lasting: e.Lasting, flags: map[string][]string{}, descriptions: map[string]description{},
-		state: engine.State{At: recording.Start(), Offset: recording.ClockOffset(), HasKeys: true},
+		state: state,
 	}
-	if m.jail, err = jail.New(ctx, append(jail.Installation(filepath.Dir(target)), bindir)); err != nil {
-		return nil, err
-	}
-	if err := m.restore(ctx, e.Snapshot, latest); err != nil {
-		m.Close()
-		return nil, err
-	}
-	return m, nil
+	m.jail, err = jail.New(ctx, append(jail.Installation(filepath.Dir(target)), bindir))
+	return m, err
 }
 
-func (m *image) restore(ctx context.Context, snapshot string, latest int64) (err error) {
-	const referenceDir = jail.Home + "/reference"
+const referenceDir = jail.Home + "/reference"
+
+func (m *image) startReference(ctx context.Context) (err error) {
 	if err := errors.Join(m.jail.Mkdir(imageDir), m.jail.Mkdir(referenceDir)); err != nil {
 		return err
 	}
 	// It serves every later rerun, so it must not end with this one.
-	if m.reference, err = m.start(context.WithoutCancel(ctx), referenceDir); err != nil {
+	m.reference, err = m.start(context.WithoutCancel(ctx), referenceDir)
+	return err
+}
+
+func (m *image) restore(ctx context.Context, snapshot string, latest int64) (err error) {
+	if err := m.startReference(ctx); err != nil {
 		return err
 	}
 	// The requests are decoded twice: to find the scripts, and again once their sources are known.

@@ -1,0 +1,168 @@
+package incident
+
+import (
+	"math"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/httpwire"
+	"reprise.dev/reprise/internal/rerun/simkernel"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// This file plays the parts of outside clients and servers, from their messages as "reprise find" shows them.
+
+var escapedByte = regexp.MustCompile(`\\x[89a-f][0-9a-f]`)
+
+// parse returns a request or a reply. Its body has been decompressed.
+func parse(text string) (*httpwire.Message, bool) {
+	head, body, _ := strings.Cut(text, "\n\n")
+	lines := strings.Split(strings.TrimRight(head, "\n"), "\n")
+	m := &httpwire.Message{Version: "HTTP/1.1", Header: http.Header{}}
+	for _, line := range lines[1:] {
+		name, value, _ := strings.Cut(line, ":")
+		m.Header.Add(name, strings.TrimSpace(value))
+	}
+	if m.Header.Get("Content-Length") != strconv.Itoa(len(body)) {
+		body = escapedByte.ReplaceAllStringFunc(body, func(escape string) string {
+			b, _ := strconv.ParseUint(escape[2:], 16, 8) // it is hexadecimal
+			return string([]byte{byte(b)})
+		})
+	}
+	for _, name := range []string{"Content-Length", "Content-Encoding", "Transfer-Encoding", "Expect", "Reprise-Tag"} {
+		m.Header.Del(name)
+	}
+	m.Body = []byte(body)
+	if code := statusOf(text); code != 0 {
+		m.Status = strconv.Itoa(code) + " " + http.StatusText(code)
+		return m, true
+	}
+	if m.Header.Get("Host") == "" {
+		m.Header.Set("Host", "localhost")
+	}
+	m.Method, m.Target, _ = strings.Cut(lines[0], " ")
+	_, ok := httpwire.ParseRequest(m.Bytes())
+	return m, ok
+}
+
+// statusOf returns that of a reply, or 0.
+func statusOf(text string) int {
+	code, _ := strconv.Atoi(text[:min(len(text), 3)]) // a request begins with letters
+	return code
+}
+
+var token = regexp.MustCompile(`[\w-]+`)
+
+// words returns the bytes of one of the incident's requests. If it names an id that an earlier reply had made up, it names this run's instead.
+func (inc *Incident) words(request int, replies []*httpwire.Message) []byte {
+	const shortestID = 3
+	renamed, asked := map[string]string{}, map[string]bool{}
+	for i, earlier := range inc.Requests[:request] {
+		for _, word := range token.FindAllString(earlier.Text, -1) {
+			asked[word] = true
+		}
+		if replies[i] == nil || earlier.Reply == "" || earlier.Answered > inc.Requests[request].Arrived {
+			continue
+		}
+		recorded, _ := parse(earlier.Reply)
+		was, is := token.FindAllString(string(recorded.Body), -1), token.FindAllString(string(replies[i].Body), -1)
+		for j, word := range was {
+			isID := strings.ContainsAny(word, "0123456789") && (len(word) >= shortestID || slices.Contains(token.FindAllString(inc.About, -1), word))
+			if len(was) == len(is) && isID && !asked[word] {
+				renamed[word] = is[j]
+			}
+		}
+	}
+	m, _ := parse(token.ReplaceAllStringFunc(inc.Requests[request].Text, func(word string) string {
+		if other, ok := renamed[word]; ok {
+			return other
+		}
+		return word
+	}))
+	return m.Bytes()
+}
+
+// A stub gives the recorded replies of one server. It is a simkernel.Copy.
+// Invariant: a reply is a guess unless the server has had just those requests that may change it which it had had in the recording.
+type stub struct {
+	calls   []Call
+	hasMade []bool
+	remedy  string
+}
+
+func newStub(calls []Call, remedy string) *stub {
+	return &stub{calls: calls, hasMade: make([]bool, len(calls)), remedy: remedy}
+}
+
+func (*stub) CatchUp()               {}
+func (*stub) Next() int64            { return math.MaxInt64 }
+func (*stub) Advance(int64) bool     { return true }
+func (*stub) MovedWrite(int64) int64 { return 0 }
+
+func (s *stub) Attach(_ *window.Process, _ *baseline.Opening, deliver func(simkernel.Reply)) simkernel.Line {
+	return &stubLine{stub: s, deliver: deliver}
+}
+
+// clockReading matches what differs between two runs of one request, whatever the build.
+var clockReading = regexp.MustCompile(`\d\d:\d\d:\d\d(\.\d+)?|\b1\d{9,18}(\.\d+)?\b`)
+
+func gistOf(m *httpwire.Message) string {
+	return clockReading.ReplaceAllString(m.Method+" "+m.Target+" "+string(m.Body), "")
+}
+
+func mayChange(request string) bool {
+	return !strings.HasPrefix(request, http.MethodGet+" ") && !strings.HasPrefix(request, http.MethodHead+" ")
+}
+
+// answer returns the reply to a request that is sent at a time.
+func (s *stub) answer(request *httpwire.Message, now int64) simkernel.Reply {
+	found := -1
+	for i, c := range s.calls {
+		recorded, _ := parse(c.Text)
+		if gistOf(recorded) == gistOf(request) && (found < 0 || s.hasMade[found]) && (!s.hasMade[i] || !mayChange(c.Text)) {
+			found = i
+		}
+	}
+	if found < 0 {
+		path, _, _ := strings.Cut(request.Target, "?")
+		refusal := &httpwire.Message{Version: "HTTP/1.1", Status: "502 Bad Gateway", Header: http.Header{}}
+		return simkernel.Reply{At: now + 1, Bytes: refusal.Bytes(), Guess: "the recording has no reply to this " + request.Method + " " + path, Remedy: s.remedy}
+	}
+	recorded, _ := parse(s.calls[found].Reply)
+	reply := simkernel.Reply{At: now + s.calls[found].Took, Bytes: recorded.Bytes()}
+	for i, c := range s.calls {
+		if i != found && mayChange(c.Text) && s.hasMade[i] != (i < found) {
+			reply.Guess, reply.Remedy = "it gave a recorded reply, though it has not had the same requests before that", s.remedy
+		}
+	}
+	s.hasMade[found] = true
+	return reply
+}
+
+// A stubLine is a simkernel.Line.
+type stubLine struct {
+	*stub
+	deliver func(simkernel.Reply)
+	unsent  []byte
+}
+
+func (*stubLine) Follow(uint64)       {}
+func (*stubLine) Leave(uint64, int64) {}
+func (*stubLine) Close(int64)         {}
+
+var requestLine = regexp.MustCompile(`^[A-Z]+ /`)
+
+func (l *stubLine) Write(b []byte, write *abi.Record) {
+	l.unsent = append(l.unsent, b...)
+	if request, whole := httpwire.ParseRequest(l.unsent); whole {
+		l.unsent = nil
+		l.deliver(l.answer(request, write.Time))
+	} else if !requestLine.Match(l.unsent) {
+		l.deliver(simkernel.Reply{At: write.Time + 1, End: true, Guess: "only plain HTTP/1 can be answered from the recording", Remedy: l.remedy})
+	}
+}
