@@ -176,7 +176,7 @@ func TestAKeptIncidentHasTheRowsAndKeysThatItTouched(t *testing.T) {
 	if _, stderr, code := f.run("keep", window, "--symptom", doubleBooking, "--about", seats["redis"], "-o", "none"); code != 1 || !strings.Contains(stderr, "--scratch") {
 		t.Errorf("with no copy of its store, keep exits %d: %s", code, stderr)
 	}
-	for store, held := range map[string]string{"postgres": "1 of the rows of public.owners, 1 of the rows of public.halls, the schema", "redis": `: key \"tariff\", a checksum`} {
+	for store, held := range map[string]string{"postgres": ": 1 of the rows of public.halls, 1 of the rows of public.owners, the schema", "redis": `: key \"tariff\", a checksum`} {
 		if file := f.keep(window, doubleBooking, seats[store], "--scratch", f.scratch); strings.Contains(file, "bystander-") || !strings.Contains(file, held) {
 			t.Errorf("the file does not hold just what the story touched in %s:\n%s", store, file)
 		}

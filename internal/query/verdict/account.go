@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -32,7 +33,7 @@ type Sighting struct {
 	Text    string
 }
 
-// AccountOf replays a window for its account. InStory, Timers and Faults are filled in only if it is to be traced.
+// AccountOf replays a window for its account. InStory, Timers, Faults and the links of Said are filled in only if it is to be traced.
 func AccountOf(ctx context.Context, in *inspect.Inspector, p Predicate, traced bool) (_ *Account, err error) {
 	r, a := newRun(in, 0), &Account{InStory: map[format.EventID]bool{}}
 	if a.Said, err = in.FindIn(ctx, in.Window, inspect.Search{To: in.To, WholeBodies: true, Covered: &r.coverage}); err != nil {
@@ -67,7 +68,21 @@ func AccountOf(ctx context.Context, in *inspect.Inspector, p Predicate, traced b
 	if a.Undecoded = r.coverage.UndecodedBodies(); !traced {
 		return a, nil
 	}
-	return a, a.findStory(r)
+	return a, cmp.Or(a.link(in), a.findStory(r))
+}
+
+func (a *Account) link(in *inspect.Inspector) error {
+	events := make([]inspect.Event, len(a.Said))
+	for i, m := range a.Said {
+		if !m.Part {
+			events[i] = m.Event
+		}
+	}
+	links, err := in.Link(events)
+	for i := range links {
+		a.Said[i].Links = links[i]
+	}
+	return err
 }
 
 func (a *Account) findStory(r *run) error {

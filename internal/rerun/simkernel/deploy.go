@@ -83,7 +83,7 @@ func (s *socket) takeOverClients() {
 	}
 	for _, o := range old.Openings {
 		c := w.network.sockets[o]
-		if c == nil || c.owner != old || c.talk == nil || o.Dialled() || c.talk.upstream || c.withdrawn || !s.wouldAccept(o) {
+		if c == nil || c.owner != old || c.talk == nil || o.Dialled() || c.talk.upstream || c.withdrawn || !s.wouldAccept(cmp.Or(listenerOf(o), o).Local) {
 			continue
 		}
 		if o.Opened != 0 && !old.followed(o.Opened) && !c.closed && !o.IsDecrypted() {
@@ -105,9 +105,8 @@ func (s *socket) takeOverClients() {
 	}
 }
 
-// wouldAccept reports whether a listener has the port or the path of a recorded connection's listener.
-func (s *socket) wouldAccept(o *baseline.Opening) bool {
-	address := cmp.Or(listenerOf(o), o).Local
+// wouldAccept reports whether a listener has the port or the path of an address.
+func (s *socket) wouldAccept(address []byte) bool {
 	theirs, internet := baseline.AddrPort(address)
 	own, _ := baseline.AddrPort(s.local)
 	return baseline.Address(address) == baseline.Address(s.local) || internet && own.Addr().IsUnspecified() && own.Port() == theirs.Port()

@@ -124,8 +124,7 @@ func sockaddrOf(address string) []byte {
 
 // listenerAt returns the process's open listener that would accept at an address, or nil. It must be called between waves.
 func (p *process) listenerAt(address string) *socket {
-	accepted := &baseline.Opening{Local: sockaddrOf(address)}
-	i := slices.IndexFunc(p.sockets, func(s *socket) bool { return s.kind == abi.Listening && s.wouldAccept(accepted) })
+	i := slices.IndexFunc(p.sockets, func(s *socket) bool { return s.kind == abi.Listening && s.wouldAccept(sockaddrOf(address)) })
 	if i < 0 {
 		return nil
 	}

@@ -67,7 +67,7 @@ func (l loaded) Lacks(r *engine.Request) string {
 	}
 	for _, table := range r.Subjects {
 		part := l.partial[table]
-		if part == nil || slices.Contains(part.Statements, checksum(r.Statement)) || isPlainInsert(words) {
+		if part == nil || slices.Contains(part.Statements, checksum(r.Statement)) || isPlainInsert(words) || !l.catalog.isUsedBy(r, table) {
 			continue
 		}
 		if !intersects(comparedIn(words), part.Columns) || !intersects(valuesOf(r), part.Values) {
@@ -75,6 +75,18 @@ func (l loaded) Lacks(r *engine.Request) string {
 		}
 	}
 	return ""
+}
+
+// isUsedBy reports whether a request names a table, by itself or in a view, a function or a trigger. Its Subjects may have many more.
+func (c *catalog) isUsedBy(r *engine.Request, table string) bool {
+	return c.involves(wordsIn(r), len(r.Changes) > 0, func(words []string) bool {
+		return slices.ContainsFunc(words, func(word string) bool { return c.tables[word] == table })
+	})
+}
+
+// isCheckedBy reports whether a request writes to a table that has a foreign key with another.
+func (c *catalog) isCheckedBy(r *engine.Request, table string) bool {
+	return len(r.Changes) > 0 && slices.ContainsFunc(wordsIn(r), func(word string) bool { return slices.Contains(c.fires[word], table) })
 }
 
 func checksum(statement string) uint32 { return crc32.ChecksumIEEE([]byte(statement)) }
@@ -100,7 +112,11 @@ func valuesOf(r *engine.Request) (values []string) {
 	for _, v := range r.Values {
 		values = append(values, strings.Trim(v, "'"))
 	}
-	for _, word := range comparedIn(wordsIn(r)) {
+	words := wordsIn(r)
+	if len(words) > 0 && !isPlainInsert(words) {
+		words = comparedIn(words)
+	}
+	for _, word := range words {
 		if digits.FindString(word) == word {
 			values = append(values, word)
 		}
@@ -178,7 +194,7 @@ func (s *server) cut(database string, reach *engine.Reach, c *engine.Contents) e
 	marking, parts := "set session_replication_role = replica; create temp table reprise_kept (rel oid, place tid, primary key (rel, place));", map[*table]*engine.Part{}
 	for _, t := range tables {
 		var condition string
-		parts[t], condition = t.reachedBy(reach)
+		parts[t], condition = t.reachedBy(reach, s.catalog)
 		marking += fmt.Sprintf("insert into reprise_kept select tableoid, ctid from only %s where %s;", t.name, condition)
 	}
 	if err := s.markRows(database, marking); err != nil {
@@ -217,11 +233,11 @@ func (s *server) markRows(database, marking string) error {
 }
 
 // reachedBy returns the part of the table that a story needs, and the condition on its rows.
-func (t *table) reachedBy(reach *engine.Reach) (*engine.Part, string) {
+func (t *table) reachedBy(reach *engine.Reach, c *catalog) (*engine.Part, string) {
 	const shortestID = 3 // a shorter value is in most tables by chance
 	isWhole, columns, values, statements := slices.Contains(reach.Whole, t.subject), slices.Clone(t.indexed), map[string]bool{reach.About: true}, map[uint32]bool{}
 	for _, r := range reach.Requests {
-		isOwn, words := slices.Contains(r.Subjects, t.subject) && !r.Ends, wordsIn(r)
+		isOwn, words := c.isUsedBy(r, t.subject) || c.isCheckedBy(r, t.subject), wordsIn(r)
 		for _, v := range valuesOf(r) {
 			if isOwn || len(v) >= shortestID {
 				values[v] = true
