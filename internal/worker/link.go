@@ -88,8 +88,8 @@ func (l *link) run(ctx context.Context, via *client.Recorder) error {
 			return err
 		}
 		l.hear(conn, n)
-		if len(n.Questions) > 0 {
-			go l.answer(out, n.Questions)
+		if rest := l.answerOffers(ctx, out, n.Questions); len(rest) > 0 {
+			go l.answer(out, rest)
 		}
 	}
 }
@@ -114,7 +114,7 @@ func (l *link) answer(out *gob.Encoder, questions []question) {
 		if q := questions[i]; q.Stanzas != nil {
 			answers[i].Bytes, err = l.pool.fleet.Unwrap(q.Stanzas)
 		} else {
-			answers[i].Bytes, err = l.pool.shared(q.Shared)
+			answers[i].Bytes, err = l.pool.dealer.Shared(q.Shared)
 		}
 		if answers[i].ID = questions[i].ID; err != nil {
 			answers[i].Error = err.Error()

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/task"
 )
@@ -36,7 +35,7 @@ type pool struct {
 	Asker
 	fleet  *client.Fleet
 	secret [32]byte
-	shared func(format.Hash) ([]byte, error)
+	dealer *task.Dealer
 	id     string
 	began  time.Time
 	ctx    context.Context
@@ -61,9 +60,9 @@ type site struct {
 	neededSince      time.Time // when it first had tasks and no worker
 }
 
-func newPool(a Asker, fleet *client.Fleet, secret [32]byte, shared func(format.Hash) ([]byte, error)) *pool {
+func newPool(a Asker, fleet *client.Fleet, secret [32]byte, dealer *task.Dealer) *pool {
 	p := &pool{
-		Asker: a, fleet: fleet, secret: secret, shared: shared, id: rand.Text(), began: time.Now(),
+		Asker: a, fleet: fleet, secret: secret, dealer: dealer, id: rand.Text(), began: time.Now(),
 		changed: make(chan struct{}), clusters: map[string]*site{}, refused: map[string]time.Time{},
 	}
 	p.ctx, p.cancel = context.WithCancel(client.WithPurpose(context.Background(), a.Purpose))

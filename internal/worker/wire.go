@@ -43,11 +43,13 @@ type news struct {
 	Questions   []question
 }
 
-// A question asks for the file key that some stanzas wrap, or else for what the command has shared under a hash.
+// A question asks for the file key that some stanzas wrap, calls a task.Offer, or else asks for what the command has shared under a hash.
 type question struct {
 	ID      uint64
 	Stanzas []*age.Stanza
 	Shared  format.Hash
+	Offer   uint64
+	Asked   []byte
 }
 
 type answer struct {

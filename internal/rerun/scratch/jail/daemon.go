@@ -3,13 +3,10 @@ package jail
 import (
 	"context"
 	"fmt"
-	"io/fs"
 	"net"
 	"os/exec"
 	"path"
 	"path/filepath"
-	"slices"
-	"strconv"
 	"syscall"
 	"time"
 )
@@ -76,22 +73,5 @@ func (d *Daemon) Discard() {
 	_ = d.jail.Drop(d.ctx, d.dir)
 }
 
-// Threads returns the ids of the server's threads. Each can be given to ProcessorTime.
-func (d *Daemon) Threads() (all []Process) {
-	entries, _ := fs.ReadDir(d.jail.Root.FS(), fmt.Sprintf("proc/%d/task", d.process)) // a process that is gone has none
-	for _, e := range entries {
-		id, _ := strconv.Atoi(e.Name()) // each is a number
-		all = append(all, Process(id))
-	}
-	return all
-}
-
-// ThreadNamed returns the server's thread with a name, or 0.
-func (d *Daemon) ThreadNamed(name string) Process {
-	for _, id := range slices.Backward(d.Threads()) {
-		if b, _ := d.jail.Root.ReadFile(fmt.Sprintf("proc/%d/comm", id)); string(b) == name+"\n" { // it may have ended
-			return id
-		}
-	}
-	return 0
-}
+// ThreadNamed returns the server's thread with a name, or 0. That can be given to ProcessorTime.
+func (d *Daemon) ThreadNamed(name string) Process { return d.jail.threadNamed(d.process, name) }

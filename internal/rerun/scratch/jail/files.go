@@ -1,23 +1,17 @@
 package jail
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"strings"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // Home is the folder in which servers and their callers can make others.
@@ -83,47 +77,8 @@ func (j *Jail) LastLines(path string) string {
 	return strings.Join(lines[max(len(lines)-most, 0):], " / ")
 }
 
-var (
-	sleeps        = regexp.MustCompile(`State:\s+S`)
-	signalPending = regexp.MustCompile(`(Sig|Shd)Pnd:\s+0*[1-9a-f]`)
-)
-
-func (j *Jail) status(p Process) []byte {
-	b, _ := j.Root.ReadFile(fmt.Sprintf("proc/%d/status", p)) // a process that is gone has none
-	return b
-}
-
-// Asleep reports whether a process has handled its signals, and waits for something.
-func (j *Jail) Asleep(p Process) bool {
-	// The file is not written in one instant, so its state is read after its signals.
-	return !signalPending.Match(j.status(p)) && sleeps.Match(j.status(p))
-}
-
-// ProcessorTime is for how long a process has run, without its waits for a core. It is 0 if the kernel does not say.
-func (j *Jail) ProcessorTime(p Process) (ran time.Duration) {
-	b, _ := j.Root.ReadFile(fmt.Sprintf("proc/%d/schedstat", p)) // the scan then fails
-	_, _ = fmt.Sscan(string(b), &ran)                            // and leaves 0
-	return ran
-}
-
-// Exited reports whether a process has ended.
-func (j *Jail) Exited(p Process) bool {
-	status := j.status(p)
-	return len(status) == 0 || bytes.Contains(status, []byte("(zombie)"))
-}
-
 // Installation returns the folders that the programs in one folder may need: it, and the libraries and data beside it.
 func Installation(bindir string) []string {
 	prefix := filepath.Dir(bindir)
 	return []string{bindir, filepath.Join(prefix, "lib"), filepath.Join(prefix, "lib64"), filepath.Join(prefix, "share")}
-}
-
-// PollTimeout returns how long a process has asked to wait in epoll, or 0 if that cannot be seen.
-func (j *Jail) PollTimeout(p Process) time.Duration {
-	b, _ := j.Root.ReadFile(fmt.Sprintf("proc/%d/syscall", p)) // the scan then fails
-	var number, ignored, timeout uint64
-	if _, err := fmt.Sscan(string(b), &number, &ignored, &ignored, &ignored, &timeout); err != nil || number != kernel.SysEpollWait {
-		return 0
-	}
-	return time.Duration(max(int32(timeout), 0)) * time.Millisecond
 }

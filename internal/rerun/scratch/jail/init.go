@@ -27,6 +27,7 @@ func init() {
 	if os.Args[0] != initName || os.Getpid() != 1 {
 		return
 	}
+	syscall.CloseOnExec(locatorFD)
 	server := rpc.NewServer()
 	if err := server.Register(new(Init)); err != nil {
 		panic(err)
@@ -82,9 +83,20 @@ func (*Init) Furnish(folders []string, _ *bool) error {
 		makeShared("/tmp"), makeShared("/dev/shm"), makeShared("/"+Home), os.MkdirAll("/etc", 0o755),
 		os.WriteFile("/etc/passwd", fmt.Appendf(nil, "scratch:x:%d:%d::/%s:/bin/sh\n", uid, gid, Home), 0o644),
 		os.WriteFile(clockLibrary, buildClockLibrary(), 0o755),
-		os.Mkdir("/proc", 0o755), unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""),
+		mountProc(),
 		unix.Unmount("/host", unix.MNT_DETACH),
 	)
+}
+
+// mountProc leaves /proc empty where the kernel allows no new one. Only MongoDB needs it, and then says so as it starts.
+func mountProc() error {
+	if err := os.Mkdir("/proc", 0o755); err != nil {
+		return err
+	}
+	if err := unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); !errors.Is(err, unix.EPERM) && !errors.Is(err, unix.EACCES) {
+		return err
+	}
+	return nil
 }
 
 // serverIDs are the user and the group that servers run as.

@@ -23,6 +23,7 @@ import (
 type Jail struct {
 	init   *exec.Cmd
 	client *rpc.Client
+	locator
 	// Root is the jail's file system. A link that a server makes in it cannot lead to the host's files.
 	Root *os.Root
 }
@@ -44,11 +45,18 @@ func New(ctx context.Context, folders []string) (*Jail, error) {
 	if err := errors.Join(requestsErr, repliesErr); err != nil {
 		return nil, err
 	}
+	ours, theirs, err := locatorSockets()
+	if err != nil {
+		return nil, err
+	}
+	defer theirs.Close()
+	cmd.ExtraFiles = []*os.File{theirs}
 	if err := cmd.Start(); err != nil {
+		ours.Close()
 		return nil, unavailable(err)
 	}
-	j := &Jail{init: cmd, client: rpc.NewClient(duplex{replies, requests})}
-	err := j.call(ctx, "Furnish", folders, new(bool))
+	j := &Jail{init: cmd, client: rpc.NewClient(duplex{replies, requests}), locator: locator{socket: ours}}
+	err = j.call(ctx, "Furnish", folders, new(bool))
 	if err == nil {
 		j.Root, err = os.OpenRoot(fmt.Sprintf("/proc/%d/root", cmd.Process.Pid))
 	}
@@ -85,6 +93,7 @@ func (j *Jail) Close() {
 		j.Root.Close()
 	}
 	j.client.Close()
+	j.socket.Close()
 	_ = j.init.Wait() // how it ended changes nothing
 }
 
@@ -150,6 +159,7 @@ func (j *Jail) Fork(ctx context.Context, dir string) (string, error) {
 
 // Drop frees a folder that Fork returned.
 func (j *Jail) Drop(ctx context.Context, fork string) error {
+	j.outerIDs.Clear() // those of its server will be given to others
 	return j.call(ctx, "Drop", fork, new(bool))
 }
 
