@@ -12,9 +12,9 @@ func ServingReaders(agent *tls.Config, cfg *Config) *tls.Config {
 	return serving(agent, cfg, "read a payload cache", RoleClient, RoleWorker, RoleRecorder)
 }
 
-// ServingJobs is the same for a worker, which admits only clients.
+// ServingJobs is the same for a worker, which admits clients, and other workers that deal for one.
 func ServingJobs(worker *tls.Config, cfg *Config) *tls.Config {
-	return serving(worker, cfg, "use a worker", RoleClient)
+	return serving(worker, cfg, "use a worker", RoleClient, RoleWorker)
 }
 
 func serving(node *tls.Config, cfg *Config, deed string, admitted ...Role) *tls.Config {

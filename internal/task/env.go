@@ -45,6 +45,9 @@ type Env struct {
 	pass     *pass
 	fleet    func() (Fleet, error)
 
+	onward     *Dealer // see Fleetwide
+	onwardOnce sync.Once
+
 	fetching, waiting time.Duration
 
 	mu     sync.Mutex

@@ -13,6 +13,8 @@ type Asker struct {
 	Purpose string       // for the audit log
 	Local   bool         // it uses no workers
 	Say     func(string) // as in task.Options
+
+	onwardOf ticket // is set if it is a worker, which deals for that command
 }
 
 // NewDealer returns a dealer of the fleet's workers, which has begun to look for them.

@@ -11,6 +11,7 @@ import (
 
 	"filippo.io/age"
 
+	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/task"
 )
@@ -22,6 +23,10 @@ type job struct {
 	ctx    context.Context // ends with the connection
 	caller string
 	owner  string
+
+	worker   *worker
+	hello    hello
+	isOnward bool
 
 	asking  chan struct{} // has a value while there may be unsent questions
 	mu      sync.Mutex
@@ -47,15 +52,27 @@ func (w *worker) serveJob(response http.ResponseWriter, request *http.Request) {
 	defer cancel()
 	conn := connectionOf(request)
 	j := &job{
-		results: newResults(w.cluster, h.Secret, w.Release), ctx: ctx, caller: conn.caller, owner: format.Sum(h.Secret[:]).String(),
+		ctx: ctx, caller: conn.caller.Name, worker: w, hello: h, isOnward: conn.caller.Role != config.RoleClient,
 		asking: make(chan struct{}, 1), awaited: map[uint64]chan answer{},
 	}
-	j.catalogs = newCatalogs(w.fleet.Borrowing(j), w.Config.Recording)
+	if j.isOnward {
+		command, err := w.commands.await(ctx, h.Ticket)
+		if err != nil {
+			http.Error(response, err.Error(), http.StatusForbidden)
+			return
+		}
+		defer context.AfterFunc(command.ctx, cancel)()
+		j.catalogs, j.results, j.owner, j.caller = command.catalogs, command.results, command.owner, command.caller
+	} else {
+		j.results, j.owner = newResults(w.cluster, h.Secret, w.Release), format.Sum(h.Secret[:]).String()
+		j.catalogs = newCatalogs(w.fleet.Borrowing(j), w.Config.Recording)
+		w.commands.add(j)
+	}
 	if !conn.job.CompareAndSwap(nil, j) {
 		http.Error(response, "a connection carries one job", http.StatusBadRequest)
 		return
 	}
-	w.Log.Info("a job begins", "for", conn.caller, "purpose", fmt.Sprintf("%.200s", h.Purpose))
+	w.Log.Info("a job begins", "for", j.caller, "onward", j.isOnward, "purpose", fmt.Sprintf("%.200s", h.Purpose))
 	w.jobs.Add(1)
 	defer w.jobs.Add(-1)
 	go func() {

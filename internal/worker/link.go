@@ -72,7 +72,7 @@ func (l *link) run(ctx context.Context, via *client.Recorder) error {
 	}
 	request.Header.Set(releaseHeader, l.pool.Release)
 	out := gob.NewEncoder(answers)
-	go func() { _ = out.Encode(hello{Secret: l.pool.secret, Purpose: l.pool.Purpose}) }() // the request fails too
+	go func() { _ = out.Encode(hello{Secret: l.pool.secret, Purpose: l.pool.Purpose, Ticket: l.pool.ticket}) }() // the request fails too
 	response, err := conn.RoundTrip(request)
 	if err != nil {
 		return err
@@ -81,6 +81,9 @@ func (l *link) run(ctx context.Context, via *client.Recorder) error {
 	defer answers.Close() // first, or closing the response would wait for it
 	if release := response.Header.Get(releaseHeader); release != l.pool.Release {
 		return otherRelease(release)
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("it refused the job: %s", response.Status)
 	}
 	for in := gob.NewDecoder(response.Body); ; {
 		var n news

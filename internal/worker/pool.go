@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -38,6 +39,7 @@ type pool struct {
 	secret [32]byte
 	shared func(format.Hash) ([]byte, error)
 	id     string
+	ticket ticket
 	began  time.Time
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -63,7 +65,7 @@ type site struct {
 
 func newPool(a Asker, fleet *client.Fleet, secret [32]byte, shared func(format.Hash) ([]byte, error)) *pool {
 	p := &pool{
-		Asker: a, fleet: fleet, secret: secret, shared: shared, id: rand.Text(), began: time.Now(),
+		Asker: a, fleet: fleet, secret: secret, shared: shared, id: rand.Text(), ticket: cmp.Or(a.onwardOf, ticket(rand.Text())), began: time.Now(),
 		changed: make(chan struct{}), clusters: map[string]*site{}, refused: map[string]time.Time{},
 	}
 	p.ctx, p.cancel = context.WithCancel(client.WithPurpose(context.Background(), a.Purpose))
@@ -209,7 +211,7 @@ func (p *pool) isAwaited(s *site) bool {
 	if time.Since(s.hadWorker) < grace || slices.ContainsFunc(p.links, isDialling) {
 		return true
 	}
-	if s.scaled && p.demandOn(s) > 0 && !p.hasRefused() {
+	if s.scaled && p.demandOn(s) > 0 && !p.hasRefused() && p.onwardOf == "" {
 		if s.neededSince.IsZero() {
 			s.neededSince = time.Now()
 			p.say("Waiting for cluster %s to start workers; --local does without them.", s.Name)

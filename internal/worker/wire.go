@@ -35,6 +35,7 @@ const (
 type hello struct {
 	Secret  [32]byte // see client.Fleet.ReadersSecret
 	Purpose string
+	Ticket  ticket // see onward.go
 }
 
 // news is a worker's state, and what it needs.

@@ -50,7 +50,9 @@ type worker struct {
 	fleet   *client.Fleet
 	cluster *client.Cluster
 	site    *task.Site
-	gate    *task.Gate
+	// The tasks that other tasks deal have a gate of their own, or else those could fill it and wait for ever.
+	gate, onwardGate *task.Gate
+	commands         commands
 
 	jobs, load       atomic.Int64
 	finished, failed atomic.Int64
@@ -76,7 +78,7 @@ func Run(ctx context.Context, o Options) error {
 	if err := os.RemoveAll(kept); err != nil {
 		return err
 	}
-	w := &worker{Options: o, fleet: fleet, cluster: fleet.Cluster(o.Cluster), site: task.NewSite(kept), gate: task.NewGate(o.Cores)}
+	w := &worker{Options: o, fleet: fleet, cluster: fleet.Cluster(o.Cluster), site: task.NewSite(kept), gate: task.NewGate(o.Cores), onwardGate: task.NewGate(o.Cores)}
 	defer w.site.Close()
 	defer o.Metrics.Show(w.figures)()
 
@@ -177,7 +179,7 @@ func (l *listener) Close() error {
 
 // A connection is one tunnel, and its job once that has begun.
 type connection struct {
-	caller string
+	caller config.Caller
 	job    atomic.Pointer[job]
 }
 
@@ -197,7 +199,7 @@ func (w *worker) serve(ctx context.Context, tunnels *listener) error {
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			caller := config.CallerOf(new(conn.(opaque).Conn.(*tls.Conn).ConnectionState()))
-			return context.WithValue(ctx, connectionKey{}, &connection{caller: caller.Name})
+			return context.WithValue(ctx, connectionKey{}, &connection{caller: caller})
 		},
 		ErrorLog: slog.NewLogLogger(w.Log.Handler(), slog.LevelDebug),
 	}
@@ -258,6 +260,9 @@ func (w *worker) run(ctx context.Context, j *job, call task.Call, l task.Listene
 			err = fmt.Errorf("%w: task %s panicked: %v", task.ErrUnfit, call.Kind, cause)
 		}
 	}()
+	if j.isOnward {
+		return w.site.Run(ctx, call, l, j, w.onwardGate)
+	}
 	return w.site.Run(ctx, call, l, j, w.gate)
 }
 

@@ -155,14 +155,14 @@ func TestAWorkerReadsOnlyWithKeysThatAnAuditedJobLends(t *testing.T) {
 	}
 }
 
-func TestOnlyAClientOpensAJobAndOnlyAWorkerOffersOne(t *testing.T) {
+func TestOnlyAClientOrAWorkerOpensATunnelAndOnlyAWorkerOffersOne(t *testing.T) {
 	f := startFleet(t)
 	startWorker(t, f, "w1", "0.8")
 	for _, role := range []config.Role{config.RoleAgent, config.RoleInjector, config.RoleRecorder, config.RoleWorker, config.RoleClient} {
 		c := f.Dial(role).Cluster("us")
 		conn, err := c.DialWorker(t.Context(), c.Recorders[0], "w1")
-		if (err == nil) != (role == config.RoleClient) {
-			t.Errorf("a job of the %s: %v", role, err)
+		if (err == nil) != (role == config.RoleClient || role == config.RoleWorker) {
+			t.Errorf("a tunnel of the %s: %v", role, err)
 		} else if err == nil {
 			must.Do(t, conn.Close())
 		}

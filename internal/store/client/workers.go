@@ -88,7 +88,7 @@ func (r *Recorder) Workers(ctx context.Context, d Demand) (w Workers, _ error) {
 }
 
 // AwaitJob offers a recorder a tunnel to a worker, and returns it once a command has begun to speak. It calls offered
-// when the recorder has the offer. The handshake fails unless the command has a client's certificate.
+// when the recorder has the offer. The handshake fails unless that has a client's certificate, or a worker's.
 func (c *Cluster) AwaitJob(ctx context.Context, r *Recorder, worker string, offered func()) (*tls.Conn, error) {
 	t, err := r.offer(ctx, OfferWorkerPath+"?"+url.Values{"worker": {worker}}.Encode(), offered)
 	if err != nil {

@@ -52,8 +52,8 @@ func mayCall(role config.Role, path string) bool {
 		return role == config.RoleClient || role == config.RoleWorker || role == config.RoleRecorder
 	case client.OfferWorkerPath, client.ResultPath:
 		return role == config.RoleWorker
-	case client.OpenWorkerPath, client.WorkersPath:
-		return role == config.RoleClient
+	case client.OpenWorkerPath, client.WorkersPath: // a worker admits another only for a client that it is serving
+		return role == config.RoleClient || role == config.RoleWorker
 	}
 	return role == config.RoleRecorder
 }
