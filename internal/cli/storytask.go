@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
@@ -33,6 +32,7 @@ import (
 type storyOrder struct {
 	Window task.WindowRef
 	Stores *scratch.Parcel // or nil
+	Pieces task.Offer[format.Hash, []byte]
 
 	// These are the command's flags. The paths are only printed, and explain has no OutputPath.
 	WindowPath, OutputPath, ScratchPath string
@@ -102,7 +102,13 @@ func (a *app) askWorker(ctx context.Context, stub *window.Window, f *rerunFlags)
 		Symptom: f.symptom, About: f.about, Traffic: f.traffic, Expect: f.expect, Delays: f.delays, Drops: f.drops, Fails: f.fails, Follow: f.follow, Budget: f.budget,
 	}
 	if l.like.Scratch != nil {
-		if order.Stores, err = l.like.Scratch.Pack(d.Share); err != nil {
+		var notes string
+		if stub.MakeCache() == nil {
+			notes = stub.Cache("backups")
+		}
+		sender := scratch.NewSender(notes)
+		order.Pieces = task.NewOffer(d, sender.Piece)
+		if order.Stores, err = l.like.Scratch.Pack(ctx, stub.To, sender); err != nil {
 			fmt.Fprintf(a.stderr, "The reruns are made here, and not on a worker, since %s.\n", printable(err.Error()))
 			return nil, nil
 		}
@@ -178,25 +184,23 @@ type keptCache struct {
 
 func (c keptCache) Close() { c.free() }
 
-// A keptStores is an unpacked scratch.Parcel. Its Set restores nothing itself.
-type keptStores struct {
-	set *scratch.Set
-	dir string
-}
-
 // takeFromWorker gives a session its window, its stores and its shelf, and returns a context with the window's cache.
 // Each thing is named by the folders of those that it was made from, so it is never used once they have been evicted.
 func (l *rerunSession) takeFromWorker(ctx context.Context, order storyOrder) (context.Context, error) {
-	var stores keptStores
-	if order.Stores != nil {
-		var err error
-		stores, err = task.Keep(ctx, l.env, "stores "+order.Stores.Name(), func(dir string) (keptStores, int64, error) {
-			set, err := order.Stores.Unpack(ctx, dir, func(hashes []format.Hash) ([][]byte, error) { return allShared(ctx, l.env, hashes) })
-			return keptStores{set, dir}, 0, err
+	var stores string
+	if parcel := order.Stores; parcel != nil {
+		ctx = scratch.WithSource(ctx, func(ctx context.Context, h format.Hash) ([]byte, error) {
+			l.advanced()
+			return order.Pieces.Ask(ctx, l.env, h)
 		})
+		dir, err := task.Keep(ctx, l.env, "backups "+parcel.BackupsName(), func(dir string) (string, int64, error) { return dir, 0, parcel.Unpack(ctx, dir) })
+		if err == nil {
+			l.like.Scratch, err = parcel.Open(dir)
+		}
 		if err != nil {
 			return nil, err
 		}
+		stores = dir + " " + parcel.Name()
 	}
 	w, err := l.env.Window(ctx, order.Window)
 	if err == nil {
@@ -213,24 +217,9 @@ func (l *rerunSession) takeFromWorker(ctx context.Context, order storyOrder) (co
 	if err != nil {
 		return nil, err
 	}
-	l.given, l.like.Scratch = inspect.New(w), stores.set.Anew()
+	l.given = inspect.New(w)
 	l.shelf = func(ctx context.Context, name string, prepare func(string) (*scope.Prepared, int64, error)) (*scope.Prepared, error) {
-		return task.Keep(ctx, l.env, fmt.Sprintf("story %q", []string{cache.dir, stores.dir, order.Symptom, order.About, name}), prepare)
+		return task.Keep(ctx, l.env, fmt.Sprintf("story %q", []string{cache.dir, stores, order.Symptom, order.About, name}), prepare)
 	}
 	return replay.WithCacheOf(ctx, cache.holder), nil
-}
-
-// allShared asks the command for many files at once, since a backup has a thousand small ones.
-func allShared(ctx context.Context, env *task.Env, hashes []format.Hash) ([][]byte, error) {
-	const atOnce = 32
-	all := make([][]byte, len(hashes))
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(atOnce)
-	for i, h := range hashes {
-		g.Go(func() (err error) {
-			all[i], err = env.Shared(ctx, h)
-			return err
-		})
-	}
-	return all, g.Wait()
 }

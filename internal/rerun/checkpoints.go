@@ -12,6 +12,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/scratch"
+	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/rerun/stores"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -31,13 +32,36 @@ func newCheckpoints(w *window.Window, memo *Memo) *checkpoints {
 	return &checkpoints{window: w, memo: memo, of: map[*baseline.Life]scratch.Checkpoint{}, statements: map[string]stores.Statement{}}
 }
 
-// addOthers returns a life for each of some clients that are not in the window.
-func (c *checkpoints) addOthers(clients []*scratch.Client) (lives []*baseline.Life) {
-	for _, client := range clients {
-		l := client.Life()
-		c.of[l], lives = client.Checkpoint, append(lives, l)
+// others returns the clients that are not in the window, for all its reruns. It returns nil if there are none.
+func (c *checkpoints) others(clients []*scratch.Client) *simkernel.Others {
+	if len(clients) == 0 {
+		return nil
 	}
-	return lives
+	others, release, _ := remember(c.memo, "others", fmt.Sprint(c.window.Hash, len(clients)), func(string) (*simkernel.Others, error) {
+		lives, of, services := scratch.LivesOf(clients), map[*baseline.Life]*scratch.Client{}, map[string]bool{}
+		for i, l := range lives {
+			of[l], services[l.Process.Service] = clients[i], true
+		}
+		statements := map[string]stores.Statement{} // they were read with no binary, so their replicas may know more
+		for _, p := range c.window.Processes {
+			if services[p.Service] && p.Segments[0].IsExact() {
+				maps.Copy(statements, c.memo.Checkpoint(c.window, p.Segments[0]).Prepared)
+			}
+		}
+		return &simkernel.Others{
+			Lives:    lives,
+			Preamble: func(l *baseline.Life, fd int32) []byte { return of[l].Preambles[fd] },
+			Prepared: func(l *baseline.Life, name string) (stores.Statement, bool) {
+				s, ok := of[l].Prepared[name]
+				if !ok {
+					s, ok = statements[name]
+				}
+				return s, ok
+			},
+		}, nil
+	})
+	release()
+	return others
 }
 
 func (c *checkpoints) read(l *baseline.Life) scratch.Checkpoint {

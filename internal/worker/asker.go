@@ -25,7 +25,7 @@ func NewDealer(a Asker) *task.Dealer {
 	}
 	o := task.Options{Fleet: newCatalogs(fleet, a.Config.Recording).Fleet, Say: a.Say, Close: fleet.Close}
 	if secret, canLend := fleet.ReadersSecret(); canLend && !a.Local {
-		o.Connect = func(d *task.Dealer) task.Pool { return newPool(a, fleet, secret, d) }
+		o.Connect = func(d *task.Dealer) task.Pool { return newPool(a, fleet, secret, d, d.Shared) }
 	}
 	return task.NewDealer(o)
 }

@@ -117,7 +117,7 @@ func (l *link) answer(out *gob.Encoder, questions []question) {
 		if q := questions[i]; q.Stanzas != nil {
 			answers[i].Bytes, err = l.pool.fleet.Unwrap(q.Stanzas)
 		} else {
-			answers[i].Bytes, err = l.pool.dealer.Shared(q.Shared)
+			answers[i].Bytes, err = l.pool.shared(q.Shared)
 		}
 		if answers[i].ID = questions[i].ID; err != nil {
 			answers[i].Error = err.Error()

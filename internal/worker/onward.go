@@ -71,7 +71,7 @@ func (j *job) Onward() *task.Dealer {
 	}
 	a := Asker{Release: j.worker.Release, Purpose: j.hello.Purpose, Say: func(text string) { j.worker.Log.Info(text) }, onwardOf: j.hello.Ticket}
 	return task.NewDealer(task.Options{Fleet: j.Fleet, Say: a.Say, Connect: func(d *task.Dealer) task.Pool {
-		return newPool(a, j.worker.fleet, [32]byte{}, func(h format.Hash) ([]byte, error) {
+		return newPool(a, j.worker.fleet, [32]byte{}, d, func(h format.Hash) ([]byte, error) {
 			if b, err := d.Shared(h); err == nil {
 				return b, nil
 			}

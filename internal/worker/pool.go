@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/task"
 )
@@ -37,6 +38,7 @@ type pool struct {
 	fleet  *client.Fleet
 	secret [32]byte
 	dealer *task.Dealer
+	shared func(format.Hash) ([]byte, error)
 	id     string
 	ticket ticket
 	began  time.Time
@@ -62,9 +64,9 @@ type site struct {
 	neededSince      time.Time // when it first had tasks and no worker
 }
 
-func newPool(a Asker, fleet *client.Fleet, secret [32]byte, dealer *task.Dealer) *pool {
+func newPool(a Asker, fleet *client.Fleet, secret [32]byte, dealer *task.Dealer, shared func(format.Hash) ([]byte, error)) *pool {
 	p := &pool{
-		Asker: a, fleet: fleet, secret: secret, dealer: dealer, id: rand.Text(), ticket: cmp.Or(a.onwardOf, ticket(rand.Text())), began: time.Now(),
+		Asker: a, fleet: fleet, secret: secret, dealer: dealer, shared: shared, id: rand.Text(), ticket: cmp.Or(a.onwardOf, ticket(rand.Text())), began: time.Now(),
 		changed: make(chan struct{}), clusters: map[string]*site{}, refused: map[string]time.Time{},
 	}
 	p.ctx, p.cancel = context.WithCancel(client.WithPurpose(context.Background(), a.Purpose))

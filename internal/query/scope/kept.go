@@ -46,7 +46,7 @@ func (s *Scope) folder(kind string) string {
 }
 
 // keptVersion is raised whenever the same name would be given to something else.
-const keptVersion = 1
+const keptVersion = 2
 
 func nameOf(inputs ...any) string {
 	return format.Sum(fmt.Appendln(nil, keptVersion, inputs)).String()[:32]

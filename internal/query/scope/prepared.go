@@ -11,6 +11,7 @@ import (
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/rerun/scratch"
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -31,10 +32,16 @@ func (p *Prepared) Close() {
 	p.rerunner.Scratch.Close()
 }
 
+// These are about what a Prepared holds for each event of its window, and for each statement of another client, in bytes.
+const memoryPerEvent, memoryPerStatement = 600, 2500
+
 // bytes is about how much memory it holds.
 func (p *Prepared) bytes() int64 {
-	const perEvent, perStore = 600, 64 << 20
-	return int64(eventsOf(p.rerunner.Window.Manifest))*perEvent + int64(len(p.rerunner.Scratch.Addresses()))*perStore
+	bytes := int64(eventsOf(p.rerunner.Window.Manifest))*memoryPerEvent + p.rerunner.Scratch.Bytes()
+	for _, c := range p.rerunner.Others {
+		bytes += int64(len(c.Said)) * memoryPerStatement
+	}
+	return bytes
 }
 
 // A recipe is what a Prepared is made of.
@@ -76,15 +83,24 @@ func (s *Scope) rerunnerOf(ctx context.Context, of recipe) (*verdict.Rerunner, e
 
 // prepare gets the window and the other clients' statements at once, and then the story and the stores.
 func (s *Scope) prepare(ctx context.Context, of recipe, dir string) (*Prepared, error) {
+	ctx = engine.WithListener(ctx, s.Doing)
+	early, cancel := context.WithCancel(ctx)
 	var reading, preparing errgroup.Group
+	defer func() {
+		cancel()
+		_ = reading.Wait() // one error is enough
+	}()
 	var clients []*scratch.Client
 	reading.Go(func() (err error) {
-		clients, err = s.otherClients(ctx, of.chosen, of.theirs)
+		clients, err = s.otherClients(early, of.chosen, of.theirs)
 		return err
+	})
+	reading.Go(func() error {
+		s.Like.Scratch.Approach(early, of.chosen.RunUp)
+		return nil
 	})
 	w, err := s.windowOf(ctx, of.chosen, of.others)
 	if err != nil {
-		_ = reading.Wait() // one error is enough
 		return nil, err
 	}
 	s.Doing("searching the recording, and restoring any stores")

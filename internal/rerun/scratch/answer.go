@@ -130,8 +130,11 @@ func (x *exchange) isAboutStirred() bool {
 // doubt returns the gravest doubt about the request's subjects, or nil.
 func (x *exchange) doubt() (gravest *engine.Doubt) {
 	c := x.client.copy
+	if lacking := c.doubtLeftOut(x.Request); lacking != nil {
+		return lacking
+	}
 	for _, subject := range x.Subjects {
-		for _, d := range []*engine.Doubt{c.plan.failed[subject], c.plan.image.Doubt(subject, c.now), c.plan.undated[subject], c.spoiled[subject], c.doubtLeftOut(subject)} {
+		for _, d := range []*engine.Doubt{c.plan.failed[subject], c.plan.image.Doubt(subject, c.now), c.plan.undated[subject], c.spoiled[subject]} {
 			if d == nil || d.Initial && c.defined[subject] {
 				continue
 			}

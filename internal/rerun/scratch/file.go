@@ -31,6 +31,9 @@ type entry struct {
 	OnlyRecordedClients bool              `yaml:"only_recorded_clients"`
 	NoExpiry            []string          `yaml:"no_expiry"`
 	Settings            map[string]string `yaml:"settings"`
+
+	archive postgres.Archive // these are as in a postgres.Engine
+	kept    string
 }
 
 // A proxyEntry is one proxy there.
@@ -189,7 +192,7 @@ func newStore(e entry) *store {
 	case "mysql":
 		s.engine = &mysql.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir, Settings: e.Settings}
 	case "postgres":
-		s.engine = &postgres.Engine{BaseBackup: e.BaseBackup, WALArchive: e.WALArchive, Dump: e.Dump, Bindir: e.Bindir}
+		s.engine = &postgres.Engine{BaseBackup: e.BaseBackup, WALArchive: e.WALArchive, Dump: e.Dump, Bindir: e.Bindir, Archive: e.archive, Kept: e.kept}
 	}
 	return s
 }

@@ -2,83 +2,21 @@ package scratch
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/stores"
-	"reprise.dev/reprise/internal/shim/preamble"
-	"reprise.dev/reprise/internal/window"
 )
 
 // A scoped rerun runs few of a store's clients. Without the others' writes, a copy could give neither the recorded answers nor an
 // account of the WAL. So each of those clients gives its recorded statements, and is not run.
 //
 // Invariant: an answer is trusted only if the copy has every recorded write from before the change that may bear on it. The
-// statements that bear on no recorded answer of the rerun's own processes are not made, and a new request for their subjects is a guess.
+// statements that bear on no recorded answer of the rerun's own processes are not made, and a new request for their rows or keys is a guess.
 // From the change on they are held back, like every request that is not of the story, and only what they add to counters is kept.
 // The rerun lists those that bear on the story's answers, and its scope then grows to run their processes; see simkernel/scope.go.
-
-// A Client is a recorded process that gives only its statements. It has no pointers to a window, so it can be stored and sent.
-type Client struct {
-	baseline.Extract
-	Checkpoint
-	Keys map[int]preamble.Keys // by the place of each connection that has TLS
-}
-
-// A Checkpoint is what a process's memory says of its connections from before its log.
-type Checkpoint struct {
-	Preambles map[int32][]byte
-	Prepared  map[string]stores.Statement
-}
-
-// A Reader gets from a window what its logs lack.
-type Reader interface {
-	// LearnRequests fills in the Said of some lives.
-	LearnRequests(ctx context.Context, w *window.Window, lives []*baseline.Life, until int64) error
-	Memory(*window.Window, *window.Segment) stores.Memory
-	Checkpoint(*window.Window, *window.Segment) Checkpoint
-}
-
-// ReadClients returns what a window's exact processes said to the servers at some addresses, from their checkpoints before one time until another.
-// A process with a gap gives several, and one with no such connection gives none.
-func ReadClients(ctx context.Context, r Reader, w *window.Window, processes []*window.Process, addresses []string, from, until int64) ([]*Client, error) {
-	lives := exactLives(processes, from, until)
-	if err := baseline.Study(w, lives, from, until); err != nil {
-		return nil, err
-	}
-	openings, conns := map[*baseline.Life][]*baseline.Opening{}, map[*baseline.Opening]*engine.Conn{}
-	var all []*engine.Conn
-	for _, l := range lives {
-		for _, o := range l.Openings {
-			if o.IsToServer() && slices.Contains(addresses, baseline.Address(o.Remote)) {
-				conns[o], openings[l] = &engine.Conn{Process: l.Process, Opening: o}, append(openings[l], o)
-				all = append(all, conns[o])
-			}
-		}
-		l.KeepOnly(openings[l])
-	}
-	lives = slices.DeleteFunc(lives, func(l *baseline.Life) bool { return openings[l] == nil })
-	if err := r.LearnRequests(ctx, w, lives, until); err != nil {
-		return nil, err
-	}
-	if err := learnKeys(ctx, w, all); err != nil {
-		return nil, err
-	}
-	var clients []*Client
-	for _, l := range lives {
-		c := &Client{Extract: l.Extract(openings[l]), Checkpoint: r.Checkpoint(w, l.Segments[0]), Keys: map[int]preamble.Keys{}}
-		for i, o := range openings[l] {
-			if keys := conns[o].Keys; keys != nil {
-				c.Keys[i] = *keys
-			}
-		}
-		clients = append(clients, c)
-	}
-	return clients, nil
-}
 
 // Addresses returns those of the stores.
 func (s *Set) Addresses() (all []string) {
@@ -96,8 +34,8 @@ func (s *Set) NeedsRunUp() bool {
 // othersOf returns the connections that the other clients had to the store, and what their checkpoints held.
 func (s *store) othersOf(run Run) (conns []*engine.Conn, checkpoints map[*baseline.Life]Checkpoint) {
 	checkpoints = map[*baseline.Life]Checkpoint{}
-	for _, client := range run.Others {
-		l := client.Life()
+	for i, l := range LivesOf(run.Others) {
+		client := run.Others[i]
 		checkpoints[l] = client.Checkpoint
 		for i, o := range l.Openings {
 			if baseline.Address(o.Remote) != s.address {
@@ -124,14 +62,55 @@ func transactionsOf(requests []*engine.Request) (all [][]*engine.Request) {
 	return all
 }
 
+// A partSet has a request for each of some parts: the first that was sent.
+type partSet struct {
+	parts map[engine.Part]*engine.Request
+	any   map[string]*engine.Request // by subject
+}
+
+func newPartSet() partSet {
+	return partSet{map[engine.Part]*engine.Request{}, map[string]*engine.Request{}}
+}
+
+func earlier(a, b *engine.Request) *engine.Request {
+	if a == nil || b != nil && b.Sent < a.Sent {
+		return b
+	}
+	return a
+}
+
+func (s partSet) add(parts []engine.Part, r *engine.Request) {
+	for _, part := range parts {
+		s.parts[part], s.any[part.Subject] = earlier(s.parts[part], r), earlier(s.any[part.Subject], r)
+	}
+}
+
+// meets returns the first request whose parts may share a row with some others, or nil.
+func (s partSet) meets(parts []engine.Part) (first *engine.Request) {
+	for _, part := range parts {
+		if part.Key == "" {
+			first = earlier(first, s.any[part.Subject])
+		} else {
+			first = earlier(first, earlier(s.parts[part], s.parts[engine.Part{Subject: part.Subject}]))
+		}
+	}
+	return first
+}
+
+// A footprint is what some requests read or write, and what they lock for longer than an instant.
+type footprint struct{ values, locks partSet }
+
+func newFootprint() footprint { return footprint{newPartSet(), newPartSet()} }
+
 // leaveOutOthers takes out of a decoded recording those transactions of the other clients that bear on no answer of the rerun's own processes.
+// A write whose answer is the same whatever its row holds can still wait for a transaction that has locked that row.
 func (p *plan) leaveOutOthers() {
-	listed, wanted := map[*engine.Request]bool{}, map[string]bool{}
+	listed, wanted := map[*engine.Request]bool{}, newFootprint()
 	want := func(requests []*engine.Request) {
 		for _, r := range requests {
-			for _, subject := range r.Subjects {
-				wanted[subject] = true
-			}
+			asks, changes := engine.PartsOf(p.image, r)
+			wanted.values.add(asks, r)
+			wanted.locks.add(keyed(changes), r)
 		}
 	}
 	for _, r := range p.recording.Requests {
@@ -155,7 +134,8 @@ func (p *plan) leaveOutOthers() {
 		before = len(undecided)
 		undecided = slices.DeleteFunc(undecided, func(t []*engine.Request) bool {
 			bears := slices.ContainsFunc(t, func(r *engine.Request) bool {
-				return r.Unsupported != "" || slices.ContainsFunc(r.Changes, func(subject string) bool { return wanted[subject] })
+				_, changes := engine.PartsOf(p.image, r)
+				return r.Unsupported != "" || wanted.values.meets(changes) != nil || r.LeavesOpen && wanted.locks.meets(changes) != nil
 			})
 			if bears {
 				want(t)
@@ -164,7 +144,8 @@ func (p *plan) leaveOutOthers() {
 			return bears
 		})
 	}
-	p.leftOut = map[string]*engine.Request{}
+	p.leftOut = newFootprint()
+	_, isDivided := p.image.(engine.Divided)
 	for _, t := range undecided {
 		writes := slices.ContainsFunc(t, func(r *engine.Request) bool { return len(r.Changes) > 0 })
 		setsUp := !writes && (len(t) > 1 || !t[0].Repeatable) // it may prepare a statement, or change a setting
@@ -172,12 +153,14 @@ func (p *plan) leaveOutOthers() {
 			continue
 		}
 		for _, r := range t {
-			listed[r] = false
-			for _, subject := range r.Changes {
-				if first := p.leftOut[subject]; first == nil || r.Sent < first.Sent {
-					p.leftOut[subject] = r
-				}
+			_, changes := engine.PartsOf(p.image, r)
+			if p.leftOut.values.add(changes, r); r.LeavesOpen {
+				p.leftOut.locks.add(changes, r)
 			}
+			if asks, _ := engine.PartsOf(p.image, r); isDivided && len(r.Answer) > 0 && len(keyed(slices.Concat(asks, changes))) > 0 {
+				p.witnesses = append(p.witnesses, r)
+			}
+			listed[r] = false
 		}
 	}
 	p.recording.Requests = slices.DeleteFunc(p.recording.Requests, func(r *engine.Request) bool { return !listed[r] })
@@ -189,9 +172,14 @@ func (p *plan) leaveOutOthers() {
 	}
 }
 
-// doubtLeftOut doubts a subject that another client wrote before the change, if the copy lacks that write.
-func (c *Copy) doubtLeftOut(subject string) *engine.Doubt {
-	write := c.plan.leftOut[subject]
+func keyed(parts []engine.Part) []engine.Part {
+	return slices.DeleteFunc(slices.Clone(parts), func(part engine.Part) bool { return part.Key == "" })
+}
+
+// doubtLeftOut doubts a request for what another client wrote before the change, if the copy lacks that write.
+func (c *Copy) doubtLeftOut(r *engine.Request) *engine.Doubt {
+	asks, changes := engine.PartsOf(c.plan.image, r)
+	write := earlier(c.plan.leftOut.values.meets(asks), c.plan.leftOut.locks.meets(keyed(changes)))
 	if write == nil || write.Sent >= c.run.Change {
 		return nil
 	}

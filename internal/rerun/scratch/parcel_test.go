@@ -1,8 +1,12 @@
 package scratch
 
 import (
+	"bytes"
+	"context"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,7 +26,12 @@ func TestAParcelHasTheSameStoresAndNamesNothingElse(t *testing.T) {
 	}
 	must(os.MkdirAll(dir+"/base/empty", 0o700))
 	must(os.Mkdir(dir+"/wal", 0o700))
-	must(os.WriteFile(dir+"/dump.rdb", []byte("keys"), 0o600))
+	const first, next = "/wal/000000010000000000000001", "/wal/000000010000000000000002"
+	must(os.WriteFile(dir+"/base/backup_label", []byte("START WAL LOCATION: 0/2028 (file "+filepath.Base(first)+")"), 0o600))
+	must(os.WriteFile(dir+first, make([]byte, 8192), 0o600))
+	keys := make([]byte, 2*pieceSize+5)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(keys) // it never fails
+	must(os.WriteFile(dir+"/dump.rdb", keys, 0o600))
 	must(os.Chtimes(dir+"/dump.rdb", written, written))
 	must(os.WriteFile(dir+"/stores.yaml", []byte(`
 stores:
@@ -31,19 +40,13 @@ stores:
 proxies: [{address: "10.0.0.2:80", timeout: 2s}]`), 0o600))
 	set, err := Load(dir + "/stores.yaml")
 	must(err)
-	shared := map[format.Hash][]byte{}
-	pack := func() (*Parcel, error) {
-		return set.Pack(func(b []byte) format.Hash {
-			shared[format.Sum(b)] = b
-			return format.Sum(b)
-		})
-	}
-	contents := func(hashes []format.Hash) (all [][]byte, _ error) {
-		for _, h := range hashes {
-			all = append(all, shared[h])
-		}
-		return all, nil
-	}
+	sender := NewSender(dir + "/notes")
+	pack := func() (*Parcel, error) { return set.Pack(t.Context(), 0, sender) }
+	var asked atomic.Int64
+	ctx, far := WithSource(t.Context(), func(ctx context.Context, h format.Hash) ([]byte, error) {
+		asked.Add(1)
+		return sender.Piece(ctx, h)
+	}), t.TempDir()
 	parcel, err := pack()
 	must(err)
 	parcel.Stores[0].Settings = map[string]string{} // which says more than none
@@ -55,27 +58,42 @@ proxies: [{address: "10.0.0.2:80", timeout: 2s}]`), 0o600))
 	if received.Stores[0].Settings == nil || received.Name() == parcel.Name() {
 		t.Error("empty settings are taken for none")
 	}
-	sent, err := received.Unpack(t.Context(), t.TempDir(), contents)
+	must(received.Unpack(ctx, far))
+	sent, err := received.Open(far)
 	must(err)
 	database, cache := sent.stores[0], sent.stores[1]
 	_, err = os.Stat(filepath.Join(database.entry.BaseBackup, "empty"))
 	must(err)
 	info, err := os.Stat(cache.entry.Snapshot)
 	must(err)
-	if !info.ModTime().Equal(written) || info.Size() != 4 || database.onlyRecorded || !cache.onlyRecorded || cache.address != "127.0.0.1:6379" || sent.declared.Proxies["10.0.0.2:80"].Timeout != 2*time.Second {
+	snapshot, err := os.ReadFile(cache.entry.Snapshot)
+	must(err)
+	if !info.ModTime().Equal(written) || !bytes.Equal(snapshot, keys) || database.onlyRecorded || !cache.onlyRecorded || cache.address != "127.0.0.1:6379" || sent.declared.Proxies["10.0.0.2:80"].Timeout != 2*time.Second {
 		t.Errorf("the stores are %+v and %+v, the snapshot is of %v, and the proxies are %v", database.entry, cache.entry, info.ModTime(), sent.declared.Proxies)
 	}
 
-	must(os.WriteFile(dir+"/wal/next", []byte("commits"), 0o600))
-	if later, err := pack(); err != nil || later.Name() == parcel.Name() {
-		t.Errorf("a parcel with more of the archive has the same name: %v", err)
+	before := asked.Load()
+	for range 2 {
+		if b, err := database.entry.archive.Read(ctx, filepath.Base(first)); len(b) != 8192 || asked.Load() != before+1 {
+			t.Errorf("a WAL file has %d bytes, after %d requests: %v", len(b), asked.Load()-before, err)
+		}
+	}
+
+	must(os.WriteFile(dir+next, []byte("commits"), 0o600))
+	later, err := pack()
+	if must(err); later.Name() == parcel.Name() || later.BackupsName() != parcel.BackupsName() {
+		t.Error("a parcel with more of the archive has the same name, or other backups")
+	}
+	must(os.WriteFile(dir+"/dump.rdb", keys[1:], 0o600))
+	if err := later.Unpack(ctx, t.TempDir()); err == nil {
+		t.Error("a backup that has changed since it was packed is unpacked")
 	}
 	must(os.Symlink(dir, dir+"/base/tablespace"))
 	if _, err := pack(); err == nil {
 		t.Error("a backup with a link is packed")
 	}
 	parcel.Stores[1].Snapshot = dir + "/dump.rdb"
-	if _, err := parcel.Unpack(t.Context(), t.TempDir(), contents); err == nil {
+	if _, err := parcel.Open(far); err == nil {
 		t.Error("a parcel may name a file of the machine that unpacks it")
 	}
 }

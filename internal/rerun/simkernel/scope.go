@@ -290,35 +290,12 @@ func (w *World) omissions() *Omissions {
 
 // findShared adds to shared the requests of the servers that speak one protocol.
 func (w *World) findShared(group []*outsider, shared map[EventID][]EventID) {
-	var lives []*baseline.Life
-	for _, p := range w.processes {
-		lives = append(lives, p.Life)
-	}
-	lives = append(lives, w.Others...)
-	all := stores.Server{Protocol: group[0].Protocol, Prepared: func(process int, name string) (stores.Statement, bool) {
-		if process < len(w.processes) {
-			return group[0].Prepared(process, name)
-		}
-		return w.Prepared(lives[process], name)
-	}}
+	all := stores.Server{Protocol: group[0].Protocol, Prepared: group[0].Prepared}
 	var asked []*stores.Call
 	events, conn := map[*stores.Call]EventID{}, 0
 	add := func(to *[]*stores.Call, c stores.Call, seq uint64) {
 		c.Conn = conn
-		*to, events[&c] = append(*to, &c), EventID{lives[c.Process].Process.ID, seq}
-	}
-	for i, l := range w.Others {
-		for _, o := range l.Openings {
-			if !slices.Contains(group, w.outside[baseline.Address(o.Remote)]) {
-				continue
-			}
-			for _, x := range o.Exchanges {
-				if len(x.Asks) > 0 && x.Asks[0].Time <= w.until {
-					add(&all.Recorded, *recordedCall(o, x, len(w.processes)+i), x.Asks[0].Seq)
-				}
-			}
-			conn++
-		}
+		*to, events[&c] = append(*to, &c), w.processes[c.Process].eventID(seq)
 	}
 	for _, server := range group {
 		for _, o := range server.openings {
@@ -336,10 +313,18 @@ func (w *World) findShared(group []*outsider, shared map[EventID][]EventID) {
 			conn++
 		}
 	}
-	for c, bearings := range all.Bearings(asked, w.changedAt) {
+	if len(asked) == 0 {
+		return
+	}
+	addresses := slices.DeleteFunc(slices.Sorted(maps.Keys(w.outside)), func(address string) bool { return !slices.Contains(group, w.outside[address]) })
+	for c, bearings := range all.Bearings(asked, w.Others.writesTo(all.Protocol, addresses), w.changedAt) {
 		for _, b := range bearings {
-			if !b.Counts {
+			switch {
+			case b.Counts:
+			case b.Write.Process >= 0:
 				shared[events[c]] = append(shared[events[c]], events[b.Write])
+			case b.Write.Sent <= w.until:
+				shared[events[c]] = append(shared[events[c]], w.Others.eventOf(b.Write))
 			}
 		}
 	}

@@ -160,8 +160,8 @@ type Options struct {
 	Advances    []Advance
 	// Scope, if set, has the only requests that are admitted.
 	Scope Scope
-	// Others are the clients of the stores that such a rerun does not run. They have only their connections to those. Prepared must serve for them too.
-	Others []*baseline.Life
+	// Others may be nil.
+	Others *Others
 	// Tolerance is how far two requests to an outside server may move, in µs, and still be taken to be in their recorded order.
 	Tolerance int64
 	// Story is a value whose guesses are of most interest; see stores.Server.

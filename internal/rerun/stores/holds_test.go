@@ -46,7 +46,7 @@ func TestAStatementHasRowsOnlyIfAllOfItIsUnderstood(t *testing.T) {
 		"select sum(n) over (order by j) from a where j between 1 and k = 1 and j = 2": false,
 	} {
 		s, rerun := stage(asking{0, read, 10, 30, ""}, asking{1, "update a set n = 2 where k = 2", 20, 20, ""})
-		if found := s.Bearings(rerun[:1], 0); len(found) == 0 != apart {
+		if found := s.Bearings(rerun[:1], nil, 0); len(found) == 0 != apart {
 			t.Errorf("%s: %+v", read, found)
 		}
 	}
@@ -146,7 +146,7 @@ func TestABinaryValueTellsRowsApartOnlyIfItsTypeDoes(t *testing.T) {
 		b, _ := (&pgproto3.Parse{Query: "select n from a where k = $1", ParameterOIDs: []uint32{c.typeOID}}).Encode(nil)
 		b, _ = (&pgproto3.Bind{ParameterFormatCodes: []int16{1}, Parameters: [][]byte{binary.BigEndian.AppendUint64(nil, c.bits)}}).Encode(b)
 		rerun[0].Request, s.Recorded[0].Request = b, b
-		if found := s.Bearings(rerun[:1], 0); len(found) != c.bearing {
+		if found := s.Bearings(rerun[:1], nil, 0); len(found) != c.bearing {
 			t.Errorf("%+v: %v", c, found)
 		}
 	}

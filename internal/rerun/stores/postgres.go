@@ -119,6 +119,11 @@ func (s *postgresSession) setUp(process int, preamble []byte) {
 	for _, m := range messages {
 		s.follow(&Call{Process: process}, m)
 	}
+	for name, parse := range s.prepared { // a preamble lacks the types that the server gave
+		if earlier, ok := s.server.statement(process, name); ok && len(parse.ParameterOIDs) == 0 {
+			parse.ParameterOIDs = readPostgresAnswer(earlier.Description).types
+		}
+	}
 	s.open, s.history, s.isWhole = nil, 0, false
 }
 

@@ -83,20 +83,23 @@ func (s *Server) decode(rerun []*Call) {
 			preambles[c.Conn], preambles[c.Twin.Conn] = s.Preamble(c.Conn), s.Preamble(c.Twin.Conn)
 		}
 	}
-	for _, calls := range [][]*Call{s.Recorded, rerun} {
-		decoders := map[int]decoder{}
-		for _, c := range calls {
-			understood := false
-			if s.Protocol != Unknown {
-				if decoders[c.Conn] == nil {
-					decoders[c.Conn] = s.newDecoder()
-					decoders[c.Conn].setUp(c.Process, preambles[c.Conn])
-				}
-				c.ops, understood = decoders[c.Conn].decode(c)
+	s.decodeCalls(s.Recorded, preambles)
+	s.decodeCalls(rerun, preambles)
+}
+
+func (s *Server) decodeCalls(calls []*Call, preambles map[int][]byte) {
+	decoders := map[int]decoder{}
+	for _, c := range calls {
+		understood := false
+		if s.Protocol != Unknown {
+			if decoders[c.Conn] == nil {
+				decoders[c.Conn] = s.newDecoder()
+				decoders[c.Conn].setUp(c.Process, preambles[c.Conn])
 			}
-			if !understood {
-				c.ops, c.troubled = []*op{opaque(c)}, httpTrouble.Match(c.Answer)
-			}
+			c.ops, understood = decoders[c.Conn].decode(c)
+		}
+		if !understood {
+			c.ops, c.troubled = []*op{opaque(c)}, httpTrouble.Match(c.Answer)
 		}
 	}
 }

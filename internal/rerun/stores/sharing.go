@@ -4,6 +4,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"reprise.dev/reprise/internal/parallel"
 )
 
 // longestTrip is how long after a request a write may have been sent, in µs, and still have reached the server first.
@@ -27,28 +29,47 @@ type Bearing struct {
 }
 
 // Bearings returns, for each of a rerun's calls, the recorded ones from a time on that wrote to its rows or keys before it.
-func (s *Server) Bearings(rerun []*Call, from int64) map[*Call][]Bearing {
+// It also looks among the writes of some other clients, which may be nil.
+func (s *Server) Bearings(rerun []*Call, others *Writes, from int64) map[*Call][]Bearing {
 	s.decode(rerun)
+	own, found := IndexWrites(s.Recorded), make([][]Bearing, len(rerun))
+	parallel.For(len(rerun), func(i int) {
+		c := rerun[i]
+		var readers []reader
+		for _, o := range c.ops {
+			readers = append(readers, readerOf(o))
+		}
+		for _, recorded := range slices.Concat(own.near(c, from, c.Sent+longestTrip), others.near(c, from, c.Sent+longestTrip)) {
+			if bears, counts := recorded.mayAffect(readers); bears {
+				found[i] = append(found[i], Bearing{recorded, counts})
+			}
+		}
+	})
 	all := map[*Call][]Bearing{}
-	for _, c := range rerun {
-		for _, recorded := range s.Recorded {
-			if recorded.Sent < from || recorded.Sent > c.Sent+longestTrip {
-				continue
-			}
-			if bears, counts := recorded.mayAffect(c); bears {
-				all[c] = append(all[c], Bearing{recorded, counts})
-			}
+	for i, c := range rerun {
+		if found[i] != nil {
+			all[c] = found[i]
 		}
 	}
 	return all
 }
 
-func (c *Call) mayAffect(other *Call) (bears, counts bool) {
+// A reader is an op, with the form of its words, which is matched once for all the writes.
+type reader struct {
+	*op
+	isConditional, isUpsert, isInsertion, isIncrement bool
+}
+
+func readerOf(o *op) reader {
+	return reader{o, conditional.MatchString(o.shape), upsert.MatchString(o.shape), insertion.MatchString(o.shape), increment.MatchString(o.shape)}
+}
+
+func (c *Call) mayAffect(readers []reader) (bears, counts bool) {
 	counts = true
 	for _, w := range c.ops {
-		for _, o := range other.ops {
-			if w.mayAffect(o) {
-				bears, counts = true, counts && increment.MatchString(w.shape) && increment.MatchString(o.shape)
+		for _, r := range readers {
+			if w.mayAffect(r) {
+				bears, counts = true, counts && r.isIncrement && increment.MatchString(w.shape)
 			}
 		}
 	}
@@ -56,15 +77,15 @@ func (c *Call) mayAffect(other *Call) (bears, counts bool) {
 }
 
 // mayAffect reports whether an op may change the answer to another.
-func (o *op) mayAffect(other *op) bool {
+func (o *op) mayAffect(other reader) bool {
 	switch {
 	case !o.writes || other.blind || !o.scope.overlaps(other.scope) || o.addsRowOutside(other.scope):
 		return false
-	case conditional.MatchString(other.shape) || other.scope.tables == nil:
+	case other.isConditional || other.scope.tables == nil:
 		return true
-	case upsert.MatchString(other.shape): // it writes one row, whatever the table holds
+	case other.isUpsert: // it writes one row, whatever the table holds
 		return false
-	case insertion.MatchString(other.shape) && insertion.MatchString(o.shape): // two rows collide only in a value
+	case other.isInsertion && (o.addsRows() || insertion.MatchString(o.shape)): // two rows collide only in a value
 		return slices.ContainsFunc(o.values, func(c cell) bool { return other.hasValue(c.text) })
 	}
 	return true
@@ -72,7 +93,7 @@ func (o *op) mayAffect(other *op) bool {
 
 // addsRowOutside reports whether an op can only add a row, which has another value in a column that a scope fixes.
 func (o *op) addsRowOutside(s scope) bool {
-	if !o.addsRows() || upsert.MatchString(o.shape) {
+	if !o.addsRows() || o.updatesOlderRow {
 		return false
 	}
 	for column, v := range s.fixed {

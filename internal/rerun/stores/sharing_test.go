@@ -35,7 +35,7 @@ func TestOnlyAWriteThatMayChangeAnAnswerBearsOnIt(t *testing.T) {
 		protocol, write := call(c[0], 2e6)
 		_, early := call(c[1], 1e6)
 		_, late := call(c[1], 3e6)
-		found, got := (&Server{Protocol: protocol, Recorded: []*Call{write}}).Bearings([]*Call{early, late}, 0), ""
+		found, got := (&Server{Protocol: protocol, Recorded: []*Call{write}}).Bearings([]*Call{early, late}, nil, 0), ""
 		for _, b := range found[late] {
 			got = map[bool]string{true: "counts", false: "bears"}[b.Counts]
 		}
@@ -56,7 +56,7 @@ func TestAStatementThatWasPreparedInTheRunUpKeepsItsScope(t *testing.T) {
 	server := &Server{Protocol: Postgres, Recorded: []*Call{call(&pgproto3.Parse{Name: name, Query: sql}), call(&pgproto3.Query{String: "insert into t (k) values ('a')"})}}
 	for key, want := range map[string]int{"a": 1, "b": 0} {
 		read := call(&pgproto3.Bind{PreparedStatement: name, Parameters: [][]byte{[]byte(key)}})
-		if found := server.Bearings([]*Call{read}, 0)[read]; len(found) != want {
+		if found := server.Bearings([]*Call{read}, nil, 0)[read]; len(found) != want {
 			t.Errorf("%d writes bear on a read of %s", len(found), key)
 		}
 	}

@@ -225,7 +225,7 @@ func (p *parser) onConflict() {
 		target = p.names()
 	}
 	maps.DeleteFunc(p.op.scope.fixed, func(column string, _ value) bool { return !slices.Contains(target, column) })
-	if !p.take("do", "nothing") {
+	if p.op.updatesOlderRow = !p.take("do", "nothing"); p.op.updatesOlderRow {
 		p.require(p.take("do", "update"))
 		for _, column := range p.assignments() {
 			delete(p.op.scope.fixed, column)

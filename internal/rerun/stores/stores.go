@@ -160,6 +160,8 @@ type op struct {
 
 	expires int64 // how long after a command its key expires, in µs, or 0
 
+	updatesOlderRow bool // it is an upsert that does more than nothing
+
 	values []cell // those of a statement that may name a row; see sharing.go
 }
 

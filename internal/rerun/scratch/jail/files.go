@@ -69,6 +69,46 @@ func (j *Jail) importFile(from, to string) error {
 	return j.Write(to, f)
 }
 
+// Export copies a folder of the jail's into an empty one of the host's. It leaves out links, and the files whose names skip picks.
+func (j *Jail) Export(ctx context.Context, from, to string, skip func(name string) bool) error {
+	var copies errgroup.Group
+	copies.SetLimit(runtime.GOMAXPROCS(0))
+	err := fs.WalkDir(j.Root.FS(), from, func(path string, entry fs.DirEntry, err error) error {
+		target := to + strings.TrimPrefix(path, from)
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.MkdirAll(target, 0o700)
+		case entry.Type().IsRegular() && !skip(entry.Name()):
+			copies.Go(func() error { return j.exportFile(path, target) })
+		}
+		return ctx.Err()
+	})
+	return errors.Join(err, copies.Wait())
+}
+
+func (j *Jail) exportFile(from, to string) error {
+	source, err := j.Root.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	f, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(f, source)
+	return errors.Join(err, f.Close())
+}
+
+// Bytes is how much memory the jail's files take, but for those of its forks.
+func (j *Jail) Bytes() int64 {
+	var stat syscall.Statfs_t
+	_ = syscall.Statfs(j.Root.Name(), &stat) // one that has ended takes none
+	return int64(stat.Blocks-stat.Bfree) * int64(stat.Bsize)
+}
+
 // LastLines returns the end of a program's output, on one line, for an error message.
 func (j *Jail) LastLines(path string) string {
 	const most = 6

@@ -34,7 +34,10 @@ type catalog struct {
 	database, owner string
 	databases       []string
 
+	keyed map[string]keyedTable
+
 	effects sync.Map // of statements, by their words
+	parsed  sync.Map // see parse
 }
 
 const (
@@ -100,7 +103,7 @@ func readCatalog(s *server) (*catalog, error) {
 			}
 		}
 	}
-	return c, nil
+	return c, c.readKeys(s)
 }
 
 func (c *catalog) allTables() []string { return union(slices.Collect(maps.Values(c.tables)), nil) }

@@ -1,68 +1,14 @@
 package postgres
 
 import (
-	"bytes"
-	"fmt"
 	"maps"
 	"slices"
-	"sort"
+
+	"reprise.dev/reprise/internal/parallel"
 )
 
 // A recorded commit's time is known only to within the hosts' clock error, so in a busy store some commit is always in flight, and
 // no time says which of them an image holds. This file finds each transaction's own commit in the WAL, by a value that it stored.
-
-// A walRange is where one record is.
-type walRange struct{ lsn, size uint64 }
-
-func parseLSN(text string) uint64 {
-	var high, low uint64
-	_, _ = fmt.Sscanf(text, "%X/%X", &high, &low) // pg_waldump printed it
-	return high<<32 | low
-}
-
-// The WAL's pages, and their headers. The first page of a file has the long one.
-const walPage, pageHeader, longPageHeader = 8192, 24, 40
-
-// readRecord returns the bytes of a record, without the headers of the pages that it crosses. File returns the contents of the n-th file.
-func readRecord(r walRange, fileSize uint64, file func(n uint64) []byte) (b []byte) {
-	for at := r.lsn; uint64(len(b)) < r.size; {
-		if at%fileSize == 0 {
-			at += longPageHeader
-		} else if at%walPage == 0 {
-			at += pageHeader
-		}
-		contents, size := file(at/fileSize), min(r.size-uint64(len(b)), walPage-at%walPage)
-		if uint64(len(contents)) < at%fileSize+size {
-			break
-		}
-		b = append(b, contents[at%fileSize:][:size]...)
-		at += size
-	}
-	return b
-}
-
-// readRows fills in the rows of the commits that readTables has seen.
-func (w *wal) readRows() {
-	info, err := w.jail.Root.Stat(walDir + "/" + w.firstSegment)
-	if err != nil {
-		return
-	}
-	size := uint64(info.Size())
-	files := map[uint64][]byte{}
-	file := func(n uint64) []byte {
-		if files[n] == nil {
-			delete(files, n-2) // records come nearly in order
-			name := fmt.Sprintf("%s/%s%08X%08X", walDir, w.firstSegment[:8], n*size>>32, n%(1<<32/size))
-			files[n], _ = w.jail.Root.ReadFile(name) // its commits then match no transaction
-		}
-		return files[n]
-	}
-	for _, c := range w.commits {
-		for _, r := range c.records {
-			c.rows = append(c.rows, readRecord(r, size, file)...)
-		}
-	}
-}
 
 // shortestMark is the length of a value that a row is unlikely to hold by chance.
 const shortestMark = 8
@@ -81,13 +27,15 @@ func (w *wal) findCommits(all []*transaction, offset int64) int64 {
 	for i, c := range w.commits {
 		clocks[i] = max(c.clock, clocks[max(i-1, 0)])
 	}
-	claims := map[int][]*transaction{}
+	maps.DeleteFunc(writers, func(v string, n int) bool { return n > 1 || len(v) < shortestMark })
+	holders, claims := w.holders(slices.Sorted(maps.Keys(writers))), map[int][]*transaction{}
 	for _, t := range all {
 		var found []int
-		first := sort.Search(len(clocks), func(i int) bool { return clocks[i] >= t.last().Sent+offset-maxSkew })
 		for _, v := range t.writtenValues() {
-			if len(v) >= shortestMark && writers[v] == 1 {
-				found = append(found, w.holding([]byte(v), first, t.last().Finished+offset+maxSkew)...)
+			for _, i := range holders[v] {
+				if clocks[i] >= t.last().Sent+offset-maxSkew && w.commits[i].clock <= t.last().Finished+offset+maxSkew {
+					found = append(found, i)
+				}
 			}
 		}
 		if len(slices.Compact(found)) == 1 && t.wrote() {
@@ -107,19 +55,47 @@ func (w *wal) findCommits(all []*transaction, offset int64) int64 {
 		offset = (least + most) / 2
 	}
 	for i, only := range claims {
-		only[0].committedAt = clocks[i] - offset
+		only[0].committedAt, w.commits[i].madeBy = clocks[i]-offset, only[0].last()
 	}
 	return offset
 }
 
-// holding returns the places of the commits whose rows hold a value, from a place up to a clock.
-func (w *wal) holding(value []byte, first int, until int64) (found []int) {
-	for i := first; i < len(w.commits) && w.commits[i].clock <= until; i++ {
-		if bytes.Contains(w.commits[i].rows, value) {
-			found = append(found, i)
+// holders returns, for each of some values, the places of the commits whose rows hold it. It reads the rows once, and looks up
+// every mark in them. Each value is filed under that one of its marks which the fewest others are.
+func (w *wal) holders(values []string) map[string][]int {
+	type filed struct {
+		value string
+		at    int // where its mark is
+	}
+	byMark := map[[shortestMark]byte][]filed{}
+	for _, v := range values {
+		markAt := func(at int) [shortestMark]byte { return [shortestMark]byte([]byte(v[at : at+shortestMark])) }
+		best := len(v) - shortestMark
+		for at := best - 1; at >= 0 && len(byMark[markAt(best)]) > 0; at-- {
+			if len(byMark[markAt(at)]) < len(byMark[markAt(best)]) {
+				best = at
+			}
+		}
+		byMark[markAt(best)] = append(byMark[markAt(best)], filed{v, best})
+	}
+	held := make([][]string, len(w.commits))
+	parallel.For(len(held), func(i int) {
+		rows := w.commits[i].rows
+		for at := 0; at+shortestMark <= len(rows); at++ {
+			for _, f := range byMark[[shortestMark]byte(rows[at:])] {
+				if from := at - f.at; from >= 0 && string(rows[from:min(from+len(f.value), len(rows))]) == f.value && !slices.Contains(held[i], f.value) {
+					held[i] = append(held[i], f.value)
+				}
+			}
+		}
+	})
+	holders := map[string][]int{}
+	for i, values := range held {
+		for _, v := range values {
+			holders[v] = append(holders[v], i)
 		}
 	}
-	return found
+	return holders
 }
 
 func (t *transaction) writtenValues() (values []string) {

@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 )
@@ -31,18 +30,5 @@ func TestABusyStoreIsRestoredBetweenTwoOfItsCommits(t *testing.T) {
 		if r := recorded[i^1].last(); r.Restored != (c.clock <= m.state.At) || r.Restored && r.Finished >= change {
 			t.Errorf("the commit at %d µs is restored: %v", c.clock, r.Restored)
 		}
-	}
-}
-
-func TestARecordIsReadAcrossPagesAndFiles(t *testing.T) {
-	const size = 2 * walPage
-	file := func(uint64) []byte {
-		b := bytes.Repeat([]byte("r"), size)
-		clear(b[:longPageHeader])
-		clear(b[walPage:][:pageHeader])
-		return b
-	}
-	if b := readRecord(walRange{walPage - 8, size}, size, file); !bytes.Equal(b, bytes.Repeat([]byte("r"), size)) {
-		t.Errorf("it reads %d bytes, of which %d are of headers", len(b), bytes.Count(b, []byte{0}))
 	}
 }

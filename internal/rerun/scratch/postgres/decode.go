@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/stores"
 )
@@ -29,6 +30,7 @@ type detail struct {
 	parse          *pgproto3.Parse
 	formats        []int16 // of its last statement's results
 	pins           []pin
+	asks, changes  []engine.Part // see rows.go
 }
 
 func detailOf(r *engine.Request) *detail { return r.Detail.(*detail) }
@@ -44,6 +46,7 @@ type decoder struct {
 
 	open, copying bool
 	transaction   engine.Meaning // the sum of the open one's statements
+	asks, changes []engine.Part  // likewise
 }
 
 // newDecoder returns a decoder that has seen a connection's preamble, and the given requests.
@@ -54,7 +57,7 @@ func (m *image) newDecoder(c *engine.Conn, past []*engine.Request) *decoder {
 		d.decode(&engine.Request{Bytes: rest[:size]})
 		rest = rest[size:]
 	}
-	d.open, d.transaction = false, engine.Meaning{}
+	d.open, d.transaction, d.asks, d.changes = false, engine.Meaning{}, nil, nil
 	for _, r := range past {
 		d.decode(&engine.Request{Bytes: r.Bytes})
 	}
@@ -69,7 +72,8 @@ func (m *image) Decoder(c *engine.Conn, past []*engine.Request) func(*engine.Req
 var randomUUID = regexp.MustCompile(`[0-9a-f]{8}-[0-9a-f]{4}-[47][0-9a-f]{3}-[0-9a-f]{4}-[0-9a-f]{12}`)
 
 func (m *image) decodeRecording() {
-	for _, c := range m.recording.Conns {
+	parallel.For(len(m.recording.Conns), func(i int) {
+		c := m.recording.Conns[i]
 		d := m.newDecoder(c, nil)
 		for _, r := range c.Requests {
 			d.decode(r)
@@ -79,7 +83,7 @@ func (m *image) decodeRecording() {
 				r.Interrupted = e.Code == queryCanceled
 			}
 		}
-	}
+	})
 }
 
 // startupOf returns the parameters with which a recorded connection logged in, or nil if they are not known.
@@ -104,7 +108,8 @@ func (d *decoder) decode(r *engine.Request) {
 	r.LeavesOpen = d.open || d.copying
 	d.transaction.Subjects, d.transaction.Changes = union(d.transaction.Subjects, r.Subjects), union(d.transaction.Changes, r.Changes)
 	d.transaction.Values = union(d.transaction.Values, r.Values)
-	if r.Ends {
+	if d.asks, d.changes = append(d.asks, detail.asks...), append(d.changes, detail.changes...); r.Ends {
+		detail.asks, detail.changes = slices.Clip(d.asks), slices.Clip(d.changes)
 		r.Subjects, r.Changes, r.Values = d.transaction.Subjects, d.transaction.Changes, d.transaction.Values
 	}
 	r.Late = !r.LeavesOpen && len(r.Changes) > 0 && !detail.sleeps && detail.sessionLock <= 0
@@ -112,7 +117,7 @@ func (d *decoder) decode(r *engine.Request) {
 	r.Claims = detail.sessionLock > 0
 	r.FreesAll = slices.Contains(detail.words, "pg_advisory_unlock_all") || slices.Equal(detail.words, []string{"discard", "all"})
 	if !r.LeavesOpen {
-		d.transaction = engine.Meaning{}
+		d.transaction, d.asks, d.changes = engine.Meaning{}, nil, nil
 	}
 }
 
@@ -142,7 +147,7 @@ func (d *decoder) follow(r *engine.Request, m message) (err error) {
 	case 'Q':
 		var query pgproto3.Query
 		err = query.Decode(m.Body)
-		d.execute(r, &pgproto3.Parse{Query: query.String}, nil, func() []byte { return encode(&query) })
+		d.execute(r, &pgproto3.Parse{Query: query.String}, nil, nil, func() []byte { return encode(&query) })
 	case 'c', 'f':
 		r.Ends, r.Statement, r.Repeatable, d.copying = true, "the rows of a COPY", false, false
 	case 'D', 'E', 'S', 'X', 'd':
@@ -192,7 +197,7 @@ func (d *decoder) followBind(r *engine.Request, bind *pgproto3.Bind) {
 		values = append(values, stores.ShowParameter(b, formatOf(bind.ParameterFormatCodes, i) == 1, r.ClientClock))
 	}
 	detailOf(r).formats = bind.ResultFormatCodes
-	d.execute(r, parse, values, func() []byte {
+	d.execute(r, parse, bind, values, func() []byte {
 		unnamed := *bind
 		unnamed.PreparedStatement, unnamed.DestinationPortal = "", ""
 		return encode(&pgproto3.Parse{Query: parse.Query, ParameterOIDs: parse.ParameterOIDs}, &unnamed, &pgproto3.Execute{}, &pgproto3.Sync{})
@@ -207,17 +212,20 @@ func formatOf(codes []int16, i int) int16 {
 }
 
 // execute adds some SQL to a request's meaning. Alone returns a request that runs only that.
-func (d *decoder) execute(r *engine.Request, parse *pgproto3.Parse, values []string, alone func() []byte) {
+func (d *decoder) execute(r *engine.Request, parse *pgproto3.Parse, bind *pgproto3.Bind, values []string, alone func() []byte) {
 	detail, text := detailOf(r), parse.Query
 	if len(values) > 0 {
 		text += " [" + strings.Join(values, ", ") + "]"
 	}
 	r.Text = strings.TrimPrefix(r.Text+"; "+text, "; ")
 	r.Statement, r.Values = r.Statement+parse.Query+";", append(r.Values, values...)
-	statements, settings := stores.Words(parse.Query), 0
-	for _, words := range statements {
+	parsed := d.image.catalog.parse(parse.Query)
+	asks, changes := d.image.catalog.partsOf(parsed, parse, bind)
+	detail.asks, detail.changes = append(detail.asks, asks...), append(detail.changes, changes...)
+	statements, settings := parsed.statements, 0
+	for i, words := range statements {
 		detail.statements, detail.words, detail.parse = detail.statements+1, words, parse
-		verb, effect := words[0], d.image.catalog.effectOf(words)
+		verb, effect := words[0], parsed.effects[i]
 		r.Repeatable = r.Repeatable && !effect.writes && !effect.sleeps && (verb == "select" || verb == "with")
 		switch {
 		case verb == "begin", verb == "start":

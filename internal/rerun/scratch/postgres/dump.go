@@ -55,8 +55,8 @@ func (m *image) loadDump(ctx context.Context, dump string, latest int64) (_ *ser
 
 var quoteSetting = strings.NewReplacer(`\`, `\\`, `'`, `\'`)
 
-func (m *image) trustEveryone() error {
-	return m.jail.Write(hbaFile, strings.NewReader("local all all trust\n"))
+func (in installation) trustEveryone() error {
+	return in.jail.Write(hbaFile, strings.NewReader("local all all trust\n"))
 }
 
 // importDump puts the dump in the jail as a script. It may be one already, or in pg_dump's custom format, and either may be gzipped.

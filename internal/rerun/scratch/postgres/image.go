@@ -38,13 +38,7 @@ type datedDoubt struct {
 // Restore is for engine.Engine.
 func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, latest int64) (_ engine.Image, err error) {
 	m := &image{recording: recording, fromWAL: e.Dump == "", catalog: new(catalog), doubts: map[string]datedDoubt{}}
-	var version []byte
-	if e.BaseBackup != "" {
-		if version, err = os.ReadFile(e.BaseBackup + "/PG_VERSION"); err != nil {
-			return nil, fmt.Errorf("base_backup must be a folder that pg_basebackup made in the plain format; unpack a tar file first: %w", err)
-		}
-	}
-	if m.bindir, err = e.findBindir(strings.TrimSpace(string(version))); err != nil {
+	if m.bindir, err = e.findServer(); err != nil {
 		return nil, err
 	}
 	if m.jail, err = jail.New(ctx, jail.Installation(m.bindir)); err != nil {
@@ -55,6 +49,17 @@ func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, lates
 		return nil, err
 	}
 	return m, nil
+}
+
+// findServer returns the folder of the programs that suit the backup.
+func (e *Engine) findServer() (_ string, err error) {
+	var version []byte
+	if e.BaseBackup != "" {
+		if version, err = os.ReadFile(e.BaseBackup + "/PG_VERSION"); err != nil {
+			return "", fmt.Errorf("base_backup must be a folder that pg_basebackup made in the plain format; unpack a tar file first: %w", err)
+		}
+	}
+	return e.findBindir(strings.TrimSpace(string(version)))
 }
 
 func (m *image) restore(ctx context.Context, e *Engine, latest int64) (err error) {

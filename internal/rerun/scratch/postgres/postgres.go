@@ -15,6 +15,10 @@ type Engine struct {
 	BaseBackup, WALArchive string
 	Dump                   string
 	Bindir                 string // may be ""
+	// Archive, if set, stands for WALArchive.
+	Archive Archive
+	// Kept is a folder for the waypoints of this base backup alone, or "".
+	Kept string
 }
 
 // Protocol is for engine.Engine.

@@ -1,11 +1,13 @@
 package postgres
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,62 +15,56 @@ import (
 	"reprise.dev/reprise/internal/rerun/scratch/jail"
 )
 
-var (
-	labelStart     = regexp.MustCompile(`START WAL LOCATION: (\w+/\w+) \(file (\w{24})\)`)
-	segmentName    = regexp.MustCompile(`^[0-9A-F]{24}$`)
-	checkpointTime = regexp.MustCompile(`Time of latest checkpoint: +(.*)`)
-)
+const walDir = imageDir + "/pg_wal"
+
+// longestTransaction is for how long before its commit a transaction's writes are looked for, in µs.
+const longestTransaction = 10_000_000
+
+var recoverySettings = []string{"recovery_target_timeline=current", "recovery_target_inclusive=off", "wal_recycle=off"}
 
 // recover restores the base backup, replays its WAL up to some time no later than latest, and returns the server.
 func (m *image) recover(ctx context.Context, e *Engine, latest int64) (*server, *wal, error) {
-	log, err := m.importBackup(ctx, e)
+	files, err := e.openSeries(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := log.readCommits(ctx); err != nil {
-		return nil, nil, err
+	if spaces, _ := os.ReadDir(e.BaseBackup + "/pg_tblspc"); len(spaces) > 0 {
+		return nil, nil, errors.New("the base backup has tablespaces, which are outside its folder; use a dump")
 	}
-	all := transactions(m.recording)
-	m.state.Offset = log.align(all, m.recording.ClockOffset(), latest)
-	began, err := m.backupTime(ctx)
+	offset := m.recording.ClockOffset()
+	log, err := readWAL(ctx, files, min(m.recording.From, latest)-longestTransaction-maxSkew+offset, m.recording.Until+2*maxSkew+offset)
 	if err != nil {
 		return nil, nil, err
 	}
-	if began.UnixMicro() > latest+m.state.Offset {
-		return nil, nil, fmt.Errorf("the base backup is of %s, which is after the change; use an older one", began.Format(time.RFC3339))
+	if _, err := os.Stat(e.BaseBackup + "/postgresql.conf"); err != nil { // Debian keeps it in /etc
+		m.state.LacksSettings = &engine.Doubt{Why: "the base backup has no postgresql.conf", Remedy: "copy the server's postgresql.conf into the base backup"}
 	}
-	if log.forks && log.firstAfter(latest+m.state.Offset) == nil {
-		return nil, nil, errors.New("wal_archive has a later timeline, and that of the base backup has no commit after the change, so a failover may have come between; use a base backup from after it, or an archive without it")
+	var zone string
+	if m.state.LacksSettings != nil {
+		zone = m.timeZoneSetting()
 	}
-	log.begun = began.Add(time.Second).UnixMicro()
-	if lacking := log.firstLacking(all, m.state.Offset); lacking != nil {
-		if !m.recording.Whole && lacking.last().Sent < latest {
-			return nil, nil, engine.ErrNeedsWholeWindow
-		}
-		latest = min(latest, lacking.last().Sent)
-		m.lacksLog = true
-	}
-	surelyQuiet := quietTime(all, m.recording.From, latest)
-	const longestTransaction = 10_000_000 // µs
-	if err := log.readTables(ctx, surelyQuiet-longestTransaction+m.state.Offset, m.recording.Until+m.state.Offset); err != nil {
+	first, began, err := m.importWaypoint(ctx, files, e.approach(ctx, m.bindir, files, log.from), zone)
+	if err != nil {
 		return nil, nil, err
 	}
-	log.readRows()
-	m.state.Offset = log.findCommits(all, m.state.Offset)
-	m.state.At, m.committedAt = quietTime(all, m.recording.From, latest), map[*engine.Request]int64{}
-	for _, t := range all {
-		m.committedAt[t.last()] = t.committedAt
+	if err := m.chooseTime(log, began, latest); err != nil {
+		return nil, nil, err
 	}
 
-	// A server in single-user mode recovers, and then makes a superuser without our knowing the name of one.
-	recovery := []string{"restore_command=false", "recovery_target_timeline=current", "recovery_target_action=promote", "default_transaction_read_only=off"}
+	recovery, end := slices.Concat(recoverySettings, []string{"restore_command=false", "recovery_target_action=promote", "default_transaction_read_only=off"}), log.to
 	if next := log.firstAfter(m.state.At + m.state.Offset); next != nil {
-		recovery = append(recovery, "recovery_target_lsn="+next.lsn, "recovery_target_inclusive=off")
+		recovery = append(recovery, "recovery_target_lsn="+showLSN(next.lsn))
 	}
+	if uint64(end-first)*files.size > waypointSpacing/4 {
+		recovery = append(recovery, "shared_buffers=512MB")
+	}
+	engine.Tell(ctx, "recovering PostgreSQL to the story")
+	if err := files.each(ctx, first, end, func(i int, contents []byte) error { return m.addWAL(files.files[i].name, contents) }); err != nil {
+		return nil, nil, err
+	}
+	// A server in single-user mode recovers, and then makes a superuser without our knowing the name of one.
 	const script = jail.Home + "/role.sql"
-	err = errors.Join(m.trustEveryone(), m.jail.Write(imageDir+"/recovery.signal", strings.NewReader("")),
-		m.jail.Write(script, strings.NewReader("create role "+superuser+" superuser login\n")))
-	if err != nil {
+	if err := m.jail.Write(script, strings.NewReader("create role "+superuser+" superuser login\n")); err != nil {
 		return nil, nil, err
 	}
 	if err := m.run(ctx, script, "postgres", append(append([]string{"--single"}, serverArgs(imageDir, recovery...)...), "template1")...); err != nil {
@@ -78,53 +74,75 @@ func (m *image) recover(ctx context.Context, e *Engine, latest int64) (*server, 
 	return s, log, err
 }
 
-// importBackup copies the base backup into the jail, with the archived WAL that follows it.
-func (m *image) importBackup(ctx context.Context, e *Engine) (*wal, error) {
-	label, _ := os.ReadFile(e.BaseBackup + "/backup_label") // the match fails without it
-	start := labelStart.FindStringSubmatch(string(label))
-	if start == nil {
-		return nil, fmt.Errorf("%s has no backup_label that can be read, so it is not a base backup; make one with pg_basebackup", e.BaseBackup)
+// chooseTime finds the store's clock, and the time of the image. It is given when the backup began.
+func (m *image) chooseTime(log *wal, began time.Time, latest int64) error {
+	all := transactions(m.recording)
+	m.state.Offset = log.align(all, m.recording.ClockOffset(), latest)
+	if began.UnixMicro() > latest+m.state.Offset {
+		return fmt.Errorf("the base backup is of %s, which is after the change; use an older one", began.Format(time.RFC3339))
 	}
-	if spaces, _ := os.ReadDir(e.BaseBackup + "/pg_tblspc"); len(spaces) > 0 {
-		return nil, errors.New("the base backup has tablespaces, which are outside its folder; use a dump")
+	if log.forks && log.firstAfter(latest+m.state.Offset) == nil {
+		return errors.New("wal_archive has a later timeline, and that of the base backup has no commit after the change, so a failover may have come between; use a base backup from after it, or an archive without it")
 	}
-	if err := errors.Join(m.jail.Import(ctx, e.BaseBackup, imageDir), m.jail.Mkdir(walDir)); err != nil {
-		return nil, err
-	}
-	for _, name := range []string{"standby.signal", "postmaster.pid"} {
-		_ = m.jail.Root.Remove(imageDir + "/" + name) // most backups have neither
-	}
-	if _, err := m.jail.Root.Stat(imageDir + "/postgresql.conf"); err != nil { // Debian keeps it in /etc
-		m.state.LacksSettings = &engine.Doubt{Why: "the base backup has no postgresql.conf", Remedy: "copy the server's postgresql.conf into the base backup"}
-		if err := m.jail.Write(imageDir+"/postgresql.conf", strings.NewReader("max_connections = 1000\n"+m.timeZoneSetting())); err != nil {
-			return nil, err
+	log.begun = max(log.begun, began.Add(time.Second).UnixMicro())
+	if lacking := log.firstLacking(all, m.state.Offset); lacking != nil {
+		if !m.recording.Whole && lacking.last().Sent < latest {
+			return engine.ErrNeedsWholeWindow
 		}
+		latest = min(latest, lacking.last().Sent)
+		m.lacksLog = true
 	}
-	archived, err := os.ReadDir(e.WALArchive)
-	if err != nil {
-		return nil, err
+	m.state.Offset = log.findCommits(all, m.state.Offset)
+	m.state.At, m.committedAt = quietTime(all, m.recording.From, latest), map[*engine.Request]int64{}
+	for _, t := range all {
+		m.committedAt[t.last()] = t.committedAt
 	}
-	first, forks := start[2], false
-	for _, file := range archived {
-		forks = forks || segmentName.MatchString(file.Name()) && file.Name()[:8] > first[:8]
-		if name := strings.TrimSuffix(file.Name(), ".partial"); segmentName.MatchString(name) && name[:8] == first[:8] && name >= first {
-			if err := m.jail.Import(ctx, e.WALArchive+"/"+file.Name(), walDir+"/"+name); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return &wal{installation: m.installation, start: start[1], firstSegment: first, forks: forks}, nil
+	return nil
 }
 
-// backupTime returns the second in which the backup began.
-func (m *image) backupTime(ctx context.Context) (time.Time, error) {
-	if err := m.run(ctx, "", "pg_controldata", "/"+imageDir); err != nil {
-		return time.Time{}, err
+var (
+	checkpointTime = regexp.MustCompile(`Time of latest checkpoint: +(.*)`)
+	checkpointRedo = regexp.MustCompile(`Latest checkpoint's REDO location: +(\w+)/(\w+)`)
+)
+
+// importWaypoint copies one into the jail, ready to recover. It returns the first file that this needs, and the second in which
+// its checkpoint began. A backup with no settings is given some more.
+func (in installation) importWaypoint(ctx context.Context, s *series, from waypoint, settings string) (first int, began time.Time, err error) {
+	const ours = "# from Reprise\n"
+	j := in.jail
+	if err := errors.Join(j.Import(ctx, from.dir, imageDir), j.Mkdir(walDir), in.trustEveryone(), j.Write(imageDir+"/recovery.signal", strings.NewReader(""))); err != nil {
+		return 0, began, err
 	}
-	output, err := m.jail.Root.ReadFile(outputOf("pg_controldata"))
-	match := checkpointTime.FindSubmatch(output)
-	if match == nil {
-		return time.Time{}, errors.Join(errors.New("pg_controldata does not give the time of the backup"), err)
+	for _, name := range []string{"standby.signal", "postmaster.pid"} {
+		_ = j.Root.Remove(imageDir + "/" + name) // most backups have neither
 	}
-	return time.Parse(time.ANSIC, string(match[1]))
+	if has, err := j.Root.ReadFile(imageDir + "/postgresql.conf"); err != nil || bytes.HasPrefix(has, []byte(ours)) {
+		if err := j.Write(imageDir+"/postgresql.conf", strings.NewReader(ours+"max_connections = 1000\n"+settings)); err != nil {
+			return 0, began, err
+		}
+	}
+	if err := in.run(ctx, "", "pg_controldata", "/"+imageDir); err != nil {
+		return 0, began, err
+	}
+	output, err := j.Root.ReadFile(outputOf("pg_controldata"))
+	at, redo := checkpointTime.FindStringSubmatch(string(output)), checkpointRedo.FindStringSubmatch(string(output))
+	if at == nil || redo == nil {
+		return 0, began, errors.Join(errors.New("pg_controldata does not give the time of the backup"), err)
+	}
+	if from.next > 0 { // a base backup begins at its label
+		first = min(s.placeOf(max(hexadecimal(redo[1])<<32|hexadecimal(redo[2]), s.start)), from.next)
+	}
+	began, err = time.Parse(time.ANSIC, at[1])
+	return first, began, err
 }
+
+// addWAL gives the server a file, which has its name only once it is whole.
+func (in installation) addWAL(name string, contents []byte) error {
+	const draft = walDir + "/draft"
+	if err := in.jail.Write(draft, bytes.NewReader(contents)); err != nil {
+		return err
+	}
+	return in.jail.Root.Rename(draft, walDir+"/"+name)
+}
+
+func showLSN(lsn uint64) string { return fmt.Sprintf("%X/%X", lsn>>32, uint32(lsn)) }

@@ -110,7 +110,7 @@ func (m *image) start(ctx context.Context, dir string) (s *server, err error) {
 		return nil, err
 	}
 	more := []string{"unix_socket_directories=/" + s.sockets}
-	if n := len(m.recording.Conns); n > manyConnections { // the live server may have been near its limit, and a copy has sessions of its own
+	if n := m.usedConnections(); n > manyConnections { // the live server may have been near its limit, and a copy has sessions of its own
 		more = append(more, fmt.Sprint("max_connections=", min(2*n, 5000)+100))
 	}
 	args := append([]string{m.bindir + "/postgres"}, serverArgs(dir, more...)...)
@@ -126,6 +126,16 @@ func (m *image) start(ctx context.Context, dir string) (s *server, err error) {
 		}
 	}
 	return nil, ctx.Err()
+}
+
+// usedConnections leaves out those of other clients that make no request of a copy.
+func (m *image) usedConnections() (n int) {
+	for _, c := range m.recording.Conns {
+		if last := len(c.Requests) - 1; !c.IsOther || last >= 0 && !c.Requests[last].Restored {
+			n++
+		}
+	}
+	return n
 }
 
 // admin returns a superuser's connection to a database.

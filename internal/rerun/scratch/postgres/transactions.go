@@ -197,9 +197,13 @@ func restoreInOrder(requests []*engine.Request) {
 // the server early, unlike one whose time went on writing its commit to disk.
 func markLockWaits(all []*transaction) {
 	const noticeable = 2000 // µs
-	for i, t := range all {
+	long := slices.DeleteFunc(slices.Clone(all), func(t *transaction) bool { return len(t.requests) == 1 })
+	for _, t := range all {
 		r := t.last()
-		for _, later := range all[i+1:] {
+		for len(long) > 0 && long[0].last().Sent <= r.Sent {
+			long = long[1:]
+		}
+		for _, later := range long {
 			end := later.last()
 			if !r.Late || r.Ends || end.Sent >= r.Answered {
 				break

@@ -52,13 +52,14 @@ func (m *image) doubtUnlogged(log *wal, all []*transaction) {
 func (m *image) doubtUnexplained(log *wal, all []*transaction) {
 	m.doubt(m.catalog.unlogged, 0, &engine.Doubt{Why: "a base backup does not hold unlogged tables", Remedy: "use a dump"})
 	pending := slices.DeleteFunc(slices.Clone(all), func(t *transaction) bool { return !t.mayCommit() || t.beganBeforeLog || t.last().Restored })
+	known := m.pairKnown(log, &pending)
 	slices.SortStableFunc(pending, func(a, b *transaction) int { return cmp.Compare(a.earliestCommit(), b.earliestCommit()) })
 	beganBeforeLog := slices.DeleteFunc(slices.Clone(all), func(t *transaction) bool { return !t.beganBeforeLog })
 	var flying []*transaction
 	explained := newMatching()
 	for _, c := range slices.SortedStableFunc(slices.Values(log.commits), func(a, b *commit) int { return cmp.Compare(a.clock, b.clock) }) {
 		at := c.clock - m.state.Offset
-		if at <= m.state.At || at > m.recording.Until {
+		if at <= m.state.At || at > m.recording.Until || known[c] {
 			continue
 		}
 		for len(pending) > 0 && pending[0].earliestCommit() <= at {
@@ -70,9 +71,7 @@ func (m *image) doubtUnexplained(log *wal, all []*transaction) {
 		if len(tables) == 0 {
 			continue
 		}
-		fits := slices.DeleteFunc(slices.Clone(flying), func(t *transaction) bool {
-			return len(c.files) > 0 && len(union(t.changes(), tables)) > len(t.changes())
-		})
+		fits := slices.DeleteFunc(slices.Clone(flying), func(t *transaction) bool { return !t.mayHaveWritten(c, tables) })
 		if explained.add(fits) {
 			continue
 		}
@@ -86,6 +85,30 @@ func (m *image) doubtUnexplained(log *wal, all []*transaction) {
 			m.state.Stranger = cmp.Or(m.state.Stranger, why)
 		}
 	}
+}
+
+func (t *transaction) mayHaveWritten(c *commit, tables []string) bool {
+	changes := t.changes()
+	return len(c.files) == 0 || len(union(changes, tables)) == len(changes)
+}
+
+// pairKnown returns the commits that fit the transactions which findCommits has found for them, and takes those out of a list.
+// A busy store has hundreds in flight, so only the few others can be matched by trial.
+func (m *image) pairKnown(log *wal, pending *[]*transaction) map[*commit]bool {
+	known, of := map[*commit]bool{}, map[*engine.Request]*commit{}
+	for _, c := range log.commits {
+		of[c.madeBy] = c
+	}
+	*pending = slices.DeleteFunc(*pending, func(t *transaction) bool {
+		c := of[t.last()]
+		if c == nil {
+			return false
+		}
+		at := c.clock - m.state.Offset
+		known[c] = t.earliestCommit() <= at && at <= t.latestCommit() && t.mayHaveWritten(c, m.catalog.tablesOf(c))
+		return known[c]
+	})
+	return known
 }
 
 // noteLogged notes the tables to which the WAL shows every write. It does not show each draw from a sequence, or any lock.

@@ -1,129 +1,88 @@
 package postgres
 
 import (
-	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
-	"strings"
-	"time"
+
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
 )
 
-const walDir = imageDir + "/pg_wal"
-
-// A wal is the log that follows a base backup, as pg_waldump shows it.
+// A wal is the commits of some files of a series.
 type wal struct {
-	installation
-	start, firstSegment string
-	forks               bool      // the archive goes on in a later timeline, which is not followed
-	begun               int64     // a clock from which it has every commit
-	commits             []*commit // in the log's order, which is nearly that of their clocks
+	from, to int       // those files
+	forks    bool      // the archive goes on in a later timeline, which is not followed
+	begun    int64     // a clock from which it has every commit
+	commits  []*commit // in the log's order, which is nearly that of their clocks
 }
 
 type commit struct {
-	lsn   string
+	lsn   uint64
 	clock int64
-	xids  []string
 	files []string // of the tables that it wrote, each as DATABASE/FILENODE
 	drops bool     // it removed a table's file, as DROP and TRUNCATE do
+	rows  []byte   // the records that changed its rows, but for those that hold a whole page
 
-	records []walRange // that changed its rows, but for those that hold a whole page
-	rows    []byte     // their bytes
+	madeBy *engine.Request // the last of its recorded transaction, if findCommits has found that
 }
 
-var (
-	commitRecord = regexp.MustCompile(`tx: +(\d+), lsn: (\w+/\w+),.* desc: COMMIT(?:_PREPARED (\d+):)? (\S+ \S+) UTC(?:.*subxacts:([ \d]+))?`)
-	heapRecord   = regexp.MustCompile(`^rmgr: Heap2? .*/ *(\d+), tx: +(\d+), lsn: (\w+/\w+),.* desc: (?:INSERT|UPDATE|HOT_UPDATE|DELETE|MULTI_INSERT|LOCK).*? rel \d+/(\d+/\d+)`)
-)
-
-// lastSegment is the end of the unbroken series of files.
-func (w *wal) lastSegment() (string, error) {
-	info, err := w.jail.Root.Stat(walDir + "/" + w.firstSegment)
-	if err != nil || info.Size() == 0 {
-		return "", fmt.Errorf("neither the base backup nor wal_archive has the WAL file %s, with which the backup begins; unpack the archive if it is compressed", w.firstSegment)
+// readWAL returns the commits between two clocks, and some more on both sides, with what they wrote in that time.
+func readWAL(ctx context.Context, s *series, from, until int64) (w *wal, err error) {
+	w = &wal{forks: s.fork != ""}
+	if w.from, err = s.before(ctx, from); err != nil {
+		return nil, err
 	}
-	perLog := uint64(1 << 32 / info.Size())
-	for last := w.firstSegment; ; {
-		n, _ := strconv.ParseUint(last[8:], 16, 64) // the name is hexadecimal
-		n = n>>32*perLog + n&(1<<32-1) + 1
-		next := fmt.Sprintf("%s%08X%08X", last[:8], n/perLog, n%perLog)
-		if _, err := w.jail.Root.Stat(walDir + "/" + next); err != nil {
-			return last, nil
-		}
-		last = next
+	var reaches bool
+	if w.to, reaches, err = s.through(ctx, until); err != nil {
+		return nil, err
+	} else if !reaches && s.archive.GoesOn() {
+		return nil, errors.New("the clients' clocks are far ahead of the fleet's time, so more of wal_archive is needed than was sent")
 	}
-}
-
-// dump runs pg_waldump, and visits its lines.
-func (w *wal) dump(ctx context.Context, visit func(line string), args ...string) error {
-	_ = w.run(ctx, "", "pg_waldump", append([]string{"-p", "/" + walDir}, args...)...) // it fails at the end of every log
-	output, err := w.jail.Root.Open(outputOf("pg_waldump"))
-	if err != nil {
-		return cmp.Or(ctx.Err(), err)
-	}
-	defer output.Close()
-	lines := bufio.NewScanner(output)
-	for lines.Buffer(nil, 64<<20); lines.Scan(); {
-		visit(lines.Text())
-	}
-	return cmp.Or(ctx.Err(), lines.Err())
-}
-
-func (w *wal) readCommits(ctx context.Context) error {
-	last, err := w.lastSegment()
-	if err != nil {
-		return err
-	}
-	return w.dump(ctx, w.takeCommit, "-r", "Transaction", "-s", w.start, w.firstSegment, last)
-}
-
-func (w *wal) takeCommit(line string) {
-	match := commitRecord.FindStringSubmatch(line)
-	if match == nil {
-		return
-	}
-	if at, err := time.Parse(time.DateTime, match[4]); err == nil {
-		xids := append(strings.Fields(match[5]), cmp.Or(match[3], match[1]))
-		w.commits = append(w.commits, &commit{lsn: match[2], clock: at.UnixMicro(), xids: xids, drops: strings.Contains(line, "; rels: ")})
-	}
-}
-
-// readTables fills in the files of the commits between two clocks, as far as they were written in that time.
-func (w *wal) readTables(ctx context.Context, from, until int64) error {
-	byXID := map[string]*commit{}
-	start, end := w.start, ""
-	for _, c := range w.commits {
-		if c.clock < from && end == "" {
-			start = c.lsn
-		} else if c.clock <= until {
-			end = c.lsn
-			for _, xid := range c.xids {
-				byXID[xid] = c
+	open, names := map[uint32]*commit{}, map[tableFile]string{}
+	take := func(r record) bool {
+		const mostRows = 16 << 10 // bytes; of a large transaction, any row may name it
+		if table, hasPage, ok := r.changedRows(); ok {
+			if open[r.xid()] == nil {
+				open[r.xid()] = new(commit)
 			}
+			if names[table] == "" {
+				names[table] = fmt.Sprint(table.database, "/", table.node)
+			}
+			t := open[r.xid()]
+			if t.addFiles(names[table]); !hasPage && len(t.rows) < mostRows {
+				t.rows = append(t.rows, r.bytes...)
+			}
+		} else if c, xids := r.commit(); c != nil && r.lsn >= s.start {
+			for _, xid := range xids {
+				if t := open[xid]; t != nil {
+					c.addFiles(t.files...)
+					c.rows = append(t.rows, c.rows...)
+					delete(open, xid)
+				}
+			}
+			w.commits = append(w.commits, c)
 		}
+		return true
 	}
-	if end == "" {
+	var reader recordReader
+	err = s.each(ctx, w.from, w.to, func(i int, contents []byte) error {
+		reader.read(contents, s.lsnOf(i), take)
 		return nil
+	})
+	if w.from > 0 {
+		w.begun = from
 	}
-	timeline, _ := strconv.ParseUint(w.firstSegment[:8], 16, 32) // the name is hexadecimal
-	return w.dump(ctx, func(line string) {
-		match := heapRecord.FindStringSubmatch(line)
-		if match == nil || byXID[match[2]] == nil {
-			return
+	return w, err
+}
+
+func (c *commit) addFiles(files ...string) {
+	for _, file := range files {
+		if !slices.Contains(c.files, file) {
+			c.files = append(c.files, file)
 		}
-		c := byXID[match[2]]
-		if !slices.Contains(c.files, match[4]) {
-			c.files = append(c.files, match[4])
-		}
-		const mostRecords = 64 // of a large transaction, any one may name it
-		if !strings.Contains(line, " FPW") && len(c.records) < mostRecords {
-			size, _ := strconv.ParseUint(match[1], 10, 32) // it is digits
-			c.records = append(c.records, walRange{parseLSN(match[3]), size})
-		}
-	}, "-t", fmt.Sprint(timeline), "-s", start, "-e", end)
+	}
 }
 
 func (w *wal) firstAfter(clock int64) *commit {

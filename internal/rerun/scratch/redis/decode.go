@@ -177,6 +177,15 @@ type description struct {
 	writes, blocks bool
 }
 
+// oneKey is added to the flags of a command whose only key is its first argument.
+const oneKey = "one key"
+
+func hasOneKey(info []value, flags []string) bool {
+	const firstKey, lastKey = 3, 4
+	isAboutData := slices.Contains(flags, "write") || slices.Contains(flags, "readonly")
+	return isAboutData && !slices.Contains(flags, "movablekeys") && len(info) > lastKey && string(info[firstKey].Text) == "1" && string(info[lastKey].Text) == "1"
+}
+
 // describe asks the image's own server, so that every command of the installed release is understood.
 func (m *image) describe(args []string) (description, error) {
 	m.mu.Lock()
@@ -193,8 +202,14 @@ func (m *image) describe(args []string) (description, error) {
 		}
 		if len(info.Items) == 1 && len(info.Items[0].Items) > 2 {
 			flags = texts(info.Items[0].Items[2])
+			if hasOneKey(info.Items[0].Items, flags) {
+				flags = append(flags, oneKey)
+			}
 		}
 		m.flags[args[0]] = flags
+	}
+	if slices.Contains(flags, oneKey) && len(args) > 1 { // which spares a round trip for nearly every request
+		return description{args[1:2:2], slices.Contains(flags, "write"), slices.Contains(flags, "blocking")}, nil
 	}
 	keys, err := m.reference.admin.call(append([]string{"command", "getkeys"}, args...)...) // the answer is an error if it has none
 	d := description{texts(keys), slices.Contains(flags, "write") || isScript(args[0]), slices.Contains(flags, "blocking")}
