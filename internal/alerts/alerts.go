@@ -34,6 +34,17 @@ const (
 type Alert struct {
 	Name string    `json:"name"`
 	At   time.Time `json:"at"` // in the fleet's time
+	// From and To are those of its pin.
+	From time.Time `json:"-"`
+	To   time.Time `json:"-"`
+}
+
+// Covers reports whether an alert of this name that fired at a time would share this one's pin.
+func (a Alert) Covers(at time.Time) bool { return a.At.Sub(at).Abs() < sameIncident }
+
+// Name returns the name under which an alert with some alertname is listed.
+func Name(alertname string) string {
+	return cmp.Or(fmt.Sprintf("%.100s", notInNames.ReplaceAllString(alertname, "-")), "unnamed")
 }
 
 var (
@@ -51,7 +62,7 @@ func Of(pins []catalog.Pin) []Alert {
 	for _, p := range pins {
 		if parts := pinName.FindStringSubmatch(p.Name); parts != nil {
 			if at, err := time.Parse(time.RFC3339, parts[2]); err == nil {
-				all = append(all, Alert{parts[1], at})
+				all = append(all, Alert{parts[1], at, time.UnixMicro(p.From).UTC(), time.UnixMicro(p.To).UTC()})
 			}
 		}
 	}
@@ -119,7 +130,7 @@ func (r *Receiver) parse(text []byte) (firing, error) {
 	if err := json.Unmarshal(text, &a); err != nil {
 		return firing{}, err
 	}
-	name := cmp.Or(fmt.Sprintf("%.100s", notInNames.ReplaceAllString(a.Labels.Alertname, "-")), "unnamed")
+	name := Name(a.Labels.Alertname)
 	if a.StartsAt.IsZero() || time.Until(a.StartsAt) > After {
 		return firing{}, fmt.Errorf("the startsAt of alert %s is missing, or in the future", name)
 	}
@@ -127,7 +138,7 @@ func (r *Receiver) parse(text []byte) (firing, error) {
 	if err != nil || pending < 0 {
 		pending = r.LongestFor
 	}
-	return firing{Alert{name, a.StartsAt.UTC().Truncate(time.Second)}, pending}, nil
+	return firing{Alert{Name: name, At: a.StartsAt.UTC().Truncate(time.Second)}, pending}, nil
 }
 
 // ServeHTTP answers with a failure unless every well-formed alert is pinned, so that Alertmanager sends them again.
@@ -193,7 +204,7 @@ func (r *Receiver) pin(ctx context.Context, alerts []firing) (failures error) {
 		}
 		i := slices.IndexFunc(pins, func(p catalog.Pin) bool {
 			known := Of([]catalog.Pin{p})
-			return len(known) == 1 && known[0].Name == a.Name && known[0].At.Sub(a.At).Abs() < sameIncident
+			return len(known) == 1 && known[0].Name == a.Name && known[0].Covers(a.At)
 		})
 		if i < 0 {
 			p := catalog.Pin{Name: a.pinName(), From: max(kept, a.At.Add(-a.pending).Add(-Before).UnixMicro()), To: a.At.Add(After).UnixMicro()}

@@ -106,7 +106,7 @@ func TestAPinBeginsBeforeTheRulesFor(t *testing.T) {
 	for annotation, pending := range map[string]time.Duration{"30m": 30 * time.Minute, "1d": 24 * time.Hour, "0s": 0, "": time.Hour, "the ledger team": time.Hour} {
 		f := &fleet{pins: map[string]catalog.Pin{}}
 		f.notify(firedAt(now, annotation))
-		if p := f.pins[Alert{"Slow", now.UTC()}.pinName()]; p.From != now.Add(-pending-Before).UnixMicro() {
+		if p := f.pins[Alert{Name: "Slow", At: now.UTC()}.pinName()]; p.From != now.Add(-pending-Before).UnixMicro() {
 			t.Errorf("with for: %q, the pins are %+v", annotation, f.pins)
 		}
 	}
@@ -142,7 +142,7 @@ func TestAnAlertIsPinnedInTheFleetsTime(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f := &fleet{pins: map[string]catalog.Pin{}, offset: offset}
 			r := &Receiver{Pins: f, Settings: config.Recording{KeepFor: time.Hour}, KeepFor: 24 * time.Hour}
-			must.Do(t, r.pin(t.Context(), []firing{{Alert: Alert{"A", time.Now()}}}))
+			must.Do(t, r.pin(t.Context(), []firing{{Alert: Alert{Name: "A", At: time.Now()}}}))
 			must.Do(t, r.Expire(t.Context()))
 			fired := time.Now().Add(offset)
 			pins := must.Get(f.Pins(t.Context()))

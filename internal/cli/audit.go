@@ -35,7 +35,11 @@ If some cluster's log may be incomplete, what there is is listed, and the exit c
 func (a *app) printAudit(entries []audit.Entry) error {
 	return printList(a, "TIME\tWHO\tCERTIFICATE\tACTION\tDETAIL", entries, func(e audit.Entry) (string, any) {
 		// The detail is quoted, since a caller could write lines of its own there.
-		return fmt.Sprintf("%s\t%s\t%.12s\t%s\t%q", showTime(e.Time), e.Who, e.Certificate, e.Action, e.Detail), struct {
+		who := e.Who
+		if e.For != "" {
+			who += fmt.Sprintf(" for %q", e.For)
+		}
+		return fmt.Sprintf("%s\t%s\t%.12s\t%s\t%q", showTime(e.Time), who, e.Certificate, e.Action, e.Detail), struct {
 			audit.Entry
 			Time time.Time `json:"time"`
 		}{e, window.Time(e.Time)}

@@ -132,6 +132,7 @@ type Caller struct {
 	Role        Role   // "" if it has proved nothing
 	Name        string // the whole common name
 	Host        string // an agent's
+	For         string // the person for whom it says that it acts, which it has not proved
 	certificate []byte
 }
 

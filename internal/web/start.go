@@ -9,6 +9,7 @@ import (
 
 	"reprise.dev/reprise/internal/alerts"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/pastedtime"
 	"reprise.dev/reprise/internal/query/fleetsearch"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/store/catalog"
@@ -32,7 +33,7 @@ type destination struct {
 
 // start finds a text or an event in the fleet's recording.
 func (s *Server) start(ctx context.Context, m *meter, q startQuestion) (*destination, error) {
-	when, err := parseTime(q.When, time.Now())
+	when, err := pastedtime.Parse(q.When, time.Now())
 	switch {
 	case err != nil:
 		return nil, err

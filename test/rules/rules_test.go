@@ -20,7 +20,7 @@ const internal = "reprise.dev/reprise/internal/"
 // It may import only the parts of earlier layers.
 var layers = [][]string{
 	{"hostid", "beat", "parallel", "connlimit", "quantity"},
-	{"clockbounds"},
+	{"clockbounds", "pastedtime", "ownuser"},
 	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "threads"},
 	{"shim", "query/protocols", "format", "fault", "mode"},
 	{"config", "pairing", "splice", "store/roster", "fault/coverage", "host/nat"},
@@ -40,7 +40,11 @@ var layers = [][]string{
 	{"query/verdict"},
 	{"query/scope"},
 	{"query/explain"},
-	{"web", "query/report"},
+	{"web", "query/report", "team/access", "team/durable"},
+	{"team/answer"},
+	{"team/investigate"},
+	{"team/tools", "team/remote"},
+	{"team/server"},
 	{"cli"},
 }
 

@@ -150,19 +150,35 @@ func (p *policy) method(l *inspect.Line) string {
 	if l.Method == nil || *l.Method == "" {
 		return ""
 	}
-	verb, _, isHTTP := strings.Cut(*l.Method, " ")
-	_, showsPaths := p.matched[pathField]
-	switch {
-	case p.raw, p.isGRPCMethod(*l.Method):
+	if p.raw || p.isGRPCMethod(*l.Method) {
 		return *l.Method
-	case l.Protocol != "":
+	}
+	if l.Protocol != "" {
 		return l.Verbs
-	case !isHTTP || !httpVerb.MatchString(verb):
-		return "_OTHER" // OpenTelemetry's name for a method that is not known
-	case showsPaths:
+	}
+	verb := verbOf(*l.Method)
+	if _, showsPaths := p.matched[pathField]; showsPaths && verb != otherMethod {
 		return *l.Method
 	}
 	return verb
+}
+
+// otherMethod is OpenTelemetry's name for a method that is not known.
+const otherMethod = "_OTHER"
+
+func verbOf(method string) string {
+	if verb, _, isHTTP := strings.Cut(method, " "); isHTTP && httpVerb.MatchString(verb) {
+		return verb
+	}
+	return otherMethod
+}
+
+// MaskedMethod returns what an export with no options holds of an RPC's method: all of gRPC's, and HTTP's verb.
+func MaskedMethod(method string) string {
+	if method == "" || grpcMethod.MatchString(method) {
+		return method
+	}
+	return verbOf(method)
 }
 
 // isGRPCMethod remembers some of its answers, since a match takes microseconds, and all cores wait for it.

@@ -38,6 +38,8 @@ type Deed struct {
 	Certificate string `json:"certificate"` // its SHA-256
 	Action      Action `json:"action"`
 	Detail      string `json:"detail"` // of a pull, this is the caller's own word
+	// For is the person for whom a team's server acted. That too is the caller's own word.
+	For string `json:"for,omitempty"`
 }
 
 // An Entry is a deed, when it was first seen in the fleet's time, and by whom.

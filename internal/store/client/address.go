@@ -2,6 +2,8 @@ package client
 
 import (
 	"net/http"
+	"net/url"
+	"os"
 	"strings"
 
 	"reprise.dev/reprise/internal/config"
@@ -17,10 +19,14 @@ type Envelope struct {
 	From      string   // the caller's cluster
 	Clusters  []string // all that the caller's config lists, and their groups
 	Recipient string   // an agent's; see config.Keys.RecipientFingerprint
+	For       string   // the person for whom the caller says that it acts, if any
 }
 
+// OnBehalfVariable names the person for whom a team's server runs a command. The audit log gives that beside the certificate.
+const OnBehalfVariable = "REPRISE_ON_BEHALF_OF"
+
 func newEnvelope(cfg *config.Config, role config.Role, from string) (e Envelope, err error) {
-	e.From = from
+	e.From, e.For = from, os.Getenv(OnBehalfVariable)
 	for _, cluster := range cfg.Clusters {
 		for _, g := range cluster.AllGroups() {
 			e.Clusters = append(e.Clusters, g.Name)
@@ -37,9 +43,10 @@ func newEnvelope(cfg *config.Config, role config.Role, from string) (e Envelope,
 
 // EnvelopeOf reads a call's envelope from its headers.
 func EnvelopeOf(h http.Header) Envelope {
+	person, _ := url.PathUnescape(h.Get("Reprise-For")) // one that is malformed names nobody
 	return Envelope{
 		Fleet: h.Get("Reprise-Fleet"), Cluster: h.Get("Reprise-Cluster"), Recorder: h.Get("Reprise-Recorder"), Members: strings.Fields(h.Get("Reprise-Members")),
-		From: h.Get("Reprise-From"), Clusters: strings.Fields(h.Get("Reprise-Clusters")), Recipient: h.Get("Reprise-Recipient"),
+		From: h.Get("Reprise-From"), Clusters: strings.Fields(h.Get("Reprise-Clusters")), Recipient: h.Get("Reprise-Recipient"), For: person,
 	}
 }
 
@@ -62,4 +69,7 @@ func (e *Envelope) address(h http.Header) {
 	h.Set("Reprise-From", e.From)
 	h.Set("Reprise-Clusters", strings.Join(e.Clusters, " "))
 	h.Set("Reprise-Recipient", e.Recipient)
+	if e.For != "" {
+		h.Set("Reprise-For", url.PathEscape(e.For))
+	}
 }

@@ -78,9 +78,9 @@ func (r *recorder) auditRead(ctx context.Context, action audit.Action, purpose s
 	merged := r.pulls.merged(short, now)
 	maps.DeleteFunc(r.pulls.logged, func(_ audit.Deed, p *loggedPull) bool { return now.After(p.until) })
 	if merged > 0 {
-		deed.Detail = ""
+		deed.Detail, deed.For = "", ""
 	} else if r.pulls.logged[deed] == nil && !r.pulls.mayState(deed.Who, now) {
-		deed.Detail = unstatedPurpose
+		deed.Detail, deed.For = unstatedPurpose, ""
 	}
 	p, begun := r.pulls.logged[deed]
 	if !begun {
@@ -138,7 +138,7 @@ func (r *recorder) auditFaults(ctx context.Context, n *api.Notice) error {
 
 func deedOf(ctx context.Context, action audit.Action, detail string) audit.Deed {
 	caller := callerOf(ctx)
-	return audit.Deed{Who: caller.Name, Certificate: caller.Fingerprint(), Action: action, Detail: detail}
+	return audit.Deed{Who: caller.Name, For: fmt.Sprintf("%.200s", caller.For), Certificate: caller.Fingerprint(), Action: action, Detail: detail}
 }
 
 func (r *recorder) entry(deed audit.Deed) (*api.Item, error) {

@@ -51,7 +51,9 @@ func (r *recorder) serve(ctx context.Context) error {
 			return
 		}
 		limitCall(w, request, caller.Role)
-		switch err := r.checkCall(caller, path, request.ContentLength, client.EnvelopeOf(request.Header)); {
+		envelope := client.EnvelopeOf(request.Header)
+		caller.For = envelope.For
+		switch err := r.checkCall(caller, path, request.ContentLength, envelope); {
 		case err != nil:
 			_ = refusals.Write(w, request, err) // it fails only if the caller has gone
 		case open.TryRLock():

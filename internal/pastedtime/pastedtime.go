@@ -1,4 +1,5 @@
-package web
+// Package pastedtime reads times in the forms that logs, alerts and people write them.
+package pastedtime
 
 import (
 	"fmt"
@@ -13,8 +14,8 @@ import (
 
 var timeOfDay = regexp.MustCompile(`^\d\d?:\d\d`)
 
-// parseTime reads a time as people paste it. One with no zone is UTC, as all of the page is. It refuses what it would have to guess.
-func parseTime(text string, now time.Time) (time.Time, error) {
+// Parse reads a time as people paste it. One with no zone is UTC, as all that Reprise prints is. It refuses what it would have to guess.
+func Parse(text string, now time.Time) (time.Time, error) {
 	text = strings.Trim(strings.Join(strings.Fields(text), " "), `"'[]`)
 	if text == "" || strings.EqualFold(text, "now") {
 		return now, nil
