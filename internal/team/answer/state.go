@@ -45,12 +45,16 @@ func OfMemory(m *Memory) []Line {
 	}
 	for _, g := range slices.DeleteFunc(m.Goroutines, func(g core.Goroutine) bool { return g.Runtime && g.State != "running" }) {
 		stack := []string{g.State}
-		for _, f := range g.Stack {
+		for _, f := range slices.DeleteFunc(g.Stack, isRuntimes) {
 			stack = append(stack, fmt.Sprintf("%s %s:%d", f.Function, shortPath(f.File), f.Line))
 		}
-		lines = append(lines, Say(Detail, "Goroutine %d:", g.ID).With(strings.Join(stack, "\n")))
+		lines = append(lines, Say(Detail, "Goroutine %d, without the runtime's frames:", g.ID).With(strings.Join(stack, "\n")))
 	}
 	return lines
+}
+
+func isRuntimes(f core.Frame) bool {
+	return strings.HasPrefix(f.Function, "runtime.") || strings.HasPrefix(f.Function, "internal/") || strings.HasPrefix(f.Function, "syscall.")
 }
 
 // shortPath is a file's name and folder.
