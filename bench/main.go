@@ -9,6 +9,7 @@
 //	go run ./bench outgrow      a service that is given more than one core can do, and then less
 //	go run ./bench computing    what recording adds to handlers that compute, and to etcd at half its capacity
 //	go run ./bench capacity     the share of its throughput that an HTTP or gRPC service keeps, flat out
+//	go run ./bench step         an HTTP service flat out, after a step in load, with handlers that compute, and in a burst of connections
 //	go run ./bench call         the CPU time of an HTTP call between two exact processes
 //	go run ./bench one-core     what recording adds on a host of one core, with a large heap and a small neighbour
 //	go run ./bench full-core    a host of one core that its stock build nearly fills
@@ -77,6 +78,7 @@ var benchmarks = map[string]benchmark{
 	"replay":           replayBenchmark,
 	"service":          serviceBenchmark,
 	"full-core":        fullCoreBenchmark,
+	"step":             stepBenchmark,
 	"status":           statusBenchmark,
 	"ui":               uiBenchmark,
 	"workers":          workersBenchmark,

@@ -91,21 +91,28 @@ func ringOf(pid int) (ring abi.Ring, err error) {
 }
 
 func readRing[T any](pid int, offset int64, into *T) error {
-	proc, err := procfs.NewProc(pid)
+	path, err := ringFile(pid)
 	if err != nil {
 		return err
+	}
+	return readMemory(path, offset, into)
+}
+
+func ringFile(pid int) (string, error) {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return "", err
 	}
 	maps, err := proc.ProcMaps()
 	if err != nil {
-		return err
+		return "", err
 	}
 	for _, m := range maps {
-		if !strings.HasSuffix(m.Pathname, ".ring") {
-			continue
+		if strings.HasSuffix(m.Pathname, ".ring") {
+			return m.Pathname, nil
 		}
-		return readMemory(m.Pathname, offset, into)
 	}
-	return fmt.Errorf("process %d is not being recorded", pid)
+	return "", fmt.Errorf("process %d is not being recorded", pid)
 }
 
 // readMemory reads a value as it lies in memory. Package binary would leave out the padding between its fields.
