@@ -64,6 +64,7 @@ const (
 	Untracked
 	Restless
 	Limited
+	Unmapped
 )
 
 func (p PutOff) String() string {
@@ -78,6 +79,8 @@ func (p PutOff) String() string {
 		return "its memory is too large, or it or its files change too fast, to be caught in time; if that lasts, set " + EnvPause
 	case Limited:
 		return "its image would not fit within its cgroup's memory limit; see that its agent is running, and allow it userfaultfd (Linux 6.7) or three times its size"
+	case Unmapped:
+		return "some of its memory was unmapped while it was being copied; it will try again"
 	}
 	return ""
 }

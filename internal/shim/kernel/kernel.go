@@ -60,16 +60,16 @@ func WriteAll(fd int64, b []byte) bool {
 	return true
 }
 
-// WriteAllAt writes all of b to a file at an offset, and reports whether it could.
-func WriteAllAt(fd int64, b []byte, offset int64) bool {
+// WriteAllAt writes all of b to a file at an offset. It returns 0, or a negated errno.
+func WriteAllAt(fd int64, b []byte, offset int64) int64 {
 	for len(b) > 0 {
 		n := Call(SysPwrite, uintptr(fd), Base(b), uintptr(len(b)), uintptr(offset), 0, 0)
 		if n <= 0 {
-			return false
+			return min(n, -EPERM)
 		}
 		b, offset = b[n:], offset+n
 	}
-	return true
+	return 0
 }
 
 // Poll waits up to ms milliseconds for events on one descriptor, and returns those that hold. See CanPoll.

@@ -25,7 +25,8 @@ type copier struct {
 	extents   abi.Memory
 	stretches [2048]stretch // they tile the extents
 	count     int
-	lately    uint64 // how many pages the last round copied
+	lately    uint64     // how many pages the last round copied
+	cause     abi.PutOff // why it has failed, if it has
 
 	image  abi.Image
 	net    int // how many dirty pages the copy buffer can take
@@ -84,7 +85,7 @@ func copyAhead() {
 			end = done
 		}
 	} else if c.scan.Failed {
-		end = unable
+		end, c.cause = unable, abi.Untracked
 	}
 	name.Remove(d.folder)
 	kernel.Call3(kernel.SysMadvise, netAt, catchPages*abi.PageSize, kernel.MadvDontNeed)
@@ -205,7 +206,11 @@ func (c *copier) copy(d *driver, s stretch) bool {
 
 // put has the kernel read the pages, so that one which has just been unmapped is only an error.
 func (c *copier) put(extent int, start, end uint64) bool {
-	return kernel.WriteAllAt(c.mirror, kernel.Bytes(uintptr(start), uintptr(end-start)), c.extents.Mirrored(extent, start))
+	result := kernel.WriteAllAt(c.mirror, kernel.Bytes(uintptr(start), uintptr(end-start)), c.extents.Mirrored(extent, start))
+	if result == -kernel.EFAULT {
+		c.cause = abi.Unmapped
+	}
+	return result == 0
 }
 
 // survey empties the mirror wherever memory has no page, and divides the extents into stretches.
@@ -268,10 +273,10 @@ func (c *copier) empty(extent int, start, end uint64) bool {
 func (c *copier) finish() bool {
 	ok := true
 	for i, place := range c.places[:c.caught] {
-		ok = ok && kernel.WriteAllAt(c.mirror, kernel.Bytes(netAt+uintptr(i)*abi.PageSize, abi.PageSize), place)
+		ok = ok && kernel.WriteAllAt(c.mirror, kernel.Bytes(netAt+uintptr(i)*abi.PageSize, abi.PageSize), place) == 0
 	}
 	var stat kernel.Stat
 	kernel.Call3(kernel.SysFstat, uintptr(c.mirror), kernel.Addr(&stat), 0)
 	c.size = 512*stat.Blocks + int64(c.net)*abi.PageSize
-	return ok && kernel.WriteAllAt(c.mirror, kernel.BytesOf(&c.image), 0)
+	return ok && kernel.WriteAllAt(c.mirror, kernel.BytesOf(&c.image), 0) == 0
 }
