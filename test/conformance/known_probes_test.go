@@ -8,8 +8,3 @@ import "testing"
 func TestKnownIssueALongCopyHoldsUpEveryGoroutine(t *testing.T) {
 	tryProbes(t, probe{name: "long-copy", anyHoles: true, env: "GOMAXPROCS=4"})
 }
-
-// N-raw-call-holds-the-thread
-func TestKnownIssueAWaitThatCannotBeParkedHoldsUpEveryGoroutine(t *testing.T) {
-	tryProbes(t, probe{name: "pinned-wait", anyHoles: true, env: "GOMAXPROCS=4"})
-}

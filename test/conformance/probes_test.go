@@ -290,6 +290,10 @@ func TestACallThatWaitsInAssemblyHoldsUpOnlyItsGoroutine(t *testing.T) {
 	tryProbes(t, probe{name: "assembly-wait", env: "GOMAXPROCS=4"}, probe{name: "assembly-wait-collected", env: "GOMAXPROCS=4"})
 }
 
+func TestACallThatWaitsUnderProcPinHoldsUpOnlyItsGoroutine(t *testing.T) {
+	tryProbes(t, probe{name: "pinned-wait", env: "GOMAXPROCS=4"})
+}
+
 func TestACallThatAModuleAnnouncesHoldsUpOnlyItsGoroutine(t *testing.T) {
 	tryProbes(t, probe{name: "announced-wait", env: "GOMAXPROCS=4"})
 }

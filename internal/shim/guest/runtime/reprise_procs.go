@@ -16,7 +16,7 @@ func repriseMaxProcs(n int) int {
 }
 
 // RepriseProcs is how many Ps there are now. It keeps a sync.Pool on one thread from searching slots that no P uses.
-func RepriseProcs() int { return int(gomaxprocs) }
+func RepriseProcs() int { return int(gomaxprocs) + reprisePins.id }
 
 func repriseSetProcs(n int32) (was int32) {
 	defer repriseReleaseThreads(repriseHoldThreads())
@@ -25,7 +25,10 @@ func repriseSetProcs(n int32) (was int32) {
 		return n
 	}
 	if repriseAlone {
-		was, w.procs = w.procs, n
+		for reprisePins.parked != 0 { // stock Go stops the world, which waits for them too
+			timeSleep(1e5)
+		}
+		was, w.procs, reprisePins.id = w.procs, n, 0
 		return was
 	}
 	defer startTheWorldGC(stopTheWorldGC(stwGOMAXPROCS))

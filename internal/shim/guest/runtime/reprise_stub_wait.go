@@ -25,12 +25,15 @@ type repriseStubCall struct {
 	stackTop uintptr
 }
 
-// repriseTryParkStub runs on the system stack. It returns only if the goroutine cannot park: that is pinned,
-// or within a fork. Otherwise repriseDirect returns once the call has been made.
+// repriseTryParkStub runs on the system stack. It returns only if the goroutine cannot park, as
+// within a fork. Otherwise repriseDirect returns once the call has been made.
 func repriseTryParkStub(frame uintptr) {
 	const spareSize = 8 << 10
 	gp := getg().m.curg
-	if !repriseAlone || gp == nil || gp.m.locks != 0 || gp.throwsplit || frame < gp.stack.lo || frame >= gp.stack.hi {
+	if !repriseAlone || gp == nil || gp.throwsplit || frame < gp.stack.lo || frame >= gp.stack.hi {
+		return
+	}
+	if gp.m.locks != 0 && !repriseParksPinned(gp, *kernel.At[uintptr](frame)) {
 		return
 	}
 	port.TheControl().Stuck.Trap = 0

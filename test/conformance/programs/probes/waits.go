@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -24,7 +25,11 @@ func init() {
 		awaitWriter(pollAnnounced)
 		awaitWriter(pollBlocking)
 	}
-	probes["pinned-wait"] = func() { awaitWriter(pollPinned) }
+	probes["pinned-wait"] = func() {
+		awaitWriter(pinned(pollRaw))
+		awaitWriter(pinned(pollInAssembly))
+		shareSlotsAcrossWaits()
+	}
 }
 
 //go:linkname procPin runtime.procPin
@@ -35,11 +40,38 @@ func procUnpin()
 
 func pollInAssembly(fd *unix.PollFd, ms uintptr) (ready uintptr)
 
-func pollPinned(fd *unix.PollFd, ms uintptr) (ready uintptr) {
-	procPin()
+func pollRaw(fd *unix.PollFd, ms uintptr) (ready uintptr) {
 	ready, _, _ = syscall.RawSyscall(unix.SYS_POLL, uintptr(unsafe.Pointer(fd)), 1, ms)
-	procUnpin()
 	return ready
+}
+
+func pinned(poll func(*unix.PollFd, uintptr) uintptr) func(*unix.PollFd, uintptr) uintptr {
+	return func(fd *unix.PollFd, ms uintptr) uintptr {
+		procPin()
+		ready := poll(fd, ms)
+		procUnpin()
+		return ready
+	}
+}
+
+// shareSlotsAcrossWaits has more goroutines than Ps, each of which holds its P's slot during a wait.
+func shareSlotsAcrossWaits() {
+	slots, pool := make([]atomic.Int32, runtime.GOMAXPROCS(0)), sync.Pool{New: func() any { return new(int) }}
+	var shared atomic.Bool
+	Together(2*len(slots), func(int) {
+		for range 20 {
+			id := procPin()
+			alone := slots[id].Add(1) == 1
+			pollRaw(&unix.PollFd{Fd: -1}, 1)
+			if again := procPin(); slots[id].Add(-1) != 0 || !alone || again != id {
+				shared.Store(true)
+			}
+			procUnpin()
+			procUnpin()
+			pool.Put(pool.Get())
+		}
+	})
+	say("two pinned goroutines had one slot:", shared.Load())
 }
 
 //go:linkname entersyscall runtime.entersyscall

@@ -361,7 +361,7 @@ func queueAcrossASlowOpen() {
 			Must(conn.WriteTo(b, conn.LocalAddr()))
 			_, _, err := conn.ReadFrom(b)
 			Check(err)
-			pinnedCall(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&syscall.Timespec{Nsec: 5e6})), 0, 0) // it only holds the thread
+			unparkedCall(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&syscall.Timespec{Nsec: 5e6})), 0, 0) // it only holds the thread
 			Assert(Cores() == 1, "it has taken all cores")
 		}
 	})

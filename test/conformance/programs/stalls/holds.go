@@ -36,7 +36,7 @@ func printWhileHeld() {
 			return
 		}
 		awaitFile("next")
-		pinnedCall(syscall.SYS_FLOCK, lock.Fd(), syscall.LOCK_EX, 0)
+		unparkedCall(syscall.SYS_FLOCK, lock.Fd(), syscall.LOCK_EX, 0)
 	})
 }
 

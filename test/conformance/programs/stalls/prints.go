@@ -67,7 +67,7 @@ func duringSlowPrints(do func()) func() {
 
 func rawPrint(fd int) {
 	line := []byte("after\n")
-	pinnedCall(syscall.SYS_WRITE, uintptr(fd), uintptr(unsafe.Pointer(&line[0])), uintptr(len(line))) // the test reads the file
+	unparkedCall(syscall.SYS_WRITE, uintptr(fd), uintptr(unsafe.Pointer(&line[0])), uintptr(len(line))) // the test reads the file
 }
 
 func rawPrintByADuplicate() { rawPrint(Must(syscall.Dup(2))) }
