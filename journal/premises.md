@@ -17,7 +17,7 @@ A verdict rests on no premise about the outside, except that outside clients sen
 | The recording | The same exchange, at the same time to within 2 ms and in the same order. A wait for a route, or an overlap, that it shows a proxy passing. A file that was the same on both sides of a new look. |
 | A specification | Commands of Redis or memcached on different keys commute, and so do two reads. A plain `SET`, a ping and a `BEGIN` have fixed answers. Core NATS stores nothing. |
 | A real copy | A base backup with WAL has the schema, the settings and every write. A dump or a snapshot has only the data. |
-| A declaration | `only_recorded_clients`, `no_expiry`, `settings`, `sinks`, `no_data_races`, and a proxy's `timeout` and `max_connections`. One that the recording contradicts is refused. |
+| A declaration | `only_recorded_clients`, `no_expiry`, `settings`, `sinks`, and a proxy's `timeout` and `max_connections`. One that the recording contradicts is refused. |
 
 ## Options
 

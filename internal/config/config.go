@@ -53,10 +53,9 @@ type Recording struct {
 	KeepFor         time.Duration `yaml:"keep_for"`         // how long a window is kept, unless it is pinned
 	KeepSize        Size          `yaml:"keep_size"`        // the most of its disk that each recorder fills; 0 for all of it
 	PinLimit        time.Duration `yaml:"pin_limit"`        // how much time all pins together may keep; 0 for no limit
-	// Offload lets goroutines that compute use other cores while their process stays exact. Handlers that took four cores
-	// then stayed exact, and added nothing at p99. It is off because a data race can then make a segment diverge, or change
-	// its memory unseen. Turn it on if services whose handlers compute fall back. See journal/offload.md.
-	Offload bool `yaml:"offload,omitempty"`
+	// Offload lets goroutines that compute use other cores while their process stays exact. Turn it off if services have data
+	// races, which can then make a segment diverge. See journal/offload.md.
+	Offload bool `yaml:"offload"`
 	// With an Archive, windows outlive their cluster and keep_for. It is off because it needs a bucket. Set it if
 	// windows must survive the loss of a site. See journal/archive.md.
 	Archive        string    `yaml:"archive,omitempty"` // the URL of an S3 bucket that everything is copied to
@@ -117,6 +116,7 @@ func DefaultRecording() Recording {
 		CacheSize:       8 * GiB,
 		KeepFor:         72 * time.Hour,
 		PinLimit:        72 * time.Hour,
+		Offload:         true,
 		CompanionPorts:  PortRange{61000, 65535}, // above Linux's ephemeral ports
 	}
 }

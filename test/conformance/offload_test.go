@@ -140,7 +140,7 @@ func TestHandlersThatComputeAreOffloadedAndCanBeExamined(t *testing.T) {
 		must(t, err)
 		if r.Seq > serial+1 {
 			reprise(t, "rerun", w.Dir(), fmt.Sprintf("--delay=%v=1ms", server.Event(r.Seq)), "--for=10ms", "--json", "-o", t.TempDir()).
-				expect(t, 0, " under no_data_races")
+				expect(t, 0, "a serial run that agrees with the recording")
 			return
 		}
 	}

@@ -16,6 +16,7 @@ import (
 type doubt struct {
 	Process, Peer, Why string
 	First              format.EventID
+	Decisive           bool
 }
 
 // A derived is a rerun that has passed check, and has been replayed.

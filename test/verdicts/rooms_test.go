@@ -27,7 +27,6 @@ func TestAnOverbookingIsExplainedAndItsFixConfirmed(t *testing.T) {
 	f.must(os.WriteFile(f.scratch, fmt.Appendf(nil, `stores:
 - {address: %q, kind: mongodb, dump: dump, bindir: %q, only_recorded_clients: true}
 - {address: %q, kind: memcached, only_recorded_clients: true, no_expiry: ["*"]}
-no_data_races: [front, booking]
 `, f.at(27017), needs.MongoDB, f.at(11211)), 0o644))
 	env := map[string]string{"MONGODB": "mongodb://" + f.at(27017), "MEMCACHED": f.at(11211), "BOOKINGS": f.at(front+1) + "," + f.at(front+2)}
 	for i, service := range []string{"front", "booking", "booking"} {

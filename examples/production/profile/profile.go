@@ -48,7 +48,7 @@ type Options struct {
 	CheckpointEvery time.Duration
 	Compute         float64 // scales the handlers' work; at 1, each process that computes averages 0.2 of a core
 	SmallLogs       bool    // as in the config
-	Offload         bool    // likewise
+	Serial          bool    // turns offload off
 	Shapes          bool    // adds wide requests, a hot process and large heaps
 	Wide            bool    // adds only the wide requests
 	Sidecars        bool    // every call passes a proxy, or source NAT if it uses TLS
@@ -64,7 +64,7 @@ func (o *Options) AddFlags(flags *flag.FlagSet) {
 	flags.IntVar(&o.WorkerCores, "worker-cores", 0, "how many tasks each worker runs at once (default: one for each core of its computer)")
 	flags.DurationVar(&o.CheckpointEvery, "checkpoint-every", time.Minute, "the length of an epoch")
 	flags.BoolVar(&o.SmallLogs, "small-logs", false, "set small_logs in the fleet's config")
-	flags.BoolVar(&o.Offload, "offload", false, "set offload in the fleet's config, and declare that the services have no data races")
+	flags.BoolVar(&o.Serial, "serial", false, "turn offload off in the fleet's config")
 	// These two make the fleet harder. Use them to find limits. They are off so that figures can be compared with earlier
 	// releases'. See journal/production-profile.md.
 	flags.BoolVar(&o.Shapes, "shapes", false, "add requests that fan out to 100 processes, a process with 20,000 messages a second, and heaps of 500 MB")

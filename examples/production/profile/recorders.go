@@ -106,8 +106,8 @@ func (f *Fleet) writeConfig() error {
 	if f.SmallLogs {
 		config["small_logs"] = true
 	}
-	if f.Offload {
-		config["offload"] = true
+	if f.Serial {
+		config["offload"] = false
 	}
 	text, err := yaml.Marshal(config)
 	if err != nil {

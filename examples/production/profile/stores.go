@@ -67,13 +67,6 @@ func (f *Fleet) startDatabase(ctx context.Context) error {
 	for cluster := range Clusters {
 		stores = fmt.Appendf(stores, "  - {address: %q, kind: redis, only_recorded_clients: true, no_expiry: ['orders:*']}\n", cacheOf(cluster))
 	}
-	if f.Offload {
-		services := map[string]bool{}
-		for _, p := range f.layout.Processes {
-			services[p.Service] = true
-		}
-		stores = fmt.Appendf(stores, "no_data_races: [%s]\n", strings.Join(slices.Sorted(maps.Keys(services)), ", "))
-	}
 	return os.WriteFile(f.Scratch, append(stores, f.layout.declareProxies()...), 0o644)
 }
 

@@ -43,10 +43,9 @@ type proxyEntry struct {
 // Load reads the file of --scratch. The paths in it are relative to its folder. Nothing is restored until a rerun needs it.
 func Load(path string) (*Set, error) {
 	var contents struct {
-		Stores   []entry      `yaml:"stores"`
-		Proxies  []proxyEntry `yaml:"proxies"`
-		Sinks    []string     `yaml:"sinks"`
-		RaceFree []string     `yaml:"no_data_races"`
+		Stores  []entry      `yaml:"stores"`
+		Proxies []proxyEntry `yaml:"proxies"`
+		Sinks   []string     `yaml:"sinks"`
 	}
 	file, err := yamlfile.Load(path, &contents)
 	if err != nil {
@@ -56,10 +55,10 @@ func Load(path string) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(contents.Stores)+len(contents.Proxies)+len(contents.Sinks)+len(contents.RaceFree) == 0 {
+	if len(contents.Stores)+len(contents.Proxies)+len(contents.Sinks) == 0 {
 		file.At("stores").Errorf("list at least one store, or make another declaration")
 	}
-	set, backups := &Set{declared: declarations{RaceFree: contents.RaceFree}}, map[string]bool{}
+	set, backups := &Set{}, map[string]bool{}
 	for i, e := range contents.Stores {
 		at := file.At("stores", i)
 		address := parseAddress(e.Address, at.At("address"))

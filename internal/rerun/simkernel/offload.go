@@ -91,8 +91,11 @@ func keepPart(q *Question, r *abi.Record) {
 	r.Result, r.Peer, r.Conn, r.Data = q.Result, q.Peer, q.Conn, pieces(q.Input(0), q.Input(1))
 }
 
-// doubtMemory lists a process that may have begun the rerun with other memory than it had live. A data race after an offload need change
-// no event and no checkpoint, so only a declaration rules one out. The next checkpoint is the live memory again.
+// doubtMemory lists a process that may have begun the rerun with other memory than it had live, since it had offloaded in that segment.
+//
+// The segment has been replayed to its end, one stretch at a time, which is a legal execution of the program. If that agrees with every
+// event and with the next image, the recording is of that execution as much as of the live one. The rerun and its controls all go on
+// from it, as they go on with one legal schedule of many. So only a divergence is a guess. See journal/offload-by-default.md.
 func (p *process) doubtMemory() {
 	isUnproved := func(first uint64) bool { return first < p.leftAt && p.leftAt-1 <= p.Process.Segment(first).Last }
 	switch {
@@ -100,8 +103,8 @@ func (p *process) doubtMemory() {
 	case p.Diverges != 0:
 		d := p.doubt(p.leftAt, "its memory", fmt.Sprintf("it had offloaded a goroutine, and its replay diverges at %v, so a data race may have left it other memory than it had live", p.Process.Event(p.Diverges)))
 		d.Time, d.Remedy = p.departure.Time, "fix the data race, or record with no offload"
-	case slices.ContainsFunc(p.Offloading.Firsts, isUnproved) && !slices.Contains(p.world.RaceFree, p.Process.Service):
-		d := p.doubt(p.leftAt, "its memory", "it had computed on several cores since its checkpoint, so a data race may have left it other memory than it had live")
-		d.Time, d.Remedy = p.departure.Time, "list "+p.Process.Service+" under no_data_races in the file of --scratch, if it has none; or record it with no offload"
+	case slices.ContainsFunc(p.Offloading.Firsts, isUnproved):
+		d := p.list(p.leftAt, "its memory", "it had computed on several cores since its checkpoint, so it began from a serial run that agrees with the recording; a data race that changed nothing recorded is not in that run")
+		d.Time = p.departure.Time
 	}
 }

@@ -170,8 +170,6 @@ type Options struct {
 	LocalFile func(name string) (fs.FileInfo, []byte, error)
 	// LocalFolder is the working folder of such a process.
 	LocalFolder string
-	// RaceFree are the services that are declared to have no data race.
-	RaceFree []string
 	// StartingFolder returns the one in which a life was started, or "". It may be nil.
 	StartingFolder func(*baseline.Life) string
 	// Sinks are the outside addresses of which the operator declares that nothing comes of what they are sent.
