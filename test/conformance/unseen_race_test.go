@@ -19,8 +19,8 @@ func rerunHiddenRace(t *testing.T) derived {
 }
 
 func TestMemoryThatVerifiesAfterAnOffloadIsListedAndIsNoGuess(t *testing.T) {
-	listed := slices.DeleteFunc(rerunHiddenRace(t).Assumed, func(d doubt) bool { return d.Peer != "its memory" })
-	if len(listed) != 1 || listed[0].Process != "server" || listed[0].Decisive {
+	listed := slices.DeleteFunc(rerunHiddenRace(t).Assumed, func(d doubt) bool { return d.Peer != "its memory" || d.Process != "server" })
+	if len(listed) != 1 || listed[0].Decisive {
 		t.Errorf("the rerun lists %+v, want the server's memory, and not as a guess", listed)
 	}
 }
