@@ -136,7 +136,7 @@ func (w *LogWriter) Finish() []byte {
 	chunk.bytes(joined[numbersPart])
 	w.chunk = chunk.b
 	finished := slices.Clone(chunk.b)
-	w.release()
+	w.release(w.size)
 	*w = LogWriter{}
 	return finished
 }

@@ -28,14 +28,14 @@ func (w *workspace) modelOf(process ProcessID) *model {
 	return m
 }
 
-// release empties w for another chunk, unless a burst has made it large.
-func (w *workspace) release() {
+// release empties w for another chunk, unless a burst has made it large and is over. used is the last chunk's LogWriter.Size.
+func (w *workspace) release(used int) {
 	const mostKept = 4 << 20 // bytes in the models; the other buffers are no larger
 	size := 0
 	for _, m := range w.made {
 		size += tokenSize*cap(m.tokens) + cap(m.data.b) + cap(m.payloads.b)
 	}
-	if size > mostKept {
+	if size > mostKept+4*used {
 		return
 	}
 	clear(w.index)

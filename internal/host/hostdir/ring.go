@@ -280,10 +280,13 @@ func (r *Ring) Release(position uint64) {
 		if position-tail > r.size {
 			return
 		}
-		for block := tail / abi.RingBlock; block < position/abi.RingBlock; block++ {
+		// Each call interrupts every core that the process is running on, so it covers many blocks.
+		const most = 16 * abi.RingBlock
+		for at, end := tail&^(abi.RingBlock-1), position&^(abi.RingBlock-1); at < end; {
+			size := min(end-at, r.size-at%r.size, most)
 			// A file system that cannot punch keeps the memory, and the ring works all the same.
-			_ = unix.Fallocate(int(r.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE,
-				int64(abi.RingHeader+block*abi.RingBlock%r.size), abi.RingBlock)
+			_ = unix.Fallocate(int(r.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(abi.RingHeader+at%r.size), int64(size))
+			at += size
 		}
 		atomic.StoreUint64(&h.Tail, position)
 	})
