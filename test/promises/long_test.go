@@ -40,7 +40,7 @@ func TestStormWithOtherSettings(t *testing.T) {
 func TestOutgrowingACore(t *testing.T) {
 	onlyIfLong(t, "it keeps several cores busy")
 	const victim = "us-2a"
-	f := up(t, recorded, nil, victim)
+	f := up(t, recorded, object{"offload": false}, victim)
 	c, w := f.load(recorded), f.watch()
 	time.Sleep(epoch)
 	pid := f.node(victim).Pid

@@ -42,7 +42,7 @@ func (f *fleet) overwork(witness string, clients int, pause time.Duration, like 
 func TestAFleetThatFillsItsOneCore(t *testing.T) {
 	onlyIfLong(t, "it keeps a core full")
 	const victim = "us-2a"
-	settings := object{"offload": true}
+	settings := object{}
 	for _, name := range forking {
 		settings[name] = object{"REPRISE_PAUSE_MS": "50"} // they grow under the load
 	}
@@ -78,7 +78,7 @@ func TestAFleetThatFillsItsOneCore(t *testing.T) {
 func TestADataRaceSpoilsNoOtherProcess(t *testing.T) {
 	onlyIfLong(t, "it keeps several cores busy")
 	const racer = "us-2a"
-	f := up(t, recorded, object{"offload": true, "outgrow_after": "1m"})
+	f := up(t, recorded, object{"outgrow_after": "1m"})
 	c := f.load(recorded, f.withProxies()...)
 	time.Sleep(epoch)
 	began := now().Truncate(time.Microsecond)
