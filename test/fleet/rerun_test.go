@@ -2,11 +2,9 @@ package fleet
 
 import (
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -225,12 +223,11 @@ func TestRerun(t *testing.T) {
 	})
 }
 
-// confinesChange checks diff's report, and that each process parts from its log only where a
-// chain of messages leads from the change: to what it had read before, or to what it reads now.
+// confinesChange checks diff's report, and that only the change's future differs.
 func (f *fleet) confinesChange(original string, changed outcome, miss race) {
 	d := one[struct {
 		FirstDifference string `json:"first_difference"`
-		Spread          []struct{ Event, Process string }
+		Spread          []parting
 		Output          struct{ New []message }
 		Replies         struct{ Changed []struct{ Was, Is message } }
 	}](f, f.ok("diff", original, changed.path))
@@ -246,79 +243,7 @@ func (f *fleet) confinesChange(original string, changed outcome, miss race) {
 		f.Error("diff does not show the rival's new reply")
 	}
 
-	// The future is built up a process at a time, since one link of a chain may be a message that
-	// no longer comes, which only the original has, and the next a new one, which only the rerun has.
-	reached := map[string]string{d.Spread[0].Process: d.Spread[0].Event}
-	for _, parting := range d.Spread[1:] {
-		caused := slices.ContainsFunc([]string{original, changed.path}, func(path string) bool {
-			return slices.ContainsFunc(f.inputsAt(path, parting.Process, parting.Event), func(in message) bool {
-				ofTheChange := func(read message) bool {
-					cause := reached[read.Peer]
-					return cause != "" && one[struct{ Relation string }](f, f.ok("why", path, cause, read.ID)).Relation == "before"
-				}
-				if in.Kind == "read" {
-					return ofTheChange(in)
-				}
-				// A connection has no tag until it carries something. So a changed process must have
-				// dialled about then, and the first bytes to come over this very connection must be its.
-				// Only if none ever come will its bytes over another do.
-				later := f.eventsFrom(path, parting.Process, in.ID)
-				if first, ok := firstRead(in, later); ok {
-					later = []message{first}
-				}
-				return slices.ContainsFunc(slices.Collect(maps.Keys(reached)), func(process string) bool {
-					return slices.ContainsFunc(f.eventsFrom(path, process, reached[process]), func(m message) bool {
-						return strings.HasPrefix(m.Detail, connects) && m.Time.Sub(in.Time).Abs() < blur
-					}) && slices.ContainsFunc(later, func(m message) bool { return m.Kind == "read" && m.Peer == process && ofTheChange(m) })
-				})
-			})
-		})
-		if !caused {
-			f.Errorf("%s differs, though nothing that it takes in there, in either run, comes of the change", parting.Event)
-		}
-		reached[parting.Process] = parting.Event
-	}
-}
-
-// How events describes three system calls.
-const closes, connects, accepts = "call 3 ", "call 42 ", "call 288 "
-
-// firstRead finds, among later events, the first bytes of the connection that an accept returned.
-func firstRead(accept message, later []message) (message, bool) {
-	_, descriptor, _ := strings.Cut(accept.Detail, "returned ")
-	for _, m := range later {
-		if strings.HasPrefix(m.Detail, closes+"on descriptor "+descriptor+" ") {
-			break
-		}
-		if m.Kind == "read" && strconv.Itoa(m.Descriptor) == descriptor {
-			return m, true
-		}
-	}
-	return message{}, false
-}
-
-// eventsFrom lists a process's dealings with the kernel from an event on.
-func (f *fleet) eventsFrom(path, process, event string) []message {
-	number := func(id string) int {
-		n, err := strconv.Atoi(id[strings.LastIndex(id, ".")+1:])
-		f.must(err)
-		return n
-	}
-	all := list[message](f, f.ok("events", path, "--kind", "read,poll,syscall", "--process", process))
-	return slices.DeleteFunc(all, func(m message) bool { return number(m.ID) < number(event) })
-}
-
-// inputsAt lists the bytes and connections that a process takes from an event on, until it next looks for more.
-func (f *fleet) inputsAt(path, process, event string) (inputs []message) {
-	for _, m := range f.eventsFrom(path, process, event) {
-		if m.Kind == "poll" && len(inputs) > 0 {
-			break
-		}
-		if m.Kind == "read" || strings.HasPrefix(m.Detail, accepts) && !strings.Contains(m.Detail, "returned -") {
-			inputs = append(inputs, m)
-		}
-	}
-	return inputs
+	f.followSpread(original, changed.path, d.Spread)
 }
 
 // killsAndACut records Larkspur under load through those faults, and stops it.
