@@ -144,3 +144,22 @@ On its first run, a history that widened its window listed 11 events twice, a mi
 - The handlers do a fixed amount of work, which was not calibrated. In one recorded run on a busy machine, they took about 1.6 times their nominal CPU.
 - nginx never chooses among replicas, and the stores and proxies never fail.
 - A rerun on the fixed build is not timed yet. It belongs in `investigate`, in `bench/production_waits.go`.
+
+## Why a third of the requests went unanswered at full size
+
+Stock Go left 31% unanswered too, and the first guess was machines that lost their cores to other tenants.
+The database machine's samples show something else. It used 3 of its 8 cores when all was well, and nearly all of them during the whole of stock Go's turn, and for 90 s after the cut.
+
+Once the database falls behind, every pool fills: 1,720 sessions, most of them waiting for a few lanes' rows. That lowers what it can take, and about 2,500 orders arrive each second.
+`pgbench` sent the profile's statements in a closed loop, on 8 cores of a busy machine, once each:
+
+| Sessions | Settings | Orders a second |
+|---|---|---|
+| 100 | | 16,300 |
+| 1,700 | | 2,500 |
+| 1,700 | `deadlock_timeout=30s` | 2,700 |
+| 1,700 | `synchronous_commit=off` | 4,500 |
+| 1,700 | both | 4,600 |
+| 800 | both | 7,400 |
+
+So a full set of pools could only just keep up, and retries kept it full. The pools are now sized by distance, for about 920 sessions, and commits do not wait for the disk. The deadlock checks were a wrong guess.

@@ -156,37 +156,43 @@ func (f *Fleet) LoseHost(ctx context.Context, name string) error {
 		return fmt.Errorf("the fleet has no host %q", name)
 	}
 	h := f.layout.Hosts[i]
-	if !f.owns(h.Address) {
-		return nil
+	name, noticed := h.currentName(), time.Now().Add(noticeAfter)
+	if f.owns(h.Address) {
+		if err := f.vanish(h); err != nil {
+			return err
+		}
 	}
-	name = h.currentName()
+	if err := harness.SleepUntil(ctx, noticed); err != nil {
+		return err
+	}
+	h.replaced++
+	var group errgroup.Group
+	if f.Team.Me == 0 { // a platform's controller does not share its cores with services
+		group.Go(func() error { return f.removeHost(ctx, name) })
+	}
+	if f.owns(h.Address) {
+		group.Go(func() error { return f.startHost(ctx, h) })
+	}
+	return group.Wait()
+}
+
+// vanish stops a host's processes first, so that they do not run on while the link goes. They die last, so that no peer is told.
+func (f *Fleet) vanish(h *host) error {
+	name := h.currentName()
 	f.Log("host %s vanishes", name)
-	// Its processes stop first, so that they do not run on while the link goes. They die last, so that no peer is told.
 	for _, n := range slices.Concat(f.Nodes(Service), f.Nodes(Agent)) {
 		if n.Host == name {
 			n.Signal(syscall.SIGSTOP)
 		}
 	}
-	loss := Loss{name, time.Now()}
 	f.mu.Lock()
-	f.losses = append(f.losses, loss)
+	f.losses = append(f.losses, Loss{name, time.Now()})
 	f.mu.Unlock()
 	if err := f.network.unplug(h.Address); err != nil {
 		return err
 	}
 	h.machine.powerOff()
-	if err := os.RemoveAll(f.path("data", "agent-"+name)); err != nil {
-		return err
-	}
-
-	if err := harness.SleepUntil(ctx, loss.At.Add(noticeAfter)); err != nil {
-		return err
-	}
-	h.replaced++
-	var group errgroup.Group
-	group.Go(func() error { return f.removeHost(ctx, name) })
-	group.Go(func() error { return f.startHost(ctx, h) })
-	return group.Wait()
+	return os.RemoveAll(f.path("data", "agent-"+name))
 }
 
 // removeHost asks until it succeeds, as a platform would: the removal is refused until the host has been silent for some time.

@@ -19,6 +19,11 @@ var (
 	databaseURL = fmt.Sprintf("postgres://larkspur:larkspur@%v/postgres?sslmode=disable&connect_timeout=5", database)
 )
 
+// poolSizes are about twice what a booking process needs in each cluster, given its distance from the database.
+// After a cut every pool is full, and the more sessions wait for the busiest lane's row, the fewer orders
+// PostgreSQL takes. It must then still take more than arrive (journal/production-profile.md).
+var poolSizes = [len(Clusters)]int{6, 10, 16}
+
 func cacheOf(cluster int) netip.AddrPort {
 	return netip.AddrPortFrom(addressIn(cluster, cacheByte), 6379)
 }
@@ -50,6 +55,7 @@ func (f *Fleet) startDatabase(ctx context.Context) error {
 	}
 	err := f.startOutside(ctx, "postgres", database, filepath.Join(f.postgres, "postgres"), "-D", data, "--listen_addresses=*",
 		"--unix_socket_directories=", fmt.Sprint("--max_connections=", 100+f.Processes),
+		"--synchronous_commit=off", // or a busy row would stay locked during each sync of a disk that recorders share
 		"--archive_mode=on", "--archive_timeout=5", "--archive_command=cp %p ../../backup/wal/.next && mv ../../backup/wal/.next ../../backup/wal/%f")
 	if err != nil {
 		return err
