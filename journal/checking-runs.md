@@ -327,7 +327,7 @@ Every long run since 738f9ab is here, with the tests that it passed; [the journa
 | 0a29f90 with the fix for bug 18 | 701 to 706, and 107 | 30 of 31 | bug 19 |
 | 5461dfb | 801 to 806 | 29 of 31 | bug 20; and a fourth mistake of the checker's |
 | **c974cfd** | 902 to 906 | **30 of 31** | **outgrowing, beside three other fleets**: with 44 to 72% of a core, the witness never took more (K17). On an idle machine it passed, with seed 901 |
-| c974cfd, [on real machines](../docs/real-machines.md#the-outside-checker) | 908 | passed | |
+| c974cfd, [on real machines](real-machines.md#the-outside-checker) | 908 | passed | |
 | 6a540d8 | 1001 to 1010 | 31 of 31 | Nothing. It was spread over ten machines, and outgrowing had one to itself |
 | **f714155** | 1101 to 1110 | **31 of 32** | `TestStormWithOtherSettings` was stopped after 11 minutes for want of time, with no complaint so far |
 

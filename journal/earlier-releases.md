@@ -1,6 +1,114 @@
-# Releases 0.1 to 0.5
+# Releases 0.1 to 0.7
 
 These are their notes as published, with what each round of fixes cost. [The release notes](../docs/release-notes.md) have the upgrade steps that still apply.
+
+## 0.7
+
+### What was fixed
+
+- **Sealed time.** A write, close, unlock or rename is recorded before it is made, so a kill or an exit no longer hides a long line or a reply. A kill while a first image is written loses no message or line. A reused port no longer cuts a window short.
+- **Seals.** A slow or absent archive, restored recorders, a withdrawn peer and a busy host no longer give a false seal. Time whose data was destroyed is `lost`. A renamed host, or a server that was down, takes back no seal.
+- **Membership.** `--service-users` hides no process that may use the host folder or has `LimitRSS` set. A successor that is started through `su` is a hole, and a copied disk never ends its original's boot. An old pin no longer makes a roster grow, a crowded `/dev/shm` delays an agent only once, and seals beyond the latest 1,024 are stored. A proxy's kept connection no longer hides a backend that has not enrolled, nor does a masqueraded one to a host's own address, and an agent's restart makes no ended pod an unknown peer.
+- **Sealing goes on** with one host name in two clusters, a site that is rebuilt with its old names, a pod that starts before its agent, and an agent that missed a change of recorders. A prompt `hosts remove` costs other hosts nothing.
+- **Storage.** An emptied bucket is filled again, and two machines of one name are both archived. Spools of 0.1 no longer spoil its windows, and a renewed authority voids nothing. Recorders take up a changed `keep_for`, `keep_size`, `pin_limit` or `archive`. `pull` keeps a window that has more of an absent host.
+- **Restores and pins.** A restored cluster copies the pins that it lacks, agents remember that faults were cleared and modes changed, and time that a restore destroyed is `lost`. A pin can be narrowed after `keep_for`, and a dead host no longer blocks `--process` patterns then. A slow bucket raises no false alert, and damage that is found after a kill raises one.
+- **Recorders.** `windows` calls time lost once a chunk of it has no copy. Suspended recorders catch up with their hosts' time. `--run-dir` has a default. A full disk goes on serving pulls, and keeps cleared faults cleared. `settle` compares every cluster's addresses. A config is taken up only once it has stopped changing, and its revocations apply even if the rest is refused.
+- **Access.** A misindented revocation is refused, and pulls after a rebuild are audited. Other users can no longer read what `replay --logs` and `--verdict` write.
+- **Services.** On all cores, children, `Setuid`, FIFOs, raw connections and locked threads behave as in stock Go. A service in FIPS mode starts. `Reprise-Tag` survives a proxy's signature, stays out of tunnels and large heads, and is not sent with recording off.
+- **The driver.** A write to a peer that has closed makes no hole, nor does a pause in one under `TCP_NOTSENT_LOWAT`. A service at its `GOMEMLIMIT` needs about as much memory as in stock Go. A bad pointer gets `EFAULT` before Linux 5.14 too. A loop in assembly is interrupted under the service's own seccomp filter, if that allows timers. A service with a memory limit starts without waiting for its agent. An exit while a long line waits at a full pipe makes no hole, and a refused HTTP/2 header cannot fill a ring.
+- **Faults.** No raw message slips through a fault, a pause ends on time, and a fenced host is named as unreached.
+- **Verdicts.** An answer of a store, a scratch copy or the simulated kernel is a guess unless it is shown to hold. `explain` also tries rivals that lack the story's text, and says what it did not try. `--delay` takes the send of a store's operation.
+- **Reruns** keep a proxy's edits to replies, and test its queue and a slow disk. Short moves, close swaps, an older session's end, traffic that a fault spares and memory that a data race may have changed are guesses. An audit needs no telling name, and an unchanged gRPC call to a process that is not exact is no guess. `diff` marks what differs with no change too, and `--binary` repeats its events.
+- **Scratch copies** no longer get the run-up's writes twice, crash at a new TLS connection, or take a recorded commit for an unrecorded one. They keep a cancel, over TLS too, the order of rows, the time zone, and a query's time after its wait for a lock. An older lock, a pooler's queue, an estimated id, a dump's locale and a moved expiry are guesses. So are a query whose cost has changed, a table's lock during a slow read, and a date in an unknown time zone.
+- **Searches.** `history` finds time from before `checkpoint_every` was raised, works within a pin, and never skips `--around`. It and `find` decode a store's traffic across checkpoints, find numbers as people write them, and name only the bytes that they could not decode.
+- **Traces** follow work until it ends, or name the process and time at which they stopped. They show a proxy's retries on a lazy window, and join Redis's transactions, pushes, pops and moves.
+- **`history`** finds a late retry: it searches all of `--within`, or names what it could not, gaps included. Searches find a stored time by its Unix time, and compressed bytes in a list of numbers. `export` names the Redis commands that were in flight at a checkpoint.
+- **`trace`** follows `context.AfterFunc`, and has caveats for a mutex, a second Redis list, a script and a sorted set. `debug` hides a partly dead struct from editors too.
+- **Races and links.** `races` lists, as unsure, rivals that came after a store's query or through a queue. A lost tag or a run-up no longer makes a recorded sender `outside`. gRPC that net/http serves is linked. Equal bytes outweigh an estimate of two machines' clocks.
+- **Senders.** Equal datagrams from one port on two machines no longer swap senders; one whose tag came from another address is linked by its bytes, or is `unknown`. A late accept, an unread request, a call to oneself and a silent host's call through a relay are not `outside`. Long messages behind NAT are in order, for up to three more passes over a pull's logs. `rerun --faults` lists what a fault may have spared.
+- **The page** shows each gap, caveat and inconclusive verdict that the commands give. `step` passes the messages level, and a lazy window gains what was sealed after it was made.
+- **Operating.** Nodes take up renewed certificates and every changed setting. Spools of 0.1 ship, and a spool outlasts `keep_for`. The audit log is archived. `pull --partial` does without a lost chunk or a retired cluster, and `pin list` reports a lost pin. A bad port or URL is refused with its line.
+- **Waits.** A first UDP `bind` and a TCP close no longer wait. `build` names the packages that generate machine code.
+
+The [known issues](../docs/known-issues.md) list the cases of these that remain.
+
+### Upgrading from 0.6
+
+1. Keep in `ca.crt` every authority that the fleet has recorded under, or recorders refuse to start. Quote any list item that holds ` - `, and a revoked client's name that has a space. Revoke a host with such a name by its serial number.
+2. Upgrade recorders and clients before agents, since 0.6 refuses the new summaries. Then rebuild the services.
+3. Turn on automatic compaction in an etcd that others use too. Recorders no longer compact it. If you restore a recorder's machine with its memory and give no `--run-dir`, delete `/dev/shm/recorders-of-reprise-*` before you restart it. Run `settle` with the nodes' own addresses, and any others under `via`.
+4. Under IPVS, run `peers add` for each Service that has unrecorded backends.
+5. Run `hosts remove` for dead hosts. `mode set` exits 1 while a host that it names is fenced.
+6. Give `reprise record` `--outgrow-after=0s` to keep a busy service exact. By default it now takes all cores, as under an agent.
+7. A scratch copy's dump or snapshot is dated at the window's start, or by its file if that is earlier. Copy one with `cp -p`.
+8. If another user reads the files of `replay --logs` or `--verdict`, `chmod` them. Their modes are now 0600 and 0640.
+
+### What the fixes cost
+
+- Without `--scratch`, more verdicts are `inconclusive`, as with joins and functions. `explain` makes up to 24 more reruns.
+- So are a cure that lets a later request go first, overtaking behind a proxy, and `--fail` behind one. A `diff` that lists anything makes a rerun of its own.
+- A service whose live heap is near or over its `GOMEMLIMIT` collects more often, and took up to 60% longer in one test. One with a cgroup limit can make a hole if it reads megabytes before a slow agent has answered.
+- A recorder that starts while another cluster is down may delete a sixteenth of `keep_for` later. `status` waits 4 s for a bucket, and RepriseArchiveIsLate fires 15 minutes after one fails. A mode outlasts the loss of every recorder.
+- A head of over 3 KiB or 40 fields has no tag, and so no link through a proxy.
+- While the bucket cannot be read, a pull that begins before the roster's first host needs `--partial`. A bucket that hangs delays questions about old time by up to 24 s.
+- After a machine crashes, an agent that can read no hardware id, as in a container with its own network and no root, needs `hosts remove`. So does an agent of 0.5 or earlier whose first start after the upgrade follows such a crash.
+- A translated address must be named if no recorded process has served it within 225 s. Summaries take about 10 bytes more for each untagged connection.
+- Time that 0.6 sealed is judged again at each listing unless the archive has it, so `windows` is slower over that time.
+- A lowered `keep_for` takes effect within seconds. A fault's seed picks other messages than in 0.6. A service's own `GOMAXPROCS(1)` keeps it on one core. `pull -o` refuses a mount point.
+- The backlog of a pause or a cut link [gets time to drain](../docs/exactness.md) on one core, so a real overload at that moment waits longer.
+- `history` has the hosts scan all of `--within`, which is 20 minutes by default, and not some seconds. Give a shorter one for speed, or to keep to one story. A search of JSON takes about a third longer, and `export` replays the clients of stores twice.
+- Each PostgreSQL execution copies its statement to the cache. `history` replays the processes whose traffic their host cannot decode, and fetches all the logs of its time if it crosses a proxy or a queue.
+- A change of its config or certificate restarts a node within its process. A silent host's last 17 minutes of checkpoints are kept until it catches up or is removed. `pin add` can take 30 s, and `audit` exits 1 if the archive cannot be read.
+- Datagrams between machines have no tags for a new port's first 2 s. More peers are `unknown` that were called `outside`, and `races` lists more unsure pairs.
+
+## 0.6
+
+### What changed
+
+- Each process has [its own verdict](../docs/windows.md#when-a-span-is-not-sealed-as-a-whole). `pull --partial` fetches what there is of any span, and lists what it lacks. `pull --process` and `windows --process` judge some processes alone. `history` works across holes.
+- `history` fetches and replays only the processes of its story, and leaves [a lazy window](../docs/windows.md#lazy-windows). `pull --reads` lets each process replay alone.
+- Each host keeps [a cache of payloads](../docs/cache.md), which is searched where it is. When a host is lost, the processes that heard from it stay exact.
+- A service that reads or receives a large file [stays exact](../docs/storage.md#bursts).
+- A seal is stored before it is reported, and sealed time whose data was destroyed has the new state `lost`. A process that takes no checkpoint [stays exact for longer](../docs/storage.md#checkpoints).
+- HTTP and gRPC messages are [linked through NAT and proxies](../docs/links.md), by a header, and faults know their senders there. A message with a recorded peer and no other end is marked `unlinked`.
+- A fault that would spare some traffic [is refused, or is recorded as failed](../docs/faults.md#who-sent-it), and one that might says so. A TCP listener no longer waits 1.5 s before it opens.
+- A peer that may be recorded is `unknown`, and not `outside`. Outside peers have [their addresses and names](../docs/links.md#peers).
+- x/net's HTTP/2 and h2c show messages, and so does grpc-go from v1.56. A library that the hooks do not fit is built without them.
+- A process that is overloaded, or uses what cannot be replayed, now records at [the messages level](../docs/exactness.md#the-messages-level) in place of a hole. It takes all cores as soon as handlers that compute delay each other, and `outgrow_after` is 500 ms by default.
+- With `offload: true`, goroutines that compute [use other cores, and their process stays exact](../docs/exactness.md#offload).
+- `reprise mode set` [turns recording down or off](../docs/runbook.md#recording-less) for a service, a host or the fleet, with no restart.
+- Logs and summaries have a new format, with room for more. The stored data and windows of earlier releases still open, and those of 0.1 open again, unchanged. A window of 0.1 cannot be rerun. For an archive of 0.1, run `reprise sign-archive CLUSTER` once.
+- `rerun --symptom` gives [a verdict](../docs/rerun.md#verdicts), with controls. Reruns cross NAT and HTTP and gRPC proxies, tell which of a database's recorded answers still hold, and take a process that is not exact for an outside peer.
+- `rerun --scratch` queries [sandboxed copies of PostgreSQL and Redis](../docs/scratch.md). A connection that is older than the window needs a rebuilt service, unless it is pgx's or go-redis's, in the clear.
+- `reprise trace` shows [all that one request did](../docs/trace.md). The traffic of [stores and queues](../docs/trace.md#stores-and-queues) has methods and is shown in words, so `events` replays a process that calls an outside server, unless given `--no-text`. Searches see through all of `crypto/tls` in rebuilt services.
+- `explain` [searches for the delay](../docs/rerun.md#searching-for-the-cause) that cures a symptom. `rerun` can delay a timer, drop or fail one call, and [try another build](../docs/rerun.md#trying-a-fix).
+- `export` holds nothing that a service wrote unless asked to. OTLP has the trees of `trace`, and `--about` exports whole requests. Its spans have a status, and a file of over 20 MB is several requests, one on each line.
+- A search finds text beneath escapes, base64 and compression, and [names all binary data that it could not decode](../docs/windows.md#what-a-search-covers).
+- Files and flags take `7d`, `64Mi`, `10%` and quoted numbers. See [how values are read](../docs/config.md#how-values-are-read).
+- Recorders delete nothing within `keep_for`, and nothing that their archive lacks. From 80% full they refuse the host that holds most. `pull` reads the archive for time older than `keep_for`, and `status` lists the archive's gaps. The archive stores chunks in packs, and so keeps up with a large cluster.
+- Hosts' clocks are measured against each other, which [orders causes that pass through a client or a database](../docs/order.md). `check` reports proved and estimated order apart. `why` says `concurrent` only where that is proved, and takes `--about`. `pull` refuses an end that it cannot close, and time is sealed up to a second later.
+
+### Upgrading
+
+- Upgrade recorders and clients before agents: earlier ones refuse the new logs and summaries. A recorder cannot go back once it holds them.
+- Each agent now uses up to 8 GiB more of its disk, for payloads in encrypted form. Set `cache_size` to change that, or to 0.
+- A rebuilt service ignores `REPRISE_KEEP_PAYLOADS`, since the cache lets it replay alone. Remove it, and raise `cache_size` if older windows must be as quick.
+- Remove `why --uncertainty`: the uncertainty is now measured. In windows of several hosts from earlier releases it was not, so all their events are `order_uncertain`. A script that matches `check`'s first line should use its exit code.
+- Requests to private addresses may have the header `Reprise-Tag`. Let it through any proxy or server that rejects unknown headers. Behind a proxy, a recorded sender is no longer `outside`: name it in a fault's `from`.
+- An event's `peer` is the name from `peers add`, if it has one. A script that looks for the peer `outside` should test the field `outside`.
+- `keep_size` no longer makes windows expire early: it only limits how much of its disk a recorder fills. If it was deleting data, lower `keep_for` until that much fits in 75% of it, before you upgrade. Load the new [alerts](../deploy/prometheus/rules.yaml).
+- `history` no longer stops at a hole, and needs no `--accept-absent`. A script that must have the whole fleet should check that `missing` is absent from its JSON.
+- Remove `history --quick`. The window that `history` leaves needs the recorders for `events`, `find`, `rerun` and the like, and `replay` verifies only what it holds. For a complete one, `pull` the time that `history` reports.
+- Remove `recorder --host-quota` and `agent --user-memory`. Hosts and users now get fair shares without them.
+- With an archive, upgrade clients first: those of 0.5 cannot read its packs. An archive in a directory bucket is refused; it never worked, so give the URL of a general purpose one.
+- `pin add` fails while too few recorders have caught up to know what has expired. Repeat it once they have.
+- Silence no longer removes a host: `remove_after` is ignored, and so is `hosts remove --release-addresses`. Run `reprise hosts remove` for a machine that is lost, or that comes back without its data folder.
+- A rebuilt service no longer waits for its agent. Start it once the agent is `ready`, or it is missing until then.
+- Once agents are upgraded, run `reprise peers`, and name each unknown database, proxy or private client with `reprise peers add`. Time with an unknown peer is partial until then; [a name applies to the past too](../docs/windows.md#peers).
+- Build every service again. In binaries of 0.5, libraries that read a goroutine's id from the runtime saw the same id everywhere. `reprise build` now refuses BoringCrypto, package `plugin` and the tag `netcgo` where `go build` would use cgo for them; set `CGO_ENABLED=0` if the service works without. It also refuses programs that need the dynamic loader, whose windows never replayed.
+- `diff` compares output and replies only until a rerun's first guess. Add `--past-guesses` for the rest.
+- `export --mask` is refused. Remove it, and name the fields to keep with `--show`. Add `--raw` where a script needs bodies, paths or output. Perfetto's annotation `traceparent` is now `trace_id`.
+- Before upgrading, run `reprise status` of 0.6 on each config. A setting that is blank or `null` is now refused, and so is `by` in a fault that has no use for it: remove them. `010` is now ten.
 
 ## 0.5
 

@@ -54,7 +54,7 @@ Three things changed after it.
 
 ## The run
 
-[The manual](../docs/full-scale.md) has the machines and the figures. The seed was 11. The fleet and the replays ran 15677955 with the change to listings above, and the engineer's command line was 855d9656.
+The seed was 11. The fleet and the replays ran 15677955 with the change to listings above, and the engineer's command line was 855d9656.
 
 Each window was pulled as soon as its minute had passed, by one of 21 machines outside the team. They reached the recorders through forwarded ports, so those pulls had no long links, and the recorders served them while they recorded.
 The engineer asked after the load had ended, while the last windows were still being pulled. The two histories that were stopped ran on machines that also had idle hosts, at the same time as the rerun.

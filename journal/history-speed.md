@@ -43,7 +43,7 @@ These changes remove waits and not work. They were not timed apart.
 | A busy segment's frames come through up to four tunnels | One connection carries about 20 MB/s at 180 ms |
 | The longest segments start first. Different binaries load at once. While half the cores are idle, a process runs beside its observer. | Two pairs of runs on the loaded machine showed nothing either way for the last of these |
 
-No wall time was taken on a quiet machine here, and none by turns with 0.5; [full-scale.md](../docs/full-scale.md) has those of the full-size run.
+No wall time was taken on a quiet machine here, and none by turns with 0.5; [full-scale.md](full-scale-0.1.md) has those of the full-size run.
 One history of 60 processes took 41 s, and 31 s of CPU, on a machine so loaded that a fifth of the fleet's requests failed. Its lines were those of the live logs. Its story ended near the present, and a second step that could add nothing took 9 s of that.
 
 ## Rejected

@@ -83,4 +83,4 @@ The exact programs also passed once under Go 1.27.3, and the whole suite once on
 ## Not shown
 
 Every run was on one Intel machine. That the runtime and x/sys/cpu see no AVX-512 there was checked, and so was the refusal of a machine that lacks a
-feature. Recordings have since crossed between Intel and AMD, both ways: see [real machines](../docs/real-machines.md).
+feature. Recordings have since crossed between Intel and AMD, both ways: see [real machines](real-machines.md).

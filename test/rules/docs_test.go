@@ -36,7 +36,7 @@ func pages(t *testing.T, pattern string) []string {
 }
 
 func TestEveryPageIsInItsIndex(t *testing.T) {
-	for pattern, index := range map[string]string{"docs/*.md": "README.md", "journal/*.md": "journal/README.md"} {
+	for pattern, index := range map[string]string{"docs/*.md": "docs/README.md", "journal/*.md": "journal/README.md"} {
 		listed := linksOf(t, index)
 		for _, page := range pages(t, pattern) {
 			if page != index && !slices.Contains(listed, page) {

@@ -20,8 +20,8 @@ To repeat it, copy the folders that `make demo ARGS='-keep DIR'` leaves, and com
 
 ## The outside checker
 
-[The checker](promises.md)'s six witnesses ran on four hosts in three sites, with nine recorders, each on a machine of one core. There was no stand-in: nodes were started
-as [the runbook](runbook.md) says, each with only its own keys. The sites were 40, 70 and 90 ms apart each way, and one link lost 0.5% of its packets. Wall clocks were really set: up to 300 ms apart,
+[The checker](../docs/promises.md)'s six witnesses ran on four hosts in three sites, with nine recorders, each on a machine of one core. There was no stand-in: nodes were started
+as [the runbook](../docs/runbook.md) says, each with only its own keys. The sites were 40, 70 and 90 ms apart each way, and one link lost 0.5% of its packets. Wall clocks were really set: up to 300 ms apart,
 one host 37 hours slow, and one recorder five fast. One witness kept 256 MB. Epochs were 5 s, and `fence_after` 45 s. The client sent 30 requests a second for 400 s.
 
 A power loss is as described [below](#larkspur-in-three-sites). Nobody did anything but start the machines again.
@@ -44,10 +44,10 @@ Every sealed span was then audited against what the witnesses printed and the cl
 
 | Commit | Seed | Sealed | Broken | Calls audited | Lines | Causes | Verdict |
 |---|---|---|---|---|---|---|---|
-| shortly before b4fd5f3 | 202 | 382 s | 37 s | 9,788 | 132,211 | 967,568 | **Failed**: `why` said `unknown` three times where it should have said `before` ([bug 12](../journal/checking-runs.md#what-it-found)) |
+| shortly before b4fd5f3 | 202 | 382 s | 37 s | 9,788 | 132,211 | 967,568 | **Failed**: `why` said `unknown` three times where it should have said `before` ([bug 12](checking-runs.md#what-it-found)) |
 | b4fd5f3 | 202 | 384 s | 35 s | 9,860 | 132,501 | 977,690 | passed |
 | 2aae30a | 312 | 414 s | 36 s | 9,942 | 135,965 | 978,919 | passed |
-| 9704171 with the fix for [bug 13](../journal/checking-runs.md#what-it-found) | 313 | 385 s | 35 s | 10,148 | 133,606 | 975,889 | passed |
+| 9704171 with the fix for [bug 13](checking-runs.md#what-it-found) | 313 | 385 s | 35 s | 10,148 | 133,606 | 975,889 | passed |
 | 6486956 | 531 | 422 s | 36 s | 10,252 | 138,286 | 1,034,828 | passed |
 | 0a29f90 with the fix for bug 18 | 708 | 420 s | 37 s | 9,784 | 132,377 | 980,751 | **Void**: we shut its recorders down before the audit was over, and its last pulls failed. Nothing had failed until then |
 | 5461dfb | 808 | 423 s | 36 s | 9,927 | 135,163 | 966,336 | passed |
@@ -55,7 +55,7 @@ Every sealed span was then audited against what the witnesses printed and the cl
 | **6a540d8** | 1008 | 407 s | 36 s | 9,702 | 134,304 | 1,028,373 | **passed** |
 
 The first table is of the run at c974cfd. About 2,200 of each run's 12,100 requests failed, as their routes crossed cuts and dead hosts. No stock fleet ran beside it, so this says nothing of what Reprise adds.
-A shorter rehearsal before these failed by bug 9, and by [a mistake of the checker's](../journal/checking.md#before-the-release).
+A shorter rehearsal before these failed by bug 9, and by [a mistake of the checker's](checking.md#before-the-release).
 
 To repeat it, build `test/promises/witness` with `reprise build`, and start each as `witness NAME IP:PORT`; it listens on four ports from there. Set `WITNESS_BOOTED`, for the checker too, to
 when that machine's monotonic clock read 0, in Unix µs, before you skew anything. Keep their output on a disk that the faults spare, and serve it over HTTP. Then deal the faults during:
@@ -72,7 +72,7 @@ List all six: `us-1a`, `us-1b`, `us-2a`, `eu-1a`, `eu-1b` and `ap-1a`. Each one'
 
 ## Larkspur in three sites
 
-Larkspur ran as 120 processes on six hosts, with nine recorders, each on a machine of its own, as [the stand-in](standin.md#on-several-machines) describes.
+Larkspur ran as 120 processes on six hosts, with nine recorders, each on a machine of its own, as [the stand-in](../docs/standin.md#on-several-machines) describes.
 The sites were 40, 70 and 90 ms apart each way, and their wall clocks were set 200 ms apart. Nothing was simulated by Reprise.
 Epochs were 20 s. The load was about 430 requests a second for 290 s, from `us`, where `reprise windows` was also asked every 2 s.
 
@@ -112,4 +112,4 @@ In that first run, two of 170 `windows` were reading a cluster as it fell silent
 
 One thing is as designed, and worth knowing: a host that loses power breaks the span for the whole fleet, and not only for its own services.
 
-Not tried on real machines: an ordinary 1,500-byte MTU. [The whole fleet](full-scale.md), of 2,400 processes, has a page of its own.
+Not tried on real machines: an ordinary 1,500-byte MTU. [The whole fleet](full-scale-0.1.md), of 2,400 processes, has a page of its own.
