@@ -13,6 +13,8 @@ type Asker struct {
 	Purpose string       // for the audit log
 	Local   bool         // it uses no workers
 	Say     func(string) // as in task.Options
+
+	onwardOf ticket // is set if it is a worker, which deals for that command
 }
 
 // NewDealer returns a dealer of the fleet's workers, which has begun to look for them.
@@ -23,7 +25,7 @@ func NewDealer(a Asker) *task.Dealer {
 	}
 	o := task.Options{Fleet: newCatalogs(fleet, a.Config.Recording).Fleet, Say: a.Say, Close: fleet.Close}
 	if secret, canLend := fleet.ReadersSecret(); canLend && !a.Local {
-		o.Connect = func(d *task.Dealer) task.Pool { return newPool(a, fleet, secret, d.Shared) }
+		o.Connect = func(d *task.Dealer) task.Pool { return newPool(a, fleet, secret, d, d.Shared) }
 	}
 	return task.NewDealer(o)
 }

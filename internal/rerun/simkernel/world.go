@@ -168,8 +168,8 @@ type Options struct {
 	Advances    []Advance
 	// Scope, if set, has the only requests that are admitted.
 	Scope Scope
-	// Others are the clients of the stores that such a rerun does not run. They have only their connections to those. Prepared must serve for them too.
-	Others []*baseline.Life
+	// Others may be nil.
+	Others *Others
 	// Tolerance is how far two requests to an outside server may move, in µs, and still be taken to be in their recorded order.
 	Tolerance int64
 	// Story is a value whose guesses are of most interest; see stores.Server.
@@ -178,8 +178,6 @@ type Options struct {
 	LocalFile func(name string) (fs.FileInfo, []byte, error)
 	// LocalFolder is the working folder of such a process.
 	LocalFolder string
-	// RaceFree are the services that are declared to have no data race.
-	RaceFree []string
 	// StartingFolder returns the one in which a life was started, or "". It may be nil.
 	StartingFolder func(*baseline.Life) string
 	// Sinks are the outside addresses of which the operator declares that nothing comes of what they are sent.

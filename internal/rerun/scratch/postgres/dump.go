@@ -57,8 +57,8 @@ func (m *image) makeCluster(ctx context.Context, settings string) error {
 
 var quoteSetting = strings.NewReplacer(`\`, `\\`, `'`, `\'`)
 
-func (m *image) trustEveryone() error {
-	return m.jail.Write(hbaFile, strings.NewReader("local all all trust\n"))
+func (in installation) trustEveryone() error {
+	return in.jail.Write(hbaFile, strings.NewReader("local all all trust\n"))
 }
 
 // importDump puts the dump in the jail as a script. It may be one already, or in pg_dump's custom format, and either may be gzipped.
