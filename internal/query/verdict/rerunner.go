@@ -56,6 +56,9 @@ func (r *Rerunner) Run(ctx context.Context, change rerun.Change, p Predicate) (*
 		return nil, err
 	}
 	o, err := r.judge(ctx, change, true)
+	if err == nil {
+		o, err = r.judgeBeforeGap(ctx, change, o)
+	}
 	if err != nil || o.Observed == Persists || o.Observed == Caused || o.Report == nil || !slices.Contains(o.Premises, scratch.RaceCondition) {
 		return o, err
 	}

@@ -192,11 +192,7 @@ func newStore(e entry) *store {
 	case "mysql":
 		s.engine = &mysql.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir, Settings: e.Settings}
 	case "postgres":
-<<<<<<< HEAD
-		s.engine = &postgres.Engine{BaseBackup: e.BaseBackup, WALArchive: e.WALArchive, Dump: e.Dump, Bindir: e.Bindir, Settings: e.Settings}
-=======
-		s.engine = &postgres.Engine{BaseBackup: e.BaseBackup, WALArchive: e.WALArchive, Dump: e.Dump, Bindir: e.Bindir, Archive: e.archive, Kept: e.kept}
->>>>>>> main
+		s.engine = &postgres.Engine{BaseBackup: e.BaseBackup, WALArchive: e.WALArchive, Dump: e.Dump, Bindir: e.Bindir, Archive: e.archive, Kept: e.kept, Settings: e.Settings}
 	}
 	return s
 }

@@ -76,7 +76,7 @@ type process struct {
 	restart
 	deploy
 	scoping
-	scripted
+	scriptedTrips
 }
 
 // A descriptor is a *socket, which devices are too, or a *handle.

@@ -201,8 +201,8 @@ func (w *World) makeRequest(i int, begins, at int64) {
 	f.socket.talk.flight = f
 }
 
-// scripted is a process's part in this file.
-type scripted struct {
+// scriptedTrips is a process's part in this file.
+type scriptedTrips struct {
 	trips   []Trip // to its service
 	hasMade []bool
 }

@@ -12,7 +12,7 @@ type Contents struct {
 	// Held lists the tables or keys, for people.
 	Held []string `json:"held,omitempty"`
 	// Partial has the tables of which rows were left out, and Omitted the checksums of the keys that were, sorted.
-	Partial map[string]*Part `json:"partial,omitempty"`
+	Partial map[string]*Rows `json:"partial,omitempty"`
 	Omitted []uint32         `json:"omitted,omitempty"`
 	// OmitsMore says that there were too many of those to list.
 	OmitsMore bool `json:"omits_more,omitempty"`
@@ -20,8 +20,8 @@ type Contents struct {
 	Unkept string `json:"unkept,omitempty"`
 }
 
-// A Part says which rows of a table are held: all in which one of some columns has one of some values, and all that some statements needed.
-type Part struct {
+// Rows says which of a table are held: all in which one of some columns has one of some values, and all that some statements needed.
+type Rows struct {
 	Columns    []string `json:"columns"`
 	Values     []string `json:"values"`
 	Statements []uint32 `json:"statements,omitempty"` // their checksums

@@ -22,7 +22,7 @@ import (
 // loaded is an image of such contents.
 type loaded struct {
 	*image
-	partial map[string]*engine.Part
+	partial map[string]*engine.Rows
 }
 
 // Load is for engine.Loader.
@@ -143,7 +143,7 @@ var inDump = regexp.MustCompile(`(?m)^CREATE ROLE ` + superuser + `;$|^\\(un)?re
 
 // Export is for engine.Exporter.
 func (s *server) Export(reach *engine.Reach) (c engine.Contents, err error) {
-	c.Settings, c.Partial = map[string]string{}, map[string]*engine.Part{}
+	c.Settings, c.Partial = map[string]string{}, map[string]*engine.Rows{}
 	settings, err := s.query("template1", listSettings)
 	if err != nil {
 		return c, err
@@ -191,7 +191,7 @@ func (s *server) cut(database string, reach *engine.Reach, c *engine.Contents) e
 			t.indexed = append(t.indexed, row[2])
 		}
 	}
-	marking, parts := "set session_replication_role = replica; create temp table reprise_kept (rel oid, place tid, primary key (rel, place));", map[*table]*engine.Part{}
+	marking, parts := "set session_replication_role = replica; create temp table reprise_kept (rel oid, place tid, primary key (rel, place));", map[*table]*engine.Rows{}
 	for _, t := range tables {
 		var condition string
 		parts[t], condition = t.reachedBy(reach, s.catalog)
@@ -233,7 +233,7 @@ func (s *server) markRows(database, marking string) error {
 }
 
 // reachedBy returns the part of the table that a story needs, and the condition on its rows.
-func (t *table) reachedBy(reach *engine.Reach, c *catalog) (*engine.Part, string) {
+func (t *table) reachedBy(reach *engine.Reach, c *catalog) (*engine.Rows, string) {
 	const shortestID = 3 // a shorter value is in most tables by chance
 	isWhole, columns, values, statements := slices.Contains(reach.Whole, t.subject), slices.Clone(t.indexed), map[string]bool{reach.About: true}, map[uint32]bool{}
 	for _, r := range reach.Requests {
@@ -253,7 +253,7 @@ func (t *table) reachedBy(reach *engine.Reach, c *catalog) (*engine.Part, string
 			}
 		}
 	}
-	part := &engine.Part{Values: slices.Sorted(maps.Keys(values)), Statements: slices.Sorted(maps.Keys(statements))}
+	part := &engine.Rows{Values: slices.Sorted(maps.Keys(values)), Statements: slices.Sorted(maps.Keys(statements))}
 	if isWhole {
 		return part, "true"
 	}

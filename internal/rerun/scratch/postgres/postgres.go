@@ -15,15 +15,12 @@ type Engine struct {
 	BaseBackup, WALArchive string
 	Dump                   string
 	Bindir                 string // may be ""
-<<<<<<< HEAD
 	// Settings are those in which the server differed from its backup. If it is nil, they are not known.
 	Settings map[string]string
-=======
 	// Archive, if set, stands for WALArchive.
 	Archive Archive
 	// Kept is a folder for the waypoints of this base backup alone, or "".
 	Kept string
->>>>>>> main
 }
 
 // Protocol is for engine.Engine.

@@ -114,7 +114,7 @@ func (s *server) cut(reach *engine.Reach, c *engine.Contents) error {
 			}
 		}
 		slices.Sort(known)
-		c.Omitted, c.OmitsMore, c.Partial = nil, true, map[string]*engine.Part{everyKey: {Values: known}}
+		c.Omitted, c.OmitsMore, c.Partial = nil, true, map[string]*engine.Rows{everyKey: {Values: known}}
 	}
 	return nil
 }
