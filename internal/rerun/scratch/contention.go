@@ -3,9 +3,11 @@ package scratch
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/window"
 )
 
 // This file doubts the requests that the real store may have made wait, or have interleaved, where a copy does not.
@@ -13,7 +15,33 @@ import (
 // A request is slow, or has moved, from noticeable on. From lengthy on, it may touch any number of rows. Both are in µs.
 const noticeable, lengthy = 20_000, 100_000
 
-func (x *exchange) isSlow() bool { return x.due-x.Sent >= noticeable }
+func (x *exchange) isSlow() bool { return x.timeInStore() >= noticeable }
+
+// timeInStore is how long the request takes, but for its way there and back.
+func (x *exchange) timeInStore() int64 {
+	return x.due - x.Sent - x.client.copy.roundTrips[x.Conn.Process]
+}
+
+// findRoundTrips returns the time of each process's quickest request, if that must be its distance from the store. A few requests
+// may all be slow for the store's own reasons. One that is about no data is not, and nor are many reads that the copy has no work with.
+func (p *plan) findRoundTrips() map[*window.Process]int64 {
+	const slight, many = 1000, 16 // µs of work, and reads
+	least, evidence := map[*window.Process]int64{}, map[*window.Process]int{}
+	for _, r := range p.requests {
+		s, process := p.steps[r], r.Conn.Process
+		if len(r.Answer) == 0 {
+			continue
+		}
+		least[process] = min(cmp.Or(least[process], never), r.Answered-r.Sent)
+		if !r.IsAboutData() && !r.Login && !s.waited {
+			evidence[process] += many
+		} else if len(r.Changes) == 0 && s.matches && !s.waited && s.work < slight {
+			evidence[process]++
+		}
+	}
+	maps.DeleteFunc(least, func(process *window.Process, _ int64) bool { return evidence[process] < many })
+	return least
+}
 
 // holdsLocks reports whether the request is a slow write, which takes its locks one by one.
 func (x *exchange) holdsLocks() bool {
@@ -23,7 +51,7 @@ func (x *exchange) holdsLocks() bool {
 // mayWaitFor reports whether a request that now comes in the middle of such a statement may need one of its locks.
 func (x *exchange) mayWaitFor(other *exchange) bool {
 	return !x.meetsAsRecorded(other) && other.holdsLocks() &&
-		(other.due-other.Sent >= lengthy || len(x.Values) == 0 || len(other.Values) == 0 || sharedValues(x.Request, other.Request) > 0)
+		(other.timeInStore() >= lengthy || len(x.Values) == 0 || len(other.Values) == 0 || sharedValues(x.Request, other.Request) > 0)
 }
 
 // meetsAsRecorded reports whether the recording shows how two requests overlap.

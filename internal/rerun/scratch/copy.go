@@ -28,11 +28,12 @@ type Copy struct {
 	active     []*client   // those that have made a request, and are not closed
 	holders    []*client   // those that may still have locks from before the log
 	accepted   []*tlspipe.End
-	stirred    map[string]bool          // the subjects of the requests that are new or have moved
-	moves      map[string]int64         // by subject, how far any write to it has moved
-	movedWrite int64                    // when the first of those was made, in either run; or 0
-	patience   engine.Patience          // see findPatience
-	spoiled    map[string]*engine.Doubt // those that a guess has been written to
+	stirred    map[string]bool           // the subjects of the requests that are new or have moved
+	moves      map[string]int64          // by subject, how far any write to it has moved
+	movedWrite int64                     // when the first of those was made, in either run; or 0
+	roundTrips map[*window.Process]int64 // see findRoundTrips
+	patience   engine.Patience           // see findPatience
+	spoiled    map[string]*engine.Doubt  // those that a guess has been written to
 }
 
 // A client is a rerun's end of one connection. It is a simkernel.Line.
@@ -75,6 +76,7 @@ func (c *Copy) start(ctx context.Context) (err error) {
 	c.clients, c.used, c.history = map[*engine.Conn]*client{}, map[*step]bool{}, newHistory()
 	c.spoiled, c.stirred, c.moves = map[string]*engine.Doubt{}, map[string]bool{}, map[string]int64{}
 	c.findPatience()
+	c.roundTrips = c.plan.findRoundTrips()
 	c.counting = map[*engine.Conn]*line{}
 	c.order = newOrder(c.run.KeptInOrder, c.plan.inEffectOrder())
 	for _, conn := range c.plan.recording.Conns {

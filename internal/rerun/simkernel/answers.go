@@ -116,7 +116,9 @@ func (p *process) recall(q *Question, r *abi.Record) {
 			recorded.Result, recorded.Data, ok = int64(len(name)), pieces([]byte(name)), true
 		}
 	default:
-		if ok {
+		if q.Op == kernel.SysReadlinkat && joinPath("", q.Input(0)) == "/proc/self/exe" {
+			p.source = fromRecording
+		} else if ok {
 			p.assume("the kernel", callName(q.Op)+" was answered as in the recording")
 		}
 	}

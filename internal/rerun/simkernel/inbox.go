@@ -39,6 +39,8 @@ type frame struct {
 	result int64 // of the read that finds the end
 	reset  bool  // the peer has closed, and not just stopped writing
 	doubt  string
+	// unannounced says that it wakes nobody. Its bytes would have woken a reader that waited for them, and none read them.
+	unannounced bool
 }
 
 // replayed is a recorded input, arriving at a time.
@@ -198,7 +200,7 @@ func (s *socket) nextWakeup() int64 {
 		return 0
 	case s.connectAt != 0:
 		return s.connectAt
-	case s.told || s.recorded != nil && s.recorded.Blocks:
+	case s.told || s.recorded != nil && s.recorded.Blocks, len(s.inbox) > 0 && s.inbox[0].unannounced:
 		return never
 	}
 	return s.firstNews()

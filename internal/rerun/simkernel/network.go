@@ -146,7 +146,7 @@ func (n *network) connect(s *socket) {
 	// If it has read a later write, it read that one too, and only the tag was lost.
 	if o.Peer.Wrote > read && !o.CaughtUp && !o.Drained(o.Peer.Wrote) {
 		s.inbox = append(s.inbox, &frame{
-			at: o.Peer.OpenedAt, recorded: true, end: true,
+			at: o.Peer.OpenedAt, recorded: true, end: true, unannounced: true,
 			doubt: "bytes were sent before the window and not read within it, so the stream stops there",
 		})
 	}

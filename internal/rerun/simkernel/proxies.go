@@ -27,6 +27,7 @@ type proxy struct {
 	members  []*process
 	upstream []*talk // its recorded connections to the servers
 	limits
+	outages
 	wired    bool // the model is passing its messages
 	diverted bool // it has been sent a request that the recording lacks
 }
@@ -197,6 +198,7 @@ func (x *proxy) settle() {
 		x.join(t.socket.owner)
 	}
 	x.settleStreams()
+	x.findOutages()
 	x.measureLoads()
 	for exchange, c := range o.calls {
 		passed[c] = passed[c] || x.carries(exchange)

@@ -10,7 +10,7 @@ type proxyRoute struct {
 }
 
 // accountedSends returns the requests to the outside that cannot have reached a recorded process unlinked.
-// Those are the linked ones, and those with a tag that come before or after all the linked ones of their route.
+// Those are the linked ones, those of an outage, and those with a tag that come before or after all the linked ones of their route.
 // That route passes tags on, so their deliveries lie outside their server's log.
 func (w *World) accountedSends() map[sendID]bool {
 	accounted := map[sendID]bool{}
@@ -26,6 +26,11 @@ func (w *World) accountedSends() map[sendID]bool {
 			}
 		})
 	}
+	eachHeaded(func(r proxyRoute, id sendID) {
+		if x := r.server.proxy; x != nil && x.lostSends[id] {
+			accounted[id] = true
+		}
+	})
 	first, last := map[proxyRoute]uint64{}, map[proxyRoute]uint64{}
 	eachHeaded(func(r proxyRoute, id sendID) {
 		if !accounted[id] {
