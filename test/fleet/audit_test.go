@@ -38,7 +38,7 @@ func TestPullsAndFaultsAreLoggedAndNeedTheirOwnRights(t *testing.T) {
 		f.must(os.Link(f.path("keys/hosts/us-1.pem"), f.path("keys/"+name)))
 	}
 	f.upFlags = []string{"--keys", f.path("keys")}
-	f.startLarkspur(12)
+	f.startLarkspur(12, oneThread)
 	began := time.Now()
 	finish := f.load()
 	s := next(epoch)

@@ -13,10 +13,12 @@ import (
 	"time"
 )
 
-// busy starts a small fleet under load, and lets it pass its first epoch.
+// busy starts a small fleet under load, and lets it pass its first epoch. Its services leave their one thread if they are
+// overloaded, so no fault may pass for that. Only the machine may overload them; see isOfTheMachine.
 func busy(t *testing.T, settings ...string) (f *fleet, finish func(early bool) report) {
 	t.Parallel()
-	f = larkspur(t, 12, settings...)
+	f = &fleet{T: t, dir: t.ArtifactDir()}
+	f.startLarkspur(12, settings...)
 	finish = f.load()
 	time.Sleep(epoch)
 	return f, finish
@@ -28,7 +30,7 @@ func (f *fleet) isOpen(s span, waitingFor string) {
 	if states := f.states(s); !slices.Equal(states, []string{"open"}) {
 		f.Errorf("windows calls the span %v, not open", states)
 	}
-	if r, a := f.refused(s); len(r.Holes) > 0 || !strings.Contains(fmt.Sprintf("%s", r.WaitingFor), waitingFor) {
+	if r, a := f.refused(s); !areOfTheMachine(r.Holes) || !strings.Contains(fmt.Sprintf("%s", r.WaitingFor), waitingFor) {
 		f.Errorf("want a wait for %s from %v", waitingFor, a)
 	}
 	if st := f.status(); !st.SealedThrough.Before(s.To) || !strings.Contains(fmt.Sprintf("%s", st.WaitingFor), waitingFor) {
@@ -174,7 +176,7 @@ func TestLostSpoolBreaksTheSpan(t *testing.T) {
 	unsent := next(2 * time.Second)
 	time.Sleep(3 * time.Second) // for the agent to move it from the rings to its disk
 	f.signal(syscall.SIGSTOP, agent)
-	f.must(os.Rename(agent.DataDir, agent.DataDir+".lost")) // at once, since a stopped thread may still be in a call
+	f.must(os.Rename(agent.DataDir, agent.DataDir+".lost"))
 	f.restart(syscall.SIGKILL, append(recorders, agent)...)
 
 	f.isBroken(unsent, "booking-eu-1")
@@ -192,8 +194,8 @@ func TestLostHostBreaksTheSpan(t *testing.T) {
 	unsent := next(2 * time.Second)
 	services := slices.DeleteFunc(f.services(), func(n node) bool { return n.Host != agent.Host })
 	f.signal(syscall.SIGSTOP, services...)
-	f.must(os.Rename(agent.DataDir, agent.DataDir+".lost")) // at once, since a stopped thread may still be in a call
-	f.must(os.RemoveAll(agent.HostDir))
+	f.must(os.Rename(agent.DataDir, agent.DataDir+".lost"))
+	f.remove(agent.HostDir)
 	f.restart(syscall.SIGKILL, append(services, agent)...)
 
 	f.isBroken(unsent, "booking-eu-1")

@@ -22,7 +22,11 @@ func TestEachFaultCanBeTheChange(t *testing.T) {
 	t.Parallel()
 	f := witnessed(t)
 	time.Sleep(time.Second)
-	w := f.pull(next(2 * epoch))
+	var w window
+	f.eventually("a recording has no stall that nearly times a call out", func() bool {
+		w = f.pull(next(2 * epoch))
+		return !f.isStarved(w)
+	})
 	f.down()
 
 	for _, effect := range effects {

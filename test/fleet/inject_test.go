@@ -238,7 +238,8 @@ func TestAFaultPicksOneCallOfOneMethod(t *testing.T) {
 	f := witnessed(t)
 	from, heard := time.Now(), f.listen()
 	f.inject(`{kind: error, to: "ledger-*", method: UnaryCall, nth: 3}`)
-	f.sees("ten more calls", heard, func(t testimony) bool { return len(t.calls(succeeded).where("over", "grpc")) >= 13 })
+	f.sees("the fault fires", heard, func(t testimony) bool { return len(t.calls("reprise|503")) > 0 })
+	f.sees("thirteen more calls", f.listen(), func(t testimony) bool { return len(t.calls(succeeded).where("over", "grpc")) >= 13 })
 	if failed := heard().calls("reprise|503"); len(failed) != 1 || failed[0]["over"] != "grpc" {
 		t.Errorf("these failed: %v", failed)
 	}

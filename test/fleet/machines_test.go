@@ -47,7 +47,7 @@ func TestFleetSpreadOverMachines(t *testing.T) {
 	topology, err := exec.Command(program("larkspur-topology"), "-bin", binaries, "-machines", strings.Join(addresses, ","),
 		"-checkpoint-every", epoch.String()).Output()
 	customers.must(err)
-	customers.must(os.WriteFile(customers.path("topology.yaml"), topology, 0o644))
+	customers.must(os.WriteFile(customers.path("topology.yaml"), append(topology, oneThread...), 0o644))
 
 	var machines []*fleet
 	var starting sync.WaitGroup

@@ -82,7 +82,7 @@ func TestPrometheusSeesWhoHoldsTheSealBack(t *testing.T) {
 	// An agent that loses its spool and its rings makes a hole.
 	f.signal(syscall.SIGSTOP, agents[0])
 	time.Sleep(2 * time.Second)
-	f.must(os.RemoveAll(agents[0].HostDir))
+	f.remove(agents[0].HostDir)
 	f.must(os.RemoveAll(agents[0].DataDir))
 	f.restart(syscall.SIGKILL, agents[0])
 	sees(`ALERTS{alertname="RepriseHasHoles", alertstate="firing"}`)

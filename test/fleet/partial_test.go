@@ -177,6 +177,7 @@ func TestQuestionsCrossAProcessAtTheMessagesLevel(t *testing.T) {
 	fell := time.Now()
 	f.eventually("their exact segments are past", func() bool { return time.Since(fell) > 2*epoch+blur })
 	race := f.collide()
+	f.awaitAlarm(race) // an order's entry is sent after its answer
 	s, path := span{From: race.First.Sent.Add(-blur), To: time.Now().Add(blur)}, f.path("window")
 	w := one[partialWindow](f, f.ok(s.pull(path, "--partial", "--wait", patience.String())...))
 	stray := slices.ContainsFunc(w.Missing, func(l lack) bool { return !strings.HasPrefix(l.Process, "booking-") || l.Level != "messages" })
@@ -192,14 +193,14 @@ func TestQuestionsCrossAProcessAtTheMessagesLevel(t *testing.T) {
 		Events     []message
 		Missing    []lack
 		Unfinished []string
-	}](f, f.ok("history", race.Shipment, "--around", race.First.Sent.Format(time.RFC3339Nano), "--gap", "1s", "-o", f.path("story")))
+	}](f, f.ok("history", race.Shipment, "--around", race.First.Sent.Format(time.RFC3339Nano), "--gap", max(time.Second, s.To.Sub(s.From)).String(), "-o", f.path("story")))
 	f.down()
 	f.replaysExactly(window{w.span, path}, f.services())
 
-	// The order passes from a gateway through a booking to a ledger.
+	// The first order passes from a gateway through a booking to a ledger. Its rival may overtake it at any of them.
 	first := func(process, kind, peer string) message {
 		i := slices.IndexFunc(story.Events, func(e message) bool {
-			return strings.HasPrefix(e.Process, process) && e.Kind == kind && strings.HasPrefix(e.Peer, peer) && strings.Contains(e.Body, race.Shipment)
+			return strings.HasPrefix(e.Process, process) && e.Kind == kind && strings.HasPrefix(e.Peer, peer) && strings.Contains(e.Body, race.First.Order)
 		})
 		if i < 0 {
 			t.Fatalf("the history has no %s of a %s with a %s: %+v", kind, process, peer, story)

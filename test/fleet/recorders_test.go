@@ -100,9 +100,7 @@ func TestRecordersComeAndGoUnderLoad(t *testing.T) {
 	f.lose("recorder-us-3")
 	time.Sleep(epoch)
 	all := since(from)
-	if r := finish(true); r.Errors > 0 {
-		t.Errorf("%d requests went unanswered", r.Errors)
-	}
+	f.answeredAll(finish(true))
 	w := f.pull(all)
 
 	// Two changes at once are not taken up.

@@ -61,16 +61,10 @@ func TestLargeFleetReplaysAcrossKillsAndADeploy(t *testing.T) {
 	}
 }
 
-func TestDoubleBookingReplaysEveryTime(t *testing.T) {
-	t.Parallel()
-	f := larkspur(t, 12)
-	time.Sleep(epoch)
-	steady := f.load("-contested", "0")
-	time.Sleep(2 * blur)
-	race := f.collide()
-	steady(true)
-	alarm := `msg="DOUBLE BOOKING" shipment=` + race.Shipment
-	var ledger string
+// awaitAlarm waits until a ledger has noticed a double booking. It returns that ledger, and some text of its line.
+func (f *fleet) awaitAlarm(double race) (ledger, alarm string) {
+	f.Helper()
+	alarm = `msg="DOUBLE BOOKING" shipment=` + double.Shipment
 	f.eventually("a ledger notices", func() bool {
 		ledgers := f.nodes("ledger-")
 		i := slices.IndexFunc(ledgers, func(n node) bool { return strings.Contains(f.read(n.Stdout), alarm) })
@@ -79,6 +73,18 @@ func TestDoubleBookingReplaysEveryTime(t *testing.T) {
 		}
 		return i >= 0
 	})
+	return ledger, alarm
+}
+
+func TestDoubleBookingReplaysEveryTime(t *testing.T) {
+	t.Parallel()
+	f := larkspur(t, 12)
+	time.Sleep(epoch)
+	steady := f.load("-contested", "0")
+	time.Sleep(2 * blur)
+	race := f.collide()
+	steady(true)
+	ledger, alarm := f.awaitAlarm(race)
 	w := f.pull(span{From: race.First.Sent.Add(-blur), To: time.Now().Add(blur)})
 	// With no window, and a time that is an epoch too early, the history is found all the same.
 	cold := f.ok("history", race.Shipment, "--around", race.First.Sent.Add(-epoch).Format(time.RFC3339Nano), "--gap", "1s", "-o", f.path("cold"))

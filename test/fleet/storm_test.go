@@ -135,6 +135,7 @@ func (s *storm) replaceDisk(n node, old string) {
 	if s.damaged[n.Cluster] || !s.send(syscall.SIGSTOP, n) {
 		return
 	}
+	s.awaitStop(n)
 	s.damaged[n.Cluster] = true
 	s.must(os.Rename(n.DataDir, s.path("lost-"+n.Name)))
 	if old == "" {

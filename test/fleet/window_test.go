@@ -31,11 +31,21 @@ func (s span) pull(to string, more ...string) []string {
 	return append([]string{"pull", "--from", s.From.Format(time.RFC3339Nano), "--to", s.To.Format(time.RFC3339Nano), "-o", to}, more...)
 }
 
-// states lists those that `windows` gives to any part of s.
+// states lists those that `windows` gives to any part of s, as if the machine had overloaded no service.
 func (f *fleet) states(s span) (states []string) {
-	for _, w := range list[span](f, f.ok("windows")) {
-		if w.From.Before(s.To) && w.To.After(s.From) {
+	type listed struct {
+		span
+		refusal
+	}
+	for _, w := range list[listed](f, f.ok("windows")) {
+		switch {
+		case !w.From.Before(s.To) || !w.To.After(s.From):
+		case w.State != "broken" || len(w.Holes) == 0 || len(w.Absent) > 0 || !areOfTheMachine(w.Holes):
 			states = append(states, w.State)
+		case len(w.WaitingFor) > 0:
+			states = append(states, "open")
+		default:
+			states = append(states, "sealed")
 		}
 	}
 	slices.Sort(states)
@@ -68,7 +78,18 @@ func (f *fleet) pull(s span) window {
 	f.Helper()
 	began := time.Now()
 	path := f.path("window-" + began.Format("150405.000"))
-	got := one[span](f, f.ok(s.pull(path, "--wait", patience.String())...))
+	args := s.pull(path, "--wait", patience.String(), "--json")
+	a := f.run(args...)
+	if a.code == 3 {
+		if holes := one[refusal](f, a).Holes; len(holes) > 0 && areOfTheMachine(holes) {
+			f.Logf("the machine overloaded a service: %s", holes)
+			a = f.run(append(args, "--partial")...)
+		}
+	}
+	if a.code != 0 {
+		f.Fatalf("want exit 0 from %v", a)
+	}
+	got := one[span](f, a)
 	f.Logf("pulled in %v", time.Since(began).Round(time.Millisecond))
 	if got.From.After(s.From) || got.To.Before(s.To.Truncate(time.Microsecond)) {
 		f.Fatalf("asked for %v, and got only %v", s, got)

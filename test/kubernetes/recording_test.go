@@ -97,24 +97,41 @@ func (c *cluster) bookTwice() incident {
 		}
 		return nil
 	})
-	in := incident{firstPod: c.podOf("booking-eu-1"), rivalsPod: c.podOf("booking-ap-1"), from: time.Now().Add(-time.Second)}
+	in := incident{firstPod: c.podOf("booking-eu-1"), rivalsPod: c.podOf("booking-ap-1")}
 	firewall := func(verb string) {
 		c.run("./cluster.sh", "on-node", strings.TrimPrefix(in.firstPod.Spec.NodeName, "node"), "iptables", "-t", "mangle", verb, "FORWARD",
 			"-s", in.firstPod.Status.PodIP, "-d", in.rivalsPod.Status.PodIP, "-p", "tcp", "--dport", port, "-j", "DROP")
 	}
-	firewall("--insert")
-	report := decode[loadReport](c, c.run(load("-collide", "-lag", "100ms")...))[0]
-	firewall("--delete")
-	if len(report.DoubleBookings) != 1 {
-		c.Fatalf("the customers saw %+v", report)
-	}
-	race := report.DoubleBookings[0]
-	in.shipment, in.first, in.rival = race.Shipment, race.First.Order, race.Rival.Order
-	c.awaitOutput(`too late" shipment=`+in.shipment, "kubectl", "-n", "larkspur", "logs", in.rivalsPod.Metadata.Name)
-	c.awaitOutput(alarm+`" shipment=`+in.shipment, "kubectl", "-n", "larkspur", "logs", "deployment/ledger-ap-1")
-	in.to = time.Now().Add(3 * time.Second) // a rerun needs some time after the alarm
-	c.pull("incident", in.from, in.to)
+	// If the machine stalls the first order, its rival's notice overtakes it. A long stall rightly gets no verdict.
+	c.await(func() error {
+		in.from = time.Now().Add(-time.Second)
+		firewall("--insert")
+		report := decode[loadReport](c, c.run(load("-collide", "-lag", "100ms")...))[0]
+		firewall("--delete")
+		if len(report.DoubleBookings) != 1 {
+			return fmt.Errorf("the customers saw %+v", report)
+		}
+		race := report.DoubleBookings[0]
+		in.shipment, in.first, in.rival = race.Shipment, race.First.Order, race.Rival.Order
+		c.awaitOutput(`too late" shipment=`+in.shipment, "kubectl", "-n", "larkspur", "logs", in.rivalsPod.Metadata.Name)
+		c.awaitOutput(alarm+`" shipment=`+in.shipment, "kubectl", "-n", "larkspur", "logs", "deployment/ledger-ap-1")
+		in.to = time.Now().Add(3 * time.Second) // a rerun needs some time after the alarm
+		c.ok(os.RemoveAll(c.file("incident")))
+		c.pull("incident", in.from, in.to)
+		if stalled := c.mostStalled(c.file("incident")); stalled >= 750*time.Millisecond {
+			return fmt.Errorf("a process stood still for %v of one second", stalled)
+		}
+		return nil
+	})
 	return in
+}
+
+// mostStalled is the longest that the machine held up one of a window's processes within a second.
+func (c *cluster) mostStalled(window string) time.Duration {
+	c.ok(os.WriteFile(c.file("nothing.yaml"), []byte(`faults: [{kind: drop, to: "*", probability: 0}]`), 0o600))
+	return ask[struct {
+		MostStalled time.Duration `json:"most_stalled_ns"`
+	}](c, "rerun", window, "--faults", c.file("nothing.yaml"), "-o", c.file("unchanged"))[0].MostStalled
 }
 
 const alarm = "DOUBLE BOOKING"

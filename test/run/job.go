@@ -9,6 +9,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"reprise.dev/reprise/test/steal"
 )
 
 // A job is one command: a step, or one test of a suite.
@@ -61,9 +63,9 @@ func (j job) run(ctx context.Context, cores []int) result {
 	cmd := supervised(ctx, cores, j.offline, j.command)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = j.dir, log, log
 	cmd.Env = slices.Concat(os.Environ(), j.env, []string{fmt.Sprint("CORES=", len(cores))})
-	began, stolenBefore := time.Now(), stolenTime(cores)
+	began, stolenBefore := time.Now(), steal.Total(cores)
 	runErr := cmd.Run()
-	r.took, r.stolen = time.Since(began), stolenTime(cores)-stolenBefore
+	r.took, r.stolen = time.Since(began), steal.Total(cores)-stolenBefore
 	if state := cmd.ProcessState; state != nil {
 		r.cpu = state.UserTime() + state.SystemTime()
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/test/programs"
+	"reprise.dev/reprise/test/steal"
 )
 
 // A plan is what a tier runs.
@@ -38,7 +39,7 @@ type runner struct {
 }
 
 func newRunner(out io.Writer, only []string) *runner {
-	return &runner{only: only, cores: allowedCores(), began: time.Now(), out: out}
+	return &runner{only: only, cores: steal.AllowedCores(), began: time.Now(), out: out}
 }
 
 // names reports whether a word is a job's name, its suite's, or its test's.

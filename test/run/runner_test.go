@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"reprise.dev/reprise/test/steal"
 )
 
 func TestMain(m *testing.M) {
@@ -58,7 +60,7 @@ func TestAJobsWholeProcessTreeEndsWithIt(t *testing.T) {
 			ctx, interrupt := context.WithCancel(t.Context())
 			defer interrupt()
 			ended := make(chan result)
-			go func() { ended <- j.run(ctx, allowedCores()) }()
+			go func() { ended <- j.run(ctx, steal.AllowedCores()) }()
 			var pid []byte
 			for ; len(pid) == 0; time.Sleep(10 * time.Millisecond) {
 				pid, _ = os.ReadFile(filepath.Join(j.dir, "pid"))
@@ -88,7 +90,7 @@ func TestAnOfflineJobHasItsOwnNetworkAndSharedMemory(t *testing.T) {
 	name := fmt.Sprint("/dev/shm/reprise-run-test-", os.Getpid())
 	j := step("offline", `test -z "$(ls -A /dev/shm)"; touch `+name+`; test "$(wc -l </proc/net/tcp)" = 1; grep -q 127.0.0.1 /proc/net/fib_trie`)
 	j.offline = true
-	if r := j.run(t.Context(), allowedCores()); r.err != nil {
+	if r := j.run(t.Context(), steal.AllowedCores()); r.err != nil {
 		t.Errorf("%v\n%s", r, r.output)
 	}
 	if os.Remove(name) == nil {

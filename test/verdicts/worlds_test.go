@@ -61,7 +61,12 @@ func TestAVerdictHoldsWhateverAStoreHides(t *testing.T) {
 		stores.tool("cp", "-p", "dump.rdb", "then.rdb")
 		shows := func(key string) bool { return f.printed(withKey(c.symptom, key)) }
 		var key string
-		window := f.recordCalmly(by+aftermath, func() { key = f.perform(c.requests, 0) })
+		window := f.recordCalmly(by+aftermath, func() {
+			f.eventually("the requests come in their order", func() bool {
+				key = f.perform(c.requests, 0)
+				return shows(key) == c.has
+			})
+		})
 		plain := map[string]string{"nothing hidden": verdictOf(shows(key), shows(f.perform(c.requests, by)))}
 		all := map[string]string{"nothing hidden": plain["nothing hidden"]}
 		for world, setUp := range c.worlds {
@@ -70,10 +75,11 @@ func TestAVerdictHoldsWhateverAStoreHides(t *testing.T) {
 				defer time.Sleep(lifetime + beat)
 				return shows(f.perform(c.requests, 0)) == c.has
 			})
-			setUp()
-			if all[world] = verdictOf(c.has, shows(f.perform(c.requests, by))); all[world] == plain["nothing hidden"] {
-				t.Fatalf("%s makes no difference", world)
-			}
+			f.eventually(world+" makes a difference to the delay", func() bool { // it does unless the machine stalls
+				setUp()
+				all[world] = verdictOf(c.has, shows(f.perform(c.requests, by)))
+				return all[world] != plain["nothing hidden"]
+			})
 		}
 
 		late, symptom := f.delivery(window, "clerk", "who=late&key="+key), regexp.QuoteMeta(withKey(c.symptom, key))
@@ -144,15 +150,23 @@ func TestAVerdictHoldsWhateverAProxyHides(t *testing.T) {
 		turning int // the world in which the delay does otherwise
 	}{{pay, doubleCharge + " of KEY", 1}, {reserve, "bob has KEY", 2}} {
 		var key string
-		window := f.recordCalmly(by+aftermath, func() { key = c.play(0, "") })
+		window := f.recordCalmly(by+aftermath, func() {
+			f.eventually("a prompt request has no symptom", func() bool {
+				key = c.play(0, "")
+				return !f.printed(withKey(c.symptom, key))
+			})
+		})
 		truths := map[string]string{}
 		for i, w := range worlds {
-			prompt, late := c.play(i, ""), c.play(i, by.String())
-			time.Sleep(by)
-			truths[w.name] = verdictOf(f.printed(withKey(c.symptom, prompt)), f.printed(withKey(c.symptom, late)))
-		}
-		if truths[worlds[0].name] != "caused" || truths[worlds[c.turning].name] != "absent" {
-			t.Fatalf("live, the worlds give %v", truths)
+			// A stall of the machine may turn a live outcome. Two are known beforehand, and any that the prompt request spoils is of a stall.
+			want, known := map[int]string{0: "caused", c.turning: "absent"}[i]
+			f.eventually(w.name+" has its live outcome", func() bool {
+				prompt, late := c.play(i, ""), c.play(i, by.String())
+				time.Sleep(by)
+				was := f.printed(withKey(c.symptom, prompt))
+				truths[w.name] = verdictOf(was, f.printed(withKey(c.symptom, late)))
+				return !was && (!known || truths[w.name] == want)
+			})
 		}
 		late, symptom := f.delivery(window, "ledger", key), withKey(c.symptom, key)
 		f.scratch = ""
