@@ -38,15 +38,13 @@ func (f *fleet) states(s span) (states []string) {
 		refusal
 	}
 	for _, w := range list[listed](f, f.ok("windows")) {
-		switch {
-		case !w.From.Before(s.To) || !w.To.After(s.From):
-		case w.State != "broken" || len(w.Holes) == 0 || len(w.Absent) > 0 || !areOfTheMachine(w.Holes):
-			states = append(states, w.State)
-		case len(w.WaitingFor) > 0:
-			states = append(states, "open")
-		default:
-			states = append(states, "sealed")
+		if !w.From.Before(s.To) || !w.To.After(s.From) {
+			continue
 		}
+		if w.State == "partial" && len(w.Holes) > 0 && len(w.Absent) == 0 && areOfTheMachine(w.Holes) {
+			w.State = "sealed"
+		}
+		states = append(states, w.State)
 	}
 	slices.Sort(states)
 	return slices.Compact(states)
