@@ -72,7 +72,7 @@ func (l *link) run(ctx context.Context, via *client.Recorder) error {
 	}
 	request.Header.Set(releaseHeader, l.pool.Release)
 	out := gob.NewEncoder(answers)
-	go func() { _ = out.Encode(hello{Secret: l.pool.secret, Purpose: l.pool.Purpose}) }() // the request fails too
+	go func() { _ = out.Encode(hello{Secret: l.pool.secret, Purpose: l.pool.Purpose, Ticket: l.pool.ticket}) }() // the request fails too
 	response, err := conn.RoundTrip(request)
 	if err != nil {
 		return err
@@ -82,14 +82,17 @@ func (l *link) run(ctx context.Context, via *client.Recorder) error {
 	if release := response.Header.Get(releaseHeader); release != l.pool.Release {
 		return otherRelease(release)
 	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("it refused the job: %s", response.Status)
+	}
 	for in := gob.NewDecoder(response.Body); ; {
 		var n news
 		if err := in.Decode(&n); err != nil {
 			return err
 		}
 		l.hear(conn, n)
-		if len(n.Questions) > 0 {
-			go l.answer(out, n.Questions)
+		if rest := l.answerOffers(ctx, out, n.Questions); len(rest) > 0 {
+			go l.answer(out, rest)
 		}
 	}
 }

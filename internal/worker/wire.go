@@ -35,6 +35,7 @@ const (
 type hello struct {
 	Secret  [32]byte // see client.Fleet.ReadersSecret
 	Purpose string
+	Ticket  ticket // see onward.go
 }
 
 // news is a worker's state, and what it needs.
@@ -43,11 +44,13 @@ type news struct {
 	Questions   []question
 }
 
-// A question asks for the file key that some stanzas wrap, or else for what the command has shared under a hash.
+// A question asks for the file key that some stanzas wrap, calls a task.Offer, or else asks for what the command has shared under a hash.
 type question struct {
 	ID      uint64
 	Stanzas []*age.Stanza
 	Shared  format.Hash
+	Offer   uint64
+	Asked   []byte
 }
 
 type answer struct {
