@@ -175,7 +175,7 @@ func TestADelayDoubleBooksLiveAsInARerun(t *testing.T) {
 	misses = append(misses, steady(true).NearMisses...)
 	// A margin counts from when the notice came, so there are still near misses, but only later ones.
 	for _, miss := range misses {
-		if heard := miss.Rival.Answered.Sub(miss.First.Sent) - time.Duration(miss.MarginMS*float64(time.Millisecond)); heard < 600*time.Millisecond {
+		if heard := miss.heardWithin(); heard < 600*time.Millisecond {
 			t.Errorf("live, the notice of %s came within %v", miss.Shipment, heard)
 		}
 	}
