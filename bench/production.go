@@ -111,6 +111,12 @@ func (b *productionBench) measureCalm(ctx context.Context) (phase, error) {
 func (b *productionBench) recordStorm(ctx context.Context) error {
 	f := b.fleet
 	b.recording = recording{Engineer: f.Engineer, Logs: filepath.Join(f.Dir, "logs"), Epoch: f.CheckpointEvery, Team: f.Team.Members, Workers: f.Workers}
+	if b.hold != "" { // so that an engineer can ask while the load lasts
+		b.Run = span{time.Now(), time.Now().Add(b.storm.Length)}
+		if err := errors.Join(b.listServices(ctx), writeJSON(b.hold, b.recording)); err != nil {
+			return err
+		}
+	}
 	var watching errgroup.Group
 	if b.me == 0 && b.statusEvery > 0 {
 		watching.Go(func() error { return b.watchStatus(ctx, time.Now().Add(b.storm.Length)) })
@@ -131,6 +137,13 @@ func (b *productionBench) recordStorm(ctx context.Context) error {
 	if err := b.addStorm(ctx, storm); err != nil {
 		return err
 	}
+	return b.listServices(ctx)
+}
+
+// listServices fills in the whole team's services and lost hosts, so far.
+func (b *productionBench) listServices(ctx context.Context) error {
+	f := b.fleet
+	b.Services, b.Losses = nil, nil
 	own := recording{Losses: f.Losses()}
 	for _, n := range f.Nodes(profile.Service) {
 		own.Services = append(own.Services, &instance{n.Name, n.Host, n.ClockOffset, n.Lives(), b.me})

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"reprise.dev/reprise/examples/production/profile"
@@ -49,6 +51,8 @@ type audit struct {
 	wide               int
 	seed               uint64
 	cores              string
+	limit              time.Duration
+	progress           bool
 
 	// Wrong answers and failed commands fail the benchmark, once it has its figures.
 	wrong, failed []error
@@ -61,6 +65,8 @@ func (a *audit) declare(flags *flag.FlagSet) {
 	flags.IntVar(&a.histories, "histories", 0, "how many requests, drawn at random, to ask only the history of")
 	flags.IntVar(&a.wide, "wide", 0, "how many wide requests to ask the history of, in a fleet with -shapes")
 	flags.DurationVar(&a.offBy, "off-by", 0, "how much too early the engineer guesses the time of each (default: a quarter of an epoch)")
+	flags.DurationVar(&a.limit, "limit", time.Hour, "how long a command may take before it is stopped")
+	flags.BoolVar(&a.progress, "progress", false, "log what each command says on stderr, as it says it")
 	flags.StringVar(&a.cores, "cores", "", "the engineer's `cores`, as taskset lists them (default: all)")
 }
 
@@ -181,6 +187,11 @@ func (a *audit) ask(ctx context.Context, answer any, args ...string) (harness.Re
 
 // askWatching is ask, and copies the command's stderr to a writer as it comes, unless that is nil.
 func (a *audit) askWatching(ctx context.Context, stderr io.Writer, answer any, args ...string) (harness.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(a.limit, time.Hour))
+	defer cancel()
+	if stderr == nil && a.progress {
+		stderr = logWriter(args[0])
+	}
 	cmd := a.Engineer.Reprise(ctx, append(args, "--json")...)
 	if a.cores != "" {
 		pinned := harness.Command(ctx, "taskset", append([]string{"--cpu-list", a.cores}, cmd.Args...)...)
@@ -193,6 +204,16 @@ func (a *audit) askWatching(ctx context.Context, stderr io.Writer, answer any, a
 		err = json.Unmarshal(res.Stdout, answer)
 	}
 	return res, err
+}
+
+// A logWriter logs the start of each line that a command writes, under its name.
+type logWriter string
+
+func (name logWriter) Write(text []byte) (int, error) {
+	for line := range strings.Lines(string(text)) {
+		log.Printf("  %s: %.300s", name, strings.TrimSpace(line))
+	}
+	return len(text), nil
 }
 
 func writeJSON(path string, value any) error {

@@ -8,8 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -64,17 +66,32 @@ func (a *audit) fetchLogs(ctx context.Context) error {
 // readLogs returns the lines that were printed in some time.
 func (a *audit) readLogs(within span) (*liveLogs, error) {
 	logs := &liveLogs{map[string][]*liveLine{}, map[string][]*liveLine{}}
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
 	for name, nodes := range a.servicesByName() {
-		lines, err := readLog(a.logOf(nodes[0]), nodes, within)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
-		}
-		logs.byProcess[name] = lines
-		for _, line := range lines {
-			if id := shipmentID.FindString(line.text); id != "" {
-				logs.byShipment[id] = append(logs.byShipment[id], line)
+		group.Go(func() error {
+			lines, err := readLog(a.logOf(nodes[0]), nodes, within)
+			if err != nil {
+				return fmt.Errorf("%s: %w", name, err)
 			}
-		}
+			ids := make([]string, len(lines))
+			for i, line := range lines {
+				ids[i] = shipmentID.FindString(line.text)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			logs.byProcess[name] = lines
+			for i, id := range ids {
+				if id != "" {
+					logs.byShipment[id] = append(logs.byShipment[id], lines[i])
+				}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
 	}
 	for _, lines := range logs.byShipment {
 		slices.SortStableFunc(lines, func(l, m *liveLine) int { return l.at.Compare(m.at) })

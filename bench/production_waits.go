@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log"
 	"math/rand/v2"
 	"os/exec"
@@ -36,7 +37,7 @@ type incident struct {
 }
 
 // incidents lists a run's double bookings, those that are best recorded first. So each release is timed at its best.
-func incidents(run span, truth *liveLogs, lacking gaps) (all []incident) {
+func incidents(run span, truth *liveLogs, lacking gaps, seed uint64) (all []incident) {
 	for id, lines := range truth.byShipment {
 		alarm := slices.IndexFunc(lines, func(l *liveLine) bool { return strings.Contains(l.text, symptom) })
 		if alarm < 0 || !run.widened(-stragglers).holds(lines[alarm].at) {
@@ -49,10 +50,11 @@ func incidents(run span, truth *liveLogs, lacking gaps) (all []incident) {
 		}
 		all = append(all, in)
 	}
-	// A sampled shipment has more lines, so more of its history can be checked.
+	// A sampled shipment has more lines, so more of its history can be checked. Ids rise with time, so they must not break ties.
+	draw := func(id string) uint32 { return crc32.ChecksumIEEE(fmt.Append(nil, id, seed)) }
 	slices.SortFunc(all, func(a, b incident) int {
 		return cmp.Or(cmp.Compare(a.inexact, b.inexact), cmp.Compare(a.length().Truncate(time.Second), b.length().Truncate(time.Second)),
-			len(b.lines)-len(a.lines), strings.Compare(a.shipment, b.shipment))
+			len(b.lines)-len(a.lines), cmp.Compare(draw(a.shipment), draw(b.shipment)))
 	})
 	return all
 }
@@ -80,7 +82,7 @@ func (a *audit) choose(lacking gaps) (requests [][]*liveLine, doubleBookings []i
 	if err != nil {
 		return nil, nil, err
 	}
-	sampled, all := a.sampled(truth), incidents(a.Run, truth, lacking)
+	sampled, all := a.sampled(truth), incidents(a.Run, truth, lacking, a.seed)
 	wide := slices.DeleteFunc(slices.Clone(sampled), func(id string) bool { return !isWide(truth.byShipment[id]) })
 	if len(sampled) < a.histories || len(all) < a.stories {
 		return nil, nil, fmt.Errorf("there were only %d sampled requests and %d double bookings; record for longer", len(sampled), len(all))

@@ -39,12 +39,13 @@ type Options struct {
 	Programs        Programs
 	Build           Build // with Stock, there are no agents, recorders or workers
 	Processes       int
-	Hosts           int   // if 0, one for five processes
-	Groups          int   // of three recorders, in each cluster; if 0, one
-	Workers         int   // in each cluster, if the release has them
-	WorkerCores     int   // of each; if 0, all of its computer's
-	Team            *Team // if nil, this computer runs it all
-	Servers         int   // how many of the team's members have the caches and the recorders
+	Hosts           int    // if 0, one for five processes
+	Groups          int    // of three recorders, in each cluster; if 0, one
+	Workers         int    // in each cluster, if the release has them
+	WorkerCores     int    // of each; if 0, all of its computer's
+	WorkerData      string // a folder for the workers' data; if empty, Dir has it
+	Team            *Team  // if nil, this computer runs it all
+	Servers         int    // how many of the team's members have the caches and the recorders
 	CheckpointEvery time.Duration
 	Compute         float64 // scales the handlers' work; at 1, each process that computes averages 0.2 of a core
 	SmallLogs       bool    // as in the config
@@ -62,6 +63,7 @@ func (o *Options) AddFlags(flags *flag.FlagSet) {
 	flags.IntVar(&o.Groups, "groups", 1, "how many groups of three recorders each cluster has")
 	flags.IntVar(&o.Workers, "workers", 1, "how many workers each cluster has")
 	flags.IntVar(&o.WorkerCores, "worker-cores", 0, "how many tasks each worker runs at once (default: one for each core of its computer)")
+	flags.StringVar(&o.WorkerData, "worker-data", "", "a `folder` for the workers' data, so that they take no room from the hosts' caches (default: the fleet's)")
 	flags.DurationVar(&o.CheckpointEvery, "checkpoint-every", time.Minute, "the length of an epoch")
 	flags.BoolVar(&o.SmallLogs, "small-logs", false, "set small_logs in the fleet's config")
 	flags.BoolVar(&o.Serial, "serial", false, "turn offload off in the fleet's config")

@@ -2,8 +2,10 @@ package profile
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -35,6 +37,12 @@ func (f *Fleet) startWorkers(ctx context.Context) error {
 			m, err := f.bootMachine(w.name, w.address)
 			if err != nil {
 				return err
+			}
+			if f.WorkerData != "" {
+				folder, err := os.MkdirTemp(f.WorkerData, w.name+"-")
+				if err = errors.Join(err, os.Symlink(folder, f.path("data", w.name))); err != nil {
+					return err
+				}
 			}
 			flags := []string{"--name", w.name, "--cluster", Clusters[clusterOf(w.address)]}
 			if f.WorkerCores > 0 {
