@@ -125,6 +125,12 @@ func (l *rerunSession) explain(ctx context.Context, p verdict.Predicate, traffic
 			return x, err
 		}
 	}
+	if err := l.canJudgeWhole(); err != nil && ofStory != nil {
+		ofStory.Conclusion += fmt.Sprintf(" Only the story ran, since %v.", err)
+		return ofStory, nil
+	} else if err != nil {
+		return nil, err
+	}
 	var x *explain.Explanation
 	whole, err := l.wholeRerunner(ctx)
 	if err == nil {
@@ -143,6 +149,9 @@ func (l *rerunSession) explainStory(ctx context.Context, p verdict.Predicate, on
 		return nil, false, nil
 	}
 	if p.About == "" {
+		if err := l.canJudgeWhole(); err != nil {
+			return nil, false, fmt.Errorf("%w; name the story with --about", err)
+		}
 		whole, err := l.wholeRerunner(ctx)
 		if err != nil {
 			return nil, false, err
@@ -166,10 +175,16 @@ func (l *rerunSession) explainStory(ctx context.Context, p verdict.Predicate, on
 	case only, err == nil && x.CutShort:
 		return x, true, err
 	case errors.Is(err, verdict.ErrNoSymptom), err == nil && !stands:
-		listener.News("The story by itself shows no cause, so the search is made with all the traffic.")
+		if l.canJudgeWhole() == nil {
+			listener.News("The story by itself shows no cause, so the search is made with all the traffic.")
+		}
 		return x, false, nil
 	case err != nil:
 		return nil, false, err
+	}
+	if err := s.CanConfirm(rerun.Change{}, 0); err != nil && scope.Noted(l.given.Window, p.About) != nil {
+		x.Conclusion += fmt.Sprintf(" That is of the story alone, since %v.", err)
+		return x, true, nil
 	}
 	listener.News("That was with the story alone. It is now to be confirmed with all the traffic.")
 	err = x.Confirm(ctx, func(ctx context.Context, change rerun.Change) (*verdict.Outcome, error) {

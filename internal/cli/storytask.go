@@ -18,6 +18,7 @@ import (
 	"reprise.dev/reprise/internal/query/scope"
 	"reprise.dev/reprise/internal/query/verdict"
 	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/rerun/scratch"
 	"reprise.dev/reprise/internal/task"
@@ -47,13 +48,15 @@ type storyAnswer struct {
 	Printed []byte
 	Verdict verdict.Verdict
 	// Failure is set if there is no answer. The cause may be the worker's own, such as a server that it lacks.
-	Failure string
+	Failure  string
+	TooLarge *scope.TooLarge // may be that failure
 }
 
 var storyTask = task.Define("cli.story", func(ctx context.Context, env *task.Env, order storyOrder) (storyAnswer, error) {
 	answer, err := answerStory(ctx, env, order)
 	if err != nil && ctx.Err() == nil && !task.FailureOf(err).Unfit {
-		return storyAnswer{Failure: err.Error()}, nil
+		tooLarge, _ := errors.AsType[*scope.TooLarge](err)
+		return storyAnswer{Failure: err.Error(), TooLarge: tooLarge}, nil
 	}
 	return answer, err
 })
@@ -123,6 +126,9 @@ func (a *app) askWorker(ctx context.Context, stub *window.Window, f *rerunFlags)
 	})
 	if err != nil {
 		return nil, err
+	}
+	if answer.TooLarge != nil && answer.TooLarge.Need > sandbox.FreeMemory() {
+		return nil, fmt.Errorf("on a worker: %s; --traffic story gives the verdict of the story alone", printable(answer.Failure))
 	}
 	if answer.Failure != "" {
 		fmt.Fprintf(l.stderr, "The reruns are made here, since a worker could not make them: %s\n", printable(answer.Failure))

@@ -7,6 +7,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/verdict"
+	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/rerun"
 )
 
@@ -32,13 +33,25 @@ func (s *Scope) everything(until int64) rerun.Selection {
 	return all
 }
 
+func (s *Scope) confirmedUntil(change rerun.Change, follow time.Duration) int64 {
+	if follow > 0 {
+		return min(s.Plan.To, change.At+follow.Microseconds())
+	}
+	return s.Plan.To
+}
+
+// CanConfirm returns a *TooLarge unless this machine has room for Confirm.
+func (s *Scope) CanConfirm(change rerun.Change, follow time.Duration) error {
+	until := s.confirmedUntil(change, follow)
+	if s.whole != nil && s.whole.Window.To >= until {
+		return nil
+	}
+	return fit(s.Plan, s.everything(until), sandbox.FreeMemory())
+}
+
 // Confirm gives a change its verdict with all the traffic. If follow is 0, it lasts to the window's end.
 func (s *Scope) Confirm(ctx context.Context, change rerun.Change, follow time.Duration) (*verdict.Outcome, error) {
-	until := s.Plan.To
-	if follow > 0 {
-		until = min(until, change.At+follow.Microseconds())
-	}
-	if s.whole == nil || s.whole.Window.To < until {
+	if until := s.confirmedUntil(change, follow); s.whole == nil || s.whole.Window.To < until {
 		s.Release()
 		r, err := s.rerunnerOf(ctx, recipe{chosen: s.everything(until), from: s.Extent.From, until: s.roundUp(until)})
 		if err != nil {

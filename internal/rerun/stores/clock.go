@@ -52,6 +52,9 @@ func splitClock(b []byte, clock int64) (rest string, readings []reading) {
 			return clockMark, []reading{{n / 1e3, 1}}
 		}
 	}
+	if !mayHoldTime(b) {
+		return string(b), nil
+	}
 	rest = writtenTime.ReplaceAllStringFunc(string(b), func(text string) string {
 		r := parseReading(text)
 		if !near(r.time / 1e6) {
@@ -61,6 +64,22 @@ func splitClock(b []byte, clock int64) (rest string, readings []reading) {
 		return clockMark
 	})
 	return rest, readings
+}
+
+// mayHoldTime reports false only if writtenTime cannot match, and is far quicker.
+func mayHoldTime(b []byte) bool {
+	digits := 0
+	for _, c := range b {
+		switch {
+		case c == ':' && digits == 2, digits == 9 && '0' <= c && c <= '9':
+			return true
+		case '0' <= c && c <= '9':
+			digits++
+		default:
+			digits = 0
+		}
+	}
+	return false
 }
 
 // parseReading reads a match of writtenTime.

@@ -96,7 +96,8 @@ func (p *parser) take(texts ...string) bool {
 
 // takeAny is take for the first of some phrases that comes next.
 func (p *parser) takeAny(phrases ...string) bool {
-	return slices.ContainsFunc(phrases, func(phrase string) bool { return p.take(strings.Fields(phrase)...) })
+	next := p.peek(0).text
+	return slices.ContainsFunc(phrases, func(phrase string) bool { return strings.HasPrefix(phrase, next) && p.take(strings.Fields(phrase)...) })
 }
 
 func (p *parser) require(holds bool) { p.failed = p.failed || !holds }

@@ -11,7 +11,9 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 // A Call is one request to a server, in the recording or in a rerun. Times are in µs.
@@ -218,9 +220,18 @@ func pushed(c *Call, channels []string) *op {
 // abridge quotes a statement on one short line.
 func abridge(text string) string {
 	const most = 120
-	runes := []rune(strings.Join(strings.Fields(text), " "))
-	if len(runes) > most {
-		runes = append(runes[:most], []rune("...")...)
+	var line []byte
+	length := 0
+	for word := range strings.FieldsSeq(text) {
+		if length > 0 {
+			line, length = append(line, ' '), length+1
+		}
+		if line, length = append(line, word...), length+utf8.RuneCountInString(word); length > most {
+			return strconv.Quote(string([]rune(string(line))[:most]) + "...")
+		}
 	}
-	return fmt.Sprintf("%q", string(runes))
+	if !utf8.Valid(line) {
+		return strconv.Quote(string([]rune(string(line))))
+	}
+	return strconv.Quote(string(line))
 }

@@ -37,16 +37,29 @@ func (v value) isClock() bool {
 
 // parameter returns a bound value. Its type is 0 if that is not known.
 func parameter(b []byte, isBinary bool, typeOID uint32, clock int64) value {
-	shown := withoutClock(b, clock)
+	shown, isLiteral := showParameter(b, isBinary, typeOID, clock)
+	if b == nil || !isLiteral && len(b) == 1 {
+		return value{shown: shown}
+	}
+	v := literal(shown)
+	if !isLiteral && typeOID != pgtype.Int2OID && typeOID != pgtype.Int4OID && typeOID != pgtype.Int8OID && typeOID != pgtype.UUIDOID {
+		v.kind = anyValue
+	}
+	return v
+}
+
+// showParameter puts one in words, and reports whether the server reads it as it would read those.
+func showParameter(b []byte, isBinary bool, typeOID uint32, clock int64) (shown string, isLiteral bool) {
+	shown = withoutClock(b, clock)
 	switch {
 	case b == nil:
-		return value{shown: "NULL"}
+		return "NULL", false
 	case !isBinary || shown == clockMark:
-		return literal(shown)
+		return shown, true
 	case len(b) == 1:
-		return value{shown: strconv.Itoa(int(b[0]))}
+		shown = strconv.Itoa(int(b[0]))
 	case typeOID == pgtype.TextOID || typeOID == pgtype.VarcharOID:
-		return literal(shown)
+		return shown, true
 	case len(b) == 2:
 		shown = strconv.Itoa(int(int16(binary.BigEndian.Uint16(b))))
 	case len(b) == 4:
@@ -56,11 +69,7 @@ func parameter(b []byte, isBinary bool, typeOID uint32, clock int64) value {
 	case len(b) == 16:
 		shown = fmt.Sprintf("%x-%x-%x-%x-%x", b[:4], b[4:6], b[6:8], b[8:10], b[10:])
 	}
-	v := literal(shown)
-	if typeOID != pgtype.Int2OID && typeOID != pgtype.Int4OID && typeOID != pgtype.Int8OID && typeOID != pgtype.UUIDOID {
-		v.kind = anyValue
-	}
-	return v
+	return shown, false
 }
 
 var (
@@ -75,6 +84,8 @@ func literal(shown string) value {
 	v, text := value{shown: shown}, strings.ToLower(strings.TrimSpace(shown))
 	n, err := strconv.ParseInt(text, 10, 64)
 	switch {
+	case isIdentifier(text) && !v.isClock(): // as most are, and the patterns are slow
+		v.text, v.kind = strings.ReplaceAll(strings.ReplaceAll(text, "-", ""), "_", ""), wordValue
 	case v.isClock() || truthValue.MatchString(text):
 	case err == nil:
 		v.text, v.kind = strconv.FormatInt(n, 10), integerValue
@@ -84,4 +95,11 @@ func literal(shown string) value {
 		v.text, v.kind = punctuation.ReplaceAllString(text, ""), wordValue
 	}
 	return v
+}
+
+// isIdentifier reports whether some text is a long one of letters, digits, hyphens and underscores, which manySpellings cannot match.
+func isIdentifier(text string) bool {
+	const longestTruth = len("false")
+	return len(text) > longestTruth && 'a' <= text[0] && text[0] <= 'z' && !strings.ContainsRune("tezi", rune(text[0])) &&
+		!strings.ContainsFunc(text, func(c rune) bool { return (c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '-' && c != '_' })
 }

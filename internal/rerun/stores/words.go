@@ -16,5 +16,6 @@ func Quote(text string) string { return abridge(text) }
 
 // ShowParameter returns a bound value in words, with readings of a clock masked.
 func ShowParameter(b []byte, isBinary bool, clock int64) string {
-	return parameter(b, isBinary, 0, clock).shown
+	shown, _ := showParameter(b, isBinary, 0, clock)
+	return shown
 }

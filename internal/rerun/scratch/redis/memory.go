@@ -1,6 +1,7 @@
 package redis
 
 import (
+	"slices"
 	"strconv"
 
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
@@ -29,7 +30,7 @@ func (s *server) measure(r *engine.Request, isAfter bool) error {
 	}
 	for _, key := range r.Values {
 		was, isKnown := s.usage.sizes[subjectOf(database, key)]
-		if isKnown != isAfter {
+		if isKnown != isAfter || was > 0 && slices.Contains(counting, r.Statement) { // a counter keeps its size
 			continue
 		}
 		answer, err := s.admin.call("memory", "usage", key)

@@ -123,14 +123,15 @@ func (c *client) call(args ...string) (value, error) {
 
 // A session stands for one connection of a recorded process. It is an engine.Session.
 type session struct {
-	*client // nil until it is used
-	server  *server
-	before  *decoder // the connection's state when the session was opened
-	id      string
-	blocked bool
-	keys    []string // the subjects of its last command
-	writes  int      // how many those had had, when it was last found blocked
-	alarm   int64
+	*client  // nil until it is used
+	server   *server
+	before   *decoder // the connection's state when the session was opened
+	id       string
+	blocked  bool
+	mayBlock bool     // its last command
+	keys     []string // the subjects of its last command
+	writes   int      // how many those had had, when it was last found blocked
+	alarm    int64
 }
 
 // Open is for engine.Server.
@@ -178,7 +179,7 @@ func (s *session) Send(r *engine.Request, _ engine.Likeness) (engine.Answer, err
 	for _, subject := range r.Changes {
 		s.server.writes[subject]++
 	}
-	s.keys, s.alarm = r.Subjects, 0
+	s.keys, s.alarm, s.mayBlock = r.Subjects, 0, detailOf(r).blocks
 	if timeout := blockingTimeout(detailOf(r).args); timeout > 0 {
 		s.alarm = s.server.clock.Now + (timeout + time.Millisecond).Microseconds()
 	}
@@ -225,7 +226,12 @@ func (s *session) Poll(wake bool) (engine.Answer, error) {
 			return engine.Answer{}, err
 		}
 	}
-	for patience := 200 * time.Microsecond; ; patience = min(2*patience, 20*time.Millisecond) {
+	const longestPatience = 20 * time.Millisecond
+	patience := longestPatience // asking whether it is blocked only slows a busy machine more
+	if s.mayBlock {
+		patience = 200 * time.Microsecond
+	}
+	for ; ; patience = min(2*patience, longestPatience) {
 		if !s.blocked {
 			if b, err := s.await(patience); b != nil || err != nil {
 				return engine.Answer{Bytes: b}, err
