@@ -62,7 +62,7 @@ processes are replayed where the story's messages name them, and the answer list
 					if delegated, err := a.delegateHistory(cmd.Context(), c, q, dir); delegated || err != nil {
 						return err
 					}
-					return a.coldHistory(cmd.Context(), c, q, dir)
+					return a.coldHistory(cmd.Context(), c, q, dir, new(*window.Window))
 				})(cmd, args)
 			}
 			return a.onWorker(a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
@@ -112,14 +112,28 @@ func (a *app) hunt(q historyQuestion) (inspect.Search, inspect.Hunt, trace.Fetch
 	return search, hunt, tracing
 }
 
-// coldHistory tells a history that begins with no window, and leaves one in a folder.
-func (a *app) coldHistory(ctx context.Context, c *catalog.Catalog, q historyQuestion, dir string) error {
+// coldHistory tells a history that begins with no window, and leaves one in a folder. It sets lazy to that.
+func (a *app) coldHistory(ctx context.Context, c *catalog.Catalog, q historyQuestion, dir string, lazy **window.Window) error {
 	a.searching = c
+	doing, done := a.steps(ctx)
+	defer done()
 	search, hunt, tracing := a.hunt(q)
 	request := a.telling(catalog.Request{Wait: usualWait, Dir: dir, Choice: window.Choice{KeepPlan: a.env != nil}}) // a stub needs one
-	cold := fleetsearch.Search{Search: search, Hunt: hunt, Request: request, Thorough: q.Thorough, Found: a.printSightings, Written: a.rememberConfig}
+	cold := fleetsearch.Search{Search: search, Hunt: hunt, Request: request, Thorough: q.Thorough, Found: a.printSightings, Written: a.rememberConfig, Doing: doing}
+	if a.env != nil {
+		cold.Spread = fleetsearch.NewSpread(ctx, a.env.Fleetwide(), search)
+		defer cold.Spread.Close()
+		tracing.Elsewhere = func(lazy *window.Window) trace.Elsewhere { return cold.Spread.For(lazy) }
+	}
 	h, err := cold.Run(ctx, c)
-	return a.tellHistory(ctx, tracing, h, refused(err))
+	if err != nil {
+		return refused(err)
+	}
+	if *lazy = h.Window; cold.Spread != nil {
+		cold.Spread.LeaveIn(h.Window)
+	}
+	doing("tracing the story's requests")
+	return a.tellHistory(ctx, tracing, h, nil)
 }
 
 // printSightings shows what the hosts have found, while it is being replayed.

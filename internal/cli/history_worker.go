@@ -19,8 +19,8 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// A cold history runs whole on one worker, with the same code as here. The worker keeps the lazy window, its images and what
-// was verified. The engineer gets the answer and a stub, which leads later commands to that worker. See journal/history-on-workers.md.
+// A cold history is led by one worker, with the same code as here, and that deals its replays to the others. It keeps the lazy window
+// and some images. The engineer gets the answer and a stub, which leads later commands to that worker. See journal/history-on-workers.md.
 
 // A historyCall is the arguments of that task.
 type historyCall struct {
@@ -84,6 +84,7 @@ func (a *app) delegateHistory(ctx context.Context, c *catalog.Catalog, q history
 func runHistory(ctx context.Context, env *task.Env, call historyCall) (told historyResult, err error) {
 	var stdout bytes.Buffer
 	a := &app{stdout: &stdout, stderr: env.Notes, env: env, json: call.JSON}
+	env.Fleetwide() // it connects while the hosts search
 	scratch, err := env.Dir()
 	if err != nil {
 		return told, err
@@ -94,16 +95,13 @@ func runHistory(ctx context.Context, env *task.Env, call historyCall) (told hist
 	}
 	defer c.Close()
 	dir := filepath.Join(scratch, "lazy")
-	if err := a.coldHistory(ctx, c, call.Question, dir); errors.Is(err, errNotFoundInPart) {
+	var lazy *window.Window
+	if err := a.coldHistory(ctx, c, call.Question, dir, &lazy); errors.Is(err, errNotFoundInPart) {
 		told.Refusal = failureOf(err)
 	} else if err != nil {
 		return told, failureOf(err)
 	}
-	lazy, err := window.Open(dir)
-	if err != nil {
-		return told, err
-	}
-	if told.Plan, err = lazy.StubPlan(window.Story{Affinity: call.Affinity, Note: scope.NoteOf(lazy)}); err != nil {
+	if told.Plan, err = lazy.StubPlan(window.Story{Affinity: call.Affinity, Note: scope.NoteOf(lazy)}, window.MostPartsOfStub); err != nil {
 		return told, err
 	}
 	told.Stdout = stdout.Bytes()
@@ -121,7 +119,11 @@ func keepAsStub(ctx context.Context, env *task.Env, lazy *window.Window, encoded
 		return err
 	}
 	images.Of(lazy).MoveTo(images.Of(stub))
-	if err := cmp.Or(stub.MakeCache(), os.Rename(lazy.Dir(), stub.Cache(window.StoryExtension))); err != nil {
+	name := window.StoryExtension
+	if lazy.Imageless {
+		name = window.StoryLogs
+	}
+	if err := cmp.Or(stub.MakeCache(), os.Rename(lazy.Dir(), stub.Cache(name))); err != nil {
 		return err
 	}
 	return env.KeepWindow(ctx, stub)
@@ -135,7 +137,22 @@ func (a *app) told(ctx context.Context, stub *window.Window) (*window.Window, er
 	if a.offline {
 		return nil, fmt.Errorf("a worker told the history in %s, and its processes have not been fetched; leave out --offline, or tell it again with --local", stub.Dir())
 	}
-	return a.extend(ctx, stub, window.StoryExtension, func(m *window.Manifest, c *catalog.Catalog) {
+	lender := stub
+	if logs, err := stub.Extended(window.StoryLogs); err == nil {
+		lender = logs
+	}
+	return a.extend(ctx, lender, window.StoryExtension, func(m *window.Manifest, c *catalog.Catalog) {
 		m.Choose(window.Choice{Segments: stub.Story.Has, Frames: c.Frames(), KeepPlan: true})
 	})
+}
+
+// orderedLogs is ordered, but on a worker it gives a stub's window without the images of its processes, unless it has those.
+func (a *app) orderedLogs(ctx context.Context, w *window.Window) (*window.Window, error) {
+	if !w.IsStub() || a.env == nil || a.offline {
+		return a.ordered(ctx, w)
+	}
+	if lazy, err := w.Extended(window.StoryExtension); err == nil {
+		return lazy, nil
+	}
+	return a.extendImageless(ctx, w, window.StoryLogs, w.Story.Has)
 }

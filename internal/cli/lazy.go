@@ -14,6 +14,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/packs"
@@ -27,9 +28,9 @@ func (a *app) withInspector(run windowCommand) func(*cobra.Command, []string) er
 	return a.withWindow(a.whole, run)
 }
 
-// withWindowAsItIs runs a command that fetches for itself what it needs of a lazy window. An opened one is first made lazy.
-func (a *app) withWindowAsItIs(run windowCommand) func(*cobra.Command, []string) error {
-	return a.withWindow(a.ordered, run)
+// withLogs runs a command that fetches for itself what it needs of a lazy window, which may be Imageless. An opened one is first made lazy.
+func (a *app) withLogs(run windowCommand) func(*cobra.Command, []string) error {
+	return a.withWindow(a.orderedLogs, run)
 }
 
 // withWindow runs a command on what fetch makes of its window.
@@ -81,7 +82,7 @@ func (a *app) allLogs(ctx context.Context, w *window.Window) (*window.Window, er
 	return a.extend(ctx, w, "logs", func(m *window.Manifest, _ *catalog.Catalog) { m.Choose(window.Choice{LogsOnly: true}) })
 }
 
-// holding returns a window that has an event of w's time. If there is no such event, it returns w.
+// holding returns a window that has an event of w's time. If there is no such event, it returns w. It is Imageless only if w is.
 func (a *app) holding(ctx context.Context, w *window.Window, id format.EventID) (*window.Window, error) {
 	if !w.IsLazy() {
 		return w, nil
@@ -89,7 +90,29 @@ func (a *app) holding(ctx context.Context, w *window.Window, id format.EventID) 
 	if s, err := w.Locate(id); err == nil && s.Last > s.Checkpoint { // it may have a checkpoint without the events that follow
 		return w, nil
 	}
-	plan, err := w.WholePlan()
+	return a.segmentOf(ctx, w, id, w.Imageless)
+}
+
+// playing returns a window that has an event of a lazy one's time, and a window in which its process can be taken there.
+func (a *app) playing(ctx context.Context, w *window.Window, id format.EventID) (holder, played *window.Window, err error) {
+	if s, absent := w.Locate(id); !w.Imageless || absent != nil || s.Last == s.Checkpoint {
+		if w.Imageless {
+			holder, err = a.segmentOf(ctx, w, id, false)
+		} else {
+			holder, err = a.holding(ctx, w, id)
+		}
+		return holder, holder, err
+	}
+	if replay.CanSeek(w, id) {
+		return w, w, nil
+	}
+	played, err = a.segmentOf(ctx, w, id, false)
+	return w, played, err
+}
+
+// segmentOf returns the extension of a lazy window that has the segment of an event, or else that window.
+func (a *app) segmentOf(ctx context.Context, w *window.Window, id format.EventID, imageless bool) (*window.Window, error) {
+	plan, err := w.SharedPlan()
 	if err != nil {
 		return nil, err
 	}
@@ -98,9 +121,19 @@ func (a *app) holding(ctx context.Context, w *window.Window, id format.EventID) 
 		return w, nil
 	}
 	wanted := plan.Processes[i].Segment(id.Seq)
-	isWanted := func(s *window.Segment) bool { return s.Process.ID == wanted.Process.ID && s.First == wanted.First }
-	return a.extend(ctx, w, fmt.Sprintf("segment-%v.%d", wanted.Process.ID, wanted.Checkpoint), func(m *window.Manifest, c *catalog.Catalog) {
+	name, isWanted := fmt.Sprintf("segment-%v.%d", wanted.Process.ID, wanted.Checkpoint), func(s *window.Segment) bool { return s.ID() == wanted.ID() }
+	if imageless {
+		return a.extendImageless(ctx, w, name+"-logs", isWanted)
+	}
+	return a.extend(ctx, w, name, func(m *window.Manifest, c *catalog.Catalog) {
 		m.Choose(window.Choice{Segments: isWanted, Frames: c.Frames()})
+	})
+}
+
+// extendImageless is extend for the logs of some segments.
+func (a *app) extendImageless(ctx context.Context, w *window.Window, name string, wanted func(*window.Segment) bool) (*window.Window, error) {
+	return a.extend(ctx, w, name, func(m *window.Manifest, _ *catalog.Catalog) {
+		m.Choose(window.Choice{Segments: wanted, Imageless: true, KeepPlan: true})
 	})
 }
 
@@ -120,6 +153,9 @@ func (a *app) extendIf(ctx context.Context, w *window.Window, name string, choos
 	var c *catalog.Catalog
 	extension, err := w.Extension(ctx, name, func(m *window.Manifest) (_ window.Source, err error) {
 		if c, err = a.catalogOf(w); err != nil {
+			return nil, err
+		}
+		if err := c.Unabridge(ctx, m); err != nil {
 			return nil, err
 		}
 		if err := choose(m, c); err != nil {

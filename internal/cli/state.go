@@ -82,15 +82,15 @@ type keptStepper struct {
 	turn chan struct{}
 }
 
-// stepperOf returns a Stepper of a window, until release is called. A worker keeps its processes, and Delve, for the next command.
-func (a *app) stepperOf(ctx context.Context, w *window.Window) (_ *inspect.Stepper, release func(), _ error) {
+// stepperOf returns a Stepper of a window, whose processes are those of another, until release is called. A worker keeps its processes, and Delve, for the next command.
+func (a *app) stepperOf(ctx context.Context, w, played *window.Window) (_ *inspect.Stepper, release func(), _ error) {
 	if a.env == nil {
-		stepper, err := inspect.New(w).NewStepper()
+		stepper, err := inspect.New(w).NewStepperOn(played)
 		return stepper, func() { stepper.Close() }, err
 	}
 	const usualMemory = 1 << 30
-	kept, err := task.Keep(ctx, a.env, "stepper "+w.Dir(), func(string) (keptStepper, int64, error) {
-		stepper, err := inspect.New(w).NewStepper()
+	kept, err := task.Keep(ctx, a.env, fmt.Sprintf("stepper %q %q", w.Dir(), played.Dir()), func(string) (keptStepper, int64, error) {
+		stepper, err := inspect.New(w).NewStepperOn(played)
 		return keptStepper{stepper, make(chan struct{}, 1)}, usualMemory, err
 	})
 	if err != nil {
@@ -106,16 +106,16 @@ func (a *app) stepperOf(ctx context.Context, w *window.Window) (_ *inspect.Stepp
 
 // atEvent runs a command on a process that is stopped at the event that follows the window's name.
 func (a *app) atEvent(run func(*cobra.Command, *inspect.Inspector, *inspect.Stepper, *inspect.State) error) func(*cobra.Command, []string) error {
-	return a.withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+	return a.withLogs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
 		id, err := parseEventID(args[0])
 		if err != nil {
 			return err
 		}
-		w, err := a.holding(cmd.Context(), in.Window, id)
+		w, played, err := a.playing(cmd.Context(), in.Window, id)
 		if err != nil {
 			return err
 		}
-		stepper, release, err := a.stepperOf(cmd.Context(), w)
+		stepper, release, err := a.stepperOf(cmd.Context(), w, played)
 		if err != nil {
 			return err
 		}

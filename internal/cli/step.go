@@ -64,6 +64,7 @@ type walk struct {
 	*app
 	given   *window.Window
 	in      *inspect.Inspector // of that, or of its extension that holds the current event
+	played  *window.Window     // that has its process
 	stepper *inspect.Stepper
 	release func() // of that
 	kinds   []inspect.Kind
@@ -79,14 +80,14 @@ const beginning = " "
 
 // newWalk begins a session in this process. It is nowhere yet, and must be closed.
 func (a *app) newWalk(ctx context.Context, given *window.Window, allKinds bool) (w *walk, err error) {
-	if given, err = a.ordered(ctx, given); err != nil {
+	if given, err = a.orderedLogs(ctx, given); err != nil {
 		return nil, err
 	}
-	w = &walk{app: a, given: given, in: inspect.New(given), kinds: inspect.UsualKinds}
+	w = &walk{app: a, given: given, in: inspect.New(given), played: given, kinds: inspect.UsualKinds}
 	if allKinds {
 		w.kinds = nil
 	}
-	w.stepper, w.release, err = a.stepperOf(ctx, given)
+	w.stepper, w.release, err = a.stepperOf(ctx, given, given)
 	return w, err
 }
 
@@ -217,8 +218,8 @@ func follow(in *inspect.Inspector, at inspect.Event, reply bool) (format.EventID
 
 // enter changes to the window that holds an event.
 func (w *walk) enter(ctx context.Context, id format.EventID) error {
-	holder, err := w.holding(ctx, w.given, id)
-	if err != nil || holder.Hash == w.in.Hash {
+	holder, played, err := w.playing(ctx, w.given, id)
+	if err != nil || holder.Hash == w.in.Hash && played.Hash == w.played.Hash {
 		return err
 	}
 	if _, err := holder.Locate(id); err != nil {
@@ -228,12 +229,12 @@ func (w *walk) enter(ctx context.Context, id format.EventID) error {
 		w.release()
 		w.release = func() {}
 	}
-	stepper, release, err := w.stepperOf(ctx, holder)
+	stepper, release, err := w.stepperOf(ctx, holder, played)
 	if err != nil {
 		return err
 	}
 	w.release()
-	w.in, w.stepper, w.release = inspect.New(holder), stepper, release
+	w.in, w.played, w.stepper, w.release = inspect.New(holder), played, stepper, release
 	return nil
 }
 

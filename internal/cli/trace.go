@@ -26,7 +26,7 @@ so the services need pass no id along. EVENT may be any of the request's message
 A call is certain only if the request's own handler made it, or a link, a traceparent or a record's id joins it.
 Any other that is likely to be the request's is drawn in place with a ?, and those that only may be are named after the tree.`,
 		Args: cobra.ExactArgs(2),
-		RunE: a.onWorkerIfOpened(a.withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+		RunE: a.onWorkerIfOpened(a.withLogs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
 			id, err := parseEventID(args[0])
 			if err != nil {
 				return err

@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/fleetsearch"
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/window"
@@ -16,12 +19,18 @@ func (a *app) tracing() trace.Fetcher {
 	f := trace.Fetcher{Progress: a.replayProgress()}
 	if !a.offline {
 		f.AllLogs = a.allLogs
-		f.Source = a.logsOf
+		f.Source, f.ExtendImageless = a.logsOf, a.extendImageless
 		f.Extend = func(ctx context.Context, lazy *window.Window, name string, wanted func(*window.Segment) bool) (*window.Window, error) {
 			return a.extend(ctx, lazy, name, func(m *window.Manifest, c *catalog.Catalog) {
 				m.Choose(window.Choice{Segments: wanted, Frames: c.Frames()})
 			})
 		}
+	}
+	if a.env != nil {
+		spread := sync.OnceValue(func() *fleetsearch.Spread { // it begins no search, and so has nothing to close
+			return fleetsearch.NewSpread(context.Background(), a.env.Fleetwide(), inspect.Search{Progress: f.Progress})
+		})
+		f.Elsewhere = func(lazy *window.Window) trace.Elsewhere { return spread().For(lazy) }
 	}
 	return f
 }

@@ -11,10 +11,17 @@ import (
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/window"
 )
 
 func whyCommand(a *app) *cobra.Command {
 	var about string
+	fetch := func(ctx context.Context, w *window.Window) (*window.Window, error) {
+		if about != "" { // that takes a replay
+			return a.ordered(ctx, w)
+		}
+		return a.orderedLogs(ctx, w)
+	}
 	cmd := &cobra.Command{
 		Use:   "why WINDOW A B",
 		Short: "Say whether one event happened before another, and through which messages",
@@ -25,7 +32,7 @@ something that is not recorded, such as a database, a client or a file. The answ
 if the hosts' measured clocks prove that none did, and is otherwise unknown.`,
 		Args:   cobra.ExactArgs(3),
 		PreRun: func(*cobra.Command, []string) { a.narrow = about == "" },
-		RunE: a.onWorkerIfOpened(a.withWindowAsItIs(func(cmd *cobra.Command, in *inspect.Inspector, args []string) (err error) {
+		RunE: a.onWorkerIfOpened(a.withWindow(fetch, func(cmd *cobra.Command, in *inspect.Inspector, args []string) (err error) {
 			var ids [2]format.EventID
 			for i, arg := range args {
 				if ids[i], err = parseEventID(arg); err != nil {

@@ -346,6 +346,11 @@ func (t *seeker) snapshotBefore(at int) (latest snapshot) {
 func (t *seeker) restore(ctx context.Context, r *runner, at int) (err error) {
 	r.close()
 	m := t.snapshotBefore(at)
+	if first := t.segment.First; m.image == nil && t.stage.window.Imageless { // its snapshots have been thinned out
+		if seq, image := t.images.Nearest(t.segment, first, first+uint64(at)); image != nil {
+			m = snapshot{int(seq - first), image}
+		}
+	}
 	r.at = m.at
 	if m.image == nil {
 		r.Driver, err = t.stage.Restore(ctx, t.segment)

@@ -57,6 +57,9 @@ func newSession(w *window.Window, o Options) (*session, error) {
 			cores, newPool = o.batch.env.Cores, pool.Unpinned
 		}
 	}
+	if o.loan != nil {
+		stage.lent, cores, newPool = o.loan.binaries, o.loan.cores, pool.Unpinned
+	}
 	s := &session{
 		Stage: stage, options: o, images: cmp.Or(o.Images, images.Of(w)), limit: o.Memory, pool: newPool(cores, 0), smallWrites: new(smallWrites),
 		hangTimeout: cmp.Or(o.HangTimeout, tracee.DefaultHangTimeout), examining: make(chan struct{}, cores),

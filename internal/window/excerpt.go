@@ -122,6 +122,11 @@ func ParseExcerpt(excerpt []byte) (*Manifest, error) {
 // WriteExcerpt fetches an excerpt into an empty folder, with the frames that can be had, but without its binaries.
 // It also returns the segments that lack some frame, and so need their Senders.
 func WriteExcerpt(ctx context.Context, dir string, m *Manifest, source Source, frames FrameSource) (_ *Window, uncachedSegments []SegmentID, _ error) {
+	return writeExcerpt(ctx, dir, m, source, frames, func(*Writer) error { return nil })
+}
+
+// writeExcerpt calls cut once all has been fetched.
+func writeExcerpt(ctx context.Context, dir string, m *Manifest, source Source, frames FrameSource, cut func(*Writer) error) (_ *Window, uncachedSegments []SegmentID, _ error) {
 	w, err := create(dir)
 	if err != nil {
 		return nil, nil, err
@@ -147,6 +152,9 @@ func WriteExcerpt(ctx context.Context, dir string, m *Manifest, source Source, f
 		if slices.ContainsFunc(s.Logs, func(p Part) bool { return p.Frame.IsZero() && p.needsSenders() }) {
 			uncachedSegments = append(uncachedSegments, s.ID())
 		}
+	}
+	if err := cut(w); err != nil {
+		return nil, nil, err
 	}
 	m.eachName(func(name *format.Hash, _ use) { *name, _ = w.packs.Fetched(*name) })
 	if err := w.checkVersions(m); err != nil {

@@ -38,8 +38,7 @@ func (m *Manifest) Awaits() bool {
 	return slices.ContainsFunc(m.Missing, func(g Gap) bool { return strings.Contains(g.Cause, format.Awaited) })
 }
 
-// WholePlan returns the manifest that a lazy window was chosen from, ready for Choose and Write.
-func (w *Window) WholePlan() (*Manifest, error) {
+func (w *Window) readPlan() (*Manifest, error) {
 	var stored []byte
 	for _, h := range w.Plan {
 		piece, err := w.Chunk(h)

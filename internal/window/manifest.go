@@ -74,6 +74,9 @@ type Manifest struct {
 	// Cached says that some parts have frames of the hosts' payload caches.
 	Cached bool `json:"cached,omitempty"`
 
+	// Imageless says that a lazy window has only logs and binaries, and that its segments are replayed elsewhere.
+	Imageless bool `json:"imageless,omitempty"`
+
 	// Plan is set in a lazy window. Its chunks say where to fetch what the window lacks.
 	Plan []format.Hash `json:"plan,omitempty"`
 

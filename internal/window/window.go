@@ -48,6 +48,9 @@ type Window struct {
 	lives     map[string][]*Process
 	logs      cache
 
+	planning sync.Mutex
+	plan     *Manifest // see SharedPlan
+
 	overlay    overlay
 	unsplicing sync.Mutex
 	unspliced  *Window

@@ -21,6 +21,10 @@ type Search struct {
 	Thorough bool // as in a catalog.Widening
 	// Found, if set, is given the first hits in order of time, before anything is replayed.
 	Found func([]inspect.Sighting)
+	// Spread, if set, replays the processes on workers, and the window is then Imageless as a rule. It must be of the same Search.
+	Spread *Spread
+	// Doing, if set, is told as each step begins.
+	Doing func(step string)
 	// Written, if set, is told of each window that is written in the folder.
 	Written func(*window.Window) error
 }
@@ -29,7 +33,10 @@ type Search struct {
 func (s Search) Run(ctx context.Context, c *catalog.Catalog) (*inspect.History, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	wider := &catalog.Widening{Request: s.Request, Around: s.Around, Within: s.Within, Gap: s.Gap, SpareEvents: s.SpareEvents, Thorough: s.Thorough}
+	wider := &catalog.Widening{Request: s.Request, Around: s.Around, Within: s.Within, Gap: s.Gap, SpareEvents: s.SpareEvents, Thorough: s.Thorough, Doing: s.Doing}
+	if s.Spread != nil {
+		wider.Apart = s.Spread.Begin
+	}
 	if !s.Decoded { // hosts do not know the types of messages
 		wider.Text = s.Text
 	}
@@ -56,7 +63,12 @@ func (s Search) Run(ctx context.Context, c *catalog.Catalog) (*inspect.History, 
 		for _, o := range scanned.Opaque {
 			hosts.Opaque = append(hosts.Opaque, inspect.Opaque(o))
 		}
-		return inspect.Stretch{In: inspect.New(w), Holds: scanned.Suspects, Hosts: hosts}, nil
+		stretch := inspect.Stretch{In: inspect.New(w), Holds: scanned.Suspects, Hosts: hosts}
+		if w.Imageless {
+			stretch.Finds = s.Spread.finds
+			go func() { _, _ = w.SharedPlan() }() // the traces and the stub need it, and meet any error again
+		}
+		return stretch, nil
 	}
 	return inspect.Trace(ctx, s.Search, s.Hunt)
 }

@@ -24,6 +24,7 @@ type eventContent struct {
 	said, metadata []byte
 	trace          string
 	operations     protocols.Decoded // of a read or a write
+	named          *OperationNames   // those, if it was found elsewhere
 	early          *Wire             // its connection, if its Passage was early
 
 	// through, if not 0, is a later event until which a whole body was still being sent or delivered.

@@ -41,7 +41,7 @@ func isHTTP(r *abi.Record) bool {
 // describer returns the process whose binary describes a message of p. A window has no binary for a process that is
 // at the messages level throughout. Another of the same build then serves, or else the message's other end.
 func (in *Inspector) describer(p *window.Process, r *abi.Record) *window.Process {
-	if len(p.Executable) > 0 {
+	if len(p.Executable) > 0 || in.types != nil {
 		return p
 	}
 	for _, other := range in.Processes {
@@ -53,6 +53,9 @@ func (in *Inspector) describer(p *window.Process, r *abi.Record) *window.Process
 }
 
 func (in *Inspector) schema(p *window.Process) (*schema.Schema, error) {
+	if types := in.types[p]; types != nil {
+		return types, nil
+	}
 	if len(p.Executable) == 0 { // this must not be remembered for others of its build
 		return schema.Scan(nil), nil
 	}

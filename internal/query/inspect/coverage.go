@@ -107,6 +107,7 @@ type tally struct {
 	counts [len(reasons)]struct {
 		total int
 		first map[string]format.EventID // by EventID.Life
+		each  map[string]int            // likewise
 	}
 }
 
@@ -119,8 +120,9 @@ func (t *tally) add(reason Reason, at format.EventID, n int) {
 	count := &t.counts[reason]
 	count.total += n
 	if count.first == nil {
-		count.first = map[string]format.EventID{}
+		count.first, count.each = map[string]format.EventID{}, map[string]int{}
 	}
+	count.each[at.Life] += n
 	if first, seen := count.first[at.Life]; !seen || at.Seq < first.Seq {
 		count.first[at.Life] = at
 	}
@@ -141,6 +143,16 @@ func (t *tally) coverage() (c Coverage) {
 		}
 		if u.Count > 0 {
 			c = append(c, u)
+		}
+	}
+	return c
+}
+
+// shareOf returns one process's part of the tally's Coverage.
+func (t *tally) shareOf(all Coverage, life string) (c Coverage) {
+	for _, u := range all {
+		if count := &t.counts[u.Reason]; count.each[life] > 0 {
+			c = append(c, Uncovered{u.Reason, count.each[life], []format.EventID{count.first[life]}})
 		}
 	}
 	return c

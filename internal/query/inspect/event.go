@@ -16,6 +16,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/query/protocols"
+	"reprise.dev/reprise/internal/query/schema"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -117,6 +118,8 @@ type Inspector struct {
 	*window.Window
 	links  *links.Table
 	clocks func() []uint64
+
+	types map[*window.Process]*schema.Schema // in place of schemas, if the window has no binaries
 
 	processClocks func() []window.Clock
 	schemas       sync.Map // for each binary, a function that scans it once

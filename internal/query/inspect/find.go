@@ -181,8 +181,8 @@ func (in *Inspector) describeContent(u *eventContent) (Message, error) {
 		said = u.operations.Text
 	}
 	if u.part {
-		m := Message{Event: in.Describe(u.segment, &u.record), Body: new(readable(said)), Metadata: readable(u.metadata), Part: true, askedAt: u.operations.AskedAt()}
-		namesOf(u.record.Kind, u.record.Seq, u.operations.Operations).addTo(&m.Event)
+		m := Message{Event: in.Describe(u.segment, &u.record), Body: new(readable(said)), Metadata: readable(u.metadata), Part: true}
+		u.names().addTo(&m)
 		if p := u.segment.Process; u.head != 0 && p.Segment(u.head) != nil {
 			m.BegunAt = new(p.Event(u.head))
 			in.namePeerOfPart(&m)
@@ -190,8 +190,7 @@ func (in *Inspector) describeContent(u *eventContent) (Message, error) {
 		return m, in.MarkOrder(&m.Event)
 	}
 	m, err := in.message(u.segment, &u.record, said)
-	namesOf(u.record.Kind, u.record.Seq, u.operations.Operations).addTo(&m.Event)
-	m.askedAt = u.operations.AskedAt()
+	u.names().addTo(&m)
 	if u.through != 0 {
 		m.EndedAt = new(u.segment.Process.Event(u.through))
 	}

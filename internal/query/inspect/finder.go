@@ -20,7 +20,7 @@ import (
 // newFinder returns a finder for some segments. Finders that share seams also find text that runs from one's segments into another's.
 func (in *Inspector) newFinder(q Search, segments map[*window.Segment]bool, seams *seams) *finder {
 	f := &finder{
-		in: in, q: q, text: []byte(q.Text), decoded: q.Decoded || q.Text == "" || protocols.IsNumber(q.Text), value: protocols.NewValue(q.Text),
+		in: in, q: q, text: []byte(q.Text), decoded: q.NeedsTypes(), value: protocols.NewValue(q.Text),
 		searches: map[*window.Segment]*segmentSearch{}, seams: seams, scanner: decode.NewScanner(q.Text),
 	}
 	for s := range segments {

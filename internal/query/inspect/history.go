@@ -107,6 +107,14 @@ func (t *trail) extend(ctx context.Context, stretch Stretch) error {
 		t.ImagesAt = t.hosts.Moments
 	}
 	t.in, t.from, t.to = in, max(from, t.From), min(to, until(t.To))
+	if stretch.Finds != nil {
+		go in.ScanBinaries()
+		all, err := stretch.Finds()
+		if err != nil {
+			return err
+		}
+		return t.take(all)
+	}
 
 	q := t.Search
 	if t.hosts.Exactly { // undoing encodings is most of a replay's cost

@@ -18,6 +18,8 @@ type Stretch struct {
 	Holds func(*window.Segment) bool // nil for all
 	// Hosts is set if the hosts have searched their caches. Holds then chooses only the segments that may hold the text.
 	Hosts *HostSearch
+	// Finds is set if those segments are searched elsewhere. It waits for all that has been found in them.
+	Finds func() ([]*Finds, error)
 }
 
 // A HostSearch is what the hosts contribute to the search of a Stretch.

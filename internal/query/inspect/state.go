@@ -21,6 +21,7 @@ import (
 // has done everything before the event, and is about to do the event.
 type Stepper struct {
 	in      *Inspector
+	played  *window.Window
 	player  *replay.Player
 	moment  *replay.Moment
 	delve   *loading   // for the latest binary that was looked into, or is expected to be
@@ -61,14 +62,18 @@ func certaintyOf(m *replay.Moment) (Certainty, string) {
 }
 
 // NewStepper returns a Stepper that is nowhere yet. It must be closed.
-func (in *Inspector) NewStepper() (*Stepper, error) {
-	player, err := replay.NewPlayer(in.Window, replay.Options{})
-	return &Stepper{in: in, player: player}, err
+func (in *Inspector) NewStepper() (*Stepper, error) { return in.NewStepperOn(in.Window) }
+
+// NewStepperOn is NewStepper, but takes the processes from another window of the recording. Events are still as in's window has them.
+func (in *Inspector) NewStepperOn(played *window.Window) (*Stepper, error) {
+	player, err := replay.NewPlayer(played, replay.Options{})
+	return &Stepper{in: in, played: played, player: player}, err
 }
 
 // Go moves to an event.
 func (st *Stepper) Go(ctx context.Context, id format.EventID) (*State, error) {
-	if _, err := st.in.Locate(id); err != nil {
+	e, err := st.in.Event(id)
+	if err != nil {
 		return nil, err // and stays where it was
 	}
 	st.leave()
@@ -78,7 +83,7 @@ func (st *Stepper) Go(ctx context.Context, id format.EventID) (*State, error) {
 	}
 	st.moment = moment
 	state := new(State)
-	if state.Event, err = st.in.message(moment.Segment, &moment.Record, moment.Bytes); err != nil {
+	if state.Event, err = st.in.message(e.Segment, &e.Record, moment.Bytes); err != nil {
 		return nil, err
 	}
 	state.AsLive, state.Doubt = certaintyOf(moment)
@@ -143,7 +148,7 @@ type loading struct {
 
 // Expect says that Core will be called at an event. What that needs is then made ready while Go replays.
 func (st *Stepper) Expect(id format.EventID) {
-	if s, err := st.in.Locate(id); err == nil && s.IsExact() {
+	if s, err := st.played.Locate(id); err == nil && s.IsExact() {
 		st.load(s.Process)
 	}
 }

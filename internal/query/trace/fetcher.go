@@ -18,11 +18,15 @@ import (
 type Fetcher struct {
 	// Extend returns the extension of a lazy window that has a name and some segments. If it is nil, nothing is fetched.
 	Extend func(ctx context.Context, lazy *window.Window, name string, wanted func(*window.Segment) bool) (*window.Window, error)
+	// ExtendImageless is the same for an extension that is Imageless.
+	ExtendImageless func(ctx context.Context, lazy *window.Window, name string, wanted func(*window.Segment) bool) (*window.Window, error)
 	// AllLogs returns the extension of a lazy window that has every log, for a Tracer's Whole. It may be nil.
 	AllLogs func(ctx context.Context, lazy *window.Window) (*window.Window, error)
 	// Source returns that of a lazy window's plan, from which a few logs are read to see where a proxy passed a request. It may be nil.
 	Source   func(lazy *window.Window, plan *window.Manifest) window.Source
 	Progress func(done, total uint64) // as a Tracer's
+	// Elsewhere replays the segments of a window that is Imageless, given the lazy one that has its plan. It may be nil.
+	Elsewhere func(lazy *window.Window) Elsewhere
 
 	shared *sharedTracer // or nil
 }
@@ -56,6 +60,15 @@ func (f Fetcher) Ask(ctx context.Context, lazy, w *window.Window, fetches func(N
 	for {
 		tracer := latest.of(inspect.New(w))
 		tracer.Progress, tracer.Whole, tracer.receivers = f.Progress, logs, known
+		if w.Imageless && f.Elsewhere != nil {
+			tracer.elsewhere = f.Elsewhere(lazy)
+			isShared := func(s *window.Segment) bool {
+				return f.shared != nil && tracer.isUnread(s) && tracer.elsewhere.HasSearched(s)
+			}
+			if err := tracer.Load(ctx, replay.Options{Only: isShared}); err != nil {
+				return nil, err
+			}
+		}
 		in, answer := tracer.in, ask(tracer)
 		if !w.IsLazy() || f.Extend == nil || ctx.Err() != nil {
 			return in, answer
@@ -84,7 +97,11 @@ func (f Fetcher) Ask(ctx context.Context, lazy, w *window.Window, fetches func(N
 		if !grows {
 			return in, answer
 		}
-		w, err = f.Extend(ctx, lazy, "trace-"+format.Sum(name).String()[:16], func(s *window.Segment) bool { return chosen[firstEvent(s)] })
+		extend, kind := f.Extend, "trace-"
+		if w.Imageless {
+			extend, kind = f.ExtendImageless, "trace-logs-"
+		}
+		w, err = extend(ctx, lazy, kind+format.Sum(name).String()[:16], func(s *window.Segment) bool { return chosen[firstEvent(s)] })
 		if err != nil {
 			return nil, err
 		}
@@ -97,7 +114,7 @@ func chooseNeeded(lazy, w *window.Window, needs map[Need]bool, fetches func(Need
 	if !mayLack(w, needs, fetches) {
 		return nil, false, nil
 	}
-	plan, err := lazy.WholePlan()
+	plan, err := lazy.SharedPlan()
 	if err != nil {
 		return nil, false, err
 	}

@@ -40,6 +40,8 @@ type Tracer struct {
 	lives  map[*window.Segment]*life
 	wanted map[*window.Segment]bool // by the traces since the last load
 
+	elsewhere Elsewhere // for a window that is Imageless
+
 	receivers receivers               // in the rest of a lazy window
 	relayed   map[window.Relayed]bool // the requests whose receivers the traces have had a use for, and are not known
 
@@ -128,17 +130,22 @@ func (l *segmentLog) addBody(head uint64, part []byte) {
 }
 
 func (l *segmentLog) add(r *abi.Record, b []byte) {
-	s := step{Record: *r, bytes: bytes.Clone(b)}
-	if s.Data, s.Body = nil, nil; r.Kind != abi.Read && r.Kind != abi.Write && r.Kind != abi.Output {
-		s.Data = bytes.Clone(r.Data)
-	}
+	s := step{Record: withoutPayload(*r), bytes: bytes.Clone(b)}
+	s.Data = bytes.Clone(s.Data)
 	l.steps = append(l.steps, s)
+}
+
+func withoutPayload(r abi.Record) abi.Record {
+	if r.Body = nil; r.Kind == abi.Read || r.Kind == abi.Write || r.Kind == abi.Output {
+		r.Data = nil
+	}
+	return r
 }
 
 // load replays the segments that are wanted.
 func (t *Tracer) load(ctx context.Context) error {
 	// With cached reads a segment replays alone, so a few more are quickly added to those that are loaded.
-	whole := t.events(func(*window.Segment) bool { return true }) <= t.SmallWindow && (len(t.logs) == 0 || !t.in.Cached)
+	whole := t.events(func(*window.Segment) bool { return true }) <= t.SmallWindow && (len(t.logs) == 0 || !t.in.Cached && !t.in.Imageless)
 	wanted := t.wanted
 	t.wanted = map[*window.Segment]bool{}
 	return t.Load(ctx, replay.Options{
@@ -186,11 +193,24 @@ func longest(all []*window.Segment, room uint64) (kept []*window.Segment) {
 
 // Load replays the segments that o chooses. Its own observers, if any, hear all but the notes.
 func (t *Tracer) Load(ctx context.Context, o replay.Options) error {
+	if t.in.Imageless {
+		return t.loadElsewhere(ctx, t.segments(o.Only))
+	}
 	return t.keep(ctx, o, t.segments(o.Only))
 }
 
 // keep is Load for only some of the segments that are replayed.
 func (t *Tracer) keep(ctx context.Context, o replay.Options, kept []*window.Segment) error {
+	both, fresh := listen(o, kept)
+	if err := replay.Observe(ctx, t.in.Window, both); err != nil {
+		return err
+	}
+	t.add(fresh)
+	return nil
+}
+
+// listen returns options that also fill in the logs of some segments.
+func listen(o replay.Options, kept []*window.Segment) (replay.Options, map[*window.Segment]*segmentLog) {
 	fresh := map[*window.Segment]*segmentLog{}
 	for _, s := range kept {
 		fresh[s] = new(segmentLog)
@@ -215,11 +235,7 @@ func (t *Tracer) keep(ctx context.Context, o replay.Options, kept []*window.Segm
 		}
 		return o.Parts(s, of, part)
 	}
-	if err := replay.Observe(ctx, t.in.Window, both); err != nil {
-		return err
-	}
-	t.add(fresh)
-	return nil
+	return both, fresh
 }
 
 // add takes in some logs, and makes the lives that they are part of.

@@ -37,7 +37,7 @@ func loadReceivers(lazy *window.Window) receivers {
 
 // find adds those of some requests.
 func (all receivers) find(ctx context.Context, f Fetcher, lazy *window.Window, requests []window.Relayed) error {
-	plan, err := lazy.WholePlan()
+	plan, err := lazy.SharedPlan()
 	if err != nil {
 		return err
 	}

@@ -108,6 +108,14 @@ type Draft struct{ file, name string }
 
 // Draft stores what write gives it, as the image of a process at an event. It returns nil if it cannot. Call Keep or Discard on the result.
 func (st *Store) Draft(p *window.Process, at uint64, write func(io.Writer) error) *Draft {
+	return st.draft(p, at, func(f io.Writer) error {
+		z := s2.NewWriter(f, s2.WriterConcurrency(2), s2.WriterBlockSize(256<<10))
+		return errors.Join(write(z), z.Close())
+	})
+}
+
+// draft is Draft, given what writes the file itself.
+func (st *Store) draft(p *window.Process, at uint64, write func(io.Writer) error) *Draft {
 	dir := st.folder(p)
 	if st.window.MakeCache() != nil || !makeFolder(filepath.Dir(dir)) || !makeFolder(dir) || len(st.events(p)) >= mostOfProcess {
 		return nil
@@ -120,8 +128,8 @@ func (st *Store) Draft(p *window.Process, at uint64, write func(io.Writer) error
 	if err != nil {
 		return nil
 	}
-	d, z := &Draft{f.Name(), filepath.Join(dir, fmt.Sprint(at))}, s2.NewWriter(f, s2.WriterConcurrency(2), s2.WriterBlockSize(256<<10))
-	if errors.Join(write(z), z.Close(), f.Close()) != nil {
+	d := &Draft{f.Name(), filepath.Join(dir, fmt.Sprint(at))}
+	if errors.Join(write(f), f.Close()) != nil {
 		d.Discard()
 		return nil
 	}
@@ -147,4 +155,30 @@ func (d *Draft) Discard() {
 	if d != nil {
 		_ = os.Remove(d.file) // it may have its name by now
 	}
+}
+
+// Has reports whether Nearest is likely to find an image of a segment at or before an event. It reads none.
+func (st *Store) Has(s *window.Segment, through uint64) bool {
+	return slices.ContainsFunc(st.events(s.Process), func(at uint64) bool { return s.Checkpoint < at && at <= min(through, s.Last) })
+}
+
+// Stored returns a segment's images as they are stored, by event.
+func (st *Store) Stored(s *window.Segment) map[uint64][]byte {
+	all := map[uint64][]byte{}
+	for _, at := range st.events(s.Process) {
+		if s.Checkpoint < at && at <= s.Last {
+			if stored, err := os.ReadFile(filepath.Join(st.folder(s.Process), fmt.Sprint(at))); err == nil {
+				all[at] = stored
+			}
+		}
+	}
+	return all
+}
+
+// Put adds an image that another Store has Stored.
+func (st *Store) Put(p *window.Process, at uint64, stored []byte) {
+	st.draft(p, at, func(f io.Writer) error {
+		_, err := f.Write(stored)
+		return err
+	}).Keep()
 }

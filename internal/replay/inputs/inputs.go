@@ -100,7 +100,7 @@ func (k *Keeper) draft(s *window.Segment) *draft {
 }
 
 func (d *draft) flush(name string) {
-	d.failed = d.failed || d.append(name) != nil
+	d.failed = d.failed || d.append(name, encoder.EncodeAll(d.pending, nil)) != nil
 	d.pending = d.pending[:0]
 }
 
@@ -117,7 +117,7 @@ func makeFolder(dir string) error {
 }
 
 // append opens the file each time, so that descriptors do not grow with the fleet.
-func (d *draft) append(name string) (err error) {
+func (d *draft) append(name string, frames []byte) (err error) {
 	var f *os.File
 	dir := filepath.Dir(name)
 	if d.file != "" {
@@ -134,6 +134,29 @@ func (d *draft) append(name string) (err error) {
 	if unix.Statfs(dir, &disk) == nil && disk.Bavail*uint64(disk.Bsize) < spare {
 		return unix.ENOSPC
 	}
-	_, err = f.Write(encoder.EncodeAll(d.pending, nil))
+	_, err = f.Write(frames)
 	return err
+}
+
+// Has reports whether Load is likely to find a segment's payloads. It does not read them.
+func Has(w *window.Window, s *window.Segment) bool {
+	info, err := os.Lstat(path(w, s))
+	return err == nil && info.Mode().IsRegular()
+}
+
+// Stored returns a segment's payloads as they are stored, or nil.
+func Stored(w *window.Window, s *window.Segment) []byte {
+	stored, err := os.ReadFile(path(w, s))
+	if err != nil {
+		return nil
+	}
+	return stored
+}
+
+// Put adds what another window has Stored of a segment.
+func Put(w *window.Window, s *window.Segment, stored []byte) {
+	var d draft
+	if name := path(w, s); d.append(name, stored) != nil || os.Rename(d.file, name) != nil {
+		_ = os.Remove(d.file) // it may have none
+	}
 }

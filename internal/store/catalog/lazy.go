@@ -32,6 +32,20 @@ func (c *Catalog) Replan(ctx context.Context, plan, lazy *window.Manifest) {
 	}
 }
 
+// Unabridge plans again the time of a stub's plan, if that is abridged.
+func (c *Catalog) Unabridge(ctx context.Context, plan *window.Manifest) error {
+	if !plan.IsAbridged() {
+		return nil
+	}
+	fresh, _, err := c.plan(ctx, Request{
+		Span: between(plan.From, plan.To), Partial: true, outOfTime: true, reportsNoSeal: true, followsCheckpoints: true, takesStored: true, Fetched: func(int, int, int64) {},
+	})
+	if err != nil {
+		return err
+	}
+	return plan.Unabridge(fresh)
+}
+
 // SourceOf returns the source of the chunks that a lazy window's WholePlan names. It reads no summaries.
 // Fetched is as in a Request.
 func (c *Catalog) SourceOf(ctx context.Context, m *window.Manifest, fetched func(chunks, of int, bytes int64)) (window.Source, error) {

@@ -19,6 +19,13 @@ const maxPrefetched = 256
 type guess struct {
 	hits   []caches.Hit
 	epochs seal.Stretch
+	next   int64 // when the epoch after those begins
+	edges  seal.Stretch
+
+	// These are the Widening's.
+	fetched func(chunks, of int, bytes int64)
+	found   func([]Sighted)
+	apart   Apart
 }
 
 // Sighted is the whole frames of one process in which its host has found a text. Each is checked against a stored summary.
@@ -29,8 +36,7 @@ type Sighted struct {
 
 // prefetch fetches the segments around the first hits. It reads only their own hosts' summaries, so it does not wait
 // for the whole fleet to be judged, and can run meanwhile. It decides nothing: whatever it misses is fetched later.
-// Found is as in a Widening.
-func (c *Catalog) prefetch(ctx context.Context, g guess, early *earlyFetch, r Request, found func([]Sighted)) {
+func (c *Catalog) prefetch(ctx context.Context, g guess, early *earlyFetch) {
 	hits, hosts := byProcess(g.hits), map[hostid.ID]bool{}
 	for _, h := range g.hits {
 		hosts[h.Host] = true
@@ -56,23 +62,26 @@ func (c *Catalog) prefetch(ctx context.Context, g guess, early *earlyFetch, r Re
 		})
 	}
 	reading.Wait()
-	if found != nil {
+	if g.found != nil {
 		defer reading.Wait()
 		reading.Go(func() {
 			early.opening.Wait()
-			found(c.sighted(ctx, summaries, hits))
+			g.found(c.sighted(ctx, summaries, hits))
 		})
 	}
-	var segments []*window.Segment
-	for _, p := range window.Plan(summaries, window.Span{From: g.epochs.From, To: g.epochs.To}).Processes {
-		for _, s := range p.Segments {
-			if slices.ContainsFunc(hits[p.ID], func(h caches.Hit) bool { return isNear(s, h) }) {
-				segments = append(segments, s)
-			}
-		}
+	plan, frames := window.Plan(summaries, window.Span{From: g.epochs.From, To: g.epochs.To}), c.Frames()
+	hasHit := func(s *window.Segment) bool {
+		return slices.ContainsFunc(hits[s.Process.ID], func(h caches.Hit) bool { return isNear(s, h) })
+	}
+	if g.apart != nil {
+		frames = nil
+		g.apart(Order{
+			Plan: plan, Segments: segmentsOf(plan, func(s *window.Segment) bool { return hasHit(s) && s.To >= plan.From && s.From < g.next }),
+			Within: g.edges, Located: true, Moments: momentsOf(g.hits), IsGuess: true,
+		})
 	}
 	recordersOnly := &view{copies: make([]Copied, len(c.groups))}
-	early.add(ctx, segments, c.newFetcher(recordersOnly, Request{Fetched: r.Fetched}, named).fetch, c.Frames())
+	early.add(ctx, segmentsOf(plan, hasHit), c.newFetcher(recordersOnly, Request{Fetched: g.fetched}, named).fetch, frames)
 }
 
 // An earlyFetch fetches segments into a draft from several plans at once, and asks for no chunk or frame twice.
@@ -80,6 +89,8 @@ type earlyFetch struct {
 	draft   *window.Draft
 	asked   sync.Map // by name
 	opening sync.WaitGroup
+
+	imageless bool // so it needs no small frames
 }
 
 // openTunnels begins to open some to the hosts of some hits, since that takes longer than learning which frames to ask for.
@@ -87,7 +98,9 @@ func (e *earlyFetch) openTunnels(ctx context.Context, source caches.Source, hits
 	const mostOfHost = 6 // it keeps only so many idle
 	wanted := map[hostid.ID]int{}
 	for _, own := range byProcess(hits) {
-		wanted[own[0].Host] += 2 // for its whole frames, and for its small ones
+		if wanted[own[0].Host]++; !e.imageless { // one for its whole frames, and one for its small ones
+			wanted[own[0].Host]++
+		}
 	}
 	for host, n := range wanted {
 		for range min(n, mostOfHost) {
@@ -96,7 +109,7 @@ func (e *earlyFetch) openTunnels(ctx context.Context, source caches.Source, hits
 	}
 }
 
-// add leaves whatever fails for the draft's Write, which reports it.
+// add leaves whatever fails for the draft's Write, which reports it. Frames is as for Prefetch.
 func (e *earlyFetch) add(ctx context.Context, segments []*window.Segment, source window.Source, frames window.FrameSource) {
 	isTaken := func(name format.Hash) bool {
 		_, taken := e.asked.LoadOrStore(name, true)
@@ -114,6 +127,9 @@ func (e *earlyFetch) add(ctx context.Context, segments []*window.Segment, source
 		}
 		e.opening.Wait()
 		return frames(ctx, p, runs)
+	}
+	if frames == nil {
+		newFrames = nil
 	}
 	_ = e.draft.Prefetch(ctx, segments, newChunks, newFrames)
 }

@@ -85,10 +85,10 @@ func (p past) search(t *testing.T, w *Widening, hosts caches.Source) (got told) 
 	for again := true; again; {
 		var m *window.Manifest
 		holds := must.Get(p.widen(w, p.step(w, 0, 0), p.step(w, 1, 0), func(r Request) (_ *window.Manifest, err error) {
-			m, _, err = p.planAndScan(t.Context(), w, r)
+			m, err = p.planAndScan(t.Context(), w, r)
 			return m, err
 		}))
-		got = told{Scanned: w.choose(m, holds, nil), plans: append(got.plans, seal.Stretch{From: m.From, To: m.To})}
+		got = told{Scanned: w.choose(m, holds), plans: append(got.plans, seal.Stretch{From: m.From, To: m.To})}
 		for _, s := range m.Processes[0].Segments {
 			if w.suspects.chosen[idOf(s)] {
 				got.minutes = append(got.minutes, int(s.Checkpoint/100))

@@ -24,6 +24,7 @@ import (
 
 type suspects struct {
 	chosen  map[segmentID]bool                 // by any step so far
+	inStory map[segmentID]bool                 // those of them that have a hit, or that a message names
 	events  map[format.ProcessID]caches.Ranges // theirs
 	skipped []skipped                          // by the latest
 	leads   []caches.Lead                      // that replays have found
@@ -32,11 +33,11 @@ type suspects struct {
 	all bool
 }
 
-func (all *suspects) add(s *window.Segment) {
+func (all *suspects) add(s *window.Segment, inStory bool) {
 	if all.chosen == nil {
-		all.chosen, all.events = map[segmentID]bool{}, map[format.ProcessID]caches.Ranges{}
+		all.chosen, all.inStory, all.events = map[segmentID]bool{}, map[segmentID]bool{}, map[format.ProcessID]caches.Ranges{}
 	}
-	all.chosen[idOf(s)] = true
+	all.chosen[idOf(s)], all.inStory[idOf(s)] = true, inStory || all.inStory[idOf(s)]
 	all.events[s.Process.ID] = all.events[s.Process.ID].With(caches.Range{First: s.First, Last: s.Last})
 }
 
@@ -70,7 +71,7 @@ func (w *Widening) addSuspects(m *window.Manifest, planned map[format.ProcessID]
 		if p := planned[id]; p != nil {
 			for _, s := range p.Segments {
 				if slices.ContainsFunc(hits, func(h caches.Hit) bool { return isNear(s, h) }) {
-					all.add(s)
+					all.add(s, true)
 				}
 			}
 		}
@@ -114,10 +115,11 @@ func (w *Widening) addSuspects(m *window.Manifest, planned map[format.ProcessID]
 		default:
 			spare -= events
 		}
+		inStory := w.isNamed(u.skipped, slices.DeleteFunc(slices.Clone(leads), func(l caches.Lead) bool { return l.Peer == 0 }))
 		// A text, or a call and its reply, may lie across a checkpoint.
 		for _, near := range u.Process.Segments {
 			if near.To >= u.times[0].From-caches.Margin && near.From <= u.times[len(u.times)-1].To+caches.Margin {
-				all.add(near)
+				all.add(near, inStory)
 			}
 		}
 	}

@@ -75,6 +75,7 @@ func (w *Widening) awaitSweep() ([]caches.Hit, error) {
 func (c *Catalog) Follow(ctx context.Context, w *Widening, leads []caches.Lead) (again bool, unfinished []string, err error) {
 	if !w.swept.followed {
 		w.swept.followed = true
+		w.doing("waiting for the hosts to search the rest of the time")
 		if again, err = c.followSweep(ctx, w); err != nil {
 			return false, nil, err
 		}

@@ -26,7 +26,12 @@ type Widening struct {
 	Thorough bool
 	// Found, if set, is given the whole frames that have the first hits, before anything is replayed. It may be called from any goroutine.
 	Found func([]Sighted)
+	// Apart, if set, has the suspects searched elsewhere. See apart.go.
+	Apart Apart
+	// Doing, if set, is told as each step begins.
+	Doing func(step string)
 
+	planned  *planned                    // the latest
 	limit    seal.Stretch                // the kept time that is Within
 	centre   int64                       // the time of the hit that is nearest to Around, or 0 if there was none
 	stretch  seal.Stretch                // of the latest Scanned
@@ -43,6 +48,21 @@ type Widening struct {
 
 	now  int64 // at the first pull, or a search for what is not there would chase the present
 	back int   // 1 if nothing ran in the first epoch, so that the one before goes with it
+}
+
+// A planned is a Widening's plan of some span, which is never changed, and what its window has of that.
+type planned struct {
+	span      seal.Stretch
+	plan      *window.Manifest
+	origin    *origin
+	written   []segmentID // nil until a window has been
+	imageless bool
+}
+
+func (w *Widening) doing(step string) {
+	if w.Doing != nil {
+		w.Doing(step)
+	}
 }
 
 // middle returns the time that the Widening's windows grow from.

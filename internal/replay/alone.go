@@ -1,0 +1,57 @@
+package replay
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/replay/tracee"
+	tasks "reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/window"
+)
+
+// An Excerpt is a few segments that a task has fetched in order to observe them. It is of no use once the task has returned.
+type Excerpt struct {
+	*window.Window
+	// Uncached lists the segments that lack some frame, and so replay only with their senders.
+	Uncached []window.SegmentID
+
+	loan
+}
+
+// A loan is what a replay has from the worker that it shares with other tasks.
+type loan struct {
+	binaries map[format.ProcessID]*tracee.Binary
+	cores    int
+}
+
+// FetchExcerpt fetches an excerpt of a plan that has not been cut. It changes the plan.
+func FetchExcerpt(ctx context.Context, env *tasks.Env, plan *window.Manifest, source window.Source, frames window.FrameSource) (*Excerpt, error) {
+	dir, err := env.Dir()
+	if err != nil {
+		return nil, err
+	}
+	var executables []window.Process
+	for _, p := range plan.Processes {
+		if len(p.Executable) > 0 {
+			executables = append(executables, *p)
+		}
+	}
+	x, loader := new(Excerpt), &batchTask{env: env}
+	fetching, stopped := errgroup.WithContext(ctx)
+	fetching.Go(func() error { return loader.loadBinaries(stopped, executables, source) })
+	fetching.Go(func() (err error) {
+		x.Window, x.Uncached, err = window.WriteUncutExcerpt(stopped, dir, plan, source, frames)
+		return err
+	})
+	err = fetching.Wait()
+	x.loan = loan{loader.binaries, env.Cores}
+	return x, err
+}
+
+// Observe is the function Observe. It keeps every image that ImagesAt asks for.
+func (x *Excerpt) Observe(ctx context.Context, o Options) error {
+	o.loan, o.imagesAlways, o.Epochs = &x.loan, true, x.cores
+	return Observe(ctx, x.Window, o)
+}
