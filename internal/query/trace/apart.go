@@ -33,7 +33,10 @@ type Elsewhere interface {
 // Listen returns options that also hear what a trace needs of some segments. Once their replay has ended, heard encodes that.
 func Listen(o replay.Options, segments []*window.Segment) (_ replay.Options, heard func(*window.Segment) []byte) {
 	o, logs := listen(o, segments)
-	return o, func(s *window.Segment) []byte { return logs[s].encode() }
+	return o, func(s *window.Segment) []byte {
+		logs[s].dropLoneIdentifiers(s)
+		return logs[s].encode()
+	}
 }
 
 const largestLog = 2 << 30
@@ -157,7 +160,7 @@ func (t *Tracer) loadElsewhere(ctx context.Context, segments []*window.Segment) 
 		if s.Last > s.Checkpoint || t.elsewhere.HasSearched(s) {
 			return false
 		}
-		logs[s] = new(segmentLog)
+		logs[s] = newSegmentLog()
 		for c := t.in.Records(s); c.Next(); { // a checkpoint has no bytes, and its damage is met by every other reader
 			logs[s].observe(&c.Record, nil)
 		}

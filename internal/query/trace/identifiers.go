@@ -8,6 +8,7 @@ import (
 
 	"reprise.dev/reprise/internal/query/work"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
 )
 
 // The notes do not show a job that passes through memory, as in a list under a mutex. A goroutine that does
@@ -45,6 +46,31 @@ var isInWord = func() (table [256]bool) {
 	return table
 }()
 
+// dropLoneIdentifiers forgets those that are in only one message of a segment, as nearly all are. It spares the ones by which
+// a request near a checkpoint may be joined to a call beyond it.
+func (l *segmentLog) dropLoneIdentifiers(s *window.Segment) {
+	const near = 2 * recentRequest
+	var all []identifier
+	for i := range l.steps {
+		all = append(all, l.steps[i].identifiers...)
+	}
+	slices.Sort(all)
+	repeated := map[identifier]bool{}
+	for i := 1; i < len(all); i++ {
+		if all[i] == all[i-1] {
+			repeated[all[i]] = true
+		}
+	}
+	for i := range l.steps {
+		if e := &l.steps[i]; e.isInput() && e.Time < s.To-near || !e.isInput() && e.Time > s.From+near {
+			e.identifiers = slices.Clone(slices.DeleteFunc(e.identifiers, func(id identifier) bool { return !repeated[id] }))
+		}
+	}
+}
+
+// recentRequest is for how long after its end a request's identifier casts doubt on a call, in µs.
+const recentRequest = 5e6
+
 func (e *step) isInput() bool { return e.Kind == abi.Deliver || e.Kind == abi.Read }
 
 // sources returns, for each call, the requests that alone had brought the process one of its identifiers.
@@ -75,7 +101,6 @@ func (l *life) sources() map[*node][]*node {
 // doubtForeignCalls finds the calls that carry the identifier of another, recent request of the same kind, when that one has
 // passed on none of its own. Such a call may be that request's. It stays its parent's only if it has that one's identifier too.
 func (l *life) doubtForeignCalls() {
-	const recent = 5e6 // µs
 	sources := l.sources()
 	hasPassedOn := func(request, like *node) bool {
 		return slices.ContainsFunc(request.children, func(call *node) bool {
@@ -89,7 +114,7 @@ func (l *life) doubtForeignCalls() {
 		parent := call.parents[0]
 		var others []*node
 		for _, request := range sources[call] {
-			isRecent := call.first().Time-request.end() < recent
+			isRecent := call.first().Time-request.end() < recentRequest
 			if request != parent && isRecent && request.route() == parent.route() && !hasPassedOn(request, call) && !slices.Contains(others, request) {
 				others = append(others, request)
 				request.adopt(call, work.Foreign)

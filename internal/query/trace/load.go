@@ -75,6 +75,10 @@ func New(in *inspect.Inspector) *Tracer {
 type segmentLog struct {
 	steps []step
 	notes [][]byte // batches
+
+	// These are used only while it is heard. The plain bytes of RPCs under TLS are of no use to a trace, and would be most of it.
+	carriers map[int32]bool  // the descriptors whose latest read or write was of RPCs
+	unsent   map[int32][]int // the steps with plain bytes that each descriptor's next write carries
 }
 
 // A step is an event or, if it has no Kind, a part.
@@ -88,6 +92,9 @@ type step struct {
 const maxExcerpt = 1 << 10
 
 func (l *segmentLog) observe(r *abi.Record, said []byte) {
+	if r.Kind == abi.Read || r.Kind == abi.Write {
+		l.passed(r)
+	}
 	var ids []identifier
 	if inspect.IsRaw(r) || r.Kind == abi.Send || r.Kind == abi.Deliver {
 		ids = appendIdentifiers(nil, said)
@@ -107,10 +114,33 @@ func (l *segmentLog) observe(r *abi.Record, said []byte) {
 	l.steps[len(l.steps)-1].identifiers = ids
 }
 
+// passed drops the plain bytes that a write proves to be those of RPCs.
+func (l *segmentLog) passed(r *abi.Record) {
+	isCarrier := r.Flags&abi.Carrier != 0
+	if l.carriers[r.FD] = isCarrier; r.Kind != abi.Write {
+		return
+	}
+	for _, i := range l.unsent[r.FD] {
+		if isCarrier {
+			l.steps[i].bytes = nil
+		}
+	}
+	delete(l.unsent, r.FD)
+}
+
+func newSegmentLog() *segmentLog {
+	return &segmentLog{carriers: map[int32]bool{}, unsent: map[int32][]int{}}
+}
+
 func (l *segmentLog) part(of *abi.Record, part []byte) {
 	switch {
 	case of.Seq == abi.NotesOf:
 		l.notes = append(l.notes, bytes.Clone(part))
+	case of.Seq == abi.Decrypted && abi.PartTraits(of.Result)&abi.Outgoing != 0:
+		l.unsent[of.FD] = append(l.unsent[of.FD], len(l.steps))
+		l.add(of, part)
+	case of.Seq == abi.Decrypted && l.carriers[of.FD]:
+		l.add(of, nil)
 	case of.Seq == abi.Decrypted, of.Seq == abi.StatementOf, of.Seq&abi.TraceOf != 0:
 		l.add(of, part)
 	default:
@@ -205,6 +235,7 @@ func (t *Tracer) keep(ctx context.Context, o replay.Options, kept []*window.Segm
 	if err := replay.Observe(ctx, t.in.Window, both); err != nil {
 		return err
 	}
+	parallel.For(len(kept), func(i int) { fresh[kept[i]].dropLoneIdentifiers(kept[i]) })
 	t.add(fresh)
 	return nil
 }
@@ -213,7 +244,7 @@ func (t *Tracer) keep(ctx context.Context, o replay.Options, kept []*window.Segm
 func listen(o replay.Options, kept []*window.Segment) (replay.Options, map[*window.Segment]*segmentLog) {
 	fresh := map[*window.Segment]*segmentLog{}
 	for _, s := range kept {
-		fresh[s] = new(segmentLog)
+		fresh[s] = newSegmentLog()
 	}
 	both := o
 	both.Notes = true
