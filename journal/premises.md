@@ -88,6 +88,21 @@ At first 44 of 59 reruns were right, 14 were inconclusive and one was false. Aft
 The same tester's 73 worlds each hide something from the recording. 17 were right, 52 inconclusive, and one could not be set up. Three were false: two are [what WAL cannot show](bugs/N-backup-lacks-settings-and-idle-clients.md), whose reasons state the condition that fails, and one declares a proxy that limits its rate.
 An earlier false verdict behind a declared proxy, at a load of 500, did not come again, and is not explained.
 
+## Limits that nothing shows
+
+A base backup lacks a later setting and the server's command line. A listed proxy may limit the rate. Both gave false all-clears: the delay made a new wait or a burst, the limit turned it into an error, and the error was the symptom.
+
+| Option | Outcome |
+|---|---|
+| Require a declaration | Sound, but the plain scratch file, with a backup and WAL, would earn nothing. |
+| Every new wait for a lock is a guess | The cure of most races in a store is such a wait. |
+| `max_connections` also bounds the rate | It does not. A limit on the rate refuses requests that never overlap. |
+| Read settings from the recording | A login is told a dozen of them. They are compared now, but no timeout is among them. |
+| **A control that imposes the limit** | Chosen for `cured` and `absent`. If the symptom stays away both when nothing times out and when the first such wait does, the verdict stands. `settings` or `no_rate_limit` saves the run. |
+
+The control has floors, 0.1 s past the longest recorded wait and twice the recorded rate. Without them every rerun needs it, and the control's own errors spoil true cures. It is two samples, not a proof, so the reason still states the condition.
+No control has another isolation level.
+
 ## What is left
 
 Three conditions are still stated in a reason: which files a new build read, that a close race survives a restart, and [what WAL cannot show](bugs/N-backup-lacks-settings-and-idle-clients.md).

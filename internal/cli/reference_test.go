@@ -67,6 +67,7 @@ func reference(root *cobra.Command) string {
 	for code, meaning := range []string{
 		exitDone: "done", exitError: "an error", exitUsage: "a mistake in the command line", exitUnsealed: "refused, since the window is not sealed",
 		exitDiverged: "a replay diverged", exitDamaged: "the window is damaged, or not in causal order",
+		exitUndecided: "`test` cannot tell",
 	} {
 		fmt.Fprintf(&page, "| %d | %s |\n", code, meaning)
 	}

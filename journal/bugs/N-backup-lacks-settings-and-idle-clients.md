@@ -18,3 +18,6 @@ But nearly every real database has some other client, and the WAL says exactly w
 
 No rule over a backup ends the other two. Both worlds have the same window, the same base backup and the same WAL, byte for byte but for times. So a rule either gives no verdict from WAL alone, or is wrong in one of them. Such a verdict now states that condition, which `only_recorded_clients` removes.
 A limit on connections to Redis is of the same kind. Nearly every delay makes a pool open one more, so it was left.
+
+**Later still.** The second is fixed where it gives a false all-clear. A timeout shows as a failure, so `cured` and `absent` now need a control in which the copy times out; see [the decision](../premises.md#limits-that-nothing-shows). `settings` declares what the backup lacks.
+The third is open. So is an isolation level that was set after the backup.

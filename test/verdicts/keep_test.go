@@ -151,7 +151,7 @@ func TestAKeptIncidentIsARegressionTest(t *testing.T) {
 	f.expectOfTest(seat, undecided, "this build is broken", "front=cinema", "desk=broken")
 	f.expectOfTest(seat, undecided, "no longer has the words", "desk=reworded")
 	f.expectOfTest(seat, undecided, "with 404", "front=cinema", "desk=moved")
-	f.expectOfTest(seat, undecided, "not made by", "desk=reprise")
+	f.expectOfTest(seat, undecided, "starting desk-1", "desk=reprise")
 	f.expectOfTest(seat, 2, "has no service dusk", "dusk=fixed")
 	f.must(os.Truncate(f.dir+"/"+seat+".json", 500))
 	f.expectOfTest(seat, undecided, "damaged", "desk=fixed")

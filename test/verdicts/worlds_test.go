@@ -181,6 +181,21 @@ func TestAVerdictHoldsWhateverAProxyHides(t *testing.T) {
 		}
 	}
 
+	// A proxy that limits the rate would refuse the second of two requests that now come together. One that does not leaves the same recording.
+	var seat string
+	window := f.recordCalmly(aftermath, func() {
+		seat = fresh("seat")
+		f.call("POST", tillOf(0), "/reserve?who=alice&seat="+seat)
+		time.Sleep(3 * beat)
+		f.call("POST", tillOf(0), "/reserve?who=bob&seat="+seat)
+	})
+	alice := f.delivery(window, "till", "who=alice&seat="+seat)
+	together := (f.delivery(window, "till", "who=bob&seat="+seat).Time.Sub(alice.Time) - beat/10).String()
+	f.declareProxy(proxyOf(0), usualTimeout, usualConnections)
+	f.expect(window, alice, together, "Too Many Requests", seat, "inconclusive", "no_rate_limit")
+	f.declare(fmt.Sprintf("proxies: [{address: %q, timeout: %v, max_connections: %d, no_rate_limit: true}]", f.at(proxyOf(0)), usualTimeout, usualConnections))
+	f.expect(window, alice, together, "Too Many Requests", seat, "absent", "")
+
 	// These two recordings show their proxies' limits.
 	for world, field := range map[int]string{1: "timeout", 2: "max_connections"} {
 		var seat string

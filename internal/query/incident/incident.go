@@ -108,7 +108,7 @@ type Baseline struct {
 	// Raiser is the service that showed the symptom, and Words are those of the symptom that its binary had.
 	Raiser string `json:"raiser"`
 	Words  string `json:"words,omitempty"`
-	// Conduct is that of the first timing's run; see run.conduct.
+	// Conduct is that of the first timing's run; see Incident.conduct.
 	Conduct []string `json:"conduct"`
 	// Failing are the routes that gave nothing but errors, other than as the symptom.
 	Failing []string `json:"failing,omitempty"`

@@ -277,26 +277,45 @@ func (inc *Incident) unfired(r *run) string {
 	return ""
 }
 
-// conduct sums up what a run did from a time on: the statuses of its replies, and how many RPCs and writes to stores it made.
-func (r *run) conduct(from int64) (all []string) {
-	for route, statuses := range r.statuses(from) {
+var plainWord = regexp.MustCompile(`\b[[:alpha:]]+\b`)
+
+// conduct sums up what a run did, but for the symptom: each service's statuses and calls of gRPC, the words of the replies to the outside, and the writes to stores.
+// A line about one service begins with its name and a colon.
+func (inc *Incident) conduct(r *run) (all []string) {
+	for route, statuses := range r.statuses(inc.Begins) {
 		all = append(all, fmt.Sprint(route, " ", slices.Sorted(slices.Values(statuses))))
 	}
-	calls := 0
+	calls := map[string]int{}
 	for _, m := range r.Said {
-		if m.Kind == inspect.Send && !m.Part && m.Protocol == "" && isGRPC(*m.Method) && m.Record.Time >= from {
-			calls++
+		if m.Kind == inspect.Send && !m.Part && m.Protocol == "" && isGRPC(*m.Method) && m.Record.Time >= inc.Begins {
+			calls[r.services[m.Process]+": "+*m.Method]++
 		}
 	}
-	_, writes := r.storeRequests(from)
-	return append(sorted(all), fmt.Sprintf("%d messages of gRPC, and %d writes to stores", calls, writes))
+	for method, n := range calls {
+		all = append(all, fmt.Sprint(method, " ", n))
+	}
+	symptom := regexp.MustCompile(inc.Symptom)
+	for i, reply := range r.Replies {
+		if reply != nil && !inc.Requests[i].IsExtra && !symptom.Match(reply.Body) {
+			all = append(all, fmt.Sprintf("reply %d says %.100s", i+1, bytes.Join(plainWord.FindAll(reply.Body, -1), []byte(" "))))
+		}
+	}
+	_, writes := r.storeRequests(inc.Begins)
+	return append(sorted(all), fmt.Sprint(writes, " writes to stores"))
 }
 
 // reworded objects if a build can no longer say the symptom's words, and does nothing else differently.
 func (p *player) reworded(first *run) string {
 	b := p.Baseline
 	i := slices.IndexFunc(p.Processes, func(process Process) bool { return process.Service == b.Raiser })
-	if bytes.Contains(p.executables[p.Processes[i].Name], []byte(b.Words)) || !slices.Equal(first.conduct(p.Begins), b.Conduct) {
+	conduct := p.conduct(first)
+	isChanged := func(line string) bool {
+		isStubbed := func(process Process) bool {
+			return p.executables[process.Name] == nil && strings.HasPrefix(line, process.Service+": ")
+		}
+		return !slices.Contains(conduct, line) && !slices.ContainsFunc(p.Processes, isStubbed)
+	}
+	if bytes.Contains(p.executables[p.Processes[i].Name], []byte(b.Words)) || slices.ContainsFunc(b.Conduct, isChanged) {
 		return ""
 	}
 	return fmt.Sprintf("The build of %s no longer has the words %q, and otherwise does as the recorded one did. If they were changed, change the file's symptom", b.Raiser, b.Words)

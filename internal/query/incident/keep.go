@@ -255,7 +255,7 @@ func (k *keeper) cutDown(ctx context.Context, shown []*run) error {
 		if err != nil {
 			return err
 		}
-		isSame := len(runs[0].Symptoms) > 0 && slices.Equal(runs[0].conduct(k.Begins), shown[0].conduct(k.Begins))
+		isSame := len(runs[0].Symptoms) > 0 && slices.Equal(k.conduct(runs[0]), k.conduct(shown[0]))
 		switch {
 		case widen(reaches, shown[0], runs[0]):
 		case !isSame && !hasAllVariables: // a program may put a variable's name together
@@ -321,7 +321,7 @@ func widen(reaches []engine.Reach, whole, cut *run) (isWider bool) {
 func (k *keeper) setBaseline(runs []*run) {
 	first, symptom := runs[0], runs[0].Symptoms[0]
 	requests, _ := first.storeRequests(k.Begins)
-	b := Baseline{Raiser: first.services[symptom.Process], Conduct: first.conduct(k.Begins), Succeeds: first.succeeds(), UsesStore: requests > 0}
+	b := Baseline{Raiser: first.services[symptom.Process], Conduct: k.conduct(first), Succeeds: first.succeeds(), UsesStore: requests > 0}
 	b.Words = wordsIn(k.executables[symptom.Process], k.Symptom)
 	for _, r := range runs {
 		if len(r.Symptoms) == 0 {

@@ -13,7 +13,7 @@ import (
 func TestKnownIssueAClientThatTheWALDoesNotShowMayWrite(t *testing.T) {
 	needs.Programs(t)
 	late := []statement{{1, "update stock set n = n + 1", "UPDATE 1", 100, 900, 0}, {2, "select n from stock", "2,SELECT 1", 1500, 1500, 0}}
-	if _, guesses := rerunOnDump(t, 0, late, func(_ *store, s *engine.State) {
+	if _, guesses := rerunOnDump(t, 0, late, func(_ *Copy, s *engine.State) {
 		s.IsLogged, s.LacksSettings = func(string) bool { return true }, nil
 	}); guesses == "" {
 		t.Error("a WAL with no other client's write is taken to show that there was no other client")

@@ -90,10 +90,10 @@ func recordingOf(statements []statement, backend uint32) (*engine.Recording, map
 // rerunOnPostgres returns the rows and error codes of a rerun on a real copy, each with its time in ms, and its guesses. The change is at 50 ms.
 // Its dump is given the evidence of a base backup: that the server has no settings of its own, and no other client.
 func rerunOnPostgres(t *testing.T, backend uint32, statements []statement) (answers, guesses string) {
-	return rerunOnDump(t, backend, statements, func(s *store, state *engine.State) { s.onlyRecorded, state.LacksSettings = true, nil })
+	return rerunOnDump(t, backend, statements, func(c *Copy, state *engine.State) { c.store.onlyRecorded, state.LacksSettings = true, nil })
 }
 
-func rerunOnDump(t *testing.T, backend uint32, statements []statement, addEvidence func(*store, *engine.State)) (answers, guesses string) {
+func rerunOnDump(t *testing.T, backend uint32, statements []statement, addEvidence func(*Copy, *engine.State)) (answers, guesses string) {
 	e := &postgres.Engine{Dump: t.TempDir() + "/dump.sql"}
 	const dump = `create table stock (n int); insert into stock values (1); create table bids (who text, u uuid default gen_random_uuid());`
 	must := func(err error) {
@@ -110,7 +110,7 @@ func rerunOnDump(t *testing.T, backend uint32, statements []statement, addEviden
 	must(p.rehearse(t.Context()))
 	p.index(stores.Postgres)
 	c := &Copy{store: &store{engine: e, plans: []*plan{p}}, run: Run{Window: new(window.Window), Tolerance: 1000}}
-	addEvidence(c.store, image.State())
+	addEvidence(c, image.State())
 	must(c.start(t.Context()))
 	defer c.server.Close()
 	for conn, cl := range c.clients {
@@ -133,6 +133,9 @@ func rerunOnDump(t *testing.T, backend uint32, statements []statement, addEviden
 }
 
 func describe(r simkernel.Reply) (text string) {
+	if r.MayTimeOut {
+		text = "may time out: "
+	}
 	messages, _ := protocols.SplitPostgres(r.Bytes)
 	for _, m := range messages {
 		var failure pgproto3.ErrorResponse
@@ -249,9 +252,42 @@ func TestADumpHasNoSettingsAndShowsNoOtherClient(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			_, guesses := rerunOnDump(t, 0, c.statements, func(s *store, _ *engine.State) { s.onlyRecorded = c.declared })
+			_, guesses := rerunOnDump(t, 0, c.statements, func(rerun *Copy, _ *engine.State) { rerun.store.onlyRecorded = c.declared })
 			if !strings.Contains(guesses, c.guess) || c.guess == "" && guesses != "" {
 				t.Errorf("the guesses are %q", guesses)
+			}
+		})
+	}
+}
+
+func TestAControlTimesOutWhereTheBackupMayLackATimeout(t *testing.T) {
+	needs.Programs(t)
+	readAt := func(at int64) []statement {
+		return []statement{
+			{1, "begin", "BEGIN", 200, 200, 0}, {1, "lock stock", "LOCK TABLE", 210, 210, 0}, {1, "commit", "COMMIT", 800, 800, 0},
+			{2, "select n from stock", "1,SELECT 1", 900, at, 0},
+		}
+	}
+	for name, c := range map[string]struct {
+		statements          []statement
+		declared, isControl bool
+		answers             string
+	}{
+		"a long wait":               {readAt(300), false, false, "may time out: 1@800"},
+		"its control":               {readAt(300), false, true, "55P03@"},
+		"a short one":               {readAt(750), false, true, "1@800"},
+		"a long one, with settings": {readAt(300), true, true, "1@800"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			answers, _ := rerunOnDump(t, 0, c.statements, func(rerun *Copy, s *engine.State) {
+				s.IsLogged, s.LacksSettings, rerun.run.TimesOut = func(string) bool { return true }, nil, c.isControl
+				if c.declared {
+					rerun.store.entry.Settings = map[string]string{}
+				}
+			})
+			if !strings.Contains(answers, c.answers) || c.answers == "1@800" && answers != c.answers {
+				t.Errorf("the answers are %q, want %q", answers, c.answers)
 			}
 		})
 	}

@@ -54,7 +54,7 @@ func (t *talk) relayRequest(m *httpwire.Message, b []byte, write *abi.Record) {
 	}
 	like := cmp.Or(twin, nearestHop(route, now, own), nearestHop(route, now, nil), nearestHop(x.hops, now, nil))
 	if x.refuses(p.world, now) {
-		refusal := &httpwire.Message{Status: "429 Too Many Requests", Header: http.Header{}}
+		refusal := &httpwire.Message{Status: "429 Too Many Requests", Header: http.Header{}, Body: []byte("429 Too Many Requests")}
 		t.relayBytes(refusal.AsRelayed().Bytes(), like, now)
 		return
 	}
