@@ -13,6 +13,7 @@ import (
 
 	"reprise.dev/reprise/internal/team/access"
 	"reprise.dev/reprise/internal/team/investigate"
+	"reprise.dev/reprise/internal/team/remote"
 	"reprise.dev/reprise/internal/team/tools"
 )
 
@@ -22,15 +23,27 @@ func mcpCommand(a *app) *cobra.Command {
 		Use:   "mcp",
 		Short: "Let a coding agent investigate, by the Model Context Protocol on stdin and stdout",
 		Long: `Mcp offers history, trace, state, why, explain and rerun as tools. Each answer has an id, and pages of under 8 kB.
-What services wrote is quoted, and marked as data. No tool disturbs the live fleet.
+What services wrote is quoted, and marked as data.
 
 With a config, history searches the fleet. A tool's window may also be the folder of one that you have.
-The answers and their windows are deleted at the end.`,
+No tool disturbs the live fleet, and the answers and their windows are deleted at the end.
+
+With --server, it passes each call to a team's server, with the token of "reprise login". The agent then has your rights there.`,
 		Example: `  {"mcpServers": {"reprise": {"command": "reprise", "args": ["mcp", "--config", "fleet/config.yaml"]}}}`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			ctx, stop := untilHangUp(cmd.Context())
 			defer stop()
+			if a.server != "" {
+				if scratch != "" {
+					return misuse("a server has its own scratch stores, so leave out --scratch")
+				}
+				client, err := remote.Open(a.server)
+				if err != nil {
+					return err
+				}
+				return a.serveMCP(ctx, client.Ask)
+			}
 			if err := checkScratch(scratch); err != nil {
 				return err
 			}

@@ -35,6 +35,20 @@ var files embed.FS
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
+// Files returns the page's files, which the team's page draws on too.
+func Files() fs.FS {
+	page, _ := fs.Sub(files, "page") // the name is valid
+	return page
+}
+
+// Confine sets the headers of a page that shows hostile text.
+func Confine(h http.Header) {
+	h.Set("Content-Security-Policy", policy)
+	h.Set("X-Content-Type-Options", "nosniff")
+	h.Set("Referrer-Policy", "no-referrer")
+	h.Set("Cache-Control", "no-store")
+}
+
 // Options say what to serve.
 type Options struct {
 	Windows []string       // their folders
@@ -92,9 +106,8 @@ func (s *Server) URL(view url.Values) string {
 
 // Serve answers until ctx ends, and then clears up.
 func (s *Server) Serve(ctx context.Context) error {
-	page, _ := fs.Sub(files, "page") // the name is valid
 	mux := http.NewServeMux()
-	mux.Handle("GET /", http.FileServerFS(page))
+	mux.Handle("GET /", http.FileServerFS(Files()))
 	for name, call := range s.questions() {
 		mux.Handle("POST /ask/"+name, s.withToken(call))
 	}
@@ -128,11 +141,7 @@ func guard(next http.Handler) http.Handler {
 			http.Error(w, "This page answers only to itself, at localhost. From another machine, reach it with ssh -L.", http.StatusForbidden)
 			return
 		}
-		h := w.Header()
-		h.Set("Content-Security-Policy", policy)
-		h.Set("X-Content-Type-Options", "nosniff")
-		h.Set("Referrer-Policy", "no-referrer")
-		h.Set("Cache-Control", "no-store")
+		Confine(w.Header())
 		next.ServeHTTP(w, r)
 	})
 }

@@ -16,7 +16,7 @@ import (
 type team struct {
 	*fleet
 	seat string
-	at   time.Time
+	when time.Time
 }
 
 func TestATeamAndItsAgentsGoFromAnAlarmToItsCause(t *testing.T) {
@@ -27,10 +27,12 @@ func TestATeamAndItsAgentsGoFromAnAlarmToItsCause(t *testing.T) {
 	tm := team{fleet: f}
 	const storyGap = 5 * time.Second // which a history keeps after its story
 	f.recordCalmly(storyGap+2*time.Second, func() {
-		tm.at = time.Now()
+		tm.when = time.Now()
 		tm.seat = f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: near}, true)
 	})
 	tm.run("mcp", team.askOnStdio)
+	tm.run("alone", team.serveAlone)
+	tm.run("server", team.serveTheTeam)
 }
 
 func (tm team) run(name string, test func(team)) {
@@ -121,9 +123,9 @@ func (tm team) askOnStdio() {
 		tm.Errorf("the tools are %s", tools)
 	}
 
-	alarms := a.ask("history", args{"text": doubleBooking, "around": tm.at.Format(time.RFC3339), "within": "5s"})
+	alarms := a.ask("history", args{"text": doubleBooking, "around": tm.when.Format(time.RFC3339), "within": "5s"})
 	seat := tm.part(alarms, `(?s).*desk prints \[\S+\] data="DOUBLE BOOKING of (seat-\d+)`) // an earlier one was not recorded calmly
-	history := a.ask("history", args{"text": seat, "around": tm.at.Format(time.RFC3339), "within": "20s"})
+	history := a.ask("history", args{"text": seat, "around": tm.when.Format(time.RFC3339), "within": "20s"})
 	window, alarm := tm.part(history, answerID), tm.part(history, `\[(\S+)\] data="DOUBLE BOOKING`)
 	second := tm.part(history, `desk gets POST from outside \[(\S+)\] data=.*who=second-`)
 

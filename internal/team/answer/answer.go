@@ -42,6 +42,7 @@ type Answer struct {
 // A Caller is told who they are.
 type Caller struct {
 	Name       string   `json:"name"`
+	SignedIn   bool     `json:"signed_in"` // by the identity provider
 	Rights     []string `json:"rights"`
 	Operations []string `json:"operations"`         // that they may ask
 	Symptoms   []string `json:"symptoms,omitempty"` // that need no right to bodies

@@ -25,9 +25,14 @@ type Folder[T any] struct {
 	drafts atomic.Uint64
 }
 
+// At returns a folder to read, which may not exist.
+func At[T any](fs vfs.FS, parent, name string) *Folder[T] {
+	return &Folder[T]{fs: fs, dir: fs.PathJoin(parent, name)}
+}
+
 // Open opens a folder within one that exists, and makes it if it must.
 func Open[T any](fs vfs.FS, parent, name string) (*Folder[T], error) {
-	f := &Folder[T]{fs: fs, dir: fs.PathJoin(parent, name)}
+	f := At[T](fs, parent, name)
 	if err := fs.MkdirAll(f.dir, 0o700); err != nil {
 		return nil, err
 	}

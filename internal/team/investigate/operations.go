@@ -109,8 +109,8 @@ func init() { // the questions refer to this list
 	}
 }
 
-// find returns nil if there is no such operation.
-func find(name string) *Operation {
+// Find returns nil if there is no such operation.
+func Find(name string) *Operation {
 	if i := slices.IndexFunc(Operations, func(op *Operation) bool { return op.Name == name }); i >= 0 {
 		return Operations[i]
 	}
@@ -137,7 +137,7 @@ func (l *list) UnmarshalJSON(text []byte) error {
 type whoQuestion struct{ noMore }
 
 func (*whoQuestion) answer(_ context.Context, c *call) (*answer.Answer, error) {
-	caller := &answer.Caller{Name: c.by.Name, Rights: c.by.Rights.Names(), Operations: []string{}}
+	caller := &answer.Caller{Name: c.by.Name, SignedIn: c.by.Subject != "", Rights: c.by.Rights.Names(), Operations: []string{}}
 	for _, op := range Operations {
 		if c.offers(op) && c.by.Rights.Has(op.Needs) && (op.anyone || c.by.Rights != access.None) {
 			caller.Operations = append(caller.Operations, op.Name)

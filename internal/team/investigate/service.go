@@ -47,6 +47,9 @@ type Options struct {
 	Log      *slog.Logger
 }
 
+// UsuallyAtOnce suits a machine of a few cores whose fleet has workers.
+const UsuallyAtOnce = 4
+
 // A Service is safe for concurrent use.
 type Service struct {
 	Options
@@ -72,8 +75,7 @@ type Service struct {
 // Open loads what is kept in a folder, which only one Service may use at a time.
 func Open(o Options) (_ *Service, err error) {
 	o.FS = cmp.Or(o.FS, vfs.Default)
-	const usuallyAtOnce = 4
-	s := &Service{Options: o, jobs: map[string]*job{}, slots: make(chan struct{}, cmp.Or(o.AtOnce, usuallyAtOnce))}
+	s := &Service{Options: o, jobs: map[string]*job{}, slots: make(chan struct{}, cmp.Or(o.AtOnce, UsuallyAtOnce))}
 	if err := o.FS.MkdirAll(o.Dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -156,7 +158,7 @@ type call struct {
 
 // Ask answers a question. Any error is an *answer.Refusal.
 func (s *Service) Ask(ctx context.Context, p access.Person, operation string, asked json.RawMessage, m Manner) (*answer.Answer, error) {
-	c := &call{Service: s, Manner: m, by: p, operation: find(operation), asked: asked}
+	c := &call{Service: s, Manner: m, by: p, operation: Find(operation), asked: asked}
 	q, err := c.admit(operation)
 	if err != nil {
 		return nil, c.refusal(err)

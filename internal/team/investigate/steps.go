@@ -213,7 +213,7 @@ func (s *Service) enlist(cmd command, j *job) (string, error) {
 			return id, nil
 		}
 	}
-	if len(s.jobs) >= maxWaiting && !find(cmd.Operation).urgent {
+	if len(s.jobs) >= maxWaiting && !Find(cmd.Operation).urgent {
 		return "", answer.Refuse(answer.Busy, "%d questions are waiting already; try again later", len(s.jobs))
 	}
 	s.jobs[cmd.ID] = j
@@ -384,7 +384,7 @@ func (c *call) showStep(ctx context.Context, id string) (*answer.Answer, error) 
 
 // needs returns the rights that it takes to see a step's answer, which are those that it took to ask.
 func (st step) needs() access.Rights {
-	if op := find(st.Operation); op != nil {
+	if op := Find(st.Operation); op != nil {
 		return op.Needs
 	}
 	return access.All // a later release wrote it
@@ -440,12 +440,14 @@ func (q *cancelQuestion) needs(c *call) need {
 	return need{rights: st.needs(), why: "stopping that"}
 }
 
-func (q *cancelQuestion) answer(ctx context.Context, c *call) (*answer.Answer, error) {
+func (q *cancelQuestion) answer(_ context.Context, c *call) (*answer.Answer, error) {
 	if _, found := c.steps.get(q.ID); !found {
 		return nil, noSuch(q.ID)
 	}
+	said := "It had ended already."
 	if j := c.job(q.ID); j != nil {
 		j.cancel(answer.Refuse(answer.Busy, "%s stopped it", c.by.Name))
+		said = "It has been told to stop."
 	}
-	return c.showStep(ctx, q.ID)
+	return &answer.Answer{Lines: []answer.Line{{Kind: answer.Summary, Text: said}}}, nil
 }
