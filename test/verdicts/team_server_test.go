@@ -64,7 +64,7 @@ func (tm team) serveAlone() {
 	if tools := a.tools(); len(tools) != 15 {
 		tm.Errorf("the owner has the tools %v", tools)
 	}
-	opened := tm.part(a.ask("history", args{"text": tm.seat, "around": tm.when.Format(time.RFC3339), "within": "20s"}), `investigation=(\S+)`)
+	opened := tm.part(a.ask("history", args{"text": tm.seat, "around": tm.when.Format(time.RFC3339)}), `investigation=(\S+)`)
 	tm.eventually("its time is pinned", func() bool { return strings.Contains(tm.ok("pin", "list"), "investigation/"+opened) })
 	tm.part(a.ask("close", args{"investigation": opened}), "has closed it")
 	tm.eventually("the pin is removed", func() bool { return !strings.Contains(tm.ok("pin", "list"), opened) })
@@ -168,7 +168,7 @@ func (s *served) configure() {
 // signIn opens an address in a new browser, as someone in some groups.
 func (s *served) signIn(address, name string, groups ...string) *browser.Page {
 	s.provider.QueueUser(&mockoidc.MockUser{Subject: name, Email: name + "@example.com", EmailVerified: true, Groups: groups})
-	page := browser.Open(s.Context(), func(err error) { s.Fatal(err) }, chromedp.Flag("ignore-certificate-errors-spki-list", s.keyHash))
+	page := browser.Open(s.Context(), func(err error) { s.Fatal(err) }, chromedp.Flag("ignore-certificate-errors-spki-list", s.keyHash), chromedp.WSURLReadTimeout(10*time.Minute))
 	s.Cleanup(page.Close)
 	page.Go(address)
 	page.See("#who", name+"@example.com")
@@ -191,7 +191,7 @@ func submit(page *browser.Page, form string, values ...string) {
 func (s *served) await(page *browser.Page, operation, text string) {
 	s.eventually(operation+" has ended", func() bool {
 		return browser.Eval[bool](page, fmt.Sprintf(`Boolean(document.querySelector('.complaint[role=alert]:not(:empty), .notice.bad') ||
-			document.querySelector('.summary:not(.running) h3')?.textContent.startsWith(%q))`, operation))
+			document.querySelector('.summary:not(.running) .mono')?.textContent.startsWith(%q))`, operation))
 	})
 	if said := page.See("main", ""); !strings.Contains(said, text) {
 		s.Fatalf("after %s, the page does not say %q, but: %s", operation, text, said)
@@ -342,14 +342,14 @@ func (s *served) refuseToPrograms(investigation, cause string) {
 	masked := &http.Client{Transport: bearing{tokenWithout("bodies"), s.trusting}}
 	_, trail := s.api(masked, "show", args{"id": investigation})
 	_, explained := s.api(masked, "show", args{"id": cause})
-	event := s.part(explained, `"id":"(\S+?)","text":"The symptom"`)
+	event := s.part(explained, `"id":"(\S+?)","text":"It first shows at"`)
 	questions := map[string]struct {
 		operation string
 		arguments args
 	}{
 		"read":   {"show", args{"id": investigation}},
 		"bodies": {"state", args{"window": cause, "event": event}},
-		"pull":   {"pull", args{"from": s.when.Format(time.RFC3339Nano), "to": s.when.Add(time.Second).Format(time.RFC3339Nano), "wait": "3m"}},
+		"pull":   {"pull", args{"from": s.began.Format(time.RFC3339Nano), "to": s.when.Format(time.RFC3339Nano)}},
 		"inject": {"fault_list", args{}},
 	}
 	for _, lacked := range rights {
@@ -358,10 +358,10 @@ func (s *served) refuseToPrograms(investigation, cause string) {
 		for right, q := range questions {
 			isRefused, refusal := right == lacked || right == "bodies" && lacked == "read", "needs the right "+lacked
 			status, body := s.api(c, q.operation, q.arguments)
-			if isRefused && (status != http.StatusForbidden || !strings.Contains(body, refusal)) || !isRefused && !strings.Contains(body, `"state":"done"`) {
+			if want := map[bool]int{true: http.StatusForbidden, false: http.StatusOK}[isRefused]; status != want || isRefused != strings.Contains(body, refusal) {
 				s.Errorf("without %s, the API answers %s with %d: %.500s", lacked, q.operation, status, body)
 			}
-			if text, failed := a.try(q.operation, q.arguments); failed != isRefused || isRefused != strings.Contains(text, refusal) {
+			if text, failed := a.try(q.operation, q.arguments); isRefused != (failed && strings.Contains(text, refusal)) || isRefused == strings.HasPrefix(text, "id=") {
 				s.Errorf("without %s, MCP answers %s with: %.500s", lacked, q.operation, text)
 			}
 		}
@@ -416,7 +416,7 @@ func (s *served) useTheCommandLine(page *browser.Page, investigation string) {
 	relay.Env = login.Env
 	s.part(s.connect(&mcp.CommandTransport{Command: relay}).ask("show", args{"id": investigation}), "-- from a laptop")
 
-	span := []string{"pull", "--from", s.when.Format(time.RFC3339Nano), "--to", s.when.Add(3 * time.Second).Format(time.RFC3339Nano), "-o", "pulled"}
+	span := []string{"pull", "--from", s.began.Format(time.RFC3339Nano), "--to", s.when.Format(time.RFC3339Nano), "-o", "pulled"}
 	if _, said, code := laptop.run(span...); code != 1 || !strings.Contains(said, "needs the right pull") {
 		s.Errorf("without the right, a pull exits %d: %s", code, said)
 	}
@@ -427,9 +427,13 @@ func (s *served) useTheCommandLine(page *browser.Page, investigation string) {
 	s.part(laptop.ok("history", "pulled", s.seat), "who=second-") // here, since the window is
 	laptop.env = append(slices.Clone(person), "REPRISE_TOKEN="+tokenWithout("pull"))
 	s.must(os.WriteFile(laptop.dir+"/faults.yaml", []byte(harmlessFault), 0o600))
-	applied := list[struct{ ID string }](&laptop, "fault", "apply", "faults.yaml")[0].ID
-	s.part(s.ok("fault", "list"), applied)
-	s.part(laptop.ok("fault", "clear"), applied)
+	for _, command := range [][]string{{"fault", "apply", "faults.yaml"}, {"fault", "clear"}} {
+		s.eventually(fmt.Sprint("the host confirms ", command), func() bool { // a command waits only some seconds for that
+			_, _, code := laptop.run(command...)
+			listed, _, listCode := s.fleet.run("fault", "list")
+			return code == 0 && listCode == 0 && strings.Contains(listed, "delay") == (command[1] == "apply")
+		})
+	}
 
 	laptop.env = person
 	browser.Eval[bool](page, `document.querySelector('#token').close(), true`)

@@ -15,8 +15,8 @@ import (
 // A team has one fleet with one double booking, for every way of asking about it.
 type team struct {
 	*fleet
-	seat string
-	when time.Time
+	seat        string
+	began, when time.Time // its first request, and just after its alarm
 }
 
 func TestATeamAndItsAgentsGoFromAnAlarmToItsCause(t *testing.T) {
@@ -27,8 +27,11 @@ func TestATeamAndItsAgentsGoFromAnAlarmToItsCause(t *testing.T) {
 	tm := team{fleet: f}
 	const storyGap = 5 * time.Second // which a history keeps after its story
 	f.recordCalmly(storyGap+2*time.Second, func() {
-		tm.when = time.Now()
-		tm.seat = f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: near}, true)
+		f.eventually("a seat is booked twice", func() bool {
+			tm.began = time.Now().Add(-near / 2) // the fleet's time may be behind the wall clock
+			tm.seat, tm.when = f.book(race{path: "/memory", ports: [2]int{desk, desk}, gap: near}), time.Now()
+			return f.printed(doubleBooking + " of " + tm.seat)
+		})
 	})
 	tm.run("mcp", team.askOnStdio)
 	tm.run("alone", team.serveAlone)
@@ -123,9 +126,9 @@ func (tm team) askOnStdio() {
 		tm.Errorf("the tools are %s", tools)
 	}
 
-	alarms := a.ask("history", args{"text": doubleBooking, "around": tm.when.Format(time.RFC3339), "within": "5s"})
+	alarms := a.ask("history", args{"text": doubleBooking, "around": tm.when.Format(time.RFC3339)})
 	seat := tm.part(alarms, `(?s).*desk prints \[\S+\] data="DOUBLE BOOKING of (seat-\d+)`) // an earlier one was not recorded calmly
-	history := a.ask("history", args{"text": seat, "around": tm.when.Format(time.RFC3339), "within": "20s"})
+	history := a.ask("history", args{"text": seat, "around": tm.when.Format(time.RFC3339)})
 	window, alarm := tm.part(history, answerID), tm.part(history, `\[(\S+)\] data="DOUBLE BOOKING`)
 	second := tm.part(history, `desk gets POST from outside \[(\S+)\] data=.*who=second-`)
 

@@ -75,8 +75,7 @@ func OfHistory(h *inspect.History) []Line {
 		}
 	}
 	searched := fmt.Sprintf("from %s to %s", Instant(h.From), Instant(h.To))
-	summary := Say(Summary, "%s the text, and %d more link them, in %s. The search was %s, and a replay verified what it found.",
-		Count(holding, "event holds", "events hold"), len(events)-holding, Count(len(processes), "process", "processes"), searched)
+	summary := Say(Summary, "The text is in %s, of a story of %d in %s.", Count(holding, "event", "events"), len(events), Count(len(processes), "process", "processes"))
 	if len(events) == 0 {
 		summary = Say(Summary, "The text was not found in what could be searched %s.", searched)
 	}
@@ -87,6 +86,9 @@ func OfHistory(h *inspect.History) []Line {
 		listed(h.Unscanned, "Some hosts could not search all of that time"))
 	if uncertain {
 		lines = append(lines, Say(Caveat, `Where the order is marked as uncertain, a cause that passed outside the record may be listed later. "why" tells.`))
+	}
+	if len(events) > 0 {
+		lines = append(lines, Say(Detail, "The search was %s.", searched))
 	}
 	return append(lines, events...)
 }

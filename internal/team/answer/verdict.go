@@ -99,7 +99,7 @@ func OfExplanation(x *explain.Explanation) []Line {
 		lines = append(lines, Say(Caveat, "Events that were not delayed: %d. Delays that had no verdict: %d.", x.Untried, x.Inconclusive))
 	}
 	if x.Symptom.Life != "" {
-		lines = append(lines, Line{Kind: Event, ID: x.Symptom.String(), Text: "The symptom", Data: x.Text})
+		lines = append(lines, Line{Kind: Event, ID: x.Symptom.String(), Text: "It first shows at", Data: x.Text})
 	}
 	for i, c := range slices.Concat(x.Causes, x.Leads) {
 		standing := map[bool]string{true: "CONFIRMED", false: "NOT CONFIRMED"}[c.Confirmed]

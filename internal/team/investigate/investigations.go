@@ -296,24 +296,49 @@ func (q *closeQuestion) needs(c *call) need {
 }
 
 func (q *closeQuestion) answer(ctx context.Context, c *call) (*answer.Answer, error) {
-	steps := c.steps.where(func(st step) bool { return st.Investigation == q.Investigation })
-	err := c.change(q.Investigation, func(in *investigation) error {
-		if i := slices.IndexFunc(steps, func(st step) bool { return c.job(st.ID) != nil }); i >= 0 {
+	if err := c.close(q.Investigation, c.by.Name); err != nil {
+		return nil, err
+	}
+	c.settlePin(ctx, q.Investigation)
+	return c.showInvestigation(q.Investigation)
+}
+
+// close marks an investigation's pin as unwanted, and deletes its windows.
+func (s *Service) close(id, by string) error {
+	steps := s.steps.where(func(st step) bool { return st.Investigation == id })
+	err := s.change(id, func(in *investigation) error {
+		if i := slices.IndexFunc(steps, func(st step) bool { return s.job(st.ID) != nil }); i >= 0 {
 			return answer.Refuse(answer.Busy, "%s is still running; wait for it, or cancel it", steps[i].ID)
 		}
 		if in.ClosedBy == "" {
-			in.ClosedBy, in.Pin = c.by.Name, pinUnwanted
+			in.ClosedBy, in.Pin = by, pinUnwanted
 		}
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, st := range steps {
-		c.removeWindow(st.ID)
+		s.removeWindow(st.ID)
 	}
-	c.settlePin(ctx, q.Investigation)
-	return c.showInvestigation(q.Investigation)
+	return nil
+}
+
+// closeIdle closes the investigations that have been forgotten. Their pins would fill the fleet's pin_limit, and nobody could then pin the next incident.
+func (s *Service) closeIdle(now time.Time) {
+	isRecent := func(at time.Time) bool { return s.CloseAfter == 0 || now.Sub(at) < s.CloseAfter }
+	active := map[string]bool{}
+	for _, st := range s.steps.where(func(st step) bool { return isRecent(st.At) }) {
+		active[st.Investigation] = true
+	}
+	for _, n := range s.notes.where(func(n note) bool { return isRecent(n.At) }) {
+		active[n.Investigation] = true
+	}
+	for _, in := range s.investigations.where(func(in investigation) bool { return in.ClosedBy == "" && !isRecent(in.At) && !active[in.ID] }) {
+		if err := s.close(in.ID, "The server"); err != nil {
+			s.Log.Warn("cannot close an idle investigation", "id", in.ID, "error", err)
+		}
+	}
 }
 
 type showQuestion struct {
@@ -383,7 +408,7 @@ func (c *call) showInvestigation(id string) (*answer.Answer, error) {
 	}
 	lines := []answer.Line{
 		answer.Say(answer.Summary, "%s opened this investigation of %s to %s.", in.By, answer.Instant(in.From), answer.Instant(in.To)).WithOpen(in.Title),
-		in.pinLine(),
+		in.pinLine(c.CloseAfter),
 	}
 	if in.Offset != 0 {
 		lines = append(lines, answer.Say(answer.Caveat, "The times shown are the fleet's, which are the wall clock's plus %v. Give times by the wall clock.", in.Offset))
@@ -392,10 +417,14 @@ func (c *call) showInvestigation(id string) (*answer.Answer, error) {
 	return &answer.Answer{ID: id, Investigation: id, Address: c.address(id, ""), Lines: slices.Concat(lines, c.damage(), trail)}, nil
 }
 
-func (in investigation) pinLine() answer.Line {
+func (in investigation) pinLine(closeAfter time.Duration) answer.Line {
 	switch in.Pin {
 	case pinHeld:
-		return answer.Say(answer.Detail, "Its time was pinned, as %s.", in.pinName())
+		l := answer.Say(answer.Detail, "Its time was pinned, as %s.", in.pinName())
+		if closeAfter > 0 {
+			l.Text += fmt.Sprintf(" That ends once nobody has added to it for %.3g days.", closeAfter.Hours()/24)
+		}
+		return l
 	case pinWanted:
 		return answer.Say(answer.Caveat, "Its time is NOT PINNED yet, and may expire. The server tries each minute.").With(in.PinFailure)
 	case pinTooLate:

@@ -43,8 +43,10 @@ type Options struct {
 	Scratch  string // the file of scratch stores that every rerun is given
 	Probes   access.Probes
 	URL      string // of the page
-	AtOnce   int    // how many commands run at a time
-	Log      *slog.Logger
+	// CloseAfter is how long an investigation stays open once nobody adds to it; 0 for ever.
+	CloseAfter time.Duration
+	AtOnce     int // how many commands run at a time
+	Log        *slog.Logger
 }
 
 // UsuallyAtOnce suits a machine of a few cores whose fleet has workers.
@@ -108,13 +110,18 @@ func (s *Service) Close() error {
 	return s.lock.Close()
 }
 
-// maintain tries again the pins that failed, and deletes what has expired.
+// tidy closes what is idle, tries again the pins that failed, and deletes what has expired.
+func (s *Service) tidy(now time.Time) {
+	s.closeIdle(now)
+	for _, in := range s.investigations.where(investigation.owesPin) {
+		s.settlePin(s.ctx, in.ID)
+	}
+	s.expire(now)
+}
+
 func (s *Service) maintain() {
 	for tick := time.Tick(time.Minute); ; {
-		for _, in := range s.investigations.where(investigation.owesPin) {
-			s.settlePin(s.ctx, in.ID)
-		}
-		s.expire(time.Now())
+		s.tidy(time.Now())
 		select {
 		case <-tick:
 		case <-s.ctx.Done():

@@ -103,7 +103,12 @@ type command struct {
 
 // telling returns the tell of a command that prints one object.
 func telling[T any](tell func(*step, *T) []answer.Line) func(*step, []json.RawMessage, string) ([]answer.Line, error) {
-	return func(st *step, results []json.RawMessage, _ string) ([]answer.Line, error) {
+	return func(st *step, results []json.RawMessage, _ string) (_ []answer.Line, err error) {
+		defer func() { // an answer of an unexpected shape must not end everyone's questions
+			if broken := recover(); broken != nil {
+				err = fmt.Errorf("a bug in Reprise: %v", broken)
+			}
+		}()
 		if len(results) != 1 {
 			return nil, fmt.Errorf("the command printed %d objects, and not one", len(results))
 		}
@@ -393,7 +398,7 @@ func (st step) needs() access.Rights {
 // context says what a step asked, and of what.
 func (s *Service) context(st step) (lines []answer.Line) {
 	if st.Derived {
-		lines = append(lines, answer.Say(answer.Caveat, "This is of a rerun, and not of what happened."))
+		lines = append(lines, answer.Say(answer.Caveat, "This is of a rerun, and not of what happened. It rests on all that the rerun assumed."))
 	}
 	if st.Lacking && st.Operation != "history" {
 		lines = append(lines, answer.Say(answer.Caveat, "The window has gaps, which its history lists."))

@@ -47,7 +47,7 @@ var files embed.FS
 
 // Options say what to serve.
 type Options struct {
-	investigate.Options // but for its URL and Probes
+	investigate.Options // but for its URL, Probes and CloseAfter
 	Settings            *Settings
 	Listen              string
 	Owner               access.Person // whoever runs the server
@@ -90,7 +90,7 @@ func Listen(o Options) (_ *Server, err error) {
 	}
 	scheme := map[bool]string{true: "http://", false: "https://"}[s.certificate == nil]
 	s.url = cmp.Or(o.Settings.URL, scheme+s.listener.Addr().String())
-	o.URL, o.Probes = s.url, o.Settings.probes
+	o.URL, o.Probes, o.CloseAfter = s.url, o.Settings.probes, o.Settings.CloseAfter
 	if s.service, err = investigate.Open(o.Options); err != nil {
 		return nil, errors.Join(err, s.listener.Close())
 	}

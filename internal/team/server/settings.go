@@ -27,6 +27,7 @@ type Settings struct {
 	SearchableIDs []string            `yaml:"searchable_ids"`
 	Symptoms      []string            `yaml:"symptoms"`
 	SessionLength time.Duration       `yaml:"session_length"`
+	CloseAfter    time.Duration       `yaml:"close_after"` // with nothing added to an investigation; 0 for never
 
 	rights map[string]access.Rights
 	probes access.Probes
@@ -51,7 +52,7 @@ type Token struct {
 
 // LoadSettings reads and checks a file, or returns the defaults if the path is empty.
 func LoadSettings(path string) (*Settings, error) {
-	s := &Settings{SessionLength: 12 * time.Hour, OIDC: Provider{GroupsClaim: "groups"}}
+	s := &Settings{SessionLength: 12 * time.Hour, CloseAfter: 30 * 24 * time.Hour, OIDC: Provider{GroupsClaim: "groups"}}
 	if path == "" {
 		return s, nil
 	}
@@ -81,6 +82,9 @@ func (s *Settings) checkAddresses(at yamlfile.Place) {
 	}
 	if s.SessionLength <= 0 {
 		at.At("session_length").Errorf("session_length must be more than 0")
+	}
+	if s.CloseAfter < 0 {
+		at.At("close_after").Errorf("close_after cannot be negative")
 	}
 	if !at.Has("oidc") {
 		if s.URL != "" {

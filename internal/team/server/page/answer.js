@@ -41,7 +41,7 @@ function view(a, caller, signal) {
   addEventListener('popstate', update, {signal});
   queueMicrotask(update);
   return [
-    h(`.summary.${a.state}`, h('h3', `${a.operation} · ${a.id}`), h('h2', summary.text), data(summary)),
+    h(`.summary.${a.state}`, h('p.mono.soft', a.id), h('h2', summary.text), data(summary)),
     rest.filter(l => l.kind === 'caveat').map(caveat),
     a.state === 'running' && form('cancel', 'Stop it', [], () => ({id: a.id}), () => {}),
     done && a.operation === 'history' && events.length > 0 && form('explain', 'Find the cause', symptom.elements, () => ({window: a.id, symptom: symptom.value()})),

@@ -17,7 +17,7 @@ export const caveat = line => h('.banner', h('b', line.text), data(line));
 export function row(line, properties = {}) {
   const choosable = Boolean(properties.onclick), words = h('span', {style: {paddingLeft: `${16 * Math.min(line.depth ?? 0, 12)}px`}}, line.text);
   return h(`.row.is-${line.kind}.${line.kind === 'cause' ? 'cause' : ''}.${choosable ? 'choosable' : ''}`, properties,
-    line.time && h('time', timeOfDay(micros(line.time))), words, data(line, choosable));
+    line.time && h('time', timeOfDay(micros(line.time))), words, !line.time && line.id && h('span.data.id', line.id), data(line, choosable));
 }
 
 export const failure = error => h('.notice.bad', {role: 'alert'}, h('h2', error.reason === 'denied' ? 'That is not allowed' : 'That did not work'), h('p', error.message),
