@@ -37,6 +37,7 @@ type pool struct {
 	Asker
 	fleet  *client.Fleet
 	secret [32]byte
+	dealer *task.Dealer
 	shared func(format.Hash) ([]byte, error)
 	id     string
 	ticket ticket
@@ -63,9 +64,9 @@ type site struct {
 	neededSince      time.Time // when it first had tasks and no worker
 }
 
-func newPool(a Asker, fleet *client.Fleet, secret [32]byte, shared func(format.Hash) ([]byte, error)) *pool {
+func newPool(a Asker, fleet *client.Fleet, secret [32]byte, dealer *task.Dealer, shared func(format.Hash) ([]byte, error)) *pool {
 	p := &pool{
-		Asker: a, fleet: fleet, secret: secret, shared: shared, id: rand.Text(), ticket: cmp.Or(a.onwardOf, ticket(rand.Text())), began: time.Now(),
+		Asker: a, fleet: fleet, secret: secret, dealer: dealer, shared: shared, id: rand.Text(), ticket: cmp.Or(a.onwardOf, ticket(rand.Text())), began: time.Now(),
 		changed: make(chan struct{}), clusters: map[string]*site{}, refused: map[string]time.Time{},
 	}
 	p.ctx, p.cancel = context.WithCancel(client.WithPurpose(context.Background(), a.Purpose))

@@ -1,23 +1,17 @@
 package jail
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"strings"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // Home is the folder in which servers and their callers can make others.
@@ -75,6 +69,46 @@ func (j *Jail) importFile(from, to string) error {
 	return j.Write(to, f)
 }
 
+// Export copies a folder of the jail's into an empty one of the host's. It leaves out links, and the files whose names skip picks.
+func (j *Jail) Export(ctx context.Context, from, to string, skip func(name string) bool) error {
+	var copies errgroup.Group
+	copies.SetLimit(runtime.GOMAXPROCS(0))
+	err := fs.WalkDir(j.Root.FS(), from, func(path string, entry fs.DirEntry, err error) error {
+		target := to + strings.TrimPrefix(path, from)
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.MkdirAll(target, 0o700)
+		case entry.Type().IsRegular() && !skip(entry.Name()):
+			copies.Go(func() error { return j.exportFile(path, target) })
+		}
+		return ctx.Err()
+	})
+	return errors.Join(err, copies.Wait())
+}
+
+func (j *Jail) exportFile(from, to string) error {
+	source, err := j.Root.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	f, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(f, source)
+	return errors.Join(err, f.Close())
+}
+
+// Bytes is how much memory the jail's files take, but for those of its forks.
+func (j *Jail) Bytes() int64 {
+	var stat syscall.Statfs_t
+	_ = syscall.Statfs(j.Root.Name(), &stat) // one that has ended takes none
+	return int64(stat.Blocks-stat.Bfree) * int64(stat.Bsize)
+}
+
 // LastLines returns the end of a program's output, on one line, for an error message.
 func (j *Jail) LastLines(path string) string {
 	const most = 6
@@ -83,47 +117,8 @@ func (j *Jail) LastLines(path string) string {
 	return strings.Join(lines[max(len(lines)-most, 0):], " / ")
 }
 
-var (
-	sleeps        = regexp.MustCompile(`State:\s+S`)
-	signalPending = regexp.MustCompile(`(Sig|Shd)Pnd:\s+0*[1-9a-f]`)
-)
-
-func (j *Jail) status(p Process) []byte {
-	b, _ := j.Root.ReadFile(fmt.Sprintf("proc/%d/status", p)) // a process that is gone has none
-	return b
-}
-
-// Asleep reports whether a process has handled its signals, and waits for something.
-func (j *Jail) Asleep(p Process) bool {
-	// The file is not written in one instant, so its state is read after its signals.
-	return !signalPending.Match(j.status(p)) && sleeps.Match(j.status(p))
-}
-
-// ProcessorTime is for how long a process has run, without its waits for a core. It is 0 if the kernel does not say.
-func (j *Jail) ProcessorTime(p Process) (ran time.Duration) {
-	b, _ := j.Root.ReadFile(fmt.Sprintf("proc/%d/schedstat", p)) // the scan then fails
-	_, _ = fmt.Sscan(string(b), &ran)                            // and leaves 0
-	return ran
-}
-
-// Exited reports whether a process has ended.
-func (j *Jail) Exited(p Process) bool {
-	status := j.status(p)
-	return len(status) == 0 || bytes.Contains(status, []byte("(zombie)"))
-}
-
 // Installation returns the folders that the programs in one folder may need: it, and the libraries and data beside it.
 func Installation(bindir string) []string {
 	prefix := filepath.Dir(bindir)
 	return []string{bindir, filepath.Join(prefix, "lib"), filepath.Join(prefix, "lib64"), filepath.Join(prefix, "share")}
-}
-
-// PollTimeout returns how long a process has asked to wait in epoll, or 0 if that cannot be seen.
-func (j *Jail) PollTimeout(p Process) time.Duration {
-	b, _ := j.Root.ReadFile(fmt.Sprintf("proc/%d/syscall", p)) // the scan then fails
-	var number, ignored, timeout uint64
-	if _, err := fmt.Sscan(string(b), &number, &ignored, &ignored, &ignored, &timeout); err != nil || number != kernel.SysEpollWait {
-		return 0
-	}
-	return time.Duration(max(int32(timeout), 0)) * time.Millisecond
 }
