@@ -8,7 +8,12 @@ image:
 # This cluster's name in the fleet. It cannot be changed later.
 cluster: main
 
-# Any settings of docs/config.md, such as keep_for or revoked. For a fleet of several clusters, give `clusters` too.
+# For several clusters, list them all here, alike in each, with the addresses by which the others reach their recorders:
+#   - {name: us, recorders: ["us-0.example.com:7400", "us-1.example.com:7400", "us-2.example.com:7400"]}
+# The first makes the keys, and runs the monitor, the server and the receiver of alerts. New ones go at the end.
+fleet: []
+
+# Any settings of docs/config.md, such as keep_for or revoked.
 config: {}
 
 # The generations of certificates. To rotate them, raise `trusted` in one upgrade, and `used` in the next.
@@ -26,6 +31,8 @@ recorder:
   resources: {requests: {cpu: "1", memory: 1Gi}}
   nodeSelector: {}
   tolerations: []
+  # In a fleet of several clusters, each recorder has a Service. RECORDER in an annotation becomes its name.
+  service: {type: LoadBalancer, annotations: {}}
 
 agent:
   # It has no limits: pods' rings and checkpoints are charged to its memory, and a search of its cache takes idle cores.
@@ -50,6 +57,33 @@ controller:
 
 monitor:
   resources: {requests: {cpu: 100m, memory: 256Mi}}
+
+# The team's page, API and MCP tools. There are none without settings, which are those of docs/server.md but for tls and the client's secret.
+server:
+  settings: {}
+  tlsSecret: "" # a Secret with tls.crt and tls.key
+  oidcSecret: "" # a Secret with client-secret, unless the client is public
+  service: {type: ClusterIP, annotations: {}}
+  storage: 100Gi
+  storageClassName: ""
+  resources: {requests: {cpu: "2", memory: 4Gi}}
+  nodeSelector: {}
+  tolerations: []
+  scratch: {} # as in docs/scratch.md; mount the files that it names with the next two
+  volumes: []
+  volumeMounts: []
+
+# The receiver that pins the time of each alert from Alertmanager. There is none without a token.
+alerts:
+  tokenSecret: "" # a Secret with token
+  keepFor: 336h
+  resources: {requests: {cpu: 50m, memory: 64Mi}}
+
+# With `operator`, the chart has a PodMonitor and a PrometheusRule with these labels. It is off because those need the
+# Prometheus Operator's types; the pods then have prometheus.io annotations. See journal/three-clusters.md.
+prometheus:
+  operator: false
+  labels: {}
 
 # The Secret with the archive's credentials, as AWS_ACCESS_KEY_ID and the like.
 archiveSecret: ""

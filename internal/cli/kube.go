@@ -46,6 +46,7 @@ func kubeKeysCommand(a *app) *cobra.Command {
 		},
 	}
 	addGenerationFlags(cmd, &generations)
+	cmd.Flags().BoolVar(&secrets.Copied, "copied", false, "the keys come from the fleet's first cluster, so make none")
 	cmd.Flags().StringVar(&secrets.Namespace, "namespace", "reprise", "the `name` of Reprise's namespace")
 	return cmd
 }

@@ -35,8 +35,8 @@ func TestTheManifestsFitTheAPI(t *testing.T) {
 	if _, _, err := decoder.Decode([]byte("{apiVersion: v1, kind: Pod, spec: {hostNetwrok: true}}\n"), nil, nil); err == nil {
 		t.Fatal("a misspelt field was accepted")
 	}
-	manifests := run(t, helm, "template", folder+"helm", "--set", "archiveSecret=s3,recorder.storageClassName=fast,image.pullSecrets[0].name=registry",
-		"--set", "replay.from=2027-01-04T10:00:00Z,replay.to=2027-01-04T10:20:00Z")
+	manifests := render(t, "") + render(t, wholeFleet, "--set", "cluster=eu") + render(t, wholeFleet,
+		"--set", "archiveSecret=s3,recorder.storageClassName=fast,image.pullSecrets[0].name=registry", "--set", "replay.from=2027-01-04T10:00:00Z,replay.to=2027-01-04T10:20:00Z")
 	documents := yaml.NewYAMLReader(bufio.NewReader(strings.NewReader(strings.ReplaceAll(manifests, "$(JOB_COMPLETION_INDEX)", "0"))))
 	for text, err := documents.Read(); !errors.Is(err, io.EOF); text, err = documents.Read() {
 		object, _, err := decoder.Decode(must(text, err), nil, nil)
@@ -53,13 +53,16 @@ func TestTheManifestsFitTheAPI(t *testing.T) {
 		case *batch.Job:
 			examine(t, program, o.Spec.Template.Spec)
 		case *core.ConfigMap:
-			if o.Name != "reprise" {
-				continue
+			dir := t.TempDir()
+			for name, content := range o.Data {
+				must(0, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600))
 			}
-			config := filepath.Join(t.TempDir(), "config.yaml")
-			must(0, os.WriteFile(config, []byte(o.Data["config.yaml"]), 0o600))
-			if said, _ := exec.Command(program, "status", "--config", config).CombinedOutput(); !strings.Contains(string(said), "/etc/reprise/keys") {
-				t.Errorf("the config should lack only its keys, but: %s", said)
+			command := []string{"status", "--config", dir + "/config.yaml"}
+			if o.Name == "reprise-server" { // its settings are read first
+				command = []string{"serve", "--listen", "127.0.0.1:0", "--settings", dir + "/settings.yaml", "--config", "/etc/reprise/keys/none"}
+			}
+			if said, _ := exec.Command(program, command...).CombinedOutput(); !strings.Contains(string(said), "/etc/reprise/keys") {
+				t.Errorf("%s should lack only its keys, but: %s", o.Name, said)
 			}
 		}
 	}
@@ -91,15 +94,21 @@ func examine(t *testing.T, program string, pod core.PodSpec, claims ...core.Pers
 }
 
 func TestAMisspeltValueIsRefused(t *testing.T) {
-	if said, err := exec.Command(helm, "template", folder+"helm", "--set", "recorder.storge=1Ti").CombinedOutput(); err == nil || !strings.Contains(string(said), "storge") {
-		t.Errorf("%v: %s", err, said)
+	for value, complaint := range map[string]string{
+		"recorder.storge=1Ti": "storge", "cluster=uk": `cluster is "uk"`, "fleet[0].recorders={a:1}": "recorders", "config.clusters[0].name=us": "either fleet or",
+		"server.tlsSecret=": "server.tlsSecret must", "server.settings.oidc=null": "needs oidc",
+	} {
+		if _, err := tryToRender(wholeFleet, "--set", value); err == nil || !strings.Contains(err.Error(), complaint) {
+			t.Errorf("%s gives %v", value, err)
+		}
 	}
 }
 
 // A tool that renders the chart with no cluster, and applies what has changed, must find nothing changed.
 func TestTheChartRendersTheSameTwice(t *testing.T) {
-	first, second := run(t, helm, "template", folder+"helm"), run(t, helm, "template", folder+"helm")
-	if first != second {
-		t.Error("two renderings differ")
+	for _, values := range []string{"", wholeFleet + "prometheus: {operator: true}"} {
+		if first, second := render(t, values), render(t, values); first != second {
+			t.Errorf("two renderings of %q differ", values)
+		}
 	}
 }

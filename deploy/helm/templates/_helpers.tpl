@@ -52,14 +52,38 @@ envFrom: [{secretRef: {name: {{ . }}}}]
 - {name: keys, secret: {secretName: reprise-{{ . }}}}
 {{- end }}
 
+{{/* This is the same in every cluster of a fleet. */}}
 {{- define "reprise.config" -}}
+{{- if and .Values.fleet .Values.config.clusters }}{{ fail "give either fleet or config.clusters" }}{{ end }}
+{{- $fleet := .Values.fleet | default (list (dict "name" .Values.cluster)) }}
+{{- $clusters := list }}
+{{- range $cluster := $fleet }}
 {{- $recorders := list }}
 {{- range $i := until 3 }}
-{{- $name := printf "%s-recorder-%d" $.Values.cluster $i }}
-{{- $recorders = append $recorders (dict "name" $name "address" (printf "%s.recorders.%s.svc:7400" $name $.Release.Namespace)) }}
+{{- $name := printf "%s-recorder-%d" $cluster.name $i }}
+{{- $recorder := dict "name" $name "address" (printf "%s.recorders.%s.svc:7400" $name $.Release.Namespace) }}
+{{- $via := dict }}
+{{- range $fleet }}{{ if ne .name $cluster.name }}{{ $_ := set $via .name (index $cluster.recorders $i) }}{{ end }}{{ end }}
+{{- if $via }}{{ $_ := set $recorder "via" $via }}{{ end }}
+{{- $recorders = append $recorders $recorder }}
 {{- end }}
-{{- $own := dict "keys" "/etc/reprise/keys" "clusters" (list (dict "name" .Values.cluster "recorders" $recorders)) }}
-{{- toYaml (mergeOverwrite $own .Values.config) }}
+{{- $clusters = append $clusters (dict "name" $cluster.name "recorders" $recorders) }}
+{{- end }}
+{{- $config := mergeOverwrite (dict "keys" "/etc/reprise/keys" "clusters" $clusters) .Values.config }}
+{{- $names := list }}
+{{- range $config.clusters }}{{ $names = append $names .name }}{{ end }}
+{{- if not (has .Values.cluster $names) }}{{ fail (printf "cluster is %q, and the fleet's clusters are %v" .Values.cluster $names) }}{{ end }}
+{{- toYaml $config }}
+{{- end }}
+
+{{/* This is empty unless the cluster is the fleet's first, which makes the keys and runs what the fleet has one of. */}}
+{{- define "reprise.isFirst" -}}
+{{- if eq (first (include "reprise.config" . | fromYaml).clusters).name .Values.cluster }}true{{ end }}
+{{- end }}
+
+{{/* These lead a Prometheus with no operator to a pod's metrics. The argument is a list of the root and the port. */}}
+{{- define "reprise.scrape" -}}
+{{- if not (first .).Values.prometheus.operator }}, prometheus.io/scrape: "true", prometheus.io/port: "{{ last . }}"{{ end }}
 {{- end }}
 
 {{/* This restarts a pod when its settings or its keys change. */}}

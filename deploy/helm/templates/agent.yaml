@@ -24,7 +24,7 @@ spec:
   template:
     metadata:
       labels: {app: reprise-agent}
-      annotations: { {{- include "reprise.restart" . -}} }
+      annotations: { {{- include "reprise.restart" . }}{{ include "reprise.scrape" (list . 7401) -}} }
     spec:
       {{- include "reprise.pod" . | nindent 6 }}
       nodeSelector: {{ include "reprise.platform" . }}

@@ -34,7 +34,10 @@ spec:
       containers:
         - name: keys
           image: {{ include "reprise.image" . }}
-          args: [kube, keys, --config=/etc/reprise/config.yaml, --namespace={{ .Release.Namespace }}, {{ include "reprise.generations" . }}]
+          args: [
+            kube, keys, --config=/etc/reprise/config.yaml, --namespace={{ .Release.Namespace }}, {{ include "reprise.generations" . }},
+            --copied={{ empty (include "reprise.isFirst" .) }},
+          ]
           securityContext: { {{- include "reprise.confined" . -}} }
           volumeMounts: [{name: config, mountPath: /etc/reprise}]
       volumes:

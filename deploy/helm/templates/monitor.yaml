@@ -1,5 +1,5 @@
 {{- /* A monitor watches the whole fleet, and calls from its first cluster. */}}
-{{- if eq (first (include "reprise.config" . | fromYaml).clusters).name .Values.cluster -}}
+{{- if include "reprise.isFirst" . -}}
 apiVersion: apps/v1
 kind: Deployment
 metadata: {name: reprise-monitor, namespace: {{ .Release.Namespace }}}
@@ -8,7 +8,7 @@ spec:
   template:
     metadata:
       labels: {app: reprise-monitor}
-      annotations: { {{- include "reprise.restart" . -}} }
+      annotations: { {{- include "reprise.restart" . }}{{ include "reprise.scrape" (list . 7403) -}} }
     spec:
       {{- include "reprise.pod" . | nindent 6 }}
       nodeSelector: {{ include "reprise.platform" . }}

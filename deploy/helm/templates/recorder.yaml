@@ -25,7 +25,7 @@ spec:
   template:
     metadata:
       labels: {app: reprise-recorder}
-      annotations: { {{- include "reprise.restart" . -}} }
+      annotations: { {{- include "reprise.restart" . }}{{ include "reprise.scrape" (list . 7402) -}} }
     spec:
       {{- include "reprise.pod" . | nindent 6 }}
       nodeSelector: {{ merge (include "reprise.platform" . | fromJson) .Values.recorder.nodeSelector | toJson }}
@@ -61,3 +61,21 @@ spec:
         {{- with .Values.recorder.storageClassName }}
         storageClassName: {{ . }}
         {{- end }}
+{{- if gt (len .Values.fleet) 1 }}
+{{- range until 3 }}
+---
+# The other clusters reach this recorder here. Give it the address that `fleet` lists.
+apiVersion: v1
+kind: Service
+{{- $name := printf "%s-recorder-%d" $.Values.cluster . }}
+metadata:
+  name: {{ $name }}
+  namespace: {{ $.Release.Namespace }}
+  annotations: {{ toJson $.Values.recorder.service.annotations | replace "RECORDER" $name }}
+spec:
+  type: {{ $.Values.recorder.service.type }}
+  publishNotReadyAddresses: true # one that is catching up says so itself
+  selector: {statefulset.kubernetes.io/pod-name: {{ $name }}}
+  ports: [{name: calls, port: 7400}]
+{{- end }}
+{{- end }}

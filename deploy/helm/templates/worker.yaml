@@ -10,7 +10,7 @@ spec:
   template:
     metadata:
       labels: {app: reprise-worker}
-      annotations: { {{- include "reprise.restart" . -}} }
+      annotations: { {{- include "reprise.restart" . }}{{ include "reprise.scrape" (list . 7405) -}} }
     spec:
       {{- include "reprise.pod" . | nindent 6 }}
       nodeSelector: {{ merge (include "reprise.platform" . | fromJson) .Values.worker.nodeSelector | toJson }}

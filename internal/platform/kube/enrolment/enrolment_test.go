@@ -89,6 +89,9 @@ func TestKeysAreRotatedInStepsAndNeverReplaced(t *testing.T) {
 		}
 		return must.Get(s.read(t.Context(), "reprise-client"))
 	}
+	s.Copied = true
+	update(1, 1, "copy it from the fleet's first cluster")
+	s.Copied = false
 	first := update(1, 1, "")
 	differs := func(b config.Bundle, want string) {
 		t.Helper()

@@ -23,6 +23,8 @@ type Generations struct {
 type Secrets struct {
 	API       *api.Client
 	Namespace string
+	// Copied says that another cluster makes the keys. Ones that were made here would found a second fleet.
+	Copied bool
 }
 
 const recordersSecret = "reprise-" + string(config.RoleRecorder)
@@ -98,6 +100,9 @@ func (s Secrets) readOrMake(ctx context.Context, name string, generate func() (c
 	b, err := s.read(ctx, name)
 	if b != nil || err != nil {
 		return b, err
+	}
+	if s.Copied {
+		return nil, fmt.Errorf("there is no Secret %s; copy it from the fleet's first cluster, as docs/kubernetes.md shows", name)
 	}
 	if b, err = generate(); err != nil {
 		return nil, err
