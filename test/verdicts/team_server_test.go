@@ -237,7 +237,6 @@ func (s *served) goFromAnAlertToItsCause() (*browser.Page, string) {
 		s.Errorf("the alert's link led to %s, and then to %s", investigation, page.Address())
 	}
 	page.Click(".row.choosable", "DOUBLE BOOKING")
-	s.picture(page, "history")
 	submit(page, "form.state", "seat")
 	s.await(page, "state", `seat = "`+s.seat)
 	browser.Eval[bool](page, "history.back(), true")
@@ -245,7 +244,6 @@ func (s *served) goFromAnAlertToItsCause() (*browser.Page, string) {
 	s.await(page, "explain", "Cause 1, CONFIRMED")
 	page.See(".row", "shop/main.go:")
 	address, _, _ := strings.Cut(page.Address(), "?")
-	s.picture(page, "cause")
 	submit(page, ".rows form.rerun")
 	s.await(page, "rerun", "CURED, and confirmed")
 	page.See(".trail", "CURED")
@@ -255,11 +253,6 @@ func (s *served) goFromAnAlertToItsCause() (*browser.Page, string) {
 		s.Errorf("the console has %q", complaints)
 	}
 	return page, address
-}
-
-// picture keeps the page among the test's artifacts.
-func (s *served) picture(page *browser.Page, name string) {
-	s.must(os.WriteFile(s.ArtifactDir()+"/"+name+".png", page.Screenshot("light"), 0o644))
 }
 
 func (s *served) openAsAColleague(address, seen string) {
@@ -289,7 +282,6 @@ func (s *served) refuseOnThePage(address string) {
 	s.await(page, "history", "desk gets POST from outside")
 	page.Click(".row.choosable", "desk prints")
 	page.See(".chosen-event", "")
-	s.picture(page, "masked")
 	if leak := recordedText.FindString(browser.Eval[string](page, "document.documentElement.outerHTML")); leak != "" {
 		s.Errorf("the masked page holds %q", leak)
 	}
