@@ -40,6 +40,8 @@ type Tracer struct {
 	lives  map[*window.Segment]*life
 	wanted map[*window.Segment]bool // by the traces since the last load
 
+	elsewhere Elsewhere // for a window that is Imageless
+
 	receivers receivers               // in the rest of a lazy window
 	relayed   map[window.Relayed]bool // the requests whose receivers the traces have had a use for, and are not known
 
@@ -73,6 +75,10 @@ func New(in *inspect.Inspector) *Tracer {
 type segmentLog struct {
 	steps []step
 	notes [][]byte // batches
+
+	// These are used only while it is heard. The plain bytes of RPCs under TLS are of no use to a trace, and would be most of it.
+	carriers map[int32]bool  // the descriptors whose latest read or write was of RPCs
+	unsent   map[int32][]int // the steps with plain bytes that each descriptor's next write carries
 }
 
 // A step is an event or, if it has no Kind, a part.
@@ -86,6 +92,9 @@ type step struct {
 const maxExcerpt = 1 << 10
 
 func (l *segmentLog) observe(r *abi.Record, said []byte) {
+	if r.Kind == abi.Read || r.Kind == abi.Write {
+		l.passed(r)
+	}
 	var ids []identifier
 	if inspect.IsRaw(r) || r.Kind == abi.Send || r.Kind == abi.Deliver {
 		ids = appendIdentifiers(nil, said)
@@ -105,10 +114,33 @@ func (l *segmentLog) observe(r *abi.Record, said []byte) {
 	l.steps[len(l.steps)-1].identifiers = ids
 }
 
+// passed drops the plain bytes that a write proves to be those of RPCs.
+func (l *segmentLog) passed(r *abi.Record) {
+	isCarrier := r.Flags&abi.Carrier != 0
+	if l.carriers[r.FD] = isCarrier; r.Kind != abi.Write {
+		return
+	}
+	for _, i := range l.unsent[r.FD] {
+		if isCarrier {
+			l.steps[i].bytes = nil
+		}
+	}
+	delete(l.unsent, r.FD)
+}
+
+func newSegmentLog() *segmentLog {
+	return &segmentLog{carriers: map[int32]bool{}, unsent: map[int32][]int{}}
+}
+
 func (l *segmentLog) part(of *abi.Record, part []byte) {
 	switch {
 	case of.Seq == abi.NotesOf:
 		l.notes = append(l.notes, bytes.Clone(part))
+	case of.Seq == abi.Decrypted && abi.PartTraits(of.Result)&abi.Outgoing != 0:
+		l.unsent[of.FD] = append(l.unsent[of.FD], len(l.steps))
+		l.add(of, part)
+	case of.Seq == abi.Decrypted && l.carriers[of.FD]:
+		l.add(of, nil)
 	case of.Seq == abi.Decrypted, of.Seq == abi.StatementOf, of.Seq&abi.TraceOf != 0:
 		l.add(of, part)
 	default:
@@ -128,17 +160,22 @@ func (l *segmentLog) addBody(head uint64, part []byte) {
 }
 
 func (l *segmentLog) add(r *abi.Record, b []byte) {
-	s := step{Record: *r, bytes: bytes.Clone(b)}
-	if s.Data, s.Body = nil, nil; r.Kind != abi.Read && r.Kind != abi.Write && r.Kind != abi.Output {
-		s.Data = bytes.Clone(r.Data)
-	}
+	s := step{Record: withoutPayload(*r), bytes: bytes.Clone(b)}
+	s.Data = bytes.Clone(s.Data)
 	l.steps = append(l.steps, s)
+}
+
+func withoutPayload(r abi.Record) abi.Record {
+	if r.Body = nil; r.Kind == abi.Read || r.Kind == abi.Write || r.Kind == abi.Output {
+		r.Data = nil
+	}
+	return r
 }
 
 // load replays the segments that are wanted.
 func (t *Tracer) load(ctx context.Context) error {
 	// With cached reads a segment replays alone, so a few more are quickly added to those that are loaded.
-	whole := t.events(func(*window.Segment) bool { return true }) <= t.SmallWindow && (len(t.logs) == 0 || !t.in.Cached)
+	whole := t.events(func(*window.Segment) bool { return true }) <= t.SmallWindow && (len(t.logs) == 0 || !t.in.Cached && !t.in.Imageless)
 	wanted := t.wanted
 	t.wanted = map[*window.Segment]bool{}
 	return t.Load(ctx, replay.Options{
@@ -186,14 +223,28 @@ func longest(all []*window.Segment, room uint64) (kept []*window.Segment) {
 
 // Load replays the segments that o chooses. Its own observers, if any, hear all but the notes.
 func (t *Tracer) Load(ctx context.Context, o replay.Options) error {
+	if t.in.Imageless {
+		return t.loadElsewhere(ctx, t.segments(o.Only))
+	}
 	return t.keep(ctx, o, t.segments(o.Only))
 }
 
 // keep is Load for only some of the segments that are replayed.
 func (t *Tracer) keep(ctx context.Context, o replay.Options, kept []*window.Segment) error {
+	both, fresh := listen(o, kept)
+	if err := replay.Observe(ctx, t.in.Window, both); err != nil {
+		return err
+	}
+	parallel.For(len(kept), func(i int) { fresh[kept[i]].dropLoneIdentifiers(kept[i]) })
+	t.add(fresh)
+	return nil
+}
+
+// listen returns options that also fill in the logs of some segments.
+func listen(o replay.Options, kept []*window.Segment) (replay.Options, map[*window.Segment]*segmentLog) {
 	fresh := map[*window.Segment]*segmentLog{}
 	for _, s := range kept {
-		fresh[s] = new(segmentLog)
+		fresh[s] = newSegmentLog()
 	}
 	both := o
 	both.Notes = true
@@ -215,11 +266,7 @@ func (t *Tracer) keep(ctx context.Context, o replay.Options, kept []*window.Segm
 		}
 		return o.Parts(s, of, part)
 	}
-	if err := replay.Observe(ctx, t.in.Window, both); err != nil {
-		return err
-	}
-	t.add(fresh)
-	return nil
+	return both, fresh
 }
 
 // add takes in some logs, and makes the lives that they are part of.
