@@ -127,8 +127,8 @@ func (p *process) doubtWrites(readers holders, bound boundSockets) map[contents]
 		}
 	}
 	if len(readers) > 0 {
-		p.revisit(nil, func(e *end, r *abi.Record, _ uint64) {
-			if e.conn != 0 || !wasRead(e, r) {
+		p.eachDatagramWrite(func(e *end, r *abi.Record) {
+			if !wasRead(e, r) {
 				return
 			}
 			doubt(e, r)
@@ -143,10 +143,7 @@ func (p *process) doubtWrites(readers holders, bound boundSockets) map[contents]
 	if !slices.ContainsFunc(p.ends, func(e *end) bool { return e.conn == 0 && (e.unexplained > 0 || e.addressed) }) {
 		return written
 	}
-	p.revisit(nil, func(e *end, r *abi.Record, _ uint64) {
-		if e.conn != 0 {
-			return
-		}
+	p.eachDatagramWrite(func(e *end, r *abi.Record) {
 		to, doubted := e.destinationOf(r), r.Flags&abi.Tagged != 0 || len(readers) > 0 && wasRead(e, r)
 		switch {
 		case doubted || !to.IsValid():

@@ -47,12 +47,12 @@ func linkDatagrams(all []*process) {
 		if !slices.ContainsFunc(all[i].ends, func(e *end) bool { return e.conn == 0 && ports[e.local.Port()] }) {
 			return
 		}
-		all[i].revisit(nil, func(e *end, r *abi.Record, _ uint64) {
+		all[i].eachDatagramWrite(func(e *end, r *abi.Record) {
 			d := datagram{stamp: stampOf(r), at: instantOf(r), source: e.local, toPort: e.destinationOf(r).Port(), size: r.Result, digest: r.Digest, peer: r.Peer}
 			if e.inherited {
 				d.since = e.opened.time
 			}
-			if e.conn == 0 && wanted[d.key()] > 0 {
+			if wanted[d.key()] > 0 {
 				written[i] = append(written[i], d)
 			}
 		})

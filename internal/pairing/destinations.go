@@ -107,8 +107,8 @@ func orderSourcelessDatagrams(all []*process) {
 		if !slices.ContainsFunc(p.ends, func(e *end) bool { return e.conn == 0 && e.sent > 0 }) {
 			continue
 		}
-		p.revisit(nil, func(e *end, r *abi.Record, _ uint64) {
-			if reader := bound.find(e.destinationOf(r), e, r.Time); e.conn == 0 && reader != nil {
+		p.eachDatagramWrite(func(e *end, r *abi.Record) {
+			if reader := bound.find(e.destinationOf(r), e, r.Time); reader != nil {
 				if a := (arrival{reader.process, reader.local.Port(), contents{r.Result, r.Digest}}); reads[a] == 1 && len(writes[a]) < 2 {
 					writes[a] = append(writes[a], write{stampOf(r), instantOf(r), p})
 				}

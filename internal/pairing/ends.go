@@ -100,9 +100,11 @@ func newTracker(read, wrote transfer) *tracker {
 
 // survey reads the whole log.
 func (p *process) survey(begun *beginnings) {
-	p.process, p.monos, p.causes.heard, p.transfers.budget = p.Process, map[uint64]int64{}, map[uint64]bool{}, p.Budget
+	p.monos, p.causes.heard = map[uint64]int64{}, map[uint64]bool{}
+	p.transfers.budget, p.datagramWrites.budget = p.Budget, NewBudget(math.MaxInt64)
 	t := newTracker(func(e *end, r *abi.Record, offset uint64) {
 		p.transfers.add(e, r, offset, true)
+		p.transferred++
 		if r.Flags&abi.Tagged != 0 {
 			e.kept = e.kept || r.Flags&abi.Kept != 0
 			return
@@ -123,7 +125,13 @@ func (p *process) survey(begun *beginnings) {
 			})
 		}
 	}, func(e *end, r *abi.Record, offset uint64) {
-		p.transfers.add(e, r, offset, false)
+		written := *r
+		written.Data = nil
+		if p.transferred++; e.conn == 0 {
+			p.datagramWrites.add(e, &written, offset, false)
+		} else {
+			p.transfers.add(e, &written, offset, false)
+		}
 		if r.Peer == 0 && e.conn != 0 {
 			s := sample{offset, uint32(r.Result), r.Digest}
 			e.sample(e.dialled, s)
@@ -161,7 +169,12 @@ func (p *process) survey(begun *beginnings) {
 	}
 }
 
-// revisit tells again of the log's reads and writes, with the ends that survey found.
+// eachDatagramWrite needs only the survey.
+func (p *process) eachDatagramWrite(wrote func(*end, *abi.Record)) {
+	p.datagramWrites.each(p.ends, nil, func(e *end, r *abi.Record, _ uint64) { wrote(e, r) })
+}
+
+// revisit tells again of the log's reads, and of the writes on its connections, with the ends that survey found. It is for an inquiry.
 func (p *process) revisit(read, wrote transfer) {
 	if p.transfers.budget != nil {
 		p.transfers.each(p.ends, read, wrote)

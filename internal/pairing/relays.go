@@ -11,7 +11,7 @@ import "net/netip"
 const maxAlike = 8
 
 // mayBeRelayed returns the connections, of those that rest on sameClient, whose server could as well have another client.
-func mayBeRelayed(all []*process, connections []*connection) map[*connection]bool {
+func mayBeRelayed(all []*process, ask asker, connections []*connection) map[*connection]bool {
 	unmatched := indexUnmatched(all, connections)
 	ambiguous, challenged := map[*connection]bool{}, map[*connection]*connection{}
 	var trials []*connection
@@ -27,7 +27,7 @@ func mayBeRelayed(all []*process, connections []*connection) map[*connection]boo
 			trials, challenged[trial] = append(trials, trial), c
 		}
 	}
-	compare(all, trials)
+	compare(all, ask, trials)
 	for _, trial := range trials {
 		c := challenged[trial]
 		if trial.plausible() && trial.streams[1].confirmed >= c.streams[1].confirmed {

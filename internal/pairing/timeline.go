@@ -45,13 +45,17 @@ func (p *process) identifyClock(r *abi.Record) {
 	if !r.BeginsSegment() {
 		return
 	}
-	if p.timeline.kernel = r.Stream; p.Clock != nil && r.Stream != 0 {
-		p.timeline.Clock = p.Clock(r.Stream)
-	}
-	p.clock = p.timeline.number()
+	p.setClock(r.Stream)
 	for by := range paths {
 		p.crossings[by] = crossings{timeline: p.timeline, pausesGain: r.Offset != abi.StampsFollowReadings}
 	}
+}
+
+func (p *process) setClock(kernel uint64) {
+	if p.timeline.kernel = kernel; p.Clock != nil && kernel != 0 {
+		p.timeline.Clock = p.Clock(kernel)
+	}
+	p.clock = p.timeline.number()
 }
 
 func (p *process) sharesKernel(q *process) bool {

@@ -1,8 +1,9 @@
 package pairing
 
 import (
+	"maps"
+
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -75,50 +76,46 @@ func (p *process) takeUnheaded(r *abi.Record, t *tracker) {
 }
 
 // doubtUnheaded reads again only the logs that have such a message.
-func doubtUnheaded(all []*process) {
-	sent := gatherRequests(all)
-	parallel.For(len(all), func(i int) {
-		p := all[i]
-		wasSent := func(taken methodPeriod) bool {
-			return sent.hasOther(taken, p) || sent.hasOther(methodPeriod{anyMethod, taken.period}, p)
+func doubtUnheaded(all []*process, ask asker) {
+	doubt := func(inquiries map[*process]inquiry) {
+		ask(inquiries, nil)
+		for p, q := range inquiries {
+			p.doubted = append(p.doubted, q.(*callsInquiry).doubted...)
+			maps.Copy(p.unheaded.requests, q.(*callsInquiry).met)
 		}
-		if !anyKey(p.unheaded.taken, wasSent) {
-			return
-		}
-		p.doubtCalls(abi.Deliver, func(r *abi.Record) bool {
-			doubted := false
-			for _, key := range [...]methodPeriod{methodPeriodOf(r), {anyMethod, r.Time / MaxSkew}} {
-				if isUnheaded(r) && sent.hasOther(key, p) {
-					p.unheaded.requests[key], doubted = true, true
+	}
+	sent, inquiries := gatherRequests(all), map[*process]inquiry{}
+	for _, p := range all {
+		q := &callsInquiry{of: abi.Deliver, keys: map[methodPeriod]bool{}}
+		for taken := range p.unheaded.taken {
+			for _, key := range [...]methodPeriod{taken, {anyMethod, taken.period}} {
+				if sent.hasOther(key, p) {
+					q.keys[key], inquiries[p] = true, q
 				}
 			}
-			return doubted
-		})
-	})
-	taken, answered, isAnswered := gatherRequests(all), map[headedRequest]bool{}, map[uint64]bool{}
+		}
+	}
+	doubt(inquiries)
+
+	taken, answered := gatherRequests(all), map[uint64][]uint32{}
 	for _, p := range all {
 		for _, request := range p.unheaded.answered {
-			answered[request], isAnswered[request.sender] = true, true
+			answered[request.sender] = append(answered[request.sender], request.number)
 		}
 	}
-	parallel.For(len(all), func(i int) {
-		p := all[i]
-		wasTaken := func(sent methodPeriod) bool { return taken.hasOther(sent, p) }
-		if isAnswered[p.Process] || anyKey(p.unheaded.sent, wasTaken) {
-			p.doubtCalls(abi.Send, func(r *abi.Record) bool {
-				return isUnheaded(r) && wasTaken(methodPeriodOf(r)) || r.Flags&abi.Headed != 0 && answered[headedRequest{p.Process, uint32(r.Sent)}]
-			})
+	clear(inquiries)
+	for _, p := range all {
+		q := &callsInquiry{of: abi.Send, keys: map[methodPeriod]bool{}, tags: map[uint32]bool{}}
+		for key := range p.unheaded.sent {
+			if taken.hasOther(key, p) {
+				q.keys[key], inquiries[p] = true, q
+			}
 		}
-	})
-}
-
-func anyKey(keys map[methodPeriod]bool, test func(methodPeriod) bool) bool {
-	for key := range keys {
-		if test(key) {
-			return true
+		for _, number := range answered[p.Process] {
+			q.tags[number], inquiries[p] = true, q
 		}
 	}
-	return false
+	doubt(inquiries)
 }
 
 // requestHolders has the process with some requests, or nil if there are several.
@@ -150,18 +147,53 @@ func (h requestHolders) hasOther(key methodPeriod, p *process) bool {
 	return false
 }
 
-// doubtCalls doubts the unheaded messages of each call whose request is of some kind, and passes a test.
-func (p *process) doubtCalls(kind abi.Kind, isDoubted func(request *abi.Record) bool) {
+// A callsInquiry asks for the unheaded messages of each call whose request is of some kind, and has one of some keys or tags.
+type callsInquiry struct {
+	of   abi.Kind
+	keys map[methodPeriod]bool
+	tags map[uint32]bool
+
+	doubted []uint64
+	met     map[methodPeriod]bool // those of the keys that a request had
+}
+
+func (*callsInquiry) kind() inquiryKind { return ofCalls }
+
+func (q *callsInquiry) codeQuestion(c *coder) {
+	numbers(c, &q.of)
+	set(c, &q.keys, c.methodPeriod)
+	set(c, &q.tags, func(number *uint32) { numbers(c, number) })
+}
+
+func (q *callsInquiry) codeAnswer(c *coder) {
+	numberList(c, &q.doubted)
+	set(c, &q.met, c.methodPeriod)
+}
+
+func (q *callsInquiry) answer(p *process, _ *Common) {
 	calls := map[call]bool{}
+	q.met = map[methodPeriod]bool{}
 	for r := range p.Records {
 		if r.Kind != abi.Send && r.Kind != abi.Deliver || r.Conn == 0 {
 			continue
 		}
-		if r.Kind == kind && r.Flags&abi.Reply == 0 && isDoubted(r) {
+		if r.Kind == q.of && r.Flags&abi.Reply == 0 && q.meets(r) {
 			calls[callOf(r)] = true
 		}
 		if isUnheaded(r) && calls[callOf(r)] {
-			p.doubted = append(p.doubted, r.Seq)
+			q.doubted = append(q.doubted, r.Seq)
 		}
 	}
+}
+
+func (q *callsInquiry) meets(request *abi.Record) (met bool) {
+	if !isUnheaded(request) {
+		return request.Flags&abi.Headed != 0 && q.tags[uint32(request.Sent)]
+	}
+	for i, key := range [...]methodPeriod{methodPeriodOf(request), {anyMethod, request.Time / MaxSkew}} {
+		if q.keys[key] && (i == 0 || q.of == abi.Deliver) {
+			q.met[key], met = true, true
+		}
+	}
+	return met
 }
