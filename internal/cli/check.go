@@ -23,6 +23,9 @@ A cause that passed outside the record, as through a client or a database, left 
 rests on the hosts' clocks, and check says how well those were measured.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if checked, err := a.checkOnWorker(cmd.Context(), args[0]); checked || err != nil {
+				return err
+			}
 			report, err := a.check(cmd.Context(), args[0])
 			if err != nil {
 				return err
@@ -39,12 +42,12 @@ rests on the hosts' clocks, and check says how well those were measured.`,
 func (a *app) check(ctx context.Context, dir string) (*check.Report, error) {
 	say := a.progress()
 	progress := func(done, events uint64) { say("checked %d%% of %d events", 100*done/max(events, 1), events) }
-	w, err := window.OpenAny(dir)
+	w, err := a.openAny(dir)
 	if err != nil {
 		return nil, err
 	}
-	if w.Opened != nil && !w.InPart() && !w.Opened.Reads { // tasks take a window to have no frames
-		if report, err := a.checkOnWorkers(ctx, w, progress); report != nil || err != nil && (ctx.Err() != nil || !hasWhole(w)) {
+	if isCheckedInTasks(w) {
+		if report, err := a.checkInTasks(ctx, w, progress); report != nil || err != nil && (ctx.Err() != nil || !hasWhole(w)) {
 			return report, err
 		}
 	}
@@ -52,19 +55,6 @@ func (a *app) check(ctx context.Context, dir string) (*check.Report, error) {
 		return nil, err
 	}
 	return check.Window(ctx, w, progress)
-}
-
-// checkOnWorkers deals the check of an opened window. It returns nil if the fleet has no workers.
-func (a *app) checkOnWorkers(ctx context.Context, opened *window.Window, progress func(done, events uint64)) (*check.Report, error) {
-	dealer, err := a.dealer(opened)
-	if err != nil || !dealer.HasWorkers(ctx) {
-		return nil, err
-	}
-	plan, err := a.pulledPlan(ctx, opened, false)
-	if err != nil {
-		return nil, err
-	}
-	return check.Deal(ctx, dealer, plan, progress)
 }
 
 func (a *app) printCheck(r *check.Report) {

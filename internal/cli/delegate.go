@@ -21,7 +21,7 @@ import (
 // fetches what the command needs, and keeps that for the next. It runs this same code, so the answer is the same.
 
 // delegable lists the commands that a worker runs. None may open a file that its arguments name, but through open and outputFile.
-var delegable = []string{"events", "why", "races", "export", "find", "trace", "state", "history"}
+var delegable = []string{"events", "why", "races", "export", "find", "trace", "state", "history", "check"}
 
 // A commandLine is the arguments of such a task.
 type commandLine struct {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -60,9 +61,20 @@ func (a *app) fill(ctx context.Context, opened, otherwise *window.Window, name s
 			return err
 		}
 		defer c.Close()
-		r := a.telling(catalog.Request{Dir: dir, Choice: choice, OnWorker: a.env != nil, Planned: a.planned})
-		if r.Dealer, err = a.dealer(opened); err != nil {
+		r := a.telling(catalog.Request{Dir: dir, Choice: choice, OnWorker: a.env != nil})
+		if r.Dealer, err = a.fleetwide(opened); err != nil {
 			return err
+		}
+		if r.OnWorker && choice.PlanOnly { // a check and a replay order it differently, and read its summaries once
+			r.Plans = func(plan func() (*window.Manifest, error)) (*window.Manifest, error) {
+				return task.Keep(ctx, a.env, "plan "+opened.Hash.String(), func(string) (*window.Manifest, int64, error) {
+					m, err := plan()
+					if err != nil {
+						return nil, 0, err
+					}
+					return m, m.MemoryUsed(), nil
+				})
+			}
 		}
 		return refused(c.PullOpened(ctx, opened.Manifest, r))
 	})

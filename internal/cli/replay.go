@@ -32,7 +32,7 @@ If a process was killed as it printed, and that last output is not known to have
 live, it is quoted in NAME.unconfirmed instead.
 
 A window from "reprise open" is replayed by the fleet's workers, if it has any. They do not verify
-again a segment that they have verified for anyone, unless its output is wanted.
+again a segment that they have verified for anyone, unless its output is wanted and was not stored.
 
 To share a pulled window among N machines, run each with its own --part I/N and a --verdict file, and
 give the files to "reprise merge". A machine needs only what "reprise pull --part I/N" fetches.`,
@@ -61,7 +61,7 @@ func (a *app) judge(ctx context.Context, dir string, o replay.Options) (*replay.
 		return nil, err
 	}
 	if w.Opened != nil && !w.InPart() {
-		if verdict, err := a.judgeOnWorkers(ctx, w, o); verdict != nil || err != nil && (ctx.Err() != nil || !hasWhole(w)) {
+		if verdict, err := a.judgeOpened(ctx, w, o); verdict != nil || err != nil && (ctx.Err() != nil || !hasWhole(w)) {
 			return verdict, err
 		}
 	}
@@ -75,41 +75,6 @@ func (a *app) judge(ctx context.Context, dir string, o replay.Options) (*replay.
 	a.label(w.Manifest)
 	o.Progress = a.replayProgress()
 	return replay.Judge(ctx, w, o)
-}
-
-// judgeOnWorkers deals the replay of an opened window. It returns nil if the fleet has no workers.
-func (a *app) judgeOnWorkers(ctx context.Context, opened *window.Window, o replay.Options) (verdict *replay.Verdict, _ error) {
-	dealer, err := a.dealer(opened)
-	if err != nil || !dealer.HasWorkers(ctx) {
-		return nil, err
-	}
-	o.Progress = a.replayProgress()
-	if o.Logs == "" && o.Part.Of == 0 && opened.IsLong() {
-		a.planned = func(uncut *window.Manifest) {
-			if o.Ahead == nil {
-				o.Ahead = replay.StartAhead(ctx, dealer, uncut, o.Progress)
-			}
-		}
-		defer func() {
-			o.Ahead.Stop()
-			a.planned = nil
-		}()
-	}
-	// A replay needs only the window's two ends ordered. But a divergence is chosen and shown by its corrected stamp.
-	for _, endsOnly := range []bool{true, false} {
-		plan, err := a.pulledPlan(ctx, opened, endsOnly)
-		if err != nil {
-			return nil, err
-		}
-		if endsOnly {
-			a.label(plan)
-		}
-		verdict, err = replay.Deal(ctx, dealer, plan, o)
-		if err != nil || verdict.Diverged == nil || !plan.Bounded {
-			return verdict, err
-		}
-	}
-	return verdict, nil
 }
 
 // saving leaves a verdict in a file, if one is named. If no verdict is reached, it leaves no file, so

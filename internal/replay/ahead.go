@@ -2,82 +2,203 @@ package replay
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostid"
+	"reprise.dev/reprise/internal/seal"
 	tasks "reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
 
-// A window cannot be cut until its ends have been ordered. That takes a large fleet minutes, on two workers. Meanwhile
-// the others replay the segments that no cut can touch.
+// A window's exact plan needs all its summaries, and its cut needs its two ends ordered. That takes a large fleet minutes, and
+// few cores. Meanwhile the rest replay the segments that no cut can touch, which they find in each epoch's stored plan.
 //
 // Invariant: a head start only saves time. Deal takes an outcome from it just where it would take a stored one, by the Identity of
 // its own plan's segment, and does all else as if there had been none.
 
-// A HeadStart is the replay of a window's inner segments, begun before the window is cut.
+// A HeadStart is the replay of a window's inner segments, begun before the window is planned.
 type HeadStart struct {
-	began  time.Time
-	cancel context.CancelFunc
-	ended  chan struct{}
+	began         time.Time
+	cancel        context.CancelFunc
+	listed, ended chan struct{}
+	output        *outputSpool
+	progress      func(done, total uint64)
 
-	// These may be read once it has ended.
-	outcomes map[format.Hash]segmentOutcome
-	costs    map[uint64]*[2]Cost
+	identities map[window.SegmentID]format.Hash // of those that it is to replay; it may be read once they are listed
+
+	mu       sync.Mutex
+	outcomes map[window.SegmentID]segmentOutcome
+	costs    costs
+	cached   map[hostid.ID]bool // whether any task of each host's has had its frames, if any has ended
+	// Its own events, and the rest of the window's once those are known.
+	done, total, othersDone, others uint64
 }
 
-// StartAhead begins one, given a manifest that has just been planned. It is done with that when it returns.
-func StartAhead(ctx context.Context, dealer *tasks.Dealer, uncut *window.Manifest, progress func(done, total uint64)) *HeadStart {
-	d := newDealing(dealer, uncut, Options{})
-	h := &HeadStart{began: time.Now(), ended: make(chan struct{}), outcomes: map[format.Hash]segmentOutcome{}, costs: d.costs}
-	ctx, h.cancel = context.WithCancel(ctx)
-	identities := map[window.SegmentID]format.Hash{}
-	for id, s := range d.segments {
-		if d.total += s.Events(); uncut.IsInner(s) && !d.uncached[s] {
-			d.pending[s], identities[id] = true, s.Identity()
-		}
+// An EpochPlanner is a Fleet that can plan a stretch of time by itself.
+type EpochPlanner interface {
+	PlanOf(context.Context, seal.Stretch) (*window.Manifest, error)
+}
+
+// StartAhead begins one for a window's span, given the planning epochs that touch it. Of the options it takes Logs and Progress.
+func StartAhead(ctx context.Context, dealer *tasks.Dealer, span seal.Stretch, epochs []seal.Stretch, o Options) (*HeadStart, error) {
+	output, err := newOutputSpool(o.Logs)
+	if err != nil {
+		return nil, err
 	}
-	round, err := d.batches()
+	h := &HeadStart{
+		began: time.Now(), listed: make(chan struct{}), ended: make(chan struct{}), output: output, progress: o.Progress,
+		identities: map[window.SegmentID]format.Hash{}, outcomes: map[window.SegmentID]segmentOutcome{}, costs: costs{}, cached: map[hostid.ID]bool{},
+	}
+	ctx, h.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(h.ended)
-		if err != nil {
-			return
-		}
-		_ = replayBatch.Run(ctx, dealer, round, tasks.Hooks[batchResult]{ // Deal meets any failure again
-			Progress: func(done, _ uint64) { progress(done, d.total) },
-			Done: func(_ int, r batchResult, _ string) error {
-				d.noteCost(r)
-				for _, o := range r.Outcomes {
-					if r.Diverged == nil && o.standsAlone() {
-						h.outcomes[identities[o.Segment]] = o
-					}
-				}
-				return nil
-			},
-		})
+		h.replay(ctx, dealer, h.list(ctx, dealer, span, epochs, o.Logs != ""))
 	}()
-	return h
+	return h, nil
 }
 
-// Stop cancels what it has yet to do. It may be called again, and on nil.
+// innerArgs ask for the inner segments that end within one epoch.
+type innerArgs struct {
+	Window, Epoch seal.Stretch
+	Logs          bool
+	Cores         int // that each epoch has
+}
+
+type innerList struct {
+	Batches    []tasks.Task[batchArgs]
+	Identities map[window.SegmentID]format.Hash
+}
+
+var listInner = tasks.Define("replay.inner", func(ctx context.Context, env *tasks.Env, a innerArgs) (list innerList, _ error) {
+	fleet, err := env.Fleet()
+	planner, plans := fleet.(EpochPlanner)
+	if err != nil || !plans {
+		return list, err
+	}
+	plan, err := planner.PlanOf(ctx, a.Epoch)
+	if err != nil { // Deal will replay them
+		return list, ctx.Err()
+	}
+	plan.From, plan.To = a.Window.From, a.Window.To
+	d := newDealing(nil, plan, Options{})
+	d.isAhead, d.wantsOutput, list.Identities = true, a.Logs, map[window.SegmentID]format.Hash{}
+	for id, s := range d.segments {
+		if !plan.IsInner(s) || d.uncached[s] || a.Logs && s.From < plan.From {
+			continue
+		}
+		if ends := s.Next.From; ends > max(a.Epoch.From, plan.From) && ends <= a.Epoch.To {
+			d.pending[s], list.Identities[id] = true, s.Identity()
+		}
+	}
+	list.Batches, err = d.batches(a.Cores)
+	return list, err
+})
+
+func (h *HeadStart) list(ctx context.Context, dealer *tasks.Dealer, span seal.Stretch, epochs []seal.Stretch, logs bool) (round []tasks.Task[batchArgs]) {
+	defer close(h.listed)
+	// The last has no inner segment that is worth waiting for its summaries.
+	epochs = slices.DeleteFunc(slices.Clone(epochs), func(e seal.Stretch) bool { return e.To > span.To })
+	var lists []tasks.Task[innerArgs]
+	for _, e := range epochs {
+		args := innerArgs{span, e, logs, max(dealer.Cores()/len(epochs), 1)}
+		lists = append(lists, tasks.Task[innerArgs]{Args: args, Name: fmt.Sprint("plan from ", window.Time(e.From).Format(time.TimeOnly)), Priority: tasks.Prerequisite})
+	}
+	_ = listInner.Run(ctx, dealer, lists, tasks.Hooks[innerList]{Done: func(_ int, list innerList, _ string) error { // Deal meets any failure again
+		round = append(round, list.Batches...)
+		maps.Copy(h.identities, list.Identities)
+		return nil
+	}})
+	return round
+}
+
+func (h *HeadStart) replay(ctx context.Context, dealer *tasks.Dealer, round []tasks.Task[batchArgs]) {
+	_ = replayBatch.Run(ctx, dealer, round, tasks.Hooks[batchResult]{ // Deal meets any failure again
+		Progress: func(done, total uint64) { h.report(func() { h.done, h.total = done, total }) },
+		Done: func(i int, r batchResult, _ string) error {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			h.costs.note(r.Process, r.Began, r.Ended)
+			if host := (hostid.ID{Cluster: round[i].Cluster, Name: round[i].Near}); len(r.Uncached) > 0 || len(r.Outcomes) > 0 {
+				h.cached[host] = h.cached[host] || len(r.Uncached) == 0
+			}
+			var err error
+			for _, o := range r.Outcomes {
+				if r.Diverged == nil && o.standsAlone() {
+					if err = errors.Join(err, h.output.take(&o)); err == nil {
+						h.outcomes[o.Segment] = o
+					}
+				}
+			}
+			return err
+		},
+	})
+}
+
+// report changes the counts of events, and tells of them.
+func (h *HeadStart) report(change func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if change(); h.progress != nil {
+		h.progress(h.done+h.othersDone, h.total+h.others)
+	}
+}
+
+// Stop cancels what it has yet to do, and frees its output. It may be called on nil.
 func (h *HeadStart) Stop() {
 	if h != nil {
 		h.cancel()
 		<-h.ended
+		h.output.close()
 	}
 }
 
-// takeAhead ends a head start, and takes its outcomes. It returns when the replay began.
-func (d *dealing) takeAhead(h *HeadStart) (began time.Time, _ error) {
-	if h.Stop(); h == nil || d.options.Logs != "" {
-		return time.Now(), nil
+// leaveToHeadStart takes out of the pending segments those that a head start is likely to settle, and returns them.
+func (d *dealing) leaveToHeadStart(ctx context.Context, h *HeadStart) (left []*window.Segment) {
+	select {
+	case <-h.listed:
+	case <-ctx.Done():
+		return nil
 	}
-	d.costs = h.costs
-	var ahead batchResult
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	for s := range d.pending {
-		if o, ok := h.outcomes[s.Identity()]; ok && o.Segment == s.ID() {
+		_, isDone := h.outcomes[s.ID()]
+		if cached, tried := h.cached[s.Process.HostID()]; tried && !cached && !isDone && len(d.senders(s)) > 0 {
+			d.uncached[s] = true
+		}
+		identity, listed := h.identities[s.ID()]
+		if listed && (isDone || !d.uncached[s]) && identity == s.Identity() && (!d.wantsOutput || d.plan.HoldsAllOf(s)) {
+			left, d.total = append(left, s), d.total-s.Events()
+			delete(d.pending, s)
+		}
+	}
+	d.options.Progress = func(done, total uint64) { h.report(func() { h.othersDone, h.others = done, total }) }
+	return left
+}
+
+// takeFromHeadStart waits for it to end, and takes its outcomes of some segments. The others become pending again.
+func (d *dealing) takeFromHeadStart(ctx context.Context, h *HeadStart, left []*window.Segment) error {
+	select {
+	case <-h.ended:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	for process, span := range h.costs {
+		d.costs.note(process, span[0], span[1])
+	}
+	var ahead batchResult
+	for _, s := range left {
+		d.pending[s], d.total = true, d.total+s.Events()
+		if o, ok := h.outcomes[s.ID()]; ok {
 			ahead.Outcomes = append(ahead.Outcomes, o)
 		}
 	}
-	return h.began, d.take(batchArgs{}, ahead)
+	d.options.Progress = h.progress
+	return d.take(batchArgs{}, ahead)
 }

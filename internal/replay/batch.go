@@ -28,7 +28,8 @@ type batchArgs struct {
 	Goals   []window.SegmentID
 	// Regenerated lists the segments whose senders are all in the excerpt, and which so need no frames.
 	Regenerated []window.SegmentID
-	Logs        bool // the output is wanted, and that is not stored
+	Logs        bool // the output is wanted
+	Ahead       bool // whatever fails will be tried again, so no error is reported
 }
 
 // A batchResult has an outcome for each goal that could be replayed.
@@ -54,7 +55,10 @@ type segmentOutcome struct {
 	Witnessed        bool
 	Unconfirmed      Unconfirmed
 	UnconfirmedPeers []format.ProcessID
-	Stdout, Stderr   []byte
+
+	Stdout, Stderr []byte  // each is packed
+	AllOutput      bool    // those are all that the segment printed
+	spooled        spooled // where they are instead, once the command has them
 }
 
 // standsAlone reports whether the outcome is the same in any window that has its segment.
@@ -72,7 +76,9 @@ var replayBatch = tasks.Define("replay.batch", func(ctx context.Context, env *ta
 		return r, err
 	}
 	t := &batchTask{batchArgs: b, env: env, plan: plan, result: &r, identities: map[window.SegmentID]format.Hash{}}
-	if err = t.run(ctx); err != nil && !errors.Is(err, tasks.ErrUnfit) {
+	if err = t.run(ctx); err != nil && b.Ahead {
+		r.Outcomes, err = nil, ctx.Err()
+	} else if err != nil && !errors.Is(err, tasks.ErrUnfit) {
 		err = machineError{err}
 	}
 	r.Ended = spentSoFar()
@@ -97,6 +103,9 @@ type batchTask struct {
 
 // storedAtOnce bounds the calls to the recorders that one task makes for stored outcomes.
 const storedAtOnce = 16
+
+// mostStoredOutput is how much packed output is stored with an outcome. More would push other results off the recorders.
+const mostStoredOutput = 256 << 10
 
 func (t *batchTask) run(ctx context.Context) error {
 	planned := t.plan.SegmentsByID()
@@ -124,9 +133,6 @@ func (t *batchTask) run(ctx context.Context) error {
 
 // recall takes the outcomes that are stored.
 func (t *batchTask) recall(ctx context.Context) {
-	if t.Logs {
-		return
-	}
 	stored := make([][]byte, len(t.Goals))
 	var recalling errgroup.Group
 	recalling.SetLimit(storedAtOnce)
@@ -137,9 +143,13 @@ func (t *batchTask) recall(ctx context.Context) {
 		})
 	}
 	_ = recalling.Wait() // none fails
+	planned := t.plan.SegmentsByID()
 	for i, id := range t.Goals {
-		if o, err := tasks.Decode[segmentOutcome](stored[i]); err == nil && o.Segment == id {
-			o.Recalled = true
+		o, err := tasks.Decode[segmentOutcome](stored[i])
+		if err == nil && o.Segment == id && (!t.Logs || o.AllOutput && t.plan.HoldsAllOf(planned[id])) {
+			if o.Recalled = true; !t.Logs {
+				o.Stdout, o.Stderr = nil, nil
+			}
 			t.result.Outcomes = append(t.result.Outcomes, o)
 			delete(t.identities, id)
 		}
@@ -150,7 +160,10 @@ func (t *batchTask) store(ctx context.Context, outcomes []segmentOutcome) error 
 	var storing errgroup.Group
 	storing.SetLimit(storedAtOnce)
 	for _, o := range outcomes {
-		if o.Stdout, o.Stderr = nil, nil; o.standsAlone() {
+		if !o.AllOutput || len(o.Stdout)+len(o.Stderr) > mostStoredOutput {
+			o.Stdout, o.Stderr, o.AllOutput = nil, nil, false
+		}
+		if o.standsAlone() {
 			storing.Go(func() error {
 				encoded, err := tasks.Encode(o)
 				if err == nil {
@@ -169,16 +182,20 @@ func (t *batchTask) fetch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	source, err := fleet.SourceOf(ctx, t.plan, func(chunks, of int, _ int64) { t.env.Progress(uint64(chunks), uint64(10*of)) })
-	if err != nil {
-		return err
+	fetched, host := func(chunks, of int) { t.env.Progress(uint64(chunks), uint64(10*of)) }, t.plan.Processes[0].HostID()
+	named := t.plan.Clone() // WriteExcerpt changes the plan's own
+	source := t.env.Source(named, fetched)
+	if slices.ContainsFunc(t.plan.Processes, func(p *window.Process) bool { return p.HostID() != host }) { // most are other workers' hosts
+		if source, err = t.env.SourceOnce(ctx, named, fetched); err != nil {
+			return err
+		}
 	}
 	dir, err := t.env.Dir()
 	if err != nil {
 		return err
 	}
-	var executables []window.Process // WriteExcerpt changes the plan's own
-	for _, p := range t.plan.Processes {
+	var executables []window.Process
+	for _, p := range named.Processes {
 		if len(p.Executable) > 0 {
 			executables = append(executables, *p)
 		}
@@ -252,7 +269,8 @@ func (t *batchTask) collect(outcomes map[*window.Segment]*outcome) {
 	for s, o := range outcomes {
 		t.result.Outcomes = append(t.result.Outcomes, segmentOutcome{
 			Segment: s.ID(), Counts: o.Counts, Recorded: o.recorded, Regenerated: o.regenerated, State: o.state,
-			Witnessed: o.witnessed, Unconfirmed: o.unconfirmed, UnconfirmedPeers: o.unconfirmedPeers, Stdout: o.stdout, Stderr: o.stderr,
+			Witnessed: o.witnessed, Unconfirmed: o.unconfirmed, UnconfirmedPeers: o.unconfirmedPeers,
+			Stdout: pack(o.stdout), Stderr: pack(o.stderr), AllOutput: t.Logs && t.window.HoldsAllOf(s),
 		})
 	}
 }

@@ -17,8 +17,9 @@ import (
 const (
 	// batchesPerCore is how many tasks there are for each core, if the segments allow. The last to end decides the wait.
 	batchesPerCore = 12
-	// A batch has at least leastBatch events, so that its fixed costs are small, and at most mostBatch, which take a few seconds.
-	leastBatch, mostBatch = 20_000, 400_000
+	// A batch has at least leastBatch events, so that its fixed costs are small, and at most mostBatch, which take some 15 s.
+	// That is a host's whole epoch in most fleets, whose log chunks are then fetched and unpacked once.
+	leastBatch, mostBatch = 20_000, 900_000
 )
 
 // A bundle is the segments of one task.
@@ -27,8 +28,8 @@ type bundle struct {
 	run   []*window.Segment // those, and the senders that they need
 }
 
-// batches returns the tasks for the segments that are pending.
-func (d *dealing) batches() ([]tasks.Task[batchArgs], error) {
+// batches returns the tasks for the segments that are pending, which are to share some cores.
+func (d *dealing) batches(cores int) ([]tasks.Task[batchArgs], error) {
 	var alone, uncached []*window.Segment
 	var events uint64
 	for _, s := range slices.SortedFunc(maps.Keys(d.pending), byEpochAndHost) {
@@ -38,7 +39,7 @@ func (d *dealing) batches() ([]tasks.Task[batchArgs], error) {
 			alone = append(alone, s)
 		}
 	}
-	size := min(max(events/uint64(batchesPerCore*d.dealer.Cores()), leastBatch), mostBatch)
+	size := min(max(events/uint64(batchesPerCore*cores), leastBatch), mostBatch)
 	bundles := slices.Concat(bundleNeighbours(alone, size), d.bundleWithSenders(uncached))
 	round, places := make([]tasks.Task[batchArgs], len(bundles)), make([]int, len(bundles))
 	for i := range places {
@@ -108,7 +109,7 @@ func (d *dealing) bundleWithSenders(goals []*window.Segment) (bundles []bundle) 
 // taskOf sends a bundle to the cluster that has most of its events, with a core for each size of them.
 func (d *dealing) taskOf(b bundle, size uint64) (t tasks.Task[batchArgs], err error) {
 	first := b.goals[0]
-	t = tasks.Task[batchArgs]{Args: batchArgs{Logs: d.options.Logs != ""}, Name: first.Process.Event(first.Checkpoint).String(), Priority: tasks.Background}
+	t = tasks.Task[batchArgs]{Args: batchArgs{Logs: d.wantsOutput, Ahead: d.isAhead}, Name: first.Process.Event(first.Checkpoint).String(), Priority: tasks.Background}
 	if len(b.run) > 1 {
 		t.Name += fmt.Sprintf(" and %d more", len(b.run)-1)
 	}
@@ -125,6 +126,9 @@ func (d *dealing) taskOf(b bundle, size uint64) (t tasks.Task[batchArgs], err er
 		if d.uncached[s] {
 			t.Args.Regenerated = append(t.Args.Regenerated, s.ID())
 		}
+	}
+	if !slices.ContainsFunc(b.run, func(s *window.Segment) bool { return s.Process.HostID() != first.Process.HostID() }) {
+		t.Near = first.Process.Host
 	}
 	// Segments that wait for each other keep only about half as many cores busy.
 	t.Cores = max(1, min(int(t.Weight/size), len(b.run)/2))

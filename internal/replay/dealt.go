@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -59,9 +57,12 @@ type dealing struct {
 	suspects  []*suspect
 	diverged  *Divergence // the earliest that has been repeated
 	output    *outputSpool
+	spooled   map[*window.Segment]spooled
+
+	wantsOutput, isAhead bool
 
 	total, done uint64
-	costs       map[uint64]*[2]Cost // by worker's process: the least and the most that it had used
+	costs       costs
 	dealt       Dealt
 }
 
@@ -79,7 +80,8 @@ func newDealing(dealer *tasks.Dealer, plan *window.Manifest, o Options) *dealing
 	d := &dealing{
 		plan: plan, dealer: dealer, options: o, segments: plan.SegmentsByID(), senders: plan.Senders(),
 		pending: map[*window.Segment]bool{}, uncached: map[*window.Segment]bool{}, witnesses: map[*window.Segment][]*window.Segment{},
-		failedAt: map[*window.Segment]time.Time{}, outcomes: map[*window.Segment]*outcome{}, costs: map[uint64]*[2]Cost{},
+		failedAt: map[*window.Segment]time.Time{}, outcomes: map[*window.Segment]*outcome{}, costs: costs{},
+		spooled: map[*window.Segment]spooled{}, wantsOutput: o.Logs != "",
 	}
 	lost := lostHosts(plan)
 	for _, s := range d.segments {
@@ -88,7 +90,7 @@ func newDealing(dealer *tasks.Dealer, plan *window.Manifest, o Options) *dealing
 	return d
 }
 
-// Deal is Judge for a plan that has been cut, whose data the dealer's tasks fetch. Of the options it takes Part, Logs, Progress and Ahead.
+// Deal is Judge for a plan that has been cut, whose data the dealer's tasks fetch. Of the options it takes Part, Logs, SendLogs, Progress and Ahead.
 func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Options) (*Verdict, error) {
 	if err := plan.Whole(); err != nil {
 		return nil, err
@@ -103,25 +105,26 @@ func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Op
 		epochs = append(epochs, goals)
 	}
 	d.dealt.Segments = len(d.pending)
-	logs, err := openLogs(o.Logs, plan, epochs)
+	logs, flush, err := d.openLogs(epochs)
 	if err != nil {
 		return nil, err
 	}
-	if d.output, err = newOutputSpool(o.Logs); err != nil {
-		return nil, err
-	}
-	defer d.output.close()
-
-	began, err := d.takeAhead(o.Ahead)
-	for err == nil && len(d.pending)+len(d.suspects) > 0 {
-		if len(d.pending) > 0 {
-			err = d.replayPending(ctx)
-		} else {
-			err = d.repeatSuspects(ctx)
+	began := time.Now()
+	if h := o.Ahead; h != nil {
+		began, d.output = h.began, h.output
+		left := d.leaveToHeadStart(ctx, h)
+		if err = d.settle(ctx); err == nil {
+			err = d.takeFromHeadStart(ctx, h, left)
 		}
+	} else {
+		d.output, err = newOutputSpool(o.Logs)
+		defer d.output.close()
 	}
 	if err == nil {
-		err = d.writeLogs(logs, epochs)
+		err = d.settle(ctx)
+	}
+	if err == nil {
+		err = errors.Join(d.writeLogs(logs, epochs), flush())
 	}
 	if err != nil {
 		return nil, err
@@ -130,9 +133,36 @@ func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Op
 	if d.diverged == nil {
 		d.dealt.Accounts = dealer.Accounts()
 		v.Exact, v.Places = newReport(plan, d.outcomes)
-		v.Exact.Cost, v.Exact.Dealt = d.cost(began), &d.dealt
+		v.Exact.Cost, v.Exact.Dealt = d.costs.since(began), &d.dealt
 	}
 	return v, nil
+}
+
+// settle deals rounds until no segment is pending.
+func (d *dealing) settle(ctx context.Context) (err error) {
+	for err == nil && len(d.pending)+len(d.suspects) > 0 {
+		if len(d.pending) > 0 {
+			err = d.replayPending(ctx)
+		} else {
+			err = d.repeatSuspects(ctx)
+		}
+	}
+	return err
+}
+
+func (d *dealing) openLogs(epochs [][]goal) (l *logs, flush func() error, err error) {
+	if to := d.options.SendLogs; to != nil {
+		sender := newLogSender(to)
+		l, err = newLogs(sender.send, d.plan, epochs)
+		flush = sender.Flush
+	} else {
+		l, err = openLogs(d.options.Logs, d.plan, epochs)
+		flush = func() error { return nil }
+	}
+	if l != nil {
+		l.packed = true
+	}
+	return l, flush, err
 }
 
 // lostHosts returns those whose logs stop short, and never go on. Their caches have probably gone with them. Their segments make
@@ -160,7 +190,7 @@ func (d *dealing) replayPending(ctx context.Context) error {
 			d.failedAt[s], d.uncached[s] = time.Time{}, s.IsUncached()
 		}
 	}
-	round, err := d.batches()
+	round, err := d.batches(d.dealer.Cores())
 	if err != nil {
 		return err
 	}
@@ -196,7 +226,7 @@ func (d *dealing) run(ctx context.Context, round []tasks.Task[batchArgs], take f
 	before := d.done
 	return replayBatch.Run(ctx, d.dealer, round, tasks.Hooks[batchResult]{
 		Done: func(i int, r batchResult, worker string) error {
-			d.noteCost(r)
+			d.costs.note(r.Process, r.Began, r.Ended)
 			return take(i, r, worker)
 		},
 		Progress: func(done, of uint64) {
@@ -258,9 +288,10 @@ func (d *dealing) take(b batchArgs, r batchResult) error {
 			o.State = format.Hash{}
 		}
 		d.outcomes[s] = &outcome{Counts: o.Counts, recorded: o.Recorded, regenerated: o.Regenerated, state: o.State, unconfirmed: o.Unconfirmed}
-		if err := d.output.put(s, o.Stdout, o.Stderr); err != nil {
+		if err := d.output.take(&o); err != nil {
 			return err
 		}
+		d.spooled[s] = o.spooled
 		delete(d.pending, s)
 		if d.done += s.Events(); o.Recalled {
 			d.dealt.Recalled++
@@ -287,7 +318,7 @@ func (d *dealing) writeLogs(logs *logs, epochs [][]goal) (err error) {
 			if o == nil {
 				continue
 			}
-			if o.stdout, o.stderr, err = d.output.get(g.segment); err != nil {
+			if o.stdout, o.stderr, err = d.output.get(d.spooled[g.segment]); err != nil {
 				return err
 			}
 			if err := logs.add(g.segment, o); err != nil {
@@ -298,66 +329,26 @@ func (d *dealing) writeLogs(logs *logs, epochs [][]goal) (err error) {
 	return nil
 }
 
-func (d *dealing) noteCost(r batchResult) {
-	span := d.costs[r.Process]
-	if span == nil {
-		span = &[2]Cost{r.Began, r.Ended}
-		d.costs[r.Process] = span
+// costs has, for each worker's process, the least and the most that it had used.
+type costs map[uint64][2]Cost
+
+func (all costs) note(process uint64, began, ended Cost) {
+	span, known := all[process]
+	if !known || began.Seconds < span[0].Seconds {
+		span[0] = began
 	}
-	if r.Began.Seconds < span[0].Seconds {
-		span[0] = r.Began
+	if !known || ended.Seconds > span[1].Seconds {
+		span[1] = ended
 	}
-	if r.Ended.Seconds > span[1].Seconds {
-		span[1] = r.Ended
-	}
+	all[process] = span
 }
 
-// cost adds up what the workers used while they had the replay's tasks, which includes their work for other commands.
-func (d *dealing) cost(began time.Time) Cost {
+// since adds up what the workers used while they had the replay's tasks, which includes their work for other commands.
+func (all costs) since(began time.Time) Cost {
 	c := Cost{Seconds: time.Since(began).Seconds()}
-	for span := range maps.Values(d.costs) {
+	for _, span := range all {
 		c.CPUSeconds += span[1].CPUSeconds - span[0].CPUSeconds
 		c.ServiceSeconds += span[1].ServiceSeconds - span[0].ServiceSeconds
 	}
 	return c
-}
-
-// An outputSpool holds segments' output in a file with no name, since they end in any order. It is nil if no output is wanted.
-type outputSpool struct {
-	file   *os.File
-	size   int64
-	places map[*window.Segment][3]int64 // where its stdout begins, where its stderr does, and where that ends
-}
-
-func newOutputSpool(dir string) (*outputSpool, error) {
-	if dir == "" {
-		return nil, nil
-	}
-	f, err := os.CreateTemp(dir, ".spool")
-	if err != nil {
-		return nil, err
-	}
-	return &outputSpool{file: f, places: map[*window.Segment][3]int64{}}, os.Remove(f.Name())
-}
-
-func (o *outputSpool) put(s *window.Segment, stdout, stderr []byte) error {
-	if o == nil {
-		return nil
-	}
-	n, err := o.file.Write(slices.Concat(stdout, stderr))
-	o.places[s], o.size = [3]int64{o.size, o.size + int64(len(stdout)), o.size + int64(n)}, o.size+int64(n)
-	return err
-}
-
-func (o *outputSpool) get(s *window.Segment) (stdout, stderr []byte, err error) {
-	at := o.places[s]
-	both := make([]byte, at[2]-at[0])
-	_, err = o.file.ReadAt(both, at[0])
-	return both[:at[1]-at[0]], both[at[1]-at[0]:], err
-}
-
-func (o *outputSpool) close() {
-	if o != nil {
-		_ = o.file.Close() // it has been read, or is not wanted
-	}
 }

@@ -17,7 +17,8 @@ import (
 // Epochs finish in any order. Nor is theirs the order of time, since a lost image can tie a late
 // segment to an early epoch. So output waits until all that its name wrote before is in the file.
 type logs struct {
-	dir      string
+	change   func(logChange) error
+	packed   bool                         // the outcomes' output is
 	due      map[string][]*window.Segment // for each name, in order
 	finished map[*window.Segment]*outcome
 }
@@ -30,7 +31,12 @@ func openLogs(dir string, w *window.Manifest, epochs [][]goal) (*logs, error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
-	l := &logs{dir, map[string][]*window.Segment{}, map[*window.Segment]*outcome{}}
+	return newLogs(func(c logChange) error { return c.applyIn(dir) }, w, epochs)
+}
+
+// newLogs is openLogs for files that are changed by a function.
+func newLogs(change func(logChange) error, w *window.Manifest, epochs [][]goal) (*logs, error) {
+	l := &logs{change: change, due: map[string][]*window.Segment{}, finished: map[*window.Segment]*outcome{}}
 	goals := slices.Concat(epochs...)
 	slices.SortFunc(goals, func(a, b goal) int {
 		p, q := a.segment.Process, b.segment.Process
@@ -40,8 +46,10 @@ func openLogs(dir string, w *window.Manifest, epochs [][]goal) (*logs, error) {
 		l.due[g.segment.Process.Name] = append(l.due[g.segment.Process.Name], g.segment)
 	}
 	for _, p := range w.Processes {
-		if err := errors.Join(l.write(p.Name, os.O_TRUNC, nil, nil), os.RemoveAll(l.path(p.Name, ".unconfirmed"))); err != nil {
-			return nil, err
+		for _, suffix := range []string{outSuffix, errSuffix, unconfirmedSuffix} {
+			if err := change(logChange{name: p.Name, suffix: suffix, replace: true}); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return l, nil
@@ -55,11 +63,15 @@ func (l *logs) add(s *window.Segment, o *outcome) error {
 	l.finished[s] = o
 	for name := s.Process.Name; len(l.due[name]) > 0 && l.finished[l.due[name][0]] != nil; l.due[name] = l.due[name][1:] {
 		next := l.finished[l.due[name][0]]
-		if err := l.write(name, os.O_APPEND, next.stdout, next.stderr); err != nil {
-			return err
-		}
+		changes := []logChange{{name, outSuffix, false, l.packed, next.stdout}, {name, errSuffix, false, l.packed, next.stderr}}
 		if u := next.unconfirmed; u.Text != "" {
-			if err := writeFile(l.path(name, ".unconfirmed"), os.O_APPEND, fmt.Appendln(nil, u)); err != nil {
+			changes = append(changes, logChange{name: name, suffix: unconfirmedSuffix, bytes: fmt.Appendln(nil, u)})
+		}
+		for _, c := range changes {
+			if len(c.bytes) == 0 {
+				continue
+			}
+			if err := l.change(c); err != nil {
 				return err
 			}
 		}
@@ -68,20 +80,32 @@ func (l *logs) add(s *window.Segment, o *outcome) error {
 	return nil
 }
 
-func (l *logs) write(name string, how int, stdout, stderr []byte) error {
-	return errors.Join(writeFile(l.path(name, ".out"), how, stdout), writeFile(l.path(name, ".err"), how, stderr))
+const outSuffix, errSuffix, unconfirmedSuffix = ".out", ".err", ".unconfirmed"
+
+// A logChange adds some bytes to one of a name's files, or begins that afresh.
+type logChange struct {
+	name, suffix    string
+	replace, packed bool
+	bytes           []byte
 }
 
-// path names one of a name's files. The window chose the name, and may not choose the folder.
-func (l *logs) path(name, suffix string) string {
-	return filepath.Join(l.dir, strings.ReplaceAll(name, "/", "_")+suffix)
-}
-
-func writeFile(path string, how int, b []byte) error {
+func (c logChange) applyIn(dir string) (err error) {
+	// The window chose the name, and may not choose the folder.
+	path, how := filepath.Join(dir, strings.ReplaceAll(c.name, "/", "_")+c.suffix), os.O_APPEND
+	if c.replace && c.suffix == unconfirmedSuffix {
+		return os.RemoveAll(path)
+	} else if c.replace {
+		how = os.O_TRUNC
+	}
+	if c.packed {
+		if c.bytes, err = unpacker().DecodeAll(c.bytes, nil); err != nil {
+			return err
+		}
+	}
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|how, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(b)
+	_, err = f.Write(c.bytes)
 	return errors.Join(err, f.Close())
 }

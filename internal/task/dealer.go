@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
@@ -25,7 +26,7 @@ type Call struct {
 // A Listener hears from a task while it runs. Its fields may be used from any goroutine, and none is nil.
 type Listener struct {
 	Progress      func(fraction float64)
-	Queued        func() // the task has yet to get a core, and those that have one are not stuck
+	Queued        func() // the task has nothing to report and is not stuck, as when those ahead of it move
 	Output, Notes io.Writer
 }
 
@@ -97,6 +98,7 @@ type Dealer struct {
 
 	shared *sync.Map // []byte by format.Hash, and *window.Window by WindowRef
 	said   sync.Map
+	runs   *atomic.Int64 // counts those under way
 
 	mu       sync.Mutex
 	inFlight map[Worker]int // from all runs
@@ -122,7 +124,7 @@ func InProcess(fleet func() (Fleet, error)) *Dealer {
 }
 
 func withoutWorkers(s *Site, job Job, shared *sync.Map) *Dealer {
-	return &Dealer{here: s, job: job, shared: shared, inFlight: map[Worker]int{}}
+	return &Dealer{here: s, job: job, shared: shared, runs: new(atomic.Int64), inFlight: map[Worker]int{}}
 }
 
 // Close disconnects, and frees what tasks have kept in this process. No run may be under way.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
@@ -49,6 +50,9 @@ type Env struct {
 	onwardOnce sync.Once
 
 	fetching, waiting time.Duration
+	moves             atomic.Uint64 // counts its reports of progress
+	dealing           atomic.Int64  // counts the runs of its Fleetwide dealer
+	sourcing          sync.Mutex
 
 	mu     sync.Mutex
 	ending []func(failed error)
@@ -83,7 +87,7 @@ func (e *Env) Dir() (string, error) {
 	return dir, err
 }
 
-// Progress says how much of the task is done. One that says nothing for a minute is also run elsewhere.
+// Progress says how much of the task is done. One that says nothing for a minute, on a worker that computes nothing, is also run elsewhere.
 func (e *Env) Progress(done, of uint64) { e.progress(float64(done) / float64(max(of, 1))) }
 
 // Fetching lends the task's cores to others while it does something that mostly waits. It must not be called concurrently.
@@ -125,21 +129,26 @@ func (e *Env) Shared(ctx context.Context, h format.Hash) ([]byte, error) {
 	})
 }
 
+// Parsed returns what a function makes of some shared bytes. The tasks at one worker share the result, which must be safe for that.
+func Parsed[T any](ctx context.Context, e *Env, h format.Hash, parse func([]byte) (T, error)) (T, error) {
+	return Keep(ctx, e, fmt.Sprintf("%T %v", *new(T), h), func(string) (parsed T, _ int64, err error) {
+		const growth = 10
+		b, err := e.Shared(ctx, h)
+		if err == nil {
+			parsed, err = parse(b)
+		}
+		return parsed, growth * int64(len(b)), err
+	})
+}
+
 // Remote returns a window that fetches what is read of it, from a skeleton that was shared. Fetched is told how each fetch goes.
 func (e *Env) Remote(ctx context.Context, skeleton window.Skeleton, fetched func(chunks, of uint64)) (*window.Remote, error) {
 	dir, err := e.Dir()
 	if err != nil {
 		return nil, err
 	}
-	fleet, err := e.Fleet()
-	if err != nil {
-		return nil, err
-	}
-	var oneAtATime sync.Mutex // a Fleet is for one goroutine, though its sources are not
 	sourceOf := func(ctx context.Context, m *window.Manifest) (window.Source, error) {
-		oneAtATime.Lock()
-		defer oneAtATime.Unlock()
-		return fleet.SourceOf(ctx, m, func(chunks, of int, _ int64) { fetched(uint64(chunks), uint64(of)) })
+		return e.SourceOnce(ctx, m, func(chunks, of int) { fetched(uint64(chunks), uint64(of)) })
 	}
 	return window.OpenRemote(ctx, dir, skeleton, window.Origin{Shared: e.Shared, SourceOf: sourceOf})
 }

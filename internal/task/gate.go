@@ -13,7 +13,7 @@ import (
 // never waits for a background one to end; the kernel shares the cores between them. Within a priority, tasks go in turn.
 type Gate struct {
 	cores int
-	lanes [Background + 1]lane
+	lanes [priorities]lane
 }
 
 type lane struct {
@@ -25,7 +25,9 @@ type lane struct {
 // NewGate returns the gate of a process with some cores.
 func NewGate(cores int) *Gate {
 	g := &Gate{cores: cores}
-	g.lanes[Background] = lane{semaphore.NewWeighted(int64(longDepth * cores)), semaphore.NewWeighted(int64(cores)), new(atomic.Uint64)}
+	for _, p := range []Priority{Background, Prerequisite} {
+		g.lanes[p] = lane{semaphore.NewWeighted(int64(longDepth * cores)), semaphore.NewWeighted(int64(cores)), new(atomic.Uint64)}
+	}
 	// Interactive tasks may be long, and mostly idle, as when their output goes to a pager. So more of them are let in.
 	const overcommit = 4
 	g.lanes[Interactive] = lane{semaphore.NewWeighted(int64(depth * overcommit * cores)), semaphore.NewWeighted(int64(overcommit * cores)), new(atomic.Uint64)}
@@ -42,8 +44,8 @@ type pass struct {
 
 func (g *Gate) enter(ctx context.Context, c Call, queued func()) (*pass, error) {
 	p := &pass{queued: queued, lane: g.lanes[Background], weight: int64(coresOf(c, g.cores))}
-	if c.Priority == Interactive {
-		p.lane = g.lanes[Interactive]
+	if c.Priority >= 0 && c.Priority < priorities {
+		p.lane = g.lanes[c.Priority]
 	}
 	if err := p.acquire(ctx, p.started); err != nil {
 		return nil, err

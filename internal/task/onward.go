@@ -1,5 +1,7 @@
 package task
 
+import "fmt"
+
 // An Onward is a Job whose tasks can deal tasks of their own to the fleet's workers.
 type Onward interface {
 	// Onward returns a Dealer that the caller must close, or nil if tasks may not be dealt any further.
@@ -8,7 +10,7 @@ type Onward interface {
 
 // Fleetwide returns a Dealer of the workers that the task's command has. It must not be closed. Its tasks borrow their keys
 // from that command, share what is kept with its other tasks, and run in this process if no worker can have them.
-// Ask for it early, since it takes some round trips to connect. A task that was itself dealt by one gets its Dealer.
+// Ask for it early, since it takes some round trips to connect. Tasks are dealt onward twice at most, and then get their Dealer.
 func (e *Env) Fleetwide() *Dealer {
 	e.onwardOnce.Do(func() {
 		e.onward = e.dealer
@@ -17,7 +19,7 @@ func (e *Env) Fleetwide() *Dealer {
 			e.onward = job.dealer
 		case Onward:
 			if d := job.Onward(); d != nil {
-				e.onward = d
+				e.onward, d.runs, d.options.Say = d, &e.dealing, func(text string) { fmt.Fprintln(e.Notes, text) }
 				e.atEnd(func(error) { d.Close() })
 			}
 		}

@@ -70,9 +70,8 @@ func (r *run) candidates(view View, it *item) []Status {
 
 // choose returns the candidate that is to have a task now, if there is one with less than perCore tasks of this run for each core.
 func (r *run) choose(candidates []Status, it *item, perCore int) (Status, bool) {
-	if it.affinity != "" && len(candidates) > 0 { // rendezvous hashing: a worker's coming or going moves only its own keys
-		score := func(s Status) uint64 { return xxh3.HashString(s.Name + "\x00" + it.affinity) }
-		candidates = []Status{slices.MaxFunc(candidates, func(a, b Status) int { return cmp.Compare(score(a), score(b)) })}
+	if it.affinity != "" && len(candidates) > 0 {
+		candidates = homeOf(it.affinity, candidates)
 	}
 	var best Status
 	var least float64
@@ -88,6 +87,76 @@ func (r *run) choose(candidates []Status, it *item, perCore int) (Status, bool) 
 	return best, best.Worker != nil
 }
 
+// homeOf returns the one candidate that a key belongs to, by rendezvous hashing: a worker's coming or going moves only its own keys.
+func homeOf(key string, candidates []Status) []Status {
+	home, highest, seed := 0, uint64(0), xxh3.HashString(key)
+	for i, s := range candidates {
+		if score := xxh3.HashStringSeed(s.Name, seed); score >= highest {
+			home, highest = i, score
+		}
+	}
+	return candidates[home : home+1]
+}
+
+// A pile is the waiting tasks of one cluster that share an Affinity, or that are Near each other. The heaviest is first.
+type pile struct{ items []*item }
+
+func countPiled(piles []*pile) (n int) {
+	for _, p := range piles {
+		n += len(p.items)
+	}
+	return n
+}
+
+// dealPiles starts the tasks whose own workers have room. A worker that still has room has none of its own, and takes others' that are only Near.
+func (r *run) dealPiles(ctx context.Context, view View, piles []*pile) []*pile {
+	var byAffinity [2][]Status // the candidates are the same for all that have one, and for all that have none
+	var known [2]bool
+	candidatesOf := func(it *item) []Status {
+		i := min(len(it.affinity), 1)
+		if !known[i] {
+			byAffinity[i], known[i] = r.candidates(view, it), true
+		}
+		return byAffinity[i]
+	}
+	waiting, cores := countPiled(piles), coresOfAll(candidatesOf(piles[0].items[0]))
+	// inTurns deals one task of each pile at a time, so that the heaviest of all go first.
+	inTurns := func(place func(*item, []Status) bool) {
+		for open := slices.Clone(piles); len(open) > 0; {
+			open = slices.DeleteFunc(open, func(p *pile) bool {
+				if len(p.items) == 0 || len(candidatesOf(p.items[0])) == 0 || !place(p.items[0], candidatesOf(p.items[0])) {
+					return true
+				}
+				p.items, waiting = p.items[1:], waiting-1
+				return false
+			})
+		}
+	}
+	inTurns(func(it *item, candidates []Status) bool {
+		if it.affinity != "" {
+			return r.place(ctx, view, it, candidates, longDepth)
+		}
+		perCore := longDepth
+		if waiting <= depth*cores { // the last tasks should not queue at one worker while another is idle
+			perCore = 1
+		}
+		return r.place(ctx, view, it, homeOf(it.near, candidates), perCore)
+	})
+	inTurns(func(it *item, candidates []Status) bool {
+		return it.affinity == "" && r.place(ctx, view, it, candidates, depth)
+	})
+	piles = slices.DeleteFunc(piles, func(p *pile) bool { return len(p.items) == 0 })
+	slices.SortStableFunc(piles, func(a, b *pile) int { return cmp.Compare(b.items[0].weight, a.items[0].weight) })
+	return piles
+}
+
+func coresOfAll(workers []Status) (cores int) {
+	for _, s := range workers {
+		cores += s.Cores
+	}
+	return cores
+}
+
 // deal starts every waiting task that a worker has room for.
 func (r *run) deal(ctx context.Context, view View) {
 	r.choosy = slices.DeleteFunc(r.choosy, func(it *item) bool {
@@ -95,10 +164,7 @@ func (r *run) deal(ctx context.Context, view View) {
 	})
 	for cluster, queue := range r.queues {
 		candidates := r.candidates(view, queue[0])
-		cores := 0
-		for _, s := range candidates {
-			cores += s.Cores
-		}
+		cores := coresOfAll(candidates)
 		for perCore := longDepth; len(queue) > 0; queue = queue[1:] {
 			if len(queue) <= depth*cores {
 				perCore = depth
@@ -109,6 +175,11 @@ func (r *run) deal(ctx context.Context, view View) {
 		}
 		if r.queues[cluster] = queue; len(queue) == 0 {
 			delete(r.queues, cluster)
+		}
+	}
+	for cluster, piles := range r.piles {
+		if r.piles[cluster] = r.dealPiles(ctx, view, piles); len(r.piles[cluster]) == 0 {
+			delete(r.piles, cluster)
 		}
 	}
 }
@@ -169,7 +240,7 @@ func (a *attempt) isStuck() bool {
 }
 
 func (r *run) isOverdue(a *attempt) bool {
-	if r.samples < leastSamples || a.affinity != "" || len(r.queues[a.cluster]) > 0 {
+	if r.samples < leastSamples || a.affinity != "" || len(r.queues[a.cluster])+len(r.piles[a.cluster]) > 0 {
 		return false
 	}
 	expected := time.Duration(float64(r.spent) * float64(a.weight) / float64(r.finished))

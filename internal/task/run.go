@@ -33,9 +33,9 @@ const Here = "here"
 // An item is a task, and what has become of it.
 type item struct {
 	Call
-	index                   int
-	name, cluster, affinity string
-	weight                  uint64
+	index                         int
+	name, cluster, affinity, near string
+	weight                        uint64
 	*streams
 
 	waiting  bool
@@ -69,6 +69,7 @@ type run struct {
 	deliver  func(i int, result []byte, worker string) error
 
 	queues   map[string][]*item // by cluster, the heaviest first: the waiting tasks that any of its workers may have
+	piles    map[string][]*pile // by cluster, the heaviest first: those that belong at one of its workers
 	choosy   []*item            // the other waiting tasks
 	running  map[*attempt]bool
 	load     map[Worker]int // the cores that its attempts ask of each
@@ -93,17 +94,24 @@ func newRun(d *Dealer, items []*item, progress func(done, total uint64), deliver
 	r := &run{
 		dealer: d, pool: d.pool, progress: progress, deliver: deliver, left: len(items),
 		here:   Status{Worker: &localWorker{d, NewGate(cores)}, Name: Here, State: Ready, Cores: cores},
-		queues: map[string][]*item{}, running: map[*attempt]bool{}, load: map[Worker]int{}, unfit: map[string]*unfitness{},
+		queues: map[string][]*item{}, piles: map[string][]*pile{}, running: map[*attempt]bool{}, load: map[Worker]int{}, unfit: map[string]*unfitness{},
 		wanted: map[string]int{}, ended: make(chan *attempt),
 	}
 	slices.SortStableFunc(items, func(a, b *item) int { return cmp.Compare(b.weight, a.weight) })
+	piles := map[[3]string]*pile{}
 	for _, it := range items {
 		r.total += it.weight
 		it.waiting = true
-		if it.affinity != "" || it.excluded != nil {
+		switch key := [3]string{it.cluster, it.affinity, it.near}; {
+		case it.excluded != nil:
 			r.choosy = append(r.choosy, it)
-		} else {
+		case it.affinity == "" && it.near == "":
 			r.queues[it.cluster] = append(r.queues[it.cluster], it)
+		case piles[key] == nil:
+			piles[key] = &pile{items: []*item{it}}
+			r.piles[it.cluster] = append(r.piles[it.cluster], piles[key])
+		default:
+			piles[key].items = append(piles[key].items, it)
 		}
 	}
 	return r
@@ -125,12 +133,14 @@ func (r *run) finish(ctx context.Context) error {
 		return ctx.Err()
 	}
 	ctx, cancel := context.WithCancel(ctx)
+	r.dealer.runs.Add(1)
 	defer func() {
 		cancel()
+		r.dealer.runs.Add(-1)
 		for len(r.running) > 0 {
 			r.retire(<-r.ended)
 		}
-		r.queues, r.choosy = nil, nil
+		r.queues, r.piles, r.choosy = nil, nil, nil
 		r.want()
 	}()
 	ticker := time.NewTicker(tick)
@@ -288,6 +298,9 @@ func (r *run) want() {
 	}
 	for cluster, queue := range r.queues {
 		now[cluster] += len(queue)
+	}
+	for cluster, piles := range r.piles {
+		now[cluster] += countPiled(piles)
 	}
 	for _, it := range r.choosy {
 		now[it.cluster]++

@@ -1,6 +1,7 @@
 package task
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ import (
 type Site struct {
 	root      func() (string, error)
 	temporary string // the root, if the site made it
+	chunks    chunkCache
+	spent     func() time.Duration // the process's CPU time
 
 	mu   sync.Mutex
 	kept map[keptKey]*kept
@@ -40,7 +43,11 @@ type kept struct {
 
 // NewSite returns a site whose files are in a folder. If that is empty, it makes a temporary one when it first needs to.
 func NewSite(dir string) *Site {
-	s := &Site{kept: map[keptKey]*kept{}}
+	s := &Site{kept: map[keptKey]*kept{}, spent: spentHere}
+	s.chunks = chunkCache{entries: map[chunkKey]*list.Element{}, dir: func() (string, error) {
+		root, err := s.root()
+		return filepath.Join(root, "chunks"), err
+	}}
 	s.root = sync.OnceValues(func() (_ string, err error) {
 		if dir != "" {
 			return dir, nil
@@ -79,9 +86,20 @@ func (s *Site) run(ctx context.Context, call Call, l Listener, job Job, gate *Ga
 	defer pass.leave()
 	env := &Env{Output: l.Output, Notes: l.Notes, Priority: call.Priority, Cores: int(pass.weight), site: s, job: job, dealer: withoutWorkers(s, job, shared), pass: pass}
 	env.progress = func(fraction float64) {
+		env.moves.Add(1)
 		pass.moves.Add(1)
 		l.Progress(fraction)
 	}
+	running, stop := context.WithCancel(ctx)
+	var vouching sync.WaitGroup
+	defer vouching.Wait()
+	defer stop()
+	vouching.Go(func() {
+		env.vouch(running, func() {
+			pass.moves.Add(1)
+			l.Queued()
+		})
+	})
 	env.fleet = sync.OnceValues(env.ownFleet)
 	defer func() {
 		for _, end := range slices.Backward(env.ending) {
@@ -176,10 +194,12 @@ func (k *kept) free() {
 type Limits struct {
 	Idle         time.Duration
 	Memory, Disk int64
+	Chunks       int64 // the disk that fetched chunks take besides
 }
 
 // Evict frees what has been idle for too long, and then the least recently used until the rest is within the limits.
 func (s *Site) Evict(limits Limits) {
+	s.chunks.evict(limits.Chunks, limits.Idle)
 	type candidate struct {
 		*kept
 		lastUsed time.Time

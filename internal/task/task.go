@@ -21,8 +21,10 @@ type Priority int
 
 // The priorities.
 const (
-	Interactive Priority = iota // a person waits seconds for it
-	Background                  // it is one of many, as in a whole replay
+	Interactive  Priority = iota // a person waits seconds for it
+	Background                   // it is one of many, as in a whole replay
+	Prerequisite                 // many background tasks wait for it, so it must not queue behind others of those
+	priorities
 )
 
 // AllCores is the Cores of a task that uses as many as it finds.
@@ -42,6 +44,8 @@ type Task[A any] struct {
 	Priority Priority
 	// Affinity sends the tasks that share it to one worker, from any command, for as long as that worker answers. See Keep.
 	Affinity string
+	// Near is a weaker Affinity, for tasks that read the same chunks. It gives way when a worker would otherwise be idle. See Env.Source.
+	Near string
 	// Avoid names a worker that must not run the task, as when its answer is to be confirmed.
 	Avoid string
 
@@ -98,7 +102,7 @@ func (k *Kind[A, R]) Run(ctx context.Context, d *Dealer, tasks []Task[A], hooks 
 		}
 		items[i] = &item{
 			Call:  Call{Kind: k.name, Args: args, Cores: t.Cores, Priority: t.Priority},
-			index: i, name: t.Name, cluster: t.Cluster, weight: max(t.Weight, 1), affinity: t.Affinity,
+			index: i, name: t.Name, cluster: t.Cluster, weight: max(t.Weight, 1), affinity: t.Affinity, near: t.Near,
 			streams: newStreams(t.Output, t.Notes, t.Spool),
 		}
 		if t.Avoid != "" {

@@ -35,6 +35,37 @@ func (m *Manifest) LookBack(earlier *Manifest, since int64) {
 	}
 }
 
+// Clone returns a copy of a manifest that has been planned, which can be written while the original is kept. They share their lists
+// of parts, which a Write with the Choice PlanOnly never changes in place.
+func (m *Manifest) Clone() *Manifest {
+	if m == nil {
+		return nil
+	}
+	c := *m
+	c.Missing, c.Holes, c.earlier, c.before = slices.Clone(m.Missing), slices.Clone(m.Holes), m.earlier.Clone(), m.before.Clone()
+	c.Processes = make([]*Process, len(m.Processes))
+	for i, p := range m.Processes {
+		c.Processes[i] = new(*p)
+		c.Processes[i].Segments = make([]*Segment, len(p.Segments))
+		for j, s := range p.Segments {
+			c.Processes[i].Segments[j] = new(*s)
+		}
+	}
+	c.link()
+	return &c
+}
+
+// MemoryUsed estimates the bytes that a planned manifest takes.
+func (m *Manifest) MemoryUsed() (bytes int64) {
+	const perPart, perSender = 304, 40
+	for _, s := range m.segmentsWithOthers() {
+		for i := range s.Logs {
+			bytes += perPart + perSender*int64(len(s.Logs[i].Heard))
+		}
+	}
+	return bytes
+}
+
 func (m *Manifest) useEarlier() {
 	m.Processes, m.Holes, m.TagBytes, m.TaggedWrites = m.earlier.Processes, m.earlier.Holes, m.earlier.TagBytes, m.earlier.TaggedWrites
 	m.Missing, m.Clocks, m.start, m.earlier = m.earlier.Missing, m.earlier.Clocks, m.earlier.start, nil

@@ -41,6 +41,9 @@ func (w *Writer) trim(ctx context.Context, m *Manifest, source Source) error {
 
 // cutAt is that of a manifest whose logs may not have been fetched.
 func (w *Writer) cutAt(ctx context.Context, m *Manifest, source Source, end func(*Segment) int64) error {
+	if w.cutter != nil {
+		return m.cutApart(ctx, w.cutter, end)
+	}
 	if err := w.fetchNew(ctx, source, m.eachUnsettled(end)); err != nil {
 		return err
 	}
@@ -55,9 +58,25 @@ func (m *Manifest) cut(chunk func(format.Hash) ([]byte, error)) error {
 // cutAt ends each segment at a time of its own, or leaves it as it is if that is 0.
 func (m *Manifest) cutAt(chunk func(format.Hash) ([]byte, error), end func(*Segment) int64) error {
 	logs := &cache{chunk: chunk}
+	return m.cutWith(end, func(s *Segment, i int, to int64) (CutPart, error) { return s.readUpTo(i, to, logs) })
+}
+
+// A partReader reads one of a segment's parts up to a time.
+type partReader func(s *Segment, i int, to int64) (CutPart, error)
+
+func (s *Segment) readUpTo(i int, to int64, logs *cache) (CutPart, error) {
+	var read Part
+	c := Cursor{logs: logs, segment: s, parts: s.Logs[i : i+1], next: s.Begins(s, i)}
+	for c.Next() && c.Record.Time <= to {
+		read.Add(&c.Record)
+	}
+	return CutPart{read.Last, read.To, read.Tally, read.Heard}, c.err
+}
+
+func (m *Manifest) cutWith(end func(*Segment) int64, read partReader) error {
 	err := parallel.Each(context.Background(), m.Processes, func(p *Process) error {
 		for _, s := range p.Segments {
-			if err := s.cut(end(s), logs); err != nil {
+			if err := s.cut(end(s), read); err != nil {
 				return err
 			}
 		}
@@ -70,21 +89,19 @@ func (m *Manifest) cutAt(chunk func(format.Hash) ([]byte, error), end func(*Segm
 }
 
 // cut shortens s to its events at or before a time, which may be none.
-func (s *Segment) cut(to int64, logs *cache) error {
+func (s *Segment) cut(to int64, read partReader) error {
 	if to == 0 || s.To <= to && !slices.ContainsFunc(s.Logs, func(p Part) bool { return p.rough }) {
 		return nil
 	}
 	var kept []Part
 	for i, part := range s.Logs {
 		if s.unsettled(i, to) {
-			c := Cursor{logs: logs, segment: s, parts: s.Logs[i : i+1], next: s.Begins(s, i)}
-			for part = (Part{Chunk: part.Chunk, From: part.From, Frame: part.Frame, raises: part.raises, links: part.links}); c.Next() && c.Record.Time <= to; {
-				part.Add(&c.Record)
+			cut, err := read(s, i, to)
+			if err != nil {
+				return err
 			}
-			if c.err != nil {
-				return c.err
-			}
-			part.inputs = s.Logs[i].inputs.from(part.Heard)
+			part.Last, part.To, part.Tally, part.Heard, part.rough = cut.Last, cut.To, cut.Tally, cut.Heard, false
+			part.inputs = part.inputs.from(part.Heard)
 		}
 		if part.To != 0 && part.To <= to {
 			kept = append(kept, part)

@@ -166,6 +166,9 @@ func (m *Manifest) IsInner(s *Segment) bool {
 	return s.Next != nil && s.Next.From < m.To-endReach && s.limit == 0 && !slices.ContainsFunc(s.Logs, func(p Part) bool { return p.rough })
 }
 
+// HoldsAllOf reports whether no event of a segment is run-up.
+func (m *Manifest) HoldsAllOf(s *Segment) bool { return !m.IsRunUp(s.Process, s.First, s.From) }
+
 // IsUncached reports whether a planned segment read payloads that its host never cached.
 func (s *Segment) IsUncached() bool {
 	return slices.ContainsFunc(s.Logs, func(p Part) bool { return p.inputs.frame.IsZero() && p.needsSenders() })

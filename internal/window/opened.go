@@ -146,8 +146,8 @@ func (w *Writer) keepOnlyPlan(m *Manifest) error {
 	for _, p := range m.Processes {
 		p.ahead = nil
 		for _, s := range p.Segments {
-			s.limit = 0 // it is by the recorded stamps, and has been applied
-			for i := range s.Logs {
+			s.limit = 0             // it is by the recorded stamps, and has been applied
+			for i := range s.Logs { // a list that has an upload is the manifest's own
 				s.Logs[i].forgetUpload()
 			}
 		}

@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/format"
@@ -117,51 +116,39 @@ func (t *OrderTask) eachName(f func(*format.Hash, use)) {
 	}
 }
 
-// Fetch puts a parsed task's chunks in an empty folder, and returns the function that runs it. That calls read for
-// each chunk that it unpacks, from any goroutine.
-func (t *OrderTask) Fetch(ctx context.Context, dir string, source Source) (run func(read func()) (*Ordering, error), err error) {
-	w, err := create(dir)
-	if err != nil {
-		return nil, err
+// run pairs the task's events. Damage ends a segment early, and is left for its readers to report.
+func (t *OrderTask) run(chunk func(format.Hash) ([]byte, error)) (*Ordering, error) {
+	chunks, find := &cache{chunk: chunk, limit: orderCacheBytes}, pairing.Find
+	if t.onlyLinks {
+		find = pairing.FindLinks
 	}
-	if err := w.keepUploaded(ctx, t.Plan(), source); err != nil {
-		return nil, err
-	}
-	if err := w.fetchNew(ctx, source, t.eachName); err != nil {
-		return nil, err
-	}
-	return func(read func()) (*Ordering, error) {
-		var failure atomic.Pointer[error] // a log that ends early for want of a chunk must not be taken for the whole
-		o := t.run(func(name format.Hash) ([]byte, error) {
-			read()
-			chunk, err := w.fetched(name)
-			if err != nil {
-				failure.Store(&err)
-			}
-			return chunk, err
-		})
-		if err := failure.Load(); err != nil {
-			return nil, *err
+	return t.runWith(func(logs []pairing.Log) ([]pairing.Findings, error) {
+		for i, l := range t.logs {
+			logs[i].Records, logs[i].Budget = l.records(chunks), orderBudget
 		}
-		return o, nil
-	}, nil
+		return find(logs, t.start, t.cut), nil
+	})
 }
 
-// run pairs the task's events. Damage ends a segment early, and is left for its readers to report.
-func (t *OrderTask) run(chunk func(format.Hash) ([]byte, error)) *Ordering {
-	chunks, o := &cache{chunk: chunk, limit: orderCacheBytes}, &Ordering{Logs: make([]Ordered, len(t.logs))}
-	var absent func(uint64, int64) bool
-	if t.partial {
-		lacked := map[uint64]int64{}
-		for _, l := range t.logs {
-			lacked[uint64(l.ID)] = l.lacked
-		}
-		absent = func(peer uint64, by int64) bool { return lacked[peer] <= min(by, t.cut) }
+// absentBy returns the Absent of a pairing.Log, given since when each process is lacking.
+func (t *OrderTask) absentBy(lacked map[uint64]int64) func(uint64, int64) bool {
+	if !t.partial {
+		return nil
 	}
+	return func(peer uint64, by int64) bool { return lacked[peer] <= min(by, t.cut) }
+}
+
+// runWith has a function pair the task's logs, which lack their Records.
+func (t *OrderTask) runWith(find func([]pairing.Log) ([]pairing.Findings, error)) (*Ordering, error) {
+	o, lacked := &Ordering{Logs: make([]Ordered, len(t.logs))}, map[uint64]int64{}
+	for _, l := range t.logs {
+		lacked[uint64(l.ID)] = l.lacked
+	}
+	absent := t.absentBy(lacked)
 	var asked sync.Map
 	logs := make([]pairing.Log, len(t.logs))
 	for i, l := range t.logs {
-		logs[i] = pairing.Log{Process: uint64(l.ID), Host: l.Host, Whole: l.whole, Absent: absent, Own: l.own, Records: l.records(chunks), Budget: orderBudget}
+		logs[i] = pairing.Log{Process: uint64(l.ID), Host: l.Host, Whole: l.whole, Absent: absent, Own: l.own}
 		logs[i].Clock = func(kernel uint64) pairing.Clock {
 			asked.Store(clockQuestion{l.Host, kernel}, true)
 			return t.clock(clockQuestion{l.Host, kernel})
@@ -171,11 +158,10 @@ func (t *OrderTask) run(chunk func(format.Hash) ([]byte, error)) *Ordering {
 			return t.isServed(serverQuestion{l.Host, address, clientPort})
 		}
 	}
-	find := pairing.Find
-	if t.onlyLinks {
-		find = pairing.FindLinks
+	found, err := find(logs)
+	if err != nil {
+		return nil, err
 	}
-	found := find(logs, t.start, t.cut)
 	parallel.For(len(found), func(i int) { o.Logs[i] = t.keep(t.logs[i], found[i]) })
 	for question := range asked.Range {
 		switch q := question.(type) {
@@ -186,7 +172,7 @@ func (t *OrderTask) run(chunk func(format.Hash) ([]byte, error)) *Ordering {
 		}
 	}
 	o.Answers = t.answers(o)
-	return o
+	return o, nil
 }
 
 func (l orderLog) records(chunks *cache) func(yield func(*abi.Record) bool) {
@@ -296,11 +282,11 @@ func (t *OrderTask) encodeLogs() []byte {
 			e.uints(s.First, uint64(len(s.Logs)))
 			e.ints(s.From, s.To)
 			for i, part := range s.Logs {
-				uploaded := !part.inputs.log.IsZero()
-				e.hash(cmp.Or(part.inputs.log, part.Chunk))
+				log, upload := part.stored()
+				e.hash(log)
 				e.uints(part.Last - s.Begins(s, i))
-				if e.bool(uploaded); uploaded {
-					e.hash(part.inputs.frame)
+				if e.bool(!upload.IsZero()); !upload.IsZero() {
+					e.hash(upload)
 				}
 			}
 		}
@@ -310,7 +296,17 @@ func (t *OrderTask) encodeLogs() []byte {
 
 // Parse is the inverse of Encode.
 func (e EncodedOrderTask) Parse() (*OrderTask, error) {
-	d, t := newDecoder(e.Logs, orderTaskLetter), &OrderTask{onlyEnds: e.OnlyEnds}
+	t, err := parseOrderLogs(e.Logs)
+	if err != nil {
+		return nil, err
+	}
+	t.onlyEnds = e.OnlyEnds
+	t.scales, err = clockbounds.ParseScales(e.Scales)
+	return t, errors.Join(err, json.Unmarshal(e.Peers, &t.peers))
+}
+
+func parseOrderLogs(encoded []byte) (*OrderTask, error) {
+	d, t := newDecoder(encoded, orderTaskLetter), new(OrderTask)
 	t.after, t.through = d.int(), d.int()
 	t.start, t.cut = pairing.Start{Time: d.int(), Complete: d.int(), Doubted: d.int()}, d.int()
 	t.partial, t.onlyLinks = d.bool(), d.bool()
@@ -325,9 +321,7 @@ func (e EncodedOrderTask) Parse() (*OrderTask, error) {
 		}
 		t.logs[i] = l
 	}
-	var err error
-	t.scales, err = clockbounds.ParseScales(e.Scales)
-	return t, errors.Join(err, d.end(), json.Unmarshal(e.Peers, &t.peers))
+	return t, d.end()
 }
 
 func (d *decoder) orderedSegment(p *Process) *Segment {

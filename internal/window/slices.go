@@ -201,7 +201,7 @@ func newPairer(c Choice, fetch func(context.Context, *OrderTask) error, chunk fu
 		if err := fetch(ctx, t); err != nil {
 			return nil, err
 		}
-		return t.run(chunk), nil
+		return t.run(chunk)
 	}}
 }
 

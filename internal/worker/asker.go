@@ -15,6 +15,7 @@ type Asker struct {
 	Say     func(string) // as in task.Options
 
 	onwardOf ticket // is set if it is a worker, which deals for that command
+	depth    int    // of its jobs
 }
 
 // NewDealer returns a dealer of the fleet's workers, which has begun to look for them.

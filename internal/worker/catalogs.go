@@ -28,7 +28,7 @@ func newCatalogs(fleet *client.Fleet, settings config.Recording) *catalogs {
 
 func (c *catalogs) Fleet(p task.Priority) (task.Fleet, error) {
 	hosts := c.prompt
-	if p == task.Background {
+	if p != task.Interactive {
 		hosts = c.patient
 	}
 	opened, err := c.shared.Open(hosts)

@@ -72,7 +72,9 @@ func (l *link) run(ctx context.Context, via *client.Recorder) error {
 	}
 	request.Header.Set(releaseHeader, l.pool.Release)
 	out := gob.NewEncoder(answers)
-	go func() { _ = out.Encode(hello{Secret: l.pool.secret, Purpose: l.pool.Purpose, Ticket: l.pool.ticket}) }() // the request fails too
+	go func() {
+		_ = out.Encode(hello{Secret: l.pool.secret, Purpose: l.pool.Purpose, Ticket: l.pool.ticket, Depth: l.pool.depth})
+	}() // the request fails too
 	response, err := conn.RoundTrip(request)
 	if err != nil {
 		return err

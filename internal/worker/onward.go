@@ -64,12 +64,23 @@ func (all *commands) await(ctx context.Context, t ticket) (*job, error) {
 	return nil, errNoCommand
 }
 
+// maxDepth is how often a task may be dealt onward: a whole window's deals its slices, and each of those its hosts.
+const maxDepth = 2
+
+// depth counts the tasks between the job and its command.
+func (j *job) depth() int {
+	if !j.isOnward {
+		return 0
+	}
+	return min(max(j.hello.Depth, 1), maxDepth)
+}
+
 // Onward implements task.Onward.
 func (j *job) Onward() *task.Dealer {
-	if j.isOnward {
+	if j.depth() == maxDepth {
 		return nil
 	}
-	a := Asker{Release: j.worker.Release, Purpose: j.hello.Purpose, Say: func(text string) { j.worker.Log.Info(text) }, onwardOf: j.hello.Ticket}
+	a := Asker{Release: j.worker.Release, Purpose: j.hello.Purpose, Say: func(text string) { j.worker.Log.Info(text) }, onwardOf: j.hello.Ticket, depth: j.depth() + 1}
 	return task.NewDealer(task.Options{Fleet: j.Fleet, Say: a.Say, Connect: func(d *task.Dealer) task.Pool {
 		return newPool(a, j.worker.fleet, [32]byte{}, func(h format.Hash) ([]byte, error) {
 			if b, err := d.Shared(h); err == nil {

@@ -36,6 +36,7 @@ type hello struct {
 	Secret  [32]byte // see client.Fleet.ReadersSecret
 	Purpose string
 	Ticket  ticket // see onward.go
+	Depth   int
 }
 
 // news is a worker's state, and what it needs.

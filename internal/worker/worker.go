@@ -50,9 +50,9 @@ type worker struct {
 	fleet   *client.Fleet
 	cluster *client.Cluster
 	site    *task.Site
-	// The tasks that other tasks deal have a gate of their own, or else those could fill it and wait for ever.
-	gate, onwardGate *task.Gate
-	commands         commands
+	// The tasks that other tasks deal have a gate of their own at each depth, or else those could fill it and wait for ever.
+	gates    [maxDepth + 1]*task.Gate
+	commands commands
 
 	jobs, load       atomic.Int64
 	finished, failed atomic.Int64
@@ -78,7 +78,10 @@ func Run(ctx context.Context, o Options) error {
 	if err := os.RemoveAll(kept); err != nil {
 		return err
 	}
-	w := &worker{Options: o, fleet: fleet, cluster: fleet.Cluster(o.Cluster), site: task.NewSite(kept), gate: task.NewGate(o.Cores), onwardGate: task.NewGate(o.Cores)}
+	w := &worker{Options: o, fleet: fleet, cluster: fleet.Cluster(o.Cluster), site: task.NewSite(kept)}
+	for depth := range w.gates {
+		w.gates[depth] = task.NewGate(o.Cores)
+	}
 	defer w.site.Close()
 	defer o.Metrics.Show(w.figures)()
 
@@ -260,20 +263,18 @@ func (w *worker) run(ctx context.Context, j *job, call task.Call, l task.Listene
 			err = fmt.Errorf("%w: task %s panicked: %v", task.ErrUnfit, call.Kind, cause)
 		}
 	}()
-	if j.isOnward {
-		return w.site.Run(ctx, call, l, j, w.onwardGate)
-	}
-	return w.site.Run(ctx, call, l, j, w.gate)
+	return w.site.Run(ctx, call, l, j, w.gates[j.depth()])
 }
 
-// evict keeps what tasks have left to a third of the memory that was free at the start, and half of the disk.
+// evict keeps what tasks have left to a third of the memory and of the disk that were free at the start. Fetched chunks get
+// another third of the disk, which leaves one for the tasks that are running.
 func (w *worker) evict(ctx context.Context) {
 	limits := task.Limits{Idle: keepIdle, Memory: int64(sandbox.FreeMemory() / 3)}
 	var disk syscall.Statfs_t
 	if syscall.Statfs(w.Dir, &disk) == nil {
-		limits.Disk = int64(disk.Bavail) * int64(disk.Bsize) / 2
+		limits.Disk = int64(disk.Bavail) * int64(disk.Bsize) / 3
 	}
-	for client.Sleep(ctx, evictEvery) {
+	for limits.Chunks = limits.Disk; ctx.Err() == nil; client.Sleep(ctx, evictEvery) {
 		w.site.Evict(limits)
 	}
 }

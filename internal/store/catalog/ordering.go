@@ -3,10 +3,12 @@ package catalog
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/pairing"
 	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
@@ -24,11 +26,12 @@ func (c *Catalog) seams() window.Seams {
 	return window.Seams{Every: ((shortestSlice + epoch - 1) / epoch * epoch).Microseconds(), Offset: c.checkpointRound() + window.SeamLookBack}
 }
 
-// orderer returns the Orderer of a request's window, or nil if this process is to order it.
-func (r Request) orderer(ctx context.Context, m *window.Manifest) window.Orderer {
-	if r.Dealer == nil || r.opened == nil && m.CountEvents(m.From, m.To) < fewestDealt || !r.OnWorker && !r.Dealer.HasWorkers(ctx) {
-		return nil
-	}
+// dealsOrder reports whether tasks order a request's window, and not this process.
+func (r Request) dealsOrder(ctx context.Context, m *window.Manifest) bool {
+	return r.Dealer != nil && (r.opened != nil || m.CountEvents(m.From, m.To) >= fewestDealt) && (r.OnWorker || r.Dealer.HasWorkers(ctx))
+}
+
+func (r Request) orderer() window.Orderer {
 	var mu sync.Mutex
 	var dealt, done int
 	count := func(n *int) {
@@ -53,17 +56,17 @@ func (r Request) orderer(ctx context.Context, m *window.Manifest) window.Orderer
 		}
 		return orderKind.One(ctx, r.Dealer, task.Task[window.EncodedOrderTask]{
 			Args: encoded, Name: "order from " + window.Time(plan.From).Format(time.TimeOnly), Cluster: cluster,
-			Weight: t.Events(), Cores: coresToOrder, Priority: task.Background,
+			Weight: t.Events(), Cores: coresToOrder, Priority: task.Prerequisite,
 		})
 	}
 }
 
-// coresToOrder is how many a task keeps busy, since its sweep has one.
+// coresToOrder keeps a worker to a few slices at once, for each of which it holds every message. Its sweep has one core.
 const coresToOrder = 4
 
 var orderKind = task.Define("order", order)
 
-// order runs an OrderTask, unless its result is stored.
+// order runs an OrderTask, unless its result is stored. Each host's logs are read by a worker of its own cluster, which holds them between questions.
 func order(ctx context.Context, env *task.Env, encoded window.EncodedOrderTask) (*window.Ordering, error) {
 	t, err := encoded.Parse()
 	if err != nil {
@@ -74,33 +77,25 @@ func order(ctx context.Context, env *task.Env, encoded window.EncodedOrderTask) 
 			return t.Needed(o), nil
 		}
 	}
-	fleet, err := env.Fleet()
-	if err != nil {
-		return nil, err
-	}
-	dir, err := env.Dir()
-	if err != nil {
-		return nil, err
-	}
-	// The first half of the progress is fetching, and the rest is reading the same chunks.
-	var done, chunks atomic.Uint64
-	var run func(read func()) (*window.Ordering, error)
-	err = env.Fetching(ctx, func() error {
-		source, err := fleet.SourceOf(ctx, t.Plan(), func(fetched, of int, _ int64) {
-			chunks.Store(uint64(of))
-			env.Progress(uint64(fetched), 2*uint64(of))
-		})
-		if err == nil {
-			run, err = t.Fetch(ctx, dir, source)
+	dealer, rounds := env.Fleetwide(), uint64(0)
+	o, err := t.RunApart(func(setting, common []byte, questions []window.HolderQuestion) ([][]byte, error) {
+		asked := holderArgs{Setting: dealer.Share(setting)}
+		if common != nil {
+			asked.Common = dealer.Share(common)
 		}
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	o, err := run(func() {
-		read := done.Add(1)
-		env.Progress(chunks.Load()+read, max(2*chunks.Load(), chunks.Load()+read+1))
+		round, answers := make([]task.Task[holderArgs], len(questions)), make([][]byte, len(questions))
+		for i, q := range questions {
+			asked.Logs, asked.Asks = q.Logs, q.Asks
+			round[i] = task.Task[holderArgs]{Args: asked, Name: "order " + q.Host, Cluster: q.Cluster, Affinity: q.Host, Weight: q.Events, Priority: task.Prerequisite}
+		}
+		defer func() {
+			rounds++
+			env.Progress(rounds, rounds+2)
+		}()
+		return answers, holderKind.Run(ctx, dealer, round, task.Hooks[[]byte]{Done: func(i int, answer []byte, _ string) error {
+			answers[i] = answer
+			return nil
+		}})
 	})
 	if err != nil {
 		return nil, err
@@ -109,4 +104,51 @@ func order(ctx context.Context, env *task.Env, encoded window.EncodedOrderTask) 
 		env.Store(ctx, encoded.Key(), stored)
 	}
 	return t.Needed(o), nil
+}
+
+// holderArgs are a window.HolderQuestion, with what its round shares. Common may be zero.
+type holderArgs struct {
+	Setting, Common format.Hash
+	Logs, Asks      []byte
+}
+
+var holderKind = task.Define("order.host", func(ctx context.Context, env *task.Env, a holderArgs) (_ []byte, err error) {
+	sourceOf := func(m *window.Manifest) window.Source { return env.Source(m, nil) }
+	var common *pairing.Common
+	if !a.Common.IsZero() {
+		if common, err = task.Parsed(ctx, env, a.Common, pairing.ParseCommon); err != nil {
+			return nil, err
+		}
+	}
+	held, err := task.Keep(ctx, env, fmt.Sprint("held logs ", a.Setting, format.Sum(a.Logs)), func(string) (*window.HeldLogs, int64, error) {
+		setting, err := task.Parsed(ctx, env, a.Setting, window.ParseOrderSetting)
+		if err != nil {
+			return nil, 0, err
+		}
+		held, err := setting.Hold(ctx, a.Logs, sourceOf)
+		if err != nil {
+			return nil, 0, err
+		}
+		return held, held.Size(), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return held.Answer(ctx, a.Asks, common, sourceOf)
+})
+
+var cutKind = task.Define("cut", func(ctx context.Context, env *task.Env, t window.CutTask) ([]window.CutPart, error) {
+	return t.Run(ctx, func(m *window.Manifest) window.Source { return env.Source(m, nil) })
+})
+
+// cut is a window.Cutter.
+func (r Request) cut(ctx context.Context, all []window.CutTask) ([][]window.CutPart, error) {
+	round, results := make([]task.Task[window.CutTask], len(all)), make([][]window.CutPart, len(all))
+	for i, t := range all {
+		round[i] = task.Task[window.CutTask]{Args: t, Name: "cut " + t.Host, Cluster: t.Cluster, Near: t.Host, Weight: uint64(len(t.Parts)), Priority: task.Prerequisite}
+	}
+	return results, cutKind.Run(ctx, r.Dealer, round, task.Hooks[[]window.CutPart]{Done: func(i int, cut []window.CutPart, _ string) error {
+		results[i] = cut
+		return nil
+	}})
 }

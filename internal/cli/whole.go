@@ -1,0 +1,213 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise.dev/reprise/internal/query/check"
+	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/window"
+)
+
+// Twenty minutes of a large fleet have some GB of summaries, and a plan of hundreds of MB. So the check or the replay of a whole
+// opened window is LED by one worker, which plans it and deals its tasks to the others. This machine lends keys, and gets the answer.
+//
+// Invariant: a leader runs the code that this process would. If it fails, this process leads, and its answer is final.
+
+// fleetwide is dealer, for tasks that should not all run in this process even if that is a worker.
+func (a *app) fleetwide(w *window.Window) (*task.Dealer, error) {
+	if a.env != nil {
+		return a.env.Fleetwide(), nil
+	}
+	return a.dealer(w)
+}
+
+// workersOf returns the dealer of an opened window's tasks, or nil if the fleet has no workers.
+func (a *app) workersOf(ctx context.Context, opened *window.Window) (*task.Dealer, error) {
+	dealer, err := a.fleetwide(opened)
+	if err != nil || !dealer.HasWorkers(ctx) && a.env == nil {
+		return nil, err
+	}
+	return dealer, nil
+}
+
+// A led is the result of a leader's task. A failure is a result too, or the dealer would have every worker lead in turn.
+type led struct {
+	Answer []byte
+	Failed *commandError
+}
+
+func ledTo(ctx context.Context, answer []byte, err error) (led, error) {
+	if err == nil || ctx.Err() != nil {
+		return led{Answer: answer}, err
+	}
+	if failed, ok := errors.AsType[*commandError](err); ok {
+		return led{Failed: failed}, nil
+	}
+	return led{Failed: failureOf(err)}, nil
+}
+
+// lead runs a leader's task. It returns no answer and no error if this process is to lead instead.
+func lead[A any](ctx context.Context, a *app, kind *task.Kind[A, led], dealer *task.Dealer, opened *window.Window, t task.Task[A]) ([]byte, error) {
+	t.Name, t.Cluster, t.Affinity, t.Notes = a.command, a.dealers.home, affinityOf(opened), a.stderr
+	result, err := kind.One(ctx, dealer, t)
+	switch {
+	case err != nil || result.Failed == nil:
+		return result.Answer, err
+	case isLarge(opened) && result.Failed.Code != exitError: // it is the recording's fault, and a second opinion takes minutes
+		return nil, asExit(result.Failed)
+	}
+	return nil, nil
+}
+
+// openAny is open for a window of which only a part may have been pulled.
+func (a *app) openAny(dir string) (*window.Window, error) {
+	if a.given != nil {
+		return a.given, nil
+	}
+	return window.OpenAny(dir)
+}
+
+// isCheckedInTasks is false for a window with frames, which tasks take it not to have.
+func isCheckedInTasks(w *window.Window) bool {
+	return w.Opened != nil && !w.InPart() && !w.Opened.Reads
+}
+
+var leadCheck *task.Kind[commandLine, led]
+
+func init() { // runCommand refers to every command
+	leadCheck = task.Define("check.lead", func(ctx context.Context, env *task.Env, line commandLine) (led, error) {
+		line.ToFile = true
+		stdout, err := runCommand(ctx, env, line)
+		return ledTo(ctx, stdout, err)
+	})
+}
+
+// checkOnWorker has a worker lead the command, and reports whether one did.
+func (a *app) checkOnWorker(ctx context.Context, dir string) (bool, error) {
+	w, err := a.openAny(dir)
+	if err != nil || a.env != nil || !isCheckedInTasks(w) {
+		return false, err
+	}
+	dealer, err := a.workersOf(ctx, w)
+	if dealer == nil {
+		return false, nil // check meets any error again, and may do without the fleet
+	}
+	stdout, err := lead(ctx, a, leadCheck, dealer, w, task.Task[commandLine]{Args: commandLine{Args: a.args, Window: dealer.ShareWindow(w)}})
+	if stdout != nil {
+		_, err = a.stdout.Write(stdout)
+	}
+	return stdout != nil, err
+}
+
+// checkInTasks leads the check of an opened window. It returns nil if the fleet has no workers.
+func (a *app) checkInTasks(ctx context.Context, opened *window.Window, progress func(done, events uint64)) (*check.Report, error) {
+	dealer, err := a.workersOf(ctx, opened)
+	if dealer == nil {
+		return nil, err
+	}
+	plan, err := a.pulledPlan(ctx, opened, false)
+	if err != nil {
+		return nil, err
+	}
+	return check.Deal(ctx, dealer, plan, progress)
+}
+
+type replayArgs struct {
+	Window task.WindowRef
+	Part   window.Share
+	Logs   bool // they are the task's output
+}
+
+var leadReplay = task.Define("replay.lead", func(ctx context.Context, env *task.Env, args replayArgs) (led, error) {
+	a, o := &app{stdout: io.Discard, stderr: env.Notes, env: env}, replay.Options{Part: args.Part}
+	opened, err := env.Window(ctx, args.Window)
+	if err == nil && args.Logs {
+		o.SendLogs = env.Output
+		o.Logs, err = env.Dir()
+	}
+	if err != nil {
+		return led{}, err
+	}
+	verdict, err := a.replayInTasks(ctx, opened, o)
+	if err != nil {
+		return ledTo(ctx, nil, err)
+	}
+	answer, err := json.Marshal(verdict)
+	return led{Answer: answer}, err
+})
+
+// judgeOpened has the fleet's workers replay an opened window. It returns nil if there are none.
+func (a *app) judgeOpened(ctx context.Context, opened *window.Window, o replay.Options) (*replay.Verdict, error) {
+	dealer, err := a.workersOf(ctx, opened)
+	if dealer == nil {
+		return nil, err
+	}
+	t := task.Task[replayArgs]{Args: replayArgs{dealer.ShareWindow(opened), o.Part, o.Logs != ""}, Spool: o.Logs}
+	var receiving errgroup.Group
+	sent, output := io.Pipe()
+	if t.Args.Logs {
+		if err := os.MkdirAll(o.Logs, 0o755); err != nil {
+			return nil, err
+		}
+		t.Output = output
+		receiving.Go(func() error {
+			err := replay.ReceiveLogs(o.Logs, sent)
+			_ = sent.CloseWithError(err) // it never fails
+			return err
+		})
+	}
+	answer, err := lead(ctx, a, leadReplay, dealer, opened, t)
+	_ = output.Close() // likewise
+	if received := receiving.Wait(); err != nil || answer != nil && received != nil {
+		return nil, errors.Join(err, received)
+	}
+	if answer == nil {
+		return a.replayInTasks(ctx, opened, o)
+	}
+	verdict := new(replay.Verdict)
+	return verdict, json.Unmarshal(answer, verdict)
+}
+
+// replayInTasks leads the replay of an opened window.
+func (a *app) replayInTasks(ctx context.Context, opened *window.Window, o replay.Options) (verdict *replay.Verdict, _ error) {
+	dealer, err := a.workersOf(ctx, opened)
+	if dealer == nil {
+		return nil, errors.Join(err, ctx.Err())
+	}
+	o.Progress = a.replayProgress()
+	if o.Part.Of == 0 && len(opened.Only) == 0 && opened.IsLong() {
+		c, err := a.catalogOf(opened)
+		if err != nil {
+			return nil, err
+		}
+		epochs := c.Epochs(opened.From, opened.To)
+		c.Close()
+		if o.Ahead, err = replay.StartAhead(ctx, dealer, seal.Stretch{From: opened.From, To: opened.To}, epochs, o); err != nil {
+			return nil, err
+		}
+		defer o.Ahead.Stop()
+	}
+	// A replay needs only the window's two ends ordered. But a divergence is chosen and shown by its corrected stamp.
+	for _, endsOnly := range []bool{true, false} {
+		plan, err := a.pulledPlan(ctx, opened, endsOnly)
+		if err != nil {
+			return nil, err
+		}
+		if endsOnly {
+			a.label(plan)
+		}
+		verdict, err = replay.Deal(ctx, dealer, plan, o)
+		if err != nil || verdict.Diverged == nil || !plan.Bounded {
+			return verdict, err
+		}
+	}
+	return verdict, nil
+}
