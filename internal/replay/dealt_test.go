@@ -18,6 +18,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay/replaytest"
+	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/shim/abi"
 	tasks "reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
@@ -294,16 +295,26 @@ func TestAWriteAtTheCutIsConfirmedByAReaderInAnotherTask(t *testing.T) {
 	}
 }
 
+// PlanOf makes a fakeWorker an EpochPlanner.
+func (w *fakeWorker) PlanOf(_ context.Context, epoch seal.Stretch) (*window.Manifest, error) {
+	return window.Plan(w.summaries, window.Span{From: w.window.From, To: epoch.To}), nil
+}
+
 func TestAHeadStartSparesTheInnerSegmentsAndChangesNoVerdict(t *testing.T) {
 	w := replaytest.Relay(t).Window
 	f := newFakeFleet(t, w, w)
 	dealer := tasks.NewDealer(tasks.Options{Fleet: (&fakeWorker{fakeFleet: f}).Fleet})
 	defer dealer.Close()
-	// It is given more time than the window has, so some of its segments are not the window's, or are cut short there.
-	ahead := StartAhead(t.Context(), dealer, window.Plan(f.summaries, window.Span{From: w.From, To: w.To + time.Hour.Microseconds()}), func(_, _ uint64) {})
+	// It is given more time than the window has, so some of its segments are not the window's, or are cut short or run-up there.
+	span, middle := seal.Stretch{From: w.From, To: w.To + time.Hour.Microseconds()}, (w.From+w.To)/2
+	ahead, err := StartAhead(t.Context(), dealer, span, []seal.Stretch{{From: w.From, To: middle}, {From: middle, To: w.To}}, Options{Logs: t.TempDir()})
+	must(t, err)
+	defer ahead.Stop()
 	<-ahead.ended
-	pulled, plan := f.ordered(t, w.From, w.Processes[0].Segments[2].To-1)
-	want, err := Run(t.Context(), pulled, Options{})
+	first := w.Processes[0].Segments[0]
+	pulled, plan := f.ordered(t, (first.From+first.To)/2, w.Processes[0].Segments[2].To-1)
+	wantLogs := t.TempDir()
+	want, err := Run(t.Context(), pulled, Options{Logs: wantLogs})
 	must(t, err)
 
 	var mu sync.Mutex
@@ -316,8 +327,14 @@ func TestAHeadStartSparesTheInnerSegmentsAndChangesNoVerdict(t *testing.T) {
 	}
 	var frames []int
 	for _, o := range []Options{{Ahead: ahead}, {}} {
+		var sent bytes.Buffer
+		o.Logs, o.SendLogs = t.TempDir(), &sent
 		got, err := f.deal(t, plan, o)
 		must(t, err)
+		must(t, ReceiveLogs(o.Logs, &sent))
+		if diff := cmp.Diff(filesIn(t, wantLogs), filesIn(t, o.Logs)); diff != "" {
+			t.Errorf("the output differs: %s", diff)
+		}
 		if got.Cost, got.Dealt = want.Cost, nil; !cmp.Equal(want, got) {
 			t.Errorf("the reports differ: %s", cmp.Diff(want, got))
 		}

@@ -5,16 +5,19 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/window"
 )
 
 func TestOnlyItsOwnerCanReadWhatAReplayPrinted(t *testing.T) {
 	defer syscall.Umask(syscall.Umask(0o022))
-	l := &logs{dir: t.TempDir()}
-	if err := l.write("booking", os.O_TRUNC, []byte("a card number"), nil); err != nil {
+	dir := t.TempDir()
+	if _, err := openLogs(dir, &window.Manifest{Processes: []*window.Process{{Process: format.Process{Name: "booking"}}}}, nil); err != nil {
 		t.Fatal(err)
 	}
 	for _, name := range []string{"booking.out", "booking.err"} {
-		if info, err := os.Stat(filepath.Join(l.dir, name)); err != nil {
+		if info, err := os.Stat(filepath.Join(dir, name)); err != nil {
 			t.Error(err)
 		} else if mode := info.Mode(); mode&0o077 != 0 {
 			t.Errorf("%s has the mode %v", name, mode)

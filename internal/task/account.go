@@ -51,10 +51,12 @@ type ledger struct {
 }
 
 // count notes that a worker has been dealt one more attempt, or one fewer.
-func (d *Dealer) count(on Status, change int) {
+func (d *Dealer) count(on Status, p Priority, change int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.inFlight[on.Worker] += change; d.inFlight[on.Worker] == 0 {
+	counts := d.inFlight[on.Worker]
+	counts[p] += change
+	if d.inFlight[on.Worker] = counts; counts == [priorities]int{} {
 		delete(d.inFlight, on.Worker)
 	}
 	if d.ledger.accounts == nil {
@@ -62,10 +64,11 @@ func (d *Dealer) count(on Status, change int) {
 	}
 }
 
-func (d *Dealer) inFlightOn(s Status) int {
+func (d *Dealer) inFlightOn(s Status) (all, prerequisites int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.inFlight[s.Worker]
+	counts := d.inFlight[s.Worker]
+	return counts[Interactive] + counts[Background] + counts[Prerequisite], counts[Prerequisite]
 }
 
 // account adds an attempt that has ended.

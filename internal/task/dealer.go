@@ -101,7 +101,7 @@ type Dealer struct {
 	runs   *atomic.Int64 // counts those under way
 
 	mu       sync.Mutex
-	inFlight map[Worker]int // from all runs
+	inFlight map[Worker][priorities]int // from all runs
 	ledger   ledger
 }
 
@@ -124,7 +124,7 @@ func InProcess(fleet func() (Fleet, error)) *Dealer {
 }
 
 func withoutWorkers(s *Site, job Job, shared *sync.Map) *Dealer {
-	return &Dealer{here: s, job: job, shared: shared, runs: new(atomic.Int64), inFlight: map[Worker]int{}}
+	return &Dealer{here: s, job: job, shared: shared, runs: new(atomic.Int64), inFlight: map[Worker][priorities]int{}}
 }
 
 // Close disconnects, and frees what tasks have kept in this process. No run may be under way.

@@ -79,7 +79,12 @@ func (r *run) choose(candidates []Status, it *item, perCore int) (Status, bool) 
 		if s.State != Ready || r.load[s.Worker] >= perCore*s.Cores || !it.admits(s) && s.Worker != r.here.Worker {
 			continue
 		}
-		busy := float64(max(r.dealer.inFlightOn(s), s.Load)+r.load[s.Worker]+1) / float64(s.Cores)
+		all, prerequisites := r.dealer.inFlightOn(s)
+		load := max(all, s.Load) + r.load[s.Worker] + 1
+		if it.Priority == Prerequisite { // it waits only for others of its kind, so the rest just break a tie
+			load += prerequisites * 1000
+		}
+		busy := float64(load) / float64(s.Cores)
 		if best.Worker == nil || busy < least {
 			best, least = s, busy
 		}

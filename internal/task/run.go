@@ -194,7 +194,7 @@ func (r *run) start(ctx context.Context, it *item, on Status) {
 	it.waiting, it.attempts = false, append(it.attempts, a)
 	r.running[a] = true
 	r.load[on.Worker] += coresOf(it.Call, on.Cores)
-	r.dealer.count(on, 1)
+	r.dealer.count(on, it.Priority, 1)
 	hear := func() { a.heard.Store(int64(time.Since(a.began))) }
 	output, notes := it.open(hear)
 	a.output = output
@@ -215,7 +215,7 @@ func (r *run) retire(a *attempt) {
 	delete(r.running, a)
 	a.attempts = slices.DeleteFunc(a.attempts, func(other *attempt) bool { return other == a })
 	r.load[a.on.Worker] -= coresOf(a.Call, a.on.Cores)
-	r.dealer.count(a.on, -1)
+	r.dealer.count(a.on, a.Priority, -1)
 	taken := !a.done && a.err == nil
 	a.output.end(taken)
 	r.dealer.account(a, taken)

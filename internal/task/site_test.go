@@ -67,7 +67,7 @@ func TestWhatIsKeptIsSharedByItsOwnerUntilItIsEvicted(t *testing.T) {
 	if second == first || exists(first) {
 		t.Error("it outlived a task that may have failed by its damage")
 	}
-	for _, limits := range []Limits{{time.Hour, 10, 1000}, {time.Hour, 1000, 100}} {
+	for _, limits := range []Limits{{Idle: time.Hour, Memory: 10, Disk: 1000}, {Idle: time.Hour, Memory: 1000, Disk: 100}} {
 		older := run("alice", keeping{Key: "b"})
 		run("alice", keeping{Key: "a"})
 		if site.Evict(limits); exists(older) || !exists(second) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -229,11 +228,7 @@ func (s *storingWorkers) order(ctx context.Context, asked *window.OrderTask) (*w
 		s.recalled++
 		return task.Needed(o), nil
 	}
-	run, err := task.Fetch(ctx, filepath.Join(s.r.t.TempDir(), "task"), windowtest.Source(s.r.all.Chunk))
-	if err != nil {
-		return nil, err
-	}
-	s.stored[encoded.Key()] = must.Get(run(func() {}))
+	s.stored[encoded.Key()] = must.Get(windowtest.OrderApart(ctx, task, s.r.all.Chunk))
 	return task.Needed(s.stored[encoded.Key()]), nil
 }
 
@@ -265,7 +260,7 @@ func TestSlicesGiveTheOrderOfTheWhole(t *testing.T) {
 				if i == 1 && workers.recalled < 2+3 { // two for the first window's bounded plan
 					t.Errorf("only %d slices were recalled", workers.recalled)
 				}
-				if bounded := must.Get(write(window.Choice{Seams: seams, Orderer: workers.order, PlanOnly: true, EndsOnly: true}).WholePlan()); !bounded.Bounded || bounded.Outline() != whole.Outline() {
+				if bounded := must.Get(write(window.Choice{Seams: seams, Orderer: workers.order, Cutter: windowtest.Cutter(r.all.Chunk), PlanOnly: true, EndsOnly: true}).WholePlan()); !bounded.Bounded || bounded.Outline() != whole.Outline() {
 					t.Error("a bounded plan has other events")
 				}
 			}

@@ -62,7 +62,7 @@ func (r Request) orderer() window.Orderer {
 }
 
 // coresToOrder keeps a worker to a few slices at once, for each of which it holds every message. Its sweep has one core.
-const coresToOrder = 4
+const coresToOrder = 2
 
 var orderKind = task.Define("order", order)
 

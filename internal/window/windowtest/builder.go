@@ -25,6 +25,7 @@ type Builder struct {
 	dir       string
 	writer    *window.Writer
 	log       format.LogWriter
+	logs      map[format.Hash][]byte
 	promised  int64
 	processes []*Process
 }
@@ -35,7 +36,7 @@ const newYear = 1_798_761_600_000_000
 // New returns a Builder whose window is in a temporary folder.
 func New(t testing.TB) *Builder {
 	t.Helper()
-	b := &Builder{t: t, dir: t.TempDir(), Now: newYear, promised: newYear}
+	b := &Builder{t: t, dir: t.TempDir(), Now: newYear, promised: newYear, logs: map[format.Hash][]byte{}}
 	w, err := window.Create(b.dir)
 	must(t, err)
 	b.writer = w
@@ -192,6 +193,7 @@ func (b *Builder) Flush() {
 		var err error
 		s.Log, err = b.writer.Put(b.t.Context(), chunk)
 		must(b.t, err)
+		b.logs[s.Log] = bytes.Clone(chunk)
 	}
 	for _, p := range b.processes {
 		if p.vanished {
@@ -222,6 +224,7 @@ func (b *Builder) Window() *window.Window {
 // Finish is Window for a test that has planned its own manifest from Summaries.
 func (b *Builder) Finish(m *window.Manifest) *window.Window {
 	b.t.Helper()
+	b.wantSameApart(m)
 	_, err := b.writer.Finish(m)
 	must(b.t, err)
 	return Open(b.t, b.dir)
