@@ -154,12 +154,18 @@ func TestWorkersAnswerAsAPulledWindowWhileNodesFail(t *testing.T) {
 		t.Errorf("the audit log has no job:\n%.3000s", audit)
 	}
 
+	forgetResults := func() {
+		for _, recorder := range f.nodes("recorder-") {
+			f.must(os.RemoveAll(filepath.Join(recorder.DataDir, "results")))
+		}
+	}
 	const seed = 63
 	random := rand.New(rand.NewPCG(seed, 0))
 	for _, q := range []question{
 		withLogs, {"events", "--kind", "deliver,output"}, {"why", sent.ID, last.ID}, {"races", s.shipment}, {"check"},
 		{"export", "--format", "otlp", "-o", "OUT"}, {"find", s.shipment}, withLogs,
 	} {
+		forgetResults()
 		workers, window := f.nodes("worker-us"), open()
 		victim := workers[random.IntN(len(workers))]
 		jobs := func() int { return strings.Count(f.read(victim.Stderr), "a job begins") }
@@ -192,6 +198,7 @@ func TestWorkersAnswerAsAPulledWindowWhileNodesFail(t *testing.T) {
 			f.damageCache(agent, func([]byte) []byte { return nil })
 		}
 		f.eventually("workers regenerate what a cache has lost", func() bool {
+			forgetResults()
 			return one[dealt](f, answersAsPulled(withLogs, open(), "without the cache of "+lost[0].Host)).Tasks.Regenerated > 0
 		})
 	}
