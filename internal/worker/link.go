@@ -93,8 +93,8 @@ func (l *link) run(ctx context.Context, via *client.Recorder) error {
 			return err
 		}
 		l.hear(conn, n)
-		if len(n.Questions) > 0 {
-			go l.answer(out, n.Questions)
+		if rest := l.answerOffers(ctx, out, n.Questions); len(rest) > 0 {
+			go l.answer(out, rest)
 		}
 	}
 }
