@@ -30,7 +30,7 @@ func (a *app) skeletonOf(ctx context.Context, d *task.Dealer, opened *window.Win
 	if err != nil {
 		return nil, err
 	}
-	skeleton, _, err := plan.Skeleton(d.Share)
+	skeleton, err := plan.Skeleton(d.Share)
 	return &skeleton, err
 }
 

@@ -47,7 +47,7 @@ func TestANarrowQuestionAnswersAsTheWindowOrPrintsNothingFalse(t *testing.T) {
 			}), nil
 		})
 		defer dealer.Close()
-		skeleton, _, err := plan.Skeleton(dealer.Share)
+		skeleton, err := plan.Skeleton(dealer.Share)
 		must.Do(t, err)
 		var out bytes.Buffer
 		_, err = commandTask.One(t.Context(), dealer, task.Task[commandLine]{Args: commandLine{Args: args, Skeleton: &skeleton}, Output: &out})

@@ -2,8 +2,9 @@ package links
 
 import (
 	"bytes"
-	"hash/maphash"
 	"math"
+
+	"github.com/zeebo/xxh3"
 
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -23,7 +24,7 @@ const (
 // findCrossed is find for the other names of the message m of r, from the time of r.
 func (t *Table) findCrossed(p *window.Process, d direction, m message, r *abi.Record, to int64) (occurrence, bool) {
 	for _, name := range crossedNames(m, r) {
-		if o, found := t.find(p, d, name, r.Time, to); found {
+		if o, found := t.find(p, d, name.name(), r.Time, to); found {
 			return o, true
 		}
 	}
@@ -40,14 +41,14 @@ func crossedNames(m message, r *abi.Record) []message {
 		if place := uint32(m.stream); place != 0 && place != statusPlace {
 			return nil
 		}
-		m.stream, m.method = m.stream&^statusPlace|httpStream, maphash.String(methodSeed, post+string(r.Data))
+		m.stream, m.method = m.stream&^statusPlace|httpStream, xxh3.HashString(post+string(r.Data))
 		return []message{m}
 	}
 	path, isPost := bytes.CutPrefix(r.Data, []byte(post))
 	if !isPost {
 		return nil
 	}
-	m.stream, m.method = m.stream&^httpStream, maphash.Bytes(methodSeed, path)
+	m.stream, m.method = m.stream&^httpStream, xxh3.Hash(path)
 	if !m.reply {
 		return []message{m}
 	}

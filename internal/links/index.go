@@ -2,14 +2,13 @@ package links
 
 import (
 	"cmp"
-	"hash/maphash"
 	"iter"
 	"slices"
-	"sort"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"reprise.dev/reprise/internal/shim/abi"
-	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -77,17 +76,9 @@ func (p part) records(w *window.Window) *window.Cursor {
 // parts yields the parts of a process's log that may have events between two times, beginning at the first of them.
 func (t *Table) parts(p *window.Process, from, to int64) iter.Seq[part] {
 	return func(yield func(part) bool) {
-		earliest, latest, backwards := min(from, to), max(from, to), to < from
-		all := p.Segments
-		all = all[sort.Search(len(all), func(i int) bool { return all[i].To >= earliest }):]
-		all = all[:sort.Search(len(all), func(i int) bool { return all[i].From > latest })]
-		for _, s := range inOrder(all, backwards) {
-			table := t.tableOf(s)
-			first, end := table.Reaching(earliest), min(table.Reaching(latest+1)+1, len(table.Logs))
-			for i := range inOrder(table.Logs[first:end], backwards) {
-				if !yield(part{s, table, first + i}) {
-					return
-				}
+		for s, i := range Between(p, from, to, func(s *window.Segment) window.Contents { return t.tableOf(s).Contents }) {
+			if !yield(part{s, t.tableOf(s), i}) {
+				return
 			}
 		}
 	}
@@ -107,8 +98,6 @@ type message struct {
 	reply, plain         bool
 }
 
-var methodSeed = maphash.MakeSeed()
-
 func plainMessage(process, write uint64) message {
 	return message{conn: process, stream: write, plain: true}
 }
@@ -118,7 +107,7 @@ func (t *Table) messageOf(s *window.Segment, r *abi.Record) message {
 	if r.Kind == abi.Write {
 		return plainMessage(uint64(s.Process.ID), r.Seq)
 	}
-	return message{conn: t.Conn(s, r), stream: r.Stream, method: maphash.Bytes(methodSeed, r.Data), reply: r.Flags&abi.Reply != 0}
+	return message{conn: t.Conn(s, r), stream: r.Stream, method: xxh3.Hash(r.Data), reply: r.Flags&abi.Reply != 0}
 }
 
 // A direction chooses the ends of messages that an index has.
@@ -136,7 +125,7 @@ type indexID struct {
 }
 
 // An index has the first event of each message in one part of a log.
-type index map[message]occurrence
+type index map[Name]occurrence
 
 type occurrence struct {
 	seq      uint64
@@ -144,20 +133,20 @@ type occurrence struct {
 	evidence Evidence
 }
 
-func (x index) add(m message, r *abi.Record, evidence Evidence) {
-	if _, known := x[m]; !known {
-		x[m] = occurrence{r.Seq, r.Time, evidence}
+func (x index) add(name Name, o occurrence) {
+	if _, known := x[name]; !known {
+		x[name] = o
 	}
 }
 
 // find looks for one end of a message in a process's log, from one time to another, which may be the earlier.
-func (t *Table) find(p *window.Process, d direction, m message, from, to int64) (occurrence, bool) {
+func (t *Table) find(p *window.Process, d direction, name Name, from, to int64) (occurrence, bool) {
 	for at := range t.parts(p, from, to) {
 		x := t.indexes.get(indexID{at.segment, at.number, d}, func() (index, int) {
 			x := t.index(at, d)
 			return x, len(x)
 		})
-		if o, found := x[m]; found {
+		if o, found := x[name]; found {
 			return o, true
 		}
 	}
@@ -173,34 +162,19 @@ func (t *Table) index(at part, d direction) index {
 		write, linked := t.Cause(at.segment, r)
 		switch {
 		case r.Kind == abi.Read && linked:
-			x.add(plainMessage(uint64(write.Process), write.Seq), r, write.Evidence)
+			x.add(plainMessage(uint64(write.Process), write.Seq).name(), occurrence{r.Seq, r.Time, write.Evidence})
 		case r.Kind == abi.Deliver && !linked && r.Conn != 0:
-			x.add(t.messageOf(at.segment, r), r, evidenceOf(r))
+			x.add(t.messageOf(at.segment, r).name(), occurrence{r.Seq, r.Time, evidenceOf(r)})
 		}
 	}
 	return x
 }
 
 func (t *Table) indexSends(at part) index {
-	// In an old log, a client may send before it has its connection's number. Such sends wait here, by descriptor,
-	// for the first event that has it. Those on a closed socket do not, since all of those have the descriptor -1.
-	early := map[int32][]abi.Record{}
-	x, c := index{}, at.records(t.window)
-	for r := &c.Record; c.Next(); {
-		if len(early) > 0 && (r.Conn != 0 || r.Op == kernel.SysClose) {
-			for _, send := range early[r.FD] {
-				send.Conn = r.Conn
-				x.add(t.messageOf(at.segment, &send), &send, "")
-			}
-			delete(early, r.FD)
-		}
-		switch {
-		case r.Kind != abi.Send:
-		case r.Conn != 0:
-			x.add(t.messageOf(at.segment, r), r, "")
-		case r.Flags&abi.Reply == 0 && r.FD >= 0:
-			early[r.FD] = append(early[r.FD], *r)
-		}
+	x := index{}
+	sends := t.Sends(at.segment, func(s Send) { x.add(s.Name, occurrence{seq: s.Seq, time: s.Time}) })
+	for c := at.records(t.window); c.Next(); {
+		sends.Take(&c.Record)
 	}
 	return x
 }

@@ -14,7 +14,6 @@ import (
 	"sync"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/pairing"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -65,22 +64,15 @@ func (t *Table) Sender(s *window.Segment, r *abi.Record) (Link, bool) {
 	if l, ok := t.Cause(s, r); ok || r.Kind != abi.Deliver {
 		return l, ok
 	}
-	sender, m, evidence := t.window.Process(t.socketPeer(s, r)), t.messageOf(s, r), evidenceOf(r)
-	if sender == nil || r.Conn == 0 {
+	q, isSought := t.seekAt(t.socketPeer(s, r), s, r)
+	sender := t.window.Process(q.Sender)
+	if !isSought || sender == nil {
 		return Link{}, false
 	}
-	send, found := t.find(sender, outgoing, m, r.Time, r.Time-Reach)
-	if !found && evidence == ByTag { // only a damaged window has it there, and check must see that
-		send, found = t.find(sender, outgoing, m, r.Time, r.Time+pairing.MaxSkew)
-	}
-	if !found {
-		send, found = t.findCrossed(sender, outgoing, m, r, r.Time-Reach)
-		found = found && send.time < r.Time
-	}
-	if !found || evidence != ByTag && send.time >= r.Time {
-		return Link{}, false
-	}
-	return Link{sender.ID, send.seq, evidence}, true
+	return q.Resolve(func(name Name, from, to int64) (Send, bool) {
+		send, found := t.find(sender, outgoing, name, from, to)
+		return Send{name, send.seq, send.time}, found
+	})
 }
 
 // Cause is Sender for the links from which happened-before follows: those of reads, and of messages that had a tag
@@ -123,7 +115,7 @@ func (t *Table) Deliveries(s *window.Segment, r *abi.Record) []Link {
 		if p == nil {
 			continue
 		}
-		at, found := t.find(p, incoming, m, r.Time, r.Time+Reach)
+		at, found := t.find(p, incoming, m.name(), r.Time, r.Time+Reach)
 		if !found {
 			at, found = t.findCrossed(p, incoming, m, r, r.Time+Reach)
 		}

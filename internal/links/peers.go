@@ -71,13 +71,18 @@ func namesSocketPeer(r *abi.Record) bool {
 	return r.Peer != 0 && r.Flags&(abi.Headed|abi.Tagged) != abi.Headed
 }
 
-// socketPeer returns the recorded process at the other end of a record's socket, or 0. A client may write before it
-// has heard who answered.
-func (t *Table) socketPeer(s *window.Segment, r *abi.Record) format.ProcessID {
+// namedSocketPeer is socketPeer, as far as the record and its segment's table name that.
+func (t *Table) namedSocketPeer(s *window.Segment, r *abi.Record) format.ProcessID {
 	if namesSocketPeer(r) {
 		return format.ProcessID(r.Peer)
 	}
-	if id := t.Pair(s, r).Peer; id != 0 || r.Conn == 0 || r.Flags&abi.Tagged == 0 {
+	return t.Pair(s, r).Peer
+}
+
+// socketPeer returns the recorded process at the other end of a record's socket, or 0. A client may write before it
+// has heard who answered.
+func (t *Table) socketPeer(s *window.Segment, r *abi.Record) format.ProcessID {
+	if id := t.namedSocketPeer(s, r); id != 0 || r.Conn == 0 || r.Flags&abi.Tagged == 0 {
 		return id
 	}
 	key := [2]uint64{uint64(s.Process.ID), r.Conn}

@@ -35,14 +35,13 @@ func (m *Manifest) LookBack(earlier *Manifest, since int64) {
 	}
 }
 
-// Clone returns a copy of a manifest that has been planned, which can be written while the original is kept. They share their lists
-// of parts, which a Write with the Choice PlanOnly never changes in place.
-func (m *Manifest) Clone() *Manifest {
+// ShallowClone is Clone for a Write with the Choice PlanOnly. The two share their lists of parts, which that never changes in place.
+func (m *Manifest) ShallowClone() *Manifest {
 	if m == nil {
 		return nil
 	}
 	c := *m
-	c.Missing, c.Holes, c.earlier, c.before = slices.Clone(m.Missing), slices.Clone(m.Holes), m.earlier.Clone(), m.before.Clone()
+	c.Missing, c.Holes, c.earlier, c.before = slices.Clone(m.Missing), slices.Clone(m.Holes), m.earlier.ShallowClone(), m.before.ShallowClone()
 	c.Processes = make([]*Process, len(m.Processes))
 	for i, p := range m.Processes {
 		c.Processes[i] = new(*p)

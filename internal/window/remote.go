@@ -2,7 +2,6 @@ package window
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 	"sync"
@@ -23,18 +22,17 @@ type Skeleton struct {
 	Tables   map[int64]format.Hash // by epoch
 }
 
-const skeletonLetter, tablesLetter = 'K', 'E'
+const tablesLetter = 'E'
 
-// Skeleton encodes a plan, and hands the pieces to share. It also returns the size of the pulled window's tables.
-func (m *Manifest) Skeleton(share func([]byte) format.Hash) (k Skeleton, tableBytes int64, _ error) {
-	m.setVersion()
+// Skeleton encodes a plan, and hands the pieces to share.
+func (m *Manifest) Skeleton(share func([]byte) format.Hash) (k Skeleton, _ error) {
 	epochs := m.Epochs()
-	hashes, sizes := make([]format.Hash, len(epochs)), make([]int64, len(epochs))
+	hashes := make([]format.Hash, len(epochs))
 	parallel.For(len(epochs), func(i int) {
 		e := encoder{format.Version1, tablesLetter}
 		for _, s := range epochs[i].Segments {
 			table := encodeTable(s)
-			s.table, sizes[i] = format.Sum(table), sizes[i]+int64(len(table))
+			s.table = format.Sum(table)
 			e.bytes(table)
 			for _, part := range s.Logs {
 				if e.bool(part.inputs.uploaded); part.inputs.uploaded {
@@ -46,14 +44,11 @@ func (m *Manifest) Skeleton(share func([]byte) format.Hash) (k Skeleton, tableBy
 	})
 	k.Tables = map[int64]format.Hash{}
 	for i, e := range epochs {
-		k.Tables[e.Number], tableBytes = hashes[i], tableBytes+sizes[i]
+		k.Tables[e.Number] = hashes[i]
 	}
-	text, err := json.Marshal(m)
-	e, list := encoder{format.Version1, skeletonLetter}, m.encodeList()
-	e.bytes(text)
-	e.bytes(list)
-	k.Manifest = share(e)
-	return k, tableBytes + int64(len(list)), err
+	bare, err := m.Bare()
+	k.Manifest = share(bare)
+	return k, err
 }
 
 // An Origin is where a Remote gets what it lacks.
@@ -91,10 +86,11 @@ func OpenRemote(ctx context.Context, dir string, k Skeleton, origin Origin) (*Re
 	if err != nil {
 		return nil, err
 	}
-	d, m := newDecoder(skeleton, skeletonLetter), new(Manifest)
-	if err := errors.Join(json.Unmarshal(d.bytes(), m), m.parseList(d.bytes()), d.end()); err != nil {
-		return nil, damaged("the skeleton of the plan", "%v", err)
+	bare, err := ParseBare(skeleton)
+	if err != nil {
+		return nil, err
 	}
+	m := bare.Manifest
 	r := &Remote{ctx: ctx, origin: origin, tablesOf: map[int64]func() error{}, byTable: map[format.Hash]*Segment{}}
 	r.Window = &Window{Manifest: m, Hash: k.Manifest, dir: dir, remote: r.chunk}
 	r.logs.chunk = r.Chunk
@@ -244,21 +240,6 @@ func (r *Remote) fetch(chosen map[*Segment]func(Part) bool, more func(*Segment) 
 	})
 }
 
-// Prefetch gets all that some segments name, and the binaries that they are the first to run. Of other segments it gets the
-// logs from a few seconds around them, where nearly all their messages have their other ends.
-func (r *Remote) Prefetch(segments []*Segment) error {
-	chosen, isOwn := r.around(Epoch{Segments: segments}.Times()), map[SegmentID]bool{}
-	for _, s := range segments {
-		chosen[s], isOwn[s.ID()] = nil, true
-	}
-	return r.fetch(chosen, func(s *Segment) []format.Hash {
-		if !isOwn[s.ID()] {
-			return nil
-		}
-		return slices.Concat(s.Image, s.firstToRun())
-	})
-}
-
 // PrefetchLogs gets every log of some time, and of a few seconds around it.
 func (r *Remote) PrefetchLogs(from, to int64) error { return r.fetch(r.around(from, to), nil) }
 
@@ -271,57 +252,4 @@ func (r *Remote) around(from, to int64) map[*Segment]func(Part) bool {
 		}
 	}
 	return chosen
-}
-
-// firstToRun returns the pieces of a segment's binary, if it is its process's first.
-func (s *Segment) firstToRun() []format.Hash {
-	if s.First != s.Process.Segments[0].First {
-		return nil
-	}
-	return s.Process.Executable
-}
-
-// A ChunkSize is what one chunk adds to a window's Sizes.
-type ChunkSize struct {
-	Hash format.Hash // of its plain bytes
-	Sizes
-}
-
-// MeasureEach is Measure for what Prefetch was asked for, but for the tables. It checks each chunk's hash.
-func (r *Remote) MeasureEach(segments []*Segment) ([]ChunkSize, error) {
-	type named struct {
-		name format.Hash
-		use  use
-		size *ChunkSize
-	}
-	var all []named
-	seen := map[format.Hash]bool{}
-	add := func(name *format.Hash, u use) {
-		if !seen[*name] {
-			seen[*name], all = true, append(all, named{*name, u, new(ChunkSize)})
-		}
-	}
-	for _, s := range segments {
-		contents, err := r.Contents(s)
-		if err != nil {
-			return nil, err
-		}
-		contents.eachName(add)
-		for _, name := range s.firstToRun() {
-			add(&name, forBinary)
-		}
-	}
-	err := parallel.Each(r.ctx, all, func(n named) error {
-		chunk, err := r.Chunk(n.name)
-		if err == nil {
-			n.size.Hash = format.Sum(chunk)
-			n.size.Sizes, err = sizesOf(chunk, n.use)
-		}
-		return err
-	})
-	sizes := make([]ChunkSize, len(all))
-	for i, n := range all {
-		sizes[i] = *n.size
-	}
-	return sizes, err
 }

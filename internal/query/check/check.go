@@ -9,20 +9,19 @@
 //
 // It cannot verify the order of a cause that passed outside the record, and reports what that rests on.
 //
-// It goes through the window a few seconds at a time, with the processes in parallel. Since a cause
-// is stamped before its effect, only the last two such slices need be remembered, and its memory
-// grows with neither the window nor its epochs.
+// It goes through the window a STRETCH of epochs at a time. Each segment is first scanned by itself, which leaves only the ends of
+// its messages, and those of a stretch are then joined. It keeps the ends of three stretches, so its memory does not grow with the window.
 package check
 
 import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
+	"sync"
 	"time"
 
-	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/task"
@@ -79,19 +78,31 @@ func (c *Counts) add(d Counts) {
 	c.Inputs += d.Inputs
 }
 
+// A tally is what some scans have found.
+type tally struct {
+	Counts
+	Unread []unreadWrite
+}
+
+func (t *tally) add(u tally) {
+	t.Counts.add(u.Counts)
+	t.Unread = append(t.Unread, u.Unread...)
+}
+
 const (
-	// A slice is read before its messages are matched. It has about so many events at most, and so
-	// many stored bytes, which take several times as much once they are unpacked.
-	sliceEvents, sliceBytes = 6 << 20, 32 << 20
-	// shortestSlice is longer than nearly every message is on its way, in µs.
-	shortestSlice = 1e6
-	// cacheBytes holds the chunks of a slice, which is all that is read twice.
+	// leastEvents is how many a stretch has at least, if its epochs are short. It is a few seconds of work.
+	leastEvents = 4 << 20
+	// cacheBytes holds the unpacked logs of the hosts that are being scanned, which each of their processes reads.
 	cacheBytes = 512 << 20
 )
 
 // Window checks w. The error is a *window.Broken if it has a hole, and a *window.Damaged for the
 // first thing found wrong. If progress is not nil, it is told how many events have passed.
 func Window(ctx context.Context, w *window.Window, progress func(done, events uint64)) (*Report, error) {
+	return inStretches(ctx, w, progress, leastEvents)
+}
+
+func inStretches(ctx context.Context, w *window.Window, progress func(done, events uint64), least uint64) (*Report, error) {
 	sizes, err := w.Measure(ctx)
 	if err != nil {
 		return nil, err
@@ -99,16 +110,50 @@ func Window(ctx context.Context, w *window.Window, progress func(done, events ui
 	if err := cmp.Or(w.Whole(), joins(w.Manifest)); err != nil {
 		return nil, err
 	}
-	c := newChecker(w, w.Share(w.Held))
-	counts, err := c.runSliced(ctx, sizes, progress)
-	if err != nil {
-		return nil, err
+	w.CacheLogs(cacheBytes)
+	c := newChecker(ctx, w, stretchesOf(w.Manifest, least), progress)
+	for i, segments := range c.stretches {
+		if err := parallel.Each(ctx, slices.Concat(c.stretches[i:min(i+2, len(c.stretches))]...), c.scan); err != nil {
+			return nil, err
+		}
+		counts, err := join{w, c.endsOf}.run(ctx, segments)
+		if err != nil {
+			return nil, err
+		}
+		c.sum.Counts.add(counts)
+		c.forgetBut(c.stretches[i:min(i+2, len(c.stretches))])
 	}
-	var unread []format.EventID
-	for _, sc := range c.scans {
-		unread = append(unread, sc.unread...)
+	unread := c.sum.unread(w.Manifest, func(s *window.Segment) window.Contents {
+		contents, _ := w.Contents(s) // one that is held has been read
+		return contents
+	})
+	return newReport(w.Manifest, c.processes, c.sum.Counts, orderOf(w.Manifest, hasOneClock(w), unread), sizes), nil
+}
+
+// stretchesOf divides the segments that are held, in order of time. Those of a host are together, since they share their chunks.
+func stretchesOf(w *window.Manifest, least uint64) (stretches [][]*window.Segment) {
+	held := w.Share(w.Held)
+	for _, e := range w.EpochsByTime() {
+		if !slices.ContainsFunc(held, func(h window.Epoch) bool { return h.Number == e.Number }) {
+			continue
+		}
+		if n := len(stretches); n > 0 && eventsOf(stretches[n-1]) < least {
+			stretches[n-1] = append(stretches[n-1], e.Segments...)
+		} else {
+			stretches = append(stretches, e.Segments)
+		}
 	}
-	return newReport(w.Manifest, len(c.scans), counts, orderOf(w.Manifest, hasOneClock(w), unread), sizes), nil
+	for _, segments := range stretches {
+		slices.SortStableFunc(segments, func(a, b *window.Segment) int { return hostid.Compare(a.Process.HostID(), b.Process.HostID()) })
+	}
+	return stretches
+}
+
+func eventsOf(segments []*window.Segment) (events uint64) {
+	for _, s := range segments {
+		events += s.Events()
+	}
+	return events
 }
 
 func newReport(w *window.Manifest, processes int, counts Counts, order Order, sizes window.Sizes) *Report {
@@ -142,63 +187,69 @@ func wrong(s *window.Segment, seq uint64, why string, args ...any) error {
 	return &window.Damaged{What: s.Process.Event(seq).String(), Why: fmt.Sprintf(why, args...)}
 }
 
-// A checker has a scan for each process with a segment in the epochs that are held.
+// A checker scans the segments of a window that is here.
 type checker struct {
-	window   *window.Window
-	held     map[int64]bool // epochs
-	scans    []*scan
-	byID     map[format.ProcessID]*scan
-	from, to int64
-	events   uint64
+	stretches [][]*window.Segment
+	processes int // that have a segment in those
+	scanNow   func(*window.Segment) (*ends, error)
+
+	mu      sync.Mutex
+	scanned map[*window.Segment]func() (*ends, error) // has every segment that is held
+	sum     tally
 }
 
-func newChecker(w *window.Window, epochs []window.Epoch) *checker {
-	c := &checker{window: w, held: map[int64]bool{}, byID: map[format.ProcessID]*scan{}, from: w.To}
-	for _, e := range epochs {
-		c.held[e.Number] = true
+func newChecker(ctx context.Context, w *window.Window, stretches [][]*window.Segment, progress func(done, events uint64)) *checker {
+	c := &checker{stretches: stretches, scanned: map[*window.Segment]func() (*ends, error){}}
+	table, counted, processes, events := links.New(w), map[*window.Segment]bool{}, map[*window.Process]bool{}, uint64(0)
+	for _, s := range slices.Concat(stretches...) {
+		c.scanned[s], processes[s.Process], events = nil, true, events+s.Events()
 	}
-	table := links.New(w)
-	for _, p := range w.Processes {
-		sc := &scan{window: w, process: p, links: table}
-		sc.segments = slices.DeleteFunc(slices.Clone(p.Segments), func(s *window.Segment) bool { return !c.held[s.Epoch] })
-		for _, s := range sc.segments {
-			c.from, c.to, c.events = min(c.from, s.From), max(c.to, s.To), c.events+s.Last-s.First+1
+	c.processes, c.scanNow = len(processes), func(s *window.Segment) (*ends, error) {
+		e, found, err := scanSegment(ctx, w, table, s)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if !counted[s] { // it is scanned again for a message that was long on its way
+			counted[s] = true
+			c.sum.add(found)
 		}
-		if len(sc.segments) > 0 {
-			c.scans, c.byID[p.ID] = append(c.scans, sc), sc
+		if progress != nil {
+			progress(c.sum.Events, events)
 		}
+		return e, err
 	}
-	// Ids are random, so in this order few workers wait for the same host's chunk to be unpacked.
-	slices.SortFunc(c.scans, func(a, b *scan) int { return cmp.Compare(a.process.ID, b.process.ID) })
 	return c
 }
 
-// runSliced runs in slices that suit the sizes of what is checked.
-func (c *checker) runSliced(ctx context.Context, sizes window.Sizes, progress func(done, events uint64)) (Counts, error) {
-	c.window.CacheLogs(cacheBytes)
-	n := max(1, c.events/sliceEvents, uint64(sizes.Log+sizes.Payload)/sliceBytes)
-	return c.run(ctx, max(shortestSlice, (c.to-c.from)/int64(n)), progress)
+func (c *checker) endsOf(s *window.Segment) (*ends, error) {
+	c.mu.Lock()
+	scan, isHeld := c.scanned[s]
+	if isHeld && scan == nil {
+		scan = sync.OnceValues(func() (*ends, error) { return c.scanNow(s) })
+		c.scanned[s] = scan
+	}
+	c.mu.Unlock()
+	if !isHeld {
+		return nil, nil
+	}
+	return scan()
 }
 
-func (c *checker) run(ctx context.Context, slice int64, progress func(done, events uint64)) (total Counts, err error) {
-	for next := c.from; next != math.MaxInt64; {
-		through := next + min(slice, math.MaxInt64-max(next, 0))
-		if err := parallel.Each(ctx, c.scans, func(sc *scan) error { return sc.advance(through) }); err != nil {
-			return total, err
-		}
-		if err := parallel.Each(ctx, c.scans, func(sc *scan) error { return c.match(sc) }); err != nil {
-			return total, err
-		}
-		next, total = math.MaxInt64, Counts{}
-		for _, sc := range c.scans {
-			next = min(next, sc.due())
-			total.add(sc.counts)
-		}
-		if progress != nil {
-			progress(total.Events, c.events)
+func (c *checker) scan(s *window.Segment) error {
+	_, err := c.endsOf(s)
+	return err
+}
+
+// forgetBut frees the ends of all segments but those of some stretches.
+func (c *checker) forgetBut(stretches [][]*window.Segment) {
+	kept := map[*window.Segment]bool{}
+	for _, s := range slices.Concat(stretches...) {
+		kept[s] = true
+	}
+	for s := range c.scanned {
+		if !kept[s] {
+			c.scanned[s] = nil
 		}
 	}
-	return total, nil
 }
 
 // endsInAnEarlierHole reports whether a hole before the window follows a segment, whose corrected stamps may be later than the hole's.

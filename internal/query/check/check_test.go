@@ -62,10 +62,8 @@ func TestCounts(t *testing.T) {
 	if report.Counts != want || report.Processes != 2 || report.Epochs != 3 {
 		t.Errorf("got %+v, want %+v in 2 processes and 3 epochs", report, want)
 	}
-	for _, slice := range []int64{0, 15, 40} {
-		if got, err := check.InSlices(t.Context(), w, slice); got != want || err != nil {
-			t.Errorf("in slices of %d µs: got %+v and %v", slice, got, err)
-		}
+	if got, err := check.ByEpoch(t.Context(), w); err != nil || got.Counts != want {
+		t.Errorf("an epoch at a time: got %+v and %v", got, err)
 	}
 	var parts check.Counts
 	for i := range 2 {
@@ -135,8 +133,8 @@ func TestEachLieIsCaught(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			w := windowtest.Open(t, windowtest.Rewrite(t, s.Dir(), test.edit))
 			_, whole := check.Window(t.Context(), w, nil)
-			_, sliced := check.InSlices(t.Context(), w, 15)
-			for _, err := range []error{whole, sliced} {
+			_, byEpoch := check.ByEpoch(t.Context(), w)
+			for _, err := range []error{whole, byEpoch} {
 				if _, ok := errors.AsType[*window.Damaged](err); !ok || !strings.Contains(err.Error(), test.want) {
 					t.Errorf("got %v, want damage that says %q", err, test.want)
 				}

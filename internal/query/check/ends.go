@@ -1,20 +1,37 @@
 package check
 
 import (
-	"cmp"
-	"slices"
+	"encoding/binary"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/shim/abi"
-	"reprise.dev/reprise/internal/window"
 )
 
-// ends are the ends of one process's messages. What it gave out is read by everyone's matchers,
-// and what it took in by its own.
+// The ends of a segment's messages are all that other segments are checked against. They take about 60 bytes a message, which is a
+// tenth of the log, and hold no payload. Each list is varints, and most are less the same number of the one before.
+
+// ends are those of one segment. The fields are exported only so that they can be encoded.
 type ends struct {
-	now, before []write // of this slice and the last, in order
-	reads       []read
+	Given []given                     // by part
+	Taken map[format.ProcessID][]byte // its reads, by sender
+}
+
+func (e *ends) size() (bytes int64) {
+	for _, part := range e.Given {
+		bytes += int64(cap(part.Writes) + cap(part.Sends))
+	}
+	for _, reads := range e.Taken {
+		bytes += int64(cap(reads))
+	}
+	return bytes
+}
+
+// given has the writes of one part of a log, and the names of its sends.
+type given struct {
+	Last          uint64
+	To            int64
+	Writes, Sends []byte
 }
 
 // A moment is an event's place on both clocks.
@@ -23,6 +40,8 @@ type moment struct {
 	time, wall int64
 }
 
+func momentOf(r *abi.Record) moment { return moment{seq: r.Seq, time: r.Time, wall: r.Mono + r.Wall} }
+
 // A write is a Write or a Send.
 type write struct {
 	moment
@@ -30,50 +49,112 @@ type write struct {
 	rpc  bool
 }
 
-// A read is a Read or a Deliver that is linked to its write. Only a read's tag gives the offset and the size.
+// A read is a Read or a Deliver that is linked to its write, or whose send is sought. Only a read's tag gives the offset and the size.
 type read struct {
 	moment
-	peer                format.ProcessID
 	sent, offset, size  uint64
 	kept, delivery, rpc bool
+
+	names           []links.Name // if it is sought
+	tagged, returns bool         // the second says that it is an input from outside, if no send is found
 }
 
-// turn begins a slice, in the memory of the one before last.
-func (e *ends) turn() { e.before, e.now = e.now, e.before[:0] }
-
-func isWrite(r *abi.Record) bool { return r.Kind == abi.Write || r.Kind == abi.Send }
-
-// addRead notes a cursor's Record. A cached payload counts as kept.
-func (e *ends) addRead(c *window.Cursor, from links.Link) {
-	r := &c.Record
-	got := read{moment: momentOf(r), peer: from.Process, sent: from.Seq, kept: true, delivery: format.IsDelivery(r), rpc: r.Kind == abi.Deliver}
-	if r.Kind == abi.Read && from.Evidence == links.ByTag {
-		got.offset, got.size, got.kept = r.Offset, uint64(r.Result), r.Flags&abi.Kept != 0
-	}
-	if !got.kept {
-		_, got.kept = c.CachedPayload()
-	}
-	e.reads = append(e.reads, got)
+// A list is being written or read.
+type list struct {
+	b    []byte
+	last moment
+	sent uint64
 }
 
-// write returns a write of the last two slices.
-func (e *ends) write(seq uint64) (write, bool) {
-	if len(e.now) > 0 && e.now[0].seq <= seq {
-		return findWrite(e.now, seq)
+func (l *list) put(numbers ...int64) {
+	for _, n := range numbers {
+		l.b = binary.AppendVarint(l.b, n)
 	}
-	return findWrite(e.before, seq)
 }
 
-func findWrite(writes []write, seq uint64) (write, bool) {
-	i, found := slices.BinarySearchFunc(writes, seq, func(w write, seq uint64) int { return cmp.Compare(w.seq, seq) })
-	if !found {
-		return write{}, false
+// get returns 0 for what is not there.
+func (l *list) get() int64 {
+	n, size := binary.Varint(l.b)
+	if size <= 0 {
+		size = len(l.b)
 	}
-	return writes[i], true
+	l.b = l.b[size:]
+	return n
 }
 
-func momentOf(r *abi.Record) moment { return moment{seq: r.Seq, time: r.Time, wall: r.Mono + r.Wall} }
+func (l *list) putMoment(m moment) {
+	l.put(int64(m.seq-l.last.seq), m.time-l.last.time, m.wall-m.time-(l.last.wall-l.last.time))
+	l.last = m
+}
 
-func writeOf(r *abi.Record) write {
-	return write{moment: momentOf(r), size: uint64(max(r.Result, 0)), rpc: r.Kind == abi.Send}
+func (l *list) getMoment() moment {
+	seq, passed := uint64(l.get()), l.get()
+	l.last = moment{l.last.seq + seq, l.last.time + passed, l.last.wall + passed + l.get()}
+	return l.last
+}
+
+func (l *list) putName(name links.Name) { l.b = binary.LittleEndian.AppendUint64(l.b, uint64(name)) }
+
+func (l *list) getName() links.Name {
+	var b [8]byte
+	l.b = l.b[copy(b[:], l.b):]
+	return links.Name(binary.LittleEndian.Uint64(b[:]))
+}
+
+func bits(all ...bool) (n int64) {
+	for i, b := range all {
+		if b {
+			n |= 1 << i
+		}
+	}
+	return n
+}
+
+func (l *list) putWrite(r *abi.Record) {
+	l.putMoment(momentOf(r))
+	l.put(max(r.Result, 0)<<1 | bits(r.Kind == abi.Send))
+}
+
+func (l *list) getWrite() write {
+	at, n := l.getMoment(), l.get()
+	return write{at, uint64(n) >> 1, n&1 != 0}
+}
+
+func (l *list) putSend(s links.Send) {
+	l.putName(s.Name)
+	l.put(int64(s.Seq-l.last.seq), s.Time-l.last.time)
+	l.last = moment{seq: s.Seq, time: s.Time}
+}
+
+func (l *list) getSend() links.Send {
+	name := l.getName()
+	l.last = moment{seq: l.last.seq + uint64(l.get()), time: l.last.time + l.get()}
+	return links.Send{Name: name, Seq: l.last.seq, Time: l.last.time}
+}
+
+const readFlags = 5
+
+func (l *list) putRead(r *read) {
+	l.putMoment(r.moment)
+	l.put(int64(len(r.names))<<readFlags | bits(r.kept, r.delivery, r.rpc, r.tagged, r.returns))
+	for _, name := range r.names {
+		l.putName(name)
+	}
+	if len(r.names) == 0 {
+		l.put(int64(r.sent-l.sent), int64(r.offset), int64(r.size))
+		l.sent = r.sent
+	}
+}
+
+// getRead uses the memory of r.
+func (l *list) getRead(r *read) {
+	at, flags := l.getMoment(), l.get()
+	*r = read{moment: at, kept: flags&1 != 0, delivery: flags&2 != 0, rpc: flags&4 != 0, tagged: flags&8 != 0, returns: flags&16 != 0, names: r.names[:0]}
+	for range min(flags>>readFlags, int64(len(l.b))) {
+		r.names = append(r.names, l.getName())
+	}
+	if len(r.names) == 0 {
+		l.sent += uint64(l.get())
+		r.sent, r.offset, r.size = l.sent, uint64(l.get()), uint64(l.get())
+	}
 }

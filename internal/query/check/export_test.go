@@ -1,17 +1,15 @@
 package check
 
 import (
-	"cmp"
 	"context"
 
 	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
 
-// InSlices checks the logs as Window does, but in slices of some µs.
-func InSlices(ctx context.Context, w *window.Window, slice int64) (Counts, error) {
-	counts, err := newChecker(w, w.Share(w.Held)).run(ctx, slice, nil)
-	return counts, cmp.Or(joins(w.Manifest), err)
+// ByEpoch is Window, with a stretch for each epoch however short.
+func ByEpoch(ctx context.Context, w *window.Window) (*Report, error) {
+	return inStretches(ctx, w, nil, 1)
 }
 
 // DealByEpoch is Deal, with a task for each epoch however short.

@@ -1,9 +1,11 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/pairing"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -94,4 +96,51 @@ func (sc *scan) mayBeReadEarlier(s *window.Segment, r *abi.Record) bool {
 	}
 	reader, recorded := sc.links.Peer(s, r)
 	return reader == 0 && recorded
+}
+
+// An unreadWrite is one that mayBeReadEarlier, as far as its own process's log shows.
+type unreadWrite struct {
+	Process  format.ProcessID
+	Seq      uint64
+	Datagram bool // another's link may yet name it
+}
+
+// noteUnread needs none that follows one on a connection.
+func (sc *scan) noteUnread(s *window.Segment, r *abi.Record) {
+	if n := len(sc.Unread); n == 0 || sc.Unread[n-1].Datagram {
+		sc.Unread = append(sc.Unread, unreadWrite{s.Process.ID, r.Seq, r.Conn == 0})
+	}
+}
+
+// unread returns the writes for an OpenStart: each process's first that no read in the window is linked to.
+func (t *tally) unread(w *window.Manifest, contents func(*window.Segment) window.Contents) (first []format.EventID) {
+	isLinked, byID := map[unreadWrite]bool{}, map[format.ProcessID]*window.Process{}
+	anyDatagram := slices.ContainsFunc(t.Unread, func(u unreadWrite) bool { return u.Datagram })
+	for _, u := range t.Unread {
+		isLinked[u] = false
+	}
+	for _, p := range w.Processes {
+		byID[p.ID] = p
+		for _, s := range p.Segments {
+			if !anyDatagram || s.From > w.From+pairing.MaxSkew+links.Reach {
+				break
+			}
+			for _, part := range contents(s).Logs {
+				for l := range part.Links() {
+					u := unreadWrite{format.ProcessID(l.Peer), l.Sent, true}
+					if _, isUnread := isLinked[u]; isUnread {
+						isLinked[u] = true
+					}
+				}
+			}
+		}
+	}
+	all := slices.DeleteFunc(slices.Clone(t.Unread), func(u unreadWrite) bool { return isLinked[u] })
+	slices.SortFunc(all, func(a, b unreadWrite) int {
+		return cmp.Or(cmp.Compare(a.Process, b.Process), cmp.Compare(a.Seq, b.Seq))
+	})
+	for _, u := range slices.CompactFunc(all, func(a, b unreadWrite) bool { return a.Process == b.Process }) {
+		first = append(first, byID[u.Process].Event(u.Seq))
+	}
+	return first
 }

@@ -1,8 +1,10 @@
 package check
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"errors"
-	"math"
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
@@ -12,66 +14,73 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// A scan reads one process's log, checks all that can be checked of that by itself, and keeps the
-// ends of its latest messages.
+// A scan reads one segment's log, checks all that can be checked of that by itself, and lists the ends of its messages.
 type scan struct {
 	window   *window.Window
-	process  *window.Process
-	segments []*window.Segment // the first is being read
-	cursor   *window.Cursor    // nil before a segment's first record; else its Record is the next
+	links    *links.Table
+	cursor   *window.Cursor
 	position format.Position
 	parts    []window.Part // the first is being read
 	part     window.Part   // what has been read of it
-	links    *links.Table
 
-	counts Counts
-	unread []format.EventID // its first write that mayBeReadEarlier, if any
-	ends
+	tally
+	given         []given
+	writes, sends list // of that part
+	naming        *links.Sends
+	taken         map[format.ProcessID]*list
 }
 
-// due returns when the next event is, as far as is known.
-func (sc *scan) due() int64 {
-	switch {
-	case len(sc.segments) == 0:
-		return math.MaxInt64
-	case sc.cursor == nil:
-		return min(sc.segments[0].From, math.MaxInt64-1)
+func scanSegment(ctx context.Context, w *window.Window, table *links.Table, s *window.Segment) (*ends, tally, error) {
+	contents, err := w.Contents(s)
+	if err == nil && s.IsExact() {
+		err = checkImage(w, s)
 	}
-	return min(sc.cursor.Record.Time, math.MaxInt64-1)
-}
-
-// advance reads a slice: the events up to a time.
-func (sc *scan) advance(through int64) error {
-	sc.turn()
-	for len(sc.segments) > 0 && sc.due() <= through {
-		s := sc.segments[0]
-		if sc.cursor == nil {
-			if err := sc.begin(s); err != nil {
-				return err
-			}
-		} else if err := sc.take(s, &sc.cursor.Record); err != nil {
-			return err
+	sc := &scan{window: w, links: table, cursor: w.Records(s).WithAllTags(), position: format.Position{Next: s.First}, parts: contents.Logs, taken: map[format.ProcessID]*list{}}
+	for err == nil && sc.cursor.Next() {
+		if sc.naming == nil {
+			sc.naming, err = table.Sends(s, sc.sends.putSend), ctx.Err()
 		}
-		if !sc.cursor.Next() {
-			if err := sc.cursor.Err(); err != nil {
-				return err
-			}
-			sc.segments, sc.cursor = sc.segments[1:], nil
-		}
+		err = cmp.Or(err, sc.take(s, &sc.cursor.Record))
 	}
-	return nil
+	e := &ends{Given: sc.given, Taken: make(map[format.ProcessID][]byte, len(sc.taken))}
+	for sender, reads := range sc.taken {
+		e.Taken[sender] = reads.b
+	}
+	return e, sc.tally, cmp.Or(err, sc.cursor.Err())
 }
 
-func (sc *scan) begin(s *window.Segment) error {
-	contents, err := sc.window.Contents(s)
-	if err != nil {
-		return err
+// takeEnd lists a record that is one end of a message, or counts one that is an input from outside.
+func (sc *scan) takeEnd(s *window.Segment, r *abi.Record) {
+	if sc.naming.Take(r); r.Kind == abi.Write || r.Kind == abi.Send {
+		sc.writes.putWrite(r)
+		return
 	}
-	sc.cursor, sc.parts, sc.position = sc.window.Records(s).WithAllTags(), contents.Logs, format.Position{Next: s.First}
-	if !s.IsExact() {
-		return nil
+	from, linked := sc.links.Cause(s, r)
+	if !linked && r.Kind != abi.Deliver {
+		if _, returns := format.Outside(r); returns {
+			sc.Inputs++
+		}
+		return
 	}
-	return checkImage(sc.window, s)
+	got := read{moment: momentOf(r), sent: from.Seq, kept: true, delivery: format.IsDelivery(r), rpc: r.Kind == abi.Deliver}
+	if !linked {
+		sought, isSought := sc.links.Seek(s, r)
+		if _, got.returns = format.Outside(r); !isSought {
+			sc.Inputs += uint64(bits(got.returns))
+			return
+		}
+		from.Process, got.names, got.tagged = sought.Sender, sought.Names, sought.Tagged
+	}
+	if r.Kind == abi.Read && from.Evidence == links.ByTag {
+		got.offset, got.size, got.kept = r.Offset, uint64(r.Result), r.Flags&abi.Kept != 0
+	}
+	if !got.kept { // a cached payload counts as kept
+		_, got.kept = sc.cursor.CachedPayload()
+	}
+	if sc.taken[from.Process] == nil {
+		sc.taken[from.Process] = new(list)
+	}
+	sc.taken[from.Process].putRead(&got)
 }
 
 func (sc *scan) take(s *window.Segment, r *abi.Record) error {
@@ -89,17 +98,11 @@ func (sc *scan) take(s *window.Segment, r *abi.Record) error {
 	case r.Kind == abi.Read && !hasPayload(r) && (r.Flags&abi.Tagged == 0 || r.Flags&abi.Kept != 0):
 		return wrong(s, r.Seq, "it lacks its payload of %d bytes, which no replay can regenerate", r.Result)
 	}
-	sc.counts.Events++
-	if sc.unread == nil && sc.mayBeReadEarlier(s, r) {
-		sc.unread = []format.EventID{sc.process.Event(r.Seq)}
+	sc.Events++
+	if sc.mayBeReadEarlier(s, r) {
+		sc.noteUnread(s, r)
 	}
-	if isWrite(r) {
-		sc.now = append(sc.now, writeOf(r))
-	} else if from, linked := sc.links.Sender(s, r); linked {
-		sc.addRead(sc.cursor, from)
-	} else if _, returns := format.Outside(r); returns {
-		sc.counts.Inputs++
-	}
+	sc.takeEnd(s, r)
 	if sc.part.Add(r); r.Seq == sc.parts[0].Last {
 		// Searches go by what the table says, and decode little else.
 		got, told := sc.part, sc.parts[0]
@@ -109,7 +112,9 @@ func (sc *scan) take(s *window.Segment, r *abi.Record) error {
 		if got.To != told.To || got.Tally != told.Tally || !slices.Equal(got.Heard, told.Heard) {
 			return wrong(s, r.Seq, "the part of the log that it ends is not as its table says")
 		}
-		sc.counts.Deliveries += got.Deliveries
+		sc.Deliveries += got.Deliveries
+		sc.given = append(sc.given, given{told.Last, told.To, bytes.Clone(sc.writes.b), bytes.Clone(sc.sends.b)})
+		sc.writes, sc.sends, sc.naming = list{b: sc.writes.b[:0]}, list{b: sc.sends.b[:0]}, nil
 		sc.parts, sc.part = sc.parts[1:], window.Part{Heard: got.Heard[:0]}
 	}
 	return nil
