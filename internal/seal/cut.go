@@ -1,6 +1,7 @@
 package seal
 
 import (
+	"cmp"
 	"slices"
 
 	"reprise.dev/reprise/internal/clockbounds"
@@ -40,8 +41,17 @@ func (c *closer) add(h *host, s *format.Summary) {
 
 // isGone reports whether a host is fenced or removed, and the closer has all that it had promised by then.
 func (c *closer) isGone(h *host) bool {
-	until := h.members[len(h.members)-1].Until
-	return until != 0 && until <= c.heard[h]
+	return h.lastPromise() <= c.heard[h]
+}
+
+// lastPromise returns how far a host that is fenced or removed has accounted for itself, or never for any other.
+// Its membership's Until will not do: a host that is removed before it is fenced counts as fenced all along.
+func (h *host) lastPromise() int64 {
+	last := len(h.members) - 1
+	if h.members[last].Until == 0 {
+		return never
+	}
+	return max(h.members[last].Until, min(h.stored, cmp.Or(h.removals[last].After, never)))
 }
 
 // returnedAfter reports whether a host was removed throughout some time, and has joined again. That time was closed without it.
@@ -62,7 +72,7 @@ type openCut struct {
 func (c *closer) close(hosts []*host, time Stretch, stricter []int64) (openCuts []openCut, _ *clockbounds.Prover, absent map[*host]bool) {
 	absent = map[*host]bool{}
 	for _, h := range hosts {
-		absent[h] = c.isGone(h) && h.members[len(h.members)-1].Until < time.From || h.returnedAfter(time)
+		absent[h] = c.isGone(h) && h.lastPromise() < time.From || h.returnedAfter(time)
 	}
 	for { // each repetition has one more absent host
 		var clocks []clockbounds.Host
@@ -157,13 +167,9 @@ func (v *Verdict) Unclosed(from, to int64) (hosts []hostid.ID) {
 // CloseWith takes in summaries from after the evidence, for their clocks alone, and returns those that are vouched for.
 // They need not be consecutive, since any later exchange closes a cut. An End is exact only once they are.
 func (v *Verdict) CloseWith(later []*format.Summary) (vouched []*format.Summary) {
-	stored := map[string]map[string]int64{}
-	for _, m := range v.evidence.Manifests {
-		stored[m.Cluster] = m.Stored
-	}
 	for _, s := range later {
 		i, known := slices.BinarySearchFunc(v.hosts, s.HostID(), func(h *host, id hostid.ID) int { return hostid.Compare(h.ID, id) })
-		if known && sensible(s) && Vouches(stored[s.Cluster][s.Host], s) {
+		if known && sensible(s) && Vouches(v.hosts[i].stored, s) {
 			v.closer.add(v.hosts[i], s)
 			vouched = append(vouched, s)
 		}

@@ -18,12 +18,13 @@ type host struct {
 	removals     []roster.Removal  // by membership; the zero value where none stands
 	incarnations []roster.Incarnation
 	addresses    []roster.Address
-	chains       map[string]int64 // as in a Manifest
+	stored       int64            // as in a Manifest
+	chains       map[string]int64 // likewise
 }
 
 // gatherHosts finds the time that some cluster or host has not accounted for.
 func (v *Verdict) gatherHosts(e Evidence) {
-	hosts, stored := map[hostid.ID]*host{}, map[hostid.ID]int64{}
+	hosts := map[hostid.ID]*host{}
 	rosters := map[string]roster.Roster{}
 	if len(e.Unread) > 0 {
 		v.unreadable = e.Unread[0]
@@ -55,11 +56,10 @@ func (v *Verdict) gatherHosts(e Evidence) {
 				v.block(member.Early, member.Since, absence(key))
 			}
 			if hosts[key] == nil {
-				hosts[key] = &host{ID: key, incarnations: m.Roster.IncarnationsOf(member.Host), chains: m.Chains}
+				hosts[key] = &host{ID: key, incarnations: m.Roster.IncarnationsOf(member.Host), stored: m.Stored[member.Host], chains: m.Chains}
 			}
 			hosts[key].members = append(hosts[key].members, member)
 			hosts[key].removals = append(hosts[key].removals, removal)
-			stored[key] = m.Stored[member.Host]
 			v.Began = min(v.Began, member.Since+1)
 		}
 		for _, a := range m.Roster.Addresses {
@@ -69,16 +69,21 @@ func (v *Verdict) gatherHosts(e Evidence) {
 		}
 	}
 	for _, s := range e.Summaries {
-		key := s.HostID()
-		switch h := hosts[key]; {
+		switch h := hosts[s.HostID()]; {
 		case h == nil || !sensible(s):
-		case Vouches(stored[key], s):
+		case Vouches(h.stored, s):
 			h.summaries = append(h.summaries, s)
-		case s.Time == stored[key] && s.Lost != "" && h.removedBy(never):
+		case s.Time == h.stored && s.Lost != "" && h.removedBy(never):
 			// No later promise will vouch for it. It may be on one disk only, so just its loss counts.
 			loss := *s
 			loss.Reports = nil
 			h.summaries = append(h.summaries, &loss)
+		}
+	}
+	for _, s := range e.LateUploads {
+		if h := hosts[s.HostID()]; h != nil && sensible(s) && Vouches(h.stored, s) {
+			v.uploads.Add(s)
+			v.lateUploads = append(v.lateUploads, s)
 		}
 	}
 	v.hosts = slices.SortedFunc(maps.Values(hosts), func(a, b *host) int { return hostid.Compare(a.ID, b.ID) })

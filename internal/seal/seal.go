@@ -41,6 +41,8 @@ type Evidence struct {
 	// Summaries are those from Horizon on, in any order. Any that no manifest vouches for is ignored.
 	Summaries []*format.Summary
 	Horizon   int64
+	// LateUploads are summaries from after the others, of which only the Uploads count.
+	LateUploads []*format.Summary
 	// Origins has a verdict on the past of some Overdue processes.
 	Origins map[format.ProcessID]*Verdict
 	// Carry, if not nil, is what an earlier verdict settled. The verdict then holds only for later time, and gives no Closure.
@@ -162,7 +164,8 @@ type Verdict struct {
 
 	evidence       Evidence
 	uploads        format.Uploads
-	assumesUploads bool // every run that has a frame counts as uploaded
+	lateUploads    []*format.Summary // those that are vouched for
+	assumesUploads bool              // every run that has a frame counts as uploaded
 }
 
 // Judge weighs the evidence.

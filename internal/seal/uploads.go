@@ -63,7 +63,7 @@ func (v *Verdict) MayUpload(from, to int64) map[hostid.ID]bool {
 	if v.Span(from, to).State == Sealed {
 		return hosts
 	}
-	for _, s := range v.segments {
+	for _, s := range v.spoiledFor(from) {
 		l, since := s.log, s.invalidFrom[awaited].since
 		if since > to || hosts[l.host.ID] {
 			continue
@@ -75,6 +75,30 @@ func (v *Verdict) MayUpload(from, to int64) map[hostid.ID]bool {
 	}
 	return hosts
 }
+
+// spoiledFor returns the spoiled segments that last until an instant, and those that they need.
+func (v *Verdict) spoiledFor(from int64) (spoiled []*segment) {
+	seen := map[*segment]bool{}
+	add := func(s *segment) {
+		if s.invalidFrom[awaited].since != never && !seen[s] {
+			spoiled, seen[s] = append(spoiled, s), true
+		}
+	}
+	for _, s := range v.segments {
+		if s.runs[len(s.runs)-1].until >= from {
+			add(s)
+		}
+	}
+	for i := 0; i < len(spoiled); i++ {
+		for _, n := range spoiled[i].needs {
+			add(n.of)
+		}
+	}
+	return spoiled
+}
+
+// LateUploads returns those of the evidence's that are vouched for.
+func (v *Verdict) LateUploads() []*format.Summary { return v.lateUploads }
 
 // lacksWrites reports whether a run needs a write that cannot be regenerated. A known sender's log from before
 // the horizon is assumed to be sound.

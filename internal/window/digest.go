@@ -98,6 +98,13 @@ func (d *Digest) Add(summaries []*format.Summary) {
 	}
 }
 
+// AddUploads takes in only the Uploads of some summaries.
+func (d *Digest) AddUploads(summaries []*format.Summary) {
+	for _, s := range summaries {
+		d.uploads.Add(s)
+	}
+}
+
 type reportIn struct {
 	*format.Report
 	summary *format.Summary

@@ -13,7 +13,6 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/archive"
 	"reprise.dev/reprise/internal/store/caches"
@@ -41,7 +40,7 @@ type Catalog struct {
 	parsed    map[client.ID]*format.Summary // those of the last listing, which the next mostly repeats
 	listed    seal.Stretch                  // and its time
 	elsewhere map[*format.Summary]string    // the group of each of them that is not in a main one
-	wanted    func(*format.Summary) bool    // if not nil, a listing keeps only these
+	lookAhead *lookAhead                    // if not nil, a listing keeps only what this does
 
 	lookedAhead *view // see LookAhead
 
@@ -125,8 +124,7 @@ type view struct {
 	// followsCheckpoints says that the judged time begins just after a round of checkpoints, and so has a short run-up.
 	followsCheckpoints bool
 
-	// lacking, if not nil, gathers the hosts whose later summaries could change a verdict.
-	lacking map[hostid.ID]bool
+	lack lack // that of the latest verdict
 
 	planAhead *window.Manifest // if not nil, a stored plan that stands under this view
 	readAhead *listing         // if not nil, these summaries were listed under this view, and need not be again

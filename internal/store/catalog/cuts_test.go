@@ -22,6 +22,8 @@ type career struct {
 	lead    int64        // of its stamps
 	silence seal.Stretch // it makes no exchange then, and ships its summaries later
 	loses   int64        // if not 0, the summary that begins then is lost
+	imaged  int64        // when it reports its first image, which no replay can do without
+	fenced  seal.Stretch // it is off the roster then, though it promises that time in the end
 	ends    int64
 	retires bool // its process exits, and it leaves; or else it is lost at its end, if that is early, and removed
 }
@@ -43,6 +45,11 @@ func newCareers(dice *rand.Rand) []career {
 	}
 	all[2].ends, all[2].retires = 9*minute+20*second+upTo(minute), true
 	all[3].ends = all[2].ends + 10*second + upTo(minute)
+	for i := range all {
+		all[i].imaged = upTo(4 * minute)
+	}
+	from := 4*second + upTo(20*second)
+	all[1].fenced = seal.Stretch{From: from, To: from + 4*second + upTo(20*second)}
 	return all
 }
 
@@ -53,8 +60,16 @@ func (c career) summaries(id format.ProcessID, began int64) (all []format.Summar
 	r.Runs = []format.Run{{From: stamp(1), To: stamp(1)}}
 	var segment uint64
 	for t := int64(0); t < c.ends; t += flushEvery {
+		image := format.Image{Seq: 1, Pieces: []format.Hash{{1}}, Binary: []format.Hash{{2}}}
+		if r.Pending = nil; t < c.imaged {
+			r.Pending = []uint64{1}
+		} else if t == c.imaged {
+			r.Images = []format.Image{image}
+		}
 		if t%minute == 0 {
-			segment, r.Images = r.Next, []format.Image{{Seq: r.Next, Pieces: []format.Hash{{1}}, Binary: []format.Hash{{2}}}}
+			if segment, image.Seq = r.Next, r.Next; t > 0 {
+				r.Images = append(r.Images, image)
+			}
 		}
 		end := t + flushEvery
 		r.Runs = append(r.Runs, format.Run{First: r.Next, Last: r.Next + 1, From: stamp(t + 1), To: stamp(end - 10), Segment: segment, Epoch: 1 + t/minute})
@@ -94,6 +109,9 @@ func storeCareers(t *testing.T, careers []career, edits ...func(*seal.Manifest))
 			items, manifest.Stored[host.name] = append(items, client.Note(client.TopicSummaries, s.Time, s.Encode())), s.Time
 		}
 		manifest.Roster = manifest.Roster.Join(host.name, p.began+host.lead)
+		if host.fenced.To != 0 {
+			manifest.Roster = manifest.Roster.Fence(host.name, p.began+host.fenced.From).Join(host.name, p.began+host.fenced.To)
+		}
 		if last := manifest.Stored[host.name]; host.retires {
 			manifest.Roster = manifest.Roster.Remove(host.name, last, true)
 		} else if host.ends < careersLast {
@@ -109,10 +127,11 @@ func storeCareers(t *testing.T, careers []career, edits ...func(*seal.Manifest))
 	return p
 }
 
-// Hosts fall silent for up to six minutes, one retires, and one is lost soon after. All time seals but that around the
-// loss. Whatever is listed as sealed, for the fleet or for some processes, can be pulled, and a watermark closes it.
+// First images come minutes late, one host is fenced meanwhile and returns, hosts fall silent for up to six minutes, one retires,
+// and one is lost soon after. All time seals but that around the loss.
+// Whatever is listed as sealed, for the fleet or for some processes, can be pulled, and a watermark closes it.
 func TestWhatIsCalledSealedIsPulledAndClosed(t *testing.T) {
-	for seed := range uint64(6) {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 100, 106} { // in the last two, a host ends soon after a long silence
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			recordertest.InVirtualTime(t, func(t *testing.T) { pullWhatIsSealed(t, seed) })
 		})
@@ -138,8 +157,10 @@ func pullWhatIsSealed(t *testing.T, seed uint64) {
 			t.Fatalf("for %v, %v is not sealed; the fleet began at %d", only, unsealed, p.began)
 		}
 		inSilence := p.began + careers[0].silence.From + 2*second
+		whileFenced := p.began + careers[1].fenced.From + second
 		for _, s := range sealed {
-			for _, to := range []int64{s.To, s.From + dice.Int64N(s.To-s.From+1), min(max(inSilence, s.From), s.To)} {
+			for _, to := range []int64{s.To, s.From + dice.Int64N(s.To-s.From+1), inSilence, whileFenced, p.began + 50*second} {
+				to = min(max(to, s.From), s.To)
 				wantClosed(t, p, careers, only, max(s.From, to-dice.Int64N(3*minute)), to)
 			}
 		}

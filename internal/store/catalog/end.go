@@ -26,26 +26,33 @@ const (
 
 // probe gives a verdict samples of the summaries after an instant, for as long as it awaits a host that has stored any.
 func (c *Catalog) probe(ctx context.Context, v *view, verdict *seal.Verdict, after int64, awaited func() []hostid.ID) error {
-	for read := after; ; {
-		last, found := v.nextLastStored(awaited(), read)
+	probed := seal.Stretches{{From: 0, To: after}}
+	for {
+		// A host that is lost may have made its only exchanges just before that. So each awaited host's last summaries are
+		// read, even if it was not yet awaited when a probe passed over them.
+		last, found := v.firstLastStored(awaited(), probed)
 		if !found {
 			return nil
 		}
+		read := probed[len(probed)-1].To
 		length := min(max(read-after, slack.Microseconds()), probeLength.Microseconds())
-		// A host that is lost may have made its only exchanges just before that, so no probe passes over them.
-		from := max(read, min(read+max(0, read-after-denseProbes.Microseconds()), last+slack.Microseconds()-length))
-		read = from + length
-		if err := c.listAside(ctx, v, from+1, read, func(later []*format.Summary) { verdict.CloseWith(later) }); err != nil {
+		from := last + slack.Microseconds() - length
+		if last > read {
+			from = max(read, min(read+max(0, read-after-denseProbes.Microseconds()), from))
+		}
+		probed = probed.With(seal.Stretch{From: from + 1, To: from + length})
+		if err := c.listAside(ctx, v, from+1, from+length, func(later []*format.Summary) { verdict.CloseWith(later) }); err != nil {
 			return err
 		}
 	}
 }
 
-// nextLastStored returns the earliest time after an instant at which the stored summaries of one of some hosts end.
-func (v *view) nextLastStored(hosts []hostid.ID, after int64) (last int64, found bool) {
+// firstLastStored returns the earliest time outside some stretches at which the stored summaries of one of some hosts end.
+func (v *view) firstLastStored(hosts []hostid.ID, outside seal.Stretches) (last int64, found bool) {
 	for _, m := range v.manifests {
 		for _, host := range hosts {
-			if stored := m.Stored[host.Name]; host.Cluster == m.Cluster && stored > after && (!found || stored < last) {
+			stored := m.Stored[host.Name]
+			if host.Cluster == m.Cluster && len(outside.Within(stored, stored)) == 0 && (!found || stored < last) {
 				last, found = stored, true
 			}
 		}
@@ -55,9 +62,9 @@ func (v *view) nextLastStored(hosts []hostid.ID, after int64) (last int64, found
 
 // listAside calls use with every host's summaries of some time. It then puts back the last listing, for the next to repeat.
 func (c *Catalog) listAside(ctx context.Context, v *view, from, to int64, use func([]*format.Summary)) error {
-	parsed, listed, elsewhere, wanted := c.parsed, c.listed, c.elsewhere, c.wanted
-	defer func() { c.parsed, c.listed, c.elsewhere, c.wanted = parsed, listed, elsewhere, wanted }()
-	c.wanted = nil
+	parsed, listed, elsewhere, ahead := c.parsed, c.listed, c.elsewhere, c.lookAhead
+	defer func() { c.parsed, c.listed, c.elsewhere, c.lookAhead = parsed, listed, elsewhere, ahead }()
+	c.lookAhead = nil
 	summaries, err := c.summaries(ctx, v, from, to)
 	if err == nil {
 		use(summaries)

@@ -42,9 +42,8 @@ func (c *Catalog) evaluateStates(ctx context.Context, v *view, from, to int64) (
 }
 
 func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int64) (*seal.Verdict, error) {
-	defer func() { c.wanted = nil }()
-	lacking := map[hostid.ID]bool{}
-	c.wanted = func(s *format.Summary) bool { return s.Since <= to+nearAhead.Microseconds() || lacking[s.HostID()] }
+	defer func() { c.lookAhead = nil }()
+	c.lookAhead = &lookAhead{near: to + nearAhead.Microseconds(), hosts: map[hostid.ID]int64{}}
 	for ahead := slack.Microseconds(); ; {
 		evidence, err := c.evidence(ctx, v, from, to, from-back, to+ahead)
 		if err != nil {
@@ -67,17 +66,10 @@ func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int6
 			continue
 		}
 		earlier := evidence.Horizon > v.began && verdict.WantsEarlier(from, to)
-		later := false
-		for host, stored := range v.lackingHosts(verdict, verdict.Span(from, to), evidence.RunUp) {
-			later = later || stored > to+ahead || !lacking[host] && stored > to+nearAhead.Microseconds()
-			lacking[host] = true
-		}
+		lack := v.lackOf(verdict, verdict.Span(from, to), evidence.RunUp, to+ahead)
+		later := c.lookAhead.extend(lack, to+ahead, to+3*ahead)
 		if !earlier && !later || v.unreachable() && !v.thorough {
-			if v.lacking != nil {
-				for host := range v.lackingHosts(verdict, verdict.Span(from, to), evidence.RunUp) {
-					v.lacking[host] = true
-				}
-			}
+			v.lack = lack
 			v.skipped = v.skipped.With(timesOf(v.lostSkips(verdict))...)
 			return verdict, nil
 		}
@@ -96,7 +88,14 @@ func (c *Catalog) evidence(ctx context.Context, v *view, from, to, horizon, end 
 	for _, m := range v.manifests { // the config may have changed since
 		e.RunUp = max(e.RunUp, m.LongestRunUp(from))
 	}
-	e.Summaries, err = c.summaries(ctx, v, horizon, end)
+	read, err := c.summaries(ctx, v, horizon, end)
+	for _, s := range read {
+		if c.lookAhead.isWhole(s) {
+			e.Summaries = append(e.Summaries, s)
+		} else {
+			e.LateUploads = append(e.LateUploads, s)
+		}
+	}
 	e.Manifests, e.Unread = slices.Concat(v.manifests, v.unlistedManifests(from, to)), c.unreadGroups(v)
 	return e, err
 }
@@ -151,32 +150,4 @@ func (v *view) unreachable() bool {
 func (v *view) cannotRead(cluster string) bool {
 	i := slices.IndexFunc(v.manifests, func(m seal.Manifest) bool { return m.Cluster == cluster })
 	return i >= 0 && v.failures[i] != nil && !v.copies[i].Needed
-}
-
-// lackingHosts returns how far each host is stored whose later summaries could change a span's state.
-// A host ships in order, so after its first promise beyond the span it can add only the fate of a
-// checkpoint or an upload, and no later than a run-up away; or a statement of its inventory, at any time.
-func (v *view) lackingHosts(verdict *seal.Verdict, s seal.Span, runUp int64) map[hostid.ID]int64 {
-	hosts, promised := map[hostid.ID]int64{}, map[hostid.ID]int64{}
-	for _, summary := range verdict.Summaries() {
-		promised[summary.HostID()] = max(promised[summary.HostID()], summary.Time)
-	}
-	// Nothing that another host says later can stand in for a cluster that cannot be read.
-	waits := slices.DeleteFunc(slices.Clone(s.Waits), func(w seal.Wait) bool { return w.Host == "" && v.cannotRead(w.Cluster) })
-	unnamed := verdict.WantsLater(s.From, s.To)
-	uploaders, peerReach := verdict.MayUpload(s.From, s.To), verdict.PeerReach(s.From, s.To)
-	for _, m := range v.manifests {
-		for name, stored := range m.Stored {
-			host := hostid.ID{Cluster: m.Cluster, Name: name}
-			awaited := unnamed || slices.ContainsFunc(waits, func(w seal.Wait) bool { return w.Host == name && w.Cluster == m.Cluster || w.Host == "" })
-			absent := slices.Contains(s.Absent, name)
-			uploads := uploaders[host] && promised[host] <= s.To+format.UploadWithin
-			accepts := peerReach > 0 && promised[host] <= s.To+peerReach
-			unstated := slices.Contains(waits, seal.Wait{Cluster: m.Cluster, Host: name, For: seal.AwaitedInventory})
-			if unstated || accepts || uploads || awaited && promised[host] <= s.To+runUp || absent && promised[host] <= s.To {
-				hosts[host] = stored
-			}
-		}
-	}
-	return hosts
 }

@@ -131,7 +131,7 @@ func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) (tr
 
 // plan stores the plan of an epoch and its seal, unless something of that time is awaited.
 func (p *Planner) plan(ctx context.Context, c *Catalog, v *view, own *client.Cluster, span seal.Stretch) error {
-	v.thorough, v.followsCheckpoints, v.lacking = true, true, map[hostid.ID]bool{}
+	v.thorough, v.followsCheckpoints = true, true
 	s, err := c.survey(ctx, v, Request{Partial: true}, span.From, span.To)
 	if err != nil || s.wanting != nil || !v.isPlain(span) || len(v.skipped) > 0 || slices.Contains(v.unsure, true) {
 		return err
@@ -139,7 +139,7 @@ func (p *Planner) plan(ctx context.Context, c *Catalog, v *view, own *client.Clu
 	if s.State == seal.Open || len(s.Waits) > 0 || s.endOpen && len(s.Absent) == 0 || s.planned.Whole() != nil || s.planned.Ended() != nil {
 		return nil
 	}
-	h := &head{By: p.Name, overview: s.overview(), Silent: slices.SortedFunc(maps.Keys(v.lacking), hostid.Compare)}
+	h := &head{By: p.Name, overview: s.overview(), Silent: slices.SortedFunc(maps.Keys(v.lack.summaries), hostid.Compare)}
 	h.Premises = v.premises(h)
 	if found := h.sealed().Without(v.sealed); len(found) > 0 {
 		v.addSeals(found)

@@ -37,10 +37,14 @@ func (c *Catalog) summaries(ctx context.Context, v *view, from, to int64) ([]*fo
 	lists, malformed, vouched := make([][]found, n), make([]error, n), make([]int64, n)
 	c.eachGroup(func(i int, cluster *client.Cluster) {
 		if last := lastStored(manifests[c.clusterOf(i)]); v.failures[i] == nil && last != 0 {
-			vouched[i] = min(to, last)
+			vouched[i] = c.lookAhead.fleetThrough(min(to, last))
 			var err error
 			var complete bool
 			lists[i], complete, err = c.listRest(ctx, v.readAhead, i, from, vouched[i])
+			if err == nil {
+				later, whole, failure := c.listHosts(ctx, cluster, max(from, vouched[i]+1), min(to, last))
+				lists[i], complete, err = append(lists[i], later...), complete && whole, failure
+			}
 			v.unsure[i] = v.unsure[i] || !complete
 			switch {
 			case errors.Is(err, format.ErrMalformed), errors.Is(err, format.ErrVersion):
@@ -224,8 +228,5 @@ func (c *Catalog) parse(cluster *client.Cluster, entries []client.Entry) ([]foun
 			}
 		}
 	}
-	if c.wanted != nil {
-		list = slices.DeleteFunc(list, func(f found) bool { return !c.wanted(f.Summary) })
-	}
-	return list, nil
+	return slices.DeleteFunc(list, func(f found) bool { return !c.lookAhead.keeps(f.Summary) }), nil
 }

@@ -78,6 +78,8 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 		var adding sync.WaitGroup
 		adding.Go(func() { s.peers = verdict.PeerTable(from, end).Add(s.peers) })
 		s.add(summaries, c.elsewhere)
+		s.digest.AddUploads(verdict.LateUploads())
+		s.noteChunks(verdict.LateUploads(), c.elsewhere)
 		adding.Wait()
 		if done {
 			return s, c.closeEnd(ctx, v, s, verdict)
@@ -91,6 +93,10 @@ func (s *survey) add(summaries []*format.Summary, elsewhere map[*format.Summary]
 	var adding sync.WaitGroup
 	defer adding.Wait()
 	adding.Go(func() { s.digest.Add(summaries) })
+	s.noteChunks(summaries, elsewhere)
+}
+
+func (s *survey) noteChunks(summaries []*format.Summary, elsewhere map[*format.Summary]string) {
 	for _, summary := range summaries {
 		group := cmp.Or(elsewhere[summary], summary.Cluster)
 		s.chunks[group] = append(s.chunks[group], summary.Chunks()...)

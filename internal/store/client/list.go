@@ -46,9 +46,14 @@ func (c *Cluster) Skim(ctx context.Context, topic string, from, to int64, turn i
 	return c.skim(ctx, query{topic: topic, from: from, to: to}, turn, known)
 }
 
-// SummariesOf is Skim for one host's summaries. It may return other hosts' too.
+// SkimHost is Skim for one host's summaries. It may return other hosts' too.
+func (c *Cluster) SkimHost(ctx context.Context, host string, from, to int64) (_ []Entry, complete bool, _ error) {
+	return c.skim(ctx, query{TopicSummaries, host, from, to}, 0, func(ID) bool { return false })
+}
+
+// SummariesOf is SkimHost for a caller to whom whatever is not listed shows as a gap.
 func (c *Cluster) SummariesOf(ctx context.Context, host string, from, to int64) ([]Entry, error) {
-	entries, _, err := c.skim(ctx, query{TopicSummaries, host, from, to}, 0, func(ID) bool { return false })
+	entries, _, err := c.SkimHost(ctx, host, from, to)
 	return entries, err
 }
 
