@@ -73,6 +73,9 @@ func (a *app) dealer(w *window.Window) (*task.Dealer, error) {
 	return d.fleet, nil
 }
 
+// fleetDealer is dealer, for a command that begins with no window.
+func (a *app) fleetDealer() (*task.Dealer, error) { return a.dealer(nil) }
+
 // dealers are those that a command has needed.
 type dealers struct {
 	mu             sync.Mutex

@@ -5,42 +5,66 @@ import (
 	"slices"
 )
 
-// A Block is some time that is not sealed as a whole. A list of them says whether any part of the judged
-// time may be pulled, and without whom, so it can stand in for a verdict whose evidence is not at hand.
+// Blocks are all that stands in the way of some judged time. They give the states and reasons of any part of it by the
+// verdict's own code, so they can stand in for a verdict whose evidence is not at hand. Those of neighbouring times can be concatenated.
+type Blocks []Block
+
+// A Block is one obstacle, within the judged time.
 type Block struct {
 	Stretch
-	// Absent is as in a Span. If it is empty, events are lost or awaited, and only a partial window can be had.
-	Absent string
-	// Fenced says that Absent is a cluster. Lacks names it, and it needs no consent.
-	Fenced bool
+	State State
+	Hole  Hole `json:",omitzero"`
+	Wait  Wait `json:",omitzero"`
+	// Fenced says that it is no obstacle: the Wait's cluster is fenced, and Lacks names it.
+	Fenced bool `json:",omitempty"`
 }
 
 // Blocks returns those from one time through another.
-func (v *Verdict) Blocks(from, to int64) []Block {
-	var blocks []Block
+func (v *Verdict) Blocks(from, to int64) (blocks Blocks) {
+	seen := map[Block]bool{}
 	for _, o := range v.obstacles {
-		if o.from > to || o.to < from {
-			continue
+		b := Block{Stretch: Stretch{max(from, o.from), min(to, o.to)}, State: o.state, Hole: o.hole, Wait: o.wait}
+		if b.From <= b.To && !seen[b] {
+			blocks, seen[b] = append(blocks, b), true
 		}
-		b := Block{Stretch: Stretch{max(from, o.from), min(to, o.to)}}
-		if o.state == Partial && !o.hole.Messages {
-			b.Absent = o.wait.Host
-		}
-		blocks = append(blocks, b)
 	}
 	for _, c := range v.fencedClusters {
 		if c.after < to {
-			blocks = append(blocks, Block{Stretch{max(from, c.after+1), to}, c.name, true})
+			blocks = append(blocks, Block{Stretch: Stretch{max(from, c.after+1), to}, Wait: Wait{Cluster: c.name}, Fenced: true})
 		}
 	}
-	slices.SortFunc(blocks, func(a, b Block) int { return cmp.Or(cmp.Compare(a.Absent, b.Absent), cmp.Compare(a.From, b.From)) })
-	var joined []Block
+	slices.SortStableFunc(blocks, func(a, b Block) int { return cmp.Compare(a.From, b.From) })
+	return blocks
+}
+
+func (blocks Blocks) verdict() *Verdict {
+	v := new(Verdict)
 	for _, b := range blocks {
-		if n := len(joined) - 1; n >= 0 && joined[n].Absent == b.Absent && joined[n].Fenced == b.Fenced && b.From <= joined[n].To+1 {
-			joined[n].To = max(joined[n].To, b.To)
+		if b.Fenced {
+			v.fencedClusters = append(v.fencedClusters, fencedCluster{b.Wait.Cluster, b.From - 1})
 		} else {
-			joined = append(joined, b)
+			v.block(b.From, b.To, obstacle{state: b.State, hole: b.Hole, wait: b.Wait})
 		}
 	}
-	return joined
+	return v
+}
+
+// Span is Verdict.Span.
+func (blocks Blocks) Span(from, to int64) Span { return blocks.verdict().Span(from, to) }
+
+// Spans is Verdict.Spans.
+func (blocks Blocks) Spans(from, to int64) []Span { return blocks.verdict().Spans(from, to) }
+
+// Lacks is Verdict.Lacks.
+func (blocks Blocks) Lacks(s Span) []string { return blocks.verdict().Lacks(s) }
+
+// Sealed returns the time from one instant through another that nothing blocks.
+func (blocks Blocks) Sealed(from, to int64) Stretches {
+	var blocked []Stretch
+	for _, b := range blocks {
+		if !b.Fenced {
+			blocked = append(blocked, b.Stretch)
+		}
+	}
+	return Stretches{}.With(blocked...).Around(from, to)
 }

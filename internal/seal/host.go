@@ -113,7 +113,7 @@ func (v *Verdict) blockCluster(m Manifest, seen Sighting) {
 			v.block(awaited+1, never, absence(hostid.ID{Cluster: m.Cluster, Name: host}))
 		}
 	}
-	v.block(m.Roster.Through+1, awaited, obstacle{state: Open, wait: Wait{Cluster: m.Cluster, For: "its manifest"}})
+	v.block(m.Roster.Through+1, awaited, obstacle{state: Open, wait: Wait{Cluster: m.Cluster, For: AwaitedManifest}})
 }
 
 // A fencedCluster is a cluster whose roster is not known after a time.

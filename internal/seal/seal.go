@@ -24,6 +24,7 @@ package seal
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -69,6 +70,16 @@ func (s State) String() string { return [...]string{"sealed", "partial", "open",
 
 // MarshalText writes s as String does.
 func (s State) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText is the inverse of MarshalText.
+func (s *State) UnmarshalText(text []byte) error {
+	for *s = Sealed; *s <= Lost; *s++ {
+		if s.String() == string(text) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w state %q", format.ErrMalformed, text)
+}
 
 // A Span is the time From through To, its state, and every reason why it is not sealed.
 type Span struct {

@@ -90,8 +90,8 @@ func (v *Verdict) gatherPlaces(manifests []Manifest) {
 	for _, m := range manifests {
 		unread := m.Roster.Through == 0
 		v.residents(place{Cluster: m.Cluster}).unknown = unread
-		for _, host := range Sight(manifests, m.Cluster).Hosts() {
-			v.residents(place{Cluster: m.Cluster, Name: host}).unknown = unread || m.Stored[host] != 0
+		for _, member := range Sight(manifests, m.Cluster).Members { // one that was removed is absent until then
+			v.residents(place{Cluster: m.Cluster, Name: member.Host}).unknown = unread || m.Stored[member.Host] != 0
 		}
 	}
 	for _, s := range v.Summaries() {

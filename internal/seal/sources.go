@@ -5,6 +5,9 @@ import "reprise.dev/reprise/internal/format"
 // AwaitedLog is the Wait.For of summaries that the evidence lacks.
 const AwaitedLog = "its log"
 
+// AwaitedManifest is the Wait.For of time that a cluster's manifest does not reach.
+const AwaitedManifest = "its manifest"
+
 // A roster speaks for all time up to its cut, even if its recorders were emptied since. Only the reader
 // can know that the evidence lacks some hosts altogether, and it says so by these methods, before it calls Only.
 

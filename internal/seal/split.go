@@ -16,7 +16,7 @@ func (v *Verdict) blockUnsighted(manifests []Manifest) {
 				continue
 			}
 			for _, s := range v.evidence.Sealed.Around(last+splitLead+1, m.Roster.Through) {
-				v.block(s.From, s.To, obstacle{state: Open, reach: reachCut, wait: Wait{Cluster: m.Cluster, For: "its manifest"}})
+				v.block(s.From, s.To, obstacle{state: Open, reach: reachCut, wait: Wait{Cluster: m.Cluster, For: AwaitedManifest}})
 			}
 		}
 	}

@@ -110,7 +110,7 @@ func (v *Verdict) blockInvalid(s *segment) {
 		for _, h := range stretches {
 			o := s.explain(g, *s.invalidFrom[g].cause, h)
 			if o.state == Broken && o.unknown && v.unreadable != "" { // that cluster's summaries may name the sender
-				o = obstacle{state: Open, unknown: true, unasked: true, wait: Wait{Cluster: v.unreadable, For: "its manifest"}}
+				o = obstacle{state: Open, unknown: true, unasked: true, wait: Wait{Cluster: v.unreadable, For: AwaitedManifest}}
 			}
 			if o.of, o.reach = s.log, reachSubject; g == doubted {
 				o.reach = reachCut

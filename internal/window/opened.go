@@ -61,7 +61,8 @@ func (m *Manifest) Fulfils(opened *Manifest) bool {
 }
 
 // JoinInventories returns the inventories of the time from through to, given manifests of some times that cover it.
-func JoinInventories(parts []*Manifest, from, to int64) (joined []Inventory) {
+// Accounts says whether a host's summaries speak for any of that time.
+func JoinInventories(parts []*Manifest, from, to int64, accounts func(host string) bool) (joined []Inventory) {
 	byName := map[string]*Inventory{}
 	for _, m := range parts {
 		for _, part := range m.Inventories {
@@ -74,6 +75,11 @@ func JoinInventories(parts []*Manifest, from, to int64) (joined []Inventory) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		in := byName[name]
+		isOther := func(i Interval) bool { return !accounts(i.Host) }
+		in.Between, in.Unwatched = slices.DeleteFunc(in.Between, isOther), slices.DeleteFunc(in.Unwatched, isOther)
+		if in.Hosts = slices.DeleteFunc(in.Hosts, func(host string) bool { return !accounts(host) }); len(in.Hosts) == 0 {
+			continue
+		}
 		for _, m := range parts {
 			for _, host := range in.Hosts {
 				if !slices.ContainsFunc(m.Inventories, func(part Inventory) bool { return part.has(host) }) {

@@ -19,6 +19,7 @@ import (
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/manifests"
 	"reprise.dev/reprise/internal/store/retention"
+	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -30,6 +31,8 @@ const reachTimeout = 4 * time.Second
 type Catalog struct {
 	// Warn, if not nil, is told of each archive that a listing of spans had to do without.
 	Warn func(error)
+	// Dealer, if not nil, is called when there is too much time to judge here, for one whose workers can.
+	Dealer func() (*task.Dealer, error)
 
 	fleet     *client.Fleet
 	groups    []*client.Cluster  // the fleet's
@@ -42,6 +45,7 @@ type Catalog struct {
 	elsewhere map[*format.Summary]string    // the group of each of them that is not in a main one
 	lookAhead *lookAhead                    // if not nil, a listing keeps only what this does
 
+	few         int64 // replaces fewSummaries, if it is set
 	lookedAhead *view // see LookAhead
 
 	acceptsUnlisted bool                 // the pull in progress may lack a cluster that was taken out of the config

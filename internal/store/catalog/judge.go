@@ -84,10 +84,7 @@ func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int6
 
 // evidence reads the summaries from a horizon through an end, for a verdict on the time from through to.
 func (c *Catalog) evidence(ctx context.Context, v *view, from, to, horizon, end int64) (e seal.Evidence, err error) {
-	e.Horizon, e.RunUp, e.Sealed = horizon, c.settings.RunUp().Microseconds(), v.sealed
-	for _, m := range v.manifests { // the config may have changed since
-		e.RunUp = max(e.RunUp, m.LongestRunUp(from))
-	}
+	e.Horizon, e.RunUp, e.Sealed = horizon, c.runUp(v, from), v.sealed
 	read, err := c.summaries(ctx, v, horizon, end)
 	for _, s := range read {
 		if c.lookAhead.isWhole(s) {
@@ -98,6 +95,15 @@ func (c *Catalog) evidence(ctx context.Context, v *view, from, to, horizon, end 
 	}
 	e.Manifests, e.Unread = slices.Concat(v.manifests, v.unlistedManifests(from, to)), c.unreadGroups(v)
 	return e, err
+}
+
+// runUp returns the bound on the run-up of the time from an instant on. The config may have changed since.
+func (c *Catalog) runUp(v *view, from int64) int64 {
+	longest := c.settings.RunUp().Microseconds()
+	for _, m := range v.manifests {
+		longest = max(longest, m.LongestRunUp(from))
+	}
+	return longest
 }
 
 // evaluateWithOrigins is seal.Judge. If the evidence has the usual run-up of some time, and lacks the checkpoints of
@@ -123,7 +129,7 @@ func (c *Catalog) nameProcesses(ctx context.Context, v *view, verdict *seal.Verd
 	c.eachGroup(func(i int, cluster *client.Cluster) {
 		for _, host := range hosts {
 			stored := v.manifests[c.clusterOf(i)].Stored[host.Name]
-			if host.Cluster != cluster.Name || stored == 0 || v.failures[i] != nil {
+			if host.Cluster != cluster.Main().Name || stored == 0 || v.failures[i] != nil {
 				continue
 			}
 			entries, _, _ := cluster.Skim(ctx, client.TopicSummaries, stored, stored, 0, func(client.ID) bool { return false })

@@ -16,10 +16,10 @@ import (
 // and the result has the gaps and the absent hosts of a verdict on that whole span.
 type overview struct {
 	seal.Stretch
-	Blocks      []seal.Block
+	Blocks      seal.Blocks
 	Missing     []window.Gap
-	Hosts       []string
 	Inventories []window.Inventory
+	Hosts       map[string]seal.Stretches // the time that each has accounted for
 	Lives       []life
 }
 
@@ -33,44 +33,23 @@ type life struct {
 // overview returns that of a survey which has been planned.
 func (s *survey) overview() overview {
 	m := s.planned
-	o := overview{Stretch: seal.Stretch{From: m.From, To: m.To}, Blocks: s.blocks, Missing: m.Missing, Hosts: m.Hosts, Inventories: m.Inventories}
+	o := overview{Stretch: seal.Stretch{From: m.From, To: m.To}, Blocks: s.blocks, Missing: m.Missing, Inventories: m.Inventories, Hosts: s.promised}
 	for _, p := range m.Processes {
 		o.Lives = append(o.Lives, life{p.ID, p.Name, p.Host, p.Cluster, seal.Stretch{From: p.Segments[0].From, To: p.Segments[len(p.Segments)-1].To}})
 	}
 	return o
 }
 
-// sealed returns the time that nothing blocks.
-func (o *overview) sealed() seal.Stretches {
-	var blocked []seal.Stretch
-	for _, b := range o.Blocks {
-		if !b.Fenced {
-			blocked = append(blocked, b.Stretch)
-		}
-	}
-	return seal.Stretches{}.With(blocked...).Around(o.From, o.To)
-}
-
-// acceptsBlocks is accepts for the part of an overview that lies within a span. No host may be awaited in it.
-func (r Request) acceptsBlocks(blocks []seal.Block, span seal.Stretch) bool {
-	return r.Partial || !slices.ContainsFunc(blocks, func(b seal.Block) bool {
-		return overlap(b.Stretch, span) && !b.Fenced && (b.Absent == "" || !slices.Contains(r.AcceptAbsent, b.Absent))
-	})
-}
-
 func overlap(a, b seal.Stretch) bool { return a.From <= b.To && b.From <= a.To }
 
 // joinOverviews returns a manifest of a span that some overviews cover. Its processes have no segments.
 func joinOverviews(all []overview, span seal.Stretch) *window.Manifest {
-	absent, hosts, processes := map[string]bool{}, map[string]bool{}, map[format.ProcessID]*window.Process{}
+	hosts, processes := map[string]bool{}, map[format.ProcessID]*window.Process{}
+	var blocks seal.Blocks
 	var gaps []seal.Gap
 	var inventories []*window.Manifest
 	for _, o := range all {
-		for _, b := range o.Blocks {
-			if b.Absent != "" && overlap(b.Stretch, span) {
-				absent[b.Absent] = true
-			}
-		}
+		blocks = append(blocks, o.Blocks...)
 		for _, g := range o.Missing {
 			if g.Overlaps(span.From, span.To) {
 				gaps = append(gaps, seal.Gap{
@@ -79,8 +58,10 @@ func joinOverviews(all []overview, span seal.Stretch) *window.Manifest {
 				})
 			}
 		}
-		for _, host := range o.Hosts {
-			hosts[host] = true
+		for host, promised := range o.Hosts {
+			if len(promised.Within(span.From, span.To)) > 0 {
+				hosts[host] = true
+			}
 		}
 		for _, l := range o.Lives {
 			if overlap(l.Stretch, span) {
@@ -89,11 +70,12 @@ func joinOverviews(all []overview, span seal.Stretch) *window.Manifest {
 		}
 		inventories = append(inventories, &window.Manifest{From: o.From, To: o.To, Inventories: o.Inventories})
 	}
-	maps.DeleteFunc(hosts, func(host string, _ bool) bool { return absent[host] })
 	byName := func(a, b *window.Process) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) }
-	return &window.Manifest{
-		From: span.From, To: span.To, Absent: slices.Sorted(maps.Keys(absent)), Missing: reportGaps(seal.JoinGaps(gaps)),
-		Hosts: slices.Sorted(maps.Keys(hosts)), Inventories: window.JoinInventories(inventories, span.From, span.To),
-		Processes: slices.SortedFunc(maps.Values(processes), byName),
+	m := &window.Manifest{
+		From: span.From, To: span.To, Absent: blocks.Lacks(blocks.Span(span.From, span.To)), Missing: reportGaps(seal.JoinGaps(gaps)),
+		Inventories: window.JoinInventories(inventories, span.From, span.To, func(host string) bool { return hosts[host] }),
+		Processes:   slices.SortedFunc(maps.Values(processes), byName),
 	}
+	m.Hosts = slices.DeleteFunc(slices.Sorted(maps.Keys(hosts)), func(host string) bool { return slices.Contains(m.Absent, host) })
+	return m
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -14,141 +13,162 @@ import (
 	"reprise.dev/reprise/internal/store/client"
 )
 
+// An epoch of a large fleet takes some seconds of several cores to plan, and the removal of a host can outdate many at once. So all
+// recorders share that work, an epoch each in turn. Two others stand by for each epoch, and step in if its plan does not come.
+// Nothing is agreed between them: two that plan one epoch only repeat each other's work.
+
 const (
 	// shortestPlanned is the shortest epoch whose plans are stored. With a shorter one, planning all the time would cost the
 	// recorders more than it saves.
 	shortestPlanned = 10 * time.Second
 	// plannedEpochs is how far back a Planner fills in plans that are missing or out of date.
-	plannedEpochs = 30
-	// turnsPerEpoch is how often it looks for one.
-	turnsPerEpoch = 6
+	plannedEpochs = 60
+	// plannersPerEpoch is how many recorders may plan one epoch.
+	plannersPerEpoch = 3
+	// looksPerEpoch is how often a recorder looks, while its own epoch waits for some host's summaries.
+	looksPerEpoch = 12
 )
 
-// A Planner is one recorder's part in storing each epoch's plan. One recorder of the fleet does it. Another takes over
-// when no plan has come for a while, and two at once only repeat each other's work.
+// A Planner is one recorder's part in storing each epoch's plan.
 type Planner struct {
 	Fleet    *client.Fleet
 	Settings config.Recording
 	Name     string // the recorder's
 	Log      *slog.Logger
 
-	tries map[int64]try // by the last instant of an epoch
+	place, recorders int           // its own, among so many of all groups
+	tries            map[int64]try // by the last instant of an epoch that has no plan
 }
 
-// A try is the latest attempt to plan an epoch. Each waits twice as long as the one before, since time that is not
+// A try is the next attempt to plan an epoch. Each waits twice as long as the one before, since time that is not
 // sealed may go on changing for minutes.
 type try struct {
-	next int64 // the fleet's time before which there is no other
+	next int64 // the fleet's time before which there is none
 	wait int64
 }
 
 // Run plans until ctx ends.
 func (p *Planner) Run(ctx context.Context) {
-	var names []string
-	for _, cluster := range p.Fleet.Clusters {
-		names = append(names, cluster.Names()...)
-	}
-	place, settings, epoch := slices.Index(names, p.Name), p.Settings, p.Settings.CheckpointEvery
+	settings := p.Settings
 	settings.Archive = "" // the recent past is not only there
 	c, err := open(p.Fleet, settings)
-	if place < 0 || err != nil || !c.storesPlans() {
+	if err != nil || !c.storesPlans() {
 		return
 	}
-	own := p.Fleet.Clusters[slices.IndexFunc(p.Fleet.Clusters, func(c *client.Cluster) bool { return slices.Contains(c.Names(), p.Name) })]
-	var latest client.ID
-	quiet, failing := time.Now(), false
-	for rest := epoch / turnsPerEpoch; client.Sleep(ctx, rest); {
-		rest = epoch / turnsPerEpoch
-		id, by := latestHead(ctx, own)
-		if id != latest {
-			latest, quiet = id, time.Now()
+	var own *client.Cluster
+	for _, group := range c.groups {
+		if i := slices.Index(group.Names(), p.Name); i >= 0 {
+			own, p.place = group, p.recorders+i
 		}
-		if by != p.Name && time.Since(quiet) < time.Duration(2*place)*epoch {
-			rest = epoch
-			continue
-		}
+		p.recorders += len(group.Names())
+	}
+	for rest, failing := settings.CheckpointEvery/looksPerEpoch, false; own != nil && client.Sleep(ctx, rest); {
 		began := time.Now()
-		tried, err := p.turn(ctx, c, own)
-		if tried { // there may be more to fill in
-			rest = p.Settings.CutEvery
-		}
+		rest, err = p.turn(ctx, c, own)
 		c.parsed, c.elsewhere, c.listed = nil, nil, seal.Stretch{} // the next turn would use little of it
 		if err != nil && !failing && ctx.Err() == nil {
 			p.Log.Warn("cannot store an epoch's plan, so opening that time will be slower; still trying", "error", err)
 		}
-		failing, quiet, rest = err != nil, time.Now(), max(rest, time.Since(began))
+		failing, rest = err != nil, max(rest, time.Since(began))
 	}
 }
 
-// latestHead returns the id of a cluster's latest head, and its author; or zero values.
-func latestHead(ctx context.Context, cluster *client.Cluster) (_ client.ID, by string) {
-	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
-	defer cancel()
-	listing, _ := cluster.Last(ctx, client.TopicPlans, math.MaxInt64, 1) // one that fails has no entries
-	for _, e := range listing.Entries {
-		if h := parseHead(e); h != nil {
-			return e.ID, h.By
+// rank returns 0 if an epoch is this recorder's own, and otherwise how many come before it. Those are far apart in the
+// fleet's list, and so seldom fail together. It returns false if the epoch is none of its concern.
+func (p *Planner) rank(epoch int64) (int64, bool) {
+	n := int64(max(p.recorders, 1))
+	for rank := range min(n, plannersPerEpoch) {
+		if (epoch+rank*max(n/plannersPerEpoch, 1))%n == int64(p.place) {
+			return rank, true
 		}
 	}
-	return client.ID{}, ""
+	return 0, false
 }
 
-// turn plans the latest epoch that is settled, has no plan that stands, and has not been tried lately, if there is one.
-func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) (tried bool, _ error) {
+// turn plans the latest epoch that is settled, has no plan that stands, and is due, if there is one. It returns how long to rest.
+func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) (rest time.Duration, _ error) {
+	epoch := c.settings.CheckpointEvery
 	v, err := c.look(ctx)
 	if err != nil {
-		return false, err
+		return epoch / 2, err
 	}
-	settled := v.now
+	settled, length := v.now, epoch.Microseconds()
 	for _, m := range v.manifests {
 		settled = min(settled, m.Settled())
 	}
-	length := c.settings.CheckpointEvery.Microseconds()
-	recent := seal.Stretch{From: max(v.began, v.now-plannedEpochs*length), To: settled - slack.Microseconds()}
-	if recent.From > recent.To {
-		return false, nil
+	recent := seal.Stretch{From: max(v.began, v.now-plannedEpochs*length), To: v.now}
+	heads, err := c.standingHeads(ctx, v, recent)
+	if err != nil {
+		return epoch / 2, err
 	}
 	planned := map[int64]bool{}
-	for _, h := range c.standingHeads(ctx, v, recent) {
+	for _, h := range heads {
 		planned[h.To] = true
 	}
 	if p.tries == nil {
 		p.tries = map[int64]try{}
 	}
-	maps.DeleteFunc(p.tries, func(to int64, _ try) bool { return to < recent.From })
-	from, to, _ := c.epochs(recent.To-length, 0, 0)
-	for ; to >= recent.From; from, to = from-length, to-length {
-		span := seal.Stretch{From: v.start(from, to), To: to}
-		if planned[to] || p.tries[to].next > v.now || !v.isPlain(span) {
+	maps.DeleteFunc(p.tries, func(to int64, _ try) bool { return to < recent.From || planned[to] })
+
+	wake := v.now + length
+	for _, span := range slices.Backward(c.Epochs(recent.From, recent.To)) {
+		rank, concerns := p.rank(span.To / length)
+		span.From = v.start(span.From, span.To)
+		if !concerns || planned[span.To] || !v.isPlain(span) {
 			continue
 		}
-		wait := max(2*p.tries[to].wait, length/2)
-		p.tries[to] = try{v.now + wait, wait}
-		return true, p.plan(ctx, c, v, own, span)
+		if ripe := span.To + slack.Microseconds(); ripe > settled {
+			if rank == 0 {
+				wake = min(wake, max(ripe+(2*c.settings.CutEvery).Microseconds(), v.now+length/looksPerEpoch))
+			}
+			continue
+		}
+		next, known := p.tries[span.To]
+		if !known {
+			next = try{next: v.now + rank*length, wait: (1 + 2*rank) * length / 2}
+		}
+		if next.next <= v.now {
+			p.tries[span.To] = try{v.now + next.wait, 2 * next.wait}
+			return 0, p.plan(ctx, c, v, own, span) // there may be more to fill in
+		}
+		p.tries[span.To], wake = next, min(wake, next.next)
 	}
-	return false, nil
+	return max(time.Duration(wake-v.now)*time.Microsecond, c.settings.CutEvery), nil
 }
 
-// plan stores the plan of an epoch and its seal, unless something of that time is awaited.
+// plan stores the seals of an epoch, and its plan unless a host that is running may yet change that.
 func (p *Planner) plan(ctx context.Context, c *Catalog, v *view, own *client.Cluster, span seal.Stretch) error {
 	v.thorough, v.followsCheckpoints = true, true
-	s, err := c.survey(ctx, v, Request{Partial: true}, span.From, span.To)
-	if err != nil || s.wanting != nil || !v.isPlain(span) || len(v.skipped) > 0 || slices.Contains(v.unsure, true) {
+	s, err := c.survey(ctx, v, Request{Partial: true, outOfTime: true}, span.From, span.To)
+	if err != nil {
 		return err
 	}
-	if s.State == seal.Open || len(s.Waits) > 0 || s.endOpen && len(s.Absent) == 0 || s.planned.Whole() != nil || s.planned.Ended() != nil {
-		return nil
-	}
-	h := &head{By: p.Name, overview: s.overview(), Silent: slices.SortedFunc(maps.Keys(v.lack.summaries), hostid.Compare)}
-	h.Premises = v.premises(h)
-	if found := h.sealed().Without(v.sealed); len(found) > 0 {
+	h := &head{Stretch: span, Blocks: s.blocks, Reach: span.To + slack.Microseconds(), RunUp: c.runUp(v, span.From)}
+	if found := h.Blocks.Sealed(h.From, h.To).Without(v.sealed); len(found) > 0 {
 		v.addSeals(found)
 		if err := c.putSeals(ctx, v); err != nil {
 			return err
 		}
 	}
-	if !v.stands(h) { // a stored seal says more than the summaries do now
+	if len(v.skipped) > 0 || slices.Contains(v.unsure, true) || s.endOpen && len(s.Absent) == 0 || s.planned.Whole() != nil || s.planned.Ended() != nil {
 		return nil
 	}
-	return c.storePlan(ctx, own, h, s.planned)
+	if v.lack.anyone {
+		h.Reach = h.To + h.RunUp
+	}
+	h.Silent = slices.Concat(slices.Collect(maps.Keys(v.lack.summaries)), slices.Collect(maps.Keys(v.lack.uploads)), s.unclosed, s.end.Awaited)
+	slices.SortFunc(h.Silent, hostid.Compare)
+	h.Silent = slices.Compact(h.Silent)
+	h.Premises = v.premises(h)
+	awaitsCluster := slices.ContainsFunc(s.Waits, func(w seal.Wait) bool { return w.For == seal.AwaitedManifest })
+	if awaitsCluster || slices.ContainsFunc(h.Silent, v.isRunning) || !v.stands(h) { // a stored seal may say more than the summaries do now
+		return nil
+	}
+	return c.storePlan(ctx, own, h, s.overview(), s.planned)
+}
+
+// isRunning reports whether a host is neither fenced nor removed.
+func (v *view) isRunning(host hostid.ID) bool {
+	member, known := seal.Sight(v.manifests, host.Cluster).Latest(host.Name)
+	return known && member.Until == 0
 }

@@ -178,8 +178,14 @@ func (s *Sealer) digest(v *view, verdict *seal.Verdict, from, to int64) digest {
 		unsealed = seal.Span{Holes: earlier}.Then(verdict.Span(max(from, sealed+1), to))
 	}
 	s.holes = unsealed.Holes
-	d := digest{By: s.Name, Now: v.now, Sealed: sealed, State: uint8(unsealed.State), Holes: most(unsealed.Holes), Waits: most(unsealed.Waits), Absent: most(unsealed.Absent)}
-	for _, p := range most(s.peers) {
+	d := digestOf(v.now, sealed, unsealed, s.peers)
+	d.By = s.Name
+	return d
+}
+
+func digestOf(now, sealed int64, unsealed seal.Span, peers []seal.Peer) digest {
+	d := digest{Now: now, Sealed: sealed, State: uint8(unsealed.State), Holes: most(unsealed.Holes), Waits: most(unsealed.Waits), Absent: most(unsealed.Absent)}
+	for _, p := range most(peers) {
 		d.Peers = append(d.Peers, digestPeer{p, uint8(p.State)})
 	}
 	return d

@@ -98,6 +98,9 @@ func (c *Catalog) storeSeals(ctx context.Context, v *view, spans []seal.Span) []
 	if !slices.Contains(v.failures[:len(v.manifests)], nil) { // it was all read from the archive, which does not change
 		unstored = nil
 	}
+	if len(unstored) > 0 && time.Since(v.taken) > c.settings.CutEvery && c.isCostly(v, unstored) { // the Sealer has usually stored it since
+		unstored, _ = c.unstored(ctx, v, unstored)
+	}
 	ctx, cancel := context.WithTimeout(ctx, max(minSealTimeout, 4*time.Since(v.taken)))
 	defer cancel()
 	for i, cluster := range c.fleet.Clusters {

@@ -72,7 +72,8 @@ func (c *Catalog) evaluateSpans(ctx context.Context, v *view, from, to int64) ([
 	for _, s := range known.Within(from, to).Without(v.expired) {
 		spans = append(spans, seal.Span{From: s.From, To: s.To})
 	}
-	for rest := known.With(v.expired...).Around(from, to); len(rest) > 0; {
+	judged, rest := c.spansFromElsewhere(ctx, v, known.With(v.expired...).Around(from, to))
+	for spans = append(spans, judged...); len(rest) > 0; {
 		// One reading of the evidence serves all the stretches that fall within a page.
 		from := rest[0].From
 		end := c.pageEnd(ctx, v, from, to)
@@ -100,10 +101,51 @@ func (c *Catalog) evaluateSpans(ctx context.Context, v *view, from, to int64) ([
 	return seal.Join(spans), nil
 }
 
+// spansFromElsewhere divides some time by stored plans and on workers, if there is too much of it to judge here. It also returns what is left.
+func (c *Catalog) spansFromElsewhere(ctx context.Context, v *view, times seal.Stretches) (spans []seal.Span, rest seal.Stretches) {
+	if !c.isCostly(v, times) {
+		return nil, times
+	}
+	if len(v.only) == 0 && len(c.destroyed) == 0 {
+		heads, _ := c.standingHeads(ctx, v, seal.Stretch{From: times[0].From, To: times[len(times)-1].To}) // without them, the summaries are read
+		for _, h := range heads {
+			for _, s := range times.Within(h.From, h.To) {
+				spans = append(spans, h.Blocks.Spans(s.From, s.To)...)
+			}
+			times = times.Without(seal.Stretches{h.Stretch})
+		}
+	}
+	if d := c.workersFor(ctx, v, times); d != nil && len(c.destroyed) == 0 {
+		if found, ok := c.deal(ctx, d, spansKind, pageRequest{Only: v.only}, c.pages(v, times)); ok {
+			v.matched = v.matched || found.Matched
+			return append(spans, found.Spans...), nil
+		}
+	}
+	return spans, times
+}
+
+func (c *Catalog) spansOfPage(ctx context.Context, page pageRequest, _ func()) (found findings, _ error) {
+	from, to := page.Times[0].From, page.Times[len(page.Times)-1].To
+	v, err := c.lookFor(ctx, between(from, to))
+	if err != nil {
+		return found, err
+	}
+	v.only, v.thorough = page.Only, len(page.Only) > 0
+	spans, err := c.evaluateSpans(ctx, v, from, to)
+	for _, s := range spans { // the command may know of other seals, or of other heads
+		for _, asked := range page.Times.Within(s.From, s.To) {
+			s.From, s.To = asked.From, asked.To
+			found.Spans = append(found.Spans, s)
+		}
+	}
+	found.Matched = v.matched
+	return found, err
+}
+
 // pageEnd returns the end of the page that begins at an instant. Time in which no host wrote a summary
 // takes no memory, so such a page is doubled until it would hold one.
 func (c *Catalog) pageEnd(ctx context.Context, v *view, from, to int64) int64 {
-	end := from + page.Microseconds()
+	end := from + c.pageLength(v, page)
 	for end < to && c.isEmpty(ctx, v, from+1, 2*end-from) {
 		end = 2*end - from
 	}

@@ -75,6 +75,9 @@ func (c *Catalog) Status(ctx context.Context) (*Status, error) {
 	status := &Status{Now: v.now, view: v}
 	if status.takeDigest(digests) {
 		status.digest = &digests[0]
+	} else if d := c.digestFromWorkers(ctx, v); d != nil {
+		status.digest = d
+		status.use(*d)
 	} else if err := c.evaluateStatus(ctx, v, status); err != nil {
 		return nil, err
 	}
@@ -108,9 +111,39 @@ func (s *Status) takeDigest(digests []digest) bool {
 	if isStale || d.Sealed != 0 && len(s.view.sealed.Within(d.Sealed, d.Sealed)) == 0 {
 		return false
 	}
+	s.use(d)
+	return true
+}
+
+func (s *Status) use(d digest) {
 	s.SealedThrough = d.Sealed
 	s.Unsealed = seal.Span{From: d.Sealed + 1, To: d.Now - usualLag.Microseconds(), State: seal.State(d.State), Holes: d.Holes, Waits: d.Waits, Absent: d.Absent}
-	return true
+}
+
+// digestFromWorkers returns nil unless the fleet is too large to judge here, and a worker that is running has done it.
+func (c *Catalog) digestFromWorkers(ctx context.Context, v *view) *digest {
+	lately := seal.Stretches{{From: v.now - Lately.Microseconds(), To: v.now}}
+	finding, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	d := c.workersFor(finding, v, lately)
+	if d == nil {
+		return nil
+	}
+	found, _ := c.deal(ctx, d, statusKind, pageRequest{}, []seal.Stretches{lately})
+	return found.Digest
+}
+
+func (c *Catalog) statusOfNow(ctx context.Context, _ pageRequest, _ func()) (findings, error) {
+	v, err := c.look(ctx)
+	if err != nil {
+		return findings{}, err
+	}
+	s := &Status{Now: v.now, view: v}
+	if err := c.evaluateStatus(ctx, v, s); err != nil {
+		return findings{}, err
+	}
+	peers, err := c.RecentPeers(ctx, s)
+	return findings{Digest: new(digestOf(v.now, s.SealedThrough, s.Unsealed, peers))}, err
 }
 
 func (v *view) sealedThrough() int64 {
@@ -139,16 +172,34 @@ func (c *Catalog) evaluateStatus(ctx context.Context, v *view, status *Status) (
 		from = max(status.SealedThrough+1, spans[0].From)
 	}
 	if from <= to || v.unreachable() {
-		verdict, err := c.evaluateStates(ctx, v, min(from, to), to)
-		if err != nil {
+		if status.Unsealed, err = c.spanOf(ctx, v, min(from, to), to); err != nil {
 			return err
 		}
-		status.Unsealed = verdict.Span(min(from, to), to)
 		if v.lagging != "" {
 			status.Unsealed = status.Unsealed.Then(seal.Span{To: to, State: seal.Open, Waits: []seal.Wait{{Cluster: v.lagging, For: awaitedSeal}}})
 		}
 	}
 	return nil
+}
+
+// spanOf judges as one the time from through to, which has no stored seal.
+func (c *Catalog) spanOf(ctx context.Context, v *view, from, to int64) (seal.Span, error) {
+	whole := seal.Span{From: from}
+	if latest := to - c.settings.CheckpointEvery.Microseconds(); from < latest && c.isCostly(v, seal.Stretches{{From: from, To: to}}) {
+		spans, err := c.evaluateSpans(ctx, v, from, latest-1)
+		if err != nil {
+			return whole, err
+		}
+		for _, s := range spans {
+			whole = whole.Then(s)
+		}
+		from = latest
+	}
+	verdict, err := c.evaluateStates(ctx, v, from, to)
+	if err != nil {
+		return whole, err
+	}
+	return whole.Then(verdict.Span(from, to)), nil
 }
 
 // copiedWithAllGaps returns what a cluster's archive holds. Its gaps include the time that was lost with the recorders before it was copied.

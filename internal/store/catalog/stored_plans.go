@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 
@@ -13,99 +12,67 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostid"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/window"
 )
 
 // Judging and planning some time means reading every host's summaries of it, and of its run-up. A recorder does that once
-// for each epoch (planner.go), and stores the result: a signed head in every group, and the plan itself in its own.
+// for each epoch (planner.go), and stores the result: a signed head and an overview in every group, and the plan itself in its own.
 //
-// Invariant: a stored plan is only a cache. It is used to accept a span and never to refuse one, and only while the fleet
-// still says all that it said when the plan was made. In any doubt the summaries are read.
+// Invariant: a stored plan is only a cache. It is used only while the fleet still says all that it said when the plan
+// was made (premises.go). In any doubt the summaries are read.
 
 // headVersion names the form of a head and of its plan. One of any other version is passed over. Raise it in each
 // release whose plans say more, or else a client would take an older recorder's silence for an empty answer.
-const headVersion = 1
+const headVersion = 2
 
 // planPiece is how many bytes of a plan one item holds, before they are compressed.
 const planPiece = 2 << 20
 
-// A head describes the stored plan of one epoch. It is listed under the plan's last instant.
+// A head has the verdict on one epoch, and names its stored plan. It is listed under the plan's last instant.
 type head struct {
 	Version int
-	By      string // the recorder
-	overview
-	// Silent lists the hosts whose next summaries, however late they come, could change the verdict.
-	Silent []hostid.ID
+	seal.Stretch
+	Blocks seal.Blocks
+
+	// Silent lists the hosts whose next summaries, however late they come, could change the verdict. Of all others,
+	// only what happened by Reach could. RunUp is that of the evidence.
+	Silent       []hostid.ID
+	Reach, RunUp int64
 	// Premises is what view.premises gave.
 	Premises format.Hash
 
-	Group  string        // that holds the pieces
-	Pieces []format.Hash // of window.Manifest.EncodePlan
+	Overview format.Hash   // of its JSON
+	Group    string        // that holds the pieces
+	Pieces   []format.Hash // of window.Manifest.EncodePlan; there are none if no process ran
 }
 
-// premises identifies all that the manifests say which bears on a head, and can still change.
-func (v *view) premises(h *head) format.Hash {
-	reach := h.To + slack.Microseconds()
-	var said []any
-	for _, m := range slices.SortedFunc(slices.Values(v.manifests), byCluster) {
-		said = append(said, m.Roster.PeerNames, m.Disproved().Within(h.From, reach))
-		if len(h.Blocks) == 0 { // sealed time stays so
-			continue
-		}
-		r := m.Roster
-		said = append(said, r.Removals, r.Declarations, behind(m.Stored, reach), behind(m.Chains, reach))
-		for _, member := range r.Members {
-			if member.Since <= reach {
-				said = append(said, member.Host, member.Since, member.Until != 0 && member.Until <= reach)
-			}
-		}
-		for _, host := range h.Silent {
-			if host.Cluster == m.Cluster {
-				said = append(said, m.Stored[host.Name])
-			}
-		}
-	}
-	text, _ := json.Marshal(said) // strings and integers always encode
-	return format.Sum(text)
-}
-
-func byCluster(a, b seal.Manifest) int {
-	return hostid.Compare(hostid.ID{Cluster: a.Cluster}, hostid.ID{Cluster: b.Cluster})
-}
-
-// behind returns the promises that end before a time.
-func behind(promises map[string]int64, t int64) map[string]int64 {
-	promises = maps.Clone(promises)
-	maps.DeleteFunc(promises, func(_ string, through int64) bool { return through >= t })
-	return promises
-}
-
-// isPlain reports whether a view gives no reason to judge some time afresh: every group answered, and none may have lost or deleted any of it.
+// isPlain reports whether a view gives no reason to judge some time afresh: every group answered, and none has deleted any of it.
+// Time that is only doubted is plain, since a head is used only if every group has it.
 func (v *view) isPlain(span seal.Stretch) bool {
 	failed := slices.ContainsFunc(v.failures, func(err error) bool { return err != nil })
-	lacking := v.allDoubted().With(v.expired...).Within(span.From, span.To)
-	return !failed && len(v.destroyed) == 0 && len(lacking) == 0 && len(v.archiveWaits()) == 0 && v.checkKept(span.From, span.To) == nil
+	return !failed && len(v.destroyed) == 0 && len(v.archiveWaits()) == 0 && v.checkKept(span.From, span.To) == nil
 }
 
 // stands reports whether a head says what judging its time again would.
 func (v *view) stands(h *head) bool {
-	return h.Premises == v.premises(h) && slices.Equal(h.sealed(), v.sealed.Within(h.From, h.To))
+	return v.isPlain(h.Stretch) && slices.Equal(h.Blocks.Sealed(h.From, h.To), v.sealed.Within(h.From, h.To)) && h.Premises == v.premises(h)
 }
 
 // heads returns the heads that are listed from one time through another. It leaves out any that some group lacks, since a group
 // that has lost a head may have lost its summaries.
-func (c *Catalog) heads(ctx context.Context, from, to int64) (heads []*head) {
-	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+func (c *Catalog) heads(ctx context.Context, from, to int64) (heads []*head, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*reachTimeout)
 	defer cancel()
-	lists := make([][]client.Entry, len(c.groups))
+	lists, failures := make([][]client.Entry, len(c.groups)), make([]error, len(c.groups))
 	c.eachGroup(func(i int, group *client.Cluster) {
 		turn, known := -1, func(client.ID) bool { return i > 0 }
 		if i == 0 { // the nearest sends them, and the others only say which they have
 			turn = 0
 		}
-		lists[i], _, _ = group.Skim(ctx, client.TopicPlans, from, to, turn, known) // one that fails has none
+		lists[i], _, failures[i] = group.Skim(ctx, client.TopicPlans, from, to, turn, known)
 	})
 	holders := map[client.ID]int{}
 	for _, e := range slices.Concat(lists...) {
@@ -116,12 +83,15 @@ func (c *Catalog) heads(ctx context.Context, from, to int64) (heads []*head) {
 			heads = append(heads, h)
 		}
 	}
-	return heads
+	return heads, errors.Join(failures...)
 }
 
 // standingHeads returns in order one head that stands, if there is any, for each epoch with some time of a span.
-func (c *Catalog) standingHeads(ctx context.Context, v *view, span seal.Stretch) (standing []*head) {
-	heads := c.heads(ctx, span.From, min(span.To, math.MaxInt64/2)+c.settings.CheckpointEvery.Microseconds())
+func (c *Catalog) standingHeads(ctx context.Context, v *view, span seal.Stretch) (standing []*head, _ error) {
+	if !c.storesPlans() || !v.isPlain(seal.Stretch{From: v.now, To: v.now}) {
+		return nil, nil
+	}
+	heads, err := c.heads(ctx, span.From, min(span.To, math.MaxInt64/2)+c.settings.CheckpointEvery.Microseconds())
 	slices.SortFunc(heads, func(a, b *head) int { return int(a.To - b.To) })
 	for _, h := range heads {
 		follows := len(standing) == 0 || standing[len(standing)-1].To <= h.From // neighbours share an instant
@@ -129,7 +99,7 @@ func (c *Catalog) standingHeads(ctx context.Context, v *view, span seal.Stretch)
 			standing = append(standing, h)
 		}
 	}
-	return standing
+	return standing, err
 }
 
 // parseHead returns nil if an entry is not a head of this version.
@@ -152,8 +122,8 @@ func (c *Catalog) storedPlan(ctx context.Context, v *view, from, to int64) *wind
 	if !c.storesPlans() || to > v.now || to-from > c.settings.CheckpointEvery.Microseconds() || !v.isPlain(span) {
 		return nil
 	}
-	heads := c.heads(ctx, to, to)
-	i := slices.IndexFunc(heads, func(h *head) bool { return h.Stretch == span && len(h.Lives) > 0 && v.stands(h) })
+	heads, _ := c.heads(ctx, to, to) // without them, the summaries are read
+	i := slices.IndexFunc(heads, func(h *head) bool { return h.Stretch == span && len(h.Pieces) > 0 && v.stands(h) })
 	if i < 0 {
 		return nil
 	}
@@ -196,31 +166,60 @@ func (c *Catalog) fetchPlan(ctx context.Context, h *head) (*window.Manifest, err
 	return window.ParsePlan(slices.Concat(pieces...))
 }
 
-// storePlan stores a head's plan in one group, and then the head in all.
-func (c *Catalog) storePlan(ctx context.Context, own *client.Cluster, h *head, plan *window.Manifest) error {
-	encoded, err := plan.EncodePlan()
+// overviewsOf returns those of some heads' overviews that can be had. The heads are in order.
+func (c *Catalog) overviewsOf(ctx context.Context, heads []*head) []overview {
+	if len(heads) == 0 {
+		return nil
+	}
+	entries, _, _ := c.groups[0].Skim(ctx, client.TopicOverviews, heads[0].To, heads[len(heads)-1].To, 0, func(client.ID) bool { return false }) // one that fails has none
+	stored := map[format.Hash][]byte{}
+	for _, e := range entries {
+		stored[format.Sum(e.Summary)] = e.Summary // only the head is signed
+	}
+	overviews := make([]overview, len(heads))
+	parallel.For(len(heads), func(i int) {
+		var o overview
+		if text, err := unpack(stored[heads[i].Overview]); err == nil && json.Unmarshal(text, &o) == nil {
+			o.Blocks = heads[i].Blocks
+			overviews[i] = o
+		}
+	})
+	return slices.DeleteFunc(overviews, func(o overview) bool { return o.To == 0 })
+}
+
+// storePlan stores a head's plan in one group, and then its overview and itself in all.
+func (c *Catalog) storePlan(ctx context.Context, own *client.Cluster, h *head, o overview, plan *window.Manifest) error {
+	h.Version, h.Group = headVersion, own.Name
+	if len(plan.Processes) > 0 {
+		encoded, err := plan.EncodePlan()
+		if err != nil {
+			return err
+		}
+		for piece := range slices.Chunk(encoded, planPiece) {
+			note := client.Note(client.TopicPlanPieces, h.To, pack(piece))
+			if err := own.Put(ctx, note); err != nil {
+				return err
+			}
+			h.Pieces = append(h.Pieces, note.ID)
+		}
+	}
+	o.Blocks = nil // the head has them
+	text, err := json.Marshal(o)
 	if err != nil {
 		return err
 	}
-	h.Version, h.Group = headVersion, own.Name
-	for piece := range slices.Chunk(encoded, planPiece) {
-		note := client.Note(client.TopicPlanPieces, h.To, pack(piece))
-		if err := own.Put(ctx, note); err != nil {
-			return err
-		}
-		h.Pieces = append(h.Pieces, note.ID)
-	}
-	text, err := json.Marshal(h)
-	if err != nil {
+	described := client.Note(client.TopicOverviews, h.To, pack(text))
+	h.Overview = described.ID
+	if text, err = json.Marshal(h); err != nil {
 		return err
 	}
 	note, failures := client.Note(client.TopicPlans, h.To, pack(text)), make([]error, len(c.groups))
-	c.eachGroup(func(i int, group *client.Cluster) { failures[i] = group.Put(ctx, note) })
+	c.eachGroup(func(i int, group *client.Cluster) { failures[i] = group.Put(ctx, described, note) })
 	return errors.Join(failures...)
 }
 
 // mostUnpacked bounds a head or a piece.
-const mostUnpacked = 64 << 20
+const mostUnpacked = 256 << 20
 
 // pack and unpack keep no compressor, since each is used about once a minute or once a command.
 func pack(plain []byte) []byte {

@@ -3,8 +3,10 @@ package catalog
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -20,25 +22,33 @@ import (
 )
 
 // planAll has a recorder store every plan that it can.
-func (p past) planAll(t *testing.T) {
+func (p past) planAll(t testing.TB) {
 	fleet := p.recorders.Dial(config.RoleRecorder)
 	c, planner := must.Get(open(fleet, p.settings)), &Planner{Name: "us-r1", Log: slog.Default()}
-	for range careersLast/minute + 1 {
-		must.Get(planner.turn(t.Context(), c, fleet.Cluster("us")))
+	for must.Get(planner.turn(t.Context(), c, fleet.Cluster("us"))) == 0 {
 	}
 }
 
 // verdictOf is what a user is told of a span.
 func verdictOf(m *window.Manifest, err error) string {
-	if err != nil {
+	if r, ok := errors.AsType[*Refusal](err); ok {
+		return fmt.Sprint("refused: ", statesOf([]seal.Span{r.Span}), "; nearest: ", statesOf(r.Nearest))
+	} else if err != nil {
 		return fmt.Sprintf("%#v", err.Error())
 	}
 	return string(must.Get(json.Marshal([]any{m.From, m.To, append([]string{}, m.Absent...), append([]window.Gap{}, m.Missing...), m.Sealed()})))
 }
 
-// unwatched returns that time of one manifest, for the hosts of another.
-func unwatched(m, of *window.Manifest) []window.Interval {
-	return slices.DeleteFunc(slices.Clone(m.Inventories[0].Unwatched), func(i window.Interval) bool { return !slices.Contains(of.Inventories[0].Hosts, i.Host) })
+// statesOf is what a user is told of some spans. A hole's extent is left out, since that depends on how much is judged at once.
+func statesOf(spans []seal.Span) (states []string) {
+	for _, s := range spans {
+		holes := map[string]bool{}
+		for _, h := range s.Holes {
+			holes[h.Process.Name+" on "+h.Process.Host+": "+h.Cause] = true
+		}
+		states = append(states, fmt.Sprintln(s.From, s.To, s.State, s.Absent, s.Waits, slices.Sorted(maps.Keys(holes))))
+	}
+	return states
 }
 
 // opensAsItPulls compares the two on random spans, and returns how many were opened with no summary read.
@@ -59,8 +69,8 @@ func (p past) opensAsItPulls(t *testing.T, dice *rand.Rand) (fromStored int) {
 		if got, want := verdictOf(opened, err), verdictOf(pulled, pullErr); got != want {
 			t.Fatalf("%+v opens as\n%s\nand pulls as\n%s", r, got, want)
 		}
-		if err == nil && !slices.Equal(unwatched(opened, pulled), unwatched(pulled, pulled)) {
-			t.Fatalf("%+v opens with the inventories %+v, and pulls with %+v", r, opened.Inventories, pulled.Inventories)
+		if err == nil && fmt.Sprint(opened.Hosts, opened.Inventories) != fmt.Sprint(pulled.Hosts, pulled.Inventories) {
+			t.Fatalf("%+v opens with %v and %+v, and pulls with %v and %+v", r, opened.Hosts, opened.Inventories, pulled.Hosts, pulled.Inventories)
 		}
 		if err == nil && !pulled.Fulfils(opened.AsOpened(window.Opened{})) {
 			t.Fatalf("%+v is opened with more than is pulled", r)
@@ -143,10 +153,10 @@ func TestAStoredPlanIsTheOneThatSummariesGiveOrIsNotUsed(t *testing.T) {
 		must.Do(t, us.Put(t.Context(), rubbish))
 		for minutes, piece := range map[float64]format.Hash{7.5: {1}, 8.5: rubbish.ID} {
 			_, to, _ := p.epochs(p.at(minutes), 0, 0)
-			h := p.heads(t.Context(), to, to)[0]
+			h := must.Get(p.heads(t.Context(), to, to))[0]
 			h.Premises, h.Pieces = v.premises(h), []format.Hash{piece}
 			must.Do(t, us.Put(t.Context(), client.Note(client.TopicPlans, to, pack(must.Get(json.Marshal(h))))))
-			if !slices.ContainsFunc(p.heads(t.Context(), to, to), v.stands) || isStored(minutes) {
+			if !slices.ContainsFunc(must.Get(p.heads(t.Context(), to, to)), v.stands) || isStored(minutes) {
 				t.Errorf("the damaged plan of minute %v was not tried, or was used", minutes)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/window"
 )
@@ -26,10 +27,13 @@ type survey struct {
 	start   start
 	lacks   []string
 	gaps    []seal.Gap
-	blocks  []seal.Block
+	blocks  seal.Blocks
 	only    seal.Selection
 	peers   *format.PeerTable
 	chunks  map[string][]format.Hash // those that each group's summaries name
+
+	unclosed []hostid.ID
+	promised map[string]seal.Stretches // by host: the time of the span that its summaries speak for
 
 	// These are set once every page is accepted.
 	end     clockbounds.Cut
@@ -41,10 +45,10 @@ type survey struct {
 // and a window needs the segments that any of its instants need. So the pages' results can be joined.
 func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64) (*survey, error) {
 	s := &survey{Span: seal.Span{From: from}, digest: window.NewDigest(from, to), closure: seal.Closure{}, chunks: map[string][]format.Hash{}}
-	s.only = r.Only
+	s.only, s.promised = r.Only, map[string]seal.Stretches{}
 	var added map[*format.Summary]bool // those of the page before
 	for done := false; !done; from = s.To + 1 {
-		end := from + pullPage.Microseconds() - 1
+		end := from + c.pageLength(v, pullPage) - 1
 		if done = end >= to || end >= v.now; done { // there are no summaries of the future
 			end = to
 		}
@@ -64,10 +68,12 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 		s.closure.Add(verdict.Closure(from, end))
 		s.gaps = seal.JoinGaps(append(s.gaps, verdict.Gaps(from, end)...))
 		s.blocks = append(s.blocks, verdict.Blocks(from, end)...)
+		s.unclosed = append(s.unclosed, verdict.Unclosed(from, end)...)
 		if from == s.From {
 			s.start = startOf(v, verdict, page)
 		}
 		s.lacks = verdict.Lacks(s.Span)
+		s.notePromises(verdict.Summaries(), from, end)
 
 		summaries, before := append(verdict.Summaries(), verdict.OriginSummaries(s.closure)...), added
 		added = make(map[*format.Summary]bool, len(summaries))
@@ -86,6 +92,20 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 		}
 	}
 	return s, nil
+}
+
+// notePromises takes in the summaries of a page, of which each host's are in order.
+func (s *survey) notePromises(summaries []*format.Summary, from, to int64) {
+	for _, summary := range summaries {
+		promise, own := seal.Stretch{From: max(from, min(summary.Since+1, summary.Time)), To: min(to, summary.Time)}, s.promised[summary.Host]
+		if n := len(own) - 1; promise.From > promise.To {
+			continue
+		} else if n >= 0 && own[n].To+1 == promise.From {
+			own[n].To = promise.To
+		} else {
+			s.promised[summary.Host] = own.With(promise)
+		}
+	}
 }
 
 // add takes in some summaries. Elsewhere is as in a Catalog.

@@ -55,7 +55,8 @@ const (
 	TopicLedgers   = "ledgers"   // a cluster's pins; these are only on its hosts
 	TopicMarks     = "marks"     // how much is copied; these are only in the archive
 
-	TopicPlanPieces = "plans/pieces" // the plans themselves, which their heads name by hash
+	TopicPlanPieces = "plans/pieces"    // the plans themselves, which their heads name by hash
+	TopicOverviews  = "plans/overviews" // what opening a window needs of each plan; likewise
 )
 
 // Nor may any but recorders write these, which have an item for each cut.
