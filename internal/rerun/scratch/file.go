@@ -31,6 +31,9 @@ type entry struct {
 	OnlyRecordedClients bool              `yaml:"only_recorded_clients"`
 	NoExpiry            []string          `yaml:"no_expiry"`
 	Settings            map[string]string `yaml:"settings"`
+
+	archive postgres.Archive // these are as in a postgres.Engine
+	kept    string
 }
 
 // A proxyEntry is one proxy there.
@@ -43,10 +46,9 @@ type proxyEntry struct {
 // Load reads the file of --scratch. The paths in it are relative to its folder. Nothing is restored until a rerun needs it.
 func Load(path string) (*Set, error) {
 	var contents struct {
-		Stores   []entry      `yaml:"stores"`
-		Proxies  []proxyEntry `yaml:"proxies"`
-		Sinks    []string     `yaml:"sinks"`
-		RaceFree []string     `yaml:"no_data_races"`
+		Stores  []entry      `yaml:"stores"`
+		Proxies []proxyEntry `yaml:"proxies"`
+		Sinks   []string     `yaml:"sinks"`
 	}
 	file, err := yamlfile.Load(path, &contents)
 	if err != nil {
@@ -56,10 +58,10 @@ func Load(path string) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(contents.Stores)+len(contents.Proxies)+len(contents.Sinks)+len(contents.RaceFree) == 0 {
+	if len(contents.Stores)+len(contents.Proxies)+len(contents.Sinks) == 0 {
 		file.At("stores").Errorf("list at least one store, or make another declaration")
 	}
-	set, backups := &Set{declared: declarations{RaceFree: contents.RaceFree}}, map[string]bool{}
+	set, backups := &Set{}, map[string]bool{}
 	for i, e := range contents.Stores {
 		at := file.At("stores", i)
 		address := parseAddress(e.Address, at.At("address"))
@@ -189,7 +191,7 @@ func newStore(e entry) *store {
 	case "mysql":
 		s.engine = &mysql.Engine{Snapshot: e.Snapshot, Dump: e.Dump, Bindir: e.Bindir, Settings: e.Settings}
 	case "postgres":
-		s.engine = &postgres.Engine{BaseBackup: e.BaseBackup, WALArchive: e.WALArchive, Dump: e.Dump, Bindir: e.Bindir}
+		s.engine = &postgres.Engine{BaseBackup: e.BaseBackup, WALArchive: e.WALArchive, Dump: e.Dump, Bindir: e.Bindir, Archive: e.archive, Kept: e.kept}
 	}
 	return s
 }
