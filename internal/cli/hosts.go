@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -76,6 +77,9 @@ func (a *app) printHosts(cmd *cobra.Command, c *catalog.Catalog) error {
 	hosts, err := c.Hosts(cmd.Context())
 	if err != nil {
 		return err
+	}
+	if named := cmd.Flags().Arg(0); named != "" && !a.json { // the command changed that one
+		hosts = slices.DeleteFunc(hosts, func(h catalog.Host) bool { return h.Name != named })
 	}
 	return printList(a, "HOST\tCLUSTER\tSTATE\tSTORED THROUGH", hosts, func(h catalog.Host) (string, any) {
 		return fmt.Sprintf("%s\t%s\t%s\t%s", h.Name, h.Cluster, h.State, showTime(h.Heard)), h

@@ -3,6 +3,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,7 @@ type Catalog struct {
 
 	acceptsUnlisted bool                 // the pull in progress may lack a cluster that was taken out of the config
 	destroyed       map[format.Hash]bool // the chunks of which the pull in progress has found no copy
+	lookTimeout     time.Duration        // replaces reachTimeout in a look, if it is set
 	patience        time.Duration        // how long a look waits for an archive, if the call in progress may need one
 }
 
@@ -150,7 +152,8 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	var mains sync.WaitGroup
 	mains.Add(n)
 	c.eachGroup(func(i int, cluster *client.Cluster) {
-		reach, cancel := context.WithTimeout(ctx, reachTimeout)
+		timeout := cmp.Or(c.lookTimeout, reachTimeout)
+		reach, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		if !cluster.IsMain() {
 			copied := c.consult(ctx, i)
@@ -158,7 +161,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 				_, v.held[i], v.pages[i], v.failures[i] = readSeals(reach, cluster)
 			}
 			if errors.Is(v.failures[i], context.DeadlineExceeded) {
-				v.failures[i] = errSilent(cluster)
+				v.failures[i] = errSilent(cluster, timeout)
 			}
 			lost[i], _ = cluster.List(reach, client.TopicLost, 0, math.MaxInt64)
 			mains.Wait()
@@ -179,7 +182,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 			v.manifests[i], v.failures[i] = seal.Manifest{Cluster: cluster.Name}, unread
 		}
 		if errors.Is(v.failures[i], context.DeadlineExceeded) {
-			v.failures[i] = errSilent(cluster)
+			v.failures[i] = errSilent(cluster, timeout)
 		}
 		live[i], v.copies[i] = v.manifests[i], copied(v.manifests[i], v.failures[i])
 		if v.copies[i].adds(live[i]) {
@@ -188,7 +191,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		wg.Wait()
 	})
 	if !slices.Contains(v.failures[:n], nil) && !slices.ContainsFunc(v.copies[:n], func(c Copied) bool { return c.Needed }) {
-		return nil, fmt.Errorf("no cluster can be read: %w", errors.Join(append(v.failures, v.unread()...)...))
+		return nil, fmt.Errorf("no cluster can be read: %w", errors.Join(slices.Concat(v.failures[:n], v.unread())...))
 	}
 	if err := c.noteUnlisted(v); err != nil {
 		return nil, err
@@ -251,7 +254,7 @@ func (v *view) noteSplits(nows []int64) {
 	for i, now := range nows {
 		for _, other := range v.manifests {
 			if now != 0 && other.Cluster != v.manifests[i].Cluster {
-				v.manifests[i].NoteSplit(other.Cluster, other.Roster.Through, now+reachTimeout.Microseconds(), other.Leaps...)
+				v.manifests[i].NoteSplit(other.Cluster, other.Roster.Through, now+max(reachTimeout, time.Since(v.taken)).Microseconds(), other.Leaps...)
 			}
 		}
 	}

@@ -111,10 +111,11 @@ func (c *crowd) report(process int, sec int64, dice *rand.Rand) format.Report {
 
 // exchanges returns a second's: a host's own with the recorders of its group, and some between recorders.
 func (c *crowd) exchanges(host int, sec int64, dice *rand.Rand) (all []clockbounds.Exchange) {
-	recorders := 3 * len(crowdClusters) * c.groups
+	recorders := min(3*len(crowdClusters)*c.groups, c.hosts/6*3)
 	recorder := func(i int) clockbounds.ID { return clockbounds.Name(fmt.Sprint("recorder-", i), 2) }
-	for i := range 24 {
-		at, own := c.stamp(host, sec)+int64(i)*second/24+dice.Int64N(9000), host%(recorders/3)*3+i/2%3
+	each := min(24, c.hosts) // a small crowd must be quick
+	for i := range each {
+		at, own := c.stamp(host, sec)+int64(i)*second/int64(each)+dice.Int64N(9000), host%(recorders/3)*3+i/2%3
 		asker, peer, trip := clockbounds.Name(c.name(host), 1), recorder(own), 200+dice.Int64N(300)
 		if i%2 == 1 {
 			asker, peer, trip = peer, recorder((own+1+dice.IntN(recorders-1))%recorders), 20_000+dice.Int64N(3000)

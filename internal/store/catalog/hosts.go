@@ -75,12 +75,30 @@ func (c *Catalog) Hosts(ctx context.Context) ([]Host, error) {
 	return hosts, nil
 }
 
+// longestReach is how long a command that changes a roster lets a look take.
+const longestReach = 8 * reachTimeout
+
+// hostsPatiently is Hosts for such a command, which a platform may run on a machine that is itself starved. While no
+// cluster answers in time, it allows twice as long, and so do this catalog's later looks.
+func (c *Catalog) hostsPatiently(ctx context.Context) ([]Host, error) {
+	for {
+		hosts, err := c.Hosts(ctx)
+		if !errors.Is(err, errNoAnswer) || c.lookTimeout >= longestReach || ctx.Err() != nil {
+			return hosts, err
+		}
+		c.lookTimeout = 2 * cmp.Or(c.lookTimeout, reachTimeout)
+	}
+}
+
+// rosterTimeout bounds such a command.
+const rosterTimeout = 3 * time.Minute
+
 // AddHost declares a host, and returns once a manifest says so. Cluster may be empty if the fleet has
 // only one, or the host is known.
 func (c *Catalog) AddHost(ctx context.Context, name, cluster string, addresses []string) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, rosterTimeout)
 	defer cancel()
-	hosts, err := c.Hosts(ctx)
+	hosts, err := c.hostsPatiently(ctx)
 	if err != nil {
 		return err
 	}
@@ -120,7 +138,7 @@ func awaitManifest(ctx context.Context, cluster *client.Cluster, r roster.Roster
 // of that name, it is the one that has been silent for longest.
 func (c *Catalog) RemoveHost(ctx context.Context, name string) error {
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, rosterTimeout)
 	defer cancel()
 	// A host that has only just died is refused until it has been silent for long enough.
 	retryUntil := began.Add(client.DeadAfter + 2*time.Second)
@@ -128,7 +146,7 @@ func (c *Catalog) RemoveHost(ctx context.Context, name string) error {
 	pastItsStamps := time.Now().Add(fleettime.MaxAhead)
 	var cluster *client.Cluster
 	for asked := false; ; client.Sleep(ctx, poll) {
-		hosts, err := c.Hosts(ctx)
+		hosts, err := c.hostsPatiently(ctx)
 		if err != nil {
 			return err
 		}

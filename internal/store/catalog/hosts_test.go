@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"context"
+	"log/slog"
+	"net/http"
 	"testing"
 	"time"
 
@@ -9,6 +12,7 @@ import (
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/publisher"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/store/roster"
 )
@@ -87,4 +91,35 @@ func TestAMachineThatOnlyTheArchiveRemembersCanBeDoneWithout(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A starved is a network on which every call takes longer than a look usually may.
+type starved struct{ http.RoundTripper }
+
+func (s starved) RoundTrip(r *http.Request) (*http.Response, error) {
+	if !client.Sleep(r.Context(), reachTimeout+time.Second) {
+		return nil, r.Context().Err()
+	}
+	return s.RoundTripper.RoundTrip(r)
+}
+
+func TestAHostIsRemovedFromAStarvedMachine(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		f := recordertest.NewSmall(t, "us")
+		f.Serve = func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) {
+			publisher.Run(ctx, fleet, cluster, place, f.Config.Recording, slog.New(slog.DiscardHandler), func(int64) {})
+		}
+		f.StartAll()
+		c, slow := must.Get(Open(f.Config)), *f.Config
+		defer c.Close()
+		must.Do(t, c.AddHost(t.Context(), "dead", "us", nil))
+
+		slow.Network = starved{slow.Network}
+		hook := must.Get(Open(&slow))
+		defer hook.Close()
+		must.Do(t, hook.RemoveHost(t.Context(), "dead"))
+		if hosts := must.Get(c.Hosts(t.Context())); len(hosts) != 1 || hosts[0].State != "removed" {
+			t.Errorf("the hosts are %+v", hosts)
+		}
+	})
 }

@@ -207,14 +207,16 @@ func watchSilence(ctx context.Context, cluster *client.Cluster, done *atomic.Int
 		reach, cancel := context.WithTimeout(ctx, reachTimeout)
 		_, _ = cluster.Now(reach) // even a refusal is not silence
 		if silent := errors.Is(reach.Err(), context.DeadlineExceeded); silent && done.Load() == before {
-			giveUp(errSilent(cluster))
+			giveUp(errSilent(cluster, reachTimeout))
 		}
 		cancel()
 	}
 }
 
-func errSilent(cluster *client.Cluster) error {
-	return fmt.Errorf("%s: no recorder answered within %v", cluster.Title(), reachTimeout)
+var errNoAnswer = errors.New("no recorder answered")
+
+func errSilent(cluster *client.Cluster, timeout time.Duration) error {
+	return fmt.Errorf("%s: %w within %v", cluster.Title(), errNoAnswer, timeout)
 }
 
 // parse decodes those of some entries that the last listing did not.

@@ -55,7 +55,7 @@ func TestClusterThatFallsSilentIsGivenUpOn(t *testing.T) {
 	v := &view{manifests: []seal.Manifest{{Stored: map[string]int64{"h": 9}}}, failures: []error{nil}, copies: []Copied{{}}, unsure: []bool{false}}
 	_, err = c.summaries(t.Context(), v, 1, 9)
 	must.Do(t, err)
-	if got, want := v.failures[0], errSilent(c.fleet.Clusters[0]); got == nil || got.Error() != want.Error() {
+	if got, want := v.failures[0], errSilent(c.fleet.Clusters[0], reachTimeout); got == nil || got.Error() != want.Error() {
 		t.Errorf("the cluster failed with %v", got)
 	}
 }
