@@ -85,6 +85,7 @@ type Graph struct {
 	into       [][]edge // and by the one that they reach
 
 	pivots    pivotSet     // those on the recorders' clocks
+	leads     []int64      // by vertex: roughly how far the fleet's time is ahead of its clock, if it has pivots
 	lastHeard map[ID]int64 // the At of the last that each node asked
 }
 
@@ -94,28 +95,62 @@ type link struct {
 	exchanges   []Exchange // in order of Asked. The calls of several nodes may overlap.
 }
 
-// NewGraph makes a graph of exchanges, which may repeat and come in any order.
-func NewGraph(exchanges []Exchange) *Graph {
-	g := &Graph{vertex: mergeLocal(exchanges), lastHeard: map[ID]int64{}}
+// A pair is what one node asked of another.
+type pair struct {
+	asker, peer ID
+	count       int
+	local       bool  // some exchange was
+	last        int64 // the greatest At
+	peerVertex  int
+	link        *link // nil if both read one clock
+}
+
+// NewGraph makes a graph of some lists of exchanges, which may repeat and come in any order.
+func NewGraph(lists ...[]Exchange) *Graph {
+	// A large fleet has a million exchanges a minute, between a few thousand pairs. So each is looked up once, by its pair.
+	byPair, pairOf := map[[2]ID]*pair{}, make([][]*pair, len(lists))
+	var pairs []*pair
+	for i, list := range lists {
+		pairOf[i] = make([]*pair, len(list))
+		for j := range list {
+			e := &list[j]
+			p := byPair[[2]ID{e.Asker, e.Peer}]
+			if p == nil {
+				p = &pair{asker: e.Asker, peer: e.Peer}
+				byPair[[2]ID{e.Asker, e.Peer}], pairs = p, append(pairs, p)
+			}
+			pairOf[i][j], p.count, p.local, p.last = p, p.count+1, p.local || e.Local, max(p.last, e.At)
+		}
+	}
+	g := &Graph{vertex: mergeLocal(pairs), lastHeard: map[ID]int64{}}
 	for _, v := range g.vertex {
 		g.vertices = max(g.vertices, v+1)
 	}
-	var adding sync.WaitGroup
-	defer adding.Wait()
-	adding.Go(func() { g.addPivots(exchanges) })
 	byEnds := map[[2]int]*link{}
-	for _, e := range exchanges {
-		g.lastHeard[e.Asker] = max(g.lastHeard[e.Asker], e.At)
-		ends := [2]int{g.vertex[e.Asker], g.vertex[e.Peer]}
-		if ends[0] == ends[1] || e.Answered < e.Asked {
+	for _, p := range pairs {
+		g.lastHeard[p.asker], p.peerVertex = max(g.lastHeard[p.asker], p.last), g.vertex[p.peer]
+		ends := [2]int{g.vertex[p.asker], p.peerVertex}
+		if ends[0] == ends[1] {
 			continue
 		}
 		if byEnds[ends] == nil {
 			byEnds[ends] = &link{asker: ends[0], peer: ends[1]}
 			g.links = append(g.links, byEnds[ends])
 		}
-		byEnds[ends].exchanges = append(byEnds[ends].exchanges, e)
+		p.link = byEnds[ends]
+		p.link.exchanges = make([]Exchange, 0, cap(p.link.exchanges)+p.count)
 	}
+	var adding sync.WaitGroup
+	defer adding.Wait()
+	adding.Go(func() { g.addPivots(lists, pairOf) })
+	for i, list := range lists {
+		for j, p := range pairOf[i] {
+			if p.link != nil && list[j].Answered >= list[j].Asked {
+				p.link.exchanges = append(p.link.exchanges, list[j])
+			}
+		}
+	}
+	g.links = slices.DeleteFunc(g.links, func(l *link) bool { return len(l.exchanges) == 0 })
 	slices.SortFunc(g.links, func(a, b *link) int { return cmp.Or(cmp.Compare(a.asker, b.asker), cmp.Compare(a.peer, b.peer)) })
 	parallel.For(len(g.links), func(i int) {
 		l := g.links[i]
@@ -129,7 +164,7 @@ func NewGraph(exchanges []Exchange) *Graph {
 }
 
 // mergeLocal numbers the clocks in order of their IDs, and gives one number to those that local exchanges join.
-func mergeLocal(exchanges []Exchange) map[ID]int {
+func mergeLocal(pairs []*pair) map[ID]int {
 	parent := map[ID]ID{}
 	var ids []ID
 	root := func(id ID) ID {
@@ -142,8 +177,8 @@ func mergeLocal(exchanges []Exchange) map[ID]int {
 		}
 		return id
 	}
-	for _, e := range exchanges {
-		if a, b := root(e.Asker), root(e.Peer); e.Local {
+	for _, p := range pairs {
+		if a, b := root(p.asker), root(p.peer); p.local {
 			parent[max(a, b)] = min(a, b)
 		}
 	}

@@ -72,15 +72,18 @@ func (g *Graph) Estimate() *Estimate {
 	parallel.For(len(g.links), func(i int) {
 		byTime[i] = g.links[i].exchanges
 		if order := func(a, b Exchange) int { return cmp.Compare(a.At, b.At) }; !slices.IsSortedFunc(byTime[i], order) {
-			byTime[i] = slices.SortedStableFunc(slices.Values(byTime[i]), order)
+			byTime[i] = slices.Clone(byTime[i])
+			slices.SortStableFunc(byTime[i], order)
 		}
 		for _, x := range byTime[i] {
-			firsts[i] = append(firsts[i], (x.At+2*knotEvery-1)/knotEvery*knotEvery)
+			if first := (x.At + 2*knotEvery - 1) / knotEvery * knotEvery; len(firsts[i]) == 0 || first != firsts[i][len(firsts[i])-1] {
+				firsts[i] = append(firsts[i], first)
+			}
 		}
 	})
 	hasKnot := map[int64]bool{}
 	for _, list := range firsts {
-		for _, first := range slices.Compact(list) {
+		for _, first := range list {
 			hasKnot[first], hasKnot[first+knotEvery], hasKnot[first+2*knotEvery] = true, true, true
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 // Evidence gathers the Reports of summaries, which may repeat and come in any order. The zero value is empty.
 type Evidence struct {
-	exchanges  []Exchange
+	exchanges  [][]Exchange // each Report's own list, which is not copied
 	hosts      map[hostid.ID][]*Host
 	unmeasured map[hostid.ID][][2]int64 // the promises of summaries with no Report
 }
@@ -31,7 +31,7 @@ func (e *Evidence) Add(p Promise, r Report) {
 		e.unmeasured[p.Host] = append(e.unmeasured[p.Host], [2]int64{p.Since, p.Time})
 		return
 	}
-	e.exchanges = append(e.exchanges, r.Exchanges...)
+	e.exchanges = append(e.exchanges, r.Exchanges)
 	id := Name(p.Host.Name, r.Kernel)
 	i := slices.IndexFunc(e.hosts[p.Host], func(h *Host) bool { return h.ID == id })
 	if i < 0 {
@@ -100,4 +100,4 @@ func (e *Evidence) Changes(last int64) (looser, stricter []int64) {
 }
 
 // Graph returns the graph of all the exchanges.
-func (e *Evidence) Graph() *Graph { return NewGraph(e.exchanges) }
+func (e *Evidence) Graph() *Graph { return NewGraph(e.exchanges...) }

@@ -1,6 +1,7 @@
 package clockbounds
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -29,21 +30,25 @@ func (s pivotSet) add(vertex int, reading, at int64) {
 	}
 }
 
-func (g *Graph) addPivots(exchanges []Exchange) {
-	type cell struct {
-		vertex int
-		index  int64
-	}
-	leads := map[cell]int64{} // of the fleet's time over the clock, at least
-	for _, x := range exchanges {
-		c := cell{g.vertex[x.Peer], x.Read / pivotEvery}
-		if lead, known := leads[c]; !known || x.At-x.Held-x.Read < lead {
-			leads[c] = x.At - x.Held - x.Read
+func (g *Graph) addPivots(lists [][]Exchange, pairOf [][]*pair) {
+	leads := make([]map[int64]int64, g.vertices) // of the fleet's time over the clock, at least; by vertex, and reading over pivotEvery
+	for i, list := range lists {
+		for j := range list {
+			x, vertex := &list[j], pairOf[i][j].peerVertex
+			if leads[vertex] == nil {
+				leads[vertex] = map[int64]int64{}
+			}
+			if lead, known := leads[vertex][x.Read/pivotEvery]; !known || x.At-x.Held-x.Read < lead {
+				leads[vertex][x.Read/pivotEvery] = x.At - x.Held - x.Read
+			}
 		}
 	}
-	g.pivots = pivotSet{}
-	for c, lead := range leads {
-		g.pivots.add(c.vertex, c.index*pivotEvery, c.index*pivotEvery+lead)
+	g.pivots, g.leads = pivotSet{}, make([]int64, g.vertices)
+	for vertex, own := range leads {
+		for index, lead := range own {
+			g.pivots.add(vertex, index*pivotEvery, index*pivotEvery+lead)
+			g.leads[vertex] = min(cmp.Or(g.leads[vertex], lead), lead)
+		}
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+
+	"reprise.dev/reprise/internal/parallel"
 )
 
 // An edge is the messages from one vertex to another.
@@ -18,22 +20,26 @@ type message struct{ sent, received int64 }
 func (g *Graph) addEdges() {
 	g.edges, g.into = make([][]edge, g.vertices), make([][]edge, g.vertices)
 	g.isRecorder = make([]bool, g.vertices)
-	for _, l := range g.links {
-		g.isRecorder[l.peer] = true
-		calls, answers := edge{from: l.asker, to: l.peer}, edge{from: l.peer, to: l.asker}
-		for _, x := range l.exchanges {
-			calls.messages = append(calls.messages, message{x.Asked, x.Read})
-			answers.messages = append(answers.messages, message{x.Read, x.Answered})
+	both := make([][2]edge, len(g.links))
+	parallel.For(len(g.links), func(i int) {
+		l := g.links[i]
+		calls, answers := make([]message, len(l.exchanges)), make([]message, len(l.exchanges))
+		for j, x := range l.exchanges {
+			calls[j], answers[j] = message{x.Asked, x.Read}, message{x.Read, x.Answered}
 		}
-		for _, e := range []edge{calls, answers} {
-			e.messages = fastest(e.messages)
+		both[i] = [2]edge{{l.asker, l.peer, fastest(calls)}, {l.peer, l.asker, fastest(answers)}}
+	})
+	for i, l := range g.links {
+		g.isRecorder[l.peer] = true
+		for _, e := range both[i] {
 			g.edges[e.from], g.into[e.to] = append(g.edges[e.from], e), append(g.into[e.to], e)
 		}
 	}
 }
 
-// fastest returns, in order, the messages that no later one overtook.
-func fastest(messages []message) (kept []message) {
+// fastest returns, in order, the messages that no later one overtook. It reuses their list.
+func fastest(messages []message) []message {
+	kept := messages[:0]
 	slices.SortFunc(messages, func(a, b message) int {
 		return cmp.Or(cmp.Compare(a.sent, b.sent), cmp.Compare(b.received, a.received))
 	})
@@ -64,8 +70,15 @@ func (g *Graph) reach(at pivot, forwards bool) reached {
 	readings := slices.Repeat([]int64{none}, len(edges))
 	readings[at.vertex] = at.reading
 	for queue := []int{at.vertex}; len(queue) > 0; {
-		v := queue[0]
-		queue = queue[1:]
+		// The order changes only the cost. Taken nearest first, as by Dijkstra, few vertices are visited twice.
+		nearest := 0
+		for i, v := range queue {
+			if w := queue[nearest]; (readings[v]+g.leads[v] < readings[w]+g.leads[w]) == forwards {
+				nearest = i
+			}
+		}
+		v := queue[nearest]
+		queue = slices.Delete(queue, nearest, nearest+1)
 		for _, e := range edges[v] {
 			next := e.from + e.to - v
 			if !g.isRecorder[next] {

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"crypto/rand"
+	"sync"
 	"testing"
 
 	"filippo.io/age"
@@ -13,7 +14,7 @@ import (
 func TestAChunksNameFollowsFromItsBytesAndItsKeys(t *testing.T) {
 	withNewKey := func() *Cluster {
 		identity := must.Get(age.GenerateX25519Identity())
-		return &Cluster{keys: &keyring{mac: make([]byte, 32), identity: identity, recipient: identity.Recipient()}}
+		return &Cluster{keys: &keyring{mac: make([]byte, 32), hashers: new(sync.Pool), identity: identity, recipient: identity.Recipient()}}
 	}
 	for _, size := range []int{0, 1, 64<<10 - 1, 64 << 10, 64<<10 + 1, 128 << 10, 300_000} {
 		c, chunk := withNewKey(), make([]byte, size)

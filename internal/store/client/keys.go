@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"sync"
 
 	"filippo.io/age"
 	"lukechampine.com/blake3"
@@ -20,6 +21,7 @@ import (
 // decrypt even what it wrote itself. An injector holds none.
 type keyring struct {
 	mac           []byte
+	hashers       *sync.Pool // under that key; each takes 16 kB
 	signatureKeys *signatureKeys
 	recipient     age.Recipient
 	identity      age.Identity
@@ -28,13 +30,13 @@ type keyring struct {
 
 func loadKeys(files config.Keys, role config.Role, n *signatureKeys) (*keyring, error) {
 	if role == config.RoleInjector {
-		return &keyring{}, nil
+		return &keyring{hashers: new(sync.Pool)}, nil
 	}
 	fleetKey, err := files.FleetKey()
 	if err != nil {
 		return nil, err
 	}
-	k := &keyring{mac: make([]byte, 32), signatureKeys: n}
+	k := &keyring{mac: make([]byte, 32), hashers: new(sync.Pool), signatureKeys: n}
 	blake3.DeriveKey(k.mac, "reprise label mac 1", fleetKey[:])
 	if role == config.RoleRecorder || role == config.RoleWorker {
 		return k, nil
@@ -150,14 +152,19 @@ func (k *keyring) check(l *api.Label) error {
 }
 
 func (k *keyring) sign(l *api.Label) []byte {
-	h := blake3.New(16, k.mac)
+	h, ok := k.hashers.Get().(*blake3.Hasher)
+	if !ok {
+		h = blake3.New(16, k.mac)
+	}
+	defer k.hashers.Put(h)
+	h.Reset()
 	_, _ = h.Write(fieldsOf(l)) // a hash never fails
 	return h.Sum(nil)
 }
 
 // fieldsOf returns all that a label says, in a form that no other label has.
 func fieldsOf(l *api.Label) []byte {
-	b := binary.AppendVarint(nil, l.Time)
+	b := binary.AppendVarint(make([]byte, 0, 160+len(l.Topic)+len(l.Summary)), l.Time)
 	b = binary.AppendVarint(b, l.BodySize)
 	for _, field := range [][]byte{l.Id, []byte(l.Topic), l.Summary, l.BodyHash} {
 		b = append(binary.AppendUvarint(b, uint64(len(field))), field...)
