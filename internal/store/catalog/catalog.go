@@ -3,6 +3,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,13 +14,13 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/archive"
 	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/manifests"
 	"reprise.dev/reprise/internal/store/retention"
+	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -31,6 +32,8 @@ const reachTimeout = 4 * time.Second
 type Catalog struct {
 	// Warn, if not nil, is told of each archive that a listing of spans had to do without.
 	Warn func(error)
+	// Dealer, if not nil, is called when there is too much time to judge here, for one whose workers can.
+	Dealer func() (*task.Dealer, error)
 
 	fleet     *client.Fleet
 	groups    []*client.Cluster  // the fleet's
@@ -41,12 +44,14 @@ type Catalog struct {
 	parsed    map[client.ID]*format.Summary // those of the last listing, which the next mostly repeats
 	listed    seal.Stretch                  // and its time
 	elsewhere map[*format.Summary]string    // the group of each of them that is not in a main one
-	wanted    func(*format.Summary) bool    // if not nil, a listing keeps only these
+	lookAhead *lookAhead                    // if not nil, a listing keeps only what this does
 
+	few         int64 // replaces fewSummaries, if it is set
 	lookedAhead *view // see LookAhead
 
 	acceptsUnlisted bool                 // the pull in progress may lack a cluster that was taken out of the config
 	destroyed       map[format.Hash]bool // the chunks of which the pull in progress has found no copy
+	lookTimeout     time.Duration        // replaces reachTimeout in a look, if it is set
 	patience        time.Duration        // how long a look waits for an archive, if the call in progress may need one
 }
 
@@ -125,8 +130,7 @@ type view struct {
 	// followsCheckpoints says that the judged time begins just after a round of checkpoints, and so has a short run-up.
 	followsCheckpoints bool
 
-	// lacking, if not nil, gathers the hosts whose later summaries could change a verdict.
-	lacking map[hostid.ID]bool
+	lack lack // that of the latest verdict
 
 	planAhead *window.Manifest // if not nil, a stored plan that stands under this view
 	readAhead *listing         // if not nil, these summaries were listed under this view, and need not be again
@@ -148,7 +152,8 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	var mains sync.WaitGroup
 	mains.Add(n)
 	c.eachGroup(func(i int, cluster *client.Cluster) {
-		reach, cancel := context.WithTimeout(ctx, reachTimeout)
+		timeout := cmp.Or(c.lookTimeout, reachTimeout)
+		reach, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		if !cluster.IsMain() {
 			copied := c.consult(ctx, i)
@@ -156,7 +161,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 				_, v.held[i], v.pages[i], v.failures[i] = readSeals(reach, cluster)
 			}
 			if errors.Is(v.failures[i], context.DeadlineExceeded) {
-				v.failures[i] = errSilent(cluster)
+				v.failures[i] = errSilent(cluster, timeout)
 			}
 			lost[i], _ = cluster.List(reach, client.TopicLost, 0, math.MaxInt64)
 			mains.Wait()
@@ -177,7 +182,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 			v.manifests[i], v.failures[i] = seal.Manifest{Cluster: cluster.Name}, unread
 		}
 		if errors.Is(v.failures[i], context.DeadlineExceeded) {
-			v.failures[i] = errSilent(cluster)
+			v.failures[i] = errSilent(cluster, timeout)
 		}
 		live[i], v.copies[i] = v.manifests[i], copied(v.manifests[i], v.failures[i])
 		if v.copies[i].adds(live[i]) {
@@ -186,7 +191,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		wg.Wait()
 	})
 	if !slices.Contains(v.failures[:n], nil) && !slices.ContainsFunc(v.copies[:n], func(c Copied) bool { return c.Needed }) {
-		return nil, fmt.Errorf("no cluster can be read: %w", errors.Join(append(v.failures, v.unread()...)...))
+		return nil, fmt.Errorf("no cluster can be read: %w", errors.Join(slices.Concat(v.failures[:n], v.unread())...))
 	}
 	if err := c.noteUnlisted(v); err != nil {
 		return nil, err
@@ -249,7 +254,7 @@ func (v *view) noteSplits(nows []int64) {
 	for i, now := range nows {
 		for _, other := range v.manifests {
 			if now != 0 && other.Cluster != v.manifests[i].Cluster {
-				v.manifests[i].NoteSplit(other.Cluster, other.Roster.Through, now+reachTimeout.Microseconds(), other.Leaps...)
+				v.manifests[i].NoteSplit(other.Cluster, other.Roster.Through, now+max(reachTimeout, time.Since(v.taken)).Microseconds(), other.Leaps...)
 			}
 		}
 	}
