@@ -15,13 +15,16 @@ const (
 // Lock has threads take turns in the driver, on all cores. Most turns last a fraction of a microsecond, so
 // every waiter spins at first. The runtime's own mutex lets only one do so, and waking each of the others takes many turns.
 func Lock() {
-	const spins = 1000 // some tens of µs in all
+	// Each look takes from the holder the line that it is writing, so a waiter looks about once a turn.
+	const spins, pauses = 250, 4 // some tens of µs in all
 	word := &kernel.At[driver](port.State).lock
 	if kernel.Swap(word, lockFree, lockHeld) {
 		return
 	}
 	for range spins {
-		kernel.Pause()
+		for range pauses {
+			kernel.Pause()
+		}
 		if kernel.Load(word) == lockFree && kernel.Swap(word, lockFree, lockHeld) {
 			return
 		}

@@ -53,7 +53,20 @@ func (s *Socket) HTTP2(side Side, id uint32, method string, u *url.URL) *Stream 
 }
 
 func (s *Socket) http(side Side, id uint32, method string, u *url.URL) *Stream {
-	return s.GRPC(side, httpStream|id, cmp.Or(method, "GET")+" "+cmp.Or(u.EscapedPath(), "/"))
+	return s.GRPC(side, httpStream|id, cmp.Or(method, "GET")+" "+cmp.Or(escapedPath(u), "/"))
+}
+
+// escapedPath is u.EscapedPath, which has a preemption check for each byte. Most paths need no escaping.
+func escapedPath(u *url.URL) string {
+	for i := range len(u.Path) {
+		if c := u.Path[i]; (c|0x20)-'a' >= 26 && c-'-' > '9'-'-' && c != '_' { // '-', '.' and '/' come just before the digits
+			return u.EscapedPath()
+		}
+	}
+	if u.RawPath != "" {
+		return u.EscapedPath()
+	}
+	return u.Path
 }
 
 // SendRequest is Send for a request, whose body has a length if that is above 0. It is complete if any body is in memory.
