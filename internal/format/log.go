@@ -15,7 +15,7 @@ import (
 //
 //	directory   the shapes, the odds, and each process's share of the other parts; a zstd frame
 //	data        methods, ids, and what system calls returned; a zstd frame
-//	payloads    the kept payloads; a zstd frame
+//	payloads    the kept payloads; one zstd frame or more
 //	numbers     each process's in turn
 //
 // Every process starts each chunk from an empty model, so its records can be read without the
@@ -91,6 +91,9 @@ func (w *LogWriter) Append(process ProcessID, r *abi.Record) {
 	w.tokens += len(m.tokens) - first
 	w.payloads += len(m.payloads.b) - payloads
 	w.size += tokenSize*(len(m.tokens)-first) + len(r.Data) + len(r.Body)
+	if len(m.payloads.b) >= packAt {
+		w.packEarly(m)
+	}
 }
 
 // Size is about how much memory the records take.
@@ -110,11 +113,15 @@ func (w *LogWriter) Finish() []byte {
 	histograms, code := w.counter.close()
 	d := directory{shapes: w.shapes, histograms: histograms}
 	joined := &w.joined
+	w.packing.Wait()
 	for _, id := range slices.Sorted(maps.Keys(w.models)) {
 		m := w.models[id]
 		s := share{process: id, tokens: uint64(len(m.tokens))}
+		if m.early.size > 0 {
+			s.lengths[payloadPart], w.payloadFrames = uint64(m.early.size), append(w.packJoined(), m.early.frames...)
+		}
 		for i, b := range [...][]byte{dataPart: m.data.b, payloadPart: m.payloads.b} {
-			s.lengths[i], joined[i] = uint64(len(b)), append(joined[i], b...)
+			s.lengths[i], joined[i] = s.lengths[i]+uint64(len(b)), append(joined[i], b...)
 		}
 		before := len(joined[numbersPart])
 		joined[numbersPart] = code.appendTokens(joined[numbersPart], m.tokens)
@@ -124,15 +131,14 @@ func (w *LogWriter) Finish() []byte {
 	var dir coder
 	dir.directory(&d)
 	chunk := coder{b: append(w.chunk[:0], Version2, logLetter)}
-	for i, part := range [][]byte{dir.b, joined[dataPart], joined[payloadPart]} {
+	for _, part := range [][]byte{dir.b, joined[dataPart]} {
 		w.packed = w.packed[:0]
-		if len(part) > 0 && i == 1+payloadPart {
-			w.packed = quickEncoder().EncodeAll(part, w.packed)
-		} else if len(part) > 0 {
+		if len(part) > 0 {
 			w.packed = compress(w.packed, part)
 		}
 		chunk.bytes(w.packed)
 	}
+	chunk.bytes(w.packJoined())
 	chunk.bytes(joined[numbersPart])
 	w.chunk = chunk.b
 	finished := slices.Clone(chunk.b)

@@ -63,6 +63,7 @@ type model struct {
 	counter        *counter    // as tokens
 	numbers        tokenReader // when reading
 	data, payloads coder
+	early          earlyPayloads // when writing
 
 	shape shape     // of the record being coded
 	rest  leftovers // of that record; always zero when reading
