@@ -3,6 +3,7 @@
 //	go run ./bench production   the main job, on the production profile: what is recorded, at what cost, and the engineer's waits
 //	go run ./bench production-audit
 //	                            its questions alone, of a fleet that is kept up, as on many computers; see docs/full-scale.md
+//	go run ./bench calm         the production profile with no faults: its latency beside two runs of stock Go; it needs root
 //	go run ./bench service      one service, recorded and replayed, beside stock Go
 //	go run ./bench latency      what recording adds to one hop, beside hogs, fsync, large heaps and failing recorders
 //	go run ./bench checkpoints  how long they stop a service, by the size of its heap
@@ -58,6 +59,7 @@ type benchmark func(*flag.FlagSet) func(context.Context, *rig, *figures) error
 var benchmarks = map[string]benchmark{
 	"alone":            aloneBenchmark,
 	"call":             callBenchmark,
+	"calm":             calmBenchmark,
 	"capacity":         capacityBenchmark,
 	"checkpoints":      checkpointsBenchmark,
 	"computing":        computingBenchmark,

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -109,7 +110,7 @@ func ringFile(pid int) (string, error) {
 	}
 	for _, m := range maps {
 		if strings.HasSuffix(m.Pathname, ".ring") {
-			return m.Pathname, nil
+			return fmt.Sprintf("/proc/%d/root%s", pid, m.Pathname), nil // it may have mounts of its own
 		}
 	}
 	return "", fmt.Errorf("process %d is not being recorded", pid)
@@ -173,5 +174,42 @@ func sampleEvery(ctx context.Context, period time.Duration, sample func() (float
 			return samples, err
 		}
 		return nil, fmt.Errorf("the run must last longer than %v", period)
+	}
+}
+
+// levelShares are of some processes' time. For the rest they were at the messages level.
+type levelShares struct{ exact, inHole float64 }
+
+func (fs *figures) addLevels(prefix string, s levelShares) {
+	fs.add(prefix+"time exact, %", 100*s.exact)
+	fs.add(prefix+"time in a hole, %", 100*s.inHole)
+}
+
+// watchLevels samples the rings of some processes until finish is called.
+func watchLevels(ctx context.Context, period time.Duration, pids []int) (finish func() (levelShares, error)) {
+	var sum levelShares
+	paths := make([]string, len(pids)) // reading a process's maps would hold up its page faults, so that is done once
+	var err error
+	for i := 0; i < len(pids) && err == nil; i++ {
+		paths[i], err = ringFile(pids[i])
+	}
+	stop := sampleEvery(ctx, period, func() (float64, error) {
+		for _, path := range paths {
+			var ring abi.Ring
+			switch err := readMemory(path, 0, &ring); {
+			case err != nil:
+				return 0, err
+			case ring.LostSince != 0:
+				sum.inHole++
+			case ring.Exact():
+				sum.exact++
+			}
+		}
+		return 0, nil
+	})
+	return func() (levelShares, error) {
+		samples, failed := stop()
+		all := float64(len(samples) * len(pids))
+		return levelShares{sum.exact / all, sum.inHole / all}, cmp.Or(err, failed)
 	}
 }

@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // A stepBench gives a lightly loaded HTTP service, with default settings, a sudden load from outside.
@@ -27,8 +25,8 @@ type stepBench struct {
 // A loadResult is what came of one load.
 type loadResult struct {
 	latency
+	levelShares
 	perSecond, micros float64 // requests; and the service's CPU time for each
-	exact, inHole     float64 // shares of the time
 }
 
 const flatOutRow = "flat out"
@@ -102,8 +100,7 @@ func (b *stepBench) compare(ctx context.Context, f *figures, name string, before
 	f.addLatency(name+": recorded ", recorded.latency)
 	f.add(name+": stock CPU, us", stock.micros)
 	f.add(name+": recorded CPU, us", recorded.micros)
-	f.add(name+": time exact, %", 100*recorded.exact)
-	f.add(name+": time in a hole, %", 100*recorded.inHole)
+	f.addLevels(name+": ", recorded.levelShares)
 	return stock, recorded, nil
 }
 
@@ -127,47 +124,20 @@ func (b *stepBench) measure(ctx context.Context, recorded bool, before, measured
 	if _, failed := sendAll(senders, before); err != nil || failed != nil {
 		return o, errors.Join(err, failed)
 	}
-	pid := d.services[0].Pid
-	finish := func() ([]float64, error) { return nil, nil }
+	pids, finish := []int{d.services[0].Pid}, func() (levelShares, error) { return levelShares{}, nil }
 	if recorded {
-		if finish, err = sampleLevels(ctx, pid); err != nil {
-			return o, err
-		}
+		finish = watchLevels(ctx, 10*time.Millisecond, pids)
 	}
 	var took []float64
 	cpu, err := cpuDuring(func() (err error) {
 		took, err = sendAll(senders, measured)
 		return err
-	}, []int{pid})
+	}, pids)
 	levels, failed := finish()
 	if err := errors.Join(err, failed); err != nil {
 		return o, err
 	}
-	o = loadResult{latency: percentiles(took), perSecond: float64(len(took)) / measured.length.Seconds(), micros: microsEach(cpu[0], len(took))}
-	for _, level := range levels {
-		o.exact += max(level, 0) / float64(len(levels))
-		o.inHole += max(-level, 0) / float64(len(levels))
-	}
-	return o, nil
-}
-
-// sampleLevels notes 1 while a process is exact, 0 at the messages level, and -1 in a hole.
-func sampleLevels(ctx context.Context, pid int) (finish func() ([]float64, error), err error) {
-	path, err := ringFile(pid)
-	if err != nil {
-		return nil, err
-	}
-	return sampleEvery(ctx, 10*time.Millisecond, func() (float64, error) {
-		var ring abi.Ring
-		switch err := readMemory(path, 0, &ring); {
-		case ring.LostSince != 0:
-			return -1, err
-		case ring.Exact():
-			return 1, err
-		default:
-			return 0, err
-		}
-	}), nil
+	return loadResult{percentiles(took), levels, float64(len(took)) / measured.length.Seconds(), microsEach(cpu[0], len(took))}, nil
 }
 
 // sendAll shares a load among the senders.

@@ -76,6 +76,16 @@ func (n *Node) CPU() time.Duration {
 	return n.cpu + tick*time.Duration(int(stat.UTime+stat.STime)+stat.CUTime+stat.CSTime)
 }
 
+// Pid is that of the node's process, or 0 while it is down.
+func (n *Node) Pid() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process == nil {
+		return 0
+	}
+	return n.process.Pid
+}
+
 // Signal signals the node's process, if it has one just now. If that ends, another starts after a second.
 func (n *Node) Signal(signal syscall.Signal) {
 	n.mu.Lock()
