@@ -6,12 +6,14 @@ package overload
 //   - Only requests from outside count. A recorded caller may be passing on the backlog of a pause that only it knows of.
 //   - The first on each connection does not count, since many clients may dial at once.
 //   - The queue must stay long while several rounds are served, and not shrink. A burst's shrinks by each request served.
+//     One round is enough if more requests than a small burst has are known to have come, and no poll has left any untold.
 //   - No pause, fault or start may have come just before the queue.
 //   - The thread must have had its core throughout, and other cores must be idle.
 const (
-	floodQueue  = 80 // goroutines
-	floodRound  = 64 // requests
-	floodRounds = 3  // after the one at whose end the queue was first long
+	floodQueue  = 80  // goroutines
+	floodRound  = 64  // requests
+	floodRounds = 3   // after the one at whose end the queue was first long
+	smallBurst  = 300 // requests
 )
 
 type flood struct {
@@ -20,13 +22,18 @@ type flood struct {
 	began, cpu int64 // when the queue was first long, and the thread's CPU time then; or 0
 	queue      int64 // at that time
 	served     sample
+	arrived    int64 // since the queue was last short
+	piled      bool
 }
 
 // Request notes one from outside, on a connection that has been used before.
 func (g *Gauge) Request() { g.flood.requests++ }
 
+// Arrived notes that input has come on a connection whose last request was from outside. It counts once for each of those.
+func (g *Gauge) Arrived() { g.flood.arrived++ }
+
 // Piled notes that more sockets were ready than one poll can tell of. The queue may then grow though nothing more has come.
-func (g *Gauge) Piled() { g.flood.began = 0 }
+func (g *Gauge) Piled() { g.flood.began, g.flood.piled = 0, true }
 
 // EndsRound follows Look. If it reports true, the caller must read the CPU time and call JudgeRound.
 func (g *Gauge) EndsRound(waiting int64) bool {
@@ -48,11 +55,13 @@ func (g *Gauge) JudgeRound(waiting, cpu int64) {
 	f := &g.flood
 	s := &f.served
 	s.elapsed, s.cpu, s.reads, f.requests = g.looked-f.began, cpu-f.cpu, s.reads+f.requests, 0
-	switch {
-	case f.began != 0 && s.reads < floodRounds*floodRound:
-	case f.began != 0 && waiting >= f.queue-s.reads/4 && waiting*s.elapsed >= maxWait*s.reads && s.uses(fullLoad) && g.Room.isAmple():
+	lasts := waiting >= f.queue-s.reads/4 && waiting*s.elapsed >= maxWait*s.reads && s.uses(fullLoad) && g.Room.isAmple()
+	switch isLast := s.reads >= floodRounds*floodRound; {
+	case f.began == 0:
+		*f = flood{began: g.looked, cpu: cpu, queue: waiting, arrived: f.arrived, piled: f.piled}
+	case lasts && (isLast || f.arrived > smallBurst && !f.piled):
 		g.leave(Flooded, *s)
-	default:
+	case isLast:
 		*f = flood{began: g.looked, cpu: cpu, queue: waiting}
 	}
 }

@@ -63,6 +63,36 @@ func TestAFloodNeedsEverySign(t *testing.T) {
 	}
 }
 
+// serve has so many requests come at a pace, until the process has served them all or has left its thread. It returns how many
+// it served. The rates are for a millisecond.
+func (p *process) serve(size, pace, served int64) int64 {
+	coming, queue := size, int64(0)
+	for coming+queue > 0 && p.changes == 0 {
+		arriving := min(coming, pace)
+		for range arriving {
+			p.Arrived()
+		}
+		done := min(queue+arriving, served)
+		coming, queue = coming-arriving, queue+arriving-done
+		p.run(load{lasts: ms, cpu: 99, waiting: queue + 1, reads: 1000 * done, outside: true})
+	}
+	return size - coming - queue
+}
+
+func TestASteepFloodIsLeftAfterTwoRounds(t *testing.T) {
+	for _, piled := range []bool{false, true} {
+		p := newProcess()
+		p.room = idleCores
+		p.run(light)
+		if piled {
+			p.Piled()
+		}
+		if served := p.serve(10_000, 120, 32); p.Spread != Flooded || (served < 3*floodRound) == piled {
+			t.Errorf("after %d requests the verdict is %q; that a poll was full is %v", served, p.Spread, piled)
+		}
+	}
+}
+
 // A burst of any size that arrives at once, or one of up to 300 at any pace, is served on one thread.
 func TestABurstIsNoFlood(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
@@ -75,12 +105,7 @@ func TestABurstIsNoFlood(t *testing.T) {
 		p := newProcess()
 		p.room = idleCores
 		p.run(lasting(light, 3*second+random.Int64N(period)))
-		for coming, queue := size, int64(0); coming+queue > 0; {
-			arriving := min(coming, pace)
-			done := min(queue+arriving, served)
-			coming, queue = coming-arriving, queue+arriving-done
-			p.run(load{lasts: ms, cpu: 99, waiting: queue + 1, reads: 1000 * done, outside: true})
-		}
+		p.serve(size, pace, served)
 		if p.changes > 0 {
 			t.Fatalf("%d requests came at %d a millisecond, and %d were served in each: %s", size, pace, served, p.left)
 		}
