@@ -92,8 +92,7 @@ func (d *logLayer) beginCacheEntry(size int, isPart uint32) bool {
 	return true
 }
 
-// put appends bytes for which blocks have been taken.
-// put appends b. The agent has last read these lines, so the next commit would wait for them unless they were fetched ahead.
+// put appends bytes for which blocks have been taken. The agent has last read these lines, so the next commit would wait for them unless they were fetched ahead.
 func (w *cacheWriter) put(b []byte) {
 	const ahead = 1024 // bytes
 	for len(b) > 0 {

@@ -107,6 +107,7 @@ type flows struct {
 	lastTo, lastFrom   [1 << 16]int32  // by loopback port, the flow and the handle of the last short message
 	sending, receiving [1 << 16]series // by loopback port
 	diallers           [64]dialler
+	diallersUntil      int64 // the latest until of those
 	buckets            [1 << 16]int32
 	routes             [1 << 10][8]route
 	senders            [1 << 11][4]sender
@@ -283,11 +284,15 @@ func (t *flows) expect(m *tag.Message, now int64) bool {
 	}
 	free := t.diallers[oldest].until <= now
 	t.diallers[oldest] = dialler{listener: m.Flow, conn: m.Hello.Conn, port: m.Hello.Port, until: now + diallingTTL}
+	t.diallersUntil = max(t.diallersUntil, now+diallingTTL)
 	return free
 }
 
 // expects reports whether some process is in the middle of connecting to a listener.
 func (t *flows) expects(listener uint64, now int64) bool {
+	if now >= t.diallersUntil { // each write to an outside client asks
+		return false
+	}
 	for i := range t.diallers {
 		if t.diallers[i].listener == listener && now < t.diallers[i].until {
 			return true

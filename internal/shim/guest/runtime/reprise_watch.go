@@ -56,7 +56,7 @@ func (f *repriseFile) wake(w shim.Wakeup, woken *gList) {
 	var mode int32
 	if w&shim.Readable != 0 {
 		mode += 'r'
-		f.dry = 0
+		f.noteInput()
 	}
 	if w&shim.Writable != 0 {
 		mode += 'w'
@@ -65,5 +65,19 @@ func (f *repriseFile) wake(w shim.Wakeup, woken *gList) {
 	if pd := (*pollDesc)(watcher.pointer()); pd != nil && mode != 0 && pd.fdseq.Load() == watcher.tag() {
 		pd.setEventErr(w&shim.Broken != 0, watcher.tag())
 		netpollAdjustWaiters(netpollready(woken, pd, mode))
+	}
+}
+
+// noteUse stores only what is new. On all cores, the descriptors that share a cache line are in use on different ones.
+func (f *repriseFile) noteUse(how uint8) {
+	if f.used&how == 0 {
+		f.used |= how
+	}
+}
+
+// noteInput says that a read may succeed. It too stores only what is new.
+func (f *repriseFile) noteInput() {
+	if f.dry != 0 {
+		f.dry = 0
 	}
 }
