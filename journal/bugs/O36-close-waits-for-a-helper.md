@@ -11,3 +11,4 @@ State: partly fixed
 **Cost.** A peer sees the end of that connection when the helper runs, as before.
 
 **Left.** Closing a file, a listener or a Unix socket still waits for a helper that lacks a core, or else the service could find its own port or lock taken. `TestKnownIssueClosingAUnixSocketWaitsForACheckpointsHelper` shows it.
+Parking only the closing goroutine was considered, and not built. The helper waits because no core is free, and the thread's sleep is what gives it one; if other goroutines ran meanwhile, the close would take longer still.

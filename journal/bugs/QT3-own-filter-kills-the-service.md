@@ -20,5 +20,6 @@ The assembly that moved the driver to a locked goroutine's thread called `arch_p
 A library-only build follows the `seccomp` and `prctl` calls of package syscall. If such a filter forbids what recording needs, the process goes on as stock Go, in a hole.
 It cannot judge a filter that `AllThreadsSyscall` installs, or any on arm64, so it stops recording before those. That was not run on arm64.
 **Left.** It does not see a filter of C code, and no design within the process can: to learn of a filter takes a system call, for which the filter may kill.
+A binary could define `prctl` and `syscall` itself, and so see the filters that come through the C library. That would put a wrapper around every such call of every service with cgo, and still miss inline assembly, so it was not built.
 **Tests.** `TestAServiceOutlivesItsOwnFilter` in `test/conformance`, and `TestAFilterIsJudgedAsLinuxJudgesIt` in `internal/shim/kernel`, which compares 40 random programs with the kernel. `TestALockedGoroutineOutlivesAFilterAgainstArchPrctl` and `TestALibraryOnlyBuildOutlivesItsOwnFilter` have the later fixes. `TestKnownIssueAFilterOfCCodeKillsTheService` shows what is left.
 **Cost.** One load and branch in each of the driver's calls, and a run of the filter once there is one (reasoned).
