@@ -43,9 +43,14 @@ type Options struct {
 	Scratch  string // the file of scratch stores that every rerun is given
 	Probes   access.Probes
 	URL      string // of the page
-	AtOnce   int    // how many commands run at a time
-	Log      *slog.Logger
+	// CloseAfter is how long an investigation stays open once nobody adds to it; 0 for ever.
+	CloseAfter time.Duration
+	AtOnce     int // how many commands run at a time
+	Log        *slog.Logger
 }
+
+// UsuallyAtOnce suits a machine of a few cores whose fleet has workers.
+const UsuallyAtOnce = 4
 
 // A Service is safe for concurrent use.
 type Service struct {
@@ -72,8 +77,7 @@ type Service struct {
 // Open loads what is kept in a folder, which only one Service may use at a time.
 func Open(o Options) (_ *Service, err error) {
 	o.FS = cmp.Or(o.FS, vfs.Default)
-	const usuallyAtOnce = 4
-	s := &Service{Options: o, jobs: map[string]*job{}, slots: make(chan struct{}, cmp.Or(o.AtOnce, usuallyAtOnce))}
+	s := &Service{Options: o, jobs: map[string]*job{}, slots: make(chan struct{}, cmp.Or(o.AtOnce, UsuallyAtOnce))}
 	if err := o.FS.MkdirAll(o.Dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -106,13 +110,18 @@ func (s *Service) Close() error {
 	return s.lock.Close()
 }
 
-// maintain tries again the pins that failed, and deletes what has expired.
+// tidy closes what is idle, tries again the pins that failed, and deletes what has expired.
+func (s *Service) tidy(now time.Time) {
+	s.closeIdle(now)
+	for _, in := range s.investigations.where(investigation.owesPin) {
+		s.settlePin(s.ctx, in.ID)
+	}
+	s.expire(now)
+}
+
 func (s *Service) maintain() {
 	for tick := time.Tick(time.Minute); ; {
-		for _, in := range s.investigations.where(investigation.owesPin) {
-			s.settlePin(s.ctx, in.ID)
-		}
-		s.expire(time.Now())
+		s.tidy(time.Now())
 		select {
 		case <-tick:
 		case <-s.ctx.Done():
@@ -156,7 +165,7 @@ type call struct {
 
 // Ask answers a question. Any error is an *answer.Refusal.
 func (s *Service) Ask(ctx context.Context, p access.Person, operation string, asked json.RawMessage, m Manner) (*answer.Answer, error) {
-	c := &call{Service: s, Manner: m, by: p, operation: find(operation), asked: asked}
+	c := &call{Service: s, Manner: m, by: p, operation: Find(operation), asked: asked}
 	q, err := c.admit(operation)
 	if err != nil {
 		return nil, c.refusal(err)

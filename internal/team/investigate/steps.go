@@ -103,7 +103,12 @@ type command struct {
 
 // telling returns the tell of a command that prints one object.
 func telling[T any](tell func(*step, *T) []answer.Line) func(*step, []json.RawMessage, string) ([]answer.Line, error) {
-	return func(st *step, results []json.RawMessage, _ string) ([]answer.Line, error) {
+	return func(st *step, results []json.RawMessage, _ string) (_ []answer.Line, err error) {
+		defer func() { // an answer of an unexpected shape must not end everyone's questions
+			if broken := recover(); broken != nil {
+				err = fmt.Errorf("a bug in Reprise: %v", broken)
+			}
+		}()
 		if len(results) != 1 {
 			return nil, fmt.Errorf("the command printed %d objects, and not one", len(results))
 		}
@@ -213,7 +218,7 @@ func (s *Service) enlist(cmd command, j *job) (string, error) {
 			return id, nil
 		}
 	}
-	if len(s.jobs) >= maxWaiting && !find(cmd.Operation).urgent {
+	if len(s.jobs) >= maxWaiting && !Find(cmd.Operation).urgent {
 		return "", answer.Refuse(answer.Busy, "%d questions are waiting already; try again later", len(s.jobs))
 	}
 	s.jobs[cmd.ID] = j
@@ -384,7 +389,7 @@ func (c *call) showStep(ctx context.Context, id string) (*answer.Answer, error) 
 
 // needs returns the rights that it takes to see a step's answer, which are those that it took to ask.
 func (st step) needs() access.Rights {
-	if op := find(st.Operation); op != nil {
+	if op := Find(st.Operation); op != nil {
 		return op.Needs
 	}
 	return access.All // a later release wrote it
@@ -393,7 +398,7 @@ func (st step) needs() access.Rights {
 // context says what a step asked, and of what.
 func (s *Service) context(st step) (lines []answer.Line) {
 	if st.Derived {
-		lines = append(lines, answer.Say(answer.Caveat, "This is of a rerun, and not of what happened."))
+		lines = append(lines, answer.Say(answer.Caveat, "This is of a rerun, and not of what happened. It rests on all that the rerun assumed."))
 	}
 	if st.Lacking && st.Operation != "history" {
 		lines = append(lines, answer.Say(answer.Caveat, "The window has gaps, which its history lists."))
@@ -440,12 +445,14 @@ func (q *cancelQuestion) needs(c *call) need {
 	return need{rights: st.needs(), why: "stopping that"}
 }
 
-func (q *cancelQuestion) answer(ctx context.Context, c *call) (*answer.Answer, error) {
+func (q *cancelQuestion) answer(_ context.Context, c *call) (*answer.Answer, error) {
 	if _, found := c.steps.get(q.ID); !found {
 		return nil, noSuch(q.ID)
 	}
+	said := "It had ended already."
 	if j := c.job(q.ID); j != nil {
 		j.cancel(answer.Refuse(answer.Busy, "%s stopped it", c.by.Name))
+		said = "It has been told to stop."
 	}
-	return c.showStep(ctx, q.ID)
+	return &answer.Answer{Lines: []answer.Line{{Kind: answer.Summary, Text: said}}}, nil
 }
