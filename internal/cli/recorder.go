@@ -69,7 +69,7 @@ its disk was rolled back, and has no say in the roster until it has heard from b
 					var copying sync.WaitGroup
 					defer copying.Wait()
 					copying.Go(func() { catalog.Copy(ctx, cluster, place, o.Config.Recording, log) })
-					uploads := &catalog.UploadRequester{Fleet: fleet, Settings: o.Config.Recording, Place: place, Log: log}
+					uploads := &catalog.UploadRequester{Fleet: fleet, Cluster: cluster, Settings: o.Config.Recording, Place: place, Log: log}
 					copying.Go(func() { uploads.Run(ctx) })
 					sealer := &catalog.Sealer{Fleet: fleet, Settings: o.Config.Recording, Name: o.Name, Hosts: catalog.LargeFleet, Log: log}
 					copying.Go(func() { sealer.Run(ctx) })

@@ -71,11 +71,11 @@ func (v voter) ranAhead(offset int64) bool {
 // tally counts the recorder's own hosts, given its offset.
 func (p *poll) tally(now, offset int64) (t Tally) {
 	maps.DeleteFunc(p.voters, func(_ string, v voter) bool { return now-v.heard > voterStays })
-	var leads []int64
+	var ahead []voter
 	for _, v := range p.voters {
 		switch {
 		case v.ranAhead(offset):
-			leads = append(leads, v.lead(offset))
+			ahead = append(ahead, v)
 		case v.Told == 0 || distance(v.lead(offset), 0) > MaxAhead.Microseconds():
 		case distance(v.Told, now+offset) <= echoLasts:
 			t.Agree++
@@ -83,10 +83,33 @@ func (p *poll) tally(now, offset int64) (t Tally) {
 			t.Silent++
 		}
 	}
+	leads := commonLeads(ahead, offset)
 	if t.Ahead = len(leads); t.Ahead > 0 {
 		t.Lead = median(leads)
 	}
+	for _, v := range ahead {
+		// One that has only just been heard with another lead may have called during the pause.
+		if !slices.Contains(leads, v.lead(offset)) && v.heard-v.aheadSince < echoLasts {
+			t.Silent++
+		}
+	}
 	return t
+}
+
+// commonLeads returns the largest set of some hosts' leads that agree, or the least of several such. A pause puts all hosts
+// that ran through it ahead by the same time, so the clocks of the others are wrong, and they have no vote.
+func commonLeads(ahead []voter, offset int64) (common []int64) {
+	var leads []int64
+	for _, v := range ahead {
+		leads = append(leads, v.lead(offset))
+	}
+	slices.Sort(leads)
+	for i, least := range leads {
+		if end, _ := slices.BinarySearch(leads, least+farLead); end-i > len(common) {
+			common = leads[i:end]
+		}
+	}
+	return common
 }
 
 // report returns the tally for the recorder's peers.

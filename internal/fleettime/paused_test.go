@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -198,6 +199,14 @@ func TestAWrongClockMovesNoRecorder(t *testing.T) {
 			m.gained.Add(4 * steerEvery.Microseconds())
 		}
 	}
+	raceApart := func(m *server) { // the first host gains 40 s, and the next 80 s
+		race(m)
+		if strings.HasSuffix(m.name, "-1") {
+			race(m)
+		} else {
+			time.Sleep(100 * steerEvery)
+		}
+	}
 	for name, c := range map[string]struct {
 		hosts  []int
 		wrong  int
@@ -206,6 +215,7 @@ func TestAWrongClockMovesNoRecorder(t *testing.T) {
 		"the only host jumps":               {[]int{1}, 1, jump},
 		"all hosts jump":                    {[]int{3}, 3, jump},
 		"one of two races":                  {[]int{2}, 1, race},
+		"two of three race, and disagree":   {[]int{3}, 2, raceApart},
 		"two of five race":                  {[]int{5}, 2, race},
 		"one cluster's only host races":     {[]int{1, 1}, 1, race},
 		"it does so beside an idle cluster": {[]int{1, 0, 1}, 1, race},
@@ -236,6 +246,15 @@ func TestACallThatWasHeldUpIsNoAgreement(t *testing.T) {
 	p.hear(healed, offset, "a", Claim{Now: healed + offset, Steady: healed + offset, Told: healed + offset - 12*second}, nil)
 	if got := p.tally(healed, offset); got != (Tally{Silent: 1}) {
 		t.Errorf("the tally is %+v", got)
+	}
+	// Its later calls are 40 s ahead. Another host agrees with the recorder, which never steps, and tells it the time once it has listened.
+	for at := int64(healed + second); at <= healed+3*pollLasts; at += second {
+		now, noPeers := at+offset, func() []history { return nil }
+		p.hear(at, offset, "b", Claim{Now: now, Steady: now, Told: now - second}, noPeers)
+		answered := p.hear(at, offset, "a", Claim{Now: now + 40*second, Steady: now + 40*second, Told: healed + offset - 12*second}, noPeers)
+		if step := p.decide(at, offset, nil); step != 0 || answered != (at >= healed+second+pollLasts) {
+			t.Errorf("after %d µs the recorder steps to %d, and answers: %v", at-healed, step, answered)
+		}
 	}
 }
 

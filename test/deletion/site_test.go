@@ -98,7 +98,7 @@ func newSite(t *testing.T, seed uint64) *site {
 		var copying sync.WaitGroup
 		defer copying.Wait()
 		copying.Go(func() { catalog.Copy(ctx, cluster, place, f.Config.Recording, s.log()) })
-		publisher.Run(ctx, fleet, cluster, place, f.Config.Recording, s.log(), func(int64) {})
+		publisher.Run(ctx, fleet, cluster, place, f.Config.Recording, s.log(), func(int64, string) {})
 	}
 	t.Cleanup(s.stop)
 	return s

@@ -99,7 +99,7 @@ func (w *world) newRecorder(name string, c *cluster) *node {
 					sealer := &catalog.Sealer{Fleet: fleet, Settings: cfg.Recording, Name: name, Log: log}
 					sealing.Go(func() { sealer.Run(ctx) })
 				}
-				publisher.Run(ctx, fleet, cluster, place, cfg.Recording, log, func(int64) {}) // its hosts have no caches
+				publisher.Run(ctx, fleet, cluster, place, cfg.Recording, log, func(int64, string) {}) // its hosts have no caches
 			},
 		})
 	}

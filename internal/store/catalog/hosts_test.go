@@ -107,7 +107,7 @@ func TestAHostIsRemovedFromAStarvedMachine(t *testing.T) {
 	recordertest.InVirtualTime(t, func(t *testing.T) {
 		f := recordertest.NewSmall(t, "us")
 		f.Serve = func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) {
-			publisher.Run(ctx, fleet, cluster, place, f.Config.Recording, slog.New(slog.DiscardHandler), func(int64) {})
+			publisher.Run(ctx, fleet, cluster, place, f.Config.Recording, slog.New(slog.DiscardHandler), func(int64, string) {})
 		}
 		f.StartAll()
 		c, slow := must.Get(Open(f.Config)), *f.Config

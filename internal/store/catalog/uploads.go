@@ -15,12 +15,14 @@ import (
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/manifests"
 )
 
 // An UploadRequester runs on a recorder. When some events may be lost, it finds the runs that read their writes,
 // and asks those hosts to upload their frames. Asking needlessly costs only space, and no state need outlast it.
 type UploadRequester struct {
 	Fleet    *client.Fleet
+	Cluster  *client.Cluster // the recorder's
 	Settings config.Recording
 	Place    int // the recorder's, in its cluster
 	Log      *slog.Logger
@@ -32,11 +34,13 @@ type UploadRequester struct {
 // An uploadCheck is a time in which events may be lost, and when to judge it.
 type uploadCheck struct {
 	seal.Stretch
-	due time.Time
+	silent string // as for Suspect
+	due    time.Time
 }
 
-// Suspect says that a host or a cluster may have lost its events from some time on.
-func (u *UploadRequester) Suspect(since int64) {
+// Suspect says that a host or a cluster may have lost its events from some time on. If the only reason is that a machine
+// has promised nothing since, silent is its roster.Key, and the checks end with its next promise.
+func (u *UploadRequester) Suspect(since int64, silent string) {
 	if u.Settings.CacheSize == 0 {
 		return
 	}
@@ -47,7 +51,7 @@ func (u *UploadRequester) Suspect(since int64) {
 	defer u.mu.Unlock()
 	for _, after := range []time.Duration{3 * cut, 30 * cut, 60*cut + fenced} {
 		due := time.Now().Add(after + time.Duration(u.Place)*8*cut)
-		u.checks = append(u.checks, uploadCheck{seal.Stretch{From: since, To: since + fenced.Microseconds()}, due})
+		u.checks = append(u.checks, uploadCheck{seal.Stretch{From: since, To: since + fenced.Microseconds()}, silent, due})
 	}
 }
 
@@ -56,7 +60,7 @@ func (u *UploadRequester) Run(ctx context.Context) {
 	const restFactor = 4 // so that judging takes a fifth of the time at most
 	for rest := time.Duration(0); client.Sleep(ctx, max(rest, u.Settings.CutEvery)); {
 		began := time.Now()
-		for _, s := range u.takeDue(began) {
+		for _, s := range u.stillSuspect(ctx, u.takeDue(began)) {
 			if err := u.check(ctx, s); err != nil && ctx.Err() == nil {
 				u.Log.Warn("cannot have all cached payloads uploaded", "error", err)
 			}
@@ -65,17 +69,34 @@ func (u *UploadRequester) Run(ctx context.Context) {
 	}
 }
 
-func (u *UploadRequester) takeDue(now time.Time) (due seal.Stretches) {
+func (u *UploadRequester) takeDue(now time.Time) (due []uploadCheck) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.checks = slices.DeleteFunc(u.checks, func(c uploadCheck) bool {
 		if c.due.After(now) {
 			return false
 		}
-		due = due.With(c.Stretch)
+		due = append(due, c)
 		return true
 	})
 	return due
+}
+
+// stillSuspect returns the time of some checks, but for those of machines that were only late. A large fleet always has some
+// of those, and each check judges the whole fleet. One that has lost anything says so, and is then suspected anew.
+func (u *UploadRequester) stillSuspect(ctx context.Context, checks []uploadCheck) (times seal.Stretches) {
+	if len(checks) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	m, _ := manifests.Latest(ctx, u.Cluster) // if it cannot be read, all are still silent
+	for _, c := range checks {
+		if m.Chains[c.silent] <= c.From {
+			times = times.With(c.Stretch)
+		}
+	}
+	return times
 }
 
 func (u *UploadRequester) check(ctx context.Context, s seal.Stretch) error {
@@ -99,7 +120,7 @@ func (u *UploadRequester) check(ctx context.Context, s seal.Stretch) error {
 	hosts := caches.New(u.Fleet)
 	for ; s.From <= s.To; s.From += recorderPage.Microseconds() {
 		to := min(s.From+recorderPage.Microseconds()-1, s.To)
-		verdict, err := c.evaluate(ctx, v, s.From, to)
+		verdict, err := c.evaluateStates(ctx, v, s.From, to)
 		if err != nil {
 			return errors.Join(err, requests.Wait())
 		}

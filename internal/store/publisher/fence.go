@@ -76,7 +76,7 @@ func (p *publisher) sightOthers(now, latest int64) {
 		p.manifest.NoteSplit(name, now, expected) // this cluster was the one behind, and has just caught up
 		if !seen.IsFenced() && p.overdue(seen.Through, now, time.Time{}) {
 			p.log.Warn("fencing a silent cluster", "cluster", name)
-			p.suspect(seen.Through)
+			p.suspect(seen.Through, "")
 			seen.Fenced = now - p.settings.FenceAfter.Microseconds()
 		}
 		seen.Listed = max(seen.Listed, now)

@@ -43,14 +43,14 @@ type publisher struct {
 	ages        seal.Ages
 	groupsRunUp int64 // the longest that another group has asked for since the last turn
 
-	suspect   func(since int64)
+	suspect   func(since int64, silent string)
 	suspected map[string]int64 // by host, the last promise before a silence that has been reported
 }
 
 // Run takes a recorder's turns at publishing its cluster's manifests, until ctx ends. Place is
 // the recorder's place in its group. No turn waits for another cluster. Suspect is told of each time from which
-// some events may be lost, and must not wait.
-func Run(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int, settings config.Recording, log *slog.Logger, suspect func(since int64)) {
+// some events may be lost, with the roster.Key of a machine if its silence is the only reason. It must not wait.
+func Run(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int, settings config.Recording, log *slog.Logger, suspect func(since int64, silent string)) {
 	if !cluster.IsMain() {
 		forward(ctx, cluster, place, settings, log)
 		return
@@ -159,7 +159,7 @@ func (p *publisher) listen(ctx context.Context, summaries *client.Follower, whil
 func (p *publisher) noteStored(r receipt) {
 	s := r.summary()
 	if stored := p.manifest.Stored[s.Host]; s.Lost != "" && stored != 0 {
-		p.suspect(min(stored, s.Since))
+		p.suspect(min(stored, s.Since), "")
 	}
 	p.heard[s.Host] = time.Now()
 	p.manifest.Stored[s.Host] = max(p.manifest.Stored[s.Host], s.Time)

@@ -19,7 +19,7 @@ func (p *publisher) suspectSilentHosts(now int64) {
 			delete(p.suspected, key)
 		} else if p.suspected[key] != last && p.silentFor(limit, key, last, now) && !p.saidFarewell(in, last) {
 			p.suspected[key] = last
-			p.suspect(last)
+			p.suspect(last, key)
 		}
 	}
 }

@@ -26,7 +26,7 @@ func TestALostMachineIsSuspectedHoweverItsMembershipEnded(t *testing.T) {
 		"left":                 {member.Remove("a", last, true), last, nil},
 	} {
 		var got []int64
-		p := &publisher{settings: config.DefaultRecording(), suspected: map[string]int64{}, suspect: func(since int64) { got = append(got, since) }}
+		p := &publisher{settings: config.DefaultRecording(), suspected: map[string]int64{}, suspect: func(since int64, _ string) { got = append(got, since) }}
 		p.manifest.Roster, p.manifest.Stored = c.roster, map[string]int64{"a": c.stored}
 		p.manifest.Chains = map[string]int64{roster.Key("a", 1): last, roster.Key("a", 2): now}
 		p.suspectSilentHosts(now)
