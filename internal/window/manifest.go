@@ -305,6 +305,8 @@ func (p *Process) PlannedChunks(yield func(format.Hash) bool) {
 		s.eachName(each)
 		for i := range s.Logs {
 			if in := &s.Logs[i].inputs; in.uploaded {
+				log, _ := s.Logs[i].stored() // its Chunk may be the merged one by now
+				each(&log, forLog)
 				each(&in.frame, forFrame)
 			}
 		}
