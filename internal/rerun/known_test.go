@@ -14,7 +14,7 @@ func TestKnownIssueABuildCannotReadAFileThatNobodyNamed(t *testing.T) {
 	if err := os.WriteFile(name, []byte("text"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, held, _ := localFile(name); held != nil {
+	if _, held, _ := LocalFile(name); held != nil {
 		t.Errorf("a process that a window's arguments direct to it is given %q", held)
 	}
 }
