@@ -34,7 +34,11 @@ With --server, it passes each call to a team's server, with the token of "repris
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			ctx, stop := untilHangUp(cmd.Context())
 			defer stop()
-			if a.server != "" {
+			remotely, err := a.usesServer(cmd)
+			if err != nil {
+				return err
+			}
+			if remotely {
 				if scratch != "" {
 					return misuse("a server has its own scratch stores, so leave out --scratch")
 				}

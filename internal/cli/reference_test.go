@@ -20,7 +20,8 @@ const (
 )
 
 func TestReferenceIsCurrent(t *testing.T) {
-	t.Setenv("REPRISE_CONFIG", "") // it would show as a default
+	t.Setenv("REPRISE_CONFIG", "") // these would show as defaults
+	t.Setenv("REPRISE_SERVER", "")
 	want := reference((&app{stdout: io.Discard, stderr: io.Discard}).root())
 	if *rewriteReference {
 		if err := os.WriteFile(referencePath, []byte(want), 0o644); err != nil {

@@ -80,22 +80,29 @@ func (s served) takes(name string) bool {
 
 func (a *app) onServer(s served, here runFunc) runFunc {
 	return func(cmd *cobra.Command, args []string) error {
+		if len(args) > len(s.arguments) { // the command has a form that a server lacks
+			return here(cmd, args)
+		}
 		question := map[string]any{}
 		for i, arg := range args {
 			question[s.arguments[len(s.arguments)-len(args)+i]] = arg
 		}
+		var isServers, isHere bool
 		dir, hasWindow := question["window"].(string)
-		id, err := os.ReadFile(filepath.Join(dir, answerFile))
-		isServers := hasWindow && err == nil
-		if isServers {
-			question["window"] = strings.TrimSpace(string(id))
+		if hasWindow && a.env == nil {
+			id, unread := os.ReadFile(filepath.Join(dir, answerFile))
+			_, absent := os.Stat(dir)
+			if isServers, isHere = unread == nil, unread != nil && absent == nil; isServers {
+				question["window"] = strings.TrimSpace(string(id))
+			}
 		}
-		_, err = os.Stat(dir)
-		isHere := hasWindow && !isServers && err == nil
-		switch {
-		case a.env != nil:
+		if a.env != nil || isHere && !cmd.Flags().Changed("investigation") {
 			return here(cmd, args)
-		case a.server != "" && !isHere:
+		}
+		switch remotely, err := a.usesServer(cmd); {
+		case err != nil:
+			return err
+		case remotely && !isHere:
 			return a.askServer(cmd, s, question)
 		case isServers:
 			return misuse("the window of %s is on a server: give --server URL, or set REPRISE_SERVER", dir)
@@ -104,6 +111,19 @@ func (a *app) onServer(s served, here runFunc) runFunc {
 		}
 		return here(cmd, args)
 	}
+}
+
+// usesServer reports whether a command is for a server. A config and a server may be of different fleets, and a fault must never go
+// to the wrong one. So a flag outranks the environment, and a tie is refused.
+func (a *app) usesServer(cmd *cobra.Command) (bool, error) {
+	byFlag := cmd.Flags().Changed
+	if a.server == "" || a.config == "" {
+		return a.server != "", nil
+	}
+	if byFlag("server") == byFlag("config") {
+		return false, misuse("both a server and a config are named, by flags or by REPRISE_SERVER and REPRISE_CONFIG; give one as a flag, and it is used")
+	}
+	return byFlag("server"), nil
 }
 
 // addFlags adds a command's flags to its question, and returns that of its output.

@@ -42,11 +42,12 @@ func commandLine(name string, flags []string, arguments ...string) []string {
 func invalid(format string, args ...any) error { return answer.Refuse(answer.Invalid, format, args...) }
 
 // eventForm is what the name of a process may be, so an id that has it is safe to repeat as Reprise's own word.
-var eventForm = regexp.MustCompile(`^[\w.-]{1,300}$`)
+var eventForm = regexp.MustCompile(`^[\w.-]+$`)
 
 func checkEvents(ids ...string) error {
+	const longestEvent = 300
 	for _, id := range ids {
-		if _, err := format.ParseEventID(id); err != nil || !eventForm.MatchString(id) {
+		if _, err := format.ParseEventID(id); err != nil || len(id) > longestEvent || !eventForm.MatchString(id) {
 			return invalid("%.100q is not an event's id, which looks like booking-us-1.3fa9c2.48211; a history has them in brackets", id)
 		}
 	}

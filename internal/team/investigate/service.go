@@ -220,7 +220,9 @@ func (c *call) admit(name string) (question, error) {
 		return q, nil
 	}
 	entry := AuditEntry{Who: c.by.Name, Subject: c.by.Subject, Operation: op.Name, Refused: refusal != nil}
-	if malformed == nil {
+	// Anyone whom the provider knows can be refused, so that must not be a way to fill the disk.
+	const longestRefused = 1 << 10
+	if malformed == nil && (refusal == nil || c.by.Rights != access.None && len(c.asked) <= longestRefused) {
 		entry.Question = c.asked
 	}
 	if err := c.audit.write(entry, op.polled || refusal != nil); err != nil && refusal == nil && !op.urgent {

@@ -289,7 +289,7 @@ func (s *Service) run(ctx context.Context, cmd *command, j *job) ending {
 	return e
 }
 
-const cutShort = "the server stopped while it ran; ask again"
+const cutShort = "the server stopped while it ran, so what came of it is not known"
 
 // finish stores an outcome, and then the step that refers to it.
 func (s *Service) finish(e ending) {

@@ -154,7 +154,7 @@ func (s *Server) Serve(ctx context.Context) error {
 }
 
 // pagePath matches the page's addresses: the list, an alert, an investigation, or an answer.
-var pagePath = regexp.MustCompile(`^/(alert/[^/]{1,200}|(i-[a-z2-7]{10}/)?[a-z_]{1,20}-[a-z2-7]{10})?$`)
+var pagePath = regexp.MustCompile(`^/(alert/[^/]+|(i-\w+/)?\w+-\w+)?$`)
 
 func (s *Server) handler() http.Handler {
 	mux := http.NewServeMux()

@@ -90,7 +90,7 @@ func (s *Server) beginSignIn(w http.ResponseWriter, r *http.Request) {
 	state, nonce, verifier, then := rand.Text(), rand.Text(), oauth2.GenerateVerifier(), r.URL.RequestURI()
 	const longestReturn = 1000 // a cookie holds 4,096 bytes, and escaping may triple these
 	if len(then) > longestReturn {
-		then = r.URL.EscapedPath()
+		then = "/"
 	}
 	http.SetCookie(w, s.cookie("attempt-"+state, url.Values{"nonce": {nonce}, "verifier": {verifier}, "then": {then}}.Encode(), attemptLength))
 	http.Redirect(w, r, client.AuthCodeURL(state, oidc.Nonce(nonce), oauth2.S256ChallengeOption(verifier)), http.StatusFound)
