@@ -203,7 +203,8 @@ func checkOutput(dir string, isPull bool) error {
 
 // await asks a question, and waits for its answer. The server goes on with it if this command is interrupted.
 func (a *app) await(ctx context.Context, client *remote.Client, operation string, question map[string]any) (*answer.Answer, error) {
-	for manner := (investigate.Manner{Wait: 2 * time.Second, Results: a.json}); ; manner.Wait = 10 * time.Second {
+	told := map[string]bool{}
+	for manner := (investigate.Manner{Wait: 2 * time.Second, Results: a.json}); ; manner.Wait = 5 * time.Second {
 		text, err := json.Marshal(question)
 		if err != nil {
 			return nil, err
@@ -212,8 +213,12 @@ func (a *app) await(ctx context.Context, client *remote.Client, operation string
 		if err != nil || got.State != answer.Running {
 			return got, err
 		}
-		row, _ := got.Lines[0].Row()
-		fmt.Fprintf(a.stderr, "%s: %s\n", printable(got.ID), row)
+		for _, l := range got.Lines {
+			if row, _ := l.Row(); !told[row] {
+				told[row] = true
+				fmt.Fprintf(a.stderr, "%s: %s\n", printable(got.ID), row)
+			}
+		}
 		operation, question = "show", map[string]any{"id": got.ID}
 	}
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,12 +55,21 @@ type Pin struct {
 
 // Pins lists the pins. With an error that is retention.ErrUnsure, there may be others.
 func (c *Catalog) Pins(ctx context.Context) ([]Pin, error) {
-	var pins []Pin
-	var unsure error
-	for _, cluster := range c.groups {
-		kept, err := retention.Read(ctx, cluster)
-		if err != nil {
-			return nil, err
+	pins, unsure, unread := c.ReachablePins(ctx)
+	if unread != nil {
+		return nil, unread
+	}
+	return pins, unsure
+}
+
+// ReachablePins is Pins for the clusters that answer. Unread is the error of the first that does not.
+func (c *Catalog) ReachablePins(ctx context.Context) (pins []Pin, unsure, unread error) {
+	all, errs := make([]retention.Kept, len(c.groups)), make([]error, len(c.groups))
+	c.eachGroup(func(i int, cluster *client.Cluster) { all[i], errs[i] = retention.Read(ctx, cluster) })
+	for g, cluster := range c.groups {
+		kept := all[g]
+		if errs[g] != nil {
+			continue
 		}
 		if !kept.Sure {
 			unsure = errors.Join(unsure, fmt.Errorf("cluster %s may have other pins: %w", cluster.Name, retention.ErrUnsure))
@@ -79,7 +89,7 @@ func (c *Catalog) Pins(ctx context.Context) ([]Pin, error) {
 			}
 		}
 	}
-	return pins, unsure
+	return pins, unsure, cmp.Or(errs...)
 }
 
 // HasArchive reports whether windows outlive their clusters.

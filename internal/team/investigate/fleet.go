@@ -64,9 +64,9 @@ func (path FleetAt) Unpin(ctx context.Context, name string) error {
 // Alerts implements Fleet.
 func (path FleetAt) Alerts(ctx context.Context) (all []alerts.Alert, err error) {
 	err = path.with(func(c *catalog.Catalog) error {
-		pins, err := c.Pins(ctx)
+		pins, unsure, unread := c.ReachablePins(ctx)
 		all = alerts.Of(pins)
-		return err
+		return errors.Join(unsure, unread)
 	})
 	return all, err
 }

@@ -27,6 +27,8 @@ const (
 	// widestSearch bounds how far a history looks unless it is told.
 	widestSearch = alerts.Before
 	pinTimeout   = 15 * time.Second
+	// briefly is how long a person is kept waiting for a cluster that may be cut off.
+	briefly = 3 * time.Second
 
 	maxNote, maxTitle = 16 << 10, 200
 	mostListed        = 200
@@ -39,7 +41,7 @@ type Fleet interface {
 	// Pin and Unpin are safe to repeat.
 	Pin(ctx context.Context, name string, from, to time.Time) error
 	Unpin(ctx context.Context, name string) error
-	// Alerts lists those that are pinned, the latest first.
+	// Alerts lists those that are pinned, the latest first. With an error, there may be others.
 	Alerts(context.Context) ([]alerts.Alert, error)
 }
 
@@ -143,8 +145,8 @@ func (s *Service) settlePin(ctx context.Context, id string) {
 	}
 }
 
-// findOrOpen returns the earliest investigation that will do, or else stores and pins a new one.
-func (c *call) findOrOpen(ctx context.Context, willDo func(investigation) bool, fresh investigation) (investigation, error) {
+// findOrOpen returns the earliest investigation that will do. Or else it stores a new one, and waits for its pin until ctx ends or some time has passed.
+func (c *call) findOrOpen(ctx context.Context, wait time.Duration, willDo func(investigation) bool, fresh investigation) (investigation, error) {
 	c.opening.Lock()
 	if found := c.investigations.where(willDo); len(found) > 0 {
 		c.opening.Unlock()
@@ -161,10 +163,9 @@ func (c *call) findOrOpen(ctx context.Context, willDo func(investigation) bool, 
 		defer close(pinned)
 		c.settlePin(c.ctx, fresh.ID)
 	})
-	const usualPin = 3 * time.Second // a cluster that is cut off takes pinTimeout
 	select {
 	case <-pinned:
-	case <-time.After(usualPin):
+	case <-time.After(wait):
 	case <-ctx.Done():
 	}
 	return fresh, nil
@@ -193,7 +194,7 @@ func (c *call) investigationFor(ctx context.Context, id string, at time.Time) (i
 	if err != nil {
 		return fresh, err
 	}
-	return c.findOrOpen(ctx, func(in investigation) bool {
+	return c.findOrOpen(ctx, 0, func(in investigation) bool {
 		return in.By == c.by.Name && in.Alert == "" && in.ClosedBy == "" && in.Around.Sub(fresh.Around).Abs() <= reach/2
 	}, fresh)
 }
@@ -225,7 +226,7 @@ func (q *openQuestion) answer(ctx context.Context, c *call) (*answer.Answer, err
 		willDo = func(in investigation) bool { return in.Alert == fresh.Alert && in.Around.Equal(fresh.Around) }
 	}
 	fresh.Title = cmp.Or(q.Title, fresh.Title)
-	in, err := c.findOrOpen(ctx, willDo, fresh)
+	in, err := c.findOrOpen(ctx, briefly, willDo, fresh)
 	if err != nil {
 		return nil, err
 	}
@@ -242,7 +243,10 @@ func (q *openQuestion) ofAlert(ctx context.Context, c *call, near investigation)
 	}
 	fits := func(a alerts.Alert) bool { return a.Name == name && (q.Around == "" || a.Covers(near.Around)) }
 	if q.Around == "" || !slices.ContainsFunc(known, fits) {
-		pinned, err := c.Fleet.Alerts(ctx)
+		pinned, err := c.alertsWithin(ctx, briefly)
+		if err != nil && !slices.ContainsFunc(pinned, fits) {
+			pinned, err = c.alertsWithin(ctx, time.Minute)
+		}
 		if err != nil && !slices.ContainsFunc(pinned, fits) {
 			return near, err
 		}
@@ -256,6 +260,12 @@ func (q *openQuestion) ofAlert(ctx context.Context, c *call, near investigation)
 		return cmp.Compare(a.At.Sub(near.Around).Abs(), b.At.Sub(near.Around).Abs())
 	})
 	return investigation{Title: a.Name, Alert: a.Name, Around: a.At, From: a.From, To: a.To, Offset: near.Offset}, nil
+}
+
+func (c *call) alertsWithin(ctx context.Context, limit time.Duration) ([]alerts.Alert, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return c.Fleet.Alerts(ctx)
 }
 
 type noteQuestion struct {
@@ -373,10 +383,7 @@ func (c *call) showAll(ctx context.Context) *answer.Answer {
 	if c.Fleet == nil {
 		lines[0].Text = "These are the answers so far."
 	} else {
-		const impatience = 3 * time.Second // a cluster that is cut off must not hide the investigations
-		ctx, cancel := context.WithTimeout(ctx, impatience)
-		defer cancel()
-		pinned, err := c.Fleet.Alerts(ctx)
+		pinned, err := c.alertsWithin(ctx, briefly)
 		if err != nil {
 			lines = append(lines, answer.Say(answer.Caveat, "Some alerts may not be listed.").With(err.Error()))
 		}

@@ -116,7 +116,7 @@ func TestAMaskedAnswerHoldsNothingThatAServiceMayHaveWritten(t *testing.T) {
 		said := make(chan struct{})
 		s.with(func() {
 			s.play = func(ctx context.Context, _ string, _, stderr io.Writer) int {
-				fmt.Fprintln(stderr, "found in the hosts' caches:", secret)
+				fmt.Fprintf(stderr, "The story has %s.\nfound in the hosts' caches: %[1]s\n", secret)
 				close(said)
 				<-ctx.Done()
 				return 1

@@ -382,6 +382,11 @@ func TestAnAlertsLinkLeadsToOneInvestigation(t *testing.T) {
 	if _, err := s.try(reader, "open", link(earlier.Add(-time.Hour))); reasonOf(err) != answer.Absent {
 		t.Errorf("an alert that never fired gives %v", err)
 	}
+	during := earlier.Add(10 * time.Minute)
+	s.with(func() {
+		s.fired, s.pinError = []alerts.Alert{{Name: "Double-booking", At: during}}, errors.New("cluster eu is cut off")
+	})
+	s.ask(reader, "open", link(during))
 	s.with(func() { s.fired, s.pinError = nil, errors.New("no recorder answers") })
 	if again := s.ask(admin, "open", link(earlier)).ID; again != ids[0] {
 		t.Errorf("with no recorder, the link leads to %s", again)

@@ -370,8 +370,7 @@ func (c *call) showStep(ctx context.Context, id string) (*answer.Answer, error) 
 	o := outcome{Lines: []answer.Line{{Kind: answer.Summary, Text: st.Summary}}}
 	switch st.State {
 	case answer.Running:
-		progress := j.stderr.String()
-		o.Lines[0].Data = progress[strings.LastIndexByte(progress, '\n')+1:]
+		o.Lines = withProgress(o.Lines[0], j.stderr.String())
 	case unstored:
 		a.State, o.Code = answer.Failed, 1
 	default:
@@ -385,6 +384,19 @@ func (c *call) showStep(ctx context.Context, id string) (*answer.Answer, error) 
 		a.Results = o.Results
 	}
 	return a, nil
+}
+
+// withProgress adds to a summary the last line that a command has said. Its last few sentences follow, since one may be a verdict
+// for the story alone, which comes minutes before that with all the traffic.
+func withProgress(summary answer.Line, said string) []answer.Line {
+	const most = 4
+	all := strings.Split(said, "\n")
+	lines := []answer.Line{summary.With(all[len(all)-1])}
+	sentences := slices.DeleteFunc(all[:len(all)-1], func(line string) bool { return !strings.HasSuffix(line, ".") })
+	for _, sentence := range sentences[max(0, len(sentences)-most):] {
+		lines = append(lines, answer.Say(answer.Detail, "So far, and not final:").With(sentence))
+	}
+	return lines
 }
 
 // needs returns the rights that it takes to see a step's answer, which are those that it took to ask.
