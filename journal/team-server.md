@@ -16,7 +16,7 @@ There were to be four front ends: a page, an API, the command line and MCP. Each
 | Send any command line to the server, with a list of allowed flags | Rejected. Each new flag that names a file is a hole until someone remembers the list, and printed text cannot be masked. |
 | **A typed question, which becomes a command line in a child process** | Chosen. The server depends only on `--json`. A caller's text is only ever a value in `--flag=value`, or follows `--`. |
 
-The price is a process and new connections for each question, which is what the command line pays too. MEASURED
+The price is a process and new connections for each question, which is what the command line pays too.
 A `state` near an earlier one is quick only on a worker, which keeps the process. With no workers it starts from a kept image each time.
 
 The command line with `--server` has no code for each command. A question's arguments have the names of the flags, and a flag that the question lacks is refused.

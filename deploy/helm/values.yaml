@@ -80,7 +80,7 @@ alerts:
   resources: {requests: {cpu: 50m, memory: 64Mi}}
 
 # With `operator`, the chart has a PodMonitor and a PrometheusRule with these labels. It is off because those need the
-# Prometheus Operator's types; the pods then have prometheus.io annotations. See journal/three-clusters.md.
+# Prometheus Operator's types; the pods then have prometheus.io annotations. See journal/kubernetes.md.
 prometheus:
   operator: false
   labels: {}

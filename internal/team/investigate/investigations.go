@@ -121,7 +121,7 @@ func (s *Service) settlePin(ctx context.Context, id string) {
 		ctx, cancel := context.WithTimeout(ctx, pinTimeout)
 		defer cancel()
 		var err error
-		settled := in.Pin
+		var settled pinState
 		switch in.Pin {
 		case pinWanted:
 			settled, err = pinHeld, s.Fleet.Pin(ctx, in.pinName(), in.From, in.To)
