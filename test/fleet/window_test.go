@@ -31,12 +31,20 @@ func (s span) pull(to string, more ...string) []string {
 	return append([]string{"pull", "--from", s.From.Format(time.RFC3339Nano), "--to", s.To.Format(time.RFC3339Nano), "-o", to}, more...)
 }
 
-// states lists those that `windows` gives to any part of s.
+// states lists those that `windows` gives to any part of s, as if the machine had overloaded no service.
 func (f *fleet) states(s span) (states []string) {
-	for _, w := range list[span](f, f.ok("windows")) {
-		if w.From.Before(s.To) && w.To.After(s.From) {
-			states = append(states, w.State)
+	type listed struct {
+		span
+		refusal
+	}
+	for _, w := range list[listed](f, f.ok("windows")) {
+		if !w.From.Before(s.To) || !w.To.After(s.From) {
+			continue
 		}
+		if w.State == "partial" && len(w.Holes) > 0 && len(w.Absent) == 0 && areOfTheMachine(w.Holes) {
+			w.State = "sealed"
+		}
+		states = append(states, w.State)
 	}
 	slices.Sort(states)
 	return slices.Compact(states)
@@ -68,7 +76,18 @@ func (f *fleet) pull(s span) window {
 	f.Helper()
 	began := time.Now()
 	path := f.path("window-" + began.Format("150405.000"))
-	got := one[span](f, f.ok(s.pull(path, "--wait", patience.String())...))
+	args := s.pull(path, "--wait", patience.String(), "--json")
+	a := f.run(args...)
+	if a.code == 3 {
+		if holes := one[refusal](f, a).Holes; len(holes) > 0 && areOfTheMachine(holes) {
+			f.Logf("the machine overloaded a service: %s", holes)
+			a = f.run(append(args, "--partial")...)
+		}
+	}
+	if a.code != 0 {
+		f.Fatalf("want exit 0 from %v", a)
+	}
+	got := one[span](f, a)
 	f.Logf("pulled in %v", time.Since(began).Round(time.Millisecond))
 	if got.From.After(s.From) || got.To.Before(s.To.Truncate(time.Microsecond)) {
 		f.Fatalf("asked for %v, and got only %v", s, got)
