@@ -160,7 +160,7 @@ func (p *plan) findStranger() string {
 		for _, subject := range r.Subjects {
 			isKnown := state.FromSnapshot || !slices.Contains(s.undefined, subject)
 			if state.HasKeys && len(r.Subjects) == 1 && agreed[subject] && isKnown && !unclear[subject] && slices.Contains(p.wrong, s) && p.doubtOf(s) == nil {
-				return fmt.Sprintf("no recorded write explains the answer to %s, at %v", r.Text, r.Conn.Process.Event(r.Seq))
+				return fmt.Sprintf("no recorded write explains the answer to %s, at %v", r.Recorded().Text, r.Recorded().Conn.Process.Event(r.Recorded().Seq))
 			}
 			agreed[subject], unclear[subject] = true, unclear[subject] || !s.matches
 		}

@@ -20,14 +20,11 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
-	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/scratch/jail"
 	"reprise.dev/reprise/internal/rerun/scratch/postgres"
 	"reprise.dev/reprise/internal/rerun/scratch/redis"
-	"reprise.dev/reprise/internal/window"
 )
 
 // These measure the stores' preparation on a made-up recording of the production profile at full size, against real servers:
@@ -36,38 +33,7 @@ import (
 
 var backupAge = flag.Duration("backup-age", 20*time.Second, "for how long orders have come between the base backup and the recording")
 
-const (
-	fullClients, ownClients, ordersPerSecond = 96, 3, 5000
-	fullBegins, fullChange, fullEnds         = 1_900_000_000e6, fullBegins + 5e6, fullBegins + 11e6
-)
-
-// A madeUp is a recording that is being made up.
-type madeUp struct {
-	engine.Recording
-	random *rand.Rand
-	idleAt map[*engine.Conn]int64
-	pools  [][]*engine.Conn
-}
-
-func newMadeUp(clients, own, pool int, preamble []byte) *madeUp {
-	m := &madeUp{Recording: engine.Recording{From: fullBegins, WindowFrom: fullChange, Until: fullEnds}, random: rand.New(rand.NewPCG(1, 1)), idleAt: map[*engine.Conn]int64{}}
-	for i := range clients {
-		p, life := &window.Process{Process: format.Process{ID: format.ProcessID(i + 1), Cluster: fmt.Sprint(i % 3)}}, new(baseline.Life)
-		for range pool {
-			m.Conns = append(m.Conns, &engine.Conn{Process: p, Opening: &baseline.Opening{Life: life}, IsOther: i >= own, Preamble: preamble})
-		}
-		m.pools = append(m.pools, m.Conns[i*pool:][:pool])
-	}
-	return m
-}
-
-// add records a request that reaches the store at a time. Each client's clock is out by up to 300 µs.
-func (m *madeUp) add(client int, at, trip int64, request, answer []byte) {
-	c := slices.MinFunc(m.pools[client], func(a, b *engine.Conn) int { return cmp.Compare(m.idleAt[a], m.idleAt[b]) })
-	at += int64(client*7919%600 - 300)
-	r := &engine.Request{Conn: c, Index: len(c.Requests), Bytes: request, Answer: answer, Sent: at - trip, ClientClock: at - trip, Answered: at + trip, Finished: at + trip}
-	m.idleAt[c], c.Requests, m.Requests = r.Finished, append(c.Requests, r), append(m.Requests, r)
-}
+const fullClients, ownClients, ordersPerSecond = 96, 3, 5000
 
 // prepare does what a story's first verdict does, and logs how long each step takes.
 func (m *madeUp) prepare(t *testing.T, e engine.Engine) {
@@ -81,7 +47,7 @@ func (m *madeUp) prepare(t *testing.T, e engine.Engine) {
 		if !strings.Contains(s, ":") {
 			step("before %s", s)
 		}
-	}), p.recording, fullChange))
+	}), p.recording, madeUpChange))
 	defer p.image.Close()
 	step("restoring, for %d requests on %d connections", len(m.Requests), len(m.Conns))
 	p.leaveOutOthers()
@@ -94,7 +60,7 @@ func (m *madeUp) prepare(t *testing.T, e engine.Engine) {
 	step("starting a copy")
 	server.Close()
 	for _, subject := range []string{"bookings", "lanes"} {
-		if d := p.image.Doubt(subject, fullEnds); d != nil {
+		if d := p.image.Doubt(subject, madeUpUntil-50_000); d != nil {
 			t.Errorf("%s: %s", subject, d.Why)
 		}
 	}
@@ -110,24 +76,17 @@ func ownCPU() time.Duration {
 }
 
 func TestRedisAtFullSize(t *testing.T) {
-	command := func(words ...string) (b []byte) {
-		b = fmt.Appendf(b, "*%d\r\n", len(words))
-		for _, word := range words {
-			b = fmt.Appendf(b, "$%d\r\n%s\r\n", len(word), word)
-		}
-		return b
-	}
-	m, counts := newMadeUp(fullClients/3, 1, 8, command("hello", "3")), map[string]int{}
+	m, counts := newMadeUp(fullClients/3, 1, 8, redisCommand("hello", "3")), map[string]int{}
 	customers := rand.NewZipf(m.random, 1.2, 1, 100_000)
-	for at := int64(fullBegins + 1000); at < fullEnds; at += 1 + int64(m.random.ExpFloat64()*1e6/ordersPerSecond) {
+	for at := int64(madeUpFrom + 1000); at < madeUpUntil; at += 1 + int64(m.random.ExpFloat64()*1e6/ordersPerSecond) {
 		client, hold := m.random.IntN(fullClients/3), fmt.Sprint("hold:SHP-", at)
 		if m.random.IntN(3) == 0 { // the others are notices from other regions
 			key := fmt.Sprint("orders:customer-", customers.Uint64())
 			counts[key]++
-			m.add(client, at, 100, command("incr", key), fmt.Appendf(nil, ":%d\r\n", 1000+counts[key]))
-			m.add(client, at+300, 100, command("get", hold), []byte("_\r\n"))
+			m.add(client, at, 100, redisCommand("incr", key), fmt.Appendf(nil, ":%d\r\n", 1000+counts[key]))
+			m.add(client, at+300, 100, redisCommand("get", hold), []byte("_\r\n"))
 		}
-		m.add(client, at+900, 100, command("set", hold, `{"Order":"ORD-1"}`, "ex", "600", "NX", "get"), []byte("_\r\n"))
+		m.add(client, at+900, 100, redisCommand("set", hold, `{"Order":"ORD-1"}`, "ex", "600", "NX", "get"), []byte("_\r\n"))
 	}
 	m.prepare(t, &redis.Engine{Lasting: []string{"orders:*"}})
 }
@@ -146,7 +105,7 @@ func TestPostgresAtFullSize(t *testing.T) {
 	run("initdb", "/"+data, "--username=shop", "--no-sync", "--no-locale", "--wal-segsize=1")
 	clock := must.Get(j.NewClock(data))
 	defer clock.Close()
-	must.Do(t, clock.Set(fullBegins-backupAge.Microseconds()-5e6))
+	must.Do(t, clock.Set(madeUpFrom-backupAge.Microseconds()-5e6))
 	must.Do(t, j.Mkdir(jail.Home+"/live/sockets"))
 	pid := must.Get(j.Start(ctx, jail.Command{Dir: data, Output: jail.Home + "/log", Args: []string{
 		bindir + "/postgres", "-D", "/" + data, "-k", "/" + jail.Home, "--listen_addresses=", "--fsync=off", "--wal_keep_size=100GB", "--autovacuum=off",
@@ -184,8 +143,8 @@ func TestPostgresAtFullSize(t *testing.T) {
 		insert into bookings values ('SHP-' || md5((n %% 54)::text)::char(6) || '-' || lpad(n::text, 8, '0'), 'ORD-ED2903-' || n || '-A', now());
 		insert into lanes values ('lane-' || (400 * random() ^ 4)::int, 1) on conflict (lane) do update set orders = lanes.orders + 1;
 		commit; end loop; end $$`, int(backupAge.Seconds()*ordersPerSecond))}))
-	for n, at := 0, int64(fullBegins-15e6); at < fullEnds+6e6; n, at = n+1, at+1e6/ordersPerSecond {
-		isRecorded, client := at > fullBegins+200_000 && at < fullEnds, m.random.IntN(fullClients)
+	for n, at := 0, int64(madeUpFrom-15e6); at < madeUpUntil+6e6; n, at = n+1, at+1e6/ordersPerSecond {
+		isRecorded, client := at > madeUpFrom+200_000 && at < madeUpUntil, m.random.IntN(fullClients)
 		if !isRecorded && n%5 != 0 { // which spares this test some time
 			continue
 		}
@@ -208,7 +167,7 @@ func TestPostgresAtFullSize(t *testing.T) {
 	must.Do(t, j.Export(ctx, data+"/pg_wal", e.WALArchive, func(string) bool { return false }))
 	j.Close()
 	began := time.Now()
-	e.Approach(ctx, fullBegins)
+	e.Approach(ctx, madeUpFrom)
 	t.Logf("%6.2f s: the waypoint, of %d MB of WAL in all", time.Since(began).Seconds(), len(must.Get(os.ReadDir(e.WALArchive))))
 	m.prepare(t, e)
 }

@@ -93,7 +93,9 @@ func (r *rehearsal) send(s *step) {
 	if s.Late && !s.Unanswered {
 		point = s.Answered - max(travel, 1)
 	}
-	r.flying = append(r.flying, s)
+	if s.rank == 0 { // or one that follows it has had it made
+		r.flying = append(r.flying, s)
+	}
 	r.at(point, 0, func() { r.try(s) })
 	r.at(s.Answered-1, 1, func() { r.forcePlacement(s) })
 	r.at(s.Finished-1, 2, func() { r.release(s) })
@@ -102,16 +104,14 @@ func (r *rehearsal) send(s *step) {
 
 // try makes a request, unless one that it must follow has yet to be sent.
 func (r *rehearsal) try(s *step) {
-	if s.rank != 0 || s.trying || r.err != nil {
+	if s == nil || s.rank != 0 || s.trying || r.err != nil {
 		return
 	}
 	s.trying = true
 	defer func() { s.trying = false }()
-	for _, first := range r.after[s.Request] {
-		if first.Sent > r.now {
-			r.at(first.Sent, 0, func() { r.try(s) })
-			return
-		}
+	if ready := r.readyAt(s); ready > r.now {
+		r.at(ready, 0, func() { r.try(s) })
+		return
 	}
 	for _, first := range r.after[s.Request] {
 		r.try(r.steps[first])
@@ -143,6 +143,16 @@ func (r *rehearsal) try(s *step) {
 			r.try(read)
 		}
 	}
+}
+
+// readyAt returns when all those have been sent that a request must follow, and that the answers show those to follow.
+func (r *rehearsal) readyAt(s *step) (ready int64) {
+	for _, first := range r.after[s.Request] {
+		for ; r.steps[first] != nil && r.steps[first].rank == 0; first = first.Follows {
+			ready = max(ready, first.Sent)
+		}
+	}
+	return ready
 }
 
 func (r *rehearsal) place(s *step) {

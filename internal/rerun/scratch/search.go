@@ -20,7 +20,13 @@ type search struct {
 type swap struct{ first, second *engine.Request }
 
 func newSearch(p *plan) *search {
-	return &search{plan: p, after: constraints{}, tried: map[swap]bool{}, last: map[*engine.Request]swap{}}
+	s := &search{plan: p, after: constraints{}, tried: map[swap]bool{}, last: map[*engine.Request]swap{}}
+	for _, r := range p.requests {
+		if first := r.Follows; first != nil {
+			s.after[r], s.tried[swap{r, first}] = []*engine.Request{first}, true
+		}
+	}
+	return s
 }
 
 // revise changes the constraints after a rehearsal, and reports whether another is worth making.

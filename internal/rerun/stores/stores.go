@@ -11,9 +11,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
-	"unicode/utf8"
 )
 
 // A Call is one request to a server, in the recording or in a rerun. Times are in µs.
@@ -220,18 +218,36 @@ func pushed(c *Call, channels []string) *op {
 // abridge quotes a statement on one short line.
 func abridge(text string) string {
 	const most = 120
-	var line []byte
-	length := 0
-	for word := range strings.FieldsSeq(text) {
-		if length > 0 {
-			line, length = append(line, ' '), length+1
-		}
-		if line, length = append(line, word...), length+utf8.RuneCountInString(word); length > most {
-			return strconv.Quote(string([]rune(string(line))[:most]) + "...")
-		}
+	if line, ok := abridgePlain(text, most); ok {
+		return line
 	}
-	if !utf8.Valid(line) {
-		return strconv.Quote(string([]rune(string(line))))
+	runes := []rune(strings.Join(strings.Fields(text), " "))
+	if len(runes) > most {
+		runes = append(runes[:most], []rune("...")...)
 	}
-	return strconv.Quote(string(line))
+	return fmt.Sprintf("%q", string(runes))
+}
+
+// abridgePlain is abridge for text that begins with only printable ASCII and spaces. A large fleet has 300,000 of those near a story.
+func abridgePlain(text string, most int) (_ string, ok bool) {
+	line, length, spaced := append(make([]byte, 0, 256), '"'), 0, false
+	for _, c := range []byte(text) {
+		switch {
+		case c == ' ' || '\t' <= c && c <= '\r':
+			spaced = length > 0
+			continue
+		case c < ' ' || c > '~':
+			return "", false
+		case spaced && length < most:
+			line, length, spaced = append(line, ' '), length+1, false
+		}
+		if length == most {
+			return string(append(line, `..."`...)), true
+		}
+		if c == '"' || c == '\\' {
+			line = append(line, '\\')
+		}
+		line, length = append(line, c), length+1
+	}
+	return string(append(line, '"')), true
 }

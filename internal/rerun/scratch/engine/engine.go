@@ -167,6 +167,8 @@ type Conn struct {
 	OfNewBuild bool
 	// IsOther says that its process gives only its recorded statements, and is not in the rerun's window.
 	IsOther bool
+	// OnlyCounts says that an engine has made it up, of the other clients' increments of one key.
+	OnlyCounts bool
 	// Preamble has the messages that set up the connection before its process's checkpoint, if the shim kept them.
 	Preamble []byte
 	// Prelude is what came before its first request: the handshake of TLS, or the answer to a request from before the checkpoint.
@@ -198,6 +200,18 @@ type Request struct {
 	Unanswered         bool
 	Answered, Finished int64  // when the first and the last bytes of the answer were read
 	Reads              []Read // those whose last byte is in the answer
+	// Follows, if set, is the request that the answers show to have taken effect just before it.
+	Follows *Request
+	// StandsFor is set if its connection OnlyCounts. It is the recorded request, or one that was near.
+	StandsFor *Request
+}
+
+// Recorded returns the request as its process made it.
+func (r *Request) Recorded() *Request {
+	if r.StandsFor != nil {
+		return r.StandsFor
+	}
+	return r
 }
 
 // A Read is a recorded one, with what it brought once any TLS is undone.

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/window"
 )
@@ -23,6 +24,7 @@ type transaction struct {
 	beganBeforeLog bool  // it began before the log did
 	latency        int64 // the least that a message takes between its client and the store, in µs
 	committedAt    int64 // when the WAL has its commit, or 0 if that is not known
+	knownToWrite   *bool // see wrote
 }
 
 func (t *transaction) last() *engine.Request { return t.requests[len(t.requests)-1] }
@@ -62,7 +64,14 @@ func (t *transaction) mayCommit() bool {
 var rowsWritten = regexp.MustCompile(`^(INSERT \d+|UPDATE|DELETE|MERGE) [1-9]`)
 
 // wrote reports whether t changed rows and committed, so that the WAL must have a commit for it.
-func (t *transaction) wrote() (wrote bool) {
+func (t *transaction) wrote() bool {
+	if t.knownToWrite == nil {
+		t.knownToWrite = new(t.showsWrite())
+	}
+	return *t.knownToWrite
+}
+
+func (t *transaction) showsWrite() (wrote bool) {
 	for _, r := range t.requests {
 		for _, m := range split(r.Answer) {
 			if m.Kind == 'E' || m.Kind == 'C' && bytes.HasPrefix(m.Body, []byte("ROLLBACK")) {
@@ -98,8 +107,21 @@ func transactions(recording *engine.Recording) (all []*transaction) {
 			}
 		}
 	}
-	slices.SortStableFunc(all, func(a, b *transaction) int { return cmp.Compare(a.last().Sent, b.last().Sent) })
-	return all
+	type entry struct {
+		sent  int64
+		place int
+	}
+	order := make([]entry, len(all)) // a busy store has too many to sort by way of their pointers
+	for i, t := range all {
+		order[i] = entry{t.last().Sent, i}
+	}
+	slices.SortFunc(order, func(a, b entry) int { return cmp.Or(cmp.Compare(a.sent, b.sent), a.place-b.place) })
+	sorted := make([]*transaction, len(all))
+	for i, e := range order {
+		sorted[i] = all[e.place]
+	}
+	parallel.For(len(all), func(i int) { all[i].wrote() })
+	return sorted
 }
 
 // A span is an interval in which a point-in-time restore might not match the recording.

@@ -190,10 +190,6 @@ func hasOneKey(info []value, flags []string) bool {
 func (m *image) describe(args []string) (description, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	request := strings.Join(args, "\x00")
-	if known, ok := m.descriptions[request]; ok {
-		return known, nil
-	}
 	flags, known := m.flags[args[0]]
 	if !known {
 		info, err := m.reference.admin.call("command", "info", args[0])
@@ -210,6 +206,10 @@ func (m *image) describe(args []string) (description, error) {
 	}
 	if slices.Contains(flags, oneKey) && len(args) > 1 { // which spares a round trip for nearly every request
 		return description{args[1:2:2], slices.Contains(flags, "write"), slices.Contains(flags, "blocking")}, nil
+	}
+	request := strings.Join(args, "\x00")
+	if known, ok := m.descriptions[request]; ok {
+		return known, nil
 	}
 	keys, err := m.reference.admin.call(append([]string{"command", "getkeys"}, args...)...) // the answer is an error if it has none
 	d := description{texts(keys), slices.Contains(flags, "write") || isScript(args[0]), slices.Contains(flags, "blocking")}

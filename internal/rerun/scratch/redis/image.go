@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/scratch/jail"
 )
@@ -78,10 +79,12 @@ func (m *image) restore(ctx context.Context, snapshot string, latest int64) (err
 	if m.reference, err = m.start(context.WithoutCancel(ctx), referenceDir); err != nil {
 		return err
 	}
-	// The requests are decoded twice: to find the scripts, and again once their sources are known.
+	// The requests are decoded to find the scripts, and again once their sources are known.
 	m.decodeRecording()
-	m.findScripts()
-	m.decodeRecording()
+	if m.findScripts(); len(m.called) > 0 {
+		m.decodeRecording()
+	}
+	m.orderCounts()
 	if err := m.checkLasting(); err != nil {
 		return err
 	}
@@ -106,10 +109,14 @@ func (m *image) restore(ctx context.Context, snapshot string, latest int64) (err
 
 func (m *image) decodeRecording() {
 	m.undeclared, m.picked = "", map[string]string{}
-	for _, c := range m.recording.Conns {
-		d := m.newDecoder(c, nil)
-		for _, r := range c.Requests {
+	parallel.For(len(m.recording.Conns), func(i int) {
+		d := m.newDecoder(m.recording.Conns[i], nil)
+		for _, r := range m.recording.Conns[i].Requests {
 			d.decode(r)
+		}
+	})
+	for _, c := range m.recording.Conns {
+		for _, r := range c.Requests {
 			r.StoreClock = streamClock(r)
 			m.notePicked(r)
 			if isScript(r.Statement) && !m.declaresKeys(detailOf(r).args) {

@@ -22,11 +22,8 @@ func (s *server) measure(r *engine.Request, isAfter bool) error {
 		return nil
 	}
 	database := detailOf(r).database
-	if database != s.usage.database {
-		if _, err := s.admin.call("select", database); err != nil {
-			return err
-		}
-		s.usage.database = database
+	if err := s.selectDatabase(database); err != nil {
+		return err
 	}
 	for _, key := range r.Values {
 		was, isKnown := s.usage.sizes[subjectOf(database, key)]
@@ -44,4 +41,13 @@ func (s *server) measure(r *engine.Request, isAfter bool) error {
 		}
 	}
 	return nil
+}
+
+// selectDatabase does so on the admin's connection.
+func (s *server) selectDatabase(database string) (err error) {
+	if database != s.usage.database {
+		_, err = s.admin.call("select", database)
+		s.usage.database = database
+	}
+	return err
 }

@@ -38,7 +38,7 @@ func (m *image) seedFromFirstReads() (commands [][]string) {
 		for _, o := range outcomes(r) {
 			for i, key := range o.keys {
 				subject := subjectOf(o.database, key)
-				if settled[subject] || isServedLater(r, subject, m.recording.Requests[at+1:]) {
+				if settled[subject] || r.Follows != nil || isServedLater(r, subject, m.recording.Requests[at+1:]) {
 					continue
 				}
 				seed, shown := firstValue(o.args, i, o.answer)
@@ -118,13 +118,7 @@ func firstValue(args []string, i int, answer value) (seed []string, shown bool) 
 // counterBefore returns the seed of a counter, given the value that a command left it with. One that was 0 may not have existed, and has none.
 func counterBefore(args []string, after string) []string {
 	n, _ := strconv.ParseInt(after, 10, 64) // the server took and gave integers
-	by := int64(1)
-	if len(args) > 2 {
-		by, _ = strconv.ParseInt(args[2], 10, 64)
-	}
-	if args[0][0] == 'd' {
-		by = -by
-	}
+	by := amountOf(&detail{args: args})
 	if n == by {
 		return nil
 	}

@@ -29,12 +29,13 @@ type server struct {
 	clients     []*client
 	writes      map[string]int // by subject
 	usage       usage
+	tallies     map[string]*tally // by subject; see counts.go
 }
 
 // start runs a server in a folder, and waits until it has loaded the snapshot there.
 func (m *image) start(ctx context.Context, dir string) (s *server, err error) {
 	sockets := path.Dir(dir) + "/sockets"
-	s = &server{image: m, ctx: ctx, dir: dir, socket: sockets + "/redis", writes: map[string]int{}, usage: usage{sizes: map[string]int64{}, database: "0"}}
+	s = &server{image: m, ctx: ctx, dir: dir, socket: sockets + "/redis", writes: map[string]int{}, tallies: map[string]*tally{}, usage: usage{sizes: map[string]int64{}, database: "0"}}
 	if s.clock, err = m.jail.NewClock(dir); err != nil {
 		return nil, err
 	}
@@ -152,6 +153,12 @@ func (s *session) connect() (err error) {
 
 // Send is for engine.Session. The copy has no password, and lets everyone in.
 func (s *session) Send(r *engine.Request, _ engine.Likeness) (engine.Answer, error) {
+	if r.Conn.OnlyCounts {
+		return s.server.count(r)
+	}
+	if err := s.server.settleTallies(r); err != nil {
+		return engine.Answer{}, err
+	}
 	if s.client == nil {
 		if err := s.connect(); err != nil {
 			return engine.Answer{}, err
