@@ -208,10 +208,18 @@ func (l *rerunSession) takeFromWorker(ctx context.Context, order storyOrder) (co
 		}
 		stores = dir + " " + parcel.Name()
 	}
-	w, err := l.env.Window(ctx, order.Window)
-	if err == nil {
-		w, err = l.told(ctx, w)
+	stub, err := l.env.Window(ctx, order.Window)
+	if err != nil {
+		return nil, err
 	}
+	w, err := task.Keep(ctx, l.env, "logs "+stub.Dir(), func(string) (*window.Window, int64, error) { // and so its plan, once that is read
+		const planPerGap = 32 << 10 // bytes; it has a gap for each process that it lacks
+		w, err := l.orderedLogs(ctx, stub)
+		if err != nil {
+			return nil, 0, err
+		}
+		return w, planPerGap * int64(len(w.Missing)), nil
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -64,8 +64,8 @@ func (m *madeUp) prepare(t *testing.T, e engine.Engine) {
 			t.Errorf("%s: %s", subject, d.Why)
 		}
 	}
-	if len(p.wrong) > 0 {
-		t.Errorf("%d answers about %d subjects are wrong", len(p.wrong), len(p.failed))
+	if len(p.wrong)+len(p.undated) > 0 {
+		t.Errorf("%d answers about %d subjects are wrong, and %d subjects are undated", len(p.wrong), len(p.failed), len(p.undated))
 	}
 }
 
@@ -149,6 +149,9 @@ func TestPostgresAtFullSize(t *testing.T) {
 			continue
 		}
 		shipment, order := fmt.Appendf(nil, "SHP-%06X-%08d", n%54, n), fmt.Appendf(nil, "ORD-%06X-%08d-A", n%54, n)
+		if n%10 == 0 { // no value then shows which commit is its own
+			shipment, order = fmt.Append(nil, n), []byte("A")
+		}
 		look := wire(&pgproto3.Bind{PreparedStatement: "look", Parameters: [][]byte{shipment, order}}, &pgproto3.Execute{}, &pgproto3.Sync{})
 		book := wire(
 			&pgproto3.Bind{PreparedStatement: "hold", ParameterFormatCodes: []int16{0, 0, 1}, Parameters: [][]byte{shipment, order, binary.BigEndian.AppendUint64(nil, uint64(at-946_684_800e6))}}, &pgproto3.Execute{},

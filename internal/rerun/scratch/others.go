@@ -105,6 +105,7 @@ func newFootprint() footprint { return footprint{newPartSet(), newPartSet()} }
 // leaveOutOthers takes out of a decoded recording those transactions of the other clients that bear on no answer of the rerun's own processes.
 // A write whose answer is the same whatever its row holds can still wait for a transaction that has locked that row.
 func (p *plan) leaveOutOthers() {
+	p.undated = map[string]*engine.Doubt{}
 	listed, wanted := map[*engine.Request]bool{}, newFootprint()
 	want := func(requests []*engine.Request) {
 		for _, r := range requests {
@@ -138,6 +139,7 @@ func (p *plan) leaveOutOthers() {
 				return r.Unsupported != "" || wanted.values.meets(changes) != nil || r.LeavesOpen && wanted.locks.meets(changes) != nil
 			})
 			if bears {
+				p.doubtUndated(t)
 				want(t)
 				used[t[0].Conn] = true
 			}
@@ -172,6 +174,17 @@ func (p *plan) leaveOutOthers() {
 	}
 }
 
+// doubtUndated doubts the subjects of a transaction that is needed, if the image may hold it already.
+func (p *plan) doubtUndated(t []*engine.Request) {
+	for _, r := range t {
+		for _, subject := range r.Changes {
+			if r.Undated {
+				p.undated[subject] = &engine.Doubt{Why: r.Text + " was in flight at the time to which the copy was restored", Remedy: engine.EarlierWindow}
+			}
+		}
+	}
+}
+
 func keyed(parts []engine.Part) []engine.Part {
 	return slices.DeleteFunc(slices.Clone(parts), func(part engine.Part) bool { return part.Key == "" })
 }
@@ -180,7 +193,7 @@ func keyed(parts []engine.Part) []engine.Part {
 func (c *Copy) doubtLeftOut(r *engine.Request) *engine.Doubt {
 	asks, changes := engine.PartsOf(c.plan.image, r)
 	write := earlier(c.plan.leftOut.values.meets(asks), c.plan.leftOut.locks.meets(keyed(changes)))
-	if write == nil || write.Sent >= c.run.Change {
+	if write == nil || write.Sent >= c.run.Change && !write.Undated {
 		return nil
 	}
 	return &engine.Doubt{Why: fmt.Sprintf("the copy lacks %s, which %s made", write.Text, write.Conn.Process.Name), Remedy: "rerun with --traffic all"}

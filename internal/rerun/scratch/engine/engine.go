@@ -253,6 +253,7 @@ type Meaning struct {
 	Random      bool // its answer may have something that the store picks, and a copy cannot pick again
 	Interrupted bool // the real store gave it up, at a cancel or a timeout
 	Restored    bool // the image holds its effect already
+	Undated     bool // it is another client's, and the image may or may not hold its effect; see Divided
 	Omitted     bool // it is part of a transaction that began before the log, so a copy cannot make it
 	// IdleUntil is a time before which it changed nothing, though it had been sent; or 0.
 	IdleUntil int64

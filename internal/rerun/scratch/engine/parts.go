@@ -6,6 +6,7 @@ import "slices"
 type Part struct{ Subject, Key string }
 
 // Divided is an Image whose schema proves that requests for different keys of a subject commute.
+// It may mark requests as Undated, and then leaves it to its caller to doubt their parts.
 type Divided interface {
 	// Parts narrows a decoded request's Subjects and Changes.
 	Parts(*Request) (asks, changes []Part)

@@ -129,6 +129,7 @@ type span struct {
 	from, to int64
 	subjects []string
 	what     string
+	commits  *transaction // if that is what it is of
 }
 
 // busySpans returns the times when a commit is in flight, or a session holds an advisory lock, which no backup has.
@@ -139,15 +140,15 @@ func busySpans(all []*transaction, change int64) (spans []span) {
 		if t.beganBeforeLog {
 			spans = append(spans, span{to: last.Finished + clockError, subjects: t.changes(), what: "a transaction from before the window was open"})
 		} else if t.committedAt != 0 {
-			spans = append(spans, span{t.committedAt, max(t.committedAt, t.endedBy(change)), t.changes(), "a commit was in flight"})
+			spans = append(spans, span{t.committedAt, max(t.committedAt, t.endedBy(change)), t.changes(), "a commit was in flight", t})
 		} else if t.mayCommit() {
-			spans = append(spans, span{last.Sent + t.latency - clockError, t.endedBy(change) + clockError, t.changes(), "a commit was in flight"})
+			spans = append(spans, span{last.Sent + t.latency - clockError, t.endedBy(change) + clockError, t.changes(), "a commit was in flight", t})
 		}
 		for _, r := range t.requests {
 			at, holds := locked[r.Conn]
 			if lock := detailOf(r).sessionLock; lock > 0 && !holds {
 				locked[r.Conn] = len(spans)
-				spans = append(spans, span{r.Sent, cmp.Or(r.Conn.Opening.ClosedAt, 1<<62), []string{advisoryLocks}, "a session may have held an advisory lock"})
+				spans = append(spans, span{r.Sent, cmp.Or(r.Conn.Opening.ClosedAt, 1<<62), []string{advisoryLocks}, "a session may have held an advisory lock", nil})
 			} else if lock < 0 && holds {
 				spans[at].to = r.Finished + 1
 				delete(locked, r.Conn)
@@ -157,20 +158,45 @@ func busySpans(all []*transaction, change int64) (spans []span) {
 	return spans
 }
 
-// quietTime returns the last time between two at which nothing is busy, or else the later of the two.
+// quietTime returns the last time between two at which nothing is busy. A large fleet may have none. It then returns the last at
+// which only other clients are, or else any.
 func quietTime(all []*transaction, earliest, latest int64) int64 {
-	spans, at := busySpans(all, latest), latest
+	spans := busySpans(all, latest)
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(b.to, a.to) })
-	for _, s := range spans {
-		if s.to >= at && s.from > earliest {
-			at = min(at, s.from-1)
+	search := func() int64 {
+		at := latest
+		for _, s := range spans {
+			if s.to >= at && s.from > earliest {
+				at = min(at, s.from-1)
+			}
 		}
+		return at
 	}
-	return at
+	at := search()
+	if !slices.ContainsFunc(spans, func(s span) bool { return s.isOthers() && s.from <= at && at <= s.to }) {
+		return at
+	}
+	spans = slices.DeleteFunc(spans, span.isOthers)
+	return search()
+}
+
+func (s span) isOthers() bool { return s.commits != nil && s.commits.last().Conn.IsOther }
+
+// isUndated reports whether t is another client's, changes only rows with keys, and may have committed on either side of the image.
+func (m *image) isUndated(t *transaction, latest int64) bool {
+	r, at := t.last(), m.state.At
+	if !m.fromWAL || !r.Conn.IsOther || t.beganBeforeLog || !t.mayCommit() || slices.ContainsFunc(detailOf(r).changes, func(part engine.Part) bool { return part.Key == "" }) {
+		return false
+	}
+	if t.committedAt != 0 {
+		return t.committedAt <= at && at <= t.endedBy(latest)
+	}
+	return len(detailOf(r).changes) > 0 && t.earliestCommit()-hostClockError <= at && at <= t.latestCommit()+hostClockError
 }
 
 // markRestored marks the requests whose transactions had ended by the time of the image, and doubts what was busy then.
 func (m *image) markRestored(all []*transaction, latest int64) {
+	followsUndated := map[*engine.Conn]bool{}
 	for _, t := range all {
 		ended := t.endedBy(latest)
 		if t.open {
@@ -178,8 +204,12 @@ func (m *image) markRestored(all []*transaction, latest int64) {
 		} else if t.isLoneRead() && t.last().Finished < latest { // it may have missed a commit that the image holds
 			ended = t.last().Sent + t.latency
 		}
+		conn, isUndated := t.last().Conn, m.isUndated(t, latest)
+		if followsUndated[conn] = followsUndated[conn] || isUndated; followsUndated[conn] && !t.mayCommit() { // so it shows nothing of that one
+			ended = max(ended, m.state.At)
+		}
 		for _, r := range t.requests {
-			r.Restored = ended < m.state.At || t.beganBeforeLog && ended < latest
+			r.Restored, r.Undated = !isUndated && (ended < m.state.At || t.beganBeforeLog && ended < latest), isUndated
 			if t.beganBeforeLog {
 				r.Omitted, r.Repeatable, r.Unsupported = true, false, ""
 			}
@@ -190,7 +220,7 @@ func (m *image) markRestored(all []*transaction, latest int64) {
 	}
 	for _, s := range busySpans(all, latest) {
 		switch {
-		case s.to < m.state.At:
+		case s.to < m.state.At, s.commits != nil && s.commits.last().Undated:
 		case m.fromWAL && s.from <= m.state.At, s.from == 0:
 			m.doubt(s.subjects, 0, &engine.Doubt{Why: s.what + " at the time to which the copy was restored", Remedy: engine.EarlierWindow})
 		case !m.fromWAL && s.from <= m.dumped.Until:
