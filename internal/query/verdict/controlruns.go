@@ -63,7 +63,7 @@ func (r *Rerunner) RunsAtOnce() int {
 	return max(1, min(runtime.GOMAXPROCS(0)/cores, int(sandbox.FreeMemory()/max(overhead*need, 1))))
 }
 
-// startLikely begins the controls that nearly every scoped verdict asks for, if they need not wait for a core.
+// startLikely begins the controls that nearly every scoped verdict asks for, as many as need not wait for a core.
 func (c *controlRuns) startLikely() {
 	e := &experiment{change: c.of, report: &rerun.Report{Outcome: new(simkernel.Outcome)}}
 	likely := []rerun.Change{e.placebo()}
@@ -76,10 +76,8 @@ func (c *controlRuns) startLikely() {
 		likely = append(likely, c.of)
 		likely[len(likely)-1].Alternative = true
 	}
-	if c.rerunner.RunsAtOnce() > len(likely) {
-		for _, change := range likely {
-			c.start(change)
-		}
+	for _, change := range likely[:min(len(likely), c.rerunner.RunsAtOnce()-1)] {
+		c.start(change)
 	}
 }
 
