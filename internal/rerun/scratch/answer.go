@@ -33,7 +33,7 @@ type exchange struct {
 func (cl *client) ask(r *engine.Request, twin *step) {
 	c := cl.copy
 	x := &exchange{call: call{Request: r}, client: cl, twin: twin, punctual: twin != nil && distance(r.Sent, twin.Sent) <= c.run.Tolerance}
-	x.begin, x.done = x.reach, x.finish
+	x.begin, x.done, x.punctual = x.reach, x.finish, x.punctual || x.mayAwaitTwin()
 	usual := c.plan.usualLatency(r)
 	point, rank := r.Sent+usual/2, lastRank
 	x.due = r.Sent + usual
@@ -73,6 +73,18 @@ func (cl *client) ask(r *engine.Request, twin *step) {
 	})
 }
 
+// mayAwaitTwin reports whether a bystander's request, which is a little early, is to reach the store only when its twin did.
+// That is as good an execution as the model's, and it has a known answer where a key is first seen to be absent then.
+func (x *exchange) mayAwaitTwin() bool {
+	c := x.client.copy
+	if x.twin == nil || x.Sent > x.twin.Sent || x.twin.Sent-x.Sent >= lengthy || bytes.Contains(x.Bytes, []byte(c.run.Story)) {
+		return false
+	}
+	return slices.ContainsFunc(x.Subjects, func(subject string) bool {
+		return !c.defined[subject] && c.plan.image.Doubt(subject, x.Sent) != nil && c.plan.image.Doubt(subject, x.twin.point) == nil
+	})
+}
+
 // reach notes that the request reaches the server.
 func (x *exchange) reach() engine.Likeness {
 	c := x.client.copy
@@ -82,7 +94,8 @@ func (x *exchange) reach() engine.Likeness {
 	if x.FreesAll {
 		x.client.freeOlderLocks()
 	}
-	if !x.punctual || x.twin.Conn != x.Conn || !bytes.Equal(x.Fresh, x.twin.Fresh) {
+	// A write that is on time may still store another reading of the clock than its twin.
+	if !x.punctual || x.twin.Conn != x.Conn || !bytes.Equal(x.Fresh, x.twin.Fresh) || len(x.Changes) > 0 && !bytes.Equal(x.Bytes, x.twin.Bytes) {
 		x.stir()
 	}
 	if x.twin == nil {

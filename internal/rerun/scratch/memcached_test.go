@@ -37,6 +37,10 @@ func TestACopyOfMemcachedGivesTheRealAnswerOrAGuess(t *testing.T) {
 		"one that the recording has as large": {[]command{
 			{"set k 0 0 600|" + long, "STORED", 150, 150}, {"append k 0 0 600|" + long, "STORED", 300, 400},
 		}, "STORED STORED", ""},
+		"a bystander's miss, a little early": {[]command{{"get k", "END", 230, 200}}, "END", ""},
+		"one that is much earlier":           {[]command{{"get k", "END", 900, 200}}, "", "may not have expired"},
+		"the story's":                        {[]command{{"get story", "END", 230, 200}}, "", "may not have expired"},
+
 		"an older key that is not":   {[]command{{"get k", hit, 200, 1500}}, "", "may have expired"},
 		"an older key that vanishes": {[]command{{"get k", hit, 200, 1500}, {"get k", "END", 2000, 2000}}, "", "may have expired"},
 		"an unknown first value":     {[]command{{"incr k 1", "5", 200, 400}, {"incr k 2", "7", 300, 300}, {"touch k 0", "TOUCHED", 900, 900}}, "", "first value"},

@@ -66,6 +66,7 @@ func rerunOn(t *testing.T, e engine.Engine, sentAt func(command, int64) *engine.
 	p.index(e.Protocol())
 	store := copyOf(p)
 	store.store.engine, store.server, store.offset = e, server, p.image.State().Offset
+	store.run.Story, store.run.Tolerance = "story", 1000
 	var cl *client
 	for _, c := range slices.SortedFunc(slices.Values(commands), func(a, b command) int { return int(a.is - b.is) }) {
 		if r := sentAt(c, c.is); r.Sent >= p.recording.WindowFrom {
@@ -161,5 +162,13 @@ func TestTheRecordedAnswersShowWhetherASnapshotHoldsAWriteInFlight(t *testing.T)
 		if !strings.Contains(guesses, c.guess) || c.guess == "" && (guesses != "" || answers != c.answers) {
 			t.Errorf("%s: the answers are %q, and the guesses %q", name, answers, guesses)
 		}
+	}
+}
+
+func TestAWriteThatIsOnTimeMayStoreAnotherTime(t *testing.T) {
+	needs.Programs(t)
+	answers, guesses := rerunOnRedis(t, "", []command{{"set k NOW", "+OK", 200, 201}, {"get k", "$13\r\n1700000000200", 300, 300}})
+	if answers != "+OK $13 1700000000201" || guesses != "" {
+		t.Errorf("the answers are %q, and the guesses %q", answers, guesses)
 	}
 }
