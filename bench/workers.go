@@ -41,6 +41,7 @@ type dealtReplay struct {
 		Workers []struct{ Worker string }
 	}
 	clientBytes float64
+	wall        time.Duration
 }
 
 func workersBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) error {
@@ -115,6 +116,7 @@ func (b *workersBench) measure(ctx context.Context, f *figures, sizes []int) err
 				coreSeconds = cold.Seconds * float64(cores)
 			}
 			f.add(name+"replay, s", cold.Seconds)
+			f.add(name+"the whole command, s", cold.wall.Seconds())
 			f.add(name+"share of linear", coreSeconds/(cold.Seconds*float64(cores))).AtLeast = 0.85
 			f.add(name+"CPU, s", cold.CPUSeconds)
 			f.add(name+"CPU outside the services' code", 1-cold.ServiceSeconds/cold.CPUSeconds).AtMost = 0.2
@@ -168,7 +170,7 @@ func (b *workersBench) replayOpened(ctx context.Context) (r dealtReplay, err err
 		return r, err
 	}
 	log.Printf("replayed in %.1f s, of the command's %.1f s\n%s", r.Seconds, res.Wall.Seconds(), res.Stderr)
-	r.clientBytes = bytesRead() - before
+	r.clientBytes, r.wall = bytesRead()-before, res.Wall
 	if len(r.Tasks.Workers) == 0 || !slices.Equal(r.Processes, b.pulled.Processes) {
 		return r, fmt.Errorf("the replay on %d workers does not say what the pulled window's said", len(r.Tasks.Workers))
 	}

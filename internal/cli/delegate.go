@@ -27,8 +27,8 @@ var delegable = []string{"events", "why", "races", "export", "find", "trace", "s
 type commandLine struct {
 	Args   []string
 	Window task.WindowRef
-	// Skeleton, if not nil, takes the place of Window. See narrow.go.
-	Skeleton *window.Skeleton
+	// Narrow says that the command fetches only what it reads. See narrow.go.
+	Narrow bool
 	// ToFile says that the task's output is the command's outputFile. Its standard output is then in the result.
 	ToFile bool
 }
@@ -51,18 +51,27 @@ func init() { // runCommand refers to every command, and those to commandTask
 	task.Carry[*commandError]()
 }
 
-func runCommand(ctx context.Context, env *task.Env, line commandLine) (_ []byte, err error) {
+func runCommand(ctx context.Context, env *task.Env, line commandLine) ([]byte, error) {
+	return runCommandOn(ctx, env, line, func(a *app) (err error) {
+		if a.given, err = env.Window(ctx, line.Window); err != nil || !line.Narrow {
+			return err
+		}
+		plan, err := a.pulledPlan(ctx, a.given, false)
+		if err != nil {
+			return err
+		}
+		return a.readRemotely(ctx, plan)
+	})
+}
+
+// runCommandOn has a function give the command its window.
+func runCommandOn(ctx context.Context, env *task.Env, line commandLine, give func(*app) error) (_ []byte, err error) {
 	var stdout bytes.Buffer
 	a := &app{stdout: env.Output, stderr: env.Notes, env: env, args: line.Args}
 	if line.ToFile {
 		a.stdout = &stdout
 	}
-	if line.Skeleton != nil {
-		err = a.readRemotely(ctx, *line.Skeleton)
-	} else {
-		a.given, err = env.Window(ctx, line.Window)
-	}
-	if err != nil {
+	if err := give(a); err != nil {
 		return nil, err
 	}
 	root := a.root()
@@ -170,11 +179,8 @@ func (a *app) delegate(ctx context.Context, w *window.Window, file *outputFile) 
 		Args: commandLine{Args: a.args, Window: d.ShareWindow(w), ToFile: file != nil},
 		Name: a.command, Cluster: a.dealers.home, Affinity: affinityOf(w), Output: a.stdout, Notes: a.stderr,
 	}
-	if a.narrow && isLarge(named) {
-		if t.Args.Skeleton, err = a.skeletonOf(ctx, d, named); err != nil {
-			return false, err
-		}
-	}
+	t.Args.Narrow = a.narrow && isLarge(named)
+	t.Leads = t.Args.Narrow
 	var stdout []byte
 	run := func(output io.Writer) (err error) {
 		t.Output = output

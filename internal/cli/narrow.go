@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 
-	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -24,18 +23,12 @@ func isLarge(w *window.Window) bool {
 	return w.Opened != nil && !w.InPart() && !w.Opened.Reads && processes*((w.To-w.From)/second) >= largeWindow
 }
 
-// skeletonOf orders an opened window, and shares its plan with the dealer's tasks.
-func (a *app) skeletonOf(ctx context.Context, d *task.Dealer, opened *window.Window) (*window.Skeleton, error) {
-	plan, err := a.pulledPlan(ctx, opened, false)
+// readRemotely gives a command on a worker its window, from a plan that has been ordered and cut.
+func (a *app) readRemotely(ctx context.Context, plan *window.Manifest) error {
+	skeleton, err := plan.Skeleton(a.env.Dealer().Share)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	skeleton, err := plan.Skeleton(d.Share)
-	return &skeleton, err
-}
-
-// readRemotely gives a command on a worker its window.
-func (a *app) readRemotely(ctx context.Context, skeleton window.Skeleton) (err error) {
 	if a.remote, err = a.env.Remote(ctx, skeleton, a.env.Progress); err == nil {
 		a.given, a.stdout, a.stderr = a.remote.Window, whileSound{a.stdout, a.remote}, whileSound{a.stderr, a.remote}
 	}

@@ -27,6 +27,14 @@ func (s chunkStore) SourceOf(context.Context, *window.Manifest, func(int, int, i
 func (chunkStore) Frames() window.FrameSource { return nil }
 func (chunkStore) Close()                     {}
 
+// narrowTask is a command's, on a plan that needs no fleet to order it.
+var (
+	narrowPlan *window.Manifest
+	narrowTask = task.Define("test.narrow", func(ctx context.Context, env *task.Env, line commandLine) ([]byte, error) {
+		return runCommandOn(ctx, env, line, func(a *app) error { return a.readRemotely(ctx, narrowPlan) })
+	})
+)
+
 func TestANarrowQuestionAnswersAsTheWindowOrPrintsNothingFalse(t *testing.T) {
 	w := replaytest.Relay(t).Window
 	// remotely returns the output, and how many chunks were asked for. The one with the failing number cannot be had.
@@ -47,10 +55,9 @@ func TestANarrowQuestionAnswersAsTheWindowOrPrintsNothingFalse(t *testing.T) {
 			}), nil
 		})
 		defer dealer.Close()
-		skeleton, err := plan.Skeleton(dealer.Share)
-		must.Do(t, err)
 		var out bytes.Buffer
-		_, err = commandTask.One(t.Context(), dealer, task.Task[commandLine]{Args: commandLine{Args: args, Skeleton: &skeleton}, Output: &out})
+		narrowPlan = plan.Manifest
+		_, err := narrowTask.One(t.Context(), dealer, task.Task[commandLine]{Args: commandLine{Args: args}, Output: &out})
 		return out.String(), fetches.Load(), err
 	}
 

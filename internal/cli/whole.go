@@ -57,6 +57,7 @@ func ledTo(ctx context.Context, answer []byte, err error) (led, error) {
 // lead runs a leader's task. It returns no answer and no error if this process is to lead instead.
 func lead[A any](ctx context.Context, a *app, kind *task.Kind[A, led], dealer *task.Dealer, opened *window.Window, t task.Task[A]) ([]byte, error) {
 	t.Name, t.Cluster, t.Affinity, t.Notes = a.command, a.dealers.home, affinityOf(opened), a.stderr
+	t.Leads = true
 	result, err := kind.One(ctx, dealer, t)
 	switch {
 	case err != nil || result.Failed == nil:
@@ -96,9 +97,9 @@ func (a *app) checkOnWorker(ctx context.Context, dir string) (bool, error) {
 	if err != nil || a.env != nil || !isCheckedInTasks(w) {
 		return false, err
 	}
-	dealer, err := a.workersOf(ctx, w)
+	dealer, _ := a.workersOf(ctx, w) // check meets any error again, and may do without the fleet
 	if dealer == nil {
-		return false, nil // check meets any error again, and may do without the fleet
+		return false, nil
 	}
 	stdout, err := lead(ctx, a, leadCheck, dealer, w, task.Task[commandLine]{Args: commandLine{Args: a.args, Window: dealer.ShareWindow(w)}})
 	if stdout != nil {

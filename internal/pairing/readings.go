@@ -2,7 +2,6 @@ package pairing
 
 import (
 	"cmp"
-	"container/heap"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -25,8 +24,9 @@ func (p *packedReadings) add(r reading) {
 // A readingCursor decodes a packedReadings.
 type readingCursor struct {
 	reading
-	unread []byte
-	from   *node
+	unread   []byte
+	from     *node
+	followed int // of a cursor of returns: how many of its sharedClock's events it has an edge from
 }
 
 func (c *readingCursor) next() bool {
@@ -65,30 +65,48 @@ func mergedLeaves(all []*process, by path) iter.Seq[*readingCursor] {
 		for _, p := range all {
 			for _, run := range p.crossings[by].runs {
 				if c := (&readingCursor{unread: run.encoded, from: &p.node}); c.next() {
-					heap.Push(&cursors, c)
+					cursors.push(c)
 				}
 			}
 		}
 		for len(cursors) > 0 && yield(cursors[0]) {
-			if cursors[0].next() {
-				heap.Fix(&cursors, 0)
-			} else {
-				heap.Pop(&cursors)
-			}
+			cursors.advance()
 		}
 	}
 }
 
-// readingCursors is a heap, by the reading that each is at.
+// readingCursors is a heap, by the reading that each is at. Through container/heap, it took a fifth of a large slice's serial time.
 type readingCursors []*readingCursor
 
-func (h readingCursors) Len() int           { return len(h) }
-func (h readingCursors) Less(i, j int) bool { return compareReadings(h[i].reading, h[j].reading) < 0 }
-func (h readingCursors) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *readingCursors) Push(c any)        { *h = append(*h, c.(*readingCursor)) }
+func (c *readingCursor) precedes(d *readingCursor) bool {
+	return uint64(c.mono) < uint64(d.mono) || c.mono == d.mono && c.time < d.time
+}
 
-func (h *readingCursors) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
+func (h *readingCursors) push(c *readingCursor) {
+	*h = append(*h, c)
+	for all, i := *h, len(*h)-1; i > 0 && all[i].precedes(all[(i-1)/2]); i = (i - 1) / 2 {
+		all[i], all[(i-1)/2] = all[(i-1)/2], all[i]
+	}
+}
+
+// advance moves the first cursor to its next reading, or drops it.
+func (h *readingCursors) advance() {
+	all, moved := *h, (*h)[0]
+	if !moved.next() {
+		moved, all = all[len(all)-1], all[:len(all)-1]
+		if *h = all; len(all) == 0 {
+			return
+		}
+	}
+	i := 0
+	for child := 1; child < len(all); child = 2*i + 1 {
+		if child+1 < len(all) && all[child+1].precedes(all[child]) {
+			child++
+		}
+		if !all[child].precedes(moved) {
+			break
+		}
+		all[i], i = all[child], child
+	}
+	all[i] = moved
 }

@@ -210,13 +210,21 @@ func (r *run) rescue(ctx context.Context, view View) {
 	}
 	var latest []*attempt // of each task
 	for a := range r.running {
-		if !a.done && !a.waiting && a == a.attempts[len(a.attempts)-1] && a.on.Worker != r.here.Worker {
+		if answers[a.on.Worker] {
+			a.answered = time.Now()
+		}
+		if a.leads && a == a.attempts[0] && answers[a.on.Worker] && !a.withdrawn && !a.isQuietFor(stuckAfter) {
+			r.withdrawAllBut(a)
+		}
+	}
+	for a := range r.running {
+		if !a.done && !a.waiting && !a.withdrawn && a == a.attempts[len(a.attempts)-1] && a.on.Worker != r.here.Worker {
 			latest = append(latest, a)
 		}
 	}
 	slices.SortFunc(latest, func(a, b *attempt) int { return a.began.Compare(b.began) })
 	for _, a := range latest {
-		if !slices.ContainsFunc(a.attempts, func(a *attempt) bool { return answers[a.on.Worker] }) {
+		if !slices.ContainsFunc(a.attempts, func(a *attempt) bool { return answers[a.on.Worker] || a.isAwaited() }) {
 			r.dealer.sayOnce("silent "+a.on.Name, "Worker %s does not answer, and its tasks are dealt again.", a.on.Name)
 			r.requeue(a.item)
 			continue
@@ -235,17 +243,34 @@ func (r *run) rescue(ctx context.Context, view View) {
 	}
 }
 
+// isAwaited reports whether a leader's worker has been silent for less than a tenth of the time that another would have to make up.
+func (a *attempt) isAwaited() bool {
+	return a.leads && time.Since(a.answered) < a.answered.Sub(a.began)/10
+}
+
+func (r *run) withdrawAllBut(first *attempt) {
+	for _, a := range first.attempts[1:] {
+		a.withdrawn = true
+		a.cancel()
+	}
+	if first.waiting {
+		first.waiting, r.choosy = false, slices.DeleteFunc(r.choosy, func(it *item) bool { return it == first.item })
+	}
+}
+
 // patience multiplies a time limit, which doubles with each attempt that is under way.
 func (a *attempt) patience(limit time.Duration) time.Duration {
 	return limit << min(len(a.attempts)-1, 16)
 }
 
-func (a *attempt) isStuck() bool {
-	return time.Since(a.began)-time.Duration(a.heard.Load()) > a.patience(stuckAfter) && !a.isWriting()
+func (a *attempt) isStuck() bool { return a.isQuietFor(a.patience(stuckAfter)) }
+
+func (a *attempt) isQuietFor(limit time.Duration) bool {
+	return time.Since(a.began)-time.Duration(a.heard.Load()) > limit && !a.isWriting()
 }
 
 func (r *run) isOverdue(a *attempt) bool {
-	if r.samples < leastSamples || a.affinity != "" || len(r.queues[a.cluster])+len(r.piles[a.cluster]) > 0 {
+	if r.samples < leastSamples || a.affinity != "" || a.leads || len(r.queues[a.cluster])+len(r.piles[a.cluster]) > 0 {
 		return false
 	}
 	expected := time.Duration(float64(r.spent) * float64(a.weight) / float64(r.finished))

@@ -35,6 +35,7 @@ type item struct {
 	Call
 	index                         int
 	name, cluster, affinity, near string
+	leads                         bool
 	weight                        uint64
 	*streams
 
@@ -56,6 +57,9 @@ type attempt struct {
 
 	fraction atomic.Uint64 // the bits of a float64
 	heard    atomic.Int64  // when it last showed progress, as the time since it began
+
+	answered  time.Time // when its worker was last known to answer
+	withdrawn bool      // it has been cancelled in favour of another
 
 	outcome Outcome
 	err     error
@@ -189,7 +193,7 @@ func (r *run) view() (View, <-chan struct{}) {
 
 // start begins an attempt.
 func (r *run) start(ctx context.Context, it *item, on Status) {
-	a := &attempt{item: it, on: on, began: time.Now()}
+	a := &attempt{item: it, on: on, began: time.Now(), answered: time.Now()}
 	ctx, a.cancel = context.WithCancel(ctx)
 	it.waiting, it.attempts = false, append(it.attempts, a)
 	r.running[a] = true
@@ -241,6 +245,7 @@ func (r *run) conclude(a *attempt) error {
 	}
 	failure, failed := errors.AsType[*Failure](a.err)
 	switch {
+	case a.withdrawn:
 	case a.on.Worker == r.here.Worker:
 		return a.err
 	case !failed:

@@ -46,6 +46,9 @@ type Task[A any] struct {
 	Affinity string
 	// Near is a weaker Affinity, for tasks that read the same chunks. It gives way when a worker would otherwise be idle. See Env.Source.
 	Near string
+	// Leads says that the task deals much work of its own, which a second attempt would double. Its worker may be silent for longer, and
+	// a second attempt is cancelled if the first turns out to be alive.
+	Leads bool
 	// Avoid names a worker that must not run the task, as when its answer is to be confirmed.
 	Avoid string
 
@@ -102,7 +105,7 @@ func (k *Kind[A, R]) Run(ctx context.Context, d *Dealer, tasks []Task[A], hooks 
 		}
 		items[i] = &item{
 			Call:  Call{Kind: k.name, Args: args, Cores: t.Cores, Priority: t.Priority},
-			index: i, name: t.Name, cluster: t.Cluster, weight: max(t.Weight, 1), affinity: t.Affinity, near: t.Near,
+			index: i, name: t.Name, cluster: t.Cluster, weight: max(t.Weight, 1), affinity: t.Affinity, near: t.Near, leads: t.Leads,
 			streams: newStreams(t.Output, t.Notes, t.Spool),
 		}
 		if t.Avoid != "" {

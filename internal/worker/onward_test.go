@@ -83,6 +83,8 @@ func TestAWorkerOpensAJobOnlyWhileItsCommandHasOne(t *testing.T) {
 		t.Fatal(<-ended)
 	}
 	end()
-	<-ended
+	if err := <-ended; err == nil {
+		t.Error("an onward job ended with no error")
+	}
 	isRefused("once the command had ended", "its own")
 }

@@ -64,7 +64,7 @@ func deal(ctx context.Context, dealer *task.Dealer, plan *window.Manifest, progr
 		args.Stretch = i
 		tasks[i] = task.Task[joinArgs]{
 			Args: args, Name: fmt.Sprint("check from epoch ", segments[0].Epoch), Cluster: segments[uint64(segments[0].Epoch)%uint64(len(segments))].Process.Cluster,
-			Weight: eventsOf(segments), Cores: coresToJoin, Priority: task.Prerequisite,
+			Weight: eventsOf(segments), Cores: coresToJoin, Leads: true, Priority: task.Prerequisite,
 		}
 	}
 

@@ -56,7 +56,7 @@ func (r Request) orderer() window.Orderer {
 		}
 		return orderKind.One(ctx, r.Dealer, task.Task[window.EncodedOrderTask]{
 			Args: encoded, Name: "order from " + window.Time(plan.From).Format(time.TimeOnly), Cluster: cluster,
-			Weight: t.Events(), Cores: coresToOrder, Priority: task.Prerequisite,
+			Weight: t.Events(), Cores: coresToOrder, Leads: true, Priority: task.Prerequisite,
 		})
 	}
 }
