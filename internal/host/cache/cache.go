@@ -220,10 +220,14 @@ func (c *Cache) read(e *located) []byte {
 	if err == nil && client.NameOf(body) == e.Name {
 		return body
 	}
+	c.noteDamaged(1)
+	return nil
+}
+
+func (c *Cache) noteDamaged(frames int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.counts.Damaged++
-	return nil
+	c.counts.Damaged += int64(frames)
 }
 
 // Figures returns the counts, the cache's size, and the time of its oldest frame, or 0.

@@ -1,12 +1,14 @@
 package cache
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"time"
 
@@ -54,7 +56,7 @@ func (c *Cache) search(ctx context.Context, r *reader, request *caches.Request) 
 		fed <- c.feed(ctx, gob.NewEncoder(in), r, request, entries)
 	}()
 	scanned := map[format.ProcessID]caches.Ranges{}
-	err := relay(gob.NewDecoder(out), r, scanned)
+	err := c.relay(gob.NewDecoder(out), r, scanned)
 	if err != nil {
 		stop()
 	}
@@ -83,7 +85,7 @@ func awaitTurn(ctx context.Context, r *reader, turns chan struct{}) error {
 }
 
 // relay passes on a scanner's replies, and notes what they have scanned.
-func relay(from *gob.Decoder, to *reader, scanned map[format.ProcessID]caches.Ranges) error {
+func (c *Cache) relay(from *gob.Decoder, to *reader, scanned map[format.ProcessID]caches.Ranges) error {
 	for {
 		var reply caches.Reply
 		if err := from.Decode(&reply); errors.Is(err, io.EOF) {
@@ -91,6 +93,7 @@ func relay(from *gob.Decoder, to *reader, scanned map[format.ProcessID]caches.Ra
 		} else if err != nil {
 			return err
 		}
+		c.noteDamaged(reply.Damaged)
 		for _, s := range reply.Scanned {
 			scanned[s.Process] = scanned[s.Process].With(s.Range)
 		}
@@ -101,21 +104,23 @@ func relay(from *gob.Decoder, to *reader, scanned map[format.ProcessID]caches.Ra
 }
 
 // feed sends a scanner the request, and then the frame of each entry with the key that the reader gives for it.
-func (c *Cache) feed(ctx context.Context, scanner *gob.Encoder, r *reader, request *caches.Request, entries []located) error {
+func (c *Cache) feed(ctx context.Context, scanner *gob.Encoder, r *reader, request *caches.Request, entries []located) (err error) {
 	if err := scanner.Encode(request); err != nil {
 		return err
 	}
+	var headers headerReader
+	defer headers.close()
 	for _, e := range entries {
 		if e.Kind != wholeFrame && e.Kind != missedFrame {
 			continue
 		}
 		piece := caches.Piece{Process: e.Process, Range: caches.Range{First: e.First, Last: e.Last}, Lost: e.Kind == missedFrame}
 		if !e.Name.IsZero() {
-			piece.Body = c.read(&e) // a frame that cannot be read has no header, and so no key
-			if header, err := client.FrameHeader(piece.Body); err == nil {
-				if piece.Key, err = r.key(ctx, header); err != nil {
-					return err
-				}
+			piece.File, piece.Offset, piece.Size = c.files.path(e.number, framesSuffix), e.Offset, int(min(e.Size, maxQueued))
+			if header := headers.of(&piece); header == nil {
+				c.noteDamaged(1)
+			} else if piece.Key, err = r.key(ctx, header); err != nil {
+				return err
 			}
 			piece.Lost = piece.Key == nil
 		}
@@ -124,4 +129,30 @@ func (c *Cache) feed(ctx context.Context, scanner *gob.Encoder, r *reader, reque
 		}
 	}
 	return nil
+}
+
+// A headerReader reads the headers of frames. Most have the same one as the frame before.
+type headerReader struct {
+	file   *os.File
+	header []byte
+}
+
+// of returns nil if a piece's frame cannot be read, or has no header.
+func (h *headerReader) of(piece *caches.Piece) []byte {
+	if h.file == nil || h.file.Name() != piece.File {
+		h.close()
+		h.file, _ = os.Open(piece.File) // a nil one cannot be read
+	}
+	var start [1 << 10]byte
+	n, _ := h.file.ReadAt(start[:min(len(start), piece.Size)], piece.Offset)
+	if h.header == nil || !bytes.HasPrefix(start[:n], h.header) {
+		h.header, _ = client.FrameHeader(start[:n])
+	}
+	return h.header
+}
+
+func (h *headerReader) close() {
+	if h.file != nil {
+		_ = h.file.Close() // it was only read
+	}
 }

@@ -76,15 +76,16 @@ func Serve(from io.Reader, to io.Writer) error {
 // work scans all the frames of some processes. If a reply cannot be written the agent has gone, and the pieces end too.
 func work(request *caches.Request, pieces <-chan *caches.Piece, out *gob.Encoder) {
 	scans := map[format.ProcessID]*scan{}
-	var frame format.Frame // its memory serves for each in turn
+	var frames frameReader
+	defer frames.close()
 	var reply caches.Reply
 	var replied time.Time
 	for piece := range pieces {
 		if scans[piece.Process] == nil {
 			scans[piece.Process] = &scan{request: request, process: piece.Process, peers: map[format.ProcessID]bool{}}
 		}
-		reply.Work += max(len(piece.Body), caches.MinWork)
-		scans[piece.Process].add(piece, &frame, &reply)
+		reply.Work += max(piece.Size, caches.MinWork)
+		scans[piece.Process].add(piece, &frames, &reply)
 		if time.Since(replied) >= replyEvery {
 			_ = out.Encode(&reply)
 			reply, replied = caches.Reply{}, time.Now()
@@ -108,8 +109,11 @@ type scan struct {
 	peers  map[format.ProcessID]bool // that hits have named
 }
 
-func (s *scan) add(piece *caches.Piece, frame *format.Frame, reply *caches.Reply) {
-	err := open(piece, frame)
+func (s *scan) add(piece *caches.Piece, frames *frameReader, reply *caches.Reply) {
+	frame, err := frames.read(piece)
+	if err != nil && !piece.Lost {
+		reply.Damaged++
+	}
 	if err != nil && piece.First == s.next {
 		s.next-- // the lost frame may have begun with parts that belong to the event before it
 	}
@@ -178,18 +182,46 @@ func (s *scan) report(hits []caches.Hit, reply *caches.Reply) {
 	}
 }
 
-// open puts a piece's frame in plain, in the place of another.
-func open(piece *caches.Piece, frame *format.Frame) error {
+// A frameReader puts frames in plain. Its memory serves for each in turn.
+type frameReader struct {
+	file          *os.File
+	stored, plain []byte
+	frame         format.Frame
+}
+
+// read returns a piece's frame, which is valid until the next. Its encryption proves it to be whole, and its header to be that piece's.
+func (r *frameReader) read(piece *caches.Piece) (_ *format.Frame, err error) {
 	if piece.Lost {
-		return caches.ErrNotCached
+		return nil, caches.ErrNotCached
 	}
-	if len(piece.Body) == 0 {
-		*frame = format.Frame{Process: piece.Process, First: piece.First, Last: piece.Last, Records: frame.Records[:0]}
-		return nil
+	if piece.Size == 0 {
+		r.frame = format.Frame{Process: piece.Process, First: piece.First, Last: piece.Last, Records: r.frame.Records[:0]}
+		return &r.frame, nil
 	}
-	chunk, err := client.DecryptFrame(piece.Key, piece.Body)
-	if err != nil {
-		return err
+	if r.file == nil || r.file.Name() != piece.File {
+		r.close()
+		if r.file, err = os.Open(piece.File); err != nil {
+			return nil, err
+		}
 	}
-	return frame.ParseOf(chunk, piece.Process, piece.First, piece.Last)
+	r.stored = slices.Grow(r.stored[:0], piece.Size)[:piece.Size]
+	if _, err := r.file.ReadAt(r.stored, piece.Offset); err != nil {
+		return nil, err
+	}
+	if r.plain, err = client.AppendDecryptedFrame(r.plain[:0], piece.Key, r.stored); err != nil {
+		return nil, err
+	}
+	if err := r.frame.ParseOf(r.plain, piece.Process, piece.First, piece.Last); err != nil {
+		return nil, err
+	}
+	if !r.frame.Whole.IsZero() {
+		return nil, errors.New("it is a small frame")
+	}
+	return &r.frame, nil
+}
+
+func (r *frameReader) close() {
+	if r.file != nil {
+		_ = r.file.Close() // it was only read
+	}
 }

@@ -35,6 +35,8 @@ type Query struct {
 	Hosts    []hostid.ID
 	// Plain finds only the text as it is, within one event. That is many times quicker, and tells when to look in full.
 	Plain bool
+	// Hasty ends the search soon after most hosts have finished, if there is a hit. The others are then neither Failed nor accounted for.
+	Hasty bool
 	// HitsOnly leaves out the Coverage's Opaque, and with it the bytes that are in no message.
 	HitsOnly bool
 }

@@ -37,6 +37,8 @@ type Coverage struct {
 	Failed map[hostid.ID]string
 	// Accounts has those of the hosts that finished.
 	Accounts map[hostid.ID]*Account
+	// Work is about how many bytes of frames were scanned.
+	Work int
 	// Opaque counts the scanned bytes that could not be shown to be plain. A replay's search would count the same.
 	Opaque []Opaque
 }

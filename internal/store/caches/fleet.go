@@ -89,6 +89,7 @@ func (f *Fleet) Search(ctx context.Context, q Query, each func(Hit)) (*Coverage,
 	ctx = orPurpose(ctx, fmt.Sprintf("a search from %s to %s", show(q.From), show(q.To)))
 	coverage := &Coverage{From: q.From, To: q.To, Scanned: map[format.ProcessID]Ranges{}, Failed: map[hostid.ID]string{}, Accounts: map[hostid.ID]*Account{}}
 	var mu sync.Mutex
+	hasHits := false
 	take := func(t *tunnel, r *Reply) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -97,6 +98,7 @@ func (f *Fleet) Search(ctx context.Context, q Query, each func(Hit)) (*Coverage,
 			hit.Host = host
 			each(hit)
 		}
+		hasHits, coverage.Work = hasHits || len(r.Hits) > 0, coverage.Work+r.Work
 		if r.Account != nil {
 			coverage.Accounts[host] = r.Account
 		}
@@ -105,12 +107,11 @@ func (f *Fleet) Search(ctx context.Context, q Query, each func(Hit)) (*Coverage,
 		}
 		coverage.Opaque = append(coverage.Opaque, r.Opaque...)
 	}
-	// Once most hosts have finished, the rest get so many times as long.
-	const stragglersTake = 4
 	patient, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	began, finished := time.Now(), 0
 	var deadline *time.Timer
+	var due time.Time
 	var searches errgroup.Group
 	searches.SetLimit(hostsAtOnce)
 	for _, host := range q.Hosts {
@@ -118,10 +119,19 @@ func (f *Fleet) Search(ctx context.Context, q Query, each func(Hit)) (*Coverage,
 			err := f.call(patient, host, Request{Text: q.Text, Plain: q.Plain, HitsOnly: q.HitsOnly, From: q.From, To: q.To}, take)
 			mu.Lock()
 			defer mu.Unlock()
-			if err != nil {
+			if errors.Is(err, errLeftBehind) {
+				return ctx.Err()
+			} else if err != nil {
 				coverage.Failed[host] = err.Error()
-			} else if finished++; deadline == nil && 2*finished > len(q.Hosts) {
-				deadline = time.AfterFunc(stragglersTake*time.Since(began)+2*f.Timeout, func() { giveUp(errSlow) })
+				return ctx.Err()
+			}
+			finished++
+			wait, why := f.patience(finished, len(q.Hosts), time.Since(began), q.Hasty && hasHits)
+			if why != nil && (deadline == nil || time.Until(due) > wait) {
+				if deadline != nil {
+					deadline.Stop()
+				}
+				deadline, due = time.AfterFunc(wait, func() { giveUp(why) }), time.Now().Add(wait)
 			}
 			return ctx.Err()
 		})
@@ -131,6 +141,20 @@ func (f *Fleet) Search(ctx context.Context, q Query, each func(Hit)) (*Coverage,
 		deadline.Stop()
 	}
 	return coverage, err
+}
+
+// patience returns how much longer a search waits once some of its hosts have finished, and why it then ends. That is nil if it
+// waits for any time. Among hundreds of hosts some always have no core to spare, so the last tenth get less than the last half.
+func (f *Fleet) patience(finished, of int, took time.Duration, isHasty bool) (time.Duration, error) {
+	switch {
+	case 2*finished <= of:
+		return 0, nil
+	case isHasty && 3*finished >= 2*of:
+		return took/4 + f.Timeout/10, errLeftBehind
+	case of >= 20 && 10*finished >= 9*of:
+		return took/2 + f.Timeout, errSlow
+	}
+	return 4*took + 2*f.Timeout, errSlow
 }
 
 // Upload asks a host to store some frames on its recorders. It takes a fleet that was dialled as a recorder.
@@ -168,6 +192,8 @@ func (f *Fleet) call(ctx context.Context, host hostid.ID, request Request, take 
 var (
 	errSilent = errors.New("the host did not answer")
 	errSlow   = errors.New("the host was too slow")
+	// errLeftBehind ends a Hasty search.
+	errLeftBehind = errors.New("the host was not waited for")
 )
 
 // attempt makes a request through an idle tunnel if there is one that still works, and otherwise through a new one.
@@ -192,7 +218,7 @@ func (f *Fleet) attempt(ctx context.Context, host hostid.ID, request Request, ta
 		return err
 	}
 	if t := f.idle.take(route); t != nil {
-		if err := through(t); err == nil || answered {
+		if err := through(t); err == nil || answered || ctx.Err() != nil {
 			return err
 		}
 	}

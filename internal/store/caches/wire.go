@@ -40,6 +40,7 @@ type Reply struct {
 	Opaque  []Opaque
 	Account *Account // once, at the end of a search
 	Queued  bool     // the search is waiting for others to end
+	Damaged int      // how many frames have failed their check since the last reply
 	Work    int      // how many bytes of frames have been scanned since the last reply
 
 	Done  bool
@@ -70,10 +71,14 @@ type LeftOpen struct {
 
 // An agent scans in a child process. It sends that the Request and then Pieces, and passes on its Replies.
 
-// A Piece is the next frame of a process. One with no Body is of events that exchanged no bytes.
+// A Piece is the next frame of a process. One with no Size is of events that exchanged no bytes.
 type Piece struct {
 	Process format.ProcessID
 	Range
-	Body, Key []byte
-	Lost      bool // the frame is missing or damaged
+	// The child reads the frame itself, so that the agent spends next to nothing on a scan.
+	File   string
+	Offset int64
+	Size   int
+	Key    []byte
+	Lost   bool // the frame is missing or damaged
 }

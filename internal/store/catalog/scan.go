@@ -13,6 +13,7 @@ import (
 	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/caches"
+	"reprise.dev/reprise/internal/store/roster"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -36,8 +37,17 @@ type scan struct {
 
 // scan asks every host that was a member during a query's time. It fills in the query's text and hosts.
 func (sc *scanner) scan(ctx context.Context, q caches.Query) (*scan, error) {
+	return sc.scanAfter(ctx, q, nil)
+}
+
+// scanAfter is scan, but takes the hits and accounts of an earlier one of that time, which may be nil, and asks only the other hosts.
+func (sc *scanner) scanAfter(ctx context.Context, q caches.Query, earlier *scan) (*scan, error) {
 	s := &scan{Coverage: &caches.Coverage{From: q.From, To: q.To, Scanned: map[format.ProcessID]caches.Ranges{}}}
 	q.Text, q.Hosts = sc.text, sc.hosts(q.From, q.To)
+	if earlier != nil {
+		q.Hosts = slices.DeleteFunc(q.Hosts, func(host hostid.ID) bool { return earlier.Accounts[host] != nil })
+		s.hits, s.Accounts = slices.Clone(earlier.hits), earlier.Accounts
+	}
 	if sc.source == nil || len(q.Hosts) == 0 || q.From > q.To {
 		return s, nil
 	}
@@ -52,24 +62,47 @@ func (sc *scanner) scan(ctx context.Context, q caches.Query) (*scan, error) {
 	if err != nil {
 		return nil, err
 	}
+	if earlier != nil {
+		maps.Copy(s.Accounts, earlier.Accounts)
+	}
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
 	maps.Copy(sc.failed, s.Failed)
 	return s, nil
 }
 
-// members returns the time for which each host was a member, from one time through another.
+// members returns the time for which each host may have run processes, from one time through another.
 func (sc *scanner) members(from, to int64) map[hostid.ID]seal.Stretches {
 	members := map[hostid.ID]seal.Stretches{}
+	if from > to {
+		return members
+	}
 	for _, m := range sc.manifests {
 		for _, member := range m.Roster.Members {
 			host := hostid.ID{Cluster: m.Cluster, Name: member.Host}
-			if until := cmp.Or(member.Until, math.MaxInt64); member.Since <= to && until >= from {
+			if until := mayRunUntil(m.Roster, member); member.Since < until && member.Since <= to && until >= from {
 				members[host] = members[host].With(seal.Stretch{From: max(member.Since+1, from), To: min(until, to)})
 			}
 		}
 	}
 	return members
+}
+
+// mayRunUntil returns when a membership's processes stopped, at the latest. Its Until does not say: a fence only ends
+// the wait for a host, and a removal moves that back to the start.
+func mayRunUntil(r roster.Roster, member roster.Member) int64 {
+	if member.Declared { // its agent has yet to join
+		return member.Until
+	}
+	for _, removal := range r.RemovalsOf(member) {
+		if !removal.Void {
+			return removal.After
+		}
+	}
+	if i := slices.IndexFunc(r.Members, func(next roster.Member) bool { return next.Host == member.Host && next.Since > member.Since }); i >= 0 {
+		return r.Members[i].Since
+	}
+	return math.MaxInt64
 }
 
 // hosts returns those of the members that have not failed.
@@ -97,16 +130,6 @@ type segmentID struct {
 }
 
 func idOf(s *window.Segment) segmentID { return segmentID{s.Process.ID, s.Checkpoint} }
-
-// add joins another scan's hits and coverage to s's.
-func (s *scan) add(other *scan) {
-	s.hits = append(s.hits, other.hits...)
-	for id, ranges := range other.Scanned {
-		for _, r := range ranges {
-			s.Scanned[id] = s.Scanned[id].With(r)
-		}
-	}
-}
 
 // unverified describes the hits between two times that a plan has no segment for.
 func (s *scan) unverified(m *window.Manifest, planned map[format.ProcessID]*window.Process, from, to int64) (list []string) {

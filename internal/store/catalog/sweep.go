@@ -17,8 +17,9 @@ import (
 // A sweep is the hosts' search of all the time that a history may cover. A story can resume after any silence, as a retry does.
 // It runs while the first hits are replayed. The hosts say themselves what they could not scan, so none of that time is planned.
 type sweep struct {
-	query caches.Query
-	run   func() (*scan, error) // once
+	parts   []sweepPart
+	decoded seal.Stretch // the time in which encodings are undone, unless that is all
+	run     func() error // once
 
 	// These are set once it has been awaited.
 	hits      []caches.Hit
@@ -33,37 +34,40 @@ type unscanned struct {
 	process format.ProcessID // 0 for all
 }
 
-// prepareSweep comes before locate, which sets the query. The sweep stops when ctx ends.
+// prepareSweep comes before locate, which sets the parts. The sweep stops when ctx ends.
 func (w *Widening) prepareSweep(ctx context.Context) {
-	w.swept.run = sync.OnceValues(func() (*scan, error) { return w.scanner.scan(ctx, w.swept.query) })
+	w.swept.run = sync.OnceValue(func() error { return w.scanner.scanAll(ctx, w.swept.parts) })
 }
 
 // start begins the sweep, unless it has begun.
 func (s *sweep) start() {
-	go func() { _, _ = s.run() }() // awaitSweep takes the result
+	go func() { _ = s.run() }() // awaitSweep takes the result
 }
 
 // awaitSweep returns the sweep's hits.
 func (w *Widening) awaitSweep() ([]caches.Hit, error) {
-	s, err := w.swept.run()
-	if err != nil {
+	if err := w.swept.run(); err != nil {
 		return nil, err
 	}
-	w.swept.hits, w.swept.unscanned = w.within(s.hits), nil
-	// Every host is awaited for the last few seconds.
-	for host, member := range w.scanner.members(w.limit.From, min(w.limit.To, w.now-usualLag.Microseconds())) {
-		account := s.Accounts[host]
-		for _, m := range member {
-			for _, t := range account.Unlisted(m.From, m.To) {
-				w.swept.unscanned = append(w.swept.unscanned, unscanned{t, host.Name, 0})
+	w.swept.hits, w.swept.unscanned = nil, nil
+	for _, part := range w.swept.parts {
+		w.swept.hits = append(w.swept.hits, w.within(part.hits)...)
+		from, to := max(part.Query.From, w.limit.From), min(part.Query.To, w.limit.To)
+		// Every host is awaited for the last few seconds.
+		for host, member := range w.scanner.members(from, min(to, w.now-usualLag.Microseconds())) {
+			account := part.Accounts[host]
+			for _, m := range member {
+				for _, t := range account.Unlisted(m.From, m.To) {
+					w.swept.unscanned = append(w.swept.unscanned, unscanned{t, host.Name, 0})
+				}
 			}
-		}
-		if account == nil {
-			continue
-		}
-		for id, lacks := range account.Lacks {
-			for _, t := range lacks.Within(w.limit.From, w.limit.To) {
-				w.swept.unscanned = append(w.swept.unscanned, unscanned{t, host.Name, id})
+			if account == nil {
+				continue
+			}
+			for id, lacks := range account.Lacks {
+				for _, t := range lacks.Within(from, to) {
+					w.swept.unscanned = append(w.swept.unscanned, unscanned{t, host.Name, id})
+				}
 			}
 		}
 	}
@@ -84,7 +88,7 @@ func (c *Catalog) Follow(ctx context.Context, w *Widening, leads []caches.Lead) 
 	if again || slices.ContainsFunc(w.suspects.skipped, func(s skipped) bool { return w.isNamed(s, leads) }) {
 		return true, nil, nil
 	}
-	return false, w.unswept(), nil
+	return false, append(w.unswept(), w.undecoded()...), nil
 }
 
 // followSweep widens the sides to every hit of the sweep, and to all that the hosts could not scan if that may be replayed.

@@ -69,12 +69,16 @@ func (c *Cluster) FrameKey(host string, header []byte) ([]byte, error) {
 }
 
 // DecryptFrame returns a stored frame in plain, or fails if any bit of it has changed.
-func DecryptFrame(key, body []byte) ([]byte, error) {
+func DecryptFrame(key, body []byte) ([]byte, error) { return AppendDecryptedFrame(nil, key, body) }
+
+// AppendDecryptedFrame is DecryptFrame for a caller that has a buffer.
+func AppendDecryptedFrame(out, key, body []byte) ([]byte, error) {
 	r, err := age.Decrypt(bytes.NewReader(body), age.NewInjectedFileKeyIdentity(key))
 	if err != nil {
 		return nil, err
 	}
-	plain := bytes.NewBuffer(make([]byte, 0, len(body)+bytes.MinRead))
+	plain := bytes.NewBuffer(out)
+	plain.Grow(len(body) + bytes.MinRead)
 	_, err = io.Copy(plain, r)
 	return plain.Bytes(), err
 }
