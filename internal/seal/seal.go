@@ -24,6 +24,7 @@ package seal
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -41,6 +42,8 @@ type Evidence struct {
 	// Summaries are those from Horizon on, in any order. Any that no manifest vouches for is ignored.
 	Summaries []*format.Summary
 	Horizon   int64
+	// LateUploads are summaries from after the others, of which only the Uploads count.
+	LateUploads []*format.Summary
 	// Origins has a verdict on the past of some Overdue processes.
 	Origins map[format.ProcessID]*Verdict
 	// Carry, if not nil, is what an earlier verdict settled. The verdict then holds only for later time, and gives no Closure.
@@ -67,6 +70,16 @@ func (s State) String() string { return [...]string{"sealed", "partial", "open",
 
 // MarshalText writes s as String does.
 func (s State) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText is the inverse of MarshalText.
+func (s *State) UnmarshalText(text []byte) error {
+	for *s = Sealed; *s <= Lost; *s++ {
+		if s.String() == string(text) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w state %q", format.ErrMalformed, text)
+}
 
 // A Span is the time From through To, its state, and every reason why it is not sealed.
 type Span struct {
@@ -162,7 +175,8 @@ type Verdict struct {
 
 	evidence       Evidence
 	uploads        format.Uploads
-	assumesUploads bool // every run that has a frame counts as uploaded
+	lateUploads    []*format.Summary // those that are vouched for
+	assumesUploads bool              // every run that has a frame counts as uploaded
 }
 
 // Judge weighs the evidence.
