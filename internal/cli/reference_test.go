@@ -20,7 +20,8 @@ const (
 )
 
 func TestReferenceIsCurrent(t *testing.T) {
-	t.Setenv("REPRISE_CONFIG", "") // it would show as a default
+	t.Setenv("REPRISE_CONFIG", "") // these would show as defaults
+	t.Setenv("REPRISE_SERVER", "")
 	want := reference((&app{stdout: io.Discard, stderr: io.Discard}).root())
 	if *rewriteReference {
 		if err := os.WriteFile(referencePath, []byte(want), 0o644); err != nil {
@@ -67,6 +68,7 @@ func reference(root *cobra.Command) string {
 	for code, meaning := range []string{
 		exitDone: "done", exitError: "an error", exitUsage: "a mistake in the command line", exitUnsealed: "refused, since the window is not sealed",
 		exitDiverged: "a replay diverged", exitDamaged: "the window is damaged, or not in causal order",
+		exitUndecided: "`test` cannot tell",
 	} {
 		fmt.Fprintf(&page, "| %d | %s |\n", code, meaning)
 	}
