@@ -41,7 +41,7 @@ There were three answers to "is this cut closed?": the seal's, over all hosts; t
 | **Probe** | Chosen. Any later exchange proves that a cut is closed, so the seal needs one and not the first. |
 
 A probe is 10 to 30 s of summaries, of which only the clocks are kept. Probes are consecutive for 2 minutes, and then twice as far each time, so an outage of an hour takes about 10 (reasoned).
-One always covers the last stored summaries of an awaited host. A pull then reads every summary up to the watermark, which tightens it to the first one.
+One always covers the last stored summaries of an awaited host, even if that means going back. A pull then reads every summary up to the watermark, which tightens it to the first one.
 
 Probes can miss a host that connects only briefly in mid-outage, and is lost before its next exchange is stored. That time is then partial, though reading everything would seal it.
 

@@ -54,6 +54,16 @@ The buffer for compression is now reused; that gain was not measured. A full sca
 24 seeds of `internal/seal`'s harsh storm, of 100 s each (`TestUploadsSaveAsMuchAsKeepingEveryPayload`). Of 39,820 events, 69.8% are exact without uploads and 89.1% with them.
 In each seed that is as many as if every payload had been kept. It takes the frames of 383 runs in 14,382.
 
+## What the checks cost at full size
+
+In [the run of 2,400 processes](where-the-time-goes.md), the recorders' logs have 6,900 requests for uploads, in some 60 checks that went on for ten minutes after the load had ended. One host had been lost. The rest had only been late, on starved machines.
+Each silence of 10 s had each of three recorders judge the whole fleet three times, over 150 s of summaries or more, which is 15 core-seconds or more a check (estimated from [planning](stored-plans.md#what-it-costs-at-full-size)). So the nine main recorders spent their whole allowance, a fifth of the time on all their cores.
+
+| Change | Gain |
+|---|---|
+| A check is dropped once its machine has promised again. One that lost anything says so, and is suspected anew. | A late host costs at most the checks that fall within its silence |
+| A check reads back only to the latest checkpoints | 35 s before the silence on average, and not 130 s (reasoned) |
+
 ## Wrong guesses
 
 - **`SCHED_IDLE` looked free.** On a machine with six runnable threads for each core, a search of 12 processes waited many seconds for the CPU. The client now gives up on a slow host, and `search_when_busy` exists for machines that are always full.

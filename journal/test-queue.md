@@ -119,7 +119,7 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 14, 15 | `TestStateAndDebugStopAtTheTouchOfAMappedPage` | The product: `state` printed another page's bytes for an address that is not mapped. It had begun that hour. |
 | 16 | `TestAFilterThatFailsPollHangsNoConnection` | The product: [a poll that the runtime forced was replayed as a preemption](bugs/N-forced-poll-replays-as-a-preemption.md). Load only moved a checkpoint to before that poll. |
 | 19, with a cold cache | `TestAReturnNeitherWaitsForItsCopierNorLosesALineWithIt`, on the next Go | The test. It traces one copier, which ended before it had an image, while up to 40% of the time was stolen. A copier may do that, as when memory is unmapped under it, which this program does often; another then starts. Which reason it had is not known. The test now stages again, up to five times, and judges the first staging that succeeds. |
-| 20, with a cold cache | `TestHarshStorm`, seed 1 | The product. **Not fixed,** and the test is unchanged. `windows` listed 0.74 s as sealed, and `pull` refused it as partial, with `eu-1` absent. That host had been rebooted, had bits of its spool flipped at about that time, was fenced 5 s after the span, returned, and was rolled back. The cause is not known. The storm had passed in runs 15, 16 and 18. |
+| 20, with a cold cache | `TestHarshStorm`, seed 1 | The product: [`pull` stopped reading too soon](bugs/N-pull-stops-reading-before-the-seal-did.md). The test is unchanged. `windows` listed 0.74 s as sealed, and `pull` refused it as partial, with `eu-1` absent. That host had been rebooted, had bits of its spool flipped at about that time, was fenced 5 s after the span, returned, and was rolled back. The storm had passed in runs 15, 16 and 18. |
 | 22 | `TestRerun/only_the_change's_future_differs` | The test. It demands that a process first differ at or before an input that comes of the change. Here a changed sender made the same 969 bytes under the same event number, so the read that brought the change was just as recorded, and the next event was the first to differ, by 18 µs. `diff` was right. The test now also takes the inputs since the process last polled. On the kept window it fails before that change and passes after, as it does for 90 delays drawn at random. |
 
 A second reader found the shared stdout's change a little weaker than before: a stall of 20 to 120 s passes. A hang still fails.

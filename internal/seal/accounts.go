@@ -42,6 +42,14 @@ func (v *Verdict) Accounts(to int64) map[hostid.ID]Account {
 	return accounts
 }
 
+// HasAllPromises reports whether the evidence has every promise that is stored, from its horizon through an instant.
+func (v *Verdict) HasAllPromises(to int64) bool {
+	return len(v.skips) == 0 && !slices.ContainsFunc(v.hosts, func(h *host) bool {
+		n := len(h.summaries)
+		return h.stored >= v.horizon && h.members[0].Since < to && (n == 0 || h.summaries[n-1].Time < min(to, h.stored))
+	})
+}
+
 // LastRead returns the end of the latest run that began by an instant. A sender that such a run names had been born by then.
 func (v *Verdict) LastRead(to int64) int64 {
 	last := to

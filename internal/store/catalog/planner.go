@@ -89,8 +89,8 @@ func (p *Planner) rank(epoch int64) (int64, bool) {
 func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) (rest time.Duration, _ error) {
 	epoch := c.settings.CheckpointEvery
 	v, err := c.look(ctx)
-	if err != nil {
-		return epoch / 2, err
+	if err != nil || !v.isPlain(seal.Stretch{From: v.now, To: v.now}) {
+		return epoch / 3, err
 	}
 	settled, length := v.now, epoch.Microseconds()
 	for _, m := range v.manifests {
@@ -99,7 +99,7 @@ func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) (re
 	recent := seal.Stretch{From: max(v.began, v.now-plannedEpochs*length), To: v.now}
 	heads, err := c.standingHeads(ctx, v, recent)
 	if err != nil {
-		return epoch / 2, err
+		return epoch / 3, err
 	}
 	planned := map[int64]bool{}
 	for _, h := range heads {
@@ -150,7 +150,9 @@ func (p *Planner) plan(ctx context.Context, c *Catalog, v *view, own *client.Clu
 			return err
 		}
 	}
-	if len(v.skipped) > 0 || slices.Contains(v.unsure, true) || s.endOpen && len(s.Absent) == 0 || s.planned.Whole() != nil || s.planned.Ended() != nil {
+	// Under load, some listing of the hundreds is usually answered by too few recorders. That matters only if it may show.
+	mayLack := slices.Contains(v.unsure, true) && (s.State > seal.Partial || !s.unbroken)
+	if len(v.skipped) > 0 || mayLack || s.endOpen && len(s.Absent) == 0 || s.planned.Whole() != nil || s.planned.Ended() != nil {
 		return nil
 	}
 	if v.lack.anyone {

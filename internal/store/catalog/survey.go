@@ -33,6 +33,7 @@ type survey struct {
 	chunks  map[string][]format.Hash // those that each group's summaries name
 
 	unclosed []hostid.ID
+	unbroken bool                      // as Verdict.HasAllPromises says of the last page
 	promised map[string]seal.Stretches // by host: the time of the span that its summaries speak for
 
 	// These are set once every page is accepted.
@@ -69,6 +70,7 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 		s.gaps = seal.JoinGaps(append(s.gaps, verdict.Gaps(from, end)...))
 		s.blocks = append(s.blocks, verdict.Blocks(from, end)...)
 		s.unclosed = append(s.unclosed, verdict.Unclosed(from, end)...)
+		s.unbroken = verdict.HasAllPromises(end)
 		if from == s.From {
 			s.start = startOf(v, verdict, page)
 		}
