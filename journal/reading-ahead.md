@@ -35,6 +35,18 @@ A stored seal is a backstop: if a verdict disputes one, and nothing is lost or o
 
 An upload is now sought only for a spoiled segment that the judged time needs. Before, one in the run-up counted too, so the epoch *after* a loss also read ahead.
 
+## Reading back
+
+The same waste ran the other way. If only a host's agent is lost, its services go on sending, and their readers keep those payloads. Once the host's last summary is before the horizon, each such read names an unknown sender.
+The search for one goes back 3.75 minutes, or 30 once any host has been removed. Each page of an outage would so have read 315,000 to 950,000 summaries at full size (reasoned).
+
+| Option | Verdict |
+|---|---|
+| Add the silent host's last summary to the evidence | Its logs then have a head and a tail that both ask for earlier evidence. |
+| **Use that summary only to say whose a sender is** (`Evidence.Lasts`) | Chosen. It gives the verdict of the whole evidence: `TestTheServicesOfASilentHostNeedNoEarlierSummaries`. |
+
+A process that was *born* during the outage is still sought. So a recorder that plans, or seals the present, gives up once it would read both three times the usual run-up and over 100,000 summaries. A worker then does it when asked.
+
 ## What is left
 
 An epoch in which a reader's frame is never uploaded has the whole fleet's summaries listed for the next 10 minutes, at each judging, and has no [stored plan](stored-plans.md) until then. The manifest's list would end that.

@@ -50,8 +50,8 @@ func (v *Verdict) HasAllPromises(to int64) bool {
 	})
 }
 
-// LastRead returns the end of the latest run that began by an instant. A sender that such a run names had been born by then.
-func (v *Verdict) LastRead(to int64) int64 {
+// SendersBy returns the time that hosts must have promised for an unknown sender to be none of theirs, if a run that began by an instant names it.
+func (v *Verdict) SendersBy(to int64) int64 {
 	last := to
 	for _, s := range v.segments {
 		for _, r := range s.runs {
@@ -60,5 +60,5 @@ func (v *Verdict) LastRead(to int64) int64 {
 			}
 		}
 	}
-	return last
+	return last + addressReach
 }

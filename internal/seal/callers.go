@@ -27,15 +27,18 @@ func (v *Verdict) checkCallers(s *segment) {
 
 func (v *Verdict) evaluateCaller(id format.ProcessID, run run) (o obstacle, blocked bool) {
 	o = obstacle{state: Partial, reach: reachNobody, cause: "a process that no enrolled host reports sent a message through a proxy or NAT", wait: Wait{Host: UnknownHost}}
-	switch caller := v.sender(id, math.MaxUint64, v.recall(run)); {
+	switch caller, silent := v.sender(id, math.MaxUint64, v.recall(run)), v.silent[id]; {
 	case caller != nil:
 		o.wait = absence(caller.HostID()).wait
 		return o, caller.host.removedBy(run.To) && !caller.reports[len(caller.reports)-1].Exited
+	case silent.host != nil && silent.reported >= v.recall(run):
+		o.wait = absence(silent.host.ID).wait
+		return o, silent.host.removedBy(run.To)
 	case v.awaits(run.From, run.To+addressReach): // it may just have been born
 		o = unknownSender(id, false)
 		o.reach = reachNobody
 	default:
-		o.earlier = v.hides(v.recall(run))
+		o.earlier = v.hides(v.recall(run)) && silent.host == nil
 	}
 	return o, true
 }

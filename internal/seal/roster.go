@@ -99,8 +99,13 @@ func (v *Verdict) checkRemoved(s *segment) {
 		}
 		for _, h := range run.Heard {
 			o := obstacle{state: Partial, wait: Wait{Host: UnknownHost}}
-			if sender := v.sender(h.Sender, h.Highest, v.recall(run)); sender == nil { // or else it died before the horizon
-				o.earlier = v.hides(v.recall(run)) && !v.awaitsAllAfter(run.To)
+			sender, silent := v.sender(h.Sender, h.Highest, v.recall(run)), v.silent[h.Sender]
+			if sender == nil && silent.host != nil && silent.reported >= v.recall(run) {
+				if o = absence(silent.host.ID); h.Highest < silent.next || !silent.host.removedBy(run.To) {
+					continue
+				}
+			} else if sender == nil { // or else it died before the horizon
+				o.earlier = v.hides(v.recall(run)) && !v.awaitsAllAfter(run.To) && silent.host == nil
 			} else if missing := sender.parts[sender.find(h.Highest)].missing; missing != nil && sender.host.removedBy(run.To) {
 				o = absence(sender.HostID())
 				o.earlier = missing.earlier // the write may be stored, before the horizon

@@ -44,6 +44,8 @@ type Evidence struct {
 	Horizon   int64
 	// LateUploads are summaries from after the others, of which only the Uploads count.
 	LateUploads []*format.Summary
+	// Lasts has the last stored summary of some hosts that have been silent since before Horizon. They only say whose a sender is.
+	Lasts []*format.Summary
 	// Origins has a verdict on the past of some Overdue processes.
 	Origins map[format.ProcessID]*Verdict
 	// Carry, if not nil, is what an earlier verdict settled. The verdict then holds only for later time, and gives no Closure.
@@ -175,6 +177,7 @@ type Verdict struct {
 
 	evidence       Evidence
 	uploads        format.Uploads
+	silent         map[format.ProcessID]silentSender
 	lateUploads    []*format.Summary // those that are vouched for
 	assumesUploads bool              // every run that has a frame counts as uploaded
 }
@@ -186,6 +189,7 @@ func judge(e Evidence, assumesUploads bool) *Verdict {
 	v := &Verdict{Began: never, horizon: e.Horizon, runUp: e.RunUp, firstRemoval: never, unread: obstacle{to: forever}}
 	v.evidence, v.uploads, v.assumesUploads = e, format.Uploads{}, assumesUploads
 	v.gatherHosts(e)
+	v.gatherSilent(e.Lasts)
 	// These three read the hosts' summaries, and write nothing in common.
 	var indexing sync.WaitGroup
 	indexing.Go(func() { v.closer = newCloser(v.hosts) })

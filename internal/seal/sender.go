@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostid"
 )
 
 // A read names its sender, and not when that lived. So the search for a sender in earlier summaries must
@@ -16,6 +17,36 @@ func (v *Verdict) sender(id format.ProcessID, seq uint64, since int64) *log {
 		return nil
 	}
 	return l
+}
+
+// A silentSender is a process that was running when its host's summaries stopped, before the horizon. Its services may go on for
+// hours, as when only its agent is down. Their readers keep what they send, so all that earlier evidence would add is who they are.
+type silentSender struct {
+	host     *host
+	reported int64  // the Time of its last report
+	next     uint64 // and that report's Next
+}
+
+func (v *Verdict) gatherSilent(lasts []*format.Summary) {
+	v.silent = map[format.ProcessID]silentSender{}
+	for _, s := range lasts {
+		i, known := slices.BinarySearchFunc(v.hosts, s.HostID(), func(h *host, id hostid.ID) int { return hostid.Compare(h.ID, id) })
+		if !known || !sensible(s) || len(v.hosts[i].summaries) > 0 {
+			continue
+		}
+		for _, r := range s.Reports {
+			if !r.Exited && r.Next >= v.silent[r.ID].next {
+				v.silent[r.ID] = silentSender{v.hosts[i], s.Time, r.Next}
+			}
+		}
+	}
+}
+
+// WantsSenders reports whether some of what WantsEarlier wants is only to know a sender, which Evidence.Lasts may name.
+func (v *Verdict) WantsSenders(from, to int64) bool {
+	return slices.ContainsFunc(v.obstacles, func(o obstacle) bool {
+		return o.earlier && (o.unknown || o.wait.Host == UnknownHost) && o.from <= to && o.to >= from
+	})
 }
 
 // recall is how far back to look for the senders of the payloads that a run kept. A replay needs none

@@ -46,6 +46,7 @@ type Catalog struct {
 	elsewhere map[*format.Summary]string    // the group of each of them that is not in a main one
 	lookAhead *lookAhead                    // if not nil, a listing keeps only what this does
 
+	frugal      bool  // what it judges is only to save others time, and so is not worth much of its recorder's memory
 	few         int64 // replaces fewSummaries, if it is set
 	lookedAhead *view // see LookAhead
 

@@ -27,6 +27,7 @@ type crowd struct {
 	seconds       int64 // for which it runs
 	lostAt        int64 // the second whose summary the last host never ships
 	uploadedAfter int64 // how many seconds later its readers upload what they read, or 0 if they never do
+	runsOn        bool  // only its agent is lost, and its readers keep what its services send from then on
 
 	past
 	manifests []seal.Manifest
@@ -73,14 +74,18 @@ func (c *crowd) run(process int, sec int64) format.Run {
 	peers, processes := rand.New(rand.NewPCG(uint64(process), 0)), c.hosts*processesPerHost
 	for range sendersPerRun {
 		sender, sent := peers.IntN(processes), sec-1
-		if sender == process || sec == 0 || sender/processesPerHost == c.hosts-1 && sent > c.lostAt {
+		unlogged := sender/processesPerHost == c.hosts-1 && sent > c.lostAt
+		if sender == process || sec == 0 || unlogged && !c.runsOn {
 			continue
 		}
 		h := format.Heard{Sender: crowdID(sender), Highest: firstEvent(sent) + eventsPerRun/2 + dice.Uint64N(eventsPerRun/2)}
-		if sec%60 != 0 {
+		if sec%60 != 0 && !unlogged {
 			h.FirstNeeded, h.LastNeeded = h.Highest-dice.Uint64N(eventsPerRun/2), h.Highest
 		}
 		run.Heard = append(run.Heard, h)
+	}
+	if lost := (c.hosts - 1) * processesPerHost; c.runsOn && sec > 0 && process%2 == 0 && process < lost {
+		run.Callers = []format.ProcessID{crowdID(lost)}
 	}
 	slices.SortFunc(run.Heard, func(a, b format.Heard) int { return cmp.Compare(a.Sender, b.Sender) })
 	run.Heard = slices.CompactFunc(run.Heard, func(a, b format.Heard) bool { return a.Sender == b.Sender })

@@ -118,6 +118,29 @@ func (c *crowd) compare(t *testing.T, command *Catalog, dice *rand.Rand) {
 	}
 }
 
+// Whatever is read from such a host names a sender that the usual evidence lacks. Looking for it once meant reading back half an hour.
+func TestTheServicesOfASilentHostNeedNoEarlierSummaries(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		c := &crowd{hosts: 6, groups: 2, seconds: 330, lostAt: 30, uploadedAfter: 5, runsOn: true}
+		c.store(t)
+		for range 2 {
+			for _, minutes := range []float64{3.5, 4.5} {
+				v, epoch := must.Get(c.look(t.Context())), c.Epochs(c.at(minutes), c.at(minutes))[0]
+				v.followsCheckpoints = true
+				got := must.Get(c.evaluate(t.Context(), v, epoch.From, epoch.To)).Spans(epoch.From, epoch.To)
+				if back := epoch.From - c.listed.From; back > 2*minute {
+					t.Errorf("for minute %v, the summaries were read back %d µs", minutes, back)
+				}
+				want := must.Get(c.evaluate(t.Context(), v, c.began, epoch.To)).Spans(epoch.From, epoch.To)
+				if !slices.Equal(statesOf(got), statesOf(want)) || got[0].State != seal.Partial {
+					t.Errorf("minute %v is\n%v\nand by all the summaries\n%v", minutes, statesOf(got), statesOf(want))
+				}
+			}
+			c.removeLostHost(t, 200)
+		}
+	})
+}
+
 func TestEachEpochHasOneRecorderAndTwoThatStandBy(t *testing.T) {
 	for _, recorders := range []int{1, 2, 3, 9, 36} {
 		for epoch := range int64(40) {

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -17,7 +19,11 @@ const (
 	// nearAhead is how far beyond a span every host's summaries are kept. After that, only those of the
 	// hosts that the span lacks are.
 	nearAhead = 3 * slack
+	// mostOnRecorder is how many summaries of an unusual run-up a frugal catalog reads. They take about 3 GB.
+	mostOnRecorder = 100_000
 )
+
+var errTooFarBack = errors.New("that time has too long a run-up to be judged on a recorder")
 
 // evaluate returns a verdict on the time from through to. It reads the summaries of that time and
 // of the usual run-up, and looks further only while that could change the answer.
@@ -44,18 +50,30 @@ func (c *Catalog) evaluateStates(ctx context.Context, v *view, from, to int64) (
 func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int64) (*seal.Verdict, error) {
 	defer func() { c.lookAhead = nil }()
 	c.lookAhead = &lookAhead{near: to + nearAhead.Microseconds(), hosts: map[hostid.ID]int64{}}
-	for ahead := slack.Microseconds(); ; {
+	var lasts []*format.Summary
+	for ahead, furthest := slack.Microseconds(), 3*(c.usualRunUp(v)+slack.Microseconds()); ; {
+		if c.frugal && back > furthest && c.summariesIn(v, min(back, from-v.began)) > mostOnRecorder {
+			return nil, errTooFarBack
+		}
 		evidence, err := c.evidence(ctx, v, from, to, from-back, to+ahead)
 		if err != nil {
 			return nil, err
 		}
+		evidence.Lasts = lasts
 		verdict, err := c.evaluateWithOrigins(ctx, v, evidence, seal.Stretch{From: from, To: to}, to+ahead)
 		if err != nil {
 			return nil, err
 		}
+		if lasts == nil && evidence.Horizon > v.began && verdict.WantsSenders(from, to) {
+			if lasts = c.lastSummaries(ctx, v, v.silentBefore(evidence.Horizon, evidence.RunUp)); lasts != nil {
+				continue
+			}
+		}
 		v.blockUnknown(verdict)
 		if v.thorough {
-			c.nameProcesses(ctx, v, verdict, from, to)
+			for _, last := range c.lastSummaries(ctx, v, verdict.Unnamed(from, to)) { // without it, the verdict allows for any process there
+				verdict.Name(last)
+			}
 			verdict = verdict.Only(v.only)
 			v.matched = v.matched || len(verdict.Selected()) > 0
 		}
@@ -120,12 +138,24 @@ func (c *Catalog) evaluateWithOrigins(ctx context.Context, v *view, e seal.Evide
 	return verdict, err
 }
 
-// nameProcesses tells a verdict what ran on the hosts that have been silent for all of its time. If a host's
-// last summary cannot be read, the verdict allows for any process there.
-func (c *Catalog) nameProcesses(ctx context.Context, v *view, verdict *seal.Verdict, from, to int64) {
+// silentBefore returns the hosts whose summaries end before a horizon, though their services may still have been running then.
+func (v *view) silentBefore(horizon, runUp int64) (hosts []hostid.ID) {
+	for _, m := range v.manifests {
+		for name, stored := range m.Stored {
+			member, _ := m.Roster.Latest(name)
+			if removal := m.Removal(member); stored < horizon && !removal.Left && cmp.Or(removal.After, horizon) >= horizon-2*runUp {
+				hosts = append(hosts, hostid.ID{Cluster: m.Cluster, Name: name})
+			}
+		}
+	}
+	return hosts
+}
+
+// lastSummaries returns the last that is stored of each of some hosts, as far as they can be read.
+func (c *Catalog) lastSummaries(ctx context.Context, v *view, hosts []hostid.ID) []*format.Summary {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
-	hosts, last := verdict.Unnamed(from, to), make([][]*format.Summary, len(c.groups))
+	last := make([][]*format.Summary, len(c.groups))
 	c.eachGroup(func(i int, cluster *client.Cluster) {
 		for _, host := range hosts {
 			stored := v.manifests[c.clusterOf(i)].Stored[host.Name]
@@ -140,9 +170,7 @@ func (c *Catalog) nameProcesses(ctx context.Context, v *view, verdict *seal.Verd
 			}
 		}
 	})
-	for _, s := range slices.Concat(last...) {
-		verdict.Name(s)
-	}
+	return slices.Concat(last...)
 }
 
 // unreachable reports whether some cluster cannot be read, and is still waited for.

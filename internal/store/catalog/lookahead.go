@@ -123,7 +123,7 @@ func (v *view) lackOf(verdict *seal.Verdict, s seal.Span, runUp, end int64) lack
 		named[h.Process.Host] = true
 	}
 	disputed := v.disputes(verdict, s)
-	accounts, lastRead := verdict.Accounts(s.To), verdict.LastRead(s.To)
+	accounts, sendersBy := verdict.Accounts(s.To), verdict.SendersBy(s.To)
 	uploaders, peerReach := verdict.MayUpload(s.From, s.To), verdict.PeerReach(s.From, s.To)
 	for _, m := range v.manifests {
 		for name, stored := range m.Stored {
@@ -135,7 +135,7 @@ func (v *view) lackOf(verdict *seal.Verdict, s seal.Span, runUp, end int64) lack
 			case awaited[host], disputed && named[name], l.anyone && (disputed || a.Interrupted):
 				through = s.To + runUp
 			case l.anyone:
-				through = max(lastRead+seal.Margin, s.To+peerReach)
+				through = max(sendersBy, s.To+peerReach)
 			case peerReach > 0, slices.Contains(s.Absent, name):
 				through = s.To + peerReach
 			}

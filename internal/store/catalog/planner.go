@@ -55,6 +55,7 @@ func (p *Planner) Run(ctx context.Context) {
 	if err != nil || !c.storesPlans() {
 		return
 	}
+	c.frugal = true
 	var own *client.Cluster
 	for _, group := range c.groups {
 		if i := slices.Index(group.Names(), p.Name); i >= 0 {

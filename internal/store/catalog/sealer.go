@@ -76,6 +76,7 @@ func (s *Sealer) Run(ctx context.Context) {
 	if place < 0 || err != nil {
 		return
 	}
+	c.frugal = true
 	own, quiet := s.Fleet.Clusters[slices.IndexFunc(s.Fleet.Clusters, func(c *client.Cluster) bool { return slices.Contains(c.Names(), s.Name) })], time.Now()
 	for last, rest, failing := int64(0), 3*s.Settings.CutEvery, false; client.Sleep(ctx, rest); {
 		rest = takeOverAfter
