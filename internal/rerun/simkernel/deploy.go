@@ -78,10 +78,12 @@ func (s *socket) noteRestart(address []byte, kind abi.DescriptorType, now int64)
 func (s *socket) takeOverClients() {
 	p, old := s.owner, s.owner.before
 	w := p.world
-	p.listensAt = p.last.Time
+	if p.listensAt = p.last.Time; old == nil {
+		return
+	}
 	for _, o := range old.Openings {
 		c := w.network.sockets[o]
-		if c == nil || c.owner != old || c.talk == nil || o.Dialled() || c.talk.upstream || c.withdrawn || !s.wouldAccept(o) {
+		if c == nil || c.owner != old || c.talk == nil || o.Dialled() || c.talk.upstream || c.withdrawn || !s.wouldAccept(cmp.Or(listenerOf(o), o).Local) {
 			continue
 		}
 		if o.Opened != 0 && !old.followed(o.Opened) && !c.closed && !o.IsDecrypted() {
@@ -103,9 +105,8 @@ func (s *socket) takeOverClients() {
 	}
 }
 
-// wouldAccept reports whether a listener has the port or the path of a recorded connection's listener.
-func (s *socket) wouldAccept(o *baseline.Opening) bool {
-	address := cmp.Or(listenerOf(o), o).Local
+// wouldAccept reports whether a listener has the port or the path of an address.
+func (s *socket) wouldAccept(address []byte) bool {
 	theirs, internet := baseline.AddrPort(address)
 	own, _ := baseline.AddrPort(s.local)
 	return baseline.Address(address) == baseline.Address(s.local) || internet && own.Addr().IsUnspecified() && own.Port() == theirs.Port()

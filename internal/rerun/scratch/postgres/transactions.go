@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/window"
 )
@@ -23,6 +24,7 @@ type transaction struct {
 	beganBeforeLog bool  // it began before the log did
 	latency        int64 // the least that a message takes between its client and the store, in µs
 	committedAt    int64 // when the WAL has its commit, or 0 if that is not known
+	knownToWrite   *bool // see wrote
 }
 
 func (t *transaction) last() *engine.Request { return t.requests[len(t.requests)-1] }
@@ -62,7 +64,14 @@ func (t *transaction) mayCommit() bool {
 var rowsWritten = regexp.MustCompile(`^(INSERT \d+|UPDATE|DELETE|MERGE) [1-9]`)
 
 // wrote reports whether t changed rows and committed, so that the WAL must have a commit for it.
-func (t *transaction) wrote() (wrote bool) {
+func (t *transaction) wrote() bool {
+	if t.knownToWrite == nil {
+		t.knownToWrite = new(t.showsWrite())
+	}
+	return *t.knownToWrite
+}
+
+func (t *transaction) showsWrite() (wrote bool) {
 	for _, r := range t.requests {
 		for _, m := range split(r.Answer) {
 			if m.Kind == 'E' || m.Kind == 'C' && bytes.HasPrefix(m.Body, []byte("ROLLBACK")) {
@@ -98,8 +107,21 @@ func transactions(recording *engine.Recording) (all []*transaction) {
 			}
 		}
 	}
-	slices.SortStableFunc(all, func(a, b *transaction) int { return cmp.Compare(a.last().Sent, b.last().Sent) })
-	return all
+	type entry struct {
+		sent  int64
+		place int
+	}
+	order := make([]entry, len(all)) // a busy store has too many to sort by way of their pointers
+	for i, t := range all {
+		order[i] = entry{t.last().Sent, i}
+	}
+	slices.SortFunc(order, func(a, b entry) int { return cmp.Or(cmp.Compare(a.sent, b.sent), a.place-b.place) })
+	sorted := make([]*transaction, len(all))
+	for i, e := range order {
+		sorted[i] = all[e.place]
+	}
+	parallel.For(len(all), func(i int) { all[i].wrote() })
+	return sorted
 }
 
 // A span is an interval in which a point-in-time restore might not match the recording.
@@ -107,6 +129,7 @@ type span struct {
 	from, to int64
 	subjects []string
 	what     string
+	commits  *transaction // if that is what it is of
 }
 
 // busySpans returns the times when a commit is in flight, or a session holds an advisory lock, which no backup has.
@@ -117,15 +140,15 @@ func busySpans(all []*transaction, change int64) (spans []span) {
 		if t.beganBeforeLog {
 			spans = append(spans, span{to: last.Finished + clockError, subjects: t.changes(), what: "a transaction from before the window was open"})
 		} else if t.committedAt != 0 {
-			spans = append(spans, span{t.committedAt, max(t.committedAt, t.endedBy(change)), t.changes(), "a commit was in flight"})
+			spans = append(spans, span{t.committedAt, max(t.committedAt, t.endedBy(change)), t.changes(), "a commit was in flight", t})
 		} else if t.mayCommit() {
-			spans = append(spans, span{last.Sent + t.latency - clockError, t.endedBy(change) + clockError, t.changes(), "a commit was in flight"})
+			spans = append(spans, span{last.Sent + t.latency - clockError, t.endedBy(change) + clockError, t.changes(), "a commit was in flight", t})
 		}
 		for _, r := range t.requests {
 			at, holds := locked[r.Conn]
 			if lock := detailOf(r).sessionLock; lock > 0 && !holds {
 				locked[r.Conn] = len(spans)
-				spans = append(spans, span{r.Sent, cmp.Or(r.Conn.Opening.ClosedAt, 1<<62), []string{advisoryLocks}, "a session may have held an advisory lock"})
+				spans = append(spans, span{r.Sent, cmp.Or(r.Conn.Opening.ClosedAt, 1<<62), []string{advisoryLocks}, "a session may have held an advisory lock", nil})
 			} else if lock < 0 && holds {
 				spans[at].to = r.Finished + 1
 				delete(locked, r.Conn)
@@ -135,20 +158,45 @@ func busySpans(all []*transaction, change int64) (spans []span) {
 	return spans
 }
 
-// quietTime returns the last time between two at which nothing is busy, or else the later of the two.
+// quietTime returns the last time between two at which nothing is busy. A large fleet may have none. It then returns the last at
+// which only other clients are, or else any.
 func quietTime(all []*transaction, earliest, latest int64) int64 {
-	spans, at := busySpans(all, latest), latest
+	spans := busySpans(all, latest)
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(b.to, a.to) })
-	for _, s := range spans {
-		if s.to >= at && s.from > earliest {
-			at = min(at, s.from-1)
+	search := func() int64 {
+		at := latest
+		for _, s := range spans {
+			if s.to >= at && s.from > earliest {
+				at = min(at, s.from-1)
+			}
 		}
+		return at
 	}
-	return at
+	at := search()
+	if !slices.ContainsFunc(spans, func(s span) bool { return s.isOthers() && s.from <= at && at <= s.to }) {
+		return at
+	}
+	spans = slices.DeleteFunc(spans, span.isOthers)
+	return search()
+}
+
+func (s span) isOthers() bool { return s.commits != nil && s.commits.last().Conn.IsOther }
+
+// isUndated reports whether t is another client's, changes only rows with keys, and may have committed on either side of the image.
+func (m *image) isUndated(t *transaction, latest int64) bool {
+	r, at := t.last(), m.state.At
+	if !m.fromWAL || !r.Conn.IsOther || t.beganBeforeLog || !t.mayCommit() || slices.ContainsFunc(detailOf(r).changes, func(part engine.Part) bool { return part.Key == "" }) {
+		return false
+	}
+	if t.committedAt != 0 {
+		return t.committedAt <= at && at <= t.endedBy(latest)
+	}
+	return len(detailOf(r).changes) > 0 && t.earliestCommit()-hostClockError <= at && at <= t.latestCommit()+hostClockError
 }
 
 // markRestored marks the requests whose transactions had ended by the time of the image, and doubts what was busy then.
 func (m *image) markRestored(all []*transaction, latest int64) {
+	followsUndated := map[*engine.Conn]bool{}
 	for _, t := range all {
 		ended := t.endedBy(latest)
 		if t.open {
@@ -156,8 +204,12 @@ func (m *image) markRestored(all []*transaction, latest int64) {
 		} else if t.isLoneRead() && t.last().Finished < latest { // it may have missed a commit that the image holds
 			ended = t.last().Sent + t.latency
 		}
+		conn, isUndated := t.last().Conn, m.isUndated(t, latest)
+		if followsUndated[conn] = followsUndated[conn] || isUndated; followsUndated[conn] && !t.mayCommit() { // so it shows nothing of that one
+			ended = max(ended, m.state.At)
+		}
 		for _, r := range t.requests {
-			r.Restored = ended < m.state.At || t.beganBeforeLog && ended < latest
+			r.Restored, r.Undated = !isUndated && (ended < m.state.At || t.beganBeforeLog && ended < latest), isUndated
 			if t.beganBeforeLog {
 				r.Omitted, r.Repeatable, r.Unsupported = true, false, ""
 			}
@@ -168,7 +220,7 @@ func (m *image) markRestored(all []*transaction, latest int64) {
 	}
 	for _, s := range busySpans(all, latest) {
 		switch {
-		case s.to < m.state.At:
+		case s.to < m.state.At, s.commits != nil && s.commits.last().Undated:
 		case m.fromWAL && s.from <= m.state.At, s.from == 0:
 			m.doubt(s.subjects, 0, &engine.Doubt{Why: s.what + " at the time to which the copy was restored", Remedy: engine.EarlierWindow})
 		case !m.fromWAL && s.from <= m.dumped.Until:
