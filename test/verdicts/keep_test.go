@@ -150,6 +150,10 @@ func TestAKeptIncidentIsARegressionTest(t *testing.T) {
 	// None of these shows the symptom, and none has fixed it.
 	f.expectOfTest(seat, undecided, "this build is broken", "front=cinema", "desk=broken")
 	f.expectOfTest(seat, undecided, "no longer has the words", "desk=reworded")
+	f.expectOfTest(seat, undecided, "in another form", "desk=restyled")
+	f.expectOfTest(seat, undecided, "no longer prints", "desk=silent")
+	f.expectOfTest(seat, undecided, "now gets 308", "desk=redirects")
+	f.expectOfTest(seat, there, "as these builds are slower", "desk=cold")
 	f.expectOfTest(seat, undecided, "with 404", "front=cinema", "desk=moved")
 	f.expectOfTest(seat, undecided, "starting desk-1", "desk=reprise")
 	f.expectOfTest(seat, 2, "has no service dusk", "dusk=fixed")

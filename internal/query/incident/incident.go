@@ -85,6 +85,8 @@ type Timing struct {
 	Step int64   `json:"step_us,omitempty"`
 	// IsPinned has no message come before its recorded time.
 	IsPinned bool `json:"pinned,omitempty"`
+	// slower, if not nil, has how much longer each request takes than in the baseline. Its rivals come as much later.
+	slower []int64
 }
 
 // A Call is a request of HTTP that one of the story's processes made, to an outside server or to another service.
@@ -108,6 +110,14 @@ type Baseline struct {
 	// Raiser is the service that showed the symptom, and Words are those of the symptom that its binary had.
 	Raiser string `json:"raiser"`
 	Words  string `json:"words,omitempty"`
+	// Shown is the text that matched, unless other lines look like it. Prints are checksums of the raiser's earlier lines, without their numbers.
+	Shown  string   `json:"shown,omitempty"`
+	Prints []uint32 `json:"prints,omitempty"`
+	// IsPrinted says that the symptom was output, and not in a message.
+	IsPrinted bool `json:"printed,omitempty"`
+	// Statuses are those of the replies to the requests, and Took has the µs of each.
+	Statuses []int   `json:"statuses"`
+	Took     []int64 `json:"took_us"`
 	// Conduct is that of the first timing's run; see Incident.conduct.
 	Conduct []string `json:"conduct"`
 	// Failing are the routes that gave nothing but errors, other than as the symptom.
@@ -115,7 +125,6 @@ type Baseline struct {
 	// Guesses were made in those runs too, and did not keep the symptom away.
 	Guesses   []string `json:"guesses,omitempty"`
 	Exits     []string `json:"exits,omitempty"` // the processes that did
-	Succeeds  bool     `json:"succeeds"`        // some request from the outside does
 	UsesStore bool     `json:"uses_store,omitempty"`
 }
 
@@ -172,6 +181,8 @@ func (inc *Incident) check() error {
 	switch {
 	case inc.Symptom == "" || len(inc.Timings) == 0 || !slices.Contains(inc.Services(), inc.Baseline.Raiser):
 		return errors.New("it lacks the symptom, the timings or the service that showed the symptom")
+	case len(inc.Baseline.Statuses) != len(inc.Requests) || len(inc.Baseline.Took) != len(inc.Requests):
+		return errors.New("its baseline is of other requests")
 	case inc.Until <= inc.Begins || inc.Until > inc.Begins+longest:
 		return errors.New("its story does not end within an hour")
 	case slices.Contains(inc.Stores, nil) || slices.Contains(slices.Collect(maps.Values(inc.Files)), nil):

@@ -1,7 +1,6 @@
 package incident
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/verdict"
 	"reprise.dev/reprise/internal/rerun"
-	"reprise.dev/reprise/internal/rerun/httpwire"
 	"reprise.dev/reprise/internal/rerun/simkernel"
 )
 
@@ -53,12 +51,28 @@ func (inc *Incident) Test(ctx context.Context, builds map[string][]byte) (*Resul
 		others, err = p.playAll(ctx, inc.Timings[1:])
 		runs = append(runs, others...)
 	}
+	if err == nil && !slices.ContainsFunc(runs, func(r *run) bool { return len(r.Symptoms) > 0 }) {
+		var others []*run
+		others, err = p.playAll(ctx, inc.realigned(runs[0]))
+		runs = append(runs, others...)
+	}
 	if err != nil {
 		return nil, err
 	}
 	result := p.judge(runs)
 	result.Notes = notes
 	return result, nil
+}
+
+// realigned returns the timing, if it is a new one, at which rival requests still meet though a run has taken longer over some of them.
+func (inc *Incident) realigned(r *run) []Timing {
+	t := r.timing
+	for i, took := range r.Took {
+		if t.slower = append(t.slower, 0); took > inc.Baseline.Took[i]+rerun.ModelError.Microseconds() {
+			t.slower[i] = took - inc.Baseline.Took[i]
+		}
+	}
+	return inc.distinct([]Timing{t}, inc.Timings)
 }
 
 // cast gives each process its executable. A service with no build has that of one which was recorded on the same executable. Failing
@@ -118,9 +132,14 @@ func (p *player) judge(runs []*run) *Result {
 		doubt = cmp.Or(doubt, shown+" But "+guess)
 	}
 	for _, r := range runs {
-		doubt = cmp.Or(doubt, p.exit(r), p.newGuess(r, p.Incident.Until), p.unserved(r), p.unfired(r))
+		if r.timing.slower == nil {
+			doubt = cmp.Or(doubt, p.exit(r), p.newGuess(r, p.Incident.Until), p.unserved(r), p.unfired(r))
+		}
+		if line := p.lookalike(r, p.Baseline.Shown); line != "" {
+			doubt = cmp.Or(doubt, fmt.Sprintf("%.160q looks like the symptom in another form. If it is, change the file's symptom", line))
+		}
 	}
-	if doubt = cmp.Or(doubt, p.reworded(runs[0])); doubt != "" {
+	if doubt = cmp.Or(doubt, p.unheard(runs[0])); doubt != "" {
 		return &Result{Verdict: verdict.Inconclusive, Reason: strings.TrimSuffix(doubt, ".") + "."}
 	}
 	timings := "the timing"
@@ -133,6 +152,8 @@ func (p *player) judge(runs []*run) *Result {
 func (t Timing) String() string {
 	text := "the recorded timing"
 	switch {
+	case t.slower != nil:
+		text = "the rival requests moved by as much as these builds are slower"
 	case t.Gaps == 0:
 		text = "the rival requests at once"
 	case t.Gaps != 1:
@@ -228,8 +249,35 @@ func (r *run) failing(from int64) (routes []string) {
 	return sorted(routes)
 }
 
-func (r *run) succeeds() bool {
-	return slices.ContainsFunc(r.Replies, func(m *httpwire.Message) bool { return m != nil && statusOf(m.Status) < http.StatusBadRequest })
+// status returns that of the reply to one of the incident's requests, or 0.
+func (r *run) status(request int) int {
+	if r.Replies[request] == nil {
+		return 0
+	}
+	return statusOf(r.Replies[request].Status)
+}
+
+// turnedAway describes requests from the outside that were served in the baseline, and no longer get to the story's work. It may return "".
+// A fix may well refuse the loser of a race. It does not refuse every rival, or send one elsewhere.
+func (inc *Incident) turnedAway(r *run) string {
+	formal := []int{
+		http.StatusMovedPermanently, http.StatusFound, http.StatusTemporaryRedirect, http.StatusPermanentRedirect,
+		http.StatusUnauthorized, http.StatusMethodNotAllowed, http.StatusUnsupportedMediaType,
+	}
+	served := map[bool][]bool{} // for those that may change something, and for the others
+	for i, was := range inc.Baseline.Statuses {
+		request, is := inc.Requests[i], r.status(i)
+		if line, _, _ := strings.Cut(request.Text, "\n"); is != was && slices.Contains(formal, is) {
+			return fmt.Sprintf("%.100s now gets %d", line, is)
+		}
+		if was != 0 && was < http.StatusBadRequest && !request.IsExtra {
+			served[mayChange(request.Text)] = append(served[mayChange(request.Text)], is < http.StatusBadRequest)
+		}
+	}
+	if changes := len(served[true]) > 0; len(served[changes]) > 0 && !slices.Contains(served[changes], true) {
+		return "Every request from the outside that does the story's work was refused"
+	}
+	return ""
 }
 
 // storeRequests counts those from a time on.
@@ -258,8 +306,8 @@ func (inc *Incident) unserved(r *run) string {
 			return "Every request failed at " + route + hidden
 		}
 	}
-	if inc.Baseline.Succeeds && !r.succeeds() {
-		return "Every request from the outside was refused" + hidden
+	if refusal := inc.turnedAway(r); refusal != "" {
+		return refusal + hidden
 	}
 	if requests, _ := r.storeRequests(inc.Begins); inc.Baseline.UsesStore && requests == 0 {
 		return "The story no longer reaches any store" + hidden
@@ -275,48 +323,4 @@ func (inc *Incident) unfired(r *run) string {
 		}
 	}
 	return ""
-}
-
-var plainWord = regexp.MustCompile(`\b[[:alpha:]]+\b`)
-
-// conduct sums up what a run did, but for the symptom: each service's statuses and calls of gRPC, the words of the replies to the outside, and the writes to stores.
-// A line about one service begins with its name and a colon.
-func (inc *Incident) conduct(r *run) (all []string) {
-	for route, statuses := range r.statuses(inc.Begins) {
-		all = append(all, fmt.Sprint(route, " ", slices.Sorted(slices.Values(statuses))))
-	}
-	calls := map[string]int{}
-	for _, m := range r.Said {
-		if m.Kind == inspect.Send && !m.Part && m.Protocol == "" && isGRPC(*m.Method) && m.Record.Time >= inc.Begins {
-			calls[r.services[m.Process]+": "+*m.Method]++
-		}
-	}
-	for method, n := range calls {
-		all = append(all, fmt.Sprint(method, " ", n))
-	}
-	symptom := regexp.MustCompile(inc.Symptom)
-	for i, reply := range r.Replies {
-		if reply != nil && !inc.Requests[i].IsExtra && !symptom.Match(reply.Body) {
-			all = append(all, fmt.Sprintf("reply %d says %.100s", i+1, bytes.Join(plainWord.FindAll(reply.Body, -1), []byte(" "))))
-		}
-	}
-	_, writes := r.storeRequests(inc.Begins)
-	return append(sorted(all), fmt.Sprint(writes, " writes to stores"))
-}
-
-// reworded objects if a build can no longer say the symptom's words, and does nothing else differently.
-func (p *player) reworded(first *run) string {
-	b := p.Baseline
-	i := slices.IndexFunc(p.Processes, func(process Process) bool { return process.Service == b.Raiser })
-	conduct := p.conduct(first)
-	isChanged := func(line string) bool {
-		isStubbed := func(process Process) bool {
-			return p.executables[process.Name] == nil && strings.HasPrefix(line, process.Service+": ")
-		}
-		return !slices.Contains(conduct, line) && !slices.ContainsFunc(p.Processes, isStubbed)
-	}
-	if bytes.Contains(p.executables[p.Processes[i].Name], []byte(b.Words)) || slices.ContainsFunc(b.Conduct, isChanged) {
-		return ""
-	}
-	return fmt.Sprintf("The build of %s no longer has the words %q, and otherwise does as the recorded one did. If they were changed, change the file's symptom", b.Raiser, b.Words)
 }

@@ -9,12 +9,14 @@ import (
 	"io/fs"
 	"maps"
 	"path/filepath"
+	"regexp"
 	"regexp/syntax"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/verdict"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/rerun/scratch"
@@ -319,10 +321,19 @@ func widen(reaches []engine.Reach, whole, cut *run) (isWider bool) {
 
 // setBaseline takes the runs of all the timings, of which the first shows the symptom.
 func (k *keeper) setBaseline(runs []*run) {
+	const mostPrints = 20
 	first, symptom := runs[0], runs[0].Symptoms[0]
 	requests, _ := first.storeRequests(k.Begins)
-	b := Baseline{Raiser: first.services[symptom.Process], Conduct: k.conduct(first), Succeeds: first.succeeds(), UsesStore: requests > 0}
-	b.Words = wordsIn(k.executables[symptom.Process], k.Symptom)
+	b := Baseline{Raiser: first.services[symptom.Process], Conduct: k.conduct(first), Took: first.Took, UsesStore: requests > 0}
+	b.Words, b.Prints = wordsIn(k.executables[symptom.Process], k.Symptom), k.prints(first, b.Raiser, symptom.Time)
+	b.IsPrinted = slices.ContainsFunc(first.Said, func(m inspect.Message) bool { return m.ID == symptom.ID && m.Kind == inspect.Output })
+	b.Prints = b.Prints[:min(len(b.Prints), mostPrints)]
+	if shown := regexp.MustCompile(k.Symptom).FindString(symptom.Text); k.lookalike(first, shown) == "" {
+		b.Shown = shown
+	}
+	for i := range k.Requests {
+		b.Statuses = append(b.Statuses, first.status(i))
+	}
 	for _, r := range runs {
 		if len(r.Symptoms) == 0 {
 			continue

@@ -196,7 +196,7 @@ func (p *player) script(t Timing) simkernel.Script {
 // dueTimes returns when each request arrives. Nothing orders two of the story's that overlapped, so a timing may move the later one.
 func (inc *Incident) dueTimes(t Timing) (due []int64) {
 	var first, until, rivals int64 // of the latest series that overlap
-	for _, r := range inc.Requests {
+	for i, r := range inc.Requests {
 		at := r.Arrived
 		switch {
 		case r.IsExtra:
@@ -206,9 +206,20 @@ func (inc *Incident) dueTimes(t Timing) (due []int64) {
 			until, rivals = max(until, r.Answered), rivals+1
 			at = first + int64(t.Gaps*float64(r.Arrived-first)) + rivals*t.Step
 		}
-		due = append(due, at)
+		due = append(due, at+inc.lagOf(i, t.slower))
 	}
 	return due
+}
+
+// lagOf returns by how much more than a request the slowest of those that overlapped it has slowed down.
+func (inc *Incident) lagOf(request int, slower []int64) (lag int64) {
+	r := inc.Requests[request]
+	for i, by := range slower {
+		if other := inc.Requests[i]; other.Arrived < cmp.Or(r.Answered, inc.Until) && r.Arrived < cmp.Or(other.Answered, inc.Until) {
+			lag = max(lag, by-slower[request])
+		}
+	}
+	return lag
 }
 
 // file is for rerun.Play.

@@ -45,7 +45,7 @@ func (e *experiment) controls() []control {
 	if e.report.Varies {
 		c := control{change: e.change, shows: shows, remedy: "record the client or the proxy too, or apply the change live"}
 		c.change.Alternative = true
-		c.change.Label = "the same change, if outside clients do not wait for their connections, proxies pick other replicas, queries take as long as on the copy, and a time zone that was never read is not UTC"
+		c.change.Label = "the same change, if outside clients do not wait for their connections, proxies pick other replicas, queries take as long as on the copy, early ones are not kept back, and a time zone that was never read is not UTC"
 		for _, g := range e.report.Guesses {
 			if g.Varied && (c.guess == nil || g.Time.Before(c.guess.Time)) {
 				c.guess = &g.Doubt

@@ -13,15 +13,16 @@ import (
 // An exchange is one request in a rerun. This file decides when it is answered, and with what.
 type exchange struct {
 	call
-	client   *client
-	twin     *step         // or nil
-	punctual bool          // it was sent when its twin was
-	wasHeld  bool          // see order.go
-	inOrder  bool          // every write to its subjects so far was made as in the recording
-	doubted  *engine.Doubt // about its subjects, as it reached the server
-	overlap  *engine.Doubt // see contention.go
-	due      int64         // when its answer is read, unless it has to wait
-	answered int64         // and when it is in the end, or 0 until the copy has given it
+	client     *client
+	twin       *step         // or nil
+	punctual   bool          // it was sent when its twin was
+	awaitsTwin bool          // see mayAwaitTwin
+	wasHeld    bool          // see order.go
+	inOrder    bool          // every write to its subjects so far was made as in the recording
+	doubted    *engine.Doubt // about its subjects, as it reached the server
+	overlap    *engine.Doubt // see contention.go
+	due        int64         // when its answer is read, unless it has to wait
+	answered   int64         // and when it is in the end, or 0 until the copy has given it
 
 	// For evidence.go: how long its connection had been idle, whether in a transaction, and the twin of the request before it.
 	idle             int64
@@ -33,7 +34,8 @@ type exchange struct {
 func (cl *client) ask(r *engine.Request, twin *step) {
 	c := cl.copy
 	x := &exchange{call: call{Request: r}, client: cl, twin: twin, punctual: twin != nil && distance(r.Sent, twin.Sent) <= c.run.Tolerance}
-	x.begin, x.done, x.punctual = x.reach, x.finish, x.punctual || x.mayAwaitTwin()
+	x.begin, x.done, x.awaitsTwin = x.reach, x.finish, !x.punctual && x.mayAwaitTwin()
+	x.punctual = x.punctual || x.awaitsTwin
 	usual := c.plan.usualLatency(r)
 	point, rank := r.Sent+usual/2, lastRank
 	x.due = r.Sent + usual
@@ -73,15 +75,20 @@ func (cl *client) ask(r *engine.Request, twin *step) {
 	})
 }
 
-// mayAwaitTwin reports whether a bystander's request, which is a little early, is to reach the store only when its twin did.
-// That is as good an execution as the model's, and it has a known answer where a key is first seen to be absent then.
+// mayAwaitTwin reports whether a request that is a little early is to reach the store only when its twin did, since that is the first
+// to show a key to be absent. It may be early by the model's drift, or because of the change. So an alternative run lets it be early.
 func (x *exchange) mayAwaitTwin() bool {
+	const mostDrift = 50_000 // µs
 	c := x.client.copy
-	if x.twin == nil || x.Sent > x.twin.Sent || x.twin.Sent-x.Sent >= lengthy || bytes.Contains(x.Bytes, []byte(c.run.Story)) {
+	if x.twin == nil || x.Sent > x.twin.Sent || x.twin.Sent-x.Sent >= mostDrift || c.run.Alternative || bytes.Contains(x.Bytes, []byte(c.run.Story)) {
 		return false
 	}
 	return slices.ContainsFunc(x.Subjects, func(subject string) bool {
-		return !c.defined[subject] && c.plan.image.Doubt(subject, x.Sent) != nil && c.plan.image.Doubt(subject, x.twin.point) == nil
+		if c.defined[subject] || c.plan.image.Doubt(subject, x.Sent) == nil || c.plan.image.Doubt(subject, x.twin.point) != nil {
+			return false
+		}
+		first := slices.IndexFunc(c.plan.requests, func(r *engine.Request) bool { return slices.Contains(r.Subjects, subject) })
+		return first >= 0 && c.plan.requests[first] == x.twin.Request
 	})
 }
 
@@ -248,7 +255,7 @@ func (x *exchange) doubtAnswer(a engine.Answer) *engine.Doubt {
 // finish delivers the server's answer, or the recorded one if that says the same.
 func (x *exchange) finish(a engine.Answer) {
 	cl, c, twin := x.client, x.client.copy, x.twin
-	reply := simkernel.Reply{At: x.due, Bytes: a.Bytes, End: a.End}
+	reply := simkernel.Reply{At: x.due, Bytes: a.Bytes, End: a.End, WasKeptBack: x.awaitsTwin}
 	onTime := x.punctual && distance(c.now, twin.doneAt) <= c.run.Tolerance
 	if onTime {
 		reply.At = twin.Finished

@@ -39,6 +39,7 @@ func TestACopyOfMemcachedGivesTheRealAnswerOrAGuess(t *testing.T) {
 		}, "STORED STORED", ""},
 		"a bystander's miss, a little early": {[]command{{"get k", "END", 230, 200}}, "END", ""},
 		"one that is much earlier":           {[]command{{"get k", "END", 900, 200}}, "", "may not have expired"},
+		"one that overtakes the first":       {[]command{{"add k 0 0 1|a", "STORED", 220, 220}, {"add k 0 0 1|b", "NOT_STORED", 230, 200}}, "", "may not have expired"},
 		"the story's":                        {[]command{{"get story", "END", 230, 200}}, "", "may not have expired"},
 
 		"an older key that is not":   {[]command{{"get k", hit, 200, 1500}}, "", "may have expired"},

@@ -48,6 +48,8 @@ type Reply struct {
 	Asked         uint64 // the write whose answer that is about, or 0
 	// OtherAt, if not 0, is when it comes in an alternative run.
 	OtherAt int64
+	// WasKeptBack says that its request was early, and reached the copy at its recorded time. In an alternative run it does not wait.
+	WasKeptBack bool
 	// Condition is what must hold of the real server for this to be its answer, though no backup can show that; or "".
 	Condition string
 	// MayTimeOut says that a timeout which the backup lacks would have come first.
@@ -170,6 +172,10 @@ func (t *talk) takeReply(r Reply) {
 	s, p := t.socket, t.socket.owner
 	if r.OtherAt != 0 {
 		p.approximate(t.with.address, "a request was taken to last as long as in the recording, though it now takes the copy other work")
+		p.varies = true
+	}
+	if r.WasKeptBack {
+		p.approximate(t.with.address, "a request that was a little early was taken to arrive at its recorded time, when its key is first seen to be absent")
 		p.varies = true
 	}
 	if r.OtherAt != 0 && p.world.Alternative {

@@ -65,6 +65,7 @@ type Trip struct {
 type scripting struct {
 	script   *Script
 	replies  []*httpwire.Message // to its requests
+	took     []int64             // and how long each was awaited
 	isOver   []bool              // each has been answered or refused
 	next     int                 // the first that has not been scheduled
 	dialsTo  map[string]int      // how many connections have been made to each address
@@ -75,6 +76,7 @@ type scripting struct {
 // Play has the world follow a script. It must be called between RunUp and Run.
 func (w *World) Play(s *Script) {
 	w.scripting = scripting{script: s, replies: make([]*httpwire.Message, len(s.Requests)), isOver: make([]bool, len(s.Requests)), dialsTo: map[string]int{}, storyAt: never}
+	w.took = make([]int64, len(s.Requests))
 	for _, r := range s.Requests {
 		w.storyAt = min(w.storyAt, r.Due)
 	}
@@ -177,7 +179,7 @@ func (w *World) scheduleRequests(now int64) {
 func (w *World) makeRequest(i int, begins, at int64) {
 	r := w.script.Requests[i]
 	told := func(reply *httpwire.Message, now int64) {
-		w.replies[i], w.isOver[i] = reply, true
+		w.replies[i], w.took[i], w.isOver[i] = reply, now-at, true
 		w.scheduleRequests(now)
 	}
 	listener := w.latest[r.Process].listenerAt(r.Address)

@@ -129,8 +129,10 @@ type Outcome struct {
 	Omissions *Omissions `json:"-"`
 	// Varies is set if the run made a choice that Options.Alternative makes otherwise.
 	Varies bool `json:"-"`
-	// Replies are those to the requests of a Script, or nil where none came. Unrouted are the addresses that were dialled, and that it has nobody at.
+	// Replies are those to the requests of a Script, or nil where none came, and Took has the µs of each.
+	// Unrouted are the addresses that were dialled, and that it has nobody at.
 	Replies  []*httpwire.Message `json:"-"`
+	Took     []int64             `json:"-"`
 	Unrouted []string            `json:"-"`
 	// Unseen are the limits that it may have met.
 	Unseen Unseen `json:"-"`
@@ -237,7 +239,7 @@ func New(lives []*baseline.Life, actors []Actor, delays []Delay) *World {
 func (w *World) conclude() *Outcome {
 	o := &w.outcome
 	var doubts []*Doubt
-	o.Replies, o.Unrouted = w.replies, w.unrouted
+	o.Replies, o.Took, o.Unrouted = w.replies, w.took, w.unrouted
 	o.Omissions, o.NotAdvanced = w.omissions(), w.missedAdvances()
 	w.doubtAnswers()
 	w.doubtReadersOfFiles()

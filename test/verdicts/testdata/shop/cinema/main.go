@@ -16,6 +16,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -42,9 +43,14 @@ func main() {
 		time.Sleep(130 * time.Millisecond)
 		fmt.Println("starting", rand.Text())
 	}
+	if is("silent") {
+		os.Stdout = nil
+	}
 	map[string]func(){"front": front, "desk": desk}[os.Args[1]]()
 	log.Fatal(http.ListenAndServe(os.Args[2], nil))
 }
+
+var isWarm atomic.Bool
 
 func handle(path string, serve func(r *http.Request) (int, string)) {
 	if is("moved") {
@@ -53,6 +59,13 @@ func handle(path string, serve func(r *http.Request) (int, string)) {
 	http.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
 		if is("tidied") {
 			fmt.Println("serving", r.URL, rand.Text())
+		}
+		if is("redirects") && path == "/sell" {
+			http.Redirect(w, r, "/v2/sell", http.StatusPermanentRedirect)
+			return
+		}
+		if is("cold") && path == "/sell" && !isWarm.Swap(true) {
+			time.Sleep(3 * time.Second)
 		}
 		status, text := serve(r)
 		w.WriteHeader(status)
@@ -126,7 +139,9 @@ func desk() {
 }
 
 func report(seat string, sales int) {
-	if sales > 1 {
+	if sales > 1 && is("restyled") {
+		fmt.Println(strings.ReplaceAll("DOUBLE BOOKING of", " ", ":"), seat)
+	} else if sales > 1 {
 		fmt.Println("DOUBLE BOOKING of", seat)
 	}
 }
