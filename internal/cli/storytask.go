@@ -53,6 +53,8 @@ type storyAnswer struct {
 }
 
 var storyTask = task.Define("cli.story", func(ctx context.Context, env *task.Env, order storyOrder) (storyAnswer, error) {
+	storiesRunning.Add(1)
+	defer storiesRunning.Add(-1)
 	answer, err := answerStory(ctx, env, order)
 	if err != nil && ctx.Err() == nil && !task.FailureOf(err).Unfit {
 		tooLarge, _ := errors.AsType[*scope.TooLarge](err)

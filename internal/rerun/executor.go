@@ -31,9 +31,12 @@ type turn struct {
 }
 
 // startExecutor makes the calling goroutine the first worker of an executor, until shutDown.
-func startExecutor(actors []*actor) *executor {
-	// Few actors are due in any one wave, and more workers would only spin.
-	c := &executor{pool: pool.New(int(math.Sqrt(float64(len(actors)))), spinTime)}
+// A scoped rerun has no other: few of its waves have two turns, and its controls need the cores.
+func startExecutor(actors []*actor, scoped bool) *executor {
+	c := &executor{pool: pool.Here()}
+	if !scoped { // few actors are due in any one wave, and more workers would only spin
+		c.pool = pool.New(int(math.Sqrt(float64(len(actors)))), spinTime)
+	}
 	c.self, c.leave = c.pool.Join()
 	c.dealt = make([][]pool.Task, len(c.pool.Workers))
 	for i, a := range actors {

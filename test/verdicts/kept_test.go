@@ -12,9 +12,9 @@ import (
 	"time"
 )
 
-// Two desks race for each key, while a third books other keys in the same table. A program that is not recorded writes there during the last race.
+// Two desks race for each key, while a third books other keys in the same table, and the rest are idle. A program that is not recorded writes there during the last race.
 func TestAStoryIsRerunAlikeFromColdAndKeptWithOtherClientsStatements(t *testing.T) {
-	const replicas = 3
+	const replicas = 35
 	f := newStoreFleetOf(t, time.Second/2, replicas, 2)
 	early, wide, late := &pair{path: "/by-key", wrong: true}, &pair{path: "/insert", wrong: true}, &pair{path: "/by-key", wrong: true}
 	pairs := []*pair{early, wide, late}
@@ -57,7 +57,7 @@ func TestAStoryIsRerunAlikeFromColdAndKeptWithOtherClientsStatements(t *testing.
 	cold := rerun()
 	var o scopedOutcome
 	f.must(json.NewDecoder(strings.NewReader(cold)).Decode(&o))
-	if o.Verdict != "cured" || o.Confirmed || o.Traffic != "story" || len(o.Departures) != 2 || o.HeldBack.Processes != 1 {
+	if o.Verdict != "cured" || o.Confirmed || o.Traffic != "story" || len(o.Departures) != 2 || o.HeldBack.Processes != replicas-2 {
 		t.Errorf("with the third desk's statements, the story gives %+v", o)
 	}
 	f.ok(args(early, [2]time.Duration{1: near / 4})...)
@@ -85,7 +85,7 @@ func TestAStoryIsRerunAlikeFromColdAndKeptWithOtherClientsStatements(t *testing.
 	f.env = nil
 
 	// This story has a query that any row may bear on, so the third desk must run after all.
-	if o := list[scopedOutcome](f.fleet, args(wide, f.reverse(wide))...)[0]; o.Observed != "cured" || len(o.Departures) != replicas {
+	if o := list[scopedOutcome](f.fleet, args(wide, f.reverse(wide))...)[0]; o.Verdict != "cured" || o.Confirmed || !strings.Contains(o.Reason, "NOT CONFIRMED") || len(o.Departures) != 3 {
 		t.Errorf("a story that reads the whole table gives %+v", o)
 	}
 	// The stranger's row is not the story's, but only its statement could show that.
