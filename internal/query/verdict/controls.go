@@ -18,6 +18,7 @@ type control struct {
 	guess  *window.Doubt // that it tests
 
 	testsAudit bool
+	isByChance bool // another machine may not have asked for it, so it is listed only if it disagrees
 	// examine, if set, may object to a run that agrees about the symptom.
 	examine func(*run) *objection
 }
@@ -42,9 +43,9 @@ func (e *experiment) controls() []control {
 		}
 	}
 	all = append(all, e.auditControls()...)
-	if e.report.Varies {
+	if e.report.Varies || e.report.VariesByWork {
 		c := control{change: e.change, shows: shows, remedy: "record the client or the proxy too, or apply the change live"}
-		c.change.Alternative = true
+		c.change.Alternative, c.isByChance = true, !e.report.Varies
 		c.change.Label = "the same change, if outside clients do not wait for their connections, proxies pick other replicas, queries take as long as on the copy, and a time zone that was never read is not UTC"
 		for _, g := range e.report.Guesses {
 			if g.Varied && (c.guess == nil || g.Time.Before(c.guess.Time)) {

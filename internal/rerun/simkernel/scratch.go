@@ -168,10 +168,7 @@ func (t *talk) followWithCopy(r *abi.Record, q *Question) {
 
 func (t *talk) takeReply(r Reply) {
 	s, p := t.socket, t.socket.owner
-	if r.OtherAt != 0 {
-		p.approximate(t.with.address, "a request was taken to last as long as in the recording, though it now takes the copy other work")
-		p.varies = true
-	}
+	p.world.outcome.VariesByWork = p.world.outcome.VariesByWork || r.OtherAt != 0
 	if r.OtherAt != 0 && p.world.Alternative {
 		r.At = r.OtherAt
 	}

@@ -129,6 +129,8 @@ type Outcome struct {
 	Omissions *Omissions `json:"-"`
 	// Varies is set if the run made a choice that Options.Alternative makes otherwise.
 	Varies bool `json:"-"`
+	// VariesByWork is the same for the time that a copy's processor took. That differs by chance, so nothing else here depends on it.
+	VariesByWork bool `json:"-"`
 	// Replies are those to the requests of a Script, or nil where none came. Unrouted are the addresses that were dialled, and that it has nobody at.
 	Replies  []*httpwire.Message `json:"-"`
 	Unrouted []string            `json:"-"`

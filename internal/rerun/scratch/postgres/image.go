@@ -16,15 +16,16 @@ import (
 // An image is a data folder that was shut down cleanly. It is an engine.Image.
 type image struct {
 	installation
-	recording *engine.Recording
-	state     engine.State
-	fromWAL   bool          // it is no dump
-	dumped    engine.Dating // if it is one
-	catalog   *catalog
-	doubts    map[string]datedDoubt // by subject
-	estimates []estimate
-	lacksLog  bool // the WAL archive ends before the recording does
-	lacksZone bool // neither the backup nor the recording gives the server's time zone
+	recording  *engine.Recording
+	state      engine.State
+	fromWAL    bool          // it is no dump
+	dumped     engine.Dating // if it is one
+	catalog    *catalog
+	doubts     map[string]datedDoubt // by subject
+	estimates  []estimate
+	largeFiles []string // from the data folder
+	lacksLog   bool     // the WAL archive ends before the recording does
+	lacksZone  bool     // neither the backup nor the recording gives the server's time zone
 
 	committedAt map[*engine.Request]int64 // what findCommits found before the catalog was read, by each transaction's last request
 }
@@ -106,7 +107,7 @@ func (m *image) restore(ctx context.Context, e *Engine, latest int64) (err error
 	m.findStoreClocks(all)
 	m.findOlderLocks()
 	m.findPool(all)
-	return errors.Join(m.pinGeneratedValues(s), s.stop(syscall.SIGINT))
+	return errors.Join(m.findLargeFiles(s), m.pinGeneratedValues(s), s.stop(syscall.SIGINT))
 }
 
 func (m *image) State() *engine.State { return &m.state }
@@ -138,7 +139,7 @@ func (m *image) Start(ctx context.Context) (engine.Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = clock.Set(m.state.At + m.state.Offset)
+	err = errors.Join(clock.Set(m.state.At+m.state.Offset), m.copyLargeFiles(dir))
 	var s *server
 	if err == nil {
 		s, err = m.start(ctx, dir)
