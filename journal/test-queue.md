@@ -121,6 +121,9 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 19, with a cold cache | `TestAReturnNeitherWaitsForItsCopierNorLosesALineWithIt`, on the next Go | The test. It traces one copier, which ended before it had an image, while up to 40% of the time was stolen. A copier may do that, as when memory is unmapped under it, which this program does often; another then starts. Which reason it had is not known. The test now stages again, up to five times, and judges the first staging that succeeds. |
 | 20, with a cold cache | `TestHarshStorm`, seed 1 | The product. **Not fixed,** and the test is unchanged. `windows` listed 0.74 s as sealed, and `pull` refused it as partial, with `eu-1` absent. That host had been rebooted, had bits of its spool flipped at about that time, was fenced 5 s after the span, returned, and was rolled back. The cause is not known. The storm had passed in runs 15, 16 and 18. |
 | 22 | `TestRerun/only_the_change's_future_differs` | The test. It demands that a process first differ at or before an input that comes of the change. Here a changed sender made the same 969 bytes under the same event number, so the read that brought the change was just as recorded, and the next event was the first to differ, by 18 µs. `diff` was right. The test now also takes the inputs since the process last polled. On the kept window it fails before that change and passes after, as it does for 90 delays drawn at random. |
+| 24, beside other work | `TestStepsThroughAClientAreStoredInOrderAcrossMachines` | The test. Its window holds each host's first second, before any exchange, so `check` gives the resolution as `clock_resolution_elsewhere_us`. The test read 0, and so excused no step at all; it failed 2 of 6 runs under load. It now reads that figure, and demands that steps were made in measured time. |
+| 24 | Eight tests of the archive, under the race detector | The machine. Its memory was full, two thirds of the time was stolen, and TLS handshakes took over 10 s, so the recorders kept giving up the founding of etcd. Unchanged. |
+| 24 | `TestLarkspurOnKubernetes` | At the same time a service reached its memory limit, while half of the requests went unanswered. A backlog is the likely cause, and it is not proved. Unchanged. |
 
 A second reader found the shared stdout's change a little weaker than before: a stall of 20 to 120 s passes. A hang still fails.
 

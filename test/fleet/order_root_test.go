@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -86,6 +87,7 @@ func TestStepsThroughAClientAreStoredInOrderAcrossMachines(t *testing.T) {
 
 	type event struct {
 		ID, Text  string
+		Time      time.Time
 		Wall      time.Time `json:"wall_time"` // the hosts share the kernel's wall clock, so this is the truth
 		Uncertain bool      `json:"order_uncertain"`
 		place     int
@@ -97,10 +99,17 @@ func TestStepsThroughAClientAreStoredInOrderAcrossMachines(t *testing.T) {
 			e.place, stored[step] = place, &e
 		}
 	}
-	resolution := time.Duration(one[struct {
-		Resolution int64 `json:"clock_resolution_us"`
-	}](us, us.ok("check", w.path)).Resolution) * time.Microsecond
-	early, unexcused, leastGap := 0, 0, time.Hour
+	// A host's clock is unmeasured until its first exchange, and the resolution of the other time then has another name.
+	clocks := one[struct {
+		Everywhere int64  `json:"clock_resolution_us"`
+		Elsewhere  int64  `json:"clock_resolution_elsewhere_us"`
+		Unmeasured []span `json:"unmeasured_times"`
+	}](us, us.ok("check", w.path))
+	resolution := time.Duration(max(clocks.Everywhere, clocks.Elsewhere)) * time.Microsecond
+	unmeasured := func(e *event) bool {
+		return slices.ContainsFunc(clocks.Unmeasured, func(s span) bool { return !e.Time.Before(s.From) && !e.Time.After(s.To) })
+	}
+	early, unexcused, measured, leastGap := 0, 0, 0, time.Hour
 	for step, e := range stored {
 		if e == nil {
 			t.Fatalf("the window lacks step %d", step)
@@ -110,14 +119,21 @@ func TestStepsThroughAClientAreStoredInOrderAcrossMachines(t *testing.T) {
 		}
 		gap := e.Wall.Sub(stored[step-1].Wall)
 		leastGap = min(leastGap, gap)
+		bounded := !unmeasured(e) && !unmeasured(stored[step-1])
+		if bounded {
+			measured++
+		}
 		if e.place < stored[step-1].place {
 			early++
-			if !e.Uncertain || gap > resolution {
+			if !e.Uncertain || bounded && gap > resolution {
 				unexcused++
 			}
 		}
 	}
-	t.Logf("%d of %d steps are stored before their cause; the least gap is %v, and the resolution %v", early, steps, leastGap, resolution)
+	t.Logf("%d of %d steps are stored before their cause; the least gap is %v, and the resolution %v for %d", early, steps, leastGap, resolution, measured)
+	if resolution == 0 || measured < steps/10 {
+		t.Errorf("only %d steps were made under measured clocks: %+v", measured, clocks)
+	}
 	if unexcused > 0 {
 		t.Errorf("%d steps are stored before their cause, and are unmarked or were slower than the resolution", unexcused)
 	}
