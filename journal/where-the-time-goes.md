@@ -104,3 +104,11 @@ Hits came at 13 s. The task then said nothing for 70 s, and its fetching began a
 4. **A history is one task.** It needs a task for each segment, and progress from its silent steps.
 5. **A rerun restores and rehearses the whole database on the client.** Workers cannot start a scratch copy where `/proc` is masked.
 6. The next run needs machines that are not starved: measure stolen time in the stock phase, and replace the worst before recording. The profile should remove a lost host from its first member.
+
+# The second run
+
+## The question
+
+Planning, cutting, ordering and a history's replays are now small tasks on workers, and the profile's database recovers from a cut.
+Do the steps that never finished now finish, on all 20 minutes, and what do they wait for? One machine can show that only for invented summaries.
+A rehearsal with 300 processes again comes first.
