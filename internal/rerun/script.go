@@ -157,7 +157,7 @@ func (play Play) simulate(ctx context.Context, w *window.Window, actors []*actor
 	}
 	simulation := simkernel.New(lives, cast, nil)
 	simulation.Options = simkernel.Options{Tolerance: ModelError.Microseconds(), Preamble: names, LocalFile: play.File, LocalFolder: localFolder(), Hosts: "\n", Sinks: play.Sinks}
-	executor := startExecutor(actors)
+	executor := startExecutor(actors, false)
 	defer executor.shutDown()
 	if err := simulation.RunUp(ctx, w.From, executor.play); err != nil {
 		return nil, err
