@@ -82,7 +82,12 @@ func TestOnOneClockEveryCauseInARunUpIsStampedFirst(t *testing.T) {
 				}
 			}}
 		}
-		found, all := Find(logs, StartAt(10*second), 20*second), slices.Concat(logged[:]...)
+		complete := int64(0)
+		for _, events := range logged {
+			complete = max(complete, events[0].Time)
+		}
+		start := []Start{StartAt(complete + MaxSkew), StartAt(complete+MaxSkew).LookingBack(complete, 5000)}[seed%2]
+		found, all := Find(logs, start, 20*second), slices.Concat(logged[:]...)
 		stamp := func(e *modelEvent) int64 { return max(e.Time, raisedTo(found[e.process], e.Seq)) }
 		for _, effect := range all {
 			for _, cause := range all {

@@ -22,7 +22,11 @@ const endReach = 2 * pairing.MaxSkew
 // it, or as near to that as can be had. It is nil if m has those. That plan replaces m's if it has other events rise into
 // the window, or may have.
 func (m *Manifest) LookBack(earlier *Manifest, since int64) {
-	start := pairing.StartAt(m.From).LookingBack(since)
+	overtaken := int64(pairing.MaxSkew)
+	if m.MeasuredClocks() && len(m.Clocks.Blind) == 0 {
+		overtaken = m.Clocks.Overtaken
+	}
+	start := pairing.StartAt(m.From).LookingBack(since, overtaken)
 	if earlier == nil {
 		m.start = start
 		return

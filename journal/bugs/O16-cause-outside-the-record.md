@@ -11,5 +11,10 @@ Nothing false is said. No design can end the rest, which is [a limit of order](.
 **What is said.** Such an event is marked. `check` calls a window closed only under recorded messages.
 **Test.** `TestACauseThatIsFasterThanTheExchangesIsNeverProvedToFollowItsEffect` in `internal/clockbounds` shows that the estimate is wrong, and that no watermark repeats it.
 
-**One case is not explained.** The soak's `TestAFleetThatFillsItsOneCore` once found an effect stored 1 µs before its cause, in a run-up, on one machine. The cause had passed through a proxy and a process that has no events in that part of the window.
-Both events were marked, and `why` said `unknown`. The earlier one seems to have been raised, and the raise not passed on through the absent process. That is not proved, and nothing reproduces it yet.
+**One case was not of that kind.** The soak's `TestAFleetThatFillsItsOneCore` once found an effect stored 1 µs before its cause, in a run-up, on one machine. The cause had passed through a proxy and a process that has no events in that part of the window.
+Both events were marked, and `why` said `unknown`.
+
+A model of run-ups on one clock then showed a way. A raise is passed on through a process whose log begins later only while the logs are in doubt, and for a window that looks back a full 5 s the doubt ended where the last log began.
+A message that was sent before that and read after it passed no raise on: 819 of 20,000 seeds had an inversion, and none did with the doubt kept up. It now lasts until a second before the earliest stamp that could rise past the window's start.
+That leaves a message that takes about 4 s, and a window with a blind or unmeasured clock; such events are still marked. That this was the soak's case is likely, and is not proved.
+`TestOnOneClockEveryCauseInARunUpIsStampedFirst` in `internal/pairing` is the model.
