@@ -89,7 +89,7 @@ var listInner = tasks.Define("replay.inner", func(ctx context.Context, env *task
 	d := newDealing(nil, plan, Options{})
 	d.isAhead, d.wantsOutput, list.Identities = true, a.Logs, map[window.SegmentID]format.Hash{}
 	for id, s := range d.segments {
-		if !plan.IsInner(s) || d.uncached[s] || a.Logs && s.From < plan.From {
+		if !plan.IsInner(s) || d.isUncached(s) || a.Logs && s.From < plan.From {
 			continue
 		}
 		if ends := s.Next.From; ends > max(a.Epoch.From, plan.From) && ends <= a.Epoch.To {
@@ -170,10 +170,10 @@ func (d *dealing) leaveToHeadStart(ctx context.Context, h *HeadStart) (left []*w
 	for s := range d.pending {
 		_, isDone := h.outcomes[s.ID()]
 		if cached, tried := h.cached[s.Process.HostID()]; tried && !cached && !isDone && len(d.senders(s)) > 0 {
-			d.uncached[s] = true
+			d.lost[s] = true
 		}
 		identity, listed := h.identities[s.ID()]
-		if listed && (isDone || !d.uncached[s]) && identity == s.Identity() && (!d.wantsOutput || d.plan.HoldsAllOf(s)) {
+		if listed && (isDone || !d.isUncached(s)) && identity == s.Identity() && (!d.wantsOutput || d.plan.HoldsAllOf(s)) {
 			left, d.total = append(left, s), d.total-s.Events()
 			delete(d.pending, s)
 		}

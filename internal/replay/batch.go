@@ -27,10 +27,13 @@ type batchArgs struct {
 	Excerpt []byte
 	Goals   []window.SegmentID
 	// Regenerated lists the segments whose senders are all in the excerpt, and which so need no frames.
-	Regenerated []window.SegmentID
-	Logs        bool // the output is wanted
-	Ahead       bool // whatever fails will be tried again, so no error is reported
+	// Patched lists those that have only the senders of what was never cached.
+	Regenerated, Patched []window.SegmentID
+	Logs                 bool // the output is wanted
+	Ahead                bool // whatever fails will be tried again, so no error is reported
 }
+
+func (b *batchArgs) hasSenders() bool { return len(b.Regenerated)+len(b.Patched) > 0 }
 
 // A batchResult has an outcome for each goal that could be replayed.
 type batchResult struct {
@@ -210,9 +213,12 @@ func (t *batchTask) fetch(ctx context.Context) error {
 	if err := fetching.Wait(); err != nil {
 		return err
 	}
-	t.result.Uncached = slices.DeleteFunc(uncached, func(id window.SegmentID) bool { return slices.Contains(t.Regenerated, id) })
+	written := t.plan.SegmentsByID()
+	t.result.Uncached = slices.DeleteFunc(uncached, func(id window.SegmentID) bool {
+		return slices.Contains(t.Regenerated, id) || slices.Contains(t.Patched, id) && !written[id].HasLostFrames()
+	})
 	for _, id := range t.result.Uncached {
-		if delete(t.identities, id); len(t.Regenerated) > 0 { // any goal may need that one
+		if delete(t.identities, id); t.hasSenders() { // any goal may need that one
 			clear(t.identities)
 		}
 	}
@@ -254,7 +260,7 @@ func (t *batchTask) replay(ctx context.Context) error {
 
 // groups is plan, for a task. If every goal has its frames then each runs alone, and no pass over the logs is needed to know that.
 func (t *batchTask) groups(ctx context.Context, goals []goal) (groups [][]goal, _ error) {
-	if len(t.Regenerated) > 0 {
+	if t.hasSenders() {
 		return plan(ctx, t.window, goals)
 	}
 	for i, g := range goals {

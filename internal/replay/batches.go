@@ -33,7 +33,7 @@ func (d *dealing) batches(cores int) ([]tasks.Task[batchArgs], error) {
 	var alone, uncached []*window.Segment
 	var events uint64
 	for _, s := range slices.SortedFunc(maps.Keys(d.pending), byEpochAndHost) {
-		if events += s.Events(); d.uncached[s] {
+		if events += s.Events(); d.isUncached(s) {
 			uncached = append(uncached, s)
 		} else {
 			alone = append(alone, s)
@@ -72,15 +72,37 @@ func bundleNeighbours(sorted []*window.Segment, size uint64) (bundles []bundle) 
 	return bundles
 }
 
-// bundleWithSenders joins uncached segments with their senders, and any bundles that share one. If no cache has
-// an epoch, that is one bundle: its messages cross between clusters too often for it to be divided.
+// sendersOf returns those that an uncached segment needs.
+func (d *dealing) sendersOf(s *window.Segment) []*window.Segment {
+	if d.lost[s] {
+		return d.senders(s)
+	}
+	return d.sendersOfUncached(s)
+}
+
+// bundleWithSenders joins the uncached segments that need each other, or are of one host and epoch, and adds their senders. A sender
+// that has its own frames may so run in several bundles: to join those too would make one task of nearly a whole epoch.
+// If no cache has an epoch, that is one bundle, since its messages cross between clusters too often for it to be divided.
 func (d *dealing) bundleWithSenders(goals []*window.Segment) (bundles []bundle) {
-	neighbours, visited := map[*window.Segment][]*window.Segment{}, map[*window.Segment]bool{}
+	neighbours, senders := map[*window.Segment][]*window.Segment{}, map[*window.Segment][]*window.Segment{}
+	join := func(a, b *window.Segment) {
+		neighbours[a], neighbours[b] = append(neighbours[a], b), append(neighbours[b], a)
+	}
+	for i, s := range goals {
+		if i > 0 && s.Epoch == goals[i-1].Epoch && s.Process.HostID() == goals[i-1].Process.HostID() {
+			join(s, goals[i-1])
+		}
+	}
 	for queue := slices.Clone(goals); len(queue) > 0; queue = queue[1:] {
-		if s := queue[0]; d.uncached[s] && !visited[s] {
-			visited[s] = true
-			for _, sender := range d.senders(s) {
-				neighbours[s], neighbours[sender], queue = append(neighbours[s], sender), append(neighbours[sender], s), append(queue, sender)
+		s := queue[0]
+		if _, visited := senders[s]; visited {
+			continue
+		}
+		senders[s] = d.sendersOf(s)
+		for _, sender := range senders[s] {
+			if d.isUncached(sender) {
+				join(s, sender)
+				queue = append(queue, sender)
 			}
 		}
 	}
@@ -89,16 +111,25 @@ func (d *dealing) bundleWithSenders(goals []*window.Segment) (bundles []bundle) 
 		if bundled[first] {
 			continue
 		}
-		b := bundle{run: []*window.Segment{first}}
+		b, needed := bundle{run: []*window.Segment{first}}, map[*window.Segment]bool{}
 		bundled[first] = true
 		for i := 0; i < len(b.run); i++ {
-			if s := b.run[i]; d.uncached[s] && d.pending[s] {
+			s := b.run[i]
+			if d.pending[s] {
 				b.goals = append(b.goals, s)
 			}
-			for _, other := range neighbours[b.run[i]] {
+			for _, other := range neighbours[s] {
 				if !bundled[other] {
 					bundled[other], b.run = true, append(b.run, other)
 				}
+			}
+			for _, sender := range senders[s] {
+				needed[sender] = true
+			}
+		}
+		for sender := range needed {
+			if !d.isUncached(sender) {
+				b.run = append(b.run, sender)
 			}
 		}
 		bundles = append(bundles, b)
@@ -123,8 +154,10 @@ func (d *dealing) taskOf(b bundle, size uint64) (t tasks.Task[batchArgs], err er
 		if byCluster[s.Process.Cluster] += s.Events(); byCluster[s.Process.Cluster] > byCluster[t.Cluster] || t.Cluster == "" {
 			t.Cluster = s.Process.Cluster
 		}
-		if d.uncached[s] {
+		if d.lost[s] {
 			t.Args.Regenerated = append(t.Args.Regenerated, s.ID())
+		} else if d.neverCached[s] {
+			t.Args.Patched = append(t.Args.Patched, s.ID())
 		}
 	}
 	if !slices.ContainsFunc(b.run, func(s *window.Segment) bool { return s.Process.HostID() != first.Process.HostID() }) {

@@ -47,17 +47,19 @@ type dealing struct {
 	dealer   *tasks.Dealer
 	options  Options
 	segments map[window.SegmentID]*window.Segment
-	senders  func(*window.Segment) []*window.Segment
 
-	pending   map[*window.Segment]bool
-	uncached  map[*window.Segment]bool
-	failedAt  map[*window.Segment]time.Time // when its host first gave no frame; zero once that has had a second chance
-	witnesses map[*window.Segment][]*window.Segment
-	outcomes  map[*window.Segment]*outcome
-	suspects  []*suspect
-	diverged  *Divergence // the earliest that has been repeated
-	output    *outputSpool
-	spooled   map[*window.Segment]spooled
+	senders, sendersOfUncached func(*window.Segment) []*window.Segment
+
+	pending     map[*window.Segment]bool
+	neverCached map[*window.Segment]bool      // its host cached no frame for some part
+	lost        map[*window.Segment]bool      // its host may not have those that it did
+	failedAt    map[*window.Segment]time.Time // when its host first gave no frame; zero once that has had a second chance
+	witnesses   map[*window.Segment][]*window.Segment
+	outcomes    map[*window.Segment]*outcome
+	suspects    []*suspect
+	diverged    *Divergence // the earliest that has been repeated
+	output      *outputSpool
+	spooled     map[*window.Segment]spooled
 
 	wantsOutput, isAhead bool
 
@@ -78,17 +80,19 @@ type suspect struct {
 
 func newDealing(dealer *tasks.Dealer, plan *window.Manifest, o Options) *dealing {
 	d := &dealing{
-		plan: plan, dealer: dealer, options: o, segments: plan.SegmentsByID(), senders: plan.Senders(),
-		pending: map[*window.Segment]bool{}, uncached: map[*window.Segment]bool{}, witnesses: map[*window.Segment][]*window.Segment{},
+		plan: plan, dealer: dealer, options: o, segments: plan.SegmentsByID(), senders: plan.Senders(), sendersOfUncached: plan.SendersOfUncached(),
+		pending: map[*window.Segment]bool{}, neverCached: map[*window.Segment]bool{}, lost: map[*window.Segment]bool{}, witnesses: map[*window.Segment][]*window.Segment{},
 		failedAt: map[*window.Segment]time.Time{}, outcomes: map[*window.Segment]*outcome{}, costs: costs{},
 		spooled: map[*window.Segment]spooled{}, wantsOutput: o.Logs != "",
 	}
 	lost := lostHosts(plan)
 	for _, s := range d.segments {
-		d.uncached[s] = s.IsUncached() || lost[s.Process.HostID()] && len(d.senders(s)) > 0
+		d.neverCached[s], d.lost[s] = s.IsUncached(), lost[s.Process.HostID()] && len(d.senders(s)) > 0
 	}
 	return d
 }
+
+func (d *dealing) isUncached(s *window.Segment) bool { return d.neverCached[s] || d.lost[s] }
 
 // Deal is Judge for a plan that has been cut, whose data the dealer's tasks fetch. Of the options it takes Part, Logs, SendLogs, Progress and Ahead.
 func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Options) (*Verdict, error) {
@@ -187,7 +191,7 @@ func lostHosts(plan *window.Manifest) map[hostid.ID]bool {
 func (d *dealing) replayPending(ctx context.Context) error {
 	for s, at := range d.failedAt {
 		if !at.IsZero() && time.Since(at) > secondChanceAfter {
-			d.failedAt[s], d.uncached[s] = time.Time{}, s.IsUncached()
+			d.failedAt[s], d.lost[s] = time.Time{}, false
 		}
 	}
 	round, err := d.batches(d.dealer.Cores())
@@ -213,13 +217,13 @@ func (d *dealing) replayPending(ctx context.Context) error {
 
 // knowledge changes with every round.
 func (d *dealing) knowledge() [3]int {
-	uncached := 0
-	for _, is := range d.uncached {
+	lost := 0
+	for _, is := range d.lost {
 		if is {
-			uncached++
+			lost++
 		}
 	}
-	return [3]int{len(d.pending), uncached, len(d.witnesses)}
+	return [3]int{len(d.pending), lost, len(d.witnesses)}
 }
 
 func (d *dealing) run(ctx context.Context, round []tasks.Task[batchArgs], take func(int, batchResult, string) error) error {
@@ -269,7 +273,7 @@ func (d *dealing) take(b batchArgs, r batchResult) error {
 		if _, failed := d.failedAt[s]; !failed {
 			d.failedAt[s] = time.Now()
 		}
-		d.uncached[s] = true
+		d.lost[s] = true
 	}
 	if r.Diverged != nil && r.Diverged.before(d.diverged) {
 		d.diverged = r.Diverged
@@ -295,7 +299,7 @@ func (d *dealing) take(b batchArgs, r batchResult) error {
 		delete(d.pending, s)
 		if d.done += s.Events(); o.Recalled {
 			d.dealt.Recalled++
-		} else if d.uncached[s] {
+		} else if d.isUncached(s) {
 			d.dealt.Regenerated++
 		}
 	}

@@ -225,6 +225,14 @@ func TestADealtReplayAgreesWithAPulledOneWhicheverFramesAreLost(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		from, to, lostBelow := w.From+random.Int64N(length/3), w.To-random.Int64N(length/3), []int{16, 256, 80, 0}[seed%4]
 		f.lost = func(frame format.Hash) bool { return int(frame[seed]) < lostBelow }
+		if seed == 3 { // from now on, some were never cached
+			f.results.Clear()
+			for _, s := range f.summaries {
+				if run := &s.Reports[0].Runs[0]; run.Frame[31] < 48 {
+					run.Frame = format.Hash{}
+				}
+			}
+		}
 		_, dealt := f.agrees(t, from, to, seed%2 == 1, make([]bool, (seed+1)%3)...)
 		regenerated += dealt.Regenerated
 	}

@@ -179,21 +179,38 @@ func (m *Manifest) HoldsAllOf(s *Segment) bool { return !m.IsRunUp(s.Process, s.
 
 // IsUncached reports whether a planned segment read payloads that its host never cached.
 func (s *Segment) IsUncached() bool {
-	return slices.ContainsFunc(s.Logs, func(p Part) bool { return p.inputs.frame.IsZero() && p.needsSenders() })
+	return slices.ContainsFunc(s.Logs, func(p Part) bool { return p.wasNeverCached() })
+}
+
+func (p *Part) wasNeverCached() bool { return p.inputs.frame.IsZero() && p.needsSenders() }
+
+// HasLostFrames reports whether a segment of an excerpt that has been written lacks some frame that its host did cache.
+func (s *Segment) HasLostFrames() bool {
+	return slices.ContainsFunc(s.Logs, func(p Part) bool { return p.Frame.IsZero() && p.needsSenders() && !p.wasNeverCached() })
 }
 
 // Senders returns a function that lists the segments of a plan which regenerate the payloads that one did not store.
-func (m *Manifest) Senders() func(*Segment) []*Segment {
+func (m *Manifest) Senders() func(*Segment) []*Segment { return m.sendersOf((*Part).needsSenders) }
+
+// SendersOfUncached is Senders for only the payloads that were never cached.
+func (m *Manifest) SendersOfUncached() func(*Segment) []*Segment {
+	return m.sendersOf((*Part).wasNeverCached)
+}
+
+func (m *Manifest) sendersOf(isWanted func(*Part) bool) func(*Segment) []*Segment {
 	bySender := map[format.ProcessID][]*Segment{}
 	for _, p := range m.Processes {
 		bySender[p.ID] = p.Segments
 	}
 	return func(reader *Segment) []*Segment {
 		senders := map[*Segment]bool{}
-		for _, part := range reader.Logs {
-			for _, need := range part.inputs.writes {
+		for i := range reader.Logs {
+			if !isWanted(&reader.Logs[i]) {
+				continue
+			}
+			for _, need := range reader.Logs[i].inputs.writes {
 				for _, s := range bySender[need.sender] {
-					if part.needsSenders() && s.First <= need.last && need.first <= s.Last {
+					if s.First <= need.last && need.first <= s.Last {
 						senders[s] = true
 					}
 				}
