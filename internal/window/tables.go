@@ -205,24 +205,22 @@ func parseTable(s *Segment, chunk []byte) (c Contents, err error) {
 		senders[i].Sender = format.ProcessID(d.uint())
 	}
 	c.Logs = make([]Part, d.count(len(format.Hash{})))
-	heard := make([]Heard, 0, len(d.b)/4)
 	last := Part{Last: s.First, To: s.From}
 	for i := range c.Logs {
 		p := Part{Chunk: d.hash(), Last: last.Last + uint64(d.int()), To: last.To + d.int()}
 		p.Tally = format.Tally{Deliveries: d.uint(), Faults: d.uint(), Leaves: d.uint(), Returns: d.uint()}
-		n := d.count(2)
-		for range n {
+		p.Heard = make([]Heard, d.count(2))
+		for j := range p.Heard {
 			place := d.uint()
 			if place >= uint64(len(senders)) {
 				return Contents{}, errors.New("it names a sender that it does not list")
 			}
 			senders[place].Highest += uint64(d.int())
-			heard = append(heard, senders[place])
+			p.Heard[j] = senders[place]
 		}
 		if !d.failed && (p.Last < c.Begins(s, i) || p.Last > s.Last) {
 			return Contents{}, fmt.Errorf("its part %d is out of place", i)
 		}
-		p.Heard = heard[len(heard)-n : len(heard) : len(heard)]
 		c.Logs[i], last = p, p
 	}
 	if len(d.b) > 0 {

@@ -267,14 +267,15 @@ func (w *worker) run(ctx context.Context, j *job, call task.Call, l task.Listene
 }
 
 // evict keeps what tasks have left to a third of the memory and of the disk that were free at the start. Fetched chunks get
-// another third of the disk, which leaves one for the tasks that are running.
+// another third of the disk, which leaves one for the tasks that are running. As those fill the memory, what is kept gives way.
 func (w *worker) evict(ctx context.Context) {
-	limits := task.Limits{Idle: keepIdle, Memory: int64(sandbox.FreeMemory() / 3)}
+	limits, free := task.Limits{Idle: keepIdle}, sandbox.FreeMemory()
 	var disk syscall.Statfs_t
 	if syscall.Statfs(w.Dir, &disk) == nil {
 		limits.Disk = int64(disk.Bavail) * int64(disk.Bsize) / 3
 	}
 	for limits.Chunks = limits.Disk; ctx.Err() == nil; client.Sleep(ctx, evictEvery) {
+		limits.Memory = int64(min(free/3, sandbox.FreeMemory()/2))
 		w.site.Evict(limits)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/pairing"
+	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
@@ -18,6 +19,9 @@ const (
 	shortestSlice = time.Minute
 	// fewestDealt is the size, in events, from which a pull has workers order a window. A smaller one takes a second or two here.
 	fewestDealt = 5_000_000
+	// staggerPerEvent spaces the starts of slices, so that every worker surveys them in one order. The first are then done with their
+	// holders before the last have theirs, and a worker need not have room for all. It is a second for a minute of 2,400 processes.
+	staggerPerEvent = 4 * time.Nanosecond
 )
 
 // seams returns where a long window's ordering is divided: soon after a round of checkpoints.
@@ -34,6 +38,7 @@ func (r Request) dealsOrder(ctx context.Context, m *window.Manifest) bool {
 func (r Request) orderer() window.Orderer {
 	var mu sync.Mutex
 	var dealt, done int
+	var next time.Time // when another may begin
 	count := func(n *int) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -48,6 +53,13 @@ func (r Request) orderer() window.Orderer {
 		}
 		count(&dealt)
 		defer count(&done)
+		mu.Lock()
+		wait := max(time.Until(next), 0)
+		next = time.Now().Add(wait + time.Duration(t.Events())*staggerPerEvent)
+		mu.Unlock()
+		if !client.Sleep(ctx, wait) {
+			return nil, context.Cause(ctx)
+		}
 		// A result is stored in its worker's cluster, so the same task must go to the same one.
 		plan, key := t.Plan(), encoded.Key()
 		var cluster string
@@ -83,10 +95,14 @@ func order(ctx context.Context, env *task.Env, encoded window.EncodedOrderTask) 
 		if common != nil {
 			asked.Common = dealer.Share(common)
 		}
+		priority := task.Prerequisite
+		if rounds == 0 { // the later rounds of other slices are short, and must not queue behind the surveys
+			priority = task.Background
+		}
 		round, answers := make([]task.Task[holderArgs], len(questions)), make([][]byte, len(questions))
 		for i, q := range questions {
 			asked.Logs, asked.Asks = q.Logs, q.Asks
-			round[i] = task.Task[holderArgs]{Args: asked, Name: "order " + q.Host, Cluster: q.Cluster, Affinity: q.Host, Weight: q.Events, Priority: task.Prerequisite}
+			round[i] = task.Task[holderArgs]{Args: asked, Name: "order " + q.Host, Cluster: q.Cluster, Affinity: q.Host, Weight: q.Events, Priority: priority}
 		}
 		defer func() {
 			rounds++
