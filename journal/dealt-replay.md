@@ -4,6 +4,8 @@
 
 A replay of 20 minutes at full size is 23 core-hours. [Workers](workers.md) can share that, but their verdict must be the pulled window's in every digit, though no task sees the window.
 
+The head start, the check and who plans have since [changed](whole-windows.md).
+
 ## The unit
 
 | Option | Verdict |

@@ -111,6 +111,8 @@ Two minutes of the production recording were also opened, and replayed and check
 
 ## What is left
 
+The third, fourth and fifth of these have since been [taken up](whole-windows.md).
+
 - `check` is not done in the same pass. It reads corrected stamps, which exist only once the pass is over.
 - With no workers, a pull still orders, and stores nothing for the next.
 - A task reads the logs of every cluster, so payloads leave their region. Only the writers' digests need to.

@@ -1,0 +1,118 @@
+# A whole window on workers
+
+## The problem
+
+At full size, `replay` of 4 minutes [did not finish in 13](where-the-time-goes.md). The client planned for 80 s and fetched 8 GB, and then everything waited for ordering, where a minute of the fleet was one task of 3 to 8 minutes.
+The aim is `check` and `replay --logs` of 20 minutes in 8, on 264 cores, with under 1% of the bytes reaching the client.
+
+**Nothing here has run at full size.** The figures marked E are measured constants, multiplied. The others are CPU times from a machine at a load of 200 to 600, one run each.
+
+## The arithmetic
+
+A window has 5,400 million events, 216 million messages, 2.9 million parts and 155 GB. Eight minutes are 127,000 core-seconds, and the recorders have been seen to send 790 MB/s.
+
+| Pass | Core-seconds (E) | Bytes from the recorders, before (E) |
+|---|---|---|
+| Replay | 94,000 | 430 GB: two tasks shared each log chunk, and each image was fetched twice |
+| Order | 9,000 | 170 GB, two thirds of them across regions |
+| Check | 4,500 | 170 GB, likewise |
+
+So the CPU fits, with little to spare, and the bytes do not: they are 16 minutes. That decided the design more than the long tasks did. Each chunk must be fetched once, which means that the three passes must meet at one worker.
+Together the workers' disks hold the window four times over.
+
+## Ordering
+
+| Option | Verdict |
+|---|---|
+| Leave a slice as one task, and run 20 at once beside the replay | No code. But it fetches 8 GB across regions to one disk, three passes decode it, and a check must wait for it and fetch it again. About 15 minutes (E). |
+| Shorter slices | A log can be followed only from its checkpoint, and the overlap is 11 s. |
+| Send thinned logs to the slice's task | Untagged reads need their payloads, which are two thirds of the bytes. |
+| Send only each read's checksum | One round. But a probe could no longer be found in a read that joins writes, so a recorded peer behind a TCP proxy would be called outside. |
+| Divide the sweep by cluster | The shared clock joins every process to every other. It would need rounds of messages for each µs chain. |
+| **Leave the logs with holders, and ask them** | Chosen. The same code answers in place and at a holder, so the findings are equal by construction. |
+
+After its survey a log was read in six places. Three needed only its datagrams' writes, which now come with the survey. The rest became four kinds of inquiry, and a slice of the profile takes 4 to 8 rounds.
+A holder is one host's logs for one slice, about a second of CPU. It is kept between rounds, and is surveyed again wherever it is missing, so each task is still a pure function.
+
+The answers had first been meant to pass through the recorders' stored results, with the client driving the rounds. They are 16 GB (E), which would have pushed out every verified segment. Tasks that deal tasks made that unnecessary.
+
+`BenchmarkPairingApart` invents 2,400 processes with the profile's mix of messages:
+
+| For each message | Measured | A slice (E) |
+|---|---|---|
+| Between the holders and the slice's task | 66 B, a ninth of the logs | 0.8 GB |
+| That task's serial part, as first written | 7.4 µs | 92 s |
+
+**So one task is still far over 20 s.** It is the sweep, on one core. Twenty run at once, and a replay does not wait for them, but a check does. Three changes followed: the two shared clocks are built at once, their heap is typed, and the first sweep stops at the first raise.
+In the profile, the first two took the clocks from 2.8 to 1.0 µs a message, and the third the sweeps from 4.5 to 2.4. That leaves about 45 s (E). The machine was less loaded the second time, so the gains may be smaller.
+
+## The cut
+
+The client's 8 GB were probably not the cut's. That needs two chunks of each host. But before it, every part whose frame had been uploaded was fetched and merged, though a plan keeps none of them; agents that are minutes behind cause many uploads.
+This is reasoned from the count of chunks, and was not reproduced. Such a part now only gets its name, and whoever reads it merges it. The parts that a cut falls in are read by a task for each host.
+
+## The check
+
+| Option | Verdict |
+|---|---|
+| A task for each host, which fetches its senders' logs | A host hears from most others, so each would fetch the fleet. |
+| A sum over each pair of processes | It can show that two lists are equal, but not that one stamp is less than another. |
+| Join by sender | Each of 9,600 scans would be cut in as many pieces as there are joins. |
+| **Scan by host, and join by epoch** | Chosen. A join takes its neighbours' writes too, and asks for any older scan when a message leads there. |
+
+A folder is checked by the same two steps, so the old matcher is gone. It took 8.6 s of CPU for 10.7 million events. Its memory now grows with an epoch's messages, by about 200 bytes each (E), where it had been bounded by slices of time.
+A delivery whose tagged record names no peer is no longer looked for in other logs. No recording that we have has one.
+
+## Who plans
+
+| Option | Verdict |
+|---|---|
+| The client, from summaries | 6.5 GB, which is 4% of the window |
+| Join the epochs' stored plans | The clocks, the gaps and both ends would have to come out as a pull's do, by other code. Not built. |
+| **One worker leads, with the client's code** | Chosen. A check and a replay share its plan. |
+
+The exact plan is then a minute or more away, so the inner segments are dealt from the stored plans at once. Those need not equal anything: an outcome is taken by its segment's hash.
+That head start used to be cancelled when the cut was known, and was off with `--logs`. It now runs to its end beside the rest.
+
+The leader's own work was timed on invented summaries of 2,400 processes for 4 minutes:
+
+| | CPU, s | MB | For 20 minutes (E) |
+|---|---|---|---|
+| The plan, kept | | 500 | 2.5 GB |
+| Adopting the order, and storing that plan | 10.7, with the invented order | 180 stored | 50 core-seconds |
+| Reading it back | 2.4 | 1,070, before its lists were sized exactly | 12 s |
+| Excerpts; extracts | 0.6; 1.8 | 70; 147 | 0.35 and 0.7 GB, sent to other workers |
+
+A leader that is dealt twice deals the whole replay twice, and its worker is the likeliest to miss a few heartbeats. So it is awaited for a tenth of the time that it has run, and a second one is cancelled if the first answers again.
+A leader's error is returned as a result. Otherwise the dealer would have had 33 workers lead in turn.
+
+## Workers
+
+- **A host's tasks go to one worker,** by rendezvous hashing, and its chunks stay on that disk. Some worker gets 1.4 times its share of hosts (E), so a replay's tasks give way when another would idle.
+- **A task is a host's whole epoch,** up to 900,000 events, where 400,000 had split most in two.
+- **Slices start a second apart,** and their later rounds have a lane of their own. With all 20 surveyed at once, the busiest worker would hold 13 GB (E), evict the oldest, and survey each again in every round.
+- **Segments with missing frames are no longer joined by a sender that they share.** With 1% of them uncached, that made one task of half the fleet (E). One that lacks a few frames gets only those frames' senders.
+- **A silent task is left alone while its worker computes,** for up to 10 minutes, or while it waits for tasks of its own.
+
+## What was run
+
+The production profile at 30 processes for 225 s, with two lost hosts, a lost recorder and cut links, opened with `--partial`: 10.7 million events in five slices, on three workers of two cores.
+`check` and `replay --logs` gave the pulled window's reports, and every file of output was equal.
+
+## Wrong guesses
+
+- **That a plan's chunks could be listed at any time.** A task's source is now made when it first lacks a chunk. By then an uploaded part had its merged name, which no recorder has. The tests' source ignores the plan, so only the real recording showed it.
+- **That a process's edges were in order.** Moving them showed that those of a connection which only a probe finds were appended after the rest; see [the bug](bugs/N-edges-of-a-probed-connection-out-of-order.md).
+
+## What is left
+
+- The leader reads every summary, and a check waits for that.
+- The sweep is serial, and a seam that is undone doubles it.
+- A check's stored results serve only the same window. Its order and a replay's segments serve any.
+- `find`, `races`, `export`, and `events` with no span still fetch the whole window to one worker, which cannot hold 20 minutes at full size. Marking an event's order as uncertain reads every process's log of that second, so dealing the search alone would not do.
+- Output is sent when the replay has ended: about 2 GB before it is packed (E).
+
+## Tests
+
+Every window that a test builds is also ordered and cut by encoded tasks, with every other holder lost, and must have the same plan (`windowtest.wantSameApart`). So each scenario of pairing tests the holders too.
+`TestACheckInTasksGivesThePulledWindowsReport`, `TestSlicesGiveTheOrderOfTheWhole` and `TestWorkersAnswerAsAPulledWindowWhileNodesFail` are seeded. `internal/task/whole_test.go` has the dealer's part, in virtual time.
