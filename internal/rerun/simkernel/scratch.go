@@ -170,10 +170,7 @@ func (t *talk) followWithCopy(r *abi.Record, q *Question) {
 
 func (t *talk) takeReply(r Reply) {
 	s, p := t.socket, t.socket.owner
-	if r.OtherAt != 0 {
-		p.approximate(t.with.address, "a request was taken to last as long as in the recording, though it now takes the copy other work")
-		p.varies = true
-	}
+	p.world.outcome.VariesByWork = p.world.outcome.VariesByWork || r.OtherAt != 0
 	if r.WasKeptBack {
 		p.approximate(t.with.address, "a request that was a little early was taken to arrive at its recorded time, when its key is first seen to be absent")
 		p.varies = true
