@@ -14,8 +14,8 @@ import (
 
 // While a server is down, a proxy fails its calls by itself. While the way to the proxy is cut, they get no answer at all. Either is an
 // OUTAGE, of which the recording has the calls that no server got.
-// Invariant: a call in a rerun is failed like those only if the recording has such calls on both sides of it, or if
-// its server is down and the recording shows what this proxy then does.
+// Invariant: a call in a rerun is failed like those only if its server is down and the recording shows what this proxy then does, or if
+// the recording has such calls on both sides of it, in an outage that the change cannot have prevented.
 
 // An unpassedCall is a recorded one of HTTP/2 that no recorded server got, and that the proxy failed or that had no answer.
 type unpassedCall struct {
@@ -97,18 +97,25 @@ func (x *proxy) silenceAt(client *process, now int64) bool {
 	if next == 0 || !isSilent(calls[next-1]) || len(client.world.Absent) > 0 {
 		return false
 	}
-	return next == len(calls) || isSilent(calls[next])
+	// A server that went silent after the change may have done so because of the very bug.
+	mayHaveHung := func(p *process) bool {
+		return p != client && !p.dead && client.world.changedAt <= p.SilentFrom && p.SilentFrom <= now
+	}
+	return (next == len(calls) || isSilent(calls[next])) && !slices.ContainsFunc(x.members, mayHaveHung)
 }
 
-// failureAt returns the recorded failure that a call gets, or nil. It gets one if its server is down, or the client's calls on both sides of it did.
+// failureAt returns the recorded failure that a call gets, or nil. It gets one if its server is down, or if
+// all the client's calls did, from before the change to after this one.
 func (x *proxy) failureAt(client *process, route string, now int64, isServerDown bool) *unpassedCall {
 	calls := x.sentBy[client]
 	next := sort.Search(len(calls), func(i int) bool { return calls[i].time > now })
 	fails := func(i int) bool {
 		return 0 <= i && i < len(calls) && calls[i].unpassed != nil && len(calls[i].unpassed.heard) > 0 && calls[i].unpassed.route() == route
 	}
-	if fails(next-1) && fails(next) {
-		return calls[next-1].unpassed
+	for i := next - 1; fails(next) && fails(i); i-- {
+		if calls[i].time < client.world.changedAt {
+			return calls[next-1].unpassed
+		}
 	}
 	if !isServerDown {
 		return nil
