@@ -60,12 +60,11 @@ The table gives for each a world that leaves the same recording, and in which th
 | H2 | A `GET` 20 ms late | Another client deletes the key 10 ms after the recorded `GET`. Nothing reads it again. | The same |
 | H20, H21 | The same, in a transaction | `idle_in_transaction_session_timeout` is 10 ms, or another client takes the row's lock then | The same |
 | H4 | An `INCR` 20 ms late, before a stall | The stall begins 10 ms after the recorded answer. The next request comes later, and shows only that it had begun by then. | `TestARequestThatMovesIntoAStallIsAGuessEvenWithACopy` |
-| H12 | A write 20 ms late, before the disk is full | Likewise, the disk fills 10 ms after the recorded write | None; only a live delay shows that |
+| H12 | A write 20 ms late, before the disk is full | Likewise, the disk fills 10 ms after the recorded write | `TestAWriteWhileTheRecordedDiskWasFullIsAGuess`, in which a write is trusted beside its recorded time, and once the disk has room again |
 | H9 | 20 ms behind an undeclared proxy, whose longest recorded wait is 3 ms | `timeout server 10ms`, with `on-error mark-down`. The second guest then gets a 503, and books nothing. | `TestAVerdictHoldsWhateverAProxyHides` |
-| Z1, Z3 | A job 20 or 50 ms late, with a snapshot and no `only_recorded_clients` | A second, unrecorded worker begins to wait on the list in that time, and takes the job | `TestAQueueInRedisGetsItsVerdictsFromASnapshot` |
-| Z2 | 1 s behind a proxy whose longest recorded wait is 0.6 s | **None was found.** With `timeout server 800ms` the caller gets a 504, but this server ignores a hang-up, and would still send the symptom. | `TestACallAfterTheEndGivesAProxyNoTimeout` |
+| Z1, Z3 | A job 20 or 50 ms late, with a snapshot and no `only_recorded_clients` | In that time an unrecorded worker begins to wait on the list, and an unrecorded producer pushes. Redis serves the longest waiter, so the recorded worker gets the stranger's job, and the stranger gets the story's. In the recording the worker was busy then. | `TestAQueueInRedisGetsItsVerdictsFromASnapshot` |
 
-Z2 is so a miss. Winning it needs a proof that the symptom comes out whenever the proxy hangs up or retries, and option 5 gives only two samples of that.
+Z2 was won back, since no world refutes it. Its server raises the symptom for the very request that the proxy waits on, and is otherwise idle. So that server's state changes only at its timers, and a few controls cover every time at which the proxy could hang up or retry (`TestAServerMayShowTheSymptomWheneverItsProxyGivesUp`). H9 is not of that shape: its symptom is a later request's.
 H11 was won back: a delay may pass the request that raised the symptom, if that request begins the story.
 
 ## Wrong guesses on the way

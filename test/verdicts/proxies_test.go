@@ -184,13 +184,32 @@ func TestACallAfterTheEndGivesAProxyNoTimeout(t *testing.T) {
 		f.call("POST", till, "/reserve?who=bob&seat=other&late=600ms")
 	})
 	alice := f.delivery(window, "ledger", "who=alice")
-	if o := f.judge(window, alice, "1s", "alice has", seat, "bare", "--for", "2s"); o.Verdict != "inconclusive" || o.Observed != "persists" || !strings.Contains(o.Doubt.Step, "declare the timeout") {
+	if o := f.judge(window, alice, "1s", "alice won", seat, "bare", "--for", "2s"); o.Verdict != "inconclusive" || o.Observed != "persists" || !strings.Contains(o.Doubt.Step, "declare the timeout") {
 		t.Errorf("with nothing declared: %+v", o)
 	}
 	f.declareProxy(proxy, usualTimeout, usualConnections)
 	for _, flags := range [][]string{nil, {"--for", "2s"}} {
-		if o := f.judge(window, alice, "1s", "alice has", seat, "declared", flags...); o.Verdict != "persists" || !o.Confirmed {
+		if o := f.judge(window, alice, "1s", "alice won", seat, "declared", flags...); o.Verdict != "persists" || !o.Confirmed {
 			t.Errorf("with %q: %+v", flags, o)
 		}
 	}
+}
+
+// The ledger serves alice even if the proxy has hung up. It does not serve carol then.
+func TestAServerMayShowTheSymptomWheneverItsProxyGivesUp(t *testing.T) {
+	f := newFleet(t)
+	f.nginx(proxy, fmt.Sprintf("server { listen HOST:%d; location / { proxy_pass http://HOST:%d; } }", proxy, ledger))
+	f.add("till", till, map[string]string{"LEDGER": "http://" + f.at(proxy)})
+	f.add("ledger", ledger, nil)
+	f.up(till, ledger)
+	seats := map[string]string{}
+	window := f.recordCalmly(time.Second, func() {
+		for _, who := range []string{"alice", "carol"} {
+			seats[who] = fresh("seat")
+			f.call("POST", till, "/reserve?late=10ms&who="+who+"&seat="+seats[who])
+			time.Sleep(time.Second)
+		}
+	})
+	f.expect(window, f.delivery(window, "ledger", seats["alice"]), "500ms", "alice has", seats["alice"], "persists", "")
+	f.expect(window, f.delivery(window, "ledger", seats["carol"]), "500ms", "carol has", seats["carol"], "inconclusive", "answers 504")
 }

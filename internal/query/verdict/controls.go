@@ -57,7 +57,7 @@ func (e *experiment) controls() []control {
 	if !shows {
 		all = append(all, e.limitControls()...)
 	}
-	return all
+	return append(all, e.overdueControls()...)
 }
 
 // limitControls returns those that impose the limits which the rerun may have met unawares. The failure that such a limit brings may be the symptom.

@@ -18,8 +18,9 @@ type Doubt struct {
 
 	time        int64
 	unanswered  bool
-	varied      bool // Options.Alternative makes the other choice
-	isOfRequest bool // see Guess
+	varied      bool    // Options.Alternative makes the other choice
+	isOfRequest bool    // see Guess
+	overdue     Overdue // likewise
 }
 
 type doubtKey struct{ process, peer, why string }
@@ -32,6 +33,8 @@ type Guess struct {
 	Varied bool
 	// IsOfRequest says that its first event is an RPC's request, or the write of one.
 	IsOfRequest bool
+	// Overdue is set if the guess is that a proxy went on waiting for that one request.
+	Overdue Overdue
 }
 
 // assume notes that the next event's answer is a guess.
@@ -119,7 +122,7 @@ func (p *process) guesses() (all []Guess) {
 			d.Time = window.Time(p.timeOf(d.First.Seq))
 		}
 		if d.Decisive {
-			all = append(all, Guess{d.Doubt, p.Process.ID, d.varied, d.isOfRequest})
+			all = append(all, Guess{d.Doubt, p.Process.ID, d.varied, d.isOfRequest, d.overdue})
 		}
 	}
 	return all

@@ -163,6 +163,9 @@ func (t *talk) doubtLongWait(w wait, now int64) {
 	limit := (time.Duration(known) * time.Microsecond).Round(time.Millisecond)
 	d := p.doubt(w.write, x.server.address, fmt.Sprintf("it may have timed out or tried again, since it is known to wait only %v for a reply to /%s", limit, strings.TrimPrefix(route, "/")))
 	d.dateBy(askedAt + known)
+	if d.overdue = (Overdue{}); d.Count == 1 && t.awaited != nil {
+		d.overdue = Overdue{p.Process.ID, t.awaited.socket.owner.Process.ID, w.write, askedAt + known}
+	}
 	d.isOfRequest, d.Remedy = true, x.remedy("timeout", declared != 0 || now-askedAt > x.gaveUp)
 }
 

@@ -54,6 +54,7 @@ type wire struct {
 
 	unsent  []byte  // as much of a request as the client has written
 	awaited *flight // the request that the client is waiting on, if it has been passed on
+	passed  []byte  // as the proxy did that
 	wait
 	repeats bool // it is a recorded one
 	ticket  ticket
@@ -349,7 +350,7 @@ func (h *hop) takeOver(w *World, x *proxy, now int64) {
 	switch {
 	case !waits || client.closed || x.byAsk[h.client] != h:
 	case f != nil && !h.retried:
-		f.client, f.like, client.talk.awaited = client.talk, h, f
+		f.client, f.like, client.talk.awaited, client.talk.passed = client.talk, h, f, h.server.Heard()
 		client.talk.wait = wait{h.Sent.Route(), h.client.Asks[0].Seq, h.sentAt()}
 		client.talk.repeats, client.talk.ticket = true, x.occupy(h.server.Opening)
 	default:

@@ -91,7 +91,7 @@ func (t *talk) relayRequest(m *httpwire.Message, b []byte, write *abi.Record) {
 		return
 	}
 	f.socket.remote = like.server.Opening.Remote
-	f.client, f.like, t.awaited = t, like, f
+	f.client, f.like, t.awaited, t.passed = t, like, f, passed.Bytes()
 }
 
 // nearestHop returns the hop that was sent nearest to a time, of those that pass a test if there is one. It returns nil if there is none.

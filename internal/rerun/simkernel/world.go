@@ -131,6 +131,8 @@ type Outcome struct {
 	Varies bool `json:"-"`
 	// VariesByWork is the same for the time that a copy's processor took. That differs by chance, so nothing else here depends on it.
 	VariesByWork bool `json:"-"`
+	// GaveUp says that a proxy did as Options.Imposed has it do with an overdue request.
+	GaveUp bool `json:"-"`
 	// Replies are those to the requests of a Script, or nil where none came, and Took has the µs of each.
 	// Unrouted are the addresses that were dialled, and that it has nobody at.
 	Replies  []*httpwire.Message `json:"-"`

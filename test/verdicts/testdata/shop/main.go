@@ -215,6 +215,9 @@ func ledger() {
 		return fmt.Sprint("charge ", n)
 	})
 	handle("/reserve", func(r *http.Request) string {
+		if r.FormValue("who") == "carol" && r.Context().Err() != nil {
+			return "gone"
+		}
 		if seats.add(r.FormValue("seat"), 1) > 1 {
 			return "lost"
 		}
