@@ -92,12 +92,23 @@ A leader's error is returned as a result. Otherwise the dealer would have had 33
 - **A task is a host's whole epoch,** up to 900,000 events, where 400,000 had split most in two.
 - **Slices start a second apart,** and their later rounds have a lane of their own. With all 20 surveyed at once, the busiest worker would hold 13 GB (E), evict the oldest, and survey each again in every round.
 - **Segments with missing frames are no longer joined by a sender that they share.** With 1% of them uncached, that made one task of half the fleet (E). One that lacks a few frames gets only those frames' senders.
+- **A leading task is told which workers its dealer saw.** It waits 8 s for those to connect, and not at all for one that was silent. Twenty connect to 33 at once, and a late one would have lost its hosts.
 - **A silent task is left alone while its worker computes,** for up to 10 minutes, or while it waits for tasks of its own.
 
 ## What was run
 
 The production profile at 30 processes for 225 s, with two lost hosts, a lost recorder and cut links, opened with `--partial`: 10.7 million events in five slices, on three workers of two cores.
 `check` and `replay --logs` gave the pulled window's reports, and every file of output was equal.
+
+| Both at once, and cold; the window is 414 MB | |
+|---|---|
+| Read by `check`'s own process, from sockets and files | 0.4 MB, or 0.1% |
+| By `replay --logs`, which includes reading its packed output back | 4.0 MB, or 1.0% |
+| Chunks that the three workers kept | 460 MB, so each was fetched about once |
+| CPU of the workers' own processes; of the replayed ones, kernel included | 59 s; 158 s |
+| The next `check`; the next `replay --logs`, which runs the first epoch's segments again | 2 s; 11 s |
+
+At that rate full size takes 110,000 core-seconds, which is 7 minutes of 264 cores that never wait. **So 8 minutes is possible, and 9 or 10 is likelier** (E).
 
 ## Wrong guesses
 

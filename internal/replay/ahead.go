@@ -36,8 +36,9 @@ type HeadStart struct {
 	outcomes map[window.SegmentID]segmentOutcome
 	costs    costs
 	cached   map[hostid.ID]bool // whether any task of each host's has had its frames, if any has ended
-	// Its own events, and the rest of the window's once those are known.
-	done, total, othersDone, others uint64
+	// How many events it has replayed, of its own or of the window's once those are known; and how many Deal has.
+	done, total, othersDone uint64
+	knowsWindow             bool
 }
 
 // An EpochPlanner is a Fleet that can plan a stretch of time by itself.
@@ -119,7 +120,13 @@ func (h *HeadStart) list(ctx context.Context, dealer *tasks.Dealer, span seal.St
 
 func (h *HeadStart) replay(ctx context.Context, dealer *tasks.Dealer, round []tasks.Task[batchArgs]) {
 	_ = replayBatch.Run(ctx, dealer, round, tasks.Hooks[batchResult]{ // Deal meets any failure again
-		Progress: func(done, total uint64) { h.report(func() { h.done, h.total = done, total }) },
+		Progress: func(done, total uint64) {
+			h.report(func() {
+				if h.done = done; !h.knowsWindow {
+					h.total = total
+				}
+			})
+		},
 		Done: func(i int, r batchResult, _ string) error {
 			h.mu.Lock()
 			defer h.mu.Unlock()
@@ -145,7 +152,7 @@ func (h *HeadStart) report(change func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if change(); h.progress != nil {
-		h.progress(h.done+h.othersDone, h.total+h.others)
+		h.progress(min(h.done+h.othersDone, h.total), h.total)
 	}
 }
 
@@ -167,6 +174,7 @@ func (d *dealing) leaveToHeadStart(ctx context.Context, h *HeadStart) (left []*w
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.total, h.knowsWindow = d.total, true
 	for s := range d.pending {
 		_, isDone := h.outcomes[s.ID()]
 		if cached, tried := h.cached[s.Process.HostID()]; tried && !cached && !isDone && len(d.senders(s)) > 0 {
@@ -178,7 +186,7 @@ func (d *dealing) leaveToHeadStart(ctx context.Context, h *HeadStart) (left []*w
 			delete(d.pending, s)
 		}
 	}
-	d.options.Progress = func(done, total uint64) { h.report(func() { h.othersDone, h.others = done, total }) }
+	d.options.Progress = func(done, _ uint64) { h.report(func() { h.othersDone = done }) }
 	return left
 }
 

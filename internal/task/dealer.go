@@ -21,6 +21,8 @@ type Call struct {
 	Args     []byte
 	Cores    int
 	Priority Priority
+	// Seen is set only if the task Leads. It has each worker's state as its dealer saw that, so that it knows which to wait for.
+	Seen map[string]State
 }
 
 // A Listener hears from a task while it runs. Its fields may be used from any goroutine, and none is nil.

@@ -47,6 +47,7 @@ type Env struct {
 	fleet    func() (Fleet, error)
 
 	onward     *Dealer // see Fleetwide
+	seen       map[string]State
 	onwardOnce sync.Once
 
 	fetching, waiting time.Duration

@@ -5,7 +5,8 @@ import "fmt"
 // An Onward is a Job whose tasks can deal tasks of their own to the fleet's workers.
 type Onward interface {
 	// Onward returns a Dealer that the caller must close, or nil if tasks may not be dealt any further.
-	Onward() *Dealer
+	// Seen is as in the task's Call.
+	Onward(seen map[string]State, say func(string)) *Dealer
 }
 
 // Fleetwide returns a Dealer of the workers that the task's command has. It must not be closed. Its tasks borrow their keys
@@ -18,8 +19,8 @@ func (e *Env) Fleetwide() *Dealer {
 		case localJob:
 			e.onward = job.dealer
 		case Onward:
-			if d := job.Onward(); d != nil {
-				e.onward, d.runs, d.options.Say = d, &e.dealing, func(text string) { fmt.Fprintln(e.Notes, text) }
+			if d := job.Onward(e.seen, func(text string) { fmt.Fprintln(e.Notes, text) }); d != nil {
+				e.onward, d.runs = d, &e.dealing
 				e.atEnd(func(error) { d.Close() })
 			}
 		}

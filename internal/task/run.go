@@ -207,8 +207,18 @@ func (r *run) start(ctx context.Context, it *item, on Status) {
 			hear()
 		}
 	}
+	call := it.Call
+	if it.leads {
+		view, _ := r.view()
+		call.Seen = map[string]State{}
+		for _, s := range view.Workers {
+			if state, known := call.Seen[s.Name]; !known || state != Ready { // it may have two links
+				call.Seen[s.Name] = s.State
+			}
+		}
+	}
 	go func() {
-		a.outcome, a.err = on.Run(ctx, it.Call, Listener{Progress: progress, Queued: hear, Output: output, Notes: notes})
+		a.outcome, a.err = on.Run(ctx, call, Listener{Progress: progress, Queued: hear, Output: output, Notes: notes})
 		r.ended <- a
 	}()
 }

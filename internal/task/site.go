@@ -84,7 +84,7 @@ func (s *Site) run(ctx context.Context, call Call, l Listener, job Job, gate *Ga
 		return Outcome{}, err
 	}
 	defer pass.leave()
-	env := &Env{Output: l.Output, Notes: l.Notes, Priority: call.Priority, Cores: int(pass.weight), site: s, job: job, dealer: withoutWorkers(s, job, shared), pass: pass}
+	env := &Env{Output: l.Output, Notes: l.Notes, Priority: call.Priority, Cores: int(pass.weight), site: s, job: job, dealer: withoutWorkers(s, job, shared), pass: pass, seen: call.Seen}
 	env.progress = func(fraction float64) {
 		env.moves.Add(1)
 		pass.moves.Add(1)

@@ -14,8 +14,9 @@ type Asker struct {
 	Local   bool         // it uses no workers
 	Say     func(string) // as in task.Options
 
-	onwardOf ticket // is set if it is a worker, which deals for that command
-	depth    int    // of its jobs
+	seen     map[string]task.State // as in the task.Call of one that leads
+	onwardOf ticket                // is set if it is a worker, which deals for that command
+	depth    int                   // of its jobs
 }
 
 // NewDealer returns a dealer of the fleet's workers, which has begun to look for them.

@@ -37,8 +37,9 @@ func (r otherRelease) Error() string { return "the worker is of release " + stri
 
 // state needs the pool's mu.
 func (l *link) state() task.State {
+	wasReady := l.pool.seen[l.name] == task.Ready && time.Since(l.pool.began) < slowestDial
 	switch {
-	case l.heard.IsZero() && !l.doubtful && time.Since(l.dialled) < silentAfter:
+	case l.heard.IsZero() && !l.doubtful && (wasReady || time.Since(l.dialled) < silentAfter):
 		return task.Connecting
 	case time.Since(l.heard) < silentAfter:
 		return task.Ready

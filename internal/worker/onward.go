@@ -76,11 +76,15 @@ func (j *job) depth() int {
 }
 
 // Onward implements task.Onward.
-func (j *job) Onward() *task.Dealer {
+func (j *job) Onward(seen map[string]task.State, say func(string)) *task.Dealer {
 	if j.depth() == maxDepth {
 		return nil
 	}
-	a := Asker{Release: j.worker.Release, Purpose: j.hello.Purpose, Say: func(text string) { j.worker.Log.Info(text) }, onwardOf: j.hello.Ticket, depth: j.depth() + 1}
+	a := Asker{Release: j.worker.Release, Purpose: j.hello.Purpose, onwardOf: j.hello.Ticket, depth: j.depth() + 1, seen: seen}
+	a.Say = func(text string) {
+		j.worker.Log.Info(text)
+		say(text)
+	}
 	return task.NewDealer(task.Options{Fleet: j.Fleet, Say: a.Say, Connect: func(d *task.Dealer) task.Pool {
 		return newPool(a, j.worker.fleet, [32]byte{}, d, func(h format.Hash) ([]byte, error) {
 			if b, err := d.Shared(h); err == nil {

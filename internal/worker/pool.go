@@ -26,6 +26,9 @@ const (
 	firstLookTimeout = 3 * time.Second
 	// silentAfter is how long a link may take to connect, or go without news, before its tasks go elsewhere.
 	silentAfter = 2500 * time.Millisecond
+	// slowestDial replaces that while a leading task connects to a worker that had just answered its dealer. Twenty connect to every worker
+	// at once, and a worker that is passed over has its hosts' chunks fetched by another.
+	slowestDial = 8 * time.Second
 	// A cluster whose workers are all gone is awaited for shortGrace if another cluster has some, and otherwise for longGrace,
 	// since the work would come to this machine. One whose workers are started on demand is awaited for scalingGrace.
 	shortGrace, longGrace, scalingGrace = 3 * time.Second, 15 * time.Second, 3 * time.Minute
@@ -138,7 +141,7 @@ func (p *pool) watch(s *site, r *client.Recorder) {
 
 // connect dials a worker, unless it has a link that answers or is about to. The caller holds mu.
 func (p *pool) connect(s *site, via *client.Recorder, name string) {
-	l := &link{pool: p, name: name, site: s, dialled: time.Now()}
+	l := &link{pool: p, name: name, site: s, dialled: time.Now(), doubtful: p.seen[name] == task.Silent}
 	if time.Since(p.refused[name]) < refusedFor {
 		return
 	}
@@ -212,7 +215,7 @@ func (p *pool) isAwaited(s *site) bool {
 	if time.Since(s.hadWorker) < grace || slices.ContainsFunc(p.links, isDialling) {
 		return true
 	}
-	if s.scaled && p.demandOn(s) > 0 && !p.hasRefused() && p.onwardOf == "" {
+	if s.scaled && p.demandOn(s) > 0 && !p.hasRefused() && (p.onwardOf == "" || p.seen != nil) {
 		if s.neededSince.IsZero() {
 			s.neededSince = time.Now()
 			p.say("Waiting for cluster %s to start workers; --local does without them.", s.Name)
