@@ -13,7 +13,7 @@ import (
 // sender returns the log of one of a process's events, or nil if no summary from some time on reports it.
 func (v *Verdict) sender(id format.ProcessID, seq uint64, since int64) *log {
 	l := v.logOf(id, seq)
-	if l == nil || l.reports[len(l.reports)-1].in.Time < since {
+	if l == nil || l.reported < since {
 		return nil
 	}
 	return l
