@@ -112,7 +112,7 @@ At that rate full size takes 110,000 core-seconds, which is 7 minutes of 264 cor
 
 ## Wrong guesses
 
-- **That a plan's chunks could be listed at any time.** A task's source is now made when it first lacks a chunk. By then an uploaded part had its merged name, which no recorder has. The tests' source ignores the plan, so only the real recording showed it.
+- **That a plan's chunks could be listed at any time.** A task's source is now made when it first lacks a chunk. By then an uploaded part had its merged name, which no recorder has. The tests' source ignored the plan, so only a real recording showed it; it now refuses what the plan does not name.
 - **That a process's edges were in order.** Moving them showed that those of a connection which only a probe finds were appended after the rest; see [the bug](bugs/N-edges-of-a-probed-connection-out-of-order.md).
 
 ## What is left
@@ -125,5 +125,5 @@ At that rate full size takes 110,000 core-seconds, which is 7 minutes of 264 cor
 
 ## Tests
 
-Every window that a test builds is also ordered and cut by encoded tasks, with every other holder lost, and must have the same plan (`windowtest.wantSameApart`). So each scenario of pairing tests the holders too.
+Every window that a test builds is also ordered and cut by encoded tasks, with every other holder lost, and must have the same plan (`windowtest.WantSameApart`). So each scenario of pairing tests the holders too.
 `TestACheckInTasksGivesThePulledWindowsReport`, `TestSlicesGiveTheOrderOfTheWhole` and `TestWorkersAnswerAsAPulledWindowWhileNodesFail` are seeded. `internal/task/whole_test.go` has the dealer's part, in virtual time.

@@ -130,7 +130,7 @@ func TestAChunkIsKeptForItsOwnerWhileItIsSoundAndThereIsRoom(t *testing.T) {
 		t.Helper()
 		before, hash := fetched, format.Hash{name}
 		call := Call{Kind: fetchOne.name, Args: must.Get(Encode(hash))}
-		outcome := must.Get(site.Run(t.Context(), call, Listener{Progress: func(float64) {}}, countingJob{owner: owner, fetched: &fetched}, NewGate(1)))
+		outcome := must.Get(site.Run(t.Context(), call, Listener{Progress: func(float64) {}, Queued: func() {}}, countingJob{owner: owner, fetched: &fetched}, NewGate(1)))
 		if chunk := must.Get(Decode[[]byte](outcome.Result)); !bytes.Equal(chunk, hash[:]) || fetched-before != want {
 			t.Errorf("%s: %d fetches gave %x", when, fetched-before, chunk)
 		}

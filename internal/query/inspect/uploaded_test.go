@@ -35,12 +35,14 @@ func TestUploadedPayloadsAreInAWindowThatLooksBack(t *testing.T) {
 	span.Holds = func(id format.ProcessID, checkpoint uint64) bool { return id != server.ID || checkpoint > printed.Seq }
 	m, dir := window.Plan(r.summaries, span), filepath.Join(t.TempDir(), "w")
 	m.LookBack(earlier, 0)
-	must.Get(window.Write(t.Context(), dir, m, windowtest.Source(func(name format.Hash) ([]byte, error) {
+	chunk := func(name format.Hash) ([]byte, error) {
 		if name == upload.Frame {
 			return frame.Encode(), nil
 		}
 		return r.all.Chunk(name)
-	})))
+	}
+	must.Do(t, windowtest.WantSameApart(t, m, chunk))
+	must.Get(window.Write(t.Context(), dir, m, windowtest.Source(chunk)))
 	w := windowtest.Open(t, dir)
 	if !lists(w, printed) {
 		t.Fatal("the window was not written from its earlier plan")

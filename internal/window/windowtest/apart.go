@@ -4,15 +4,35 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
+	"testing"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/pairing"
 	"reprise.dev/reprise/internal/window"
 )
 
+// sourcesOf gives sources that are like a worker's: each has only the chunks that its plan names when it is asked.
+func sourcesOf(chunk func(format.Hash) ([]byte, error)) window.SourceOf {
+	return func(plan *window.Manifest) window.Source {
+		return func(ctx context.Context, names []format.Hash, put func([]format.Hash, [][]byte) error) error {
+			named := map[format.Hash]bool{}
+			for _, p := range plan.Processes {
+				for name := range p.PlannedChunks {
+					named[name] = true
+				}
+			}
+			if slices.ContainsFunc(names, func(name format.Hash) bool { return !named[name] }) {
+				return errors.New("a task asks for a chunk that its plan does not name")
+			}
+			return Source(chunk)(ctx, names, put)
+		}
+	}
+}
+
 // OrderApart runs a task as workers do. Every other question goes to a new holder, as if the last had been lost.
 func OrderApart(ctx context.Context, t *window.OrderTask, chunk func(format.Hash) ([]byte, error)) (*window.Ordering, error) {
-	sourceOf := func(*window.Manifest) window.Source { return Source(chunk) }
+	sourceOf := sourcesOf(chunk)
 	holders := map[string]*window.HeldLogs{}
 	return t.RunApart(func(encodedSetting, encodedCommon []byte, questions []window.HolderQuestion) ([][]byte, error) {
 		setting, err := window.ParseOrderSetting(encodedSetting)
@@ -41,7 +61,7 @@ func Cutter(chunk func(format.Hash) ([]byte, error)) window.Cutter {
 	return func(ctx context.Context, tasks []window.CutTask) (_ [][]window.CutPart, err error) {
 		results := make([][]window.CutPart, len(tasks))
 		for i := 0; i < len(tasks) && err == nil; i++ {
-			results[i], err = tasks[i].Run(ctx, func(*window.Manifest) window.Source { return Source(chunk) })
+			results[i], err = tasks[i].Run(ctx, sourcesOf(chunk))
 		}
 		return results, err
 	}
@@ -66,29 +86,32 @@ func apart(chunk func(format.Hash) ([]byte, error)) window.Choice {
 	}}
 }
 
-// wantSameApart requires a plan to be ordered and cut by tasks just as it is in one process. So every test of pairing tests that too.
-func (b *Builder) wantSameApart(m *window.Manifest) {
-	b.t.Helper()
-	chunk := func(name format.Hash) ([]byte, error) {
-		if log, ok := b.logs[name]; ok {
-			return log, nil
-		}
-		return nil, errors.ErrUnsupported // the test has a chunk of its own
-	}
+// WantSameApart requires a plan to be ordered and cut by tasks just as it is in one process. It returns why the latter fails, if it does.
+func WantSameApart(t testing.TB, m *window.Manifest, chunk func(format.Hash) ([]byte, error)) error {
+	t.Helper()
 	var hashes [2]format.Hash
 	for i, choice := range []window.Choice{{PlanOnly: true}, apart(chunk)} {
-		plan, dir := m.Clone(), filepath.Join(b.t.TempDir(), "plan")
+		plan, dir := m.ShallowClone(), filepath.Join(t.TempDir(), "plan")
 		plan.Choose(choice)
-		_, err := window.Write(b.t.Context(), dir, plan, Source(chunk))
-		if i == 0 && err != nil { // it is one that no pull would write
-			return
+		_, err := window.Write(t.Context(), dir, plan, Source(chunk))
+		if i == 0 && err != nil {
+			return err
 		}
-		must(b.t, err)
+		must(t, err)
 		w, err := window.OpenAny(dir)
-		must(b.t, err)
+		must(t, err)
 		hashes[i] = w.Hash
 	}
 	if hashes[0] != hashes[1] {
-		b.t.Fatal("ordered and cut by tasks, the window has another plan")
+		t.Fatal("ordered and cut by tasks, the window has another plan")
 	}
+	return nil
+}
+
+// storedLog returns one that was flushed.
+func (b *Builder) storedLog(name format.Hash) ([]byte, error) {
+	if log, ok := b.logs[name]; ok {
+		return log, nil
+	}
+	return nil, errors.New("the test has a chunk of its own")
 }

@@ -224,7 +224,7 @@ func (b *Builder) Window() *window.Window {
 // Finish is Window for a test that has planned its own manifest from Summaries.
 func (b *Builder) Finish(m *window.Manifest) *window.Window {
 	b.t.Helper()
-	b.wantSameApart(m)
+	_ = WantSameApart(b.t, m, b.storedLog) // so every test of pairing tests that too; some plans are such that no pull would write them
 	_, err := b.writer.Finish(m)
 	must(b.t, err)
 	return Open(b.t, b.dir)
