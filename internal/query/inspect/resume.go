@@ -36,6 +36,7 @@ type heldOutline struct {
 type heldPassage struct {
 	record     abi.Record
 	assumed    bool // see Wires.assumeRead
+	overlaps   bool // see protocols.Session
 	plain      []byte
 	operations []*protocols.Operation // as first decoded
 }
@@ -76,7 +77,7 @@ func (w *Wires) holdBytes(c *Wire, r *abi.Record, p *Passage) {
 	}
 	s.bytes, w.heldBytes = s.bytes+len(p.Plain)+heldOverhead, w.heldBytes+len(p.Plain)+heldOverhead
 	if n := len(s.passages); n == 0 || s.passages[n-1].record.Seq != r.Seq || s.passages[n-1].record.Kind != r.Kind {
-		s.passages = append(s.passages, heldPassage{record: *r, assumed: r.Kind == abi.Read && c.readAssumed})
+		s.passages = append(s.passages, heldPassage{record: *r, assumed: r.Kind == abi.Read && c.readAssumed, overlaps: p.overlaps})
 		if s.passages[n].record.Data = nil; r.Kind != abi.Read {
 			s.passages[n].record.Data = bytes.Clone(r.Data)
 		}
@@ -144,8 +145,12 @@ func (c *Wire) resume(earlier *protocols.Session, each func(*heldPassage, protoc
 	wasInFlight := earlier.InFlight()
 	for i := range c.start.passages {
 		h := &c.start.passages[i]
+		if h.record.Kind == abi.Write { // the mark of the first may have come before the checkpoint
+			earlier.Overlaps = earlier.Overlaps || h.overlaps
+		}
 		each(h, feed(earlier, &h.record, h.plain))
 	}
+	earlier.Overlaps = earlier.Overlaps || c.session.Overlaps
 	if c.start.growing {
 		c.session = earlier
 	}

@@ -87,7 +87,7 @@ func (s *storeScript) find(t *testing.T, w *window.Window, segments []*window.Se
 	noError(t, err)
 	methods := map[uint64]string{}
 	for _, u := range eventContents {
-		methods[u.record.Seq] = u.operations.Method()
+		methods[u.record.Seq] = u.names().Method
 	}
 	return methods, q.tally.coverage()
 }

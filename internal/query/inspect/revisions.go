@@ -26,7 +26,7 @@ func (r revisions) apply(u *eventContent) {
 func (s *wireSeams) revisions() revisions {
 	revised := revisions{}
 	s.join(func(segment *window.Segment, h *heldPassage, d protocols.Decoded) {
-		if first := (protocols.Decoded{Operations: h.operations}); first.Method() != d.Method() {
+		if first := (protocols.Decoded{Operations: h.operations}); first.Method() != d.Method() || h.record.Kind == abi.Read && slices.ContainsFunc(h.operations, (*protocols.Operation).WasDoubted) {
 			u := eventContent{segment: segment, record: h.record, part: h.assumed}
 			revised[u.id()] = d
 		}

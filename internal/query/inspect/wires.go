@@ -45,7 +45,8 @@ type Passage struct {
 	protocols.Decoded
 
 	// early says that the protocol is not yet known, so that this may be the rest of an exchange with a store.
-	early bool
+	early    bool
+	overlaps bool // as its session was told
 }
 
 // NewWires returns Wires for the events from a segment's start on.
@@ -128,7 +129,8 @@ func (w *Wires) decode(c *Wire, r *abi.Record, plain []byte) Passage {
 	if r.Kind != c.lastKind {
 		c.turns, c.lastKind = c.turns+1, r.Kind
 	}
-	p := Passage{Wire: c, Plain: plain, Decoded: feed(c.session, r, plain)}
+	p := Passage{Wire: c, Plain: plain, overlaps: c.session.Overlaps && r.Kind == abi.Write}
+	p.Decoded = feed(c.session, r, plain)
 	p.early = p.Protocol == "" && c.turns <= mostEarlyTurns
 	w.hold(c, r, &p)
 	return p
@@ -154,7 +156,9 @@ func (w *Wires) assumeRead(fd int32, at *abi.Record) {
 
 // Part takes the next part. If that is what a raw read has been decrypted to, it returns that read.
 func (w *Wires) Part(of *abi.Record, part []byte) (read *abi.Record, p Passage) {
-	if of.Seq == abi.StatementOf {
+	if of.Seq == abi.StatementOf && string(part) == abi.Overlaps {
+		w.wire(of.FD).session.Overlaps = true
+	} else if of.Seq == abi.StatementOf {
 		w.wire(of.FD).session.Recall(part)
 	}
 	if of.Seq != abi.Decrypted {

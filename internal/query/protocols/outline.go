@@ -40,7 +40,7 @@ func (s *Session) Skim(o Outline) (answered []*Operation) {
 		return nil
 	}
 	for _, verb := range o.verbs {
-		r.pending = append(r.pending, &redisCommand{Operation: &Operation{Protocol: Redis, Verb: verb}})
+		r.pending = append(r.pending, &redisCommand{Operation: &Operation{Protocol: Redis, Verb: verb, doubt: r.doubt}})
 	}
 	for range min(o.answers, len(r.pending)) {
 		answered, r.pending = append(answered, r.pending[0].Operation), r.pending[1:]
@@ -55,5 +55,11 @@ func (s *Session) AwaitAlso(skimmed *Session) {
 	if isRedis && ok && len(all.pending) > len(own.pending) {
 		own.pending = slices.Concat(all.pending[:len(all.pending)-len(own.pending)], own.pending)
 		own.early, own.settled = nil, true
+	}
+	if isRedis && ok && all.doubt == nil && own.doubt != nil { // its earlier answers stay in doubt, since they were not moved
+		for _, c := range own.pending {
+			c.doubt = nil
+		}
+		own.doubt = nil
 	}
 }

@@ -47,7 +47,17 @@ type Operation struct {
 	Writes, Reads []uint64
 
 	gaveAnswerTo *Operation // the one before it, once their answers have been moved; see shiftAnswers
+	doubt        *doubt
 }
+
+// IsUnpaired reports whether the operation's answer may be that of an earlier one, from before its session began.
+func (o *Operation) IsUnpaired() bool { return o.doubt != nil && !o.doubt.cleared }
+
+// WasDoubted reports whether that has ever been so.
+func (o *Operation) WasDoubted() bool { return o.doubt != nil }
+
+// UnknownVerb is the method of a read whose operations are unpaired.
+const UnknownVerb = "UNKNOWN"
 
 // Name is the operation's method, such as "SELECT bookings".
 func (o *Operation) Name() string { return strings.TrimSpace(o.Verb + " " + o.Target) }
@@ -117,7 +127,7 @@ func (d *Decoded) AskedAt() (earliest uint64) {
 	}
 	for i, o := range answered {
 		writes := cmp.Or(o.within, o).Writes
-		if len(writes) == 0 {
+		if len(writes) == 0 || o.IsUnpaired() {
 			return 0
 		}
 		if i == 0 || writes[0] < earliest {
@@ -140,7 +150,9 @@ func (d *Decoded) Revise(read uint64) {
 			}
 		}
 	}
-	slices.Reverse(answered)
+	if slices.Reverse(answered); slices.ContainsFunc(answered, (*Operation).IsUnpaired) {
+		answered = []*Operation{{Protocol: Redis, Verb: UnknownVerb}}
+	}
 	d.Operations = answered
 }
 

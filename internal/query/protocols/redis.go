@@ -23,6 +23,23 @@ type redis struct {
 	// session began. That shows as an answer too many, and the answers are then moved to their true commands.
 	early   []*redisCommand
 	settled bool
+
+	hasWritten bool
+	doubt      *doubt // while that may have happened, and has not been ruled out
+}
+
+// A doubt is shared by the commands that may have been given the answers of earlier ones.
+type doubt struct{ cleared bool }
+
+// beginWrite is told whether the service awaited an answer as it made a write. If it did not, then every answer has come,
+// and any that was too many has been moved.
+func (r *redis) beginWrite(overlaps bool) {
+	if overlaps && !r.hasWritten {
+		r.doubt = new(doubt)
+	} else if !overlaps && r.doubt != nil {
+		r.doubt.cleared, r.doubt = !r.settled, nil
+	}
+	r.hasWritten = true
 }
 
 func (r *redis) request(b []byte, m *message) int {
@@ -34,7 +51,7 @@ func (r *redis) request(b []byte, m *message) int {
 		return 0
 	}
 	name := strings.ToUpper(string(v.Items[0].Text))
-	o := &Operation{Protocol: Redis, Verb: name}
+	o := &Operation{Protocol: Redis, Verb: name, doubt: r.doubt}
 	if !redisCommands[name] {
 		o.Verb, o.Target = otherVerb, name[:min(len(name), 40)]
 	}
@@ -94,7 +111,7 @@ func (r *redis) answer(b []byte, m *message) int {
 	c.conclude(v, m)
 	r.followTransaction(c, v, m)
 	for _, record := range m.decoded.Operations[firstRecord:] {
-		record.within = c.Operation
+		record.within, record.doubt = c.Operation, c.doubt
 	}
 	return size
 }

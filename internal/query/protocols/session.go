@@ -19,6 +19,9 @@ type Session struct {
 	protocol      Protocol // of the latest operation, even if the decoder has given up since
 	written, read direction
 	recalled      map[string][]byte // by name
+
+	// Overlaps says that the service awaited an answer from Redis as it made the next write.
+	Overlaps bool
 }
 
 // A direction holds the start of a message, and the events that brought it.
@@ -39,6 +42,10 @@ func (s *Session) Wrote(event uint64, b []byte) Decoded {
 	if s.decoder == nil {
 		s.decoder = s.recognize(b)
 	}
+	if r, ok := s.decoder.(*redis); ok {
+		r.beginWrite(s.Overlaps)
+	}
+	s.Overlaps = false
 	return s.feed(&s.written, decoder.request, event, b)
 }
 

@@ -77,6 +77,8 @@ func (b *builder) addCaveats(n *node, s *Span, deliveries []*node) {
 		b.lacks(s.ID, fmt.Sprintf("the window lacks the send by %s, and whatever led to it", s.Peer))
 	case undelivered && peerIsRecorded && (peer != 0 || n.operation == nil):
 		b.lacks(s.ID, fmt.Sprintf("the window has no delivery of %s to %s", s.ID, s.Peer))
+	case n.operation != nil && n.operation.IsUnpaired():
+		b.lacks(s.ID, fmt.Sprintf("the answer to %s is not known: %s has had commands to Redis in flight ever since what the window has of it began", s.ID, s.Process))
 	case n.operation != nil && n.operation.MayPutUnseen():
 		b.lacks(s.ID, fmt.Sprintf("if the %s that %s sent at %s put a record in a queue, its consumers are not followed", n.operation.Verb, s.Process, showTime(n.first().Time)))
 	case n.isUndecoded():

@@ -247,6 +247,12 @@ func (g *grouper) finish() {
 	var whole []*node
 	for _, n := range g.nodes {
 		if o := n.operation; o != nil {
+			if o.IsUnpaired() && len(o.Writes) == 0 { // it may not be a record at all
+				continue
+			} else if o.IsUnpaired() {
+				o.Reads, o.Answer, o.Outcome, o.Failed, o.Answered = nil, "", "unknown", false, true
+				o.Puts = slices.DeleteFunc(slices.Clone(o.Puts), func(r protocols.Record) bool { return r.Kind == protocols.Streamed }) // its id is the answer
+			}
 			for _, seq := range slices.Sorted(slices.Values(slices.Concat(o.Writes, o.Reads))) {
 				n.events = append(n.events, g.events[seq])
 				delete(g.undecoded, seq)

@@ -116,6 +116,9 @@ const (
 	StatementOf = 1 << 57
 )
 
+// Overlaps is all of a part that is marked StatementOf, and that comes before a write to Redis while an answer is awaited. Each is logged at the messages level.
+const Overlaps = "overlaps"
+
 // PartTraits describe the body that a part is of.
 type PartTraits int64
 

@@ -11,6 +11,10 @@ func isCancel(b []byte) bool {
 
 // Hear takes the plain bytes of a read. It keeps the number of the backend, by which a statement is cancelled, but not its secret key.
 func (n *Note) Hear(b []byte) {
+	if n.redis {
+		n.pipeline.hear(b)
+		return
+	}
 	n.statements.hear(b)
 	if !n.loggingIn.Load() || !n.busy.CompareAndSwap(false, true) {
 		return

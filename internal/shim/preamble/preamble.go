@@ -27,6 +27,7 @@ type Note struct {
 	skip         int // how much of the last message is still to be written
 
 	statements statements
+	pipeline   pipeline
 }
 
 // New returns the Note of a connection whose first write is b, or nil if it speaks none of those protocols.
@@ -52,6 +53,7 @@ func (n *Note) See(b []byte) {
 	case atomic.LoadUint64(&n.magic) == 0:
 	case n.redis:
 		n.seeRedis(b)
+		n.pipeline.see(int(n.fd), b)
 	case n.mysql:
 		n.seeMySQL(b)
 	case len(n.kept) > 0:
