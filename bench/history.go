@@ -8,9 +8,11 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -22,11 +24,13 @@ import (
 // It records one epoch under load, and asks once the load has ended. Every history is checked against the services' own logs.
 type historyBench struct {
 	audit
-	options profile.Options
-	paused  int
-	local   bool
+	options                 profile.Options
+	paused, failing, atOnce int
+	local                   bool
 
-	fleet *profile.Fleet
+	fleet   *profile.Fleet
+	healthy []float64 // the seconds of each ordinary history
+	telling sync.Mutex
 }
 
 func historyBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) error {
@@ -36,6 +40,8 @@ func historyBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures)
 	flags.IntVar(&b.histories, "histories", 3, "how many ordinary requests to ask about")
 	flags.IntVar(&b.wide, "wide", 1, "how many requests that fan out to 100 calls")
 	flags.IntVar(&b.paused, "paused", 1, "how many ordinary ones with a host paused")
+	flags.IntVar(&b.failing, "failing", 0, "how many more with a host paused, a recorder dead and a worker killed")
+	flags.IntVar(&b.atOnce, "at-once", 0, "how many to ask about at once, beside a replay of the whole epoch")
 	// Use this to see what workers gain. It is off because it doubles the time. See journal/history-on-workers.md.
 	flags.BoolVar(&b.local, "local", false, "ask about each request again, with --local")
 	flags.DurationVar(&b.offBy, "off-by", 0, "how much too early the engineer guesses the time of each (default: a quarter of an epoch)")
@@ -68,19 +74,37 @@ func (b *historyBench) run(ctx context.Context) error {
 			ordinary = append(ordinary, lines)
 		}
 	}
-	if len(ordinary) < b.histories+b.paused || len(wide) < b.wide {
+	if b.histories == 0 && b.failing+b.atOnce > 0 {
+		return errors.New("-failing and -at-once are compared with -histories, which must not be 0")
+	}
+	if len(ordinary) < b.histories+b.paused+b.failing+b.atOnce || len(wide) < b.wide {
 		return fmt.Errorf("there were only %d ordinary and %d wide requests to ask about; use longer epochs", len(ordinary), len(wide))
 	}
-	for _, lines := range ordinary[:b.histories] {
+	take := func(n int) (requests [][]*liveLine) {
+		requests, ordinary = ordinary[:n], ordinary[n:]
+		return requests
+	}
+	for _, lines := range take(b.histories) {
 		b.investigate(ctx, "", lines)
 	}
 	for _, lines := range wide[:b.wide] {
 		b.investigate(ctx, " of a wide request", lines)
 	}
+	healthy := math.Inf(1)
+	if len(b.healthy) > 0 {
+		healthy = median(b.healthy)
+	}
+	paused := take(b.paused)
+	if err := b.timeAtOnce(ctx, take(b.atOnce), healthy); err != nil {
+		b.fail(err)
+	}
 	agents := b.fleet.Nodes(profile.Agent)
 	agents[len(agents)/2].Signal(syscall.SIGSTOP)
-	for _, lines := range ordinary[b.histories:][:b.paused] {
+	for _, lines := range paused {
 		b.investigate(ctx, " with a host paused", lines)
+	}
+	if len(b.healthy) > 0 {
+		b.timeFailing(ctx, take(b.failing), healthy)
 	}
 	return ctx.Err()
 }
@@ -116,19 +140,26 @@ func (b *historyBench) investigate(ctx context.Context, kind string, lines []*li
 	}
 }
 
+// guessOf returns the time that the engineer gives for a request.
+func (b *historyBench) guessOf(lines []*liveLine) string {
+	return lines[0].at.Add(-cmp.Or(b.offBy, b.Epoch/4)).Format(time.RFC3339Nano)
+}
+
 func (b *historyBench) timeFirstMinute(ctx context.Context, kind, shipment string, lines []*liveLine, window string, flags []string) error {
 	var h struct {
 		history
 		Replayed int `json:"replayed_processes"`
 	}
 	listed := &firstSight{text: []byte("not yet replayed"), began: time.Now()}
-	around := lines[0].at.Add(-cmp.Or(b.offBy, b.Epoch/4)).Format(time.RFC3339Nano)
-	told, err := b.askWatching(ctx, listed, &h, append([]string{"history", shipment, "--around", around, "-o", window}, flags...)...)
+	told, err := b.askWatching(ctx, listed, &h, append([]string{"history", shipment, "--around", b.guessOf(lines), "-o", window}, flags...)...)
 	if err != nil {
 		return err
 	}
 	if err := h.check(lines); err != nil {
 		b.wrongAnswer("the history of %s %w", shipment, err)
+	}
+	if kind == "" {
+		b.healthy = append(b.healthy, told.Wall.Seconds())
 	}
 	b.figures.add("first list"+kind+", s", cmp.Or(listed.after, told.Wall).Seconds()).AtMost = 5
 	b.figures.add("history"+kind+", s", told.Wall.Seconds()).AtMost = 15

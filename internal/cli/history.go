@@ -124,6 +124,7 @@ func (a *app) coldHistory(ctx context.Context, c *catalog.Catalog, q historyQues
 		cold.Spread = fleetsearch.NewSpread(ctx, a.env.Fleetwide(), search)
 		defer cold.Spread.Close()
 		tracing.Elsewhere = func(lazy *window.Window) trace.Elsewhere { return cold.Spread.For(lazy) }
+		cold.Meanwhile = tracing.Prepare
 	}
 	h, err := cold.Run(ctx, c)
 	if err != nil {

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -39,25 +40,71 @@ func addCallers(all, more []format.ProcessID) []format.ProcessID {
 	return all
 }
 
-// Receivers returns those of each of some requests, among the segments of a plan that pass a test.
-func (m *Manifest) Receivers(ctx context.Context, requests []Relayed, counts func(*Segment) bool, source Source) ([][]Receiver, error) {
-	candidates := map[format.Hash][]*Segment{} // by log
-	var names []format.Hash
-	for _, s := range slices.DeleteFunc(m.segments(), func(s *Segment) bool { return !counts(s) }) {
-		before := s.From
+// A Candidate is a segment that may have some such deliveries, with the chunks of its log that they would be in.
+type Candidate struct {
+	Process     format.Process
+	First, Last uint64
+	From, To    int64
+	Chunks      []format.Hash
+}
+
+// Candidates returns those of some requests, among the segments of a plan that pass a test.
+func (m *Manifest) Candidates(requests []Relayed, counts func(*Segment) bool) (all []Candidate) {
+	for _, s := range m.segments() {
+		var possible []Relayed
+		for _, r := range requests {
+			if _, isCaller := slices.BinarySearch(s.Process.Callers, r.Sender); isCaller || !m.ListsCallers {
+				r.Undelivered = false // so it need not have been heard
+				possible = append(possible, r)
+			} else if r.Undelivered {
+				possible = append(possible, r)
+			}
+		}
+		if len(possible) == 0 || !counts(s) {
+			continue
+		}
+		c, before := Candidate{Process: s.Process.Process, First: s.First, Last: s.Last, From: s.From, To: s.To}, s.From
 		for _, part := range s.Logs {
 			mayHold := func(r Relayed) bool {
-				_, isCaller := slices.BinarySearch(s.Process.Callers, r.Sender)
-				wasHeard := r.Undelivered && slices.ContainsFunc(part.Heard, func(h Heard) bool { return h.Sender == r.Sender })
-				return part.To >= r.From-pairing.MaxSkew && before <= r.To && (isCaller || wasHeard || !m.ListsCallers)
+				isInTime := part.To >= r.From-pairing.MaxSkew && before <= r.To
+				return isInTime && (!r.Undelivered || slices.ContainsFunc(part.Heard, func(h Heard) bool { return h.Sender == r.Sender }))
 			}
-			if slices.ContainsFunc(requests, mayHold) {
-				if candidates[part.Chunk] == nil {
-					names = append(names, part.Chunk)
-				}
-				candidates[part.Chunk] = append(candidates[part.Chunk], s)
+			if slices.ContainsFunc(possible, mayHold) {
+				c.Chunks = append(c.Chunks, part.Chunk)
 			}
 			before = part.To
+		}
+		if len(c.Chunks) > 0 {
+			all = append(all, c)
+		}
+	}
+	return all
+}
+
+// PlanOfCandidates returns a manifest that names their chunks, by which to get a Source.
+func PlanOfCandidates(all []Candidate) *Manifest {
+	m := new(Manifest)
+	for _, c := range all {
+		s := &Segment{From: c.From}
+		for _, name := range c.Chunks {
+			s.Logs = append(s.Logs, Part{Chunk: name})
+		}
+		m.From, m.To = min(cmp.Or(m.From, c.From), c.From), max(m.To, c.To)
+		m.Processes = append(m.Processes, &Process{Process: c.Process, Segments: []*Segment{s}})
+	}
+	return m
+}
+
+// FindReceivers returns those of each of some requests.
+func FindReceivers(ctx context.Context, all []Candidate, requests []Relayed, source Source) ([][]Receiver, error) {
+	candidates := map[format.Hash][]Candidate{} // by log
+	var names []format.Hash
+	for _, c := range all {
+		for _, name := range c.Chunks {
+			if candidates[name] == nil {
+				names = append(names, name)
+			}
+			candidates[name] = append(candidates[name], c)
 		}
 	}
 	receivers := make([][]Receiver, len(requests))
@@ -83,7 +130,7 @@ func (m *Manifest) Receivers(ctx context.Context, requests []Relayed, counts fun
 }
 
 // eachDelivered reports the deliveries of some requests that a log chunk has of some segments.
-func eachDelivered(chunk []byte, segments []*Segment, requests []Relayed, each func(request int, r Receiver)) error {
+func eachDelivered(chunk []byte, segments []Candidate, requests []Relayed, each func(request int, r Receiver)) error {
 	log, err := format.ParseLog(chunk)
 	if err != nil {
 		return err

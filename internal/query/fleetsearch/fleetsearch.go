@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/query/inspect"
@@ -23,6 +24,8 @@ type Search struct {
 	Found func([]inspect.Sighting)
 	// Spread, if set, replays the processes on workers, and the window is then Imageless as a rule. It must be of the same Search.
 	Spread *Spread
+	// Meanwhile, if set, is called once a window has been searched, and while the hosts search the rest of the time.
+	Meanwhile func(context.Context, *inspect.Inspector)
 	// Doing, if set, is told as each step begins.
 	Doing func(step string)
 	// Written, if set, is told of each window that is written in the folder.
@@ -55,15 +58,23 @@ func (s Search) Run(ctx context.Context, c *catalog.Catalog) (*inspect.History, 
 		if err != nil {
 			return inspect.Stretch{}, err
 		}
+		in := inspect.New(w)
 		hosts := &inspect.HostSearch{
 			From: scanned.From, To: scanned.To, Unscanned: scanned.Unscanned, Unfinished: scanned.Unfinished, Skipped: scanned.Skipped, Moments: scanned.Moments,
 			Exactly: scanned.Located,
-			Follow:  func(leads []caches.Lead) (bool, []string, error) { return c.Follow(ctx, wider, leads) },
+			Follow: func(leads []caches.Lead) (bool, []string, error) {
+				var meanwhile sync.WaitGroup
+				defer meanwhile.Wait()
+				if s.Meanwhile != nil {
+					meanwhile.Go(func() { s.Meanwhile(ctx, in) })
+				}
+				return c.Follow(ctx, wider, leads)
+			},
 		}
 		for _, o := range scanned.Opaque {
 			hosts.Opaque = append(hosts.Opaque, inspect.Opaque(o))
 		}
-		stretch := inspect.Stretch{In: inspect.New(w), Holds: scanned.Suspects, Hosts: hosts}
+		stretch := inspect.Stretch{In: in, Holds: scanned.Suspects, Hosts: hosts}
 		if w.Imageless {
 			stretch.Finds = s.Spread.finds
 			go func() { _, _ = w.SharedPlan() }() // the traces and the stub need it, and meet any error again

@@ -57,7 +57,7 @@ func TestARedisCommandFromBeforeTheWindowDoesNotShiftItsPipeline(t *testing.T) {
 	s := newStoreScript(t)
 	reads := neverDrained(s)
 	w := s.b.Window()
-	found, _ := s.find(t, w, w.Processes[0].Segments[1:], "seat")
+	found, _ := s.find(t, w, w.Processes[0].Segments[2:], "seat") // after the first command
 	for _, read := range reads {
 		if found[read] != protocols.UnknownVerb {
 			t.Errorf("the answer to a DUMP at %d is given to %s", read, found[read])

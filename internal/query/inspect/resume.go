@@ -159,7 +159,7 @@ func (c *Wire) resume(earlier *protocols.Session, each func(*heldPassage, protoc
 	}
 	var answered []*protocols.Operation
 	for i, o := range c.start.outlines {
-		answered = append(answered, earlier.Skim(o.Outline)...)
+		answered = append(answered, earlier.Skim(o.seq, o.Outline)...)
 		isLastOfRead := i+1 == len(c.start.outlines) || c.start.outlines[i+1].seq != o.seq // TLS may show one read in several passages
 		if o.isRead && isLastOfRead && len(answered) > 0 {
 			each(&heldPassage{record: abi.Record{Kind: abi.Read, Seq: o.seq, Stream: o.stream}}, protocols.Decoded{Operations: answered})

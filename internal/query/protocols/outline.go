@@ -34,7 +34,7 @@ func (s *Session) InFlight() bool {
 }
 
 // Skim follows an Outline in the place of its bytes, and returns the operations that it answers.
-func (s *Session) Skim(o Outline) (answered []*Operation) {
+func (s *Session) Skim(event uint64, o Outline) (answered []*Operation) {
 	r, ok := s.decoder.(*redis)
 	if !ok {
 		return nil
@@ -43,6 +43,7 @@ func (s *Session) Skim(o Outline) (answered []*Operation) {
 		r.pending = append(r.pending, &redisCommand{Operation: &Operation{Protocol: Redis, Verb: verb, doubt: r.doubt}})
 	}
 	for range min(o.answers, len(r.pending)) {
+		r.pending[0].Reads = append(r.pending[0].Reads, event)
 		answered, r.pending = append(answered, r.pending[0].Operation), r.pending[1:]
 	}
 	return answered

@@ -26,6 +26,8 @@ import (
 type Elsewhere interface {
 	// Heard returns what Listen gave for each of some segments of a window.
 	Heard(ctx context.Context, w *window.Window, segments []*window.Segment) ([][]byte, error)
+	// Receivers is window.FindReceivers.
+	Receivers(context.Context, []window.Candidate, []window.Relayed) ([][]window.Receiver, error)
 	// HasSearched reports whether a search has replayed a segment, so that Heard is quick.
 	HasSearched(*window.Segment) bool
 }

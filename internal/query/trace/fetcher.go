@@ -50,6 +50,20 @@ func (f Fetcher) Sharing(q *inspect.Search) Fetcher {
 	return f
 }
 
+// connect gives the tracer of an Imageless window its Elsewhere, and loads what a shared search has replayed there.
+func (f Fetcher) connect(ctx context.Context, t *Tracer, lazy *window.Window) error {
+	if !t.in.Imageless || f.Elsewhere == nil {
+		return nil
+	}
+	t.elsewhere = f.Elsewhere(lazy)
+	return t.Load(ctx, replay.Options{Only: func(s *window.Segment) bool { return f.shared != nil && t.isUnread(s) && t.elsewhere.HasSearched(s) }})
+}
+
+// Prepare does ahead of Story what can be done once a lazy window has been searched. The Fetcher must be Sharing that search.
+func (f Fetcher) Prepare(ctx context.Context, in *inspect.Inspector) {
+	_ = f.connect(ctx, f.shared.of(in), in.Window) // Story meets any error again
+}
+
 // Ask calls ask with a Tracer of w, which is lazy or one of its extensions. It fetches those of the traces' needs
 // that pass a test, if any can be fetched, and asks again. It returns the window that was asked last.
 func (f Fetcher) Ask(ctx context.Context, lazy, w *window.Window, fetches func(Need) bool, ask func(*Tracer) error) (*inspect.Inspector, error) {
@@ -60,21 +74,15 @@ func (f Fetcher) Ask(ctx context.Context, lazy, w *window.Window, fetches func(N
 	for {
 		tracer := latest.of(inspect.New(w))
 		tracer.Progress, tracer.Whole, tracer.receivers = f.Progress, logs, known
-		if w.Imageless && f.Elsewhere != nil {
-			tracer.elsewhere = f.Elsewhere(lazy)
-			isShared := func(s *window.Segment) bool {
-				return f.shared != nil && tracer.isUnread(s) && tracer.elsewhere.HasSearched(s)
-			}
-			if err := tracer.Load(ctx, replay.Options{Only: isShared}); err != nil {
-				return nil, err
-			}
+		if err := f.connect(ctx, tracer, lazy); err != nil {
+			return nil, err
 		}
 		in, answer := tracer.in, ask(tracer)
 		if !w.IsLazy() || f.Extend == nil || ctx.Err() != nil {
 			return in, answer
 		}
 		if len(tracer.relayed) > 0 && f.Source != nil {
-			if err := known.find(ctx, f, lazy, slices.Collect(maps.Keys(tracer.relayed))); err != nil {
+			if err := known.find(ctx, f, tracer.elsewhere, lazy, slices.Collect(maps.Keys(tracer.relayed))); err != nil {
 				return nil, err
 			}
 			clear(tracer.relayed)

@@ -36,12 +36,18 @@ func loadReceivers(lazy *window.Window) receivers {
 }
 
 // find adds those of some requests.
-func (all receivers) find(ctx context.Context, f Fetcher, lazy *window.Window, requests []window.Relayed) error {
+func (all receivers) find(ctx context.Context, f Fetcher, elsewhere Elsewhere, lazy *window.Window, requests []window.Relayed) error {
 	plan, err := lazy.SharedPlan()
 	if err != nil {
 		return err
 	}
-	found, err := plan.Receivers(ctx, requests, func(s *window.Segment) bool { return !lazy.Holds(s) }, f.Source(lazy, plan))
+	var found [][]window.Receiver
+	candidates := plan.Candidates(requests, func(s *window.Segment) bool { return lazy.Process(s.Process.ID) == nil || !lazy.Holds(s) })
+	if elsewhere != nil {
+		found, err = elsewhere.Receivers(ctx, candidates, requests)
+	} else {
+		found, err = window.FindReceivers(ctx, candidates, requests, f.Source(lazy, plan))
+	}
 	if err != nil {
 		return err
 	}
