@@ -42,8 +42,16 @@ func (v *Verdict) Accounts(to int64) map[hostid.ID]Account {
 	return accounts
 }
 
-// LastRead returns the end of the latest run that began by an instant. A sender that such a run names had been born by then.
-func (v *Verdict) LastRead(to int64) int64 {
+// HasAllPromises reports whether the evidence has every promise that is stored, from its horizon through an instant.
+func (v *Verdict) HasAllPromises(to int64) bool {
+	return len(v.skips) == 0 && !slices.ContainsFunc(v.hosts, func(h *host) bool {
+		n := len(h.summaries)
+		return h.stored >= v.horizon && h.members[0].Since < to && (n == 0 || h.summaries[n-1].Time < min(to, h.stored))
+	})
+}
+
+// SendersBy returns the time that hosts must have promised for an unknown sender to be none of theirs, if a run that began by an instant names it.
+func (v *Verdict) SendersBy(to int64) int64 {
 	last := to
 	for _, s := range v.segments {
 		for _, r := range s.runs {
@@ -52,5 +60,5 @@ func (v *Verdict) LastRead(to int64) int64 {
 			}
 		}
 	}
-	return last
+	return last + addressReach
 }
