@@ -9,7 +9,7 @@
 | A task for each segment, in its own cluster | Images and frames cross no long link, which saves about 2.5 s of 10. All workers' cores serve one history. | Links, stamps and `order_uncertain` come from all the story's logs together, and those hold the payloads that passed NAT or a proxy. So one machine needs the logs in any case, with each segment's notes and the binary's types. The search would run on stamps that are not yet corrected, and so be a second search to keep equal to `find`. |
 | **The whole history on one worker** | It is the same code, so the answers are equal by construction, and a later `state` finds everything in one place. | The story's data comes to the engineer's own cluster. One history has one worker's cores. |
 
-I chose the second. A story of 100 processes is about 160 s of CPU, or 3 s on a worker of 64 cores, so I expected more workers to gain little. With workers of 8 cores, [that was wrong](history-speed.md#on-real-machines). The first is still the way to keep memories in their regions, and needs each epoch's order to be stored first. It was not built.
+I chose the second. A story of 100 processes is about 160 s of CPU, or 3 s on a worker of 64 cores, so I expected more workers to gain little. With workers of 8 cores, [that was wrong](history-speed.md#on-real-machines). A history is now [a task for each process](history-in-tasks.md).
 
 ## The stub
 
