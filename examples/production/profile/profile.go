@@ -82,6 +82,7 @@ type Fleet struct {
 	network             network
 	engineer, customers *machine
 	postgres            string // the folder of its programs
+	hasInventories      bool   // 0.7 has none
 	supervisors         sync.WaitGroup
 
 	mu       sync.Mutex
@@ -114,6 +115,7 @@ func Start(ctx context.Context, o Options) (f *Fleet, err error) {
 	o.Groups, o.Team = cmp.Or(o.Groups, 1), cmp.Or(o.Team, new(Team))
 	f = &Fleet{Options: o}
 	f.Engineer = Engineer{Program: o.Programs.Reprise(), Config: f.path("config.yaml"), Scratch: f.path("scratch.yaml")}
+	f.hasInventories = o.Build != Stock && f.Has(ctx, "agent", "--inventory")
 	if o.Build == Stock || !describes(ctx, f.Program, "worker", "--cluster") {
 		f.Workers = 0
 	}

@@ -3,6 +3,7 @@ package profile
 import (
 	"context"
 	"path/filepath"
+	"slices"
 
 	"reprise.dev/reprise/test/harness"
 )
@@ -33,10 +34,14 @@ func (p Programs) Path(b Build) string { return p.path(string(b)) }
 func (p Programs) Build(ctx context.Context, root string) error {
 	plain := filepath.Join(root, "examples/larkspur")
 	source := filepath.Join(plain, "production")
+	recorded := []string{source, p.Reprise(), "build", "-trimpath"}
+	if describes(ctx, p.Reprise(), "build", "-level") { // 0.7 has no levels
+		recorded = slices.Clip(append(recorded, "-level=exact"))
+	}
 	return harness.Build(ctx,
 		[]string{plain, "go", "build", "-trimpath", "-o", string(p), "./cmd/larkspur-load", "./cmd/larkspur-topology"},
 		[]string{source, "go", "build", "-trimpath", "-o", p.Path(Stock), "."},
-		[]string{source, p.Reprise(), "build", "-trimpath", "-level=exact", "-o", p.Path(V1), "."},
-		[]string{source, p.Reprise(), "build", "-trimpath", "-level=exact", "-o", p.Path(V2), "-ldflags", "-X main.version=v2", "."},
-		[]string{source, p.Reprise(), "build", "-trimpath", "-level=exact", "-o", p.Path(Fixed), "-ldflags", "-X main.version=fixed", "."})
+		append(recorded, "-o", p.Path(V1), "."),
+		append(recorded, "-o", p.Path(V2), "-ldflags", "-X main.version=v2", "."),
+		append(recorded, "-o", p.Path(Fixed), "-ldflags", "-X main.version=fixed", "."))
 }
