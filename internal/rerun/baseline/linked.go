@@ -173,7 +173,7 @@ func (st *student) noteRequest(r *abi.Record) {
 		return
 	}
 	o := st.opening(r)
-	request := Request{Seq: r.Seq, Method: string(r.Data), Place: PlaceOf(r, o), Headed: r.Flags&abi.Headed != 0}
+	request := Request{Seq: r.Seq, Time: r.Time, Method: string(r.Data), Place: PlaceOf(r, o), Headed: r.Flags&abi.Headed != 0}
 	if r.Kind == abi.Deliver {
 		request.Sender, _ = st.links.Cause(st.segment, r)
 	}

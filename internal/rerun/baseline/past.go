@@ -222,6 +222,7 @@ type Opening struct {
 // A Request is the Send or the Deliver of an RPC's request.
 type Request struct {
 	Seq    uint64
+	Time   int64
 	Method string
 	Place  Place
 	Headed bool // it has a tag in its header

@@ -39,17 +39,18 @@ type ask struct {
 
 // A talk is one connection with the outside.
 type talk struct {
-	socket  *socket
-	with    *outsider // nil for a client, which is known only by this connection
-	script  *baseline.Opening
-	next    int                // the script's first exchange that has not begun
-	current *baseline.Exchange // one that still lacks some of its asks
-	asked   int
-	differs bool   // a client has been told something that it was not told live
-	said    int    // how many writes it has been sent
-	reached uint64 // the recorded event up to which the process has read it
-	randoms []baseline.Input
-	peers   []*process // the recorded processes that may be at the other end after all; see findUntagged
+	socket    *socket
+	with      *outsider // nil for a client, which is known only by this connection
+	script    *baseline.Opening
+	next      int                // the script's first exchange that has not begun
+	current   *baseline.Exchange // one that still lacks some of its asks
+	asked     int
+	differs   bool   // a client has been told something that it was not told live
+	said      int    // how many writes it has been sent
+	reached   uint64 // the recorded event up to which the process has read it
+	randoms   []baseline.Input
+	peers     []*process // the recorded processes that may be at the other end after all; see findUntagged
+	peersFrom []int64    // for each; see addPeerFrom
 
 	// For flow control: the bytes that it has been sent, those that it had been sent live before its first
 	// exchanges that are counted, and those that it has sent since it was last owed none.

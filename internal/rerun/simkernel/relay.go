@@ -288,21 +288,29 @@ func (w *World) findRelays() {
 		digest uint32
 	}
 	accounted := w.accountedSends()
-	senders := map[message][]*talk{}
-	note := func(m message, t *talk) {
-		if all := senders[m]; len(all) == 0 || all[len(all)-1] != t {
-			senders[m] = append(all, t)
+	type sender struct {
+		*talk
+		from int64
+	}
+	senders := map[message][]sender{}
+	note := func(m message, t *talk, from int64) {
+		if all := senders[m]; len(all) == 0 || all[len(all)-1].talk != t {
+			senders[m] = append(all, sender{t, from})
 		}
 	}
 	w.eachTalk(func(t *talk) {
 		for _, r := range t.script.Requests {
-			if t.with != nil && !accounted[sendID{uint64(t.socket.owner.Process.ID), r.Seq}] {
-				note(message{method: lastElement(r.Method)}, t)
+			switch {
+			case t.with == nil || accounted[sendID{uint64(t.socket.owner.Process.ID), r.Seq}]:
+			case t.with.proxy != nil: // the model passes its requests on, and every earlier one is accounted for
+				note(message{method: lastElement(r.Method)}, t, r.Time)
+			default:
+				note(message{method: lastElement(r.Method)}, t, 0)
 			}
 		}
 		for _, x := range t.script.Exchanges {
 			if t.with != nil && len(t.script.Requests) == 0 && len(x.Asks) > 0 && x.Asks[0].Result >= telling {
-				note(message{size: x.Asks[0].Result, digest: x.Asks[0].Digest}, t)
+				note(message{size: x.Asks[0].Result, digest: x.Asks[0].Digest}, t, 0)
 			}
 		}
 	})
@@ -321,8 +329,8 @@ func (w *World) findRelays() {
 		for _, m := range slices.Compact(got) {
 			for _, sender := range senders[m] {
 				if p := sender.socket.owner; t.with == nil && p != t.socket.owner {
-					sender.addPeer(t.socket.owner)
-					t.addPeer(p)
+					sender.addPeerFrom(t.socket.owner, sender.from)
+					t.addPeerFrom(p, sender.from)
 				}
 			}
 		}

@@ -80,9 +80,14 @@ func listenerOf(o *baseline.Opening) *baseline.Opening {
 	return nil
 }
 
-func (t *talk) addPeer(p *process) {
-	if !slices.Contains(t.peers, p) {
-		t.peers = append(t.peers, p)
+func (t *talk) addPeer(p *process) { t.addPeerFrom(p, 0) }
+
+// addPeerFrom is for a process of which nothing that is read before a time can have come.
+func (t *talk) addPeerFrom(p *process, from int64) {
+	if i := slices.Index(t.peers, p); i >= 0 {
+		t.peersFrom[i] = min(t.peersFrom[i], from)
+	} else {
+		t.peers, t.peersFrom = append(t.peers, p), append(t.peersFrom, from)
 	}
 }
 
@@ -94,8 +99,8 @@ func (t *talk) doubtUntagged() {
 	}
 	seq, now := p.seq, p.last.Time
 	p.deferredOp(now, func() {
-		for _, peer := range t.peers {
-			if peer.leftLog && peer.departure.Time.UnixMicro() <= now {
+		for i, peer := range t.peers {
+			if peer.leftLog && t.peersFrom[i] <= now && peer.departure.Time.UnixMicro() <= now {
 				p.doubt(seq, peer.Process.Name, "their connection had no tags, or passed through a proxy that is not modelled, so it was read as in the recording, whatever that process wrote in the rerun, and whenever")
 			}
 		}
