@@ -257,10 +257,13 @@ func TestAProcessAtTheMessagesLevelIsAnOutsidePeer(t *testing.T) {
 			return len(spans) > 0 && (spans[len(spans)-1].State == "sealed") == (mode == "auto")
 		})
 	}
-	var early, seat, order string
+	var early, reserved, seat, order string
 	window := f.recordCalmly(aftermath, func() {
 		setMode("auto")
 		early = f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: near}, true)
+		reserved = fresh("seat")
+		f.call("POST", till, "/reserve?who=alice&seat="+reserved)
+		time.Sleep(time.Second)
 		setMode("messages")
 		seat = f.stage(race{path: "/memory", ports: [2]int{desk, desk}, gap: near}, true)
 		order = f.pay("order", "", false)
@@ -269,6 +272,8 @@ func TestAProcessAtTheMessagesLevelIsAnOutsidePeer(t *testing.T) {
 	// The ledger has no part in these stories, whether it falls back before the change or after it.
 	f.expect(window, f.delivery(window, "desk", "second-"+early), cure, doubleBooking, early, "cured", "")
 	f.expect(window, f.delivery(window, "desk", "second-"+seat), cure, doubleBooking, seat, "cured", "")
+	// It has a part in these. The first is over before it falls back.
+	f.expect(window, f.delivery(window, "till", "seat="+reserved), "300ms", "alice won", reserved, "persists", "has a gap")
 	f.expect(window, f.delivery(window, "till", "order="+order), "300ms", doubleCharge, order, "inconclusive", "guess")
 	if _, stderr, code := f.run("rerun", window, "--delay", f.delivery(window, "ledger", "order="+order).ID+"=1s", "-o", "never"); code != 1 || !strings.Contains(stderr, "not recorded exactly") {
 		t.Errorf("a delay in the ledger itself exits %d: %s", code, stderr)

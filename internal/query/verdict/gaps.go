@@ -14,7 +14,7 @@ import (
 
 // A process that is lost, or falls to the messages level, at any time of a rerun is not run at all, so its peers guess from the change on.
 // Yet the story may be over by then, and later guesses count for nothing. So such a rerun is made again, up to that gap.
-// Invariant: the verdict is that of the short run, and stands only if the long one has the same story and the same outcome.
+// Invariant: the verdict is that of the short run, and stands only if the long one has the same outcome. For a cure, it must have the same story too.
 
 // An utterance is something that a process said of the story.
 type utterance struct {
@@ -49,7 +49,8 @@ func (r *Rerunner) judgeBeforeGap(ctx context.Context, change rerun.Change, long
 	}
 	gap := slices.MinFunc(gaps, func(a, b window.Gap) int { return a.From.Compare(b.From) })
 	ends := gap.From.UnixMicro() - rerun.ModelError.Microseconds()
-	if ends <= change.At || slices.ContainsFunc(long.said, func(u utterance) bool { return u.time >= ends }) {
+	isCure := long.Observed == Cured
+	if ends <= change.At || isCure && slices.ContainsFunc(long.said, func(u utterance) bool { return u.time >= ends }) {
 		return long, nil
 	}
 	dir, err := r.folderBesideOutput(".shorter-")
@@ -61,10 +62,12 @@ func (r *Rerunner) judgeBeforeGap(ctx context.Context, change rerun.Change, long
 	shorter.Output, shorter.For = dir, microseconds(ends-change.At)
 	short, err := shorter.judge(ctx, change, true)
 	isSame := func(a, b utterance) bool { return a.process == b.process && a.wording == b.wording }
-	if err != nil || short.Verdict != long.Observed || !slices.EqualFunc(short.said, long.said, isSame) {
+	if err != nil || short.Verdict != long.Observed || isCure && !slices.EqualFunc(short.said, long.said, isSame) {
 		return long, err
 	}
-	short.Reason += fmt.Sprintf(" The rerun ends %v after the change, where the record of %s has a gap. One that goes on without that has the same story, and no more of it.",
-		length(ends-change.At), gap.Whose())
+	short.Reason += fmt.Sprintf(" The rerun ends %v after the change, where the record of %s has a gap.", length(ends-change.At), gap.Whose())
+	if isCure {
+		short.Reason += " One that goes on without that has the same story, and no more of it."
+	}
 	return short, cmp.Or(os.RemoveAll(r.Output), os.Rename(dir, r.Output))
 }

@@ -187,6 +187,19 @@ func TestAWriteInsideASlowStatementIsAGuess(t *testing.T) {
 	}
 }
 
+func TestADistantClientsRequestsAreNotSlow(t *testing.T) {
+	const roundTrip = 80_000
+	for reads, want := range map[int64]int64{2: 0, 20: roundTrip} {
+		var requests []*engine.Request
+		for i := range reads {
+			requests = append(requests, request("get", 10+i, 10+i+roundTrip, 0))
+		}
+		if got := rehearsed(t, requests...).findRoundTrips()[requests[0].Conn.Process]; got != want {
+			t.Errorf("%d reads of that length show a round trip of %d µs", reads, got)
+		}
+	}
+}
+
 // The stall may have begun at any time after the first request's answer.
 func TestAShortMoveTowardsAStallIsAGuess(t *testing.T) {
 	quick := request("get", 10, 20, 0)
