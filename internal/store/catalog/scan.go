@@ -110,6 +110,18 @@ func (sc *scanner) hosts(from, to int64) []hostid.ID {
 	return slices.DeleteFunc(slices.Collect(maps.Keys(sc.members(from, to))), func(host hostid.ID) bool { return sc.failure(host) != "" })
 }
 
+// lacksFailedHost reports whether some host that has not answered is still awaited by its cluster's cut at a time.
+func (sc *scanner) lacksFailedHost(at int64) bool {
+	for _, m := range sc.manifests {
+		for _, member := range m.Roster.Members {
+			if member.Until == 0 && member.Since < at && m.Stored[member.Host] < at && sc.failure(hostid.ID{Cluster: m.Cluster, Name: member.Host}) != "" {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (sc *scanner) hasFailures() bool {
 	sc.mu.Lock()
 	defer sc.mu.Unlock()

@@ -127,6 +127,9 @@ func (c *Catalog) isCheapToReplay(ctx context.Context, w *Widening) bool {
 	if w.density*float64(w.limit.To-w.limit.From) > float64(w.SpareEvents) { // so a large fleet's time is not even planned
 		return false
 	}
+	if w.scanner.lacksFailedHost(min(w.limit.To, w.now-usualLag.Microseconds())) { // a plan would only wait for it
+		return false
+	}
 	m, _, err := c.plan(ctx, Request{Span: between(w.limit.From, w.limit.To), Partial: true, needsProcess: true, reportsNoSeal: true, outOfTime: true})
 	if errors.Is(err, errIdle) {
 		w.swept.unscanned = nil
