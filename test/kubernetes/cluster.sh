@@ -8,6 +8,9 @@
 #   cluster.sh add-node N              N is from 1 to 9; the node starts with the images in FOLDER/images/*.tar
 #   cluster.sh destroy-node N          cuts its link, and then kills it
 #   cluster.sh on-node N COMMAND...
+#   cluster.sh add-cluster             starts another, with three nodes; its kubeconfig is /run/cluster$CLUSTER/pki/kubeconfig
+#
+# Those act on the cluster whose number is in CLUSTER: 0, which is the default, 1 or 2. Node N of a later one is named node$CLUSTER$N.
 #
 # The nodes meet at a bridge in a network namespace with no link to the machine's. Their files are on a tmpfs that only
 # the cluster's mount namespace has, and their cgroups are children of the caller's.
@@ -16,9 +19,16 @@ set -euo pipefail
 SELF=$(realpath "$0")
 PROGRAMS=${KUBERNETES_BIN:-/opt/kubernetes/bin}
 CONTROLLERS=(cpu cpuacct cpuset memory devices freezer blkio pids)
-STATE=/run/cluster
-CONTROL=10.0.0.1 # node N is 10.0.0.1N, its pods are 10.244.N.0/24, and Services are 10.96.0.0/16
-DNS=10.96.0.10
+export CLUSTER=${CLUSTER:-0}
+SUFFIX=${CLUSTER#0}
+STATE=/run/cluster$SUFFIX
+CGROUP_LIST=/run/cluster/cgroups
+NODE=node$SUFFIX
+NODES=10.0.$CLUSTER # node N is $NODES.1N
+PODS=10.$((244 + CLUSTER)) # its pods are $PODS.N.0/24
+SERVICES=10.$((96 + CLUSTER))
+CONTROL=$NODES.1
+DNS=$SERVICES.0.10
 
 die() { echo "cluster.sh: $*" >&2; exit 1; }
 
@@ -32,7 +42,7 @@ await() { # WHAT COMMAND...
 
 start() { "${@:2}" </dev/null &>>"$LOGS/$1" & } # LOG COMMAND...
 cores() { sed -n 's/^Cpus_allowed_list:\t//p' /proc/self/status; }
-inside() { [[ -e $STATE/cgroups ]] || die "this works only inside a cluster"; }
+inside() { [[ -e $CGROUP_LIST ]] || die "this works only inside a cluster"; }
 
 # ---- Outside the namespaces
 
@@ -75,7 +85,7 @@ cmd_clean() {
 
 join_cgroups() { # PATH PID
 	local top
-	for top in $(cat $STATE/cgroups); do
+	for top in $(cat $CGROUP_LIST); do
 		mkdir -p "$top/$1"
 		echo "$2" >"$top/$1/cgroup.procs"
 	done
@@ -84,18 +94,26 @@ join_cgroups() { # PATH PID
 cmd_control() {
 	[[ $PPID == 1 && -z $(ip -o link | grep -v ' lo:') ]] || die "only run calls this"
 	mount -t tmpfs run /run
-	mkdir -p $STATE/{logs,pki,volumes}
-	echo "$CGROUPS" >$STATE/cgroups
+	mkdir $STATE
+	echo "$CGROUPS" >$CGROUP_LIST
 	join_cgroups control $$
 	echo "nameserver $CONTROL" >$STATE/resolv.conf
 	mount --bind $STATE/resolv.conf /etc/resolv.conf
 	export PATH=$PATH:$PROGRAMS KUBECONFIG=$STATE/pki/kubeconfig KUBECACHEDIR=$STATE/cache
 	unset {http,https,all}_proxy {HTTP,HTTPS,ALL}_PROXY
+	ip link set lo up
+	cmd_add-cluster
+	"$@"
+}
+
+cmd_add-cluster() {
+	inside
+	export KUBECONFIG=$STATE/pki/kubeconfig
+	mkdir -p $STATE/{logs,pki,volumes}
 	ip -batch - <<-END
-		link set lo up
-		link add switch address 02:00:00:00:00:01 type bridge
-		address add $CONTROL/24 dev switch
-		link set switch up
+		link add switch$SUFFIX address 02:00:00:00:0$CLUSTER:01 type bridge
+		address add $CONTROL/24 dev switch$SUFFIX
+		link set switch$SUFFIX up
 	END
 	(cd $STATE && start_control_plane)
 	local n adding=()
@@ -105,13 +123,12 @@ cmd_control() {
 	done
 	cluster_objects | kubectl apply -f - >/dev/null
 	for n in "${adding[@]}"; do wait "$n"; done
-	"$@"
 }
 
 start_control_plane() {
-	local LOGS=$STATE/logs token
+	local LOGS=$STATE/logs etcd=http://127.0.0.$((CLUSTER + 1)) token
 	token=$(openssl rand -hex 16)
-	openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=kube -addext "subjectAltName=IP:$CONTROL,IP:10.96.0.1" \
+	openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=kube -addext "subjectAltName=IP:$CONTROL,IP:$SERVICES.0.1" \
 		-keyout pki/key -out pki/crt 2>/dev/null
 	echo "$token,admin,admin,system:masters" >pki/tokens
 	install -m 600 /dev/stdin pki/kubeconfig <<-END
@@ -122,10 +139,10 @@ start_control_plane() {
 		contexts: [{name: kube, context: {cluster: kube, user: admin}}]
 		current-context: kube
 	END
-	start etcd "$PROGRAMS/etcd" --data-dir etcd --listen-client-urls http://127.0.0.1:2379 --advertise-client-urls http://127.0.0.1:2379
+	start etcd "$PROGRAMS/etcd" --data-dir etcd --listen-client-urls $etcd:2379 --advertise-client-urls $etcd:2379 --listen-peer-urls $etcd:2380
 	# With aggregator routing, it reaches a webhook at a pod's address, and so needs no kube-proxy.
-	start kube-apiserver kube-apiserver --etcd-servers http://127.0.0.1:2379 --advertise-address $CONTROL \
-		--service-cluster-ip-range 10.96.0.0/16 --tls-cert-file pki/crt --tls-private-key-file pki/key \
+	start kube-apiserver kube-apiserver --etcd-servers $etcd:2379 --bind-address $CONTROL --advertise-address $CONTROL \
+		--service-cluster-ip-range $SERVICES.0.0/16 --tls-cert-file pki/crt --tls-private-key-file pki/key \
 		--token-auth-file pki/tokens --authorization-mode RBAC --enable-aggregator-routing \
 		--service-account-issuer https://kubernetes.default.svc --service-account-key-file pki/key \
 		--service-account-signing-key-file pki/key --kubelet-preferred-address-types InternalIP
@@ -140,7 +157,7 @@ start_control_plane() {
 serve_dns() {
 	touch hosts
 	dnsmasq --keep-in-foreground --conf-file=/dev/null --pid-file= --user=root --no-resolv --no-hosts \
-		--local=/#/ --addn-hosts="$PWD/hosts" --log-facility=- &
+		--bind-interfaces --listen-address $CONTROL --local=/#/ --addn-hosts="$PWD/hosts" --log-facility=- &
 	local server=$!
 	while sleep 1; do
 		kubectl get endpointslices --all-namespaces --watch -o name | while read -r; do
@@ -171,7 +188,7 @@ cluster_objects() {
 		 metadata: {name: disks, annotations: {storageclass.kubernetes.io/is-default-class: "true"}}}
 	END
 	local v
-	for v in 1 2 3; do
+	for v in 1 2 3 4; do
 		mkdir -m 777 $STATE/volumes/$v
 		cat <<-END
 			---
@@ -184,29 +201,29 @@ cluster_objects() {
 cmd_add-node() {
 	inside
 	local n=$1 LOGS=$STATE/logs m
-	flock $STATE ip netns add "node$n"
-	ip link add "node$n" master switch up type veth peer name eth0 netns "node$n"
-	ip route add "10.244.$n.0/24" via "10.0.0.1$n"
+	flock $STATE ip netns add "$NODE$n"
+	ip link add "$NODE$n" master "switch$SUFFIX" up type veth peer name eth0 netns "$NODE$n"
+	ip route add "$PODS.$n.0/24" via "$NODES.1$n"
 	{
 		echo "link set lo up"
 		echo "link set eth0 up"
-		echo "address add 10.0.0.1$n/24 dev eth0"
+		echo "address add $NODES.1$n/24 dev eth0"
 		echo "route add default via $CONTROL"
-		for m in {1..9}; do ((m == n)) || echo "route add 10.244.$m.0/24 via 10.0.0.1$m"; done
-	} | ip -n "node$n" -batch -
-	start "node$n" nsenter --net="/run/netns/node$n" unshare --mount --pid --uts --ipc --fork "$SELF" node "$n"
-	await "node$n" kubectl wait --for condition=Ready "node/node$n"
+		for m in {1..9}; do ((m == n)) || echo "route add $PODS.$m.0/24 via $NODES.1$m"; done
+	} | ip -n "$NODE$n" -batch -
+	start "$NODE$n" nsenter --net="/run/netns/$NODE$n" unshare --mount --pid --uts --ipc --fork "$SELF" node "$n"
+	await "$NODE$n" kubectl wait --for condition=Ready "node/$NODE$n"
 }
 
 cmd_destroy-node() {
 	inside
-	ip link set "node$1" down
-	kill -KILL "$(cat "$STATE/node$1.pid")"
+	ip link set "$NODE$1" down
+	kill -KILL "$(cat "$STATE/$NODE$1.pid")"
 }
 
 cmd_on-node() {
 	inside
-	nsenter --target "$(cat "$STATE/node$1.pid")" --all -- "${@:2}"
+	nsenter --target "$(cat "$STATE/$NODE$1.pid")" --all -- "${@:2}"
 }
 
 # ---- On a node
@@ -214,18 +231,18 @@ cmd_on-node() {
 # Gives a node a root folder, a /dev/shm and a cgroup tree of its own. It borrows this machine's /usr, read-only.
 cmd_node() {
 	[[ $$ == 1 ]] || die "only add-node calls this"
-	local root=$STATE/node$1 f pid
+	local root=$STATE/$NODE$1 f pid
 	read -r pid _ </proc/self/stat # /proc is still the control plane's
 	echo "$pid" >"$root.pid"
-	hostname "node$1"
-	join_cgroups "node$1" 1
+	hostname "$NODE$1"
+	join_cgroups "$NODE$1" 1
 	mkdir -p "$root"/{usr,dev,proc,sys,run,tmp,root,old,volumes,etc/cni/net.d,var/{lib,log},kube/{bin,pki,images}}
 	mount --bind "$root" "$root"
 	cd "$root"
 	ln -s usr/{bin,sbin,lib,lib64} .
 	ln -s ../run var/run
 	cp -a /etc/{alternatives,passwd,group,protocols,os-release} etc
-	echo "127.0.0.1 localhost node$1" >etc/hosts
+	echo "127.0.0.1 localhost $NODE$1" >etc/hosts
 	echo "nameserver $CONTROL" >etc/resolv.conf
 	openssl rand -hex 16 >etc/machine-id
 	cp "$SELF" kube/cluster.sh
@@ -251,11 +268,11 @@ cmd_node() {
 	pivot_root . old
 	umount --lazy /old
 	mount --make-rshared /
-	exec env -i PATH=/usr/sbin:/usr/bin:/kube/bin unshare --cgroup catatonit -- /kube/cluster.sh boot "$1"
+	exec env -i CLUSTER=$CLUSTER PATH=/usr/sbin:/usr/bin:/kube/bin unshare --cgroup catatonit -- /kube/cluster.sh boot "$1"
 }
 
 cmd_boot() {
-	[[ $PPID == 1 && $(hostname) == "node$1" ]] || die "only add-node calls this"
+	[[ $PPID == 1 && $(hostname) == "$NODE$1" ]] || die "only add-node calls this"
 	local c image LOGS=/var/log
 	mount -t tmpfs cgroup /sys/fs/cgroup
 	for c in "${CONTROLLERS[@]}"; do
@@ -268,7 +285,7 @@ cmd_boot() {
 
 	cat >/etc/cni/net.d/pods.conflist <<-END
 		{"cniVersion": "1.0.0", "name": "pods", "plugins": [{"type": "bridge", "isDefaultGateway": true, "hairpinMode": true,
-		 "ipam": {"type": "host-local", "subnet": "10.244.$1.0/24"}}]}
+		 "ipam": {"type": "host-local", "subnet": "$PODS.$1.0/24"}}]}
 	END
 	cat >/kube/containerd.toml <<-END
 		version = 2
@@ -295,8 +312,8 @@ cmd_boot() {
 	start containerd containerd --config /kube/containerd.toml
 	await containerd test -S /run/containerd/containerd.sock
 	for image in /kube/images/*.tar; do ctr -n k8s.io images import "$image"; done
-	start kubelet kubelet --config /kube/kubelet.yaml --kubeconfig /kube/pki/kubeconfig --node-ip "10.0.0.1$1"
-	start kube-proxy kube-proxy --kubeconfig /kube/pki/kubeconfig --proxy-mode iptables --cluster-cidr 10.244.0.0/16 \
+	start kubelet kubelet --config /kube/kubelet.yaml --kubeconfig /kube/pki/kubeconfig --node-ip "$NODES.1$1"
+	start kube-proxy kube-proxy --kubeconfig /kube/pki/kubeconfig --proxy-mode iptables --cluster-cidr $PODS.0.0/16 \
 		--conntrack-max-per-core 0 --oom-score-adj 0
 	wait
 }

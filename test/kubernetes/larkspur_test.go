@@ -22,6 +22,8 @@ type workload struct {
 	Command []string
 	Label   string // the value of reprise.dev/record, if any
 	Node    string // the only one that it may run on, if any
+	// ClusterIP is its Service's, if that is fixed.
+	ClusterIP string
 }
 
 const port = "7000"
@@ -31,7 +33,7 @@ var workloadManifests = template.Must(template.New("").Parse(`
 apiVersion: v1
 kind: Service
 metadata: {name: {{.Name}}, namespace: larkspur}
-spec: {selector: {app: {{.Name}}}, ports: [{port: 7000}]}
+spec: {clusterIP: "{{.ClusterIP}}", selector: {app: {{.Name}}}, ports: [{port: 7000}]}
 ---
 apiVersion: apps/v1
 kind: Deployment
