@@ -48,7 +48,7 @@ func inCluster(t *testing.T, body func(*cluster)) {
 	if err := build(work); err != nil {
 		t.Fatal(err)
 	}
-	again := exec.Command("./cluster.sh", "run", work, os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$", fmt.Sprint("-hold=", *hold))
+	again := exec.Command("./cluster.sh", "run", work, os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$", fmt.Sprint("-hold=", *hold), fmt.Sprint("-three-clusters=", *threeClusters))
 	again.Env = append(os.Environ(), insideVariable+"="+work, "TMPDIR="+work, "XDG_CACHE_HOME="+work, "REPRISE_CONFIG="+filepath.Join(work, "config.yaml"))
 	again.Dir, again.Stdout, again.Stderr = work, t.Output(), t.Output()
 	again.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

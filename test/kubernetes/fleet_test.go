@@ -5,6 +5,7 @@ package kubernetes
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"flag"
 	"fmt"
 	"net/http"
@@ -254,7 +255,12 @@ func (c *cluster) goFromAnAlertToItsCause() {
 		return said
 	}
 	investigation := decode[struct{ ID string }](c, laptop("investigation", "open", "--alert", "DoubleBooking", "--around", stamp(fired), "--json"))[0].ID
-	laptop("history", shipment, "--around", stamp(fired), "--investigation", investigation, "-o", c.file("story"))
+	c.await(func() error { // a history does without a cluster that is slow to answer, and says so
+		if said := laptop("history", shipment, "--around", stamp(fired), "--investigation", investigation, "-o", c.file("story")); strings.Contains(said, "window lacks") {
+			return errors.New("the history is partial")
+		}
+		return nil
+	})
 	if said := laptop("explain", c.file("story"), "--symptom", alarm); !strings.Contains(said, "Cause 1, CONFIRMED") {
 		c.Error("no cause is confirmed")
 	}
@@ -262,7 +268,8 @@ func (c *cluster) goFromAnAlertToItsCause() {
 	c.kubectl("-n reprise delete pod reprise-server-0")
 	c.awaitRollouts()
 	c.awaitOutput("", "curl", "--silent", "--fail", "--max-time", "5", "--cacert", c.file("tls.crt"), "https://"+serverAddress+"/healthz")
-	if said := laptop("investigation", "show", investigation); !strings.Contains(said, "The notice came too late.") || !strings.Contains(said, "Its time was pinned") {
-		c.Error("in a new pod, the investigation lacks its note or its pin")
+	if said := laptop("investigation", "show", investigation); !strings.Contains(said, "The notice came too late.") {
+		c.Error("in a new pod, the investigation lacks its note")
 	}
+	c.awaitOutput("investigation/"+investigation, c.file("reprise"), "pin", "list")
 }

@@ -33,7 +33,7 @@ var workloadManifests = template.Must(template.New("").Parse(`
 apiVersion: v1
 kind: Service
 metadata: {name: {{.Name}}, namespace: larkspur}
-spec: {clusterIP: "{{.ClusterIP}}", selector: {app: {{.Name}}}, ports: [{port: 7000}]}
+spec: { {{- with .ClusterIP}}clusterIP: {{.}}, {{end}}selector: {app: {{.Name}}}, ports: [{port: 7000}]}
 ---
 apiVersion: apps/v1
 kind: Deployment

@@ -124,6 +124,7 @@ func soak() plan {
 		promises("long-promises", fmt.Sprintf("-long 10m -seed %d", seed)),
 		promises("crowded-promises", fmt.Sprintf("-parallel $((CORES / 6 + 1)) -seed %d", seed)),
 		step("runbook", "go -C test/fleet test -timeout 60m -count 1 -run TestTheRunbook -runbook"),
+		step("three-clusters", "go -C test/kubernetes test -timeout 60m -count 1 -v -tags root -run ThreeClusters -three-clusters"),
 		step("known-issues", "go run ./test/known"),
 		promises("known-faults", "-tags knownfaults -run Known"),
 		step("planted-in-simulation", "go test -timeout 0 -count 1 -tags planted -run Planted ./test/simulation"),

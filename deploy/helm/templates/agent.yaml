@@ -50,8 +50,8 @@ spec:
             readOnlyRootFilesystem: true
             capabilities: {drop: [ALL], add: [DAC_OVERRIDE]} # for the rings, which belong to the pods' users
           ports: [{name: metrics, containerPort: 7401}]
-          livenessProbe: {httpGet: {path: /healthz, port: metrics}, failureThreshold: 6}
-          readinessProbe: {httpGet: {path: /readyz, port: metrics}, periodSeconds: 2}
+          livenessProbe: {httpGet: {path: /healthz, port: metrics}, timeoutSeconds: 10, failureThreshold: 6}
+          readinessProbe: {httpGet: {path: /readyz, port: metrics}, timeoutSeconds: 10, periodSeconds: 2}
           resources: {{ toJson .Values.agent.resources }}
           volumeMounts:
             - {name: config, mountPath: /etc/reprise/config, readOnly: true}

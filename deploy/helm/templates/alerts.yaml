@@ -27,8 +27,8 @@ spec:
           args: [alerts, --json, "--listen=:7408", "--metrics=:7409", --token-file=/etc/reprise/alerts/token, --keep-for={{ .Values.alerts.keepFor }}]
           securityContext: { {{- include "reprise.confined" . -}} }
           ports: [{name: http, containerPort: 7408}, {name: health, containerPort: 7409}]
-          livenessProbe: {httpGet: {path: /healthz, port: health}, failureThreshold: 6}
-          readinessProbe: {httpGet: {path: /readyz, port: health}, periodSeconds: 2}
+          livenessProbe: {httpGet: {path: /healthz, port: health}, timeoutSeconds: 10, failureThreshold: 6}
+          readinessProbe: {httpGet: {path: /readyz, port: health}, timeoutSeconds: 10, periodSeconds: 2}
           resources: {{ toJson .Values.alerts.resources }}
           volumeMounts:
             {{- include "reprise.mounts" . | nindent 12 }}

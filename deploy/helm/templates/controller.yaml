@@ -100,8 +100,8 @@ spec:
           ]
           securityContext: { {{- include "reprise.confined" . -}} }
           ports: [{name: https, containerPort: 7404}]
-          livenessProbe: {httpGet: {scheme: HTTPS, path: /healthz, port: https}, failureThreshold: 6}
-          readinessProbe: {httpGet: {scheme: HTTPS, path: /healthz, port: https}, periodSeconds: 2}
+          livenessProbe: {httpGet: {scheme: HTTPS, path: /healthz, port: https}, timeoutSeconds: 10, failureThreshold: 6}
+          readinessProbe: {httpGet: {scheme: HTTPS, path: /healthz, port: https}, timeoutSeconds: 10, periodSeconds: 2}
           resources: {{ toJson .Values.controller.resources }}
           volumeMounts:
             {{- include "reprise.mounts" . | nindent 12 }}

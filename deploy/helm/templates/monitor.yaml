@@ -20,7 +20,7 @@ spec:
           args: [monitor, --json, "--metrics=:7403"]
           securityContext: { {{- include "reprise.replaying" . -}} } # it replays samples of processes that offload
           ports: [{name: metrics, containerPort: 7403}]
-          livenessProbe: {httpGet: {path: /healthz, port: metrics}, failureThreshold: 6}
+          livenessProbe: {httpGet: {path: /healthz, port: metrics}, timeoutSeconds: 10, failureThreshold: 6}
           resources: {{ toJson .Values.monitor.resources }}
           volumeMounts:
             {{- include "reprise.mounts" . | nindent 12 }}

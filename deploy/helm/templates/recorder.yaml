@@ -43,8 +43,8 @@ spec:
           args: [recorder, --json, --name=$(POD), "--listen=:7400", --data-dir=/data/recorder, --run-dir=/run/reprise, "--metrics=:7402"]
           securityContext: { {{- include "reprise.confined" . -}} }
           ports: [{name: calls, containerPort: 7400}, {name: metrics, containerPort: 7402}]
-          livenessProbe: {httpGet: {path: /healthz, port: metrics}, failureThreshold: 6}
-          readinessProbe: {httpGet: {path: /readyz, port: metrics}, periodSeconds: 2}
+          livenessProbe: {httpGet: {path: /healthz, port: metrics}, timeoutSeconds: 10, failureThreshold: 6}
+          readinessProbe: {httpGet: {path: /readyz, port: metrics}, timeoutSeconds: 10, periodSeconds: 2}
           resources: {{ toJson .Values.recorder.resources }}
           volumeMounts:
             {{- include "reprise.mounts" . | nindent 12 }}

@@ -26,7 +26,7 @@ const (
 	reach = 10 * time.Minute
 	// widestSearch bounds how far a history looks unless it is told.
 	widestSearch = alerts.Before
-	pinTimeout   = 15 * time.Second
+	pinTimeout   = time.Minute
 	// briefly is how long a person is kept waiting for a cluster that may be cut off.
 	briefly = 3 * time.Second
 
@@ -145,7 +145,7 @@ func (s *Service) settlePin(ctx context.Context, id string) {
 	}
 }
 
-// findOrOpen returns the earliest investigation that will do. Or else it stores a new one, and waits for its pin until ctx ends or some time has passed.
+// findOrOpen returns the earliest investigation that will do. Or else it stores a new one, and begins to pin it.
 func (c *call) findOrOpen(ctx context.Context, wait time.Duration, willDo func(investigation) bool, fresh investigation) (investigation, error) {
 	c.opening.Lock()
 	if found := c.investigations.where(willDo); len(found) > 0 {
@@ -158,17 +158,22 @@ func (c *call) findOrOpen(ctx context.Context, wait time.Duration, willDo func(i
 	if err != nil {
 		return fresh, err
 	}
-	pinned := make(chan struct{})
-	c.working.Go(func() {
-		defer close(pinned)
-		c.settlePin(c.ctx, fresh.ID)
+	c.beginToSettlePin(ctx, fresh.ID, wait)
+	return fresh, nil
+}
+
+// beginToSettlePin settles a pin in the background, and waits for that until ctx ends or some time has passed.
+func (s *Service) beginToSettlePin(ctx context.Context, id string, wait time.Duration) {
+	settled := make(chan struct{})
+	s.working.Go(func() {
+		defer close(settled)
+		s.settlePin(s.ctx, id)
 	})
 	select {
-	case <-pinned:
+	case <-settled:
 	case <-time.After(wait):
 	case <-ctx.Done():
 	}
-	return fresh, nil
 }
 
 // around returns a new investigation of a wall clock's time.
@@ -309,7 +314,7 @@ func (q *closeQuestion) answer(ctx context.Context, c *call) (*answer.Answer, er
 	if err := c.close(q.Investigation, c.by.Name); err != nil {
 		return nil, err
 	}
-	c.settlePin(ctx, q.Investigation)
+	c.beginToSettlePin(ctx, q.Investigation, briefly)
 	return c.showInvestigation(q.Investigation)
 }
 
