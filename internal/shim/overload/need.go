@@ -7,12 +7,14 @@ type Need struct {
 	// The load is a leaky bucket, kept as the time at which it will be empty.
 	emptyAt  int64
 	offloads bool
+	began    int64
 }
 
 const (
-	lightShare  = 20   // a light load computes for at most one part in so many of the time,
-	lightBurst  = 20e6 // and for at most this much beyond that in a burst
-	longestNeed = 10e9 // how long the heaviest load is remembered
+	lightShare   = 20   // a light load computes for at most one part in so many of the time,
+	lightBurst   = 20e6 // and for at most this much beyond that in a burst
+	longestNeed  = 10e9 // how long the heaviest load is remembered
+	firstStretch = 20e6 // how long the first stretch may take to come, once there is a need
 )
 
 // Computed notes that a goroutine has computed for a time, on any thread.
@@ -23,8 +25,13 @@ func (n *Need) Computed(now, time int64) {
 
 // Delayed notes that a request has had to share the thread with computing.
 func (n *Need) Delayed(now int64) {
-	n.offloads = n.offloads || n.emptyAt-now > lightShare*lightBurst
+	if !n.offloads && n.emptyAt-now > lightShare*lightBurst {
+		n.offloads, n.began = true, now
+	}
 }
 
 // Offloads is the verdict.
 func (n *Need) Offloads(now int64) bool { return n.offloads && now < n.emptyAt }
+
+// IsPending reports whether offloading has yet to have its chance.
+func (n *Need) IsPending(now int64) bool { return !n.Offloads(now) || now-n.began < firstStretch }

@@ -47,3 +47,28 @@ func TestOffloadingEndsWithTheLoad(t *testing.T) {
 		t.Error("a light load goes on being offloaded")
 	}
 }
+
+// Both rules count from a step in load. Light traffic before it gives the rule for late requests a head start.
+func TestOffloadingGetsItsChanceBeforeAProcessLeaves(t *testing.T) {
+	for _, before := range []int64{3, 6, 20} {
+		for _, share := range []int64{15, 30, 50, 75} { // of a core, in percent
+			for offset := int64(0); offset < period; offset += ms {
+				p, need := newProcess(), new(Need)
+				p.OffloadIsPending = true
+				p.run(load{lasts: 3*second + offset, cpu: before, idle: 100 - before, waiting: 1, reads: 500})
+				for need.IsPending(1000*p.now) && p.changes == 0 {
+					p.Late(1)
+					p.run(load{lasts: ms, cpu: before + share, idle: 100 - before - share, waiting: 1, reads: 1000})
+					need.Computed(1000*p.now, 10*share*ms)
+					need.Delayed(1000 * p.now)
+				}
+				if p.changes > 0 {
+					t.Fatalf("from %d%% of a core, %d%% more: it left before it could offload, since %s", before, share, p.left)
+				}
+				if p.run(computing); p.left != LateRequests {
+					t.Fatalf("from %d%% of a core, %d%% more: nothing was offloaded, and the verdict is %q", before, share, p.left)
+				}
+			}
+		}
+	}
+}
