@@ -17,6 +17,7 @@ func TestTicks(t *testing.T) {
 		{name: "loop in an initializer", src: `var x = func() { «for {¶}» }`},
 		{name: "tight loop that begins a body", src: `func f() { for {§«for range n {¶}»} }`},
 		{name: "leaf whose turns may be slow", src: `func f() { for range n {§ copy(a, b) }; for {§ c <- 1 } }`},
+		{name: "loop that never runs", src: `func init() { for false {§} }`},
 		{name: "labelled loop", src: "func f() { out: for {§ continue out } }"},
 		{name: "backward goto", src: "func f() { goto on; on: if x { §goto on } }"},
 		{name: "label of another function", src: "func f() { a: goto b; b: }\nfunc g() { goto a; a: }"},
