@@ -29,3 +29,8 @@ A rerun was always of one legal schedule among many, and its controls show that 
 **What that gives up.** A program with a data race that left no trace can behave live as its rerun does not. [A test](bugs/N-rerun-trusts-an-unseen-race.md) builds one, and it stays a known issue.
 
 `reprise record` still does not offload unless asked. It is used to catch one run of a program that may well be racy.
+
+## Evidence
+
+With it on, `TestStorm`, `TestStormAtTheMessagesLevel` and the production profile's test each passed once. [under-load.md](under-load.md) has what it gives, and a race that it lost to the rule for leaving the thread.
+Its cost in storage at full size is not known: a segment that has offloaded logs every payload, and its peers keep what it sends.

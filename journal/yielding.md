@@ -45,7 +45,7 @@ The comparison gave a host one core, and sent it 60% of what stock Go could take
 **Shedding never fired,** though requests waited for up to 2 s. It needs 5 s of harm before it acts, and what it then saves is mostly the agent's share, which yielding gives up within a slice and takes back afterwards, with no loss.
 So it was deleted, with its gauge in the shim: about 900 lines, and one known issue. Neither design removes the shim's own cost, which is [cut directly](cheaper-calls.md).
 
-**The gain in the production profile was not measured.** The quiet machine lacked `nft`, which the profile needs. The 0.7 to 3.2 ms above is of `SCHED_IDLE`, and this class may gain less.
+**The gain in the production profile was not measured by itself;** [under-load.md](under-load.md#what-it-gives) has a later figure. The quiet machine lacked `nft`, which the profile needs. The 0.7 to 3.2 ms above is of `SCHED_IDLE`, and this class may gain less.
 
 **Tests.** `TestEveryThreadYields` in `internal/threads`. `TestAFleetThatFillsItsOneCore`, in the soak, is shedding's test without its demand that something be shed. In its one run, on a crowded machine, all 481 answers were right and sealing resumed 7 s after the overload.
 It failed on one inversion in a sealed window's run-up, by 1 µs, between two events that are marked uncertain. The cause had passed through a process that the run-up lacks. That is not yet explained.

@@ -5,7 +5,7 @@ State: partly fixed
 **Since 0.6** taking all cores costs no hole, and the rules are those of [the messages level](../messages-level.md). `TestAProcessLeavesItsThreadWhenItsOwnWorkQueues` in `internal/shim/overload` has the rare late replies that never got more cores.
 `TestKnownIssueShortRequestsQueueBeforeTheSwitch` there shows what is left: a queue of short requests waits for `outgrow_after`. The rest of this page is about 0.5 and earlier, whose tests of the gauge went with it.
 
-**Since 0.8** [a flood from outside](../floods.md) is left after about 256 requests. One from recorded callers, or from fewer than 80, still waits.
+**Since 0.8** [a flood from outside](../floods.md) is left after [128 to 256 requests](../under-load.md#leaving-sooner). One from recorded callers, or from fewer than 80, still waits.
 
 **A gRPC flood waited for `outgrow_after` too.** In a trace, its run queue peaked at 229 within 60 ms and then stood at about 22, with the backlog in its connections. `TestAFloodIsLeftWithinMilliseconds` has that trace.
 
