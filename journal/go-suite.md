@@ -15,3 +15,8 @@ Most of the 16 that misbehaved inject debugger calls, signal one thread, or spin
 ## Run again for 0.5
 
 At 22cdb2a, 3,630 programs were built. Of those, 3,614 behaved as stock, 3,620 replayed exactly, 10 made a hole, and none diverged. The 16 differences are the known ones. The runtime's own tests were not run again.
+
+## Run again for 0.8
+
+Just after fb786034, 3,628 programs were built. Of those, 3,611 behaved as stock, and all replayed exactly. Sixteen differences are the known ones.
+The other was `test/noinit.go`: a tight loop's count kept an `init` function that holds only `for false {}`. Such a loop now has no count.
