@@ -34,15 +34,16 @@ func (s *Session) InFlight() bool {
 }
 
 // Skim follows an Outline in the place of its bytes, and returns the operations that it answers.
-func (s *Session) Skim(o Outline) (answered []*Operation) {
+func (s *Session) Skim(event uint64, o Outline) (answered []*Operation) {
 	r, ok := s.decoder.(*redis)
 	if !ok {
 		return nil
 	}
 	for _, verb := range o.verbs {
-		r.pending = append(r.pending, &redisCommand{Operation: &Operation{Protocol: Redis, Verb: verb}})
+		r.pending = append(r.pending, &redisCommand{Operation: &Operation{Protocol: Redis, Verb: verb, doubt: r.doubt}})
 	}
 	for range min(o.answers, len(r.pending)) {
+		r.pending[0].Reads = append(r.pending[0].Reads, event)
 		answered, r.pending = append(answered, r.pending[0].Operation), r.pending[1:]
 	}
 	return answered
@@ -55,5 +56,11 @@ func (s *Session) AwaitAlso(skimmed *Session) {
 	if isRedis && ok && len(all.pending) > len(own.pending) {
 		own.pending = slices.Concat(all.pending[:len(all.pending)-len(own.pending)], own.pending)
 		own.early, own.settled = nil, true
+	}
+	if isRedis && ok && all.doubt == nil && own.doubt != nil { // its earlier answers stay in doubt, since they were not moved
+		for _, c := range own.pending {
+			c.doubt = nil
+		}
+		own.doubt = nil
 	}
 }
