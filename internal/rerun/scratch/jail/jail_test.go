@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"reprise.dev/reprise/test/needs"
@@ -124,5 +126,36 @@ func TestARealTimerNeverFires(t *testing.T) {
 	const script = `perl -MTime::HiRes=setitimer,getitimer -e 'setitimer(0, 100); print((getitimer(0))[0])'`
 	if out, err := shell(t, start(t), Home, script); out != "0" {
 		t.Errorf("a timer has %q left, %v", out, err)
+	}
+}
+
+func TestAProgramIsWatchedWherePartOfProcIsMasked(t *testing.T) {
+	const masked = "REPRISE_TEST_MASKED"
+	if needs.Programs(t); os.Getenv(masked) == "" {
+		again := exec.CommandContext(t.Context(), "unshare", "--mount", "sh", "-c", `mount --bind /dev/null /proc/sys/kernel/random/boot_id && exec "$0" -test.run "$1"`, os.Args[0], t.Name())
+		again.Env = append(os.Environ(), masked+"=1")
+		if out, err := again.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
+	}
+	j := start(t)
+	if out, err := shell(t, j, Home, "test -e /proc/self"); err == nil {
+		t.Fatalf("the jail has a /proc all the same: %s", out)
+	}
+	p, err := j.Start(t.Context(), Command{Args: []string{"/bin/sleep", "1000"}, Output: Home + "/out"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for !j.Asleep(p) {
+		if j.Exited(p) {
+			t.Fatal("it is said to have ended")
+		}
+	}
+	if err := j.Signal(t.Context(), p, syscall.SIGKILL); err != nil {
+		t.Fatal(err)
+	}
+	if err := j.Wait(t.Context(), p); err == nil || !j.Exited(p) {
+		t.Errorf("it is not seen to have been killed: %v", err)
 	}
 }

@@ -1,0 +1,45 @@
+package scope
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/rerun"
+	"reprise.dev/reprise/internal/window"
+)
+
+const minute = int64(time.Minute / time.Microsecond)
+
+// fleetOf plans 20 minutes of processes that are as busy as the production profile's, and selects 10 s of them all.
+func fleetOf(processes int) (*window.Manifest, rerun.Selection) {
+	const eventsPerMinute = 112_500
+	plan := &window.Manifest{To: 20 * minute}
+	all := rerun.Selection{Processes: map[format.ProcessID]bool{}, RunUp: 10 * minute, ShortRunUp: 10 * minute, To: 10*minute + minute/6}
+	for id := range format.ProcessID(processes) {
+		p := &window.Process{Process: format.Process{ID: id}}
+		for i := range int64(20) {
+			p.Segments = append(p.Segments, &window.Segment{From: i * minute, To: (i+1)*minute - 1, First: uint64(i) * eventsPerMinute, Last: uint64(i+1)*eventsPerMinute - 1})
+		}
+		plan.Processes, all.Processes[id] = append(plan.Processes, p), true
+	}
+	return plan, all
+}
+
+func TestAllTheTrafficIsRefusedOnlyIfWhatIsSelectedDoesNotFit(t *testing.T) {
+	const worker = 32 << 30
+	plan, all := fleetOf(2400)
+	if e, ok := errors.AsType[*TooLarge](fit(plan, all, worker)); !ok || e.Processes != 2400 || e.Need <= e.Free {
+		t.Errorf("2,400 processes on a worker: %v", e)
+	}
+	for id := range all.Processes {
+		all.Processes[id] = id < 240
+	}
+	if err := fit(plan, all, worker); err != nil {
+		t.Errorf("10 s of 240 of them: %v", err)
+	}
+	if all.To = plan.To; fit(plan, all, worker) == nil {
+		t.Error("10 minutes of 240 of them fit")
+	}
+}
