@@ -99,9 +99,9 @@ The story has 27 processes. Each command was first tried on the worker, which fa
 
 ## What is left
 
-- A scratch copy cannot start where part of `/proc` is masked. So no worker of the production profile, or in a usual container, makes a rerun with stores, and what keeping a story in memory gains has not been measured.
+[Scratch copies on workers, and large backups](reruns-at-full-size.md), have since been done.
+
 - A process's first segment is not shortened, so a story soon after a start or a deploy has the whole of that run-up in every run.
 - Decoding logs is the largest part of a kept story's CPU. Each run studies them again, and pairs its whole window, even a control's.
 - The proxies are still served between waves, and `simkernel` is still one package.
-- Backups of over 512 MB are not sent, so a large database's stories run on the command's machine. A worker should restore them from the object store itself.
 - All the traffic of 2,400 processes does not fit on one worker.

@@ -68,6 +68,43 @@ The requests that are left out still count as evidence of stalls, or a request c
 
 **There may be no quiet moment to restore to.** A commit that cannot be found in the WAL, as of a repeated order, is in flight for as long as the clocks are unsure, and a few in a hundred cover every moment.
 Such a commit of another client now makes only its own rows uncertain.
+The search for a quiet moment then slid back 5 s, to the recording's start, where the requests that were already on their way are not listed. Their commits were taken for an unrecorded program's, 11 s later, since far clients' commits had lent them their places until then. The first half second is now avoided.
+
+## What it takes
+
+These are from the made-up recording, on a crowded machine, so go by the CPU. That is this process's, without the server's.
+
+| Step, at full size | Wall, s | CPU, s |
+|---|---|---|
+| Recovering to a waypoint, for 2 minutes of orders (280 MB of WAL) | 6.0 | |
+| The same for 20 minutes, **by multiplying** | 60 | |
+| Reading the WAL about the story, and finding its commits | 2.4 | 3.2 |
+| Recovering from the waypoint, and decoding 108,000 requests | 1.9 | 2.5 |
+| Choosing, rehearsing and indexing | 0.9 | 0.3 |
+| Restoring one Redis, for 91,000 requests | | 2.6 |
+| Rehearsing it | | 0.2 |
+
+**So the first story of an incident misses 20 s if the backup is over five minutes old.** Recovery is its roofline, at about 100,000 commits a second on one core. It runs beside the fetching and the replays. Later stories do not pay for it again.
+
+## Later verdicts
+
+A later verdict is four runs and a replay, from images that are kept. These are of two fleets of 60 processes, so they show only the size of each gain. The second had 2,340 made-up gaps, as a story at full size has.
+
+| | Worker's CPU, s | Its processes', s |
+|---|---|---|
+| Before, on a worker of 32 cores | 25, of which 5.7 collected garbage | 8 |
+| With one thread for each run, and room for the heap, on 8 cores | 10.1, of which 0.4 collected garbage | 2.4 |
+
+Few of a story's waves have two processes in them, so its threads had only spun. The two changes were not measured apart.
+The simulations are 1.1 s of that CPU, so a later verdict is about nine times its roofline. Decoding logs again is 2.5 s, and restoring images 1.6.
+
+| Not done | Why |
+|---|---|
+| Controls on other workers | Each would have to prepare the story and its stores again, which takes ten runs' time. A worker of 8 cores runs all three beside the rerun. |
+| Ending a run when its story is over | After that its processes are idle, and all the simulating is a ninth of the cost. |
+| Keeping the studied logs | A run changes them. |
+
+**A verdict must not depend on a processor's time.** Whether a request now takes its copy other work is measured, so the same rerun had three controls or four. The test of kept stories found that once it had its 35 replicas again. That control is now listed only if it disagrees.
 
 ## All the traffic
 
@@ -76,7 +113,7 @@ Such a commit of another client now makes only its own rows uncertain.
 | Fetching and ordering an epoch | 8 GB; 3 to 8 minutes | The last full-size run |
 | The run-up | 1,850 core-seconds | 13.7 µs an event |
 | Each of four or five runs | 1,100 core-seconds, and 50,000 statements one at a time | 60 processes |
-| Memory | Over 60 GB | See below |
+| Memory | 55 to 65 GB | 12 MB a process and 600 B an event, which are **not calibrated** above 60 processes |
 
 That is at least a quarter of an hour on a worker of 8 cores, in twice its memory. Controls on other workers would each need that memory too, and [one simulation over several machines does not pay](prepared-stories.md).
 So the size is worked out from the plan, before anything is fetched. If it does not fit, the story's verdict is given, labelled as not confirmed, with the memory that a confirmation needs. **The target of five minutes is missed.**

@@ -173,4 +173,4 @@ A short or failed write goes on to a full turn. It leaves out only `inFlight`, w
 - `TestACallThatWasHeldUpIsNoAgreement` lacks the second call, 40 s ahead, and checks only the tally.
 - `TestAStoryIsRerunAlikeFromColdAndKeptWithOtherClientsStatements` has 3 replicas where its predecessor had 35, and its case of a whole table checks `Observed` and not the verdict.
 
-The first two are restored, and the first then [found a bug](bugs/N-hosts-that-disagree-move-the-fleets-time.md). The five predecessors of `TestAWindowClaimsOnlyTheHostsAndTimesThatWereAccountedFor` were not compared with it.
+All three are restored. The first then [found a bug](bugs/N-hosts-that-disagree-move-the-fleets-time.md), and [so did the third](reruns-at-full-size.md). The five predecessors of `TestAWindowClaimsOnlyTheHostsAndTimesThatWereAccountedFor` were not compared with it.

@@ -102,7 +102,7 @@ Hits came at 13 s. The task then said nothing for 70 s, and its fetching began a
 2. **The client plans and cuts,** with 1.3 GB of summaries and 8 GB of logs for 4 minutes. That belongs on workers, by epoch.
 3. **Stored plans must survive a lost host,** before and after its removal, since every window has one.
 4. **A history is one task.** It needs a task for each segment, and progress from its silent steps.
-5. **A rerun restores and rehearses the whole database on the client.** Workers cannot start a scratch copy where `/proc` is masked.
+5. **A rerun restores and rehearses the whole database on the client.** Workers cannot start a scratch copy where `/proc` is masked. [Both have since been changed](reruns-at-full-size.md).
 6. The next run needs machines that are not starved: measure stolen time in the stock phase, and replace the worst before recording. The profile should remove a lost host from its first member.
 
 # The second run

@@ -58,3 +58,17 @@ func TestAnotherClientsCommitInFlightMakesOnlyItsOwnRowsUncertain(t *testing.T) 
 		}
 	}
 }
+
+// The commits that were sent before the recording began would be taken for an unrecorded program's.
+func TestAStoreThatIsNeverQuietIsNotRestoredToItsRecordingsStart(t *testing.T) {
+	var recorded []*transaction
+	for i := range int64(2000) {
+		one := inserts((i + 70) * ms)[0]
+		r := one.last()
+		r.Answered, r.Finished, r.Conn.IsOther = r.Sent+5*ms, r.Sent+5*ms, true
+		recorded = append(recorded, one)
+	}
+	if at := quietTime(recorded, 0, 1500*ms); at != 1500*ms {
+		t.Errorf("it is restored to %d µs", at)
+	}
+}

@@ -173,11 +173,13 @@ func quietTime(all []*transaction, earliest, latest int64) int64 {
 		return at
 	}
 	at := search()
-	if !slices.ContainsFunc(spans, func(s span) bool { return s.isOthers() && s.from <= at && at <= s.to }) {
-		return at
-	}
+	isQuiet := !slices.ContainsFunc(spans, func(s span) bool { return s.isOthers() && s.from <= at && at <= s.to })
 	spans = slices.DeleteFunc(spans, span.isOthers)
-	return search()
+	// A recording's start only looks quiet, since what was sent before it is still on its way.
+	if own, settled := search(), earliest+longestTrip; !isQuiet || at < settled && own >= settled {
+		return own
+	}
+	return at
 }
 
 func (s span) isOthers() bool { return s.commits != nil && s.commits.last().Conn.IsOther }

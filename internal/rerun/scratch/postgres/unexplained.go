@@ -23,9 +23,11 @@ func (t *transaction) margin() int64 {
 
 func (t *transaction) earliestCommit() int64 { return t.last().Sent - t.margin() }
 
+// longestTrip is how long a request may be on its way, in µs.
+const longestTrip = 500_000
+
 // latestCommit allows for a request that was still on its way when its client gave up.
 func (t *transaction) latestCommit() int64 {
-	const longestTrip = 500_000 // µs
 	if t.last().Unanswered {
 		return t.last().Finished + longestTrip
 	}
