@@ -92,6 +92,7 @@ A leader's error is returned as a result. Otherwise the dealer would have had 33
 - **A task is a host's whole epoch,** up to 900,000 events, where 400,000 had split most in two.
 - **Slices start a second apart,** and their later rounds have a lane of their own. With all 20 surveyed at once, the busiest worker would hold 13 GB (E), evict the oldest, and survey each again in every round.
 - **Segments with missing frames are no longer joined by a sender that they share.** With 1% of them uncached, that made one task of half the fleet (E). One that lacks a few frames gets only those frames' senders.
+- **A leading task is told which workers its dealer saw.** It waits 8 s for those to connect, and not at all for one that was silent. Twenty connect to 33 at once, and a late one would have lost its hosts.
 - **A silent task is left alone while its worker computes,** for up to 10 minutes, or while it waits for tasks of its own.
 
 ## What was run
@@ -99,9 +100,19 @@ A leader's error is returned as a result. Otherwise the dealer would have had 33
 The production profile at 30 processes for 225 s, with two lost hosts, a lost recorder and cut links, opened with `--partial`: 10.7 million events in five slices, on three workers of two cores.
 `check` and `replay --logs` gave the pulled window's reports, and every file of output was equal.
 
+| Both at once, and cold; the window is 414 MB | |
+|---|---|
+| Read by `check`'s own process, from sockets and files | 0.4 MB, or 0.1% |
+| By `replay --logs`, which includes reading its packed output back | 4.0 MB, or 1.0% |
+| Chunks that the three workers kept | 460 MB, so each was fetched about once |
+| CPU of the workers' own processes; of the replayed ones, kernel included | 59 s; 158 s |
+| The next `check`; the next `replay --logs`, which runs the first epoch's segments again | 2 s; 11 s |
+
+At that rate full size takes 110,000 core-seconds, which is 7 minutes of 264 cores that never wait. **So 8 minutes is possible, and 9 or 10 is likelier** (E).
+
 ## Wrong guesses
 
-- **That a plan's chunks could be listed at any time.** A task's source is now made when it first lacks a chunk. By then an uploaded part had its merged name, which no recorder has. The tests' source ignores the plan, so only the real recording showed it.
+- **That a plan's chunks could be listed at any time.** A task's source is now made when it first lacks a chunk. By then an uploaded part had its merged name, which no recorder has. The tests' source ignored the plan, so only a real recording showed it; it now refuses what the plan does not name.
 - **That a process's edges were in order.** Moving them showed that those of a connection which only a probe finds were appended after the rest; see [the bug](bugs/N-edges-of-a-probed-connection-out-of-order.md).
 
 ## What is left
@@ -114,5 +125,5 @@ The production profile at 30 processes for 225 s, with two lost hosts, a lost re
 
 ## Tests
 
-Every window that a test builds is also ordered and cut by encoded tasks, with every other holder lost, and must have the same plan (`windowtest.wantSameApart`). So each scenario of pairing tests the holders too.
+Every window that a test builds is also ordered and cut by encoded tasks, with every other holder lost, and must have the same plan (`windowtest.WantSameApart`). So each scenario of pairing tests the holders too.
 `TestACheckInTasksGivesThePulledWindowsReport`, `TestSlicesGiveTheOrderOfTheWhole` and `TestWorkersAnswerAsAPulledWindowWhileNodesFail` are seeded. `internal/task/whole_test.go` has the dealer's part, in virtual time.
