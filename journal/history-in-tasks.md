@@ -56,5 +56,5 @@ RESULTS
 - Nothing here has run on more than 240 processes, or across real regions.
 - A silent host that has a part in the story is regenerated with its senders on one worker.
 - Time that has no stored plan yet is planned from the fleet's summaries.
-- `why`, where the story does not prove its answer, and a `step` that leaves its process, fetch every log of the window.
+- A `step` that leaves its process or epoch fetches every log of the window. So would a `why` that the story does not prove; in a large fleet it says `unknown` instead, and points to `open`.
 - If most hosts cannot scan in time, all of their segments are replayed.

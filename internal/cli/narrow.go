@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"io"
+	"time"
 
 	"reprise.dev/reprise/internal/window"
 )
@@ -21,6 +22,24 @@ func isLarge(w *window.Window) bool {
 	const second = 1_000_000
 	processes := int64(len(w.Missing)) // each has a gap that says it has not been fetched
 	return w.Opened != nil && !w.InPart() && !w.Opened.Reads && processes*((w.To-w.From)/second) >= largeWindow
+}
+
+// lacksLargePlan reports whether a history's window is of a plan of that size.
+func lacksLargePlan(w *window.Window) bool {
+	if !w.IsLazy() || w.Root().Opened != nil {
+		return false
+	}
+	plan, err := w.SharedPlan()
+	if err != nil { // fetching more will say why
+		return false
+	}
+	var lived time.Duration
+	for _, p := range plan.Processes {
+		for _, s := range p.Segments {
+			lived += time.Duration(s.To-s.From) * time.Microsecond
+		}
+	}
+	return lived >= largeWindow*time.Second
 }
 
 // readRemotely gives a command on a worker its window, from a plan that has been ordered and cut.

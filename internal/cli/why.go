@@ -41,7 +41,9 @@ if the hosts' measured clocks prove that none did, and is otherwise unknown.`,
 			}
 			x, err := relate(cmd.Context(), in, ids, about)
 			// A chain among a lazy window's own processes is proof. Any other answer needs every log.
-			if in.IsLazy() && (err != nil || x.Relation == causal.Unknown) {
+			if err == nil && x.Relation == causal.Unknown && lacksLargePlan(in.Window) {
+				fmt.Fprintln(a.stderr, "Only the story's processes were read, since the fleet is large. To read the others too, `reprise open` this time, and ask there.")
+			} else if in.IsLazy() && (err != nil || x.Relation == causal.Unknown) {
 				if delegated, err := a.delegate(cmd.Context(), in.Window, nil); delegated || err != nil {
 					return err
 				}

@@ -24,10 +24,9 @@ type rounds struct {
 	catalog.Order
 	text string // or "" if only a tracer listens
 
-	mu          sync.Mutex
-	uncached    map[window.SegmentID]bool
-	lost        map[hostid.ID]bool // silent hosts that have also given no frames
-	done, total uint64             // events
+	mu       sync.Mutex
+	uncached map[window.SegmentID]bool
+	lost     map[hostid.ID]bool // silent hosts that have also given no frames
 }
 
 // settle gives each hearing its answer, and closes its done whatever becomes of it. Earlier has the hearings whose answers serve.
@@ -198,8 +197,8 @@ func (r *rounds) deal(ctx context.Context, bundles []*bundle) error {
 			return nil
 		},
 		Progress: func(nowDone, nowTotal uint64) {
-			r.mu.Lock()
-			defer r.mu.Unlock()
+			r.counting.Lock()
+			defer r.counting.Unlock()
 			r.done, r.total, done, total = r.done+nowDone-done, r.total+nowTotal-total, nowDone, nowTotal
 			if r.search.Progress != nil && done < total {
 				r.search.Progress(r.done, r.total)

@@ -39,6 +39,9 @@ type Spread struct {
 	hearings map[format.ProcessID]*hearing // the latest of each
 	latest   func() ([]*hearing, error)    // waits for those of the latest order that was no guess
 	heard    map[window.SegmentID]heard
+
+	counting    sync.Mutex
+	done, total uint64 // events, of all orders, since a guess may run beside a later one
 }
 
 // A heard is what trace.Listen gave for a segment, through some event.
