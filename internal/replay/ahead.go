@@ -35,7 +35,8 @@ type HeadStart struct {
 	mu       sync.Mutex
 	outcomes map[window.SegmentID]segmentOutcome
 	costs    costs
-	cached   map[hostid.ID]bool // whether any task of each host's has had its frames, if any has ended
+	failedAt map[window.SegmentID]time.Time // when each was found to have lost some frame
+	cached   map[hostid.ID]bool             // whether any task of each host's has had its frames, if any has ended
 	// How many events it has replayed, of its own or of the window's once those are known; and how many Deal has.
 	done, total, othersDone uint64
 	knowsWindow             bool
@@ -54,7 +55,8 @@ func StartAhead(ctx context.Context, dealer *tasks.Dealer, span seal.Stretch, ep
 	}
 	h := &HeadStart{
 		began: time.Now(), listed: make(chan struct{}), ended: make(chan struct{}), output: output, progress: o.Progress,
-		identities: map[window.SegmentID]format.Hash{}, outcomes: map[window.SegmentID]segmentOutcome{}, costs: costs{}, cached: map[hostid.ID]bool{},
+		identities: map[window.SegmentID]format.Hash{}, outcomes: map[window.SegmentID]segmentOutcome{}, costs: costs{},
+		failedAt: map[window.SegmentID]time.Time{}, cached: map[hostid.ID]bool{},
 	}
 	ctx, h.cancel = context.WithCancel(ctx)
 	go func() {
@@ -134,6 +136,9 @@ func (h *HeadStart) replay(ctx context.Context, dealer *tasks.Dealer, round []ta
 			if host := (hostid.ID{Cluster: round[i].Cluster, Name: round[i].Near}); len(r.Uncached) > 0 || len(r.Outcomes) > 0 {
 				h.cached[host] = h.cached[host] || len(r.Uncached) == 0
 			}
+			for _, id := range r.Uncached {
+				h.failedAt[id] = time.Now()
+			}
 			var err error
 			for _, o := range r.Outcomes {
 				if r.Diverged == nil && o.standsAlone() {
@@ -180,6 +185,7 @@ func (d *dealing) leaveToHeadStart(ctx context.Context, h *HeadStart) (left []*w
 		if cached, tried := h.cached[s.Process.HostID()]; tried && !cached && !isDone && len(d.senders(s)) > 0 {
 			d.lost[s] = true
 		}
+		d.noteLostIn(h, s)
 		identity, listed := h.identities[s.ID()]
 		if listed && (isDone || !d.isUncached(s)) && identity == s.Identity() && (!d.wantsOutput || d.plan.HoldsAllOf(s)) {
 			left, d.total = append(left, s), d.total-s.Events()
@@ -188,6 +194,13 @@ func (d *dealing) leaveToHeadStart(ctx context.Context, h *HeadStart) (left []*w
 	}
 	d.options.Progress = func(done, _ uint64) { h.report(func() { h.othersDone = done }) }
 	return left
+}
+
+// noteLostIn spares a round, if a head start has found that a segment needs its senders.
+func (d *dealing) noteLostIn(h *HeadStart, s *window.Segment) {
+	if at, failed := h.failedAt[s.ID()]; failed && !d.lost[s] {
+		d.lost[s], d.failedAt[s] = true, at
+	}
 }
 
 // takeFromHeadStart waits for it to end, and takes its outcomes of some segments. The others become pending again.
@@ -203,6 +216,7 @@ func (d *dealing) takeFromHeadStart(ctx context.Context, h *HeadStart, left []*w
 	var ahead batchResult
 	for _, s := range left {
 		d.pending[s], d.total = true, d.total+s.Events()
+		d.noteLostIn(h, s)
 		if o, ok := h.outcomes[s.ID()]; ok {
 			ahead.Outcomes = append(ahead.Outcomes, o)
 		}

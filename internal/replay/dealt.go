@@ -190,7 +190,7 @@ func lostHosts(plan *window.Manifest) map[hostid.ID]bool {
 // replayPending deals one round.
 func (d *dealing) replayPending(ctx context.Context) error {
 	for s, at := range d.failedAt {
-		if !at.IsZero() && time.Since(at) > secondChanceAfter {
+		if d.pending[s] && !at.IsZero() && time.Since(at) > secondChanceAfter {
 			d.failedAt[s], d.lost[s] = time.Time{}, false
 		}
 	}

@@ -310,7 +310,16 @@ func (w *fakeWorker) PlanOf(_ context.Context, epoch seal.Stretch) (*window.Mani
 
 func TestAHeadStartSparesTheInnerSegmentsAndChangesNoVerdict(t *testing.T) {
 	w := replaytest.Relay(t).Window
+	if frames := framesWithAndWithoutAHeadStart(t, w, 0); frames[0] >= frames[1] {
+		t.Errorf("with and without a head start, %v frames were fetched", frames)
+	}
+	framesWithAndWithoutAHeadStart(t, w, 40)
+}
+
+// framesWithAndWithoutAHeadStart requires both replays to be the pulled window's, while so many frames of 256 are lost.
+func framesWithAndWithoutAHeadStart(t *testing.T, w *window.Window, lostBelow byte) (frames []int) {
 	f := newFakeFleet(t, w, w)
+	f.lost = func(frame format.Hash) bool { return frame[0] < lostBelow }
 	dealer := tasks.NewDealer(tasks.Options{Fleet: (&fakeWorker{fakeFleet: f}).Fleet})
 	defer dealer.Close()
 	// It is given more time than the window has, so some of its segments are not the window's, or are cut short or run-up there.
@@ -331,9 +340,8 @@ func TestAHeadStartSparesTheInnerSegmentsAndChangesNoVerdict(t *testing.T) {
 		mu.Lock()
 		defer mu.Unlock()
 		asked[frame] = true
-		return false
+		return frame[0] < lostBelow
 	}
-	var frames []int
 	for _, o := range []Options{{Ahead: ahead}, {}} {
 		var sent bytes.Buffer
 		o.Logs, o.SendLogs = t.TempDir(), &sent
@@ -348,7 +356,5 @@ func TestAHeadStartSparesTheInnerSegmentsAndChangesNoVerdict(t *testing.T) {
 		}
 		frames = append(frames, len(asked))
 	}
-	if frames[0] >= frames[1] {
-		t.Errorf("with and without a head start, %v frames were fetched", frames)
-	}
+	return frames
 }
