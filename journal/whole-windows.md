@@ -5,7 +5,7 @@
 At full size, `replay` of 4 minutes [did not finish in 13](where-the-time-goes.md). The client planned for 80 s and fetched 8 GB, and then everything waited for ordering, where a minute of the fleet was one task of 3 to 8 minutes.
 The aim is `check` and `replay --logs` of 20 minutes in 8, on 264 cores, with under 1% of the bytes reaching the client.
 
-**Nothing here has run at full size.** The figures marked E are measured constants, multiplied. The others are CPU times from a machine at a load of 200 to 600, one run each.
+**Nothing here has run at full size.** The figures marked E are measured constants, multiplied. Unless it says otherwise, the rest are CPU times from a machine at a load of 100 to 600, one run each.
 
 ## The arithmetic
 
@@ -109,6 +109,20 @@ The production profile at 30 processes for 225 s, with two lost hosts, a lost re
 | The next `check`; the next `replay --logs`, which runs the first epoch's segments again | 2 s; 11 s |
 
 At that rate full size takes 110,000 core-seconds, which is 7 minutes of 264 cores that never wait. **So 8 minutes is possible, and 9 or 10 is likelier** (E).
+
+### On six machines
+
+The rehearsal had 300 processes for 4 minutes with two lost hosts, 125 million events, and six workers of 8 cores, of which about one each was stolen. It was before slices were started in turn. One run, with `check` first.
+
+| | s | |
+|---|---|---|
+| `check` | 60 | 8 to plan, 28 to order six slices at once, 5 for late links, 19 to scan and join |
+| `replay --logs` | 79 | 2,570 core-seconds, or 20 µs an event. Exact, and equal to the live output. |
+| The client's CPU | 11.8 and 4.5 | Most likely the keys that it lent. That is 700 s at full size (E), which needs two cores. |
+
+- **One cluster had 42% of the work and a third of the workers.** Its workers ended at 77 s, and another's at 51. At full size that makes 530 s of 420 (E).
+  `replay --any-cluster` lets idle workers help. It is off, since payloads then leave their region, and has been run only in virtual time.
+- **Busy workers were taken for silent** in both histories. The cause is not known. Any bytes on a link now count as an answer, since news can wait behind large results, and a worker with a task for every core has 8 s.
 
 ## Wrong guesses
 

@@ -122,13 +122,14 @@ func (a *app) checkInTasks(ctx context.Context, opened *window.Window, progress 
 }
 
 type replayArgs struct {
-	Window task.WindowRef
-	Part   window.Share
-	Logs   bool // they are the task's output
+	Window     task.WindowRef
+	Part       window.Share
+	Logs       bool // they are the task's output
+	AnyCluster bool
 }
 
 var leadReplay = task.Define("replay.lead", func(ctx context.Context, env *task.Env, args replayArgs) (led, error) {
-	a, o := &app{stdout: io.Discard, stderr: env.Notes, env: env}, replay.Options{Part: args.Part}
+	a, o := &app{stdout: io.Discard, stderr: env.Notes, env: env}, replay.Options{Part: args.Part, AnyCluster: args.AnyCluster}
 	opened, err := env.Window(ctx, args.Window)
 	if err == nil && args.Logs {
 		o.SendLogs = env.Output
@@ -151,7 +152,7 @@ func (a *app) judgeOpened(ctx context.Context, opened *window.Window, o replay.O
 	if dealer == nil {
 		return nil, err
 	}
-	t := task.Task[replayArgs]{Args: replayArgs{dealer.ShareWindow(opened), o.Part, o.Logs != ""}, Spool: o.Logs}
+	t := task.Task[replayArgs]{Args: replayArgs{dealer.ShareWindow(opened), o.Part, o.Logs != "", o.AnyCluster}, Spool: o.Logs}
 	var receiving errgroup.Group
 	sent, output := io.Pipe()
 	if t.Args.Logs {
@@ -183,7 +184,9 @@ func (a *app) replayInTasks(ctx context.Context, opened *window.Window, o replay
 	if dealer == nil {
 		return nil, errors.Join(err, ctx.Err())
 	}
-	o.Progress = a.replayProgress()
+	if o.Progress = a.replayProgress(); o.AnyCluster {
+		dealer.Roam()
+	}
 	if o.Part.Of == 0 && len(opened.Only) == 0 && opened.IsLong() {
 		c, err := a.catalogOf(opened)
 		if err != nil {

@@ -152,3 +152,22 @@ func TestAChunkIsKeptForItsOwnerWhileItIsSoundAndThereIsRoom(t *testing.T) {
 		t.Error("idle chunks are kept")
 	}
 }
+
+func TestTasksLeaveTheirClusterOnlyIfTheyMayRoam(t *testing.T) {
+	for roams, want := range map[bool]time.Duration{false: 50 * time.Second, true: 25 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			var tasks []Task[sleeping]
+			for i := range 100 {
+				tasks = append(tasks, Task[sleeping]{Args: sleeping{For: time.Second}, Cluster: "us", Near: fmt.Sprint(i % 10), Priority: Background})
+			}
+			d, began := newPool(t, "us-1", "eu-1").dealer(t), time.Now()
+			if roams {
+				d.Roam()
+			}
+			must.Do(t, square.Run(t.Context(), d, tasks, Hooks[int]{}))
+			if took := time.Since(began); took < want || took > want+2*time.Second {
+				t.Errorf("if they may roam (%v), they take %v", roams, took)
+			}
+		})
+	}
+}

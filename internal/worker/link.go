@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"reprise.dev/reprise/internal/parallel"
@@ -28,6 +29,9 @@ type link struct {
 	conn        *http.ClientConn
 	heard       time.Time
 	cores, load int
+	broken      bool
+
+	read atomic.Int64 // when any bytes last came, as the time since it was dialled; news may wait behind large results
 }
 
 // An otherRelease is the error for a worker of that release.
@@ -41,10 +45,31 @@ func (l *link) state() task.State {
 	switch {
 	case l.heard.IsZero() && !l.doubtful && (wasReady || time.Since(l.dialled) < silentAfter):
 		return task.Connecting
-	case time.Since(l.heard) < silentAfter:
+	case l.heard.IsZero() || l.broken:
+		return task.Silent
+	}
+	patience := silentAfter
+	if l.load >= l.cores {
+		patience = busySilentAfter
+	}
+	if time.Since(l.dialled)-time.Duration(l.read.Load()) < patience {
 		return task.Ready
 	}
 	return task.Silent
+}
+
+// A heardConn notes in its link when bytes come.
+type heardConn struct {
+	net.Conn
+	link *link
+}
+
+func (c heardConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if n > 0 {
+		c.link.read.Store(int64(time.Since(c.link.dialled)))
+	}
+	return n, err
 }
 
 // run connects, and answers the worker's questions until the connection breaks or ctx ends.
@@ -56,7 +81,7 @@ func (l *link) run(ctx context.Context, via *client.Recorder) error {
 		return err
 	}
 	defer tunnel.Close()
-	transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return opaque{tunnel}, nil }, DisableCompression: true}
+	transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return heardConn{tunnel, l}, nil }, DisableCompression: true}
 	transport.Protocols, transport.HTTP2 = http2Only()
 	conn, err := transport.NewClientConn(dialling, "http", "worker:80")
 	if err != nil {
@@ -103,7 +128,7 @@ func (l *link) run(ctx context.Context, via *client.Recorder) error {
 func (l *link) hear(conn *http.ClientConn, n news) {
 	p := l.pool
 	p.mu.Lock()
-	wasReady := l.state() == task.Ready
+	wasReady := l.state() == task.Ready && time.Since(l.heard) < silentAfter
 	l.conn, l.heard, l.cores, l.load = conn, time.Now(), max(n.Cores, 1), n.Load
 	l.site.hadWorker = l.heard
 	p.mu.Unlock()
@@ -145,7 +170,7 @@ func (l *link) Run(ctx context.Context, call task.Call, listener task.Listener) 
 	outcome, err := runOn(conn, request, listener)
 	if _, failed := errors.AsType[*task.Failure](err); err != nil && !failed && ctx.Err() == nil {
 		_ = conn.Close() // whatever broke, the next link starts afresh
-		l.pool.update(func() { l.heard, l.doubtful = l.heard.Add(-silentAfter), true })
+		l.pool.update(func() { l.broken, l.doubtful = true, true })
 	}
 	return outcome, err
 }

@@ -24,8 +24,9 @@ const (
 	lookEvery, eagerEvery = time.Second, 200 * time.Millisecond
 	// firstLookTimeout is how long a cluster's recorders have to say whether it has workers.
 	firstLookTimeout = 3 * time.Second
-	// silentAfter is how long a link may take to connect, or go without news, before its tasks go elsewhere.
-	silentAfter = 2500 * time.Millisecond
+	// silentAfter is how long a link may take to connect, or bring nothing, before its tasks go elsewhere. A worker with a task for every core
+	// has busySilentAfter: it runs below the services of its machine, and may get no turn to speak for seconds.
+	silentAfter, busySilentAfter = 2500 * time.Millisecond, 8 * time.Second
 	// slowestDial replaces that while a leading task connects to a worker that had just answered its dealer. Twenty connect to every worker
 	// at once, and a worker that is passed over has its hosts' chunks fetched by another.
 	slowestDial = 8 * time.Second

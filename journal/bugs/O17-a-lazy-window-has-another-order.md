@@ -7,4 +7,5 @@ State: open
 **Why it stays.** Equal stamps need every log of the time, which is what a lazy window exists not to fetch. Ordering by the corrected clocks alone would be the same in every subset, but could put an effect before its cause in the whole window. Neither was built, for lack of time.
 **Since.** A window from `open` does not have it: its plan is stored already ordered, and each extension takes its stamps and links from there ([ordering.md](../ordering.md)). A history could do the same, but would first wait for a whole minute of the fleet to be ordered.
 [Ordering by host](../whole-windows.md) does not change that: the sweep alone is about a minute. Taking a stored order only when there happens to be one would make a history's answer depend on who had asked before.
+The mark `order_uncertain` also goes by the logs that a window holds. So `state` on an opened window, which fetches one process, can lack it where a pulled window has it.
 **Test.** `TestKnownIssueAProcessHasOtherStampsWithoutItsPeer` is expected to fail.
