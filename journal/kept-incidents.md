@@ -41,6 +41,8 @@ A later build may ask for what was cut. A new statement on a partial table is a 
 ## Evidence that it is gone
 
 The test has a build for each way of hiding the symptom that was thought of: one that exits, one whose routes have moved, one that rewords the message, and one that reads rows which were cut.
+An independent test then found four more, each of which passed: a redirect, a log in JSON, a buffered log, and a first request that is 400 ms slower, so that the rivals no longer meet. Each has a rule and a build now.
+That tester proposed that equal conduct should never pass. But a fix in memory may change nothing outside except the alarm, and could then never pass. So equal conduct passes if the binary has the words, and its other lines come out as they did.
 Requiring the story to reach every service that it did was dropped on paper, since a fix often spares the very call that raised the alarm.
 
 ## A service with no build
@@ -64,5 +66,7 @@ From `TestAKeptIncidentIsARegressionTest` and `TestAKeptIncidentHasTheRowsAndKey
 - **That any difference from the control shows a fix at work.** A build that only reworded the message passed, because its ledger was a stub, whose statuses the run did not have.
 
 ## What is not done
+
+A build that refuses one rival for an unrelated reason looks like a fix. A control that plays that request alone would tell.
 
 A gRPC client from the outside; memcached, MongoDB and MySQL; a proxy that routes by path; a restart within the story; a client that hangs up.

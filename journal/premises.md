@@ -102,6 +102,13 @@ A base backup lacks a later setting and the server's command line. A listed prox
 The control has floors, 0.1 s past the longest recorded wait and twice the recorded rate. Without them every rerun needs it, and the control's own errors spoil true cures. It is two samples, not a proof, so the reason still states the condition.
 No control has another isolation level.
 
+## A bystander's cache miss
+
+A key of memcached that is first seen to be absent may have expired just before. So a first request that the model's drift made 3 ms early was a guess, and spoiled six of eight verdicts in one system.
+
+Keeping such a request back until its recorded time won all six. It also gave false verdicts within minutes, in an independent test: the change itself had made a request early, and the wait undid the change. Lacking the story's text does not make a request a bystander's.
+Now only a key's first request is kept back, for under 50 ms, and a control lets it be early. What that does not cover is a key that really expired in those milliseconds, where the change made the request early and the miss decides the symptom.
+
 ## What is left
 
 Three conditions are still stated in a reason: which files a new build read, that a close race survives a restart, and [what WAL cannot show](bugs/N-backup-lacks-settings-and-idle-clients.md).
