@@ -64,6 +64,9 @@ Each silence of 10 s had each of three recorders judge the whole fleet three tim
 | A check is dropped once its machine has promised again. One that lost anything says so, and is suspected anew. | A late host costs at most the checks that fall within its silence |
 | A check reads back only to the latest checkpoints | 35 s before the silence on average, and not 130 s (reasoned) |
 
+A check that fell due while some cluster was out of reach used to be dropped, and the profile cuts a link 30 s after it loses a host. On a starved machine, where readers report late, two runs of three so lacked 8 and 10% of the other hosts' time; their data was not kept, so that cause is not proved.
+Such a check is now repeated until it can be made. In the one run since, the repeats had 16 more frames uploaded once the link was back, and no other host lacked anything.
+
 ## Wrong guesses
 
 - **`SCHED_IDLE` looked free.** On a machine with six runnable threads for each core, a search of 12 processes waited many seconds for the CPU. The client now gives up on a slow host, and `search_when_busy` exists for machines that are always full.

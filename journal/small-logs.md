@@ -55,6 +55,23 @@ Two runs of 100 s under the profile's faults, with 10 s epochs and `-compute 0.2
 The first, before the alignment and with offload off, stored about 185 B a message by the sum of its sorts. The second, with offload on, stored 380 B.
 Its largest sort, about 170 B, was what processes keep of their own messages once they have offloaded. Nothing that they send or read after that can be left out, by claims or by tags.
 
+## Under the profile's faults, with offload on by default
+
+The aim was to make this the default, and so store 60 GB for 20 minutes at full size and not 155. These are single runs of `bench production -processes 18 -compute 0.25 -checkpoint-every 30s -for 70s`, with a lost host, a lost recorder and a cut link.
+The machine had 6 to 20 runnable threads a core, so checkpoints and claims were often late, and either makes a reader keep its payloads. No run had a wrong answer.
+
+| B a message | Off | On | On, with `offload: false` |
+|---|---|---|---|
+| Payloads | 662 | 581 | 417 |
+| The log | 57 | 55 | 63 |
+| Missing, of other hosts' process-seconds | 8% | 0 | 10% |
+
+**It saved an eighth here, and not the two thirds of a calm fleet with no offload.** So it stays off: it gains least just when a window is wanted, and has the costs below.
+How much of the rest is due to offload, to the faults and to the crowded machine was not separated. The last column suggests that offload keeps about 160 B a message, as the earlier run did.
+The missing time does not go with the switch. It was most likely [checks for uploads that were dropped](payload-cache.md#what-the-checks-cost-at-full-size) during the cut.
+
+To reach 60 GB, a process that has offloaded must be able to leave out its reads. It keeps them in case a data race makes its replay diverge. That is a change of design, and was not tried.
+
 ## The UDP tags stay
 
 | | UDP tags | Claims |

@@ -60,13 +60,29 @@ func (u *UploadRequester) Run(ctx context.Context) {
 	const restFactor = 4 // so that judging takes a fifth of the time at most
 	for rest := time.Duration(0); client.Sleep(ctx, max(rest, u.Settings.CutEvery)); {
 		began := time.Now()
-		for _, s := range u.stillSuspect(ctx, u.takeDue(began)) {
-			if err := u.check(ctx, s); err != nil && ctx.Err() == nil {
-				u.Log.Warn("cannot have all cached payloads uploaded", "error", err)
-			}
-		}
+		u.checkDue(ctx)
 		rest = restFactor * time.Since(began)
 	}
+}
+
+func (u *UploadRequester) checkDue(ctx context.Context) {
+	for _, s := range u.stillSuspect(ctx, u.takeDue(time.Now())) {
+		err := u.check(ctx, s)
+		if errors.Is(err, errOutOfReach) {
+			u.postpone(s)
+		} else if err != nil && ctx.Err() == nil {
+			u.Log.Warn("cannot have all cached payloads uploaded", "error", err)
+		}
+	}
+}
+
+var errOutOfReach = errors.New("a cluster cannot be read")
+
+// postpone repeats a check that could not be made. A host is often lost with a link, and its readers stay spoiled until one is.
+func (u *UploadRequester) postpone(s seal.Stretch) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.checks = append(u.checks, uploadCheck{Stretch: s, due: time.Now().Add(time.Duration(5+4*u.Place) * u.Settings.CutEvery)})
 }
 
 func (u *UploadRequester) takeDue(now time.Time) (due []uploadCheck) {
@@ -110,10 +126,10 @@ func (u *UploadRequester) check(ctx context.Context, s seal.Stretch) error {
 	if err != nil {
 		return err
 	}
-	if v.unreachable() { // everything that it sent would look lost; it is suspected in its turn, if it is fenced
-		return errors.New("a cluster cannot be read")
-	}
 	s.From = max(s.From, v.now-format.UploadWithin)
+	if s.From <= s.To && v.unreachable() { // everything that it sent would look lost; it is suspected in its turn, if it is fenced
+		return errOutOfReach
+	}
 	s.To = min(s.To, v.now-(usualLagCuts*u.Settings.CutEvery).Microseconds())
 	var requests errgroup.Group
 	requests.SetLimit(64)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,28 @@ import (
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/store/roster"
 )
+
+func TestACheckIsPostponedWhileAClusterIsOutOfReach(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		p := newPair(t)
+		p.recorders.Stop(p.recorder(1))
+		fleet := p.recorders.Dial(config.RoleRecorder)
+		u := &UploadRequester{Fleet: fleet, Cluster: fleet.Cluster("us"), Settings: p.settings, Log: slog.Default()}
+		u.Suspect(p.began, "")
+		pendingAfter := func(d time.Duration) int {
+			time.Sleep(d)
+			u.checkDue(t.Context())
+			return len(u.checks)
+		}
+		if pendingAfter(3*time.Minute) == 0 {
+			t.Error("every check was given up")
+		}
+		p.recorders.Start(p.recorder(1))
+		if n := pendingAfter(time.Minute); n != 0 {
+			t.Errorf("with the cluster back, %d checks are left", n)
+		}
+	})
+}
 
 func TestOnlyAMachineThatWasMerelyLateIsNoLongerSuspected(t *testing.T) {
 	recordertest.InVirtualTime(t, func(t *testing.T) {
