@@ -84,7 +84,7 @@ Each workload has one pod, and a node is destroyed. No stock fleet ran beside it
 ## What is left
 
 - Headless Services get no name, since pods' addresses are reused too quickly for that.
-- The chart has no further groups of recorders, no arm64 image, and no Services by which other clusters reach its recorders.
+- The chart has no further groups of recorders, and no arm64 image.
 - `cluster.sh` needs cgroup v1.
 
 ## A large cluster's API server and roster

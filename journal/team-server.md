@@ -17,7 +17,11 @@ There were to be four front ends: a page, an API, the command line and MCP. Each
 | **A typed question, which becomes a command line in a child process** | Chosen. The server depends only on `--json`. A caller's text is only ever a value in `--flag=value`, or follows `--`. |
 
 The price is a process and new connections for each question, which is what the command line pays too.
+The MCP and OpenID libraries add 0.8 MB of code and data to a binary of 125 MB, and about 100 kB of allocation to each start.
+Two regular expressions with counted repeats, such as `{1,300}`, at first added 430 kB and a millisecond to the start of every child process, a replay's too; they now use `+`.
 A `state` near an earlier one is quick only on a worker, which keeps the process. With no workers it starts from a kept image each time.
+
+`REPRISE_SERVER` at first simply outranked a config. Then `fault apply --config staging.yaml` would have gone to production, in a shell that had the variable. A flag now outranks the environment, and a tie is refused.
 
 The command line with `--server` has no code for each command. A question's arguments have the names of the flags, and a flag that the question lacks is refused.
 
@@ -55,6 +59,9 @@ The first design refused to open an investigation whose pin failed. But a pin ne
 
 Each history opens an investigation, and each pin costs 54 minutes of the default `pin_limit` of 72 hours, with its margins. Eighty forgotten ones would stop anyone from pinning, as alerts once did. So one person's histories of about one time share one, and an idle one is closed after 30 days.
 A reader can still use the limit up on purpose. A limit of their own, as alerts have, would have raised what a recorder may be asked to keep by half.
+
+Listing pins read one group of recorders after another, and returned nothing if one failed. So an alert's link would have failed in just the incident that cuts off a cluster. They are now read at once, and the link makes do with those that answer.
+A pin's first time limit was 15 s. On three starved clusters that was too short, and a retry with the same limit might never have ended; nobody waits for it, so it is now a minute.
 
 An alert's link cannot hold an id, since Alertmanager writes it before the server has heard anything. It names the alert and its time, and works only for an alert that has been received, so a link from another site can pin nothing new.
 
