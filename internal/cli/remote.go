@@ -235,7 +235,11 @@ func (a *app) failedOnServer(got *answer.Answer) error {
 }
 
 func download(ctx context.Context, client *remote.Client, id, dir string) error {
-	beside, err := os.MkdirTemp(filepath.Dir(filepath.Clean(dir)), ".pulling-")
+	parent := filepath.Dir(filepath.Clean(dir))
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return err
+	}
+	beside, err := os.MkdirTemp(parent, ".pulling-")
 	if err != nil {
 		return err
 	}

@@ -87,7 +87,7 @@ func OfExplanation(x *explain.Explanation) []Line {
 	case len(x.Causes)+len(x.Leads) > 0:
 		headline = "No cause is confirmed, but there are leads"
 	case x.RuledOut:
-		headline = "No change of timing cures it"
+		headline = "It persists whichever earlier event is delayed"
 	default:
 		headline = "No cause was found, and timing is not ruled out"
 	}
@@ -112,7 +112,8 @@ func OfExplanation(x *explain.Explanation) []Line {
 }
 
 func ofCause(number int, standing string, c explain.Cause) []Line {
-	cause := Say(Cause, "Cause %d, %s: the timing of this event decides it, by %v.", number, standing, c.Threshold).With(c.Summary)
+	decides := map[bool]string{true: "decides", false: "may decide"}[c.Confirmed]
+	cause := Say(Cause, "Cause %d, %s: the timing of this event %s it, by %v.", number, standing, decides, c.Threshold).With(c.Summary)
 	cause.ID, cause.Change = c.Message.String(), map[string][]string{}
 	for pair := range slices.Chunk(c.RerunFlags, 2) {
 		flag := strings.TrimPrefix(pair[0], "--")

@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -84,6 +85,7 @@ func Open(o Options) (_ *Service, err error) {
 	if s.lock, err = o.FS.Lock(filepath.Join(o.Dir, "lock")); err != nil {
 		return nil, fmt.Errorf("%s cannot be locked; is another server using it? %w", o.Dir, err)
 	}
+	_ = os.Chmod(filepath.Join(o.Dir, "lock"), 0o600) // whoever can read it can hold it; a test's is not on the disk
 	s.audit = newAuditLog(filepath.Join(o.Dir, "audit.jsonl"), o.Log)
 	if err := s.load(); err != nil {
 		return nil, errors.Join(err, s.lock.Close())
