@@ -89,7 +89,8 @@ Three cores are more for each process than [the 15 for 240](production-profile.m
 | All CPU, over OpenTelemetry | 0.60, 0.65, 0.61 | |
 
 - **Nearly every target is missed.** The step to 50% is close to what the level can carry, so its queue drains slowly; the step to 80% is beyond it.
-- **At two cores of computing, offloading cannot keep up,** and its 100 ms of forgiveness is the delay. Each write of a pointer during marking comes back to the serial thread, which is the likely cause; that was not profiled. The next step is to end the forgiveness once the queue has grown for two periods.
+- **At two cores of computing, offloading cannot keep up,** and the process leaves only after about 110 ms. The first stretch forgives late requests for 100 ms, the queue then passes for a burst, and the flood rule needs its 128 to 256 slow requests; which of those ends the wait was not traced.
+  Each write of a pointer during marking comes back to the serial thread, which is the likely reason that it cannot keep up. A queue that grows *while goroutines are offloaded* is the sign to try next.
 - **The burst of 8,000 connections was not reproduced,** in 0.7 either. The median of 234 ms was of Larkspur's gateway, which calls other services for each request. So nothing was changed for it.
 - **The heap of 1 GB has no figure from that machine.** Each run was cut off by its time limit during the replay that follows it, which lost its latencies.
   One run of 20 s on a crowded machine gave 7.1/13/23 in stock Go and 11/19/27 recorded, and its window replayed.
