@@ -94,3 +94,26 @@ Each workload has one pod, and a node is destroyed. No stock fleet ran beside it
 | Every unlabelled Service got a name, and every cut stores every name. | With 1,000 Services and one idle host, a recorder stored 12 to 16 GB a day, and with ten, 0.3. | Above 100, a Service is named only once it is an unknown peer. Always doing so would delay every first call's seal, and would miss a call that came while no controller ran. |
 | A watch that ended at once was made again with no pause, and a 429 brought a new list. | About 2,000 watches in 3 s, and 12 lists in 8 s. | The mirror backs off, honours `Retry-After`, and lists again only if its version is too old: 8 watches and no list. |
 | The chart made the webhook's authority, so with no cluster to look in, two renderings differed. | | Its Jobs make the certificate and put it in the webhooks. A controller that did the latter would need a lasting right to change what the API server sends to it. |
+
+## Three clusters
+
+Several clusters had been a paragraph that began "This has not been tested". Each needed the whole of `config.clusters` by hand, with 18 `via` entries, and Services that the chart lacked.
+A second cluster that was installed without the first one's keys made its own, and so founded another fleet. Now `fleet` lists nine addresses, and a later cluster's Job refuses to make keys.
+
+| For reaching another cluster's recorders | Verdict |
+|---|---|
+| One load balancer, routed by TLS name | All recorders share one name and certificate. |
+| A flat network of pods | Needs nothing from the chart, but few fleets have one. |
+| **A Service for each recorder** | Chosen. It costs three load balancers in each cluster. |
+
+The chart's rules are a symbolic link to the file that `promtool` tests, so there is one copy. The rule on a missing monitor is left out of later clusters, which have none. A PodMonitor has been rendered, and never given to an operator.
+
+`TestThreeClustersFromOneChart` has three control planes and ten nodes, 40 to 90 ms apart by a TUN device, with every call between regions through a Service that translates both addresses. It is in `make soak`. These runs shared the machine with other work.
+
+| Run | What happened |
+|---|---|
+| 1 | Time was sealed but for 12 s around the lost node, through the cut and three upgrades. The machine was then starved: `history` did without one cluster, and said so, and a pin ran out of time. It was stopped there. |
+| 2 | The cut's 3,982 deliveries replayed exactly. By the server, an alert opened in 2.1 s and a history of 123 events in 11 processes took 7.1 s. A note outlived the server's pod. `explain` took 136 s, and **all of its 223 delays were inconclusive.** |
+
+That was not foreseen. A Service of another cluster hides its caller, as a proxy does, and the recording had not shown it passing such a rate. The answer named the step, which is to declare it, and the test now does.
+The controller knows that such an address is only a Service, so a rerun could learn this from the roster. That was not built. No customers call during the upgrades, so those show sealing, and little of replay.

@@ -131,6 +131,11 @@ server:
     groups: {oncall: [read, bodies]}
     tokens: [{name: test, sha256: "%x", groups: [oncall]}]
 `, serverAddress, sha256.Sum256([]byte(programsToken)))
+	// A Service of another region hides its caller, so a rerun takes it for a proxy. It only translates addresses, and has no limits.
+	values.WriteString("  scratch:\n    proxies:\n")
+	for _, w := range slices.Concat(c.larkspurByRegion()...) {
+		fmt.Fprintf(&values, "      - {address: '%s:%s', timeout: 1h, max_connections: 65536, no_rate_limit: true}\n", w.ClusterIP, port)
+	}
 	c.ok(os.WriteFile(c.file("fleet.yaml"), []byte(values.String()), 0o600))
 	c.run("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=server", "-addext", "subjectAltName=IP:"+serverAddress, "-keyout", c.file("tls.key"), "-out", c.file("tls.crt"))
 
@@ -162,8 +167,8 @@ server:
 	}
 }
 
-// deployLarkspurByRegion gives each process a Service in its region, at an address that the others can reach. No pod is on a third node.
-func (c *cluster) deployLarkspurByRegion() {
+// larkspurByRegion gives each process a Service in its region, at an address that the others can reach. No pod is on a third node.
+func (c *cluster) larkspurByRegion() [][]workload {
 	var topology struct {
 		Processes []struct {
 			Name    string
@@ -172,7 +177,7 @@ func (c *cluster) deployLarkspurByRegion() {
 	}
 	text := c.run(c.file("images/larkspur-topology"))
 	c.ok(yaml.Unmarshal([]byte(text), &topology))
-	var byRegion [len(regions)][]workload
+	byRegion := make([][]workload, len(regions))
 	for i, p := range topology.Processes {
 		region := slices.IndexFunc(regions[:], func(name string) bool { return strings.Contains(p.Name, "-"+name+"-") })
 		w := workload{Name: p.Name, Label: "true", ClusterIP: fmt.Sprintf("10.%d.0.%d", 96+region, 100+i), Node: fmt.Sprint("node", 10*region+1+i%2)}
@@ -185,13 +190,19 @@ func (c *cluster) deployLarkspurByRegion() {
 	for _, p := range topology.Processes {
 		commands[p.Name] = p.Command
 	}
-	for region, workloads := range byRegion {
+	for _, workloads := range byRegion {
 		for i := range workloads {
 			w := &workloads[i]
 			w.Command = commands[w.Name]
 			listen := &w.Command[slices.Index(w.Command, "-listen")+1]
 			w.Command[0], *listen = "larkspur", strings.Replace(*listen, w.ClusterIP, "", 1)
 		}
+	}
+	return byRegion
+}
+
+func (c *cluster) deployLarkspurByRegion() {
+	for region, workloads := range c.larkspurByRegion() {
 		c.use(region)
 		c.apply(`{apiVersion: v1, kind: Namespace, metadata: {name: larkspur, labels: {pod-security.kubernetes.io/enforce: restricted}}}`)
 		c.deploy(workloads...)
