@@ -56,6 +56,9 @@ type skipped struct {
 // NotSearched begins the cause of a gap that a history has skipped.
 const NotSearched = "no message of the story names it, and its host could not search it: "
 
+// mostReplayed is how many events a window may have for it to be replayed because its hosts could not scan. That is about an hour of CPU.
+const mostReplayed = 100e6
+
 // addSuspects adds those of the latest scan. It names the hosts that did not scan all of their exact segments.
 func (w *Widening) addSuspects(m *window.Manifest, planned map[format.ProcessID]*window.Process, holds func(*window.Segment) bool) []string {
 	full, all := w.latest, &w.suspects
@@ -103,8 +106,10 @@ func (w *Widening) addSuspects(m *window.Manifest, planned map[format.ProcessID]
 	// With no hits nothing is named, and where most processes are unscanned too little is.
 	const smallShare = 4 // of SpareEvents, which a step may cost with no more reason than that it is cheap
 	spare := w.SpareEvents / smallShare
-	mustSearch := all.all || w.Thorough || len(hits) == 0 && all.steps == 0 || 2*len(unscanned) > len(m.Processes)
-	maySkip := !mustSearch && m.CountEvents(m.From, m.To) > spare
+	events, mostUnscanned := m.CountEvents(m.From, m.To), 2*len(unscanned) > len(m.Processes)
+	isHopeless := mostUnscanned && events > mostReplayed
+	mustSearch := all.all || w.Thorough || !isHopeless && (len(hits) == 0 && all.steps == 0 || mostUnscanned)
+	maySkip := !mustSearch && events > spare
 	all.skipped, all.steps = nil, all.steps+1
 	slices.SortStableFunc(rest, func(a, b candidate) int { return cmp.Compare(a.Last-a.First, b.Last-b.First) })
 	for _, u := range rest {
