@@ -49,7 +49,7 @@ Instead the hosts look outwards from `--around` for the text as it is. Once a st
 
 ## Results
 
-RESULTS
+To come.
 
 ## What is left
 
