@@ -113,17 +113,18 @@ The simulations are 1.1 s of that CPU, so a later verdict is about nine times it
 | Fetching and ordering an epoch | 8 GB; 3 to 8 minutes | The last full-size run |
 | The run-up | 1,850 core-seconds | 13.7 µs an event |
 | Each of four or five runs | 1,100 core-seconds, and 50,000 statements one at a time | 60 processes |
-| Memory | 55 to 65 GB | 12 MB a process and 600 B an event, which are **not calibrated** above 60 processes. There they give 1.7 GB, and a worker grew by 1 GB, without its processes. |
+| Memory | 55 to 65 GB | 12 MB a process and 600 B an event, which are **not calibrated**. |
 
 That is at least a quarter of an hour on a worker of 8 cores, in twice its memory. Controls on other workers would each need that memory too, and [one simulation over several machines does not pay](prepared-stories.md).
 So the size is worked out from the plan, before anything is fetched. If it does not fit, the story's verdict is given, labelled as not confirmed, with the memory that a confirmation needs. **The target of five minutes is missed.**
 
-At 60 processes, a worker of 8 cores confirmed a double booking's cure with all the traffic for 5 s, in five controls. With the story's verdict that took 164 s of CPU.
+At 60 processes, a double booking's cure was confirmed with all the traffic for 5 s, in five controls. The machine was so crowded that the worker was given up, and the command did it by itself, so there is no figure.
 
 ## What is not known, and what is left
 
 - **No figure here is of a quiet machine, or of 240 processes.** `bench production` was to give those, by turns with 0.7, and its one try ended in the build. The last figures of that size are [from before these changes](prepared-stories.md).
 - No rerun has yet been made at full size, or in a Kubernetes pod. A copy of MongoDB still cannot start where `/proc` is masked.
 - `explain --traffic story` named the race at 60 processes, from cold, in 16 probes and 111 s of CPU. Over half of its time was preparing, and its bisection makes one probe at a time.
+- **A worker that was killed in the middle of a rerun changed its window, though not its verdict or its controls.** The worker had fetched the story with 51 processes, and the command with 47, since a read that no cache supplies brings its sender in. Those are ordered together, so some stamps differed by 0.5 ms ([O17](bugs/O17-a-lazy-window-has-another-order.md)). The story's segments should be ordered without such senders. In the test every cache answers, and its worker is killed between two reruns.
 - A wider scope restores its stores again, from the waypoint.
 - Long computing and the proxies are still served between waves, and `simkernel` is still one package. Its file system makes some 80 different uses of a process, so that needs an interface first.
