@@ -45,6 +45,7 @@ The answers had first been meant to pass through the recorders' stored results, 
 
 **So one task is still far over 20 s.** It is the sweep, on one core. Twenty run at once, and a replay does not wait for them, but a check does. Three changes followed: the two shared clocks are built at once, their heap is typed, and the first sweep stops at the first raise.
 In the profile, the first two took the clocks from 2.8 to 1.0 µs a message, and the third the sweeps from 4.5 to 2.4. That leaves about 45 s (E). The machine was less loaded the second time, so the gains may be smaller.
+On four quiet cores, 34 invented seconds then took that task 27 s, so a slice takes about 55 s (E). They sent 37 B a message, since the lists of sockets weigh less in a longer slice.
 
 ## The cut
 
@@ -60,7 +61,7 @@ This is reasoned from the count of chunks, and was not reproduced. Such a part n
 | Join by sender | Each of 9,600 scans would be cut in as many pieces as there are joins. |
 | **Scan by host, and join by epoch** | Chosen. A join takes its neighbours' writes too, and asks for any older scan when a message leads there. |
 
-A folder is checked by the same two steps, so the old matcher is gone. It took 8.6 s of CPU for 10.7 million events. Its memory now grows with an epoch's messages, by about 200 bytes each (E), where it had been bounded by slices of time.
+A folder is checked by the same two steps, so the old matcher is gone. It took 8.6 s of CPU for 10.7 million events. Its memory now grows with an epoch's messages, by about 200 bytes each (E), where it had been bounded by slices of time. For a minute of 60 processes it took 310 MB, and 0.7 took 480.
 A delivery whose tagged record names no peer is no longer looked for in other logs. No recording that we have has one.
 
 ## Who plans
@@ -98,7 +99,7 @@ A leader's error is returned as a result. Otherwise the dealer would have had 33
 ## What was run
 
 The production profile at 30 processes for 225 s, with two lost hosts, a lost recorder and cut links, opened with `--partial`: 10.7 million events in five slices, on three workers of two cores.
-`check` and `replay --logs` gave the pulled window's reports, and every file of output was equal.
+`check` and `replay --logs` gave the pulled window's reports, and every file of output was equal. The replay's were again when two hosts had lost their caches, and the leader was paused for 8 s.
 
 | Both at once, and cold; the window is 414 MB | |
 |---|---|
@@ -109,6 +110,18 @@ The production profile at 30 processes for 225 s, with two lost hosts, a lost re
 | The next `check`; the next `replay --logs`, which runs the first epoch's segments again | 2 s; 11 s |
 
 At that rate full size takes 110,000 core-seconds, which is 7 minutes of 264 cores that never wait. **So 8 minutes is possible, and 9 or 10 is likelier** (E).
+
+### On a quiet machine
+
+[The figures of `bench`](../docs/performance.md#on-workers) are three turns each, and every verdict was the pull's.
+
+| Target | Got | Its limit |
+|---|---|---|
+| 85% of linear | 91 to 109% on 4 cores, 84 to 95% on 8, and 61 to 68% on 16 | 1.8 s of CPU for each of 16 cores, against 3.1 to 3.4. The CPU grew by a third there, and the nodes shared those cores. |
+| Under 20% of the CPU is Reprise's | 41 to 47%, on services that compute little | A profile of the workers is flat. Unpacking logs is the largest part, at a sixth. |
+| Under 1% of the bytes reach the client | 0.98 to 1.04%, from 6% | Handshakes and keys |
+| `pull` at 80% of the link | 21 to 24%, from 19 to 20%, for 75 MB with no workers | 0.6 s, of 2.8 to 2.9. It is round trips; the CPU fell by a third. |
+| A folder's replay takes no more memory for twice the time | 2 to 19% more | Its peak is twice 0.7's, which was not looked into. |
 
 ### On six machines
 
