@@ -1,11 +1,11 @@
 # Verdicts on the production profile
 
-The aim is a confirmed cure for 18 of 20 double bookings, under the profile's faults. **It is missed.** Of 15 that were rerun, 4 were confirmed, and 11 were `inconclusive`.
+The aim is a confirmed cure for 18 of 20 double bookings, under the profile's faults. **It is missed.** Of 16 that were rerun, 4 were confirmed, and 12 were `inconclusive`.
 
 ## The trial
 
 One recording: `go run ./bench production` with 60 processes, 20 s epochs, `-compute 0.1` and its faults, for two minutes. It has 131 double bookings. The machine's load was 150 to 700, and offload was not yet on by default, so processes fell to the messages level six times.
-Every seventh booking was tried, of which one had no single order to delay, and three gave no result in the time. Each got `history`, and then `rerun --delay` of the rival order to 0.5 s after the first was booked, with `--for 5s --traffic all` and the profile's scratch file.
+Every seventh booking was tried, of which one had no single order to delay, and two gave no result in the time. Each got `history`, and then `rerun --delay` of the rival order to 0.5 s after the first was booked, with `--for 5s --traffic all` and the profile's scratch file.
 The build lacked the fifth fix below. With it, the one story that was tried again had another reason left.
 Every rerun was observed to cure. No delay was made live, so the confirmed ones were not checked against the truth.
 
