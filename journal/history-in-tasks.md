@@ -49,12 +49,28 @@ Instead the hosts look outwards from `--around` for the text as it is. Once a st
 
 ## Results
 
-To come.
+**The aims are missed, or not shown.** [The figures against 0.7](../docs/performance.md#a-history-on-workers) are from a crowded machine and 12 processes. A run on a quiet one was lost, because its build took longer than I had allowed.
+
+On 60 processes, one story of 15 processes and 2.05 million events took 14.6 s as one task, and 9.4 s as many, with the same answer. That is one run of each.
+
+**On real machines,** with 300 processes under faults and six workers of 8 cores, two histories took 61 and 67 s. That was d7869483, and both met a lost host. Their logs show where the time went:
+
+| Step | s | Since then |
+|---|---|---|
+| Until the first hits | Up to 12 | No change |
+| The last tenth of the replay | 15 to 20 | A busy worker was taken for dead, and no longer is. But those machines replay an event in 30 µs, so a segment of 500,000 takes 15 s, whatever else is done. |
+| More rounds, it seems for the lost host's processes and their senders | 15 to 18 | No change |
+| Tracing | 8 to 11 | The tracer loads while the hosts search, and a proxy's receivers are sought in their own clusters. That has not been timed there. |
+
+So 15 s needs shorter epochs, or a replay that stops at the story's end and is verified afterwards.
+
+**Starved hosts.** With 14 runnable threads for each core, a history of a fleet of 96 processes replayed 90 of them, in 153 s. I take it that the agents, which yield to everything, did not answer in 3 s. If most of a window of over 100 million events is unscanned, it is now named and not replayed. Asking again with more patience would be better, and is not built.
 
 ## What is left
 
-- Nothing here has run on more than 240 processes, or across real regions.
+- Nothing here has run on more than 300 processes.
+- The answer waits for its traces, which add events to it.
 - A silent host that has a part in the story is regenerated with its senders on one worker.
 - Time that has no stored plan yet is planned from the fleet's summaries.
 - A `step` that leaves its process or epoch fetches every log of the window. So would a `why` that the story does not prove; in a large fleet it says `unknown` instead, and points to `open`.
-- If most hosts cannot scan in time, all of their segments are replayed.
+- `trace` on an opened window still replays on one worker.
