@@ -128,3 +128,20 @@ func TestTheReadsOfAConnectionThatOnlyAProbeFindsAreRaisedInTurn(t *testing.T) {
 		t.Errorf("the server's raises are %v, and not %v", got, want)
 	}
 }
+
+// Process 2 takes the output of 1, whose stamps are ahead, in events that the window lacks. Its log then begins, or goes on.
+func TestACheckpointAfterLackingEventsFollowsWhatTheyMayHaveRead(t *testing.T) {
+	const at, ahead = 12 * second, 95_000
+	for name, earlier := range map[string][]*abi.Record{"begins": nil, "goes on": {{Kind: abi.Checkpoint, Seq: 1, Stream: 1, Time: second, Mono: second}}} {
+		reader := logOf(2, 500, at+100, printed(at+200, at+200))
+		reader.Records = slices.Values(append(earlier, slices.Collect(reader.Records)...))
+		logs := []Log{logOf(1, 1, second, printed(at+ahead, at)), reader}
+		for i := range logs {
+			logs[i].Absent = func(process uint64, _ int64) bool { return process == 2 }
+			slices.Collect(logs[i].Records)[0].Offset = abi.StampsFollowReadings
+		}
+		if got := raisedTo(Find(logs, StartAt(10*second), 20*second)[1], 500); got <= at+ahead {
+			t.Errorf("where its log %s, the checkpoint is raised to %d", name, got)
+		}
+	}
+}
