@@ -118,7 +118,7 @@ The simulations are 1.1 s of that CPU, so a later verdict is about nine times it
 That is at least a quarter of an hour on a worker of 8 cores, in twice its memory. Controls on other workers would each need that memory too, and [one simulation over several machines does not pay](prepared-stories.md).
 So the size is worked out from the plan, before anything is fetched. If it does not fit, the story's verdict is given, labelled as not confirmed, with the memory that a confirmation needs. **The target of five minutes is missed.**
 
-At 60 processes, a double booking's cure was confirmed with all the traffic for 5 s, in five controls. The machine was so crowded that the worker was given up, and the command did it by itself, so there is no figure.
+At 60 processes, a double booking's cure was confirmed with all the traffic for 5 s, in five controls. The machine was so crowded that the worker was given up, and the command did it by itself, so there is no figure. A second, on a worker, was stopped after 92 s of CPU. That had grown by 2.8 GB with its processes and its garbage, where the estimate is about 1.7, so the estimate may be too low.
 
 ## What is not known, and what is left
 
