@@ -156,7 +156,7 @@ func TestWorkersAnswerAsAPulledWindowWhileNodesFail(t *testing.T) {
 
 	forgetResults := func() {
 		for _, recorder := range f.nodes("recorder-") {
-			f.must(os.RemoveAll(filepath.Join(recorder.DataDir, "results")))
+			f.remove(filepath.Join(recorder.DataDir, "results"))
 		}
 	}
 	const seed = 63
