@@ -394,3 +394,42 @@ The load was light, at 12 to 20 jobs a second. Windows overlap, so a count of li
 | `peers` listed a recorded host as outside, from a time when 0.5's agents ran and hosts were being cut off. No window called its messages outside. | Not investigated |
 
 **A wrong guess.** The mixed fleet seemed the likeliest to lose data, and it lost none. Both open findings are at the edge of what is kept.
+
+## Stored plans, whole windows on workers, kept incidents and the server
+
+A model that wrote none of the product read each of these as it came, and then tried to break it through the command line. The truth was the printed lines, a pulled window, or the same delay made live.
+The machine had a load of 70 to 1,000 on 32 cores, so nothing here is about speed. No fleet had over 20 processes, and no window over 150 s. The scripts are not in the repository.
+
+### What it found
+
+| Where | Find | Outcome |
+|---|---|---|
+| A request to a cache that a delay makes early | **A false confirmed `persists`, and `absent`.** A request that lacked the story's text was taken for a bystander's, and held to its recorded time. It was the story's own, and live it won the key. | Fixed: `inconclusive` |
+| A proxy's recorded outage | **A false confirmed `persists`.** The delay cured the crash behind nginx, and the rerun repeated the 502s all the same. | Fixed: `inconclusive` |
+| `test` | **Exit 0 with the race still there,** for a build whose routes redirect, whose log is JSON, whose log is buffered, or whose first request is 400 ms slower. | Fixed |
+| | The same for a slower request, where the rivals do not overlap at the door since a queue or a poller does their work. | SLOWRIVALS |
+| `check` of an opened window | Exit 1, "no cluster of the config names" a chunk, if a host had uploaded frames after another's loss. | Fixed |
+| `state` on an opened window | Its event can lack the `order_uncertain` that a pulled window gives. | Reported, and not checked again |
+| The chart | A liveness probe with a timeout of 1 s restarted a starved agent. | Reported, and not checked again |
+
+Both false verdicts came of rules that had been added that day to win verdicts on the production profile. Each was found by reading the rule, asking what it presumes, and building the smallest system in which that is untrue. Neither showed in the 73 systems that earlier rounds had written.
+
+### What held
+
+| Invariant | What was tried |
+|---|---|
+| What `windows` calls sealed stays so, and `open` and `pull` fetch it | HOSTRUNS |
+| `check` and `replay` on workers answer as a pulled window | The same runs, with workers killed during half of the questions. One window of 145 s with a pause, a cut and a kill at its seams, against a build that orders it in one process. Damaged stored results, and damaged and deleted caches. |
+| A history in tasks lists what `find` does | 34 stories of Larkspur and of a mesh, with workers killed or frozen, an agent frozen, and caches damaged or gone. Each was followed by `state`, `why` and `trace`. HISTORIES |
+| A store's other client cannot make a confirmed verdict false | 25 ways to reach the story's row in PostgreSQL without naming it, such as triggers, rules, views, cascades, inheritance, other unique keys and locks. They were asked of workers in random order: 20 right, 5 inconclusive. |
+| A rerun that ends before a gap | Two systems in which the delay puts the symptom off until after it. Both were inconclusive. |
+| The systems that hide something from the recording | All 73: one false verdict, [the open bug](bugs/N-backup-lacks-settings-and-idle-clients.md), where there had been three |
+| Offload by default | A storm of 29 faults with handlers that compute. All time was sealed, and 16,359 lines replayed. |
+| The quick path | 9,464 odd streams and 5,286 calls while levels changed, and 4,010 answers around kills |
+| Masking and rights | A secret in paths, verbs, headers, bodies and SQL. Six sets of rights asked about 570 questions by the API and MCP, before and after a crash of the server. Nothing leaked, and 17 forbidden questions were refused both ways. |
+
+**A verdict for the story alone can be wrong, as it says.** When a process of another service rewrote the story's key in Redis after the change, eight of eight were `cured` and not confirmed, and live the symptom persisted. Only replicas of the story's own services give their statements. Where all the traffic does not fit, that verdict is all that there is.
+
+### Not checked
+
+Sign-in, the page and the chart's server; the archive and expired time with stored plans; MongoDB and MySQL; a verdict on a service that computes. On the starved machine the hosts' scans timed out, and one history then replayed ten minutes of the fleet and took over 150 s.

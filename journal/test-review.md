@@ -174,3 +174,50 @@ A short or failed write goes on to a full turn. It leaves out only `inFlight`, w
 - `TestAStoryIsRerunAlikeFromColdAndKeptWithOtherClientsStatements` has 3 replicas where its predecessor had 35, and its case of a whole table checks `Observed` and not the verdict.
 
 All three are restored. The first then [found a bug](bugs/N-hosts-that-disagree-move-the-fleets-time.md), and [so did the third](reruns-at-full-size.md). The five predecessors of `TestAWindowClaimsOnlyTheHostsAndTimesThatWereAccountedFor` were not compared with it.
+
+## Fleet tests that left something to the machine
+
+CI had twice refused a commit for one rare failure among 214 jobs. So the tests of real fleets were read for places that hope for a race, time the machine, or have an incomplete oracle.
+These are the ten that seemed likeliest to fail. Only the first two had been seen to. The rest come from reading, and their rates were not measured.
+
+| Test | What it left to the machine | Now |
+|---|---|---|
+| Every test of faults under load, as `TestKilledRecordersLoseNothing` | A service whose core is stolen rightly takes all cores. | See below. |
+| Every test that stops a node and then copies or deletes its folder | `SIGSTOP` returns before the threads have stopped. Run 10's fix was for one test of seven. | It waits for each thread, and deletes again a folder to which a running node adds a file. |
+| `TestLarkspurOnKubernetes` | It sent one pair of orders, 100 ms apart, and demanded a verdict however the recording had stalled. | It stages a double booking with no stall of 750 ms. The verdict has one try. |
+| `TestAFaultPicksOneCallOfOneMethod` | Its thirteen calls take 330 ms, and could all come while `fault apply` ran. | It waits for the failure, and then for thirteen more. |
+| `TestQuestionsCrossAProcessAtTheMessagesLevel` | At each hop it took the first of two rival orders, and its window could end before the ledger's entry. | It follows one order, and waits for the alarm. |
+| The live half of `TestRerun` | It had one try. | It has up to three fleets. A miss whose notice was not late fails at once. |
+| The two tests of worlds in `test/verdicts` | Each live truth had one try, with a margin of 300 to 600 ms. | The truths are staged. The verdicts are judged as before. |
+| `TestRecordersComeAndGoUnderLoad`, `TestAGroupOfRecordersIsAddedUnderLoad` | No request could time out. | The same, unless time was stolen. |
+| `TestEachFaultCanBeTheChange` | It reran a recording however that had stalled. | It records again after a stall of 750 ms. |
+| `TestWorkersAnswerAsAPulledWindowWhileNodesFail` | It deleted the results of recorders that could be storing one. | As in the second row. |
+
+**A service that leaves its thread.**
+
+| Option | Outcome |
+|---|---|
+| `outgrow_after: 0s` everywhere | It drops the check that a fault's backlog is not taken for overload. It is used for the tests of reruns, the debugger and the page, which need exact time and are not about load. |
+| Accept any hole of a process that outgrew its core | It drops the same check. |
+| Record again | It is a retry, and costs two minutes. |
+| **Measure the stolen time** | Chosen for the tests of faults. Such a hole is accepted only within 12 s of a second in which a third of a core was stolen, and the partial window must still replay every line. A calm machine excuses nothing. |
+
+That path was run once, with a made-up steal and a real overload. It first failed: such time is listed as `partial`, and the change had assumed `broken`. `pull --wait` also waits its whole time for it, though it can never be sealed.
+
+**Not repaired.** `TestStorm` in `test/promises` demands exact time at ten times its load, and that module shares no code with the others. `TestServicesOutliveTheRecording` bounds a host folder by the heap that a process has now. `TestLastCopy` gives a third copy 6 s.
+
+## The changes of the work at full size
+
+| Test | Change | Judgement |
+|---|---|---|
+| `TestMemoryThatARaceMayHaveChangedIsAGuessUnlessNoneIsDeclared` | The memory is listed, and is no guess. | **Weaker, [by design](offload-by-default.md).** With default settings, a program whose data race leaves no trace can get a confirmed verdict that is false live. It is a known issue again. |
+| `TestRerun`'s oracle of the change's future | It also takes the inputs since the last poll. | A little wider, and needed. Each such input must still come of the change. |
+| `TestStepsThroughAClientAreStoredInOrderAcrossMachines` | It reads the resolution by its other name, and a step in unmeasured time need only be marked. | It demands what is promised, and now also that a tenth of the steps were measured. |
+| `TestOnlyAClientOpensAJobAndOnlyAWorkerOffersOne` | A worker may open a tunnel. | As strict with its new neighbour, which refuses a job with no live command's ticket. |
+| The tests of `check` in slices of time | They go by epochs. | Every lie and count is still demanded both ways. Slices that end inside an epoch no longer exist. |
+| The tests of stored plans, of a head start, of parcels and of the chart | They compare more. | Stricter. Refusals are compared by their spans and causes, and not their text. |
+| `TestWorkersAnswerAsAPulledWindowWhileNodesFail` | It forgets stored results first. | As strict as before results of `--logs` were stored. |
+| `TestALazyWindowGainsWhatWasSealedAfterItsHistory` | Its history has a gap of five minutes. | The same assertions. A history now stops at a story's end, so this stages the wait. |
+| `TestOutgrowingACore`, three programs that hold the thread, `TestABurstIsNoFlood` | They state an old default, or stage the same thing another way. | As strict. |
+| `TestARecordIsReadAcrossPagesAndFiles` | It went with its code. | Its successor compares the reader with `pg_waldump`. That test was not read. |
+| Two known issues, of `procPin` and of a Redis pipeline | They are ordinary tests. | The same probe, and more. |
