@@ -407,10 +407,11 @@ The machine had a load of 70 to 1,000 on 32 cores, so nothing here is about spee
 | A request to a cache that a delay makes early | **A false confirmed `persists`, and `absent`.** A request that lacked the story's text was taken for a bystander's, and held to its recorded time. It was the story's own, and live it won the key. | Fixed: `inconclusive` |
 | A proxy's recorded outage | **A false confirmed `persists`.** The delay cured the crash behind nginx, and the rerun repeated the 502s all the same. | Fixed: `inconclusive` |
 | `test` | **Exit 0 with the race still there,** for a build whose routes redirect, whose log is JSON, whose log is buffered, or whose first request is 400 ms slower. | Fixed |
-| | The same for a slower request, where the rivals do not overlap at the door since a queue or a poller does their work. | SLOWRIVALS |
+| | The same for a slower request, where the rivals do not overlap at the door since a queue or a poller does their work. | **Open.** Only requests that overlapped are realigned. |
 | `check` of an opened window | Exit 1, "no cluster of the config names" a chunk, if a host had uploaded frames after another's loss. | Fixed |
 | `state` on an opened window | Its event can lack the `order_uncertain` that a pulled window gives. | Reported, and not checked again |
-| The chart | A liveness probe with a timeout of 1 s restarted a starved agent. | Reported, and not checked again |
+| The chart | A liveness probe with a timeout of 1 s restarted a starved agent. | Changed, and not checked again |
+| `monitor` | **With offload on by default, it showed none of its metrics of the seal.** Its sampler replaced them on the page. Two of the older cases found it. | Reported |
 
 Both false verdicts came of rules that had been added that day to win verdicts on the production profile. Each was found by reading the rule, asking what it presumes, and building the smallest system in which that is untrue. Neither showed in the 73 systems that earlier rounds had written.
 
@@ -418,9 +419,9 @@ Both false verdicts came of rules that had been added that day to win verdicts o
 
 | Invariant | What was tried |
 |---|---|
-| What `windows` calls sealed stays so, and `open` and `pull` fetch it | HOSTRUNS |
+| What `windows` calls sealed stays so, and `open` and `pull` fetch it | Five runs with hosts lost, removed, rebooted, rolled back, damaged and returning. One stopped at the find in `check`. In the others, 162 spans were opened and pulled as soon as they were sealed, and about 360,000 lines compared. |
 | `check` and `replay` on workers answer as a pulled window | The same runs, with workers killed during half of the questions. One window of 145 s with a pause, a cut and a kill at its seams, against a build that orders it in one process. Damaged stored results, and damaged and deleted caches. |
-| A history in tasks lists what `find` does | 34 stories of Larkspur and of a mesh, with workers killed or frozen, an agent frozen, and caches damaged or gone. Each was followed by `state`, `why` and `trace`. HISTORIES |
+| A history in tasks lists what `find` does | 35 stories of Larkspur and of a mesh, with workers killed or frozen, an agent frozen, and caches damaged or gone. Each was followed by `state`, `why` and `trace`. Twenty more were told around lost and removed hosts. |
 | A store's other client cannot make a confirmed verdict false | 25 ways to reach the story's row in PostgreSQL without naming it, such as triggers, rules, views, cascades, inheritance, other unique keys and locks. They were asked of workers in random order: 20 right, 5 inconclusive. |
 | A rerun that ends before a gap | Two systems in which the delay puts the symptom off until after it. Both were inconclusive. |
 | The systems that hide something from the recording | All 73: one false verdict, [the open bug](bugs/N-backup-lacks-settings-and-idle-clients.md), where there had been three |
