@@ -407,7 +407,7 @@ The machine had a load of 70 to 1,000 on 32 cores, so nothing here is about spee
 | A request to a cache that a delay makes early | **A false confirmed `persists`, and `absent`.** A request that lacked the story's text was taken for a bystander's, and held to its recorded time. It was the story's own, and live it won the key. | Fixed: `inconclusive` |
 | A proxy's recorded outage | **A false confirmed `persists`.** The delay cured the crash behind nginx, and the rerun repeated the 502s all the same. | Fixed: `inconclusive` |
 | `test` | **Exit 0 with the race still there,** for a build whose routes redirect, whose log is JSON, whose log is buffered, or whose first request is 400 ms slower. | Fixed |
-| | The same for a slower request, where the rivals do not overlap at the door since a queue or a poller does their work. | **Open.** Only requests that overlapped are realigned. |
+| | The same for a slower request, where the rivals do not overlap at the door since a queue or a poller does their work. | [**Open.**](bugs/N-test-misses-slow-rivals.md) Only requests that overlapped are realigned. |
 | `check` of an opened window | Exit 1, "no cluster of the config names" a chunk, if a host had uploaded frames after another's loss. | Fixed |
 | `state` on an opened window | Its event can lack the `order_uncertain` that a pulled window gives. | Reported, and not checked again |
 | The chart | A liveness probe with a timeout of 1 s restarted a starved agent. | Changed, and not checked again |
@@ -425,6 +425,7 @@ Both false verdicts came of rules that had been added that day to win verdicts o
 | A store's other client cannot make a confirmed verdict false | 25 ways to reach the story's row in PostgreSQL without naming it, such as triggers, rules, views, cascades, inheritance, other unique keys and locks. They were asked of workers in random order: 20 right, 5 inconclusive. |
 | A rerun that ends before a gap | Two systems in which the delay puts the symptom off until after it. Both were inconclusive. |
 | The systems that hide something from the recording | All 73: one false verdict, [the open bug](bugs/N-backup-lacks-settings-and-idle-clients.md), where there had been three |
+| Eleven ordinary systems, against the same delays made live | 84 right, 19 inconclusive and none false. An earlier recording had 95 and 8. Nine of the 19 blame one slow answer of Redis, as a build from before this work does on the three of them that it was given. |
 | Offload by default | A storm of 29 faults with handlers that compute. All time was sealed, and 16,359 lines replayed. |
 | The quick path | 9,464 odd streams and 5,286 calls while levels changed, and 4,010 answers around kills |
 | Masking and rights | A secret in paths, verbs, headers, bodies and SQL. Six sets of rights asked about 570 questions by the API and MCP, before and after a crash of the server. Nothing leaked, and 17 forbidden questions were refused both ways. |
