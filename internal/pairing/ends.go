@@ -159,7 +159,7 @@ func (p *process) survey(begun *beginnings) {
 		p.spliced = p.spliced || r.Op == sysSplice
 	}
 	for by := range paths {
-		p.crossings[by].packLeaves(len(p.crossings[by].leaves))
+		p.crossings[by].end(by, &p.Log)
 		p.crossings[by].leaves = nil
 	}
 	p.ends = t.ends

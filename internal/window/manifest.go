@@ -132,7 +132,7 @@ type Process struct {
 	// Enters is set only where the stamps do not show it, as in a part. It is the first event that was stamped before
 	// the window's start, and that the whole window stamps within it.
 	Enters uint64 `json:"enters,omitempty"`
-	// RunsUpTo is the opposite, and only a partial window sets it. Earlier events are run-up, whatever their stamps.
+	// RunsUpTo is the opposite, and only a window with a gap sets it. Earlier events are run-up, whatever their stamps.
 	RunsUpTo uint64 `json:"runs_up_to,omitempty,string"`
 
 	// Callers is set only in a plan that ListsCallers. It has the senders of the requests that it knew only by their headers, in order.

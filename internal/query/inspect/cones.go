@@ -37,7 +37,7 @@ func (in *Inspector) Cones(ctx context.Context, e Event, from, to int64) (*Cones
 	scan := Scan{
 		Window: in.Window, Processes: in.Processes,
 		Keep: func(s *window.Segment, r *abi.Record) bool { _, known := in.writeOf(s, r); return known },
-		Skip: func(p *window.Part) bool { return len(p.Heard) == 0 && !p.HasLinks() },
+		Skip: func(p *window.Part, _ bool) bool { return len(p.Heard) == 0 && !p.HasLinks() },
 	}
 	future := causal.Future(func(yield func(causal.Step) bool) {
 		for s, r := range scan.Records(e.Record.Time, to) {

@@ -52,7 +52,7 @@ func (in *Inspector) EventBatches(ctx context.Context, q Query, each func([]Even
 	}
 	scan := Scan{Window: in.Window, Processes: processes, Keep: func(_ *window.Segment, r *abi.Record) bool { return q.wants(KindOf(r)) }}
 	if slices.Equal(q.Kinds, []Kind{Fault}) {
-		scan.Skip = func(p *window.Part) bool { return p.Faults == 0 }
+		scan.Skip = func(p *window.Part, _ bool) bool { return p.Faults == 0 }
 	}
 	var rounds []round
 	if (q.wants(Output) || q.wants(Send) || q.wants(Deliver)) && !q.NoText {

@@ -90,7 +90,7 @@ func (l *logs) steps(at place) []causal.Step {
 			leaves, returns := format.Outside(r)
 			leaves = leaves || r.Kind == abi.Exit // it resets the process's connections, and no tag goes with that
 			leaves = leaves || l.in.mayPrecedeUnrecordedCall(at.segment, r)
-			returns = returns || hears && !l.in.holds(step.From) || r.Seq == at.segment.First && followsAGap(at.segment)
+			returns = returns || hears && !l.in.holds(step.From) || resumes(at.segment, r.Seq)
 			for kind, is := range [...]bool{causal.Hear: hears, causal.Leave: leaves, causal.Return: returns, causal.Unlinked: unlinked(r) && !hears} {
 				if step.Kind = causal.StepKind(kind); is {
 					steps = append(steps, step)
@@ -106,7 +106,10 @@ func (l *logs) steps(at place) []causal.Step {
 // unlinked reports whether a read may have come from a tagged write that it does not name.
 func unlinked(r *abi.Record) bool { return r.Flags&abi.Unlinked != 0 || format.IsBlockingRead(r) }
 
-func followsAGap(s *window.Segment) bool { return s.First > 0 && s.Process.Segment(s.First-1) == nil }
+// resumes reports whether the window lacks the event before one of a segment's. The process may have heard anything by then.
+func resumes(s *window.Segment, seq uint64) bool {
+	return seq == s.First && seq > 0 && s.Process.Segment(seq-1) == nil
+}
 
 func (l *logs) Processes() []uint64 {
 	ids := make([]uint64, len(l.in.Processes))
@@ -201,7 +204,7 @@ func (l *logs) Last(kind causal.StepKind, spans []causal.Span) []causal.Step {
 // since a time. A table gives only each sender's latest write, and an earlier one may be lacking;
 // but then it is from before the window was whole.
 func (l *logs) mayReturn(at place, since int64) bool {
-	return at.Returns > 0 || at.first == at.segment.First && followsAGap(at.segment) || since < l.whole && len(at.Heard) > 0 ||
+	return at.Returns > 0 || resumes(at.segment, at.first) || since < l.whole && len(at.Heard) > 0 ||
 		slices.ContainsFunc(at.Heard, func(h window.Heard) bool { return l.in.Process(h.Sender) == nil })
 }
 

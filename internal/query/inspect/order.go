@@ -22,7 +22,7 @@ type Scan struct {
 	// Keep, if set, chooses the records. It is called for different processes at once.
 	Keep func(*window.Segment, *abi.Record) bool
 	// Skip, if set, names the parts of logs in which Keep would choose nothing, and spares decoding them.
-	Skip func(*window.Part) bool
+	Skip func(_ *window.Part, followsAGap bool) bool
 	// Err is the first error that cut a reading short.
 	Err error
 }
@@ -143,7 +143,7 @@ func (l *reading) step() {
 		case l.cursor != nil:
 			l.err, l.cursor = l.cursor.Err(), nil
 		case len(l.parts) > 0:
-			if l.Skip == nil || !l.Skip(&l.parts[0]) {
+			if l.Skip == nil || !l.Skip(&l.parts[0], resumes(l.segment, l.first)) {
 				l.cursor = l.Window.Read(l.segment, l.parts[:1], l.first)
 			}
 			l.first, l.parts = l.parts[0].Last+1, l.parts[1:]

@@ -101,16 +101,16 @@ func (in *Inspector) findUncertain(from, through int64) (uncertainSpans, error) 
 	}
 	scan := Scan{
 		Window: in.Window, Processes: in.Processes,
-		Keep: func(_ *window.Segment, r *abi.Record) bool {
+		Keep: func(s *window.Segment, r *abi.Record) bool {
 			_, returns := format.Outside(r)
-			return returns || r.Kind == abi.Read
+			return returns || r.Kind == abi.Read || resumes(s, r.Seq)
 		},
-		Skip: func(p *window.Part) bool { return p.Returns == 0 && len(p.Heard) == 0 },
+		Skip: func(p *window.Part, followsAGap bool) bool { return !followsAGap && p.Returns == 0 && len(p.Heard) == 0 },
 	}
 	for s, r := range scan.Records(since, through) {
 		until := (r.Time+uncertainty)/grain*grain + grain
 		switch write, known := in.writeOf(s, r); {
-		case known && in.isAbsent(write.Process): // what led to that write is as unknown as the outside
+		case known && (!in.holds(write) || in.isAbsent(write.Process)): // what led to that write is as unknown as the outside
 		case known:
 			until = spans.until(format.ProcessID(write.Process), write.Seq)
 		default:
