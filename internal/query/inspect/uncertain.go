@@ -105,7 +105,9 @@ func (in *Inspector) findUncertain(from, through int64) (uncertainSpans, error) 
 			_, returns := format.Outside(r)
 			return returns || r.Kind == abi.Read || resumes(s, r.Seq)
 		},
-		Skip: func(p *window.Part, followsAGap bool) bool { return !followsAGap && p.Returns == 0 && len(p.Heard) == 0 },
+		Skip: func(p *window.Part, followsAGap bool) bool {
+			return !followsAGap && p.Returns == 0 && len(p.Heard) == 0
+		},
 	}
 	for s, r := range scan.Records(since, through) {
 		until := (r.Time+uncertainty)/grain*grain + grain
