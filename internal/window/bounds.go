@@ -74,14 +74,15 @@ func (m *Manifest) useEarlier() {
 	m.Missing, m.Clocks, m.start, m.earlier = m.earlier.Missing, m.earlier.Clocks, m.earlier.start, nil
 }
 
-// hasGapInRunUp reports whether a process's log skips some events before the window's start, or begins too late for the start's
-// doubts. No Gap need say so.
-func (m *Manifest) hasGapInRunUp(p *Process) bool {
+// hasGapInRunUp reports whether a window that lacks none of its own events has a log that skips some, or that begins too late
+// for its start's doubts.
+func (m *Manifest) hasGapInRunUp() bool {
 	doubted := cmp.Or(m.start, pairing.StartAt(m.From)).Doubted
-	for i, s := range p.Segments {
-		skips := i == 0 && s.First > 1 && s.From >= doubted || i > 0 && s.First != p.Segments[i-1].Last+1
-		if skips && (s.From <= m.From || !m.Partial()) {
-			return true
+	for _, p := range m.Processes {
+		for i, s := range p.Segments {
+			if i == 0 && s.First > 1 && s.From >= doubted || i > 0 && s.First != p.Segments[i-1].Last+1 {
+				return true
+			}
 		}
 	}
 	return false
@@ -112,7 +113,7 @@ func (m *Manifest) startTasks() (tasks []*OrderTask) {
 	if m.earlier != nil {
 		tasks = append(tasks, m.earlier.startTask())
 	}
-	if m.Partial() || slices.ContainsFunc(m.Processes, m.hasGapInRunUp) {
+	if m.Partial() || m.hasGapInRunUp() {
 		tasks = append(tasks, m.certainStartTask())
 	}
 	return slices.DeleteFunc(tasks, func(t *OrderTask) bool { return t.slice == unsliced })

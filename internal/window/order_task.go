@@ -41,12 +41,9 @@ type OrderTask struct {
 type orderLog struct {
 	*Process                // with only the segments and the parts that are read
 	whole    bool           // as in a pairing.Log
-	lacked   int64          // as Manifest.firstLacked gives it, or onlyInRunUp
+	lacked   int64          // as Manifest.firstLacked gives it
 	own      pairing.Events // the task gives the links of these
 }
-
-// onlyInRunUp stands for the time from which a process is lacking, if all its gaps end before the window starts.
-const onlyInRunUp = -1
 
 // An Ordering is the result of an OrderTask. Its fields are exported only so that it can be encoded.
 type Ordering struct {
@@ -138,12 +135,7 @@ func (t *OrderTask) absentBy(lacked map[uint64]int64) func(uint64, int64) bool {
 	if !t.partial {
 		return nil
 	}
-	return func(peer uint64, by int64) bool {
-		if lacked[peer] == onlyInRunUp {
-			return by <= t.start.Time+pairing.MaxSkew
-		}
-		return lacked[peer] <= min(by, t.cut)
-	}
+	return func(peer uint64, by int64) bool { return lacked[peer] <= min(by, t.cut) }
 }
 
 // runWith has a function pair the task's logs, which lack their Records.

@@ -70,8 +70,7 @@ func (m *Manifest) taskOf(s slice, chosen func(*Segment) bool) *OrderTask {
 	if complete := s.after - SeamLookBack; s.after != -noSeam {
 		t.start = pairing.Start{Time: s.after + 1, Complete: complete, Doubted: complete}
 	}
-	isFirst := s.after == -noSeam
-	t.partial = t.partial || isFirst && slices.ContainsFunc(m.Processes, m.hasGapInRunUp)
+	t.partial = t.partial || s.after == -noSeam && m.hasGapInRunUp()
 	if !isLast {
 		t.cut = reach + pairing.MaxSkew
 	}
@@ -103,18 +102,12 @@ func (m *Manifest) taskOf(s slice, chosen func(*Segment) bool) *OrderTask {
 		if t.partial {
 			l.lacked = m.firstLacked(p)
 		}
-		if gap := isFirst && m.hasGapInRunUp(p); gap && l.lacked == math.MaxInt64 {
-			l.lacked = onlyInRunUp
-		} else if gap {
-			l.lacked = 0
-		}
 		if len(l.Segments) > 0 || s == unsliced {
 			t.logs = append(t.logs, l)
 		}
 	}
 	for i := range t.logs { // only its order among the slice's own times matters
 		switch l := &t.logs[i]; {
-		case l.lacked == onlyInRunUp:
 		case l.lacked < begins:
 			l.lacked = 0
 		case l.lacked != math.MaxInt64:

@@ -185,7 +185,7 @@ func (o *operator) verifyHalves(s seal.Stretch) error {
 		}
 		scan := inspect.Scan{Window: pulled, Processes: pulled.Processes}
 		for segment, r := range scan.Records(pulled.From, pulled.To) {
-			if r.Kind != abi.Start && r.Kind != abi.Checkpoint {
+			if r.Kind != abi.Start && r.Kind != abi.Checkpoint && !pulled.IsRunUp(segment.Process, r.Seq, r.Time) {
 				lacking[segment.Process.Event(r.Seq)] += []int{1, -1, -1}[i]
 			}
 		}

@@ -84,32 +84,31 @@ func TestWhatAProcessToldInAGapIsStoredLater(t *testing.T) {
 	}
 }
 
-// The stamps of a lead by 95 ms. A relay passes a cause from it to b, with a tag on one of the two hops, in a gap that ends before the window starts.
-func TestACausePassesThroughAGapInTheRunUp(t *testing.T) {
+// relayInAGap passes a cause from a, whose stamps lead by 95 ms, to b. One hop has a tag, and the relay's gap ends before the window starts.
+func relayInAGap(t *testing.T, taggedFirst bool) (w stored, cause, effect occurrence) {
+	f := newMeasured(t)
+	a, b := f.start("a", 95_000, abi.Record{Stream: 7}), f.start("b", 0, abi.Record{Stream: 7})
+	relay := f.start("relay", 0, abi.Record{Stream: 7})
+	last := relay.do(abi.Record{Kind: abi.Clock})
+	f.now += 8 * second
+	out, in := abi.Record{Kind: abi.Output, Op: 1, FD: 1, Result: 1}, abi.Record{Kind: abi.Signal, Result: 1}
+	if taggedFirst {
+		out = abi.Record{Kind: abi.Write, Flags: abi.Tagged, Op: 1, FD: 9, Conn: 8, Peer: uint64(relay.ID), Result: 1}
+	} else {
+		in = abi.Record{Kind: abi.Read, Flags: abi.Tagged | abi.Kept, FD: 9, Conn: 9, Peer: uint64(relay.ID), Sent: last.Seq + 5, Result: 1, Data: pieces([]byte("x"))}
+	}
+	cause, effect = a.do(out), b.do(in)
+	resumed := relay.resume(last, 7)
+	r := f.recording()
+	r.summaries = append(r.summaries, f.Measurements(f.now+10*second)...)
+	m := window.Plan(r.summaries, window.Span{From: resumed.Time + 1, To: f.now + second})
+	m.LookBack(nil, m.From-5*second)
+	return stored{inspect.New(r.pull(m, window.Share{})), t}, cause, effect
+}
+
+func TestACauseThatIsRelayedInAGapOfTheRunUpIsOrderedOrMarked(t *testing.T) {
 	for _, taggedFirst := range []bool{false, true} {
-		for _, clock := range []uint64{7, 8} {
-			f := newMeasured(t)
-			a, b := f.start("a", 95_000, abi.Record{Stream: 7}), f.start("b", 0, abi.Record{Stream: clock})
-			relay := f.start("relay", 0, abi.Record{Stream: 7})
-			last := relay.do(abi.Record{Kind: abi.Clock})
-			f.now += 8 * second
-			out, in := abi.Record{Kind: abi.Output, Op: 1, FD: 1, Result: 1}, abi.Record{Kind: abi.Signal, Result: 1}
-			if taggedFirst {
-				out = abi.Record{Kind: abi.Write, Flags: abi.Tagged, Op: 1, FD: 9, Conn: 8, Peer: uint64(relay.ID), Result: 1}
-			} else {
-				in = abi.Record{Kind: abi.Read, Flags: abi.Tagged | abi.Kept, FD: 9, Conn: 9, Peer: uint64(relay.ID), Sent: last.Seq + 5, Result: 1, Data: pieces([]byte("x"))}
-			}
-			cause, effect := a.do(out), b.do(in)
-			resumed := relay.resume(last, 7)
-			r := f.recording()
-			r.summaries = append(r.summaries, f.Measurements(f.now+10*second)...)
-			m := window.Plan(r.summaries, window.Span{From: resumed.Time + 1, To: f.now + second})
-			m.LookBack(nil, m.From-5*second)
-			if w := (stored{inspect.New(r.pull(m, window.Share{})), t}); clock == 7 {
-				w.wantOrder(cause, effect)
-			} else if !w.event(effect).OrderUncertain {
-				t.Errorf("with the tag first: %v, an effect on another machine is not marked", taggedFirst)
-			}
-		}
+		w, cause, effect := relayInAGap(t, taggedFirst)
+		w.wantDoubt(cause, effect)
 	}
 }

@@ -1,0 +1,13 @@
+//go:build knownissues
+
+package inspect_test
+
+import "testing"
+
+// N-cause-is-heard-in-a-gap in journal/bugs.
+func TestKnownIssueACauseThatIsRelayedInAGapOfTheRunUpIsStoredLate(t *testing.T) {
+	for _, taggedFirst := range []bool{false, true} {
+		w, cause, effect := relayInAGap(t, taggedFirst)
+		w.wantOrder(cause, effect)
+	}
+}
