@@ -124,7 +124,7 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 24, beside other work | `TestStepsThroughAClientAreStoredInOrderAcrossMachines` | The test. Its window holds each host's first second, before any exchange, so `check` gives the resolution as `clock_resolution_elsewhere_us`. The test read 0, and so excused no step at all; it failed 2 of 6 runs under load. It now reads that figure, and demands that steps were made in measured time. |
 | 24 | Eight tests of the archive, under the race detector | The machine. Its memory was full, two thirds of the time was stolen, and TLS handshakes took over 10 s, so the recorders kept giving up the founding of etcd. Unchanged. |
 | 24 | `TestLarkspurOnKubernetes` | At the same time a service reached its memory limit, while half of the requests went unanswered. A backlog is the likely cause, and it is not proved. Unchanged. |
-| Beside other work | `TestHarshStorm`, seed 1 | The product: [a cause that a process heard before its log began](bugs/N-cause-is-heard-in-a-gap.md) was stored after its effect, which was not marked. The test is unchanged. |
+| Beside other work | `TestHarshStorm`, seed 1 | The product: [a cause that a process heard before its log began](bugs/N-a-log-after-a-gap-follows-nothing.md) was stored after its effect, which was not marked. The test is unchanged. |
 
 A second reader found the shared stdout's change a little weaker than before: a stall of 20 to 120 s passes. A hang still fails.
 

@@ -4,7 +4,7 @@ package inspect_test
 
 import "testing"
 
-// N-cause-is-heard-in-a-gap in journal/bugs.
+// N-a-log-after-a-gap-follows-nothing in journal/bugs.
 func TestKnownIssueACauseThatIsRelayedInAGapOfTheRunUpIsStoredLate(t *testing.T) {
 	for _, taggedFirst := range []bool{false, true} {
 		w, cause, effect := relayInAGap(t, taggedFirst)
