@@ -74,6 +74,20 @@ func (m *Manifest) useEarlier() {
 	m.Missing, m.Clocks, m.start, m.earlier = m.earlier.Missing, m.earlier.Clocks, m.earlier.start, nil
 }
 
+// hasGapInRunUp reports whether a window that lacks none of its own events has a log that skips some, or that begins too late
+// for its start's doubts.
+func (m *Manifest) hasGapInRunUp() bool {
+	doubted := cmp.Or(m.start, pairing.StartAt(m.From)).Doubted
+	for _, p := range m.Processes {
+		for i, s := range p.Segments {
+			if i == 0 && s.First > 1 && s.From >= doubted || i > 0 && s.First != p.Segments[i-1].Last+1 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (m *Manifest) isNearStart(s *Segment) bool { return s.From <= m.From+endReach }
 
 // startTask returns the task that finds what crosses the window's start.
@@ -99,7 +113,7 @@ func (m *Manifest) startTasks() (tasks []*OrderTask) {
 	if m.earlier != nil {
 		tasks = append(tasks, m.earlier.startTask())
 	}
-	if m.Partial() {
+	if m.Partial() || m.hasGapInRunUp() {
 		tasks = append(tasks, m.certainStartTask())
 	}
 	return slices.DeleteFunc(tasks, func(t *OrderTask) bool { return t.slice == unsliced })
