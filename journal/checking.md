@@ -411,7 +411,7 @@ The machine had a load of 70 to 1,000 on 32 cores, so nothing here is about spee
 | `check` of an opened window | Exit 1, "no cluster of the config names" a chunk, if a host had uploaded frames after another's loss. | Fixed |
 | `state` on an opened window | Its event can lack the `order_uncertain` that a pulled window gives. | Reported, and not checked again |
 | The chart | A liveness probe with a timeout of 1 s restarted a starved agent. | Changed, and not checked again |
-| `monitor` | **With offload on by default, it showed none of its metrics of the seal.** Its sampler replaced them on the page. Two of the older cases found it. | Reported |
+| `monitor` | **With offload on by default, it showed none of its metrics of the seal.** Its sampler replaced them on the page. Two of the older cases found it, and CI's monitor has no key, so it could not. | Fixed |
 
 Both false verdicts came of rules that had been added that day to win verdicts on the production profile. Each was found by reading the rule, asking what it presumes, and building the smallest system in which that is untrue. Neither showed in the 73 systems that earlier rounds had written.
 

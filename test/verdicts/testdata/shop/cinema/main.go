@@ -88,6 +88,10 @@ func front() {
 		return get("http://" + r.FormValue("desk") + "/take?" + r.URL.RawQuery)
 	}
 	handle("/sell", sell)
+	handle("/queue", func(r *http.Request) (int, string) {
+		go get("http://" + r.FormValue("desk") + "/take?" + r.URL.RawQuery)
+		return http.StatusAccepted, "queued"
+	})
 	handle("/open", func(*http.Request) (int, string) {
 		halls.Store("main", true)
 		return http.StatusOK, "open"
