@@ -5,6 +5,7 @@ package metrics
 import (
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,8 +30,8 @@ type Page struct {
 	address string
 	ready   atomic.Bool
 
-	mu   sync.Mutex // held through a scrape, so that what fill reads may be closed once it is withdrawn
-	fill func(*Sheet)
+	mu    sync.Mutex // held through a scrape, so that what a fill reads may be closed once it is withdrawn
+	fills []*func(*Sheet)
 }
 
 // Listen serves a page until it is closed. It has no password, and holds names and numbers only.
@@ -70,28 +71,29 @@ func (p *Page) Close() {
 	}
 }
 
-// Ready says that the node is doing its work, until its figures are next withdrawn.
+// Ready says that the node is doing its work, until all its figures are next withdrawn.
 func (p *Page) Ready() {
 	if p != nil {
 		p.ready.Store(true)
 	}
 }
 
-// Show has fill called at each scrape, until withdraw is. Figures are worked out only when they are
-// asked for, so a node that nobody watches pays nothing.
+// Show has fill called at each scrape, beside any others, until withdraw is. Figures are worked out only when
+// they are asked for, so a node that nobody watches pays nothing.
 func (p *Page) Show(fill func(*Sheet)) (withdraw func()) {
 	if p == nil {
 		return func() {}
 	}
-	set := func(fill func(*Sheet)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.fills = append(p.fills, &fill)
+	return func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.fill = fill
-	}
-	set(fill)
-	return func() {
-		set(nil)
-		p.ready.Store(false)
+		p.fills = slices.DeleteFunc(p.fills, func(f *func(*Sheet)) bool { return f == &fill })
+		if len(p.fills) == 0 {
+			p.ready.Store(false)
+		}
 	}
 }
 
@@ -103,8 +105,8 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	c.page.mu.Lock()
 	defer c.page.mu.Unlock()
-	if c.page.fill != nil {
-		c.page.fill(&Sheet{out})
+	for _, fill := range c.page.fills {
+		(*fill)(&Sheet{out})
 	}
 }
 

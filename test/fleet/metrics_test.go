@@ -3,6 +3,7 @@ package fleet
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -20,6 +21,21 @@ func (f *fleet) background(args ...string) {
 	cmd := exec.CommandContext(f.Context(), args[0], args[1:]...)
 	f.must(cmd.Start())
 	f.Cleanup(func() { _ = cmd.Wait() }) // the test's end has killed it
+}
+
+func TestAMonitorThatSamplesOffloadsStillShowsTheSeal(t *testing.T) {
+	t.Parallel()
+	f, address := larkspur(t, 12), loopback()+".1:7403"
+	f.background(program("reprise"), "monitor", "--config", f.path("fleet/config.yaml"), "--metrics", address, "--every", "1s")
+	f.eventually("one scrape has the seal and the samples", func() bool {
+		reply, err := http.Get("http://" + address + "/metrics")
+		if err != nil {
+			return false
+		}
+		defer reply.Body.Close()
+		page, err := io.ReadAll(reply.Body)
+		return err == nil && strings.Contains(string(page), "\nreprise_seal_lag_seconds ") && strings.Contains(string(page), "\nreprise_offload_samples_total{")
+	})
 }
 
 func TestPrometheusSeesWhoHoldsTheSealBack(t *testing.T) {
