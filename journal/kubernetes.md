@@ -114,6 +114,9 @@ The chart's rules are a symbolic link to the file that `promtool` tests, so ther
 |---|---|
 | 1 | Time was sealed but for 12 s around the lost node, through the cut and three upgrades. The machine was then starved: `history` did without one cluster, and said so, and a pin ran out of time. It was stopped there. |
 | 2 | The cut's 3,982 deliveries replayed exactly. By the server, an alert opened in 2.1 s and a history of 123 events in 11 processes took 7.1 s. A note outlived the server's pod. `explain` took 136 s, and **all of its 223 delays were inconclusive.** |
+| 3 | With the declarations below. **One cluster's recorders became ready only 5 min 18 s after it was installed,** with no restart, and the cause was not found. The run was stopped before its `explain`. |
 
-That was not foreseen. A Service of another cluster hides its caller, as a proxy does, and the recording had not shown it passing such a rate. The answer named the step, which is to declare it, and the test now does.
+So the test has yet to pass to its end.
+
+The second run's verdicts were not foreseen. A Service of another cluster hides its caller, as a proxy does, and the recording had not shown it passing such a rate. The answer named the step, which is to declare it, and the test now does.
 The controller knows that such an address is only a Service, so a rerun could learn this from the roster. That was not built. No customers call during the upgrades, so those show sealing, and little of replay.
