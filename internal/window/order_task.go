@@ -26,7 +26,7 @@ type OrderTask struct {
 	slice
 	start   pairing.Start
 	cut     int64
-	partial bool // some process is lacking for some time
+	partial bool // some process is lacking for some time, if only in the run-up
 	// onlyLinks says that it reads some of a slice's processes from further back, and raises no stamp.
 	onlyLinks bool
 	// onlyEnds says that its asker needs only what crosses the window's ends. It is no part of the Key; see Needed.

@@ -70,6 +70,7 @@ func (m *Manifest) taskOf(s slice, chosen func(*Segment) bool) *OrderTask {
 	if complete := s.after - SeamLookBack; s.after != -noSeam {
 		t.start = pairing.Start{Time: s.after + 1, Complete: complete, Doubted: complete}
 	}
+	t.partial = t.partial || s.after == -noSeam && m.hasGapInRunUp()
 	if !isLast {
 		t.cut = reach + pairing.MaxSkew
 	}
