@@ -432,6 +432,11 @@ Both false verdicts came of rules that had been added that day to win verdicts o
 
 **A verdict for the story alone can be wrong, as it says.** When a process of another service rewrote the story's key in Redis after the change, eight of eight were `cured` and not confirmed, and live the symptom persisted. Only replicas of the story's own services give their statements. Where all the traffic does not fit, that verdict is all that there is.
 
+### The older cases
+
+All 235 were run on `e656d814`, and 217 passed. Eight of the rest passed when run again: four had been set up wrongly, two had run on the starved machine, and two had found the bug in `monitor`, and passed on its fix.
+The other ten, H1, H2, H4, H9, H12, H20, H21, V1, Z1 and Z3, find a harmless change `inconclusive`, as they did before. Z2 now passes.
+
 ### Not checked
 
 Sign-in, the page and the chart's server; the archive and expired time with stored plans; MongoDB and MySQL; a verdict on a service that computes. On the starved machine the hosts' scans timed out, and one history then replayed ten minutes of the fleet and took over 150 s.

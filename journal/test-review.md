@@ -219,6 +219,7 @@ That path was run once, with a made-up steal and a real overload. It first faile
 | `TestWorkersAnswerAsAPulledWindowWhileNodesFail` | It forgets stored results first. | As strict as before results of `--logs` were stored. |
 | `TestALazyWindowGainsWhatWasSealedAfterItsHistory` | Its history has a gap of five minutes. | The same assertions. A history now stops at a story's end, so this stages the wait. |
 | `TestOutgrowingACore`, three programs that hold the thread, `TestABurstIsNoFlood` | They state an old default, or stage the same thing another way. | As strict. |
-| `TestACallAfterTheEndGivesAProxyNoTimeout` | Its symptom has other words. | As strict. |
+| `TestACallAfterTheEndGivesAProxyNoTimeout` | Its symptom is the client's. | As strict. The server's symptom now earns `persists`, and a new test has that with its counterexample. |
+| The halves of `TestCausesPassThroughTheOutside` | They leave out what a window calls its run-up. | As strict, but for an event that the whole window and its half both wrongly call so. |
 | `TestARecordIsReadAcrossPagesAndFiles` | It went with its code. | Its successor compares the reader with `pg_waldump`. That test was not read. |
 | Two known issues, of `procPin` and of a Redis pipeline | They are ordinary tests. | The same probe, and more. |
