@@ -125,6 +125,7 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 24 | Eight tests of the archive, under the race detector | The machine. Its memory was full, two thirds of the time was stolen, and TLS handshakes took over 10 s, so the recorders kept giving up the founding of etcd. Unchanged. |
 | 24 | `TestLarkspurOnKubernetes` | At the same time a service reached its memory limit, while half of the requests went unanswered. A backlog is the likely cause, and it is not proved. Unchanged. |
 | Beside other work | `TestHarshStorm`, seed 1 | The product: [a cause that a process heard before its log began](bugs/N-a-log-after-a-gap-follows-nothing.md) was stored after its effect, which was not marked. The test is unchanged. |
+| 26, on a quiet machine | `TestLinksAndFaultsCrossRealProxies` | The test. nginx counts in whole seconds, so a cache that is valid for 1 s misses every 2 s, and the test counted requests for only 1.94 s. In the kept window, the last miss reached the server 16 ms before that time, and is rightly linked both ways. The test now waits for the server to tell of a miss within that time. Its demands are the same. |
 
 A second reader found the shared stdout's change a little weaker than before: a stall of 20 to 120 s passes. A hang still fails.
 

@@ -204,6 +204,8 @@ These are the ten that seemed likeliest to fail. Only the first two had been see
 
 That path was run once, with a made-up steal and a real overload. It first failed: such time is listed as `partial`, and the change had assumed `broken`. `pull --wait` also waits its whole time for it, though it can never be sealed.
 
+**A second reader's judgement of these changes (fec97bbc).** The stagings are as strict as before. The excuse for a service that takes all cores is weaker while time is stolen.
+
 **Not repaired.** `TestStorm` in `test/promises` demands exact time at ten times its load, and that module shares no code with the others. `TestServicesOutliveTheRecording` bounds a host folder by the heap that a process has now. `TestLastCopy` gives a third copy 6 s.
 
 ## The changes of the work at full size
@@ -220,6 +222,7 @@ That path was run once, with a made-up steal and a real overload. It first faile
 | `TestALazyWindowGainsWhatWasSealedAfterItsHistory` | Its history has a gap of five minutes. | The same assertions. A history now stops at a story's end, so this stages the wait. |
 | `TestOutgrowingACore`, three programs that hold the thread, `TestABurstIsNoFlood` | They state an old default, or stage the same thing another way. | As strict. |
 | `TestACallAfterTheEndGivesAProxyNoTimeout` | Its symptom is the client's. | As strict. The server's symptom now earns `persists`, and a new test has that with its counterexample. |
-| The halves of `TestCausesPassThroughTheOutside` | They leave out what a window calls its run-up. | As strict, but for an event that the whole window and its half both wrongly call so. |
+| The halves of `TestCausesPassThroughTheOutside` | They leave out what a window calls its run-up. | As strict, but for an event that the whole window and its half both wrongly call so. A second reading of `verifyHalves` in e8089e49 agrees: it asks `IsRunUp`, as `events` does, and an event that is lost or doubled at the middle still fails. The whole and its first half share a start, so it cannot see a wrong run-up there; but the second half's start is put to that test. |
+| `TestACausePassesThroughAGapInTheRunUp`, in e8089e49 | Its successor, `TestACauseThatIsRelayedInAGapOfTheRunUpIsOrderedOrMarked`, accepts a mark. | **Weaker,** since part of a fix was undone. The demand for order is kept as [a known issue's](bugs/N-cause-is-heard-in-a-gap.md) expected failure. The staging with the effect on another machine is gone. |
 | `TestARecordIsReadAcrossPagesAndFiles` | It went with its code. | Its successor compares the reader with `pg_waldump`. That test was not read. |
 | Two known issues, of `procPin` and of a Redis pipeline | They are ordinary tests. | The same probe, and more. |

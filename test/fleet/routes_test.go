@@ -86,6 +86,10 @@ func (r routed) linksTruly(routes []string) {
 	r.sees("each route is used", heard, func(t testimony) bool {
 		return time.Since(from) > 2*blur && !slices.ContainsFunc(routes, func(route string) bool { return len(t.calls(succeeded).where("over", "^"+route+"$")) < 60 })
 	})
+	if slices.Contains(routes, "cached") { // only a miss reaches the server, and nginx has one in two seconds
+		r.sees("the cache misses", r.hear("server"), func(t testimony) bool { return len(t.where("msg", "missed")) > 0 })
+		time.Sleep(blur)
+	}
 	var w window
 	if r.atMessages {
 		w, _ = r.pullPartial(since(from.Add(-blur)))

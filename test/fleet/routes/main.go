@@ -88,6 +88,9 @@ func serve(ip string) {
 		}
 		request, _ := io.ReadAll(r.Body) // a short one shows in the answer
 		look(r.Header, r.Trailer)
+		if r.URL.Path == "/cached" {
+			fmt.Println("msg=missed")
+		}
 		if _, again := tried.LoadOrStore(string(request), true); !again && strings.HasPrefix(r.URL.Path, "/retried") {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
