@@ -226,3 +226,5 @@ That path was run once, with a made-up steal and a real overload. It first faile
 | `TestACausePassesThroughAGapInTheRunUp`, in e8089e49 | Its successor, `TestACauseThatIsRelayedInAGapOfTheRunUpIsOrderedOrMarked`, accepts a mark. | **Weaker,** since part of a fix was undone. The demand for order is kept as [a known issue's](bugs/N-cause-is-heard-in-a-gap.md) expected failure. The staging with the effect on another machine is gone. |
 | `TestARecordIsReadAcrossPagesAndFiles` | It went with its code. | Its successor compares the reader with `pg_waldump`. That test was not read. |
 | Two known issues, of `procPin` and of a Redis pipeline | They are ordinary tests. | The same probe, and more. |
+
+Two tests of recorders had begun to excuse every unanswered request of a load if one of its seconds had much stolen time. That is most runs on a shared machine, so they again excuse none.

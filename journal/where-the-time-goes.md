@@ -112,3 +112,81 @@ Hits came at 13 s. The task then said nothing for 70 s, and its fetching began a
 Planning, cutting, ordering and a history's replays are now small tasks on workers, and the profile's database recovers from a cut.
 Do the steps that never finished now finish, on all 20 minutes, and what do they wait for? One machine can show that only for invented summaries.
 A rehearsal with 300 processes again comes first.
+
+## The rehearsal
+
+It was at d7869483, with 300 processes, four minutes of faults and six workers of 8 cores. All the process time was exact, 1.2% of the requests went unanswered, and the replay's output was the live one.
+`open` took 7 s, `check` 60 s, `replay` 79 s, two histories 61 and 67 s, and their first `state` 11 and 2 s. Both reruns were stopped after 100 s.
+**It did not show what then went wrong.** It had one group of recorders for 60 hosts, and no agent fell behind.
+
+## The run
+
+It was at 628628ec, with `-processes 2400 -groups 5 -workers 11 -compute 0.25 -for 20m`. The hosts and workers had 54 machines of 8 cores, as before. Each of the 45 recorders had a machine of 2 cores and 8 GB. Each figure is of one run.
+
+**The main job did not finish, and the load was stopped after 11 minutes.**
+
+Within three minutes, and so after the first cut between `eu` and `ap`, sealing had stopped. Only each cluster's main group judges and plans, and those nine recorders had full cores and up to 7.7 GB.
+Those of `eu` and `ap` missed manifests, and fenced hosts that were alive. Each fence asked other hosts to upload their caches. The other 36 recorders were half idle.
+Sealing caught up within two minutes of the load's end. The disks would probably not have held 20 minutes either: one had 10 GB left of 24.
+
+All but the first two rows below came after that, on an idle fleet. By then the nine recorders had been restarted on a build with a memory limit of 5 GiB, and with no planning outside `us`.
+
+| Step | Took | The limit, and how it is counted | Target for 20 minutes |
+|---|---|---|---|
+| `status`, under load | 452 s | 0.4 s: three round trips to the farthest cluster | |
+| A history in the fourth minute | **Stopped after 200 s,** with its hits listed at 62 s | | 15 s |
+| `open` of ten minutes | **Stopped after 202 s, and again after 136 s** | 0.4 s, as above | 3 s, 20 MB |
+| `open` of the first 75 s, with no stored plan | 81 s, and about 600 MB | 0.4 s | 3 s, 20 MB |
+| A history in that time: listed; verified | 8 s; 136 s. It agreed with the live logs. | 4 s (estimated); 2 s: 2.7 million events at 30 µs, over some 40 processes | 5 s; 15 s |
+| Its first `state` | 2.0 s, and right | 0.5 s (estimated) | 2 s |
+| `trace` | 11 s | | |
+| A story's first rerun; a later one | 207 s; 56 s. **Both were inconclusive:** the story may have needed a process that was not run. | 1.5 s a run (estimated) | 20 s; 5 s |
+| `check` and `replay` of those 75 s | **Stopped after 270 s,** before any segment was replayed | 40 s: a sixteenth of 5,400 million events at 30 µs, on 264 cores | 8 minutes |
+| `explain`; the confirmation with all the traffic | Not reached; refused at this size | | 45 s; 5 minutes |
+
+There was one story, so nothing is known of the slowest 1%. The history, the reruns and `open` partly ran beside each other, and beside `check`.
+
+### The phases of `check` and `replay`
+
+The shares are of the cores of the 33 workers' machines, sampled as before. About 7% is their idle fleet, and the one rerun.
+
+| Phase | From, s | Ended | Computing | Sending | On disk | Stolen | Waiting |
+|---|---|---|---|---|---|---|---|
+| One worker plans, from summaries | 0 | 87 | 7% | 2% | 0% | 4% | 87% |
+| Workers survey the logs | 87 | about 160 | 28% | 6% | 0% | 11% | 55% |
+| One worker pairs a slice | 160 | stopped at 265 | 9% | 2% | 0% | 6% | 84% |
+
+Two of the three phases were one machine's, so they have no half and no 90%: they are all tail. The survey's tasks were not timed one by one.
+The last worker held 20 GB, had 3 of its 8 cores stolen, and was in `pairing.propose` when it was stopped. The others held 3 to 12 GB each, and waited for it.
+
+### Closing cuts
+
+Most stacks of the busy workers, and one of a recorder, were in `closer.close`, which there was nested 76 deep. A client was built to count:
+
+| Span | Summaries read | One `blockUnclosed` | How often |
+|---|---|---|---|
+| 40 s across the first cut | 75,000, or 194 MB | 5 provers, 0.3 to 1.2 s | 12 times in a minute, each after a probe had parsed more of the whole fleet's summaries |
+| 50 s with fenced hosts | 86,000, or 258 MB | **476 provers, 61 s** | Once, before it was stopped |
+
+A cut is tried again at each host's first promise, and each try searches the graph of every recorder. The invented summaries that `open` was measured on have no cut and no host that lags, so they took 0.14 s.
+That this also began the recorders' overload is likely, and not proved: they were not profiled until after their restart.
+
+### The rerun
+
+Of its 207 s, 17 fetched 1.4 GB. Then 90 s passed in silence, recovering PostgreSQL took 45 s, and four runs at once took 56 s.
+
+### The recording
+
+Stock Go left 6% of the requests unanswered in 15 calm seconds, and the recorded fleet 12%. Seven of the 54 machines had 2.4 to 4 cores stolen. So [the database's pools](production-profile.md#why-a-third-of-the-requests-went-unanswered-at-full-size) were probably most of the earlier 31%, and **there is still no valid comparison with stock Go.**
+Under faults 40% went unanswered; why is not known. The share of exact time was not measured.
+
+### Mistakes
+
+`status` was asked in the foreground with no limit, and so seven minutes of the fleet went by unwatched. The main groups needed larger machines than the others, and the rehearsal's layout hid that.
+
+## What stands in the way now
+
+1. **Closing a cut beside lagging or fenced hosts,** and the probes that parse every summary again. Every command waits for that, and so do the recorders.
+2. **Judging must never starve a recorder.** Spread it over all groups, and bound its memory.
+3. **Pairing a slice is one task of minutes and 20 GB,** and a replay with no stored plan waits for it.
+4. **A rerun's stores take 135 s,** its runs are long, and its scope lacked a process.

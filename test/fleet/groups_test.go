@@ -32,7 +32,9 @@ func TestAGroupOfRecordersIsAddedUnderLoad(t *testing.T) {
 	}
 	f.pull(next(epoch))
 	all := since(from)
-	f.answeredAll(finish(true))
+	if r := finish(true); r.Errors > 0 {
+		t.Errorf("%d requests went unanswered", r.Errors)
+	}
 	w := f.pull(all)
 
 	f.eventually("every host has scanned a story's time", func() bool { return len(f.newStory().isTold("lazy").Unscanned) == 0 })

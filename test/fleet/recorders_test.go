@@ -100,7 +100,9 @@ func TestRecordersComeAndGoUnderLoad(t *testing.T) {
 	f.lose("recorder-us-3")
 	time.Sleep(epoch)
 	all := since(from)
-	f.answeredAll(finish(true))
+	if r := finish(true); r.Errors > 0 {
+		t.Errorf("%d requests went unanswered", r.Errors)
+	}
 	w := f.pull(all)
 
 	// Two changes at once are not taken up.

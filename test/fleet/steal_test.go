@@ -11,8 +11,8 @@ import (
 	"reprise.dev/reprise/test/steal"
 )
 
-// A service whose core is stolen is overloaded: it rightly takes all cores, and its calls time out. So the tests measure
-// stolen time themselves, and excuse those two effects only just after much of it. On a calm machine they excuse nothing.
+// A service whose core is stolen is overloaded: it rightly takes all cores. So the tests measure stolen time
+// themselves, and excuse that only just after much of it. On a calm machine they excuse nothing.
 
 const (
 	// muchStolen is of one core, in one second.
@@ -64,14 +64,6 @@ func areOfTheMachine(holes []json.RawMessage) bool {
 		var hole lack
 		return json.Unmarshal(text, &hole) != nil || !hole.isOfTheMachine(wasStolen)
 	})
-}
-
-// answeredAll insists that no request of a load went unanswered, unless much was stolen meanwhile.
-func (f *fleet) answeredAll(r report) {
-	f.Helper()
-	if r.Errors > 0 && !wasStolen(span{From: r.From, To: r.To}) {
-		f.Errorf("%d requests went unanswered", r.Errors)
-	}
 }
 
 func TestOnlyAnOverloadJustAfterAStealIsExcused(t *testing.T) {
