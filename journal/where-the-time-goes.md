@@ -125,18 +125,18 @@ It was at 628628ec, with `-processes 2400 -groups 5 -workers 11 -compute 0.25 -f
 
 **The main job did not finish, and the load was stopped after 11 minutes.**
 
-Within three minutes, and so after the first cut between `eu` and `ap`, sealing had stopped. Only each cluster's main group judges and plans, and those nine recorders had full cores and up to 7.7 GB.
+In the third minute, after the first cut between `eu` and `ap`, the seal was three minutes old. Only each cluster's main group judges and plans, and those nine recorders had full cores and up to 7.7 GB.
 Those of `eu` and `ap` missed manifests, and fenced hosts that were alive. Each fence asked other hosts to upload their caches. The other 36 recorders were half idle.
 Sealing caught up within two minutes of the load's end. The disks would probably not have held 20 minutes either: one had 10 GB left of 24.
 
-All but the first two rows below came after that, on an idle fleet. By then the nine recorders had been restarted on a build with a memory limit of 5 GiB, and with no planning outside `us`.
+All but the first two rows below came after that, on an idle fleet. Before the second `open`, the nine recorders were restarted on a build with a memory limit of 5 GiB, and with no planning outside `us`.
 
 | Step | Took | The limit, and how it is counted | Target for 20 minutes |
 |---|---|---|---|
 | `status`, under load | 452 s | 0.4 s: three round trips to the farthest cluster | |
 | A history in the fourth minute | **Stopped after 200 s,** with its hits listed at 62 s | | 15 s |
 | `open` of ten minutes | **Stopped after 202 s, and again after 136 s** | 0.4 s, as above | 3 s, 20 MB |
-| `open` of the first 75 s, with no stored plan | 81 s, and about 600 MB | 0.4 s | 3 s, 20 MB |
+| `open` of the first 75 s, with no stored plan | 81 s; its bytes were not measured apart | 0.4 s | 3 s, 20 MB |
 | A history in that time: listed; verified | 8 s; 136 s. It agreed with the live logs. | 4 s (estimated); 2 s: 2.7 million events at 30 µs, over some 40 processes | 5 s; 15 s |
 | Its first `state` | 2.0 s, and right | 0.5 s (estimated) | 2 s |
 | `trace` | 11 s | | |
