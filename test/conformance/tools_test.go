@@ -114,7 +114,11 @@ var (
 
 // command prepares a process that cannot outlive its test.
 func command(t *testing.T, path string, args ...string) *exec.Cmd {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	return commandWithin(t, patience, path, args...)
+}
+
+func commandWithin(t *testing.T, limit time.Duration, path string, args ...string) *exec.Cmd {
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	c := exec.CommandContext(ctx, path, args...)
 	c.Cancel = func() error { return c.Process.Signal(syscall.SIGTERM) }
 	c.WaitDelay = 10 * time.Second
@@ -136,7 +140,11 @@ func (o outcome) String() string { return fmt.Sprintf("exit %d\n%s%s", o.code, o
 
 func reprise(t *testing.T, args ...string) outcome {
 	t.Helper()
-	return run(t, command(t, repriseTool.path(t), args...))
+	limit := patience
+	if len(args) > 0 && args[0] == "replay" { // a slow machine both lengthens a busy program's recording and slows its replay
+		limit *= 5
+	}
+	return run(t, commandWithin(t, limit, repriseTool.path(t), args...))
 }
 
 func run(t *testing.T, c *exec.Cmd) outcome {

@@ -211,9 +211,19 @@ cmd_add-node() {
 		echo "route add default via $CONTROL"
 		for m in {1..9}; do ((m == n)) || echo "route add $PODS.$m.0/24 via $NODES.1$m"; done
 	} | ip -n "$NODE$n" -batch -
-	start "$NODE$n" nsenter --net="/run/netns/$NODE$n" unshare --mount --pid --uts --ipc --fork "$SELF" node "$n"
-	await "$NODE$n" kubectl wait --for condition=Ready "node/$NODE$n"
+	for _ in 1 2 3; do # a machine that does not boot is replaced; nothing of Reprise's runs on it yet
+		start "$NODE$n" nsenter --net="/run/netns/$NODE$n" unshare --mount --pid --uts --ipc --fork "$SELF" node "$n"
+		local machine=$!
+		if (await "$NODE$n" is_ready_or_dead "$n" $machine) && is_alive $machine; then return; fi
+		tail -n 20 "$LOGS/$NODE$n" "$STATE/$NODE$n"/var/log/{containerd,kubelet} >&2 || true
+		! is_alive $machine || break
+		rm -rf --one-file-system "${STATE:?}/$NODE$n"
+	done
+	die "$NODE$n did not boot"
 }
+
+is_alive() { grep -qs "^State:.[^Z]" "/proc/$1/status"; } # PID
+is_ready_or_dead() { ! is_alive "$2" || kubectl wait --for condition=Ready "node/$NODE$1"; } # N PID
 
 cmd_destroy-node() {
 	inside
@@ -310,7 +320,7 @@ cmd_boot() {
 		evictionHard: {nodefs.available: 100Mi}
 	END
 	start containerd containerd --config /kube/containerd.toml
-	await containerd test -S /run/containerd/containerd.sock
+	await containerd ctr version
 	for image in /kube/images/*.tar; do ctr -n k8s.io images import "$image"; done
 	start kubelet kubelet --config /kube/kubelet.yaml --kubeconfig /kube/pki/kubeconfig --node-ip "$NODES.1$1"
 	start kube-proxy kube-proxy --kubeconfig /kube/pki/kubeconfig --proxy-mode iptables --cluster-cidr $PODS.0.0/16 \
