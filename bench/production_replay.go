@@ -92,8 +92,8 @@ type auditedWindow struct {
 	Tasks   json.RawMessage // the replay's account of its workers, if it had any
 }
 
-// replayAll pulls, checks and replays a part of the run's windows, or opens them if there are workers.
-// It passes them to save after each pull and each replay.
+// replayAll pulls, replays and checks a part of the run's windows, or opens them if there are workers.
+// It passes them to save after each of those steps.
 func (a *audit) replayAll(ctx context.Context, part window.Share, save func([]auditedWindow) error) (windows []auditedWindow, err error) {
 	pulls, err := a.planPulls(ctx)
 	if err != nil {
@@ -117,24 +117,31 @@ func (a *audit) replayAll(ctx context.Context, part window.Share, save func([]au
 			return nil, err
 		}
 		w := &windows[len(windows)-1]
-		if err := a.replayOne(ctx, dir, w); err != nil && ctx.Err() == nil {
-			a.wrongIn(w, err)
+		for _, step := range []func(context.Context, string, *auditedWindow) error{a.replayOne, a.checkOne} {
+			if err := step(ctx, dir, w); err != nil && ctx.Err() == nil {
+				a.wrongIn(w, err)
+			}
+			if err := save(windows); err != nil {
+				return nil, err
+			}
 		}
 		a.rig.remove(dir)
-		if err := save(windows); err != nil {
-			return nil, err
-		}
 	}
 	return windows, ctx.Err()
 }
 
-// replayOne checks and replays the window in a folder.
-func (a *audit) replayOne(ctx context.Context, dir string, w *auditedWindow) error {
+// checkOne checks the window in a folder.
+func (a *audit) checkOne(ctx context.Context, dir string, w *auditedWindow) error {
 	check, err := a.ask(ctx, &w.Totals, "check", dir)
 	if err != nil {
 		return err
 	}
 	a.figures.add("check, s", check.Wall.Seconds())
+	return nil
+}
+
+// replayOne replays the window in a folder.
+func (a *audit) replayOne(ctx context.Context, dir string, w *auditedWindow) error {
 	logs := filepath.Join(a.Logs, "..", filepath.Base(dir)+".logs")
 	var replay harness.Result
 	memory, err := memoryDuring(ctx, func() (err error) {

@@ -190,3 +190,10 @@ Under faults 40% went unanswered; why is not known. The share of exact time was 
 2. **Judging must never starve a recorder.** Spread it over all groups, and bound its memory.
 3. **Pairing a slice is one task of minutes and 20 GB,** and a replay with no stored plan waits for it.
 4. **A rerun's stores take 135 s,** its runs are long, and its scope lacked a process.
+
+# The third run
+
+## The question
+
+Do recorders now keep up through cuts and a lost host for all 20 minutes, with 480 hosts? If so, how long do `open`, a history, a rerun and the whole replay take on that window?
+One machine can show the first only for invented summaries, and cannot hold the window. The run is the last that the budget allows, so a rehearsal with 300 processes first checks the build, with two groups of recorders.
