@@ -66,7 +66,7 @@ The [known issues](../docs/known-issues.md) list the cases of these that remain.
 ### What changed
 
 - Each process has [its own verdict](../docs/windows.md#when-a-span-is-not-sealed-as-a-whole). `pull --partial` fetches what there is of any span, and lists what it lacks. `pull --process` and `windows --process` judge some processes alone. `history` works across holes.
-- `history` fetches and replays only the processes of its story, and leaves [a lazy window](../docs/windows.md#lazy-windows). `pull --reads` lets each process replay alone.
+- `history` fetches and replays only the processes of its story, and leaves [a lazy window](../docs/searching.md#lazy-windows). `pull --reads` lets each process replay alone.
 - Each host keeps [a cache of payloads](../docs/cache.md), which is searched where it is. When a host is lost, the processes that heard from it stay exact.
 - A service that reads or receives a large file [stays exact](../docs/storage.md#bursts).
 - A seal is stored before it is reported, and sealed time whose data was destroyed has the new state `lost`. A process that takes no checkpoint [stays exact for longer](../docs/storage.md#checkpoints).
@@ -83,7 +83,7 @@ The [known issues](../docs/known-issues.md) list the cases of these that remain.
 - `reprise trace` shows [all that one request did](../docs/trace.md). The traffic of [stores and queues](../docs/trace.md#stores-and-queues) has methods and is shown in words, so `events` replays a process that calls an outside server, unless given `--no-text`. Searches see through all of `crypto/tls` in rebuilt services.
 - `explain` [searches for the delay](../docs/rerun.md#searching-for-the-cause) that cures a symptom. `rerun` can delay a timer, drop or fail one call, and [try another build](../docs/rerun.md#trying-a-fix).
 - `export` holds nothing that a service wrote unless asked to. OTLP has the trees of `trace`, and `--about` exports whole requests. Its spans have a status, and a file of over 20 MB is several requests, one on each line.
-- A search finds text beneath escapes, base64 and compression, and [names all binary data that it could not decode](../docs/windows.md#what-a-search-covers).
+- A search finds text beneath escapes, base64 and compression, and [names all binary data that it could not decode](../docs/searching.md#what-a-search-covers).
 - Files and flags take `7d`, `64Mi`, `10%` and quoted numbers. See [how values are read](../docs/config.md#how-values-are-read).
 - Recorders delete nothing within `keep_for`, and nothing that their archive lacks. From 80% full they refuse the host that holds most. `pull` reads the archive for time older than `keep_for`, and `status` lists the archive's gaps. The archive stores chunks in packs, and so keeps up with a large cluster.
 - Hosts' clocks are measured against each other, which [orders causes that pass through a client or a database](../docs/order.md). `check` reports proved and estimated order apart. `why` says `concurrent` only where that is proved, and takes `--about`. `pull` refuses an end that it cannot close, and time is sealed up to a second later.

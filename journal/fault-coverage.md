@@ -36,6 +36,6 @@ It asks at most once in 5 ms, by the time of the last event, so a body that come
 
 - The form is assumed to survive: a program that turns datagrams into calls, or a broker, is an outside peer, and what it sends is its own.
 - A message that left before its sender heard of the fault has a tag with no names, and passes.
-- To fire, and not only to fail, agents would give a matched pair's names to the receiver. That needs [confirmed links](links.md#small-logs-on-any-network).
+- To fire, and not only to fail, agents would give a matched pair's names to the receiver. That needs [confirmed links](small-logs.md).
 - [A tag with no names](bugs/N-early-tag-passes-a-fault.md) and [a rerun's report](bugs/N-rerun-forgets-unknown-peers.md) came later.
 - To fire, and not only to fail, agents would give a matched pair's names to the receiver. [Claims](small-logs.md) could carry them, if they covered raw streams.

@@ -22,7 +22,7 @@ same work took some of them twice as long as others. No stock fleet ran beside t
 | 4:35 | the link between `us` and `ap` was cut for 30 s, across the end of an epoch |
 | 9:49 | a recorder in `eu` lost power. It came back three minutes later on an empty disk, and had caught up in 46 s |
 
-![The seal's lag stays between 3 and 7 seconds, but for the cut](../docs/images/seal-lag.svg)
+![The seal's lag stays between 3 and 7 seconds, but for the cut](images/seal-lag.svg)
 
 | | | Target |
 |---|---|---|

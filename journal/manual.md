@@ -11,7 +11,7 @@ The README, the architecture and `docs/` had 62,000 words. The page on performan
 | Shorten each sentence | Not tried. The text was already so compressed that it needed the code beside it. |
 | Leave flags to `reprise help` | It saved 5,700 words. A reader with no binary sees only each command's one line. |
 | Move old figures and release notes here | It took 9,000 words out, to [measurements-0.1.md](measurements-0.1.md) and [earlier-releases.md](earlier-releases.md). |
-| Rewrite each page for its main path, and gather thresholds and rare limits on [one page](../docs/edge-cases.md) | This gave the rest. Constants that only the code needs were dropped; the manual at 89bf684 has them. |
+| Rewrite each page for its main path, and gather thresholds and rare limits on one page | This gave the rest. Constants that only the code needs were dropped; the manual at 89bf684 has them. |
 
 ## What went wrong
 

@@ -72,7 +72,7 @@ Neighbouring windows are not independent, and this schedule is gentler than the 
 or 100 s with 1 GB (`-for 20s`). Every run's window sealed and replayed. Since the machines of 8 cores were noisy, it was all run again at c974cfd on the one of 32, four benchmarks at once on 8 cores each;
 nothing was stolen there, but they shared its caches, memory and disk, and one run was cut short for time. All figures are in ms.
 
-![Large heaps added 71 ms and more at the baseline, and now up to 10](../docs/images/latency.svg)
+![Large heaps added 71 ms and more at the baseline, and now up to 10](images/latency.svg)
 
 | Beside | Added at p99 | at p99.9 | `baseline`, at p99.9 | Longest: stock; recorded; `baseline` | Stolen, % | Four at once: at p99 | at p99.9 |
 |---|---|---|---|---|---|---|---|
@@ -117,7 +117,7 @@ recorded again 9 s after the rush (8% stolen). Held to one core, as `baseline` a
 
 One desk at 1,000 calls a second, with its agent, three recorders and the load on 8 cores. The shim times its own stalls by the wall clock; `baseline` timed only its forks. Every window sealed and replayed.
 
-![A checkpoint stopped a large heap for 20 to 100 ms, and now for under 2](../docs/images/stalls.svg)
+![A checkpoint stopped a large heap for 20 to 100 ms, and now for under 2](images/stalls.svg)
 
 | `bench checkpoints -heap` | `0 -checkpoint-every 3s -for 30s` | `256` | `1024 -checkpoint-every 30s -for 120s` |
 |---|---|---|---|
@@ -158,7 +158,7 @@ We tried no other design for that.
 
 `bench fleet -processes 150 -hosts 3 -checkpoint-every 60s -epochs 3 -stock=false`, and once with `-epochs 20`. That is 50 processes to an agent, on 8 cores with up to 10% stolen. Every window replayed exactly.
 
-![Checkpoints fell from 250 bytes a message to about 32](../docs/images/stored.svg)
+![Checkpoints fell from 250 bytes a message to about 32](images/stored.svg)
 
 | | `baseline`, 3 minutes | Now, 3 minutes | Now, 20 minutes | Full |
 |---|---|---|---|---|
@@ -214,7 +214,7 @@ We tried no other design for that.
 
 The targets are for a whole window on 32 cores. We had the whole window on 8, and on 32 the two minutes at a fifth of the load that one machine could record.
 
-![A state, a step back and a rerun are several times quicker than at the baseline](../docs/images/wait.svg)
+![A state, a step back and a rerun are several times quicker than at the baseline](images/wait.svg)
 
 | | Target | 120 processes, `baseline` | now | 2,400 at a fifth of the load |
 |---|---|---|---|---|

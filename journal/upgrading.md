@@ -2,7 +2,7 @@
 
 ## The problem
 
-`test/releases` shows that stored data opens. It does not show that nodes of two releases work together, or that the order in [the release notes](../docs/release-notes.md#upgrading-from-05) leaves no gap.
+`test/releases` shows that stored data opens. It does not show that nodes of two releases work together, or that the order in [the release notes](earlier-releases.md#06) leaves no gap.
 
 ## The drill
 

@@ -2,7 +2,7 @@
 //
 // The programs are a module of their own, in programs/. The tests build, record and replay them
 // with the reprise command, as an engineer would. They open a window themselves only to see what
-// it holds, or to tamper with it. docs/exactness.md is the result, as a table.
+// it holds, or to tamper with it. README.md is the result, as a table.
 //
 // To keep the window and the output of a test that fails:
 //

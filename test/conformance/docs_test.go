@@ -23,7 +23,7 @@ func TestTheDocumentedTableIsTrue(t *testing.T) {
 			outcomes[p.name] = "messages"
 		}
 	}
-	page, tests, documented := read(t, "../../docs/exactness.md"), allTests(t), map[string]bool{}
+	page, tests, documented := read(t, "README.md"), allTests(t), map[string]bool{}
 	for _, r := range row.FindAllStringSubmatch(page, -1) {
 		proofs := quote.FindAllStringSubmatch(r[2], -1)
 		if proofs == nil {

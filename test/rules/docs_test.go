@@ -47,7 +47,7 @@ func TestEveryPageIsInItsIndex(t *testing.T) {
 }
 
 func TestLinksLeadSomewhere(t *testing.T) {
-	for _, page := range slices.Concat(pages(t, "*.md"), pages(t, "*/*.md"), pages(t, "examples/*/*.md")) {
+	for _, page := range slices.Concat(pages(t, "*.md"), pages(t, "*/*.md"), pages(t, "examples/*/*.md"), pages(t, "journal/details/*.md"), pages(t, "test/*/*.md")) {
 		for _, file := range linksOf(t, page) {
 			if _, err := fs.Stat(repository, file); err != nil {
 				t.Errorf("%s links to %s: %v", page, file, err)
