@@ -34,7 +34,7 @@ It has no terminal, sees the addresses that the old process used, finds the name
 
 - To show that an audit still runs, a control may repeat its request. Only an outside client's HTTP/1 request can be repeated.
 - After `--binary`, calls that were under way fail. An outside client's open connection carries on only if it is HTTP/1 with no client certificate.
-- A scoped rerun restores its stores again each time that its scope grows.
+- A scoped rerun restores its stores again each time that its scope grows, up to twelve times.
 
 ## Guesses
 
