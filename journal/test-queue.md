@@ -128,6 +128,7 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 26, on a quiet machine | `TestLinksAndFaultsCrossRealProxies` | The test. nginx counts in whole seconds, so a cache that is valid for 1 s misses every 2 s, and the test counted requests for only 1.94 s. In the kept window, the last miss reached the server 16 ms before that time, and is rightly linked both ways. The test now waits for the server to tell of a miss within that time. Its demands are the same. |
 | 28 | `TestLarkspurOnKubernetes` | The test's own cluster. One node never became ready, before any of Reprise was installed. By the order in which its links went, its boot script had died; its log was not kept, so why is not known. The script now waits until containerd answers, and not only for its socket. A node that dies as it boots has its log printed, and is replaced. |
 | 28 | `TestAServiceMayReadAStdoutThatItShares` | The test timed the machine. Its program reads `yes` for as long as 4,000 sleeps take, so beside other work it recorded 981,900 events, and their replay was at 77% and moving when its two minutes ended. The kept window replays exactly. A replay now gets ten minutes, and the live program its two as before. That had no second reader. |
+| 29, beside other work | `TestAnOverbookingIsExplainedAndItsFixConfirmed` | The test. Its dump is empty, and a guest of the warm-up was inserted just before a checkpoint and counted just after it. So the dump was not of that time, and `inconclusive` was right. The test now waits for checkpoints that follow the warm-up. |
 
 A second reader found the shared stdout's change a little weaker than before: a stall of 20 to 120 s passes. A hang still fails.
 

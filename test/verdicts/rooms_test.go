@@ -42,6 +42,11 @@ func TestAnOverbookingIsExplainedAndItsFixConfirmed(t *testing.T) {
 	}
 	f.traffic = func(n int) { reserve(fmt.Sprint("other-", rooms.Add(1)), []string{"first", "another"}[n%2], 0) }
 	f.amidTraffic(func() {}, 4*time.Second) // so that the connections are older than the window
+	// The dump lacks those guests, so none may be half served at a checkpoint from which the window runs up.
+	f.eventually("every process has a checkpoint since the last guest", func() bool {
+		now := time.Now()
+		return len(list[event](f, "find", f.pull(fresh("quiet"), now, now.Add(near)), "other-")) == 0
+	})
 	var room string
 	window := f.recordCalmly(3*pause, func() {
 		time.Sleep(time.Second) // for the restart
