@@ -52,26 +52,31 @@ func (g *Graph) addPivots(lists [][]Exchange, pairOf [][]*pair) {
 	}
 }
 
-// pivots returns a list for each vertex that has any, in order.
-func (p *Prover) pivots() (lists [][]pivot) {
-	own := pivotSet{}
-	if p.onOneClock() { // the hosts need no exchange, so they have watermarks while the recorders are away too
+// lines returns one for each recorder. Hosts that all read one clock need no exchange, so that clock has another, and they
+// have watermarks while the recorders are away too.
+func (p *Prover) lines() []*line {
+	if p.own == nil && p.onOneClock() {
+		own := pivotSet{}
 		for _, h := range p.hosts {
 			for _, r := range h.Ranges {
 				own.add(p.graph.vertex[h.ID], r.Last, r.Latest)
 			}
 		}
+		p.own = linesOf(p.graph, own)
 	}
-	for _, set := range []pivotSet{p.graph.pivots, own} {
-		for _, vertex := range slices.Sorted(maps.Keys(set)) {
-			var list []pivot
-			for _, i := range slices.Sorted(maps.Keys(set[vertex])) {
-				list = append(list, pivot{vertex, i * pivotEvery, set[vertex][i]})
-			}
-			lists = append(lists, list)
+	return slices.Concat(p.search.lines, p.own)
+}
+
+// linesOf returns a line for each vertex that has any of some pivots, in order.
+func linesOf(g *Graph, set pivotSet) (lines []*line) {
+	for _, vertex := range slices.Sorted(maps.Keys(set)) {
+		l := &line{graph: g, seen: map[int]*outlook{}}
+		for _, i := range slices.Sorted(maps.Keys(set[vertex])) {
+			l.pivots = append(l.pivots, pivot{vertex, i * pivotEvery, set[vertex][i]})
 		}
+		lines = append(lines, l)
 	}
-	return lists
+	return lines
 }
 
 func (p *Prover) onOneClock() bool {

@@ -8,16 +8,17 @@ import (
 
 // hostStamps turns readings of a host's clock into bounds on its events' stamps.
 type hostStamps struct {
-	Host // with its Ranges in order of First
+	Host       // with its Ranges in order of First
+	number int // among those of its Search
 	// Index i of these tells of Ranges[:i], and of Ranges[i:].
 	lastBefore, latestBefore []int64 // the greatest reading and stamp
 	earliestFrom             []int64 // the least stamp
 }
 
-func newHostStamps(host Host) *hostStamps {
+func newHostStamps(host Host, number int) *hostStamps {
 	n := len(host.Ranges)
 	host.Ranges = slices.SortedFunc(slices.Values(host.Ranges), func(a, b Range) int { return cmp.Compare(a.First, b.First) })
-	h := &hostStamps{Host: host, lastBefore: []int64{Always}, latestBefore: []int64{Always}, earliestFrom: make([]int64, n+1)}
+	h := &hostStamps{Host: host, number: number, lastBefore: []int64{Always}, latestBefore: []int64{Always}, earliestFrom: make([]int64, n+1)}
 	for i, r := range h.Ranges {
 		h.lastBefore = append(h.lastBefore, max(h.lastBefore[i], r.Last))
 		h.latestBefore = append(h.latestBefore, max(h.latestBefore[i], r.Latest))

@@ -90,41 +90,31 @@ const (
 
 // A Prover finds the watermarks of some hosts.
 type Prover struct {
-	graph *Graph
-	hosts []*hostStamps
-}
-
-// Prover prepares to find the watermarks of the events on some hosts.
-func (g *Graph) Prover(hosts []Host) *Prover {
-	p := &Prover{graph: g}
-	for _, h := range hosts {
-		p.hosts = append(p.hosts, newHostStamps(h))
-	}
-	return p
+	search *Search
+	graph  *Graph
+	hosts  []*hostStamps
+	own    []*line // those that lines adds to the search's
 }
 
 // With returns a prover for more hosts.
 func (p *Prover) With(hosts []Host) *Prover {
-	return &Prover{p.graph, slices.Concat(p.hosts, p.graph.Prover(hosts).hosts)}
+	return &Prover{search: p.search, graph: p.graph, hosts: slices.Concat(p.hosts, p.search.Prover(hosts).hosts)}
 }
 
 // Watermarks returns those that bear on the stamps from one time through another.
 func (p *Prover) Watermarks(from, to int64) Watermarks {
-	lists := p.pivots()
-	found := make([]Watermarks, len(lists))
-	parallel.For(len(lists), func(list int) {
-		pivots := lists[list]
-		reaches := func(t int64) int {
-			return sort.Search(len(pivots), func(i int) bool { return p.follows(pivots[i], t) })
-		}
+	lines := p.lines()
+	found := make([]Watermarks, len(lines))
+	parallel.For(len(lines), func(n int) {
+		l, pivots := lines[n], lines[n].pivots
 		// The first pivot to follow the end closes it. Of the others, a few in each pivotEvery are enough.
-		first, last, stride := reaches(from)-pivotsFor/pivotEvery, reaches(to), int64(len(lists)+1)/2
+		first, last, stride := p.firstToFollow(l, from)-pivotsFor/pivotEvery, p.firstToFollow(l, to), int64(len(lines)+1)/2
 		for i := max(first, 0); i <= min(last, len(pivots)-1); i++ {
 			if i != last && i != max(first, 0) && pivots[i].reading/pivotEvery%stride != 0 {
 				continue
 			}
-			if w, _ := p.around(pivots[i]); w.After != Never {
-				found[list] = append(found[list], w)
+			if w := p.around(l.outlook(i)); w.After != Never {
+				found[n] = append(found[n], w)
 			}
 		}
 	})
@@ -161,14 +151,12 @@ func (p *Prover) Closed() int64 {
 	if closed == Never {
 		return closed
 	}
-	lists := p.pivots()
-	latest := slices.Repeat([]int64{closed}, len(lists)+1)
-	parallel.For(len(lists), func(list int) {
-		pivots := lists[list]
-		i := sort.Search(len(pivots), func(i int) bool { return p.isBeyondSomeLog(pivots[i]) })
-		if i > 0 {
-			w, _ := p.around(pivots[i-1])
-			latest[list] = w.Before
+	lines := p.lines()
+	latest := slices.Repeat([]int64{closed}, len(lines)+1)
+	parallel.For(len(lines), func(n int) {
+		l := lines[n]
+		if i := sort.Search(len(l.pivots), func(i int) bool { return p.isBeyondSomeLog(l.outlook(i)) }); i > 0 {
+			latest[n] = p.around(l.outlook(i - 1)).Before
 		}
 	})
 	return slices.Max(latest)
@@ -177,45 +165,51 @@ func (p *Prover) Closed() int64 {
 // Awaited returns the hosts for want of whose summaries no watermark reaches a time. If some pivot is known to
 // follow that time, they are those whose logs stop before the pivot. If not, they are those that have made no exchange since.
 func (p *Prover) Awaited(t int64) []hostid.ID {
-	hostsAround := func(at pivot, lacking func(Watermark) bool) (hosts []hostid.ID) {
-		_, each := p.around(at)
-		for i, w := range each {
-			if lacking(w) {
-				hosts = append(hosts, p.hosts[i].Of)
-			}
-		}
-		return hosts
-	}
-	lists := p.pivots()
-	unloggedAt, silentAt := make([]*[]hostid.ID, len(lists)), make([]*[]hostid.ID, len(lists))
-	parallel.For(len(lists), func(list int) {
-		pivots := lists[list]
-		i := sort.Search(len(pivots), func(i int) bool { return p.follows(pivots[i], t) })
-		if i < len(pivots) {
-			unloggedAt[list] = new(hostsAround(pivots[i], func(w Watermark) bool { return w.After == Never }))
+	lines := p.lines()
+	unloggedAt, silentAt := make([]*[]*hostStamps, len(lines)), make([]*[]*hostStamps, len(lines))
+	parallel.For(len(lines), func(n int) {
+		l := lines[n]
+		if i := p.firstToFollow(l, t); i < len(l.pivots) {
+			o := l.outlook(i)
+			unloggedAt[n] = new(p.hostsWhere(func(h *hostStamps) bool { return o.after(h) == Never }))
 		} else if i > 0 {
-			silentAt[list] = new(hostsAround(pivots[i-1], func(w Watermark) bool { return w.Before < t }))
+			o := l.outlook(i - 1)
+			silentAt[n] = new(p.hostsWhere(func(h *hostStamps) bool { return o.before(h) < t }))
 		}
 	})
-	unlogged, silent := fewest(unloggedAt), fewest(silentAt)
-	if unlogged != nil {
-		return slices.Compact(unlogged)
+	if unlogged := fewest(unloggedAt); unlogged != nil {
+		return slices.Compact(owners(unlogged))
 	}
 	// A host that has ended makes no more exchanges, so the others' later ones must do.
-	var running []hostid.ID
-	for _, h := range p.hosts {
-		if !h.Ended {
-			running = append(running, h.Of)
-		}
+	running := owners(p.hostsWhere(func(h *hostStamps) bool { return !h.Ended }))
+	isRunning := make(map[hostid.ID]bool, len(running))
+	for _, host := range running {
+		isRunning[host] = true
 	}
-	if silent = slices.DeleteFunc(silent, func(host hostid.ID) bool { return !slices.Contains(running, host) }); len(silent) > 0 {
+	if silent := slices.DeleteFunc(owners(fewest(silentAt)), func(host hostid.ID) bool { return !isRunning[host] }); len(silent) > 0 {
 		return slices.Compact(silent)
 	}
 	return running
 }
 
+func (p *Prover) hostsWhere(holds func(*hostStamps) bool) (hosts []*hostStamps) {
+	for _, h := range p.hosts {
+		if holds(h) {
+			hosts = append(hosts, h)
+		}
+	}
+	return hosts
+}
+
+func owners(clocks []*hostStamps) (hosts []hostid.ID) {
+	for _, h := range clocks {
+		hosts = append(hosts, h.Of)
+	}
+	return hosts
+}
+
 // fewest returns the first of the shortest lists. An empty one gives way to any that follows it.
-func fewest(lists []*[]hostid.ID) (kept []hostid.ID) {
+func fewest(lists []*[]*hostStamps) (kept []*hostStamps) {
 	for _, hosts := range lists {
 		if hosts != nil && (kept == nil || len(*hosts) < len(kept)) {
 			kept = *hosts
@@ -224,34 +218,24 @@ func fewest(lists []*[]hostid.ID) (kept []hostid.ID) {
 	return kept
 }
 
-// follows reports whether a pivot's watermark reaches a time. Like isBeyondSomeLog, it stops at the first host that decides.
-func (p *Prover) follows(at pivot, t int64) bool {
-	past := p.graph.reach(at, false)
-	return !slices.ContainsFunc(p.hosts, func(h *hostStamps) bool { return p.before(at, h, past) < t })
+// firstToFollow returns the place of a line's first pivot whose watermark reaches a time.
+func (p *Prover) firstToFollow(l *line, t int64) int {
+	return sort.Search(len(l.pivots), func(i int) bool {
+		o := l.outlook(i)
+		return !slices.ContainsFunc(p.hosts, func(h *hostStamps) bool { return o.before(h) < t })
+	})
 }
 
 // isBeyondSomeLog reports whether the After of a pivot's watermark is Never.
-func (p *Prover) isBeyondSomeLog(at pivot) bool {
-	future := p.graph.reach(at, true)
-	return slices.ContainsFunc(p.hosts, func(h *hostStamps) bool { return h.stampedAfter(future.of(h.ID)) == Never })
+func (p *Prover) isBeyondSomeLog(o *outlook) bool {
+	return slices.ContainsFunc(p.hosts, func(h *hostStamps) bool { return o.after(h) == Never })
 }
 
-// before returns the Before of a pivot's watermark for one host.
-func (p *Prover) before(at pivot, h *hostStamps, past reached) int64 {
-	before := h.stampedBefore(past.of(h.ID))
-	if h.Absent || h.Ended && at.at >= p.graph.lastHeard[h.ID] {
-		return max(before, h.stampedNextAfter(at.at-LongestTail))
+// around returns the watermark of a pivot.
+func (p *Prover) around(o *outlook) Watermark {
+	all := Watermark{Never, Always}
+	for _, h := range p.hosts {
+		all = Watermark{min(all.Before, o.before(h)), max(all.After, o.after(h))}
 	}
-	return before
-}
-
-// around returns the watermark of a pivot for all hosts, and for each.
-func (p *Prover) around(at pivot) (Watermark, []Watermark) {
-	past, future := p.graph.reach(at, false), p.graph.reach(at, true)
-	all, each := Watermark{Never, Always}, make([]Watermark, len(p.hosts))
-	for i, h := range p.hosts {
-		each[i] = Watermark{p.before(at, h, past), h.stampedAfter(future.of(h.ID))}
-		all = Watermark{min(all.Before, each[i].Before), max(all.After, each[i].After)}
-	}
-	return all, each
+	return all
 }

@@ -19,18 +19,19 @@ import (
 // A closer has what the summaries say of the hosts' clocks.
 type closer struct {
 	evidence clockbounds.Evidence
-	graph    *clockbounds.Graph
+	search   *clockbounds.Search
+	horizon  int64           // nothing is asked of any earlier cut
 	heard    map[*host]int64 // the Time of each host's latest summary, the later ones included
 }
 
-func newCloser(hosts []*host) *closer {
-	c := &closer{heard: map[*host]int64{}}
+func newCloser(hosts []*host, horizon int64) *closer {
+	c := &closer{horizon: horizon, heard: map[*host]int64{}}
 	for _, h := range hosts {
 		for _, s := range h.summaries {
 			c.add(h, s)
 		}
 	}
-	c.graph = c.evidence.Graph()
+	c.search = c.evidence.Graph().Search()
 	return c
 }
 
@@ -79,7 +80,7 @@ func (c *closer) close(hosts []*host, time Stretch, stricter []int64) (openCuts 
 		for _, h := range hosts {
 			clocks = append(clocks, c.evidence.Hosts(h.ID, time.To, absent[h])...)
 		}
-		prover := c.graph.Prover(clocks)
+		prover := c.search.Prover(clocks)
 		closed := prover.Closed()
 		if closed >= time.To {
 			return openCuts, prover, absent
@@ -87,12 +88,15 @@ func (c *closer) close(hosts []*host, time Stretch, stricter []int64) (openCuts 
 		time.From = max(time.From, closed+1)
 		// The instants before a clock came to be awaited may be closed without it.
 		if i, _ := slices.BinarySearch(stricter, time.To); i > 0 && stricter[i-1] >= time.From {
-			earlier, _, _ := c.close(hosts, Stretch{From: time.From, To: stricter[i-1]}, stricter)
-			openCuts, time.From = append(openCuts, earlier...), stricter[i-1]+1
+			openCuts = append(openCuts, c.open(hosts, Stretch{From: time.From, To: stricter[i-1]}, stricter)...)
+			time.From = stricter[i-1] + 1
 		}
-		awaited, more := prover.Awaited(time.From), false
+		awaited, more := map[hostid.ID]bool{}, false
+		for _, id := range prover.Awaited(time.From) {
+			awaited[id] = true
+		}
 		for _, h := range hosts {
-			if !absent[h] && slices.Contains(awaited, h.ID) {
+			if !absent[h] && awaited[h.ID] {
 				absent[h] = c.isGone(h)
 				openCuts, more = append(openCuts, openCut{time, h, absent[h]}), more || absent[h]
 			}
@@ -101,6 +105,28 @@ func (c *closer) close(hosts []*host, time Stretch, stricter []int64) (openCuts 
 			return openCuts, prover, absent
 		}
 	}
+}
+
+// open returns the openCuts of close. It passes over time before the horizon, where the evidence of one host after another
+// begins, and each would seem to have joined.
+func (c *closer) open(hosts []*host, time Stretch, stricter []int64) (openCuts []openCut) {
+	if time.To >= c.horizon {
+		openCuts, _, _ = c.close(hosts, time, stricter)
+	}
+	return openCuts
+}
+
+// joinOpen makes one of those of a host that touch and agree. They are in order of time.
+func joinOpen(openCuts []openCut) (all []openCut) {
+	latest := map[*host]int{}
+	for _, open := range openCuts {
+		if i, ok := latest[open.host]; ok && all[i].gone == open.gone && all[i].From <= open.From && open.From <= all[i].To+1 {
+			all[i].To = max(all[i].To, open.To)
+		} else {
+			latest[open.host], all = len(all), append(all, open)
+		}
+	}
+	return all
 }
 
 // selectedHosts returns the hosts whose cut the verdict is about: all, or those that ran a selected process.
@@ -122,9 +148,9 @@ func (v *Verdict) blockUnclosed() {
 	looser, stricter := v.closer.evidence.Changes(through)
 	from := int64(forever)
 	for _, to := range withReturns(looser, hosts) {
-		openCuts, _, _ := v.closer.close(hosts, Stretch{From: from, To: to}, stricter)
-		v.openCuts, from = append(v.openCuts, openCuts...), to+1
+		v.openCuts, from = append(v.openCuts, v.closer.open(hosts, Stretch{From: from, To: to}, stricter)...), to+1
 	}
+	v.openCuts = joinOpen(v.openCuts)
 	for _, open := range v.openCuts {
 		o := open.host.awaited("")
 		if open.gone {
@@ -174,7 +200,7 @@ func (v *Verdict) CloseWith(later []*format.Summary) (vouched []*format.Summary)
 			vouched = append(vouched, s)
 		}
 	}
-	v.closer.graph = v.closer.evidence.Graph()
+	v.closer.search = v.closer.evidence.Graph().Search()
 	v.blockUnclosed()
 	return vouched
 }

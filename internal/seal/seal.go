@@ -192,7 +192,7 @@ func judge(e Evidence, assumesUploads bool) *Verdict {
 	v.gatherSilent(e.Lasts)
 	// These three read the hosts' summaries, and write nothing in common.
 	var indexing sync.WaitGroup
-	indexing.Go(func() { v.closer = newCloser(v.hosts) })
+	indexing.Go(func() { v.closer = newCloser(v.hosts, v.horizon) })
 	indexing.Go(func() { v.indexPeers(e.Manifests) })
 	v.gatherLogs()
 	indexing.Wait()

@@ -28,6 +28,7 @@ type crowd struct {
 	lostAt        int64 // the second whose summary the last host never ships
 	uploadedAfter int64 // how many seconds later its readers upload what they read, or 0 if they never do
 	runsOn        bool  // only its agent is lost, and its readers keep what its services send from then on
+	trouble
 
 	past
 	manifests []seal.Manifest
@@ -123,7 +124,10 @@ func (c *crowd) exchanges(host int, sec int64, dice *rand.Rand) (all []clockboun
 		at, own := c.stamp(host, sec)+int64(i)*second/int64(each)+dice.Int64N(9000), host%(recorders/3)*3+i/2%3
 		asker, peer, trip := clockbounds.Name(c.name(host), 1), recorder(own), 200+dice.Int64N(300)
 		if i%2 == 1 {
-			asker, peer, trip = peer, recorder((own+1+dice.IntN(recorders-1))%recorders), 20_000+dice.Int64N(3000)
+			other := (own + 1 + dice.IntN(recorders-1)) % recorders
+			if asker, peer, trip = peer, recorder(other), 20_000+dice.Int64N(3000); c.isCut(own, other, sec) {
+				continue
+			}
 		}
 		reading := at - c.began + second
 		all = append(all, clockbounds.Exchange{Asker: asker, Peer: peer, Asked: reading - trip, Read: reading - trip/2, Answered: reading, At: at})
@@ -161,6 +165,7 @@ func (c *crowd) summary(host int, sec int64) *format.Summary {
 		}
 		s.Peers = append(s.Peers, p)
 	}
+	c.befall(s, host, sec)
 	return s
 }
 
@@ -196,15 +201,9 @@ func (c *crowd) store(t testing.TB) {
 	var storing errgroup.Group
 	storing.SetLimit(4)
 	for host := range c.hosts {
-		m, name, seconds := &c.manifests[host%len(crowdClusters)], c.name(host), c.seconds
-		if name == c.lostHost() {
-			seconds = c.lostAt
-		}
+		m, name, seconds := &c.manifests[host%len(crowdClusters)], c.name(host), c.shipped(host)
 		group := agents.Cluster(m.Cluster).GroupsFor(name)[0]
-		m.Roster, m.Stored[name] = m.Roster.Join(name, c.stamp(host, 0)-1), c.stamp(host, seconds)
-		if name == c.lostHost() {
-			m.Roster = m.Roster.Fence(name, m.Stored[name])
-		}
+		m.Roster, m.Stored[name] = c.enrol(m.Roster, host), c.stamp(host, seconds)
 		if !group.IsMain() {
 			m.NoteGroup(group.Name, seal.Stretch{From: c.stamp(host, 1), To: m.Stored[name]})
 		}
