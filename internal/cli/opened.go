@@ -78,8 +78,13 @@ func (a *app) fill(ctx context.Context, opened, otherwise *window.Window, name s
 		}
 		return refused(c.PullOpened(ctx, opened.Manifest, r))
 	})
-	if err != nil && ctx.Err() == nil {
-		err = fmt.Errorf("%s was only opened, and its events cannot be fetched: %w", opened.Dir(), err)
+	return extension, unfetched(ctx, opened, err)
+}
+
+// unfetched says what an error means for an opened window.
+func unfetched(ctx context.Context, opened *window.Window, err error) error {
+	if err == nil || ctx.Err() != nil {
+		return err
 	}
-	return extension, err
+	return fmt.Errorf("%s was only opened, and its events cannot be fetched: %w", opened.Dir(), err)
 }

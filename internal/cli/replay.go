@@ -33,6 +33,7 @@ live, it is quoted in NAME.unconfirmed instead.
 
 A window from "reprise open" is replayed by the fleet's workers, if it has any. They do not verify
 again a segment that they have verified for anyone, unless its output is wanted and was not stored.
+They do not order a large window, whose two ends are then by the stamps as recorded. The report says so.
 
 To share a pulled window among N machines, run each with its own --part I/N and a --verdict file, and
 give the files to "reprise merge". A machine needs only what "reprise pull --part I/N" fetches.`,
@@ -168,6 +169,9 @@ func (a *app) printReplay(r *replay.Report, err error) error {
 		verdict, r.Events, r.Deliveries, r.Checkpoints, r.Seconds, r.CPUSeconds)
 	if r.Stored > 0 {
 		fmt.Fprintf(a.stdout, "%d of those events are at the messages level. Their stored bytes were checked, and they were not replayed.\n", r.Stored)
+	}
+	if r.EndsAsRecorded {
+		fmt.Fprintln(a.stdout, "The window is large, so its two ends are by the stamps as recorded. A pull corrects those, which may move a few events across.")
 	}
 	if r.Dealt != nil && r.Dealt.Recalled > 0 {
 		fmt.Fprintf(a.stdout, "Workers had verified %d of the %d segments before. --local verifies all of them again.\n", r.Dealt.Recalled, r.Dealt.Segments)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 
@@ -12,6 +13,7 @@ import (
 	"reprise.dev/reprise/internal/query/check"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
@@ -184,20 +186,25 @@ func (a *app) replayInTasks(ctx context.Context, opened *window.Window, o replay
 	if dealer == nil {
 		return nil, errors.Join(err, ctx.Err())
 	}
-	if o.Progress = a.replayProgress(); o.AnyCluster {
+	if o.AnyCluster {
 		dealer.Roam()
 	}
-	if o.Part.Of == 0 && len(opened.Only) == 0 && opened.IsLong() {
+	isWhole := o.Part.Of == 0 && len(opened.Only) == 0
+	o.Verified, o.AsRecorded = new(replay.Tally), isWhole && isLarge(opened)
+	o.Progress = a.dealtProgress(o.Verified)
+	if o.AsRecorded || isWhole && opened.IsLong() {
 		c, err := a.catalogOf(opened)
 		if err != nil {
 			return nil, err
 		}
-		epochs := c.Epochs(opened.From, opened.To)
-		c.Close()
-		if o.Ahead, err = replay.StartAhead(ctx, dealer, seal.Stretch{From: opened.From, To: opened.To}, epochs, o); err != nil {
+		defer c.Close()
+		if o.Ahead, err = replay.StartAhead(ctx, dealer, seal.Stretch{From: opened.From, To: opened.To}, c.Epochs(opened.From, opened.To), o); err != nil {
 			return nil, err
 		}
 		defer o.Ahead.Stop()
+		if o.AsRecorded {
+			return a.replayAsRecorded(ctx, dealer, c, opened, o)
+		}
 	}
 	// A replay needs only the window's two ends ordered. But a divergence is chosen and shown by its corrected stamp.
 	for _, endsOnly := range []bool{true, false} {
@@ -214,4 +221,30 @@ func (a *app) replayInTasks(ctx context.Context, opened *window.Window, o replay
 		}
 	}
 	return verdict, nil
+}
+
+// replayAsRecorded replays a large window without ordering it. Its plan is joined from its epochs', so no machine reads all its summaries.
+func (a *app) replayAsRecorded(ctx context.Context, dealer *task.Dealer, c *catalog.Catalog, opened *window.Window, o replay.Options) (_ *replay.Verdict, err error) {
+	plan := o.Ahead.Plan()
+	if plan == nil || plan.Whole() != nil || !plan.Fulfils(opened.Manifest) {
+		fmt.Fprintln(a.stderr, "The epochs' plans do not make up the window, so it is planned from all its summaries.")
+		if plan, err = c.PlanOpened(ctx, opened.Manifest, a.telling(catalog.Request{})); err != nil {
+			return nil, unfetched(ctx, opened, refused(err))
+		}
+	}
+	if err := plan.CutAsRecorded(ctx, catalog.Cutter(dealer)); err != nil {
+		return nil, unfetched(ctx, opened, err)
+	}
+	a.label(plan)
+	return replay.Deal(ctx, dealer, plan, o)
+}
+
+// dealtProgress is replayProgress, and also says what is known to be exact, in case the command is stopped.
+func (a *app) dealtProgress(verified *replay.Tally) func(done, total uint64) {
+	keepHeapSmall()
+	say := a.progress()
+	return func(done, total uint64) {
+		segments, events := verified.Count()
+		say("replaying: %d%% of %d events; exact so far: %s, with %d events", 100*done/max(total, 1), total, showCount(segments, "segment", "segments"), events)
+	}
 }

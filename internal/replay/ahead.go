@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostid"
+	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/seal"
 	tasks "reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
@@ -29,8 +29,11 @@ type HeadStart struct {
 	listed, ended chan struct{}
 	output        *outputSpool
 	progress      func(done, total uint64)
+	verified      *Tally
 
-	identities map[window.SegmentID]format.Hash // of those that it is to replay; it may be read once they are listed
+	// These may be read once the epochs are listed.
+	identities map[window.SegmentID]format.Hash // of those that it is to replay
+	plans      [][]byte                         // as in an innerList
 
 	mu       sync.Mutex
 	outcomes map[window.SegmentID]segmentOutcome
@@ -47,35 +50,46 @@ type EpochPlanner interface {
 	PlanOf(context.Context, seal.Stretch) (*window.Manifest, error)
 }
 
-// StartAhead begins one for a window's span, given the planning epochs that touch it. Of the options it takes Logs and Progress.
+// StartAhead begins one for a window's span, given the planning epochs that touch it. Of the options it takes Logs, Progress, Verified and AsRecorded.
 func StartAhead(ctx context.Context, dealer *tasks.Dealer, span seal.Stretch, epochs []seal.Stretch, o Options) (*HeadStart, error) {
 	output, err := newOutputSpool(o.Logs)
 	if err != nil {
 		return nil, err
 	}
 	h := &HeadStart{
-		began: time.Now(), listed: make(chan struct{}), ended: make(chan struct{}), output: output, progress: o.Progress,
+		began: time.Now(), listed: make(chan struct{}), ended: make(chan struct{}), output: output, progress: o.Progress, verified: o.Verified,
 		identities: map[window.SegmentID]format.Hash{}, outcomes: map[window.SegmentID]segmentOutcome{}, costs: costs{},
 		failedAt: map[window.SegmentID]time.Time{}, cached: map[hostid.ID]bool{},
+	}
+	var lists []tasks.Task[innerArgs]
+	for _, e := range epochs {
+		if o.AsRecorded {
+			e = seal.Stretch{From: max(e.From, span.From), To: min(e.To, span.To)}
+		}
+		if e.To <= span.To { // the last has no inner segment that is worth waiting for its summaries
+			args := innerArgs{span, e, o.Logs != "", o.AsRecorded, max(dealer.Cores()/len(epochs), 1)}
+			lists = append(lists, tasks.Task[innerArgs]{Args: args, Name: fmt.Sprint("plan from ", window.Time(e.From).Format(time.TimeOnly)), Priority: tasks.Prerequisite})
+		}
 	}
 	ctx, h.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(h.ended)
-		h.replay(ctx, dealer, h.list(ctx, dealer, span, epochs, o.Logs != ""))
+		h.replay(ctx, dealer, lists)
 	}()
 	return h, nil
 }
 
-// innerArgs ask for the inner segments that end within one epoch.
+// innerArgs ask for the inner segments that end within one epoch, and perhaps for its plan.
 type innerArgs struct {
 	Window, Epoch seal.Stretch
-	Logs          bool
+	Logs, Plan    bool
 	Cores         int // that each epoch has
 }
 
 type innerList struct {
 	Batches    []tasks.Task[batchArgs]
 	Identities map[window.SegmentID]format.Hash
+	Plan       []byte // packed
 }
 
 var listInner = tasks.Define("replay.inner", func(ctx context.Context, env *tasks.Env, a innerArgs) (list innerList, _ error) {
@@ -87,6 +101,13 @@ var listInner = tasks.Define("replay.inner", func(ctx context.Context, env *task
 	plan, err := planner.PlanOf(ctx, a.Epoch)
 	if err != nil { // Deal will replay them
 		return list, ctx.Err()
+	}
+	if a.Plan {
+		encoded, err := plan.EncodePlan()
+		if err != nil {
+			return list, err
+		}
+		list.Plan = pack(encoded)
 	}
 	plan.From, plan.To = a.Window.From, a.Window.To
 	d := newDealing(nil, plan, Options{})
@@ -103,25 +124,39 @@ var listInner = tasks.Define("replay.inner", func(ctx context.Context, env *task
 	return list, err
 })
 
-func (h *HeadStart) list(ctx context.Context, dealer *tasks.Dealer, span seal.Stretch, epochs []seal.Stretch, logs bool) (round []tasks.Task[batchArgs]) {
-	defer close(h.listed)
-	// The last has no inner segment that is worth waiting for its summaries.
-	epochs = slices.DeleteFunc(slices.Clone(epochs), func(e seal.Stretch) bool { return e.To > span.To })
-	var lists []tasks.Task[innerArgs]
-	for _, e := range epochs {
-		args := innerArgs{span, e, logs, max(dealer.Cores()/len(epochs), 1)}
-		lists = append(lists, tasks.Task[innerArgs]{Args: args, Name: fmt.Sprint("plan from ", window.Time(e.From).Format(time.TimeOnly)), Priority: tasks.Prerequisite})
-	}
-	_ = listInner.Run(ctx, dealer, lists, tasks.Hooks[innerList]{Done: func(_ int, list innerList, _ string) error { // Deal meets any failure again
-		round = append(round, list.Batches...)
-		maps.Copy(h.identities, list.Identities)
-		return nil
-	}})
-	return round
+// Plan waits for the epochs' plans, and joins them. It may be called once, if the head start is AsRecorded.
+// It returns nil if some epoch could not be planned, or two do not fit.
+func (h *HeadStart) Plan() *window.Manifest {
+	<-h.listed
+	plans := make([]*window.Manifest, len(h.plans))
+	parallel.For(len(plans), func(i int) {
+		if encoded, err := unpacker().DecodeAll(h.plans[i], nil); err == nil {
+			plans[i], _ = window.ParsePlan(encoded) // it is then nil
+		}
+	})
+	h.plans = nil
+	return window.JoinPlans(plans)
 }
 
-func (h *HeadStart) replay(ctx context.Context, dealer *tasks.Dealer, round []tasks.Task[batchArgs]) {
-	_ = replayBatch.Run(ctx, dealer, round, tasks.Hooks[batchResult]{ // Deal meets any failure again
+// replay deals each epoch's segments as soon as they are listed, since an epoch with no stored plan takes much longer than the rest.
+func (h *HeadStart) replay(ctx context.Context, dealer *tasks.Dealer, lists []tasks.Task[innerArgs]) {
+	var hosts []hostid.ID // of each task, under mu
+	list := func(ctx context.Context, add func([]tasks.Task[batchArgs]) error) error {
+		defer close(h.listed)
+		h.plans = make([][]byte, len(lists))
+		_ = listInner.Run(ctx, dealer, lists, tasks.Hooks[innerList]{Done: func(i int, list innerList, _ string) error { // Deal meets any failure again
+			h.plans[i] = list.Plan
+			maps.Copy(h.identities, list.Identities)
+			h.mu.Lock()
+			for _, t := range list.Batches {
+				hosts = append(hosts, hostid.ID{Cluster: t.Cluster, Name: t.Near})
+			}
+			h.mu.Unlock()
+			return add(list.Batches)
+		}})
+		return nil
+	}
+	_ = replayBatch.RunAsListed(ctx, dealer, list, tasks.Hooks[batchResult]{ // Deal meets any failure again
 		Progress: func(done, total uint64) {
 			h.report(func() {
 				if h.done = done; !h.knowsWindow {
@@ -133,8 +168,8 @@ func (h *HeadStart) replay(ctx context.Context, dealer *tasks.Dealer, round []ta
 			h.mu.Lock()
 			defer h.mu.Unlock()
 			h.costs.note(r.Process, r.Began, r.Ended)
-			if host := (hostid.ID{Cluster: round[i].Cluster, Name: round[i].Near}); len(r.Uncached) > 0 || len(r.Outcomes) > 0 {
-				h.cached[host] = h.cached[host] || len(r.Uncached) == 0
+			if len(r.Uncached) > 0 || len(r.Outcomes) > 0 {
+				h.cached[hosts[i]] = h.cached[hosts[i]] || len(r.Uncached) == 0
 			}
 			for _, id := range r.Uncached {
 				h.failedAt[id] = time.Now()
@@ -144,6 +179,7 @@ func (h *HeadStart) replay(ctx context.Context, dealer *tasks.Dealer, round []ta
 				if r.Diverged == nil && o.standsAlone() {
 					if err = errors.Join(err, h.output.take(&o)); err == nil {
 						h.outcomes[o.Segment] = o
+						h.verified.note(&o)
 					}
 				}
 			}
@@ -156,7 +192,7 @@ func (h *HeadStart) replay(ctx context.Context, dealer *tasks.Dealer, round []ta
 func (h *HeadStart) report(change func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if change(); h.progress != nil {
+	if change(); h.progress != nil && h.total > 0 {
 		h.progress(min(h.done+h.othersDone, h.total), h.total)
 	}
 }

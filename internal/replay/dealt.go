@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
@@ -33,6 +34,32 @@ type Dealt struct {
 	Regenerated int `json:"regenerated_segments"`
 	// Unrepeated has the divergences that one worker found, and that another machine did not.
 	Unrepeated []Unrepeated `json:"unrepeated_divergences,omitempty"`
+}
+
+// A Tally counts the segments that have replayed exactly so far, each once. It is safe for concurrent use, and nil counts nothing.
+type Tally struct {
+	mu       sync.Mutex
+	segments map[window.SegmentID]uint64
+	events   uint64
+}
+
+func (t *Tally) note(o *segmentOutcome) {
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.segments == nil {
+		t.segments = map[window.SegmentID]uint64{}
+	}
+	t.events, t.segments[o.Segment] = t.events-t.segments[o.Segment]+o.Events, o.Events
+}
+
+// Count returns how many there are, and their events.
+func (t *Tally) Count() (segments int, events uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.segments), t.events
 }
 
 // An Unrepeated is a divergence that points to a faulty worker, or to a bug in Reprise.
@@ -94,7 +121,7 @@ func newDealing(dealer *tasks.Dealer, plan *window.Manifest, o Options) *dealing
 
 func (d *dealing) isUncached(s *window.Segment) bool { return d.neverCached[s] || d.lost[s] }
 
-// Deal is Judge for a plan that has been cut, whose data the dealer's tasks fetch. Of the options it takes Part, Logs, SendLogs, Progress and Ahead.
+// Deal is Judge for a plan that has been cut, whose data the dealer's tasks fetch. Of the options it takes Part, Logs, SendLogs, Progress, Verified, AsRecorded and Ahead.
 func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Options) (*Verdict, error) {
 	if err := plan.Whole(); err != nil {
 		return nil, err
@@ -137,7 +164,7 @@ func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Op
 	if d.diverged == nil {
 		d.dealt.Accounts = dealer.Accounts()
 		v.Exact, v.Places = newReport(plan, d.outcomes)
-		v.Exact.Cost, v.Exact.Dealt = d.costs.since(began), &d.dealt
+		v.Exact.Cost, v.Exact.Dealt, v.Exact.EndsAsRecorded = d.costs.since(began), &d.dealt, o.AsRecorded
 	}
 	return v, nil
 }
@@ -295,7 +322,9 @@ func (d *dealing) take(b batchArgs, r batchResult) error {
 		if err := d.output.take(&o); err != nil {
 			return err
 		}
-		d.spooled[s] = o.spooled
+		if d.spooled[s] = o.spooled; r.Diverged == nil {
+			d.options.Verified.note(&o)
+		}
 		delete(d.pending, s)
 		if d.done += s.Events(); o.Recalled {
 			d.dealt.Recalled++

@@ -18,6 +18,8 @@ type Report struct {
 	Absent  []string `json:"absent,omitempty"`
 	// Missing is the window's. The report says nothing of what that lists.
 	Missing []window.Gap `json:"missing"`
+	// EndsAsRecorded says that the window was not ordered, so an event that ordering would move across an end has stayed on its side.
+	EndsAsRecorded bool `json:"ends_as_recorded,omitempty"`
 
 	Counts
 	Processes []Process `json:"processes"`

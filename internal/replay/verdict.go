@@ -58,6 +58,7 @@ func Merge(verdicts []*Verdict) (*Report, error) {
 	for _, v := range verdicts {
 		whole.add(v.Exact.Counts)
 		whole.alongside(v.Exact.Cost)
+		whole.EndsAsRecorded = whole.EndsAsRecorded || v.Exact.EndsAsRecorded
 		for i, p := range v.Exact.Processes {
 			p.merge(sums[v.Places[i]])
 			sums[v.Places[i]] = p

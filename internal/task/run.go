@@ -80,6 +80,7 @@ type run struct {
 	unfit    map[string]*unfitness
 	wanted   map[string]int // by cluster, as the pool was last told
 	ended    chan *attempt
+	more     <-chan []*item // nil once the list is whole
 	left     int
 	reported uint64
 
@@ -93,20 +94,31 @@ type unfitness struct {
 	until  time.Time
 }
 
-func newRun(d *Dealer, items []*item, progress func(done, total uint64), deliver func(int, []byte, string) error) *run {
+func newRun(d *Dealer, progress func(done, total uint64), deliver func(int, []byte, string) error) *run {
 	cores := runtime.GOMAXPROCS(0)
-	r := &run{
-		dealer: d, pool: d.pool, progress: progress, deliver: deliver, left: len(items),
+	return &run{
+		dealer: d, pool: d.pool, progress: progress, deliver: deliver,
 		here:   Status{Worker: &localWorker{d, NewGate(cores)}, Name: Here, State: Ready, Cores: cores},
 		queues: map[string][]*item{}, piles: map[string][]*pile{}, running: map[*attempt]bool{}, load: map[Worker]int{}, unfit: map[string]*unfitness{},
 		wanted: map[string]int{}, ended: make(chan *attempt),
 	}
-	slices.SortStableFunc(items, func(a, b *item) int { return cmp.Compare(b.weight, a.weight) })
+}
+
+func heaviestFirst(a, b *item) int { return cmp.Compare(b.weight, a.weight) }
+
+// add makes some tasks wait, with any that do already.
+func (r *run) add(items []*item) {
+	keyOf := func(it *item) [3]string { return [3]string{it.cluster, it.affinity, it.near} }
 	piles := map[[3]string]*pile{}
+	for _, all := range r.piles {
+		for _, p := range all {
+			piles[keyOf(p.items[0])] = p
+		}
+	}
+	slices.SortStableFunc(items, heaviestFirst)
 	for _, it := range items {
-		r.total += it.weight
-		it.waiting = true
-		switch key := [3]string{it.cluster, it.affinity, it.near}; {
+		r.left, r.total, it.waiting = r.left+1, r.total+it.weight, true
+		switch key := keyOf(it); {
 		case it.excluded != nil:
 			r.choosy = append(r.choosy, it)
 		case it.affinity == "" && it.near == "":
@@ -118,7 +130,12 @@ func newRun(d *Dealer, items []*item, progress func(done, total uint64), deliver
 			piles[key].items = append(piles[key].items, it)
 		}
 	}
-	return r
+	for _, queue := range r.queues {
+		slices.SortStableFunc(queue, heaviestFirst)
+	}
+	for _, p := range piles {
+		slices.SortStableFunc(p.items, heaviestFirst)
+	}
 }
 
 // A localWorker runs one list's tasks in this process. Its gate is its own, since a task may run a list itself.
@@ -133,7 +150,7 @@ func (w *localWorker) Run(ctx context.Context, call Call, l Listener) (Outcome, 
 
 // finish runs the list. When it returns, no attempt is under way.
 func (r *run) finish(ctx context.Context) error {
-	if r.left == 0 {
+	if r.left == 0 && r.more == nil {
 		return ctx.Err()
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -149,7 +166,7 @@ func (r *run) finish(ctx context.Context) error {
 	}()
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	for r.left > 0 {
+	for r.left > 0 || r.more != nil {
 		view, changed := r.view()
 		r.deal(ctx, view)
 		select {
@@ -165,6 +182,10 @@ func (r *run) finish(ctx context.Context) error {
 			r.rescue(ctx, view)
 			r.want()
 			r.report()
+		case items, open := <-r.more:
+			if r.add(items); !open {
+				r.more = nil
+			}
 		case <-changed:
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -246,7 +267,7 @@ func (r *run) conclude(a *attempt) error {
 	}
 	if a.err == nil {
 		delete(r.unfit, name)
-		it.done, r.left = true, r.left-1
+		it.done, it.Args, r.left = true, nil, r.left-1
 		r.finished, r.spent, r.samples = r.finished+it.weight, r.spent+time.Since(a.began), r.samples+1
 		for _, other := range it.attempts {
 			other.cancel()

@@ -14,6 +14,8 @@ import (
 	"encoding/gob"
 	"fmt"
 	"io"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A Priority says who is waiting for a task. A worker admits the tasks of each priority separately.
@@ -86,7 +88,7 @@ func Define[A, R any](name string, run func(context.Context, *Env, A) (R, error)
 	return &Kind[A, R]{name}
 }
 
-// Hooks hear of a list's progress. They are called from the goroutine that called Run, and may be nil.
+// Hooks hear of a list's progress. They are called one at a time, by Run from its caller's goroutine, and may be nil.
 type Hooks[R any] struct {
 	// Done is given the result of each task once, in any order, with its place in the list and the name of
 	// the worker that ran it. An error ends the run.
@@ -97,22 +99,63 @@ type Hooks[R any] struct {
 
 // Run runs a list of tasks, and returns once all are done, one has failed for good, or ctx ends.
 func (k *Kind[A, R]) Run(ctx context.Context, d *Dealer, tasks []Task[A], hooks Hooks[R]) error {
+	items, err := k.items(tasks, 0)
+	if err != nil {
+		return err
+	}
+	r := k.newRun(d, hooks)
+	r.add(items)
+	return r.finish(ctx)
+}
+
+// RunAsListed is Run for a list that is still being made, by a function that adds a part at a time. It returns once that has too.
+// The function must return when its context ends, and must not add concurrently.
+func (k *Kind[A, R]) RunAsListed(ctx context.Context, d *Dealer, list func(ctx context.Context, add func([]Task[A]) error) error, hooks Hooks[R]) error {
+	r, more, listed := k.newRun(d, hooks), make(chan []*item), 0
+	r.more = more
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() error { return r.finish(ctx) })
+	both.Go(func() error {
+		defer close(more)
+		return list(ctx, func(tasks []Task[A]) error {
+			items, err := k.items(tasks, listed)
+			if err != nil {
+				return err
+			}
+			select {
+			case more <- items:
+				listed += len(items)
+				return nil
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		})
+	})
+	return both.Wait()
+}
+
+// items encodes some tasks, given the place of the first in its list.
+func (k *Kind[A, R]) items(tasks []Task[A], first int) ([]*item, error) {
 	items := make([]*item, len(tasks))
 	for i, t := range tasks {
 		args, err := Encode(t.Args)
 		if err != nil {
-			return fmt.Errorf("the arguments of task %s: %w", k.name, err)
+			return nil, fmt.Errorf("the arguments of task %s: %w", k.name, err)
 		}
 		items[i] = &item{
 			Call:  Call{Kind: k.name, Args: args, Cores: t.Cores, Priority: t.Priority},
-			index: i, name: t.Name, cluster: t.Cluster, weight: max(t.Weight, 1), affinity: t.Affinity, near: t.Near, leads: t.Leads,
+			index: first + i, name: t.Name, cluster: t.Cluster, weight: max(t.Weight, 1), affinity: t.Affinity, near: t.Near, leads: t.Leads,
 			streams: newStreams(t.Output, t.Notes, t.Spool),
 		}
 		if t.Avoid != "" {
 			items[i].excluded = []string{t.Avoid}
 		}
 	}
-	return newRun(d, items, hooks.Progress, func(i int, encoded []byte, worker string) error {
+	return items, nil
+}
+
+func (k *Kind[A, R]) newRun(d *Dealer, hooks Hooks[R]) *run {
+	return newRun(d, hooks.Progress, func(i int, encoded []byte, worker string) error {
 		result, err := Decode[R](encoded)
 		if err != nil {
 			return fmt.Errorf("the result of task %s: %w", k.name, err)
@@ -121,7 +164,7 @@ func (k *Kind[A, R]) Run(ctx context.Context, d *Dealer, tasks []Task[A], hooks 
 			return nil
 		}
 		return hooks.Done(i, result, worker)
-	}).finish(ctx)
+	})
 }
 
 // One runs a single task.

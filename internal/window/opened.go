@@ -149,6 +149,12 @@ func (w *Window) ExtendWith(ctx context.Context, name string, write func(dir str
 
 // keepOnlyPlan turns a manifest that has been ordered and cut into that of a lazy window with no segments.
 func (w *Writer) keepOnlyPlan(m *Manifest) error {
+	m.leaveAsStored()
+	return w.keepOnly(m, nil)
+}
+
+// leaveAsStored has a manifest that has been cut name only chunks that the store has.
+func (m *Manifest) leaveAsStored() {
 	for _, p := range m.Processes {
 		p.ahead = nil
 		for _, s := range p.Segments {
@@ -158,5 +164,4 @@ func (w *Writer) keepOnlyPlan(m *Manifest) error {
 			}
 		}
 	}
-	return w.keepOnly(m, nil)
 }

@@ -161,11 +161,25 @@ func (c *Catalog) judgeOverviews(ctx context.Context, page pageRequest, waiting 
 
 // PullOpened is Pull, of what a window was opened for. The request gives only the folder, what to fetch, and whom to tell.
 func (c *Catalog) PullOpened(ctx context.Context, opened *window.Manifest, r Request) error {
+	_, _, err := c.Pull(ctx, r.of(opened))
+	return err
+}
+
+// PlanOpened returns the plan that PullOpened would write, neither ordered nor cut.
+func (c *Catalog) PlanOpened(ctx context.Context, opened *window.Manifest, r Request) (*window.Manifest, error) {
+	m, _, err := c.plan(ctx, r.of(opened))
+	if err == nil && !m.Fulfils(opened) {
+		return nil, errUnfulfilled
+	}
+	return m, err
+}
+
+// of makes a request ask for what a window was opened for.
+func (r Request) of(opened *window.Manifest) Request {
 	r.Span, r.Only, r.Part = between(opened.From, opened.To), opened.Only, opened.Held
 	r.Partial, r.AcceptAbsent, r.Reads = opened.Opened.Partial, opened.Opened.AcceptAbsent, opened.Opened.Reads && !r.Choice.PlanOnly
 	r.opened = opened
-	_, _, err := c.Pull(ctx, r)
-	return err
+	return r
 }
 
 var errUnfulfilled = errors.New("the recorders do not now have all that it was opened with; `reprise status` shows which cannot be read, and opening it again takes what there is")

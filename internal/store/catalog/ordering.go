@@ -157,13 +157,19 @@ var cutKind = task.Define("cut", func(ctx context.Context, env *task.Env, t wind
 	return t.Run(ctx, func(m *window.Manifest) window.Source { return env.Source(m, nil) })
 })
 
-// cut is a window.Cutter.
-func (r Request) cut(ctx context.Context, all []window.CutTask) ([][]window.CutPart, error) {
+// Cutter returns one that runs its tasks on a dealer's workers.
+func Cutter(dealer *task.Dealer) window.Cutter {
+	return func(ctx context.Context, all []window.CutTask) ([][]window.CutPart, error) {
+		return cut(ctx, dealer, all)
+	}
+}
+
+func cut(ctx context.Context, dealer *task.Dealer, all []window.CutTask) ([][]window.CutPart, error) {
 	round, results := make([]task.Task[window.CutTask], len(all)), make([][]window.CutPart, len(all))
 	for i, t := range all {
 		round[i] = task.Task[window.CutTask]{Args: t, Name: "cut " + t.Host, Cluster: t.Cluster, Near: t.Host, Weight: uint64(len(t.Parts)), Priority: task.Prerequisite}
 	}
-	return results, cutKind.Run(ctx, r.Dealer, round, task.Hooks[[]window.CutPart]{Done: func(i int, cut []window.CutPart, _ string) error {
+	return results, cutKind.Run(ctx, dealer, round, task.Hooks[[]window.CutPart]{Done: func(i int, cut []window.CutPart, _ string) error {
 		results[i] = cut
 		return nil
 	}})
