@@ -305,7 +305,7 @@ func TestAWriteAtTheCutIsConfirmedByAReaderInAnotherTask(t *testing.T) {
 
 // PlanOf makes a fakeWorker an EpochPlanner.
 func (w *fakeWorker) PlanOf(_ context.Context, epoch seal.Stretch) (*window.Manifest, error) {
-	return window.Plan(w.summaries, window.Span{From: w.window.From, To: epoch.To}), nil
+	return window.Plan(w.summaries, window.Span{From: epoch.From, To: epoch.To}), nil
 }
 
 func TestAHeadStartSparesTheInnerSegmentsAndChangesNoVerdict(t *testing.T) {
@@ -357,4 +357,42 @@ func framesWithAndWithoutAHeadStart(t *testing.T, w *window.Window, lostBelow by
 		frames = append(frames, len(asked))
 	}
 	return frames
+}
+
+func TestAWindowThatIsNotOrderedIsReplayedFromItsEpochsPlans(t *testing.T) {
+	w := replaytest.Relay(t).Window
+	length := w.To - w.From
+	epochs := []seal.Stretch{{From: w.From, To: w.From + length/3}, {From: w.From + length/3, To: w.To - length/3}, {From: w.To - length/3, To: w.To}}
+	for seed := range uint64(3) {
+		f, random := newFakeFleet(t, w, w), rand.New(rand.NewPCG(seed, 0))
+		span := seal.Stretch{From: w.From + random.Int64N(length/4), To: w.To - random.Int64N(length/4)}
+		f.lost = func(frame format.Hash) bool { return frame[0] < 40*byte(seed) }
+		pulled, _ := f.ordered(t, span.From, span.To) // every read has a tag, so no stamp rises
+		wantLogs := t.TempDir()
+		want, err := Run(t.Context(), pulled, Options{Logs: wantLogs})
+		must(t, err)
+
+		dealer := tasks.NewDealer(tasks.Options{Fleet: (&fakeWorker{fakeFleet: f}).Fleet})
+		defer dealer.Close()
+		o := Options{Logs: t.TempDir(), AsRecorded: true, Verified: new(Tally)}
+		o.Ahead, err = StartAhead(t.Context(), dealer, span, epochs, o)
+		must(t, err)
+		defer o.Ahead.Stop()
+		plan := o.Ahead.Plan()
+		if plan == nil || plan.From != span.From || plan.To != span.To {
+			t.Fatalf("seed %d: the plans of %v were joined as %+v", seed, span, plan)
+		}
+		must(t, plan.CutAsRecorded(t.Context(), windowtest.Cutter(w.Chunk)))
+		got, err := f.deal(t, plan, o)
+		must(t, err)
+		if segments, events := o.Verified.Count(); segments != got.Dealt.Segments || events != want.Events {
+			t.Errorf("seed %d: %d segments were counted, with %d events of %d", seed, segments, events, want.Events)
+		}
+		if got.Cost, got.Dealt, want.EndsAsRecorded = want.Cost, nil, true; !cmp.Equal(want, got) {
+			t.Errorf("seed %d: the reports differ: %s", seed, cmp.Diff(want, got))
+		}
+		if diff := cmp.Diff(filesIn(t, wantLogs), filesIn(t, o.Logs)); diff != "" {
+			t.Errorf("seed %d: the output differs: %s", seed, diff)
+		}
+	}
 }

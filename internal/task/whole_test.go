@@ -171,3 +171,33 @@ func TestTasksLeaveTheirClusterOnlyIfTheyMayRoam(t *testing.T) {
 		})
 	}
 }
+
+func TestTasksAreDealtWhileTheirListIsStillBeingMade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const parts, each = 3, 20
+		began, ended := time.Now(), map[int]time.Duration{}
+		list := func(_ context.Context, add func([]Task[sleeping]) error) error {
+			for part := range parts {
+				tasks := make([]Task[sleeping], each)
+				for i := range tasks {
+					tasks[i] = Task[sleeping]{Args: sleeping{N: part*each + i, For: time.Second}, Cluster: "us", Near: fmt.Sprint("host ", i%4), Priority: Background}
+				}
+				must.Do(t, add(tasks))
+				time.Sleep(time.Duration(part) * time.Minute) // the second joins the first's piles, and the third finds none
+			}
+			return nil
+		}
+		must.Do(t, square.RunAsListed(t.Context(), newPool(t, "us-1", "us-2").dealer(t), list, Hooks[int]{Done: func(i, result int, _ string) error {
+			if _, again := ended[i]; again || result != i*i {
+				t.Errorf("task %d gave %d", i, result)
+			}
+			ended[i] = time.Since(began)
+			return nil
+		}}))
+		for i := range parts * each {
+			if at, done := ended[i]; !done || at < time.Minute != (i < 2*each) {
+				t.Errorf("task %d ended at %v", i, at)
+			}
+		}
+	})
+}
