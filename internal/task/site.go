@@ -141,6 +141,36 @@ func Keep[T any](ctx context.Context, env *Env, key string, build func(dir strin
 	}
 }
 
+// An Ending is a Job that ends before its Site does.
+type Ending interface {
+	// Ended returns a context that ends with the job.
+	Ended() context.Context
+}
+
+// KeepForJob is Keep for a value that only the tasks of one dealer will want. It is freed when the job that built it ends.
+func KeepForJob[T any](ctx context.Context, env *Env, key string, build func(dir string) (_ T, bytes int64, _ error)) (T, error) {
+	return Keep(ctx, env, key, func(dir string) (T, int64, error) {
+		if job, ends := env.job.(Ending); ends {
+			site, key := env.site, keptKey{env.job.Owner(), key}
+			context.AfterFunc(job.Ended(), func() { site.discard(key) })
+		}
+		return build(dir)
+	})
+}
+
+// discard frees what is kept under a key, if anything is, once no task is using it.
+func (s *Site) discard(key keptKey) {
+	s.mu.Lock()
+	k := s.kept[key]
+	if k != nil {
+		k.users++
+	}
+	s.mu.Unlock()
+	if k != nil {
+		s.release(k, true)
+	}
+}
+
 func (k *kept) build(s *Site, build func(dir string) (any, int64, error)) {
 	defer close(k.built)
 	k.err = errors.New("the task that was building it panicked")

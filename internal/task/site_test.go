@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"reprise.dev/reprise/internal/must"
@@ -77,4 +78,39 @@ func TestWhatIsKeptIsSharedByItsOwnerUntilItIsEvicted(t *testing.T) {
 	if site.Close(); exists(second) || closedFiles.Load()-closed != 5 {
 		t.Errorf("%d of 5 were closed", closedFiles.Load()-closed)
 	}
+}
+
+type endingJob struct {
+	ownedJob
+	ctx context.Context
+}
+
+func (j endingJob) Ended() context.Context { return j.ctx }
+
+var keepForJob = Define("test.keepForJob", func(ctx context.Context, env *Env, lasts time.Duration) (string, error) {
+	dir, err := KeepForJob(ctx, env, "held", func(dir string) (string, int64, error) { return dir, 0, nil })
+	if time.Sleep(lasts); err == nil {
+		_, err = os.Stat(dir)
+	}
+	return dir, err
+})
+
+func TestWhatIsKeptForAJobIsFreedOnceThatAndItsUsersHaveEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := NewSite(t.TempDir())
+		defer site.Close()
+		run := func(job context.Context, lasts time.Duration) string {
+			call, l := Call{Kind: keepForJob.name, Args: must.Get(Encode(lasts))}, Listener{func(float64) {}, func() {}, io.Discard, io.Discard}
+			return must.Get(Decode[string](must.Get(site.Run(t.Context(), call, l, endingJob{ctx: job}, NewGate(1))).Result))
+		}
+		job, end := context.WithTimeout(t.Context(), time.Second)
+		defer end()
+		first := run(job, 0)
+		if run(job, 0) != first || run(t.Context(), 2*time.Second) != first {
+			t.Error("it was not shared while its job lasted")
+		}
+		if _, err := os.Stat(first); err == nil || run(t.Context(), 0) == first {
+			t.Error("it outlived its job")
+		}
+	})
 }

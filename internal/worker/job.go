@@ -151,4 +151,7 @@ func (j *job) Shared(ctx context.Context, h format.Hash) ([]byte, error) {
 	return j.ask(ctx, question{Shared: h})
 }
 
+// Ended implements task.Ending.
+func (j *job) Ended() context.Context { return j.ctx }
+
 func (j *job) Owner() string { return j.owner }

@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/metrics"
 	"reprise.dev/reprise/internal/replay/sandbox"
@@ -266,18 +268,31 @@ func (w *worker) run(ctx context.Context, j *job, call task.Call, l task.Listene
 	return w.site.Run(ctx, call, l, j, w.gates[j.depth()])
 }
 
-// evict keeps what tasks have left to a third of the memory and of the disk that were free at the start. Fetched chunks get
-// another third of the disk, which leaves one for the tasks that are running. As those fill the memory, what is kept gives way.
 func (w *worker) evict(ctx context.Context) {
-	limits, free := task.Limits{Idle: keepIdle}, sandbox.FreeMemory()
+	atStart := room{memory: int64(sandbox.FreeMemory())}
 	var disk syscall.Statfs_t
 	if syscall.Statfs(w.Dir, &disk) == nil {
-		limits.Disk = int64(disk.Bavail) * int64(disk.Bsize) / 3
+		atStart.disk, atStart.diskIsMemory = int64(disk.Bavail)*int64(disk.Bsize), disk.Type == unix.TMPFS_MAGIC
 	}
-	for limits.Chunks = limits.Disk; ctx.Err() == nil; client.Sleep(ctx, evictEvery) {
-		limits.Memory = int64(min(free/3, sandbox.FreeMemory()/2))
-		w.site.Evict(limits)
+	for ; ctx.Err() == nil; client.Sleep(ctx, evictEvery) {
+		w.site.Evict(atStart.limits(int64(sandbox.FreeMemory())))
 	}
+}
+
+// room is what was free when the worker started.
+type room struct {
+	memory, disk int64
+	diskIsMemory bool
+}
+
+// limits keeps what tasks have left to a third of the memory and of the disk. Fetched chunks get another third of the disk, which
+// leaves one for the tasks that are running. As those fill the memory, what is kept in it gives way, and that may be the files too.
+func (r room) limits(freeNow int64) task.Limits {
+	l := task.Limits{Idle: keepIdle, Memory: min(r.memory/3, freeNow/2), Disk: r.disk / 3, Chunks: r.disk / 3}
+	if r.diskIsMemory {
+		l.Disk, l.Chunks = min(l.Disk, l.Memory/2), min(l.Chunks, l.Memory*2/3)
+	}
+	return l
 }
 
 func (w *worker) figures(sheet *metrics.Sheet) {

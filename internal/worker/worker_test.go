@@ -327,3 +327,16 @@ func TestAWorkerWithAFullDiskMakesRoomAndItsTaskGoesElsewhere(t *testing.T) {
 		t.Errorf("the task gave %q and %v, and the worker had kept %q (%v)", later, err, earlier, kept)
 	}
 }
+
+func TestAFolderInMemoryGivesWayToTheTasksThatAreRunning(t *testing.T) {
+	const gb = 1 << 30
+	for _, free := range []int64{30 * gb, 6 * gb, 0} {
+		inMemory, onDisk := room{30 * gb, 60 * gb, true}.limits(free), room{30 * gb, 60 * gb, false}.limits(free)
+		if kept := inMemory.Memory + inMemory.Disk + inMemory.Chunks; kept > min(24*gb, free*5/4) || (inMemory.Chunks == 0) != (free == 0) {
+			t.Errorf("with %d GB free, it may keep %+v", free/gb, inMemory)
+		}
+		if onDisk.Chunks != 20*gb || onDisk.Disk != 20*gb || onDisk.Memory != inMemory.Memory {
+			t.Errorf("with %d GB free and a disk, it may keep %+v", free/gb, onDisk)
+		}
+	}
+}

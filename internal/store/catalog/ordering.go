@@ -68,13 +68,16 @@ func (r Request) orderer() window.Orderer {
 		}
 		return orderKind.One(ctx, r.Dealer, task.Task[window.EncodedOrderTask]{
 			Args: encoded, Name: "order from " + window.Time(plan.From).Format(time.TimeOnly), Cluster: cluster,
-			Weight: t.Events(), Cores: coresToOrder, Leads: true, Priority: task.Prerequisite,
+			Weight: t.Events(), Cores: coresToOrder(t.Events()), Leads: true, Priority: task.Prerequisite,
 		})
 	}
 }
 
-// coresToOrder keeps a worker to a few slices at once, for each of which it holds every message. Its sweep has one core.
-const coresToOrder = 2
+// coresToOrder stands for the memory that a slice takes, since its task holds every message. Its sweep has one core.
+func coresToOrder(events uint64) int {
+	const eventsPerCore = 30_000_000 // which take about 2 GB
+	return max(2, int(events/eventsPerCore))
+}
 
 var orderKind = task.Define("order", order)
 
@@ -136,7 +139,7 @@ var holderKind = task.Define("order.host", func(ctx context.Context, env *task.E
 			return nil, err
 		}
 	}
-	held, err := task.Keep(ctx, env, fmt.Sprint("held logs ", a.Setting, format.Sum(a.Logs)), func(string) (*window.HeldLogs, int64, error) {
+	held, err := task.KeepForJob(ctx, env, fmt.Sprint("held logs ", a.Setting, format.Sum(a.Logs)), func(string) (*window.HeldLogs, int64, error) {
 		setting, err := task.Parsed(ctx, env, a.Setting, window.ParseOrderSetting)
 		if err != nil {
 			return nil, 0, err
