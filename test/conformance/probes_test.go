@@ -266,6 +266,11 @@ func TestAServiceOutlivesItsOwnFilter(t *testing.T) {
 		probe{name: "allow-only-go-on-one-core", hole: "seccomp", env: "GOMAXPROCS=1"}, probe{name: "forbid-ptrace", fallback: "seccomp"})
 }
 
+func TestAFilterMayComeWhileOtherThreadsAreBusy(t *testing.T) {
+	tryProbes(t, probe{name: "allow-only-go-under-load", hole: "seccomp", flags: []string{"--messages"}},
+		probe{name: "allow-only-go-with-full-output", anyHoles: true})
+}
+
 func TestALockedGoroutineOutlivesAFilterAgainstArchPrctl(t *testing.T) {
 	tryProbes(t, probe{name: "forbid-arch-prctl", anyHoles: true})
 }
@@ -283,6 +288,14 @@ func TestALibraryOnlyBuildOutlivesItsOwnFilter(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			probe{name: name, hole: "seccomp"}.try(t, probes.stock.path(t), libraryOnlyProbes.path(t))
 		})
+	}
+}
+
+func TestALibraryOnlyBuildMayTakeAFilterWhileOtherThreadsAreBusy(t *testing.T) {
+	t.Parallel()
+	probes.build(t)
+	for _, p := range []probe{{name: "allow-only-go-under-load", hole: "seccomp"}, {name: "allow-only-go-with-full-output", anyHoles: true}} {
+		t.Run(p.name, func(t *testing.T) { p.try(t, probes.stock.path(t), libraryOnlyProbes.path(t)) })
 	}
 }
 

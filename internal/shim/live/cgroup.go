@@ -102,7 +102,8 @@ func (d *logLayer) dialAgent() int64 {
 }
 
 // askAgent sends an Allocation for a file, and reports whether it was granted within a timeout in ms.
-func (d *logLayer) askAgent(file int64, a *abi.Allocation, timeout int64) bool {
+// It stops waiting once abandoned is not 0.
+func (d *logLayer) askAgent(file int64, a *abi.Allocation, timeout int64, abandoned *uint64) bool {
 	const rights, controlLength = 1, 20
 	fd := d.dialAgent()
 	if fd < 0 {
@@ -114,8 +115,13 @@ func (d *logLayer) askAgent(file int64, a *abi.Allocation, timeout int64) bool {
 	vector := kernel.Iovec{Base: kernel.Base(body), Len: uintptr(len(body))}
 	message := kernel.Msghdr{Iov: kernel.Addr(&vector), IovLen: 1, Control: kernel.Addr(&control), ControlLen: uintptr(len(kernel.BytesOf(&control)))}
 	sent := kernel.Call3(kernel.SysSendmsg, uintptr(fd), kernel.Addr(&message), kernel.MsgNoSignal) > 0
+	const step = 10 // ms
+	answered := false
+	for ; sent && !answered && timeout > 0 && kernel.Load(abandoned) == 0; timeout -= step {
+		answered = kernel.Poll(fd, kernel.PollIn, step) != 0
+	}
 	var reply [1]byte
-	granted := sent && timeout > 0 && kernel.Poll(fd, kernel.PollIn, timeout) != 0 && kernel.Read(fd, reply[:]) == 1
+	granted := answered && kernel.Read(fd, reply[:]) == 1
 	kernel.Close(fd)
 	return granted
 }
@@ -124,7 +130,7 @@ func (d *logLayer) askAgent(file int64, a *abi.Allocation, timeout int64) bool {
 func (d *logLayer) allocateStart(file, size int64) bool {
 	var a abi.Allocation
 	a.Add(0, uint64(size))
-	return d.askAgent(file, &a, agentTimeout)
+	return d.askAgent(file, &a, agentTimeout, new(uint64))
 }
 
 // allocateRing asks for the blocks that come next, as far as the agent has released them. It does not wait for the answer.
@@ -136,7 +142,7 @@ func (d *logLayer) allocateRing() {
 		a.Add(abi.RingHeader+at%l.size, abi.RingBlock)
 	}
 	if a.Count > 0 {
-		d.askAgent(l.fd, &a, 0)
+		d.askAgent(l.fd, &a, 0, new(uint64))
 	}
 }
 
@@ -182,7 +188,7 @@ func (c *copier) allocate(d *driver, extent int, runs []kernel.Found) bool {
 		c.own += size
 		return true
 	}
-	return d.askAgent(c.mirror, &a, agentTimeout)
+	return d.askAgent(c.mirror, &a, agentTimeout, &c.abandoned)
 }
 
 // watchGrowth gives up a copy that is charged to the process, if that has grown far beyond its budget.

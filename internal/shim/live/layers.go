@@ -91,4 +91,5 @@ type driver struct {
 
 	passive    bool  // a filter of the service has ended the recording; see own_filter.go
 	quickUntil int64 // the monotonic time before which the quick path may be taken, or 0
+	asides     asides
 }

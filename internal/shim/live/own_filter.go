@@ -36,8 +36,11 @@ func (d *driver) syscall(x *exchange) {
 	if seat == 0 && f.Worst(sysTimerCreate, sysTimerSettime, sysTimerDelete, sysGettid) != kernel.Allowed {
 		d.watchdog.end()
 	}
+	if seat == 0 {
+		d.endCopier()
+	}
 	noted := ownFilters().Add(f, seat)
-	d.dispatch(x)
+	d.dispatch(x) // the call is made in this turn; see asides
 	switch installed := x.record.Result >= 0; {
 	case !installed && noted:
 		ownFilters().RemoveLast()

@@ -104,6 +104,9 @@ func (d *fileLayer) awaitReader(x *exchange, n int64) {
 	p, wk := &d.workers.state[n].pipe, workerAt(n)
 	fd, rest := uintptr(p.poll.fd), wk.stage.Payload[p.done:p.size]
 	wk.job.Nr, wk.job.Args = kernel.SysPoll, [6]uintptr{kernel.Addr(&p.poll), 1, patience}
+	if kernel.OwnFilters != 0 && ownFilters().KillForAny(kernel.SysPoll) { // nothing judges a job's call
+		p.byWorker = true
+	}
 	if p.byWorker {
 		wk.job.Nr, wk.job.Args = kernel.SysWrite, [6]uintptr{fd, kernel.Base(rest), uintptr(len(rest))}
 	}

@@ -43,7 +43,7 @@ func (d *netLayer) unmodelled(x *exchange) {
 		x.record.Result = d.closeRange(uint32(c.Args[0]), uint32(c.Args[1]))
 		return
 	}
-	if x.shape.Traits&port.Modelled == 0 && mayBlock(c.Op) && !lasts(c) && d.guard(x) {
+	if x.shape.Traits&port.Modelled == 0 && mayBlock(c.Op) && !lasts(c) && !c.InstallsFilter() && d.guard(x) {
 		if r := &x.record; r.Kind == abi.Pending && r.Result != port.OwnThread {
 			k.unshared++ // until it returns, the call may write to Go's memory at any time
 		}

@@ -128,10 +128,17 @@ func repriseTakeTurn(c *port.Call) {
 	case live.Made:
 		c.Flags |= shim.Collect
 	}
+	installs := c.InstallsFilter()
+	if installs {
+		live.Exclude()
+	}
 	live.Lock()
 	own := repriseWidenStack()
 	gate.Ask(c)
 	own.restore()
+	if installs {
+		live.Readmit()
+	}
 	if step := 1000 * port.TheControl().WallStep; step != repriseWallStep {
 		repriseWallStep = step
 	}

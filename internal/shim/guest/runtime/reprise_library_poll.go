@@ -8,6 +8,7 @@ import (
 
 	shim "reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/live"
 	"reprise.dev/reprise/internal/shim/port"
 )
 
@@ -68,9 +69,9 @@ func repriseRelay() {
 		return
 	}
 	for checked := nanotime(); ; repriseTakeWakeups() {
-		var events uint16
-		systemstack(func() { events = kernel.Poll(control.Epoll, kernel.PollIn, 0) })
-		if events == 0 {
+		var ready bool
+		systemstack(func() { ready = live.MayHaveInput() })
+		if !ready {
 			poll_runtime_pollSetDeadline(set, max(atomic.Loadint64(&control.PollBy)-nanotime(), 1), 'r')
 			poll_runtime_pollWait(set, 'r')
 		}
