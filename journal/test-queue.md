@@ -129,6 +129,8 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 28 | `TestLarkspurOnKubernetes` | The test's own cluster. One node never became ready, before any of Reprise was installed. By the order in which its links went, its boot script had died; its log was not kept, so why is not known. The script now waits until containerd answers, and not only for its socket. A node that dies as it boots has its log printed, and is replaced. |
 | 28 | `TestAServiceMayReadAStdoutThatItShares` | The test timed the machine. Its program reads `yes` for as long as 4,000 sleeps take, so beside other work it recorded 981,900 events, and their replay was at 77% and moving when its two minutes ended. The kept window replays exactly. A replay now gets ten minutes, and the live program its two as before. That had no second reader. |
 | 29, beside other work | `TestAnOverbookingIsExplainedAndItsFixConfirmed` | The test. Its dump is empty, and a guest of the warm-up was inserted just before a checkpoint and counted just after it. So the dump was not of that time, and `inconclusive` was right. The test now waits for checkpoints that follow the warm-up. |
+| A submission | `TestALibraryOnlyBuildOutlivesItsOwnFilter/allow-only-go`, on the next Go | The product: [a call of the driver crossed the service's new filter](bugs/N-a-call-crosses-a-new-filter.md). |
+| 29, beside other work | `TestLarkspurOnKubernetes` | The product: [a deleted node was declared again](bugs/N-deleted-node-is-declared-again.md), so no more time was sealed. The test is unchanged. |
 
 A second reader found the shared stdout's change a little weaker than before: a stall of 20 to 120 s passes. A hang still fails.
 

@@ -40,7 +40,7 @@ func TestACensusNamesThePodsThatRanBeforeTheirNodeWasAwaited(t *testing.T) {
 	} {
 		k, m := newKeeper(t)
 		k.history, m.roster, m.now = node.History{}, c.roster, time.Now().UnixMicro()
-		n := apitest.Parse[api.Node](fmt.Sprintf(`{"metadata": {"name": "n"}, "status": {"conditions": [{"type": "Ready", "status": %q}]}}`, c.ready))
+		n := create[api.Node](t, k, nodesPath, `{"metadata": {"name": "n"}, "status": {"conditions": [{"type": "Ready", "status": %q}]}}`, c.ready)
 		pod := apitest.Parse[api.Pod](fmt.Sprintf(`{"metadata": {"name": "web", "namespace": "shop", "labels": {"reprise.dev/record": "true"}},
 			"spec": {"nodeName": "n", "containers": [{"name": "main"}]},
 			"status": {"containerStatuses": [{"name": "main", "state": {"running": {"startedAt": %q}}}]}}`, time.UnixMicro(ago(10)).Format(time.RFC3339)))

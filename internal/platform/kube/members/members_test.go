@@ -104,6 +104,22 @@ func TestANodeIsAwaitedFromItsFirstLabelledPodUntilItIsDeletedAndSilent(t *testi
 	awaited("machine")
 }
 
+// A controller lists the nodes, and may then wait long for the roster, as when the lost node had a recorder.
+func TestANodeThatHasEndedIsNotDeclaredFromAnOlderList(t *testing.T) {
+	k, m := newKeeper(t)
+	ctx := t.Context()
+	nodes := []api.Node{create[api.Node](t, k, nodesPath, `{"metadata": {"name": "lost", "uid": "1"}, "status": {"conditions": [{"type": "Ready", "status": "True"}]}}`)}
+	pods := []api.Pod{apitest.Parse[api.Pod](`{"spec": {"nodeName": "lost"}}`)}
+	if !must.Get(k.declareNodes(ctx, nodes, pods)).Awaits("lost") {
+		t.Fatal("it was never declared")
+	}
+	must.Do(t, k.API.Delete(ctx, nodesPath+"/lost"))
+	must.Do(t, k.endNodes(ctx, nil))
+	if must.Get(k.declareNodes(ctx, nodes, pods)); m.roster.Awaits("lost") {
+		t.Error("the deleted node is awaited again")
+	}
+}
+
 func TestAServiceIsARouteWhileItLeadsToALabelledPod(t *testing.T) {
 	k, m := newKeeper(t)
 	pods := api.InNamespace("shop", "pods")

@@ -25,15 +25,27 @@ func (k *Keeper) declareNodes(ctx context.Context, nodes []api.Node, labelled []
 		needed[p.Spec.NodeName] = needed[p.Spec.NodeName] || !p.Ended()
 	}
 	for _, n := range nodes {
-		// A node that is not ready may be dead, and removed by an operator.
 		if needed[n.Name] && n.Ready() && !r.Awaits(n.Name) {
-			k.Log.Info("declaring a node that has a labelled pod and no agent", "node", n.Name)
-			changed, failure := k.Roster.Declare(ctx, n.Name)
-			r = r.Merge(changed)
-			err = errors.Join(err, failure, k.note(ctx, api.Map{n.Name: n.UID}))
+			changed, failure := k.declareNode(ctx, n.Name)
+			r, err = r.Merge(changed), errors.Join(err, failure)
 		}
 	}
 	return r, err
+}
+
+// declareNode is for a node that a roster lacks. That may be because it has been deleted and removed since it
+// was listed, so the node is read again, after the roster. One that is not ready may be dead, and removed by an operator.
+func (k *Keeper) declareNode(ctx context.Context, name string) (roster.Roster, error) {
+	var n api.Node
+	if err := k.API.Get(ctx, nodesPath+"/"+name, &n); err != nil && !errors.Is(err, api.ErrNotFound) {
+		return roster.Roster{}, err
+	}
+	if !n.Ready() {
+		return roster.Roster{}, nil
+	}
+	k.Log.Info("declaring a node that has a labelled pod and no agent", "node", name)
+	r, err := k.Roster.Declare(ctx, name)
+	return r, errors.Join(err, k.note(ctx, api.Map{name: n.UID}))
 }
 
 // A roster may also have hosts that are not nodes, and a node may be deleted while no controller runs. So a ConfigMap
