@@ -10,9 +10,9 @@ import (
 //
 //   - A filter is noted and installed in one turn, so no other turn overlaps that.
 //   - Go's threads make the driver's calls outside a turn only between beginAside and endAside, which Exclude bars.
-//   - The copier has ended first; see endCopier.
+//   - The copier has ended first; see endCopier. So has a worker's poll; see awaitPipePolls.
 //
-// The driver's other threads make only calls that Go's runtime makes too.
+// The driver's other threads make only the service's calls, and those that Go's runtime makes too.
 type asides struct {
 	_      [64]byte
 	barred uint64 // how many threads are about to install a filter
@@ -75,4 +75,13 @@ func MayHaveInput() bool {
 	events := kernel.Poll(port.TheControl().Epoll, kernel.PollIn, 0)
 	endAside(aside)
 	return events != 0
+}
+
+// PollAsJob makes the call of a job that is a poll, in the place of a worker. It needs no turn.
+func PollAsJob(j *kernel.Job) {
+	j.Result = -kernel.EINTR
+	if aside := theAsides().beginAside(); aside != nil {
+		j.Result = kernel.Call3(kernel.SysPoll, j.Args[0], j.Args[1], j.Args[2])
+		endAside(aside)
+	}
 }

@@ -39,6 +39,9 @@ func (d *driver) syscall(x *exchange) {
 	if seat == 0 {
 		d.endCopier()
 	}
+	if f.Worst(kernel.SysPoll) == kernel.Fatal {
+		d.awaitPipePolls()
+	}
 	noted := ownFilters().Add(f, seat)
 	d.dispatch(x) // the call is made in this turn; see asides
 	switch installed := x.record.Result >= 0; {

@@ -104,7 +104,7 @@ func (d *fileLayer) awaitReader(x *exchange, n int64) {
 	p, wk := &d.workers.state[n].pipe, workerAt(n)
 	fd, rest := uintptr(p.poll.fd), wk.stage.Payload[p.done:p.size]
 	wk.job.Nr, wk.job.Args = kernel.SysPoll, [6]uintptr{kernel.Addr(&p.poll), 1, patience}
-	if kernel.OwnFilters != 0 && ownFilters().KillForAny(kernel.SysPoll) { // nothing judges a job's call
+	if kernel.OwnFilters != 0 && ownFilters().KillForAny(kernel.SysPoll) { // a worker does not judge its call
 		p.byWorker = true
 	}
 	if p.byWorker {
@@ -115,6 +115,15 @@ func (d *fileLayer) awaitReader(x *exchange, n int64) {
 	}
 	if !d.startJob(x, n) {
 		d.endPipePrint(x, n, kernel.Call3(kernel.SysWrite, fd, kernel.Base(rest), uintptr(len(rest))))
+	}
+}
+
+// awaitPipePolls returns once no worker is polling, or about to. In a library-only build see PollAsJob.
+func (d *fileLayer) awaitPipePolls() {
+	for n := range int64(d.workers.count) {
+		if state := &d.workers.state[n]; !port.LibraryOnly && state.busy && state.pipe.size != 0 && !state.pipe.byWorker {
+			d.awaitJob(n)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	shim "reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/shim/live"
 	"reprise.dev/reprise/internal/shim/port"
 )
 
@@ -144,7 +145,11 @@ func (r *repriseRequest) askUntilAnswered(flags shim.Flags, result int64) int64 
 func repriseWork(j *kernel.Job) {
 	a := &j.Args
 	entersyscall()
-	j.Result = kernel.Pass(j.Nr, a[0], a[1], a[2], a[3], a[4], a[5])
+	if j.Nr == kernel.SysPoll { // the driver's own, since the service's are not followed
+		systemstack(func() { live.PollAsJob(j) })
+	} else {
+		j.Result = kernel.Pass(j.Nr, a[0], a[1], a[2], a[3], a[4], a[5])
+	}
 	exitsyscall()
 }
 
