@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -131,15 +132,16 @@ func writableGrown() {
 	say(size, errno)
 }
 
-// mappedBeforeAnyInput prints another process's change, of which it knows only because a long write to a pipe has ended.
+// mappedBeforeAnyInput prints another process's change, of which it knows only by watching the page.
 func mappedBeforeAnyInput() {
 	_, price := lockAndMap()
 	say(string(price)) // the first write to a descriptor comes with an fstat, which is input
-	writer := exec.Command("sh", "-c", "read order; printf 2 1<> table; cat > /dev/null")
-	orders := Must(writer.StdinPipe()).(*os.File)
+	writer := exec.Command("sh", "-c", "read order; sleep 0.05; printf 2 1<> table")
+	orders := Must(writer.StdinPipe())
 	Check(writer.Start())
-	fd, lines := orders.Fd(), bytes.Repeat([]byte("\n"), megabyte)
-	_, _, _ = syscall.RawSyscall(syscall.SYS_WRITE, fd, uintptr(unsafe.Pointer(&lines[0])), megabyte)
+	Must(orders.Write([]byte("\n")))
+	for word := (*atomic.Uint32)(unsafe.Pointer(&price[0])); byte(word.Load()) == '1'; {
+	}
 	_, _, _ = syscall.RawSyscall(syscall.SYS_WRITE, 1, uintptr(unsafe.Pointer(&price[0])), 3)
 	Check(orders.Close())
 	Check(writer.Wait())
