@@ -74,7 +74,7 @@ class Fleet:
         ), open(self.dir + "/topology.yaml", "w"))
         code, _, said = self.run("up", "topology.yaml", "--dir", "fleet")
         assert code == 0, said
-        time.sleep(2)
+        time.sleep(12)  # a start can stall, which spoils every verdict of its epoch
         self.began = time.monotonic()
 
     def nodes(self, kind):
