@@ -140,7 +140,7 @@ class Server:
         tally["MCP calls"] += 1
         if len(text.encode()) > 8000:
             complain("TOO LONG", (tool, arguments, len(text)))
-        if status != 200 or "result" not in json.loads(text):
+        if status != 200 or not text or "result" not in json.loads(text):  # a server that is stopping sends no body
             return None
         text = json.loads(text)["result"]["content"][0]["text"]
         for row in text.splitlines():
