@@ -1,12 +1,12 @@
 """Asks a fleet's workers and its team's server questions while they fail, and checks each answer against the services' own lines.
 
-    python3 -B test/promises/testdata/team/check.py [--seed N] [--seconds 240] [--faults worker,server,recorder,agent,service,link]
+    python3 -B test/promises/testdata/team/check.py [--seed N] [--seconds 240] [--faults worker,server,recorder,agent,service,link,mode]
 
 It exits 1 if a promise was broken, and then keeps its folder, whose record.jsonl has every fault, question and answer.
 With --faults worker, no command may fail either."""
-import argparse, os, random, re, secrets, shutil, sys, tempfile, time, traceback
+import argparse, glob, os, random, re, secrets, shutil, sys, tempfile, time, traceback
 
-from fleet import GATES, LINE, Fleet, complain, complaints, instant, spawn, stop, tally, true_time
+from fleet import GATES, HOST_OF, LINE, Fleet, complain, complaints, instant, spawn, stop, tally, true_time
 from server import URL, Server
 
 ALL, SYMPTOM = ("read", "bodies"), "DOUBLE BOOKING"
@@ -50,6 +50,8 @@ class Asker:
                 complain("FALSE STATE", (window, output, state["values"]))
         requests = {e["body"].split("who=hush")[1][0]: e["id"] for e in history["events"] if e["kind"] == "deliver" and e.get("method") == "POST /book" and not e.get("reply")}
         for _ in range(3 * (len(requests) == 2)):
+            if stop.is_set():
+                return
             who, delay = self.dice.choice("AB"), self.dice.choice([0.05, 0.3, 0.35, 0.6, 0.9, 1.3, 2.0])
             flags = ["--delay", f"{requests[who]}={delay}s", "--symptom", SYMPTOM, "--about", seat, *self.dice.choice([[], [], ["--traffic", "story"], ["--traffic", "all"]])]
             if outcome := self.ask("rerun", window, *flags, "-o", window + "r"):
@@ -100,12 +102,13 @@ def replay_opened(fleet, dice, replays):
         if time.monotonic() - fleet.began < 40:
             continue
         start, window = dice.uniform(fleet.began, time.monotonic() - 30), "o" + secrets.token_hex(4)
-        span = ["--from", instant(start), "--to", instant(start + dice.uniform(1, 25))]
-        code, opened, _ = fleet.run("open", *span, "-o", window)
+        span = ["--from", instant(start), "--to", instant(dice.uniform(start + 1, min(start + 90, time.monotonic() - 5)))]
+        code, opened, _ = fleet.run("open", *span, "-o", window, *["--partial"] * dice.randrange(2))
         tally["open" + " refused" * bool(code)] += 1
         if code == 0 and asker.ask("check", window) and (replay := asker.ask("replay", window, "--logs", window + "-logs")):
-            check_logs(fleet, window + "-logs", opened[0])
-            replays.append((span, window, replay))
+            check_logs(fleet, window + "-logs", opened[0] | dict(missing=replay["missing"]))
+            if opened[0]["state"] == "sealed":
+                replays.append((span, window, replay))
 
 
 def read(fleet, folder, name):
@@ -114,21 +117,25 @@ def read(fleet, folder, name):
 
 
 def check_logs(fleet, folder, window):
-    """A sealed window prints a run of each process's live lines, with all that were surely printed in its time."""
+    """A window prints only live lines, in their order, and all that were surely printed in its time and in no listed gap."""
     start, end = true_time(window["from"]) + 0.25, true_time(window["to"]) - 0.25
-    for name in [*GATES, "ledger"]:
+    for name, host in HOST_OF.items():
+        gaps = [(true_time(g["from"]) - 0.25, true_time(g["to"]) + 0.25) for g in window["missing"]
+                if g["level"] == "missing" and (g["process"] or name) == name and (g["host"] or host) == host and g.get("cluster", host[:2]) == host[:2]]
         live, told = fleet.lines(name), read(fleet, folder, name)
-        times = [int(LINE.match(line)["at"]) / 1e6 for line in live]
-        sure = {line for line, at, next in zip(live, times, times[1:]) if start < at and next < end}
-        if "".join(told) not in "".join(live) or (lacking := sure - set(told)) and not os.path.exists(f"{fleet.dir}/{folder}/{name}.unconfirmed"):
-            complain("FALSE SEAL", (folder, name, len(told), len(sure)))
+        times, is_told = [int(LINE.match(line)["at"]) / 1e6 for line in live], set(told)
+        sure = {line for line, at, next in zip(live, times, times[1:]) if start < at and next < end and not any(a < next and at < b for a, b in gaps)}
+        unconfirmed = "".join(open(path).read() for path in glob.glob(f"{fleet.dir}/{folder}/{name}.unconfirmed"))
+        lacking = sorted(line for line in sure - is_told if line.strip() not in unconfirmed)
+        if lacking or told != [line for line in live if line in is_told]:
+            complain("FALSE SEAL", (folder, name, len(told), "lacks", len(lacking), lacking[:2]))
         tally["lines replayed"] += len(told)
 
 
 def audit(fleet, replays, ended):
-    """All time must seal, since no fault here loses an event. What workers said must be what a pulled window says."""
+    """All time must seal, since only a mode loses events. What workers said must be what a pulled window says."""
     span = ["--from", instant(fleet.began), "--to", instant(ended)]
-    code, pulled, said = fleet.run("pull", *span, "--wait", "150s", "-o", "whole")
+    code, pulled, said = fleet.run("pull", *span, "--wait", "150s", "-o", "whole", *["--partial"] * ("mode" in fleet.o.faults))
     if code:
         complain("NOT SEALED", (pulled, said[-500:]))
     elif fleet.run("check", "whole")[0] or fleet.run("replay", "whole", "--logs", "whole-logs")[0]:
@@ -137,7 +144,7 @@ def audit(fleet, replays, ended):
         check_logs(fleet, "whole-logs", pulled[0])
         lines = {m.group(1, 2, 3) for name in GATES for line in read(fleet, "whole-logs", name) if (m := LINE.match(line))}
         for began, at, gate, seat, who, answer in fleet.answers:
-            if fleet.began + 0.25 < began and at < ended - 0.25 and answer != "failed":
+            if fleet.began + 0.25 < began and at < ended - 0.25 and answer != "failed" and not pulled[0]["missing"]:
                 tally["calls"] += 1
                 if (answer, seat, who) not in lines:
                     complain("FALSE SEAL", ("a client's answer is not replayed", seat, who, answer))
@@ -176,10 +183,10 @@ def main():
     try:
         work = [(fleet.crowd, gate, dice(gate)) for gate in GATES] + [
             (fleet.rivals, dice("rivals")), (server.try_rights, dice("rights")), (server.take_notes, dice("notes")),
-            (read_masked, fleet, server, dice("masked")), (replay_opened, fleet, dice("open"), replays),
-        ] + [(Asker(fleet, by, dice(i)).follow,) for i, by in enumerate([None, None, server])]
+            (read_masked, fleet, server, dice("masked")),
+        ] + [(replay_opened, fleet, dice(f"open {i}"), replays) for i in range(2)] + [(Asker(fleet, by, dice(i)).follow,) for i, by in enumerate([None, None, server])]
         for kind in filter(None, options.faults.split(",")):
-            gap = {"worker": 4, "recorder": 5, "agent": 6, "server": 15, "service": 20, "link": 30}[kind]
+            gap = {"worker": 4, "recorder": 5, "agent": 6, "server": 15, "service": 20, "link": 30, "mode": 15}[kind]
             work.append((server.strike, dice(kind), gap) if kind == "server" else (fleet.strike, kind, dice(kind), gap))
         threads = [spawn(guarded, *w) for w in work]
         time.sleep(options.seconds)

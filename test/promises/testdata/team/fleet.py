@@ -2,6 +2,8 @@
 import collections, datetime, glob, http.client, json, os, random, re, shutil, signal, subprocess, threading, time
 
 GATES = {"gate-us": 1, "gate-us2": 2, "gate-eu": 3, "gate-ap": 4}
+HOSTS = {"us-1": "-100ms", "us-2": "100ms", "eu-1": "0s", "ap-1": "200ms", "eu-2": "50ms"}
+HOST_OF = dict(zip([*GATES, "ledger"], HOSTS))
 ADDRESS = "127.%d.%d.%%d" % (random.randrange(64, 128), random.randrange(256))
 LINE = re.compile(r"(?P<what>.*) (?P<seat>\S*) who=(?P<who>\S*) at=(?P<at>\d+) n=(?P<n>\d+) hush")
 MARGIN = 0.1  # seconds from where a race turns, within which a verdict is not judged
@@ -62,15 +64,14 @@ class Fleet:
         source = os.path.dirname(os.path.abspath(__file__)) + "/ferry"
         for name, flags in ("ferry", []), ("fixed", ["-ldflags=-X main.build=fixed"]):
             subprocess.run([self.o.reprise, "build", "-level=exact", *flags, "-o", f"{self.dir}/{name}", "."], cwd=source, check=True)
-        ledger, hosts = ADDRESS % 9 + ":7001", {"us-1": "-100ms", "us-2": "100ms", "eu-1": "0s", "eu-2": "50ms", "ap-1": "200ms"}
-        process = lambda name, host, *args: dict(name=name, service=name.split("-")[0], host=host, command=[self.dir + "/ferry", *args])
+        ledger = ADDRESS % 9 + ":7001"
+        process = lambda name, *args: dict(name=name, service=name.split("-")[0], host=HOST_OF[name], command=[self.dir + "/ferry", *args])
         json.dump(dict(
-            checkpoint_every="10s",
+            checkpoint_every="10s", fence_after="4s",
             clusters=[dict(name="us", recorders=3, workers=2, groups=2), dict(name="eu", recorders=3, workers=2), dict(name="ap", recorders=3, workers=1)],
             links=[dict(between=["us", "eu"], delay="20ms"), dict(between=["eu", "ap"], delay="30ms")],
-            hosts=[dict(name=name, cluster=name[:2], clock_offset=offset) for name, offset in hosts.items()],
-            processes=[process("ledger", "eu-2", ledger)] + [
-                process(name, host, ADDRESS % GATES[name] + ":7001", ledger) for name, host in zip(GATES, ["us-1", "us-2", "eu-1", "ap-1"])],
+            hosts=[dict(name=name, cluster=name[:2], clock_offset=offset) for name, offset in HOSTS.items()],
+            processes=[process("ledger", ledger)] + [process(name, ADDRESS % GATES[name] + ":7001", ledger) for name in GATES],
         ), open(self.dir + "/topology.yaml", "w"))
         code, _, said = self.run("up", "topology.yaml", "--dir", "fleet")
         assert code == 0, said
@@ -156,6 +157,13 @@ class Fleet:
                 self.run("link", "cut", *ends, "--for", f"{length:.1f}s", "--dir", "fleet")
                 tally["cut"] += 1
                 time.sleep(length)
+                continue
+            if kind == "mode":
+                self.run("mode", "set", dice.choice(["off", "messages"]), "--host", dice.choice(list(HOSTS)))
+                tally["mode"] += 1
+                time.sleep(length)
+                while self.run("mode", "set", "auto")[0]:
+                    time.sleep(1)
                 continue
             nodes, fault = self.nodes(kind), dice.choice(["kill", "kill", "stop", "pause"] + ["kill all", "empty", "damage"] * (kind == "worker"))
             if not nodes:
