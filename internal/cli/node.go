@@ -66,6 +66,7 @@ func (n *node) run(a *app, kind, name string, body func(log *slog.Logger, ready 
 		return err
 	}
 	defer n.page.Close()
+	defer profileOnSignal(n.dir, log)()
 	return body(log, func() {
 		if err := keepPrivate(n.dir); err != nil {
 			log.Error("other users may be able to read or lock the data folder; make it private", "error", err)

@@ -4,6 +4,9 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"os"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/parallel"
+	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/publisher"
@@ -40,6 +45,18 @@ func dialAsRecorder(cfg *config.Config, name string) (*client.Fleet, error) {
 	return client.Dial(cfg, config.RoleRecorder, cluster.Name)
 }
 
+// limitRecorder keeps the heap within three quarters of the memory that is free, unless the operator has chosen a limit. It returns what judging may take.
+func limitRecorder(cores int, log *slog.Logger) *catalog.Budget {
+	const least = 1 << 30 // the machine may be short only for the moment
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(max(least, int64(sandbox.FreeMemory()/4*3)))
+	}
+	memory := debug.SetMemoryLimit(-1)
+	log.Debug("limiting memory", "bytes", memory)
+	parallel.Spare(1)
+	return catalog.NewBudget(cores-1, memory/8*7)
+}
+
 func recorderCommand(a *app) *cobra.Command {
 	var n node
 	var o recorder.Options
@@ -55,6 +72,7 @@ In a container, give it a --run-dir. A recorder that starts without its note the
 its disk was rolled back, and has no say in the roster until it has heard from both of its peers.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			cores := runtime.GOMAXPROCS(0)
 			go threads.Scale(cmd.Context(), math.MaxInt)
 			yieldToServices(n.log(a))
 			return n.run(a, "recorder", o.Name, func(log *slog.Logger, ready func()) error {
@@ -62,7 +80,8 @@ its disk was rolled back, and has no say in the roster until it has heard from b
 				if o.RunDir == "" {
 					o.RunDir = recorder.DefaultRunDir("/dev/shm", o.Dir)
 				}
-				o.Judge = catalog.Judge
+				budget := limitRecorder(cores, log)
+				o.Judge, o.CheckUploads = budget.Judge, (&catalog.UploadChecker{Budget: budget, Log: log}).Check
 				o.VMClock, o.Note = recorder.VMClock, new(recorder.Note)
 				o.Serve = func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) {
 					ready()
@@ -71,9 +90,9 @@ its disk was rolled back, and has no say in the roster until it has heard from b
 					copying.Go(func() { catalog.Copy(ctx, cluster, place, o.Config.Recording, log) })
 					uploads := &catalog.UploadRequester{Fleet: fleet, Cluster: cluster, Settings: o.Config.Recording, Place: place, Log: log}
 					copying.Go(func() { uploads.Run(ctx) })
-					sealer := &catalog.Sealer{Fleet: fleet, Settings: o.Config.Recording, Name: o.Name, Hosts: catalog.LargeFleet, Log: log}
+					sealer := &catalog.Sealer{Fleet: fleet, Settings: o.Config.Recording, Name: o.Name, Hosts: catalog.LargeFleet, Budget: budget, Log: log}
 					copying.Go(func() { sealer.Run(ctx) })
-					planner := &catalog.Planner{Fleet: fleet, Settings: o.Config.Recording, Name: o.Name, Log: log}
+					planner := &catalog.Planner{Fleet: fleet, Settings: o.Config.Recording, Name: o.Name, Budget: budget, Log: log}
 					copying.Go(func() { planner.Run(ctx) })
 					publisher.Run(ctx, fleet, cluster, place, o.Config.Recording, log, uploads.Suspect)
 				}

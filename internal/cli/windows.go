@@ -15,6 +15,7 @@ import (
 func windowsCommand(a *app) *cobra.Command {
 	var last time.Duration
 	var only []string
+	var judge bool
 	cmd := &cobra.Command{
 		Use:   "windows",
 		Short: "List the spans of time that are sealed, open, broken, partial or lost",
@@ -23,14 +24,17 @@ func windowsCommand(a *app) *cobra.Command {
 A span is sealed only if every process on the enrolled hosts is exact throughout, and their inventories
 list no service that went unrecorded. That says nothing of other hosts; a window names those that it covers.
 With --process, the states are those of the matching processes alone, and "reprise pull --process"
-fetches any span that is sealed.`,
+fetches any span that is sealed.
+
+With 50 hosts or more, it lists what the recorders have found, and time that they have yet to judge is open.
+So it is with fewer, if judging takes over 30 s.`,
 		Args:    cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) error { return checkSelection(only) },
 		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
 			c.Warn = func(err error) {
 				fmt.Fprintf(a.stderr, "Some time may be left out, or listed as open: %s\n", printable(err.Error()))
 			}
-			spans, err := a.spans(cmd.Context(), c, last, only)
+			spans, err := a.spans(cmd.Context(), c, last, only, judge)
 			if err != nil {
 				return err
 			}
@@ -42,6 +46,7 @@ fetches any span that is sealed.`,
 	}
 	cmd.Flags().DurationVar(&last, "last", 24*time.Hour, "how far back to list")
 	cmd.Flags().StringSliceVar(&only, "process", nil, "judge only the processes whose names match `GLOB`; repeat for more")
+	cmd.Flags().BoolVar(&judge, "judge", false, "judge all the time that the recorders have not, however long that takes")
 	return cmd
 }
 
@@ -52,9 +57,11 @@ func checkSelection(only seal.Selection) error {
 	return nil
 }
 
-func (a *app) spans(ctx context.Context, c *catalog.Catalog, last time.Duration, only seal.Selection) ([]seal.Span, error) {
-	if len(only) == 0 {
+func (a *app) spans(ctx context.Context, c *catalog.Catalog, last time.Duration, only seal.Selection, judge bool) ([]seal.Span, error) {
+	if len(only) == 0 && judge {
 		return c.Spans(ctx, last)
+	} else if len(only) == 0 {
+		return c.PromptSpans(ctx, last)
 	}
 	spans, found, err := c.SpansOf(ctx, last, only)
 	if err == nil && !found {

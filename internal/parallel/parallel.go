@@ -9,6 +9,11 @@ import (
 	"sync/atomic"
 )
 
+var spared atomic.Int64
+
+// Spare has every later loop leave some of the process's threads to its other work.
+func Spare(threads int) { spared.Store(int64(threads)) }
+
 // For calls f with each number below n. They are begun in order, and the caller's goroutine takes
 // its share, so a short loop costs next to nothing.
 func For(n int, f func(i int)) {
@@ -19,7 +24,7 @@ func For(n int, f func(i int)) {
 		}
 	}
 	var others sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), n) - 1 {
+	for range min(runtime.GOMAXPROCS(0)-int(spared.Load()), n) - 1 {
 		others.Go(work)
 	}
 	work()

@@ -126,7 +126,7 @@ func (s *Server) recording(ctx context.Context, m *meter, q struct{ Seconds int6
 	if !anyRecorderAnswers(status) {
 		return nil, errors.New("no recorder answers, so nothing is being sealed; `reprise status` shows each of them")
 	}
-	spans, err := f.catalog.Spans(ctx, last)
+	spans, err := f.catalog.PromptSpans(ctx, last)
 	if err != nil {
 		return nil, err
 	}

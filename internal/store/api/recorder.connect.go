@@ -46,6 +46,8 @@ const (
 	RecorderRosterProcedure = "/reprise.recorder.v1.Recorder/Roster"
 	// RecorderSealProcedure is the procedure name of the Recorder's Seal RPC.
 	RecorderSealProcedure = "/reprise.recorder.v1.Recorder/Seal"
+	// RecorderCheckUploadsProcedure is the procedure name of the Recorder's CheckUploads RPC.
+	RecorderCheckUploadsProcedure = "/reprise.recorder.v1.Recorder/CheckUploads"
 	// RecorderAdmitProcedure is the procedure name of the Recorder's Admit RPC.
 	RecorderAdmitProcedure = "/reprise.recorder.v1.Recorder/Admit"
 	// RecorderClockProcedure is the procedure name of the Recorder's Clock RPC.
@@ -133,6 +135,13 @@ var (
 			Procedure:  RecorderSealProcedure,
 		}
 	})
+	recorderCheckUploadsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_recorder_proto.Services().ByName("Recorder").Methods().ByName("CheckUploads"),
+			Procedure:  RecorderCheckUploadsProcedure,
+		}
+	})
 	recorderAdmitSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -209,6 +218,8 @@ type RecorderClient interface {
 	Roster(context.Context, *RosterRequest) (*RosterResponse, error)
 	// Seal has the recorder judge some time from the evidence, and store what it finds to be sealed.
 	Seal(context.Context, *SealRequest) (*SealResponse, error)
+	// CheckUploads has the recorder judge some time in which events may be lost, and ask hosts for the frames that would make up for them.
+	CheckUploads(context.Context, *CheckUploadsRequest) (*CheckUploadsResponse, error)
 	// Admit replaces a peer's embedded etcd member with a new one, under a new id.
 	Admit(context.Context, *AdmitRequest) (*AdmitResponse, error)
 	// Clock reads the recorder's clocks.
@@ -256,6 +267,8 @@ type RecorderHandler interface {
 	Roster(context.Context, *RosterRequest) (*RosterResponse, error)
 	// Seal has the recorder judge some time from the evidence, and store what it finds to be sealed.
 	Seal(context.Context, *SealRequest) (*SealResponse, error)
+	// CheckUploads has the recorder judge some time in which events may be lost, and ask hosts for the frames that would make up for them.
+	CheckUploads(context.Context, *CheckUploadsRequest) (*CheckUploadsResponse, error)
 	// Admit replaces a peer's embedded etcd member with a new one, under a new id.
 	Admit(context.Context, *AdmitRequest) (*AdmitResponse, error)
 	// Clock reads the recorder's clocks.
@@ -287,6 +300,7 @@ func RegisterRecorderHandler(server *connect.Server, svc RecorderHandler) {
 		connect.Method{Spec: recorderFeedSpec(), Handler: adapter.feed},
 		connect.Method{Spec: recorderRosterSpec(), Handler: adapter.roster},
 		connect.Method{Spec: recorderSealSpec(), Handler: adapter.seal},
+		connect.Method{Spec: recorderCheckUploadsSpec(), Handler: adapter.checkUploads},
 		connect.Method{Spec: recorderAdmitSpec(), Handler: adapter.admit},
 		connect.Method{Spec: recorderClockSpec(), Handler: adapter.clock},
 		connect.Method{Spec: recorderPostSpec(), Handler: adapter.post},
@@ -338,6 +352,10 @@ func (UnimplementedRecorderHandler) Roster(context.Context, *RosterRequest) (*Ro
 
 func (UnimplementedRecorderHandler) Seal(context.Context, *SealRequest) (*SealResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "reprise.recorder.v1.Recorder.Seal is not implemented")
+}
+
+func (UnimplementedRecorderHandler) CheckUploads(context.Context, *CheckUploadsRequest) (*CheckUploadsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "reprise.recorder.v1.Recorder.CheckUploads is not implemented")
 }
 
 func (UnimplementedRecorderHandler) Admit(context.Context, *AdmitRequest) (*AdmitResponse, error) {
@@ -447,6 +465,14 @@ func (c *recorderClient) Roster(ctx context.Context, req *RosterRequest) (*Roste
 func (c *recorderClient) Seal(ctx context.Context, req *SealRequest) (*SealResponse, error) {
 	var res SealResponse
 	if err := c.client.CallUnary(ctx, recorderSealSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *recorderClient) CheckUploads(ctx context.Context, req *CheckUploadsRequest) (*CheckUploadsResponse, error) {
+	var res CheckUploadsResponse
+	if err := c.client.CallUnary(ctx, recorderCheckUploadsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -624,6 +650,18 @@ func (h recorderHandler) seal(ctx context.Context, _ connect.Spec, stream connec
 		return err
 	}
 	res, err := h.svc.Seal(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h recorderHandler) checkUploads(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req CheckUploadsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CheckUploads(ctx, &req)
 	if err != nil {
 		return err
 	}

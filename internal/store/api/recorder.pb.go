@@ -1599,6 +1599,94 @@ func (*SealResponse) Descriptor() ([]byte, []int) {
 	return file_recorder_proto_rawDescGZIP(), []int{22}
 }
 
+type CheckUploadsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"` // inclusive
+	To            int64                  `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`     // inclusive
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckUploadsRequest) Reset() {
+	*x = CheckUploadsRequest{}
+	mi := &file_recorder_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckUploadsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckUploadsRequest) ProtoMessage() {}
+
+func (x *CheckUploadsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recorder_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckUploadsRequest.ProtoReflect.Descriptor instead.
+func (*CheckUploadsRequest) Descriptor() ([]byte, []int) {
+	return file_recorder_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CheckUploadsRequest) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *CheckUploadsRequest) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+type CheckUploadsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckUploadsResponse) Reset() {
+	*x = CheckUploadsResponse{}
+	mi := &file_recorder_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckUploadsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckUploadsResponse) ProtoMessage() {}
+
+func (x *CheckUploadsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_recorder_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckUploadsResponse.ProtoReflect.Descriptor instead.
+func (*CheckUploadsResponse) Descriptor() ([]byte, []int) {
+	return file_recorder_proto_rawDescGZIP(), []int{24}
+}
+
 type AdmitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Recorder      string                 `protobuf:"bytes,1,opt,name=recorder,proto3" json:"recorder,omitempty"`
@@ -1608,7 +1696,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_recorder_proto_msgTypes[23]
+	mi := &file_recorder_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1708,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[23]
+	mi := &file_recorder_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1721,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{23}
+	return file_recorder_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AdmitRequest) GetRecorder() string {
@@ -1652,7 +1740,7 @@ type AdmitResponse struct {
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_recorder_proto_msgTypes[24]
+	mi := &file_recorder_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1752,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[24]
+	mi := &file_recorder_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1765,7 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{24}
+	return file_recorder_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AdmitResponse) GetMembers() []string {
@@ -1699,7 +1787,7 @@ type ClockRequest struct {
 
 func (x *ClockRequest) Reset() {
 	*x = ClockRequest{}
-	mi := &file_recorder_proto_msgTypes[25]
+	mi := &file_recorder_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1799,7 @@ func (x *ClockRequest) String() string {
 func (*ClockRequest) ProtoMessage() {}
 
 func (x *ClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[25]
+	mi := &file_recorder_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1812,7 @@ func (x *ClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockRequest.ProtoReflect.Descriptor instead.
 func (*ClockRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{25}
+	return file_recorder_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClockRequest) GetStores() bool {
@@ -1775,7 +1863,7 @@ type ClockResponse struct {
 
 func (x *ClockResponse) Reset() {
 	*x = ClockResponse{}
-	mi := &file_recorder_proto_msgTypes[26]
+	mi := &file_recorder_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1875,7 @@ func (x *ClockResponse) String() string {
 func (*ClockResponse) ProtoMessage() {}
 
 func (x *ClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[26]
+	mi := &file_recorder_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1888,7 @@ func (x *ClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockResponse.ProtoReflect.Descriptor instead.
 func (*ClockResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{26}
+	return file_recorder_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClockResponse) GetFleet() int64 {
@@ -1894,7 +1982,7 @@ type ClockExchange struct {
 
 func (x *ClockExchange) Reset() {
 	*x = ClockExchange{}
-	mi := &file_recorder_proto_msgTypes[27]
+	mi := &file_recorder_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1994,7 @@ func (x *ClockExchange) String() string {
 func (*ClockExchange) ProtoMessage() {}
 
 func (x *ClockExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[27]
+	mi := &file_recorder_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2007,7 @@ func (x *ClockExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockExchange.ProtoReflect.Descriptor instead.
 func (*ClockExchange) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{27}
+	return file_recorder_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClockExchange) GetPeer() uint64 {
@@ -1971,7 +2059,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_recorder_proto_msgTypes[28]
+	mi := &file_recorder_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2071,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[28]
+	mi := &file_recorder_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2084,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{28}
+	return file_recorder_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Notice) GetKey() string {
@@ -2043,7 +2131,7 @@ type PostRequest struct {
 
 func (x *PostRequest) Reset() {
 	*x = PostRequest{}
-	mi := &file_recorder_proto_msgTypes[29]
+	mi := &file_recorder_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2143,7 @@ func (x *PostRequest) String() string {
 func (*PostRequest) ProtoMessage() {}
 
 func (x *PostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[29]
+	mi := &file_recorder_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2156,7 @@ func (x *PostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostRequest.ProtoReflect.Descriptor instead.
 func (*PostRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{29}
+	return file_recorder_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PostRequest) GetNotices() []*Notice {
@@ -2086,7 +2174,7 @@ type PostResponse struct {
 
 func (x *PostResponse) Reset() {
 	*x = PostResponse{}
-	mi := &file_recorder_proto_msgTypes[30]
+	mi := &file_recorder_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2186,7 @@ func (x *PostResponse) String() string {
 func (*PostResponse) ProtoMessage() {}
 
 func (x *PostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[30]
+	mi := &file_recorder_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2199,7 @@ func (x *PostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostResponse.ProtoReflect.Descriptor instead.
 func (*PostResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{30}
+	return file_recorder_proto_rawDescGZIP(), []int{32}
 }
 
 type WatchRequest struct {
@@ -2124,7 +2212,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_recorder_proto_msgTypes[31]
+	mi := &file_recorder_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2224,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[31]
+	mi := &file_recorder_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2237,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{31}
+	return file_recorder_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WatchRequest) GetBoard() uint64 {
@@ -2177,7 +2265,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_recorder_proto_msgTypes[32]
+	mi := &file_recorder_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2277,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[32]
+	mi := &file_recorder_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2290,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{32}
+	return file_recorder_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WatchResponse) GetBoard() uint64 {
@@ -2235,7 +2323,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_recorder_proto_msgTypes[33]
+	mi := &file_recorder_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2335,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[33]
+	mi := &file_recorder_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2348,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{33}
+	return file_recorder_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReportRequest) GetAgent() *AgentHealth {
@@ -2279,7 +2367,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_recorder_proto_msgTypes[34]
+	mi := &file_recorder_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2379,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[34]
+	mi := &file_recorder_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2392,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{34}
+	return file_recorder_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReportResponse) GetLedger() []byte {
@@ -2330,7 +2418,7 @@ type AgentHealth struct {
 
 func (x *AgentHealth) Reset() {
 	*x = AgentHealth{}
-	mi := &file_recorder_proto_msgTypes[35]
+	mi := &file_recorder_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2430,7 @@ func (x *AgentHealth) String() string {
 func (*AgentHealth) ProtoMessage() {}
 
 func (x *AgentHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[35]
+	mi := &file_recorder_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2443,7 @@ func (x *AgentHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentHealth.ProtoReflect.Descriptor instead.
 func (*AgentHealth) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{35}
+	return file_recorder_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AgentHealth) GetHost() string {
@@ -2422,7 +2510,7 @@ type HealthRequest struct {
 
 func (x *HealthRequest) Reset() {
 	*x = HealthRequest{}
-	mi := &file_recorder_proto_msgTypes[36]
+	mi := &file_recorder_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2522,7 @@ func (x *HealthRequest) String() string {
 func (*HealthRequest) ProtoMessage() {}
 
 func (x *HealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[36]
+	mi := &file_recorder_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2535,7 @@ func (x *HealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthRequest.ProtoReflect.Descriptor instead.
 func (*HealthRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{36}
+	return file_recorder_proto_rawDescGZIP(), []int{38}
 }
 
 type HealthResponse struct {
@@ -2473,7 +2561,7 @@ type HealthResponse struct {
 
 func (x *HealthResponse) Reset() {
 	*x = HealthResponse{}
-	mi := &file_recorder_proto_msgTypes[37]
+	mi := &file_recorder_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2573,7 @@ func (x *HealthResponse) String() string {
 func (*HealthResponse) ProtoMessage() {}
 
 func (x *HealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[37]
+	mi := &file_recorder_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2586,7 @@ func (x *HealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthResponse.ProtoReflect.Descriptor instead.
 func (*HealthResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{37}
+	return file_recorder_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HealthResponse) GetDisk() string {
@@ -2596,7 +2684,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_recorder_proto_msgTypes[38]
+	mi := &file_recorder_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2696,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[38]
+	mi := &file_recorder_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2709,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{38}
+	return file_recorder_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ConfirmRequest) GetClaims() []byte {
@@ -2647,7 +2735,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_recorder_proto_msgTypes[39]
+	mi := &file_recorder_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2747,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[39]
+	mi := &file_recorder_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2760,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{39}
+	return file_recorder_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ConfirmResponse) GetClaims() []byte {
@@ -2693,7 +2781,7 @@ type RosterRequest_PeerName struct {
 
 func (x *RosterRequest_PeerName) Reset() {
 	*x = RosterRequest_PeerName{}
-	mi := &file_recorder_proto_msgTypes[40]
+	mi := &file_recorder_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2793,7 @@ func (x *RosterRequest_PeerName) String() string {
 func (*RosterRequest_PeerName) ProtoMessage() {}
 
 func (x *RosterRequest_PeerName) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[40]
+	mi := &file_recorder_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2840,7 @@ type RosterRequest_Fence struct {
 
 func (x *RosterRequest_Fence) Reset() {
 	*x = RosterRequest_Fence{}
-	mi := &file_recorder_proto_msgTypes[41]
+	mi := &file_recorder_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2852,7 @@ func (x *RosterRequest_Fence) String() string {
 func (*RosterRequest_Fence) ProtoMessage() {}
 
 func (x *RosterRequest_Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[41]
+	mi := &file_recorder_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +2999,11 @@ const file_recorder_proto_rawDesc = "" +
 	"\vSealRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\"\x0e\n" +
-	"\fSealResponse\"*\n" +
+	"\fSealResponse\"9\n" +
+	"\x13CheckUploadsRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\x16\n" +
+	"\x14CheckUploadsResponse\"*\n" +
 	"\fAdmitRequest\x12\x1a\n" +
 	"\brecorder\x18\x01 \x01(\tR\brecorder\")\n" +
 	"\rAdmitResponse\x12\x18\n" +
@@ -3001,8 +3093,7 @@ const file_recorder_proto_rawDesc = "" +
 	"\x10ETCD_STATE_FRESH\x10\x01\x12\x16\n" +
 	"\x12ETCD_STATE_STOPPED\x10\x02\x12\x16\n" +
 	"\x12ETCD_STATE_WAITING\x10\x03\x12\x16\n" +
-	"\x12ETCD_STATE_SERVING\x10\x042\xd4\n" +
-	"\n" +
+	"\x12ETCD_STATE_SERVING\x10\x042\xb9\v\n" +
 	"\bRecorder\x12H\n" +
 	"\x03Put\x12\x1f.reprise.recorder.v1.PutRequest\x1a .reprise.recorder.v1.PutResponse\x12H\n" +
 	"\x03Get\x12\x1f.reprise.recorder.v1.GetRequest\x1a .reprise.recorder.v1.GetResponse\x12N\n" +
@@ -3013,7 +3104,8 @@ const file_recorder_proto_rawDesc = "" +
 	"\x04List\x12 .reprise.recorder.v1.ListRequest\x1a!.reprise.recorder.v1.ListResponse\x12K\n" +
 	"\x04Feed\x12 .reprise.recorder.v1.FeedRequest\x1a!.reprise.recorder.v1.FeedResponse\x12Q\n" +
 	"\x06Roster\x12\".reprise.recorder.v1.RosterRequest\x1a#.reprise.recorder.v1.RosterResponse\x12K\n" +
-	"\x04Seal\x12 .reprise.recorder.v1.SealRequest\x1a!.reprise.recorder.v1.SealResponse\x12N\n" +
+	"\x04Seal\x12 .reprise.recorder.v1.SealRequest\x1a!.reprise.recorder.v1.SealResponse\x12c\n" +
+	"\fCheckUploads\x12(.reprise.recorder.v1.CheckUploadsRequest\x1a).reprise.recorder.v1.CheckUploadsResponse\x12N\n" +
 	"\x05Admit\x12!.reprise.recorder.v1.AdmitRequest\x1a\".reprise.recorder.v1.AdmitResponse\x12N\n" +
 	"\x05Clock\x12!.reprise.recorder.v1.ClockRequest\x1a\".reprise.recorder.v1.ClockResponse\x12K\n" +
 	"\x04Post\x12 .reprise.recorder.v1.PostRequest\x1a!.reprise.recorder.v1.PostResponse\x12N\n" +
@@ -3035,7 +3127,7 @@ func file_recorder_proto_rawDescGZIP() []byte {
 }
 
 var file_recorder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_recorder_proto_goTypes = []any{
 	(EtcdState)(0),                 // 0: reprise.recorder.v1.EtcdState
 	(*Label)(nil),                  // 1: reprise.recorder.v1.Label
@@ -3061,26 +3153,28 @@ var file_recorder_proto_goTypes = []any{
 	(*RosterResponse)(nil),         // 21: reprise.recorder.v1.RosterResponse
 	(*SealRequest)(nil),            // 22: reprise.recorder.v1.SealRequest
 	(*SealResponse)(nil),           // 23: reprise.recorder.v1.SealResponse
-	(*AdmitRequest)(nil),           // 24: reprise.recorder.v1.AdmitRequest
-	(*AdmitResponse)(nil),          // 25: reprise.recorder.v1.AdmitResponse
-	(*ClockRequest)(nil),           // 26: reprise.recorder.v1.ClockRequest
-	(*ClockResponse)(nil),          // 27: reprise.recorder.v1.ClockResponse
-	(*ClockExchange)(nil),          // 28: reprise.recorder.v1.ClockExchange
-	(*Notice)(nil),                 // 29: reprise.recorder.v1.Notice
-	(*PostRequest)(nil),            // 30: reprise.recorder.v1.PostRequest
-	(*PostResponse)(nil),           // 31: reprise.recorder.v1.PostResponse
-	(*WatchRequest)(nil),           // 32: reprise.recorder.v1.WatchRequest
-	(*WatchResponse)(nil),          // 33: reprise.recorder.v1.WatchResponse
-	(*ReportRequest)(nil),          // 34: reprise.recorder.v1.ReportRequest
-	(*ReportResponse)(nil),         // 35: reprise.recorder.v1.ReportResponse
-	(*AgentHealth)(nil),            // 36: reprise.recorder.v1.AgentHealth
-	(*HealthRequest)(nil),          // 37: reprise.recorder.v1.HealthRequest
-	(*HealthResponse)(nil),         // 38: reprise.recorder.v1.HealthResponse
-	(*ConfirmRequest)(nil),         // 39: reprise.recorder.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),        // 40: reprise.recorder.v1.ConfirmResponse
-	(*RosterRequest_PeerName)(nil), // 41: reprise.recorder.v1.RosterRequest.PeerName
-	(*RosterRequest_Fence)(nil),    // 42: reprise.recorder.v1.RosterRequest.Fence
-	nil,                            // 43: reprise.recorder.v1.HealthResponse.FollowedEntry
+	(*CheckUploadsRequest)(nil),    // 24: reprise.recorder.v1.CheckUploadsRequest
+	(*CheckUploadsResponse)(nil),   // 25: reprise.recorder.v1.CheckUploadsResponse
+	(*AdmitRequest)(nil),           // 26: reprise.recorder.v1.AdmitRequest
+	(*AdmitResponse)(nil),          // 27: reprise.recorder.v1.AdmitResponse
+	(*ClockRequest)(nil),           // 28: reprise.recorder.v1.ClockRequest
+	(*ClockResponse)(nil),          // 29: reprise.recorder.v1.ClockResponse
+	(*ClockExchange)(nil),          // 30: reprise.recorder.v1.ClockExchange
+	(*Notice)(nil),                 // 31: reprise.recorder.v1.Notice
+	(*PostRequest)(nil),            // 32: reprise.recorder.v1.PostRequest
+	(*PostResponse)(nil),           // 33: reprise.recorder.v1.PostResponse
+	(*WatchRequest)(nil),           // 34: reprise.recorder.v1.WatchRequest
+	(*WatchResponse)(nil),          // 35: reprise.recorder.v1.WatchResponse
+	(*ReportRequest)(nil),          // 36: reprise.recorder.v1.ReportRequest
+	(*ReportResponse)(nil),         // 37: reprise.recorder.v1.ReportResponse
+	(*AgentHealth)(nil),            // 38: reprise.recorder.v1.AgentHealth
+	(*HealthRequest)(nil),          // 39: reprise.recorder.v1.HealthRequest
+	(*HealthResponse)(nil),         // 40: reprise.recorder.v1.HealthResponse
+	(*ConfirmRequest)(nil),         // 41: reprise.recorder.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),        // 42: reprise.recorder.v1.ConfirmResponse
+	(*RosterRequest_PeerName)(nil), // 43: reprise.recorder.v1.RosterRequest.PeerName
+	(*RosterRequest_Fence)(nil),    // 44: reprise.recorder.v1.RosterRequest.Fence
+	nil,                            // 45: reprise.recorder.v1.HealthResponse.FollowedEntry
 }
 var file_recorder_proto_depIdxs = []int32{
 	1,  // 0: reprise.recorder.v1.Item.label:type_name -> reprise.recorder.v1.Label
@@ -3094,15 +3188,15 @@ var file_recorder_proto_depIdxs = []int32{
 	3,  // 8: reprise.recorder.v1.FeedRequest.after:type_name -> reprise.recorder.v1.Cursor
 	1,  // 9: reprise.recorder.v1.FeedResponse.labels:type_name -> reprise.recorder.v1.Label
 	3,  // 10: reprise.recorder.v1.FeedResponse.next:type_name -> reprise.recorder.v1.Cursor
-	42, // 11: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
-	41, // 12: reprise.recorder.v1.RosterRequest.name_peer:type_name -> reprise.recorder.v1.RosterRequest.PeerName
-	28, // 13: reprise.recorder.v1.ClockResponse.exchanges:type_name -> reprise.recorder.v1.ClockExchange
-	29, // 14: reprise.recorder.v1.PostRequest.notices:type_name -> reprise.recorder.v1.Notice
-	29, // 15: reprise.recorder.v1.WatchResponse.notices:type_name -> reprise.recorder.v1.Notice
-	36, // 16: reprise.recorder.v1.ReportRequest.agent:type_name -> reprise.recorder.v1.AgentHealth
+	44, // 11: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
+	43, // 12: reprise.recorder.v1.RosterRequest.name_peer:type_name -> reprise.recorder.v1.RosterRequest.PeerName
+	30, // 13: reprise.recorder.v1.ClockResponse.exchanges:type_name -> reprise.recorder.v1.ClockExchange
+	31, // 14: reprise.recorder.v1.PostRequest.notices:type_name -> reprise.recorder.v1.Notice
+	31, // 15: reprise.recorder.v1.WatchResponse.notices:type_name -> reprise.recorder.v1.Notice
+	38, // 16: reprise.recorder.v1.ReportRequest.agent:type_name -> reprise.recorder.v1.AgentHealth
 	0,  // 17: reprise.recorder.v1.HealthResponse.etcd:type_name -> reprise.recorder.v1.EtcdState
-	36, // 18: reprise.recorder.v1.HealthResponse.agents:type_name -> reprise.recorder.v1.AgentHealth
-	43, // 19: reprise.recorder.v1.HealthResponse.followed:type_name -> reprise.recorder.v1.HealthResponse.FollowedEntry
+	38, // 18: reprise.recorder.v1.HealthResponse.agents:type_name -> reprise.recorder.v1.AgentHealth
+	45, // 19: reprise.recorder.v1.HealthResponse.followed:type_name -> reprise.recorder.v1.HealthResponse.FollowedEntry
 	4,  // 20: reprise.recorder.v1.Recorder.Put:input_type -> reprise.recorder.v1.PutRequest
 	6,  // 21: reprise.recorder.v1.Recorder.Get:input_type -> reprise.recorder.v1.GetRequest
 	8,  // 22: reprise.recorder.v1.Recorder.Fetch:input_type -> reprise.recorder.v1.FetchRequest
@@ -3113,32 +3207,34 @@ var file_recorder_proto_depIdxs = []int32{
 	18, // 27: reprise.recorder.v1.Recorder.Feed:input_type -> reprise.recorder.v1.FeedRequest
 	20, // 28: reprise.recorder.v1.Recorder.Roster:input_type -> reprise.recorder.v1.RosterRequest
 	22, // 29: reprise.recorder.v1.Recorder.Seal:input_type -> reprise.recorder.v1.SealRequest
-	24, // 30: reprise.recorder.v1.Recorder.Admit:input_type -> reprise.recorder.v1.AdmitRequest
-	26, // 31: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
-	30, // 32: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
-	32, // 33: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
-	39, // 34: reprise.recorder.v1.Recorder.Confirm:input_type -> reprise.recorder.v1.ConfirmRequest
-	34, // 35: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
-	37, // 36: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
-	5,  // 37: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
-	7,  // 38: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
-	9,  // 39: reprise.recorder.v1.Recorder.Fetch:output_type -> reprise.recorder.v1.FetchResponse
-	11, // 40: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
-	13, // 41: reprise.recorder.v1.Recorder.Verify:output_type -> reprise.recorder.v1.VerifyResponse
-	15, // 42: reprise.recorder.v1.Recorder.Witness:output_type -> reprise.recorder.v1.WitnessResponse
-	17, // 43: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
-	19, // 44: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
-	21, // 45: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
-	23, // 46: reprise.recorder.v1.Recorder.Seal:output_type -> reprise.recorder.v1.SealResponse
-	25, // 47: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
-	27, // 48: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
-	31, // 49: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
-	33, // 50: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
-	40, // 51: reprise.recorder.v1.Recorder.Confirm:output_type -> reprise.recorder.v1.ConfirmResponse
-	35, // 52: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
-	38, // 53: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
-	37, // [37:54] is the sub-list for method output_type
-	20, // [20:37] is the sub-list for method input_type
+	24, // 30: reprise.recorder.v1.Recorder.CheckUploads:input_type -> reprise.recorder.v1.CheckUploadsRequest
+	26, // 31: reprise.recorder.v1.Recorder.Admit:input_type -> reprise.recorder.v1.AdmitRequest
+	28, // 32: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
+	32, // 33: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
+	34, // 34: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
+	41, // 35: reprise.recorder.v1.Recorder.Confirm:input_type -> reprise.recorder.v1.ConfirmRequest
+	36, // 36: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
+	39, // 37: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
+	5,  // 38: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
+	7,  // 39: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
+	9,  // 40: reprise.recorder.v1.Recorder.Fetch:output_type -> reprise.recorder.v1.FetchResponse
+	11, // 41: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
+	13, // 42: reprise.recorder.v1.Recorder.Verify:output_type -> reprise.recorder.v1.VerifyResponse
+	15, // 43: reprise.recorder.v1.Recorder.Witness:output_type -> reprise.recorder.v1.WitnessResponse
+	17, // 44: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
+	19, // 45: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
+	21, // 46: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
+	23, // 47: reprise.recorder.v1.Recorder.Seal:output_type -> reprise.recorder.v1.SealResponse
+	25, // 48: reprise.recorder.v1.Recorder.CheckUploads:output_type -> reprise.recorder.v1.CheckUploadsResponse
+	27, // 49: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
+	29, // 50: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
+	33, // 51: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
+	35, // 52: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
+	42, // 53: reprise.recorder.v1.Recorder.Confirm:output_type -> reprise.recorder.v1.ConfirmResponse
+	37, // 54: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
+	40, // 55: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
+	38, // [38:56] is the sub-list for method output_type
+	20, // [20:38] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name
@@ -3165,7 +3261,7 @@ func file_recorder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recorder_proto_rawDesc), len(file_recorder_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,6 +40,7 @@ type Catalog struct {
 	archives  []*archive.Archive // by group, or nil
 	caches    caches.Source
 	shared    *Shared // nil unless it is a task's
+	budget    *Budget // nil unless it is a recorder's
 	settings  config.Recording
 	parsed    map[client.ID]*format.Summary // those of the last listing, which the next mostly repeats
 	listed    seal.Stretch                  // and its time

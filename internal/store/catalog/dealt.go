@@ -96,7 +96,6 @@ type findings struct {
 	Overviews []overview
 	Spans     []seal.Span // for an overview, those that were refused
 	Matched   bool        // as in a view
-	Digest    *digest
 }
 
 // defineJudging returns a kind of task that runs on a catalog of its own.
@@ -118,12 +117,11 @@ func defineJudging(name string, judge func(*Catalog, context.Context, pageReques
 }
 
 // The kinds are defined in init, since they and the functions that deal them refer to each other.
-var overviewKind, spansKind, statusKind *task.Kind[pageRequest, []byte]
+var overviewKind, spansKind *task.Kind[pageRequest, []byte]
 
 func init() {
 	overviewKind = defineJudging("overview", (*Catalog).overviewsOfPage)
 	spansKind = defineJudging("spans", (*Catalog).spansOfPage)
-	statusKind = defineJudging("status", (*Catalog).statusOfNow)
 }
 
 // deal runs a task for each page, and returns all their findings, or false if they failed.
@@ -140,7 +138,7 @@ func (c *Catalog) deal(ctx context.Context, d *task.Dealer, kind *task.Kind[page
 	}})
 	for _, found := range each {
 		all.Overviews, all.Spans = append(all.Overviews, found.Overviews...), append(all.Spans, found.Spans...)
-		all.Matched, all.Digest = all.Matched || found.Matched, found.Digest
+		all.Matched = all.Matched || found.Matched
 	}
 	return all, err == nil
 }

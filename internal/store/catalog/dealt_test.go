@@ -111,11 +111,6 @@ func (c *crowd) compare(t *testing.T, command *Catalog, dice *rand.Rand) {
 	if got, want := recorded(command), recorded(c.Catalog); !slices.Equal(got, want) {
 		t.Fatalf("the spans are\n%v\nand by the summaries\n%v", got, want)
 	}
-	got, want := must.Get(command.Status(t.Context())), must.Get(c.Status(t.Context()))
-	got.Unsealed.To = want.Unsealed.To
-	if got, want := fmt.Sprint(got.SealedThrough, statesOf([]seal.Span{got.Unsealed})), fmt.Sprint(want.SealedThrough, statesOf([]seal.Span{want.Unsealed})); got != want {
-		t.Fatalf("the status is\n%v\nand by the summaries\n%v", got, want)
-	}
 }
 
 // Whatever is read from such a host names a sender that the usual evidence lacks. Looking for it once meant reading back half an hour.

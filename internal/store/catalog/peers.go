@@ -19,11 +19,16 @@ const Lately = 30 * time.Second
 // RecentPeers lists the peers that had untagged traffic just before a status.
 func (c *Catalog) RecentPeers(ctx context.Context, s *Status) (peers []seal.Peer, _ error) {
 	if s.digest == nil {
+		ctx, cancel := context.WithTimeout(ctx, judgingTimeout)
+		defer cancel()
 		return c.peersSince(ctx, s.view, s.Now-Lately.Microseconds())
 	}
 	for _, p := range s.digest.Peers {
 		p.Peer.State = seal.PeerState(p.State)
 		peers = append(peers, p.Peer)
+	}
+	if s.stale {
+		return peers, errors.New("no recorder has judged the last few seconds")
 	}
 	return peers, nil
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // An epoch of a large fleet takes some seconds of several cores to plan, and the removal of a host can outdate many at once. So all
-// recorders share that work, an epoch each in turn. Two others stand by for each epoch, and step in if its plan does not come.
+// judges share that work, an epoch each in turn. Two others stand by for each epoch, and step in if its plan does not come.
 // Nothing is agreed between them: two that plan one epoch only repeat each other's work.
 
 const (
@@ -23,8 +23,6 @@ const (
 	shortestPlanned = 10 * time.Second
 	// plannedEpochs is how far back a Planner fills in plans that are missing or out of date.
 	plannedEpochs = 60
-	// plannersPerEpoch is how many recorders may plan one epoch.
-	plannersPerEpoch = 3
 	// looksPerEpoch is how often a recorder looks, while its own epoch waits for some host's summaries.
 	looksPerEpoch = 12
 )
@@ -34,9 +32,10 @@ type Planner struct {
 	Fleet    *client.Fleet
 	Settings config.Recording
 	Name     string // the recorder's
+	Budget   *Budget
 	Log      *slog.Logger
 
-	place, recorders int           // its own, among so many of all groups
+	place, recorders int           // its own, among so many that plan
 	tries            map[int64]try // by the last instant of an epoch that has no plan
 }
 
@@ -55,15 +54,13 @@ func (p *Planner) Run(ctx context.Context) {
 	if err != nil || !c.storesPlans() {
 		return
 	}
-	c.frugal = true
-	var own *client.Cluster
-	for _, group := range c.groups {
-		if i := slices.Index(group.Names(), p.Name); i >= 0 {
-			own, p.place = group, p.recorders+i
-		}
-		p.recorders += len(group.Names())
+	c.frugal, c.budget = true, p.Budget
+	planners := judgesOf(p.Fleet).ofThePast()
+	if p.place, p.recorders = planners.place(p.Name), len(planners); p.place < 0 {
+		return
 	}
-	for rest, failing := settings.CheckpointEvery/looksPerEpoch, false; own != nil && client.Sleep(ctx, rest); {
+	own := planners[p.place].group
+	for rest, failing := settings.CheckpointEvery/looksPerEpoch, false; client.Sleep(ctx, rest); {
 		began := time.Now()
 		rest, err = p.turn(ctx, c, own)
 		c.parsed, c.elsewhere, c.listed = nil, nil, seal.Stretch{} // the next turn would use little of it
@@ -74,16 +71,10 @@ func (p *Planner) Run(ctx context.Context) {
 	}
 }
 
-// rank returns 0 if an epoch is this recorder's own, and otherwise how many come before it. Those are far apart in the
-// fleet's list, and so seldom fail together. It returns false if the epoch is none of its concern.
+// rank returns 0 if an epoch is this recorder's own, and otherwise how many come before it. It returns false if the epoch is none of its concern.
 func (p *Planner) rank(epoch int64) (int64, bool) {
-	n := int64(max(p.recorders, 1))
-	for rank := range min(n, plannersPerEpoch) {
-		if (epoch+rank*max(n/plannersPerEpoch, 1))%n == int64(p.place) {
-			return rank, true
-		}
-	}
-	return 0, false
+	rank := slices.Index(placesFor(epoch, max(p.recorders, 1)), p.place)
+	return int64(rank), rank >= 0
 }
 
 // turn plans the latest epoch that is settled, has no plan that stands, and is due, if there is one. It returns how long to rest.
@@ -130,7 +121,8 @@ func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) (re
 		}
 		if next.next <= v.now {
 			p.tries[span.To] = try{v.now + next.wait, 2 * next.wait}
-			return 0, p.plan(ctx, c, v, own, span) // there may be more to fill in
+			plan := func(ctx context.Context) error { return p.plan(ctx, c, v, own, span) }
+			return 0, c.budget.spend(ctx, v, plan) // there may be more to fill in
 		}
 		p.tries[span.To], wake = next, min(wake, next.next)
 	}

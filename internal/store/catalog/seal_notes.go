@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
@@ -41,18 +42,26 @@ type sealPages struct {
 
 // putSealsIn stores a view's seals in one of its groups.
 func (v *view) putSealsIn(ctx context.Context, i int, cluster *client.Cluster, turn int64) error {
-	pages := &v.pages[i]
+	pages, sealed, held := &v.pages[i], v.sealed, v.held[i]
+	if time.Since(v.taken) > slack { // more than racingNotes recorders may have stored theirs since
+		if stored, storedHeld, storedPages, err := readSeals(ctx, cluster); err == nil {
+			for _, m := range v.manifests {
+				stored = stored.Without(m.Disproved())
+			}
+			*pages, sealed, held = storedPages, sealed.With(stored...), held.With(storedHeld...)
+		}
+	}
 	hasExpired := func(date int64) bool { return len(v.deleted.Within(date, date)) > 0 }
-	latest := v.sealed.Without(pages.sealed)
+	latest := sealed.Without(pages.sealed)
 	for ; len(latest) > maxSeals; latest = latest[sealsPerPage:] {
 		oldest, date := latest[:sealsPerPage], latest[sealsPerPage-1].To
-		if err := cluster.Put(ctx, client.Note(client.TopicSealed, date, encodeSeals(oldest, v.held[i], nil))); err != nil {
+		if err := cluster.Put(ctx, client.Note(client.TopicSealed, date, encodeSeals(oldest, held, nil))); err != nil {
 			return err
 		}
 		pages.dates, pages.sealed = append(pages.dates, date), pages.sealed.With(oldest...)
 	}
 	pages.dates = slices.DeleteFunc(pages.dates, hasExpired)
-	return cluster.Put(ctx, client.Note(client.TopicSealed, turn, encodeSeals(latest, v.held[i], pages.dates)))
+	return cluster.Put(ctx, client.Note(client.TopicSealed, turn, encodeSeals(latest, held, pages.dates)))
 }
 
 // encodeSeals returns the stored form of some sealed time, for a cluster whose disks are known to hold part of it.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/config"
@@ -18,12 +19,13 @@ import (
 
 // A small fleet is judged when someone asks. In a large one that takes seconds, so one recorder judges the present
 // at every cut, incrementally. It stores the seals that it finds, and a digest, from which `status` is answered.
+// It repeats its digest during a long turn: a recorder that took over from one that is merely slow would be as slow.
 
 const (
 	// LargeFleet is the number of hosts from which that is done.
-	LargeFleet = 100
+	LargeFleet = 50
 	// digestLife is the least life of a digest, and takeOverAfter is how long each other recorder
-	// waits for a new one, times its place in the fleet.
+	// waits for a new one, times its place among the judges.
 	digestLife, takeOverAfter = 4 * time.Second, 15 * time.Second
 	// maxReasons bounds each list in a digest.
 	maxReasons = 2000
@@ -33,6 +35,7 @@ const (
 type digest struct {
 	By     string
 	Now    int64
+	Stored int64         // when it was last stored
 	Took   time.Duration // by the turn that made it
 	Sealed int64         // the latest instant whose seal it has stored
 	State  uint8         // as in a Status's Unsealed, like the next three
@@ -56,8 +59,10 @@ type Sealer struct {
 	Settings config.Recording
 	Name     string // the recorder's
 	Hosts    int    // from how many on it works
+	Budget   *Budget
 	Log      *slog.Logger
 
+	last  digest
 	carry *seal.Carry
 	holes []seal.Hole // those of the last Lately
 	peers []seal.Peer // likewise
@@ -65,31 +70,32 @@ type Sealer struct {
 
 // Run judges until ctx ends. Any number of recorders may do so at once; they take over from each other only to save work.
 func (s *Sealer) Run(ctx context.Context) {
-	var names []string
-	for _, cluster := range s.Fleet.Clusters {
-		names = append(names, cluster.Names()...)
-	}
-	place := slices.Index(names, s.Name)
+	judges := judgesOf(s.Fleet)
+	place := judges.place(s.Name)
 	settings := s.Settings
 	settings.Archive = "" // the present is not there
 	c, err := open(s.Fleet, settings)
 	if place < 0 || err != nil {
 		return
 	}
-	c.frugal = true
-	own, quiet := s.Fleet.Clusters[slices.IndexFunc(s.Fleet.Clusters, func(c *client.Cluster) bool { return slices.Contains(c.Names(), s.Name) })], time.Now()
+	c.frugal, c.budget = true, s.Budget
+	own, quiet := judges[place].group.Main(), time.Now()
 	for last, rest, failing := int64(0), 3*s.Settings.CutEvery, false; client.Sleep(ctx, rest); {
 		rest = takeOverAfter
 		d := latestDigest(ctx, own)
-		if d.Now != last {
-			last, quiet = d.Now, time.Now()
+		if stored := max(d.Now, d.Stored); stored != last {
+			last, quiet = stored, time.Now()
 		}
 		if d.By != s.Name && time.Since(quiet) < time.Duration(place)*takeOverAfter || s.carry == nil && !s.isLarge(ctx, own) {
 			s.carry, c.parsed, c.elsewhere = nil, nil, nil
 			continue
 		}
 		began := time.Now()
+		s.last = d
 		err := s.turn(ctx, c)
+		if err != nil {
+			c.parsed, c.elsewhere = nil, nil // they may be what took too much memory
+		}
 		if err != nil && !failing && ctx.Err() == nil {
 			s.Log.Warn("cannot seal the present; still trying", "error", err)
 		}
@@ -109,11 +115,57 @@ func (s *Sealer) isLarge(ctx context.Context, own *client.Cluster) bool {
 
 // turn judges the time since the last turn.
 func (s *Sealer) turn(ctx context.Context, c *Catalog) error {
-	began := time.Now()
 	v, err := c.look(ctx)
 	if err != nil {
 		return err
 	}
+	var found *digest
+	stop := s.repeatDigest(ctx, c, v)
+	err = c.budget.spend(ctx, v, func(ctx context.Context) (err error) {
+		found, err = s.judge(ctx, c, v)
+		return err
+	})
+	if stop(); found == nil {
+		return err
+	}
+	found.Took = time.Since(v.taken)
+	return c.putDigest(ctx, v.failures, v.now+found.Took.Microseconds(), *found)
+}
+
+// repeatDigest stores the last digest again at intervals, until stop is called.
+func (s *Sealer) repeatDigest(ctx context.Context, c *Catalog, v *view) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var repeating sync.WaitGroup
+	d, failures := s.last, slices.Clone(v.failures)
+	d.By = s.Name
+	repeating.Go(func() {
+		for client.Sleep(ctx, takeOverAfter/3) {
+			_ = c.putDigest(ctx, failures, v.now+time.Since(v.taken).Microseconds(), d) // without it, another recorder takes over
+		}
+	})
+	return func() {
+		cancel()
+		repeating.Wait()
+	}
+}
+
+// putDigest stores one in each cluster that has no failure.
+func (c *Catalog) putDigest(ctx context.Context, unread []error, now int64, d digest) error {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	d.Stored = now
+	text, err := json.Marshal(d)
+	failures := make([]error, len(c.fleet.Clusters))
+	c.eachCluster(func(i int, cluster *client.Cluster) {
+		if err == nil && unread[i] == nil {
+			failures[i] = cluster.Put(ctx, client.Note(client.TopicDigests, now, text))
+		}
+	})
+	return errors.Join(append(failures, err)...)
+}
+
+// judge stores the seals of the time since the last turn. It returns nil if there is no such time.
+func (s *Sealer) judge(ctx context.Context, c *Catalog, v *view) (*digest, error) {
 	settled := v.now - usualLag.Microseconds()
 	from := settled - s.Settings.CutEvery.Microseconds()
 	if s.carry != nil && settled-Lately.Microseconds() < s.carry.Through && s.carry.Through < settled {
@@ -122,29 +174,20 @@ func (s *Sealer) turn(ctx context.Context, c *Catalog) error {
 		s.carry = nil
 	}
 	if from = max(from, v.began); from > settled {
-		return nil
+		return nil, nil
 	}
 	verdict, err := c.evaluateFrom(ctx, v, s.carry, from, settled)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	s.carry = verdict.Carry(settled)
 	if found := v.newlySealed(verdict.Spans(from, v.now)).Without(v.expired); len(found) > 0 {
 		v.addSeals(found)
 		if err := c.putSeals(ctx, v); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	d := s.digest(v, verdict, from, settled)
-	d.Took = time.Since(began)
-	text, err := json.Marshal(d)
-	failures := make([]error, len(c.fleet.Clusters))
-	c.eachCluster(func(i int, cluster *client.Cluster) {
-		if err == nil && v.failures[i] == nil {
-			failures[i] = cluster.Put(ctx, client.Note(client.TopicDigests, v.now, text))
-		}
-	})
-	return errors.Join(append(failures, err)...)
+	return new(s.digest(v, verdict, from, settled)), nil
 }
 
 // evaluateFrom returns a verdict on the time from an instant on. It reads only the latest summaries, unless a carry leaves

@@ -7,8 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
 )
 
@@ -29,19 +32,40 @@ const awaitedSeal = "its copy of the seal; the time is complete, and can be pull
 // Judge is a recorder's answer to a client that has found some time to be sealed. It judges the time
 // from through to for itself, and stores in every cluster what it finds to be sealed, under its signature.
 func Judge(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error {
+	return (*Budget)(nil).Judge(ctx, fleet, settings, from, to)
+}
+
+// Judge is the function of that name, within a recorder's budget.
+func (b *Budget) Judge(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error {
 	c, err := open(fleet, settings)
 	if err != nil {
 		return err
 	}
 	defer c.closeArchives()
+	c.budget = b
 	v, err := c.lookFor(ctx, between(from, to))
-	if err != nil || v.began == v.now { // with no host there is nothing to seal
+	if err != nil {
 		return err
 	}
-	var failures error
+	return b.spend(ctx, v, func(ctx context.Context) error {
+		if time.Since(v.taken) > slack { // the judgement that it waited for may have been of the same time
+			if v, err = c.lookFor(ctx, between(from, to)); err != nil {
+				return err
+			}
+		}
+		return c.sealAll(ctx, v, from, to)
+	})
+}
+
+// sealAll stores the seals of some time.
+func (c *Catalog) sealAll(ctx context.Context, v *view, from, to int64) (failures error) {
+	if v.began == v.now { // with no host there is nothing to seal
+		return nil
+	}
+	page := c.recorderPage(v)
 	for _, s := range v.sealed.With(v.expired...).Around(max(from, v.began), min(to, v.now)) {
-		for ; s.From <= s.To; s.From += recorderPage.Microseconds() {
-			spans, err := c.evaluateSpans(ctx, v, s.From, min(s.From+recorderPage.Microseconds()-1, s.To))
+		for ; s.From <= s.To; s.From += page {
+			spans, err := c.evaluateSpans(ctx, v, s.From, min(s.From+page-1, s.To))
 			if err != nil {
 				return err
 			}
@@ -52,6 +76,14 @@ func Judge(ctx context.Context, fleet *client.Fleet, settings config.Recording, 
 		}
 	}
 	return failures
+}
+
+// recorderPage returns how much time a recorder judges at once, in µs.
+func (c *Catalog) recorderPage(v *view) int64 {
+	if v.isLarge() {
+		return recorderPage.Microseconds() / 2
+	}
+	return recorderPage.Microseconds()
 }
 
 // newlySealed returns the time that is sealed in some spans, and has no stored seal.
@@ -103,8 +135,12 @@ func (c *Catalog) storeSeals(ctx context.Context, v *view, spans []seal.Span) []
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(minSealTimeout, 4*time.Since(v.taken)))
 	defer cancel()
+	if len(unstored) > 0 && v.lagging == "" && v.isLarge() {
+		c.askJudgesToSeal(ctx, v, unstored)
+		unstored, lagging = c.unstored(ctx, v, unstored)
+	}
 	for i, cluster := range c.fleet.Clusters {
-		if len(unstored) > 0 && v.failures[i] == nil && v.lagging == "" {
+		if len(unstored) > 0 && v.failures[i] == nil && v.lagging == "" && !v.isLarge() {
 			askToSeal(ctx, cluster, unstored)
 			unstored, lagging = c.unstored(ctx, v, unstored)
 		}
@@ -142,6 +178,26 @@ func askToSeal(ctx context.Context, cluster *client.Cluster, times seal.Stretche
 		_ = cluster.Seal(ctx, times[0].From, times[near-1].To) // only what is then found stored counts
 		times = times[near:]
 	}
+}
+
+// askJudgesToSeal has each epoch of some time judged by the recorder that would plan it. All who ask for one epoch ask the same recorder.
+func (c *Catalog) askJudgesToSeal(ctx context.Context, v *view, times seal.Stretches) {
+	var asking errgroup.Group
+	judges := judgesOf(c.fleet).ofThePast()
+	asking.SetLimit(max(1, len(judges)/3)) // about one in each group
+	for len(times) > 0 && ctx.Err() == nil {
+		_, end, _ := c.epochs(times[0].From, 0, 0)
+		end = max(end, times[0].From+c.recorderPage(v)/2) // no sliver is worth a run-up
+		page := times.Within(times[0].From, end)
+		times = times.Without(page)
+		asking.Go(func() error {
+			return c.askJudge(ctx, v, page[0].From, func(ctx context.Context, r *client.Recorder) error {
+				_, err := r.Seal(ctx, &api.SealRequest{From: page[0].From, To: page[len(page)-1].To})
+				return err
+			})
+		})
+	}
+	_ = asking.Wait() // only what is then found stored counts
 }
 
 // unstored returns the part of some time whose seal is not in every cluster that could be read, and one such cluster.

@@ -39,6 +39,7 @@ type Status struct {
 
 	view   *view
 	digest *digest // nil if it was judged here
+	stale  bool    // nobody has judged the present, and the digest is an old one
 }
 
 // A ClusterStatus is how one cluster is doing.
@@ -75,12 +76,12 @@ func (c *Catalog) Status(ctx context.Context) (*Status, error) {
 	status := &Status{Now: v.now, view: v}
 	if status.takeDigest(digests) {
 		status.digest = &digests[0]
-	} else if d := c.digestFromWorkers(ctx, v); d != nil {
-		status.digest = d
-		status.use(*d)
-	} else if err := c.evaluateStatus(ctx, v, status); err != nil {
+	} else if v.isLarge() {
+		status.takeStored(digests[len(digests)-1])
+	} else if status, err = c.judgeStatus(ctx, v); err != nil {
 		return nil, err
 	}
+	v = status.view
 	for i, m := range v.manifests {
 		status.Clusters = append(status.Clusters, ClusterStatus{Manifest: m, Failure: v.failures[i], Recorders: health[i]})
 		if c.archives != nil {
@@ -120,30 +121,30 @@ func (s *Status) use(d digest) {
 	s.Unsealed = seal.Span{From: d.Sealed + 1, To: d.Now - usualLag.Microseconds(), State: seal.State(d.State), Holes: d.Holes, Waits: d.Waits, Absent: d.Absent}
 }
 
-// digestFromWorkers returns nil unless the fleet is too large to judge here, and a worker that is running has done it.
-func (c *Catalog) digestFromWorkers(ctx context.Context, v *view) *digest {
-	lately := seal.Stretches{{From: v.now - Lately.Microseconds(), To: v.now}}
-	finding, cancel := context.WithTimeout(ctx, reachTimeout)
-	defer cancel()
-	d := c.workersFor(finding, v, lately)
-	if d == nil {
-		return nil
+// takeStored fills in what the stored seals and the manifests show, with no verdict. The last digest may be the zero value.
+func (s *Status) takeStored(last digest) {
+	v := s.view
+	s.SealedThrough, s.digest, s.stale = v.sealedThrough(), &last, true
+	if from, to := max(s.SealedThrough+1, v.began), v.now-usualLag.Microseconds(); from <= to {
+		s.Unsealed = v.unjudged(from, to)
 	}
-	found, _ := c.deal(ctx, d, statusKind, pageRequest{}, []seal.Stretches{lately})
-	return found.Digest
 }
 
-func (c *Catalog) statusOfNow(ctx context.Context, _ pageRequest, _ func()) (findings, error) {
-	v, err := c.look(ctx)
-	if err != nil {
-		return findings{}, err
+// judgeStatus reads the summaries, but answers without them if that takes too long.
+func (c *Catalog) judgeStatus(ctx context.Context, v *view) (*Status, error) {
+	judging, cancel := context.WithTimeout(ctx, judgingTimeout)
+	defer cancel()
+	status := &Status{Now: v.now, view: v}
+	err := c.evaluateStatus(judging, v, status)
+	if err == nil || judging.Err() == nil || ctx.Err() != nil {
+		return status, err
 	}
-	s := &Status{Now: v.now, view: v}
-	if err := c.evaluateStatus(ctx, v, s); err != nil {
-		return findings{}, err
+	if v, err = c.look(ctx); err != nil { // the first has struck out the clusters that it gave up on
+		return nil, err
 	}
-	peers, err := c.RecentPeers(ctx, s)
-	return findings{Digest: new(digestOf(v.now, s.SealedThrough, s.Unsealed, peers))}, err
+	status = &Status{Now: v.now, view: v}
+	status.takeStored(digest{})
+	return status, nil
 }
 
 func (v *view) sealedThrough() int64 {

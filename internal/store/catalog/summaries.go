@@ -155,7 +155,7 @@ func (c *Catalog) list(ctx context.Context, cluster *client.Cluster, from, to in
 	length := max((cutsPerSlice * c.settings.CutEvery).Microseconds(), (to-from)/mostSlices)
 	lists := make([][]found, (to-from)/length+1)
 	group, listing := errgroup.WithContext(ctx)
-	group.SetLimit(slicesAtOnce)
+	group.SetLimit(c.budget.slicesAtOnce(len(c.groups)))
 	// The latest slice goes first. One that is empty asks where the last summary before it is, so
 	// that an outage is passed over in a few calls, however long it was.
 	var latest atomic.Int64 // no slice that is yet to start has a summary after this
@@ -221,6 +221,7 @@ func errSilent(cluster *client.Cluster, timeout time.Duration) error {
 
 // parse decodes those of some entries that the last listing did not.
 func (c *Catalog) parse(cluster *client.Cluster, entries []client.Entry) ([]found, error) {
+	defer c.budget.takeCore()()
 	list := make([]found, len(entries))
 	for i, e := range entries {
 		if list[i] = (found{e.ID, c.parsed[e.ID]}); list[i].Summary == nil {

@@ -13,13 +13,17 @@ import (
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/manifests"
 )
 
 // An UploadRequester runs on a recorder. When some events may be lost, it finds the runs that read their writes,
-// and asks those hosts to upload their frames. Asking needlessly costs only space, and no state need outlast it.
+// and asks those hosts to upload their frames. No state need outlast it.
+//
+// Invariant: no time is checked that a running agent has yet to ship. Its writes would look lost, and their readers would upload
+// them, fall behind, and look lost in their turn.
 type UploadRequester struct {
 	Fleet    *client.Fleet
 	Cluster  *client.Cluster // the recorder's
@@ -61,28 +65,97 @@ func (u *UploadRequester) Run(ctx context.Context) {
 	for rest := time.Duration(0); client.Sleep(ctx, max(rest, u.Settings.CutEvery)); {
 		began := time.Now()
 		u.checkDue(ctx)
-		rest = restFactor * time.Since(began)
+		rest = min(restFactor*time.Since(began), time.Minute) // a long check is mostly a wait for another recorder
 	}
 }
 
 func (u *UploadRequester) checkDue(ctx context.Context) {
-	for _, s := range u.stillSuspect(ctx, u.takeDue(time.Now())) {
-		err := u.check(ctx, s)
-		if errors.Is(err, errOutOfReach) {
-			u.postpone(s)
-		} else if err != nil && ctx.Err() == nil {
+	checks := u.stillSuspect(ctx, u.takeDue(time.Now()))
+	if len(checks) == 0 {
+		return
+	}
+	c, err := open(u.Fleet, u.Settings)
+	if err != nil {
+		return
+	}
+	defer c.closeArchives()
+	v, err := c.look(ctx)
+	if err != nil {
+		u.postpone(0, checks...)
+		return
+	}
+	for _, s := range u.ripe(v, c.shippedByRunning(ctx, v), checks) {
+		if v.isLarge() {
+			err = c.askJudge(ctx, v, s.From, func(ctx context.Context, r *client.Recorder) error {
+				ctx, cancel := context.WithTimeout(ctx, longestJudgement)
+				defer cancel()
+				_, err := r.CheckUploads(ctx, &api.CheckUploadsRequest{From: s.From, To: s.To})
+				return err
+			})
+		} else {
+			err = c.checkUploads(ctx, v, s, u.Log)
+		}
+		if errors.Is(err, errOutOfReach) || err != nil && v.isLarge() {
+			u.postpone(0, uploadCheck{Stretch: s})
+		}
+		if err != nil && !errors.Is(err, errOutOfReach) && ctx.Err() == nil {
 			u.Log.Warn("cannot have all cached payloads uploaded", "error", err)
 		}
 	}
 }
 
+// ripe returns the time of some checks that can be judged now, given how far the running agents have all shipped. It postpones the rest.
+func (u *UploadRequester) ripe(v *view, shipped int64, checks []uploadCheck) (times seal.Stretches) {
+	const usualLagCuts = 5                              // later writes may only be on their way
+	shipped -= (2 * u.Settings.CutEvery).Microseconds() // a run that begins in the time ends after it
+	for _, c := range checks {
+		s := seal.Stretch{From: max(c.From, v.now-format.UploadWithin), To: min(c.To, v.now-(usualLagCuts*u.Settings.CutEvery).Microseconds())}
+		switch {
+		case s.From > s.To:
+		case v.unreachable(), shipped <= s.From: // all that a cluster sent would look lost too; it is suspected in its turn, if it is fenced
+			u.postpone(0, c)
+		default:
+			times = times.With(seal.Stretch{From: s.From, To: min(s.To, shipped)})
+			if c.From = shipped; shipped < s.To && s.To == c.To { // or else a later check is due anyway
+				u.postpone(30*u.Settings.CutEvery, c)
+			}
+		}
+	}
+	return times
+}
+
+// shippedByRunning returns how far the summaries are stored of every host whose agent still reports. One that is
+// so late that its readers' frames could soon be uploaded no more is not waited for.
+func (c *Catalog) shippedByRunning(ctx context.Context, v *view) int64 {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	lately := max(client.DeadAfter, 15*c.settings.CutEvery).Microseconds()
+	shipped := slices.Repeat([]int64{v.now}, len(c.groups))
+	c.eachGroup(func(i int, group *client.Cluster) {
+		if v.failures[i] != nil {
+			return
+		}
+		for _, h := range group.Health(ctx) {
+			for _, agent := range h.GetAgents() {
+				if stored := v.manifests[v.clusterOf[i]].Stored[agent.Host]; agent.Time > v.now-lately && stored > v.now-format.UploadWithin/2 {
+					shipped[i] = min(shipped[i], stored)
+				}
+			}
+		}
+	})
+	return slices.Min(shipped)
+}
+
 var errOutOfReach = errors.New("a cluster cannot be read")
 
-// postpone repeats a check that could not be made. A host is often lost with a link, and its readers stay spoiled until one is.
-func (u *UploadRequester) postpone(s seal.Stretch) {
+// postpone repeats checks that could not be made, after at least some time. A host is often lost with a link, and its readers stay spoiled until one is.
+func (u *UploadRequester) postpone(least time.Duration, checks ...uploadCheck) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.checks = append(u.checks, uploadCheck{Stretch: s, due: time.Now().Add(time.Duration(5+4*u.Place) * u.Settings.CutEvery)})
+	for _, c := range checks {
+		c.due = time.Now().Add(least + time.Duration(5+4*u.Place)*u.Settings.CutEvery)
+		u.checks = append(u.checks, c)
+	}
 }
 
 func (u *UploadRequester) takeDue(now time.Time) (due []uploadCheck) {
@@ -98,52 +171,93 @@ func (u *UploadRequester) takeDue(now time.Time) (due []uploadCheck) {
 	return due
 }
 
-// stillSuspect returns the time of some checks, but for those of machines that were only late. A large fleet always has some
+// stillSuspect returns some checks, but for those of machines that were only late. A large fleet always has some
 // of those, and each check judges the whole fleet. One that has lost anything says so, and is then suspected anew.
-func (u *UploadRequester) stillSuspect(ctx context.Context, checks []uploadCheck) (times seal.Stretches) {
+func (u *UploadRequester) stillSuspect(ctx context.Context, checks []uploadCheck) []uploadCheck {
 	if len(checks) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	m, _ := manifests.Latest(ctx, u.Cluster) // if it cannot be read, all are still silent
-	for _, c := range checks {
-		if m.Chains[c.silent] <= c.From {
-			times = times.With(c.Stretch)
-		}
-	}
-	return times
+	return slices.DeleteFunc(checks, func(c uploadCheck) bool { return m.Chains[c.silent] > c.From })
 }
 
-func (u *UploadRequester) check(ctx context.Context, s seal.Stretch) error {
-	const usualLagCuts = 5 // later writes may only be on their way
-	c, err := open(u.Fleet, u.Settings)
+// An UploadChecker makes the checks that UploadRequesters hand to its recorder, in a large fleet.
+type UploadChecker struct {
+	Budget *Budget
+	Log    *slog.Logger
+
+	mu     sync.Mutex
+	recent []uploadCheck // each is due when it began
+}
+
+// Check judges some time, unless it has just done so for another of a cluster's recorders.
+func (u *UploadChecker) Check(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error {
+	c, err := open(fleet, settings)
 	if err != nil {
 		return err
 	}
 	defer c.closeArchives()
+	c.budget = u.Budget
+	since := time.Now().Add(-20 * settings.CutEvery)
 	v, err := c.look(ctx)
 	if err != nil {
 		return err
 	}
-	s.From = max(s.From, v.now-format.UploadWithin)
-	if s.From <= s.To && v.unreachable() { // everything that it sent would look lost; it is suspected in its turn, if it is fenced
-		return errOutOfReach
-	}
-	s.To = min(s.To, v.now-(usualLagCuts*u.Settings.CutEvery).Microseconds())
+	return u.Budget.spend(ctx, v, func(ctx context.Context) error {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.recent = slices.DeleteFunc(u.recent, func(r uploadCheck) bool { return time.Since(r.due) > 2*longestJudgement })
+		left := seal.Stretches{{From: from, To: to}}
+		for _, r := range u.recent {
+			if r.due.After(since) {
+				left = left.Without(seal.Stretches{r.Stretch})
+			}
+		}
+		for _, s := range left {
+			if err := c.checkUploads(ctx, v, s, u.Log); err != nil {
+				return err
+			}
+			u.recent = append(u.recent, uploadCheck{Stretch: s, due: v.taken})
+		}
+		return nil
+	})
+}
+
+// checkUploads asks for the frames that some time needs.
+func (c *Catalog) checkUploads(ctx context.Context, v *view, s seal.Stretch, log *slog.Logger) error {
 	var requests errgroup.Group
 	requests.SetLimit(64)
-	hosts := caches.New(u.Fleet)
-	for ; s.From <= s.To; s.From += recorderPage.Microseconds() {
-		to := min(s.From+recorderPage.Microseconds()-1, s.To)
+	hosts, page := caches.New(c.fleet), c.recorderPage(v)
+	for ; s.From <= s.To; s.From += page {
+		to := min(s.From+page-1, s.To)
 		verdict, err := c.evaluateStates(ctx, v, s.From, to)
+		if err == nil && (v.unreachable() || c.lacksLiveGroup(v)) {
+			err = errOutOfReach
+		}
 		if err != nil {
 			return errors.Join(err, requests.Wait())
 		}
 		for _, w := range verdict.WantedUploads(s.From, to) {
-			u.Log.Info("asking for cached payloads, since their sender's log is missing", "host", w.Host, "frames", len(w.Uploads))
-			requests.Go(func() error { return hosts.Upload(ctx, w.Host, w.Uploads) })
+			log.Info("asking for cached payloads, since their sender's log is missing", "host", w.Host, "frames", len(w.Uploads))
+			requests.Go(func() error {
+				if err := hosts.Upload(ctx, w.Host, w.Uploads); err != nil && ctx.Err() == nil { // a later check asks again
+					log.Warn("cannot have a host's cached payloads uploaded", "host", w.Host, "error", err)
+				}
+				return ctx.Err()
+			})
 		}
 	}
 	return requests.Wait()
+}
+
+// lacksLiveGroup reports whether a group could not be read, though it has lately stored summaries.
+func (c *Catalog) lacksLiveGroup(v *view) bool {
+	for i, group := range c.groups {
+		if held := v.manifests[v.clusterOf[i]].Groups[group.Name]; v.failures[i] != nil && held.To > v.now-c.settings.FenceAfter.Microseconds() {
+			return true
+		}
+	}
+	return false
 }

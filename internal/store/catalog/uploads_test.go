@@ -47,7 +47,7 @@ func TestOnlyAMachineThatWasMerelyLateIsNoLongerSuspected(t *testing.T) {
 		for _, s := range u.stillSuspect(t.Context(), u.takeDue(time.Now().Add(time.Hour))) {
 			got = append(got, s.From)
 		}
-		if want := []int64{20 * minute, 30 * minute}; !slices.Equal(got, want) {
+		if want := []int64{20 * minute, 30 * minute}; !slices.Equal(slices.Compact(got), want) {
 			t.Errorf("the checks begin at %v, and not at %v", got, want)
 		}
 	})

@@ -16,7 +16,8 @@ const FramedPath = "/framed/v1"
 
 // framedClient makes its calls in frames. It uses HTTP with a recorder of 0.5, and with one that refuses the caller, since that says best why.
 func (f *Fleet) framedClient(r *Recorder, overHTTP connect.Transport) api.RecorderClient {
-	t := &framed.Transport{Dial: r.dialFramed, Fallback: overHTTP, Cancellable: []string{api.RecorderRosterProcedure, api.RecorderSealProcedure}}
+	cancellable := []string{api.RecorderRosterProcedure, api.RecorderSealProcedure, api.RecorderCheckUploadsProcedure}
+	t := &framed.Transport{Dial: r.dialFramed, Fallback: overHTTP, Cancellable: cancellable}
 	f.framed = append(f.framed, t)
 	return api.NewRecorderClient(connect.NewClient(t))
 }

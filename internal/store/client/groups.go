@@ -36,6 +36,9 @@ func (c *Cluster) Main() *Cluster {
 // IsMain reports whether c is that group.
 func (c *Cluster) IsMain() bool { return c.main == nil }
 
+// IsDraining reports whether hosts are leaving the group.
+func (c *Cluster) IsDraining() bool { return c.draining }
+
 // Groups returns all the groups of c's cluster, the main one first.
 func (c *Cluster) Groups() []*Cluster { return append([]*Cluster{c.Main()}, c.Main().others...) }
 

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/board"
@@ -16,7 +17,10 @@ import (
 
 // A host or a cluster that stays silent is fenced, so that the others can have partial windows.
 // Silence is not death, and a fence takes nothing away: promises count whenever they come. So a
-// wrong decision costs only this, that a span is called partial while it might be called open.
+// wrong decision makes no answer wrong. But every reader of a fenced host keeps what it reads, which loads the recorders.
+//
+// Invariant: a recorder blames nobody for its own delay. It fences only in a turn that ran promptly, and only
+// once a host's own group has been asked for summaries that have not come by the usual way.
 
 // watchEvery is how often a recorder looks at each other cluster, at least.
 const watchEvery = 10 * time.Second
@@ -28,20 +32,64 @@ const watchTimeout = 4 * time.Second
 // cannot say, since the recorders may have been away, and an old promise may be a backlog's.
 func (p *publisher) overdue(promise, now int64, heard time.Time) bool {
 	limit := p.settings.FenceAfter
-	return now-promise > limit.Microseconds() && min(time.Since(heard), time.Since(p.steady)) > limit
+	return !p.starved && now-promise > limit.Microseconds() && min(time.Since(heard), time.Since(p.steady)) > limit
 }
 
 // fenceHosts takes the cluster's silent hosts off its roster.
 func (p *publisher) fenceHosts(ctx context.Context, now int64) error {
+	var overdue []suspectHost
 	for _, m := range p.manifest.Roster.Members {
 		if last := p.manifest.Heard(m); m.Until == 0 && !p.leaving(m.Host) && p.overdue(max(last, p.returned(m.Host, last)), now, p.heard[m.Host]) {
-			p.log.Warn("fencing a silent host", "host", m.Host, "last_heard", time.UnixMicro(last).UTC())
-			if _, err := p.cluster.Fence(ctx, m.Host, last); err != nil {
-				return err
-			}
+			overdue = append(overdue, suspectHost{name: m.Host, last: last, unread: p.unread[m.Host]})
 		}
 	}
+	p.seekUnread(ctx, overdue, now)
+	for _, h := range overdue {
+		if h.unread > max(h.last, p.unread[h.name]) {
+			p.log.Warn("a host's summaries are stored, and this recorder is behind in reading them", "host", h.name)
+			p.unread[h.name], p.heard[h.name] = h.unread, time.Now()
+			continue
+		}
+		p.log.Warn("fencing a silent host", "host", h.name, "last_heard", time.UnixMicro(h.last).UTC())
+		if _, err := p.cluster.Fence(ctx, h.name, h.last); err != nil {
+			return err
+		}
+		delete(p.unread, h.name)
+	}
 	return nil
+}
+
+// A suspectHost is one that has not been heard from.
+type suspectHost struct {
+	name         string
+	last, unread int64 // the Times of its last summary in the manifest, and of the last that was found on a disk
+}
+
+// seekUnread asks each host's group for its later summaries. A group that does not answer has none.
+func (p *publisher) seekUnread(ctx context.Context, hosts []suspectHost, now int64) {
+	byGroup := map[*client.Cluster][]*suspectHost{}
+	for i, h := range hosts {
+		group := p.cluster.GroupOf(h.name)
+		byGroup[group] = append(byGroup[group], &hosts[i])
+	}
+	var seeking sync.WaitGroup
+	for group, hosts := range byGroup {
+		seeking.Go(func() {
+			for _, h := range hosts {
+				reach, cancel := context.WithTimeout(ctx, watchTimeout)
+				entries, err := group.SummariesOf(reach, h.name, max(h.last, h.unread)+1, now)
+				if cancel(); err != nil && len(entries) == 0 {
+					return
+				}
+				for _, e := range entries {
+					if s, err := format.ParseSummary(e.Summary); err == nil && s.Host == h.name {
+						h.unread = max(h.unread, s.Time)
+					}
+				}
+			}
+		})
+	}
+	seeking.Wait()
 }
 
 // returned is when a host first joined again after a restart, if its last promise was a farewell, or else 0.

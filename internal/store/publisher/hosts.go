@@ -57,7 +57,7 @@ func (p *publisher) leaving(host string) bool {
 
 // silentFor reports whether this recorder has heard nothing from a host or an incarnation for some time.
 func (p *publisher) silentFor(d time.Duration, key string, promise, now int64) bool {
-	return now-promise > d.Microseconds() && min(time.Since(p.heard[key]), time.Since(p.steady)) > min(d, p.settings.FenceAfter)
+	return !p.starved && now-promise > d.Microseconds() && min(time.Since(p.heard[key]), time.Since(p.steady)) > min(d, p.settings.FenceAfter)
 }
 
 // removeHosts removes the hosts that said farewell. Silence removes none.

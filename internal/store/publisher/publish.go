@@ -36,6 +36,9 @@ type publisher struct {
 	steady time.Time
 	turned time.Time            // its last turn
 	heard  map[string]time.Time // when each host's last summary came, and each incarnation's
+	unread map[string]int64     // by host, the Time of a summary that was found stored before it came
+	// starved says that its own group has taken longer to answer in this turn than others are given.
+	starved bool
 	// farewells has the Time of each incarnation's latest summary, by roster.Key, if it was a farewell.
 	farewells   map[string]int64
 	promised    map[string]int64 // and that Time in any case
@@ -56,7 +59,7 @@ func Run(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, plac
 		return
 	}
 	p := &publisher{cluster: cluster, settings: settings, place: place, log: log, heard: map[string]time.Time{}}
-	p.farewells, p.promised = map[string]int64{}, map[string]int64{}
+	p.farewells, p.promised, p.unread = map[string]int64{}, map[string]int64{}, map[string]int64{}
 	p.suspect, p.suspected = suspect, map[string]int64{}
 	p.ages = newAges(settings)
 	var watching sync.WaitGroup
@@ -173,6 +176,7 @@ func (p *publisher) noteStored(r receipt) {
 func (p *publisher) publish(ctx context.Context, offset *time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, manifests.TurnTimeout)
 	defer cancel()
+	began := time.Now()
 	now, err := p.cluster.AgreedNow(ctx)
 	if err != nil {
 		return err
@@ -194,7 +198,7 @@ func (p *publisher) publish(ctx context.Context, offset *time.Duration) error {
 	if time.Since(p.turned) > p.turns().round()+p.settings.FenceAfter/2 {
 		p.steady = time.Now()
 	}
-	p.turned = time.Now()
+	p.turned, p.starved = time.Now(), time.Since(began) > watchTimeout
 	p.sightOthers(now, time.Now().Add(*offset).UnixMicro())
 	p.suspectSilentHosts(now)
 	p.noteChains()

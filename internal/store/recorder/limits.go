@@ -60,6 +60,9 @@ func maxRequest(role config.Role, path string) int64 {
 // limitCall bounds a call's time and size before any of its body is read.
 func limitCall(w http.ResponseWriter, request *http.Request, role config.Role) {
 	control, deadline := http.NewResponseController(w), time.Now().Add(callDeadline)
+	if path := request.URL.Path; mayCall(role, path) && (path == api.RecorderSealProcedure || path == api.RecorderCheckUploadsProcedure) {
+		deadline = deadline.Add(sealTimeout) // or else the caller would have the next recorder begin the same judgement
+	}
 	_, _ = control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline) // only a simulation has none
 	limit := maxRequest(role, request.URL.Path)
 	if request.ContentLength < 0 { // the intake must allow for the most that it could be

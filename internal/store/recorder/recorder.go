@@ -56,6 +56,8 @@ type Options struct {
 	Serve func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int)
 	// Judge, if not nil, judges the time from through to, and stores what is sealed.
 	Judge func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
+	// CheckUploads, if not nil, asks hosts for the cached frames that some time needs.
+	CheckUploads func(ctx context.Context, fleet *client.Fleet, settings config.Recording, from, to int64) error
 	// Archived is nil with no archive. It returns how much of the cluster is in it. Nothing else is deleted.
 	Archived func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (retention.Archived, error)
 	// OpenArchive is nil with no archive. Whatever is to be deleted is first read back from it.

@@ -85,6 +85,17 @@ func (r *recorder) Seal(ctx context.Context, request *api.SealRequest) (*api.Sea
 	return &api.SealResponse{}, nil
 }
 
+// CheckUploads stops if its caller gives up, since that will ask again.
+func (r *recorder) CheckUploads(ctx context.Context, request *api.CheckUploadsRequest) (*api.CheckUploadsResponse, error) {
+	if r.Options.CheckUploads == nil {
+		return nil, connect.NewError(connect.CodeUnimplemented, "this recorder checks no uploads")
+	}
+	if err := r.Options.CheckUploads(ctx, r.fleet, r.Config.Recording, request.From, request.To); err != nil {
+		return nil, unavailable(err)
+	}
+	return &api.CheckUploadsResponse{}, nil
+}
+
 // pieces cuts up the long stretches of some time.
 func pieces(times seal.Stretches) (all []seal.Stretch) {
 	for _, s := range times {

@@ -41,6 +41,8 @@ type Fleet struct {
 	Archived    func(ctx context.Context, cluster *client.Cluster, settings config.Recording) (retention.Archived, error)
 	OpenArchive func(cluster *client.Cluster, settings config.Recording) (retention.Archive, error)
 	Serve       func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) // may be nil
+	// Prepare, if not nil, may change one recorder's options.
+	Prepare func(*recorder.Options)
 	// SweepEvery, if not 0, spaces the sweeps. With the default cut_every there are otherwise none, so that a test
 	// whose summaries name chunks that it never stored gets the same answers however slowly it runs.
 	SweepEvery time.Duration
@@ -158,6 +160,9 @@ func (f *Fleet) Start(name string) {
 		}
 		if f.network != nil {
 			f.network.attach(&o)
+		}
+		if f.Prepare != nil {
+			f.Prepare(&o)
 		}
 		if err := recorder.Run(ctx, o); err != nil {
 			f.t.Errorf("recorder %s: %v", name, err)

@@ -1,0 +1,92 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	"reprise.dev/reprise/internal/seal"
+)
+
+// `status` and `windows` are most needed when the recorders are behind, and must then neither wait for them nor add to their work.
+// So time that would be slow to judge is shown as open, with what the manifests say that it lacks.
+
+// judgingTimeout is how long those commands judge a small fleet before they do so.
+const judgingTimeout = 30 * time.Second
+
+// awaitedVerdict is the Wait.For of such time.
+const awaitedVerdict = "a recorder to judge this time; `reprise windows --judge` does not wait for that"
+
+// PromptSpans is Spans, but judges nothing in a large fleet, and not for long in a small one.
+func (c *Catalog) PromptSpans(ctx context.Context, last time.Duration) ([]seal.Span, error) {
+	v, err := c.lookFor(ctx, theLast(last))
+	if err != nil {
+		return nil, err
+	}
+	defer c.warnOfUnread(v)
+	if !v.isLarge() {
+		judging, cancel := context.WithTimeout(ctx, judgingTimeout)
+		defer cancel()
+		spans, err := c.spans(judging, v, v.now-last.Microseconds(), v.now)
+		if err == nil || judging.Err() == nil || ctx.Err() != nil {
+			return spans, err
+		}
+		if v, err = c.lookFor(ctx, theLast(last)); err != nil { // the first has struck out the clusters that it gave up on
+			return nil, err
+		}
+	}
+	from := max(v.began, v.now-last.Microseconds())
+	if err := c.recallHosts(ctx, v, from); err != nil {
+		return nil, err
+	}
+	return c.storedSpans(ctx, v, from, v.now), nil
+}
+
+// storedSpans divides some time by the stored seals and plans.
+func (c *Catalog) storedSpans(ctx context.Context, v *view, from, to int64) []seal.Span {
+	spans, known := v.hiddenSpans(from, to), v.sealed.Without(v.allDoubted())
+	for _, s := range known.Within(from, to).Without(v.expired) {
+		spans = append(spans, seal.Span{From: s.From, To: s.To})
+	}
+	rest := known.With(v.expired...).Around(from, to)
+	if len(rest) > 0 {
+		reach, cancel := context.WithTimeout(ctx, 2*reachTimeout)
+		defer cancel()
+		heads, _ := c.standingHeads(reach, v, seal.Stretch{From: rest[0].From, To: rest[len(rest)-1].To}) // without them, more is open
+		for _, h := range heads {
+			for _, s := range rest.Within(h.From, h.To).Without(v.allDoubted()) {
+				for _, judged := range h.Blocks.Spans(s.From, s.To) {
+					if judged.State != seal.Sealed { // nobody is told of a seal that is not stored
+						spans, rest = append(spans, judged), rest.Without(seal.Stretches{{From: judged.From, To: judged.To}})
+					}
+				}
+			}
+		}
+	}
+	for _, s := range rest {
+		spans = append(spans, v.unjudged(s.From, s.To))
+	}
+	return seal.Join(spans)
+}
+
+// unjudged returns some time as open.
+func (v *view) unjudged(from, to int64) seal.Span {
+	s := seal.Span{From: from, To: to, State: seal.Open}
+	due := min(to, v.now-usualLag.Microseconds())
+	for _, m := range v.manifests {
+		if m.Roster.Through < due {
+			s.Waits = append(s.Waits, seal.Wait{Cluster: m.Cluster, For: seal.AwaitedManifest})
+			continue
+		}
+		for _, member := range m.Roster.Members {
+			switch latest, _ := m.Roster.Latest(member.Host); {
+			case latest != member, m.Heard(member) >= due:
+			case member.Until == 0 && len(m.Roster.RemovalsOf(member)) == 0:
+				s.Waits = append(s.Waits, seal.Wait{Cluster: m.Cluster, Host: member.Host, For: seal.AwaitedLog})
+			case m.Removal(member).After == 0:
+				s.Absent = append(s.Absent, member.Host)
+			}
+		}
+	}
+	s.Waits = append(s.Waits, seal.Wait{Cluster: v.manifests[0].Cluster, For: awaitedVerdict})
+	return s
+}
