@@ -44,3 +44,23 @@ func TestTwoNodesShareAClockOnlyIfLoopbackAndTheReadingsAgree(t *testing.T) {
 		})
 	}
 }
+
+func TestARecorderThatAnswersSlowlyStillGivesExchanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		monotonic := func() int64 { return 1 + time.Since(began).Microseconds() }
+		overloaded := func(ctx context.Context) (Reading, error) {
+			if !sleep(ctx, 3*callTimeout) {
+				return Reading{}, ctx.Err()
+			}
+			return Reading{Fleet: time.Now().UnixMicro(), Clock: 2, Kernel: 8, Monotonic: monotonic()}, nil
+		}
+		clock := New(Config{Name: "h", Kernel: 7, Sources: []Source{overloaded}, File: filepath.Join(t.TempDir(), "clock"), Monotonic: monotonic})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		clock.Run(ctx)
+		if logged := clock.Report().Exchanges; len(logged) < 5 || clock.Now() != 0 {
+			t.Errorf("in a minute it logged %+v, and took the time to be %d", logged, clock.Now())
+		}
+	})
+}
