@@ -28,6 +28,7 @@ type syntheticFleet struct {
 	*rig
 	home      string
 	recorders []*exec.Cmd
+	sealer    int // the place there of the one that seals the present
 	hosts     []*syntheticHost
 	cleanups  []func()
 }
@@ -64,7 +65,7 @@ func statusBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figures) 
 	flags.IntVar(&shape.hosts, "hosts", 1000, "how many, each with a clock of its own")
 	flags.IntVar(&shape.processes, "processes", syntheticProcesses, "how many on each host")
 	// This is off so that the figures are those of a sound fleet. See journal/node-costs.md.
-	kill := flags.Bool("kill", false, "kill the first recorder, which is the one that seals, once the CPU has been measured")
+	kill := flags.Bool("kill", false, "kill the recorder that seals, once the CPU has been measured")
 	flags.IntVar(&shape.groups, "groups", 1, "how many groups each of three clusters has")
 	length := flags.Duration("for", time.Minute, "how long to measure, after as long again")
 	in := flags.String("in", "", "the `folder` for the recorders' data")
@@ -122,6 +123,9 @@ func (s *syntheticFleet) start(ctx context.Context, in string, shape fleetShape,
 	}
 	if err := errors.Join(cfg.Keys.Generate(), cfg.Save(s.config())); err != nil {
 		return err
+	}
+	if shape.groups > 1 {
+		s.sealer = len(cfg.Clusters[0].Recorders)
 	}
 	for i, name := range names {
 		args := []string{s.reprise, "recorder", "--config", s.config(), "--name", name, "--data-dir", filepath.Join(s.home, name)}
@@ -264,7 +268,7 @@ func (s *syntheticFleet) keepPace(ctx context.Context, f *figures, length time.D
 	f.add("recorders' CPU for each host, % of a core", 100*(s.recordersCPU()-before).Seconds()/(length/2).Seconds()/float64(len(s.hosts)))
 	f.add("one copy, MB/s", float64(shipped.Load())/1e6/(length/2).Seconds())
 	if kill {
-		if err := s.recorders[0].Process.Kill(); err != nil {
+		if err := s.recorders[s.sealer].Process.Kill(); err != nil {
 			return err
 		}
 	}

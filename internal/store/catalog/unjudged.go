@@ -16,14 +16,14 @@ const judgingTimeout = 30 * time.Second
 // awaitedVerdict is the Wait.For of such time.
 const awaitedVerdict = "a recorder to judge this time; `reprise windows --judge` does not wait for that"
 
-// PromptSpans is Spans, but judges nothing in a large fleet, and not for long in a small one.
+// PromptSpans is Spans, but judges nothing in a large fleet whose recorders plan each epoch, and not for long in any other.
 func (c *Catalog) PromptSpans(ctx context.Context, last time.Duration) ([]seal.Span, error) {
 	v, err := c.lookFor(ctx, theLast(last))
 	if err != nil {
 		return nil, err
 	}
 	defer c.warnOfUnread(v)
-	if !v.isLarge() {
+	if !v.isLarge() || !c.storesPlans() {
 		judging, cancel := context.WithTimeout(ctx, judgingTimeout)
 		defer cancel()
 		spans, err := c.spans(judging, v, v.now-last.Microseconds(), v.now)
