@@ -21,6 +21,8 @@ A host's tasks go to one worker, which keeps their chunks. So run `check` and `r
 A segment whose cached reads are gone runs together with its senders, which regenerate them. If no host has an epoch any more, one worker replays all of it.
 A cluster with no worker has its tasks run by another's, and so has a busy one with `replay --any-cluster`. With no worker at all, the command fetches the window and does the work itself.
 
+A worker's folder on tmpfs counts against the same memory limit as what it keeps.
+
 ## When something fails
 
 No failure changes an answer. The command or its leader holds the list of tasks, and any task may be run twice.

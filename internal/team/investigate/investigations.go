@@ -384,7 +384,7 @@ func (q *showQuestion) answer(ctx context.Context, c *call) (*answer.Answer, err
 func (c *call) showAll(ctx context.Context) *answer.Answer {
 	all := c.investigations.where(func(investigation) bool { return true })
 	slices.SortFunc(all, func(a, b investigation) int { return b.At.Compare(a.At) })
-	lines := append([]answer.Line{answer.Say(answer.Summary, "There are %s. The latest come first.", answer.Count(len(all), "investigation", "investigations"))}, c.damage()...)
+	lines := append([]answer.Line{answer.Say(answer.Summary, "This server has %s. The latest come first.", answer.Count(len(all), "investigation", "investigations"))}, c.damage()...)
 	if c.Fleet == nil {
 		lines[0].Text = "These are the answers so far."
 	} else {
