@@ -12,6 +12,13 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
+// This file turns one life's events into the spans of that process, before any are joined into a tree. What makes a span
+// depends on what is known of its connection:
+//
+// An RPC is one span on each side, from its request to its last reply; but each message of a stream of requests is its own. So
+// is each decoded operation of a store or a queue. In an unknown protocol, writes to an outside server and the reads that
+// follow them are taken for a call, and any other read or write stands alone.
+
 // A grouper puts a life's sends and deliveries into spans.
 type grouper struct {
 	*life

@@ -2,6 +2,10 @@ package work
 
 import "slices"
 
+// A context.AfterFunc runs because one request set it and another, perhaps, ended its context. The notes cannot show which of
+// the two its work is for. So it is given to the likelier, and the other is kept as a possible cause, which a trace only
+// names.
+
 // A cancellation is the run of a context.AfterFunc. That has two causes: whoever set it, and whoever ended its context.
 type cancellation struct {
 	others []Request // those of them that its claim is not for

@@ -7,6 +7,11 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
+// This file is the second pass over the notes. It keeps a claim for each goroutine, which is the request that it seems to work
+// for, and passes claims on through go statements, channels and timers. Each event gets its goroutine's claim.
+//
+// Claims are rules of thumb. Only goroutine.serves is a fact, and no rule may set it.
+
 // A follower makes the second pass over the notes.
 type follower struct {
 	*Attribution

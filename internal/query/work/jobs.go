@@ -6,6 +6,10 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
+// A value that a goroutine takes from a channel may be its next job, or only a result, a token or a pooled connection. The
+// notes do not hold values, so this file tells them apart by who made the channel, where the goroutine takes from it, and how
+// the first pass saw it used. A wrong choice here moves a span that is marked as uncertain, and never one that is proved.
+
 // A job is where a goroutine took its present work from.
 type job struct {
 	channel channelID

@@ -10,7 +10,7 @@ import (
 
 // readAhead learns the rest of the files that were being read as the life's last segment ended. A rerun that
 // ends just before a checkpoint may be a little ahead of the recording, and ask for bytes that were read after it.
-func (st *student) readAhead(w *window.Window) error {
+func (st *lifeScan) readAhead(w *window.Window) error {
 	reading, files := map[int32]*Opening{}, map[int32]abi.FileID{}
 	for fd, o := range st.open {
 		if files[fd] = o.File; o.Type == abi.File && !o.Written && o.descriptors == 1 && o.OpenedAt >= st.from && o.Opened != 0 {

@@ -24,7 +24,7 @@ func IsLink(op abi.Op) bool {
 }
 
 // noteChange keeps r if it may have changed a file or a name. The opening is that of its descriptor, if any.
-func (st *student) noteChange(r *abi.Record, o *Opening) {
+func (st *lifeScan) noteChange(r *abi.Record, o *Opening) {
 	if r.Kind != abi.Syscall || r.Result < 0 || r.Time < st.change {
 		return
 	}

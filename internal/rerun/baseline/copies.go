@@ -13,13 +13,13 @@ import (
 // A socket can have several descriptors, as after net.TCPConn.File or net.FileListener. They share one Opening.
 
 // noteCopy gives a socket the descriptor that a call has made for it, if the call is such a one.
-func (st *student) noteCopy(r *abi.Record, o *Opening) {
+func (st *lifeScan) noteCopy(r *abi.Record, o *Opening) {
 	if o != nil && o.Type != abi.File && o.Type != abi.Device && r.Kind == abi.Syscall && r.Result >= 0 && r.Result != int64(r.FD) && isDup(r) {
 		st.share(o, int32(r.Result))
 	}
 }
 
-func (st *student) share(o *Opening, fd int32) {
+func (st *lifeScan) share(o *Opening, fd int32) {
 	o.descriptors++
 	st.open[fd], st.HighestFD = o, max(st.HighestFD, fd)
 }
@@ -73,7 +73,7 @@ func keyOf(d *abi.Descriptor, local, remote []byte) (socketKey, bool) {
 }
 
 // noteInherited finds the listeners that a supervisor has passed on, as systemd does. No log has their bind or their listen, so each is known by its accepts.
-func (st *student) noteInherited(r *abi.Record) {
+func (st *lifeScan) noteInherited(r *abi.Record) {
 	switch {
 	case r.Kind == abi.Syscall && r.Result >= 0 && isDup(r):
 		st.copiedAt[int32(r.Result)] = r.Seq

@@ -14,7 +14,7 @@ import (
 )
 
 // join finds the two ends of each connection. What is left with one end is the outside's.
-func (c *course) join(lives []*Life) {
+func (c *fleetScan) join(lives []*Life) {
 	var all []*Opening
 	for _, l := range lives {
 		all = append(all, l.Openings...)
@@ -57,7 +57,7 @@ func (c *course) join(lives []*Life) {
 }
 
 // match tells a write where and when it was first read.
-func (c *course) match(o *Opening, r receipt) {
+func (c *fleetScan) match(o *Opening, r receipt) {
 	writes := c.lives[r.sender].Writes
 	if w := writes[r.write]; w == nil {
 		writes[r.write] = &Write{To: o, ReadAt: r.time, ReadFrom: r.from}
@@ -71,7 +71,7 @@ func (c *course) match(o *Opening, r receipt) {
 
 // findStalls finds the waits that a reader slept on in, though a write had come. Only a write
 // from its own cluster shows that: one from another may have been held up by a link.
-func (c *course) findStalls(o *Opening) {
+func (c *fleetScan) findStalls(o *Opening) {
 	quickest := o.Trips.quickest()
 	for _, r := range o.receipts {
 		sender := c.lives[r.sender]

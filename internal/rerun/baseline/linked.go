@@ -32,7 +32,7 @@ type streamWrite struct{ seq, start, end uint64 }
 type streamRead struct{ end, write uint64 }
 
 // pairConnections finds those connections that both ends' counts of bytes confirm.
-func (c *course) pairConnections(w *window.Window, lives []*Life) error {
+func (c *fleetScan) pairConnections(w *window.Window, lives []*Life) error {
 	if !w.Corrected() {
 		return nil
 	}
@@ -59,7 +59,7 @@ func (c *course) pairConnections(w *window.Window, lives []*Life) error {
 	return cmp.Or(errs...)
 }
 
-func (c *course) readPairedEnds(w *window.Window, l *Life) (map[uint64]*pairedEnd, error) {
+func (c *fleetScan) readPairedEnds(w *window.Window, l *Life) (map[uint64]*pairedEnd, error) {
 	ends := map[uint64]*pairedEnd{}
 	byFD := map[int32]*pairedEnd{}
 	endOf := func(fd int32, conn uint64) *pairedEnd {
@@ -148,7 +148,7 @@ func (l *Life) AsLinked(r *abi.Record) *abi.Record {
 }
 
 // receivePaired notes when the write was read that a read of such a connection ends in.
-func (st *student) receivePaired(o *Opening, r *abi.Record) {
+func (st *lifeScan) receivePaired(o *Opening, r *abi.Record) {
 	write, ok := st.links.Cause(st.segment, r)
 	if l := st.lives[uint64(write.Process)]; ok && l != nil && write.Seq > l.Segments[0].First && st.carries(r.Conn) {
 		o.Traits |= abi.IsTagged
@@ -157,7 +157,7 @@ func (st *student) receivePaired(o *Opening, r *abi.Record) {
 }
 
 // carries reports whether a connection, by its client's number, is one of those that are paired.
-func (st *student) carries(conn uint64) bool {
+func (st *lifeScan) carries(conn uint64) bool {
 	if st.carried == nil {
 		st.carried = map[uint64]bool{}
 		for _, pair := range st.paired {
@@ -168,7 +168,7 @@ func (st *student) carries(conn uint64) bool {
 }
 
 // noteRequest takes the Send or the Deliver of a request.
-func (st *student) noteRequest(r *abi.Record) {
+func (st *lifeScan) noteRequest(r *abi.Record) {
 	if r.Flags&abi.Tagged != 0 || uint32(r.Stream) != 0 {
 		return
 	}

@@ -25,7 +25,7 @@ type partChange struct {
 	start, end uint64
 }
 
-func (st *student) historyOf(id abi.FileID) *mappedHistory {
+func (st *lifeScan) historyOf(id abi.FileID) *mappedHistory {
 	if st.mapped == nil {
 		st.mapped = map[abi.FileID]*mappedHistory{}
 	}
@@ -36,7 +36,7 @@ func (st *student) historyOf(id abi.FileID) *mappedHistory {
 }
 
 // noteMapping takes the answer to a question about mapped files.
-func (st *student) noteMapping(r *abi.Record) {
+func (st *lifeScan) noteMapping(r *abi.Record) {
 	h := st.historyOf(abi.FileID(r.Sent))
 	switch r.Op {
 	case abi.OpBeginChange:
@@ -62,7 +62,7 @@ func (st *student) noteMapping(r *abi.Record) {
 }
 
 // noteStores takes pages that the process may go on to change without any event.
-func (st *student) noteStores(r *abi.Record) {
+func (st *lifeScan) noteStores(r *abi.Record) {
 	id := abi.FileID(r.Sent)
 	st.fileChanges[id] = append(st.fileChanges[id], Change{Seq: r.Seq, Time: r.Time, Op: r.Op})
 	if st.LastStores == nil {
@@ -72,7 +72,7 @@ func (st *student) noteStores(r *abi.Record) {
 }
 
 // noteUnannounced takes a change to a file. If the file was not mapped, the log does not say which part of it changed.
-func (st *student) noteUnannounced(id abi.FileID, c Change) {
+func (st *lifeScan) noteUnannounced(id abi.FileID, c Change) {
 	if h := st.historyOf(id); h.changing == 0 {
 		h.changes = append(h.changes, partChange{c.Seq, 0, abi.RestOfFile})
 	}

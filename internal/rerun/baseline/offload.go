@@ -40,7 +40,7 @@ type setting struct {
 	value abi.Offload
 }
 
-func (st *student) noteOffloading(r *abi.Record) {
+func (st *lifeScan) noteOffloading(r *abi.Record) {
 	var limit uint64
 	o := &st.Offloading
 	if r.Flags&abi.FirstOffloaded != 0 && r.Time <= st.until {

@@ -15,7 +15,7 @@ type reply struct {
 	sender links.Link
 }
 
-func (st *student) noteReply(r *abi.Record) {
+func (st *lifeScan) noteReply(r *abi.Record) {
 	if r.Flags&abi.Tagged != 0 {
 		return
 	}

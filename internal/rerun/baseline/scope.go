@@ -10,7 +10,7 @@ import (
 // A scoped rerun runs only some of the recorded processes. Their connections with the others are CUT: nothing arrives on one, and what is written to it goes nowhere.
 
 // notePeer adds the process that a tag or a header names to those of r's connection. A request that names none is the outside's.
-func (st *student) notePeer(r *abi.Record) {
+func (st *lifeScan) notePeer(r *abi.Record) {
 	isRequest := r.Kind == abi.Deliver && r.Flags&abi.Reply == 0 && uint32(r.Stream) == 0
 	named := r.Peer != 0 && (r.Kind == abi.Deliver || r.Kind == abi.Read)
 	if !named && !isRequest {

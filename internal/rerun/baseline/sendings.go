@@ -9,7 +9,7 @@ type sending struct {
 }
 
 // noteDatagram takes a write that succeeded.
-func (st *student) noteDatagram(o *Opening, r *abi.Record) {
+func (st *lifeScan) noteDatagram(o *Opening, r *abi.Record) {
 	if o.Type == abi.Datagrams && r.Flags&abi.Tagged == 0 && st.change <= r.Time && r.Time <= st.until {
 		o.untagged = append(o.untagged, sending{r.Seq, r.Time})
 	}

@@ -18,7 +18,7 @@ func (l *Life) LastSegment() *window.Segment { return l.Segments[len(l.Segments)
 func (l *Life) SilentToTheEnd() bool { return l.LastSegment().Next == nil }
 
 // noteSilence looks at what follows the last event that has been studied.
-func (st *student) noteSilence(w *window.Window) error {
+func (st *lifeScan) noteSilence(w *window.Window) error {
 	if st.Ends {
 		return nil
 	}

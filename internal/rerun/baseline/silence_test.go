@@ -118,7 +118,7 @@ func TestALifeEndsInAssemblyOnlyAfterSeveralSlicesOfFewChecks(t *testing.T) {
 		"computing":    {[]abi.Record{slow, slow, slow, quick}, false},
 		"done hashing": {[]abi.Record{slow, slow, slow, wait}, false},
 	} {
-		st := student{Life: new(Life), course: new(course)}
+		st := lifeScan{Life: new(Life), fleetScan: new(fleetScan)}
 		for i, r := range c.events {
 			r.Kind, r.Time = abi.Poll, int64(i+1)*1500
 			st.read(&r)

@@ -33,7 +33,7 @@ func DiskResourceOf(op abi.Op, fd int32, isFile bool) Resource {
 }
 
 // noteJob takes the start of a blocking call.
-func (st *student) noteJob(began *abi.Record) {
+func (st *lifeScan) noteJob(began *abi.Record) {
 	o := st.open[began.FD]
 	delete(st.diskJobs, began.Result)
 	if r := DiskResourceOf(began.Op, began.FD, o != nil && o.Type == abi.File && o.File != 0); r != NoResource {
@@ -46,7 +46,7 @@ func (st *student) noteJob(began *abi.Record) {
 }
 
 // noteJobDone takes its end.
-func (st *student) noteJobDone(number, now int64) {
+func (st *lifeScan) noteJobDone(number, now int64) {
 	c, ok := st.diskJobs[number]
 	if !ok {
 		return

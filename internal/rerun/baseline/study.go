@@ -27,7 +27,7 @@ const quiet = 100_000
 
 // Study fills in those lives.
 func Study(w *window.Window, lives []*Life, from, until int64) error {
-	c := &course{change: from, from: from - margin, until: until + margin, lives: map[uint64]*Life{}, links: links.New(w)}
+	c := &fleetScan{change: from, from: from - margin, until: until + margin, lives: map[uint64]*Life{}, links: links.New(w)}
 	for _, l := range lives {
 		if c.lives[uint64(l.Process.ID)] = l; l.Segments[0].First > 0 {
 			c.begun = max(c.begun, l.Segments[0].From)
@@ -54,8 +54,8 @@ func Study(w *window.Window, lives []*Life, from, until int64) error {
 	return nil
 }
 
-// A course is what all the students share.
-type course struct {
+// A fleetScan is what all the lifeScans share.
+type fleetScan struct {
 	change      int64
 	begun       int64            // the last checkpoint from which a life resumes
 	from, until int64            // with their margins
@@ -64,15 +64,15 @@ type course struct {
 }
 
 // resent reports whether a rerun makes the write that a read names, or would if it went on.
-func (c *course) resent(read *abi.Record) bool {
+func (c *fleetScan) resent(read *abi.Record) bool {
 	l := c.lives[read.Peer]
 	return l != nil && read.Sent > l.Segments[0].First && read.Flags&abi.Tagged != 0
 }
 
-// A student follows one life's descriptors and jobs through its log.
-type student struct {
+// A lifeScan follows one life's descriptors and jobs through its log.
+type lifeScan struct {
 	*Life
-	*course
+	*fleetScan
 	troubles
 	segment   *window.Segment
 	carried   map[uint64]bool // see carries
@@ -86,13 +86,13 @@ type student struct {
 	wait      Stall // its last, whether or not it had work then
 }
 
-func (l *Life) study(w *window.Window, course *course) error {
+func (l *Life) study(w *window.Window, fleetScan *fleetScan) error {
 	l.Writes, l.Asks = map[uint64]*Write{}, map[uint64]*Exchange{}
 	l.answers, l.durations, l.immediate = map[question][]abi.Record{}, map[abi.Op][]int64{}, map[abi.Op]int{}
 	l.Randoms, l.fileChanges = map[uint32][]byte{}, map[abi.FileID][]Change{}
 	l.lastChangeBy = map[uint32]uint64{}
-	l.readers, l.Tempo.from = map[uint64][]*Opening{}, course.from
-	st := student{Life: l, course: course, open: map[int32]*Opening{}, closedAt: map[int32]uint64{}, pending: map[int64]abi.Record{}}
+	l.readers, l.Tempo.from = map[uint64][]*Opening{}, fleetScan.from
+	st := lifeScan{Life: l, fleetScan: fleetScan, open: map[int32]*Opening{}, closedAt: map[int32]uint64{}, pending: map[int64]abi.Record{}}
 	st.copiedAt = map[int32]uint64{}
 	st.going, st.diskJobs, st.jobDoneAt = map[troubleKey]*Trouble{}, map[int64]SlowCall{}, map[abi.Op]int64{}
 	for _, s := range l.Segments {
@@ -122,7 +122,7 @@ func (l *Life) study(w *window.Window, course *course) error {
 
 // noteTiming adds the time that led up to r to the process's tempo. A process that is resumed takes
 // a checkpoint first if one is due, so that time counts from the last answer.
-func (st *student) noteTiming(r *abi.Record) {
+func (st *lifeScan) noteTiming(r *abi.Record) {
 	since := cmp.Or(st.toldAt, st.last.Time)
 	if since != 0 {
 		st.Tempo.step(since, r, st.until)
@@ -137,7 +137,7 @@ func (st *student) noteTiming(r *abi.Record) {
 	}
 }
 
-func (st *student) read(r *abi.Record) {
+func (st *lifeScan) read(r *abi.Record) {
 	st.noteTiming(r)
 	st.Headers.take(r)
 	st.noteOffloading(r)
@@ -210,7 +210,7 @@ func (st *student) read(r *abi.Record) {
 	}
 }
 
-func (st *student) inherit(checkpoint *abi.Record) {
+func (st *lifeScan) inherit(checkpoint *abi.Record) {
 	sockets := map[socketKey]*Opening{}
 	for data := slices.Clone(checkpoint.Data); ; {
 		d, local, remote, rest, ok := abi.NextDescriptor(data)
@@ -239,7 +239,7 @@ func (st *student) inherit(checkpoint *abi.Record) {
 	}
 }
 
-func (st *student) poll(r *abi.Record) {
+func (st *lifeScan) poll(r *abi.Record) {
 	for b := range slices.Chunk(r.Data[:len(r.Data)&^3], 4) {
 		if w := abi.Wakeup(binary.LittleEndian.Uint32(b)); w&abi.JobDone != 0 {
 			n := int64(w >> abi.WakeupShift)
@@ -254,7 +254,7 @@ func (st *student) poll(r *abi.Record) {
 }
 
 // endPrints ends the slow prints that an exit has collected before their Wakeups. A rerun may not exit there.
-func (st *student) endPrints(exit *abi.Record) {
+func (st *lifeScan) endPrints(exit *abi.Record) {
 	for _, n := range slices.Sorted(maps.Keys(st.pending)) {
 		if began := st.pending[n]; began.Flags&abi.Dry != 0 {
 			st.Jobs = append(st.Jobs, Job{Number: n, Began: began.Seq, End: exit.Seq, EndedAt: exit.Time})
@@ -262,7 +262,7 @@ func (st *student) endPrints(exit *abi.Record) {
 	}
 }
 
-func (st *student) add(fd int32, t abi.DescriptorType, r *abi.Record) *Opening {
+func (st *lifeScan) add(fd int32, t abi.DescriptorType, r *abi.Record) *Opening {
 	o := &Opening{Life: st.Life, Opened: r.Seq, OpenedAt: r.Time, Closed: math.MaxUint64, KnownSize: -1, descriptors: 1}
 	o.FD, o.Type = fd, t
 	st.open[fd], st.HighestFD = o, max(st.HighestFD, fd)
@@ -271,7 +271,7 @@ func (st *student) add(fd int32, t abi.DescriptorType, r *abi.Record) *Opening {
 }
 
 // opening is the one that r is about. One that nothing was seen to open is a device.
-func (st *student) opening(r *abi.Record) *Opening {
+func (st *lifeScan) opening(r *abi.Record) *Opening {
 	if o := st.open[r.FD]; o != nil {
 		return o
 	}

@@ -65,7 +65,7 @@ func (in *Input) Truncated() bool {
 }
 
 // remark notes what else a call shows, besides what syscall makes of it.
-func (st *student) remark(r *abi.Record) {
+func (st *lifeScan) remark(r *abi.Record) {
 	o := st.open[r.FD]
 	st.noteChange(r, o)
 	st.noteTrouble(r, o)
@@ -91,7 +91,7 @@ func (st *student) remark(r *abi.Record) {
 	}
 }
 
-func (st *student) syscall(r *abi.Record) {
+func (st *lifeScan) syscall(r *abi.Record) {
 	st.remark(r)
 	switch ok := r.Result >= 0; {
 	case IsRead(r.Op):

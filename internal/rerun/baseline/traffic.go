@@ -36,7 +36,7 @@ func (o *Opening) tag(r *abi.Record) {
 }
 
 // receive notes a read of what another simulated process writes.
-func (st *student) receive(o *Opening, r *abi.Record) {
+func (st *lifeScan) receive(o *Opening, r *abi.Record) {
 	if o.tag(r); r.Time < st.change {
 		o.drained, o.drainedAt = r.Sent, r.Seq
 	}
@@ -107,7 +107,7 @@ func (o *Opening) fill(at int64, b []byte) {
 	}
 }
 
-func (st *student) write(o *Opening, r *abi.Record) {
+func (st *lifeScan) write(o *Opening, r *abi.Record) {
 	o.noteRoom(r)
 	o.Broke = o.Broke || r.Kind == abi.Syscall && (r.Result == -int64(unix.EPIPE) || r.Result == -int64(unix.ECONNRESET))
 	if o.writes.note(r); o.Type == abi.Stream && r.Result > 0 && r.Time <= st.begun {

@@ -52,7 +52,7 @@ type Trouble struct {
 	WellAt, From, To int64
 }
 
-// troubles is a student's part in this file.
+// troubles is a lifeScan's part in this file.
 type troubles struct {
 	wellAt [resources]int64
 	going  map[troubleKey]*Trouble
@@ -78,7 +78,7 @@ func isTrouble(errno unix.Errno, of Resource) bool {
 }
 
 // noteTrouble takes the answer to a call. The opening is that of its descriptor, if any.
-func (st *student) noteTrouble(r *abi.Record, o *Opening) {
+func (st *lifeScan) noteTrouble(r *abi.Record, o *Opening) {
 	resource := ResourceOf(r.Op, r.FD, o != nil && o.Type == abi.File)
 	if resource == NoResource {
 		return

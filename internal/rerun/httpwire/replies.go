@@ -10,6 +10,12 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
+// A rerun must pass a reply through a proxy that is not there. This file learns what the proxy does from one recorded reply,
+// as it was sent and as it was passed on, and makes the same edits to another.
+//
+// Each function also reports whether the result is shown: whether the recording is evidence for it. It is not if the new reply
+// differs in something that the proxy changed, since the edit may depend on that.
+
 // ReplyOrHead returns the reply in b, or only its head if it has not ended. It returns nil if even that is not whole.
 func ReplyOrHead(b []byte, method string) *Message {
 	if m, whole := ParseReply(b, method, true); whole {

@@ -13,6 +13,10 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
+// A process that has left its log has new event numbers, and may get its messages on other connections. This file finds the
+// recorded delivery that each stands for, so that a delay still meets the message that it names, and a request keeps its
+// random numbers. Each recorded delivery gives its numbers to one request at most.
+
 // deliveries is how a process that has left its log knows a message for one that it got in the recording.
 type deliveries struct {
 	delays   []Delay  // those of the change that it has yet to suffer

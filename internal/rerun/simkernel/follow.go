@@ -15,6 +15,12 @@ import (
 	"reprise.dev/reprise/internal/shim/kernel"
 )
 
+// This file runs a process that still follows its log. Each recorded event is first held against the simulation: the write
+// that a read took must have come, no delay of the change may name it, and no fault may fire on it.
+//
+// If all is well, the event happens as recorded, and is applied to the model's sockets and files, so that the model can take
+// over at any event. Otherwise the process leaves its log there, and invent.go makes its events from then on.
+
 // follow makes a recorded event happen again, if the simulation still agrees with it. If not, the
 // process leaves its log there.
 func (p *process) follow(recorded *abi.Record) error {

@@ -8,6 +8,12 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
+// This file holds what is on its way to a socket. Each write is a frame with a time of arrival; on a stream, none arrives
+// before those ahead of it.
+//
+// A frame is marked as recorded if it was sent as in the recording. A process that follows its log may read only such frames,
+// so a recorded read whose frame is missing shows that the change has reached it.
+
 // A frame is one write on its way, or the end of the stream.
 type frame struct {
 	at       int64 // when it arrives

@@ -11,6 +11,12 @@ import (
 	"reprise.dev/reprise/internal/shim/kernel"
 )
 
+// This file makes the events of a process that has left its log. It decides when each question is answered, and answers.go
+// with what.
+//
+// Simulated time does not depend on this machine: a process goes at the pace, and has the stalls, that its recording shows for
+// that time. Where that may not be true of the rerun, it is listed as an approximation.
+
 // dueFor is when a process that has left its log gets the answer to q, or meets a fate.
 func (p *process) dueFor(q *Question) int64 {
 	soonest := p.last.Time + p.pace

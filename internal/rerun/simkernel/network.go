@@ -8,6 +8,10 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
+// This file builds the simulated network from the recording: a socket for each recorded one, joined to its peer, with the
+// bytes that were already on their way. It also gathers the latencies that the recording shows between processes, which new
+// messages are given.
+
 // A network is the recorded sockets, and what they showed of the way between any two processes.
 type network struct {
 	sockets      map[*baseline.Opening]*socket

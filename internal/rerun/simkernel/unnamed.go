@@ -10,6 +10,9 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
+// A fault that names a sender cannot fire on input that has no tag. A rerun would then spare that input in silence, so this
+// file lists each such fault as a guess.
+
 // DoubtUnnamed lists the faults that may spare some recorded input, which the rerun takes for the outside's
 // since nothing that it carries names the sender.
 func (w *World) DoubtUnnamed(rules []abi.Rule, logs *window.Window) {

@@ -6,6 +6,12 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
+// This file hands the agent the bytes that the log leaves out, for its payload cache. They go through a second ring, which
+// takes memory a block at a time.
+//
+// Unlike the log, it may lose anything: an entry is written whole or not at all, a loss is noted in LostThrough, and the
+// process never waits.
+
 // cacheAt is above the largest ring.
 const cacheAt = abi.DriverBase + 3<<38
 

@@ -6,6 +6,10 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
+// A process that is not being recorded must not pass for one that never ran, even if it cannot write to the host folder or its
+// ring is deleted. So it shows its agent that it is alive by file locks, which the kernel releases when it ends. This file
+// takes those claims, and declines to record.
+
 // A claim shows the agent that the process is alive; see abi.ClaimKey. Its file stays open
 // until the process ends or replaces its program.
 type claim struct {

@@ -6,6 +6,10 @@ import (
 	"reprise.dev/reprise/internal/shim/tag"
 )
 
+// Before it sends tags, a process must know that its peer is recorded, and where that takes them. So each recorded listener
+// has a file in the host folder, named after its address; see abi.Listener. This file has those entries, and the addresses
+// that name them.
+
 // An address is a socket's, as the kernel lays it out.
 type address struct {
 	size  uint32

@@ -11,6 +11,10 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
+// This file makes one of the service's system calls, which may take several questions: a long one is answered in parts, and
+// recvmmsg and sendmmsg one datagram at a time. The goroutine's stack can move between any two, so the arguments follow it
+// before each.
+
 // A repriseRequest is a system call that may outlive a move of its goroutine's stack.
 type repriseRequest struct {
 	port.Call

@@ -121,7 +121,7 @@ func repriseTakeSignals() {
 	})
 }
 
-// repriseTakeSignalsInTurn does that on all cores. The caller may hold the only P, so it cannot wait for the porter.
+// repriseTakeSignalsInTurn does that on all cores. The caller may hold the only P, so it cannot wait for the spreader.
 func repriseTakeSignalsInTurn() {
 	var woken gList
 	var input live.Input
