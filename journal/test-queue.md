@@ -131,6 +131,7 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 29, beside other work | `TestAnOverbookingIsExplainedAndItsFixConfirmed` | The test. Its dump is empty, and a guest of the warm-up was inserted just before a checkpoint and counted just after it. So the dump was not of that time, and `inconclusive` was right. The test now waits for checkpoints that follow the warm-up. |
 | A submission | `TestALibraryOnlyBuildOutlivesItsOwnFilter/allow-only-go`, on the next Go | The product: [a call of the driver crossed the service's new filter](bugs/N-a-call-crosses-a-new-filter.md). |
 | 29, beside other work | `TestLarkspurOnKubernetes` | The product: [a deleted node was declared again](bugs/N-deleted-node-is-declared-again.md), so no more time was sealed. The test is unchanged. |
+| Alone | The same | The test. In the rerun two requests overlapped that had just missed each other live, so the driver opened a connection and looked for `/.dockerenv`. The window has no answer to that, so `inconclusive` was right. The pool now begins with four connections. |
 
 A second reader found the shared stdout's change a little weaker than before: a stall of 20 to 120 s passes. A hang still fails.
 

@@ -28,7 +28,8 @@ func TestAnOverbookingIsExplainedAndItsFixConfirmed(t *testing.T) {
 - {address: %q, kind: mongodb, dump: dump, bindir: %q, only_recorded_clients: true}
 - {address: %q, kind: memcached, only_recorded_clients: true, no_expiry: ["*"]}
 `, f.at(27017), needs.MongoDB, f.at(11211)), 0o644))
-	env := map[string]string{"MONGODB": "mongodb://" + f.at(27017), "MEMCACHED": f.at(11211), "BOOKINGS": f.at(front+1) + "," + f.at(front+2)}
+	// The pool has connections to spare. The driver looks for a file as it opens one, and a window may not have the answer.
+	env := map[string]string{"MONGODB": "mongodb://" + f.at(27017) + "/?minPoolSize=4", "MEMCACHED": f.at(11211), "BOOKINGS": f.at(front+1) + "," + f.at(front+2)}
 	for i, service := range []string{"front", "booking", "booking"} {
 		f.processes = append(f.processes, map[string]any{
 			"name": fmt.Sprint(service, "-", i), "service": service, "host": "us-1", "command": []string{binaries + "/rooms", service, f.at(front + i)}, "env": env,
