@@ -77,6 +77,9 @@ func (r *Range) Add(reading, stamp int64) {
 
 // A Graph holds exchanges by the clocks that they join. Nodes that read one clock are one vertex.
 type Graph struct {
+	lists      [][]Exchange // as they were given
+	pairs      map[[2]ID]*pair
+	listing    sync.Once // of listExchanges
 	vertex     map[ID]int
 	links      []*link
 	vertices   int
@@ -91,8 +94,10 @@ type Graph struct {
 
 // A link is all the exchanges that one vertex asked of another.
 type link struct {
-	asker, peer int
-	exchanges   []Exchange // in order of Asked. The calls of several nodes may overlap.
+	asker, peer    int
+	count          int        // how many were given, at most
+	calls, answers []message  // until its edges are made
+	exchanges      []Exchange // in order of Asked, once an Estimate needs them. The calls of several nodes may overlap.
 }
 
 // A pair is what one node asked of another.
@@ -122,7 +127,7 @@ func NewGraph(lists ...[]Exchange) *Graph {
 			pairOf[i][j], p.count, p.local, p.last = p, p.count+1, p.local || e.Local, max(p.last, e.At)
 		}
 	}
-	g := &Graph{vertex: mergeLocal(pairs), lastHeard: map[ID]int64{}}
+	g := &Graph{lists: lists, pairs: byPair, vertex: mergeLocal(pairs), lastHeard: map[ID]int64{}}
 	for _, v := range g.vertex {
 		g.vertices = max(g.vertices, v+1)
 	}
@@ -138,20 +143,39 @@ func NewGraph(lists ...[]Exchange) *Graph {
 			g.links = append(g.links, byEnds[ends])
 		}
 		p.link = byEnds[ends]
-		p.link.exchanges = make([]Exchange, 0, cap(p.link.exchanges)+p.count)
+		p.link.count += p.count
+	}
+	for _, l := range g.links {
+		l.calls, l.answers = make([]message, 0, l.count), make([]message, 0, l.count)
 	}
 	var adding sync.WaitGroup
 	defer adding.Wait()
 	adding.Go(func() { g.addPivots(lists, pairOf) })
 	for i, list := range lists {
 		for j, p := range pairOf[i] {
-			if p.link != nil && list[j].Answered >= list[j].Asked {
-				p.link.exchanges = append(p.link.exchanges, list[j])
+			if l, x := p.link, &list[j]; l != nil && x.Answered >= x.Asked {
+				l.calls, l.answers = append(l.calls, message{x.Asked, x.Read}), append(l.answers, message{x.Read, x.Answered})
 			}
 		}
 	}
-	g.links = slices.DeleteFunc(g.links, func(l *link) bool { return len(l.exchanges) == 0 })
+	g.links = slices.DeleteFunc(g.links, func(l *link) bool { return len(l.calls) == 0 })
 	slices.SortFunc(g.links, func(a, b *link) int { return cmp.Or(cmp.Compare(a.asker, b.asker), cmp.Compare(a.peer, b.peer)) })
+	g.addEdges()
+	return g
+}
+
+// listExchanges gives each link its own. They are most of a graph's memory, and watermarks do without them.
+func (g *Graph) listExchanges() {
+	for _, l := range g.links {
+		l.exchanges = make([]Exchange, 0, l.count)
+	}
+	for _, list := range g.lists {
+		for _, x := range list {
+			if l := g.pairs[[2]ID{x.Asker, x.Peer}].link; l != nil && x.Answered >= x.Asked {
+				l.exchanges = append(l.exchanges, x)
+			}
+		}
+	}
 	parallel.For(len(g.links), func(i int) {
 		l := g.links[i]
 		slices.SortFunc(l.exchanges, func(a, b Exchange) int {
@@ -159,8 +183,6 @@ func NewGraph(lists ...[]Exchange) *Graph {
 		})
 		l.exchanges = slices.Compact(l.exchanges)
 	})
-	g.addEdges()
-	return g
 }
 
 // mergeLocal numbers the clocks in order of their IDs, and gives one number to those that local exchanges join.

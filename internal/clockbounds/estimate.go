@@ -67,6 +67,7 @@ func (e *Estimate) Scale(id ID) *Scale {
 
 // Estimate solves the clocks' offsets at every knot that has exchanges.
 func (g *Graph) Estimate() *Estimate {
+	g.listing.Do(g.listExchanges)
 	e := &Estimate{Graph: g, scales: make([]Scale, g.vertices), solutions: make([]map[int64]solution, g.vertices)}
 	byTime, firsts := make([][]Exchange, len(g.links)), make([][]int64, len(g.links))
 	parallel.For(len(g.links), func(i int) {

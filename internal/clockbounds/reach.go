@@ -12,6 +12,7 @@ import (
 type edge struct {
 	from, to int
 	messages []message // both fields rise
+	least    int64     // by which any of them has received exceed sent
 }
 
 type message struct{ sent, received int64 }
@@ -23,11 +24,8 @@ func (g *Graph) addEdges() {
 	both := make([][2]edge, len(g.links))
 	parallel.For(len(g.links), func(i int) {
 		l := g.links[i]
-		calls, answers := make([]message, len(l.exchanges)), make([]message, len(l.exchanges))
-		for j, x := range l.exchanges {
-			calls[j], answers[j] = message{x.Asked, x.Read}, message{x.Read, x.Answered}
-		}
-		both[i] = [2]edge{{l.asker, l.peer, fastest(calls)}, {l.peer, l.asker, fastest(answers)}}
+		both[i] = [2]edge{newEdge(l.asker, l.peer, l.calls), newEdge(l.peer, l.asker, l.answers)}
+		l.calls, l.answers = nil, nil
 	})
 	for i, l := range g.links {
 		g.isRecorder[l.peer] = true
@@ -37,11 +35,22 @@ func (g *Graph) addEdges() {
 	}
 }
 
+func newEdge(from, to int, messages []message) edge {
+	e := edge{from, to, fastest(messages), Never}
+	for _, m := range e.messages {
+		e.least = min(e.least, m.received-m.sent)
+	}
+	return e
+}
+
 // fastest returns, in order, the messages that no later one overtook. It reuses their list.
 func fastest(messages []message) []message {
 	kept := messages[:0]
 	slices.SortFunc(messages, func(a, b message) int {
-		return cmp.Or(cmp.Compare(a.sent, b.sent), cmp.Compare(b.received, a.received))
+		if a.sent != b.sent {
+			return cmp.Compare(a.sent, b.sent)
+		}
+		return cmp.Compare(b.received, a.received)
 	})
 	for _, m := range messages {
 		for len(kept) > 0 && kept[len(kept)-1].received >= m.received {
@@ -121,6 +130,9 @@ func (r reached) of(id ID) int64 {
 
 // pass returns the reading at e's other end that a reading at one end leads to, or follows from, and whether that is better than a known one.
 func (e *edge) pass(reading, known int64, forwards bool) (int64, bool) {
+	if forwards && reading+e.least >= known || !forwards && reading-e.least <= known { // most edges need no search
+		return known, false
+	}
 	m := e.messages
 	if forwards {
 		if i := sort.Search(len(m), func(i int) bool { return m[i].sent > reading }); i < len(m) {

@@ -37,7 +37,22 @@ func (c *coder) clocks(s *Summary) {
 
 // AddClocksTo gives evidence what s says of its host's clock.
 func (s *Summary) AddClocksTo(evidence *clockbounds.Evidence) {
-	idle := !slices.ContainsFunc(s.Reports, func(r Report) bool { return !r.Exited })
 	final := s.Farewell || s.Statement.Inventory == "" // the time of earlier releases was sealed on that assumption
-	evidence.Add(clockbounds.Promise{Host: s.HostID(), Since: s.Since, Time: s.Time, Idle: idle, Final: final}, s.Clocks)
+	evidence.Add(clockbounds.Promise{Host: s.HostID(), Since: s.Since, Time: s.Time, Idle: s.isIdle(), Final: final}, s.Clocks)
+}
+
+func (s *Summary) isIdle() bool {
+	return !slices.ContainsFunc(s.Reports, func(r Report) bool { return !r.Exited })
+}
+
+// someRunning stands for the Reports of a host that is not idle.
+var someRunning = []Report{{}}
+
+// OnlyClocks returns a summary that has only what AddClocksTo needs, so that the rest can be freed.
+func (s *Summary) OnlyClocks() *Summary {
+	only := &Summary{Host: s.Host, Cluster: s.Cluster, Since: s.Since, Time: s.Time, Farewell: s.Farewell, Clocks: s.Clocks}
+	if only.Statement.Inventory = s.Statement.Inventory; !s.isIdle() {
+		only.Reports = someRunning
+	}
+	return only
 }

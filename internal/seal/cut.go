@@ -190,19 +190,50 @@ func (v *Verdict) Unclosed(from, to int64) (hosts []hostid.ID) {
 	return hosts
 }
 
-// CloseWith takes in summaries from after the evidence, for their clocks alone, and returns those that are vouched for.
+// Vouched returns those of some summaries from after the evidence that a manifest vouches for.
+func (v *Verdict) Vouched(later []*format.Summary) []*format.Summary {
+	return slices.DeleteFunc(slices.Clone(later), func(s *format.Summary) bool { return v.voucher(s) == nil })
+}
+
+// voucher returns the host of a summary that is vouched for, or nil.
+func (v *Verdict) voucher(s *format.Summary) *host {
+	i, known := slices.BinarySearchFunc(v.hosts, s.HostID(), func(h *host, id hostid.ID) int { return hostid.Compare(h.ID, id) })
+	if known && sensible(s) && Vouches(v.hosts[i].stored, s) {
+		return v.hosts[i]
+	}
+	return nil
+}
+
+// CloseWith takes in summaries from after the evidence, for their clocks alone.
 // They need not be consecutive, since any later exchange closes a cut. An End is exact only once they are.
-func (v *Verdict) CloseWith(later []*format.Summary) (vouched []*format.Summary) {
+func (v *Verdict) CloseWith(later []*format.Summary) {
 	for _, s := range later {
-		i, known := slices.BinarySearchFunc(v.hosts, s.HostID(), func(h *host, id hostid.ID) int { return hostid.Compare(h.ID, id) })
-		if known && sensible(s) && Vouches(v.hosts[i].stored, s) {
-			v.closer.add(v.hosts[i], s)
-			vouched = append(vouched, s)
+		if h := v.voucher(s); h != nil {
+			v.closer.add(h, s)
 		}
 	}
 	v.closer.search = v.closer.evidence.Graph().Search()
 	v.blockUnclosed()
-	return vouched
+}
+
+// Ending returns a verdict that keeps no summary in memory, and answers only Span, End and what closes a cut. It spoils v.
+func (v *Verdict) Ending() *Verdict {
+	e := &Verdict{
+		Began: v.Began, horizon: v.horizon, hosts: v.hosts, selection: v.selection, places: v.places, closer: v.closer, openCuts: v.openCuts,
+		evidence: Evidence{Sealed: v.evidence.Sealed},
+	}
+	for _, h := range v.hosts {
+		if n := len(h.summaries); n > 0 {
+			h.summaries = []*format.Summary{h.summaries[n-1].OnlyClocks()}
+		}
+	}
+	for _, s := range v.segments {
+		e.segments = append(e.segments, &segment{log: &log{Process: s.log.Process, host: s.log.host}, checkpoint: s.checkpoint})
+	}
+	for _, o := range v.obstacles {
+		e.obstacles = append(e.obstacles, *o.detached())
+	}
+	return e
 }
 
 // End returns the cut of a window that ends at an instant, and holds some segments. Those of a selection may be on other

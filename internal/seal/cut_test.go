@@ -1,6 +1,7 @@
 package seal_test
 
 import (
+	"fmt"
 	"testing"
 
 	"reprise.dev/reprise/internal/clockbounds"
@@ -63,4 +64,39 @@ func TestARemovedHostThatReturnsReopensNoCut(t *testing.T) {
 	f.Roster = f.Roster.Merge(roster.Roster{Members: []roster.Member{{Host: "b", Since: 14 * second}}}).Fence("a", 14*second)
 	run("b", idle(born(8, "b", 400, 410)), 15, 30)
 	f.want(t, 6*second, 8*second, seal.Sealed)
+}
+
+// The first host falls mute at once, and the others join one by one, so each instant has other clocks to await than the last.
+func TestClosingCutsSearchesLittleMoreForEachHostThatJoins(t *testing.T) {
+	const hosts, recorders, seconds = 100, 3, 30
+	var names []string
+	for i := range hosts {
+		names = append(names, fmt.Sprint("h", i))
+	}
+	f := newFleet(names...)
+	f.Roster.Through = 100 * second
+	for i, host := range names {
+		report := born(format.ProcessID(7+i), host, 400, 410)
+		for now := int64(second); now <= seconds*second; now += second {
+			s := f.say(host, max(1, now-second), now+int64(i), report)
+			if report = idle(report); i > 0 && now < int64(3+i/5)*second {
+				continue
+			}
+			s.Clocks = clockbounds.Report{Kernel: 1, Drained: now}
+			s.Clocks.Events.Add(now-1, now-1)
+			s.Since += int64(i) * min(now/second-1, 1)
+			for r := clockbounds.ID(0); r < recorders && (i > 0 || now == second); r++ {
+				s.Clocks.Exchanges = append(s.Clocks.Exchanges, clockbounds.Exchange{
+					Asker: clockbounds.Name(host, 1), Peer: 5 + r, Asked: now - second/2, Read: now - second/2 + 50, Answered: now - second/2 + 100, At: now,
+				})
+			}
+		}
+	}
+	verdict := f.judge(0)
+	if s := verdict.Span(10*second, 25*second); s.State != seal.Open || len(s.Waits) != 1 || s.Waits[0].Host != "h0" {
+		t.Errorf("got %+v, want it to await the mute host", s)
+	}
+	if walks := verdict.Walks(); walks == 0 || walks > hosts {
+		t.Errorf("it searched the graph %d times", walks)
+	}
 }

@@ -140,10 +140,13 @@ func (h *history) add(s *format.Summary, r *format.Report, to int64, needed map[
 	}
 	for _, run := range r.Runs {
 		share := func(n uint64) uint64 { return n*(done+events(run))/max(total, 1) - n*done/max(total, 1) }
+		if run.From > to { // only its log is needed, to close the cut
+			run.Heard = nil
+		}
 		stored := storedRun{Run: run, heard: make([]Heard, len(run.Heard)), chunk: s.LogOf(r.ID), tagBytes: share(r.TagBytes), taggedWrites: share(r.TaggedWrites)}
 		for i, heard := range run.Heard {
 			stored.heard[i] = Heard{Sender: heard.Sender, Highest: heard.Highest}
-			if heard.LastNeeded != 0 && run.From <= to {
+			if heard.LastNeeded != 0 {
 				reader, writer := participant{r.ID, run.Epoch}, participant{heard.Sender, run.Epoch}
 				needed[reader] = max(needed[reader], run.Last)
 				needed[writer] = max(needed[writer], heard.LastNeeded)

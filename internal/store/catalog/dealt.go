@@ -30,11 +30,19 @@ const (
 
 // summariesIn returns about how many summaries the fleet's hosts write in some µs.
 func (c *Catalog) summariesIn(v *view, length int64) int64 {
-	var hosts int64
+	return int64(v.hostCount()) * (length / c.settings.CutEvery.Microseconds())
+}
+
+func (v *view) hostCount() (hosts int) {
 	for _, m := range v.manifests {
-		hosts += int64(len(seal.Sight(v.manifests, m.Cluster).Hosts()))
+		hosts += len(seal.Sight(v.manifests, m.Cluster).Hosts())
 	}
-	return hosts * (length / c.settings.CutEvery.Microseconds())
+	return hosts
+}
+
+// sampleLength returns how much time's summaries to hold at once, in µs, if each is soon let go.
+func (c *Catalog) sampleLength(v *view) int64 {
+	return slack.Microseconds() * max(1, 2*fewSummaries/max(c.summariesIn(v, slack.Microseconds()), 1))
 }
 
 // isCostly reports whether judging some time here would read more than a few summaries.

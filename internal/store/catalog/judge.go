@@ -49,7 +49,7 @@ func (c *Catalog) evaluateStates(ctx context.Context, v *view, from, to int64) (
 
 func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int64) (*seal.Verdict, error) {
 	defer func() { c.lookAhead = nil }()
-	c.lookAhead = &lookAhead{near: to + nearAhead.Microseconds(), hosts: map[hostid.ID]int64{}}
+	c.lookAhead = &lookAhead{near: to + nearAhead.Microseconds(), hosts: map[hostid.ID]int64{}, few: max(fewHosts, v.hostCount()/fewOfAll)}
 	var lasts []*format.Summary
 	for ahead, furthest := slack.Microseconds(), 3*(c.usualRunUp(v)+slack.Microseconds()); ; {
 		if c.frugal && back > furthest && c.summariesIn(v, min(back, from-v.began)) > mostOnRecorder {
@@ -77,7 +77,7 @@ func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int6
 			verdict = verdict.Only(v.only)
 			v.matched = v.matched || len(verdict.Selected()) > 0
 		}
-		if err := c.probe(ctx, v, verdict, to+slack.Microseconds(), func() []hostid.ID { return verdict.Unclosed(from, to) }); err != nil {
+		if err := c.closeCuts(ctx, v, verdict, from, to); err != nil {
 			return nil, err
 		}
 		if verdict.Span(from, to).State != seal.Sealed && v.fillGaps(verdict, evidence.Horizon, to) {
@@ -92,12 +92,25 @@ func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int6
 			return verdict, nil
 		}
 		if earlier {
-			back *= 3
+			back = furtherBack(evidence, from, back)
 		}
 		if later {
 			ahead *= 3
 		}
 	}
+}
+
+// furtherBack returns how long before an instant to read next, once some evidence began too late. A host that fell behind
+// dates its backlog by its last promise, so reading back to that is usually enough.
+func furtherBack(e seal.Evidence, from, back int64) int64 {
+	oldest := e.Horizon
+	for _, s := range e.Summaries {
+		oldest = min(oldest, s.Since)
+	}
+	if oldest < e.Horizon-slack.Microseconds() {
+		return min(3*back, from-oldest+slack.Microseconds())
+	}
+	return 3 * back
 }
 
 // evidence reads the summaries from a horizon through an end, for a verdict on the time from through to.

@@ -18,14 +18,18 @@ import (
 // Invariant: a reader goes on for as long as some host's later summaries could change the verdict, so both find the same.
 // It keeps only what could, so that its memory does not grow with the fleet times the distance.
 
-// fewHosts is how many hosts' later summaries are asked for by name. For more, the whole fleet's are listed.
-const fewHosts = 32
+// Hosts' later summaries are asked for by name if they are fewHosts, or one in fewOfAll. For more, the whole fleet's are listed.
+const (
+	fewHosts = 32
+	fewOfAll = 4
+)
 
 // A lookAhead says which of the summaries after the judged time are read.
 type lookAhead struct {
 	near    int64               // all that begin by this time
 	hosts   map[hostid.ID]int64 // all of these hosts', each through its time
 	uploads int64               // and any with Uploads through this time, for those alone
+	few     int                 // how many hosts are asked for by name, at most
 }
 
 // isWhole reports whether all of a summary is evidence. l may be nil.
@@ -39,7 +43,7 @@ func (l *lookAhead) keeps(s *format.Summary) bool {
 
 // fleetThrough returns how far every host's summaries must be listed, of those up to an end.
 func (l *lookAhead) fleetThrough(end int64) int64 {
-	if l == nil || len(l.hosts) > fewHosts {
+	if l == nil || len(l.hosts) > l.few {
 		return end
 	}
 	return min(end, max(l.near, l.uploads))

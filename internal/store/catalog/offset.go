@@ -45,7 +45,7 @@ func (c *Catalog) recordedOffsets(ctx context.Context, at int64) (offsets []time
 		if len(names) > 0 {
 			break
 		}
-		_ = c.listAside(ctx, v, span.From, span.To, func(summaries []*format.Summary) {
+		_ = c.listAside(ctx, v, nil, span, func(summaries []*format.Summary) {
 			for _, s := range summaries {
 				i := slices.IndexFunc(s.Reports, func(r format.Report) bool { return len(r.Runs) > 0 })
 				if i < 0 || hosts[s.HostID()] || len(hosts) == mostHosts {

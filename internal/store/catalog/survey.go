@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -78,20 +78,29 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 		s.notePromises(verdict.Summaries(), from, end)
 
 		summaries, before := append(verdict.Summaries(), verdict.OriginSummaries(s.closure)...), added
-		added = make(map[*format.Summary]bool, len(summaries))
-		for _, summary := range summaries {
-			added[summary] = true
+		if added = nil; !done {
+			added = make(map[*format.Summary]bool, len(summaries))
+			for _, summary := range summaries {
+				added[summary] = true
+			}
 		}
 		summaries = slices.DeleteFunc(summaries, func(summary *format.Summary) bool { return before[summary] })
-		var adding sync.WaitGroup
-		adding.Go(func() { s.peers = verdict.PeerTable(from, end).Add(s.peers) })
-		s.add(summaries, c.elsewhere)
+		s.peers = verdict.PeerTable(from, end).Add(s.peers)
 		s.digest.AddUploads(verdict.LateUploads())
-		s.noteChunks(verdict.LateUploads(), c.elsewhere)
-		adding.Wait()
-		if done {
-			return s, c.closeEnd(ctx, v, s, verdict)
+		s.noteChunks(slices.Concat(summaries, verdict.LateUploads()), c.elsewhere)
+		if !done {
+			s.digest.Add(summaries)
+			continue
 		}
+		// The digest takes the place of the last page's summaries in memory, some hosts at a time.
+		if verdict = verdict.Ending(); len(c.parsed) > summariesPerPage {
+			c.parsed, c.elsewhere, c.listed = map[client.ID]*format.Summary{}, nil, seal.Stretch{}
+		}
+		for some := range slices.Chunk(summaries, fewSummaries) {
+			s.digest.Add(some)
+			clear(some)
+		}
+		return s, c.closeEnd(ctx, v, s, verdict)
 	}
 	return s, nil
 }
@@ -110,14 +119,7 @@ func (s *survey) notePromises(summaries []*format.Summary, from, to int64) {
 	}
 }
 
-// add takes in some summaries. Elsewhere is as in a Catalog.
-func (s *survey) add(summaries []*format.Summary, elsewhere map[*format.Summary]string) {
-	var adding sync.WaitGroup
-	defer adding.Wait()
-	adding.Go(func() { s.digest.Add(summaries) })
-	s.noteChunks(summaries, elsewhere)
-}
-
+// noteChunks takes in the chunks that some summaries name. Elsewhere is as in a Catalog.
 func (s *survey) noteChunks(summaries []*format.Summary, elsewhere map[*format.Summary]string) {
 	for _, summary := range summaries {
 		group := cmp.Or(elsewhere[summary], summary.Cluster)
