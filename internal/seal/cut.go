@@ -216,7 +216,7 @@ func (v *Verdict) CloseWith(later []*format.Summary) {
 	v.blockUnclosed()
 }
 
-// Ending returns a verdict that keeps no summary in memory, and answers only Span, End and what closes a cut. It spoils v.
+// Ending returns a verdict that keeps no summary in memory, and answers only Blocks, End and what closes a cut. It spoils v.
 func (v *Verdict) Ending() *Verdict {
 	e := &Verdict{
 		Began: v.Began, horizon: v.horizon, hosts: v.hosts, selection: v.selection, places: v.places, closer: v.closer, openCuts: v.openCuts,

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/pairing"
 	"reprise.dev/reprise/internal/parallel"
 )
 
@@ -33,6 +34,7 @@ type participant struct {
 type history struct {
 	format.Process
 	runs    []storedRun // in order of First
+	late    []lateRun   // those long after the span, but for the first of them once the runs are in order
 	images  map[uint64]format.Image
 	callers []format.ProcessID
 	latest  format.Report // the Next, Exited and Gap of the one that knows of the most events
@@ -51,6 +53,25 @@ type storedRun struct {
 	inputs     inputs
 	// A report counts tags for all of its runs together, so each run gets a share, by its events.
 	tagBytes, taggedWrites uint64
+}
+
+// A lateRun is what closing a cut needs of a run. A cut in a silence needs minutes of them.
+type lateRun struct {
+	first, last, segment uint64
+	from                 int64
+	hole                 *format.Hole
+	chunk                format.Hash
+}
+
+// lateAfter is how long after a span's end its runs are late, in µs. No window's segment has any such.
+const lateAfter = 2 * pairing.MaxSkew
+
+func (r lateRun) stored() storedRun {
+	return storedRun{Run: format.Run{First: r.first, Last: r.last, Segment: r.segment, From: r.from, To: r.from, Hole: r.hole}, chunk: r.chunk}
+}
+
+func compareRuns(a, b storedRun) int {
+	return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Last, a.Last), slices.Compare(a.chunk[:], b.chunk[:]))
 }
 
 // NewDigest returns an empty digest for the window from one time through another.
@@ -86,7 +107,9 @@ func (d *Digest) Add(summaries []*format.Summary) {
 	needed := make([]map[participant]uint64, len(histories))
 	parallel.For(len(histories), func(i int) {
 		h := histories[i]
-		needed[i], h.runs = map[participant]uint64{}, slices.Grow(h.runs, len(reports[h])*17/16) // most have one run
+		if needed[i] = map[participant]uint64{}; reports[h][0].summary.Since <= d.to {
+			h.runs = slices.Grow(h.runs, len(reports[h])*17/16) // most have one run
+		}
 		for _, r := range reports[h] {
 			h.add(r.summary, r.Report, d.to, needed[i])
 		}
@@ -140,13 +163,15 @@ func (h *history) add(s *format.Summary, r *format.Report, to int64, needed map[
 	}
 	for _, run := range r.Runs {
 		share := func(n uint64) uint64 { return n*(done+events(run))/max(total, 1) - n*done/max(total, 1) }
-		if run.From > to { // only its log is needed, to close the cut
-			run.Heard = nil
+		if run.From > to+lateAfter {
+			h.late, h.callers = append(h.late, lateRun{run.First, run.Last, run.Segment, run.From, run.Hole, s.LogOf(r.ID)}), addCallers(h.callers, run.Callers)
+			done += events(run)
+			continue
 		}
 		stored := storedRun{Run: run, heard: make([]Heard, len(run.Heard)), chunk: s.LogOf(r.ID), tagBytes: share(r.TagBytes), taggedWrites: share(r.TaggedWrites)}
 		for i, heard := range run.Heard {
 			stored.heard[i] = Heard{Sender: heard.Sender, Highest: heard.Highest}
-			if heard.LastNeeded != 0 {
+			if heard.LastNeeded != 0 && run.From <= to {
 				reader, writer := participant{r.ID, run.Epoch}, participant{heard.Sender, run.Epoch}
 				needed[reader] = max(needed[reader], run.Last)
 				needed[writer] = max(needed[writer], heard.LastNeeded)
@@ -182,9 +207,11 @@ func (d *Digest) histories() []*history {
 				h.runs[i].inputs = inputs{frame: frame, uploaded: true}
 			}
 		}
-		slices.SortFunc(h.runs, func(a, b storedRun) int {
-			return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Last, a.Last), slices.Compare(a.chunk[:], b.chunk[:]))
-		})
+		if len(h.late) > 0 { // the first may tell what became of the events before it
+			slices.SortFunc(h.late, func(a, b lateRun) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last)) })
+			h.runs, h.late = append(h.runs, h.late[0].stored()), h.late[1:]
+		}
+		slices.SortFunc(h.runs, compareRuns)
 	})
 	return all
 }

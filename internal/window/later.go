@@ -11,6 +11,13 @@ import "slices"
 // those that do not continue the process's last segment, as segments that only order reads, or nil.
 func (p *planner) lookAhead(through int64) *Process {
 	runs := p.following
+	if len(p.late) > 0 && through > p.span.To+lateAfter {
+		runs = slices.Grow(slices.Clone(runs), len(p.late))
+		for _, run := range p.late {
+			runs = append(runs, run.stored())
+		}
+		slices.SortFunc(runs, compareRuns)
+	}
 	for ; len(runs) > 0 && runs[0].From <= through; runs = runs[1:] {
 		if p.open == nil || runs[0].First != p.next || runs[0].Hole != nil {
 			break

@@ -49,6 +49,7 @@ type Catalog struct {
 
 	frugal      bool  // what it judges is only to save others time, and so is not worth much of its recorder's memory
 	few         int64 // replaces fewSummaries, if it is set
+	mostToClose int64 // likewise
 	lookedAhead *view // see LookAhead
 
 	acceptsUnlisted bool                 // the pull in progress may lack a cluster that was taken out of the config

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 // request's own wait is. They are usually a second or two away.
 const endTimeout = 6 * time.Second
 
+// mostToClose is how many summaries a frugal catalog reads to close a cut. With more it makes no plan, but only an overview.
+const mostToClose = 60_000
+
 // closeEnd finds the cut at a survey's end, adds the summaries of the logs that close it, and plans the window.
 // last is the verdict on its last page. Probes only prove that the cut is closed, so this reads all the summaries up to it.
 func (c *Catalog) closeEnd(ctx context.Context, v *view, s *survey, last *seal.Verdict) error {
@@ -22,8 +26,10 @@ func (c *Catalog) closeEnd(ctx context.Context, v *view, s *survey, last *seal.V
 		s.end = last.End(s.To, held)
 		return s.end.Awaited
 	})
+	v.probes = nil
+	s.onlyOverview = c.frugal && s.end.Through != clockbounds.Never && c.summariesIn(v, s.end.Through-read) > cmp.Or(c.mostToClose, mostToClose)
 	// A summary may hold events from a little before its promise began, and the exchange that ends a silence follows it.
-	for err == nil && s.end.Through != clockbounds.Never && s.end.Through+slack.Microseconds()/2 > read {
+	for err == nil && !s.onlyOverview && s.end.Through != clockbounds.Never && s.end.Through+slack.Microseconds()/2 > read {
 		var clocks []*format.Summary
 		for end := min(read+pullPage.Microseconds(), s.end.Through+slack.Microseconds()); err == nil && read < end; {
 			next := seal.Stretch{From: read + 1, To: min(read+c.sampleLength(v), end)}
@@ -41,8 +47,9 @@ func (c *Catalog) closeEnd(ctx context.Context, v *view, s *survey, last *seal.V
 	if err != nil {
 		return err
 	}
+	later := last.Blocks(s.To+1, clockbounds.Never) // so that the verdict's graph is freed before planning makes its own
 	s.planned = s.plan(s.closure)
 	end := s.planned.End()
-	s.endOpen = len(s.planned.Clocks.Unclosed) > 0 || end.Assumed && last.Span(s.To+1, end.Through).State == seal.Open
+	s.endOpen = len(s.planned.Clocks.Unclosed) > 0 || end.Assumed && later.Span(s.To+1, end.Through).State == seal.Open
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/window"
 )
 
 // An epoch of a large fleet takes some seconds of several cores to plan, and the removal of a host can outdate many at once. So all
@@ -158,6 +159,9 @@ func (p *Planner) plan(ctx context.Context, c *Catalog, v *view, own *client.Clu
 	awaitsCluster := slices.ContainsFunc(s.Waits, func(w seal.Wait) bool { return w.For == seal.AwaitedManifest })
 	if awaitsCluster || slices.ContainsFunc(h.Silent, v.isRunning) || !v.stands(h) { // a stored seal may say more than the summaries do now
 		return nil
+	}
+	if s.onlyOverview {
+		return c.storePlan(ctx, own, h, s.overview(), new(window.Manifest))
 	}
 	return c.storePlan(ctx, own, h, s.overview(), s.planned)
 }

@@ -3,10 +3,12 @@ package catalog
 import (
 	"flag"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
@@ -71,4 +73,36 @@ func TestProbesPassOverTheTimeInWhichHostsAreMute(t *testing.T) {
 			t.Errorf("the probes read %d summaries, and found %+v", read, s)
 		}
 	})
+}
+
+// Every epoch gets a head, and one that ends in too long a silence gets no plan.
+func TestTimeInTroubleIsOpenedFromHeads(t *testing.T) {
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			recordertest.InVirtualTime(t, func(t *testing.T) {
+				c := &crowd{hosts: 12, groups: 1, seconds: 280, lostAt: 100, uploadedAfter: 8, trouble: troubleFrom(seed, 12, 30, 180)}
+				c.spells[1] = spell{from: 50, until: 220, fenced: seed == 0}
+				c.store(t)
+				fleet, planner := c.recorders.Dial(config.RoleRecorder), &Planner{Name: "us-r1", Log: slog.Default()}
+				recorder := must.Get(open(fleet, c.settings))
+				recorder.frugal, recorder.mostToClose = true, 12*100
+				for must.Get(planner.turn(t.Context(), recorder, fleet.Cluster("us"))) == 0 {
+				}
+				var planned []bool
+				for _, h := range must.Get(c.standingHeads(t.Context(), must.Get(c.look(t.Context())), seal.Stretch{From: c.at(0.5), To: c.at(4)})) {
+					planned = append(planned, len(h.Pieces) > 0)
+				}
+				if !slices.Equal(planned, []bool{false, true, true, true}) {
+					t.Errorf("the epochs with heads have plans: %v", planned)
+				}
+				for _, r := range []Request{{Span: between(c.at(0.2), c.at(4)), Partial: true}, {Span: between(c.at(0.6), c.at(1)), Partial: true}} {
+					c.parsed = nil
+					opened, read := verdictOf(c.overviewOf(t.Context(), r)), len(c.parsed)
+					if pulled, _, err := c.plan(t.Context(), r); opened != verdictOf(pulled, err) || read > 0 {
+						t.Errorf("from %d summaries, it opens as\n%s\nand pulls as\n%s", read, opened, verdictOf(pulled, err))
+					}
+				}
+			})
+		})
+	}
 }

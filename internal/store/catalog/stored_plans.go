@@ -46,7 +46,7 @@ type head struct {
 
 	Overview format.Hash   // of its JSON
 	Group    string        // that holds the pieces
-	Pieces   []format.Hash // of window.Manifest.EncodePlan; there are none if no process ran
+	Pieces   []format.Hash // of window.Manifest.EncodePlan; there are none if no process ran, or if the cut is in a long silence
 }
 
 // isPlain reports whether a view gives no reason to judge some time afresh: every group answered, and none has deleted any of it.

@@ -37,9 +37,10 @@ type survey struct {
 	promised map[string]seal.Stretches // by host: the time of the span that its summaries speak for
 
 	// These are set once every page is accepted.
-	end     clockbounds.Cut
-	planned *window.Manifest
-	endOpen bool // logs that the seal does not await may still come: an unselected host's, or those that only an older agent's word says are needed
+	end          clockbounds.Cut
+	planned      *window.Manifest
+	onlyOverview bool // the plan lacks the logs that close its cut, and must serve for nothing else
+	endOpen      bool // logs that the seal does not await may still come: an unselected host's, or those that only an older agent's word says are needed
 }
 
 // survey judges the time from through to. An instant's state does not depend on the span that it is judged in,
