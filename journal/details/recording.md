@@ -98,6 +98,11 @@ This level stores each payload, so it fills the ring sooner. A full ring is a ho
   A service with an epoll loop of its own may take several writes in one read, which is treated alike.
 - If the kernel cuts short a tagged write that had room, as it may when short of memory, a hole begins with that write.
 
+## The tests of a replay's own checks
+
+`TestAChangedFileIsCaught`, `TestAChangedReadIsCaught`, `TestChangedMemoryIsCaughtAtTheSend` and `TestDifferenceOnlyInMemoryIsCaught` show that a difference is reported, and `TestReplayTouchesNothing` that the sandbox holds.
+`TestWithNoAgentProgramsWork` and `TestWithNoAgentAllCoresAreUsed` show that a binary with no host folder is stock Go.
+
 ## What "state" covers
 
 The state of a process is every byte of Go's memory, as it is when the process enters the port:
