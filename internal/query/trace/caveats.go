@@ -12,6 +12,10 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
+// A trace must not pass for whole when it is not. This file says, for each span, where the tree stops short and why, and names
+// the calls that may be the request's and are not drawn. Where more of the window might answer that, it also asks for those
+// segments.
+
 const withoutNotes = "its build does not say which goroutine did what; build it with this release of Reprise"
 
 // doubts puts in words why some calls may be a request's.

@@ -14,6 +14,10 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
+// Which processes a request reached is known only by tracing it, and a lazy window may lack them. So this file traces with
+// what the window has, fetches the segments that the trace says it needs, and traces again, until no more can be fetched. The
+// lazy window itself never changes: each round makes an extension of it.
+
 // A Fetcher traces requests in a window that may be lazy, and fetches the segments that they reach.
 type Fetcher struct {
 	// Extend returns the extension of a lazy window that has a name and some segments. If it is nil, nothing is fetched.

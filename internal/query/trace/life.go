@@ -12,6 +12,10 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
+// This file relates the spans of one process to each other, once group.go has made them. Package work says which request each
+// call is likely to be for, and that request's span becomes the call's parent. That is only a likelihood; evidence.go decides
+// which of these are proved.
+
 const timer inspect.Kind = "timer"
 
 // A life is the spans of some consecutive segments of one process.

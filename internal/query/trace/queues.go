@@ -9,7 +9,9 @@ import (
 	"reprise.dev/reprise/internal/query/protocols"
 )
 
-// A record passes through a queue that is not recorded, so only its contents can link its consumer to its producer.
+// A record passes through a queue that is not recorded, so only its contents can link its consumer to its producer. This file
+// gathers the spans that put or take equal records, in order of time, and links a consumer only if it can have had just one
+// producer. The others stay unlinked.
 
 // equals are the spans that put or take records with the same contents.
 type equals struct {

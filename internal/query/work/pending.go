@@ -6,6 +6,9 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
+// This file lists the work that is still under way where the notes end: in a goroutine, a channel or a timer. A trace names
+// that as missing, so that a request whose work outlasts the window does not seem to have finished.
+
 // A Pending is some work that is not seen to end.
 type Pending struct {
 	State State

@@ -6,6 +6,9 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
+// This file is the first pass over the notes. It gathers what only hindsight shows, such as which goroutines end and which
+// channels hold pooled things, so that the second pass can judge each value as it is taken.
+
 // A position is the number of a note, from 1.
 type position int
 

@@ -10,6 +10,12 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
+// This file lists what the model could not know. A guess is an answer that the world might not have given, and is decisive: no
+// verdict that it may have reached is believed. An approximation is a detail of timing that was taken from the recording, and
+// controls test whether it matters.
+//
+// Every assumption passes through list, so that none is left out of the derived window.
+
 // A Doubt is a guess or an unanswered question, as it is being counted.
 type Doubt struct {
 	window.Doubt
