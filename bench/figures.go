@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,6 +25,8 @@ type figure struct {
 // figures are kept in the order that they were first added.
 type figures struct {
 	all []*figure
+	// logged, if not "", has each value logged after that text, as it is added.
+	logged string
 }
 
 // add notes one run's value, and returns the figure so that a target can be set.
@@ -32,10 +35,23 @@ func (fs *figures) add(name string, value float64) *figure {
 	if i < 0 {
 		i, fs.all = len(fs.all), append(fs.all, &figure{Name: name})
 	}
+	if fs.logged != "" {
+		log.Printf("%s%s: %s", fs.logged, name, number(value))
+	}
 	f := fs.all[i]
 	f.Runs = append(f.Runs, value)
 	f.Median = median(f.Runs)
 	return f
+}
+
+// merge adds the runs of some other figures.
+func (fs *figures) merge(others *figures) {
+	for _, f := range others.all {
+		for _, value := range f.Runs {
+			ours := fs.add(f.Name, value)
+			ours.AtMost, ours.AtLeast = f.AtMost, f.AtLeast
+		}
+	}
 }
 
 // include puts each of another version's figures after ours of that name, marked with the version.

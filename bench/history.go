@@ -66,7 +66,7 @@ func (b *historyBench) run(ctx context.Context) error {
 		return err
 	}
 	var ordinary, wide [][]*liveLine
-	sampled := b.sampled(truth)
+	sampled := sampledIn(b.Run, truth)
 	for _, i := range rand.New(rand.NewPCG(b.seed, 0)).Perm(len(sampled)) {
 		if lines := truth.byShipment[sampled[i]]; isWide(lines) {
 			wide = append(wide, lines)

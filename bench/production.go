@@ -110,7 +110,7 @@ func (b *productionBench) measureCalm(ctx context.Context) (phase, error) {
 // recordStorm sends load under faults, and fills in the recording.
 func (b *productionBench) recordStorm(ctx context.Context) error {
 	f := b.fleet
-	b.recording = recording{Engineer: f.Engineer, Logs: filepath.Join(f.Dir, "logs"), Epoch: f.CheckpointEvery, Team: f.Team.Members, Workers: f.Workers}
+	b.recording = recording{Engineer: f.Engineer, Logs: filepath.Join(f.Dir, "logs"), Epoch: f.CheckpointEvery, Team: f.Team.Members, Me: b.me, Workers: f.Workers}
 	if b.hold != "" { // so that an engineer can ask while the load lasts
 		b.Run = span{time.Now(), time.Now().Add(b.storm.Length)}
 		if err := errors.Join(b.listServices(ctx), writeJSON(b.hold, b.recording)); err != nil {

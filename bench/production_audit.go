@@ -26,6 +26,7 @@ type recording struct {
 	Engineer profile.Engineer
 	Logs     string // this computer's folder of them
 	Team     []netip.AddrPort
+	Me       int // this computer's place in it
 	Workers  int // in each cluster
 	Epoch    time.Duration
 	Run      span
@@ -53,6 +54,8 @@ type audit struct {
 	cores              string
 	limit              time.Duration
 	progress           bool
+	choice             storyChoice
+	subject            string // begins each line of the log, if several stories are asked about
 
 	// Wrong answers and failed commands fail the benchmark, once it has its figures.
 	wrong, failed []error
@@ -62,6 +65,7 @@ func (a *audit) declare(flags *flag.FlagSet) {
 	flags.DurationVar(&a.window, "window", 20*time.Minute, "pull and replay the time under faults in windows of this length")
 	flags.Uint64Var(&a.seed, "seed", 1, "chooses the shipments, the bursts, the faults' victims and the -histories")
 	flags.IntVar(&a.stories, "stories", 3, "how many double bookings to ask about")
+	a.choice.declare(flags)
 	flags.IntVar(&a.histories, "histories", 0, "how many requests, drawn at random, to ask only the history of")
 	flags.IntVar(&a.wide, "wide", 0, "how many wide requests to ask the history of, in a fleet with -shapes")
 	flags.DurationVar(&a.offBy, "off-by", 0, "how much too early the engineer guesses the time of each (default: a quarter of an epoch)")
@@ -180,6 +184,8 @@ func (a *audit) fail(err error) {
 	a.failed = append(a.failed, err)
 }
 
+var errStopped = errors.New("it was stopped")
+
 // ask runs a command as the engineer. It decodes the JSON into answer, unless that is nil.
 func (a *audit) ask(ctx context.Context, answer any, args ...string) (harness.Result, error) {
 	return a.askWatching(ctx, nil, answer, args...)
@@ -190,7 +196,7 @@ func (a *audit) askWatching(ctx context.Context, stderr io.Writer, answer any, a
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(a.limit, time.Hour))
 	defer cancel()
 	if stderr == nil && a.progress {
-		stderr = logWriter(args[0])
+		stderr = logWriter(a.subject + args[0])
 	}
 	cmd := a.Engineer.Reprise(ctx, append(args, "--json")...)
 	if a.cores != "" {
@@ -199,7 +205,10 @@ func (a *audit) askWatching(ctx context.Context, stderr io.Writer, answer any, a
 	}
 	cmd.Stderr = stderr
 	res, err := harness.Execute(cmd)
-	log.Printf("reprise %s took %.1f s and %.1f s of CPU, and exited %d", args[0], res.Wall.Seconds(), res.CPU.Seconds(), res.Code)
+	if ctx.Err() == context.DeadlineExceeded {
+		err = fmt.Errorf("%w after %v: %w", errStopped, a.limit, err)
+	}
+	log.Printf("%sreprise %s took %.1f s and %.1f s of CPU, and exited %d", a.subject, args[0], res.Wall.Seconds(), res.CPU.Seconds(), res.Code)
 	if err == nil && answer != nil {
 		err = json.Unmarshal(res.Stdout, answer)
 	}

@@ -90,9 +90,9 @@ func (a *audit) addProcessSeconds(lacking gaps) {
 	}
 }
 
-// sampled lists the run's shipments that were logged at every hop, in order.
-func (a *audit) sampled(truth *liveLogs) (ids []string) {
-	inside := a.Run.widened(-blur)
+// sampledIn lists the run's shipments that were logged at every hop, in order.
+func sampledIn(within span, truth *liveLogs) (ids []string) {
+	inside := within.widened(-blur)
 	for id, lines := range truth.byShipment {
 		if strings.HasSuffix(id, "0") && inside.holds(lines[0].at) && inside.holds(lines[len(lines)-1].at) {
 			ids = append(ids, id)
@@ -104,7 +104,7 @@ func (a *audit) sampled(truth *liveLogs) (ids []string) {
 
 // addHistories adds the share of the sampled shipments of which every line, at every hop, was replayed.
 func (a *audit) addHistories(truth *liveLogs) {
-	sampled, whole := a.sampled(truth), 0.0
+	sampled, whole := sampledIn(a.Run, truth), 0.0
 	for _, id := range sampled {
 		if !slices.ContainsFunc(truth.byShipment[id], func(l *liveLine) bool { return !l.replayed }) {
 			whole++

@@ -58,7 +58,9 @@ func (a *audit) fetchLogs(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(16)
 	for _, nodes := range a.servicesByName() {
-		group.Go(func() error { return profile.FetchLog(ctx, a.Team[nodes[0].Member], a.logOf(nodes[0])) })
+		if member := nodes[0].Member; member != a.Me {
+			group.Go(func() error { return profile.FetchLog(ctx, a.Team[member], a.logOf(nodes[0])) })
+		}
 	}
 	return group.Wait()
 }
@@ -103,7 +105,7 @@ func (a *audit) readLogs(within span) (*liveLogs, error) {
 func readLog(path string, nodes []*instance, within span) (lines []*liveLine, err error) {
 	output, err := os.ReadFile(path)
 	number := 0
-	for text := range bytes.Lines(output) {
+	for text := range bytes.Lines(output[:bytes.LastIndexByte(output, '\n')+1]) { // the process may be writing the last
 		stamp, _, _ := bytes.Cut(bytes.TrimPrefix(text, []byte("time=")), []byte(" "))
 		var at time.Time
 		if err := at.UnmarshalText(stamp); err != nil {

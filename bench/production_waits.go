@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"log"
 	"math/rand/v2"
 	"os/exec"
@@ -14,7 +13,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"reprise.dev/reprise/examples/production/profile"
 	"reprise.dev/reprise/test/harness"
@@ -27,39 +29,6 @@ const (
 	// longestDelay is short of the gateway's timeout, after which a retry would overtake the delayed order.
 	longestDelay = 3 * time.Second
 )
-
-// An incident is a double booking, as the services logged it.
-type incident struct {
-	shipment string
-	lines    []*liveLine
-	alarm    *liveLine
-	inexact  time.Duration // of its processes, about that time
-}
-
-// incidents lists a run's double bookings, those that are best recorded first. So each release is timed at its best.
-func incidents(run span, truth *liveLogs, lacking gaps, seed uint64) (all []incident) {
-	for id, lines := range truth.byShipment {
-		alarm := slices.IndexFunc(lines, func(l *liveLine) bool { return strings.Contains(l.text, symptom) })
-		if alarm < 0 || !run.widened(-stragglers).holds(lines[alarm].at) {
-			continue
-		}
-		in := incident{shipment: id, lines: lines, alarm: lines[alarm]}
-		about := span{lines[0].at, in.alarm.at}.widened(stragglers)
-		for _, l := range lines {
-			in.inexact = max(in.inexact, lacking.of(l.node, missingLevel, messagesLevel).lengthWithin(about))
-		}
-		all = append(all, in)
-	}
-	// A sampled shipment has more lines, so more of its history can be checked. Ids rise with time, so they must not break ties.
-	draw := func(id string) uint32 { return crc32.ChecksumIEEE(fmt.Append(nil, id, seed)) }
-	slices.SortFunc(all, func(a, b incident) int {
-		return cmp.Or(cmp.Compare(a.inexact, b.inexact), cmp.Compare(a.length().Truncate(time.Second), b.length().Truncate(time.Second)),
-			len(b.lines)-len(a.lines), cmp.Compare(draw(a.shipment), draw(b.shipment)))
-	})
-	return all
-}
-
-func (in incident) length() time.Duration { return in.alarm.at.Sub(in.lines[0].at) }
 
 // A historyEvent is an event as "reprise history" lists it.
 type historyEvent struct {
@@ -78,13 +47,16 @@ type history struct {
 
 // choose returns the live lines of the requests and the double bookings to ask about.
 func (a *audit) choose(lacking gaps) (requests [][]*liveLine, doubleBookings []incident, err error) {
-	truth, err := a.readLogs(span{To: time.Now()})
+	within := a.choice.within(a.Run)
+	truth, err := a.readLogs(within.widened(time.Minute))
 	if err != nil {
 		return nil, nil, err
 	}
-	sampled, all := a.sampled(truth), incidents(a.Run, truth, lacking, a.seed)
+	sampled, all := sampledIn(within, truth), incidents(within, truth, lacking, a.seed)
+	doubleBookings = a.choice.of(all, within, a.stories)
+	log.Printf("that time has %d double bookings, of which %d are to be asked about", len(all), len(doubleBookings))
 	wide := slices.DeleteFunc(slices.Clone(sampled), func(id string) bool { return !isWide(truth.byShipment[id]) })
-	if len(sampled) < a.histories || len(all) < a.stories {
+	if len(sampled) < a.histories || len(doubleBookings) == 0 && a.stories > 0 {
 		return nil, nil, fmt.Errorf("there were only %d sampled requests and %d double bookings; record for longer", len(sampled), len(all))
 	}
 	for _, i := range rand.New(rand.NewPCG(a.seed, 0)).Perm(len(sampled))[:a.histories] {
@@ -96,7 +68,7 @@ func (a *audit) choose(lacking gaps) (requests [][]*liveLine, doubleBookings []i
 	for _, id := range wide[:a.wide] {
 		requests = append(requests, truth.byShipment[id])
 	}
-	return requests, all[:a.stories], nil
+	return requests, doubleBookings, nil
 }
 
 func isWide(request []*liveLine) bool {
@@ -123,31 +95,52 @@ func (a *audit) timeWaits(ctx context.Context, lacking gaps) error {
 		}
 		a.rig.remove(window)
 	}
-	count := map[string]float64{}
+	return a.timeStories(ctx, doubleBookings)
+}
+
+// timeStories gives each story an audit of its own, which logs its figures as it gets them.
+func (a *audit) timeStories(ctx context.Context, doubleBookings []incident) error {
+	var mu sync.Mutex
+	var asking errgroup.Group
+	asking.SetLimit(max(1, a.choice.atOnce))
+	blank, total := *a, map[string]float64{}
+	blank.wrong, blank.failed = nil, nil
 	for i, in := range doubleBookings {
-		window := filepath.Join(a.rig.dir, fmt.Sprint("story-", i))
-		if err := a.investigate(ctx, in, window, count); ctx.Err() != nil {
+		asking.Go(func() error {
+			story, count, window := blank, map[string]float64{}, filepath.Join(a.rig.dir, fmt.Sprint("story-", i))
+			story.subject = fmt.Sprintf("story %d: ", i)
+			story.figures = &figures{logged: story.subject + "FIGURE "}
+			log.Printf("%s%s, at %.0f s", story.subject, in.shipment, in.alarm.at.Sub(a.Run.From).Seconds())
+			if err := story.investigate(ctx, in, window, count); err != nil && ctx.Err() == nil {
+				story.noAnswer(in.shipment, err)
+			}
+			a.rig.remove(window)
+			a.rig.remove(window + ".rerun")
+			mu.Lock()
+			defer mu.Unlock()
+			a.figures.merge(story.figures)
+			a.wrong, a.failed = append(a.wrong, story.wrong...), append(a.failed, story.failed...)
+			for name, n := range count {
+				total[name] += n
+			}
 			return ctx.Err()
-		} else if err != nil {
-			a.noAnswer(in.shipment, err)
-		}
-		a.rig.remove(window)
-		a.rig.remove(window + ".rerun")
+		})
 	}
+	err := asking.Wait()
 	for _, name := range []string{"histories given", "states given", "scoped reruns that show the cure", "later scoped reruns that show the cure", "reruns that show the cure", "explanations that name the race"} {
-		a.figures.add(fmt.Sprintf("%s, of %d", name, a.stories), count[name])
+		a.figures.add(fmt.Sprintf("%s, of %d", name, len(doubleBookings)), total[name])
 	}
-	return nil
+	return err
 }
 
 // noAnswer takes the error that ended an investigation. A command may refuse time that is not sealed, and must not fail in any other way.
 func (a *audit) noAnswer(subject string, err error) {
-	log.Printf("no answer on %s: %v", subject, err)
+	log.Printf("%sno answer on %s: %.2000v", a.subject, subject, err)
 	_, exited := errors.AsType[*exec.ExitError](err)
 	switch o := outcome(err); {
 	case o == "diverged" || o == "damaged":
 		a.wrongAnswer("%s: %w", subject, err)
-	case exited && o != "unsealed":
+	case exited && o != "unsealed", errors.Is(err, errStopped):
 		a.fail(fmt.Errorf("%s: %w", subject, err))
 	}
 }
@@ -155,7 +148,7 @@ func (a *audit) noAnswer(subject string, err error) {
 // timeHistory times and checks the history of the shipment that some live lines are about.
 func (a *audit) timeHistory(ctx context.Context, figure string, lines []*liveLine, window string) (h history, err error) {
 	shipment, around := shipmentID.FindString(lines[0].text), lines[0].at.Add(-cmp.Or(a.offBy, a.Epoch/4)).Format(time.RFC3339Nano)
-	log.Printf("asking about %s, around %s", shipment, around)
+	log.Printf("%sasking about %s, around %s", a.subject, shipment, around)
 	var res harness.Result
 	memory, err := memoryDuring(ctx, func() (err error) {
 		res, err = a.ask(ctx, &h, "history", shipment, "--around", around, "-o", window)
@@ -165,7 +158,9 @@ func (a *audit) timeHistory(ctx context.Context, figure string, lines []*liveLin
 		return h, err
 	}
 	a.figures.add(figure+", s", res.Wall.Seconds()).AtMost = 10
-	a.figures.add(figure+", memory, MB", memory).AtMost = 2000
+	if a.choice.atOnce <= 1 { // it is the whole machine's
+		a.figures.add(figure+", memory, MB", memory).AtMost = 2000
+	}
 	if err := h.check(lines); err != nil {
 		a.wrongAnswer("the history of %s %w", shipment, err)
 	}
@@ -183,49 +178,65 @@ func (a *audit) investigate(ctx context.Context, in incident, window string, cou
 		return fmt.Errorf("its history does not reach %q", symptom)
 	}
 
-	var state struct{ Value string }
-	res, err := a.ask(ctx, &state, "state", window, h.Events[alarm].ID, "--print", "e.Shipment")
-	if err != nil {
-		return err
+	// No step needs the one before it, so one that fails or is stopped costs only its own figure.
+	step := func(name string, ask func() error) {
+		if !a.choice.asks(name) || ctx.Err() != nil {
+			return
+		}
+		if err := ask(); err != nil && ctx.Err() == nil {
+			a.noAnswer(in.shipment, err)
+		}
 	}
-	count["states given"]++
-	a.figures.add("first state, s", res.Wall.Seconds()).AtMost = 2
-	if state.Value != strconv.Quote(in.shipment) {
-		a.wrongAnswer("at %s the ledger's entry is for %s, and state says %s", h.Events[alarm].ID, in.shipment, state.Value)
-	}
-
+	step("state", func() error { return a.timeState(ctx, count, window, in.shipment, h.Events[alarm].ID) })
 	if a.Engineer.Has(ctx, "trace", "EVENT") {
-		var t trace
-		if res, err = a.ask(ctx, &t, "trace", window, h.Events[alarm].ID); err != nil {
-			return err
-		}
-		a.figures.add("trace, s", res.Wall.Seconds())
-		if err := t.check(in, h); err != nil {
-			a.wrongAnswer("the trace of %s %w", h.Events[alarm].ID, err)
-		}
+		step("trace", func() error { return a.timeTrace(ctx, window, in, h, h.Events[alarm].ID) })
 	}
-
 	delay, err := h.cure(in.alarm)
 	if err != nil {
 		return err
 	}
 	if !a.Engineer.Has(ctx, "rerun", "--traffic") {
-		return a.timeRerun(ctx, "rerun", count, window, in.shipment, delay)
+		step("rerun", func() error { return a.timeRerun(ctx, "rerun", count, window, in.shipment, delay) })
+		return nil
 	}
-	if err := a.timeRerun(ctx, "scoped rerun", count, window, in.shipment, delay, "--traffic", "story"); err != nil {
+	step("rerun", func() error {
+		return a.timeRerun(ctx, "scoped rerun", count, window, in.shipment, delay, "--traffic", "story")
+	})
+	step("later", func() error { // the parts of a duration add up
+		return a.timeRerun(ctx, "later scoped rerun", count, window, in.shipment, delay+"100ms", "--traffic", "story")
+	})
+	step("explain", func() error { return a.timeExplain(ctx, count, window, in.shipment) })
+	if a.Team == nil { // a fleet that needs several computers is too large to rerun whole on one
+		step("confirm", func() error { return a.timeRerun(ctx, "rerun", count, window, in.shipment, delay, "--traffic", "all") })
+	}
+	return nil
+}
+
+func (a *audit) timeState(ctx context.Context, count map[string]float64, window, shipment, alarm string) error {
+	var state struct{ Value string }
+	res, err := a.ask(ctx, &state, "state", window, alarm, "--print", "e.Shipment")
+	if err != nil {
 		return err
 	}
-	event, by, _ := strings.Cut(delay, "=")
-	if err := a.timeRerun(ctx, "later scoped rerun", count, window, in.shipment, event+"="+by+"100ms", "--traffic", "story"); err != nil { // the parts of a duration add up
+	count["states given"]++
+	a.figures.add("first state, s", res.Wall.Seconds()).AtMost = 2
+	if state.Value != strconv.Quote(shipment) {
+		a.wrongAnswer("at %s the ledger's entry is for %s, and state says %s", alarm, shipment, state.Value)
+	}
+	return nil
+}
+
+func (a *audit) timeTrace(ctx context.Context, window string, in incident, h history, alarm string) error {
+	var t trace
+	res, err := a.ask(ctx, &t, "trace", window, alarm)
+	if err != nil {
 		return err
 	}
-	if err := a.timeExplain(ctx, count, window, in.shipment); err != nil {
-		return err
+	a.figures.add("trace, s", res.Wall.Seconds())
+	if err := t.check(in, h); err != nil {
+		a.wrongAnswer("the trace of %s %w", alarm, err)
 	}
-	if a.Team != nil {
-		return nil // a fleet that needs several computers is too large to rerun whole on one
-	}
-	return a.timeRerun(ctx, "rerun", count, window, in.shipment, delay, "--traffic", "all")
+	return nil
 }
 
 // timeRerun times one kind of rerun, with a delay that must cure a double booking.
@@ -258,7 +269,7 @@ func (a *audit) timeExplain(ctx context.Context, count map[string]float64, windo
 	if err != nil {
 		return err
 	}
-	log.Printf("explain: %+v", x)
+	log.Printf("%sexplain: %+v", a.subject, x)
 	a.figures.add("explain before its confirmation, s", res.Wall.Seconds()).AtMost = 40
 	if err := x.check(); err != nil {
 		a.wrongAnswer("the explanation of %s %w", shipment, err)
@@ -379,7 +390,7 @@ func (a *audit) rerun(ctx context.Context, window, shipment, delay string, flags
 	var answer struct{ Verdict, Reason string }
 	rerun, err := a.ask(ctx, &answer, append(args, flags...)...)
 	if err != nil || answer.Verdict != "" {
-		log.Printf("--delay %s: %s: %s", delay, answer.Verdict, answer.Reason)
+		log.Printf("%s--delay %s: %s: %s", a.subject, delay, answer.Verdict, answer.Reason)
 		return answer.Verdict, rerun.Wall, err
 	}
 	find, err := a.ask(ctx, nil, "find", window+".rerun", shipment)

@@ -3,6 +3,7 @@ package profile
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -88,7 +89,7 @@ func Gather[T any](ctx context.Context, t *Team, own T) ([]T, error) {
 	all := make([]T, len(t.Members))
 	for i, member := range t.Members {
 		for {
-			err := get(ctx, member, "rounds/"+round, func(body io.Reader) error { return json.NewDecoder(body).Decode(&all[i]) })
+			err := get(ctx, member, "rounds/"+round, 0, func(body io.Reader) error { return json.NewDecoder(body).Decode(&all[i]) })
 			if err == nil {
 				break
 			}
@@ -115,34 +116,40 @@ func (t *Team) Meet(ctx context.Context) (time.Time, error) {
 	return latest, harness.SleepUntil(ctx, latest)
 }
 
-// FetchLog copies a file from a member's logs to a path that ends in the same name, unless it is there already.
+// FetchLog brings a copy of one of another member's logs up to date. Its path ends in the same name. Any number may run at once.
 func FetchLog(ctx context.Context, member netip.AddrPort, path string) error {
-	if _, err := os.Stat(path); err == nil {
-		return nil
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY, 0o644)
+	if err != nil {
+		return err
 	}
-	return get(ctx, member, "logs/"+filepath.Base(path), func(body io.Reader) error {
-		text, err := io.ReadAll(body)
-		if err != nil {
+	end, err := file.Seek(0, io.SeekEnd)
+	from := max(0, end-1) // a range must not be empty
+	if err == nil {
+		err = get(ctx, member, "logs/"+filepath.Base(path), from, func(body io.Reader) error {
+			_, err := io.Copy(io.NewOffsetWriter(file, from), body)
 			return err
-		}
-		if err := os.WriteFile(path+".next", text, 0o644); err != nil {
-			return err
-		}
-		return os.Rename(path+".next", path)
-	})
+		})
+	}
+	return errors.Join(err, file.Close())
 }
 
-func get(ctx context.Context, member netip.AddrPort, path string, read func(io.Reader) error) error {
+// get reads what a member has at a path, from some byte on.
+func get(ctx context.Context, member netip.AddrPort, path string, from int64, read func(io.Reader) error) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%v/%s", member, path), nil)
 	if err != nil {
 		return err
+	}
+	wanted := http.StatusOK
+	if from > 0 {
+		wanted = http.StatusPartialContent
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", from))
 	}
 	response, err := withoutProxy.RoundTrip(request)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode != wanted {
 		return fmt.Errorf("%v: %s", request.URL, response.Status)
 	}
 	return read(response.Body)
