@@ -98,7 +98,7 @@ func (a *app) searchForCauses(ctx context.Context, in *inspect.Inspector, f *rer
 }
 
 func (l *rerunSession) searchWithinBudget(ctx context.Context, predicate verdict.Predicate, f *rerunFlags) (*explain.Explanation, error) {
-	ctx, stop := explain.WithBudget(ctx, f.budget)
+	ctx, stop := explain.WithBudget(l.tellingSteps(ctx), f.budget)
 	defer stop()
 	x, err := l.explain(ctx, predicate, f.traffic)
 	if err != nil && explain.IsSpent(ctx) {

@@ -21,6 +21,7 @@ import (
 	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/rerun/scratch"
+	"reprise.dev/reprise/internal/steps"
 	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
@@ -195,6 +196,7 @@ func (c keptCache) Close() { c.free() }
 // takeFromWorker gives a session its window, its stores and its shelf, and returns a context with the window's cache.
 // Each thing is named by the folders of those that it was made from, so it is never used once they have been evicted.
 func (l *rerunSession) takeFromWorker(ctx context.Context, order storyOrder) (context.Context, error) {
+	defer steps.Begin(l.tellingSteps(ctx), "taking the story and any backups to a worker").End()
 	var stores string
 	if parcel := order.Stores; parcel != nil {
 		ctx = scratch.WithSource(ctx, func(ctx context.Context, h format.Hash) ([]byte, error) {

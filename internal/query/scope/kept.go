@@ -12,6 +12,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/rerun"
+	"reprise.dev/reprise/internal/steps"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -61,11 +62,13 @@ func (s *Scope) windowOf(ctx context.Context, chosen rerun.Selection, others []*
 		_ = os.Chtimes(dir, now, now) // it only says which to delete first
 		return w, nil
 	}
+	fetching := steps.Begin(ctx, "fetching and ordering %d processes", len(chosen.Processes))
 	fetched, err := s.Fetch(ctx, chosen.Segments(s.Plan))
+	fetching.End()
 	if err != nil {
 		return nil, err
 	}
-	s.Doing(fmt.Sprintf("replaying %d processes up to the story", len(chosen.Processes)))
+	defer steps.Begin(ctx, "replaying %d processes up to the story", len(chosen.Processes)).End()
 	draft, err := os.MkdirTemp(folder, "draft-")
 	if err != nil {
 		return nil, err

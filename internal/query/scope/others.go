@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/gob"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/rerun/scratch"
+	"reprise.dev/reprise/internal/steps"
 	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/packs"
@@ -67,11 +67,13 @@ func (s *Scope) readStatements(ctx context.Context, theirs rerun.Selection, span
 	segments := slices.DeleteFunc(theirs.Segments(s.Plan), func(segment *window.Segment) bool {
 		return !segment.IsExact() || segment.Next != nil && segment.Next.From <= theirs.RunUp
 	})
+	reading := steps.Begin(ctx, "reading the statements of the stores' %d other clients", len(theirs.Processes))
+	defer reading.End()
 	if s.Deal != nil && len(segments) > 0 {
 		var unread []format.ProcessID
 		dealt := s.Deal(ctx, func(d *task.Dealer) (err error) {
 			all, unread, err = rerun.DealStatements(ctx, d, s.Plan, segments, span, func(done, total uint64) {
-				s.Doing(fmt.Sprintf("reading the statements of the stores' other clients: %d%%", 100*done/max(total, 1)))
+				reading.Report("%d%%", 100*done/max(total, 1))
 			})
 			return err
 		})
@@ -84,7 +86,7 @@ func (s *Scope) readStatements(ctx context.Context, theirs rerun.Selection, span
 	if len(segments) == 0 {
 		return all, nil
 	}
-	s.Doing(fmt.Sprintf("fetching %d segments of the stores' other clients", len(segments)))
+	defer steps.Begin(ctx, "fetching and replaying %d segments of the stores' other clients", len(segments)).End()
 	w, err := s.Fetch(ctx, segments)
 	if err != nil {
 		return nil, err

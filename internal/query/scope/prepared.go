@@ -11,7 +11,7 @@ import (
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/rerun/scratch"
-	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/steps"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -83,7 +83,6 @@ func (s *Scope) rerunnerOf(ctx context.Context, of recipe) (*verdict.Rerunner, e
 
 // prepare gets the window and the other clients' statements at once, and then the story and the stores.
 func (s *Scope) prepare(ctx context.Context, of recipe, dir string) (*Prepared, error) {
-	ctx = engine.WithListener(ctx, s.Doing)
 	early, cancel := context.WithCancel(ctx)
 	var reading, preparing errgroup.Group
 	defer func() {
@@ -103,7 +102,6 @@ func (s *Scope) prepare(ctx context.Context, of recipe, dir string) (*Prepared, 
 	if err != nil {
 		return nil, err
 	}
-	s.Doing("searching the recording, and restoring any stores")
 	r := &verdict.Rerunner{
 		Window: inspect.New(w), Scratch: s.Like.Scratch.Anew(), Memo: &rerun.Memo{Dir: dir}, Transcripts: s.folder("transcripts"), Scoped: of.scoped, Shortened: true,
 	}
@@ -120,7 +118,10 @@ func (s *Scope) prepare(ctx context.Context, of recipe, dir string) (*Prepared, 
 		stores.Others = clients
 		return rerun.PrepareStores(ctx, w, min(of.from, w.To), min(of.until, w.To), of.scoped, stores)
 	})
-	preparing.Go(func() error { return r.Observe(ctx, s.Predicate) })
+	preparing.Go(func() error {
+		defer steps.Begin(ctx, "searching the recording").End()
+		return r.Observe(ctx, s.Predicate)
+	})
 	if err := preparing.Wait(); err != nil {
 		p.Close()
 		return nil, err

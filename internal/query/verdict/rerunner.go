@@ -16,6 +16,7 @@ import (
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/rerun/scratch"
+	"reprise.dev/reprise/internal/steps"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -148,6 +149,9 @@ func (r *Rerunner) judge(ctx context.Context, change rerun.Change, controlled bo
 	}()
 	if controlled && made.isHeard {
 		proof.Go(func() error { return replay.Prove(proving, made.window) })
+	}
+	if controlled {
+		defer steps.Begin(ctx, "judging the rerun, and awaiting its controls").End()
 	}
 	e := &experiment{Predicate: r.predicate, change: change, report: made.report, recorded: r.recorded, admitted: admitted, others: r.Others}
 	if e.changed, err = r.observeRerun(ctx, made, change); err != nil {

@@ -25,6 +25,7 @@ import (
 	"reprise.dev/reprise/internal/rerun/scratch/jail"
 	"reprise.dev/reprise/internal/rerun/scratch/postgres"
 	"reprise.dev/reprise/internal/rerun/scratch/redis"
+	"reprise.dev/reprise/internal/steps"
 )
 
 // These measure the stores' preparation on a made-up recording of the production profile at full size, against real servers:
@@ -43,11 +44,7 @@ func (m *madeUp) prepare(t *testing.T, e engine.Engine) {
 		t.Logf("%6.2f s, %5.2f s of this process's CPU: %s", time.Since(last).Seconds(), (ownCPU() - lastCPU).Seconds(), fmt.Sprintf(format, args...))
 		last, lastCPU = time.Now(), ownCPU()
 	}
-	p.image = must.Get(e.Restore(engine.WithListener(t.Context(), func(s string) {
-		if !strings.Contains(s, ":") {
-			step("before %s", s)
-		}
-	}), p.recording, madeUpChange))
+	p.image = must.Get(e.Restore(steps.WithListener(t.Context(), steps.Listener{Say: func(line string) { t.Log(line) }, Advanced: func() {}}), p.recording, madeUpChange))
 	defer p.image.Close()
 	step("restoring, for %d requests on %d connections", len(m.Requests), len(m.Conns))
 	p.leaveOutOthers()

@@ -13,6 +13,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/scratch/jail"
+	"reprise.dev/reprise/internal/steps"
 )
 
 const walDir = imageDir + "/pg_wal"
@@ -58,7 +59,7 @@ func (m *image) recover(ctx context.Context, e *Engine, latest int64) (*server, 
 	if uint64(end-first)*files.size > waypointSpacing/4 {
 		recovery = append(recovery, "shared_buffers=512MB")
 	}
-	engine.Tell(ctx, "recovering PostgreSQL to the story")
+	defer steps.Begin(ctx, "recovering PostgreSQL to the story, over %d MB of WAL", uint64(end-first)*files.size>>20).End()
 	if err := files.each(ctx, first, end, func(i int, contents []byte) error { return m.addWAL(files.files[i].name, contents) }); err != nil {
 		return nil, nil, err
 	}

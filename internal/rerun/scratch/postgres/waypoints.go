@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/scratch/jail"
+	"reprise.dev/reprise/internal/steps"
 )
 
 // Recovery is serial, and 20 minutes of a busy store's WAL take a minute. So a base backup is first recovered to a WAYPOINT shortly
@@ -134,6 +133,8 @@ func advance(ctx context.Context, bindir string, s *series, from, to waypoint) (
 // feed gives a recovering server some files, and stays only a little ahead of it. It deletes them at its restartpoints.
 func (in installation) feed(ctx context.Context, s *series, from, to int) error {
 	const bytesAhead = 64 << 20
+	recovering := steps.Begin(ctx, "recovering PostgreSQL")
+	defer recovering.End()
 	err := s.each(ctx, from, to, func(i int, contents []byte) error {
 		for behind := i - max(2, int(bytesAhead/s.size)); behind > from && ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
 			// It first asks for the file with its checkpoint, which may be far ahead.
@@ -141,7 +142,7 @@ func (in installation) feed(ctx context.Context, s *series, from, to int) error 
 				break
 			}
 		}
-		engine.Tell(ctx, fmt.Sprintf("recovering PostgreSQL: %d of %d MB of WAL", uint64(i-from)*s.size>>20, uint64(to-from)*s.size>>20))
+		recovering.Report("%d of %d MB of WAL", uint64(i-from)*s.size>>20, uint64(to-from)*s.size>>20)
 		return in.addWAL(s.files[i].name, contents)
 	})
 	return errors.Join(err, in.jail.Write(fedAll, strings.NewReader("")))
