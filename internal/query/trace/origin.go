@@ -35,6 +35,16 @@ func (t *Tracer) Origin(s *window.Segment, seq uint64) (origin uint64, ok bool) 
 	return origin, origin != 0 && origin < seq
 }
 
+// Starter returns the delivery of the request that an event was likely made for, or else of the one that started the goroutine
+// which made it, and which may since have served others. It reports false if there is neither.
+func (t *Tracer) Starter(s *window.Segment, seq uint64) (delivery uint64, ok bool) {
+	l := t.lifeAt(s)
+	if causes, _ := l.work.Causes(seq); len(causes) == 1 && (causes[0].Doubt == work.Likely || causes[0].Doubt == work.Outlives) {
+		return l.request(causes[0].Request).first().Seq, true
+	}
+	return 0, false
+}
+
 // Producer reports whether a read took a record from a queue, and returns the write that put it there, if one is likely.
 // The segment must have been loaded.
 func (t *Tracer) Producer(s *window.Segment, seq uint64) (write *format.EventID, isRecord bool) {

@@ -149,6 +149,7 @@ func TestAChangeWithNoEffectMayStillRestOnAGuess(t *testing.T) {
 // A queue is a tracer for which every read is of a record.
 type queue struct{}
 
+func (queue) Starter(*window.Segment, uint64) (uint64, bool)           { return 0, false }
 func (queue) Origin(*window.Segment, uint64) (uint64, bool)            { return 0, false }
 func (queue) Producer(*window.Segment, uint64) (*format.EventID, bool) { return nil, true }
 

@@ -23,13 +23,14 @@ type tableEntry struct {
 	abi.Descriptor
 	local, remote []byte
 	known         bool
+	isAdrift      bool // its last read had lost its tag, so the write that it has come to is not known
 }
 
 // NewTable begins at a checkpoint.
 func NewTable(checkpoint *abi.Record) *Table {
 	t := &Table{entries: map[int32]*tableEntry{}}
 	for d, local, remote, rest, ok := abi.NextDescriptor(slices.Clone(checkpoint.Data)); ok; d, local, remote, rest, ok = abi.NextDescriptor(rest) {
-		t.entries[d.FD] = &tableEntry{d, local, remote, d.Traits&abi.IsDialling == 0}
+		t.entries[d.FD] = &tableEntry{Descriptor: d, local: local, remote: remote, known: d.Traits&abi.IsDialling == 0}
 		t.ofNewSockets |= d.Traits & abi.HasUsualBuffers
 	}
 	return t
@@ -40,7 +41,7 @@ func (t *Table) Data() (data []byte, known bool) {
 	room := make([]byte, abi.MaxDescriptor)
 	for _, fd := range slices.Sorted(maps.Keys(t.entries)) {
 		e := t.entries[fd]
-		if !e.known {
+		if !e.known || e.isAdrift {
 			return nil, false
 		}
 		data = append(data, room[:abi.PutDescriptor(room, &e.Descriptor, e.local, e.remote)]...)
@@ -134,18 +135,20 @@ func (e *tableEntry) transfer(r *abi.Record) {
 	case r.Result <= 0, r.Flags&abi.Peeked != 0, e.Type == abi.Device:
 	case e.Type != abi.Stream, r.Kind == abi.Syscall, e.Traits&abi.IsPackets != 0:
 		e.known = false
-	case !tagged && (e.Wrote != 0 && r.Kind == abi.Write || e.Heard != 0 && r.Kind == abi.Read): // its tags were lost, or have ended
-		e.known = false
 	case r.Kind == abi.Write:
 		e.tag(r)
 		e.Sent += uint64(r.Result)
 		if tagged {
 			e.Wrote = r.Seq
+		} else if e.Peer == 0 && e.Heard == 0 { // any tags were only in case its peer was recorded
+			e.Traits &^= abi.IsTagged
+		} else if e.Wrote != 0 && e.Traits&abi.IsTagged != 0 { // its tags have ended, and perhaps its counts
+			e.known = false
 		}
 	default:
 		e.tag(r)
 		e.Received += uint64(r.Result)
-		if tagged {
+		if e.isAdrift = !tagged && e.Heard != 0; tagged {
 			e.Heard, e.Offset = r.Sent, int64(r.Offset)+r.Result
 		}
 	}

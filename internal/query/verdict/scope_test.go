@@ -1,0 +1,61 @@
+package verdict
+
+import (
+	"testing"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+// starters is a tracer that knows only which request started the goroutine of each event.
+type starters map[uint64]uint64
+
+func (s starters) Starter(_ *window.Segment, seq uint64) (uint64, bool)   { return s[seq], s[seq] != 0 }
+func (starters) Origin(*window.Segment, uint64) (uint64, bool)            { return 0, false }
+func (starters) Producer(*window.Segment, uint64) (*format.EventID, bool) { return nil, false }
+
+// A request leaves a goroutine to post an entry. Its call hangs, and a timer makes another.
+func TestOnlyARetryOfAnotherRequestsCallMayGoNowhere(t *testing.T) {
+	const request, first, wakeUp, second, other = 1, 2, 5, 6, 7
+	for name, c := range map[string]struct {
+		isStorys, isAnswered, wakesOther bool
+		starter                          uint64
+		digest                           uint32
+		harmless                         bool
+	}{
+		"a retry":                        {starter: request, harmless: true},
+		"the story's retry":              {starter: request, isStorys: true},
+		"a call with other bytes":        {starter: request, digest: 1},
+		"a sweep's call with the same":   {},
+		"a poll that has had its answer": {starter: request, isAnswered: true},
+		"a retry beside a sweep":         {starter: request, wakesOther: true},
+	} {
+		p := &window.Process{Process: format.Process{ID: 1}}
+		l := &logReader{
+			timeline: &timeline{steps: map[format.ProcessID][]*step{}}, process: p, open: map[callKey]*call{},
+			tracer: starters{first: request, second: c.starter}, attempts: map[attemptKey]*call{},
+		}
+		send := func(seq uint64, digest uint32) {
+			l.message(&abi.Record{Kind: abi.Send, Seq: seq, FD: 4, Stream: seq << 32, Digest: digest, Data: []byte("/Post")}, inspect.Send)
+		}
+		l.message(&abi.Record{Kind: abi.Deliver, Seq: request, FD: 3, Data: []byte("/Book")}, inspect.Deliver)
+		send(first, 0)
+		if c.isAnswered {
+			l.message(&abi.Record{Kind: abi.Deliver, Seq: first + 1, FD: 4, Stream: first << 32, Flags: abi.Reply}, inspect.Deliver)
+		}
+		l.input = l.add(&abi.Record{Seq: wakeUp}, timer, nil)
+		send(second, c.digest)
+		if c.wakesOther {
+			send(other, 2)
+		}
+		work := newWorkSet(&run{timeline: l.timeline})
+		delivery := l.at(p, request)
+		work.chains.Store(delivery, []*step{delivery})
+		work.members[delivery] = c.isStorys
+		if harmless, err := work.isOfAnotherRequest(l.at(p, second)); harmless != c.harmless || err != nil {
+			t.Errorf("%s: that it is harmless is %v (%v)", name, harmless, err)
+		}
+	}
+}
