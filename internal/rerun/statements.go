@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/scratch"
 	"reprise.dev/reprise/internal/task"
@@ -17,7 +18,8 @@ import (
 )
 
 // A store's other clients may be a hundred busy processes, whose logs are gigabytes and whose statements near a story are
-// megabytes. So each host's are read by a task beside its recorders, with no ordering and no replay.
+// megabytes. So each host's are read by a task beside its recorders, with no ordering. A plan names no frame for a
+// part of a log that kept all its reads, so the task replays a process that has one. Only one that needs its senders is left to the command.
 // Invariant: a process's statements depend only on its own log, its frames and its checkpoint.
 
 // Statements are some scratch.Clients, encoded.
@@ -50,22 +52,34 @@ type statementsResult struct {
 }
 
 var statementsTask = task.Define("rerun.statements", func(ctx context.Context, env *task.Env, order statementsOrder) (r statementsResult, _ error) {
-	plan, err := window.ParseExcerpt(order.Excerpt)
-	if err != nil {
-		return r, err
-	}
 	var w *window.Window
-	err = env.Fetching(ctx, func() (err error) {
-		w, err = fetchExcerpt(ctx, env, plan)
+	err := fetchExcerpt(ctx, env, order, func(plan *window.Manifest, source window.Source, frames window.FrameSource) error {
+		dir, err := env.Dir()
+		if err == nil {
+			w, _, err = window.WriteExcerpt(ctx, dir, plan, source, frames)
+		}
 		return err
 	})
 	if err != nil {
 		return r, err
 	}
 	var all []*scratch.Client
+	var x *replay.Excerpt
 	for _, p := range w.Processes {
-		clients, err := scratch.ReadClients(ctx, fromFrames{}, w, []*window.Process{p}, order.Span)
-		if errors.Is(err, scratch.ErrNeedsReplay) {
+		clients, err := scratch.ReadClients(ctx, excerptReader{}, w, []*window.Process{p}, order.Span)
+		if errors.Is(err, errNotInFrames) && x == nil { // only now is a binary worth its loading
+			if err := fetchExcerpt(ctx, env, order, func(plan *window.Manifest, source window.Source, frames window.FrameSource) (err error) {
+				x, err = replay.FetchExcerpt(ctx, env, plan, source, frames)
+				return err
+			}); err != nil {
+				return r, err
+			}
+		}
+		needsSenders := func(id window.SegmentID) bool { return id.Process == p.ID }
+		if errors.Is(err, errNotInFrames) && x.Process(p.ID) != nil && !slices.ContainsFunc(x.Uncached, needsSenders) {
+			clients, err = scratch.ReadClients(ctx, excerptReader{x: x, progress: env.Progress}, x.Window, []*window.Process{x.Process(p.ID)}, order.Span)
+		}
+		if errors.Is(err, errNotInFrames) || errors.Is(err, scratch.ErrNeedsReplay) {
 			r.Unread = append(r.Unread, p.ID)
 		} else if err != nil {
 			return r, err
@@ -76,33 +90,46 @@ var statementsTask = task.Define("rerun.statements", func(ctx context.Context, e
 	return r, err
 })
 
-func fetchExcerpt(ctx context.Context, env *task.Env, plan *window.Manifest) (*window.Window, error) {
-	fleet, err := env.Fleet()
+// fetchExcerpt gives a function the plan of an order, and where to get it.
+func fetchExcerpt(ctx context.Context, env *task.Env, order statementsOrder, fetch func(*window.Manifest, window.Source, window.FrameSource) error) error {
+	plan, err := window.ParseExcerpt(order.Excerpt)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	source, err := fleet.SourceOf(ctx, plan, func(chunks, of int, _ int64) { env.Progress(uint64(chunks), uint64(2*of)) })
-	if err != nil {
-		return nil, err
-	}
-	dir, err := env.Dir()
-	if err != nil {
-		return nil, err
-	}
-	w, _, err := window.WriteExcerpt(ctx, dir, plan, source, fleet.Frames())
-	return w, err
+	return env.Fetching(ctx, func() error {
+		fleet, err := env.Fleet()
+		if err != nil {
+			return err
+		}
+		source, err := fleet.SourceOf(ctx, plan, func(chunks, of int, _ int64) { env.Progress(uint64(chunks), uint64(2*of)) })
+		if err != nil {
+			return err
+		}
+		return fetch(plan, source, fleet.Frames())
+	})
 }
 
-// fromFrames is a scratch.Reader that makes no replay.
-type fromFrames struct{ *Memo }
+var errNotInFrames = errors.New("the frames lack some statements")
 
-func (fromFrames) LearnRequests(_ context.Context, w *window.Window, lives []*baseline.Life, until int64) error {
-	requests := requestsInFrames(w, lives, until)
-	if len(requests.lacking) > 0 {
-		return scratch.ErrNeedsReplay
-	}
-	requests.give(lives, until)
-	return nil
+// An excerptReader is a scratch.Reader that replays only if it has an excerpt to do that with.
+type excerptReader struct {
+	*Memo
+	x        *replay.Excerpt
+	progress func(done, total uint64)
+}
+
+func (r excerptReader) LearnRequests(ctx context.Context, w *window.Window, lives []*baseline.Life, until int64) error {
+	return learnRequests(w, lives, until, func(o replay.Options) error {
+		if r.x == nil {
+			return errNotInFrames
+		}
+		o.Progress = func(done, total uint64) { r.progress(total+done, 2*total) }
+		err := r.x.Observe(ctx, o)
+		if err != nil && ctx.Err() == nil { // the command's own replay says why, if it fails too
+			return errNotInFrames
+		}
+		return err
+	})
 }
 
 // DealStatements reads those of some exact segments of a plan. It returns them by host, and the processes that only a replay can read.

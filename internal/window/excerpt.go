@@ -149,6 +149,11 @@ func writeExcerpt(ctx context.Context, dir string, m *Manifest, source Source, f
 		return nil, nil, err
 	}
 	for _, s := range segments {
+		for i := range s.Logs {
+			if in := s.Logs[i].inputs; in.uploaded { // it has the writes to stores too
+				s.Logs[i].Frame = in.frame
+			}
+		}
 		if slices.ContainsFunc(s.Logs, func(p Part) bool { return p.Frame.IsZero() && p.needsSenders() }) {
 			uncachedSegments = append(uncachedSegments, s.ID())
 		}
