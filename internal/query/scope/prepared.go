@@ -104,6 +104,7 @@ func (s *Scope) prepare(ctx context.Context, of recipe, dir string) (*Prepared, 
 	}
 	r := &verdict.Rerunner{
 		Window: inspect.New(w), Scratch: s.Like.Scratch.Anew(), Memo: &rerun.Memo{Dir: dir}, Transcripts: s.folder("transcripts"), Scoped: of.scoped, Shortened: true,
+		Ended: ended(s.Plan, w.Manifest),
 	}
 	p := &Prepared{r}
 	r.Keep(ctx)

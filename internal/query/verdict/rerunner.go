@@ -41,8 +41,11 @@ type Rerunner struct {
 	// Scoped says that the window is a rerun.Selection, and that only the requests of the story and of the events in Admit are admitted.
 	Scoped bool
 	Admit  []format.EventID
+	// Lacked names a process that a scope lacks, and says why it cannot be run, if it cannot. Scoped needs it.
+	Lacked func(format.ProcessID) (name, why string)
 	// These are as in rerun.Options.
 	Others    []*scratch.Client
+	Ended     []format.ProcessID
 	Shortened bool
 
 	recorded  *run // as last seen
@@ -97,7 +100,7 @@ func (r *Rerunner) Lend(like *Rerunner) *Rerunner {
 	lent := *r
 	lent.Output, lent.For, lent.Progress, lent.release = like.Output, like.For, like.Progress, func() {}
 	if r.Scoped {
-		lent.Admit = like.Admit
+		lent.Admit, lent.Lacked = like.Admit, like.Lacked
 	}
 	return &lent
 }
@@ -153,7 +156,7 @@ func (r *Rerunner) judge(ctx context.Context, change rerun.Change, controlled bo
 	if controlled {
 		defer steps.Begin(ctx, "judging the rerun, and awaiting its controls").End()
 	}
-	e := &experiment{Predicate: r.predicate, change: change, report: made.report, recorded: r.recorded, admitted: admitted, others: r.Others}
+	e := &experiment{Predicate: r.predicate, change: change, report: made.report, recorded: r.recorded, admitted: admitted, others: r.Others, lacked: r.Lacked}
 	if e.changed, err = r.observeRerun(ctx, made, change); err != nil {
 		return nil, err
 	}
@@ -197,7 +200,7 @@ type attempt struct {
 
 // try makes one rerun.
 func (r *Rerunner) try(ctx context.Context, name string, change rerun.Change, dir string, excerpts rerun.Excerpts) (a attempt, err error) {
-	options := rerun.Options{For: r.For, Scratch: r.Scratch, Others: r.Others, Shortened: r.Shortened, Memo: r.Memo, Excerpts: excerpts, Solitary: r.probing, Listen: true}
+	options := rerun.Options{For: r.For, Scratch: r.Scratch, Others: r.Others, Ended: r.Ended, Shortened: r.Shortened, Memo: r.Memo, Excerpts: excerpts, Solitary: r.probing, Listen: true}
 	if r.Progress != nil {
 		options.Progress = func(done, total int64) { r.Progress(name, done, total) }
 	}
