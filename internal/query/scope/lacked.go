@@ -1,6 +1,7 @@
 package scope
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -30,6 +31,22 @@ func whyInexact(p *window.Process, of rerun.Selection, gaps []window.Gap) string
 		return "it was at the messages level"
 	}
 	return ""
+}
+
+// exactUntil returns the last instant of a selection's time up to which a process can be run. It may be before that time.
+func exactUntil(plan *window.Manifest, p *window.Process, of rerun.Selection) int64 {
+	end := min(of.To, cmp.Or(p.Vanished, of.To))
+	for _, g := range plan.Gaps(of.From, of.To) {
+		if g.Of(p.Process) {
+			end = min(end, g.From.UnixMicro()-1)
+		}
+	}
+	for _, s := range p.Segments {
+		if s.To >= of.From && !s.IsExact() {
+			end = min(end, s.From-1)
+		}
+	}
+	return end
 }
 
 // lacked returns a verdict.Rerunner's Lacked.

@@ -31,6 +31,16 @@ func TestAProcessThatAScopeLacksIsNamedWithWhyItCannotRun(t *testing.T) {
 		}
 	}
 
+	s.Extent.Processes = append(s.Extent.Processes, "till")
+	s.Extent.From, s.Extent.To, s.Until = 24*second, 25*second, 28*second
+	if earlier, _ := s.selection(); !earlier.Processes[fenced] || earlier.To != 29*second-1 {
+		t.Errorf("a rerun that ends before a gap has the selection %+v", earlier)
+	}
+	s.Until = 29 * second
+	if later, _ := s.selection(); later.Processes[fenced] {
+		t.Errorf("a rerun that reaches a gap has the selection %+v", later)
+	}
+
 	w := &window.Manifest{From: chosen.From, Processes: plan.Processes[3:], Missing: plan.Missing}
 	for _, p := range others {
 		w.Missing = append(w.Missing, window.NewGap(p.Process, chosen.From, chosen.To, format.LevelMissing, window.NotChosen))
