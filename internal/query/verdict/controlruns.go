@@ -57,8 +57,8 @@ func (r *Rerunner) RunsAtOnce() int {
 		return 1
 	}
 	cores := coresPerRun
-	if r.Scoped { // most of its processes are idle
-		cores /= 2
+	if r.Scoped { // its processes take turns with its one thread
+		cores = 1
 	}
 	return max(1, min(runtime.GOMAXPROCS(0)/cores, int(sandbox.FreeMemory()/max(overhead*need, 1))))
 }
