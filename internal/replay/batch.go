@@ -213,10 +213,7 @@ func (t *batchTask) fetch(ctx context.Context) error {
 	if err := fetching.Wait(); err != nil {
 		return err
 	}
-	written := t.plan.SegmentsByID()
-	t.result.Uncached = slices.DeleteFunc(uncached, func(id window.SegmentID) bool {
-		return slices.Contains(t.Regenerated, id) || slices.Contains(t.Patched, id) && !written[id].HasLostFrames()
-	})
+	t.result.Uncached = t.plan.LackingSenders(uncached, t.Regenerated, t.Patched)
 	for _, id := range t.result.Uncached {
 		if delete(t.identities, id); t.hasSenders() { // any goal may need that one
 			clear(t.identities)

@@ -189,8 +189,18 @@ func (s *Segment) IsUncached() bool {
 
 func (p *Part) wasNeverCached() bool { return p.inputs.frame.IsZero() && p.needsSenders() }
 
-// HasLostFrames reports whether a segment of an excerpt that has been written lacks some frame that its host did cache.
-func (s *Segment) HasLostFrames() bool {
+// LackingSenders returns those of a written excerpt's uncached segments that cannot be replayed in it. It has all the Senders of
+// some, and only the SendersOfUncached of others.
+func (m *Manifest) LackingSenders(uncached, regenerated, patched []SegmentID) []SegmentID {
+	written := m.SegmentsByID()
+	return slices.DeleteFunc(uncached, func(id SegmentID) bool {
+		s := written[id] // the cut may have left nothing of it
+		return s == nil || slices.Contains(regenerated, id) || slices.Contains(patched, id) && !s.hasLostFrames()
+	})
+}
+
+// hasLostFrames reports whether it lacks some frame that its host did cache.
+func (s *Segment) hasLostFrames() bool {
 	return slices.ContainsFunc(s.Logs, func(p Part) bool { return p.Frame.IsZero() && p.needsSenders() && !p.wasNeverCached() })
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,60 +16,77 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// Each process first runs alone, from its host's cached reads. One whose frames are gone is dealt again with its senders, and
-// with theirs if those have none either. Every such round learns of another segment that lacks frames, so the rounds end.
+// Each process first runs alone, from its host's cached reads. One whose frames are gone is dealt again with its senders, and with
+// theirs if those have none either. It does not wait for the others' replays, which take many times as long as finding that out.
+//
+// Invariant: a process is dealt again only when another segment is known to lack frames, so the rounds end.
 
 // rounds is the tasks of one order.
 type rounds struct {
 	*Spread
 	catalog.Order
-	text string // or "" if only a tracer listens
+	text    string // or "" if only a tracer listens
+	running *errgroup.Group
 
 	mu       sync.Mutex
 	uncached map[window.SegmentID]bool
 	lost     map[hostid.ID]bool // silent hosts that have also given no frames
+	next     []*hearing         // those of the round that is being gathered
 }
 
-// settle gives each hearing its answer, and closes its done whatever becomes of it. Earlier has the hearings whose answers serve.
+// gatherFor is how long a round waits for more processes. Those of one host fail together, and can share their senders.
+const gatherFor = 300 * time.Millisecond
+
+// settle gives each hearing its answer, and ends it whatever becomes of it. Earlier has the hearings whose answers serve.
 func (r *rounds) settle(ctx context.Context, all []*hearing, earlier map[*hearing]*hearing) error {
 	r.uncached, r.lost = map[window.SegmentID]bool{}, map[hostid.ID]bool{}
-	var fresh, following []*hearing
+	r.running, ctx = errgroup.WithContext(ctx)
+	var fresh []*hearing
 	for _, h := range all {
-		defer close(h.done)
-		if earlier[h] == nil {
+		defer h.end()
+		switch {
+		case earlier[h] != nil:
+			r.running.Go(func() error { return r.follow(ctx, h, earlier[h]) })
+		case r.IsGuess && slices.ContainsFunc(h.segments, (*window.Segment).IsUncached): // a guess lacks the senders
+			h.end()
+		default:
 			fresh = append(fresh, h)
-		} else {
-			following = append(following, h)
 		}
 	}
-	both, ctx := errgroup.WithContext(ctx)
-	both.Go(func() error { return r.repeat(ctx, fresh) })
-	both.Go(func() error {
-		for _, h := range following {
-			select {
-			case <-earlier[h].done:
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
-			h.answer = earlier[h].answer
-			r.learn(h, earlier[h].uncached)
-		}
-		return r.repeat(ctx, following)
-	})
-	return both.Wait()
+	r.running.Go(func() error { return r.deal(ctx, fresh) })
+	return r.running.Wait()
 }
 
-// repeat deals rounds until each of some hearings has an answer.
-func (r *rounds) repeat(ctx context.Context, left []*hearing) error {
-	for round := 0; ; round++ {
-		left = slices.DeleteFunc(left, func(h *hearing) bool { return h.answer != nil })
-		if len(left) == 0 || r.IsGuess && round > 0 { // a guess lacks the senders
-			return nil
-		}
-		if err := r.deal(ctx, r.bundles(left)); err != nil {
-			return err
-		}
+func (r *rounds) follow(ctx context.Context, h, earlier *hearing) error {
+	select {
+	case <-earlier.done:
+		r.conclude(ctx, h, earlier.answer, earlier.uncached)
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
+}
+
+// conclude ends a hearing, or else has it dealt again.
+func (r *rounds) conclude(ctx context.Context, h *hearing, a *answer, uncached []window.SegmentID) {
+	if r.learn(h, uncached); a != nil || r.IsGuess {
+		h.answer = a
+		h.end()
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.next = append(r.next, h); len(r.next) > 1 {
+		return
+	}
+	r.running.Go(func() error {
+		time.Sleep(gatherFor)
+		r.mu.Lock()
+		gathered := r.next
+		r.next = nil
+		r.mu.Unlock()
+		return r.deal(ctx, gathered)
+	})
 }
 
 // learn notes the segments that a hearing's task found to lack frames.
@@ -87,16 +105,16 @@ func (r *rounds) learn(h *hearing, uncached []window.SegmentID) {
 
 // A bundle is the hearings of one task.
 type bundle struct {
-	hearings    []*hearing
-	run         []*window.Segment // their segments, and the senders that those need
-	regenerated []window.SegmentID
+	hearings             []*hearing
+	run                  []*window.Segment // their segments, and the senders that those need
+	regenerated, patched []window.SegmentID
 }
 
 // bundles returns one for each hearing, but joins those that would both regenerate some segment.
 func (r *rounds) bundles(left []*hearing) (all []*bundle) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	senders := sync.OnceValue(r.Plan.Senders)
+	senders, sendersOfUncached := sync.OnceValue(r.Plan.Senders), sync.OnceValue(r.Plan.SendersOfUncached)
 	owner := map[*window.Segment]*bundle{} // of each that is regenerated
 	for _, h := range left {
 		b := &bundle{hearings: []*hearing{h}}
@@ -105,15 +123,18 @@ func (r *rounds) bundles(left []*hearing) (all []*bundle) {
 			switch {
 			case other == b:
 			case other != nil:
-				b.hearings, b.run, b.regenerated = append(b.hearings, other.hearings...), append(b.run, other.run...), append(b.regenerated, other.regenerated...)
+				b.hearings, b.run = append(b.hearings, other.hearings...), append(b.run, other.run...)
+				b.regenerated, b.patched = append(b.regenerated, other.regenerated...), append(b.patched, other.patched...)
 				for _, theirs := range other.run {
 					if owner[theirs] == other {
 						owner[theirs] = b
 					}
 				}
 				all = slices.DeleteFunc(all, func(x *bundle) bool { return x == other })
-			case !r.IsGuess && (r.uncached[s.ID()] || s.IsUncached() || r.lost[s.Process.HostID()]):
+			case r.uncached[s.ID()] || r.lost[s.Process.HostID()]:
 				owner[s], b.run, b.regenerated, queue = b, append(b.run, s), append(b.regenerated, s.ID()), append(queue, senders()(s)...)
+			case s.IsUncached():
+				owner[s], b.run, b.patched, queue = b, append(b.run, s), append(b.patched, s.ID()), append(queue, sendersOfUncached()(s)...)
 			default:
 				b.run = append(b.run, s)
 			}
@@ -125,7 +146,7 @@ func (r *rounds) bundles(left []*hearing) (all []*bundle) {
 
 func (r *rounds) taskOf(b *bundle) (t task.Task[order], err error) {
 	first := b.hearings[0]
-	o := order{Regenerated: b.regenerated, Text: r.text, Decoded: r.search.Decoded, From: first.from, To: first.to, ImagesAt: map[window.SegmentID][]int64{}}
+	o := order{Regenerated: b.regenerated, Patched: b.patched, Text: r.text, Decoded: r.search.Decoded, From: first.from, To: first.to, ImagesAt: map[window.SegmentID][]int64{}}
 	for _, h := range b.hearings {
 		var ids []window.SegmentID
 		for _, s := range h.segments {
@@ -174,7 +195,8 @@ func (r *rounds) describers(b *bundle) map[string]window.Process {
 }
 
 // deal runs one round.
-func (r *rounds) deal(ctx context.Context, bundles []*bundle) error {
+func (r *rounds) deal(ctx context.Context, hearings []*hearing) error {
+	bundles := r.bundles(hearings)
 	tasks := make([]task.Task[order], len(bundles))
 	for i, b := range bundles {
 		var err error
@@ -190,8 +212,10 @@ func (r *rounds) deal(ctx context.Context, bundles []*bundle) error {
 				return errors.New("a worker did not answer for each process that it was asked about")
 			}
 			for j, h := range b.hearings {
-				if r.learn(h, result.Uncached); len(result.Uncached) == 0 {
-					h.answer = &result.Answers[j]
+				if len(result.Uncached) == 0 {
+					r.conclude(ctx, h, &result.Answers[j], nil)
+				} else {
+					r.conclude(ctx, h, nil, result.Uncached)
 				}
 			}
 			return nil

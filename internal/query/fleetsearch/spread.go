@@ -58,6 +58,7 @@ type hearing struct {
 	from, to int64 // the time that is searched
 	images   map[window.SegmentID][]int64
 
+	end      func()        // closes done, and may be called again
 	done     chan struct{} // is closed once the next two are set for good
 	answer   *answer       // or nil
 	uncached []window.SegmentID
@@ -82,7 +83,8 @@ func hearingsOf(plan *window.Manifest, segments []*window.Segment) (all []*heari
 	for _, segment := range segments {
 		h := of[segment.Process]
 		if h == nil {
-			h = &hearing{done: make(chan struct{})}
+			done := make(chan struct{})
+			h = &hearing{done: done, end: sync.OnceFunc(func() { close(done) })}
 			of[segment.Process], all = h, append(all, h)
 		}
 		identity := plan.UncutIdentity(segment)
