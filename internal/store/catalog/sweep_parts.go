@@ -33,7 +33,7 @@ func (w *Widening) divideSweep(story seal.Stretch, plain []*scan) {
 	if w.Thorough || first.Work == 0 || len(first.Accounts) == 0 {
 		return
 	}
-	const step = int64(time.Minute / time.Microsecond)
+	const step = int64(10 * time.Second / time.Microsecond) // the rate differs a little from one search to the next
 	rate := float64(first.Work) / float64(len(first.Accounts)) / float64(first.To-first.From+1)
 	reach := int64(min(decodedBytes/rate/2, float64(whole.To-whole.From)))
 	decoded := seal.Stretch{From: max((story.From-reach)/step*step, whole.From), To: min((story.To+reach+step-1)/step*step, whole.To)}
