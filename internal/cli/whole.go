@@ -225,7 +225,7 @@ func (a *app) replayInTasks(ctx context.Context, opened *window.Window, o replay
 
 // replayAsRecorded replays a large window without ordering it. Its plan is joined from its epochs', so no machine reads all its summaries.
 func (a *app) replayAsRecorded(ctx context.Context, dealer *task.Dealer, c *catalog.Catalog, opened *window.Window, o replay.Options) (_ *replay.Verdict, err error) {
-	plan := o.Ahead.Plan()
+	plan := o.Ahead.Plan(ctx, dealer)
 	if plan == nil || plan.Whole() != nil || !plan.Fulfils(opened.Manifest) {
 		fmt.Fprintln(a.stderr, "The epochs' plans do not make up the window, so it is planned from all its summaries.")
 		if plan, err = c.PlanOpened(ctx, opened.Manifest, a.telling(catalog.Request{})); err != nil {

@@ -10,7 +10,6 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostid"
-	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/seal"
 	tasks "reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
@@ -33,7 +32,7 @@ type HeadStart struct {
 
 	// These may be read once the epochs are listed.
 	identities map[window.SegmentID]format.Hash // of those that it is to replay
-	plans      [][]byte                         // as in an innerList
+	plans      []epochPlan
 
 	mu       sync.Mutex
 	outcomes map[window.SegmentID]segmentOutcome
@@ -67,8 +66,8 @@ func StartAhead(ctx context.Context, dealer *tasks.Dealer, span seal.Stretch, ep
 			e = seal.Stretch{From: max(e.From, span.From), To: min(e.To, span.To)}
 		}
 		if e.To <= span.To { // the last has no inner segment that is worth waiting for its summaries
-			args := innerArgs{span, e, o.Logs != "", o.AsRecorded, max(dealer.Cores()/len(epochs), 1)}
-			lists = append(lists, tasks.Task[innerArgs]{Args: args, Name: fmt.Sprint("plan from ", window.Time(e.From).Format(time.TimeOnly)), Priority: tasks.Prerequisite})
+			lists = append(lists, innerArgs{span, e, o.Logs != "", o.AsRecorded, max(dealer.Cores()/len(epochs), 1)}.task())
+			h.plans = append(h.plans, epochPlan{Stretch: e})
 		}
 	}
 	ctx, h.cancel = context.WithCancel(ctx)
@@ -83,7 +82,11 @@ func StartAhead(ctx context.Context, dealer *tasks.Dealer, span seal.Stretch, ep
 type innerArgs struct {
 	Window, Epoch seal.Stretch
 	Logs, Plan    bool
-	Cores         int // that each epoch has
+	Cores         int // that each epoch has, or 0 if no segment is to be listed
+}
+
+func (a innerArgs) task() tasks.Task[innerArgs] {
+	return tasks.Task[innerArgs]{Args: a, Name: fmt.Sprint("plan from ", window.Time(a.Epoch.From).Format(time.TimeOnly)), Priority: tasks.Prerequisite}
 }
 
 type innerList struct {
@@ -104,10 +107,9 @@ var listInner = tasks.Define("replay.inner", func(ctx context.Context, env *task
 	}
 	if a.Plan {
 		encoded, err := plan.EncodePlan()
-		if err != nil {
+		if list.Plan = pack(encoded); err != nil || a.Cores == 0 {
 			return list, err
 		}
-		list.Plan = pack(encoded)
 	}
 	plan.From, plan.To = a.Window.From, a.Window.To
 	d := newDealing(nil, plan, Options{})
@@ -124,28 +126,13 @@ var listInner = tasks.Define("replay.inner", func(ctx context.Context, env *task
 	return list, err
 })
 
-// Plan waits for the epochs' plans, and joins them. It may be called once, if the head start is AsRecorded.
-// It returns nil if some epoch could not be planned, or two do not fit.
-func (h *HeadStart) Plan() *window.Manifest {
-	<-h.listed
-	plans := make([]*window.Manifest, len(h.plans))
-	parallel.For(len(plans), func(i int) {
-		if encoded, err := unpacker().DecodeAll(h.plans[i], nil); err == nil {
-			plans[i], _ = window.ParsePlan(encoded) // it is then nil
-		}
-	})
-	h.plans = nil
-	return window.JoinPlans(plans)
-}
-
 // replay deals each epoch's segments as soon as they are listed, since an epoch with no stored plan takes much longer than the rest.
 func (h *HeadStart) replay(ctx context.Context, dealer *tasks.Dealer, lists []tasks.Task[innerArgs]) {
 	var hosts []hostid.ID // of each task, under mu
 	list := func(ctx context.Context, add func([]tasks.Task[batchArgs]) error) error {
 		defer close(h.listed)
-		h.plans = make([][]byte, len(lists))
 		_ = listInner.Run(ctx, dealer, lists, tasks.Hooks[innerList]{Done: func(i int, list innerList, _ string) error { // Deal meets any failure again
-			h.plans[i] = list.Plan
+			h.plans[i].packed = list.Plan
 			maps.Copy(h.identities, list.Identities)
 			h.mu.Lock()
 			for _, t := range list.Batches {

@@ -32,6 +32,8 @@ type fakeFleet struct {
 	frames    map[format.Hash]func(spoilt bool) []byte
 	lost      func(frame format.Hash) bool
 	results   sync.Map
+
+	misplanned seal.Stretch // its plan fits no other
 }
 
 // newFakeFleet stores a window as its agents would have. Its frames come from the sound window that it may be an altered copy of.
@@ -305,7 +307,13 @@ func TestAWriteAtTheCutIsConfirmedByAReaderInAnotherTask(t *testing.T) {
 
 // PlanOf makes a fakeWorker an EpochPlanner.
 func (w *fakeWorker) PlanOf(_ context.Context, epoch seal.Stretch) (*window.Manifest, error) {
-	return window.Plan(w.summaries, window.Span{From: epoch.From, To: epoch.To}), nil
+	plan := window.Plan(w.summaries, window.Span{From: epoch.From, To: epoch.To})
+	if epoch == w.misplanned {
+		for _, s := range plan.SegmentsByID() {
+			s.Epoch--
+		}
+	}
+	return plan, nil
 }
 
 func TestAHeadStartSparesTheInnerSegmentsAndChangesNoVerdict(t *testing.T) {
@@ -367,6 +375,9 @@ func TestAWindowThatIsNotOrderedIsReplayedFromItsEpochsPlans(t *testing.T) {
 		f, random := newFakeFleet(t, w, w), rand.New(rand.NewPCG(seed, 0))
 		span := seal.Stretch{From: w.From + random.Int64N(length/4), To: w.To - random.Int64N(length/4)}
 		f.lost = func(frame format.Hash) bool { return frame[0] < 40*byte(seed) }
+		if seed == 2 {
+			f.misplanned = seal.Stretch{From: epochs[2].From, To: span.To}
+		}
 		pulled, _ := f.ordered(t, span.From, span.To) // every read has a tag, so no stamp rises
 		wantLogs := t.TempDir()
 		want, err := Run(t.Context(), pulled, Options{Logs: wantLogs})
@@ -378,7 +389,7 @@ func TestAWindowThatIsNotOrderedIsReplayedFromItsEpochsPlans(t *testing.T) {
 		o.Ahead, err = StartAhead(t.Context(), dealer, span, epochs, o)
 		must(t, err)
 		defer o.Ahead.Stop()
-		plan := o.Ahead.Plan()
+		plan := o.Ahead.Plan(t.Context(), dealer)
 		if plan == nil || plan.From != span.From || plan.To != span.To {
 			t.Fatalf("seed %d: the plans of %v were joined as %+v", seed, span, plan)
 		}
