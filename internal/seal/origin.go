@@ -11,6 +11,14 @@ import (
 // the origin's word for that segment. Nothing else that happened in between can spoil it, except disorder, which
 // the manifests list.
 
+// JudgeOrigin is Judge, for a verdict that serves only as an origin. It closes no cut, and so seals no time.
+func JudgeOrigin(e Evidence) *Verdict {
+	v := gather(e, false)
+	v.judgeSegments()
+	v.block(forever, never, obstacle{state: Open})
+	return v
+}
+
 // An Overdue is a segment that began before a verdict's horizon, and that a replay of later time must run.
 type Overdue struct {
 	format.Process

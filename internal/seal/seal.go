@@ -186,28 +186,39 @@ type Verdict struct {
 func Judge(e Evidence) *Verdict { return judge(e, false) }
 
 func judge(e Evidence, assumesUploads bool) *Verdict {
-	v := &Verdict{Began: never, horizon: e.Horizon, runUp: e.RunUp, firstRemoval: never, unread: obstacle{to: forever}}
-	v.evidence, v.uploads, v.assumesUploads = e, format.Uploads{}, assumesUploads
-	v.gatherHosts(e)
-	v.gatherSilent(e.Lasts)
-	// These three read the hosts' summaries, and write nothing in common.
-	var indexing sync.WaitGroup
-	indexing.Go(func() { v.closer = newCloser(v.hosts, v.horizon) })
-	indexing.Go(func() { v.indexPeers(e.Manifests) })
-	v.gatherLogs()
-	indexing.Wait()
-	v.blockOverhangs(e.Manifests)
-	v.blockUnfollowed()
-	v.blockUnknownPeers()
-	v.blockUnrecorded()
-	v.blockUninventoried()
-	v.invalidate()
+	v := gather(e, assumesUploads)
+	var closing sync.WaitGroup // it reads only the hosts' summaries
+	closing.Go(func() { v.closer = newCloser(v.hosts, v.horizon) })
+	v.judgeSegments()
+	closing.Wait()
 	v.blockMessages()
 	v.excuseUnenrolled()
 	v.gatherPlaces(e.Manifests)
 	v.blockUnsighted(e.Manifests)
 	v.blockUnclosed()
 	return v
+}
+
+func gather(e Evidence, assumesUploads bool) *Verdict {
+	v := &Verdict{Began: never, horizon: e.Horizon, runUp: e.RunUp, firstRemoval: never, unread: obstacle{to: forever}}
+	v.evidence, v.uploads, v.assumesUploads = e, format.Uploads{}, assumesUploads
+	v.gatherHosts(e)
+	v.gatherSilent(e.Lasts)
+	return v
+}
+
+// judgeSegments finds from when each segment cannot be replayed.
+func (v *Verdict) judgeSegments() {
+	var indexing sync.WaitGroup // these two read the hosts' summaries, and write nothing in common
+	indexing.Go(func() { v.indexPeers(v.evidence.Manifests) })
+	v.gatherLogs()
+	indexing.Wait()
+	v.blockOverhangs(v.evidence.Manifests)
+	v.blockUnfollowed()
+	v.blockUnknownPeers()
+	v.blockUnrecorded()
+	v.blockUninventoried()
+	v.invalidate()
 }
 
 // Summaries returns the summaries that were vouched for.

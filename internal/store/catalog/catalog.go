@@ -133,8 +133,9 @@ type view struct {
 	// followsCheckpoints says that the judged time begins just after a round of checkpoints, and so has a short run-up.
 	followsCheckpoints bool
 
-	lack   lack    // that of the latest verdict
-	probes *probes // those made for it, if any
+	lack          lack    // that of the latest verdict
+	wantedHorizon int64   // if not 0, the next should read back to this
+	probes        *probes // those made for it, if any
 
 	planAhead *window.Manifest // if not nil, a stored plan that stands under this view
 	readAhead *listing         // if not nil, these summaries were listed under this view, and need not be again

@@ -83,7 +83,7 @@ func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int6
 		if verdict.Span(from, to).State != seal.Sealed && v.fillGaps(verdict, evidence.Horizon, to) {
 			continue
 		}
-		earlier := evidence.Horizon > v.began && verdict.WantsEarlier(from, to)
+		earlier := evidence.Horizon > v.began && (v.wantedHorizon != 0 || verdict.WantsEarlier(from, to))
 		lack := v.lackOf(verdict, verdict.Span(from, to), evidence.RunUp, to+ahead)
 		later := c.lookAhead.extend(lack, to+ahead, to+3*ahead)
 		if !earlier && !later || v.unreachable() && !v.thorough {
@@ -92,7 +92,7 @@ func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int6
 			return verdict, nil
 		}
 		if earlier {
-			back = furtherBack(evidence, from, back)
+			back = v.furtherBack(evidence, from, back)
 		}
 		if later {
 			ahead *= 3
@@ -102,10 +102,13 @@ func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int6
 
 // furtherBack returns how long before an instant to read next, once some evidence began too late. A host that fell behind
 // dates its backlog by its last promise, so reading back to that is usually enough.
-func furtherBack(e seal.Evidence, from, back int64) int64 {
+func (v *view) furtherBack(e seal.Evidence, from, back int64) int64 {
 	oldest := e.Horizon
 	for _, s := range e.Summaries {
 		oldest = min(oldest, s.Since)
+	}
+	if v.wantedHorizon != 0 {
+		return from - min(v.wantedHorizon, oldest-slack.Microseconds())
 	}
 	if oldest < e.Horizon-slack.Microseconds() {
 		return min(3*back, from-oldest+slack.Microseconds())
@@ -141,7 +144,7 @@ func (c *Catalog) runUp(v *view, from int64) int64 {
 // some processes, it adds their origins. End is that of the evidence.
 func (c *Catalog) evaluateWithOrigins(ctx context.Context, v *view, e seal.Evidence, judged seal.Stretch, end int64) (*seal.Verdict, error) {
 	verdict := seal.Judge(e)
-	if judged.From-e.Horizon < c.usualRunUp(v) || e.Horizon <= v.began {
+	if v.wantedHorizon = 0; judged.From-e.Horizon < c.usualRunUp(v) || e.Horizon <= v.began {
 		return verdict, nil
 	}
 	found, err := c.findOrigins(ctx, v, &e, verdict.Only(v.only).Overdue(judged.From, judged.To), judged.To, end)

@@ -22,19 +22,23 @@ type originFinder struct {
 	evidence seal.Evidence // the recent one
 	to, end  int64         // the ends of the judged time, and of its evidence
 
-	fleets map[seal.Stretch][]*format.Summary // every host's, for each time that has been read
+	fleets  map[seal.Stretch][]*format.Summary // every host's, for each time that has been read
+	overdue int                                // how many origins are sought
+	// horizon, if not 0, is where the recent evidence should begin instead, since that costs less than the origins would.
+	horizon int64
 }
 
-// findOrigins adds to some evidence the origins of some segments, and reports whether it found any.
+// findOrigins adds to some evidence the origins of some segments, and reports whether it found any. It may give up,
+// and leave in the view the horizon from which to read instead.
 func (c *Catalog) findOrigins(ctx context.Context, v *view, e *seal.Evidence, overdue []seal.Overdue, to, end int64) (found bool, _ error) {
 	parsed, listed := c.parsed, c.listed // the next listing is of recent time again
 	defer func() { c.parsed, c.listed = parsed, listed }()
-	f := &originFinder{c, v, *e, to, end, map[seal.Stretch][]*format.Summary{}}
+	f := &originFinder{Catalog: c, view: v, evidence: *e, to: to, end: end, fleets: map[seal.Stretch][]*format.Summary{}, overdue: len(overdue)}
 	e.Origins = map[format.ProcessID]*seal.Verdict{}
 	slices.SortStableFunc(overdue, func(a, b seal.Overdue) int { return cmp.Compare(a.Epoch, b.Epoch) })
 	for _, o := range overdue {
 		origin, err := f.find(ctx, o)
-		if err != nil {
+		if v.wantedHorizon = f.horizon; err != nil || f.horizon != 0 {
 			return false, err
 		}
 		e.Origins[o.ID], found = origin, found || origin != nil
@@ -68,7 +72,7 @@ func (f *originFinder) find(ctx context.Context, o seal.Overdue) (*seal.Verdict,
 			}
 		}
 		e.Manifests, e.Unread = f.evidence.Manifests, f.evidence.Unread
-		origin := seal.Judge(e)
+		origin := seal.JudgeOrigin(e)
 		lack := origin.LackOf(o, f.to)
 		if lack == nil {
 			return origin, nil
@@ -76,6 +80,9 @@ func (f *originFinder) find(ctx context.Context, o seal.Overdue) (*seal.Verdict,
 		switch _, isFollowed := followed[lack.Host]; {
 		case f.to-start > f.evidence.RunUp && !isRecent:
 			return origin, nil
+		case reach == 0 && isRecent && f.isNear(began):
+			f.horizon = began - slack.Microseconds()
+			return nil, nil
 		case reach == 0:
 			reach = epoch + slack.Microseconds()
 		case lack.Host != "" && !lack.Earlier && !isFollowed && len(followed) < maxFollowed:
@@ -90,6 +97,12 @@ func (f *originFinder) find(ctx context.Context, o seal.Overdue) (*seal.Verdict,
 			reach *= 3
 		}
 	}
+}
+
+// isNear reports whether it costs less to read all the summaries back to an instant. An origin that needs other hosts reads three
+// epochs of them, and each further one judges those again.
+func (f *originFinder) isNear(began int64) bool {
+	return began <= f.evidence.Horizon && f.evidence.Horizon-began <= int64(2+f.overdue/2)*f.settings.CheckpointEvery.Microseconds()
 }
 
 // fleet returns every host's summaries of some time.

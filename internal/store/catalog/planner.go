@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -144,11 +146,6 @@ func (p *Planner) plan(ctx context.Context, c *Catalog, v *view, own *client.Clu
 			return err
 		}
 	}
-	// Under load, some listing of the hundreds is usually answered by too few recorders. That matters only if it may show.
-	mayLack := slices.Contains(v.unsure, true) && (s.State > seal.Partial || !s.unbroken)
-	if len(v.skipped) > 0 || mayLack || s.endOpen && len(s.Absent) == 0 || s.planned.Whole() != nil || s.planned.Ended() != nil {
-		return nil
-	}
 	if v.lack.anyone {
 		h.Reach = h.To + h.RunUp
 	}
@@ -156,14 +153,35 @@ func (p *Planner) plan(ctx context.Context, c *Catalog, v *view, own *client.Clu
 	slices.SortFunc(h.Silent, hostid.Compare)
 	h.Silent = slices.Compact(h.Silent)
 	h.Premises = v.premises(h)
-	awaitsCluster := slices.ContainsFunc(s.Waits, func(w seal.Wait) bool { return w.For == seal.AwaitedManifest })
-	if awaitsCluster || slices.ContainsFunc(h.Silent, v.isRunning) || !v.stands(h) { // a stored seal may say more than the summaries do now
+	if why := v.mayChange(h, s); why != "" {
+		p.Log.Info("an epoch has no plan yet, so opening it is slower", "until", window.Time(h.To), "state", s.State, "why", why)
 		return nil
 	}
 	if s.onlyOverview {
 		return c.storePlan(ctx, own, h, s.overview(), new(window.Manifest))
 	}
 	return c.storePlan(ctx, own, h, s.overview(), s.planned)
+}
+
+// mayChange says why a head must not be stored yet, or returns "".
+func (v *view) mayChange(h *head, s *survey) string {
+	running := slices.DeleteFunc(slices.Clone(h.Silent), func(host hostid.ID) bool { return !v.isRunning(host) })
+	switch err := cmp.Or(s.planned.Whole(), s.planned.Ended()); {
+	case err != nil:
+		return err.Error()
+	// Under load, some listing of the hundreds is usually answered by too few recorders. That matters only if it may show.
+	case len(v.skipped) > 0 || slices.Contains(v.unsure, true) && (s.State > seal.Partial || !s.unbroken):
+		return "some summaries may not have been listed"
+	case s.endOpen && len(s.Absent) == 0:
+		return "its cut is not closed"
+	case slices.ContainsFunc(s.Waits, func(w seal.Wait) bool { return w.For == seal.AwaitedManifest }):
+		return "it awaits a cluster's manifest"
+	case len(running) > 0:
+		return fmt.Sprintf("%d hosts such as %s may yet add to it, %d of them by uploads", len(running), running[0].Name, len(v.lack.uploads))
+	case !v.stands(h):
+		return "a stored seal says more than the summaries do now"
+	}
+	return ""
 }
 
 // isRunning reports whether a host is neither fenced nor removed.
