@@ -29,11 +29,6 @@ func (m *Manifest) Then(later *Manifest) *Manifest {
 		Clocks: joinClocks(m, later), scales: m.scales.Then(later.scales, m.To),
 	}
 	j.Hosts = slices.DeleteFunc(union(m.Hosts, later.Hosts), func(host string) bool { return slices.Contains(j.Absent, host) })
-	for _, h := range later.Holes {
-		if !slices.Contains(m.Holes, h) {
-			j.Holes = append(j.Holes, h)
-		}
-	}
 	if m.Peers != nil && later.Peers != nil {
 		j.Peers = format.NewPeerTable(later.Peers.Names).Add(later.Peers).Add(m.Peers)
 		j.Peers.Outside = nil // a stored plan has none
@@ -60,8 +55,28 @@ func (m *Manifest) Then(later *Manifest) *Manifest {
 	slices.SortFunc(j.Processes, func(a, b *Process) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Segments[0].From, b.Segments[0].From), cmp.Compare(a.ID, b.ID))
 	})
+	if j.addHoles(later.Holes); j.Whole() != nil {
+		return nil
+	}
 	j.link()
 	return j
+}
+
+// addHoles takes in those of a later plan's run-up. As in any plan, a gap stands for a hole that is within its own time.
+func (m *Manifest) addHoles(holes []Hole) {
+	gaps := indexGaps(m.Missing)
+	for _, h := range holes {
+		whose := format.Process{ID: h.ID, Name: h.Process}
+		if i := slices.IndexFunc(m.Processes, func(p *Process) bool { return p.ID == h.ID }); i >= 0 {
+			whose = m.Processes[i].Process
+		}
+		standsFor := func(g Gap) bool {
+			return g.Level == format.LevelMissing && g.Overlaps(max(h.From.UnixMicro(), m.From), h.To.UnixMicro())
+		}
+		if !slices.Contains(m.Holes, h) && (h.To.UnixMicro() < m.From || !slices.ContainsFunc(gaps.of(whose), standsFor)) {
+			m.Holes = append(m.Holes, h)
+		}
+	}
 }
 
 // follow gives a process the segments that an earlier plan has of it, and reports whether they fit.
