@@ -27,6 +27,8 @@ const (
 	// digestLife is the least life of a digest, and takeOverAfter is how long each other recorder
 	// waits for a new one, times its place among the judges.
 	digestLife, takeOverAfter = 4 * time.Second, 15 * time.Second
+	// longestLag is how much later than usual a host may ship, and still have its time sealed here. A Planner seals the rest.
+	longestLag = 20 * time.Second
 	// maxReasons bounds each list in a digest.
 	maxReasons = 2000
 )
@@ -99,7 +101,7 @@ func (s *Sealer) Run(ctx context.Context) {
 		if err != nil && !failing && ctx.Err() == nil {
 			s.Log.Warn("cannot seal the present; still trying", "error", err)
 		}
-		failing, rest = err != nil, max(s.Settings.CutEvery-time.Since(began), time.Since(began)/2)
+		failing, rest = err != nil, max(s.Settings.CutEvery-time.Since(began), min(time.Since(began)/2, takeOverAfter/3))
 	}
 }
 
@@ -167,8 +169,12 @@ func (c *Catalog) putDigest(ctx context.Context, unread []error, now int64, d di
 // judge stores the seals of the time since the last turn. It returns nil if there is no such time.
 func (s *Sealer) judge(ctx context.Context, c *Catalog, v *view) (*digest, error) {
 	settled := v.now - usualLag.Microseconds()
-	from := settled - s.Settings.CutEvery.Microseconds()
-	if s.carry != nil && settled-Lately.Microseconds() < s.carry.Through && s.carry.Through < settled {
+	shipped := settled // the time after this is judged again
+	for _, m := range v.manifests {
+		shipped = max(min(shipped, m.Settled()-(2*s.Settings.CutEvery).Microseconds()), settled-longestLag.Microseconds())
+	}
+	from := shipped - s.Settings.CutEvery.Microseconds()
+	if s.carry != nil && shipped-Lately.Microseconds() < s.carry.Through && s.carry.Through < settled {
 		from = s.carry.Through + 1
 	} else {
 		s.carry = nil
@@ -180,7 +186,7 @@ func (s *Sealer) judge(ctx context.Context, c *Catalog, v *view) (*digest, error
 	if err != nil {
 		return nil, err
 	}
-	s.carry = verdict.Carry(settled)
+	s.carry = verdict.Carry(max(shipped, from-1))
 	if found := v.newlySealed(verdict.Spans(from, v.now)).Without(v.expired); len(found) > 0 {
 		v.addSeals(found)
 		if err := c.putSeals(ctx, v); err != nil {
