@@ -17,7 +17,7 @@ The recorders were not profiled during that run. So the loops below were found b
 | A host that was 10 s late was suspected by three recorders, and each judged the whole fleet three times. Every write of every late host then looked lost, so its readers uploaded up to 130 s of frames. That made them late. | No time is checked that an agent which still reports has yet to ship, for up to 5 minutes. In a large fleet one judge makes the check for all three. | `TestUploadsAreCheckedOnceAndNotWhileAnAgentIsMerelyLate`: the late host's time was judged. |
 | A publisher took its own backlog, or that of a group's receipts, for a host's silence. Every reader of a fenced host keeps its payloads. | It first asks the host's group for later summaries. It blames nobody in a turn in which its own group took over 4 s. | `TestAHostIsNotFencedWhileItsSummariesWaitToBeRead`: a host that shipped every second was fenced. |
 | A call for the time was given up after 2 s. A recorder that was slower than that gave its hosts no exchanges at all, and cuts with no exchanges are the dearest to close. | After such a call, one more may take 20 s. It is logged as an exchange, and not used for the time. | `TestARecorderThatAnswersSlowlyStillGivesExchanges`: none in a minute. |
-| With no fresh digest, `status` judged up to 32 minutes itself, and asked the recorders to do so too. | From 50 hosts on, `status` and `windows` read only seals, plans and manifests. With fewer, they do so after 30 s of judging. | `TestStatusAndWindowsOfASmallFleetHaveADeadline`: the two took 513 s, with listings of 19 s. |
+| With no fresh digest, `status` judged up to 32 minutes itself, and asked the recorders to do so too. | From 50 hosts on, `status` and `windows` judge no recent time, and show what seals, plans and manifests say. With fewer, they do so after 30 s. | `TestStatusAndWindowsOfASmallFleetHaveADeadline`: the two took 513 s, with listings of 19 s. |
 
 An agent's exchanges have their own goroutines and connections, and do not wait behind shipping. The timeout is the only cause that was found for hosts with none, and it fits hosts of the main groups alone. That it was the cause is not proved.
 
@@ -41,7 +41,9 @@ Sealing, planning, a client's request and an upload check could also all run at 
 A recorder makes one large judgement at a time, for 5 minutes at most. It lists about 32 slices at once, and parses and judges on all cores but one. Its heap's soft limit is three quarters of the memory that was free at its start, and it gives a judgement up at seven eighths of that.
 Where there are other groups, the main ones judge nothing. The first of the others seals the present, and the rest take an epoch each, in an order that goes through all the groups before it returns to one.
 
-**What it costs.** A plan has one core of two. Time that no recorder has judged is shown as open, even if it is partial or broken; `windows --judge` finds out. A real loss waits for its uploads while any other agent is late.
+**What it costs.** A plan has one core of two. Recent time that no recorder has judged is shown as open, even if it is partial or broken; `windows --judge` finds out.
+At first `windows` judged nothing at all, and a storm showed 12 broken seconds around a reboot as open for good, since no plan of their epoch was stored. So it spends up to 30 s on what the recorders have left for four epochs.
+A real loss waits for its uploads while any other agent is late.
 The limit on memory stops a listing, and not `seal.Judge` itself. A recorder that is too small for an epoch stores no plan, and says so in its log.
 
 ## Measured

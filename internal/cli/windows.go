@@ -26,8 +26,8 @@ list no service that went unrecorded. That says nothing of other hosts; a window
 With --process, the states are those of the matching processes alone, and "reprise pull --process"
 fetches any span that is sealed.
 
-With 50 hosts or more, it lists what the recorders have found, and time that they have yet to judge is open.
-So it is with fewer, if judging takes over 30 s.`,
+Time that nobody has judged is listed as open. This command judges for 30 s at most, and with 50 hosts
+or more it leaves the last four epochs to the recorders.`,
 		Args:    cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) error { return checkSelection(only) },
 		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {

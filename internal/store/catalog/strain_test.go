@@ -161,6 +161,18 @@ func TestStatusAndWindowsOfALargeFleetJudgeNothing(t *testing.T) {
 	})
 }
 
+func TestWindowsOfALargeFleetJudgesWhatTheRecordersHaveLeft(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		s := newStrained(t, false)
+		s.Config.CheckpointEvery = shortestPlanned
+		c, left := s.open(t), s.manifest.Stored["h0"]-(judgesPerEpoch+1)*shortestPlanned.Microseconds()
+		spans := must.Get(c.PromptSpans(t.Context(), time.Hour))
+		if len(spans) != 2 || spans[0].State != seal.Sealed || spans[0].To != left || spans[1].State != seal.Open {
+			t.Errorf("the recorders have left the time up to %d, and the spans are %+v", left, spans)
+		}
+	})
+}
+
 func TestStatusAndWindowsOfASmallFleetHaveADeadline(t *testing.T) {
 	recordertest.InVirtualTime(t, func(t *testing.T) {
 		s := newStrained(t, false)

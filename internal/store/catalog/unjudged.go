@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"reprise.dev/reprise/internal/seal"
@@ -16,14 +17,15 @@ const judgingTimeout = 30 * time.Second
 // awaitedVerdict is the Wait.For of such time.
 const awaitedVerdict = "a recorder to judge this time; `reprise windows --judge` does not wait for that"
 
-// PromptSpans is Spans, but judges nothing in a large fleet whose recorders plan each epoch, and not for long in any other.
+// PromptSpans is Spans, but does not judge for long. In a large fleet it leaves the last few epochs to the recorders.
 func (c *Catalog) PromptSpans(ctx context.Context, last time.Duration) ([]seal.Span, error) {
 	v, err := c.lookFor(ctx, theLast(last))
 	if err != nil {
 		return nil, err
 	}
 	defer c.warnOfUnread(v)
-	if !v.isLarge() || !c.storesPlans() {
+	hasTried := !v.isLarge() || !c.storesPlans()
+	if hasTried {
 		judging, cancel := context.WithTimeout(ctx, judgingTimeout)
 		defer cancel()
 		spans, err := c.spans(judging, v, v.now-last.Microseconds(), v.now)
@@ -38,11 +40,20 @@ func (c *Catalog) PromptSpans(ctx context.Context, last time.Duration) ([]seal.S
 	if err := c.recallHosts(ctx, v, from); err != nil {
 		return nil, err
 	}
-	return c.storedSpans(ctx, v, from, v.now), nil
+	spans, rest := c.storedSpans(ctx, v, from, v.now)
+	if !hasTried {
+		var judged []seal.Span
+		judged, rest = c.judgePassedOver(ctx, *v, rest)
+		spans = append(spans, judged...)
+	}
+	for _, s := range rest {
+		spans = append(spans, v.unjudged(s.From, s.To))
+	}
+	return seal.Join(spans), ctx.Err()
 }
 
-// storedSpans divides some time by the stored seals and plans.
-func (c *Catalog) storedSpans(ctx context.Context, v *view, from, to int64) []seal.Span {
+// storedSpans divides some time by the stored seals and plans, and returns what is left.
+func (c *Catalog) storedSpans(ctx context.Context, v *view, from, to int64) ([]seal.Span, seal.Stretches) {
 	spans, known := v.hiddenSpans(from, to), v.sealed.Without(v.allDoubted())
 	for _, s := range known.Within(from, to).Without(v.expired) {
 		spans = append(spans, seal.Span{From: s.From, To: s.To})
@@ -62,10 +73,29 @@ func (c *Catalog) storedSpans(ctx context.Context, v *view, from, to int64) []se
 			}
 		}
 	}
-	for _, s := range rest {
-		spans = append(spans, v.unjudged(s.From, s.To))
+	return spans, rest
+}
+
+// judgePassedOver divides as much as it can in judgingTimeout of the time that the recorders have had long enough to judge, latest first.
+// They store no plan of an epoch that may yet change, nor of one that is very old.
+func (c *Catalog) judgePassedOver(ctx context.Context, v view, times seal.Stretches) (spans []seal.Span, rest seal.Stretches) {
+	settled := v.now
+	for i, m := range v.manifests {
+		if v.failures[i] == nil {
+			settled = min(settled, m.Settled())
+		}
 	}
-	return seal.Join(spans)
+	v.manifests, v.failures = slices.Clone(v.manifests), slices.Clone(v.failures) // a listing that runs out of time strikes them out
+	ctx, cancel := context.WithTimeout(ctx, judgingTimeout)
+	defer cancel()
+	for _, s := range slices.Backward(times.Within(0, settled-(judgesPerEpoch+1)*c.settings.CheckpointEvery.Microseconds())) {
+		judged, err := c.spans(ctx, &v, s.From, s.To)
+		if err != nil {
+			break
+		}
+		spans, times = append(spans, judged...), times.Without(seal.Stretches{s})
+	}
+	return spans, times
 }
 
 // unjudged returns some time as open.
