@@ -407,7 +407,7 @@ The machine had a load of 70 to 1,000 on 32 cores, so nothing here is about spee
 | A request to a cache that a delay makes early | **A false confirmed `persists`, and `absent`.** A request that lacked the story's text was taken for a bystander's, and held to its recorded time. It was the story's own, and live it won the key. | Fixed: `inconclusive` |
 | A proxy's recorded outage | **A false confirmed `persists`.** The delay cured the crash behind nginx, and the rerun repeated the 502s all the same. | Fixed: `inconclusive` |
 | `test` | **Exit 0 with the race still there,** for a build whose routes redirect, whose log is JSON, whose log is buffered, or whose first request is 400 ms slower. | Fixed |
-| | The same for a slower request, where the rivals do not overlap at the door since a queue or a poller does their work. | [**Open.**](bugs/N-test-misses-slow-rivals.md) Only requests that overlapped are realigned. |
+| | The same for a slower request, where the rivals do not overlap at the door since a queue or a poller does their work. | [Fixed later.](bugs/N-test-misses-slow-rivals.md) Only requests that overlapped were realigned. |
 | `check` of an opened window | Exit 1, "no cluster of the config names" a chunk, if a host had uploaded frames after another's loss. | Fixed |
 | `state` on an opened window | Its event can lack the `order_uncertain` that a pulled window gives. | Reported, and not checked again |
 | The chart | A liveness probe with a timeout of 1 s restarted a starved agent. | Changed, and not checked again |

@@ -31,6 +31,8 @@ The recorded connections were warm, and a fresh process's are not. Across region
 A build that is slower by a millisecond on one path could miss a close race, and pass. Nothing orders two requests that overlapped, so any offset between them is a real execution. `keep` tries 5 ms each way, and if either loses the symptom the file has all nine timings.
 A ticker counts from its process's start, and a build may start more slowly. So the file has the time of the timer that led to the symptom, and a run that finds it elsewhere starts that process earlier and tries again. The test's unrelated change sleeps for 130 ms as it starts, for that reason.
 
+A build that is slower or quicker by more is found by [each request's pace](bugs/N-test-misses-slow-rivals.md).
+
 ## Rows and keys
 
 The statements that choose the rows are those of the control on the whole store, and not the recorded ones, since a recording seldom has what a service asks as it starts.

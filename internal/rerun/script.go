@@ -59,6 +59,7 @@ type Start struct {
 	Command
 	Executable []byte
 	At         int64
+	Seed       uint32 // gives it other random numbers
 }
 
 // A Play is one scripted run.
@@ -125,8 +126,8 @@ func writeScriptedStarts(ctx context.Context, starts []Start, dir string) (*wind
 	starts = slices.SortedFunc(slices.Values(starts), func(a, b Start) int { return cmp.Compare(a.Name, b.Name) })
 	m, binaries := &window.Manifest{From: starts[0].At, Ordered: true}, storedBinaries{}
 	for _, s := range starts {
-		// Its id seeds its random numbers, so that comes of its name alone.
-		id := format.ProcessID(abi.Checksum([]byte(s.Name)))<<32 | format.ProcessID(abi.Checksum([]byte(s.Service+s.Name)))
+		// Its id seeds its random numbers, so that comes of its name and its seed alone.
+		id := format.ProcessID(abi.Checksum([]byte(s.Name))^s.Seed)<<32 | format.ProcessID(abi.Checksum([]byte(s.Service+s.Name)))
 		const pid = 1000
 		p := &window.Process{Process: format.Process{ID: id, Name: s.Name, Service: s.Service, Host: s.Host, Cluster: s.Cluster, Pid: pid + len(m.Processes)}}
 		// The machine may have booted later than a run begins.

@@ -12,7 +12,7 @@ These are the thresholds and rare cases behind [rerun.md](../../docs/rerun.md) a
 - **The fleet was overloaded:** a process stood still, with work waiting, for three quarters of a second.
 
 A verdict takes one thing for granted about the outside: clients send what they sent, when they did, whatever they are told. All else is recorded, proved by a protocol, answered by a [real copy](../../docs/scratch.md) or [declared](../../docs/scratch.md#declarations). Otherwise it is a guess.
-The reason names the conditions that nothing can show: the files that a new build read, that two writes which came within 50 ms of each other would race after a restart too, and [what WAL lacks](../../docs/scratch.md#declarations).
+The reason names the conditions that nothing can show: the files that a new build read, that two writes which came within 50 ms of each other would race after a restart too, that no data race under offload went unseen, and [what WAL lacks](../../docs/scratch.md#declarations).
 
 ## One story
 
@@ -113,7 +113,8 @@ A service with no `--binary` is played in one of these ways:
 
 A build of a service that the recorded fleet had, and that the story does not need, is accepted and not run.
 
-The requests are played at their recorded times, and again with those that overlapped at once. If the race is within 5 ms, they are played at seven more offsets, since an unrelated change could move it. If the builds take longer over a request, its rivals are also played as much later. The symptom is there if any of those runs shows it.
+The requests are played at their recorded times, and again with those that overlapped at once. If the race is within 5 ms, they are played at seven more offsets, since an unrelated change could move it. Each request is also played by itself, and its messages, lines and sleeps are timed against the recorded builds'. For each that has moved, another run has that request come as much earlier or later, so that the rivals still meet. The symptom is there if any of those runs shows it.
+If it shows only where a request then comes before a reply that it had followed, the exit code is 6. Builds that sleep for random times in the story's work are played with 24 seeds. They pass only if the recorded builds slept at random too, for at least half as long, and showed the symptom with 6 of those seeds.
 It is gone only if all of these hold in every run, for 10 s after the story.
 
 - Every request of the story is answered, and no process exits.

@@ -161,6 +161,57 @@ func TestAKeptIncidentIsARegressionTest(t *testing.T) {
 	f.expectOfTest(seat, undecided, "damaged", "desk=fixed")
 }
 
+// The first sale is answered before the second comes, and they meet behind a queue.
+func TestAKeptIncidentFindsItsRaceInASlowerBuild(t *testing.T) {
+	f := newFleet(t)
+	f.upCinema(map[string]string{})
+	var seat string
+	window := f.recordCalmly(near, func() {
+		for isSoldTwice := false; !isSoldTwice; isSoldTwice = f.count("paying for "+seat) == 2 {
+			seat = anySeat()
+			sale := "?store=memory&desk=" + f.at(desk) + "&seat=" + seat
+			f.call("POST", till, "/queue"+sale)
+			f.eventually("the first sale has begun", func() bool { return f.printed("paying for " + seat) })
+			f.call("POST", till, "/sell"+sale)
+		}
+		f.eventually("the second sale is reported", func() bool { return f.printed(doubleBooking + " of " + seat) })
+	})
+	f.keep(window, doubleBooking, seat)
+	f.forget(window)
+
+	f.expectOfTest(seat, there, "the recorded timing", "front=cinema", "desk=cinema")
+	f.expectOfTest(seat, there, "as these builds are slower", "front=lazy", "desk=cinema")
+	f.expectOfTest(seat, undecided, "may always wait for", "front=cold", "desk=cinema")
+	f.expectOfTest(seat, undecided, "sleep for random times", "front=jittery", "desk=fixed")
+	for _, front := range []string{"cinema", "lazy", "cold"} {
+		f.expectOfTest(seat, gone, "", "front="+front, "desk=fixed")
+	}
+}
+
+// An order and its cancellation are each answered at once, and a poller comes between them.
+func TestAKeptIncidentFindsItsRaceWithASlowerPoller(t *testing.T) {
+	const symptom = "POSTED THOUGH CANCELLED"
+	f := newFleet(t)
+	f.upCinema(map[string]string{"POSTS": "yes"})
+	var seat string
+	window := f.recordCalmly(near, func() {
+		for isPosted := false; !isPosted; isPosted = f.printed(symptom + ": " + seat) {
+			seat = anySeat()
+			f.call("POST", till, "/order?seat="+seat)
+			f.eventually("the poller has the order", func() bool { return f.printed("paying for " + seat) })
+			f.call("POST", till, "/cancel?seat="+seat)
+			f.eventually("the poller has done with it", func() bool { return f.printed("done with " + seat) })
+		}
+	})
+	f.keep(window, symptom, seat)
+	f.forget(window)
+
+	for _, build := range []string{"cinema", "lazy", "dozy"} {
+		f.expectOfTest(seat, there, symptom, "front="+build, "ledger=shop")
+		f.expectOfTest(seat, gone, "", "front="+build+",fixed", "ledger=shop")
+	}
+}
+
 func TestAKeptIncidentHasTheRowsAndKeysThatItTouched(t *testing.T) {
 	f := newFleet(t)
 	stores := f.backedUpStores(`create table owners (name text primary key); insert into owners values ('ann'), ('bystander-owner');

@@ -27,21 +27,3 @@ func TestKnownIssueTwoRerunsOfABuildHaveTheSameImages(t *testing.T) {
 		t.Error("the same rerun gives other bytes")
 	}
 }
-
-// N-test-misses-slow-rivals
-func TestKnownIssueASlowerBuildHasItsRaceBehindAQueue(t *testing.T) {
-	f := newFleet(t)
-	f.upCinema(map[string]string{})
-	var seat string
-	window := f.recordCalmly(near, func() {
-		seat = anySeat()
-		sale := "?store=memory&desk=" + f.at(desk) + "&seat=" + seat
-		f.call("POST", till, "/queue"+sale)
-		f.eventually("the first sale has begun", func() bool { return f.printed("paying for " + seat) })
-		f.call("POST", till, "/sell"+sale)
-		f.eventually("the second sale is reported", func() bool { return f.printed(doubleBooking + " of " + seat) })
-	})
-	f.keep(window, doubleBooking, seat)
-	f.expectOfTest(seat, there, doubleBooking, "front=cinema", "desk=cinema")
-	f.expectOfTest(seat, there, "", "front=cold", "desk=cinema")
-}

@@ -58,9 +58,14 @@ func statusOf(text string) int {
 
 var token = regexp.MustCompile(`[\w-]+`)
 
+// isID reports whether a word of a reply may be an id.
+func (inc *Incident) isID(word string) bool {
+	const shortest = 3
+	return strings.ContainsAny(word, "0123456789") && (len(word) >= shortest || slices.Contains(token.FindAllString(inc.About, -1), word))
+}
+
 // words returns the bytes of one of the incident's requests. If it names an id that an earlier reply had made up, it names this run's instead.
 func (inc *Incident) words(request int, replies []*httpwire.Message) []byte {
-	const shortestID = 3
 	renamed, asked := map[string]string{}, map[string]bool{}
 	for i, earlier := range inc.Requests[:request] {
 		for _, word := range token.FindAllString(earlier.Text, -1) {
@@ -72,8 +77,7 @@ func (inc *Incident) words(request int, replies []*httpwire.Message) []byte {
 		recorded, _ := parse(earlier.Reply)
 		was, is := token.FindAllString(string(recorded.Body), -1), token.FindAllString(string(replies[i].Body), -1)
 		for j, word := range was {
-			isID := strings.ContainsAny(word, "0123456789") && (len(word) >= shortestID || slices.Contains(token.FindAllString(inc.About, -1), word))
-			if len(was) == len(is) && isID && !asked[word] {
+			if len(was) == len(is) && inc.isID(word) && !asked[word] {
 				renamed[word] = is[j]
 			}
 		}

@@ -80,13 +80,18 @@ type Request struct {
 
 // A Timing is one of the ways in which the requests are played.
 type Timing struct {
-	// Gaps scales the time between two requests that overlapped, and Step then adds to it.
+	// Gaps scales the time between two requests that overlapped, and Step then adds to that between any two.
 	Gaps float64 `json:"gaps"`
 	Step int64   `json:"step_us,omitempty"`
 	// IsPinned has no message come before its recorded time.
 	IsPinned bool `json:"pinned,omitempty"`
-	// slower, if not nil, has how much longer each request takes than in the baseline. Its rivals come as much later.
-	slower []int64
+
+	// slower, if not nil, has how much later each request's work is than in the baseline, and slowerTimers has the same for the background timers'.
+	slower       []int64
+	slowerTimers int64
+	isSwapped    bool  // see Incident.swaps
+	isApart      bool  // each request has a time to itself
+	seed         int64 // gives the processes other random numbers
 }
 
 // A Call is a request of HTTP that one of the story's processes made, to an outside server or to another service.
@@ -115,9 +120,12 @@ type Baseline struct {
 	Prints []uint32 `json:"prints,omitempty"`
 	// IsPrinted says that the symptom was output, and not in a message.
 	IsPrinted bool `json:"printed,omitempty"`
-	// Statuses are those of the replies to the requests, and Took has the µs of each.
-	Statuses []int   `json:"statuses"`
-	Took     []int64 `json:"took_us"`
+	// Statuses are those of the replies to the requests, and Paces are those of their work.
+	Statuses []int  `json:"statuses"`
+	Paces    []Pace `json:"paces"`
+	// MostSlept is the longest that a request's work did. If that was at random, ShownInTrials counts the seeds that gave the symptom.
+	MostSlept     int64 `json:"most_slept_us,omitempty"`
+	ShownInTrials int   `json:"shown_in_trials,omitempty"`
 	// Conduct is that of the first timing's run; see Incident.conduct.
 	Conduct []string `json:"conduct"`
 	// Failing are the routes that gave nothing but errors, other than as the symptom.
@@ -181,7 +189,7 @@ func (inc *Incident) check() error {
 	switch {
 	case inc.Symptom == "" || len(inc.Timings) == 0 || !slices.Contains(inc.Services(), inc.Baseline.Raiser):
 		return errors.New("it lacks the symptom, the timings or the service that showed the symptom")
-	case len(inc.Baseline.Statuses) != len(inc.Requests) || len(inc.Baseline.Took) != len(inc.Requests):
+	case len(inc.Baseline.Statuses) != len(inc.Requests) || len(inc.Baseline.Paces) != len(inc.Requests):
 		return errors.New("its baseline is of other requests")
 	case inc.Until <= inc.Begins || inc.Until > inc.Begins+longest:
 		return errors.New("its story does not end within an hour")

@@ -51,28 +51,18 @@ func (inc *Incident) Test(ctx context.Context, builds map[string][]byte) (*Resul
 		others, err = p.playAll(ctx, inc.Timings[1:])
 		runs = append(runs, others...)
 	}
-	if err == nil && !slices.ContainsFunc(runs, func(r *run) bool { return len(r.Symptoms) > 0 }) {
+	var doubt string
+	if err == nil && !slices.ContainsFunc(runs, (*run).hasSymptom) {
 		var others []*run
-		others, err = p.playAll(ctx, inc.realigned(runs[0]))
+		others, doubt, err = p.playAtPace(ctx)
 		runs = append(runs, others...)
 	}
 	if err != nil {
 		return nil, err
 	}
-	result := p.judge(runs)
+	result := p.judge(runs, doubt)
 	result.Notes = notes
 	return result, nil
-}
-
-// realigned returns the timing, if it is a new one, at which rival requests still meet though a run has taken longer over some of them.
-func (inc *Incident) realigned(r *run) []Timing {
-	t := r.timing
-	for i, took := range r.Took {
-		if t.slower = append(t.slower, 0); took > inc.Baseline.Took[i]+rerun.ModelError.Microseconds() {
-			t.slower[i] = took - inc.Baseline.Took[i]
-		}
-	}
-	return inc.distinct([]Timing{t}, inc.Timings)
 }
 
 // cast gives each process its executable. A service with no build has that of one which was recorded on the same executable. Failing
@@ -117,7 +107,8 @@ func (inc *Incident) onlyReplies(service string) bool {
 
 func isGRPC(method string) bool { return strings.HasPrefix(method, "/") }
 
-func (p *player) judge(runs []*run) *Result {
+// judge takes the runs, and any doubt that their rivals have met.
+func (p *player) judge(runs []*run, unmet string) *Result {
 	var doubt string
 	for _, r := range runs {
 		if len(r.Symptoms) == 0 {
@@ -126,20 +117,23 @@ func (p *player) judge(runs []*run) *Result {
 		first := r.Symptoms[0]
 		shown := fmt.Sprintf("%s shows %.160q, with %v.", first.Process, strings.Join(strings.Fields(first.Text), " "), r.timing)
 		guess := p.newGuess(r, first.Time)
+		if guess == "" && r.timing.isSwapped {
+			guess = "one of them then came before a reply that it had followed, which its client may always wait for"
+		}
 		if guess == "" {
 			return &Result{Verdict: verdict.Persists, Reason: shown}
 		}
 		doubt = cmp.Or(doubt, shown+" But "+guess)
 	}
 	for _, r := range runs {
-		if r.timing.slower == nil {
+		if r.timing.slower == nil && r.timing.seed == 0 {
 			doubt = cmp.Or(doubt, p.exit(r), p.newGuess(r, p.Incident.Until), p.unserved(r), p.unfired(r))
 		}
 		if line := p.lookalike(r, p.Baseline.Shown); line != "" {
 			doubt = cmp.Or(doubt, fmt.Sprintf("%.160q looks like the symptom in another form. If it is, change the file's symptom", line))
 		}
 	}
-	if doubt = cmp.Or(doubt, p.unheard(runs[0])); doubt != "" {
+	if doubt = cmp.Or(doubt, p.unheard(runs[0]), unmet); doubt != "" {
 		return &Result{Verdict: verdict.Inconclusive, Reason: strings.TrimSuffix(doubt, ".") + "."}
 	}
 	timings := "the timing"
@@ -153,7 +147,9 @@ func (t Timing) String() string {
 	text := "the recorded timing"
 	switch {
 	case t.slower != nil:
-		text = "the rival requests moved by as much as these builds are slower"
+		text = "the rival requests moved by as much as these builds are slower or quicker"
+	case t.seed != 0:
+		text = "other random numbers"
 	case t.Gaps == 0:
 		text = "the rival requests at once"
 	case t.Gaps != 1:

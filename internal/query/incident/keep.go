@@ -127,7 +127,7 @@ func (k *keeper) reproduce(ctx context.Context, extras []Request) (shown []*run,
 func (inc *Incident) distinct(timings, known []Timing) (fresh []Timing) {
 	for _, t := range timings {
 		isSame := func(other Timing) bool {
-			return other.IsPinned == t.IsPinned && slices.Equal(inc.dueTimes(other), inc.dueTimes(t))
+			return other.IsPinned == t.IsPinned && inc.schedule(other).equals(inc.schedule(t))
 		}
 		if !slices.ContainsFunc(slices.Concat(known, fresh), isSame) {
 			fresh = append(fresh, t)
@@ -266,7 +266,7 @@ func (k *keeper) cutDown(ctx context.Context, shown []*run) error {
 			return k.explain(runs[0])
 		default:
 			k.setBaseline(runs)
-			return nil
+			return k.notePace(ctx)
 		}
 	}
 }
@@ -324,7 +324,7 @@ func (k *keeper) setBaseline(runs []*run) {
 	const mostPrints = 20
 	first, symptom := runs[0], runs[0].Symptoms[0]
 	requests, _ := first.storeRequests(k.Begins)
-	b := Baseline{Raiser: first.services[symptom.Process], Conduct: k.conduct(first), Took: first.Took, UsesStore: requests > 0}
+	b := Baseline{Raiser: first.services[symptom.Process], Conduct: k.conduct(first), UsesStore: requests > 0}
 	b.Words, b.Prints = wordsIn(k.executables[symptom.Process], k.Symptom), k.prints(first, b.Raiser, symptom.Time)
 	b.IsPrinted = slices.ContainsFunc(first.Said, func(m inspect.Message) bool { return m.ID == symptom.ID && m.Kind == inspect.Output })
 	b.Prints = b.Prints[:min(len(b.Prints), mostPrints)]

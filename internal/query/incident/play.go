@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"regexp"
 	"runtime"
@@ -44,6 +43,8 @@ type run struct {
 	stores   []*scratch.FixtureCopy
 	starts   map[string]int64 // by process
 }
+
+func (r *run) hasSymptom() bool { return len(r.Symptoms) > 0 }
 
 // load restores the incident's stores, in place of any that it had.
 func (p *player) load(ctx context.Context) error {
@@ -87,17 +88,18 @@ func (p *player) playAll(ctx context.Context, timings []Timing) ([]*run, error) 
 // such a timer of the story's comes at another time, its process is started as much earlier, and the run is made again.
 func (p *player) play(ctx context.Context, t Timing) (*run, error) {
 	const near = 500 // µs
-	starts, moved := map[string]int64{}, false
+	starts, moved, later := map[string]int64{}, false, p.schedule(t).later
 	for _, process := range p.Processes {
-		starts[process.Name] = process.Starts
+		starts[process.Name] = process.Starts - t.seed // which may be read from the clock
 	}
 	r, err := p.playOnce(ctx, t, starts)
-	if err != nil || len(r.Symptoms) > 0 {
+	if err != nil || r.hasSymptom() && !t.isApart {
 		return r, err
 	}
 	for _, process := range p.Processes {
-		if at := r.wakeupFrom(process.Name, process.Timer-near); process.Timer != 0 && at > process.Timer+near {
-			starts[process.Name], moved = process.Starts-(at-process.Timer), true
+		due := process.Timer + later
+		if at := r.wakeupFrom(process.Name, due-near); process.Timer != 0 && at > due+near {
+			starts[process.Name], moved = starts[process.Name]-(at-due), true
 		}
 	}
 	if !moved {
@@ -116,12 +118,12 @@ func (r *run) wakeupFrom(process string, from int64) int64 {
 }
 
 func (p *player) playOnce(ctx context.Context, t Timing, starts map[string]int64) (_ *run, err error) {
-	r, play := &run{timing: t, services: map[string]string{}, starts: starts}, rerun.Play{Script: p.script(t), Until: p.Until, Sinks: p.Sinks, File: p.file}
-	hasTimers := false
+	r := &run{timing: t, services: map[string]string{}, starts: starts}
+	play := rerun.Play{Script: p.script(t), Until: p.schedule(t).until, Sinks: p.Sinks, File: p.file}
 	for _, process := range p.Processes {
-		r.services[process.Name], hasTimers = process.Service, hasTimers || process.Timer != 0
+		r.services[process.Name] = process.Service
 		if executable := p.executables[process.Name]; executable != nil {
-			play.Starts = append(play.Starts, rerun.Start{Command: process.Command, Executable: executable, At: starts[process.Name]})
+			play.Starts = append(play.Starts, rerun.Start{Command: process.Command, Executable: executable, At: starts[process.Name], Seed: uint32(t.seed)})
 		}
 	}
 	for _, f := range p.loaded {
@@ -149,7 +151,7 @@ func (p *player) playOnce(ctx context.Context, t Timing, starts map[string]int64
 	if p.IsAboutMadeUp {
 		predicate.About = ""
 	}
-	if r.Account, err = verdict.AccountOf(ctx, inspect.New(w), predicate, hasTimers); err != nil {
+	if r.Account, err = verdict.AccountOf(ctx, inspect.New(w), predicate, p.hasTimers() || t.isApart); err != nil {
 		return nil, err
 	}
 	r.Symptoms = slices.DeleteFunc(r.Symptoms, func(s verdict.Sighting) bool { return s.Time < p.Begins })
@@ -159,14 +161,12 @@ func (p *player) playOnce(ctx context.Context, t Timing, starts map[string]int64
 // script returns that of one timing.
 func (p *player) script(t Timing) simkernel.Script {
 	s := simkernel.Script{Routes: p.Routes, Trips: slices.Clone(p.Trips), Copies: map[string]simkernel.Copy{}, Words: p.words}
-	for i, due := range p.dueTimes(t) {
-		r := p.Requests[i]
-		s.Requests = append(s.Requests, simkernel.ScriptedRequest{
-			Process: r.Process, Address: r.Address, TLS: r.TLS, Due: due, Arrived: r.Arrived, Answered: cmp.Or(r.Answered, math.MaxInt64),
-		})
+	when := p.schedule(t)
+	for i, r := range p.Requests {
+		s.Requests = append(s.Requests, simkernel.ScriptedRequest{Process: r.Process, Address: r.Address, TLS: r.TLS, Due: when.due[i], Awaits: when.awaits[i]})
 	}
 	for i := range s.Trips {
-		if !t.IsPinned {
+		if s.Trips[i].Delivered += when.later; !t.IsPinned {
 			s.Trips[i].Delivered = 0
 		}
 	}
@@ -191,35 +191,6 @@ func (p *player) script(t Timing) simkernel.Script {
 		}
 	}
 	return s
-}
-
-// dueTimes returns when each request arrives. Nothing orders two of the story's that overlapped, so a timing may move the later one.
-func (inc *Incident) dueTimes(t Timing) (due []int64) {
-	var first, until, rivals int64 // of the latest series that overlap
-	for i, r := range inc.Requests {
-		at := r.Arrived
-		switch {
-		case r.IsExtra:
-		case r.Arrived >= until:
-			first, until, rivals = r.Arrived, cmp.Or(r.Answered, r.Arrived), 0
-		default:
-			until, rivals = max(until, r.Answered), rivals+1
-			at = first + int64(t.Gaps*float64(r.Arrived-first)) + rivals*t.Step
-		}
-		due = append(due, at+inc.lagOf(i, t.slower))
-	}
-	return due
-}
-
-// lagOf returns by how much more than a request the slowest of those that overlapped it has slowed down.
-func (inc *Incident) lagOf(request int, slower []int64) (lag int64) {
-	r := inc.Requests[request]
-	for i, by := range slower {
-		if other := inc.Requests[i]; other.Arrived < cmp.Or(r.Answered, inc.Until) && r.Arrived < cmp.Or(other.Answered, inc.Until) {
-			lag = max(lag, by-slower[request])
-		}
-	}
-	return lag
 }
 
 // file is for rerun.Play.

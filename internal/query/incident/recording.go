@@ -335,7 +335,6 @@ func (rec *recording) cast(inc *Incident, names []string) error {
 		}
 		p := Process{Command: command, Binary: life.Process.Binary, Starts: inc.Begins - lead - stagger*int64(len(inc.Processes))}
 		if i := slices.IndexFunc(rec.Timers, func(s verdict.Sighting) bool { return s.Process == name && s.Time <= rec.ends }); i >= 0 {
-			const usualPeriods = 6_000_000 // µs, which most of those divide
 			p.Timer = rec.Timers[i].Time
 			p.Starts = p.Timer - (p.Timer-p.Starts+usualPeriods-1)/usualPeriods*usualPeriods
 		}

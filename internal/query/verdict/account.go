@@ -18,6 +18,8 @@ type Account struct {
 	InStory map[format.EventID]bool
 	// Wakeups are the background timers. Those that led to the story's events are in Timers too.
 	Wakeups, Timers []Sighting
+	// Sleeps are the timers of the requests' own work.
+	Sleeps []Sighting
 	// Ended has the processes that exited, and Faults the injected ones that befell the story's messages.
 	Ended  []Sighting
 	Faults []inspect.Event
@@ -61,8 +63,10 @@ func AccountOf(ctx context.Context, in *inspect.Inspector, p Predicate, traced b
 		}
 	}
 	for _, s := range t.between(0, never) {
-		if s.kind == timer && s.call == nil {
-			a.Wakeups = append(a.Wakeups, Sighting{ID: s.id(), Process: s.process.Name, Time: s.time})
+		if fired := (Sighting{ID: s.id(), Process: s.process.Name, Time: s.time}); s.kind == timer && s.call == nil {
+			a.Wakeups = append(a.Wakeups, fired)
+		} else if s.kind == timer {
+			a.Sleeps = append(a.Sleeps, fired)
 		}
 	}
 	if a.Undecoded = r.coverage.UndecodedBodies(); !traced {

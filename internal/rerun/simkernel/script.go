@@ -34,8 +34,9 @@ type ScriptedRequest struct {
 	Process string
 	Address string // at which that accepted it
 	TLS     bool
-	// It arrives when it is Due, but not before the replies that preceded it in the recording, where it had the other two times.
-	Due, Arrived, Answered int64
+	// It arrives when it is Due, but not before the replies to the earlier requests that it Awaits.
+	Due    int64
+	Awaits []int
 }
 
 // A Route says where an address led. A proxy or a translation may have been there.
@@ -65,9 +66,8 @@ type Trip struct {
 type scripting struct {
 	script   *Script
 	replies  []*httpwire.Message // to its requests
-	took     []int64             // and how long each was awaited
 	isOver   []bool              // each has been answered or refused
-	next     int                 // the first that has not been scheduled
+	isMade   []bool              // each has been scheduled
 	dialsTo  map[string]int      // how many connections have been made to each address
 	storyAt  int64               // when the first request is due
 	unrouted []string            // see Outcome.Unrouted
@@ -76,7 +76,7 @@ type scripting struct {
 // Play has the world follow a script. It must be called between RunUp and Run.
 func (w *World) Play(s *Script) {
 	w.scripting = scripting{script: s, replies: make([]*httpwire.Message, len(s.Requests)), isOver: make([]bool, len(s.Requests)), dialsTo: map[string]int{}, storyAt: never}
-	w.took = make([]int64, len(s.Requests))
+	w.isMade = make([]bool, len(s.Requests))
 	for _, r := range s.Requests {
 		w.storyAt = min(w.storyAt, r.Due)
 	}
@@ -156,16 +156,13 @@ func (s *socket) route() (listener *socket, ours bool) {
 	return w.latest[r.Process].listenerAt(r.Address), true
 }
 
-// scheduleRequests takes on the next requests, for as long as they wait for no reply. It runs between waves.
+// scheduleRequests takes on the requests that wait for no reply. It runs between waves.
 func (w *World) scheduleRequests(now int64) {
-	all := w.script.Requests
-	for ; w.next < len(all); w.next++ {
-		i, r := w.next, all[w.next]
-		for j, earlier := range all[:i] {
-			if earlier.Answered <= r.Arrived && !w.isOver[j] {
-				return
-			}
+	for i, r := range w.script.Requests {
+		if w.isMade[i] || slices.ContainsFunc(r.Awaits, func(j int) bool { return !w.isOver[j] }) {
+			continue
 		}
+		w.isMade[i] = true
 		at := max(r.Due, now+nearby)
 		begins := at
 		if r.TLS {
@@ -179,7 +176,7 @@ func (w *World) scheduleRequests(now int64) {
 func (w *World) makeRequest(i int, begins, at int64) {
 	r := w.script.Requests[i]
 	told := func(reply *httpwire.Message, now int64) {
-		w.replies[i], w.took[i], w.isOver[i] = reply, now-at, true
+		w.replies[i], w.isOver[i] = reply, true
 		w.scheduleRequests(now)
 	}
 	listener := w.latest[r.Process].listenerAt(r.Address)

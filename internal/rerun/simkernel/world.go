@@ -113,7 +113,7 @@ type Outcome struct {
 	Holds []Hold `json:"-"`
 	// Scratch lists the stores that were offered a copy.
 	Scratch []ScratchUse `json:"scratch,omitempty"`
-	// Premises are what no recording or backup can show: which files a new build read, that WAL lacks no client, and how a close race goes.
+	// Premises are what no recording or backup can show: which files a new build read, that WAL lacks no client, that no data race went unseen, and how a close race goes.
 	Premises []string `json:"premises,omitempty"`
 	// Inbound are the declared proxies in front of the recorded processes, one for each set of limits.
 	Inbound []InboundProxy `json:"-"`
@@ -133,10 +133,9 @@ type Outcome struct {
 	VariesByWork bool `json:"-"`
 	// GaveUp says that a proxy did as Options.Imposed has it do with an overdue request.
 	GaveUp bool `json:"-"`
-	// Replies are those to the requests of a Script, or nil where none came, and Took has the µs of each.
+	// Replies are those to the requests of a Script, or nil where none came.
 	// Unrouted are the addresses that were dialled, and that it has nobody at.
 	Replies  []*httpwire.Message `json:"-"`
-	Took     []int64             `json:"-"`
 	Unrouted []string            `json:"-"`
 	// Unseen are the limits that it may have met.
 	Unseen Unseen `json:"-"`
@@ -243,7 +242,7 @@ func New(lives []*baseline.Life, actors []Actor, delays []Delay) *World {
 func (w *World) conclude() *Outcome {
 	o := &w.outcome
 	var doubts []*Doubt
-	o.Replies, o.Took, o.Unrouted = w.replies, w.took, w.unrouted
+	o.Replies, o.Unrouted = w.replies, w.unrouted
 	o.Omissions, o.NotAdvanced = w.omissions(), w.missedAdvances()
 	w.doubtAnswers()
 	w.doubtReadersOfFiles()

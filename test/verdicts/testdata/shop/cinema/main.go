@@ -1,6 +1,6 @@
 // Cinema sells a seat twice if two sales overlap, whether it keeps its seats in memory, in PostgreSQL or in Redis.
 //
-//	front ADDRESS   gives out tickets, and passes each sale to the desk that it names
+//	front ADDRESS   gives out tickets, and passes each sale to the desk that it names; with POSTS, it posts them too
 //	desk ADDRESS    looks, pays at LEDGER for a second, and then takes the seat
 //
 // A test makes other builds of it by writing over the text of build.
@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math/big"
 	"net/http"
 	"os"
 	"strings"
@@ -89,9 +90,19 @@ func front() {
 	}
 	handle("/sell", sell)
 	handle("/queue", func(r *http.Request) (int, string) {
-		go get("http://" + r.FormValue("desk") + "/take?" + r.URL.RawQuery)
+		go func() {
+			if is("lazy") {
+				time.Sleep(3 * time.Second)
+			} else if is("jittery") {
+				time.Sleep(2*time.Second + time.Duration(must(rand.Int(rand.Reader, big.NewInt(int64(8*time.Second)))).Int64()))
+			}
+			get("http://" + r.FormValue("desk") + "/take?" + r.URL.RawQuery)
+		}()
 		return http.StatusAccepted, "queued"
 	})
+	if os.Getenv("POSTS") != "" {
+		post()
+	}
 	handle("/open", func(*http.Request) (int, string) {
 		halls.Store("main", true)
 		return http.StatusOK, "open"
@@ -110,6 +121,39 @@ func front() {
 		}
 		return sell(r)
 	})
+}
+
+// post has a poller send out the tickets that were ordered, and so one that is cancelled while it is paid for.
+func post() {
+	var orders sync.Map
+	handle("/order", func(r *http.Request) (int, string) {
+		if is("lazy") {
+			time.Sleep(2500 * time.Millisecond)
+		}
+		orders.Store(r.FormValue("seat"), true)
+		return http.StatusAccepted, "ordered"
+	})
+	handle("/cancel", func(r *http.Request) (int, string) {
+		orders.Delete(r.FormValue("seat"))
+		return http.StatusOK, "cancelled"
+	})
+	go func() {
+		for range time.Tick(3 * time.Second) {
+			if is("dozy") {
+				time.Sleep(1500 * time.Millisecond)
+			}
+			for seat := range orders.Range {
+				fmt.Println("paying for", seat)
+				get(os.Getenv("LEDGER") + "/close?late=1s")
+				if _, isWanted := orders.LoadAndDelete(seat); !isWanted && is("fixed") {
+					get(os.Getenv("LEDGER") + "/close?refund=1")
+				} else if !isWanted {
+					fmt.Println("POSTED THOUGH CANCELLED:", seat)
+				}
+				fmt.Println("done with", seat)
+			}
+		}
+	}()
 }
 
 // A store counts a seat's sales, and adds one. Its lock is the fix.
