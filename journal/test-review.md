@@ -223,7 +223,7 @@ That path was run once, with a made-up steal and a real overload. It first faile
 | `TestOutgrowingACore`, three programs that hold the thread, `TestABurstIsNoFlood` | They state an old default, or stage the same thing another way. | As strict. |
 | `TestACallAfterTheEndGivesAProxyNoTimeout` | Its symptom is the client's. | As strict. The server's symptom now earns `persists`, and a new test has that with its counterexample. |
 | The halves of `TestCausesPassThroughTheOutside` | They leave out what a window calls its run-up. | As strict, but for an event that the whole window and its half both wrongly call so. A second reading of `verifyHalves` in e8089e49 agrees: it asks `IsRunUp`, as `events` does, and an event that is lost or doubled at the middle still fails. The whole and its first half share a start, so it cannot see a wrong run-up there; but the second half's start is put to that test. |
-| `TestACausePassesThroughAGapInTheRunUp`, in e8089e49 | Its successor, `TestACauseThatIsRelayedInAGapOfTheRunUpIsOrderedOrMarked`, accepts a mark. | **Weaker,** since part of a fix was undone. The demand for order is kept as [a known issue's](bugs/N-a-log-after-a-gap-follows-nothing.md) expected failure. The staging with the effect on another machine is gone. |
+| `TestACausePassesThroughAGapInTheRunUp`, in e8089e49 | Its successor, `TestACauseThatIsRelayedInAGapOfTheRunUpIsOrderedOrMarked`, accepts a mark. | **Weaker,** since part of a fix was undone. The demand for order is kept as [a known issue's](bugs/N-a-log-after-a-gap-follows-nothing.md) expected failure. The staging with the effect on another machine is gone. Later the fix was completed, and the test is back with both. |
 | `TestARecordIsReadAcrossPagesAndFiles` | It went with its code. | Its successor compares the reader with `pg_waldump`. That test was not read. |
 | Two known issues, of `procPin` and of a Redis pipeline | They are ordinary tests. | The same probe, and more. |
 

@@ -3,6 +3,7 @@ package window
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
@@ -74,18 +75,28 @@ func (m *Manifest) useEarlier() {
 	m.Missing, m.Clocks, m.start, m.earlier = m.earlier.Missing, m.earlier.Clocks, m.earlier.start, nil
 }
 
-// hasGapInRunUp reports whether a window that lacks none of its own events has a log that skips some, or that begins too late
-// for its start's doubts.
-func (m *Manifest) hasGapInRunUp() bool {
-	doubted := cmp.Or(m.start, pairing.StartAt(m.From)).Doubted
+// gapsInRunUp returns the events that each log skips, or lacks because it begins too late for the start's doubts, or ends in a hole then.
+func (m *Manifest) gapsInRunUp() map[uint64][]pairing.Gap {
+	doubted, gaps := cmp.Or(m.start, pairing.StartAt(m.From)).Doubted, map[uint64][]pairing.Gap{}
+	add := func(id format.ProcessID, first, after uint64, ends int64) {
+		gaps[uint64(id)] = append(gaps[uint64(id)], pairing.Gap{Events: pairing.Events{First: first, After: after}, Ends: ends})
+	}
+	resumes := map[format.ProcessID]uint64{}
 	for _, p := range m.Processes {
 		for i, s := range p.Segments {
-			if i == 0 && s.First > 1 && s.From >= doubted || i > 0 && s.First != p.Segments[i-1].Last+1 {
-				return true
+			if resumes[p.ID] = s.First; i == 0 && s.First > 1 && s.From >= doubted {
+				add(p.ID, 0, s.First, s.From)
+			} else if i > 0 && s.First != p.Segments[i-1].Last+1 {
+				add(p.ID, p.Segments[i-1].Last+1, s.First, s.From)
 			}
 		}
 	}
-	return false
+	for _, h := range m.Holes {
+		if h.First > resumes[h.ID] && h.To.UnixMicro() >= doubted {
+			add(h.ID, h.First, math.MaxUint64, h.To.UnixMicro())
+		}
+	}
+	return gaps
 }
 
 func (m *Manifest) isNearStart(s *Segment) bool { return s.From <= m.From+endReach }
@@ -104,7 +115,7 @@ func (m *Manifest) startTask() *OrderTask {
 // certainStartTask is startTask, with no cause passing through a process that the window lacks.
 func (m *Manifest) certainStartTask() *OrderTask {
 	t := m.startTask()
-	t.partial = false
+	t.partial, t.gaps = false, nil
 	return t
 }
 
@@ -113,7 +124,7 @@ func (m *Manifest) startTasks() (tasks []*OrderTask) {
 	if m.earlier != nil {
 		tasks = append(tasks, m.earlier.startTask())
 	}
-	if m.Partial() || m.hasGapInRunUp() {
+	if m.Partial() || len(m.gapsInRunUp()) > 0 {
 		tasks = append(tasks, m.certainStartTask())
 	}
 	return slices.DeleteFunc(tasks, func(t *OrderTask) bool { return t.slice == unsliced })

@@ -14,7 +14,7 @@ import (
 
 // An OrderTask can run with each host's logs at a holder of their own, beside that host's recorders. See pairing.FindApart.
 //
-//	the setting   | version | 'S' | the start, the cut, the scales | for each process, its first event and since when it is lacking |
+//	the setting   | version | 'S' | the start, the cut, the gaps, the scales | for each process, its first event and since when it is lacking |
 
 // A HolderQuestion is for whoever holds the logs of one host.
 type HolderQuestion struct {
@@ -67,6 +67,7 @@ func (t *OrderTask) encodeSetting() []byte {
 	e := encoder{format.Version1, settingLetter}
 	e.ints(t.start.Time, t.start.Complete, t.start.Doubted, t.cut)
 	e.bool(t.partial)
+	e.gaps(t.gaps)
 	e.bytes(cmp.Or(t.scales, new(clockbounds.Scales)).Encode())
 	e.uints(uint64(len(t.logs)))
 	for _, l := range t.logs {
@@ -92,6 +93,7 @@ func ParseOrderSetting(encoded []byte) (*OrderSetting, error) {
 	d, s, lacked := newDecoder(encoded, settingLetter), new(OrderSetting), map[uint64]int64{}
 	t := &s.task
 	t.start, t.cut, t.partial = pairing.Start{Time: d.int(), Complete: d.int(), Doubted: d.int()}, d.int(), d.bool()
+	t.gaps = d.gaps()
 	var err error
 	t.scales, err = clockbounds.ParseScales(d.bytes())
 	for range d.count(4) {
@@ -122,7 +124,7 @@ func (s *OrderSetting) Hold(ctx context.Context, encoded []byte, sourceOf Source
 	}
 	h, logs := &HeldLogs{own: own}, make([]pairing.Log, len(own.logs))
 	for i, l := range own.logs {
-		logs[i] = pairing.Log{Process: uint64(l.ID), Host: l.Host, Absent: s.absent, Own: l.own}
+		logs[i] = pairing.Log{Process: uint64(l.ID), Host: l.Host, Absent: s.absent, Gaps: s.task.gaps, Own: l.own}
 		logs[i].Clock = func(kernel uint64) pairing.Clock { return s.task.clock(clockQuestion{l.Host, kernel}) }
 		logs[i].Records = func(yield func(*abi.Record) bool) {
 			if chunks := h.chunks(); chunks != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"math"
 	"net/netip"
 	"slices"
@@ -27,6 +28,7 @@ type OrderTask struct {
 	start   pairing.Start
 	cut     int64
 	partial bool // some process is lacking for some time, if only in the run-up
+	gaps    map[uint64][]pairing.Gap
 	// onlyLinks says that it reads some of a slice's processes from further back, and raises no stamp.
 	onlyLinks bool
 	// onlyEnds says that its asker needs only what crosses the window's ends. It is no part of the Key; see Needed.
@@ -148,7 +150,7 @@ func (t *OrderTask) runWith(find func([]pairing.Log) ([]pairing.Findings, error)
 	var asked sync.Map
 	logs := make([]pairing.Log, len(t.logs))
 	for i, l := range t.logs {
-		logs[i] = pairing.Log{Process: uint64(l.ID), Host: l.Host, Whole: l.whole, Absent: absent, Own: l.own}
+		logs[i] = pairing.Log{Process: uint64(l.ID), Host: l.Host, Whole: l.whole, Absent: absent, Gaps: t.gaps, Own: l.own}
 		logs[i].Clock = func(kernel uint64) pairing.Clock {
 			asked.Store(clockQuestion{l.Host, kernel}, true)
 			return t.clock(clockQuestion{l.Host, kernel})
@@ -249,7 +251,7 @@ func (t *OrderTask) Needed(o *Ordering) *Ordering {
 
 // An EncodedOrderTask is one as it is sent to a worker.
 //
-//	Logs   | version | 'R' | the slice, the start, the cut | for each process, who and where it is, and its segments' parts |
+//	Logs   | version | 'R' | the slice, the start, the cut, the gaps | for each process, who and where it is, and its segments' parts |
 type EncodedOrderTask struct {
 	Logs, Scales, Peers []byte
 	OnlyEnds            bool
@@ -271,6 +273,7 @@ func (t *OrderTask) encodeLogs() []byte {
 	e.ints(t.after, t.through, t.start.Time, t.start.Complete, t.start.Doubted, t.cut)
 	e.bool(t.partial)
 	e.bool(t.onlyLinks)
+	e.gaps(t.gaps)
 	e.uints(uint64(len(t.logs)))
 	for _, l := range t.logs {
 		e.uints(uint64(l.ID), l.own.First, l.own.After, uint64(len(l.Segments)))
@@ -294,6 +297,28 @@ func (t *OrderTask) encodeLogs() []byte {
 	return e
 }
 
+func (e *encoder) gaps(all map[uint64][]pairing.Gap) {
+	e.uints(uint64(len(all)))
+	for _, process := range slices.Sorted(maps.Keys(all)) {
+		e.uints(process, uint64(len(all[process])))
+		for _, g := range all[process] {
+			e.uints(g.First, g.After)
+			e.ints(g.Ends)
+		}
+	}
+}
+
+func (d *decoder) gaps() map[uint64][]pairing.Gap {
+	all := map[uint64][]pairing.Gap{}
+	for range d.count(2) {
+		process := d.uint()
+		for range d.count(3) {
+			all[process] = append(all[process], pairing.Gap{Events: pairing.Events{First: d.uint(), After: d.uint()}, Ends: d.int()})
+		}
+	}
+	return all
+}
+
 // Parse is the inverse of Encode.
 func (e EncodedOrderTask) Parse() (*OrderTask, error) {
 	t, err := parseOrderLogs(e.Logs)
@@ -310,6 +335,7 @@ func parseOrderLogs(encoded []byte) (*OrderTask, error) {
 	t.after, t.through = d.int(), d.int()
 	t.start, t.cut = pairing.Start{Time: d.int(), Complete: d.int(), Doubted: d.int()}, d.int()
 	t.partial, t.onlyLinks = d.bool(), d.bool()
+	t.gaps = d.gaps()
 	t.logs = make([]orderLog, d.count(8))
 	for i := range t.logs {
 		l := orderLog{Process: new(Process)}

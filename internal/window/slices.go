@@ -70,7 +70,10 @@ func (m *Manifest) taskOf(s slice, chosen func(*Segment) bool) *OrderTask {
 	if complete := s.after - SeamLookBack; s.after != -noSeam {
 		t.start = pairing.Start{Time: s.after + 1, Complete: complete, Doubted: complete}
 	}
-	t.partial = t.partial || s.after == -noSeam && m.hasGapInRunUp()
+	if s.after == -noSeam {
+		t.gaps = m.gapsInRunUp()
+	}
+	t.partial = t.partial || len(t.gaps) > 0
 	if !isLast {
 		t.cut = reach + pairing.MaxSkew
 	}

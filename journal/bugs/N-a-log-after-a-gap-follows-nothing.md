@@ -1,8 +1,6 @@
 # N: a cause that passes through a gap in a log is stored after its effect
 
-State: partly fixed
-
-The case that was found is fixed. One that staging it showed is left, and is marked.
+State: fixed
 
 **Found by** `TestHarshStorm`, seed 1, once, under a load of 550.
 **How it shows.** A host was rebooted, and its service started before the agent, so it ran unrecorded and without tags. It took a reply, and 20 ms later its log began.
@@ -13,8 +11,10 @@ The simulation could not find it: no process there hears from the outside while 
 **Fix.** On the path through absent processes, the event after a gap is a return, and the event before one is a way out. The marks now use the same test as `why` for both a resumed log and a read of a write that the window lacks.
 Staging it showed the same inversions in a sealed window that starts just after a hole. Such a window now takes that path too, so it too may have run-up that is stamped after its start. The simulation's check of halves now asks what is run-up, and no longer goes by stamps alone.
 **Options.** The path through the outside would have needed no change to sealed windows. But it takes events past the cut, and two windows that meet need not know of the same gaps, so an event could have been in neither.
-**What is left.** In such a sealed window, a tagged message to or from the process in its hole is no crossing. A cause that takes one, and one hop with no tag, can be stored late. Its effect is now marked.
-Counting that process as absent until 5 s after the start ordered it. But all its other messages then became crossings: in seed 9000050 an event rose by 0.96 s in one sealed window and not in the one before. That was undone. Pairing should be told the numbers of the events in each gap.
+**The second fix.** In such a sealed window, a tagged message to or from the process in its hole was no crossing. A cause that took one, and one hop with no tag, could be stored late.
+Counting that process as absent until 5 s after the start ordered it. But all its other messages then became crossings: in seed 9000050 an event rose by 0.96 s in one sealed window and not in the one before. That was undone.
+Pairing is now told the numbers of the events in each gap. A read is a return only if its write is among them, and a write is a way out only until 5 s after the gap. That seed passes.
+Staging a relay that dies in its hole showed two false answers between machines: an effect that was stored first with no mark, and `why` calling it `concurrent`. Neither took a write to that relay for a way out. Both now do.
 **Checked.** Pairing the kept window's logs again raises that checkpoint from 56.875 to 56.970, past the cause at 56.953. The fleet was not pulled again.
 The soak's case in [O16](O16-cause-outside-the-record.md) was of 1 µs, with both events marked, and nothing shows that it was this.
-**Tests.** `TestACheckpointAfterLackingEventsFollowsWhatTheyMayHaveRead` in `internal/pairing`. Those in `internal/query/inspect/gaps_test.go`, whose stagings failed before; and `TestKnownIssueACauseThatIsRelayedInAGapOfTheRunUpIsStoredLate`.
+**Tests.** `TestACheckpointAfterLackingEventsFollowsWhatTheyMayHaveRead` in `internal/pairing`. Those in `internal/query/inspect/gaps_test.go`, whose stagings failed before.

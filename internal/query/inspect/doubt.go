@@ -26,11 +26,13 @@ type orderStep struct {
 	hears, leaves, returns bool
 }
 
-func (in *Inspector) orderStepOf(s *window.Segment, r *abi.Record) orderStep {
+// orderStepOf is given the latest stamp of a write that each process may have read in a hole of the run-up.
+func (in *Inspector) orderStepOf(s *window.Segment, r *abi.Record, unseen map[uint64]int64) orderStep {
 	step := orderStep{Stamp: stamp(s, r), mono: r.Mono}
 	step.from, step.hears = in.writeOf(s, r)
 	step.leaves, step.returns = format.Outside(r)
 	step.leaves, step.returns = step.leaves || r.Kind == abi.Exit || in.mayPrecedeUnrecordedCall(s, r), step.returns && !step.hears
+	step.leaves = step.leaves || r.Kind == abi.Write && r.Time <= unseen[r.Peer]
 	return step
 }
 
@@ -48,10 +50,14 @@ func (in *Inspector) latestCauses(from, through, uncertainty int64) (map[causal.
 	for i, p := range in.Processes {
 		index[uint64(p.ID)] = i
 	}
+	unseen := map[uint64]int64{}
+	for _, h := range in.Holes {
+		unseen[uint64(h.ID)] = max(unseen[uint64(h.ID)], h.To.UnixMicro()+uncertainty)
+	}
 	// A way out may read the clock only after its call, so it is taken to begin at the event before it.
 	lastMono, began := make([]int64, len(index)), make([][]int64, len(index))
 	scan := Scan{Window: in.Window, Processes: in.Processes, Keep: func(s *window.Segment, r *abi.Record) bool {
-		step, i := in.orderStepOf(s, r), index[uint64(s.Process.ID)]
+		step, i := in.orderStepOf(s, r, unseen), index[uint64(s.Process.ID)]
 		if step.leaves {
 			began[i] = append(began[i], lastMono[i])
 		}
@@ -61,7 +67,7 @@ func (in *Inspector) latestCauses(from, through, uncertainty int64) (map[causal.
 	var steps []orderStep
 	leaves := make([][]causal.Stamp, len(index))
 	for s, r := range scan.Records(from, through+uncertainty) {
-		step := in.orderStepOf(s, r)
+		step := in.orderStepOf(s, r, unseen)
 		if step.leaves {
 			leaves[index[step.Process]] = append(leaves[index[step.Process]], step.Stamp)
 		}

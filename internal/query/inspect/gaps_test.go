@@ -10,9 +10,14 @@ import (
 	"reprise.dev/reprise/internal/window"
 )
 
-// resume ends a hole that began just after an event.
-func (m *member) resume(last occurrence, kernel uint64) occurrence {
+// lose reports a hole that began just after an event.
+func (m *member) lose(last occurrence) {
 	m.do(abi.Record{Kind: abi.Hole, Sent: last.Seq + 1, Seq: last.Seq + 10, Result: last.Time + 1, Data: []byte("its agent was away")})
+}
+
+// resume ends such a hole.
+func (m *member) resume(last occurrence, kernel uint64) occurrence {
+	m.lose(last)
 	now := m.fleet.now
 	return occurrence{m, m.CheckpointWith(1, abi.Record{Stream: kernel, Time: now + m.ahead, Mono: now + m.Uptime})}
 }
@@ -85,9 +90,9 @@ func TestWhatAProcessToldInAGapIsStoredLater(t *testing.T) {
 }
 
 // relayInAGap passes a cause from a, whose stamps lead by 95 ms, to b. One hop has a tag, and the relay's gap ends before the window starts.
-func relayInAGap(t *testing.T, taggedFirst bool) (w stored, cause, effect occurrence) {
+func relayInAGap(t *testing.T, taggedFirst, resumes bool, clockOfB uint64) (w stored, cause, effect occurrence) {
 	f := newMeasured(t)
-	a, b := f.start("a", 95_000, abi.Record{Stream: 7}), f.start("b", 0, abi.Record{Stream: 7})
+	a, b := f.start("a", 95_000, abi.Record{Stream: 7}), f.start("b", 0, abi.Record{Stream: clockOfB})
 	relay := f.start("relay", 0, abi.Record{Stream: 7})
 	last := relay.do(abi.Record{Kind: abi.Clock})
 	f.now += 8 * second
@@ -98,17 +103,53 @@ func relayInAGap(t *testing.T, taggedFirst bool) (w stored, cause, effect occurr
 		in = abi.Record{Kind: abi.Read, Flags: abi.Tagged | abi.Kept, FD: 9, Conn: 9, Peer: uint64(relay.ID), Sent: last.Seq + 5, Result: 1, Data: pieces([]byte("x"))}
 	}
 	cause, effect = a.do(out), b.do(in)
-	resumed := relay.resume(last, 7)
+	if resumes {
+		relay.resume(last, 7)
+	} else {
+		relay.lose(last)
+	}
+	from := f.now + 1
 	r := f.recording()
 	r.summaries = append(r.summaries, f.Measurements(f.now+10*second)...)
-	m := window.Plan(r.summaries, window.Span{From: resumed.Time + 1, To: f.now + second})
+	m := window.Plan(r.summaries, window.Span{From: from, To: f.now + second})
 	m.LookBack(nil, m.From-5*second)
 	return stored{inspect.New(r.pull(m, window.Share{})), t}, cause, effect
 }
 
-func TestACauseThatIsRelayedInAGapOfTheRunUpIsOrderedOrMarked(t *testing.T) {
+func TestACausePassesThroughAGapInTheRunUp(t *testing.T) {
 	for _, taggedFirst := range []bool{false, true} {
-		w, cause, effect := relayInAGap(t, taggedFirst)
-		w.wantDoubt(cause, effect)
+		for _, resumes := range []bool{false, true} {
+			t.Run(fmt.Sprintf("the tag first %v, resumes %v", taggedFirst, resumes), func(t *testing.T) {
+				w, cause, effect := relayInAGap(t, taggedFirst, resumes, 7)
+				w.wantOrder(cause, effect)
+				w.wantDoubt(cause, effect)
+				w, cause, effect = relayInAGap(t, taggedFirst, resumes, 8)
+				if w.wantDoubt(cause, effect); resumes && !w.event(effect).OrderUncertain {
+					t.Error("an effect on another machine is not marked")
+				}
+			})
+		}
 	}
+}
+
+// The clocks of two machines put a write just after a signal, and cannot prove that. The write's reader dies in a hole, before the window starts.
+func TestAWriteToAProcessInAHoleIsAWayOut(t *testing.T) {
+	f := newMeasured(t)
+	a, b := f.start("a", 95_000, abi.Record{Stream: 7}), f.start("b", 20_000, abi.Record{Stream: 8})
+	relay := f.start("relay", 0, abi.Record{Stream: 7})
+	last := relay.do(abi.Record{Kind: abi.Clock})
+	f.now += 8 * second
+	effect := b.do(abi.Record{Kind: abi.Signal, Result: 1})
+	cause := a.do(abi.Record{Kind: abi.Write, Flags: abi.Tagged, Op: 1, FD: 9, Conn: 8, Peer: uint64(relay.ID), Result: 1})
+	relay.lose(last)
+	from := f.now + 1
+	a.do(abi.Record{Kind: abi.Clock})
+	f.now += 5 * second
+	a.do(abi.Record{Kind: abi.Clock})
+	b.do(abi.Record{Kind: abi.Clock})
+	r := f.recording()
+	r.summaries = append(r.summaries, f.Measurements(f.now+10*second)...)
+	m := window.Plan(r.summaries, window.Span{From: from, To: f.now + second})
+	m.LookBack(nil, m.From-5*second)
+	stored{inspect.New(r.pull(m, window.Share{})), t}.wantDoubt(cause, effect)
 }

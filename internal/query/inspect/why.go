@@ -2,9 +2,11 @@ package inspect
 
 import (
 	"math"
+	"slices"
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/window"
 )
 
 // An Explanation says how one event stands to another, and shows why.
@@ -70,7 +72,9 @@ func (in *Inspector) why(a, b Event, uncertaintyIn func(from, through int64) int
 	case causal.Concurrent:
 		// Of two lives, whatever began the one may have seen the other end. And a process at
 		// the messages level may have passed a cause on by shared memory, which its log does not show.
-		if a.Process == b.Process || len(in.Gaps(first-history.Uncertainty, last+history.Uncertainty)) > 0 {
+		// One in a hole of the run-up may have read a write that is stamped in the window.
+		isNear := func(h window.Hole) bool { return h.To.UnixMicro() >= first-history.Uncertainty }
+		if a.Process == b.Process || len(in.Gaps(first-history.Uncertainty, last+history.Uncertainty)) > 0 || slices.ContainsFunc(in.Holes, isNear) {
 			x.Relation = causal.Unknown
 		}
 	}
