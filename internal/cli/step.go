@@ -64,6 +64,7 @@ type walk struct {
 	*app
 	given   *window.Window
 	in      *inspect.Inspector // of that, or of its extension that holds the current event
+	logs    *inspect.Inspector // of its extension that has every log, once that has been needed
 	played  *window.Window     // that has its process
 	stepper *inspect.Stepper
 	release func() // of that
@@ -103,7 +104,7 @@ func (w *walk) begin(ctx context.Context, event string) error {
 	}
 	scan := inspect.Scan{Window: logs, Processes: logs.Processes}
 	for s, r := range scan.Records(logs.From, logs.To) {
-		return w.move(ctx, s.Process.Event(r.Seq))
+		return w.move(ctx, s.Process.Event(r.Seq), false)
 	}
 	return cmp.Or(scan.Err, errors.New("the window has no events"))
 }
@@ -161,7 +162,7 @@ func (w *walk) do(ctx context.Context, command, argument string) error {
 	if err != nil {
 		return err
 	}
-	return w.move(ctx, to)
+	return w.move(ctx, to, command[0] == 'N' || command[0] == 'B')
 }
 
 // destination returns the event that a command leads to, by its first letter. In a lazy window, a step
@@ -172,16 +173,37 @@ func (w *walk) destination(ctx context.Context, letter byte, argument string) (f
 	if !w.given.IsLazy() || err == nil && letter == 'f' || inSegment && letter != 'N' && letter != 'B' {
 		return to, err
 	}
-	logs, err := w.allLogs(ctx, w.given)
+	in, err := w.everyLog(ctx)
 	if err != nil {
 		return to, err
 	}
-	in := inspect.New(logs)
 	at, err := in.Event(w.at.ID)
 	if err != nil {
 		return to, err
 	}
 	return w.step(in, at, letter, argument)
+}
+
+func (w *walk) everyLog(ctx context.Context) (*inspect.Inspector, error) {
+	logs, err := w.allLogs(ctx, w.given)
+	if err == nil && (w.logs == nil || w.logs.Hash != logs.Hash) {
+		w.logs = inspect.New(logs)
+	}
+	return w.logs, err
+}
+
+// markOrder marks an event that the stored order has led to, as a list of every process would.
+func (w *walk) markOrder(ctx context.Context, e *inspect.Event) error {
+	in, err := w.everyLog(ctx)
+	if err != nil {
+		return err
+	}
+	listed, err := in.Event(e.ID)
+	if err == nil {
+		err = in.MarkOrder(&listed)
+	}
+	e.OrderUncertain, e.WaitedFrom = listed.OrderUncertain, listed.WaitedFrom
+	return err
 }
 
 func (w *walk) step(in *inspect.Inspector, at inspect.Event, letter byte, argument string) (format.EventID, error) {
@@ -238,11 +260,14 @@ func (w *walk) enter(ctx context.Context, id format.EventID) error {
 	return nil
 }
 
-func (w *walk) move(ctx context.Context, to format.EventID) error {
+func (w *walk) move(ctx context.Context, to format.EventID, byStoredOrder bool) error {
 	if err := w.enter(ctx, to); err != nil {
 		return err
 	}
 	state, err := w.stepper.Visit(ctx, to)
+	if err == nil && byStoredOrder {
+		err = w.markOrder(ctx, &state.Event.Event)
+	}
 	if err != nil {
 		return err
 	}

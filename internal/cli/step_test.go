@@ -20,9 +20,12 @@ func TestMain(m *testing.M) { replaytest.Main(m) }
 // A reply is what scripts read of the answers of find, state and step.
 type reply struct {
 	ID, Kind, Body, Value, Error string
-	Event                        struct{ ID, Process, Kind, Body string }
-	Digest                       string `json:"state_digest"`
-	Goroutines                   []struct{ State string }
+	Event                        struct {
+		ID, Process, Kind, Body string
+		Uncertain               bool `json:"order_uncertain"`
+	}
+	Digest     string `json:"state_digest"`
+	Goroutines []struct{ State string }
 }
 
 func commandLoop(t *testing.T, input string, args ...string) (replies []reply) {
@@ -105,6 +108,22 @@ func TestStepPassesThroughTheMessagesLevel(t *testing.T) {
 	m.Processes[0].Segments[0].Level, m.Processes[0].Segments[0].Image = format.LevelMessages, nil
 	r := commandLoop(t, "Next\nprint x\nBack", "step", b.Finish(m).Dir(), ids[0])
 	if len(r) != 4 || r[1].Event.ID != ids[1] || r[1].Event.Body != "two" || r[1].Digest != "" || !strings.Contains(r[2].Error, "messages") || r[3].Event.ID != ids[0] {
+		t.Errorf("got %+v", r)
+	}
+}
+
+// A state may be of a window that holds one process, where nothing shows what may be listed later.
+func TestOnlyAWalkInTheStoredOrderHasItsMarks(t *testing.T) {
+	b := windowtest.New(t)
+	from, sink, other := b.Now, b.Start("sink", 1), b.Start("other", 1)
+	earlier := other.Event(other.Add(abi.Record{Kind: abi.Timer}).Seq).String()
+	read := sink.Event(sink.Add(abi.Record{Kind: abi.Read, Flags: abi.Kept, FD: 9, Conn: 9, Result: 3, Data: []byte("\x03\x00\x00\x00one")}).Seq).String()
+	m := window.Plan(b.Summaries(), window.Span{From: from, To: b.Now})
+	for _, p := range m.Processes {
+		p.Segments[0].Level, p.Segments[0].Image = format.LevelMessages, nil
+	}
+	r := commandLoop(t, "Next\ngo "+read, "step", b.Finish(m).Dir(), earlier)
+	if len(r) != 3 || r[1].Event.ID != read || !r[1].Event.Uncertain || r[2].Event.ID != read || r[2].Event.Uncertain {
 		t.Errorf("got %+v", r)
 	}
 }

@@ -68,7 +68,7 @@ func runStep(ctx context.Context, env *task.Env, call stepCall) (stepResult, err
 	}
 	defer w.close()
 	if at, unset := format.ParseEventID(call.At); unset == nil {
-		err = w.move(ctx, at)
+		err = w.move(ctx, at, false)
 		stdout.Reset()
 	}
 	if err == nil {

@@ -10,7 +10,8 @@ No message arrives before it is sent, so each exchange bounds the offset between
 A cause is then ordered rightly if it was no faster than the fastest exchanges between its two hosts, however lopsided the links are. The estimate can be wrong while a host reaches no recorder, and between the two exchanges around a jump of its clock.
 Nodes that reach each other over loopback on one kernel, as under `reprise up`, are known to read one clock.
 
-A window of only some processes uses the same offsets, so it orders causes and effects as the whole does. Events that are unrelated may be listed in another order, and with slightly different times.
+A window of only some processes uses the same offsets, so each effect follows its causes or is marked, as in the whole. Events that are unrelated may be listed in another order, and with other times.
+Those differ by some milliseconds, or by up to 5 s for an untagged read whose sender was left out, if another process wrote the same bytes.
 
 ## Intervals, and `concurrent`
 

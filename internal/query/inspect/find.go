@@ -190,6 +190,7 @@ func (in *Inspector) describeContent(u *eventContent) (Message, error) {
 		return m, in.MarkOrder(&m.Event)
 	}
 	m, err := in.message(u.segment, &u.record, said)
+	err = cmp.Or(err, in.MarkOrder(&m.Event))
 	u.names().addTo(&m)
 	if u.through != 0 {
 		m.EndedAt = new(u.segment.Process.Event(u.through))
@@ -200,11 +201,11 @@ func (in *Inspector) describeContent(u *eventContent) (Message, error) {
 	return m, err
 }
 
-// message describes an event, with its bytes if it is one that speaks, and without its links.
+// message describes an event, with its bytes if it is one that speaks, and without its links or its marks of order.
 func (in *Inspector) message(s *window.Segment, r *abi.Record, said []byte) (Message, error) {
 	m := Message{Event: in.Describe(s, r)}
-	if err := in.MarkOrder(&m.Event); err != nil || !speaks(r) {
-		return m, err
+	if !speaks(r) {
+		return m, nil
 	}
 	body, err := in.body(s, r, said)
 	if m.Body = &body; m.Kind == Output {

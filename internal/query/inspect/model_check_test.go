@@ -6,9 +6,12 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/causal"
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/pairing"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
 )
 
 func TestRandomExecutions(t *testing.T) {
@@ -48,6 +51,9 @@ func (m *model) verify(w stored) {
 	mostAhead := m.maxAhead
 	if m.holds != nil { // a run-up rises with all that is stamped before it, which may have happened up to maxAhead after it
 		mostAhead *= 2
+	}
+	if m.lookalikes && len(w.Only) > 0 { // a read from a process that was left out rises after another's write of the same bytes
+		mostAhead += pairing.MaxSkew
 	}
 	for _, f := range m.facts {
 		for _, direct := range []*fact{f.previous, f.cause} {
@@ -100,4 +106,32 @@ func (m *model) isDecidable(f *fact, held map[*fact]inspect.Event) bool {
 	_, holdsDial := held[l.dialled]
 	reused := slices.ContainsFunc(m.links, func(o *modelLink) bool { return o != l && o.port == l.port })
 	return l.translations == 0 && !reused && (holdsDial || f.Kind == abi.Read)
+}
+
+// A window of some processes cannot have the whole one's stamps, since it lacks the logs that raise them. But no effect is unmarked before its cause.
+func TestAWindowOfSomeProcessesOrdersOrMarksEveryEffect(t *testing.T) {
+	for seed := range uint64(*modelSeeds) / 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, seed)
+			m.run(300)
+			span := window.Span{From: m.from, To: m.now + 10*second}
+			m.Now = span.To
+			summaries := m.Summaries()
+			if m.measured {
+				summaries = append(summaries, m.Measurements(span.To+3*second)...)
+			}
+			held := map[format.ProcessID]bool{}
+			for i, a := range m.actors {
+				if held[a.ID] = i == 0 || m.IntN(2) == 0; held[a.ID] {
+					span.Only = append(span.Only, a.Name)
+				} else {
+					m.absent = append(m.absent, a.Host)
+				}
+			}
+			span.Chosen = func(name string) bool { return slices.Contains(span.Only, name) }
+			span.Holds = func(id format.ProcessID, _ uint64) bool { return held[id] }
+			m.verify(stored{inspect.New(m.Finish(window.Plan(summaries, span))), t})
+		})
+	}
 }

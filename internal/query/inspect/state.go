@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
@@ -31,6 +32,7 @@ type Stepper struct {
 
 // A State is an event, and the digest of its process's memory there.
 type State struct {
+	// Event has no marks of order. Those are for lists, and depend on other processes' logs, which a state may lack.
 	Event  Message     `json:"event"`
 	Digest format.Hash `json:"state_digest,omitzero"`
 	// NoState, if set, says why there is no memory to look at, and so no Digest.
@@ -114,6 +116,7 @@ func (st *Stepper) Visit(ctx context.Context, id format.EventID) (*State, error)
 	})
 	if i := slices.IndexFunc(said, func(m Message) bool { return m.ID == e.ID }); i >= 0 {
 		state.Event = said[i]
+		state.Event.OrderUncertain, state.Event.WaitedFrom = false, time.Time{}
 	}
 	return state, err
 }
