@@ -88,7 +88,7 @@ The mistake was that the old time won by default. Only one of the two errors los
 It costs a host whose clock is wrong 6 s more before it is put right. And a majority of hosts that race while they are cut off, such as a fleet's only host, now moves the fleet's time ahead, which loses nothing. The sweeper goes by the earlier of the fleet's time and its own wall clock, so hosts that lie delete nothing.
 The seeded test has 24 pauses of 11 s to 3 minutes, staggered by up to 3 s, after which each host is out of reach for up to 3 minutes more. [What is left](bugs/O4-suspended-recorders.md) needs half of the hosts to be paused too.
 
-Logs whose clock really was wrong are still dropped, and reported as a hole. Their order is false, so they are not data that a window could use.
+The logs of a host that steps back are a hole. They were dropped at first, and are [now set aside](bugs/O4-suspended-recorders.md), since its clock may have been the right one.
 
 ## Copies of a machine
 

@@ -22,4 +22,19 @@ Recorders followed hosts that were *suddenly* ahead, and had to hear them within
 
 **Left.** If at least half of the hosts were paused with the recorders, every node sees just what it would if the other hosts' clocks had raced. Those step back, and their spools are a hole that names them.
 The same befalls a host whose agent was down for most of the pause, if no other ran through it, since that is a jump to all who can see it.
-To follow the fastest clock would lose nothing, but one wrong or lying host could then set the fleet's time ahead for good. See `TestKnownIssueAHostIsOutvotedByThoseThatWerePausedWithItsRecorders`.
+
+No rule can get both right. In one fleet, all but one host stand still for 40 s, and that one's link is slow for 10 s more. In another, one host's clock gains 40 s while it is cut off for 10 s. Every clock and every message is the same in both.
+So a rule either steps back a host that was right, or moves the fleet's time on one host's word.
+
+| Option | Outcome |
+|---|---|
+| Follow any host that has kept running | It loses nothing, but one wrong or lying host sets the fleet's time ahead for good. |
+| Follow two that agree, or one that gained over ten times the recorders' silence | On paper. Each leaves some pauses lost, and gives one or two hosts that power. |
+| Ship the logs to the same recorders, under another topic | Every reader would need two accounts of one time. Not built. |
+| **Step back, and set the spool aside** | Chosen. |
+
+**The fourth fix.** A summary that is distrusted is copied, with its chunks, into a data folder of its own, which an agent can ship to spare recorders. `TestWhatAHostSpooledBeforeItWasSetBackCanBePulledFromSpareRecorders` does that, and pulls every event.
+The first try failed, since spare recorders begin their recording at the present. They must be founded on wall clocks that are set back.
+The fleet's own windows still have a hole, and its cause, that the host's clock was far ahead of the fleet's, is true in both fleets.
+What a ring held at the step back is still lost, which is about a second. A process's events before its first checkpoint in that folder are kept, but no command joins them to the fleet's.
+See `TestKnownIssueAHostIsOutvotedByThoseThatWerePausedWithItsRecorders`.

@@ -25,6 +25,7 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
+	"reprise.dev/reprise/internal/window"
 )
 
 // The test binary stands in for reprise, so that nodes are real processes that can be killed.
@@ -297,20 +298,12 @@ func TestALossIsOwnedUpTo(t *testing.T) {
 				r.kill()
 			}
 			// Only what is committed and not shipped can be lost. So the spool is to hold over four times what
-			// may have been shipped, and no flush is to be half done. The ring is released after each commit.
+			// may have been shipped, and no flush is to be half done.
 			mayBeShipped := spoolSize(agent)
 			for s.work(time.Second); spoolSize(agent) <= 4*mayBeShipped; {
 				s.work(100 * time.Millisecond)
 			}
-			for range 2 { // the second flush reports any image that the first left pending
-				s.Add(abi.Record{Kind: abi.Syscall})
-				must.Eventually(t, "a flush", func() error {
-					if head := atomic.LoadUint64(&s.Header.Commit) >> abi.TurnBits; atomic.LoadUint64(&s.Header.Tail) != head {
-						return errors.New("the ring is not empty")
-					}
-					return nil
-				})
-			}
+			s.awaitFlushes(t)
 			agent.kill()
 			s.work(100 * time.Millisecond) // so that there are events to compare from after the loss
 			harm(t, agent)
@@ -330,6 +323,90 @@ func TestALossIsOwnedUpTo(t *testing.T) {
 				}
 				return nil
 			})
+		})
+	}
+}
+
+// The host is outvoted, as it is after a pause of its recorders and of most other hosts.
+func TestWhatAHostSpooledBeforeItWasSetBackCanBePulledFromSpareRecorders(t *testing.T) {
+	f := start(t, "us")
+	agent := f.agent("host", "us")
+	for _, r := range f.recorders {
+		r.kill()
+	}
+	s := newService(t, agent)
+	s.work(500 * time.Millisecond)
+	s.awaitFlushes(t)
+	agent.kill()
+	s.AdvanceHost((40 * time.Second).Microseconds())
+	for _, r := range f.recorders {
+		r.start()
+	}
+	agent.start()
+	must.Eventually(t, "a summary that tells of the loss", func() error {
+		summaries, _ := f.summaries()
+		if !slices.ContainsFunc(summaries, func(s *format.Summary) bool { return s.Lost == format.ClockAhead }) {
+			return fmt.Errorf("none among %d", len(summaries))
+		}
+		return nil
+	})
+	agent.kill()
+	folders := must.Get(filepath.Glob(agent.dir + "/set-aside/*"))
+	if len(folders) != 1 {
+		t.Fatalf("the host has set aside %v", folders)
+	}
+
+	first, last := s.Logged[0], s.Logged[len(s.Logged)-1]
+	f.foundAnewBefore(first.Time)
+	must.Eventually(t, "the end of that time", func() error {
+		if now, err := f.us.Now(t.Context()); err != nil || now < last.Time {
+			return cmp.Or(err, errors.New("it has yet to come"))
+		}
+		return nil
+	})
+	must.Do(t, os.Rename(folders[0], f.Dir("spare")))
+	f.node("spare", "agent", "--inventory", "self", "--host", "host", "--cluster", "us", "--host-dir", f.Dir("spare.host")).start()
+	must.Eventually(t, "shipping", func() error { return f.stored(s) })
+	at := func(r abi.Record) string { return time.UnixMicro(r.Time).Format(time.RFC3339Nano) }
+	must.Eventually(t, "a window of that time", func() error {
+		said, dir := new(strings.Builder), t.TempDir()
+		if cli.Main([]string{"pull", "--config", f.Path, "--partial", "--from", at(first), "--to", at(last), "-o", dir}, said, said) != 0 {
+			return errors.New(said.String())
+		}
+		if p := must.Get(window.Open(dir)).Process(s.ID); p == nil || p.Segment(first.Seq) == nil || p.Segment(last.Seq) == nil {
+			return fmt.Errorf("it lacks the service's events: %s", said)
+		}
+		return nil
+	})
+}
+
+// foundAnewBefore empties the recorders, and sets their wall clocks back so that their recording begins before a time.
+func (f *fleet) foundAnewBefore(at int64) {
+	for lead := 4 * time.Second; ; lead *= 2 {
+		for _, r := range f.recorders {
+			must.Do(f.t, os.RemoveAll(r.kill().dir))
+		}
+		for _, r := range f.recorders {
+			r.args = append(r.args, fmt.Sprint("--wall-skew=", time.Until(time.UnixMicro(at))-lead))
+			r.start()
+		}
+		founder := f.agent(fmt.Sprint("founder-", lead), "us")
+		if now, err := f.us.Now(f.t.Context()); err == nil && now < at {
+			return
+		}
+		founder.kill()
+	}
+}
+
+// awaitFlushes returns once all that the service did is in the spool. The ring is released after each commit.
+func (s *service) awaitFlushes(t *testing.T) {
+	for range 2 { // the second flush reports any image that the first left pending
+		s.Add(abi.Record{Kind: abi.Syscall})
+		must.Eventually(t, "a flush", func() error {
+			if head := atomic.LoadUint64(&s.Header.Commit) >> abi.TurnBits; atomic.LoadUint64(&s.Header.Tail) != head {
+				return errors.New("the ring is not empty")
+			}
+			return nil
 		})
 	}
 }

@@ -38,6 +38,7 @@ type shipper struct {
 	spool   *spool.Spool
 	cluster *client.Cluster
 	saved   atomic.Pointer[savedChunks] // the latest batch
+	aside   aside
 
 	earlierBoots map[uint64]int64 // by incarnation, what checkEarlierBoot found
 }
@@ -65,6 +66,7 @@ func (a *shipper) shipPieces(ctx context.Context) {
 
 func (a *shipper) shipSummaries(ctx context.Context) {
 	a.ship(ctx, spool.Summaries, "shipping summaries", a.sendSummaries)
+	_ = a.closeAside() // each summary was synced
 }
 
 // ship empties one lane of the spool, batch by batch, until ctx ends. It never gives up on one.
@@ -181,6 +183,7 @@ func (a *shipper) sendSummaries(ctx context.Context, batch []*spool.Entry) (int,
 	}
 
 	var sound []*format.Summary
+	var unkept error
 	lost := a.lost
 	for i, s := range summaries {
 		if s == nil || batch[i].AfterDamage {
@@ -189,6 +192,9 @@ func (a *shipper) sendSummaries(ctx context.Context, batch []*spool.Entry) (int,
 		if s != nil && s.Since <= distrusted {
 			lost = format.ClockAhead
 		}
+		if s != nil && s.Time <= distrusted && unkept == nil {
+			unkept = a.setAside(ctx, batch[i], s, distrusted)
+		}
 		if s != nil && slices.ContainsFunc(s.Logs(), func(log format.Hash) bool { return missing[log] }) {
 			lost = lostChunk
 		} else if s != nil && s.Time > distrusted {
@@ -196,6 +202,9 @@ func (a *shipper) sendSummaries(ctx context.Context, batch []*spool.Entry) (int,
 			s.Inherited = s.Incarnation != a.incarnation
 			sound = append(sound, s.WithoutImages(missing, lostChunk))
 		}
+	}
+	if unkept != nil && ctx.Err() == nil { // shipping goes on, since that is what empties a full disk
+		a.Log.Error("what the host had not shipped cannot be set aside, and is lost", "error", unkept)
 	}
 	if sound, err = a.screen(ctx, sound); err != nil {
 		return 0, err

@@ -178,6 +178,9 @@ func (p *Process) HearFar(until int64) {
 // Follow moves the process's clock past a tag's time, as a read does even when it is lost.
 func (p *Process) Follow(tag int64) { p.time = max(p.time, tag+1) }
 
+// AdvanceHost puts the host's clock ahead, until an agent next sets it.
+func (p *Process) AdvanceHost(by int64) { atomic.AddInt64(&p.host.ClockOffset, by) }
+
 // Rewinding reports whether Rewind has something to do.
 func (p *Process) Rewinding() bool { return atomic.LoadInt64(&p.host.SetBack) != p.Header.SetBack }
 
