@@ -61,6 +61,18 @@ func (path FleetAt) Unpin(ctx context.Context, name string) error {
 	})
 }
 
+// Pins implements Fleet.
+func (path FleetAt) Pins(ctx context.Context) (names []string, err error) {
+	err = path.with(func(c *catalog.Catalog) error {
+		pins, err := c.Pins(ctx)
+		for _, p := range pins {
+			names = append(names, p.Name)
+		}
+		return err
+	})
+	return names, err
+}
+
 // Alerts implements Fleet.
 func (path FleetAt) Alerts(ctx context.Context) (all []alerts.Alert, err error) {
 	err = path.with(func(c *catalog.Catalog) error {

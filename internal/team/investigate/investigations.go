@@ -41,6 +41,8 @@ type Fleet interface {
 	// Pin and Unpin are safe to repeat.
 	Pin(ctx context.Context, name string, from, to time.Time) error
 	Unpin(ctx context.Context, name string) error
+	// Pins returns the names of all that there are, or fails.
+	Pins(context.Context) ([]string, error)
 	// Alerts lists those that are pinned, the latest first. With an error, there may be others.
 	Alerts(context.Context) ([]alerts.Alert, error)
 }
@@ -51,6 +53,7 @@ const (
 	pinWanted   pinState = "wanted"
 	pinHeld     pinState = "held"
 	pinTooLate  pinState = "too late"
+	pinGone     pinState = "gone"
 	pinUnwanted pinState = "unwanted"
 	pinReleased pinState = "released"
 )
@@ -142,6 +145,31 @@ func (s *Service) settlePin(ctx context.Context, id string) {
 	})
 	if err != nil {
 		s.Log.Error("cannot store the state of a pin; it will be tried again", "id", id, "error", err)
+	}
+}
+
+// noteGonePins finds those that an operator has removed, or the recorders have lost. They are not made again, since that would undo the removal.
+func (s *Service) noteGonePins() {
+	held := s.investigations.where(func(in investigation) bool { return in.Pin == pinHeld })
+	if len(held) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, pinTimeout)
+	defer cancel()
+	names, err := s.Fleet.Pins(ctx)
+	for _, in := range held {
+		if err != nil || slices.Contains(names, in.pinName()) {
+			continue
+		}
+		err = s.change(in.ID, func(in *investigation) error {
+			if in.Pin == pinHeld {
+				in.Pin = pinGone
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		s.Log.Warn("cannot check the pins; it will be tried again", "error", err)
 	}
 }
 
@@ -441,6 +469,8 @@ func (in investigation) pinLine(closeAfter time.Duration) answer.Line {
 		return answer.Say(answer.Caveat, "Its time is NOT PINNED yet, and may expire. The server tries each minute.").With(in.PinFailure)
 	case pinTooLate:
 		return answer.Say(answer.Caveat, "Its time is NOT PINNED, since some of that had expired already.").With(in.PinFailure)
+	case pinGone:
+		return answer.Say(answer.Caveat, "Its time is NO LONGER PINNED, and may expire: the pin %s was removed or lost.", in.pinName())
 	case pinUnwanted:
 		return answer.Say(answer.Caveat, "%s has closed it, but its pin has yet to be removed.", in.ClosedBy).With(in.PinFailure)
 	}

@@ -112,12 +112,13 @@ func (s *Service) Close() error {
 	return s.lock.Close()
 }
 
-// tidy closes what is idle, tries again the pins that failed, and deletes what has expired.
+// tidy closes what is idle, tries again the pins that failed, checks the others, and deletes what has expired.
 func (s *Service) tidy(now time.Time) {
 	s.closeIdle(now)
 	for _, in := range s.investigations.where(investigation.owesPin) {
 		s.settlePin(s.ctx, in.ID)
 	}
+	s.noteGonePins()
 	s.expire(now)
 }
 

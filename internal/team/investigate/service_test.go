@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -117,6 +118,14 @@ func (s *stage) Pin(_ context.Context, name string, _, _ time.Time) (err error) 
 func (s *stage) Unpin(_ context.Context, name string) (err error) {
 	s.with(func() { s.pins[name], err = s.pins[name] && s.pinError != nil, s.pinError })
 	return err
+}
+
+func (s *stage) Pins(context.Context) (names []string, err error) {
+	s.with(func() {
+		names = slices.DeleteFunc(slices.Collect(maps.Keys(s.pins)), func(name string) bool { return !s.pins[name] })
+		err = s.pinError
+	})
+	return names, err
 }
 
 type args = map[string]any
@@ -343,6 +352,25 @@ func TestAPinThatFailsIsReportedAndTriedUntilItHolds(t *testing.T) {
 	s.with(func() { s.pinError = nil })
 	if s.tidy(time.Now()); s.isPinned(late) || !s.shows(late, "had expired") {
 		t.Error("time that has expired is tried again, or is not reported")
+	}
+}
+
+func TestAPinThatIsRemovedIsNoLongerShownAsHeld(t *testing.T) {
+	s := newStage(t)
+	id := s.ask(reader, "open", nil).ID
+	if s.tidy(time.Now()); !s.shows(id, "was pinned") {
+		t.Fatal("it does not say that it is pinned")
+	}
+	s.with(func() {
+		clear(s.pins)
+		s.pinError = errors.New("cluster eu is cut off")
+	})
+	if s.tidy(time.Now()); s.shows(id, "NO LONGER PINNED") {
+		t.Error("a listing that failed is taken to lack its pin")
+	}
+	s.with(func() { s.pinError = nil })
+	if s.tidy(time.Now()); !s.shows(id, "NO LONGER PINNED") || s.isPinned(id) {
+		t.Error("its pin is still shown, or has been made again")
 	}
 }
 
