@@ -111,6 +111,6 @@ Now only a key's first request is kept back, for under 50 ms, and a control lets
 
 ## What is left
 
-Three conditions are still stated in a reason: which files a new build read, that a close race survives a restart, and [what WAL cannot show](bugs/N-backup-lacks-settings-and-idle-clients.md).
+Four conditions are still stated in a reason: which files a new build read, [that no data race went unseen](bugs/N-rerun-trusts-an-unseen-race.md), that a close race survives a restart, and [what WAL cannot show](bugs/N-backup-lacks-settings-and-idle-clients.md).
 A proxy's choice of replica is tested by one control, which does not try every replica.
 `TestAFleetWithStoresGetsItsVerdictsFromCopies` stages again if the store was slow for a booking, but not for a bystander. On a saturated machine, a booking that moved into such a stall was rightly `inconclusive`, and the test failed.

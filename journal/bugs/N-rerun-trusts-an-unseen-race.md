@@ -9,6 +9,7 @@ Live, a late request prints `overlapped: true`. The same delay in a rerun prints
 
 **Fix.** A race that changes any event or checkpoint [makes the process absent](N-answers-from-raced-memory.md), and that page has the ways of proving that there was none, and why each fails.
 
-**Left.** A race that changes neither is not in the rerun. The process is listed under `assumed`, and the verdict is given. For a time this was a guess that only a declaration lifted; [offload-by-default.md](../offload-by-default.md) says why it no longer is.
+**Left.** A race that changes neither is not in the rerun. The process is listed under `assumed`, and the verdict is given. Its reason used to be unconditional, and so could be false; it now states that there was no such race.
+No rule does better from the record. The live run and the serial one have the same events and checkpoints, so a rule either refuses every process that offloaded, or is wrong in one of them. For a time this was a guess that only a declaration lifted; [offload-by-default.md](../offload-by-default.md) says why it no longer is.
 
 **Tests.** `TestMemoryThatVerifiesAfterAnOffloadIsListedAndIsNoGuess` in `test/conformance`. `TestKnownIssueARerunLacksARaceThatLeftNoTrace` shows what is left.

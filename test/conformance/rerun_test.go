@@ -22,6 +22,7 @@ type doubt struct {
 // A derived is a rerun that has passed check, and has been replayed.
 type derived struct {
 	Assumed, Unanswered []doubt
+	Premises            []string
 	window              *window.Window
 	processes           []replayed
 }

@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -19,7 +20,11 @@ func rerunHiddenRace(t *testing.T) derived {
 }
 
 func TestMemoryThatVerifiesAfterAnOffloadIsListedAndIsNoGuess(t *testing.T) {
-	listed := slices.DeleteFunc(rerunHiddenRace(t).Assumed, func(d doubt) bool { return d.Peer != "its memory" || d.Process != "server" })
+	made := rerunHiddenRace(t)
+	if !slices.ContainsFunc(made.Premises, func(p string) bool { return strings.Contains(p, "data race") }) {
+		t.Errorf("a verdict would hold if %q, which says nothing of a race", made.Premises)
+	}
+	listed := slices.DeleteFunc(made.Assumed, func(d doubt) bool { return d.Peer != "its memory" || d.Process != "server" })
 	if len(listed) != 1 || listed[0].Decisive {
 		t.Errorf("the rerun lists %+v, want the server's memory, and not as a guess", listed)
 	}
