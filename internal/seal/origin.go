@@ -13,7 +13,7 @@ import (
 
 // JudgeOrigin is Judge, for a verdict that serves only as an origin. It closes no cut, and so seals no time.
 func JudgeOrigin(e Evidence) *Verdict {
-	v := gather(e, false)
+	v := gather(e, nil)
 	v.judgeSegments()
 	v.block(forever, never, obstacle{state: Open})
 	return v

@@ -175,18 +175,18 @@ type Verdict struct {
 	noted          Stretches // the Disorder of all manifests
 	peers          peerIndex
 
-	evidence       Evidence
-	uploads        format.Uploads
-	silent         map[format.ProcessID]silentSender
-	lateUploads    []*format.Summary // those that are vouched for
-	assumesUploads bool              // every run that has a frame counts as uploaded
+	evidence    Evidence
+	uploads     format.Uploads
+	silent      map[format.ProcessID]silentSender
+	lateUploads []*format.Summary // those that are vouched for
+	willUpload  func(*host) bool  // if not nil, each run of such a host that has a frame counts as uploaded
 }
 
 // Judge weighs the evidence.
-func Judge(e Evidence) *Verdict { return judge(e, false) }
+func Judge(e Evidence) *Verdict { return judge(e, nil) }
 
-func judge(e Evidence, assumesUploads bool) *Verdict {
-	v := gather(e, assumesUploads)
+func judge(e Evidence, willUpload func(*host) bool) *Verdict {
+	v := gather(e, willUpload)
 	var closing sync.WaitGroup // it reads only the hosts' summaries
 	closing.Go(func() { v.closer = newCloser(v.hosts, v.horizon) })
 	v.judgeSegments()
@@ -199,9 +199,9 @@ func judge(e Evidence, assumesUploads bool) *Verdict {
 	return v
 }
 
-func gather(e Evidence, assumesUploads bool) *Verdict {
+func gather(e Evidence, willUpload func(*host) bool) *Verdict {
 	v := &Verdict{Began: never, horizon: e.Horizon, runUp: e.RunUp, firstRemoval: never, unread: obstacle{to: forever}}
-	v.evidence, v.uploads, v.assumesUploads = e, format.Uploads{}, assumesUploads
+	v.evidence, v.uploads, v.willUpload = e, format.Uploads{}, willUpload
 	v.gatherHosts(e)
 	v.gatherSilent(e.Lasts)
 	return v

@@ -24,7 +24,7 @@ func (v *Verdict) newPart(l *log, run *format.Run, first uint64) part {
 		p.run = run.AsKept()
 	case !run.Frame.IsZero() && run.NeedsPayloads():
 		p.cached = run
-		if v.assumesUploads {
+		if v.willUpload != nil && v.willUpload(l.host) {
 			p.run = run.AsKept()
 		}
 	}
@@ -33,15 +33,29 @@ func (v *Verdict) newPart(l *log, run *format.Run, first uint64) part {
 
 // WantedUploads lists the frames that would make exact the most of the time from through to, by host. They are those of
 // the runs that read a write which could not be regenerated even if every frame were uploaded.
+// A host that is fenced or removed is asked too, but its readers are asked as if it will not answer.
 func (v *Verdict) WantedUploads(from, to int64) (wanted []Wanted) {
-	best, byHost := judge(v.evidence, true), map[hostid.ID]*Wanted{}
-	for _, s := range best.segments {
+	isMember := func(h *host) bool { return h.lastPromise() == never }
+	byHost := judge(v.evidence, func(*host) bool { return true }).lackingFrames(from, to)
+	if slices.ContainsFunc(v.hosts, func(h *host) bool { return byHost[h.ID] != nil && !isMember(h) }) {
+		maps.Copy(byHost, judge(v.evidence, isMember).lackingFrames(from, to))
+	}
+	for _, host := range slices.SortedFunc(maps.Keys(byHost), hostid.Compare) {
+		wanted = append(wanted, *byHost[host])
+	}
+	return wanted
+}
+
+// lackingFrames returns those that a verdict took to be uploaded, and could not have done without.
+func (v *Verdict) lackingFrames(from, to int64) map[hostid.ID]*Wanted {
+	byHost := map[hostid.ID]*Wanted{}
+	for _, s := range v.segments {
 		l, last := s.log, s.runs[len(s.runs)-1]
-		if last.until < from {
+		if last.until < from || !v.willUpload(l.host) {
 			continue
 		}
 		for _, p := range l.parts[l.find(s.runs[0].Last) : l.find(last.Last)+1] {
-			if p.cached == nil || p.from > to || p.from >= s.invalidFrom[awaited].since || !best.lacksWrites(l, p.cached) {
+			if p.cached == nil || p.from > to || p.from >= s.invalidFrom[awaited].since || !v.lacksWrites(l, p.cached) {
 				continue
 			}
 			if byHost[l.host.ID] == nil {
@@ -51,10 +65,7 @@ func (v *Verdict) WantedUploads(from, to int64) (wanted []Wanted) {
 			w.Uploads = append(w.Uploads, format.Upload{Process: l.ID, First: p.cached.First, Last: p.cached.Last, Frame: p.cached.Frame})
 		}
 	}
-	for _, host := range slices.SortedFunc(maps.Keys(byHost), hostid.Compare) {
-		wanted = append(wanted, *byHost[host])
-	}
-	return wanted
+	return byHost
 }
 
 // MayUpload returns the hosts whose later summaries could make some of a time exact, by an Upload.

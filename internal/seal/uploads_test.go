@@ -99,3 +99,28 @@ func TestUploadsSealNothingFalseAndUnsealNothing(t *testing.T) {
 		return err
 	})
 }
+
+// Host a is lost. One of its processes had read a write of the other's that is not stored, and host b had read from the first.
+func TestReadersUploadWhatALostHostWouldHaveHadTo(t *testing.T) {
+	reads := func(sender format.ProcessID, seq uint64) format.Heard {
+		return format.Heard{Sender: sender, Highest: seq, FirstNeeded: seq, LastNeeded: seq}
+	}
+	unstored, relay, reader := born(7, "a", 10, 50), born(8, "a", 150, 200, reads(7, 12)), born(9, "b", 150, 300, reads(8, 5))
+	relay.Runs[1].Frame, reader.Runs[1].Frame = format.Hash{8}, format.Hash{9}
+	f := newFleet("a", "b")
+	f.say("a", 1, 100, unstored, relay)
+	f.say("b", 1, 1000, reader)
+	asked := func() (hosts []string) {
+		for _, w := range f.judge(0).WantedUploads(1, 500) {
+			hosts = append(hosts, w.Host.Name)
+		}
+		return hosts
+	}
+	if hosts := asked(); !slices.Equal(hosts, []string{"a"}) {
+		t.Errorf("while it is only late, %v are asked", hosts)
+	}
+	f.Roster = f.Roster.Fence("a", 100)
+	if hosts := asked(); !slices.Equal(hosts, []string{"a", "b"}) {
+		t.Errorf("once it is fenced, %v are asked", hosts)
+	}
+}

@@ -27,7 +27,9 @@ func (c *Catalog) closeEnd(ctx context.Context, v *view, s *survey, last *seal.V
 		return s.end.Awaited
 	})
 	v.probes = nil
-	s.onlyOverview = c.frugal && s.end.Through != clockbounds.Never && c.summariesIn(v, s.end.Through-read) > cmp.Or(c.mostToClose, mostToClose)
+	if c.frugal && s.end.Through != clockbounds.Never && c.summariesIn(v, s.end.Through-read) > cmp.Or(c.mostToClose, mostToClose) {
+		s.onlyOverview = true
+	}
 	// A summary may hold events from a little before its promise began, and the exchange that ends a silence follows it.
 	for err == nil && !s.onlyOverview && s.end.Through != clockbounds.Never && s.end.Through+slack.Microseconds()/2 > read {
 		var clocks []*format.Summary

@@ -142,7 +142,7 @@ func (c *Catalog) overviewsOfPage(ctx context.Context, page pageRequest, progres
 
 // judgeOverviews returns the overview of each of a page's stretches that its request accepts, and the spans of the others.
 func (c *Catalog) judgeOverviews(ctx context.Context, page pageRequest, waiting func(seal.Span)) (found findings, _ error) {
-	r := Request{Only: page.Only, Partial: page.Partial, AcceptAbsent: page.AcceptAbsent, Wait: page.Wait, Waiting: waiting, refusesBriefly: true}
+	r := Request{Only: page.Only, Partial: page.Partial, AcceptAbsent: page.AcceptAbsent, Wait: page.Wait, Waiting: waiting, refusesBriefly: true, forOverview: true}
 	// The latest goes first, so that the request's Wait is spent on the time that may need it.
 	for _, s := range slices.Backward(page.Times) {
 		r.Span, r.followsCheckpoints = between(s.From, s.To), s.From-c.Epochs(s.From, s.From)[0].From <= 1

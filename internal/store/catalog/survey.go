@@ -39,7 +39,7 @@ type survey struct {
 	// These are set once every page is accepted.
 	end          clockbounds.Cut
 	planned      *window.Manifest
-	onlyOverview bool // the plan lacks the logs that close its cut, and must serve for nothing else
+	onlyOverview bool // the plan may lack the logs that close its cut, and must serve for nothing else
 	endOpen      bool // logs that the seal does not await may still come: an unselected host's, or those that only an older agent's word says are needed
 }
 
@@ -47,7 +47,7 @@ type survey struct {
 // and a window needs the segments that any of its instants need. So the pages' results can be joined.
 func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64) (*survey, error) {
 	s := &survey{Span: seal.Span{From: from}, digest: window.NewDigest(from, to), closure: seal.Closure{}, chunks: map[string][]format.Hash{}}
-	s.only, s.promised = r.Only, map[string]seal.Stretches{}
+	s.only, s.promised, s.onlyOverview = r.Only, map[string]seal.Stretches{}, r.forOverview
 	var added map[*format.Summary]bool // those of the page before
 	for done := false; !done; from = s.To + 1 {
 		end := from + c.pageLength(v, pullPage) - 1
