@@ -18,6 +18,7 @@ import (
 var (
 	inventedProcesses = flag.Int("processes", 2400, "the size of the invented fleet")
 	inventedSeconds   = flag.Int64("seconds", 3, "how much of its time is paired; each takes 250 MB at full size")
+	inventedDials     = flag.Int("dials", 0, "of 75 messages, how many also have a call on a connection of its own, as after a cut; the profile has seen 4")
 )
 
 // An inventedProcess has the production profile's mix of messages, at 75 a second. Only the events that pairing heeds are made.
@@ -73,6 +74,28 @@ func (s *inventedSocket) read(now int64, payload []byte) {
 	data := append(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))), payload...)
 	s.owner.do(now, abi.Record{Kind: abi.Read, Op: sysRead, Flags: abi.Kept, FD: s.FD, Conn: s.Conn, Result: int64(len(payload)), Data: data})
 	s.Received += uint64(len(payload))
+}
+
+// dial makes a connection from one address to another, whose server sees a third. It carries a few calls, and is closed.
+func dial(now int64, dice *rand.Rand, client, server *inventedProcess, from, to, seen netip.AddrPort) {
+	const fd = 5
+	call := func(s *inventedSocket, op abi.Op, result int64, address netip.AddrPort) {
+		raw := rawAddress(address)
+		data := append(binary.LittleEndian.AppendUint32(nil, uint32(len(raw))), raw...)
+		s.owner.do(now, abi.Record{Kind: abi.Syscall, Op: op, FD: fd, Conn: s.Conn, Result: result, Data: data})
+	}
+	c := &inventedSocket{Descriptor: abi.Descriptor{FD: fd, Conn: dice.Uint64() | 1}, owner: client}
+	s := &inventedSocket{Descriptor: abi.Descriptor{FD: fd, Conn: dice.Uint64() | 1}, owner: server}
+	call(c, sysConnect, 0, to)
+	call(c, sysGetsockname, 0, from)
+	call(s, sysAccept4, fd, seen)
+	for i := range 6 {
+		payload, ends := binary.LittleEndian.AppendUint64(make([]byte, 30+dice.IntN(100)), dice.Uint64()), [2]*inventedSocket{c, s}
+		ends[i%2].write(now, payload)
+		ends[1-i%2].read(now, payload[8:])
+	}
+	call(c, sysClose, 0, to)
+	call(s, sysClose, 0, seen)
 }
 
 func inventFleet(n int, seconds int64) []*inventedProcess {
@@ -135,6 +158,10 @@ func inventFleet(n int, seconds int64) []*inventedProcess {
 			s := pick(p.untagged)
 			s.write(now, payload)
 			arriving = append(arriving, func(now int64) { s.other.read(now, payload) })
+		}
+		if *inventedDials > 0 && dice.IntN(75) < *inventedDials { // through a proxy
+			from := netip.AddrPortFrom(p.toProxy[0].local.Addr(), uint16(30000+dice.IntN(30000)))
+			dial(now, dice, p, p.peers[0], from, address(60000, 80), address(60000, 1024+dice.IntN(60000)))
 		}
 		if s := pick(p.toStore); dice.IntN(2) == 0 {
 			s.write(now, payload[4:])
