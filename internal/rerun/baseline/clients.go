@@ -1,6 +1,8 @@
 package baseline
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 	"sort"
 )
@@ -9,6 +11,38 @@ import (
 func IsTLSRecord(b []byte) bool {
 	const firstType, lastType = 20, 23
 	return len(b) > 5 && firstType <= b[0] && b[0] <= lastType && b[1] == 3
+}
+
+// BringsOnlyAHandshake reports whether an outside client began TLS and sent nothing more, as on a connection that its pool never used.
+// In TLS 1.3 the handshake ends with a record that looks like data, and any data must be in a later one.
+func (o *Opening) BringsOnlyAHandshake() bool {
+	const changeCipher, handshake, data, header, clientHello, mostTurns = 20, 22, 23, 5, 1, 4
+	if o.Opened == 0 || o.HTTP1 || len(o.Requests) > 0 || len(o.Exchanges) > mostTurns {
+		return false
+	}
+	var b []byte
+	for _, x := range o.Exchanges {
+		for _, in := range x.Answers {
+			if b = append(b, in.Payload...); int64(len(in.Payload)) < in.Result {
+				return false
+			}
+		}
+	}
+	if !IsTLSRecord(b) || b[0] != handshake || b[header] != clientHello {
+		return false
+	}
+	var types []byte
+	for len(b) >= header {
+		size := header + int(binary.BigEndian.Uint16(b[3:]))
+		if size > len(b) {
+			return false
+		}
+		if b[0] != changeCipher {
+			types = append(types, b[0])
+		}
+		b = b[size:]
+	}
+	return len(b) == 0 && (bytes.Count(types, []byte{handshake}) == len(types) || bytes.Equal(types, []byte{handshake, data}))
 }
 
 // hasTLSClient reports whether o is an outside client's connection, with HTTP/1 inside TLS.

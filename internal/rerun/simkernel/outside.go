@@ -276,7 +276,7 @@ func (t *talk) answer(x *baseline.Exchange, askedAt, now int64) {
 func (t *talk) hold(due, made int64) {
 	p, why := t.socket.owner, ""
 	switch {
-	case due > p.world.until || made-due <= lead || t.bringsNothingAdmitted(due):
+	case due > p.world.until || made-due <= lead || t.bringsNothingAdmitted(due) || t.script.BringsOnlyAHandshake():
 		return
 	case made > p.world.until:
 		why = "a request still waited at the end for an earlier reply on its connection, so its own reply is gone; " + blameless
