@@ -64,6 +64,7 @@ type Page struct {
 // Open starts Chromium, which must be on the PATH. Fail is told of the first error.
 func Open(ctx context.Context, fail func(error), more ...chromedp.ExecAllocatorOption) *Page {
 	ctx, release := chromedp.NewExecAllocator(ctx, append(slices.Concat(chromedp.DefaultExecAllocatorOptions[:], more),
+		chromedp.WSURLReadTimeout(5*patience), // its own limit on starting is 20 s
 		chromedp.DisableGPU, chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-lcd-text", true))...)
 	ctx, cancel := chromedp.NewContext(ctx)
 	p := &Page{ctx: ctx, fail: fail, close: func() { cancel(); release() }}

@@ -168,7 +168,7 @@ func (s *served) configure() {
 // signIn opens an address in a new browser, as someone in some groups.
 func (s *served) signIn(address, name string, groups ...string) *browser.Page {
 	s.provider.QueueUser(&mockoidc.MockUser{Subject: name, Email: name + "@example.com", EmailVerified: true, Groups: groups})
-	page := browser.Open(s.Context(), func(err error) { s.Fatal(err) }, chromedp.Flag("ignore-certificate-errors-spki-list", s.keyHash), chromedp.WSURLReadTimeout(10*time.Minute))
+	page := browser.Open(s.Context(), func(err error) { s.Fatal(err) }, chromedp.Flag("ignore-certificate-errors-spki-list", s.keyHash))
 	s.Cleanup(page.Close)
 	page.Go(address)
 	page.See("#who", name+"@example.com")
