@@ -59,36 +59,45 @@ func shell(script string, args ...string) error {
 	return nil
 }
 
-// record makes a recording in which every process has reads to regenerate. A payload is kept while either end is
-// writing a checkpoint, so a slow machine needs longer epochs for that.
+// record makes a recording in which every process is busy. A payload is kept while either end is writing a
+// checkpoint, and a process may start at the very end of an epoch, so that can take another try, or longer epochs.
 var record = sync.OnceValue(func() error {
 	if err := shell(build); err != nil {
 		return err
 	}
-	for epoch := 400 * time.Millisecond; epoch < 10*time.Second; epoch *= 2 {
+	const tries, triesOfALength = 12, 2
+	for try := range tries {
+		epoch := 400 * time.Millisecond << (try / triesOfALength)
 		if err := shell(ring, epoch.String(), fmt.Sprint(5*epoch.Seconds())); err != nil {
 			return err
 		}
 		w, err := window.Open(filepath.Join(folder, "window"))
-		if err != nil || !slices.ContainsFunc(w.Processes, func(p *window.Process) bool { return unkeptReads(w, p) < minUnkeptReads }) {
+		if err != nil || !slices.ContainsFunc(w.Processes, func(p *window.Process) bool { return !isBusy(w, p) }) {
 			return err
 		}
 	}
-	return errors.New("recording: however long the epochs, too few reads are left to regenerate")
+	return errors.New("recording: however long the epochs, too few lines are printed, or too few reads are left to regenerate")
 })
 
-// minUnkeptReads is how many each process has after its first segment.
-const minUnkeptReads = 40
-
-func unkeptReads(w *window.Window, p *window.Process) (n int) {
-	for _, s := range p.Segments[1:] {
+// isBusy reports whether a process prints in each of its first segments, and has reads to regenerate after the first.
+func isBusy(w *window.Window, p *window.Process) bool {
+	const firstSegments, leastLines, leastReads = 3, 3, 40
+	reads := 0
+	for i, s := range p.Segments {
+		lines := 0
 		for c := w.Records(s); c.Next(); {
-			if c.Record.Kind == abi.Read && c.Record.Flags&abi.Kept == 0 && c.Record.Result > 0 {
-				n++
+			switch r := &c.Record; {
+			case r.Kind == abi.Output:
+				lines++
+			case i > 0 && r.Kind == abi.Read && r.Flags&abi.Kept == 0 && r.Result > 0:
+				reads++
 			}
 		}
+		if i < firstSegments && lines < leastLines {
+			return false
+		}
 	}
-	return n
+	return len(p.Segments) > firstSegments && reads >= leastReads
 }
 
 // Relay returns the recording, which is made once. The package's TestMain must call Main.

@@ -49,7 +49,7 @@ func (st *lifeScan) readAhead(w *window.Window) error {
 func (o *Opening) readUnknown(r *abi.Record) {
 	at := o.advance(r)
 	o.fill(at, inputOf(r).Payload)
-	if r.Result == 0 && o.KnownSize < 0 && at == o.Size {
+	if r.Result == 0 && o.KnownSize < 0 && (at == o.Size || o.Size == 0) { // a file of /proc has no size until it is read
 		o.KnownSize = at
 	}
 }
