@@ -132,6 +132,9 @@ The cause was in the product, and both changes, which could only have hidden it,
 | A submission | `TestALibraryOnlyBuildOutlivesItsOwnFilter/allow-only-go`, on the next Go | The product: [a call of the driver crossed the service's new filter](bugs/N-a-call-crosses-a-new-filter.md). |
 | 29, beside other work | `TestLarkspurOnKubernetes` | The product: [a deleted node was declared again](bugs/N-deleted-node-is-declared-again.md), so no more time was sealed. The test is unchanged. |
 | Alone | The same | The test. In the rerun two requests overlapped that had just missed each other live, so the driver opened a connection and looked for `/.dockerenv`. The window has no answer to that, so `inconclusive` was right. The pool now begins with four connections. |
+| Under stress | `TestRerunCarriesOn/prometheus` | The product. A file of `/proc` was being read at the rerun's last checkpoint. The rest of it was learnt from the next segment, but its end only if that was at its stated size, which is 0. So a read failed, and was listed as unanswered. The kept window failed before the fix, and passes after. |
+| Under stress | `TestASegmentThatDivergesLeavesNoImage` | The test. It alters the last line of a first segment, which had none: a process may start at the very end of an epoch. The shared recording is now made again unless each process prints in each of its first three segments. |
+| By reading | Tests that want one epoch | Theirs lasted an hour, and so ended on the hour, whenever that came. It now lasts a year. |
 
 A second reader found the shared stdout's change a little weaker than before: a stall of 20 to 120 s passes. A hang still fails.
 

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/export"
@@ -55,7 +54,7 @@ func recordBodies(t *testing.T, toolchain string) searches {
 	cmd := exec.CommandContext(t.Context(), program)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	cache := new(cached)
-	o := record.Options{Window: filepath.Join(dir, "window"), CheckpointEvery: time.Hour, Cache: cache}
+	o := record.Options{Window: filepath.Join(dir, "window"), CheckpointEvery: endless, Cache: cache}
 	if result, err := record.Run(cmd, o); err != nil || result.ExitCode != 0 {
 		t.Fatalf("exit code %d, %v\n%s", result.ExitCode, err, &stderr)
 	}

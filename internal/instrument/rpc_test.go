@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/hostdir"
@@ -85,7 +84,7 @@ func TestRPCHooks(t *testing.T) {
 			var got bytes.Buffer
 			cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "program"))
 			cmd.Stdout, cmd.Stderr = &got, &got
-			o := record.Options{Window: filepath.Join(dir, "window"), CheckpointEvery: time.Hour}
+			o := record.Options{Window: filepath.Join(dir, "window"), CheckpointEvery: endless}
 			if result, err := record.Run(cmd, o); err != nil || result.ExitCode != 0 {
 				t.Fatalf("exit code %d, %v\n%s", result.ExitCode, err, &got)
 			}
@@ -138,7 +137,7 @@ func playScenes(t *testing.T, dir, scenes string) []*message {
 	var out bytes.Buffer
 	cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "program"), scenes)
 	cmd.Stdout, cmd.Stderr = &out, &out
-	o := record.Options{Window: filepath.Join(dir, scenes), CheckpointEvery: time.Hour}
+	o := record.Options{Window: filepath.Join(dir, scenes), CheckpointEvery: endless}
 	if result, err := record.Run(cmd, o); err != nil || result.ExitCode != 0 {
 		t.Fatalf("exit code %d, %v\n%s", result.ExitCode, err, &out)
 	}
@@ -148,7 +147,7 @@ func playScenes(t *testing.T, dir, scenes string) []*message {
 // playSwollenHeader sends each server 16 kB that decode to 13 MB, at the level which logs every field.
 func playSwollenHeader(t *testing.T, dir string) {
 	cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "program"), "swollen")
-	o := record.Options{Window: filepath.Join(dir, "swollen"), CheckpointEvery: time.Hour, Messages: true}
+	o := record.Options{Window: filepath.Join(dir, "swollen"), CheckpointEvery: endless, Messages: true}
 	if result, err := record.Run(cmd, o); err != nil || result.ExitCode != 0 {
 		t.Fatalf("exit code %d, %v", result.ExitCode, err)
 	}

@@ -12,6 +12,9 @@ import (
 	"reprise.dev/reprise/internal/record"
 )
 
+// endless is an epoch in which no checkpoint follows the first. One of an hour would end on the hour.
+const endless = 365 * 24 * time.Hour
+
 // Each tick here takes longer than a slice. With the most fuel the hog would make 64 in a turn,
 // on any machine; a slow or busy one only makes its turns shorter.
 func TestSlowTicksGetASmallTank(t *testing.T) {
@@ -47,7 +50,7 @@ func main() {
 	var out bytes.Buffer
 	cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "program"))
 	cmd.Stderr = &out
-	if _, err := record.Run(cmd, record.Options{Window: filepath.Join(dir, "window"), CheckpointEvery: time.Hour}); err != nil {
+	if _, err := record.Run(cmd, record.Options{Window: filepath.Join(dir, "window"), CheckpointEvery: endless}); err != nil {
 		t.Fatal(err)
 	}
 	if longest, err := strconv.Atoi(out.String()); err != nil || longest > 2 {
@@ -68,7 +71,7 @@ func TestLanes(t *testing.T) {
 		var out bytes.Buffer
 		cmd := exec.CommandContext(ctx, program)
 		cmd.Stdout, cmd.Stderr = &out, &out
-		result, err := record.Run(cmd, record.Options{Window: filepath.Join(dir, "window"), CheckpointEvery: time.Hour})
+		result, err := record.Run(cmd, record.Options{Window: filepath.Join(dir, "window"), CheckpointEvery: endless})
 		if err != nil || result.ExitCode != 0 || out.Len() > 0 {
 			t.Errorf("%s: exit code %d, %v:\n%s", toolchain, result.ExitCode, err, &out)
 		}

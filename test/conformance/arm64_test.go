@@ -34,6 +34,6 @@ func TestRepriseRecordsAndSearchesOnARM64(t *testing.T) {
 		}
 	}
 
-	_, exact := named("mathrand").record(t, pace{length: time.Millisecond, epoch: time.Hour}, "")
+	_, exact := named("mathrand").record(t, pace{length: time.Millisecond, epoch: endless}, "")
 	there("replay", exact.Dir()).expect(t, 1, "only on amd64")
 }

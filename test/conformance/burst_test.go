@@ -27,7 +27,7 @@ func (r *recording) hostPage() *abi.Host {
 func TestALargeFileIsExact(t *testing.T) {
 	t.Parallel()
 	plain.build(t)
-	r := record(t, pace{length: time.Second, epoch: time.Hour})
+	r := record(t, pace{length: time.Second, epoch: endless})
 	must(t, r.recorder.Process.Signal(syscall.SIGSTOP))
 	_, err := syscall.Wait4(r.recorder.Process.Pid, nil, syscall.WUNTRACED, nil)
 	must(t, err)

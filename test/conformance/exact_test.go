@@ -336,7 +336,7 @@ func scheduled(t *testing.T, pid int) (ran, waited time.Duration) {
 func TestAProcessKilledAsItPrintsReplaysJustWhatItPrinted(t *testing.T) {
 	t.Parallel()
 	plain.build(t)
-	r := record(t, pace{length: time.Hour, epoch: time.Hour})
+	r := record(t, pace{length: time.Hour, epoch: endless})
 	const lives = 40
 	for life := range lives {
 		name := fmt.Sprint("printer-", life)

@@ -4,7 +4,6 @@ package conformance
 
 import (
 	"testing"
-	"time"
 
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/test/needs"
@@ -20,7 +19,7 @@ func TestKnownIssueOutputOfCCodeIsNotRecorded(t *testing.T) {
 func TestKnownIssueAFilterOfCCodeKillsTheService(t *testing.T) {
 	needs.Programs(t)
 	program := portableWithC.path(t)
-	r := record(t, pace{epoch: time.Hour})
+	r := record(t, pace{epoch: endless})
 	r.startCommand("filtered", command(t, program, "filtered"))
 	r.wait(0)
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
@@ -82,7 +81,7 @@ func TestOneStoryCrossesEveryKindOfBuild(t *testing.T) {
 		builds.Go(func() { _, _ = s.program() }) // path reports the error
 	}
 	builds.Wait()
-	r := record(t, pace{epoch: time.Hour})
+	r := record(t, pace{epoch: endless})
 	for i, s := range chain {
 		words := slices.Concat(strings.Fields(s.emulator), []string{s.program.path(t)}, names[i:])
 		r.startCommand(s.name, command(t, words[0], words[1:]...))
@@ -126,7 +125,7 @@ func TestOneStoryCrossesEveryKindOfBuild(t *testing.T) {
 func recordOpener(t *testing.T) (*recording, *window.Window) {
 	needs.Programs(t)
 	program := portableWithC.path(t)
-	r := record(t, pace{epoch: time.Hour})
+	r := record(t, pace{epoch: endless})
 	r.startCommand("opener", command(t, program, "opener"))
 	r.waitUntil("it listens", func() bool {
 		_, err := os.Stat(r.in("work/opener"))

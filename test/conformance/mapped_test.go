@@ -11,7 +11,7 @@ import (
 func TestStateAndDebugStopAtTheTouchOfAMappedPage(t *testing.T) {
 	t.Parallel()
 	path := borrowed.shimmed.path(t)
-	r := record(t, pace{length: time.Hour, epoch: time.Hour})
+	r := record(t, pace{length: time.Hour, epoch: endless})
 	client := r.serve(path, "roster")
 	client.ask("first")
 	client.ask("second")

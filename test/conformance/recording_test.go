@@ -26,6 +26,10 @@ type pace struct{ length, epoch time.Duration }
 
 var usual = pace{length: 2500 * time.Millisecond, epoch: 500 * time.Millisecond}
 
+// endless is an epoch in which no checkpoint follows the first. Epochs begin at multiples of their length,
+// so one of an hour would end in the midst of some test every hour.
+const endless = 365 * 24 * time.Hour
+
 // A stage is a folder that programs run in, and the processes started there.
 type stage struct {
 	t         *testing.T

@@ -12,7 +12,7 @@ func TestRerunKeepsThePaceOfAGoroutineInAssembly(t *testing.T) {
 	skipIfOffloadIsForced(t, "the rerun then goes by the pace of stretches")
 	t.Parallel()
 	path := plain.shimmed.path(t)
-	r := record(t, pace{length: time.Hour, epoch: time.Hour})
+	r := record(t, pace{length: time.Hour, epoch: endless})
 	client := r.serve(path, "searcher")
 	rounds := func(line string) int {
 		n, err := strconv.Atoi(client.ask(line))

@@ -20,7 +20,7 @@ var dice = built(repriseTool, "dice", "programs/dice", "-level=exact")
 func TestRerunChangesJustWhatItIsAskedTo(t *testing.T) {
 	t.Parallel()
 	path := dice.path(t)
-	r := record(t, pace{epoch: time.Hour})
+	r := record(t, pace{epoch: endless})
 	r.start("dice", path)
 	r.wait(0)
 	w := r.finish()
@@ -92,7 +92,7 @@ func TestRerunListsASharedGenerator(t *testing.T) {
 		t.Run(manner, func(t *testing.T) {
 			t.Parallel()
 			path := dice.path(t)
-			r := record(t, pace{epoch: time.Hour})
+			r := record(t, pace{epoch: endless})
 			r.start("dice", path, manner)
 			r.wait(0)
 			w := r.finish()
@@ -109,7 +109,7 @@ func TestRerunKeepsThePausesOfAProcessThatOnlyHasTimers(t *testing.T) {
 	t.Parallel()
 	const long = 400_000 // µs
 	path := dice.path(t)
-	r := record(t, pace{epoch: time.Hour})
+	r := record(t, pace{epoch: endless})
 	r.start("dice", path, "forever")
 	r.awaitLines("dice", 3)
 	running := r.processes["dice"].Process

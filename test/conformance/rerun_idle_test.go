@@ -16,7 +16,7 @@ var idle = built(repriseTool, "idle", "programs/idle", "-level=exact")
 func TestRerunWakesAnIdleServerAndListsTheRequestThatWaited(t *testing.T) {
 	t.Parallel()
 	path := idle.path(t)
-	r := record(t, pace{epoch: time.Hour})
+	r := record(t, pace{epoch: endless})
 	r.start("idle", path)
 	for start := time.Now(); read(t, r.in("idle.out")) == ""; time.Sleep(10 * time.Millisecond) {
 		if time.Since(start) > patience {

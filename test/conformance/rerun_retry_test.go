@@ -11,7 +11,7 @@ import (
 func TestAFailedReplyIsRetriedAndTracedAsAnError(t *testing.T) {
 	t.Parallel()
 	borrowed.build(t)
-	r := record(t, pace{length: time.Hour, epoch: time.Hour})
+	r := record(t, pace{length: time.Hour, epoch: endless})
 	program{name: "grpcretry", from: borrowed, pair: true}.launch(r.stage, "")
 	r.wait(0)
 	w := r.finish()

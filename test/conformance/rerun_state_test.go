@@ -46,7 +46,7 @@ func TestRerunGivesTheNextLifeTheDatabaseAsTheLastOneLeftIt(t *testing.T) {
 func rerunAcrossARestart(t *testing.T, program string) {
 	t.Parallel()
 	path := borrowed.shimmed.path(t)
-	r := record(t, pace{length: time.Hour, epoch: time.Hour})
+	r := record(t, pace{length: time.Hour, epoch: endless})
 	began := time.Now()
 	client := r.serve(path, program)
 	for _, name := range strings.Fields("a b c d e f") {

@@ -23,7 +23,7 @@ import (
 var sockets = collect("sockets")
 
 // unhurried is a pace at which a short program has no second checkpoint, unless it starts as an hour ends.
-var unhurried = pace{length: time.Hour, epoch: time.Hour}
+var unhurried = pace{length: time.Hour, epoch: endless}
 
 func TestSocketsAnswerAsInStockGo(t *testing.T) {
 	t.Parallel()
@@ -368,7 +368,7 @@ func TestARerunPassesOverLostTags(t *testing.T) {
 	t.Parallel()
 	p := named("tcp")
 	p.from.build(t)
-	r := record(t, pace{length: time.Second, epoch: time.Hour}) // a checkpoint's descriptors would still know the tags
+	r := record(t, pace{length: time.Second, epoch: endless}) // a checkpoint's descriptors would still know the tags
 	r.keepEveryPayload()
 	p.launch(r.stage, "")
 	r.wait(0)

@@ -15,7 +15,7 @@ import (
 var stalls = collect("stalls")
 
 // oneEpoch has no checkpoint but the first.
-var oneEpoch = pace{length: time.Hour, epoch: time.Hour}
+var oneEpoch = pace{length: time.Hour, epoch: endless}
 
 // bothWays runs a program of stalls as the stock build, which is the control, and then recorded.
 // during is given each stage before the program starts, and returns what to do while it runs.

@@ -11,7 +11,7 @@ import (
 // Live, that race decides what a late request prints.
 func rerunHiddenRace(t *testing.T) derived {
 	plain.build(t)
-	r := record(t, pace{length: time.Hour, epoch: time.Hour}, alwaysOffload)
+	r := record(t, pace{length: time.Hour, epoch: endless}, alwaysOffload)
 	r.env = append(r.env, "GOMAXPROCS=4", "LATE=0s")
 	program{name: "hiddenrace", from: plain, pair: true}.launch(r.stage, "")
 	r.wait(0)
