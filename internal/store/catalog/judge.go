@@ -20,7 +20,7 @@ const (
 	// hosts that the span lacks are.
 	nearAhead = 3 * slack
 	// mostOnRecorder is how many summaries of an unusual run-up a frugal catalog reads. They take about 3 GB.
-	mostOnRecorder = 100_000
+	mostOnRecorder = 250_000
 )
 
 var errTooFarBack = errors.New("that time has too long a run-up to be judged on a recorder")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
@@ -24,7 +25,7 @@ const (
 	// shortestPlanned is the shortest epoch whose plans are stored. With a shorter one, planning all the time would cost the
 	// recorders more than it saves.
 	shortestPlanned = 10 * time.Second
-	// plannedEpochs is how far back a Planner fills in plans that are missing or out of date.
+	// plannedEpochs is how far back a Planner fills in plans that are missing or out of date, beyond the longest that an epoch may change.
 	plannedEpochs = 60
 	// looksPerEpoch is how often a recorder looks, while its own epoch waits for some host's summaries.
 	looksPerEpoch = 12
@@ -47,6 +48,17 @@ type Planner struct {
 type try struct {
 	next int64 // the fleet's time before which there is none
 	wait int64
+}
+
+// after returns the try that follows t, which is made now. The tries begin anew after each of some limits, in order, at which
+// running hosts cease to be awaited. The first has its next counted from then.
+func (t try) after(now int64, first try, limits ...int64) try {
+	for _, limit := range limits {
+		if again := limit + 2*slack.Microseconds() + first.next; now < again && again < now+t.wait {
+			return try{again, first.wait}
+		}
+	}
+	return try{now + t.wait, 2 * t.wait}
 }
 
 // Run plans until ctx ends.
@@ -91,7 +103,7 @@ func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) (re
 	for _, m := range v.manifests {
 		settled = min(settled, m.Settled())
 	}
-	recent := seal.Stretch{From: max(v.began, v.now-plannedEpochs*length), To: v.now}
+	recent := seal.Stretch{From: max(v.began, v.now-plannedEpochs*length-c.settings.RunUp().Microseconds()), To: v.now}
 	heads, err := c.standingHeads(ctx, v, recent)
 	if err != nil {
 		return epoch / 3, err
@@ -118,12 +130,13 @@ func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) (re
 			}
 			continue
 		}
+		first := try{next: rank * length, wait: (1 + 2*rank) * length / 2}
 		next, known := p.tries[span.To]
 		if !known {
-			next = try{next: v.now + rank*length, wait: (1 + 2*rank) * length / 2}
+			next = try{v.now + first.next, first.wait}
 		}
 		if next.next <= v.now {
-			p.tries[span.To] = try{v.now + next.wait, 2 * next.wait}
+			p.tries[span.To] = next.after(v.now, first, span.To+format.UploadWithin, span.To+c.runUp(v, span.From))
 			plan := func(ctx context.Context) error { return p.plan(ctx, c, v, own, span) }
 			return 0, c.budget.spend(ctx, v, plan) // there may be more to fill in
 		}

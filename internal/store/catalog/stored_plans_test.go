@@ -162,3 +162,16 @@ func TestAStoredPlanIsTheOneThatSummariesGiveOrIsNotUsed(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEpochIsTriedAgainSoonAfterItCanChangeNoMore(t *testing.T) {
+	first, limits := try{wait: 5 * second}, []int64{10 * minute, 15 * minute}
+	var tried seal.Stretches
+	for next := first; next.next < 30*minute; next = next.after(next.next, first, limits...) {
+		tried = tried.With(seal.Stretch{From: next.next, To: next.next})
+	}
+	for _, limit := range limits {
+		if len(tried.Within(limit+10*second, limit+30*second)) == 0 || len(tried) > 25 {
+			t.Errorf("it is tried at %v", tried)
+		}
+	}
+}
