@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/verdict"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/window"
 )
@@ -50,17 +51,20 @@ func exactUntil(plan *window.Manifest, p *window.Process, of rerun.Selection) in
 }
 
 // lacked returns a verdict.Rerunner's Lacked.
-func lacked(plan *window.Manifest, chosen rerun.Selection) func(format.ProcessID) (name, why string) {
-	return func(id format.ProcessID) (name, why string) {
+func lacked(plan *window.Manifest, chosen rerun.Selection) func(format.ProcessID) verdict.Lacked {
+	return func(id format.ProcessID) verdict.Lacked {
 		i := slices.IndexFunc(plan.Processes, func(p *window.Process) bool { return p.ID == id })
 		if i < 0 {
-			return "process " + plan.NameOfMissing(id), "the recording has none of its events of that time"
+			return verdict.Lacked{Name: "process " + plan.NameOfMissing(id), Why: "the recording has none of its events of that time"}
 		}
 		p := plan.Processes[i]
-		if why = whyInexact(p, chosen, plan.Gaps(chosen.From, chosen.To)); why == "" && chosen.Processes[id] {
-			why = "it had ended"
+		l := verdict.Lacked{Name: p.Life(), Why: whyInexact(p, chosen, plan.Gaps(chosen.From, chosen.To))}
+		if l.Why != "" {
+			l.ExactUntil = exactUntil(plan, p, chosen)
+		} else if chosen.Processes[id] {
+			l.Why = "it had ended"
 		}
-		return p.Life(), why
+		return l
 	}
 }
 

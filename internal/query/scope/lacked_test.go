@@ -26,8 +26,8 @@ func TestAProcessThatAScopeLacksIsNamedWithWhyItCannotRun(t *testing.T) {
 
 	describe := lacked(plan, chosen)
 	for id, want := range map[format.ProcessID][2]string{lost: {"ledger", "lost with a"}, idle: {"desk", ""}, fenced: {"till", "it was fenced"}, 1: {"process", "none of its events"}} {
-		if name, why := describe(id); !strings.HasPrefix(name, want[0]) || !strings.Contains(why, want[1]) || (why == "") != (want[1] == "") {
-			t.Errorf("%v is %q, and cannot run since %q; want %q", id, name, why, want)
+		if l := describe(id); !strings.HasPrefix(l.Name, want[0]) || !strings.Contains(l.Why, want[1]) || (l.Why == "") != (want[1] == "") {
+			t.Errorf("%v is %+v, want %q", id, l, want)
 		}
 	}
 
@@ -37,7 +37,7 @@ func TestAProcessThatAScopeLacksIsNamedWithWhyItCannotRun(t *testing.T) {
 		t.Errorf("a rerun that ends before a gap has the selection %+v", earlier)
 	}
 	s.Until = 29 * second
-	if later, _ := s.selection(); later.Processes[fenced] {
+	if later, _ := s.selection(); later.Processes[fenced] || lacked(plan, later)(fenced).ExactUntil != 29*second-1 {
 		t.Errorf("a rerun that reaches a gap has the selection %+v", later)
 	}
 

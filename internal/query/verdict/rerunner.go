@@ -41,8 +41,8 @@ type Rerunner struct {
 	// Scoped says that the window is a rerun.Selection, and that only the requests of the story and of the events in Admit are admitted.
 	Scoped bool
 	Admit  []format.EventID
-	// Lacked names a process that a scope lacks, and says why it cannot be run, if it cannot. Scoped needs it.
-	Lacked func(format.ProcessID) (name, why string)
+	// Lacked describes a process that a scope lacks. Scoped needs it.
+	Lacked func(format.ProcessID) Lacked
 	// These are as in rerun.Options.
 	Others    []*scratch.Client
 	Ended     []format.ProcessID
