@@ -32,6 +32,7 @@ type Pool struct {
 	idle     atomic.Int32 // how many workers are
 	closed   atomic.Bool
 	stopped  sync.WaitGroup
+	release  func() // its claim to a core, or nil
 }
 
 // New returns a pool of at most size workers, and at most one for each core. A worker's thread starts with
@@ -87,6 +88,9 @@ func (p *Pool) Close() {
 		w.Wake()
 	}
 	p.stopped.Wait()
+	if p.release != nil {
+		p.release()
+	}
 }
 
 // A Worker is a thread that stays on one core.
