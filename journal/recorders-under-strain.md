@@ -57,6 +57,16 @@ Both runs had real recorders in two groups for each of three clusters, on one ma
 
 A main recorder's profile had nothing that grows with the square of the hosts: 60% was answering calls, and 11% publishing. Why the recorders' machines were half busy at full size is not known. `SIGUSR1` now has any node write its profiles.
 
+Does a judgement at full size fit its budget? These are of invented summaries of 480 hosts, with a cut link, a lost host and 48 mute ones. The CPU includes the recorders that served them, and each is one run.
+
+| Judgement | CPU | Most live heap, of the 5 GB that a machine of 8 GB allows |
+|---|---|---|
+| Planning an epoch | 50 s | 1.5 GB |
+| Sealing 54 s | 29 s | 0.9 GB |
+| Checking 120 s for uploads | 107 s | 1.4 GB |
+
+`TestALostHostCostsOnlyThoseThatNeedIt` and `TestAGroupOfRecordersIsAddedUnderLoad` also passed on a build that took every fleet for a large one. No test in the suite has real processes on 50 hosts.
+
 ## The disks
 
 The recorders held about 9 GB after 11 minutes, and the fullest 14. The profile's 160 hosts of a cluster hash into five groups of 25 to 39, which explains 11 GB. The rest was probably uploads, and payloads kept from fenced hosts.
