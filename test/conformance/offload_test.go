@@ -68,7 +68,7 @@ func TestOffloadedGoroutinesReplay(t *testing.T) {
 func TestAGoroutineThatComputesAloneStaysSerial(t *testing.T) {
 	t.Parallel()
 	plain.build(t)
-	r := record(t, pace{length: time.Hour, epoch: 10_000 * time.Hour}, "--offload=busy")
+	r := record(t, pace{length: time.Hour, epoch: endless}, "--offload=busy")
 	r.env = append(r.env, "GOMAXPROCS=4", "GOGC=off")
 	r.start("alone", plain.shimmed.path(t), "alone")
 	r.wait(0)
@@ -246,7 +246,7 @@ func wantNoAnswerFromRacedMemory(t *testing.T, w *window.Window, divergence form
 func TestAValueThatARaceMayHaveChangedIsUnproved(t *testing.T) {
 	t.Parallel()
 	stalls.build(t)
-	r := record(t, pace{length: time.Hour, epoch: 10_000 * time.Hour}, alwaysOffload)
+	r := record(t, pace{length: time.Hour, epoch: endless}, alwaysOffload)
 	r.env = append(r.env, "GOMAXPROCS=4")
 	r.start("quietrace", stalls.shimmed.path(t), "quietrace")
 	r.awaitText("quietrace", "\n")
