@@ -22,7 +22,7 @@ import (
 
 var sockets = collect("sockets")
 
-// unhurried is a pace at which a short program has no second checkpoint, unless it starts as an hour ends.
+// unhurried is a pace at which a short program has no second checkpoint.
 var unhurried = pace{length: time.Hour, epoch: endless}
 
 func TestSocketsAnswerAsInStockGo(t *testing.T) {
