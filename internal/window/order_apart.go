@@ -116,6 +116,17 @@ type HeldLogs struct {
 	chunks func() *cache // of the call that is under way; it gives nil if they cannot be fetched
 }
 
+// FetchToHold fetches the Logs of a HolderQuestion, and returns what gives them to Hold from memory.
+func FetchToHold(ctx context.Context, encoded []byte, sourceOf SourceOf) (SourceOf, error) {
+	own, err := parseOrderLogs(encoded)
+	if err != nil {
+		return nil, err
+	}
+	plan := own.Plan()
+	chunks, err := fetchStored(ctx, plan.segments(), sourceOf(plan))
+	return func(*Manifest) Source { return chunks.source }, err
+}
+
 // Hold fetches and surveys the Logs of a HolderQuestion.
 func (s *OrderSetting) Hold(ctx context.Context, encoded []byte, sourceOf SourceOf) (*HeldLogs, error) {
 	own, err := parseOrderLogs(encoded)

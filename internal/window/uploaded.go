@@ -103,8 +103,29 @@ func (c chunksInMemory) get(name format.Hash) ([]byte, error) {
 	return nil, damagedChunk(name, errors.New("it was not fetched"))
 }
 
+// source is a Source.
+func (c chunksInMemory) source(_ context.Context, names []format.Hash, put func([]format.Hash, [][]byte) error) (err error) {
+	chunks := make([][]byte, len(names))
+	for i, name := range names {
+		if chunks[i], err = c.get(name); err != nil {
+			return err
+		}
+	}
+	return put(names, chunks)
+}
+
 // fetchLogs returns those of some planned segments, and any other chunks that are named. Parts are left as keepUploaded leaves them.
 func fetchLogs(ctx context.Context, segments []*Segment, source Source, others ...format.Hash) (chunksInMemory, error) {
+	uploaded := nameUploads(segments)
+	chunks, err := fetchStored(ctx, segments, source, others...)
+	for i := 0; i < len(uploaded) && err == nil; i++ {
+		chunks[uploaded[i].Chunk], err = uploaded[i].merged(chunks.get)
+	}
+	return chunks, err
+}
+
+// fetchStored is fetchLogs, but leaves the uploads apart from their logs.
+func fetchStored(ctx context.Context, segments []*Segment, source Source, others ...format.Hash) (chunksInMemory, error) {
 	var names []format.Hash
 	chunks, wanted := chunksInMemory{}, map[format.Hash]bool{{}: true}
 	want := func(all ...format.Hash) {
@@ -114,7 +135,6 @@ func fetchLogs(ctx context.Context, segments []*Segment, source Source, others .
 			}
 		}
 	}
-	uploaded := nameUploads(segments)
 	for _, s := range segments {
 		for i := range s.Logs {
 			want(s.Logs[i].stored())
@@ -130,9 +150,6 @@ func fetchLogs(ctx context.Context, segments []*Segment, source Source, others .
 		}
 		return nil
 	})
-	for i := 0; i < len(uploaded) && err == nil; i++ {
-		chunks[uploaded[i].Chunk], err = uploaded[i].merged(chunks.get)
-	}
 	return chunks, cmp.Or(err, ctx.Err())
 }
 

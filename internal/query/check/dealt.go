@@ -236,7 +236,19 @@ type scanned struct {
 }
 
 var scanHost = task.Define("check.host", func(ctx context.Context, env *task.Env, a scanArgs) (scanned, error) {
-	s, err := task.Keep(ctx, env, fmt.Sprint("ends ", a.Bare, a.Extract), func(string) (scanned, int64, error) { return a.scan(ctx, env) })
+	fetch := sync.OnceValues(func() (*window.Window, error) { return a.fetch(ctx, env) })
+	if !a.OnlyGiven { // it usually comes first; those who wait for what is being kept hold cores, so it can lend its own only beforehand
+		if err := env.Fetching(ctx, func() error { _, err := fetch(); return err }); err != nil {
+			return scanned{}, err
+		}
+	}
+	s, err := task.Keep(ctx, env, fmt.Sprint("ends ", a.Bare, a.Extract), func(string) (scanned, int64, error) {
+		w, err := fetch()
+		if err != nil {
+			return scanned{}, 0, err
+		}
+		return scanExtract(ctx, w)
+	})
 	if err != nil || !a.OnlyGiven {
 		return s, err
 	}
@@ -247,19 +259,19 @@ var scanHost = task.Define("check.host", func(ctx context.Context, env *task.Env
 	return given, nil
 })
 
-func (a scanArgs) scan(ctx context.Context, env *task.Env) (s scanned, bytes int64, _ error) {
+func (a scanArgs) fetch(ctx context.Context, env *task.Env) (*window.Window, error) {
 	bare, err := task.Parsed(ctx, env, a.Bare, window.ParseBare)
 	if err != nil {
-		return s, 0, err
+		return nil, err
 	}
 	extract, err := env.Shared(ctx, a.Extract)
 	if err != nil {
-		return s, 0, err
+		return nil, err
 	}
-	w, err := bare.WithExtract(ctx, extract, func(m *window.Manifest) window.Source { return env.Source(m, nil) })
-	if err != nil {
-		return s, 0, err
-	}
+	return bare.WithExtract(ctx, extract, func(m *window.Manifest) window.Source { return env.Source(m, nil) })
+}
+
+func scanExtract(ctx context.Context, w *window.Window) (s scanned, bytes int64, err error) {
 	if s.Own.Chunks, err = w.MeasureEach(); err != nil {
 		return s, 0, err
 	}

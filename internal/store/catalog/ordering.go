@@ -94,7 +94,7 @@ func order(ctx context.Context, env *task.Env, encoded window.EncodedOrderTask) 
 	}
 	dealer, rounds := env.Fleetwide(), uint64(0)
 	o, err := t.RunApart(func(setting, common []byte, questions []window.HolderQuestion) ([][]byte, error) {
-		asked := holderArgs{Setting: dealer.Share(setting)}
+		asked := holderArgs{Setting: dealer.Share(setting), IsFirst: rounds == 0}
 		if common != nil {
 			asked.Common = dealer.Share(common)
 		}
@@ -129,10 +129,20 @@ func order(ctx context.Context, env *task.Env, encoded window.EncodedOrderTask) 
 type holderArgs struct {
 	Setting, Common format.Hash
 	Logs, Asks      []byte
+	IsFirst         bool // so nobody holds the logs yet
 }
 
 var holderKind = task.Define("order.host", func(ctx context.Context, env *task.Env, a holderArgs) (_ []byte, err error) {
-	sourceOf := func(m *window.Manifest) window.Source { return env.Source(m, nil) }
+	sourceOf := window.SourceOf(func(m *window.Manifest) window.Source { return env.Source(m, nil) })
+	if a.IsFirst { // not while it is being kept, since those who wait for that hold cores
+		err := env.Fetching(ctx, func() (err error) {
+			sourceOf, err = window.FetchToHold(ctx, a.Logs, sourceOf)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
 	var common *pairing.Common
 	if !a.Common.IsZero() {
 		if common, err = task.Parsed(ctx, env, a.Common, pairing.ParseCommon); err != nil {
