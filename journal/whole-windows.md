@@ -5,6 +5,8 @@
 At full size, `replay` of 4 minutes [did not finish in 13](where-the-time-goes.md). The client planned for 80 s and fetched 8 GB, and then everything waited for ordering, where a minute of the fleet was one task of 3 to 8 minutes.
 The aim is `check` and `replay --logs` of 20 minutes in 8, on 264 cores, with under 1% of the bytes reaching the client.
 
+A large replay has since [done without ordering](a-slice-at-full-size.md).
+
 **Nothing here has run at full size.** The figures marked E are measured constants, multiplied. Unless it says otherwise, the rest are CPU times from a machine at a load of 100 to 600, one run each.
 
 ## The arithmetic

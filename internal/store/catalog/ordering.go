@@ -75,7 +75,7 @@ func (r Request) orderer() window.Orderer {
 
 // coresToOrder stands for the memory that a slice takes, since its task holds every message. Its sweep has one core.
 func coresToOrder(events uint64) int {
-	const eventsPerCore = 30_000_000 // which take about 2 GB
+	const eventsPerCore = 30_000_000 // which have taken up to 1 GB
 	return max(2, int(events/eventsPerCore))
 }
 
