@@ -210,6 +210,7 @@ func TestAKeptIncidentFindsItsRaceWithASlowerPoller(t *testing.T) {
 		f.expectOfTest(seat, there, symptom, "front="+build, "ledger=shop")
 		f.expectOfTest(seat, gone, "", "front="+build+",fixed", "ledger=shop")
 	}
+	f.expectOfTest(seat, undecided, "sleep for random times", "front=jittery,fixed", "ledger=shop")
 }
 
 func TestAKeptIncidentHasTheRowsAndKeysThatItTouched(t *testing.T) {

@@ -78,7 +78,7 @@ func (inc *Incident) pacesOf(r *run) []Pace {
 		}
 		steps = append(steps, step{kind, m.Record.Time, false})
 	}
-	for _, s := range r.Sleeps {
+	for _, s := range slices.Concat(r.Sleeps, r.Timers) { // a worker's sleep is a background timer
 		steps = append(steps, step{r.services[s.Process] + ": sleep", s.Time, true})
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })

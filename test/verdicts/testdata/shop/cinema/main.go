@@ -83,6 +83,10 @@ func get(url string) (int, string) {
 	return reply.StatusCode, string(must(io.ReadAll(reply.Body)))
 }
 
+func dawdle() {
+	time.Sleep(2*time.Second + time.Duration(must(rand.Int(rand.Reader, big.NewInt(int64(6*time.Second)))).Int64()))
+}
+
 func front() {
 	var tickets, halls sync.Map
 	sell := func(r *http.Request) (int, string) {
@@ -94,7 +98,7 @@ func front() {
 			if is("lazy") {
 				time.Sleep(3 * time.Second)
 			} else if is("jittery") {
-				time.Sleep(2*time.Second + time.Duration(must(rand.Int(rand.Reader, big.NewInt(int64(8*time.Second)))).Int64()))
+				dawdle()
 			}
 			get("http://" + r.FormValue("desk") + "/take?" + r.URL.RawQuery)
 		}()
@@ -143,6 +147,9 @@ func post() {
 				time.Sleep(1500 * time.Millisecond)
 			}
 			for seat := range orders.Range {
+				if is("jittery") {
+					dawdle()
+				}
 				fmt.Println("paying for", seat)
 				get(os.Getenv("LEDGER") + "/close?late=1s")
 				if _, isWanted := orders.LoadAndDelete(seat); !isWanted && is("fixed") {
