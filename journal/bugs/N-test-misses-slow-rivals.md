@@ -15,11 +15,11 @@ State: fixed
 
 **Fix.** The file has the recorded builds' pace: the times of each request's messages, lines and sleeps. Each lag against that gets a run in which that request comes as much earlier; or all come as much later, if a timer's work may have the lag. A quicker step counts too.
 - If the later rival is the slower, it would have to come before the other's reply. A client may never do that, so a symptom in such a run is `inconclusive`. It is tried only for two changes, since a read that is moved before its write would show a stale read on any build.
-- A sleep that differs between two seeds cannot be made up for. Such builds are tried with 24 seeds, and pass only if the recorded ones showed the symptom with a quarter of those.
+- A sleep that differs between three seeds cannot be made up for. Such builds are tried with 24 seeds, and pass only if the recorded ones showed the symptom with a quarter of those.
 - The offsets of a close race now move requests that did not overlap, too.
 
 The first version moved the timers, and passed a poller that sleeps after each tick: the end of that sleep was taken for the tick. Now only requests move.
 
-**Cost.** Two more runs in `keep` and in a `test` that passes, and one to eight for each lag. Over 64 of those is `inconclusive`.
+**Cost.** Three more runs in `keep` and in a `test` that passes, and one to eight for each lag. Over 64 of those is `inconclusive`.
 **What `cured` still means.** That none of these runs had the symptom. A build may have a race that needs a timing which none of them has.
 **Tests.** `TestAKeptIncidentFindsItsRaceInASlowerBuild` and `TestAKeptIncidentFindsItsRaceWithASlowerPoller`. The expected failure demanded exit 1 of the build whose later rival is slower. That one now exits 6, and one that is slower behind the queue exits 1.

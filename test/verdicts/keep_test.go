@@ -179,7 +179,7 @@ func TestAKeptIncidentFindsItsRaceInASlowerBuild(t *testing.T) {
 	f.keep(window, doubleBooking, seat)
 	f.forget(window)
 
-	f.expectOfTest(seat, there, "the recorded timing", "front=cinema", "desk=cinema")
+	f.expectOfTest(seat, there, doubleBooking, "front=cinema", "desk=cinema")
 	f.expectOfTest(seat, there, "as these builds are slower", "front=lazy", "desk=cinema")
 	f.expectOfTest(seat, undecided, "may always wait for", "front=cold", "desk=cinema")
 	f.expectOfTest(seat, undecided, "sleep for random times", "front=jittery", "desk=fixed")

@@ -95,13 +95,16 @@ func (inc *Incident) lookalike(r *run, shown string) string {
 
 // unheard objects if the raiser may no longer be heard to say the symptom. If the builds do something else differently, it need only print at all.
 // If they do not, its binary must have the symptom's words, and it must print some other line as it did.
-func (p *player) unheard(first *run) string {
+func (p *player) unheard(runs []*run) string {
 	b := p.Baseline
-	prints := p.prints(first, b.Raiser, p.Incident.Until)
+	var prints []uint32
+	for _, r := range runs { // a slower build may get to the story's work only in a later one
+		prints = append(prints, p.prints(r, b.Raiser, r.Outcome.Until)...)
+	}
 	if b.IsPrinted && len(b.Prints) > 0 && len(prints) == 0 {
 		return b.Raiser + " no longer prints anything, so the symptom may only be hidden"
 	}
-	conduct := p.conduct(first)
+	conduct := p.conduct(runs[0])
 	isChanged := func(line string) bool {
 		isStubbed := func(process Process) bool {
 			return p.executables[process.Name] == nil && strings.HasPrefix(line, process.Service+": ")

@@ -133,7 +133,7 @@ func (p *player) judge(runs []*run, unmet string) *Result {
 			doubt = cmp.Or(doubt, fmt.Sprintf("%.160q looks like the symptom in another form. If it is, change the file's symptom", line))
 		}
 	}
-	if doubt = cmp.Or(doubt, p.unheard(runs[0]), unmet); doubt != "" {
+	if doubt = cmp.Or(doubt, p.unheard(runs), unmet); doubt != "" {
 		return &Result{Verdict: verdict.Inconclusive, Reason: strings.TrimSuffix(doubt, ".") + "."}
 	}
 	timings := "the timing"

@@ -48,16 +48,18 @@ type step struct {
 	isSleep bool
 }
 
-// paces returns that of each request, the most that any has slept with two seeds, and whether some sleep depends on the seed.
+// paces returns that of each request, the most that any has slept with three seeds, and whether some sleep depends on the seed.
 func (p *player) paces(ctx context.Context) (paces []Pace, mostSlept int64, areRandom bool, err error) {
-	runs, err := p.playAll(ctx, []Timing{{isApart: true}, {isApart: true, seed: 1}})
+	runs, err := p.playAll(ctx, []Timing{{isApart: true}, {isApart: true, seed: 1}, {isApart: true, seed: 2}})
 	if err != nil {
 		return nil, 0, false, err
 	}
 	paces = p.pacesOf(runs[0])
-	for i, again := range p.pacesOf(runs[1]) {
-		least, most := min(paces[i].Slept, again.Slept), max(paces[i].Slept, again.Slept)
-		mostSlept, areRandom = max(mostSlept, most), areRandom || most-least > rerun.ModelError.Microseconds()
+	for _, r := range runs[1:] {
+		for i, again := range p.pacesOf(r) {
+			least, most := min(paces[i].Slept, again.Slept), max(paces[i].Slept, again.Slept)
+			mostSlept, areRandom = max(mostSlept, most), areRandom || most-least > rerun.ModelError.Microseconds()
+		}
 	}
 	return paces, mostSlept, areRandom, nil
 }
