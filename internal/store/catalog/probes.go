@@ -35,6 +35,7 @@ type probes struct {
 	fleet    seal.Stretches
 	followed map[hostid.ID]*trail
 	found    []*format.Summary // with only their clocks
+	given    int               // how many of those the latest verdict has
 }
 
 // A trail is how far one host has been followed.
@@ -55,23 +56,24 @@ func (v *view) probesAfter(after int64) *probes {
 
 // closeCuts probes for a new verdict on the time from through to.
 func (c *Catalog) closeCuts(ctx context.Context, v *view, verdict *seal.Verdict, from, to int64) error {
-	p, awaited := v.probesAfter(to+slack.Microseconds()), func() []hostid.ID { return verdict.Unclosed(from, to) }
-	if len(p.found) > 0 && len(awaited()) > 0 {
-		verdict.CloseWith(p.found)
-	}
-	return c.probe(ctx, v, verdict, p, awaited)
+	p := v.probesAfter(to + slack.Microseconds())
+	p.given = 0
+	return c.probe(ctx, v, verdict, p, func() []hostid.ID { return verdict.Unclosed(from, to) })
 }
 
 // probe gives a verdict samples of later summaries, for as long as it awaits a host that has stored any.
 func (c *Catalog) probe(ctx context.Context, v *view, verdict *seal.Verdict, p *probes, awaited func() []hostid.ID) error {
 	for {
-		hosts, known := slices.Clone(awaited()), len(p.found)
-		slices.SortFunc(hosts, hostid.Compare)
-		hosts = slices.Compact(hosts)
-		if err := c.follow(ctx, v, verdict, p, p.toFollow(v, hosts)); err != nil {
-			return err
+		hosts := slices.Compact(slices.SortedFunc(slices.Values(awaited()), hostid.Compare))
+		if len(hosts) == 0 {
+			return nil
 		}
-		if len(p.found) == known {
+		if p.given == len(p.found) {
+			if err := c.follow(ctx, v, verdict, p, p.toFollow(v, hosts)); err != nil {
+				return err
+			}
+		}
+		for p.given == len(p.found) {
 			sample, wanted := p.next(v, hosts)
 			if !wanted {
 				return nil
@@ -81,9 +83,8 @@ func (c *Catalog) probe(ctx context.Context, v *view, verdict *seal.Verdict, p *
 				return err
 			}
 		}
-		if len(p.found) > known {
-			verdict.CloseWith(p.found[known:])
-		}
+		verdict.CloseWith(p.found[p.given:])
+		p.given = len(p.found)
 	}
 }
 
