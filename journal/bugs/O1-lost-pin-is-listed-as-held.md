@@ -17,3 +17,7 @@ State: partly fixed
 **Left.** The data is still lost, as `TestKnownIssueAPinIsLostWithItsCluster` shows. Copying pinned time to another cluster was not built: readers would need a second kind of archive, and data would leave its region by default.
 
 Refusing a pin when there is no archive was also rejected. A pin then still guards against expiry, which is the likelier loss, and that is the default setting. No code was written for either.
+
+No default can be safe. A copy that outlasts a cluster must be outside it, and with no archive the config names no such place but another cluster, which a fleet may not have.
+So what is left is that nothing says otherwise. `pin add` warns, and `pin list` judges. The team's server went on calling an investigation pinned after its pin had been removed or lost.
+It now lists the pins each minute, and says so: `TestAPinThatIsRemovedIsNoLongerShownAsHeld`. It does not judge whether a cluster still has the data of a pin that is listed.
