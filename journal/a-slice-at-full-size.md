@@ -81,6 +81,19 @@ A story of 22 processes and 3.4 million events took 22 s of the services' CPU an
 
 **Stopping each replay at the story's end was weighed again, and left.** It would spare two fifths on average, and nothing for a story at an epoch's end. The tracer needs whole segments, so the window would have to be cut there too, and a stored plan cannot be.
 
+## On six machines
+
+A rehearsal had 300 processes for 200 s, with two lost hosts and 48 worker cores. It was before the changes to probes and to the survey, and a rerun ran beside it. One run each.
+
+| | s | |
+|---|---|---|
+| `replay --logs`, of 107 million events | 89 | Exact, and equal to the live output. It had 301 events more than the ordered window. Its plan came at 23 s, and the first segment ended at 22. |
+| `check` | 53 | |
+| Three histories | 46, 24 and 25 | The first was under load. It and the third waited about 12 and 7 s for the hosts' sweep, after all had been replayed. |
+| The client's CPU for that replay | 16.5 | Most likely a key for each chunk, which makes two cores at full size (E). |
+
+The earlier rehearsal's replay took 79 s for 125 million events, after a check had filled the workers' caches and stored the order. So **this size shows no gain for a replay**: its ordering had already been hidden behind the head start.
+
 ## What is left
 
 - `check` of 20 minutes should take over 10 (E). Its logs do not fit in the workers' caches, so the order and the scan each fetch them, and its leader reads every summary.
