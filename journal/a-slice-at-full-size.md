@@ -92,7 +92,7 @@ A rehearsal had 300 processes for 200 s, with two lost hosts and 48 worker cores
 | Three histories | 46, 24 and 25 | The first was under load. It and the third waited about 12 and 7 s for the hosts' sweep, after all had been replayed. |
 | The client's CPU for that replay | 16.5 | Most likely a key for each chunk, which makes two cores at full size (E). |
 
-The earlier rehearsal's replay took 79 s for 125 million events, after a check had filled the workers' caches and stored the order. So **this size shows no gain for a replay**: its ordering had already been hidden behind the head start.
+The earlier rehearsal's replay took 79 s for 125 million events, after a check had filled the workers' caches and stored the order. This one was cold, so the two cannot be compared, and **no gain has been shown on real machines.**
 
 ## What is left
 
