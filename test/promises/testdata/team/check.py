@@ -22,7 +22,7 @@ class Asker:
     def ask(self, *args):
         code, answers, said = self.fleet.run(*args, env=self.env)
         tally[args[0] + (" failed" if code else "")] += 1
-        if code in (4, 5) or code and self.fleet.o.faults in ("", "worker"):
+        if code in (4, 5) or "the window is broken" in said or code and self.fleet.o.faults in ("", "worker"):
             complain("FAILED", (args, code, said[-700:]))
         return answers[0] if code == 0 else None
 
@@ -55,15 +55,17 @@ class Asker:
             who, delay = self.dice.choice("AB"), self.dice.choice([0.05, 0.3, 0.35, 0.6, 0.9, 1.3, 2.0])
             flags = ["--delay", f"{requests[who]}={delay}s", "--symptom", SYMPTOM, "--about", seat, *self.dice.choice([[], [], ["--traffic", "story"], ["--traffic", "all"]])]
             if outcome := self.ask("rerun", window, *flags, "-o", window + "r"):
-                self.judge(story, who, delay, outcome["verdict"], (window, flags, outcome["traffic"], outcome["confirmed"], outcome["reason"]), outcome["confirmed"])
+                self.judge(story, who, delay, outcome, (window, flags))
         if told == live and SYMPTOM in "".join(told) and len(requests) == 2 and self.dice.random() < 0.4:
             self.explain(story, window, requests)
 
-    def judge(self, story, who, delay, verdict, about, confirmed=True):
+    def judge(self, story, who, delay, outcome, asked):
+        """Only a confirmed verdict must be true, since a bystander can turn that of a story alone."""
         truth = self.fleet.verdict(story, who, delay)
-        tally["verdicts " + (verdict if verdict == "inconclusive" else "not judged" if not truth else "true" if truth == verdict else "FALSE" if confirmed else "of the story alone that differ")] += 1
-        if truth and verdict not in (truth, "inconclusive") and confirmed:
-            complain("FALSE VERDICT", (verdict, "for", truth, about))
+        kind = "confirmed" if outcome["confirmed"] else "inconclusive" if outcome["verdict"] == "inconclusive" else "story"
+        tally[f"verdicts: {kind}, " + ("not judged" if not truth else "true" if truth == outcome["observed"] else "false")] += 1
+        if truth and outcome["confirmed"] and outcome["verdict"] != truth:
+            complain("FALSE VERDICT", (outcome["verdict"], "for", truth, asked, outcome["reason"]))
 
     def explain(self, story, window, requests):
         found = self.ask("explain", window, "--symptom", SYMPTOM, "--about", story["seat"], "--budget", "60s") or {}
@@ -107,7 +109,7 @@ def replay_opened(fleet, dice, replays):
         tally["open" + " refused" * bool(code)] += 1
         if code == 0 and asker.ask("check", window) and (replay := asker.ask("replay", window, "--logs", window + "-logs")):
             check_logs(fleet, window + "-logs", opened[0] | dict(missing=replay["missing"]))
-            if opened[0]["state"] == "sealed":
+            if opened[0]["state"] == "sealed" and not replay.get("ends_as_recorded"):
                 replays.append((span, window, replay))
 
 
