@@ -1,6 +1,6 @@
 """Asks a fleet's workers and its team's server questions while they fail, and checks each answer against the services' own lines.
 
-    python3 -B test/promises/testdata/team/check.py [--seed N] [--seconds 240] [--faults worker,server,recorder,agent,service,link,mode]
+    python3 -B test/promises/testdata/team/check.py [--seed N] [--seconds 240] [--faults worker,server,recorder,agent,service,link,cache,mode]
 
 It exits 1 if a promise was broken, and then keeps its folder, whose record.jsonl has every fault, question and answer.
 With --faults worker, no command may fail either."""
@@ -174,7 +174,7 @@ def main():
     parser.add_argument("--reprise", default="bin/reprise", type=os.path.abspath)
     parser.add_argument("--seed", default=random.randrange(10**9), type=int)
     parser.add_argument("--seconds", default=240, type=int)
-    parser.add_argument("--faults", default="worker,server,recorder,agent,service,link")
+    parser.add_argument("--faults", default="worker,server,recorder,agent,service,link,cache")
     options = parser.parse_args()
     options.dir = tempfile.mkdtemp(prefix="team-")
     print("seed", options.seed, "in", options.dir, flush=True)
@@ -188,7 +188,7 @@ def main():
             (read_masked, fleet, server, dice("masked")),
         ] + [(replay_opened, fleet, dice(f"open {i}"), replays) for i in range(2)] + [(Asker(fleet, by, dice(i)).follow,) for i, by in enumerate([None, None, server])]
         for kind in filter(None, options.faults.split(",")):
-            gap = {"worker": 4, "recorder": 5, "agent": 6, "server": 15, "service": 20, "link": 30, "mode": 15}[kind]
+            gap = {"worker": 4, "recorder": 5, "agent": 6, "server": 15, "service": 20, "link": 30, "mode": 15, "cache": 5}[kind]
             work.append((server.strike, dice(kind), gap) if kind == "server" else (fleet.strike, kind, dice(kind), gap))
         threads = [spawn(guarded, *w) for w in work]
         time.sleep(options.seconds)

@@ -158,6 +158,11 @@ class Fleet:
                 tally["cut"] += 1
                 time.sleep(length)
                 continue
+            if kind == "cache":
+                for agent in dice.sample(agents := self.nodes("agent"), min(len(agents), 2)):
+                    damage(agent["data_dir"] + "/cache", dice)
+                    tally["damage cache"] += 1
+                continue
             if kind == "mode":
                 self.run("mode", "set", dice.choice(["off", "messages"]), "--host", dice.choice(list(HOSTS)))
                 tally["mode"] += 1
