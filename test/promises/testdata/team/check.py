@@ -49,14 +49,14 @@ class Asker:
             if state and state.get("values") and state["values"][0]["value"] != LINE.match(output["text"])["n"]:
                 complain("FALSE STATE", (window, output, state["values"]))
         requests = {e["body"].split("who=hush")[1][0]: e["id"] for e in history["events"] if e["kind"] == "deliver" and e.get("method") == "POST /book" and not e.get("reply")}
-        for _ in range(3 * (len(requests) == 2)):
+        for _ in range(self.fleet.o.reruns * (len(requests) == 2)):
             if stop.is_set():
                 return
             who, delay = self.dice.choice("AB"), self.dice.choice([0.05, 0.3, 0.35, 0.6, 0.9, 1.3, 2.0])
             flags = ["--delay", f"{requests[who]}={delay}s", "--symptom", SYMPTOM, "--about", seat, *self.dice.choice([[], [], ["--traffic", "story"], ["--traffic", "all"]])]
             if outcome := self.ask("rerun", window, *flags, "-o", window + "r"):
                 self.judge(story, who, delay, outcome, (window, flags))
-        if told == live and SYMPTOM in "".join(told) and len(requests) == 2 and self.dice.random() < 0.4:
+        if self.fleet.o.reruns and told == live and SYMPTOM in "".join(told) and len(requests) == 2 and self.dice.random() < 0.4:
             self.explain(story, window, requests)
 
     def judge(self, story, who, delay, outcome, asked):
@@ -162,6 +162,32 @@ def audit(fleet, replays, ended):
             complain("CRASH", name)
 
 
+def compare_opened(fleet, dice, ended):
+    """Once all is calm, open must refuse what pull does, and list the same gaps."""
+    for _ in range(8):
+        start = dice.uniform(fleet.began, ended - 25)
+        span = ["--from", instant(start), "--to", instant(start + dice.uniform(0.1, 25)), *["--partial"] * dice.randrange(2)]
+        answers = []
+        for command in "open", "pull":
+            code, said, _ = fleet.run(command, *span, "-o", "compared")
+            answers.append((code, code or (said[0]["state"], covered(said[0]["missing"]))))
+            shutil.rmtree(fleet.dir + "/compared", ignore_errors=True)
+        tally["opened and pulled"] += 1
+        if answers[0] != answers[1]:
+            complain("OPEN DIFFERS", (span, answers))
+
+
+def covered(gaps):
+    """Returns the stretches of each process and level, with those that touch joined."""
+    joined = []
+    for whose, start, end in sorted(((g["host"], g["process"], g["level"]), true_time(g["from"]), true_time(g["to"])) for g in gaps):
+        if joined and joined[-1][0] == whose and start <= joined[-1][2] + 2e-6:
+            joined[-1][2] = max(joined[-1][2], end)
+        else:
+            joined.append([whose, start, end])
+    return joined
+
+
 def guarded(work, *args):
     try:
         work(*args)
@@ -174,6 +200,7 @@ def main():
     parser.add_argument("--reprise", default="bin/reprise", type=os.path.abspath)
     parser.add_argument("--seed", default=random.randrange(10**9), type=int)
     parser.add_argument("--seconds", default=240, type=int)
+    parser.add_argument("--reruns", default=3, type=int, help="of each story; with none, there is time for more histories")
     parser.add_argument("--faults", default="worker,server,recorder,agent,service,link,cache")
     options = parser.parse_args()
     options.dir = tempfile.mkdtemp(prefix="team-")
@@ -198,6 +225,7 @@ def main():
             thread.join()
         guarded(server.audit)
         guarded(audit, fleet, replays, ended)
+        guarded(compare_opened, fleet, dice("compared"), ended)
     finally:
         server.process.kill()
         fleet.run("down", "--dir", "fleet")

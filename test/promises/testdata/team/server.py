@@ -44,7 +44,7 @@ def provide(key):
 
 class Server:
     def __init__(self, fleet):
-        self.fleet, self.people, self.ended = fleet, {}, []
+        self.fleet, self.people, self.cookies, self.ended = fleet, {}, {}, []
         self.notes, self.answers, self.asked, self.pinned, self.opened = [], {}, [], set(), set()
         provide(fleet.dir + "/provider.key")
         json.dump(dict(url=URL, oidc=dict(issuer=ISSUER, client_id="reprise"), groups={right: [right] for right in RIGHTS},
@@ -86,20 +86,24 @@ class Server:
     def sign_in(self, rights, flaw={}):
         """Returns a browser, and a token that its page made."""
         name = "-".join(["p", *rights])
-        browser = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPCookieProcessor(http.cookiejar.CookieJar()))
+        jar = http.cookiejar.CookieJar()
+        browser = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPCookieProcessor(jar))
         browser.addheaders = [("X-Claims", json.dumps(dict(sub=name, email=name + "@example.com", groups=list(rights)) | flaw))]
         try:
             browser.open(URL + "/").read()
-            return browser, json.load(browser.open(URL + "/api/token", b""))["token"]
+            token = json.load(browser.open(URL + "/api/token", b""))["token"]
+            self.cookies[token] = "; ".join(f"{cookie.name}={cookie.value}" for cookie in jar)
+            return browser, token
         except (OSError, http.client.HTTPException):
             return browser, None
 
     def post(self, path, token, body):
-        """Returns the status, which is 0 if no answer came, and the body."""
+        """Returns the status, which is 0 if no answer came, and the body. Half of the calls are made as the page makes them."""
+        as_page = token in self.cookies and secrets.randbelow(2)
+        proof = {"Cookie": self.cookies[token], "Origin": URL} if as_page else {"Authorization": "Bearer " + token}
         try:
             connection = http.client.HTTPConnection(URL[7:], timeout=300)
-            connection.request("POST", path, json.dumps(body), {
-                "Authorization": "Bearer " + token, "Content-Type": "application/json", "Accept": "application/json, text/event-stream"})
+            connection.request("POST", path, json.dumps(body), proof | {"Content-Type": "application/json", "Accept": "application/json, text/event-stream"})
             reply = connection.getresponse()
             return reply.status, reply.read().decode()
         except (OSError, http.client.HTTPException):
