@@ -217,6 +217,15 @@ class Server:
         for investigation, text in shown.items():
             if ("Its time was pinned" in text) != (investigation in pins):
                 complain("WRONG PIN", text[:600])
+        for investigation in [i for i in shown if i in pins][:1]:
+            self.fleet.run("pin", "remove", "investigation/" + investigation)
+            self.restart()  # or it would look only after a minute
+            for _ in range(150):
+                if "NO LONGER PINNED" in json.dumps(self.api(("read",), "show", dict(id=investigation))[1]):
+                    break
+                time.sleep(1)
+            else:
+                complain("WRONG PIN", f"{investigation} does not say that its pin was removed")
         logged = set()
         for line in open(self.fleet.dir + "/team/audit.jsonl"):
             e = json.loads(line)
