@@ -34,3 +34,38 @@ Restoring the stores also waited for a replay of the story, to learn what its cl
 - **That the 2,400 gaps in a scope's window cost time.** With 2,250 made-up ones, no function that reads them shows in a later verdict's profile.
 - **That a moved call picks another replica, so that the scope grows level by level.** A request's random numbers follow its recorded twin, and no story did that.
 - **That PostgreSQL's recovery waits for the fetching.** It begins with it, if it has 256 MB to do. Its line of progress was the last before the rehearsals and the search, so the 45 s were probably of all those.
+
+## Figures
+
+**No figure is of a quiet machine.** It had 32 cores, at a load of 230 to 570, so go by the CPU. These are of one story of 27 processes, with `--for 5s --traffic story --local` and `GOMAXPROCS=8`. The two builds ran side by side, twice.
+The first verdict includes fetching the history's window. The later one begins from what is kept on disk, so it restores the stores again, which a worker would not.
+
+| | Before (2d2fc3a6): wall, s | CPU, s | After: wall, s | CPU, s |
+|---|---|---|---|---|
+| The first verdict | 181, 189 | 240, 250 | 108, 115 | 101, 97 |
+| A later one | 94, 66 | 179, 104 | 50, 60 | 61, 56 |
+| `explain`, which named the race in 39 reruns | Not timed | | 323 | 451 |
+
+On a worker with all the cores, at a load of about 270, the same story took 75 and 29 s before, and 26 and 10 s after, in one run each.
+The changes were not measured apart. In the first of those runs, the needless widening was 40 s of the 75. This story has no gap, uploaded frame or unused connection, so those changes gave it nothing.
+
+A rehearsal on real machines, with 300 processes and workers of 8 cores, had most of these changes. A story during a host's loss was stopped there after 90 s: it took 29 s to prepare and 30 s to run, and was then widened.
+Its five runs took several times as long as here. Each had been pinned to whichever core its goroutine was on, and five on eight cores share one four times in five. Now each claims its own. **That this was the cause is not shown.**
+
+Eight stories of the recording were rerun, at these times since the faults began. Six were cured.
+
+| Story's time | Its verdict, for the story alone |
+|---|---|
+| Three in the calm time, and those at 17, 28 and 50 s | `cured`. One of the calm ones needed the fix for an unused connection, and the one at 17 s that for a later gap. |
+| 13 s, during a deploy | `inconclusive`: a desk's address was down for part of the recording, and a new connection to it was a guess. |
+| 20 s | `inconclusive`: one of its desks was lost with its host during the rerun. |
+
+None was tried in the cut, or checked against the same delay made live.
+
+## What is left
+
+- **Both targets are missed.** What remains is spread thin. Of a later verdict's 23 s of CPU on the worker, decoding logs is 3.5, simulating 4.1, restoring images 2.2, and decoding the proxies' traffic 1.6. All but the simulating is the same in each of the five runs.
+- A wider scope prepares everything again, its stores too, and a later rerun first repeats the runs that found the narrower one too narrow.
+- A process's first segment is still not shortened, so a story within a minute of a deploy has that run-up in every run.
+- A client of a store whose frame is lost needs its senders, of which it has some 70 at full size. The story's worker still replays those.
+- The reasons that keep [a cure with all the traffic](profile-verdicts.md#reasons-that-are-left) from being confirmed are as they were.
