@@ -70,7 +70,7 @@ One run on real programs: two machines with clocks of their own, one cut off fro
 - One assumption: the stamps of a host's events after its last exchange ever are at most 5 s behind.
 - A cut awaits [idle hosts too](bugs/N-cut-does-not-await-a-new-host.md), and none that joins after it.
 - An event that only a gap raises past a window's start [stays in its run-up](bugs/N-partial-window-repeats-an-event.md).
-- Nothing here was measured on a large fleet.
+- [What a large fleet cost, and what was changed for it](judging-in-trouble.md).
 
 ## Tests
 
