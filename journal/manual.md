@@ -2,7 +2,7 @@
 
 ## The problem
 
-`docs/` had 62,000 words at 0.6, was halved, and had grown again to 71,000 by the end of 0.8, as merges brought old pages back beside the new ones. Searching and lazy windows were each described twice, and two pages disagreed about whether the audit log is archived.
+The manual had been halved once, from 62,000 words, and `docs/` had since grown to 71,000. Searching and lazy windows were each described twice, and two pages disagreed about whether the audit log is archived.
 The page on performance led with the figures of 0.1, and had no row for any target of reruns. Most pages gave a rare case the same room as the main path.
 
 ## Options
@@ -10,10 +10,10 @@ The page on performance led with the figures of 0.1, and had no row for any targ
 | Option | Result |
 |---|---|
 | Shorten each sentence | Not tried. The text was already so compressed that it needed the code beside it. |
-| Leave flags to `reprise help` | It was done at 0.6, and saved 5,700 words. But a reader with no binary then cannot find a flag. |
+| Leave flags to `reprise help` | That first time it saved 5,700 words. But a reader with no binary then cannot find a flag. |
 | **Generate each command's usage and flags, and describe a shared flag once** | 9,000 words became 3,200. The long help is in `reprise help`. |
-| **Move past runs and old upgrade steps here** | Performance went from 6,500 words to about 1,700, and the release notes from 3,200 to 1,200. Most of that was here already, in [measurements-0.1.md](measurements-0.1.md) and [earlier-releases.md](earlier-releases.md). |
-| Gather thresholds on one page of the manual | It was done at 0.6, and that page soon contradicted the others. |
+| **Move past runs and old upgrade steps here** | Performance went from 6,500 words to 1,500, and the release notes from 3,200 to 1,200. Most of that was here already, in [measurements-0.1.md](measurements-0.1.md) and [earlier-releases.md](earlier-releases.md). |
+| Gather thresholds on one page of the manual | That was done the first time too, and the page came to contradict the others. |
 | **Rewrite each page for its main path, and move its thresholds and rare cases to [details/](details/)** | This gave the rest. |
 
 The pages that were rewritten went from 61,500 words to 25,500, by `wc -w`. **Of the 36,000 that left, 18,300 were moved to `details/` and not deleted,** 1,500 to the conformance suite's README, and 1,000 to [measurements-0.8.md](measurements-0.8.md).
