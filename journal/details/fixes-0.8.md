@@ -24,4 +24,5 @@
 - **Orders.** Restored recorders revive no fault or mode, and an order from before the fleet's time was set back outranks no new one. A process obeys its mode though its agent is down. `nth` never fires twice, and a fault reaches datagrams that were queued before it.
 - **Services.** `GOMAXPROCS(0)` answers as in stock Go, so a pool that is sized by it has all its workers. A raw call that waits, a shared stdout pipe, a loop in assembly with no timers, a pointer into a freed arena, and most seccomp filters of the service's own no longer hang or kill it. `memory.high` counts as a limit.
 - A service that installs its own seccomp filter while other threads are busy is no longer killed by a call of the shim.
+- An agent sets aside a spool whose times are distrusted, and no longer discards it. A reader of a lost host's process is asked to upload in every case.
 - gRPC's retry policy treats a fault on a reply as it does a real failure, and `trace` shows the error. A line that waited for its reader has `waited_from`. Under offload, `state` marks what a data race may have changed, and a rerun keeps the live pace on a crowded host.
