@@ -135,6 +135,7 @@ The cause was in the product, and both changes, which could only have hidden it,
 | Under stress | `TestRerunCarriesOn/prometheus` | The product. A file of `/proc` was being read at the rerun's last checkpoint. The rest of it was learnt from the next segment, but its end only if that was at its stated size, which is 0. So a read failed, and was listed as unanswered. The kept window failed before the fix, and passes after. |
 | Under stress | `TestASegmentThatDivergesLeavesNoImage` | The test. It alters the last line of a first segment, which had none: a process may start at the very end of an epoch. The shared recording is now made again unless each process prints in each of its first three segments. |
 | By reading | Tests that want one epoch | Theirs lasted an hour, and so ended on the hour, whenever that came. It now lasts a year. |
+| 30, beside other work | `TestLarkspurOnKubernetes` | As in run 24, a service reached its limit of 96 MiB. At a load of 500 the test took six times as long as usual, and readiness probes timed out. The kernel's report has 98 MB of the service's own memory and 1.3 MB of shared files, so no image or ring was to blame. A backlog is still the likely cause. Unchanged. |
 
 A second reader found the shared stdout's change a little weaker than before: a stall of 20 to 120 s passes. A hang still fails.
 
