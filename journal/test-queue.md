@@ -136,6 +136,7 @@ The cause was in the product, and both changes, which could only have hidden it,
 | Under stress | `TestASegmentThatDivergesLeavesNoImage` | The test. It alters the last line of a first segment, which had none: a process may start at the very end of an epoch. The shared recording is now made again unless each process prints in each of its first three segments. |
 | By reading | Tests that want one epoch | Theirs lasted an hour, and so ended on the hour, whenever that came. It now lasts a year. |
 | 30, beside other work | `TestLarkspurOnKubernetes` | As in run 24, a service reached its limit of 96 MiB. At a load of 500 the test took six times as long as usual, and readiness probes timed out. The kernel's report has 98 MB of the service's own memory and 1.3 MB of shared files, so no image or ring was to blame. A backlog is still the likely cause. Unchanged. |
+| 31, beside other work | `TestLarkspurOnKubernetes` | The same service at the same limit. Its customers now [bound their backlog](#a-starved-services-memory). |
 
 A second reader found the shared stdout's change a little weaker than before: a stall of 20 to 120 s passes. A hang still fails.
 
@@ -146,3 +147,19 @@ The changes of runs 6, 8 and 9 have since been undone.
 
 Run 3's queue ended after 15 minutes, with no stored durations. Run 4 took 22 minutes on the saturated machine, and run 5 was stopped. Run 6, the first on a nearly quiet machine, took 15 minutes 7 s, and run 7 took 14 minutes 41 s. The stored durations come to 816 s of 32 cores.
 Run 12 passed in 14 minutes 40 s, and run 18 in 15 minutes 51 s. Runs 15 and 16 ran beside other work at a load of 500 to 1,000, took 15 and 14 minutes, and each failed only for the one bug above. Runs 13, 14, 17, 19 and 20 were stopped. The two with a cold cache had ended only about 60 of their 214 jobs after nine minutes, as had run 18.
+
+## A starved service's memory
+
+Larkspur's `pricing` reached its 96 MiB in runs 30 and 31. To see why, it was starved for 60 s outside Kubernetes, under that test's 10 arrivals a second, with `GOMAXPROCS=2` and `outgrow_after` 0.
+The figures are its peak anonymous memory in MB, from 5 to 7 before, on a crowded machine. Each is one run.
+
+| Starved by | Customers waiting | Stock Go | Recorded |
+|---|---|---|---|
+| One pause | Any number | 17 | 28 |
+| One pause | At most 25 | 9 | 12 |
+| Running 2 ms in every 500 | Any number | 26 | 36 |
+| Running 2 ms in every 500 | At most 25 | 8, 9, 10 | 27, 24, 22 |
+
+So stock Go has the backlog too, and the recorded service has more. Its heap stayed within the collector's goal in the cycles that were read; what grew was the live heap, which fell to under 1 MB after one run's starvation.
+The likely reason is that one thread does less in those 2 ms than two do. No run came near 96 MiB, so the failure itself was not reproduced.
+The test's customers now stop arriving while 25 are waiting. That thins the load while requests hang, as after a node's loss. It slows the growth and does not end it, since requests that were given up still queue.
