@@ -127,7 +127,7 @@ The cause was in the product, and both changes, which could only have hidden it,
 | Beside other work | `TestHarshStorm`, seed 1 | The product: [a cause that a process heard before its log began](bugs/N-a-log-after-a-gap-follows-nothing.md) was stored after its effect, which was not marked. The test is unchanged. |
 | 26, on a quiet machine | `TestLinksAndFaultsCrossRealProxies` | The test. nginx counts in whole seconds, so a cache that is valid for 1 s misses every 2 s, and the test counted requests for only 1.94 s. In the kept window, the last miss reached the server 16 ms before that time, and is rightly linked both ways. The test now waits for the server to tell of a miss within that time. Its demands are the same. |
 | 28 | `TestLarkspurOnKubernetes` | The test's own cluster. One node never became ready, before any of Reprise was installed. By the order in which its links went, its boot script had died; its log was not kept, so why is not known. The script now waits until containerd answers, and not only for its socket. A node that dies as it boots has its log printed, and is replaced. |
-| 28 | `TestAServiceMayReadAStdoutThatItShares` | The test timed the machine. Its program reads `yes` for as long as 4,000 sleeps take, so beside other work it recorded 981,900 events, and their replay was at 77% and moving when its two minutes ended. The kept window replays exactly. A replay now gets ten minutes, and the live program its two as before. That had no second reader. |
+| 28 | `TestAServiceMayReadAStdoutThatItShares` | The test timed the machine. Its program reads `yes` for as long as 4,000 sleeps take, so beside other work it recorded 981,900 events, and their replay was at 77% and moving when its two minutes ended. The kept window replays exactly. A replay now gets ten minutes, and the live program its two as before. A second reader found that a stall of two to ten minutes now passes, that a hang still fails, and that replacing a node demands no less of Reprise. |
 | 29, beside other work | `TestAnOverbookingIsExplainedAndItsFixConfirmed` | The test. Its dump is empty, and a guest of the warm-up was inserted just before a checkpoint and counted just after it. So the dump was not of that time, and `inconclusive` was right. The test now waits for checkpoints that follow the warm-up. |
 | A submission | `TestALibraryOnlyBuildOutlivesItsOwnFilter/allow-only-go`, on the next Go | The product: [a call of the driver crossed the service's new filter](bugs/N-a-call-crosses-a-new-filter.md). |
 | 29, beside other work | `TestLarkspurOnKubernetes` | The product: [a deleted node was declared again](bugs/N-deleted-node-is-declared-again.md), so no more time was sealed. The test is unchanged. |
@@ -163,3 +163,4 @@ The figures are its peak anonymous memory in MB, from 5 to 7 before, on a crowde
 So stock Go has the backlog too, and the recorded service has more. Its heap stayed within the collector's goal in the cycles that were read; what grew was the live heap, which fell to under 1 MB after one run's starvation.
 The likely reason is that one thread does less in those 2 ms than two do. No run came near 96 MiB, so the failure itself was not reproduced.
 The test's customers now stop arriving while 25 are waiting. That thins the load while requests hang, as after a node's loss. It slows the growth and does not end it, since requests that were given up still queue.
+A second reader found that change weaker than before: the load is lighter just when a fault makes requests hang, and nothing shows that the test was wrong. The growth is now a [known issue](../docs/known-issues.md#recording-can-slow-a-service-or-change-what-it-sees).
