@@ -136,7 +136,7 @@ The cause was in the product, and both changes, which could only have hidden it,
 | Under stress | `TestASegmentThatDivergesLeavesNoImage` | The test. It alters the last line of a first segment, which had none: a process may start at the very end of an epoch. The shared recording is now made again unless each process prints in each of its first three segments. |
 | By reading | Tests that want one epoch | Theirs lasted an hour, and so ended on the hour, whenever that came. It now lasts a year. |
 | 30, beside other work | `TestLarkspurOnKubernetes` | As in run 24, a service reached its limit of 96 MiB. At a load of 500 the test took six times as long as usual, and readiness probes timed out. The kernel's report has 98 MB of the service's own memory and 1.3 MB of shared files, so no image or ring was to blame. A backlog is still the likely cause. Unchanged. |
-| 31, beside other work | `TestLarkspurOnKubernetes` | The same service at the same limit. Its customers now [bound their backlog](#a-starved-services-memory). |
+| 31, beside other work | `TestLarkspurOnKubernetes` | The same service at the same limit. **Not fixed,** and the test is unchanged; see [what fills it](#a-starved-services-memory). |
 
 A second reader found the shared stdout's change a little weaker than before: a stall of 20 to 120 s passes. A hang still fails.
 
@@ -162,5 +162,5 @@ The figures are its peak anonymous memory in MB, from 5 to 7 before, on a crowde
 
 So stock Go has the backlog too, and the recorded service has more. Its heap stayed within the collector's goal in the cycles that were read; what grew was the live heap, which fell to under 1 MB after one run's starvation.
 The likely reason is that one thread does less in those 2 ms than two do. No run came near 96 MiB, so the failure itself was not reproduced.
-The test's customers now stop arriving while 25 are waiting. That thins the load while requests hang, as after a node's loss. It slows the growth and does not end it, since requests that were given up still queue.
+Having the test's customers stop arriving while 25 wait was tried, and undone. It thins the load just while requests hang, so a second reader found the test weaker, and it only slows the recorded service's growth.
 A second reader found that change weaker than before: the load is lighter just when a fault makes requests hang, and nothing shows that the test was wrong. The growth is now a [known issue](../docs/known-issues.md#recording-can-slow-a-service-or-change-what-it-sees).

@@ -186,10 +186,9 @@ type loadReport struct {
 	} `json:"double_bookings"`
 }
 
-// startCustomers sends load until stop is called. The test fails if any answer was wrong. With no limit on how many
-// wait at once, a starved machine's backlog would take a service to its memory limit, recorded or not.
+// startCustomers sends load until stop is called. The test fails if any answer was wrong.
 func (c *cluster) startCustomers() (stop func() loadReport) {
-	command := slices.Insert(load("-for", "1h", "-rate", "10", "-at-once", "25", "-contested", "0"), 3, "sh", "-c", `echo $$ >/run/load.pid && exec "$@"`, "sh")
+	command := slices.Insert(load("-for", "1h", "-rate", "10", "-contested", "0"), 3, "sh", "-c", `echo $$ >/run/load.pid && exec "$@"`, "sh")
 	var out, complaints bytes.Buffer
 	customers := exec.Command(command[0], command[1:]...)
 	customers.Stdout, customers.Stderr = &out, &complaints
