@@ -1,6 +1,67 @@
-# The checker's runs, up to 0.5
+# The checker's runs
 
-These are the runs of [the outside checker](../docs/promises.md) on earlier releases. [checking.md](checking.md) has its design, and the check of 0.6.
+These are the runs of [the outside checker](../test/promises/README.md). [checking.md](checking.md) has its design, and the check of 0.6.
+
+## The check of 0.8
+
+A model that wrote none of the product made it, on one machine of 32 cores, mostly at a load of 200 to 700. So no time was judged. The last runs, at 36ccf999, had eight cores.
+
+**The problem.** Nothing had tried the server from outside, or failed a worker during a rerun. And the storms' epochs of 3 s store no plans, while their four hosts never take the paths of a large fleet.
+So [a second check](../test/promises/README.md#workers-and-the-server) was written, and some storms had epochs of 10 s.
+A *large* build has its thresholds lowered, so that five processes take those paths: `largeWindow` 10, `fewSummaries` 20, `summariesPerPage` 100, `fewestDealt` 1,000 and `manyEvents` 1; from b22e5244 `LargeFleet` 2; and from 1956e38f `mostToClose` 40.
+
+### Workers and the server
+
+Each run had a fresh seed and 150 to 240 s of faults. *Faults* leaves out damage to caches, which "All" has from 39b441ba. *Verdicts* are those that could be judged and were true; all but one or two were confirmed.
+
+| Commit | Seed | Struck | Faults | Opened windows | Histories | Verdicts | Notes | Rights tried | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 2d2fc3a6 | 738054500 | Workers | 27 | 2 | 3 | 0 | 796 | 630 | Held |
+| 23ed0950 | 396908843 | All | 140 | 6 | 6 | 7 | 1,258 | 303 | Held; a thread of the check died |
+| 962b433d, large | 667306528 | Recorder, agent, service, link, mode | 94 | 20 | 16 | 1 | 1,666 | 1,270 | Found 2, and ends as recorded |
+| cb0c2096, large | 366052378 | Worker, link, agent | 75 | 10 | 3 | 6 | 1,328 | 1,139 | Held |
+| 1956e38f, large | 24077104 | Recorder, agent, service, link, mode | 85 | 7 | 5 | 3 | 957 | 932 | Held |
+| 42706886, large | 822449585 | Cache, agent | 29 | 11 | 5 | 3 | 1,070 | 1,104 | Held |
+| dfe569d1, large | 734446182 | Cache, agent, mode, service, link | 59 | 10 | 28 | 0 | 1,212 | 1,170 | Held |
+| 9c0be460 | 626534043 | Workers | 41 | 6 | 3 | 3 | 1,515 | 1,198 | Held |
+| 39b441ba | 74157888 | All | 146 | 6 | 4 | 3 | 958 | 964 | Held |
+| 36ccf999 | 339921128 | All | 110 | 4 | 4 | 1 | 862 | 785 | Held |
+| 36ccf999 | 606664930 | Workers | 36 | 5 | 4 | 3 | 1,017 | 890 | Held |
+| All | | | 842 | 87 | 81 | 30 | 12,639 | 10,385 | |
+
+No seal, history, value or confirmed verdict was false. No note, answer or audit entry was lost, no right was wrong, and no masked answer held a service's text. With only workers struck, no command failed.
+The verdicts are few, since a rerun took one to two minutes under that load and those faults. A question through the server fails if the server is killed, as documented.
+
+### Storms
+
+| Commit | Seed | Test | Epoch | Windows | Result |
+|---|---|---|---|---|---|
+| b22e5244, large | 474090501 | `TestStorm` | 10 s | 9 | Passed |
+| | | `TestHarshStorm` | 10 s | | **Failed:** found 2 and 3 |
+| 1956e38f | 569435179 | `TestHarshStorm`, `TestLostHost` | 10 s | 17, 15 | Passed |
+| dfe569d1, large | 474090501 | `TestHarshStorm`, after those fixes | 10 s | 18 | Passed |
+| 40f04a58, large | 729371587 | `TestLostHost` | 10 s | 30 | Passed |
+| | | `TestLostAgent` | 10 s | | **Failed:** see 4 |
+| 39b441ba | 962056835 | `TestStorm`, `TestHarshStorm` | 3 s | 8, 16 | Passed |
+| 36ccf999 | 283323673 | `TestStorm`, `TestHarshStorm` | 10 s | 9, 15 | Passed |
+
+### What it found
+
+1. An investigation still said that its time was pinned after `pin remove`. Fixed.
+2. `history`, `state` and `rerun` refused a window as broken if it joined two stored plans, and any process had a hole in the later one's run-up, as after a host is replaced. That was 5 histories of 16. Fixed.
+3. In a large fleet, `windows` listed broken time as open for good if its epoch got no plan. Fixed.
+4. After an agent was lost, `windows` listed no partial time within the test's limit. Recorders were starved enough to fence each other, and uploads were still awaited after 70 s.
+   The same build and seed passed on a quieter machine, which shows only that load matters. It is taken for [the first known issue](../docs/known-issues.md), and is not fixed.
+5. The expected failure for a mapped file passed, though its bug remained. It is staged anew. At 39eae938 each of the 51 tests that the known issues name failed as expected.
+6. By reading: a test of files that are read across a checkpoint had been overwritten, and is restored. A lighter load in the test of Kubernetes was undone.
+
+A large window's replay on workers differed from the pulled one by up to 17 events at its ends. It says that it may, so N84 is marked as broken, and the check holds such a replay only against the live lines.
+
+`test` was given two kept incidents and 13 builds that still had the race, but slept, spun, made more calls or narrowed it. At 9c0be460, 24 of those 26 exited 1 and two exited 6. The real fix exited 0. That script is not in the repository.
+
+**The check's own mistakes.** It failed on the empty body with which a stopping server answers MCP. Its first run recorded stories during the fleet's start, whose stalls made every verdict inconclusive.
+
+**Not tried:** a real browser, TLS, power loss, scratch stores under faults of workers, Kubernetes' and systemd's inventories, and any real large fleet.
 
 ## The storms since 0.2.0
 
