@@ -18,7 +18,7 @@ Each run had a fresh seed and 150 to 240 s of faults. *Faults* leaves out damage
 |---|---|---|---|---|---|---|---|---|---|
 | 2d2fc3a6 | 738054500 | Workers | 27 | 2 | 3 | 0 | 796 | 630 | Held |
 | 23ed0950 | 396908843 | All | 140 | 6 | 6 | 7 | 1,258 | 303 | Held; a thread of the check died |
-| 962b433d, large | 667306528 | Recorder, agent, service, link, mode | 94 | 20 | 16 | 1 | 1,666 | 1,270 | Found 2, and ends as recorded |
+| 962b433d, large | 667306528 | Recorder, agent, service, link, mode | 94 | 20 | 16 | 1 | 1,666 | 1,270 | Failed: finding 2, and ends as recorded |
 | cb0c2096, large | 366052378 | Worker, link, agent | 75 | 10 | 3 | 6 | 1,328 | 1,139 | Held |
 | 1956e38f, large | 24077104 | Recorder, agent, service, link, mode | 85 | 7 | 5 | 3 | 957 | 932 | Held |
 | 42706886, large | 822449585 | Cache, agent | 29 | 11 | 5 | 3 | 1,070 | 1,104 | Held |
@@ -37,11 +37,11 @@ The verdicts are few, since a rerun took one to two minutes under that load and 
 | Commit | Seed | Test | Epoch | Windows | Result |
 |---|---|---|---|---|---|
 | b22e5244, large | 474090501 | `TestStorm` | 10 s | 9 | Passed |
-| | | `TestHarshStorm` | 10 s | | **Failed:** found 2 and 3 |
+| | | `TestHarshStorm` | 10 s | | **Failed:** findings 2 and 3 |
 | 1956e38f | 569435179 | `TestHarshStorm`, `TestLostHost` | 10 s | 17, 15 | Passed |
 | dfe569d1, large | 474090501 | `TestHarshStorm`, after those fixes | 10 s | 18 | Passed |
 | 40f04a58, large | 729371587 | `TestLostHost` | 10 s | 30 | Passed |
-| | | `TestLostAgent` | 10 s | | **Failed:** see 4 |
+| | | `TestLostAgent` | 10 s | | **Failed:** finding 4 |
 | 39b441ba | 962056835 | `TestStorm`, `TestHarshStorm` | 3 s | 8, 16 | Passed |
 | 36ccf999 | 283323673 | `TestStorm`, `TestHarshStorm` | 10 s | 9, 15 | Passed |
 
