@@ -159,6 +159,7 @@ The figures are its peak anonymous memory in MB, from 5 to 7 before, on a crowde
 | One pause | At most 25 | 9 | 12 |
 | Running 2 ms in every 500 | Any number | 26 | 36 |
 | Running 2 ms in every 500 | At most 25 | 8, 9, 10 | 27, 24, 22 |
+| 32 | `TestLarkspurOnKubernetes` | The test's own cluster. One recorder's pod stayed `Pending` for three minutes, and was not tried again after its first second, when its claim was not yet bound. The scheduler tries such a pod after five minutes, which is also how long recorders once took in the test of three clusters. That it missed the binding is inferred: the claims were not printed. It now tries every 5 s. |
 
 So stock Go has the backlog too, and the recorded service has more. Its heap stayed within the collector's goal in the cycles that were read; what grew was the live heap, which fell to under 1 MB after one run's starvation.
 The likely reason is that one thread does less in those 2 ms than two do. No run came near 96 MiB, so the failure itself was not reproduced.

@@ -149,7 +149,8 @@ start_control_plane() {
 	await "the API server" kubectl get --raw /readyz
 	start kube-controller-manager kube-controller-manager --kubeconfig "$KUBECONFIG" --leader-elect=false --kube-api-qps 200 \
 		--secure-port 0 --root-ca-file pki/crt --service-account-private-key-file pki/key --flex-volume-plugin-dir flex
-	start kube-scheduler kube-scheduler --kubeconfig "$KUBECONFIG" --leader-elect=false --secure-port 0
+	# The scheduler can miss that a claim was bound, and by default tries such a pod again only after five minutes.
+	start kube-scheduler kube-scheduler --kubeconfig "$KUBECONFIG" --leader-elect=false --secure-port 0 --pod-max-in-unschedulable-pods-duration 5s
 	start dns serve_dns
 }
 
