@@ -137,6 +137,7 @@ The cause was in the product, and both changes, which could only have hidden it,
 | By reading | Tests that want one epoch | Theirs lasted an hour, and so ended on the hour, whenever that came. It now lasts a year. |
 | 30, beside other work | `TestLarkspurOnKubernetes` | As in run 24, a service reached its limit of 96 MiB. At a load of 500 the test took six times as long as usual, and readiness probes timed out. The kernel's report has 98 MB of the service's own memory and 1.3 MB of shared files, so no image or ring was to blame. A backlog is still the likely cause. Unchanged. |
 | 31, beside other work | `TestLarkspurOnKubernetes` | The same service at the same limit. **Not fixed,** and the test is unchanged; see [what fills it](#a-starved-services-memory). |
+| 32 | `TestLarkspurOnKubernetes` | The test's own cluster. One recorder's pod stayed `Pending` for three minutes, and was not tried again after its first second, when its claim was not yet bound. The scheduler tries such a pod after five minutes, which is also how long recorders once took in the test of three clusters. That it missed the binding is inferred: the claims were not printed. It now tries every 5 s. |
 
 A second reader found the shared stdout's change a little weaker than before: a stall of 20 to 120 s passes. A hang still fails.
 
@@ -159,7 +160,6 @@ The figures are its peak anonymous memory in MB, from 5 to 7 before, on a crowde
 | One pause | At most 25 | 9 | 12 |
 | Running 2 ms in every 500 | Any number | 26 | 36 |
 | Running 2 ms in every 500 | At most 25 | 8, 9, 10 | 27, 24, 22 |
-| 32 | `TestLarkspurOnKubernetes` | The test's own cluster. One recorder's pod stayed `Pending` for three minutes, and was not tried again after its first second, when its claim was not yet bound. The scheduler tries such a pod after five minutes, which is also how long recorders once took in the test of three clusters. That it missed the binding is inferred: the claims were not printed. It now tries every 5 s. |
 
 So stock Go has the backlog too, and the recorded service has more. Its heap stayed within the collector's goal in the cycles that were read; what grew was the live heap, which fell to under 1 MB after one run's starvation.
 The likely reason is that one thread does less in those 2 ms than two do. No run came near 96 MiB, so the failure itself was not reproduced.

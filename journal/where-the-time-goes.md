@@ -197,3 +197,109 @@ Under faults 40% went unanswered; why is not known. The share of exact time was 
 
 Do recorders now keep up through cuts and a lost host for all 20 minutes, with 480 hosts? If so, how long do `open`, a history, a rerun and the whole replay take on that window?
 One machine can show the first only for invented summaries, and cannot hold the window. The run is the last that the budget allows, so a rehearsal with 300 processes first checks the build, with two groups of recorders.
+
+## The rehearsal
+
+It was at 1956e38f, with 200 s of faults and six workers of 8 cores. Of the requests, 0.6% went unanswered, and with no faults recording added nothing to the median or to p99.
+`open` took 4.9 s, `replay` 89 s and `check` 53 s, for 107 million events, and the output was the live one. Three histories took 24, 25 and 46 s. Of three reruns, one was refused for a process that was not exact, one failed for a library that the machines lacked, and one was stopped after 90 s.
+
+## The run
+
+It was at 1723177d, with `-processes 2400 -groups 7 -workers 18 -compute 0.25 -for 20m`. The hosts had 54 machines of 8 cores, each with a worker, which makes **432 worker cores and not 256.** The main groups and the sealer had 4 cores each, and the other 53 recorders 2. Each figure is of one run.
+
+**All 20 minutes were recorded and opened as one window, and 99.98% of their events replayed exactly. The replay did not finish, and no rerun did.**
+
+| Step | Took | The limit, and how it is counted | Target |
+|---|---|---|---|
+| `status`, under load | 2 s | 0.4 s: three round trips to the farthest cluster | |
+| `open` of 20 minutes, 36 s after their end | 269 s, since about ten epochs had no stored plan. Twelve minutes later another was stopped after 40 s. | 0.4 s | 3 s |
+| `open` of 7, 4 and 3 minutes of those | 3.3, 2.1 and 2.2 s | 0.4 s | |
+| Two histories under load | **Stopped after 240 and 94 s** | | 15 s |
+| Five afterwards: listed | 7 to 11 s | 4 s (estimated) | 5 s |
+| The same: verified | 57, 62, 84, 95 and 139 s. All agreed with the live logs. | Under 10 s, as in the first run | 15 s |
+| Their first `state` | 3.2 to 5.0 s, and right | 0.5 s (estimated) | 2 s |
+| Their reruns | **All five were stopped, after 5 to 8 minutes,** as was one `explain` | 1.5 s a run (estimated) | 20 s |
+| `replay` | 99% in 412 s. **Stopped after 19 minutes,** with 43,774 segments exact and none diverged. | 149 s: 4,694 million events at 13.7 µs, on 432 cores | 8 minutes |
+| `check` of three minutes | **Stopped after 155 s,** in its one slice | | |
+
+The histories and reruns ran beside the replay and each other, so none is a figure of an idle fleet. The replay's output is written at its end, so it was **not held against the live logs.** The waits at 64, 128 and 256 cores were not measured.
+
+### The replay's phases
+
+While `open` waited, a replay of the first seven minutes was begun, and the whole one reused its results. Times are from that start. The shares are of the 54 machines' cores, sampled as before. Machines finish together here, so the half and the 90% are of the events.
+
+| Phase | From, s | Half | 90% | The last | Computing | Sending | On disk | Stolen | Waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| `open` judges the epochs with no plan (shares until a history began) | -141 | | | 129 | 10% | 3% | 0% | 1% | 87% |
+| Workers replay what the caches serve (shares up to the 90%) | 0 | 224 | 352 | 454 | 75% | 5% | 0% | 2% | 18% |
+| The last 1.5 million events | 454 | | | stopped | 25% | 4% | 0% | 2% | 69% |
+
+- **The bulk is near its limit.** At its best it made 20 million events a second, or 21 µs of a core each, with the fetching.
+- **The tail is a few tasks, each of one machine.** One needed 296 processes to replay together, in 19.6 GB. It first showed in the epochs around the lost host, whose cache was gone, so its senders must make its inputs again.
+  A worker filled its folder, and two refused it for memory, each after over a minute of fetching, since their folders were in memory too. Most of that phase's computing was other commands'.
+- The workers of `eu` were then restarted with folders on disk, and the replay was begun again. It reached the same place from stored results in three minutes, and five segments further. A worker of `us` was running 310 processes when the time ran out.
+  **The command prints no progress during those tasks.** The machines of `eu` and `ap` were given up for the last two minutes.
+- **`open` waited for the slowest epoch.** One took over four minutes on a worker, with 2.5 GB. On invented summaries the worst [takes 100 core-seconds](judging-in-trouble.md), so those still lack something.
+  The recorders had mostly logged "some summaries may not have been listed", or a deadline. A link was cut for 30 s in every 120, and a judgement needs every cluster for about a minute. That this was why is not proved.
+
+### The reruns
+
+Each had 93 other clients of its stores, and up to 146,000 requests to one Redis. All five got as far as their runs, one only when it was asked again.
+
+| Step | Fastest and slowest, s | What would remove it |
+|---|---|---|
+| Reading the other clients' statements | 12, 208 | One or two segments that no cache served were replayed with their senders, for up to 169 s and 2.5 GB. |
+| Restoring PostgreSQL | Under 10, 43 | A waypoint that is kept ahead of the question |
+| Rehearsing one Redis | Under 10, 287 | It made as few as 50 requests a second, each a round trip on a crowded worker. Pipeline those of different keys. |
+| Bringing the copies to the change, for each run | Under 10, 118 | Do it once, and fork the copies. |
+| **Widening the story,** which four did after their first runs | 207, for the one that ended | It repeats all the above. Choose the wider scope first, or add only the new processes. |
+
+### The recording
+
+| | |
+|---|---|
+| Exact, of the time of processes on hosts that were not lost | 99.989%. Fifteen spells at the messages level came to 82 process-seconds. Two processes have holes, of 69 and 165 s; their reasons were not kept. |
+| Missing before the host's loss | 4.2 s |
+| Stored, one copy | 231 GB |
+| CPU, cores | services 158, agents 39, recorders 26; 399 in all |
+| Unanswered, in 20 calm seconds | stock 1.7%, recorded 4.0%; the medians were 260 and 391 ms |
+| Unanswered under faults | 39% of 10.5 million, and none wrongly |
+
+**The recorders kept up with the hosts.** The main groups used about 2 cores and under 2 GB, where they had had 7.7, and the few hosts that they fenced had not been heard for two minutes.
+
+**The profile's own network was the first bottleneck.** One goroutine reads each machine's packets, and its write to the tunnel runs the whole receiving path. On crowded machines its buffer of 32 MB filled, so round trips took 3 to 4 s and up to 13% of the packets were dropped.
+That probably explains much of what went unanswered in every run, for stock Go too, so **there is still no valid comparison with stock Go.** In the fifth minute the forwarder was given a higher priority and `rps_cpus`, by hand. Its queues were then empty, and all but a few hosts caught up in a minute.
+
+**Agents that yield then fell behind,** by up to six minutes on about ten machines that had no idle time, and the seal with them. For the last two minutes they were given the services' priority, by hand. All had caught up 36 s after the load's end.
+
+Under load the workers had a low priority on those same machines. They missed their heartbeats, and one history was dealt to over six of them at once. Workers need cores of their own.
+
+## What stands in the way now
+
+1. **A segment that no cache serves** brings hundreds of senders into one task. Replay each sender alone, as its own task, and pass on its bytes. That is the replay's whole tail, and the worst step of a rerun.
+2. **A rerun's Redis,** and its second preparation.
+3. **An epoch with no stored plan** costs minutes, and plans are not stored while links keep being cut.
+4. **`check`** still pairs minutes of the whole fleet on one worker.
+5. The profile needs a forwarder that uses several cores, and a third more machines for its hosts.
+
+# A month, and ten times the fleet
+
+These are on paper, from the third run at constant peak. The prices are assumed: $0.0425 for a core-hour, $0.08 for a GB-month of disk, $0.0225 of object storage, and $0.02 for a GB between zones.
+
+| Item | Amount | Dollars a month |
+|---|---|---|
+| Two of the three copies cross zones | 1,000 TB | 20,000 |
+| Recorders' disks, for the default 72 hours | 150 TB | 12,000 |
+| Recorders' machines | 146 cores | 4,500 |
+| Agents | 39 cores | 1,200 |
+| Workers, for two hours a day | 256 cores | 650 |
+| **In all** | | **38,000** |
+| An archive of 30 days, if it is wanted | 500 TB | 11,000 |
+
+So bytes are five sixths of the cost, and four fifths of those are payloads, by the rehearsal. That run had many retries; the rehearsal stored 29% less for each process.
+
+At 24,000 processes, shipping and the bulk of a replay should only need ten times the groups and workers. Three things would not do:
+
+- **Judging an epoch is one task,** of 15 to 100 core-seconds and up to 2.5 GB now. It must be done by group, with only each group's promises and crossing links joined.
+- **One sealer, and one leader of a replay,** hold the whole fleet's plan. They need the same division, by cluster first. The client unwraps a key for every chunk, which would take 20 cores.
+- **A store's other clients** grow with the fleet, so a rerun must choose them by key before it reads them.
