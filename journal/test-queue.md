@@ -140,6 +140,7 @@ The cause was in the product, and both changes, which could only have hidden it,
 | 32 | `TestLarkspurOnKubernetes` | The test's own cluster. One recorder's pod stayed `Pending` for three minutes, and was not tried again after its first second, when its claim was not yet bound. The scheduler tries such a pod after five minutes, which is also how long recorders once took in the test of three clusters. That it missed the binding is inferred: the claims were not printed. It now tries every 5 s. |
 | 33, beside other work | `TestLinesToALaggingTerminalStayWhole/messages` | The test demanded more than stock Go gives. One write of 3,001 bytes ended at 2,048, where the kernel looks for signals. Stock Go, with its collector kept busy, had 26 writes of 60,000 cut short, 22 of them there, and none with `asyncpreemptoff=1`. The test now sets that, and demands the same. A process on all cores had ignored that setting, which is fixed. That had no second reader. |
 | 34 | `TestAnOpenedWindowAnswersAsAPulledOne` | The product, and **not fixed.** A checkpoint fell between the rival's order and the traced notice, in one process. On the opened window `trace` listed three of the rival's calls as possibly the notice's, evidently since it had not read the segment in which that order began. The pulled window ruled them out. Nothing false is said. It is a known issue, and the test now takes a story that lies within one epoch. **That is weaker,** and had no second reader. |
+| 35, beside other work | `TestSIGKILLAtAnyInstant/wal` | The test timed the machine. A process was killed after 27 ms, with no output, no file and no record, and the test allows 20 ms less its waits for a core. Gigabytes were being deleted from the same disk at about that time, which is the likely cause, and is not proved. It now counts only time on a core; `TestAProcessDoesNotSleepBeforeItsFirstCheckpoint` covers a process that sleeps by itself. |
 
 A second reader found the shared stdout's change a little weaker than before: a stall of 20 to 120 s passes. A hang still fails.
 

@@ -279,20 +279,18 @@ func killAndReplay(t *testing.T, p program, within time.Duration) {
 	p.from.build(t)
 	r := record(t, pace{length: time.Hour, epoch: 100 * time.Millisecond})
 	read(t, p.from.shimmed.path(t)) // so that no process waits for the disk to supply it
-	stolen := stolenTime(t)
 	p.launch(r.stage, "")
 	roles := p.roles()
 	rand.Shuffle(len(roles), func(i, j int) { roles[i], roles[j] = roles[j], roles[i] })
-	var slept, lived time.Duration // the longest life leaves out waits for a core, which are the machine's doing
+	// Waits for a core or a disk are the machine's doing. TestAProcessDoesNotSleepBeforeItsFirstCheckpoint rules out others.
+	var lived time.Duration // the longest time on a core
 	for _, role := range roles {
 		after := rand.N(within)
-		slept += after
 		t.Logf("killing %s after %v", role, after)
 		time.Sleep(after)
 		_ = r.processes[role].Process.Kill() // it may have missed its peer, and gone
-		ran, waited := scheduled(t, r.processes[role].Process.Pid)
+		lived = max(lived, timeOnACore(t, r.processes[role].Process.Pid))
 		_ = r.processes[role].Wait()
-		lived = max(lived, slept-waited-min(stolenTime(t)-stolen, max(slept-waited-ran, 0)))
 	}
 	again := map[string]replayed{}
 	w := r.finishIfBegun()
@@ -313,22 +311,13 @@ func killAndReplay(t *testing.T, p program, within time.Duration) {
 	}
 }
 
-// stolenTime is the time for which a hypervisor has kept the machine's cores from running.
-func stolenTime(t *testing.T) time.Duration {
-	const stealField, tick = 8, 10 * time.Millisecond
-	var ticks int64
-	_, err := fmt.Sscan(strings.Fields(read(t, "/proc/stat"))[stealField], &ticks)
-	must(t, err)
-	return time.Duration(ticks) * tick
-}
-
-// scheduled waits for a child to die. It says for how long it ran, and for how long it was ready to and could not.
-func scheduled(t *testing.T, pid int) (ran, waited time.Duration) {
+// timeOnACore waits for a child to die, and says for how long it ran.
+func timeOnACore(t *testing.T, pid int) (ran time.Duration) {
 	for unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WEXITED|unix.WNOWAIT, nil) == unix.EINTR {
 	}
-	_, err := fmt.Sscan(read(t, fmt.Sprintf("/proc/%d/schedstat", pid)), &ran, &waited)
+	_, err := fmt.Sscan(read(t, fmt.Sprintf("/proc/%d/schedstat", pid)), &ran)
 	must(t, err)
-	return ran, waited
+	return ran
 }
 
 // Most of these kills fall between the record of a line and the end of its write: some before the
