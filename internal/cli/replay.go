@@ -46,6 +46,7 @@ give the files to "reprise merge". A machine needs only what "reprise pull --par
 			if options.Part.Of > 1 {
 				fmt.Fprintf(a.stderr, "This is part %v alone; `reprise merge` gives the verdict on the window.\n", options.Part)
 			}
+			a.printUnrepeated(verdict)
 			return a.printReplay(verdict.Result())
 		},
 	}
@@ -129,19 +130,25 @@ part is missing, is given twice, or is of another window. A file may hold severa
 			if err == nil {
 				a.label(&window.Manifest{Derived: report.Derived, Absent: report.Absent, Missing: report.Missing})
 			}
+			a.printUnrepeated(verdicts...)
 			return a.printReplay(report, err)
 		},
+	}
+}
+
+func (a *app) printUnrepeated(verdicts ...*replay.Verdict) {
+	for _, v := range verdicts {
+		for _, u := range v.Unrepeated() {
+			if u.Divergence != nil { // the verdict may come from a file
+				fmt.Fprintf(a.stderr, "On worker %s, %s\nAnother machine replayed that exactly, so the worker may be faulty.\n", printable(u.Worker), printableLines(u.Divergence.Error()))
+			}
+		}
 	}
 }
 
 func (a *app) printReplay(r *replay.Report, err error) error {
 	if err != nil {
 		return err
-	}
-	if r.Dealt != nil {
-		for _, u := range r.Dealt.Unrepeated {
-			fmt.Fprintf(a.stderr, "On worker %s, %s\nAnother machine replayed that exactly, so the worker may be faulty.\n", printable(u.Worker), printableLines(u.Divergence.Error()))
-		}
 	}
 	if a.json {
 		return a.printJSON(r)

@@ -181,7 +181,7 @@ func (a *app) judgeOpened(ctx context.Context, opened *window.Window, o replay.O
 }
 
 // replayInTasks leads the replay of an opened window.
-func (a *app) replayInTasks(ctx context.Context, opened *window.Window, o replay.Options) (verdict *replay.Verdict, _ error) {
+func (a *app) replayInTasks(ctx context.Context, opened *window.Window, o replay.Options) (*replay.Verdict, error) {
 	dealer, err := a.workersOf(ctx, opened)
 	if dealer == nil {
 		return nil, errors.Join(err, ctx.Err())
@@ -207,20 +207,23 @@ func (a *app) replayInTasks(ctx context.Context, opened *window.Window, o replay
 		}
 	}
 	// A replay needs only the window's two ends ordered. But a divergence is chosen and shown by its corrected stamp.
-	for _, endsOnly := range []bool{true, false} {
-		plan, err := a.pulledPlan(ctx, opened, endsOnly)
-		if err != nil {
-			return nil, err
-		}
-		if endsOnly {
-			a.label(plan)
-		}
-		verdict, err = replay.Deal(ctx, dealer, plan, o)
-		if err != nil || verdict.Diverged == nil || !plan.Bounded {
-			return verdict, err
-		}
+	plan, err := a.pulledPlan(ctx, opened, true)
+	if err != nil {
+		return nil, err
 	}
-	return verdict, nil
+	a.label(plan)
+	verdict, err := replay.Deal(ctx, dealer, plan, o)
+	if err != nil || verdict.Diverged == nil || !plan.Bounded {
+		return verdict, err
+	}
+	var second *replay.Verdict
+	if plan, err = a.pulledPlan(ctx, opened, false); err == nil {
+		second, err = replay.Deal(ctx, dealer, plan, o)
+	}
+	if err != nil && (ctx.Err() != nil || o.Logs != "") { // the output may have been begun afresh
+		return nil, errors.Join(verdict.Diverged, err)
+	}
+	return verdict.Refined(second), nil
 }
 
 // replayAsRecorded replays a large window without ordering it. Its plan is joined from its epochs', so no machine reads all its summaries.

@@ -19,7 +19,7 @@ import (
 // few cores. Meanwhile the rest replay the segments that no cut can touch, which they find in each epoch's stored plan.
 //
 // Invariant: a head start only saves time. Deal takes an outcome from it just where it would take a stored one, by the Identity of
-// its own plan's segment, and does all else as if there had been none.
+// its own plan's segment, and does all else as if there had been none. It takes every divergence too: see suspects.go.
 
 // A HeadStart is the replay of a window's inner segments, begun before the window is planned.
 type HeadStart struct {
@@ -36,6 +36,7 @@ type HeadStart struct {
 
 	mu       sync.Mutex
 	outcomes map[window.SegmentID]segmentOutcome
+	suspects []*suspect
 	costs    costs
 	failedAt map[window.SegmentID]time.Time // when each was found to have lost some frame
 	cached   map[hostid.ID]bool             // whether any task of each host's has had its frames, if any has ended
@@ -128,7 +129,7 @@ var listInner = tasks.Define("replay.inner", func(ctx context.Context, env *task
 
 // replay deals each epoch's segments as soon as they are listed, since an epoch with no stored plan takes much longer than the rest.
 func (h *HeadStart) replay(ctx context.Context, dealer *tasks.Dealer, lists []tasks.Task[innerArgs]) {
-	var hosts []hostid.ID // of each task, under mu
+	var listed []tasks.Task[batchArgs] // without their excerpts, under mu
 	list := func(ctx context.Context, add func([]tasks.Task[batchArgs]) error) error {
 		defer close(h.listed)
 		_ = listInner.Run(ctx, dealer, lists, tasks.Hooks[innerList]{Done: func(i int, list innerList, _ string) error { // Deal meets any failure again
@@ -136,7 +137,8 @@ func (h *HeadStart) replay(ctx context.Context, dealer *tasks.Dealer, lists []ta
 			maps.Copy(h.identities, list.Identities)
 			h.mu.Lock()
 			for _, t := range list.Batches {
-				hosts = append(hosts, hostid.ID{Cluster: t.Cluster, Name: t.Near})
+				t.Args.Excerpt = nil
+				listed = append(listed, t)
 			}
 			h.mu.Unlock()
 			return add(list.Batches)
@@ -151,12 +153,16 @@ func (h *HeadStart) replay(ctx context.Context, dealer *tasks.Dealer, lists []ta
 				}
 			})
 		},
-		Done: func(i int, r batchResult, _ string) error {
+		Done: func(i int, r batchResult, worker string) error {
 			h.mu.Lock()
 			defer h.mu.Unlock()
 			h.costs.note(r.Process, r.Began, r.Ended)
-			if len(r.Uncached) > 0 || len(r.Outcomes) > 0 {
-				h.cached[hosts[i]] = h.cached[hosts[i]] || len(r.Uncached) == 0
+			if host := (hostid.ID{Cluster: listed[i].Cluster, Name: listed[i].Near}); len(r.Uncached) > 0 || len(r.Outcomes) > 0 {
+				h.cached[host] = h.cached[host] || len(r.Uncached) == 0
+			}
+			if r.Diverged != nil {
+				h.suspects = append(h.suspects, &suspect{listed[i], Unrepeated{worker, r.Diverged}})
+				dealer.SayOnce("diverged "+worker, sayingDiverged, worker, r.Diverged.Event)
 			}
 			for _, id := range r.Uncached {
 				h.failedAt[id] = time.Now()
@@ -235,6 +241,9 @@ func (d *dealing) takeFromHeadStart(ctx context.Context, h *HeadStart, left []*w
 	}
 	for process, span := range h.costs {
 		d.costs.note(process, span[0], span[1])
+	}
+	for _, s := range h.suspects {
+		d.noteSuspect(s)
 	}
 	var ahead batchResult
 	for _, s := range left {

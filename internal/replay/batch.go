@@ -40,6 +40,7 @@ type batchResult struct {
 	Outcomes []segmentOutcome
 	Uncached []window.SegmentID // those that need their senders; some may not be goals
 	Diverged *Divergence        // the earliest; the outcomes are then of use only for their output
+	Stop     *Divergence        // the earliest that is no data race
 
 	// The worker's process, and what it had used in all when the task began and when it ended.
 	Process      uint64
@@ -250,7 +251,7 @@ func (t *batchTask) replay(ctx context.Context) error {
 		batch:    t,
 	})
 	if err == nil {
-		t.result.Diverged = verdict.Diverged
+		t.result.Diverged, t.result.Stop = verdict.Diverged, verdict.stop
 	}
 	return err
 }

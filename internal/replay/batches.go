@@ -147,6 +147,7 @@ func (d *dealing) taskOf(b bundle, size uint64) (t tasks.Task[batchArgs], err er
 	var witnesses []*window.Segment
 	for _, s := range b.goals {
 		t.Args.Goals, witnesses = append(t.Args.Goals, s.ID()), append(witnesses, d.witnesses[s]...)
+		t.Avoid = cmp.Or(t.Avoid, d.avoid[s.ID()])
 	}
 	byCluster := map[string]uint64{}
 	for _, s := range b.run {

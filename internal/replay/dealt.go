@@ -36,6 +36,14 @@ type Dealt struct {
 	Unrepeated []Unrepeated `json:"unrepeated_divergences,omitempty"`
 }
 
+// add adds that of another part of the window, but for its accounts.
+func (d *Dealt) add(e *Dealt) {
+	d.Segments += e.Segments
+	d.Recalled += e.Recalled
+	d.Regenerated += e.Regenerated
+	d.Unrepeated = addUnrepeated(d.Unrepeated, e.Unrepeated...)
+}
+
 // A Tally counts the segments that have replayed exactly so far, each once. It is safe for concurrent use, and nil counts nothing.
 type Tally struct {
 	mu       sync.Mutex
@@ -62,12 +70,6 @@ func (t *Tally) Count() (segments int, events uint64) {
 	return len(t.segments), t.events
 }
 
-// An Unrepeated is a divergence that points to a faulty worker, or to a bug in Reprise.
-type Unrepeated struct {
-	Worker     string      `json:"worker"`
-	Divergence *Divergence `json:"divergence"`
-}
-
 // A dealing is the state of one such replay.
 type dealing struct {
 	plan     *window.Manifest
@@ -83,8 +85,12 @@ type dealing struct {
 	failedAt    map[*window.Segment]time.Time // when its host first gave no frame; zero once that has had a second chance
 	witnesses   map[*window.Segment][]*window.Segment
 	outcomes    map[*window.Segment]*outcome
-	suspects    []*suspect
-	diverged    *Divergence // the earliest that has been repeated
+	exact       map[window.SegmentID]bool
+	suspects    []*suspect                  // those that are yet to be repeated
+	suspected   []*suspect                  // all that there have been
+	avoid       map[window.SegmentID]string // the worker on which each diverged
+	diverged    *Divergence                 // the earliest that has been repeated
+	stop        *Divergence                 // and the earliest of those that are no data race
 	output      *outputSpool
 	spooled     map[*window.Segment]spooled
 
@@ -99,18 +105,12 @@ type dealing struct {
 // A first round that takes minutes outlasts most of what ails a host.
 const secondChanceAfter = 30 * time.Second
 
-// A suspect is a task that has diverged once.
-type suspect struct {
-	tasks.Task[batchArgs]
-	Unrepeated
-}
-
 func newDealing(dealer *tasks.Dealer, plan *window.Manifest, o Options) *dealing {
 	d := &dealing{
 		plan: plan, dealer: dealer, options: o, segments: plan.SegmentsByID(), senders: plan.Senders(), sendersOfUncached: plan.SendersOfUncached(),
 		pending: map[*window.Segment]bool{}, neverCached: map[*window.Segment]bool{}, lost: map[*window.Segment]bool{}, witnesses: map[*window.Segment][]*window.Segment{},
 		failedAt: map[*window.Segment]time.Time{}, outcomes: map[*window.Segment]*outcome{}, costs: costs{},
-		spooled: map[*window.Segment]spooled{}, wantsOutput: o.Logs != "",
+		spooled: map[*window.Segment]spooled{}, wantsOutput: o.Logs != "", exact: map[window.SegmentID]bool{}, avoid: map[window.SegmentID]string{},
 	}
 	lost := lostHosts(plan)
 	for _, s := range d.segments {
@@ -161,8 +161,10 @@ func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Op
 		return nil, err
 	}
 	v := &Verdict{Version: verdictVersion, Window: plan.Outline(), Part: cmp.Or(o.Part, window.Share{Index: 1, Of: 1}), Diverged: d.diverged}
-	if d.diverged == nil {
-		d.dealt.Accounts = dealer.Accounts()
+	if d.diverged != nil {
+		v.AlsoUnrepeated = d.unrepeated()
+	} else {
+		d.dealt.Accounts, d.dealt.Unrepeated = dealer.Accounts(), d.unrepeated()
 		v.Exact, v.Places = newReport(plan, d.outcomes)
 		v.Exact.Cost, v.Exact.Dealt, v.Exact.EndsAsRecorded = d.costs.since(began), &d.dealt, o.AsRecorded
 	}
@@ -231,7 +233,10 @@ func (d *dealing) replayPending(ctx context.Context) error {
 			for _, id := range round[i].Args.Goals {
 				delete(d.pending, d.segments[id])
 			}
-			d.suspects = append(d.suspects, &suspect{round[i], Unrepeated{worker, r.Diverged}})
+			s := &suspect{round[i], Unrepeated{worker, r.Diverged}}
+			d.suspects = append(d.suspects, s)
+			d.noteSuspect(s)
+			d.dealer.SayOnce("diverged "+worker, sayingDiverged, worker, r.Diverged.Event)
 			return nil
 		}
 		return d.take(round[i].Args, r)
@@ -268,31 +273,6 @@ func (d *dealing) run(ctx context.Context, round []tasks.Task[batchArgs], take f
 	})
 }
 
-// repeatSuspects runs the earliest again, on another machine. If that diverges too, the later ones cannot change the verdict.
-func (d *dealing) repeatSuspects(ctx context.Context) error {
-	d.suspects = slices.DeleteFunc(d.suspects, func(s *suspect) bool { return !s.Divergence.before(d.diverged) })
-	slices.SortFunc(d.suspects, func(a, b *suspect) int { return a.Divergence.Time.Compare(b.Divergence.Time) })
-	n := len(d.suspects)
-	if len(d.dealt.Unrepeated) == 0 {
-		n = min(n, 1)
-	}
-	suspects, round := d.suspects[:n], make([]tasks.Task[batchArgs], n)
-	d.suspects = d.suspects[n:]
-	for i, s := range suspects {
-		round[i] = s.Task
-		round[i].Avoid = s.Worker
-	}
-	return d.run(ctx, round, func(i int, r batchResult, _ string) error {
-		if r.Diverged == nil && len(r.Uncached) == 0 || r.Diverged != nil && r.Diverged.Event != suspects[i].Divergence.Event {
-			d.dealt.Unrepeated = append(d.dealt.Unrepeated, suspects[i].Unrepeated)
-		}
-		for _, id := range round[i].Args.Goals {
-			d.pending[d.segments[id]] = true
-		}
-		return d.take(round[i].Args, r)
-	})
-}
-
 // take accepts a task's result.
 func (d *dealing) take(b batchArgs, r batchResult) error {
 	for _, id := range r.Uncached {
@@ -304,6 +284,9 @@ func (d *dealing) take(b batchArgs, r batchResult) error {
 	}
 	if r.Diverged != nil && r.Diverged.before(d.diverged) {
 		d.diverged = r.Diverged
+	}
+	if r.Stop != nil && r.Stop.before(d.stop) {
+		d.stop = r.Stop
 	}
 	for _, o := range r.Outcomes {
 		s := d.segments[o.Segment]
@@ -323,6 +306,7 @@ func (d *dealing) take(b batchArgs, r batchResult) error {
 			return err
 		}
 		if d.spooled[s] = o.spooled; r.Diverged == nil {
+			d.exact[o.Segment] = true
 			d.options.Verified.note(&o)
 		}
 		delete(d.pending, s)
@@ -340,10 +324,10 @@ func (d *dealing) take(b batchArgs, r batchResult) error {
 	return nil
 }
 
-// writeLogs hands over the output in order of epoch, and stops with the first that diverged.
+// writeLogs hands over the output in order of epoch, and stops with the first that diverged for another cause than a data race.
 func (d *dealing) writeLogs(logs *logs, epochs [][]goal) (err error) {
 	for _, goals := range epochs {
-		if logs == nil || d.diverged != nil && earliest(goals) > d.diverged.Time.UnixMicro() {
+		if logs == nil || d.stop != nil && earliest(goals) > d.stop.Time.UnixMicro() {
 			break
 		}
 		for _, g := range goals {

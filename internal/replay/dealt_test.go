@@ -169,17 +169,22 @@ func (p fakePool) View() (tasks.View, <-chan struct{}) {
 func (fakePool) Want(string, int) {}
 func (fakePool) Close()           {}
 
-// deal replays a plan on workers, which are faulty or not.
-func (f *fakeFleet) deal(t *testing.T, plan *window.Manifest, o Options, faulty ...bool) (*Report, error) {
+// dealer has workers, which are faulty or not.
+func (f *fakeFleet) dealer(t *testing.T, faulty ...bool) *tasks.Dealer {
 	var pool fakePool
 	for i, is := range faulty {
 		w := &fakeWorker{f, tasks.NewSite(t.TempDir()), tasks.NewGate(2), is}
-		defer w.site.Close()
+		t.Cleanup(w.site.Close)
 		pool = append(pool, tasks.Status{Worker: w, Name: fmt.Sprint("worker-", i), State: tasks.Ready, Cores: 2})
 	}
 	dealer := tasks.NewDealer(tasks.Options{Fleet: (&fakeWorker{fakeFleet: f}).Fleet, Connect: func(*tasks.Dealer) tasks.Pool { return pool }})
-	defer dealer.Close()
-	verdict, err := Deal(t.Context(), dealer, plan, o)
+	t.Cleanup(dealer.Close)
+	return dealer
+}
+
+// deal replays a plan on such workers.
+func (f *fakeFleet) deal(t *testing.T, plan *window.Manifest, o Options, faulty ...bool) (*Report, error) {
+	verdict, err := Deal(t.Context(), f.dealer(t, faulty...), plan, o)
 	must(t, err)
 	return verdict.Result()
 }

@@ -26,6 +26,31 @@ type Verdict struct {
 
 	// Places has, for each of Exact's processes, its place in the window's list of them.
 	Places []int `json:"places,omitempty"`
+
+	// AlsoUnrepeated goes with Diverged. An Exact report has its own.
+	AlsoUnrepeated []Unrepeated `json:"unrepeated_divergences,omitempty"`
+
+	stop *Divergence // the earliest that is no data race, which ends the output
+}
+
+// Unrepeated returns the divergences that one worker found, and that another machine did not.
+func (v *Verdict) Unrepeated() []Unrepeated {
+	if v.Exact != nil && v.Exact.Dealt != nil {
+		return v.Exact.Dealt.Unrepeated
+	}
+	return v.AlsoUnrepeated
+}
+
+// Refined returns the verdict on a window that has diverged, given that of a second replay with corrected stamps, or nil if that failed.
+// The second may choose another divergence, and cannot make the window exact.
+func (v *Verdict) Refined(second *Verdict) *Verdict {
+	if second == nil {
+		return v
+	}
+	refined := *v
+	refined.Diverged = cmp.Or(second.Diverged, v.Diverged)
+	refined.AlsoUnrepeated = addUnrepeated(slices.Clone(v.AlsoUnrepeated), second.Unrepeated()...)
+	return &refined
 }
 
 // Result returns a verdict as Run does.
@@ -59,6 +84,10 @@ func Merge(verdicts []*Verdict) (*Report, error) {
 		whole.add(v.Exact.Counts)
 		whole.alongside(v.Exact.Cost)
 		whole.EndsAsRecorded = whole.EndsAsRecorded || v.Exact.EndsAsRecorded
+		if d := v.Exact.Dealt; d != nil {
+			whole.Dealt = cmp.Or(whole.Dealt, new(Dealt))
+			whole.Dealt.add(d)
+		}
 		for i, p := range v.Exact.Processes {
 			p.merge(sums[v.Places[i]])
 			sums[v.Places[i]] = p

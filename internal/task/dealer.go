@@ -219,8 +219,8 @@ func (d *Dealer) Shared(h format.Hash) ([]byte, error) {
 	return nil, fmt.Errorf("the command has shared nothing with the hash %v", h)
 }
 
-// sayOnce tells the user something, unless it has said something on that topic already.
-func (d *Dealer) sayOnce(topic, format string, args ...any) {
+// SayOnce tells the user something, unless it has said something on that topic already.
+func (d *Dealer) SayOnce(topic, format string, args ...any) {
 	if _, said := d.said.LoadOrStore(topic, true); !said && d.options.Say != nil {
 		d.options.Say(fmt.Sprintf(format, args...))
 	}

@@ -228,7 +228,7 @@ func (r *run) place(ctx context.Context, view View, it *item, candidates []Statu
 		return false
 	}
 	if on.Worker == r.here.Worker && (len(view.Workers) > 0 || it.losses > 0) {
-		r.dealer.sayOnce(Here, "No worker can run some tasks, so they run on this machine.")
+		r.dealer.SayOnce(Here, "No worker can run some tasks, so they run on this machine.")
 	}
 	r.start(ctx, it, on)
 	return true
@@ -258,7 +258,7 @@ func (r *run) rescue(ctx context.Context, view View) {
 	slices.SortFunc(latest, func(a, b *attempt) int { return a.began.Compare(b.began) })
 	for _, a := range latest {
 		if !slices.ContainsFunc(a.attempts, func(a *attempt) bool { return answers[a.on.Worker] || a.isAwaited() }) {
-			r.dealer.sayOnce("silent "+a.on.Name, "Worker %s does not answer, and its tasks are dealt again.", a.on.Name)
+			r.dealer.SayOnce("silent "+a.on.Name, "Worker %s does not answer, and its tasks are dealt again.", a.on.Name)
 			r.requeue(a.item)
 			continue
 		}

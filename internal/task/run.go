@@ -281,11 +281,11 @@ func (r *run) conclude(a *attempt) error {
 		return a.err
 	case !failed:
 		it.losses++
-		r.dealer.sayOnce("lost "+name, "Worker %s was lost, and its tasks are dealt again: %v", name, a.err)
+		r.dealer.SayOnce("lost "+name, "Worker %s was lost, and its tasks are dealt again: %v", name, a.err)
 	case failure.Unfit:
 		it.excluded = append(it.excluded, name)
 		r.noteUnfit(name)
-		r.dealer.sayOnce("unfit "+name, "Worker %s failed, and its task is dealt again: %v", name, a.err)
+		r.dealer.SayOnce("unfit "+name, "Worker %s failed, and its task is dealt again: %v", name, a.err)
 	case it.failure != nil:
 		return a.err
 	default:
