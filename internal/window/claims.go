@@ -2,6 +2,7 @@ package window
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"reprise.dev/reprise/internal/format"
@@ -81,7 +82,7 @@ func (w *Writer) fetchNew(ctx context.Context, source Source, each func(func(*fo
 	for len(names) > 0 {
 		own, taken, others := w.claims.take(names, isHere)
 		if len(taken) > 0 {
-			err := source(ctx, taken, func(names []format.Hash, chunks [][]byte) error {
+			err := source(ctx, slices.Clone(taken), func(names []format.Hash, chunks [][]byte) error {
 				defer w.claims.release(own, names)
 				return w.packs.PutFetched(names, chunks)
 			})

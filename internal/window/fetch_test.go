@@ -2,12 +2,14 @@ package window_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -173,4 +175,26 @@ func TestAPullRefusesWhatALaterVersionRecorded(t *testing.T) {
 	if left, _ := os.ReadDir(parent); err == nil || !strings.Contains(err.Error(), "another version of Reprise recorded it") || len(left) != 0 {
 		t.Errorf("got %v, and the folders %v", err, left)
 	}
+}
+
+// A source may use the list of names as it likes. One that emptied it once left its chunks claimed for ever.
+func TestAFailedPrefetchHoldsUpNoWrite(t *testing.T) {
+	s := newStore(t)
+	synctest.Test(t, func(t *testing.T) {
+		d, err := window.NewDraft(filepath.Join(t.TempDir(), "w"))
+		ok(t, err)
+		defer d.Close()
+		plan := func() *window.Manifest {
+			return window.Plan(s.summaries, window.Span{From: s.whole.From, To: s.whole.To})
+		}
+		err = d.Prefetch(t.Context(), plan().Processes[0].Segments, func(_ context.Context, names []format.Hash, _ func([]format.Hash, [][]byte) error) error {
+			clear(names)
+			return errCut
+		}, nil)
+		if !errors.Is(err, errCut) {
+			t.Fatal(err)
+		}
+		_, err = d.Write(t.Context(), plan(), windowtest.Source(s.whole.Chunk))
+		ok(t, err)
+	})
 }

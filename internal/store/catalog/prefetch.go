@@ -84,10 +84,10 @@ func (c *Catalog) prefetch(ctx context.Context, g guess, early *earlyFetch) {
 	early.add(ctx, segmentsOf(plan, hasHit), c.newFetcher(recordersOnly, Request{Fetched: g.fetched}, named).fetch, frames)
 }
 
-// An earlyFetch fetches segments into a draft from several plans at once, and asks for no chunk or frame twice.
+// An earlyFetch fetches segments into a draft from several plans at once, and asks for no frame twice. The draft does the same for chunks.
 type earlyFetch struct {
 	draft   *window.Draft
-	asked   sync.Map // by name
+	asked   sync.Map // the frames, by name
 	opening sync.WaitGroup
 
 	imageless bool // so it needs no small frames
@@ -111,19 +111,12 @@ func (e *earlyFetch) openTunnels(ctx context.Context, source caches.Source, hits
 
 // add leaves whatever fails for the draft's Write, which reports it. Frames is as for Prefetch.
 func (e *earlyFetch) add(ctx context.Context, segments []*window.Segment, source window.Source, frames window.FrameSource) {
-	isTaken := func(name format.Hash) bool {
-		_, taken := e.asked.LoadOrStore(name, true)
-		return taken
-	}
-	newChunks := func(ctx context.Context, names []format.Hash, put func([]format.Hash, [][]byte) error) error {
-		return source(ctx, slices.DeleteFunc(names, isTaken), put)
-	}
 	newFrames := func(ctx context.Context, p *format.Process, runs []format.Run) [][]byte {
 		if !slices.ContainsFunc(runs, func(run format.Run) bool { _, taken := e.asked.Load(run.Frame); return !taken }) {
 			return nil
 		}
 		for _, run := range runs {
-			isTaken(run.Frame)
+			e.asked.Store(run.Frame, true)
 		}
 		e.opening.Wait()
 		return frames(ctx, p, runs)
@@ -131,7 +124,7 @@ func (e *earlyFetch) add(ctx context.Context, segments []*window.Segment, source
 	if frames == nil {
 		newFrames = nil
 	}
-	_ = e.draft.Prefetch(ctx, segments, newChunks, newFrames)
+	_ = e.draft.Prefetch(ctx, segments, source, newFrames)
 }
 
 // sighted fetches the first few frames of each process that have hits.

@@ -1,0 +1,15 @@
+# SB7: `history` hangs when a disk is full
+
+State: fixed
+
+**Found by** a test of the workers.
+
+**How it showed.** With a worker's disk full, or its own, `history` said that it was still fetching, without end.
+
+**Cause.** `earlyFetch.add` removed the chunks that an earlier prefetch had asked for, in place, from the list by which `Writer.fetchNew` releases its claims. After a failed prefetch those chunks stayed claimed, and the write waited for them. SB7, SB11 and SL8 share this cause.
+
+**Fix.** The filter is gone: the draft's claims already keep a chunk from being fetched twice, and let a failed one be asked for again. A source now gets its own copy of the list.
+
+**Test.** `TestAFailedPrefetchHoldsUpNoWrite` in `internal/window`.
+
+**Cost.** None.
