@@ -120,6 +120,7 @@ func (m *Manifest) taskOf(s slice, chosen func(*Segment) bool) *OrderTask {
 	// A host's processes share their chunks, which are so unpacked once.
 	slices.SortStableFunc(t.logs, func(a, b orderLog) int { return cmp.Compare(a.Host, b.Host) })
 	if t.scales = m.scales; m.scales != nil && s != unsliced {
+		begins = min(begins, max(s.after, m.From)) // it may have no log, or only those that follow the cut
 		t.scales = m.scales.Within(begins-pairing.MaxSkew, reach+pairing.MaxSkew)
 	}
 	return t

@@ -289,3 +289,26 @@ func wantTold(t *testing.T, how string, got, want map[format.EventID]told) {
 		}
 	}
 }
+
+// A slice has no log if the window begins minutes before its first process.
+func TestSlicesWithNoLogAreOrdered(t *testing.T) {
+	d := newDay(t, 0, 0)
+	r := d.recording()
+	r.summaries = append(r.summaries, d.Measurements(d.now+10*second)...)
+	workers := &storingWorkers{r: r, stored: map[format.Hash]*window.Ordering{}}
+	for _, span := range []window.Span{{From: d.from - 3*minute, To: d.from + minute}, {From: d.from - 15*second, To: d.from + 2*minute}, {From: d.from - 4*minute, To: d.from - second}} {
+		write := func(c window.Choice) *window.Window {
+			m := window.Plan(r.summaries, span)
+			m.Choose(c)
+			return r.pull(m, window.Share{})
+		}
+		whole := write(window.Choice{})
+		for name, c := range map[string]window.Choice{"here": {Seams: seams}, "on workers": {Seams: seams, Orderer: workers.order}} {
+			wantTold(t, name, tell(write(c)), tell(whole))
+		}
+		planned := write(window.Choice{Seams: seams, Orderer: workers.order, Cutter: windowtest.Cutter(r.all.Chunk), PlanOnly: true, EndsOnly: true})
+		if len(whole.Processes) > 0 && must.Get(planned.WholePlan()).Outline() != whole.Outline() {
+			t.Error("a bounded plan has other events")
+		}
+	}
+}
