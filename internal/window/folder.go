@@ -56,6 +56,16 @@ func Original(dir string) (*Manifest, error) {
 	return w.Manifest, nil
 }
 
+// HasFetched reports whether the cache of the window in dir holds any segment.
+func HasFetched(dir string) bool {
+	extensions, _ := os.ReadDir(filepath.Join(dir, cacheFolder)) // there may be no cache
+	return slices.ContainsFunc(extensions, func(e os.DirEntry) bool {
+		extension := filepath.Join(dir, cacheFolder, e.Name())
+		m, _ := Original(extension) // one that cannot be read is of no use
+		return m != nil && (len(m.Processes) > 0 || HasFetched(extension))
+	})
+}
+
 // Covers reports whether m is of the same recording as old, and has all of old's span.
 func (m *Manifest) Covers(old *Manifest) bool {
 	// Ids are random, so one process in common is proof enough.

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -123,7 +122,10 @@ type view struct {
 	skipped     seal.Stretches   // some verdict lacked summaries of this time that will never come
 	unwitnessed seal.Stretches   // only an archive could know the hosts of this time
 
-	destroyed map[format.Hash]bool // the chunks that are known to have no copy left
+	destroyed        map[format.Hash]bool // the chunks that are known to have no copy left
+	destroyedThrough int64                // no later time needs any of them
+	triesDestroyed   bool                 // verdicts take them for stored, since the pull will ask for them and see
+	losses           []client.Listing     // by group: the chunks that any of its recorders lists as lost
 
 	// only has the processes that verdicts are about. Thorough says that a verdict is wanted on each process,
 	// even while the time cannot be sealed as a whole.
@@ -149,8 +151,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	live := make([]seal.Manifest, n)
 	v.pages = make([]sealPages, len(c.groups))
 	v.held, v.doubted, v.unsure = make([]seal.Stretches, len(c.groups)), make([]seal.Stretches, n), make([]bool, len(c.groups))
-	lost := make([]client.Listing, len(c.groups))
-	v.destroyed = map[format.Hash]bool{}
+	v.losses, v.destroyed = make([]client.Listing, len(c.groups)), map[format.Hash]bool{}
 	for i := range c.groups {
 		v.clusterOf = append(v.clusterOf, c.clusterOf(i))
 	}
@@ -160,15 +161,25 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		timeout := cmp.Or(c.lookTimeout, reachTimeout)
 		reach, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
+		// Without its seals, time that was sealed would be called open. Without the rest, time that is gone would be called sealed.
+		var found seal.Stretches
+		var unsealed, unkept, unlisted error
+		var reading sync.WaitGroup
+		reading.Go(func() { found, v.held[i], v.pages[i], unsealed = readSeals(reach, cluster) })
+		reading.Go(func() { kept[i], unkept = retention.Glance(reach, cluster) })
+		reading.Go(func() { v.losses[i], unlisted = listLosses(reach, cluster) })
+		awaitReading := func() error {
+			reading.Wait()
+			if unlisted != nil && unsealed == nil && unkept == nil { // it may have many pages
+				v.losses[i], unlisted = listLosses(ctx, cluster)
+			}
+			return cmp.Or(unsealed, unkept, unlisted)
+		}
 		if !cluster.IsMain() {
 			copied := c.consult(ctx, i)
-			if kept[i], v.failures[i] = retention.Read(reach, cluster); v.failures[i] == nil {
-				_, v.held[i], v.pages[i], v.failures[i] = readSeals(reach, cluster)
-			}
-			if errors.Is(v.failures[i], context.DeadlineExceeded) {
+			if v.failures[i] = awaitReading(); errors.Is(v.failures[i], context.DeadlineExceeded) {
 				v.failures[i] = errSilent(cluster, timeout)
 			}
-			lost[i], _ = cluster.List(reach, client.TopicLost, 0, math.MaxInt64)
 			mains.Wait()
 			v.copies[i] = copied(v.manifests[c.clusterOf(i)], v.failures[i])
 			return
@@ -176,16 +187,12 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		defer mains.Done()
 		var wg sync.WaitGroup
 		wg.Go(func() { nows[i], _ = cluster.Now(reach) }) // any one cluster's will do
-		var unread error                                  // without its seals, time that was sealed would be called open
-		var seals sync.WaitGroup
-		seals.Go(func() { sealed[i], v.held[i], v.pages[i], unread = readSeals(reach, cluster) })
-		wg.Go(func() { kept[i], _ = retention.Read(reach, cluster) })                          // failing that, what has expired shows as awaited
-		wg.Go(func() { lost[i], _ = cluster.List(reach, client.TopicLost, 0, math.MaxInt64) }) // recorders that are down take back no seal
 		copied := c.consult(ctx, i)
 		v.manifests[i], v.failures[i] = manifests.Latest(reach, cluster)
-		if seals.Wait(); v.failures[i] == nil && unread != nil {
-			v.manifests[i], v.failures[i] = seal.Manifest{Cluster: cluster.Name}, unread
+		if err := awaitReading(); v.failures[i] == nil && err != nil {
+			v.manifests[i], v.failures[i] = seal.Manifest{Cluster: cluster.Name}, err
 		}
+		sealed[i] = found
 		if errors.Is(v.failures[i], context.DeadlineExceeded) {
 			v.failures[i] = errSilent(cluster, timeout)
 		}
@@ -234,7 +241,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 		} else {
 			c.doubtGroup(v, i, kept[i])
 		}
-		c.noteDestroyed(v, i, lost[i].Entries)
+		c.noteDestroyed(v, i)
 	}
 	return v, nil
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -9,11 +10,14 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/window"
 )
 
 // A verdict goes by summaries, and so knows nothing of a chunk that has lost all its copies. A pull that finds
 // such chunks judges its time again, as if their hosts had reported them lost. It also reports them to the recorders,
-// which verify that. They find others as they sweep and scrub, and a listing of spans goes by what they have found.
+// which verify that. They find others as they sweep and scrub.
+//
+// Invariant: every verdict goes by what the recorders have found, but for that of a pull which is about to ask for the chunks itself.
 
 // chunkDestroyed is the cause of the holes that follow.
 const chunkDestroyed = "every copy of a chunk has been lost, on the recorders and in any archive"
@@ -59,13 +63,30 @@ func withoutChunks(s *format.Summary, lost map[format.Hash]bool) *format.Summary
 	return s
 }
 
-// noteDestroyed takes the chunks that a group's recorders list as lost, and puts the sealed time that may need
-// them in doubt. With an archive, those count only if it lacks them too, which it shows by a gap, or
-// a recorder has found on a reader's report.
-func (c *Catalog) noteDestroyed(v *view, i int, lost []client.Entry) {
+// whatIsLeft is withoutChunks, for all that a verdict under a view must do without.
+func (c *Catalog) whatIsLeft(v *view, s *format.Summary) *format.Summary {
+	if !v.triesDestroyed {
+		s = withoutChunks(s, v.destroyed)
+	}
+	return withoutChunks(s, c.destroyed)
+}
+
+func listLosses(ctx context.Context, group *client.Cluster) (client.Listing, error) {
+	return group.List(ctx, client.TopicLost, 0, math.MaxInt64)
+}
+
+// noteDestroyed takes the chunks that a group's recorders list as lost, and puts the sealed time that may need them in doubt.
+// One recorder may have asked its peers while a chunk moved between them, so a quorum must list it, or all that answered.
+func (c *Catalog) noteDestroyed(v *view, i int) {
+	c.noteListedBy(v, i, min(c.groups[i].Quorum(), v.losses[i].Answered))
+}
+
+// noteListedBy is noteDestroyed for the chunks that so many disks list. With an archive, those count only if it lacks them too,
+// which it shows by a gap, or a recorder has found on a reader's report.
+func (c *Catalog) noteListedBy(v *view, i, disks int) {
 	var latest int64
-	for _, chunk := range lost {
-		if len(chunk.Disks) < c.groups[i].Quorum() { // one may have asked its peers while the chunk moved between them
+	for _, chunk := range v.losses[i].Entries {
+		if len(chunk.Disks) < disks {
 			continue
 		}
 		if c.archives == nil || string(chunk.Summary) == client.NotInArchive || len(v.copies[i].Gaps.Within(chunk.Time, chunk.Time)) > 0 {
@@ -73,18 +94,28 @@ func (c *Catalog) noteDestroyed(v *view, i int, lost []client.Entry) {
 		}
 	}
 	if cluster := v.clusterOf[i]; latest > 0 {
-		runUp := max(c.settings.RunUp().Microseconds(), v.manifests[cluster].LongestRunUp(latest))
-		v.doubted[cluster] = v.doubted[cluster].With(v.sealed.Within(1, latest+runUp)...)
+		through := latest + max(c.settings.RunUp().Microseconds(), v.manifests[cluster].LongestRunUp(latest))
+		v.destroyedThrough, v.doubted[cluster] = max(v.destroyedThrough, through), v.doubted[cluster].With(v.sealed.Within(1, through)...)
 	}
 }
 
-// glanceAtWhatIsLeft is glance, without the chunks that the recorders list as lost. A pull finds those for itself.
-func (c *Catalog) glanceAtWhatIsLeft(ctx context.Context, v *view, from, to int64) (*seal.Verdict, error) {
-	if len(c.destroyed) == 0 {
-		defer func(none map[format.Hash]bool) { c.destroyed = none }(c.destroyed)
-		c.destroyed = v.destroyed
+// knowsAllLosses reports whether enough recorders of every group have answered for no loss to be hidden.
+func (c *Catalog) knowsAllLosses(v *view) bool {
+	for i, group := range c.groups {
+		if v.failures[i] != nil || v.losses[i].Answered < group.Quorum() {
+			return false
+		}
 	}
-	return c.evaluateStates(ctx, v, from, to)
+	return true
+}
+
+// triesDestroyed reports whether a pull is planned as if no chunk were lost. One that fetches everything finds out for itself. A window
+// that was opened before a loss still answers whatever needs no lost chunk.
+func (r Request) triesDestroyed() bool {
+	if r.opened != nil {
+		return !slices.ContainsFunc(r.opened.Missing, func(g window.Gap) bool { return strings.Contains(g.Cause, chunkDestroyed) })
+	}
+	return r.fetchesAll
 }
 
 // lacksAChunk reports whether a span has a hole because a chunk was destroyed.
@@ -92,11 +123,17 @@ func lacksAChunk(s seal.Span) bool {
 	return slices.ContainsFunc(s.Holes, func(h seal.Hole) bool { return strings.Contains(h.Cause, chunkDestroyed) })
 }
 
-// hasLostNoChunk reports whether the recorders can be asked, and know of no destroyed chunk that some time needs.
-func (c *Catalog) hasLostNoChunk(ctx context.Context, from, to int64) bool {
-	v, err := c.look(ctx)
-	if err != nil || len(v.destroyed) == 0 {
-		return err == nil
+// stillHas reports whether a quorum of every group can be asked, some time has not expired, and no recorder knows of a lost chunk that it needs.
+func (c *Catalog) stillHas(ctx context.Context, from, to int64) bool {
+	v, err := c.lookFor(ctx, between(from, to))
+	if err != nil || !c.knowsAllLosses(v) || len(v.deleted.Within(from, to)) > 0 {
+		return false
+	}
+	for i := range c.groups {
+		c.noteListedBy(v, i, 1)
+	}
+	if v.destroyedThrough < from {
+		return true
 	}
 	spans, err := c.evaluateSpans(ctx, v, from, to)
 	return err == nil && !slices.ContainsFunc(spans, lacksAChunk)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
+	"reprise.dev/reprise/internal/store/retention"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -36,9 +38,7 @@ func testTimeWhoseChunksAreGoneIsListedAsLost(t *testing.T) {
 		})
 	}
 	dir := t.TempDir()
-	text := must.Get(json.Marshal(window.Manifest{Version: window.Version, From: p.at(5), To: p.at(6), Processes: []*window.Process{{Process: format.Process{ID: 1}}}}))
-	must.Do(t, os.WriteFile(filepath.Join(dir, "manifest.json"), text, 0o600))
-	must.Do(t, os.WriteFile(filepath.Join(dir, "manifest.b3"), fmt.Appendln(nil, format.Sum(text)), 0o600))
+	writeManifest(t, dir, window.Manifest{Version: window.Version, From: p.at(5), To: p.at(6), Processes: []*window.Process{{Process: format.Process{ID: 1}}}})
 	replace := func() error { return p.mayReplace(t.Context(), dir, &window.Manifest{From: p.at(10), To: p.at(11)}) }
 	awaitState(seal.Sealed)
 
@@ -46,14 +46,76 @@ func testTimeWhoseChunksAreGoneIsListedAsLost(t *testing.T) {
 	p.recorders.SweepEvery = time.Second
 	p.recorders.StartAll()
 	awaitState(seal.Lost)
+	must.Eventually(t, "every recorder to list the loss", func() error {
+		if listed := must.Get(p.look(t.Context())).losses[0].Entries; len(listed) < 2 || len(listed[0].Disks)+len(listed[1].Disks) < 6 {
+			return fmt.Errorf("they list %v", listed)
+		}
+		return nil
+	})
 	if err := replace(); !strings.Contains(fmt.Sprint(err), "the only copy") {
 		t.Errorf("replacing a window of that time: %v", err)
 	}
+
+	opening := Request{Dir: t.TempDir(), Span: between(p.at(5), p.at(6)), Opens: true}
+	_, _, err := p.Pull(t.Context(), opening)
+	if r, ok := errors.AsType[*Refusal](err); !ok || r.State != seal.Lost {
+		t.Errorf("opening that time: %v", err)
+	}
+	opening.Partial = true
+	if m, _, err := p.Pull(t.Context(), opening); err != nil || m.Complete() {
+		t.Errorf("opening what is left of it gives no gap: %v", err)
+	}
+
+	// The one recorder that is left is believed, and is not enough to show that a window can be had again.
+	p.recorders.Stop("us-2")
+	p.recorders.Stop("us-3")
+	awaitState(seal.Lost)
+	if err := replace(); !strings.Contains(fmt.Sprint(err), "the only copy") {
+		t.Errorf("replacing that window while two recorders are down: %v", err)
+	}
+	p.recorders.Start("us-2")
+	p.recorders.Start("us-3")
+	must.Eventually(t, "a quorum", func() error {
+		return p.recorders.DialPrivileged().Cluster("us").Put(t.Context(), client.Item{ID: client.ID{9}, Body: []byte("any")})
+	})
 
 	// Another host that runs the same binary ships the same chunks.
 	must.Do(t, p.recorders.DialPrivileged().Cluster("us").Put(t.Context(), client.Item{ID: client.ID{1}, Body: []byte("piece")}, client.Item{ID: client.ID{2}, Body: []byte("binary")}))
 	awaitState(seal.Sealed)
 	must.Eventually(t, "leave to replace the window", replace)
+}
+
+func writeManifest(t *testing.T, dir string, m window.Manifest) {
+	text := must.Get(json.Marshal(m))
+	must.Do(t, os.MkdirAll(dir, 0o700))
+	must.Do(t, os.WriteFile(filepath.Join(dir, "manifest.json"), text, 0o600))
+	must.Do(t, os.WriteFile(filepath.Join(dir, "manifest.b3"), fmt.Appendln(nil, format.Sum(text)), 0o600))
+}
+
+func TestAnOpenedWindowThatHasFetchedExpiredTimeIsNotReplaced(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		p, dir := newPast(t), t.TempDir()
+		open := func(from, to float64) error {
+			_, _, err := p.Pull(t.Context(), Request{Dir: dir, Span: between(p.at(from), p.at(to)), Opens: true})
+			return err
+		}
+		fetch := func() {
+			writeManifest(t, filepath.Join(dir, "cache", "whole-1"), window.Manifest{Version: window.Version, Processes: []*window.Process{{}}})
+		}
+		must.Do(t, open(7, 8))
+		fetch()
+		must.Do(t, open(5, 6))
+		must.Eventually(t, "moving the horizon", func() error {
+			_, err := retention.Advance(t.Context(), p.recorders.Dial(config.RoleRecorder).Cluster("us"), p.at(20))
+			return err
+		})
+		fetch()
+		if err := open(100, 101); !strings.Contains(fmt.Sprint(err), "the only copy") {
+			t.Errorf("replacing it: %v", err)
+		}
+		must.Do(t, os.RemoveAll(filepath.Join(dir, "cache")))
+		must.Do(t, open(100, 101))
+	})
 }
 
 func TestAPullReportsTheChunksThatItFindsGone(t *testing.T) {

@@ -67,9 +67,7 @@ func (f *originFinder) find(ctx context.Context, o seal.Overdue) (*seal.Verdict,
 			return len(followed[s.Host]) > 0 && s.Time >= followed[s.Host][0].Time
 		})
 		for _, host := range slices.Sorted(maps.Keys(followed)) {
-			for _, s := range followed[host] {
-				e.Summaries = append(e.Summaries, withoutChunks(s, f.destroyed))
-			}
+			e.Summaries = append(e.Summaries, followed[host]...)
 		}
 		e.Manifests, e.Unread = f.evidence.Manifests, f.evidence.Unread
 		origin := seal.JudgeOrigin(e)
@@ -156,7 +154,8 @@ func (f *originFinder) ofHost(ctx context.Context, host string, o seal.Overdue, 
 	for i, list := range lists {
 		for _, s := range list {
 			if !seen[s.id] {
-				all, seen[s.id], f.elsewhere[s.Summary] = append(all, s.Summary), true, f.groups[i].Name
+				left := f.whatIsLeft(v, s.Summary)
+				all, seen[s.id], f.elsewhere[left] = append(all, left), true, f.groups[i].Name
 			}
 		}
 	}

@@ -60,7 +60,8 @@ func (c *Catalog) spans(ctx context.Context, v *view, from, to int64) ([]seal.Sp
 
 // evaluateSpans judges whatever part of a time has not been found sealed before, or may have been lost since.
 func (c *Catalog) evaluateSpans(ctx context.Context, v *view, from, to int64) ([]seal.Span, error) {
-	from = max(from, v.began)
+	defer func(tries bool) { v.triesDestroyed = tries }(v.triesDestroyed)
+	from, v.triesDestroyed = max(from, v.began), false
 	if err := c.recallHosts(ctx, v, from); err != nil {
 		return nil, err
 	}
@@ -84,7 +85,7 @@ func (c *Catalog) evaluateSpans(ctx context.Context, v *view, from, to int64) ([
 				rest = rest[1:]
 			}
 		}
-		verdict, err := c.glanceAtWhatIsLeft(ctx, v, from, near[len(near)-1].To)
+		verdict, err := c.evaluateStates(ctx, v, from, near[len(near)-1].To)
 		if err != nil {
 			return nil, err
 		}

@@ -49,11 +49,11 @@ type head struct {
 	Pieces   []format.Hash // of window.Manifest.EncodePlan; there are none if no process ran, or if the cut is in a long silence
 }
 
-// isPlain reports whether a view gives no reason to judge some time afresh: every group answered, and none has deleted any of it.
+// isPlain reports whether a view gives no reason to judge some time afresh: every group answered, and none has deleted or lost any of it.
 // Time that is only doubted is plain, since a head is used only if every group has it.
 func (v *view) isPlain(span seal.Stretch) bool {
 	failed := slices.ContainsFunc(v.failures, func(err error) bool { return err != nil })
-	return !failed && len(v.destroyed) == 0 && len(v.archiveWaits()) == 0 && v.checkKept(span.From, span.To) == nil
+	return !failed && v.destroyedThrough < span.From && len(v.archiveWaits()) == 0 && v.checkKept(span.From, span.To) == nil
 }
 
 // stands reports whether a head says what judging its time again would.

@@ -67,9 +67,10 @@ func (c *Catalog) summaries(ctx context.Context, v *view, from, to int64) ([]*fo
 			if c.parsed[f.id] != nil {
 				continue
 			}
-			c.parsed[f.id], all = f.Summary, append(all, withoutChunks(f.Summary, c.destroyed))
+			left := c.whatIsLeft(v, f.Summary)
+			c.parsed[f.id], all = f.Summary, append(all, left)
 			if !c.groups[i].IsMain() {
-				c.elsewhere[f.Summary] = c.groups[i].Name
+				c.elsewhere[left] = c.groups[i].Name
 			}
 		}
 	}

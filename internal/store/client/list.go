@@ -27,6 +27,8 @@ type Listing struct {
 	// Complete says that nothing which was ever on a quorum can be missing from Entries,
 	// because enough recorders answered that know themselves to have lost nothing.
 	Complete bool
+	// Answered is how many distinct disks did.
+	Answered int
 	// Untrusted, if not nil, is an ErrOtherAuthority for an entry that was left out.
 	Untrusted error
 }
@@ -153,10 +155,11 @@ func (c *Cluster) merge(ctx context.Context, list func(context.Context, *Recorde
 		return Listing{}, err
 	}
 	var entries []Entry
-	var current []string
+	var answered, current []string
 	var untrusted error
 	places := map[ID]int{}
 	for _, a := range answers {
+		answered = addDisk(answered, a.value.Disk)
 		sound := a.value.Current
 		for _, l := range a.value.Labels {
 			if !c.keys.trusts(l) {
@@ -180,7 +183,7 @@ func (c *Cluster) merge(ctx context.Context, list func(context.Context, *Recorde
 	slices.SortFunc(entries, func(a, b Entry) int {
 		return cmp.Or(cmp.Compare(a.Time, b.Time), bytes.Compare(a.ID[:], b.ID[:]))
 	})
-	return Listing{Entries: entries, Complete: c.meetEveryQuorum(current) && untrusted == nil, Untrusted: untrusted}, nil
+	return Listing{Entries: entries, Complete: c.meetEveryQuorum(current) && untrusted == nil, Answered: len(answered), Untrusted: untrusted}, nil
 }
 
 func entryOf(l *api.Label) Entry {

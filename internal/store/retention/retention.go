@@ -17,6 +17,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
@@ -110,6 +111,24 @@ func Read(ctx context.Context, c *client.Cluster) (Kept, error) {
 	if err != nil {
 		return Kept{}, err
 	}
+	return keptBy(horizons, pins), nil
+}
+
+// Glance is Read for one who deletes nothing. It asks for both at once, so silent recorders are waited for only once.
+func Glance(ctx context.Context, c *client.Cluster) (Kept, error) {
+	var horizons client.Listing
+	var unread error
+	var reading sync.WaitGroup
+	reading.Go(func() { horizons, unread = c.Last(ctx, topicHorizons, math.MaxInt64, 1) })
+	pins, err := c.List(ctx, TopicPins, 0, math.MaxInt64)
+	reading.Wait()
+	if err := cmp.Or(unread, err); err != nil {
+		return Kept{}, err
+	}
+	return keptBy(horizons, pins), nil
+}
+
+func keptBy(horizons, pins client.Listing) Kept {
 	k := Kept{Sure: horizons.Complete && pins.Complete}
 	for _, e := range horizons.Entries {
 		k.Horizon = e.Time
@@ -124,7 +143,7 @@ func Read(ctx context.Context, c *client.Cluster) (Kept, error) {
 	k.Pins = slices.SortedFunc(maps.Values(latest), func(a, b Pin) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
 	})
-	return k, nil
+	return k
 }
 
 // Advance gives up the windows that begin before a time. It returns the pins that must be
