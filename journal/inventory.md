@@ -44,6 +44,26 @@ It now also posts a census each second: the time through which it has compared t
 | A ConfigMap that agents watch | A write a second, sent to every node by the API server. |
 | A notice on the board | Chosen. Agents already watch it, and it is in memory. Their statements are what is stored. |
 
+## Doubt is named, and only proof breaks time
+
+Seven bugs had one of two forms. The platform's silence was taken to clear time (SG1, SG2, SL1, SL3, SC11), or its rounded and partial record was taken to prove an unrecorded run (SC9, SC12).
+A source can now list a *doubtful* life. The ledger subtracts the recorded processes of that service, and the rest goes in the statement's `Allowed`, so no format changed.
+
+| Option for time that the platform does not account for | Why not, or why |
+|---|---|
+| Ask the kernel | The DaemonSet has no `hostPID` and no cgroup mount, and nothing is left of an agent's absence. |
+| Keep it open until the status comes | An image pull or a crash loop takes minutes, and would hold up the whole fleet. |
+| Correct a statement later | No reader could find the correction. |
+| Seal it, and name the service | Chosen. A pod with a hook or a sidecar now has its start named in windows, though it was recorded from its first instant. |
+
+An open watch is no evidence either, since an API server keeps it open without its etcd. The controller now makes a consistent read every 2 s, which is under the 3 s that it waited anyway. An agent does so only where there is no census.
+After any failure a mirror waits 12 s, since a kubelet sends a refused status again after 10.
+
+**What the model kubelet found.** The first fix of SC12 only waited for the listing to pass a process's birth. `TestEachUnrecordedRunIsMissingOrNamedAndNoRecordedOneBreaksTime` rounds times, shows two runs and drops reports, and with that and the rule for ties it still broke wholly recorded time in 6 of 150 histories.
+Each had an outage. A run whose end was never reported was given the time of the next listing as its end, overlapped its successors, and took one of their processes. Such an end is now cut at the next run's start. None of 4,000 histories failed after that.
+
+**A wrong guess.** Runs were first ordered by their counts of restarts. A status with no count, as in an older test, then put them out of order, and a kubelet can reset the count. They go by their starts.
+
 ## What was deleted, and what was kept
 
 Deleted: the strays' locks, datagrams and hooks in package `net`, the notes in `/dev/shm`, and the notes that a recorded process left for others. With them went the agent's abstract socket, which any user could flood or make linger, and a look for locks on the path of each untagged read.
@@ -68,5 +88,6 @@ The price is that a service which no inventory lists, and whose own folder has n
 
 - **Only Kubernetes knows a cluster's hosts.** Under systemd and `self`, time is sealed without a host that has not enrolled or been added. A window names its hosts, and the times for which each was not on the roster, so it says nothing false.
 - **Kubernetes forgets** after some minutes. An agent [resumes its watch](bugs/N-kubernetes-forgets-a-life.md), and names the time that it could not.
-- **The lags are assumed.** A kubelet that reports a container over 3 s late may find its first moments sealed.
+- **One lag is assumed.** A kubelet that reports a container over 3 s late, with no hook, later container or outage to explain it, may find its first moments sealed.
+- journald's own `MaxLevelStore` and rate limits are not read.
 - The cost of running `systemctl` and `journalctl` each second was not measured.

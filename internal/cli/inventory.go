@@ -49,6 +49,12 @@ func openInventory(ctx context.Context, o *agent.Options, source string, log *sl
 // watchNode makes Kubernetes an agent's platform and its inventory.
 func watchNode(ctx context.Context, o *agent.Options, server *api.Client, log *slog.Logger) error {
 	node, err := kubenode.Watch(ctx, server, o.Host, o.Dir, log)
+	if err != nil {
+		return err
+	}
+	if !o.AwaitsCensus {
+		node.Probe(ctx)
+	}
 	o.Platform, o.Inventory = node, node
-	return err
+	return nil
 }

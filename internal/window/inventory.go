@@ -20,7 +20,7 @@ type Inventory struct {
 	// Unreplayable names the services that it listed as unable to replay, and UnreplayableIDs has their processes.
 	Unreplayable    []string           `json:"unreplayable,omitempty"`
 	UnreplayableIDs []format.ProcessID `json:"unreplayable_ids,omitempty"`
-	// Between has the short times in which a listed service was starting or stopping, and had no recorded process.
+	// Between has the times in which a listed service had no recorded process, and was starting or stopping, or may have run unseen by its platform.
 	Between []Interval `json:"between_processes,omitempty"`
 	// Unwatched has the times in which one of the Hosts may have run a service that the window neither has nor names: the host
 	// was not on the roster, or its platform's record of short lives is gone.
@@ -159,7 +159,7 @@ func DescribeInventories(all []Inventory, some func([]string) string) string {
 		text += " Listed as unable to replay: " + some(unreplayable) + "."
 	}
 	if len(between) > 0 {
-		text += " Listed as running, with no recorded process: " + some(between) + "."
+		text += " Ran, or may have run, with no recorded process: " + some(between) + "."
 	}
 	if len(unwatched) > 0 {
 		text += " Not watched throughout: " + some(unwatched) + "."

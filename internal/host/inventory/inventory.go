@@ -4,7 +4,9 @@
 // hold. So the witness is the platform that started it: Kubernetes, systemd or `reprise up`.
 //
 // The invariant is that a Ledger states a time only once the platform has listed every life of that time, and each
-// of those is matched by recorded processes through to its end, or is named as missing. See journal/inventory.md.
+// of those is matched by recorded processes through to its end, or is named. Time is missing only where the platform shows
+// that a main process ran unrecorded. Where its record is late, filtered or has gaps, it reports doubt, and that time is
+// sealed and named. See journal/inventory.md.
 package inventory
 
 import (
@@ -41,8 +43,12 @@ type Life struct {
 	Start, End    time.Time // End is zero while it runs
 	// Killed says that a signal ended it, and that its program may have been about to record.
 	Killed bool
+	// Starting says that Start may be that of commands which precede its main process.
+	Starting bool
 	// Stopping says that the platform has begun to stop it, and may be late in saying when it ended.
 	Stopping bool
+	// Doubtful says that the platform cannot tell whether the service ran in this time, or how often.
+	Doubtful bool
 	// Unreplayable says that it is not expected to be recorded exactly, or at all.
 	Unreplayable bool
 	// Unrecordable, if not empty, is why the platform knows that it is not recorded.

@@ -104,10 +104,13 @@ func (l Ledger) State(listing Listing, clock Clock, limit int64) Account {
 	}
 	a.Idle = listed > limit-exitAllowance && !listing.Expected
 	for _, life := range lives {
-		a.Idle = a.Idle && life.end != never
-		if life.Unreplayable {
+		a.Idle = a.Idle && (life.end != never || life.Doubtful)
+		switch {
+		case life.Unreplayable:
 			a.Unreplayable = append(a.Unreplayable, life.identities()...)
-		} else {
+		case life.Doubtful:
+			life.addDoubt(&a.Statement, l.Processes)
+		default:
 			through = min(through, life.addUnmatched(&a.Statement, l.Began, listed)-1)
 		}
 	}
@@ -131,6 +134,8 @@ type matched struct {
 	Life
 	start, end int64 // the end is never while it runs
 	processes  []Process
+	// contested says that a process which may be its own was born after the listing ends, and so has no life yet.
+	contested bool
 }
 
 // match gives each process to the one life that it fits best, and returns those that fit none.
@@ -138,11 +143,17 @@ func (l Ledger) match(all []Life, listed int64, clock Clock) (lives []*matched, 
 	for _, life := range all {
 		lives = append(lives, &matched{Life: life, start: clock.Instant(life.Start), end: cmp.Or(clock.Instant(life.End), never)})
 	}
-	for _, p := range slices.SortedFunc(slices.Values(l.Processes), func(a, b Process) int { return cmp.Compare(a.Born, b.Born) }) {
+	slices.SortStableFunc(lives, func(a, b *matched) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.end, b.end)) })
+	for _, p := range inOrderOfBirth(l.Processes) {
 		var best *matched
 		least := int64(never)
 		for _, life := range lives {
-			if distance := life.distance(p, listed); distance < least {
+			switch distance := life.distance(p); {
+			case distance == never:
+			case distance != sameLife && p.Born > listed: // it may be of a life that has yet to be listed
+				life.contested = true
+			// Lives overlap once their times are rounded. They then take the processes in turn.
+			case distance < least, distance == least && len(life.processes) < len(best.processes):
 				best, least = life, distance
 			}
 		}
@@ -155,22 +166,29 @@ func (l Ledger) match(all []Life, listed int64, clock Clock) (lives []*matched, 
 	return lives, unlisted
 }
 
+func inOrderOfBirth(processes []Process) []Process {
+	return slices.SortedFunc(slices.Values(processes), func(a, b Process) int { return cmp.Compare(a.Born, b.Born) })
+}
+
+// sameLife is the distance of a process whose identity names its life.
+const sameLife = -1
+
 // distance says how far from the life a process was born. It is never for one that cannot be of this life.
-func (life *matched) distance(p Process, listed int64) int64 {
-	switch life.Holds(p) {
-	case Other:
+func (life *matched) distance(p Process) int64 {
+	switch match := life.Holds(p); {
+	case match == Other, match == SamePlace && life.Doubtful:
 		return never
-	case SameLife:
-		return -1
+	case match == SameLife:
+		return sameLife
 	}
 	born := cmp.Or(p.Born, p.Seen, p.Gone)
 	switch distance := max(0, life.start-born, born-life.end); {
-	case p.Born > listed: // it may be of a life that has yet to be listed
-		return never
 	case p.Gone == 0 && life.end == never:
 		return 0
-	case p.Seen > life.end+imprecision || distance > imprecision:
+	case distance > imprecision, p.Seen > life.end+imprecision && !life.Stopping:
 		return never
+	case p.Seen > life.end+imprecision: // the end may be only when the platform ceased to list it, and any other life fits better
+		return 2 * imprecision
 	default:
 		return distance + 1
 	}
@@ -180,12 +198,10 @@ func (life *matched) distance(p Process, listed int64) int64 {
 // of which it cannot be said yet whether that is allowed, or never. Nothing is known of the time before began or after listed.
 func (life *matched) addUnmatched(s *format.Statement, began, listed int64) (undecided int64) {
 	add := func(from, to int64, allowed bool, cause string) {
-		stretch := format.MissingLife{Name: life.Name, Service: life.Service, Host: life.Host, From: from, To: to}
-		if !allowed {
-			stretch.Cause = cause
-			s.Missing = append(s.Missing, stretch)
-		} else if to-from > startUp {
-			s.Allowed = append(s.Allowed, stretch)
+		if allowed {
+			life.allow(s, from, to)
+		} else {
+			s.Missing = append(s.Missing, format.MissingLife{Name: life.Name, Service: life.Service, Host: life.Host, From: from, To: to, Cause: cause})
 		}
 	}
 	if life.Unrecordable != "" {
@@ -193,12 +209,14 @@ func (life *matched) addUnmatched(s *format.Statement, began, listed int64) (und
 		return never
 	}
 	covered := max(life.start, began)
-	for _, p := range life.processes {
-		add(covered, p.Born, p.Born-covered <= startAllowance, causeOutlived)
+	for i, p := range life.processes {
+		add(covered, p.Born, p.Born-covered <= startAllowance || i == 0 && life.Starting, causeOutlived)
 		covered = max(covered, cmp.Or(p.Gone, never))
 	}
 	switch recorded := len(life.processes) > 0; {
 	case recorded && covered >= life.end:
+	case life.contested:
+		return covered
 	case recorded && life.Stopping:
 		add(covered, life.end, true, "")
 	case life.end == never && listed-covered <= startAllowance:
@@ -209,6 +227,25 @@ func (life *matched) addUnmatched(s *format.Statement, began, listed int64) (und
 		add(covered, life.end, life.Killed && life.end-life.start <= stillbirth, causeNoProcess)
 	}
 	return never
+}
+
+// addDoubt names the times of a doubtful life in which no process of its service was recorded.
+func (life *matched) addDoubt(s *format.Statement, all []Process) {
+	covered := life.start
+	for _, p := range inOrderOfBirth(all) {
+		if p.Born != 0 && life.Holds(p) != Other {
+			life.allow(s, covered, min(p.Born, life.end))
+			covered = max(covered, cmp.Or(p.Gone, never))
+		}
+	}
+	life.allow(s, covered, life.end)
+}
+
+// allow names a time that is sealed though the life had no recorded process.
+func (life *matched) allow(s *format.Statement, from, to int64) {
+	if to-from > startUp {
+		s.Allowed = append(s.Allowed, format.MissingLife{Name: life.Name, Service: life.Service, Host: life.Host, From: from, To: to})
+	}
 }
 
 // within returns the parts of some stretches from one instant through another.

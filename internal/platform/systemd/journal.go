@@ -19,6 +19,7 @@ const (
 	processExited = "98e322203f7a4ed290d09fe03c09fe15"
 	unitSucceeded = "7ad2d189f7e94e70a38c781354912448"
 	unitFailed    = "d9b373ed55a64feb8242e02dbe79a49c"
+	unitSkipped   = "0e4284a0caca4bfc81c0bb6786972673"
 )
 
 // A message says that an invocation began or ended.
@@ -26,11 +27,13 @@ type message struct {
 	invocation, unit string
 	at               time.Duration
 	ends, killed     bool
+	hadMain, skipped bool // as in an invocation
 }
 
 // with returns what is known of an invocation after one of its messages. They come in order, and may come again.
 func (in invocation) with(m message) invocation {
 	in.id, in.unit = m.invocation, m.unit
+	in.hadMain, in.skipped = in.hadMain || m.hadMain, in.skipped || m.skipped
 	// If its start is not among the messages, it is older than they are.
 	if m.ends && in.end == 0 {
 		in.start, in.end, in.killed = cmp.Or(in.start, 1), m.at, m.killed
@@ -67,9 +70,11 @@ func (u *Units) readJournal(ctx context.Context, since time.Time) (messages []me
 	entries, err := u.entries(ctx, fmt.Sprint("--since=@", max(0, since.Unix())), "_PID=1") // the journal sets that, so no service can forge it
 	for _, e := range entries {
 		m := message{invocation: e.Invocation, unit: e.Unit, at: microseconds(e.Monotonic)}
-		m.ends = e.ID == unitSucceeded || e.ID == unitFailed || e.ID == processExited && e.Command == "ExecStart"
+		mainExited := e.ID == processExited && e.Command == "ExecStart"
+		m.hadMain, m.skipped = mainExited || e.ID == unitStarted, e.ID == unitSkipped
+		m.ends = e.ID == unitSucceeded || e.ID == unitFailed || m.skipped || mainExited
 		m.killed = e.ExitCode == "killed" || e.ExitCode == "dumped"
-		if (m.ends || e.ID == unitStarting || e.ID == unitStarted) && m.invocation != "" && u.matches(m.unit) {
+		if (m.ends || e.ID == unitStarting || e.ID == unitStarted) && m.invocation != "" && u.pattern.matches(m.unit) {
 			messages = append(messages, m)
 		}
 	}

@@ -2,6 +2,9 @@
 //
 // The service manager knows only each unit's latest invocation, and forgets a unit that has stopped. Its messages in the
 // journal have the others, including those that came and went while no agent ran. So each look asks both.
+//
+// Invariant: at each instant the manager or the journal accounts for a chosen unit, or that time is a doubtful life. Neither does
+// if the unit's messages are filtered, and the manager does not show it unchanged since the last look.
 package systemd
 
 import (
@@ -12,9 +15,7 @@ import (
 	"log/slog"
 	"maps"
 	"os/exec"
-	"path"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -32,6 +33,8 @@ const (
 	journalLag = 500 * time.Millisecond
 	// overlap is how far back each look reads the journal again, in case it took longer.
 	overlap = 10 * time.Second
+	// filesEvery is how often the units' files are read again, to find those whose messages are filtered.
+	filesEvery = 10 * time.Second
 )
 
 // A runner runs one of systemd's programs, and returns what it printed.
@@ -39,22 +42,27 @@ type runner func(ctx context.Context, program string, arguments ...string) ([]by
 
 // Units is an inventory.Source.
 type Units struct {
-	glob string
-	run  runner
+	pattern pattern
+	run     runner
+
+	// These are for look alone.
+	quiet     map[string]settings // from quietUnits
+	filesRead time.Time
 
 	mu            sync.Mutex
-	since         time.Time // as List was last told; nothing is looked up before that is known
-	from, through time.Time // as in a listing
-	invocations   map[string]invocation
+	since         time.Time             // as List was last told; nothing is looked up before that is known
+	from, through time.Time             // as in a listing
+	invocations   map[string]invocation // by id; a doubtful one by its unit and its start
 }
 
 // Watch follows the service units whose names match a pattern, until ctx ends. It fails if systemd cannot be asked.
 func Watch(ctx context.Context, glob string, log *slog.Logger) (*Units, error) {
-	if _, err := path.Match(glob, ""); err != nil || strings.HasPrefix(glob, "-") {
-		return nil, fmt.Errorf("%q is not a pattern of units' names, such as 'larkspur-*'", glob)
+	p, err := parsePattern(glob)
+	if err != nil {
+		return nil, err
 	}
-	u := &Units{glob: glob, run: run, invocations: map[string]invocation{}}
-	if _, err := u.show(ctx); err != nil {
+	u := &Units{pattern: p, run: run, invocations: map[string]invocation{}}
+	if _, err := u.loaded(ctx); err != nil {
 		return nil, err
 	}
 	if entries, err := u.entries(ctx, "--lines=1"); len(entries) == 0 {
@@ -83,7 +91,7 @@ func run(ctx context.Context, program string, arguments ...string) ([]byte, erro
 }
 
 // Name returns the source as an operator gives it.
-func (u *Units) Name() string { return Name + ":" + u.glob }
+func (u *Units) Name() string { return Name + ":" + u.pattern.text }
 
 // List is as in an inventory.Source.
 func (u *Units) List(since time.Time) inventory.Listing {
@@ -114,7 +122,7 @@ func (u *Units) look(ctx context.Context) error {
 		return nil
 	}
 	began := time.Now()
-	current, err := u.show(ctx)
+	loaded, err := u.loaded(ctx)
 	if err != nil {
 		return err
 	}
@@ -125,43 +133,95 @@ func (u *Units) look(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if began.Sub(u.filesRead) > filesEvery {
+		quiet, err := u.quietUnits(ctx)
+		if err != nil {
+			return err
+		}
+		u.quiet, u.filesRead = quiet, began
+	}
+	unloaded, err := u.settingsOf(ctx, u.unloadedUnits(logged, loaded))
+	if err != nil {
+		return err
+	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.merge(logged, current, inventory.Monotonic()-time.Since(began))
+	asked := inventory.Monotonic() - time.Since(began)
+	u.merge(logged, loaded, unloaded, asked)
+	u.addDoubts(loaded, max(1, asked-began.Sub(since)), asked)
 	u.from, u.through = from, began.Add(-journalLag)
 	return nil
 }
 
-// merge takes in what the journal and the manager have said. The manager was asked just after a time.
-func (u *Units) merge(logged []message, current map[string]invocation, asked time.Duration) {
+// unloadedUnits returns the units of the invocations that are new, and whose settings the manager has not given.
+func (u *Units) unloadedUnits(logged []message, loaded map[string]properties) (names []string) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
 	for _, m := range logged {
-		u.invocations[m.invocation] = u.invocations[m.invocation].with(m)
+		if _, old := u.invocations[m.invocation]; !old && loaded[m.unit] == nil && !slices.Contains(names, m.unit) {
+			names = append(names, m.unit)
+		}
 	}
-	for id, in := range current {
-		if in.start == 0 { // its main process has yet to start
-			delete(u.invocations, id)
+	return names
+}
+
+// merge takes in what the journal and the manager have said. The manager was asked just after a time.
+func (u *Units) merge(logged []message, loaded map[string]properties, unloaded map[string]settings, asked time.Duration) {
+	for _, m := range logged {
+		in, old := u.invocations[m.invocation]
+		if unit := loaded[m.unit]; !old && unit != nil {
+			in.settings = parseSettings(unit)
+		} else if !old {
+			in.settings = unloaded[m.unit]
+		}
+		u.invocations[m.invocation] = in.with(m)
+	}
+	current := map[string]bool{}
+	for _, unit := range loaded {
+		in := latestInvocation(unit)
+		if in.id == "" || in.start == 0 {
+			delete(u.invocations, in.id)
 			continue
 		}
-		if old := u.invocations[id]; in.end == 0 && old.end > asked { // it has ended since
+		old := u.invocations[in.id]
+		if in.end == 0 && old.end > asked { // it has ended since
 			in.end, in.killed = old.end, old.killed
 		}
-		u.invocations[id] = in
+		if old.shown && old.start < in.start { // another process has become its main one
+			in.start, in.starting = old.start, old.starting
+		}
+		u.invocations[in.id], current[in.id] = in, true
 	}
 	for id, in := range u.invocations {
-		if _, runs := current[id]; !runs && in.end == 0 && in.start < asked-overlap { // the journal has lost its end
+		if !current[id] && in.end == 0 && (in.start < asked-overlap || in.quiet) { // the journal has lost its end
 			in.end, in.stopping = asked, true
 			u.invocations[id] = in
 		}
 	}
 }
 
-// matches reports whether the pattern chooses a unit.
-func (u *Units) matches(unit string) bool {
-	name, isService := strings.CutSuffix(unit, ".service")
-	whole, _ := path.Match(u.glob, unit) // Watch has checked the pattern
-	short, _ := path.Match(u.glob, name)
-	return isService && (whole || short) && !slices.Contains(ownUnits, name)
+// addDoubts notes the times between two looks in which a unit may have run with no message in the journal.
+func (u *Units) addDoubts(loaded map[string]properties, from, to time.Duration) {
+	quiet := maps.Clone(u.quiet)
+	for name, unit := range loaded {
+		if s := parseSettings(unit); s.quiet { // it may have no file of its own
+			quiet[name] = s
+		}
+	}
+	for name, s := range quiet {
+		doubt := invocation{unit: name, settings: s, start: from, end: to, doubtful: true}
+		if began := loaded[name].at("InactiveExit"); began != 0 { // the manager accounts for it since then
+			doubt.end = min(began, to)
+		}
+		if doubt.end <= doubt.start {
+			continue
+		}
+		doubt.id = fmt.Sprint(name, " ", from)
+		for _, earlier := range u.invocations {
+			if earlier.doubtful && earlier.unit == name && earlier.end >= from {
+				doubt.id, doubt.start = earlier.id, earlier.start
+			}
+		}
+		u.invocations[doubt.id] = doubt
+	}
 }
-
-// ownUnits are Reprise's, and are never recorded.
-var ownUnits = []string{"reprise-agent", "reprise-recorder", "reprise-worker", "reprise-monitor"}

@@ -44,6 +44,7 @@ func review(t *testing.T, server *apitest.Server, policy Policy, pod string, dry
 func TestAPodThatCannotBeRecordedIsAdmittedWithTheReason(t *testing.T) {
 	for _, c := range []struct{ old, new, reason string }{
 		{`"true"`, `"yes"`, `is "yes"`},
+		{`"name": "web",`, `"name": "web", "annotations": {"kubernetes.io/config.mirror": "1"},`, "static pod"},
 		{`"runAsNonRoot": true`, `"runAsUser": 0`, "may run as root"},
 		{`"allowPrivilegeEscalation": false,`, ``, "may gain privileges"},
 		{`"drop"`, `"add": ["DAC_OVERRIDE"], "drop"`, "has capabilities"},

@@ -55,6 +55,9 @@ func refusalPatch(pod api.Pod, why error) (p patch) {
 	return p
 }
 
+// mirrorAnnotation marks the API server's copy of a static pod.
+const mirrorAnnotation = "kubernetes.io/config.mirror"
+
 // recordingPatch returns the changes by which a pod is recorded, or why it cannot be.
 func (y Policy) recordingPatch(pod api.Pod) (p patch, _ error) {
 	switch value := pod.Labels[kube.Label]; {
@@ -62,6 +65,8 @@ func (y Policy) recordingPatch(pod api.Pod) (p patch, _ error) {
 		return nil, fmt.Errorf("its label %s is %q, and must be %q, %q or %q", kube.Label, value, kube.LabelOn, kube.LabelLargeHeap, kube.LabelOff)
 	case pod.Spec.OS.Name == "windows":
 		return nil, errors.New("it runs on Windows")
+	case pod.Annotations[mirrorAnnotation] != "": // claims would change nothing on its node, and have the API server refuse it
+		return nil, errors.New("it is a static pod, which its kubelet runs from a file")
 	case kube.HasHostFolder(pod): // it is a copy of a recorded pod
 		return nil, nil
 	case slices.Contains(pod.Spec.Volumes, api.Named{Name: kube.PrivateVolume}):

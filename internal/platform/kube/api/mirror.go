@@ -24,10 +24,9 @@ type Mirror[T Object] struct {
 
 	mu      sync.Mutex
 	objects map[UID]T
-	// watching is since when a watch has been open, or zero.
-	watching, current time.Time
-	version           string   // of the last change that objects has
-	past              *past[T] // or nil
+	fresh   freshness
+	version string   // of the last change that objects has
+	past    *past[T] // or nil
 }
 
 // Watch starts a mirror of the objects at a path that a selector chooses. It runs until ctx ends.
@@ -54,31 +53,6 @@ func (m *Mirror[T]) all() (all []T) {
 	return all
 }
 
-// Lag bounds how late a watch that is open hears of a change: the kubelet's delay in reporting a container, and the time
-// that it takes to notice a dead connection.
-const Lag = 3 * time.Second
-
-// Current returns a time through which the mirror has every change, or the zero time.
-func (m *Mirror[T]) Current() time.Time {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.through()
-}
-
-func (m *Mirror[T]) through() time.Time {
-	// A watch that has only just been resumed may still be catching up.
-	if through := time.Now().Add(-Lag); !m.watching.IsZero() && through.After(m.watching) {
-		m.current = through
-	}
-	return m.current
-}
-
-func (m *Mirror[T]) setWatching(since time.Time) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.watching = since
-}
-
 // run lists the collection, and then watches it. It lists again only if the server cannot resume the watch, since that
 // costs a server far more. It pauses after each attempt that was short, for longer each time.
 func (m *Mirror[T]) run(ctx context.Context, log *slog.Logger) {
@@ -94,6 +68,9 @@ func (m *Mirror[T]) run(ctx context.Context, log *slog.Logger) {
 		if err == nil {
 			announce()
 			version, err = m.follow(ctx, version)
+		}
+		if err != nil && !errors.Is(err, errGone) {
+			m.note(func(f *freshness) { f.troubled = true })
 		}
 		if time.Since(began) > 2*longest {
 			if pause = shortest; err == nil { // the server ends every watch after some minutes
@@ -133,7 +110,7 @@ func (m *Mirror[T]) list(ctx context.Context) (string, error) {
 		if next == "" {
 			m.mu.Lock()
 			defer m.mu.Unlock()
-			m.past.relist(m.all(), m.current)
+			m.past.relist(m.all(), m.fresh.current)
 			m.objects, m.version = objects, page.Metadata.ResourceVersion
 			return page.Metadata.ResourceVersion, nil
 		}
@@ -150,8 +127,8 @@ func (m *Mirror[T]) follow(ctx context.Context, version string) (string, error) 
 		return version, err
 	}
 	defer body.Close()
-	m.setWatching(time.Now())
-	defer m.setWatching(time.Time{})
+	m.note(func(f *freshness) { f.watching = time.Now() })
+	defer m.note(func(f *freshness) { f.watching = time.Time{} })
 	return readEvents(body, version, m.apply)
 }
 

@@ -76,6 +76,7 @@ type Container struct {
 	Env             []struct{ Name, Value string }
 	VolumeMounts    []struct{ MountPath string }
 	SecurityContext *SecurityContext
+	Lifecycle       struct{ PostStart *struct{} }
 }
 
 // A SecurityContext is a pod's or a container's.
@@ -91,6 +92,7 @@ type SecurityContext struct {
 // A ContainerStatus tells of a container's latest two runs.
 type ContainerStatus struct {
 	Name, ContainerID string
+	RestartCount      int // the number of its latest run that has begun, from 0
 	State, LastState  struct {
 		Running    *struct{ StartedAt time.Time }
 		Terminated *Termination

@@ -118,7 +118,7 @@ func (m *Mirror[T]) Read() Reading[T] {
 	defer m.mu.Unlock()
 	r := Reading[T]{Current: m.all()}
 	if p := m.past; !p.resuming {
-		r.Past, r.Missed, r.Through, r.Version = p.states, p.missed, m.through(), m.version
+		r.Past, r.Missed, r.Through, r.Version = p.states, p.missed, m.fresh.through(time.Now()), m.version
 		p.states, p.missed = nil, nil
 	}
 	return r

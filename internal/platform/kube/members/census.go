@@ -55,7 +55,7 @@ func unawaited(lives []inventory.Life, r roster.Roster, clock inventory.Clock) (
 		if !life.End.IsZero() {
 			m.To = min(m.To, clock.Instant(life.End))
 		}
-		if m.From <= m.To && m.To > clock.Fleet-censusReach.Microseconds() && !life.Unreplayable {
+		if m.From <= m.To && m.To > clock.Fleet-censusReach.Microseconds() && !life.Unreplayable && !life.Doubtful {
 			missing = append(missing, m)
 		}
 	}

@@ -52,6 +52,7 @@ const every = time.Second
 func (k *Keeper) Run(ctx context.Context) {
 	nodes := api.Watch[api.Node](ctx, k.API, nodesPath, nil, k.Log)
 	pods := api.Watch[api.Pod](ctx, k.API, "/api/v1/pods", url.Values{"labelSelector": {kube.Labelled}}, k.Log)
+	pods.Probe(ctx, k.Log) // the census bounds every agent's statements
 	services := api.Watch[api.Service](ctx, k.API, "/api/v1/services", nil, k.Log)
 	endpoints := api.Watch[api.EndpointSlice](ctx, k.API, "/apis/discovery.k8s.io/v1/endpointslices", nil, k.Log)
 	for _, listed := range []<-chan struct{}{nodes.Listed(), pods.Listed(), services.Listed(), endpoints.Listed()} {

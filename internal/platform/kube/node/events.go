@@ -16,12 +16,9 @@ const warnAfter = 10 * time.Second
 
 // whyUnrecorded returns "" unless a pod is meant to be recorded, runs, and is not recorded.
 func whyUnrecorded(p api.Pod, rings hostdir.RingSightings) string {
-	if !kube.IsLabelled(p) {
-		return ""
-	}
-	for _, life := range livesOf(p) {
+	for _, life := range runsOf(p) {
 		switch last := laterOf(laterOf(life.Start, rings.Opened), rings.Last[hostdir.Tenant(p.UID)]); {
-		case !life.End.IsZero() || life.Stopping || life.Unreplayable:
+		case !life.End.IsZero() || life.Stopping || life.Doubtful || life.Unreplayable:
 		case life.Unrecordable != "":
 			return whyNotAdmitted(p)
 		case kube.HasHostFolder(p) && rings.Listed.Sub(last) >= warnAfter:

@@ -61,6 +61,9 @@ func Watch(ctx context.Context, c *api.Client, name, dir string, log *slog.Logge
 	return n, nil
 }
 
+// Probe is for an agent that no census bounds. It checks, until ctx ends, that the API server's silence means that nothing has changed.
+func (n *Node) Probe(ctx context.Context) { n.pods.Probe(ctx, n.log) }
+
 // gateways returns the node's addresses on the pods' network. The kubelet's probes come from there.
 func gateways() (found []netip.Addr, _ error) {
 	proc, err := procfs.NewDefaultFS()
