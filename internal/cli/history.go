@@ -84,8 +84,6 @@ processes are replayed where the story's messages name them, and the answer list
 	flags.DurationVar(&q.Gap, "gap", 5*time.Second, "how long TEXT must be absent, at each end of the time that is fetched and replayed")
 	flags.BoolVar(&q.Thorough, "thorough", false, "replay all that no cache holds, as far as --within, however much that is")
 	decodedFlag(cmd, &q.Decoded)
-	flags.StringSlice("accept-absent", nil, "")
-	_ = flags.MarkDeprecated("accept-absent", "a history does without any host that is absent, and says so") // the flag exists
 	flags.StringVarP(&dir, "output", "o", "", "the `folder` to pull into")
 	return cmd
 }

@@ -6,7 +6,9 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
 	"os/user"
+	"syscall"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 	"github.com/spf13/cobra"
@@ -34,6 +36,8 @@ With --server, it passes each call to a team's server, with the token of "repris
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			ctx, stop := untilHangUp(cmd.Context())
 			defer stop()
+			// A client that stops reading then makes a write fail, and does not end this process before it has deleted its windows.
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 			remotely, err := a.usesServer(cmd)
 			if err != nil {
 				return err
@@ -71,7 +75,7 @@ With --server, it passes each call to a team's server, with the token of "repris
 // serveMCP returns when the client has gone, or ctx ends.
 func (a *app) serveMCP(ctx context.Context, ask investigate.Asker) error {
 	err := tools.NewServer(ask, version).Run(ctx, &mcp.IOTransport{Reader: os.Stdin, Writer: unclosed{a.stdout}})
-	if ctx.Err() != nil || errors.Is(err, io.EOF) {
+	if ctx.Err() != nil || errors.Is(err, io.EOF) || errors.Is(err, syscall.EPIPE) {
 		return nil
 	}
 	return err

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -159,6 +160,11 @@ func (a *app) askServer(cmd *cobra.Command, s served, question map[string]any) e
 		}
 		question["faults"] = string(text)
 	}
+	for name, value := range question {
+		if !utf8.ValidString(fmt.Sprint(value)) { // JSON would replace those bytes
+			return misuse("a server takes only UTF-8, and the %s is not that; use a config, or pull the window", name)
+		}
+	}
 	if err := checkOutput(output, s.operation == "pull"); err != nil {
 		return err
 	}
@@ -183,7 +189,10 @@ func (a *app) askServer(cmd *cobra.Command, s served, question map[string]any) e
 	if err != nil {
 		return err
 	}
-	return a.printAnswer(got)
+	if err := a.printAnswer(got); err != nil || got.Code == 0 {
+		return err
+	}
+	return fmt.Errorf("the verdict is not %s", question["expect"])
 }
 
 // checkOutput refuses a folder with anything that would be lost. A pull replaces only a window that can be made again.

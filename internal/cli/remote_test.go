@@ -3,9 +3,12 @@ package cli
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/spf13/pflag"
 )
 
 func TestAFaultGoesToAServerOnlyIfThatIsClearlyMeant(t *testing.T) {
@@ -32,5 +35,25 @@ func TestAFaultGoesToAServerOnlyIfThatIsClearlyMeant(t *testing.T) {
 		if code == 0 || !strings.Contains(out.String(), c.says) || asked.Swap(false) != (c.says == "the server refuses") {
 			t.Errorf("%+v exits %d: %s", c, code, &out)
 		}
+	}
+}
+
+func TestAServerTakesEveryFlagThatNamesNoFile(t *testing.T) {
+	root := new(app).root()
+	for path, s := range servedCommands {
+		cmd, _, _ := root.Find(strings.Fields(path))
+		cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
+			if !s.takes(f.Name) && !slices.Contains([]string{"output", "scratch", "faults", "resolve"}, f.Name) { // the last goes with --binary
+				t.Errorf("a server does not take %s --%s", path, f.Name)
+			}
+		})
+	}
+}
+
+func TestATextThatIsNotUTF8IsNotSentAsAnother(t *testing.T) {
+	t.Setenv("REPRISE_CONFIG", "")
+	var out strings.Builder
+	if code := Main([]string{"history", "M\xfcller", "--server", "http://127.0.0.1:1"}, &out, &out); code != exitUsage || !strings.Contains(out.String(), "UTF-8") {
+		t.Errorf("it exits %d: %s", code, &out)
 	}
 }

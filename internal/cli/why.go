@@ -42,7 +42,7 @@ if the hosts' measured clocks prove that none did, and is otherwise unknown.`,
 			x, err := relate(cmd.Context(), in, ids, about)
 			// A chain among a lazy window's own processes is proof. Any other answer needs every log.
 			if err == nil && x.Relation == causal.Unknown && lacksLargePlan(in.Window) {
-				fmt.Fprintln(a.stderr, "Only the story's processes were read, since the fleet is large. To read the others too, `reprise open` this time, and ask there.")
+				x.Unread = "Only the story's processes were read, since the fleet is large. To read the others too, `reprise open` this time, and ask there."
 			} else if in.IsLazy() && (err != nil || x.Relation == causal.Unknown) {
 				if delegated, err := a.delegate(cmd.Context(), in.Window, nil); delegated || err != nil {
 					return err
@@ -56,7 +56,7 @@ if the hosts' measured clocks prove that none did, and is otherwise unknown.`,
 					in = inspect.New(w)
 					x, err = relate(cmd.Context(), in, ids, about)
 				case err == nil && cmd.Context().Err() == nil:
-					fmt.Fprintln(a.stderr, printableLines(unfetched.Error()))
+					x.Unread = unfetched.Error()
 				default:
 					err = errors.Join(err, unfetched)
 				}
@@ -65,6 +65,9 @@ if the hosts' measured clocks prove that none did, and is otherwise unknown.`,
 				return err
 			}
 			a.label(in.Manifest)
+			if x.Unread != "" {
+				fmt.Fprintln(a.stderr, printableLines(x.Unread))
+			}
 			if a.json {
 				return a.printJSON(x)
 			}
@@ -100,7 +103,11 @@ func (a *app) printWhy(first, second format.EventID, x *inspect.Explanation) {
 	case causal.Concurrent:
 		fmt.Fprintf(a.stdout, "%v is concurrent with %v: no chain of messages leads from either to the other.\n", first, second)
 	case causal.Unknown:
-		fmt.Fprintf(a.stdout, "How %v stands to %v is unknown.\nNo recorded message joins them, but a cause may have passed outside the record.\n", first, second)
+		reason := "No recorded message joins them, but a cause may have passed outside the record."
+		if x.Unread != "" {
+			reason = "Only some processes were read, so recorded messages may join them through the others."
+		}
+		fmt.Fprintf(a.stdout, "How %v stands to %v is unknown.\n%s\n", first, second, reason)
 		if x.Left != nil {
 			fmt.Fprintln(a.stdout, "  out at ", showEvent(*x.Left))
 		}

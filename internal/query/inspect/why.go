@@ -24,6 +24,9 @@ type Explanation struct {
 	Left     *Event `json:"left,omitempty"`
 	Returned *Event `json:"returned,omitempty"`
 
+	// Unread says why only some of the window's processes were read, if the relation is unknown. Messages through the others may join the two.
+	Unread string `json:"unread,omitempty"`
+
 	// Intervals are those of the two events.
 	Intervals [2]Interval `json:"intervals"`
 

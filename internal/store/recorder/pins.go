@@ -101,21 +101,28 @@ func (r *recorder) putPin(ctx context.Context, client string, items []*api.Item)
 	old, known := latestPins(own)[pin.Key()]
 	known = known && old.State != retention.Removed
 	changes := known && pin.Turn > old.Turn
-	put := r.disk.PutUrgent
+	put, isNew := r.disk.PutUrgent, false
 	switch {
 	case changes && pin.State == retention.Removed:
 		put = r.disk.PutVital
 	case changes && old.State == retention.Asked && pin.State == retention.Held, known && old == pin:
 	case len(pin.Name) > maxPinName:
 		return connect.Errorf(connect.CodeInvalidArgument, "a pin's name may have %d bytes at most", maxPinName)
-	case !r.countPin(pinner{client, pin.ForAlert()}):
-		return connect.Errorf(connect.CodeInvalidArgument, "%q has asked for %d pins within a day; wait, or use another client's certificate", client, maxPinsEachDay)
+	default:
+		isNew = true
 	}
-	if r.Config.PinLimit > 0 && pin.State != retention.Removed && old != pin {
-		// A pin that cannot fit is never pending, where it would count against those that can.
+	// A pin that cannot fit is never pending, where it would count against those that can. Neither it nor the removal that
+	// follows its refusal is stored, or counted against its client.
+	limited := r.Config.PinLimit > 0 && pin.State != retention.Removed && old != pin
+	if limited || r.Config.PinLimit > 0 && isNew {
 		if err := r.checkPinLimit(pin, own, nil); err != nil {
 			return err
 		}
+	}
+	if isNew && !r.countPin(pinner{client, pin.ForAlert()}) {
+		return connect.Errorf(connect.CodeInvalidArgument, "%q has asked for %d pins within a day; wait, or use another client's certificate", client, maxPinsEachDay)
+	}
+	if limited {
 		r.pendingPins.Store(label, nil)
 		defer r.pendingPins.Delete(label)
 		stored, pending, err := r.surveyPins(ctx)

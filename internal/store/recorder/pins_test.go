@@ -68,6 +68,20 @@ func testAClientCannotPinAllTime(t *testing.T) {
 	must.Do(t, retention.Add(ctx, c, "a third instant", 3*hour, 3*hour))
 }
 
+func TestRefusedPinsDoNotUseUpTheDaysAllowance(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		f := recordertest.NewSmall(t, "us")
+		f.StartAll()
+		c := f.Dial(config.RoleClient).Cluster("us")
+		for range 501 {
+			if err := retention.Add(t.Context(), c, "all", 0, math.MaxInt64); !errors.Is(err, client.ErrRefused) {
+				t.Fatalf("pinning all time gave %v", err)
+			}
+		}
+		must.Do(t, retention.Add(t.Context(), c, "an instant", 1, 1))
+	})
+}
+
 // A pausingFS calls pause before it writes some text to a new file.
 type pausingFS struct {
 	vfs.FS

@@ -28,7 +28,7 @@ type Answer struct {
 	ID            string `json:"id,omitempty"` // by which it can be shown again
 	Operation     string `json:"operation"`
 	State         State  `json:"state"`
-	Code          int    `json:"exit_code,omitempty"` // of the command that failed
+	Code          int    `json:"exit_code,omitempty"` // of the command, if it failed or its verdict was not the expected one
 	Investigation string `json:"investigation,omitempty"`
 	Address       string `json:"address,omitempty"` // of its page
 	// Lines begins with a Summary. Every Caveat comes before what it is about.

@@ -215,6 +215,7 @@ type Relation struct {
 	Relation       causal.Relation
 	Chain          []inspect.Event
 	Left, Returned *inspect.Event
+	Unread         string
 }
 
 // OfRelation tells how one event stands to another.
@@ -232,6 +233,12 @@ func OfRelation(first, second string, r *Relation) []Line {
 		return lines
 	}
 	lines := []Line{Say(Summary, "How %s stands to %s is unknown. No recorded message joins them, but a cause may have passed outside the record.", first, second)}
+	if r.Unread != "" {
+		lines = []Line{
+			Say(Summary, "How %s stands to %s is unknown.", first, second),
+			Say(Caveat, "Only some processes were read, so recorded messages may join them through the others.").With(r.Unread),
+		}
+	}
 	for _, e := range []*inspect.Event{r.Left, r.Returned} {
 		if e != nil {
 			lines = append(lines, ofEvent(*e))

@@ -121,7 +121,11 @@ func ofCause(number int, standing string, c explain.Cause) []Line {
 	}
 	var arguments []string
 	for _, flag := range slices.Sorted(maps.Keys(cause.Change)) {
-		arguments = append(arguments, fmt.Sprintf("%s=%q", flag, cause.Change[flag]))
+		var value any = cause.Change[flag]
+		if flag == "traffic" { // a tool's schema has it as a string
+			value = strings.Join(cause.Change[flag], ",")
+		}
+		arguments = append(arguments, fmt.Sprintf("%s=%q", flag, value))
 	}
 	lines := []Line{cause, {Kind: Detail, Depth: 1, Text: "To repeat it, rerun this answer's id with " + strings.Join(arguments, " "), Data: c.Reason}}
 	if c.Rival != nil {

@@ -10,6 +10,7 @@ import (
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/store/retention"
+	"reprise.dev/reprise/internal/team/answer"
 )
 
 // A FleetAt is the Fleet that the config at a path describes. That is read for each call, so renewed keys need no restart.
@@ -40,6 +41,18 @@ func (path FleetAt) Offset(ctx context.Context, at time.Time) (offset time.Durat
 		return nil
 	})
 	return offset, err
+}
+
+// Now implements Fleet.
+func (path FleetAt) Now(ctx context.Context) (now time.Time, err error) {
+	err = path.with(func(c *catalog.Catalog) error {
+		offset, known := c.PresentOffset(ctx)
+		if now = time.Now().Add(offset); !known {
+			return answer.Refuse(answer.Busy, "no cluster tells the fleet's time; try again, or give from and to")
+		}
+		return nil
+	})
+	return now, err
 }
 
 // Pin implements Fleet.

@@ -3,8 +3,8 @@ package investigate
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -12,21 +12,17 @@ import (
 
 	"reprise.dev/reprise/internal/alerts"
 	"reprise.dev/reprise/internal/pastedtime"
-	"reprise.dev/reprise/internal/store/retention"
 	"reprise.dev/reprise/internal/team/access"
 	"reprise.dev/reprise/internal/team/answer"
 )
 
-// An investigation is a stretch of time, and the steps and notes that people have added to it. Its record says whether its time
-// should be pinned, and is stored before the recorders are asked. So a pin that fails, as it may during the very incident, delays
-// nobody: it is tried again each minute, after a restart too, and until then the investigation says that it is not pinned.
+// An investigation is a stretch of time, and the steps and notes that people have added to it.
 
 const (
 	// reach is how much time, each way, an investigation has if no alert gives it its own.
 	reach = 10 * time.Minute
 	// widestSearch bounds how far a history looks unless it is told.
 	widestSearch = alerts.Before
-	pinTimeout   = time.Minute
 	// briefly is how long a person is kept waiting for a cluster that may be cut off.
 	briefly = 3 * time.Second
 
@@ -38,6 +34,8 @@ const (
 type Fleet interface {
 	// Offset is what to add to a wall clock's time near an instant. It is 0 unless the two are far apart.
 	Offset(ctx context.Context, at time.Time) (time.Duration, error)
+	// Now is the present.
+	Now(context.Context) (time.Time, error)
 	// Pin and Unpin are safe to repeat.
 	Pin(ctx context.Context, name string, from, to time.Time) error
 	Unpin(ctx context.Context, name string) error
@@ -47,21 +45,10 @@ type Fleet interface {
 	Alerts(context.Context) ([]alerts.Alert, error)
 }
 
-type pinState string
-
-const (
-	pinWanted   pinState = "wanted"
-	pinHeld     pinState = "held"
-	pinTooLate  pinState = "too late"
-	pinGone     pinState = "gone"
-	pinUnwanted pinState = "unwanted"
-	pinReleased pinState = "released"
-)
-
 type investigation struct {
-	ID     string    `json:"id"`
-	Title  string    `json:"title"`
-	By     string    `json:"by"`
+	ID    string `json:"id"`
+	Title string `json:"title"`
+	author
 	At     time.Time `json:"at"`
 	Alert  string    `json:"alert,omitempty"`
 	Around time.Time `json:"around"` // these three are in the fleet's time
@@ -69,21 +56,33 @@ type investigation struct {
 	To     time.Time `json:"to"`
 	// Offset turns the times that callers give into the fleet's.
 	Offset time.Duration `json:"offset_ns,omitempty"`
+	// Beyond has the times of the stories that were found outside From and To.
+	Beyond []span `json:"beyond,omitempty"`
 
 	ClosedBy   string   `json:"closed_by,omitempty"`
 	Pin        pinState `json:"pin"`
 	PinFailure string   `json:"pin_failure,omitempty"`
 }
 
-func (in investigation) owesPin() bool   { return in.Pin == pinWanted || in.Pin == pinUnwanted }
-func (in investigation) pinName() string { return "investigation/" + in.ID }
+// An author is whoever made a record.
+type author struct {
+	By      string `json:"by"`
+	Subject string `json:"subject,omitempty"` // as in an access.Person
+}
+
+func (c *call) author() author { return author{c.by.Name, c.by.Subject} }
+
+// is goes by the subject of someone who has signed in, since two accounts can have one e-mail address.
+func (a author) is(p access.Person) bool {
+	return a.Subject == p.Subject && (a.Subject != "" || a.By == p.Name)
+}
 
 type note struct {
-	Investigation string    `json:"investigation"`
-	By            string    `json:"by"`
-	At            time.Time `json:"at"`
-	Text          string    `json:"text"`
-	Event         string    `json:"event,omitempty"`
+	Investigation string `json:"investigation"`
+	author
+	At    time.Time `json:"at"`
+	Text  string    `json:"text"`
+	Event string    `json:"event,omitempty"`
 }
 
 // address is that of an investigation's page, at one of its steps if that is given. A step in none has a page of its own.
@@ -112,65 +111,10 @@ func (s *Service) change(id string, apply func(*investigation) error) error {
 		return noSuch(id)
 	}
 	is := was
-	if err := apply(&is); err != nil || is == was {
+	if err := apply(&is); err != nil || reflect.DeepEqual(is, was) {
 		return err
 	}
 	return s.investigations.put(id, is)
-}
-
-// settlePin makes the recorders agree with an investigation's record, or notes there why it could not.
-func (s *Service) settlePin(ctx context.Context, id string) {
-	err := s.change(id, func(in *investigation) error {
-		ctx, cancel := context.WithTimeout(ctx, pinTimeout)
-		defer cancel()
-		var err error
-		var settled pinState
-		switch in.Pin {
-		case pinWanted:
-			settled, err = pinHeld, s.Fleet.Pin(ctx, in.pinName(), in.From, in.To)
-		case pinUnwanted:
-			settled, err = pinReleased, s.Fleet.Unpin(ctx, in.pinName())
-		default:
-			return nil
-		}
-		if err == nil {
-			in.Pin, in.PinFailure = settled, ""
-			return nil
-		}
-		s.Log.Warn("cannot change a pin", "pin", in.pinName(), "error", err)
-		if in.PinFailure = err.Error(); errors.Is(err, retention.ErrTooLate) {
-			in.Pin = pinTooLate
-		}
-		return nil
-	})
-	if err != nil {
-		s.Log.Error("cannot store the state of a pin; it will be tried again", "id", id, "error", err)
-	}
-}
-
-// noteGonePins finds those that an operator has removed, or the recorders have lost. They are not made again, since that would undo the removal.
-func (s *Service) noteGonePins() {
-	held := s.investigations.where(func(in investigation) bool { return in.Pin == pinHeld })
-	if len(held) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, pinTimeout)
-	defer cancel()
-	names, err := s.Fleet.Pins(ctx)
-	for _, in := range held {
-		if err != nil || slices.Contains(names, in.pinName()) {
-			continue
-		}
-		err = s.change(in.ID, func(in *investigation) error {
-			if in.Pin == pinHeld {
-				in.Pin = pinGone
-			}
-			return nil
-		})
-	}
-	if err != nil {
-		s.Log.Warn("cannot check the pins; it will be tried again", "error", err)
-	}
 }
 
 // findOrOpen returns the earliest investigation that will do. Or else it stores a new one, and begins to pin it.
@@ -180,7 +124,7 @@ func (c *call) findOrOpen(ctx context.Context, wait time.Duration, willDo func(i
 		c.opening.Unlock()
 		return slices.MinFunc(found, func(a, b investigation) int { return a.At.Compare(b.At) }), nil
 	}
-	fresh.ID, fresh.By, fresh.At, fresh.Pin = newID("i"), c.by.Name, time.Now().UTC(), pinWanted
+	fresh.ID, fresh.author, fresh.At, fresh.Pin = newID("i"), c.author(), time.Now().UTC(), pinWanted
 	err := c.investigations.put(fresh.ID, fresh)
 	c.opening.Unlock()
 	if err != nil {
@@ -190,29 +134,18 @@ func (c *call) findOrOpen(ctx context.Context, wait time.Duration, willDo func(i
 	return fresh, nil
 }
 
-// beginToSettlePin settles a pin in the background, and waits for that until ctx ends or some time has passed.
-func (s *Service) beginToSettlePin(ctx context.Context, id string, wait time.Duration) {
-	settled := make(chan struct{})
-	s.working.Go(func() {
-		defer close(settled)
-		s.settlePin(s.ctx, id)
-	})
-	select {
-	case <-settled:
-	case <-time.After(wait):
-	case <-ctx.Done():
-	}
-}
-
-// around returns a new investigation of a wall clock's time.
-func (c *call) around(ctx context.Context, at time.Time) (investigation, error) {
+// around returns a new investigation of a time, which is a wall clock's unless it is said to be the fleet's.
+func (c *call) around(ctx context.Context, at time.Time, isFleets bool) (investigation, error) {
 	offset, err := c.Fleet.Offset(ctx, at)
+	if isFleets {
+		at = at.Add(-offset)
+	}
 	fleets := at.Add(offset)
 	return investigation{Title: "Around " + at.Format(time.DateTime) + " UTC", Around: fleets, From: fleets.Add(-reach), To: fleets.Add(reach), Offset: offset}, err
 }
 
 // investigationFor returns the one in which a history is to be: that with an id, or else the caller's own of about that time.
-func (c *call) investigationFor(ctx context.Context, id string, at time.Time) (investigation, error) {
+func (c *call) investigationFor(ctx context.Context, id string, at time.Time, isFleets bool) (investigation, error) {
 	if id != "" {
 		in, found := c.investigations.get(id)
 		if !found {
@@ -223,12 +156,12 @@ func (c *call) investigationFor(ctx context.Context, id string, at time.Time) (i
 		}
 		return in, nil
 	}
-	fresh, err := c.around(ctx, at)
+	fresh, err := c.around(ctx, at, isFleets)
 	if err != nil {
 		return fresh, err
 	}
 	return c.findOrOpen(ctx, 0, func(in investigation) bool {
-		return in.By == c.by.Name && in.Alert == "" && in.ClosedBy == "" && in.Around.Sub(fresh.Around).Abs() <= reach/2
+		return in.is(c.by) && in.Alert == "" && in.ClosedBy == "" && in.Around.Sub(fresh.Around).Abs() <= reach/2
 	}, fresh)
 }
 
@@ -247,7 +180,7 @@ func (q *openQuestion) answer(ctx context.Context, c *call) (*answer.Answer, err
 	if err != nil {
 		return nil, err
 	}
-	fresh, err := c.around(ctx, at)
+	fresh, err := c.around(ctx, at, false)
 	if err != nil {
 		return nil, err
 	}
@@ -271,11 +204,15 @@ func (q *openQuestion) answer(ctx context.Context, c *call) (*answer.Answer, err
 func (q *openQuestion) ofAlert(ctx context.Context, c *call, near investigation) (investigation, error) {
 	name := alerts.Name(q.Alert)
 	var known []alerts.Alert
-	for _, in := range c.investigations.where(func(in investigation) bool { return in.Alert == name }) { // these outlast the alerts' own pins
+	opened := c.investigations.where(func(in investigation) bool { return in.Alert == name }) // these outlast the alerts' own pins
+	slices.SortFunc(opened, func(a, b investigation) int { return a.At.Compare(b.At) })
+	for _, in := range opened {
 		known = append(known, alerts.Alert{Name: name, At: in.Around, From: in.From, To: in.To})
 	}
 	fits := func(a alerts.Alert) bool { return a.Name == name && (q.Around == "" || a.Covers(near.Around)) }
-	if q.Around == "" || !slices.ContainsFunc(known, fits) {
+	if i := slices.IndexFunc(known, fits); i >= 0 && q.Around != "" {
+		known = known[i : i+1] // the first that was opened, so that no later one changes where a link leads
+	} else {
 		pinned, err := c.alertsWithin(ctx, briefly)
 		if err != nil && !slices.ContainsFunc(pinned, fits) {
 			pinned, err = c.alertsWithin(ctx, time.Minute)
@@ -320,7 +257,7 @@ func (q *noteQuestion) answer(_ context.Context, c *call) (*answer.Answer, error
 			return nil, err
 		}
 	}
-	if err := c.notes.put(newID("note"), note{q.Investigation, c.by.Name, time.Now().UTC(), q.Text, q.Event}); err != nil {
+	if err := c.notes.put(newID("note"), note{q.Investigation, c.author(), time.Now().UTC(), q.Text, q.Event}); err != nil {
 		return nil, err
 	}
 	return &answer.Answer{Investigation: q.Investigation, Address: c.address(q.Investigation, ""), Lines: []answer.Line{answer.Say(answer.Summary, "The note is saved.")}}, nil
@@ -331,8 +268,13 @@ type closeQuestion struct {
 }
 
 func (q *closeQuestion) needs(c *call) need {
-	isOthers := func(st step) bool { return st.Investigation == q.Investigation && st.By != c.by.Name }
-	if in, found := c.investigations.get(q.Investigation); found && (in.By != c.by.Name || len(c.steps.where(isOthers)) > 0) {
+	steps := c.steps.where(func(st step) bool { return st.Investigation == q.Investigation && !st.is(c.by) })
+	notes := c.notes.where(func(n note) bool { return n.Investigation == q.Investigation && !n.is(c.by) })
+	in, found := c.investigations.get(q.Investigation)
+	if found && in.Alert != "" { // its link leads everyone there, for good
+		return need{rights: seeAll, why: "closing an alert's investigation"}
+	}
+	if found && (!in.is(c.by) || len(steps)+len(notes) > 0) {
 		return need{rights: seeAll, why: "closing an investigation that others have worked on"}
 	}
 	return need{}
@@ -431,7 +373,7 @@ func (c *call) showAll(ctx context.Context) *answer.Answer {
 		}
 		lines = append(lines, l)
 	}
-	return &answer.Answer{Lines: append(lines, c.trail(func(st step) bool { return st.Investigation == "" && st.By == c.by.Name }, nil)...)}
+	return &answer.Answer{Lines: append(lines, c.trail(func(st step) bool { return st.Investigation == "" && st.is(c.by) }, nil)...)}
 }
 
 func (s *Service) damage() []answer.Line {
@@ -455,26 +397,6 @@ func (c *call) showInvestigation(id string) (*answer.Answer, error) {
 	}
 	trail := c.trail(func(st step) bool { return st.Investigation == id }, c.notes.where(func(n note) bool { return n.Investigation == id }))
 	return &answer.Answer{ID: id, Investigation: id, Address: c.address(id, ""), Lines: slices.Concat(lines, c.damage(), trail)}, nil
-}
-
-func (in investigation) pinLine(closeAfter time.Duration) answer.Line {
-	switch in.Pin {
-	case pinHeld:
-		l := answer.Say(answer.Detail, "Its time was pinned, as %s.", in.pinName())
-		if closeAfter > 0 {
-			l.Text += fmt.Sprintf(" That ends once nobody has added to it for %.3g days.", closeAfter.Hours()/24)
-		}
-		return l
-	case pinWanted:
-		return answer.Say(answer.Caveat, "Its time is NOT PINNED yet, and may expire. The server tries each minute.").With(in.PinFailure)
-	case pinTooLate:
-		return answer.Say(answer.Caveat, "Its time is NOT PINNED, since some of that had expired already.").With(in.PinFailure)
-	case pinGone:
-		return answer.Say(answer.Caveat, "Its time is NO LONGER PINNED, and may expire: the pin %s was removed or lost.", in.pinName())
-	case pinUnwanted:
-		return answer.Say(answer.Caveat, "%s has closed it, but its pin has yet to be removed.", in.ClosedBy).With(in.PinFailure)
-	}
-	return answer.Say(answer.Detail, "%s has closed it, so its time may expire.", in.ClosedBy)
 }
 
 // trail lists some steps and notes, in the order that they were made.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"reprise.dev/reprise/internal/quantity"
 	"reprise.dev/reprise/internal/team/access"
 	"reprise.dev/reprise/internal/team/answer"
 	"reprise.dev/reprise/internal/window"
@@ -37,6 +38,10 @@ type pullQuestion struct {
 	Wait          string `json:"wait,omitempty"`
 	Process       list   `json:"process,omitempty"`
 	Partial       bool   `json:"partial,omitempty"`
+	AcceptAbsent  list   `json:"accept-absent,omitempty"`
+	Reads         bool   `json:"reads,omitempty"`
+	Part          string `json:"part,omitempty"`
+	FleetTime     bool   `json:"fleet-time,omitempty"`
 	Investigation string `json:"investigation,omitempty"`
 }
 
@@ -53,17 +58,46 @@ func (q *pullQuestion) answer(ctx context.Context, c *call) (*answer.Answer, err
 	if err := cmp.Or(err, checkDurations(q.Length, q.Last, q.Wait)); err != nil {
 		return nil, err
 	}
-	flags := slices.Concat(flag("from", q.From), flag("to", q.To), flag("around", q.Around), flag("length", q.Length), flag("last", q.Last),
-		flag("wait", q.Wait), flag("process", q.Process...), flag("output", c.folder(st.ID)))
-	if q.Partial {
-		flags = append(flags, "--partial")
+	flags, moment, err := q.span(ctx, c)
+	if err != nil {
+		return nil, err
 	}
-	return c.start(ctx, command{step: st, args: commandLine("pull", flags), tell: telling(func(st *step, p *pulled) []answer.Line {
+	flags = slices.Concat(flags, flag("length", q.Length), flag("process", q.Process...), flag("accept-absent", q.AcceptAbsent...), flag("part", q.Part),
+		option("partial", q.Partial), option("reads", q.Reads), flag("output", c.folder(st.ID)))
+	return c.start(ctx, command{step: st, moment: moment, args: commandLine("pull", flags), tell: telling(func(st *step, p *pulled) []answer.Line {
 		return slices.Concat(
 			[]answer.Line{answer.Say(answer.Summary, "A %s window from %s to %s, of %.1f MB.", p.State, answer.Instant(p.From), answer.Instant(p.To), float64(p.Bytes)/1e6)},
 			answer.Lacks(p.Absent, p.Missing),
 			[]answer.Line{answer.Say(answer.Detail, "Until %s, its zip file is at %s%s", answer.Instant(st.At.Add(keepPulled)), c.URL+DownloadPath, st.ID)})
 	})})
+}
+
+// sealWait is the command's own default for a span that ends now.
+const sealWait = "15s"
+
+// span returns the flags that give a pull's time, which is fixed now, since the command may wait long for its turn.
+// The moment is zero unless that time is counted from the present.
+func (q *pullQuestion) span(ctx context.Context, c *call) (flags []string, moment time.Time, err error) {
+	for name, text := range map[string]string{"from": q.From, "to": q.To, "around": q.Around} {
+		if text == "" {
+			continue
+		}
+		at, err := parseTime(text)
+		if err != nil {
+			return nil, moment, err
+		}
+		flags = append(flags, flag(name, at.Format(time.RFC3339Nano))...)
+	}
+	if q.Last == "" || len(flags) > 0 { // the command refuses both together
+		return slices.Concat(flags, flag("last", q.Last), flag("wait", q.Wait), option("fleet-time", q.FleetTime)), moment, nil
+	}
+	length, _ := quantity.Duration(q.Last) // it has been checked
+	if length == 0 || q.Part != "" {
+		return nil, moment, invalid("last must be more than zero, and a part needs from and to")
+	}
+	moment, err = c.Fleet.Now(ctx)
+	return slices.Concat(flag("from", moment.Add(-length).Format(time.RFC3339Nano)), flag("to", moment.Format(time.RFC3339Nano)),
+		flag("wait", cmp.Or(q.Wait, sealWait)), option("fleet-time", true)), moment, err
 }
 
 // DownloadPath, and then the id of a pull, is where a server gives its window.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"reflect"
 	"slices"
+	"strings"
 
 	"reprise.dev/reprise/internal/team/access"
 	"reprise.dev/reprise/internal/team/answer"
@@ -132,6 +133,18 @@ func (l *list) UnmarshalJSON(text []byte) error {
 		return nil
 	}
 	return json.Unmarshal(text, (*[]string)(l))
+}
+
+// A word also takes a list of one string in JSON, as a cause's Change has it.
+type word string
+
+func (w *word) UnmarshalJSON(text []byte) error {
+	var all list
+	if err := json.Unmarshal(text, &all); err != nil {
+		return err
+	}
+	*w = word(strings.Join(all, ",")) // the command refuses more than one
+	return nil
 }
 
 type whoQuestion struct{ noMore }

@@ -35,6 +35,14 @@ func flag(name string, values ...string) (flags []string) {
 	return flags
 }
 
+// option returns a flag that has no value, if it is set.
+func option(name string, set bool) []string {
+	if !set {
+		return nil
+	}
+	return []string{"--" + name}
+}
+
 func commandLine(name string, flags []string, arguments ...string) []string {
 	return slices.Concat(strings.Fields(name), flags, []string{"--"}, arguments)
 }
@@ -88,7 +96,7 @@ func (c *call) stepOf(id string) (step, error) {
 	st.Investigation, st.source = earlier.Investigation, earlier.source
 	st.Derived = st.Derived || earlier.Operation == "rerun"
 	if _, err := os.Stat(c.folderOf(st.source)); err != nil {
-		return st, answer.Refuse(answer.Absent, "the window of %s has been deleted, as when its investigation is closed; ask for the history again", id)
+		return st, answer.Refuse(answer.Absent, "the window of %s has been deleted, as when its investigation is closed or the server's disk is full; ask for the history again", id)
 	}
 	return st, nil
 }
@@ -111,6 +119,22 @@ type historyQuestion struct {
 	Gap           string `json:"gap,omitempty" jsonschema:"time to keep around the story; default 5s"`
 	Window        string `json:"window,omitempty" jsonschema:"search this window, such as a rerun, and not the fleet"`
 	Investigation string `json:"investigation,omitempty"`
+	Thorough      bool   `json:"thorough,omitempty" jsonschema:"also replay what a caveat says was skipped; slow"`
+	Decoded       bool   `json:"decoded,omitempty"`
+	FleetTime     bool   `json:"fleet-time,omitempty"`
+}
+
+func (q *historyQuestion) flags() []string {
+	return slices.Concat(option("thorough", q.Thorough), option("decoded", q.Decoded))
+}
+
+// timeOfStory returns the time that later questions about a history may read. It has some events.
+func (q *historyQuestion) timeOfStory(h *inspect.History) span {
+	const usualMargin = time.Minute
+	gap, _ := quantity.Duration(q.Gap) // it has been checked, or is empty
+	byTime := func(a, b inspect.Message) int { return a.Time.Compare(b.Time) }
+	margin := max(usualMargin, 2*gap)
+	return span{slices.MinFunc(h.Events, byTime).Time.Add(-margin), slices.MaxFunc(h.Events, byTime).Time.Add(margin)}
 }
 
 func (q *historyQuestion) needs(c *call) need { return c.needsToProbe(q.Text, "") }
@@ -124,7 +148,13 @@ func (q *historyQuestion) answer(ctx context.Context, c *call) (*answer.Answer, 
 	}
 	cmd := command{tell: telling(func(st *step, h *inspect.History) []answer.Line {
 		st.Lacking = st.Lacking || len(answer.Lacks(h.Absent, h.Missing)) > 0
-		return answer.OfHistory(h)
+		lines := answer.OfHistory(h)
+		if q.Window == "" && st.Investigation != "" && len(h.Events) > 0 {
+			if err := c.cover(st.Investigation, q.timeOfStory(h)); err != nil {
+				lines = slices.Insert(lines, 1, answer.Say(answer.Caveat, "Its time is NOT PINNED, and may expire.").With(err.Error()))
+			}
+		}
+		return lines
 	})}
 	var err error
 	if q.Window != "" {
@@ -144,7 +174,7 @@ func (q *historyQuestion) inWindow(c *call, cmd *command) (err error) {
 		return invalid("all of a window is searched, so leave out around, within and gap")
 	}
 	if cmd.step, err = c.stepOf(q.Window); err == nil {
-		cmd.args = commandLine("history", nil, c.folderOf(cmd.source), q.Text)
+		cmd.args = commandLine("history", q.flags(), c.folderOf(cmd.source), q.Text)
 	}
 	return err
 }
@@ -156,22 +186,24 @@ func (q *historyQuestion) inFleet(ctx context.Context, c *call, cmd *command) er
 	}
 	cmd.step = c.newStep()
 	cmd.Holder = cmd.ID
-	flags, within := flag("output", c.folder(cmd.ID)), q.Within
+	flags, within, isFleets := append(q.flags(), flag("output", c.folder(cmd.ID))...), q.Within, q.FleetTime
 	if c.Fleet != nil || q.Investigation != "" {
-		in, err := c.investigationFor(ctx, q.Investigation, around)
+		in, err := c.investigationFor(ctx, q.Investigation, around, q.FleetTime)
 		if err != nil {
 			return err
 		}
-		if around = around.Add(in.Offset); q.Around == "" && q.Investigation != "" {
+		if q.Around == "" && q.Investigation != "" {
 			around = in.Around
+		} else if !q.FleetTime {
+			around = around.Add(in.Offset)
 		}
 		if around.Before(in.From) || around.After(in.To) {
 			return invalid("that time is outside %s, which is from %s to %s; leave out investigation", in.ID, answer.Instant(in.From), answer.Instant(in.To))
 		}
-		cmd.Investigation, flags = in.ID, append(flags, "--fleet-time")
+		cmd.Investigation, isFleets = in.ID, true
 		within = cmp.Or(within, min(in.Around.Sub(in.From), widestSearch).String())
 	}
-	cmd.args = commandLine("history", slices.Concat(flags, flag("around", around.Format(time.RFC3339Nano)), flag("within", within), flag("gap", q.Gap)), q.Text)
+	cmd.args = commandLine("history", slices.Concat(flags, option("fleet-time", isFleets), flag("around", around.Format(time.RFC3339Nano)), flag("within", within), flag("gap", q.Gap)), q.Text)
 	return nil
 }
 
@@ -214,11 +246,13 @@ func (q *stateQuestion) answer(ctx context.Context, c *call) (*answer.Answer, er
 }
 
 type whyQuestion struct {
-	noMore
 	Window string `json:"window"`
 	Event  string `json:"event"`
 	Other  string `json:"other"`
+	About  string `json:"about,omitempty"`
 }
+
+func (q *whyQuestion) needs(c *call) need { return c.needsToProbe(q.About, "") }
 
 func (q *whyQuestion) answer(ctx context.Context, c *call) (*answer.Answer, error) {
 	st, err := c.stepOf(q.Window)
@@ -226,7 +260,7 @@ func (q *whyQuestion) answer(ctx context.Context, c *call) (*answer.Answer, erro
 		return nil, err
 	}
 	return c.start(ctx, command{
-		step: st, args: commandLine("why", nil, c.folderOf(st.source), q.Event, q.Other),
+		step: st, args: commandLine("why", flag("about", q.About), c.folderOf(st.source), q.Event, q.Other),
 		tell: telling(func(_ *step, r *answer.Relation) []answer.Line { return answer.OfRelation(q.Event, q.Other, r) }),
 	})
 }
@@ -234,26 +268,26 @@ func (q *whyQuestion) answer(ctx context.Context, c *call) (*answer.Answer, erro
 // A predicate is what a rerun or a search for causes is to judge.
 type predicate struct {
 	Symptom string `json:"symptom,omitempty" jsonschema:"a regular expression for the bad log line or message"`
-	About   string `json:"about,omitempty" jsonschema:"the story's id; default the history's text"`
-	Traffic string `json:"traffic,omitempty" jsonschema:"story (quick) or all"`
+	About   string `json:"about,omitempty" jsonschema:"count only symptoms that hold this id"`
+	Traffic word   `json:"traffic,omitempty" jsonschema:"story (quick) or all"`
 }
 
-func (p *predicate) needs(c *call) need { return c.needsToProbe(p.About, p.Symptom) }
+// needsOn also counts the symptom that a question would take from an earlier step, which may be someone else's.
+func (p *predicate) needsOn(c *call, window string) need {
+	earlier, _ := c.steps.get(window)
+	return c.needsToProbe(p.About, cmp.Or(p.Symptom, earlier.Symptom))
+}
 
-// flags completes a step's symptom and story, from the step that it follows, and returns them as flags.
+// flags returns those of a step's symptom and story. Only a question that gives no symptom takes them from the step that it follows.
 func (p *predicate) flags(c *call, st *step) ([]string, error) {
-	if p.Symptom != "" && p.Symptom != st.Symptom {
-		symptom, err := regexp.Compile(p.Symptom)
-		if err != nil {
+	if p.Symptom != "" {
+		if _, err := regexp.Compile(p.Symptom); err != nil {
 			return nil, invalid("symptom: %.300s", err.Error())
 		}
-		st.Symptom, st.About = p.Symptom, st.Text
-		if symptom.MatchString(st.Text) || strings.Contains(p.Symptom, st.Text) { // a history of the symptom itself names no story
-			st.About = ""
-		}
+		st.Symptom, st.About = p.Symptom, ""
 	}
 	st.About = cmp.Or(p.About, st.About)
-	return slices.Concat(flag("symptom", st.Symptom), flag("about", st.About), flag("traffic", p.Traffic), flag("scratch", c.Scratch)), nil
+	return slices.Concat(flag("symptom", st.Symptom), flag("about", st.About), flag("traffic", string(p.Traffic)), flag("scratch", c.Scratch)), nil
 }
 
 type explainQuestion struct {
@@ -261,6 +295,8 @@ type explainQuestion struct {
 	predicate
 	Budget string `json:"budget,omitempty" jsonschema:"stop after this long, such as 45s"`
 }
+
+func (q *explainQuestion) needs(c *call) need { return q.needsOn(c, q.Window) }
 
 func (q *explainQuestion) answer(ctx context.Context, c *call) (*answer.Answer, error) {
 	st, err := c.stepOf(q.Window)
@@ -291,8 +327,11 @@ type rerunQuestion struct {
 	Fail    list   `json:"fail,omitempty" jsonschema:"events"`
 	Binary  list   `json:"binary,omitempty" jsonschema:"each SERVICE=PATH of a fix from 'reprise build'; not on a server"`
 	predicate
-	For string `json:"for,omitempty" jsonschema:"how long to follow the change"`
+	For    string `json:"for,omitempty" jsonschema:"how long to follow the change"`
+	Expect string `json:"expect,omitempty"`
 }
+
+func (q *rerunQuestion) needs(c *call) need { return q.needsOn(c, q.Window) }
 
 // change returns the flags of the change, and the same in words.
 func (q *rerunQuestion) change(ownFiles bool) (flags []string, words string, _ error) {
@@ -335,8 +374,8 @@ func (q *rerunQuestion) answer(ctx context.Context, c *call) (*answer.Answer, er
 	if err != nil {
 		return nil, err
 	}
-	cmd := command{step: st, args: commandLine("rerun", slices.Concat(change, flags, flag("for", q.For), flag("output", c.folder(st.ID))), c.folderOf(st.source))}
-	cmd.Asked, cmd.Holder, cmd.Path = words, st.ID, ""
+	cmd := command{step: st, args: commandLine("rerun", slices.Concat(change, flags, flag("for", q.For), flag("expect", q.Expect), flag("output", c.folder(st.ID))), c.folderOf(st.source))}
+	cmd.Asked, cmd.Holder, cmd.Path, cmd.expects = words, st.ID, "", q.Expect != ""
 	cmd.tell = telling(func(_ *step, o *verdict.Outcome) []answer.Line { return answer.OfVerdict(o) })
 	if st.Symptom == "" {
 		cmd.tell = telling(func(_ *step, r *rerun.Report) []answer.Line { return answer.OfRerun(r) })

@@ -24,6 +24,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -90,6 +91,7 @@ func Open(o Options) (_ *Service, err error) {
 	if err := s.load(); err != nil {
 		return nil, errors.Join(err, s.lock.Close())
 	}
+	s.removeRemains()
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.working.Go(s.maintain)
 	return s, nil
@@ -114,6 +116,7 @@ func (s *Service) Close() error {
 
 // tidy closes what is idle, tries again the pins that failed, checks the others, and deletes what has expired.
 func (s *Service) tidy(now time.Time) {
+	s.makeRoom(now)
 	s.closeIdle(now)
 	for _, in := range s.investigations.where(investigation.owesPin) {
 		s.settlePin(s.ctx, in.ID)
@@ -238,8 +241,8 @@ func decodeStrictly(text []byte, into any) error {
 	if len(text) > MaxQuestion {
 		return fmt.Errorf("they are over %d bytes", MaxQuestion)
 	}
-	if !json.Valid(text) {
-		return errors.New("they are not JSON")
+	if !json.Valid(text) || !utf8.Valid(text) { // the decoder would replace the bytes, and another text would be sought
+		return errors.New("they are not JSON in UTF-8")
 	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()

@@ -105,6 +105,8 @@ func (s *stage) isPinned(id string) (is bool) {
 
 func (s *stage) Offset(context.Context, time.Time) (time.Duration, error) { return 0, nil }
 
+func (s *stage) Now(context.Context) (time.Time, error) { return time.Now(), nil }
+
 func (s *stage) Alerts(context.Context) (fired []alerts.Alert, err error) {
 	s.with(func() { fired, err = s.fired, s.pinError })
 	return fired, err

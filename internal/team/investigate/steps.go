@@ -29,7 +29,7 @@ import (
 const (
 	maxWaiting = 64               // steps, running or queued
 	maxRun     = time.Hour        // of one command
-	maxOutput  = 32 << 20         // bytes that one command may print
+	maxOutput  = 256 << 20        // bytes that one command may print
 	keepLoose  = 24 * time.Hour   // a step that is in no investigation
 	keepPulled = 2 * time.Hour    // from when a pull was asked for
 	gracePause = 20 * time.Second // for a command to clean up
@@ -57,12 +57,12 @@ func Itself(first ...string) Runner {
 }
 
 type step struct {
-	ID            string    `json:"id"`
-	Operation     string    `json:"operation"`
-	Investigation string    `json:"investigation,omitempty"`
-	By            string    `json:"by"`
-	At            time.Time `json:"at"`
-	Asked         string    `json:"asked,omitempty"` // in Reprise's own words
+	ID            string `json:"id"`
+	Operation     string `json:"operation"`
+	Investigation string `json:"investigation,omitempty"`
+	author
+	At    time.Time `json:"at"`
+	Asked string    `json:"asked,omitempty"` // in Reprise's own words
 	source
 
 	State   answer.State `json:"state"`
@@ -97,6 +97,10 @@ type command struct {
 	tell func(st *step, results []json.RawMessage, stderr string) ([]answer.Line, error)
 	// done, if not nil, is called when it has ended, or will never start.
 	done func()
+	// moment is what "now" means in it, if that changes its answer.
+	moment time.Time
+	// expects says that the command may print its whole answer and then exit 1, as `rerun --expect` does.
+	expects bool
 	// unqueued commands are brief, and wait for no others.
 	unqueued bool
 }
@@ -121,7 +125,7 @@ func telling[T any](tell func(*step, *T) []answer.Line) func(*step, []json.RawMe
 }
 
 type job struct {
-	key    string // equal for equal questions of one person
+	key    string // equal for equal questions of one person; empty once it is told to stop
 	cancel context.CancelCauseFunc
 	done   chan struct{}
 	stderr tail
@@ -156,7 +160,7 @@ type boundedOutput struct {
 
 func (o *boundedOutput) Write(b []byte) (int, error) {
 	if len(o.text)+len(b) > maxOutput {
-		o.cancel(answer.Refuse(answer.Invalid, "its answer is over %d MB; search for something that belongs to one request", maxOutput>>20))
+		o.cancel(answer.Refuse(answer.Invalid, "its answer is over %d MB, which is a server's limit; ask for less, or pull the window", maxOutput>>20))
 	} else {
 		o.text = append(o.text, b...)
 	}
@@ -164,13 +168,8 @@ func (o *boundedOutput) Write(b []byte) (int, error) {
 }
 
 func (c *call) newStep() step {
-	return step{ID: newID(c.operation.Name), Operation: c.operation.Name, By: c.by.Name, At: time.Now().UTC(), State: answer.Running}
+	return step{ID: newID(c.operation.Name), Operation: c.operation.Name, author: c.author(), At: time.Now().UTC(), State: answer.Running}
 }
-
-// folder is where a step may write a window.
-func (s *Service) folder(id string) string { return filepath.Join(s.Dir, "windows", id) }
-
-func (s *Service) folderOf(from source) string { return cmp.Or(from.Path, s.folder(from.Holder)) }
 
 // start runs a command in the background, and answers with as much as there is after the caller's wait.
 // If the caller has the same question running, as after a timeout, that one is awaited instead.
@@ -179,7 +178,7 @@ func (c *call) start(ctx context.Context, cmd command) (*answer.Answer, error) {
 		cmd.done = func() {}
 	}
 	work, cancel := context.WithCancelCause(c.ctx)
-	j := &job{key: fmt.Sprintf("%q %q %s", c.by.Name, cmd.Operation, c.asked), cancel: cancel, done: make(chan struct{})}
+	j := &job{key: fmt.Sprintf("%q %q %s %v", c.author(), cmd.Operation, c.asked, cmd.moment), cancel: cancel, done: make(chan struct{})}
 	end := func() {
 		cancel(nil)
 		cmd.done()
@@ -279,7 +278,7 @@ func (s *Service) run(ctx context.Context, cmd *command, j *job) ending {
 		}
 		e.Results = append(e.Results, line)
 	}
-	if e.Code = code; code != 0 {
+	if e.Code = code; code != 0 && !(cmd.expects && code == 1 && len(e.Results) == 1) {
 		return fail(cmp.Or(exitMeanings[code], "its command gave an error"), said[strings.LastIndex(said, "\nreprise: ")+1:])
 	}
 	if e.Lines, err = cmd.tell(&e.step, e.Results, said); err != nil {
@@ -294,6 +293,10 @@ const cutShort = "the server stopped while it ran, so what came of it is not kno
 // finish stores an outcome, and then the step that refers to it.
 func (s *Service) finish(e ending) {
 	e.Summary = e.Lines[0].Text
+	if e.State != answer.Done { // first, since it may have filled the disk
+		s.removeWindow(e.ID)
+	}
+	s.makeRoom(time.Now())
 	err := s.outcomes.Put(e.ID, e.outcome)
 	if err == nil {
 		err = s.steps.put(e.ID, e.step)
@@ -302,40 +305,12 @@ func (s *Service) finish(e ending) {
 		s.Log.Error("cannot store an answer", "id", e.ID, "error", err)
 		e.State, e.Summary = unstored, "Its answer could not be stored, and the server's log says why. It began: "+e.Summary
 		s.steps.remember(e.ID, e.step)
-	}
-	if e.State != answer.Done {
 		s.removeWindow(e.ID)
 	}
 }
 
 // unstored is the state, in memory alone, of a step whose outcome is not on disk.
 const unstored answer.State = "unstored"
-
-func (s *Service) removeWindow(id string) {
-	if err := os.RemoveAll(s.folder(id)); err != nil {
-		s.Log.Warn("cannot delete a window", "id", id, "error", err)
-	}
-}
-
-// expire deletes the windows that were pulled, and the steps that are in no investigation, once they are old.
-func (s *Service) expire(now time.Time) {
-	old := func(st step) bool {
-		return now.Sub(st.At) > keepPulled && (st.Investigation == "" || st.Operation == "pull")
-	}
-	for _, st := range s.steps.where(old) {
-		isLoose := st.Investigation == "" && now.Sub(st.At) > keepLoose
-		if s.job(st.ID) != nil || !isLoose && st.Operation != "pull" {
-			continue
-		}
-		s.removeWindow(st.ID)
-		if !isLoose {
-			continue
-		}
-		if err := errors.Join(s.steps.remove(st.ID), s.outcomes.Remove(st.ID)); err != nil {
-			s.Log.Warn("cannot delete an old answer", "id", st.ID, "error", err)
-		}
-	}
-}
 
 // standing returns a step as it now is, and its job if that has not ended.
 func (s *Service) standing(id string) (_ step, _ *job, found bool) {
@@ -451,7 +426,7 @@ func (q *cancelQuestion) needs(c *call) need {
 	if !found {
 		return need{}
 	}
-	if st.By != c.by.Name {
+	if !st.is(c.by) {
 		return need{rights: seeAll | st.needs(), why: "stopping someone else's question"}
 	}
 	return need{rights: st.needs(), why: "stopping that"}
@@ -463,6 +438,9 @@ func (q *cancelQuestion) answer(_ context.Context, c *call) (*answer.Answer, err
 	}
 	said := "It had ended already."
 	if j := c.job(q.ID); j != nil {
+		c.mu.Lock()
+		j.key = ""
+		c.mu.Unlock()
 		j.cancel(answer.Refuse(answer.Busy, "%s stopped it", c.by.Name))
 		said = "It has been told to stop."
 	}

@@ -34,8 +34,10 @@ func (ss sessions) begin(s session) (token string, _ error) {
 		return "", err
 	}
 	token = rand.Text()
-	return token, ss.folder.Put(hashOf(token), s)
+	return token, ss.put(token, s)
 }
+
+func (ss sessions) put(token string, s session) error { return ss.folder.Put(hashOf(token), s) }
 
 // find returns the session of a token. The error is os.ErrNotExist if there is none, or it has ended.
 func (ss sessions) find(token string) (session, error) {

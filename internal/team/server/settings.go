@@ -24,8 +24,8 @@ type Settings struct {
 	OIDC          Provider            `yaml:"oidc"`
 	Groups        map[string][]string `yaml:"groups"` // the rights of each
 	Tokens        []Token             `yaml:"tokens"`
-	SearchableIDs []string            `yaml:"searchable_ids"`
-	Symptoms      []string            `yaml:"symptoms"`
+	SearchableIDs []string            `yaml:"searchable_ids" text:"verbatim"`
+	Symptoms      []string            `yaml:"symptoms" text:"verbatim"`
 	SessionLength time.Duration       `yaml:"session_length"`
 	CloseAfter    time.Duration       `yaml:"close_after"` // with nothing added to an investigation; 0 for never
 
@@ -41,6 +41,8 @@ type Provider struct {
 	CAFile           string   `yaml:"ca_file"` // in place of the system's authorities
 	Scopes           []string `yaml:"scopes"`  // besides openid
 	GroupsClaim      string   `yaml:"groups_claim"`
+
+	usualScopes bool // the file gives none
 }
 
 // A Token is a program's. Only its hash is here, so the file holds no secret.
@@ -63,7 +65,7 @@ func LoadSettings(path string) (*Settings, error) {
 	s.checkAddresses(f.At())
 	s.checkRights(f.At())
 	if !f.At("oidc").Has("scopes") {
-		s.OIDC.Scopes = []string{"email", "profile", "groups"}
+		s.OIDC.Scopes, s.OIDC.usualScopes = []string{"email", "profile", "groups"}, true
 	}
 	for _, file := range []*string{&s.TLS.Certificate, &s.TLS.Key, &s.OIDC.ClientSecretFile, &s.OIDC.CAFile} {
 		if *file != "" && !filepath.IsAbs(*file) {

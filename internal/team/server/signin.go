@@ -1,18 +1,16 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
@@ -66,8 +64,18 @@ func (s *Server) discover(ctx context.Context) (context.Context, *oidc.Provider,
 	}
 	secret, err := o.secret()
 	return ctx, provider, &oauth2.Config{
-		ClientID: o.ClientID, ClientSecret: secret, Endpoint: provider.Endpoint(), RedirectURL: s.url + callbackPath, Scopes: append([]string{oidc.ScopeOpenID}, o.Scopes...),
+		ClientID: o.ClientID, ClientSecret: secret, Endpoint: provider.Endpoint(), RedirectURL: s.url + callbackPath, Scopes: o.scopesAt(provider),
 	}, err
+}
+
+// scopesAt returns the scopes to ask for. Some providers refuse "groups", so by default it is left out if their list lacks it.
+func (p Provider) scopesAt(provider *oidc.Provider) []string {
+	var published struct {
+		Scopes []string `json:"scopes_supported"`
+	}
+	_ = provider.Claims(&published) // the list is optional
+	refusesGroups := p.usualScopes && len(published.Scopes) > 0 && !slices.Contains(published.Scopes, "groups")
+	return slices.DeleteFunc(append([]string{oidc.ScopeOpenID}, p.Scopes...), func(scope string) bool { return scope == "groups" && refusesGroups })
 }
 
 // secret is read each time, so that it can be rotated. A public client has none.
@@ -92,8 +100,24 @@ func (s *Server) beginSignIn(w http.ResponseWriter, r *http.Request) {
 	if len(then) > longestReturn {
 		then = "/"
 	}
+	s.clearOldAttempts(w, r)
 	http.SetCookie(w, s.cookie("attempt-"+state, url.Values{"nonce": {nonce}, "verifier": {verifier}, "then": {then}}.Encode(), attemptLength))
 	http.Redirect(w, r, client.AuthCodeURL(state, oidc.Nonce(nonce), oauth2.S256ChallengeOption(verifier)), http.StatusFound)
+}
+
+// clearOldAttempts keeps a browser's cookies within a proxy's limit on a header, which is 8 kB in nginx. A browser sends the oldest first.
+func (s *Server) clearOldAttempts(w http.ResponseWriter, r *http.Request) {
+	room, prefix := 3500, s.cookie("attempt-", "", 0).Name
+	for _, c := range slices.Backward(r.Cookies()) {
+		state, isAttempt := strings.CutPrefix(c.Name, prefix)
+		if !isAttempt {
+			continue
+		}
+		room -= len(c.Name) + len(c.Value)
+		if room < 0 {
+			s.clearCookie(w, "attempt-"+state)
+		}
+	}
 }
 
 func (s *Server) finishSignIn(w http.ResponseWriter, r *http.Request) {
@@ -111,7 +135,7 @@ func (s *Server) finishSignIn(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	who.Expires = time.Now().Add(s.settings.SessionLength)
-	token, err := s.beginSession(who, "sign_in")
+	token, err := s.renewSession(s.cookieOf(r, "session"), who)
 	if err != nil {
 		s.refuse(w, err)
 		return
@@ -124,6 +148,24 @@ func (s *Server) finishSignIn(w http.ResponseWriter, r *http.Request) {
 	http.Redirect(w, r, s.url+then.RequestURI(), http.StatusFound)
 }
 
+// renewSession leaves a browser with one session, so that signing out ends every token that was made there.
+func (s *Server) renewSession(token string, who session) (string, error) {
+	old, err := s.sessions.find(token)
+	switch {
+	case err != nil || old.Parent != "":
+	case old.Subject == who.Subject:
+		if err := s.service.Audit(s.personOf(who), "sign_in"); err != nil {
+			return "", err
+		}
+		return token, s.sessions.put(token, who)
+	default:
+		if err := s.sessions.end(token); err != nil {
+			return "", err
+		}
+	}
+	return s.beginSession(who, "sign_in")
+}
+
 func (s *Server) beginSession(who session, what string) (string, error) {
 	if err := s.service.Audit(s.personOf(who), what); err != nil {
 		return "", err
@@ -133,67 +175,6 @@ func (s *Server) beginSession(who session, what string) (string, error) {
 
 func (s *Server) personOf(who session) access.Person {
 	return access.Person{Name: who.Name, Subject: who.Subject, Rights: s.settings.rightsOf(who.Groups)}
-}
-
-// identify redeems the provider's code, and verifies what that says.
-func (s *Server) identify(r *http.Request, attempt url.Values) (who session, _ error) {
-	if refusal := r.FormValue("error"); refusal != "" {
-		return who, fmt.Errorf("%s: %s", refusal, r.FormValue("error_description"))
-	}
-	ctx, provider, client, err := s.discover(r.Context())
-	if err != nil {
-		return who, err
-	}
-	granted, err := client.Exchange(ctx, r.FormValue("code"), oauth2.VerifierOption(attempt.Get("verifier")))
-	if err != nil {
-		return who, err
-	}
-	signed, _ := granted.Extra("id_token").(string)
-	id, err := provider.Verifier(&oidc.Config{ClientID: client.ClientID}).Verify(ctx, signed)
-	if err != nil {
-		return who, err
-	}
-	if id.Nonce != attempt.Get("nonce") || id.Subject == "" {
-		return who, errors.New("the ID token is for another sign-in, or has no subject")
-	}
-	claims := map[string]any{}
-	if err := id.Claims(&claims); err != nil {
-		return who, err
-	}
-	if claims[s.settings.OIDC.GroupsClaim] == nil { // some providers give groups only here
-		if info, err := provider.UserInfo(ctx, oauth2.StaticTokenSource(granted)); err == nil && info.Subject == id.Subject {
-			_ = info.Claims(&claims) // without them, there are no rights
-		}
-	}
-	return session{Name: nameIn(claims, id.Subject), Subject: id.Subject, Groups: groupsIn(claims[s.settings.OIDC.GroupsClaim])}, nil
-}
-
-// nameIn returns an email address, unless the provider says that nobody has checked it. Other names can often be chosen by their owners.
-func nameIn(claims map[string]any, subject string) string {
-	email, _ := claims["email"].(string)
-	if verified := claims["email_verified"]; verified == false || verified == "false" || !strings.Contains(email, "@") {
-		email = ""
-	}
-	plain := func(r rune) rune {
-		if r == ':' || unicode.IsSpace(r) || !unicode.IsPrint(r) { // so it can pass neither for a program's name nor for a sentence
-			return '_'
-		}
-		return r
-	}
-	return fmt.Sprintf("%.100s", strings.Map(plain, cmp.Or(email, subject)))
-}
-
-func groupsIn(claim any) (groups []string) {
-	all, isList := claim.([]any)
-	if !isList {
-		all = []any{claim}
-	}
-	for _, each := range all {
-		if group, isText := each.(string); isText {
-			groups = append(groups, group)
-		}
-	}
-	return groups
 }
 
 // makeToken gives someone who has signed in a token for their command line and their agents.

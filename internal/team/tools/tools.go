@@ -72,6 +72,7 @@ func NewServer(ask investigate.Asker, version string) *mcp.Server {
 				return nil, err
 			}
 			listed.Tools = slices.DeleteFunc(slices.Clone(listed.Tools), func(t *mcp.Tool) bool { return !slices.Contains(who.Caller.Operations, t.Name) })
+			listed.CacheScope = "private" // it depends on who asks
 			return listed, nil
 		}
 	})
