@@ -48,7 +48,7 @@ func (e *experiment) controls() []control {
 		c.change.Alternative, c.isByChance = true, !e.report.Varies
 		c.change.Label = "the same change, if outside clients do not wait for their connections, proxies pick other replicas, queries take as long as on the copy, early ones are not kept back, and a time zone that was never read is not UTC"
 		for _, g := range e.report.Guesses {
-			if g.Varied && (c.guess == nil || g.Time.Before(c.guess.Time)) {
+			if g.Varied && !g.IsChosen && (c.guess == nil || g.Time.Before(c.guess.Time)) {
 				c.guess = &g.Doubt
 			}
 		}

@@ -162,18 +162,21 @@ func (s *silence) findDelayed() error {
 func (s *silence) inStory(c *call) bool { return s.changed.story[c.request.id()] != 0 }
 
 // storyEnd is the time of the story's last recorded event. It is 0 if there is no story, or its requests keep coming.
-func (s *silence) storyEnd() (end int64) {
+func (s *silence) storyEnd() int64 { return storyEnd(s.recorded) }
+
+// storyEnd is the same for any run whose timeline has been read.
+func storyEnd(r *run) (end int64) {
 	const many = 5
 	requests := map[[2]string]int{}
-	for _, c := range s.was.calls {
-		if s.recorded.story[c.request.id()] != 0 {
+	for _, c := range r.timeline.calls {
+		if r.story[c.request.id()] != 0 {
 			key := [2]string{c.request.process.Name, c.method}
 			if requests[key]++; requests[key] >= many {
 				return 0
 			}
 		}
 	}
-	for _, at := range s.recorded.story {
+	for _, at := range r.story {
 		end = max(end, at)
 	}
 	return end
@@ -220,7 +223,7 @@ func (s *silence) endsTooSoon() *objection {
 	needed := s.horizon + rerun.ModelError.Microseconds()
 	switch {
 	case s.report.Ended != "":
-		return &objection{why: "The rerun ends early, where " + s.report.Ended}
+		return endedEarly(s.report)
 	case s.released > s.end:
 		return &objection{why: fmt.Sprintf("The window ends too soon: the rerun stops %v before the delayed message arrives", length(s.released-s.end)), remedy: remedy}
 	case needed > s.end:

@@ -24,8 +24,9 @@ type Doubt struct {
 
 	time        int64
 	unanswered  bool
-	varied      bool    // Options.Alternative makes the other choice
-	isOfRequest bool    // see Guess
+	varied      bool    // see Guess
+	isChosen    bool    // likewise
+	isOfRequest bool    // likewise
 	overdue     Overdue // likewise
 }
 
@@ -36,7 +37,8 @@ type Guess struct {
 	window.Doubt
 	Life format.ProcessID
 	// Varied says that Options.Alternative makes the other choice, so that a second run shows whether this one matters.
-	Varied bool
+	// If IsChosen is set too, it is of a Choice, and Unseen.Ways does that instead.
+	Varied, IsChosen bool
 	// IsOfRequest says that its first event is an RPC's request, or the write of one.
 	IsOfRequest bool
 	// Overdue is set if the guess is that a proxy went on waiting for that one request.
@@ -128,10 +130,14 @@ func (p *process) guesses() (all []Guess) {
 			d.Time = window.Time(p.timeOf(d.First.Seq))
 		}
 		if d.Decisive {
-			all = append(all, Guess{d.Doubt, p.Process.ID, d.varied, d.isOfRequest, d.overdue})
+			all = append(all, p.guessOf(d))
 		}
 	}
 	return all
+}
+
+func (p *process) guessOf(d *Doubt) Guess {
+	return Guess{d.Doubt, p.Process.ID, d.varied, d.isChosen, d.isOfRequest, d.overdue}
 }
 
 // presume adds one of the outcome's Premises, unless it is "".

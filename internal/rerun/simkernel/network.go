@@ -18,15 +18,15 @@ type network struct {
 	bound        map[uint16][]*socket  // every socket that has listened on a port, or on a path (port 0)
 	hosts        map[netip.Addr]string // which host has an address
 	sources      map[destination]netip.Addr
-	latencies    map[route][]int64             // sorted
-	handshakes   map[route][]int64             // sorted; how long the recorded dials from one cluster to another took
-	trips        map[[2]string]baseline.Trips  // from one host to another
-	untagged     map[*baseline.Opening]*socket // the other ends of recorded dials that had no tags, as far as addresses tell
-	translations map[string][][]byte           // by dialled address, the addresses that its servers had
-	refused      map[string]bool               // addresses that have been dialled in step, and refused
-	oneMachine   bool                          // a recorded connection crossed from one host to another by a local address, as in the stand-in
-	taken        map[uint16]bool               // the ports of recorded sockets, which in a derived window include those that a rerun handed out
-	ports        uint16                        // how many ephemeral ones have been handed out
+	latencies    map[route][]int64              // sorted
+	handshakes   map[route][]int64              // sorted; how long the recorded dials from one cluster to another took
+	trips        map[[2]string]baseline.Trips   // from one host to another
+	untagged     map[*baseline.Opening]*socket  // the other ends of recorded dials that had no tags, as far as addresses tell
+	translations map[string][]*baseline.Opening // by dialled address, a connection of each of its servers
+	refused      map[string]bool                // addresses that have been dialled in step, and refused
+	oneMachine   bool                           // a recorded connection crossed from one host to another by a local address, as in the stand-in
+	taken        map[uint16]bool                // the ports of recorded sockets, which in a derived window include those that a rerun handed out
+	ports        uint16                         // how many ephemeral ones have been handed out
 }
 
 func (w *World) buildNetwork() {
@@ -36,7 +36,7 @@ func (w *World) buildNetwork() {
 		hosts: map[netip.Addr]string{}, latencies: map[route][]int64{}, refused: map[string]bool{},
 		trips: map[[2]string]baseline.Trips{}, taken: map[uint16]bool{}, handshakes: map[route][]int64{},
 		untagged: map[*baseline.Opening]*socket{}, sources: map[destination]netip.Addr{},
-		translations: map[string][][]byte{},
+		translations: map[string][]*baseline.Opening{},
 	}
 	for _, p := range w.processes {
 		for _, o := range p.Openings {

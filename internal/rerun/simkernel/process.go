@@ -34,6 +34,7 @@ type process struct {
 
 	departure      Departure
 	doubts         []*Doubt
+	choices        []Choice
 	fullSockets    []*socket // see buffers.go
 	outsideSenders []*socket // see doubtDatagrams
 	doubted        map[doubtKey]*Doubt

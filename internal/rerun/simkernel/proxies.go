@@ -28,6 +28,7 @@ type proxy struct {
 	upstream []*talk // its recorded connections to the servers
 	limits
 	outages
+	balancing
 	wired    bool // the model is passing its messages
 	diverted bool // it has been sent a request that the recording lacks
 }
@@ -160,7 +161,7 @@ func (o *outsider) asProxy() *proxy {
 	if o.proxy == nil {
 		o.proxy = &proxy{server: o, byAsk: map[*baseline.Exchange]*hop{}, byShape: map[string][]*hop{}, byRoute: map[string][]*hop{}}
 		o.proxy.limits = limits{waited: map[string]int64{}, gaveUp: never, loads: map[string]*load{}}
-		o.proxy.streams = newStreams()
+		o.proxy.streams, o.proxy.balancing = newStreams(), newBalancing()
 	}
 	return o.proxy
 }
@@ -200,6 +201,7 @@ func (x *proxy) settle() {
 	}
 	x.settleStreams()
 	x.findOutages()
+	x.learnHangUps()
 	x.measureLoads()
 	for exchange, c := range o.calls {
 		passed[c] = passed[c] || x.carries(exchange)
@@ -300,6 +302,7 @@ func (x *proxy) takeOver(w *World, now int64) {
 		h.takeOver(w, x, now)
 	}
 	x.takeOverStreams(w, now)
+	x.findStory(w)
 	for _, t := range x.upstream {
 		s := t.socket
 		passed := map[*baseline.Exchange]bool{}

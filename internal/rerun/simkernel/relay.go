@@ -74,14 +74,17 @@ func (t *talk) relayRequest(m *httpwire.Message, b []byte, write *abi.Record) {
 		guess(byItself)
 	}
 	if twin == nil {
-		x.diverted = true
 		like.RenewIDs(passed, uint32(p.world.launched))
 	}
 	var picks []pick
 	for _, h := range x.byRoute[like.Sent.Route()] {
 		picks = append(picks, pick{h.server.Opening, h.sentAt()})
 	}
-	to := t.pickReplica(pick{like.server.Opening, like.sentAt()}, picks, write)
+	to := t.pickReplica(passage{
+		route: m.Route(), like: pick{like.server.Opening, like.sentAt()}, picks: picks,
+		isRecorded: twin != nil, isOfStory: p.world.holdsStory(b), isRepeated: x.shapes[shape] || len(x.byShape[shape]) > 0,
+	}, write)
+	x.shapes[shape] = true
 	t.ticket.release()
 	t.wait, t.repeats, t.ticket = wait{m.Route(), write.Seq, now}, twin != nil, x.admit(to, p, write)
 	at := now + max(like.server.Answers[0].Time-like.sentAt(), 1)
@@ -125,64 +128,6 @@ func (t *talk) answerUnpassed(shape string, b []byte, write *abi.Record, routed 
 		t.socket.owner.doubt(write.Seq, o.address, "it answered a request as in the recording, where it had not passed that on, as a cache would not").Remedy = proxyRemedy
 	}
 	return true
-}
-
-// A pick is the connection on which a proxy passed a recorded request on, and when it had been sent.
-type pick struct {
-	server *baseline.Opening
-	sentAt int64
-}
-
-// pickReplica returns the server for a request, given the pick for the one that it is like, and all those of its route.
-// That is a guess if the proxy has others, and has been sent a new request, or this one has changed places with another.
-func (t *talk) pickReplica(like pick, route []pick, write *abi.Record) *baseline.Opening {
-	p := t.socket.owner
-	from, to := min(like.sentAt, write.Time), max(like.sentAt, write.Time)
-	passes := to-from > p.world.Tolerance && slices.ContainsFunc(route, func(other pick) bool { return other != like && from <= other.sentAt && other.sentAt <= to })
-	if !passes && !t.with.proxy.diverted {
-		return like.server
-	}
-	others := p.world.replicas(like.server, route)
-	if len(others) == 0 {
-		return like.server
-	}
-	d := p.doubt(write.Seq, t.with.address, "it was taken to pick the same replica as for the recorded request, though it is asked in another order")
-	d.Remedy, d.varied, p.varies = proxyRemedy, true, true
-	if p.world.Alternative {
-		return others[0]
-	}
-	return like.server
-}
-
-// replicas returns the other servers that a proxy might have picked, each as a connection or a listener of its own.
-// Those are the ones that it did pick for that route. If the route had only a few requests, any process of the same service may be one too.
-func (w *World) replicas(server *baseline.Opening, route []pick) (others []*baseline.Opening) {
-	const enough = 8
-	picked := server.Life.Process
-	seen := map[string]bool{picked.Name: true}
-	for _, other := range route {
-		if name := other.server.Life.Process.Name; !seen[name] {
-			seen[name], others = true, append(others, other.server)
-		}
-	}
-	if len(route) >= enough {
-		return others
-	}
-	own, _ := baseline.AddrPort(server.Local)
-	for _, p := range w.processes {
-		if p.Process.Service != picked.Service || seen[p.Process.Name] {
-			continue
-		}
-		listeners := slices.DeleteFunc(slices.Clone(p.Openings), func(o *baseline.Opening) bool { return o.Type != abi.Listening })
-		samePort := slices.IndexFunc(listeners, func(l *baseline.Opening) bool {
-			at, _ := baseline.AddrPort(l.Local)
-			return at.Port() == own.Port()
-		})
-		if len(listeners) > 0 {
-			seen[p.Process.Name], others = true, append(others, listeners[max(samePort, 0)])
-		}
-	}
-	return others
 }
 
 // relayReply passes a server's reply back to the client, or tells it that there is none. It runs between waves.
@@ -261,15 +206,18 @@ func (t *talk) guessAtProxy(why string, at int64) {
 	d.Time, d.Remedy = cmp.Or(d.Time, window.Time(at)), proxyRemedy
 }
 
-// hangUpOnProxy makes a proxy close its connection to the server, when the client that waits for the reply has closed its own.
+// hangUpOnProxy lets a proxy close its connection to the server, when the client that waits for the reply has closed its own.
 func (t *talk) hangUpOnProxy() {
-	p, now := t.socket.owner, t.socket.owner.last.Time
+	p, now, seq := t.socket.owner, t.socket.owner.last.Time, t.socket.owner.last.Seq
 	if t.with == nil || t.with.proxy == nil || !p.leftLog {
 		return
 	}
 	p.deferredOp(now, func() {
 		t.doubtLongWait(t.wait, now)
 		if f := t.awaited; f != nil && !f.over {
+			if !t.passesHangUp(t.route, seq) {
+				return // the proxy goes on waiting for the reply
+			}
 			f.socket.receive(&frame{at: now + max(f.like.server.Answers[0].Time-f.like.sentAt(), 1), end: true})
 			p.world.wake(f.socket.owner)
 		}

@@ -19,6 +19,8 @@ type Unseen struct {
 	// Overdue, in a control, is a request that its proxy gives up on. It then tries again if Retries is set, and otherwise answers 504.
 	Overdue Overdue
 	Retries bool
+	// Ways, in a control, has the way that each choice takes, if that is not its first.
+	Ways map[ChoiceID]int
 }
 
 // A Refusal is that of the first request which a proxy is sent from a time on.

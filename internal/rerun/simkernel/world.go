@@ -129,6 +129,8 @@ type Outcome struct {
 	Omissions *Omissions `json:"-"`
 	// Varies is set if the run made a choice that Options.Alternative makes otherwise.
 	Varies bool `json:"-"`
+	// Choices are those that controls must make otherwise; see choices.go.
+	Choices []Choice `json:"-"`
 	// VariesByWork is the same for the time that a copy's processor took. That differs by chance, so nothing else here depends on it.
 	VariesByWork bool `json:"-"`
 	// GaveUp says that a proxy did as Options.Imposed has it do with an overdue request.
@@ -269,6 +271,7 @@ func (w *World) conclude() *Outcome {
 			o.Departures = append(o.Departures, p.departure)
 		}
 		o.Guesses = append(o.Guesses, p.guesses()...)
+		o.Choices = append(o.Choices, p.listChoices()...)
 		doubts = append(doubts, p.doubts...)
 		o.Varies, o.Holds = o.Varies || p.varies, append(o.Holds, p.holds...)
 	}

@@ -1,0 +1,68 @@
+package simkernel
+
+import (
+	"slices"
+	"testing"
+
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+func TestWhetherAProxyHangsUpIsShownOrAChoice(t *testing.T) {
+	for name, c := range map[string]struct {
+		told, replied      int64 // in a recorded request whose client left at 1 s
+		way                int
+		hangsUp, isAChoice bool
+	}{
+		"nothing shows it":                 {0, 0, 0, true, true},
+		"a control takes the other way":    {0, 0, 1, false, true},
+		"a recorded server was told":       {1001 * ms, 0, 1, true, false},
+		"a recorded server went on":        {0, 1500 * ms, 0, false, false},
+		"it replied too soon to show that": {0, 1001 * ms, 0, true, true},
+	} {
+		x := proxyOf(t, 1000*ms, []func(proxiedCall){proxiedCall.serverSends, proxiedCall.serverWrites, proxiedCall.clientReads, proxiedCall.clientDecodes})
+		client, server := x.server.talks[0], x.upstream[0].socket
+		p := client.socket.owner
+		p.leftLog, p.world.Imposed.Ways = true, map[ChoiceID]int{{Address: x.server.address}: c.way}
+		x.noteHangUp("", 1000*ms, c.told, c.replied)
+		client.awaited, server.inbox = &flight{socket: server, like: x.hops[0]}, nil
+		client.hangUpOnProxy()
+		for _, op := range p.turnEnd.deferredOps {
+			op.do()
+		}
+		if told := slices.ContainsFunc(server.inbox, func(f *frame) bool { return f.end }); told != c.hangsUp || len(p.choices) > 0 != c.isAChoice {
+			t.Errorf("%s: the server is told: %v; the choices are %v", name, told, p.choices)
+		}
+	}
+}
+
+func TestARetryMayGoToAnyReplicaHoweverManyRequestsOneHasHad(t *testing.T) {
+	for way, want := range []string{"a", "b", "c"} {
+		usual := opening(4, abi.Stream)
+		w, ps := changed(lifeOf("client", "h"), lifeOf("a", "h", usual), lifeOf("b", "h", listening("127.0.0.1:2")), lifeOf("c", "h", listening("127.0.0.1:3")))
+		w.Imposed.Ways = map[ChoiceID]int{{Address: "proxy", Nth: 1}: way}
+		client := &talk{socket: &socket{owner: ps[0]}, with: &outsider{address: "proxy"}}
+		client.with.asProxy()
+		retry := passage{like: pick{server: usual}, picks: slices.Repeat([]pick{{server: usual}}, 20), isRepeated: true}
+		if got := nameOf(client.pickReplica(retry, new(abi.Record))); got != want || len(ps[0].choices) != 1 || len(ps[0].choices[0].Ways) != 3 {
+			t.Errorf("way %d gives it to %s, with the choices %v", way, got, ps[0].choices)
+		}
+	}
+}
+
+func TestANewConnectionToATranslatedAddressMayReachAnyReplica(t *testing.T) {
+	const public, own, other = "10.96.0.1:80", "10.0.0.1:8080", "10.0.0.3:8080"
+	for way := range 2 {
+		dial, accepted := opening(4, abi.Stream), opening(4, abi.Stream)
+		dial.Traits, dial.Remote, dial.Local, dial.Peer = abi.IsDialled, address(public), address("10.0.0.2:40000"), accepted
+		accepted.Local, accepted.Peer = address(own), dial
+		lives := []*baseline.Life{lifeOf("client", "a", dial), lifeOf("server-1", "b", listening(own), accepted), lifeOf("server-2", "c", listening(other))}
+		lives[1].Process.Service, lives[2].Process.Service = "server", "server"
+		w, ps := changed(lives...)
+		w.Imposed.Ways = map[ChoiceID]int{{Address: public, Nth: 1}: way}
+		ps[0].departs()
+		if s := ps[0].dialled(10*ms, public); s.peer == nil || s.peer.owner != ps[1+way] || len(ps[0].choices) != 1 {
+			t.Errorf("way %d ends in %v, with the choices %v", way, s.connectErr, ps[0].choices)
+		}
+	}
+}
