@@ -3,6 +3,7 @@ package trace
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/work"
@@ -58,4 +59,44 @@ func (t *Tracer) Producer(s *window.Segment, seq uint64) (write *format.EventID,
 		return write, true
 	}
 	return nil, false
+}
+
+// Work is some of a request's that is not seen to end.
+type Work struct {
+	State    work.State
+	Function string // that its goroutine was started with, or its timer calls; "" if that is not known
+}
+
+// Describe puts it in words.
+func (w Work) Describe(request format.EventID) string {
+	text := fmt.Sprint(cmp.Or(states[w.State], "some work may be left of"), " ", request)
+	if w.Function != "" {
+		text += " (" + w.Function + ")"
+	}
+	return text
+}
+
+// Unfinished returns what is left, where the loaded segments end, of the work that a delivery began.
+func (t *Tracer) Unfinished(s *window.Segment, seq uint64) (left []Work) {
+	for _, n := range t.lifeAt(s).nodesOf[seq] {
+		if n.first().Seq == seq {
+			left = append(left, t.workLeft(n)...)
+		}
+	}
+	return left
+}
+
+// A Sleeper is the same for each firing of one ticker, and of one loop that sleeps.
+type Sleeper struct {
+	Function string // that waits for it, or "" if that is not known
+	ID       uint64
+}
+
+// Sleeper returns that of a timer's event. The segment must have been loaded.
+func (t *Tracer) Sleeper(s *window.Segment, seq uint64) Sleeper {
+	found := t.lifeAt(s).work.Sleepers[seq]
+	if found.PC == 0 {
+		return Sleeper{}
+	}
+	return Sleeper{t.functionAt(s.Process, found.PC), found.ID}
 }

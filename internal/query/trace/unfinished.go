@@ -2,6 +2,7 @@ package trace
 
 import (
 	"bytes"
+	"cmp"
 	"debug/elf"
 	"debug/gosym"
 	"fmt"
@@ -52,19 +53,32 @@ func (n *node) awaitsReply() bool {
 
 // unfinished returns the states of a request's work that is not seen to end, in order.
 func (t *Tracer) unfinished(n *node) (left []work.State) {
+	for _, w := range t.workLeft(n) {
+		left = append(left, w.State)
+	}
+	slices.Sort(left)
+	return slices.Compact(left)
+}
+
+// workLeft returns that work, in a fixed order.
+func (t *Tracer) workLeft(n *node) (left []Work) {
 	if !n.handles() {
 		return nil
 	}
 	if n.life.held[n.identity] {
-		left = append(left, work.Queued)
+		left = append(left, Work{State: work.Queued})
 	}
 	for _, p := range n.life.work.Unfinished[work.Request(n.identity)] {
-		if p.Function == 0 || !isUpkeep(p.State, t.functionAt(n.life.process, p.Function)) {
-			left = append(left, p.State)
+		w := Work{State: p.State}
+		if p.Function != 0 {
+			w.Function = t.functionAt(n.life.process, p.Function)
+		}
+		if !isUpkeep(p.State, w.Function) {
+			left = append(left, w)
 		}
 	}
-	slices.Sort(left)
-	return slices.Compact(left)
+	slices.SortFunc(left, func(a, b Work) int { return cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(a.Function, b.Function)) })
+	return left
 }
 
 // upkeep has the packages whose goroutines and timers only look after connections and deadlines. A request that happens

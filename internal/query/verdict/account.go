@@ -23,6 +23,8 @@ type Account struct {
 	// Ended has the processes that exited, and Faults the injected ones that befell the story's messages.
 	Ended  []Sighting
 	Faults []inspect.Event
+	// Pending has in words, by service, the work that the story's requests have left unfinished.
+	Pending map[string][]string
 	// Undecoded are the messages whose bodies may hide the symptom.
 	Undecoded []format.EventID
 }
@@ -33,9 +35,10 @@ type Sighting struct {
 	Process string
 	Time    int64
 	Text    string
+	Sleeper trace.Sleeper // of a timer, in an account that is traced
 }
 
-// AccountOf replays a window for its account. InStory, Timers, Faults and the links of Said are filled in only if it is to be traced.
+// AccountOf replays a window for its account. InStory, Timers, Faults, Pending and the links of Said are filled in only if it is to be traced.
 func AccountOf(ctx context.Context, in *inspect.Inspector, p Predicate, traced bool) (_ *Account, err error) {
 	r, a := newRun(in, 0), &Account{InStory: map[format.EventID]bool{}}
 	if a.Said, err = in.FindIn(ctx, in.Window, inspect.Search{To: in.To, WholeBodies: true, Covered: &r.coverage}); err != nil {
@@ -45,7 +48,7 @@ func AccountOf(ctx context.Context, in *inspect.Inspector, p Predicate, traced b
 		r.hear(&a.Said[i], p)
 	}
 	for _, s := range r.symptoms {
-		a.Symptoms = append(a.Symptoms, Sighting{s.ID, s.Process, s.Record.Time, s.text})
+		a.Symptoms = append(a.Symptoms, Sighting{ID: s.ID, Process: s.Process, Time: s.Record.Time, Text: s.text})
 	}
 	if traced {
 		r.tracer = func() (*trace.Tracer, error) {
@@ -63,7 +66,7 @@ func AccountOf(ctx context.Context, in *inspect.Inspector, p Predicate, traced b
 		}
 	}
 	for _, s := range t.between(0, never) {
-		if fired := (Sighting{ID: s.id(), Process: s.process.Name, Time: s.time}); s.kind == timer && s.call == nil {
+		if fired := (Sighting{ID: s.id(), Process: s.process.Name, Time: s.time, Sleeper: s.sleeper}); s.kind == timer && s.call == nil {
 			a.Wakeups = append(a.Wakeups, fired)
 		} else if s.kind == timer {
 			a.Sleeps = append(a.Sleeps, fired)
@@ -71,6 +74,12 @@ func AccountOf(ctx context.Context, in *inspect.Inspector, p Predicate, traced b
 	}
 	if a.Undecoded = r.coverage.UndecodedBodies(); !traced {
 		return a, nil
+	}
+	a.Pending = map[string][]string{}
+	for _, w := range t.livePending() {
+		if service := w.request.process.Service; p.About == "" || r.story[w.request.id()] != 0 {
+			a.Pending[service] = append(a.Pending[service], w.Describe(w.request.id()))
+		}
 	}
 	return a, cmp.Or(a.link(in), a.findStory(r))
 }

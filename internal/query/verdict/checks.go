@@ -106,7 +106,7 @@ func (s *silence) findTimer(a alarm, root *step) (done int64, missed *objection)
 		// The delayed message may itself have set the timer.
 		shifted := max(t.time-root.time-s.late, root.time+s.late-t.time) <= rerun.ModelError.Microseconds()
 		finished := !slices.ContainsFunc(t.effects, func(c *call) bool { return c != nil && c.answered == never })
-		if t.time >= over && (same || shifted || regular && t.time > root.time) && finished && t.time+took < s.end {
+		if t.time >= over && (same || shifted || regular && t.time > root.time) && finished && t.time+took < s.end && s.firesAgain(root, over) {
 			return t.time + took + rerun.ModelError.Microseconds(), nil
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -13,6 +14,8 @@ import (
 type starters map[uint64]uint64
 
 func (s starters) Starter(_ *window.Segment, seq uint64) (uint64, bool)   { return s[seq], s[seq] != 0 }
+func (starters) Unfinished(*window.Segment, uint64) []trace.Work          { return nil }
+func (starters) Sleeper(*window.Segment, uint64) trace.Sleeper            { return trace.Sleeper{} }
 func (starters) Origin(*window.Segment, uint64) (uint64, bool)            { return 0, false }
 func (starters) Producer(*window.Segment, uint64) (*format.EventID, bool) { return nil, false }
 

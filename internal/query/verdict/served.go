@@ -142,6 +142,9 @@ func (e *experiment) raceWidened(control *run) *objection {
 	if e.apparent() != Cured {
 		return nil
 	}
+	if moved := e.respread(); moved != nil {
+		return moved
+	}
 	was := e.entries()
 	is, old := e.counterparts(e.changed, was), e.counterparts(control, was)
 	for i := 1; i < len(was); i++ {
@@ -159,6 +162,34 @@ func (e *experiment) raceWidened(control *run) *objection {
 				why: fmt.Sprintf("The restart has moved the race: %s reaches the new build %v after %s, and not %v as in the recording (%v)",
 					was[i].method, length(gap(is)), was[i-1].method, length(gap(was)), was[i].request.id()),
 				remedy: "pull a window that begins earlier, so that the new build has settled, or restore the order with --delay",
+			}
+		}
+	}
+	return nil
+}
+
+// respread objects if two rivals that one process of a restarted service had served are now served by two, or the reverse.
+// A mutex parts them only within a process, and a race in memory needs them there.
+func (e *experiment) respread() *objection {
+	entries := e.entries()
+	was := slices.Clone(entries)
+	for _, c := range e.was.calls {
+		if c.serves && c.answered != never && c.request.time >= e.change.At && e.change.Restarts(c.request.process) && !slices.Contains(entries, c) && e.concerns(e.recorded, c) {
+			was = append(was, c)
+		}
+	}
+	is := e.counterparts(e.changed, was)
+	together := func(a, b *call) bool { return a.request.process.Name == b.request.process.Name }
+	for j, b := range was {
+		for i, a := range was[:j] {
+			areRivals := j < len(entries) || a.request.time <= b.answered && b.request.time <= a.answered
+			if !areRivals || a.request.process.Service != b.request.process.Service || is[i] == nil || is[j] == nil || together(a, b) == together(is[i], is[j]) {
+				continue
+			}
+			return &objection{
+				why: fmt.Sprintf("The restart has spread the rivals otherwise: %s and %s served %v and %v in the recording, and %s and %s do in the rerun",
+					a.request.process.Name, b.request.process.Name, a.request.id(), b.request.id(), is[i].request.process.Name, is[j].request.process.Name),
+				remedy: "pull a window that begins at another time, or keep the incident and test the build",
 			}
 		}
 	}

@@ -212,14 +212,19 @@ func (s *silence) objection() *objection {
 			}
 		}
 	}
-	return cmp.Or(s.endsTooSoon(), s.checkedEarly(), s.doubt(processes, bound), s.unfinished(), s.unserved(), s.alarmGone(), missed, s.ambiguity(), s.undecoded())
+	return cmp.Or(s.endsTooSoon(), s.checkedEarly(), s.doubt(processes, bound), s.unfinished(), s.unserved(), s.alarmGone(), missed, s.stillPending(), s.ambiguity(), s.undecoded())
+}
+
+// longerRun is the remedy for a rerun that ends too soon.
+func (s *silence) longerRun() string {
+	if s.end < s.recorded.in.To {
+		return "follow the change for longer, with --for"
+	}
+	return longerWindow
 }
 
 func (s *silence) endsTooSoon() *objection {
-	remedy := longerWindow
-	if s.end < s.recorded.in.To {
-		remedy = "follow the change for longer, with --for"
-	}
+	remedy := s.longerRun()
 	needed := s.horizon + rerun.ModelError.Microseconds()
 	switch {
 	case s.report.Ended != "":

@@ -9,6 +9,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -150,6 +151,8 @@ func TestAChangeWithNoEffectMayStillRestOnAGuess(t *testing.T) {
 type queue struct{}
 
 func (queue) Starter(*window.Segment, uint64) (uint64, bool)           { return 0, false }
+func (queue) Unfinished(*window.Segment, uint64) []trace.Work          { return nil }
+func (queue) Sleeper(*window.Segment, uint64) trace.Sleeper            { return trace.Sleeper{} }
 func (queue) Origin(*window.Segment, uint64) (uint64, bool)            { return 0, false }
 func (queue) Producer(*window.Segment, uint64) (*format.EventID, bool) { return nil, true }
 

@@ -72,6 +72,8 @@ type firing struct {
 	setFor   claim
 	setBy    Request
 	isTicker bool
+	address  uint64
+	function uint32 // that it calls, if that is known
 }
 
 type channel struct {
@@ -174,7 +176,7 @@ func (f *follower) fire(g *goroutine, n abi.Note) {
 	delete(f.armed, n.Object)
 	switch {
 	case n.Site&abi.OfContext == 0:
-		g.firing, f.timer = firing{f.timer, armed.claim, armed.setBy, n.Other == 1}, 0
+		g.firing, f.timer = firing{f.timer, armed.claim, armed.setBy, n.Other == 1, n.Object, armed.function}, 0
 	case !known: // any earlier request may have set it
 		g.startsFor = afterFuncClaim(doubtful(g.requests(), Woken), claim{})
 	case len(armed.requests()) > 0 && armed.cancellation == nil:
@@ -240,7 +242,7 @@ func (f *follower) start(parent *goroutine, id uint64, function uint32) {
 			child.Doubt = Outlives
 		}
 		child.late = f.isOver(child.Request, f.now)
-		f.credit(&parent.firing, child)
+		f.credit(&parent.firing, child, Sleeper{PC: cmp.Or(parent.firing.function, function)})
 		f.Expiries[parent.firing.event] = true
 	case parent.startsFor != nil:
 		child.claim, parent.startsFor, route = *parent.startsFor, nil, ByTimer
@@ -272,17 +274,22 @@ func (f *follower) inherit(g *goroutine, r Request) {
 }
 
 // credit counts a timer as the work of the goroutine that it set going.
-func (f *follower) credit(t *firing, g *goroutine) {
+func (f *follower) credit(t *firing, g *goroutine, s Sleeper) {
+	if t.isTicker {
+		s.ID = t.address
+	}
 	if !g.isLikely() {
 		g.origin = t.event
 	}
 	if t.event != 0 {
+		f.Sleepers[t.event] = s
 		f.events[t.event] = claimedEvent{claim: g.claim, madeBy: cmp.Or(g.serves, t.setBy), at: f.now}
 	}
 }
 
 func (f *follower) wake(waker, g *goroutine) {
 	waker.acted = true
+	sleeper := Sleeper{cmp.Or(g.wait.site.PC(), g.function), g.id}
 	if !g.handler { // a server's goroutine is woken between requests, and has then finished the last
 		g.wait = wait{}
 	}
@@ -290,7 +297,7 @@ func (f *follower) wake(waker, g *goroutine) {
 		if g.lasting && f.workers[g.id] == nil {
 			g.Doubt = Outlives
 		}
-		f.credit(&waker.firing, g)
+		f.credit(&waker.firing, g, sleeper)
 	} else if !g.handler && (g.lasting || !g.isLikely()) {
 		g.wokenBy(waker.claim)
 	} else {

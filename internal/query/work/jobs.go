@@ -49,7 +49,7 @@ func (f *follower) take(g *goroutine, c *channel, v value, site abi.Site) {
 		}
 	}
 	if v.timer != nil {
-		f.credit(v.timer, g)
+		f.credit(v.timer, g, Sleeper{site.PC(), g.id})
 	}
 }
 

@@ -79,8 +79,16 @@ type Attribution struct {
 	Unfinished map[Request][]Pending
 	// Waits has the times at which each request waited for a goroutine that was not working for it.
 	Waits map[Request][]Wait
+	// Sleepers says, for each timer that set a goroutine going, which that was.
+	Sleepers map[uint64]Sleeper
 	// Losses has the last event before each place where notes were dropped.
 	Losses []uint64
+}
+
+// A Sleeper is the same for each firing of one ticker, and of one loop that sleeps.
+type Sleeper struct {
+	PC uint32 // of its wait, or else of what its goroutine was started with; 0 if neither is known
+	ID uint64 // the ticker's address, or else the goroutine; 0 for a time.AfterFunc
 }
 
 // Causes returns the requests of an event. There are several if it served a batch, and none for background work.
@@ -120,7 +128,7 @@ func (a *Attribution) Fetch(event uint64) uint64 { return a.events[event].fetch 
 func Follow(notes iter.Seq[abi.Note], event func(seq uint64) Event) *Attribution {
 	f := &follower{
 		Attribution: &Attribution{
-			events: map[uint64]claimedEvent{}, Expiries: map[uint64]bool{}, Unfinished: map[Request][]Pending{}, Waits: map[Request][]Wait{},
+			events: map[uint64]claimedEvent{}, Expiries: map[uint64]bool{}, Unfinished: map[Request][]Pending{}, Waits: map[Request][]Wait{}, Sleepers: map[uint64]Sleeper{},
 		},
 		usage: survey(notes, event), event: event, hasCalled: map[Request]bool{},
 		goroutines: map[uint64]*goroutine{}, channels: map[uint64]*channel{}, armed: map[uint64]armedTimer{},

@@ -1,0 +1,91 @@
+package verdict
+
+import (
+	"strings"
+	"testing"
+
+	"reprise.dev/reprise/internal/query/trace"
+	"reprise.dev/reprise/internal/query/work"
+	"reprise.dev/reprise/internal/rerun"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window"
+)
+
+func TestASymptomIsNotAbsentWhileNewWorkOfTheStoryIsPending(t *testing.T) {
+	const order = "POST /order?id=SHP-1"
+	retry, expiry := trace.Work{State: work.Running, Function: "main.retry"}, trace.Work{State: work.Armed, Function: "main.expire"}
+	for name, c := range map[string]struct {
+		was, is []trace.Work
+		objects bool
+	}{
+		"nothing is left":            {},
+		"a retry sleeps":             {nil, []trace.Work{retry}, true},
+		"a cache's timer is in both": {[]trace.Work{expiry}, []trace.Work{expiry}, false},
+		"a retry beside that":        {[]trace.Work{expiry}, []trace.Work{expiry, retry}, true},
+		"notes were lost":            {nil, []trace.Work{{State: work.Lost}}, true},
+	} {
+		e := delayed(t, "SHP-1", []entry{{10, abi.Deliver, 5, order}, {20, abi.Send, 5, order}}, []entry{{110, abi.Deliver, 5, order}, {120, abi.Send, 5, order}})
+		for r, left := range map[*run][]trace.Work{e.recorded: c.was, e.changed: c.is} {
+			line, err := r.readTimeline()
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, w := range left {
+				line.pending = append(line.pending, pendingWork{line.calls[0].request, w})
+			}
+		}
+		if o, err := e.objection(Absent); err != nil || (o != nil) != c.objects || o != nil && !strings.Contains(o.why, "has not finished") {
+			t.Errorf("%s: the objection is %v, %v", name, o, err)
+		}
+	}
+}
+
+func TestABuildMustFireTheTimerThatRaisedTheSymptom(t *testing.T) {
+	count := func(functions ...string) Timers {
+		var firings []trace.Sleeper
+		for i, f := range functions {
+			firings = append(firings, trace.Sleeper{Function: f, ID: uint64(i)}, trace.Sleeper{Function: f, ID: uint64(i)})
+		}
+		return CountTimers(firings)
+	}
+	old := count("main.main.func1", "main.main.func2", "main.beat")
+	for _, c := range []struct {
+		fired Timers
+		want  bool
+	}{
+		{count("main.main.func2", "main.main.func3"), true},
+		{count("main.main.func1", "main.sweep", "main.beat"), true},
+		{count("main.main.func2", "main.beat"), false},
+	} {
+		if got := c.fired.Covers(old, "main.main"); got != c.want {
+			t.Errorf("%v covers %v: %v", c.fired, old, got)
+		}
+	}
+}
+
+func TestABuildIsNotCuredIfItsRivalsAreSpreadOtherwise(t *testing.T) {
+	const buy = "POST /buy?id=SEAT-1"
+	race := []entry{{10, abi.Deliver, 5, buy}, {15, abi.Deliver, 6, buy}, {30, abi.Send, 5, buy}, {35, abi.Send, 6, buy}, {36, abi.Output, 1, "DOUBLE BOOKING SEAT-1\n"}}
+	for _, apart := range [][2]bool{{false, false}, {true, true}, {true, false}, {false, true}} {
+		e := &experiment{Predicate: Predicate{alarmed.Symptom, "SEAT-1"}}
+		e.recorded, _ = scriptedFor(t, e.Predicate, race)
+		e.changed, _ = scriptedFor(t, e.Predicate, race[:4])
+		for i, r := range []*run{e.recorded, e.changed} {
+			line, err := r.readTimeline()
+			if err != nil {
+				t.Fatal(err)
+			}
+			if second := line.calls[1].request; apart[i] {
+				replica := &window.Process{Process: second.process.Process, Segments: second.process.Segments}
+				replica.Name = "desk-2"
+				r.story[replica.Event(second.seq)], r.requests[replica.Event(second.seq)] = r.story[second.id()], r.requests[second.id()]
+				second.process = replica
+			}
+		}
+		e.was, e.is = e.recorded.timeline, e.changed.timeline
+		e.change.Builds = []rerun.Build{{Service: e.recorded.in.Processes[0].Service}}
+		if o := e.raceWidened(e.recorded); (o != nil) != (apart[0] != apart[1]) {
+			t.Errorf("with the rivals apart %v, the objection is %v", apart, o)
+		}
+	}
+}
