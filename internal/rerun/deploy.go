@@ -145,13 +145,13 @@ func (b Build) read(w *window.Window, old *window.Process) ([]byte, error) {
 	return os.ReadFile(b.Path)
 }
 
-// startAfresh boots a build with an old life's arguments and environment, and returns a process whose log has only that start.
+// startAfresh boots a build with an old life's arguments, environment and cores, and returns a process whose log has only that start.
 func startAfresh(ctx context.Context, w *window.Window, old *baseline.Life, b Build, binaries storedBinaries, writer *window.Writer) (*window.Process, error) {
 	executable, err := b.read(w, old.Process)
 	if err != nil {
 		return nil, err
 	}
-	args, env, err := commandOf(w, old.Segments[0])
+	command, err := commandOf(w, old.Segments[0])
 	if err != nil {
 		return nil, err
 	}
@@ -161,17 +161,21 @@ func startAfresh(ctx context.Context, w *window.Window, old *baseline.Life, b Bu
 	}
 	p := &window.Process{Process: old.Process.Process}
 	p.ID ^= format.ProcessID(old.Salt)
-	return p, boot(ctx, p, executable, args, env, clock, epoch, binaries, writer)
+	return p, boot(ctx, p, executable, command, clock, epoch, binaries, writer)
 }
 
 // storedBinaries has the pieces of those that one window holds, by name.
 type storedBinaries map[string][]format.Hash
 
 // boot gives a process a binary, and a log that has only its start, with some readings of the clocks.
-func boot(ctx context.Context, p *window.Process, executable []byte, args, env []string, clock abi.Record, epoch int64, binaries storedBinaries, writer *window.Writer) error {
+func boot(ctx context.Context, p *window.Process, executable []byte, c Command, clock abi.Record, epoch int64, binaries storedBinaries, writer *window.Writer) error {
 	const checkpoint = 1
 	if !bytes.Contains(executable, []byte(abi.EnvBoot)) {
 		return errors.New("that was not made by `reprise build` of 0.6 or later")
+	}
+	env, variables, err := c.Cores.impose(executable, c.Env)
+	if err != nil {
+		return err
 	}
 	loaded, err := tracee.Load(bytes.NewReader(executable))
 	if err != nil {
@@ -180,7 +184,7 @@ func boot(ctx context.Context, p *window.Process, executable []byte, args, env [
 	defer loaded.Close()
 	p.Binary = fmt.Sprintf("deployed-%08x", abi.Checksum(executable))
 	var image bytes.Buffer
-	if p.Features, err = tracee.Boot(ctx, loaded, args, env, uint64(p.ID), checkpoint, &image); err != nil {
+	if p.Features, err = tracee.Boot(ctx, loaded, c.Args, env, variables, uint64(p.ID), checkpoint, &image); err != nil {
 		return err
 	}
 	put := func(chunk []byte) (format.Hash, error) { return writer.Put(ctx, chunk) }
@@ -217,51 +221,62 @@ func clockAt(w *window.Window, life *baseline.Life, at int64) (clock abi.Record,
 	return clock, s.Epoch, c.Err()
 }
 
-// commandOf reads a process's arguments and environment from a checkpoint.
-func commandOf(w *window.Window, s *window.Segment) (args, env []string, err error) {
+// commandOf reads a process's arguments, environment and cores from a checkpoint.
+func commandOf(w *window.Window, s *window.Segment) (c Command, err error) {
 	executable, err := io.ReadAll(w.Executable(s.Process))
 	if err != nil {
-		return nil, nil, err
+		return c, err
 	}
+	symbols, err := symbolsOf(executable)
+	if err != nil {
+		return c, err
+	}
+	memory := MemoryAt(w, s)
+	c.Args, c.Env, c.Cores = stringsAt(memory, symbols["runtime.argslice"]), stringsAt(memory, symbols["runtime.envs"]), coresIn(memory, symbols)
+	if c.Args == nil {
+		return c, errors.New("its arguments cannot be read, since the recorded binary has no symbols; build it without -ldflags=-s")
+	}
+	return c, nil
+}
+
+// symbolsOf returns the addresses of the runtime's symbols. A stripped binary has none.
+func symbolsOf(executable []byte) (map[string]uint64, error) {
 	file, err := elf.NewFile(bytes.NewReader(executable))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	symbols, _ := file.Symbols() // a stripped binary has none, which is reported below
-	memory := MemoryAt(w, s)
+	symbols, _ := file.Symbols() // which fails if there are none
+	addresses := map[string]uint64{}
 	for _, symbol := range symbols {
-		switch symbol.Name {
-		case "runtime.argslice":
-			args = stringsAt(memory, symbol.Value)
-		case "runtime.envs":
-			env = stringsAt(memory, symbol.Value)
+		if strings.HasPrefix(symbol.Name, "runtime.") {
+			addresses[symbol.Name] = symbol.Value
 		}
 	}
-	if args == nil {
-		return nil, nil, errors.New("its arguments cannot be read, since the recorded binary has no symbols; build it without -ldflags=-s")
+	return addresses, nil
+}
+
+// mostRead bounds what is read from a checkpoint at once, in bytes. Linux allows no longer argument or list.
+const mostRead = 1 << 20
+
+func bytesAt(memory stores.Memory, address, size uint64) []byte {
+	b := make([]byte, min(size, mostRead))
+	for i := range uint64(len(b)) {
+		if page := memory[(address+i)&^(abi.PageSize-1)]; page != nil {
+			b[i] = page[(address+i)%abi.PageSize]
+		}
 	}
-	return args, env, nil
+	return b
 }
 
 // stringsAt reads a variable of type []string.
 func stringsAt(memory stores.Memory, address uint64) (all []string) {
-	const most = 1 << 20 // bytes; Linux allows no longer argument or list
-	read := func(address, size uint64) []byte {
-		b := make([]byte, min(size, most))
-		for i := range uint64(len(b)) {
-			if page := memory[(address+i)&^(abi.PageSize-1)]; page != nil {
-				b[i] = page[(address+i)%abi.PageSize]
-			}
-		}
-		return b
-	}
 	follow := func(header []byte, elementSize uint64) []byte {
-		return read(binary.LittleEndian.Uint64(header), binary.LittleEndian.Uint64(header[8:])*elementSize)
+		return bytesAt(memory, binary.LittleEndian.Uint64(header), binary.LittleEndian.Uint64(header[8:])*elementSize)
 	}
 	size := 0
-	for header := range slices.Chunk(follow(read(address, 16), 16), 16) {
+	for header := range slices.Chunk(follow(bytesAt(memory, address, 16), 16), 16) {
 		all = append(all, string(follow(header, 1)))
-		if size += len(all[len(all)-1]); size > 8*most {
+		if size += len(all[len(all)-1]); size > 8*mostRead {
 			return nil
 		}
 	}
@@ -270,8 +285,8 @@ func stringsAt(memory stores.Memory, address uint64) (all []string) {
 
 // startingFolder returns a life's $PWD, or "".
 func startingFolder(w *window.Window, l *baseline.Life) string {
-	_, env, _ := commandOf(w, l.Segments[0]) // with no symbols, there is none
-	for _, setting := range env {
+	c, _ := commandOf(w, l.Segments[0]) // with no symbols, there is none
+	for _, setting := range c.Env {
 		if folder, ok := strings.CutPrefix(setting, "PWD="); ok {
 			return folder
 		}

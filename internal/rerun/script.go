@@ -30,6 +30,7 @@ type Command struct {
 	Cluster string   `json:"cluster"`
 	Args    []string `json:"args"`
 	Env     []string `json:"env"`
+	Cores   Cores    `json:"cores,omitzero"`
 	// Names has a line for each name that it had looked up, with the addresses.
 	Names string `json:"names,omitempty"`
 	// Mono is its monotonic clock less the fleet's time, and Wall its wall clock less that one, in µs.
@@ -40,10 +41,10 @@ type Command struct {
 // CommandOf returns that of a studied life, with its clocks as they were at a time, and its binary.
 func CommandOf(w *window.Window, life *baseline.Life, at int64) (c Command, executable []byte, err error) {
 	p := life.Process
-	c = Command{Name: p.Name, Service: p.Service, Host: p.Host, Cluster: p.Cluster}
-	if c.Args, c.Env, err = commandOf(w, life.Segments[0]); err != nil {
+	if c, err = commandOf(w, life.Segments[0]); err != nil {
 		return c, nil, err
 	}
+	c.Name, c.Service, c.Host, c.Cluster = p.Name, p.Service, p.Host, p.Cluster
 	clock, _, err := clockAt(w, life, at)
 	if err != nil {
 		return c, nil, err
@@ -133,7 +134,7 @@ func writeScriptedStarts(ctx context.Context, starts []Start, dir string) (*wind
 		// The machine may have booted later than a run begins.
 		const longestLead = 3600e6 // µs
 		clock := abi.Record{Time: s.At, Mono: s.At + s.Mono + longestLead, Wall: s.Wall - longestLead}
-		if err := boot(ctx, p, s.Executable, s.Args, s.Env, clock, 1, binaries, writer); err != nil {
+		if err := boot(ctx, p, s.Executable, s.Command, clock, 1, binaries, writer); err != nil {
 			return nil, fmt.Errorf("starting %s: %w", s.Name, err)
 		}
 		m.Processes, m.From, m.To = append(m.Processes, p), min(m.From, s.At), max(m.To, p.Segments[0].To)

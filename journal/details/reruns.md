@@ -99,8 +99,8 @@ A rerun is refused if the change is in the same epoch as a loss that the window 
 |---|---|
 | Requests | The story's from the outside, with their times and replies. Other requests are kept only if the symptom needs them. An id that a reply made up is replaced in later requests by the one that the new build makes up. |
 | Timing | How long each message between the services took, and each request to a store; an injected drop or error of such a message; and when a background timer fired, if that led to the symptom. |
-| Processes | Arguments, addresses, and the environment's variables whose names the binary has. All are kept if the symptom needs more. |
-| Files | Those that the services read as they start, from the machine on which `keep` runs, but for the system's and those that the services wrote. A build that reads another gets that of the machine on which `test` runs. |
+| Processes | Arguments, addresses, cores, and the environment's variables whose names the binary has. All are kept if the symptom needs more. |
+| Files | Those that the services read as they start, from the machine on which `keep` runs, but for the system's and those that the services wrote. Time zones are kept. A build that reads another gets that of the machine on which `test` runs. |
 | PostgreSQL | The schema and the roles, with no passwords. The rows that have one of the story's values in an indexed column, or in one by which it looks rows up, and the rows that those refer to. A whole table, if the story's answers need that. |
 | Redis | The keys that the story names, or whose names hold its text; and a checksum of each other key's name. |
 | Other servers | The story's calls in plain HTTP/1, with their replies. |
@@ -119,7 +119,8 @@ It is gone only if all of these hold in every run, for 10 s after the story.
 
 - Every request of the story is answered, and no process exits.
 - No route answers only with 404, 405 or 5xx. No request is newly redirected, or gets 401, 405 or 415. Of those that succeeded, other than `GET` and `HEAD`, one still does.
-- The story still reaches a store, if it did, and its background timer still fires.
+- The story still reaches a store, if it did, and its background timer still fires. It leaves no more goroutines and timers under way than the recorded builds did.
+- A request that is newly refused is served once some of its rivals are left out.
 - The builds need nothing that the file lacks, such as a server, a reply, a key, or rows that a new statement may read. What the recorded builds lacked too does not count.
 - No line has the symptom's words in another form, as after a change from text to JSON, and the service that printed it still prints. If you reword the message, change `symptom` in the file.
 - Some message or request to a store differs. Failing that, the binary still has the symptom's words, and prints some other line as it did.

@@ -75,7 +75,7 @@ func rootTag() string {
 
 // check leaves out the packages whose tests build services, or run nodes for many seconds.
 func check() plan {
-	const slow = `/test/deploy$|/larkspur|/bench|/internal/(cli|web|instrument|replay|query/(inspect|export)|host/agent|store/(catalog|recorder))$`
+	const slow = `/test/deploy$|/larkspur|/bench|/internal/(cli|web|instrument|replay|query/(inspect|export|incident)|host/agent|store/(catalog|recorder))$`
 	return plan{queued: []job{step("short", unitTests(slow)).on(everyCore)}, beside: []lane{{vet}}}
 }
 

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 
+	"reprise.dev/reprise/internal/query/verdict"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/rerun/scratch"
 	"reprise.dev/reprise/internal/rerun/simkernel"
@@ -94,6 +95,9 @@ type Timing struct {
 	seed         int64 // gives the processes other random numbers
 }
 
+// isPlain reports whether the timing is one of the file's, and makes up for nothing.
+func (t Timing) isPlain() bool { return t.slower == nil && t.seed == 0 }
+
 // A Call is a request of HTTP that one of the story's processes made, to an outside server or to another service.
 type Call struct {
 	Address string `json:"address,omitempty"`
@@ -134,6 +138,16 @@ type Baseline struct {
 	Guesses   []string `json:"guesses,omitempty"`
 	Exits     []string `json:"exits,omitempty"` // the processes that did
 	UsesStore bool     `json:"uses_store,omitempty"`
+	// Timers has those of each process that has a Timer. Pending counts, by service, the story's work that was left as a run ended.
+	Timers  map[string]Timers `json:"timers,omitempty"`
+	Pending map[string]int    `json:"pending,omitempty"`
+}
+
+// Timers are those that one process fired in the background, from the story's first on.
+type Timers struct {
+	All verdict.Timers `json:"all"`
+	// OfStory names those that led to the story's events.
+	OfStory []string `json:"of_story"`
 }
 
 // Encode returns the file.

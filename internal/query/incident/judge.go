@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/query/verdict"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/rerun/simkernel"
@@ -61,8 +62,19 @@ func (inc *Incident) Test(ctx context.Context, builds map[string][]byte) (*Resul
 		return nil, err
 	}
 	result := p.judge(runs, doubt)
-	result.Notes = notes
-	return result, nil
+	if result.Notes = notes; inc.lacksMachine() {
+		result.Notes = append(notes, lacksMachineNote)
+	}
+	if result.Verdict != verdict.Cured {
+		return result, nil
+	}
+	if doubt, err = p.refusedAlone(ctx, runs[0]); err == nil && doubt == "" && inc.lacksMachine() {
+		doubt, err = p.onOtherMachines(ctx)
+	}
+	if doubt != "" {
+		result.Verdict, result.Reason = verdict.Inconclusive, doubt+"."
+	}
+	return result, err
 }
 
 // cast gives each process its executable. A service with no build has that of one which was recorded on the same executable. Failing
@@ -126,8 +138,8 @@ func (p *player) judge(runs []*run, unmet string) *Result {
 		doubt = cmp.Or(doubt, shown+" But "+guess)
 	}
 	for _, r := range runs {
-		if r.timing.slower == nil && r.timing.seed == 0 {
-			doubt = cmp.Or(doubt, p.exit(r), p.newGuess(r, p.Incident.Until), p.unserved(r), p.unfired(r))
+		if r.timing.isPlain() {
+			doubt = cmp.Or(doubt, p.exit(r), p.newGuess(r, p.Incident.Until), p.unserved(r), p.unfired(r), p.unfinished(r))
 		}
 		if line := p.lookalike(r, p.Baseline.Shown); line != "" {
 			doubt = cmp.Or(doubt, fmt.Sprintf("%.160q looks like the symptom in another form. If it is, change the file's symptom", line))
@@ -311,11 +323,54 @@ func (inc *Incident) unserved(r *run) string {
 	return ""
 }
 
+// timersOf returns those of a run's processes that have a Timer.
+func (inc *Incident) timersOf(r *run) map[string]Timers {
+	all := map[string]Timers{}
+	for _, p := range inc.Processes {
+		if p.Timer == 0 {
+			continue
+		}
+		var firings []trace.Sleeper
+		var ofStory []string
+		for _, s := range r.Wakeups {
+			if s.Process != p.Name || s.Time < p.Timer-rerun.ModelError.Microseconds() || s.Sleeper.Function == "" {
+				continue
+			}
+			if firings = append(firings, s.Sleeper); r.InStory[s.ID] {
+				ofStory = append(ofStory, verdict.TimerName(s.Sleeper))
+			}
+		}
+		all[p.Name] = Timers{verdict.CountTimers(firings), sorted(ofStory)}
+	}
+	return all
+}
+
 // unfired says which of the story's background timers a run lacks, or returns "".
 func (inc *Incident) unfired(r *run) string {
+	const hidden = "from then on, so the symptom may only be hidden"
+	timers := inc.timersOf(r)
 	for _, p := range inc.Processes {
 		if p.Timer != 0 && r.wakeupFrom(p.Name, p.Timer-rerun.ModelError.Microseconds()) == 0 {
-			return fmt.Sprintf("A background timer of %s led to the symptom, and none fires from then on, so the symptom may only be hidden", p.Name)
+			return fmt.Sprintf("A background timer of %s led to the symptom, and none fires %s", p.Name, hidden)
+		}
+		was := inc.Baseline.Timers[p.Name]
+		for _, name := range was.OfStory {
+			if !timers[p.Name].All.Covers(was.All, name) {
+				return fmt.Sprintf("A background timer of %s in %s led to the symptom, and is not seen to fire %s", p.Name, name, hidden)
+			}
+		}
+	}
+	return ""
+}
+
+// unfinished describes work of the story that a run leaves under way, and the baseline did not. It may return "".
+func (inc *Incident) unfinished(r *run) string {
+	if inc.lacksMachine() { // such a file does not say what its baseline left
+		return ""
+	}
+	for _, service := range slices.Sorted(maps.Keys(r.Pending)) {
+		if left := r.Pending[service]; len(left) > inc.Baseline.Pending[service] {
+			return fmt.Sprintf("The story has not finished, so the symptom may only be hidden: as the run ends, in %s %s", service, left[len(left)-1])
 		}
 	}
 	return ""

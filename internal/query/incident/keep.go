@@ -349,6 +349,16 @@ func (k *keeper) setBaseline(runs []*run) {
 			b.Failing = append(b.Failing, route)
 		}
 	}
+	// A later build may be the first to read the zone.
+	if _, _, err := k.findFile(localZone); err != nil {
+		k.read[localZone] = &File{IsAbsent: true}
+	}
+	b.Timers, b.Pending = k.timersOf(first), map[string]int{}
+	for _, r := range runs {
+		for service, left := range r.Pending {
+			b.Pending[service] = max(b.Pending[service], len(left))
+		}
+	}
 	k.Baseline, k.Files = b, k.read
 }
 

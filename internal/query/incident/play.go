@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -151,7 +150,7 @@ func (p *player) playOnce(ctx context.Context, t Timing, starts map[string]int64
 	if p.IsAboutMadeUp {
 		predicate.About = ""
 	}
-	if r.Account, err = verdict.AccountOf(ctx, inspect.New(w), predicate, p.hasTimers() || t.isApart); err != nil {
+	if r.Account, err = verdict.AccountOf(ctx, inspect.New(w), predicate, p.hasTimers() || t.isApart || t.isPlain()); err != nil {
 		return nil, err
 	}
 	r.Symptoms = slices.DeleteFunc(r.Symptoms, func(s verdict.Sighting) bool { return s.Time < p.Begins })
@@ -217,9 +216,3 @@ type undated struct {
 
 func (u undated) IsDir() bool      { return u.isFolder }
 func (undated) ModTime() time.Time { return time.Time{} }
-
-// isOfSystem reports whether a file is the machine's, such as a time zone, and not a service's.
-func isOfSystem(name string) bool {
-	return slices.ContainsFunc([]string{"/usr/share/", "/usr/lib/", "/usr/local/go/", "/etc/ssl/certs", "/etc/pki/", "/etc/localtime", "/etc/mime", "/etc/services"},
-		func(prefix string) bool { return strings.HasPrefix(name, prefix) })
-}

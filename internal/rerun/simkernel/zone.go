@@ -2,12 +2,17 @@ package simkernel
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// zoneFile returns a TZif file with one type of time, so many seconds east of UTC, and no transitions.
-func zoneFile(offset uint32, name string) []byte {
+// ZoneFile returns a TZif file with one type of time, so many hours east of UTC, and no transitions.
+func ZoneFile(hours int32) []byte {
+	offset, name := uint32(hours*3600), fmt.Sprintf("%+03d", hours)
+	if hours == 0 {
+		name = "UTC"
+	}
 	b := []byte("TZif" + string(make([]byte, 32)) + "\x00\x00\x00\x01\x00\x00\x00\x04")
 	return append(binary.BigEndian.AppendUint32(b, offset), "\x00\x00"+name+"\x00"...)
 }
@@ -22,9 +27,9 @@ func (p *process) supplyTimeZone(asked abi.Op, q *Question, name string) {
 		return
 	}
 	f := p.fileAt(name)
-	zone := zoneFile(0, "UTC")
+	zone := ZoneFile(0)
 	if p.world.Alternative {
-		zone = zoneFile(12*3600, "+12")
+		zone = ZoneFile(12)
 	}
 	f.learn(zone)
 	f.touched = false

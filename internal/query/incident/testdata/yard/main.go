@@ -1,0 +1,87 @@
+// Yard sells seats, with a race. Its arguments, each NAME=VALUE, stand for other builds.
+package main
+
+import (
+	"fmt"
+	"log"
+	"net/http"
+	"os"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+)
+
+var (
+	settings = map[string]string{}
+	mu       sync.Mutex
+	sales    = map[string]int{}
+)
+
+func sold(seat string, more int) int {
+	mu.Lock()
+	defer mu.Unlock()
+	sales[seat] += more
+	return sales[seat]
+}
+
+// sweep reports the seats that were sold twice, beside a timer that does nothing.
+func sweep(period time.Duration) {
+	sweeps, seconds := time.Tick(period), time.Tick(time.Second)
+	for {
+		select {
+		case <-seconds:
+		case <-sweeps:
+			if sold("SEAT-201", 0) > 1 {
+				fmt.Println("SOLD TWICE: SEAT-201")
+			}
+		}
+	}
+}
+
+func main() {
+	for _, arg := range os.Args[1:] {
+		name, value, _ := strings.Cut(arg, "=")
+		settings[name] = value
+	}
+	_, zone := time.Now().Zone()
+	workers := 2
+	switch {
+	case settings["workers"] == "procs":
+		workers = runtime.GOMAXPROCS(0)
+	case settings["workers"] == "cpus":
+		workers = runtime.NumCPU()
+	case settings["workers"] == "one", settings["workers"] == "zone" && zone >= 0:
+		workers = 1
+	}
+	period, err := time.ParseDuration(settings["sweep"])
+	if err == nil {
+		go sweep(period)
+	}
+	turns := make(chan bool, workers)
+	http.HandleFunc("POST /buy", func(w http.ResponseWriter, r *http.Request) {
+		turns <- true
+		defer func() { <-turns }()
+		seat := r.FormValue("seat")
+		if r.FormValue("who") == settings["bars"] || sold(seat, 0) > 0 {
+			if settings["refusal"] != "200" {
+				w.WriteHeader(http.StatusConflict)
+			}
+			fmt.Fprintln(w, "refused")
+			return
+		}
+		time.Sleep(200 * time.Millisecond)
+		if wait, err := time.ParseDuration(settings["reports"]); sold(seat, 1) > 1 && period == 0 {
+			report := func() { fmt.Println("SOLD TWICE:", seat) }
+			if err == nil {
+				time.AfterFunc(wait, report)
+				w.WriteHeader(http.StatusAccepted)
+			} else {
+				report()
+			}
+		}
+		fmt.Fprintln(w, "sold")
+	})
+	fmt.Println("ready")
+	log.Fatal(http.ListenAndServe("127.0.0.1:8000", nil))
+}
