@@ -59,6 +59,8 @@ type Life struct {
 	Supplied map[links.Link][]byte
 	// Said has the bytes of its writes to outside servers and to proxies, by event. Only a replay can tell them.
 	Said map[uint64][]byte
+	// Contents has those of its deliveries, by event, if it HasLikeDeliveries.
+	Contents map[uint64]Content
 	// LastStores has, for each file, the last event after the change that gave it pages to store to.
 	LastStores map[abi.FileID]uint64
 	mapped     map[abi.FileID]*mappedHistory

@@ -18,6 +18,9 @@ type Tempo struct {
 	stalls   []Stall  // in order
 	timeouts []Stall  // from the deadline of each wait that reached it, to the wait's end; in order
 
+	// checks counts those of plain Go since the last wait, and mostChecks is the greatest such count from then on.
+	checks, mostChecks uint64
+
 	longSteps []longStep // in order
 	burst     Burst      // the last
 
@@ -58,6 +61,9 @@ func (t *Tempo) SliceChecks() uint64 {
 
 // Computing estimates how long the process computes for a number of preemption checks.
 func (t *Tempo) Computing(checks uint64) int64 { return int64(checks * SliceTime / t.SliceChecks()) }
+
+// MostChecks is how many preemption checks the process is recorded to make between two waits, at most.
+func (t *Tempo) MostChecks() uint64 { return t.mostChecks }
 
 // Pace is the time from one event to the next, at about a time.
 func (t *Tempo) Pace(at int64) int64 {
@@ -126,7 +132,7 @@ func (t *Tempo) InAssembly(from, to int64) bool {
 // Only what is before until is kept in detail.
 func (t *Tempo) step(since int64, r *abi.Record, until int64) {
 	if r.Op == abi.OpWait {
-		t.sinceSlow += r.Time - since
+		t.sinceSlow, t.checks = t.sinceSlow+r.Time-since, 0
 	}
 	if r.Op == abi.OpWait || r.Kind == abi.Checkpoint || r.Kind == abi.Exit {
 		return
@@ -141,6 +147,12 @@ func (t *Tempo) step(since int64, r *abi.Record, until int64) {
 	if r.Op != abi.OpPreempt { // a rerun may make more or fewer of those, so their time goes to the other steps
 		took.steps = 1
 		t.usual.add(effort{min(took.time, longestStep), 1})
+	}
+	if r.Op == abi.OpPreempt {
+		t.checks += r.Checks
+	}
+	if r.Time >= t.from {
+		t.mostChecks = max(t.mostChecks, t.checks)
 	}
 	if r.Time < t.from || since > until {
 		return

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
-	"sort"
 
 	"golang.org/x/sys/unix"
 
@@ -32,6 +31,7 @@ type deliveries struct {
 	unwithdrawn   map[string]bool                // the addresses at which some of those may come all the same; see withdrawDials
 	recordedConns map[uint64]uint64              // the numbers of the twins of the model's connections
 	lastInput     input
+	matching
 }
 
 // placeOf is the place of the message that r is about.
@@ -63,30 +63,18 @@ func (p *process) deliveryAt(place baseline.Place, method []byte) *baseline.Deli
 }
 
 // origin is the Result of the delivery of a request, from which its handler's random numbers follow. A request that was
-// recorded gets what it had. That is the one in the same place on its connection, unless a pool has swapped connections
-// and a like one came at this time.
+// recorded gets what it had.
 func (p *process) origin(r *abi.Record) int64 {
-	const near = 20_000 // µs
 	place := p.placeOf(r)
-	best := p.deliveryAt(place, r.Data)
+	p.deliveryAt(place, r.Data)
 	if origin, held := p.origins[place]; held {
 		return origin
 	}
-	distance := func(d *baseline.Delivery) int64 { return max(d.Time-r.Time, r.Time-d.Time) }
-	if best != nil && p.claimed[best.Seq] {
-		best = nil
-	}
+	var best *baseline.Delivery
 	if p.world.Scope != nil {
 		best = p.twinOf(r).Delivery
-	} else if best == nil || distance(best) > near {
-		method := crc32.ChecksumIEEE(r.Data)
-		first := sort.Search(len(p.Deliveries), func(i int) bool { return p.Deliveries[i].Time >= r.Time-near })
-		for i := first; i < len(p.Deliveries) && p.Deliveries[i].Time <= r.Time+near; i++ {
-			d := &p.Deliveries[i]
-			if !d.Reply && d.Peer == r.Peer && d.Method == method && d.Seq >= p.leftAt && !p.claimed[d.Seq] && (best == nil || distance(d) < distance(best)) {
-				best = d
-			}
-		}
+	} else {
+		best = p.matchOf(r).Delivery
 	}
 	origin := p.Salt ^ -int64(r.Seq) // it is negative, so no live request has it, nor one that an earlier rerun made
 	if best != nil {
@@ -108,6 +96,8 @@ func (p *process) takeDelay(fits func(*Delay) bool) (Delay, bool) {
 	return Delay{}, false
 }
 
+const oneAtATime = "make one change, and then rerun that rerun with the other"
+
 // delayAgain makes r a delay of the change, if q would bring its message to a process that has left its log already.
 func (p *process) delayAgain(q *Question, r *abi.Record) bool {
 	if len(p.delays) == 0 || p.sentence != nil {
@@ -124,7 +114,7 @@ func (p *process) delayAgain(q *Question, r *abi.Record) bool {
 		}
 		recorded := p.recordedAs(&request, delivery.IsHead())
 		d, ok := p.takeDelay(func(d *Delay) bool {
-			return recorded != nil && d.Seq == recorded.Seq && (d.Head != 0 || !delivery.IsHead())
+			return recorded.Delivery != nil && d.Seq == recorded.Seq && (d.Head != 0 || !delivery.IsHead())
 		})
 		if !ok {
 			return false
@@ -132,8 +122,10 @@ func (p *process) delayAgain(q *Question, r *abi.Record) bool {
 		*r = delivery
 		d.replace(r)
 		p.deferredOp(r.Time, func() {
-			if s == nil || s.twin != nil || s.peer != nil && s.peer.owner.leftLog || delivery.Flags&abi.Reply != 0 {
-				p.list(delivery.Seq, "the change", fmt.Sprintf("a message was taken for %v, and delayed, since it had the same method and place on its connection", p.Process.Event(d.Seq)))
+			if recorded.isDoubtful {
+				p.doubt(delivery.Seq, "the change", fmt.Sprintf("a message was taken for %v, and delayed, though it may be a like one", p.Process.Event(d.Seq))).Remedy = oneAtATime
+			} else if s == nil || s.twin != nil || s.peer != nil && s.peer.owner.leftLog || delivery.Flags&abi.Reply != 0 {
+				p.list(delivery.Seq, "the change", fmt.Sprintf("a message was taken for %v, and delayed, since it had the same method, and its bytes or its place", p.Process.Event(d.Seq)))
 			}
 		})
 		return true

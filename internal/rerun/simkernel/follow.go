@@ -110,10 +110,12 @@ func (p *process) delay(delivery *abi.Record, d Delay) error {
 		return nil // the model makes the write
 	}
 	if delivery.Kind == abi.Deliver && delivery.Flags&abi.Reply == 0 {
+		p.claimOwn(delivery)
 		p.origin(delivery)
 	} else if delivery.IsHead() {
 		request := d.Record
 		request.Data = delivery.Data
+		p.claimOwn(&request)
 		p.origin(&request)
 	}
 	r := *delivery

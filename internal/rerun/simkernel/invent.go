@@ -172,6 +172,8 @@ func (p *process) simulateNext(now int64) error {
 		payload = p.answer(q, &r)
 	}
 	p.noteAdvanced(&r, next)
+	p.noteContent(q, &r, payload)
+	p.noteComputing(q, &r)
 	if p.world.Scope != nil {
 		p.noteScoped(q, &r)
 	}

@@ -207,19 +207,6 @@ func rankOf(evidence ...bool) (rank int) {
 	return rank
 }
 
-// recordedAs returns the recorded delivery that r surely stands for, or nil. At the head of a call, r's bytes are not known yet.
-func (p *process) recordedAs(r *abi.Record, atHead bool) *baseline.Delivery {
-	if p.world.Scope == nil || atHead && r.Peer == 0 {
-		return p.deliveryAt(p.placeOf(r), r.Data)
-	} else if atHead {
-		return nil
-	}
-	if t := p.twinOf(r); t.certain {
-		return t.Delivery
-	}
-	return nil
-}
-
 // bringsNothingAdmitted reports whether a client has no admitted request from a time on, so that it does not matter how long it waits.
 func (t *talk) bringsNothingAdmitted(from int64) bool {
 	p := t.socket.owner

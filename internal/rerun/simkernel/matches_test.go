@@ -1,0 +1,78 @@
+package simkernel
+
+import (
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+// Some requests come on one kept connection. In the rerun they come in another order, each in another's place, and with another reading of the clock.
+func TestADelayAndRandomNumbersGoToTheRequestWithTheirBytes(t *testing.T) {
+	const requests, conn, peer, method, clock = 6, 77, 9, "POST /buy", 1_800_000_000_000_000
+	for seed := range uint64(100) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		recordOf := func(place int) abi.Record {
+			at := int64(place+1) * 100 * ms
+			return abi.Record{Kind: abi.Deliver, Op: abi.OpDeliver, FD: 5, Conn: conn, Peer: peer, Stream: uint64(place+1) << 32, Time: at, Mono: at, Wall: clock, Data: []byte(method)}
+		}
+		// The id is in the head, or only in the body.
+		bytesOf := func(id int, r *abi.Record) (head, wire []byte) {
+			text := fmt.Sprintf(`{"id":"SHP-%d","at":%d}`, id, (r.Mono+r.Wall)/1000)
+			if seed%2 == 0 {
+				return []byte(text), nil
+			}
+			return []byte(method), []byte(method + " HTTP/1.1\r\nHost: a\r\n\r\n" + text)
+		}
+		life := lifeOf("server", "h")
+		life.Contents = map[uint64]baseline.Content{}
+		var recorded baseline.Contents
+		for id := range requests {
+			r, seq := recordOf(id), uint64(id+1)
+			head, wire := bytesOf(id, &r)
+			recorded.Pass(&abi.Record{Kind: abi.Read, FD: r.FD}, wire)
+			life.Contents[seq] = recorded.Of(&r, head)
+			recorded.Pass(&r, head)
+			life.Deliveries = append(life.Deliveries, baseline.Delivery{Place: baseline.PlaceOf(&r, nil), Seq: seq, Peer: peer, Time: r.Time, Method: crc32.ChecksumIEEE(r.Data), Origin: int64(seq)})
+		}
+		_, ps := changed(life)
+		p, late := ps[0], rng.IntN(requests)
+		p.leftLog, p.delays = true, []Delay{{Record: abi.Record{Kind: abi.Deliver, Seq: uint64(late + 1)}, By: time.Second}}
+		for place, id := range append(rng.Perm(requests), 0) { // the last is a retry
+			r := recordOf(place)
+			head, wire := bytesOf(id, &r)
+			q := &Question{Record: r, Inputs: [][]byte{r.Data, head}}
+			p.actor.(*scripted).question = q
+			p.noteContent(q, &abi.Record{Kind: abi.Read, FD: r.FD}, wire)
+			held, isRetry := r, place == requests
+			if isDelayed := p.delayAgain(q, &held); isDelayed != (id == late && !isRetry) {
+				t.Fatalf("seed %d: request %d is delayed: %v; the change delays %d", seed, id, isDelayed, late)
+			}
+			if p.answer(q, &r); (r.Result == int64(id+1)) == isRetry || isRetry && r.Result > 0 {
+				t.Fatalf("seed %d: request %d in place %d gets the numbers of %d", seed, id, place, r.Result-1)
+			}
+			p.noteContent(q, &r, nil)
+		}
+	}
+}
+
+func TestComputingThatTheRecordingLacksIsAGuess(t *testing.T) {
+	for slices, isGuess := range map[int]bool{3: false, 20: true} {
+		_, ps := changed(lifeOf("pricer", "h"))
+		p := ps[0]
+		p.leftLog = true
+		for range 5 {
+			for range slices {
+				p.noteComputing(&Question{Record: abi.Record{Op: abi.OpPreempt, Checks: baseline.UsualChecks}}, new(abi.Record))
+			}
+			p.noteComputing(&Question{Record: abi.Record{Op: abi.OpWait}}, new(abi.Record))
+		}
+		if got := len(p.guesses()) > 0; got != isGuess {
+			t.Errorf("%d slices at a stretch are a guess: %v", slices, got)
+		}
+	}
+}
