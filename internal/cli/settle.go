@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,9 +40,30 @@ those that are retiring. This only watches: nodes take up a changed config by th
 			for _, name := range retired.Silent {
 				fmt.Fprintf(a.stdout, "%s does not answer, so anything that it alone held was not copied. If it is gone for good, take it out of the config.\n", name)
 			}
+			for _, group := range retired.Draining {
+				fmt.Fprintln(a.stdout, showDraining(group))
+			}
 			return nil
 		}),
 	}
 	cmd.Flags().DurationVar(&wait, "wait", time.Hour, "how long to wait")
 	return cmd
+}
+
+// showDraining says whether a draining group can be taken out of the config.
+func showDraining(d catalog.Draining) string {
+	var needs []string
+	if !d.KeptThrough.IsZero() {
+		needs = append(needs, "windows up to "+showTime(d.KeptThrough.UnixMicro()))
+	}
+	if len(d.Pins) > 0 {
+		needs = append(needs, "the pins "+printable(showSome(d.Pins)))
+	}
+	if d.HasAudit {
+		needs = append(needs, "audit entries that its main group has yet to get")
+	}
+	if len(needs) == 0 {
+		return fmt.Sprintf("Group %s is drained, and can be taken out of the config.", d.Group)
+	}
+	return fmt.Sprintf("Keep group %s in the config: it is needed for %s.", d.Group, strings.Join(needs, ", and for "))
 }

@@ -49,6 +49,7 @@ type statusReport struct {
 	Outside       []string             `json:"outside_peers"`
 	Unknown       []string             `json:"unknown_peers"`
 	Clusters      []clusterReport      `json:"clusters"`
+	Draining      []catalog.Draining   `json:"draining,omitempty"`
 }
 
 type clusterReport struct {
@@ -92,7 +93,7 @@ func reportStatus(s *catalog.Status, peers []seal.Peer) statusReport {
 	unsealed := catalog.Report(s.Unsealed)
 	r := statusReport{Now: window.Time(s.Now), WaitingFor: unsealed.WaitingFor, Holes: unsealed.Holes, Absent: unsealed.Absent}
 	r.Hosts, r.Outside = []string{}, addressesIn(peers, seal.PeerOutside)
-	r.Unknown = addressesIn(peers, seal.PeerUnknown)
+	r.Unknown, r.Draining = addressesIn(peers, seal.PeerUnknown), s.Draining
 	if s.SealedThrough != 0 {
 		r.SealedThrough = window.Time(s.SealedThrough)
 	}
@@ -195,6 +196,9 @@ func (a *app) printStatus(s *catalog.Status, report statusReport) error {
 	fmt.Fprintf(a.stdout, "Hosts covered: %s. Outside peers in the last %v: %s.\n", showSome(report.Hosts), catalog.Lately, printable(showSome(report.Outside)))
 	if len(report.Unknown) > 0 {
 		fmt.Fprintf(a.stdout, "Unknown peers: %s. Enrol their hosts, or name them with `reprise peers add NAME ADDRESS`.\n", showSome(report.Unknown))
+	}
+	for _, group := range report.Draining {
+		fmt.Fprintln(a.stdout, showDraining(group))
 	}
 
 	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)

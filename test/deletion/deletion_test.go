@@ -108,7 +108,7 @@ func (s *site) pull(times seal.Stretch, wait time.Duration) (chunks []format.Has
 	defer os.RemoveAll(dir)
 	err := s.with(func(c *catalog.Catalog) error {
 		m, _, err := c.Pull(context.Background(), catalog.Request{
-			Span: func(int64) (int64, int64) { return times.From, times.To }, Wait: wait, Dir: filepath.Join(dir, "w"),
+			Span: func(int64) (int64, int64) { return times.From, times.To }, Wait: wait, Only: s.only, Dir: filepath.Join(dir, "w"),
 			Waiting: func(seal.Span) {}, Fetched: func(int, int, int64) {},
 		})
 		if refusal, refused := errors.AsType[*catalog.Refusal](err); refused {

@@ -22,7 +22,9 @@ import (
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/agent"
+	"reprise.dev/reprise/internal/host/inventory"
 	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/publisher"
@@ -41,6 +43,9 @@ type site struct {
 	hostLost      atomic.Int64
 	cutOff        atomic.Bool
 
+	inventory   inventory.Source // or nil
+	kernel      uint64           // if it is not 0, the host's clock is measured
+	only        seal.Selection   // if it is set, pulls store no seal
 	boot        int
 	lastProcess format.ProcessID
 	stopAgent   func()
@@ -159,26 +164,31 @@ func (l link) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // startAgent returns once the agent is ready. It is stopped as if it were killed, with no farewell.
 func (s *site) startAgent() {
-	cfg := s.recorders.As(config.Agent("host"))
-	cfg.Network = link{cfg.Network, &s.cutOff}
-	ctx, stop := context.WithCancelCause(context.Background())
+	stop := s.runAgent(agent.Options{Host: "host", Dir: s.dataDir(), HostDir: s.hostDir(), Hardware: "machine", Inventory: s.inventory, Kernel: s.kernel}, &s.cutOff)
+	s.stopAgent = func() { stop(config.ErrReloading) }
+}
+
+// runAgent completes an agent's options, and returns once it is ready. If it is stopped with no cause, it says farewell.
+func (s *site) runAgent(o agent.Options, cutOff *atomic.Bool) (stop func(cause error)) {
+	o.Config = s.recorders.As(config.Agent(o.Host))
+	o.Config.Network = link{o.Config.Network, cutOff}
+	ctx, cancel := context.WithCancelCause(context.Background())
 	ready, done := make(chan struct{}), make(chan struct{})
-	o := agent.Options{
-		Config: cfg, Host: "host", Cluster: "us", Dir: s.dataDir(), HostDir: s.hostDir(), Log: s.log(),
-		Monotonic: s.hostClock, Hardware: "machine", Ready: func() { close(ready) },
-	}
+	o.Cluster, o.Log, o.Monotonic, o.Ready = "us", s.log(), s.hostClock, sync.OnceFunc(func() { close(ready) })
 	go func() {
 		defer close(done)
 		if err := agent.Run(ctx, o); err != nil {
 			s.Errorf("the agent: %v", err)
 		}
 	}()
-	s.stopAgent = func() { stop(config.ErrReloading); <-done }
+	stop = func(cause error) { cancel(cause); <-done }
 	select {
 	case <-ready:
 	case <-time.After(time.Minute):
+		stop(config.ErrReloading)
 		s.Fatal("the agent is not ready")
 	}
+	return stop
 }
 
 func (s *site) stop() {

@@ -51,11 +51,16 @@ type Archive struct {
 
 // Open returns a cluster's archive. It connects when first used.
 func Open(address string, cluster *client.Cluster) (*Archive, error) {
+	return OpenUnlisted(address, cluster, cluster.Name)
+}
+
+// OpenUnlisted returns the archive of a group that the config may lack. Any of the fleet's groups serves to verify its items.
+func OpenUnlisted(address string, cluster *client.Cluster, group string) (*Archive, error) {
 	bucket, err := openBucket(address)
 	if err != nil {
 		return nil, err
 	}
-	return &Archive{cluster, blob.PrefixedBucket(bucket, cluster.Name+"/")}, nil
+	return &Archive{cluster, blob.PrefixedBucket(bucket, group+"/")}, nil
 }
 
 // CheckAddress fails if Open would.

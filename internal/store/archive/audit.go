@@ -39,6 +39,12 @@ func (a *Archive) Audit(ctx context.Context, from int64) ([]client.Item, error) 
 	return slices.DeleteFunc(items, func(it client.Item) bool { return it.Time < from }), err
 }
 
+// IsBegun reports whether any recorder has copied to the archive.
+func (a *Archive) IsBegun(ctx context.Context) (bool, error) {
+	marks, _, err := a.listPage(ctx, "marks/", blob.FirstPageToken, 1)
+	return len(marks) > 0, err
+}
+
 func (a *Archive) auditObjects(ctx context.Context) (objects []*blob.ListObject, _ error) {
 	for token := blob.FirstPageToken; len(token) > 0; {
 		page, next, err := a.listPage(ctx, auditFolder+"/", token, longPage)

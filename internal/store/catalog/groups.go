@@ -44,11 +44,16 @@ func (c *Catalog) noteUnlistedGroups(v *view) {
 	for _, m := range v.manifests {
 		for _, name := range slices.Sorted(maps.Keys(m.Groups)) {
 			if held := m.Groups[name]; c.fleet.Group(name) == nil {
-				held.To += c.settings.RunUp().Microseconds()
+				held = c.needingGroup(held)
 				v.unlistedGroups["group "+name], v.expired = held, v.expired.With(held)
 			}
 		}
 	}
+}
+
+// needingGroup returns the time whose windows may need a group, given the times of its summaries.
+func (c *Catalog) needingGroup(held seal.Stretch) seal.Stretch {
+	return seal.Stretch{From: held.From, To: held.To + c.settings.RunUp().Microseconds()}
 }
 
 // likeliestGroup names the group that most likely has a process's chunks.

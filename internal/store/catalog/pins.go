@@ -46,7 +46,8 @@ type Pin struct {
 	Name     string
 	From, To int64
 	Clusters []string
-	// VerifyPins sets these two.
+	// VerifyPins sets these three.
+	Problem error       // why a pull of all of it is refused for good, or nil; it is an ErrPinLost or an ErrPinLacking
 	Lost    []string    // the clusters that have lost some of their part of it
 	Awaited []hostid.ID // the hosts that have yet to account for some of its past; their clusters may or may not have been given that
 

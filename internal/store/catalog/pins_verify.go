@@ -17,12 +17,14 @@ import (
 //
 // Invariant: a pin is listed as held in a cluster only if each of that cluster's hosts has accounted for the pin's
 // past, in summaries that can still be read, and no chunk of it is known to be destroyed. The evidence is that of a
-// listing of spans, so it does not matter whether the time is sealed as a whole.
+// listing of spans, so it does not matter whether the time is sealed as a whole. A pin also passes the check with which
+// a pull begins.
 
 // ErrPinLost says that some of a pinned window has been destroyed.
 var ErrPinLost = errors.New("'reprise pull --partial' fetches the rest of it")
 
-// ErrPinLacking says that some of a pinned window has expired in a cluster that did not have the pin in time.
+// ErrPinLacking says that some of a pinned window has expired in a cluster that did not have the pin in time, or may need
+// a cluster or a group that was taken out of the config.
 var ErrPinLacking = errors.New("is not held in every cluster")
 
 // VerifyPins leaves in each pin's Clusters only those that are proved to hold it. The error is an ErrPinLost or an
@@ -39,17 +41,15 @@ func (c *Catalog) VerifyPins(ctx context.Context, pins []Pin) (losses error) {
 	for i := range pins {
 		p := &pins[i]
 		if err == nil {
-			if gone := v.checkKept(p.From, p.To); gone != nil && len(p.Clusters) < len(c.groups) {
-				losses = errors.Join(losses, fmt.Errorf("the pin %q %w, and %w", p.Name, ErrPinLacking, gone))
-			}
 			err = c.verifyPin(ctx, v, p)
 		}
 		if err != nil {
 			p.Clusters = []string{}
 		}
 		for _, cluster := range p.Lost {
-			losses = errors.Join(losses, fmt.Errorf("cluster %s has lost its part of the pin %q; %w", cluster, p.Name, ErrPinLost))
+			p.Problem = errors.Join(p.Problem, fmt.Errorf("cluster %s has lost its part of the pin %q; %w", cluster, p.Name, ErrPinLost))
 		}
+		losses = errors.Join(losses, p.Problem)
 	}
 	if err != nil {
 		return err
@@ -58,6 +58,13 @@ func (c *Catalog) VerifyPins(ctx context.Context, pins []Pin) (losses error) {
 }
 
 func (c *Catalog) verifyPin(ctx context.Context, v *view, p *Pin) error {
+	if err := c.recallHosts(ctx, v, p.From); err != nil {
+		return err
+	}
+	// An archive that does not answer is awaited, below.
+	if gone := v.checkKept(p.From, p.To); gone != nil && (!errors.Is(gone, errUnread) || len(p.Clusters) < len(c.groups)) {
+		p.Problem = fmt.Errorf("the pin %q %w, and %w", p.Name, ErrPinLacking, gone)
+	}
 	var spans []seal.Span
 	// Every host is awaited for the last few seconds.
 	if past := min(p.To, max(v.now-usualLag.Microseconds(), v.sealedThrough())); max(p.From, v.began) <= past {
@@ -74,11 +81,21 @@ func (c *Catalog) verifyPin(ctx context.Context, v *view, p *Pin) error {
 		} else {
 			p.Awaited = append(p.Awaited, awaited...)
 		}
-		if lost || len(awaited) > 0 {
+		if lost || len(awaited) > 0 || v.cannotGive(i, p) {
 			p.Clusters = slices.DeleteFunc(p.Clusters, func(group string) bool { return c.fleet.Group(group).Main().Name == m.Cluster })
 		}
 	}
 	return nil
+}
+
+// cannotGive reports whether a cluster's part of a pin may need a group that the config lacks, or hosts that are forgotten.
+func (v *view) cannotGive(cluster int, p *Pin) bool {
+	for name := range v.manifests[cluster].Groups {
+		if s, unlisted := v.unlistedGroups["group "+name]; unlisted && s.From <= p.To && s.To >= p.From {
+			return true
+		}
+	}
+	return len(v.forgotten[cluster].Within(p.From, p.To)) > 0
 }
 
 // lacks reports whether a cluster has lost some of its part of some spans, and which of its hosts they wait for.

@@ -13,6 +13,8 @@ import (
 type Retired struct {
 	Drained []string `json:"drained"` // all that they held is on every recorder that stays
 	Silent  []string `json:"silent"`  // they do not answer
+	// Draining has the groups that hosts no longer ship to.
+	Draining []Draining `json:"draining"`
 }
 
 // AwaitRecorders returns once all nodes use the config's recorders, and each of those holds all
@@ -48,7 +50,7 @@ func (c *Catalog) AwaitRecorders(ctx context.Context, waiting func(why error)) (
 			return retired, err
 		}
 	}
-	return retired, nil
+	return retired, await(func() (err error) { retired.Draining, err = c.draining(ctx); return err })
 }
 
 // agree returns a time by which a group's recorders and hosts had all taken up the config. Listed is the whole fleet's.

@@ -36,6 +36,7 @@ type Status struct {
 	// Unsealed is all that stands in the way after that, but for the usual few seconds' lag.
 	Unsealed seal.Span
 	Clusters []ClusterStatus
+	Draining []Draining
 
 	view   *view
 	digest *digest // nil if it was judged here
@@ -91,6 +92,7 @@ func (c *Catalog) Status(ctx context.Context) (*Status, error) {
 	for i := len(v.manifests); i < len(c.groups); i++ {
 		status.Clusters[c.clusterOf(i)].addGroup(v.failures[i], health[i], v.copies[i])
 	}
+	status.Draining, _ = c.drainingIn(ctx, v) // a group that cannot be read is its cluster's Failure
 	return status, nil
 }
 

@@ -273,7 +273,7 @@ func TestTheAuditLogOutlivesItsRecordersInTheArchive(t *testing.T) {
 	copying.Go(func() { Copy(ctx, recorder, 0, s.recorders.Config.Recording, slog.New(slog.DiscardHandler)) })
 	c := s.open()
 	must.Eventually(t, "the copy", func() error {
-		if copied, err := c.archivedAudit(ctx, 0, 0); len(copied) == 0 {
+		if copied, err := archivedAudit(ctx, c.archives[0], 0); len(copied) == 0 {
 			return errors.Join(errors.New("the archive has no entry"), err)
 		}
 		return nil

@@ -50,6 +50,7 @@ const (
 	TopicSeals     = "seals"     // the time that a client of 0.1 said was sealed; nobody writes or believes these
 	TopicFaults    = "faults"    // the notices of modes and of the ends of faults that a recorder has heard, by their expiry
 	TopicAudit     = "audit"     // the pulls and faults that a recorder has served
+	TopicHandovers = "handovers" // from when a main group has the audit entries of each other group
 	TopicLost      = "lost"      // the chunks that have no copy left, by the latest time that needs each; these are listed, and not stored
 	TopicContents  = "contents"  // what an object of the archive holds; these are only there
 	TopicLedgers   = "ledgers"   // a cluster's pins; these are only on its hosts

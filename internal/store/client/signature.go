@@ -20,7 +20,7 @@ import (
 // recorders alone may say is also signed with a recorder's certificate, and is no evidence without.
 func needsSignature(topic string) bool {
 	return topic == TopicManifests || topic == TopicReceipts || topic == TopicPlans || topic == TopicMarks ||
-		topic == TopicAudit || topic == TopicSealed || topic == TopicDigests || topic == TopicFaults || topic == TopicContents || topic == TopicLedgers
+		topic == TopicAudit || topic == TopicHandovers || topic == TopicSealed || topic == TopicDigests || topic == TopicFaults || topic == TopicContents || topic == TopicLedgers
 }
 
 // maxChecked bounds the signatures that are remembered to be good. Every reader is shown the

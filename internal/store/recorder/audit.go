@@ -154,6 +154,11 @@ func (r *recorder) logHere(ctx context.Context, deed audit.Deed) error {
 	here := r.disk.PutOrOverflow(item)
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
+	var handing sync.WaitGroup
+	defer handing.Wait()
+	if !r.cluster.IsMain() {
+		handing.Go(func() { _ = r.cluster.Main().PutWrapped(ctx, item) }) // failing that, handOver sends it
+	}
 	if err := r.cluster.PutWrapped(ctx, item); err != nil && here != nil {
 		return errors.Join(here, err)
 	}

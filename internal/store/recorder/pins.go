@@ -94,7 +94,7 @@ func (r *recorder) putPin(ctx context.Context, client string, items []*api.Item)
 	}
 	label := items[0].Label
 	pin, _ := retention.ParsePin(label.Summary) // mayStore has checked it
-	own, err := listPins(r.disk.List, retention.TopicPins)
+	own, err := listTopic(r.disk.List, retention.TopicPins)
 	if err != nil {
 		return unavailable(err)
 	}
@@ -181,13 +181,13 @@ func (r *recorder) surveyPins(ctx context.Context) (stored, pending []*api.Label
 	for i, peer := range r.peers {
 		list := func(request *api.ListRequest) (*api.ListResponse, error) { return peer.List(ctx, request) }
 		asking.Go(func() {
-			fromPeers[i].pending, _ = listPins(list, topicPendingPins)
-			fromPeers[i].stored, _ = listPins(list, retention.TopicPins)
+			fromPeers[i].pending, _ = listTopic(list, topicPendingPins)
+			fromPeers[i].stored, _ = listTopic(list, retention.TopicPins)
 		})
 	}
 	asking.Wait()
 	pending = r.listPendingPins().Labels
-	stored, err = listPins(r.disk.List, retention.TopicPins)
+	stored, err = listTopic(r.disk.List, retention.TopicPins)
 	for _, p := range fromPeers {
 		stored, pending = append(stored, p.stored...), append(pending, p.pending...)
 	}
@@ -202,8 +202,8 @@ func (r *recorder) listPendingPins() *api.ListResponse {
 	return answer
 }
 
-// listPins returns the labels in a topic, as far as it could read them.
-func listPins(list func(*api.ListRequest) (*api.ListResponse, error), topic string) (labels []*api.Label, _ error) {
+// listTopic returns the labels in a topic, as far as it could read them.
+func listTopic(list func(*api.ListRequest) (*api.ListResponse, error), topic string) (labels []*api.Label, _ error) {
 	for request := (&api.ListRequest{Topic: topic, To: forever}); ; {
 		page, err := list(request)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/disk"
@@ -48,6 +49,8 @@ type sweeper struct {
 	pins    []retention.Pin
 	margins map[retention.Key]int64 // each pin's own, since it may be of a time with longer epochs
 	silent  silentStreams
+	heard   exchangeTimes
+	closing seal.Stretches  // its summaries close the cuts of pinned time
 	pinned  map[api.ID]bool // for a pin, or for a silent stream
 	// An agent with a backlog reports a checkpoint's image any time after its events.
 	images map[checkpoint]bool // those that pinned summaries start from
@@ -132,6 +135,10 @@ func (s *sweeper) turn(ctx context.Context) error {
 	}
 	if err := s.mark(kept.Horizon); err != nil {
 		return err
+	}
+	if closing := s.heard.closing(pins, published); !slices.Equal(closing, s.closing) {
+		s.closing, s.pinned = closing, nil
+		return nil // the next turn finds those summaries
 	}
 	if err := s.forgetLost(ctx, s.expiry(kept.Horizon)); err != nil {
 		return err
@@ -263,6 +270,7 @@ func (s *sweeper) eachSummary(cursor *api.Cursor, visit func(api.ID, *format.Sum
 // the pins change, since mark sees to those that arrive later.
 func (s *sweeper) findPinned() error {
 	s.pinned, s.images, s.seen = map[api.ID]bool{}, map[checkpoint]bool{}, map[string]int64{}
+	s.heard = exchangeTimes{}
 	for s.missed = len(s.pins)+len(s.silent) > 0; s.missed; {
 		s.missed = false
 		if _, err := s.eachSummary(nil, func(id api.ID, summary *format.Summary) error {
@@ -279,12 +287,12 @@ func (s *sweeper) notePinned(id api.ID, summary *format.Summary) {
 	if len(s.pins)+len(s.silent) == 0 {
 		return
 	}
+	s.heard.note(summary)
 	from, to := summary.Extent()
-	near := slices.ContainsFunc(s.pins, func(p retention.Pin) bool {
-		margin := s.margins[p.Key()]
-		return to+margin >= p.From && from-margin <= p.To
-	})
-	pinned, known := near, len(s.images)
+	near, stated := s.isNearAPin(from, to), summary.Statement
+	// An inventory states a time when its platform answers, which may be any time later.
+	statesPinned := stated.Since < stated.Through && s.isNearAPin(stated.Since+1, stated.Through)
+	pinned, known := near || statesPinned || len(s.closing.Within(from, to)) > 0, len(s.images)
 	for _, r := range summary.Reports {
 		for _, run := range r.Runs {
 			if near {
@@ -305,6 +313,14 @@ func (s *sweeper) notePinned(id api.ID, summary *format.Summary) {
 			s.pinned[id] = true
 		}
 	}
+}
+
+// isNearAPin reports whether a pull of a pinned window may read of some of the time from through to.
+func (s *sweeper) isNearAPin(from, to int64) bool {
+	return slices.ContainsFunc(s.pins, func(p retention.Pin) bool {
+		margin := s.margins[p.Key()]
+		return to+margin >= p.From && from-margin <= p.To
+	})
 }
 
 // examine works out when a pack is due, and returns its items that nothing needs from a time on.
@@ -354,7 +370,7 @@ func (s *sweeper) examine(number uint64, expiry int64) (expired []*api.Label, er
 func (s *sweeper) neededUntil(r disk.Resident, written int64) (int64, error) {
 	l := r.Label
 	switch {
-	case s.pinned[api.ID(l.Id)] || l.Topic == retention.TopicPins || l.Topic == client.TopicAudit:
+	case s.pinned[api.ID(l.Id)] || l.Topic == retention.TopicPins || l.Topic == client.TopicAudit || l.Topic == client.TopicHandovers:
 		return forever, nil
 	case l.Topic == client.TopicSeals:
 		return 0, nil
