@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The sweeper kept the summaries within a margin of the pin. The statement of the pinned time was in one from after the API server's return.
 
-**Fix.** It also keeps a summary whose statement covers time near a pin. `Summary.Extent` is unchanged, since losses are dated by it.
+**Fix.** It also keeps a summary whose statement covers time near a pin. `Summary.Extent` is unchanged, since losses are dated by it. `pin list` counts every wait of a pull against the pin, and not only a wait for a host's log.
 
 **Test.** `TestAPinIsHeldJustIfItPullsAsItFirstDid` in `test/deletion`.
 

@@ -101,11 +101,19 @@ func (s *site) silencePlatform(p *platform) {
 	times := s.work()
 	time.Sleep(10 * time.Second)
 	s.pin(&span{Stretch: times})
+	must.Do(s, s.with(func(c *catalog.Catalog) error {
+		pins := []catalog.Pin{{From: times.From, To: times.To}}
+		err := c.VerifyPins(s.Context(), pins)
+		if len(pins[0].Awaited) != 1 {
+			s.Errorf("while the platform is silent, the pin is %+v", pins[0])
+		}
+		return err
+	}))
 	s.stop()
 	time.Sleep(beyondMargin + s.upTo(time.Hour))
 	s.recorders.StartAll()
 	s.startAgent()
-	time.Sleep(s.upTo(10 * time.Second))
+	time.Sleep(70*time.Second + s.upTo(10*time.Second)) // beyond what is kept of the end of a silence
 	p.silent.Store(false)
 	s.sealed(times)
 }

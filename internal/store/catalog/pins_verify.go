@@ -113,6 +113,11 @@ func (v *view) lacks(cluster int, spans []seal.Span) (lost bool, awaited []hosti
 			forgotten := !slices.ContainsFunc(m.Roster.Members, func(member roster.Member) bool { return member.Host == host && member.Since < s.To })
 			lost = lost || forgotten && !v.mayHoldMore(cluster) && !v.hasUnreadArchive(cluster)
 		}
+		for _, w := range s.Waits { // a pull also waits for a host's inventory, and for what its processes owe
+			if w.Cluster == m.Cluster && w.Host != "" {
+				hosts = append(hosts, w.Host)
+			}
+		}
 		if v.cannotRead(m.Cluster) || s.State != seal.Sealed && m.Roster.Through < s.To || slices.Contains(s.Waits, seal.Wait{Cluster: m.Cluster, For: awaitedArchive}) {
 			hosts = append(hosts, "")
 		}
