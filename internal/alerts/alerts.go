@@ -20,13 +20,14 @@ import (
 	"reprise.dev/reprise/internal/connlimit"
 	"reprise.dev/reprise/internal/quantity"
 	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/retention"
 )
 
 const (
 	// Before is how much is pinned before an alert's condition first held, and After how much after the alert fired.
 	Before, After = 15 * time.Minute, 5 * time.Minute
-	// Alerts of one name that start closer together than this share a pin.
+	// Alerts of one name that start closer together than this share a pin, if it has all their time.
 	sameIncident = 2 * time.Minute
 )
 
@@ -39,7 +40,7 @@ type Alert struct {
 	To   time.Time `json:"-"`
 }
 
-// Covers reports whether an alert of this name that fired at a time would share this one's pin.
+// Covers reports whether an alert of this name that fired at a time is of the same incident.
 func (a Alert) Covers(at time.Time) bool { return a.At.Sub(at).Abs() < sameIncident }
 
 // Name returns the name under which an alert with some alertname is listed.
@@ -53,7 +54,7 @@ var (
 )
 
 func (a Alert) pinName() string {
-	return retention.AlertPrefix + a.Name + "/" + a.At.Format(time.RFC3339)
+	return retention.AlertPrefix + a.Name + "/" + a.At.Format(time.RFC3339Nano)
 }
 
 // Of returns the alerts that some pins are for, the latest first.
@@ -72,13 +73,13 @@ func Of(pins []catalog.Pin) []Alert {
 
 // Pins is the part of a catalog.Catalog that a Receiver uses.
 type Pins interface {
-	Pins(context.Context) ([]catalog.Pin, error)
+	ReachablePins(context.Context) (pins []catalog.Pin, unsure, unread error)
 	Pin(ctx context.Context, name string, from, to int64) error
 	Unpin(ctx context.Context, name string) error
 	PresentOffset(context.Context) (offset time.Duration, known bool)
 }
 
-// A Receiver is an Alertmanager webhook.
+// A Receiver is an Alertmanager webhook. It pins nothing until it has Pins.
 type Receiver struct {
 	Pins     Pins
 	Token    string           // that the sender must bear
@@ -91,7 +92,7 @@ type Receiver struct {
 	mu sync.Mutex // Pins is for one goroutine
 }
 
-// Serve takes alerts, and removes their pins in time, until ctx ends.
+// Serve takes alerts until ctx ends.
 func (r *Receiver) Serve(ctx context.Context, listener net.Listener) error {
 	const maxConnections = 64
 	mux := http.NewServeMux()
@@ -99,16 +100,23 @@ func (r *Receiver) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{Handler: mux, ReadTimeout: 30 * time.Second, BaseContext: func(net.Listener) context.Context { return ctx }}
 	ended := make(chan error, 1)
 	go func() { ended <- server.Serve(connlimit.New(listener, maxConnections)) }()
-	for tick := time.Tick(time.Hour); ; {
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+		return server.Close()
+	}
+}
+
+// Use has alerts pinned in a fleet from now on, calls ready, and removes their pins in time until ctx ends.
+func (r *Receiver) Use(ctx context.Context, pins Pins, settings config.Recording, ready func()) {
+	r.mu.Lock()
+	r.Pins, r.Settings = pins, settings
+	r.mu.Unlock()
+	ready()
+	for ok := true; ok; ok = client.Sleep(ctx, time.Hour) {
 		if err := r.Expire(ctx); err != nil && ctx.Err() == nil {
 			r.Log.Warn("cannot remove the pins of old alerts; trying again in an hour", "error", err)
-		}
-		select {
-		case <-tick:
-		case err := <-ended:
-			return err
-		case <-ctx.Done():
-			return server.Close()
 		}
 	}
 }
@@ -177,6 +185,9 @@ func (r *Receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 
 // offset turns the time of a wall clock, such as Alertmanager's, into the fleet's, by which pins go.
 func (r *Receiver) offset(ctx context.Context) (time.Duration, error) {
+	if r.Pins == nil {
+		return 0, errors.New("it has yet to read its config")
+	}
 	switch offset, known := r.Pins.PresentOffset(ctx); {
 	case !known:
 		return 0, errors.New("no cluster tells the fleet's time")
@@ -194,7 +205,7 @@ func (r *Receiver) pin(ctx context.Context, alerts []firing) (failures error) {
 	if err != nil {
 		return err
 	}
-	pins, _ := r.Pins.Pins(ctx) // the clusters that answer must take the pin all the same, and Pin reports the others
+	pins, _, _ := r.Pins.ReachablePins(ctx) // the clusters that answer must take the pin all the same, and Pin reports the others
 	tried := map[string]bool{}
 	for _, a := range alerts {
 		a.At = a.At.Add(offset)
@@ -202,29 +213,52 @@ func (r *Receiver) pin(ctx context.Context, alerts []firing) (failures error) {
 		if a.At.UnixMicro() < kept { // a lasting alert is sent again and again
 			continue
 		}
-		i := slices.IndexFunc(pins, func(p catalog.Pin) bool {
-			known := Of([]catalog.Pin{p})
-			return len(known) == 1 && known[0].Name == a.Name && known[0].Covers(a.At)
-		})
-		if i < 0 {
-			p := catalog.Pin{Name: a.pinName(), From: max(kept, a.At.Add(-a.pending).Add(-Before).UnixMicro()), To: a.At.Add(After).UnixMicro()}
-			displaced := r.displaced(pins, p)
-			if slices.ContainsFunc(displaced, func(old Alert) bool { return old.At.After(a.At) }) {
-				continue // a lasting alert does not displace those that displaced it
-			}
+		p := pinFor(a, pins, kept)
+		if tried[p.Name] { // one that is listed is tried too, since it may be lacking in some cluster
+			continue
+		}
+		tried[p.Name] = true
+		others := slices.DeleteFunc(slices.Clone(pins), func(other catalog.Pin) bool { return other.Name == p.Name })
+		displaced := r.displaced(others, p)
+		if slices.ContainsFunc(displaced, func(old Alert) bool { return old.At.After(a.At) }) {
+			continue // a lasting alert does not displace those that displaced it
+		}
+		// An old pin may have the only copy of its time, so it goes only once the limit is all that is in the way.
+		err := r.Pins.Pin(ctx, p.Name, p.From, p.To)
+		if retention.IsOverLimit(err) && len(displaced) > 0 {
 			for _, old := range displaced {
 				r.Log.Warn("the alerts' pins have reached pin_limit; removing the oldest", "pin", old.pinName())
 				failures = errors.Join(failures, r.Pins.Unpin(ctx, old.pinName()))
-				pins = slices.DeleteFunc(pins, func(p catalog.Pin) bool { return p.Name == old.pinName() })
+				others = slices.DeleteFunc(others, func(p catalog.Pin) bool { return p.Name == old.pinName() })
 			}
-			i, pins = len(pins), append(pins, p)
+			err = r.Pins.Pin(ctx, p.Name, p.From, p.To)
 		}
-		if p := pins[i]; !tried[p.Name] { // one that is listed may be lacking in some cluster
-			tried[p.Name] = true
-			failures = errors.Join(failures, r.Pins.Pin(ctx, p.Name, p.From, p.To))
-		}
+		pins, failures = append(others, p), errors.Join(failures, err)
 	}
 	return failures
+}
+
+// pinFor returns a pin with all of an alert's time from an instant on: one of the same incident, or else a new one.
+// A pin cannot be widened. So one that follows another of its name is made wider at once, and the next few alerts share it.
+func pinFor(a firing, pins []catalog.Pin, kept int64) catalog.Pin {
+	from, to := a.At.Add(-a.pending).Add(-Before).UnixMicro(), a.At.Add(After).UnixMicro()
+	var spare int64
+	for _, p := range pins {
+		known := Of([]catalog.Pin{p})
+		if len(known) == 0 || known[0].Name != a.Name {
+			continue
+		}
+		if known[0].Covers(a.At) && p.From <= max(from, kept) && to <= p.To {
+			return p
+		}
+		if known[0].At.Sub(a.At).Abs() < After {
+			spare = sameIncident.Microseconds()
+		}
+	}
+	for slices.ContainsFunc(pins, func(p catalog.Pin) bool { return p.Name == a.pinName() }) { // two rules fired in one second
+		a.At = a.At.Add(time.Millisecond)
+	}
+	return catalog.Pin{Name: a.pinName(), From: max(kept, from-spare), To: to + spare}
 }
 
 // displaced returns the oldest alerts, whose pins must go if another is to fit within pin_limit.
@@ -256,7 +290,8 @@ func (r *Receiver) Expire(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	pins, err := r.Pins.Pins(ctx)
+	pins, unsure, unread := r.Pins.ReachablePins(ctx)
+	err = errors.Join(unsure, unread)
 	for _, a := range Of(pins) {
 		if time.Since(a.At)+offset > r.KeepFor {
 			err = errors.Join(err, r.Pins.Unpin(ctx, a.pinName()))

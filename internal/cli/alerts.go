@@ -2,12 +2,14 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"reprise.dev/reprise/internal/alerts"
 	"reprise.dev/reprise/internal/config"
@@ -34,16 +36,12 @@ The alerts' pins have a pin_limit of their own. When that is reached, the oldest
 
 Give Alertmanager the same token, as the webhook's http_config.authorization.credentials_file.`,
 		Args: cobra.NoArgs,
-		RunE: a.withCatalog(func(cmd *cobra.Command, c *catalog.Catalog) error {
+		RunE: func(cmd *cobra.Command, _ []string) error {
 			if keepFor <= 0 {
 				return misuse("--keep-for must be more than 0")
 			}
 			if longestFor < 0 {
 				return misuse("--longest-for cannot be negative")
-			}
-			cfg, err := config.Load(a.config)
-			if err != nil {
-				return err
 			}
 			token, err := os.ReadFile(tokenFile)
 			if err != nil {
@@ -61,11 +59,12 @@ Give Alertmanager the same token, as the webhook's http_config.authorization.cre
 			if err != nil {
 				return err
 			}
-			r := &alerts.Receiver{Pins: c, Token: string(token), Settings: cfg.Recording, KeepFor: keepFor, LongestFor: longestFor, Log: n.log(a)}
-			n.page.Ready()
-			r.Log.Info("ready", "webhook", fmt.Sprintf("http://%v/alerts", listener.Addr()))
-			return r.Serve(cmd.Context(), listener)
-		}),
+			r := &alerts.Receiver{Token: string(token), KeepFor: keepFor, LongestFor: longestFor, Log: n.log(a)}
+			return a.receiveAlerts(cmd.Context(), r, listener, func() {
+				n.page.Ready()
+				r.Log.Info("ready", "webhook", fmt.Sprintf("http://%v/alerts", listener.Addr()))
+			})
+		},
 	}
 	n.addLogFlags(cmd)
 	cmd.Flags().StringVar(&address, "listen", "", "the `address` to listen at")
@@ -75,4 +74,22 @@ Give Alertmanager the same token, as the webhook's http_config.authorization.cre
 	cobra.CheckErr(cmd.MarkFlagRequired("listen"))
 	cobra.CheckErr(cmd.MarkFlagRequired("token-file"))
 	return cmd
+}
+
+// receiveAlerts serves a webhook until ctx ends. Its listener stays open while the config changes.
+func (a *app) receiveAlerts(ctx context.Context, r *alerts.Receiver, listener net.Listener, ready func()) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.Serve(ctx, listener) })
+	group.Go(func() error {
+		return a.followConfig(ctx, r.Log, clientPolicy, func(ctx context.Context, cfg *config.Config) error {
+			c, err := catalog.Open(cfg)
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			r.Use(ctx, c, cfg.Recording, ready)
+			return nil
+		})
+	})
+	return group.Wait()
 }

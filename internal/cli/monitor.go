@@ -44,8 +44,7 @@ in each epoch. If that diverges, it sets the mode of its binary to serial. Other
 			}
 			defer page.Close()
 			log := n.log(a)
-			policy := reloadPolicy{dial: dialAsClient, storage: true, credentials: config.Credentials{Role: config.RoleClient}}
-			return a.followConfig(cmd.Context(), log, policy, func(ctx context.Context, cfg *config.Config) error {
+			return a.followConfig(cmd.Context(), log, clientPolicy, func(ctx context.Context, cfg *config.Config) error {
 				c, err := catalog.Open(cfg)
 				if err != nil {
 					return err
@@ -64,6 +63,9 @@ in each epoch. If that diverges, it sets the mode of its binary to serial. Other
 	cobra.CheckErr(cmd.MarkFlagRequired("metrics"))
 	return cmd
 }
+
+// clientPolicy is that of a node with a client's certificate.
+var clientPolicy = reloadPolicy{dial: dialAsClient, storage: true, credentials: config.Credentials{Role: config.RoleClient}}
 
 func dialAsClient(cfg *config.Config) (*client.Fleet, error) {
 	return client.Dial(cfg, config.RoleClient, cfg.Home())

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"os"
@@ -82,7 +83,7 @@ its disk was rolled back, and has no say in the roster until it has heard from b
 				}
 				budget := limitRecorder(cores, log)
 				o.Judge, o.CheckUploads = budget.Judge, (&catalog.UploadChecker{Budget: budget, Log: log}).Check
-				o.VMClock, o.Note = recorder.VMClock, new(recorder.Note)
+				o.VMClock, o.Note, o.Disk = recorder.VMClock, new(recorder.Note), new(recorder.OpenDisk)
 				o.Serve = func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) {
 					ready()
 					var copying sync.WaitGroup
@@ -98,13 +99,14 @@ its disk was rolled back, and has no say in the roster until it has heard from b
 				}
 				dial := func(cfg *config.Config) (*client.Fleet, error) { return dialAsRecorder(cfg, o.Name) }
 				policy := reloadPolicy{delay: inTurn(o.Name), dial: dial, recorder: o.Name, storage: true, credentials: config.Credentials{Role: config.RoleRecorder}}
-				return a.followConfig(cmd.Context(), log, policy, func(ctx context.Context, cfg *config.Config) error {
+				err := a.followConfig(cmd.Context(), log, policy, func(ctx context.Context, cfg *config.Config) error {
 					o.Config, o.Archived, o.OpenArchive = cfg, nil, nil
 					if cfg.Archive != "" {
 						o.Archived, o.OpenArchive = catalog.Archived, catalog.OpenArchive
 					}
 					return recorder.Run(ctx, o)
 				})
+				return errors.Join(err, o.Disk.Close())
 			})
 		},
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"reflect"
@@ -20,6 +21,13 @@ const reloadPoll = time.Second
 
 // acceptTimeout bounds one attempt to ask the recorders about a new list.
 const acceptTimeout = 5 * time.Second
+
+const (
+	// startTime is how long after a reload a node's failure is put down to the new config.
+	startTime = 2 * time.Minute
+	// firstRetry is how long a config with which a node failed is left before the next try. That doubles up to lastRetry.
+	firstRetry, lastRetry = 20 * time.Second, 15 * time.Minute
+)
 
 // A reloadPolicy says how one kind of node takes up a changed config.
 type reloadPolicy struct {
@@ -39,6 +47,34 @@ type reloadPolicy struct {
 	stateless bool
 	// credentials are those that the node runs with.
 	credentials config.Credentials
+	// failed is the last config with which the node could not start, if it has gone back from one.
+	failed failedConfig
+}
+
+// A failedConfig is not tried again for a while. Its cause may pass, as a port that is taken does.
+type failedConfig struct {
+	config *config.Config
+	err    error
+	at     time.Time
+	pause  time.Duration
+}
+
+func (f failedConfig) is(cfg *config.Config) bool {
+	if f.config == nil {
+		return false
+	}
+	same := *cfg
+	same.RevokedSince = f.config.RevokedSince
+	return reflect.DeepEqual(&same, f.config)
+}
+
+// then returns what follows f once a config has failed.
+func (f failedConfig) then(cfg *config.Config, err error) failedConfig {
+	next := failedConfig{config: cfg, err: err, at: time.Now(), pause: firstRetry}
+	if f.is(cfg) {
+		next.pause = min(2*f.pause, lastRetry)
+	}
+	return next
 }
 
 // needsRestart reports whether a node must start again to take up a config.
@@ -56,11 +92,14 @@ func (p reloadPolicy) needsRestart(cfg, old *config.Config) bool {
 
 // renewed reports whether a folder of keys has other certificates than the node runs with.
 func (p reloadPolicy) renewed(keys config.Keys) bool {
-	return p.credentials.Role != "" && !p.credentials.In(keys).Equal(p.credentials)
+	return p.credentials.Role != "" && !p.credentials.IsLacking() && !p.credentials.In(keys).Equal(p.credentials)
 }
 
 // admit fails unless a running node may go from one config to another.
 func (p reloadPolicy) admit(ctx context.Context, cfg, old *config.Config) error {
+	if p.failed.is(cfg) && time.Since(p.failed.at) < p.failed.pause {
+		return fmt.Errorf("the node cannot start with the new config, and will try again: %w", p.failed.err)
+	}
 	if p.storage && cfg.Archive != old.Archive && cfg.Archive != "" {
 		if err := archive.CheckAddress(cfg.Archive); err != nil {
 			return err
@@ -129,26 +168,51 @@ func (p reloadPolicy) quorumServes(ctx context.Context, c *client.Cluster) bool 
 
 // followConfig runs body, and starts it again whenever the config or the node's certificates change. A node may be
 // stopped at any instant anyway, so this needs no second way for it to learn of its peers.
+//
+// Invariant: a change ends no node. If body fails as it starts with a new config, it is run with the one before.
 func (a *app) followConfig(ctx context.Context, log *slog.Logger, policy reloadPolicy, body func(context.Context, *config.Config) error) error {
 	cfg, err := config.Load(a.config)
-	for err == nil && ctx.Err() == nil {
-		life, stop := context.WithCancelCause(ctx)
-		cfg.RevokedSince = new(atomic.Pointer[config.Revoked])
-		changed := make(chan *config.Config, 1)
-		policy.credentials = policy.credentials.In(cfg.Keys) // before body reads them, so that no renewal is missed
-		go func(old *config.Config, policy reloadPolicy) {
-			defer stop(config.ErrReloading)
-			changed <- a.awaitChange(life, log, old, policy)
-		}(cfg, policy)
-		err = body(life, cfg)
-		stop(nil)
-		cfg = <-changed
-		if cfg == nil {
-			break
-		}
-		log.Info("the config or the certificates have changed; starting again with them")
+	if err != nil {
+		return err
 	}
-	return err
+	var before *config.Config // nil unless cfg has just replaced it
+	for {
+		began := time.Now()
+		next, err := a.runWith(ctx, log, cfg, policy, body)
+		switch {
+		case ctx.Err() != nil:
+			return err
+		case next != nil:
+			if err != nil {
+				log.Warn("the node did not stop cleanly", "error", err)
+			}
+			log.Info("the config or the certificates have changed; starting again with them")
+			before, cfg = cfg, next
+		case err != nil && before != nil && time.Since(began) < startTime:
+			log.Error("cannot start with the new config; going back to the one before", "error", err)
+			policy.failed = policy.failed.then(cfg, err)
+			back := *before
+			back.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(before.Revoked, cfg.Revoked))))
+			before, cfg = nil, &back
+		default:
+			return err
+		}
+	}
+}
+
+// runWith runs body with one config. It returns the next, if body was stopped for that.
+func (a *app) runWith(ctx context.Context, log *slog.Logger, cfg *config.Config, policy reloadPolicy, body func(context.Context, *config.Config) error) (*config.Config, error) {
+	life, stop := context.WithCancelCause(ctx)
+	cfg.RevokedSince = new(atomic.Pointer[config.Revoked])
+	changed := make(chan *config.Config, 1)
+	policy.credentials = policy.credentials.In(cfg.Keys) // before body reads them, so that no renewal is missed
+	go func() {
+		defer stop(config.ErrReloading)
+		changed <- a.awaitChange(life, log, cfg, policy)
+	}()
+	err := body(life, cfg)
+	stop(nil)
+	return <-changed, err
 }
 
 // awaitChange returns a config whose recorders can safely follow those of old, or nil once ctx ends.
@@ -165,6 +229,9 @@ func (a *app) awaitChange(ctx context.Context, log *slog.Logger, old *config.Con
 		case <-poll:
 		case <-ctx.Done():
 			return nil
+		}
+		if policy.credentials.IsLacking() { // the node reads its first keys by itself
+			policy.credentials = policy.credentials.In(old.Keys)
 		}
 		text, _ := os.ReadFile(a.config) // if it cannot be read, Load says why
 		if len(text) > 0 && bytes.Equal(text, settled) && !policy.renewed(old.Keys) {
@@ -190,6 +257,8 @@ func (a *app) awaitChange(ctx context.Context, log *slog.Logger, old *config.Con
 		if err != nil || !policy.needsRestart(cfg, old) {
 			unchanged = time.Now()
 			if err == nil {
+				old.AlsoRevoke(cfg.Revoked) // none, if a change that was refused has been undone
+				cfg.RevokedSince = old.RevokedSince
 				settled, old = text, cfg
 			}
 		} else if time.Since(unchanged) > reloadPoll+delay {

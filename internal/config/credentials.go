@@ -18,6 +18,7 @@ type Credentials struct {
 
 	files       [sha256.Size]byte // its certificate, its key and ca.crt
 	fleet       string
+	lacking     bool // some file could not be read
 	authorities []*x509.Certificate
 }
 
@@ -28,14 +29,18 @@ func (c Credentials) In(k Keys) Credentials {
 		certificate, key = k.HostFile(c.Host), k.HostFile(c.Host)
 	}
 	var all []byte
+	c.lacking = false
 	for _, path := range []string{authority, certificate, key} {
-		text, _ := os.ReadFile(path) // CheckRenewal says what is missing
-		all = append(all, text...)
+		text, err := os.ReadFile(path) // CheckRenewal says what is missing
+		all, c.lacking = append(all, text...), c.lacking || err != nil
 	}
 	c.files, c.authorities = sha256.Sum256(all), k.Authorities()
 	c.fleet, _ = k.Fleet() // likewise
 	return c
 }
+
+// IsLacking reports whether the node had yet to get its keys, as an agent that enrols does as it starts.
+func (c Credentials) IsLacking() bool { return c.Role != "" && (c.lacking || c.fleet == "") }
 
 // Equal reports whether no certificate has changed.
 func (c Credentials) Equal(other Credentials) bool { return c.files == other.files }

@@ -1,12 +1,15 @@
 # An agent that enrols after it starts takes up no config
 
-State: open
+State: fixed
 
-**Seen** in the logs of `TestLarkspurOnKubernetes`: every agent says "fleet.key has changed; if that is meant, restart the node", a second after it got its keys.
+**Found by** reading the logs of `TestLarkspurOnKubernetes`.
 
-**Cause.** `followConfig` notes a node's credentials before the node runs, and an agent on Kubernetes gets its keys only as it runs. So the first keys look like a renewal with another fleet's key, and each later config is refused with them. Revocations are still taken up.
-The chart replaces the pods when the config changes, which is why no test failed.
+**How it showed.** Every agent said "fleet.key has changed; if that is meant, restart the node", a second after it got its keys.
 
-**Open.** An agent that had no keys should adopt the first that it gets, with no restart.
+**Cause.** `followConfig` notes a node's credentials before the node runs, and an agent on Kubernetes gets its keys only as it runs. So the first keys looked like a renewal with another fleet's key, and each later config was refused with them. The chart replaces the pods when the config changes, which is why no test failed.
 
-**Test.** `TestKnownIssueAnAgentThatEnrolsAfterItStartsTakesUpNoConfig`, in `internal/cli`.
+**Fix.** A node that had no keys adopts the first whole set that it finds, with no restart.
+
+**Test.** `TestAnAgentThatEnrolsAfterItStartsTakesUpAConfig` in `internal/cli`.
+
+**Cost.** None.

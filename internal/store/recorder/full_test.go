@@ -20,6 +20,7 @@ import (
 	"reprise.dev/reprise/internal/store/audit"
 	"reprise.dev/reprise/internal/store/board"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/recorder"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
 )
 
@@ -113,4 +114,24 @@ func testFaultsThatAreClearedOnAFullDiskStayClearedAfterARestart(t *testing.T) {
 	if !slices.ContainsFunc(notices, func(n *api.Notice) bool { return n.Key == board.Cleared }) {
 		t.Errorf("the notices are %v", notices)
 	}
+}
+
+func TestAFullRecorderTakesUpANewConfig(t *testing.T) {
+	recordertest.InVirtualTime(t, testAFullRecorderTakesUpANewConfig)
+}
+
+func testAFullRecorderTakesUpANewConfig(t *testing.T) {
+	f, full, open := recordertest.NewSmall(t, "us"), new(atomic.Bool), new(recorder.OpenDisk)
+	f.FS = map[string]vfs.FS{"us-1": brimmingFS{vfs.Default, full}}
+	f.Prepare = func(o *recorder.Options) { o.Disk = open }
+	f.StartAll()
+	item := put(t, f.DialPrivileged().Cluster("us"), 0, 1)[0]
+
+	full.Store(true)
+	f.StopAll()
+	f.Config.KeepFor /= 2
+	f.StartAll()
+	must.Get(f.Dial(config.RoleClient).Cluster("us").Get(t.Context(), item.ID))
+	f.StopAll()
+	must.Do(t, open.Close())
 }

@@ -163,7 +163,7 @@ func (r *recorder) checkPinLimit(pin retention.Pin, stored, pending []*api.Label
 		}
 	}
 	if limit := r.Config.PinLimit; retention.Cost(counted, r.pinMargin()) > limit.Microseconds() {
-		return connect.Errorf(connect.CodeInvalidArgument, "pins may keep %v in all, with %v on each side of each; they keep %v, and this one does not fit: choose a shorter window, remove a pin, or raise pin_limit in the recorders' config and restart them",
+		return connect.Errorf(connect.CodeInvalidArgument, "pins may keep %v in all, with %v on each side of each; they keep %v, and "+retention.OverLimit+": choose a shorter window, remove a pin, or raise pin_limit in the recorders' config",
 			limit, time.Duration(r.pinMargin())*time.Microsecond, (time.Duration(min(before, math.MaxInt64/1000)) * time.Microsecond).Round(time.Second))
 	}
 	return nil

@@ -45,9 +45,10 @@ type Options struct {
 	Name     string
 	Address  string // where it listens, if not at its address in the config
 	Dir      string
-	RunDir   string // a folder in memory that outlasts the recorder, if there is one; see memory
-	Note     *Note  // used in its place, if it is not nil
-	VMClock  string // the path of the machine's VMClock device, which need not exist
+	RunDir   string    // a folder in memory that outlasts the recorder, if there is one; see memory
+	Note     *Note     // used in its place, if it is not nil
+	Disk     *OpenDisk // if it is not nil, Run leaves the disk open there for the next Run
+	VMClock  string    // the path of the machine's VMClock device, which need not exist
 	WallSkew time.Duration
 	Log      *slog.Logger
 	Metrics  *metrics.Page
@@ -73,6 +74,20 @@ type Options struct {
 	WallClock func() time.Time
 	Listen    func(ctx context.Context, calls http.Handler) error
 	Etcd      clientv3.KV
+}
+
+// An OpenDisk keeps a recorder's disk open from one config to the next. A disk that another program has filled can be
+// read, but not opened.
+type OpenDisk struct{ disk *disk.Disk }
+
+// Close must follow the last Run.
+func (o *OpenDisk) Close() error {
+	if o.disk == nil {
+		return nil
+	}
+	d := o.disk
+	o.disk = nil
+	return d.Close()
 }
 
 type recorder struct {
@@ -158,10 +173,18 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 	if r.identity, err = newIdentity(o.Config, o.Name, r.cluster); err != nil {
 		return err
 	}
-	if r.disk, err = disk.Open(cmp.Or(o.FS, vfs.Default), o.Dir, o.Log); err != nil {
-		return err
+	open := cmp.Or(o.Disk, new(OpenDisk))
+	if open.disk == nil {
+		if open.disk, err = disk.Open(cmp.Or(o.FS, vfs.Default), o.Dir, o.Log); err != nil {
+			return err
+		}
 	}
-	defer func() { err = errors.Join(err, r.disk.Close()) }()
+	r.disk = open.disk
+	defer func() {
+		if o.Disk == nil || r.disk.Err() != nil || errors.Is(err, errRestored) {
+			err = errors.Join(err, open.Close())
+		}
+	}()
 	if err := r.claimDisk(); err != nil {
 		return err
 	}

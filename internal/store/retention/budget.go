@@ -26,3 +26,9 @@ func Cost(pins []Pin, margin int64) (sum int64) {
 	}
 	return sum
 }
+
+// OverLimit is in the words with which a recorder refuses a pin for pin_limit, as it has been in every release.
+const OverLimit = "this one does not fit"
+
+// IsOverLimit reports whether some cluster has refused a pin for that reason.
+func IsOverLimit(err error) bool { return err != nil && strings.Contains(err.Error(), OverLimit) }

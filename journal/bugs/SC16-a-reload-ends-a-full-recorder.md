@@ -1,0 +1,15 @@
+# SC16: a reload ends a recorder whose disk is full
+
+State: fixed
+
+**Found by** a test of the operator's tools.
+
+**How it showed.** Another program had filled the recorders' disks, and they went on serving pulls. When `keep_for` was lowered, as the runbook says, all of them exited, and could not start again.
+
+**Cause.** A reload ran the recorder afresh, and opening a disk needs 16 MiB. Any other failure to start with a new config, or to stop with the old one, ended any kind of node too.
+
+**Fix.** A recorder keeps its disk open from one config to the next. A node that fails within two minutes of a reload goes back to the config before, with the new revocations added, and tries again after 20 s, doubling to 15 minutes. A failure to stop is logged.
+
+**Test.** `TestAFullRecorderTakesUpANewConfig` in `internal/store/recorder`, and the seeded `TestAReloadEndsNoNode` in `internal/cli`.
+
+**Cost.** A recorder that is taken out of the config and not stopped goes on running with the old one, and logs errors, where it used to exit. A cold start still needs 16 MiB.
