@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -33,22 +32,10 @@ type commandLine struct {
 	ToFile bool
 }
 
-// A commandError is how a command failed on a worker.
-type commandError struct {
-	Code   int
-	Text   string
-	Report json.RawMessage `json:",omitempty"`
-	cause  error
-}
-
-func (e *commandError) Error() string { return e.Text }
-func (e *commandError) Unwrap() error { return e.cause }
-
 var commandTask *task.Kind[commandLine, []byte]
 
 func init() { // runCommand refers to every command, and those to commandTask
 	commandTask = task.Define("cli.command", runCommand)
-	task.Carry[*commandError]()
 }
 
 func runCommand(ctx context.Context, env *task.Env, line commandLine) ([]byte, error) {
@@ -86,37 +73,6 @@ func runCommandOn(ctx context.Context, env *task.Env, line commandLine, give fun
 		return stdout.Bytes(), nil
 	}
 	return nil, failureOf(err)
-}
-
-// failureOf returns a command's error as it crosses from a worker.
-func failureOf(err error) *commandError {
-	e := exitFor(err)
-	failed := &commandError{Code: e.code, Text: err.Error(), cause: err}
-	if e.report != nil {
-		failed.Report, _ = json.Marshal(e.report) // the code and the text still tell
-	}
-	return failed
-}
-
-// asExit turns the error of a command that failed on a worker into that of this one. It returns any other error as it is.
-func asExit(err error) error {
-	failed, ok := errors.AsType[*commandError](err)
-	if !ok {
-		return err
-	}
-	e := &exit{code: failed.Code, err: errors.New(failed.Text)}
-	if failed.Report != nil {
-		e.report = failed.Report
-	}
-	return e
-}
-
-// affinityOf leads the commands on a window to one worker.
-func affinityOf(w *window.Window) string {
-	if story := w.Root().Story; story != nil {
-		return story.Affinity
-	}
-	return w.Hash.String()
 }
 
 // open opens the window that a command names. On a worker, that is the one which came with the task.
@@ -176,15 +132,16 @@ func (a *app) delegate(ctx context.Context, w *window.Window, file *outputFile) 
 		return false, err
 	}
 	t := task.Task[commandLine]{
-		Args: commandLine{Args: a.args, Window: d.ShareWindow(w), ToFile: file != nil},
-		Name: a.command, Cluster: a.dealers.home, Affinity: affinityOf(w), Output: a.stdout, Notes: a.stderr,
+		Args:     commandLine{Args: a.args, Window: d.ShareWindow(w), ToFile: file != nil},
+		Affinity: affinityOf(w), NotHere: noRoomToFetch(named),
 	}
-	t.Args.Narrow = a.narrow && isLarge(named)
-	t.Leads = t.Args.Narrow
+	if a.narrow && isLarge(named) {
+		t.Args.Narrow, t.Leads, t.NotHere = true, true, noRoomToPlan(named)
+	}
 	var stdout []byte
 	run := func(output io.Writer) (err error) {
 		t.Output = output
-		stdout, err = commandTask.One(ctx, d, t)
+		stdout, err = runOnWorker(ctx, a, commandTask, d, t)
 		return err
 	}
 	if file == nil {
@@ -202,7 +159,7 @@ func (a *app) delegate(ctx context.Context, w *window.Window, file *outputFile) 
 	if err == nil {
 		_, err = a.stdout.Write(stdout)
 	}
-	return true, asExit(err)
+	return true, err
 }
 
 // hasWhole reports whether all of a window has been fetched into its cache. It then answers even if the fleet no longer has that time.

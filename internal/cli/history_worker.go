@@ -64,9 +64,9 @@ func (a *app) delegateHistory(ctx context.Context, c *catalog.Catalog, q history
 	}
 
 	call := historyCall{q, a.json, rand.Text()}
-	told, err := historyTask.One(ctx, d, task.Task[historyCall]{Args: call, Name: a.command, Cluster: a.dealers.home, Affinity: call.Affinity, Notes: a.stderr})
+	told, err := runOnWorker(ctx, a, historyTask, d, task.Task[historyCall]{Args: call, Affinity: call.Affinity})
 	if err != nil {
-		return true, asExit(err)
+		return true, err
 	}
 	stub, err := c.WriteStub(ctx, dir, told.Plan)
 	if err == nil {

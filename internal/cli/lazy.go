@@ -64,17 +64,16 @@ func (a *app) whole(ctx context.Context, w *window.Window) (*window.Window, erro
 	}
 	if w.Awaits() {
 		settled, err := a.extendIf(ctx, w, "settled", func(m *window.Manifest, c *catalog.Catalog) error {
-			c.Replan(ctx, m, w.Manifest)
-			if m.Awaits() {
-				return errors.New("some of its time is still awaited")
+			if err := c.Replan(ctx, m, w.Manifest); err != nil || !m.Awaits() {
+				return err
 			}
-			return nil
+			return errors.New("some of its time is still awaited")
 		})
-		if err == nil {
-			return settled, nil
+		if err == nil || errors.Is(err, catalog.ErrUnreached) {
+			return settled, err
 		}
 	}
-	return a.extend(ctx, w, "whole", func(m *window.Manifest, c *catalog.Catalog) { c.Replan(ctx, m, w.Manifest) })
+	return a.extendIf(ctx, w, "whole", func(m *window.Manifest, c *catalog.Catalog) error { return c.Replan(ctx, m, w.Manifest) })
 }
 
 // allLogs returns a window with every log of w's time, which perhaps cannot be replayed.

@@ -19,9 +19,14 @@ const largeWindow = 50_000
 
 // isLarge reports whether an opened window is that large, and can be read through a Remote.
 func isLarge(w *window.Window) bool {
+	return w.Opened != nil && !w.InPart() && !w.Opened.Reads && processSeconds(w) >= largeWindow
+}
+
+// processSeconds is the most that an opened window may have.
+func processSeconds(w *window.Window) int64 {
 	const second = 1_000_000
 	processes := int64(len(w.Missing)) // each has a gap that says it has not been fetched
-	return w.Opened != nil && !w.InPart() && !w.Opened.Reads && processes*((w.To-w.From)/second) >= largeWindow
+	return processes * ((w.To - w.From) / second)
 }
 
 // lacksLargePlan reports whether a history's window is of a plan of that size.

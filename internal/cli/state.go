@@ -52,7 +52,7 @@ are taken from the innermost frame that has them, in the running goroutine if po
 			for _, expression := range expressions {
 				value, err := process.Evaluate(expression, goroutine)
 				if err != nil {
-					return err
+					return task.Mistake(err)
 				}
 				report.Values = append(report.Values, value)
 				report.Value = &report.Values[0]

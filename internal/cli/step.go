@@ -15,6 +15,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/core"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -154,10 +155,11 @@ func (w *walk) do(ctx context.Context, command, argument string) error {
 		to, err = w.destination(ctx, command[0], argument)
 	case "g", "go":
 		to, err = format.ParseEventID(argument)
+		err = task.Mistake(err)
 	case "p", "print", "s", "stacks":
 		return w.look(command[0] == 'p', argument)
 	default:
-		return errors.New("the commands are:\n" + stepHelp)
+		return task.Mistake(errors.New("the commands are:\n" + stepHelp))
 	}
 	if err != nil {
 		return err
@@ -206,7 +208,8 @@ func (w *walk) markOrder(ctx context.Context, e *inspect.Event) error {
 	return err
 }
 
-func (w *walk) step(in *inspect.Inspector, at inspect.Event, letter byte, argument string) (format.EventID, error) {
+func (w *walk) step(in *inspect.Inspector, at inspect.Event, letter byte, argument string) (_ format.EventID, err error) {
+	defer func() { err = task.Mistake(err) }() // it only reads logs, and damage to those is never taken for one
 	if letter == 'f' || letter == 'r' {
 		return follow(in, at, letter == 'r')
 	}
@@ -294,7 +297,7 @@ func (w *walk) look(evaluate bool, expression string) error {
 		} else if err == nil {
 			w.printValue(value, w.asLive)
 		}
-		return err
+		return task.Mistake(err)
 	}
 	goroutines, err := process.Goroutines()
 	if err == nil && w.json {

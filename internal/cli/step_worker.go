@@ -45,9 +45,9 @@ func (a *app) walkerOf(ctx context.Context, given *window.Window, allKinds bool)
 	call := stepCall{Window: d.ShareWindow(given), AllKinds: allKinds, JSON: a.json}
 	return func(ctx context.Context, command, argument string) error {
 		call.Command, call.Argument = command, argument
-		done, err := stepTask.One(ctx, d, task.Task[stepCall]{Args: call, Name: a.command, Cluster: a.dealers.home, Affinity: affinityOf(given), Notes: a.stderr})
+		done, err := runOnWorker(ctx, a, stepTask, d, task.Task[stepCall]{Args: call, Affinity: affinityOf(given), NotHere: noRoomToPlan(given)})
 		if err != nil {
-			return asExit(err)
+			return err
 		}
 		call.At = done.At
 		_, err = a.stdout.Write(done.Stdout)

@@ -124,8 +124,8 @@ func (a *app) askWorker(ctx context.Context, stub *window.Window, f *rerunFlags)
 		return nil, err
 	}
 	defer archive.Close()
-	answer, err := storyTask.One(ctx, d, task.Task[storyOrder]{
-		Args: order, Name: l.command, Cluster: l.dealers.home, Cores: task.AllCores, Affinity: affinityOf(stub), Output: archive, Notes: l.stderr, Spool: l.dir,
+	answer, err := runOnWorker(ctx, l.app, storyTask, d, task.Task[storyOrder]{
+		Args: order, Cores: task.AllCores, Affinity: affinityOf(stub), Output: archive, Spool: l.dir,
 	})
 	if err != nil {
 		return nil, err

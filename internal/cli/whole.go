@@ -21,7 +21,7 @@ import (
 // Twenty minutes of a large fleet have some GB of summaries, and a plan of hundreds of MB. So the check or the replay of a whole
 // opened window is LED by one worker, which plans it and deals its tasks to the others. This machine lends keys, and gets the answer.
 //
-// Invariant: a leader runs the code that this process would. If it fails, this process leads, and its answer is final.
+// Invariant: a leader runs the code that this process would. If it fails, another leads, and last this process: see onworker.go.
 
 // fleetwide is dealer, for tasks that should not all run in this process even if that is a worker.
 func (a *app) fleetwide(w *window.Window) (*task.Dealer, error) {
@@ -40,36 +40,6 @@ func (a *app) workersOf(ctx context.Context, opened *window.Window) (*task.Deale
 	return dealer, nil
 }
 
-// A led is the result of a leader's task. A failure is a result too, or the dealer would have every worker lead in turn.
-type led struct {
-	Answer []byte
-	Failed *commandError
-}
-
-func ledTo(ctx context.Context, answer []byte, err error) (led, error) {
-	if err == nil || ctx.Err() != nil {
-		return led{Answer: answer}, err
-	}
-	if failed, ok := errors.AsType[*commandError](err); ok {
-		return led{Failed: failed}, nil
-	}
-	return led{Failed: failureOf(err)}, nil
-}
-
-// lead runs a leader's task. It returns no answer and no error if this process is to lead instead.
-func lead[A any](ctx context.Context, a *app, kind *task.Kind[A, led], dealer *task.Dealer, opened *window.Window, t task.Task[A]) ([]byte, error) {
-	t.Name, t.Cluster, t.Affinity, t.Notes = a.command, a.dealers.home, affinityOf(opened), a.stderr
-	t.Leads = true
-	result, err := kind.One(ctx, dealer, t)
-	switch {
-	case err != nil || result.Failed == nil:
-		return result.Answer, err
-	case isLarge(opened) && result.Failed.Code != exitError: // it is the recording's fault, and a second opinion takes minutes
-		return nil, asExit(result.Failed)
-	}
-	return nil, nil
-}
-
 // openAny is open for a window of which only a part may have been pulled.
 func (a *app) openAny(dir string) (*window.Window, error) {
 	if a.given != nil {
@@ -83,13 +53,12 @@ func isCheckedInTasks(w *window.Window) bool {
 	return w.Opened != nil && !w.InPart() && !w.Opened.Reads
 }
 
-var leadCheck *task.Kind[commandLine, led]
+var leadCheck *task.Kind[commandLine, []byte]
 
 func init() { // runCommand refers to every command
-	leadCheck = task.Define("check.lead", func(ctx context.Context, env *task.Env, line commandLine) (led, error) {
+	leadCheck = task.Define("check.lead", func(ctx context.Context, env *task.Env, line commandLine) ([]byte, error) {
 		line.ToFile = true
-		stdout, err := runCommand(ctx, env, line)
-		return ledTo(ctx, stdout, err)
+		return runCommand(ctx, env, line)
 	})
 }
 
@@ -103,11 +72,13 @@ func (a *app) checkOnWorker(ctx context.Context, dir string) (bool, error) {
 	if dealer == nil {
 		return false, nil
 	}
-	stdout, err := lead(ctx, a, leadCheck, dealer, w, task.Task[commandLine]{Args: commandLine{Args: a.args, Window: dealer.ShareWindow(w)}})
-	if stdout != nil {
+	stdout, err := runOnWorker(ctx, a, leadCheck, dealer, task.Task[commandLine]{
+		Args: commandLine{Args: a.args, Window: dealer.ShareWindow(w)}, Affinity: affinityOf(w), Leads: true, NotHere: noRoomToPlan(w),
+	})
+	if err == nil {
 		_, err = a.stdout.Write(stdout)
 	}
-	return stdout != nil, err
+	return true, err
 }
 
 // checkInTasks leads the check of an opened window. It returns nil if the fleet has no workers.
@@ -130,7 +101,7 @@ type replayArgs struct {
 	AnyCluster bool
 }
 
-var leadReplay = task.Define("replay.lead", func(ctx context.Context, env *task.Env, args replayArgs) (led, error) {
+var leadReplay = task.Define("replay.lead", func(ctx context.Context, env *task.Env, args replayArgs) ([]byte, error) {
 	a, o := &app{stdout: io.Discard, stderr: env.Notes, env: env}, replay.Options{Part: args.Part, AnyCluster: args.AnyCluster}
 	opened, err := env.Window(ctx, args.Window)
 	if err == nil && args.Logs {
@@ -138,14 +109,13 @@ var leadReplay = task.Define("replay.lead", func(ctx context.Context, env *task.
 		o.Logs, err = env.Dir()
 	}
 	if err != nil {
-		return led{}, err
+		return nil, err
 	}
 	verdict, err := a.replayInTasks(ctx, opened, o)
 	if err != nil {
-		return ledTo(ctx, nil, err)
+		return nil, failureOf(err)
 	}
-	answer, err := json.Marshal(verdict)
-	return led{Answer: answer}, err
+	return json.Marshal(verdict)
 })
 
 // judgeOpened has the fleet's workers replay an opened window. It returns nil if there are none.
@@ -154,7 +124,9 @@ func (a *app) judgeOpened(ctx context.Context, opened *window.Window, o replay.O
 	if dealer == nil {
 		return nil, err
 	}
-	t := task.Task[replayArgs]{Args: replayArgs{dealer.ShareWindow(opened), o.Part, o.Logs != "", o.AnyCluster}, Spool: o.Logs}
+	t := task.Task[replayArgs]{
+		Args: replayArgs{dealer.ShareWindow(opened), o.Part, o.Logs != "", o.AnyCluster}, Affinity: affinityOf(opened), Leads: true, NotHere: noRoomToPlan(opened), Spool: o.Logs,
+	}
 	var receiving errgroup.Group
 	sent, output := io.Pipe()
 	if t.Args.Logs {
@@ -168,13 +140,10 @@ func (a *app) judgeOpened(ctx context.Context, opened *window.Window, o replay.O
 			return err
 		})
 	}
-	answer, err := lead(ctx, a, leadReplay, dealer, opened, t)
+	answer, err := runOnWorker(ctx, a, leadReplay, dealer, t)
 	_ = output.Close() // likewise
-	if received := receiving.Wait(); err != nil || answer != nil && received != nil {
+	if received := receiving.Wait(); err != nil || received != nil {
 		return nil, errors.Join(err, received)
-	}
-	if answer == nil {
-		return a.replayInTasks(ctx, opened, o)
 	}
 	verdict := new(replay.Verdict)
 	return verdict, json.Unmarshal(answer, verdict)

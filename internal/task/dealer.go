@@ -60,7 +60,8 @@ type Status struct {
 	Name, Cluster string
 	State         State
 	Cores         int
-	Load          int // how many tasks it had lately, from all commands
+	Load          int    // how many tasks it had lately, from all commands
+	Memory        uint64 // the bytes that it has free between tasks, or 0 if that is not known
 }
 
 // A View is a Pool at one moment.
@@ -85,6 +86,10 @@ type Options struct {
 	Fleet func(Priority) (Fleet, error)
 	// Connect begins to look for workers.
 	Connect func(*Dealer) Pool
+	// Memory returns the bytes that this machine has free.
+	Memory func() uint64
+	// Above has what the dealers above this one have shared, if a task has made it.
+	Above func(format.Hash) ([]byte, error)
 	// Say is told when work has to move, and why.
 	Say func(string)
 	// Close is called last, when the Dealer is closed.
@@ -215,6 +220,9 @@ func (d *Dealer) Shared(h format.Hash) ([]byte, error) {
 	}
 	if b, ok := d.shared.Load(h); ok {
 		return b.([]byte), nil
+	}
+	if d.options.Above != nil {
+		return d.options.Above(h)
 	}
 	return nil, fmt.Errorf("the command has shared nothing with the hash %v", h)
 }

@@ -14,15 +14,30 @@ import (
 // A Failure is a task's error, as it crosses from a worker.
 type Failure struct {
 	Text string
-	// Unfit says that the cause may be the worker's own, such as its disk or its network. The task is then tried on
-	// every other, and at last in the command's process. Any other failure is final once a second worker has had it too.
+	// Unfit says that the cause is likely to be the worker's own, such as its disk or its network. The task is then tried on
+	// every other worker, and not on only one more. Either way it is tried last in its dealer's process.
 	Unfit bool
+	// Mistaken says that the error is a Mistake.
+	Mistaken bool
 	// Carried has the JSON of each error in its chain whose type was given to Carry, by the name of that type.
 	Carried map[string][]byte
 }
 
 // ErrUnfit is wrapped by the error of a task that this worker cannot do, and another may.
 var ErrUnfit = errors.New("this worker cannot do that")
+
+// Mistake marks an error that comes of the question alone, as when it names an event that its window lacks. Only such an
+// error is final on workers, once a second has had it too. It returns nil for nil.
+func Mistake(err error) error {
+	if err == nil {
+		return nil
+	}
+	return mistake{err}
+}
+
+type mistake struct{ error }
+
+func (m mistake) Unwrap() error { return m.error }
 
 // A carrier finds one type of error in a chain, and makes it anew.
 type carrier struct {
@@ -51,6 +66,8 @@ func init() { Carry[*window.Broken]() }
 // FailureOf describes a task's error.
 func FailureOf(err error) *Failure {
 	f := &Failure{Text: err.Error(), Unfit: isUnfit(err), Carried: map[string][]byte{}}
+	_, marked := errors.AsType[mistake](err)
+	f.Mistaken = marked && !f.Unfit
 	for name, c := range carriers {
 		if found, ok := c.find(err); ok {
 			f.Carried[name], _ = json.Marshal(found) // without it, only the text crosses

@@ -33,13 +33,13 @@ func coresOf(c Call, available int) int {
 
 // admits reports whether a worker may be given the task.
 func (it *item) admits(s Status) bool {
-	return !slices.Contains(it.excluded, s.Name) && !slices.ContainsFunc(it.attempts, func(a *attempt) bool { return a.on.Worker == s.Worker })
+	return it.fits(s) && !slices.Contains(it.excluded, s.Name) && !slices.ContainsFunc(it.attempts, func(a *attempt) bool { return a.on.Worker == s.Worker })
 }
 
 // candidates returns the workers that a task should go to: those of its cluster, failing which any, failing which this
 // process. It returns none while better ones are awaited.
 func (r *run) candidates(view View, it *item) []Status {
-	if it.losses >= maxLosses {
+	if it.losses >= maxLosses || it.failures >= maxFailures {
 		return []Status{r.here}
 	}
 	var near, all []Status
@@ -62,7 +62,7 @@ func (r *run) candidates(view View, it *item) []Status {
 		return nil
 	case len(all) > 0:
 		return all
-	case len(view.Awaited) > 0 || it.failure != nil:
+	case len(view.Awaited) > 0:
 		return nil
 	}
 	return []Status{r.here}
@@ -227,8 +227,20 @@ func (r *run) place(ctx context.Context, view View, it *item, candidates []Statu
 	if !ok {
 		return false
 	}
-	if on.Worker == r.here.Worker && (len(view.Workers) > 0 || it.losses > 0) {
-		r.dealer.SayOnce(Here, "No worker can run some tasks, so they run on this machine.")
+	if on.Worker == r.here.Worker {
+		refusal := r.refusalHere(view, it)
+		if it.isMistaken() { // and there is no second worker
+			refusal = it.failure
+		}
+		if refusal != nil {
+			if len(it.attempts) == 0 { // one on a silent worker may yet answer
+				r.refused = refusal
+			}
+			return false
+		}
+		if len(view.Workers) > 0 || it.losses > 0 {
+			r.dealer.SayOnce(Here, "No worker can run some tasks, so they run on this machine.")
+		}
 	}
 	r.start(ctx, it, on)
 	return true
@@ -270,7 +282,8 @@ func (r *run) rescue(ctx context.Context, view View) {
 		candidates := slices.DeleteFunc(r.candidates(view, a.item), func(s Status) bool {
 			return !stuck && (s.Worker == r.here.Worker || a.cluster != "" && s.Cluster != a.on.Cluster)
 		})
-		if on, ok := r.choose(candidates, a.item, 1); ok {
+		on, ok := r.choose(candidates, a.item, 1)
+		if ok && (on.Worker != r.here.Worker || r.refusalHere(view, a.item) == nil) {
 			r.start(ctx, a.item, on)
 		}
 	}

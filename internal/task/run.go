@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"runtime"
 	"slices"
@@ -16,12 +17,16 @@ import (
 //
 // Invariant: a task that is not done is either waiting, or has an attempt that is not overdue on a worker that answers.
 // Each failure narrows where it may go, and the last place is this process, whose answer is final. So a run always ends.
+// A worker's refusal, error or panic ends a run only if it is a Mistake, or if this process has no room for the task.
 
 const (
 	// tick is how often a run looks for silent workers and overdue attempts.
 	tick = 100 * time.Millisecond
 	// maxLosses is how many connections a task may see break before it is suspected of killing its workers.
 	maxLosses = 4
+	// maxFailures is how many workers may fail a task, before it comes to this process. One that is only unfit does not
+	// count, unless the task leads: each leader has tried all the others.
+	maxFailures = 2
 	// A worker that is unfit for unfitInARow tasks gets none for unfitFor. Otherwise, failing fast, it would be dealt the whole list.
 	unfitInARow = 3
 	unfitFor    = 15 * time.Second
@@ -37,6 +42,8 @@ type item struct {
 	name, cluster, affinity, near string
 	leads                         bool
 	weight                        uint64
+	needs                         NoRoom
+	notHere                       error
 	*streams
 
 	waiting  bool
@@ -44,7 +51,9 @@ type item struct {
 	attempts []*attempt // those under way
 	excluded []string   // the workers that it may not go to
 	losses   int
-	failure  error // the task's own error from one worker, which another has yet to repeat
+	failures int
+	failure  *Failure // the latest
+	untold   []string // the failures that the user hears of only if another machine succeeds
 }
 
 // An attempt is one run of a task by one worker.
@@ -82,6 +91,7 @@ type run struct {
 	ended    chan *attempt
 	more     <-chan []*item // nil once the list is whole
 	left     int
+	refused  error // why some task can run nowhere
 	reported uint64
 
 	total, finished uint64        // weights
@@ -119,7 +129,7 @@ func (r *run) add(items []*item) {
 	for _, it := range items {
 		r.left, r.total, it.waiting = r.left+1, r.total+it.weight, true
 		switch key := keyOf(it); {
-		case it.excluded != nil:
+		case it.excluded != nil || it.needs.Need > 0:
 			r.choosy = append(r.choosy, it)
 		case it.affinity == "" && it.near == "":
 			r.queues[it.cluster] = append(r.queues[it.cluster], it)
@@ -168,7 +178,9 @@ func (r *run) finish(ctx context.Context) error {
 	defer ticker.Stop()
 	for r.left > 0 || r.more != nil {
 		view, changed := r.view()
-		r.deal(ctx, view)
+		if r.deal(ctx, view); r.refused != nil {
+			return r.refused
+		}
 		select {
 		case a := <-r.ended:
 			r.retire(a)
@@ -189,9 +201,6 @@ func (r *run) finish(ctx context.Context) error {
 		case <-changed:
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		}
-		if it := r.failedForGood(view); it != nil {
-			return it.failure
 		}
 	}
 	r.report()
@@ -272,6 +281,9 @@ func (r *run) conclude(a *attempt) error {
 		for _, other := range it.attempts {
 			other.cancel()
 		}
+		for _, text := range it.untold {
+			r.dealer.SayOnce(text, "%s", text)
+		}
 		return r.deliver(it.index, a.outcome.Result, name)
 	}
 	failure, failed := errors.AsType[*Failure](a.err)
@@ -282,19 +294,35 @@ func (r *run) conclude(a *attempt) error {
 	case !failed:
 		it.losses++
 		r.dealer.SayOnce("lost "+name, "Worker %s was lost, and its tasks are dealt again: %v", name, a.err)
-	case failure.Unfit:
-		it.excluded = append(it.excluded, name)
-		r.noteUnfit(name)
-		r.dealer.SayOnce("unfit "+name, "Worker %s failed, and its task is dealt again: %v", name, a.err)
-	case it.failure != nil:
-		return a.err
+	case failure.Mistaken && it.isMistaken():
+		return failure
 	default:
-		it.excluded, it.failure = append(it.excluded, name), a.err
+		r.noteFailure(it, name, failure)
 	}
 	if len(it.attempts) == 0 {
 		r.requeue(it)
 	}
 	return nil
+}
+
+func (it *item) isMistaken() bool { return it.failure != nil && it.failure.Mistaken }
+
+// noteFailure narrows where a task may go, after it has failed on a worker.
+func (r *run) noteFailure(it *item, name string, failure *Failure) {
+	it.excluded, it.failure = append(it.excluded, name), failure
+	room, lacksRoom := errors.AsType[*NoRoom](failure)
+	if lacksRoom && room.Need > it.needs.Need {
+		it.needs = *room
+	}
+	if !lacksRoom && (!failure.Unfit || it.leads) {
+		it.failures++
+	}
+	if !failure.Unfit || lacksRoom {
+		it.untold = append(it.untold, fmt.Sprintf("Worker %s failed where another machine did not: %v", name, failure))
+		return
+	}
+	r.noteUnfit(name)
+	r.dealer.SayOnce("unfit "+name, "Worker %s failed, and its task is dealt again: %v", name, failure)
 }
 
 func (r *run) noteUnfit(name string) {
@@ -311,16 +339,6 @@ func (r *run) requeue(it *item) {
 	if !it.waiting {
 		it.waiting, r.choosy = true, append(r.choosy, it)
 	}
-}
-
-// failedForGood returns a task that has failed by itself on one worker, if there is no other to repeat it.
-func (r *run) failedForGood(view View) *item {
-	for _, it := range r.choosy {
-		if it.failure != nil && !it.done && !slices.ContainsFunc(view.Workers, func(s Status) bool { return s.State != Silent && it.admits(s) }) {
-			return it
-		}
-	}
-	return nil
 }
 
 // want tells the pool how many tasks are not done.

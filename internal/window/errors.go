@@ -45,3 +45,10 @@ func (m *Manifest) Whole() error {
 	}
 	return nil
 }
+
+// A NoEvent is the error for an id that names no one event of a window.
+type NoEvent struct{ text string }
+
+func (e *NoEvent) Error() string { return e.text }
+
+func noEvent(format string, args ...any) error { return &NoEvent{fmt.Sprintf(format, args...)} }

@@ -234,18 +234,18 @@ func (m *Manifest) lacks(s *Segment, seq uint64) error {
 func (w *Window) Locate(id format.EventID) (found *Segment, err error) {
 	for _, p := range w.lives[id.Life] {
 		if s := p.Segment(id.Seq); s != nil && found != nil {
-			return nil, fmt.Errorf("two processes have an event %v: pull a span that holds only one of them", id)
+			return nil, noEvent("two processes have an event %v: pull a span that holds only one of them", id)
 		} else if s != nil {
 			found = s
 		}
 	}
 	switch {
 	case w.lives[id.Life] == nil:
-		return nil, fmt.Errorf("the window has no process %s: `reprise events` lists what it holds", id.Life)
+		return nil, noEvent("the window has no process %s: `reprise events` lists what it holds", id.Life)
 	case found == nil && w.Lacks(w.lives[id.Life][0], w.From, w.To):
-		return nil, fmt.Errorf("the window does not hold event %v, and is partial: some events of that process are missing", id)
+		return nil, noEvent("the window does not hold event %v, and is partial: some events of that process are missing", id)
 	case found == nil:
-		return nil, fmt.Errorf("the window does not hold event %v: `reprise events --process` lists those that it does", id)
+		return nil, noEvent("the window does not hold event %v: `reprise events --process` lists those that it does", id)
 	}
 	return found, nil
 }

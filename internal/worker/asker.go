@@ -2,6 +2,8 @@ package worker
 
 import (
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/replay/sandbox"
+	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/task"
 )
@@ -25,9 +27,9 @@ func NewDealer(a Asker) *task.Dealer {
 	if err != nil { // only a task that needs the fleet fails
 		return task.InProcess(func() (task.Fleet, error) { return nil, err })
 	}
-	o := task.Options{Fleet: newCatalogs(fleet, a.Config.Recording).Fleet, Say: a.Say, Close: fleet.Close}
+	o := task.Options{Fleet: newCatalogs(&catalog.Shared{Fleet: fleet, Settings: a.Config.Recording}).Fleet, Memory: sandbox.FreeMemory, Say: a.Say, Close: fleet.Close}
 	if secret, canLend := fleet.ReadersSecret(); canLend && !a.Local {
-		o.Connect = func(d *task.Dealer) task.Pool { return newPool(a, fleet, secret, d, d.Shared) }
+		o.Connect = func(d *task.Dealer) task.Pool { return newPool(a, fleet, secret, d) }
 	}
 	return task.NewDealer(o)
 }

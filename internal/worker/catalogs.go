@@ -3,10 +3,8 @@ package worker
 import (
 	"time"
 
-	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/store/catalog"
-	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/task"
 )
 
@@ -20,8 +18,8 @@ type catalogs struct {
 	prompt, patient *caches.Fleet
 }
 
-func newCatalogs(fleet *client.Fleet, settings config.Recording) *catalogs {
-	c := &catalogs{shared: &catalog.Shared{Fleet: fleet, Settings: settings}, prompt: caches.New(fleet), patient: caches.New(fleet)}
+func newCatalogs(shared *catalog.Shared) *catalogs {
+	c := &catalogs{shared: shared, prompt: caches.New(shared.Fleet), patient: caches.New(shared.Fleet)}
 	c.patient.Timeout = patientTimeout
 	return c
 }

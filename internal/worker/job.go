@@ -13,6 +13,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/task"
 )
 
@@ -65,7 +66,7 @@ func (w *worker) serveJob(response http.ResponseWriter, request *http.Request) {
 		j.catalogs, j.results, j.owner, j.caller = command.catalogs, command.results, command.owner, command.caller
 	} else {
 		j.results, j.owner = newResults(w.cluster, h.Secret, w.Release), format.Sum(h.Secret[:]).String()
-		j.catalogs = newCatalogs(w.fleet.Borrowing(j), w.Config.Recording)
+		j.catalogs = newCatalogs(&catalog.Shared{Fleet: w.fleet.Borrowing(j), Settings: w.Config.Recording, OnWorker: true})
 		w.commands.add(j)
 	}
 	if !conn.job.CompareAndSwap(nil, j) {
@@ -82,7 +83,7 @@ func (w *worker) serveJob(response http.ResponseWriter, request *http.Request) {
 
 	out, control, beat := gob.NewEncoder(response), http.NewResponseController(response), time.NewTicker(heartbeat)
 	defer beat.Stop()
-	for out.Encode(news{Cores: w.Cores, Load: int(w.load.Load()), Questions: j.takeUnsent()}) == nil && control.Flush() == nil {
+	for out.Encode(news{Cores: w.Cores, Load: int(w.load.Load()), Memory: w.memory.Load(), Questions: j.takeUnsent()}) == nil && control.Flush() == nil {
 		select {
 		case <-j.asking:
 		case <-beat.C:

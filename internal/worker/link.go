@@ -29,6 +29,7 @@ type link struct {
 	conn        *http.ClientConn
 	heard       time.Time
 	cores, load int
+	memory      uint64
 	broken      bool
 
 	read atomic.Int64 // when any bytes last came, as the time since it was dialled; news may wait behind large results
@@ -130,7 +131,7 @@ func (l *link) hear(conn *http.ClientConn, n news) {
 	p.mu.Lock()
 	wasReady := l.state() == task.Ready && time.Since(l.heard) < silentAfter
 	l.conn, l.heard, l.cores, l.load = conn, time.Now(), max(n.Cores, 1), n.Load
-	l.site.hadWorker = l.heard
+	l.memory, l.site.hadWorker = n.Memory, l.heard
 	p.mu.Unlock()
 	if !wasReady {
 		p.update(func() {})
@@ -145,7 +146,7 @@ func (l *link) answer(out *gob.Encoder, questions []question) {
 		if q := questions[i]; q.Stanzas != nil {
 			answers[i].Bytes, err = l.pool.fleet.Unwrap(q.Stanzas)
 		} else {
-			answers[i].Bytes, err = l.pool.shared(q.Shared)
+			answers[i].Bytes, err = l.pool.dealer.Shared(q.Shared)
 		}
 		if answers[i].ID = questions[i].ID; err != nil {
 			answers[i].Error = err.Error()

@@ -85,12 +85,9 @@ func (j *job) Onward(seen map[string]task.State, say func(string)) *task.Dealer 
 		j.worker.Log.Info(text)
 		say(text)
 	}
-	return task.NewDealer(task.Options{Fleet: j.Fleet, Say: a.Say, Connect: func(d *task.Dealer) task.Pool {
-		return newPool(a, j.worker.fleet, [32]byte{}, d, func(h format.Hash) ([]byte, error) {
-			if b, err := d.Shared(h); err == nil {
-				return b, nil
-			}
-			return j.Shared(j.ctx, h)
-		})
-	}})
+	return task.NewDealer(task.Options{
+		Fleet: j.Fleet, Say: a.Say, Memory: j.worker.memory.Load,
+		Above:   func(h format.Hash) ([]byte, error) { return j.Shared(j.ctx, h) },
+		Connect: func(d *task.Dealer) task.Pool { return newPool(a, j.worker.fleet, [32]byte{}, d) },
+	})
 }

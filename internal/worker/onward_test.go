@@ -88,3 +88,19 @@ func TestAWorkerOpensAJobOnlyWhileItsCommandHasOne(t *testing.T) {
 	}
 	isRefused("once the command had ended", "its own")
 }
+
+// readAtLeader reads what its command has shared, in a task that no worker may have.
+var readAtLeader = task.Define("test.atLeader", func(ctx context.Context, env *task.Env, h format.Hash) ([]byte, error) {
+	return readShared.One(ctx, env.Fleetwide(), task.Task[format.Hash]{Args: h, Avoid: "w1"})
+})
+
+var readShared = task.Define("test.shared", func(ctx context.Context, env *task.Env, h format.Hash) ([]byte, error) {
+	return env.Shared(ctx, h)
+})
+
+func TestATaskThatFallsBackOnItsLeaderHasWhatTheCommandShared(t *testing.T) {
+	f := startFleet(t)
+	startWorker(t, f, "w1", "0.8")
+	d := connect(t, f, "0.8")
+	must.Do(t, readAtLeader.Run(t.Context(), d, []task.Task[format.Hash]{{Args: d.Share([]byte("a plan")), NotHere: task.ErrUnfit}}, task.Hooks[[]byte]{}))
+}

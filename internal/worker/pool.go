@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/task"
 )
@@ -42,7 +41,6 @@ type pool struct {
 	fleet  *client.Fleet
 	secret [32]byte
 	dealer *task.Dealer
-	shared func(format.Hash) ([]byte, error)
 	id     string
 	ticket ticket
 	began  time.Time
@@ -68,9 +66,9 @@ type site struct {
 	neededSince      time.Time // when it first had tasks and no worker
 }
 
-func newPool(a Asker, fleet *client.Fleet, secret [32]byte, dealer *task.Dealer, shared func(format.Hash) ([]byte, error)) *pool {
+func newPool(a Asker, fleet *client.Fleet, secret [32]byte, dealer *task.Dealer) *pool {
 	p := &pool{
-		Asker: a, fleet: fleet, secret: secret, dealer: dealer, shared: shared, id: rand.Text(), ticket: cmp.Or(a.onwardOf, ticket(rand.Text())), began: time.Now(),
+		Asker: a, fleet: fleet, secret: secret, dealer: dealer, id: rand.Text(), ticket: cmp.Or(a.onwardOf, ticket(rand.Text())), began: time.Now(),
 		changed: make(chan struct{}), clusters: map[string]*site{}, refused: map[string]time.Time{},
 	}
 	p.ctx, p.cancel = context.WithCancel(client.WithPurpose(context.Background(), a.Purpose))
@@ -185,7 +183,7 @@ func (p *pool) View() (view task.View, _ <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, l := range p.links {
-		status := task.Status{Worker: l, Name: l.name, Cluster: l.site.Name, State: l.state(), Cores: l.cores, Load: l.load}
+		status := task.Status{Worker: l, Name: l.name, Cluster: l.site.Name, State: l.state(), Cores: l.cores, Load: l.load, Memory: l.memory}
 		// A worker that was silent for a while may have two links. The later takes its tasks.
 		if slices.ContainsFunc(p.links[i+1:], func(m *link) bool { return m.name == l.name && m.site == l.site && m.state() == task.Ready }) {
 			status.State = task.Silent

@@ -42,6 +42,7 @@ type hello struct {
 // news is a worker's state, and what it needs.
 type news struct {
 	Cores, Load int
+	Memory      uint64 // as in a task.Status
 	Questions   []question
 }
 

@@ -58,7 +58,8 @@ type worker struct {
 
 	jobs, load       atomic.Int64
 	finished, failed atomic.Int64
-	running          sync.RWMutex // is held, for reading, by each task
+	memory           atomic.Uint64 // as in a task.Status
+	running          sync.RWMutex  // is held, for reading, by each task
 }
 
 // Run runs a worker until ctx ends.
@@ -85,6 +86,7 @@ func Run(ctx context.Context, o Options) error {
 		w.gates[depth] = task.NewGate(o.Cores)
 	}
 	defer w.site.Close()
+	w.memory.Store(sandbox.FreeMemory())
 	defer o.Metrics.Show(w.figures)()
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -275,7 +277,11 @@ func (w *worker) evict(ctx context.Context) {
 		atStart.disk, atStart.diskIsMemory = int64(disk.Bavail)*int64(disk.Bsize), disk.Type == unix.TMPFS_MAGIC
 	}
 	for ; ctx.Err() == nil; client.Sleep(ctx, evictEvery) {
-		w.site.Evict(atStart.limits(int64(sandbox.FreeMemory())))
+		free := sandbox.FreeMemory()
+		if w.load.Load() == 0 || free > w.memory.Load() { // what its tasks hold now will be free for the next
+			w.memory.Store(free)
+		}
+		w.site.Evict(atStart.limits(int64(free)))
 	}
 }
 

@@ -32,12 +32,12 @@ No failure changes an answer. The command or its leader holds the list of tasks,
 | A worker dies, or its recorder does | Its tasks are dealt again at once. |
 | A worker is silent for 2.5 s, or for 8 s if it has a task for every core | Its tasks are dealt again, and the first answer counts. |
 | A leader's worker is silent | It is awaited for a tenth of the time that it has led. Another then carries on from the stored results. |
-| A leader fails | The command leads instead. If a large window is damaged or refused, the leader's word is final. |
+| A leader fails | Another worker leads, and then the command, if it has the memory to plan the window. |
 | A task takes three times as long as its like, or shows no progress for a minute while its worker is idle, or for ten minutes | It is run on another worker too. |
 | A worker's disk is full, or it lacks memory | The task is tried on each other worker, and last on the command's machine. |
 | A worker is of another release or build | The command says so, and does not use it. |
 | A replay diverges | That is repeated on another machine. If it is exact there, the replay goes on, and names the worker and the divergence. |
-| A task fails by itself | The error is given once a second worker has had it too. |
+| A task fails by itself | It is tried on one more worker, and then on the command's machine. A mistake in the question ends with the second worker. |
 | All of a cluster's workers are gone | Its tasks wait 3 s, and then go to another cluster's. With none anywhere they wait 15 s, and then run on the command's machine. |
 
 ## Stored results

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -22,14 +23,18 @@ func (c *Catalog) Frames() window.FrameSource {
 
 // Replan brings up to date a lazy window's plan that Awaits something. It leaves the plan as it is, with its gaps,
 // if that time cannot be judged now, or if a new one would lack something that the lazy window holds.
-func (c *Catalog) Replan(ctx context.Context, plan, lazy *window.Manifest) {
+func (c *Catalog) Replan(ctx context.Context, plan, lazy *window.Manifest) error {
 	if !plan.Awaits() {
-		return
+		return nil
 	}
 	m, _, err := c.plan(ctx, Request{Span: between(plan.From, plan.To), Only: plan.Only, Partial: true, outOfTime: true})
 	if err == nil && m.Covers(lazy) {
 		*plan = *m
 	}
+	if errors.Is(err, ErrUnreached) { // another machine may find more
+		return err
+	}
+	return nil
 }
 
 // Unabridge plans again the time of a stub's plan, if that is abridged.

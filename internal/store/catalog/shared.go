@@ -2,11 +2,14 @@ package catalog
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/store/client"
 )
@@ -18,6 +21,8 @@ const lookLife = 30 * time.Second
 type Shared struct {
 	Fleet    *client.Fleet
 	Settings config.Recording
+	// OnWorker says that another machine may answer in this one's place. See unreached.
+	OnWorker bool
 
 	mu       sync.Mutex
 	from, to int64 // what the latest look was for
@@ -32,6 +37,30 @@ func (s *Shared) Open(hosts caches.Source) (*Catalog, error) {
 	}
 	return c, err
 }
+
+// unreached is a worker's error for time that it has found wanting while it could not read some part of the fleet.
+// Another machine may reach that part, and find the time sealed. It is nil in a command's own process, whose verdict says what was not read.
+func (c *Catalog) unreached(v *view, s seal.Span) error {
+	if c.shared == nil || !c.shared.OnWorker || s.State == seal.Sealed {
+		return nil
+	}
+	var failures []error
+	for i, err := range v.failures {
+		if err != nil && !v.copies[i].Needed {
+			failures = append(failures, err)
+		}
+	}
+	if slices.ContainsFunc(s.Waits, func(w seal.Wait) bool { return w.For == awaitedArchive }) {
+		failures = append(failures, v.unread()...)
+	}
+	if len(failures) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: %s", ErrUnreached, errors.Join(failures...).Error()) // as a network's error, it would be tried on every worker in turn
+}
+
+// ErrUnreached is wrapped by that error.
+var ErrUnreached = errors.New("the worker cannot read the whole fleet")
 
 // lookToFetch is lookFor, for a caller that will change only the view's copies.
 func (c *Catalog) lookToFetch(ctx context.Context, from, to int64) (*view, error) {

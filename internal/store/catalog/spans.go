@@ -134,6 +134,9 @@ func (c *Catalog) spansOfPage(ctx context.Context, page pageRequest, _ func()) (
 	v.only, v.thorough = page.Only, len(page.Only) > 0
 	spans, err := c.evaluateSpans(ctx, v, from, to)
 	for _, s := range spans { // the command may know of other seals, or of other heads
+		if err := c.unreached(v, s); err != nil {
+			return found, err
+		}
 		for _, asked := range page.Times.Within(s.From, s.To) {
 			s.From, s.To = asked.From, asked.To
 			found.Spans = append(found.Spans, s)

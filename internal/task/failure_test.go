@@ -1,0 +1,105 @@
+package task
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"reprise.dev/reprise/internal/window"
+)
+
+// A failingWorker fails every task at once.
+type failingWorker struct {
+	err error
+	ran int
+}
+
+func (w *failingWorker) Run(context.Context, Call, Listener) (Outcome, error) {
+	w.ran++
+	return Outcome{}, FailureOf(w.err)
+}
+
+type fixedPool []Status
+
+func (p fixedPool) View() (View, <-chan struct{}) { return View{Workers: slices.Clone(p)}, nil }
+func (fixedPool) Want(string, int)                {}
+func (fixedPool) Close()                          {}
+
+// failingPool has a worker with 100 bytes of memory for each error.
+func failingPool(errs ...error) (p fixedPool) {
+	for i, err := range errs {
+		p = append(p, Status{Worker: &failingWorker{err: err}, Name: fmt.Sprint("worker-", i), State: Ready, Cores: 1, Memory: 100})
+	}
+	return p
+}
+
+func (p fixedPool) attempts() (n int) {
+	for _, s := range p {
+		n += s.Worker.(*failingWorker).ran
+	}
+	return n
+}
+
+// run runs a task with a dealer that has so much memory itself, and returns what that said.
+func (p fixedPool) run(t *testing.T, task Task[sleeping], memory uint64) (said string, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		d := NewDealer(Options{Connect: func(*Dealer) Pool { return p }, Memory: func() uint64 { return memory }, Say: func(text string) { said += text + "\n" }})
+		defer d.Close()
+		_, err = square.One(t.Context(), d, task)
+	})
+	return said, err
+}
+
+func TestNoFailureOfAWorkerIsFinalOrUntold(t *testing.T) {
+	failures := []error{
+		errors.New("the span is open, not sealed"), syscall.ENOSPC, &window.Damaged{What: "its own copy", Why: "a bit flipped"},
+		&window.Broken{}, &NoRoom{What: "it", Need: 200, Free: 100}, Mistake(syscall.EIO),
+	}
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		errs := make([]error, 1+random.IntN(5))
+		for i := range errs {
+			errs[i] = failures[random.IntN(len(failures))]
+		}
+		pool, leads := failingPool(errs...), random.IntN(2) == 0
+		said, err := pool.run(t, Task[sleeping]{Leads: leads}, 1000)
+		if err != nil || leads && pool.attempts() > maxFailures {
+			t.Errorf("seed %d: after %d attempts with %v: %v", seed, pool.attempts(), errs, err)
+		}
+		for _, s := range pool {
+			if s.Worker.(*failingWorker).ran > 0 && !strings.Contains(said, s.Name+" failed") {
+				t.Errorf("seed %d: the failure of %s was not told: %s", seed, s.Name, said)
+			}
+		}
+	}
+}
+
+func TestAMistakeInTheQuestionDoesNotComeHere(t *testing.T) {
+	for workers := 1; workers <= 3; workers++ {
+		pool := failingPool(slices.Repeat([]error{Mistake(errors.New("no such event"))}, workers)...)
+		if _, err := pool.run(t, Task[sleeping]{}, 1000); err == nil || pool.attempts() != min(workers, 2) {
+			t.Errorf("with %d workers, %d attempts gave %v", workers, pool.attempts(), err)
+		}
+	}
+}
+
+func TestATaskThatFitsNowhereIsGivenToOneWorkerAtMost(t *testing.T) {
+	need := NoRoom{What: "60 processes must replay together", Need: 200}
+	for attempts, task := range []Task[sleeping]{{Needs: need}, {}} {
+		pool := failingPool(&need, &need, &need)
+		_, err := pool.run(t, task, 150)
+		if room, ok := errors.AsType[*NoRoom](err); !ok || room.Need != 200 || room.Free != 150 || pool.attempts() != attempts {
+			t.Errorf("%d attempts gave %v", pool.attempts(), err)
+		}
+	}
+	pool := failingPool(&window.Damaged{})
+	if _, err := pool.run(t, Task[sleeping]{NotHere: errors.New("it is too large")}, 1000); err == nil {
+		t.Error("a task ran here though it may not")
+	}
+}
