@@ -5,10 +5,57 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostid"
 )
 
 // Time is sealed without a host that has left or was removed, and that is final. If such a host ran on and
 // comes back, its logs add processes to that time. What they lack there is listed among the Gaps, and unseals nothing.
+
+// An Absence is a time in which a host, or one of its incarnations, was not enrolled.
+type Absence struct {
+	Host        hostid.ID
+	Incarnation uint64 // or 0
+	Stretch
+	Returned bool // it joined again as the Stretch ended
+}
+
+// Absences lists those with any time from through to, of the hosts that have stored a summary since the absence began.
+func Absences(manifests []Manifest, from, to int64) (all []Absence) {
+	for _, m := range manifests {
+		m = m.Known(Sight(manifests, m.Cluster))
+		add := func(host string, incarnation uint64, off Stretch) {
+			if off.From <= to && max(from, off.From) <= min(off.To, m.Stored[host]) {
+				all = append(all, Absence{hostid.ID{Cluster: m.Cluster, Name: host}, incarnation, off, off.To != never})
+			}
+		}
+		for _, removal := range m.Roster.Removals {
+			if !removal.Void && m.Stored[removal.Host] > removal.After {
+				add(removal.Host, 0, Stretch{From: removal.After + 1, To: m.returned(removal)})
+			}
+		}
+		for _, in := range m.Roster.Incarnations {
+			if in.Back != 0 {
+				add(in.Host, in.ID, Stretch{From: in.Missed + 1, To: in.Back})
+			}
+		}
+	}
+	return all
+}
+
+// ExcusedWaits returns what the excused processes and hosts await from one time through another. It seals nothing, and can close a gap.
+func (v *Verdict) ExcusedWaits(from, to int64) (waits []Wait) {
+	for _, o := range v.excused {
+		if o.state == Open && !o.earlier && o.from <= to && o.to >= from {
+			waits = append(waits, o.wait)
+		}
+	}
+	return waits
+}
+
+// ExcusesEarlier is WantsEarlier for those.
+func (v *Verdict) ExcusesEarlier(from, to int64) bool {
+	return slices.ContainsFunc(v.excused, func(o obstacle) bool { return o.earlier && o.from <= to && o.to >= from })
+}
 
 // offRoster returns the time in which a host was not enrolled: before it joined, and after it left or was removed.
 func (h *host) offRoster() Stretches {

@@ -22,7 +22,8 @@ func (v *Verdict) Gaps(from, to int64) []Gap {
 	var gaps []Gap
 	for i, o := range slices.Concat(v.obstacles, v.others, v.excused) {
 		// Nobody looks for the earlier evidence of a process that is not selected.
-		if o.from > to || o.to < from || o.reach == reachCut || o.earlier && o.reach != reachNobody && i >= len(v.obstacles) {
+		unselected := len(v.obstacles) <= i && i < len(v.obstacles)+len(v.others)
+		if o.from > to || o.to < from || o.reach == reachCut || o.earlier && o.reach != reachNobody && unselected {
 			continue
 		}
 		gap := Gap{Process: o.subject(), Stretch: Stretch{max(from, o.from), min(to, o.to)}, Level: format.LevelMissing, Cause: o.describe()}

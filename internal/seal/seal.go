@@ -25,6 +25,7 @@ package seal
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -165,6 +166,7 @@ type Verdict struct {
 	others         []obstacle                  // the rest
 	excused        []obstacle                  // those of processes whose hosts were not enrolled; they cost the whole fleet nothing
 	selection      Selection
+	lacksNames     bool
 	places         map[place]*residents
 	awaited        Stretches // the time that some host or cluster is yet to account for
 	skips          []Skip
@@ -229,6 +231,9 @@ func (v *Verdict) Summaries() []*format.Summary {
 	}
 	return all
 }
+
+// Processes returns those that the evidence tells of.
+func (v *Verdict) Processes() []format.ProcessID { return slices.Collect(maps.Keys(v.logsOf)) }
 
 // Span judges the time from through to as one: its state is that of its worst instant.
 func (v *Verdict) Span(from, to int64) Span {

@@ -160,14 +160,15 @@ func (v *Verdict) RanSelected(host hostid.ID) bool {
 
 // Only returns the verdict on some processes alone. A host or a cluster stands in their way if it is known to have
 // run one of them. If nothing is known of what it runs, it does unless each pattern is the name of a process elsewhere.
-func (v *Verdict) Only(selection Selection) *Verdict {
+// Known has the names that were Selected in other parts of the same span.
+func (v *Verdict) Only(selection Selection, known ...string) *Verdict {
 	if len(selection) == 0 {
 		return v
 	}
 	only := *v
 	only.selection, only.obstacles, only.others = selection, nil, nil
 	only.excused = nil
-	names := only.Selected()
+	names := append(only.Selected(), known...)
 	placed := !slices.ContainsFunc(selection, func(pattern string) bool {
 		return strings.ContainsAny(pattern, "*?[") || !slices.Contains(names, pattern)
 	})
@@ -183,7 +184,9 @@ func (v *Verdict) Only(selection Selection) *Verdict {
 		case subject.Name != "":
 			return selection.Has(subject.Name)
 		}
-		return hosting[subject.HostID()] || len(names) == 0
+		counts := hosting[subject.HostID()] || len(names) == 0
+		only.lacksNames = only.lacksNames || counts && !only.RanSelected(subject.HostID())
+		return counts
 	}
 	for _, o := range slices.Concat(v.obstacles, v.excused) {
 		if costs(&o) {
@@ -195,3 +198,6 @@ func (v *Verdict) Only(selection Selection) *Verdict {
 	only.blockUnclosed()
 	return &only
 }
+
+// LacksNames reports whether a host or a cluster stands in the way only because some selected process has not been found.
+func (v *Verdict) LacksNames() bool { return v.lacksNames }

@@ -121,6 +121,9 @@ func (d *Digest) Add(summaries []*format.Summary) {
 	}
 }
 
+// AddStatement takes in only the Statement of a summary.
+func (d *Digest) AddStatement(s *format.Summary) { d.inventories.add(s, d.from, d.to) }
+
 // AddUploads takes in only the Uploads of some summaries.
 func (d *Digest) AddUploads(summaries []*format.Summary) {
 	for _, s := range summaries {

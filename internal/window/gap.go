@@ -131,9 +131,31 @@ func (m *Manifest) lacksMoreThan(old *Manifest) bool {
 	before := indexGaps(old.Missing)
 	return slices.ContainsFunc(m.Gaps(old.From, old.To), func(g Gap) bool {
 		known := slices.DeleteFunc(before.of(format.Process{ID: g.ID, Name: g.Process, Host: g.Host, Cluster: g.Cluster}), func(h Gap) bool { return h.Level < g.Level })
-		excused := old.lacksAllOf(cmp.Or(g.Host, g.Cluster))
+		known = append(known, old.unwatched(g.Host)...)
+		excused := old.lacksAllOf(cmp.Or(g.Host, g.Cluster)) || old.saysNothingOf(g.Host)
 		return !excused && !cover(known, max(g.From.UnixMicro(), old.From), min(g.To.UnixMicro(), old.To))
 	})
+}
+
+// saysNothingOf reports whether a window lists its hosts, and neither covers some host nor has anything of it. Such a host
+// was off the roster, and may since have returned with a backlog.
+func (m *Manifest) saysNothingOf(host string) bool {
+	named := slices.Contains(m.Hosts, host) || slices.Contains(m.Absent, host) ||
+		slices.ContainsFunc(m.Processes, func(p *Process) bool { return p != nil && p.Host == host }) ||
+		slices.ContainsFunc(m.Missing, func(g Gap) bool { return g.Host == host })
+	return host != "" && len(m.Hosts) > 0 && !named
+}
+
+// unwatched returns as gaps the times in which a host may have run what the window neither has nor names.
+func (m *Manifest) unwatched(host string) (times []Gap) {
+	for _, in := range m.Inventories {
+		for _, i := range in.Unwatched {
+			if i.Host == host && i.Process == "" {
+				times = append(times, Gap{From: i.From, To: i.To})
+			}
+		}
+	}
+	return times
 }
 
 // lacksAllOf reports whether a host or a cluster is Absent, with no gap to say for how long.
@@ -177,7 +199,14 @@ func (p *planner) accountFor(h format.Hole) bool {
 	listed := slices.DeleteFunc(slices.Clone(p.listed), func(g Gap) bool { return g.Level != format.LevelMissing })
 	if p.isChosen() {
 		// Only the seal knows just when events happened that are not stored.
-		return slices.ContainsFunc(listed, func(g Gap) bool { return g.Overlaps(from, to) })
+		if slices.ContainsFunc(listed, func(g Gap) bool { return g.Overlaps(from, to) }) {
+			return true
+		}
+		mayLack := p.span.MayLack != nil && p.span.MayLack(p.ID)
+		if mayLack {
+			p.addGap(from, to, format.LevelMissing, h.Cause, p.time)
+		}
+		return mayLack
 	}
 	if !cover(listed, from, to) {
 		p.addGap(from, to, format.LevelMissing, NotChosen, p.time)

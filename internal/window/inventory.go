@@ -23,7 +23,7 @@ type Inventory struct {
 	// Between has the times in which a listed service had no recorded process, and was starting or stopping, or may have run unseen by its platform.
 	Between []Interval `json:"between_processes,omitempty"`
 	// Unwatched has the times in which one of the Hosts may have run a service that the window neither has nor names: the host
-	// was not on the roster, or its platform's record of short lives is gone.
+	// was not on the roster, its platform's record of short lives is gone, or its statement is.
 	Unwatched []Interval `json:"unwatched,omitempty"`
 }
 
@@ -46,7 +46,9 @@ type gathered struct {
 	unreplayable map[format.Unreplayable]bool
 	between      []Interval
 	unwatched    []Interval
+	missing      []Interval
 	promised     map[string][]Interval // by host
+	stated       map[string][]Interval // likewise
 }
 
 // add takes in a summary, if it bears on the time from through to.
@@ -57,7 +59,7 @@ func (all inventories) add(s *format.Summary, from, to int64) {
 	}
 	name := cmp.Or(s.Statement.Inventory, NoInventory)
 	if all[name] == nil {
-		all[name] = &gathered{hosts: map[string]bool{}, unreplayable: map[format.Unreplayable]bool{}, promised: map[string][]Interval{}}
+		all[name] = &gathered{hosts: map[string]bool{}, unreplayable: map[format.Unreplayable]bool{}, promised: map[string][]Interval{}, stated: map[string][]Interval{}}
 	}
 	g := all[name]
 	g.hosts[s.Host] = true
@@ -66,6 +68,12 @@ func (all inventories) add(s *format.Summary, from, to int64) {
 	}
 	if promises {
 		g.promised[s.Host] = joinIntervals(append(g.promised[s.Host], Interval{Host: s.Host, From: Time(s.Since + 1), To: Time(s.Time)}))
+	}
+	if states {
+		g.stated[s.Host] = joinIntervals(append(g.stated[s.Host], Interval{Host: s.Host, From: Time(s.Statement.Since + 1), To: Time(s.Statement.Through)}))
+	}
+	for _, life := range s.Statement.Missing {
+		g.missing = append(g.missing, Interval{cmp.Or(life.Host, s.Host), life.Name, Time(life.From), Time(life.To)})
 	}
 	for _, life := range s.Statement.Allowed {
 		switch allowed := (Interval{s.Host, life.Name, Time(max(life.From, from)), Time(min(life.To, to))}); {
@@ -78,31 +86,63 @@ func (all inventories) add(s *format.Summary, from, to int64) {
 	}
 }
 
-// unpromised returns the parts of some time for which no summary of a host speaks, under any inventory.
-func (all inventories) unpromised(host string, from, to time.Time) (rest []Interval) {
-	var promised []Interval
-	for _, g := range all {
-		promised = append(promised, g.promised[host]...)
-	}
-	for _, i := range joinIntervals(promised) {
-		if i.From.After(from) {
-			rest = append(rest, Interval{Host: host, From: from, To: i.From.Add(-time.Microsecond)})
+// without returns the parts of an interval that none of some others has, whoever's they are. It sorts them.
+func (i Interval) without(others []Interval) (rest []Interval) {
+	slices.SortFunc(others, func(a, b Interval) int { return a.From.Compare(b.From) })
+	for _, other := range others {
+		if other.From.After(i.To) || other.To.Before(i.From) {
+			continue
 		}
-		from = i.To.Add(time.Microsecond)
+		if other.From.After(i.From) {
+			rest = append(rest, Interval{i.Host, i.Process, i.From, other.From.Add(-time.Microsecond)})
+		}
+		i.From = other.To.Add(time.Microsecond)
 	}
-	if !from.After(to) {
-		rest = append(rest, Interval{Host: host, From: from, To: to})
+	if !i.From.After(i.To) {
+		rest = append(rest, i)
 	}
 	return rest
 }
 
-// list returns the inventories of the time from through to.
-func (all inventories) list(from, to int64) (list []Inventory) {
+// doubts returns the time of one inventory that a seal let pass, though no statement clears it: its statement is gone, or names
+// a missing life on a host that was off the roster. The span's gaps have the rest.
+func (all inventories) doubts(name string, span Span) (doubts []Interval) {
+	unclear := slices.Clone(all[name].missing)
+	for host, promised := range all[name].promised {
+		var stated []Interval
+		for _, g := range all {
+			stated = append(stated, g.stated[host]...)
+		}
+		for _, i := range promised {
+			unclear = append(unclear, i.without(stated)...)
+		}
+	}
+	for _, i := range clipIntervals(unclear, span.From, span.To) {
+		var gaps []Interval
+		for _, g := range span.Missing {
+			if g.Host == i.Host && g.Process == i.Process && g.ID == 0 {
+				gaps = append(gaps, Interval{From: g.From, To: g.To})
+			}
+		}
+		doubts = append(doubts, i.without(gaps)...)
+	}
+	return doubts
+}
+
+// list returns the inventories of a span.
+func (all inventories) list(span Span) (list []Inventory) {
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		in := Inventory{Name: name, Hosts: slices.Sorted(maps.Keys(all[name].hosts)), Between: joinIntervals(all[name].between)}
 		unwatched := slices.Clone(all[name].unwatched)
 		for _, host := range in.Hosts {
-			unwatched = append(unwatched, all.unpromised(host, Time(from), Time(to))...)
+			var promised []Interval
+			for _, g := range all {
+				promised = append(promised, g.promised[host]...)
+			}
+			unwatched = append(unwatched, Interval{Host: host, From: Time(span.From), To: Time(span.To)}.without(promised)...)
+		}
+		if span.Sealed && name != NoInventory {
+			unwatched = append(unwatched, all.doubts(name, span)...)
 		}
 		in.Unwatched = joinIntervals(unwatched)
 		for u := range all[name].unreplayable {

@@ -57,7 +57,8 @@ func (m *Manifest) Fulfils(opened *Manifest) bool {
 	// Ids are random, so one process in common is proof enough.
 	shared := slices.ContainsFunc(m.Processes, func(p *Process) bool { return named[p.ID] }) ||
 		slices.ContainsFunc(m.Missing, func(g Gap) bool { return named[g.ID] })
-	return (shared || len(named) == 0) && m.From == opened.From && m.To == opened.To && !m.lacksMoreThan(&promised)
+	lacksAHost := slices.ContainsFunc(opened.Hosts, func(host string) bool { return !slices.Contains(m.Hosts, host) && !slices.Contains(m.Absent, host) })
+	return (shared || len(named) == 0) && !lacksAHost && m.From == opened.From && m.To == opened.To && !m.lacksMoreThan(&promised)
 }
 
 // JoinInventories returns the inventories of the time from through to, given manifests of some times that cover it.

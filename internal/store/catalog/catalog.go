@@ -131,13 +131,15 @@ type view struct {
 	// even while the time cannot be sealed as a whole.
 	only     seal.Selection
 	thorough bool
-	matched  bool // some verdict had a selected process
+	selected selected
 	// followsCheckpoints says that the judged time begins just after a round of checkpoints, and so has a short run-up.
 	followsCheckpoints bool
 
 	lack          lack    // that of the latest verdict
 	wantedHorizon int64   // if not 0, the next should read back to this
 	probes        *probes // those made for it, if any
+
+	backlogs map[seal.Absence]int64 // the earliest instant that each one tells of, as far as that is known
 
 	planAhead *window.Manifest // if not nil, a stored plan that stands under this view
 	readAhead *listing         // if not nil, these summaries were listed under this view, and need not be again

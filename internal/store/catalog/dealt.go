@@ -94,6 +94,7 @@ func (c *Catalog) pages(v *view, times seal.Stretches) (pages []seal.Stretches) 
 type pageRequest struct {
 	Times        seal.Stretches
 	Only         seal.Selection
+	Known        []string // the names that it has matched in other pages
 	Partial      bool
 	AcceptAbsent []string
 	Wait         time.Duration
@@ -103,7 +104,7 @@ type pageRequest struct {
 type findings struct {
 	Overviews []overview
 	Spans     []seal.Span // for an overview, those that were refused
-	Matched   bool        // as in a view
+	Selected  selected
 }
 
 // defineJudging returns a kind of task that runs on a catalog of its own.
@@ -146,7 +147,7 @@ func (c *Catalog) deal(ctx context.Context, d *task.Dealer, kind *task.Kind[page
 	}})
 	for _, found := range each {
 		all.Overviews, all.Spans = append(all.Overviews, found.Overviews...), append(all.Spans, found.Spans...)
-		all.Matched = all.Matched || found.Matched
+		all.Selected.add(found.Selected)
 	}
 	return all, err == nil
 }

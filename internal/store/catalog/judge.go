@@ -25,10 +25,10 @@ const (
 
 var errTooFarBack = errors.New("that time has too long a run-up to be judged on a recorder")
 
-// evaluate returns a verdict on the time from through to. It reads the summaries of that time and
+// evaluate returns a verdict on the time from through to, by which a window can be planned. It reads the summaries of that time and
 // of the usual run-up, and looks further only while that could change the answer.
 func (c *Catalog) evaluate(ctx context.Context, v *view, from, to int64) (*seal.Verdict, error) {
-	return c.evaluateBack(ctx, v, from, to, c.usualRunUp(v)+slack.Microseconds())
+	return c.evaluateBack(ctx, v, from, to, c.usualRunUp(v)+slack.Microseconds(), true)
 }
 
 // usualRunUp is how long before the judged time a segment begins, if it needs the epoch before that time's own.
@@ -44,10 +44,18 @@ func (c *Catalog) usualRunUp(v *view) int64 {
 func (c *Catalog) evaluateStates(ctx context.Context, v *view, from, to int64) (*seal.Verdict, error) {
 	epoch, margin := c.settings.CheckpointEvery.Microseconds(), (3 * c.settings.CutEvery).Microseconds()
 	settled := from - c.settings.Stagger().Microseconds() - margin
-	return c.evaluateBack(ctx, v, from, to, max(from-settled/epoch*epoch+margin, seal.Margin))
+	return c.evaluateBack(ctx, v, from, to, max(from-settled/epoch*epoch+margin, seal.Margin), len(v.only) > 0)
 }
 
-func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int64) (*seal.Verdict, error) {
+// evaluateBack begins with the summaries from some µs before the judged time. WithExcused also reads what bears only on
+// processes that keep no time from being sealed.
+func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int64, withExcused bool) (_ *seal.Verdict, err error) {
+	var backlogs []*backlog
+	if withExcused {
+		if backlogs, err = c.backlogsOf(ctx, v, from, to); err != nil {
+			return nil, err
+		}
+	}
 	defer func() { c.lookAhead = nil }()
 	c.lookAhead = &lookAhead{near: to + nearAhead.Microseconds(), hosts: map[hostid.ID]int64{}, few: max(fewHosts, v.hostCount()/fewOfAll)}
 	var lasts []*format.Summary
@@ -60,6 +68,7 @@ func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int6
 			return nil, err
 		}
 		evidence.Lasts = lasts
+		c.addBacklogs(&evidence, backlogs)
 		verdict, err := c.evaluateWithOrigins(ctx, v, evidence, seal.Stretch{From: from, To: to}, to+ahead)
 		if err != nil {
 			return nil, err
@@ -74,8 +83,7 @@ func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int6
 			for _, last := range c.lastSummaries(ctx, v, verdict.Unnamed(from, to)) { // without it, the verdict allows for any process there
 				verdict.Name(last)
 			}
-			verdict = verdict.Only(v.only)
-			v.matched = v.matched || len(verdict.Selected()) > 0
+			verdict = verdict.Only(v.only, v.selected.Names...)
 		}
 		if err := c.closeCuts(ctx, v, verdict, from, to); err != nil {
 			return nil, err
@@ -83,11 +91,18 @@ func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int6
 		if verdict.Span(from, to).State != seal.Sealed && v.fillGaps(verdict, evidence.Horizon, to) {
 			continue
 		}
-		earlier := evidence.Horizon > v.began && (v.wantedHorizon != 0 || verdict.WantsEarlier(from, to))
-		lack := v.lackOf(verdict, verdict.Span(from, to), evidence.RunUp, to+ahead)
+		span, excusesEarlier := verdict.Span(from, to), withExcused && back < evidence.RunUp && verdict.ExcusesEarlier(from, to)
+		if waits := verdict.ExcusedWaits(from, to); withExcused && len(waits) > 0 {
+			span.State, span.Waits = max(span.State, seal.Open), append(span.Waits, waits...)
+		}
+		earlier := evidence.Horizon > v.began && (v.wantedHorizon != 0 || verdict.WantsEarlier(from, to) || excusesEarlier)
+		lack := v.lackOf(verdict, span, evidence.RunUp, to+ahead)
 		later := c.lookAhead.extend(lack, to+ahead, to+3*ahead)
 		if !earlier && !later || v.unreachable() && !v.thorough {
 			v.lack = lack
+			if len(v.only) > 0 {
+				v.selected.note(verdict.Selected(), verdict.LacksNames() && span.State != seal.Sealed)
+			}
 			v.skipped = v.skipped.With(timesOf(v.lostSkips(verdict))...)
 			return verdict, nil
 		}

@@ -159,9 +159,7 @@ func (f *originFinder) ofHost(ctx context.Context, host string, o seal.Overdue, 
 			}
 		}
 	}
-	slices.SortStableFunc(all, func(a, b *format.Summary) int {
-		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Since, b.Since))
-	})
+	slices.SortStableFunc(all, inOrderOfTime)
 	trim(all, o, (o.Epoch+2)*f.settings.CheckpointEvery.Microseconds()+f.settings.RunUp().Microseconds())
 	return all, errors.Join(append(errs, ctx.Err())...)
 }

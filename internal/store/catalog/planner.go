@@ -162,9 +162,10 @@ func (p *Planner) plan(ctx context.Context, c *Catalog, v *view, own *client.Clu
 	if v.lack.anyone {
 		h.Reach = h.To + h.RunUp
 	}
-	h.Silent = slices.Concat(slices.Collect(maps.Keys(v.lack.summaries)), slices.Collect(maps.Keys(v.lack.uploads)), s.unclosed, s.end.Awaited)
+	h.Silent = slices.Concat(slices.Collect(maps.Keys(v.lack.summaries)), slices.Collect(maps.Keys(v.lack.uploads)), s.unclosed, s.unstated, s.end.Awaited)
 	slices.SortFunc(h.Silent, hostid.Compare)
 	h.Silent = slices.Compact(h.Silent)
+	c.noteBacklogs(ctx, v, span)
 	h.Premises = v.premises(h)
 	if why := v.mayChange(h, s); why != "" {
 		p.Log.Info("an epoch has no plan yet, so opening it is slower", "until", window.Time(h.To), "state", s.State, "why", why)

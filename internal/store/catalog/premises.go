@@ -20,6 +20,11 @@ import (
 // premises identifies what the manifests say that bears on a head.
 func (v *view) premises(h *head) format.Hash {
 	said := []any{seal.PeerNames(v.manifests)}
+	for _, absence := range seal.Absences(v.manifests, h.From, h.To) {
+		if v.backlogs[absence] <= h.To {
+			said = append(said, absence)
+		}
+	}
 	for _, m := range slices.SortedFunc(slices.Values(v.manifests), func(a, b seal.Manifest) int { return strings.Compare(a.Cluster, b.Cluster) }) {
 		m = m.Known(seal.Sight(v.manifests, m.Cluster))
 		since := h.From - h.RunUp

@@ -171,9 +171,7 @@ func (p *probes) trail(host hostid.ID) *trail {
 // extendTrails takes in a listing of some hosts' summaries.
 func (p *probes) extendTrails(listed []*format.Summary, hosts map[hostid.ID]int64) {
 	listed = slices.DeleteFunc(listed, func(s *format.Summary) bool { return hosts[s.HostID()] == 0 || s.Time <= p.trail(s.HostID()).listed })
-	slices.SortFunc(listed, func(a, b *format.Summary) int {
-		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Since, b.Since))
-	})
+	slices.SortFunc(listed, inOrderOfTime)
 	p.found = appendClocks(p.found, listed)
 	for _, s := range listed {
 		t := p.trail(s.HostID())

@@ -45,8 +45,8 @@ func (c *Catalog) SpansOf(ctx context.Context, last time.Duration, only seal.Sel
 		return nil, false, err
 	}
 	v.only, v.thorough = only, true
-	spans, err = c.spans(ctx, v, v.now-last.Microseconds(), v.now)
-	return spans, v.matched, err
+	spans, err = withAllNames(v, func() ([]seal.Span, error) { return c.spans(ctx, v, v.now-last.Microseconds(), v.now) })
+	return spans, len(v.selected.Names) > 0, err
 }
 
 // spans divides a time by its state, and stores the seals that it finds. Time that has expired is left out.
@@ -117,8 +117,8 @@ func (c *Catalog) spansFromElsewhere(ctx context.Context, v *view, times seal.St
 		}
 	}
 	if d := c.workersFor(ctx, v, times); d != nil && len(c.destroyed) == 0 {
-		if found, ok := c.deal(ctx, d, spansKind, pageRequest{Only: v.only}, c.pages(v, times)); ok {
-			v.matched = v.matched || found.Matched
+		if found, ok := c.deal(ctx, d, spansKind, pageRequest{Only: v.only, Known: v.selected.Names}, c.pages(v, times)); ok {
+			v.selected.add(found.Selected)
 			return append(spans, found.Spans...), nil
 		}
 	}
@@ -131,7 +131,7 @@ func (c *Catalog) spansOfPage(ctx context.Context, page pageRequest, _ func()) (
 	if err != nil {
 		return found, err
 	}
-	v.only, v.thorough = page.Only, len(page.Only) > 0
+	v.only, v.thorough, v.selected.Names = page.Only, len(page.Only) > 0, page.Known
 	spans, err := c.evaluateSpans(ctx, v, from, to)
 	for _, s := range spans { // the command may know of other seals, or of other heads
 		if err := c.unreached(v, s); err != nil {
@@ -142,7 +142,7 @@ func (c *Catalog) spansOfPage(ctx context.Context, page pageRequest, _ func()) (
 			found.Spans = append(found.Spans, s)
 		}
 	}
-	found.Matched = v.matched
+	found.Selected = v.selected
 	return found, err
 }
 

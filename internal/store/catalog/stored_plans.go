@@ -26,7 +26,7 @@ import (
 
 // headVersion names the form of a head and of its plan. One of any other version is passed over. Raise it in each
 // release whose plans say more, or else a client would take an older recorder's silence for an empty answer.
-const headVersion = 2
+const headVersion = 3
 
 // planPiece is how many bytes of a plan one item holds, before they are compressed.
 const planPiece = 2 << 20
@@ -93,6 +93,9 @@ func (c *Catalog) standingHeads(ctx context.Context, v *view, span seal.Stretch)
 	}
 	heads, err := c.heads(ctx, span.From, min(span.To, math.MaxInt64/2)+c.settings.CheckpointEvery.Microseconds())
 	slices.SortFunc(heads, func(a, b *head) int { return int(a.To - b.To) })
+	if len(heads) > 0 {
+		c.noteBacklogs(ctx, v, seal.Stretch{From: heads[0].From, To: heads[len(heads)-1].To})
+	}
 	for _, h := range heads {
 		follows := len(standing) == 0 || standing[len(standing)-1].To <= h.From // neighbours share an instant
 		if follows && overlap(h.Stretch, span) && v.stands(h) {
@@ -113,6 +116,7 @@ func parseHead(e client.Entry) *head {
 }
 
 // storedPlan returns what plan would for a partial window of the whole fleet, or nil unless that is of just one epoch whose plan is stored.
+// It may be called for several epochs at once, with a view for each.
 func (c *Catalog) storedPlan(ctx context.Context, v *view, from, to int64) *window.Manifest {
 	span := seal.Stretch{From: v.start(from, to), To: to}
 	if m := v.planAhead; m != nil && m.From == span.From && m.To == span.To {
@@ -138,7 +142,7 @@ func (c *Catalog) storesPlans() bool { return c.settings.CheckpointEvery >= shor
 
 // planOrListAhead readies a view for planning one epoch: it fetches its stored plan, or else lists the summaries that are needed.
 func (c *Catalog) planOrListAhead(ctx context.Context, v *view, epoch, needed seal.Stretch) {
-	if v.planAhead = c.storedPlan(ctx, v, epoch.From, epoch.To); v.planAhead == nil {
+	if v.planAhead = c.storedPlans(ctx, v, epoch.From, epoch.To); v.planAhead == nil {
 		v.readAhead = c.listAhead(ctx, v, needed)
 	}
 }

@@ -5,11 +5,15 @@ import (
 	"slices"
 	"sync"
 
+	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/window"
 )
 
 // storedPlans is storedPlan for any number of consecutive epochs.
 func (c *Catalog) storedPlans(ctx context.Context, v *view, from, to int64) *window.Manifest {
+	if c.storesPlans() {
+		c.noteBacklogs(ctx, v, seal.Stretch{From: from, To: to})
+	}
 	length, round := c.settings.CheckpointEvery.Microseconds(), c.checkpointRound()
 	if to-from <= length || (to-round)%length != 0 {
 		return c.storedPlan(ctx, v, from, to)

@@ -32,7 +32,11 @@ type survey struct {
 	peers   *format.PeerTable
 	chunks  map[string][]format.Hash // those that each group's summaries name
 
+	partial bool
+	judged  map[format.ProcessID]bool // those that some verdict knew of
+
 	unclosed []hostid.ID
+	unstated []hostid.ID               // their inventories have yet to state some of the span
 	unbroken bool                      // as Verdict.HasAllPromises says of the last page
 	promised map[string]seal.Stretches // by host: the time of the span that its summaries speak for
 
@@ -48,6 +52,7 @@ type survey struct {
 func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64) (*survey, error) {
 	s := &survey{Span: seal.Span{From: from}, digest: window.NewDigest(from, to), closure: seal.Closure{}, chunks: map[string][]format.Hash{}}
 	s.only, s.promised, s.onlyOverview = r.Only, map[string]seal.Stretches{}, r.forOverview
+	s.partial, s.judged = r.Partial, map[format.ProcessID]bool{}
 	var added map[*format.Summary]bool // those of the page before
 	for done := false; !done; from = s.To + 1 {
 		end := from + c.pageLength(v, pullPage) - 1
@@ -77,6 +82,14 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 		}
 		s.lacks = verdict.Lacks(s.Span)
 		s.notePromises(verdict.Summaries(), from, end)
+		for _, id := range verdict.Processes() {
+			s.judged[id] = true
+		}
+		unstated, err := c.readStatements(ctx, v, verdict.Summaries(), end, s.digest.AddStatement)
+		if err != nil {
+			return nil, err
+		}
+		s.unstated = append(s.unstated, unstated...)
 
 		summaries, before := append(verdict.Summaries(), verdict.OriginSummaries(s.closure)...), added
 		if added = nil; !done {
@@ -133,5 +146,7 @@ func (s *survey) plan(c seal.Closure) *window.Manifest {
 		From: s.From, To: s.To, Sealed: true, Absent: s.lacks, Missing: reportGaps(s.gaps),
 		Only: s.only, Chosen: s.only.Has, Holds: c.Holds, Through: c.Through, Peers: s.peers,
 		End: &s.end, Preceding: reportGaps(s.start.gaps),
+		// The summaries that close the cut may tell of a process that no verdict knew, and that keeps no time from being sealed.
+		MayLack: func(id format.ProcessID) bool { return s.partial || !s.judged[id] },
 	})
 }

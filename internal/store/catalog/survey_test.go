@@ -62,7 +62,7 @@ func testAWindowThatIsPlannedByPagesIsTheSame(t *testing.T) {
 	p := newPast(t)
 	for _, minutes := range [][2]float64{{1, 51}, {27.5, 43}, {35, 75.3}, {58, 89.9}, {91.2, 119}} {
 		from, to := p.at(minutes[0]), p.at(minutes[1])
-		verdict := must.Get(p.evaluateBack(t.Context(), must.Get(p.look(t.Context())), from, to, from-p.began)) // on all the evidence
+		verdict := must.Get(p.evaluateBack(t.Context(), must.Get(p.look(t.Context())), from, to, from-p.began, true)) // on all the evidence
 		want := window.Plan(verdict.Summaries(), window.Span{From: from, To: to, Sealed: true, Holds: verdict.Closure(from, to).Holds, Peers: verdict.PeerTable(from, to)})
 		got, _, err := p.plan(t.Context(), p.request(minutes[0], minutes[1]))
 		if err != nil || !reflect.DeepEqual(got, want) {
