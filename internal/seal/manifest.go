@@ -25,6 +25,8 @@ type Manifest struct {
 	Stored map[string]int64 `json:"stored"`
 	// Chains is Stored for each incarnation, by its roster.Key.
 	Chains map[string]int64 `json:"chains,omitempty"`
+	// Uploaded holds the Time of each host's last summary with Uploads. No verdict goes by it; it only outdates stored ones.
+	Uploaded map[string]int64 `json:"uploaded,omitempty"`
 	// Splits is the time in which another cluster was seen to be far ahead of this one.
 	Splits Stretches `json:"splits,omitempty"`
 	// Leaps is the time that this cluster's cuts passed over in long steps, as after an outage or a wrong restart.
@@ -116,7 +118,7 @@ func Sight(manifests []Manifest, cluster string) (s Sighting) {
 func (m Manifest) Merge(other Manifest) Manifest {
 	stored, chains, others := map[string]int64{}, map[string]int64{}, map[string]Sighting{}
 	both := []Manifest{m, other}
-	m.Overhangs, m.RunUps, m.Groups = nil, nil, nil
+	m.Overhangs, m.RunUps, m.Groups, m.Uploaded = nil, nil, nil, nil
 	for _, from := range both {
 		for group, held := range from.Groups {
 			m.NoteGroup(group, held)
@@ -126,6 +128,9 @@ func (m Manifest) Merge(other Manifest) Manifest {
 		}
 		for key, s := range from.Overhangs {
 			m.addOverhang(key, s)
+		}
+		for host, t := range from.Uploaded {
+			m.NoteUpload(host, t)
 		}
 		for key, t := range from.Chains {
 			chains[key] = max(chains[key], t)
@@ -159,6 +164,7 @@ func (m Manifest) dropForgotten() {
 	forgotten := func(key string, t int64) bool { return !known[key] && m.Roster.HasForgotten(t+1) }
 	maps.DeleteFunc(m.Stored, forgotten)
 	maps.DeleteFunc(m.Chains, forgotten)
+	maps.DeleteFunc(m.Uploaded, forgotten)
 	maps.DeleteFunc(m.Overhangs, func(key string, s Stretch) bool { return forgotten(key, s.To) })
 }
 
@@ -183,6 +189,14 @@ func (m *Manifest) NoteGroup(group string, held Stretch) {
 		held = Stretch{From: min(old.From, held.From), To: max(old.To, held.To)}
 	}
 	m.Groups[group] = held
+}
+
+// NoteUpload records that a host's summary of some Time has Uploads.
+func (m *Manifest) NoteUpload(host string, time int64) {
+	if m.Uploaded == nil {
+		m.Uploaded = map[string]int64{}
+	}
+	m.Uploaded[host] = max(m.Uploaded[host], time)
 }
 
 // NoteRunUp records the bound on a run-up that is in force at the cut.

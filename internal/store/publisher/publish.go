@@ -48,6 +48,7 @@ type publisher struct {
 
 	suspect   func(since int64, silent string)
 	suspected map[string]int64 // by host, the last promise before a silence that has been reported
+	holes     map[string]int64 // by host, when the last hole began that has been
 }
 
 // Run takes a recorder's turns at publishing its cluster's manifests, until ctx ends. Place is
@@ -60,7 +61,7 @@ func Run(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, plac
 	}
 	p := &publisher{cluster: cluster, settings: settings, place: place, log: log, heard: map[string]time.Time{}}
 	p.farewells, p.promised, p.unread = map[string]int64{}, map[string]int64{}, map[string]int64{}
-	p.suspect, p.suspected = suspect, map[string]int64{}
+	p.suspect, p.suspected, p.holes = suspect, map[string]int64{}, map[string]int64{}
 	p.ages = newAges(settings)
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -163,6 +164,11 @@ func (p *publisher) noteStored(r receipt) {
 	s := r.summary()
 	if stored := p.manifest.Stored[s.Host]; s.Lost != "" && stored != 0 {
 		p.suspect(min(stored, s.Since), "")
+	} else if r.Hole != 0 {
+		p.suspectHole(s.Host, r.Hole)
+	}
+	if r.Uploads {
+		p.manifest.NoteUpload(s.Host, s.Time)
 	}
 	p.heard[s.Host] = time.Now()
 	p.manifest.Stored[s.Host] = max(p.manifest.Stored[s.Host], s.Time)

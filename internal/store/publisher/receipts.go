@@ -32,11 +32,16 @@ type receipt struct {
 	Copied      int64        `json:"copied,omitempty"`
 	Overhang    seal.Stretch `json:"overhang,omitzero"`
 	Disorder    seal.Stretch `json:"disorder,omitzero"`
+	Uploads     bool         `json:"uploads,omitempty"`
+	Hole        int64        `json:"hole,omitempty"` // when the first began of those that the summary is the first to report
 }
 
 func receiptOf(s *format.Summary) receipt {
 	const longestCause = 80 // so that no host can make an item too large
-	return receipt{s.Host, s.Incarnation, s.Agent, s.Serial, s.Since, s.Time, s.Farewell, s.Lost[:min(len(s.Lost), longestCause)], s.Copied, seal.Overhang(s), seal.Disorder(s)}
+	return receipt{
+		s.Host, s.Incarnation, s.Agent, s.Serial, s.Since, s.Time, s.Farewell, s.Lost[:min(len(s.Lost), longestCause)], s.Copied,
+		seal.Overhang(s), seal.Disorder(s), len(s.Uploads) > 0, firstNewHole(s),
+	}
 }
 
 func (r receipt) summary() *format.Summary {
@@ -127,7 +132,7 @@ func latestReceipts(all []receipt) (kept []receipt) {
 	slices.SortStableFunc(all, func(a, b receipt) int { return cmp.Or(byRun(a, b), cmp.Compare(a.Time, b.Time)) })
 	for i, r := range all {
 		isEnd := i == 0 || i == len(all)-1 || byRun(r, all[i-1]) != 0 || byRun(r, all[i+1]) != 0
-		if isEnd || r.Lost != "" || r.Disorder != (seal.Stretch{}) {
+		if isEnd || r.Lost != "" || r.Uploads || r.Hole != 0 || r.Disorder != (seal.Stretch{}) {
 			kept = append(kept, r)
 		}
 	}

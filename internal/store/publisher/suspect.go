@@ -1,6 +1,8 @@
 package publisher
 
 import (
+	"cmp"
+
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/store/roster"
 )
@@ -29,4 +31,29 @@ func (p *publisher) saidFarewell(in roster.Incarnation, last int64) bool {
 	member, _ := p.manifest.Roster.Latest(in.Host)
 	removal := p.manifest.Removal(member)
 	return p.farewells[roster.Key(in.Host, in.ID)] >= last || removal.Left && removal.After == last
+}
+
+// firstNewHole returns when the first hole began that a summary reports after its host's last promise, or 0.
+func firstNewHole(s *format.Summary) (first int64) {
+	note := func(h *format.Hole) {
+		if h != nil && h.From > s.Since {
+			first = min(cmp.Or(first, h.From), h.From)
+		}
+	}
+	for _, r := range s.Reports {
+		note(r.Gap)
+		for _, run := range r.Runs {
+			note(run.Hole)
+		}
+	}
+	return first
+}
+
+// suspectHole reports a process's hole, which may hide writes that others have read, as when its ring is lost. One check
+// covers at least FenceAfter, so a host whose rings keep filling is reported only that often.
+func (p *publisher) suspectHole(host string, from int64) {
+	if last, known := p.holes[host]; !known || from < last || from > last+p.settings.FenceAfter.Microseconds() {
+		p.holes[host] = from
+		p.suspect(from-1, "")
+	}
 }

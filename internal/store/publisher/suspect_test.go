@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/store/roster"
 )
 
@@ -34,5 +35,25 @@ func TestALostMachineIsSuspectedHoweverItsMembershipEnded(t *testing.T) {
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%s: events are suspected to be lost from %v, want %v", name, got, c.want)
 		}
+	}
+}
+
+// A host whose rings are deleted loses no summary. It only reports a hole in each process.
+func TestAHoleIsSuspectedOnce(t *testing.T) {
+	var got []int64
+	p := &publisher{settings: config.DefaultRecording(), suspect: func(since int64, _ string) { got = append(got, since) }}
+	p.holes, p.heard, p.promised, p.farewells = map[string]int64{}, map[string]time.Time{}, map[string]int64{}, map[string]int64{}
+	p.manifest = p.manifest.Merge(p.manifest)
+	store := func(since, time int64, r format.Report) {
+		p.noteStored(receiptOf(&format.Summary{Host: "a", Since: since, Time: time, Reports: []format.Report{r}}))
+	}
+	open := format.Report{Gap: &format.Hole{From: 2*minute + 1}}
+	store(minute, 2*minute, format.Report{})
+	store(2*minute, 2*minute, open)
+	store(2*minute, 3*minute, open)
+	store(3*minute, 9*minute, open)
+	store(9*minute, 10*minute, format.Report{Runs: []format.Run{{Hole: open.Gap}, {Hole: &format.Hole{From: 9*minute + 1}}}})
+	if want := []int64{2 * minute, 9 * minute}; !slices.Equal(got, want) {
+		t.Errorf("events are suspected to be lost from %v, want %v", got, want)
 	}
 }
