@@ -36,7 +36,7 @@ Recorders have no key to encrypt with, so a plan is stored in labels, as summari
 ### When a head is out of date
 
 Sealed time stays sealed, but partial time can improve: a fenced host returns, an upload arrives, an operator removes a host or names a peer. A head has a hash of what the manifests said of its time.
-It is used only while that hash is the same, the stored seals agree with it, and every group lists it. One that a running host could still change is not stored.
+It is used only while that hash is the same, the stored seals agree with it, and every group lists it. One that a running host could still change is not stored, unless that takes an upload: the manifests [show those](bugs/SH4-time-without-a-plan.md).
 
 ## The first design at full size
 

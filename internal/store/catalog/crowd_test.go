@@ -204,6 +204,9 @@ func (c *crowd) store(t testing.TB) {
 		m, name, seconds := &c.manifests[host%len(crowdClusters)], c.name(host), c.shipped(host)
 		group := agents.Cluster(m.Cluster).GroupsFor(name)[0]
 		m.Roster, m.Stored[name] = c.enrol(m.Roster, host), c.stamp(host, seconds)
+		if sec := c.lostAt + c.uploadedAfter; c.uploadedAfter != 0 && sec < seconds && len(c.summary(host, sec).Uploads) > 0 {
+			m.NoteUpload(name, c.stamp(host, sec+1))
+		}
 		if !group.IsMain() {
 			m.NoteGroup(group.Name, seal.Stretch{From: c.stamp(host, 1), To: m.Stored[name]})
 		}

@@ -31,6 +31,7 @@ type career struct {
 const (
 	careersLast = 12 * minute
 	flushEvery  = 2 * second
+	careersPeer = "8.8.8.8" // every process calls it
 )
 
 func newCareers(dice *rand.Rand) []career {
@@ -75,6 +76,7 @@ func (c career) summaries(id format.ProcessID, began int64) (all []format.Summar
 		r.Runs = append(r.Runs, format.Run{First: r.Next, Last: r.Next + 1, From: stamp(t + 1), To: stamp(end - 10), Segment: segment, Epoch: 1 + t/minute})
 		r.Next, r.Exited = r.Next+2, c.retires && end == c.ends
 		s := format.Summary{Host: c.name, Cluster: "us", Since: stamp(t), Time: stamp(end), Reports: []format.Report{r}}
+		s.Peers = []format.Peer{{Address: careersPeer, Port: 443, From: stamp(t + 1), To: stamp(end - 10), Outside: true, Public: true}}
 		s.Clocks = clockbounds.Report{Kernel: 1, Drained: end}
 		s.Clocks.Events.Add(t+1, stamp(t+1))
 		s.Clocks.Events.Add(end-10, stamp(end-10))

@@ -145,7 +145,7 @@ func (v *view) lackOf(verdict *seal.Verdict, s seal.Span, runUp, end int64) lack
 			}
 			if a.Promised <= through {
 				l.summaries[host] = stored
-			} else if uploaders[host] && max(a.Promised, end) <= s.To+format.UploadWithin {
+			} else if uploaders[host] && max(a.Promised, min(end, stored)) <= s.To+format.UploadWithin {
 				l.uploads[host] = stored
 			}
 		}

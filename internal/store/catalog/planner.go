@@ -110,7 +110,8 @@ func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) (re
 	}
 	planned := map[int64]bool{}
 	for _, h := range heads {
-		planned[h.To] = true
+		// Once no upload can come, a head that awaits some is replaced, or else any later one would outdate it for good.
+		planned[h.To] = len(h.Uploaders) == 0 || settled <= h.To+format.UploadWithin+slack.Microseconds()
 	}
 	if p.tries == nil {
 		p.tries = map[int64]try{}
@@ -136,7 +137,7 @@ func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) (re
 			next = try{v.now + first.next, first.wait}
 		}
 		if next.next <= v.now {
-			p.tries[span.To] = next.after(v.now, first, span.To+format.UploadWithin, span.To+c.runUp(v, span.From))
+			p.tries[span.To] = next.after(v.now, first, span.To+c.runUp(v, span.From))
 			plan := func(ctx context.Context) error { return p.plan(ctx, c, v, own, span) }
 			return 0, c.budget.spend(ctx, v, plan) // there may be more to fill in
 		}
@@ -145,7 +146,7 @@ func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) (re
 	return max(time.Duration(wake-v.now)*time.Microsecond, c.settings.CutEvery), nil
 }
 
-// plan stores the seals of an epoch, and its plan unless a host that is running may yet change that.
+// plan stores the seals of an epoch, and its plan unless a host that is running may yet change that by more than an upload.
 func (p *Planner) plan(ctx context.Context, c *Catalog, v *view, own *client.Cluster, span seal.Stretch) error {
 	v.thorough, v.followsCheckpoints = true, true
 	s, err := c.survey(ctx, v, Request{Partial: true, outOfTime: true}, span.From, span.To)
@@ -162,7 +163,15 @@ func (p *Planner) plan(ctx context.Context, c *Catalog, v *view, own *client.Clu
 	if v.lack.anyone {
 		h.Reach = h.To + h.RunUp
 	}
-	h.Silent = slices.Concat(slices.Collect(maps.Keys(v.lack.summaries)), slices.Collect(maps.Keys(v.lack.uploads)), s.unclosed, s.unstated, s.end.Awaited)
+	h.Peers = enclosing(slices.Collect(maps.Keys(s.talked)))
+	h.Silent = slices.Concat(slices.Collect(maps.Keys(v.lack.summaries)), s.unclosed, s.unstated, s.end.Awaited)
+	for _, host := range slices.SortedFunc(maps.Keys(v.lack.uploads), hostid.Compare) {
+		if v.isRunning(host) {
+			h.Uploaders = append(h.Uploaders, host)
+		} else {
+			h.Silent = append(h.Silent, host)
+		}
+	}
 	slices.SortFunc(h.Silent, hostid.Compare)
 	h.Silent = slices.Compact(h.Silent)
 	c.noteBacklogs(ctx, v, span)
@@ -191,7 +200,7 @@ func (v *view) mayChange(h *head, s *survey) string {
 	case slices.ContainsFunc(s.Waits, func(w seal.Wait) bool { return w.For == seal.AwaitedManifest }):
 		return "it awaits a cluster's manifest"
 	case len(running) > 0:
-		return fmt.Sprintf("%d hosts such as %s may yet add to it, %d of them by uploads", len(running), running[0].Name, len(v.lack.uploads))
+		return fmt.Sprintf("%d hosts such as %s may yet add to it", len(running), running[0].Name)
 	case !v.stands(h):
 		return "a stored seal says more than the summaries do now"
 	}

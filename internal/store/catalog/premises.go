@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/json"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -19,7 +20,12 @@ import (
 
 // premises identifies what the manifests say that bears on a head.
 func (v *view) premises(h *head) format.Hash {
-	said := []any{seal.PeerNames(v.manifests)}
+	var said []any
+	for _, name := range seal.PeerNames(v.manifests) {
+		if slices.ContainsFunc(h.Peers, name.Address.Prefix.Overlaps) {
+			said = append(said, name)
+		}
+	}
 	for _, absence := range seal.Absences(v.manifests, h.From, h.To) {
 		if v.backlogs[absence] <= h.To {
 			said = append(said, absence)
@@ -29,6 +35,11 @@ func (v *view) premises(h *head) format.Hash {
 		m = m.Known(seal.Sight(v.manifests, m.Cluster))
 		since := h.From - h.RunUp
 		said = append(said, max(h.RunUp, m.LongestRunUp(h.From)), m.Disproved().Within(since, h.Reach), m.Disorder.Within(since, h.Reach))
+		for _, host := range h.Uploaders {
+			if host.Cluster == m.Cluster {
+				said = append(said, m.Uploaded[host.Name])
+			}
+		}
 		for _, host := range hostsOf(m.Roster) {
 			// A host that has not accounted for all that was read can still add to it, and so can its fate.
 			unsettled := m.Stored[host] < h.To+slack.Microseconds() || slices.Contains(h.Silent, hostid.ID{Cluster: m.Cluster, Name: host})
@@ -39,6 +50,22 @@ func (v *view) premises(h *head) format.Hash {
 	}
 	text, _ := json.Marshal(said) // strings and integers always encode
 	return format.Sum(text)
+}
+
+// mostPeers bounds the addresses in a head, which every listing of spans reads.
+const mostPeers = 512
+
+// enclosing returns in order at most mostPeers ranges that hold all of some others.
+func enclosing(ranges []netip.Prefix) []netip.Prefix {
+	for shorter := 0; ; shorter = 2 {
+		for i, p := range ranges {
+			ranges[i] = netip.PrefixFrom(p.Addr(), max(p.Bits()-shorter, 0)).Masked()
+		}
+		slices.SortFunc(ranges, netip.Prefix.Compare)
+		if ranges = slices.Compact(ranges); len(ranges) <= mostPeers {
+			return ranges
+		}
+	}
 }
 
 func hostsOf(r roster.Roster) (hosts []string) {

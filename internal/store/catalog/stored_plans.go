@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"math"
+	"net/netip"
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
@@ -41,6 +43,10 @@ type head struct {
 	// only what happened by Reach could. RunUp is that of the evidence.
 	Silent       []hostid.ID
 	Reach, RunUp int64
+	// Uploaders lists the running hosts that could change it only by an upload. It stands until one of them makes any.
+	Uploaders []hostid.ID `json:",omitempty"`
+	// Peers has all the addresses with which the evidence had traffic. Only their names bear on it.
+	Peers []netip.Prefix `json:",omitempty"`
 	// Premises is what view.premises gave.
 	Premises format.Hash
 
@@ -92,7 +98,7 @@ func (c *Catalog) standingHeads(ctx context.Context, v *view, span seal.Stretch)
 		return nil, nil
 	}
 	heads, err := c.heads(ctx, span.From, min(span.To, math.MaxInt64/2)+c.settings.CheckpointEvery.Microseconds())
-	slices.SortFunc(heads, func(a, b *head) int { return int(a.To - b.To) })
+	slices.SortFunc(heads, func(a, b *head) int { return cmp.Or(cmp.Compare(a.To, b.To), len(a.Uploaders)-len(b.Uploaders)) })
 	if len(heads) > 0 {
 		c.noteBacklogs(ctx, v, seal.Stretch{From: heads[0].From, To: heads[len(heads)-1].To})
 	}
@@ -134,6 +140,9 @@ func (c *Catalog) storedPlan(ctx context.Context, v *view, from, to int64) *wind
 	m, err := c.fetchPlan(ctx, heads[i])
 	if err != nil {
 		return nil
+	}
+	if m.Peers != nil { // others may have been named since
+		m.Peers.Names = seal.PeerNames(v.manifests)
 	}
 	return m
 }

@@ -139,10 +139,15 @@ func TestAStoredPlanIsTheOneThatSummariesGiveOrIsNotUsed(t *testing.T) {
 			}
 		}
 
-		// The operator names a peer, which every plan lists.
+		// The operator names an address with which nothing had traffic, and then a peer. Every plan lists both.
 		named := must.Get(manifests.Latest(t.Context(), us))
-		named.Roster = named.Roster.NamePeer("database", must.Get(format.ParseEndpoint("10.0.0.1:5432")), false, p.began+careersLast)
+		named.Roster = named.Roster.NamePeer("unused", must.Get(format.ParseEndpoint("10.0.0.1:5432")), false, p.began+careersLast)
 		storeManifest(t, us, p.began+careersLast+1, named)
+		if !isStored(8.5) {
+			t.Error("an address that its time never saw has outdated a plan")
+		}
+		named.Roster = named.Roster.NamePeer("payments", must.Get(format.ParseEndpoint(careersPeer+":443")), false, p.began+careersLast)
+		storeManifest(t, us, p.began+careersLast+2, named)
 		if isStored(8.5) {
 			t.Error("a plan from before a peer was named was used")
 		}
@@ -174,4 +179,43 @@ func TestAnEpochIsTriedAgainSoonAfterItCanChangeNoMore(t *testing.T) {
 			t.Errorf("it is tried at %v", tried)
 		}
 	}
+}
+
+// A host is lost with writes that others have read, and they upload those over two minutes later.
+func TestAPlanThatAwaitsUploadsStandsUntilOneComes(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		c := &crowd{hosts: 6, groups: 1, seconds: 240, lostAt: 70, uploadedAfter: 150}
+		c.store(t)
+		var earlier []seal.Manifest
+		for _, m := range c.manifests {
+			m = m.Merge(m)
+			for host := range m.Stored {
+				m.Stored[host] = min(m.Stored[host], c.began+200*second)
+			}
+			m.Uploaded = nil
+			earlier = append(earlier, m)
+		}
+		r := Request{Span: between(c.at(1.3), c.at(1.6)), Partial: true}
+		var verdicts []string
+		for _, manifests := range [][]seal.Manifest{earlier, c.manifests} {
+			v := must.Get(c.look(t.Context()))
+			for i, m := range manifests {
+				v.manifests[i].Stored, v.manifests[i].Uploaded = m.Stored, m.Uploaded
+			}
+			epoch := c.Epochs(c.at(1.3), c.at(1.3))[0]
+			if len(must.Get(c.standingHeads(t.Context(), v, seal.Stretch{From: c.at(1.3), To: c.at(1.6)}))) > 0 {
+				t.Fatal("a plan from before the uploads stands")
+			}
+			planner := must.Get(open(c.recorders.Dial(config.RoleRecorder), c.settings))
+			must.Do(t, (&Planner{Log: slog.Default()}).plan(t.Context(), planner, v, planner.groups[0], epoch))
+			opened, err := c.joinPages(t.Context(), v, r, seal.Stretch{From: c.at(1.3), To: c.at(1.6)})
+			if err != nil {
+				t.Fatalf("it has no stored plan: %v", err)
+			}
+			verdicts = append(verdicts, verdictOf(opened, nil))
+		}
+		if pulled, _, err := c.plan(t.Context(), r); verdicts[0] == verdicts[1] || verdicts[1] != verdictOf(pulled, err) {
+			t.Errorf("it opens as\n%s\nthen as\n%s\nand pulls as\n%s", verdicts[0], verdicts[1], verdictOf(pulled, err))
+		}
+	})
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -30,6 +31,7 @@ type survey struct {
 	blocks  seal.Blocks
 	only    seal.Selection
 	peers   *format.PeerTable
+	talked  map[netip.Prefix]bool    // every peer in the evidence, and all that those led to
 	chunks  map[string][]format.Hash // those that each group's summaries name
 
 	partial bool
@@ -52,7 +54,7 @@ type survey struct {
 func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64) (*survey, error) {
 	s := &survey{Span: seal.Span{From: from}, digest: window.NewDigest(from, to), closure: seal.Closure{}, chunks: map[string][]format.Hash{}}
 	s.only, s.promised, s.onlyOverview = r.Only, map[string]seal.Stretches{}, r.forOverview
-	s.partial, s.judged = r.Partial, map[format.ProcessID]bool{}
+	s.partial, s.judged, s.talked = r.Partial, map[format.ProcessID]bool{}, map[netip.Prefix]bool{}
 	var added map[*format.Summary]bool // those of the page before
 	for done := false; !done; from = s.To + 1 {
 		end := from + c.pageLength(v, pullPage) - 1
@@ -100,6 +102,7 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 		}
 		summaries = slices.DeleteFunc(summaries, func(summary *format.Summary) bool { return before[summary] })
 		s.peers = verdict.PeerTable(from, end).Add(s.peers)
+		s.notePeers(summaries)
 		s.digest.AddUploads(verdict.LateUploads())
 		s.noteChunks(slices.Concat(summaries, verdict.LateUploads()), c.elsewhere)
 		if !done {
@@ -131,6 +134,18 @@ func (s *survey) notePromises(summaries []*format.Summary, from, to int64) {
 			s.promised[summary.Host] = own.With(promise)
 		}
 	}
+}
+
+func (s *survey) notePeers(summaries []*format.Summary) {
+	for _, summary := range summaries {
+		for _, p := range summary.Peers {
+			s.talked[p.Prefix()] = true
+			for _, b := range p.Backends {
+				s.talked[b.Address.Prefix] = true
+			}
+		}
+	}
+	delete(s.talked, netip.Prefix{})
 }
 
 // noteChunks takes in the chunks that some summaries name. Elsewhere is as in a Catalog.
