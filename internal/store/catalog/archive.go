@@ -82,6 +82,20 @@ type Copied struct {
 
 func (c *Copied) isRead() bool { return c.Needed || c.fills }
 
+func (c *Copied) noteListed(from, to int64) {
+	c.listed = seal.Stretch{From: min(from, cmp.Or(c.listed.From, from)), To: max(to, c.listed.To)}
+}
+
+// keepListed is for listings whose chunks are not needed, and which may be days away. Its result takes them out of what is listed.
+func (v *view) keepListed() (restore func()) {
+	before := slices.Clone(v.copies)
+	return func() {
+		for i := range before {
+			v.copies[i].listed = before[i].listed
+		}
+	}
+}
+
 // adds reports whether the archive knows anything of the hosts that the recorders' manifest does not.
 func (c *Copied) adds(live seal.Manifest) bool {
 	for host, stored := range c.Manifest.Stored {
@@ -100,10 +114,11 @@ func (c *Catalog) consult(ctx context.Context, i int) func(live seal.Manifest, f
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	answer := make(chan Copied, 1)
-	go func() {
-		mark, err := c.archives[i].Mark(ctx)
-		answer <- Copied{Mark: mark, Failure: err, of: c.groups[i].Title()}
-	}()
+	if c.marks != nil {
+		answer <- *c.marks[i].Load()
+	} else {
+		go func() { answer <- c.readMark(ctx, i) }()
+	}
 	return func(live seal.Manifest, failure error) Copied {
 		defer cancel()
 		timeout := optionalArchiveTimeout
@@ -156,7 +171,7 @@ func (c *Catalog) archived(ctx context.Context, v *view, i int, from, to int64) 
 	if len(copied.Manifest.Stored) > 0 {
 		to = min(to, slices.Max(slices.Collect(maps.Values(copied.Manifest.Stored))))
 	}
-	copied.listed = seal.Stretch{From: min(from, cmp.Or(copied.listed.From, from)), To: max(to, copied.listed.To)}
+	copied.noteListed(from, to)
 	if len(copied.Manifest.Stored) == 0 || !copied.isRead() && from >= copied.horizon {
 		return nil
 	}

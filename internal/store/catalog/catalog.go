@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise.dev/reprise/internal/config"
@@ -35,8 +36,9 @@ type Catalog struct {
 	Dealer func() (*task.Dealer, error)
 
 	fleet     *client.Fleet
-	groups    []*client.Cluster  // the fleet's
-	archives  []*archive.Archive // by group, or nil
+	groups    []*client.Cluster        // the fleet's
+	archives  []*archive.Archive       // by group, or nil
+	marks     []atomic.Pointer[Copied] // by group, if they are read in the background; see openForGood
 	caches    caches.Source
 	shared    *Shared // nil unless it is a task's
 	budget    *Budget // nil unless it is a recorder's
@@ -106,6 +108,7 @@ type view struct {
 	lagging   string           // a cluster that failed to store a seal; the same command does not wait for that again
 	expired   seal.Stretches   // what some cluster no longer keeps, which includes what follows
 	deleted   seal.Stretches   // expired, but for what is only forgotten
+	gone      seal.Stretches   // deleted, but for what the recorders keep just before other time
 	forgotten []seal.Stretches // by cluster: the time whose hosts are not all known
 	clusterOf []int            // by group
 	// unlistedGroups has the time that may need a group which was taken out of the config, by its title.
@@ -210,6 +213,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	if err := c.noteUnlisted(v); err != nil {
 		return nil, err
 	}
+	v.gone = v.expired
 	v.noteSplits(nows)
 	v.now, v.sealed = slices.Max(nows), seal.Stretches{}.With(slices.Concat(sealed...)...)
 	for i := range c.groups {

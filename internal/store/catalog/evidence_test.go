@@ -16,6 +16,7 @@ import (
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
+	"reprise.dev/reprise/internal/store/retention"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -267,4 +268,23 @@ func TestTimeWhoseStatementIsGoneIsUnwatched(t *testing.T) {
 	if want := []window.Interval{{Host: h.name, From: window.Time(m.From), To: window.Time(m.To)}}; !slices.Equal(m.Inventories[0].Unwatched, want) {
 		t.Errorf("the inventories are %+v", m.Inventories)
 	}
+}
+
+func TestAPinnedWindowLooksBackOnceOtherTimeHasExpired(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		y := storeTenants(t, []tenant{{name: "booking"}})
+		y.publish(t, true)
+		r := Request{Span: between(y.at(3.5), y.at(4))}
+		must.Do(t, y.Pin(t.Context(), "incident", y.at(3.5), y.at(4)))
+		_, before, err := y.awaitPlan(t.Context(), r)
+		must.Do(t, err)
+		must.Eventually(t, "moving the horizon", func() error {
+			_, err := retention.Advance(t.Context(), y.recorders.Dial(config.RoleRecorder).Cluster("us"), y.at(10))
+			return err
+		})
+		_, after, err := y.awaitPlan(t.Context(), r)
+		if err != nil || len(after.start.gaps) > 0 || after.start.since != before.start.since {
+			t.Errorf("its start is %+v, and was %+v: %v", after.start, before.start, err)
+		}
+	})
 }

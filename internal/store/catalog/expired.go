@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"reprise.dev/reprise/internal/pairing"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/retention"
 	"reprise.dev/reprise/internal/window"
@@ -28,7 +29,20 @@ func (v *view) noteExpired(i int, first int64, kept retention.Kept) {
 	copied := &v.copies[i]
 	copied.horizon = kept.Horizon
 	archived := copied.Gaps.Around(1, copied.Through)
-	v.expired = v.expired.With(kept.Expired(first).Without(archived)...)
+	expired := kept.Expired(first)
+	v.expired = v.expired.With(expired.Without(archived)...)
+	for _, s := range expired { // a sweep keeps the run-up of whatever it keeps, which is far longer
+		if s.To -= pairing.MaxSkew; s.From <= s.To {
+			v.gone = v.gone.With(seal.Stretches{s}.Without(archived)...)
+		}
+	}
+}
+
+// keepsBefore reports whether the logs are kept from one instant up to the start of a window, at most pairing.MaxSkew later.
+func (v *view) keepsBefore(from, start int64) bool {
+	before := *v
+	before.expired = v.gone.With(slices.Concat(v.forgotten...)...)
+	return before.checkKept(from, start) == nil
 }
 
 var errUnread = errors.New("its archive cannot be read")

@@ -3,7 +3,9 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise.dev/reprise/internal/clockbounds"
@@ -51,7 +53,7 @@ func (c *Catalog) Unabridge(ctx context.Context, plan *window.Manifest) error {
 	return plan.Unabridge(fresh)
 }
 
-// SourceOf returns the source of the chunks that a lazy window's WholePlan names. It reads no summaries.
+// SourceOf returns the source of the chunks that a lazy window's WholePlan names. It usually reads no summaries.
 // Fetched is as in a Request.
 func (c *Catalog) SourceOf(ctx context.Context, m *window.Manifest, fetched func(chunks, of int, bytes int64)) (window.Source, error) {
 	if err := c.fleet.Clusters[0].CanDecrypt(); err != nil {
@@ -78,7 +80,45 @@ func (c *Catalog) SourceOf(ctx context.Context, m *window.Manifest, fetched func
 	}
 	f := c.newFetcher(v, Request{Fetched: fetched}, named)
 	f.guessed = true
-	return withPurpose(m, f.fetch), nil
+	if c.archives == nil {
+		return withPurpose(m, f.fetch), nil
+	}
+	clear(f.listed) // a chunk that a guess misses is not lost
+	return withPurpose(m, c.orBySummaries(m, f)), nil
+}
+
+// orBySummaries returns a source that turns to a plan's summaries once a fetcher has missed some chunk. An archive files a chunk
+// under the date of its summary, which the fetcher only guesses. That of a backlog may be long before its events, or long after.
+func (c *Catalog) orBySummaries(m *window.Manifest, guessing *fetcher) window.Source {
+	r := Request{Span: between(m.From, m.To), Only: m.Only, Partial: true, outOfTime: true, reportsNoSeal: true, fetchesAll: true}
+	var mu sync.Mutex
+	var informed *fetcher
+	inform := func(ctx context.Context) (*fetcher, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if informed == nil {
+			own := &Catalog{fleet: c.fleet, groups: c.groups, archives: c.archives, caches: c.caches, settings: c.settings} // its caller may be using c
+			v, _, err := own.await(ctx, r)
+			if err != nil {
+				return nil, err
+			}
+			informed = own.newFetcher(v, guessing.request, guessing.named)
+			informed.guessed = true
+		}
+		return informed, nil
+	}
+	return func(ctx context.Context, names []format.Hash, put func([]format.Hash, [][]byte) error) error {
+		err := guessing.fetch(ctx, names, put)
+		missed, ok := errors.AsType[*destroyedChunks](err)
+		if !ok {
+			return err
+		}
+		f, unjudged := inform(ctx)
+		if unjudged != nil {
+			return fmt.Errorf("some chunks were not found, and their summaries cannot be read: %w", unjudged)
+		}
+		return f.fetch(ctx, missed.names, put)
+	}
 }
 
 // withPurpose has the recorders' audit log say which window a source's chunks were fetched for.

@@ -63,17 +63,16 @@ func (t try) after(now int64, first try, limits ...int64) try {
 
 // Run plans until ctx ends.
 func (p *Planner) Run(ctx context.Context) {
-	settings := p.Settings
-	settings.Archive = "" // the recent past is not only there
-	c, err := open(p.Fleet, settings)
-	if err != nil || !c.storesPlans() {
+	settings, planners := p.Settings, judgesOf(p.Fleet).ofThePast()
+	if p.place, p.recorders = planners.place(p.Name), len(planners); p.place < 0 || settings.CheckpointEvery < shortestPlanned {
 		return
 	}
+	c, stop, err := openForGood(ctx, p.Fleet, settings)
+	if err != nil {
+		return
+	}
+	defer stop()
 	c.frugal, c.budget = true, p.Budget
-	planners := judgesOf(p.Fleet).ofThePast()
-	if p.place, p.recorders = planners.place(p.Name), len(planners); p.place < 0 {
-		return
-	}
 	own := planners[p.place].group
 	for rest, failing := settings.CheckpointEvery/looksPerEpoch, false; client.Sleep(ctx, rest); {
 		began := time.Now()

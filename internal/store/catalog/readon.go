@@ -9,6 +9,7 @@ import (
 	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostid"
+	"reprise.dev/reprise/internal/pairing"
 	"reprise.dev/reprise/internal/seal"
 )
 
@@ -24,6 +25,7 @@ type follower func(*format.Summary) (more bool)
 // readOn hands each of some hosts' followers the summaries after an instant, until it wants no more or there are none.
 // The first listing reaches some time, before which those hosts have few summaries.
 func (c *Catalog) readOn(ctx context.Context, v *view, followers map[hostid.ID]follower, after, first int64) error {
+	defer v.keepListed()()
 	for length := slack.Microseconds(); ; length *= 2 {
 		maps.DeleteFunc(followers, func(host hostid.ID, _ follower) bool { return v.stored(host) <= after })
 		if len(followers) == 0 {
@@ -67,6 +69,12 @@ type backlog struct {
 	earliest  int64                      // they tell of no time before this
 }
 
+func (b *backlog) hasEventsBy(t int64) bool {
+	return slices.ContainsFunc(b.summaries, func(s *format.Summary) bool {
+		return slices.ContainsFunc(s.Reports, func(r format.Report) bool { return len(r.Runs) > 0 && r.Runs[0].From <= t })
+	})
+}
+
 // readBacklog reads that of an absence, which has the instant or begins later.
 func (c *Catalog) readBacklog(ctx context.Context, v *view, absence seal.Absence, instant int64) (*backlog, error) {
 	b := &backlog{host: absence.Host, elsewhere: map[*format.Summary]string{}, earliest: clockbounds.Never}
@@ -95,6 +103,7 @@ func (c *Catalog) readBacklog(ctx context.Context, v *view, absence seal.Absence
 		return b, err
 	}
 	// A host that fell behind dates all of a backlog but its end by its last promise.
+	defer v.keepListed()()
 	only := &lookAhead{hosts: map[hostid.ID]int64{b.host: promise.Since}, few: 1}
 	return b, c.listAside(ctx, v, only, seal.Stretch{From: promise.Since, To: promise.Since}, func(dated []*format.Summary) {
 		for _, s := range dated {
@@ -143,8 +152,17 @@ func (c *Catalog) backlogsOf(ctx context.Context, v *view, from, to int64) (all 
 		if err != nil {
 			return nil, err
 		}
-		if b.earliest <= to {
-			all = append(all, b)
+		if b.earliest > to {
+			continue
+		}
+		all = append(all, b)
+		if !b.hasEventsBy(to + pairing.MaxSkew) {
+			continue
+		}
+		for _, s := range b.summaries {
+			for i := range v.copies {
+				v.copies[i].noteListed(s.Time, s.Time)
+			}
 		}
 	}
 	return all, nil

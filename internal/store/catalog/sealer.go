@@ -74,12 +74,14 @@ type Sealer struct {
 func (s *Sealer) Run(ctx context.Context) {
 	judges := judgesOf(s.Fleet)
 	place := judges.place(s.Name)
-	settings := s.Settings
-	settings.Archive = "" // the present is not there
-	c, err := open(s.Fleet, settings)
-	if place < 0 || err != nil {
+	if place < 0 {
 		return
 	}
+	c, stop, err := openForGood(ctx, s.Fleet, s.Settings)
+	if err != nil {
+		return
+	}
+	defer stop()
 	c.frugal, c.budget = true, s.Budget
 	own, quiet := judges[place].group.Main(), time.Now()
 	for last, rest, failing := int64(0), 3*s.Settings.CutEvery, false; client.Sleep(ctx, rest); {

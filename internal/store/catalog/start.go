@@ -31,7 +31,7 @@ type start struct {
 // startOf returns the start of a span, given the verdict on its first page.
 func startOf(v *view, verdict *seal.Verdict, page seal.Span) start {
 	reach := min(max(page.From-pairing.MaxSkew, v.began), page.From)
-	if v.checkKept(reach, page.From) != nil {
+	if !v.keepsBefore(reach, page.From) {
 		expired := seal.Gap{Process: format.Process{Name: "any process, since that time has expired"}, Stretch: seal.Stretch{From: reach, To: page.From - 1}, Level: format.LevelMissing}
 		return start{since: page.From, gaps: []seal.Gap{expired}}
 	}

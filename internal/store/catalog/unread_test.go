@@ -21,6 +21,7 @@ import (
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/store/retention"
 	"reprise.dev/reprise/internal/store/roster"
+	"reprise.dev/reprise/internal/window"
 )
 
 // A site is some clusters of one recorder each, with an archive. Its times are minutes since it began, two hours ago.
@@ -285,5 +286,66 @@ func TestTheAuditLogOutlivesItsRecordersInTheArchive(t *testing.T) {
 	after, recent := must.Get(s.open().Audit(t.Context(), 3*time.Hour)), must.Get(s.open().Audit(t.Context(), time.Hour))
 	if len(before) != 1 || len(after) != 1 || after[0].Deed != entry.Deed || len(recent) != 0 {
 		t.Errorf("the log had %+v, then %+v, of which %+v is recent", before, after, recent)
+	}
+}
+
+// The recorders are emptied, and only the archive knows of a host that has not come back.
+func TestRecordersSealNoTimeWithoutTheArchivesHosts(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "us")
+	s.record("us", "old", 0, 10)
+	s.copy("us")
+	s.empty("us")
+	s.record("us", "new", 110, 120)
+	ctx, stop := context.WithCancel(t.Context())
+	var planning sync.WaitGroup
+	defer planning.Wait()
+	defer stop()
+	settings := s.recorders.Config.Recording
+	settings.CheckpointEvery = shortestPlanned
+	planning.Go(func() {
+		(&Planner{Fleet: s.recorders.Dial(config.RoleRecorder), Settings: settings, Name: "us-1", Log: slog.New(slog.DiscardHandler)}).Run(ctx)
+	})
+	c := s.open()
+	must.Eventually(t, "a plan", func() error {
+		if heads, err := c.heads(ctx, s.at(110), s.at(120)); len(heads) == 0 {
+			return errors.Join(err, errors.New("there is none"))
+		}
+		return nil
+	})
+	if sealed := must.Get(c.look(ctx)).sealed; len(sealed) > 0 {
+		t.Errorf("%v is sealed", sealed)
+	}
+}
+
+// A backlog is dated by its host's last promise, and the archive files its chunks under that minute.
+func TestALazyWindowFindsABacklogInTheArchive(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "us")
+	s.record("us", "host", 0, 10)
+	image := client.Item{ID: format.Sum([]byte("image")), Body: []byte("image")}
+	process := format.Process{ID: 1, Name: "booking", Host: "host", Cluster: "us"}
+	backlog := format.Summary{Host: "host", Cluster: "us", Incarnation: 1, Since: s.at(10), Time: s.at(10), Log: siteChunk.ID, Reports: []format.Report{{
+		Process: process, Next: 3, Images: []format.Image{{Seq: 1, Pieces: []format.Hash{image.ID}, Binary: []format.Hash{image.ID}}},
+		Runs: []format.Run{{From: s.at(14), To: s.at(14)}, {First: 1, Last: 2, From: s.at(14), To: s.at(15), Segment: 1, Epoch: 1}},
+	}}}
+	promise := format.Summary{Host: "host", Cluster: "us", Incarnation: 1, Since: s.at(10), Time: s.at(16), Reports: []format.Report{{Process: process, Next: 3, Latest: s.at(15)}}}
+	must.Do(t, s.recorders.DialPrivileged().Cluster("us").Put(t.Context(), image,
+		client.Note(client.TopicSummaries, backlog.Time, backlog.Encode()), client.Note(client.TopicSummaries, promise.Time, promise.Encode())))
+	s.record("us", "host", 16, 20)
+	s.copy("us")
+	s.recorders.OpenArchive = OpenArchive
+	s.empty("us")
+
+	c := s.open()
+	var m *window.Manifest
+	must.Eventually(t, "a plan", func() (err error) {
+		m, _, err = c.plan(t.Context(), Request{Span: between(s.at(14), s.at(15)), reportsNoSeal: true})
+		return err
+	})
+	source := must.Get(c.SourceOf(t.Context(), m, func(int, int, int64) {}))
+	must.Do(t, source(t.Context(), []format.Hash{image.ID}, func([]format.Hash, [][]byte) error { return nil }))
+	if lost := must.Get(c.look(t.Context())).destroyed; len(lost) > 0 {
+		t.Errorf("%d chunks are listed as lost", len(lost))
 	}
 }
