@@ -19,4 +19,4 @@ Summaries are read in the order of the disk, which a sweep changes, so the times
 
 ## A group that is taken out
 
-Moving pinned data to the main group would need a second way to place summaries, and room there. So the data stays, and `settle` and `status` say so. The audit log is small and never expires, so a group could never have been removed: each group therefore copies its entries to the main one all the time. Copying only while it drains was considered, and needs a way to tell a stale note from a fresh one if the group is put back into use.
+Moving pinned data to the main group would need a second way to place summaries, and room there. So the data stays, and `settle` and `status` say so. An archive [stands in for the group](bugs/TC5-archived-time-is-refused-without-its-group.md). The audit log is small and never expires, so a group could never have been removed: each group therefore copies its entries to the main one all the time. Copying only while it drains was considered, and needs a way to tell a stale note from a fresh one if the group is put back into use.

@@ -82,6 +82,6 @@ func (a *app) printHosts(cmd *cobra.Command, c *catalog.Catalog) error {
 		hosts = slices.DeleteFunc(hosts, func(h catalog.Host) bool { return h.Name != named })
 	}
 	return printList(a, "HOST\tCLUSTER\tSTATE\tSTORED THROUGH", hosts, func(h catalog.Host) (string, any) {
-		return fmt.Sprintf("%s\t%s\t%s\t%s", h.Name, h.Cluster, h.State, showTime(h.Heard)), h
+		return fmt.Sprintf("%s\t%s\t%s\t%s", h.Name, h.Cluster, h.State, showTime(h.Stored)), h
 	})
 }

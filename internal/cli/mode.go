@@ -26,6 +26,10 @@ func modeCommand(a *app) *cobra.Command {
 				return err
 			}
 			a.printUnheard(listing.Doubt, "modes")
+			for _, o := range s.Dormant(cmd.Context(), listing) {
+				fmt.Fprintf(a.stderr, "The order %s, of %s, is NOT in force: the recorders may have been restored since, and no host confirms it. Give it again if it should stand.\n",
+					printable(o.String()), showTime(o.Given))
+			}
 			return a.printModes(listing.Orders.InForce(), nil, listing.Lacking)
 		}),
 	}

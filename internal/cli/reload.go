@@ -39,7 +39,7 @@ type reloadPolicy struct {
 	cluster string
 	// recorder is the name of a recorder, which may skip no list of its own cluster.
 	recorder string
-	// storage says that the node goes by keep_for, keep_size, pin_limit and archive.
+	// storage says that the node goes by keep_size, pin_limit and archive.
 	storage bool
 	// host is set for an agent, which goes by only the group that it ships to.
 	host string
@@ -85,7 +85,7 @@ func (p reloadPolicy) needsRestart(cfg, old *config.Config) bool {
 		concerning.Clusters = old.Clusters
 	}
 	if !p.storage {
-		concerning.KeepFor, concerning.KeepSize, concerning.PinLimit, concerning.Archive = old.KeepFor, old.KeepSize, old.PinLimit, old.Archive
+		concerning.KeepSize, concerning.PinLimit, concerning.Archive = old.KeepSize, old.PinLimit, old.Archive
 	}
 	return !reflect.DeepEqual(&concerning, old) || p.renewed(cfg.Keys)
 }

@@ -36,11 +36,12 @@ func TestARunningNodeTakesUpTheChangesThatConcernIt(t *testing.T) {
 		policy reloadPolicy
 		change func(*config.Config)
 	}{
-		"a longer keep_for": {recorder, func(c *config.Config) { c.KeepFor *= 2 }},
-		"no more faults":    {reloadPolicy{}, func(c *config.Config) { c.Faults = !c.Faults }},
-		"a larger spool":    {reloadPolicy{}, func(c *config.Config) { c.SpoolSize *= 2 }},
-		"a later fence":     {recorder, func(c *config.Config) { c.FenceAfter *= 2 }},
-		"a new archive":     {recorder, func(c *config.Config) { c.Archive = "s3://recordings" }},
+		"a longer keep_for":   {recorder, func(c *config.Config) { c.KeepFor *= 2 }},
+		"an agent's keep_for": {reloadPolicy{cluster: "us", host: "host"}, func(c *config.Config) { c.KeepFor /= 2 }},
+		"no more faults":      {reloadPolicy{}, func(c *config.Config) { c.Faults = !c.Faults }},
+		"a larger spool":      {reloadPolicy{}, func(c *config.Config) { c.SpoolSize *= 2 }},
+		"a later fence":       {recorder, func(c *config.Config) { c.FenceAfter *= 2 }},
+		"a new archive":       {recorder, func(c *config.Config) { c.Archive = "s3://recordings" }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -115,7 +115,7 @@ func reportStatus(s *catalog.Status, peers []seal.Peer) statusReport {
 			if latest, _ := c.Manifest.Roster.Latest(m.Host); latest == m && c.Manifest.Removal(m).After == 0 {
 				r.Hosts = append(r.Hosts, m.Host)
 				cluster.Hosts = append(cluster.Hosts, hostReport{
-					Name: m.Host, Group: groups[m.Host], StoredThrough: window.Time(c.Manifest.Heard(m)), Fenced: m.Until != 0,
+					Name: m.Host, Group: groups[m.Host], StoredThrough: window.Time(c.Manifest.StoredThrough(m.Host)), Fenced: m.Until != 0,
 					UnshippedBytes: agents[m.Host].GetUnshippedBytes(), Problem: agents[m.Host].GetProblem(),
 				})
 			}

@@ -8,6 +8,10 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/mode"
@@ -82,6 +86,30 @@ func (s *Switch) List(ctx context.Context) (ModeListing, error) {
 		})
 	})
 	return l, nil
+}
+
+// Dormant returns the orders that some recorder has stored, that would stand beside those of a listing, and that nobody serves
+// or obeys. A recorder that has lost its machine's memory serves a stored order only once a host confirms it.
+func (s *Switch) Dormant(ctx context.Context, l ModeListing) mode.Orders {
+	ctx, cancel := context.WithTimeout(ctx, client.DeadAfter)
+	defer cancel()
+	stored := make([]mode.Orders, len(s.fleet.Clusters))
+	var reading sync.WaitGroup
+	for i, cluster := range s.fleet.Clusters {
+		reading.Go(func() {
+			listing, _ := cluster.List(ctx, client.TopicFaults, l.now, math.MaxInt64) // one that fails has no entries
+			for _, e := range listing.Entries {
+				if n := new(api.Notice); proto.Unmarshal(e.Summary, n) == nil && strings.HasPrefix(n.Key, board.Modes) {
+					stored[i] = append(stored[i], mode.Gather(map[string][]byte{n.Key: n.Value})...)
+				}
+			}
+		})
+	}
+	reading.Wait()
+	standing := mode.Remember(slices.Concat(append(stored, l.Orders)...)).Standing.InForce()
+	return slices.DeleteFunc(standing, func(o mode.Order) bool {
+		return slices.ContainsFunc(l.Orders, func(known mode.Order) bool { return known.Key() == o.Key() && known.Mode == o.Mode })
+	})
 }
 
 // Set gives an order, whose time it fills in, and waits until each of its hosts that can be reached has passed it on.

@@ -158,7 +158,7 @@ func clusterFigures(sheet *metrics.Sheet, now int64, c catalog.ClusterStatus) {
 	for _, m := range c.Manifest.Roster.Members {
 		if latest, _ := c.Manifest.Roster.Latest(m.Host); latest == m && c.Manifest.Removal(m).After == 0 {
 			labels := []string{"cluster", cluster, "host", m.Host}
-			sheet.Gauge("host_lag_seconds", "How far a host's stored promise is behind the present.", seconds(now-c.Manifest.Heard(m)), labels...)
+			sheet.Gauge("host_lag_seconds", "How far a host's stored promise is behind the present.", seconds(now-c.Manifest.StoredThrough(m.Host)), labels...)
 			sheet.Flag("host_fenced", "It was silent for too long, and is off the roster.", m.Until != 0, labels...)
 		}
 	}

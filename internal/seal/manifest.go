@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/store/roster"
@@ -222,6 +223,23 @@ func (m Manifest) LongestRunUp(from int64) (longest int64) {
 
 // Heard is the time up to which a member has accounted for itself.
 func (m Manifest) Heard(member roster.Member) int64 { return max(m.Stored[member.Host], member.Since) }
+
+// StoredThrough is the time up to which all that a host has recorded is stored. Unlike Heard, it does not move when a
+// host that was fenced joins again: that one may still have a spool.
+func (m Manifest) StoredThrough(host string) int64 {
+	through, owesNothing := m.Stored[host], true
+	first := sort.Search(len(m.Roster.Members), func(i int) bool { return m.Roster.Members[i].Host >= host })
+	for _, member := range m.Roster.Members[first:] {
+		if member.Host != host {
+			break
+		}
+		if owesNothing {
+			through = max(through, member.Since)
+		}
+		owesNothing = m.Removal(member).Left || owesNothing && member.Declared
+	}
+	return through
+}
 
 // Encode returns the stored form. Equal manifests have equal forms.
 func (m Manifest) Encode() []byte {

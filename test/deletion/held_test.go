@@ -173,10 +173,19 @@ func (s *site) removeGroup() {
 	s.checkPins(true)
 	must.Do(s, s.with(func(c *catalog.Catalog) error {
 		status, err := c.Status(s.Context())
-		if err == nil && (len(status.Draining) != 1 || len(status.Draining[0].Pins) != len(s.spans) || status.Draining[0].HasAudit) {
+		if err != nil {
+			return err
+		}
+		needing := len(s.spans)
+		if s.bucket != "" {
+			if needing = 0; len(status.Clusters[0].Copied.Gaps) > 0 {
+				s.Errorf("the archive is said to lack %v", status.Clusters[0].Copied.Gaps)
+			}
+		}
+		if len(status.Draining) != 1 || len(status.Draining[0].Pins) != needing || status.Draining[0].HasAudit {
 			s.Errorf("the draining groups are %+v", status.Draining)
 		}
-		return err
+		return nil
 	}))
 	before := readAudit()
 	s.stop()
@@ -186,5 +195,5 @@ func (s *site) removeGroup() {
 	if len(before) == 0 || !slices.EqualFunc(before, after, func(a, b audit.Entry) bool { return a.Deed == b.Deed && a.Time == b.Time }) {
 		s.Errorf("the audit log had %+v, and without the group has %+v", before, after)
 	}
-	s.checkPins(false)
+	s.checkPins(s.bucket != "")
 }

@@ -2553,8 +2553,9 @@ type HealthResponse struct {
 	Recorders     []string       `protobuf:"bytes,9,rep,name=recorders,proto3" json:"recorders,omitempty"` // its cluster's, as its config has them
 	// By peer, retiring ones too: a time such that all that the peer held then is here, or is wanted.
 	Followed      map[string]int64 `protobuf:"bytes,10,rep,name=followed,proto3" json:"followed,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	EtcdNonce     string           `protobuf:"bytes,11,opt,name=etcd_nonce,json=etcdNonce,proto3" json:"etcd_nonce,omitempty"` // its part of the token with which an etcd is founded
-	Listed        []string         `protobuf:"bytes,12,rep,name=listed,proto3" json:"listed,omitempty"`                        // every cluster's recorders, each with its address; releases up to 0.6 leave it empty
+	EtcdNonce     string           `protobuf:"bytes,11,opt,name=etcd_nonce,json=etcdNonce,proto3" json:"etcd_nonce,omitempty"`        // its part of the token with which an etcd is founded
+	Listed        []string         `protobuf:"bytes,12,rep,name=listed,proto3" json:"listed,omitempty"`                               // every cluster's recorders, each with its address; releases up to 0.6 leave it empty
+	JustStarted   bool             `protobuf:"varint,13,opt,name=just_started,json=justStarted,proto3" json:"just_started,omitempty"` // so an agent that runs may have yet to report to it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2671,6 +2672,13 @@ func (x *HealthResponse) GetListed() []string {
 		return x.Listed
 	}
 	return nil
+}
+
+func (x *HealthResponse) GetJustStarted() bool {
+	if x != nil {
+		return x.JustStarted
+	}
+	return false
 }
 
 // The lists are encoded by package splice.
@@ -3064,7 +3072,7 @@ const file_recorder_proto_rawDesc = "" +
 	"\trecorders\x18\x06 \x03(\tR\trecorders\x12\x16\n" +
 	"\x06listed\x18\a \x03(\tR\x06listed\x12\x16\n" +
 	"\x06ledger\x18\b \x01(\fR\x06ledger\"\x0f\n" +
-	"\rHealthRequest\"\x96\x04\n" +
+	"\rHealthRequest\"\xb9\x04\n" +
 	"\x0eHealthResponse\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\tR\x04disk\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12!\n" +
@@ -3079,7 +3087,8 @@ const file_recorder_proto_rawDesc = "" +
 	" \x03(\v21.reprise.recorder.v1.HealthResponse.FollowedEntryR\bfollowed\x12\x1d\n" +
 	"\n" +
 	"etcd_nonce\x18\v \x01(\tR\tetcdNonce\x12\x16\n" +
-	"\x06listed\x18\f \x03(\tR\x06listed\x1a;\n" +
+	"\x06listed\x18\f \x03(\tR\x06listed\x12!\n" +
+	"\fjust_started\x18\r \x01(\bR\vjustStarted\x1a;\n" +
 	"\rFollowedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"@\n" +

@@ -47,6 +47,7 @@ const (
 type Archive struct {
 	cluster *client.Cluster
 	bucket  *blob.Bucket
+	address string
 }
 
 // Open returns a cluster's archive. It connects when first used.
@@ -60,7 +61,7 @@ func OpenUnlisted(address string, cluster *client.Cluster, group string) (*Archi
 	if err != nil {
 		return nil, err
 	}
-	return &Archive{cluster, blob.PrefixedBucket(bucket, group+"/")}, nil
+	return &Archive{cluster, blob.PrefixedBucket(bucket, group+"/"), address}, nil
 }
 
 // CheckAddress fails if Open would.

@@ -108,6 +108,9 @@ func (c *Copier) Turn(ctx context.Context, last Mark) (behind bool, err error) {
 		next.Sure, next.Through = s.to, max(last.Through, s.through(live))
 		next.follow(&s, summaries)
 		next.dropForgotten()
+		if err := c.settleSkips(ctx, &next); err != nil && ctx.Err() == nil { // a later turn does
+			c.Log.Warn("cannot read how much the cluster's other groups have copied", "error", err)
+		}
 	}
 	return len(s.behind) > 0, c.writeMark(ctx, next)
 }

@@ -41,7 +41,7 @@ func newHistory(t *testing.T) *history {
 		Latest:  func(context.Context, *client.Cluster) (seal.Manifest, error) { return h.live, nil },
 		Expired: func(context.Context, *client.Cluster) (seal.Stretches, error) { return h.expired, nil },
 	}
-	h.reader = &Archive{h.fleet.Dial(config.RoleClient).Cluster("us"), h.copier.bucket}
+	h.reader = &Archive{cluster: h.fleet.Dial(config.RoleClient).Cluster("us"), bucket: h.copier.bucket}
 	return h
 }
 

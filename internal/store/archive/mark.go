@@ -42,6 +42,10 @@ type Mark struct {
 	Gaps seal.Stretches `json:"gaps,omitempty"`
 	// Skipped is the time that some machine's promises pass over, since every recorder had lost them before they were copied.
 	Skipped seal.Stretches `json:"skipped,omitempty"`
+	// Lacking is Skipped for a group other than the main one. Up to 0.8 those put every host's time in other groups there.
+	Lacking seal.Stretches `json:"lacking,omitempty"`
+	// Unsettled has, by machine, the time that its promises here pass over, and that another group may yet prove to have.
+	Unsettled map[string]seal.Stretches `json:"unsettled,omitempty"`
 	// Promised has the last promise of each machine that Sure vouches for, by its roster.Key.
 	Promised map[string]int64 `json:"promised,omitempty"`
 	// Origin is when this series of marks began. It is 0 in the marks of releases up to 0.6.
@@ -173,6 +177,10 @@ func (m *Mark) merge(other Mark) {
 		m.Turn, m.By = other.Turn, other.By
 	}
 	m.Manifest, m.Gaps, m.Skipped = m.Manifest.Merge(other.Manifest), m.Gaps.With(other.Gaps...), m.Skipped.With(other.Skipped...)
+	m.Lacking = m.Lacking.With(other.Lacking...)
+	for key, skipped := range other.Unsettled {
+		m.Unsettled = withSkips(m.Unsettled, key, skipped)
+	}
 	if other.Origin > m.Origin { // only the latest series says how far the copy has come
 		m.Origin, m.Through = other.Origin, 0
 		clear(m.Sure)

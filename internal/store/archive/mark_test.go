@@ -42,7 +42,7 @@ func TestAnotherFleetsArchiveIsRefused(t *testing.T) {
 	h := newHistory(t)
 	h.promise("a", 1)
 	h.copyUntil(func(m Mark) bool { return m.Turn > 0 })
-	other := &Archive{recordertest.NewSmall(t, "us").Dial(config.RoleRecorder).Cluster("us"), h.copier.bucket}
+	other := &Archive{cluster: recordertest.NewSmall(t, "us").Dial(config.RoleRecorder).Cluster("us"), bucket: h.copier.bucket}
 	if _, err := other.Mark(t.Context()); err == nil || !strings.Contains(err.Error(), "another fleet's") {
 		t.Errorf("got %v", err)
 	}

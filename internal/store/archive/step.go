@@ -131,7 +131,7 @@ func (c *Copier) list(ctx context.Context, s *step) (summaries []listed, sure bo
 	return summaries, sure, nil
 }
 
-// follow moves each machine's last promise past a step's summaries, and adds to Skipped the time that
+// follow moves each machine's last promise past a step's summaries, and adds to Unsettled the time that
 // they pass over with no reason given.
 func (m *Mark) follow(s *step, summaries []listed) {
 	promised := map[string]int64{}
@@ -145,7 +145,7 @@ func (m *Mark) follow(s *step, summaries []listed) {
 			continue
 		}
 		if summary.Since > promised[key] && summary.Lost == "" {
-			m.Skipped = m.Skipped.With(m.Manifest.Enrolment(machines[i]).Within(promised[key]+1, summary.Since)...)
+			m.Unsettled = withSkips(m.Unsettled, key, m.Manifest.Enrolment(machines[i]).Within(promised[key]+1, summary.Since))
 		}
 		promised[key] = max(promised[key], summary.Time)
 	}

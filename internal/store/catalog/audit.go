@@ -18,8 +18,8 @@ import (
 
 // Audit returns the last stretch of the audit log of every group that the fleet has had. With an error, some may be missing.
 func (c *Catalog) Audit(ctx context.Context, last time.Duration) ([]audit.Entry, error) {
-	entries, errs := make([][]audit.Entry, len(c.groups)), make([]error, len(c.groups))
-	c.eachGroup(func(i int, cluster *client.Cluster) {
+	entries, errs := make([][]audit.Entry, len(c.listedGroups())), make([]error, len(c.listedGroups()))
+	c.eachListedGroup(func(i int, cluster *client.Cluster) {
 		from, sure := audit.Since(ctx, cluster, last), false
 		if entries[i], sure, errs[i] = audit.Read(ctx, cluster, from); errs[i] == nil && !sure {
 			errs[i] = fmt.Errorf("the audit log of cluster %s may be incomplete: %w", cluster.Name, retention.ErrUnsure)

@@ -36,7 +36,7 @@ type Catalog struct {
 	Dealer func() (*task.Dealer, error)
 
 	fleet     *client.Fleet
-	groups    []*client.Cluster        // the fleet's
+	groups    []*client.Cluster        // the fleet's, and then stand-ins for any that were removed
 	archives  []*archive.Archive       // by group, or nil
 	marks     []atomic.Pointer[Copied] // by group, if they are read in the background; see openForGood
 	caches    caches.Source
@@ -47,6 +47,8 @@ type Catalog struct {
 	listed    seal.Stretch                  // and its time
 	elsewhere map[*format.Summary]string    // the group of each of them that is not in a main one
 	lookAhead *lookAhead                    // if not nil, a listing keeps only what this does
+
+	hasAllGroups bool // those that were removed have been added
 
 	frugal      bool  // what it judges is only to save others time, and so is not worth much of its recorder's memory
 	few         int64 // replaces fewSummaries, if it is set
@@ -210,6 +212,10 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	if !slices.Contains(v.failures[:n], nil) && !slices.ContainsFunc(v.copies[:n], func(c Copied) bool { return c.Needed }) {
 		return nil, fmt.Errorf("no cluster can be read: %w", errors.Join(slices.Concat(v.failures[:n], v.unread())...))
 	}
+	if c.addRemovedGroups(v.manifests) {
+		return c.look(ctx)
+	}
+	c.expireRemovedGroups(v, kept)
 	if err := c.noteUnlisted(v); err != nil {
 		return nil, err
 	}

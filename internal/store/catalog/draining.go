@@ -15,7 +15,7 @@ import (
 // A Draining is a group that hosts no longer ship to, and what would be refused if the config lacked it.
 type Draining struct {
 	Group       string    `json:"group"`
-	KeptThrough time.Time `json:"kept_through"` // the end of the last window that needs it; the year 1 once that has expired
+	KeptThrough time.Time `json:"kept_through"` // the end of the last window that needs it; the year 1 once that has expired, or is in the archive
 	Pins        []string  `json:"pins"`
 	HasAudit    bool      `json:"has_audit"` // its main group may lack some of its audit entries
 }
@@ -70,6 +70,9 @@ func (c *Catalog) needsOf(ctx context.Context, v *view, i int) (Draining, error)
 	if !stored {
 		return d, nil
 	}
+	if copied := v.copies[i]; copied.Through >= held.To && len(copied.Gaps) == 0 {
+		return d, nil
+	}
 	held = c.needingGroup(held)
 	kept, err := retention.Read(ctx, group.Main()) // a pin may have been added while the group was away
 	if err != nil {
@@ -81,7 +84,7 @@ func (c *Catalog) needsOf(ctx context.Context, v *view, i int) (Draining, error)
 			d.Pins = append(d.Pins, p.Name)
 		}
 	}
-	if c.HasArchive() || held.To >= v.now-c.settings.KeepFor.Microseconds() { // archived time never expires
+	if c.HasArchive() || held.To >= v.now-c.settings.KeepFor.Microseconds() { // nothing expires before it is copied
 		d.KeptThrough = window.Time(held.To)
 	}
 	return d, err

@@ -38,12 +38,12 @@ func (c *Catalog) firstIn(v *view, group int) int64 {
 	return math.MaxInt64
 }
 
-// noteUnlistedGroups refuses the time that may need a group which the config lacks.
+// noteUnlistedGroups refuses the time that may need a group which the config lacks, and which the archive does not have.
 func (c *Catalog) noteUnlistedGroups(v *view) {
 	v.unlistedGroups = map[string]seal.Stretch{}
 	for _, m := range v.manifests {
 		for _, name := range slices.Sorted(maps.Keys(m.Groups)) {
-			if held := m.Groups[name]; c.fleet.Group(name) == nil {
+			if held := m.Groups[name]; c.fleet.Group(name) == nil && !c.isArchived(v, name, held.To) {
 				held = c.needingGroup(held)
 				v.unlistedGroups["group "+name], v.expired = held, v.expired.With(held)
 			}

@@ -25,7 +25,8 @@ type Host struct {
 	Addresses []string `json:"addresses"` // traffic from these is the host's
 	// Machines counts those that are enrolled under its name. One that lost its data folder is still among them.
 	Machines int   `json:"machines"`
-	Heard    int64 `json:"-"` // how far it has accounted for itself
+	Heard    int64 `json:"-"` // how far it has accounted for itself, or when it last joined
+	Stored   int64 `json:"-"` // how far all that it has recorded is stored
 
 	fenced []uint64 // those of its incarnations that are; its recorders may not know them all
 }
@@ -44,7 +45,7 @@ func (c *Catalog) Hosts(ctx context.Context) ([]Host, error) {
 			m.Roster = seen.Roster
 		}
 		for _, member := range m.Roster.Members {
-			h := Host{Name: member.Host, Cluster: m.Cluster, State: "active", Heard: m.Heard(member)}
+			h := Host{Name: member.Host, Cluster: m.Cluster, State: "active", Heard: m.Heard(member), Stored: m.StoredThrough(member.Host)}
 			h.Declared, h.Addresses = m.Roster.IsDeclared(h.Name), m.Roster.Held(h.Name)
 			for _, in := range m.Roster.IncarnationsOf(h.Name) {
 				if in.Until == 0 && m.Removal(member).After == 0 {

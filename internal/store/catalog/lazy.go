@@ -97,7 +97,7 @@ func (c *Catalog) orBySummaries(m *window.Manifest, guessing *fetcher) window.So
 		mu.Lock()
 		defer mu.Unlock()
 		if informed == nil {
-			own := &Catalog{fleet: c.fleet, groups: c.groups, archives: c.archives, caches: c.caches, settings: c.settings} // its caller may be using c
+			own := &Catalog{fleet: c.fleet, groups: c.groups, archives: c.archives, caches: c.caches, settings: c.settings, hasAllGroups: true} // its caller may be using c
 			v, _, err := own.await(ctx, r)
 			if err != nil {
 				return nil, err

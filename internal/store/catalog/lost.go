@@ -44,7 +44,7 @@ func (c *Catalog) unarchived(v *view, group int, times seal.Stretches) seal.Stre
 	// Time may need the summaries of the epochs around it.
 	margin := (2*c.settings.CheckpointEvery + nearAhead).Microseconds()
 	var near []seal.Stretch
-	for _, s := range copied.Unpromised(m.Known(seal.Sight(v.manifests, m.Cluster))).With(copied.Gaps...).With(copied.Skipped...) {
+	for _, s := range copied.Unpromised(m.Known(seal.Sight(v.manifests, m.Cluster))).With(copied.Gaps...).With(copied.MaySkip()...) {
 		near = append(near, seal.Stretch{From: s.From - margin, To: s.To + margin})
 	}
 	return times.Without(seal.Stretches{}.With(near...).Around(copied.Began(), copied.Through-margin))

@@ -30,6 +30,7 @@ func openForGood(ctx context.Context, fleet *client.Fleet, settings config.Recor
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var first, watching sync.WaitGroup
+	c.hasAllGroups = true // it judges the present, which needs no group that was removed
 	c.marks = make([]atomic.Pointer[Copied], len(c.archives))
 	for i := range c.archives {
 		first.Add(1)

@@ -20,8 +20,8 @@ func (c *Catalog) Pin(ctx context.Context, name string, from, to int64) error {
 	if err != nil {
 		return err
 	}
-	errs := make([]error, len(c.groups))
-	c.eachGroup(func(i int, cluster *client.Cluster) {
+	errs := make([]error, len(c.listedGroups()))
+	c.eachListedGroup(func(i int, cluster *client.Cluster) {
 		first := int64(0)
 		if v.manifests[c.clusterOf(i)].Roster.Through > 0 { // or else its hosts are not known
 			first = c.firstIn(v, i)
@@ -33,8 +33,8 @@ func (c *Catalog) Pin(ctx context.Context, name string, from, to int64) error {
 
 // Unpin removes a pin from every cluster.
 func (c *Catalog) Unpin(ctx context.Context, name string) error {
-	found, errs := make([]bool, len(c.groups)), make([]error, len(c.groups))
-	c.eachGroup(func(i int, cluster *client.Cluster) { found[i], errs[i] = retention.Remove(ctx, cluster, name) })
+	found, errs := make([]bool, len(c.listedGroups())), make([]error, len(c.listedGroups()))
+	c.eachListedGroup(func(i int, cluster *client.Cluster) { found[i], errs[i] = retention.Remove(ctx, cluster, name) })
 	if err := errors.Join(errs...); err != nil || slices.Contains(found, true) {
 		return err
 	}
@@ -65,9 +65,9 @@ func (c *Catalog) Pins(ctx context.Context) ([]Pin, error) {
 
 // ReachablePins is Pins for the clusters that answer. Unread is the error of the first that does not.
 func (c *Catalog) ReachablePins(ctx context.Context) (pins []Pin, unsure, unread error) {
-	all, errs := make([]retention.Kept, len(c.groups)), make([]error, len(c.groups))
-	c.eachGroup(func(i int, cluster *client.Cluster) { all[i], errs[i] = retention.Read(ctx, cluster) })
-	for g, cluster := range c.groups {
+	all, errs := make([]retention.Kept, len(c.listedGroups())), make([]error, len(c.listedGroups()))
+	c.eachListedGroup(func(i int, cluster *client.Cluster) { all[i], errs[i] = retention.Read(ctx, cluster) })
+	for g, cluster := range c.listedGroups() {
 		kept := all[g]
 		if errs[g] != nil {
 			continue

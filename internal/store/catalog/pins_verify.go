@@ -62,7 +62,7 @@ func (c *Catalog) verifyPin(ctx context.Context, v *view, p *Pin) error {
 		return err
 	}
 	// An archive that does not answer is awaited, below.
-	if gone := v.checkKept(p.From, p.To); gone != nil && (!errors.Is(gone, errUnread) || len(p.Clusters) < len(c.groups)) {
+	if gone := v.checkKept(p.From, p.To); gone != nil && (!errors.Is(gone, errUnread) || len(p.Clusters) < len(c.listedGroups())) {
 		p.Problem = fmt.Errorf("the pin %q %w, and %w", p.Name, ErrPinLacking, gone)
 	}
 	var spans []seal.Span

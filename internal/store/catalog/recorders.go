@@ -33,7 +33,7 @@ func (c *Catalog) AwaitRecorders(ctx context.Context, waiting func(why error)) (
 		}
 		return nil
 	}
-	for _, cluster := range c.groups {
+	for _, cluster := range c.listedGroups() {
 		var agreed int64
 		if err := await(func() (err error) { agreed, err = agree(ctx, cluster, c.fleet.Listed()); return err }); err != nil {
 			return retired, err

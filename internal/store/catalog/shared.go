@@ -77,6 +77,9 @@ func (c *Catalog) lookToFetch(ctx context.Context, from, to int64) (*view, error
 		}
 		s.looked, s.from, s.to = v, from, to
 	}
+	if c.addRemovedGroups(s.looked.manifests); len(c.groups) != len(s.looked.copies) {
+		return c.lookFor(ctx, between(from, to))
+	}
 	own := *s.looked
 	own.copies = slices.Clone(own.copies)
 	return &own, nil

@@ -53,7 +53,8 @@ type ClusterStatus struct {
 
 // Status finds the latest sealed instant, and who holds the seal back.
 func (c *Catalog) Status(ctx context.Context) (*Status, error) {
-	health := make([][]client.Health, len(c.groups))
+	groups := c.listedGroups()
+	health := make([][]client.Health, len(groups))
 	digests := make([]digest, len(c.fleet.Clusters))
 	checked := make(chan struct{})
 	go func() {
@@ -65,7 +66,7 @@ func (c *Catalog) Status(ctx context.Context) (*Status, error) {
 		for i, cluster := range c.fleet.Clusters {
 			reading.Go(func() { digests[i] = latestDigest(reach, cluster) })
 		}
-		c.eachGroup(func(i int, cluster *client.Cluster) { health[i] = cluster.Health(reach) })
+		c.eachListedGroup(func(i int, cluster *client.Cluster) { health[i] = cluster.Health(reach) })
 	}()
 	c.patience = reachTimeout // the archive's state is part of the answer
 	v, err := c.look(ctx)
@@ -89,7 +90,7 @@ func (c *Catalog) Status(ctx context.Context) (*Status, error) {
 			status.Clusters[i].Copied = v.copiedWithAllGaps(i)
 		}
 	}
-	for i := len(v.manifests); i < len(c.groups); i++ {
+	for i := len(v.manifests); i < len(groups); i++ {
 		status.Clusters[c.clusterOf(i)].addGroup(v.failures[i], health[i], v.copies[i])
 	}
 	status.Draining, _ = c.drainingIn(ctx, v) // a group that cannot be read is its cluster's Failure
@@ -100,7 +101,7 @@ func (s *ClusterStatus) addGroup(failure error, health []client.Health, copied C
 	s.Failure, s.Recorders = errors.Join(s.Failure, failure), append(s.Recorders, health...)
 	if s.Copied != nil {
 		both := *s.Copied
-		both.Through, both.Gaps = min(both.Through, copied.Through), both.Gaps.With(copied.Gaps...)
+		both.Through = min(both.Through, copied.Through)
 		both.Needed, both.Failure = both.Needed || copied.Needed, errors.Join(both.Failure, copied.Failure)
 		s.Copied = &both
 	}
@@ -205,10 +206,19 @@ func (c *Catalog) spanOf(ctx context.Context, v *view, from, to int64) (seal.Spa
 	return whole.Then(verdict.Span(from, to)), nil
 }
 
-// copiedWithAllGaps returns what a cluster's archive holds. Its gaps include the time that was lost with the recorders before it was copied.
+// copiedWithAllGaps returns what a cluster's archive holds. Its gaps are those of all its groups, and include the time that was lost with the recorders before it was copied.
 func (v *view) copiedWithAllGaps(i int) *Copied {
 	copied := v.copies[i]
-	copied.Gaps = copied.Gaps.With(copied.Skipped...)
+	copied.Gaps, copied.Promised = copied.Gaps.With(copied.Skipped...), map[string]int64{}
+	for group, other := range v.copies {
+		if v.clusterOf[group] != i {
+			continue
+		}
+		copied.Gaps = copied.Gaps.With(other.Gaps...).With(other.Lacking...)
+		for machine, promised := range other.Promised {
+			copied.Promised[machine] = max(copied.Promised[machine], promised)
+		}
+	}
 	if copied.Needed || copied.Began() >= v.founded[i] {
 		return &copied
 	}

@@ -72,8 +72,8 @@ func (v *view) stands(h *head) bool {
 func (c *Catalog) heads(ctx context.Context, from, to int64) (heads []*head, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*reachTimeout)
 	defer cancel()
-	lists, failures := make([][]client.Entry, len(c.groups)), make([]error, len(c.groups))
-	c.eachGroup(func(i int, group *client.Cluster) {
+	lists, failures := make([][]client.Entry, len(c.listedGroups())), make([]error, len(c.listedGroups()))
+	c.eachListedGroup(func(i int, group *client.Cluster) {
 		turn, known := -1, func(client.ID) bool { return i > 0 }
 		if i == 0 { // the nearest sends them, and the others only say which they have
 			turn = 0
@@ -85,7 +85,7 @@ func (c *Catalog) heads(ctx context.Context, from, to int64) (heads []*head, _ e
 		holders[e.ID]++
 	}
 	for _, e := range lists[0] {
-		if h := parseHead(e); h != nil && holders[e.ID] == len(c.groups) {
+		if h := parseHead(e); h != nil && holders[e.ID] == len(c.listedGroups()) {
 			heads = append(heads, h)
 		}
 	}
@@ -226,8 +226,8 @@ func (c *Catalog) storePlan(ctx context.Context, own *client.Cluster, h *head, o
 	if text, err = json.Marshal(h); err != nil {
 		return err
 	}
-	note, failures := client.Note(client.TopicPlans, h.To, pack(text)), make([]error, len(c.groups))
-	c.eachGroup(func(i int, group *client.Cluster) { failures[i] = group.Put(ctx, described, note) })
+	note, failures := client.Note(client.TopicPlans, h.To, pack(text)), make([]error, len(c.listedGroups()))
+	c.eachListedGroup(func(i int, group *client.Cluster) { failures[i] = group.Put(ctx, described, note) })
 	return errors.Join(failures...)
 }
 

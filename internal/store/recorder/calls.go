@@ -228,6 +228,9 @@ func (r *recorder) Post(ctx context.Context, request *api.PostRequest) (*api.Pos
 func (r *recorder) hear(notices ...*api.Notice) {
 	r.post(notices...)
 	r.storeFaults(notices)
+	if len(without(notices, board.Modes)) < len(notices) {
+		r.noteModes()
+	}
 }
 
 func (r *recorder) post(notices ...*api.Notice) {
@@ -283,7 +286,7 @@ func (r *recorder) Health(context.Context, *api.HealthRequest) (*api.HealthRespo
 	health := &api.HealthResponse{
 		Disk: r.disk.ID(), Current: r.current(),
 		StoredBytes: r.disk.Bytes(), RepairedItems: r.repaired.Load(), DamagedItems: r.disk.Damaged(),
-		Recorders: r.cluster.Names(), Listed: r.fleet.Listed(), Followed: followed,
+		Recorders: r.cluster.Names(), Listed: r.fleet.Listed(), Followed: followed, JustStarted: r.hasJustStarted(),
 	}
 	if _, err := r.kv(); err != nil {
 		health.Problem = err.Error()

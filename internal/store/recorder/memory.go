@@ -44,7 +44,7 @@ type memory struct {
 
 // A Note outlasts one Run, and not its process. With it, a recorder that has no RunDir keeps its vote when it
 // runs again with a new config.
-type Note struct{ text []byte }
+type Note struct{ text, modes []byte }
 
 func openMemory(d *disk.Disk, caughtUp func() bool, counter generationCounter, o Options) (*memory, error) {
 	m := &memory{disk: d, caughtUp: caughtUp, counter: counter, kept: o.Note, restored: make(chan struct{})}

@@ -43,17 +43,20 @@ type pinCount struct {
 	count int
 }
 
-// countPin notes that a client asks for a pin, and reports whether it may.
-func (r *recorder) countPin(client pinner) bool {
+// countPin notes that a client asks for so many pins, and fails if it may not have another.
+func (r *recorder) countPin(client pinner, pins int) error {
 	r.counting.Lock()
 	defer r.counting.Unlock()
 	c := r.pinCounts[client]
 	if time.Since(c.since) > 24*time.Hour {
 		c = pinCount{since: time.Now()}
 	}
-	c.count++
+	if c.count >= maxPinsEachDay {
+		return connect.Errorf(connect.CodeInvalidArgument, "%q has asked for %d pins within a day; wait, or use another client's certificate", client.client, maxPinsEachDay)
+	}
+	c.count += pins
 	r.pinCounts[client] = c
-	return c.count <= maxPinsEachDay
+	return nil
 }
 
 func (r *recorder) pinMargin() int64 { return r.Config.PinMargin().Microseconds() }
@@ -110,6 +113,10 @@ func (r *recorder) putPin(ctx context.Context, client string, items []*api.Item)
 		return connect.Errorf(connect.CodeInvalidArgument, "a pin's name may have %d bytes at most", maxPinName)
 	default:
 		isNew = true
+		// This comes before the limit, so that nobody makes room for a pin that would be refused anyway.
+		if err := r.countPin(pinner{client, pin.ForAlert()}, 0); err != nil {
+			return err
+		}
 	}
 	// A pin that cannot fit is never pending, where it would count against those that can. Neither it nor the removal that
 	// follows its refusal is stored, or counted against its client.
@@ -119,8 +126,10 @@ func (r *recorder) putPin(ctx context.Context, client string, items []*api.Item)
 			return err
 		}
 	}
-	if isNew && !r.countPin(pinner{client, pin.ForAlert()}) {
-		return connect.Errorf(connect.CodeInvalidArgument, "%q has asked for %d pins within a day; wait, or use another client's certificate", client, maxPinsEachDay)
+	if isNew {
+		if err := r.countPin(pinner{client, pin.ForAlert()}, 1); err != nil {
+			return err
+		}
 	}
 	if limited {
 		r.pendingPins.Store(label, nil)

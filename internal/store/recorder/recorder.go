@@ -120,6 +120,8 @@ type recorder struct {
 	awaitingWitnesses atomic.Bool
 	lastChains        lastChains
 
+	notingModes sync.Mutex
+
 	pulls    pulls
 	tunnels  tunnels
 	workers  tunnels
@@ -206,6 +208,7 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 	if r.memory, err = openMemory(r.disk, r.current, counter, o); err != nil {
 		return err
 	}
+	r.resumeModes(dormant)
 	if err := r.expectWitnesses(); err != nil {
 		return err
 	}

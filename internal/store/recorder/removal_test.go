@@ -49,3 +49,31 @@ func testARecorderRemovesNoHostBeforeItsAgentCouldReport(t *testing.T) {
 		t.Errorf("a recorder that had run for %v took the host for dead", took)
 	}
 }
+
+func TestOnlyAHostsOwnGroupMustVouchForItsSilence(t *testing.T) {
+	recordertest.InVirtualTime(t, testOnlyAHostsOwnGroupMustVouchForItsSilence)
+}
+
+func testOnlyAHostsOwnGroupMustVouchForItsSilence(t *testing.T) {
+	f := recordertest.NewSmall(t, "us")
+	for _, name := range []string{"n", "other"} {
+		f.AddGroup(name)
+	}
+	agent, operator := f.Dial(config.RoleAgent).Cluster("us"), f.Dial(config.RoleClient).Cluster("us")
+	own := operator.GroupOf("host")
+	if own.IsMain() {
+		t.Fatal("the host ships to the main group")
+	}
+	f.Start("us-1")
+	must.Eventually(t, "joining", func() error { _, err := agent.Join(t.Context(), "host"); return err })
+	time.Sleep(2 * client.DeadAfter)
+	if _, err := operator.Remove(t.Context(), "host"); err == nil {
+		t.Fatal("the host was removed while its group was down")
+	}
+	began := time.Now()
+	f.Start(own.Name)
+	must.Eventually(t, "removing", func() error { _, err := operator.Remove(t.Context(), "host"); return err })
+	if took := time.Since(began); took < client.DeadAfter {
+		t.Errorf("a group that had run for %v took the host for dead", took)
+	}
+}

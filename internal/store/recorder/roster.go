@@ -144,24 +144,31 @@ func checkPeerName(peer *api.RosterRequest_PeerName) (format.Endpoint, error) {
 // This one alone may have been paused, or be out of the agent's reach. It forgets its reports when it stops.
 func (r *recorder) agentRuns(ctx context.Context, host string, now int64) (bool, error) {
 	recent := func(agent *api.AgentHealth) bool { return isRecentReport(agent, host, now) }
-	listened := time.Since(r.listening)
+	justStarted := r.hasJustStarted()
 	if r.hasRecentReport(host, now) {
 		return true, nil
 	}
+	var doubt error
+	// Any group may have a report, since the host's config may be an old one. It ships to the first that is not draining.
+	mayShipThere := true
 	for _, group := range r.cluster.GroupsFor(host) {
 		health := group.Health(ctx)
 		if slices.ContainsFunc(health, func(h client.Health) bool { return slices.ContainsFunc(h.GetAgents(), recent) }) {
 			return true, nil
 		}
-		if group != r.cluster && !slices.ContainsFunc(health, func(h client.Health) bool { return h.HealthResponse != nil }) {
-			return false, fmt.Errorf("group %s does not answer, so it cannot tell whether that host's agent is running", group.Name)
+		knows := slices.ContainsFunc(health, func(h client.Health) bool { return h.HealthResponse != nil && !h.JustStarted })
+		if group != r.cluster && mayShipThere && !knows {
+			doubt = fmt.Errorf("group %s does not answer, or has only just started, so it cannot tell whether that host's agent is running", group.Name)
 		}
+		mayShipThere = mayShipThere && group.IsDraining()
 	}
-	if listened < client.DeadAfter {
+	if justStarted {
 		return false, errors.New("it has only just started, and cannot tell yet whether that host's agent is running")
 	}
-	return false, ctx.Err()
+	return false, cmp.Or(doubt, ctx.Err())
 }
+
+func (r *recorder) hasJustStarted() bool { return time.Since(r.listening) < client.DeadAfter }
 
 func (r *recorder) hasRecentReport(host string, now int64) bool {
 	agent, reported := r.agents.Load(host)
