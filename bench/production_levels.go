@@ -1,6 +1,7 @@
 package main
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -62,6 +63,7 @@ func (a *audit) addProcessSeconds(lacking gaps) {
 	for _, loss := range a.Losses {
 		lostAt[loss.Host] = loss.At
 	}
+	causes := map[string]time.Duration{}
 	var lived, missing, inexact, longestTail time.Duration
 	for _, n := range a.Services {
 		absent, degraded := lacking.of(n, missingLevel), lacking.of(n, missingLevel, messagesLevel)
@@ -70,6 +72,11 @@ func (a *audit) addProcessSeconds(lacking gaps) {
 				longestTail = max(longestTail, at.Sub(absent[i].From))
 			}
 			continue
+		}
+		for _, g := range lacking {
+			if lost := (gaps{g}).of(n, missingLevel).lengthWithin(a.Run); lost > 0 && g.Cause != "" {
+				causes[g.Cause] += lost
+			}
 		}
 		for _, life := range n.Lives {
 			if life.To.IsZero() {
@@ -85,6 +92,9 @@ func (a *audit) addProcessSeconds(lacking gaps) {
 	a.figures.add("process-seconds exact, %", share(lived-inexact)).AtLeast = 99
 	a.figures.add("process-seconds at messages, %", share(inexact-missing))
 	a.figures.add("process-seconds missing, %", share(missing)).AtMost = 0.1
+	for _, cause := range slices.Sorted(maps.Keys(causes)) {
+		a.figures.add("process-seconds missing because "+cause, causes[cause].Seconds())
+	}
 	if len(lostAt) > 0 {
 		a.figures.add("missing before a host's loss, s", longestTail.Seconds()).AtMost = 2
 	}

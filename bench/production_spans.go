@@ -56,6 +56,7 @@ type gap struct {
 	span
 	Host, Process string
 	Level         level
+	Cause         string
 }
 
 type gaps []gap

@@ -15,12 +15,12 @@ func seconds(from, to int) span { return span{second(from), second(to)} }
 
 func TestGapsOfAProcessAreCountedOnce(t *testing.T) {
 	lacking := gaps{
-		{seconds(10, 20), "us-1", "ledger", messagesLevel},
-		{seconds(15, 30), "us-1", "", missingLevel},
-		{seconds(16, 18), "us-1", "ledger", missingLevel},
-		{seconds(90, 200), "", "", missingLevel},
-		{seconds(0, 100), "us-1", "booking", missingLevel},
-		{seconds(0, 100), "us-1-r1", "ledger", missingLevel},
+		{seconds(10, 20), "us-1", "ledger", messagesLevel, ""},
+		{seconds(15, 30), "us-1", "", missingLevel, ""},
+		{seconds(16, 18), "us-1", "ledger", missingLevel, ""},
+		{seconds(90, 200), "", "", missingLevel, ""},
+		{seconds(0, 100), "us-1", "booking", missingLevel, ""},
+		{seconds(0, 100), "us-1-r1", "ledger", missingLevel, ""},
 	}
 	n := &instance{Name: "ledger", Host: "us-1"}
 	missing, inexact := lacking.of(n, missingLevel).lengthWithin(seconds(0, 100)), lacking.of(n, missingLevel, messagesLevel).lengthWithin(seconds(0, 100))

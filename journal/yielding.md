@@ -19,6 +19,25 @@ With those nodes at `SCHED_IDLE`, a prototype added 0.7 to 3.2 ms.
 The nice value is relative, so a fleet that was itself started at a low priority keeps its order. Within a cgroup only its weight counts: the systemd units have `CPUWeight=10`, and the chart's agent requests 100m, where it had 500m.
 The chart's recorders keep their request of one core, since that is also what reserves room for them.
 
+## A floor for agents
+
+At full size, a tenth of a core left agents [minutes behind](bugs/KB69-agents-starve.md). The trial gave an agent one core with six busy loops, on a crowded machine, and a service that read 200 kB for each line. Each row is one run.
+
+| | The host's stored lag, every 5 s |
+|---|---|
+| Nice 10 throughout | 5, 9, 14, 15, 20, 25, 30, 35 s |
+| Regaining five nice values at 2 s behind, and ten at 5 s | 5, 5, 1, 1, 2, 2, 3, 2 s |
+
+Lag alone is the wrong sign, since a host that is cut off lags too, and needs no more CPU. So the threads must also have waited for a core, by their `schedstat`. A step is given up after ten calm seconds, so a host that stays full moves between two steps.
+
+Lowering a nice value takes `CAP_SYS_NICE` or `RLIMIT_NICE`. These were considered for an agent with neither:
+
+| Option | Outcome |
+|---|---|
+| Keep one thread at the first priority, and flush on that | Shipping, images and the collector run on the others, and hold locks that it needs. |
+| Execute itself again from such a thread | It is a crash at the worst moment, and an agent that restarts while cut off may not collect. |
+| **Give up five nice values, for good** | Chosen: three times the floor, and still below every service. |
+
 ## Priority inversion
 
 A node that gets less of the CPU holds its locks for longer. These are the places where a service could wait for one.

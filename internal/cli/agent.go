@@ -76,7 +76,10 @@ is outside the record, so list every user that a service runs as.`,
 // serveHost completes an agent's options, and calls run with each config in turn.
 func (a *app) serveHost(ctx context.Context, n *node, o agent.Options, run func(context.Context, agent.Options) error) error {
 	limitRuntime(ctx)
-	yieldToServices(n.log(a))
+	var err error
+	if o.Priority, err = threads.YieldWithFloor(); err != nil {
+		n.log(a).Warn("it will compete with services for the CPU", "error", err)
+	}
 	return n.run(a, "host", o.Host, func(log *slog.Logger, ready func()) error {
 		o.Dir, o.WallSkew, o.Log, o.Ready, o.Metrics = n.dir, n.wallSkew, log, ready, n.page
 		dial := func(cfg *config.Config) (*client.Fleet, error) { return client.DialAgent(cfg, o.Host, o.Cluster) }

@@ -27,6 +27,11 @@ func Yield() error {
 	if err != nil {
 		return fmt.Errorf("reading the process's priority: %w", err)
 	}
+	return yield(attr, niceness)
+}
+
+// yield puts the process so many nice values below some settings.
+func yield(attr *unix.SchedAttr, niceness int32) error {
 	if attr.Policy != unix.SCHED_NORMAL && attr.Policy != unix.SCHED_BATCH {
 		return nil // the operator has chosen a class
 	}

@@ -35,6 +35,7 @@ import (
 	"reprise.dev/reprise/internal/store/board"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/pack"
+	"reprise.dev/reprise/internal/threads"
 )
 
 // farewell is how long an agent that is told to stop goes on shipping. What is left then stays
@@ -55,6 +56,7 @@ type Options struct {
 	Platform      Platform // or nil
 	Log           *slog.Logger
 	Metrics       *metrics.Page
+	Priority      *threads.Priority // or nil
 	// Ready, if not nil, is called once the host's services can be recorded.
 	Ready func()
 
@@ -100,6 +102,7 @@ type agent struct {
 	doubting   time.Time     // since when a majority has lacked a chunk that was shipped
 	chunksLost chan struct{} // tells the collector that what it stored before cannot be relied on
 
+	shipped      atomic.Int64 // the Time of the last summary that this run has shipped
 	oldSpools    atomic.Int32 // how many of other groups are left
 	spoolDamaged atomic.Bool  // some chunk may have left the spool without being shipped
 }
@@ -237,10 +240,12 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 	}
 	defer dir.Close()
 	a.updatePage(dir)
+	a.shipped.Store(a.clock.Now())
 	close(a.opened)
 	translator, followTranslations := a.watchTranslations()
 	defer together(ctx,
 		followTranslations,
+		func(ctx context.Context) { a.Priority.Follow(ctx, a.behind, a.Log) },
 		func(ctx context.Context) { a.stayOnRoster(ctx, dir) },
 		func(ctx context.Context) { a.watchCores(ctx, dir) },
 		func(ctx context.Context) { a.watchHeadroom(ctx, dir) },

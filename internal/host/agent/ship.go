@@ -216,6 +216,9 @@ func (a *shipper) sendSummaries(ctx context.Context, batch []*spool.Entry) (int,
 	if err := a.cluster.Put(ctx, items...); err != nil {
 		return 0, err
 	}
+	if len(sound) > 0 {
+		a.shipped.Store(sound[len(sound)-1].Time)
+	}
 	if a.owe(lost); len(missing) > 0 {
 		a.Log.Error("chunks are lost, and were reported so", "chunks", len(missing))
 		select {
@@ -224,6 +227,11 @@ func (a *shipper) sendSummaries(ctx context.Context, batch []*spool.Entry) (int,
 		}
 	}
 	return len(summaries), nil
+}
+
+// behind returns by how much more than a cut the host's stored promise lags, whether in its rings or in its spool.
+func (a *agent) behind() time.Duration {
+	return time.Duration(a.clock.Now()-a.shipped.Load())*time.Microsecond - a.Config.CutEvery
 }
 
 // A pageClock is a reading of the clock that the host's services go by.
