@@ -63,12 +63,14 @@ func Receive(archive *os.File, draft, dir string) error {
 	if err := errors.Join(Replaceable(dir), os.MkdirAll(dir, 0o700)); err != nil {
 		return err
 	}
-	for _, name := range names {
-		if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
-			return err
+	return moveDurably(func(dir, from string) error {
+		for _, name := range names {
+			if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
+				return err
+			}
 		}
-	}
-	return moveInto(dir, draft)
+		return moveInto(dir, from)
+	}, dir, draft)
 }
 
 // Unarchive writes what Archive returned into a folder that is empty or absent.

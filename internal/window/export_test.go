@@ -18,3 +18,13 @@ func ParseTables(w *Window, list, table []byte) {
 		_, _ = parseTable(m.Processes[0].Segments[0], table)
 	}
 }
+
+// OnSync has a function told of each path that is synced, until the test ends.
+func OnSync(t testing.TB, told func(path string)) {
+	real := syncPath
+	t.Cleanup(func() { syncPath = real })
+	syncPath = func(path string) error {
+		told(path)
+		return real(path)
+	}
+}

@@ -198,3 +198,20 @@ func TestAFailedPrefetchHoldsUpNoWrite(t *testing.T) {
 		ok(t, err)
 	})
 }
+
+func TestAWindowIsOnTheDiskBeforeItTakesAnothersPlace(t *testing.T) {
+	s, dir := newStore(t), filepath.Join(t.TempDir(), "w")
+	drafted, last := map[string]bool{}, ""
+	window.OnSync(t, func(path string) {
+		_, name, inDraft := strings.Cut(filepath.Clean(path), ".pulling")
+		drafted[name], last = drafted[name] || inDraft, path
+	})
+	_, err := window.Write(t.Context(), dir, window.Plan(s.summaries, window.Span{From: s.whole.From, To: s.whole.To}), windowtest.Source(s.whole.Chunk))
+	ok(t, err)
+	ok(t, filepath.WalkDir(dir, func(path string, _ os.DirEntry, err error) error {
+		if !drafted[strings.TrimPrefix(path, dir)] || last != dir {
+			t.Errorf("%s was not synced in the draft, or the last sync, of %s, was not of its place", path, last)
+		}
+		return err
+	}))
+}

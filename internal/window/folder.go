@@ -114,6 +114,44 @@ func isWorkingFolder(dir string) bool {
 	return thisErr == nil && workingErr == nil && os.SameFile(this, working)
 }
 
+// syncPath puts a file, or a folder's list of names, on the disk. Only tests change it.
+var syncPath = func(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// syncWindow puts all of a folder on the disk. A file system commits a rename within seconds, and files' bytes much later.
+// So this comes BEFORE a window takes another's place, or a power loss would leave neither.
+func syncWindow(dir string) error {
+	dir += string(filepath.Separator) // which sees through a link
+	syncParent(dir)
+	return filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		return syncPath(path)
+	})
+}
+
+func syncParent(dir string) {
+	_ = syncPath(dir + string(filepath.Separator) + "..") // it may not be ours to read
+}
+
+// moveDurably has move put a window in dir, and returns once a power loss would leave it there.
+func moveDurably(move func(dir, from string) error, dir, from string) error {
+	if err := syncWindow(from); err != nil {
+		return err
+	}
+	if err := move(dir, from); err != nil {
+		return err
+	}
+	syncParent(dir)
+	return syncPath(dir)
+}
+
 // moveInto is replace for an empty folder that must stay where it is. The manifest goes last.
 func moveInto(dir, from string) error {
 	for _, name := range slices.Backward(names) {

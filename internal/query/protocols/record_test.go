@@ -27,7 +27,7 @@ func roundTrip(written, read string) []*Operation {
 
 func TestTheRecordsThatOperationsPutAndTake(t *testing.T) {
 	a, b := newRecord(Listed, "q", []byte("a")), newRecord(Listed, "q", []byte("b"))
-	moved, entry, news := newRecord(Listed, "r", []byte("a")), newRecord(Streamed, "q", []byte("1-0")), newRecord(Published, "q", []byte("a"))
+	moved, entry, news := newRecord(Listed, "r", []byte("a")), newEntry("q", []byte("1-0"), digestOf([]RESP{{Text: []byte("k")}, {Text: []byte("v")}})), newRecord(Published, "q", []byte("a"))
 	for _, c := range []struct {
 		written, read string
 		puts, takes   []Record
@@ -57,6 +57,17 @@ func TestTheRecordsThatOperationsPutAndTake(t *testing.T) {
 		}
 		if !slices.Equal(puts, c.puts) || !slices.Equal(takes, c.takes) {
 			t.Errorf("%q, answered by %q, puts %v and takes %v; want %v and %v", c.written, c.read, puts, takes, c.puts, c.takes)
+		}
+	}
+}
+
+func TestAStreamsEntryIsKnownByItsFieldsToo(t *testing.T) {
+	taken := roundTrip(bulks("xclaim q g c 0 1-0"), "*1\r\n*2\r\n$3\r\n1-0\r\n"+bulks("k v"))[1].Record
+	for command, same := range map[string]bool{
+		"xadd q * k v": true, "xadd q nomkstream maxlen ~ 9 limit 5 1-* k v": true, "xadd q MINID 0 1-0 k v": true, "xadd q * k other": false, "xadd q * j u k v": false,
+	} {
+		if put := roundTrip(bulks(command), "$3\r\n1-0\r\n")[0].Puts[0]; (put == taken) != same {
+			t.Errorf("%q puts %v, and %v is taken", command, put, taken)
 		}
 	}
 }

@@ -3,6 +3,8 @@ package protocols
 import (
 	"regexp"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
 // A redisCommand is an operation, with what is needed to tell the records that it puts or takes.
@@ -10,6 +12,7 @@ type redisCommand struct {
 	*Operation
 	key, destination string
 	offered          []Record // its Puts, unless it fails
+	fields           uint64   // the digestOf those that it adds to a stream
 }
 
 var (
@@ -42,6 +45,9 @@ func newRedisCommand(o *Operation, args []RESP) *redisCommand {
 		return c
 	}
 	c.key = string(args[0].Text)
+	if o.Verb == "XADD" {
+		c.fields = digestOf(fieldsAdded(args[1:]))
+	}
 	for i, arg := range args[1:] {
 		switch o.Verb {
 		case "PUBLISH", "SPUBLISH":
@@ -56,6 +62,37 @@ func newRedisCommand(o *Operation, args []RESP) *redisCommand {
 	}
 	o.Puts = c.offered
 	return c
+}
+
+// fieldsAdded returns the names and values among the arguments that follow XADD's key.
+func fieldsAdded(args []RESP) []RESP {
+	for i := 0; i < len(args); i++ {
+		switch strings.ToUpper(string(args[i].Text)) {
+		case "NOMKSTREAM", "KEEPREF", "DELREF", "ACKED":
+		case "MAXLEN", "MINID", "LIMIT":
+			i++
+			if i < len(args) && (string(args[i].Text) == "=" || string(args[i].Text) == "~") {
+				i++
+			}
+		default: // the id
+			return args[i+1:]
+		}
+	}
+	return nil
+}
+
+func digestOf(fields []RESP) (digest uint64) {
+	for _, f := range fields {
+		digest = xxh3.HashSeed(f.Text, digest)
+	}
+	return digest
+}
+
+// newEntry returns a stream's record. Its id is made from the millisecond, so an entry on another server often has the same.
+func newEntry(stream string, id []byte, fields uint64) Record {
+	r := newRecord(Streamed, stream, id)
+	r.hash.Lo ^= fields
+	return r
 }
 
 // conclude takes the command's result, which its Answer already has in words.
@@ -90,7 +127,7 @@ func (c *redisCommand) settlePuts() {
 	case c.Failed, c.Answer == "0" && (c.Verb == "LPUSHX" || c.Verb == "RPUSHX"):
 		c.Puts = nil
 	case c.Verb == "XADD" && entryID.MatchString(c.Answer):
-		c.Puts = []Record{newRecord(Streamed, c.key, []byte(c.Answer))}
+		c.Puts = []Record{newEntry(c.key, []byte(c.Answer), c.fields)}
 	default:
 		c.Puts = c.offered
 	}
@@ -126,7 +163,7 @@ func takeElements(verb, list string, given RESP, m *message) {
 func takeEntries(verb, stream string, entries RESP, m *message) {
 	for _, entry := range entries.Items {
 		if len(entry.Items) >= 2 {
-			takeRecord(verb, stream, newRecord(Streamed, stream, entry.Items[0].Text), entry, m)
+			takeRecord(verb, stream, newEntry(stream, entry.Items[0].Text, digestOf(entry.Items[1].Items)), entry, m)
 		}
 	}
 }

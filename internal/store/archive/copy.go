@@ -75,6 +75,10 @@ func (c *Copier) Turn(ctx context.Context, last Mark) (behind bool, err error) {
 	if err != nil || live.Roster.Through == 0 {
 		return false, err
 	}
+	// The mark was read first, so the recorders that made it are no earlier than it is. Spare ones, for a spool that was set aside, are.
+	if ahead := time.Duration(last.Manifest.Roster.Through-live.Roster.Through) * time.Microsecond; ahead > 0 {
+		return false, fmt.Errorf("its marks are %v ahead of these recorders, so others may be writing it; spare recorders must have no archive in their config", ahead)
+	}
 	if last, err = c.resume(ctx, live, last); err != nil {
 		return false, err
 	}

@@ -12,6 +12,7 @@ import (
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 func TestCopyingGoesOnPastDamagedMarks(t *testing.T) {
@@ -76,5 +77,15 @@ func TestMarksListWhatWasGoneBeforeItWasCopied(t *testing.T) {
 	want := seal.Stretches{{From: began + 1, To: began + 5*minute}, {From: lost.Since, To: lost.Time}}
 	if got := must.Get(h.reader.Mark(t.Context())).Gaps; !slices.Equal(got, want) {
 		t.Errorf("the gaps are %v, not %v", got, want)
+	}
+}
+
+func TestRecordersThatAreBehindTheArchiveAddNothingToIt(t *testing.T) {
+	h := newHistory(t)
+	before := h.advance(10 * minute)
+	h.live = seal.Manifest{Cluster: "us", Stored: map[string]int64{}, Roster: roster.Roster{}.Join("spare", began).Close(began + minute)}
+	_, refusal := h.copier.Turn(t.Context(), before)
+	if after := must.Get(h.reader.Mark(t.Context())); refusal == nil || after.Turn != before.Turn {
+		t.Errorf("they get %v, and the archive has the hosts %v", refusal, after.Manifest.Roster.Members)
 	}
 }

@@ -104,9 +104,11 @@ type recorder struct {
 	forRecorders *board.Board // the same, but for the flows, which change too often to pass on
 	forHosts     *board.Board // and also but for the receipts that each host would otherwise hear from every other
 
-	member  *etcd.Member // nil with the operator's etcd
-	kv      func() (clientv3.KV, error)
-	changes chan *rosterChange
+	member *etcd.Member // nil with the operator's etcd
+	kv     func() (clientv3.KV, error)
+	// etcdOwner is the fleet's fingerprint, if that etcd is the operator's.
+	etcdOwner string
+	changes   chan *rosterChange
 
 	seals       sealQueue
 	pendingPins sync.Map // has the *api.Label of each pin, from before its check until it is stored
@@ -222,6 +224,9 @@ func runOnce(ctx context.Context, o Options, counter generationCounter) (err err
 	case len(cluster.Etcd) == 0:
 		r.embedEtcd(cluster)
 	default:
+		if r.etcdOwner, err = o.Config.Keys.Fleet(); err != nil {
+			return err
+		}
 		operators, err := etcd.Connect(cluster.Etcd, secure, o.Config.Revoked)
 		if err != nil {
 			return err

@@ -254,7 +254,7 @@ type rosterChange struct {
 // keepRoster makes changes until ctx ends. All that are waiting are made as one, so a thousand
 // hosts that join together cost a few writes and not a thousand.
 func (r *recorder) keepRoster(ctx context.Context) {
-	store := &etcd.Store{Cluster: r.cluster.Name, Log: r.Log, Read: r.readRosters}
+	store := &etcd.Store{Cluster: r.cluster.Name, Log: r.Log, Read: r.readRosters, Fleet: r.etcdOwner}
 	var first, last int64 // the cuts that this recorder has seen
 	for {
 		var group []*rosterChange

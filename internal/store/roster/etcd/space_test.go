@@ -101,3 +101,16 @@ func TestAnotherClientsHistoryIsNotCompacted(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAnotherFleetsRosterIsNeitherReadNorChanged(t *testing.T) {
+	s, production, staging := startEtcd(t, 0), storeOf(new(roster.Roster)), storeOf(new(roster.Roster))
+	production.Fleet, staging.Fleet = "production", "staging"
+	join := func(host string) func(roster.Roster) roster.Roster {
+		return func(r roster.Roster) roster.Roster { return r.Join(host, 1) }
+	}
+	must.Get(production.Update(t.Context(), s.client, join("web-1")))
+	_, refusal := staging.Update(t.Context(), s.client, join("staging-1"))
+	if r := must.Get(production.Update(t.Context(), s.client, join("web-1"))); refusal == nil || len(r.Members) != 1 {
+		t.Errorf("the other fleet gets %v, and this one has the hosts %v", refusal, r.Members)
+	}
+}

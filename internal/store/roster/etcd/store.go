@@ -44,7 +44,9 @@ type Stored struct {
 // A Store is one recorder's way to change its cluster's roster. It is for one goroutine.
 type Store struct {
 	Cluster string
-	Log     *slog.Logger
+	// Fleet is the fleet's fingerprint if the etcd is the operator's, which another fleet could be pointed at too.
+	Fleet string
+	Log   *slog.Logger
 	// Read lists the recorders' disks.
 	Read func(context.Context) (Stored, error)
 
@@ -66,6 +68,9 @@ const (
 
 // Update applies a change to the roster, atomically, and returns the outcome. The caller must store that on a quorum.
 func (s *Store) Update(ctx context.Context, kv clientv3.KV, change func(roster.Roster) roster.Roster) (roster.Roster, error) {
+	if err := s.claim(ctx, kv); err != nil {
+		return roster.Roster{}, err
+	}
 	key := keyPrefix + s.Cluster + "/roster"
 	for {
 		got, err := await(ctx, func() (*clientv3.GetResponse, error) { return kv.Get(ctx, key) })
@@ -100,6 +105,28 @@ func (s *Store) Update(ctx context.Context, kv clientv3.KV, change func(roster.R
 			return after, nil
 		}
 	}
+}
+
+// claim fails unless the cluster's keys in etcd are this fleet's, or were nobody's. A roster that was merged could never be taken back.
+func (s *Store) claim(ctx context.Context, kv clientv3.KV) error {
+	key := keyPrefix + s.Cluster + "/fleet"
+	for s.Fleet != "" {
+		got, err := await(ctx, func() (*clientv3.GetResponse, error) { return kv.Get(ctx, key) })
+		switch {
+		case err != nil:
+			return fmt.Errorf("reading the roster's owner from etcd: %w", err)
+		case len(got.Kvs) > 0 && string(got.Kvs[0].Value) == s.Fleet:
+			return nil
+		case len(got.Kvs) > 0:
+			return fmt.Errorf("etcd has the cluster %s of the fleet %.20q, and this fleet is %q; use another etcd or another name, or delete %s%s/ there if that fleet is gone",
+				s.Cluster, got.Kvs[0].Value, s.Fleet, keyPrefix, s.Cluster)
+		}
+		unclaimed := clientv3.Compare(clientv3.ModRevision(key), "=", 0)
+		if _, err := await(ctx, kv.Txn(ctx).If(unclaimed).Then(clientv3.OpPut(key, s.Fleet)).Commit); err != nil {
+			return fmt.Errorf("writing the roster's owner to etcd: %w", err)
+		}
+	}
+	return nil
 }
 
 // encodeChanges returns the value for etcd: what a roster adds to one that is on a quorum.
