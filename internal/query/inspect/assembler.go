@@ -34,6 +34,10 @@ type eventContent struct {
 	merged  bool            // it is a part that has been given back to its message
 	later   []laterPart     // of a whole body: the parts that it was given
 
+	// Only a search for Streams sets these. See a Message's Later and Unframed.
+	streamed []streamedPart
+	unframed []byte
+
 	// noInput says, of a part that was sent, that its process took nothing in between the head and the part.
 	noInput bool
 

@@ -81,14 +81,14 @@ func (u Uncovered) String() string {
 	return fmt.Sprintf(reasons[u.Reason], u.Count) + " " + strings.Join(events, ", ")
 }
 
-// UndecodedBodies returns, for each process that has any, an HTTP body that could not be decompressed.
-func (c Coverage) UndecodedBodies() []format.EventID {
+// UndecodedBodies returns, for each process that has any, an HTTP body or a WebSocket's message that could not be decompressed.
+func (c Coverage) UndecodedBodies() (first []format.EventID) {
 	for _, u := range c {
-		if u.Reason == undecodedBody {
-			return u.First
+		if u.Reason == undecodedBody || u.Reason == partlyReadWebSocket {
+			first = append(first, u.First...)
 		}
 	}
-	return nil
+	return first
 }
 
 // List puts it in words.

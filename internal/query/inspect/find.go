@@ -24,6 +24,8 @@ type Search struct {
 	Only func(*abi.Record) bool
 	// WholeBodies adds each later part of a body to the first that is found in its segment, and does not list it.
 	WholeBodies bool
+	// Streams, with WholeBodies and no Text, is for a reader that searches the messages itself. It gives them their Later and Unframed.
+	Streams bool
 	// Most, if not 0, ends a search with ErrCrowded once one replay has found more than so many.
 	Most int
 	// Covered, if set, is given what FindIn could not see into.
@@ -65,7 +67,17 @@ type Message struct {
 	Linking bool `json:"linking,omitempty"`
 	Links
 
+	// Later says by which events the rest of a whole Body passed, and Unframed has the payloads of a read or a write of WebSocket's frames.
+	Later    []LaterPart `json:"-"`
+	Unframed string      `json:"-"`
+
 	askedAt uint64 // of a read that only answers a store's operations: the earliest write of their requests
+}
+
+// A LaterPart is where a part begins in its message's Body, and the write or the read by which it passed.
+type LaterPart struct {
+	Event
+	Offset int
 }
 
 // Find passes on the messages and outputs that hold some text, in the stored order. The window stores
@@ -142,6 +154,7 @@ func (in *Inspector) unlinked(found []*eventContent) ([]Message, error) {
 	messages, errs := make([]Message, len(found)), make([]error, len(found))
 	parallel.For(len(found), func(i int) {
 		messages[i], errs[i] = in.describeContent(found[i])
+		messages[i].Later, messages[i].Unframed = in.laterParts(found[i]), readable(found[i].unframed)
 		messages[i].Decoded, messages[i].Encodings = readable(found[i].decoded.Excerpt), found[i].decoded.Encodings
 	})
 	if err := cmp.Or(errs...); err != nil {

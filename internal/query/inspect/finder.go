@@ -142,11 +142,14 @@ func (f *finder) hear(search *segmentSearch, u *eventContent) error {
 	}
 	var stream *rawStream
 	var unframed *eventContent
-	if len(f.text) > 0 {
+	if len(f.text) > 0 || f.q.Streams {
 		stream = search.rawStream(u)
 	}
-	if stream != nil {
+	if stream != nil && !f.q.Streams {
 		unframed = f.unframe(stream, u)
+	}
+	if f.q.Streams {
+		return f.hearStreamed(search, stream, u)
 	}
 	edge, seen := search.edges.extend(u, f.scanner.Reach())
 	if !f.chooses(r) {

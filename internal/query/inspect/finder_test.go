@@ -28,7 +28,8 @@ type script struct {
 	parts map[uint64][]scriptedPart // by the event that they follow
 	last  uint64
 
-	inMetadata bool // what is sought must be shown there, and not in the body
+	inMetadata bool      // what is sought must be shown there, and not in the body
+	listed     []Message // by every search
 }
 
 type scriptedPart struct {
@@ -79,6 +80,7 @@ func (s *script) searchWith(t *testing.T, w *window.Window, q Search, seams *sea
 		if err != nil {
 			t.Fatal(err)
 		}
+		s.listed = append(s.listed, messages...)
 		for _, m := range messages {
 			shown := *m.Body + m.Decoded
 			if s.inMetadata {

@@ -65,13 +65,18 @@ func (s *segmentSearch) rawStream(u *eventContent) *rawStream {
 	return stream
 }
 
-// unframe reads an eventContent as WebSocket frames. If the text then ends in their payloads, it returns an eventContent of those.
-func (f *finder) unframe(stream *rawStream, u *eventContent) *eventContent {
+// payloads reads the stream's next eventContent as WebSocket frames.
+func (stream *rawStream) payloads(u *eventContent) []byte {
 	said := u.said
 	if u.head != 0 && !u.part {
 		_, said, _ = bytes.Cut(said, []byte("\n\n"))
 	}
-	plain, before := stream.frames.Unframe(said), stream.tail.bytes
+	return stream.frames.Unframe(said)
+}
+
+// unframe reads an eventContent as WebSocket frames. If the text then ends in their payloads, it returns an eventContent of those.
+func (f *finder) unframe(stream *rawStream, u *eventContent) *eventContent {
+	plain, before := stream.payloads(u), stream.tail.bytes
 	stream.tail = stream.tail.then(plain, f.text)
 	at := bytes.Index(plain, f.text)
 	if at < 0 && !completes(before, plain, f.text) {

@@ -122,3 +122,17 @@ func TestALongCompressedStreamIsReadWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestASearchForStreamsUnmasksFrames(t *testing.T) {
+	zipped := deflated("the first message, at some length", "the first message, at some length")
+	for read, want := range map[string]string{frame(0x81, true, "DOUBLE BOOKING"): "DOUBLE BOOKING", frame(0xc1, true, zipped[1]): ""} {
+		s := newScript(t)
+		s.add(abi.Record{Kind: abi.Read, Flags: abi.Kept, Op: syscall.SYS_READ, FD: 3, Conn: 1}, read)
+		q := Search{WholeBodies: true, Streams: true, tally: new(tally)}
+		s.search(t, s.b.Window(), q)
+		got, undecoded := strings.TrimSpace(s.listed[0].Unframed), q.tally.coverage().UndecodedBodies()
+		if got != want || (len(undecoded) > 0) != (want == "") {
+			t.Errorf("%q is unframed as %q, and %v could not be decoded", read, got, undecoded)
+		}
+	}
+}

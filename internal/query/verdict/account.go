@@ -41,7 +41,7 @@ type Sighting struct {
 // AccountOf replays a window for its account. InStory, Timers, Faults, Pending and the links of Said are filled in only if it is to be traced.
 func AccountOf(ctx context.Context, in *inspect.Inspector, p Predicate, traced bool) (_ *Account, err error) {
 	r, a := newRun(in, 0), &Account{InStory: map[format.EventID]bool{}}
-	if a.Said, err = in.FindIn(ctx, in.Window, inspect.Search{To: in.To, WholeBodies: true, Covered: &r.coverage}); err != nil {
+	if a.Said, err = in.FindIn(ctx, in.Window, inspect.Search{To: in.To, WholeBodies: true, Streams: true, Covered: &r.coverage}); err != nil {
 		return nil, err
 	}
 	for i := range a.Said {
