@@ -75,9 +75,8 @@ func (c *Copier) Turn(ctx context.Context, last Mark) (behind bool, err error) {
 	if err != nil || live.Roster.Through == 0 {
 		return false, err
 	}
-	// The mark was read first, so the recorders that made it are no earlier than it is. Spare ones, for a spool that was set aside, are.
-	if ahead := time.Duration(last.Manifest.Roster.Through-live.Roster.Through) * time.Microsecond; ahead > 0 {
-		return false, fmt.Errorf("its marks are %v ahead of these recorders, so others may be writing it; spare recorders must have no archive in their config", ahead)
+	if err := last.checkWriter(live); err != nil {
+		return false, err
 	}
 	if last, err = c.resume(ctx, live, last); err != nil {
 		return false, err
@@ -117,6 +116,15 @@ func (c *Copier) Turn(ctx context.Context, last Mark) (behind bool, err error) {
 		}
 	}
 	return len(s.behind) > 0, c.writeMark(ctx, next)
+}
+
+// checkWriter fails if a manifest that was read AFTER a mark is behind it. The recorders that made the mark never are, and spare
+// ones, for a spool that was set aside, must add nothing to the fleet's archive.
+func (m Mark) checkWriter(live seal.Manifest) error {
+	if ahead := time.Duration(m.Manifest.Roster.Through-live.Roster.Through) * time.Microsecond; ahead > 0 {
+		return fmt.Errorf("its marks are %v ahead of these recorders, so others may be writing it; spare recorders must have no archive in their config", ahead)
+	}
+	return nil
 }
 
 func (c *Copier) writeMark(ctx context.Context, m Mark) error {

@@ -85,6 +85,9 @@ func TestRecordersThatAreBehindTheArchiveAddNothingToIt(t *testing.T) {
 	before := h.advance(10 * minute)
 	h.live = seal.Manifest{Cluster: "us", Stored: map[string]int64{}, Roster: roster.Roster{}.Join("spare", began).Close(began + minute)}
 	_, refusal := h.copier.Turn(t.Context(), before)
+	if h.copier.Scrub(t.Context(), before, began, before.Through) == nil {
+		t.Error("they repair it from their own summaries")
+	}
 	if after := must.Get(h.reader.Mark(t.Context())); refusal == nil || after.Turn != before.Turn {
 		t.Errorf("they get %v, and the archive has the hosts %v", refusal, after.Manifest.Roster.Members)
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -71,6 +72,10 @@ func (c *Copier) firstKept(ctx context.Context, mark Mark) (int64, error) {
 // Scrub reads back what a mark vouches for, from one time through another. Whatever is damaged or missing
 // it copies again from the recorders.
 func (c *Copier) Scrub(ctx context.Context, mark Mark, from, to int64) error {
+	live, err := c.Latest(ctx, c.cluster)
+	if err := cmp.Or(err, mark.checkWriter(live)); err != nil {
+		return err
+	}
 	listing, err := c.cluster.List(ctx, client.TopicSummaries, from, to)
 	if err != nil {
 		return err
