@@ -44,7 +44,7 @@ func MySQLOptions(payload []byte) []byte {
 // seeMySQL takes a write, which drivers make of one packet.
 func (n *Note) seeMySQL(b []byte) {
 	if len(n.kept) == 0 {
-		n.keepPacket(MySQLLogin, nil, MySQLOptions(b[mysqlHeader:]))
+		n.keepPacket(MySQLLogin, nil, MySQLOptions(b[min(mysqlHeader, len(b)):]))
 		return
 	}
 	if len(b) <= mysqlHeader || b[3] != 0 {
@@ -77,7 +77,7 @@ func (n *Note) seeMySQL(b []byte) {
 // hearMySQL takes the beginning of the answer to a statement that is being prepared. That is the last packet kept.
 func (n *Note) hearMySQL(b []byte) {
 	switch n.loggingIn.Store(false); {
-	case len(b) < mysqlHeader+5 || n.preparedAt >= len(n.kept):
+	case len(b) < mysqlHeader+5 || n.preparedAt+mysqlHeader+4 > len(n.kept):
 		n.Abandon()
 	case b[mysqlHeader] != 0:
 		n.kept = n.kept[:n.preparedAt]
@@ -87,6 +87,9 @@ func (n *Note) hearMySQL(b []byte) {
 }
 
 func (n *Note) keepPacket(kind byte, head, rest []byte) {
+	if n.loggingIn.Load() { // the next answer heard might be this command's
+		n.Abandon()
+	}
 	size := len(head) + len(rest)
 	n.kept = append(append(append(n.kept, byte(size), byte(size>>8), byte(size>>16), kind), head...), rest...)
 }
@@ -101,6 +104,9 @@ func (n *Note) dropPacket(kind byte, payload []byte) {
 		}
 		if n.kept[at+3] == kind && string(kept) == string(payload) {
 			n.kept = append(n.kept[:at], n.kept[end:]...)
+			if at < n.preparedAt {
+				n.preparedAt -= end - at
+			}
 			return
 		}
 	}

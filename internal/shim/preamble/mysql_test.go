@@ -28,3 +28,20 @@ func TestANoteOfMySQLKeepsTheSessionAndNoPassword(t *testing.T) {
 		t.Errorf("it keeps %q", n.kept)
 	}
 }
+
+// A proxy passes on what its client has pipelined, so a command can come between a prepare and its answer.
+func TestACommandMayFollowAPrepareBeforeItsAnswer(t *testing.T) {
+	login := mysqlPacket(1, strings.Repeat("\x00", 32)+"app\x00")
+	write := func(payload string) string { return mysqlPacket(0, payload) }
+	prepared := func(id string) string { return "<" + mysqlPacket(1, "\x00"+id+"\x00\x00\x00") }
+	for size := range 40 {
+		first, second := "\x16"+strings.Repeat("x", size), "\x16select 2"
+		kept, valid := follow(login, write(first), prepared("\x01"), write(second), write("\x19\x01\x00\x00\x00"), prepared("\x02"))
+		if want := mysqlPacket(MySQLLogin, login[4:36]) + mysqlPacket(MySQLStatement, "\x02\x00\x00\x00select 2"); kept != want || !valid {
+			t.Errorf("after a close it keeps %q, valid %v", kept, valid)
+		}
+		if kept, valid := follow(login, write(first), write(second), prepared("\x01"), prepared("\x02")); valid {
+			t.Errorf("it cannot tell two answers apart, and keeps %q", kept)
+		}
+	}
+}

@@ -52,24 +52,72 @@ func (n *Note) seePostgres(b []byte) {
 }
 
 func (n *Note) seeMessage(m []byte) {
-	n.statements.see(n.FD(), m)
 	if m[0] != 'p' && n.loggingIn.Load() {
 		n.loggingIn.Store(false)
 	}
 	switch kind, body := m[0], m[5:]; {
 	case len(body) < 2:
 	case kind == 'P' && body[0] != 0:
-		n.forget('P', nameOf(m))
+		n.forgetStatement(nameOf(m))
 		n.kept = append(n.kept, m...)
 	case kind == 'C' && body[0] == 'S':
-		n.forget('P', upTo(body[1:], "\x00"))
+		n.forgetStatement(upTo(body[1:], "\x00"))
 	case kind != 'Q':
-	case hasPrefixFold(body, "discard all"):
+	case hasPrefixFold(skipSpaces(body), "discard all"):
 		n.kept = n.kept[:length(n.kept)]
+		n.statements.forgetAll()
+	case hasPrefixFold(skipSpaces(body), deallocate):
+		n.deallocate(skipSpaces(body)[len(deallocate):])
 	case len(nameOf(m)) > 0:
 		n.forget('Q', nameOf(m))
 		n.kept = append(n.kept, m...)
 	}
+	n.statements.see(n.FD(), m)
+}
+
+const deallocate = "deallocate "
+
+// deallocate takes what follows that word in a Query.
+func (n *Note) deallocate(rest []byte) {
+	const prepare = "prepare "
+	if rest = skipSpaces(rest); hasPrefixFold(rest, prepare) {
+		rest = skipSpaces(rest[len(prepare):])
+	}
+	if len(rest) > 0 && rest[0] == '"' {
+		n.forgetStatement(upTo(rest[1:], `"`))
+		return
+	}
+	name := append([]byte(nil), upTo(rest, " \t\r\n;\x00")...)
+	for i, c := range name {
+		if 'A' <= c && c <= 'Z' {
+			name[i] = c | 0x20
+		}
+	}
+	if string(name) != "all" {
+		n.forgetStatement(name)
+		return
+	}
+	others := n.kept[:length(n.kept)]
+	for rest := n.kept[len(others):]; len(rest) > 0; {
+		m := rest[:1+length(rest[1:])]
+		if rest = rest[len(m):]; m[0] != 'P' {
+			others = append(others, m...)
+		}
+	}
+	n.kept = others
+	n.statements.forgetAll()
+}
+
+func (n *Note) forgetStatement(name []byte) {
+	n.forget('P', name)
+	n.statements.forget(name)
+}
+
+func skipSpaces(b []byte) []byte {
+	for len(b) > 0 && b[0] <= ' ' {
+		b = b[1:]
+	}
+	return b
 }
 
 // nameOf returns the statement that a Parse prepares, or the setting that a Query changes for the whole session.
@@ -78,9 +126,7 @@ func nameOf(m []byte) []byte {
 	if m[0] == 'P' {
 		return upTo(body, "\x00")
 	}
-	for len(body) > 0 && body[0] <= ' ' {
-		body = body[1:]
-	}
+	body = skipSpaces(body)
 	if hasPrefixFold(body, "set local ") || hasPrefixFold(body, "set transaction ") || hasPrefixFold(body, "set constraints ") {
 		return nil
 	}

@@ -63,8 +63,11 @@ func (n *Note) See(b []byte) {
 		n.loggingIn.Store(true)
 	}
 	if len(n.kept) > Most {
-		n.kept = nil
 		n.Abandon()
+	}
+	if atomic.LoadUint64(&n.magic) == 0 && n.kept != nil {
+		n.kept = nil
+		n.statements.forgetAll()
 	}
 	n.busy.Store(false)
 }

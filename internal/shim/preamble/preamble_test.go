@@ -2,6 +2,7 @@ package preamble
 
 import (
 	"encoding/binary"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -21,6 +22,11 @@ func follow(steps ...string) (kept string, valid bool) {
 	if n == nil {
 		return "", false
 	}
+	play(n, steps...)
+	return string(n.kept), n.magic != 0
+}
+
+func play(n *Note, steps ...string) {
 	for _, step := range steps {
 		if read, ok := strings.CutPrefix(step, "<"); ok {
 			n.Hear([]byte(read))
@@ -28,7 +34,6 @@ func follow(steps ...string) (kept string, valid bool) {
 			n.See([]byte(step))
 		}
 	}
-	return string(n.kept), n.magic != 0
 }
 
 func TestWhatIsKept(t *testing.T) {
@@ -50,6 +55,10 @@ func TestWhatIsKept(t *testing.T) {
 		"the last value of each setting": {
 			[]string{startup, query("SET a = 1"), query("set b to 2"), query("set session A=3"), query("set local b = 4")},
 			startup + query("set b to 2") + query("set session A=3"),
+		},
+		"settings outlast DEALLOCATE": {
+			[]string{startup, parse("a", "1"), query("set b=1"), query("DEALLOCATE ALL"), parse("all", "2"), parse("C", "3"), parse("c", "4"), query("deallocate C"), query(`deallocate "all"`)},
+			startup + query("set b=1") + parse("C", "3"),
 		},
 		"nothing of a cancel":           {[]string{"\x00\x00\x00\x10\x04\xd2\x16\x2epid!SECR"}, ""},
 		"nothing after DISCARD ALL":     {[]string{startup, parse("a", "1"), query("DISCARD ALL")}, startup},
@@ -81,6 +90,7 @@ func TestANoteThatLacksSomethingIsNotValid(t *testing.T) {
 func FuzzAnyBytes(f *testing.F) {
 	f.Add(startup, parse("a", "1")+query("set x"), "<K\x00\x00\x00\x0c12345678")
 	f.Add("*2\r\n$6\r\nselect\r\n$1\r\n1\r\n", "*9\r\n$5\r\nhello\r\n$99\r\n", "*1\r\n$-1\r\n")
+	f.Add(startup, parse("a", "1")+query("deallocate all"), query(`deallocate "`))
 	f.Fuzz(func(_ *testing.T, a, b, c string) { follow(a, b, c) })
 }
 
@@ -88,5 +98,48 @@ func BenchmarkStatement(b *testing.B) {
 	n, write := New(3, []byte(startup)), []byte(message("B", strings.Repeat("x", 100))+message("E", "\x00\x00\x00\x00\x00")+message("S", ""))
 	for n.See([]byte(startup)); b.Loop(); {
 		n.See(write)
+	}
+}
+
+// held counts the bytes that a Note keeps alive.
+func held(n *Note) int {
+	s := &n.statements
+	size := len(n.kept) + len(s.answer) + 8*len(s.awaited)
+	for _, known := range s.byName {
+		size += len(known.messages)
+	}
+	return size
+}
+
+func TestWhatAConnectionKeepsIsBounded(t *testing.T) {
+	const few = 1 << 10
+	described := func(size int) string {
+		return "<" + message("t", "\x00\x00") + message("T", strings.Repeat("c", size))
+	}
+	prepare := func(name string) string { return parse(name, "select 1") + message("D", "S"+name+"\x00") }
+	for name, c := range map[string]struct {
+		round func(name string) []string
+		most  int
+		valid bool
+	}{
+		"DISCARD ALL":    {func(s string) []string { return []string{prepare(s), described(2000), query("DISCARD ALL")} }, few, true},
+		"DEALLOCATE ALL": {func(s string) []string { return []string{prepare(s), described(2000), query(" deallocate all;")} }, few, true},
+		"DEALLOCATE":     {func(s string) []string { return []string{prepare(s), described(2000), query("DEALLOCATE " + s)} }, few, true},
+		"a quoted name": {func(s string) []string {
+			return []string{prepare(s), described(2000), query(`deallocate prepare "` + s + `"`)}
+		}, few, true},
+		"one name again": {func(string) []string { return []string{prepare("a"), described(200)} }, few, true},
+		"wide rows":      {func(s string) []string { return []string{prepare(s), described(60_000)} }, 2*Most + mostDescribed, true},
+		"no answer":      {func(string) []string { return []string{prepare("a") + strings.Repeat(message("D", "Sa\x00"), 100)} }, 16 * mostAwaited, true},
+		"too much":       {func(s string) []string { return []string{parse(s, strings.Repeat("x", 2000))} }, 0, false},
+	} {
+		n := New(3, []byte(startup))
+		play(n, startup)
+		for i := range 1000 {
+			play(n, c.round("s"+strconv.Itoa(i))...)
+		}
+		if _, valid := n.Kept(); held(n) > c.most || valid != c.valid {
+			t.Errorf("%s: it holds %d bytes, valid %v", name, held(n), valid)
+		}
 	}
 }
