@@ -27,6 +27,7 @@ func TestSearchesSeeAllThatWasSaid(t *testing.T) {
 			t.Parallel()
 			s := recordBodies(t, toolchain)
 			t.Run("every place", s.everyPlace)
+			t.Run("what net/http does not read", s.neverSent)
 			t.Run("bytes of no message", s.strays)
 			t.Run("streams", s.streams)
 			t.Run("a request by hand", s.requestByHand)
@@ -75,6 +76,12 @@ func (s searches) find(t *testing.T, text string) (found []inspect.Message) {
 		t.Fatal(err)
 	}
 	return found
+}
+
+func (s searches) neverSent(t *testing.T) {
+	if found := s.find(t, "never-sent"); len(found) > 0 {
+		t.Errorf("the hooks read %d things that net/http did not, such as %+v", len(found), found[0])
+	}
 }
 
 func (s searches) everyPlace(t *testing.T) {

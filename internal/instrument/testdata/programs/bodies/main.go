@@ -15,6 +15,7 @@ import (
 	"net/http/httptrace"
 	"os"
 	"strings"
+	"testing/iotest"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -27,6 +28,7 @@ import (
 func main() {
 	for _, kind := range []string{"h1", "h2"} {
 		callHTTP(kind)
+		giveUp(kind)
 	}
 	logIn(false)
 	logIn(true)
@@ -85,6 +87,25 @@ func callHTTP(kind string) {
 	request := must(http.NewRequest("POST", server.URL+"/"+strings.Repeat("x", 300)+kind+"-path-end", io.MultiReader(strings.NewReader("body"))))
 	request.Host, request.Trailer = kind+"-host", http.Header{"Sum": {kind + "-request-trailer"}}
 	must(io.ReadAll(must(server.Client().Do(request)).Body))
+}
+
+// giveUp makes calls of which net/http never reads some fields, since their goroutines may still be changing those.
+func giveUp(kind string) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.ReadAll(r.Body) }))
+	server.EnableHTTP2 = kind == "h2"
+	server.StartTLS()
+	defer server.Close()
+	request := must(http.NewRequest("POST", server.URL, io.MultiReader(strings.NewReader("body"), iotest.ErrReader(io.ErrClosedPipe))))
+	request.Trailer = http.Header{"Rows": {"never-sent"}}
+	if _, err := server.Client().Do(request); err == nil {
+		log.Fatal("the upload did not fail")
+	}
+	for i := 0; i < 30 && kind == "h2"; i++ { // a select decides how far each gets
+		ctx, cancel := context.WithCancel(context.Background())
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { cancel() }})
+		_, _ = server.Client().Do(must(http.NewRequestWithContext(ctx, "GET", server.URL+"/never-sent", nil)))
+		cancel()
+	}
 }
 
 // logIn makes two like calls on a connection whose dialer has made a third by hand.
