@@ -65,6 +65,12 @@ func TestOffloadedGoroutinesReplay(t *testing.T) {
 	})
 }
 
+func TestOffloadedGoroutinesMayShareAGenerator(t *testing.T) {
+	t.Parallel()
+	_, w := program{name: "sharedrand", from: plain}.recordUntilOffloaded(t, "sharedrand", alwaysOffload)
+	wantMemoryVerified(t, w)
+}
+
 func TestAGoroutineThatComputesAloneStaysSerial(t *testing.T) {
 	t.Parallel()
 	plain.build(t)

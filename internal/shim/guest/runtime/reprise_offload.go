@@ -43,6 +43,7 @@ type repriseSlot struct {
 	gp       guintptr
 	cutShort bool // the stretch was recalled, or ran out of spans, so its length says nothing of its goroutine
 	heap     repriseSlotHeap
+	draws    repriseDraws
 }
 
 // The linker sets repriseUncheckedLinks if it lets packages call any function of the runtime, even one with no gate.
@@ -102,7 +103,7 @@ func repriseMayOffload(gp *g) bool {
 		return false
 	}
 	observed := traceEnabled() || prof.hz.Load() != 0 || goroutineProfile.active || debug.malloc
-	return !observed && gp.repriseLocks == 0 && gp.bubble == nil && gp.secret == 0
+	return !observed && gp.repriseLocks == 0 && gp.repriseStub.frame == 0 && gp.bubble == nil && gp.secret == 0
 }
 
 // repriseBeginStretch returns on a compute thread, unless the goroutine has something to do for the runtime first.
@@ -168,6 +169,7 @@ func repriseHandleOffload(w shim.Wakeup, woken *gList) {
 		gp := s.gp.ptr()
 		stretch.Awaits = 0
 		s.heap.markNew(gp)
+		s.draws.note(gp)
 		if own := &gp.repriseOffloading; value&shim.ShortStretch == 0 {
 			own.backoff = max(own.backoff, 1) - 1
 			repriseNeed.Computed(repriseNow, int64(value)*1000)

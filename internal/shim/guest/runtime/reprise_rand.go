@@ -5,7 +5,7 @@ package runtime
 import (
 	"internal/chacha8rand"
 	"internal/runtime/atomic"
-	_ "unsafe" // for linkname
+	"unsafe"
 )
 
 // Stock Go draws the numbers of math/rand from one stream for each thread, so which caller gets which
@@ -102,12 +102,54 @@ func repriseDraw(drawer *uint64) {
 	if !repriseAlone {
 		return
 	}
-	id := getg().repriseStream.id
-	if *drawer != id && *drawer != 0 {
+	gp := getg()
+	if gp.repriseGate > repriseArmed {
+		at := uintptr(unsafe.Pointer(drawer))
+		if gp.stack.lo <= at && at < gp.stack.hi || repriseOffload.slots[gp.repriseOffloading.slot].draws.add(at) {
+			return // one on the stack is not shared
+		}
 		repriseGate()
+	}
+	repriseNoteDraw(gp, drawer)
+}
+
+//go:nosplit
+func repriseNoteDraw(gp *g, drawer *uint64) {
+	id := gp.repriseStream.id
+	if *drawer != id && *drawer != 0 {
 		repriseStreams.shared = true
 	}
 	*drawer = id
+}
+
+// repriseDraws has the drawers of the generators that a stretch has used. A service may share one whose source
+// needs no lock, so only the serial thread touches a drawer. None is freed meanwhile, since no collection ends during a stretch.
+type repriseDraws [8]uintptr
+
+// add reports false if there is no room.
+//
+//go:nosplit
+func (d *repriseDraws) add(drawer uintptr) bool {
+	for i := range d {
+		if d[i] == drawer {
+			return true
+		}
+		if d[i] == 0 {
+			d[i] = drawer
+			return true
+		}
+	}
+	return false
+}
+
+// note is called as the stretch of gp rejoins.
+func (d *repriseDraws) note(gp *g) {
+	for _, drawer := range d {
+		if drawer != 0 {
+			repriseNoteDraw(gp, (*uint64)(unsafe.Pointer(drawer)))
+		}
+	}
+	*d = repriseDraws{}
 }
 
 // repriseTellShared is the argument abi.SharedDraw of a poll.

@@ -31,6 +31,29 @@ func computes(ctx context.Context) {
 	})
 }
 
+// A lockFreeSource has no state, so goroutines may share a Rand of it.
+type lockFreeSource struct{}
+
+func (lockFreeSource) Uint64() uint64 { return rand.Uint64() }
+
+// sharesAGenerator has goroutines draw from one Rand as they compute, each at its own pace, with no data race.
+func sharesAGenerator(ctx context.Context) {
+	shared := rand.New(lockFreeSource{})
+	Repeat(ctx, func(int) {
+		var sums [4]uint64
+		Together(len(sums), func(id int) {
+			for range 200 >> id {
+				x := shared.Uint64()
+				for range 5000 << id {
+					x = x*6364136223846793005 + 1442695040888963407
+				}
+				sums[id] += x
+			}
+		})
+		fmt.Println(sums)
+	})
+}
+
 func sortNumbers() any {
 	numbers := rand.Perm(20_000)
 	first := numbers[0]

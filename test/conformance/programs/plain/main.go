@@ -16,6 +16,7 @@ func main() {
 		"spins":        spins,
 		"alone":        computesAlone,
 		"computes":     computes,
+		"sharedrand":   sharesAGenerator,
 		"lockosthread": lockOSThread,
 
 		"maps":       mapOrder,
