@@ -82,5 +82,6 @@ checks fit in one slice. The rule reads only recorded time, so it replays. How l
   After about a quarter of a second, assembly that seems to wait is [interrupted by a signal](bugs/N-assembly-loop-holds-the-thread.md), which makes a hole.
 - The first 64 slow ticks of a goroutine, before its tank shrinks.
 - A recursion with no loop anywhere on the way, whose only branching is a standard library method that calls two methods of other names.
+  The same signal [interrupts that](bugs/O46-recursion-through-the-library.md).
 
 Nothing else here costs exactness. Who runs next after a preemption is the subject of [gc-tail.md](gc-tail.md).

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/replay/tracee"
@@ -24,6 +26,18 @@ func noMemory(w *window.Window, s *window.Segment, seq uint64) error {
 	}
 	return fmt.Errorf("at %v, %s was recorded at the messages level%s: %w; `reprise events`, `find` and `why` show its messages and output",
 		s.Process.Event(seq), s.Process.Name, cause, ErrNoMemory)
+}
+
+// endsInSuspension reports whether a goroutine kept the thread after a segment's last event, until the watchdog interrupted it.
+// A window that lacks the next segment cannot tell.
+func endsInSuspension(w *window.Window, s *window.Segment) bool {
+	all := s.Process.Segments
+	i := slices.Index(all, s) + 1
+	if i == 0 || i == len(all) || all[i].IsExact() || all[i].First != s.Last+1 {
+		return false
+	}
+	c := w.Records(all[i])
+	return c.Next() && c.Record.Kind == abi.Fallback && strings.HasPrefix(string(c.Record.Cause()), abi.Suspended)
 }
 
 // divideByLevel returns the goals that are to be replayed, and those that are to be read.

@@ -58,7 +58,7 @@ This level stores each payload, so it fills the ring sooner. A full ring is a ho
   On all cores, a deadlock of all goroutines is not fatal.
 - A goroutine that has had four turns without blocking runs only when no other can, or for one slice in eight (`TestLanes`).
 - On one core, a collection can run while a goroutine waits in a system call under `procPin`. Other goroutines are given other ids meanwhile, as in stock Go.
-- A goroutine is preempted only in a loop or a recursion. One that waits in assembly holds up the others for about a quarter of a second, or ten seconds if it seems to compute, and is then [interrupted, at the messages level](../bugs/N-assembly-loop-holds-the-thread.md). The standard library's assembly never is. CPU profiles are sampled at those places, and lean towards them.
+- A goroutine is preempted only in a loop or a recursion. One that waits in assembly holds up the others for about a quarter of a second, or ten seconds if it seems to compute, and is then [interrupted, at the messages level](../bugs/N-assembly-loop-holds-the-thread.md). So is a recursion that branches only in a method of the standard library. The library's assembly never is. CPU profiles are sampled at those places, and lean towards them.
 - Go's library copies bytes itself where it would use `sendfile`, `splice` or `copy_file_range`. A direct call is made as it stands: its bytes are not in the record, and its socket loses its tags.
 - A mapped file is the kernel's own mapping, and each page is logged when it is first touched. A page that must come from the disk holds up every goroutine.
   The process is at the messages level while another process may change the file, as when a shell opens its SQLite database. See [below](#mapped-files).

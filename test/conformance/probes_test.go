@@ -237,6 +237,14 @@ func TestALoopInAssemblyLetsOtherGoroutinesRun(t *testing.T) {
 		probe{name: "assembly-spinners", fallback: "assembly", env: "GOMAXPROCS=4"})
 }
 
+func TestASpinInAFunctionWithADirectiveIsPreempted(t *testing.T) {
+	tryProbes(t, probe{name: "norace-spin", env: "GOMAXPROCS=4"}, probe{name: "nosplit-spin", env: "GOMAXPROCS=4"})
+}
+
+func TestARecursionThroughTheLibraryLetsOtherGoroutinesRun(t *testing.T) {
+	tryProbes(t, probe{name: "library-recursion", fallback: "no preemption check", env: "GOMAXPROCS=4"})
+}
+
 func TestAProcessWithNoWatchdogHasAllCoresForALoopInAssembly(t *testing.T) {
 	tryProbes(t, probe{name: "assembly-spin-filtered", fallback: "seccomp", lasting: true, dump: "it saw the store", env: "GOMAXPROCS=4"})
 }

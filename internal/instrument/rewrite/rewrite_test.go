@@ -8,6 +8,7 @@ import (
 )
 
 // In these cases a § marks each place that must get a tick. A tight loop lies between « and », and its tick is a ¶.
+// A function whose stack must stay in place begins with †, and its ticks are ‡.
 func TestTicks(t *testing.T) {
 	for _, c := range []struct {
 		name, standard, src string
@@ -37,8 +38,11 @@ func TestTicks(t *testing.T) {
 		{name: "through another package", src: "func search() {§ other.Call(search); other.Call(search) }"},
 		{name: "through a table", src: "var table = []func(){func() {§ table[0](); table[0]() }}"},
 		{name: "calls that cannot come back", src: "import \"math\"\ntype T int\nfunc g() {}\nfunc f() { g(); g(); h(T(len([]byte(s))), math.Abs(1), math.Abs(2)) }"},
-		{name: "nosplit", src: "//go:nosplit\nfunc f() { for {} }\nfunc g() { «for {¶}» }"},
-		{name: "detached directive", src: "//go:norace\n\n// f spins.\nfunc f() { for {} }"},
+		{name: "nosplit", src: "//go:nosplit\nfunc f() {† for {‡} }\nfunc g() { «for {¶}» }"},
+		{name: "detached directive", src: "//go:nosplit\n\n// f spins.\nfunc f() {† a: for range n {‡ ‡goto a }; go func() { for {} }() }"},
+		{name: "nosplit with no loop", src: "//go:nosplit\nfunc f() { g(); g() }"},
+		{name: "nosplit in the library", standard: "os", src: "//go:nosplit\nfunc f() { for {} }"},
+		{name: "norace", src: "//go:norace\nfunc f() { for !flag.Load() {§} }"},
 		{name: "newer syntax", src: `func (T) M[P any]() { «for {¶}» }`},
 		{name: "one pass", standard: "bytes", src: `func f() { for _, b := range s { n += int(b) }; for i := 0; i < len(s); i++ { n++ } }`},
 		{name: "more than one pass", standard: "bytes", src: `func f() { for range s {§ for range s {} }; for range s {§ g() }; «for x {¶}» }`},
@@ -48,15 +52,15 @@ func TestTicks(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			marked := "package p\n" + c.src
-			src := []byte(strings.NewReplacer("§", "", "«", "", "¶", "", "»", "").Replace(marked))
+			src := []byte(strings.NewReplacer("§", "", "«", "", "¶", "", "»", "", "†", "", "‡", "").Replace(marked))
 			changed, declarations := Ticks(Package{c.standard, c.standard != "", map[string][]byte{"p.go": src}})
 			if got, ok := changed["p.go"]; ok {
 				src = got
 			}
-			if want := strings.NewReplacer("§", tick, "«", beforeTightLoop, "¶", tightTick, "»", afterTightLoop).Replace(marked); string(src) != want {
+			if want := strings.NewReplacer("§", tick, "«", beforeTightLoop, "¶", tightTick, "»", afterTightLoop, "†", beforeInPlaceTicks, "‡", inPlaceTick).Replace(marked); string(src) != want {
 				t.Errorf("got\n%s\nwant\n%s", src, want)
 			}
-			if want := strings.ContainsAny(marked, "§¶"); (declarations != nil) != want {
+			if want := strings.ContainsAny(marked, "§¶‡"); (declarations != nil) != want {
 				t.Errorf("declarations: %q; want any: %v", declarations, want)
 			}
 		})

@@ -330,6 +330,9 @@ const (
 	OrderedOff      = "an operator has turned its recording off"
 )
 
+// Suspended begins the cause of a Fallback for a goroutine that kept the thread. A replay of it might never ask again; see Stay.
+const Suspended = "a goroutine stayed in assembly"
+
 // A SlowPrint is a write of output that has been started, and has no Output record yet.
 type SlowPrint struct {
 	Started uint64   // not 0 while there is one

@@ -31,11 +31,12 @@ package abi
 // taken whole; its Result is the size of that write, or the room for a read.
 //
 // After an answer to OpExit the process does not exit. It stays at that question, so that
-// its last state can be read.
+// its last state can be read. It does the same after an answer whose Checks is Stay.
 const (
 	EnvTape  = "REPRISE_TAPE"
 	TapeFD   = 3
 	Runaway  = 1 << 22
+	Stay     = 1<<64 - 1
 	BadTape  = 97 // the exit code of a process that cannot read its tape; it says why on stderr
 	NoMemory = 98 // the exit code of one that this machine refused the memory that it had live
 )

@@ -1,13 +1,14 @@
 package live
 
 import (
+	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/shim/port"
 )
 
 // The watchdog is a timer on the CPU time of the thread that runs Go. Polls keep putting it off, so its
 // signal comes only to a process that has stopped polling. The runtime then suspends a goroutine that is
-// stuck in assembly; see reprise_assembly.go there.
+// stuck where there are no ticks; see reprise_assembly.go there.
 type watchdog struct {
 	thread  int64 // whose timer it is, or 0 if there is none
 	timer   int32
@@ -85,7 +86,7 @@ func (w *watchdog) end() {
 // suspend answers OpSuspend. No replay could find the instruction, and no image holds the registers.
 func (d *fileLayer) suspend() {
 	var cause kernel.Text
-	cause.Add("a goroutine stayed in assembly for over 0.1 s, and was interrupted so that others could run")
+	cause.Add(abi.Suspended + ", or in Go code with no preemption check, for over 0.1 s, and was interrupted so that others could run")
 	d.clock.read()
 	d.fallBack(&cause)
 	d.checkpoints.unshared++

@@ -14,6 +14,7 @@ import (
 // But that stack can be neither grown nor unwound. So the goroutine makes the call from a spare stack, as an ordinary
 // one. Meanwhile its own stack stays in place, and the collector scans that conservatively; the stub has saved the
 // registers there. Both stacks are in Go's memory, so the process stays exact.
+// A long loop in a //go:nosplit function makes its preemption checks from a spare stack too.
 
 // repriseFromStub is the bit that the stub for the instruction sets in a call's number.
 const repriseFromStub = 62
@@ -28,7 +29,6 @@ type repriseStubCall struct {
 // repriseTryParkStub runs on the system stack. It returns only if the goroutine cannot park, as
 // within a fork. Otherwise repriseDirect returns once the call has been made.
 func repriseTryParkStub(frame uintptr) {
-	const spareSize = 8 << 10
 	gp := getg().m.curg
 	if !repriseAlone || gp == nil || gp.throwsplit || frame < gp.stack.lo || frame >= gp.stack.hi {
 		return
@@ -37,12 +37,18 @@ func repriseTryParkStub(frame uintptr) {
 		return
 	}
 	port.TheControl().Stuck.Trap = 0
+	repriseOnSpareStack(gp, frame, abi.FuncPCABIInternal(repriseCallForStub))
+}
+
+// repriseOnSpareStack leaves the system stack for the function at pc, which must end in repriseReturnToStub.
+func repriseOnSpareStack(gp *g, frame, pc uintptr) {
+	const spareSize = 8 << 10
 	spare := stackalloc(spareSize)
 	gcController.addScannableStack(gp.m.p.ptr(), spareSize)
 	gp.repriseStub = repriseStubCall{frame, gp.stack, gp.stktopsp}
 	repriseUseStack(gp, spare, spare.hi-32) // it begins as that of a new goroutine does
 	*kernel.At[uintptr](gp.stktopsp - 8) = abi.FuncPCABI0(goexit) + sys.PCQuantum
-	gp.sched.sp, gp.sched.bp, gp.sched.pc = gp.stktopsp-8, 0, abi.FuncPCABIInternal(repriseCallForStub)
+	gp.sched.sp, gp.sched.bp, gp.sched.pc = gp.stktopsp-8, 0, pc
 	gogo(&gp.sched)
 }
 
@@ -57,13 +63,28 @@ func repriseCallForStub() {
 	mcall(repriseReturnToStub)
 }
 
+// repriseRefuelAside is the rest of repriseRefuelInPlace, which is its mcall's caller.
+func repriseRefuelAside(gp *g) {
+	repriseOnSpareStack(gp, gp.sched.sp, abi.FuncPCABIInternal(repriseRefuelForStub))
+}
+
+func repriseRefuelForStub() {
+	gp := getg()
+	panicking, fuel := gp._panic, gp.repriseFuel
+	gp._panic = nil // as in repriseCallForStub
+	repriseRefuel()
+	acquirem()
+	gp._panic, gp.repriseFuel = panicking, fuel // its other ticks must still come to a check, at which it can be offloaded
+	mcall(repriseReturnToStub)
+}
+
 func repriseReturnToStub(gp *g) {
 	call, spare := gp.repriseStub, gp.stack
 	gp.repriseStub = repriseStubCall{}
 	repriseUseStack(gp, call.stack, call.stackTop)
 	gcController.addScannableStack(gp.m.p.ptr(), -int64(spare.hi-spare.lo))
 	stackfree(spare)
-	// Below its arguments, repriseDirect has its return address and its caller's frame pointer.
+	// Below its arguments, repriseDirect or mcall has its return address and its caller's frame pointer.
 	gp.sched.sp, gp.sched.pc, gp.sched.bp = call.frame, *kernel.At[uintptr](call.frame - 8), *kernel.At[uintptr](call.frame - 16)
 	releasem(gp.m)
 	gogo(&gp.sched)

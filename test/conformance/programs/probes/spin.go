@@ -1,6 +1,7 @@
 package main
 
 import (
+	"io"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -37,6 +38,66 @@ func init() {
 		say(errno, mix(1<<28))
 	}
 	probes["forced-polls"] = forcedPolls
+	probes["norace-spin"] = func() { spinInGo(spinUnraced) }
+	probes["nosplit-spin"] = func() { spinInGo(spinUnsplit) }
+	probes["library-recursion"] = recurseThroughTheLibrary
+}
+
+//go:norace
+func spinUnraced(word *atomic.Bool, _ uintptr) {
+	for !word.Load() {
+	}
+}
+
+//go:nosplit
+//go:noinline
+func spinUnsplit(word *atomic.Bool, local uintptr) {
+	for !word.Load() {
+	}
+	*(*int)(unsafe.Pointer(local))++
+}
+
+// spinInGo waits for collections, which would shrink its stack, and free an object that only that points to.
+func spinInGo(spin func(*atomic.Bool, uintptr)) {
+	word, object := new(atomic.Bool), &[8]uint64{100}
+	seen := weak.Make(object)
+	time.AfterFunc(20*time.Millisecond, func() {
+		if isRecorded() { // stock Go would wait for the spinner
+			runtime.GC()
+			runtime.GC()
+		}
+		word.Store(true)
+	})
+	local := int(growStack(0, 4))
+	spin(word, uintptr(unsafe.Pointer(&local)))
+	say(local, seen.Value() != nil, object[0])
+}
+
+// A fork reads from and writes to the TeeReader one level down, so it has no loop, and branches only in package io.
+type fork struct {
+	below io.Reader
+	stop  *uint32
+}
+
+func (f *fork) Read(p []byte) (int, error) {
+	if f.below == nil || atomic.LoadUint32(f.stop) != 0 {
+		return 1, nil
+	}
+	return f.below.Read(p)
+}
+
+func (f *fork) Write(p []byte) (int, error) { return f.Read(p) }
+
+func recurseThroughTheLibrary() {
+	top := &fork{stop: new(uint32)}
+	for range 60 {
+		top = &fork{io.TeeReader(top, top), top.stop}
+	}
+	time.AfterFunc(100*time.Millisecond, func() {
+		runtime.GC()
+		atomic.StoreUint32(top.stop, 1)
+	})
+	say(top.Read(make([]byte, 1)))
 }
 
 // forcedPolls makes a call after which the runtime yields, which is a preemption check, and then polls though none is due.
