@@ -61,6 +61,11 @@ func TestRPCHooks(t *testing.T) {
 					t.Errorf("of %d sends and deliveries, a delivery may have no sender", len(messages))
 				}
 			})
+			t.Run("the channels of one connection are not numbered alike", func(t *testing.T) {
+				if messages := playScenes(t, dir, "channels"); len(messages) != 4 {
+					t.Errorf("there are %d sends and deliveries, and only the first call was alone on its connection", len(messages))
+				}
+			})
 			t.Run("a refused header does not swell the log", func(t *testing.T) { playSwollenHeader(t, dir) })
 			t.Run("no tag is sent with recording off", func(t *testing.T) { playUntagged(t, dir, hostdir.Config{Mode: abi.Off}) })
 			t.Run("no tag is sent to a peer that is listed", func(t *testing.T) {

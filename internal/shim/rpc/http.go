@@ -46,7 +46,7 @@ func (s *Socket) HTTP2(side Side, id uint32, method string, u *url.URL) *Stream 
 		return nil
 	}
 	stream := s.http(side, id, method, u)
-	if side == Server {
+	if stream != nil && side == Server {
 		stream.host = (*http2Host)(stream)
 	}
 	return stream

@@ -20,6 +20,12 @@ func noGuess(abi.Guess) {}
 //go:linkname plainGo runtime.repriseGoAside
 func plainGo(f func()) { go f() }
 
+//go:linkname noCarry runtime.repriseCarry
+func noCarry(uintptr, bool) {}
+
+//go:linkname neverExchanged runtime.repriseExchanged
+func neverExchanged(uintptr) bool { return false }
+
 func TestDelaysOfQueuedItemsDoNotAddUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const by = 100 * time.Millisecond

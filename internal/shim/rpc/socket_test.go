@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
 	"reflect"
 	"testing"
@@ -18,6 +19,17 @@ type private struct {
 type muxed struct {
 	net.Conn
 	session *struct{ socket net.Conn }
+}
+
+// A channel is one that embeds that socket too.
+type channel struct {
+	net.Conn
+	session *session
+}
+
+type session struct {
+	conn     io.ReadWriteCloser
+	channels map[int]*channel
 }
 
 func TestUnwrap(t *testing.T) {
@@ -44,6 +56,8 @@ func TestUnwrap(t *testing.T) {
 		{"wrapped, under TLS", tls.Client(embedded{&embedded{socket}}, nil), true},
 		{"in a private field", &private{inner: socket.(*net.TCPConn)}, true},
 		{"multiplexed", muxed{session: &struct{ socket net.Conn }{socket}}, false},
+		{"a channel that embeds the socket", &channel{socket, &session{conn: socket}}, false},
+		{"pointing to another connection's session", &channel{socket, &session{conn: pipe}}, true},
 		{"in memory", pipe, false},
 		{"a loop", loop, false},
 		{"nil within", &private{}, false},

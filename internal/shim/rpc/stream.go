@@ -53,7 +53,7 @@ type Stream struct {
 
 // GRPC begins the gRPC call that has an HTTP/2 stream id.
 func (s *Socket) GRPC(side Side, id uint32, method string) *Stream {
-	if s == nil {
+	if s == nil || !s.mayNumber() {
 		return nil
 	}
 	return &Stream{socket: s, id: id, side: side, path: method, method: method[:min(len(method), maxMethod)]}

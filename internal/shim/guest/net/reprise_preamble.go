@@ -26,7 +26,12 @@ type reprisePreamble struct {
 	note    atomic.Pointer[preamble.Note]
 	written atomic.Bool
 	secured atomic.Bool // the note follows what TLS is given, and not what it writes
+
+	carriers atomic.Uint32
 }
+
+// RepriseCarriers is where package rpc keeps who speaks on the connection.
+func (c *rawConn) RepriseCarriers() *atomic.Uint32 { return &c.fd.reprisePreamble.carriers }
 
 // repriseSee takes a write, and returns the connection's note, or nil if it is not one to a store.
 func (fd *netFD) repriseSee(b []byte, first bool) *preamble.Note {

@@ -14,7 +14,7 @@ import (
 func main() {
 	if len(os.Args) > 1 {
 		map[string]func(){"unseen": unseen, "early": early, "retries": retries, "tapped": tapped, "continues": continues, "upgrade": upgradeToH2C,
-			"signatures": signatures, "limits": limits, "tunnels": tunnels, "wrappers": wrappers, "swollen": swollenHeader, "public": signedForThePublic, "untagged": untagged}[os.Args[1]]()
+			"signatures": signatures, "limits": limits, "tunnels": tunnels, "wrappers": wrappers, "channels": channels, "swollen": swollenHeader, "public": signedForThePublic, "untagged": untagged}[os.Args[1]]()
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
