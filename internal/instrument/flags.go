@@ -78,8 +78,8 @@ func (l commandLine) check(defaults commandLine) error {
 			return fmt.Errorf("-%s is not supported, since it links in code that cannot be recorded; use go build for that binary", name)
 		}
 	}
-	if mode := l.value("buildmode", defaults); !slices.Contains([]string{"", "default", "exe", "pie"}, mode) {
-		return fmt.Errorf("-buildmode=%s is not supported, since only a whole Go program can be recorded; use exe or pie", mode)
+	if mode := l.value("buildmode", defaults); !slices.Contains([]string{"", "default", "exe", "pie", "plugin"}, mode) {
+		return fmt.Errorf("-buildmode=%s is not supported, since only a whole Go program can be recorded; use exe, pie or plugin", mode)
 	}
 	if l.level != "" && l.level != levelExact && l.level != levelMessages {
 		return fmt.Errorf("-level=%s is not a level; use %s or %s", l.level, levelExact, levelMessages)
@@ -105,6 +105,8 @@ func (l commandLine) needsLibraryOnly(defaults commandLine) string {
 		return "-level=messages asks for one"
 	case l.value("buildmode", defaults) == "pie":
 		return "-buildmode=pie gives it no fixed addresses, which a checkpoint needs"
+	case l.value("buildmode", defaults) == "plugin":
+		return "a program that loads plugins has one, and a plugin must match it"
 	case externalLinker.MatchString(l.value("ldflags", defaults)):
 		return "-linkmode=external links in the C library"
 	}

@@ -190,7 +190,9 @@ func (j *job) explain(exact, libraryOnly []listed) {
 		}
 		line := fmt.Sprintf("%s has a library-only build, because %s. It is recorded at the messages level: "+
 			"the messages and output of its Go code can be searched and traced, but it cannot be replayed.", p.ImportPath, j.reasons(p))
-		if strings.Contains(line, usesCgo) {
+		if p.uses("plugin") {
+			line += " It loads only plugins that this release of reprise has built, with `reprise build -buildmode=plugin`."
+		} else if strings.Contains(line, usesCgo) {
 			line += " If it works without cgo, build it with CGO_ENABLED=0."
 		}
 		lines = append(lines, line)
