@@ -83,6 +83,7 @@ This level stores each payload, so it fills the ring sooner. A full ring is a ho
 - The process keeps a copy of up to 64 MB of touched pages. Beyond that it drops the oldest, and logs each again at its next touch.
 - A writable shared mapping, or one on tmpfs or a network file system, is at the messages level while another process has the file open. So it is if Linux refuses the process a lease on the file, as for another user's.
 - `SIGBUS`, or touching pages faster than the agent stores them, puts the process at that level until its next checkpoint.
+- For a mapped file that the service has closed, the process keeps a descriptor while the lower half of its table has room. Otherwise it goes by the file's name, and is at the messages level if the file loses that.
 - The first `mmap` of a file takes a lease for a few microseconds. Another process's `open` with `O_NONBLOCK` fails if it comes just then.
 
 ## What is seen of a message

@@ -121,6 +121,18 @@ func TestAMappingShowsItsFile(t *testing.T) {
 	)
 }
 
+func TestMappedFilesTakeNoneOfTheServicesDescriptors(t *testing.T) {
+	tryProbes(t, probe{name: "mapped-many"})
+}
+
+func TestAMappingThatIsWatchedByNameShowsAWriter(t *testing.T) {
+	tryWithoutFanotify(t, probe{name: "mapped-many-changed", fallback: "segment-1123", lasting: true})
+}
+
+func TestAPrivateMappingCanGrow(t *testing.T) {
+	tryProbes(t, probe{name: "mapped-private-grown"}, probe{name: "mapped-private-unprotected"})
+}
+
 func TestAMappingShowsStoresThatIgnoreTheLock(t *testing.T) {
 	all := []probe{
 		{name: "mapped-stored", fallback: "mapping", lasting: !worksInMemory()},

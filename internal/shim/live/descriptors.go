@@ -140,6 +140,7 @@ func (d *fileLayer) opened(fd int64) {
 	if 0 <= fd && fd < maxFiles {
 		d.files[fd].open, d.highest = true, max(d.highest, int32(fd))
 	}
+	d.makeRoomFor(fd)
 }
 
 // stagedAddress is the one that a staged accept, getsockname or getpeername has returned.

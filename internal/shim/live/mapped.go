@@ -142,10 +142,20 @@ func (d *fileLayer) mapFile(t *filemap.Table, a *[6]uintptr) int64 {
 	}
 	kernel.Call3(kernel.SysMadvise, at, size, kernel.MadvDontFork) // a checkpoint's child would keep the file's lock
 	view := filemap.View{Prot: uint8(a[2]), Shared: a[3]&kernel.MapShared != 0}
+	if !view.Shared && view.Prot&kernel.ProtWrite != 0 {
+		keepMergeable(at)
+	}
 	if d.watchWriters(abi.FileID(a[0]), int64(fd), view.Stores()) {
 		return 0
 	}
 	return abi.WriteBackFirst
+}
+
+// keepMergeable is given the first page of a private mapping that has just become writable, and has no stores yet. Linux ties an area to
+// its private pages at its first store, and never merges two that were tied apart. So that happens before the Table splits this one.
+func keepMergeable(page uintptr) {
+	port.Populate(page, abi.PageSize, true)
+	kernel.Call3(kernel.SysMadvise, page, abi.PageSize, kernel.MadvDontNeed)
 }
 
 // readPages answers OpPages from the view itself, which it leaves readable.
@@ -241,7 +251,15 @@ func (d *fileLayer) changeView(t *filemap.Table, a *[6]uintptr) int64 {
 		}
 		return min(kernel.Call(a[5], a[0], a[1], a[2], moveThere, t.Target(a), 0), 0)
 	}
-	return min(kernel.Call(a[5], a[0], a[1], a[2], a[3], 0, 0), 0)
+	result := min(kernel.Call(a[5], a[0], a[1], a[2], a[3], 0, 0), 0)
+	if result == 0 && a[5] == kernel.SysMprotect && a[2]&kernel.ProtWrite != 0 && a[1] > 0 && !t.Exposed { // no other thread may be storing
+		for _, v := range t.Within(a[0], a[0]+a[1]) {
+			if !v.Shared && !v.Copied {
+				keepMergeable(max(v.Start, a[0]))
+			}
+		}
+	}
+	return result
 }
 
 const unfollowedMapping = "the process made a mapping that cannot be followed (mmap)"

@@ -29,7 +29,7 @@ func (d *fileLayer) requireSoleUse(f *watchedFile) {
 	if w.opens <= 0 && kernel.Survives(sysInotifyInit, sysInotifyAdd, sysInotifyRemove) {
 		w.opens = d.keep(kernel.Call3(sysInotifyInit, kernel.OCloexec|kernel.ONonblock, 0, 0))
 	}
-	link := f.link()
+	link := w.link(f)
 	f.sole, f.watch = true, -1
 	w.sole++
 	if w.opens > 0 {
@@ -62,7 +62,7 @@ func (w *writers) noteShared(f *watchedFile, why string) {
 
 func (f *watchedFile) readOnly() bool {
 	const accessMode = 3
-	return kernel.Call3(kernel.SysFcntl, uintptr(f.fd), kernel.FGetFlags, 0)&accessMode == 0
+	return f.fd == byName || kernel.Call3(kernel.SysFcntl, uintptr(f.fd), kernel.FGetFlags, 0)&accessMode == 0
 }
 
 // leases reports whether the kernel proves that no other process has the file open for writing. If this process's
@@ -165,7 +165,6 @@ func (d *fileLayer) isOpening(id abi.FileID) bool {
 // openedBy returns the file that a job opens, or 0. Inotify reports an open before the call returns,
 // so a job that has no result yet is judged by its path.
 func openedBy(job *kernel.Job) abi.FileID {
-	const workingFolder = ^uintptr(99) // AT_FDCWD
 	folder, path := job.Args[0], job.Args[1]
 	if job.Nr == kernel.SysOpen {
 		folder, path = workingFolder, job.Args[0]
@@ -176,10 +175,7 @@ func openedBy(job *kernel.Job) abi.FileID {
 	if kernel.Load(&job.State) == kernel.JobDone {
 		return identify(job.Result, &stat)
 	}
-	if kernel.Call(kernel.SysFstatat, folder, path, kernel.Addr(&stat), 0, 0, 0) != 0 {
-		return 0
-	}
-	return abi.FileIDOf(stat.Dev, stat.Inode)
+	return identifyAt(folder, path, &stat)
 }
 
 func (d *fileLayer) noteAccess(f *watchedFile, mask uint32) {

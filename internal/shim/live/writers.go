@@ -24,13 +24,16 @@ type writers struct {
 	cause    kernel.Text
 
 	count, next int
-	files       [1 << 14]watchedFile
+	files       [maxWatched]watchedFile
+	closed      closedFiles
 }
+
+const maxWatched = 1 << 14
 
 // A watchedFile is one that has a view.
 type watchedFile struct {
 	id       abi.FileID
-	fd       int64 // the service's, or once that is closed, one of the driver's that is only a path
+	fd       int64 // the service's; for when that is closed, see closed_files.go
 	modified kernel.Timespec
 	changing int  // how many calls of this process may be changing it
 	written  bool // another process has changed it, so it is doubted until it is unmapped
@@ -74,7 +77,7 @@ func (d *fileLayer) watchWriters(id abi.FileID, fd int64, stores bool) (clean bo
 	*f = watchedFile{id: id, fd: fd, reviewed: true}
 	f.given = fd >= maxFiles || !d.files[fd].openedHere
 	w.mark(f, markAdd)
-	f.changed()
+	w.changed(f)
 	if stores || !timesShowStores(fd) {
 		d.requireSoleUse(f)
 		return true
@@ -93,33 +96,9 @@ func timesShowStores(fd int64) bool {
 	return false
 }
 
-// link is a path that leads to f's file, whatever has become of its name.
-func (f *watchedFile) link() (t kernel.Text) {
-	t.Add("/proc/thread-self/fd/")
-	t.AddDecimal(uint64(f.fd))
-	return t
-}
-
 func (w *writers) mark(f *watchedFile, action uintptr) {
-	if link := f.link(); w.group > 0 {
+	if link := w.link(f); w.group > 0 {
 		kernel.Call(sysFanotifyMark, uintptr(w.group), action, onModify, 0, link.C(), 0)
-	}
-}
-
-// keepWatching is called before the service closes a descriptor. Closing one that is only a path releases no lock.
-func (d *fileLayer) keepWatching(fd int32) {
-	for i := range d.writers.count {
-		if f := &d.writers.files[i]; f.fd == int64(fd) {
-			link := f.link()
-			f.fd = d.keep(link.Open(0, kernel.OPath))
-		}
-	}
-}
-
-// dropPath undoes keepWatching.
-func (d *fileLayer) dropPath(f *watchedFile) {
-	if d.owns(uintptr(f.fd)) {
-		d.drop(f.fd)
 	}
 }
 
@@ -145,7 +124,9 @@ func (d *fileLayer) reviewWatches(t *filemap.Table) {
 		d.endSoleUse(f)
 		d.dropPath(f)
 		w.count--
-		*f = w.files[w.count]
+		if *f = w.files[w.count]; f.fd == byName {
+			*w.nameOf(f) = w.closed.names[w.count]
+		}
 		w.recount()
 	}
 }
@@ -161,15 +142,11 @@ func (w *writers) recount() {
 
 // doubt is told that f has just become written or shared.
 func (w *writers) doubt(f *watchedFile, why string) {
-	const sysReadlinkat = 267
-	var name [160]byte
-	link := f.link()
-	n := kernel.Call(sysReadlinkat, 0, link.C(), kernel.Addr(&name), uintptr(len(name)), 0, 0)
 	w.news, w.cause = true, kernel.Text{}
 	w.cause.Add(why)
-	if n > 0 {
+	if name := w.name(f); len(name.Bytes()) > 0 {
 		w.cause.Add(": ")
-		w.cause.AddBytes(name[:n])
+		w.cause.AddBytes(name.Bytes())
 	}
 	w.recount()
 }
@@ -203,23 +180,33 @@ func (d *fileLayer) lookForWriters() {
 
 // check notes a change of a file's time, unless this process may be making it.
 func (w *writers) check(f *watchedFile) {
-	if !f.sole && !f.written && f.changed() && f.changing == 0 && w.touching == 0 {
+	if !f.sole && !f.written && w.changed(f) && f.changing == 0 && w.touching == 0 {
 		w.noteWritten(f)
 	}
 }
 
 // changed reports whether the file may have been modified since it was last asked.
-func (f *watchedFile) changed() bool {
+func (w *writers) changed(f *watchedFile) bool {
 	var stat kernel.Stat
 	before := f.modified
-	id := identify(f.fd, &stat)
+	found := w.stat(f, &stat)
 	f.modified = stat.Modified
-	return id != f.id || f.modified != before
+	return !found || f.modified != before
 }
 
 // identify describes a descriptor's file, and returns its id, or 0 if it is not a regular file.
 func identify(fd int64, stat *kernel.Stat) abi.FileID {
 	if kernel.Call3(kernel.SysFstat, uintptr(fd), kernel.Addr(stat), 0) != 0 || stat.Mode&kernel.ModeFormat != kernel.ModeRegular {
+		return 0
+	}
+	return abi.FileIDOf(stat.Dev, stat.Inode)
+}
+
+const workingFolder = ^uintptr(99) // AT_FDCWD
+
+// identifyAt is identify for a path, and for a file of any kind.
+func identifyAt(folder, path uintptr, stat *kernel.Stat) abi.FileID {
+	if kernel.Call(kernel.SysFstatat, folder, path, kernel.Addr(stat), 0, 0, 0) != 0 {
 		return 0
 	}
 	return abi.FileIDOf(stat.Dev, stat.Inode)
@@ -236,7 +223,7 @@ func (d *fileLayer) beginChange(id abi.FileID) {
 // endChange accepts the time that this process has given a file.
 func (d *fileLayer) endChange(id abi.FileID) {
 	if f := d.writers.find(id); f != nil {
-		f.changed()
+		d.writers.changed(f)
 		f.changing = max(f.changing-1, 0)
 	}
 }
@@ -264,9 +251,11 @@ func (d *fileLayer) afterCall(x *exchange) {
 	case port.Opens(c):
 		d.noteOwnOpen(x)
 	case w.count == 0 || pending || r.Result < 0 || d.forked:
+	case w.closed.held > 0 && (c.Op == kernel.SysSetrlimit || c.Op == kernel.SysPrlimit64):
+		d.noteLimit()
 	case setsTimes:
 		for i := range w.count {
-			w.files[i].changed()
+			w.changed(&w.files[i])
 		}
 	case x.shape.Traits&port.Takes != 0 || x.pieces.size > 0: // it may tell of a change that no poll has seen
 		d.lookForWriters()

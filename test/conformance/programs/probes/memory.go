@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime/debug"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -57,6 +58,10 @@ func init() {
 	probes["mapped-reverted"] = mappedReverted
 	probes["mapped-closed"] = mappedClosed
 	probes["mapped-punched"] = mappedPunched
+	probes["mapped-many"] = func() { mappedMany(false) }
+	probes["mapped-many-changed"] = func() { mappedMany(true) }
+	probes["mapped-private-grown"] = func() { growPrivate(readWrite) }
+	probes["mapped-private-unprotected"] = func() { growPrivate(unix.PROT_READ) }
 }
 
 const readWrite = unix.PROT_READ | unix.PROT_WRITE
@@ -360,6 +365,53 @@ func mappedClosed() {
 	Must(unix.Pwrite(Must(unix.Open("table", unix.O_WRONLY, 0)), []byte("250"), 0))
 	say(string(price))
 	Check(unix.Munmap(price))
+	pause()
+}
+
+// mappedMany maps and closes more files than it may have open, and then opens nearly as many as it may.
+func mappedMany(changed bool) {
+	const limit, spare = 1024, 24
+	Check(syscall.Setrlimit(unix.RLIMIT_NOFILE, &syscall.Rlimit{Cur: limit, Max: limit}))
+	var all [][]byte
+	for i := range limit + 100 {
+		name := fmt.Sprint("segment-", i)
+		Check(os.WriteFile(name, []byte("100"), 0o600))
+		f := Must(os.Open(name))
+		all = append(all, Must(unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ, unix.MAP_SHARED)))
+		Check(f.Close())
+	}
+	var open []int
+	for range limit - spare {
+		open = append(open, Must(unix.Open("/dev/null", unix.O_RDONLY|unix.O_CLOEXEC, 0)))
+	}
+	for _, fd := range open {
+		Check(unix.Close(fd))
+	}
+	Check(unix.Munmap(all[0]))
+	last := touched(all[len(all)-1])
+	if changed {
+		Check(exec.Command("sh", "-c", fmt.Sprint("printf 2 1<> segment-", len(all)-1)).Run())
+	}
+	for range 2 * limit / 16 { // each poll looks at a few
+		time.Sleep(time.Microsecond)
+	}
+	say(string(last))
+	pause()
+}
+
+// growPrivate stores to two pages that lie apart, and then grows their mapping.
+func growPrivate(prot int) {
+	const size = 64 * page
+	Check(os.WriteFile("table", make([]byte, 2*size), 0o600))
+	fd := Must(unix.Open("table", unix.O_RDWR, 0))
+	table := Must(unix.Mmap(fd, 0, size, prot, unix.MAP_PRIVATE))
+	if prot != readWrite {
+		Check(unix.Mprotect(table, readWrite))
+	}
+	table[10*page], table[40*page] = 1, 2
+	Must(unix.Pwrite(fd, []byte{3}, 0))
+	table = Must(unix.Mremap(table, 2*size, unix.MREMAP_MAYMOVE))
+	say(table[0], table[10*page], table[40*page], table[size])
 	pause()
 }
 
