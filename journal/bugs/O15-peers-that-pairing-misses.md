@@ -17,7 +17,8 @@ The summaries are then those of one translated connection whose first write was 
 
 **Raw sockets.** The driver treats a socket that blocks as a file, and logged neither where it connected nor where it sent. Each of its transfers now has an [envelope](../udp-segments.md) with the call's address, or else the kernel's answer to `getpeername`.
 Following `connect` and `accept` was the first plan, and would have missed an inherited socket. Writing the test found two more ways: a raw `connect` that does not block, and package net's `Read` of an unconnected UDP socket, whose source the driver had peeked at and dropped. Both have envelopes too.
-The kernel tells nobody the source of a raw `read` from an unconnected datagram socket that blocks. That sender is as unseen as a silent host, and the manual says so.
+A raw `read` or `readv` of an unconnected datagram socket tells nobody its source, nor does a `recvfrom` or `recvmsg` with no room for one. The driver makes such a call as one that does, and hides the address from the service (`Stage.AskSource`).
+On all cores a blocking `RawSyscall` is made by its own thread, as it stands. If that reads such a socket, it makes a hole.
 
 **Test.** `TestAPeerIsListedThoughItsAddressWasNeverAskedFor` in `test/conformance`, and `TestThePeersOfRawSocketsAreListed` in `internal/host/collect`. `TestPeersAreProvedOrDeclaredOnRandomNetworks` in `internal/seal`.
 

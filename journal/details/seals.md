@@ -43,7 +43,6 @@ A host has its machine's addresses, those of its recorded processes' sockets, an
 Give a host its pods' range: otherwise a pod is unknown if its request is accepted, or its datagram read, over 10 s after it has ended.
 
 Name narrow ranges: a service whose host has not enrolled cannot be noticed at a named or a public address, unless its messages carry this fleet's tags.
-Nor is the source of a datagram listed if a raw `read` takes it from an unconnected socket that blocks.
 Beyond 1,024 public or 16,384 private addresses in a host's second, ranges are listed.
 
 ## Stored plans

@@ -69,10 +69,13 @@ func (d *fileLayer) beginLong(x *exchange) bool {
 func (d *fileLayer) loadPayload(x *exchange, st *port.Stage) {
 	if x.long == 0 {
 		st.LoadPayload(&x.shape)
-		return
+	} else {
+		call := &d.longCalls.calls[x.long-1]
+		call.taken = st.LoadLong(&x.shape, call.room.addr)
 	}
-	call := &d.longCalls.calls[x.long-1]
-	call.taken = st.LoadLong(&x.shape, call.room.addr)
+	if x.shape.Traits&port.Takes != 0 && d.mayHearFromAnyone(x) {
+		st.AskSource()
+	}
 }
 
 // movable reports whether x writes from its goroutine's stack, which a worker could not follow.

@@ -24,7 +24,7 @@ func (d *fileLayer) nameRawPeer(x *exchange) {
 	if !r.Op.Transfers() || x.shape.Wild || uint32(r.FD) >= maxFiles || !d.mayHaveInternetPeer(r.FD) {
 		return
 	}
-	var peer address
+	peer := addressAt(x.source.addr, x.source.size)
 	if r.Op == kernel.SysSendto && args[4] != 0 {
 		peer = addressAt(args[4], args[5])
 	} else if r.Op == kernel.SysSendmsg {
@@ -36,6 +36,25 @@ func (d *fileLayer) nameRawPeer(x *exchange) {
 		peer = peerAddress(r.FD)
 	}
 	namePeer(r, &peer)
+}
+
+// mayHearFromAnyone reports whether x is on an internet socket that has no one peer.
+func (d *fileLayer) mayHearFromAnyone(x *exchange) bool {
+	fd := x.record.FD
+	if s := d.socketOf(fd); s != nil && s.kind == stream || !x.call.Op.Transfers() || uint32(fd) >= maxFiles || !d.mayHaveInternetPeer(fd) {
+		return false
+	}
+	peer := peerAddress(fd)
+	return !peer.internet() && kernel.Option(int64(fd), kernel.SolSocket, kernel.SoType) != kernel.SockStream
+}
+
+// doubtSource is for a read that its asker has made, as it does a RawSyscall on all cores. Nothing can tell its sender afterwards.
+func (d *fileLayer) doubtSource(x *exchange) {
+	if d.mayHearFromAnyone(x) {
+		var cause kernel.Text
+		cause.Add("a RawSyscall read a datagram from a sender that is not known")
+		d.lose(&cause)
+	}
 }
 
 // mayHaveInternetPeer asks the kernel only once about a descriptor that has none.

@@ -12,6 +12,12 @@ type Stage struct {
 	Args [6]uintptr
 	Msg  kernel.Msghdr
 
+	source struct { // see AskSource
+		size, nameLen uint32
+		asked, inMsg  bool
+		name          [28]byte // of IPv6
+	}
+
 	iov     kernel.Iovec
 	at      [4]uintptr // where each buffer is staged
 	buffers [4 * maxBuffer]byte
@@ -23,6 +29,7 @@ type Stage struct {
 // Load copies a call onto the stage, all but its payload.
 func (st *Stage) Load(c *Call, s *Shape) {
 	st.Nr, st.Args, st.shift = uintptr(c.Op), c.Args, 0
+	st.source.asked = false
 	if c.Flushes {
 		// FIEMAP's flag for this reaches an overlay's upper file, and takes no error from the file's next fsync.
 		const fiemap, writeBackFirst = 0xc020660b, 1
@@ -110,6 +117,36 @@ func (st *Stage) SetPayload(s *Shape, b []byte) {
 	default:
 		st.Args[s.payloadArg], st.Args[s.sizeArg] = st.iov.Base, st.iov.Len/s.unit
 	}
+}
+
+// AskSource has a staged read of an internet socket bring its sender's address, if it does not already. Its payload must be staged.
+func (st *Stage) AskSource() {
+	s, a := &st.source, &st.Args
+	s.size, s.inMsg = uint32(len(s.name)), st.Nr == kernel.SysRecvmsg
+	clear(s.name[:])
+	switch {
+	case (st.Nr == kernel.SysRead || st.Nr == kernel.SysReadv) && st.iov.Len > 0: // unlike these, a recvfrom with no room takes a datagram
+		st.Nr, *a = kernel.SysRecvfrom, [6]uintptr{a[0], st.iov.Base, st.iov.Len, 0, kernel.Addr(&s.name), kernel.Addr(&s.size)}
+	case st.Nr == kernel.SysRecvfrom && a[4] == 0:
+		a[4], a[5] = kernel.Addr(&s.name), kernel.Addr(&s.size)
+	case s.inMsg && st.Msg.Name == 0:
+		s.nameLen, st.Msg.Name, st.Msg.NameLen = st.Msg.NameLen, kernel.Addr(&s.name), s.size
+	default:
+		return
+	}
+	s.asked = true
+}
+
+// TakeSource returns that address, or nothing, and leaves the call's outputs as they would have been. It comes before Pieces.
+func (st *Stage) TakeSource() []byte {
+	s := &st.source
+	if !s.asked {
+		return nil
+	}
+	if s.asked = false; s.inMsg {
+		st.Msg.Name, st.Msg.NameLen = 0, s.nameLen
+	}
+	return s.name[:]
 }
 
 // Run makes the staged call.

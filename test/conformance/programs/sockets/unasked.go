@@ -5,9 +5,13 @@ import (
 	"net"
 	"syscall"
 	"time"
+	"unsafe"
 
 	. "example.com/programs/program"
 )
+
+// pinned keeps on the heap what is known only by its address.
+var pinned []any
 
 // unasked has traffic in each way that never asks for the peer's address. Each way has a loopback address of its own.
 func unasked() {
@@ -47,4 +51,21 @@ func unasked() {
 	client, _ = bound(syscall.SOCK_DGRAM, 6)
 	Check(syscall.Sendto(client, text, 0, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: server.LocalAddr().(*net.UDPAddr).Port}))
 	fmt.Println(Must(server.Read(text)))
+
+	vector := syscall.Iovec{Base: &text[0], Len: uint64(len(text))}
+	header := syscall.Msghdr{Iov: &vector, Iovlen: 1, Namelen: 7}
+	for i, call := range [][3]uintptr{
+		{syscall.SYS_READ, uintptr(unsafe.Pointer(&text[0])), uintptr(len(text))},
+		{syscall.SYS_READV, uintptr(unsafe.Pointer(&vector)), 1},
+		{syscall.SYS_RECVFROM, uintptr(unsafe.Pointer(&text[0])), uintptr(len(text))},
+		{syscall.SYS_RECVMSG, uintptr(unsafe.Pointer(&header)), 0},
+	} {
+		pinned = append(pinned, &text[0], &vector, &header)
+		server, address := bound(syscall.SOCK_DGRAM, 100)
+		client, _ = bound(syscall.SOCK_DGRAM, byte(7+i))
+		Check(syscall.Sendto(client, []byte("howdy"), 0, address))
+		n, _, errno := syscall.Syscall6(call[0], uintptr(server), call[1], call[2], 0, 0, 0)
+		Assert(n == 5 && string(text) == "howdy" && header.Namelen == 7, "call %d read %d bytes, %q, with a name of %d: %v", call[0], n, text, header.Namelen, errno)
+		clear(text)
+	}
 }
