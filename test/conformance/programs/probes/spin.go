@@ -54,7 +54,7 @@ func spinUnraced(word *atomic.Bool, _ uintptr) {
 func spinUnsplit(word *atomic.Bool, local uintptr) {
 	for !word.Load() {
 	}
-	*(*int)(unsafe.Pointer(local))++
+	*(*int)(unsafe.Pointer(local))++ //nolint:govet // the stack must not have moved
 }
 
 // spinInGo waits for collections, which would shrink its stack, and free an object that only that points to.
