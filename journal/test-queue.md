@@ -169,4 +169,4 @@ The figures are its peak anonymous memory in MB, from 5 to 7 before, on a crowde
 So stock Go has the backlog too, and the recorded service has more. Its heap stayed within the collector's goal in the cycles that were read; what grew was the live heap, which fell to under 1 MB after one run's starvation.
 The likely reason is that one thread does less in those 2 ms than two do. No run came near 96 MiB, so the failure itself was not reproduced.
 Having the test's customers stop arriving while 25 wait was tried, and undone. It thins the load just while requests hang, so a second reader found the test weaker, and it only slows the recorded service's growth.
-The growth is a [known issue](../docs/known-issues.md#recording-can-slow-a-service-or-change-what-it-sees).
+A heap profile later [found the cause](starved-memory.md).

@@ -5,6 +5,10 @@ package runtime
 // With one thread, whatever runs holds up traffic. So there are two lanes. The front one is Go's
 // own run queues. The back one holds the collector's marker, and the goroutines that keep taking
 // the thread without ever blocking; they run when the front lane is empty.
+//
+// Under a backlog it never is, and memory would grow with all that waits for the back lane: frames that are queued for a
+// connection's writer, and garbage that counts as live because a cycle is still marking. So those two then get about the
+// share that stock Go gives them. See journal/starved-memory.md.
 
 const (
 	// repriseGreedy is how many turns in a row send a goroutine to the back lane. A request seldom
@@ -17,6 +21,13 @@ const (
 	repriseEarlyTurns = 4
 	// repriseOld is how many turns in a row show that a goroutine is background work, and not traffic.
 	repriseOld = 100
+
+	// repriseBacklog is how many goroutines must wait for it to be a backlog.
+	repriseBacklog = 32
+	// repriseLongTurn is the most slices in a writer's turn under a backlog. They come to about stock Go's 10 ms.
+	repriseLongTurn = 32
+	// repriseBacklogShare then gives the marker one slice in so many.
+	repriseBacklogShare = 3
 )
 
 var repriseBack struct {
@@ -35,6 +46,9 @@ func repriseSetBack(gp *g) bool {
 		return false
 	}
 	gauge := &gp.repriseGauge
+	if gauge.longTurn = 0; gauge.drainsBacklog() {
+		return false
+	}
 	if gauge.turns = min(gauge.turns+1, repriseOld); !gauge.greedy() {
 		return false
 	}
@@ -55,12 +69,36 @@ func repriseServes() {
 	}
 }
 
+// wrote is told of a write to a socket. Until it reads one, or computes for two long turns, the goroutine counts as a writer.
+//
+//go:nosplit
+func (g *repriseGauge) wrote() { g.writing = 2 * repriseLongTurn }
+
+func (g *repriseGauge) drainsBacklog() bool {
+	return g.writing > 0 && repriseWaiting(getg().m.p.ptr()) >= repriseBacklog
+}
+
+// keepsThread is told that a slice has ended, and reports whether the goroutine may go on for another.
+func (g *repriseGauge) keepsThread() bool {
+	g.writing = max(g.writing, 1) - 1
+	if g.longTurn >= repriseLongTurn || !g.drainsBacklog() {
+		return false
+	}
+	g.longTurn++
+	return true
+}
+
 // repriseOverdue is the back lane's next goroutine, if its share is due.
 func repriseOverdue(pp *p) *g {
 	// Go's limiter stops all assists and counts on the marker, which must then have every other slice.
 	if repriseAlone && repriseBack.unmarked > 1 && (repriseBack.early > 0 || gcCPULimiter.limiting()) {
 		if gp := repriseMarker(pp); gp != nil {
 			repriseBack.early--
+			return gp
+		}
+	}
+	if repriseAlone && repriseBack.unmarked >= repriseBacklogShare && repriseWaiting(pp) >= repriseBacklog {
+		if gp := repriseMarker(pp); gp != nil {
 			return gp
 		}
 	}

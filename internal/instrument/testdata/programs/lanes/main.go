@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"net"
 	"runtime"
 	"runtime/metrics"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 func main() {
 	heapKeepsToItsGoal()
+	aWriterKeepsUpWithABacklog()
 	hogsWaitButDoNotStarve()
 }
 
@@ -49,6 +51,47 @@ func heapKeepsToItsGoal() {
 		fmt.Println("a live heap of", live, "grew to", peak)
 	}
 	runtime.KeepAlive(list)
+}
+
+var sink uint64
+
+func work() {
+	for range 10_000 {
+		sink = sink*6364136223846793005 + 1
+	}
+}
+
+// Many requests each queue a frame for one writer, as in gRPC. That queue has no bound, so the writer must keep up.
+func aWriterKeepsUpWithABacklog() {
+	const waiting, frames = 64, 20_000
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		panic(err)
+	}
+	defer conn.Close()
+	queue, begun := make(chan bool, frames), new(atomic.Int64)
+	var request func()
+	request = func() {
+		if runtime.Gosched(); begun.Add(1) <= frames {
+			work()
+			queue <- true
+			go request()
+		}
+	}
+	for range waiting {
+		go request()
+	}
+	longest := 0
+	for n := range frames {
+		<-queue
+		longest = max(longest, len(queue))
+		if work(); n%16 == 0 {
+			_, _ = conn.WriteTo([]byte("frames"), conn.LocalAddr()) // nobody reads them
+		}
+	}
+	if longest > frames/4 {
+		fmt.Println(longest, "of", frames, "frames waited for their writer")
+	}
 }
 
 func hogsWaitButDoNotStarve() {
