@@ -6,7 +6,7 @@ These are the thresholds and rare cases behind [exactness.md](../../docs/exactne
 
 Offload is on unless [the config](../../docs/config.md) has `offload: false`; `reprise record` needs `--offload=busy`. It begins only once computing takes over 5% of a core and has delayed a request. A goroutine is offloaded once it has computed for about 1.2 ms and another is waiting; within 10 s of the last offload, 0.3 ms is enough.
 It comes back for each atomic operation, lock, channel, `sync.Pool`, system call, reading of the clock or allocation of over 32 KB, and for each write of a pointer while the collector marks. So code that does those often stays on the one thread.
-At most 16 goroutines are offloaded at once, and one fewer than stock Go's `GOMAXPROCS`. None is during a CPU profile or an execution trace, after `LockOSThread`, or in a binary that was linked with `-checklinkname=0`.
+At most 16 goroutines are offloaded at once, and one fewer than stock Go's `GOMAXPROCS`. None is during a CPU profile or an execution trace, after `LockOSThread`, or in a binary that was linked with `-checklinkname=0`, or built with `-cover` in any mode but `atomic`.
 
 From a segment's first offload until the next image is complete, its log holds every payload, body and line of output, as at the messages level, and its peers store what it sends.
 So a data race can make only that segment diverge (`TestADataRaceCostsOnlyTheMemoryOfItsOwnSegment`). Synchronising in one's own assembly counts as a data race.
@@ -56,7 +56,7 @@ This level stores each payload, so it fills the ring sooner. A full ring is a ho
   On one core, the thread's CPU time includes that of other goroutines. On all cores it is the goroutine's own, and all counts as user time.
 - `GOMAXPROCS(0)` answers as in stock Go, and that many threads run Go code on [all cores](../../docs/exactness.md#the-messages-level). The metric `/sched/gomaxprocs:threads` says how many do now.
   On all cores, a deadlock of all goroutines is not fatal.
-- A goroutine that has had four turns without blocking runs only when no other can, or for one slice in eight (`TestLanes`).
+- A goroutine that has had four turns without blocking runs only when no other can, or for one slice in eight (`TestLanes`). While 32 or more wait, one that writes to sockets and does not read them has turns of up to 10 ms instead.
 - On one core, a collection can run while a goroutine waits in a system call under `procPin`. Other goroutines are given other ids meanwhile, as in stock Go.
 - A goroutine is preempted only in a loop or a recursion. One that waits in assembly holds up the others for about a quarter of a second, or ten seconds if it seems to compute, and is then [interrupted, at the messages level](../bugs/N-assembly-loop-holds-the-thread.md). So is a recursion that branches only in a method of the standard library. The library's assembly never is. CPU profiles are sampled at those places, and lean towards them.
 - Go's library copies bytes itself where it would use `sendfile`, `splice` or `copy_file_range`. A direct call is made as it stands: its bytes are not in the record, and its socket loses its tags.

@@ -71,6 +71,23 @@ func TestOffloadedGoroutinesMayShareAGenerator(t *testing.T) {
 	wantMemoryVerified(t, w)
 }
 
+func TestABuildThatCountsItsCoverageStaysSerial(t *testing.T) {
+	t.Parallel()
+	program := built(repriseTool, "plain.counted", "programs/plain", "-level=exact", "-covermode=count").path(t)
+	r := record(t, usual, alwaysOffload)
+	r.env = append(r.env, "GOMAXPROCS=4", "GOCOVERDIR="+t.TempDir())
+	r.start("sharedrand", program, "sharedrand")
+	r.wait(0)
+	w := r.finish()
+	printed := false // the standard library's init, which has no counters, may be offloaded
+	for r := range events(t, w, process(w, "sharedrand")) {
+		if printed = printed || r.Kind == abi.Output; printed && r.Offloads() {
+			t.Fatalf("it was offloaded before event %d", r.Seq)
+		}
+	}
+	replay(t, w.Dir())
+}
+
 func TestAGoroutineThatComputesAloneStaysSerial(t *testing.T) {
 	t.Parallel()
 	plain.build(t)

@@ -33,6 +33,8 @@ var offloading = []Edit{
 	after("sync/cond.go", "func (c *copyChecker) check() {", "atomic.RepriseGate();", "as TryLock"),
 	before(mark, "userG := getg().m.curg", "if repriseOn && gp.gcscandone { return }; ", "a stack is scanned before a stretch uses it"),
 
+	before("runtime/covermeta.go", "id := rtcov.AddMeta(", "repriseNoteCounters(cmode); ", "the counters of -cover are shared, and most modes have no gate"),
+
 	after(mgc, "\tgcBgMarkStartWorkers()", "; repriseDrain()", "no stretch sees the write barrier change"),
 	before(mgc, "work.strongFromWeak.block = true", "repriseDrain(); ", "as at the start of marking"),
 	before(proc, "gp := getg()\n\tgp.m.preemptoff = reason.String()", "repriseDrain(); ", "stretches are part of the world that stops"),

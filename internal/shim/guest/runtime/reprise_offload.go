@@ -57,9 +57,16 @@ var repriseOffload struct {
 	drained gList // those of them that are parked
 
 	keepsParts bool // see abi.Offloaded
+	counted    bool // some package has plain counters of coverage, on which stretches would race
 
 	stretches shim.Stretches
 	slots     [shim.MaxStretches]repriseSlot
+}
+
+// repriseNoteCounters is told the -covermode of each package that has one, before any of its code runs.
+func repriseNoteCounters(mode uint8) {
+	const set, count = 1, 2
+	repriseOffload.counted = repriseOffload.counted || mode == set || mode == count
 }
 
 // repriseStretch gives the assembly its offsets.
@@ -96,7 +103,7 @@ func repriseMayOffload(gp *g) bool {
 	case o.setting != shim.OffloadIfBusy || !repriseWorthOffloading(gp):
 		return false
 	}
-	if repriseUncheckedLinks != "" || o.inUse >= slots || o.drains > 0 || repriseGrowth.outgrown || o.inUse > 0 && repriseNewItabs != nil {
+	if repriseUncheckedLinks != "" || o.counted || o.inUse >= slots || o.drains > 0 || repriseGrowth.outgrown || o.inUse > 0 && repriseNewItabs != nil {
 		return false
 	}
 	if repriseHasViews() { // a compute thread could not ask for a page
