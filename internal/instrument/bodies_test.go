@@ -27,7 +27,7 @@ func TestSearchesSeeAllThatWasSaid(t *testing.T) {
 			t.Parallel()
 			s := recordBodies(t, toolchain)
 			t.Run("every place", s.everyPlace)
-			t.Run("what net/http does not read", s.neverSent)
+			t.Run("what the library does not read", s.neverSent)
 			t.Run("bytes of no message", s.strays)
 			t.Run("streams", s.streams)
 			t.Run("a request by hand", s.requestByHand)
@@ -80,7 +80,7 @@ func (s searches) find(t *testing.T, text string) (found []inspect.Message) {
 
 func (s searches) neverSent(t *testing.T) {
 	if found := s.find(t, "never-sent"); len(found) > 0 {
-		t.Errorf("the hooks read %d things that net/http did not, such as %+v", len(found), found[0])
+		t.Errorf("the hooks read %d things that the library did not, such as %+v", len(found), found[0])
 	}
 }
 

@@ -153,7 +153,7 @@ func grpcCommon(src Source) []Edit {
 			Why: "hold a call before the server's own code runs for it"},
 		before(grpcServer, "if !s.isHeaderSent() {", "s.repriseSendReply(hdr, data); ",
 			"send a reply"),
-		before(grpcServer, src.either(grpcServer, writeHeader+"switch", writeHeader+"return status."), "s.repriseOpenReply(s.header); ",
+		before(grpcServer, src.either(grpcServer, writeHeader+"switch", writeHeader+"return status."), "s.repriseSendHeader(); ",
 			"show a header that is sent ahead of any reply"),
 		after(grpcServer, "headerFields = appendHeaderFieldsFromMD(headerFields, s.header)", "; headerFields = repriseAddTag(headerFields, s.repriseReplyTag())",
 			"tag the replies"),

@@ -177,6 +177,14 @@ func callGRPC() {
 			must(0, grpc.SetTrailer(ctx, metadata.Pairs("receipt", "grpc-trailer")))
 			return new(wrapperspb.BytesValue), decode(new(wrapperspb.BytesValue))
 		},
+	}, {
+		MethodName: "Reuse",
+		Handler: func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			header := metadata.Pairs("region", "north")
+			must(0, grpc.SendHeader(ctx, header))
+			header.Set("region", "never-sent")
+			return new(wrapperspb.BytesValue), decode(new(wrapperspb.BytesValue))
+		},
 	}}}, nil)
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "grpc.testing.TestService", Streams: []grpc.StreamDesc{{
 		StreamName: "FullDuplexCall", ClientStreams: true, ServerStreams: true,
@@ -192,6 +200,7 @@ func callGRPC() {
 	conn := must(grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials())))
 	ctx := metadata.AppendToOutgoingContext(context.Background(), "id", "grpc-metadata", "id-bin", "grpc-binary", "token", "grpc-secret")
 	must(0, conn.Invoke(ctx, "/bodies/Call", wrapperspb.Bytes([]byte("grpc-bytes")), new(wrapperspb.BytesValue)))
+	must(0, conn.Invoke(context.Background(), "/bodies/Reuse", new(wrapperspb.BytesValue), new(wrapperspb.BytesValue)))
 
 	// One call has metadata and no request. The other has a field whose JSON is base64.
 	for _, id := range []string{"silent-metadata", "other"} {
