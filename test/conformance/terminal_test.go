@@ -36,8 +36,10 @@ func TestLinesToALaggingTerminalStayWhole(t *testing.T) {
 			for _, name := range []string{"first", "second"} {
 				service := command(t, stalls.shimmed.path(t), "streams")
 				service.Dir, service.Env = r.in("work"), append(r.env, abi.EnvProcess+"="+name)
-				// A signal ends a write to a terminal early, so Go's preemption now and then tears a line in any build.
-				service.Env = append(service.Env, "GODEBUG=asyncpreemptoff=1")
+				// A signal ends a write to a terminal early. On all cores Go's own preemption sends those, as in any build.
+				if flags != nil {
+					service.Env = append(service.Env, "GODEBUG=asyncpreemptoff=1")
+				}
 				service.Stdout, service.Stderr = terminal, terminal
 				must(t, service.Start())
 				r.processes[name] = service
