@@ -10,4 +10,5 @@ State: partly fixed
 **Cost.** A service that reads over a fortieth of its limit before a slow agent has answered makes a hole.
 
 **Left.** Two waits were kept, since each prevents a loss. A service that exits before its first image is complete waits up to 2 s for it, and with a memory limit that image needs the agent; a container's end would kill the writer.
+That wait is 50 ms once the agent has not raised the host's floor for 5 s (`TestAnExitWaitsLittleForAnAgentThatHasStopped`). Not to wait at all was rejected: a service that crashes as it starts would seldom replay, and an agent that gives way on a busy host looks frozen for a while.
 A service that cannot be recorded, and can leave no note, waits about 1 s at most for the agent to see it; otherwise time could be sealed without it. `TestKnownIssueAnExitWaitsForTheFirstImage` in `internal/shim/live` shows the first.

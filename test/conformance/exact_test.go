@@ -282,7 +282,7 @@ func killAndReplay(t *testing.T, p program, within time.Duration) {
 	p.launch(r.stage, "")
 	roles := p.roles()
 	rand.Shuffle(len(roles), func(i, j int) { roles[i], roles[j] = roles[j], roles[i] })
-	// Waits for a core or a disk are the machine's doing. TestAProcessDoesNotSleepBeforeItsFirstCheckpoint looks for sleeps.
+	// Waits for a core or a disk are the machine's doing. TestAProcessDoesNotSleepBeforeItsFirstCheckpoint looks for every other wait.
 	var lived time.Duration // the longest time on a core
 	for _, role := range roles {
 		after := rand.N(within)

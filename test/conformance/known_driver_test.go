@@ -56,7 +56,7 @@ func TestKnownIssueAChildsSlowExecHoldsUpEveryGoroutine(t *testing.T) {
 // O30-checkpoint-on-a-crowded-host: the thread is kept from its core for a turn, within the checkpoint's fork.
 func TestKnownIssueACheckpointThatLosesItsCoreStopsAServiceForOver2ms(t *testing.T) {
 	plain.build(t)
-	ring := record(t, oneEpoch).traceStart(plain.shimmed.path(t), "timers", func(call *unix.PtraceRegs) {
+	ring := record(t, oneEpoch).traceStart(plain.shimmed.path(t), "timers", func(_ int, call *unix.PtraceRegs) {
 		if call.Orig_rax == unix.SYS_CLONE {
 			time.Sleep(3 * time.Millisecond)
 		}

@@ -65,6 +65,23 @@ func (t *Text) Open(folder int64, flags uintptr) int64 {
 	return fd
 }
 
+// CreateLocked makes a file whose name is the process's alone, and reports whether it could lock that. It never waits:
+// an agent that looks whether a file is locked holds the lock for an instant, and may be frozen just then. That file is replaced.
+func (t *Text) CreateLocked(folder int64, flags uintptr) (fd int64, locked bool) {
+	const tries = 4
+	for try := 1; ; try++ {
+		if fd = t.Open(folder, flags|OCreate); fd < 0 {
+			return fd, false
+		}
+		result := Call3(SysFlock, uintptr(fd), LockExclusive|LockNonblock, 0)
+		if result != -EAGAIN || try == tries {
+			return fd, result == 0
+		}
+		t.Remove(folder)
+		Close(fd)
+	}
+}
+
 // Own reports whether a descriptor is of an ordinary file of the process's user, with no second name.
 func Own(fd int64) bool {
 	var stat Stat

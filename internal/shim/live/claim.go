@@ -190,14 +190,13 @@ func (p *hostPath) keys(folder int64) [2]abi.ClaimKey {
 // it is still there for an agent that starts after the process has ended.
 func (l *log) mark(folder int64, setup *port.Setup, why string) bool {
 	hidden, shown := l.name("."), l.name("")
-	fd := hidden.Open(folder, kernel.OReadWrite|kernel.OCreate)
+	fd, _ := hidden.CreateLocked(folder, kernel.OReadWrite)
 	if fd < 0 {
 		return false
 	}
 	r := abi.Ring{Magic: abi.UnrecordedMagic}
 	l.label(&r, setup)
 	copy(r.LostCause[:], why)
-	kernel.Call3(kernel.SysFlock, uintptr(fd), kernel.LockExclusive, 0)
 	if kernel.Limit(kernel.LimitFileSize) >= abi.RingHeader {
 		kernel.WriteAll(fd, kernel.BytesOf(&r)) // if there is no room, an empty file is a hole too
 	}

@@ -4,6 +4,7 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -46,5 +47,20 @@ func TestNoCloseWaitsForAWriterThatIsStoppedOrKilled(t *testing.T) {
 	}
 	if writer.Process.Kill() != nil || !await(unix.WEXITED) || b.keepWriterRunning() {
 		t.Error("a killed writer is awaited")
+	}
+}
+
+func TestAnExitWaitsLittleForAnAgentThatHasStopped(t *testing.T) {
+	b := newRecordingBench(t)
+	b.clock.read()
+	for _, c := range []struct {
+		needsAgent bool
+		silent     time.Duration
+		isShort    bool
+	}{{true, time.Minute, true}, {true, time.Second, false}, {false, time.Minute, false}} {
+		b.budget.delegated, host().Floor = c.needsAgent, b.clock.fleet()-c.silent.Microseconds()
+		if patience := time.Duration(b.patienceForImage()) * time.Microsecond; patience < time.Second != c.isShort {
+			t.Errorf("%+v: it waits for %v", c, patience)
+		}
 	}
 }
