@@ -28,8 +28,8 @@ type channel struct {
 }
 
 type session struct {
-	conn     io.ReadWriteCloser
-	channels map[int]*channel
+	conn io.ReadWriteCloser
+	_    map[int]*channel
 }
 
 func TestUnwrap(t *testing.T) {
