@@ -199,7 +199,7 @@ func (f *fleet) injections(ctx context.Context, last time.Duration) ([]injection
 	orders, other := f.inForce(ctx)
 	for _, e := range entries {
 		inForce := slices.ContainsFunc(orders, func(o fault.Order) bool { return e.Detail == fmt.Sprintf("%x: %v", o.ID, o.Fault) })
-		if e.Action != audit.Pull && !inForce {
+		if disturbs(e.Action) && !inForce {
 			all = append(all, injection{From: e.Time, What: strings.TrimSpace(fmt.Sprintf("%s by %s %s", e.Action, e.Who, e.Detail))})
 		}
 	}
@@ -208,6 +208,9 @@ func (f *fleet) injections(ctx context.Context, last time.Duration) ([]injection
 	}
 	return all, errors.Join(err, other)
 }
+
+// disturbs reports whether an action changed the live fleet. The others only read its recording.
+func disturbs(a audit.Action) bool { return a == audit.Apply || a == audit.Clear || a == audit.Mode }
 
 type pullQuestion struct {
 	From, To int64

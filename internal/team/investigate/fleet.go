@@ -86,6 +86,23 @@ func (path FleetAt) Pins(ctx context.Context) (names []string, err error) {
 	return names, err
 }
 
+// Verify implements Fleet.
+func (path FleetAt) Verify(ctx context.Context, names []string) (problem string, err error) {
+	err = path.with(func(c *catalog.Catalog) error {
+		pins, err := c.Pins(ctx)
+		if err != nil {
+			return err
+		}
+		pins = slices.DeleteFunc(pins, func(p catalog.Pin) bool { return !slices.Contains(names, p.Name) })
+		err = c.VerifyPins(ctx, pins)
+		if i := slices.IndexFunc(pins, func(p catalog.Pin) bool { return p.Problem != nil }); i >= 0 {
+			problem, err = pins[i].Problem.Error(), nil
+		}
+		return err
+	})
+	return problem, err
+}
+
 // Alerts implements Fleet.
 func (path FleetAt) Alerts(ctx context.Context) (all []alerts.Alert, err error) {
 	err = path.with(func(c *catalog.Catalog) error {

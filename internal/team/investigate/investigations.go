@@ -41,6 +41,8 @@ type Fleet interface {
 	Unpin(ctx context.Context, name string) error
 	// Pins returns the names of all that there are, or fails.
 	Pins(context.Context) ([]string, error)
+	// Verify says why a pull of some of these pins is refused for good, or returns "". It costs as much as judging their time.
+	Verify(ctx context.Context, names []string) (problem string, _ error)
 	// Alerts lists those that are pinned, the latest first. With an error, there may be others.
 	Alerts(context.Context) ([]alerts.Alert, error)
 }
@@ -183,6 +185,9 @@ func (q *openQuestion) answer(ctx context.Context, c *call) (*answer.Answer, err
 	fresh, err := c.around(ctx, at, false)
 	if err != nil {
 		return nil, err
+	}
+	if time.Until(at) > reach {
+		return nil, invalid("%s is in the future", answer.Instant(at))
 	}
 	willDo := func(investigation) bool { return false }
 	if q.Alert != "" {

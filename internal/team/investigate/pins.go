@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -127,6 +128,33 @@ func (s *Service) noteGonePins() {
 	}
 }
 
+// verifyOnePin checks that the recorders still have the data of the investigation that has waited longest for that. A pin can be
+// listed though a cluster has lost its time. To check them all each minute would cost too much.
+func (s *Service) verifyOnePin() {
+	held := s.investigations.where(func(in investigation) bool { return in.Pin == pinHeld })
+	if len(held) == 0 {
+		return
+	}
+	s.mu.Lock()
+	next := slices.MinFunc(held, func(a, b investigation) int { return s.verified[a.ID].Compare(s.verified[b.ID]) })
+	s.verified[next.ID] = time.Now()
+	s.mu.Unlock()
+	ctx, cancel := context.WithTimeout(s.ctx, pinTimeout)
+	defer cancel()
+	problem, err := s.Fleet.Verify(ctx, slices.Collect(maps.Keys(next.pins())))
+	if err == nil {
+		err = s.change(next.ID, func(in *investigation) error {
+			if in.Pin == pinHeld {
+				in.PinFailure = problem
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		s.Log.Warn("cannot verify a pin; it will be tried again", "pin", next.pinName(), "error", err)
+	}
+}
+
 // beginToSettlePin settles a pin in the background, and waits for that until ctx ends or some time has passed.
 func (s *Service) beginToSettlePin(ctx context.Context, id string, wait time.Duration) {
 	settled := make(chan struct{})
@@ -144,6 +172,9 @@ func (s *Service) beginToSettlePin(ctx context.Context, id string, wait time.Dur
 func (in investigation) pinLine(closeAfter time.Duration) answer.Line {
 	switch in.Pin {
 	case pinHeld:
+		if in.PinFailure != "" {
+			return answer.Say(answer.Caveat, "Some of its time is NOT HELD, though its pin is listed.").With(in.PinFailure)
+		}
 		l := answer.Say(answer.Detail, "Its time was pinned, as %s.", in.pinName())
 		for _, more := range in.Beyond {
 			l.Text += fmt.Sprintf(" So was a story's, from %s to %s.", answer.Instant(more.From), answer.Instant(more.To))

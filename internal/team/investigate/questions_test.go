@@ -192,3 +192,20 @@ func TestAnAnswerWithLargeBodiesIsGiven(t *testing.T) {
 		t.Error(a.Lines[0].Text)
 	}
 }
+
+func TestAnInvestigationIsNotCalledPinnedIfItsTimeIsLostOrYetToCome(t *testing.T) {
+	s := newStage(t)
+	ids := []string{s.ask(reader, "open", nil).ID, s.ask(reader, "open", nil).ID}
+	s.with(func() { s.loss = "cluster eu has lost its part" })
+	for range 2 * len(ids) { // the service's own first turn may take one
+		s.tidy(time.Now())
+	}
+	for _, id := range ids {
+		if s.shows(id, "was pinned") || !s.shows(id, "eu has lost") {
+			t.Errorf("it is shown as %+v", s.ask(admin, "show", args{"id": id}).Lines)
+		}
+	}
+	if _, err := s.try(reader, "open", args{"around": time.Now().Add(time.Hour).Format(time.RFC3339)}); reasonOf(err) != answer.Invalid {
+		t.Errorf("an hour from now gives %v", err)
+	}
+}

@@ -73,13 +73,14 @@ type Service struct {
 	opening  sync.Mutex // held while an investigation is looked for and, if there is none, stored
 	changing sync.Map   // a *sync.Mutex for each investigation, held while its record or its pin is changed
 	mu       sync.Mutex
-	jobs     map[string]*job // by the step's id
+	jobs     map[string]*job      // by the step's id
+	verified map[string]time.Time // when each investigation's pins last were
 }
 
 // Open loads what is kept in a folder, which only one Service may use at a time.
 func Open(o Options) (_ *Service, err error) {
 	o.FS = cmp.Or(o.FS, vfs.Default)
-	s := &Service{Options: o, jobs: map[string]*job{}, slots: make(chan struct{}, cmp.Or(o.AtOnce, UsuallyAtOnce))}
+	s := &Service{Options: o, jobs: map[string]*job{}, verified: map[string]time.Time{}, slots: make(chan struct{}, cmp.Or(o.AtOnce, UsuallyAtOnce))}
 	if err := o.FS.MkdirAll(o.Dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -122,6 +123,7 @@ func (s *Service) tidy(now time.Time) {
 		s.settlePin(s.ctx, in.ID)
 	}
 	s.noteGonePins()
+	s.verifyOnePin()
 	s.expire(now)
 }
 

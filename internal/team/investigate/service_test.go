@@ -38,6 +38,7 @@ type stage struct {
 	pins     map[string]bool
 	pinError error
 	fired    []alerts.Alert
+	loss     string
 }
 
 const anEvent = "desk.3fa9c2.7"
@@ -106,6 +107,11 @@ func (s *stage) isPinned(id string) (is bool) {
 func (s *stage) Offset(context.Context, time.Time) (time.Duration, error) { return 0, nil }
 
 func (s *stage) Now(context.Context) (time.Time, error) { return time.Now(), nil }
+
+func (s *stage) Verify(context.Context, []string) (problem string, err error) {
+	s.with(func() { problem, err = s.loss, s.pinError })
+	return problem, err
+}
 
 func (s *stage) Alerts(context.Context) (fired []alerts.Alert, err error) {
 	s.with(func() { fired, err = s.fired, s.pinError })
