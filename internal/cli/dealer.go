@@ -73,18 +73,36 @@ func (a *app) dealer(w *window.Window) (*task.Dealer, error) {
 	return d.fleet, nil
 }
 
+// nearby is fleetwide for work that a command does on its way. One that runs on this machine does that here too, and waits for no worker to start.
+func (a *app) nearby(w *window.Window) (*task.Dealer, error) {
+	if a.env != nil {
+		return a.env.Fleetwide(), nil
+	}
+	d := a.dealers
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.here == nil {
+		cfg, err := a.configFor(w)
+		if err != nil {
+			return nil, err
+		}
+		d.here = worker.NewDealer(worker.Asker{Config: cfg, Local: true})
+	}
+	return d.here, nil
+}
+
 // fleetDealer is dealer, for a command that begins with no window.
 func (a *app) fleetDealer() (*task.Dealer, error) { return a.dealer(nil) }
 
 // dealers are those that a command has needed.
 type dealers struct {
-	mu             sync.Mutex
-	fleet, offline *task.Dealer
-	home           string // the cluster that the command calls from
+	mu                   sync.Mutex
+	fleet, offline, here *task.Dealer
+	home                 string // the cluster that the command calls from
 }
 
 func (d *dealers) close() {
-	for _, dealer := range []*task.Dealer{d.fleet, d.offline} {
+	for _, dealer := range []*task.Dealer{d.fleet, d.offline, d.here} {
 		if dealer != nil {
 			dealer.Close()
 		}

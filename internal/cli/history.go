@@ -118,6 +118,7 @@ func (a *app) coldHistory(ctx context.Context, c *catalog.Catalog, q historyQues
 	search, hunt, tracing := a.hunt(q)
 	request := a.telling(catalog.Request{Wait: usualWait, Dir: dir, Choice: window.Choice{KeepPlan: a.env != nil}}) // a stub needs one
 	cold := fleetsearch.Search{Search: search, Hunt: hunt, Request: request, Thorough: q.Thorough, Found: a.printSightings, Written: a.rememberConfig, Doing: doing}
+	cold.Rebuild = func(plan *window.Manifest) window.Rebuild { return a.rebuildOf(nil, plan) }
 	if a.env != nil {
 		cold.Spread = fleetsearch.NewSpread(ctx, a.env.Fleetwide(), search)
 		defer cold.Spread.Close()

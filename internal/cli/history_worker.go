@@ -142,7 +142,9 @@ func (a *app) told(ctx context.Context, stub *window.Window) (*window.Window, er
 		lender = logs
 	}
 	return a.extend(ctx, lender, window.StoryExtension, func(m *window.Manifest, c *catalog.Catalog) {
-		m.Choose(window.Choice{Segments: stub.Story.Has, Frames: c.Frames(), KeepPlan: true})
+		choice := a.toReplay(stub, m, c, stub.Story.Has)
+		choice.KeepPlan = true
+		m.Choose(choice)
 	})
 }
 

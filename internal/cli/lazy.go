@@ -16,6 +16,7 @@ import (
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/packs"
 )
@@ -125,7 +126,20 @@ func (a *app) segmentOf(ctx context.Context, w *window.Window, id format.EventID
 		return a.extendImageless(ctx, w, name+"-logs", isWanted)
 	}
 	return a.extend(ctx, w, name, func(m *window.Manifest, c *catalog.Catalog) {
-		m.Choose(window.Choice{Segments: isWanted, Frames: c.Frames()})
+		m.Choose(a.toReplay(w, m, c, isWanted))
+	})
+}
+
+// toReplay chooses some segments of a lazy window's plan, with what they need in order to replay.
+func (a *app) toReplay(w *window.Window, plan *window.Manifest, c *catalog.Catalog, wanted func(*window.Segment) bool) window.Choice {
+	return window.Choice{Segments: wanted, Frames: c.Frames(), Rebuild: a.rebuildOf(w, plan.Clone())} // writing it changes the plan
+}
+
+// rebuildOf returns what rebuilds the frames that a plan's hosts have lost. The window is as for dealer.
+func (a *app) rebuildOf(w *window.Window, plan *window.Manifest) window.Rebuild {
+	say := a.progress()
+	return replay.RebuildFor(plan, func() (*task.Dealer, error) { return a.nearby(w) }, func(done, total uint64) {
+		say("replaying the senders of what no cache has: %d%% of %d events", 100*done/max(total, 1), total)
 	})
 }
 

@@ -22,7 +22,7 @@ func (a *app) tracing() trace.Fetcher {
 		f.Source, f.ExtendImageless = a.logsOf, a.extendImageless
 		f.Extend = func(ctx context.Context, lazy *window.Window, name string, wanted func(*window.Segment) bool) (*window.Window, error) {
 			return a.extend(ctx, lazy, name, func(m *window.Manifest, c *catalog.Catalog) {
-				m.Choose(window.Choice{Segments: wanted, Frames: c.Frames()})
+				m.Choose(a.toReplay(lazy, m, c, wanted))
 			})
 		}
 	}

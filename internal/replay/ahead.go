@@ -113,17 +113,17 @@ var listInner = tasks.Define("replay.inner", func(ctx context.Context, env *task
 		}
 	}
 	plan.From, plan.To = a.Window.From, a.Window.To
-	d := newDealing(nil, plan, Options{})
+	d := newDealing(env.Dealer(), plan, Options{})
 	d.isAhead, d.wantsOutput, list.Identities = true, a.Logs, map[window.SegmentID]format.Hash{}
 	for id, s := range d.segments {
-		if !plan.IsInner(s) || d.isUncached(s) || a.Logs && s.From < plan.From {
+		if !plan.IsInner(s) || d.rebuilder.Lacks(s) || a.Logs && s.From < plan.From {
 			continue
 		}
 		if ends := s.Next.From; ends > max(a.Epoch.From, plan.From) && ends <= a.Epoch.To {
 			d.pending[s], list.Identities[id] = true, s.Identity()
 		}
 	}
-	list.Batches, err = d.batches(a.Cores)
+	list.Batches, err = d.batches(ctx, a.Cores) // none lacks frames, so it deals nothing
 	return list, err
 })
 
@@ -211,12 +211,12 @@ func (d *dealing) leaveToHeadStart(ctx context.Context, h *HeadStart) (left []*w
 	h.total, h.knowsWindow = d.total, true
 	for s := range d.pending {
 		_, isDone := h.outcomes[s.ID()]
-		if cached, tried := h.cached[s.Process.HostID()]; tried && !cached && !isDone && len(d.senders(s)) > 0 {
-			d.lost[s] = true
+		if cached, tried := h.cached[s.Process.HostID()]; tried && !cached && !isDone {
+			d.rebuilder.Lose(s.ID())
 		}
 		d.noteLostIn(h, s)
 		identity, listed := h.identities[s.ID()]
-		if listed && (isDone || !d.isUncached(s)) && identity == s.Identity() && (!d.wantsOutput || d.plan.HoldsAllOf(s)) {
+		if listed && (isDone || !d.rebuilder.Lacks(s)) && identity == s.Identity() && (!d.wantsOutput || d.plan.HoldsAllOf(s)) {
 			left, d.total = append(left, s), d.total-s.Events()
 			delete(d.pending, s)
 		}
@@ -227,8 +227,9 @@ func (d *dealing) leaveToHeadStart(ctx context.Context, h *HeadStart) (left []*w
 
 // noteLostIn spares a round, if a head start has found that a segment needs its senders.
 func (d *dealing) noteLostIn(h *HeadStart, s *window.Segment) {
-	if at, failed := h.failedAt[s.ID()]; failed && !d.lost[s] {
-		d.lost[s], d.failedAt[s] = true, at
+	if at, failed := h.failedAt[s.ID()]; failed && d.rebuilder.needs(s) != window.CoversAll {
+		d.failedAt[s] = at
+		d.rebuilder.Lose(s.ID())
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 // An Excerpt is a few segments that a task has fetched in order to observe them. It is of no use once the task has returned.
 type Excerpt struct {
 	*window.Window
-	// Uncached lists the segments that lack some frame, and so replay only with their senders.
+	// Uncached lists the segments that lack some frame, and have nothing in its place.
 	Uncached []window.SegmentID
 
 	loan
@@ -28,6 +28,14 @@ type loan struct {
 
 // FetchExcerpt fetches an excerpt of a plan that has not been cut. It changes the plan.
 func FetchExcerpt(ctx context.Context, env *tasks.Env, plan *window.Manifest, source window.Source, frames window.FrameSource) (*Excerpt, error) {
+	return fetchExcerpt(ctx, env, plan, false, source, frames)
+}
+
+func fetchExcerpt(ctx context.Context, env *tasks.Env, plan *window.Manifest, isCut bool, source window.Source, frames window.FrameSource) (*Excerpt, error) {
+	write := window.WriteUncutExcerpt
+	if isCut {
+		write = window.WriteExcerpt
+	}
 	dir, err := env.Dir()
 	if err != nil {
 		return nil, err
@@ -42,7 +50,7 @@ func FetchExcerpt(ctx context.Context, env *tasks.Env, plan *window.Manifest, so
 	fetching, stopped := errgroup.WithContext(ctx)
 	fetching.Go(func() error { return loader.loadBinaries(stopped, executables, source) })
 	fetching.Go(func() (err error) {
-		x.Window, x.Uncached, err = window.WriteUncutExcerpt(stopped, dir, plan, source, frames)
+		x.Window, x.Uncached, err = write(stopped, dir, plan, source, frames)
 		return err
 	})
 	err = fetching.Wait()
@@ -52,6 +60,6 @@ func FetchExcerpt(ctx context.Context, env *tasks.Env, plan *window.Manifest, so
 
 // Observe is the function Observe. It keeps every image that ImagesAt asks for.
 func (x *Excerpt) Observe(ctx context.Context, o Options) error {
-	o.loan, o.imagesAlways, o.Epochs = &x.loan, true, x.cores
+	o.loan, o.imagesAlways, o.Epochs = &x.loan, true, max(1, x.cores/max(len(x.Processes), 1)) // one epoch of many processes has work for every core
 	return Observe(ctx, x.Window, o)
 }

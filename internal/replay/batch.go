@@ -26,14 +26,12 @@ func init() { tasks.Carry[*Divergence]() }
 type batchArgs struct {
 	Excerpt []byte
 	Goals   []window.SegmentID
-	// Regenerated lists the segments whose senders are all in the excerpt, and which so need no frames.
-	// Patched lists those that have only the senders of what was never cached.
-	Regenerated, Patched []window.SegmentID
-	Logs                 bool // the output is wanted
-	Ahead                bool // whatever fails will be tried again, so no error is reported
+	Supply  window.Supply
+	Logs    bool // the output is wanted
+	Ahead   bool // whatever fails will be tried again, so no error is reported
 }
 
-func (b *batchArgs) hasSenders() bool { return len(b.Regenerated)+len(b.Patched) > 0 }
+func (b *batchArgs) hasSenders() bool { return len(b.Supply.Covers) > 0 }
 
 // A batchResult has an outcome for each goal that could be replayed.
 type batchResult struct {
@@ -186,6 +184,9 @@ func (t *batchTask) fetch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if t.dropUncached(ctx, fleet.Frames()); len(t.identities) == 0 {
+		return ctx.Err()
+	}
 	fetched, host := func(chunks, of int) { t.env.Progress(uint64(chunks), uint64(10*of)) }, t.plan.Processes[0].HostID()
 	named := t.plan.Clone() // WriteExcerpt changes the plan's own
 	source := t.env.Source(named, fetched)
@@ -206,21 +207,42 @@ func (t *batchTask) fetch(ctx context.Context) error {
 	}
 	fetching, stopped := errgroup.WithContext(ctx)
 	fetching.Go(func() error { return t.loadBinaries(stopped, executables, source) })
+	t.plan.Take(t.Supply)
+	frames := func(ctx context.Context, p *format.Process, runs []format.Run) [][]byte {
+		if slices.ContainsFunc(t.result.Uncached, func(id window.SegmentID) bool { return id.Process == p.ID }) { // its host may take seconds to ask again
+			return nil
+		}
+		return fleet.Frames()(ctx, p, runs)
+	}
 	var uncached []window.SegmentID
 	fetching.Go(func() (err error) {
-		t.window, uncached, err = window.WriteExcerpt(stopped, dir, t.plan, source, fleet.Frames())
+		t.window, uncached, err = window.WriteExcerpt(stopped, dir, t.plan, source, frames)
 		return err
 	})
 	if err := fetching.Wait(); err != nil {
 		return err
 	}
-	t.result.Uncached = t.plan.LackingSenders(uncached, t.Regenerated, t.Patched)
-	for _, id := range t.result.Uncached {
+	t.result.Uncached = uncached
+	for _, id := range uncached {
 		if delete(t.identities, id); t.hasSenders() { // any goal may need that one
 			clear(t.identities)
 		}
 	}
 	return nil
+}
+
+// dropUncached drops the goals whose hosts have lost their frames, so that a task with no other fetches nothing.
+func (t *batchTask) dropUncached(ctx context.Context, frames window.FrameSource) {
+	var probes []probe
+	for id, s := range t.plan.SegmentsByID() {
+		if _, isGoal := t.identities[id]; isGoal && !t.hasSenders() && len(s.OuterFrames()) > 0 {
+			probes = append(probes, probeOf(s))
+		}
+	}
+	t.result.Uncached = failedProbes(ctx, frames, probes)
+	for _, id := range t.result.Uncached {
+		delete(t.identities, id)
+	}
 }
 
 // loadBinaries takes each from the worker's memory, where all its tasks share one copy.

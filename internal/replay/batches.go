@@ -25,30 +25,79 @@ const (
 // A bundle is the segments of one task.
 type bundle struct {
 	goals []*window.Segment
-	run   []*window.Segment // those, and the senders that they need
+	Group
 }
 
-// batches returns the tasks for the segments that are pending, which are to share some cores.
-func (d *dealing) batches(cores int) ([]tasks.Task[batchArgs], error) {
+// mostRebuilt is about how many events of one round may have their reads rebuilt. Whoever deals holds those, at some 15 bytes an event.
+const mostRebuilt = 30_000_000
+
+// batches returns the tasks for the segments that are pending, which are to share some cores. It may leave some for the next round.
+func (d *dealing) batches(ctx context.Context, cores int) ([]tasks.Task[batchArgs], error) {
+	pending := slices.SortedFunc(maps.Keys(d.pending), byEpochAndHost)
+	readers, err := d.rebuilder.trace(ctx, pending)
+	if err != nil {
+		return nil, err
+	}
+	isSupplied := map[*window.Segment]bool{}
+	for _, x := range readers {
+		isSupplied[x.Segment] = slices.ContainsFunc(x.senders, d.rebuilder.suppliesAlone)
+	}
 	var alone, uncached []*window.Segment
-	var events uint64
-	for _, s := range slices.SortedFunc(maps.Keys(d.pending), byEpochAndHost) {
-		if events += s.Events(); d.isUncached(s) {
-			uncached = append(uncached, s)
-		} else {
+	var rebuilt uint64
+	for _, s := range pending {
+		switch {
+		case !d.rebuilder.Lacks(s):
 			alone = append(alone, s)
+		case rebuilt < mostRebuilt || s.Epoch == uncached[len(uncached)-1].Epoch:
+			if uncached = append(uncached, s); isSupplied[s] {
+				rebuilt += s.Events()
+			}
 		}
 	}
-	size := min(max(events/uint64(batchesPerCore*cores), leastBatch), mostBatch)
-	bundles := slices.Concat(bundleNeighbours(alone, size), d.bundleWithSenders(uncached))
+	size := batchSize(pending, cores)
+	var bundles []bundle
+	for _, some := range neighbours(alone, size) {
+		bundles = append(bundles, bundle{some, Group{Run: some}})
+	}
+	units := neighbours(uncached, size)
+	groups, err := d.rebuild(ctx, units)
+	if err != nil {
+		return nil, err
+	}
+	for _, g := range groups {
+		b := bundle{Group: *g}
+		for _, i := range g.Units {
+			b.goals = append(b.goals, units[i]...)
+		}
+		bundles = append(bundles, b)
+	}
 	round, places := make([]tasks.Task[batchArgs], len(bundles)), make([]int, len(bundles))
 	for i := range places {
 		places[i] = i
 	}
-	return round, parallel.Each(context.Background(), places, func(i int) (err error) {
+	return round, parallel.Each(ctx, places, func(i int) (err error) {
 		round[i], err = d.taskOf(bundles[i], size)
 		return err
 	})
+}
+
+// rebuild is the Rebuilder's Groups. The senders' events count toward the replay's progress.
+func (d *dealing) rebuild(ctx context.Context, units [][]*window.Segment) ([]*Group, error) {
+	done, total := d.done, d.total
+	return d.rebuilder.Groups(ctx, units, func(more, of uint64) {
+		if d.done, d.total = done+more, total+of; d.options.Progress != nil {
+			d.options.Progress(d.done, d.total)
+		}
+	})
+}
+
+// batchSize returns how many events a task should have, if some segments are to share some cores.
+func batchSize(segments []*window.Segment, cores int) uint64 {
+	var events uint64
+	for _, s := range segments {
+		events += s.Events()
+	}
+	return min(max(events/uint64(batchesPerCore*cores), leastBatch), mostBatch)
 }
 
 func byEpochAndHost(a, b *window.Segment) int {
@@ -56,9 +105,9 @@ func byEpochAndHost(a, b *window.Segment) int {
 	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(p.Cluster, q.Cluster), cmp.Compare(p.Host, q.Host), cmp.Compare(p.ID, q.ID), cmp.Compare(a.First, b.First))
 }
 
-// bundleNeighbours joins the segments of one host and epoch, up to some number of events. They share their log chunks,
+// neighbours joins the segments of one host and epoch, up to some number of events. They share their log chunks,
 // which are so fetched and unpacked once.
-func bundleNeighbours(sorted []*window.Segment, size uint64) (bundles []bundle) {
+func neighbours(sorted []*window.Segment, size uint64) (lists [][]*window.Segment) {
 	for len(sorted) > 0 {
 		first, n, events := sorted[0], 1, sorted[0].Events()
 		for ; n < len(sorted) && events+sorted[n].Events() <= size; n++ {
@@ -67,82 +116,17 @@ func bundleNeighbours(sorted []*window.Segment, size uint64) (bundles []bundle) 
 			}
 			events += sorted[n].Events()
 		}
-		bundles, sorted = append(bundles, bundle{goals: sorted[:n], run: sorted[:n]}), sorted[n:]
+		lists, sorted = append(lists, sorted[:n:n]), sorted[n:]
 	}
-	return bundles
-}
-
-// sendersOf returns those that an uncached segment needs.
-func (d *dealing) sendersOf(s *window.Segment) []*window.Segment {
-	if d.lost[s] {
-		return d.senders(s)
-	}
-	return d.sendersOfUncached(s)
-}
-
-// bundleWithSenders joins the uncached segments that need each other, or are of one host and epoch, and adds their senders. A sender
-// that has its own frames may so run in several bundles: to join those too would make one task of nearly a whole epoch.
-// If no cache has an epoch, that is one bundle, since its messages cross between clusters too often for it to be divided.
-func (d *dealing) bundleWithSenders(goals []*window.Segment) (bundles []bundle) {
-	neighbours, senders := map[*window.Segment][]*window.Segment{}, map[*window.Segment][]*window.Segment{}
-	join := func(a, b *window.Segment) {
-		neighbours[a], neighbours[b] = append(neighbours[a], b), append(neighbours[b], a)
-	}
-	for i, s := range goals {
-		if i > 0 && s.Epoch == goals[i-1].Epoch && s.Process.HostID() == goals[i-1].Process.HostID() {
-			join(s, goals[i-1])
-		}
-	}
-	for queue := slices.Clone(goals); len(queue) > 0; queue = queue[1:] {
-		s := queue[0]
-		if _, visited := senders[s]; visited {
-			continue
-		}
-		senders[s] = d.sendersOf(s)
-		for _, sender := range senders[s] {
-			if d.isUncached(sender) {
-				join(s, sender)
-				queue = append(queue, sender)
-			}
-		}
-	}
-	bundled := map[*window.Segment]bool{}
-	for _, first := range goals {
-		if bundled[first] {
-			continue
-		}
-		b, needed := bundle{run: []*window.Segment{first}}, map[*window.Segment]bool{}
-		bundled[first] = true
-		for i := 0; i < len(b.run); i++ {
-			s := b.run[i]
-			if d.pending[s] {
-				b.goals = append(b.goals, s)
-			}
-			for _, other := range neighbours[s] {
-				if !bundled[other] {
-					bundled[other], b.run = true, append(b.run, other)
-				}
-			}
-			for _, sender := range senders[s] {
-				needed[sender] = true
-			}
-		}
-		for sender := range needed {
-			if !d.isUncached(sender) {
-				b.run = append(b.run, sender)
-			}
-		}
-		bundles = append(bundles, b)
-	}
-	return bundles
+	return lists
 }
 
 // taskOf sends a bundle to the cluster that has most of its events, with a core for each size of them.
 func (d *dealing) taskOf(b bundle, size uint64) (t tasks.Task[batchArgs], err error) {
 	first := b.goals[0]
-	t = tasks.Task[batchArgs]{Args: batchArgs{Logs: d.wantsOutput, Ahead: d.isAhead}, Name: first.Process.Event(first.Checkpoint).String(), Priority: tasks.Background}
-	if len(b.run) > 1 {
-		t.Name += fmt.Sprintf(" and %d more", len(b.run)-1)
+	t = tasks.Task[batchArgs]{Args: batchArgs{Supply: b.Supply, Logs: d.wantsOutput, Ahead: d.isAhead}, Name: first.Process.Event(first.Checkpoint).String(), Priority: tasks.Background}
+	if len(b.Run) > 1 {
+		t.Name += fmt.Sprintf(" and %d more", len(b.Run)-1)
 	}
 	var witnesses []*window.Segment
 	for _, s := range b.goals {
@@ -150,22 +134,17 @@ func (d *dealing) taskOf(b bundle, size uint64) (t tasks.Task[batchArgs], err er
 		t.Avoid = cmp.Or(t.Avoid, d.avoid[s.ID()])
 	}
 	byCluster := map[string]uint64{}
-	for _, s := range b.run {
+	for _, s := range b.Run {
 		t.Weight += s.Events()
 		if byCluster[s.Process.Cluster] += s.Events(); byCluster[s.Process.Cluster] > byCluster[t.Cluster] || t.Cluster == "" {
 			t.Cluster = s.Process.Cluster
 		}
-		if d.lost[s] {
-			t.Args.Regenerated = append(t.Args.Regenerated, s.ID())
-		} else if d.neverCached[s] {
-			t.Args.Patched = append(t.Args.Patched, s.ID())
-		}
 	}
-	if !slices.ContainsFunc(b.run, func(s *window.Segment) bool { return s.Process.HostID() != first.Process.HostID() }) {
+	if !slices.ContainsFunc(b.Run, func(s *window.Segment) bool { return s.Process.HostID() != first.Process.HostID() }) {
 		t.Near = first.Process.Host
 	}
 	// Segments that wait for each other keep only about half as many cores busy.
-	t.Cores = max(1, min(int(t.Weight/size), len(b.run)/2))
-	t.Args.Excerpt, err = d.plan.Excerpt(b.run, witnesses)
+	t.Cores = max(1, min(int(t.Weight/size), len(b.Run)/2))
+	t.Args.Excerpt, err = d.plan.Excerpt(b.Run, witnesses)
 	return t, err
 }

@@ -18,7 +18,7 @@ import (
 // A replay is dealt to workers in rounds. In the first, each segment runs alone, from its host's cached reads. Later rounds
 // take up what that could not settle:
 //
-//	a segment whose frames are gone   runs together with its senders, and with theirs if those have none either
+//	a segment whose frames are gone   has them rebuilt, and runs with only those senders that have none either
 //	a write that may not have been made   is judged again, with the logs that could show that it was
 //	a divergence   is repeated on another machine, since the first may be faulty
 //
@@ -29,7 +29,7 @@ import (
 type Dealt struct {
 	*tasks.Accounts
 	Segments int `json:"segments"`
-	// Recalled counts the segments that had been verified before, and Regenerated those that had to run with their senders.
+	// Recalled counts the segments that had been verified before, and Regenerated those whose reads had to come from replays of their senders.
 	Recalled    int `json:"recalled_segments"`
 	Regenerated int `json:"regenerated_segments"`
 	// Unrepeated has the divergences that one worker found, and that another machine did not.
@@ -77,22 +77,20 @@ type dealing struct {
 	options  Options
 	segments map[window.SegmentID]*window.Segment
 
-	senders, sendersOfUncached func(*window.Segment) []*window.Segment
+	rebuilder *Rebuilder
 
-	pending     map[*window.Segment]bool
-	neverCached map[*window.Segment]bool      // its host cached no frame for some part
-	lost        map[*window.Segment]bool      // its host may not have those that it did
-	failedAt    map[*window.Segment]time.Time // when its host first gave no frame; zero once that has had a second chance
-	witnesses   map[*window.Segment][]*window.Segment
-	outcomes    map[*window.Segment]*outcome
-	exact       map[window.SegmentID]bool
-	suspects    []*suspect                  // those that are yet to be repeated
-	suspected   []*suspect                  // all that there have been
-	avoid       map[window.SegmentID]string // the worker on which each diverged
-	diverged    *Divergence                 // the earliest that has been repeated
-	stop        *Divergence                 // and the earliest of those that are no data race
-	output      *outputSpool
-	spooled     map[*window.Segment]spooled
+	pending   map[*window.Segment]bool
+	failedAt  map[*window.Segment]time.Time // when its host first gave no frame; zero once that has had a second chance
+	witnesses map[*window.Segment][]*window.Segment
+	outcomes  map[*window.Segment]*outcome
+	exact     map[window.SegmentID]bool
+	suspects  []*suspect                  // those that are yet to be repeated
+	suspected []*suspect                  // all that there have been
+	avoid     map[window.SegmentID]string // the worker on which each diverged
+	diverged  *Divergence                 // the earliest that has been repeated
+	stop      *Divergence                 // and the earliest of those that are no data race
+	output    *outputSpool
+	spooled   map[*window.Segment]spooled
 
 	wantsOutput, isAhead bool
 
@@ -107,19 +105,20 @@ const secondChanceAfter = 30 * time.Second
 
 func newDealing(dealer *tasks.Dealer, plan *window.Manifest, o Options) *dealing {
 	d := &dealing{
-		plan: plan, dealer: dealer, options: o, segments: plan.SegmentsByID(), senders: plan.Senders(), sendersOfUncached: plan.SendersOfUncached(),
-		pending: map[*window.Segment]bool{}, neverCached: map[*window.Segment]bool{}, lost: map[*window.Segment]bool{}, witnesses: map[*window.Segment][]*window.Segment{},
+		plan: plan, dealer: dealer, options: o, segments: plan.SegmentsByID(), rebuilder: NewRebuilder(dealer, plan),
+		pending: map[*window.Segment]bool{}, witnesses: map[*window.Segment][]*window.Segment{},
 		failedAt: map[*window.Segment]time.Time{}, outcomes: map[*window.Segment]*outcome{}, costs: costs{},
 		spooled: map[*window.Segment]spooled{}, wantsOutput: o.Logs != "", exact: map[window.SegmentID]bool{}, avoid: map[window.SegmentID]string{},
 	}
 	lost := lostHosts(plan)
-	for _, s := range d.segments {
-		d.neverCached[s], d.lost[s] = s.IsUncached(), lost[s.Process.HostID()] && len(d.senders(s)) > 0
+	d.rebuilder.priority, d.rebuilder.isCut, d.rebuilder.diverged = tasks.Background, true, d.noteSuspect
+	for id, s := range d.segments {
+		if lost[s.Process.HostID()] {
+			d.rebuilder.Lose(id)
+		}
 	}
 	return d
 }
-
-func (d *dealing) isUncached(s *window.Segment) bool { return d.neverCached[s] || d.lost[s] }
 
 // Deal is Judge for a plan that has been cut, whose data the dealer's tasks fetch. Of the options it takes Part, Logs, SendLogs, Progress, Verified, AsRecorded and Ahead.
 func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Options) (*Verdict, error) {
@@ -198,8 +197,8 @@ func (d *dealing) openLogs(epochs [][]goal) (l *logs, flush func() error, err er
 	return l, flush, err
 }
 
-// lostHosts returns those whose logs stop short, and never go on. Their caches have probably gone with them. Their segments make
-// the longest tasks, which should not wait for a second round; and if a cache is there after all, no sender has to run.
+// lostHosts returns those whose logs stop short, and never go on. Their caches have probably gone with them, and to ask
+// one that does not answer takes seconds.
 func lostHosts(plan *window.Manifest) map[hostid.ID]bool {
 	vanished, heard := map[hostid.ID]int64{}, map[hostid.ID]int64{}
 	for _, p := range plan.Processes {
@@ -220,14 +219,15 @@ func lostHosts(plan *window.Manifest) map[hostid.ID]bool {
 func (d *dealing) replayPending(ctx context.Context) error {
 	for s, at := range d.failedAt {
 		if d.pending[s] && !at.IsZero() && time.Since(at) > secondChanceAfter {
-			d.failedAt[s], d.lost[s] = time.Time{}, false
+			d.failedAt[s] = time.Time{}
+			d.rebuilder.regain(s.ID())
 		}
 	}
-	round, err := d.batches(d.dealer.Cores())
+	before := d.knowledge()
+	round, err := d.batches(ctx, d.dealer.Cores())
 	if err != nil {
 		return err
 	}
-	before := d.knowledge()
 	err = d.run(ctx, round, func(i int, r batchResult, worker string) error {
 		if r.Diverged != nil && worker != tasks.Here {
 			for _, id := range round[i].Args.Goals {
@@ -249,13 +249,7 @@ func (d *dealing) replayPending(ctx context.Context) error {
 
 // knowledge changes with every round.
 func (d *dealing) knowledge() [3]int {
-	lost := 0
-	for _, is := range d.lost {
-		if is {
-			lost++
-		}
-	}
-	return [3]int{len(d.pending), lost, len(d.witnesses)}
+	return [3]int{len(d.pending), d.rebuilder.known(), len(d.witnesses)}
 }
 
 func (d *dealing) run(ctx context.Context, round []tasks.Task[batchArgs], take func(int, batchResult, string) error) error {
@@ -280,7 +274,7 @@ func (d *dealing) take(b batchArgs, r batchResult) error {
 		if _, failed := d.failedAt[s]; !failed {
 			d.failedAt[s] = time.Now()
 		}
-		d.lost[s] = true
+		d.rebuilder.Lose(id)
 	}
 	if r.Diverged != nil && r.Diverged.before(d.diverged) {
 		d.diverged = r.Diverged
@@ -312,7 +306,7 @@ func (d *dealing) take(b batchArgs, r batchResult) error {
 		delete(d.pending, s)
 		if d.done += s.Events(); o.Recalled {
 			d.dealt.Recalled++
-		} else if d.isUncached(s) {
+		} else if d.rebuilder.Lacks(s) {
 			d.dealt.Regenerated++
 		}
 	}

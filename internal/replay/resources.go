@@ -58,7 +58,7 @@ func Afford(w *window.Window, segments []*window.Segment, extra, free uint64) (n
 		need += size + extra
 	}
 	if need > free {
-		return 0, &tasks.NoRoom{What: together(len(largest)), Need: need, Free: free}
+		return 0, &tasks.NoRoom{What: fmt.Sprint(len(largest), " processes must replay together"), Need: need, Free: free}
 	}
 	var limit unix.Rlimit
 	if files := uint64(len(largest) + 64 + 4*runtime.GOMAXPROCS(0)); unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil && files > limit.Cur {
@@ -66,8 +66,6 @@ func Afford(w *window.Window, segments []*window.Segment, extra, free uint64) (n
 	}
 	return need, nil
 }
-
-func together(processes int) string { return fmt.Sprint(processes, " processes must replay together") }
 
 // breadth returns how many epochs to run at once. If the machine is too small for any one of them,
 // it says so now, and not after the others have been replayed.

@@ -106,7 +106,7 @@ func TestAnOutcomeHasItsStateWhateverFollowsItInItsTask(t *testing.T) {
 	_, plan := f.ordered(t, w.From, (all[1].From+all[1].To)/2)
 	p := plan.Processes[0]
 	both := []*window.Segment{p.Segments[len(p.Segments)-1], whole.Processes[0].Segments[len(all)-1]} // a hole is between them
-	task, err := newDealing(nil, whole, Options{}).taskOf(bundle{goals: both, run: both}, 1)
+	task, err := newDealing(nil, whole, Options{}).taskOf(bundle{both, Group{Run: both}}, 1)
 	must(t, err)
 	r, err := replayBatch.One(t.Context(), f.dealer(t), task)
 	must(t, err)

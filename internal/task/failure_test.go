@@ -91,14 +91,12 @@ func TestAMistakeInTheQuestionDoesNotComeHere(t *testing.T) {
 
 func TestATaskThatFitsNowhereIsGivenToOneWorkerAtMost(t *testing.T) {
 	need := NoRoom{What: "60 processes must replay together", Need: 200}
-	for attempts, task := range []Task[sleeping]{{Needs: need}, {}} {
-		pool := failingPool(&need, &need, &need)
-		_, err := pool.run(t, task, 150)
-		if room, ok := errors.AsType[*NoRoom](err); !ok || room.Need != 200 || room.Free != 150 || pool.attempts() != attempts {
-			t.Errorf("%d attempts gave %v", pool.attempts(), err)
-		}
+	pool := failingPool(&need, &need, &need)
+	_, err := pool.run(t, Task[sleeping]{}, 150)
+	if room, ok := errors.AsType[*NoRoom](err); !ok || room.Need != 200 || room.Free != 150 || pool.attempts() != 1 {
+		t.Errorf("%d attempts gave %v", pool.attempts(), err)
 	}
-	pool := failingPool(&window.Damaged{})
+	pool = failingPool(&window.Damaged{})
 	if _, err := pool.run(t, Task[sleeping]{NotHere: errors.New("it is too large")}, 1000); err == nil {
 		t.Error("a task ran here though it may not")
 	}

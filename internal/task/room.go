@@ -6,7 +6,7 @@ import (
 )
 
 // A task that needs more memory than a machine has is not given to it, since it would find that out only once it had fetched its data.
-// The need is known from the task's plan, or else from the first machine that refuses it.
+// The need is known from the first machine that refuses it, since a plan does not have the sizes of images.
 
 // A NoRoom is the error for work that needs more memory than a machine has free. Both are in bytes.
 type NoRoom struct {

@@ -42,7 +42,6 @@ type item struct {
 	name, cluster, affinity, near string
 	leads                         bool
 	weight                        uint64
-	needs                         NoRoom
 	notHere                       error
 	*streams
 
@@ -51,6 +50,7 @@ type item struct {
 	attempts []*attempt // those under way
 	excluded []string   // the workers that it may not go to
 	losses   int
+	needs    NoRoom // the most that a worker has refused
 	failures int
 	failure  *Failure // the latest
 	untold   []string // the failures that the user hears of only if another machine succeeds
@@ -129,7 +129,7 @@ func (r *run) add(items []*item) {
 	for _, it := range items {
 		r.left, r.total, it.waiting = r.left+1, r.total+it.weight, true
 		switch key := keyOf(it); {
-		case it.excluded != nil || it.needs.Need > 0:
+		case it.excluded != nil:
 			r.choosy = append(r.choosy, it)
 		case it.affinity == "" && it.near == "":
 			r.queues[it.cluster] = append(r.queues[it.cluster], it)

@@ -53,8 +53,6 @@ type Task[A any] struct {
 	Leads bool
 	// Avoid names a worker that must not run the task, as when its answer is to be confirmed.
 	Avoid string
-	// Needs is the least memory that the task takes, if that is known to be much. Its Free is not set.
-	Needs NoRoom
 	// NotHere, if set, says why this process has no room for the task. A worker's failure is then the last word.
 	NotHere error
 
@@ -149,7 +147,7 @@ func (k *Kind[A, R]) items(tasks []Task[A], first int) ([]*item, error) {
 		items[i] = &item{
 			Call:  Call{Kind: k.name, Args: args, Cores: t.Cores, Priority: t.Priority},
 			index: first + i, name: t.Name, cluster: t.Cluster, weight: max(t.Weight, 1), affinity: t.Affinity, near: t.Near, leads: t.Leads,
-			needs: t.Needs, notHere: t.NotHere,
+			notHere: t.NotHere,
 			streams: newStreams(t.Output, t.Notes, t.Spool),
 		}
 		if t.Avoid != "" {

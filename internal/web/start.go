@@ -12,7 +12,9 @@ import (
 	"reprise.dev/reprise/internal/pastedtime"
 	"reprise.dev/reprise/internal/query/fleetsearch"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -128,9 +130,12 @@ func (f *fleet) extender(m *meter) func(ctx context.Context, lazy *window.Window
 		}
 		defer c.Close()
 		tell := m.of("Fetching more processes")
+		here := task.InProcess(func() (task.Fleet, error) { return catalog.Open(f.config) })
+		defer here.Close()
 		return lazy.Extension(ctx, name, func(plan *window.Manifest) (window.Source, error) {
 			if wanted != nil {
-				plan.Choose(window.Choice{Segments: wanted, Frames: c.Frames()})
+				rebuild := replay.RebuildFor(plan.Clone(), func() (*task.Dealer, error) { return here, nil }, tell)
+				plan.Choose(window.Choice{Segments: wanted, Frames: c.Frames(), Rebuild: rebuild})
 			}
 			return c.SourceOf(ctx, plan, func(chunks, of int, _ int64) { tell(uint64(chunks), uint64(of)) })
 		})

@@ -120,7 +120,7 @@ func ParseExcerpt(excerpt []byte) (*Manifest, error) {
 }
 
 // WriteExcerpt fetches an excerpt into an empty folder, with the frames that can be had, but without its binaries.
-// It also returns the segments that lack some frame, and so need their Senders.
+// It also returns the segments that lack some frame which its Supply does not cover.
 func WriteExcerpt(ctx context.Context, dir string, m *Manifest, source Source, frames FrameSource) (_ *Window, uncachedSegments []SegmentID, _ error) {
 	return writeExcerpt(ctx, dir, m, source, frames, func(*Writer) error { return nil })
 }
@@ -144,7 +144,8 @@ func writeExcerpt(ctx context.Context, dir string, m *Manifest, source Source, f
 	}
 	fetching, stopped := errgroup.WithContext(ctx)
 	fetching.Go(func() error { return w.fetchNew(stopped, source, stored.eachName) })
-	fetching.Go(func() error { return w.fetchFrames(stopped, frames, segments) })
+	mayBeCached := slices.DeleteFunc(m.segments(), func(s *Segment) bool { return m.supply.Covers[s.ID()] == CoversAll }) // a lost host takes seconds to ask
+	fetching.Go(func() error { return w.fetchFrames(stopped, frames, mayBeCached) })
 	if err := fetching.Wait(); err != nil {
 		return nil, nil, err
 	}
@@ -154,12 +155,18 @@ func writeExcerpt(ctx context.Context, dir string, m *Manifest, source Source, f
 				s.Logs[i].Frame = in.frame
 			}
 		}
-		if slices.ContainsFunc(s.Logs, func(p Part) bool { return p.Frame.IsZero() && p.needsSenders() }) {
-			uncachedSegments = append(uncachedSegments, s.ID())
-		}
+	}
+	lacking := m.supply.uncovered(segments)
+	if err := w.addRebuilt(segments, m.supply); err != nil {
+		return nil, nil, err
 	}
 	if err := cut(w); err != nil {
 		return nil, nil, err
+	}
+	for _, s := range m.segments() { // the cut may have left nothing of some
+		if lacking[s.ID()] != CoversNothing {
+			uncachedSegments = append(uncachedSegments, s.ID())
+		}
 	}
 	m.eachName(func(name *format.Hash, _ use) { *name, _ = w.packs.Fetched(*name) })
 	if err := w.checkVersions(m); err != nil {
@@ -188,52 +195,6 @@ func (s *Segment) IsUncached() bool {
 }
 
 func (p *Part) wasNeverCached() bool { return p.inputs.frame.IsZero() && p.needsSenders() }
-
-// LackingSenders returns those of a written excerpt's uncached segments that cannot be replayed in it. It has all the Senders of
-// some, and only the SendersOfUncached of others.
-func (m *Manifest) LackingSenders(uncached, regenerated, patched []SegmentID) []SegmentID {
-	written := m.SegmentsByID()
-	return slices.DeleteFunc(uncached, func(id SegmentID) bool {
-		s := written[id] // the cut may have left nothing of it
-		return s == nil || slices.Contains(regenerated, id) || slices.Contains(patched, id) && !s.hasLostFrames()
-	})
-}
-
-// hasLostFrames reports whether it lacks some frame that its host did cache.
-func (s *Segment) hasLostFrames() bool {
-	return slices.ContainsFunc(s.Logs, func(p Part) bool { return p.Frame.IsZero() && p.needsSenders() && !p.wasNeverCached() })
-}
-
-// Senders returns a function that lists the segments of a plan which regenerate the payloads that one did not store.
-func (m *Manifest) Senders() func(*Segment) []*Segment { return m.sendersOf((*Part).needsSenders) }
-
-// SendersOfUncached is Senders for only the payloads that were never cached.
-func (m *Manifest) SendersOfUncached() func(*Segment) []*Segment {
-	return m.sendersOf((*Part).wasNeverCached)
-}
-
-func (m *Manifest) sendersOf(isWanted func(*Part) bool) func(*Segment) []*Segment {
-	bySender := map[format.ProcessID][]*Segment{}
-	for _, p := range m.Processes {
-		bySender[p.ID] = p.Segments
-	}
-	return func(reader *Segment) []*Segment {
-		senders := map[*Segment]bool{}
-		for i := range reader.Logs {
-			if !isWanted(&reader.Logs[i]) {
-				continue
-			}
-			for _, need := range reader.Logs[i].inputs.writes {
-				for _, s := range bySender[need.sender] {
-					if s.First <= need.last && need.first <= s.Last {
-						senders[s] = true
-					}
-				}
-			}
-		}
-		return slices.SortedFunc(maps.Keys(senders), compareSegments)
-	}
-}
 
 // NeedsWitnesses reports whether Unconfirmed may read another segment's log for a record of s.
 func (w *Window) NeedsWitnesses(s *Segment, r *abi.Record) bool {

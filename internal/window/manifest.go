@@ -103,6 +103,7 @@ type Manifest struct {
 	before  *Manifest     // see Follow
 	start   pairing.Start // zero unless it has looked back
 	choice  Choice
+	supply  Supply // of an excerpt
 }
 
 // A Doubt is a run of answers in a rerun that the real world might not have given.

@@ -18,7 +18,7 @@ These are the thresholds and rare cases behind [workers.md](../../docs/workers.m
 One worker of the config's first cluster **leads** a `replay` or a `check`: it reads the window's summaries, and deals the tasks. The command only lends keys and gets the answer.
 A host's tasks go to one worker, which keeps their chunks. So run `check` and `replay` at the same time: they share the plan and the chunks, and each fills the other's waits.
 
-A segment whose cached reads are gone runs together with its senders, which regenerate them. If no host has an epoch any more, one worker replays all of it.
+A segment whose cached reads are gone has them [rebuilt](../rebuilding-reads.md), and runs together with only those senders that have none either. If no host has an epoch any more, one worker replays all of it.
 A cluster with no worker has its tasks run by another's, and so has a busy one with `replay --any-cluster`. With no worker at all, the command fetches the window and does the work itself.
 
 A worker's folder on tmpfs counts against the same memory limit as what it keeps.
@@ -46,7 +46,7 @@ A segment that workers have verified is not verified again, for any engineer or 
 interrupted carries on where it stopped. `check` does the same for the same window. Neither then shows that the recorders still have the data. `--local` takes nothing on trust.
 
 Results are kept on the recorders, in `results/`, with one copy each. They take at most 8 GiB and a twentieth of a disk's free room, and last at most `keep_for`.
-They hold no payloads but that output, and are encrypted and authenticated under a key that comes from `data.identity` and the release. One that is lost or damaged is computed again, so the folder may be deleted.
+They hold no payloads but that output and the reads that were rebuilt, and are encrypted and authenticated under a key that comes from `data.identity` and the release. One that is lost or damaged is computed again, so the folder may be deleted.
 
 ## Where the time went
 
@@ -54,7 +54,7 @@ They hold no payloads but that output, and are encrypted and authenticated under
 
 | Field | Has |
 |---|---|
-| `segments`, `recalled_segments`, `regenerated_segments` | How many there were, had been verified before, and had to run with their senders |
+| `segments`, `recalled_segments`, `regenerated_segments` | How many there were, had been verified before, and had their reads regenerated |
 | `workers` | For each: its `tasks`, when its last one ended, and its seconds of fetching, computing, idling and wasted attempts. `here` is the leader's own process, or the command's. |
 | `slowest_tasks` | The ten slowest, by their first checkpoint |
 | `unrepeated_divergences` | Those that one worker found and another machine did not |

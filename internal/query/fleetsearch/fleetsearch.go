@@ -24,6 +24,8 @@ type Search struct {
 	Found func([]inspect.Sighting)
 	// Spread, if set, replays the processes on workers, and the window is then Imageless as a rule. It must be of the same Search.
 	Spread *Spread
+	// Rebuild is as in a catalog.Widening.
+	Rebuild func(plan *window.Manifest) window.Rebuild
 	// Meanwhile, if set, is called once a window has been searched, and while the hosts search the rest of the time.
 	Meanwhile func(context.Context, *inspect.Inspector)
 	// Doing, if set, is told as each step begins.
@@ -36,7 +38,7 @@ type Search struct {
 func (s Search) Run(ctx context.Context, c *catalog.Catalog) (*inspect.History, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	wider := &catalog.Widening{Request: s.Request, Around: s.Around, Within: s.Within, Gap: s.Gap, SpareEvents: s.SpareEvents, Thorough: s.Thorough, Doing: s.Doing}
+	wider := &catalog.Widening{Request: s.Request, Around: s.Around, Within: s.Within, Gap: s.Gap, SpareEvents: s.SpareEvents, Thorough: s.Thorough, Doing: s.Doing, Rebuild: s.Rebuild}
 	if s.Spread != nil {
 		wider.Apart = s.Spread.Begin
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -11,27 +12,31 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"reprise.dev/reprise/internal/hostid"
+	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
 
-// Each process first runs alone, from its host's cached reads. One whose frames are gone is dealt again with its senders, and with
-// theirs if those have none either. It does not wait for the others' replays, which take many times as long as finding that out.
+// Each process first runs alone, from its host's cached reads. One whose frames are gone is dealt again, with what a replay.Rebuilder
+// makes in their place. It does not wait for the others' replays, which take many times as long as finding that out.
 //
-// Invariant: a process is dealt again only when another segment is known to lack frames, so the rounds end.
+// Invariant: a process is dealt again only when another segment is known to lack frames, so the rounds end. Processes that lack
+// frames and need each other are dealt again in one task, whichever of them is found out first.
 
 // rounds is the tasks of one order.
 type rounds struct {
 	*Spread
 	catalog.Order
-	text    string // or "" if only a tracer listens
-	running *errgroup.Group
+	text      string // or "" if only a tracer listens
+	running   *errgroup.Group
+	rebuilder *replay.Rebuilder
 
-	mu       sync.Mutex
-	uncached map[window.SegmentID]bool
-	lost     map[hostid.ID]bool // silent hosts that have also given no frames
-	next     []*hearing         // those of the round that is being gathered
+	mu    sync.Mutex
+	alone map[*hearing]bool // those that await the end of their first replay, or of an earlier hearing
+	next  []*hearing        // those of the round that is being gathered
+
+	rebuilding sync.Mutex // is held while a round finds out which hearings it needs
 }
 
 // gatherFor is how long a round waits for more processes. Those of one host fail together, and can share their senders.
@@ -39,31 +44,64 @@ const gatherFor = 300 * time.Millisecond
 
 // settle gives each hearing its answer, and ends it whatever becomes of it. Earlier has the hearings whose answers serve.
 func (r *rounds) settle(ctx context.Context, all []*hearing, earlier map[*hearing]*hearing) error {
-	r.uncached, r.lost = map[window.SegmentID]bool{}, map[hostid.ID]bool{}
+	r.rebuilder, r.alone = replay.NewRebuilder(r.dealer, r.Plan), map[*hearing]bool{}
 	r.running, ctx = errgroup.WithContext(ctx)
-	var fresh []*hearing
+	var fresh []*bundle
+	var following, uncached []*hearing
 	for _, h := range all {
 		defer h.end()
-		switch {
-		case earlier[h] != nil:
-			r.running.Go(func() error { return r.follow(ctx, h, earlier[h]) })
-		case r.IsGuess && slices.ContainsFunc(h.segments, (*window.Segment).IsUncached): // a guess lacks the senders
+		switch e := earlier[h]; {
+		case e != nil && e.isAnswered():
+			h.answer = e.answer
+			h.end()
+		case e != nil:
+			r.alone[h], following = true, append(following, h)
+		case !slices.ContainsFunc(h.segments, r.rebuilder.Lacks):
+			r.alone[h], fresh = true, append(fresh, &bundle{[]*hearing{h}, replay.Group{Run: h.segments}})
+		case r.IsGuess: // which lacks the senders
 			h.end()
 		default:
-			fresh = append(fresh, h)
+			uncached = append(uncached, h)
 		}
 	}
-	r.running.Go(func() error { return r.deal(ctx, fresh) })
+	for _, h := range following {
+		r.running.Go(func() error { return r.follow(ctx, h, earlier[h]) })
+	}
+	r.running.Go(func() error { return r.deal(ctx, fresh, r.concludeAlone) })
+	r.running.Go(func() error { return r.rebuild(ctx, uncached) })
 	return r.running.Wait()
+}
+
+func (h *hearing) isAnswered() bool {
+	select {
+	case <-h.done:
+		return h.answer != nil
+	default:
+		return false
+	}
 }
 
 func (r *rounds) follow(ctx context.Context, h, earlier *hearing) error {
 	select {
 	case <-earlier.done:
-		r.conclude(ctx, h, earlier.answer, earlier.uncached)
+		r.concludeAlone(ctx, h, earlier.answer, earlier.uncached)
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
+	}
+}
+
+// claim reports whether a hearing still ran alone. It no longer does, so whatever comes of that replay is ignored.
+func (r *rounds) claim(h *hearing) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	defer delete(r.alone, h)
+	return r.alone[h]
+}
+
+func (r *rounds) concludeAlone(ctx context.Context, h *hearing, a *answer, uncached []window.SegmentID) {
+	if r.claim(h) {
+		r.conclude(ctx, h, a, uncached)
 	}
 }
 
@@ -81,72 +119,98 @@ func (r *rounds) conclude(ctx context.Context, h *hearing, a *answer, uncached [
 	}
 	r.running.Go(func() error {
 		time.Sleep(gatherFor)
-		r.mu.Lock()
-		gathered := r.next
-		r.next = nil
-		r.mu.Unlock()
-		return r.deal(ctx, gathered)
+		return r.rebuild(ctx, nil)
 	})
 }
 
-// learn notes the segments that a hearing's task found to lack frames.
+// learn notes the segments that a hearing's task found to lack frames. A silent host that has failed to give some is asked for no more.
 func (r *rounds) learn(h *hearing, uncached []window.SegmentID) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	h.uncached = append(h.uncached, uncached...)
-	for _, id := range uncached {
-		r.uncached[id] = true
-		i := slices.IndexFunc(r.Plan.Processes, func(p *window.Process) bool { return p.ID == id.Process })
-		if i >= 0 && r.IsSilent != nil && r.IsSilent(r.Plan.Processes[i].HostID()) {
-			r.lost[r.Plan.Processes[i].HostID()] = true
+	r.rebuilder.Lose(uncached...)
+	if len(uncached) == 0 || r.IsSilent == nil {
+		return
+	}
+	lost := map[hostid.ID]bool{}
+	for _, p := range r.Plan.Processes {
+		if r.IsSilent(p.HostID()) && slices.ContainsFunc(uncached, func(id window.SegmentID) bool { return id.Process == p.ID }) {
+			lost[p.HostID()] = true
+		}
+	}
+	for _, p := range r.Plan.Processes {
+		for i := 0; lost[p.HostID()] && i < len(p.Segments); i++ {
+			r.rebuilder.Lose(p.Segments[i].ID())
 		}
 	}
 }
 
 // A bundle is the hearings of one task.
 type bundle struct {
-	hearings             []*hearing
-	run                  []*window.Segment // their segments, and the senders that those need
-	regenerated, patched []window.SegmentID
+	hearings []*hearing
+	replay.Group
 }
 
-// bundles returns one for each hearing, but joins those that would both regenerate some segment.
-func (r *rounds) bundles(left []*hearing) (all []*bundle) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	senders, sendersOfUncached := sync.OnceValue(r.Plan.Senders), sync.OnceValue(r.Plan.SendersOfUncached)
-	owner := map[*window.Segment]*bundle{} // of each that is regenerated
-	for _, h := range left {
-		b := &bundle{hearings: []*hearing{h}}
-		for queue := slices.Clone(h.segments); len(queue) > 0; queue = queue[1:] {
-			s, other := queue[0], owner[queue[0]]
-			switch {
-			case other == b:
-			case other != nil:
-				b.hearings, b.run = append(b.hearings, other.hearings...), append(b.run, other.run...)
-				b.regenerated, b.patched = append(b.regenerated, other.regenerated...), append(b.patched, other.patched...)
-				for _, theirs := range other.run {
-					if owner[theirs] == other {
-						owner[theirs] = b
-					}
-				}
-				all = slices.DeleteFunc(all, func(x *bundle) bool { return x == other })
-			case r.uncached[s.ID()] || r.lost[s.Process.HostID()]:
-				owner[s], b.run, b.regenerated, queue = b, append(b.run, s), append(b.regenerated, s.ID()), append(queue, senders()(s)...)
-			case s.IsUncached():
-				owner[s], b.run, b.patched, queue = b, append(b.run, s), append(b.patched, s.ID()), append(queue, sendersOfUncached()(s)...)
-			default:
-				b.run = append(b.run, s)
-			}
-		}
-		all = append(all, b)
+// rebuild deals some hearings that lack frames, and those that have been gathered.
+func (r *rounds) rebuild(ctx context.Context, hearings []*hearing) error {
+	hearings, err := r.gather(ctx, hearings)
+	if err != nil || len(hearings) == 0 {
+		return err
 	}
-	return all
+	units := make([][]*window.Segment, len(hearings))
+	for i, h := range hearings {
+		units[i] = h.segments
+	}
+	groups, err := r.rebuilder.Groups(ctx, units, r.counter())
+	if err != nil {
+		return err
+	}
+	bundles := make([]*bundle, len(groups))
+	for i, g := range groups {
+		bundles[i] = &bundle{Group: *g}
+		for _, unit := range g.Units {
+			bundles[i].hearings = append(bundles[i].hearings, hearings[unit])
+		}
+	}
+	return r.deal(ctx, bundles, r.conclude)
+}
+
+// gather adds to some hearings those that have failed alone. If they need others that lack frames, it also adds those that are going to fail,
+// since each later round would replay the same senders again.
+func (r *rounds) gather(ctx context.Context, hearings []*hearing) ([]*hearing, error) {
+	r.rebuilding.Lock()
+	defer r.rebuilding.Unlock()
+	takeFailed := func() (alone []*hearing) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		hearings, r.next = append(hearings, r.next...), nil
+		return slices.Collect(maps.Keys(r.alone))
+	}
+	alone := takeFailed()
+	spreads, err := r.rebuilder.Spreads(ctx, segmentsOf(hearings))
+	if err != nil || !spreads {
+		return hearings, err
+	}
+	if err := r.rebuilder.Probe(ctx, segmentsOf(alone)); err != nil {
+		return nil, err
+	}
+	for _, h := range alone {
+		if slices.ContainsFunc(h.segments, r.rebuilder.Lacks) && r.claim(h) {
+			hearings = append(hearings, h)
+		}
+	}
+	takeFailed()
+	return hearings, nil
+}
+
+func segmentsOf(hearings []*hearing) (segments []*window.Segment) {
+	for _, h := range hearings {
+		segments = append(segments, h.segments...)
+	}
+	return segments
 }
 
 func (r *rounds) taskOf(b *bundle) (t task.Task[order], err error) {
 	first := b.hearings[0]
-	o := order{Regenerated: b.regenerated, Patched: b.patched, Text: r.text, Decoded: r.search.Decoded, From: first.from, To: first.to, ImagesAt: map[window.SegmentID][]int64{}}
+	o := order{Supply: b.Supply, Text: r.text, Decoded: r.search.Decoded, From: first.from, To: first.to, ImagesAt: map[window.SegmentID][]int64{}}
 	for _, h := range b.hearings {
 		var ids []window.SegmentID
 		for _, s := range h.segments {
@@ -161,15 +225,11 @@ func (r *rounds) taskOf(b *bundle) (t task.Task[order], err error) {
 	if r.text != "" && r.search.NeedsTypes() {
 		o.Describers = r.describers(b)
 	}
-	var run []*window.Segment
-	listed := map[*window.Segment]bool{}
-	for _, s := range b.run {
-		if !listed[s] {
-			listed[s], run, t.Weight = true, append(run, s), t.Weight+s.Events()
-		}
+	for _, s := range b.Run {
+		t.Weight += s.Events()
 	}
-	o.Excerpt, err = r.Plan.Excerpt(run, nil)
-	t.Args, t.Name, t.Cluster, t.Cores = o, fmt.Sprint(first.process().Event(first.segments[0].Checkpoint)), first.process().Cluster, len(run)
+	o.Excerpt, err = r.Plan.Excerpt(b.Run, nil)
+	t.Args, t.Name, t.Cluster, t.Cores = o, fmt.Sprint(first.process().Event(first.segments[0].Checkpoint)), first.process().Cluster, len(b.Run)
 	return t, err
 }
 
@@ -195,8 +255,7 @@ func (r *rounds) describers(b *bundle) map[string]window.Process {
 }
 
 // deal runs one round.
-func (r *rounds) deal(ctx context.Context, hearings []*hearing) error {
-	bundles := r.bundles(hearings)
+func (r *rounds) deal(ctx context.Context, bundles []*bundle, conclude func(context.Context, *hearing, *answer, []window.SegmentID)) error {
 	tasks := make([]task.Task[order], len(bundles))
 	for i, b := range bundles {
 		var err error
@@ -204,7 +263,6 @@ func (r *rounds) deal(ctx context.Context, hearings []*hearing) error {
 			return err
 		}
 	}
-	var done, total uint64
 	return hearTask.Run(ctx, r.dealer, tasks, task.Hooks[outcome]{
 		Done: func(i int, result outcome, _ string) error {
 			b := bundles[i]
@@ -213,20 +271,26 @@ func (r *rounds) deal(ctx context.Context, hearings []*hearing) error {
 			}
 			for j, h := range b.hearings {
 				if len(result.Uncached) == 0 {
-					r.conclude(ctx, h, &result.Answers[j], nil)
+					conclude(ctx, h, &result.Answers[j], nil)
 				} else {
-					r.conclude(ctx, h, nil, result.Uncached)
+					conclude(ctx, h, nil, result.Uncached)
 				}
 			}
 			return nil
 		},
-		Progress: func(nowDone, nowTotal uint64) {
-			r.counting.Lock()
-			defer r.counting.Unlock()
-			r.done, r.total, done, total = r.done+nowDone-done, r.total+nowTotal-total, nowDone, nowTotal
-			if r.search.Progress != nil && done < total {
-				r.search.Progress(r.done, r.total)
-			}
-		},
+		Progress: r.counter(),
 	})
+}
+
+// counter returns a function that adds the progress of one list of tasks to the command's.
+func (s *Spread) counter() func(done, total uint64) {
+	var done, total uint64
+	return func(nowDone, nowTotal uint64) {
+		s.counting.Lock()
+		defer s.counting.Unlock()
+		s.done, s.total, done, total = s.done+nowDone-done, s.total+nowTotal-total, nowDone, nowTotal
+		if s.search.Progress != nil && done < total {
+			s.search.Progress(s.done, s.total)
+		}
+	}
 }

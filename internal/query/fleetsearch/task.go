@@ -19,10 +19,9 @@ import (
 // An order is the arguments of that task.
 type order struct {
 	Excerpt []byte
-	// Goals has the segments to hear, by process. Regenerated has those whose senders are all in the excerpt,
-	// and Patched those that have only the senders of what was never cached.
-	Goals                [][]window.SegmentID
-	Regenerated, Patched []window.SegmentID
+	// Goals has the segments to hear, by process.
+	Goals  [][]window.SegmentID
+	Supply window.Supply
 
 	Text     string // or "" if only a tracer listens
 	Decoded  bool
@@ -54,6 +53,7 @@ var hearTask = task.Define("fleetsearch.hear", func(ctx context.Context, env *ta
 	if err != nil {
 		return r, err
 	}
+	plan.Take(o.Supply)
 	var x *replay.Excerpt
 	err = env.Fetching(ctx, func() error {
 		fleet, source, err := sourceOf(ctx, env, plan)
@@ -65,7 +65,7 @@ var hearTask = task.Define("fleetsearch.hear", func(ctx context.Context, env *ta
 	if err != nil {
 		return r, err
 	}
-	if r.Uncached = plan.LackingSenders(x.Uncached, o.Regenerated, o.Patched); len(r.Uncached) > 0 {
+	if r.Uncached = x.Uncached; len(r.Uncached) > 0 {
 		return r, nil
 	}
 	r.Answers, err = o.hear(ctx, env, x)

@@ -28,6 +28,8 @@ type Widening struct {
 	Found func([]Sighted)
 	// Apart, if set, has the suspects searched elsewhere. See apart.go.
 	Apart Apart
+	// Rebuild, if set, returns the Choice's for a plan that will not change.
+	Rebuild func(plan *window.Manifest) window.Rebuild
 	// Doing, if set, is told as each step begins.
 	Doing func(step string)
 

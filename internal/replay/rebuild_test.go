@@ -1,0 +1,112 @@
+package replay
+
+import (
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/replay/replaytest"
+	tasks "reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/window"
+	"reprise.dev/reprise/internal/window/windowtest"
+)
+
+// loseFramesOf has the hosts' caches lack all the frames of some segments of a plan.
+func (f *fakeFleet) loseFramesOf(plan *window.Manifest, isLost func(*window.Segment) bool) {
+	lost := map[format.Hash]bool{}
+	for _, s := range f.summaries {
+		for _, run := range s.Reports[0].Runs {
+			i := slices.IndexFunc(plan.Processes, func(p *window.Process) bool { return p.ID == s.Reports[0].ID })
+			lost[run.Frame] = plan.Processes[i].Segment(run.First) != nil && isLost(plan.Processes[i].Segment(run.First))
+		}
+	}
+	f.lost = func(frame format.Hash) bool { return lost[frame] }
+}
+
+// Whichever frames are gone, a task has no sender that can run alone, and has every sender that cannot. Nothing is regenerated twice.
+func TestATaskHasOnlyTheSendersThatLackFrames(t *testing.T) {
+	w := replaytest.Relay(t).Window
+	f := newFakeFleet(t, w, w)
+	_, plan := f.ordered(t, w.From, w.To)
+	joined, supplied, sendersOf := 0, 0, plan.Senders()
+	for seed := range uint64(4) {
+		dice, lost := rand.New(rand.NewPCG(seed, 0)), map[*window.Segment]bool{}
+		r := NewRebuilder(f.dealer(t, false, false), plan)
+		var units [][]*window.Segment
+		for _, p := range plan.Processes {
+			for _, s := range p.Segments {
+				lost[s] = dice.Uint64N(5) <= seed && len(s.OuterFrames()) > 0
+				if lost[s] && dice.IntN(2) == 0 { // the Rebuilder must find the others
+					units = append(units, []*window.Segment{s})
+					r.Lose(s.ID())
+				}
+			}
+		}
+		f.loseFramesOf(plan, func(s *window.Segment) bool { return lost[s] })
+		groups, err := r.Groups(t.Context(), units, nil)
+		must(t, err)
+		runs, dealt := map[*window.Segment]int{}, 0
+		for _, g := range groups {
+			dealt, joined = dealt+len(g.Units), joined+len(g.Run)-1
+			for _, s := range g.Run {
+				if runs[s]++; !lost[s] || runs[s] > 1 || g.Supply.Covers[s.ID()] != window.CoversAll {
+					t.Fatalf("seed %d: %v has its frames, runs twice or is not covered", seed, s.ID())
+				}
+				for _, sender := range sendersOf(s, window.CoversAll) {
+					if lost[sender] && !slices.Contains(g.Run, sender) {
+						t.Fatalf("seed %d: a task lacks %v", seed, sender.ID())
+					}
+				}
+				supplied += len(g.Supply.Reads[s.ID()])
+			}
+		}
+		if dealt != len(units) {
+			t.Errorf("seed %d: %d units were dealt %d times", seed, len(units), dealt)
+		}
+	}
+	if joined == 0 || supplied == 0 {
+		t.Errorf("%d senders ran beside their readers, and %d reads were supplied", joined, supplied)
+	}
+}
+
+func TestALazyWindowOfALostHostHoldsNoSenderAndTheSecondReplaysNone(t *testing.T) {
+	w := replaytest.Relay(t).Window
+	f, reader := newFakeFleet(t, w, w), w.Processes[1].ID
+	planned := func() *window.Manifest { return window.Plan(f.summaries, window.Span{From: w.From, To: w.To}) }
+	isReader := func(s *window.Segment) bool { return s.Process.ID == reader }
+	f.loseFramesOf(planned(), isReader)
+	for _, isFirst := range []bool{true, false} {
+		var replayed uint64
+		rebuild := RebuildFor(planned(), func() (*tasks.Dealer, error) { return f.dealer(t, false), nil }, func(_, total uint64) { replayed = total })
+		dir, m := filepath.Join(t.TempDir(), "window"), planned()
+		m.Choose(window.Choice{Segments: isReader, Frames: (&fakeWorker{fakeFleet: f}).Frames(), Rebuild: rebuild})
+		_, err := window.Write(t.Context(), dir, m, windowtest.Source(w.Chunk))
+		must(t, err)
+		lazy := windowtest.Open(t, dir)
+		_, err = Run(t.Context(), lazy, Options{})
+		if err != nil || len(lazy.Processes) != 1 || isFirst != (replayed > 0) {
+			t.Errorf("the first (%v) replayed %d events of senders, has %d processes, and gives %v", isFirst, replayed, len(lazy.Processes), err)
+		}
+	}
+}
+
+func TestASendersDivergenceIsReportedThoughOnlyItsBytesWereWanted(t *testing.T) {
+	w := replaytest.Relay(t).Window
+	f := newFakeFleet(t, w, w)
+	_, plan := f.ordered(t, w.From, w.To)
+	isReader := func(s *window.Segment) bool { return s.Process == plan.Processes[1] }
+	f.loseFramesOf(plan, isReader)
+	d := newDealing(f.dealer(t, true), plan, Options{})
+	for id, s := range d.segments {
+		if isReader(s) {
+			d.pending[s] = true
+			d.rebuilder.Lose(id)
+		}
+	}
+	_, err := d.batches(t.Context(), 1)
+	if must(t, err); len(d.suspected) == 0 {
+		t.Error("no divergence was noted")
+	}
+}
