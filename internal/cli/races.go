@@ -30,11 +30,14 @@ Most races are harmless. Those between unlike requests are listed first, and a r
 				return misuse("--most cannot be negative")
 			}
 			a.label(in.Manifest)
-			h, err := in.History(cmd.Context(), inspect.Search{Text: args[0], Progress: a.replayProgress()})
+			search := inspect.Search{Text: args[0], Progress: a.replayProgress()}
+			tracing := a.tracing().Sharing(&search)
+			h, err := in.History(cmd.Context(), search)
 			if err != nil {
 				return err
 			}
-			found, err := in.Races(h.Events)
+			tried := len(h.Events)
+			found, _, err := tracing.Races(cmd.Context(), in, h)
 			if err != nil {
 				return err
 			}
@@ -49,9 +52,9 @@ Most races are harmless. Those between unlike requests are listed first, and a r
 			switch {
 			case len(races) > 0:
 			case len(found.Untried) > 0:
-				fmt.Fprintf(a.stderr, "No other race was found among the %d events in the history of %q.\n", len(h.Events), args[0])
+				fmt.Fprintf(a.stderr, "No other race was found among the %d events in the history of %q.\n", tried, args[0])
 			default:
-				fmt.Fprintf(a.stderr, "No deliveries raced among the %d events in the history of %q.\n", len(h.Events), args[0])
+				fmt.Fprintf(a.stderr, "No deliveries raced among the %d events in the history of %q.\n", tried, args[0])
 			}
 			for i, r := range races {
 				switch {

@@ -27,19 +27,16 @@ func (a *asking) history(ctx context.Context) (history, error) {
 			return h, err
 		}
 		m.of("Looking for races")
-		if h.Races, err = a.in.Races(found.Events); err != nil {
+		fetcher := trace.Fetcher{Progress: m.of("Replaying, to follow each request")}
+		if a.fleet != nil {
+			fetcher.Extend = a.fleet.extender(m)
+		}
+		if h.Races, h.Story, err = fetcher.Races(ctx, a.in.Inspector, found); err != nil {
 			return h, err
 		}
 		for i := range h.Races.Races {
 			race := &h.Races.Races[i]
 			race.Unsure = race.Unsure || a.in.IsLazy() // a cause may have passed through a process that it lacks
-		}
-		fetcher := trace.Fetcher{Progress: m.of("Replaying, to follow each request")}
-		if a.fleet != nil {
-			fetcher.Extend = a.fleet.extender(m)
-		}
-		if h.Story, err = fetcher.Story(ctx, found); err != nil {
-			return h, err
 		}
 		if a.in.IsLazy() && a.fleet != nil { // so that a search for the cause need not fetch the rest
 			if err := scope.ExtentOf(a.Text, h.Events, h.Traces).NoteIn(a.in.Window); err != nil {

@@ -102,6 +102,13 @@ func (in *Inspector) Races(history []Message) (Races, error) {
 	return Races{races, untried}, l.settle(races)
 }
 
+// NoteUntried adds to the races of a history what the other messages of its requests show. Story has those too.
+func (r *Races) NoteUntried(history, story []Message) {
+	stale := unseenRaces(history)
+	r.Untried = slices.DeleteFunc(r.Untried, func(note string) bool { return slices.Contains(stale, note) })
+	r.Untried = slices.Concat(unseenRaces(slices.Concat(history, story)), r.Untried, untriedRequests(history, story))
+}
+
 // newRace returns a race that is unsure.
 func newRace(first, second *Message, hasAnswer bool) Race {
 	gap := second.Time.Sub(first.Time)

@@ -117,6 +117,20 @@ func TestRacesNamesAStoreThatTwoProcessesWroteTo(t *testing.T) {
 	}
 }
 
+func TestRacesNamesAStoreThatOnlyTheStorysOtherMessagesWentTo(t *testing.T) {
+	f := newSkewed(t)
+	f.start("us", 0).dial("10.0.0.1:41000", "10.0.0.8:11211").write("set coat")
+	f.start("eu", 0).dial("10.0.0.2:41000", "10.0.0.8:11211").write("get coat")
+	in := f.whole().Inspector
+	story := whole(t, in)
+	for _, history := range [][]inspect.Message{nil, story} {
+		found := must.Get(in.Races(history))
+		if found.NoteUntried(history, story); len(found.Untried) != 1 || !strings.Contains(found.Untried[0], "eu, us to outside 10.0.0.8:11211") {
+			t.Errorf("of a history of %d events: %+v", len(history), found)
+		}
+	}
+}
+
 func TestALaterPartOfAReplyFollowsWhatItsHeadFollows(t *testing.T) {
 	b := windowtest.New(t)
 	p := b.Start("p", 1)

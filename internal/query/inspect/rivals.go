@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -155,4 +156,29 @@ func unseenRaces(history []Message) (notes []string) {
 		}
 	}
 	return notes
+}
+
+// untriedRequests names the processes at which a story has requests from several senders, and some of those are not in its history.
+func untriedRequests(history, story []Message) []string {
+	tried := map[format.EventID]bool{}
+	for i := range history {
+		tried[history[i].ID] = true
+	}
+	senders, lacking := map[string]map[string]bool{}, map[string]bool{}
+	for i := range story {
+		m := &story[i]
+		if m.Kind != Deliver || m.Reply || m.Outside {
+			continue
+		}
+		if senders[m.Process] == nil {
+			senders[m.Process] = map[string]bool{}
+		}
+		senders[m.Process][m.Peer] = true
+		lacking[m.Process] = lacking[m.Process] || !tried[m.ID]
+	}
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(senders)), func(name string) bool { return !lacking[name] || len(senders[name]) < 2 })
+	if len(names) == 0 {
+		return nil
+	}
+	return []string{"At " + strings.Join(names, ", ") + ", calls that the story's requests made were not tried, since they do not hold the text. They may have raced; search for text that they hold."}
 }

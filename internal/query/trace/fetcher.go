@@ -176,9 +176,11 @@ type Story struct {
 	Inspector *inspect.Inspector `json:"-"`
 }
 
+// mostTraced is how many of a history's hits have their requests traced.
+const mostTraced = 500
+
 // Story adds its requests to a history, and their other messages to its events.
 func (f Fetcher) Story(ctx context.Context, h *inspect.History) (*Story, error) {
-	const mostTraced = 500
 	var holding []format.EventID
 	listed, traced := map[format.EventID]bool{}, map[format.EventID]bool{}
 	for _, m := range h.Events {
@@ -230,7 +232,9 @@ func (f Fetcher) Story(ctx context.Context, h *inspect.History) (*Story, error) 
 			}
 		}
 	}
-	t.Untraced = len(slices.DeleteFunc(holding, func(id format.EventID) bool { return traced[id] }))
+	isTraced := func(id format.EventID) bool { return traced[id] }
+	h.Unfinished = append(slices.Clip(h.Unfinished), pastTheLimit(holding, isTraced)...)
+	t.Untraced = len(slices.DeleteFunc(holding, isTraced))
 	linking, err := in.LinkingMessages(others)
 	for i := range linking {
 		if m, s := &linking[i], spans[linking[i].ID]; s.Protocol != "" {
@@ -243,6 +247,30 @@ func (f Fetcher) Story(ctx context.Context, h *inspect.History) (*Story, error) 
 	h.Events = append(h.Events, linking...)
 	slices.SortStableFunc(h.Events, func(a, b inspect.Message) int { return causal.Compare(a.Stamp(), b.Stamp()) })
 	return t, err
+}
+
+// pastTheLimit says, as in a History's Unfinished, which of its hits the limit has left untraced.
+func pastTheLimit(holding []format.EventID, isTraced func(format.EventID) bool) []string {
+	left := slices.DeleteFunc(slices.Clone(holding[min(len(holding), mostTraced):]), isTraced)
+	if len(left) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("in the requests of %d events, from %v on: only the first %d that hold the text are traced, so those requests' other messages are not listed; search for rarer text, or give one of them to `reprise trace`",
+		len(left), left[0], mostTraced)}
+}
+
+// Races returns the races of a history, and then makes it a Story. Its other messages show where there may be more.
+func (f Fetcher) Races(ctx context.Context, in *inspect.Inspector, h *inspect.History) (inspect.Races, *Story, error) {
+	tried := slices.Clone(h.Events)
+	races, err := in.Races(tried)
+	if err != nil {
+		return races, nil, err
+	}
+	story, err := f.Story(ctx, h)
+	if err == nil {
+		races.NoteUntried(tried, h.Events)
+	}
+	return races, story, err
 }
 
 // isSharedStream reports whether a trace's root is a stream that was not opened for a story, such as one of replication.
