@@ -7,9 +7,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"reprise.dev/reprise/internal/window"
 )
@@ -100,4 +102,58 @@ func TestATaskThatFitsNowhereIsGivenToOneWorkerAtMost(t *testing.T) {
 	if _, err := pool.run(t, Task[sleeping]{NotHere: errors.New("it is too large")}, 1000); err == nil {
 		t.Error("a task ran here though it may not")
 	}
+}
+
+// A starvedPool's workers fall silent for 9 s of every 10 while they have a task, and go on with it.
+type starvedPool struct {
+	*fakePool
+	began time.Time
+}
+
+func (p starvedPool) View() (View, <-chan struct{}) {
+	view, _ := p.fakePool.View()
+	for i, w := range p.workers {
+		w.mu.Lock()
+		if w.ran > 0 && (time.Since(p.began)+time.Duration(i)*time.Second)%(10*time.Second) >= time.Second {
+			view.Workers[i].State = Silent
+		}
+		w.mu.Unlock()
+	}
+	return view, nil
+}
+
+func (p *fakePool) attempts() (n int) {
+	for _, w := range p.workers {
+		n += w.ran
+	}
+	return n
+}
+
+func TestATaskIsNotCopiedToEveryStarvedWorker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := starvedPool{newPool(t, "us-1", "us-2", "us-3", "us-4", "us-5", "us-6", "us-7", "us-8"), time.Now()}
+		d := NewDealer(Options{Connect: func(*Dealer) Pool { return pool }})
+		defer d.Close()
+		if ranOn(t, d, Task[sleeping]{Args: sleeping{For: 2 * time.Minute}}); pool.attempts() > 3 {
+			t.Errorf("it was dealt %d times", pool.attempts())
+		}
+	})
+}
+
+func TestADealerThatWasStalledDoesNotTakeItsWorkersForSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newPool(t, "us-1")
+		stall := sync.OnceFunc(func() {
+			time.Sleep(5 * time.Second)
+			pool.workers[0].behave(frozen) // until its news has been read
+			time.AfterFunc(3*tick, func() { pool.workers[0].behave(healthy) })
+		})
+		var said string
+		d := NewDealer(Options{Connect: func(*Dealer) Pool { return pool }, Say: func(text string) { said += text }})
+		defer d.Close()
+		err := square.Run(t.Context(), d, []Task[sleeping]{{Args: sleeping{For: 20 * time.Second}}}, Hooks[int]{Progress: func(_, _ uint64) { stall() }})
+		if err != nil || said != "" {
+			t.Errorf("%v: %s", err, said)
+		}
+	})
 }

@@ -253,6 +253,7 @@ func (r *run) rescue(ctx context.Context, view View) {
 	for _, s := range view.Workers {
 		answers[s.Worker] = s.State == Ready
 	}
+	wasStalled := r.wasStalled()
 	var latest []*attempt // of each task
 	for a := range r.running {
 		if answers[a.on.Worker] {
@@ -269,7 +270,10 @@ func (r *run) rescue(ctx context.Context, view View) {
 	}
 	slices.SortFunc(latest, func(a, b *attempt) int { return a.began.Compare(b.began) })
 	for _, a := range latest {
-		if !slices.ContainsFunc(a.attempts, func(a *attempt) bool { return answers[a.on.Worker] || a.isAwaited() }) {
+		if !slices.ContainsFunc(a.attempts, func(a *attempt) bool { return answers[a.on.Worker] }) {
+			if wasStalled || slices.ContainsFunc(a.attempts, (*attempt).isAwaited) {
+				continue
+			}
 			r.dealer.SayOnce("silent "+a.on.Name, "Worker %s does not answer, and its tasks are dealt again.", a.on.Name)
 			r.requeue(a.item)
 			continue
@@ -289,9 +293,22 @@ func (r *run) rescue(ctx context.Context, view View) {
 	}
 }
 
-// isAwaited reports whether a leader's worker has been silent for less than a tenth of the time that another would have to make up.
+// wasStalled is called at each tick. It reports whether this process has just gone without the CPU, and so may not have read what its workers sent.
+func (r *run) wasStalled() bool {
+	const longTick = time.Second
+	now := time.Now()
+	if !r.ticked.IsZero() && now.Sub(r.ticked) > longTick {
+		r.stalled = now
+	}
+	r.ticked = now
+	return now.Sub(r.stalled) < longTick
+}
+
+// isAwaited reports whether an attempt's worker has been silent for too short a time to have one more attempt begun. A leader's has a tenth of the time
+// that another would have to make up. Any has longer with each attempt that is under way: workers that fall silent one after another are starved of CPU, and each copy adds to that.
 func (a *attempt) isAwaited() bool {
-	return a.leads && time.Since(a.answered) < a.answered.Sub(a.began)/10
+	silent := time.Since(a.answered)
+	return a.leads && silent < a.answered.Sub(a.began)/10 || len(a.attempts) > 1 && silent < time.Second<<min(2*(len(a.attempts)-1), 8)
 }
 
 func (r *run) withdrawAllBut(first *attempt) {

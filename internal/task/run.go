@@ -94,6 +94,8 @@ type run struct {
 	refused  error // why some task can run nowhere
 	reported uint64
 
+	ticked, stalled time.Time // see wasStalled
+
 	total, finished uint64        // weights
 	spent           time.Duration // by the attempts that finished that weight
 	samples         int

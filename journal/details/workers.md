@@ -30,7 +30,7 @@ No failure changes an answer. The command or its leader holds the list of tasks,
 | If | Then |
 |---|---|
 | A worker dies, or its recorder does | Its tasks are dealt again at once. |
-| A worker is silent for 2.5 s, or for 8 s if it has a task for every core | Its tasks are dealt again, and the first answer counts. |
+| A worker is silent for 2.5 s, or for 8 s if it has a task for every core | Its tasks are dealt again, and the first answer counts. A third attempt waits 4 s more, and each later one four times as long. |
 | A leader's worker is silent | It is awaited for a tenth of the time that it has led. Another then carries on from the stored results. |
 | A leader fails | Another worker leads, and then the command, if it has the memory to plan the window. |
 | A task takes three times as long as its like, or shows no progress for a minute while its worker is idle, or for ten minutes | It is run on another worker too. |
