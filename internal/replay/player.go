@@ -40,6 +40,8 @@ type Moment struct {
 	// Doubt, if set, is why the segment was not verified to its end. Every event so far has
 	// matched, but memory can differ from the live process's for a while before that shows.
 	Doubt *Divergence
+	// Unverified is the same for any other cause, such as damage to the next checkpoint or a lack of memory.
+	Unverified error
 	// Offloaded says that goroutines have run on several cores since the checkpoint. A data race may then have given
 	// the live process other values for a time, though the replay matches all that was recorded.
 	Offloaded bool
@@ -141,9 +143,10 @@ func (p *Player) regenerate(ctx context.Context, t *seeker, event uint64) error 
 	o.Observe, o.Remember, o.examined = gather, true, segment
 	o.Only = func(s *window.Segment) bool { return s == segment || !w.Cached && s.Epoch == segment.Epoch }
 	_, err := Run(ctx, w, o)
-	if d, diverged := errors.AsType[*Divergence](err); diverged {
+	if err != nil {
 		if _, passed := inputs.Load(w, segment); !passed {
-			t.doubt = d
+			t.unverified = err
+			t.doubt, _ = errors.AsType[*Divergence](err)
 		}
 	}
 	if t.known > segment.Last || ctx.Err() != nil {

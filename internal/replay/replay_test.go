@@ -186,6 +186,22 @@ func TestEveryLookAtMemoryThatGoesWrongIsWarned(t *testing.T) {
 	}
 }
 
+func TestMemoryThatCouldNotBeComparedIsNotVerified(t *testing.T) {
+	w := replaytest.Relay(t).Window
+	s := w.Processes[2].Segments[0]
+	wrong := windowtest.Open(t, windowtest.Rewrite(t, w.Dir(), windowtest.Edit{Manifest: func(m *window.Manifest) {
+		next := m.Processes[2].Segments[1]
+		next.Image = []format.Hash{next.Logs[0].Chunk} // which is no image
+	}}))
+	player, err := NewPlayer(wrong, Options{})
+	must(t, err)
+	defer player.Close()
+	at, err := player.Seek(t.Context(), s.Process.Event(s.Last))
+	if must(t, err); at.Unverified == nil {
+		t.Error("the memory is taken for the live process's")
+	}
+}
+
 func TestADeliveryWithoutItsSendIsDamage(t *testing.T) {
 	w := replaytest.Relay(t).Window
 	s, read := find(t, w, 0, 3, needsWrite)

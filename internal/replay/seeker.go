@@ -40,10 +40,11 @@ type seeker struct {
 	segment *window.Segment
 	records *window.Cursor
 
-	inputs []byte // the payloads of the unkept reads that are not yet in the script
-	stops  error  // why there are inputs only for the events before known, if that is so
-	known  uint64
-	doubt  *Divergence // as in a Moment
+	inputs     []byte // the payloads of the unkept reads that are not yet in the script
+	stops      error  // why there are inputs only for the events before known, if that is so
+	known      uint64
+	doubt      *Divergence // as in a Moment
+	unverified error       // why the segment did not pass, which may be that
 
 	serialThrough uint64 // see SerialThrough
 
@@ -129,6 +130,8 @@ func (t *seeker) seek(ctx context.Context, at int) (*Moment, error) {
 	moment := &Moment{Segment: t.segment, Record: event.Record, Offloaded: event.Seq > t.serialThrough, Process: t.current.Process}
 	if t.doubt != nil && !t.doubt.Offloaded { // a data race leaves the serial events in no doubt
 		moment.Doubt = t.doubt
+	} else if t.doubt == nil {
+		moment.Unverified = t.unverified
 	}
 	if moment.Diverges = at == ahead || t.diverged != nil && t.diverged.Event.Seq == event.Seq; !moment.Diverges {
 		moment.Bytes = event.bytes
@@ -138,7 +141,7 @@ func (t *seeker) seek(ctx context.Context, at int) (*Moment, error) {
 	return moment, err
 }
 
-func (t *seeker) isVerified() bool { return t.stops == nil && t.doubt == nil }
+func (t *seeker) isVerified() bool { return t.stops == nil && t.unverified == nil }
 
 // skipTo has the runner ahead begin again near a line, if it began after that or a kept image is nearer.
 func (t *seeker) skipTo(at int) {

@@ -56,6 +56,8 @@ func certaintyOf(m *replay.Moment) (Certainty, string) {
 	switch {
 	case m.Doubt != nil:
 		return Unproved, fmt.Sprintf("The replay of this epoch diverges at %v, so this memory may not be what it was live.", m.Doubt.Event)
+	case m.Unverified != nil:
+		return Unproved, fmt.Sprintf("The replay could not be verified to the next checkpoint, so this memory may not be what it was live: %v", m.Unverified)
 	case m.Offloaded:
 		return Unproved, "These values are unproved. They are those of a replay that matches all that was recorded, " +
 			"but its goroutines ran on several cores, where a data race can pass unseen."
