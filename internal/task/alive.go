@@ -26,8 +26,8 @@ func spentHere() (spent time.Duration) {
 	return spent
 }
 
-// vouch calls alive now and then while the site works, until ctx ends. It also does while the task waits for tasks that it has dealt onward, since
-// a run always ends.
+// vouch calls alive now and then while the site works, until ctx ends. It also does while the task waits for tasks that it has dealt onward.
+// Their signs of life count as its own, so it is given up if one of them hangs in this process, where no other attempt can be made.
 func (e *Env) vouch(ctx context.Context, alive func()) {
 	s, moves := e.site, e.moves.Load
 	spent, moved, silentSince := s.spent(), moves(), time.Now()
@@ -41,7 +41,7 @@ func (e *Env) vouch(ctx context.Context, alive func()) {
 		if spent, moved = s.spent(), moves(); moved != movedBefore {
 			silentSince = time.Now()
 		}
-		if spent-before >= leastBusy && time.Since(silentSince) < longestSilence || e.dealing.Load() > 0 {
+		if (spent-before >= leastBusy || e.dealing.Load() > 0) && time.Since(silentSince) < longestSilence {
 			alive()
 		}
 	}

@@ -106,7 +106,8 @@ type Dealer struct {
 	shared *sync.Map // []byte by format.Hash, and *window.Window by WindowRef
 	roams  atomic.Bool
 	said   sync.Map
-	runs   *atomic.Int64 // counts those under way
+	runs   *atomic.Int64  // counts those under way
+	moves  *atomic.Uint64 // and the signs of life of their attempts
 
 	mu       sync.Mutex
 	inFlight map[Worker][priorities]int // from all runs
@@ -132,7 +133,7 @@ func InProcess(fleet func() (Fleet, error)) *Dealer {
 }
 
 func withoutWorkers(s *Site, job Job, shared *sync.Map) *Dealer {
-	return &Dealer{here: s, job: job, shared: shared, runs: new(atomic.Int64), inFlight: map[Worker][priorities]int{}}
+	return &Dealer{here: s, job: job, shared: shared, runs: new(atomic.Int64), moves: new(atomic.Uint64), inFlight: map[Worker][priorities]int{}}
 }
 
 // Close disconnects, and frees what tasks have kept in this process. No run may be under way.

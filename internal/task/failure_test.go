@@ -157,3 +157,41 @@ func TestADealerThatWasStalledDoesNotTakeItsWorkersForSilent(t *testing.T) {
 		}
 	})
 }
+
+// A leadingWorker's tasks deal theirs to its own process.
+type leadingWorker struct {
+	localJob
+	site *Site
+}
+
+func (w leadingWorker) Onward(map[string]State, func(string)) *Dealer { return InProcess(nil) }
+
+func (w leadingWorker) Run(ctx context.Context, call Call, l Listener) (Outcome, error) {
+	return w.site.Run(ctx, call, l, w, NewGate(1))
+}
+
+// leadTwice deals a task that moves for an hour, and on a worker one that hangs. It says the same line all the while.
+var leadTwice = Define("test.lead", func(ctx context.Context, env *Env, _ int) (int, error) {
+	d, stuck := env.Fleetwide(), Hooks[int]{Progress: func(_, _ uint64) { fmt.Fprintln(env.Notes, "replaying: 99%") }}
+	if _, onWorker := env.job.(leadingWorker); !onWorker {
+		return 0, nil
+	}
+	for range 4 {
+		if _, err := square.One(ctx, d, Task[sleeping]{Args: sleeping{For: 15 * time.Minute}}); err != nil {
+			return 0, err
+		}
+	}
+	return 0, silent.Run(ctx, d, []Task[time.Duration]{{Args: 3 * time.Hour}}, stuck)
+})
+
+func TestALeaderThatHangsIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := fixedPool{{Worker: leadingWorker{site: NewSite(t.TempDir())}, Name: "worker", State: Ready, Cores: 1}}
+		d, began := NewDealer(Options{Connect: func(*Dealer) Pool { return pool }}), time.Now()
+		defer d.Close()
+		_, err := leadTwice.One(t.Context(), d, Task[int]{Leads: true})
+		if took := time.Since(began); err != nil || took < time.Hour || took > time.Hour+3*longestSilence {
+			t.Errorf("after %v: %v", took, err)
+		}
+	})
+}

@@ -20,7 +20,7 @@ func (e *Env) Fleetwide() *Dealer {
 			e.onward = job.dealer
 		case Onward:
 			if d := job.Onward(e.seen, func(text string) { fmt.Fprintln(e.Notes, text) }); d != nil {
-				e.onward, d.runs = d, &e.dealing
+				e.onward, d.runs, d.moves = d, &e.dealing, &e.moves
 				e.atEnd(func(error) { d.Close() })
 			}
 		}

@@ -231,7 +231,11 @@ func (r *run) start(ctx context.Context, it *item, on Status) {
 	r.running[a] = true
 	r.load[on.Worker] += coresOf(it.Call, on.Cores)
 	r.dealer.count(on, it.Priority, 1)
-	hear := func() { a.heard.Store(int64(time.Since(a.began))) }
+	hear := func() {
+		a.heard.Store(int64(time.Since(a.began)))
+		r.dealer.moves.Add(1)
+	}
+	hear()
 	output, notes := it.open(hear)
 	a.output = output
 	progress := func(fraction float64) {

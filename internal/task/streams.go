@@ -44,7 +44,7 @@ type attemptOutput interface {
 	end(taken bool)
 }
 
-// open returns the writers of one attempt. They call heard with each write.
+// open returns the writers of one attempt. They call heard with each write that says something new.
 func (s *streams) open(heard func()) (attemptOutput, io.Writer) {
 	notes := &notesWriter{streams: s, heard: heard}
 	if s.spool != "" {
@@ -172,7 +172,6 @@ type notesWriter struct {
 func (w *notesWriter) Write(b []byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.heard()
 	if w.seen == nil {
 		w.seen = map[string]int{}
 	}
@@ -182,7 +181,10 @@ func (w *notesWriter) Write(b []byte) (int, error) {
 	text := append(w.partial, b...)
 	whole := bytes.LastIndexByte(text, '\n') + 1
 	for line := range bytes.Lines(text[:whole]) {
-		if w.seen[string(line)]++; w.seen[string(line)] > w.shown[string(line)] {
+		if w.seen[string(line)]++; w.seen[string(line)] == 1 { // a line that it repeats is no progress
+			w.heard()
+		}
+		if w.seen[string(line)] > w.shown[string(line)] {
 			w.shown[string(line)]++
 			_, _ = w.notes.Write(line) // a note that cannot be shown changes no answer
 		}
