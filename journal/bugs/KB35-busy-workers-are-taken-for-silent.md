@@ -12,6 +12,6 @@ State: partly fixed
 
 **Not done.** Heartbeats at normal priority: a process with no privilege cannot lower its nice value again. So a starved worker is still taken for silent, and the fix has been seen only in virtual time.
 
-**Test.** `TestATaskIsNotCopiedToEveryStarvedWorker` and `TestADealerThatWasStalledDoesNotTakeItsWorkersForSilent` in `internal/task`.
+**Test.** `TestATaskIsNotCopiedToEveryStarvedWorker` and `TestADealerThatWasStalledDoesNotTakeItsWorkersForSilent` in `internal/task`; open: `TestKnownIssueAStarvedWorkersTaskIsAlsoRunElsewhere`.
 
 **Cost.** A task whose first two workers both freeze waits 4 s more.
